@@ -1,0 +1,154 @@
+package courier
+
+import (
+	"errors"
+	"fmt"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	"github.com/pelletier/go-toml/v2"
+)
+
+// Config is a courier's whole configuration. docs/courier.toml is a commented example.
+type Config struct {
+	KeyFile    string `toml:"key_file,omitempty"    comment:"Holds a mnemonic, or a secp256k1 key in hex. It pays on every chain that names no key of its own."`
+	StatusAddr string `toml:"status_addr,omitempty" comment:"host:port on which /status and /metrics are served."`
+
+	Chain ChainConfig   `toml:"chain"          comment:"The chain that changes hands."`
+	Hub   ChainConfig   `toml:"hub,omitempty"  comment:"The hub. Leave it out if the new set comes from elsewhere."`
+	Links []ChainConfig `toml:"link,omitempty" comment:"A linked chain. With none, the courier serves the hub alone."`
+}
+
+// ChainConfig says how to reach one chain, and how to pay on it.
+type ChainConfig struct {
+	ID       string   `toml:"id,omitempty"`
+	RPC      []string `toml:"rpc,omitempty"       comment:"Tried in turn; none is trusted."`
+	GasPrice string   `toml:"gas_price,omitempty"`
+	Prefix   string   `toml:"prefix,omitempty"    comment:"Of bech32 account addresses."`
+	KeyFile  string   `toml:"key_file,omitempty"`
+	Clients  []string `toml:"clients,omitempty"   comment:"The clients to keep. By default, every one with an open connection."`
+
+	Registry    string `toml:"registry,omitempty"     comment:"A chain-registry chain.json, which fills in what is not set here."`
+	RegistryIBC string `toml:"registry_ibc,omitempty" comment:"A chain-registry _IBC file, which names the client to keep."`
+
+	registryName string
+}
+
+// LoadConfig reads a TOML file and the chain-registry files that it names.
+// Relative paths are taken from the file's own folder.
+func LoadConfig(path string) (Config, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return Config{}, err
+	}
+	defer file.Close()
+
+	var cfg Config
+	if err := toml.NewDecoder(file).DisallowUnknownFields().Decode(&cfg); err != nil {
+		return Config{}, fmt.Errorf("%s: %w", path, explainTOML(err))
+	}
+	for _, chain := range cfg.chains() {
+		if chain.KeyFile == "" {
+			chain.KeyFile = cfg.KeyFile
+		}
+		chain.anchorPaths(filepath.Dir(path))
+		if err := chain.readRegistry(); err != nil {
+			return Config{}, fmt.Errorf("%s: %w", path, err)
+		}
+		if chain.Prefix == "" {
+			chain.Prefix = sdk.Bech32MainPrefix
+		}
+	}
+	if err := cfg.validate(); err != nil {
+		return Config{}, fmt.Errorf("%s: %w", path, err)
+	}
+	return cfg, nil
+}
+
+// Save writes the configuration as commented TOML, which LoadConfig reads back.
+func (c Config) Save(path string) error {
+	text, err := toml.Marshal(c)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, text, 0o600)
+}
+
+func (c *Config) hasHub() bool {
+	return c.Hub.ID != "" || c.Hub.Registry != "" || len(c.Hub.RPC) > 0
+}
+
+func (c *Config) chains() []*ChainConfig {
+	chains := []*ChainConfig{&c.Chain}
+	if c.hasHub() {
+		chains = append(chains, &c.Hub)
+	}
+	for i := range c.Links {
+		chains = append(chains, &c.Links[i])
+	}
+	return chains
+}
+
+func (c *Config) validate() error {
+	var seen []string
+	for _, chain := range c.chains() {
+		if err := chain.validate(); err != nil {
+			return fmt.Errorf("chain %q: %w", chain.ID, err)
+		}
+		if slices.Contains(seen, chain.ID) {
+			return fmt.Errorf("chain %q is named twice", chain.ID)
+		}
+		seen = append(seen, chain.ID)
+	}
+	if len(seen) == 1 {
+		return errors.New("nothing to do: name a [hub], a [[link]], or both")
+	}
+	return nil
+}
+
+func (c *ChainConfig) validate() error {
+	switch {
+	case c.ID == "":
+		return errors.New("id is missing")
+	case len(c.RPC) == 0:
+		return errors.New("rpc is missing")
+	case c.KeyFile == "":
+		return errors.New("key_file is missing")
+	}
+	for _, address := range c.RPC {
+		if u, err := url.Parse(address); err != nil || u.Host == "" {
+			return fmt.Errorf("rpc: %q is not a URL such as http://host:26657", address)
+		}
+	}
+	if _, err := sdk.ParseDecCoin(c.GasPrice); err != nil {
+		return fmt.Errorf("gas_price: %q is not a price such as 0.025uatom", c.GasPrice)
+	}
+	return nil
+}
+
+func (c *ChainConfig) anchorPaths(dir string) {
+	for _, path := range []*string{&c.KeyFile, &c.Registry, &c.RegistryIBC} {
+		if *path != "" && !filepath.IsAbs(*path) {
+			*path = filepath.Join(dir, *path)
+		}
+	}
+}
+
+// explainTOML names the line and key at fault, which the library's short message leaves out.
+func explainTOML(err error) error {
+	var unknown *toml.StrictMissingError
+	if errors.As(err, &unknown) && len(unknown.Errors) > 0 {
+		line, _ := unknown.Errors[0].Position()
+		return fmt.Errorf("line %d: unknown key %s", line, strings.Join(unknown.Errors[0].Key(), "."))
+	}
+	var malformed *toml.DecodeError
+	if errors.As(err, &malformed) {
+		line, _ := malformed.Position()
+		return fmt.Errorf("line %d: %w", line, err)
+	}
+	return err
+}
