@@ -1,0 +1,69 @@
+// Package load offers signed transactions to a rehearsal's chains over the standard RPC, on a
+// schedule that does not wait for replies, and records every attempt and reply.
+//
+// Every shard draws the same schedule from the seed and sends the part whose senders it owns,
+// so shards need no word with each other.
+package load
+
+import "time"
+
+// Config describes one shard of the load. Shards differ only in Name, Shard and ProgressFile.
+type Config struct {
+	Name      string `json:"name"`
+	RecordDir string `json:"record_dir"`
+	// StopFile ends the load by coming to exist: nothing more falls due, and Run returns once
+	// everything offered has been saved. Cancelling Run's context does not wait for that.
+	StopFile string `json:"stop_file"`
+	// ProgressFile, if set, is kept up to date for ReadProgress.
+	ProgressFile string `json:"progress_file"`
+
+	Seed   uint64 `json:"seed"` // of the population, the wallets and the schedule
+	Shard  int    `json:"shard"`
+	Shards int    `json:"shards"`
+
+	Chain    Chain  `json:"chain"`    // the chain that changes hands
+	Accounts uint64 `json:"accounts"` // in its population
+	Records  uint64 `json:"records"`  // payment records in its genesis
+	Links    []Link `json:"links"`
+
+	Rate       float64 `json:"rate"` // of all shards together
+	Skew       float64 `json:"skew"`
+	CrossChain float64 `json:"cross_chain"`
+	Cold       float64 `json:"cold"`
+	Burst      Burst   `json:"burst"`
+	// Each packet's timeout is drawn uniformly between these two.
+	MinPacketTimeout time.Duration `json:"min_packet_timeout"`
+	MaxPacketTimeout time.Duration `json:"max_packet_timeout"`
+}
+
+// Chain is how a wallet reaches and pays a chain.
+type Chain struct {
+	ID       string  `json:"id"`
+	RPC      string  `json:"rpc"` // host:port of its gateway
+	Denom    string  `json:"denom"`
+	GasPrice float64 `json:"gas_price"` // in Denom
+}
+
+// Link is a linked chain and the open channels to it.
+type Link struct {
+	Chain Chain `json:"chain"`
+	// Channel is the transfer channel's id on the chain that changes hands, and RemoteChannel
+	// its id on the linked chain.
+	Channel       string    `json:"channel"`
+	RemoteChannel string    `json:"remote_channel"`
+	Ordered       []Ordered `json:"ordered"`
+}
+
+// Ordered is an open, ordered interchain-accounts channel. It carries packets one way, from
+// the chain that controls the account. Its owner there is Owner(seed, link).
+type Ordered struct {
+	Inbound    bool   `json:"inbound"`    // the linked chain is the controller
+	Connection string `json:"connection"` // its id on the controller
+}
+
+// Burst multiplies the rate by Times for the last For of each Every. Its zero value is no burst.
+type Burst struct {
+	Times float64       `json:"times"`
+	For   time.Duration `json:"for"`
+	Every time.Duration `json:"every"`
+}

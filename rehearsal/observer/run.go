@@ -1,0 +1,9 @@
+package observer
+
+import (
+	"context"
+	"errors"
+)
+
+// Run runs until ctx ends.
+func Run(context.Context, Config) error { return errors.ErrUnsupported }
