@@ -1,0 +1,141 @@
+package record
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+)
+
+const manifestFile = "manifest.json"
+
+// The outcomes of a run.
+const (
+	Switched = "switched" // every leg of the route was handed over
+	Waiting  = "waiting"  // the old set carries on
+	Stalled  = "stalled"  // no blocks, and no fork
+)
+
+// The sources of a new set.
+const (
+	SourceHub     = "hub"
+	SourceStaking = "staking"
+	SourceList    = "list"
+)
+
+// A Manifest is what was set up. What then happened is in the entries.
+type Manifest struct {
+	Name   string `json:"name"`
+	Seed   int64  `json:"seed"`
+	Expect string `json:"expect"` // the expected outcome
+
+	Chain  Chain   `json:"chain"` // the one that changes hands
+	Hub    Chain   `json:"hub"`
+	Linked []Chain `json:"linked"`
+
+	Route    []Leg          `json:"route"`
+	Nodes    []Node         `json:"nodes"`
+	Relayers []Relayer      `json:"relayers"`
+	Watchers []string       `json:"watchers"`
+	Faults   []PlannedFault `json:"faults"`
+
+	BlockTime   time.Duration `json:"block_time"`
+	KeepBlocks  int64         `json:"keep_blocks"`
+	StateBytes  int64         `json:"state_bytes"`
+	StateLeaves int64         `json:"state_leaves"`
+	Machines    int           `json:"machines"`
+	Processes   int           `json:"processes"`
+}
+
+// A Chain is where the audit's trust in a chain starts. Its genesis file is kept by [WriteGenesis].
+type Chain struct {
+	ID         string      `json:"id"`
+	Denom      string      `json:"denom"`
+	Validators []Validator `json:"validators"` // the set of its first block
+}
+
+// A Leg is one handoff of the route.
+type Leg struct {
+	Source     string      `json:"source"`
+	ConsumerID string      `json:"consumer_id,omitempty"` // for the hub: the consumer that the plan names
+	List       []Validator `json:"list,omitempty"`        // for a list: the one put to governance
+}
+
+// A Node is a node of any chain.
+type Node struct {
+	Name   string `json:"name"`
+	Chain  string `json:"chain"`
+	Old    bool   `json:"old,omitempty"`     // it is in the first set only, or joins and leaves with those that are
+	PubKey []byte `json:"pub_key,omitempty"` // its consensus key
+}
+
+// A Relayer is a relayer or a courier.
+type Relayer struct {
+	Name    string   `json:"name"`
+	Courier bool     `json:"courier,omitempty"`
+	Style   string   `json:"style,omitempty"`
+	Chains  []string `json:"chains"`           // the counterparties that it serves
+	Behind  int64    `json:"behind,omitempty"` // it sleeps until this many blocks after the last L
+}
+
+// A PlannedFault is a fault as the scenario wrote it.
+type PlannedFault struct {
+	At     string        `json:"at"`
+	Do     string        `json:"do"`
+	Who    string        `json:"who,omitempty"`
+	For    time.Duration `json:"for,omitempty"`
+	Amount string        `json:"amount,omitempty"`
+}
+
+// Chains lists every chain: the one that changes hands, the hub, and then the linked ones.
+func (m *Manifest) Chains() []Chain {
+	return append([]Chain{m.Chain, m.Hub}, m.Linked...)
+}
+
+// WriteManifest saves m in the record at dir. It may be called again as more becomes known.
+func WriteManifest(dir string, m *Manifest) error {
+	bz, err := json.MarshalIndent(m, "", "  ")
+	if err != nil {
+		return fmt.Errorf("encoding the manifest: %w", err)
+	}
+	return replaceFile(filepath.Join(dir, manifestFile), bz)
+}
+
+// ReadManifest reads the manifest of the record at dir.
+func ReadManifest(dir string) (*Manifest, error) {
+	bz, err := os.ReadFile(filepath.Join(dir, manifestFile))
+	if err != nil {
+		return nil, err
+	}
+	var m Manifest
+	if err := json.Unmarshal(bz, &m); err != nil {
+		return nil, fmt.Errorf("reading %s: %w", manifestFile, err)
+	}
+	return &m, nil
+}
+
+// WriteGenesis keeps a chain's genesis.json in the record at dir.
+func WriteGenesis(dir, chainID string, genesis []byte) error {
+	return replaceFile(genesisPath(dir, chainID), genesis)
+}
+
+// ReadGenesis returns a chain's genesis.json from the record at dir.
+func ReadGenesis(dir, chainID string) ([]byte, error) {
+	return os.ReadFile(genesisPath(dir, chainID))
+}
+
+func genesisPath(dir, chainID string) string {
+	return filepath.Join(dir, "genesis", filepath.Base(chainID)+".json")
+}
+
+// replaceFile writes a file so that a reader never sees half of it.
+func replaceFile(path string, content []byte) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o750); err != nil {
+		return err
+	}
+	if err := os.WriteFile(path+".new", content, 0o600); err != nil {
+		return err
+	}
+	return os.Rename(path+".new", path)
+}
