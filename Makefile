@@ -1,0 +1,38 @@
+# Nothing here needs root. Binaries go into bin/, and tools into .tools/.
+
+GOLANGCI_LINT_VERSION := v2.15.0
+GOLANGCI_LINT ?= .tools/golangci-lint
+
+.PHONY: build demo test unit e2e lint clean
+
+# Go decides for itself which of our own binaries are stale.
+build: bin/interchain-security-pd
+	go build -o bin/ $(wildcard ./cmd/changeover ./larkspur/cmd/larkspurd ./rehearsal/rogue/larkspurd-rogue)
+	go build -o bin/linkd ./stock/link
+
+# The hub is ICS's provider, unmodified and on its own pins.
+bin/interchain-security-pd: stock/hub/go.mod stock/hub/go.sum
+	go build -C stock/hub -o ../../bin/ tool
+	@touch $@
+
+demo: build
+	rm -rf out/demo
+	bin/changeover rehearse scenarios/demo.toml --out out/demo
+
+test: unit e2e
+
+unit:
+	go test ./...
+
+# One network at a time, so that a laptop copes.
+e2e: build
+	go test -tags e2e -count=1 -p 1 -parallel 1 -timeout 60m ./e2e/...
+
+lint: $(GOLANGCI_LINT)
+	$(GOLANGCI_LINT) run --build-tags e2e ./...
+
+.tools/golangci-lint:
+	GOBIN=$(CURDIR)/.tools go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
+
+clean:
+	rm -rf bin out

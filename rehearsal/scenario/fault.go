@@ -1,0 +1,141 @@
+package scenario
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+)
+
+// Fault is something that goes wrong on purpose.
+type Fault struct {
+	At     Trigger
+	Do     Verb
+	Who    Selector      // the zero value for Cancel
+	For    time.Duration // then undone; 0 means for good
+	Amount Amount
+}
+
+// Verb is what a fault does.
+type Verb string
+
+// The verbs.
+const (
+	Kill       Verb = "kill"
+	Leave      Verb = "leave"
+	Pause      Verb = "pause"
+	Wipe       Verb = "wipe"
+	Rollback   Verb = "rollback"
+	Corrupt    Verb = "corrupt"
+	Partition  Verb = "partition"
+	Slow       Verb = "slow"
+	Throttle   Verb = "throttle"
+	Lie        Verb = "lie"
+	Equivocate Verb = "equivocate"
+	Skew       Verb = "skew"
+	Reorder    Verb = "reorder"
+	Duplicate  Verb = "duplicate"
+	Drop       Verb = "drop"
+	Churn      Verb = "churn"
+	Cancel     Verb = "cancel"
+)
+
+// Verbs lists every verb.
+var Verbs = []Verb{
+	Kill, Leave, Pause, Wipe, Rollback, Corrupt, Partition, Slow, Throttle,
+	Lie, Equivocate, Skew, Reorder, Duplicate, Drop, Churn, Cancel,
+}
+
+// Amount is how much of a fault there is. The verb says which field is set.
+type Amount struct {
+	Duration       time.Duration // Slow, and Skew, for which it may be negative
+	BytesPerSecond int64         // Throttle
+	Percent        float64       // Churn: of the hub's power
+}
+
+func (f Fault) String() string {
+	s := strings.TrimSpace(fmt.Sprintf("%s %s", f.Do, f.Who)) + " at " + f.At.String()
+	if f.For > 0 {
+		s += " for " + f.For.String()
+	}
+	return s
+}
+
+func readFault(t *table) Fault {
+	f := Fault{
+		At: get(t, "at", Trigger{Event: Handoff, Blocks: -2}, text(ParseTrigger)),
+		Do: get(t, "do", Kill, oneOf(Verbs...)),
+	}
+	f.Who = readWho(t, f.Do)
+	f.For = get(t, "for", 0, undoAfter)
+	f.Amount = readAmount(t, f.Do)
+	return f
+}
+
+// undoAfter keeps "0s", which is undone at once, apart from an absent key.
+func undoAfter(raw any) (time.Duration, error) {
+	d, err := asDuration(raw)
+	return max(d, time.Nanosecond), err
+}
+
+func readWho(t *table, do Verb) Selector {
+	switch do {
+	case Cancel:
+		return get(t, "who", Selector{}, func(any) (Selector, error) { return Selector{}, errors.New("cancel takes no who") })
+	case Churn:
+		return get(t, "who", Selector{Group: HubNodes, Pick: All}, text(ParseSelector))
+	}
+	who := get(t, "who", Selector{Group: OldNodes, Pick: Share, Percent: 30}, text(ParseSelector))
+	carriesMessages := who.Group == Relayers || who.Group == CourierProcesses
+	if (do == Reorder || do == Duplicate || do == Drop) && !carriesMessages {
+		t.refuse("who", fmt.Errorf("only a relayer or a courier can %s, not %q", do, who))
+	}
+	return who
+}
+
+func readAmount(t *table, do Verb) Amount {
+	const defaultDuration = 200 * time.Millisecond
+	switch do {
+	case Slow:
+		return Amount{Duration: get(t, "amount", defaultDuration, asDuration)}
+	case Skew:
+		return Amount{Duration: get(t, "amount", defaultDuration, text(parseOffset))}
+	case Throttle:
+		return Amount{BytesPerSecond: get(t, "amount", 20_000_000, text(parseBandwidth))}
+	case Churn:
+		return Amount{Percent: get(t, "amount", 10, asShare)}
+	default:
+		// The other verbs have no use for it, but the key is one of every fault's.
+		return get(t, "amount", Amount{}, func(any) (Amount, error) { return Amount{}, nil })
+	}
+}
+
+func parseOffset(s string) (time.Duration, error) {
+	size, negative := strings.CutPrefix(s, "-")
+	d, err := parseDuration(strings.TrimPrefix(size, "+"))
+	if negative {
+		d = -d
+	}
+	return d, err
+}
+
+func parseBandwidth(s string) (int64, error) {
+	size, found := strings.CutSuffix(s, "/s")
+	n, err := parseBytes(size)
+	if !found || err != nil || n == 0 {
+		return 0, fmt.Errorf(`want a bandwidth such as "20MB/s", got %q`, s)
+	}
+	return n, nil
+}
+
+// asShare reads "10%" or 0.1, and gives a percentage.
+func asShare(raw any) (float64, error) {
+	if s, ok := raw.(string); ok {
+		if share, ok := parseNumber(s, 1); ok {
+			return 100 * share, nil
+		}
+		return parsePercent(s)
+	}
+	share, err := numberBetween(0, 1)(raw)
+	return 100 * share, err
+}

@@ -1,0 +1,158 @@
+package scenario
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+)
+
+// Parse reads a scenario from TOML text. It reports every mistake it finds,
+// not only the first.
+func Parse(text string) (Scenario, error) {
+	var values map[string]any
+	if err := toml.Unmarshal([]byte(text), &values); err != nil {
+		if syntax, ok := errors.AsType[*toml.DecodeError](err); ok {
+			line, _ := syntax.Position()
+			return Scenario{}, fmt.Errorf("line %d: %w\n%s", line, err, syntax.String())
+		}
+		return Scenario{}, err
+	}
+
+	file := newTable(values)
+	s := Scenario{
+		Source:   text,
+		Name:     get(file, "name", "demo", asString),
+		Seed:     get(file, "seed", 1, asInt64),
+		Limit:    get(file, "limit", 0, positiveDuration),
+		Chain:    readChain(file.table("chain")),
+		Hub:      readHub(file.table("hub")),
+		Plan:     readPlan(file.table("plan")),
+		Links:    readLinks(file.table("links")),
+		Couriers: readCouriers(file.table("couriers")),
+		Relayers: readRelayers(file),
+		Load:     readLoad(file.table("load")),
+		Expect:   get(file.table("expect"), "outcome", Switched, oneOf(Switched, Waiting, Stalled)),
+	}
+	for _, t := range file.tables("faults") {
+		s.Faults = append(s.Faults, readFault(t))
+	}
+	if err := file.finish(); err != nil {
+		return Scenario{}, err
+	}
+	if err := s.check(); err != nil {
+		return Scenario{}, err
+	}
+	if s.Limit == 0 {
+		s.Limit = s.defaultLimit()
+	}
+	return s, nil
+}
+
+func readChain(t *table) Chain {
+	powers := readPowers(t, 4)
+	return Chain{
+		Validators: len(powers),
+		Powers:     powers,
+		Accounts:   get(t, "accounts", 10_000, intBetween(2, 1<<31-1)),
+		StateBytes: get(t, "state", 20_000_000, asBytes),
+		BlockTime:  get(t, "block_time", time.Second, positiveDuration),
+		KeepBlocks: int64(get(t, "keep_blocks", 100, intBetween(0, 1<<31-1))),
+		StockNodes: get(t, "stock_nodes", 0, asCount),
+		Archive:    get(t, "archive", true, asBool),
+	}
+}
+
+func readHub(t *table) Hub {
+	powers := readPowers(t, 5)
+	return Hub{
+		Validators: len(powers),
+		Powers:     powers,
+		Shared:     get(t, "shared", 0, asCount),
+		Churn:      get(t, "churn", 20*time.Second, asDuration),
+	}
+}
+
+func readPlan(t *table) Plan {
+	return Plan{
+		Route:    get(t, "route", []Source{FromHub}, listOf(oneOf(FromHub, FromStaking, FromList))),
+		Patience: get(t, "patience", 2*time.Minute, asDuration),
+	}
+}
+
+func readLinks(t *table) Links {
+	chains := get(t, "chains", 2, asCount)
+	return Links{
+		Chains:         chains,
+		Validators:     get(t, "validators", 1, intBetween(1, maxCount)),
+		Ordered:        get(t, "ordered", min(1, chains), asCount),
+		PacketTimeout:  get(t, "packet_timeout", Range{2 * time.Minute, 2 * time.Minute}, text(parseRange)),
+		TrustingPeriod: get(t, "trusting_period", 14*day, positiveDuration),
+		TrustLevel:     get(t, "trust_level", Fraction{1, 3}, text(parseTrustLevel)),
+		Watchers:       get(t, "watchers", 0, asCount),
+	}
+}
+
+func readCouriers(t *table) Couriers {
+	return Couriers{
+		Count: get(t, "count", 2, asCount),
+		Links: get(t, "links", true, asBool),
+	}
+}
+
+func readRelayers(file *table) []RelayerGroup {
+	tables := file.tables("relayers")
+	if !file.has("relayers") {
+		tables = []*table{newTable(nil)}
+	}
+	var groups []RelayerGroup
+	for _, t := range tables {
+		groups = append(groups, RelayerGroup{
+			Count:  get(t, "count", 2, asCount),
+			Style:  get(t, "style", Skip, oneOf(Bisect, Skip, Hermes)),
+			Links:  get(t, "links", 1, asCount),
+			Behind: int64(get(t, "behind", 0, intBetween(0, 1<<31-1))),
+		})
+	}
+	return groups
+}
+
+func readLoad(t *table) Load {
+	load := Load{
+		Rate:       get(t, "rate", 50, numberBetween(0, 1e6)),
+		Skew:       get(t, "skew", 1.1, numberBetween(0, 100)),
+		CrossChain: get(t, "cross_chain", 0.1, numberBetween(0, 1)),
+		Cold:       get(t, "cold", 0.02, numberBetween(0, 1)),
+		Before:     get(t, "before", 15*time.Second, asDuration),
+		After:      get(t, "after", 30*time.Second, asDuration),
+	}
+	if burst := t.table("burst"); t.has("burst") {
+		load.Burst = Burst{
+			Times: get(burst, "times", 2, numberBetween(0, 1000)),
+			For:   get(burst, "for", 10*time.Second, positiveDuration),
+			Every: get(burst, "every", 2*time.Minute, positiveDuration),
+		}
+	}
+	return load
+}
+
+// check finds what is wrong only in the light of another key.
+func (s Scenario) check() error {
+	var problems []error
+	refuse := func(wrong bool, format string, args ...any) {
+		if wrong {
+			problems = append(problems, fmt.Errorf(format, args...))
+		}
+	}
+	refuse(s.Hub.Shared > min(s.Chain.Validators, s.Hub.Validators),
+		"hub.shared: %d is more than the %d validators of the smaller set", s.Hub.Shared, min(s.Chain.Validators, s.Hub.Validators))
+	refuse(s.Links.Ordered > s.Links.Chains,
+		"links.ordered: %d is more than the %d linked chains", s.Links.Ordered, s.Links.Chains)
+	refuse(s.Load.Burst.For > s.Load.Burst.Every,
+		"load.burst: a burst of %s does not fit into every %s", s.Load.Burst.For, s.Load.Burst.Every)
+	refuse(len(s.Plan.Route) == 0, "plan.route: names no handoff")
+	refuse(len(s.Plan.Route) > 1 || len(s.Plan.Route) == 1 && s.Plan.Route[0] != FromHub,
+		`plan.route: %q is not yet supported; only ["hub"] is`, s.Plan.Route)
+	return errors.Join(problems...)
+}

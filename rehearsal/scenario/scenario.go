@@ -1,0 +1,180 @@
+// Package scenario reads the TOML file that describes a rehearsal.
+//
+// A Scenario that Parse returns is complete and valid: defaults are filled
+// in, and triggers, selectors and amounts are typed values, so that nothing
+// downstream parses text or meets bad input.
+package scenario
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"time"
+)
+
+// Scenario is one rehearsal: a network, its load, and what goes wrong.
+type Scenario struct {
+	Name     string
+	Seed     int64
+	Limit    time.Duration // the run fails if it isn't over by then
+	Chain    Chain
+	Hub      Hub
+	Plan     Plan
+	Links    Links
+	Couriers Couriers
+	Relayers []RelayerGroup
+	Load     Load
+	Faults   []Fault
+	Expect   Outcome
+
+	// Source is the text that the scenario was read from.
+	Source string
+}
+
+// Chain is the chain that changes hands.
+type Chain struct {
+	Validators int
+	Powers     []int64 // one for each validator, largest first
+	Accounts   int
+	StateBytes int64
+	BlockTime  time.Duration
+	KeepBlocks int64 // 0 keeps all
+	StockNodes int
+	Archive    bool // false shows what breaks without the archive
+}
+
+// Hub is the chain whose validators take over.
+type Hub struct {
+	Validators int
+	Powers     []int64 // one for each validator, largest first
+	Shared     int
+	Churn      time.Duration // mean time between changes of its set; 0 for none
+}
+
+// Plan is what governance approves.
+type Plan struct {
+	Route    []Source
+	Patience time.Duration
+}
+
+// Source is where a handoff's new set comes from.
+type Source string
+
+// The sources of a set.
+const (
+	FromHub     Source = "hub"
+	FromStaking Source = "staking"
+	FromList    Source = "list"
+)
+
+// Links describes the linked chains. The link to the hub comes on top.
+type Links struct {
+	Chains         int
+	Validators     int
+	Ordered        int // the first so many also have an ordered channel
+	PacketTimeout  Range
+	TrustingPeriod time.Duration
+	TrustLevel     Fraction
+	Watchers       int
+}
+
+// Couriers describes the couriers.
+type Couriers struct {
+	Count int
+	Links bool // false: they serve the hub alone
+}
+
+// RelayerGroup is a number of like relayers.
+type RelayerGroup struct {
+	Count  int
+	Style  Style
+	Links  int   // chains that each serves; 0 for all
+	Behind int64 // sleeps from the plan's approval until so many blocks after the last L
+}
+
+// Style is how a relayer updates a light client.
+type Style string
+
+// The styles of relayer.
+const (
+	Bisect Style = "bisect"
+	Skip   Style = "skip"
+	Hermes Style = "hermes"
+)
+
+// Load is the traffic offered to the chain.
+type Load struct {
+	Rate       float64 // transactions a second
+	Skew       float64
+	CrossChain float64
+	Cold       float64
+	Burst      Burst
+	Before     time.Duration
+	After      time.Duration
+}
+
+// Burst multiplies the rate now and then. The zero value means no bursts.
+type Burst struct {
+	Times float64
+	For   time.Duration
+	Every time.Duration
+}
+
+// Outcome is how a rehearsal ends.
+type Outcome string
+
+// The outcomes.
+const (
+	Switched Outcome = "switched"
+	Waiting  Outcome = "waiting"
+	Stalled  Outcome = "stalled"
+)
+
+// Read parses the scenario in a file.
+func Read(path string) (Scenario, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return Scenario{}, err
+	}
+	s, err := Parse(string(text))
+	if err != nil {
+		return Scenario{}, fmt.Errorf("%s: %w", path, err)
+	}
+	return s, nil
+}
+
+// Behind is the most blocks that any relayer sleeps for after the last L.
+func (s Scenario) Behind() int64 {
+	var most int64
+	for _, group := range s.Relayers {
+		if group.Count > 0 {
+			most = max(most, group.Behind)
+		}
+	}
+	return most
+}
+
+// Uses reports whether any fault has one of the verbs.
+func (s Scenario) Uses(verbs ...Verb) bool {
+	return slices.ContainsFunc(s.Faults, func(f Fault) bool { return slices.Contains(verbs, f.Do) })
+}
+
+// defaultLimit is generous: it exists to end a run that hangs, and a slow
+// machine is no reason to fail one.
+func (s Scenario) defaultLimit() time.Duration {
+	const (
+		setUpAndDrain  = 8 * time.Minute
+		bytesPerSecond = 500_000                // generating the state and then fetching it, on stock IAVL
+		blockOverhead  = 100 * time.Millisecond // what a busy machine adds to each block
+	)
+	blocks := func(n int64) time.Duration { return time.Duration(n) * (2*s.Chain.BlockTime + blockOverhead) }
+
+	limit := setUpAndDrain + s.Load.Before + s.Load.After + blocks(s.Behind())
+	limit += time.Duration(len(s.Plan.Route)) * (s.Plan.Patience + blocks(100))
+	limit += time.Duration(s.Chain.StateBytes/bytesPerSecond) * time.Second
+	limit += time.Duration(s.Links.Chains) * 2 * time.Second
+	for _, f := range s.Faults {
+		limit += f.At.Delay + blocks(max(f.At.Blocks, 0)) + f.For
+	}
+	return limit
+}
