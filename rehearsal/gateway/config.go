@@ -3,15 +3,16 @@
 //
 // Clients expect one node's view of a chain: a height that they were just told of can be
 // queried, and a transaction follows the one sent before it. So the gateway does not balance.
-// It stays with one node for as long as that node keeps up, and moves only to a node that has
-// reached every height reported so far.
+// It stays with one node for as long as that node keeps up, and after a move it gives the next
+// node a moment to reach every height reported so far.
 package gateway
 
 // NodeHeader names, in every reply, the node that gave it. A client may send it back, like a
-// session cookie, to ask for that node; it gets another if that one is not fit to answer.
+// session cookie, to ask for that node and no other. It gets status 503 if that one is not fit.
 const NodeHeader = "X-Node"
 
-// AvoidHeader asks for any fit node but the one named. Successive requests get each in turn.
+// AvoidHeader asks for a fit node other than the one named, a validator if there is one.
+// Successive requests get each in turn.
 const AvoidHeader = "X-Avoid-Node"
 
 // Config describes the gateway of one chain.

@@ -3,7 +3,72 @@ package gateway
 import (
 	"context"
 	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
-// Run runs until ctx ends.
-func Run(context.Context, Config) error { return errors.ErrUnsupported }
+const (
+	// maxNodeConnections bounds the RPC requests in flight to one node; more wait their turn.
+	maxNodeConnections = 512
+	// idleTimeout is below the 10 s after which a CometBFT node drops an idle connection, so
+	// that a request never races with that.
+	idleTimeout   = 5 * time.Second
+	headerTimeout = 10 * time.Second
+)
+
+type gateway struct {
+	chainID   string
+	pool      *pool
+	rpc, grpc *forwarder
+}
+
+// Run serves the chain's addresses until ctx ends.
+func Run(ctx context.Context, cfg Config) error {
+	if len(cfg.Nodes) == 0 {
+		return fmt.Errorf("the gateway of %s has no nodes", cfg.ChainID)
+	}
+	var http1, http2 http.Protocols
+	http1.SetHTTP1(true)
+	http2.SetUnencryptedHTTP2(true)
+	g := &gateway{chainID: cfg.ChainID, pool: newPool(cfg.Nodes)}
+	g.rpc = &forwarder{g.pool, newTransport(&http1), func(n Node) string { return n.RPC }}
+	g.grpc = &forwarder{g.pool, newTransport(&http2), func(n Node) string { return n.GRPC }}
+
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return serve(ctx, cfg.ListenRPC, &http1, g.rpc) })
+	group.Go(func() error { return serve(ctx, cfg.ListenGRPC, &http2, g.grpc) })
+	group.Go(func() error { g.crossCheck(ctx); return nil })
+	for node := range cfg.Nodes {
+		group.Go(func() error { g.probe(ctx, node); return nil })
+	}
+	return group.Wait()
+}
+
+func newTransport(protocols *http.Protocols) *http.Transport {
+	return &http.Transport{
+		Protocols:           protocols,
+		MaxConnsPerHost:     maxNodeConnections,
+		MaxIdleConnsPerHost: maxNodeConnections,
+		IdleConnTimeout:     idleTimeout,
+		DisableCompression:  true,
+	}
+}
+
+func serve(ctx context.Context, address string, protocols *http.Protocols, handler http.Handler) error {
+	server := &http.Server{
+		Addr:              address,
+		Handler:           handler,
+		Protocols:         protocols,
+		ReadHeaderTimeout: headerTimeout,
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+	}
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	if err := server.ListenAndServe(); !errors.Is(err, http.ErrServerClosed) {
+		return fmt.Errorf("serve %s: %w", address, err)
+	}
+	return nil
+}

@@ -1,0 +1,161 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"maps"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"time"
+)
+
+const (
+	maxRequestBytes = 16 << 20
+	maxReplyBytes   = 256 << 20
+	// requestTimeout is above what a node allows broadcast_tx_commit.
+	requestTimeout = 30 * time.Second
+	// outageTimeout is how long a request waits for there to be any fit node.
+	outageTimeout = 3 * time.Second
+	retryInterval = 20 * time.Millisecond
+	// maxHistoryTries bounds how many nodes are asked for something that the first has pruned.
+	maxHistoryTries = 4
+)
+
+// forwarder serves one protocol, RPC or gRPC, from the pool's nodes.
+type forwarder struct {
+	pool      *pool
+	transport http.RoundTripper
+	address   func(Node) string
+}
+
+func (f *forwarder) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if r.Header.Get("Upgrade") != "" || strings.HasSuffix(r.URL.Path, "/ServerReflectionInfo") {
+		f.stream(w, r)
+		return
+	}
+	body, err := readAtMost(r.Body, maxRequestBytes)
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), requestTimeout)
+	defer cancel()
+	if answer := f.answer(r.WithContext(ctx), body); answer != nil {
+		answer.write(w)
+	} else {
+		unavailable(w)
+	}
+}
+
+// answer asks nodes until one gives a reply worth passing on. It returns nil if none replies.
+func (f *forwarder) answer(r *http.Request, body []byte) *reply {
+	var lacking []int // nodes without the history asked for
+	var first *reply  // what the first of them said
+	pinned := r.Header.Get(NodeHeader) != ""
+	for began := time.Now(); r.Context().Err() == nil; {
+		node, ok := f.pool.choose(r.Header, lacking)
+		if !ok {
+			if pinned || first != nil || time.Since(began) > outageTimeout {
+				break
+			}
+			sleep(r.Context(), retryInterval)
+			continue
+		}
+		answer, err := f.ask(node, r, body)
+		switch {
+		case err != nil:
+			if pinned || !sleep(r.Context(), retryInterval) {
+				return first
+			}
+		case !pinned && f.goesBackwards(answer) && f.pool.settling():
+			sleep(r.Context(), retryInterval)
+		case answer.lacksHistory() && len(lacking) < maxHistoryTries-1:
+			if lacking = append(lacking, node.index); first == nil {
+				first = answer
+			}
+		default:
+			return answer
+		}
+	}
+	return first
+}
+
+// goesBackwards reports whether a reply may come from a node that is behind its predecessor.
+func (f *forwarder) goesBackwards(answer *reply) bool {
+	if tip, ok := answer.tip(); ok {
+		return f.pool.regresses(tip)
+	}
+	return answer.tooEarly()
+}
+
+// ask sends the request to one node and reads its whole reply, so that a node dying half way
+// through is no different from one that was already dead.
+func (f *forwarder) ask(node backend, r *http.Request, body []byte) (*reply, error) {
+	ctx, cancel := context.WithCancel(r.Context())
+	defer cancel()
+	defer context.AfterFunc(node.term, cancel)()
+
+	request, err := http.NewRequestWithContext(ctx, r.Method, "http://"+f.address(node.Node)+r.URL.RequestURI(), bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	request.Header = r.Header.Clone()
+	request.Header.Del("Connection")
+	response, err := f.transport.RoundTrip(request)
+	if err != nil {
+		if ctx.Err() == nil {
+			f.pool.report(node.index, health{})
+		}
+		return nil, err
+	}
+	defer response.Body.Close()
+	answer := &reply{node: node.Name, status: response.StatusCode, header: response.Header}
+	answer.body, err = readAtMost(response.Body, maxReplyBytes)
+	answer.trailer = response.Trailer
+	return answer, err
+}
+
+// stream ties a websocket or gRPC stream to one node, and ends it when that node falls out of
+// service. Moving a subscription quietly would hide from the client that it has missed events.
+func (f *forwarder) stream(w http.ResponseWriter, r *http.Request) {
+	node, ok := f.pool.choose(r.Header, nil)
+	if !ok {
+		unavailable(w)
+		return
+	}
+	ctx, cancel := context.WithCancel(r.Context())
+	defer cancel()
+	defer context.AfterFunc(node.term, cancel)()
+	proxy := httputil.ReverseProxy{
+		Transport:     f.transport,
+		FlushInterval: -1,
+		Rewrite: func(out *httputil.ProxyRequest) {
+			out.SetURL(&url.URL{Scheme: "http", Host: f.address(node.Node)})
+		},
+		ModifyResponse: func(response *http.Response) error {
+			response.Header.Set(NodeHeader, node.Name)
+			return nil
+		},
+	}
+	proxy.ServeHTTP(w, r.WithContext(ctx))
+}
+
+// unavailable is understood by gRPC clients too, as the code of that name.
+func unavailable(w http.ResponseWriter) {
+	http.Error(w, "no live, caught-up node", http.StatusServiceUnavailable)
+}
+
+func (a *reply) write(w http.ResponseWriter) {
+	maps.Copy(w.Header(), a.header)
+	w.Header().Del("Connection")
+	w.Header().Set(NodeHeader, a.node)
+	w.WriteHeader(a.status)
+	if len(a.body) > 0 {
+		_, _ = w.Write(a.body)
+	}
+	for name, values := range a.trailer {
+		w.Header()[http.TrailerPrefix+name] = values
+	}
+}

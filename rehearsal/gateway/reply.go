@@ -1,0 +1,50 @@
+package gateway
+
+import (
+	"net/http"
+	"regexp"
+	"strconv"
+)
+
+// inspectedBytes covers a status and any error; longer replies are data that a node did have.
+const inspectedBytes = 2048
+
+// CometBFT and the SDK give these conditions no codes of their own, only words.
+var (
+	tipPattern      = regexp.MustCompile(`"latest_block_height": ?"(\d+)"`)
+	tooEarlyPattern = regexp.MustCompile(`must be less than or equal to the current blockchain height|height in the future`)
+	lackingPattern  = regexp.MustCompile(`is not available, lowest height|could not find (?:validator set|results|consensus params) for height|failed to load state at height`)
+)
+
+// reply is a node's whole answer to one request.
+type reply struct {
+	node            string
+	status          int
+	header, trailer http.Header
+	body            []byte
+}
+
+// tip returns the height that a status reply reports.
+func (a *reply) tip() (int64, bool) {
+	if len(a.body) > inspectedBytes {
+		return 0, false
+	}
+	match := tipPattern.FindSubmatch(a.body)
+	if match == nil {
+		return 0, false
+	}
+	height, err := strconv.ParseInt(string(match[1]), 10, 64)
+	return height, err == nil
+}
+
+// tooEarly reports whether the node has yet to reach the height that it was asked about.
+func (a *reply) tooEarly() bool { return a.says(tooEarlyPattern) }
+
+// lacksHistory reports whether the node has pruned that height, or joined after it.
+func (a *reply) lacksHistory() bool { return a.says(lackingPattern) }
+
+func (a *reply) says(pattern *regexp.Regexp) bool {
+	const grpcMessage = "Grpc-Message"
+	return len(a.body) <= inspectedBytes && pattern.Match(a.body) ||
+		pattern.MatchString(a.header.Get(grpcMessage)+a.trailer.Get(grpcMessage))
+}
