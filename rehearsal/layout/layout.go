@@ -1,0 +1,179 @@
+// Package layout works out every process of a rehearsal: its name, role, keys,
+// host, addresses and peers.
+//
+// It is a pure function of the scenario and the hosts, so that each of many
+// machines can find its own share without a word to the others.
+package layout
+
+import (
+	"fmt"
+	"net"
+	"slices"
+	"strconv"
+
+	"changeover/rehearsal/scenario"
+)
+
+// The chains' identifiers and denominations.
+const (
+	ChainID    = "larkspur-1"
+	ChainDenom = "ulark"
+	HubID      = "meridian-1"
+	HubDenom   = "umer"
+	LinkDenom  = "stake"
+)
+
+// LinkID is the chain id of a linked chain, counted from 0.
+func LinkID(link int) string { return fmt.Sprintf("link%d-1", link) }
+
+// Host is a machine. Its processes listen on consecutive ports from FirstPort.
+type Host struct {
+	Name      string
+	Address   string
+	FirstPort int
+}
+
+// Layout is a whole network.
+type Layout struct {
+	Seed      int64
+	Chain     Chain // the one that changes hands
+	Hub       Chain
+	Links     []Chain
+	Processes []*Process
+	Routes    []Route
+
+	hosts []Host
+	ports map[string]int // how many each host uses
+}
+
+// Chain is a chain and the processes that serve it.
+type Chain struct {
+	ID      string
+	Denom   string
+	Nodes   []*Process // old before new, and within each the largest first
+	Gateway *Process
+}
+
+// New lays a scenario out, dealing its processes to the hosts in turn. There
+// must be at least one.
+func New(s scenario.Scenario, hosts ...Host) *Layout {
+	l := &Layout{Seed: s.Seed, hosts: hosts, ports: map[string]int{}}
+	l.addChain(s)
+	l.Hub = l.addStockChain(HubID, HubDenom, HubNode, "hub", s.Hub.Powers)
+	for i := range s.Links.Chains {
+		powers := slices.Repeat([]int64{linkPower}, s.Links.Validators)
+		l.Links = append(l.Links, l.addStockChain(LinkID(i), LinkDenom, LinkNode, fmt.Sprintf("link%d-", i), powers))
+	}
+	l.addRelayers(s)
+	l.addCouriers(s)
+	for i := range s.Links.Watchers {
+		l.add(&Process{Name: name("watcher", i), Role: Watcher, Index: i})
+	}
+	for i := range 1 + int(s.Load.Rate/ratePerLoadClient) {
+		l.add(&Process{Name: name("load", i), Role: Load, Index: i})
+	}
+	l.add(&Process{Name: "observer", Role: Observer})
+	return l
+}
+
+const (
+	linkPower         = 100
+	ratePerLoadClient = 500
+)
+
+// Chains lists the chain that changes hands, the hub, and then the linked chains.
+func (l *Layout) Chains() []Chain { return append([]Chain{l.Chain, l.Hub}, l.Links...) }
+
+// Role lists the processes that have any of the roles, in the layout's order.
+func (l *Layout) Role(roles ...Role) []*Process {
+	var found []*Process
+	for _, p := range l.Processes {
+		if slices.Contains(roles, p.Role) {
+			found = append(found, p)
+		}
+	}
+	return found
+}
+
+// Process finds a process by name, or returns nil.
+func (l *Layout) Process(name string) *Process {
+	if i := slices.IndexFunc(l.Processes, func(p *Process) bool { return p.Name == name }); i >= 0 {
+		return l.Processes[i]
+	}
+	return nil
+}
+
+// Ports is how many ports a host needs.
+func (l *Layout) Ports(host string) int { return l.ports[host] }
+
+// addChain adds the old and the new nodes. The smallest of each set share a
+// node, which counts as new.
+func (l *Layout) addChain(s scenario.Scenario) {
+	l.Chain = Chain{ID: ChainID, Denom: ChainDenom}
+	oldOnly, newOnly := s.Chain.Validators-s.Hub.Shared, s.Hub.Validators-s.Hub.Shared
+	for i, power := range s.Chain.Powers[:oldOnly] {
+		l.addNode(&l.Chain, &Process{Name: name("old", i), Role: OldNode, Index: i, Power: power, GenesisPower: power})
+	}
+	for i := range s.Chain.StockNodes {
+		l.addNode(&l.Chain, &Process{Name: name("stock", i), Role: OldNode, Index: oldOnly + i})
+	}
+	for i, power := range s.Hub.Powers {
+		node := &Process{Name: name("new", i), Role: NewNode, Index: i, Power: power}
+		if i >= newOnly {
+			node.GenesisPower = s.Chain.Powers[oldOnly+i-newOnly]
+		}
+		l.addNode(&l.Chain, node)
+	}
+
+	founders := slices.DeleteFunc(slices.Clone(l.Chain.Nodes), (*Process).Joins)
+	l.mesh(founders)
+	l.mesh(l.Role(NewNode))
+	l.bridge(l.Role(NewNode), founders)
+	l.addGateway(&l.Chain)
+	for _, node := range l.Chain.Nodes {
+		l.route(node, l.Chain.Gateway, l.Chain.Gateway.RPC) // for the light client that checks a snapshot
+	}
+}
+
+func (l *Layout) addStockChain(id, denom string, role Role, prefix string, powers []int64) Chain {
+	chain := Chain{ID: id, Denom: denom}
+	for i, power := range powers {
+		l.addNode(&chain, &Process{Name: name(prefix, i), Role: role, Index: i, Power: power, GenesisPower: power})
+	}
+	l.mesh(chain.Nodes)
+	l.addGateway(&chain)
+	return chain
+}
+
+func (l *Layout) addNode(chain *Chain, node *Process) {
+	node.Chain = chain.ID
+	l.add(node)
+	node.P2P, node.RPC, node.GRPC = l.listen(node.Host), l.listen(node.Host), l.listen(node.Host)
+	chain.Nodes = append(chain.Nodes, node)
+}
+
+func (l *Layout) addGateway(chain *Chain) {
+	gateway := l.add(&Process{Name: "gateway-" + chain.ID, Role: Gateway, Chain: chain.ID})
+	gateway.RPC, gateway.GRPC = l.listen(gateway.Host), l.listen(gateway.Host)
+	for _, node := range chain.Nodes {
+		l.route(gateway, node, node.RPC)
+		l.route(gateway, node, node.GRPC)
+	}
+	chain.Gateway = gateway
+}
+
+func (l *Layout) add(p *Process) *Process {
+	p.seed = l.Seed
+	p.Host = l.hosts[len(l.Processes)%len(l.hosts)]
+	l.Processes = append(l.Processes, p)
+	return p
+}
+
+// listen takes a host's next port.
+func (l *Layout) listen(host Host) string {
+	port := host.FirstPort + l.ports[host.Name]
+	l.ports[host.Name]++
+	return net.JoinHostPort(host.Address, strconv.Itoa(port))
+}
+
+func name(prefix string, index int) string { return prefix + strconv.Itoa(index) }

@@ -1,0 +1,57 @@
+package layout
+
+import "changeover/rehearsal/scenario"
+
+// Role is what a process does. Those that faults can strike are spelled as
+// selectors spell them.
+type Role string
+
+// The roles.
+const (
+	OldNode  = Role(scenario.OldNodes) // an old validator, or an extra full node with no power
+	NewNode  = Role(scenario.NewNodes) // the hub validator with the same Index runs it
+	HubNode  = Role(scenario.HubNodes)
+	LinkNode = Role(scenario.LinkNodes)
+	Relayer  = Role(scenario.Relayers)
+	Courier  = Role(scenario.CourierProcesses)
+
+	Gateway  Role = "gateway"
+	Load     Role = "load"
+	Observer Role = "observer"
+	Watcher  Role = "watcher"
+)
+
+// Process is one process of the operating system.
+type Process struct {
+	Name  string
+	Role  Role
+	Index int // among those of its role on its chain
+	Host  Host
+
+	// Of nodes and gateways. Addresses are host:port.
+	Chain     string
+	RPC, GRPC string
+
+	// Of nodes.
+	P2P          string
+	Peers        []*Process
+	Power        int64 // at the start, in the set that its role names: for a new node, on the hub
+	GenesisPower int64 // in its own chain's first set: for a new node, zero unless it is shared
+
+	// Of relayers and couriers.
+	Links []int                 // the linked chains that it serves
+	Group scenario.RelayerGroup // zero for a courier
+
+	seed    int64
+	proxies map[string]string // by target
+}
+
+// IsNode reports whether the process is a node of some chain.
+func (p *Process) IsNode() bool { return p.P2P != "" }
+
+// Joins reports whether the process is a node that starts, empty, when the plan is approved.
+func (p *Process) Joins() bool { return p.Role == NewNode && p.GenesisPower == 0 }
+
+// Via is the address at which the process must dial a target, so that faults
+// can come between them.
+func (p *Process) Via(target string) string { return p.proxies[target] }
