@@ -1,0 +1,126 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cometbft/cometbft/mempool"
+	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
+	coretypes "github.com/cometbft/cometbft/rpc/core/types"
+	cmttypes "github.com/cometbft/cometbft/types"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
+)
+
+const (
+	rebroadcastEvery = 2 * time.Second
+	inclusionTimeout = time.Minute
+)
+
+// Submitter gets messages into one chain. [Account] is the real one.
+type Submitter interface {
+	// Address is the signer that the messages must name.
+	Address() string
+	// Submit sends the messages as one transaction and waits for its block. If the chain says no,
+	// the error is a [*Refusal]. After any other error the transaction may still take effect.
+	Submit(ctx context.Context, msgs ...sdk.Msg) (*Receipt, error)
+}
+
+// Receipt describes a transaction that is in a block and succeeded.
+type Receipt struct {
+	Hash   []byte
+	Height int64
+	Events []abci.Event
+}
+
+// Attribute is the value of key in the first event of the given type.
+func (r *Receipt) Attribute(eventType, key string) (string, error) {
+	for _, event := range r.Events {
+		if event.Type != eventType {
+			continue
+		}
+		if value, ok := attributes(event)[key]; ok {
+			return value, nil
+		}
+	}
+	return "", fmt.Errorf("transaction %X has no %s.%s", r.Hash, eventType, key)
+}
+
+func attributes(event abci.Event) map[string]string {
+	values := make(map[string]string, len(event.Attributes))
+	for _, attribute := range event.Attributes {
+		values[attribute.Key] = attribute.Value
+	}
+	return values
+}
+
+// Broadcast hands a signed transaction to a mempool. It is no error if the node already has it.
+func (c *Chain) Broadcast(ctx context.Context, tx []byte) error {
+	refusal, err := Call(ctx, c, func(ctx context.Context, rpc *rpchttp.HTTP) (*Refusal, error) {
+		result, err := rpc.BroadcastTxSync(ctx, tx)
+		switch {
+		case err != nil && strings.Contains(err.Error(), mempool.ErrTxInCache.Error()):
+			return nil, nil
+		case err != nil:
+			return nil, err
+		case result.Code != abci.CodeTypeOK:
+			return &Refusal{result.Codespace, result.Code, result.Log}, nil
+		}
+		return nil, nil
+	})
+	if refusal != nil {
+		return refusal
+	}
+	return err
+}
+
+// Await waits for a broadcast transaction to be in a block. It offers the transaction again now and
+// then, which both survives the death of the node that held it and reveals that it was evicted.
+func (c *Chain) Await(ctx context.Context, tx []byte) (*Receipt, error) {
+	ctx, cancel := context.WithTimeout(ctx, inclusionTimeout)
+	defer cancel()
+	hash := cmttypes.Tx(tx).Hash()
+
+	var overtaken error // its sequence is used up: by itself, if the index is only late
+	for offered := time.Now(); sleep(ctx, pollInterval) == nil; {
+		receipt, err := c.receipt(ctx, hash)
+		if err == nil || isRefusal(err) {
+			return receipt, err
+		}
+		if time.Since(offered) < rebroadcastEvery {
+			continue
+		}
+		offered = time.Now()
+		switch err := c.Broadcast(ctx, tx); {
+		case errors.Is(err, sdkerrors.ErrWrongSequence) && overtaken != nil:
+			return nil, fmt.Errorf("%s: transaction %X was not seen in a block: %s", c.id, hash, err.Error())
+		case errors.Is(err, sdkerrors.ErrWrongSequence):
+			overtaken = err
+		case isRefusal(err):
+			return nil, err
+		}
+	}
+	return nil, fmt.Errorf("%s: transaction %X is in no block yet: %w", c.id, hash, ctx.Err())
+}
+
+func (c *Chain) receipt(ctx context.Context, hash []byte) (*Receipt, error) {
+	result, err := Call(ctx, c, func(ctx context.Context, rpc *rpchttp.HTTP) (*coretypes.ResultTx, error) {
+		return rpc.Tx(ctx, hash, false)
+	})
+	if err != nil {
+		return nil, err
+	}
+	if outcome := result.TxResult; !outcome.IsOK() {
+		return nil, &Refusal{outcome.Codespace, outcome.Code, outcome.Log}
+	}
+	return &Receipt{Hash: hash, Height: result.Height, Events: result.TxResult.Events}, nil
+}
+
+func isRefusal(err error) bool {
+	var refusal *Refusal
+	return errors.As(err, &refusal)
+}
