@@ -1,0 +1,75 @@
+package handoff
+
+import "time"
+
+// View is what the chain knows at the end of a block.
+type View struct {
+	Now Moment
+	// Old is the set that signs now.
+	Old Set
+	// New is the exact set that would be swapped in. It is valid, or else nil
+	// because the source offers none that is.
+	New        Set
+	Heartbeats Heartbeats
+	Silences   Silences
+	// RecentBlocks counts the blocks made in the last [RollCallTime].
+	RecentBlocks int64
+}
+
+// Verdict says whether the gate is open, and why.
+type Verdict string
+
+// The gate is closed.
+const (
+	NoSet           Verdict = "the source offers no usable set yet"
+	NoQuorum        Verdict = "no more than two-thirds of the new power is ready"
+	AbsentProposers Verdict = "too many proposers in a row are not ready"
+	StillArriving   Verdict = "ready power is below the margin, and may still rise"
+)
+
+// The gate is open.
+const (
+	AtMargin     Verdict = "ready power has reached the margin"
+	PatienceOver Verdict = "a quorum is ready, and ready power has stopped rising"
+	OldSetAtRisk Verdict = "a quorum is ready, and the old set is close to losing its own"
+)
+
+// Open reports whether the swap may go ahead.
+func (v Verdict) Open() bool { return v == AtMargin || v == PatienceOver || v == OldSetAtRisk }
+
+// Gate decides whether the swap may go ahead. The conditions of safety come
+// first; time and the old set's plight only ever cut short the wait for a margin.
+func (p Progress) Gate(rules Rules, view View) Verdict {
+	ready := view.Heartbeats.Ready()
+	switch {
+	case view.New == nil:
+		return NoSet
+	case !view.New.HasQuorum(ready):
+		return NoQuorum
+	case view.New.LongestAbsence(ready) > rules.MaxAbsentProposers:
+		return AbsentProposers
+	case view.New.Share(ready).Compare(rules.Margin) >= 0:
+		return AtMargin
+	case view.Now.Time.Sub(p.PeakTime) >= rules.Patience:
+		return PatienceOver
+	case view.oldSetAtRisk():
+		return OldSetAtRisk
+	default:
+		return StillArriving
+	}
+}
+
+// oldSetAtRisk reports whether a quarter of the old power has gone quiet. At a
+// third the chain stalls, and can then no longer hand over.
+func (v View) oldSetAtRisk() bool {
+	quiet := v.Silences.lasting(window{3, 3 * time.Second}, v.Now)
+	return v.Old.Share(quiet).Compare(Fraction{1, 4}) >= 0
+}
+
+// rollCallAnswered reports whether the new set could run on those alone who
+// have been heard from since arming. A heartbeat outlives a crash by many
+// blocks; the roll call narrows that to the last few before the swap.
+func (p Progress) rollCallAnswered(rules Rules, view View) bool {
+	answered := view.Heartbeats.Since(p.ArmedHeight)
+	return view.New.HasQuorum(answered) && view.New.LongestAbsence(answered) <= rules.MaxAbsentProposers
+}

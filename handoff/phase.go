@@ -1,0 +1,120 @@
+package handoff
+
+import "time"
+
+// Phase is how far a changeover has come.
+type Phase int32
+
+// The life of a changeover:
+//
+//	Idle -> Planned -> Linked -> Armed -> Committed (H) -> Switched (L+1) -> Settled
+//	           |          | ^       |
+//	           |          | '-------|  the gate closes again
+//	           '----------'---------'--> Cancelled
+const (
+	Idle Phase = iota
+	Planned
+	Linked
+	Armed
+	Committed
+	Switched
+	Settled
+	Cancelled
+)
+
+// Pending reports whether there is a plan whose swap is still to come. Only
+// such a plan can be cancelled.
+func (p Phase) Pending() bool { return p == Planned || p == Linked || p == Armed }
+
+// Swapped reports whether the swap has been returned.
+func (p Phase) Swapped() bool { return p == Committed || p == Switched || p == Settled }
+
+// RollCallTime is the least time for which the gate stays armed, however fast
+// blocks are, so that heartbeats can cross the network.
+const RollCallTime = 3 * time.Second
+
+// Each missed roll call doubles the time given to the next, this many times at most.
+const maxRollCallDoublings = 3
+
+// Progress is all that a changeover remembers from block to block.
+type Progress struct {
+	Phase Phase
+	// Handoff is L: expected while armed, and certain from then on.
+	Handoff         int64
+	ArmedHeight     int64
+	MissedRollCalls int64
+	// Peak is who was ready at the last new high. It is a roll and not a sum
+	// so that power moving about at the source does not pass for a new high.
+	Peak     Roll
+	PeakTime time.Time
+	// SwitchTime is the time of L+1.
+	SwitchTime time.Time
+}
+
+// Advance takes a changeover through the end of one block. If the result is
+// newly [Committed], the caller must return the swap to view.New in this block.
+func (p Progress) Advance(rules Rules, view View) Progress {
+	switch p.Phase {
+	case Planned, Linked:
+		return p.await(rules, view)
+	case Armed:
+		return p.countDown(rules, view)
+	case Committed:
+		if view.Now.Height > p.Handoff {
+			p.Phase, p.SwitchTime = Switched, view.Now.Time
+		}
+	default:
+	}
+	return p
+}
+
+// Settle ends the old stake's liability, once a whole unbonding period has passed.
+func (p Progress) Settle(now time.Time, unbonding time.Duration) Progress {
+	if p.Phase == Switched && now.Sub(p.SwitchTime) >= unbonding {
+		p.Phase = Settled
+	}
+	return p
+}
+
+// Cancel withdraws a pending plan. It reports false if there is none.
+func (p Progress) Cancel() (Progress, bool) {
+	if !p.Phase.Pending() {
+		return p, false
+	}
+	return Progress{Phase: Cancelled}, true
+}
+
+func (p Progress) await(rules Rules, view View) Progress {
+	if view.New == nil {
+		return p
+	}
+	p.Phase = Linked
+	ready := view.Heartbeats.Ready()
+	if view.New.Only(ready).Total() > view.New.Only(p.Peak).Total() {
+		p.Peak, p.PeakTime = ready, view.Now.Time
+	}
+	if p.Gate(rules, view).Open() {
+		blocks := max(rules.ArmingBlocks, view.RecentBlocks) << min(p.MissedRollCalls, maxRollCallDoublings)
+		p.Phase, p.ArmedHeight, p.Handoff = Armed, view.Now.Height, view.Now.Height+blocks+1
+	}
+	return p
+}
+
+// countDown leaves the peak alone: a latecomer must not close an open gate.
+func (p Progress) countDown(rules Rules, view View) Progress {
+	switch {
+	case !p.Gate(rules, view).Open():
+		return p.disarm()
+	case view.Now.Height < p.Handoff-1:
+		return p
+	case !p.rollCallAnswered(rules, view):
+		p.MissedRollCalls++
+		return p.disarm()
+	}
+	return Progress{Phase: Committed, Handoff: view.Now.Height + 1, MissedRollCalls: p.MissedRollCalls}
+}
+
+func (p Progress) disarm() Progress {
+	p.Phase, p.ArmedHeight, p.Handoff = Linked, 0, 0
+	return p
+}

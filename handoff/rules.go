@@ -1,0 +1,75 @@
+package handoff
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+)
+
+// Rules are what a plan may tune. None of them can lower the quorum.
+type Rules struct {
+	// Margin is the ready share at which the gate opens without waiting.
+	Margin Fraction
+	// Patience is how long, below the margin, ready power must reach no new high.
+	Patience time.Duration
+	// ArmingBlocks is the fewest blocks for which the gate must stay open.
+	ArmingBlocks int64
+	// HeartbeatLife is how long a heartbeat counts.
+	HeartbeatLife time.Duration
+	// MaxAbsentProposers is the longest run of absent proposers to open into.
+	MaxAbsentProposers int64
+	// ShedAfter is how long an old validator may be silent before it is shed.
+	ShedAfter time.Duration
+	// ShedCap is the most that may be shed, of the power at approval.
+	ShedCap Fraction
+	// MaxHold is how long an update that lacks a live quorum is held.
+	MaxHold time.Duration
+	// Grace is how long after the switch a latecomer is not reported as down.
+	Grace time.Duration
+}
+
+const (
+	// A heartbeat names a height two blocks old and takes up to two more to
+	// land, so no roll call could be answered in fewer blocks than this.
+	minArmingBlocks = 5
+	maxArmingBlocks = 10_000
+	// The chain remembers an app hash for each block of a heartbeat's life.
+	maxHeartbeatLife = 10 * time.Minute
+)
+
+// WithDefaults fills in every rule that was left at zero.
+func (r Rules) WithDefaults() Rules {
+	return Rules{
+		Margin:        cmp.Or(r.Margin, Fraction{95, 100}),
+		Patience:      cmp.Or(r.Patience, 2*time.Minute),
+		ArmingBlocks:  cmp.Or(r.ArmingBlocks, 6),
+		HeartbeatLife: cmp.Or(r.HeartbeatLife, 20*time.Second),
+		// Round r of an absent proposer costs 4+r seconds at CometBFT's default
+		// timeouts. Six rounds make 39 s, which leaves slack in the promised 60.
+		MaxAbsentProposers: cmp.Or(r.MaxAbsentProposers, 6),
+		ShedAfter:          cmp.Or(r.ShedAfter, 10*time.Second),
+		ShedCap:            cmp.Or(r.ShedCap, Fraction{1, 3}),
+		MaxHold:            cmp.Or(r.MaxHold, time.Hour),
+		Grace:              cmp.Or(r.Grace, time.Hour),
+	}
+}
+
+// Validate names the first rule that is out of range.
+func (r Rules) Validate() error {
+	switch {
+	case !r.Margin.isShare() || r.Margin.Compare(Fraction{2, 3}) <= 0:
+		return fmt.Errorf("margin is %s, but must be more than 2/3 and at most 1", r.Margin)
+	case !r.ShedCap.isShare() || r.ShedCap.Compare(Fraction{1, 2}) > 0:
+		return fmt.Errorf("shed cap is %s, but must be from 0 to 1/2", r.ShedCap)
+	case r.ArmingBlocks < minArmingBlocks || r.ArmingBlocks > maxArmingBlocks:
+		return fmt.Errorf("arming blocks is %d, but must be from %d to %d", r.ArmingBlocks, minArmingBlocks, maxArmingBlocks)
+	case r.HeartbeatLife < time.Second || r.HeartbeatLife > maxHeartbeatLife:
+		return fmt.Errorf("heartbeat life is %s, but must be from 1s to %s", r.HeartbeatLife, maxHeartbeatLife)
+	case r.MaxAbsentProposers < 0:
+		return fmt.Errorf("max absent proposers is %d, but must not be negative", r.MaxAbsentProposers)
+	case min(r.Patience, r.ShedAfter, r.MaxHold, r.Grace) < 0:
+		return fmt.Errorf("patience (%s), shed after (%s), max hold (%s) and grace (%s) must not be negative",
+			r.Patience, r.ShedAfter, r.MaxHold, r.Grace)
+	}
+	return nil
+}

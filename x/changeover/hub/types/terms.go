@@ -1,0 +1,25 @@
+package types
+
+import (
+	"fmt"
+
+	host "github.com/cosmos/ibc-go/v10/modules/core/24-host"
+	ccv "github.com/cosmos/interchain-security/v7/x/ccv/types"
+)
+
+// Validate checks what can be checked without the chain's state.
+func (t *Terms) Validate() error {
+	if err := ccv.ValidateConsumerId(t.ConsumerId); err != nil {
+		return fmt.Errorf("consumer id %q: %w", t.ConsumerId, err)
+	}
+	if err := host.ConnectionIdentifierValidator(t.ConnectionId); err != nil {
+		return fmt.Errorf("connection id %q: %w", t.ConnectionId, err)
+	}
+	if err := host.ChannelIdentifierValidator(t.TransferChannelId); err != nil {
+		return fmt.Errorf("transfer channel id %q: %w", t.TransferChannelId, err)
+	}
+	if err := ccv.ValidateDenoms(t.RewardDenoms); err != nil {
+		return fmt.Errorf("reward denoms: %w", err)
+	}
+	return nil
+}

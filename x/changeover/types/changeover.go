@@ -1,0 +1,100 @@
+package types
+
+import (
+	"fmt"
+	"slices"
+
+	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
+
+	"changeover/handoff"
+)
+
+// Pending reports whether there is a plan whose swap is still to come.
+func (p Phase) Pending() bool { return handoff.Phase(p).Pending() }
+
+// Swapped reports whether the swap has been returned, so that L is certain.
+func (p Phase) Swapped() bool { return handoff.Phase(p).Swapped() }
+
+// Rules are the rules of the changeover's plan.
+func (c Changeover) Rules() handoff.Rules { return c.Plan.Rules.Handoff() }
+
+// Progress is the part of a changeover that package handoff advances.
+func (c Changeover) Progress() handoff.Progress {
+	return handoff.Progress{
+		Phase:           handoff.Phase(c.Phase),
+		Handoff:         c.HandoffHeight,
+		ArmedHeight:     c.ArmedHeight,
+		MissedRollCalls: c.MissedRollCalls,
+		Peak:            RollOf(c.Peak),
+		PeakTime:        c.PeakTime,
+		SwitchTime:      c.SwitchTime,
+	}
+}
+
+// WithProgress is the inverse of [Changeover.Progress].
+func (c Changeover) WithProgress(p handoff.Progress) Changeover {
+	c.Phase = Phase(p.Phase)
+	c.HandoffHeight = p.Handoff
+	c.ArmedHeight = p.ArmedHeight
+	c.MissedRollCalls = p.MissedRollCalls
+	c.Peak = AddressesOf(p.Peak)
+	c.PeakTime = p.PeakTime
+	c.SwitchTime = p.SwitchTime
+	return c
+}
+
+// UnpackInterfaces resolves the plan's terms.
+func (c Changeover) UnpackInterfaces(unpacker codectypes.AnyUnpacker) error {
+	return c.Plan.UnpackInterfaces(unpacker)
+}
+
+// History is every changeover, oldest first.
+type History []Changeover
+
+// Latest is the newest changeover. Its phase is idle if there has been none.
+func (h History) Latest() Changeover {
+	if len(h) == 0 {
+		return Changeover{}
+	}
+	return h[len(h)-1]
+}
+
+// InPowerAt finds the changeover whose new set signs the given height. It
+// reports false for the time before the first handoff.
+func (h History) InPowerAt(height int64) (Changeover, bool) {
+	for _, c := range slices.Backward(h) {
+		if c.Phase.Swapped() && c.HandoffHeight < height {
+			return c, true
+		}
+	}
+	return Changeover{}, false
+}
+
+// Validate checks a history that comes from a genesis file.
+func (h History) Validate() error {
+	for i, c := range h {
+		_, known := Phase_name[int32(c.Phase)]
+		switch {
+		case c.Id != uint64(i)+1:
+			return fmt.Errorf("changeover %d has id %d", i+1, c.Id)
+		case !known || c.Phase == PhaseIdle:
+			return fmt.Errorf("changeover %d is in phase %s", c.Id, c.Phase)
+		case i < len(h)-1 && (c.Phase.Pending() || c.Phase == PhaseCommitted):
+			return fmt.Errorf("changeover %d is still under way, but is not the latest", c.Id)
+		}
+		if err := c.Plan.Validate(); err != nil {
+			return fmt.Errorf("changeover %d: %w", c.Id, err)
+		}
+	}
+	return nil
+}
+
+// UnpackInterfaces resolves every plan's terms.
+func (h History) UnpackInterfaces(unpacker codectypes.AnyUnpacker) error {
+	for _, c := range h {
+		if err := c.UnpackInterfaces(unpacker); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,23 @@
+package types
+
+import (
+	"github.com/cosmos/cosmos-sdk/codec"
+	"github.com/cosmos/cosmos-sdk/codec/legacy"
+	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	"github.com/cosmos/cosmos-sdk/types/msgservice"
+)
+
+// RegisterInterfaces makes the module's messages known. Each source registers its own terms.
+func RegisterInterfaces(registry codectypes.InterfaceRegistry) {
+	registry.RegisterInterface("changeover.v1.Terms", (*Terms)(nil))
+	registry.RegisterImplementations((*sdk.Msg)(nil), &MsgPlan{}, &MsgCancel{}, &MsgHeartbeat{})
+	msgservice.RegisterMsgServiceDesc(registry, &_Msg_serviceDesc)
+}
+
+// RegisterLegacyAminoCodec lets hardware wallets sign the module's proposals.
+func RegisterLegacyAminoCodec(cdc *codec.LegacyAmino) {
+	cdc.RegisterInterface((*Terms)(nil), nil)
+	legacy.RegisterAminoMsg(cdc, &MsgPlan{}, "changeover/MsgPlan")
+	legacy.RegisterAminoMsg(cdc, &MsgCancel{}, "changeover/MsgCancel")
+}

@@ -1,0 +1,19 @@
+package types
+
+import "cosmossdk.io/errors"
+
+// The module's errors.
+var (
+	ErrInvalidPlan    = errors.Register(ModuleName, 2, "invalid plan")
+	ErrPlanUnderWay   = errors.Register(ModuleName, 3, "a changeover is already under way")
+	ErrNothingPending = errors.Register(ModuleName, 4, "no plan is pending")
+	ErrUnusableSet    = errors.Register(ModuleName, 5, "unusable validator set")
+	ErrNoSetYet       = errors.Register(ModuleName, 6, "the source offers no set yet")
+
+	ErrMalformedHeartbeat = errors.Register(ModuleName, 10, "malformed heartbeat")
+	ErrForeignHeartbeat   = errors.Register(ModuleName, 11, "heartbeat is not for this plan or not from an awaited validator")
+	ErrStaleHeartbeat     = errors.Register(ModuleName, 12, "heartbeat does not name a recent height")
+	ErrEarlyHeartbeat     = errors.Register(ModuleName, 13, "heartbeat comes too soon after the last")
+	ErrWrongAppHash       = errors.Register(ModuleName, 14, "heartbeat names another app hash than the chain's")
+	ErrHeartbeatSignature = errors.Register(ModuleName, 15, "heartbeat is not signed by its validator")
+)

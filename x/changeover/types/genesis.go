@@ -1,0 +1,22 @@
+package types
+
+import codectypes "github.com/cosmos/cosmos-sdk/codec/types"
+
+// Validate checks what can be checked without the other modules' state.
+func (g GenesisState) Validate() error {
+	if err := History(g.Changeovers).Validate(); err != nil {
+		return err
+	}
+	if len(g.Changeovers) == 0 && len(g.Seating.Validators) == 0 {
+		return nil
+	}
+	if err := SetOf(g.Seating.Validators).Validate(); err != nil {
+		return ErrUnusableSet.Wrapf("seated validators: %s", err)
+	}
+	return nil
+}
+
+// UnpackInterfaces resolves every plan's terms.
+func (g GenesisState) UnpackInterfaces(unpacker codectypes.AnyUnpacker) error {
+	return History(g.Changeovers).UnpackInterfaces(unpacker)
+}

@@ -1,0 +1,69 @@
+package types
+
+import (
+	"crypto/sha256"
+	"fmt"
+
+	"github.com/cometbft/cometbft/crypto"
+	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
+)
+
+const (
+	// HeartbeatGas is the room that a heartbeat takes in a block. Nobody pays for it.
+	HeartbeatGas = 20_000
+
+	maxSignatureBytes = 128
+)
+
+// NewHeartbeat signs the claim that the key's node computed appHash by executing height.
+func NewHeartbeat(key crypto.PrivKey, chainID string, planID uint64, height int64, appHash []byte) (*MsgHeartbeat, error) {
+	heartbeat := &MsgHeartbeat{
+		Validator: sdk.AccAddress(key.PubKey().Address()).String(),
+		PlanId:    planID,
+		Height:    height,
+		AppHash:   appHash,
+	}
+	var err error
+	heartbeat.Signature, err = key.Sign(heartbeat.SignBytes(chainID))
+	return heartbeat, err
+}
+
+// SignBytes is what the consensus key signs. It must never pass for a vote or a
+// proposal, which would be evidence against the validator. Those begin with
+// their length, and zero is the length of neither.
+func (m *MsgHeartbeat) SignBytes(chainID string) []byte {
+	return fmt.Appendf(nil, "\x00changeover heartbeat\nchain %q\nplan %d\nheight %d\napp hash %X\n",
+		chainID, m.PlanId, m.Height, m.AppHash)
+}
+
+// ValidateBasic bounds every field, since nobody pays for a heartbeat's size.
+func (m *MsgHeartbeat) ValidateBasic() error {
+	address, err := sdk.AccAddressFromBech32(m.Validator)
+	switch {
+	case err != nil || len(address) != crypto.AddressSize || address.String() != m.Validator:
+		return ErrMalformedHeartbeat.Wrap("the validator is not a 20-byte address in lower-case bech32")
+	case m.Height <= 0:
+		return ErrMalformedHeartbeat.Wrapf("height %d", m.Height)
+	case len(m.AppHash) != sha256.Size:
+		return ErrMalformedHeartbeat.Wrapf("an app hash of %d bytes", len(m.AppHash))
+	case len(m.Signature) == 0 || len(m.Signature) > maxSignatureBytes:
+		return ErrMalformedHeartbeat.Wrapf("a signature of %d bytes", len(m.Signature))
+	}
+	return nil
+}
+
+// HeartbeatTx is the one transaction that carries this heartbeat free of fees.
+// No other encoding is accepted, so nobody can pad a heartbeat or multiply it.
+func HeartbeatTx(heartbeat *MsgHeartbeat) ([]byte, error) {
+	message, err := codectypes.NewAnyWithValue(heartbeat)
+	if err != nil {
+		return nil, err
+	}
+	tx := txtypes.Tx{
+		Body:     &txtypes.TxBody{Messages: []*codectypes.Any{message}},
+		AuthInfo: &txtypes.AuthInfo{Fee: &txtypes.Fee{GasLimit: HeartbeatGas}},
+	}
+	return tx.Marshal()
+}

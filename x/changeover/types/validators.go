@@ -1,0 +1,101 @@
+package types
+
+import (
+	"slices"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cometbft/cometbft/crypto"
+	cryptoenc "github.com/cometbft/cometbft/crypto/encoding"
+	cmtcrypto "github.com/cometbft/cometbft/proto/tendermint/crypto"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+
+	"changeover/handoff"
+)
+
+// MemberOf accepts any key, even one that CometBFT would not: a source's later
+// updates must still be able to remove it. [CheckSet] is what keeps it out.
+func MemberOf(key cmtcrypto.PublicKey, power int64) handoff.Member {
+	encoded, _ := key.Marshal() // writing plain bytes to a buffer of their size cannot fail
+	address := crypto.AddressHash(encoded)
+	if parsed, err := cryptoenc.PubKeyFromProto(key); err == nil {
+		address = parsed.Address()
+	}
+	return handoff.Member{Address: handoff.Address(address), Key: string(encoded), Power: power}
+}
+
+// KeyOf is the key that [MemberOf] was given.
+func KeyOf(member handoff.Member) cmtcrypto.PublicKey {
+	var key cmtcrypto.PublicKey
+	_ = key.Unmarshal([]byte(member.Key)) // MemberOf wrote it
+	return key
+}
+
+// CheckSet refuses a set that would halt this chain's CometBFT.
+func CheckSet(ctx sdk.Context, set handoff.Set) error {
+	if err := set.Validate(); err != nil {
+		return ErrUnusableSet.Wrap(err.Error())
+	}
+	allowed := ctx.ConsensusParams().Validator.GetPubKeyTypes()
+	for _, m := range set {
+		key, err := cryptoenc.PubKeyFromProto(KeyOf(m))
+		if err != nil {
+			return ErrUnusableSet.Wrapf("validator %X: %s", m.Address, err)
+		}
+		if !slices.Contains(allowed, key.Type()) {
+			return ErrUnusableSet.Wrapf("validator %X has a key of type %s, and the chain allows %v", m.Address, key.Type(), allowed)
+		}
+	}
+	return nil
+}
+
+// SetOf reads a stored set.
+func SetOf(validators []Validator) handoff.Set {
+	return handoff.NewSet(convert(validators, func(v Validator) handoff.Member { return MemberOf(v.PubKey, v.Power) })...)
+}
+
+// ValidatorsOf writes a set for storing.
+func ValidatorsOf(set handoff.Set) []Validator {
+	return convert(set, func(m handoff.Member) Validator { return Validator{PubKey: KeyOf(m), Power: m.Power} })
+}
+
+// ChangesOf reads updates in CometBFT's form.
+func ChangesOf(updates []abci.ValidatorUpdate) []handoff.Member {
+	return convert(updates, func(u abci.ValidatorUpdate) handoff.Member { return MemberOf(u.PubKey, u.Power) })
+}
+
+// UpdatesOf writes changes in CometBFT's form.
+func UpdatesOf(changes []handoff.Member) []abci.ValidatorUpdate {
+	return convert(changes, func(m handoff.Member) abci.ValidatorUpdate {
+		return abci.ValidatorUpdate{PubKey: KeyOf(m), Power: m.Power}
+	})
+}
+
+// AddressOf reads an address. Bytes of another length give one that nobody has.
+func AddressOf(raw []byte) handoff.Address {
+	if len(raw) != len(handoff.Address{}) {
+		return handoff.Address{}
+	}
+	return handoff.Address(raw)
+}
+
+// RollOf reads a stored roll.
+func RollOf(addresses [][]byte) handoff.Roll {
+	roll := make(handoff.Roll, len(addresses))
+	for _, raw := range addresses {
+		roll[AddressOf(raw)] = true
+	}
+	return roll
+}
+
+// AddressesOf writes a roll for storing.
+func AddressesOf(roll handoff.Roll) [][]byte {
+	return convert(roll.Sorted(), func(a handoff.Address) []byte { return a[:] })
+}
+
+func convert[From, To any](values []From, each func(From) To) []To {
+	converted := make([]To, len(values))
+	for i, value := range values {
+		converted[i] = each(value)
+	}
+	return converted
+}
