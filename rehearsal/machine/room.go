@@ -1,0 +1,53 @@
+package machine
+
+import (
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"github.com/dustin/go-humanize"
+	"github.com/prometheus/procfs"
+)
+
+// Need is what a rehearsal is expected to use.
+type Need struct {
+	DiskBytes   float64
+	MemoryBytes float64
+}
+
+// CheckRoom refuses a need that the disk under dir, or the memory, cannot meet.
+func CheckRoom(dir string, need Need) error {
+	var disk syscall.Statfs_t
+	if err := syscall.Statfs(dir, &disk); err != nil {
+		return fmt.Errorf("measuring the disk under %s: %w", dir, err)
+	}
+	if free := float64(disk.Bavail) * float64(disk.Bsize); free < need.DiskBytes {
+		return fmt.Errorf("too little disk: the scenario needs about %s under %s, and %s is free", size(need.DiskBytes), dir, size(free))
+	}
+	if free, known := freeMemory(); known && free < need.MemoryBytes {
+		return fmt.Errorf("too little memory: the scenario needs about %s, and %s is free", size(need.MemoryBytes), size(free))
+	}
+	return nil
+}
+
+func freeMemory() (bytes float64, known bool) {
+	fs, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0, false
+	}
+	info, err := fs.Meminfo()
+	if err != nil || info.MemAvailable == nil {
+		return 0, false
+	}
+	bytes = float64(*info.MemAvailable) * 1024
+	// In a container, /proc describes the host.
+	text, _ := os.ReadFile("/sys/fs/cgroup/memory.max")
+	if limit, err := strconv.ParseFloat(strings.TrimSpace(string(text)), 64); err == nil {
+		bytes = min(bytes, limit)
+	}
+	return bytes, true
+}
+
+func size(bytes float64) string { return humanize.SIWithDigits(bytes, 1, "B") }

@@ -1,0 +1,33 @@
+package process
+
+import (
+	"time"
+
+	"github.com/prometheus/procfs"
+)
+
+// Usage is what a process has cost since it last started.
+type Usage struct {
+	CPU          time.Duration
+	Uptime       time.Duration
+	PeakRSSBytes int64
+}
+
+// Usage reports false if the process isn't running, or the system has no /proc.
+func (s *Supervisor) Usage(name string) (Usage, bool) {
+	c := s.find(name)
+	if c == nil {
+		return Usage{}, false
+	}
+	proc, err := procfs.NewProc(c.process.Pid)
+	if err != nil {
+		return Usage{}, false
+	}
+	stat, statErr := proc.Stat()
+	status, statusErr := proc.NewStatus()
+	return Usage{
+		CPU:          time.Duration(stat.CPUTime() * float64(time.Second)),
+		Uptime:       time.Since(c.started),
+		PeakRSSBytes: int64(status.VmHWM),
+	}, statErr == nil && statusErr == nil
+}
