@@ -1,0 +1,91 @@
+// Package larkspur is the example of a chain that changes hands: an ordinary
+// Cosmos SDK payments chain with IBC. It is wiring, and little else.
+package larkspur
+
+import (
+	"fmt"
+
+	dbm "github.com/cosmos/cosmos-db"
+
+	"cosmossdk.io/log"
+	storetypes "cosmossdk.io/store/types"
+
+	"github.com/cosmos/cosmos-sdk/baseapp"
+	servertypes "github.com/cosmos/cosmos-sdk/server/types"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	"github.com/cosmos/cosmos-sdk/types/module"
+	"github.com/cosmos/cosmos-sdk/version"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+)
+
+const (
+	// Name is the application's name.
+	Name = "larkspur"
+	// Denom is the coin of stake, fees and payments.
+	Denom = "ulark"
+)
+
+var _ servertypes.Application = (*App)(nil)
+
+// App is Larkspur's state machine.
+type App struct {
+	*baseapp.BaseApp
+	EncodingConfig
+	Keepers
+
+	Modules *module.Manager
+	Basics  module.BasicManager
+
+	keys map[string]*storetypes.KVStoreKey
+}
+
+// New wires the application to a database, and loads its latest state.
+func New(logger log.Logger, db dbm.DB, options servertypes.AppOptions, baseOptions ...func(*baseapp.BaseApp)) (*App, error) {
+	app, err := wire(logger, db, options, baseOptions...)
+	if err != nil {
+		return nil, err
+	}
+	if err := app.LoadLatestVersion(); err != nil {
+		return nil, fmt.Errorf("load the latest state: %w", err)
+	}
+	return app, nil
+}
+
+// NewInMemory returns an empty application on stock IAVL that touches no disk.
+func NewInMemory(chainID string) (*App, error) {
+	return New(log.NewNopLogger(), dbm.NewMemDB(), noOptions{}, baseapp.SetChainID(chainID))
+}
+
+func wire(logger log.Logger, db dbm.DB, options servertypes.AppOptions, baseOptions ...func(*baseapp.BaseApp)) (*App, error) {
+	encoding, err := newEncodingConfig()
+	if err != nil {
+		return nil, err
+	}
+	app := &App{
+		BaseApp:        baseapp.NewBaseApp(Name, logger, db, encoding.TxConfig.TxDecoder(), baseOptions...),
+		EncodingConfig: encoding,
+		keys:           storetypes.NewKVStoreKeys(storeNames...),
+	}
+	app.SetVersion(version.Version)
+	app.SetInterfaceRegistry(encoding.InterfaceRegistry)
+	app.SetTxEncoder(encoding.TxConfig.TxEncoder())
+	app.MountKVStores(app.keys)
+
+	app.wireKeepers(options)
+	if err := app.wireModules(app.wireIBC()); err != nil {
+		return nil, err
+	}
+	anteHandler, err := app.anteHandler()
+	if err != nil {
+		return nil, err
+	}
+	app.SetAnteHandler(anteHandler)
+	app.SetInitChainer(app.initChain)
+	app.SetPreBlocker(func(ctx sdk.Context, _ *abci.RequestFinalizeBlock) (*sdk.ResponsePreBlock, error) {
+		return app.Modules.PreBlock(ctx)
+	})
+	app.SetBeginBlocker(app.Modules.BeginBlock)
+	app.SetEndBlocker(app.Modules.EndBlock)
+	return app, nil
+}

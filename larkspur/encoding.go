@@ -1,0 +1,69 @@
+package larkspur
+
+import (
+	"sync"
+
+	dbm "github.com/cosmos/cosmos-db"
+	"github.com/cosmos/gogoproto/proto"
+
+	"cosmossdk.io/log"
+	"cosmossdk.io/x/tx/signing"
+
+	"github.com/cosmos/cosmos-sdk/client"
+	"github.com/cosmos/cosmos-sdk/codec"
+	"github.com/cosmos/cosmos-sdk/codec/address"
+	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
+	"github.com/cosmos/cosmos-sdk/std"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	authtx "github.com/cosmos/cosmos-sdk/x/auth/tx"
+)
+
+var (
+	accountAddresses   = address.NewBech32Codec(sdk.Bech32PrefixAccAddr)
+	operatorAddresses  = address.NewBech32Codec(sdk.Bech32PrefixValAddr)
+	consensusAddresses = address.NewBech32Codec(sdk.Bech32PrefixConsAddr)
+)
+
+// EncodingConfig reads and writes Larkspur's transactions and state.
+type EncodingConfig struct {
+	Codec             codec.Codec
+	InterfaceRegistry codectypes.InterfaceRegistry
+	TxConfig          client.TxConfig
+	Amino             *codec.LegacyAmino
+}
+
+// Encoding returns codecs that know every module of Larkspur. They are shared.
+func Encoding() EncodingConfig { return blueprint().EncodingConfig }
+
+// blueprint is an application with no state, for those who only need to know
+// what its modules are. With it, the modules are listed in one place alone.
+var blueprint = sync.OnceValue(func() *App {
+	app, err := wire(log.NewNopLogger(), dbm.NewMemDB(), noOptions{})
+	if err != nil {
+		panic(err) // a mistake in the wiring, whatever the input
+	}
+	return app
+})
+
+type noOptions struct{}
+
+func (noOptions) Get(string) any { return nil }
+
+func newEncodingConfig() (EncodingConfig, error) {
+	registry, err := codectypes.NewInterfaceRegistryWithOptions(codectypes.InterfaceRegistryOptions{
+		ProtoFiles:     proto.HybridResolver,
+		SigningOptions: signing.Options{AddressCodec: accountAddresses, ValidatorAddressCodec: operatorAddresses},
+	})
+	if err != nil {
+		return EncodingConfig{}, err
+	}
+	cdc, amino := codec.NewProtoCodec(registry), codec.NewLegacyAmino()
+	std.RegisterInterfaces(registry)
+	std.RegisterLegacyAminoCodec(amino)
+	return EncodingConfig{
+		Codec:             cdc,
+		InterfaceRegistry: registry,
+		TxConfig:          authtx.NewTxConfig(cdc, authtx.DefaultSignModes),
+		Amino:             amino,
+	}, nil
+}

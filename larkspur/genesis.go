@@ -1,0 +1,92 @@
+package larkspur
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"strconv"
+
+	dbm "github.com/cosmos/cosmos-db"
+
+	"cosmossdk.io/log"
+
+	"github.com/cosmos/cosmos-sdk/codec"
+	servertypes "github.com/cosmos/cosmos-sdk/server/types"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	"github.com/cosmos/cosmos-sdk/types/module"
+	govtypes "github.com/cosmos/cosmos-sdk/x/gov/types"
+	minttypes "github.com/cosmos/cosmos-sdk/x/mint/types"
+	"github.com/cosmos/cosmos-sdk/x/staking"
+	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+)
+
+// DefaultGenesis returns every module's default section of app_state, in ulark.
+func DefaultGenesis() map[string]json.RawMessage {
+	return Basics().DefaultGenesis(Encoding().Codec)
+}
+
+// Basics returns the modules' stateless halves, whose default genesis is in ulark.
+func Basics() module.BasicManager {
+	basics := maps.Clone(blueprint().Basics)
+	for _, name := range []string{stakingtypes.ModuleName, minttypes.ModuleName, govtypes.ModuleName} {
+		basics[name] = inUlark{basics[name], basics[name].(module.HasGenesisBasics)}
+	}
+	return basics
+}
+
+// inUlark spares us from changing sdk.DefaultBondDenom, a global that would
+// also change for any other chain's code in the same process.
+type inUlark struct {
+	module.AppModuleBasic
+	module.HasGenesisBasics
+}
+
+func (m inUlark) DefaultGenesis(cdc codec.JSONCodec) json.RawMessage {
+	stock := m.HasGenesisBasics.DefaultGenesis(cdc)
+	return bytes.ReplaceAll(stock, []byte(strconv.Quote(sdk.DefaultBondDenom)), []byte(strconv.Quote(Denom)))
+}
+
+func (app *App) initChain(ctx sdk.Context, req *abci.RequestInitChain) (*abci.ResponseInitChain, error) {
+	var genesis map[string]json.RawMessage
+	if err := json.Unmarshal(req.AppStateBytes, &genesis); err != nil {
+		return nil, fmt.Errorf("app_state: %w", err)
+	}
+	if err := app.UpgradeKeeper.SetModuleVersionMap(ctx, app.Modules.GetVersionMap()); err != nil {
+		return nil, err
+	}
+	return app.Modules.InitGenesis(ctx, app.Codec, genesis)
+}
+
+// Export returns the state at a height (-1 for the latest) as the genesis of a
+// chain that starts at the next one. With no modules named, all are exported.
+func Export(logger log.Logger, db dbm.DB, options servertypes.AppOptions, height int64, modules []string) (servertypes.ExportedApp, error) {
+	var exported servertypes.ExportedApp
+	app, err := wire(logger, db, options)
+	if err != nil {
+		return exported, err
+	}
+	if height == -1 {
+		err = app.LoadLatestVersion()
+	} else {
+		err = app.LoadVersion(height)
+	}
+	if err != nil {
+		return exported, err
+	}
+	ctx := app.NewContextLegacy(true, cmtproto.Header{Height: app.LastBlockHeight()})
+	genesis, err := app.Modules.ExportGenesisForModules(ctx, app.Codec, modules)
+	if err != nil {
+		return exported, err
+	}
+	if exported.AppState, err = json.MarshalIndent(genesis, "", "  "); err != nil {
+		return exported, err
+	}
+	exported.Height = app.LastBlockHeight() + 1
+	exported.ConsensusParams = app.GetConsensusParams(ctx)
+	exported.Validators, err = staking.WriteValidators(ctx, app.StakingKeeper)
+	return exported, err
+}

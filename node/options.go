@@ -1,0 +1,26 @@
+package node
+
+import (
+	abci "github.com/cometbft/cometbft/abci/types"
+	cmtnode "github.com/cometbft/cometbft/node"
+	"github.com/cometbft/cometbft/p2p"
+	rpccore "github.com/cometbft/cometbft/rpc/core"
+	cmttypes "github.com/cometbft/cometbft/types"
+)
+
+// Options let a program put its own parts into a node. The zero value is an
+// ordinary node, and each hook is applied last, around all of the node's own parts.
+type Options struct {
+	// WrapSigner wraps the signer that consensus uses.
+	WrapSigner func(cmttypes.PrivValidator) cmttypes.PrivValidator
+	// WrapApp wraps the application that CometBFT calls.
+	WrapApp func(abci.Application) abci.Application
+	// Reactors is given the node before it starts, and returns reactors to add.
+	// One that takes the name of an existing reactor replaces it.
+	Reactors func(*cmtnode.Node) map[string]p2p.Reactor
+	// Routes edits the RPC routes before they are served.
+	Routes func(*rpccore.Environment, rpccore.RoutesMap)
+	// ClaimReady, while it returns true, stands in for the node's own judgement
+	// that it is fit to send heartbeats.
+	ClaimReady func() bool
+}
