@@ -24,5 +24,13 @@ if [ -z "${LIBCLANG_PATH:-}" ]; then
 	export BINDGEN_EXTRA_CLANG_ARGS
 fi
 
+# Another needs protoc, which comes as a wheel too.
+if [ -z "${PROTOC:-}" ] && ! command -v protoc >/dev/null; then
+	python3 -m pip install --quiet --target "$scratch/grpc" grpcio-tools
+	export PROTOC=$scratch/protoc
+	printf '#!/bin/sh\nPYTHONPATH="%s" exec python3 -m grpc_tools.protoc "$@"\n' "$scratch/grpc" >"$PROTOC"
+	chmod +x "$PROTOC"
+fi
+
 cargo install ibc-relayer-cli --version "$version" --locked --bin hermes --root "$scratch"
 mv "$scratch/bin/hermes" "$dir/hermes"

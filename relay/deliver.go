@@ -1,0 +1,110 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"regexp"
+	"slices"
+	"strconv"
+
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
+)
+
+// maxRejects is how many of a batch's messages may be thrown out before the pass starts afresh.
+const maxRejects = 20
+
+// parcel is an errand with its message.
+type parcel struct {
+	errand
+	msg sdk.Msg
+	err error // why it cannot be sent
+}
+
+// deliver proves the errands and submits them, behind the client updates that they need.
+func (c *carrier) deliver(ctx context.Context, plannedAt int64, errands []errand) (int, error) {
+	// Planning may have been slow, and a fast chain may have pruned the state that it read. Proofs
+	// come from a fresh tip, all at once; after that they stay good however long they wait.
+	at, updates, err := c.Anchor(ctx, plannedAt)
+	if err != nil {
+		return 0, err
+	}
+	parcels := make([]parcel, len(errands))
+	prover := prover{c.From.Chain, at, c.To.Sender.Address()}
+	inParallel(len(errands), func(i int) {
+		msg, err := prover.message(ctx, errands[i])
+		parcels[i] = parcel{errands[i], msg, err}
+	})
+
+	var failure error
+	for range maxRejects {
+		var rejected error
+		parcels, rejected = c.sendable(parcels)
+		if failure = errors.Join(failure, rejected); len(parcels) == 0 {
+			break
+		}
+		msgs := slices.Clone(updates)
+		for _, p := range parcels {
+			msgs = append(msgs, p.msg)
+		}
+		receipt, err := c.To.Sender.Submit(ctx, msgs...)
+		if err == nil {
+			c.log.Info("relayed", "messages", len(parcels), "headers", len(updates), "proven_at", at.Height, "height", receipt.Height)
+			return len(parcels), failure
+		}
+		if errors.Is(err, channeltypes.ErrRedundantTx) { // a rival has it all in hand
+			break
+		}
+		// One bad message, such as a packet that has just expired, must not sink the rest.
+		culprit := failedMessage(err) - len(updates)
+		if culprit < 0 || culprit >= len(parcels) {
+			return 0, errors.Join(failure, err)
+		}
+		parcels[culprit].err = err
+	}
+	return 0, failure
+}
+
+// sendable leaves out the parcels that failed and those that depend on them, and says why the first did.
+func (c *carrier) sendable(parcels []parcel) (kept []parcel, failure error) {
+	var dropped []errand
+	for _, p := range parcels {
+		if p.err == nil && !slices.ContainsFunc(dropped, p.dependsOn) {
+			kept = append(kept, p)
+			continue
+		}
+		dropped = append(dropped, p.errand)
+		if p.err != nil && !errors.Is(p.err, errOvertaken) {
+			c.distrustEvent(p.errand)
+			if failure == nil {
+				failure = p.err
+			}
+		}
+	}
+	return kept, failure
+}
+
+// distrustEvent has the event behind a failed errand fetched again, in case an endpoint made it up.
+func (c *carrier) distrustEvent(e errand) {
+	switch sequence := e.event.Packet.Sequence; e.kind {
+	case receive:
+		c.fromEvents.forget(sendOf(e.lane.from, sequence))
+	case acknowledge:
+		c.fromEvents.forget(ackOf(e.lane.from, sequence))
+	case timeOut:
+		c.toEvents.forget(sendOf(e.lane.to, sequence))
+	case confirmClose:
+	}
+}
+
+var messageIndex = regexp.MustCompile(`message index: (\d+)`)
+
+// failedMessage is the index of the message that a refusal blames, or -1.
+func failedMessage(err error) int {
+	if match := messageIndex.FindStringSubmatch(err.Error()); match != nil {
+		if index, err := strconv.Atoi(match[1]); err == nil {
+			return index
+		}
+	}
+	return -1
+}

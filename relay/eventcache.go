@@ -1,0 +1,89 @@
+package relay
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	cachedEvents     = 20_000
+	searchesPerFetch = 200
+	parallelRequests = 8
+	firstSearchPause = 250 * time.Millisecond // an index trails its chain by a moment
+	lastSearchPause  = 10 * time.Second
+)
+
+// eventCache remembers one chain's packet events, and backs off from those that it cannot find so
+// that they don't crowd out the rest.
+type eventCache struct {
+	chain *Chain
+
+	mu      sync.Mutex
+	entries *simplelru.LRU[eventKey, cachedEvent]
+}
+
+type cachedEvent struct {
+	PacketEvent
+	found   bool
+	pause   time.Duration
+	retryAt time.Time
+}
+
+func newEventCache(chain *Chain) *eventCache {
+	entries, _ := simplelru.NewLRU[eventKey, cachedEvent](cachedEvents, nil) // fails only on a size below one
+	return &eventCache{chain: chain, entries: entries}
+}
+
+func (c *eventCache) entry(key eventKey) cachedEvent {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	entry, _ := c.entries.Get(key)
+	return entry
+}
+
+func (c *eventCache) put(key eventKey, entry cachedEvent) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.entries.Add(key, entry)
+}
+
+// forget drops an event that turned out to be false.
+func (c *eventCache) forget(key eventKey) { c.put(key, cachedEvent{}) }
+
+// fetch searches for the first few events that it lacks among sequences, and returns a way to look
+// them all up. An error means that some are missing; the rest are usable all the same.
+func (c *eventCache) fetch(ctx context.Context, keyOf func(ChannelEnd, uint64) eventKey, end ChannelEnd, sequences []uint64) (func(uint64) (PacketEvent, bool), error) {
+	var group errgroup.Group
+	group.SetLimit(parallelRequests)
+	searches := 0
+	for _, sequence := range sequences[:min(len(sequences), cachedEvents/4)] {
+		key := keyOf(end, sequence)
+		if entry := c.entry(key); entry.found || time.Now().Before(entry.retryAt) {
+			continue
+		}
+		group.Go(func() error { return c.search(ctx, key) })
+		if searches++; searches == searchesPerFetch {
+			break
+		}
+	}
+	return func(sequence uint64) (PacketEvent, bool) {
+		entry := c.entry(keyOf(end, sequence))
+		return entry.PacketEvent, entry.found
+	}, group.Wait()
+}
+
+func (c *eventCache) search(ctx context.Context, key eventKey) error {
+	found, err := c.chain.searchEvent(ctx, key)
+	for key, event := range found {
+		c.put(key, cachedEvent{PacketEvent: event, found: true})
+	}
+	if entry := c.entry(key); !entry.found {
+		pause := min(max(2*entry.pause, firstSearchPause), lastSearchPause)
+		c.put(key, cachedEvent{pause: pause, retryAt: time.Now().Add(pause)})
+	}
+	return err
+}
