@@ -1,5 +1,6 @@
 // Package observer records what a rehearsal's chains and nodes say, on one clock, so that the
-// audit can check it all later with nothing running. It judges nothing itself.
+// audit can check it all later with nothing running. It keeps lies as faithfully as the truth,
+// and verifies only so as to know when to ask another node.
 package observer
 
 import "time"
@@ -9,20 +10,15 @@ import "time"
 type Config struct {
 	Name      string `json:"name"`
 	RecordDir string `json:"record_dir"`
-	Seed      uint64 `json:"seed"`
 
 	Chain Chain   `json:"chain"` // the chain that changes hands
 	Hub   Chain   `json:"hub"`
 	Links []Chain `json:"links"`
-
-	// Accounts is the size of the chain's population, from which balances are sampled.
-	Accounts uint64 `json:"accounts"`
 }
 
 // Chain is one chain and all the nodes that will ever serve it, started or not.
 type Chain struct {
 	ID        string        `json:"id"`
-	Denom     string        `json:"denom"`
 	BlockTime time.Duration `json:"block_time"`
 	Nodes     []Node        `json:"nodes"`
 }

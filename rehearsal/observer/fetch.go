@@ -1,0 +1,64 @@
+package observer
+
+import (
+	"context"
+	"log/slog"
+	"time"
+)
+
+const (
+	fetchTimeout  = 30 * time.Second
+	retryInterval = 20 * time.Millisecond
+	// minPatience is the least that a node is given before the next is asked as well.
+	minPatience = 500 * time.Millisecond
+	// complainEvery is how many failures in a row make a line in the log.
+	complainEvery = 500
+)
+
+// fetch asks the nodes that have reached a height, one after another, until one of them answers or
+// ctx ends. It does not wait out a slow node before asking the next: blocks may be pruned within seconds.
+func fetch[T any](ctx context.Context, c *chain, height int64, ask func(context.Context, *node) (T, error)) (answer T, from *node, ok bool) {
+	type result struct {
+		answer T
+		from   *node
+		err    error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results := make(chan result)
+	var untried []*node
+	for failures := 0; ctx.Err() == nil; {
+		if len(untried) == 0 {
+			if untried = c.holders(height); len(untried) == 0 {
+				sleep(ctx, retryInterval)
+				continue
+			}
+		}
+		go func(n *node) {
+			asking, cancel := context.WithTimeout(ctx, fetchTimeout)
+			defer cancel()
+			answer, err := ask(asking, n)
+			select {
+			case results <- result{answer, n, err}:
+			case <-ctx.Done():
+			}
+		}(untried[0])
+		untried = untried[1:]
+
+		select {
+		case r := <-results:
+			if r.err == nil {
+				return r.answer, r.from, true
+			}
+			if failures++; failures%complainEvery == 0 {
+				slog.Warn("no node answers", "chain", c.ID, "height", height, "node", r.from.Name, "error", r.err)
+			}
+			if len(untried) == 0 {
+				sleep(ctx, retryInterval)
+			}
+		case <-time.After(max(minPatience, 2*c.BlockTime)):
+		case <-ctx.Done():
+		}
+	}
+	return answer, nil, false
+}
