@@ -1,0 +1,107 @@
+package guard
+
+import (
+	"time"
+
+	"github.com/cometbft/cometbft/consensus"
+	cstypes "github.com/cometbft/cometbft/consensus/types"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/store"
+	"github.com/cometbft/cometbft/types"
+)
+
+// commitsToRecall is how far back a node reads its commits when it starts, or
+// when it has synced faster than the guard ticks.
+const commitsToRecall = 256
+
+// chain is the guard's window on its own node.
+type chain struct {
+	consensus *consensus.State
+	syncing   func() bool
+	blocks    *store.BlockStore
+	archived  func(height int64) *types.Commit
+	started   time.Time
+
+	recalled int64 // the last height whose commit went into the ledger
+}
+
+func (c *chain) view() view {
+	following := !c.syncing()
+	state := c.consensus.GetState()
+	return view{
+		Height:     max(state.LastBlockHeight+1, state.InitialHeight),
+		Validators: state.Validators.Validators,
+		Following:  following,
+		// A block's time is that of the votes for its parent, so it can't be
+		// later than our start unless the block was made after it.
+		Moved: state.LastBlockTime.After(c.started),
+	}
+}
+
+// signatures collects what the node has seen signed since the last call, and
+// what was signed just above the heights at which stragglers stand: they may be
+// validators that left the set before this node started.
+func (c *chain) signatures(stragglers []int64) func(*ledger) {
+	var commits []*types.Commit
+	tip := c.blocks.Height()
+	// The last tip is read again, because its commit gains the late votes with the next block.
+	for h := max(c.recalled, tip-commitsToRecall, 1); h <= tip && tip > c.recalled; h++ {
+		commits = append(commits, c.commit(h))
+	}
+	c.recalled = tip
+	for _, h := range stragglers {
+		if h > 0 && h < tip-commitsToRecall {
+			commits = append(commits, c.commit(h+1))
+		}
+	}
+	round := c.consensus.GetRoundState()
+	return func(l *ledger) {
+		for _, commit := range commits {
+			l.noteCommit(commit)
+		}
+		noteRound(l, round)
+	}
+}
+
+func (c *chain) commit(height int64) *types.Commit {
+	if commit := c.blocks.LoadBlockCommit(height); commit != nil {
+		return commit
+	}
+	if commit := c.blocks.LoadSeenCommit(height); commit != nil || c.archived == nil {
+		return commit
+	}
+	return c.archived(height)
+}
+
+func noteRound(l *ledger, state *cstypes.RoundState) {
+	sets := []*types.VoteSet{state.LastCommit}
+	// A validator's last vote is in the latest round that it reached, and
+	// consensus keeps votes for up to one round ahead of its own.
+	const roundsToRecall = 8
+	for round := max(0, state.Round-roundsToRecall); round <= state.Round+1; round++ {
+		sets = append(sets, state.Votes.Prevotes(round), state.Votes.Precommits(round))
+	}
+	for _, set := range sets {
+		for i := range int32(set.Size()) { //nolint:gosec // a set has at most 10,000 votes
+			if vote := set.GetByIndex(i); vote != nil {
+				l.noteVote(vote.ToProto())
+			}
+		}
+	}
+	if state.Proposal != nil && state.Validators.Proposer != nil {
+		l.noteProposal(state.Validators.Proposer.Address, state.Proposal.ToProto())
+	}
+}
+
+// cast gives consensus a vote of its own that was signed late.
+func (c *chain) cast(signed *cmtproto.Vote) error {
+	if !c.consensus.GetState().ConsensusParams.ABCI.VoteExtensionsEnabled(signed.Height) {
+		signed.ExtensionSignature = nil
+	}
+	vote, err := types.VoteFromProto(signed)
+	if err != nil {
+		return err
+	}
+	_, err = c.consensus.AddVote(vote, "")
+	return err
+}

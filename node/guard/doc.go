@@ -1,0 +1,24 @@
+// Package guard keeps a validator from signing twice after it has lost its disk
+// or been restored from an old copy.
+//
+// A signer remembers what it last signed, but that memory is lost or rolled
+// back together with the rest of the disk, and nothing local can tell. So after
+// every start the guard withholds signatures until one of two things is so:
+//
+//   - The chain has made a block since the start. No earlier life of this node
+//     can have reached the heights that follow.
+//   - The chain seems to be waiting for us: more than two-thirds of the power
+//     answers a roll call at our height, and no node can show a signature by our
+//     key that we don't remember.
+//
+// A node that is shown such a signature has forgotten. It never signs at or
+// below that position, and signs at the undecided height only if less than a
+// third of the power has forgotten with it.
+//
+// Peers are believed about nothing that could keep a sound node silent: a
+// height is proven only by our own signature. The argument and its limits are
+// in journal/signing-guard.md.
+//
+// The judge, the roll call and the ledger are pure. Guard, the reactor and
+// chain.go connect them to CometBFT.
+package guard

@@ -1,0 +1,53 @@
+package guard
+
+import (
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
+)
+
+// A ledger holds the last signature that this node has seen from each
+// validator. It is fed only from consensus and the block store, so it grows
+// with the chain's validators and no faster.
+type ledger struct {
+	chainID string
+	latest  map[string]proof // by address
+}
+
+func newLedger(chainID string) *ledger {
+	return &ledger{chainID: chainID, latest: map[string]proof{}}
+}
+
+func (l *ledger) of(validator types.Address) proof { return l.latest[string(validator)] }
+
+func (l *ledger) strike(validator types.Address) { delete(l.latest, string(validator)) }
+
+func (l *ledger) noteVote(vote *cmtproto.Vote) {
+	if at := votePosition(vote); at.after(l.of(vote.ValidatorAddress).At) {
+		l.latest[string(vote.ValidatorAddress)] = proof{at, types.VoteSignBytes(l.chainID, vote), vote.Signature}
+	}
+}
+
+func (l *ledger) noteProposal(proposer types.Address, proposal *cmtproto.Proposal) {
+	if at := proposalPosition(proposal); at.after(l.of(proposer).At) {
+		l.latest[string(proposer)] = proof{at, types.ProposalSignBytes(l.chainID, proposal), proposal.Signature}
+	}
+}
+
+func (l *ledger) noteCommit(commit *types.Commit) {
+	if commit == nil {
+		return
+	}
+	for i, signature := range commit.Signatures {
+		if signature.BlockIDFlag == types.BlockIDFlagCommit || signature.BlockIDFlag == types.BlockIDFlagNil {
+			l.noteVote(commit.GetVote(int32(i)).ToProto()) //nolint:gosec // a commit has at most 10,000 votes
+		}
+	}
+}
+
+func votePosition(vote *cmtproto.Vote) Position {
+	return Position{vote.Height, vote.Round, steps[vote.Type]}
+}
+
+func proposalPosition(proposal *cmtproto.Proposal) Position {
+	return Position{proposal.Height, proposal.Round, stepPropose}
+}

@@ -1,0 +1,97 @@
+package guard
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"strings"
+	"time"
+
+	cmtcfg "github.com/cometbft/cometbft/config"
+	cmtjson "github.com/cometbft/cometbft/libs/json"
+	"github.com/cometbft/cometbft/libs/log"
+	"github.com/cometbft/cometbft/privval"
+	"github.com/cometbft/cometbft/types"
+)
+
+// Open opens the signer that a node's configuration names, local or remote,
+// and returns what a guard needs to protect it. A sign state that is missing or
+// damaged counts as lost: the node starts, and the guard finds out the rest.
+//
+// CometBFT would put its own client of a remote signer in place of the guard,
+// so Open clears that setting in cfg.
+func Open(cfg *cmtcfg.Config, chainID string, logger log.Logger) (Config, error) {
+	open, statePath := openLocal, cfg.PrivValidatorStateFile()
+	if cfg.PrivValidatorListenAddr != "" {
+		open = openRemote
+	}
+	signer, last, err := open(cfg, chainID, logger)
+	if err != nil {
+		return Config{}, fmt.Errorf("open the signer and %s: %w", statePath, err)
+	}
+	cfg.PrivValidatorListenAddr = ""
+	return Config{ChainID: chainID, Signer: signer, LastSigned: last, Neighbours: peerIDs(cfg.P2P.PersistentPeers)}, nil
+}
+
+func openLocal(cfg *cmtcfg.Config, chainID string, logger log.Logger) (types.PrivValidator, Position, error) {
+	encoded, err := os.ReadFile(cfg.PrivValidatorKeyFile())
+	if err != nil {
+		return nil, Position{}, err
+	}
+	var file privval.FilePVKey
+	if err := cmtjson.Unmarshal(encoded, &file); err != nil || file.PrivKey == nil {
+		return nil, Position{}, fmt.Errorf("%s holds no key", cfg.PrivValidatorKeyFile())
+	}
+	signer := privval.NewFilePV(file.PrivKey, cfg.PrivValidatorKeyFile(), cfg.PrivValidatorStateFile())
+	last, err := recoverSignState(cfg.PrivValidatorStateFile(), chainID, signer, logger)
+	if err != nil {
+		return nil, Position{}, err
+	}
+	return privval.LoadFilePV(cfg.PrivValidatorKeyFile(), cfg.PrivValidatorStateFile()), last, nil
+}
+
+func openRemote(cfg *cmtcfg.Config, chainID string, logger log.Logger) (types.PrivValidator, Position, error) {
+	const retries, pause = 50, 100 * time.Millisecond // as in CometBFT
+	endpoint, err := privval.NewSignerListener(cfg.PrivValidatorListenAddr, logger)
+	if err != nil {
+		return nil, Position{}, err
+	}
+	client, err := privval.NewSignerClient(endpoint, chainID)
+	if err != nil {
+		return nil, Position{}, err
+	}
+	signer := recorded{privval.NewRetrySignerClient(client, retries, pause), cfg.PrivValidatorStateFile()}
+	last, err := recoverSignState(signer.path, chainID, signer, logger)
+	return signer, last, err
+}
+
+// recoverSignState leaves a sound file at path, if need be an empty one.
+func recoverSignState(path, chainID string, signer types.PrivValidator, logger log.Logger) (Position, error) {
+	pub, err := signer.GetPubKey()
+	if err != nil {
+		return Position{}, err
+	}
+	last, err := readSignState(path, chainID, pub)
+	switch {
+	case errors.Is(err, errDamaged):
+		logger.Error("the sign state is damaged, and counts as lost", "path", path, "err", err)
+		if err := os.Rename(path, path+".damaged"); err != nil {
+			return Position{}, err
+		}
+	case !errors.Is(err, fs.ErrNotExist):
+		return last, err
+	}
+	return Position{}, writeSignState(path, proof{})
+}
+
+func peerIDs(addresses string) []string {
+	var ids []string
+	for address := range strings.SplitSeq(addresses, ",") {
+		address = strings.TrimPrefix(strings.TrimSpace(address), "tcp://")
+		if id, _, found := strings.Cut(address, "@"); found {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}

@@ -1,0 +1,196 @@
+package guard
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/cometbft/cometbft/consensus"
+	cmtnode "github.com/cometbft/cometbft/node"
+	"github.com/cometbft/cometbft/p2p"
+	"github.com/cometbft/cometbft/types"
+	gogotypes "github.com/cosmos/gogoproto/types"
+)
+
+// Channel is the p2p channel on which guards exchange bulletins.
+const Channel = 0x70
+
+const tickInterval = 100 * time.Millisecond
+
+// Reactor connects a guard to its node and its peers. Every node should run
+// one, validator or not, since any may be the one that saw a signature.
+//
+// It keeps one bulletin for each peer, and reads it at most once a tick.
+type Reactor struct {
+	p2p.BaseReactor
+	guard *Guard
+	chain chain
+
+	stopping, stopped chan struct{}
+
+	mu    sync.Mutex
+	inbox map[p2p.Peer][]byte // the latest bulletin not yet read
+
+	// Only the ticking goroutine touches these.
+	links map[p2p.Peer]*link
+	doubt string
+}
+
+// A link is what has passed over one connection.
+type link struct {
+	heard bulletin
+	sent  []byte
+}
+
+// NewReactor returns the reactor to register with the node. Attach must be
+// called before the node starts.
+func NewReactor(g *Guard) *Reactor {
+	r := &Reactor{guard: g, chain: chain{started: time.Now()}, inbox: map[p2p.Peer][]byte{}}
+	r.BaseReactor = *p2p.NewBaseReactor("Guard", r)
+	return r
+}
+
+// Attach gives the reactor its node. archived, which may be nil, finds a
+// commit that the node has pruned, or returns nil.
+func (r *Reactor) Attach(n *cmtnode.Node, archived func(height int64) *types.Commit) error {
+	env, err := n.ConfigureRPC()
+	if err != nil {
+		return err
+	}
+	state, ok := env.ConsensusState.(*consensus.State)
+	if !ok {
+		return fmt.Errorf("the signing guard can't follow a %T", env.ConsensusState)
+	}
+	r.chain.consensus, r.chain.syncing = state, n.ConsensusReactor().WaitSync
+	r.chain.blocks, r.chain.archived = n.BlockStore(), archived
+	r.SetLogger(n.Logger.With("module", "guard"))
+	return nil
+}
+
+// GetChannels implements p2p.Reactor.
+func (*Reactor) GetChannels() []*p2p.ChannelDescriptor {
+	const envelopeBytes = 16
+	return []*p2p.ChannelDescriptor{{
+		ID:                  Channel,
+		Priority:            5,
+		SendQueueCapacity:   1,
+		RecvMessageCapacity: maxBulletinBytes + envelopeBytes,
+		MessageType:         &gogotypes.BytesValue{},
+	}}
+}
+
+// Receive implements p2p.Reactor.
+func (r *Reactor) Receive(e p2p.Envelope) {
+	if message, ok := e.Message.(*gogotypes.BytesValue); ok {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.inbox[e.Src] = message.Value
+	}
+}
+
+// OnStart implements p2p.Reactor.
+func (r *Reactor) OnStart() error {
+	if r.chain.consensus == nil {
+		return errors.New("the signing guard was not attached to its node")
+	}
+	r.stopping, r.stopped = make(chan struct{}), make(chan struct{})
+	go r.run()
+	return nil
+}
+
+// OnStop implements p2p.Reactor. It waits for the last tick, since the node closes its stores next.
+func (r *Reactor) OnStop() {
+	close(r.stopping)
+	<-r.stopped
+}
+
+func (r *Reactor) run() {
+	defer close(r.stopped)
+	for {
+		r.tick()
+		select {
+		case <-r.stopping:
+			return
+		case <-time.After(tickInterval):
+		}
+	}
+}
+
+func (r *Reactor) tick() {
+	r.readInbox()
+	heard := make(map[string]bulletin, len(r.links))
+	var heights []int64
+	for peer, l := range r.links {
+		heard[string(peer.ID())] = l.heard
+		heights = append(heights, l.heard.Height)
+	}
+
+	o := r.guard.tick(r.chain.view(), heard, r.chain.signatures(heights))
+
+	for _, vote := range o.votes {
+		if err := r.chain.cast(vote); err != nil {
+			r.Logger.Error("could not cast a withheld vote", "err", err)
+		}
+	}
+	encoded := o.bulletin.encode()
+	for peer, l := range r.links {
+		if lie := o.liars[string(peer.ID())]; lie != nil {
+			r.Switch.StopPeerForError(peer, lie)
+		} else if !bytes.Equal(l.sent, encoded) && peer.TrySend(p2p.Envelope{ChannelID: Channel, Message: &gogotypes.BytesValue{Value: encoded}}) {
+			l.sent = encoded
+		}
+	}
+	r.logDoubt()
+}
+
+// readInbox brings the links up to date with the peers and what they have sent.
+func (r *Reactor) readInbox() {
+	links := map[p2p.Peer]*link{}
+	for _, peer := range r.Switch.Peers().List() {
+		if links[peer] = r.links[peer]; links[peer] == nil {
+			links[peer] = &link{}
+		}
+	}
+	r.links = links
+
+	for peer, encoded := range r.takeInbox() {
+		b, err := decodeBulletin(encoded)
+		if err != nil {
+			r.Switch.StopPeerForError(peer, err)
+		}
+		r.links[peer].heard = b
+	}
+}
+
+// takeInbox leaves what came from a peer that the switch has yet to list.
+func (r *Reactor) takeInbox() map[p2p.Peer][]byte {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	taken := map[p2p.Peer][]byte{}
+	for peer, encoded := range r.inbox {
+		if r.links[peer] != nil {
+			taken[peer] = encoded
+		}
+		if r.links[peer] != nil || !peer.IsRunning() {
+			delete(r.inbox, peer)
+		}
+	}
+	return taken
+}
+
+func (r *Reactor) logDoubt() {
+	doubt := ""
+	if err := r.guard.Doubt(); err != nil {
+		doubt = err.Error()
+	}
+	switch {
+	case doubt == r.doubt:
+	case doubt == "":
+		r.Logger.Info("safe to sign")
+	default:
+		r.Logger.Info("withholding signatures", "reason", doubt)
+	}
+	r.doubt = doubt
+}
