@@ -5,7 +5,10 @@
 // so shards need no word with each other.
 package load
 
-import "time"
+import (
+	"errors"
+	"time"
+)
 
 // Config describes one shard of the load. Shards differ only in Name, Shard and ProgressFile.
 type Config struct {
@@ -66,4 +69,18 @@ type Burst struct {
 	Times float64       `json:"times"`
 	For   time.Duration `json:"for"`
 	Every time.Duration `json:"every"`
+}
+
+func (cfg Config) validate() error {
+	switch {
+	case cfg.Shard < 0 || cfg.Shard >= cfg.Shards:
+		return errors.New("shard must be at least 0 and less than shards")
+	case cfg.Accounts == 0:
+		return errors.New("there must be accounts")
+	case cfg.Rate < 0 || cfg.Skew < 0:
+		return errors.New("rate and skew must not be negative")
+	case len(cfg.Links) > 0 && (cfg.MinPacketTimeout <= 0 || cfg.MaxPacketTimeout < cfg.MinPacketTimeout):
+		return errors.New("packet timeouts must be positive, the least first")
+	}
+	return nil
 }

@@ -4,7 +4,10 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"sync"
 	"time"
+
+	"changeover/audit/record"
 )
 
 // Progress is a running count, for people who watch a rehearsal. The audit never reads it.
@@ -41,4 +44,31 @@ func (p Progress) write(file string) error {
 		return fmt.Errorf("write progress: %w", err)
 	}
 	return os.Rename(file+".new", file)
+}
+
+// tally counts a shard's payments. Probes are no part of the load.
+type tally struct {
+	mu       sync.Mutex
+	progress Progress
+}
+
+func (t *tally) count(kind record.TxKind, change func(*Progress)) {
+	if kind != record.Probe {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		change(&t.progress)
+	}
+}
+
+func (t *tally) offered(kind record.TxKind) { t.count(kind, func(p *Progress) { p.Offered++ }) }
+func (t *tally) refused(kind record.TxKind) { t.count(kind, func(p *Progress) { p.Refused++ }) }
+
+func (t *tally) saved(kind record.TxKind, wait time.Duration) {
+	t.count(kind, func(p *Progress) { p.Saved, p.SlowestWait = p.Saved+1, max(p.SlowestWait, wait) })
+}
+
+func (t *tally) snapshot() Progress {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.progress
 }

@@ -1,0 +1,136 @@
+package load
+
+import (
+	"bytes"
+	"context"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
+	"github.com/cosmos/gogoproto/proto"
+
+	"changeover/rehearsal/gateway"
+)
+
+const (
+	callTimeout   = 10 * time.Second
+	maxReplyBytes = 256 << 20
+	// maxConnections bounds the calls in flight to one chain.
+	maxConnections = 256
+)
+
+// endpoint speaks CometBFT's JSON-RPC to a gateway. CometBFT's own client can neither tell which
+// node answered nor return one error for each call of a batch.
+type endpoint struct {
+	address string
+	client  *http.Client
+}
+
+func newEndpoint(address string) endpoint {
+	transport := &http.Transport{MaxConnsPerHost: maxConnections, MaxIdleConnsPerHost: maxConnections}
+	return endpoint{address, &http.Client{Transport: transport, Timeout: callTimeout}}
+}
+
+// A route tells the gateway which node to ask. The zero route leaves that to the gateway.
+type route struct{ header, node string }
+
+func only(node string) route   { return route{gateway.NodeHeader, node} }
+func anyBut(node string) route { return route{gateway.AvoidHeader, node} }
+
+type params map[string]any
+
+// batch has one node make a call for each of the params, in order. It returns that node's name.
+func (e endpoint) batch(ctx context.Context, via route, method string, each ...params) ([]rpctypes.RPCResponse, string, error) {
+	calls := make([]params, len(each))
+	for i, p := range each {
+		calls[i] = params{"jsonrpc": "2.0", "id": i, "method": method, "params": p}
+	}
+	body, err := json.Marshal(calls)
+	if err != nil {
+		return nil, "", err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+e.address, bytes.NewReader(body))
+	if err != nil {
+		return nil, "", err
+	}
+	if via.node != "" {
+		request.Header.Set(via.header, via.node)
+	}
+	response, err := e.client.Do(request)
+	if err != nil {
+		return nil, "", err
+	}
+	defer response.Body.Close()
+	if body, err = io.ReadAll(io.LimitReader(response.Body, maxReplyBytes)); err != nil {
+		return nil, "", err
+	}
+	replies, err := parseReplies(body, len(each))
+	return replies, response.Header.Get(gateway.NodeHeader), err
+}
+
+func parseReplies(body []byte, calls int) ([]rpctypes.RPCResponse, error) {
+	replies := make([]rpctypes.RPCResponse, 1)
+	var into any = &replies
+	if calls == 1 { // a batch of one is answered as a single call
+		into = &replies[0]
+	}
+	if json.Unmarshal(body, into) != nil || len(replies) != calls {
+		return nil, fmt.Errorf("not a reply: %.200s", bytes.TrimSpace(body))
+	}
+	return replies, nil
+}
+
+// call makes one call, and returns the name of the node that answered.
+func (e endpoint) call(ctx context.Context, via route, method string, p params, result any) (string, error) {
+	replies, node, err := e.batch(ctx, via, method, p)
+	if err != nil {
+		return "", err
+	}
+	if replies[0].Error != nil {
+		return node, replies[0].Error
+	}
+	return node, json.Unmarshal(replies[0].Result, result)
+}
+
+// position is a node, and a height that it has executed.
+type position struct {
+	node   string
+	height int64
+}
+
+// locate asks the application, since /status counts a block that is still being executed.
+func (e endpoint) locate(ctx context.Context, via route) (position, error) {
+	var info struct {
+		Response struct {
+			Height int64 `json:"last_block_height,string"`
+		}
+	}
+	node, err := e.call(ctx, via, "abci_info", params{}, &info)
+	return position{node, info.Response.Height}, err
+}
+
+// query makes one of the application's gRPC queries over the RPC.
+func (e endpoint) query(ctx context.Context, path string, request, response proto.Message) error {
+	data, err := proto.Marshal(request)
+	if err != nil {
+		return err
+	}
+	var result struct {
+		Response struct {
+			Code  uint32
+			Log   string
+			Value []byte
+		}
+	}
+	if _, err := e.call(ctx, route{}, "abci_query", params{"path": path, "data": hex.EncodeToString(data)}, &result); err != nil {
+		return err
+	}
+	if result.Response.Code != 0 {
+		return fmt.Errorf("%s: %s", path, result.Response.Log)
+	}
+	return proto.Unmarshal(result.Response.Value, response)
+}

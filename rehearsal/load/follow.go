@@ -1,0 +1,169 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/gorilla/websocket"
+
+	"changeover/audit/record"
+)
+
+const (
+	// pollInterval matters only while the subscription is down or comes from a slower node.
+	pollInterval  = 200 * time.Millisecond
+	retryInterval = 20 * time.Millisecond
+	maxEventBytes = 1 << 20
+)
+
+// follow reads every block from the tip onwards, looking for the client's payments.
+func (c *chain) follow(ctx context.Context) {
+	announced := make(chan int64, 1)
+	go func() {
+		for ok := true; ok; ok = sleep(ctx, pollInterval) {
+			_ = c.subscribe(ctx, announced) // it ends whenever its node does
+		}
+	}()
+	for expected := int64(0); ctx.Err() == nil; {
+		interval := pollInterval
+		if err := c.readNewBlocks(ctx); err != nil {
+			slog.Debug("cannot read blocks", "chain", c.ID, "error", err)
+		} else if seen, _ := c.position(); seen.height < expected {
+			interval = retryInterval
+		}
+		select {
+		case expected = <-announced:
+		case <-time.After(interval):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// subscribe announces the heights of new blocks, but never waits for a listener.
+func (c *chain) subscribe(ctx context.Context, announced chan<- int64) error {
+	conn, _, err := new(websocket.Dialer).DialContext(ctx, "ws://"+c.RPC+"/websocket", nil) //nolint:bodyclose // the dialer has read it
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	conn.SetReadLimit(maxEventBytes)
+	err = conn.WriteJSON(params{"jsonrpc": "2.0", "id": 0, "method": "subscribe", "params": params{"query": "tm.event='NewBlockHeader'"}})
+	for err == nil {
+		var event struct {
+			Error  *struct{ Data string }
+			Result struct {
+				Data struct {
+					Value struct {
+						Header struct {
+							Height int64 `json:"height,string"`
+						}
+					}
+				}
+			}
+		}
+		if err = conn.ReadJSON(&event); event.Error != nil {
+			return errors.New(event.Error.Data)
+		}
+		select {
+		case announced <- event.Result.Data.Value.Header.Height:
+		default:
+		}
+	}
+	return err
+}
+
+func (c *chain) readNewBlocks(ctx context.Context) error {
+	tip, err := c.endpoint.locate(ctx, route{})
+	if err != nil {
+		return err
+	}
+	seen, _ := c.position()
+	if seen.node == "" || seen.height == tip.height { // nothing is sent before the first position
+		c.advance(tip)
+		return nil
+	}
+	for height := seen.height + 1; height <= tip.height; height++ {
+		err := c.readBlock(ctx, height)
+		if err != nil && strings.Contains(err.Error(), "lowest height is") {
+			slog.Warn("blocks were pruned before they were read", "chain", c.ID, "height", height)
+			height, err = tip.height, c.lookUpAwaited(ctx)
+		}
+		if err != nil {
+			return err
+		}
+		c.advance(position{tip.node, height})
+	}
+	return nil
+}
+
+func (c *chain) readBlock(ctx context.Context, height int64) error {
+	at := params{"height": strconv.FormatInt(height, 10)}
+	var block struct {
+		Block *struct{ Data struct{ Txs [][]byte } }
+	}
+	node, err := c.endpoint.call(ctx, route{}, "block", at, &block)
+	if err != nil {
+		return err
+	}
+	if block.Block == nil {
+		return fmt.Errorf("%s has no block %d", node, height)
+	}
+	var results struct {
+		Txs []struct{ Code uint32 } `json:"txs_results"`
+	}
+	txs := block.Block.Data.Txs
+	for i, tx := range txs {
+		p := c.awaiting(record.HashOf(tx))
+		if p == nil {
+			continue
+		}
+		if results.Txs == nil {
+			if _, err := c.endpoint.call(ctx, route{}, "block_results", at, &results); err != nil {
+				return err
+			}
+		}
+		if len(results.Txs) != len(txs) {
+			return fmt.Errorf("block %d has %d transactions but %d results", height, len(txs), len(results.Txs))
+		}
+		c.saved(p, position{node, height}, results.Txs[i].Code)
+	}
+	return nil
+}
+
+// lookUpAwaited finds payments in the index of transactions, which outlives the blocks.
+func (c *chain) lookUpAwaited(ctx context.Context) error {
+	c.mu.Lock()
+	awaited := slices.Collect(maps.Values(c.awaited))
+	c.mu.Unlock()
+	for _, p := range awaited {
+		var found struct {
+			Height int64                 `json:"height,string"`
+			Result struct{ Code uint32 } `json:"tx_result"`
+		}
+		switch node, err := c.endpoint.call(ctx, route{}, "tx", params{"hash": p.hash[:]}, &found); {
+		case err == nil:
+			c.saved(p, position{node, found.Height}, found.Result.Code)
+		case node == "":
+			return err
+		}
+	}
+	return nil
+}
+
+// sleep reports false if ctx ended first.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

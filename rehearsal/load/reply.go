@@ -1,0 +1,52 @@
+package load
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+
+	"github.com/cometbft/cometbft/mempool"
+	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
+	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
+
+	"changeover/audit/record"
+)
+
+// readReply says what a node's reply to broadcast_tx_sync means. Every transaction of the load is
+// valid, so no refusal is taken as final.
+func readReply(reply rpctypes.RPCResponse) record.Attempt {
+	if reply.Error != nil {
+		attempt := record.Attempt{Reply: record.Refused, Log: reply.Error.Error()}
+		if strings.Contains(reply.Error.Data, mempool.ErrTxInCache.Error()) {
+			attempt.Reply = record.Duplicate
+		}
+		return attempt
+	}
+	var result struct {
+		Code           uint32
+		Codespace, Log string
+	}
+	if err := json.Unmarshal(reply.Result, &result); err != nil {
+		return record.Attempt{Reply: record.NoReply, Log: err.Error()}
+	}
+	attempt := record.Attempt{Reply: record.Refused, Code: result.Code, Codespace: result.Codespace, Log: result.Log}
+	if result.Code == 0 {
+		attempt = record.Attempt{Reply: record.Accepted}
+	} else if sequenceIsSpent(attempt) {
+		attempt.Reply = record.Duplicate
+	}
+	return attempt
+}
+
+// sequenceIsSpent reports whether the node already expects a later sequence number. A wallet signs
+// one transaction for each number, so the node has had this very one.
+func sequenceIsSpent(attempt record.Attempt) bool {
+	wrong := sdkerrors.ErrWrongSequence
+	var expected, got uint64
+	_, err := fmt.Sscanf(attempt.Log, "account sequence mismatch, expected %d, got %d", &expected, &got)
+	return attempt.Codespace == wrong.Codespace() && attempt.Code == wrong.ABCICode() && err == nil && got < expected
+}
+
+func gotThrough(reply record.Reply) bool {
+	return reply == record.Accepted || reply == record.Duplicate
+}
