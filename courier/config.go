@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/pelletier/go-toml/v2"
@@ -31,11 +32,25 @@ type ChainConfig struct {
 	Prefix   string   `toml:"prefix,omitempty"    comment:"Of bech32 account addresses."`
 	KeyFile  string   `toml:"key_file,omitempty"`
 	Clients  []string `toml:"clients,omitempty"   comment:"The clients to keep. By default, every one with an open connection."`
+	Refresh  Duration `toml:"refresh,omitempty"   comment:"Update a client once it is this old. By default, at half its trusting period."`
 
 	Registry    string `toml:"registry,omitempty"     comment:"A chain-registry chain.json, which fills in what is not set here."`
 	RegistryIBC string `toml:"registry_ibc,omitempty" comment:"A chain-registry _IBC file, which names the client to keep."`
 
 	registryName string
+}
+
+// Duration is written in TOML as a string, such as "36h".
+type Duration time.Duration
+
+// MarshalText implements [encoding.TextMarshaler].
+func (d Duration) MarshalText() ([]byte, error) { return []byte(time.Duration(d).String()), nil }
+
+// UnmarshalText implements [encoding.TextUnmarshaler].
+func (d *Duration) UnmarshalText(text []byte) error {
+	parsed, err := time.ParseDuration(string(text))
+	*d = Duration(parsed)
+	return err
 }
 
 // LoadConfig reads a TOML file and the chain-registry files that it names.
@@ -118,6 +133,8 @@ func (c *ChainConfig) validate() error {
 		return errors.New("rpc is missing")
 	case c.KeyFile == "":
 		return errors.New("key_file is missing")
+	case c.Refresh != 0 && c.Refresh < Duration(time.Second):
+		return errors.New(`refresh must be a second or more, as in "36h"`)
 	}
 	for _, address := range c.RPC {
 		if u, err := url.Parse(address); err != nil || u.Host == "" {

@@ -45,8 +45,40 @@ func (c *Chain) Client(ctx context.Context, id string) (*Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("client %s: %w", id, err)
 	}
-	consensus, err := queries.ConsensusState(ctx, &clienttypes.QueryConsensusStateRequest{
-		ClientId:       id,
+	return c.withConsensus(ctx, client)
+}
+
+// ClientAsOf is a client seen from the newest height it holds that is not above the given one.
+// Updates made from there fill in a header that the client skipped.
+func (c *Chain) ClientAsOf(ctx context.Context, id string, height int64) (*Client, error) {
+	client, err := c.Client(ctx, id)
+	if err != nil || client.Height() <= height {
+		return client, err
+	}
+	held, err := allPages(func(page *query.PageRequest) ([]clienttypes.Height, *query.PageResponse, error) {
+		response, err := clienttypes.NewQueryClient(c).ConsensusStateHeights(ctx,
+			&clienttypes.QueryConsensusStateHeightsRequest{ClientId: id, Pagination: page})
+		return response.GetConsensusStateHeights(), response.GetPagination(), err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("client %s: %w", id, err)
+	}
+	asOf := &client.State.LatestHeight
+	asOf.RevisionHeight = 0
+	for _, h := range held {
+		if h.RevisionNumber == asOf.RevisionNumber && h.RevisionHeight <= uint64(height) {
+			asOf.RevisionHeight = max(asOf.RevisionHeight, h.RevisionHeight)
+		}
+	}
+	if asOf.RevisionHeight == 0 {
+		return nil, fmt.Errorf("%w: client %s holds nothing up to height %d", ErrNoPath, id, height)
+	}
+	return c.withConsensus(ctx, client)
+}
+
+func (c *Chain) withConsensus(ctx context.Context, client *Client) (*Client, error) {
+	consensus, err := clienttypes.NewQueryClient(c).ConsensusState(ctx, &clienttypes.QueryConsensusStateRequest{
+		ClientId:       client.ID,
 		RevisionNumber: client.State.LatestHeight.RevisionNumber,
 		RevisionHeight: client.State.LatestHeight.RevisionHeight,
 	})
@@ -54,7 +86,7 @@ func (c *Chain) Client(ctx context.Context, id string) (*Client, error) {
 		err = unpack(consensus.ConsensusState, client.Consensus)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("client %s: %w", id, err)
+		return nil, fmt.Errorf("client %s: %w", client.ID, err)
 	}
 	return client, nil
 }

@@ -38,6 +38,7 @@ func run() int {
 	}
 	root.AddCommand(
 		actorCommand(),
+		courierCommand(),
 	)
 	// Cobra does not check required flags until after its hooks have run.
 	understood := false

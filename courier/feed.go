@@ -1,0 +1,145 @@
+package courier
+
+import (
+	"bytes"
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	cmttypes "github.com/cometbft/cometbft/types"
+
+	"changeover/relay"
+	"changeover/x/changeover/types"
+)
+
+const (
+	idlePoll   = 250 * time.Millisecond
+	urgentPoll = 20 * time.Millisecond // from arming until L
+	// An endpoint is given up once its tip has not moved for stuckAfter, or is laggingAfter old.
+	stuckAfter   = 5 * time.Second
+	laggingAfter = time.Minute
+)
+
+// feed follows one chain on behalf of all who keep its clients, so that forty links cost the
+// chain's endpoints no more than one. It believes nothing for long: each view replaces the last.
+type feed struct {
+	chain *relay.Chain
+	// history lists the chain's changeovers. It is nil for a chain that has no such module.
+	history func(context.Context) ([]types.Changeover, error)
+	line    *line
+
+	doubted        atomic.Bool
+	moved, rotated time.Time
+
+	mu      sync.Mutex
+	current view
+	changed chan struct{} // closed when current is replaced
+}
+
+func newFeed(chain *relay.Chain, line *line) *feed {
+	return &feed{chain: chain, line: line, moved: time.Now(), changed: make(chan struct{})}
+}
+
+// latest returns the newest view, whose tip is nil at first, and a signal of the next.
+func (f *feed) latest() (view, <-chan struct{}) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.current, f.changed
+}
+
+// each calls visit for every view that it is free to take, and at least once a second, until ctx ends.
+func (f *feed) each(ctx context.Context, visit func(view)) {
+	for ctx.Err() == nil {
+		v, changed := f.latest()
+		if v.tip != nil {
+			visit(v)
+		}
+		select {
+		case <-ctx.Done():
+		case <-changed:
+		case <-time.After(time.Second):
+		}
+	}
+}
+
+// doubt says that a client could not be led to the feed's blocks, which may therefore be forged.
+func (f *feed) doubt() { f.doubted.Store(true) }
+
+func (f *feed) run(ctx context.Context) {
+	for pause := time.Duration(0); sleep(ctx, pause); {
+		if err := f.poll(ctx); ctx.Err() == nil {
+			f.line.report(riskOf(err))
+		}
+		pause = idlePoll
+		if v, _ := f.latest(); v.imminent {
+			pause = urgentPoll
+		}
+	}
+}
+
+func (f *feed) poll(ctx context.Context) error {
+	last, _ := f.latest()
+	if f.doubted.Swap(false) {
+		f.chain.Rotate()
+		last = view{}
+	} else if last.tip != nil {
+		f.leaveStaleEndpoint(last.tip)
+		if height, err := f.chain.Height(ctx); err != nil || height == last.tip.Height {
+			return err
+		}
+	}
+	tip, err := f.chain.Tip(ctx)
+	if err != nil {
+		return err
+	}
+	next := view{tip: tip, handoffs: last.handoffs}
+	// Without the history a handoff is still found, by bisection and a block later.
+	err = f.findHandoffs(ctx, &next)
+	f.moved = time.Now()
+
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.current = next
+	close(f.changed)
+	f.changed = make(chan struct{})
+	return err
+}
+
+func (f *feed) leaveStaleEndpoint(tip *cmttypes.LightBlock) {
+	stale := time.Since(f.moved) > stuckAfter || time.Since(tip.Time) > laggingAfter
+	if stale && time.Since(f.rotated) > stuckAfter {
+		f.rotated = time.Now()
+		f.chain.Rotate()
+	}
+}
+
+// findHandoffs adds the handoff headers that v lacks.
+func (f *feed) findHandoffs(ctx context.Context, v *view) error {
+	if f.history == nil {
+		return nil
+	}
+	changeovers, err := f.history(ctx)
+	if err != nil {
+		return err
+	}
+	for _, changeover := range changeovers {
+		height := changeover.HandoffHeight
+		v.imminent = height > v.tip.Height
+		known := len(v.handoffs) > 0 && height <= v.handoffs[len(v.handoffs)-1].Height
+		if height <= 0 || v.imminent || known {
+			continue
+		}
+		block := v.tip
+		if height != block.Height {
+			if block, err = f.chain.LightBlock(ctx, height); err != nil {
+				return err
+			}
+		}
+		// The header has the last word: a published height may be called off, or made up.
+		if !bytes.Equal(block.ValidatorsHash, block.NextValidatorsHash) {
+			v.handoffs = append(v.handoffs, block)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,176 @@
+package courier
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	transfertypes "github.com/cosmos/ibc-go/v10/modules/apps/transfer/types"
+	ccv "github.com/cosmos/interchain-security/v7/x/ccv/types"
+
+	"changeover/relay"
+	hubtypes "changeover/x/changeover/hub/types"
+)
+
+// hubErrands gives the chain what it waits for from the hub. Each step is worked out from the two
+// chains' state alone, so a step that a rival took first is merely found to be done.
+type hubErrands struct {
+	chain, hub *host
+	feed       *feed
+	channel    *line
+	packets    map[string]*line // by destination
+
+	link      *relay.Link // A is the chain and B the hub; nil until a plan names the connection
+	stopRelay func()
+}
+
+func newHubErrands(chain, hub *host, feed *feed, board *board) *hubErrands {
+	return &hubErrands{
+		chain: chain, hub: hub, feed: feed,
+		channel: board.line(hub.chain.ID(), "provider channel"),
+		packets: map[string]*line{
+			hub.chain.ID():   board.line(hub.chain.ID(), "packets from "+chain.chain.ID()),
+			chain.chain.ID(): board.line(chain.chain.ID(), "packets from "+hub.chain.ID()),
+		},
+		stopRelay: func() {},
+	}
+}
+
+func (e *hubErrands) run(ctx context.Context) {
+	var trouble setbacks
+	e.feed.each(ctx, func(view) {
+		for moved := true; moved; {
+			// A step that waits for a stalled chain must not hide that from the operator.
+			step, cancel := context.WithTimeout(ctx, stepTimeout)
+			var err error
+			moved, err = e.advance(step)
+			cancel()
+			if trouble.note(ctx, err) {
+				e.channel.report(riskOf(err))
+			}
+			trouble.backOff(ctx, e.chain, e.hub)
+		}
+	})
+	e.stopRelay()
+}
+
+// advance takes the next step, if there is one, and reports whether it did.
+func (e *hubErrands) advance(ctx context.Context) (moved bool, err error) {
+	response, err := hubtypes.NewQueryClient(e.chain.chain).Link(ctx, &hubtypes.QueryLinkRequest{})
+	if err != nil {
+		return false, err
+	}
+	state := response.Link
+	if state.Terms.ConnectionId == "" {
+		return false, nil
+	}
+	if err := e.attach(ctx, state.Terms.ConnectionId); err != nil {
+		return false, err
+	}
+	switch {
+	case state.HijackedBy != "":
+		return false, Risk{Hijacked, fmt.Sprintf("the hub gave %s to consumer %s, not %s: governance must plan again, with a newly launched consumer",
+			state.ChannelId, state.HijackedBy, state.Terms.ConsumerId)}
+	case state.ChannelProven:
+		return false, nil
+	case state.ChannelId == "":
+		err = e.proveLaunch(ctx, state.Terms.ConsumerId)
+	default:
+		err = e.openChannel(ctx, state)
+	}
+	return err == nil, err
+}
+
+// attach starts to carry the packets of the plan's connection, unless that is being done already.
+func (e *hubErrands) attach(ctx context.Context, connectionID string) error {
+	link := &relay.Link{A: relay.End{Chain: e.chain.chain, Sender: e.chain.sender}, B: relay.End{Chain: e.hub.chain, Sender: e.hub.sender}}
+	// It is read anew each time, so that one false answer does not stay with us.
+	if err := link.Attach(ctx, connectionID); err != nil || (e.link != nil && *e.link == *link) {
+		return err
+	}
+	e.stopRelay()
+	relaying, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	var running sync.WaitGroup
+	running.Go(func() { e.carryPackets(relaying, link) })
+	e.link, e.stopRelay = link, func() { cancel(); running.Wait() }
+	return nil
+}
+
+// carryPackets relays updates, slash requests and the transfers that bring the hub its rewards.
+func (e *hubErrands) carryPackets(ctx context.Context, link *relay.Link) {
+	trouble := map[string]*setbacks{link.A.Chain.ID(): new(setbacks), link.B.Chain.ID(): new(setbacks)}
+	link.Relay(ctx, relay.RelayOptions{
+		Ports: []string{ccv.ConsumerPortID, transfertypes.PortID},
+		Log:   e.channel.board.log,
+		Report: func(direction relay.Direction, err error) {
+			if to := direction.To.Chain.ID(); trouble[to].note(ctx, err) {
+				e.packets[to].report(riskOf(err))
+			}
+		},
+	})
+}
+
+func (e *hubErrands) proveLaunch(ctx context.Context, consumerID string) error {
+	updates, genesis, err := e.prove(ctx, hubtypes.LaunchKey(consumerID))
+	if err != nil {
+		return err
+	}
+	if len(genesis.Value) == 0 {
+		return Risk{NotLaunched, fmt.Sprintf("the hub has not launched consumer %s", consumerID)}
+	}
+	return e.submit(ctx, "proved the launch", updates, &hubtypes.MsgProveLaunch{Signer: e.chain.sender.Address(), Genesis: genesis})
+}
+
+// openChannel makes a move in the handshake that the module began. Once that is over, it shows the
+// chain whom the hub believes the channel to serve.
+func (e *hubErrands) openChannel(ctx context.Context, state hubtypes.Link) error {
+	channel, open, err := e.link.StepChannel(ctx, relay.ChannelEnd{Port: ccv.ConsumerPortID, ID: state.ChannelId})
+	if err != nil {
+		return err
+	}
+	if !open {
+		e.channel.paid("moved the handshake on", "channel", state.ChannelId)
+		return nil
+	}
+	updates, mapping, err := e.prove(ctx, hubtypes.MappingKey(channel.B.ID))
+	signer := e.chain.sender.Address()
+	switch {
+	case err != nil:
+		return err
+	case len(mapping.Value) == 0:
+		return Risk{Refused, fmt.Sprintf("the hub maps its %s to no consumer", channel.B.ID)}
+	case string(mapping.Value) == state.Terms.ConsumerId:
+		return e.submit(ctx, "proved the channel", updates, &hubtypes.MsgProveChannel{Signer: signer, Mapping: mapping})
+	default:
+		return e.submit(ctx, "reported a hijack", updates, &hubtypes.MsgReportHijack{Signer: signer, Mapping: mapping})
+	}
+}
+
+// prove reads an entry of the hub's store, with the client updates that must come before it.
+// The entry has no value if the hub's newest state has none.
+func (e *hubErrands) prove(ctx context.Context, key []byte) ([]sdk.Msg, hubtypes.Entry, error) {
+	newest, err := e.hub.chain.Height(ctx)
+	if err != nil {
+		return nil, hubtypes.Entry{}, err
+	}
+	// A header commits to the state before its own block, so a fresh entry needs the next one.
+	for minHeight := newest; ; minHeight++ {
+		at, updates, err := e.link.ToA().Anchor(ctx, minHeight)
+		if err != nil {
+			return nil, hubtypes.Entry{}, err
+		}
+		proven, err := e.hub.chain.Prove(ctx, at, hubtypes.HubStore, key)
+		if err != nil || len(proven.Value) > 0 || at.Height > newest {
+			return updates, hubtypes.Entry{Value: proven.Value, Proof: proven.Proof, ProofHeight: proven.Height.RevisionHeight}, err
+		}
+	}
+}
+
+func (e *hubErrands) submit(ctx context.Context, what string, updates []sdk.Msg, msg sdk.Msg) error {
+	if _, err := e.chain.sender.Submit(ctx, append(updates, msg)...); err != nil {
+		return err
+	}
+	e.channel.paid(what)
+	return nil
+}

@@ -1,0 +1,48 @@
+package courier
+
+import (
+	"context"
+	"time"
+)
+
+const (
+	stepTimeout  = 90 * time.Second
+	firstRetry   = 100 * time.Millisecond
+	slowestRetry = 3 * time.Second
+)
+
+// setbacks counts a task's failures in a row. One alone means little: it is what losing a race to
+// another courier looks like.
+type setbacks int
+
+// note counts the outcome of an attempt, and says whether it is worth reporting.
+func (s *setbacks) note(ctx context.Context, err error) bool {
+	if err == nil {
+		*s = 0
+	} else {
+		*s++
+	}
+	return ctx.Err() == nil && *s != 1
+}
+
+// backOff does nothing after a success. After a failure it waits, longer each time, and after
+// more than one it has other endpoints tried.
+func (s setbacks) backOff(ctx context.Context, suspects ...*host) {
+	if s == 0 {
+		return
+	}
+	// The suspects take turns, since moving all at once might never pair two honest endpoints.
+	if s > 1 {
+		suspects[int(s)%len(suspects)].chain.Rotate()
+	}
+	sleep(ctx, min(firstRetry<<min(s-1, 10), slowestRetry))
+}
+
+// sleep reports whether the time passed before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+	return ctx.Err() == nil
+}
