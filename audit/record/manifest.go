@@ -42,6 +42,7 @@ type Manifest struct {
 
 	BlockTime   time.Duration `json:"block_time"`
 	KeepBlocks  int64         `json:"keep_blocks"`
+	Patience    time.Duration `json:"patience"`
 	StateBytes  int64         `json:"state_bytes"`
 	StateLeaves int64         `json:"state_leaves"`
 	Machines    int           `json:"machines"`
