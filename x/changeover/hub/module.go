@@ -1,0 +1,98 @@
+package hub
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+
+	autocliv1 "cosmossdk.io/api/cosmos/autocli/v1"
+	"github.com/cosmos/cosmos-sdk/client"
+	"github.com/cosmos/cosmos-sdk/codec"
+	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	"github.com/cosmos/cosmos-sdk/types/module"
+	"github.com/grpc-ecosystem/grpc-gateway/runtime"
+
+	"changeover/x/changeover/hub/types"
+)
+
+// AppModule presents the keeper to the SDK's module manager.
+type AppModule struct{ Keeper *Keeper }
+
+var (
+	_ module.HasGenesis  = AppModule{}
+	_ module.HasServices = AppModule{}
+)
+
+func (AppModule) IsAppModule()             {}
+func (AppModule) IsOnePerModuleType()      {}
+func (AppModule) Name() string             { return types.ModuleName }
+func (AppModule) ConsensusVersion() uint64 { return 1 }
+
+func (AppModule) RegisterLegacyAminoCodec(cdc *codec.LegacyAmino) { types.RegisterLegacyAminoCodec(cdc) }
+
+func (AppModule) RegisterInterfaces(registry codectypes.InterfaceRegistry) {
+	types.RegisterInterfaces(registry)
+}
+
+func (AppModule) RegisterGRPCGatewayRoutes(clientCtx client.Context, mux *runtime.ServeMux) {
+	if err := types.RegisterQueryHandlerClient(context.Background(), mux, types.NewQueryClient(clientCtx)); err != nil {
+		panic(err)
+	}
+}
+
+func (m AppModule) RegisterServices(cfg module.Configurator) {
+	types.RegisterMsgServer(cfg.MsgServer(), m.Keeper)
+	types.RegisterQueryServer(cfg.QueryServer(), m.Keeper)
+}
+
+func (AppModule) DefaultGenesis(cdc codec.JSONCodec) json.RawMessage {
+	return cdc.MustMarshalJSON(&types.GenesisState{})
+}
+
+func (AppModule) ValidateGenesis(cdc codec.JSONCodec, _ client.TxEncodingConfig, raw json.RawMessage) error {
+	var genesis types.GenesisState
+	if err := cdc.UnmarshalJSON(raw, &genesis); err != nil {
+		return fmt.Errorf("%s genesis: %w", types.ModuleName, err)
+	}
+	if genesis.Link.ClientId == "" {
+		return nil
+	}
+	return genesis.Link.Terms.Validate()
+}
+
+func (m AppModule) InitGenesis(ctx sdk.Context, cdc codec.JSONCodec, raw json.RawMessage) {
+	var genesis types.GenesisState
+	cdc.MustUnmarshalJSON(raw, &genesis)
+	must(m.Keeper.link.Set(ctx, genesis.Link))
+	for _, hijack := range genesis.Hijacks {
+		must(m.Keeper.hijacks.Set(ctx, hijack.ChannelId, hijack))
+	}
+	// Make the accounts now. A payment to either address would otherwise put an
+	// ordinary account there, and the first block after the switch would panic on it.
+	m.Keeper.accounts.GetModuleAccount(ctx, LocalRewardsAccount)
+	m.Keeper.accounts.GetModuleAccount(ctx, HubRewardsAccount)
+}
+
+func (m AppModule) ExportGenesis(ctx sdk.Context, cdc codec.JSONCodec) json.RawMessage {
+	state, err := m.Keeper.Link(ctx, nil)
+	must(err)
+	return cdc.MustMarshalJSON(&types.GenesisState{Link: state.Link, Hijacks: state.Hijacks})
+}
+
+// AutoCLIOptions describes the module's query to the command line.
+func (AppModule) AutoCLIOptions() *autocliv1.ModuleOptions {
+	return &autocliv1.ModuleOptions{Query: &autocliv1.ServiceCommandDescriptor{
+		Service: types.Query_serviceDesc.ServiceName,
+		RpcCommandOptions: []*autocliv1.RpcCommandOptions{
+			{RpcMethod: "Link", Short: "Show the link to the hub, and every hijack of it"},
+		},
+	}}
+}
+
+// must is for genesis, where the SDK gives a module no other way to fail.
+func must(err error) {
+	if err != nil {
+		panic(fmt.Errorf("%s genesis: %w", types.ModuleName, err))
+	}
+}

@@ -1,0 +1,144 @@
+// Package keeper connects the rules of package handoff to a chain: it keeps
+// their state, shows them each block, and returns their decisions to CometBFT.
+//
+// It is the only module of its chain that returns validator updates. It keeps
+// a copy of the set that CometBFT was last given, and every update is the
+// difference between that copy and the set that should sign.
+package keeper
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"cosmossdk.io/collections"
+	"cosmossdk.io/core/store"
+	"cosmossdk.io/log"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cosmos/cosmos-sdk/codec"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+
+	"changeover/handoff"
+	"changeover/x/changeover/types"
+)
+
+// OwnStake is the chain's own validators: the source before any changeover.
+type OwnStake interface {
+	types.Source
+	// UnbondingTime is how long stake answers for what its keys signed.
+	UnbondingTime(ctx context.Context) (time.Duration, error)
+	// PayBonus shares an amount among signers by power, and says what it paid.
+	PayBonus(ctx sdk.Context, amount sdk.Coins, signers handoff.Set) (sdk.DecCoins, error)
+}
+
+// ConsensusParams reads the chain's consensus parameters.
+type ConsensusParams interface {
+	Get(ctx context.Context) (cmtproto.ConsensusParams, error)
+}
+
+// Config is what the keeper needs from its application.
+type Config struct {
+	Codec codec.BinaryCodec
+	Store store.KVStoreService
+	// Authority is the address that may plan and cancel: that of governance.
+	Authority       string
+	ConsensusParams ConsensusParams
+	OwnStake        OwnStake
+	// Destinations are the sources that a plan may name.
+	Destinations []types.Destination
+}
+
+// Keeper holds the module's state.
+type Keeper struct {
+	authority       string
+	consensusParams ConsensusParams
+	ownStake        OwnStake
+	destinations    map[string]types.Destination // by the type URL of their terms
+
+	changeovers collections.Map[uint64, types.Changeover]
+	seating     collections.Item[types.Seating]
+	landmarks   collections.Map[int64, types.Landmark]
+	heartbeats  collections.Map[[]byte, types.Moment]
+	silences    collections.Map[[]byte, types.Moment]
+}
+
+// New makes a keeper.
+func New(cfg Config) *Keeper {
+	schema := collections.NewSchemaBuilder(cfg.Store)
+	moment := codec.CollValue[types.Moment](cfg.Codec)
+	k := &Keeper{
+		authority:       cfg.Authority,
+		consensusParams: cfg.ConsensusParams,
+		ownStake:        cfg.OwnStake,
+		destinations:    map[string]types.Destination{},
+
+		changeovers: collections.NewMap(schema, collections.NewPrefix(1), "changeovers",
+			collections.Uint64Key, codec.CollValue[types.Changeover](cfg.Codec)),
+		seating: collections.NewItem(schema, collections.NewPrefix(2), "seating",
+			codec.CollValue[types.Seating](cfg.Codec)),
+		landmarks: collections.NewMap(schema, collections.NewPrefix(3), "landmarks",
+			collections.Int64Key, codec.CollValue[types.Landmark](cfg.Codec)),
+		heartbeats: collections.NewMap(schema, collections.NewPrefix(4), "heartbeats", collections.BytesKey, moment),
+		silences:   collections.NewMap(schema, collections.NewPrefix(5), "silences", collections.BytesKey, moment),
+	}
+	for _, destination := range cfg.Destinations {
+		k.destinations[sdk.MsgTypeURL(destination.Terms())] = destination
+	}
+	return k
+}
+
+// History lists every changeover, oldest first.
+func (k *Keeper) History(ctx context.Context) (types.History, error) {
+	all, err := k.changeovers.Iterate(ctx, nil)
+	if err != nil {
+		return nil, err
+	}
+	return all.Values()
+}
+
+// destination is the source that a plan names.
+func (k *Keeper) destination(plan types.Plan) (types.Destination, error) {
+	destination, known := k.destinations[plan.Source.GetTypeUrl()]
+	if !known {
+		return nil, types.ErrInvalidPlan.Wrapf("this chain cannot take validators from %s", plan.Source.GetTypeUrl())
+	}
+	return destination, nil
+}
+
+// sourceAt is the source of the set that signs a height.
+func (k *Keeper) sourceAt(history types.History, height int64) (types.Source, error) {
+	if changeover, found := history.InPowerAt(height); found {
+		return k.destination(changeover.Plan)
+	}
+	return k.ownStake, nil
+}
+
+// offer is a source's set, if it has one that CometBFT would accept.
+type offer struct {
+	set handoff.Set
+	// lack says why there is no set.
+	lack error
+}
+
+// offerOf tells a source's lack of a usable set, which must never fail a
+// block, from a failure to read it.
+func offerOf(ctx sdk.Context, source types.Source) (offer, error) {
+	set, err := source.Offer(ctx)
+	if err == nil {
+		err = types.CheckSet(ctx, set)
+	}
+	if errors.Is(err, types.ErrNoSetYet) || errors.Is(err, types.ErrUnusableSet) {
+		return offer{lack: err}, nil
+	}
+	return offer{set: set}, err
+}
+
+// withConsensusParams fills in what the SDK leaves out of the contexts for queries and genesis.
+func (k *Keeper) withConsensusParams(ctx sdk.Context) (sdk.Context, error) {
+	params, err := k.consensusParams.Get(ctx)
+	return ctx.WithConsensusParams(params), err
+}
+
+func logger(ctx sdk.Context) log.Logger { return ctx.Logger().With("module", "x/"+types.ModuleName) }
+
+func consAddress(address handoff.Address) string { return sdk.ConsAddress(address[:]).String() }

@@ -1,0 +1,134 @@
+package keeper
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+
+	"cosmossdk.io/collections"
+	errorsmod "cosmossdk.io/errors"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"changeover/handoff"
+	"changeover/x/changeover/types"
+)
+
+// The chain learns a height's app hash one block later. One more block of lag
+// lets a peer that is a block behind accept the heartbeat too.
+const heartbeatLag = 2
+
+// Queries answers the module's queries.
+func (k *Keeper) Queries() types.QueryServer { return queries{k} }
+
+type queries struct{ *Keeper }
+
+func (q queries) Status(goCtx context.Context, _ *types.QueryStatusRequest) (*types.QueryStatusResponse, error) {
+	ctx, s, err := q.read(goCtx)
+	if err != nil {
+		return nil, err
+	}
+	view, err := q.view(ctx, s)
+	if err != nil {
+		return nil, err
+	}
+	answer := &types.QueryStatusResponse{
+		Height:     ctx.BlockHeight(),
+		Changeover: s.latest,
+		Seated:     describe(s.seated, view),
+		HeldSince:  s.seating.HeldSince,
+	}
+	for _, address := range s.seating.Shed {
+		answer.Shed = append(answer.Shed, consAddress(types.AddressOf(address)))
+	}
+	switch {
+	case s.latest.Phase.Pending():
+		answer.Gate, answer.Next = gate(s, view), describe(view.New, view)
+	case s.seating.HeldSince != nil:
+		answer.Next = describe(s.current.set, view)
+	}
+	return answer, nil
+}
+
+func (q queries) Duty(goCtx context.Context, request *types.QueryDutyRequest) (*types.QueryDutyResponse, error) {
+	address, err := parseAddress(request.GetAddress())
+	if err != nil {
+		return nil, err
+	}
+	ctx, s, err := q.read(goCtx)
+	if err != nil {
+		return nil, err
+	}
+	duty := &types.QueryDutyResponse{PlanId: s.latest.Id, MayLeave: s.mayLeave(address, ctx.BlockHeight())}
+	height := ctx.BlockHeight() - heartbeatLag
+	switch _, _, err := q.checkDue(ctx, s, address, height); {
+	case err == nil:
+		duty.HeartbeatHeight = height
+	case !errorsmod.IsOf(err, types.ErrForeignHeartbeat, types.ErrStaleHeartbeat, types.ErrEarlyHeartbeat):
+		return nil, err
+	}
+	return duty, nil
+}
+
+func (q queries) History(ctx context.Context, _ *types.QueryHistoryRequest) (*types.QueryHistoryResponse, error) {
+	history, err := q.Keeper.History(ctx)
+	return &types.QueryHistoryResponse{Changeovers: history}, err
+}
+
+// read sees the state as the end of the queried block saw it.
+func (q queries) read(goCtx context.Context) (sdk.Context, situation, error) {
+	ctx, err := q.withConsensusParams(sdk.UnwrapSDKContext(goCtx))
+	if err != nil {
+		return ctx, situation{}, err
+	}
+	// The SDK does not always know that block's time; the landmark made in it does.
+	switch landmark, err := q.landmarks.Get(ctx, ctx.BlockHeight()-1); {
+	case err == nil:
+		ctx = ctx.WithBlockTime(landmark.Moment.Time)
+	case !errors.Is(err, collections.ErrNotFound):
+		return ctx, situation{}, err
+	}
+	s, err := q.situation(ctx)
+	return ctx, s, err
+}
+
+func gate(s situation, view handoff.View) *types.Gate {
+	if s.planned.lack != nil {
+		return &types.Gate{Reason: s.planned.lack.Error()}
+	}
+	verdict := s.latest.Progress().Gate(s.latest.Rules(), view)
+	return &types.Gate{
+		Open:        verdict.Open(),
+		Reason:      string(verdict),
+		ReadyPower:  view.New.Only(view.Heartbeats.Ready()).Total(),
+		QuorumPower: view.New.Quorum(),
+		TotalPower:  view.New.Total(),
+	}
+}
+
+func describe(set handoff.Set, view handoff.View) []types.Member {
+	ready := view.Heartbeats.Ready()
+	members := make([]types.Member, len(set))
+	for i, m := range set {
+		members[i] = types.Member{
+			Address:     consAddress(m.Address),
+			PubKey:      types.KeyOf(m),
+			Power:       m.Power,
+			Ready:       ready[m.Address],
+			SilentSince: view.Silences[m.Address].Height,
+		}
+	}
+	return members
+}
+
+func parseAddress(text string) (handoff.Address, error) {
+	raw, err := hex.DecodeString(text)
+	if err != nil {
+		raw, err = sdk.ConsAddressFromBech32(text)
+	}
+	if err != nil || len(raw) != len(handoff.Address{}) {
+		return handoff.Address{}, status.Errorf(codes.InvalidArgument, "%q is not a consensus address in bech32 or hex", text)
+	}
+	return handoff.Address(raw), nil
+}

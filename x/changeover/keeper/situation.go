@@ -1,0 +1,89 @@
+package keeper
+
+import (
+	sdk "github.com/cosmos/cosmos-sdk/types"
+
+	"changeover/handoff"
+	"changeover/x/changeover/types"
+)
+
+// updateDelay is how many blocks after it is returned a set first signs.
+const updateDelay = sdk.ValidatorUpdateDelay + 1
+
+// situation is the module's state and its sources' offers, read once for a decision.
+type situation struct {
+	history types.History
+	latest  types.Changeover
+	seating types.Seating
+	seated  handoff.Set
+
+	// incumbent is the source of the seated set, and current is what it offers now.
+	incumbent types.Source
+	current   offer
+	// destination is the source of a pending plan, and planned is what it offers.
+	destination types.Source
+	planned     offer
+}
+
+func (k *Keeper) situation(ctx sdk.Context) (s situation, err error) {
+	if s.history, err = k.History(ctx); err != nil {
+		return s, err
+	}
+	if s.seating, err = k.seating.Get(ctx); err != nil {
+		return s, err
+	}
+	s.latest, s.seated = s.history.Latest(), types.SetOf(s.seating.Validators)
+
+	if s.incumbent, err = k.sourceAt(s.history, ctx.BlockHeight()+updateDelay); err != nil {
+		return s, err
+	}
+	if s.current, err = offerOf(ctx, s.incumbent); err != nil || !s.latest.Phase.Pending() {
+		return s, err
+	}
+	if s.destination, err = k.destination(s.latest.Plan); err != nil {
+		return s, err
+	}
+	s.planned, err = offerOf(ctx, s.destination)
+	return s, err
+}
+
+// view adds what the chain has heard from validators, for the rules to decide on.
+func (k *Keeper) view(ctx sdk.Context, s situation) (view handoff.View, err error) {
+	view = handoff.View{Now: now(ctx), Old: s.seated, New: s.planned.set}
+	if view.Heartbeats, err = readMoments(ctx, k.heartbeats); err != nil {
+		return view, err
+	}
+	if view.Silences, err = readMoments(ctx, k.silences); err != nil {
+		return view, err
+	}
+	view.RecentBlocks, err = k.countLandmarksSince(ctx, view.Now.Time.Add(-handoff.RollCallTime))
+	return view, err
+}
+
+// awaited finds a validator from which heartbeats are wanted: a member of the
+// planned set or of a held update, or one that has been shed. Nobody else may
+// use the chain free of fees.
+func (s situation) awaited(address handoff.Address) (handoff.Member, bool) {
+	if member, found := s.planned.set.Find(address); found {
+		return member, true
+	}
+	if s.seating.HeldSince != nil || types.RollOf(s.seating.Shed)[address] {
+		return s.current.set.Find(address)
+	}
+	return handoff.Member{}, false
+}
+
+// mayLeave reports whether the chain has changed hands and no longer needs a validator.
+func (s situation) mayLeave(address handoff.Address, height int64) bool {
+	for _, departure := range s.seating.Departures {
+		if types.AddressOf(departure.Address) == address {
+			return false
+		}
+	}
+	_, changedHands := s.history.InPowerAt(height)
+	return changedHands && !s.seated.Has(address) && !s.current.set.Has(address) && !s.planned.set.Has(address)
+}
+
+func now(ctx sdk.Context) handoff.Moment {
+	return handoff.Moment{Height: ctx.BlockHeight(), Time: ctx.BlockTime()}
+}

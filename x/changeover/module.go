@@ -1,0 +1,110 @@
+// Package changeover is the Cosmos SDK module by which a running chain passes
+// from one validator set to another. See README.md beside this file.
+package changeover
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+
+	autocliv1 "cosmossdk.io/api/cosmos/autocli/v1"
+	"cosmossdk.io/core/appmodule"
+	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cosmos/cosmos-sdk/client"
+	"github.com/cosmos/cosmos-sdk/codec"
+	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	"github.com/cosmos/cosmos-sdk/types/module"
+	"github.com/grpc-ecosystem/grpc-gateway/runtime"
+
+	"changeover/x/changeover/keeper"
+	"changeover/x/changeover/types"
+)
+
+// AppModule presents the keeper to the SDK's module manager.
+type AppModule struct{ Keeper *keeper.Keeper }
+
+var (
+	_ module.HasABCIGenesis     = AppModule{}
+	_ module.HasABCIEndBlock    = AppModule{}
+	_ module.HasServices        = AppModule{}
+	_ appmodule.HasBeginBlocker = AppModule{}
+)
+
+func (AppModule) IsAppModule()             {}
+func (AppModule) IsOnePerModuleType()      {}
+func (AppModule) Name() string             { return types.ModuleName }
+func (AppModule) ConsensusVersion() uint64 { return 1 }
+
+func (AppModule) RegisterLegacyAminoCodec(cdc *codec.LegacyAmino) { types.RegisterLegacyAminoCodec(cdc) }
+
+func (AppModule) RegisterInterfaces(registry codectypes.InterfaceRegistry) {
+	types.RegisterInterfaces(registry)
+}
+
+func (AppModule) RegisterGRPCGatewayRoutes(clientCtx client.Context, mux *runtime.ServeMux) {
+	if err := types.RegisterQueryHandlerClient(context.Background(), mux, types.NewQueryClient(clientCtx)); err != nil {
+		panic(err)
+	}
+}
+
+func (m AppModule) RegisterServices(cfg module.Configurator) {
+	types.RegisterMsgServer(cfg.MsgServer(), m.Keeper)
+	types.RegisterQueryServer(cfg.QueryServer(), m.Keeper.Queries())
+}
+
+func (AppModule) DefaultGenesis(cdc codec.JSONCodec) json.RawMessage {
+	return cdc.MustMarshalJSON(&types.GenesisState{})
+}
+
+func (AppModule) ValidateGenesis(cdc codec.JSONCodec, _ client.TxEncodingConfig, raw json.RawMessage) error {
+	var genesis types.GenesisState
+	if err := cdc.UnmarshalJSON(raw, &genesis); err != nil {
+		return fmt.Errorf("%s genesis: %w", types.ModuleName, err)
+	}
+	return genesis.Validate()
+}
+
+func (m AppModule) InitGenesis(ctx sdk.Context, cdc codec.JSONCodec, raw json.RawMessage) []abci.ValidatorUpdate {
+	var genesis types.GenesisState
+	cdc.MustUnmarshalJSON(raw, &genesis)
+	validators, err := m.Keeper.InitGenesis(ctx, genesis)
+	if err != nil {
+		panic(fmt.Errorf("%s genesis: %w", types.ModuleName, err))
+	}
+	return validators
+}
+
+func (m AppModule) ExportGenesis(ctx sdk.Context, cdc codec.JSONCodec) json.RawMessage {
+	genesis, err := m.Keeper.ExportGenesis(ctx)
+	if err != nil {
+		panic(fmt.Errorf("%s genesis: %w", types.ModuleName, err))
+	}
+	return cdc.MustMarshalJSON(&genesis)
+}
+
+func (m AppModule) BeginBlock(ctx context.Context) error {
+	return m.Keeper.BeginBlock(sdk.UnwrapSDKContext(ctx))
+}
+
+func (m AppModule) EndBlock(ctx context.Context) ([]abci.ValidatorUpdate, error) {
+	return m.Keeper.EndBlock(sdk.UnwrapSDKContext(ctx))
+}
+
+// AutoCLIOptions describes the module's queries to the command line. Its
+// messages come from governance and from nodes, and have no commands.
+func (AppModule) AutoCLIOptions() *autocliv1.ModuleOptions {
+	return &autocliv1.ModuleOptions{Query: &autocliv1.ServiceCommandDescriptor{
+		Service: types.Query_serviceDesc.ServiceName,
+		RpcCommandOptions: []*autocliv1.RpcCommandOptions{
+			{RpcMethod: "Status", Short: "Show the latest changeover, its gate and both sets"},
+			{RpcMethod: "History", Short: "List every changeover"},
+			{
+				RpcMethod:      "Duty",
+				Use:            "duty [consensus-address]",
+				Short:          "Show whether a validator owes a heartbeat, and whether it may leave",
+				PositionalArgs: []*autocliv1.PositionalArgDescriptor{{ProtoField: "address"}},
+			},
+		},
+	}}
+}
