@@ -17,7 +17,6 @@ import (
 	"github.com/cosmos/cosmos-sdk/types/module"
 	govtypes "github.com/cosmos/cosmos-sdk/x/gov/types"
 	minttypes "github.com/cosmos/cosmos-sdk/x/mint/types"
-	"github.com/cosmos/cosmos-sdk/x/staking"
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 
 	abci "github.com/cometbft/cometbft/abci/types"
@@ -87,6 +86,6 @@ func Export(logger log.Logger, db dbm.DB, options servertypes.AppOptions, height
 	}
 	exported.Height = app.LastBlockHeight() + 1
 	exported.ConsensusParams = app.GetConsensusParams(ctx)
-	exported.Validators, err = staking.WriteValidators(ctx, app.StakingKeeper)
+	exported.Validators, err = app.ChangeoverKeeper.GenesisValidators(ctx)
 	return exported, err
 }

@@ -19,6 +19,8 @@ import (
 	ibctm "github.com/cosmos/ibc-go/v10/modules/light-clients/07-tendermint"
 
 	"github.com/cosmos/cosmos-sdk/types/module"
+
+	"changeover/x/changeover/hub"
 )
 
 // wireIBC builds IBC with its light client and its applications, and returns
@@ -36,7 +38,10 @@ func (app *App) wireIBC() []module.AppModule {
 	app.ICAHostKeeper = icahostkeeper.NewKeeper(app.Codec, app.store(icahosttypes.StoreKey), nil,
 		channels, channels, app.AccountKeeper, app.MsgServiceRouter(), app.GRPCQueryRouter(), authority)
 
+	app.wireChangeover()
+
 	app.IBCKeeper.SetRouter(porttypes.NewRouter().
+		AddRoute(hub.Port, app.HubKeeper.Channel()).
 		AddRoute(transfertypes.ModuleName, transfer.NewIBCModule(app.TransferKeeper)).
 		AddRoute(icacontrollertypes.SubModuleName, icacontroller.NewIBCMiddleware(app.ICAControllerKeeper)).
 		AddRoute(icahosttypes.SubModuleName, icahost.NewIBCModule(app.ICAHostKeeper)))

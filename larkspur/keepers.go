@@ -44,6 +44,10 @@ import (
 
 	"changeover/larkspur/x/records"
 	recordstypes "changeover/larkspur/x/records/types"
+	"changeover/x/changeover/hub"
+	hubtypes "changeover/x/changeover/hub/types"
+	changeoverkeeper "changeover/x/changeover/keeper"
+	changeovertypes "changeover/x/changeover/types"
 )
 
 var storeNames = []string{
@@ -51,6 +55,7 @@ var storeNames = []string{
 	distrtypes.StoreKey, slashingtypes.StoreKey, evidencetypes.StoreKey, govtypes.StoreKey,
 	consensustypes.StoreKey, upgradetypes.StoreKey,
 	ibcexported.StoreKey, transfertypes.StoreKey, icacontrollertypes.StoreKey, icahosttypes.StoreKey,
+	changeovertypes.StoreKey, hubtypes.StoreKey, hub.ConsumerModuleName,
 	recordstypes.ModuleName,
 }
 
@@ -64,6 +69,8 @@ var moduleAccounts = map[string][]string{
 	govtypes.ModuleName:            {authtypes.Burner},
 	transfertypes.ModuleName:       {authtypes.Minter, authtypes.Burner},
 	icatypes.ModuleName:            nil,
+	hub.LocalRewardsAccount:        nil,
+	hub.HubRewardsAccount:          nil,
 }
 
 // authority may change any module's parameters: governance.
@@ -86,6 +93,9 @@ type Keepers struct {
 	TransferKeeper      transferkeeper.Keeper
 	ICAControllerKeeper icacontrollerkeeper.Keeper
 	ICAHostKeeper       icahostkeeper.Keeper
+
+	ChangeoverKeeper *changeoverkeeper.Keeper
+	HubKeeper        *hub.Keeper
 
 	RecordsKeeper records.Keeper
 }
@@ -130,6 +140,7 @@ func blockedAddresses() map[string]bool {
 		blocked[authtypes.NewModuleAddress(name).String()] = true
 	}
 	delete(blocked, authority)
+	delete(blocked, authtypes.NewModuleAddress(hub.HubRewardsAccount).String())
 	return blocked
 }
 

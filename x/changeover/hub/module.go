@@ -29,7 +29,9 @@ func (AppModule) IsOnePerModuleType()      {}
 func (AppModule) Name() string             { return types.ModuleName }
 func (AppModule) ConsensusVersion() uint64 { return 1 }
 
-func (AppModule) RegisterLegacyAminoCodec(cdc *codec.LegacyAmino) { types.RegisterLegacyAminoCodec(cdc) }
+func (AppModule) RegisterLegacyAminoCodec(cdc *codec.LegacyAmino) {
+	types.RegisterLegacyAminoCodec(cdc)
+}
 
 func (AppModule) RegisterInterfaces(registry codectypes.InterfaceRegistry) {
 	types.RegisterInterfaces(registry)

@@ -19,4 +19,6 @@ func LaunchKey(consumerID string) []byte { return providertypes.ConsumerGenesisK
 
 // MappingKey is where the hub keeps the id of the consumer that a channel
 // serves. The channel is named by the hub's end.
-func MappingKey(hubChannelID string) []byte { return providertypes.ChannelToConsumerIdKey(hubChannelID) }
+func MappingKey(hubChannelID string) []byte {
+	return providertypes.ChannelToConsumerIdKey(hubChannelID)
+}
