@@ -3,7 +3,9 @@
 # and pip, but not root.
 set -euo pipefail
 
-version=1.13.2
+# The newest release that builds from packages alone: from 1.12 on, the build downloads Penumbra's
+# proving keys from a Git server. Set HERMES_VERSION to build another.
+version=${HERMES_VERSION:-1.11.0}
 libclang_version=18.1.1
 
 dir=${1:?usage: install-hermes.sh DIR}

@@ -43,7 +43,9 @@ func (c clock) expired(packet channeltypes.Packet) bool {
 }
 
 // contents are the events known so far, of the sends on each side and of From's acknowledgements.
-type contents struct{ inbound, acks, outbound func(sequence uint64) (PacketEvent, bool) }
+type contents struct {
+	inbound, acks, outbound func(sequence uint64) (PacketEvent, bool)
+}
 
 // plan decides, in an order that To will accept, what to tell it about one lane.
 func plan(b backlog, known contents, from, to clock) []errand {

@@ -1,0 +1,90 @@
+package relay_test
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"regexp"
+	"testing"
+
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
+	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"changeover/relay"
+	"changeover/relay/relaytest"
+)
+
+// liar forwards to an honest endpoint, and rewrites its answers.
+func liar(t *testing.T, honest, pattern, replacement string) string {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		response, err := http.Post("http://"+honest, "application/json", r.Body)
+		if !assert.NoError(t, err) {
+			return
+		}
+		defer response.Body.Close()
+		body, _ := io.ReadAll(response.Body)
+		_, _ = io.Copy(w, bytes.NewReader(regexp.MustCompile(pattern).ReplaceAll(body, []byte(replacement))))
+	}))
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+func TestDeadAndLyingEndpointsAreLeftBehind(t *testing.T) {
+	t.Parallel()
+	honest := relaytest.Start(t, "alder-1")
+	key := []byte("nextClientSequence")
+	read := func(endpoints ...string) (relay.Proven, error) {
+		chain, err := relay.Dial(honest.ID(), endpoints...)
+		require.NoError(t, err)
+		tip, err := chain.Tip(t.Context())
+		if err != nil {
+			return relay.Proven{}, err
+		}
+		return chain.Prove(t.Context(), tip, "ibc", key)
+	}
+	for name, bad := range map[string]string{
+		"dead":          relaytest.FreeAddress(t),
+		"another chain": relaytest.Start(t, "birch-1").RPC,
+		"false header":  liar(t, honest.RPC, `"app_hash":"....`, `"app_hash":"0000`),
+		"false power":   liar(t, honest.RPC, `"voting_power":"1"`, `"voting_power":"2"`),
+		"false value":   liar(t, honest.RPC, `"value":"AAAAAAAAAAA="`, `"value":"AAAAAAAAAAE="`),
+		"false absence": liar(t, honest.RPC, `"value":"AAAAAAAAAAA="`, `"value":null`),
+		"empty answers": liar(t, honest.RPC, `(?s)"result":.*`, `"result":{}}`),
+	} {
+		_, err := read(bad)
+		require.Error(t, err, name)
+		proven, err := read(bad, honest.RPC)
+		require.NoError(t, err, name)
+		require.Equal(t, make([]byte, 8), proven.Value, name)
+	}
+}
+
+func TestAnAccountSurvivesOthersUsingItsKey(t *testing.T) {
+	t.Parallel()
+	chain := relaytest.Start(t, "alder-1")
+	payee := chain.NewAccount().Address()
+	before := chain.Balance(payee, relaytest.Denom)
+	pay := func(account *relay.Account, amount int64) error {
+		_, err := account.Submit(t.Context(), &banktypes.MsgSend{
+			FromAddress: account.Address(), ToAddress: payee, Amount: sdk.NewCoins(sdk.NewInt64Coin(relaytest.Denom, amount))})
+		return err
+	}
+	var twins [2]*relay.Account
+	for i := range twins {
+		var err error
+		twins[i], err = relay.NewAccount(chain.Chain, relaytest.Key(0), relay.AccountOptions{GasPrice: sdk.NewInt64DecCoin(relaytest.Denom, 1)})
+		require.NoError(t, err)
+	}
+	for i := range 6 {
+		require.NoError(t, pay(twins[i%2], 1))
+	}
+	require.Equal(t, before+6, chain.Balance(payee, relaytest.Denom))
+
+	funds := chain.Balance(twins[0].Address(), relaytest.Denom)
+	require.ErrorIs(t, pay(twins[0], 1e15), sdkerrors.ErrInsufficientFunds)
+	require.Equal(t, funds, chain.Balance(twins[0].Address(), relaytest.Denom), "what was bound to fail cost no fee")
+}

@@ -1,0 +1,63 @@
+package relay_test
+
+import (
+	"testing"
+
+	transfertypes "github.com/cosmos/ibc-go/v10/modules/apps/transfer/types"
+	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"changeover/relay"
+	"changeover/relay/relaytest"
+)
+
+func TestRivalsFinishAHandshakeThatAnotherStarted(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	p := relaytest.StartPair(t, relay.ClientOptions{})
+	stranger := p.A.NewAccount()
+	_, err := stranger.Submit(ctx, channeltypes.NewMsgChannelOpenInit(transfertypes.PortID, transfertypes.V1,
+		channeltypes.UNORDERED, []string{p.Link.A.ConnectionID}, transfertypes.PortID, stranger.Address()))
+	require.NoError(t, err)
+
+	var rivals errgroup.Group
+	opened := make([]relay.Channel, 3)
+	for i := range opened {
+		link := p.Rival()
+		rivals.Go(func() (err error) {
+			opened[i], err = link.FinishChannel(ctx, relay.ChannelEnd{Port: transfertypes.PortID, ID: "channel-0"})
+			return err
+		})
+	}
+	require.NoError(t, rivals.Wait())
+	require.Equal(t, []relay.Channel{opened[0], opened[0], opened[0]}, opened)
+	far, err := p.B.Channel(ctx, opened[0].B)
+	require.NoError(t, err)
+	require.Equal(t, channeltypes.OPEN, far.State)
+}
+
+func TestManyLinksOpenAtOnceFromOneAccount(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	a, b := relaytest.Start(t, "alder-1"), relaytest.Start(t, "birch-1")
+	onA, onB := a.NewAccount(), b.NewAccount()
+
+	var links errgroup.Group
+	for range 8 {
+		links.Go(func() error {
+			link := relay.Link{A: relay.End{Chain: a.Chain, Sender: onA}, B: relay.End{Chain: b.Chain, Sender: onB}}
+			for range 2 { // the second time finds nothing to do
+				if err := link.Connect(ctx, relay.ClientOptions{}); err != nil {
+					return err
+				}
+			}
+			_, err := link.OpenTransfer(ctx)
+			return err
+		})
+	}
+	require.NoError(t, links.Wait())
+	clients, err := b.ClientsOf(ctx, a.ID())
+	require.NoError(t, err)
+	require.Len(t, clients, 8)
+}
