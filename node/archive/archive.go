@@ -1,0 +1,57 @@
+package archive
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	dbm "github.com/cometbft/cometbft-db"
+	"github.com/cometbft/cometbft/libs/log"
+)
+
+// Config holds an operator's choices. The zero value suits a chain that has always kept an archive.
+type Config struct {
+	// Since is the first height that the chain's nodes archived. Nothing older is asked for.
+	Since int64
+	// Patience is how long every peer must lack a packet's event before the archive counts as
+	// complete without it. The default is five minutes.
+	Patience time.Duration
+	// TidyEvery is the time between two rounds of pruning. The default is a minute.
+	TidyEvery time.Duration
+}
+
+// Archive is one node's archive.
+type Archive struct {
+	config Config
+	store  *store
+	ledger Ledger
+	logger log.Logger
+	comet  cometStores
+}
+
+// Open opens the archive that db holds. The caller closes db, once the node has stopped.
+func Open(db dbm.DB, ledger Ledger, config Config, logger log.Logger) (*Archive, error) {
+	store, err := openStore(db)
+	if err != nil {
+		return nil, fmt.Errorf("opening the archive: %w", err)
+	}
+	config.Patience = cmp.Or(config.Patience, 5*time.Minute)
+	config.TidyEvery = cmp.Or(config.TidyEvery, time.Minute)
+	return &Archive{config: config, store: store, ledger: ledger, logger: logger}, nil
+}
+
+// Complete reports whether the chain could lose every other node and no link would miss anything.
+func (a *Archive) Complete() bool {
+	extent := a.Extent()
+	return extent.BlocksComplete && extent.PacketsComplete
+}
+
+// Extent says how much the archive holds.
+func (a *Archive) Extent() Extent {
+	return a.store.currentExtent()
+}
+
+// holds reports whether height lies in the unbroken run of light blocks that ends at the tip.
+func (e Extent) holds(height int64) bool {
+	return e.Lowest <= height && height < e.Executed
+}

@@ -1,0 +1,205 @@
+package archive
+
+import (
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	cmtjson "github.com/cometbft/cometbft/libs/json"
+	"github.com/cometbft/cometbft/light"
+	lighthttp "github.com/cometbft/cometbft/light/provider/http"
+	cmt "github.com/cometbft/cometbft/types"
+	"github.com/stretchr/testify/require"
+)
+
+// lightBlock asks the node as a light client would.
+func (n *testNode) lightBlock(height int64) *cmt.LightBlock {
+	n.t.Helper()
+	block, err := lighthttp.NewWithClient(testChainID, n.rpc).LightBlock(n.t.Context(), height)
+	require.NoError(n.t, err, "height %d", height)
+	return block
+}
+
+// answers returns all that the node says about each height, from the first to last.
+func (n *testNode) answers(last int64) []string {
+	n.reach(last + 1)
+	ctx := n.t.Context()
+	var answers []string
+	for height := int64(1); height <= last; height++ {
+		answers = append(answers, fmt.Sprintf("%s %s %s %s",
+			must(cmtjson.Marshal(must(n.rpc.Commit(ctx, &height)))),
+			must(cmtjson.Marshal(must(n.rpc.Header(ctx, &height)))),
+			must(cmtjson.Marshal(must(n.rpc.Validators(ctx, &height, nil, nil)))),
+			must(n.rpc.BlockchainInfo(ctx, height, height)).BlockMetas[0].BlockID))
+	}
+	return answers
+}
+
+func TestAJoinerAnswersAsTheOldSetDidAfterItHasGone(t *testing.T) {
+	old := newChain(t, time.Hour).start()
+	want := old.answers(2*maxBlocks + 10)
+	old.prune()
+	require.Equal(t, want, old.answers(int64(len(want))), "pruning changed an answer")
+
+	joiner := old.snapshot().start(old).complete()
+	handoff := old.handOver(joiner)
+	old.stop()
+	joiner.prune()
+	require.Equal(t, want, joiner.answers(int64(len(want))))
+	_, err := joiner.rpc.Block(t.Context(), &handoff)
+	require.ErrorContains(t, err, "not available", "the block itself is gone")
+
+	skip := func(from, to int64) error {
+		trusted, next := joiner.lightBlock(from), joiner.lightBlock(to)
+		return light.Verify(trusted.SignedHeader, joiner.lightBlock(from+1).ValidatorSet, next.SignedHeader, next.ValidatorSet,
+			time.Hour, time.Now(), time.Minute, light.DefaultTrustLevel)
+	}
+	require.Error(t, skip(1, joiner.height()))
+	require.NoError(t, skip(1, handoff))
+	require.NoError(t, skip(handoff, joiner.height()))
+}
+
+func TestOnlyHandoffsOutliveTheWindow(t *testing.T) {
+	old := newChain(t, 500*time.Millisecond).start()
+	old.submit([]byte("send 1"))
+	old.submit(deliveryTx(testPacket(true, 1)))
+	heir := old.snapshot()
+	heir.config.Patience = time.Millisecond
+	handoff := old.handOver(heir.start(old).complete())
+	old.stop()
+	heir.prune()
+	eventually(t, "expiry", func() bool { return heir.archive.Extent().Lowest > handoff+10 })
+
+	late := heir.snapshot()
+	late.config.Patience = 200 * time.Millisecond
+	for _, node := range []*testNode{heir, late.start(heir).complete()} {
+		block, successors := node.lightBlock(handoff), must(node.rpc.Validators(t.Context(), new(handoff+1), nil, nil))
+		require.EqualValues(t, block.NextValidatorsHash, cmt.NewValidatorSet(successors.Validators).Hash())
+		_, err := node.rpc.Commit(t.Context(), new(handoff-1))
+		require.ErrorContains(t, err, "not available")
+		require.Len(t, node.findTxs(testPacket(false, 1)), 1, "an uncleared send never expires")
+		require.False(t, must(node.archive.store.holdsPacket(testPacket(true, 1).ID)))
+	}
+}
+
+func TestNoBlockIsMissedAcrossACrash(t *testing.T) {
+	node := newChain(t, time.Hour).start()
+	node.reach(5)
+	for range 3 {
+		node.app.failCommit.Store(true)
+		eventually(t, "a crash between executing and committing", func() bool { return !node.app.failCommit.Load() })
+		node.stop()
+		node.start().reach(node.height() + 3)
+		require.Equal(t, Extent{Lowest: 1, BlocksComplete: true, PacketsComplete: true}, node.archive.Extent().withoutTip())
+	}
+	want := node.answers(node.height())
+	node.prune()
+	require.Equal(t, want, node.answers(int64(len(want))))
+}
+
+func (e Extent) withoutTip() Extent {
+	e.Executed = 0
+	return e
+}
+
+func TestANodeThatBeginsToArchiveUsesItsOwnBlocks(t *testing.T) {
+	node := newChain(t, time.Hour)
+	node.off = true
+	want := node.start().answers(maxBlocks + 10)
+	node.stop()
+	node.off = false
+	node.start().complete().prune()
+	require.Equal(t, want, node.answers(int64(len(want))))
+}
+
+func TestFillingResumesAfterARestartAndAfterAJump(t *testing.T) {
+	var floor, highestServed atomic.Int64
+	source := newChain(t, time.Hour)
+	source.tamper = func(r *Response) {
+		if len(r.Blocks) > 0 && r.Blocks[0].Header.Height < floor.Load() {
+			r.Blocks = nil
+		} else if len(r.Blocks) > 0 {
+			highestServed.Store(max(highestServed.Load(), r.Blocks[0].Header.Height))
+		}
+	}
+	floor.Store(2 * maxBlocks)
+	source.start().reach(2 * maxBlocks)
+	joiner := source.snapshot().start(source)
+	eventually(t, "a first stretch", func() bool { e := joiner.archive.Extent(); return 0 < e.Lowest && e.Lowest <= floor.Load() })
+	joiner.stop()
+	require.False(t, joiner.archive.Complete())
+
+	lowest := joiner.archive.Extent().Lowest
+	floor.Store(0)
+	highestServed.Store(0)
+	joiner.start(source).complete().stop()
+	require.Equal(t, lowest-1, highestServed.Load(), "it fetched again what it had")
+
+	source.submit([]byte("send 1"))
+	joiner.restoreFrom(source)
+	joiner.start(source).complete()
+	last := source.height()
+	require.Equal(t, source.answers(last), joiner.answers(last))
+	require.Len(t, joiner.findTxs(testPacket(false, 1)), 1)
+}
+
+func TestALiarIsDroppedAndAnHonestPeerFinishesTheJob(t *testing.T) {
+	lies := map[string]func(*Response){
+		"a header": func(r *Response) {
+			for i := range r.Blocks {
+				r.Blocks[i].Header.AppHash = []byte("forged")
+			}
+		},
+		"a packet": func(r *Response) {
+			for _, emission := range r.Emissions {
+				emission.Packets[0].Data = []byte("forged")
+			}
+		},
+	}
+	for name, lie := range lies {
+		t.Run(name, func(t *testing.T) {
+			liar := newChain(t, time.Hour)
+			var lying atomic.Bool
+			liar.tamper = func(r *Response) {
+				if lying.Load() {
+					lie(r)
+				}
+			}
+			liar.start().submit(deliveryTx(testPacket(true, 1)))
+			honest := liar.snapshot().start(liar).complete()
+			lying.Store(true)
+
+			joiner := liar.snapshot().start(liar)
+			peers := joiner.Switch().Reactor(ReactorName).(*reactor).peers
+			eventually(t, "the liar's ban", func() bool {
+				peers.mutex.Lock()
+				defer peers.mutex.Unlock()
+				return peers.liars.Contains(liar.nodeKey.ID())
+			})
+			require.False(t, joiner.archive.Complete())
+
+			require.NoError(t, joiner.Switch().DialPeerWithAddress(must(honest.NodeInfo().NetAddress())))
+			last := liar.height()
+			require.Equal(t, liar.answers(last), joiner.complete().answers(last))
+			packet := testPacket(true, 1)
+			require.Equal(t, packet.event(), joiner.findTxs(packet)[0].TxResult.Events[0])
+		})
+	}
+}
+
+func TestAWithheldPacketKeepsTheArchiveIncomplete(t *testing.T) {
+	var refusals atomic.Int64
+	source := newChain(t, time.Hour)
+	source.tamper = func(r *Response) {
+		if len(r.Emissions) > 0 && refusals.Add(1) > 0 {
+			r.Emissions = nil
+		}
+	}
+	source.start().submit([]byte("send 1"))
+	joiner := source.snapshot().start(source)
+	eventually(t, "several refusals", func() bool { return refusals.Load() > 3 })
+	require.False(t, joiner.archive.Complete())
+	refusals.Store(-1000)
+	require.Len(t, joiner.complete().findTxs(testPacket(false, 1)), 1)
+}

@@ -1,0 +1,159 @@
+package archive
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
+	sdktx "github.com/cosmos/cosmos-sdk/types/tx"
+	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
+)
+
+var testRoute = Route{CounterpartyPort: "transfer", CounterpartyChannel: "channel-7", Connection: "connection-0"}
+
+func testPacket(acknowledged bool, sequence uint64) Packet {
+	packet := Packet{
+		ID:    PacketID{Acknowledged: acknowledged, Port: "transfer", Channel: "channel-0", Sequence: sequence},
+		Route: testRoute, Data: fmt.Appendf(nil, "payload %d", sequence), TimeoutTimestamp: 1 << 62,
+	}
+	if acknowledged {
+		packet.Acknowledgement = []byte(`{"result":"AQ=="}`)
+	}
+	return packet
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// deliveryTx is a transaction, in the SDK's format, that delivers a packet.
+func deliveryTx(packet Packet) []byte {
+	message := must(codectypes.NewAnyWithValue(&channeltypes.MsgRecvPacket{Packet: packet.ibc()}))
+	body := must((&sdktx.TxBody{Messages: []*codectypes.Any{message}}).Marshal())
+	return must((&sdktx.TxRaw{BodyBytes: body}).Marshal())
+}
+
+type chainState struct {
+	height      int64
+	commitments map[PacketID][]byte
+	handoffs    []Handoff
+	swapped     bool // by the latest block
+	punished    int
+}
+
+func (s chainState) hash() []byte {
+	hash := sha256.Sum256(fmt.Append(nil, s.height, len(s.commitments), s.punished))
+	return hash[:]
+}
+
+// chainApp is the least application that has packets, handoffs and pruning. Its transactions are a
+// delivery, "send N", "send-later N" (from the block's own logic), "clear N", and "swap OLD NEW".
+type chainApp struct {
+	abci.BaseApplication
+	unbonding  time.Duration
+	retain     atomic.Int64
+	failCommit atomic.Bool
+
+	mutex     sync.Mutex
+	committed []chainState // the last is the latest
+	executed  chainState
+}
+
+func (app *chainApp) state() chainState {
+	app.mutex.Lock()
+	defer app.mutex.Unlock()
+	return app.committed[len(app.committed)-1]
+}
+
+func (app *chainApp) stateAt(height int64) chainState {
+	app.mutex.Lock()
+	defer app.mutex.Unlock()
+	return app.committed[height-app.committed[0].height]
+}
+
+func (app *chainApp) Info(context.Context, *abci.RequestInfo) (*abci.ResponseInfo, error) {
+	if state := app.state(); state.height > 0 {
+		return &abci.ResponseInfo{LastBlockHeight: state.height, LastBlockAppHash: state.hash()}, nil
+	}
+	return &abci.ResponseInfo{}, nil
+}
+
+func (app *chainApp) FinalizeBlock(_ context.Context, block *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
+	state := app.state()
+	state.height, state.punished = block.Height, state.punished+len(block.Misbehavior)
+	state.commitments = maps.Collect(maps.All(state.commitments))
+	if state.swapped {
+		state.handoffs, state.swapped = append(slices.Clone(state.handoffs), Handoff{block.Height, block.Hash}), false
+	}
+	results := &abci.ResponseFinalizeBlock{}
+	for _, tx := range block.Txs {
+		results.TxResults = append(results.TxResults, state.execute(tx, results))
+	}
+	app.executed, results.AppHash = state, state.hash()
+	return results, nil
+}
+
+func (s *chainState) execute(tx []byte, block *abci.ResponseFinalizeBlock) *abci.ExecTxResult {
+	result := &abci.ExecTxResult{GasUsed: int64(len(tx))}
+	emit := func(events *[]abci.Event, packet Packet) {
+		s.commitments[packet.ID], *events = packet.commitment(), append(*events, packet.event())
+	}
+	verb, rest, _ := strings.Cut(string(tx), " ")
+	var sequence uint64
+	_, _ = fmt.Sscan(rest, &sequence)
+	switch verb {
+	case "send":
+		emit(&result.Events, testPacket(false, sequence))
+	case "send-later":
+		emit(&block.Events, testPacket(false, sequence))
+	case "clear":
+		delete(s.commitments, testPacket(false, sequence).ID)
+	case "swap":
+		var outgoing, incoming []byte
+		_, _ = fmt.Sscanf(rest, "%x %x", &outgoing, &incoming)
+		block.ValidatorUpdates = []abci.ValidatorUpdate{abci.Ed25519ValidatorUpdate(outgoing, 0), abci.Ed25519ValidatorUpdate(incoming, 100)}
+		s.swapped = true
+	default:
+		for _, packet := range deliveredBy(tx) {
+			emit(&result.Events, testPacket(true, packet.Sequence))
+		}
+	}
+	return result
+}
+
+func (app *chainApp) Commit(context.Context, *abci.RequestCommit) (*abci.ResponseCommit, error) {
+	if app.failCommit.CompareAndSwap(true, false) {
+		return nil, context.Canceled
+	}
+	app.mutex.Lock()
+	defer app.mutex.Unlock()
+	app.committed = append(app.committed, app.executed)
+	return &abci.ResponseCommit{RetainHeight: app.retain.Load()}, nil
+}
+
+func (app *chainApp) UnbondingPeriod(context.Context) (time.Duration, error) {
+	return app.unbonding, nil
+}
+
+func (app *chainApp) Handoffs(context.Context) ([]Handoff, error) { return app.state().handoffs, nil }
+
+func (*chainApp) Channels(context.Context) ([]ChannelEnd, error) {
+	return []ChannelEnd{{Port: "transfer", ID: "channel-0", Route: testRoute}}, nil
+}
+
+func (app *chainApp) Commitments(_ context.Context, like PacketID, visit func(map[PacketID][]byte) error) error {
+	page := maps.Clone(app.state().commitments)
+	maps.DeleteFunc(page, func(id PacketID, _ []byte) bool { return id.Acknowledged != like.Acknowledged })
+	return visit(page)
+}

@@ -1,0 +1,82 @@
+package archive
+
+import (
+	"bytes"
+	"errors"
+
+	sm "github.com/cometbft/cometbft/state"
+	cmtstore "github.com/cometbft/cometbft/store"
+	cmt "github.com/cometbft/cometbft/types"
+)
+
+// cometStores reads CometBFT's own databases. Its node cannot be asked for them, because it
+// replays blocks while it is still being constructed.
+type cometStores struct {
+	blocks *cmtstore.BlockStore // its Base and Height are stale; only what is loaded by height counts
+	states sm.Store
+}
+
+// lightBlock assembles a light block from what CometBFT has not pruned. state is its latest.
+func (c cometStores) lightBlock(height int64, state sm.State) (*lightBlock, error) {
+	meta, commit := c.blocks.LoadBlockMeta(height), c.blocks.LoadBlockCommit(height)
+	if meta == nil || commit == nil {
+		return nil, errNotHeld
+	}
+	block := &lightBlock{header: &meta.Header, commit: commit}
+	if block.verifyEvidence() != nil {
+		body := c.blocks.LoadBlock(height)
+		if body == nil {
+			return nil, errNotHeld
+		}
+		block.evidence = body.Evidence.Evidence
+	}
+
+	signers, err := c.validators(height, state)
+	if err != nil {
+		return nil, err
+	}
+	for _, validator := range signers.Validators {
+		block.priorities = append(block.priorities, validator.ProposerPriority)
+	}
+	if block.signers, err = rosterOf(signers); err != nil {
+		return nil, err
+	}
+	if block.successors = block.signers; bytes.Equal(meta.Header.NextValidatorsHash, meta.Header.ValidatorsHash) {
+		return block, nil
+	}
+	successors, err := c.validators(height+1, state)
+	if err != nil {
+		return nil, err
+	}
+	block.successors, err = rosterOf(successors)
+	return block, err
+}
+
+// validators prefers the state, because loading a set by height replays every turn of proposers
+// since the set last changed.
+func (c cometStores) validators(height int64, state sm.State) (*cmt.ValidatorSet, error) {
+	switch height {
+	case state.LastBlockHeight:
+		return state.LastValidators, nil
+	case state.LastBlockHeight + 1:
+		return state.Validators, nil
+	}
+	set, err := c.states.LoadValidators(height)
+	if err != nil {
+		return nil, errors.Join(errNotHeld, err)
+	}
+	return set, nil
+}
+
+// header returns a header that this node has executed or verified.
+func (a *Archive) header(height int64) (*cmt.Header, error) {
+	block, err := a.store.block(height)
+	if err == nil {
+		header, err := cmt.HeaderFromProto(&block.Header)
+		return &header, err
+	}
+	if meta := a.comet.blocks.LoadBlockMeta(height); meta != nil {
+		return &meta.Header, nil
+	}
+	return nil, err
+}

@@ -1,0 +1,146 @@
+package archive
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cometbft/cometbft/crypto/merkle"
+	cmtcrypto "github.com/cometbft/cometbft/proto/tendermint/crypto"
+	cmt "github.com/cometbft/cometbft/types"
+	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	sdktx "github.com/cosmos/cosmos-sdk/types/tx"
+	"github.com/cosmos/cosmos-sdk/x/authz"
+	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
+)
+
+// emissionsOf collects the packet events of an executed block.
+func emissionsOf(block *abci.RequestFinalizeBlock, results *abci.ResponseFinalizeBlock) ([]Emission, error) {
+	var emissions []Emission
+	var txProofs, resultProofs []*merkle.Proof
+	for i, result := range results.TxResults {
+		packets := packetsIn(result.Events)
+		if !result.IsOK() || len(packets) == 0 {
+			continue
+		}
+		if txProofs == nil {
+			var err error
+			if txProofs, resultProofs, err = proveAll(block.Txs, results.TxResults); err != nil {
+				return nil, err
+			}
+		}
+		emissions = append(emissions, Emission{Height: block.Height, Packets: packets, Tx: &ProvenTx{
+			Bytes: block.Txs[i], Proof: *txProofs[i].ToProto(),
+			Data: result.Data, GasWanted: result.GasWanted, GasUsed: result.GasUsed, ResultProof: *resultProofs[i].ToProto(),
+		}})
+	}
+	if packets := packetsIn(results.Events); len(packets) > 0 {
+		emissions = append(emissions, Emission{Height: block.Height, Packets: packets})
+	}
+	return emissions, nil
+}
+
+func proveAll(txs [][]byte, results []*abci.ExecTxResult) (txProofs, resultProofs []*merkle.Proof, err error) {
+	txLeaves, resultLeaves := make([][]byte, len(txs)), make([][]byte, len(results))
+	for i, result := range cmt.NewResults(results) {
+		txLeaves[i] = cmt.Tx(txs[i]).Hash()
+		if resultLeaves[i], err = result.Marshal(); err != nil {
+			return nil, nil, err
+		}
+	}
+	_, txProofs = merkle.ProofsFromByteSlices(txLeaves)
+	_, resultProofs = merkle.ProofsFromByteSlices(resultLeaves)
+	return txProofs, resultProofs, nil
+}
+
+// result returns the part of the transaction's result that the next header commits to.
+func (tx *ProvenTx) result() *abci.ExecTxResult {
+	return &abci.ExecTxResult{Data: tx.Data, GasWanted: tx.GasWanted, GasUsed: tx.GasUsed}
+}
+
+// verify checks that the transaction is in trustedHeader's block, and succeeded there.
+func (tx *ProvenTx) verify(trustedHeader, trustedChild *cmt.Header) error {
+	if tx.Proof.Index != tx.ResultProof.Index || tx.Proof.Total != tx.ResultProof.Total {
+		return errors.New("the result is another transaction's")
+	}
+	result, err := tx.result().Marshal()
+	if err != nil {
+		return err
+	}
+	return errors.Join(
+		verifyLeaf(&tx.Proof, trustedHeader.DataHash, cmt.Tx(tx.Bytes).Hash()),
+		verifyLeaf(&tx.ResultProof, trustedChild.LastResultsHash, result),
+	)
+}
+
+func verifyLeaf(untrusted *cmtcrypto.Proof, root, leaf []byte) error {
+	proof, err := merkle.ProofFromProto(untrusted)
+	if err != nil {
+		return err
+	}
+	return proof.Verify(root, leaf)
+}
+
+// provenPackets returns those of a peer's packets that can be shown to be the chain's, and an error
+// if one is shown not to be. wanted maps each packet that was asked for to its commitment in state.
+//
+// A send's commitment covers the whole packet. An acknowledgement's covers only the reply, so the
+// packet must also be one that provenTx, which may be nil, delivered.
+func provenPackets(untrusted []Packet, provenTx *ProvenTx, route Route, wanted map[PacketID][]byte) ([]Packet, error) {
+	var delivered []channeltypes.Packet
+	if provenTx != nil {
+		delivered = deliveredBy(provenTx.Bytes)
+	}
+	var proven []Packet
+	for _, packet := range untrusted {
+		packet.Route = route
+		if !bytes.Equal(packet.commitment(), wanted[packet.ID]) {
+			return nil, fmt.Errorf("packet %v does not match a commitment that was asked for", &packet.ID)
+		}
+		if !packet.ID.Acknowledged {
+			packet.Acknowledgement = nil
+			proven = append(proven, packet)
+			continue
+		}
+		// An honest peer may hold an acknowledgement that was written later than the delivery.
+		i := slices.IndexFunc(delivered, func(other channeltypes.Packet) bool {
+			return PacketID{true, other.DestinationPort, other.DestinationChannel, other.Sequence} == packet.ID
+		})
+		if i < 0 {
+			continue
+		}
+		if !bytes.Equal(channeltypes.CommitPacket(delivered[i]), channeltypes.CommitPacket(packet.ibc())) {
+			return nil, fmt.Errorf("packet %v is not the one that was delivered", &packet.ID)
+		}
+		proven = append(proven, packet)
+	}
+	return proven, nil
+}
+
+// deliveredBy returns the packets that a transaction asks the chain to receive.
+func deliveredBy(tx []byte) []channeltypes.Packet {
+	var raw sdktx.TxRaw
+	var body sdktx.TxBody
+	if raw.Unmarshal(tx) != nil || body.Unmarshal(raw.BodyBytes) != nil {
+		return nil
+	}
+	return deliveredIn(body.Messages)
+}
+
+func deliveredIn(messages []*codectypes.Any) []channeltypes.Packet {
+	var packets []channeltypes.Packet
+	for _, message := range messages {
+		var receive channeltypes.MsgRecvPacket
+		var onBehalf authz.MsgExec
+		switch {
+		case message.TypeUrl == sdk.MsgTypeURL(&receive) && receive.Unmarshal(message.Value) == nil:
+			packets = append(packets, receive.Packet)
+		case message.TypeUrl == sdk.MsgTypeURL(&onBehalf) && onBehalf.Unmarshal(message.Value) == nil:
+			packets = append(packets, deliveredIn(onBehalf.Msgs)...)
+		}
+	}
+	return packets
+}

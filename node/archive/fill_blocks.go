@@ -1,0 +1,163 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	sm "github.com/cometbft/cometbft/state"
+	cmt "github.com/cometbft/cometbft/types"
+)
+
+const (
+	maxParallel = 8 // peers asked for blocks at once
+	// A peer that lacks the blocks is most likely filling them in too.
+	restWhenLacking = 2 * time.Second
+)
+
+// fillBlocks extends the run of light blocks downwards, by one round of requests.
+func (k *keeper) fillBlocks(ctx context.Context, extent Extent, state sm.State) (advanced bool, err error) {
+	lowest, err := k.header(extent.Lowest)
+	if err != nil {
+		return false, err
+	}
+	window, err := k.window(ctx, state)
+	if err != nil {
+		return false, err
+	}
+	floor := max(state.InitialHeight, k.config.Since)
+	if lowest.Height <= floor || window.excludes(lowest) {
+		return k.finishBlocks(ctx, extent, floor)
+	}
+
+	blocks := k.localAncestors(lowest, floor, state)
+	if len(blocks) == 0 {
+		blocks = k.fetchAncestors(ctx, lowest, floor)
+	}
+	if len(blocks) == 0 {
+		return false, nil
+	}
+	return true, k.advance(extent, func(c *change) {
+		for _, block := range blocks {
+			c.putBlock(block)
+		}
+		c.extent.Lowest -= int64(len(blocks))
+	})
+}
+
+// localAncestors finds blocks that this node has already: from before it jumped ahead, or from
+// before it kept an archive.
+func (k *keeper) localAncestors(child *cmt.Header, floor int64, state sm.State) []*lightBlock {
+	var blocks []*lightBlock
+	for len(blocks) < maxBlocks && child.Height > floor {
+		block, err := k.store.lightBlock(child.Height - 1)
+		if err != nil {
+			block, err = k.comet.lightBlock(child.Height-1, state)
+		}
+		if err != nil || block.verifyParent(child) != nil {
+			break
+		}
+		blocks, child = append(blocks, block), block.header
+	}
+	return blocks
+}
+
+// A stretch is one peer's answer, whose blocks follow from its first but may not be the chain's.
+type stretch struct {
+	blocks []*lightBlock
+	lie    error
+}
+
+// fetchAncestors asks several peers for a stretch each, and keeps those that join up below child.
+func (k *keeper) fetchAncestors(ctx context.Context, child *cmt.Header, floor int64) []*lightBlock {
+	peers, rested := k.peers.all()
+	needed := int((child.Height - floor + maxBlocks - 1) / maxBlocks)
+	peers = peers[:min(len(peers), max(rested, 1), maxParallel, needed)]
+
+	stretches := make([]stretch, len(peers))
+	var asking sync.WaitGroup
+	for i, peer := range peers {
+		top := child.Height - 1 - int64(i)*maxBlocks
+		asking.Go(func() { stretches[i] = fetchStretch(ctx, peer, top, min(maxBlocks, top-floor+1)) })
+	}
+	asking.Wait()
+
+	var blocks []*lightBlock
+	for i, s := range stretches {
+		joins := len(s.blocks) > 0 && s.blocks[0].header.Height == child.Height-1
+		if joins {
+			s.lie = s.blocks[0].verifyParent(child)
+		}
+		if s.lie != nil {
+			k.dropLiar(peers[i], s.lie)
+		} else if joins {
+			blocks, child = append(blocks, s.blocks...), s.blocks[len(s.blocks)-1].header
+		}
+	}
+	return blocks
+}
+
+func fetchStretch(ctx context.Context, peer *peer, top, count int64) stretch {
+	response, err := peer.ask(ctx, Request{Top: top, Count: count})
+	if err != nil || len(response.Blocks) == 0 {
+		peer.rest(restWhenLacking)
+		return stretch{}
+	}
+	if response.Blocks[0].Header.Height != top || int64(len(response.Blocks)) > count {
+		return stretch{lie: errors.New("not the blocks that were asked for")}
+	}
+	if int64(len(response.Blocks)) < count && response.Size() < responseBytes {
+		peer.rest(restWhenLacking) // A short stretch wastes every one below it.
+	}
+	blocks, err := response.lightBlocks()
+	if err == nil {
+		err = verifyAncestors(blocks[0].header, blocks[1:])
+	}
+	if err != nil {
+		return stretch{lie: err}
+	}
+	return stretch{blocks: blocks}
+}
+
+// finishBlocks fetches the handoff headers that are older than the window. No run of headers leads
+// to them, so the chain's state vouches for their hashes.
+func (k *keeper) finishBlocks(ctx context.Context, extent Extent, floor int64) (finished bool, err error) {
+	handoffs, err := k.ledger.Handoffs(ctx)
+	if err != nil {
+		return false, err
+	}
+	for _, handoff := range handoffs {
+		if handoff.Height < floor || handoff.Height >= extent.Lowest {
+			continue
+		}
+		if _, err := k.store.lightBlock(handoff.Height); err == nil {
+			continue
+		}
+		block := k.fetchHandoff(ctx, handoff)
+		if block == nil {
+			return false, nil
+		}
+		if err := k.store.apply(func(c *change) { c.putBlock(block) }); err != nil {
+			return false, err
+		}
+	}
+	k.logger.Info("The archive holds its light blocks", "lowest", extent.Lowest)
+	return true, k.advance(extent, func(c *change) { c.extent.BlocksComplete = true })
+}
+
+func (k *keeper) fetchHandoff(ctx context.Context, handoff Handoff) *lightBlock {
+	peers, _ := k.peers.all()
+	for _, peer := range peers {
+		s := fetchStretch(ctx, peer, handoff.Height, 1)
+		if len(s.blocks) > 0 {
+			if s.lie = s.blocks[0].verifyAlone(handoff.Hash); s.lie == nil {
+				return s.blocks[0]
+			}
+		}
+		if s.lie != nil {
+			k.dropLiar(peer, s.lie)
+		}
+	}
+	return nil
+}

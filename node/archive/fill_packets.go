@@ -1,0 +1,130 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+)
+
+// A tally is the outcome of one pass over the commitments in state.
+type tally struct {
+	fetched, missing int
+	answered         bool // by any peer
+}
+
+// fillPackets fetches the event of every commitment in state that the archive has none for.
+//
+// Some may be had from nobody: state keeps an acknowledgement's commitment for ever, and a send may
+// be older than the chain's archives. Those must not keep a node from ever being ready.
+func (k *keeper) fillPackets(ctx context.Context, extent Extent) (advanced bool, err error) {
+	channels, err := k.ledger.Channels(ctx)
+	if err != nil {
+		return false, err
+	}
+	var pass tally
+	for _, channel := range channels {
+		for _, acknowledged := range []bool{false, true} {
+			kind := PacketID{Acknowledged: acknowledged, Port: channel.Port, Channel: channel.ID}
+			err := k.ledger.Commitments(ctx, kind, func(page map[PacketID][]byte) error {
+				return k.fillPage(ctx, channel.Route, page, &pass)
+			})
+			if err != nil {
+				return false, err
+			}
+		}
+	}
+
+	if pass.fetched > 0 || !pass.answered || k.lackingSince.IsZero() {
+		k.lackingSince = time.Now()
+	}
+	if pass.missing > 0 && time.Since(k.lackingSince) < k.config.Patience {
+		return pass.fetched > 0, nil
+	}
+	k.lackingSince = time.Time{}
+	k.logger.Info("The archive is complete", "packet_events_that_no_peer_has", pass.missing)
+	return true, k.advance(extent, func(c *change) { c.extent.PacketsComplete = true })
+}
+
+// fillPage asks one peer after another for what is missing among some commitments of one channel.
+func (k *keeper) fillPage(ctx context.Context, route Route, wanted map[PacketID][]byte, pass *tally) error {
+	for id := range wanted {
+		if held, err := k.store.holdsPacket(id); err != nil {
+			return err
+		} else if held {
+			delete(wanted, id)
+		}
+	}
+	peers, rested := k.peers.all()
+	for len(wanted) > 0 && len(peers) > 0 {
+		before := len(wanted)
+		response, err := peers[0].ask(ctx, Request{Packets: slices.Collect(maps.Keys(wanted))})
+		if err == nil {
+			pass.answered = true
+			if err := k.acceptPackets(peers[0], response.Emissions, route, wanted); err != nil {
+				return err
+			}
+		}
+		pass.fetched += before - len(wanted)
+		// A full response may have been cut short. Resting peers get one turn between them, so that
+		// the silent ones do not cost a timeout for every page.
+		if len(wanted) == before || response.Size() < responseBytes {
+			if peers, rested = peers[1:], rested-1; rested < 0 {
+				break
+			}
+		}
+	}
+	pass.missing += len(wanted)
+	return ctx.Err()
+}
+
+// acceptPackets stores what a peer has proven, and takes it off wanted.
+func (k *keeper) acceptPackets(from *peer, untrusted []Emission, route Route, wanted map[PacketID][]byte) error {
+	var proven []Emission
+	for _, emission := range untrusted {
+		provenTx, lie, err := k.verifyPlace(&emission)
+		if err != nil {
+			return err
+		}
+		if lie == nil {
+			emission.Packets, lie = provenPackets(emission.Packets, provenTx, route, wanted)
+		}
+		if lie != nil {
+			k.dropLiar(from, lie)
+			break
+		}
+		for _, packet := range emission.Packets {
+			delete(wanted, packet.ID)
+		}
+		if len(emission.Packets) > 0 {
+			proven = append(proven, emission)
+		}
+	}
+	return k.store.apply(func(c *change) {
+		for _, emission := range proven {
+			c.putEmission(emission)
+		}
+	})
+}
+
+// verifyPlace returns the emission's transaction if headers prove it. One that is older than every
+// header cannot be judged, and is only the wrapping in which relayers expect a send.
+func (k *keeper) verifyPlace(emission *Emission) (provenTx *ProvenTx, lie, err error) {
+	extent := k.Extent()
+	if emission.Height < 1 || emission.Height >= extent.Executed {
+		return nil, fmt.Errorf("nothing is missing at height %d", emission.Height), nil
+	}
+	if emission.Tx == nil || emission.Height < extent.Lowest {
+		return nil, nil, nil
+	}
+	header, err := k.header(emission.Height)
+	if err != nil {
+		return nil, nil, err
+	}
+	child, err := k.header(emission.Height + 1)
+	if err != nil {
+		return nil, nil, err
+	}
+	return emission.Tx, emission.Tx.verify(header, child), nil
+}

@@ -1,0 +1,76 @@
+package archive
+
+import (
+	"context"
+	"time"
+
+	"github.com/cometbft/cometbft/p2p"
+)
+
+// idlePause is the keeper's wait after a step that got nowhere.
+const idlePause = 200 * time.Millisecond
+
+// The keeper is the one goroutine that fills the archive in and tidies it. All that it has achieved
+// is in the stored extent, so after a restart it carries on where it was.
+type keeper struct {
+	*Archive
+	peers      *peers
+	disconnect func(p2p.Peer, any)
+
+	tidied       time.Time
+	lackingSince time.Time // when peers began to answer with none of the packets still missing
+}
+
+func (k *keeper) run(ctx context.Context) {
+	for ctx.Err() == nil {
+		advanced, err := k.step(ctx)
+		pause := idlePause
+		if err != nil && ctx.Err() == nil {
+			k.logger.Error("Cannot keep the archive; will try again", "err", err)
+			pause *= 10
+		} else if advanced {
+			continue
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(pause):
+		}
+	}
+}
+
+func (k *keeper) step(ctx context.Context) (advanced bool, err error) {
+	extent := k.Extent()
+	tidyDue := time.Since(k.tidied) >= k.config.TidyEvery
+	if extent.Executed == 0 || k.Complete() && !tidyDue {
+		return false, nil
+	}
+	// While a node fetches its state anew, the ledger is empty or older than the archive.
+	state, err := k.comet.states.Load()
+	if err != nil || state.LastBlockHeight == 0 || state.LastBlockHeight < extent.Executed-1 {
+		return false, err
+	}
+	switch {
+	case tidyDue:
+		k.tidied = time.Now()
+		return true, k.tidy(ctx, state)
+	case !extent.BlocksComplete:
+		return k.fillBlocks(ctx, extent, state)
+	default:
+		return k.fillPackets(ctx, extent)
+	}
+}
+
+// advance applies what was fetched for the given extent, unless the node has jumped meanwhile.
+func (k *keeper) advance(from Extent, edit func(*change)) error {
+	return k.store.apply(func(c *change) {
+		if c.extent.Lowest == from.Lowest {
+			edit(c)
+		}
+	})
+}
+
+func (k *keeper) dropLiar(liar *peer, lie error) {
+	k.logger.Error("Dropping a peer that served a false archive", "peer", liar.ID(), "err", lie)
+	k.peers.ban(liar)
+	k.disconnect(liar.Peer, lie)
+}

@@ -1,0 +1,35 @@
+package archive
+
+import (
+	"context"
+	"time"
+)
+
+// A Ledger is the chain's latest committed state, which says what the archive must hold and vouches
+// for what peers send.
+type Ledger interface {
+	// UnbondingPeriod bounds the trusting period of every light client of the chain.
+	UnbondingPeriod(ctx context.Context) (time.Duration, error)
+	// Handoffs lists every handoff block so far.
+	Handoffs(ctx context.Context) ([]Handoff, error)
+	// Channels lists the chain's ends of IBC channels.
+	Channels(ctx context.Context) ([]ChannelEnd, error)
+	// Commitments visits the commitments to the sends or the acknowledgements of one channel, as
+	// named by like, in pages of at most [PageSize]. A page is the visitor's to change.
+	Commitments(ctx context.Context, like PacketID, visit func(page map[PacketID][]byte) error) error
+}
+
+// PageSize is the most commitments that a [Ledger] may hand over at once.
+const PageSize = maxPackets
+
+// A Handoff is the last block that an outgoing validator set signed.
+type Handoff struct {
+	Height int64
+	Hash   []byte
+}
+
+// A ChannelEnd is this chain's end of an IBC channel.
+type ChannelEnd struct {
+	Port, ID string
+	Route    Route
+}

@@ -1,0 +1,129 @@
+package archive
+
+import (
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+const (
+	// Channel is the archive's channel on a peer connection.
+	Channel = 0x70
+
+	maxBlocks  = 64  // in one request
+	maxPackets = 256 // in one request
+
+	// A response is closed once it has passed responseBytes. Its last item may be as large as a block.
+	responseBytes = 1 << 20
+	maxMessage    = 24 << 20
+)
+
+// listLimits bounds each list in a message, by its path of field numbers. Two bytes on the wire can
+// decode to hundreds in memory, so the lists are counted before they are decoded.
+var listLimits = []struct {
+	path []protowire.Number
+	most int
+}{
+	{[]protowire.Number{1, 4}, maxPackets},    // Request.Packets
+	{[]protowire.Number{2, 2}, maxBlocks},     // Response.Blocks
+	{[]protowire.Number{2, 3}, 2 * maxBlocks}, // Response.Sets
+	{[]protowire.Number{2, 4}, maxPackets},    // Response.Emissions
+	{[]protowire.Number{2, 4, 3}, maxPackets}, // Response.Emissions.Packets
+}
+
+func checkListLimits(message []byte) error {
+	for _, limit := range listLimits {
+		if n, err := countFields(message, limit.path); err != nil {
+			return err
+		} else if n > limit.most {
+			return fmt.Errorf("a list of %d items, where at most %d are allowed", n, limit.most)
+		}
+	}
+	return nil
+}
+
+func countFields(message []byte, path []protowire.Number) (int, error) {
+	if len(path) == 0 {
+		return 1, nil
+	}
+	total := 0
+	for len(message) > 0 {
+		number, kind, length := protowire.ConsumeField(message)
+		if length < 0 {
+			return 0, protowire.ParseError(length)
+		}
+		if number == path[0] && kind == protowire.BytesType {
+			_, _, tagLength := protowire.ConsumeTag(message)
+			inner, _ := protowire.ConsumeBytes(message[tagLength:])
+			n, err := countFields(inner, path[1:])
+			if err != nil {
+				return 0, err
+			}
+			total += n
+		}
+		message = message[length:]
+	}
+	return total, nil
+}
+
+// answer builds the response to a peer's request.
+func (s *store) answer(request *Request) (*Response, error) {
+	response := &Response{ID: request.ID}
+	if len(request.Packets) > 0 {
+		return response, s.addPackets(response, request.Packets)
+	}
+	return response, unlessNotHeld(s.addBlocks(response, request.Top, min(request.Count, maxBlocks)))
+}
+
+func (s *store) addBlocks(response *Response, top, count int64) error {
+	size, sent := 0, map[string]bool{}
+	for i := int64(0); i < count && size < responseBytes; i++ {
+		block, err := s.block(top - i)
+		if err != nil {
+			return err
+		}
+		for _, hash := range [][]byte{block.Header.ValidatorsHash, block.Header.NextValidatorsHash} {
+			if sent[string(hash)] {
+				continue
+			}
+			set, err := s.roster(hash)
+			if err != nil {
+				return err
+			}
+			sent[string(hash)] = true
+			response.Sets = append(response.Sets, set.members)
+			size += set.members.Size()
+		}
+		response.Blocks = append(response.Blocks, *block)
+		size += block.Size()
+	}
+	return nil
+}
+
+func (s *store) addPackets(response *Response, ids []PacketID) error {
+	size, emissions := 0, map[place]int{}
+	for _, id := range ids {
+		if size >= responseBytes {
+			break
+		}
+		packet, at, err := s.packet(id)
+		if _, begun := emissions[at]; err == nil && !begun {
+			emission := Emission{Height: at.height}
+			if emission.Tx, err = s.tx(at); err == nil {
+				emissions[at] = len(response.Emissions)
+				response.Emissions = append(response.Emissions, emission)
+				size += emission.Size()
+			}
+		}
+		if errors.Is(err, errNotHeld) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		emission := &response.Emissions[emissions[at]]
+		emission.Packets = append(emission.Packets, packet)
+		size += packet.Size()
+	}
+	return nil
+}

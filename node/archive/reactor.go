@@ -1,0 +1,106 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/cometbft/cometbft/p2p"
+)
+
+// ReactorName is the name under which to give the reactor to CometBFT.
+const ReactorName = "ARCHIVE"
+
+// Reactor returns the reactor that fills the archive in, keeps it tidy, and serves it to peers.
+func (a *Archive) Reactor() p2p.Reactor {
+	r := &reactor{archive: a, peers: newPeers()}
+	r.BaseReactor = *p2p.NewBaseReactor("Archive", r)
+	r.SetLogger(a.logger)
+	return r
+}
+
+type reactor struct {
+	p2p.BaseReactor
+	archive *Archive
+	peers   *peers
+
+	stop    context.CancelFunc
+	running sync.WaitGroup
+}
+
+// GetChannels gives the archive the lowest priority, so that it yields to consensus.
+func (r *reactor) GetChannels() []*p2p.ChannelDescriptor {
+	return []*p2p.ChannelDescriptor{{
+		ID: Channel, Priority: 1, SendQueueCapacity: 2, RecvMessageCapacity: maxMessage, MessageType: &Message{},
+	}}
+}
+
+func (r *reactor) OnStart() error {
+	ctx, stop := context.WithCancel(context.Background())
+	r.stop = stop
+	keeper := &keeper{Archive: r.archive, peers: r.peers, disconnect: r.Switch.StopPeerForError}
+	r.running.Go(func() { keeper.run(ctx) })
+	return nil
+}
+
+// OnStop waits, because CometBFT closes its databases next.
+func (r *reactor) OnStop() {
+	r.stop()
+	r.running.Wait()
+}
+
+func (r *reactor) InitPeer(connection p2p.Peer) p2p.Peer {
+	connection.Set(peerKey, newPeer(connection))
+	return connection
+}
+
+func (r *reactor) AddPeer(connection p2p.Peer) {
+	peer := peerOf(connection)
+	go r.serve(peer)
+	if info, ok := connection.NodeInfo().(p2p.DefaultNodeInfo); ok && info.HasChannel(Channel) {
+		r.peers.add(peer)
+	}
+}
+
+func (r *reactor) FilterMsgBytes(_ byte, _ p2p.Peer, message []byte) error {
+	return checkListLimits(message)
+}
+
+// Receive never blocks, because the peer's votes arrive on the same goroutine. What does not fit in
+// a queue is dropped: an honest peer has one request open at a time.
+func (r *reactor) Receive(envelope p2p.Envelope) {
+	peer := peerOf(envelope.Src)
+	switch message, _ := envelope.Message.(*Message); {
+	case message != nil && message.Request != nil:
+		offer(peer.requests, question{message.Request, envelope.Src})
+	case message != nil && message.Response != nil:
+		if message.Response.ID == peer.awaited.Load() {
+			offer(peer.responses, message.Response)
+		}
+	default:
+		r.Switch.StopPeerForError(envelope.Src, errors.New("empty archive message"))
+	}
+}
+
+func offer[T any](queue chan<- T, item T) {
+	select {
+	case queue <- item:
+	default:
+	}
+}
+
+// serve answers one peer's requests, one at a time.
+func (r *reactor) serve(peer *peer) {
+	for {
+		select {
+		case <-peer.Quit():
+			return
+		case question := <-peer.requests:
+			response, err := r.archive.store.answer(question.request)
+			if err != nil {
+				r.Logger.Error("Cannot read the archive", "err", err)
+			}
+			question.from.Send(p2p.Envelope{ChannelID: Channel, Message: &Message{Response: response}})
+		}
+	}
+}

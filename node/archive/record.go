@@ -1,0 +1,62 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+)
+
+// Record wraps the application so that each block reaches the archive's disk before the application
+// commits it. After a crash CometBFT replays whatever was not committed, so no block is missed.
+func (a *Archive) Record(app abci.Application) abci.Application {
+	return recorder{app, a}
+}
+
+type recorder struct {
+	abci.Application
+	archive *Archive
+}
+
+func (r recorder) FinalizeBlock(ctx context.Context, block *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
+	results, err := r.Application.FinalizeBlock(ctx, block)
+	if err != nil {
+		return nil, err
+	}
+	if err := r.archive.record(block, results); err != nil {
+		return nil, fmt.Errorf("archiving block %d: %w", block.Height, err)
+	}
+	return results, nil
+}
+
+// record saves the block's packet events, and its parent's light block, whose commit it carries.
+func (a *Archive) record(block *abci.RequestFinalizeBlock, results *abci.ResponseFinalizeBlock) error {
+	emissions, err := emissionsOf(block, results)
+	if err != nil {
+		return err
+	}
+	state, err := a.comet.states.Load()
+	if err != nil {
+		return err
+	}
+	parent, err := a.comet.lightBlock(block.Height-1, state)
+	if err != nil && !errors.Is(err, errNotHeld) {
+		return err
+	}
+	return a.store.apply(func(c *change) {
+		c.durable = true
+		if parent != nil {
+			c.putBlock(parent)
+		}
+		for _, emission := range emissions {
+			c.putEmission(emission)
+		}
+		if parent == nil || block.Height < c.extent.Lowest || block.Height > c.extent.Executed+1 {
+			// The node has jumped. What lies behind is for the reactor to check and fill in.
+			first := block.Height == state.InitialHeight
+			c.extent = Extent{Lowest: block.Height, BlocksComplete: first, PacketsComplete: first}
+		}
+		c.extent.Executed = block.Height
+	})
+}

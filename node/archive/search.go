@@ -1,0 +1,203 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cometbft/cometbft/libs/pubsub/query"
+	"github.com/cometbft/cometbft/libs/pubsub/query/syntax"
+	coretypes "github.com/cometbft/cometbft/rpc/core/types"
+	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
+	sm "github.com/cometbft/cometbft/state"
+	"github.com/cometbft/cometbft/state/indexer"
+	blocknull "github.com/cometbft/cometbft/state/indexer/block/null"
+	"github.com/cometbft/cometbft/state/txindex"
+	txnull "github.com/cometbft/cometbft/state/txindex/null"
+	cmt "github.com/cometbft/cometbft/types"
+	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
+)
+
+// maxMatches bounds the memory that one search can take.
+const maxMatches = 50_000
+
+var errNoIndex = errors.New("indexing is disabled: only packet events can be searched for")
+
+// packetsSought returns as much of a packet's id as the query fixes, if it asks for packet events.
+func packetsSought(q *query.Query) (id PacketID, ok bool) {
+	for _, condition := range q.Syntax() {
+		event, key, _ := strings.Cut(condition.Tag, ".")
+		acknowledged := event == channeltypes.EventTypeWriteAck
+		if !acknowledged && event != channeltypes.EventTypeSendPacket {
+			continue
+		}
+		if ok && acknowledged != id.Acknowledged {
+			return PacketID{}, false
+		}
+		id.Acknowledged, ok = acknowledged, true
+		if condition.Op != syntax.TEq {
+			continue
+		}
+		switch value, ours := condition.Arg.Value(), endKeys(acknowledged); key {
+		case ours.port:
+			id.Port = value
+		case ours.channel:
+			id.Channel = value
+		case channeltypes.AttributeKeySequence:
+			id.Sequence, _ = strconv.ParseUint(value, 10, 64)
+		}
+	}
+	return id, ok
+}
+
+func (id PacketID) namesOne() bool { return id.Port != "" && id.Channel != "" && id.Sequence != 0 }
+
+// search returns the places of the packet events that match, inside or outside transactions.
+func (s *store) search(ctx context.Context, q *query.Query, like PacketID, inTxs bool) (map[place]bool, error) {
+	found := map[place]bool{}
+	err := s.scanPackets(like, func(packet Packet, at place) error {
+		if inTxs == (at.index == outsideTxs) {
+			return ctx.Err()
+		}
+		height, event := []string{strconv.FormatInt(at.height, 10)}, packet.event()
+		values := map[string][]string{cmt.TxHeightKey: height, cmt.BlockHeightKey: height}
+		for _, attribute := range event.Attributes {
+			values[event.Type+"."+attribute.Key] = []string{attribute.Value}
+		}
+		matches, err := q.Matches(values)
+		if matches {
+			found[at] = true
+		}
+		if len(found) > maxMatches {
+			return fmt.Errorf("more than %d results: name a channel and a sequence", maxMatches)
+		}
+		return errors.Join(err, ctx.Err())
+	})
+	return found, err
+}
+
+func (s *store) eventsAt(at place) ([]abci.Event, error) {
+	packets, err := s.packetsAt(at)
+	events := make([]abci.Event, len(packets))
+	for i := range packets {
+		events[i] = packets[i].event()
+	}
+	return events, err
+}
+
+// deepTxIndex adds the archive's transactions to the node's index, if it keeps one.
+type deepTxIndex struct {
+	txindex.TxIndexer
+	archive *Archive
+}
+
+func (x deepTxIndex) Search(ctx context.Context, q *query.Query) ([]*abci.TxResult, error) {
+	like, forPackets := packetsSought(q)
+	if _, disabled := x.TxIndexer.(*txnull.TxIndex); disabled && !forPackets {
+		return nil, errNoIndex
+	} else if !forPackets {
+		return x.TxIndexer.Search(ctx, q)
+	}
+	archived, err := x.archive.store.search(ctx, q, like, true)
+	if err != nil {
+		return nil, err
+	}
+	var results []*abci.TxResult
+	// To find one packet the index reads every packet of its channel, so it is spared if it can be.
+	if !like.namesOne() || len(archived) == 0 {
+		if results, err = x.TxIndexer.Search(ctx, q); err != nil {
+			return nil, err
+		}
+	}
+	for _, result := range results {
+		delete(archived, place{result.Height, result.Index})
+	}
+	for at := range archived {
+		if result, err := x.resultAt(at); err == nil {
+			results = append(results, result)
+		} else if !errors.Is(err, errNotHeld) {
+			return nil, err
+		}
+	}
+	return results, nil
+}
+
+// resultAt prefers the index's result, which has the transaction's other events too.
+func (x deepTxIndex) resultAt(at place) (*abci.TxResult, error) {
+	tx, err := x.archive.store.tx(at)
+	if err != nil {
+		return nil, err
+	}
+	indexed, err := x.Get(cmt.Tx(tx.Bytes).Hash())
+	if err == nil && indexed != nil && at == (place{indexed.Height, indexed.Index}) {
+		return indexed, nil
+	}
+	result := &abci.TxResult{Height: at.height, Index: at.index, Tx: tx.Bytes, Result: *tx.result()}
+	result.Result.Events, err = x.archive.store.eventsAt(at)
+	return result, err
+}
+
+// deepBlockIndex does the same for packets that a block sent outside its transactions.
+type deepBlockIndex struct {
+	indexer.BlockIndexer
+	archive *Archive
+}
+
+func (x deepBlockIndex) Search(ctx context.Context, q *query.Query) (heights []int64, err error) {
+	like, forPackets := packetsSought(q)
+	if _, disabled := x.BlockIndexer.(*blocknull.BlockerIndexer); !disabled {
+		if heights, err = x.BlockIndexer.Search(ctx, q); err != nil || !forPackets {
+			return heights, err
+		}
+	} else if !forPackets {
+		return nil, errNoIndex
+	}
+	archived, err := x.archive.store.search(ctx, q, like, false)
+	for at := range archived {
+		heights = append(heights, at.height)
+	}
+	slices.Sort(heights)
+	return slices.Compact(heights), err
+}
+
+// blockSearch shows a pruned block that sent packets as its header alone. A relayer reads only the
+// height from it, and then asks blockResults.
+func (h handlers) blockSearch(ctx *rpctypes.Context, q string, page, perPage *int, order string) (*coretypes.ResultBlockSearch, error) {
+	env := *h.deep
+	env.BlockStore = hollowBlocks{h.deep.BlockStore, h.archive}
+	return env.BlockSearch(ctx, q, page, perPage, order)
+}
+
+type hollowBlocks struct {
+	sm.BlockStore
+	archive *Archive
+}
+
+func (s hollowBlocks) LoadBlock(height int64) *cmt.Block {
+	if block := s.BlockStore.LoadBlock(height); block != nil {
+		return block
+	}
+	packets, _ := s.archive.store.packetsAt(place{height, outsideTxs})
+	if meta := s.LoadBlockMeta(height); meta != nil && len(packets) > 0 {
+		return &cmt.Block{Header: meta.Header, Data: cmt.Data{Txs: cmt.Txs{}}, Evidence: cmt.EvidenceData{Evidence: cmt.EvidenceList{}}}
+	}
+	return nil
+}
+
+// blockResults gives the packet events of a pruned block that sent packets outside its transactions.
+// Any other pruned height stays an error, lest it be taken for a block in which nothing happened.
+func (h handlers) blockResults(ctx *rpctypes.Context, height *int64) (*coretypes.ResultBlockResults, error) {
+	results, err := h.stock.BlockResults(ctx, height)
+	if err == nil || height == nil || *height >= h.archive.Extent().Executed {
+		return results, err
+	}
+	events, archiveErr := h.archive.store.eventsAt(place{*height, outsideTxs})
+	if archiveErr != nil || len(events) == 0 {
+		return nil, errors.Join(err, archiveErr)
+	}
+	return &coretypes.ResultBlockResults{Height: *height, FinalizeBlockEvents: events}, nil
+}

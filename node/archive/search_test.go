@@ -1,0 +1,61 @@
+package archive
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	coretypes "github.com/cometbft/cometbft/rpc/core/types"
+	cmt "github.com/cometbft/cometbft/types"
+	"github.com/stretchr/testify/require"
+)
+
+// hermesQuery is the form in which Hermes asks for one packet.
+func hermesQuery(packet Packet) string {
+	p := packet.ibc()
+	return fmt.Sprintf("%[1]s.packet_src_channel = '%s' AND %[1]s.packet_src_port = '%[3]s' AND %[1]s.packet_dst_channel = '%[4]s'"+
+		" AND %[1]s.packet_dst_port = '%[5]s' AND %[1]s.packet_sequence = '%[6]d'",
+		packet.event().Type, p.SourceChannel, p.SourcePort, p.DestinationChannel, p.DestinationPort, p.Sequence)
+}
+
+func (n *testNode) searchTxs(query string) []*coretypes.ResultTx {
+	return must(n.rpc.TxSearch(n.t.Context(), query, false, new(1), new(10), "desc")).Txs
+}
+
+func (n *testNode) findTxs(packet Packet) []*coretypes.ResultTx {
+	return n.searchTxs(hermesQuery(packet))
+}
+
+func TestALateRelayerFindsUnclearedPackets(t *testing.T) {
+	old := newChain(t, time.Hour).start()
+	send, ack, late := testPacket(false, 1), testPacket(true, 1), testPacket(false, 3)
+	sentAt := old.submit([]byte("send 1"))
+	old.submit(deliveryTx(ack))
+	old.submit([]byte("send 2"))
+	lateAt := old.submit([]byte("send-later 3"))
+	old.submit([]byte("clear 2"))
+	eventually(t, "a cleared send to go", func() bool { return !must(old.archive.store.holdsPacket(testPacket(false, 2).ID)) })
+	old.prune()
+	joiner := old.snapshot().start(old).complete()
+	joiner.reach(old.submit([]byte("send 4")) + 1)
+
+	for _, packet := range []Packet{send, ack, testPacket(false, 4)} {
+		require.Len(t, joiner.findTxs(packet), 1)
+		require.Equal(t, old.findTxs(packet), joiner.findTxs(packet))
+	}
+	require.EqualValues(t, cmt.Tx("send 1").Hash(), joiner.findTxs(send)[0].Hash)
+	require.Empty(t, joiner.findTxs(testPacket(false, 2)))
+
+	byConnection := "send_packet.packet_connection = 'connection-0'"
+	require.Len(t, joiner.searchTxs(byConnection), 2, "one filled in, and one both indexed and archived")
+	require.Len(t, joiner.searchTxs(fmt.Sprint(byConnection, " AND tx.height > ", sentAt)), 1)
+	require.Empty(t, joiner.searchTxs("send_packet.packet_connection = 'connection-1'"))
+
+	require.Empty(t, joiner.findTxs(late))
+	blocks := must(joiner.rpc.BlockSearch(t.Context(), hermesQuery(late), new(1), new(10), "desc")).Blocks
+	require.Len(t, blocks, 1)
+	require.Equal(t, lateAt, blocks[0].Block.Height)
+	require.Equal(t, late.event(), must(joiner.rpc.BlockResults(t.Context(), &lateAt)).FinalizeBlockEvents[0])
+	_, err := joiner.rpc.BlockResults(t.Context(), &sentAt)
+	require.ErrorContains(t, err, "not available")
+}

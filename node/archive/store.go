@@ -1,0 +1,148 @@
+package archive
+
+import (
+	"encoding/binary"
+	"errors"
+	"sync"
+
+	dbm "github.com/cometbft/cometbft-db"
+	"github.com/cosmos/gogoproto/proto"
+	lru "github.com/hashicorp/golang-lru/v2"
+)
+
+// A table is the first byte of a key.
+type table byte
+
+const (
+	extentTable   table = 'a' // → Extent
+	blockTable    table = 'b' // height → Block
+	packetTable   table = 'e' // place, packet id → Packet
+	placeTable    table = 'p' // packet id → place
+	setTable      table = 's' // hash → Members
+	txTable       table = 't' // place → ProvenTx
+	lastUseTable  table = 'u' // hash → the highest height whose header names that set
+	evidenceTable table = 'v' // height of the offence, hash → the height that committed it
+)
+
+func (t table) key(parts ...[]byte) []byte {
+	key := []byte{byte(t)}
+	for _, part := range parts {
+		key = append(key, part...)
+	}
+	return key
+}
+
+func encodeHeight(height int64) []byte { return binary.BigEndian.AppendUint64(nil, uint64(height)) }
+func decodeHeight(bytes []byte) int64  { return int64(binary.BigEndian.Uint64(bytes)) }
+
+// errNotHeld means that the archive lacks what was asked for, as opposed to failing to read it.
+var errNotHeld = errors.New("not in the archive")
+
+// store is the archive on disk. Only what has been verified is written to it.
+type store struct {
+	db      dbm.DB
+	rosters *lru.Cache[string, *roster]
+
+	mutex  sync.RWMutex // held for the whole of a change
+	extent Extent
+}
+
+func openStore(db dbm.DB) (*store, error) {
+	rosters, err := lru.New[string, *roster](16)
+	if err != nil {
+		return nil, err
+	}
+	s := &store{db: db, rosters: rosters}
+	if err := s.read(extentTable.key(), &s.extent); err != nil && !errors.Is(err, errNotHeld) {
+		return nil, err
+	}
+	return s, nil
+}
+
+func (s *store) currentExtent() Extent {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.extent
+}
+
+func (s *store) get(key []byte) ([]byte, error) {
+	value, err := s.db.Get(key)
+	if err == nil && value == nil {
+		err = errNotHeld
+	}
+	return value, err
+}
+
+func (s *store) read(key []byte, into proto.Unmarshaler) error {
+	value, err := s.get(key)
+	if err != nil {
+		return err
+	}
+	return into.Unmarshal(value)
+}
+
+// errStop ends a scan early, and is not reported.
+var errStop = errors.New("stop")
+
+// scan visits the rows whose keys start with prefix, in order.
+func (s *store) scan(prefix []byte, visit func(key, value []byte) error) error {
+	rows, err := dbm.IteratePrefix(s.db, prefix)
+	if err != nil {
+		return err
+	}
+	defer rows.Close()
+	for ; rows.Valid(); rows.Next() {
+		if err := visit(rows.Key(), rows.Value()); errors.Is(err, errStop) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+	return rows.Error()
+}
+
+// A change is a set of writes that reach the disk together or not at all, so the extent never
+// claims what a crash has lost. It remembers its first error.
+type change struct {
+	store   *store
+	batch   dbm.Batch
+	extent  Extent
+	durable bool             // wait for the disk
+	lastUse map[string]int64 // of the sets that this change has already written
+	err     error
+}
+
+func (s *store) apply(edit func(*change)) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	c := &change{store: s, batch: s.db.NewBatch(), extent: s.extent, lastUse: map[string]int64{}}
+	defer c.batch.Close()
+	edit(c)
+	c.write(extentTable.key(), &c.extent)
+	switch {
+	case c.err != nil:
+	case c.durable:
+		c.err = c.batch.WriteSync()
+	default:
+		c.err = c.batch.Write()
+	}
+	if c.err == nil {
+		s.extent = c.extent
+	}
+	return c.err
+}
+
+func (c *change) fail(err error) {
+	if c.err == nil {
+		c.err = err
+	}
+}
+
+func (c *change) set(key, value []byte) { c.fail(c.batch.Set(key, value)) }
+func (c *change) delete(key []byte)     { c.fail(c.batch.Delete(key)) }
+
+func (c *change) write(key []byte, message proto.Marshaler) {
+	value, err := message.Marshal()
+	c.fail(err)
+	c.set(key, value)
+}

@@ -1,0 +1,121 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	sm "github.com/cometbft/cometbft/state"
+	cmt "github.com/cometbft/cometbft/types"
+)
+
+// tidyBatch bounds how many rows of a kind one change removes, so that recording never waits long.
+const tidyBatch = 1024
+
+// tidy removes what has left the window, and the events of sends that have been cleared.
+func (a *Archive) tidy(ctx context.Context, state sm.State) error {
+	window, err := a.window(ctx, state)
+	if err != nil {
+		return err
+	}
+	handoffs, err := a.ledger.Handoffs(ctx)
+	if err != nil {
+		return err
+	}
+	for ctx.Err() == nil {
+		expired, handoffSets, err := a.expiredBlocks(window.withSlack(), handoffs)
+		if err != nil {
+			return err
+		}
+		if len(expired) == 0 {
+			break
+		}
+		if err := a.dropHistory(expired, handoffSets); err != nil {
+			return err
+		}
+	}
+	return a.dropClearedSends(ctx, state.LastBlockHeight)
+}
+
+// expiredBlocks lists the oldest blocks outside the window, and the sets of the handoffs among them.
+func (a *Archive) expiredBlocks(kept window, handoffs []Handoff) (heights []int64, handoffSets map[string]bool, err error) {
+	handoffSets = map[string]bool{}
+	err = a.store.scan(blockTable.key(), func(_, value []byte) error {
+		var block Block
+		if err := block.Unmarshal(value); err != nil {
+			return err
+		}
+		header, err := cmt.HeaderFromProto(&block.Header)
+		switch {
+		case err != nil:
+			return err
+		case len(heights) == tidyBatch || !kept.excludes(&header):
+			return errStop
+		case slices.ContainsFunc(handoffs, func(h Handoff) bool { return h.Height == header.Height }):
+			handoffSets[string(header.ValidatorsHash)] = true
+			handoffSets[string(header.NextValidatorsHash)] = true
+		default:
+			heights = append(heights, header.Height)
+		}
+		return nil
+	})
+	return heights, handoffSets, err
+}
+
+// dropHistory removes blocks, with their sets and acknowledgements. Only the other chain knows when
+// an acknowledgement has arrived, so each is kept for as long as its header.
+func (a *Archive) dropHistory(heights []int64, keepSets map[string]bool) error {
+	last := heights[len(heights)-1]
+	acks := map[place][]PacketID{}
+	err := a.store.scanPlaces(nil, func(packet Packet, at place) error {
+		if at.height > last {
+			return errStop
+		}
+		if packet.ID.Acknowledged {
+			acks[at] = append(acks[at], packet.ID)
+		}
+		return nil
+	})
+	return errors.Join(err, a.store.apply(func(c *change) {
+		for _, height := range heights {
+			c.dropBlock(height)
+		}
+		c.dropSets(last, keepSets)
+		c.dropPackets(acks)
+	}))
+}
+
+// dropClearedSends removes the sends, up to a committed height, that state no longer commits to.
+func (a *Archive) dropClearedSends(ctx context.Context, committed int64) error {
+	channels, err := a.ledger.Channels(ctx)
+	if err != nil {
+		return err
+	}
+	for _, channel := range channels {
+		sends := PacketID{Port: channel.Port, Channel: channel.ID}
+		uncleared := map[PacketID]bool{}
+		err := a.ledger.Commitments(ctx, sends, func(page map[PacketID][]byte) error {
+			for id := range page {
+				uncleared[id] = true
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		cleared := map[place][]PacketID{}
+		err = a.store.scanPackets(sends, func(packet Packet, at place) error {
+			if at.height <= committed && !uncleared[packet.ID] {
+				cleared[at] = append(cleared[at], packet.ID)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		if err := a.store.apply(func(c *change) { c.dropPackets(cleared) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,41 @@
+package archive
+
+import (
+	"context"
+	"time"
+
+	sm "github.com/cometbft/cometbft/state"
+	cmt "github.com/cometbft/cometbft/types"
+)
+
+// A window is the stretch of history that still matters. No light client may trust a header for
+// longer than the unbonding period, and CometBFT takes evidence until it is too old both in time
+// and in blocks.
+type window struct {
+	tipHeight int64
+	tipTime   time.Time
+	blocks    int64
+	age       time.Duration
+}
+
+func (a *Archive) window(ctx context.Context, state sm.State) (window, error) {
+	unbonding, err := a.ledger.UnbondingPeriod(ctx)
+	evidence := state.ConsensusParams.Evidence
+	return window{
+		tipHeight: state.LastBlockHeight,
+		tipTime:   state.LastBlockTime,
+		blocks:    evidence.MaxAgeNumBlocks,
+		age:       max(unbonding, evidence.MaxAgeDuration),
+	}, err
+}
+
+func (w window) excludes(header *cmt.Header) bool {
+	return w.tipHeight-header.Height > w.blocks && w.tipTime.Sub(header.Time) > w.age
+}
+
+// withSlack returns what a node keeps: more than it needs, for the sake of peers that trail it.
+func (w window) withSlack() window {
+	w.tipHeight -= w.blocks / 16
+	w.tipTime = w.tipTime.Add(-w.age / 16)
+	return w
+}
