@@ -1,0 +1,134 @@
+package rehearsal
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"changeover/audit/record"
+	"changeover/courier"
+	"changeover/rehearsal/gateway"
+	"changeover/rehearsal/genesis"
+	"changeover/rehearsal/layout"
+	"changeover/rehearsal/load"
+	"changeover/rehearsal/observer"
+	"changeover/rehearsal/process"
+	"changeover/rehearsal/watcher"
+)
+
+// actorThreads keeps a hundred small processes from each sizing itself for the whole machine.
+const actorThreads = "GOMAXPROCS=4"
+
+// actorCommand saves a configuration, and has the tool itself play the process's role from it.
+func (n *Network) actorCommand(p *layout.Process, config any) (process.Command, error) {
+	text, err := json.MarshalIndent(config, "", "  ")
+	if err != nil {
+		return process.Command{}, err
+	}
+	path := filepath.Join(n.Home(p), "config.json")
+	command := process.Command{Path: n.binaries.tool, Args: []string{"actor", string(p.Role), path}, Env: []string{actorThreads}}
+	return command, os.WriteFile(path, text, 0o600)
+}
+
+func (n *Network) gatewayConfig(p *layout.Process) gateway.Config {
+	config := gateway.Config{ChainID: p.Chain, ListenRPC: p.RPC, ListenGRPC: p.GRPC}
+	for _, node := range n.Layout.Processes {
+		if node.IsNode() && node.Chain == p.Chain {
+			config.Nodes = append(config.Nodes, gateway.Node{Name: node.Name, RPC: p.Via(node.RPC), GRPC: p.Via(node.GRPC)})
+		}
+	}
+	return config
+}
+
+func (n *Network) observerConfig(p *layout.Process) observer.Config {
+	var chains []observer.Chain
+	for _, chain := range n.Layout.Chains() {
+		observed := observer.Chain{ID: chain.ID, Denom: chain.Denom, BlockTime: n.blockTime(chain)}
+		for _, node := range chain.Nodes {
+			observed.Nodes = append(observed.Nodes, observer.Node{Name: node.Name, RPC: node.RPC})
+		}
+		chains = append(chains, observed)
+	}
+	return observer.Config{
+		Name:      p.Name,
+		RecordDir: record.Dir(n.out),
+		Seed:      uint64(n.Scenario.Seed),
+		Chain:     chains[0],
+		Hub:       chains[1],
+		Links:     chains[2:],
+		Accounts:  uint64(n.Scenario.Chain.Accounts),
+	}
+}
+
+func (n *Network) watcherConfig(p *layout.Process) watcher.Config {
+	return watcher.Config{
+		Name:           p.Name,
+		RecordDir:      record.Dir(n.out),
+		Seed:           uint64(n.Scenario.Seed),
+		ChainID:        n.Layout.Chain.ID,
+		RPC:            n.Layout.Chain.Gateway.RPC,
+		TrustingPeriod: n.Scenario.Links.TrustingPeriod,
+		TrustLevel:     n.Scenario.Links.TrustLevel.String(),
+	}
+}
+
+func (n *Network) loadConfig(p *layout.Process) load.Config {
+	s, people := n.Scenario, genesis.Population(n.Scenario)
+	reach := func(chain layout.Chain) load.Chain {
+		return load.Chain{ID: chain.ID, RPC: chain.Gateway.RPC, Denom: chain.Denom, GasPrice: layout.GasPrice}
+	}
+	config := load.Config{
+		Name:             p.Name,
+		RecordDir:        record.Dir(n.out),
+		StopFile:         n.loadStopFile(),
+		ProgressFile:     n.loadProgressFile(p),
+		Seed:             people.Seed,
+		Shard:            p.Index,
+		Shards:           len(n.Layout.Role(layout.Load)),
+		Chain:            reach(n.Layout.Chain),
+		Accounts:         people.Accounts,
+		Records:          people.Records,
+		Rate:             s.Load.Rate,
+		Skew:             s.Load.Skew,
+		CrossChain:       s.Load.CrossChain,
+		Cold:             s.Load.Cold,
+		Burst:            load.Burst(s.Load.Burst),
+		MinPacketTimeout: s.Links.PacketTimeout.Min,
+		MaxPacketTimeout: s.Links.PacketTimeout.Max,
+	}
+	for _, link := range n.Links {
+		loaded := load.Link{Chain: reach(link.Counterparty), Channel: link.Transfer.A.ID, RemoteChannel: link.Transfer.B.ID}
+		if len(link.Ordered) > 0 {
+			loaded.Ordered = []load.Ordered{{Connection: link.A.ConnectionID}, {Connection: link.B.ConnectionID, Inbound: true}}
+		}
+		config.Links = append(config.Links, loaded)
+	}
+	return config
+}
+
+func (n *Network) loadStopFile() string { return n.path("homes", "load-ended") }
+
+func (n *Network) loadProgressFile(p *layout.Process) string {
+	return filepath.Join(n.Home(p), "progress.json")
+}
+
+// courierCommand runs the courier just as an operator would.
+func (n *Network) courierCommand(p *layout.Process) (process.Command, error) {
+	var chains []courier.ChainConfig
+	for _, chain := range n.Layout.Served(p) {
+		chains = append(chains, courier.ChainConfig{
+			ID:       chain.ID,
+			RPC:      []string{"http://" + p.Via(chain.Gateway.RPC)},
+			GasPrice: fmt.Sprint(layout.GasPrice, chain.Denom),
+		})
+	}
+	config := courier.Config{KeyFile: filepath.Join(n.Home(p), "key"), Chain: chains[0], Hub: chains[1], Links: chains[2:]}
+	if err := os.WriteFile(config.KeyFile, []byte(hex.EncodeToString(p.AccountKey().Key)), 0o600); err != nil {
+		return process.Command{}, err
+	}
+	path := filepath.Join(n.Home(p), "courier.toml")
+	command := process.Command{Path: n.binaries.tool, Args: []string{"courier", "--config", path}, Env: []string{actorThreads}}
+	return command, config.Save(path)
+}

@@ -1,0 +1,132 @@
+package rehearsal
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	"github.com/cosmos/cosmos-sdk/types/query"
+	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
+	govtypes "github.com/cosmos/cosmos-sdk/x/gov/types"
+	gov "github.com/cosmos/cosmos-sdk/x/gov/types/v1"
+
+	"changeover/audit/record"
+	hubtypes "changeover/x/changeover/hub/types"
+	"changeover/x/changeover/types"
+)
+
+func authority() string { return authtypes.NewModuleAddress(govtypes.ModuleName).String() }
+
+// Status asks the chain how far its changeover has come.
+func (n *Network) Status(ctx context.Context) (*types.QueryStatusResponse, error) {
+	return types.NewQueryClient(n.Chain).Status(ctx, &types.QueryStatusRequest{})
+}
+
+// Await returns the first status that is wanted. It outlasts a chain that does not answer.
+func (n *Network) Await(ctx context.Context, wanted func(*types.QueryStatusResponse) bool) (status *types.QueryStatusResponse, err error) {
+	err = poll(ctx, 100*time.Millisecond, func() (bool, error) {
+		status, err = n.Status(ctx)
+		return err == nil && wanted(status), nil
+	})
+	return status, err
+}
+
+// ApprovePlan has governance hand the chain to the hub's validators for a
+// consumer. A plan that is still pending is cancelled by the same proposal.
+// The first approval also starts the new nodes.
+func (n *Network) ApprovePlan(ctx context.Context, consumer string) error {
+	msgs, err := n.planMessages(ctx, consumer)
+	if err != nil {
+		return err
+	}
+	if err := n.Pass(ctx, "Hand the chain to the hub's validators", msgs...); err != nil {
+		return err
+	}
+	status, err := n.Await(ctx, func(s *types.QueryStatusResponse) bool { return s.Changeover.Phase != types.PhaseIdle })
+	if err != nil {
+		return err
+	}
+	height := status.Changeover.Planned.Height
+	n.mark(record.Mark{Kind: record.PlanApproved, Height: height})
+	n.narrator.say("governance approved the plan at height %d", height)
+
+	n.mu.Lock()
+	first := n.consumer == ""
+	n.consumer = consumer
+	n.mu.Unlock()
+	if err := n.writeManifest(); err != nil || !first {
+		return err
+	}
+	n.sendRelayersToSleep()
+	return n.startJoiners(ctx)
+}
+
+func (n *Network) planMessages(ctx context.Context, consumer string) ([]sdk.Msg, error) {
+	plan, err := types.NewPlan(&hubtypes.Terms{
+		ConsumerId:        consumer,
+		ConnectionId:      n.HubLink.A.ConnectionID,
+		TransferChannelId: n.HubLink.Transfer.A.ID,
+		RewardDenoms:      []string{n.Layout.Chain.Denom},
+	}, types.Rules{Patience: max(n.Scenario.Plan.Patience, time.Nanosecond)}) // zero would mean the default
+	if err != nil {
+		return nil, err
+	}
+	plan.HandoffBonus = sdk.NewCoins(sdk.NewInt64Coin(n.Layout.Chain.Denom, 1_000_000))
+	status, err := n.Await(ctx, func(*types.QueryStatusResponse) bool { return true })
+	if err != nil {
+		return nil, err
+	}
+	var msgs []sdk.Msg
+	if status.Changeover.Phase.Pending() {
+		msgs = append(msgs, &types.MsgCancel{Authority: authority()})
+	}
+	return append(msgs, &types.MsgPlan{Authority: authority(), Plan: plan}), nil
+}
+
+// Cancel has governance withdraw the plan.
+func (n *Network) Cancel(ctx context.Context) error {
+	return n.Pass(ctx, "Cancel the changeover", &types.MsgCancel{Authority: authority()})
+}
+
+// Pass puts messages to the chain's governance, votes for them, and returns
+// once they have taken effect. It waits out a chain that cannot be reached.
+func (n *Network) Pass(ctx context.Context, title string, msgs ...sdk.Msg) error {
+	id, err := n.nextProposal(ctx)
+	if err != nil {
+		return err
+	}
+	deposit := sdk.NewCoins(sdk.NewCoin(n.Layout.Chain.Denom, gov.DefaultMinDepositTokens))
+	proposal, err := gov.NewMsgSubmitProposal(msgs, deposit, n.holder.Address(), "", title, title, false)
+	if err != nil {
+		return err
+	}
+	vote := &gov.MsgVote{ProposalId: id, Voter: n.holder.Address(), Option: gov.OptionYes}
+	// A second try cannot propose twice: its vote would name a proposal that is closed.
+	if err := persist(ctx, func() error { _, err := n.holder.Submit(ctx, proposal, vote); return err }); err != nil {
+		return fmt.Errorf("proposing %q: %w", title, err)
+	}
+	return poll(ctx, 50*time.Millisecond, func() (bool, error) {
+		answer, unreachable := gov.NewQueryClient(n.Chain).Proposal(ctx, &gov.QueryProposalRequest{ProposalId: id})
+		switch status := answer.GetProposal().GetStatus(); {
+		case unreachable != nil || status == gov.StatusVotingPeriod:
+			return false, nil
+		case status != gov.StatusPassed:
+			return false, fmt.Errorf("the proposal %q did not take effect: %s", title, answer.GetProposal().GetFailedReason())
+		default:
+			return true, nil
+		}
+	})
+}
+
+func (n *Network) nextProposal(ctx context.Context) (uint64, error) {
+	var latest *gov.QueryProposalsResponse
+	err := persist(ctx, func() (err error) {
+		latest, err = gov.NewQueryClient(n.Chain).Proposals(ctx, &gov.QueryProposalsRequest{Pagination: &query.PageRequest{Limit: 1, Reverse: true}})
+		return err
+	})
+	if err != nil || len(latest.Proposals) == 0 {
+		return gov.DefaultStartingProposalID, err
+	}
+	return latest.Proposals[0].Id + 1, nil
+}

@@ -1,0 +1,141 @@
+// Package home writes a node's home folder: its keys, genesis and settings.
+// The files name only what differs from the defaults.
+package home
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	cmtjson "github.com/cometbft/cometbft/libs/json"
+	"github.com/cometbft/cometbft/privval"
+	"github.com/pelletier/go-toml/v2"
+
+	"changeover/rehearsal/layout"
+)
+
+// Node is everything that goes into one home.
+type Node struct {
+	*layout.Process
+	Denom     string
+	Genesis   []byte
+	Pace      Pace
+	Retention Retention
+	StateSync StateSync
+	NoArchive bool
+}
+
+// StateSync says how a node fetches state. The zero value is for one that never does.
+type StateSync struct {
+	RPC string // host:port of the chain's public endpoint
+	// A node that starts empty needs a root of trust. Others keep their own.
+	TrustHeight int64
+	TrustHash   []byte
+	TrustPeriod string
+}
+
+type table = map[string]any
+
+// Write fills a new home.
+func (n Node) Write(dir string) error {
+	key := n.ConsensusKey()
+	signer := privval.FilePVKey{Address: key.PubKey().Address(), PubKey: key.PubKey(), PrivKey: key}
+	verbatim := func(any) ([]byte, error) { return n.Genesis, nil }
+	return errors.Join(
+		write(dir, "config/genesis.json", verbatim, nil),
+		write(dir, "config/config.toml", toml.Marshal, n.cometConfig()),
+		write(dir, "config/app.toml", toml.Marshal, n.appConfig()),
+		write(dir, "config/node_key.json", cmtjson.Marshal, n.NodeKey()),
+		write(dir, "config/priv_validator_key.json", cmtjson.Marshal, signer),
+		write(dir, "data/priv_validator_state.json", cmtjson.Marshal, privval.FilePVLastSignState{}),
+	)
+}
+
+func (n Node) cometConfig() table {
+	const bytesPerSecond = 100 << 20
+	return table{
+		"moniker": n.Name,
+		"rpc": table{
+			"laddr":                "tcp://" + n.RPC,
+			"max_open_connections": 10_000,
+			"max_body_bytes":       8 << 20, // a path of headers of a large set
+		},
+		"p2p": table{
+			"laddr":                            "tcp://" + n.P2P,
+			"persistent_peers":                 n.peers(),
+			"persistent_peers_max_dial_period": "1s",
+			"pex":                              false,
+			"addr_book_strict":                 false,
+			"allow_duplicate_ip":               true,
+			"max_num_inbound_peers":            max(40, 2*len(n.Peers)),
+			"flush_throttle_timeout":           n.Pace.Flush.String(),
+			"send_rate":                        bytesPerSecond,
+			"recv_rate":                        bytesPerSecond,
+		},
+		"mempool": table{"size": 100_000, "cache_size": 200_000, "max_tx_bytes": 4 << 20},
+		"consensus": table{
+			"timeout_propose":            n.Pace.Propose.String(),
+			"timeout_prevote":            n.Pace.Vote.String(),
+			"timeout_precommit":          n.Pace.Vote.String(),
+			"timeout_commit":             n.Pace.Commit.String(),
+			"peer_gossip_sleep_duration": n.Pace.Gossip.String(),
+		},
+		"statesync": n.StateSync.config(),
+	}
+}
+
+func (n Node) peers() string {
+	var addresses []string
+	for _, peer := range n.Peers {
+		addresses = append(addresses, fmt.Sprintf("%s@%s", peer.NodeKey().ID(), n.Via(peer.P2P)))
+	}
+	return strings.Join(addresses, ",")
+}
+
+func (s StateSync) config() table {
+	if s.RPC == "" {
+		return table{}
+	}
+	return table{
+		"enable":         s.TrustHeight > 0,
+		"rpc_servers":    fmt.Sprintf("http://%[1]s,http://%[1]s", s.RPC), // the light client wants a witness
+		"trust_height":   s.TrustHeight,
+		"trust_hash":     fmt.Sprintf("%X", s.TrustHash),
+		"trust_period":   s.TrustPeriod,
+		"discovery_time": "5s", // the least that CometBFT allows
+	}
+}
+
+func (n Node) appConfig() table {
+	config := table{
+		"minimum-gas-prices": fmt.Sprint(layout.GasPrice, n.Denom),
+		"min-retain-blocks":  n.Retention.Blocks,
+		"pruning":            "nothing",
+		"grpc":               table{"address": n.GRPC},
+		"state-sync": table{
+			"snapshot-interval":    n.Retention.SnapshotInterval,
+			"snapshot-keep-recent": n.Retention.Snapshots,
+		},
+	}
+	if n.Retention.States > 0 {
+		config["pruning"], config["pruning-keep-recent"], config["pruning-interval"] = "custom", fmt.Sprint(n.Retention.States), "10"
+	}
+	if n.NoArchive {
+		config["changeover"] = table{"archive": false}
+	}
+	return config
+}
+
+func write(dir, name string, marshal func(any) ([]byte, error), value any) error {
+	content, err := marshal(value)
+	if err != nil {
+		return fmt.Errorf("%s: %w", name, err)
+	}
+	path := filepath.Join(dir, name)
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	return os.WriteFile(path, content, 0o600)
+}

@@ -1,0 +1,69 @@
+package home
+
+import (
+	"time"
+
+	"changeover/rehearsal/scenario"
+)
+
+// Pace is the consensus timers that make blocks come at a given interval.
+type Pace struct {
+	Gossip, Flush time.Duration // how long a message may wait to be sent
+	Propose, Vote time.Duration // how long to wait for a node that may be absent
+	Commit        time.Duration // the pause after a block
+}
+
+// PaceFor scales the timers to a block time. A round is three messages in a
+// row, each of which waits on the gossip timers, and the pause makes up the rest.
+func PaceFor(blockTime time.Duration) Pace {
+	gossip := clamp(blockTime/20, 2*time.Millisecond, 25*time.Millisecond)
+	flush := clamp(blockTime/50, time.Millisecond, 10*time.Millisecond)
+	round := 3*(gossip/2+flush) + 10*time.Millisecond // the last is for the disk
+	return Pace{
+		Gossip:  gossip,
+		Flush:   flush,
+		Propose: max(blockTime*3/2, 500*time.Millisecond),
+		Vote:    clamp(blockTime/2, 100*time.Millisecond, time.Second),
+		Commit:  max(blockTime-round, blockTime/4),
+	}
+}
+
+// Retention is what a node keeps. The zero value keeps everything, and takes no snapshots.
+type Retention struct {
+	Blocks           int64
+	States           int64
+	SnapshotInterval int64
+	Snapshots        int64
+}
+
+// RetentionFor spaces snapshots by time and not by height. A joining node
+// needs its snapshot, and every block since, for as long as it takes to
+// restore it. The SDK keeps the blocks since the oldest snapshot, so on a
+// fast chain or with a large state that is more than keep_blocks.
+func RetentionFor(chain scenario.Chain) Retention {
+	const (
+		snapshotBytesPerSecond = 5_000_000
+		// A relayer proves against a header that it read a moment ago.
+		proofAge = 20 * time.Second
+	)
+	every := max(10*time.Second, time.Duration(chain.StateBytes/snapshotBytesPerSecond)*time.Second)
+	r := Retention{
+		Blocks:           chain.KeepBlocks,
+		SnapshotInterval: max(2, int64(every/chain.BlockTime)),
+		Snapshots:        3,
+	}
+	if chain.KeepBlocks > 0 {
+		r.States = max(chain.KeepBlocks, int64(proofAge/chain.BlockTime), 2)
+	}
+	return r
+}
+
+// OldestBlockAge is how many blocks a node holds once it has begun to prune, or 0 if it never does.
+func (r Retention) OldestBlockAge() int64 {
+	if r.Blocks == 0 {
+		return 0
+	}
+	return max(r.Blocks, r.SnapshotInterval*r.Snapshots)
+}
+
+func clamp(d, least, most time.Duration) time.Duration { return min(max(d, least), most) }

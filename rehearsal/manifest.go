@@ -1,0 +1,82 @@
+package rehearsal
+
+import (
+	"fmt"
+
+	"github.com/dustin/go-humanize"
+
+	"changeover/audit/record"
+	"changeover/rehearsal/genesis"
+	"changeover/rehearsal/layout"
+	"changeover/rehearsal/scenario"
+)
+
+// writeManifest tells the audit what was set up.
+func (n *Network) writeManifest() error {
+	s, l, people := n.Scenario, n.Layout, genesis.Population(n.Scenario)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	m := &record.Manifest{
+		Name:        s.Name,
+		Seed:        s.Seed,
+		Expect:      string(s.Expect),
+		Chain:       manifestChain(l.Chain),
+		Hub:         manifestChain(l.Hub),
+		Route:       []record.Leg{{Source: record.SourceHub, ConsumerID: n.consumer}},
+		BlockTime:   s.Chain.BlockTime,
+		KeepBlocks:  s.Chain.KeepBlocks,
+		StateBytes:  s.Chain.StateBytes,
+		StateLeaves: int64(people.Records + people.Accounts*leavesPerAccount),
+		Machines:    1,
+		Processes:   len(l.Processes),
+	}
+	for _, link := range l.Links {
+		m.Linked = append(m.Linked, manifestChain(link))
+	}
+	for _, p := range l.Processes {
+		switch {
+		case p.IsNode():
+			m.Nodes = append(m.Nodes, record.Node{Name: p.Name, Chain: p.Chain, Old: p.Role == layout.OldNode, PubKey: p.ConsensusKey().PubKey().Bytes()})
+		case p.Role == layout.Relayer || p.Role == layout.Courier:
+			m.Relayers = append(m.Relayers, manifestRelayer(l, p))
+		case p.Role == layout.Watcher:
+			m.Watchers = append(m.Watchers, p.Name)
+		}
+	}
+	for _, f := range s.Faults {
+		m.Faults = append(m.Faults, record.PlannedFault{At: f.At.String(), Do: string(f.Do), Who: f.Who.String(), For: f.For, Amount: amount(f)})
+	}
+	return record.WriteManifest(record.Dir(n.out), m)
+}
+
+// An account is itself and its balance, and an index of each.
+const leavesPerAccount = 4
+
+func manifestChain(chain layout.Chain) record.Chain {
+	described := record.Chain{ID: chain.ID, Denom: chain.Denom}
+	for _, node := range chain.Founders() {
+		described.Validators = append(described.Validators, record.Validator{PubKey: node.ConsensusKey().PubKey().Bytes(), Power: node.GenesisPower})
+	}
+	return described
+}
+
+func manifestRelayer(l *layout.Layout, p *layout.Process) record.Relayer {
+	relayer := record.Relayer{Name: p.Name, Courier: p.Role == layout.Courier, Style: string(p.Group.Style), Behind: p.Group.Behind}
+	for _, chain := range l.Served(p)[1:] {
+		relayer.Chains = append(relayer.Chains, chain.ID)
+	}
+	return relayer
+}
+
+func amount(f scenario.Fault) string {
+	switch f.Do {
+	case scenario.Slow, scenario.Skew:
+		return f.Amount.Duration.String()
+	case scenario.Throttle:
+		return humanize.Bytes(uint64(f.Amount.BytesPerSecond)) + "/s"
+	case scenario.Churn:
+		return fmt.Sprintf("%g%%", f.Amount.Percent)
+	default:
+		return ""
+	}
+}

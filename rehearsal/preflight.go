@@ -1,0 +1,86 @@
+package rehearsal
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+
+	"changeover/rehearsal/layout"
+	"changeover/rehearsal/machine"
+	"changeover/rehearsal/scenario"
+)
+
+// binaries are the paths of the programs that a rehearsal runs.
+type binaries struct{ tool, chain, hub, link, hermes string }
+
+func findBinaries(dir string, s scenario.Scenario) (binaries, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return binaries{}, err
+	}
+	var missing []error
+	find := func(name, remedy string, elsewhere ...string) string {
+		for _, candidate := range append([]string{filepath.Join(dir, name)}, elsewhere...) {
+			if path, err := exec.LookPath(candidate); err == nil {
+				return path
+			}
+		}
+		missing = append(missing, fmt.Errorf("%s is not in %s: run %q", name, dir, remedy))
+		return ""
+	}
+	found := binaries{
+		tool:  find("changeover", "make build"),
+		chain: find("larkspurd", "make build"),
+		hub:   find("interchain-security-pd", "make build"),
+		link:  find("linkd", "make build"),
+	}
+	if slices.ContainsFunc(s.Relayers, func(g scenario.RelayerGroup) bool { return g.Style == scenario.Hermes }) {
+		found.hermes = find("hermes", "make hermes", filepath.Join(dir, "..", ".tools", "bin", "hermes"), "hermes")
+	}
+	return found, errors.Join(missing...)
+}
+
+// claimFolder refuses a folder with anything in it: two runs' records would mix.
+func claimFolder(dir string) (string, error) {
+	if err := os.MkdirAll(dir, 0o750); err != nil {
+		return "", err
+	}
+	entries, err := os.ReadDir(dir)
+	if err != nil {
+		return "", err
+	}
+	if len(entries) > 0 {
+		return "", fmt.Errorf("%s is not empty: remove it, or name another folder", dir)
+	}
+	return filepath.Abs(dir)
+}
+
+// estimate errs on the low side: it is there to refuse what cannot work.
+func estimate(s scenario.Scenario, l *layout.Layout) machine.Need {
+	const (
+		mb             = 1e6
+		diskPerState   = 2.5 // IAVL's tree and its index of leaves, and snapshots
+		diskPerTx      = 4e3 // the block, its results and their index
+		memoryPerState = 6.0 // genesis is built in memory
+	)
+	state := float64(s.Chain.StateBytes)
+	txs := s.Load.Rate * (s.Load.Before + s.Load.After).Seconds()
+	var need machine.Need
+	for _, p := range l.Processes {
+		need.DiskBytes += 5 * mb
+		need.MemoryBytes += 30 * mb
+		if p.IsNode() {
+			need.MemoryBytes += 30 * mb
+		}
+	}
+	for _, node := range l.Chain.Nodes {
+		need.DiskBytes += state*diskPerState + txs*diskPerTx
+		if !node.Joins() {
+			need.MemoryBytes += state * memoryPerState
+		}
+	}
+	return need
+}

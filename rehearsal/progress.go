@@ -1,0 +1,93 @@
+package rehearsal
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+	"sync"
+	"time"
+
+	"changeover/rehearsal/layout"
+	"changeover/rehearsal/load"
+	"changeover/x/changeover/types"
+)
+
+// narrator prints lines with the time since the rehearsal began.
+type narrator struct {
+	mu    sync.Mutex
+	to    io.Writer
+	began time.Time
+}
+
+func newNarrator(to io.Writer) *narrator {
+	if to == nil {
+		to = io.Discard
+	}
+	return &narrator{to: to, began: time.Now()}
+}
+
+func (n *narrator) say(format string, args ...any) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	seconds := int(time.Since(n.began).Seconds())
+	fmt.Fprintf(n.to, "%2d:%02d  %s\n", seconds/60, seconds%60, fmt.Sprintf(format, args...))
+}
+
+// tip is what the run last heard from the chain.
+type tip struct {
+	status   *types.QueryStatusResponse
+	advanced time.Time // when the height last rose
+}
+
+// follow keeps the network's tip fresh, and prints a line at each new phase
+// and every few seconds, until ctx ends.
+func (n *Network) follow(ctx context.Context) error {
+	const every = 5 * time.Second
+	var printed time.Time
+	return poll(ctx, 200*time.Millisecond, func() (bool, error) {
+		before := n.lastTip()
+		now := before
+		brief, cancel := context.WithTimeout(ctx, every)
+		defer cancel()
+		if status, err := n.Status(brief); err == nil && status.Height > before.status.Height {
+			now = tip{status: status, advanced: time.Now()}
+			n.tip.Store(&now)
+		}
+		if now.status.Changeover.Phase != before.status.Changeover.Phase || time.Since(printed) >= every {
+			printed = time.Now()
+			n.narrator.say("%s", describe(now, n.loadProgress()))
+		}
+		return false, nil
+	})
+}
+
+func (n *Network) lastTip() tip {
+	if t := n.tip.Load(); t != nil {
+		return *t
+	}
+	return tip{status: &types.QueryStatusResponse{}, advanced: time.Now()}
+}
+
+func (n *Network) loadProgress() load.Progress {
+	var files []string
+	for _, p := range n.Layout.Role(layout.Load) {
+		files = append(files, n.loadProgressFile(p))
+	}
+	return load.ReadProgress(files...)
+}
+
+func describe(t tip, payments load.Progress) string {
+	s := t.status
+	phase := strings.ToLower(strings.TrimPrefix(s.Changeover.Phase.String(), "PHASE_"))
+	line := fmt.Sprintf("  height %-5d %-9s  saved %d of %d, slowest %.1fs", s.Height, phase, payments.Saved, payments.Offered, payments.SlowestWait.Seconds())
+	if l := s.Changeover.HandoffHeight; l > 0 {
+		line += fmt.Sprintf("; L = %d", l)
+	} else if gate := s.Gate; gate != nil && gate.TotalPower > 0 {
+		line += fmt.Sprintf("; %.0f%% ready: %s", 100*float64(gate.ReadyPower)/float64(gate.TotalPower), gate.Reason)
+	}
+	if silence := time.Since(t.advanced); silence > 10*time.Second {
+		line += fmt.Sprintf("; no block for %.0fs", silence.Seconds())
+	}
+	return line
+}
