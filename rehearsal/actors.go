@@ -3,7 +3,6 @@ package rehearsal
 import (
 	"encoding/hex"
 	"encoding/json"
-	"fmt"
 	"os"
 	"path/filepath"
 
@@ -15,6 +14,7 @@ import (
 	"changeover/rehearsal/load"
 	"changeover/rehearsal/observer"
 	"changeover/rehearsal/process"
+	"changeover/rehearsal/relayer"
 	"changeover/rehearsal/watcher"
 )
 
@@ -45,7 +45,7 @@ func (n *Network) gatewayConfig(p *layout.Process) gateway.Config {
 func (n *Network) observerConfig(p *layout.Process) observer.Config {
 	var chains []observer.Chain
 	for _, chain := range n.Layout.Chains() {
-		observed := observer.Chain{ID: chain.ID, Denom: chain.Denom, BlockTime: n.blockTime(chain)}
+		observed := observer.Chain{ID: chain.ID, BlockTime: n.blockTime(chain)}
 		for _, node := range chain.Nodes {
 			observed.Nodes = append(observed.Nodes, observer.Node{Name: node.Name, RPC: node.RPC})
 		}
@@ -54,11 +54,9 @@ func (n *Network) observerConfig(p *layout.Process) observer.Config {
 	return observer.Config{
 		Name:      p.Name,
 		RecordDir: record.Dir(n.out),
-		Seed:      uint64(n.Scenario.Seed),
 		Chain:     chains[0],
 		Hub:       chains[1],
 		Links:     chains[2:],
-		Accounts:  uint64(n.Scenario.Chain.Accounts),
 	}
 }
 
@@ -114,6 +112,31 @@ func (n *Network) loadProgressFile(p *layout.Process) string {
 	return filepath.Join(n.Home(p), "progress.json")
 }
 
+func (n *Network) relayerConfig(p *layout.Process) relayer.Config {
+	reach := func(chain layout.Chain) relayer.Chain {
+		return relayer.Chain{ID: chain.ID, RPC: p.Via(chain.Gateway.RPC), GRPC: p.Via(chain.Gateway.GRPC), GasPrice: chain.GasPrice()}
+	}
+	config := relayer.Config{
+		Name:          p.Name,
+		Style:         p.Group.Style,
+		Key:           p.AccountKey().Key,
+		Chain:         reach(n.Layout.Chain),
+		Behind:        p.Group.Behind,
+		Handoffs:      len(n.Scenario.Plan.Route),
+		WakeFile:      n.wakeFile(),
+		BehaviourFile: n.BehaviourPath(p),
+		RecordDir:     record.Dir(n.out),
+		Hermes:        n.binaries.hermes,
+		Home:          n.Home(p),
+	}
+	for _, i := range p.Links {
+		config.Links = append(config.Links, relayer.Link{Chain: reach(n.Layout.Links[i]), ConnectionID: n.Links[i].A.ConnectionID})
+	}
+	return config
+}
+
+func (n *Network) wakeFile() string { return n.path("homes", "relayers-wake") }
+
 // courierCommand runs the courier just as an operator would.
 func (n *Network) courierCommand(p *layout.Process) (process.Command, error) {
 	var chains []courier.ChainConfig
@@ -121,7 +144,7 @@ func (n *Network) courierCommand(p *layout.Process) (process.Command, error) {
 		chains = append(chains, courier.ChainConfig{
 			ID:       chain.ID,
 			RPC:      []string{"http://" + p.Via(chain.Gateway.RPC)},
-			GasPrice: fmt.Sprint(layout.GasPrice, chain.Denom),
+			GasPrice: chain.GasPrice(),
 		})
 	}
 	config := courier.Config{KeyFile: filepath.Join(n.Home(p), "key"), Chain: chains[0], Hub: chains[1], Links: chains[2:]}

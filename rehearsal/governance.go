@@ -58,7 +58,6 @@ func (n *Network) ApprovePlan(ctx context.Context, consumer string) error {
 	if err := n.writeManifest(); err != nil || !first {
 		return err
 	}
-	n.sendRelayersToSleep()
 	return n.startJoiners(ctx)
 }
 

@@ -163,8 +163,7 @@ func (n *Network) sendLastPackets(ctx context.Context) error {
 		msg := transfertypes.NewMsgTransfer(channel.Port, channel.ID, sdk.NewInt64Coin(n.denom(from.Chain), 1),
 			from.Sender.Address(), to.Sender.Address(), clienttypes.ZeroHeight(), uint64(deadline.UnixNano()), "")
 		group.Go(func() error {
-			_, err := from.Sender.Submit(ctx, msg)
-			return err
+			return persist(ctx, func() error { _, err := from.Sender.Submit(ctx, msg); return err })
 		})
 	}
 	for _, link := range n.allLinks() {

@@ -24,6 +24,7 @@ func (n *Network) writeManifest() error {
 		Hub:         manifestChain(l.Hub),
 		Route:       []record.Leg{{Source: record.SourceHub, ConsumerID: n.consumer}},
 		BlockTime:   s.Chain.BlockTime,
+		Patience:    s.Plan.Patience,
 		KeepBlocks:  s.Chain.KeepBlocks,
 		StateBytes:  s.Chain.StateBytes,
 		StateLeaves: int64(people.Records + people.Accounts*leavesPerAccount),

@@ -57,12 +57,11 @@ type Network struct {
 	life context.Context // ends, with a cause, when the run cannot go on
 	end  context.CancelCauseFunc
 	jobs sync.WaitGroup
-	tip atomic.Pointer[tip]
+	tip  atomic.Pointer[tip]
 
 	mu       sync.Mutex
-	asleep   map[string]bool // relayers that are falling behind
-	consumer string          // the one that the latest plan names
-	churns   uint64          // how many have been drawn
+	consumer string // the one that the latest plan names
+	churns   uint64 // how many have been drawn
 }
 
 var errClosed = errors.New("the rehearsal is over")
@@ -70,7 +69,7 @@ var errClosed = errors.New("the rehearsal is over")
 // Prepare checks that the scenario can run here, and claims its folder and
 // ports. It starts no node. The network lives until ctx ends or Close is called.
 func Prepare(ctx context.Context, s scenario.Scenario, options Options) (_ *Network, err error) {
-	n := &Network{Scenario: s, narrator: newNarrator(options.Progress), wire: wire.New(), asleep: map[string]bool{}}
+	n := &Network{Scenario: s, narrator: newNarrator(options.Progress), wire: wire.New()}
 	n.life, n.end = context.WithCancelCause(ctx)
 	defer func() {
 		if err != nil {

@@ -10,6 +10,7 @@ import (
 
 	"changeover/rehearsal/layout"
 	"changeover/rehearsal/machine"
+	"changeover/rehearsal/relayer"
 	"changeover/rehearsal/scenario"
 )
 
@@ -22,23 +23,17 @@ func findBinaries(dir string, s scenario.Scenario) (binaries, error) {
 		return binaries{}, err
 	}
 	var missing []error
-	find := func(name, remedy string, elsewhere ...string) string {
-		for _, candidate := range append([]string{filepath.Join(dir, name)}, elsewhere...) {
-			if path, err := exec.LookPath(candidate); err == nil {
-				return path
-			}
+	find := func(name string) string {
+		path, err := exec.LookPath(filepath.Join(dir, name))
+		if err != nil {
+			missing = append(missing, fmt.Errorf("%s is not in %s: run `make build`", name, dir))
 		}
-		missing = append(missing, fmt.Errorf("%s is not in %s: run %q", name, dir, remedy))
-		return ""
+		return path
 	}
-	found := binaries{
-		tool:  find("changeover", "make build"),
-		chain: find("larkspurd", "make build"),
-		hub:   find("interchain-security-pd", "make build"),
-		link:  find("linkd", "make build"),
-	}
+	found := binaries{tool: find("changeover"), chain: find("larkspurd"), hub: find("interchain-security-pd"), link: find("linkd")}
 	if slices.ContainsFunc(s.Relayers, func(g scenario.RelayerGroup) bool { return g.Style == scenario.Hermes }) {
-		found.hermes = find("hermes", "make hermes", filepath.Join(dir, "..", ".tools", "bin", "hermes"), "hermes")
+		found.hermes, err = relayer.FindHermes()
+		missing = append(missing, err)
 	}
 	return found, errors.Join(missing...)
 }

@@ -22,11 +22,9 @@ func (n *Network) BehaviourPath(p *layout.Process) string {
 }
 
 // StartProcess starts a process, or starts it again. It does nothing to one
-// that is running, to a relayer that is asleep, or to one that was dealt no link.
+// that is running, or to a relayer that was dealt no link.
 func (n *Network) StartProcess(p *layout.Process) error {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if n.asleep[p.Name] || n.processes.Running(p.Name) || p.Role == layout.Relayer && len(p.Links) == 0 {
+	if n.processes.Running(p.Name) || p.Role == layout.Relayer && len(p.Links) == 0 {
 		return nil
 	}
 	if err := os.MkdirAll(n.Home(p), 0o700); err != nil {
@@ -81,7 +79,7 @@ func (n *Network) command(p *layout.Process) (process.Command, error) {
 	case layout.LinkNode:
 		return n.nodeCommand(p, n.binaries.link), nil
 	case layout.Relayer:
-		return n.relayerCommand(p)
+		return n.actorCommand(p, n.relayerConfig(p))
 	case layout.Courier:
 		return n.courierCommand(p)
 	case layout.Gateway:

@@ -126,7 +126,7 @@ func (n *Network) startJoiners(ctx context.Context) error {
 }
 
 func (n *Network) homeOf(chain layout.Chain, node *layout.Process) home.Node {
-	settings := home.Node{Process: node, Denom: chain.Denom, Genesis: n.genesis[chain.ID], Pace: home.PaceFor(n.blockTime(chain))}
+	settings := home.Node{Process: node, GasPrice: chain.GasPrice(), Genesis: n.genesis[chain.ID], Pace: home.PaceFor(n.blockTime(chain))}
 	if chain.ID == n.Layout.Chain.ID {
 		settings.Retention = home.RetentionFor(n.Scenario.Chain)
 		settings.NoArchive = !n.Scenario.Chain.Archive

@@ -8,10 +8,22 @@ import (
 	"os"
 
 	"github.com/spf13/cobra"
+
+	"changeover/rehearsal/gateway"
+	"changeover/rehearsal/load"
+	"changeover/rehearsal/observer"
+	"changeover/rehearsal/relayer"
+	"changeover/rehearsal/watcher"
 )
 
 // actors are the parts of a rehearsal that run as processes of their own.
-var actors = map[string]actor{}
+var actors = map[string]actor{
+	"gateway":  actorOf(gateway.Run),
+	"load":     actorOf(load.Run),
+	"observer": actorOf(observer.Run),
+	"relayer":  actorOf(relayer.Run),
+	"watcher":  actorOf(watcher.Run),
+}
 
 // actor runs from a JSON configuration until its context ends.
 type actor func(ctx context.Context, config []byte) error

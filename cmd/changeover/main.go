@@ -37,6 +37,7 @@ func run() int {
 		SilenceErrors: true,
 	}
 	root.AddCommand(
+		rehearseCommand(),
 		actorCommand(),
 		courierCommand(),
 	)

@@ -19,7 +19,7 @@ import (
 // Node is everything that goes into one home.
 type Node struct {
 	*layout.Process
-	Denom     string
+	GasPrice  string
 	Genesis   []byte
 	Pace      Pace
 	Retention Retention
@@ -110,7 +110,7 @@ func (s StateSync) config() table {
 
 func (n Node) appConfig() table {
 	config := table{
-		"minimum-gas-prices": fmt.Sprint(layout.GasPrice, n.Denom),
+		"minimum-gas-prices": n.GasPrice,
 		"min-retain-blocks":  n.Retention.Blocks,
 		"pruning":            "nothing",
 		"grpc":               table{"address": n.GRPC},

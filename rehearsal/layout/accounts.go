@@ -1,6 +1,8 @@
 package layout
 
 import (
+	"fmt"
+
 	"github.com/cosmos/cosmos-sdk/crypto/hd"
 	"github.com/cosmos/cosmos-sdk/crypto/keys/secp256k1"
 	sdk "github.com/cosmos/cosmos-sdk/types"
@@ -9,6 +11,9 @@ import (
 
 // GasPrice is what a unit of gas costs on every chain, in its own denomination.
 const GasPrice = 0.01
+
+// GasPrice spells the price as settings do.
+func (c Chain) GasPrice() string { return fmt.Sprint(GasPrice, c.Denom) }
 
 // HolderKey stands for all of a chain's delegators. It holds nearly all the
 // stake, so one transaction can pass a proposal or move power.

@@ -1,0 +1,47 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"changeover/rehearsal"
+	"changeover/rehearsal/scenario"
+)
+
+func rehearseCommand() *cobra.Command {
+	var out string
+	cmd := &cobra.Command{
+		Use:   "rehearse SCENARIO.toml --out DIR",
+		Short: "Run a changeover on real processes, under load and faults, and audit it",
+		Long: `Run a changeover on real processes, under load and faults, and audit it.
+
+Exit 0: the audit passed, and the outcome is the expected one.
+Exit 1: it did not, or is not.
+Exit 2: bad input, or too little disk or memory. Nothing was started.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			s, err := scenario.Read(args[0])
+			if err != nil {
+				return badInput{err}
+			}
+			return rehearse(cmd, s, out)
+		},
+	}
+	cmd.Flags().StringVar(&out, "out", "", "an empty or new folder for the record, the logs and the report")
+	_ = cmd.MarkFlagRequired("out") // fails only for a flag that doesn't exist
+	return cmd
+}
+
+func rehearse(cmd *cobra.Command, s scenario.Scenario, out string) error {
+	self, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	network, err := rehearsal.Prepare(cmd.Context(), s, rehearsal.Options{Out: out, BinDir: filepath.Dir(self), Progress: cmd.OutOrStdout()})
+	if err != nil {
+		return badInput{err}
+	}
+	return network.Run()
+}
