@@ -2,11 +2,14 @@ package courier
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net"
 	"sync"
+
+	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 
 	"changeover/relay"
 	"changeover/x/changeover/types"
@@ -98,5 +101,8 @@ func (c *Courier) serveHub(chain, hub *host, tips *feed) {
 
 func (h *host) history(ctx context.Context) ([]types.Changeover, error) {
 	response, err := types.NewQueryClient(h.chain).History(ctx, &types.QueryHistoryRequest{})
+	if errors.Is(err, sdkerrors.ErrUnknownRequest) {
+		return nil, nil // the chain has yet to install the module
+	}
 	return response.GetChangeovers(), err
 }

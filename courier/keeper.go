@@ -105,12 +105,16 @@ func (k *keeper) visit(ctx context.Context, v view) {
 // that all is well. Money is spent only on a fresh reading.
 func (k *keeper) tend(ctx context.Context, v view) error {
 	if time.Since(k.read) < rereadEvery && bytes.Equal(k.readSet, v.tip.ValidatorsHash) {
-		if need, _ := k.decide(v); need == needNothing {
+		if need, _ := k.decide(v); need == needNothing && !k.standing.contradicts(v.tip) {
 			return nil
 		}
 	}
 	if err := k.reread(ctx, v); err != nil {
 		return err
+	}
+	if k.standing.contradicts(v.tip) {
+		k.feed.doubt()
+		return fmt.Errorf("%w: it is at height %d, yet older than the tip at %d", relay.ErrNoPath, k.standing.trust.Height, v.tip.Height)
 	}
 	need, target := k.decide(v)
 	if need == needNothing {

@@ -35,6 +35,12 @@ type standing struct {
 	trust  relay.Trust
 }
 
+// contradicts reports whether the client and the tip cannot both be of one chain. Without this, a
+// forged tip could go unnoticed by staying below every client.
+func (s standing) contradicts(tip *cmttypes.LightBlock) bool {
+	return tip.Height <= s.trust.Height && tip.Time.After(s.client.Consensus.Timestamp)
+}
+
 // decide says whether a client needs an update, and towards which block. now is the time on the
 // client's host, and maxAge the age at which a client is refreshed.
 func decide(s standing, v view, now time.Time, maxAge time.Duration) (need, *cmttypes.LightBlock) {

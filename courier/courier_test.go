@@ -1,0 +1,215 @@
+package courier
+
+import (
+	"context"
+	"encoding/hex"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
+	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
+	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
+	ibctm "github.com/cosmos/ibc-go/v10/modules/light-clients/07-tendermint"
+	"github.com/stretchr/testify/require"
+
+	"changeover/relay"
+	"changeover/relay/relaytest"
+)
+
+// These tests run whole couriers against real chains, of which A changes hands and B is linked to it.
+// The hub's side needs its binary, and is tested in e2e.
+
+const (
+	fundedKey   = 0
+	unfundedKey = 1000
+	tick        = 50 * time.Millisecond
+)
+
+func endpoints(t *testing.T, chainID string, key int, addresses ...string) ChainConfig {
+	path := filepath.Join(t.TempDir(), "key")
+	require.NoError(t, os.WriteFile(path, []byte(hex.EncodeToString(relaytest.Key(key).Key)), 0o600))
+	return ChainConfig{ID: chainID, RPC: addresses, GasPrice: "0.001" + relaytest.Denom, KeyFile: path}
+}
+
+func plainConfig(t *testing.T, p *relaytest.Pair, key int) Config {
+	return Config{Chain: endpoints(t, p.A.ID(), key, p.A.RPC), Links: []ChainConfig{endpoints(t, p.B.ID(), key, p.B.RPC)}}
+}
+
+func start(t *testing.T, cfg Config) (c *Courier, stop func()) {
+	c, err := New(cfg, Options{Log: slog.New(slog.NewTextHandler(t.Output(), nil))})
+	require.NoError(t, err)
+	ctx, cancel := context.WithCancel(t.Context())
+	done := make(chan struct{})
+	go func() { defer close(done); c.Run(ctx) }()
+	stop = func() { cancel(); <-done }
+	t.Cleanup(stop)
+	return c, stop
+}
+
+func awaitStatus(t *testing.T, c *Courier, chainID string, wanted func(Status) bool) {
+	t.Helper()
+	require.Eventually(t, func() bool {
+		return slices.ContainsFunc(c.Status(), func(s Status) bool { return s.Chain == chainID && wanted(s) })
+	}, relaytest.Patience, tick)
+}
+
+func awaitRisk(t *testing.T, c *Courier, chainID string, cause Cause) {
+	t.Helper()
+	awaitStatus(t, c, chainID, func(s Status) bool { return s.Cause == cause })
+}
+
+func clientHeight(t *testing.T, host *relaytest.Chain, id string) int64 {
+	client, err := host.Client(t.Context(), id)
+	require.NoError(t, err)
+	return client.Height()
+}
+
+func awaitClientAt(t *testing.T, p *relaytest.Pair, height int64) {
+	t.Helper()
+	require.Eventually(t, func() bool { return clientHeight(t, p.B, p.Link.B.ClientID) >= height }, relaytest.Patience, tick)
+}
+
+// skip is all that a relayer which never bisects can do.
+func skip(t *testing.T, p *relaytest.Pair) error {
+	direction := p.Link.ToB()
+	direction.Style = relay.Skip
+	return direction.UpdateClient(t.Context())
+}
+
+// silentEndpoint takes connections and never answers.
+func silentEndpoint(t *testing.T) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { listener.Close() })
+	return listener.Addr().String()
+}
+
+func TestPaysForTheHandoffAndNothingElse(t *testing.T) {
+	t.Parallel()
+	p := relaytest.StartPair(t, relay.ClientOptions{})
+	stray, err := relay.CreateClient(t.Context(), p.B.NewAccount(), p.A.Chain, relay.ClientOptions{})
+	require.NoError(t, err)
+	strayHeight := clientHeight(t, p.B, stray)
+	payer := sdk.AccAddress(relaytest.Key(fundedKey).PubKey().Address()).String()
+	transactions := func() int {
+		account, err := authtypes.NewQueryClient(p.B).AccountInfo(t.Context(), &authtypes.QueryAccountInfoRequest{Address: payer})
+		require.NoError(t, err)
+		return int(account.Info.Sequence)
+	}
+	settled := func(c *Courier, height int64) {
+		awaitStatus(t, c, p.B.ID(), func(s Status) bool { return s.Height == height })
+		p.A.WaitBlocks(20)
+	}
+
+	c, stop := start(t, plainConfig(t, p, fundedKey))
+	settled(c, clientHeight(t, p.B, p.Link.B.ClientID))
+	require.Zero(t, transactions())
+
+	handoff := p.A.SwapValidators()
+	settled(c, handoff)
+	require.Equal(t, 1, transactions())
+
+	stop()
+	c, _ = start(t, plainConfig(t, p, fundedKey))
+	settled(c, handoff)
+	require.Equal(t, 1, transactions(), "a restart costs nothing")
+	require.Equal(t, strayHeight, clientHeight(t, p.B, stray), "a client without a connection is nobody's")
+	require.NoError(t, skip(t, p))
+}
+
+func TestLateCouriersSharingAKeyCrossSeveralHandoffs(t *testing.T) {
+	t.Parallel()
+	p := relaytest.StartPair(t, relay.ClientOptions{TrustLevel: twoThirds})
+	p.A.SwapValidators()
+	last := p.A.SwapValidators()
+	require.ErrorIs(t, skip(t, p), relay.ErrNoPath)
+
+	for range 3 {
+		start(t, plainConfig(t, p, fundedKey))
+	}
+	awaitClientAt(t, p, last)
+	last = p.A.SwapValidators()
+	awaitClientAt(t, p, last)
+	require.NoError(t, skip(t, p))
+}
+
+func TestOutlastsDeadAndLyingEndpoints(t *testing.T) {
+	t.Parallel()
+	// Each impostor is a whole chain of the same name, whose every answer is well formed and signed.
+	ahead := relaytest.Start(t, "alder-1")
+	p := relaytest.StartPair(t, relay.ClientOptions{})
+	behind, falseHost := relaytest.Start(t, p.A.ID()), relaytest.Start(t, p.B.ID())
+
+	for _, impostor := range []*relaytest.Chain{behind, ahead} {
+		handoff := p.A.SwapValidators()
+		c, stop := start(t, Config{
+			Chain: endpoints(t, p.A.ID(), fundedKey, relaytest.FreeAddress(t), impostor.RPC, p.A.RPC),
+			Links: []ChainConfig{
+				endpoints(t, "silent-1", fundedKey, silentEndpoint(t)),
+				endpoints(t, "dead-1", fundedKey, relaytest.FreeAddress(t)),
+				endpoints(t, p.B.ID(), fundedKey, relaytest.FreeAddress(t), falseHost.RPC, p.B.RPC),
+			},
+		})
+		awaitClientAt(t, p, handoff)
+		awaitRisk(t, c, "dead-1", Unreachable)
+		stop()
+	}
+}
+
+func TestSaysThatItHasNoFundsAndGoesOnOnceItHas(t *testing.T) {
+	t.Parallel()
+	p := relaytest.StartPair(t, relay.ClientOptions{})
+	c, _ := start(t, plainConfig(t, p, unfundedKey))
+	awaitRisk(t, c, p.B.ID(), NoFunds) // before anything is needed
+	handoff := p.A.SwapValidators()
+
+	donor := p.B.NewAccount()
+	_, err := donor.Submit(t.Context(), &banktypes.MsgSend{
+		FromAddress: donor.Address(),
+		ToAddress:   sdk.AccAddress(relaytest.Key(unfundedKey).PubKey().Address()).String(),
+		Amount:      sdk.NewCoins(sdk.NewInt64Coin(relaytest.Denom, 1_000_000)),
+	})
+	require.NoError(t, err)
+	awaitClientAt(t, p, handoff)
+	require.Eventually(t, func() bool {
+		return !slices.ContainsFunc(c.Status(), func(s Status) bool { return s.Cause != "" })
+	}, relaytest.Patience, tick)
+}
+
+func TestRefreshesAndReportsWhatIsBeyondHelp(t *testing.T) {
+	t.Parallel()
+	p := relaytest.StartPair(t, relay.ClientOptions{})
+	create := func(options relay.ClientOptions) string {
+		id, err := relay.CreateClient(t.Context(), p.B.NewAccount(), p.A.Chain, options)
+		require.NoError(t, err)
+		return id
+	}
+	frozen, expired := create(relay.ClientOptions{}), create(relay.ClientOptions{TrustingPeriod: time.Minute})
+	p.B.AtEndBlock(func(ctx sdk.Context) {
+		clients := p.B.App.IBCKeeper.ClientKeeper
+		state, _ := clients.GetClientState(ctx, frozen)
+		state.(*ibctm.ClientState).FrozenHeight = clienttypes.NewHeight(0, 1)
+		clients.SetClientState(ctx, frozen, state)
+		state, _ = clients.GetClientState(ctx, expired)
+		state.(*ibctm.ClientState).TrustingPeriod = time.Nanosecond
+		clients.SetClientState(ctx, expired, state)
+	})
+	p.B.WaitBlocks(2)
+
+	cfg := plainConfig(t, p, fundedKey)
+	cfg.Links[0].Clients = []string{frozen, expired, p.Link.B.ClientID}
+	cfg.Links[0].Refresh = Duration(time.Second)
+	c, _ := start(t, cfg)
+	awaitStatus(t, c, p.B.ID(), func(s Status) bool { return s.Cause == Frozen && strings.HasSuffix(s.Subject, frozen) })
+	awaitStatus(t, c, p.B.ID(), func(s Status) bool { return s.Cause == Expired && strings.HasSuffix(s.Subject, expired) })
+	for range 2 {
+		awaitClientAt(t, p, p.A.WaitBlocks(1))
+	}
+}
