@@ -1,0 +1,133 @@
+package history
+
+import (
+	"slices"
+	"time"
+
+	"changeover/audit/record"
+	"changeover/audit/verify"
+)
+
+// A Fault is a planned fault, and what became of it.
+type Fault struct {
+	record.PlannedFault
+	Nodes        []string
+	Began, Ended time.Time // zero if it did not
+	Error        string
+}
+
+// The verbs of faults, by what they do to those whom they hold.
+var (
+	silencing  = []string{"kill", "leave", "pause", "wipe", "rollback", "corrupt", "partition", "drop"}
+	dishonest  = []string{"lie", "equivocate"}
+	forgetting = []string{"wipe", "rollback"}
+)
+
+func (r *Run) addFault(e record.Entry) {
+	if e.Fault.Index < 0 || e.Fault.Index >= len(r.Faults) {
+		return
+	}
+	fault := r.Faults[e.Fault.Index]
+	if len(e.Fault.Nodes) > 0 {
+		fault.Nodes = e.Fault.Nodes
+	}
+	switch {
+	case e.Fault.Error != "":
+		fault.Error = e.Fault.Error
+	case e.Fault.Ended:
+		fault.Ended = e.At
+	default:
+		fault.Began = e.At
+	}
+}
+
+// Span is the time for which the fault held.
+func (f *Fault) Span() Span {
+	switch {
+	case f.Began.IsZero():
+		return Span{Never, Never}
+	case f.Ended.IsZero() || f.Do == "leave":
+		return Span{f.Began, Never}
+	default:
+		return Span{f.Began, f.Ended}
+	}
+}
+
+func (r *Run) nameLiars() {
+	r.dishonest = map[string]bool{}
+	for _, node := range r.Manifest.Nodes {
+		for _, fault := range r.Faults {
+			if slices.Contains(dishonest, fault.Do) && slices.Contains(fault.Nodes, node.Name) {
+				r.dishonest[node.Name] = true
+				r.dishonest[""] = r.dishonest[""] || fault.Do == "lie" // a gateway may have asked it
+			}
+		}
+	}
+}
+
+// Honest reports whether a node was never told to lie or equivocate.
+func (r *Run) Honest(node string) bool { return !r.dishonest[node] }
+
+// HonestKey reports whether only honest nodes of the chain hold a key.
+func (c *Chain) HonestKey(address verify.Address) bool {
+	return !slices.ContainsFunc(c.NodesOf(address), func(node string) bool { return !c.run.Honest(node) })
+}
+
+// NodesOf names the chain's nodes that hold a key.
+func (c *Chain) NodesOf(address verify.Address) []string { return c.holders[address] }
+
+// held reports whether a fault with one of these verbs held someone during a span.
+func (r *Run) held(name string, during Span, verbs []string) bool {
+	return slices.ContainsFunc(r.Faults, func(fault *Fault) bool {
+		return fault.Span().Overlap(during) > 0 && slices.Contains(verbs, fault.Do) && slices.Contains(fault.Nodes, name)
+	})
+}
+
+// AtWork reports whether a node, relayer or courier was running, reachable and honest at t, as
+// far as faults go.
+func (r *Run) AtWork(name string, t time.Time) bool {
+	instant := Span{t, t.Add(1)}
+	return !r.held(name, instant, silencing) && !r.held(name, instant, dishonest)
+}
+
+// SetAtWork reports whether faults left a quorum of a set at work on a chain at t.
+func (r *Run) SetAtWork(chain *Chain, set *verify.Set, t time.Time) bool {
+	return set.Quorum(func(address verify.Address) bool {
+		return !slices.ContainsFunc(chain.NodesOf(address), func(node string) bool { return !r.AtWork(node, t) })
+	})
+}
+
+// HasQuorum reports whether faults left a chain, at t, a quorum for the height that it was deciding.
+func (r *Run) HasQuorum(chain *Chain, t time.Time) bool {
+	tip := chain.TipAt(t)
+	set := chain.SetAt(tip + 1)
+	return set == nil || r.SetAtWork(chain, set, t) && !r.forgotVotes(chain, tip, t)
+}
+
+// forgotVotes reports whether a third or more of the set had lost its sign state while the height
+// after tip was undecided. Those cannot vote at that height again without risking a double-sign.
+func (r *Run) forgotVotes(chain *Chain, tip int64, t time.Time) bool {
+	set, undecided := chain.SetAt(tip+1), Span{chain.SeenAt(tip), t.Add(1)}
+	return 3*set.PowerOf(func(address verify.Address) bool {
+		return slices.ContainsFunc(chain.NodesOf(address), func(node string) bool { return r.held(node, undecided, forgetting) })
+	}) >= set.Total
+}
+
+// turningPoints lists the moments at which who is at work, or who is needed, can change.
+func (r *Run) turningPoints(chains ...*Chain) []time.Time {
+	var moments []time.Time
+	for _, e := range r.Marks {
+		moments = append(moments, e.At)
+	}
+	for _, chain := range chains {
+		moments = append(moments, chain.SeenAt(1))
+		for _, block := range chain.Changes() {
+			moments = append(moments, block.Seen)
+		}
+		for _, fault := range r.Faults {
+			span := fault.Span()
+			moments = append(moments, span.From, span.To, chain.SeenAt(chain.TipAt(span.To)+1))
+		}
+	}
+	return moments
+}

@@ -1,0 +1,37 @@
+package history
+
+import (
+	transfer "github.com/cosmos/ibc-go/v10/modules/apps/transfer/types"
+	host "github.com/cosmos/ibc-go/v10/modules/core/24-host"
+)
+
+// StakingPath asks a chain's staking module for its validators.
+const StakingPath = "/cosmos.staking.v1beta1.Query/Validators"
+
+// BalanceKey is where the bank keeps an account's coins of one denomination.
+func BalanceKey(account []byte, denom string) Key {
+	return Key{"bank", "\x02" + string([]byte{byte(len(account))}) + string(account) + denom}
+}
+
+// SupplyKey is where the bank keeps a denomination's supply.
+func SupplyKey(denom string) Key { return Key{"bank", "\x00" + denom} }
+
+// EscrowKey is where the bank keeps the coins that have left by a channel.
+func EscrowKey(channel *Channel, denom string) Key {
+	return BalanceKey(transfer.GetEscrowAddress(channel.Port, channel.ID), denom)
+}
+
+// LaunchKey is where the hub keeps the genesis, and so the first set, of a consumer.
+func LaunchKey(consumerID string) Key { return Key{"provider", "\x0e" + consumerID} }
+
+// ConsumerChannelKey is where the hub keeps the id of the channel that carries a consumer's updates.
+func ConsumerChannelKey(consumerID string) Key { return Key{"provider", "\x05" + consumerID} }
+
+// Key is where the client's state is kept.
+func (c *Client) Key() Key { return Key{"ibc", string(host.FullClientStateKey(c.ID))} }
+
+// Key is where the connection is kept.
+func (c *Connection) Key() Key { return Key{"ibc", string(host.ConnectionKey(c.ID))} }
+
+// Key is where the channel is kept.
+func (c *Channel) Key() Key { return Key{"ibc", string(host.ChannelKey(c.Port, c.ID))} }

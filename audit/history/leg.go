@@ -1,0 +1,149 @@
+package history
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"changeover/audit/record"
+	"changeover/audit/verify"
+)
+
+// A Leg is one handoff of the route, from the approval of its plan.
+type Leg struct {
+	record.Leg
+	Approved       time.Time
+	ApprovedHeight int64
+	Versions       []Version // the sets that its source committed, in order
+	SourceErr      error     // why those are missing or cut short
+	Channel        *Channel  // the hub's end of the channel that carries them
+
+	Handoff *Block // L, or nil
+	Until   int64  // the last height at which its source has the say: the next L, or the tip
+}
+
+// A Version is a set that a source committed.
+type Version struct {
+	Set       *verify.Set
+	Committed time.Time
+	Arrived   int64 // the first height at which the chain could know of it
+}
+
+// Find returns the first version from start on that is set and had arrived by a height, or -1.
+func (l *Leg) Find(set *verify.Set, start int, height int64) int {
+	for i := start; i < len(l.Versions); i++ {
+		if l.Versions[i].Set.Hash == set.Hash && l.Versions[i].Arrived <= height {
+			return i
+		}
+	}
+	return -1
+}
+
+// NewSet is the set that took over or, if none did, the last that the source offered. It may be nil.
+func (l *Leg) NewSet() *verify.Set {
+	if l.Handoff != nil {
+		return l.Handoff.NextSet
+	}
+	if len(l.Versions) > 0 {
+		return l.Versions[len(l.Versions)-1].Set
+	}
+	return nil
+}
+
+func (r *Run) traceLegs() {
+	for _, e := range r.Marks {
+		if e.Mark.Kind != record.PlanApproved || len(r.Legs) == len(r.Manifest.Route) {
+			continue
+		}
+		leg := &Leg{Leg: r.Manifest.Route[len(r.Legs)], Approved: e.At, ApprovedHeight: e.Mark.Height, Until: r.Main.Tip()}
+		switch leg.Source {
+		case record.SourceHub:
+			leg.SourceErr = r.traceHubSets(leg)
+		case record.SourceStaking:
+			leg.SourceErr = r.traceStakingSets(leg)
+		case record.SourceList:
+			leg.SourceErr = leg.offer(leg.List, e.At, 0)
+		default:
+			leg.SourceErr = fmt.Errorf("%q is no source of a set", leg.Source)
+		}
+		if len(leg.Versions) == 0 && leg.SourceErr == nil {
+			leg.SourceErr = errors.New("the record shows no set from it")
+		}
+		r.Legs = append(r.Legs, leg)
+	}
+	r.findHandoffs()
+}
+
+func (l *Leg) offer(members []record.Validator, committed time.Time, arrived int64) error {
+	set, err := verify.NewSet(members)
+	if err == nil {
+		l.Versions = append(l.Versions, Version{set, committed, arrived})
+	}
+	return err
+}
+
+// findHandoffs finds each L from the headers alone. It is the first change, after a plan's approval,
+// to a set of the plan's source, or to one with a key that the present source never had.
+func (r *Run) findHandoffs() {
+	known := []*verify.Set{r.Main.Genesis}
+	next := 0
+	for _, block := range r.Main.Changes() {
+		if next == len(r.Legs) || block.Height < r.Legs[next].ApprovedHeight {
+			continue
+		}
+		leg := r.Legs[next]
+		stranger := func(a verify.Address) bool {
+			return !slices.ContainsFunc(known, func(set *verify.Set) bool { return set.Has(a) })
+		}
+		if leg.Find(block.NextSet, 0, block.Height) < 0 && block.NextSet.PowerOf(stranger) == 0 {
+			continue
+		}
+		leg.Handoff, known = block, []*verify.Set{block.NextSet}
+		for _, version := range leg.Versions {
+			known = append(known, version.Set)
+		}
+		if next > 0 {
+			r.Legs[next-1].Until = block.Height
+		}
+		next++
+	}
+}
+
+// Handoffs lists the legs that have an L.
+func (r *Run) Handoffs() []*Leg {
+	return slices.DeleteFunc(slices.Clone(r.Legs), func(leg *Leg) bool { return leg.Handoff == nil })
+}
+
+// LastSwitch returns the last leg that has an L+1, or nil.
+func (r *Run) LastSwitch() *Leg {
+	for _, leg := range slices.Backward(r.Handoffs()) {
+		if leg.Handoff.Height < r.Main.Tip() {
+			return leg
+		}
+	}
+	return nil
+}
+
+// Outcome says how the run ended.
+func (r *Run) Outcome() string {
+	last := r.LastSwitch()
+	switch {
+	case r.Stalled():
+		return record.Stalled
+	case last != nil && len(r.Legs) == len(r.Manifest.Route) && last == r.Legs[len(r.Legs)-1]:
+		return record.Switched
+	default:
+		return record.Waiting
+	}
+}
+
+// Stalled reports whether the chain had stopped by the end. A few slow rounds are not a stall,
+// unless faults have taken its quorum.
+func (r *Run) Stalled() bool {
+	patience := 30 * time.Second
+	if !r.HasQuorum(r.Main, r.End()) {
+		patience = 2 * time.Second
+	}
+	return r.Main.Tip() == 0 || r.End().Sub(r.Main.SeenAt(r.Main.Tip())) > patience+2*r.Manifest.BlockTime
+}

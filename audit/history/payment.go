@@ -1,0 +1,134 @@
+package history
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"changeover/audit/record"
+)
+
+// A Payment is a transaction that a client meant to get saved, under all the signatures it was given.
+type Payment struct {
+	Chain     *Chain
+	Kind      record.TxKind
+	Hashes    []record.Hash
+	Due       time.Time
+	Saved     time.Time // when a client saw it in a block that really has it, or Never
+	Height    int64     // of that block
+	Code      uint32
+	Accepted  bool          // some node took it
+	Refused   bool          // some live, caught-up node turned it away
+	GivenUpOn []record.Hash // those of its hashes that were refused as final
+}
+
+func (p *Payment) String() string {
+	return fmt.Sprintf("transaction %X on %s", p.Hashes[0][:6], p.Chain.ID)
+}
+
+// An Inclusion is a transaction's place in a verified block.
+type Inclusion struct {
+	Height int64
+	Code   uint32
+}
+
+// sentTx is what the record says of one signing of a payment.
+type sentTx struct {
+	chain    string
+	tx       *record.Tx // without its bytes
+	replies  [record.RefusedFinal + 1]bool
+	payment  *Payment
+	included []Inclusion
+}
+
+func (r *Run) sentTx(hash record.Hash) *sentTx {
+	if r.sent[hash] == nil {
+		r.sent[hash] = &sentTx{}
+	}
+	return r.sent[hash]
+}
+
+func (r *Run) addSend(e record.Entry) {
+	if e.Tx != nil {
+		sent := r.sentTx(record.HashOf(e.Tx.Bytes))
+		sent.chain, sent.tx = e.Chain, &record.Tx{Kind: e.Tx.Kind, Due: e.Tx.Due, Replaces: e.Tx.Replaces}
+	} else if e.Attempt.Reply <= record.RefusedFinal {
+		r.sentTx(e.Attempt.Tx).replies[e.Attempt.Reply] = true
+	}
+}
+
+// Inclusions lists where a client's transaction is in its chain's verified blocks.
+func (r *Run) Inclusions(hash record.Hash) []Inclusion {
+	if sent := r.sent[hash]; sent != nil {
+		return sent.included
+	}
+	return nil
+}
+
+// Payment returns the payment that a transaction is a signing of, or nil if no client recorded it.
+func (r *Run) Payment(hash record.Hash) *Payment {
+	if sent := r.sent[hash]; sent != nil {
+		return sent.payment
+	}
+	return nil
+}
+
+func (r *Run) tracePayments() {
+	for hash, sent := range r.sent {
+		if sent.tx != nil && r.Chain(sent.chain) != nil {
+			r.joinPayment(hash, sent)
+		}
+	}
+	slices.SortFunc(r.Payments, func(a, b *Payment) int {
+		return cmp.Or(a.Due.Compare(b.Due), bytes.Compare(a.Hashes[0][:], b.Hashes[0][:]))
+	})
+	for _, chain := range r.Chains {
+		r.findInclusions(chain)
+	}
+	for _, e := range r.Saved {
+		payment, claimed := r.Payment(e.Saved.Tx), Inclusion{e.Saved.Height, e.Saved.Code}
+		if payment != nil && payment.Height == 0 && slices.Contains(r.Inclusions(e.Saved.Tx), claimed) {
+			payment.Saved, payment.Height, payment.Code = e.At, claimed.Height, claimed.Code
+		}
+	}
+}
+
+// joinPayment files a signing under the first signing of the same payment.
+func (r *Run) joinPayment(hash record.Hash, sent *sentTx) {
+	first := sent
+	// A transaction's hash does not cover Replaces, so a doctored record could loop.
+	for hops := 0; hops < len(r.sent); hops++ {
+		earlier := r.sent[first.tx.Replaces]
+		if earlier == nil || earlier.tx == nil {
+			break
+		}
+		first = earlier
+	}
+	if first.payment == nil {
+		first.payment = &Payment{Chain: r.Chain(sent.chain), Kind: first.tx.Kind, Due: first.tx.Due, Saved: Never}
+		r.Payments = append(r.Payments, first.payment)
+	}
+	payment := first.payment
+	sent.payment = payment
+	payment.Hashes = append(payment.Hashes, hash)
+	payment.Accepted = payment.Accepted || sent.replies[record.Accepted]
+	payment.Refused = payment.Refused || sent.replies[record.Refused] || sent.replies[record.RefusedFinal]
+	if sent.replies[record.RefusedFinal] {
+		payment.GivenUpOn = append(payment.GivenUpOn, hash)
+	}
+}
+
+func (r *Run) findInclusions(chain *Chain) {
+	for _, block := range chain.Blocks {
+		if block.Body == nil {
+			continue
+		}
+		for _, tx := range block.Body.Txs {
+			if sent := r.sent[tx.Hash]; sent != nil && sent.chain == chain.ID {
+				sent.included = append(sent.included, Inclusion{block.Height, tx.Code})
+			}
+		}
+	}
+}

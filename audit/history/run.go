@@ -1,0 +1,186 @@
+// Package history works out from a record what happened: each chain's blocks, verified from
+// genesis, and from those its clients, packets and handoffs; and when faults held whom.
+//
+// It keeps what does not fit as well as what does, and judges nothing. The audit does that, and
+// the report takes its figures from here too.
+package history
+
+import (
+	"fmt"
+	"iter"
+	"slices"
+	"time"
+
+	"changeover/audit/record"
+	"changeover/audit/verify"
+)
+
+// A Run is everything that a record shows.
+type Run struct {
+	Manifest *record.Manifest
+	Main     *Chain // the chain that changes hands
+	Hub      *Chain
+	Chains   []*Chain // those two, then the linked ones
+
+	Payments []*Payment // in the order that they fell due, probes included
+	Packets  []*Packet
+	Legs     []*Leg // those whose plan was approved
+	Faults   []*Fault
+	Outages  []Outage
+
+	// Entries that are kept as they are, each in order of time.
+	Marks, Saved, Lookups, Unserved, Followed, Usage []record.Entry
+	Statuses                                         map[string][]record.Entry // by node
+
+	Last time.Time // when the last entry was written
+
+	keys      verify.Keyring
+	sets      map[string]*verify.Set
+	sent      map[record.Hash]*sentTx
+	dishonest map[string]bool
+}
+
+// Load reads the record at dir.
+func Load(dir string) (*Run, error) {
+	manifest, err := record.ReadManifest(dir)
+	if err != nil {
+		return nil, err
+	}
+	return Build(manifest, record.Entries(dir))
+}
+
+// Build works out a run from its entries, which may come in any order.
+func Build(manifest *record.Manifest, entries iter.Seq2[record.Entry, error]) (*Run, error) {
+	r, err := newRun(manifest)
+	if err != nil {
+		return nil, err
+	}
+	for entry, err := range entries {
+		if err != nil {
+			return nil, err
+		}
+		r.add(entry)
+	}
+	r.sortByTime()
+	r.nameLiars()
+	r.hearRelayers()
+	for _, chain := range r.Chains {
+		chain.verifySignatures()
+		chain.followFromGenesis()
+		chain.verifyAnswers()
+		chain.traceConnections()
+	}
+	r.tracePackets()
+	r.tracePayments()
+	r.traceLegs()
+	r.traceOutages()
+	return r, nil
+}
+
+func newRun(manifest *record.Manifest) (*Run, error) {
+	r := &Run{
+		Manifest: manifest,
+		Statuses: map[string][]record.Entry{},
+		keys:     verify.Keyring{},
+		sets:     map[string]*verify.Set{},
+		sent:     map[record.Hash]*sentTx{},
+	}
+	for _, spec := range manifest.Chains() {
+		genesis, err := r.learnSet(spec.Validators)
+		if err != nil {
+			return nil, fmt.Errorf("the genesis set of %s: %w", spec.ID, err)
+		}
+		r.Chains = append(r.Chains, newChain(r, spec, genesis))
+	}
+	r.Main, r.Hub = r.Chains[0], r.Chains[1]
+	for _, node := range manifest.Nodes {
+		if address := verify.AddressOf(node.PubKey); address != (verify.Address{}) {
+			r.keys[address] = node.PubKey
+		}
+	}
+	for _, planned := range manifest.Faults {
+		r.Faults = append(r.Faults, &Fault{PlannedFault: planned})
+	}
+	return r, nil
+}
+
+func (r *Run) add(e record.Entry) {
+	r.Last = Latest(r.Last, e.At)
+	switch {
+	case e.Tx != nil, e.Attempt != nil:
+		r.addSend(e)
+	case e.Saved != nil:
+		r.Saved = append(r.Saved, e)
+	case e.Lookup != nil:
+		r.Lookups = append(r.Lookups, e)
+	case e.Status != nil:
+		r.Statuses[e.Node] = append(r.Statuses[e.Node], e)
+	case e.Unserved != nil:
+		r.Unserved = append(r.Unserved, e)
+	case e.Followed != nil:
+		r.Followed = append(r.Followed, e)
+	case e.Mark != nil:
+		r.Marks = append(r.Marks, e)
+	case e.Usage != nil:
+		r.Usage = append(r.Usage, e)
+	case e.Fault != nil:
+		r.addFault(e)
+	default:
+		if chain := r.Chain(e.Chain); chain != nil {
+			chain.add(e)
+		}
+	}
+}
+
+func (r *Run) sortByTime() {
+	byTime := func(a, b record.Entry) int { return a.At.Compare(b.At) }
+	for _, entries := range [][]record.Entry{r.Marks, r.Saved, r.Lookups, r.Unserved, r.Followed, r.Usage} {
+		slices.SortStableFunc(entries, byTime)
+	}
+	for _, entries := range r.Statuses {
+		slices.SortStableFunc(entries, byTime)
+	}
+}
+
+// learnSet remembers a set by its hash, and its keys by their addresses.
+func (r *Run) learnSet(members []record.Validator) (*verify.Set, error) {
+	set, err := verify.NewSet(members)
+	if err != nil {
+		return nil, err
+	}
+	if known := r.sets[set.Hash]; known != nil {
+		return known, nil
+	}
+	r.sets[set.Hash] = set
+	r.keys.Add(set)
+	return set, nil
+}
+
+// Set returns the set with this hash, or nil if the record has none.
+func (r *Run) Set(hash []byte) *verify.Set { return r.sets[string(hash)] }
+
+// Chain returns the chain with this id, or nil.
+func (r *Run) Chain(id string) *Chain {
+	for _, chain := range r.Chains {
+		if chain.ID == id {
+			return chain
+		}
+	}
+	return nil
+}
+
+// Linked lists the linked chains, without the hub.
+func (r *Run) Linked() []*Chain { return r.Chains[2:] }
+
+// Marked returns when a moment of this kind first came, or Never.
+func (r *Run) Marked(kind record.MarkKind) time.Time {
+	for _, e := range r.Marks {
+		if e.Mark.Kind == kind {
+			return e.At
+		}
+	}
+	return Never
+}
+
+// End is when the drain ended, or else when the record does.
+func (r *Run) End() time.Time { return Earliest(r.Marked(record.DrainEnded), r.Last) }

@@ -1,0 +1,68 @@
+package audit
+
+import (
+	"slices"
+
+	"changeover/audit/history"
+	"changeover/audit/record"
+)
+
+func rehearsal() Group {
+	return Group{"The rehearsal was the one written", []Check{
+		{ID: "run", Title: "The run was carried through", run: (*auditor).runWasCompleted},
+		{ID: "faults", Title: "Every fault was carried out", run: (*auditor).faultsWereCarriedOut},
+		{ID: "pruning", Title: "Blocks really were pruned", run: (*auditor).blocksWerePruned},
+	}}
+}
+
+func (a *auditor) runWasCompleted() {
+	for _, e := range a.Marks {
+		if e.Mark.Kind == record.RunFailed {
+			a.failf("%s", e.Mark.Note)
+		}
+	}
+	for _, kind := range []record.MarkKind{record.LoadBegan, record.LoadEnded, record.DrainEnded} {
+		if !a.Marked(kind).Before(history.Never) {
+			a.missingf("the moment %s", kind)
+		}
+	}
+}
+
+func (a *auditor) faultsWereCarriedOut() {
+	for _, fault := range a.Faults {
+		switch {
+		case fault.Error != "":
+			a.failf("%s %s at %s could not be carried out: %s", fault.Do, fault.Who, fault.At, fault.Error)
+		case fault.Began.IsZero():
+			a.failf("%s %s at %s never came due", fault.Do, fault.Who, fault.At)
+		}
+	}
+}
+
+// PrunedBy is the newest height that every node must have pruned by the end of the drain, or
+// less than 1 if there is none. Nodes may keep more than keep_blocks for a while: they prune
+// after each block, and never past their oldest snapshot.
+func PrunedBy(run *history.Run) int64 {
+	const slack = 100
+	if run.Manifest.KeepBlocks == 0 {
+		return 0
+	}
+	return run.Main.TipAt(run.End()) - run.Manifest.KeepBlocks - slack
+}
+
+func (a *auditor) blocksWerePruned() {
+	pruned := PrunedBy(a.Run)
+	if pruned < 1 || !a.canBeAsked(a.Main) {
+		return
+	}
+	if !slices.ContainsFunc(a.Unserved, func(e record.Entry) bool { return e.Chain == a.Main.ID && e.Unserved.Route == "block" }) {
+		a.missingf("any node's word that it has pruned a block")
+	}
+	for _, block := range a.Main.Blocks[:pruned] {
+		for _, body := range a.Main.Heights[block.Height].Claim(block.Hash).Bodies {
+			if body.At.After(a.End()) && a.AtTip(body.Node, a.End()) {
+				a.failf("%s still had block %d, %d below the tip, with keep_blocks = %d", body.Node, block.Height, a.Main.TipAt(a.End())-block.Height, a.Manifest.KeepBlocks)
+			}
+		}
+	}
+}
