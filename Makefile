@@ -3,7 +3,7 @@
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT ?= .tools/golangci-lint
 
-.PHONY: build demo test unit e2e lint clean
+.PHONY: build demo test unit e2e interop hermes lint clean
 
 # Go decides for itself which of our own binaries are stale.
 build: bin/interchain-security-pd
@@ -27,6 +27,19 @@ unit:
 # One network at a time, so that a laptop copes.
 e2e: build
 	go test -tags e2e -count=1 -p 1 -parallel 1 -timeout 60m ./e2e/...
+
+# Clients that nobody here wrote, each across a handoff of its own. Needs Node.js 20.19 or later.
+interop: build hermes interop/node_modules
+	cd interop && node --test --test-concurrency=1 *.test.js
+
+interop/node_modules: interop/package-lock.json
+	cd interop && npm ci
+	@touch $@
+
+hermes: .tools/hermes
+
+.tools/hermes:
+	interop/install-hermes.sh .tools
 
 lint: $(GOLANGCI_LINT)
 	$(GOLANGCI_LINT) run --build-tags e2e ./...

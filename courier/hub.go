@@ -100,7 +100,7 @@ func (e *hubErrands) attach(ctx context.Context, connectionID string) error {
 // carryPackets relays updates, slash requests and the transfers that bring the hub its rewards.
 func (e *hubErrands) carryPackets(ctx context.Context, link *relay.Link) {
 	trouble := map[string]*setbacks{link.A.Chain.ID(): new(setbacks), link.B.Chain.ID(): new(setbacks)}
-	link.Relay(ctx, relay.RelayOptions{
+	link.Relay(ctx, relay.Options{
 		Ports: []string{ccv.ConsumerPortID, transfertypes.PortID},
 		Log:   e.channel.board.log,
 		Report: func(direction relay.Direction, err error) {

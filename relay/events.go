@@ -13,7 +13,7 @@ import (
 	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
 )
 
-// searchResults bounds a search. One result is expected; Hermes-style indexes may repeat it.
+// searchResults bounds a search. One result is expected.
 const searchResults = 10
 
 // PacketEvent is what an event says about a packet. State holds only hashes of it.

@@ -20,8 +20,8 @@ const (
 	quietFailures   = 30 * time.Second // between log lines while a direction keeps failing
 )
 
-// RelayOptions tune [Link.Relay]. Each zero value means its default.
-type RelayOptions struct {
+// Options tune [Link.Relay]. Each zero value means its default.
+type Options struct {
 	// Ports limits relaying to channels with one of these ports at either end. Default: all.
 	Ports []string
 	// MaxBatch is the most packet messages in one transaction. Default: 100.
@@ -36,7 +36,7 @@ type RelayOptions struct {
 
 // Relay carries packets, acknowledgements and timeouts both ways, on every channel of the link's
 // connection, until ctx ends. Failures are retried.
-func (l *Link) Relay(ctx context.Context, options RelayOptions) {
+func (l *Link) Relay(ctx context.Context, options Options) {
 	var both sync.WaitGroup
 	for _, c := range l.carriers(options) {
 		both.Go(func() { c.run(ctx) })
@@ -47,13 +47,13 @@ func (l *Link) Relay(ctx context.Context, options RelayOptions) {
 // carrier relays in one direction.
 type carrier struct {
 	Direction
-	options              RelayOptions
+	options              Options
 	log                  *slog.Logger
 	fromEvents, toEvents *eventCache
 	refreshed            time.Time // From's block time when the client was last known to be fresh
 }
 
-func (l *Link) carriers(options RelayOptions) [2]*carrier {
+func (l *Link) carriers(options Options) [2]*carrier {
 	options.MaxBatch = cmp.Or(options.MaxBatch, defaultMaxBatch)
 	log := cmp.Or(options.Log, slog.New(slog.DiscardHandler))
 	a, b := newEventCache(l.A.Chain), newEventCache(l.B.Chain)

@@ -59,7 +59,7 @@ func TestALateRelayerSettlesEverythingItMissed(t *testing.T) {
 	p.A.SwapValidators()
 	p.A.WaitBlocks(120) // the state in which they were sent is pruned
 
-	p.Relay(p.Link, relay.RelayOptions{MaxBatch: 10})
+	p.Relay(p.Link, relay.Options{MaxBatch: 10})
 	p.A.WaitCleared(channel.A)
 	p.B.WaitCleared(channel.B)
 	require.EqualValues(t, 26, p.B.Balance(bob.Address(), relaytest.Voucher(channel.B)))
@@ -80,7 +80,7 @@ func TestRivalsSettleEachPacketOnceAcrossAHandoff(t *testing.T) {
 	sameKey.B.Sender, err = relay.NewAccount(p.B.Chain, relaytest.Key(1), relay.AccountOptions{})
 	require.NoError(t, err)
 	for _, link := range []*relay.Link{p.Link, &sameKey, skipper, p.Rival()} {
-		p.Relay(link, relay.RelayOptions{})
+		p.Relay(link, relay.Options{})
 	}
 
 	var senders sync.WaitGroup
@@ -125,8 +125,8 @@ func TestATimeoutOnAnOrderedChannelRefundsAllBehindIt(t *testing.T) {
 	}
 	waitPast(t, p.B, brief)
 
-	p.Relay(p.Link, relay.RelayOptions{MaxBatch: 2})
-	p.Relay(p.Rival(), relay.RelayOptions{})
+	p.Relay(p.Link, relay.Options{MaxBatch: 2})
+	p.Relay(p.Rival(), relay.Options{})
 	p.A.WaitCleared(channel.A) // so the first three were acknowledged before the channel closed
 
 	next, err := channeltypes.NewQueryClient(p.B).NextSequenceReceive(ctx,
@@ -167,7 +167,7 @@ func TestOneBadPacketDoesNotHoldUpTheRest(t *testing.T) {
 	send(t, alice, channel.A, bob.Address(), 5, never)
 
 	p.Link.B.Sender = picky{p.Link.B.Sender, 2}
-	p.Relay(p.Link, relay.RelayOptions{})
+	p.Relay(p.Link, relay.Options{})
 	require.Eventually(t, func() bool { return p.A.Uncleared(channel.A) == 1 }, relaytest.Patience, 50*time.Millisecond)
 	require.EqualValues(t, 4, p.B.Balance(bob.Address(), relaytest.Voucher(channel.B)))
 }
@@ -176,7 +176,7 @@ func TestRefreshKeepsAQuietClientFresh(t *testing.T) {
 	t.Parallel()
 	p := relaytest.StartPair(t, relay.ClientOptions{})
 	handoff := p.A.SwapValidators()
-	p.Relay(p.Link, relay.RelayOptions{Refresh: time.Second})
+	p.Relay(p.Link, relay.Options{Refresh: time.Second})
 	require.Eventually(t, func() bool {
 		client, err := p.B.Client(t.Context(), p.Link.B.ClientID)
 		return err == nil && client.Height() > handoff+40

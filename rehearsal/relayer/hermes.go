@@ -59,10 +59,12 @@ func (r *relayer) runHermes(ctx context.Context) error {
 	hermes.Env = append(os.Environ(), "NO_COLOR=1", "RUST_BACKTRACE=0", "TOKIO_WORKER_THREADS=2")
 	hermes.WaitDelay = time.Second
 	err = runAsDependent(hermes)
-	if ctx.Err() != nil {
+	select {
+	case <-ctx.Done():
 		return nil
+	default:
+		return errors.Join(errors.New("the Hermes process stopped"), err)
 	}
-	return errors.Join(errors.New("the Hermes process stopped"), err)
 }
 
 //go:embed hermes.toml.tmpl

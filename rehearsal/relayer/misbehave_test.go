@@ -61,7 +61,7 @@ func newScene(t *testing.T, b behaviour.Behaviour) scene {
 func (s scene) tap() <-chan []sdk.Msg {
 	tap := wiretap{s.Link.B.Sender, make(chan []sdk.Msg, 100)}
 	s.Link.B.Sender = Misbehave(tap, behaviour.Watch(s.behaviourFile))
-	s.Relay(s.Link, relay.RelayOptions{})
+	s.Relay(s.Link, relay.Options{})
 	return tap.sent
 }
 
@@ -101,7 +101,7 @@ func TestForgeriesAreRefused(t *testing.T) {
 	tap := wiretap{dropAll{s.Link.B.Sender}, make(chan []sdk.Msg, 1)}
 	link := *s.Link
 	link.B.Sender = tap
-	stop := s.Relay(&link, relay.RelayOptions{})
+	stop := s.Relay(&link, relay.Options{})
 	honest := (<-tap.sent)[:2] // an update and a packet
 	stop()
 

@@ -118,7 +118,7 @@ func (r *relayer) relay(ctx context.Context) error {
 		links.Go(func() {
 			attached := waitUntil(ctx, func(ctx context.Context) bool { return link.Attach(ctx, r.Links[i].ConnectionID) == nil })
 			if attached {
-				link.Relay(ctx, relay.RelayOptions{Refresh: refreshAfter, Log: r.log})
+				link.Relay(ctx, relay.Options{Refresh: refreshAfter, Log: r.log})
 			}
 		})
 	}

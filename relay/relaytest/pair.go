@@ -47,7 +47,7 @@ func (p *Pair) Rival() *relay.Link {
 }
 
 // Relay relays over link until the test ends, or stop is called.
-func (p *Pair) Relay(link *relay.Link, options relay.RelayOptions) (stop func()) {
+func (p *Pair) Relay(link *relay.Link, options relay.Options) (stop func()) {
 	ctx, cancel := context.WithCancel(p.t.Context())
 	done := make(chan struct{})
 	options.Log = slog.New(slog.NewTextHandler(p.t.Output(), nil))

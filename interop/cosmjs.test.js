@@ -1,0 +1,46 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { assertIsDeliverTxSuccess, coin } from "@cosmjs/stargate";
+
+import { guest, rehearse, stranger } from "./rehearsal.js";
+
+const gasMargin = 1.6;
+
+function transfer(from, to, sender, receiver) {
+  const { port, channel } = from.channels.find((c) => c.counterparty_chain === to.id && c.port === "transfer");
+  const inAnHour = BigInt(Date.now() + 3_600_000) * 1_000_000n;
+  return {
+    typeUrl: "/ibc.applications.transfer.v1.MsgTransfer",
+    value: { sourcePort: port, sourceChannel: channel, token: coin(1, from.denom), sender, receiver, timeoutTimestamp: inAnHour },
+  };
+}
+
+async function vouchers(client, address) {
+  const held = (await client.getAllBalances(address)).filter(({ denom }) => denom.startsWith("ibc/"));
+  return held.reduce((sum, { amount }) => sum + Number(amount), 0);
+}
+
+// One connection, one wallet and no retries: whatever CosmJS throws fails the test.
+test("CosmJS pays and transfers across a handoff", async (t) => {
+  const { chain, link, until, switched } = await rehearse(t, "cosmjs");
+  const [here, there, payee] = await Promise.all([guest(chain), guest(link), stranger()]);
+
+  const rounds = { before: 0, after: 0 };
+  await until("the handoff", async () => {
+    rounds[(await switched()) ? "after" : "before"]++;
+    const inbound = there.client.signAndBroadcast(there.address, [transfer(link, chain, there.address, payee.address)], gasMargin);
+    assertIsDeliverTxSuccess(await here.client.sendTokens(here.address, payee.address, [coin(1, chain.denom)], gasMargin));
+    assertIsDeliverTxSuccess(await here.client.signAndBroadcast(here.address, [transfer(chain, link, here.address, payee.address)], gasMargin));
+    assertIsDeliverTxSuccess(await inbound);
+    return rounds.after === 5;
+  });
+  assert.ok(rounds.before > 0, "nothing was sent before the handoff");
+
+  const sent = rounds.before + rounds.after;
+  const arrived = () => Promise.all([vouchers(here.client, payee.address), vouchers(there.client, payee.address)]);
+  await until("every transfer had arrived", async () => (await arrived()).every((count) => count >= sent));
+  assert.deepEqual(await arrived(), [sent, sent]);
+  assert.equal((await here.client.getBalance(payee.address, chain.denom)).amount, String(sent));
+  t.diagnostic(`a payment and a transfer each way: ${rounds.before} times up to the handoff, ${rounds.after} after`);
+});
