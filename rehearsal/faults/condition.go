@@ -1,0 +1,45 @@
+package faults
+
+import (
+	"changeover/rehearsal/behaviour"
+	"changeover/rehearsal/scenario"
+)
+
+// A condition is what the faults that hold a process add up to. It is worked
+// out afresh at each change, so that undoing one fault never undoes another.
+type condition struct {
+	down      bool
+	paused    bool
+	behaviour behaviour.Behaviour
+}
+
+func conditionUnder(holds map[int]scenario.Fault) condition {
+	var c condition
+	for _, f := range holds {
+		switch f.Do {
+		case scenario.Kill, scenario.Leave, scenario.Wipe, scenario.Rollback, scenario.Corrupt:
+			c.down = true
+		case scenario.Pause:
+			c.paused = true
+		case scenario.Lie:
+			c.behaviour.Lie = true
+		case scenario.Equivocate:
+			c.behaviour.Equivocate = true
+		case scenario.Skew:
+			c.behaviour.Skew += f.Amount.Duration
+		case scenario.Reorder:
+			c.behaviour.Reorder = true
+		case scenario.Duplicate:
+			c.behaviour.Duplicate = true
+		case scenario.Drop:
+			c.behaviour.Drop = true
+		case scenario.Partition, scenario.Slow, scenario.Throttle, scenario.Churn, scenario.Cancel:
+			// These happen outside the process.
+		}
+	}
+	return c
+}
+
+func damagesDisk(do scenario.Verb) bool {
+	return do == scenario.Wipe || do == scenario.Rollback || do == scenario.Corrupt
+}

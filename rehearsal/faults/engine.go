@@ -1,0 +1,274 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"changeover/audit/record"
+	"changeover/rehearsal/layout"
+	"changeover/rehearsal/scenario"
+	"changeover/rehearsal/wire"
+)
+
+// Network is the rehearsal that faults act on. Signalling a process that isn't running does nothing.
+type Network interface {
+	Start(*layout.Process) error
+	// Kill and Stop return when the process is gone.
+	Kill(*layout.Process)
+	Stop(*layout.Process)
+	Pause(*layout.Process)
+	Resume(*layout.Process)
+
+	Home(*layout.Process) string
+	BehaviourFile(*layout.Process) string
+
+	// Churn moves a percentage of the hub's power between some of its validators.
+	Churn(ctx context.Context, percent float64, among []*layout.Process) error
+	// Cancel has governance cancel the plan.
+	Cancel(context.Context) error
+}
+
+// Config is what an engine needs.
+type Config struct {
+	Faults  []scenario.Fault
+	Layout  *layout.Layout
+	Network Network
+	Wire    *wire.Network
+	// Report is told when a fault begins, ends or fails. It may be called concurrently.
+	Report func(record.Fault)
+}
+
+// Engine issues a scenario's faults as they come due, and undoes them.
+type Engine struct {
+	Config
+	targets map[string]*target
+	lookout *lookout
+
+	mu         sync.Mutex
+	states     []state // of each fault
+	lastChange time.Time
+	failures   error
+}
+
+type state struct {
+	begun    bool
+	underway bool     // still to be carried out or undone
+	holds    []string // until it is undone
+}
+
+// New returns an engine that does nothing until it is run.
+func New(cfg Config) *Engine {
+	e := &Engine{Config: cfg, targets: map[string]*target{}, states: make([]state, len(cfg.Faults))}
+	for _, p := range cfg.Layout.Processes {
+		e.targets[p.Name] = newTarget(p, cfg.Network)
+	}
+	e.lookout = newLookout(cfg.Layout)
+	return e
+}
+
+// Launch starts a process for the first time, under whatever faults already
+// hold it. One that they hold down starts when they are undone.
+func (e *Engine) Launch(p *layout.Process) error { return e.targets[p.Name].launch() }
+
+// Excuses reports whether a fault explains why a process has ended unasked, and
+// if so does what its operator would. That is so only of a stock node on damaged data.
+func (e *Engine) Excuses(name string) bool {
+	t := e.targets[name]
+	return t != nil && t.revive()
+}
+
+// Run issues faults until ctx ends, which leaves them as they stand. Call it when the load begins.
+func (e *Engine) Run(ctx context.Context) {
+	if len(e.Faults) == 0 {
+		return
+	}
+	var running sync.WaitGroup
+	defer running.Wait()
+	e.lookout.begin(ctx)
+	running.Go(func() { e.lookout.run(ctx) })
+	running.Go(func() { e.keepBackups(ctx) })
+
+	const precision = 20 * time.Millisecond // of triggers by the clock; a new height wakes us at once
+	for {
+		for i, f := range e.Faults {
+			if !e.state(i).begun && e.lookout.due(f.At) {
+				names, err := e.choose(ctx, i)
+				running.Go(func() { e.carryOut(ctx, i, names, err) })
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-e.lookout.news:
+		case <-time.After(precision):
+		}
+	}
+}
+
+// An Outlook says what is left of the faults.
+type Outlook struct {
+	// Busy is true while a fault is to be undone, or is sure to come due.
+	Busy bool
+	// Awaited counts the faults that have not come due.
+	Awaited int
+	// LastChange is when a fault last began or ended; zero if none has.
+	LastChange time.Time
+}
+
+// Outlook is for deciding when the load and the run may end.
+func (e *Engine) Outlook() Outlook {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	o := Outlook{LastChange: e.lastChange}
+	for i, s := range e.states {
+		if !s.begun {
+			o.Awaited++
+		}
+		o.Busy = o.Busy || s.underway || !s.begun && e.lookout.coming(e.Faults[i].At)
+	}
+	return o
+}
+
+// Err lists the faults that could not be carried out or have not come due.
+// At the end of a run, either fails it.
+func (e *Engine) Err() error {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	err := e.failures
+	for i, s := range e.states {
+		if !s.begun {
+			err = errors.Join(err, fmt.Errorf("the fault %q never came due", e.Faults[i]))
+		}
+	}
+	return err
+}
+
+// choose runs for one fault at a time, so that each sees whom the earlier ones hold.
+func (e *Engine) choose(ctx context.Context, i int) (names []string, err error) {
+	f := e.Faults[i]
+	if f.Do != scenario.Cancel {
+		random := e.random(fmt.Sprint("fault/", i))
+		from := e.lookout.field(ctx, f.Who, random)
+		for j, c := range from.candidates {
+			from.candidates[j].held = e.held(c.name)
+		}
+		names, err = pick(f, from, random)
+	}
+	s := state{begun: true, underway: true}
+	if f.Do != scenario.Churn {
+		s.holds = names
+	}
+	e.setState(i, s)
+	return names, err
+}
+
+func (e *Engine) carryOut(ctx context.Context, i int, names []string, err error) {
+	f, began := e.Faults[i], time.Now()
+	var undo func() error
+	if err == nil {
+		e.Report(record.Fault{Index: i, Nodes: names})
+		undo, err = e.impose(ctx, i, names)
+	}
+	switch {
+	case ctx.Err() != nil:
+		return
+	case err != nil:
+	case undo != nil && f.For == 0:
+		e.setState(i, state{begun: true, holds: names})
+		return
+	case undo != nil:
+		if !sleep(ctx, f.For-time.Since(began)) {
+			return
+		}
+		err = undo()
+	}
+	if err != nil {
+		e.fail(i, names, err)
+	} else {
+		e.Report(record.Fault{Index: i, Nodes: names, Ended: true})
+	}
+	e.setState(i, state{begun: true})
+}
+
+// impose returns a nil undo for a fault that is over once it is done.
+func (e *Engine) impose(ctx context.Context, i int, names []string) (undo func() error, err error) {
+	f := e.Faults[i]
+	infallible := func(undo func()) func() error { return func() error { undo(); return nil } }
+	switch f.Do { //nolint:exhaustive // the rest act on each process
+	case scenario.Cancel:
+		return nil, e.Network.Cancel(ctx)
+	case scenario.Churn:
+		var among []*layout.Process
+		for _, name := range names {
+			among = append(among, e.targets[name].Process)
+		}
+		return nil, e.Network.Churn(ctx, f.Amount.Percent, among)
+	case scenario.Partition:
+		return infallible(e.Wire.Partition(names...)), nil
+	case scenario.Slow:
+		return infallible(e.Wire.Delay(f.Amount.Duration, names...)), nil
+	case scenario.Throttle:
+		return infallible(e.Wire.Throttle(f.Amount.BytesPerSecond, names...)), nil
+	}
+	undo = func() error { return e.each(names, func(t *target) error { return t.release(i) }) }
+	return undo, e.each(names, func(t *target) error { return t.hold(i, f, e.random(fmt.Sprint("fault/", i, "/", t.Name))) })
+}
+
+// each acts on all at once: a fault is one instant, however many it strikes.
+func (e *Engine) each(names []string, act func(*target) error) error {
+	errs := make([]error, len(names))
+	var acting sync.WaitGroup
+	for i, name := range names {
+		acting.Go(func() {
+			if err := act(e.targets[name]); err != nil {
+				errs[i] = fmt.Errorf("%s: %w", name, err)
+			}
+		})
+	}
+	acting.Wait()
+	return errors.Join(errs...)
+}
+
+func (e *Engine) fail(i int, names []string, err error) {
+	e.Report(record.Fault{Index: i, Nodes: names, Error: err.Error()})
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.failures = errors.Join(e.failures, fmt.Errorf("the fault %q could not be carried out: %w", e.Faults[i], err))
+}
+
+func (e *Engine) random(purpose string) *rand.Rand {
+	return rand.New(rand.NewChaCha8([32]byte(layout.Secret(e.Layout.Seed, purpose))))
+}
+
+func (e *Engine) state(i int) state {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.states[i]
+}
+
+func (e *Engine) setState(i int, s state) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.states[i], e.lastChange = s, time.Now()
+}
+
+func (e *Engine) held(name string) bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return slices.ContainsFunc(e.states, func(s state) bool { return slices.Contains(s.holds, name) })
+}
+
+// sleep reports false if ctx ended first.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,162 @@
+package faults
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/gorilla/websocket"
+
+	"changeover/rehearsal/layout"
+	"changeover/rehearsal/scenario"
+	changeovertypes "changeover/x/changeover/types"
+)
+
+const retryInterval = 100 * time.Millisecond
+
+// A lookout watches the chain for triggers. It listens to every node, and not
+// through the wire, so it learns of a height from whichever commits it first.
+type lookout struct {
+	layout *layout.Layout
+	byKey  map[string]*layout.Process
+	news   chan struct{} // there may be something newly due
+
+	mu       sync.Mutex
+	progress *progress
+	statusAt int64           // the height of the newest status
+	leader   *layout.Process // the node that was first to the newest height
+	sets     map[layout.Role]set
+	syncs    map[string]fetch // of new nodes, by name
+}
+
+func newLookout(l *layout.Layout) *lookout {
+	return &lookout{
+		layout: l, byKey: nodesByKey(l), news: make(chan struct{}, 1), progress: newProgress(), leader: l.Chain.Gateway,
+		sets: firstSets(l), syncs: map[string]fetch{},
+	}
+}
+
+// begin notes the start of the load, with the height from which its triggers count.
+func (l *lookout) begin(ctx context.Context) {
+	began := time.Now()
+	for l.askStatus(ctx, l.layout.Chain.Gateway) != nil && sleep(ctx, retryInterval) {
+		continue
+	}
+	l.update(func(p *progress) { p.saw(scenario.Start, moment{began, p.height}) })
+}
+
+func (l *lookout) run(ctx context.Context) {
+	var watching sync.WaitGroup
+	for _, node := range l.layout.Chain.Nodes {
+		watching.Go(func() {
+			for ok := true; ok; ok = sleep(ctx, retryInterval) {
+				_ = l.listen(ctx, node) // nodes come and go
+			}
+		})
+		if node.Role == layout.NewNode {
+			watching.Go(func() { l.followSync(ctx, node) })
+		}
+	}
+	watching.Wait()
+}
+
+// listen follows a node's heights. Polling would be too late for blocks of 50 ms.
+func (l *lookout) listen(ctx context.Context, node *layout.Process) error {
+	const subscribe = `{"jsonrpc":"2.0","id":0,"method":"subscribe","params":{"query":"tm.event='NewBlockHeader'"}}`
+	conn, _, err := new(websocket.Dialer).DialContext(ctx, "ws://"+node.RPC+"/websocket", nil) //nolint:bodyclose // the dialer has read it
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	if err := conn.WriteMessage(websocket.TextMessage, []byte(subscribe)); err != nil {
+		return err
+	}
+	for {
+		height, err := readHeight(conn)
+		if err != nil {
+			return err
+		}
+		// The reply to the subscription has no height. Asking then covers what we missed.
+		if l.sawHeight(node, height) || height == 0 {
+			_ = l.askStatus(ctx, node) // or else another node will tell
+		}
+	}
+}
+
+func readHeight(conn *websocket.Conn) (int64, error) {
+	var event struct {
+		Error  json.RawMessage
+		Result struct {
+			Data struct {
+				Value struct {
+					Header struct {
+						Height int64 `json:"height,string"`
+					}
+				}
+			}
+		}
+	}
+	if err := conn.ReadJSON(&event); err != nil {
+		return 0, err
+	}
+	if event.Error != nil {
+		return 0, errors.New(string(event.Error))
+	}
+	return event.Result.Data.Value.Header.Height, nil
+}
+
+// sawHeight reports whether the status at that height is still unknown.
+func (l *lookout) sawHeight(node *layout.Process, height int64) (wanted bool) {
+	l.update(func(p *progress) {
+		if height > p.height {
+			l.leader = node
+		}
+		p.sawHeight(height, time.Now())
+		wanted = height > l.statusAt
+	})
+	return wanted
+}
+
+func (l *lookout) askStatus(ctx context.Context, node *layout.Process) error {
+	var answer struct{ Response struct{ Value []byte } }
+	status := &changeovertypes.QueryStatusResponse{}
+	if err := ask(ctx, node, `abci_query?path="/changeover.v1.Query/Status"`, &answer); err != nil {
+		return err
+	}
+	if err := status.Unmarshal(answer.Response.Value); err != nil || status.Height == 0 {
+		return errors.Join(err, errors.New("no status"))
+	}
+	l.update(func(p *progress) {
+		if status.Height > l.statusAt {
+			l.statusAt = status.Height
+			p.sawStatus(status, time.Now())
+			l.sawSets(status.Seated, status.Next)
+		}
+	})
+	return nil
+}
+
+func (l *lookout) update(change func(*progress)) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	change(l.progress)
+	select {
+	case l.news <- struct{}{}:
+	default:
+	}
+}
+
+func (l *lookout) due(t scenario.Trigger) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.progress.due(t, time.Now())
+}
+
+func (l *lookout) coming(t scenario.Trigger) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.progress.coming(t, time.Now())
+}
