@@ -1,0 +1,54 @@
+//go:build e2e
+
+package e2e
+
+import (
+	"encoding/json"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"changeover/rehearsal"
+)
+
+func TestBadInputIsRefusedBeforeAnythingStarts(t *testing.T) {
+	for name, text := range map[string]string{
+		"mistyped key":    "[chain]\nvalidator = 4",
+		"unknown verb":    "[[faults]]\ndo = 'maim'",
+		"too little disk": "[chain]\nstate = '900TB'",
+	} {
+		t.Run(name, func(t *testing.T) {
+			out := t.TempDir()
+			require.Equal(t, 2, exitCode(t, tool(t, "rehearse", scenarioFile(t, text), "--out", out)))
+			left, err := os.ReadDir(out)
+			require.NoError(t, err)
+			require.Empty(t, left)
+		})
+	}
+	require.Equal(t, 2, exitCode(t, tool(t, "rehearse", "../scenarios/demo.toml")), "no --out")
+}
+
+func TestKillingARehearsalLeavesNothingRunning(t *testing.T) {
+	out := outDir(t)
+	run := tool(t, "rehearse", scenarioFile(t, "chain = { validators = 1, state = '1MB' }\nhub.validators = 1\nlinks.chains = 0"), "--out", out)
+	require.NoError(t, run.Start())
+	var endpoints rehearsal.Endpoints
+	require.Eventually(t, func() bool {
+		text, err := os.ReadFile(filepath.Join(out, "endpoints.json"))
+		return err == nil && json.Unmarshal(text, &endpoints) == nil
+	}, 10*time.Minute, 100*time.Millisecond)
+	listening := func() bool {
+		conn, err := net.Dial("tcp", strings.TrimPrefix(endpoints.Chains[0].RPC, "http://"))
+		return err == nil && conn.Close() == nil
+	}
+	require.True(t, listening())
+
+	require.NoError(t, run.Process.Kill())
+	require.Error(t, run.Wait())
+	require.Eventually(t, func() bool { return !listening() }, time.Minute, 10*time.Millisecond)
+}
