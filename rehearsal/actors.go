@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"changeover/audit/record"
 	"changeover/courier"
@@ -15,6 +16,7 @@ import (
 	"changeover/rehearsal/observer"
 	"changeover/rehearsal/process"
 	"changeover/rehearsal/relayer"
+	"changeover/rehearsal/scenario"
 	"changeover/rehearsal/watcher"
 )
 
@@ -137,7 +139,8 @@ func (n *Network) relayerConfig(p *layout.Process) relayer.Config {
 
 func (n *Network) wakeFile() string { return n.path("homes", "relayers-wake") }
 
-// courierCommand runs the courier just as an operator would.
+// courierCommand runs the courier just as an operator would, unless a fault
+// may ask it to misbehave, which the product cannot.
 func (n *Network) courierCommand(p *layout.Process) (process.Command, error) {
 	var chains []courier.ChainConfig
 	for _, chain := range n.Layout.Served(p) {
@@ -152,6 +155,11 @@ func (n *Network) courierCommand(p *layout.Process) (process.Command, error) {
 		return process.Command{}, err
 	}
 	path := filepath.Join(n.Home(p), "courier.toml")
-	command := process.Command{Path: n.binaries.tool, Args: []string{"courier", "--config", path}, Env: []string{actorThreads}}
-	return command, config.Save(path)
+	if err := config.Save(path); err != nil {
+		return process.Command{}, err
+	}
+	if slices.ContainsFunc(n.Scenario.Faults, func(f scenario.Fault) bool { return f.Who.Group == scenario.CourierProcesses }) {
+		return n.actorCommand(p, relayer.CourierConfig{ConfigFile: path, BehaviourFile: n.BehaviourPath(p)})
+	}
+	return process.Command{Path: n.binaries.tool, Args: []string{"courier", "--config", path}, Env: []string{actorThreads}}, nil
 }

@@ -18,6 +18,7 @@ import (
 
 // actors are the parts of a rehearsal that run as processes of their own.
 var actors = map[string]actor{
+	"courier":  actorOf(relayer.RunCourier),
 	"gateway":  actorOf(gateway.Run),
 	"load":     actorOf(load.Run),
 	"observer": actorOf(observer.Run),
