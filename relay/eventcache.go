@@ -13,7 +13,7 @@ const (
 	cachedEvents     = 20_000
 	searchesPerFetch = 200
 	parallelRequests = 8
-	firstSearchPause = 250 * time.Millisecond // an index trails its chain by a moment
+	firstSearchPause = 250 * time.Millisecond
 	lastSearchPause  = 10 * time.Second
 )
 
@@ -81,9 +81,14 @@ func (c *eventCache) search(ctx context.Context, key eventKey) error {
 	for key, event := range found {
 		c.put(key, cachedEvent{PacketEvent: event, found: true})
 	}
-	if entry := c.entry(key); !entry.found {
-		pause := min(max(2*entry.pause, firstSearchPause), lastSearchPause)
-		c.put(key, cachedEvent{pause: pause, retryAt: time.Now().Add(pause)})
+	entry := c.entry(key)
+	if entry.found {
+		return nil
+	}
+	pause := min(max(2*entry.pause, firstSearchPause), lastSearchPause)
+	c.put(key, cachedEvent{pause: pause, retryAt: time.Now().Add(pause)})
+	if pause == firstSearchPause {
+		return nil // an index trails its chain by a moment, so one miss is no failure
 	}
 	return err
 }
