@@ -28,6 +28,21 @@ type gateway struct {
 
 // Run serves the chain's addresses until ctx ends.
 func Run(ctx context.Context, cfg Config) error {
+	rpc, err := new(net.ListenConfig).Listen(ctx, "tcp", cfg.ListenRPC)
+	if err != nil {
+		return err
+	}
+	defer rpc.Close()
+	grpc, err := new(net.ListenConfig).Listen(ctx, "tcp", cfg.ListenGRPC)
+	if err != nil {
+		return err
+	}
+	defer grpc.Close()
+	return Serve(ctx, cfg, rpc, grpc)
+}
+
+// Serve is Run on listeners that are already open.
+func Serve(ctx context.Context, cfg Config, rpc, grpc net.Listener) error {
 	if len(cfg.Nodes) == 0 {
 		return fmt.Errorf("the gateway of %s has no nodes", cfg.ChainID)
 	}
@@ -39,8 +54,8 @@ func Run(ctx context.Context, cfg Config) error {
 	g.grpc = &forwarder{g.pool, newTransport(&http2), func(n Node) string { return n.GRPC }}
 
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return serve(ctx, cfg.ListenRPC, &http1, g.rpc) })
-	group.Go(func() error { return serve(ctx, cfg.ListenGRPC, &http2, g.grpc) })
+	group.Go(func() error { return serve(ctx, rpc, &http1, g.rpc) })
+	group.Go(func() error { return serve(ctx, grpc, &http2, g.grpc) })
 	group.Go(func() error { g.crossCheck(ctx); return nil })
 	for node := range cfg.Nodes {
 		group.Go(func() error { g.probe(ctx, node); return nil })
@@ -58,17 +73,16 @@ func newTransport(protocols *http.Protocols) *http.Transport {
 	}
 }
 
-func serve(ctx context.Context, address string, protocols *http.Protocols, handler http.Handler) error {
+func serve(ctx context.Context, listener net.Listener, protocols *http.Protocols, handler http.Handler) error {
 	server := &http.Server{
-		Addr:              address,
 		Handler:           handler,
 		Protocols:         protocols,
 		ReadHeaderTimeout: headerTimeout,
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	if err := server.ListenAndServe(); !errors.Is(err, http.ErrServerClosed) {
-		return fmt.Errorf("serve %s: %w", address, err)
+	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return fmt.Errorf("serve %s: %w", listener.Addr(), err)
 	}
 	return nil
 }

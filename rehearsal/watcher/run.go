@@ -82,7 +82,7 @@ func (w *watcher) wake(ctx context.Context) {
 	for {
 		block, err := w.catchUp(ctx)
 		w.write(block, err)
-		if err == nil || !sleep(ctx, retryInterval) {
+		if err == nil || errors.As(err, new(light.ErrOldHeaderExpired)) || !sleep(ctx, retryInterval) {
 			return
 		}
 	}

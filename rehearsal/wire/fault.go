@@ -89,14 +89,21 @@ func (c *conditions) delay(sender string) (total time.Duration) {
 	return total
 }
 
-// reserve takes size bytes from every cap between the two, and returns how long they must wait.
-func (c *conditions) reserve(sender, receiver string, size int) (wait time.Duration) {
+func (c *conditions) caps(sender, receiver string) (caps []*rate.Limiter) {
 	for _, f := range c.faults {
 		for _, limiter := range []*rate.Limiter{f.upload[sender], f.download[receiver]} {
 			if limiter != nil {
-				wait = max(wait, limiter.ReserveN(time.Now(), size).Delay())
+				caps = append(caps, limiter)
 			}
 		}
+	}
+	return caps
+}
+
+// reserve takes size bytes from every cap between the two, and returns how long they must wait.
+func (c *conditions) reserve(sender, receiver string, size int) (wait time.Duration) {
+	for _, limiter := range c.caps(sender, receiver) {
+		wait = max(wait, limiter.ReserveN(time.Now(), size).Delay())
 	}
 	return wait
 }

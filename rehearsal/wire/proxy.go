@@ -92,7 +92,7 @@ func (n *Network) take(ctx context.Context, sender string, from net.Conn, segmen
 func (n *Network) deliver(ctx context.Context, sender, receiver string, segments <-chan segment, to net.Conn) error {
 	for s := range segments {
 		sleep(ctx, time.Until(s.due))
-		sleep(ctx, n.conditions.Load().reserve(sender, receiver, len(s.data)))
+		n.awaitBandwidth(ctx, sender, receiver, len(s.data))
 		if !n.awaitPath(ctx, sender, receiver) {
 			return ctx.Err()
 		}
@@ -107,6 +107,24 @@ func (n *Network) deliver(ctx context.Context, sender, receiver string, segments
 		return tcp.CloseWrite()
 	}
 	return to.Close()
+}
+
+// awaitBandwidth waits out the caps between two processes, unless they are lifted meanwhile.
+func (n *Network) awaitBandwidth(ctx context.Context, sender, receiver string, size int) {
+	current := n.conditions.Load()
+	wait := current.reserve(sender, receiver, size)
+	if wait == 0 {
+		return
+	}
+	for paid := time.After(wait); len(current.caps(sender, receiver)) > 0; current = n.conditions.Load() {
+		select {
+		case <-current.superseded:
+		case <-paid:
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
 }
 
 // awaitPath waits until no partition separates a from b. It reports false if ctx ends first.
