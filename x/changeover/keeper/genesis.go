@@ -2,7 +2,6 @@ package keeper
 
 import (
 	abci "github.com/cometbft/cometbft/abci/types"
-	cryptoenc "github.com/cometbft/cometbft/crypto/encoding"
 	cmttypes "github.com/cometbft/cometbft/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
@@ -66,7 +65,7 @@ func (k *Keeper) GenesisValidators(ctx sdk.Context) ([]cmttypes.GenesisValidator
 	}
 	validators := make([]cmttypes.GenesisValidator, len(seating.Validators))
 	for i, validator := range seating.Validators {
-		key, err := cryptoenc.PubKeyFromProto(validator.PubKey)
+		key, err := validator.PubKey.Parse()
 		if err != nil {
 			return nil, err
 		}

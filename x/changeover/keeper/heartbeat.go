@@ -8,7 +8,6 @@ import (
 
 	"cosmossdk.io/collections"
 	storetypes "cosmossdk.io/store/types"
-	cryptoenc "github.com/cometbft/cometbft/crypto/encoding"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
 	"changeover/handoff"
@@ -71,7 +70,7 @@ func (k *Keeper) Heartbeat(goCtx context.Context, heartbeat *types.MsgHeartbeat)
 	if !bytes.Equal(heartbeat.AppHash, landmark.AppHash) {
 		return nil, types.ErrWrongAppHash.Wrapf("%X at height %d, and not %X", heartbeat.AppHash, heartbeat.Height, landmark.AppHash)
 	}
-	key, err := cryptoenc.PubKeyFromProto(types.KeyOf(member))
+	key, err := types.KeyOf(member).Parse()
 	if err != nil || !key.VerifySignature(heartbeat.SignBytes(ctx.ChainID()), heartbeat.Signature) {
 		return nil, types.ErrHeartbeatSignature.Wrap(consAddress(address))
 	}

@@ -37,7 +37,7 @@ func (s *Source) Offer(ctx sdk.Context) (handoff.Set, error) {
 		if err != nil {
 			return nil, err
 		}
-		members[i] = types.MemberOf(key, validator.ConsensusPower(s.Staking.PowerReduction(ctx)))
+		members[i] = types.MemberOf(types.KeyFromComet(key), validator.ConsensusPower(s.Staking.PowerReduction(ctx)))
 	}
 	return handoff.NewSet(members...), nil
 }

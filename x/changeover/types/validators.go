@@ -12,20 +12,36 @@ import (
 	"changeover/handoff"
 )
 
+// KeyFromComet reads a key in CometBFT's form.
+func KeyFromComet(key cmtcrypto.PublicKey) PublicKey {
+	return PublicKey{Ed25519: key.GetEd25519(), Secp256K1: key.GetSecp256K1()}
+}
+
+// Comet writes the key in CometBFT's form.
+func (k PublicKey) Comet() cmtcrypto.PublicKey {
+	if len(k.Secp256K1) > 0 {
+		return cmtcrypto.PublicKey{Sum: &cmtcrypto.PublicKey_Secp256K1{Secp256K1: k.Secp256K1}}
+	}
+	return cmtcrypto.PublicKey{Sum: &cmtcrypto.PublicKey_Ed25519{Ed25519: k.Ed25519}}
+}
+
+// Parse gives a key that can verify signatures.
+func (k PublicKey) Parse() (crypto.PubKey, error) { return cryptoenc.PubKeyFromProto(k.Comet()) }
+
 // MemberOf accepts any key, even one that CometBFT would not: a source's later
 // updates must still be able to remove it. [CheckSet] is what keeps it out.
-func MemberOf(key cmtcrypto.PublicKey, power int64) handoff.Member {
+func MemberOf(key PublicKey, power int64) handoff.Member {
 	encoded, _ := key.Marshal() // writing plain bytes to a buffer of their size cannot fail
 	address := crypto.AddressHash(encoded)
-	if parsed, err := cryptoenc.PubKeyFromProto(key); err == nil {
+	if parsed, err := key.Parse(); err == nil {
 		address = parsed.Address()
 	}
 	return handoff.Member{Address: handoff.Address(address), Key: string(encoded), Power: power}
 }
 
 // KeyOf is the key that [MemberOf] was given.
-func KeyOf(member handoff.Member) cmtcrypto.PublicKey {
-	var key cmtcrypto.PublicKey
+func KeyOf(member handoff.Member) PublicKey {
+	var key PublicKey
 	_ = key.Unmarshal([]byte(member.Key)) // MemberOf wrote it
 	return key
 }
@@ -37,7 +53,7 @@ func CheckSet(ctx sdk.Context, set handoff.Set) error {
 	}
 	allowed := ctx.ConsensusParams().Validator.GetPubKeyTypes()
 	for _, m := range set {
-		key, err := cryptoenc.PubKeyFromProto(KeyOf(m))
+		key, err := KeyOf(m).Parse()
 		if err != nil {
 			return ErrUnusableSet.Wrapf("validator %X: %s", m.Address, err)
 		}
@@ -60,13 +76,13 @@ func ValidatorsOf(set handoff.Set) []Validator {
 
 // ChangesOf reads updates in CometBFT's form.
 func ChangesOf(updates []abci.ValidatorUpdate) []handoff.Member {
-	return convert(updates, func(u abci.ValidatorUpdate) handoff.Member { return MemberOf(u.PubKey, u.Power) })
+	return convert(updates, func(u abci.ValidatorUpdate) handoff.Member { return MemberOf(KeyFromComet(u.PubKey), u.Power) })
 }
 
 // UpdatesOf writes changes in CometBFT's form.
 func UpdatesOf(changes []handoff.Member) []abci.ValidatorUpdate {
 	return convert(changes, func(m handoff.Member) abci.ValidatorUpdate {
-		return abci.ValidatorUpdate{PubKey: KeyOf(m), Power: m.Power}
+		return abci.ValidatorUpdate{PubKey: KeyOf(m).Comet(), Power: m.Power}
 	})
 }
 
