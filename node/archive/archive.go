@@ -26,7 +26,9 @@ type Archive struct {
 	store  *store
 	ledger Ledger
 	logger log.Logger
-	comet  cometStores
+
+	comet   cometStores
+	reactor *reactor
 }
 
 // Open opens the archive that db holds. The caller closes db, once the node has stopped.
@@ -37,7 +39,9 @@ func Open(db dbm.DB, ledger Ledger, config Config, logger log.Logger) (*Archive,
 	}
 	config.Patience = cmp.Or(config.Patience, 5*time.Minute)
 	config.TidyEvery = cmp.Or(config.TidyEvery, time.Minute)
-	return &Archive{config: config, store: store, ledger: ledger, logger: logger}, nil
+	archive := &Archive{config: config, store: store, ledger: ledger, logger: logger}
+	archive.reactor = newReactor(archive)
+	return archive, nil
 }
 
 // Complete reports whether the chain could lose every other node and no link would miss anything.

@@ -126,7 +126,8 @@ func TestFillingResumesAfterARestartAndAfterAJump(t *testing.T) {
 	floor.Store(2 * maxBlocks)
 	source.start().reach(2 * maxBlocks)
 	joiner := source.snapshot().start(source)
-	eventually(t, "a first stretch", func() bool { e := joiner.archive.Extent(); return 0 < e.Lowest && e.Lowest <= floor.Load() })
+	joiner.reach(joiner.height() + 1)
+	eventually(t, "a first stretch", func() bool { return joiner.archive.Extent().Lowest <= floor.Load() })
 	joiner.stop()
 	require.False(t, joiner.archive.Complete())
 
@@ -134,10 +135,10 @@ func TestFillingResumesAfterARestartAndAfterAJump(t *testing.T) {
 	floor.Store(0)
 	highestServed.Store(0)
 	joiner.start(source).complete().stop()
-	require.Equal(t, lowest-1, highestServed.Load(), "it fetched again what it had")
+	require.Less(t, highestServed.Load(), lowest, "it fetched again what it had")
 
 	source.submit([]byte("send 1"))
-	joiner.restoreFrom(source)
+	joiner.restoreFrom(source, source.height())
 	joiner.start(source).complete()
 	last := source.height()
 	require.Equal(t, source.answers(last), joiner.answers(last))
@@ -171,7 +172,7 @@ func TestALiarIsDroppedAndAnHonestPeerFinishesTheJob(t *testing.T) {
 			lying.Store(true)
 
 			joiner := liar.snapshot().start(liar)
-			peers := joiner.Switch().Reactor(ReactorName).(*reactor).peers
+			peers := joiner.archive.reactor.peers
 			eventually(t, "the liar's ban", func() bool {
 				peers.mutex.Lock()
 				defer peers.mutex.Unlock()

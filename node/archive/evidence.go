@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"time"
 
 	dbm "github.com/cometbft/cometbft-db"
 	cmtcfg "github.com/cometbft/cometbft/config"
@@ -99,6 +100,9 @@ func (db evidenceDB) Has(key []byte) (bool, error) {
 	if n, _ := fmt.Sscanf(string(key), "\x00%X/%X", &offence, &hash); n != 2 {
 		return false, nil
 	}
+	if err := db.archive.awaitHistory(offence); err != nil {
+		return false, err
+	}
 	committedAt, err := db.archive.store.evidenceCommittedAt(offence, hash)
 	if err != nil {
 		return false, unlessNotHeld(err)
@@ -106,6 +110,26 @@ func (db evidenceDB) Has(key []byte) (bool, error) {
 	// A node that has gone back to an older state must still accept the block that carried it.
 	state, err := db.archive.comet.states.Load()
 	return err == nil && committedAt <= state.LastBlockHeight, err
+}
+
+// awaitHistory holds block sync back until the archive has reached the height of an offence.
+// Otherwise the node would take the block for invalid, and ban the peer that sent it.
+//
+// Consensus cannot be held back like this: while it stands still it stops reading from its peers,
+// and the archive's answers arrive on the same connections.
+func (a *Archive) awaitHistory(offence int64) error {
+	for a.reactor.blockSyncing() {
+		state, err := a.comet.states.Load()
+		if err != nil {
+			return err
+		}
+		extent := a.Extent()
+		if extent.Executed >= state.LastBlockHeight && (extent.Lowest <= offence || extent.BlocksComplete) {
+			break
+		}
+		time.Sleep(idlePause)
+	}
+	return nil
 }
 
 func unlessNotHeld(err error) error {

@@ -70,11 +70,18 @@ func TestAJoinerJudgesEvidenceFromBeforeItJoined(t *testing.T) {
 	joiner.awaitPunishments(6)
 }
 
-func TestAJoinerGetsPastEvidenceThatArrivesBeforeTheArchive(t *testing.T) {
+func TestAJoinerGetsPastEvidenceInItsVeryFirstBlock(t *testing.T) {
 	old := newChain(t, time.Hour).start()
 	old.reach(5)
-	joiner := old.snapshot()
 	require.NoError(t, old.EvidencePool().AddEvidence(old.doubleSign(2)))
 	old.awaitPunishments(1)
+	before := old.height()
+	for old.app.stateAt(before).punished > 0 {
+		before--
+	}
+	joiner := newTestNode(t, old.genesis)
+	joiner.restoreFrom(old, before)
+	old.reach(before + 10) // far enough for block sync
 	joiner.start(old).awaitPunishments(1)
+	joiner.complete()
 }

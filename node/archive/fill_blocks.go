@@ -16,6 +16,27 @@ const (
 	restWhenLacking = 2 * time.Second
 )
 
+// anchor begins a new run of light blocks at a state that the archive did not see executed. It does
+// not wait for the next block, which may carry evidence that only the archive can vouch for.
+func (k *keeper) anchor(ctx context.Context, stale Extent, state sm.State) (anchored bool, err error) {
+	height := state.LastBlockHeight
+	var fetched *lightBlock
+	if k.comet.blocks.LoadBlockMeta(height) == nil {
+		if fetched = k.fetchAlone(ctx, height, state.LastBlockID.Hash); fetched == nil {
+			return false, nil
+		}
+	}
+	return true, k.store.apply(func(c *change) {
+		if c.extent != stale {
+			return
+		}
+		if c.extent = (Extent{Lowest: height, Executed: height}); fetched != nil {
+			c.putBlock(fetched)
+			c.extent.Executed++
+		}
+	})
+}
+
 // fillBlocks extends the run of light blocks downwards, by one round of requests.
 func (k *keeper) fillBlocks(ctx context.Context, extent Extent, state sm.State) (advanced bool, err error) {
 	lowest, err := k.header(extent.Lowest)
@@ -134,7 +155,7 @@ func (k *keeper) finishBlocks(ctx context.Context, extent Extent, floor int64) (
 		if _, err := k.store.lightBlock(handoff.Height); err == nil {
 			continue
 		}
-		block := k.fetchHandoff(ctx, handoff)
+		block := k.fetchAlone(ctx, handoff.Height, handoff.Hash)
 		if block == nil {
 			return false, nil
 		}
@@ -146,12 +167,12 @@ func (k *keeper) finishBlocks(ctx context.Context, extent Extent, floor int64) (
 	return true, k.advance(extent, func(c *change) { c.extent.BlocksComplete = true })
 }
 
-func (k *keeper) fetchHandoff(ctx context.Context, handoff Handoff) *lightBlock {
+func (k *keeper) fetchAlone(ctx context.Context, height int64, trustedHash []byte) *lightBlock {
 	peers, _ := k.peers.all()
 	for _, peer := range peers {
-		s := fetchStretch(ctx, peer, handoff.Height, 1)
+		s := fetchStretch(ctx, peer, height, 1)
 		if len(s.blocks) > 0 {
-			if s.lie = s.blocks[0].verifyAlone(handoff.Hash); s.lie == nil {
+			if s.lie = s.blocks[0].verifyAlone(trustedHash); s.lie == nil {
 				return s.blocks[0]
 			}
 		}

@@ -39,24 +39,25 @@ func (k *keeper) run(ctx context.Context) {
 }
 
 func (k *keeper) step(ctx context.Context) (advanced bool, err error) {
-	extent := k.Extent()
-	tidyDue := time.Since(k.tidied) >= k.config.TidyEvery
-	if extent.Executed == 0 || k.Complete() && !tidyDue {
-		return false, nil
-	}
-	// While a node fetches its state anew, the ledger is empty or older than the archive.
 	state, err := k.comet.states.Load()
-	if err != nil || state.LastBlockHeight == 0 || state.LastBlockHeight < extent.Executed-1 {
+	if err != nil {
 		return false, err
 	}
-	switch {
-	case tidyDue:
+	// Read after the state, the extent is behind it only if the node has jumped.
+	switch extent := k.Extent(); {
+	case state.LastBlockHeight == 0 || state.LastBlockHeight < extent.Executed-1:
+		return false, nil // The node is fetching its state anew, so the ledger cannot be asked.
+	case state.LastBlockHeight > extent.Executed:
+		return k.anchor(ctx, extent, state)
+	case time.Since(k.tidied) >= k.config.TidyEvery:
 		k.tidied = time.Now()
 		return true, k.tidy(ctx, state)
 	case !extent.BlocksComplete:
 		return k.fillBlocks(ctx, extent, state)
+	case !extent.PacketsComplete && k.comet.blocks.LoadBlockMeta(extent.Executed) != nil:
+		return k.fillPackets(ctx, extent) // A snapshot's last results are proven by the block after it.
 	default:
-		return k.fillPackets(ctx, extent)
+		return false, nil
 	}
 }
 

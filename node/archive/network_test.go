@@ -162,13 +162,12 @@ func (n *testNode) prune() {
 // snapshot returns a node, not yet started, that is as state sync would leave it.
 func (n *testNode) snapshot() *testNode {
 	joiner := newTestNode(n.t, n.genesis)
-	joiner.restoreFrom(n)
+	joiner.restoreFrom(n, n.height()+1)
 	return joiner
 }
 
 // restoreFrom replaces everything but the archive with a snapshot of the source.
-func (n *testNode) restoreFrom(source *testNode) {
-	height := source.height() + 1
+func (n *testNode) restoreFrom(source *testNode, height int64) {
 	source.reach(height + 2)
 	blocks, states := source.BlockStore(), source.env.StateStore
 	last, next := blocks.LoadBlockMeta(height), blocks.LoadBlockMeta(height+1).Header
@@ -190,7 +189,8 @@ func (n *testNode) restoreFrom(source *testNode) {
 func (n *testNode) complete() *testNode {
 	n.t.Helper()
 	restored := n.app.committed[0].height
-	eventually(n.t, "a complete archive", func() bool { return n.archive.Extent().Executed > restored && n.archive.Complete() })
+	n.reach(restored + 1)
+	eventually(n.t, "a complete archive", n.archive.Complete)
 	return n
 }
 

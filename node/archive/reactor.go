@@ -12,12 +12,7 @@ import (
 const ReactorName = "ARCHIVE"
 
 // Reactor returns the reactor that fills the archive in, keeps it tidy, and serves it to peers.
-func (a *Archive) Reactor() p2p.Reactor {
-	r := &reactor{archive: a, peers: newPeers()}
-	r.BaseReactor = *p2p.NewBaseReactor("Archive", r)
-	r.SetLogger(a.logger)
-	return r
-}
+func (a *Archive) Reactor() p2p.Reactor { return a.reactor }
 
 type reactor struct {
 	p2p.BaseReactor
@@ -26,6 +21,22 @@ type reactor struct {
 
 	stop    context.CancelFunc
 	running sync.WaitGroup
+}
+
+func newReactor(archive *Archive) *reactor {
+	r := &reactor{archive: archive, peers: newPeers()}
+	r.BaseReactor = *p2p.NewBaseReactor("Archive", r)
+	r.SetLogger(archive.logger)
+	return r
+}
+
+// blockSyncing reports whether the node is running, and has not yet joined consensus.
+func (r *reactor) blockSyncing() bool {
+	if r.Switch == nil || !r.Switch.IsRunning() {
+		return false
+	}
+	consensus, ok := r.Switch.Reactor("CONSENSUS").(interface{ WaitSync() bool })
+	return ok && consensus.WaitSync()
 }
 
 // GetChannels gives the archive the lowest priority, so that it yields to consensus.

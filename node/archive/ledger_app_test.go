@@ -1,0 +1,49 @@
+package archive
+
+import (
+	"maps"
+	"slices"
+	"testing"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	transfertypes "github.com/cosmos/ibc-go/v10/modules/apps/transfer/types"
+	ibctesting "github.com/cosmos/ibc-go/v10/testing"
+	"github.com/stretchr/testify/require"
+)
+
+// The other tests make up their own events. This one holds them to a real ibc-go.
+func TestEventsAndCommitmentsAreThoseOfIBC(t *testing.T) {
+	coordinator := ibctesting.NewCoordinator(t, 2)
+	source, destination := coordinator.GetChain(ibctesting.GetChainID(1)), coordinator.GetChain(ibctesting.GetChainID(2))
+	path := ibctesting.NewTransferPath(source, destination)
+	path.Setup()
+
+	sender := source.SenderAccount.GetAddress().String()
+	transfer := transfertypes.NewMsgTransfer(transfertypes.PortID, path.EndpointA.ChannelID, ibctesting.TestCoin,
+		sender, sender, destination.GetTimeoutHeight(), 1<<62, "")
+	sent := must(source.SendMsgs(slices.Repeat([]sdk.Msg{transfer}, 3)...))
+	require.NoError(t, path.EndpointB.UpdateClient())
+	received := must(path.EndpointB.RecvPacketWithResult(must(ibctesting.ParseV1PacketFromEvents(sent.Events))))
+
+	for chain, events := range map[*ibctesting.TestChain][]abci.Event{source: sent.Events, destination: received.Events} {
+		ledger, packets := AppLedger(chain.App.Query), packetsIn(events)
+		require.NotEmpty(t, packets)
+		commitments := map[PacketID][]byte{}
+		require.NoError(t, ledger.Commitments(t.Context(), packets[0].ID, func(page map[PacketID][]byte) error {
+			maps.Copy(commitments, page)
+			return nil
+		}))
+		require.Len(t, commitments, len(packets))
+		for _, packet := range packets {
+			require.Equal(t, commitments[packet.ID], packet.commitment())
+			require.Equal(t, []ChannelEnd{{packet.ID.Port, packet.ID.Channel, packet.Route}}, must(ledger.Channels(t.Context())))
+			rebuilt := packet.event()
+			require.True(t, slices.ContainsFunc(events, func(event abci.Event) bool {
+				attributes := slices.DeleteFunc(slices.Clone(event.Attributes), func(a abci.EventAttribute) bool { return a.Key == "msg_index" })
+				return event.Type == rebuilt.Type && len(attributes) == len(rebuilt.Attributes) &&
+					!slices.ContainsFunc(attributes, func(a abci.EventAttribute) bool { return !slices.Contains(rebuilt.Attributes, a) })
+			}), "ibc-go emitted no %v", rebuilt)
+		}
+	}
+}
