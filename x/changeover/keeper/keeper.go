@@ -50,6 +50,7 @@ type Config struct {
 
 // Keeper holds the module's state.
 type Keeper struct {
+	codec           codec.BinaryCodec
 	authority       string
 	consensusParams ConsensusParams
 	ownStake        OwnStake
@@ -67,6 +68,7 @@ func New(cfg Config) *Keeper {
 	schema := collections.NewSchemaBuilder(cfg.Store)
 	moment := codec.CollValue[types.Moment](cfg.Codec)
 	k := &Keeper{
+		codec:           cfg.Codec,
 		authority:       cfg.Authority,
 		consensusParams: cfg.ConsensusParams,
 		ownStake:        cfg.OwnStake,

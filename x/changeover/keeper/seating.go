@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"time"
@@ -81,7 +82,7 @@ func (k *Keeper) seat(ctx sdk.Context, s situation, d decision) ([]abci.Validato
 		return nil, err
 	}
 	// Most blocks change nothing, and need not store the whole set again.
-	if !seating.Equal(s.seating) {
+	if !bytes.Equal(k.codec.MustMarshal(&seating), k.codec.MustMarshal(&s.seating)) {
 		if err := k.seating.Set(ctx, seating); err != nil {
 			return nil, err
 		}

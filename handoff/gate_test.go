@@ -1,0 +1,71 @@
+package handoff_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"changeover/handoff"
+)
+
+func TestGate(t *testing.T) {
+	thirty := set(slices.Repeat([]int64{1}, 30)...)
+	spread := slices.DeleteFunc(span(0, 30), func(n int) bool { return n%4 == 0 }) // 22 of 30
+	for name, c := range map[string]struct {
+		next      handoff.Set
+		ready     []int
+		sincePeak int64
+		oldSilent []int
+		want      handoff.Verdict
+	}{
+		"no set":                         {next: nil, sincePeak: 999, want: handoff.NoSet},
+		"everyone":                       {next: thirty, ready: span(0, 30), want: handoff.AtMargin},
+		"exactly the margin":             {next: set(95, 5), ready: []int{0}, want: handoff.AtMargin},
+		"just under the margin":          {next: set(949, 51), ready: []int{0}, want: handoff.StillArriving},
+		"patience nearly over":           {next: thirty, ready: spread, sincePeak: 119, want: handoff.StillArriving},
+		"patience over":                  {next: thirty, ready: spread, sincePeak: 120, want: handoff.PatienceOver},
+		"exactly two-thirds":             {next: set(2, 1), ready: []int{0}, sincePeak: 999, oldSilent: []int{0}, want: handoff.NoQuorum},
+		"a quarter of the old set gone":  {next: thirty, ready: spread, oldSilent: []int{0}, want: handoff.OldSetAtRisk},
+		"less than a quarter gone":       {next: thirty, ready: spread, oldSilent: []int{1}, want: handoff.StillArriving},
+		"six absent proposers in a row":  {next: thirty, ready: span(6, 30), sincePeak: 999, want: handoff.PatienceOver},
+		"seven absent proposers at once": {next: thirty, ready: span(7, 30), sincePeak: 999, want: handoff.AbsentProposers},
+		"seven absent proposers later":   {next: thirty, ready: span(0, 23), sincePeak: 999, want: handoff.AbsentProposers},
+	} {
+		t.Run(name, func(t *testing.T) {
+			progress := handoff.Progress{Phase: handoff.Linked, PeakTime: at(1000 - c.sincePeak).Time}
+			require.Equal(t, c.want, progress.Gate(defaults, handoff.View{
+				Now: at(1000), Old: set(25, 24, 51), New: c.next,
+				Heartbeats: each(at(998), c.ready...), Silences: each(at(990), c.oldSilent...),
+			}))
+		})
+	}
+}
+
+// Whatever the rules, the clock, the claims and the churn.
+func TestNothingCommitsWithoutAQuorumHeardSinceArming(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		rules := handoff.Rules{Margin: handoff.Fraction{Numerator: rapid.Int64Range(67, 100).Draw(t, "margin"), Denominator: 100}, Patience: 1}.WithDefaults()
+		powers := rapid.SliceOfN(rapid.Int64Range(1, 4), 3, 4)
+		progress := handoff.Progress{Phase: handoff.Planned}
+		view := handoff.View{Old: set(1), New: set(powers.Draw(t, "powers")...), Heartbeats: handoff.Heartbeats{}}
+		for height := int64(1); height < 40 && progress.Phase.Pending(); height++ {
+			view.Now = at(height)
+			switch n := rapid.IntRange(0, 7).Draw(t, "event"); n {
+			case 7:
+				view.New = set(powers.Draw(t, "powers")...)
+			default:
+				view.Heartbeats[address(n%4)] = at(height - 1)
+			}
+			before := progress
+			if progress = progress.Advance(rules, view); progress.Phase != handoff.Committed {
+				continue
+			}
+			heard := view.New.Only(view.Heartbeats.Since(before.ArmedHeight)).Total()
+			require.Greater(t, 3*heard, 2*view.New.Total())
+			require.Equal(t, handoff.Armed, before.Phase)
+			require.Equal(t, before.Handoff, progress.Handoff, "L is the one that was published")
+		}
+	})
+}

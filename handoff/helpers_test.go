@@ -1,0 +1,51 @@
+package handoff_test
+
+import (
+	"time"
+
+	"changeover/handoff"
+)
+
+var (
+	defaults = handoff.Rules{}.WithDefaults()
+	epoch    = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+)
+
+func address(n int) handoff.Address { return handoff.Address{byte(n >> 8), byte(n)} }
+
+// set gives validator n the nth power.
+func set(powers ...int64) handoff.Set {
+	members := make([]handoff.Member, len(powers))
+	for n, power := range powers {
+		members[n] = handoff.Member{Address: address(n), Power: power}
+	}
+	return handoff.NewSet(members...)
+}
+
+func roll(validators ...int) handoff.Roll {
+	r := handoff.Roll{}
+	for _, n := range validators {
+		r[address(n)] = true
+	}
+	return r
+}
+
+func span(from, to int) (validators []int) {
+	for n := from; n < to; n++ {
+		validators = append(validators, n)
+	}
+	return validators
+}
+
+// at is a moment on a chain that makes a block a second.
+func at(height int64) handoff.Moment {
+	return handoff.Moment{Height: height, Time: epoch.Add(time.Duration(height) * time.Second)}
+}
+
+func each(moment handoff.Moment, validators ...int) map[handoff.Address]handoff.Moment {
+	moments := map[handoff.Address]handoff.Moment{}
+	for _, n := range validators {
+		moments[address(n)] = moment
+	}
+	return moments
+}

@@ -1,0 +1,32 @@
+package handoff_test
+
+import (
+	"testing"
+
+	cmttypes "github.com/cometbft/cometbft/types"
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"changeover/handoff"
+)
+
+func TestProposersAreThoseThatCometBFTPicksAfterASwap(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		old, next := drawSet(t, 0, 9), drawSet(t, 10, 50)
+		comet := cmttypes.NewValidatorSet(cometValidators(old))
+		comet.IncrementProposerPriority(rapid.Int32Range(1, 50).Draw(t, "blocks before"))
+		require.NoError(t, comet.UpdateWithChangeSet(cometValidators(old.ChangesTo(next))))
+
+		for turn, proposer := range next.Proposers(len(next)) {
+			comet.IncrementProposerPriority(1)
+			require.Equal(t, handoff.Address(comet.GetProposer().Address), proposer, "turn %d", turn)
+		}
+	})
+}
+
+func TestLongestAbsence(t *testing.T) {
+	equal := set(1, 1, 1, 1, 1, 1, 1)
+	require.EqualValues(t, 0, equal.LongestAbsence(equal.Roll()))
+	require.EqualValues(t, 1, equal.LongestAbsence(roll(1, 3, 5)))
+	require.EqualValues(t, 3, equal.LongestAbsence(roll(1, 2, 6)))
+}

@@ -1,0 +1,38 @@
+package handoff_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"changeover/handoff"
+)
+
+func TestShedding(t *testing.T) {
+	for name, c := range map[string]struct {
+		phase                    handoff.Phase
+		shed, silent, heartbeats []int
+		silentFor                int64
+		want                     []int
+	}{
+		"silent for long enough":      {phase: handoff.Linked, silent: []int{0}, silentFor: 10, want: []int{0}},
+		"not yet":                     {phase: handoff.Linked, silent: []int{0}, silentFor: 9},
+		"the largest that fit":        {phase: handoff.Linked, silent: []int{0, 1, 2, 3}, silentFor: 10, want: []int{0, 2}},
+		"the cap counts earlier ones": {phase: handoff.Armed, shed: []int{1}, silent: []int{2}, silentFor: 10, want: []int{1}},
+		"a heartbeat reinstates":      {phase: handoff.Linked, shed: []int{0, 1}, heartbeats: []int{1}, want: []int{0}},
+		"only during a plan":          {phase: handoff.Switched, silent: []int{0}, silentFor: 10},
+		"a cancellation seats nobody": {phase: handoff.Cancelled, shed: []int{0}, silent: []int{1}, silentFor: 10, want: []int{0}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			shedding := handoff.Shedding{Offered: set(10, 15, 20, 55), Shed: roll(c.shed...), Allowance: 33}
+			require.Equal(t, roll(c.want...), shedding.Next(defaults, c.phase, handoff.View{
+				Now: at(100), Silences: each(at(100-c.silentFor), c.silent...), Heartbeats: each(at(98), c.heartbeats...),
+			}))
+		})
+	}
+}
+
+func TestTheCapHoldsWhenTheShedGainPower(t *testing.T) {
+	shedding := handoff.Shedding{Offered: set(10, 30, 60), Shed: roll(0, 1), Allowance: 33}
+	require.Equal(t, roll(0), shedding.Next(defaults, handoff.Linked, handoff.View{Now: at(100)}))
+}

@@ -1,0 +1,107 @@
+package changeover_test
+
+import (
+	"bytes"
+	"testing"
+
+	errorsmod "cosmossdk.io/errors"
+	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cometbft/cometbft/libs/protoio"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
+	"github.com/stretchr/testify/require"
+
+	"changeover/x/changeover/types"
+)
+
+func (c *chain) offer(tx []byte) *abci.ResponseCheckTx {
+	answer, err := c.app.CheckTx(&abci.RequestCheckTx{Tx: tx})
+	require.NoError(c, err)
+	return answer
+}
+
+func TestABadHeartbeatIsRefusedByMempoolAndBlock(t *testing.T) {
+	h := linked(t, newSet, types.Rules{})
+	h.blocks(30)
+	recent := h.height - 1
+	sign := func(name, chain string, plan uint64, hash []byte) []byte {
+		heartbeat, err := types.NewHeartbeat(consensusKey(name), chain, plan, recent, hash)
+		require.NoError(t, err)
+		return h.encode(heartbeat)
+	}
+	borrowed, unsigned := h.heartbeat("new1", recent), h.heartbeat("new1", recent)
+	borrowed.Validator = h.heartbeat("new2", recent).Validator
+	unsigned.Signature = nil
+	var padded txtypes.Tx
+	require.NoError(t, padded.Unmarshal(h.encode(h.heartbeat("new1", recent))))
+	padded.Body.Memo = "free storage"
+	future := h.heartbeat("new1", recent)
+	future.Height += 100
+
+	for name, c := range map[string]struct {
+		tx   []byte
+		want *errorsmod.Error
+	}{
+		"a stranger's":     {sign("stranger", chainID, 1, h.hashes[recent]), types.ErrForeignHeartbeat},
+		"an old key's":     {sign("old1", chainID, 1, h.hashes[recent]), types.ErrForeignHeartbeat},
+		"for another plan": {sign("new1", chainID, 2, h.hashes[recent]), types.ErrForeignHeartbeat},
+		"another chain's":  {sign("new1", "other-1", 1, h.hashes[recent]), types.ErrHeartbeatSignature},
+		"from other state": {sign("new1", chainID, 1, h.hashes[recent-1]), types.ErrWrongAppHash},
+		"stale":            {h.encode(h.heartbeat("new1", recent-21)), types.ErrStaleHeartbeat},
+		"from the future":  {h.encode(future), types.ErrStaleHeartbeat},
+		"in another name":  {h.encode(borrowed), types.ErrHeartbeatSignature},
+		"unsigned":         {h.encode(unsigned), types.ErrMalformedHeartbeat},
+		"padded":           {h.app.Codec.MustMarshal(&padded), types.ErrMalformedHeartbeat},
+	} {
+		require.Equal(t, c.want.ABCICode(), h.offer(c.tx).Code, name)
+		require.Equal(t, c.want.ABCICode(), h.block(c.tx)[0].Code, name)
+	}
+	require.Zero(t, h.status().Gate.ReadyPower)
+}
+
+func TestAHeartbeatIsFreeCountsOnceAndExpires(t *testing.T) {
+	h := linked(t, newSet, types.Rules{})
+	first, second := h.encode(h.heartbeat("new1", h.height-2)), h.encode(h.heartbeat("new1", h.height-1))
+	require.Zero(t, h.offer(first).Code)
+	require.Equal(t, types.ErrEarlyHeartbeat.ABCICode(), h.offer(second).Code)
+
+	results := h.block(first, first, second)
+	require.Zero(t, results[0].Code)
+	require.Equal(t, types.ErrEarlyHeartbeat.ABCICode(), results[1].Code)
+	require.Equal(t, types.ErrEarlyHeartbeat.ABCICode(), results[2].Code)
+	require.EqualValues(t, 40, h.status().Gate.ReadyPower)
+
+	h.blocks(20)
+	require.Zero(t, h.status().Gate.ReadyPower)
+	require.Equal(t, types.ErrStaleHeartbeat.ABCICode(), h.block(first)[0].Code)
+}
+
+func TestNoHeartbeatIsWantedOnceTheNewSetRuns(t *testing.T) {
+	h := switched(t, newSet, types.Rules{})
+	h.blocks(10)
+	require.Zero(t, h.duty("new1").HeartbeatHeight)
+	require.Equal(t, types.ErrForeignHeartbeat.ABCICode(), h.offer(h.encode(h.heartbeat("new1", h.height-1))).Code)
+}
+
+func TestAHeartbeatIsNotAVote(t *testing.T) {
+	signBytes := (&types.MsgHeartbeat{PlanId: 1, Height: 5, AppHash: blockHash(5)}).SignBytes(chainID)
+	read, _ := protoio.NewDelimitedReader(bytes.NewReader(signBytes), len(signBytes)).ReadMsg(&cmtproto.CanonicalVote{})
+	require.Less(t, read, len(signBytes), "a vote's sign bytes are one delimited message")
+}
+
+// No bytes may fail a block or panic, and none but a true heartbeat may count as one.
+func FuzzTransaction(f *testing.F) {
+	h := linked(f, newSet, types.Rules{})
+	stale := h.encode(h.heartbeat("new1", h.height-1))
+	h.blocks(30)
+	f.Add(stale)
+	f.Add(h.encode(h.heartbeat("stranger", h.height-1)))
+	f.Add(h.tx(plan(f, terms("0"), types.Rules{})))
+	f.Add(h.tx(h.launch(launchOf("0", newSet.updates()))))
+	f.Fuzz(func(t *testing.T, tx []byte) {
+		h.TB = t
+		require.NotEqual(t, errorsmod.ErrPanic.ABCICode(), h.offer(tx).Code)
+		require.NotEqual(t, errorsmod.ErrPanic.ABCICode(), h.block(tx)[0].Code)
+		require.Zero(t, h.status().Gate.ReadyPower)
+	})
+}

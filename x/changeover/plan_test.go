@@ -1,0 +1,81 @@
+package changeover_test
+
+import (
+	"testing"
+	"time"
+
+	"cosmossdk.io/math"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
+	"github.com/stretchr/testify/require"
+
+	hubtypes "changeover/x/changeover/hub/types"
+	"changeover/x/changeover/types"
+)
+
+func TestGovernancePlansAndCancels(t *testing.T) {
+	h := newChain(t, oldSet).connectHub()
+	require.Equal(t, types.PhaseIdle, h.phase())
+	require.ErrorIs(t, h.try(&types.MsgCancel{Authority: governance}), types.ErrNothingPending)
+
+	h.vote(plan(t, terms("0"), types.Rules{}))
+	require.Equal(t, types.PhasePlanned, h.phase())
+	require.Equal(t, 2*time.Minute, h.status().Changeover.Plan.Rules.Patience)
+	require.ErrorIs(t, h.try(plan(t, terms("1"), types.Rules{})), types.ErrPlanUnderWay)
+	require.ErrorIs(t, h.try(&types.MsgCancel{Authority: account("user").String()}), sdkerrors.ErrUnauthorized)
+
+	h.vote(&types.MsgCancel{Authority: governance})
+	require.Equal(t, types.PhaseCancelled, h.phase())
+}
+
+func TestABadPlanIsRefused(t *testing.T) {
+	h := newChain(t, oldSet).connectHub()
+	with := func(change func(*hubtypes.Terms)) *types.MsgPlan {
+		changed := terms("0")
+		change(changed)
+		return plan(t, changed, types.Rules{})
+	}
+	stranger, negativeBonus := plan(t, terms("0"), types.Rules{}), plan(t, terms("0"), types.Rules{})
+	stranger.Authority = account("user").String()
+	negativeBonus.Plan.HandoffBonus = sdk.Coins{{Denom: "ulark", Amount: math.NewInt(-1)}}
+
+	for complaint, msg := range map[string]*types.MsgPlan{
+		"may plan or cancel":           stranger,
+		"names no source":              {Authority: governance},
+		"handoff bonus":                negativeBonus,
+		"must be more than 2/3":        plan(t, terms("0"), types.Rules{Margin: types.Fraction{Numerator: 1, Denominator: 2}}),
+		"consumer id":                  with(func(t *hubtypes.Terms) { t.ConsumerId = "first" }),
+		"reward denoms":                with(func(t *hubtypes.Terms) { t.RewardDenoms = []string{"!"} }),
+		"not an open connection":       with(func(t *hubtypes.Terms) { t.ConnectionId = "connection-7" }),
+		"not an open transfer channel": with(func(t *hubtypes.Terms) { t.TransferChannelId = "channel-7" }),
+	} {
+		require.ErrorContains(t, h.try(msg), complaint)
+	}
+
+	params := h.state().ConsensusParams()
+	params.Evidence.MaxAgeDuration = 48 * time.Hour
+	require.NoError(t, h.app.StoreConsensusParams(h.state(), params))
+	require.ErrorContains(t, h.try(plan(t, terms("0"), types.Rules{})), "evidence.max_age_duration")
+}
+
+func TestAPlanCancelledWhileArmedCanBeMadeAgain(t *testing.T) {
+	h := linked(t, newSet, types.Rules{})
+	h.startBeating(newSet)
+	h.until(types.PhaseArmed)
+	h.do(&types.MsgCancel{Authority: governance})
+	clear(h.beating)
+	h.blocks(8)
+	h.update(powers{"new4": 11})
+	h.requireSeated(oldSet)
+
+	h.do(plan(t, terms("0"), types.Rules{}))
+	h.blocks(3)
+	require.Zero(t, h.status().Gate.ReadyPower, "heartbeats for the first plan do not count")
+	h.startBeating(newSet)
+	h.until(types.PhaseCommitted)
+	h.requireSeated(powers{"new1": 40, "new2": 30, "new3": 20, "new4": 11})
+	require.ErrorIs(t, h.try(&types.MsgCancel{Authority: governance}), types.ErrNothingPending)
+
+	h.until(types.PhaseSwitched)
+	require.ErrorContains(t, h.try(plan(t, terms("1"), types.Rules{})), "already supplies")
+}

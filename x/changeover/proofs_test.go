@@ -1,0 +1,105 @@
+package changeover_test
+
+import (
+	"testing"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cometbft/cometbft/crypto/secp256k1"
+	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
+	ccv "github.com/cosmos/interchain-security/v7/x/ccv/types"
+	"github.com/stretchr/testify/require"
+
+	"changeover/handoff"
+	hubtypes "changeover/x/changeover/hub/types"
+	"changeover/x/changeover/types"
+)
+
+func TestAFalseLaunchIsRefused(t *testing.T) {
+	h := planned(t, types.Rules{})
+	honest := h.launch(launchOf("0", newSet.updates()))
+	forged, unknownHeight, garbled := *honest, *honest, *honest
+	forged.Genesis.Value = h.app.Codec.MustMarshal(launchOf("0", powers{"thief": 1}.updates()))
+	unknownHeight.Genesis.ProofHeight = 999
+	garbled.Genesis.Proof = []byte("proof")
+	anotherConsumers := h.launch(launchOf("1", powers{"thief": 1}.updates()))
+
+	for _, msg := range []*hubtypes.MsgProveLaunch{&forged, &unknownHeight, &garbled, anotherConsumers, {}} {
+		require.ErrorIs(t, h.try(msg), hubtypes.ErrFalseProof)
+	}
+	h.do(honest)
+	require.ErrorIs(t, h.try(honest), hubtypes.ErrOutOfTurn)
+}
+
+func foreignKey(power int64) abci.ValidatorUpdate {
+	return abci.UpdateValidator(secp256k1.GenPrivKeySecp256k1(nil).PubKey().Bytes(), power, secp256k1.KeyType)
+}
+
+func TestAProvenLaunchThatTheChainCannotUseIsRefused(t *testing.T) {
+	h := planned(t, types.Rules{})
+	elsewhere, greedy := launchOf("0", newSet.updates()), launchOf("0", newSet.updates())
+	elsewhere.ConnectionId = "connection-5"
+	greedy.Params.ConsumerRedistributionFraction = "2"
+
+	for complaint, genesis := range map[string]*ccv.ConsumerGenesisState{
+		"the set is empty":        launchOf("0", nil),
+		"total power overflows":   launchOf("0", powers{"a": handoff.MaxPower, "b": 1}.updates()),
+		"in the set twice":        launchOf("0", append(newSet.updates(), newSet.updates()...)),
+		"a key of type secp256k1": launchOf("0", []abci.ValidatorUpdate{foreignKey(1)}),
+		"invalid size":            launchOf("0", []abci.ValidatorUpdate{{Power: 1}}),
+		"connection-5":            elsewhere,
+		"greater than 1":          greedy,
+	} {
+		require.ErrorContains(t, h.try(h.launch(genesis)), complaint)
+	}
+}
+
+func TestOnlyTheModuleOpensTheProviderChannel(t *testing.T) {
+	h := planned(t, types.Rules{})
+	h.open("0", newSet)
+	result := h.block(h.tx(channeltypes.NewMsgChannelOpenInit(
+		ccv.ConsumerPortID, ccv.Version, channeltypes.ORDERED, []string{connectionID}, ccv.ProviderPortID, account("user").String())))[0]
+	require.Contains(t, result.Log, hubtypes.ErrNotOurChannel.Error())
+}
+
+func TestAHijackedChannelNeverSuppliesTheSet(t *testing.T) {
+	h := planned(t, types.Rules{})
+	hijacked := h.open("0", newSet)
+	h.update(powers{"thief": 1000})
+	h.startBeating(powers{"thief": 1000})
+	h.blocks(20)
+	require.Equal(t, types.PhasePlanned, h.phase())
+
+	mapping := h.mapping(hijacked, "1")
+	require.ErrorIs(t, h.try(&hubtypes.MsgProveChannel{Mapping: mapping}), hubtypes.ErrForeignChannel)
+	require.ErrorIs(t, h.try(&hubtypes.MsgProveChannel{Mapping: h.mapping("channel-77", "0")}), hubtypes.ErrFalseProof)
+	h.do(&hubtypes.MsgReportHijack{Mapping: mapping})
+	require.Equal(t, []hubtypes.Hijack{{ChannelId: hijacked, PlannedConsumerId: "0", ActualConsumerId: "1", Height: h.height}}, h.link().Hijacks)
+	h.block()
+	require.Contains(t, h.status().Gate.Reason, "to consumer 1")
+
+	h.do(&types.MsgCancel{Authority: governance})
+	require.ErrorContains(t, h.try(plan(t, terms("0"), types.Rules{})), "launch a new one")
+	h.do(plan(t, terms("2"), types.Rules{}))
+	h.linkUp("2", newSet)
+	h.deliver(h.packet(hijacked, powers{"thief": 2000}.updates()))
+	h.startBeating(newSet)
+	h.until(types.PhaseSwitched)
+	h.requireSeated(newSet)
+}
+
+func TestAnHonestChannelCannotBeReportedAsHijacked(t *testing.T) {
+	h := planned(t, types.Rules{})
+	mapping := h.mapping(h.open("0", newSet), "0")
+	require.ErrorIs(t, h.try(&hubtypes.MsgReportHijack{Mapping: mapping}), hubtypes.ErrNoHijack)
+	mapping.Value = []byte("1")
+	require.ErrorIs(t, h.try(&hubtypes.MsgReportHijack{Mapping: mapping}), hubtypes.ErrFalseProof)
+}
+
+func TestTheChainDoesNotJoinAHubThatHasClosedTheChannel(t *testing.T) {
+	h := linked(t, newSet, types.Rules{})
+	h.startBeating(newSet)
+	h.until(types.PhaseArmed)
+	require.NoError(t, h.app.IBCKeeper.ChannelKeeper.ChanCloseInit(h.state(), ccv.ConsumerPortID, h.link().Link.ChannelId))
+	h.blocks(20)
+	h.requireSeated(oldSet)
+}

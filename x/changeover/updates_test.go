@@ -1,0 +1,129 @@
+package changeover_test
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
+	ccv "github.com/cosmos/interchain-security/v7/x/ccv/types"
+	"github.com/stretchr/testify/require"
+
+	hubtypes "changeover/x/changeover/hub/types"
+	"changeover/x/changeover/types"
+)
+
+func TestUpdatesBeforeTheSwapAreFoldedInTheHubsOrderOnce(t *testing.T) {
+	h := planned(t, types.Rules{})
+	channelID := h.open("0", newSet)
+	first := h.packet(channelID, powers{"new1": 0, "new5": 7, "new6": 1}.updates())
+	second := h.packet(channelID, powers{"new5": 9, "new6": 0}.updates())
+
+	require.ErrorContains(t, h.try(second), "out of order")
+	h.deliver(first) // before the channel is proven
+	h.do(&hubtypes.MsgProveChannel{Mapping: h.mapping(channelID, "0")})
+	h.deliver(second)
+	h.deliver(first)
+	h.deliver(h.packet(channelID, nil))
+
+	folded := powers{"new2": 30, "new3": 20, "new4": 10, "new5": 9}
+	h.blocks(3)
+	h.requireSeated(oldSet)
+	h.startBeating(folded)
+	h.until(types.PhaseCommitted)
+	h.requireSeated(folded)
+}
+
+func TestAnUpdateDuringTheSwapWaitsForTheNewSetToRun(t *testing.T) {
+	h := linked(t, newSet, types.Rules{})
+	h.startBeating(newSet)
+	h.until(types.PhaseCommitted)
+	h.update(powers{"new4": 11})
+	h.blocks(2) // L and L+1
+	h.requireSeated(newSet)
+	h.block()
+	h.requireSeated(powers{"new1": 40, "new2": 30, "new3": 20, "new4": 11})
+}
+
+func TestAnUpdateWithoutALiveQuorumIsHeld(t *testing.T) {
+	grown := powers{"new1": 40, "new2": 30, "new3": 20, "new4": 10, "whale": 50}
+	hold := func(t *testing.T) *hubStore {
+		h := switched(t, newSet, types.Rules{})
+		h.update(powers{"whale": 50})
+		h.blocks(30)
+		h.requireSeated(newSet)
+		require.Len(t, h.status().Next, 5)
+		require.Equal(t, 1, h.countEvents("changeover.v1.EventUpdateHeld"))
+		return h
+	}
+
+	t.Run("until the newcomer sends a heartbeat", func(t *testing.T) {
+		h := hold(t)
+		h.beating["whale"] = true
+		h.block()
+		h.requireSeated(grown)
+		require.Nil(t, h.status().HeldSince)
+	})
+	t.Run("until a later one has a quorum", func(t *testing.T) {
+		h := hold(t)
+		h.update(powers{"whale": 5, "new4": 0})
+		h.block()
+		h.requireSeated(powers{"new1": 40, "new2": 30, "new3": 20, "whale": 5})
+	})
+	t.Run("for a bounded time", func(t *testing.T) {
+		h := hold(t)
+		h.now = h.now.Add(time.Hour)
+		h.block()
+		h.requireSeated(grown)
+	})
+}
+
+func TestAbsenteesCannotBeSeatedALittleAtATime(t *testing.T) {
+	h := switched(t, newSet, types.Rules{})
+	for _, absentee := range []string{"ghost1", "ghost2"} {
+		h.down[absentee] = true
+		h.update(powers{absentee: 40})
+		h.block()
+	}
+	h.blocks(10)
+	h.requireSeated(powers{"new1": 40, "new2": 30, "new3": 20, "new4": 10, "ghost1": 40})
+}
+
+func TestAnUpdateThatWouldHaltConsensusIsAcknowledgedAndNeverSeated(t *testing.T) {
+	for name, c := range map[string]struct{ bad, mend []abci.ValidatorUpdate }{
+		"empty":       {powers{"new1": 0, "new2": 0, "new3": 0, "new4": 0}.updates(), newSet.updates()},
+		"overflowing": {powers{"new1": math.MaxInt64}.updates(), newSet.updates()},
+		"negative":    {powers{"new1": -1}.updates(), newSet.updates()},
+		"foreign key": {[]abci.ValidatorUpdate{foreignKey(1)}, []abci.ValidatorUpdate{foreignKey(0)}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := linked(t, newSet, types.Rules{MaxHold: 1})
+			h.startBeating(newSet)
+			for _, seated := range []powers{oldSet, newSet} {
+				h.deliver(h.packet(h.link().Link.ChannelId, c.bad))
+				h.blocks(20)
+				h.requireSeated(seated)
+
+				h.deliver(h.packet(h.link().Link.ChannelId, c.mend))
+				h.blocks(20)
+				h.requireSeated(newSet)
+				require.Nil(t, h.status().HeldSince)
+			}
+		})
+	}
+}
+
+// Whatever a proven packet holds, blocks go on, with a set that CometBFT accepts.
+func FuzzUpdate(f *testing.F) {
+	h := switched(f, newSet, types.Rules{})
+	f.Add(ccv.NewValidatorSetChangePacketData(powers{"new1": 41, "new5": 1}.updates(), 1, []string{consAddress("new1").String(), "?"}).GetBytes())
+	f.Add([]byte(`{"validator_updates":[{"pub_key":{"ed25519":"AA=="},"power":"1"},{"power":"-1"}],"valset_update_id":"2"}`))
+	f.Add([]byte(`{`))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		h.TB = t
+		packet := channeltypes.Packet{DestinationChannel: h.link().Link.ChannelId, Data: data}
+		h.app.HubKeeper.Channel().OnRecvPacket(h.state(), ccv.Version, packet, nil)
+		h.block()
+	})
+}
