@@ -1,17 +1,76 @@
-// Package node starts a node of a chain that can change hands.
 package node
 
 import (
-	"github.com/spf13/cobra"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
 
+	"github.com/cosmos/cosmos-sdk/client"
 	"github.com/cosmos/cosmos-sdk/server"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
+	"github.com/spf13/cobra"
 )
 
-// ConfigTemplate is the node's section of app.toml.
-const ConfigTemplate = ``
+// stopTimeout bounds a clean stop. Giving up on one is no worse than a crash.
+const stopTimeout = 10 * time.Second
 
-// AddCommands adds the SDK's server commands to root.
-func AddCommands(root *cobra.Command, defaultHome string, newApp servertypes.AppCreator, export servertypes.AppExporter, _ Options) {
-	server.AddCommandsWithStartCmdOptions(root, defaultHome, newApp, export, server.StartCmdOptions{})
+// AddCommands adds the SDK's server commands to root, with a start that runs our node.
+func AddCommands(root *cobra.Command, defaultHome string, newApp servertypes.AppCreator, export servertypes.AppExporter, options Options) {
+	server.AddCommandsWithStartCmdOptions(root, defaultHome, newApp, export, server.StartCmdOptions{
+		StartCommandHandler: func(serverCtx *server.Context, clientCtx client.Context, _ servertypes.AppCreator, withComet bool, _ server.StartCmdOptions) error {
+			if !withComet || serverCtx.Viper.GetBool("grpc-only") {
+				return errors.New("this node always runs CometBFT: --with-comet=false and --grpc-only are not supported")
+			}
+			return start(serverCtx, clientCtx, newApp, options)
+		},
+	})
+}
+
+// start runs a node until it is told to stop, fails, or asks for a restart.
+func start(serverCtx *server.Context, clientCtx client.Context, newApp servertypes.AppCreator, options Options) error {
+	signalled, release := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer release()
+	ctx, cancel := context.WithCancel(signalled)
+	defer cancel()
+
+	n, err := newNode(serverCtx, clientCtx, newApp, options)
+	if err != nil {
+		return err
+	}
+	ended := make(chan error, 1)
+	go func() { ended <- n.run(ctx) }()
+
+	select {
+	case err := <-ended:
+		if signalled.Err() == nil {
+			return err
+		}
+	case <-signalled.Done():
+		select {
+		case <-ended:
+		case <-time.After(stopTimeout):
+			n.log.Error("Gave up waiting for a clean stop")
+		}
+	case reason := <-n.restarts:
+		n.log.Info("Restarting", "reason", reason)
+		n.saveMempool()
+		if signalled.Err() == nil {
+			return replaceProcess()
+		}
+	}
+	return nil
+}
+
+// replaceProcess runs the same command line again under the same process id,
+// so that whoever supervises the node need not know. It returns only on failure.
+func replaceProcess() error {
+	program, err := os.Executable()
+	if err == nil {
+		err = syscall.Exec(program, os.Args, os.Environ())
+	}
+	return fmt.Errorf("the node must be restarted, and could not do that itself: %w", err)
 }

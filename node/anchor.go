@@ -1,0 +1,119 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	cmtbytes "github.com/cometbft/cometbft/libs/bytes"
+	"github.com/cometbft/cometbft/libs/tempfile"
+	"github.com/cometbft/cometbft/light"
+	lighthttp "github.com/cometbft/cometbft/light/provider/http"
+	sm "github.com/cometbft/cometbft/state"
+)
+
+const (
+	anchorFile     = "trust_anchor.json"
+	anchorInterval = 10 * time.Minute
+	rpcTimeout     = 5 * time.Second
+)
+
+// anchor is a block that the node knows to be the chain's. It is kept with the
+// configuration, so that it outlives the data, and is renewed, so that it does
+// not expire as the hash in config.toml does.
+type anchor struct {
+	ChainID string            `json:"chain_id"`
+	Height  int64             `json:"height"`
+	Hash    cmtbytes.HexBytes `json:"hash"`
+}
+
+func (a anchor) options(period time.Duration) light.TrustOptions {
+	return light.TrustOptions{Period: period, Height: a.Height, Hash: a.Hash}
+}
+
+func (n *node) anchorPath() string {
+	return filepath.Join(filepath.Dir(n.comet.GenesisFile()), anchorFile)
+}
+
+func (n *node) saveAnchor(height int64, hash []byte) error {
+	text, err := json.Marshal(anchor{ChainID: n.genesis.ChainID, Height: height, Hash: hash})
+	if err != nil {
+		return err
+	}
+	return tempfile.WriteFileAtomic(n.anchorPath(), text, 0o600)
+}
+
+// rootOfTrust returns the later of the node's own anchor and the one in config.toml.
+func (n *node) rootOfTrust() (anchor, error) {
+	settings := n.comet.StateSync
+	if len(settings.RPCServers) < 2 {
+		return anchor{}, errors.New("config.toml, [statesync]: two rpc_servers are needed")
+	}
+	best := anchor{Height: settings.TrustHeight}
+	if err := best.Hash.UnmarshalJSON(fmt.Appendf(nil, "%q", settings.TrustHash)); err != nil {
+		return anchor{}, fmt.Errorf("config.toml, [statesync]: trust_hash: %w", err)
+	}
+	var own anchor
+	text, err := os.ReadFile(n.anchorPath())
+	if err == nil && json.Unmarshal(text, &own) == nil && own.ChainID == n.genesis.ChainID && own.Height > best.Height {
+		best = own
+	}
+	if err := best.options(settings.TrustPeriod).ValidateBasic(); err != nil {
+		return anchor{}, fmt.Errorf("no trusted block is known: %w", err)
+	}
+	return best, nil
+}
+
+// renewAnchor keeps the anchor at a recent block.
+func (f *follower) renewAnchor(ctx context.Context) {
+	for wait := time.Second; sleep(ctx, wait); {
+		meta := f.cmt.BlockStore().LoadBlockMeta(f.cmt.BlockStore().Height())
+		if meta == nil || !f.caughtUp() {
+			continue
+		}
+		if err := f.saveAnchor(meta.Header.Height, meta.BlockID.Hash); err != nil {
+			f.log.Error("Cannot save the trust anchor", "err", err)
+		}
+		wait = anchorInterval
+	}
+}
+
+// anchorAfter makes the block that follows state the anchor. It succeeds only
+// if the validators that state names have signed one: so it is also the proof
+// that the node is behind, which no peer's word can be.
+func (n *node) anchorAfter(ctx context.Context, state sm.State) error {
+	if len(n.comet.StateSync.RPCServers) < 2 {
+		return errors.New("config.toml, [statesync]: two rpc_servers are needed")
+	}
+	var failures error
+	for _, server := range n.comet.StateSync.RPCServers {
+		height, hash, err := blockAfter(ctx, server, state, n.comet.StateSync.TrustPeriod)
+		if err == nil {
+			return n.saveAnchor(height, hash)
+		}
+		failures = errors.Join(failures, fmt.Errorf("%s: %w", server, err))
+	}
+	return failures
+}
+
+func blockAfter(ctx context.Context, server string, state sm.State, trustPeriod time.Duration) (height int64, hash []byte, err error) {
+	ctx, cancel := context.WithTimeout(ctx, rpcTimeout)
+	defer cancel()
+	provider, err := lighthttp.New(state.ChainID, server)
+	if err != nil {
+		return 0, nil, err
+	}
+	height = max(state.LastBlockHeight+1, state.InitialHeight)
+	block, err := provider.LightBlock(ctx, height)
+	if err != nil {
+		return 0, nil, err
+	}
+	if time.Since(state.LastBlockTime) > trustPeriod {
+		return 0, nil, errors.New("the node's state is older than trust_period: remove its data, and give it a new trust_hash")
+	}
+	return height, block.Hash(), state.Validators.VerifyCommitLight(state.ChainID, block.Commit.BlockID, height, block.Commit)
+}

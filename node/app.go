@@ -1,0 +1,167 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"os"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"cosmossdk.io/log"
+	"cosmossdk.io/store/snapshots"
+	snapshottypes "cosmossdk.io/store/snapshots/types"
+	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cosmos/cosmos-sdk/server"
+	servertypes "github.com/cosmos/cosmos-sdk/server/types"
+
+	"changeover/node/disk"
+)
+
+// rememberedHashes is more than the age, in blocks, of any height that a heartbeat is asked to name.
+const rememberedHashes = 256
+
+// observedApp is the application as CometBFT calls it. It notes what each block
+// came to, and lets no damaged chunk of a snapshot out.
+type observedApp struct {
+	abci.Application
+	snapshots *snapshots.Manager
+	data      *disk.Data
+	log       log.Logger
+
+	committed   chan struct{} // holds a token if a block was committed since it was last read
+	bytesServed atomic.Int64
+
+	mu        sync.Mutex
+	appHashes map[int64][]byte
+	executing block
+	last      block // the last that was committed
+}
+
+type block struct {
+	Height int64
+	Time   time.Time
+}
+
+func observe(app servertypes.Application, data *disk.Data, logger log.Logger) *observedApp {
+	return &observedApp{
+		Application: server.NewCometABCIWrapper(app),
+		snapshots:   app.SnapshotManager(),
+		data:        data,
+		log:         logger,
+		committed:   make(chan struct{}, 1),
+		appHashes:   map[int64][]byte{},
+		last:        block{Height: app.CommitMultiStore().LastCommitID().Version},
+	}
+}
+
+func (a *observedApp) FinalizeBlock(ctx context.Context, req *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
+	res, err := a.Application.FinalizeBlock(ctx, req)
+	if err == nil {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		a.executing = block{req.Height, req.Time}
+		a.appHashes[req.Height] = res.AppHash
+		delete(a.appHashes, req.Height-rememberedHashes)
+	}
+	return res, err
+}
+
+func (a *observedApp) Commit(ctx context.Context, req *abci.RequestCommit) (*abci.ResponseCommit, error) {
+	res, err := a.Application.Commit(ctx, req)
+	if err != nil {
+		return nil, err
+	}
+	a.mu.Lock()
+	a.last = a.executing
+	a.mu.Unlock()
+	select {
+	case a.committed <- struct{}{}:
+	default:
+	}
+	return res, nil
+}
+
+// progress returns the last block committed. Its time is known only if this process executed it.
+func (a *observedApp) progress() block {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.last
+}
+
+// appHash returns what this process computed for a recent height, or nil.
+func (a *observedApp) appHash(height int64) []byte {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.appHashes[height]
+}
+
+// ListSnapshots leaves out those that were found damaged.
+func (a *observedApp) ListSnapshots(ctx context.Context, req *abci.RequestListSnapshots) (*abci.ResponseListSnapshots, error) {
+	res, err := a.Application.ListSnapshots(ctx, req)
+	if err != nil {
+		return nil, err
+	}
+	res.Snapshots = slices.DeleteFunc(res.Snapshots, func(s *abci.Snapshot) bool {
+		_, err := os.Stat(a.snapshotDir(s.Height, s.Format))
+		return err != nil
+	})
+	return res, nil
+}
+
+// LoadSnapshotChunk says that a damaged chunk is missing.
+func (a *observedApp) LoadSnapshotChunk(_ context.Context, req *abci.RequestLoadSnapshotChunk) (*abci.ResponseLoadSnapshotChunk, error) {
+	res := &abci.ResponseLoadSnapshotChunk{}
+	for _, snapshot := range a.listSnapshots() {
+		if snapshot.Height == req.Height && snapshot.Format == req.Format {
+			res.Chunk = a.soundChunk(snapshot, req.Chunk)
+		}
+	}
+	a.bytesServed.Add(int64(len(res.Chunk)))
+	return res, nil
+}
+
+func (a *observedApp) scrubSnapshots(ctx context.Context) {
+	for _, snapshot := range a.listSnapshots() {
+		for index := uint32(0); ctx.Err() == nil && a.soundChunk(snapshot, index) != nil; index++ {
+			continue
+		}
+	}
+}
+
+func (a *observedApp) listSnapshots() []*snapshottypes.Snapshot {
+	if a.snapshots == nil {
+		return nil
+	}
+	list, err := a.snapshots.List()
+	if err != nil {
+		a.log.Error("Cannot list the snapshots", "err", err)
+	}
+	return list
+}
+
+// soundChunk returns a chunk, or nil. A damaged one costs the whole snapshot.
+func (a *observedApp) soundChunk(snapshot *snapshottypes.Snapshot, index uint32) []byte {
+	if int(index) >= len(snapshot.Metadata.ChunkHashes) {
+		return nil
+	}
+	chunk, err := a.snapshots.LoadChunk(snapshot.Height, snapshot.Format, index)
+	if err != nil || chunk == nil {
+		return nil
+	}
+	if hash := sha256.Sum256(chunk); bytes.Equal(hash[:], snapshot.Metadata.ChunkHashes[index]) {
+		return chunk
+	}
+	a.log.Error("The node's data is damaged", "where", "snapshots", "height", snapshot.Height, "chunk", index, "remedy", disk.RemedyDrop)
+	if err := os.RemoveAll(a.snapshotDir(snapshot.Height, snapshot.Format)); err != nil {
+		a.log.Error("Cannot remove the snapshot", "err", err)
+	}
+	return nil
+}
+
+func (a *observedApp) snapshotDir(height uint64, format uint32) string {
+	return a.data.Path(disk.Snapshots, strconv.FormatUint(height, 10), strconv.FormatUint(uint64(format), 10))
+}

@@ -1,0 +1,134 @@
+package node
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cometbft/cometbft/blocksync"
+	cmtnode "github.com/cometbft/cometbft/node"
+	"github.com/cometbft/cometbft/p2p"
+	"github.com/cometbft/cometbft/privval"
+	"github.com/cometbft/cometbft/proxy"
+	rpccore "github.com/cometbft/cometbft/rpc/core"
+	cmttypes "github.com/cometbft/cometbft/types"
+	servertypes "github.com/cosmos/cosmos-sdk/server/types"
+
+	"changeover/node/tip"
+)
+
+// follower is a node that has state, and follows the chain with CometBFT.
+type follower struct {
+	*node
+	app *observedApp
+	cmt *cmtnode.Node
+	// env reaches CometBFT's parts directly. Clients get them through gates.
+	env         *rpccore.Environment
+	peers       *tip.Reactor
+	judge       tip.Judge
+	firstHeight int64 // of the blocks that this node executed, and so indexed
+	mayLeave    atomic.Bool
+}
+
+// follow runs CometBFT, the servers and the node's own duties until ctx ends.
+func (n *node) follow(ctx context.Context) error {
+	app, err := n.openApp()
+	if err != nil {
+		return err
+	}
+	defer app.Close()
+	if err := n.reconcileStores(app.CommitMultiStore().LastCommitID().Version); err != nil {
+		return err
+	}
+	f := &follower{node: n, app: observe(app, n.data, n.log)}
+	if err := f.build(ctx); err != nil {
+		return err
+	}
+	if err := f.completeIndex(); err != nil {
+		return err
+	}
+	if err := f.startComet(); err != nil {
+		return err
+	}
+	defer f.stopComet()
+
+	ctx, cancel := context.WithCancel(ctx)
+	var duties sync.WaitGroup
+	defer duties.Wait()
+	defer cancel()
+	for _, duty := range []func(context.Context){
+		f.watchPeers, f.keepUp, f.renewAnchor, f.scrub, f.answerDuty, f.tendMempool, f.dropSetAside,
+	} {
+		duties.Go(func() { duty(ctx) })
+	}
+	return f.serve(ctx, app)
+}
+
+// build puts the CometBFT node together, and replays what the application lacks.
+func (f *follower) build(ctx context.Context) (err error) {
+	var signer cmttypes.PrivValidator = privval.LoadOrGenFilePV(f.comet.PrivValidatorKeyFile(), f.comet.PrivValidatorStateFile())
+	if f.options.WrapSigner != nil {
+		signer = f.options.WrapSigner(signer)
+	}
+	var app abci.Application = f.app
+	if f.options.WrapApp != nil {
+		app = f.options.WrapApp(app)
+	}
+
+	// CometBFT neither fetches state nor serves the RPC: we do.
+	config, stateSync, rpc := *f.comet, *f.comet.StateSync, *f.comet.RPC
+	config.StateSync, config.RPC = &stateSync, &rpc
+	stateSync.Enable = false
+	f.cmt, err = cmtnode.NewNodeWithContext(ctx, &config, signer, f.key, proxy.NewLocalClientCreator(app),
+		func() (*cmttypes.GenesisDoc, error) { return f.genesis, nil },
+		f.data.CometDB, cmtnode.DefaultMetricsProvider(config.Instrumentation), f.cometLog)
+	if err != nil {
+		return err
+	}
+	rpc.ListenAddress = ""
+	if f.env, err = f.cmt.ConfigureRPC(); err != nil {
+		return err
+	}
+
+	f.peers = tip.NewReactor(f.cmt.Switch().Reactor("BLOCKSYNC").(*blocksync.Reactor))
+	cmtnode.CustomReactors(map[string]p2p.Reactor{"BLOCKSYNC": f.peers})(f.cmt)
+	if f.options.Reactors != nil {
+		cmtnode.CustomReactors(f.options.Reactors(f.cmt))(f.cmt)
+	}
+	return nil
+}
+
+func (f *follower) startComet() error {
+	if err := f.cmt.Start(); err != nil {
+		return err
+	}
+	f.following.Store(f)
+	return nil
+}
+
+// stopComet takes no more transactions, hands on those that it has, and stops.
+func (f *follower) stopComet() {
+	f.rpc.close()
+	f.handOnMempool()
+	f.saveMempool()
+	if err := f.cmt.Stop(); err != nil {
+		f.log.Error("Cannot stop CometBFT", "err", err)
+	}
+}
+
+// serve answers clients until ctx ends.
+func (f *follower) serve(ctx context.Context, app servertypes.Application) error {
+	env := f.gatedEnvironment()
+	routes := f.routes(env)
+	if f.options.Routes != nil {
+		f.options.Routes(env, routes)
+	}
+	// The SDK's services are queries too, so they must exist before any query is let in.
+	clientCtx, err := f.registerServices(app)
+	if err != nil {
+		return err
+	}
+	f.rpc.serve(f.comet.RPC, routes, f.cmt.EventBus(), f.cometLog)
+	return f.serveSDK(ctx, clientCtx, app)
+}

@@ -1,0 +1,143 @@
+// Package disk keeps a node from using damaged data.
+//
+// LevelDB checks its tables on every read, but its callers do not all notice the
+// error, and it silently skips a damaged record of its journal. So journals are
+// checked before a database is opened, every read goes through a wrapper that
+// does not return from damage, and a scrub reads what nothing else does.
+//
+// Damaged data is set aside, and deleted only once it has been replaced. What a
+// validator has signed is never touched: nobody else could supply it again.
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+
+	"github.com/cometbft/cometbft/libs/tempfile"
+)
+
+// Entries of the data directory.
+const (
+	Snapshots  = "snapshots"
+	PendingTxs = "pending-txs"
+
+	consensusLog = "cs.wal"
+	setAside     = "set-aside"
+	condemned    = "condemned"
+)
+
+// Data is a node's data directory.
+type Data struct {
+	dir      string
+	onDamage func(error)
+	lock     *os.File
+
+	mu   sync.Mutex
+	open map[string]*database
+}
+
+// New returns the data in dir. onDamage is called by any goroutine that meets
+// damage in a database, and should not return.
+func New(dir string, onDamage func(error)) *Data {
+	return &Data{dir: dir, onDamage: onDamage, open: map[string]*database{}}
+}
+
+// Path returns the path of something in the directory.
+func (d *Data) Path(elements ...string) string {
+	return filepath.Join(d.dir, filepath.Join(elements...))
+}
+
+// Lock keeps any other node out of the directory, until Close or the end of the process.
+func (d *Data) Lock() (err error) {
+	if err := os.MkdirAll(d.dir, 0o700); err != nil {
+		return err
+	}
+	if d.lock, err = os.Open(d.dir); err != nil {
+		return err
+	}
+	if err := syscall.Flock(int(d.lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		return fmt.Errorf("another node is using %s: %w", d.dir, err)
+	}
+	return nil
+}
+
+// Close closes every database, and lets go of the directory.
+func (d *Data) Close() {
+	d.closeDatabases()
+	if d.lock != nil {
+		_ = d.lock.Close()
+	}
+}
+
+// Condemn marks the chain's data as not to be used. From then until Acquit,
+// Repair sets all of it aside, however often the node crashes in between.
+func (d *Data) Condemn() error {
+	if err := tempfile.WriteFileAtomic(d.Path(condemned), nil, 0o600); err != nil {
+		return err
+	}
+	return d.syncDir()
+}
+
+// Acquit marks the data as fit to use.
+func (d *Data) Acquit() error {
+	if err := os.RemoveAll(d.Path(condemned)); err != nil {
+		return err
+	}
+	return d.syncDir()
+}
+
+func (d *Data) syncDir() error {
+	dir, err := os.Open(d.dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+// Clear closes every database, and sets aside all that can be fetched again.
+func (d *Data) Clear() error {
+	d.closeDatabases()
+	entries, err := d.chainData()
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		if err := d.setAside(entry); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// chainData lists what the node got from the chain. It goes by what it knows,
+// so that sign state is safe here whatever its file is called.
+func (d *Data) chainData() ([]string, error) {
+	entries, err := os.ReadDir(d.dir)
+	var names []string
+	for _, entry := range entries {
+		if name := entry.Name(); entry.IsDir() && (strings.HasSuffix(name, ".db") || name == Snapshots || name == consensusLog) {
+			names = append(names, name)
+		}
+	}
+	return names, err
+}
+
+// setAside keeps the first copy of an entry: a later one is a replacement that was never finished.
+func (d *Data) setAside(entry string) error {
+	if err := os.MkdirAll(d.Path(setAside), 0o700); err != nil {
+		return err
+	}
+	if _, err := os.Stat(d.Path(setAside, entry)); !errors.Is(err, fs.ErrNotExist) {
+		return os.RemoveAll(d.Path(entry))
+	}
+	return os.Rename(d.Path(entry), d.Path(setAside, entry))
+}
+
+// DropSetAside deletes what was set aside.
+func (d *Data) DropSetAside() error { return os.RemoveAll(d.Path(setAside)) }

@@ -1,0 +1,126 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/syndtr/goleveldb/leveldb"
+	leveldberrors "github.com/syndtr/goleveldb/leveldb/errors"
+)
+
+// What is done about damage.
+const (
+	RemedyRefetch = "setting the state aside, and fetching it again"
+	RemedyDrop    = "going on without it"
+)
+
+// errDamaged marks damage that we found, as opposed to LevelDB.
+var errDamaged = errors.New("damaged")
+
+func isDamage(err error) bool {
+	return err != nil && (errors.Is(err, errDamaged) || leveldberrors.IsCorrupted(err))
+}
+
+// Finding is damage in one entry of the data directory.
+type Finding struct {
+	Entry  string
+	Err    error
+	Remedy string
+}
+
+// Repair checks what must be checked before any database is opened, and sets
+// aside whatever the node cannot use. Databases are checked only if they are LevelDB's.
+func (d *Data) Repair(levelDB bool) (findings []Finding, err error) {
+	entries, err := d.chainData()
+	if err != nil {
+		return nil, err
+	}
+	for _, entry := range entries {
+		damage := d.check(entry, levelDB)
+		switch {
+		case damage == nil:
+			continue
+		case !isDamage(damage):
+			return findings, damage
+		case entry == Snapshots || entry == consensusLog:
+			findings = append(findings, Finding{entry, damage, RemedyDrop})
+			err = d.setAside(entry)
+		default:
+			findings = append(findings, Finding{entry, damage, RemedyRefetch})
+			err = d.Condemn()
+		}
+		if err != nil {
+			return findings, err
+		}
+	}
+	if _, err := os.Stat(d.Path(condemned)); errors.Is(err, fs.ErrNotExist) {
+		return findings, nil
+	}
+	return findings, d.Clear()
+}
+
+func (d *Data) check(entry string, levelDB bool) error {
+	switch {
+	case entry == consensusLog:
+		return checkConsensusLog(d.Path(entry))
+	case !levelDB:
+		return nil
+	case entry == Snapshots:
+		return checkWholeDatabase(d.Path(entry, "metadata.db"))
+	default:
+		return checkJournals(d.Path(entry))
+	}
+}
+
+// checkJournals checks a database's journals, and its manifest, which has the same format.
+func checkJournals(dir string) error {
+	files, err := os.ReadDir(dir)
+	if err != nil {
+		return err
+	}
+	for _, file := range files {
+		if name := file.Name(); strings.HasSuffix(name, ".log") || strings.HasPrefix(name, "MANIFEST-") {
+			content, err := os.ReadFile(filepath.Join(dir, name))
+			if err != nil {
+				return err
+			}
+			if err := checkJournal(content); err != nil {
+				return fmt.Errorf("%s: %w", name, err)
+			}
+		}
+	}
+	return nil
+}
+
+// checkWholeDatabase is for a small database that the SDK opens by itself, without our wrapper.
+func checkWholeDatabase(dir string) error {
+	if err := checkJournals(dir); err != nil {
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		return err
+	}
+	db, err := leveldb.OpenFile(dir, nil)
+	if err != nil {
+		return openError(err)
+	}
+	defer db.Close()
+	var from []byte
+	for more := true; more && err == nil; {
+		from, more, err = scrubStep(db, from)
+	}
+	return err
+}
+
+// openError tells damage from other reasons why a database does not open. LevelDB
+// reports a file that it should have, and lacks, as it would any other missing file.
+func openError(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w: %w", errDamaged, err)
+	}
+	return err
+}

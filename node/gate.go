@@ -1,0 +1,114 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cometbft/cometbft/libs/pubsub/query"
+	"github.com/cometbft/cometbft/mempool"
+	"github.com/cometbft/cometbft/proxy"
+	rpccore "github.com/cometbft/cometbft/rpc/core"
+	"github.com/cometbft/cometbft/state/indexer"
+	"github.com/cometbft/cometbft/state/txindex"
+	cmttypes "github.com/cometbft/cometbft/types"
+)
+
+// ErrCatchingUp begins every refusal of a node that is not at the tip. Another node may answer.
+var ErrCatchingUp = errors.New("catching up")
+
+// admit refuses a request whose answer depends on being at the tip, unless the node is.
+func (f *follower) admit() error {
+	if f.caughtUp() {
+		return nil
+	}
+	return fmt.Errorf("%w: this node is at height %d, and the chain may be further on", ErrCatchingUp, f.app.progress().Height)
+}
+
+// gatedEnvironment is what the RPC's routes are built on. The gates stand
+// before the parts that routes use, so no route can forget one. Blocks and
+// queries at a given height have none: what is true of a height stays true.
+func (f *follower) gatedEnvironment() *rpccore.Environment {
+	env := *f.env
+	env.Mempool = gatedMempool{env.Mempool, f}
+	env.ProxyAppMempool = gatedCheck{env.ProxyAppMempool, f}
+	env.ProxyAppQuery = gatedQuery{env.ProxyAppQuery, f}
+	if f.indexes() {
+		env.TxIndexer = gatedTxIndex{env.TxIndexer, f}
+		env.BlockIndexer = gatedBlockIndex{env.BlockIndexer, f}
+	}
+	return &env
+}
+
+type gatedMempool struct {
+	mempool.Mempool
+	f *follower
+}
+
+func (g gatedMempool) CheckTx(tx cmttypes.Tx, callback func(*abci.ResponseCheckTx), info mempool.TxInfo) error {
+	if err := g.f.admit(); err != nil {
+		return err
+	}
+	return g.Mempool.CheckTx(tx, callback, info)
+}
+
+type gatedCheck struct {
+	proxy.AppConnMempool
+	f *follower
+}
+
+func (g gatedCheck) CheckTx(ctx context.Context, req *abci.RequestCheckTx) (*abci.ResponseCheckTx, error) {
+	if err := g.f.admit(); err != nil {
+		return nil, err
+	}
+	return g.AppConnMempool.CheckTx(ctx, req)
+}
+
+type gatedQuery struct {
+	proxy.AppConnQuery
+	f *follower
+}
+
+func (g gatedQuery) Query(ctx context.Context, req *abci.RequestQuery) (*abci.ResponseQuery, error) {
+	if req.Height <= 0 || req.Height > g.f.app.progress().Height {
+		if err := g.f.admit(); err != nil {
+			return nil, err
+		}
+	}
+	return g.AppConnQuery.Query(ctx, req)
+}
+
+type gatedTxIndex struct {
+	txindex.TxIndexer
+	f *follower
+}
+
+// Get returns a transaction that it has at any time, since a saved one is final.
+func (g gatedTxIndex) Get(hash []byte) (*abci.TxResult, error) {
+	missing := g.f.explainMissingTx() // first, or the heights that it names could include one not searched
+	result, err := g.TxIndexer.Get(hash)
+	if result == nil && err == nil {
+		return nil, fmt.Errorf("tx (%X) %w", hash, missing)
+	}
+	return result, err
+}
+
+func (g gatedTxIndex) Search(ctx context.Context, q *query.Query) ([]*abci.TxResult, error) {
+	if err := g.f.admit(); err != nil {
+		return nil, err
+	}
+	return g.TxIndexer.Search(ctx, q)
+}
+
+type gatedBlockIndex struct {
+	indexer.BlockIndexer
+	f *follower
+}
+
+func (g gatedBlockIndex) Search(ctx context.Context, q *query.Query) ([]int64, error) {
+	if err := g.f.admit(); err != nil {
+		return nil, err
+	}
+	return g.BlockIndexer.Search(ctx, q)
+}

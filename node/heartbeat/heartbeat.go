@@ -1,0 +1,74 @@
+// Package heartbeat tells the chain that a validator's node is ready. The chain
+// says when it wants to hear, and of which height; the node signs the app hash
+// that it computed for that height, which it cannot know without the state.
+package heartbeat
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cometbft/cometbft/crypto"
+
+	"changeover/x/changeover/types"
+)
+
+const dutyQuery = "/changeover.v1.Query/Duty"
+
+// ErrNoKey means that a heartbeat is due from a node that cannot sign one.
+var ErrNoKey = errors.New("the consensus key is with a remote signer, which cannot sign heartbeats")
+
+// Validator is a consensus key and the node that it runs on.
+type Validator struct {
+	ChainID string
+	Address crypto.Address
+	// Key is nil if the node does not hold it.
+	Key crypto.PrivKey
+	// Query asks the node's own application.
+	Query func(context.Context, *abci.RequestQuery) (*abci.ResponseQuery, error)
+	// AppHash returns what the node computed by executing a height, or nil if it did not.
+	AppHash func(height int64) []byte
+	// Submit puts a transaction in the node's mempool.
+	Submit func(tx []byte) error
+}
+
+// Duty returns what the chain wants of the validator, as of the node's last block.
+func (v Validator) Duty(ctx context.Context) (types.QueryDutyResponse, error) {
+	var duty types.QueryDutyResponse
+	request, err := (&types.QueryDutyRequest{Address: v.Address.String()}).Marshal()
+	if err != nil {
+		return duty, err
+	}
+	response, err := v.Query(ctx, &abci.RequestQuery{Path: dutyQuery, Data: request})
+	if err != nil {
+		return duty, err
+	}
+	if response.IsErr() {
+		return duty, fmt.Errorf("query %s: %s", dutyQuery, response.Log)
+	}
+	return duty, duty.Unmarshal(response.Value)
+}
+
+// Answer sends a heartbeat if one is due, and if the node executed the height that it must name.
+func (v Validator) Answer(duty types.QueryDutyResponse) error {
+	if duty.HeartbeatHeight == 0 {
+		return nil
+	}
+	if v.Key == nil {
+		return ErrNoKey
+	}
+	appHash := v.AppHash(duty.HeartbeatHeight)
+	if appHash == nil {
+		return nil
+	}
+	heartbeat, err := types.NewHeartbeat(v.Key, v.ChainID, duty.PlanId, duty.HeartbeatHeight, appHash)
+	if err != nil {
+		return err
+	}
+	tx, err := types.HeartbeatTx(heartbeat)
+	if err != nil {
+		return err
+	}
+	return v.Submit(tx)
+}

@@ -1,0 +1,75 @@
+package join
+
+import (
+	"cmp"
+	"context"
+	"strings"
+	"sync"
+
+	"github.com/cometbft/cometbft/p2p"
+	"github.com/cometbft/cometbft/p2p/pex"
+	"github.com/cometbft/cometbft/statesync"
+	"github.com/cometbft/cometbft/version"
+)
+
+// connect joins the chain's network under the node's own name and address, as a
+// peer that speaks of nothing but snapshots.
+func connect(ctx context.Context, config Config, snapshots *reactor) (disconnect func(), err error) {
+	settings := config.Comet.P2P
+	address, err := p2p.NewNetAddressString(p2p.IDAddressString(config.NodeKey.ID(), settings.ListenAddress))
+	if err != nil {
+		return nil, err
+	}
+	info := nodeInfo(config)
+	transport := p2p.NewMultiplexTransport(info, *config.NodeKey, p2p.MConnConfig(settings))
+	sw := p2p.NewSwitch(settings, transport)
+	sw.SetLogger(config.Log)
+	sw.SetNodeInfo(info)
+	sw.SetNodeKey(config.NodeKey)
+	sw.AddReactor("STATESYNC", snapshots)
+	if settings.PexReactor {
+		book := pex.NewAddrBook(settings.AddrBookFile(), settings.AddrBookStrict)
+		book.AddPrivateIDs(commaSeparated(settings.PrivatePeerIDs))
+		sw.SetAddrBook(book)
+		sw.AddReactor("PEX", pex.NewReactor(book, &pex.ReactorConfig{Seeds: commaSeparated(settings.Seeds)}))
+	}
+	if err := transport.Listen(*address); err != nil {
+		return nil, err
+	}
+	if err := sw.Start(); err != nil {
+		_ = transport.Close()
+		return nil, err
+	}
+
+	ctx, cancel := context.WithCancel(ctx)
+	var asking sync.WaitGroup
+	asking.Go(func() { snapshots.keepAsking(ctx) })
+	go config.KeepPeers(ctx, sw)
+	return func() {
+		cancel()
+		asking.Wait()
+		_ = sw.Stop()
+		_ = transport.Close()
+	}, nil
+}
+
+func nodeInfo(config Config) p2p.DefaultNodeInfo {
+	settings := config.Comet.P2P
+	info := p2p.DefaultNodeInfo{
+		ProtocolVersion: p2p.NewProtocolVersion(version.P2PProtocol, version.BlockProtocol, 0),
+		DefaultNodeID:   config.NodeKey.ID(),
+		ListenAddr:      cmp.Or(settings.ExternalAddress, settings.ListenAddress),
+		Network:         config.Genesis.ChainID,
+		Version:         version.TMCoreSemVer,
+		Channels:        []byte{statesync.SnapshotChannel, statesync.ChunkChannel},
+		Moniker:         config.Comet.Moniker,
+	}
+	if settings.PexReactor {
+		info.Channels = append(info.Channels, pex.PexChannel)
+	}
+	return info
+}
+
+func commaSeparated(list string) []string {
+	return strings.FieldsFunc(list, func(r rune) bool { return r == ',' || r == ' ' })
+}

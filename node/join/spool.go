@@ -1,0 +1,65 @@
+package join
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strconv"
+
+	"cosmossdk.io/store/snapshots"
+	snapshottypes "cosmossdk.io/store/snapshots/types"
+)
+
+// spool is a directory that holds one snapshot's chunks until they are imported.
+type spool string
+
+func newSpool(dir string) (spool, error) {
+	if err := os.RemoveAll(dir); err != nil {
+		return "", err
+	}
+	return spool(dir), os.MkdirAll(dir, 0o700)
+}
+
+func (s spool) path(index uint32) string {
+	return filepath.Join(string(s), strconv.FormatUint(uint64(index), 10))
+}
+
+func (s spool) write(index uint32, chunk []byte) error {
+	return os.WriteFile(s.path(index), chunk, 0o600)
+}
+func (s spool) read(index uint32) ([]byte, error) { return os.ReadFile(s.path(index)) }
+
+// verify checks that the chunks are the state that has this app hash.
+func (s spool) verify(snapshot snapshottypes.Snapshot, trustedAppHash []byte) error {
+	chunks, done := make(chan io.ReadCloser), make(chan struct{})
+	go func() {
+		defer close(chunks)
+		for index := range snapshot.Chunks {
+			chunk, err := s.read(index)
+			if err != nil {
+				return // the stream ends early, and so fails
+			}
+			select {
+			case chunks <- io.NopCloser(bytes.NewReader(chunk)):
+			case <-done:
+				return
+			}
+		}
+	}()
+	defer close(done)
+
+	items, err := snapshots.NewStreamReader(chunks)
+	if err != nil {
+		return fmt.Errorf("%w: %w", errFalse, err)
+	}
+	appHash, err := hashState(items)
+	if err != nil {
+		return fmt.Errorf("%w: %w", errFalse, err)
+	}
+	if !bytes.Equal(appHash, trustedAppHash) {
+		return fmt.Errorf("%w: its app hash is %X, and the chain's is %X", errFalse, appHash, trustedAppHash)
+	}
+	return nil
+}

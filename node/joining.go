@@ -1,0 +1,126 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	snapshottypes "cosmossdk.io/store/snapshots/types"
+	"github.com/cosmos/cosmos-sdk/server"
+	servertypes "github.com/cosmos/cosmos-sdk/server/types"
+
+	"changeover/node/join"
+)
+
+// genesisPatience is how long a node that could replay the chain from its first
+// block looks for a snapshot. If the peers turn out to have pruned, it looks again.
+const genesisPatience = 8 * time.Second
+
+// joinIfEmpty gives a node that has no state one from its peers, unless it is to start from genesis.
+func (n *node) joinIfEmpty(ctx context.Context) error {
+	states, _, err := n.cometStores()
+	if err != nil {
+		return err
+	}
+	if state, err := states.Load(); err != nil || state.LastBlockHeight > 0 {
+		return err
+	}
+	trust, err := n.rootOfTrust()
+	if err != nil {
+		if n.comet.StateSync.Enable {
+			return err
+		}
+		n.log.Info("Starting from genesis", "no_snapshot_because", err)
+		return n.data.Acquit()
+	}
+
+	// Until the last write below, a restart finds the data condemned and begins again.
+	if err := errors.Join(n.data.Condemn(), n.data.Clear()); err != nil {
+		return err
+	}
+	joined, err := n.fetchState(ctx, trust)
+	if errors.Is(err, join.ErrNoSnapshot) {
+		n.log.Info("Starting from genesis", "no_snapshot_because", err)
+		return n.data.Acquit()
+	}
+	if err != nil {
+		return err
+	}
+	if err := n.bootstrap(joined); err != nil {
+		return err
+	}
+	return n.data.Acquit()
+}
+
+func (n *node) fetchState(ctx context.Context, trust anchor) (join.Result, error) {
+	config := join.Config{
+		Comet:     n.comet,
+		Genesis:   n.genesis,
+		NodeKey:   n.key,
+		Trust:     trust.options(n.comet.StateSync.TrustPeriod),
+		Dir:       n.data.Path("incoming"),
+		KeepPeers: n.keepPeers,
+		Import:    n.importSnapshot,
+		Progress:  &n.fetched,
+		Log:       n.cometLog.With("module", "join"),
+	}
+	if !n.comet.StateSync.Enable {
+		config.Patience = genesisPatience
+	}
+	return join.Run(ctx, config)
+}
+
+func (n *node) openApp() (servertypes.Application, error) {
+	db, err := n.data.AppDB(server.GetAppDBBackend(n.serverCtx.Viper))
+	if err != nil {
+		return nil, err
+	}
+	return n.newApp(n.serverCtx.Logger, db, nil, n.serverCtx.Viper), nil
+}
+
+// importSnapshot loads a verified snapshot into the application, which also
+// keeps it to serve to others. If that fails, it leaves nothing behind.
+func (n *node) importSnapshot(snapshot snapshottypes.Snapshot, chunk func(index uint32) ([]byte, error)) (err error) {
+	app, err := n.openApp()
+	if err != nil {
+		return err
+	}
+	defer func() {
+		if err = errors.Join(err, app.Close()); err != nil {
+			err = errors.Join(err, n.data.Clear())
+		}
+	}()
+	manager := app.SnapshotManager()
+	if manager == nil {
+		return errors.New("the application has no snapshot store")
+	}
+	if err := manager.Restore(snapshot); err != nil {
+		return err
+	}
+	for index := range snapshot.Chunks {
+		content, err := chunk(index)
+		if err != nil {
+			return err
+		}
+		if _, err := manager.RestoreChunk(content); err != nil {
+			return fmt.Errorf("chunk %d: %w", index, err)
+		}
+	}
+	return nil
+}
+
+// bootstrap tells CometBFT where the imported state stands in the chain.
+func (n *node) bootstrap(joined join.Result) error {
+	states, blocks, err := n.cometStores()
+	if err != nil {
+		return err
+	}
+	if err := states.Bootstrap(joined.State); err != nil {
+		return err
+	}
+	if err := blocks.SaveSeenCommit(joined.State.LastBlockHeight, joined.Commit); err != nil {
+		return err
+	}
+	return n.saveFirstHeight(joined.State.LastBlockHeight + 1)
+}

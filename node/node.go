@@ -1,0 +1,112 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+
+	"cosmossdk.io/log"
+	cmtconfig "github.com/cometbft/cometbft/config"
+	cmtlog "github.com/cometbft/cometbft/libs/log"
+	"github.com/cometbft/cometbft/p2p"
+	cmttypes "github.com/cometbft/cometbft/types"
+	"github.com/cosmos/cosmos-sdk/client"
+	"github.com/cosmos/cosmos-sdk/server"
+	serverconfig "github.com/cosmos/cosmos-sdk/server/config"
+	serverlog "github.com/cosmos/cosmos-sdk/server/log"
+	servertypes "github.com/cosmos/cosmos-sdk/server/types"
+	genutiltypes "github.com/cosmos/cosmos-sdk/x/genutil/types"
+
+	"changeover/node/disk"
+	"changeover/node/join"
+)
+
+// node is what lasts for the whole of a process.
+type node struct {
+	options   Options
+	newApp    servertypes.AppCreator
+	serverCtx *server.Context
+	clientCtx client.Context
+
+	config    Config
+	comet     *cmtconfig.Config
+	sdk       serverconfig.Config
+	genesis   *cmttypes.GenesisDoc
+	key       *p2p.NodeKey
+	log       log.Logger
+	cometLog  cmtlog.Logger
+	data      *disk.Data
+	rpc       rpcServer
+	fetched   join.Progress
+	following atomic.Pointer[follower] // nil until CometBFT runs
+	restarts  chan string
+}
+
+func newNode(serverCtx *server.Context, clientCtx client.Context, newApp servertypes.AppCreator, options Options) (*node, error) {
+	n := &node{
+		options:   options,
+		newApp:    newApp,
+		serverCtx: serverCtx,
+		clientCtx: clientCtx,
+		comet:     serverCtx.Config,
+		log:       serverCtx.Logger.With("module", "node"),
+		cometLog:  serverlog.CometLoggerWrapper{Logger: serverCtx.Logger},
+		restarts:  make(chan string, 1),
+	}
+	n.data = disk.New(n.comet.DBDir(), n.onDamage)
+
+	var err error
+	if n.config, err = readConfig(serverCtx.Viper); err != nil {
+		return nil, err
+	}
+	if n.sdk, err = serverconfig.GetConfig(serverCtx.Viper); err != nil {
+		return nil, err
+	}
+	if err := n.sdk.ValidateBasic(); err != nil {
+		return nil, err
+	}
+	if n.key, err = p2p.LoadOrGenNodeKey(n.comet.NodeKeyFile()); err != nil {
+		return nil, err
+	}
+	n.genesis, err = readGenesis(n.comet.GenesisFile())
+	return n, err
+}
+
+func readGenesis(path string) (*cmttypes.GenesisDoc, error) {
+	file, err := genutiltypes.AppGenesisFromFile(path)
+	if err != nil {
+		return nil, err
+	}
+	genesis, err := file.ToGenesisDoc()
+	if err != nil {
+		return nil, err
+	}
+	return genesis, genesis.ValidateAndComplete()
+}
+
+// run takes the node through its life, until ctx ends.
+func (n *node) run(ctx context.Context) error {
+	// The RPC's address is taken first: a second node in the same home stops here.
+	n.rpc.serve(n.comet.RPC, n.joiningRoutes(), nil, n.cometLog)
+	if err := n.rpc.listen(n.comet.RPC, n.cometLog); err != nil {
+		return err
+	}
+	defer n.rpc.close()
+
+	if err := n.checkData(); err != nil {
+		return fmt.Errorf("check the data: %w", err)
+	}
+	defer n.data.Close()
+	if err := n.joinIfEmpty(ctx); err != nil {
+		return fmt.Errorf("fetch the state: %w", err)
+	}
+	return n.follow(ctx)
+}
+
+// restart asks for a fresh process.
+func (n *node) restart(reason string) {
+	select {
+	case n.restarts <- reason:
+	default:
+	}
+}

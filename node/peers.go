@@ -1,0 +1,48 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/cometbft/cometbft/p2p"
+)
+
+const (
+	redialInterval = 500 * time.Millisecond
+	// silenceLimit is how long a peer may send not one byte, though it is asked
+	// something every second. CometBFT would keep such a connection for over a
+	// minute and a half, and meanwhile refuse the peer's new one as a duplicate.
+	silenceLimit = 8 * time.Second
+)
+
+var errSilent = errors.New("the peer has sent nothing for too long")
+
+// keepPeers keeps a switch connected to its persistent peers until ctx ends.
+// CometBFT's own attempts are seconds apart at first, then hours, and then stop.
+func (n *node) keepPeers(ctx context.Context, sw *p2p.Switch) {
+	var dialers sync.WaitGroup
+	defer dialers.Wait()
+	for _, peer := range commaSeparated(n.comet.P2P.PersistentPeers) {
+		dialers.Go(func() {
+			// The jitter parts two nodes that dial each other at once, which fails both.
+			for wait := rand.N(redialInterval / 10); sleep(ctx, wait); wait = redialInterval + rand.N(redialInterval) {
+				if address, err := p2p.NewNetAddressString(peer); err == nil {
+					_ = sw.DialPeerWithAddress(address) // fails at once if it is connected
+				}
+			}
+		})
+	}
+}
+
+// watchPeers keeps the node connected, and its knowledge of its peers' heights fresh.
+func (f *follower) watchPeers(ctx context.Context) {
+	go f.keepPeers(ctx, f.cmt.Switch())
+	for sleep(ctx, time.Second) {
+		for _, peer := range f.peers.Poll(silenceLimit) {
+			f.cmt.Switch().StopPeerForError(peer, errSilent)
+		}
+	}
+}

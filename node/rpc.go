@@ -1,0 +1,110 @@
+package node
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	cmtconfig "github.com/cometbft/cometbft/config"
+	cmtlog "github.com/cometbft/cometbft/libs/log"
+	rpccore "github.com/cometbft/cometbft/rpc/core"
+	rpcserver "github.com/cometbft/cometbft/rpc/jsonrpc/server"
+	cmttypes "github.com/cometbft/cometbft/types"
+	"github.com/rs/cors"
+)
+
+// rpcServer serves CometBFT's RPC from routes that can be replaced while it listens.
+type rpcServer struct {
+	handler   atomic.Pointer[http.Handler]
+	listeners []net.Listener
+	closed    atomic.Bool
+	closing   sync.Once
+}
+
+func (s *rpcServer) listen(config *cmtconfig.RPCConfig, logger cmtlog.Logger) error {
+	limits := rpcserver.DefaultConfig()
+	limits.MaxRequestBatchSize = config.MaxRequestBatchSize
+	limits.MaxBodyBytes = config.MaxBodyBytes
+	limits.MaxHeaderBytes = config.MaxHeaderBytes
+	limits.WriteTimeout = max(limits.WriteTimeout, config.TimeoutBroadcastTxCommit+time.Second)
+	logger = logger.With("module", "rpc-server")
+
+	for _, address := range commaSeparated(config.ListenAddress) {
+		listener, err := rpcserver.Listen(address, config.MaxOpenConnections)
+		if err != nil {
+			s.close()
+			return err
+		}
+		s.listeners = append(s.listeners, listener)
+		go func() { // both log why they ended
+			if config.IsTLSEnabled() {
+				_ = rpcserver.ServeTLS(listener, s, config.CertFile(), config.KeyFile(), logger, limits)
+			} else {
+				_ = rpcserver.Serve(listener, s, logger, limits)
+			}
+		}()
+	}
+	return nil
+}
+
+// serve replaces the routes. Without events there is no websocket.
+func (s *rpcServer) serve(config *cmtconfig.RPCConfig, routes rpccore.RoutesMap, events *cmttypes.EventBus, logger cmtlog.Logger) {
+	logger = logger.With("module", "rpc-server")
+	mux := http.NewServeMux()
+	rpcserver.RegisterRPCFuncs(mux, routes, logger)
+	if events != nil {
+		sockets := rpcserver.NewWebsocketManager(routes,
+			rpcserver.ReadLimit(config.MaxBodyBytes),
+			rpcserver.WriteChanCapacity(config.WebSocketWriteBufferSize),
+			rpcserver.OnDisconnect(func(remote string) {
+				_ = events.UnsubscribeAll(context.Background(), remote) // fails if it never subscribed
+			}))
+		sockets.SetLogger(logger.With("protocol", "websocket"))
+		mux.HandleFunc("/websocket", sockets.WebsocketHandler)
+	}
+	var handler http.Handler = mux
+	if config.IsCorsEnabled() {
+		handler = cors.New(cors.Options{
+			AllowedOrigins: config.CORSAllowedOrigins,
+			AllowedMethods: config.CORSAllowedMethods,
+			AllowedHeaders: config.CORSAllowedHeaders,
+		}).Handler(mux)
+	}
+	s.handler.Store(&handler)
+}
+
+func (s *rpcServer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if s.closed.Load() {
+		w.Header().Set("Connection", "close")
+		http.Error(w, "the node is stopping", http.StatusServiceUnavailable)
+		return
+	}
+	(*s.handler.Load()).ServeHTTP(w, r)
+}
+
+// RoundTrip lets the SDK's services ask the same routes as any client, without a socket.
+func (s *rpcServer) RoundTrip(r *http.Request) (*http.Response, error) {
+	r = r.Clone(r.Context())
+	r.URL.Path = "/"
+	response := httptest.NewRecorder()
+	s.ServeHTTP(response, r)
+	return response.Result(), nil
+}
+
+func (s *rpcServer) close() {
+	s.closing.Do(func() {
+		s.closed.Store(true)
+		for _, listener := range s.listeners {
+			_ = listener.Close()
+		}
+	})
+}
+
+func commaSeparated(list string) []string {
+	return strings.FieldsFunc(list, func(r rune) bool { return r == ',' || r == ' ' })
+}

@@ -1,0 +1,91 @@
+package node
+
+import (
+	"context"
+	"net/http"
+	"slices"
+
+	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
+	"github.com/cosmos/cosmos-sdk/client"
+	"github.com/cosmos/cosmos-sdk/server"
+	"github.com/cosmos/cosmos-sdk/server/api"
+	servertypes "github.com/cosmos/cosmos-sdk/server/types"
+	"github.com/cosmos/cosmos-sdk/telemetry"
+	gogogrpc "github.com/cosmos/gogoproto/grpc"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+// registerServices adds the SDK's services for transactions, blocks and the
+// node itself, and returns the context through which they reach the node.
+func (f *follower) registerServices(app servertypes.Application) (client.Context, error) {
+	self, err := rpchttp.NewWithClient("http://self", "/websocket", &http.Client{Transport: &f.rpc})
+	if err != nil {
+		return client.Context{}, err
+	}
+	clientCtx := f.clientCtx.WithClient(self).WithChainID(f.genesis.ChainID).WithHomeDir(f.comet.RootDir)
+	app.RegisterTxService(clientCtx)
+	app.RegisterTendermintService(clientCtx)
+	app.RegisterNodeService(clientCtx, f.sdk)
+	return clientCtx, nil
+}
+
+// serveSDK serves gRPC and REST, as far as app.toml enables them, until ctx ends.
+func (f *follower) serveSDK(ctx context.Context, clientCtx client.Context, app servertypes.Application) error {
+	metrics, err := telemetry.New(f.sdk.Telemetry)
+	if err != nil {
+		return err
+	}
+	servers, ctx := errgroup.WithContext(ctx)
+	grpcServer, clientCtx, err := server.StartGrpcServer(ctx, servers, f.sdk.GRPC, clientCtx, f.serverCtx, gatedServices{app, f})
+	if err != nil {
+		return err
+	}
+	if f.sdk.API.Enable {
+		rest := api.New(clientCtx, f.serverCtx.Logger.With("module", "api-server"), grpcServer)
+		app.RegisterAPIRoutes(rest, f.sdk.API)
+		if f.sdk.Telemetry.Enabled {
+			rest.SetTelemetry(metrics)
+		}
+		servers.Go(func() error { return rest.Start(ctx, f.sdk) })
+	}
+	<-ctx.Done()
+	return servers.Wait()
+}
+
+// gatedServices puts the gate before each gRPC method of an application.
+type gatedServices struct {
+	servertypes.Application
+	f *follower
+}
+
+func (g gatedServices) RegisterGRPCServerWithSkipCheckHeader(server gogogrpc.Server, skip bool) {
+	g.Application.RegisterGRPCServerWithSkipCheckHeader(gatedRegistrar{server, g.f}, skip)
+}
+
+type gatedRegistrar struct {
+	server gogogrpc.Server
+	f      *follower
+}
+
+func (g gatedRegistrar) RegisterService(service *grpc.ServiceDesc, implementation any) {
+	gated := *service
+	gated.Methods = slices.Clone(service.Methods)
+	for i, method := range service.Methods {
+		looksUpTx := service.ServiceName == "cosmos.tx.v1beta1.Service" && method.MethodName == "GetTx"
+		gated.Methods[i].Handler = func(srv any, ctx context.Context, decode func(any) error, next grpc.UnaryServerInterceptor) (any, error) {
+			if err := g.f.admit(); err != nil {
+				return nil, status.Error(codes.Unavailable, err.Error())
+			}
+			reply, err := method.Handler(srv, ctx, decode, next)
+			if looksUpTx && status.Code(err) == codes.NotFound {
+				// The SDK has replaced the index's careful words with a bare "not found".
+				err = status.Errorf(codes.NotFound, "tx %v", g.f.explainMissingTx())
+			}
+			return reply, err
+		}
+	}
+	g.server.RegisterService(&gated, implementation)
+}

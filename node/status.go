@@ -1,0 +1,92 @@
+package node
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	rpcclient "github.com/cometbft/cometbft/rpc/jsonrpc/client"
+
+	"changeover/node/tip"
+)
+
+// StatusRoute is the RPC route that returns a Status.
+const StatusRoute = "changeover_node"
+
+// Stage is how far a node is from being of use.
+type Stage string
+
+// The stages, in the order in which a new node goes through them.
+const (
+	Joining        Stage = "joining"         // it has no state yet
+	CatchingUp     Stage = "catching_up"     // it is not at the tip, or cannot tell
+	FillingArchive Stage = "filling_archive" // it is at the tip, but lacks old headers
+	Ready          Stage = "ready"
+)
+
+// Status is what a node says of itself. As everywhere in the RPC, integers travel as strings.
+type Status struct {
+	Stage  Stage `json:"stage"`
+	Height int64 `json:"height"`
+	// The bytes of snapshots that this process has fetched, has to fetch in all, and has served.
+	StateBytesFetched int64 `json:"state_bytes_fetched"`
+	StateBytesTotal   int64 `json:"state_bytes_total"`
+	StateBytesServed  int64 `json:"state_bytes_served"`
+	// MayLeave is set once the chain needs nothing more of this validator.
+	MayLeave bool `json:"may_leave"`
+}
+
+// FetchStatus asks the node whose RPC is at address, a URL or host:port.
+func FetchStatus(ctx context.Context, address string) (Status, error) {
+	if !strings.Contains(address, "://") {
+		address = "http://" + address
+	}
+	var status Status
+	httpClient, err := rpcclient.DefaultHTTPClient(address)
+	if err != nil {
+		return status, err
+	}
+	defer httpClient.CloseIdleConnections()
+	client, err := rpcclient.NewWithHTTPClient(address, httpClient)
+	if err != nil {
+		return status, err
+	}
+	_, err = client.Call(ctx, StatusRoute, map[string]any{}, &status)
+	return status, err
+}
+
+func (n *node) status() Status {
+	status := Status{Stage: Joining, StateBytesFetched: n.fetched.Bytes.Load(), StateBytesTotal: n.fetched.Total.Load()}
+	if f := n.following.Load(); f != nil {
+		status.Stage = f.stage()
+		status.Height = f.app.progress().Height
+		status.StateBytesServed = f.app.bytesServed.Load()
+		status.MayLeave = f.mayLeave.Load()
+	}
+	return status
+}
+
+func (f *follower) stage() Stage {
+	if !f.caughtUp() {
+		return CatchingUp
+	}
+	return Ready
+}
+
+// caughtUp is judged afresh for each caller, so that the first request after a
+// pause is not answered on what was true before it.
+func (f *follower) caughtUp() bool {
+	return f.judge.CaughtUp(f.view())
+}
+
+func (f *follower) view() tip.View {
+	last := f.app.progress()
+	return tip.View{
+		Now:           time.Now(),
+		Height:        last.Height,
+		BlockTime:     last.Time,
+		BlockInterval: f.comet.Consensus.TimeoutCommit,
+		BlockSyncing:  f.cmt.ConsensusReactor().WaitSync(),
+		Peers:         f.peers.Reports(),
+	}
+}

@@ -1,0 +1,104 @@
+// Package tip tells whether a node is at the tip of its chain, and what it
+// should do if it is not getting there.
+//
+// CometBFT's catching_up turns false once, on leaving block sync, and stays so
+// through any pause or partition. Here the question is asked again each time.
+// Peers' heights are only their word, so a lying peer can make a node refuse to
+// answer while the chain stands still. It can never make it answer wrongly.
+package tip
+
+import (
+	"cmp"
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// reportLife is how long a peer's report says anything about the present.
+	reportLife = 4 * time.Second
+	// blockSlack allows for consensus itself, beyond the pause between blocks.
+	blockSlack = 3 * time.Second
+	// quietAfter is how much longer the chain may be silent before silence means something.
+	quietAfter = 5 * time.Second
+)
+
+// Report is the range of blocks that a peer said it had.
+type Report struct {
+	Base, Height int64
+	// Asked is when the question was sent: the answer is at least that new,
+	// however long it then lay in a socket while this node was paused.
+	Asked time.Time
+}
+
+// View is what a node knows at one moment.
+type View struct {
+	Now time.Time
+	// Height and BlockTime are those of the node's last block.
+	Height    int64
+	BlockTime time.Time
+	// BlockInterval is the pause that validators make between blocks.
+	BlockInterval time.Duration
+	BlockSyncing  bool
+	Peers         []Report
+}
+
+// Quiet reports whether the chain has stalled, or else the node is cut off
+// together with its peers. From inside, the two look the same.
+func (v View) Quiet() bool { return v.blockAge() > quietAfter }
+
+// blockAge is how much older the last block is than it can be on a healthy
+// chain. A block's time is that of the votes for its parent, hence two intervals.
+func (v View) blockAge() time.Duration {
+	if v.BlockTime.IsZero() {
+		return quietAfter + time.Second
+	}
+	return v.Now.Sub(v.BlockTime) - 2*v.BlockInterval - blockSlack
+}
+
+// fresh returns the reports that still count, lowest first.
+func (v View) fresh() []Report {
+	fresh := slices.DeleteFunc(slices.Clone(v.Peers), func(r Report) bool { return v.Now.Sub(r.Asked) > reportLife })
+	slices.SortFunc(fresh, func(a, b Report) int { return cmp.Compare(a.Height, b.Height) })
+	return fresh
+}
+
+// median is a height that at least half of the peers claim, or 0.
+func median(sorted []Report) int64 {
+	if len(sorted) == 0 {
+		return 0
+	}
+	return sorted[(len(sorted)-1)/2].Height
+}
+
+// Judge decides whether a node is caught up. It asks more of a node that was
+// behind than of one that was not, so that the verdict does not flap with each
+// block. The zero value has a node behind. It is safe for concurrent use.
+type Judge struct{ caughtUp atomic.Bool }
+
+// CaughtUp gives the verdict for a view.
+func (j *Judge) CaughtUp(v View) bool {
+	verdict := caughtUp(v, j.caughtUp.Load())
+	j.caughtUp.Store(verdict)
+	return verdict
+}
+
+func caughtUp(v View, was bool) bool {
+	if v.BlockSyncing {
+		return false
+	}
+	recent := v.blockAge() <= 0
+	if was && recent {
+		return true
+	}
+	peers := v.fresh()
+	if recent {
+		return v.Height >= median(peers)
+	}
+	// The last block is old. Unless the chain has stalled, some peer has a newer one.
+	if len(peers) == 0 {
+		return false
+	}
+	highest := peers[len(peers)-1].Height
+	return v.Height >= highest || was && v.Height == highest-1
+}

@@ -1,0 +1,98 @@
+package tip
+
+import (
+	"sync"
+	"time"
+
+	"github.com/cometbft/cometbft/blocksync"
+	"github.com/cometbft/cometbft/p2p"
+	blocksyncproto "github.com/cometbft/cometbft/proto/tendermint/blocksync"
+)
+
+// Reactor is CometBFT's block sync, made to go on asking peers for their heights
+// after it has finished. Stock nodes answer too.
+type Reactor struct {
+	*blocksync.Reactor
+
+	mu    sync.Mutex
+	peers map[p2p.Peer]*peerState
+}
+
+type peerState struct {
+	report Report
+	// asked is when the question still open was sent, and polls how often Poll has found it open.
+	asked time.Time
+	polls int
+}
+
+// NewReactor wraps a node's block sync reactor.
+func NewReactor(inner *blocksync.Reactor) *Reactor {
+	return &Reactor{Reactor: inner, peers: map[p2p.Peer]*peerState{}}
+}
+
+// InitPeer counts the connection as the first question, since a peer reports as soon as it is made.
+func (r *Reactor) InitPeer(peer p2p.Peer) p2p.Peer {
+	if info, ok := peer.NodeInfo().(p2p.DefaultNodeInfo); ok && info.HasChannel(blocksync.BlocksyncChannel) {
+		r.mu.Lock()
+		r.peers[peer] = &peerState{asked: time.Now()}
+		r.mu.Unlock()
+	}
+	return r.Reactor.InitPeer(peer)
+}
+
+// RemovePeer forgets the peer's report.
+func (r *Reactor) RemovePeer(peer p2p.Peer, reason any) {
+	r.mu.Lock()
+	delete(r.peers, peer)
+	r.mu.Unlock()
+	r.Reactor.RemovePeer(peer, reason)
+}
+
+// Receive notes reports, and passes everything on.
+func (r *Reactor) Receive(e p2p.Envelope) {
+	if status, ok := e.Message.(*blocksyncproto.StatusResponse); ok && blocksync.ValidateMsg(status) == nil {
+		r.mu.Lock()
+		if state := r.peers[e.Src]; state != nil && !state.asked.IsZero() {
+			*state = peerState{report: Report{Base: status.Base, Height: status.Height, Asked: state.asked}}
+		}
+		r.mu.Unlock()
+	}
+	r.Reactor.Receive(e)
+}
+
+// Reports returns each peer's last report.
+func (r *Reactor) Reports() []Report {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	reports := make([]Report, 0, len(r.peers))
+	for _, state := range r.peers {
+		if !state.report.Asked.IsZero() {
+			reports = append(reports, state.report)
+		}
+	}
+	return reports
+}
+
+// Poll asks each peer for a report, and returns those that have long been
+// silent. It is to be called every second. Silence is counted in calls as well
+// as on the clock, so that a node does not blame its own pause on its peers.
+func (r *Reactor) Poll(silenceLimit time.Duration) (silent []p2p.Peer) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for peer, state := range r.peers {
+		if !peer.IsRunning() {
+			if state.polls++; state.polls > int(silenceLimit/time.Second) {
+				delete(r.peers, peer) // it was refused after InitPeer, so RemovePeer will not come
+			}
+			continue
+		}
+		if state.asked.IsZero() {
+			state.asked = time.Now()
+		}
+		peer.TrySend(p2p.Envelope{ChannelID: blocksync.BlocksyncChannel, Message: &blocksyncproto.StatusRequest{}})
+		if state.polls++; state.polls > int(silenceLimit/time.Second) && peer.Status().RecvMonitor.Idle > silenceLimit {
+			silent = append(silent, peer)
+		}
+	}
+	return silent
+}
