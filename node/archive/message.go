@@ -9,7 +9,7 @@ import (
 
 const (
 	// Channel is the archive's channel on a peer connection.
-	Channel = 0x70
+	Channel = 0x71
 
 	maxBlocks  = 64  // in one request
 	maxPackets = 256 // in one request
