@@ -65,7 +65,10 @@ func (n *Network) awaitSleepers(ctx context.Context) error {
 	return os.WriteFile(n.wakeFile(), nil, 0o600)
 }
 
-func (n *Network) stalled() bool { return time.Since(n.lastTip().advanced) > stallLimit }
+// stalled gives a chain its full time from the last change in the faults.
+func (n *Network) stalled() bool {
+	return min(time.Since(n.lastTip().advanced), time.Since(n.faults.Outlook().LastChange)) > stallLimit
+}
 
 // loadSaved relies on a load client's leaving once all that it offered is saved.
 func (n *Network) loadSaved() bool {

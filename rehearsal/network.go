@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"changeover/audit/record"
+	"changeover/rehearsal/faults"
 	"changeover/rehearsal/layout"
 	"changeover/rehearsal/machine"
 	"changeover/rehearsal/process"
@@ -48,8 +49,11 @@ type Network struct {
 	ports     *machine.Lease
 	wire      *wire.Network
 	processes *process.Supervisor
+	faults    *faults.Engine
 	record    *record.Writer
 	genesis   map[string][]byte // by chain id
+
+	signerSockets map[string]string // of the stock nodes that have an accomplice, by name
 
 	// The holders pass proposals on the chain, and move stake on the hub.
 	holder, hubHolder *relay.Account
@@ -93,6 +97,7 @@ func Prepare(ctx context.Context, s scenario.Scenario, options Options) (_ *Netw
 	}
 	host.FirstPort = n.ports.First
 	n.Layout = layout.New(s, host)
+	n.faults = n.newEngine()
 
 	if err := os.WriteFile(n.path("scenario.toml"), []byte(s.Source), 0o600); err != nil {
 		return nil, err

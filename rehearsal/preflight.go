@@ -15,7 +15,7 @@ import (
 )
 
 // binaries are the paths of the programs that a rehearsal runs.
-type binaries struct{ tool, chain, hub, link, hermes string }
+type binaries struct{ tool, chain, rogue, hub, link, hermes string }
 
 func findBinaries(dir string, s scenario.Scenario) (binaries, error) {
 	dir, err := filepath.Abs(dir)
@@ -31,6 +31,9 @@ func findBinaries(dir string, s scenario.Scenario) (binaries, error) {
 		return path
 	}
 	found := binaries{tool: find("changeover"), chain: find("larkspurd"), hub: find("interchain-security-pd"), link: find("linkd")}
+	if s.Uses(rogueVerbs...) {
+		found.rogue = find("larkspurd-rogue")
+	}
 	if slices.ContainsFunc(s.Relayers, func(g scenario.RelayerGroup) bool { return g.Style == scenario.Hermes }) {
 		found.hermes, err = relayer.FindHermes()
 		missing = append(missing, err)

@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"os"
 	"sync"
+	"syscall"
 	"time"
 
 	"changeover/rehearsal/layout"
 	"changeover/rehearsal/process"
+	"changeover/rehearsal/scenario"
 )
 
 // stopGrace is how long a process may take to end once it has been asked to.
@@ -52,10 +54,26 @@ func (n *Network) StopProcess(p *layout.Process) {
 	n.processes.Stop(p.Name, stopGrace)
 }
 
-// launch is the first start of some processes.
+// PauseProcess freezes a process.
+func (n *Network) PauseProcess(p *layout.Process) {
+	n.processes.Pause(p.Name)
+	if p.Group.Style == scenario.Hermes {
+		n.processes.SignalChildren(p.Name, syscall.SIGSTOP)
+	}
+}
+
+// ResumeProcess undoes PauseProcess.
+func (n *Network) ResumeProcess(p *layout.Process) {
+	n.processes.Resume(p.Name)
+	if p.Group.Style == scenario.Hermes {
+		n.processes.SignalChildren(p.Name, syscall.SIGCONT)
+	}
+}
+
+// launch is the first start of some processes, under whatever faults await them.
 func (n *Network) launch(processes ...*layout.Process) error {
 	for _, p := range processes {
-		if err := n.StartProcess(p); err != nil {
+		if err := n.faults.Launch(p); err != nil {
 			return err
 		}
 	}
@@ -73,11 +91,11 @@ func (n *Network) stopAll(roles ...layout.Role) {
 func (n *Network) command(p *layout.Process) (process.Command, error) {
 	switch p.Role {
 	case layout.OldNode, layout.NewNode:
-		return n.nodeCommand(p, n.binaries.chain), nil
+		return n.chainNodeCommand(p), nil
 	case layout.HubNode:
-		return n.nodeCommand(p, n.binaries.hub), nil
+		return n.stockNodeCommand(p, n.binaries.hub), nil
 	case layout.LinkNode:
-		return n.nodeCommand(p, n.binaries.link), nil
+		return n.stockNodeCommand(p, n.binaries.link), nil
 	case layout.Relayer:
 		return n.actorCommand(p, n.relayerConfig(p))
 	case layout.Courier:
@@ -109,9 +127,10 @@ func (n *Network) nodeCommand(p *layout.Process, binary string) process.Command 
 	}
 }
 
-// exited ends the run when a process ends unasked. Only a load client may.
+// exited ends the run when a process ends unasked. Only a load client may,
+// or a stock node whose data a fault has damaged.
 func (n *Network) exited(name string, err error) {
-	if err == nil && n.Layout.Process(name).Role == layout.Load {
+	if err == nil && n.Layout.Process(name).Role == layout.Load || n.faults.Excuses(name) {
 		return
 	}
 	how := "ended unasked"

@@ -54,10 +54,14 @@ func (n *Network) play(ctx context.Context) error {
 	defer stop()
 	n.background(watching, n.follow)
 	n.background(watching, n.sampleUsage)
+	n.jobs.Go(func() { n.faults.Run(watching) })
 	if err := n.handOverUnderLoad(ctx, consumer); err != nil {
 		return err
 	}
-	return n.drain(ctx)
+	if err := n.awaitFaults(ctx); err != nil {
+		return err
+	}
+	return errors.Join(n.drain(ctx), n.faults.Err())
 }
 
 func (n *Network) handOverUnderLoad(ctx context.Context, consumer string) error {
@@ -90,18 +94,22 @@ func (n *Network) handOverUnderLoad(ctx context.Context, consumer string) error 
 // awaitOutcome returns when the load has run for long enough after the switch
 // or, if none is expected, after the last fault.
 func (n *Network) awaitOutcome(ctx context.Context) error {
-	if n.Scenario.Expect == scenario.Switched {
-		status, err := n.Await(ctx, func(s *types.QueryStatusResponse) bool {
-			return switched(s) || s.Changeover.Phase == types.PhaseCancelled
-		})
-		if err != nil {
-			return err
-		}
-		if switched(status) {
-			n.narrator.say("the new set committed block %d", status.Changeover.HandoffHeight+1)
-		}
+	if n.Scenario.Expect != scenario.Switched {
+		return n.awaitCalm(ctx)
+	}
+	status, err := n.Await(ctx, over)
+	if err != nil {
+		return err
+	}
+	if switched(status) {
+		n.narrator.say("the new set committed block %d", status.Changeover.HandoffHeight+1)
 	}
 	return sleep(ctx, n.Scenario.Load.After)
+}
+
+// over reports whether the changeover has ended, one way or the other.
+func over(s *types.QueryStatusResponse) bool {
+	return switched(s) || s.Changeover.Phase == types.PhaseCancelled
 }
 
 // switched reports whether the new set has committed a block.

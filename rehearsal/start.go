@@ -1,6 +1,7 @@
 package rehearsal
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,10 +33,8 @@ func (n *Network) Start(ctx context.Context) error {
 	if err := n.writeManifest(); err != nil {
 		return err
 	}
-	for _, route := range l.Routes {
-		if _, err := n.wire.Open(wire.Route{From: route.From, To: route.To, Listen: route.Listen, Target: route.Target}); err != nil {
-			return err
-		}
+	if err := n.openRoutes(); err != nil {
+		return err
 	}
 	if err := n.launch(l.Role(layout.Observer, layout.Gateway)...); err != nil {
 		return err
@@ -56,6 +55,20 @@ func (n *Network) Start(ctx context.Context) error {
 		return err
 	}
 	n.narrator.say("links are open; any client can join in through %s", n.path(endpointsFile))
+	return nil
+}
+
+func (n *Network) openRoutes() error {
+	fronts, err := n.enlistAccomplices()
+	if err != nil {
+		return err
+	}
+	for _, route := range n.Layout.Routes {
+		target := cmp.Or(fronts[route.Target], route.Target)
+		if _, err := n.wire.Open(wire.Route{From: route.From, To: route.To, Listen: route.Listen, Target: target}); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 

@@ -17,15 +17,15 @@ import (
 
 // Network is the rehearsal that faults act on. Signalling a process that isn't running does nothing.
 type Network interface {
-	Start(*layout.Process) error
-	// Kill and Stop return when the process is gone.
-	Kill(*layout.Process)
-	Stop(*layout.Process)
-	Pause(*layout.Process)
-	Resume(*layout.Process)
+	StartProcess(*layout.Process) error
+	// KillProcess and StopProcess return when the process is gone.
+	KillProcess(*layout.Process)
+	StopProcess(*layout.Process)
+	PauseProcess(*layout.Process)
+	ResumeProcess(*layout.Process)
 
 	Home(*layout.Process) string
-	BehaviourFile(*layout.Process) string
+	BehaviourPath(*layout.Process) string
 
 	// Churn moves a percentage of the hub's power between some of its validators.
 	Churn(ctx context.Context, percent float64, among []*layout.Process) error

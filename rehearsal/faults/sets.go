@@ -47,7 +47,7 @@ func (l *lookout) sawSets(sets ...[]changeovertypes.Member) {
 		var owners []layout.Role
 		for _, m := range members {
 			s.total += m.Power
-			if node := l.byKey[string(m.PubKey.GetEd25519())]; node != nil {
+			if node := l.byKey[string(m.PubKey.Ed25519)]; node != nil {
 				s.powers[node.Name] = m.Power
 				if node.Role == layout.OldNode || node.Joins() {
 					owners = append(owners, node.Role)

@@ -44,7 +44,7 @@ func (t *target) hold(index int, f scenario.Fault, random *rand.Rand) error {
 	defer t.mu.Unlock()
 	t.holds[index] = f
 	if f.Do == scenario.Leave && !t.actual.down {
-		t.network.Stop(t.Process)
+		t.network.StopProcess(t.Process)
 	}
 	if err := t.reconcile(); err != nil || !t.IsNode() || !t.launched {
 		return err // relayers and couriers keep no data
@@ -73,24 +73,24 @@ func (t *target) reconcile() error {
 	want := conditionUnder(t.holds)
 	want.down = want.down || !t.launched
 	if want.behaviour != t.actual.behaviour {
-		if err := behaviour.Write(t.network.BehaviourFile(t.Process), want.behaviour); err != nil {
+		if err := behaviour.Write(t.network.BehaviourPath(t.Process), want.behaviour); err != nil {
 			return err
 		}
 	}
 	switch {
 	case want.down && !t.actual.down:
-		t.network.Kill(t.Process)
+		t.network.KillProcess(t.Process)
 	case !want.down && t.actual.down:
-		if err := t.network.Start(t.Process); err != nil {
+		if err := t.network.StartProcess(t.Process); err != nil {
 			return err
 		}
 	}
 	switch {
 	case want.down:
 	case want.paused:
-		t.network.Pause(t.Process)
+		t.network.PauseProcess(t.Process)
 	case t.actual.paused:
-		t.network.Resume(t.Process)
+		t.network.ResumeProcess(t.Process)
 	}
 	t.actual = want
 	return nil
@@ -102,8 +102,8 @@ func (t *target) backUp() error {
 	defer t.mu.Unlock()
 	if !t.actual.down && !t.actual.paused {
 		const signalDelivery = 10 * time.Millisecond
-		t.network.Pause(t.Process)
-		defer t.network.Resume(t.Process)
+		t.network.PauseProcess(t.Process)
+		defer t.network.ResumeProcess(t.Process)
 		time.Sleep(signalDelivery)
 	}
 	return t.disk.backUp()
