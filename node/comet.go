@@ -7,22 +7,26 @@ import (
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/blocksync"
+	cmtconfig "github.com/cometbft/cometbft/config"
 	cmtnode "github.com/cometbft/cometbft/node"
 	"github.com/cometbft/cometbft/p2p"
 	"github.com/cometbft/cometbft/privval"
 	"github.com/cometbft/cometbft/proxy"
 	rpccore "github.com/cometbft/cometbft/rpc/core"
 	cmttypes "github.com/cometbft/cometbft/types"
+	"github.com/cosmos/cosmos-sdk/client"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 
+	"changeover/node/archive"
 	"changeover/node/tip"
 )
 
 // follower is a node that has state, and follows the chain with CometBFT.
 type follower struct {
 	*node
-	app *observedApp
-	cmt *cmtnode.Node
+	app     *observedApp
+	cmt     *cmtnode.Node
+	archive *archive.Archive // nil if it is turned off
 	// env reaches CometBFT's parts directly. Clients get them through gates.
 	env         *rpccore.Environment
 	peers       *tip.Reactor
@@ -48,6 +52,11 @@ func (n *node) follow(ctx context.Context) error {
 	if err := f.completeIndex(); err != nil {
 		return err
 	}
+	// The SDK's services are queries too, so they must exist before the node makes or lets in any.
+	clientCtx, err := f.registerServices(app)
+	if err != nil {
+		return err
+	}
 	if err := f.startComet(); err != nil {
 		return err
 	}
@@ -62,7 +71,7 @@ func (n *node) follow(ctx context.Context) error {
 	} {
 		duties.Go(func() { duty(ctx) })
 	}
-	return f.serve(ctx, app)
+	return f.serve(ctx, clientCtx, app)
 }
 
 // build puts the CometBFT node together, and replays what the application lacks.
@@ -72,6 +81,13 @@ func (f *follower) build(ctx context.Context) (err error) {
 		signer = f.options.WrapSigner(signer)
 	}
 	var app abci.Application = f.app
+	databases := cmtconfig.DBProvider(f.data.CometDB)
+	if f.config.Archive {
+		if f.archive, err = f.openArchive(); err != nil {
+			return err
+		}
+		app, databases = f.archive.Record(app), f.archive.Databases(databases)
+	}
 	if f.options.WrapApp != nil {
 		app = f.options.WrapApp(app)
 	}
@@ -82,7 +98,7 @@ func (f *follower) build(ctx context.Context) (err error) {
 	stateSync.Enable = false
 	f.cmt, err = cmtnode.NewNodeWithContext(ctx, &config, signer, f.key, proxy.NewLocalClientCreator(app),
 		func() (*cmttypes.GenesisDoc, error) { return f.genesis, nil },
-		f.data.CometDB, cmtnode.DefaultMetricsProvider(config.Instrumentation), f.cometLog)
+		databases, cmtnode.DefaultMetricsProvider(config.Instrumentation), f.cometLog)
 	if err != nil {
 		return err
 	}
@@ -93,10 +109,21 @@ func (f *follower) build(ctx context.Context) (err error) {
 
 	f.peers = tip.NewReactor(f.cmt.Switch().Reactor("BLOCKSYNC").(*blocksync.Reactor))
 	cmtnode.CustomReactors(map[string]p2p.Reactor{"BLOCKSYNC": f.peers})(f.cmt)
+	if f.archive != nil {
+		cmtnode.CustomReactors(map[string]p2p.Reactor{archive.ReactorName: f.archive.Reactor()})(f.cmt)
+	}
 	if f.options.Reactors != nil {
 		cmtnode.CustomReactors(f.options.Reactors(f.cmt))(f.cmt)
 	}
 	return nil
+}
+
+func (f *follower) openArchive() (*archive.Archive, error) {
+	db, err := f.data.CometDB(&cmtconfig.DBContext{ID: "archive", Config: f.comet})
+	if err != nil {
+		return nil, err
+	}
+	return archive.Open(db, archive.AppLedger(f.app.Query), archive.Config{Since: f.config.ArchiveSince}, f.cometLog.With("module", "archive"))
 }
 
 func (f *follower) startComet() error {
@@ -118,16 +145,11 @@ func (f *follower) stopComet() {
 }
 
 // serve answers clients until ctx ends.
-func (f *follower) serve(ctx context.Context, app servertypes.Application) error {
+func (f *follower) serve(ctx context.Context, clientCtx client.Context, app servertypes.Application) error {
 	env := f.gatedEnvironment()
 	routes := f.routes(env)
 	if f.options.Routes != nil {
 		f.options.Routes(env, routes)
-	}
-	// The SDK's services are queries too, so they must exist before any query is let in.
-	clientCtx, err := f.registerServices(app)
-	if err != nil {
-		return err
 	}
 	f.rpc.serve(f.comet.RPC, routes, f.cmt.EventBus(), f.cometLog)
 	return f.serveSDK(ctx, clientCtx, app)

@@ -37,6 +37,9 @@ func (f *follower) routes(env *rpccore.Environment) rpccore.RoutesMap {
 	if f.comet.RPC.Unsafe {
 		env.AddUnsafeRoutes(routes)
 	}
+	if f.archive != nil {
+		f.archive.Serve(routes, env)
+	}
 	routes["status"] = rpcserver.NewRPCFunc(func(ctx *rpctypes.Context) (*coretypes.ResultStatus, error) {
 		catchingUp := !f.caughtUp() // judged first, so that the height is no older than the judgement
 		status, err := env.Status(ctx)

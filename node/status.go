@@ -70,6 +70,10 @@ func (f *follower) stage() Stage {
 	if !f.caughtUp() {
 		return CatchingUp
 	}
+	// Before the first block there is nothing to hold.
+	if f.archive != nil && !f.archive.Complete() && f.app.progress().Height > 0 {
+		return FillingArchive
+	}
 	return Ready
 }
 

@@ -201,6 +201,8 @@ func TestAWithheldPacketKeepsTheArchiveIncomplete(t *testing.T) {
 	joiner := source.snapshot().start(source)
 	eventually(t, "several refusals", func() bool { return refusals.Load() > 3 })
 	require.False(t, joiner.archive.Complete())
+	_, err := joiner.rpc.TxSearch(t.Context(), hermesQuery(testPacket(false, 1)), false, nil, nil, "")
+	require.ErrorContains(t, err, "catching up", "it must not say that there is no such packet")
 	refusals.Store(-1000)
 	require.Len(t, joiner.complete().findTxs(testPacket(false, 1)), 1)
 }

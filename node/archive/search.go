@@ -25,7 +25,10 @@ import (
 // maxMatches bounds the memory that one search can take.
 const maxMatches = 50_000
 
-var errNoIndex = errors.New("indexing is disabled: only packet events can be searched for")
+var (
+	errNoIndex = errors.New("indexing is disabled: only packet events can be searched for")
+	errFilling = errors.New("catching up: the archive is still being filled in, and may yet come to hold this packet")
+)
 
 // packetsSought returns as much of a packet's id as the query fixes, if it asks for packet events.
 func packetsSought(q *query.Query) (id PacketID, ok bool) {
@@ -54,7 +57,7 @@ func packetsSought(q *query.Query) (id PacketID, ok bool) {
 	return id, ok
 }
 
-func (id PacketID) namesOne() bool { return id.Port != "" && id.Channel != "" && id.Sequence != 0 }
+func (id PacketID) namesOne() bool { return id.Channel != "" && id.Sequence != 0 }
 
 // search returns the places of the packet events that match, inside or outside transactions.
 func (s *store) search(ctx context.Context, q *query.Query, like PacketID, inTxs bool) (map[place]bool, error) {
@@ -102,6 +105,7 @@ func (x deepTxIndex) Search(ctx context.Context, q *query.Query) ([]*abci.TxResu
 	} else if !forPackets {
 		return x.TxIndexer.Search(ctx, q)
 	}
+	complete := x.archive.Complete()
 	archived, err := x.archive.store.search(ctx, q, like, true)
 	if err != nil {
 		return nil, err
@@ -122,6 +126,9 @@ func (x deepTxIndex) Search(ctx context.Context, q *query.Query) ([]*abci.TxResu
 		} else if !errors.Is(err, errNotHeld) {
 			return nil, err
 		}
+	}
+	if len(results) == 0 && !complete {
+		return nil, errFilling
 	}
 	return results, nil
 }

@@ -46,6 +46,7 @@ func TestALateRelayerFindsUnclearedPackets(t *testing.T) {
 	require.EqualValues(t, cmt.Tx("send 1").Hash(), joiner.findTxs(send)[0].Hash)
 	require.Empty(t, joiner.findTxs(testPacket(false, 2)))
 
+	require.Len(t, joiner.searchTxs("write_acknowledgement.packet_sequence='1' AND write_acknowledgement.packet_dst_channel='channel-0'"), 1)
 	byConnection := "send_packet.packet_connection = 'connection-0'"
 	require.Len(t, joiner.searchTxs(byConnection), 2, "one filled in, and one both indexed and archived")
 	require.Len(t, joiner.searchTxs(fmt.Sprint(byConnection, " AND tx.height > ", sentAt)), 1)

@@ -27,23 +27,21 @@ func decodePlace(bytes []byte) place {
 	return place{decodeHeight(bytes), binary.BigEndian.Uint32(bytes[8:])}
 }
 
-// prefix encodes the id up to its first empty field, which selects every id that starts alike.
-// IBC's identifiers cannot contain a slash, and its sequences start at one.
+// prefix encodes the id up to its first empty field, which selects every id that starts alike. The
+// port comes last because a query need not name it. IBC's identifiers cannot contain a slash, and
+// its sequences start at one.
 func (id PacketID) prefix() []byte {
 	prefix := []byte{'s'}
 	if id.Acknowledged {
 		prefix[0] = 'a'
 	}
-	for _, name := range []string{id.Port, id.Channel} {
-		if name == "" {
-			return prefix
-		}
-		prefix = append(append(prefix, name...), '/')
-	}
-	if id.Sequence == 0 {
+	if id.Channel == "" {
 		return prefix
 	}
-	return binary.BigEndian.AppendUint64(prefix, id.Sequence)
+	if prefix = append(prefix, id.Channel+"/"...); id.Sequence == 0 {
+		return prefix
+	}
+	return append(binary.BigEndian.AppendUint64(prefix, id.Sequence), id.Port...)
 }
 
 func (s *store) holdsPacket(id PacketID) (bool, error) {
