@@ -107,6 +107,7 @@ func (f *follower) build(ctx context.Context) (err error) {
 		return err
 	}
 
+	f.env.Mempool = keepOrder(f.cmt)
 	f.peers = tip.NewReactor(f.cmt.Switch().Reactor("BLOCKSYNC").(*blocksync.Reactor))
 	cmtnode.CustomReactors(map[string]p2p.Reactor{"BLOCKSYNC": f.peers})(f.cmt)
 	if f.archive != nil {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 
+	errorsmod "cosmossdk.io/errors"
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/crypto"
 	cmtjson "github.com/cometbft/cometbft/libs/json"
@@ -80,7 +81,7 @@ func (f *follower) consensusKey() crypto.PrivKey {
 
 func (f *follower) submit(tx []byte) error {
 	verdict := make(chan *abci.ResponseCheckTx, 1)
-	err := f.cmt.Mempool().CheckTx(tx, func(res *abci.ResponseCheckTx) { verdict <- res }, mempool.TxInfo{})
+	err := f.env.Mempool.CheckTx(tx, func(res *abci.ResponseCheckTx) { verdict <- res }, mempool.TxInfo{})
 	if errors.Is(err, mempool.ErrTxInCache) {
 		return nil
 	}
@@ -88,7 +89,7 @@ func (f *follower) submit(tx []byte) error {
 		return err
 	}
 	if res := <-verdict; res.IsErr() {
-		return fmt.Errorf("the mempool refused it: %s", res.Log)
+		return errorsmod.ABCIError(res.Codespace, res.Code, res.Log)
 	}
 	return nil
 }

@@ -112,7 +112,7 @@ func (n *node) savedTxs() [][]byte {
 
 func (f *follower) restoreMempool() {
 	for _, tx := range f.savedTxs() {
-		_ = f.cmt.Mempool().CheckTx(tx, nil, mempool.TxInfo{}) // most have been saved meanwhile
+		_ = f.env.Mempool.CheckTx(tx, nil, mempool.TxInfo{}) // most have been saved meanwhile
 	}
 	_ = os.Remove(f.data.Path(disk.PendingTxs))
 }

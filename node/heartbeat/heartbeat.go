@@ -70,5 +70,9 @@ func (v Validator) Answer(duty types.QueryDutyResponse) error {
 	if err != nil {
 		return err
 	}
-	return v.Submit(tx)
+	// One stays due until it is in a block, so the last may still be in the mempool.
+	if err := v.Submit(tx); !errors.Is(err, types.ErrEarlyHeartbeat) {
+		return err
+	}
+	return nil
 }
