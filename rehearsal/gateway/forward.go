@@ -19,8 +19,8 @@ const (
 	// outageTimeout is how long a request waits for there to be any fit node.
 	outageTimeout = 3 * time.Second
 	retryInterval = 20 * time.Millisecond
-	// maxHistoryTries bounds how many nodes are asked for something that the first has pruned.
-	maxHistoryTries = 4
+	// maxLackingNodes bounds how many nodes are asked for something that the first lacks.
+	maxLackingNodes = 4
 )
 
 // forwarder serves one protocol, RPC or gRPC, from the pool's nodes.
@@ -51,7 +51,7 @@ func (f *forwarder) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 // answer asks nodes until one gives a reply worth passing on. It returns nil if none replies.
 func (f *forwarder) answer(r *http.Request, body []byte) *reply {
-	var lacking []int // nodes without the history asked for
+	var lacking []int // nodes without what was asked for
 	var first *reply  // what the first of them said
 	pinned := r.Header.Get(NodeHeader) != ""
 	for began := time.Now(); r.Context().Err() == nil; {
@@ -71,7 +71,7 @@ func (f *forwarder) answer(r *http.Request, body []byte) *reply {
 			}
 		case !pinned && f.goesBackwards(answer) && f.pool.settling():
 			sleep(r.Context(), retryInterval)
-		case answer.lacksHistory() && len(lacking) < maxHistoryTries-1:
+		case answer.lacking() && len(lacking) < maxLackingNodes-1:
 			if lacking = append(lacking, node.index); first == nil {
 				first = answer
 			}

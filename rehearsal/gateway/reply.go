@@ -13,7 +13,8 @@ const inspectedBytes = 2048
 var (
 	tipPattern      = regexp.MustCompile(`"latest_block_height": ?"(\d+)"`)
 	tooEarlyPattern = regexp.MustCompile(`must be less than or equal to the current blockchain height|height in the future`)
-	lackingPattern  = regexp.MustCompile(`is not available, lowest height|could not find (?:validator set|results|consensus params) for height|failed to load state at height`)
+	lackingPattern  = regexp.MustCompile(`is not available, lowest height|could not find (?:validator set|results|consensus params) for height|` +
+		`failed to load state at height|earlier ones are pruned|catching up`)
 )
 
 // reply is a node's whole answer to one request.
@@ -40,8 +41,9 @@ func (a *reply) tip() (int64, bool) {
 // tooEarly reports whether the node has yet to reach the height that it was asked about.
 func (a *reply) tooEarly() bool { return a.says(tooEarlyPattern) }
 
-// lacksHistory reports whether the node has pruned that height, or joined after it.
-func (a *reply) lacksHistory() bool { return a.says(lackingPattern) }
+// lacking reports whether another node may have what this one has not: it has pruned that height,
+// or joined after it, or has just found that it is behind.
+func (a *reply) lacking() bool { return a.says(lackingPattern) }
 
 func (a *reply) says(pattern *regexp.Regexp) bool {
 	const grpcMessage = "Grpc-Message"

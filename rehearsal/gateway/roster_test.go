@@ -107,6 +107,6 @@ func FuzzReplies(f *testing.F) {
 		require.Equal(t, h.reachable(), h.height > 0)
 		answer := reply{body: body}
 		answer.tip()
-		answer.lacksHistory()
+		answer.lacking()
 	})
 }

@@ -12,13 +12,19 @@ import (
 	"changeover/audit/record"
 )
 
+// catchingUp begins the answer of a node that fell behind after the gateway last probed it.
+const catchingUp = "catching up"
+
 // readReply says what a node's reply to broadcast_tx_sync means. Every transaction of the load is
 // valid, so no refusal is taken as final.
 func readReply(reply rpctypes.RPCResponse) record.Attempt {
 	if reply.Error != nil {
 		attempt := record.Attempt{Reply: record.Refused, Log: reply.Error.Error()}
-		if strings.Contains(reply.Error.Data, mempool.ErrTxInCache.Error()) {
+		switch {
+		case strings.Contains(reply.Error.Data, mempool.ErrTxInCache.Error()):
 			attempt.Reply = record.Duplicate
+		case strings.HasPrefix(reply.Error.Data, catchingUp):
+			attempt.Reply = record.NoReply
 		}
 		return attempt
 	}

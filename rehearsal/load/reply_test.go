@@ -16,6 +16,7 @@ func TestRepliesAreReadForWhatTheyMean(t *testing.T) {
 		`{"id":0,"result":{"code":32,"codespace":"sdk","log":"account sequence mismatch, expected 5, got 4: bad"}}`: record.Duplicate,
 		`{"id":0,"result":{"code":32,"codespace":"sdk","log":"account sequence mismatch, expected 4, got 5: bad"}}`: record.Refused,
 		`{"id":0,"result":{"code":5,"codespace":"sdk","log":"insufficient funds"}}`:                                 record.Refused,
+		`{"id":0,"error":{"code":-32603,"data":"catching up: this node is at height 3"}}`:                           record.NoReply,
 		`{"id":0}`: record.NoReply,
 	} {
 		replies, err := parseReplies([]byte(body), 1)
