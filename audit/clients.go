@@ -75,7 +75,7 @@ func (a *auditor) lateClientsFollow() {
 		if relayer.Behind == 0 || leg == nil || a.Outcome() != record.Switched || !a.AtWork(relayer.Name, a.End()) {
 			continue
 		}
-		if lag := a.WokeAt(relayer.Name) - leg.Handoff.Height; lag < relayer.Behind {
+		if _, woke := a.Lag(relayer.Name); woke < leg.Handoff.Height+relayer.Behind {
 			a.missingf("%s waking %d blocks after L", relayer.Name, relayer.Behind)
 		}
 	}

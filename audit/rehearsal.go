@@ -2,6 +2,7 @@ package audit
 
 import (
 	"slices"
+	"time"
 
 	"changeover/audit/history"
 	"changeover/audit/record"
@@ -40,14 +41,14 @@ func (a *auditor) faultsWereCarriedOut() {
 }
 
 // PrunedBy is the newest height that every node must have pruned by the end of the drain, or
-// less than 1 if there is none. Nodes may keep more than keep_blocks for a while: they prune
-// after each block, and never past their oldest snapshot.
+// less than 1 if there is none.
 func PrunedBy(run *history.Run) int64 {
-	const slack = 100
-	if run.Manifest.KeepBlocks == 0 {
+	m := run.Manifest
+	if m.KeepBlocks == 0 {
 		return 0
 	}
-	return run.Main.TipAt(run.End()) - run.Manifest.KeepBlocks - slack
+	const slack = 5 // a node at the tip may trail it by a few blocks
+	return run.Main.TipAt(run.End().Add(-2*time.Second)) - max(m.KeepBlocks, m.SnapshotBlocks) - slack
 }
 
 func (a *auditor) blocksWerePruned() {

@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"slices"
 	"sort"
 	"time"
 
@@ -207,4 +208,10 @@ func (c *Chain) Changes() []*Block {
 		}
 	}
 	return changes
+}
+
+// EverValidates reports whether a node's key is in any of the chain's sets.
+func (c *Chain) EverValidates(node record.Node) bool {
+	address := verify.AddressOf(node.PubKey)
+	return c.Genesis.Has(address) || slices.ContainsFunc(c.Changes(), func(block *Block) bool { return block.NextSet.Has(address) })
 }

@@ -106,14 +106,18 @@ func (r *Run) Sleep(relayer string) Span {
 	return sleep
 }
 
-// WokeAt is the chain's height when a relayer woke, or zero if it did not.
-func (r *Run) WokeAt(relayer string) int64 {
-	woke := r.Sleep(relayer).To
-	if !woke.Before(Never) {
-		return 0
+// Lag returns the chain's heights when a relayer first slept and last woke. They are zero if it did not.
+func (r *Run) Lag(relayer string) (slept, woke int64) {
+	for _, e := range r.Marks {
+		switch {
+		case e.Mark.Who != relayer:
+		case e.Mark.Kind == record.RelayerSlept && slept == 0:
+			slept = e.Mark.Height
+		case e.Mark.Kind == record.RelayerWoke:
+			woke = min(e.Mark.Height, r.Main.Tip())
+		}
 	}
-	// The relayer and the observer watch the chain apart, so either may see a block first.
-	return r.Main.TipAt(woke.Add(time.Second))
+	return slept, woke
 }
 
 // FirstCarried is when a packet was first received across a handoff, or Never: from the chain on the

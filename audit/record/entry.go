@@ -173,8 +173,8 @@ const (
 	LoadBegan    MarkKind = "load_began"
 	LoadEnded    MarkKind = "load_ended"    // nothing is due after this
 	PlanApproved MarkKind = "plan_approved" // one for each leg of the route; Height is set
-	RelayerSlept MarkKind = "relayer_slept" // Who is set
-	RelayerWoke  MarkKind = "relayer_woke"  // Who is set
+	RelayerSlept MarkKind = "relayer_slept" // Who and Height are set
+	RelayerWoke  MarkKind = "relayer_woke"  // Who and Height are set
 	DrainEnded   MarkKind = "drain_ended"
 	OperatorStep MarkKind = "operator_step" // anything done by hand that the scenario did not script; Note says what
 	RunFailed    MarkKind = "run_failed"    // the run could not be carried through; Note says why

@@ -40,13 +40,14 @@ type Manifest struct {
 	Watchers []string       `json:"watchers"`
 	Faults   []PlannedFault `json:"faults"`
 
-	BlockTime   time.Duration `json:"block_time"`
-	KeepBlocks  int64         `json:"keep_blocks"`
-	Patience    time.Duration `json:"patience"`
-	StateBytes  int64         `json:"state_bytes"`
-	StateLeaves int64         `json:"state_leaves"`
-	Machines    int           `json:"machines"`
-	Processes   int           `json:"processes"`
+	BlockTime      time.Duration `json:"block_time"`
+	KeepBlocks     int64         `json:"keep_blocks"`
+	SnapshotBlocks int64         `json:"snapshot_blocks"` // how far back a node's snapshots reach; it keeps the blocks since
+	Patience       time.Duration `json:"patience"`
+	StateBytes     int64         `json:"state_bytes"`
+	StateLeaves    int64         `json:"state_leaves"`
+	Machines       int           `json:"machines"`
+	Processes      int           `json:"processes"`
 }
 
 // A Chain is where the audit's trust in a chain starts. Its genesis file is kept by [WriteGenesis].

@@ -1,0 +1,103 @@
+package report
+
+import (
+	"slices"
+	"time"
+
+	"changeover/audit/history"
+	"changeover/audit/record"
+)
+
+// Links is how the linked chains fared. The hub is not counted among them.
+type Links struct {
+	Total         int      `json:"total"`
+	Following     int      `json:"following"` // whose clients are live, and above L if there is an L+1
+	LastRecovered *float64 `json:"last_recovered_s"`
+	MaxLagBlocks  int64    `json:"max_lag_blocks"`
+}
+
+// Packets counts those sent by the end of the drain, to and from every counterparty.
+type Packets struct {
+	Sent          int `json:"sent"`
+	Received      int `json:"received"`
+	Refunded      int `json:"refunded"` // after a timeout
+	Pending       int `json:"pending"`
+	OrderedClosed int `json:"ordered_closed"`
+	Rejected      int `json:"rejected"` // of those received: answered with an error acknowledgement
+}
+
+func links(run *history.Run) Links {
+	l := Links{Total: len(run.Linked()), LastRecovered: lastRecovered(run)}
+	for _, peer := range run.Linked() {
+		clients := peer.ClientsOf(run.Main)
+		if len(clients) > 0 && !slices.ContainsFunc(clients, func(client *history.Client) bool { return !following(run, client) }) {
+			l.Following++
+		}
+	}
+	for _, relayer := range run.Manifest.Relayers {
+		slept, woke := run.Lag(relayer.Name)
+		l.MaxLagBlocks = max(l.MaxLagBlocks, woke-slept)
+	}
+	return l
+}
+
+func following(run *history.Run, client *history.Client) bool {
+	leg := run.LastSwitch()
+	crossed := leg == nil || client.Latest(client.Host.Tip()) > leg.Handoff.Height
+	return crossed && client.Accused == nil && client.Expires().After(run.End())
+}
+
+// lastRecovered takes the slowest link of the slowest handoff. It is nil if some link that had a
+// relayer awake never recovered, or if none had one.
+func lastRecovered(run *history.Run) *float64 {
+	var times []time.Duration
+	for _, leg := range run.Handoffs() {
+		switched := run.Main.SeenAt(leg.Handoff.Height + 1)
+		for _, peer := range run.Linked() {
+			awake := func(relayer record.Relayer) bool {
+				return run.Awake(relayer.Name, switched) && run.AtWork(relayer.Name, switched)
+			}
+			if !switched.Before(history.Never) || !slices.ContainsFunc(run.Link(peer).Carriers, awake) {
+				continue
+			}
+			// To receive on the word of a header above L, the client must have accepted it.
+			carried := run.FirstCarried(leg, run.Main, peer)
+			if !carried.Before(history.Never) {
+				return nil
+			}
+			times = append(times, carried.Sub(switched))
+		}
+	}
+	return quantile(times, 1)
+}
+
+func packets(run *history.Run) Packets {
+	var p Packets
+	loadEnded := run.Marked(record.LoadEnded)
+	for _, packet := range run.Packets {
+		switch {
+		case packet.Sent == nil:
+			continue
+		case len(packet.Receipts) > 0:
+			p.Received++
+			if packet.Delivery() == nil {
+				p.Rejected++
+			}
+		case len(packet.Timeouts) > 0:
+			p.Refunded++
+		case run.Payment(packet.Sent.Tx) == nil && packet.Sent.Block.Seen.After(loadEnded):
+			continue // a chain's own, on its way when the record closed
+		default:
+			p.Pending++
+		}
+		p.Sent++
+	}
+	for _, chain := range run.Chains {
+		for _, channel := range chain.Channels {
+			if channel.Ordered && slices.ContainsFunc(channel.Sends, func(p *history.Packet) bool { return len(p.Timeouts) > 0 }) {
+				p.OrderedClosed++
+			}
+		}
+	}
+	return p
+}

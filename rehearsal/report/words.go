@@ -1,0 +1,139 @@
+package report
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+
+	"changeover/audit/record"
+)
+
+// The text and the page say the same things, in the words that this file gives them.
+
+// A Fact is a line of the summary.
+type Fact struct{ Label, Text string }
+
+// Headline says in one sentence how the run ended.
+func (r *Report) Headline() string {
+	var story string
+	switch {
+	case r.Outcome == record.Switched && len(r.HandoffHeights) > 1:
+		story = fmt.Sprintf("The chain changed hands %d times, at heights %s", len(r.HandoffHeights), strings.Trim(strings.ReplaceAll(fmt.Sprint(r.HandoffHeights), " ", ", "), "[]"))
+	case r.Outcome == record.Switched:
+		story = fmt.Sprintf("The chain changed hands at height %d", *r.HandoffHeight)
+	case r.Outcome == record.Stalled && r.HandoffHeight != nil:
+		story = fmt.Sprintf("The chain stalled, having handed over at height %d", *r.HandoffHeight)
+	case r.Outcome == record.Stalled:
+		story = "The chain stalled before any handoff"
+	default:
+		story = "The old set carried on"
+	}
+	switch {
+	case r.Outcome != r.Expected:
+		return fmt.Sprintf("%s. The scenario expected %q.", story, r.Expected)
+	case !r.Audit.Passed:
+		return story + ", but the audit failed."
+	default:
+		return story + ", and every promise was kept."
+	}
+}
+
+// Facts sums up the figures.
+func (r *Report) Facts() []Fact {
+	p, gap, checked := r.Payments, r.BlockGap, r.Audit.Checked
+	return []Fact{
+		{"Payments", fmt.Sprintf("%s offered, %s saved, %s refused, %s lost", count(p.Offered), count(p.Saved), count(p.Refused), count(p.Lost)) +
+			ifAny(p.Pending, "held by the stall") + ifAny(p.Failed, "failed in their block")},
+		{"Blocks", fmt.Sprintf("every %s before and %s after; %s from L to L+1; %s at worst",
+			span(gap.BeforeMedian), span(gap.AfterMedian), span(gap.Handoff), span(gap.Max))},
+		{"Links", r.linksInWords()},
+		{"Packets", fmt.Sprintf("%s sent, %s received, %s refunded, %s pending", count(r.Packets.Sent), count(r.Packets.Received), count(r.Packets.Refunded), count(r.Packets.Pending)) +
+			ifAny(r.Packets.Rejected, "rejected on receipt") + ifAny(r.Packets.OrderedClosed, "ordered channels closed")},
+		{"State", fmt.Sprintf("%s; a quorum ready after %s, all after %s", size(r.Sync.StateBytes), span(r.Sync.QuorumReady), span(r.Sync.AllReady))},
+		{"Cost", fmt.Sprintf("%s cores and at most %s of memory a validator; %d processes", figure("%.2f", r.Cost.CoresMedian), size(r.Cost.RSSBytesMax), r.Size.Processes)},
+		{"Audited", fmt.Sprintf("%s blocks (%s replayed), %s transactions, %s packets, %d clients",
+			count(checked.Blocks), count(checked.Replayed), count(checked.Payments), count(checked.Packets), checked.Clients)},
+	}
+}
+
+func (r *Report) linksInWords() string {
+	text := fmt.Sprintf("%d of %d following", r.Links.Following, r.Links.Total)
+	if r.Links.LastRecovered != nil {
+		text += fmt.Sprintf("; the last carried a packet %s after L+1", span(r.Links.LastRecovered))
+	}
+	if r.Links.MaxLagBlocks > 0 {
+		text += fmt.Sprintf("; a relayer woke %s blocks behind", count(r.Links.MaxLagBlocks))
+	}
+	return text
+}
+
+// WaitTable has a heading, and a row for each window that had payments.
+func (r *Report) WaitTable() [][]string {
+	rate, wait := r.Payments.Rate, r.Payments.Wait
+	rates := []*float64{rate.Before, rate.Sync, rate.Switch, rate.After}
+	names := []string{"before the plan", "while syncing", "across the switch", "after it"}
+	table := [][]string{{"A payment's wait", "median", "p99", "slowest", "saved/s"}}
+	for i, w := range []*Wait{wait.Before, wait.Sync, wait.Switch, wait.After} {
+		if w != nil {
+			table = append(table, []string{names[i], span(&w.P50), span(&w.P99), span(&w.Max), figure("%.0f", rates[i])})
+		}
+	}
+	return table
+}
+
+// Timeline tells of each fault and outage, timed from the start of the load.
+func (r *Report) Timeline() (facts []Fact) {
+	for _, fault := range r.Faults {
+		text := strings.TrimSpace(fault.Do+" "+fault.Who) + " at " + fault.At
+		if len(fault.Nodes) > 0 {
+			text += " (" + some(fault.Nodes) + ")"
+		}
+		facts = append(facts, Fact{period(fault.Began, fault.Ended), text})
+	}
+	for _, outage := range r.Outages {
+		text := "no quorum; counted in every wait"
+		if outage.Excused {
+			text = "no quorum; excused by the audit"
+		}
+		facts = append(facts, Fact{period(outage.Began, outage.Ended), text})
+	}
+	return facts
+}
+
+func period(began, ended *float64) string {
+	switch {
+	case began == nil:
+		return "never"
+	case ended == nil:
+		return fmt.Sprintf("from %.0f s", *began)
+	default:
+		return fmt.Sprintf("%.0f to %.0f s", *began, *ended)
+	}
+}
+
+func some(names []string) string {
+	const most = 6
+	if len(names) > most {
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:most], ", "), len(names)-most)
+	}
+	return strings.Join(names, ", ")
+}
+
+func ifAny(n int, what string) string {
+	if n == 0 {
+		return ""
+	}
+	return ", " + count(n) + " " + what
+}
+
+func count[N int | int64](n N) string { return humanize.Comma(int64(n)) }
+func size(bytes int64) string         { return humanize.Bytes(uint64(bytes)) }
+func span(seconds *float64) string    { return figure("%.2f s", seconds) }
+
+func figure(format string, value *float64) string {
+	if value == nil {
+		return "–"
+	}
+	return fmt.Sprintf(format, *value)
+}

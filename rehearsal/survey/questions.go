@@ -1,0 +1,130 @@
+package survey
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"changeover/audit"
+	"changeover/audit/history"
+	"changeover/audit/record"
+	"changeover/larkspur/population"
+)
+
+// How many of each kind to ask about, where there are too many to ask about all.
+const (
+	sampleAccounts = 32
+	sampleHeights  = 32
+	sampleTxs      = 200
+)
+
+// questions are what to ask each node of one chain.
+type questions struct {
+	keys    []history.Key
+	headers []int64
+	blocks  []int64 // that it should have pruned
+	txs     []record.Hash
+}
+
+func questionsFor(dir string, run *history.Run) (map[string]*questions, error) {
+	asked := map[string]*questions{}
+	for _, chain := range run.Chains {
+		asked[chain.ID] = &questions{keys: linkKeys(chain)}
+	}
+	for _, pot := range run.Pots() {
+		asked[pot.Chain.ID].keys = append(asked[pot.Chain.ID].keys, pot.Key)
+	}
+	hub, main := asked[run.Hub.ID], asked[run.Main.ID]
+	for _, leg := range run.Manifest.Route {
+		if leg.ConsumerID != "" {
+			hub.keys = append(hub.keys, history.LaunchKey(leg.ConsumerID), history.ConsumerChannelKey(leg.ConsumerID))
+		}
+	}
+	balances, err := balanceKeys(dir, run.Main)
+	main.keys = append(main.keys, balances...)
+	main.headers, main.blocks, main.txs = crossingHeights(run), prunedHeights(run), savedTxs(run)
+	return asked, err
+}
+
+func linkKeys(chain *history.Chain) []history.Key {
+	keys := []history.Key{history.SupplyKey(chain.Denom)}
+	for _, client := range chain.Clients {
+		keys = append(keys, client.Key())
+	}
+	for _, connection := range chain.Connections {
+		keys = append(keys, connection.Key())
+	}
+	for _, channel := range chain.Channels {
+		keys = append(keys, channel.Key())
+	}
+	return keys
+}
+
+// balanceKeys picks accounts from all over the population, and more of those that the load favours.
+func balanceKeys(dir string, chain *history.Chain) (keys []history.Key, err error) {
+	file, err := record.ReadGenesis(dir, chain.ID)
+	if err != nil {
+		return nil, err
+	}
+	var genesis struct {
+		AppState struct{ Population population.Population } `json:"app_state"`
+	}
+	if err := json.Unmarshal(file, &genesis); err != nil {
+		return nil, fmt.Errorf("reading the genesis of %s: %w", chain.ID, err)
+	}
+	people := genesis.AppState.Population
+	for i := range min(sampleAccounts/2, people.Accounts) {
+		for _, account := range []uint64{i, (i + 1) * (people.Accounts - 1) / (sampleAccounts / 2)} {
+			keys = append(keys, history.BalanceKey(people.Address(account), chain.Denom))
+		}
+	}
+	return keys, nil
+}
+
+// crossingHeights lists both sides of each handoff and of other changes of the set, and heights in
+// between, such as a relayer probes when it searches for a path.
+func crossingHeights(run *history.Run) (heights []int64) {
+	changes := spread(run.Main.Changes(), sampleHeights)
+	for _, leg := range run.Handoffs() {
+		changes = append(changes, leg.Handoff)
+	}
+	for _, block := range changes {
+		heights = append(heights, block.Height, block.Height+1)
+	}
+	for _, block := range spread(run.Main.Blocks, sampleHeights) {
+		heights = append(heights, block.Height)
+	}
+	slices.Sort(heights)
+	return slices.Compact(heights)
+}
+
+func prunedHeights(run *history.Run) (heights []int64) {
+	newest := audit.PrunedBy(run)
+	for _, leg := range run.Handoffs() {
+		if leg.Handoff.Height < newest {
+			heights = append(heights, leg.Handoff.Height)
+		}
+	}
+	if newest >= 1 {
+		heights = append(heights, newest)
+	}
+	return heights
+}
+
+func savedTxs(run *history.Run) (hashes []record.Hash) {
+	for _, e := range run.Saved {
+		if e.Chain == run.Main.ID {
+			hashes = append(hashes, e.Saved.Tx)
+		}
+	}
+	return spread(hashes, sampleTxs)
+}
+
+// spread picks at most n items, evenly, starting with the first.
+func spread[T any](items []T, n int) (picked []T) {
+	n = min(n, len(items))
+	for i := range n {
+		picked = append(picked, items[i*len(items)/n])
+	}
+	return picked
+}
