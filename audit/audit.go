@@ -85,7 +85,7 @@ func Outstanding(run *history.Run) []string {
 	a.check = &Check{}
 	for _, check := range []func(*auditor){
 		(*auditor).paymentsAreSaved, (*auditor).clientsFollow, (*auditor).lateClientsFollow,
-		(*auditor).linksCarryPackets, (*auditor).packetsSettle, (*auditor).setIsFresh,
+		(*auditor).linksCarryPackets, (*auditor).packetsSettle, (*auditor).setIsFresh, (*auditor).nothingHeldTheDrain,
 	} {
 		check(a)
 	}

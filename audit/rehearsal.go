@@ -27,6 +27,23 @@ func (a *auditor) runWasCompleted() {
 			a.missingf("the moment %s", kind)
 		}
 	}
+	if a.Marked(record.DrainEnded).Before(history.Never) {
+		a.nothingHeldTheDrain()
+	}
+}
+
+// nothingHeldTheDrain keeps a run from excusing its live checks by ending too soon.
+func (a *auditor) nothingHeldTheDrain() {
+	for _, relayer := range a.Manifest.Relayers {
+		if !a.Awake(relayer.Name, a.End()) && a.AtWork(relayer.Name, a.End()) && !a.Stalled() {
+			a.failf("the drain ended with %s asleep", relayer.Name)
+		}
+	}
+	for _, fault := range a.Faults {
+		if fault.For > 0 && fault.Span().Holds(a.End()) && !slices.Contains([]string{"leave", "churn", "cancel"}, fault.Do) {
+			a.failf("the drain ended before %s %s was undone", fault.Do, fault.Who)
+		}
+	}
 }
 
 func (a *auditor) faultsWereCarriedOut() {

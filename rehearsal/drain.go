@@ -9,6 +9,7 @@ import (
 
 	"changeover/audit/record"
 	"changeover/rehearsal/layout"
+	"changeover/rehearsal/survey"
 )
 
 const (
@@ -38,7 +39,11 @@ func (n *Network) drain(ctx context.Context) error {
 		if time.Now().After(deadline) || n.stalled() {
 			return true, nil
 		}
-		return lastPacketsSent.Load() && n.loadSaved(), nil
+		if !lastPacketsSent.Load() || !n.loadSaved() {
+			return false, nil
+		}
+		outstanding, err := survey.Outstanding(record.Dir(n.out))
+		return len(outstanding) == 0, err
 	})
 	if err != nil {
 		return err
@@ -73,4 +78,15 @@ func (n *Network) stalled() bool {
 // loadSaved relies on a load client's leaving once all that it offered is saved.
 func (n *Network) loadSaved() bool {
 	return !slices.ContainsFunc(n.Layout.Role(layout.Load), func(p *layout.Process) bool { return n.processes.Running(p.Name) })
+}
+
+// survey records what each running node says of its state and its past.
+func (n *Network) survey(ctx context.Context) error {
+	addresses := map[string]string{}
+	for _, p := range n.Layout.Processes {
+		if p.IsNode() && n.processes.Running(p.Name) {
+			addresses[p.Name] = p.RPC
+		}
+	}
+	return survey.Take(ctx, record.Dir(n.out), addresses)
 }

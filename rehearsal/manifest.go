@@ -7,6 +7,7 @@ import (
 
 	"changeover/audit/record"
 	"changeover/rehearsal/genesis"
+	"changeover/rehearsal/home"
 	"changeover/rehearsal/layout"
 	"changeover/rehearsal/scenario"
 )
@@ -14,22 +15,24 @@ import (
 // writeManifest tells the audit what was set up.
 func (n *Network) writeManifest() error {
 	s, l, people := n.Scenario, n.Layout, genesis.Population(n.Scenario)
+	retention := home.RetentionFor(s.Chain)
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	m := &record.Manifest{
-		Name:        s.Name,
-		Seed:        s.Seed,
-		Expect:      string(s.Expect),
-		Chain:       manifestChain(l.Chain),
-		Hub:         manifestChain(l.Hub),
-		Route:       []record.Leg{{Source: record.SourceHub, ConsumerID: n.consumer}},
-		BlockTime:   s.Chain.BlockTime,
-		Patience:    s.Plan.Patience,
-		KeepBlocks:  s.Chain.KeepBlocks,
-		StateBytes:  s.Chain.StateBytes,
-		StateLeaves: int64(people.Records + people.Accounts*leavesPerAccount),
-		Machines:    1,
-		Processes:   len(l.Processes),
+		Name:           s.Name,
+		Seed:           s.Seed,
+		Expect:         string(s.Expect),
+		Chain:          manifestChain(l.Chain),
+		Hub:            manifestChain(l.Hub),
+		Route:          []record.Leg{{Source: record.SourceHub, ConsumerID: n.consumer}},
+		BlockTime:      s.Chain.BlockTime,
+		Patience:       s.Plan.Patience,
+		KeepBlocks:     s.Chain.KeepBlocks,
+		SnapshotBlocks: retention.SnapshotInterval * retention.Snapshots,
+		StateBytes:     s.Chain.StateBytes,
+		StateLeaves:    int64(people.Records + people.Accounts*leavesPerAccount),
+		Machines:       1,
+		Processes:      len(l.Processes),
 	}
 	for _, link := range l.Links {
 		m.Linked = append(m.Linked, manifestChain(link))

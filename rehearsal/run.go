@@ -54,6 +54,9 @@ func (n *Network) play(ctx context.Context) error {
 	defer stop()
 	n.background(watching, n.follow)
 	n.background(watching, n.sampleUsage)
+	if err := n.survey(ctx); err != nil {
+		return err
+	}
 	n.jobs.Go(func() { n.faults.Run(watching) })
 	if err := n.handOverUnderLoad(ctx, consumer); err != nil {
 		return err
@@ -61,7 +64,10 @@ func (n *Network) play(ctx context.Context) error {
 	if err := n.awaitFaults(ctx); err != nil {
 		return err
 	}
-	return errors.Join(n.drain(ctx), n.faults.Err())
+	if err := n.drain(ctx); err != nil {
+		return err
+	}
+	return errors.Join(n.survey(ctx), n.faults.Err())
 }
 
 func (n *Network) handOverUnderLoad(ctx context.Context, consumer string) error {

@@ -38,6 +38,7 @@ func run() int {
 	}
 	root.AddCommand(
 		rehearseCommand(),
+		auditCommand(),
 		actorCommand(),
 		courierCommand(),
 	)

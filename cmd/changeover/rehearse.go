@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 
@@ -43,5 +44,9 @@ func rehearse(cmd *cobra.Command, s scenario.Scenario, out string) error {
 	if err != nil {
 		return badInput{err}
 	}
-	return network.Run()
+	err = network.Run()
+	if cmd.Context().Err() != nil {
+		return err // interrupted: nobody is waiting for a verdict
+	}
+	return errors.Join(err, conclude(cmd.OutOrStdout(), out))
 }
