@@ -10,7 +10,6 @@ import (
 	cmtconfig "github.com/cometbft/cometbft/config"
 	cmtnode "github.com/cometbft/cometbft/node"
 	"github.com/cometbft/cometbft/p2p"
-	"github.com/cometbft/cometbft/privval"
 	"github.com/cometbft/cometbft/proxy"
 	rpccore "github.com/cometbft/cometbft/rpc/core"
 	cmttypes "github.com/cometbft/cometbft/types"
@@ -18,6 +17,7 @@ import (
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 
 	"changeover/node/archive"
+	"changeover/node/guard"
 	"changeover/node/tip"
 )
 
@@ -27,6 +27,7 @@ type follower struct {
 	app     *observedApp
 	cmt     *cmtnode.Node
 	archive *archive.Archive // nil if it is turned off
+	guard   *guard.Guard
 	// env reaches CometBFT's parts directly. Clients get them through gates.
 	env         *rpccore.Environment
 	peers       *tip.Reactor
@@ -76,9 +77,8 @@ func (n *node) follow(ctx context.Context) error {
 
 // build puts the CometBFT node together, and replays what the application lacks.
 func (f *follower) build(ctx context.Context) (err error) {
-	var signer cmttypes.PrivValidator = privval.LoadOrGenFilePV(f.comet.PrivValidatorKeyFile(), f.comet.PrivValidatorStateFile())
-	if f.options.WrapSigner != nil {
-		signer = f.options.WrapSigner(signer)
+	if f.guard, err = f.openSigner(); err != nil {
+		return err
 	}
 	var app abci.Application = f.app
 	databases := cmtconfig.DBProvider(f.data.CometDB)
@@ -96,7 +96,7 @@ func (f *follower) build(ctx context.Context) (err error) {
 	config, stateSync, rpc := *f.comet, *f.comet.StateSync, *f.comet.RPC
 	config.StateSync, config.RPC = &stateSync, &rpc
 	stateSync.Enable = false
-	f.cmt, err = cmtnode.NewNodeWithContext(ctx, &config, signer, f.key, proxy.NewLocalClientCreator(app),
+	f.cmt, err = cmtnode.NewNodeWithContext(ctx, &config, f.guard, f.key, proxy.NewLocalClientCreator(app),
 		func() (*cmttypes.GenesisDoc, error) { return f.genesis, nil },
 		databases, cmtnode.DefaultMetricsProvider(config.Instrumentation), f.cometLog)
 	if err != nil {
@@ -113,6 +113,9 @@ func (f *follower) build(ctx context.Context) (err error) {
 	if f.archive != nil {
 		cmtnode.CustomReactors(map[string]p2p.Reactor{archive.ReactorName: f.archive.Reactor()})(f.cmt)
 	}
+	if err := f.guard.Attach(f.cmt); err != nil {
+		return err
+	}
 	if f.options.Reactors != nil {
 		cmtnode.CustomReactors(f.options.Reactors(f.cmt))(f.cmt)
 	}
@@ -125,6 +128,17 @@ func (f *follower) openArchive() (*archive.Archive, error) {
 		return nil, err
 	}
 	return archive.Open(db, archive.AppLedger(f.app.Query), archive.Config{Since: f.config.ArchiveSince}, f.cometLog.With("module", "archive"))
+}
+
+func (f *follower) openSigner() (*guard.Guard, error) {
+	config, err := guard.Open(f.comet, f.genesis.ChainID, f.cometLog)
+	if err != nil {
+		return nil, err
+	}
+	if f.options.WrapSigner != nil {
+		config.Signer = f.options.WrapSigner(config.Signer)
+	}
+	return guard.New(config)
 }
 
 func (f *follower) startComet() error {

@@ -65,7 +65,7 @@ func (f *follower) doDuty(ctx context.Context, validator heartbeat.Validator, le
 }
 
 // fitToValidate is what a heartbeat claims.
-func (f *follower) fitToValidate() bool { return f.stage() == Ready }
+func (f *follower) fitToValidate() bool { return f.stage() == Ready && f.guard.Doubt() == nil }
 
 func (f *follower) claimsReady() bool { return f.options.ClaimReady != nil && f.options.ClaimReady() }
 

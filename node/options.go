@@ -9,9 +9,9 @@ import (
 )
 
 // Options let a program put its own parts into a node. The zero value is an
-// ordinary node, and each hook is applied last, around all of the node's own parts.
+// ordinary node, and each hook is applied last, around the node's own parts.
 type Options struct {
-	// WrapSigner wraps the signer that consensus uses.
+	// WrapSigner wraps the signer. The signing guard goes around the result.
 	WrapSigner func(cmttypes.PrivValidator) cmttypes.PrivValidator
 	// WrapApp wraps the application that CometBFT calls.
 	WrapApp func(abci.Application) abci.Application

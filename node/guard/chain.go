@@ -19,7 +19,6 @@ type chain struct {
 	consensus *consensus.State
 	syncing   func() bool
 	blocks    *store.BlockStore
-	archived  func(height int64) *types.Commit
 	started   time.Time
 
 	recalled int64 // the last height whose commit went into the ledger
@@ -63,14 +62,12 @@ func (c *chain) signatures(stragglers []int64) func(*ledger) {
 	}
 }
 
+// commit reaches pruned heights too, on a node whose archive stands behind its block store.
 func (c *chain) commit(height int64) *types.Commit {
 	if commit := c.blocks.LoadBlockCommit(height); commit != nil {
 		return commit
 	}
-	if commit := c.blocks.LoadSeenCommit(height); commit != nil || c.archived == nil {
-		return commit
-	}
-	return c.archived(height)
+	return c.blocks.LoadSeenCommit(height)
 }
 
 func noteRound(l *ledger, state *cstypes.RoundState) {

@@ -20,7 +20,7 @@ type Config struct {
 }
 
 // Guard is a signer that withholds signatures until they are safe. It signs
-// nothing until its Reactor is running.
+// nothing until it is attached to a running node.
 type Guard struct {
 	chainID string
 	signer  types.PrivValidator

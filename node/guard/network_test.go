@@ -127,15 +127,15 @@ func (n *node) start() {
 	n.guard, err = guard.New(protected)
 	require.NoError(n.t, err)
 
-	signer, reactor := protected.Signer, guard.NewReactor(n.guard)
+	signer := protected.Signer
 	if n.guarded {
 		signer = n.guard
 	}
 	n.comet, err = cmtnode.NewNode(cfg, signer, n.nodeKey, proxy.NewLocalClientCreator(kvstore.NewInMemoryApplication()),
 		func() (*types.GenesisDoc, error) { return n.genesis, nil }, cmtcfg.DefaultDBProvider,
-		cmtnode.DefaultMetricsProvider(cfg.Instrumentation), logger, cmtnode.CustomReactors(map[string]p2p.Reactor{"GUARD": reactor}))
+		cmtnode.DefaultMetricsProvider(cfg.Instrumentation), logger)
 	require.NoError(n.t, err)
-	require.NoError(n.t, reactor.Attach(n.comet, nil))
+	require.NoError(n.t, n.guard.Attach(n.comet))
 	require.NoError(n.t, n.comet.Start())
 }
 

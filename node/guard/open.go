@@ -9,7 +9,6 @@ import (
 	"time"
 
 	cmtcfg "github.com/cometbft/cometbft/config"
-	cmtjson "github.com/cometbft/cometbft/libs/json"
 	"github.com/cometbft/cometbft/libs/log"
 	"github.com/cometbft/cometbft/privval"
 	"github.com/cometbft/cometbft/types"
@@ -35,20 +34,15 @@ func Open(cfg *cmtcfg.Config, chainID string, logger log.Logger) (Config, error)
 }
 
 func openLocal(cfg *cmtcfg.Config, chainID string, logger log.Logger) (types.PrivValidator, Position, error) {
-	encoded, err := os.ReadFile(cfg.PrivValidatorKeyFile())
+	keyFile, stateFile := cfg.PrivValidatorKeyFile(), cfg.PrivValidatorStateFile()
+	if _, err := os.Stat(keyFile); errors.Is(err, fs.ErrNotExist) {
+		privval.GenFilePV(keyFile, stateFile).Key.Save() // as CometBFT does
+	}
+	last, err := recoverSignState(stateFile, chainID, privval.LoadFilePVEmptyState(keyFile, stateFile), logger)
 	if err != nil {
 		return nil, Position{}, err
 	}
-	var file privval.FilePVKey
-	if err := cmtjson.Unmarshal(encoded, &file); err != nil || file.PrivKey == nil {
-		return nil, Position{}, fmt.Errorf("%s holds no key", cfg.PrivValidatorKeyFile())
-	}
-	signer := privval.NewFilePV(file.PrivKey, cfg.PrivValidatorKeyFile(), cfg.PrivValidatorStateFile())
-	last, err := recoverSignState(cfg.PrivValidatorStateFile(), chainID, signer, logger)
-	if err != nil {
-		return nil, Position{}, err
-	}
-	return privval.LoadFilePV(cfg.PrivValidatorKeyFile(), cfg.PrivValidatorStateFile()), last, nil
+	return privval.LoadFilePV(keyFile, stateFile), last, nil
 }
 
 func openRemote(cfg *cmtcfg.Config, chainID string, logger log.Logger) (types.PrivValidator, Position, error) {

@@ -2,7 +2,6 @@ package guard
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -10,7 +9,6 @@ import (
 	"github.com/cometbft/cometbft/consensus"
 	cmtnode "github.com/cometbft/cometbft/node"
 	"github.com/cometbft/cometbft/p2p"
-	"github.com/cometbft/cometbft/types"
 	gogotypes "github.com/cosmos/gogoproto/types"
 )
 
@@ -19,11 +17,8 @@ const Channel = 0x70
 
 const tickInterval = 100 * time.Millisecond
 
-// Reactor connects a guard to its node and its peers. Every node should run
-// one, validator or not, since any may be the one that saw a signature.
-//
-// It keeps one bulletin for each peer, and reads it at most once a tick.
-type Reactor struct {
+// A reactor keeps one bulletin for each peer, and reads it at most once a tick.
+type reactor struct {
 	p2p.BaseReactor
 	guard *Guard
 	chain chain
@@ -44,17 +39,10 @@ type link struct {
 	sent  []byte
 }
 
-// NewReactor returns the reactor to register with the node. Attach must be
-// called before the node starts.
-func NewReactor(g *Guard) *Reactor {
-	r := &Reactor{guard: g, chain: chain{started: time.Now()}, inbox: map[p2p.Peer][]byte{}}
-	r.BaseReactor = *p2p.NewBaseReactor("Guard", r)
-	return r
-}
-
-// Attach gives the reactor its node. archived, which may be nil, finds a
-// commit that the node has pruned, or returns nil.
-func (r *Reactor) Attach(n *cmtnode.Node, archived func(height int64) *types.Commit) error {
+// Attach connects the guard to the node that it signs for, and must be called
+// before that starts. Every node should have a guard, validator or not, since
+// any may be the one that saw a signature.
+func (g *Guard) Attach(n *cmtnode.Node) error {
 	env, err := n.ConfigureRPC()
 	if err != nil {
 		return err
@@ -63,14 +51,17 @@ func (r *Reactor) Attach(n *cmtnode.Node, archived func(height int64) *types.Com
 	if !ok {
 		return fmt.Errorf("the signing guard can't follow a %T", env.ConsensusState)
 	}
-	r.chain.consensus, r.chain.syncing = state, n.ConsensusReactor().WaitSync
-	r.chain.blocks, r.chain.archived = n.BlockStore(), archived
+	r := &reactor{
+		guard: g, inbox: map[p2p.Peer][]byte{},
+		chain: chain{consensus: state, syncing: n.ConsensusReactor().WaitSync, blocks: n.BlockStore(), started: time.Now()},
+	}
+	r.BaseReactor = *p2p.NewBaseReactor("Guard", r)
 	r.SetLogger(n.Logger.With("module", "guard"))
+	cmtnode.CustomReactors(map[string]p2p.Reactor{"GUARD": r})(n)
 	return nil
 }
 
-// GetChannels implements p2p.Reactor.
-func (*Reactor) GetChannels() []*p2p.ChannelDescriptor {
+func (*reactor) GetChannels() []*p2p.ChannelDescriptor {
 	const envelopeBytes = 16
 	return []*p2p.ChannelDescriptor{{
 		ID:                  Channel,
@@ -81,8 +72,7 @@ func (*Reactor) GetChannels() []*p2p.ChannelDescriptor {
 	}}
 }
 
-// Receive implements p2p.Reactor.
-func (r *Reactor) Receive(e p2p.Envelope) {
+func (r *reactor) Receive(e p2p.Envelope) {
 	if message, ok := e.Message.(*gogotypes.BytesValue); ok {
 		r.mu.Lock()
 		defer r.mu.Unlock()
@@ -90,23 +80,19 @@ func (r *Reactor) Receive(e p2p.Envelope) {
 	}
 }
 
-// OnStart implements p2p.Reactor.
-func (r *Reactor) OnStart() error {
-	if r.chain.consensus == nil {
-		return errors.New("the signing guard was not attached to its node")
-	}
+func (r *reactor) OnStart() error {
 	r.stopping, r.stopped = make(chan struct{}), make(chan struct{})
 	go r.run()
 	return nil
 }
 
-// OnStop implements p2p.Reactor. It waits for the last tick, since the node closes its stores next.
-func (r *Reactor) OnStop() {
+// OnStop waits for the last tick, since the node closes its stores next.
+func (r *reactor) OnStop() {
 	close(r.stopping)
 	<-r.stopped
 }
 
-func (r *Reactor) run() {
+func (r *reactor) run() {
 	defer close(r.stopped)
 	for {
 		r.tick()
@@ -118,7 +104,7 @@ func (r *Reactor) run() {
 	}
 }
 
-func (r *Reactor) tick() {
+func (r *reactor) tick() {
 	r.readInbox()
 	heard := make(map[string]bulletin, len(r.links))
 	var heights []int64
@@ -146,7 +132,7 @@ func (r *Reactor) tick() {
 }
 
 // readInbox brings the links up to date with the peers and what they have sent.
-func (r *Reactor) readInbox() {
+func (r *reactor) readInbox() {
 	links := map[p2p.Peer]*link{}
 	for _, peer := range r.Switch.Peers().List() {
 		if links[peer] = r.links[peer]; links[peer] == nil {
@@ -165,7 +151,7 @@ func (r *Reactor) readInbox() {
 }
 
 // takeInbox leaves what came from a peer that the switch has yet to list.
-func (r *Reactor) takeInbox() map[p2p.Peer][]byte {
+func (r *reactor) takeInbox() map[p2p.Peer][]byte {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	taken := map[p2p.Peer][]byte{}
@@ -180,7 +166,7 @@ func (r *Reactor) takeInbox() map[p2p.Peer][]byte {
 	return taken
 }
 
-func (r *Reactor) logDoubt() {
+func (r *reactor) logDoubt() {
 	doubt := ""
 	if err := r.guard.Doubt(); err != nil {
 		doubt = err.Error()
