@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"regexp"
 	"strconv"
@@ -16,6 +17,7 @@ import (
 	cryptotypes "github.com/cosmos/cosmos-sdk/crypto/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/cosmos/cosmos-sdk/types/bech32"
+	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 )
 
@@ -78,21 +80,29 @@ func (a *Account) Submit(ctx context.Context, msgs ...sdk.Msg) (*Receipt, error)
 
 // SubmitWithGas is Submit with a gas limit in place of the simulation, unless gas is zero.
 func (a *Account) SubmitWithGas(ctx context.Context, gas uint64, msgs ...sdk.Msg) (*Receipt, error) {
-	tx, err := a.broadcast(ctx, gas, msgs)
-	if err != nil {
-		return nil, err
+	draft := Tx{ChainID: a.chain.id, Msgs: msgs, Memo: a.options.Memo, Gas: gas}
+	for attempt := 1; ; attempt++ {
+		tx, err := a.broadcast(ctx, draft)
+		if err != nil {
+			return nil, err
+		}
+		receipt, err := a.chain.Await(ctx, tx)
+		if !errors.Is(err, sdkerrors.ErrWrongSequence) || attempt == sequenceAttempts {
+			return receipt, err
+		}
+		// A block had it out of order, so it did nothing. The same bytes would be taken for a replay.
+		draft.Memo += " "
 	}
-	return a.chain.Await(ctx, tx)
 }
 
-func (a *Account) broadcast(ctx context.Context, gas uint64, msgs []sdk.Msg) ([]byte, error) {
+func (a *Account) broadcast(ctx context.Context, draft Tx) ([]byte, error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if err := a.load(ctx); err != nil {
 		return nil, err
 	}
 	for attempt := 1; ; attempt++ {
-		tx, err := a.sign(ctx, gas, msgs)
+		tx, err := a.sign(ctx, draft)
 		if err == nil {
 			err = a.chain.Broadcast(ctx, tx)
 		}
@@ -127,19 +137,19 @@ func (a *Account) load(ctx context.Context) error {
 	return nil
 }
 
-func (a *Account) sign(ctx context.Context, gas uint64, msgs []sdk.Msg) ([]byte, error) {
-	tx := Tx{ChainID: a.chain.id, AccountNumber: a.number, Sequence: a.sequence, Msgs: msgs, Memo: a.options.Memo, Gas: gas}
-	if gas == 0 {
-		draft, err := tx.Sign(a.key)
+func (a *Account) sign(ctx context.Context, tx Tx) ([]byte, error) {
+	tx.AccountNumber, tx.Sequence = a.number, a.sequence
+	if tx.Gas == 0 {
+		trial, err := tx.Sign(a.key)
 		if err != nil {
 			return nil, err
 		}
-		used, err := a.chain.simulate(ctx, draft)
+		used, err := a.chain.simulate(ctx, trial)
 		if err != nil {
 			return nil, err
 		}
 		used = min(used, a.options.MaxGas)
-		tx.Gas = min(used+used/3+spareGasPerMsg*uint64(len(msgs)), a.options.MaxGas)
+		tx.Gas = min(used+used/3+spareGasPerMsg*uint64(len(tx.Msgs)), a.options.MaxGas)
 	}
 	if price := a.options.GasPrice; price.Denom != "" {
 		tx.Fee = sdk.NewCoins(sdk.NewCoin(price.Denom, price.Amount.MulInt64(int64(tx.Gas)).Ceil().TruncateInt()))

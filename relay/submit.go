@@ -97,6 +97,7 @@ func (c *Chain) Await(ctx context.Context, tx []byte) (*Receipt, error) {
 		offered = time.Now()
 		switch err := c.Broadcast(ctx, tx); {
 		case errors.Is(err, sdkerrors.ErrWrongSequence) && overtaken != nil:
+			// Not a Refusal: we cannot be sure that it had no effect.
 			return nil, fmt.Errorf("%s: transaction %X was not seen in a block: %s", c.id, hash, err.Error())
 		case errors.Is(err, sdkerrors.ErrWrongSequence):
 			overtaken = err
