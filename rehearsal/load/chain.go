@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,11 +18,11 @@ type payment struct {
 	due    time.Time
 	failed func() // if set, is called when the payment is saved but did not succeed
 
-	savedAt atomic.Int64 // the height of its block, once the client has seen that
+	saved   atomic.Bool // the client has seen it in a block
+	bounced atomic.Bool // a block had it out of turn, and the wallet has yet to send it again
+	refused atomic.Bool // ever
 
-	// Only its wallet's goroutine uses these.
-	delivery delivery
-	refused  bool
+	delivery delivery // only its wallet's goroutine uses it
 }
 
 // chain is the client's view of one chain, shared by its wallets there.
@@ -75,10 +76,18 @@ func (c *chain) awaiting(hash record.Hash) *payment {
 	return c.awaited[hash]
 }
 
-func (c *chain) saved(p *payment, in position, code uint32) {
-	now := time.Now()
+// included deals with a payment found in a block. One that stands there ahead of its predecessor
+// has not even spent its sequence number: it is not saved, and to its sender that is a refusal.
+func (c *chain) included(p *payment, in position, r result) {
+	now, code := time.Now(), r.Code
+	if r.wrongSequence() {
+		log := fmt.Sprintf("out of turn in block %d: %s", in.height, r.Log)
+		c.attempted(p, in.node, record.Attempt{Sent: now, Reply: record.Refused, Code: code, Codespace: r.Codespace, Log: log})
+		p.bounced.Store(true)
+		return
+	}
 	c.record.Write(record.Entry{At: now, Chain: c.ID, Node: in.node, Saved: &record.Saved{Tx: p.hash, Height: in.height, Code: code}})
-	p.savedAt.Store(in.height)
+	p.saved.Store(true)
 	if code != 0 && p.failed != nil {
 		p.failed()
 	}
@@ -104,12 +113,16 @@ func (c *chain) broadcast(ctx context.Context, node string, payments []*payment)
 		} else {
 			attempt = readReply(replies[i])
 		}
-		attempt.Tx, attempt.Sent = p.hash, sent
-		c.record.Write(record.Entry{Chain: c.ID, Node: node, Attempt: &attempt})
-		if outcomes[i] = attempt.Reply; attempt.Reply == record.Refused && !p.refused {
-			p.refused = true
-			c.tally.refused(p.kind)
-		}
+		attempt.Sent, outcomes[i] = sent, attempt.Reply
+		c.attempted(p, node, attempt)
 	}
 	return outcomes
+}
+
+func (c *chain) attempted(p *payment, node string, attempt record.Attempt) {
+	attempt.Tx = p.hash
+	c.record.Write(record.Entry{Chain: c.ID, Node: node, Attempt: &attempt})
+	if attempt.Reply == record.Refused && !p.refused.Swap(true) {
+		c.tally.refused(p.kind)
+	}
 }

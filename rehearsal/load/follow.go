@@ -117,7 +117,7 @@ func (c *chain) readBlock(ctx context.Context, height int64) error {
 		return fmt.Errorf("%s has no block %d", node, height)
 	}
 	var results struct {
-		Txs []struct{ Code uint32 } `json:"txs_results"`
+		Txs []result `json:"txs_results"`
 	}
 	txs := block.Block.Data.Txs
 	for i, tx := range txs {
@@ -133,7 +133,7 @@ func (c *chain) readBlock(ctx context.Context, height int64) error {
 		if len(results.Txs) != len(txs) {
 			return fmt.Errorf("block %d has %d transactions but %d results", height, len(txs), len(results.Txs))
 		}
-		c.saved(p, position{node, height}, results.Txs[i].Code)
+		c.included(p, position{node, height}, results.Txs[i])
 	}
 	return nil
 }
@@ -145,12 +145,12 @@ func (c *chain) lookUpAwaited(ctx context.Context) error {
 	c.mu.Unlock()
 	for _, p := range awaited {
 		var found struct {
-			Height int64                 `json:"height,string"`
-			Result struct{ Code uint32 } `json:"tx_result"`
+			Height int64  `json:"height,string"`
+			Result result `json:"tx_result"`
 		}
 		switch node, err := c.endpoint.call(ctx, route{}, "tx", params{"hash": p.hash[:]}, &found); {
 		case err == nil:
-			c.saved(p, position{node, found.Height}, found.Result.Code)
+			c.included(p, position{node, found.Height}, found.Result)
 		case node == "":
 			return err
 		}

@@ -28,29 +28,35 @@ func readReply(reply rpctypes.RPCResponse) record.Attempt {
 		}
 		return attempt
 	}
-	var result struct {
-		Code           uint32
-		Codespace, Log string
-	}
-	if err := json.Unmarshal(reply.Result, &result); err != nil {
+	var r result
+	if err := json.Unmarshal(reply.Result, &r); err != nil {
 		return record.Attempt{Reply: record.NoReply, Log: err.Error()}
 	}
-	attempt := record.Attempt{Reply: record.Refused, Code: result.Code, Codespace: result.Codespace, Log: result.Log}
-	if result.Code == 0 {
+	attempt := record.Attempt{Reply: record.Refused, Code: r.Code, Codespace: r.Codespace, Log: r.Log}
+	if r.Code == 0 {
 		attempt = record.Attempt{Reply: record.Accepted}
-	} else if sequenceIsSpent(attempt) {
+	} else if r.sequenceIsSpent() {
 		attempt.Reply = record.Duplicate
 	}
 	return attempt
 }
 
+// result is what the application made of a transaction, in a mempool or in a block.
+type result struct {
+	Code           uint32
+	Codespace, Log string
+}
+
+func (r result) wrongSequence() bool {
+	return r.Codespace == sdkerrors.ErrWrongSequence.Codespace() && r.Code == sdkerrors.ErrWrongSequence.ABCICode()
+}
+
 // sequenceIsSpent reports whether the node already expects a later sequence number. A wallet signs
 // one transaction for each number, so the node has had this very one.
-func sequenceIsSpent(attempt record.Attempt) bool {
-	wrong := sdkerrors.ErrWrongSequence
+func (r result) sequenceIsSpent() bool {
 	var expected, got uint64
-	_, err := fmt.Sscanf(attempt.Log, "account sequence mismatch, expected %d, got %d", &expected, &got)
-	return attempt.Codespace == wrong.Codespace() && attempt.Code == wrong.ABCICode() && err == nil && got < expected
+	_, err := fmt.Sscanf(r.Log, "account sequence mismatch, expected %d, got %d", &expected, &got)
+	return r.wrongSequence() && err == nil && got < expected
 }
 
 func gotThrough(reply record.Reply) bool {

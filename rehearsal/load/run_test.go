@@ -1,10 +1,13 @@
 package load
 
 import (
+	"context"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
+	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -40,8 +43,9 @@ func (r *running) awaitSaved(more int64) {
 	testnet.Await(r.t, "payments to be saved", func() bool { return ReadProgress(r.progress...).Saved >= want })
 }
 
-// finish checks that the record shows every payment saved once, and none refused.
-func (r *running) finish() (attempts []record.Entry) {
+// finish checks that the record shows every payment saved once, and returns the attempts by reply.
+func (r *running) finish() map[record.Reply][]*record.Attempt {
+	attempts := map[record.Reply][]*record.Attempt{}
 	require.NoError(r.t, os.WriteFile(filepath.Join(r.dir, "stop"), nil, 0o600))
 	require.NoError(r.t, r.shards.Wait())
 	pending, offered := map[record.Hash]bool{}, 0
@@ -51,8 +55,7 @@ func (r *running) finish() (attempts []record.Entry) {
 			pending[record.HashOf(entry.Tx.Bytes)] = true
 			offered++
 		case entry.Attempt != nil:
-			require.NotEqual(r.t, record.Refused, entry.Attempt.Reply, entry.Attempt.Log)
-			attempts = append(attempts, entry)
+			attempts[entry.Attempt.Reply] = append(attempts[entry.Attempt.Reply], entry.Attempt)
 		case entry.Saved != nil:
 			require.Zero(r.t, entry.Saved.Code)
 			require.True(r.t, pending[entry.Saved.Tx])
@@ -73,13 +76,9 @@ func TestNoPaymentIsRefusedOrLostAsEachNodeIsCutOff(t *testing.T) {
 		load.awaitSaved(60)
 		heal()
 	}
-	var unanswered int
-	for _, entry := range load.finish() {
-		if entry.Attempt.Reply == record.NoReply {
-			unanswered++
-		}
-	}
-	require.Positive(t, unanswered, "the partitions never bit")
+	attempts := load.finish()
+	require.Empty(t, attempts[record.Refused])
+	require.NotEmpty(t, attempts[record.NoReply], "the partitions never bit")
 }
 
 func TestPaymentsThatANodeKeepsToItselfReachAValidator(t *testing.T) {
@@ -96,5 +95,23 @@ func TestPaymentsThatANodeKeepsToItselfReachAValidator(t *testing.T) {
 	})
 	heal()
 	load.awaitSaved(60)
-	load.finish()
+	require.Empty(t, load.finish()[record.Refused])
+}
+
+// shuffler proposes every third block backwards.
+type shuffler struct{ abci.Application }
+
+func (s shuffler) PrepareProposal(ctx context.Context, request *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
+	if request.Height%3 == 0 {
+		slices.Reverse(request.Txs)
+	}
+	return s.Application.PrepareProposal(ctx, request)
+}
+
+func TestAPaymentThatABlockHasOutOfTurnIsSentAgain(t *testing.T) {
+	shuffle := func(app abci.Application) abci.Application { return shuffler{app} }
+	load := startLoad(t, testnet.Start(t, testnet.Options{Nodes: 1, WrapApp: shuffle}))
+	testnet.Await(t, "a refusal", func() bool { return ReadProgress(load.progress...).Refused > 0 })
+	load.awaitSaved(40)
+	require.NotEmpty(t, load.finish()[record.Refused])
 }

@@ -24,13 +24,18 @@ type stream struct {
 }
 
 func (s *stream) dropSaved() {
-	for len(s.pending) > 0 && s.pending[0].savedAt.Load() > 0 {
+	for len(s.pending) > 0 && s.pending[0].saved.Load() {
 		s.pending, s.held = s.pending[1:], max(0, s.held-1)
 	}
 }
 
 // push has the node hold every pending payment. It reports false if it must be tried again.
 func (s *stream) push(ctx context.Context, seen position) bool {
+	for _, p := range s.pending {
+		if p.bounced.Swap(false) { // every node has dropped it, and all that came after it
+			s.held = 0
+		}
+	}
 	if s.held > 0 && s.pending[0].delivery.overdue(time.Now(), seen.height) {
 		s.findGap(ctx)
 	}
@@ -70,7 +75,7 @@ func (s *stream) findGap(ctx context.Context) {
 	for range searchedNodes {
 		seen, _ := s.chain.position()
 		other, err := s.chain.endpoint.locate(ctx, anyBut(s.node))
-		if err != nil || oldest.savedAt.Load() > 0 {
+		if err != nil || oldest.saved.Load() {
 			return
 		}
 		if other.height < seen.height {

@@ -74,10 +74,14 @@ func startNode(t *testing.T, genesis *cmttypes.GenesisDoc, key cmttypes.MockPV, 
 	config.Consensus.TimeoutCommit = 50 * time.Millisecond
 	config.Mempool.Broadcast = !options.NoTxGossip
 
-	app, err := larkspur.NewInMemory(ChainID)
+	chain, err := larkspur.NewInMemory(ChainID)
 	require.NoError(t, err)
+	app := server.NewCometABCIWrapper(chain)
+	if options.WrapApp != nil {
+		app = options.WrapApp(app)
+	}
 	node, err := cmtnode.NewNode(config, key, &p2p.NodeKey{PrivKey: ed25519.GenPrivKey()},
-		proxy.NewLocalClientCreator(server.NewCometABCIWrapper(app)),
+		proxy.NewLocalClientCreator(app),
 		func() (*cmttypes.GenesisDoc, error) { return genesis, nil },
 		cmtconfig.DefaultDBProvider, cmtnode.DefaultMetricsProvider(config.Instrumentation), cmtlog.NewNopLogger())
 	require.NoError(t, err)

@@ -17,6 +17,7 @@ import (
 	"testing"
 	"time"
 
+	abci "github.com/cometbft/cometbft/abci/types"
 	cmtnode "github.com/cometbft/cometbft/node"
 	"github.com/cometbft/cometbft/p2p"
 	"github.com/stretchr/testify/require"
@@ -44,6 +45,8 @@ type Options struct {
 	NoTxGossip bool
 	// Liar makes the first node serve false headers.
 	Liar bool
+	// WrapApp, if set, stands between each node and its application.
+	WrapApp func(abci.Application) abci.Application
 }
 
 // Network is a running chain. It stops when the test ends.
