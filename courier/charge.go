@@ -56,7 +56,7 @@ func (c charge) press(ctx context.Context, chain, hub *host) error {
 	}
 	// The hub remembers no evidence. Only a tombstone keeps it from slashing once for each courier.
 	if !consumer.GetInfractionParameters().GetDoubleSign().GetTombstone() {
-		return Risk{Refused, "this consumer's offenders are not tombstoned, so evidence must be submitted by hand, once"}
+		return knownRisk{Refused, "this consumer's offenders are not tombstoned, so evidence must be submitted by hand, once"}
 	}
 	var msgs []sdk.Msg
 	switch evidence := c.evidence.(type) {

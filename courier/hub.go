@@ -70,7 +70,7 @@ func (e *hubErrands) advance(ctx context.Context) (moved bool, err error) {
 	}
 	switch {
 	case state.HijackedBy != "":
-		return false, Risk{Hijacked, fmt.Sprintf("the hub gave %s to consumer %s, not %s: governance must plan again, with a newly launched consumer",
+		return false, knownRisk{Hijacked, fmt.Sprintf("the hub gave %s to consumer %s, not %s: governance must plan again, with a newly launched consumer",
 			state.ChannelId, state.HijackedBy, state.Terms.ConsumerId)}
 	case state.ChannelProven:
 		return false, nil
@@ -117,7 +117,7 @@ func (e *hubErrands) proveLaunch(ctx context.Context, consumerID string) error {
 		return err
 	}
 	if len(genesis.Value) == 0 {
-		return Risk{NotLaunched, fmt.Sprintf("the hub has not launched consumer %s", consumerID)}
+		return knownRisk{NotLaunched, fmt.Sprintf("the hub has not launched consumer %s", consumerID)}
 	}
 	return e.submit(ctx, "proved the launch", updates, &hubtypes.MsgProveLaunch{Signer: e.chain.sender.Address(), Genesis: genesis})
 }
@@ -139,7 +139,7 @@ func (e *hubErrands) openChannel(ctx context.Context, state hubtypes.Link) error
 	case err != nil:
 		return err
 	case len(mapping.Value) == 0:
-		return Risk{Refused, fmt.Sprintf("the hub maps its %s to no consumer", channel.B.ID)}
+		return knownRisk{Refused, fmt.Sprintf("the hub maps its %s to no consumer", channel.B.ID)}
 	case string(mapping.Value) == state.Terms.ConsumerId:
 		return e.submit(ctx, "proved the channel", updates, &hubtypes.MsgProveChannel{Signer: signer, Mapping: mapping})
 	default:

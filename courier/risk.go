@@ -33,15 +33,17 @@ type Risk struct {
 	Detail string `json:"detail,omitempty"`
 }
 
-// Error lets a risk that is already understood travel as an error.
-func (r Risk) Error() string { return r.Detail }
+// knownRisk is an error whose cause is already understood.
+type knownRisk Risk
+
+func (r knownRisk) Error() string { return r.Detail }
 
 func riskOf(err error) Risk {
 	if err == nil {
 		return Risk{}
 	}
-	if risk, ok := errors.AsType[Risk](err); ok {
-		return risk
+	if risk, ok := errors.AsType[knownRisk](err); ok {
+		return Risk(risk)
 	}
 	cause := Unreachable
 	if _, refused := errors.AsType[*relay.Refusal](err); refused {

@@ -4,13 +4,9 @@ package e2e
 
 import (
 	"bytes"
-	"context"
-	"fmt"
 	"testing"
 	"time"
 
-	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
-	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
@@ -20,7 +16,6 @@ import (
 	staking "github.com/cosmos/cosmos-sdk/x/staking/types"
 	transfertypes "github.com/cosmos/ibc-go/v10/modules/apps/transfer/types"
 	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
-	provider "github.com/cosmos/interchain-security/v7/x/ccv/provider/types"
 	"github.com/stretchr/testify/require"
 
 	"changeover/courier"
@@ -122,19 +117,14 @@ func (s *hubStory) lifeGoesOn(t *testing.T) {
 		require.Equal(t, before, s.tip(t).NextValidatorsHash)
 	})
 
-	// The hub shares out, and taxes, only what it has credited to a consumer that allows the
-	// denomination. By now it takes the connection to be the attacker's, who must not get it.
-	t.Run("the hub gets its share", func(t *testing.T) {
-		voucher := voucherOf(layout.ChainDenom, s.HubLink.Transfer.B)
+	// By now the hub takes the connection to be the attacker's, whose consumers this validator is not in.
+	t.Run("the hub's validators get their share", func(t *testing.T) {
+		voucher, validator := voucherOf(layout.ChainDenom, s.HubLink.Transfer.B), s.Layout.Hub.Nodes[1].Operator().String()
 		s.await(t, "the hub has shared out a reward", func() (bool, error) {
-			pool, err := distribution.NewQueryClient(s.Hub).CommunityPool(s.ctx, &distribution.QueryCommunityPoolRequest{})
-			return err == nil && pool.Pool.AmountOf(voucher).IsPositive(), err
+			answer, err := distribution.NewQueryClient(s.Hub).ValidatorOutstandingRewards(s.ctx,
+				&distribution.QueryValidatorOutstandingRewardsRequest{ValidatorAddress: validator})
+			return err == nil && answer.Rewards.Rewards.AmountOf(voucher).IsPositive(), err
 		})
-		found, err := relay.Call(s.ctx, s.Hub, func(ctx context.Context, rpc *rpchttp.HTTP) (*coretypes.ResultBlockSearch, error) {
-			return rpc.BlockSearch(ctx, fmt.Sprintf("%s.%s='%s'", provider.EventTypeDistributedRewards, provider.AttributeConsumerId, s.consumer), nil, nil, "")
-		})
-		require.NoError(t, err)
-		require.NotZero(t, found.TotalCount)
 	})
 }
 

@@ -64,6 +64,8 @@ func (b Builder) Hub(defaults []byte) ([]byte, error) {
 		"provider.params.blocks_per_epoch":                  fmt.Sprint(hubEpochBlocks),
 		"provider.params.max_provider_consensus_validators": fmt.Sprint(max(180, b.Scenario.Hub.Validators)),
 		"staking.params.max_entries":                        1_000_000, // churn unbonds far more often than people do
+		// The default would pay no validator for the first two minutes.
+		"provider.params.number_of_epochs_to_start_receiving_rewards": "1",
 	})
 }
 
