@@ -52,3 +52,23 @@ func TestKillingARehearsalLeavesNothingRunning(t *testing.T) {
 	require.Error(t, run.Wait())
 	require.Eventually(t, func() bool { return !listening() }, time.Minute, 10*time.Millisecond)
 }
+
+func TestTheChainChangesHands(t *testing.T) {
+	demo, err := os.ReadFile("../scenarios/demo.toml")
+	require.NoError(t, err)
+	require.Contains(t, string(demo), "shared = 0")
+	for _, shared := range []string{"shared = 0", "shared = 2"} {
+		t.Run(shared, func(t *testing.T) {
+			r := rehearse(t, scenarioFile(t, strings.Replace(string(demo), "shared = 0", shared, 1)))
+			require.Zero(t, r.Exit)
+			require.Equal(t, "switched", r.Outcome)
+			require.True(t, r.Audit.Passed)
+			require.Positive(t, r.Payments.Saved)
+			require.Equal(t, r.Payments.Offered, r.Payments.Saved)
+			require.Zero(t, r.Payments.Refused)
+			require.Equal(t, 2, r.Links.Following)
+			require.Positive(t, r.Packets.Received)
+			require.Zero(t, exitCode(t, tool(t, "audit", r.Dir)), "the record alone must convince the audit")
+		})
+	}
+}

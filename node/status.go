@@ -67,11 +67,11 @@ func (n *node) status() Status {
 }
 
 func (f *follower) stage() Stage {
-	if !f.caughtUp() {
+	// Before the first block, no quorum has signed for any state.
+	if !f.caughtUp() || f.app.progress().Height == 0 {
 		return CatchingUp
 	}
-	// Before the first block there is nothing to hold.
-	if f.archive != nil && !f.archive.Complete() && f.app.progress().Height > 0 {
+	if f.archive != nil && !f.archive.Complete() {
 		return FillingArchive
 	}
 	return Ready

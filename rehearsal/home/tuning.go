@@ -42,28 +42,25 @@ type Retention struct {
 // fast chain or with a large state that is more than keep_blocks.
 func RetentionFor(chain scenario.Chain) Retention {
 	const (
-		snapshotBytesPerSecond = 5_000_000
+		// A snapshot costs about a second of CPU for every 8 MB.
+		snapshotBytesPerSecond = 4_000_000
+		leastBetweenSnapshots  = 20 * time.Second
 		// A relayer proves against a header that it read a moment ago.
 		proofAge = 20 * time.Second
 	)
-	every := max(10*time.Second, time.Duration(chain.StateBytes/snapshotBytesPerSecond)*time.Second)
+	every := max(leastBetweenSnapshots, time.Duration(chain.StateBytes/snapshotBytesPerSecond)*time.Second)
 	r := Retention{
 		Blocks:           chain.KeepBlocks,
 		SnapshotInterval: max(2, int64(every/chain.BlockTime)),
-		Snapshots:        3,
+		Snapshots:        2,
+	}
+	if every > leastBetweenSnapshots {
+		r.Snapshots++ // taking one and restoring it now fill most of an interval
 	}
 	if chain.KeepBlocks > 0 {
 		r.States = max(chain.KeepBlocks, int64(proofAge/chain.BlockTime), 2)
 	}
 	return r
-}
-
-// OldestBlockAge is how many blocks a node holds once it has begun to prune, or 0 if it never does.
-func (r Retention) OldestBlockAge() int64 {
-	if r.Blocks == 0 {
-		return 0
-	}
-	return max(r.Blocks, r.SnapshotInterval*r.Snapshots)
 }
 
 func clamp(d, least, most time.Duration) time.Duration { return min(max(d, least), most) }
