@@ -50,7 +50,8 @@ func (a *auditor) statusesAreTrue(node record.Node) {
 		a.missingf("any status of %s", node.Name)
 	}
 	for _, e := range statuses {
-		if e.Status.Stage == record.StageReady && (e.Status.Height == 0 || a.isFalseRoot(e.Status.Height, e.Status.AppHash)) {
+		empty := e.Status.Height == 0 && a.Main.TipAt(e.At) > 2 // before that, genesis is the tip
+		if e.Status.Stage == record.StageReady && (empty || a.isFalseRoot(e.Status.Height, e.Status.AppHash)) {
 			a.failf("%s called itself ready with a state at height %d that is not the chain's", node.Name, e.Status.Height)
 			return
 		}
@@ -94,7 +95,7 @@ func findShed(leg *history.Leg, block *history.Block, start int, atApproval *ver
 
 func (a *auditor) setIsFresh() {
 	leg, hub := a.LastSwitch(), a.links[0]
-	if leg == nil || leg.Source != record.SourceHub || leg.Until < a.Main.Tip() || !a.live(hub) || len(leg.Versions) == 0 {
+	if leg == nil || leg.Source != record.SourceHub || leg.Until <= a.Main.Tip() || !a.live(hub) || len(leg.Versions) == 0 {
 		return
 	}
 	// Without the channel, the hub's set could move on unseen.

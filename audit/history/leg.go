@@ -3,6 +3,7 @@ package history
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -20,7 +21,7 @@ type Leg struct {
 	Channel        *Channel  // the hub's end of the channel that carries them
 
 	Handoff *Block // L, or nil
-	Until   int64  // the last height at which its source has the say: the next L, or the tip
+	Until   int64  // the next leg's L, from which its source no longer has the say
 }
 
 // A Version is a set that a source committed.
@@ -56,7 +57,7 @@ func (r *Run) traceLegs() {
 		if e.Mark.Kind != record.PlanApproved || len(r.Legs) == len(r.Manifest.Route) {
 			continue
 		}
-		leg := &Leg{Leg: r.Manifest.Route[len(r.Legs)], Approved: e.At, ApprovedHeight: e.Mark.Height, Until: r.Main.Tip()}
+		leg := &Leg{Leg: r.Manifest.Route[len(r.Legs)], Approved: e.At, ApprovedHeight: e.Mark.Height, Until: math.MaxInt64}
 		switch leg.Source {
 		case record.SourceHub:
 			leg.SourceErr = r.traceHubSets(leg)
