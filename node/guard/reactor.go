@@ -171,9 +171,9 @@ func (r *reactor) logDoubt() {
 	if err := r.guard.Doubt(); err != nil {
 		doubt = err.Error()
 	}
-	switch {
-	case doubt == r.doubt:
-	case doubt == "":
+	switch doubt {
+	case r.doubt:
+	case "":
 		r.Logger.Info("safe to sign")
 	default:
 		r.Logger.Info("withholding signatures", "reason", doubt)

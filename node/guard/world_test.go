@@ -228,8 +228,8 @@ func (s simSigner) SignVote(chainID string, vote *cmtproto.Vote) error {
 		return errors.New("regression")
 	}
 	if s.signed[b] {
-		s.world.doubled = append(s.doubled, b)
+		s.doubled = append(s.doubled, b)
 	}
-	s.signed[b], s.machine.disk.last = true, vote
+	s.signed[b], s.disk.last = true, vote
 	return s.PrivValidator.SignVote(chainID, vote)
 }

@@ -38,7 +38,10 @@ func syncedPercent(joiners []fetch) float64 {
 // followSync polls a new node, until it can no longer make anything come due.
 func (l *lookout) followSync(ctx context.Context, node *layout.Process) {
 	const interval = 50 * time.Millisecond
-	for !(l.wasReady(node.Name) && l.due(scenario.Trigger{Event: scenario.Ready})) && sleep(ctx, interval) {
+	for sleep(ctx, interval) {
+		if l.wasReady(node.Name) && l.due(scenario.Trigger{Event: scenario.Ready}) {
+			return
+		}
 		if !l.due(scenario.Trigger{Event: scenario.Planned}) {
 			continue
 		}
