@@ -39,11 +39,11 @@ func simulate(seed uint64, guarded bool) (a accident, resumed bool) {
 	a.run(random.IntN(40))
 	a.bringBack(a.strike(backups))
 
-	// 15 s for a crash. Those who forgot wait three times as long.
+	// 15 s for a crash. Those who forgot must catch up, and then wait longer.
 	if a.lostPower == 0 {
 		return a, a.advances(150)
 	}
-	return a, a.advances(400)
+	return a, a.advances(600)
 }
 
 func (a *accident) strike(backups map[*machine]simDisk) (victims []*machine) {
@@ -56,6 +56,7 @@ func (a *accident) strike(backups map[*machine]simDisk) (victims []*machine) {
 		victims = append(victims, m)
 		if a.random.IntN(4) < damaged {
 			m.disk = []simDisk{emptyDisk(), backups[m]}[a.random.IntN(2)]
+			m.refetchTicks = a.random.IntN(200)
 			a.lostPower += a.validators[i].VotingPower
 		}
 		if a.staggered {

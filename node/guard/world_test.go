@@ -13,7 +13,10 @@ import (
 	"github.com/cometbft/cometbft/types"
 )
 
-const simChain = "simulated"
+const (
+	simChain    = "simulated"
+	keptHeights = 5
+)
 
 // A world is real guards around a sketch of consensus: one round a height,
 // each vote asked for once, and votes that travel one link a tick.
@@ -39,6 +42,9 @@ type machine struct {
 	key   ed25519.PrivKey
 	peers map[*machine]int // and the tick from which each is connected
 	liar  bool             // it has a peer that says whatever might silence it
+
+	// refetchTicks is how long it takes to catch up from further back than its peers keep.
+	refetchTicks int
 
 	disk    simDisk
 	guard   *Guard // nil while it is down
@@ -160,6 +166,9 @@ func (m *machine) lies() bulletin {
 }
 
 func (m *machine) gossipFrom(peer *machine) {
+	if peer.disk.height > m.disk.height+keptHeights && m.now < m.started+m.refetchTicks {
+		return
+	}
 	for voter := range m.validators {
 		for _, step := range []int8{stepPrevote, stepPrecommit} {
 			b := ballot{voter, Position{Height: m.disk.height, Step: step}}
