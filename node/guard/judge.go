@@ -55,8 +55,15 @@ type judge struct {
 	why       error // why we are still doubting
 
 	age, following int // ticks
-	waited         int // ticks for which the roll call at waitedAt has been in our favour
-	waitedAt       int64
+	wait           wait
+}
+
+// A wait counts the ticks for which the roll call at a height has been in our favour.
+type wait struct {
+	height int64
+	ticks  int
+	// Counted apart, so that the last neighbour to connect has time to answer.
+	withAllHere int
 }
 
 func newJudge(chainID string, pub crypto.PubKey, remembered Position, neighbours []string) (*judge, error) {
@@ -124,7 +131,7 @@ func (j *judge) listen(heard map[string]bulletin, askers map[key]bool) map[strin
 	}
 	// This also silences a node that finds a twin at work with its key.
 	if seen := j.witness.latest(j.self, j.pub).At; seen.after(j.remembered) && seen.after(j.forgotten) {
-		j.forgotten, j.standing, j.waited, j.why = seen, doubting, 0, errForgotten
+		j.forgotten, j.standing, j.wait, j.why = seen, doubting, wait{}, errForgotten
 	}
 	return liars
 }
@@ -165,20 +172,22 @@ func (j *judge) rollCall(v view, r roll) error {
 		return nil // there is nobody to ask
 	}
 	objection := j.objection(v, r)
-	if objection != nil || j.waitedAt != v.Height {
-		j.waited, j.waitedAt = 0, v.Height
+	if objection != nil || j.wait.height != v.Height {
+		j.wait = wait{height: v.Height}
 	}
 	if objection != nil {
 		return objection
 	}
-	patience := settleTicks
+	j.wait.ticks++
+	j.wait.withAllHere++
 	if len(r.who(missing)) > 0 {
-		patience = graceTicks
+		j.wait.withAllHere = 0
 	}
+	patience := 1
 	if j.forgotLately(v.Height) {
-		patience *= forgottenPatience
+		patience = forgottenPatience
 	}
-	if j.waited++; j.waited < patience {
+	if j.wait.withAllHere < patience*settleTicks && j.wait.ticks < patience*graceTicks {
 		return errListening
 	}
 	return nil

@@ -42,7 +42,7 @@ func (h *hearing) show(at Position) {
 	h.peer.Sightings = []sighting{{h.self, signedProof(h.t, h.signer, simChain, at)}}
 }
 
-func (h *hearing) wait(ticks int) {
+func (h *hearing) pass(ticks int) {
 	for range ticks {
 		h.tick(h.view, map[string]bulletin{"peer": h.peer})
 	}
@@ -55,10 +55,10 @@ var prevote, precommit = Position{10, 0, stepPrevote}, Position{10, 0, stepPreco
 func TestExactlyTwoThirdsPresentIsNoReasonToSign(t *testing.T) {
 	h := newHearing(t, Position{})
 	h.say(present, 1, 2, 3)
-	h.wait(longEnough)
+	h.pass(longEnough)
 	require.ErrorIs(t, h.permit(prevote), errNoQuorum)
 	h.say(present, 4)
-	h.wait(settleTicks)
+	h.pass(settleTicks)
 	require.NoError(t, h.permit(prevote), "a newcomer of whom nothing is known may end the stall")
 }
 
@@ -66,7 +66,7 @@ func TestAQuorumAtAnotherHeightDoesNotCount(t *testing.T) {
 	h := newHearing(t, Position{})
 	h.say(present, 1, 2, 3, 4, 5)
 	h.peer.Height = 900
-	h.wait(longEnough)
+	h.pass(longEnough)
 	require.ErrorIs(t, h.permit(prevote), errNoQuorum)
 }
 
@@ -74,10 +74,20 @@ func TestAMissingNeighbourIsWaitedForButNotForEver(t *testing.T) {
 	h := newHearing(t, Position{})
 	h.say(present, 1, 2, 3, 4)
 	h.say(missing, 4)
-	h.wait(graceTicks - 1)
+	h.pass(graceTicks - 1)
 	require.ErrorIs(t, h.permit(prevote), errListening)
-	h.wait(1)
+	h.pass(1)
 	require.NoError(t, h.permit(prevote))
+}
+
+func TestTheLastNeighbourToConnectHasTimeToAnswer(t *testing.T) {
+	h := newHearing(t, Position{})
+	h.say(present, 1, 2, 3, 4)
+	h.peer.Following = false
+	h.pass(2 * settleTicks)
+	h.peer.Following = true
+	h.pass(settleTicks - 1)
+	require.ErrorIs(t, h.permit(prevote), errListening)
 }
 
 func TestANodeThatRemembersIsNotSilencedByOthersWhoForgot(t *testing.T) {
@@ -85,7 +95,7 @@ func TestANodeThatRemembersIsNotSilencedByOthersWhoForgot(t *testing.T) {
 	h.show(prevote)
 	h.say(present, 1, 2, 3, 4)
 	h.say(forgot, 0, 1, 2, 3, 4)
-	h.wait(settleTicks)
+	h.pass(settleTicks)
 	require.NoError(t, h.permit(precommit))
 }
 
@@ -93,7 +103,7 @@ func TestANodeThatForgotSignsOnlyAboveWhatItIsShownAndDoesNotPropose(t *testing.
 	h := newHearing(t, Position{})
 	h.show(prevote)
 	h.say(present, 1, 2, 3, 4)
-	h.wait(longEnough)
+	h.pass(longEnough)
 	require.ErrorIs(t, h.permit(prevote), errForgotten)
 	require.NoError(t, h.permit(precommit))
 	require.ErrorIs(t, h.permit(Position{10, 1, stepPropose}), errForgotten)
@@ -104,11 +114,11 @@ func TestAThirdThatForgotStaysSilentUntilTheChainMoves(t *testing.T) {
 	h.show(Position{9, 0, stepPrecommit})
 	h.say(present, 1, 2, 3, 4, 5)
 	h.say(forgot, 1)
-	h.wait(longEnough)
+	h.pass(longEnough)
 	require.ErrorIs(t, h.permit(prevote), errTooMany)
 
 	h.view.Height, h.view.Moved = 12, true
-	h.wait(1)
+	h.pass(1)
 	require.NoError(t, h.permit(Position{12, 0, stepPropose}))
 }
 
@@ -116,7 +126,7 @@ func TestAWrongClockDoesNotOverruleOurOwnSignature(t *testing.T) {
 	h := newHearing(t, Position{})
 	h.view.Moved = true
 	h.show(Position{500, 0, stepPropose})
-	h.wait(longEnough)
+	h.pass(longEnough)
 	require.Error(t, h.permit(prevote))
 	require.Error(t, h.permit(Position{501, 0, stepPrevote}))
 }
@@ -124,9 +134,9 @@ func TestAWrongClockDoesNotOverruleOurOwnSignature(t *testing.T) {
 func TestANodeFallsSilentWhenItSeesATwin(t *testing.T) {
 	h := newHearing(t, Position{})
 	h.view.Moved = true
-	h.wait(settleTicks)
+	h.pass(settleTicks)
 	require.NoError(t, h.permit(precommit))
 	h.show(prevote)
-	h.wait(1)
+	h.pass(1)
 	require.Error(t, h.permit(precommit))
 }
