@@ -2,17 +2,13 @@ package courier
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net"
 	"sync"
 
-	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
-
 	"changeover/relay"
-	"changeover/x/changeover/types"
 )
 
 // Options are what a program that embeds a courier may change. Each zero value means its default.
@@ -49,14 +45,8 @@ func New(cfg Config, options Options) (*Courier, error) {
 	}
 
 	c := &Courier{board: &board{log: options.Log}, eagerness: rand.Float64()}
-	chain, others := hosts[0], hosts[1:]
-	tips := c.follow(chain)
-	tips.history = chain.history
-	for _, other := range others {
-		c.keep(other, tips)
-	}
-	if cfg.hasHub() {
-		c.serveHub(chain, others[0], tips)
+	if err := c.assignTasks(hosts[0], hosts[1:], cfg.hasHub()); err != nil {
+		return nil, err
 	}
 	if cfg.StatusAddr != "" {
 		listener, err := net.Listen("tcp", cfg.StatusAddr)
@@ -80,29 +70,32 @@ func (c *Courier) Run(ctx context.Context) {
 // Status lists all that the courier looks after.
 func (c *Courier) Status() []Status { return c.board.statuses() }
 
-func (c *Courier) follow(h *host) *feed {
-	feed := newFeed(h.chain, c.board.line(h.chain.ID(), "headers"))
-	c.tasks = append(c.tasks, feed.run)
-	return feed
-}
-
-func (c *Courier) keep(on *host, followed *feed) {
-	link := &link{host: on, feed: followed, board: c.board, eagerness: c.eagerness}
-	c.tasks = append(c.tasks, link.run)
-}
-
-func (c *Courier) serveHub(chain, hub *host, tips *feed) {
-	// If the chain's own client of the hub expired, the hub's updates would stop.
-	c.keep(chain, c.follow(hub))
-	errands := newHubErrands(chain, hub, tips, c.board)
-	witness := &witness{chain: chain, hub: hub, feed: tips, line: c.board.line(hub.chain.ID(), "evidence")}
-	c.tasks = append(c.tasks, errands.run, witness.run)
-}
-
-func (h *host) history(ctx context.Context) ([]types.Changeover, error) {
-	response, err := types.NewQueryClient(h.chain).History(ctx, &types.QueryHistoryRequest{})
-	if errors.Is(err, sdkerrors.ErrUnknownRequest) {
-		return nil, nil // the chain has yet to install the module
+func (c *Courier) assignTasks(chain *host, others []*host, firstIsHub bool) error {
+	tips, err := newFeed(chain.config, c.board)
+	if err != nil {
+		return err
 	}
-	return response.GetChangeovers(), err
+	tips.changesHands = true
+	c.tasks = append(c.tasks, tips.run)
+	for _, other := range others {
+		c.tasks = append(c.tasks, c.link(other, tips).run)
+	}
+	if !firstIsHub {
+		return nil
+	}
+	hub := others[0]
+	hubTips, err := newFeed(hub.config, c.board)
+	if err != nil {
+		return err
+	}
+	c.tasks = append(c.tasks,
+		// If the chain's own client of the hub expired, the hub's updates would stop.
+		hubTips.run, c.link(chain, hubTips).run,
+		newHubErrands(chain, hub, tips, c.board).run,
+		newWitness(chain, hub, tips, c.board).run)
+	return nil
+}
+
+func (c *Courier) link(on *host, followed *feed) *link {
+	return &link{host: on, feed: followed, board: c.board, eagerness: c.eagerness}
 }

@@ -1,17 +1,27 @@
 package courier
 
 import (
+	"bytes"
 	"context"
 	"encoding/hex"
+	"encoding/json"
+	"io"
 	"log/slog"
 	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	coretypes "github.com/cometbft/cometbft/rpc/core/types"
+	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
@@ -161,6 +171,33 @@ func TestOutlastsDeadAndLyingEndpoints(t *testing.T) {
 		awaitRisk(t, c, "dead-1", Unreachable)
 		stop()
 	}
+}
+
+func TestGetsPastAnEndpointThatSwallowsTransactions(t *testing.T) {
+	t.Parallel()
+	p := relaytest.StartPair(t, relay.ClientOptions{})
+	honest := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: p.B.RPC})
+	var swallowed atomic.Bool
+	swallower := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		var request rpctypes.RPCRequest
+		if json.Unmarshal(body, &request) == nil && request.Method == "broadcast_tx_sync" {
+			swallowed.Store(true)
+			_ = json.NewEncoder(w).Encode(rpctypes.NewRPCSuccessResponse(request.ID, coretypes.ResultBroadcastTx{}))
+			return
+		}
+		r.Body = io.NopCloser(bytes.NewReader(body))
+		honest.ServeHTTP(w, r)
+	}))
+	t.Cleanup(swallower.Close)
+
+	// A survey may or may not have moved on from the first endpoint.
+	cfg := plainConfig(t, p, fundedKey)
+	cfg.Links[0].RPC = []string{swallower.URL, swallower.URL, p.B.RPC}
+	handoff := p.A.SwapValidators()
+	start(t, cfg)
+	awaitClientAt(t, p, handoff)
+	require.True(t, swallowed.Load())
 }
 
 func TestSaysThatItHasNoFundsAndGoesOnOnceItHas(t *testing.T) {

@@ -3,11 +3,13 @@ package courier
 import (
 	"bytes"
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	cmttypes "github.com/cometbft/cometbft/types"
+	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 
 	"changeover/relay"
 	"changeover/x/changeover/types"
@@ -24,10 +26,9 @@ const (
 // feed follows one chain on behalf of all who keep its clients, so that forty links cost the
 // chain's endpoints no more than one. It believes nothing for long: each view replaces the last.
 type feed struct {
-	chain *relay.Chain
-	// history lists the chain's changeovers. It is nil for a chain that has no such module.
-	history func(context.Context) ([]types.Changeover, error)
-	line    *line
+	chain        *relay.Chain
+	changesHands bool // the hub does not, and need not be asked
+	line         *line
 
 	doubted        atomic.Bool
 	moved, rotated time.Time
@@ -37,8 +38,10 @@ type feed struct {
 	changed chan struct{} // closed when current is replaced
 }
 
-func newFeed(chain *relay.Chain, line *line) *feed {
-	return &feed{chain: chain, line: line, moved: time.Now(), changed: make(chan struct{})}
+// newFeed makes its own choice among the endpoints, which no trouble with the hub can disturb.
+func newFeed(config ChainConfig, board *board) (*feed, error) {
+	chain, err := relay.Dial(config.ID, config.RPC...)
+	return &feed{chain: chain, line: board.line(config.ID, "headers"), moved: time.Now(), changed: make(chan struct{})}, err
 }
 
 // latest returns the newest view, whose tip is nil at first, and a signal of the next.
@@ -63,8 +66,11 @@ func (f *feed) each(ctx context.Context, visit func(view)) {
 	}
 }
 
-// doubt says that a client could not be led to the feed's blocks, which may therefore be forged.
-func (f *feed) doubt() { f.doubted.Store(true) }
+// doubt says that a client could not be led to a view's blocks, which may therefore be forged.
+func (f *feed) doubt(v view) {
+	f.chain.Leave(v.endpoint)
+	f.doubted.Store(true)
+}
 
 func (f *feed) run(ctx context.Context) {
 	for pause := time.Duration(0); sleep(ctx, pause); {
@@ -81,7 +87,6 @@ func (f *feed) run(ctx context.Context) {
 func (f *feed) poll(ctx context.Context) error {
 	last, _ := f.latest()
 	if f.doubted.Swap(false) {
-		f.chain.Rotate()
 		last = view{}
 	} else if last.tip != nil {
 		f.leaveStaleEndpoint(last.tip)
@@ -93,7 +98,7 @@ func (f *feed) poll(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	next := view{tip: tip, handoffs: last.handoffs}
+	next := view{tip: tip, handoffs: last.handoffs, endpoint: f.chain.Preferred()}
 	// Without the history a handoff is still found, by bisection and a block later.
 	err = f.findHandoffs(ctx, &next)
 	f.moved = time.Now()
@@ -116,10 +121,10 @@ func (f *feed) leaveStaleEndpoint(tip *cmttypes.LightBlock) {
 
 // findHandoffs adds the handoff headers that v lacks.
 func (f *feed) findHandoffs(ctx context.Context, v *view) error {
-	if f.history == nil {
+	if !f.changesHands {
 		return nil
 	}
-	changeovers, err := f.history(ctx)
+	changeovers, err := readHistory(ctx, f.chain)
 	if err != nil {
 		return err
 	}
@@ -142,4 +147,13 @@ func (f *feed) findHandoffs(ctx context.Context, v *view) error {
 		}
 	}
 	return nil
+}
+
+// readHistory lists a chain's changeovers: none, if it lacks the module.
+func readHistory(ctx context.Context, chain *relay.Chain) ([]types.Changeover, error) {
+	response, err := types.NewQueryClient(chain).History(ctx, &types.QueryHistoryRequest{})
+	if errors.Is(err, sdkerrors.ErrUnknownRequest) {
+		return nil, nil
+	}
+	return response.GetChangeovers(), err
 }

@@ -113,7 +113,7 @@ func (k *keeper) tend(ctx context.Context, v view) error {
 		return err
 	}
 	if k.standing.contradicts(v.tip) {
-		k.feed.doubt()
+		k.feed.doubt(v)
 		return fmt.Errorf("%w: it is at height %d, yet older than the tip at %d", relay.ErrNoPath, k.standing.trust.Height, v.tip.Height)
 	}
 	need, target := k.decide(v)
@@ -121,7 +121,7 @@ func (k *keeper) tend(ctx context.Context, v view) error {
 		return nil
 	}
 	k.read = time.Time{} // whatever comes of it, the client may have moved
-	return k.update(ctx, need, target)
+	return k.update(ctx, v, need, target)
 }
 
 func (k *keeper) decide(v view) (need, *cmttypes.LightBlock) {
@@ -145,10 +145,10 @@ func (k *keeper) reread(ctx context.Context, v view) error {
 	return nil
 }
 
-func (k *keeper) update(ctx context.Context, need need, target *cmttypes.LightBlock) error {
+func (k *keeper) update(ctx context.Context, v view, need need, target *cmttypes.LightBlock) error {
 	path, err := relay.FindPath(ctx, k.feed.chain, k.standing.trust, target, relay.Bisect)
 	if err != nil {
-		k.feed.doubt()
+		k.feed.doubt(v)
 		return err
 	}
 	path = need.worthPaying(path)

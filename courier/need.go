@@ -27,6 +27,7 @@ type view struct {
 	tip      *cmttypes.LightBlock
 	handoffs []*cmttypes.LightBlock // oldest first
 	imminent bool                   // a handoff height is published and not yet reached
+	endpoint uint32                 // that gave the tip
 }
 
 // standing is where a client has got to.

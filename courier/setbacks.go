@@ -9,20 +9,25 @@ const (
 	stepTimeout  = 90 * time.Second
 	firstRetry   = 100 * time.Millisecond
 	slowestRetry = 3 * time.Second
+	// mostRaces is how often a courier can lose to a rival in a row: once for each step from the
+	// launch's proof to the channel's. A lost race looks like any other refusal.
+	mostRaces = 5
 )
 
-// setbacks counts a task's failures in a row. One alone means little: it is what losing a race to
-// another courier looks like.
+// setbacks counts a task's failures in a row.
 type setbacks int
 
 // note counts the outcome of an attempt, and says whether it is worth reporting.
 func (s *setbacks) note(ctx context.Context, err error) bool {
 	if err == nil {
 		*s = 0
-	} else {
-		*s++
+		return ctx.Err() == nil
 	}
-	return ctx.Err() == nil && *s != 1
+	*s++
+	if riskOf(err).Cause == Refused {
+		return ctx.Err() == nil && *s > mostRaces
+	}
+	return ctx.Err() == nil && *s > 1
 }
 
 // backOff does nothing after a success. After a failure it waits, longer each time, and after

@@ -36,8 +36,11 @@ type witness struct {
 	charges map[string]charge // not yet settled by the hub
 }
 
+func newWitness(chain, hub *host, feed *feed, board *board) *witness {
+	return &witness{chain: chain, hub: hub, feed: feed, line: board.line(hub.chain.ID(), "evidence"), charges: make(map[string]charge)}
+}
+
 func (w *witness) run(ctx context.Context) {
-	w.charges = make(map[string]charge)
 	var trouble setbacks
 	w.feed.each(ctx, func(v view) {
 		err := errors.Join(w.scan(ctx, v), w.press(ctx))
@@ -54,7 +57,7 @@ func (w *witness) scan(ctx context.Context, v view) error {
 	if len(v.handoffs) == 0 || w.scanned == v.tip.Height {
 		return nil
 	}
-	changeovers, err := w.chain.history(ctx)
+	changeovers, err := readHistory(ctx, w.chain.chain)
 	if err != nil {
 		return err
 	}
@@ -68,11 +71,12 @@ func (w *witness) scan(ctx context.Context, v view) error {
 	if err != nil {
 		return err
 	}
-	// A tip below where we have got to means that one of the two was false; look again from there.
-	w.scanned = min(max(w.scanned, v.handoffs[0].Height, oldest-1, v.tip.Height-lookBack), v.tip.Height)
-	for w.scanned < v.tip.Height && len(w.charges) < maxCharges {
-		last := min(w.scanned+headersAtOnce, v.tip.Height)
-		found, err := w.evidenceIn(ctx, w.scanned+1, last)
+	// The tip may be false, so only a search that succeeds moves the mark up, and a lower tip moves it back.
+	w.scanned = min(w.scanned, v.tip.Height)
+	first := max(w.scanned, v.handoffs[0].Height, oldest-1, v.tip.Height-lookBack) + 1
+	for ; first <= v.tip.Height && len(w.charges) < maxCharges; first += headersAtOnce {
+		last := min(first+headersAtOnce-1, v.tip.Height)
+		found, err := w.evidenceIn(ctx, first, last)
 		if err != nil {
 			return err
 		}

@@ -17,7 +17,6 @@ import (
 )
 
 const (
-	attemptTimeout   = 10 * time.Second
 	pollInterval     = 100 * time.Millisecond
 	staleAfter       = 5 * time.Second // with no new block for this long, ask another endpoint
 	maxResponseBytes = 128 << 20
@@ -28,7 +27,7 @@ const (
 // concurrent use, and is a gRPC connection: pass it to any module's NewQueryClient.
 type Chain struct {
 	id        string
-	endpoints []*rpchttp.HTTP
+	endpoints []*endpoint
 	preferred atomic.Uint32
 	sets      *lru.Cache[string, *cmttypes.ValidatorSet] // by hash
 
@@ -58,11 +57,11 @@ func Dial(chainID string, endpoints ...string) (*Chain, error) {
 		if !strings.Contains(address, "://") {
 			address = "http://" + address
 		}
-		endpoint, err := rpchttp.NewWithClient(address, "/websocket", client)
+		rpc, err := rpchttp.NewWithClient(address, "/websocket", client)
 		if err != nil {
 			return nil, fmt.Errorf("%s: endpoint %q: %w", chainID, address, err)
 		}
-		chain.endpoints = append(chain.endpoints, endpoint)
+		chain.endpoints = append(chain.endpoints, &endpoint{rpc: rpc, index: uint32(len(chain.endpoints))})
 	}
 	return chain, nil
 }
@@ -73,36 +72,6 @@ func (c *Chain) ID() string { return c.id }
 // IBCHeight is a block height as IBC writes it, with the chain's revision.
 func (c *Chain) IBCHeight(height int64) clienttypes.Height {
 	return clienttypes.NewHeight(clienttypes.ParseChainID(c.id), uint64(height))
-}
-
-// Call runs request against one endpoint after another until it succeeds, and starts with that
-// endpoint next time. A request should check what it gets, so that a false answer fails over too.
-func Call[T any](ctx context.Context, c *Chain, request func(context.Context, *rpchttp.HTTP) (T, error)) (T, error) {
-	var failures []error
-	first := int(c.preferred.Load())
-	for i := range c.endpoints {
-		index := (first + i) % len(c.endpoints)
-		attempt, cancel := context.WithTimeout(ctx, attemptTimeout)
-		answer, err := request(attempt, c.endpoints[index])
-		cancel()
-		if err == nil {
-			if i > 0 {
-				c.preferred.Store(uint32(index))
-			}
-			return answer, nil
-		}
-		failures = append(failures, err)
-		if ctx.Err() != nil {
-			break
-		}
-	}
-	var none T
-	return none, fmt.Errorf("%s: %w", c.id, errors.Join(failures...))
-}
-
-// Rotate prefers the next endpoint. Call it when answers were well formed but proved useless.
-func (c *Chain) Rotate() {
-	c.preferred.Store((c.preferred.Load() + 1) % uint32(len(c.endpoints)))
 }
 
 // Latest is the newest header, on an endpoint's word alone. [Chain.Tip] checks signatures.

@@ -95,6 +95,7 @@ func (c *Chain) Await(ctx context.Context, tx []byte) (*Receipt, error) {
 			continue
 		}
 		offered = time.Now()
+		c.Rotate() // an endpoint may take a transaction and pass it on to nobody
 		switch err := c.Broadcast(ctx, tx); {
 		case errors.Is(err, sdkerrors.ErrWrongSequence) && overtaken != nil:
 			// Not a Refusal: we cannot be sure that it had no effect.
