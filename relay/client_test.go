@@ -82,3 +82,20 @@ func TestBisectingCrossesTwoHandoffsWhereSkippingCannot(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, ids)
 }
+
+func TestALongPathTakesSeveralTransactions(t *testing.T) {
+	t.Parallel()
+	p := relaytest.StartPair(t, relay.ClientOptions{})
+	var last int64
+	for range 6 {
+		last = p.A.SwapValidators()
+	}
+	_, updates, err := p.Link.ToB().Anchor(t.Context(), 0)
+	require.NoError(t, err)
+	require.Len(t, updates, 3, "four of the seven headers have gone ahead")
+	_, err = p.Link.B.Sender.Submit(t.Context(), updates...)
+	require.NoError(t, err)
+	client, err := p.B.Client(t.Context(), p.Link.B.ClientID)
+	require.NoError(t, err)
+	require.Greater(t, client.Height(), last)
+}

@@ -25,7 +25,7 @@ type parcel struct {
 func (c *carrier) deliver(ctx context.Context, plannedAt int64, errands []errand) (int, error) {
 	// Planning may have been slow, and a fast chain may have pruned the state that it read. Proofs
 	// come from a fresh tip, all at once; after that they stay good however long they wait.
-	at, updates, err := c.Anchor(ctx, plannedAt)
+	at, updates, err := c.anchorNow(ctx, plannedAt)
 	if err != nil {
 		return 0, err
 	}
@@ -36,6 +36,17 @@ func (c *carrier) deliver(ctx context.Context, plannedAt int64, errands []errand
 		parcels[i] = parcel{errands[i], msg, err}
 	})
 
+	if len(updates) > 1 && !slices.ContainsFunc(parcels, func(p parcel) bool { return p.err == nil }) {
+		// The search for a path may itself have outlasted the tip's state. Keep what it found.
+		if _, err := c.To.Sender.Submit(ctx, updates...); err != nil {
+			return 0, err
+		}
+	}
+	return c.submit(ctx, updates, parcels)
+}
+
+// submit sends as many of the parcels as To will take, in one transaction, and says how many.
+func (c *carrier) submit(ctx context.Context, updates []sdk.Msg, parcels []parcel) (int, error) {
 	var failure error
 	for range maxRejects {
 		var rejected error
@@ -49,7 +60,7 @@ func (c *carrier) deliver(ctx context.Context, plannedAt int64, errands []errand
 		}
 		receipt, err := c.To.Sender.Submit(ctx, msgs...)
 		if err == nil {
-			c.log.Info("relayed", "messages", len(parcels), "headers", len(updates), "proven_at", at.Height, "height", receipt.Height)
+			c.log.Info("relayed", "messages", len(parcels), "headers", len(updates), "height", receipt.Height)
 			return len(parcels), failure
 		}
 		if errors.Is(err, channeltypes.ErrRedundantTx) { // a rival has it all in hand

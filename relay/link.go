@@ -53,26 +53,41 @@ type Direction struct {
 	Style    Style
 }
 
+// maxHeadersPerTx keeps a transaction within an RPC request: at 180 validators a header is some 44 KB.
+const maxHeadersPerTx = 4
+
 // Anchor returns a recent header of From to prove against, at minHeight or above, and the updates
-// that must precede such proofs on To. State written in block h needs a minHeight of h+1.
+// that must precede such proofs on To. State written in block h needs a minHeight of h+1. If the
+// updates would not fit one transaction, it submits the earlier ones itself.
 func (d Direction) Anchor(ctx context.Context, minHeight int64) (*cmttypes.LightBlock, []sdk.Msg, error) {
 	if _, err := d.From.Chain.WaitFor(ctx, minHeight); err != nil {
 		return nil, nil, err
 	}
-	// The client is read first, so that a rival's update cannot put it ahead of our tip.
-	client, err := d.To.Chain.Client(ctx, d.To.ClientID)
-	if err != nil {
-		return nil, nil, err
+	return d.anchorNow(ctx, minHeight)
+}
+
+func (d Direction) anchorNow(ctx context.Context, minHeight int64) (*cmttypes.LightBlock, []sdk.Msg, error) {
+	for {
+		// The client is read first, so that a rival's update cannot put it ahead of our tip.
+		client, err := d.To.Chain.Client(ctx, d.To.ClientID)
+		if err != nil {
+			return nil, nil, err
+		}
+		tip, err := d.From.Chain.Tip(ctx)
+		if err != nil {
+			return nil, nil, err
+		}
+		if need := max(minHeight, client.Height()); tip.Height < need {
+			return nil, nil, fmt.Errorf("%s: the endpoint is at height %d, behind %d", d.From.Chain.ID(), tip.Height, need)
+		}
+		updates, err := client.Updates(ctx, d.From.Chain, tip, d.Style, d.To.Sender.Address())
+		if err != nil || len(updates) <= maxHeadersPerTx {
+			return tip, updates, err
+		}
+		if _, err := d.To.Sender.Submit(ctx, updates[:maxHeadersPerTx]...); err != nil {
+			return nil, nil, err
+		}
 	}
-	tip, err := d.From.Chain.Tip(ctx)
-	if err != nil {
-		return nil, nil, err
-	}
-	if need := max(minHeight, client.Height()); tip.Height < need {
-		return nil, nil, fmt.Errorf("%s: the endpoint is at height %d, behind %d", d.From.Chain.ID(), tip.Height, need)
-	}
-	updates, err := client.Updates(ctx, d.From.Chain, tip, d.Style, d.To.Sender.Address())
-	return tip, updates, err
 }
 
 // UpdateClient brings To's client up to From's tip.

@@ -1,0 +1,31 @@
+# Installing Hermes
+
+We wanted Hermes 1.13.2, the release that declares support for SDK 0.53 and ibc-go v10, built from its crate by a make
+target, without root. The build machine reaches package registries and nothing else.
+
+| Attempt | Result |
+|---|---|
+| `cargo install ibc-relayer-cli --version 1.13.2` | Failed: bindgen found no libclang. |
+| With the `libclang` wheel, and the C compiler's builtin headers | Failed: `namada_tx` needs `protoc`. |
+| With `protoc` from the `grpcio-tools` wheel | Failed: `penumbra-sdk-proof-params` downloads proving keys from a Git server as it builds. |
+| The same set-up, version 1.11.0 | Built in 2 min 44 s (14 jobs, busy machine, some dependencies already compiled). |
+
+The download is a feature that `ibc-relayer` turns on unconditionally, from 0.31 (Hermes 1.12). Getting past it would
+have meant editing a crate, and then it is not unmodified Hermes. So **1.13.2 has never been run against this project**,
+and what our research says of it comes from reading its source. `HERMES_VERSION=1.13.2 make hermes` is there for a
+machine with an open network.
+
+We feared that 1.11.0 would not work at all: it declares SDK below 0.51 and ibc-go below 9. It warns, and relays. Across
+a total swap it bisected by itself and sent 13 messages for 10 packets, so three headers. Two things differ from a
+supported pairing:
+
+- Its health check fails on the SDK's version.
+- It turns misbehaviour detection off, since ibc-go v10's update event carries no header. So the error that our research
+  expects of that check on the handoff header could not be seen.
+
+In its first full rehearsal one Hermes served two links, settled 319 of 319 packets, and carried a packet on the last link
+14.86 s after L+1. Its log shows that it was already many blocks behind before the handoff; the load average was near 150
+on 32 cores. Our own relayer took 1.52 s in the demo at a like load. The two were not compared on a quiet machine.
+
+Hermes takes keys only as mnemonics, and a rehearsal derives raw keys from its seed. The relayer therefore writes Hermes's
+key file itself. That format is not a promised interface, and a later Hermes may change it.

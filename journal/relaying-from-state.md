@@ -1,0 +1,67 @@
+# A relayer that remembers nothing
+
+## The problem
+
+The courier and the rehearsal's relayers are killed, paused, started 5,000 blocks late and raced against one
+another, on a chain that makes a block every 50 ms and prunes after 100. The Go relayer was not available to us,
+and Hermes cannot be told to skip only, or to misbehave. So `relay/` is ours.
+
+## What is pending comes from state
+
+Relayers usually follow events, and sweep now and then for what they missed. That is two code paths, and the one
+that matters after a fault is the one that runs least. We kept only the sweep. Each pass compares commitments with
+receipts; events supply nothing but a packet's contents, and those are checked against the proven commitment. There
+is no subscription to lose and no queue to save. This was decided by reasoning: an event follower was not built.
+
+The price is a search for each packet. CometBFT's `kv` indexer scans every match of every condition.
+`BenchmarkFindingAPacket`, with 5,000 packets on the channel (in-memory database, 32 cores at a load average of 77):
+
+| Conditions | Time |
+|---|---|
+| sequence | 9.8 ms |
+| sequence and channel | 22.0 ms |
+| sequence, both channels and both ports | 65.0 ms |
+
+We ask with two. The sequence alone is cheapest here, but on a chain with 40 channels it returns 40 whole
+transactions. A result's other events are cached too, so one search finds a whole batch of acknowledgements.
+**The second condition grows with the channel's history**, so a busy link will need something better; reading
+`block_results` was set aside because it returns every payment's events to every relayer.
+
+`BenchmarkClearingABacklog` settled 2,000 packets, acknowledgements included, at 76 a second on the same busy
+machine, with 50 ms blocks. A direction sends one transaction of at most 100 messages at a time, so with 1 s blocks
+that, and not the search, is the first limit.
+
+## Proofs on a chain that prunes in five seconds
+
+A pass plans at one height and proves at a newer one. Planning can be slow, since it searches; proving is one burst
+of queries against a header just fetched. A proof stays good however long it then waits, because the client keeps the
+header. Everything planned stays true at a later height or is seen to have been overtaken.
+
+Reading the first version again showed a livelock: a slow bisection lay between choosing the tip and proving against
+it, so every proof could fail and the path be thrown away, for ever. The path is now submitted alone in that case. It
+was never seen to happen.
+
+## The path
+
+`FindPath` bisects for the farthest block that the client can reach, and repeats from there. From 5,030 blocks behind
+a total swap it fetches at most 13 blocks and submits two headers, L and the tip (a test holds it to that). The
+simulation of Hermes's midpoint rule in our research gave a median of 31 and 7. At 180 validators a header is some
+44 KB, so the count of headers is what costs. A property test has CometBFT's own verifier accept every hop under
+random churn.
+
+## Ordered channels
+
+A timeout closes an ordered channel, and a closed channel takes no acknowledgement. ibc-go will also time out packet 6
+while packet 5 can still arrive. A relayer that sends whatever is valid can therefore strand packets that were
+delivered. Ours times out only from the head of the queue, and only behind every acknowledgement owed. The rules are a
+pure function, `plan`.
+
+## Submitting
+
+- A simulation runs on the mempool's state, where a rival's pending packets look free. So the gas limit is the
+  estimate plus a third, plus 150,000 for each message. That margin is a guess, not a fit.
+- A transaction that a rival made redundant is evicted without notice. Offering it again every 2 s reveals that, and
+  also survives the death of the node that held it.
+- A refusal names the message that failed. We drop that one and send the rest, so that one poisonous packet cannot
+  block a channel.
+- Heights are polled on `/header`. `/status` loads the validator set on every call.
