@@ -87,7 +87,7 @@ func (p *pool) choose(header http.Header, tried []int) (backend, bool) {
 	node := p.roster.primary
 	switch wanted, avoided := header.Get(NodeHeader), header.Get(AvoidHeader); {
 	case wanted != "":
-		if node = p.index(wanted); node < 0 || !p.roster.serving(node) || len(tried) > 0 {
+		if node = p.index(wanted); node < 0 || p.roster.grades[node] == unfit || len(tried) > 0 {
 			return backend{}, false
 		}
 	case len(tried) > 0:

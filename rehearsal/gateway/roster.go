@@ -9,8 +9,10 @@ const (
 	// maxSilence is how much older a node's last answer may be than the newest of any node.
 	// It is relative so that a busy machine, which slows them all, takes none out of service.
 	maxSilence = time.Second
-	// maxLag is how long after the others a node may reach a height.
-	maxLag = time.Second
+	// maxLag is how long after the others a node may reach a height. Being one block behind is
+	// allowed for longer, since a full block can take seconds to execute.
+	maxLag         = time.Second
+	maxOneBlockLag = 5 * time.Second
 )
 
 // health is a node's answer to a probe. The zero value is a node that cannot be reached.
@@ -64,7 +66,7 @@ func (r *roster) report(node int, h health, now time.Time) {
 	if tip := r.confirmedHeight(); tip > r.tip() {
 		r.sightings = append(r.sightings, sighting{now, tip})
 	}
-	for len(r.sightings) > 1 && now.Sub(r.sightings[1].at) > maxLag+maxSilence {
+	for len(r.sightings) > 1 && now.Sub(r.sightings[1].at) > maxOneBlockLag+maxSilence {
 		r.sightings = r.sightings[1:]
 	}
 	r.regrade()
@@ -96,7 +98,7 @@ func (r *roster) grade(node int, newestAnswer time.Time) grade {
 	switch {
 	case !h.reachable(), r.liars[node], newestAnswer.Sub(h.asked) > maxSilence:
 		return unfit
-	case h.catchingUp, h.height < r.tipAt(h.asked.Add(-maxLag)):
+	case h.catchingUp, h.height < r.tipAt(h.asked.Add(-maxLag))-1, h.height < r.tipAt(h.asked.Add(-maxOneBlockLag)):
 		if h.height >= r.tip()-1 {
 			return lastResort
 		}
@@ -151,17 +153,12 @@ func (r *roster) best(tried []int) int {
 	return best
 }
 
-// serving reports whether a client that asks for this node by name gets it.
-func (r *roster) serving(node int) bool {
-	return r.grades[node] >= fitButPartial || node == r.primary
-}
-
-// another returns each serving node but one in turn, validators only if there are any.
+// another returns each fit node but one in turn, validators only if there are any.
 // With nobody else, it returns the primary.
 func (r *roster) another(avoid int) int {
 	var others, validators []int
 	for node, h := range r.health {
-		if node != avoid && r.serving(node) {
+		if node != avoid && r.grades[node] >= fitButPartial {
 			others = append(others, node)
 			if h.validator {
 				validators = append(validators, node)

@@ -57,6 +57,15 @@ func TestALatePrimaryGivesWayAndDoesNotTakeOverAgain(t *testing.T) {
 	require.Equal(t, 1, r.primary)
 }
 
+func TestThePrimaryMayTakeAWhileOverOneBlock(t *testing.T) {
+	r := newClockedRoster(10, 10, 10)
+	r.heights(probeInterval, 10, 11, 11)
+	r.heights(2*maxLag, 10, 11, 11)
+	require.Equal(t, 0, r.primary)
+	r.heights(maxOneBlockLag, 10, 11, 11)
+	require.Equal(t, 1, r.primary)
+}
+
 func TestADeadPrimaryGivesWayToTheHighestNode(t *testing.T) {
 	r := newClockedRoster(10, 8, 10, 10)
 	r.report(0, health{}, r.now)

@@ -31,6 +31,7 @@ type chain struct {
 	endpoint endpoint
 	record   *record.Writer
 	tally    *tally
+	searches chan struct{} // holds a token for each search for a gap
 
 	mu      sync.Mutex
 	awaited map[record.Hash]*payment
@@ -40,7 +41,7 @@ type chain struct {
 
 func newChain(cfg Chain, writer *record.Writer, t *tally) *chain {
 	return &chain{
-		Chain: cfg, endpoint: newEndpoint(cfg.RPC), record: writer, tally: t,
+		Chain: cfg, endpoint: newEndpoint(cfg.RPC), record: writer, tally: t, searches: make(chan struct{}, maxSearches),
 		awaited: map[record.Hash]*payment{}, moved: make(chan struct{}),
 	}
 }

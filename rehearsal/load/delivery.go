@@ -7,8 +7,6 @@ const (
 	// With short blocks, gossip must be given some time as well.
 	patienceBlocks = 2
 	minPatience    = 300 * time.Millisecond
-	// stallPatience applies when no blocks come. The node may have died with the payment in it.
-	stallPatience = 2 * time.Second
 	// maxDoublings bounds how far patience grows while resending does not help.
 	maxDoublings = 2
 )
@@ -20,9 +18,9 @@ type delivery struct {
 	resends int
 }
 
-// overdue reports whether the payment should have been in a block by now.
+// overdue reports whether the payment should have been in a block by now. Time alone does not
+// make it so: when no blocks come, resending would only add to whatever is holding them up.
 func (d delivery) overdue(now time.Time, height int64) bool {
-	doublings, waited := min(d.resends, maxDoublings), now.Sub(d.at)
-	return waited >= stallPatience<<doublings ||
-		height-d.height >= patienceBlocks<<doublings && waited >= minPatience<<doublings
+	doublings := min(d.resends, maxDoublings)
+	return height-d.height >= patienceBlocks<<doublings && now.Sub(d.at) >= minPatience<<doublings
 }

@@ -13,14 +13,21 @@ const (
 	maxBatch = 10
 	// searchedNodes is how many nodes are tried for one that lacks an overdue payment.
 	searchedNodes = 3
+	// Behind a backlog every payment is overdue and no search helps. So only maxSearches go on at
+	// once, and one that finds nothing keeps its place for futileSearchRest.
+	maxSearches      = 64
+	futileSearchRest = 2 * time.Second
+	// restartTime is the least in which a node could lose its mempool and be back in service.
+	restartTime = 2 * time.Second
 )
 
 // stream is a wallet's pending payments, and how many of them one node holds.
 type stream struct {
-	chain   *chain
-	pending []*payment // in order of sequence
-	node    string
-	held    int
+	chain     *chain
+	pending   []*payment // in order of sequence
+	node      string
+	held      int
+	contacted time.Time // when the node last answered
 }
 
 func (s *stream) dropSaved() {
@@ -35,6 +42,9 @@ func (s *stream) push(ctx context.Context, seen position) bool {
 		if p.bounced.Swap(false) { // every node has dropped it, and all that came after it
 			s.held = 0
 		}
+	}
+	if s.held < len(s.pending) && time.Since(s.contacted) > restartTime {
+		s.held = 0
 	}
 	if s.held > 0 && s.pending[0].delivery.overdue(time.Now(), seen.height) {
 		s.findGap(ctx)
@@ -53,8 +63,10 @@ func (s *stream) push(ctx context.Context, seen position) bool {
 				s.held = 0
 				return false
 			}
-			s.confirm(batch[i])
-			s.held++
+			if reply == record.Accepted || batch[i].delivery.at.IsZero() {
+				s.confirm(batch[i]) // finding it still queued is no reason to wait for it afresh
+			}
+			s.held, s.contacted = s.held+1, time.Now()
 		}
 	}
 	return true
@@ -69,24 +81,34 @@ func (s *stream) confirm(p *payment) {
 // payment of an account, or was not yet running, turns away all the later ones, and gossip offers
 // nothing twice. Once it has them it passes them on, which mends its neighbours too.
 func (s *stream) findGap(ctx context.Context) {
-	oldest := s.pending[0]
+	select {
+	case s.chain.searches <- struct{}{}:
+	default:
+		return
+	}
+	oldest, rest := s.pending[0], futileSearchRest
+	if node, found := s.offerAround(ctx, oldest); found {
+		s.node, s.held, s.contacted, rest = node, 1, time.Now(), 0
+	}
 	oldest.delivery.resends++
-	defer s.confirm(oldest)
+	s.confirm(oldest)
+	time.AfterFunc(rest, func() { <-s.chain.searches })
+}
+
+// offerAround returns the first of a few nodes to which the payment is new.
+func (s *stream) offerAround(ctx context.Context, p *payment) (node string, found bool) {
 	for range searchedNodes {
 		seen, _ := s.chain.position()
 		other, err := s.chain.endpoint.locate(ctx, anyBut(s.node))
-		if err != nil || oldest.saved.Load() {
-			return
+		if err != nil || p.saved.Load() {
+			break
 		}
-		if other.height < seen.height {
-			continue
-		}
-		if s.chain.broadcast(ctx, other.node, s.pending[:1])[0] == record.Accepted {
-			s.node, s.held = other.node, 1
-			return
+		if other.height >= seen.height && s.chain.broadcast(ctx, other.node, []*payment{p})[0] == record.Accepted {
+			return other.node, true
 		}
 		if other.node == s.node {
-			return
+			break
 		}
 	}
+	return "", false
 }
