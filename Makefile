@@ -3,7 +3,7 @@
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT ?= .tools/golangci-lint
 
-.PHONY: build demo test unit e2e interop hermes lint clean
+.PHONY: build demo test unit e2e interop hermes spec lint clean
 
 # Go decides for itself which of our own binaries are stale.
 build: bin/interchain-security-pd
@@ -40,6 +40,13 @@ hermes: .tools/hermes
 
 .tools/hermes:
 	interop/install-hermes.sh .tools
+
+# Checks the protocol's model over every run, and that each property fails without its rules. Needs a C compiler.
+spec: .tools/spin
+	spec/check.sh .tools/spin
+
+.tools/spin:
+	spec/get-spin.sh $@
 
 lint: $(GOLANGCI_LINT)
 	$(GOLANGCI_LINT) run --build-tags e2e ./...

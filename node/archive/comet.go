@@ -3,7 +3,9 @@ package archive
 import (
 	"bytes"
 	"errors"
+	"fmt"
 
+	dbm "github.com/cometbft/cometbft-db"
 	sm "github.com/cometbft/cometbft/state"
 	cmtstore "github.com/cometbft/cometbft/store"
 	cmt "github.com/cometbft/cometbft/types"
@@ -12,8 +14,9 @@ import (
 // cometStores reads CometBFT's own databases. Its node cannot be asked for them, because it
 // replays blocks while it is still being constructed.
 type cometStores struct {
-	blocks *cmtstore.BlockStore // its Base and Height are stale; only what is loaded by height counts
-	states sm.Store
+	blockDB dbm.DB
+	blocks  *cmtstore.BlockStore // its Base and Height are stale; only what is loaded by height counts
+	states  sm.Store
 }
 
 // lightBlock assembles a light block from what CometBFT has not pruned. state is its latest.
@@ -66,6 +69,25 @@ func (c cometStores) validators(height int64, state sm.State) (*cmt.ValidatorSet
 		return nil, errors.Join(errNotHeld, err)
 	}
 	return set, nil
+}
+
+// dropLeftovers removes the headers and commits of pruned blocks, as far as the archive stands in
+// for them. CometBFT spares them for the sake of evidence, and never comes back for them.
+func (c cometStores) dropLeftovers(archived Extent) error {
+	batch := c.blockDB.NewBatch()
+	defer batch.Close()
+	for height := cmtstore.LoadBlockStoreState(c.blockDB).Base - 1; archived.holds(height); height-- {
+		header, commit := fmt.Appendf(nil, "%s:%d", headerRow, height), fmt.Appendf(nil, "%s:%d", commitRow, height)
+		if left, err := c.blockDB.Has(header); err != nil {
+			return err
+		} else if !left {
+			break
+		}
+		if err := errors.Join(batch.Delete(header), batch.Delete(commit)); err != nil {
+			return err
+		}
+	}
+	return batch.Write()
 }
 
 // header returns a header that this node has executed or verified.

@@ -30,7 +30,7 @@ func (a *Archive) Databases(open cmtcfg.DBProvider) cmtcfg.DBProvider {
 		}
 		switch context.ID {
 		case "blockstore":
-			a.comet.blocks = cmtstore.NewBlockStore(db)
+			a.comet.blockDB, a.comet.blocks = db, cmtstore.NewBlockStore(db)
 			return backedDB{db, a}, nil
 		case "state":
 			a.comet.states = sm.NewStore(db, sm.StoreOptions{})
@@ -42,11 +42,18 @@ func (a *Archive) Databases(open cmtcfg.DBProvider) cmtcfg.DBProvider {
 	}
 }
 
-// cometRows builds the rows that CometBFT would have had. Their keys are "NAME:HEIGHT".
+// The keys of these rows of CometBFT's are "NAME:HEIGHT".
+const (
+	headerRow     = "H"
+	commitRow     = "C"
+	validatorsRow = "validatorsKey"
+)
+
+// cometRows builds the rows that CometBFT would have had.
 var cometRows = map[string]func(*lightBlock) (proto.Marshaler, error){
-	"H": func(b *lightBlock) (proto.Marshaler, error) { return b.meta().ToProto(), nil },
-	"C": func(b *lightBlock) (proto.Marshaler, error) { return b.commit.ToProto(), nil },
-	"validatorsKey": func(b *lightBlock) (proto.Marshaler, error) {
+	headerRow: func(b *lightBlock) (proto.Marshaler, error) { return b.meta().ToProto(), nil },
+	commitRow: func(b *lightBlock) (proto.Marshaler, error) { return b.commit.ToProto(), nil },
+	validatorsRow: func(b *lightBlock) (proto.Marshaler, error) {
 		set, err := b.validatorSet().ToProto()
 		return &cmtstate.ValidatorsInfo{ValidatorSet: set, LastHeightChanged: b.header.Height}, err
 	},

@@ -53,6 +53,8 @@ func TestAJoinerJudgesEvidenceFromBeforeItJoined(t *testing.T) {
 	old.awaitPunishments(2)
 	old.prune()
 
+	eventually(t, "CometBFT's own copies to go", func() bool { return old.archive.comet.blocks.LoadBlockMeta(4) == nil })
+
 	stock := old.snapshot()
 	stock.off = true
 	require.ErrorContains(t, stock.start().EvidencePool().CheckEvidence(inABlock), "don't have header")

@@ -163,7 +163,6 @@ func (k *keeper) finishBlocks(ctx context.Context, extent Extent, floor int64) (
 			return false, err
 		}
 	}
-	k.logger.Info("The archive holds its light blocks", "lowest", extent.Lowest)
 	return true, k.advance(extent, func(c *change) { c.extent.BlocksComplete = true })
 }
 

@@ -43,7 +43,7 @@ func (k *keeper) fillPackets(ctx context.Context, extent Extent) (advanced bool,
 		return pass.fetched > 0, nil
 	}
 	k.lackingSince = time.Time{}
-	k.logger.Info("The archive is complete", "packet_events_that_no_peer_has", pass.missing)
+	k.logger.Info("The archive is complete", "lowest", extent.Lowest, "packet_events_that_no_peer_has", pass.missing)
 	return true, k.advance(extent, func(c *change) { c.extent.PacketsComplete = true })
 }
 

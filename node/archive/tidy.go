@@ -34,6 +34,12 @@ func (a *Archive) tidy(ctx context.Context, state sm.State) error {
 			return err
 		}
 	}
+	// Until its blocks are complete, the archive may be filling itself in from these.
+	if extent := a.Extent(); extent.BlocksComplete {
+		if err := a.comet.dropLeftovers(extent); err != nil {
+			return err
+		}
+	}
 	return a.dropClearedSends(ctx, state.LastBlockHeight)
 }
 
