@@ -116,10 +116,13 @@ func (a *auditor) forks(chain *history.Chain) (forks []string) {
 
 // signedByRetired returns the handoff, if any, whose old set signed a stray header above its L.
 func (a *auditor) signedByRetired(chain *history.Chain, said *history.Height, claim *history.Claim) *history.Leg {
+	if chain != a.Main {
+		return nil
+	}
 	for _, leg := range a.Handoffs() {
 		// Past the verified blocks, the same keys may have been handed the chain back.
 		returned := claim.Height > chain.Tip()+1 && said.SignedBy(chain.SetAt(chain.Tip()), claim) && chain.Tip() > leg.Handoff.Height
-		if chain == a.Main && claim.Height > leg.Handoff.Height && said.SignedBy(leg.Handoff.Set, claim) && !returned {
+		if claim.Height > leg.Handoff.Height && said.SignedBy(leg.Handoff.Set, claim) && !returned {
 			return leg
 		}
 	}

@@ -1,0 +1,93 @@
+package report
+
+import (
+	"archive/zip"
+	"encoding/json"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/stretchr/testify/require"
+
+	"changeover/audit/record"
+)
+
+// conclude reports on the audit's specimen. With no application to replay on, 1.9 fails, and nothing else.
+func conclude(t *testing.T) (report *Report, out string) {
+	specimen, err := zip.OpenReader("../../audit/testdata/record.zip")
+	require.NoError(t, err)
+	defer specimen.Close()
+	out = t.TempDir()
+	require.NoError(t, os.CopyFS(record.Dir(out), specimen))
+	report, err = Conclude(out, func(string) (abci.Application, error) { return nil, errors.New("no <application>") })
+	require.NoError(t, err)
+	return report, out
+}
+
+func TestTheJSONHasEveryFieldOfTheContract(t *testing.T) {
+	_, out := conclude(t)
+	data, err := os.ReadFile(filepath.Join(out, "report.json"))
+	require.NoError(t, err)
+	var root any
+	require.NoError(t, json.Unmarshal(data, &root))
+	for path := range strings.FieldsSeq(`outcome handoff_height faults
+		audit.passed audit.violations audit.checked.blocks audit.checked.payments audit.checked.packets audit.checked.clients
+		payments.offered payments.saved payments.refused payments.lost
+		payments.rate.before payments.rate.sync payments.rate.switch payments.rate.after
+		payments.wait_s.before.p50 payments.wait_s.sync payments.wait_s.switch.p99 payments.wait_s.switch.max payments.wait_s.after
+		block_gap_s.before_median block_gap_s.handoff block_gap_s.after_median block_gap_s.max
+		links.total links.following links.last_recovered_s links.max_lag_blocks
+		packets.sent packets.received packets.refunded packets.pending packets.ordered_closed
+		sync.state_bytes sync.leaves sync.stored_bytes_max sync.quorum_ready_s sync.all_ready_s sync.old_upload_share
+		cost.validator_cores_median cost.validator_rss_bytes_max size.machines size.processes`) {
+		value := root
+		for key := range strings.SplitSeq(path, ".") {
+			require.Contains(t, value, key, path)
+			value = value.(map[string]any)[key]
+		}
+	}
+}
+
+// The height and the count of payments are what the run itself printed as it went.
+func TestTheFiguresAreThoseOfTheRun(t *testing.T) {
+	r, _ := conclude(t)
+	require.Equal(t, record.Switched, r.Outcome)
+	require.EqualValues(t, 58, *r.HandoffHeight)
+	require.Equal(t, []int{108, 108, 0, 0}, []int{r.Payments.Offered, r.Payments.Saved, r.Payments.Refused, r.Payments.Lost})
+	require.InDelta(t, 0.9, r.Payments.Wait.Switch.Max, 0.05)
+	require.Nil(t, r.Payments.Wait.After)
+	require.InDelta(t, 0.5, *r.BlockGap.Handoff, 0.1)
+	require.Equal(t, r.Packets.Sent, r.Packets.Received+r.Packets.Refunded)
+	require.Equal(t, r.Links.Total, r.Links.Following)
+}
+
+func TestAViolationShowsInEveryForm(t *testing.T) {
+	r, out := conclude(t)
+	require.False(t, r.OK())
+	require.Len(t, r.Audit.Violations, 1)
+
+	var text strings.Builder
+	r.Print(&text)
+	require.Contains(t, text.String(), "no <application>")
+	require.Contains(t, text.String(), "FAILED specimen: The chain changed hands at height 58, but the audit failed.")
+
+	page, err := os.ReadFile(filepath.Join(out, "report.html"))
+	require.NoError(t, err)
+	require.Contains(t, string(page), "no &lt;application&gt;")
+}
+
+func TestAnotherOutcomeThanExpectedIsNotOK(t *testing.T) {
+	r := Report{Outcome: record.Waiting, Expected: record.Switched, Audit: Audit{Passed: true}}
+	require.False(t, r.OK())
+	require.Equal(t, `The old set carried on. The scenario expected "switched".`, r.Headline())
+}
+
+func TestAQuantileIsAValueThatOccurred(t *testing.T) {
+	waits := []time.Duration{4 * time.Second, time.Second, 60 * time.Second, 2 * time.Second}
+	require.Equal(t, []float64{2, 60, 60}, []float64{*quantile(waits, 0.5), *quantile(waits, 0.99), *quantile(waits, 1)})
+	require.Nil(t, quantile(nil, 0.5))
+}
