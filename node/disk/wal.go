@@ -41,15 +41,40 @@ func checkConsensusLog(dir string) error {
 func soundRecords(log []byte) (int, error) {
 	offset := 0
 	for len(log)-offset >= recordHeaderBytes && !allZero(log[offset:]) {
-		checksum, length := binary.BigEndian.Uint32(log[offset:]), int64(binary.BigEndian.Uint32(log[offset+4:]))
-		body := log[offset+recordHeaderBytes:]
-		if length > int64(len(body)) && length <= maxRecordBytes {
-			break
-		}
-		if length > maxRecordBytes || crc32.Checksum(body[:length], castagnoli) != checksum {
+		rest := log[offset:]
+		size := recordSize(rest)
+		switch {
+		case startsWithRecord(rest):
+			offset += int(size)
+		case size <= maxRecordBytes && size > int64(len(rest)) && !holdsRecord(rest):
+			return offset, nil
+		default:
 			return 0, fmt.Errorf("%w at byte %d", errDamaged, offset)
 		}
-		offset += recordHeaderBytes + int(length)
 	}
 	return offset, nil
+}
+
+func recordSize(record []byte) int64 {
+	return recordHeaderBytes + int64(binary.BigEndian.Uint32(record[4:]))
+}
+
+func startsWithRecord(bytes []byte) bool {
+	size := recordSize(bytes)
+	return size <= int64(len(bytes)) && isRecord(bytes[:size])
+}
+
+func isRecord(bytes []byte) bool {
+	body := bytes[recordHeaderBytes:]
+	return len(body) > 0 && binary.BigEndian.Uint32(bytes) == crc32.Checksum(body, castagnoli)
+}
+
+// holdsRecord is to this log what holdsChunk is to a journal.
+func holdsRecord(tail []byte) bool {
+	for offset := recordHeaderBytes; len(tail)-offset >= recordHeaderBytes; offset++ {
+		if startsWithRecord(tail[offset:]) {
+			return true
+		}
+	}
+	return isRecord(tail)
 }

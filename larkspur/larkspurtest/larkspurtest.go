@@ -1,0 +1,104 @@
+// Package larkspurtest makes small Larkspur chains, and transactions for them, for tests.
+package larkspurtest
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"testing"
+	"time"
+
+	"cosmossdk.io/math"
+	"github.com/cometbft/cometbft/crypto"
+	cmttypes "github.com/cometbft/cometbft/types"
+	clienttx "github.com/cosmos/cosmos-sdk/client/tx"
+	cryptocodec "github.com/cosmos/cosmos-sdk/crypto/codec"
+	"github.com/cosmos/cosmos-sdk/crypto/keys/secp256k1"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	"github.com/cosmos/cosmos-sdk/types/tx/signing"
+	authsigning "github.com/cosmos/cosmos-sdk/x/auth/signing"
+	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
+	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
+	genutiltypes "github.com/cosmos/cosmos-sdk/x/genutil/types"
+	slashingtypes "github.com/cosmos/cosmos-sdk/x/slashing/types"
+	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
+	"github.com/stretchr/testify/require"
+
+	"changeover/larkspur"
+	"changeover/larkspur/population"
+)
+
+// ChainID is that of every test chain.
+const ChainID = "larkspur-1"
+
+// Genesis returns a chain with these users, and validators of equal power that are never jailed for absence.
+func Genesis(t testing.TB, people population.Population, validators ...crypto.PubKey) *genutiltypes.AppGenesis {
+	t.Helper()
+	cdc, stake := larkspur.Encoding().Codec, sdk.NewInt64Coin(larkspur.Denom, 100_000_000)
+	var accounts authtypes.GenesisAccounts
+	var gentxs genutiltypes.GenesisState
+	bank := banktypes.DefaultGenesisState()
+	for i, validator := range validators {
+		key := secp256k1.GenPrivKeyFromSecret(fmt.Appendf(nil, "operator %d", i))
+		address := sdk.AccAddress(key.PubKey().Address())
+		accounts = append(accounts, authtypes.NewBaseAccount(address, nil, uint64(i), 0))
+		bank.Balances = append(bank.Balances, banktypes.Balance{Address: address.String(), Coins: sdk.Coins{stake}})
+		gentxs.GenTxs = append(gentxs.GenTxs, gentx(t, key, validator, stake))
+	}
+	slashing := slashingtypes.DefaultGenesisState()
+	slashing.Params.MinSignedPerWindow = math.LegacyZeroDec()
+
+	state := larkspur.DefaultGenesis()
+	state[authtypes.ModuleName] = cdc.MustMarshalJSON(authtypes.NewGenesisState(authtypes.DefaultParams(), accounts))
+	state[banktypes.ModuleName] = cdc.MustMarshalJSON(bank)
+	state[slashingtypes.ModuleName] = cdc.MustMarshalJSON(slashing)
+	state[genutiltypes.ModuleName] = cdc.MustMarshalJSON(&gentxs)
+	state[population.GenesisKey] = toJSON(t, people)
+
+	genesis := genutiltypes.NewAppGenesisWithVersion(ChainID, toJSON(t, state))
+	genesis.GenesisTime, genesis.InitialHeight = time.Now().UTC(), 1
+	genesis.Consensus.Params = cmttypes.DefaultConsensusParams()
+	return genesis
+}
+
+// Tx returns a transaction of account i of the population.
+func Tx(t testing.TB, people population.Population, i, sequence uint64, messages ...sdk.Msg) []byte {
+	t.Helper()
+	tx, err := larkspur.Encoding().TxConfig.TxEncoder()(sign(t, people.Key(i), population.AccountNumber(i), sequence, messages...))
+	require.NoError(t, err)
+	return tx
+}
+
+func gentx(t testing.TB, operator *secp256k1.PrivKey, validator crypto.PubKey, stake sdk.Coin) json.RawMessage {
+	key, err := cryptocodec.FromCmtPubKeyInterface(validator)
+	require.NoError(t, err)
+	zero := math.LegacyZeroDec()
+	create, err := stakingtypes.NewMsgCreateValidator(sdk.ValAddress(operator.PubKey().Address()).String(), key, stake,
+		stakingtypes.Description{Moniker: "validator"}, stakingtypes.NewCommissionRates(zero, zero, zero), math.OneInt())
+	require.NoError(t, err)
+	tx, err := larkspur.Encoding().TxConfig.TxJSONEncoder()(sign(t, operator, 0, 0, create))
+	require.NoError(t, err)
+	return tx
+}
+
+func sign(t testing.TB, key *secp256k1.PrivKey, account, sequence uint64, messages ...sdk.Msg) sdk.Tx {
+	const mode = signing.SignMode_SIGN_MODE_DIRECT
+	config := larkspur.Encoding().TxConfig
+	builder := config.NewTxBuilder()
+	builder.SetGasLimit(1_000_000)
+	require.NoError(t, builder.SetMsgs(messages...))
+	require.NoError(t, builder.SetSignatures(signing.SignatureV2{
+		PubKey: key.PubKey(), Sequence: sequence, Data: &signing.SingleSignatureData{SignMode: mode},
+	}))
+	signer := authsigning.SignerData{ChainID: ChainID, AccountNumber: account, Sequence: sequence, PubKey: key.PubKey()}
+	signature, err := clienttx.SignWithPrivKey(context.Background(), mode, signer, builder, key, config, sequence)
+	require.NoError(t, err)
+	require.NoError(t, builder.SetSignatures(signature))
+	return builder.GetTx()
+}
+
+func toJSON(t testing.TB, value any) json.RawMessage {
+	text, err := json.Marshal(value)
+	require.NoError(t, err)
+	return text
+}

@@ -1,0 +1,203 @@
+package disk
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"testing"
+
+	appdb "github.com/cosmos/cosmos-db"
+	"github.com/stretchr/testify/require"
+	"github.com/syndtr/goleveldb/leveldb/journal"
+)
+
+const entries = 300
+
+func entry(i int) (key, value []byte) {
+	value = make([]byte, 100+i)
+	_, _ = rand.NewChaCha8([32]byte{byte(i), byte(i >> 8)}).Read(value)
+	return fmt.Appendf(nil, "key %04d", i), value
+}
+
+// sample returns a data directory whose database has tables, a manifest of several records, and a journal.
+func sample(t *testing.T) string {
+	dir := t.TempDir()
+	for part := range 3 {
+		db, err := appdb.NewDB(applicationDB, appdb.GoLevelDBBackend, dir)
+		require.NoError(t, err)
+		for i := part; i < entries; i += 3 {
+			require.NoError(t, db.Set(entry(i)))
+		}
+		require.NoError(t, db.Close())
+	}
+	return dir
+}
+
+// use starts on a directory as a node does, and reads everything.
+func use(t *testing.T, dir string) (read int, damaged bool) {
+	data := New(dir, func(error) {
+		damaged = true
+		runtime.Goexit()
+	})
+	defer data.Close()
+	findings, err := data.Repair(true)
+	require.NoError(t, err)
+	if len(findings) > 0 {
+		return 0, true
+	}
+	done := make(chan error)
+	go func() {
+		defer close(done)
+		db, err := data.AppDB(appdb.GoLevelDBBackend)
+		if err != nil {
+			done <- err
+			return
+		}
+		all, _ := db.Iterator(nil, nil)
+		for ; all.Valid(); all.Next() {
+			key, value := entry(read)
+			if got, _ := db.Get(key); !bytes.Equal(all.Key(), key) || !bytes.Equal(all.Value(), value) || !bytes.Equal(got, value) {
+				done <- fmt.Errorf("entry %d is wrong", read)
+				return
+			}
+			read++
+		}
+	}()
+	require.NoError(t, <-done)
+	return read, damaged
+}
+
+func TestNoFlippedByteGivesAWrongAnswer(t *testing.T) {
+	original := sample(t)
+	files, err := fs.Glob(os.DirFS(original), "application.db/[0-9CM]*")
+	require.NoError(t, err)
+	for _, file := range files {
+		t.Run(filepath.Base(file), func(t *testing.T) {
+			t.Parallel()
+			content, err := os.ReadFile(filepath.Join(original, file))
+			require.NoError(t, err)
+			for offset := range content {
+				// Headers and footers are where the checks differ, so each of their bytes is tried.
+				if offset >= 16 && offset < len(content)-56 && offset%(1+len(content)/16) != 0 {
+					continue
+				}
+				dir := t.TempDir()
+				require.NoError(t, os.CopyFS(dir, os.DirFS(original)))
+				flipped := bytes.Clone(content)
+				flipped[offset] ^= 0xff
+				require.NoError(t, os.WriteFile(filepath.Join(dir, file), flipped, 0o600))
+				read, damaged := use(t, dir)
+				require.True(t, damaged || read == entries, "byte %d: only %d entries, and no alarm", offset, read)
+			}
+		})
+	}
+}
+
+func TestTheScrubFindsWhatNothingReads(t *testing.T) {
+	dir := sample(t)
+	tables, _ := filepath.Glob(filepath.Join(dir, "application.db", "*.ldb"))
+	content, err := os.ReadFile(tables[0])
+	require.NoError(t, err)
+	content[len(content)/2] ^= 1
+	require.NoError(t, os.WriteFile(tables[0], content, 0o600))
+
+	var found error
+	data := New(dir, func(err error) { found = err })
+	defer data.Close()
+	_, err = data.AppDB(appdb.GoLevelDBBackend)
+	require.NoError(t, err)
+	require.NoError(t, found)
+	data.Scrub(t.Context())
+	require.ErrorContains(t, found, "application.db")
+}
+
+func TestCondemnedDataIsKeptAndSignStateUntouched(t *testing.T) {
+	dir := sample(t)
+	signState := filepath.Join(dir, "priv_validator_state.json")
+	require.NoError(t, os.WriteFile(signState, []byte("signed"), 0o600))
+	data := New(dir, nil)
+	require.NoError(t, data.Condemn())
+
+	for range 2 { // the second time, after a crash half way through fetching a replacement
+		_, err := data.Repair(true)
+		require.NoError(t, err)
+		require.NoDirExists(t, data.Path("application.db"))
+		_, err = data.AppDB(appdb.GoLevelDBBackend)
+		require.NoError(t, err)
+		data.Close()
+	}
+	read, damaged := use(t, data.Path(setAside))
+	require.Equal(t, entries, read)
+	require.False(t, damaged)
+	require.FileExists(t, signState)
+}
+
+func TestTwoNodesCannotShareData(t *testing.T) {
+	first := New(t.TempDir(), nil)
+	require.NoError(t, first.Lock())
+	defer first.Close()
+	require.ErrorContains(t, New(first.dir, nil).Lock(), "another node")
+}
+
+func sampleJournal(t testing.TB) []byte {
+	var file bytes.Buffer
+	writer := journal.NewWriter(&file)
+	for _, size := range []int{10, 0, journalBlockBytes - 34, 300, 20} { // the third leaves padding
+		record, err := writer.Next()
+		require.NoError(t, err)
+		_, _ = record.Write([]byte(strings.Repeat("x", size)))
+	}
+	require.NoError(t, writer.Close())
+	return file.Bytes()
+}
+
+func TestAJournalMayBeCutAnywhereAndFlippedNowhere(t *testing.T) {
+	sound := sampleJournal(t)
+	for offset := range sound {
+		if offset > 100 && offset < journalBlockBytes-100 {
+			continue
+		}
+		require.NoError(t, checkJournal(sound[:offset]), "cut at %d", offset)
+		flipped := bytes.Clone(sound)
+		flipped[offset] ^= 0x10
+		if padding := offset >= journalBlockBytes-3 && offset < journalBlockBytes; !padding {
+			require.ErrorIs(t, checkJournal(flipped), errDamaged, "flipped at %d", offset)
+		}
+	}
+	require.NoError(t, checkJournal(append(sound, make([]byte, 100)...)))
+}
+
+func TestTheConsensusLogMayBeCutAnywhereAndFlippedNowhere(t *testing.T) {
+	const recordBytes = recordHeaderBytes + len("a vote")
+	var sound []byte
+	for range 3 {
+		sound = binary.BigEndian.AppendUint32(sound, crc32.Checksum([]byte("a vote"), castagnoli))
+		sound = append(binary.BigEndian.AppendUint32(sound, 6), "a vote"...)
+	}
+	for offset := range sound {
+		length, err := soundRecords(sound[:offset])
+		require.NoError(t, err)
+		require.Equal(t, offset-offset%recordBytes, length)
+
+		flipped := bytes.Clone(sound)
+		flipped[offset] ^= 0x10
+		_, err = soundRecords(flipped)
+		require.ErrorIs(t, err, errDamaged, "flipped at %d", offset)
+	}
+}
+
+func FuzzLogs(f *testing.F) {
+	f.Add(sampleJournal(f)[:64])
+	f.Fuzz(func(t *testing.T, content []byte) {
+		_ = checkJournal(content)
+		length, _ := soundRecords(content)
+		require.LessOrEqual(t, length, len(content))
+	})
+}

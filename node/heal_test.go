@@ -1,0 +1,116 @@
+package node_test
+
+import (
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"changeover/node"
+)
+
+// flip damages the middle of each file under the node's data that matches.
+func (p *process) flip(pattern string) {
+	paths, err := filepath.Glob(p.path("data", pattern))
+	require.NoError(p.t, err)
+	require.NotEmpty(p.t, paths, pattern)
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		require.NoError(p.t, err)
+		if len(content) > 0 {
+			content[len(content)/2] ^= 0xff
+		}
+		require.NoError(p.t, os.WriteFile(path, content, 0o600))
+	}
+}
+
+func TestADamagedValidatorSaysSoAndVotesAgain(t *testing.T) {
+	nodes := newNetwork(t, 4, 0)
+	witness, victim := nodes[0], nodes[3]
+	start(nodes...)
+	victim.awaitReady(2 * snapshotEvery)
+	victim.await("save an anchor", func() bool {
+		_, err := os.Stat(victim.path("config", "trust_anchor.json"))
+		return err == nil
+	})
+
+	for _, damage := range []struct{ files, remedy string }{
+		{"cs.wal/wal", "going on without it"},   // found at the start
+		{"application.db/*.ldb", "fetching it"}, // found by whatever reads it first
+	} {
+		victim.kill()
+		require.NoError(t, os.Remove(victim.path("log")))
+		victim.flip(damage.files)
+		start(victim)
+		victim.awaitLog(damage.remedy)
+		victim.awaitReady(witness.status().Height)
+		victim.awaitSignature(witness)
+	}
+	require.Positive(t, victim.status().StateBytesFetched)
+	victim.await("delete the damaged data", func() bool {
+		_, err := os.Stat(victim.path("data", "set-aside"))
+		return os.IsNotExist(err)
+	})
+}
+
+func TestANodeLeftBehindByPruningRefusesAndThenRejoins(t *testing.T) {
+	nodes := newNetwork(t, 1, 1)
+	validator, sleeper := nodes[0], nodes[1]
+	validator.keepBlocks = 1
+	start(validator)
+	validator.awaitReady(snapshotEvery + 2)
+	sleeper.trust(validator)
+	start(sleeper)
+	sleeper.awaitReady(validator.status().Height)
+
+	sleeper.signal(syscall.SIGSTOP)
+	missed := payment(t, 1)
+	validator.submit(missed)
+	savedAt := validator.awaitSaved(missed)
+	validator.awaitLog("the peer has sent nothing for too long")
+	validator.awaitReady(savedAt + 5*snapshotEvery)
+
+	// Whatever it reads first from its sockets, it must not think that it is at the tip.
+	sleeper.signal(syscall.SIGCONT)
+	_, err := sleeper.ABCIQuery(t.Context(), "/larkspur.records.v1.Query/Count", nil)
+	require.ErrorContains(t, err, node.ErrCatchingUp.Error())
+	_, err = sleeper.BroadcastTxSync(t.Context(), payment(t, 2))
+	require.ErrorContains(t, err, node.ErrCatchingUp.Error())
+	status, err := sleeper.Status(t.Context())
+	require.NoError(t, err)
+	require.True(t, status.SyncInfo.CatchingUp)
+
+	sleeper.awaitLog("fetching the state again")
+	sleeper.awaitReady(validator.status().Height)
+}
+
+func TestACrashBeforeIndexingLosesNoTransaction(t *testing.T) {
+	validator := newNetwork(t, 1, 0)[0]
+	start(validator)
+	tx := payment(t, 1)
+	validator.submit(tx)
+	savedAt := validator.awaitSaved(tx)
+	validator.kill()
+
+	require.NoError(t, os.RemoveAll(validator.path("data", "tx_index.db")))
+	start(validator)
+	require.Equal(t, savedAt, validator.awaitSaved(tx))
+}
+
+func TestWhatANodeAcceptedWhileCutOffIsSavedAfterItsRestart(t *testing.T) {
+	nodes := newNetwork(t, 1, 2)
+	validator, entry, neighbour := nodes[0], nodes[1], nodes[2]
+	start(nodes...)
+	entry.awaitReady(3)
+	neighbour.awaitReady(3)
+	validator.kill()
+
+	tx := payment(t, 1)
+	entry.submit(tx)
+	neighbour.kill()
+	entry.stop()
+	start(validator, entry)
+	validator.awaitSaved(tx)
+}

@@ -1,0 +1,186 @@
+package node_test
+
+import (
+	"bytes"
+	"compress/zlib"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"sync"
+	"testing"
+
+	snapshottypes "cosmossdk.io/store/snapshots/types"
+	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cosmos/cosmos-sdk/codec"
+	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
+	protoio "github.com/cosmos/gogoproto/io"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+
+	"changeover/larkspur"
+	"changeover/node"
+)
+
+var daemons = map[string]node.Options{
+	"honest": {},
+	"forger": {WrapApp: func(app abci.Application) abci.Application { return &forger{Application: app} }},
+	"pruner": {WrapApp: func(app abci.Application) abci.Application { return &pruner{Application: app} }},
+}
+
+func TestANodeJoinsAndSaysThatOlderTransactionsArePruned(t *testing.T) {
+	nodes := newNetwork(t, 1, 1)
+	validator, joiner := nodes[0], nodes[1]
+	start(validator)
+	old := payment(t, 1)
+	validator.submit(old)
+	validator.awaitReady(validator.awaitSaved(old) + 4*snapshotEvery)
+
+	joiner.trust(validator)
+	start(joiner)
+	joiner.awaitReady(validator.status().Height)
+	status := joiner.status()
+	require.Positive(t, status.StateBytesFetched)
+	require.Equal(t, status.StateBytesTotal, status.StateBytesFetched)
+	require.GreaterOrEqual(t, validator.status().StateBytesServed, status.StateBytesFetched)
+
+	recent := payment(t, 2)
+	joiner.submit(recent)
+	require.Equal(t, validator.awaitSaved(recent), joiner.awaitSaved(recent))
+	joiner.await("say pruned", func() bool {
+		_, err := joiner.Tx(t.Context(), old.Hash(), false)
+		return isPruned(t, err)
+	})
+	joiner.await("say pruned over gRPC", func() bool {
+		_, err := txService(t, joiner).GetTx(t.Context(), &txtypes.GetTxRequest{Hash: fmt.Sprintf("%X", old.Hash())})
+		return isPruned(t, err)
+	})
+	joiner.stop()
+}
+
+// isPruned insists that a lookup says pruned, or else that the node is not caught up.
+func isPruned(t *testing.T, err error) bool {
+	require.Error(t, err)
+	require.Regexp(t, "pruned|catching up", err.Error())
+	return strings.Contains(err.Error(), "pruned")
+}
+
+func txService(t *testing.T, p *process) txtypes.ServiceClient {
+	conn, err := grpc.NewClient(p.grpc, grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithDefaultCallOptions(grpc.WaitForReady(true), grpc.ForceCodec(codec.NewProtoCodec(larkspur.Encoding().InterfaceRegistry).GRPCCodec())))
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = conn.Close() })
+	return txtypes.NewServiceClient(conn)
+}
+
+func TestANodeRefusesAForgedSnapshotAndOutlivesAPrunedOne(t *testing.T) {
+	nodes := newNetwork(t, 1, 2)
+	validator, second, joiner := nodes[0], nodes[1], nodes[2]
+	validator.kind, second.kind = "forger", "pruner"
+	start(validator)
+	validator.awaitReady(2 * snapshotEvery)
+
+	joiner.trust(validator)
+	start(joiner)
+	joiner.awaitLog("an inner node's key is not the first on its right")
+	require.Equal(t, node.Joining, joiner.status().Stage)
+	_, err := joiner.BroadcastTxSync(t.Context(), payment(t, 1))
+	require.ErrorContains(t, err, "catching up")
+
+	start(second)
+	joiner.awaitLog("no peer has it any more")
+	joiner.awaitReady(validator.status().Height)
+}
+
+func TestANodeJoinsAStalledChainAndSurvivesACrashJustAfter(t *testing.T) {
+	nodes := newNetwork(t, 2, 1)
+	witness, absent, joiner := nodes[0], nodes[1], nodes[2]
+	start(witness, absent)
+	witness.awaitReady(2*snapshotEvery + 2)
+	absent.kill()
+
+	joiner.trust(witness)
+	start(joiner)
+	joiner.await("have a state", func() bool { return joiner.status().Height > 0 })
+	joiner.kill()
+	start(joiner)
+	stalledAt := witness.status().Height
+	joiner.awaitReady(stalledAt)
+
+	start(absent)
+	joiner.awaitReady(stalledAt + 5)
+}
+
+// pruner lists the first snapshot that it is asked for, and has lost it by then.
+type pruner struct {
+	abci.Application
+	lost uint64
+}
+
+func (p *pruner) LoadSnapshotChunk(ctx context.Context, req *abci.RequestLoadSnapshotChunk) (*abci.ResponseLoadSnapshotChunk, error) {
+	if p.lost == 0 {
+		p.lost = req.Height
+	}
+	if req.Height == p.lost {
+		return &abci.ResponseLoadSnapshotChunk{}, nil
+	}
+	return p.Application.LoadSnapshotChunk(ctx, req)
+}
+
+// forger offers snapshots with the right app hash, in which one inner node has the wrong key.
+type forger struct {
+	abci.Application
+	chunks sync.Map
+}
+
+func (f *forger) ListSnapshots(ctx context.Context, req *abci.RequestListSnapshots) (*abci.ResponseListSnapshots, error) {
+	list, err := f.Application.ListSnapshots(ctx, req)
+	if err != nil {
+		return nil, err
+	}
+	for _, snapshot := range list.Snapshots {
+		honest, _ := f.Application.LoadSnapshotChunk(ctx, &abci.RequestLoadSnapshotChunk{Height: snapshot.Height, Format: snapshot.Format})
+		forged, err := forge(honest.Chunk)
+		if err != nil {
+			return nil, err
+		}
+		f.chunks.Store(snapshot.Height, forged)
+		hash := sha256.Sum256(forged)
+		snapshot.Hash = hash[:]
+		snapshot.Metadata, _ = (&snapshottypes.Metadata{ChunkHashes: [][]byte{hash[:]}}).Marshal()
+	}
+	return list, nil
+}
+
+func (f *forger) LoadSnapshotChunk(_ context.Context, req *abci.RequestLoadSnapshotChunk) (*abci.ResponseLoadSnapshotChunk, error) {
+	chunk, _ := f.chunks.Load(req.Height)
+	content, _ := chunk.([]byte)
+	return &abci.ResponseLoadSnapshotChunk{Chunk: content}, nil
+}
+
+func forge(chunk []byte) ([]byte, error) {
+	unpacked, err := zlib.NewReader(bytes.NewReader(chunk))
+	if err != nil {
+		return nil, err
+	}
+	var forged bytes.Buffer
+	reader, writer := protoio.NewDelimitedReader(unpacked, 1<<20), protoio.NewDelimitedWriter(zlib.NewWriter(&forged))
+	for done := false; ; {
+		var item snapshottypes.SnapshotItem
+		if err := reader.ReadMsg(&item); errors.Is(err, io.EOF) {
+			err = writer.Close()
+			return forged.Bytes(), err
+		} else if err != nil {
+			return nil, err
+		}
+		if inner := item.GetIAVL(); !done && inner.GetHeight() == 5 {
+			inner.Key, done = []byte{0}, true
+		}
+		if err := writer.WriteMsg(&item); err != nil {
+			return nil, err
+		}
+	}
+}

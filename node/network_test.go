@@ -1,0 +1,263 @@
+package node_test
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	cmtconfig "github.com/cometbft/cometbft/config"
+	"github.com/cometbft/cometbft/crypto"
+	"github.com/cometbft/cometbft/p2p"
+	"github.com/cometbft/cometbft/privval"
+	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
+	cmttypes "github.com/cometbft/cometbft/types"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	"github.com/stretchr/testify/require"
+
+	"changeover/larkspur"
+	"changeover/larkspur/daemon"
+	"changeover/larkspur/larkspurtest"
+	"changeover/larkspur/population"
+	records "changeover/larkspur/x/records/types"
+	"changeover/node"
+)
+
+const (
+	// daemonVariable makes the test binary a larkspurd, of the kind that its value names.
+	daemonVariable = "NODE_TEST_DAEMON"
+	patience       = 2 * time.Minute
+	snapshotEvery  = 10
+)
+
+var people = population.New(1, 100, 200_000)
+
+func TestMain(m *testing.M) {
+	if kind := os.Getenv(daemonVariable); kind != "" {
+		go func(parent int) {
+			for os.Getppid() == parent {
+				time.Sleep(time.Second)
+			}
+			os.Exit(1) // the tests died without cleaning up
+		}(os.Getppid())
+		daemon.Main(daemons[kind])
+		return
+	}
+	os.Exit(m.Run())
+}
+
+// process is a node in a process of its own. The first of a network are its validators, of equal power.
+type process struct {
+	*rpchttp.HTTP
+	t         *testing.T
+	config    *cmtconfig.Config
+	id        p2p.ID
+	kind      string
+	rpc, grpc string
+	// keepBlocks is how many blocks it keeps, at least; 0 for all.
+	keepBlocks int
+	cmd        *exec.Cmd
+}
+
+// newNetwork lays out nodes that are all each other's peers, and starts none.
+func newNetwork(t *testing.T, validators, others int) []*process {
+	t.Parallel()
+	nodes := make([]*process, validators+others)
+	var keys []crypto.PubKey
+	for i := range nodes {
+		nodes[i] = newProcess(t)
+		signer := privval.GenFilePV(nodes[i].config.PrivValidatorKeyFile(), nodes[i].config.PrivValidatorStateFile())
+		signer.Save()
+		keys = append(keys, signer.Key.PubKey)
+	}
+	genesis := larkspurtest.Genesis(t, people, keys[:validators]...)
+	genesis.Consensus.Params.Evidence.MaxAgeNumBlocks = snapshotEvery
+	for _, p := range nodes {
+		require.NoError(t, genesis.SaveAs(p.config.GenesisFile()))
+		p.config.StateSync.RPCServers = []string{"http://" + nodes[0].rpc, "http://" + nodes[0].rpc}
+		for _, peer := range nodes {
+			if peer != p {
+				p.config.P2P.PersistentPeers += fmt.Sprintf("%s@%s,", peer.id, peer.config.P2P.ListenAddress)
+			}
+		}
+	}
+	return nodes
+}
+
+func newProcess(t *testing.T) *process {
+	p := &process{t: t, config: cmtconfig.DefaultConfig().SetRoot(t.TempDir()), kind: "honest", rpc: freeAddress(), grpc: freeAddress()}
+	cmtconfig.EnsureRoot(p.config.RootDir)
+	key, err := p2p.LoadOrGenNodeKey(p.config.NodeKeyFile())
+	require.NoError(t, err)
+	p.id = key.ID()
+	p.HTTP, err = rpchttp.NewWithTimeout("http://"+p.rpc, "/websocket", 30)
+	require.NoError(t, err)
+
+	p.config.RPC.ListenAddress = "tcp://" + p.rpc
+	network, consensus := p.config.P2P, p.config.Consensus
+	network.ListenAddress, network.PexReactor, network.AllowDuplicateIP, network.AddrBookStrict = freeAddress(), false, true, false
+	network.FlushThrottleTimeout, consensus.PeerGossipSleepDuration = 5*time.Millisecond, 10*time.Millisecond
+	consensus.TimeoutCommit, consensus.TimeoutPropose = 50*time.Millisecond, 400*time.Millisecond
+	consensus.TimeoutPrevote, consensus.TimeoutPrecommit = 100*time.Millisecond, 100*time.Millisecond
+	t.Cleanup(func() {
+		p.kill()
+		if t.Failed() {
+			t.Logf("what %s said:\n%s", p.rpc, p.logLines("module=node", "module=join", "panic", "FAILURE", "larkspurd:"))
+		}
+	})
+	return p
+}
+
+// lastPort counts through ports below the ephemeral range, where no dial takes one while its node is down.
+var lastPort atomic.Int32
+
+func freeAddress() string {
+	lastPort.CompareAndSwap(0, 2000+rand.Int32N(7000))
+	for {
+		address := fmt.Sprintf("127.0.0.1:%d", lastPort.Add(1))
+		if listener, err := net.Listen("tcp", address); err == nil {
+			_ = listener.Close()
+			return address
+		}
+	}
+}
+
+func (p *process) path(elements ...string) string {
+	return filepath.Join(p.config.RootDir, filepath.Join(elements...))
+}
+
+func start(nodes ...*process) {
+	for _, p := range nodes {
+		cmtconfig.WriteConfigFile(p.path("config", "config.toml"), p.config)
+		log, err := os.OpenFile(p.path("log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
+		require.NoError(p.t, err)
+		p.cmd = exec.Command(os.Args[0], "start", "--home", p.config.RootDir, "--log_no_color", "--grpc.address", p.grpc,
+			fmt.Sprint("--state-sync.snapshot-interval=", snapshotEvery), "--state-sync.snapshot-keep-recent=3",
+			fmt.Sprint("--min-retain-blocks=", p.keepBlocks))
+		p.cmd.Env = append(os.Environ(), daemonVariable+"="+p.kind, "GOMAXPROCS=1")
+		p.cmd.Stdout, p.cmd.Stderr = log, log
+		require.NoError(p.t, p.cmd.Start())
+		require.NoError(p.t, log.Close())
+	}
+}
+
+func (p *process) signal(signal syscall.Signal) { require.NoError(p.t, p.cmd.Process.Signal(signal)) }
+
+func (p *process) kill() {
+	if p.cmd != nil {
+		_ = p.cmd.Process.Kill()
+		_ = p.cmd.Wait()
+		p.cmd = nil
+	}
+}
+
+func (p *process) stop() {
+	p.signal(syscall.SIGTERM)
+	require.NoError(p.t, p.cmd.Wait())
+	p.cmd = nil
+}
+
+// trust sets a node up to join by snapshot, as an operator would.
+func (p *process) trust(source *process) {
+	block, err := source.Header(p.t.Context(), nil)
+	require.NoError(p.t, err)
+	settings := p.config.StateSync
+	settings.Enable, settings.TrustHeight, settings.TrustHash = true, block.Header.Height, block.Header.Hash().String()
+}
+
+func (p *process) status() node.Status {
+	ctx, cancel := context.WithTimeout(p.t.Context(), 10*time.Second)
+	defer cancel()
+	status, _ := node.FetchStatus(ctx, p.rpc)
+	return status
+}
+
+func (p *process) await(what string, done func() bool) {
+	p.t.Helper()
+	for deadline := time.Now().Add(patience); !done(); time.Sleep(25 * time.Millisecond) {
+		require.True(p.t, time.Now().Before(deadline), "%s never came to %s: %+v", p.rpc, what, p.status())
+	}
+}
+
+func (p *process) awaitReady(height int64) {
+	p.t.Helper()
+	p.await(fmt.Sprint("be ready at height ", height), func() bool {
+		status := p.status()
+		return status.Stage == node.Ready && status.Height >= height
+	})
+}
+
+func (p *process) awaitLog(phrase string) {
+	p.t.Helper()
+	p.await("say "+phrase, func() bool { return p.logLines(phrase) != "" })
+}
+
+func (p *process) logLines(phrases ...string) string {
+	log, _ := os.ReadFile(p.path("log"))
+	var found strings.Builder
+	for line := range strings.Lines(string(log)) {
+		for _, phrase := range phrases {
+			if strings.Contains(line, phrase) {
+				found.WriteString(line)
+				break
+			}
+		}
+	}
+	return found.String()
+}
+
+// payment is the first of an account.
+func payment(t *testing.T, account uint64) cmttypes.Tx {
+	return larkspurtest.Tx(t, people, account, 0, &records.MsgPay{
+		Sender: people.Address(account).String(), Recipient: people.Address(0).String(), Amount: sdk.NewInt64Coin(larkspur.Denom, 1),
+	})
+}
+
+func (p *process) submit(tx cmttypes.Tx) {
+	p.t.Helper()
+	p.await("accept a payment", func() bool {
+		res, err := p.BroadcastTxSync(p.t.Context(), tx)
+		return err == nil && res.Code == 0
+	})
+}
+
+// awaitSaved returns the height at which the node says that tx succeeded.
+func (p *process) awaitSaved(tx cmttypes.Tx) (height int64) {
+	p.t.Helper()
+	p.await("save a payment", func() bool {
+		res, err := p.Tx(p.t.Context(), tx.Hash(), false)
+		if err == nil {
+			require.Zero(p.t, res.TxResult.Code, res.TxResult.Log)
+			height = res.Height
+		}
+		return err == nil
+	})
+	return height
+}
+
+// awaitSignature waits until a block made from now on carries the node's vote.
+func (p *process) awaitSignature(witness *process) {
+	p.t.Helper()
+	self := privval.LoadFilePVEmptyState(p.config.PrivValidatorKeyFile(), "").GetAddress()
+	from := witness.status().Height
+	p.await("sign a block", func() bool {
+		res, err := witness.Block(p.t.Context(), nil)
+		if err != nil || res.Block == nil || res.Block.Height <= from+2 {
+			return false
+		}
+		for _, signature := range res.Block.LastCommit.Signatures {
+			if signature.ValidatorAddress.String() == self.String() {
+				return true
+			}
+		}
+		return false
+	})
+}

@@ -1,0 +1,39 @@
+package tip
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// advice returns the most drastic advice in 20 seconds, given the node's height and its peers at each.
+func advice(blockSyncing bool, moment func(second int64) (int64, []Report)) (worst Advice) {
+	var pace Pace
+	for second := range int64(20) {
+		v := View{Now: now.Add(time.Duration(second) * time.Second), BlockSyncing: blockSyncing}
+		v.Height, v.Peers = moment(second)
+		for i := range v.Peers {
+			v.Peers[i].Asked = v.Now
+		}
+		worst = max(worst, pace.Advise(v, 1))
+	}
+	return worst
+}
+
+func TestAdvice(t *testing.T) {
+	pruned, whole := Report{Base: 200, Height: 300}, Report{Base: 1, Height: 300}
+	stuck := func(peers ...Report) func(int64) (int64, []Report) {
+		return func(int64) (int64, []Report) { return 100, peers }
+	}
+	require.Equal(t, Refetch, advice(true, stuck(pruned, pruned)))
+	require.Equal(t, Refetch, advice(false, stuck(pruned, Report{Base: 1, Height: 100})), "the peer with the blocks is stuck too")
+	require.Equal(t, CarryOn, advice(true, stuck(pruned, whole)))
+	require.Equal(t, CarryOn, advice(false, stuck()))
+	require.Equal(t, CarryOn, advice(false, stuck(Report{Base: 1, Height: 100}, Report{Base: 1, Height: 100}, whole)), "one peer boasts")
+	require.Equal(t, CarryOn, advice(true, func(second int64) (int64, []Report) { return 100 + second, []Report{pruned} }),
+		"it is getting blocks from somewhere")
+
+	require.Equal(t, BlockSync, advice(false, func(second int64) (int64, []Report) { return 100 + second, []Report{whole} }))
+	require.Equal(t, CarryOn, advice(false, func(second int64) (int64, []Report) { return min(100+20*second, 300), []Report{whole} }))
+}
