@@ -65,6 +65,7 @@ type process struct {
 	// keepBlocks is how many blocks it keeps, at least; 0 for all.
 	keepBlocks int
 	cmd        *exec.Cmd
+	exited     chan error
 }
 
 // newNetwork lays out nodes that are all each other's peers, and starts none.
@@ -141,11 +142,13 @@ func start(nodes ...*process) {
 		require.NoError(p.t, err)
 		p.cmd = exec.Command(os.Args[0], "start", "--home", p.config.RootDir, "--log_no_color", "--grpc.address", p.grpc,
 			fmt.Sprint("--state-sync.snapshot-interval=", snapshotEvery), "--state-sync.snapshot-keep-recent=3",
-			fmt.Sprint("--min-retain-blocks=", p.keepBlocks))
+			fmt.Sprint("--min-retain-blocks=", p.keepBlocks), "--minimum-gas-prices=0ulark")
 		p.cmd.Env = append(os.Environ(), daemonVariable+"="+p.kind, "GOMAXPROCS=1")
 		p.cmd.Stdout, p.cmd.Stderr = log, log
 		require.NoError(p.t, p.cmd.Start())
 		require.NoError(p.t, log.Close())
+		p.exited = make(chan error, 1)
+		go func(cmd *exec.Cmd, exited chan<- error) { exited <- cmd.Wait() }(p.cmd, p.exited)
 	}
 }
 
@@ -154,15 +157,15 @@ func (p *process) signal(signal syscall.Signal) { require.NoError(p.t, p.cmd.Pro
 func (p *process) kill() {
 	if p.cmd != nil {
 		_ = p.cmd.Process.Kill()
-		_ = p.cmd.Wait()
+		<-p.exited
 		p.cmd = nil
 	}
 }
 
 func (p *process) stop() {
 	p.signal(syscall.SIGTERM)
-	require.NoError(p.t, p.cmd.Wait())
 	p.cmd = nil
+	require.NoError(p.t, <-p.exited)
 }
 
 // trust sets a node up to join by snapshot, as an operator would.
@@ -183,7 +186,10 @@ func (p *process) status() node.Status {
 func (p *process) await(what string, done func() bool) {
 	p.t.Helper()
 	for deadline := time.Now().Add(patience); !done(); time.Sleep(25 * time.Millisecond) {
-		require.True(p.t, time.Now().Before(deadline), "%s never came to %s: %+v", p.rpc, what, p.status())
+		require.Empty(p.t, p.exited, "%s exited before it came to %s", p.rpc, what)
+		if time.Now().After(deadline) {
+			p.t.Fatalf("%s never came to %s: %+v", p.rpc, what, p.status())
+		}
 	}
 }
 

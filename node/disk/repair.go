@@ -22,7 +22,12 @@ const (
 var errDamaged = errors.New("damaged")
 
 func isDamage(err error) bool {
-	return err != nil && (errors.Is(err, errDamaged) || leveldberrors.IsCorrupted(err))
+	for cause := err; cause != nil; cause = errors.Unwrap(cause) {
+		if leveldberrors.IsCorrupted(cause) { // which does not unwrap
+			return true
+		}
+	}
+	return errors.Is(err, errDamaged)
 }
 
 // Finding is damage in one entry of the data directory.
