@@ -32,6 +32,9 @@ type observedApp struct {
 	data      *disk.Data
 	log       log.Logger
 
+	// retain may lower the height below which blocks are pruned. It is nil while blocks are replayed at the start.
+	retain func(wanted int64) int64
+
 	committed   chan struct{} // holds a token if a block was committed since it was last read
 	bytesServed atomic.Int64
 
@@ -74,6 +77,9 @@ func (a *observedApp) Commit(ctx context.Context, req *abci.RequestCommit) (*abc
 	res, err := a.Application.Commit(ctx, req)
 	if err != nil {
 		return nil, err
+	}
+	if a.retain != nil {
+		res.RetainHeight = a.retain(res.RetainHeight)
 	}
 	a.mu.Lock()
 	a.last = a.executing

@@ -109,7 +109,7 @@ func (f *follower) build(ctx context.Context) (err error) {
 
 	f.env.Mempool = keepOrder(f.cmt)
 	f.peers = tip.NewReactor(f.cmt.Switch().Reactor("BLOCKSYNC").(*blocksync.Reactor))
-	cmtnode.CustomReactors(map[string]p2p.Reactor{"BLOCKSYNC": f.peers})(f.cmt)
+	cmtnode.CustomReactors(map[string]p2p.Reactor{"BLOCKSYNC": f.peers, "STATESYNC": f.holdBlocks()})(f.cmt)
 	if f.archive != nil {
 		cmtnode.CustomReactors(map[string]p2p.Reactor{archive.ReactorName: f.archive.Reactor()})(f.cmt)
 	}

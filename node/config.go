@@ -18,6 +18,9 @@ const ConfigTemplate = `
 # The node reads all its data to look for damage: when it starts, and then this often.
 scrub-interval = "6h"
 
+# Blocks that a peer still needs to catch up are kept past their time, for at most this long.
+hold-blocks = "1h"
+
 # Keep every light block of the last unbonding period, every handoff header and the
 # events of packets, whatever else is pruned. Without them, late relayers cannot cross
 # a handoff, and a node that joined by snapshot halts on evidence from before it joined.
@@ -31,12 +34,13 @@ archive-since = 0
 // Config is the [changeover] section of app.toml.
 type Config struct {
 	ScrubInterval time.Duration `mapstructure:"scrub-interval"`
+	HoldBlocks    time.Duration `mapstructure:"hold-blocks"`
 	Archive       bool          `mapstructure:"archive"`
 	ArchiveSince  int64         `mapstructure:"archive-since"`
 }
 
 func readConfig(settings *viper.Viper) (Config, error) {
-	config := Config{ScrubInterval: 6 * time.Hour, Archive: true}
+	config := Config{ScrubInterval: 6 * time.Hour, HoldBlocks: time.Hour, Archive: true}
 	if err := settings.UnmarshalKey("changeover", &config); err != nil {
 		return config, fmt.Errorf("app.toml, [changeover]: %w", err)
 	}

@@ -26,6 +26,15 @@ func (f *follower) admit() error {
 	return fmt.Errorf("%w: this node is at height %d, and the chain may be further on", ErrCatchingUp, f.app.progress().Height)
 }
 
+// admitTx also refuses until this process has executed a block. Before that the
+// SDK checks transactions as if at genesis, and calls every signature false.
+func (f *follower) admitTx() error {
+	if f.app.progress().Time.IsZero() {
+		return fmt.Errorf("%w: this node has seen no block since it started", ErrCatchingUp)
+	}
+	return f.admit()
+}
+
 // gatedEnvironment is what the RPC's routes are built on. The gates stand
 // before the parts that routes use, so no route can forget one. Blocks and
 // queries at a given height have none: what is true of a height stays true.
@@ -47,7 +56,7 @@ type gatedMempool struct {
 }
 
 func (g gatedMempool) CheckTx(tx cmttypes.Tx, callback func(*abci.ResponseCheckTx), info mempool.TxInfo) error {
-	if err := g.f.admit(); err != nil {
+	if err := g.f.admitTx(); err != nil {
 		return err
 	}
 	return g.Mempool.CheckTx(tx, callback, info)
@@ -59,7 +68,7 @@ type gatedCheck struct {
 }
 
 func (g gatedCheck) CheckTx(ctx context.Context, req *abci.RequestCheckTx) (*abci.ResponseCheckTx, error) {
-	if err := g.f.admit(); err != nil {
+	if err := g.f.admitTx(); err != nil {
 		return nil, err
 	}
 	return g.AppConnMempool.CheckTx(ctx, req)

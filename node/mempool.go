@@ -29,7 +29,7 @@ const (
 // CometBFT sends a transaction to a peer once. If the peer's mempool was full,
 // or its state a little behind, the transaction waits here for good.
 func (f *follower) tendMempool(ctx context.Context) {
-	for !f.caughtUp() {
+	for f.admitTx() != nil {
 		if !sleep(ctx, 200*time.Millisecond) {
 			return
 		}

@@ -26,8 +26,9 @@ import (
 )
 
 const (
-	retryInterval = 300 * time.Millisecond
-	vouchTimeout  = 30 * time.Second
+	retryInterval    = 300 * time.Millisecond
+	complainInterval = 10 * time.Second
+	vouchTimeout     = 30 * time.Second
 )
 
 // ErrNoSnapshot means that patience ran out.
@@ -71,6 +72,7 @@ func Run(ctx context.Context, config Config) (Result, error) {
 	defer os.RemoveAll(config.Dir)
 
 	config.Log.Info("Looking for a snapshot", "trusted_height", config.Trust.Height)
+	complained := time.Now()
 	for began := time.Now(); config.Patience == 0 || time.Since(began) < config.Patience; {
 		select {
 		case <-ctx.Done():
@@ -79,6 +81,10 @@ func Run(ctx context.Context, config Config) (Result, error) {
 		}
 		offer, ok := peers.offers.best(time.Now())
 		if !ok {
+			if time.Since(complained) > complainInterval {
+				complained = time.Now()
+				config.Log.Info("No peer offers a snapshot yet", "peers", peers.Switch.Peers().Size())
+			}
 			continue
 		}
 		result, err := attempt(ctx, config, peers, offer)

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/cometbft/cometbft/libs/log"
 	"github.com/cometbft/cometbft/p2p"
 	"github.com/cometbft/cometbft/p2p/pex"
 	"github.com/cometbft/cometbft/statesync"
@@ -23,7 +24,7 @@ func connect(ctx context.Context, config Config, snapshots *reactor) (disconnect
 	info := nodeInfo(config)
 	transport := p2p.NewMultiplexTransport(info, *config.NodeKey, p2p.MConnConfig(settings))
 	sw := p2p.NewSwitch(settings, transport)
-	sw.SetLogger(config.Log)
+	sw.SetLogger(log.NewNopLogger()) // it would call each step of its own end an error
 	sw.SetNodeInfo(info)
 	sw.SetNodeKey(config.NodeKey)
 	sw.AddReactor("STATESYNC", snapshots)

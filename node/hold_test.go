@@ -1,0 +1,62 @@
+package node
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cometbft/cometbft/p2p"
+	syncproto "github.com/cometbft/cometbft/proto/tendermint/statesync"
+	"github.com/stretchr/testify/require"
+
+	"changeover/node/tip"
+)
+
+func TestBlocksAreHeldForPeersButNotForEver(t *testing.T) {
+	const base, wanted = 10, 100
+	hold := &blockHold{limit: time.Hour, joiners: map[p2p.ID]joiner{}}
+	now := time.Unix(1_000_000, 0)
+	retain := func(peerHeights ...int64) int64 {
+		var peers []tip.Report
+		for _, height := range peerHeights {
+			peers = append(peers, tip.Report{Height: height})
+		}
+		return hold.retain(wanted, base, peers, now)
+	}
+
+	require.EqualValues(t, wanted, retain(0, 5, 150), "one has no blocks, one is past help, and one needs none")
+	require.EqualValues(t, 41, retain(40, 150))
+
+	hold.hear("browser", &syncproto.SnapshotsRequest{}, now)
+	require.EqualValues(t, wanted, retain())
+	hold.hear("joiner", &syncproto.ChunkRequest{Height: 20}, now)
+	now = now.Add(joinerGrace)
+	hold.hear("joiner", &syncproto.SnapshotsRequest{}, now)
+	now = now.Add(joinerGrace)
+	require.EqualValues(t, 21, retain())
+	now = now.Add(time.Second)
+	require.EqualValues(t, 41, retain(40))
+
+	now = now.Add(hold.limit)
+	require.EqualValues(t, wanted, retain(40))
+}
+
+func TestHeightsThatACrashCouldLeave(t *testing.T) {
+	for _, test := range []struct {
+		found heights
+		ok    bool
+	}{
+		{heights{first: 1}, true},
+		{heights{first: 50, base: 50, blocks: 50}, true},
+		{heights{first: 1, app: 30, state: 30}, true},
+		{heights{first: 1, app: 30, state: 30, base: 31, blocks: 31}, true},
+		{heights{first: 1, app: 31, state: 30, base: 20, blocks: 31}, true},
+		{heights{first: 1, app: 19, state: 30, base: 20, blocks: 30}, true},
+		{heights{first: 1, app: 18, state: 30, base: 20, blocks: 30}, false},
+		{heights{first: 1, app: 31, state: 30, base: 20, blocks: 30}, false},
+		{heights{first: 1, app: 29, state: 30, base: 20, blocks: 29}, false},
+		{heights{first: 1, app: 28, state: 28, base: 20, blocks: 30}, false},
+		{heights{first: 1, app: 30}, false},
+	} {
+		require.Equal(t, test.ok, test.found.consistent(), "%+v", test.found)
+	}
+}
