@@ -26,6 +26,12 @@ var clientDoctorings = []doctoring{
 		fresh := must(clienttypes.NewMsgCreateClient(&s.client().State, &s.client().Root, ""))
 		s.extend(s.link(), forgery{tx: txOf(fresh), response: &clienttypes.MsgCreateClientResponse{ClientId: "07-tendermint-9"}})
 	}},
+	{"a channel with another far end", "2.2", "not as its handshake and packets left it", nil, func(s *specimen) {
+		channel := s.transfer().Source()
+		for _, kind := range []string{"channel_open_ack", "channel_open_confirm"} {
+			s.editEvents(s.main(), channel.Opened.Height, kind, "counterparty_channel_id", "channel-9")
+		}
+	}},
 	{"an operator's help", "2.2", "an operator stepped in", nil, func(s *specimen) {
 		s.add(record.Entry{Mark: &record.Mark{Kind: record.OperatorStep, Note: "submitted L by hand"}})
 	}},

@@ -293,6 +293,10 @@ func (a *auditor) refusalIsFinal() {
 }
 
 func (a *auditor) noDoubleSign() {
+	// Commits alone would show few double-signs: the second vote seldom gets into one.
+	if !slices.ContainsFunc(a.Main.Blocks, func(block *history.Block) bool { return len(a.Main.Heights[block.Height].Votes) > 0 }) {
+		a.missingf("any vote seen outside a commit")
+	}
 	for _, chain := range a.Chains {
 		for height, said := range heights(chain) {
 			signed := map[ballot]string{}

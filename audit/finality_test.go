@@ -127,6 +127,7 @@ var finalityDoctorings = []doctoring{
 	}},
 	{"no genesis", "1.9", "lacks the genesis", nil, func(s *specimen) { s.genesis = nil }},
 	{"two prevotes", "1.10", "two different prevotes", nil, prevoteTwice},
+	{"no votes", "1.10", "lacks any vote", nil, func(s *specimen) { s.drop(func(e record.Entry) bool { return e.Vote != nil }) }},
 	{"a refused payment made", "1.11", "refused as final", nil, func(s *specimen) {
 		payment, _ := s.payment()
 		s.add(record.Entry{Attempt: &record.Attempt{Tx: payment.Hashes[0], Reply: record.RefusedFinal}})

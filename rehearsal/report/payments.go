@@ -17,7 +17,7 @@ type Payments struct {
 	Pending int              `json:"pending"` // never saved, because the chain stalled for good
 	Failed  int              `json:"failed"`  // saved, with a result that says that it failed
 	Rate    Windows[float64] `json:"rate"`    // saved a second
-	Wait    Windows[Wait]    `json:"wait_s"`  // of those that fell due in the window, and were saved
+	Wait    Windows[Wait]    `json:"wait_s"`  // of those that fell due in the window
 }
 
 // Wait sums up how long payments waited.
@@ -29,7 +29,7 @@ type Wait struct {
 
 func payments(run *history.Run) Payments {
 	var p Payments
-	var saved []*history.Payment
+	var offered []*history.Payment
 	load := history.Span{From: history.Never, To: history.Earliest(run.Marked(record.LoadEnded), run.End())}
 	stalled := run.Stalled()
 	for _, payment := range run.Payments {
@@ -38,12 +38,10 @@ func payments(run *history.Run) Payments {
 		}
 		p.count(payment, stalled && payment.Chain == run.Main)
 		load.From = history.Earliest(load.From, payment.Due)
-		if payment.Height != 0 {
-			saved = append(saved, payment)
-		}
+		offered = append(offered, payment)
 	}
-	p.Wait = byWindow(run, func(w window) *Wait { return waitIn(w, saved) })
-	p.Rate = byWindow(run, func(w window) *float64 { return rateIn(w, load, saved) })
+	p.Wait = byWindow(run, func(w window) *Wait { return waitIn(w, offered, run.Last) })
+	p.Rate = byWindow(run, func(w window) *float64 { return rateIn(w, load, offered) })
 	return p
 }
 
@@ -65,11 +63,13 @@ func (p *Payments) count(payment *history.Payment, stalled bool) {
 	}
 }
 
-func waitIn(w window, saved []*history.Payment) *Wait {
+// waitIn counts a payment that was never saved as waiting until the record ends. To leave it out
+// would make a stall look quick.
+func waitIn(w window, offered []*history.Payment, end time.Time) *Wait {
 	var waits []time.Duration
-	for _, payment := range saved {
+	for _, payment := range offered {
 		if w.holds(payment.Due) {
-			waits = append(waits, payment.Saved.Sub(payment.Due))
+			waits = append(waits, history.Earliest(payment.Saved, end).Sub(payment.Due))
 		}
 	}
 	if len(waits) == 0 {
@@ -78,12 +78,12 @@ func waitIn(w window, saved []*history.Payment) *Wait {
 	return &Wait{*quantile(waits, 0.5), *quantile(waits, 0.99), *quantile(waits, 1)}
 }
 
-func rateIn(w window, load history.Span, saved []*history.Payment) *float64 {
+func rateIn(w window, load history.Span, offered []*history.Payment) *float64 {
 	length, saves := w.overlap(load), 0
 	if length == 0 {
 		return nil
 	}
-	for _, payment := range saved {
+	for _, payment := range offered {
 		if w.holds(payment.Saved) && load.Holds(payment.Saved) {
 			saves++
 		}
