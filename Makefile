@@ -3,7 +3,7 @@
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT ?= .tools/golangci-lint
 
-.PHONY: build demo test unit e2e interop hermes spec lint clean
+.PHONY: build demo test unit e2e interop hermes spec lint proto clean
 
 # Go decides for itself which of our own binaries are stale.
 build: bin/interchain-security-pd
@@ -53,6 +53,9 @@ lint: $(GOLANGCI_LINT)
 
 .tools/golangci-lint:
 	GOBIN=$(CURDIR)/.tools go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
+
+proto:
+	scripts/protocgen.sh
 
 clean:
 	rm -rf bin out
