@@ -105,17 +105,16 @@ func (n *Network) Pass(ctx context.Context, title string, msgs ...sdk.Msg) error
 	if err := persist(ctx, func() error { _, err := n.holder.Submit(ctx, proposal, vote); return err }); err != nil {
 		return fmt.Errorf("proposing %q: %w", title, err)
 	}
-	return poll(ctx, 50*time.Millisecond, func() (bool, error) {
-		answer, unreachable := gov.NewQueryClient(n.Chain).Proposal(ctx, &gov.QueryProposalRequest{ProposalId: id})
-		switch status := answer.GetProposal().GetStatus(); {
-		case unreachable != nil || status == gov.StatusVotingPeriod:
-			return false, nil
-		case status != gov.StatusPassed:
-			return false, fmt.Errorf("the proposal %q did not take effect: %s", title, answer.GetProposal().GetFailedReason())
-		default:
-			return true, nil
-		}
+	var decided *gov.Proposal
+	err = poll(ctx, 50*time.Millisecond, func() (bool, error) {
+		answer, err := gov.NewQueryClient(n.Chain).Proposal(ctx, &gov.QueryProposalRequest{ProposalId: id})
+		decided = answer.GetProposal()
+		return err == nil && decided.GetStatus() != gov.StatusVotingPeriod, nil
 	})
+	if err == nil && decided.GetStatus() != gov.StatusPassed {
+		err = fmt.Errorf("the proposal %q did not take effect: %s", title, decided.GetFailedReason())
+	}
+	return err
 }
 
 func (n *Network) nextProposal(ctx context.Context) (uint64, error) {

@@ -1,6 +1,6 @@
 // Package rehearsal runs a changeover on real processes, sockets and disks.
 //
-// [Run] plays a scenario from start to verdict. A test that needs to step in
+// [Network.Run] plays a scenario from start to verdict. A test that needs to step in
 // makes the same calls on a [Network] itself: Prepare, Start, StartCarriers,
 // LaunchConsumer, ApprovePlan and Close.
 package rehearsal

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"time"
 
 	"changeover/audit/record"
 	"changeover/rehearsal/layout"
@@ -103,11 +104,13 @@ func (n *Network) awaitOutcome(ctx context.Context) error {
 	if n.Scenario.Expect != scenario.Switched {
 		return n.awaitCalm(ctx)
 	}
-	status, err := n.Await(ctx, over)
+	err := poll(ctx, 50*time.Millisecond, func() (bool, error) {
+		return over(n.lastTip().status) || n.stalled() && !n.faults.Outlook().Busy, nil
+	})
 	if err != nil {
 		return err
 	}
-	if switched(status) {
+	if status := n.lastTip().status; switched(status) {
 		n.narrator.say("the new set committed block %d", status.Changeover.HandoffHeight+1)
 	}
 	return sleep(ctx, n.Scenario.Load.After)

@@ -15,6 +15,8 @@ type Pace struct {
 
 // PaceFor scales the timers to a block time. A round is three messages in a
 // row, each of which waits on the gossip timers, and the pause makes up the rest.
+// A proposer is given several block times: one that is merely busy loses its
+// round otherwise, and the next block is larger and slower still.
 func PaceFor(blockTime time.Duration) Pace {
 	gossip := clamp(blockTime/20, 2*time.Millisecond, 25*time.Millisecond)
 	flush := clamp(blockTime/50, time.Millisecond, 10*time.Millisecond)
@@ -22,7 +24,7 @@ func PaceFor(blockTime time.Duration) Pace {
 	return Pace{
 		Gossip:  gossip,
 		Flush:   flush,
-		Propose: max(blockTime*3/2, 500*time.Millisecond),
+		Propose: max(blockTime*3/2, clamp(4*blockTime, 500*time.Millisecond, 2*time.Second)),
 		Vote:    clamp(blockTime/2, 100*time.Millisecond, time.Second),
 		Commit:  max(blockTime-round, blockTime/4),
 	}

@@ -136,6 +136,6 @@ func asShare(raw any) (float64, error) {
 		}
 		return parsePercent(s)
 	}
-	share, err := numberBetween(0, 1)(raw)
+	share, err := numberUpTo(1)(raw)
 	return 100 * share, err
 }

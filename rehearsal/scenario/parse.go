@@ -120,16 +120,16 @@ func readRelayers(file *table) []RelayerGroup {
 
 func readLoad(t *table) Load {
 	load := Load{
-		Rate:       get(t, "rate", 50, numberBetween(0, 1e6)),
-		Skew:       get(t, "skew", 1.1, numberBetween(0, 100)),
-		CrossChain: get(t, "cross_chain", 0.1, numberBetween(0, 1)),
-		Cold:       get(t, "cold", 0.02, numberBetween(0, 1)),
+		Rate:       get(t, "rate", 50, numberUpTo(1e6)),
+		Skew:       get(t, "skew", 1.1, numberUpTo(100)),
+		CrossChain: get(t, "cross_chain", 0.1, numberUpTo(1)),
+		Cold:       get(t, "cold", 0.02, numberUpTo(1)),
 		Before:     get(t, "before", 15*time.Second, asDuration),
 		After:      get(t, "after", 30*time.Second, asDuration),
 	}
 	if burst := t.table("burst"); t.has("burst") {
 		load.Burst = Burst{
-			Times: get(burst, "times", 2, numberBetween(0, 1000)),
+			Times: get(burst, "times", 2, numberUpTo(1000)),
 			For:   get(burst, "for", 10*time.Second, positiveDuration),
 			Every: get(burst, "every", 2*time.Minute, positiveDuration),
 		}

@@ -165,7 +165,7 @@ func (s Scenario) defaultLimit() time.Duration {
 	const (
 		setUpAndDrain  = 8 * time.Minute
 		bytesPerSecond = 500_000                // generating the state and then fetching it, on stock IAVL
-		blockOverhead  = 100 * time.Millisecond // what a busy machine adds to each block
+		blockOverhead  = 250 * time.Millisecond // what a busy machine and absent proposers add to each block
 	)
 	blocks := func(n int64) time.Duration { return time.Duration(n) * (2*s.Chain.BlockTime + blockOverhead) }
 

@@ -94,14 +94,14 @@ func intBetween(least, most int64) func(any) (int, error) {
 	}
 }
 
-func numberBetween(least, most float64) func(any) (float64, error) {
+func numberUpTo(most float64) func(any) (float64, error) {
 	return func(raw any) (float64, error) {
 		if n, ok := raw.(int64); ok {
 			raw = float64(n)
 		}
 		x, err := as[float64]("a number")(raw)
-		if err == nil && (math.IsNaN(x) || x < least || x > most) {
-			err = fmt.Errorf("want %g to %g, got %g", least, most, x)
+		if err == nil && (math.IsNaN(x) || x < 0 || x > most) {
+			err = fmt.Errorf("want 0 to %g, got %g", most, x)
 		}
 		return x, err
 	}
