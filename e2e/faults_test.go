@@ -1,0 +1,56 @@
+//go:build e2e
+
+package e2e
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// Between them these scenarios use every trigger and every kind of selector and target.
+func TestThePromisesHoldUnderFaults(t *testing.T) {
+	// What some log must say, to show that the faults were felt.
+	for name, symptoms := range map[string][]string{
+		"cancelled":    {"asking peers what this key has signed"},
+		"latecomers":   {"asking peers what this key has signed"},
+		"disks":        {"this key signed at", "data is damaged"},
+		"misbehaviour": {"verified new evidence of byzantine behavior"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := rehearse(t, filepath.Join("testdata", "faults", name+".toml"))
+			require.Zero(t, r.Exit)
+			for _, symptom := range symptoms {
+				require.True(t, someLogSays(t, r.Dir, symptom), symptom)
+			}
+		})
+	}
+}
+
+func TestAFaultThatNeverComesDueFailsTheRun(t *testing.T) {
+	r := rehearse(t, scenarioFile(t, `
+		chain = { validators = 1, state = "1MB", accounts = 100 }
+		links.chains = 0
+		load = { rate = 5, before = "1s", after = "1s" }
+		expect.outcome = "waiting"
+		faults = [{ at = "planned", do = "leave", who = "new:all" }, { at = "planned", do = "cancel" }, { at = "handoff", do = "kill", who = "old:1" }]`))
+	require.Equal(t, 1, r.Exit)
+	require.Equal(t, "waiting", r.Outcome)
+	report, err := os.ReadFile(filepath.Join(r.Dir, "report.json"))
+	require.NoError(t, err)
+	require.Contains(t, string(report), "never came due")
+}
+
+func someLogSays(t *testing.T, dir, text string) bool {
+	t.Helper()
+	logs, err := filepath.Glob(filepath.Join(dir, "logs", "*.log"))
+	require.NoError(t, err)
+	return slices.ContainsFunc(logs, func(path string) bool {
+		log, err := os.ReadFile(path)
+		return err == nil && bytes.Contains(log, []byte(text))
+	})
+}

@@ -1,0 +1,105 @@
+# The signing guard
+
+## The problem
+
+CometBFT's signer refuses to sign at or below the position in its state file. A wipe or a restore from backup
+takes that file along with the chain's data, so the node that comes back is consistent, only old. Nothing on its
+disk says so. `TestWithoutTheGuardRestoredValidatorsSignTwice` shows the result on real nodes: two validators
+restored together sign the same heights again, with an up-to-date node among their peers.
+
+Four demands pull against each other:
+
+1. Never sign twice, even if every validator is restored at once and one up-to-date node is left.
+2. A set that merely crashed looks exactly like that from the inside, and must resume within 15 s.
+3. A validator that has never signed looks exactly like one that was wiped, and must be able to end a stall at L+1.
+4. A peer may lie, and must not be able to silence us.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| `double_sign_check_height` | Reads only the node's own, old, blocks. Trips on every ordinary restart. |
+| Abstain through the tip and one more, after every start | Meets 1. A set that crashed never resumes. |
+| Ask peers for their height, and wait until we reach it | A claim can't be checked from an old disk. Either a liar silences us, or the wait has a limit, and then a slow catch-up outlasts it. My first design had this, with a patience that reset on progress. The roll call made it unnecessary, and the guard now believes no claim of height at all. |
+| Ask direct peers for our last signature | Unforgeable, and tells a crash from a rollback. But when all our peers were restored too, they all agree on the past. |
+| Deposit each vote with peers before releasing it | Closes the last gap (see Limits), and adds a round trip to every vote of every validator for good. Not built. |
+| Block inside `SignVote` until it is safe | Consensus holds its lock there, the consensus reactor waits on that lock in the connection's receive loop, and the answer that we are waiting for is behind it. |
+
+## What was built
+
+After any start, the guard signs once either of two arguments holds.
+
+**The chain moved.** A block's time is the median of the votes for its parent. If the last block's time is later
+than our start, the block was made after our earlier life ended, and that life can't have reached the next height.
+This needs no peer to be honest or up to date, and holds whatever happened to the disk. It is the usual case, and
+costs about two blocks. It rests on our clock, so it is also made to wait 1 s for the peers' evidence, which overrules it.
+
+**The chain is waiting for us.** Nodes gossip a roll call. A node in doubt asks for its key's last signature, and
+every node relays both the question and the best answer, verifying it on the way. Validators say that they are
+present, and that statement passes only between nodes at the same height. The guard signs when:
+
+- More than two-thirds of the power is present at our height. With less, a vote decides nothing, so withholding it
+  is free. This alone covers a restored minority that is cut off from everyone who knows better, and a node that
+  is crawling through old heights.
+- Nobody has shown a signature of ours above our height.
+- That has been so for 1 s since every doubting node last missed a configured peer, or else for 5 s. CometBFT
+  waits up to 3 s before it dials.
+
+A node that is shown a signature that it doesn't remember has *forgotten*. It never signs at or below it. If the
+signature is within two heights of the undecided one, it also waits three times as long, doesn't propose (peers
+discard old proposals, so ours could go unreported), and signs only if those who say that they forgot hold under
+a third of the power. That bound is for forks, not for double-signs: they have lost their locks. If a block was
+committed somewhere, under a third never locked on it; with under a third more who forgot, the two together still
+can't make a quorum for another.
+
+CometBFT asks for each vote once, and then waits for a quorum with no timer running. A refused vote that the
+quorum needs would hang the chain. So the guard keeps the last prevote and precommit that it refused, signs them
+when it may, and hands them to consensus. To everyone else they are late votes.
+
+Statements in the roll call are unsigned, since a remote signer signs nothing but votes and proposals. So none is
+allowed to keep a sound node silent: "missing" costs 4 s, a false signature gets the peer dropped, and "forgot"
+is heeded only by nodes that have themselves forgotten. Patience is counted in ticks, so a paused process doesn't
+spend it. In steady state nothing is sent.
+
+## Evidence
+
+`simulation_test.go` runs real guards around a sketch of consensus: 1 to 7 validators, in a line with the one
+up-to-date node at its end or all connected; crashes, wipes and rollbacks of any share; staggered returns, isolated
+minorities, pruned peers and liars. It counts every signature made, seen or not. Each rule was removed in turn:
+
+| Of 500 worlds | A key signed twice | Stuck, with under a third lost |
+|---|---|---|
+| The guard as it is (also in 1,000) | 0 | 0 |
+| No guard | 257 | 0 |
+| No need for two-thirds to be present | 78 | 0 |
+| No longer wait for a missing peer | 17 | 0 |
+| Evidence is not relayed | 1 | 0 |
+| May sign at a position that it was shown | 1 | 0 |
+| Refused votes are not kept | 0 | 500 |
+
+The sketch has no rounds, so it can't show the one-third rule; `judge_test.go` and the real nodes do.
+
+**The simulation found a bug of mine.** It passed 400 seeds at first. But removing the relaying of evidence changed
+nothing, which meant that it was too kind: stale nodes always caught up by gossip before their patience ran out.
+With pruned peers added, the *unchanged* guard signed twice in 15 of 1,000 worlds. There was one counter for both
+waits, so time spent waiting for a missing peer counted towards the short wait, and the node signed the moment
+that peer connected, before it could answer.
+
+`guard_test.go` runs real CometBFT nodes: genesis, a whole set stopped, one validator, a remote signer, every
+validator restored, and a wipe both on a moving chain and in a stall.
+
+## Limits
+
+- **A vote that no reachable node has seen is invisible.** If the chain is stalled and needs us, and our last vote
+  reached only machines that are down or were wiped too, or only a client of our own RPC, we may sign there again.
+  No guard can exclude this and still end the stall, as promise 4.7 demands below a third.
+- A third or more that forgot stalls the chain until operators decide. I considered resuming when every peer stayed
+  up and saw nothing from us at that height. It can't rule out a vote signed and not yet sent, and 1.10 outranks 4.7.
+- A liar can claim that others forgot, and so prolong a stall that needs a node that really did. It can also claim
+  that absent validators are present, which leaves only the evidence to protect us.
+- If over two-thirds are restored and can reach no up-to-date node within 5 s, they are a set that crashed, for all
+  anyone can tell.
+- A validator that doesn't run the guard never answers the roll call. With a third of them, a stall doesn't end.
+- A node that keeps its sign state but loses its consensus log, as one that heals from damage does, can't sign twice
+  but has lost its lock. The guard doesn't count it among those who forgot.
+- A remote signer's state is out of sight, so the guard keeps its own copy: one more synced write for each signature.
