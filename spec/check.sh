@@ -41,7 +41,8 @@ expect() {
 
 if [ $# -eq 3 ]; then
   expect "$2" fails "without $3" -DPROPERTY="$2" -DWITHOUT="$3"
-  "$spin" -DPROPERTY="$2" -DWITHOUT="$3" -t -g -p changeover.pml | grep -v -e sizeOf -e voters -e 'never'
+  "$spin" -DPROPERTY="$2" -DWITHOUT="$3" -t -g -p changeover.pml |
+    awk 'NF == 3 && $2 == "=" && $1 !~ /sizeOf|signs/ && last[$1] != $3 "" { last[$1] = $3; print $1, $2, $3 }'
   exit
 fi
 

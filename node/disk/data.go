@@ -24,6 +24,7 @@ import (
 
 // Entries of the data directory.
 const (
+	Archive    = "archive.db"
 	Snapshots  = "snapshots"
 	PendingTxs = "pending-txs"
 
@@ -101,6 +102,7 @@ func (d *Data) syncDir() error {
 }
 
 // Clear closes every database, and sets aside all that can be fetched again.
+// It spares the archive, which is true whatever state the node fetches next.
 func (d *Data) Clear() error {
 	d.closeDatabases()
 	entries, err := d.chainData()
@@ -108,6 +110,9 @@ func (d *Data) Clear() error {
 		return err
 	}
 	for _, entry := range entries {
+		if entry == Archive {
+			continue
+		}
 		if err := d.setAside(entry); err != nil {
 			return err
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -35,6 +36,8 @@ type database struct {
 // check passes on any error but damage.
 func (db *database) check(err error) error {
 	if isDamage(err) {
+		// If this cannot be written, the damage is met again after the restart.
+		_ = os.WriteFile(db.data.Path(db.name+".db", condemned), nil, 0o600)
 		db.data.onDamage(fmt.Errorf("%s.db: %w", db.name, err))
 	}
 	return err

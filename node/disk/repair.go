@@ -51,7 +51,7 @@ func (d *Data) Repair(levelDB bool) (findings []Finding, err error) {
 			continue
 		case !isDamage(damage):
 			return findings, damage
-		case entry == Snapshots || entry == consensusLog:
+		case entry == Snapshots || entry == consensusLog || entry == Archive:
 			findings = append(findings, Finding{entry, damage, RemedyDrop})
 			err = d.setAside(entry)
 		default:
@@ -69,6 +69,9 @@ func (d *Data) Repair(levelDB bool) (findings []Finding, err error) {
 }
 
 func (d *Data) check(entry string, levelDB bool) error {
+	if _, err := os.Stat(d.Path(entry, condemned)); err == nil {
+		return fmt.Errorf("%w, as the node found when it last ran", errDamaged)
+	}
 	switch {
 	case entry == consensusLog:
 		return checkConsensusLog(d.Path(entry))

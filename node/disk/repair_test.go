@@ -201,3 +201,18 @@ func FuzzLogs(f *testing.F) {
 		require.LessOrEqual(t, length, len(content))
 	})
 }
+
+func TestTheArchiveIsSetAsideOnlyForItsOwnDamage(t *testing.T) {
+	data := New(sample(t), func(error) {})
+	require.NoError(t, os.Mkdir(data.Path(Archive), 0o700))
+	require.NoError(t, data.Condemn())
+	_, err := data.Repair(true)
+	require.NoError(t, err)
+	require.NoDirExists(t, data.Path(applicationDB+".db"))
+	require.DirExists(t, data.Path(Archive))
+
+	require.Error(t, (&database{name: "archive", data: data}).check(errDamaged))
+	_, err = data.Repair(true)
+	require.NoError(t, err)
+	require.NoDirExists(t, data.Path(Archive))
+}
