@@ -70,7 +70,10 @@ func TestANodeLeftBehindByPruningRefusesAndThenRejoins(t *testing.T) {
 	validator.submit(missed)
 	savedAt := validator.awaitSaved(missed)
 	validator.awaitLog("the peer has sent nothing for too long")
-	validator.awaitReady(savedAt + 5*snapshotEvery)
+	validator.await("prune what the sleeper needs", func() bool {
+		status, err := validator.Status(t.Context())
+		return err == nil && status.SyncInfo.EarliestBlockHeight > savedAt+snapshotEvery
+	})
 
 	// Whatever it reads first from its sockets, it must not think that it is at the tip.
 	sleeper.signal(syscall.SIGCONT)

@@ -12,9 +12,11 @@ import (
 	"changeover/node/tip"
 )
 
-// joinerGrace covers the time in which a peer that has imported a snapshot
-// starts its node, and has no height to report yet.
-const joinerGrace = 20 * time.Second
+const (
+	// needLife lets a peer be out of touch while it starts, or starts again.
+	needLife = 15 * time.Second
+	maxNeeds = 1000
+)
 
 // blockHold keeps blocks from being pruned while a peer still needs them.
 // Otherwise a node that takes longer to import a snapshot than its peers keep
@@ -23,14 +25,15 @@ type blockHold struct {
 	// limit is how long pruning may be held up without a break, since a need is only a peer's word.
 	limit time.Duration
 
-	mu      sync.Mutex
-	joiners map[p2p.ID]joiner
-	since   time.Time
+	mu    sync.Mutex
+	needs map[p2p.ID]need
+	since time.Time
 }
 
-type joiner struct {
-	snapshot int64
-	heard    time.Time
+// need is the first block that a peer lacks.
+type need struct {
+	height int64
+	heard  time.Time
 }
 
 // retain returns the lowest block to keep, given that the application asks for
@@ -38,22 +41,17 @@ type joiner struct {
 func (h *blockHold) retain(wanted, base int64, peers []tip.Report, now time.Time) int64 {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	for _, report := range peers {
+		if report.Height > 0 { // a peer that has just imported a snapshot has no block yet
+			h.note(report.Peer, need{report.Height + 1, report.Asked})
+		}
+	}
 	keep := wanted
-	need := func(height int64) {
-		if height >= base {
-			keep = min(keep, height)
-		}
-	}
-	for _, peer := range peers {
-		if peer.Height > 0 {
-			need(peer.Height + 1)
-		}
-	}
-	for id, peer := range h.joiners {
-		if now.Sub(peer.heard) > joinerGrace {
-			delete(h.joiners, id)
-		} else {
-			need(peer.snapshot + 1)
+	for peer, need := range h.needs {
+		if now.Sub(need.heard) > needLife {
+			delete(h.needs, peer)
+		} else if need.height >= base {
+			keep = min(keep, need.height)
 		}
 	}
 	switch {
@@ -68,16 +66,19 @@ func (h *blockHold) retain(wanted, base int64, peers []tip.Report, now time.Time
 
 // hear notes a message of state sync. A peer that has asked for a chunk is taken
 // to be busy with that snapshot for as long as it goes on asking what there is.
-func (h *blockHold) hear(id p2p.ID, message any, now time.Time) {
-	const maxJoiners = 1000
+func (h *blockHold) hear(peer p2p.ID, message any, now time.Time) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	peer, known := h.joiners[id]
-	if request, ok := message.(*syncproto.ChunkRequest); ok && request.Height < math.MaxInt64 && len(h.joiners) < maxJoiners {
-		peer.snapshot, known = int64(request.Height), true
+	if request, ok := message.(*syncproto.ChunkRequest); ok && request.Height < math.MaxInt64 {
+		h.note(peer, need{int64(request.Height) + 1, now})
+	} else if known, ok := h.needs[peer]; ok {
+		h.note(peer, need{known.height, now})
 	}
-	if known {
-		h.joiners[id] = joiner{peer.snapshot, now}
+}
+
+func (h *blockHold) note(peer p2p.ID, latest need) {
+	if _, known := h.needs[peer]; known || len(h.needs) < maxNeeds {
+		h.needs[peer] = latest
 	}
 }
 
@@ -94,7 +95,7 @@ func (s snapshotServer) Receive(e p2p.Envelope) {
 
 // holdBlocks has the node keep what its peers need, and returns the reactor that learns what that is.
 func (f *follower) holdBlocks() p2p.Reactor {
-	hold := &blockHold{limit: f.config.HoldBlocks, joiners: map[p2p.ID]joiner{}}
+	hold := &blockHold{limit: f.config.HoldBlocks, needs: map[p2p.ID]need{}}
 	f.app.retain = func(wanted int64) int64 {
 		return hold.retain(wanted, f.cmt.BlockStore().Base(), f.peers.Reports(), time.Now())
 	}

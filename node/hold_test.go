@@ -13,25 +13,27 @@ import (
 
 func TestBlocksAreHeldForPeersButNotForEver(t *testing.T) {
 	const base, wanted = 10, 100
-	hold := &blockHold{limit: time.Hour, joiners: map[p2p.ID]joiner{}}
+	hold := &blockHold{limit: time.Hour, needs: map[p2p.ID]need{}}
 	now := time.Unix(1_000_000, 0)
 	retain := func(peerHeights ...int64) int64 {
 		var peers []tip.Report
-		for _, height := range peerHeights {
-			peers = append(peers, tip.Report{Height: height})
+		for i, height := range peerHeights {
+			peers = append(peers, tip.Report{Peer: p2p.ID(rune(i)), Height: height, Asked: now})
 		}
 		return hold.retain(wanted, base, peers, now)
 	}
 
 	require.EqualValues(t, wanted, retain(0, 5, 150), "one has no blocks, one is past help, and one needs none")
 	require.EqualValues(t, 41, retain(40, 150))
+	require.EqualValues(t, 41, retain(), "it may be restarting")
+	now = now.Add(needLife + time.Second)
 
 	hold.hear("browser", &syncproto.SnapshotsRequest{}, now)
 	require.EqualValues(t, wanted, retain())
 	hold.hear("joiner", &syncproto.ChunkRequest{Height: 20}, now)
-	now = now.Add(joinerGrace)
+	now = now.Add(needLife)
 	hold.hear("joiner", &syncproto.SnapshotsRequest{}, now)
-	now = now.Add(joinerGrace)
+	now = now.Add(needLife)
 	require.EqualValues(t, 21, retain())
 	now = now.Add(time.Second)
 	require.EqualValues(t, 41, retain(40))

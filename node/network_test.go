@@ -110,7 +110,7 @@ func newProcess(t *testing.T) *process {
 	consensus.TimeoutPrevote, consensus.TimeoutPrecommit = 100*time.Millisecond, 100*time.Millisecond
 	t.Cleanup(func() {
 		p.kill()
-		if t.Failed() || testing.Verbose() {
+		if t.Failed() {
 			t.Logf("what %s said:\n%s", p.rpc, p.logLines("module=node", "module=join", "panic", "FAILURE", "larkspurd:"))
 		}
 	})

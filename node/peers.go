@@ -8,14 +8,16 @@ import (
 	"time"
 
 	"github.com/cometbft/cometbft/p2p"
+	"github.com/cometbft/cometbft/proxy"
 )
 
 const (
 	redialInterval = 500 * time.Millisecond
-	// silenceLimit is how long a peer may send not one byte, though it is asked
+	pollInterval   = time.Second
+	// silentSeconds is how long a peer may send not one byte, though it is asked
 	// something every second. CometBFT would keep such a connection for over a
 	// minute and a half, and meanwhile refuse the peer's new one as a duplicate.
-	silenceLimit = 8 * time.Second
+	silentSeconds = 8
 )
 
 var errSilent = errors.New("the peer has sent nothing for too long")
@@ -40,8 +42,20 @@ func (n *node) keepPeers(ctx context.Context, sw *p2p.Switch) {
 // watchPeers keeps the node connected, and its knowledge of its peers' heights fresh.
 func (f *follower) watchPeers(ctx context.Context) {
 	go f.keepPeers(ctx, f.cmt.Switch())
+	go f.dropSilentPeers(ctx)
+	// Block sync looks once a second whether it has caught up. If it always looked
+	// just after the reports came in, on a fast chain it would never think so.
+	for sleep(ctx, pollInterval/2+rand.N(pollInterval)) {
+		f.peers.Poll()
+	}
+}
+
+func (f *follower) dropSilentPeers(ctx context.Context) {
 	for sleep(ctx, time.Second) {
-		for _, peer := range f.peers.Poll(silenceLimit) {
+		// Executing a block holds the locks that receiving needs. These two wait for them.
+		f.env.ConsensusState.GetLastHeight()
+		_, _ = f.env.ProxyAppQuery.Info(ctx, proxy.RequestInfo)
+		for _, peer := range f.peers.Silent(silentSeconds) {
 			f.cmt.Switch().StopPeerForError(peer, errSilent)
 		}
 	}

@@ -12,6 +12,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/cometbft/cometbft/p2p"
 )
 
 const (
@@ -25,6 +27,7 @@ const (
 
 // Report is the range of blocks that a peer said it had.
 type Report struct {
+	Peer         p2p.ID
 	Base, Height int64
 	// Asked is when the question was sent: the answer is at least that new,
 	// however long it then lay in a socket while this node was paused.

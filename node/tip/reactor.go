@@ -20,9 +20,10 @@ type Reactor struct {
 
 type peerState struct {
 	report Report
-	// asked is when the question still open was sent, and polls how often Poll has found it open.
+	// asked is when the question that is still open was sent.
 	asked time.Time
-	polls int
+	// unanswered counts the calls of Silent since the last report.
+	unanswered int
 }
 
 // NewReactor wraps a node's block sync reactor.
@@ -53,7 +54,7 @@ func (r *Reactor) Receive(e p2p.Envelope) {
 	if status, ok := e.Message.(*blocksyncproto.StatusResponse); ok && blocksync.ValidateMsg(status) == nil {
 		r.mu.Lock()
 		if state := r.peers[e.Src]; state != nil && !state.asked.IsZero() {
-			*state = peerState{report: Report{Base: status.Base, Height: status.Height, Asked: state.asked}}
+			*state = peerState{report: Report{Peer: e.Src.ID(), Base: status.Base, Height: status.Height, Asked: state.asked}}
 		}
 		r.mu.Unlock()
 	}
@@ -73,24 +74,31 @@ func (r *Reactor) Reports() []Report {
 	return reports
 }
 
-// Poll asks each peer for a report, and returns those that have long been
-// silent. It is to be called every second. Silence is counted in calls as well
-// as on the clock, so that a node does not blame its own pause on its peers.
-func (r *Reactor) Poll(silenceLimit time.Duration) (silent []p2p.Peer) {
+// Poll asks each peer for a report.
+func (r *Reactor) Poll() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for peer, state := range r.peers {
-		if !peer.IsRunning() {
-			if state.polls++; state.polls > int(silenceLimit/time.Second) {
-				delete(r.peers, peer) // it was refused after InitPeer, so RemovePeer will not come
-			}
-			continue
-		}
 		if state.asked.IsZero() {
 			state.asked = time.Now()
 		}
 		peer.TrySend(p2p.Envelope{ChannelID: blocksync.BlocksyncChannel, Message: &blocksyncproto.StatusRequest{}})
-		if state.polls++; state.polls > int(silenceLimit/time.Second) && peer.Status().RecvMonitor.Idle > silenceLimit {
+	}
+}
+
+// Silent returns the peers that have sent nothing for so many seconds. It is to
+// be called once in each second in which the node was free to listen: silence is
+// counted in calls too, so that a node does not blame its own pause on its peers.
+func (r *Reactor) Silent(seconds int) (silent []p2p.Peer) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for peer, state := range r.peers {
+		state.unanswered++
+		switch {
+		case state.unanswered <= seconds:
+		case !peer.IsRunning():
+			delete(r.peers, peer) // it was refused after InitPeer, so RemovePeer will not come
+		case peer.Status().RecvMonitor.Idle > time.Duration(seconds)*time.Second:
 			silent = append(silent, peer)
 		}
 	}
