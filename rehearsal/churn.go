@@ -17,12 +17,11 @@ import (
 // Churn moves a percentage of the hub's power between its validators, in one
 // transaction. Those named, by either of their nodes, are the first to lose it.
 func (n *Network) Churn(ctx context.Context, percent float64, first []*layout.Process) error {
-	n.mu.Lock()
-	n.churns++
-	draws := n.draws(fmt.Sprint("churn/", n.churns))
-	n.mu.Unlock()
+	n.churns.Lock() // two at once could both take the same stake
+	defer n.churns.Unlock()
+	n.churns.count++
 
-	order := draws.Perm(len(n.Layout.Hub.Nodes))
+	order := n.draws(fmt.Sprint("churn/", n.churns.count)).Perm(len(n.Layout.Hub.Nodes))
 	lateness := func(validator int) int {
 		if slices.ContainsFunc(first, func(p *layout.Process) bool { return p.Index == validator }) {
 			return 0

@@ -34,7 +34,7 @@ func (n *Network) NewSet() []OptIn {
 // connection, as anyone may, and launches it with a set. It returns the
 // consumer's id.
 func (n *Network) LaunchConsumer(ctx context.Context, set []OptIn) (id string, err error) {
-	err = n.step(ctx, "launching the chain as a consumer of the hub", stepLimit, n.Layout.Hub.Nodes[:1], func(ctx context.Context) error {
+	err = n.step(ctx, "launching the chain as a consumer of the hub", n.stepLimit(), n.Layout.Hub.Nodes[:1], func(ctx context.Context) error {
 		if id, err = n.createConsumer(ctx); err != nil {
 			return err
 		}

@@ -75,6 +75,8 @@ func (n *Network) stalled() bool {
 	return min(time.Since(n.lastTip().advanced), time.Since(n.faults.Outlook().LastChange)) > stallLimit
 }
 
+func (n *Network) stalledForGood() bool { return n.stalled() && !n.faults.Outlook().Busy }
+
 // loadSaved relies on a load client's leaving once all that it offered is saved.
 func (n *Network) loadSaved() bool {
 	return !slices.ContainsFunc(n.Layout.Role(layout.Load), func(p *layout.Process) bool { return n.processes.Running(p.Name) })

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	cmttypes "github.com/cometbft/cometbft/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/cosmos/cosmos-sdk/types/query"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
@@ -40,6 +41,11 @@ func (n *Network) ApprovePlan(ctx context.Context, consumer string) error {
 	if err != nil {
 		return err
 	}
+	// Fetched first, since a fault that is tied to the approval may silence the chain.
+	var trusted *cmttypes.LightBlock
+	if err := persist(ctx, func() (err error) { trusted, err = n.Chain.Tip(ctx); return err }); err != nil {
+		return err
+	}
 	if err := n.Pass(ctx, "Hand the chain to the hub's validators", msgs...); err != nil {
 		return err
 	}
@@ -58,7 +64,7 @@ func (n *Network) ApprovePlan(ctx context.Context, consumer string) error {
 	if err := n.writeManifest(); err != nil || !first {
 		return err
 	}
-	return n.startJoiners(ctx)
+	return n.startJoiners(trusted)
 }
 
 func (n *Network) planMessages(ctx context.Context, consumer string) ([]sdk.Msg, error) {

@@ -86,7 +86,7 @@ func (n *Network) openLinks(ctx context.Context) error {
 	open := func(link *Link, options relay.ClientOptions, orderedBy cryptotypes.PrivKey) {
 		suspects := []*layout.Process{n.Layout.Chain.Nodes[0], link.Counterparty.Nodes[0]}
 		group.Go(func() error {
-			return n.step(ctx, "opening the link to "+link.Counterparty.ID, stepLimit, suspects, func(ctx context.Context) error {
+			return n.step(ctx, "opening the link to "+link.Counterparty.ID, n.stepLimit(), suspects, func(ctx context.Context) error {
 				return n.openLink(ctx, link, options, orderedBy)
 			})
 		})

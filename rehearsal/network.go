@@ -28,7 +28,7 @@ import (
 
 // Options say where a rehearsal finds and leaves things.
 type Options struct {
-	Out      string    // a folder that is empty, or doesn't exist yet
+	Out      string    // a folder that no rehearsal has used
 	BinDir   string    // holds what "make build" makes
 	Progress io.Writer // for people to read; may be nil
 }
@@ -65,7 +65,11 @@ type Network struct {
 
 	mu       sync.Mutex
 	consumer string // the one that the latest plan names
-	churns   uint64 // how many have been drawn
+
+	churns struct {
+		sync.Mutex
+		count int
+	}
 }
 
 var errClosed = errors.New("the rehearsal is over")
@@ -99,10 +103,10 @@ func Prepare(ctx context.Context, s scenario.Scenario, options Options) (_ *Netw
 	n.Layout = layout.New(s, host)
 	n.faults = n.newEngine()
 
-	if err := os.WriteFile(n.path("scenario.toml"), []byte(s.Source), 0o600); err != nil {
+	if n.record, err = record.Create(record.Dir(n.out), "run"); err != nil {
 		return nil, err
 	}
-	if n.record, err = record.Create(record.Dir(n.out), "conductor"); err != nil {
+	if err := os.WriteFile(filepath.Join(record.Dir(n.out), "scenario.toml"), []byte(s.Source), 0o600); err != nil {
 		return nil, err
 	}
 	if n.processes, err = process.NewSupervisor(n.path("logs"), n.exited); err != nil {

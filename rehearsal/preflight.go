@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"changeover/audit/record"
 	"changeover/rehearsal/layout"
 	"changeover/rehearsal/machine"
 	"changeover/rehearsal/relayer"
@@ -41,17 +42,15 @@ func findBinaries(dir string, s scenario.Scenario) (binaries, error) {
 	return found, errors.Join(missing...)
 }
 
-// claimFolder refuses a folder with anything in it: two runs' records would mix.
+// claimFolder refuses a folder that another run has used: the two records would mix.
 func claimFolder(dir string) (string, error) {
 	if err := os.MkdirAll(dir, 0o750); err != nil {
 		return "", err
 	}
-	entries, err := os.ReadDir(dir)
-	if err != nil {
-		return "", err
-	}
-	if len(entries) > 0 {
-		return "", fmt.Errorf("%s is not empty: remove it, or name another folder", dir)
+	for _, used := range []string{record.Dir(dir), filepath.Join(dir, "homes")} {
+		if _, err := os.Stat(used); err == nil {
+			return "", fmt.Errorf("%s holds an earlier rehearsal: remove it, or name another folder", dir)
+		}
 	}
 	return filepath.Abs(dir)
 }

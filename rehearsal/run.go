@@ -84,7 +84,7 @@ func (n *Network) handOverUnderLoad(ctx context.Context, consumer string) error 
 	if err := sleep(ctx, n.Scenario.Load.Before); err != nil {
 		return err
 	}
-	if err := n.ApprovePlan(ctx, consumer); err != nil {
+	if err := n.approveUnlessStalled(ctx, consumer); err != nil {
 		return err
 	}
 	if err := n.awaitOutcome(ctx); err != nil {
@@ -98,6 +98,22 @@ func (n *Network) handOverUnderLoad(ctx context.Context, consumer string) error 
 	return nil
 }
 
+// approveUnlessStalled gives up on a chain that faults have stopped before
+// governance could vote. That is an outcome, and no failure of the run.
+func (n *Network) approveUnlessStalled(ctx context.Context, consumer string) error {
+	errStalled := errors.New("the chain has stalled")
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	n.background(ctx, func(ctx context.Context) error {
+		defer giveUp(errStalled)
+		return poll(ctx, time.Second, func() (bool, error) { return n.stalledForGood(), nil })
+	})
+	if err := n.ApprovePlan(ctx, consumer); !errors.Is(context.Cause(ctx), errStalled) {
+		return err
+	}
+	return nil
+}
+
 // awaitOutcome returns when the load has run for long enough after the switch
 // or, if none is expected, after the last fault.
 func (n *Network) awaitOutcome(ctx context.Context) error {
@@ -105,7 +121,7 @@ func (n *Network) awaitOutcome(ctx context.Context) error {
 		return n.awaitCalm(ctx)
 	}
 	err := poll(ctx, 50*time.Millisecond, func() (bool, error) {
-		return over(n.lastTip().status) || n.stalled() && !n.faults.Outlook().Busy, nil
+		return over(n.lastTip().status) || n.stalledForGood(), nil
 	})
 	if err != nil {
 		return err

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
+	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/dustin/go-humanize"
 	"golang.org/x/sync/errgroup"
 
@@ -18,8 +18,8 @@ import (
 	"changeover/relay"
 )
 
-// stepLimit is for a step of the set-up that normally takes some ten blocks.
-const stepLimit = 3 * time.Minute
+// stepLimit is for a step of the set-up, which takes some fifteen blocks at most.
+func (n *Network) stepLimit() time.Duration { return 3*time.Minute + 40*n.Scenario.Chain.BlockTime }
 
 // Start brings up every chain with its endpoint and the observer, opens the
 // links, and writes endpoints.json. No relayer, courier or new node runs yet.
@@ -117,17 +117,13 @@ func (n *Network) startFounders(chain layout.Chain) error {
 }
 
 // startJoiners starts the new nodes, empty but for a header to trust.
-func (n *Network) startJoiners(ctx context.Context) error {
-	tip, err := n.Chain.Tip(ctx)
-	if err != nil {
-		return fmt.Errorf("finding a header for the new nodes to trust: %w", err)
-	}
+func (n *Network) startJoiners(trusted *cmttypes.LightBlock) error {
 	for _, node := range n.Layout.Chain.Nodes {
 		if !node.Joins() {
 			continue
 		}
 		settings := n.homeOf(n.Layout.Chain, node)
-		settings.StateSync.TrustHeight, settings.StateSync.TrustHash = tip.Height, tip.Hash()
+		settings.StateSync.TrustHeight, settings.StateSync.TrustHash = trusted.Height, trusted.Hash()
 		if err := settings.Write(n.Home(node)); err != nil {
 			return err
 		}
@@ -161,7 +157,7 @@ func (n *Network) blockTime(chain layout.Chain) time.Duration {
 // awaitBlocks waits for every chain's second block, the first whose header commits to any state.
 func (n *Network) awaitBlocks(ctx context.Context) error {
 	const generatedBytesPerSecond = 500_000
-	limit := stepLimit + time.Duration(n.Scenario.Chain.StateBytes/generatedBytesPerSecond)*time.Second
+	limit := n.stepLimit() + time.Duration(n.Scenario.Chain.StateBytes/generatedBytesPerSecond)*time.Second
 	group, ctx := errgroup.WithContext(ctx)
 	for _, chain := range n.Layout.Chains() {
 		group.Go(func() error {

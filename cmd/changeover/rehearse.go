@@ -43,7 +43,7 @@ Exit 2: bad input, or too little disk or memory. Nothing was started.`,
 			return rehearse(cmd, s, out)
 		},
 	}
-	cmd.Flags().StringVar(&out, "out", "", "an empty or new folder for the record, the logs and the report")
+	cmd.Flags().StringVar(&out, "out", "", "a folder for the record, the logs and the report")
 	cmd.Flags().Int64Var(&seed, "random", 0, "draw a scenario from this `SEED`, with faults that the promises cover, and print it")
 	_ = cmd.MarkFlagRequired("out") // fails only for a flag that doesn't exist
 	return cmd
