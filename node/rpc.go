@@ -18,6 +18,10 @@ import (
 	"github.com/rs/cors"
 )
 
+// minReplyTime replaces CometBFT's 10 s, in which a busy node cannot encode the results of the
+// block that ends a stall.
+const minReplyTime = time.Minute
+
 // rpcServer serves CometBFT's RPC from routes that can be replaced while it listens.
 type rpcServer struct {
 	handler   atomic.Pointer[http.Handler]
@@ -31,7 +35,7 @@ func (s *rpcServer) listen(config *cmtconfig.RPCConfig, logger cmtlog.Logger) er
 	limits.MaxRequestBatchSize = config.MaxRequestBatchSize
 	limits.MaxBodyBytes = config.MaxBodyBytes
 	limits.MaxHeaderBytes = config.MaxHeaderBytes
-	limits.WriteTimeout = max(limits.WriteTimeout, config.TimeoutBroadcastTxCommit+time.Second)
+	limits.WriteTimeout = max(minReplyTime, config.TimeoutBroadcastTxCommit+time.Second)
 	logger = logger.With("module", "rpc-server")
 
 	for _, address := range commaSeparated(config.ListenAddress) {

@@ -14,8 +14,8 @@ import (
 const (
 	maxRequestBytes = 16 << 20
 	maxReplyBytes   = 256 << 20
-	// requestTimeout is above what a node allows broadcast_tx_commit.
-	requestTimeout = 30 * time.Second
+	// requestTimeout allows for the results of a huge block. Dead nodes are found by probing.
+	requestTimeout = 2 * time.Minute
 	// outageTimeout is how long a request waits for there to be any fit node.
 	outageTimeout = 3 * time.Second
 	retryInterval = 20 * time.Millisecond

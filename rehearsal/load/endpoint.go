@@ -17,7 +17,9 @@ import (
 )
 
 const (
-	callTimeout   = 10 * time.Second
+	// callTimeout allows for the results of the block that ends a long stall. It need not be
+	// short: the gateway gives up on a dead node long before.
+	callTimeout   = 2 * time.Minute
 	maxReplyBytes = 256 << 20
 	// maxConnections bounds the calls in flight to one chain.
 	maxConnections = 256

@@ -7,9 +7,10 @@ import (
 )
 
 const (
-	fetchTimeout  = 30 * time.Second
+	fetchTimeout  = 2 * time.Minute
 	retryInterval = 20 * time.Millisecond
 	// minPatience is the least that a node is given before the next is asked as well.
+	// Patience doubles each time, in case it is the block that is large and not the node that is slow.
 	minPatience = 500 * time.Millisecond
 	// complainEvery is how many failures in a row make a line in the log.
 	complainEvery = 500
@@ -27,6 +28,7 @@ func fetch[T any](ctx context.Context, c *chain, height int64, ask func(context.
 	defer cancel()
 	results := make(chan result)
 	var untried []*node
+	patience := max(minPatience, 2*c.BlockTime)
 	for failures := 0; ctx.Err() == nil; {
 		if len(untried) == 0 {
 			if untried = c.holders(height); len(untried) == 0 {
@@ -56,7 +58,8 @@ func fetch[T any](ctx context.Context, c *chain, height int64, ask func(context.
 			if len(untried) == 0 {
 				sleep(ctx, retryInterval)
 			}
-		case <-time.After(max(minPatience, 2*c.BlockTime)):
+		case <-time.After(patience):
+			patience = min(2*patience, fetchTimeout)
 		case <-ctx.Done():
 		}
 	}

@@ -2,7 +2,6 @@ package testnet
 
 import (
 	"context"
-	"encoding/json"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -17,13 +16,10 @@ import (
 	rpcserver "github.com/cometbft/cometbft/rpc/jsonrpc/server"
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/cosmos/cosmos-sdk/server"
-	simtestutil "github.com/cosmos/cosmos-sdk/testutil/sims"
-	sdk "github.com/cosmos/cosmos-sdk/types"
-	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
-	slashingtypes "github.com/cosmos/cosmos-sdk/x/slashing/types"
 	"github.com/stretchr/testify/require"
 
 	"changeover/larkspur"
+	"changeover/larkspur/larkspurtest"
 	"changeover/larkspur/population"
 )
 
@@ -32,35 +28,16 @@ func startNodes(t *testing.T, options Options) []*cmtnode.Node {
 	for i := range keys {
 		keys[i] = cmttypes.NewMockPV()
 	}
-	state := appState(t, cmttypes.NewValidator(keys[len(keys)-1].PrivKey.PubKey(), 1))
-	genesisTime := time.Now()
+	people := population.Population{Seed: Seed, Accounts: Accounts, Records: Records, Balance: population.DefaultBalance}
+	shared := larkspurtest.Genesis(t, people, keys[len(keys)-1].PrivKey.PubKey())
 	nodes := make([]*cmtnode.Node, len(keys))
 	for i, key := range keys {
-		genesis := &cmttypes.GenesisDoc{ChainID: ChainID, GenesisTime: genesisTime, AppState: state}
+		genesis, err := shared.ToGenesisDoc()
+		require.NoError(t, err)
 		require.NoError(t, genesis.ValidateAndComplete())
 		nodes[i] = startNode(t, genesis, key, options)
 	}
 	return nodes
-}
-
-func appState(t *testing.T, validator *cmttypes.Validator) []byte {
-	codec := larkspur.Encoding().Codec
-	delegator := authtypes.NewBaseAccountWithAddress(sdk.AccAddress(validator.Address))
-	genesis, err := simtestutil.GenesisStateWithValSet(codec, larkspur.DefaultGenesis(),
-		cmttypes.NewValidatorSet([]*cmttypes.Validator{validator}), []authtypes.GenesisAccount{delegator})
-	require.NoError(t, err)
-
-	address := sdk.ConsAddress(validator.Address).String()
-	slashing := slashingtypes.DefaultGenesisState()
-	slashing.SigningInfos = []slashingtypes.SigningInfo{{Address: address, ValidatorSigningInfo: slashingtypes.ValidatorSigningInfo{Address: address}}}
-	genesis[slashingtypes.ModuleName] = codec.MustMarshalJSON(slashing)
-
-	people := population.Population{Seed: Seed, Accounts: Accounts, Records: Records, Balance: population.DefaultBalance}
-	genesis[population.GenesisKey], err = json.Marshal(people)
-	require.NoError(t, err)
-	state, err := json.Marshal(genesis)
-	require.NoError(t, err)
-	return state
 }
 
 func startNode(t *testing.T, genesis *cmttypes.GenesisDoc, key cmttypes.MockPV, options Options) *cmtnode.Node {

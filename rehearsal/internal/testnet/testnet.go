@@ -23,14 +23,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"changeover/audit/record"
+	"changeover/larkspur"
+	"changeover/larkspur/larkspurtest"
 	"changeover/rehearsal/gateway"
 	"changeover/rehearsal/wire"
 )
 
 // What a client must know of the chain.
 const (
-	ChainID  = "larkspur-1"
-	Denom    = "stake"
+	ChainID  = larkspurtest.ChainID
+	Denom    = larkspur.Denom
 	Seed     = 1
 	Accounts = 20
 	Records  = 20
