@@ -1,0 +1,47 @@
+# Keeping a busy account's payments in order
+
+**Problem.** With a Zipf exponent of 1.1, one account sends over a tenth of all payments, many to a block. A node accepts
+sequence n only if it has n-1, in its state or its mempool. CometBFT offers a transaction to each peer once, so a node
+that misses one turns away all that follow, and is not asked again. The load must neither hide such trouble nor cause it.
+
+**Options.** Only the last was built.
+
+| Option | Against it |
+|---|---|
+| One payment in flight for each account | Caps an account at one a block; the wait would measure the client |
+| The SDK's unordered transactions | Not what wallets send today, and would hide the problem from the rehearsal |
+| Send each payment to every node | No user can; would hide gossip that fails at the handoff |
+| Stay with one node; mend gaps when a payment is overdue | A gap costs two blocks before it is noticed |
+
+A wallet moves only to a node that has executed everything that it has seen saved, and starts again from its oldest
+pending payment. A payment that is in neither of the next two blocks is offered to up to three validators; the first
+that lacks it gets the rest too.
+
+**Result.** `demo.toml`, load average 94 on 32 cores: 3,496 payments, none refused or lost, slowest wait 2.79 s, and
+35 resends that found the payment already there.
+
+## What went wrong on the way
+
+All runs were on an overloaded machine.
+
+**"In a block" is not "saved".** The first run across a handoff left 125 of 3,514 payments stuck for good. Six payments
+stood in blocks with a wrong-sequence error: stock CometBFT can list two transactions of one account in the wrong order.
+Such a payment has not spent its number, but the wallet had dropped it, so every later one was refused (1,455 attempts).
+The node now keeps the order. The wallet sends such a payment again, as any proposer may do this on purpose, and the
+record counts it as refused.
+
+**Resending made an overload worse.** Payments were also overdue after 2 s without a block. In `rough.toml`, with blocks
+taking 5 to 15 s, 24,049 accepted broadcasts to the chain came with 45,236 duplicates and 20,159 that reached no fit node.
+The slowest payment waited 50 s before it was first sent, presumably behind its own account's resends. Now time alone makes nothing
+overdue, only 64 wallets search at once, and a search that finds nothing keeps its place for 2 s. I first blamed the slow
+blocks on a snapshot; the logs show none. Proposals were timing out.
+
+**A restarted node refused everything.** Killing all nodes for 5 s gave 204 refused payments, for a false signature or as
+a consequence. Until its first commit after a start, the SDK checks transactions at height 0, which it takes for genesis,
+where every account number is 0. A single node that restarts commits at once, so this shows only in a stall. Larkspur's ante
+handler now uses the last height. The linked chains are stock and still do it.
+
+## Schedule
+
+Arrivals are evenly spaced, not Poisson, so that a short run offers exactly its rate. Every shard draws the whole schedule
+and keeps its own senders, so that the traffic does not depend on the number of shards.
