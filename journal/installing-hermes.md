@@ -20,12 +20,16 @@ a total swap it bisected by itself and sent 13 messages for 10 packets, so three
 supported pairing:
 
 - Its health check fails on the SDK's version.
-- It turns misbehaviour detection off, since ibc-go v10's update event carries no header. So the error that our research
+- Its misbehaviour detection cannot run, since ibc-go v10's update event carries no header. So the error that our research
   expects of that check on the handoff header could not be seen.
 
-In its first full rehearsal one Hermes served two links, settled 319 of 319 packets, and carried a packet on the last link
-14.86 s after L+1. Its log shows that it was already many blocks behind before the handoff; the load average was near 150
-on 32 cores. Our own relayer took 1.52 s in the demo at a like load. The two were not compared on a quiet machine.
+## A slow start that was our configuration
+
+In its first two rehearsals one Hermes served two links and settled every packet, but carried one on the last link only
+14.86 s and 23.92 s after L+1. The load average was near 150 on 32 cores, and we blamed that. Its log said more: it was some
+15 blocks behind before the handoff, and moved in bursts 5 s apart, each with a new thread reporting that misbehaviour checking
+"is being disabled". It starts the failed worker again and again. With `misbehaviour = false` the figure was 0.88 s. That is one
+run, at a load average of 46 to 95, so how much of the gain is the setting's was not isolated.
 
 Hermes takes keys only as mnemonics, and a rehearsal derives raw keys from its seed. The relayer therefore writes Hermes's
 key file itself. That format is not a promised interface, and a later Hermes may change it.

@@ -64,4 +64,7 @@ pure function, `plan`.
   also survives the death of the node that held it.
 - A refusal names the message that failed. We drop that one and send the rest, so that one poisonous packet cannot
   block a channel.
+- That was not enough for expiry. Logs of fault rehearsals showed batches refused several times running, each time for
+  another packet that had expired on the way. In a test with a deadline every second, a packet with an hour to spare
+  arrived only at the ninth attempt. Now one such refusal holds back all that expire within 10 s, and it arrives at the second.
 - Heights are polled on `/header`. `/status` loads the validator set on every call.

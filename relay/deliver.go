@@ -6,13 +6,19 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"time"
 
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
 )
 
-// maxRejects is how many of a batch's messages may be thrown out before the pass starts afresh.
-const maxRejects = 20
+const (
+	// maxRejects is how often a batch may be refused and mended before the pass starts afresh.
+	maxRejects = 20
+
+	expiryMargin       = 10 * time.Second
+	expiryMarginBlocks = 10
+)
 
 // parcel is an errand with its message.
 type parcel struct {
@@ -66,7 +72,10 @@ func (c *carrier) submit(ctx context.Context, updates []sdk.Msg, parcels []parce
 		if errors.Is(err, channeltypes.ErrRedundantTx) { // a rival has it all in hand
 			break
 		}
-		// One bad message, such as a packet that has just expired, must not sink the rest.
+		if errors.Is(err, channeltypes.ErrTimeoutElapsed) && c.holdBackExpiring(ctx, parcels) {
+			continue
+		}
+		// One bad message must not sink the rest.
 		culprit := failedMessage(err) - len(updates)
 		if culprit < 0 || culprit >= len(parcels) {
 			return 0, errors.Join(failure, err)
@@ -74,6 +83,23 @@ func (c *carrier) submit(ctx context.Context, updates []sdk.Msg, parcels []parce
 		parcels[culprit].err = err
 	}
 	return 0, failure
+}
+
+// holdBackExpiring marks the packets that may expire before the next attempt is in a block, and
+// reports whether there were any. Leaving out only the one that did would not do: in a backlog whose
+// deadlines fall steadily, every attempt would carry another.
+func (c *carrier) holdBackExpiring(ctx context.Context, parcels []parcel) (some bool) {
+	header, err := c.To.Chain.Latest(ctx)
+	if err != nil {
+		return false
+	}
+	soon := clock{c.To.Chain.IBCHeight(header.Height + expiryMarginBlocks), header.Time.Add(expiryMargin)}
+	for i, p := range parcels {
+		if p.kind == receive && soon.expired(p.event.Packet) {
+			parcels[i].err, some = errOvertaken, true
+		}
+	}
+	return some
 }
 
 // sendable leaves out the parcels that failed and those that depend on them, and says why the first did.

@@ -3,6 +3,7 @@ package relay_test
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -170,6 +171,53 @@ func TestOneBadPacketDoesNotHoldUpTheRest(t *testing.T) {
 	p.Relay(p.Link, relay.Options{})
 	require.Eventually(t, func() bool { return p.A.Uncleared(channel.A) == 1 }, relaytest.Patience, 50*time.Millisecond)
 	require.EqualValues(t, 4, p.B.Balance(bob.Address(), relaytest.Voucher(channel.B)))
+}
+
+// tardy holds each transaction until the first of its packets has expired, if that is soon.
+type tardy struct {
+	relay.Submitter
+	t        *testing.T
+	chain    *relaytest.Chain
+	attempts *atomic.Int32
+}
+
+func (s tardy) Submit(ctx context.Context, msgs ...sdk.Msg) (*relay.Receipt, error) {
+	for _, msg := range msgs {
+		if receive, ok := msg.(*channeltypes.MsgRecvPacket); ok {
+			s.attempts.Add(1)
+			if left := time.Until(time.Unix(0, int64(receive.Packet.TimeoutTimestamp))); left < time.Minute {
+				waitPast(s.t, s.chain, left)
+			}
+			break
+		}
+	}
+	return s.Submitter.Submit(ctx, msgs...)
+}
+
+func TestAStreamOfExpiriesDoesNotStarveAPacketWithTimeToSpare(t *testing.T) {
+	t.Parallel()
+	p := relaytest.StartPair(t, relay.ClientOptions{})
+	channel, err := p.Link.OpenTransfer(t.Context())
+	require.NoError(t, err)
+	alice, bob := p.A.NewAccount(), p.B.NewAccount()
+	var msgs []sdk.Msg
+	for i := range 8 {
+		msgs = append(msgs, relaytest.Transfer(channel.A, alice.Address(), alice.Address(), time.Duration(2+i)*time.Second))
+	}
+	_, err = alice.Submit(t.Context(), append(msgs, relaytest.Transfer(channel.A, alice.Address(), bob.Address(), never))...)
+	require.NoError(t, err)
+
+	var attempts atomic.Int32
+	var delivered atomic.Int32 // attempts, when the packet arrived
+	p.Link.B.Sender = tardy{p.Link.B.Sender, t, p.B, &attempts}
+	p.Relay(p.Link, relay.Options{Report: func(d relay.Direction, _ error) {
+		if d.To.Chain == p.B.Chain && delivered.Load() == 0 && p.B.Balance(bob.Address(), relaytest.Voucher(channel.B)) == 1 {
+			delivered.Store(attempts.Load())
+		}
+	}})
+	p.A.WaitCleared(channel.A)
+	require.Eventually(t, func() bool { return delivered.Load() > 0 }, relaytest.Patience, 50*time.Millisecond)
+	require.LessOrEqual(t, delivered.Load(), int32(2))
 }
 
 func TestRefreshKeepsAQuietClientFresh(t *testing.T) {
