@@ -123,10 +123,10 @@ func (a *auditor) tipAtEndOfLoad(chain *history.Chain) int64 {
 }
 
 // finalState returns a proven value from after the end of load, and fails the check if there is none.
-// A chain whose every node is held by a fault cannot be asked.
 func (a *auditor) finalState(chain *history.Chain, key history.Key, what any) *history.Answer {
+	const provableLag = 3 // a node at the tip may trail by two blocks, and cannot prove its last
 	answer := chain.LastProven(key)
-	if answer != nil && answer.Response.Height >= a.tipAtEndOfLoad(chain)-1 {
+	if answer != nil && answer.Response.Height >= a.tipAtEndOfLoad(chain)-provableLag {
 		return answer
 	}
 	if a.canBeAsked(chain) {
@@ -135,9 +135,12 @@ func (a *auditor) finalState(chain *history.Chain, key history.Key, what any) *h
 	return nil
 }
 
+// canBeAsked reports whether faults have left a chain some node. If they have stalled it too, a
+// newcomer may have had nobody to fetch state from.
 func (a *auditor) canBeAsked(chain *history.Chain) bool {
+	stranded := chain == a.Main && !a.HasQuorum(chain, a.End())
 	return slices.ContainsFunc(a.Manifest.Nodes, func(node record.Node) bool {
-		return node.Chain == chain.ID && a.AtWork(node.Name, a.End())
+		return node.Chain == chain.ID && a.AtWork(node.Name, a.End()) && (!stranded || a.AtTip(node.Name, a.End()))
 	})
 }
 

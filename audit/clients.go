@@ -104,18 +104,28 @@ func (a *auditor) watchersFollow() {
 	if leg == nil || a.Stalled() {
 		return
 	}
-	reached, excuse := map[string]int64{}, map[string]string{}
-	for _, e := range a.Followed {
-		if excuse[e.Node] = e.Followed.Error; e.Followed.Error == "" {
-			reached[e.Node] = max(reached[e.Node], e.Followed.Height)
-		}
-	}
 	wanted := max(leg.Handoff.Height+1, a.tipAtEndOfLoad(a.Main))
 	for _, watcher := range a.Manifest.Watchers {
-		if reached[watcher] < wanted {
-			a.failf("%s ended at height %d, short of %d. %s", watcher, reached[watcher], wanted, excuse[watcher])
+		if reached, failure, idled := a.watcherFate(watcher); reached < wanted && !idled {
+			a.failf("%s ended at height %d, short of %d. %s", watcher, reached, wanted, failure)
 		}
 	}
+}
+
+// watcherFate returns how far a watcher got, why it then failed to get further, and whether it had
+// slept past its trusting period by then.
+func (a *auditor) watcherFate(watcher string) (reached int64, failure string, idled bool) {
+	for _, e := range a.Followed {
+		switch {
+		case e.Node != watcher:
+		case e.Followed.Error == "":
+			reached, failure, idled = max(reached, e.Followed.Height), "", false
+		case failure == "":
+			trusted, trust := a.Main.Block(reached), a.Manifest.WatcherTrust
+			failure, idled = e.Followed.Error, trusted != nil && trust > 0 && e.At.Sub(trusted.Time) >= trust
+		}
+	}
+	return reached, failure, idled
 }
 
 // provenClient returns a client's last proven state, and the height of its host that it is from.

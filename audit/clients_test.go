@@ -119,3 +119,13 @@ func TestAClientHasOnlyTheDrainToCatchUp(t *testing.T) {
 	require.True(t, s.fails("2.1"))
 	require.True(t, s.fails("3.2"))
 }
+
+func TestAWatcherThatSleptPastItsTrustIsExcused(t *testing.T) {
+	for trust, excused := range map[time.Duration]bool{time.Second: true, time.Hour: false} {
+		s := newSpecimen(t)
+		s.manifest.WatcherTrust = trust
+		s.drop(func(e record.Entry) bool { return e.Followed != nil && e.Followed.Height > s.handoff().Height })
+		s.add(record.Entry{At: s.truth.Last, Node: s.manifest.Watchers[0], Followed: &record.Followed{Error: "expired"}})
+		require.Equal(t, excused, !s.fails("2.1"))
+	}
+}

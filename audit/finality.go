@@ -61,7 +61,7 @@ func isBlock(chain *history.Chain, height int64, hash []byte) bool {
 }
 
 func (a *auditor) savedIsInItsBlock() {
-	if len(a.Saved) == 0 && a.Main.Tip() > 0 && !a.Stalled() {
+	if len(a.Saved) == 0 && !a.Manifest.NoLoad && !a.Stalled() {
 		a.missingf("any saved transaction")
 	}
 	for _, e := range a.Saved {

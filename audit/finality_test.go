@@ -77,9 +77,8 @@ var finalityDoctorings = []doctoring{
 		list[0].Power++
 		s.manifest.Route[0] = record.Leg{Source: record.SourceList, List: list}
 	}},
-	{"no word from the hub", "1.5", "no proof of the launch", []string{"5.2"}, func(s *specimen) {
-		launch := history.LaunchKey(s.manifest.Route[0].ConsumerID)
-		s.drop(func(e record.Entry) bool { return e.Query != nil && string(e.Query.Data) == launch.Key })
+	{"the set of another consumer than the plan's", "1.5", "no proof of the launch", []string{"5.2"}, func(s *specimen) {
+		s.manifest.Route[0].ConsumerID = "7"
 	}},
 	{"the old set heeded above L", "1.6", "took the old set's word", []string{"1.2", "1.3", "1.4", "4.5"}, func(s *specimen) {
 		s.serve("old0", s.rival(s.handoff().Height+1, s.handoff().Set.Members))

@@ -2,11 +2,13 @@ package audit
 
 import (
 	"slices"
+	"testing"
 	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 	ccv "github.com/cosmos/interchain-security/v7/x/ccv/types"
+	"github.com/stretchr/testify/require"
 
 	"changeover/audit/history"
 	"changeover/audit/record"
@@ -47,4 +49,16 @@ var impliedDoctorings = []doctoring{
 func handTo(s *specimen, set *verify.Set) {
 	s.add(record.Entry{Validators: &record.Validators{Members: set.Members}})
 	s.extend(s.main(), forgery{edit: func(h *cmttypes.Header) { h.NextValidatorsHash = []byte(set.Hash) }})
+}
+
+func TestTheHubsSetsAreKnownThoughTheHubIsGone(t *testing.T) {
+	s := newSpecimen(t)
+	s.drop(func(e record.Entry) bool { return e.Chain == s.truth.Hub.ID && e.Query != nil })
+	require.True(t, s.fails("2.2"), "a hub that is up must be asked")
+	for _, node := range s.manifest.Nodes {
+		if node.Chain == s.truth.Hub.ID {
+			s.inject("leave", []string{node.Name}, s.truth.End().Add(-time.Millisecond), 0)
+		}
+	}
+	require.Empty(t, s.audit().Violations())
 }

@@ -181,7 +181,7 @@ func provenValue(chain *history.Chain, at clienttypes.Height, key, proof []byte)
 	if header == nil {
 		return nil, fmt.Errorf("its proof rests on %s height %d, which is no verified block", chain.ID, at.RevisionHeight)
 	}
-	return verify.Relayed(header.AppHash, key, proof)
+	return verify.Relayed(header.AppHash, "ibc", key, proof)
 }
 
 func (a *auditor) proves(step *history.Step, chain *history.Chain, at clienttypes.Height, key, proof, wanted []byte) error {

@@ -7,11 +7,14 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"changeover/audit/record"
 
 	"changeover/rehearsal"
 )
@@ -69,6 +72,20 @@ func TestTheChainChangesHands(t *testing.T) {
 			require.Equal(t, 2, r.Links.Following)
 			require.Positive(t, r.Packets.Received)
 			require.Zero(t, exitCode(t, tool(t, "audit", r.Dir)), "the record alone must convince the audit")
+			requireTheReplayBites(t, r.Dir)
 		})
 	}
+}
+
+// requireTheReplayBites changes the record's genesis, which nothing but the replay reads.
+func requireTheReplayBites(t *testing.T, out string) {
+	t.Helper()
+	genesis, err := record.ReadGenesis(record.Dir(out), "larkspur-1")
+	require.NoError(t, err)
+	richer := regexp.MustCompile(`("balance":\s*")`).ReplaceAll(genesis, []byte("${1}1"))
+	require.NoError(t, record.WriteGenesis(record.Dir(out), "larkspur-1", richer))
+	require.Equal(t, 1, exitCode(t, tool(t, "audit", out)))
+	report, err := os.ReadFile(filepath.Join(out, "report.json"))
+	require.NoError(t, err)
+	require.Contains(t, string(report), "block 1: the replay gives state root")
 }

@@ -26,6 +26,8 @@ func (n *Network) writeManifest() error {
 		Hub:            manifestChain(l.Hub),
 		Route:          []record.Leg{{Source: record.SourceHub, ConsumerID: n.consumer}},
 		BlockTime:      s.Chain.BlockTime,
+		NoLoad:         s.Load.Rate == 0,
+		WatcherTrust:   s.Links.TrustingPeriod,
 		Patience:       s.Plan.Patience,
 		KeepBlocks:     s.Chain.KeepBlocks,
 		SnapshotBlocks: retention.SnapshotInterval * retention.Snapshots,

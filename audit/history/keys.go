@@ -24,8 +24,8 @@ func EscrowKey(channel *Channel, denom string) Key {
 // LaunchKey is where the hub keeps the genesis, and so the first set, of a consumer.
 func LaunchKey(consumerID string) Key { return Key{"provider", "\x0e" + consumerID} }
 
-// ConsumerChannelKey is where the hub keeps the id of the channel that carries a consumer's updates.
-func ConsumerChannelKey(consumerID string) Key { return Key{"provider", "\x05" + consumerID} }
+// ConsumerKey is where the hub keeps the id of the consumer whose updates one of its channels carries.
+func ConsumerKey(channel *Channel) Key { return Key{"provider", "\x06" + channel.ID} }
 
 // Key is where the client's state is kept.
 func (c *Client) Key() Key { return Key{"ibc", string(host.FullClientStateKey(c.ID))} }

@@ -8,16 +8,13 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
-	"github.com/cosmos/cosmos-sdk/types/bech32"
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 	icacontroller "github.com/cosmos/ibc-go/v10/modules/apps/27-interchain-accounts/controller/types"
 	transfer "github.com/cosmos/ibc-go/v10/modules/apps/transfer/types"
 	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
 	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
-	"google.golang.org/protobuf/encoding/protowire"
 
 	"changeover/audit/record"
-	"changeover/audit/verify"
 )
 
 // A Message is one message of a transaction, with what came of it.
@@ -26,13 +23,6 @@ type Message struct {
 	Body     any    // nil if only its events are of interest
 	Response []byte // covered by the next header, as events are not
 	Events   []abci.Event
-}
-
-// A Heartbeat is a validator's claim, in a block, to hold the state after a height.
-type Heartbeat struct {
-	Validator verify.Address
-	Height    int64
-	AppHash   []byte
 }
 
 // A Reset is a message, or a proposal of one, that replaces a light client's state by fiat.
@@ -49,6 +39,8 @@ type decoder interface{ Unmarshal([]byte) error }
 
 var messageTypes = map[string]func() decoder{
 	"/changeover.v1.MsgHeartbeat":                                   func() decoder { return &Heartbeat{} },
+	"/changeover.hub.v1.MsgProveLaunch":                             func() decoder { return &hubProof{} },
+	"/changeover.hub.v1.MsgProveChannel":                            func() decoder { return &hubProof{} },
 	"/ibc.core.client.v1.MsgCreateClient":                           func() decoder { return &clienttypes.MsgCreateClient{} },
 	"/ibc.core.client.v1.MsgUpdateClient":                           func() decoder { return &clienttypes.MsgUpdateClient{} },
 	"/ibc.core.channel.v1.MsgRecvPacket":                            func() decoder { return &channeltypes.MsgRecvPacket{} },
@@ -119,30 +111,4 @@ func (m Message) Credited(account string) sdk.Coins {
 		}
 	}
 	return sum
-}
-
-// Unmarshal reads a MsgHeartbeat off the wire, since the audit imports none of the code that it checks.
-func (h *Heartbeat) Unmarshal(wire []byte) error {
-	const validatorField, heightField, appHashField = 1, 3, 4
-	for len(wire) > 0 {
-		field, kind, size := protowire.ConsumeField(wire)
-		if size < 0 {
-			return protowire.ParseError(size)
-		}
-		_, _, tag := protowire.ConsumeTag(wire)
-		value := wire[tag:size]
-		switch {
-		case field == heightField && kind == protowire.VarintType:
-			height, _ := protowire.ConsumeVarint(value)
-			h.Height = int64(height)
-		case field == appHashField && kind == protowire.BytesType:
-			h.AppHash, _ = protowire.ConsumeBytes(value)
-		case field == validatorField && kind == protowire.BytesType:
-			text, _ := protowire.ConsumeString(value)
-			_, address, _ := bech32.DecodeAndConvert(text)
-			copy(h.Validator[:], address)
-		}
-		wire = wire[size:]
-	}
-	return nil
 }

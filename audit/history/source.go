@@ -3,6 +3,7 @@ package history
 import (
 	"fmt"
 	"math"
+	"slices"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cosmos/cosmos-sdk/crypto/keys/ed25519"
@@ -11,29 +12,44 @@ import (
 	ccv "github.com/cosmos/interchain-security/v7/x/ccv/types"
 
 	"changeover/audit/record"
+	"changeover/audit/verify"
 )
 
 // traceHubSets rebuilds a consumer's sets from the hub's own state and blocks: the launch set, and
 // then each update that the hub sent on the channel that it maps to this consumer.
 func (r *Run) traceHubSets(leg *Leg) error {
-	launch := r.Hub.LastProven(LaunchKey(leg.ConsumerID))
 	var genesis ccv.ConsumerGenesisState
-	if launch == nil || genesis.Unmarshal(launch.Response.Value) != nil {
+	if launch := r.hubValue(LaunchKey(leg.ConsumerID)); launch == nil || genesis.Unmarshal(launch) != nil {
 		return fmt.Errorf("the record has no proof of the launch of consumer %q", leg.ConsumerID)
 	}
 	if err := leg.offer(updatesOf(genesis.Provider.InitialValSet), leg.Approved, 0); err != nil {
 		return fmt.Errorf("the launch set of consumer %q: %w", leg.ConsumerID, err)
 	}
-	mapping := r.Hub.LastProven(ConsumerChannelKey(leg.ConsumerID))
-	if mapping == nil {
-		return fmt.Errorf("the record has no proof of which channel is consumer %q's", leg.ConsumerID)
+	channels := r.Hub.ChannelList()
+	i := slices.IndexFunc(channels, func(channel *Channel) bool { return string(r.hubValue(ConsumerKey(channel))) == leg.ConsumerID })
+	if i < 0 {
+		return nil // without a proven channel, no update counts
 	}
-	if leg.Channel = r.Hub.Channels[string(mapping.Response.Value)]; leg.Channel == nil {
-		return nil // it never opened, so there were no updates
-	}
+	leg.Channel = channels[i]
 	for _, packet := range leg.Channel.Sends {
 		if err := leg.fold(packet); err != nil {
 			return fmt.Errorf("%s: %w", packet, err)
+		}
+	}
+	return nil
+}
+
+// hubValue returns a value of the hub's, proven against one of its verified headers, or nil. If a fault
+// took the hub away before it could be asked, the proofs that couriers carried serve as well.
+func (r *Run) hubValue(key Key) []byte {
+	if answer := r.Hub.LastProven(key); answer != nil && len(answer.Response.Value) > 0 {
+		return answer.Response.Value
+	}
+	for _, message := range r.Main.Messages() {
+		if carried, ok := message.Body.(*hubProof); ok {
+			if value, _ := verify.Relayed(r.Hub.RootAfter(carried.height-1), key.Store, []byte(key.Key), carried.proof); value != nil {
+				return value
+			}
 		}
 	}
 	return nil

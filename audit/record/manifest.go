@@ -42,7 +42,9 @@ type Manifest struct {
 
 	BlockTime      time.Duration `json:"block_time"`
 	KeepBlocks     int64         `json:"keep_blocks"`
-	SnapshotBlocks int64         `json:"snapshot_blocks"` // how far back a node's snapshots reach; it keeps the blocks since
+	SnapshotBlocks int64         `json:"snapshot_blocks"`         // how far back a node's snapshots reach; it keeps the blocks since
+	NoLoad         bool          `json:"no_load,omitempty"`       // the scenario offers no payments
+	WatcherTrust   time.Duration `json:"watcher_trust,omitempty"` // the watchers' trusting period
 	Patience       time.Duration `json:"patience"`
 	StateBytes     int64         `json:"state_bytes"`
 	StateLeaves    int64         `json:"state_leaves"`

@@ -10,14 +10,14 @@ import (
 	ics23 "github.com/cosmos/ics23/go"
 )
 
-// Relayed returns the value that a relayer's proof shows under a key of the IBC store, in the
+// Relayed returns the value that a relayer's proof shows under a key of a store, in the
 // state whose hash is root. It returns nil if the proof shows that there is none.
-func Relayed(root, key, proof []byte) ([]byte, error) {
+func Relayed(root []byte, store string, key, proof []byte) ([]byte, error) {
 	var merkle commitment.MerkleProof
 	if err := merkle.Unmarshal(proof); err != nil {
 		return nil, fmt.Errorf("the proof does not decode: %w", err)
 	}
-	return proven(root, "ibc", key, merkle.Proofs)
+	return proven(root, store, key, merkle.Proofs)
 }
 
 // Answer checks a node's answer to a query for one key of a store against root.

@@ -36,7 +36,7 @@ func payments(run *history.Run) Payments {
 		if payment.Kind == record.Probe {
 			continue
 		}
-		p.count(payment, stalled && payment.Chain == run.Main)
+		p.count(payment, stalled && payment.Chain == run.Main || !run.HasQuorum(payment.Chain, run.End()))
 		load.From = history.Earliest(load.From, payment.Due)
 		offered = append(offered, payment)
 	}

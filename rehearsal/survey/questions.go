@@ -37,8 +37,11 @@ func questionsFor(dir string, run *history.Run) (map[string]*questions, error) {
 	hub, main := asked[run.Hub.ID], asked[run.Main.ID]
 	for _, leg := range run.Manifest.Route {
 		if leg.ConsumerID != "" {
-			hub.keys = append(hub.keys, history.LaunchKey(leg.ConsumerID), history.ConsumerChannelKey(leg.ConsumerID))
+			hub.keys = append(hub.keys, history.LaunchKey(leg.ConsumerID))
 		}
+	}
+	for _, channel := range run.Hub.Channels {
+		hub.keys = append(hub.keys, history.ConsumerKey(channel))
 	}
 	balances, err := balanceKeys(dir, run.Main)
 	main.keys = append(main.keys, balances...)
