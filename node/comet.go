@@ -8,6 +8,7 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/blocksync"
 	cmtconfig "github.com/cometbft/cometbft/config"
+	"github.com/cometbft/cometbft/mempool"
 	cmtnode "github.com/cometbft/cometbft/node"
 	"github.com/cometbft/cometbft/p2p"
 	"github.com/cometbft/cometbft/proxy"
@@ -30,6 +31,7 @@ type follower struct {
 	guard   *guard.Guard
 	// env reaches CometBFT's parts directly. Clients get them through gates.
 	env         *rpccore.Environment
+	intake      *intake
 	peers       *tip.Reactor
 	judge       tip.Judge
 	firstHeight int64 // of the blocks that this node executed, and so indexed
@@ -106,13 +108,22 @@ func (f *follower) build(ctx context.Context) (err error) {
 	if f.env, err = f.cmt.ConfigureRPC(); err != nil {
 		return err
 	}
+	f.intake = newIntake(f.cmt.Mempool(), f.comet.Mempool, f.savedTxs())
+	f.env.Mempool = f.intake
+	return f.addReactors()
+}
 
-	f.env.Mempool = keepOrder(f.cmt)
+// addReactors adds our own reactors, and wraps those of CometBFT that we listen in on.
+func (f *follower) addReactors() error {
 	f.peers = tip.NewReactor(f.cmt.Switch().Reactor("BLOCKSYNC").(*blocksync.Reactor))
-	cmtnode.CustomReactors(map[string]p2p.Reactor{"BLOCKSYNC": f.peers, "STATESYNC": f.holdBlocks()})(f.cmt)
-	if f.archive != nil {
-		cmtnode.CustomReactors(map[string]p2p.Reactor{archive.ReactorName: f.archive.Reactor()})(f.cmt)
+	reactors := map[string]p2p.Reactor{"BLOCKSYNC": f.peers, "STATESYNC": f.holdBlocks()}
+	if stock, ok := f.cmt.MempoolReactor().(*mempool.Reactor); ok {
+		reactors["MEMPOOL"] = gossip{stock, f.intake}
 	}
+	if f.archive != nil {
+		reactors[archive.ReactorName] = f.archive.Reactor()
+	}
+	cmtnode.CustomReactors(reactors)(f.cmt)
 	if err := f.guard.Attach(f.cmt); err != nil {
 		return err
 	}

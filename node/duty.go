@@ -81,7 +81,7 @@ func (f *follower) consensusKey() crypto.PrivKey {
 
 func (f *follower) submit(tx []byte) error {
 	verdict := make(chan *abci.ResponseCheckTx, 1)
-	err := f.env.Mempool.CheckTx(tx, func(res *abci.ResponseCheckTx) { verdict <- res }, mempool.TxInfo{})
+	err := f.intake.CheckTx(tx, func(res *abci.ResponseCheckTx) { verdict <- res }, mempool.TxInfo{})
 	if errors.Is(err, mempool.ErrTxInCache) {
 		return nil
 	}

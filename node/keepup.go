@@ -32,7 +32,7 @@ func (f *follower) keepUp(ctx context.Context) {
 // rejoin gives up the node's state for a newer one, once it has proof that there is a newer one.
 func (f *follower) rejoin(ctx context.Context) {
 	state, err := f.env.StateStore.Load()
-	if err == nil {
+	if trust, _ := f.rootOfTrust(); err == nil && trust.Height <= state.LastBlockHeight {
 		err = f.anchorAfter(ctx, state)
 	}
 	if err != nil {

@@ -17,9 +17,11 @@ import (
 )
 
 const (
-	// A transaction that has waited from one sweep to the next is offered to the peers again.
-	sweepInterval = 3 * time.Second
-	sweepLimit    = 500
+	// The oldest transactions are offered to the peers again if they have waited
+	// from one sweep to the next, and so have been passed over by some blocks.
+	sweepInterval = 2 * time.Second
+	sweepBlocks   = 2
+	sweepLimit    = 2000
 	// partingTimeout bounds the care that a node takes of its mempool when it stops.
 	partingTimeout = time.Second
 	flushTime      = 200 * time.Millisecond
@@ -30,13 +32,20 @@ const (
 // or its state a little behind, the transaction waits here for good.
 func (f *follower) tendMempool(ctx context.Context) {
 	for f.admitTx() != nil {
-		if !sleep(ctx, 200*time.Millisecond) {
+		if !sleep(ctx, 50*time.Millisecond) {
 			return
 		}
 	}
-	f.restoreMempool()
+	f.intake.open()
+	_ = os.Remove(f.data.Path(disk.PendingTxs))
+
 	var waiting txSet
-	for sleep(ctx, sweepInterval) {
+	for swept := int64(0); sleep(ctx, sweepInterval); {
+		height := f.app.progress().Height
+		if height < swept+sweepBlocks {
+			continue
+		}
+		swept = height
 		oldest := f.cmt.Mempool().ReapMaxTxs(sweepLimit)
 		f.offer(waiting.among(oldest), sweepInterval)
 		waiting = newTxSet(oldest)
@@ -108,13 +117,6 @@ func (n *node) savedTxs() [][]byte {
 		_ = saved.Unmarshal(content) // what came before any damage is still of use
 	}
 	return saved.Txs
-}
-
-func (f *follower) restoreMempool() {
-	for _, tx := range f.savedTxs() {
-		_ = f.env.Mempool.CheckTx(tx, nil, mempool.TxInfo{}) // most have been saved meanwhile
-	}
-	_ = os.Remove(f.data.Path(disk.PendingTxs))
 }
 
 type txSet map[cmttypes.TxKey]bool
