@@ -76,15 +76,16 @@ func (c *chain) record(id uint64) records.Record {
 	return res.Record
 }
 
-func pay(from uint64, to sdk.AccAddress, amount int64) *records.MsgPay {
-	return &records.MsgPay{Sender: people.Address(from).String(), Recipient: to.String(), Amount: sdk.NewInt64Coin(larkspur.Denom, amount)}
+// pay is a payment from account 0.
+func pay(to sdk.AccAddress, amount int64) *records.MsgPay {
+	return &records.MsgPay{Sender: people.Address(0).String(), Recipient: to.String(), Amount: sdk.NewInt64Coin(larkspur.Denom, amount)}
 }
 
 func TestAPaymentLeavesARecordThatCanBeAmended(t *testing.T) {
 	c := newChain(t)
 	old := c.record(3)
 	for _, result := range c.block(
-		larkspurtest.Tx(t, people, 0, 0, pay(0, people.Address(1), 25)),
+		larkspurtest.Tx(t, people, 0, 0, pay(people.Address(1), 25)),
 		larkspurtest.Tx(t, people, 999, 0, &records.MsgAmend{Sender: people.Address(999).String(), Id: 3, Note: "disputed"}),
 	) {
 		require.Zero(t, result.Code, result.Log)
@@ -100,15 +101,15 @@ func TestAPaymentLeavesARecordThatCanBeAmended(t *testing.T) {
 
 func TestABadMessageChangesNothing(t *testing.T) {
 	sender := people.Address(0).String()
-	wordy := pay(0, people.Address(1), 1)
+	wordy := pay(people.Address(1), 1)
 	wordy.Details = make([]byte, records.MaxDetailsBytes+1)
 	for name, test := range map[string]struct {
 		message sdk.Msg
 		want    interface{ ABCICode() uint32 }
 	}{
-		"nothing paid":       {pay(0, people.Address(1), 0), sdkerrors.ErrInvalidCoins},
-		"too much paid":      {pay(0, people.Address(1), people.Balance+1), sdkerrors.ErrInsufficientFunds},
-		"paid to a module":   {pay(0, authtypes.NewModuleAddress("distribution"), 1), sdkerrors.ErrUnauthorized},
+		"nothing paid":       {pay(people.Address(1), 0), sdkerrors.ErrInvalidCoins},
+		"too much paid":      {pay(people.Address(1), people.Balance+1), sdkerrors.ErrInsufficientFunds},
+		"paid to a module":   {pay(authtypes.NewModuleAddress("distribution"), 1), sdkerrors.ErrUnauthorized},
 		"long details":       {wordy, records.ErrTooLong},
 		"long note":          {&records.MsgAmend{Sender: sender, Note: string(make([]byte, records.MaxNoteBytes+1))}, records.ErrTooLong},
 		"a record not there": {&records.MsgAmend{Sender: sender, Id: people.Records}, records.ErrNoRecord},
@@ -164,14 +165,14 @@ func TestOneGenesisGivesOneAppHash(t *testing.T) {
 
 func TestAnExportedChainCarriesOn(t *testing.T) {
 	before := newChain(t)
-	before.block(larkspurtest.Tx(t, people, 0, 0, pay(0, people.Address(1), 25)))
+	before.block(larkspurtest.Tx(t, people, 0, 0, pay(people.Address(1), 25)))
 	exported, err := larkspur.Export(log.NewNopLogger(), before.db, viper.New(), -1, nil)
 	require.NoError(t, err)
 	require.Len(t, exported.Validators, 1)
 
 	after := startChain(t, exported.AppState, exported.Height)
 	require.Equal(t, before.record(people.Records), after.record(people.Records))
-	result := after.block(larkspurtest.Tx(t, people, 0, 1, pay(0, people.Address(1), 5)))[0]
+	result := after.block(larkspurtest.Tx(t, people, 0, 1, pay(people.Address(1), 5)))[0]
 	require.Zero(t, result.Code, result.Log)
 	require.Equal(t, people.Balance+30, after.balance(1))
 	require.Equal(t, after.height, after.record(people.Records+1).Height)
@@ -180,7 +181,7 @@ func TestAnExportedChainCarriesOn(t *testing.T) {
 func TestAPaymentIsAcceptedBeforeTheFirstBlockAfterARestart(t *testing.T) {
 	restarted, err := larkspur.New(log.NewNopLogger(), newChain(t).db, viper.New(), baseapp.SetChainID(larkspurtest.ChainID))
 	require.NoError(t, err)
-	result, err := restarted.CheckTx(&abci.RequestCheckTx{Tx: larkspurtest.Tx(t, people, 0, 0, pay(0, people.Address(1), 25))})
+	result, err := restarted.CheckTx(&abci.RequestCheckTx{Tx: larkspurtest.Tx(t, people, 0, 0, pay(people.Address(1), 25))})
 	require.NoError(t, err)
 	require.Zero(t, result.Code, result.Log)
 }

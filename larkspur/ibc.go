@@ -18,14 +18,12 @@ import (
 	ibckeeper "github.com/cosmos/ibc-go/v10/modules/core/keeper"
 	ibctm "github.com/cosmos/ibc-go/v10/modules/light-clients/07-tendermint"
 
-	"github.com/cosmos/cosmos-sdk/types/module"
-
 	"changeover/x/changeover/hub"
 )
 
 // wireIBC builds IBC with its light client and its applications, and returns
 // their modules. The nil arguments are x/params subspaces, which Larkspur never had.
-func (app *App) wireIBC() []module.AppModule {
+func (app *App) wireIBC() []appModule {
 	app.IBCKeeper = ibckeeper.NewKeeper(app.Codec, app.store(ibcexported.StoreKey), nil, app.UpgradeKeeper, authority)
 	clients, channels := app.IBCKeeper.ClientKeeper, app.IBCKeeper.ChannelKeeper
 	tendermint := ibctm.NewLightClientModule(app.Codec, clients.GetStoreProvider())
@@ -47,7 +45,7 @@ func (app *App) wireIBC() []module.AppModule {
 		AddRoute(icahosttypes.SubModuleName, icahost.NewIBCModule(app.ICAHostKeeper)))
 	app.IBCKeeper.SetRouterV2(ibcapi.NewRouter())
 
-	return []module.AppModule{
+	return []appModule{
 		ibc.NewAppModule(app.IBCKeeper),
 		ibctm.NewAppModule(tendermint),
 		transfer.NewAppModule(app.TransferKeeper),

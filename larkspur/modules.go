@@ -40,6 +40,8 @@ import (
 	changeovertypes "changeover/x/changeover/types"
 )
 
+type appModule = module.AppModule //nolint:staticcheck // module.NewManager takes nothing else
+
 var (
 	preBlockOrder   = []string{upgradetypes.ModuleName, authtypes.ModuleName}
 	beginBlockOrder = []string{
@@ -56,7 +58,7 @@ var (
 	}
 )
 
-func (app *App) wireModules(ibcModules []module.AppModule) error {
+func (app *App) wireModules(ibcModules []appModule) error {
 	app.Modules = module.NewManager(append(ibcModules,
 		quietgenutil.NewAppModule(app.AccountKeeper, app.StakingKeeper, app, app.TxConfig),
 		auth.NewAppModule(app.Codec, app.AccountKeeper, nil, nil),

@@ -51,7 +51,8 @@ func start(serverCtx *server.Context, clientCtx client.Context, newApp servertyp
 		}
 	case <-signalled.Done():
 		select {
-		case <-ended:
+		case err := <-ended:
+			n.log.Info("Stopped", "err", err)
 		case <-time.After(stopTimeout):
 			n.log.Error("Gave up waiting for a clean stop")
 		}

@@ -157,7 +157,7 @@ func (p *process) signal(signal syscall.Signal) { require.NoError(p.t, p.cmd.Pro
 func (p *process) kill() {
 	if p.cmd != nil {
 		_ = p.cmd.Process.Kill()
-		<-p.exited
+		p.t.Log(p.rpc, <-p.exited)
 		p.cmd = nil
 	}
 }

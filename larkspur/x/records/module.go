@@ -18,9 +18,9 @@ import (
 )
 
 var (
-	_ module.AppModule   = Module{}
-	_ module.HasGenesis  = Module{}
-	_ module.HasServices = Module{}
+	_ module.AppModuleBasic = Module{}
+	_ module.HasGenesis     = Module{}
+	_ module.HasServices    = Module{}
 )
 
 // Module plugs the keeper into the SDK. Its methods are those of the SDK's interfaces.

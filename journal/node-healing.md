@@ -1,0 +1,46 @@
+# Damage, and knowing when one is behind
+
+## Finding damage
+
+LevelDB has checksums, so the first guess was to let it fail and restart. Reading it showed three ways for
+damage to be silent:
+
+- A bad record in a journal or manifest is skipped. The strict mode refuses it, but also refuses the torn end
+  that any SIGKILL can leave, and a whole set that merely crashed must resume.
+- An iterator that meets a bad block just ends, and most callers never ask why.
+- CometBFT recovers a panic in consensus and stays up, answering queries.
+
+So journals get a check of our own, which calls an overlong record torn only if nothing whole lies within it;
+and every read goes through a wrapper that **does not return** from damage. Reading all tables before starting
+was rejected, since it would add the time to read 30 GB to every restart in a stall. Tables are checked as they
+are read, and scrubbed in the background.
+
+A test flips bytes one at a time across every file of a small database, and demands either an alarm or every
+entry intact. It found one miss: `IsCorrupted` does not unwrap errors, so a damaged `CURRENT` ended the process.
+
+## Recovering
+
+Options: tear the node down in process, run under a supervisor of our own, or `exec` itself. The first must
+unwind goroutines stuck on a failed read while holding locks. The second puts a process between the operator and
+the node, which SIGSTOP and SIGKILL then miss. `exec` keeps the process id and is, to the disk, just a crash.
+
+One marker file makes it safe to crash anywhere: while it exists, a start sets all chain data aside. Data is
+deleted only when the node is ready again. What to set aside is a list of what we know (`*.db`, snapshots, the
+consensus log), so sign state is safe under any name. A damaged consensus log is dropped alone: fetching state would not
+bring back its lock, and the sign state still prevents a double vote.
+
+"Your next block is pruned" is a peer's word, and acting on it discards data. In a stall one liar could empty
+every disk. So the node first needs a signed header above its own height.
+
+## Caught up
+
+CometBFT's `catching_up` goes false once and stays so. Ours is judged at each request, from the age of the last
+block and from peers' reports. A report is dated by when it was *asked for*, so one that lay in a socket through a
+pause is old, and no pause detector is needed.
+
+Wrong guess: that eight seconds without a byte means a dead peer. With a 4,886-transaction block on an
+overloaded machine, our own execution held the locks that receiving needs, and the node dropped healthy peers.
+Silence now counts only seconds in which the node was free to listen.
+
+A group that is cut off together cannot tell that from a stall. It goes on accepting transactions and answering
+queries, which name their height; but after ten quiet seconds it no longer says "not found".
