@@ -38,8 +38,10 @@ blocks on a snapshot; the logs show none. Proposals were timing out.
 
 **A restarted node refused everything.** Killing all nodes for 5 s gave 204 refused payments, for a false signature or as
 a consequence. Until its first commit after a start, the SDK checks transactions at height 0, which it takes for genesis,
-where every account number is 0. A single node that restarts commits at once, so this shows only in a stall. Larkspur's ante
-handler now uses the last height. The linked chains are stock and still do it.
+where every account number is 0. A single node that restarts commits at once, so this shows only in a stall. Setting the
+height in the ante handler cures it, but only for one application; instead the node now says that it is catching up until its
+first block. With all nodes killed for 45 s, none of 5,234 payments was then refused or lost. The record has those answers
+as "no reply" (3,585 of them), so they count in the wait and not as refusals. The linked chains are stock and still refuse.
 
 ## Schedule
 
