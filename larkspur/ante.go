@@ -21,11 +21,6 @@ func (app *App) anteHandler() (sdk.AnteHandler, error) {
 	}
 	relays := sdk.ChainAnteDecorators(ibcante.NewRedundantRelayDecorator(app.IBCKeeper))
 	return app.ChangeoverKeeper.Ante(func(ctx sdk.Context, tx sdk.Tx, simulate bool) (sdk.Context, error) {
-		if ctx.IsCheckTx() && ctx.BlockHeight() == 0 {
-			// From a restart until the next block the SDK checks at height 0. It takes that for
-			// genesis, where account numbers are 0, and so finds every signature false.
-			ctx = ctx.WithBlockHeight(app.LastBlockHeight())
-		}
 		ctx, err := stock(ctx, tx, simulate)
 		if err != nil {
 			return ctx, err

@@ -177,11 +177,3 @@ func TestAnExportedChainCarriesOn(t *testing.T) {
 	require.Equal(t, people.Balance+30, after.balance(1))
 	require.Equal(t, after.height, after.record(people.Records+1).Height)
 }
-
-func TestAPaymentIsAcceptedBeforeTheFirstBlockAfterARestart(t *testing.T) {
-	restarted, err := larkspur.New(log.NewNopLogger(), newChain(t).db, viper.New(), baseapp.SetChainID(larkspurtest.ChainID))
-	require.NoError(t, err)
-	result, err := restarted.CheckTx(&abci.RequestCheckTx{Tx: larkspurtest.Tx(t, people, 0, 0, pay(people.Address(1), 25))})
-	require.NoError(t, err)
-	require.Zero(t, result.Code, result.Log)
-}

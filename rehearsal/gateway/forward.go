@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"context"
+	"errors"
 	"maps"
 	"net/http"
 	"net/http/httputil"
@@ -104,6 +105,9 @@ func (f *forwarder) ask(node backend, r *http.Request, body []byte) (*reply, err
 	request.Header = r.Header.Clone()
 	request.Header.Del("Connection")
 	response, err := f.transport.RoundTrip(request)
+	if err == nil && response.StatusCode == http.StatusServiceUnavailable { // it is shutting down
+		err = errors.Join(errors.New(response.Status), response.Body.Close())
+	}
 	if err != nil {
 		if ctx.Err() == nil {
 			f.pool.report(node.index, health{})

@@ -5,6 +5,10 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -63,6 +67,30 @@ func TestAClientNoticesNothingWhenItsNodeIsCutOff(t *testing.T) {
 		require.Empty(t, ask(t, network.Gateway, primary), "a client that insists on a node gets no other")
 		heal()
 	}
+}
+
+func TestAClientNoticesNothingWhenItsNodeSaysThatItIsStopping(t *testing.T) {
+	t.Parallel()
+	nodes := startFit(t, testnet.Options{Nodes: 2}).Nodes
+	var stopping atomic.Value
+	for i, node := range nodes {
+		proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: node.RPC})
+		front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if stopping.Load() == node.Name {
+				w.WriteHeader(http.StatusServiceUnavailable)
+			} else {
+				proxy.ServeHTTP(w, r)
+			}
+		}))
+		t.Cleanup(front.Close)
+		nodes[i].RPC = front.Listener.Addr().String()
+	}
+	address, _ := testnet.Gateway(t, nodes)
+	for _, node := range nodes {
+		testnet.Await(t, node.Name, func() bool { return ask(t, address, node.Name) == node.Name })
+	}
+	stopping.Store(ask(t, address, ""))
+	require.NotContains(t, []any{"", stopping.Load()}, ask(t, address, ""))
 }
 
 func TestASubscriptionEndsWithItsNode(t *testing.T) {

@@ -35,7 +35,7 @@ type node struct {
 	rpc  *rpchttp.HTTP
 
 	// Guarded by the chain's lock.
-	height int64 // that it has executed; zero while it does not answer
+	height int64 // that it last said it had executed
 	lies   int   // answers of its that did not verify
 }
 
