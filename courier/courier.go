@@ -78,21 +78,17 @@ func (c *Courier) assignTasks(chain *host, others []*host, firstIsHub bool) erro
 	tips.changesHands = true
 	c.tasks = append(c.tasks, tips.run)
 	for _, other := range others {
-		c.tasks = append(c.tasks, c.link(other, tips).run)
+		// A link is lost if either of its clients expires.
+		otherTips, err := newFeed(other.config, c.board)
+		if err != nil {
+			return err
+		}
+		c.tasks = append(c.tasks, c.link(other, tips).run, otherTips.run, c.link(chain, otherTips).run)
 	}
-	if !firstIsHub {
-		return nil
+	if firstIsHub {
+		hub := others[0]
+		c.tasks = append(c.tasks, newHubErrands(chain, hub, tips, c.board).run, newWitness(chain, hub, tips, c.board).run)
 	}
-	hub := others[0]
-	hubTips, err := newFeed(hub.config, c.board)
-	if err != nil {
-		return err
-	}
-	c.tasks = append(c.tasks,
-		// If the chain's own client of the hub expired, the hub's updates would stop.
-		hubTips.run, c.link(chain, hubTips).run,
-		newHubErrands(chain, hub, tips, c.board).run,
-		newWitness(chain, hub, tips, c.board).run)
 	return nil
 }
 

@@ -242,11 +242,14 @@ func TestRefreshesAndReportsWhatIsBeyondHelp(t *testing.T) {
 
 	cfg := plainConfig(t, p, fundedKey)
 	cfg.Links[0].Clients = []string{frozen, expired, p.Link.B.ClientID}
-	cfg.Links[0].Refresh = Duration(time.Second)
+	cfg.Links[0].Refresh, cfg.Chain.Refresh = Duration(time.Second), Duration(time.Second)
 	c, _ := start(t, cfg)
 	awaitStatus(t, c, p.B.ID(), func(s Status) bool { return s.Cause == Frozen && strings.HasSuffix(s.Subject, frozen) })
 	awaitStatus(t, c, p.B.ID(), func(s Status) bool { return s.Cause == Expired && strings.HasSuffix(s.Subject, expired) })
 	for range 2 {
 		awaitClientAt(t, p, p.A.WaitBlocks(1))
 	}
+	height := p.B.WaitBlocks(1)
+	require.Eventually(t, func() bool { return clientHeight(t, p.A, p.Link.A.ClientID) >= height }, relaytest.Patience, tick,
+		"the chain's own client of the link is kept too")
 }

@@ -16,6 +16,7 @@ import (
 )
 
 const (
+	remotePoll = 2 * time.Second // of the hub and the linked chains
 	idlePoll   = 250 * time.Millisecond
 	urgentPoll = 20 * time.Millisecond // from arming until L
 	// An endpoint is given up once its tip has not moved for stuckAfter, or is laggingAfter old.
@@ -27,7 +28,7 @@ const (
 // chain's endpoints no more than one. It believes nothing for long: each view replaces the last.
 type feed struct {
 	chain        *relay.Chain
-	changesHands bool // the hub does not, and need not be asked
+	changesHands bool // if not, it has no handoffs to watch for
 	line         *line
 
 	doubted        atomic.Bool
@@ -77,9 +78,13 @@ func (f *feed) run(ctx context.Context) {
 		if err := f.poll(ctx); ctx.Err() == nil {
 			f.line.report(riskOf(err))
 		}
-		pause = idlePoll
-		if v, _ := f.latest(); v.imminent {
+		switch v, _ := f.latest(); {
+		case v.imminent:
 			pause = urgentPoll
+		case f.changesHands:
+			pause = idlePoll
+		default:
+			pause = remotePoll
 		}
 	}
 }

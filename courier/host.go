@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -89,7 +90,7 @@ func (h *host) checkFunds(ctx context.Context) error {
 // only one that works can open a connection.
 func (h *host) clientsOf(ctx context.Context, chainID string) ([]string, error) {
 	if len(h.config.Clients) > 0 {
-		return h.config.Clients, nil
+		return h.namedClientsOf(ctx, chainID)
 	}
 	candidates, err := h.chain.ClientsOf(ctx, chainID)
 	if err != nil {
@@ -110,6 +111,18 @@ func (h *host) clientsOf(ctx context.Context, chainID string) ([]string, error) 
 		}
 	}
 	return connected, nil
+}
+
+// namedClientsOf picks from the configured clients, since one host may have some of several chains.
+func (h *host) namedClientsOf(ctx context.Context, chainID string) (ids []string, err error) {
+	for _, id := range h.config.Clients {
+		client, unread := h.chain.Client(ctx, id)
+		if unread == nil && client.State.ChainId == chainID {
+			ids = append(ids, id)
+		}
+		err = errors.Join(err, unread)
+	}
+	return ids, err
 }
 
 // oldestFirst orders client ids by their number, so that newcomers cannot crowd out the rest.

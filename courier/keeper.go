@@ -74,9 +74,9 @@ func (l *link) survey(ctx context.Context) ([]string, Risk) {
 	ids, err := l.host.clientsOf(ctx, l.feed.chain.ID())
 	switch {
 	case err != nil:
-		return nil, riskOf(err)
+		return ids, riskOf(err)
 	case len(ids) == 0:
-		return nil, Risk{NoClient, fmt.Sprintf("no client of %s has an open connection", l.feed.chain.ID())}
+		return nil, Risk{NoClient, fmt.Sprintf("no client of %s is named, or has an open connection", l.feed.chain.ID())}
 	}
 	return ids, riskOf(l.host.checkFunds(ctx))
 }

@@ -30,11 +30,20 @@ func (s *hubStory) launchAttacker(t *testing.T) string {
 	return id
 }
 
-func (s *hubStory) plan(t *testing.T) {
-	var err error
-	s.consumer, err = s.LaunchConsumer(s.ctx, s.NewSet())
+// plan approves a plan and only then launches its consumer, whose id must be the hub's next.
+func (s *hubStory) plan(t *testing.T, consumer string) {
+	s.consumer = consumer
+	require.NoError(t, s.ApprovePlan(s.ctx, consumer))
+	s.awaitRisk(t, courier.NotLaunched)
+	launched, err := s.LaunchConsumer(s.ctx, s.NewSet())
 	require.NoError(t, err)
-	require.NoError(t, s.ApprovePlan(s.ctx, s.consumer))
+	require.Equal(t, consumer, launched)
+}
+
+func (s *hubStory) awaitRisk(t *testing.T, cause courier.Cause) {
+	s.await(t, "the courier says "+string(cause), func() (bool, error) {
+		return slices.ContainsFunc(s.courier.Status(), func(line courier.Status) bool { return line.Cause == cause }), nil
+	})
 }
 
 // stirHub changes the power of the attacker's validator, so that every consumer gets an update.
@@ -44,7 +53,7 @@ func (s *hubStory) stirHub(t *testing.T) {
 
 func (s *hubStory) hijackBetweenAckAndConfirm(t *testing.T) {
 	confirm := s.withhold(&channeltypes.MsgChannelOpenConfirm{})
-	s.plan(t)
+	s.plan(t, "0")
 	s.await(t, "only Confirm is left", func() (bool, error) { return confirm.due.Load(), nil })
 	attacker := s.launchAttacker(t)
 	s.stirHub(t)
@@ -68,15 +77,13 @@ func (s *hubStory) hijackBetweenAckAndConfirm(t *testing.T) {
 		ChannelId: link.ChannelId, PlannedConsumerId: s.consumer, ActualConsumerId: attacker, Height: state.Hijacks[0].Height,
 	}, state.Hijacks[0])
 	require.Contains(t, s.status(t).Gate.GetReason(), "to consumer "+attacker)
-	s.await(t, "the courier says so", func() (bool, error) {
-		return slices.ContainsFunc(s.courier.Status(), func(line courier.Status) bool { return line.Cause == courier.Hijacked }), nil
-	})
+	s.awaitRisk(t, courier.Hijacked)
 	require.ErrorContains(t, s.ApprovePlan(s.ctx, s.consumer), "launch a new one")
 }
 
 func (s *hubStory) hijackBySecondChannel(t *testing.T) {
 	proof := s.withhold(&hubtypes.MsgProveChannel{})
-	s.plan(t)
+	s.plan(t, "2")
 	s.await(t, "the honest handshake is over", func() (bool, error) { return proof.due.Load(), nil })
 	s.launchAttacker(t)
 
