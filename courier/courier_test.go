@@ -207,13 +207,14 @@ func TestSaysThatItHasNoFundsAndGoesOnOnceItHas(t *testing.T) {
 	awaitRisk(t, c, p.B.ID(), NoFunds) // before anything is needed
 	handoff := p.A.SwapValidators()
 
-	donor := p.B.NewAccount()
-	_, err := donor.Submit(t.Context(), &banktypes.MsgSend{
-		FromAddress: donor.Address(),
-		ToAddress:   sdk.AccAddress(relaytest.Key(unfundedKey).PubKey().Address()).String(),
-		Amount:      sdk.NewCoins(sdk.NewInt64Coin(relaytest.Denom, 1_000_000)),
-	})
-	require.NoError(t, err)
+	for _, donor := range []*relay.Account{p.A.NewAccount(), p.B.NewAccount()} {
+		_, err := donor.Submit(t.Context(), &banktypes.MsgSend{
+			FromAddress: donor.Address(),
+			ToAddress:   sdk.AccAddress(relaytest.Key(unfundedKey).PubKey().Address()).String(),
+			Amount:      sdk.NewCoins(sdk.NewInt64Coin(relaytest.Denom, 1_000_000)),
+		})
+		require.NoError(t, err)
+	}
 	awaitClientAt(t, p, handoff)
 	require.Eventually(t, func() bool {
 		return !slices.ContainsFunc(c.Status(), func(s Status) bool { return s.Cause != "" })
