@@ -33,6 +33,14 @@ chunk, or reports a height that we can still serve. The first version forgot a p
 node that restarted was stranded again (the test took 82 s and three downloads, at a load average over 200). A need
 now lasts 15 s without news (37 s, at about 100). It is only a peer's word, so pruning resumes after `hold-blocks`.
 
+## One false block cost half a minute
+
+With a lying peer, a rehearsal's quorum was ready after 40 s and not 12. Block sync asks two peers for each block
+and throws the second copy away. When the first peer is dropped, its copies go too, and the node waits 30 s for
+a second copy that has already come. We note who answered, and tell block sync to ask again. A node about 60 blocks
+behind, with one liar among four peers, on a busy machine: 26, 46 and 46 s before; 5.6 to 6.6 s in five runs after.
+Block sync still bans, for a minute, the honest peer that sent the block after the false one.
+
 ## Not solved
 
 - Snapshots themselves are not held. A download slower than `snapshot-interval` × `snapshot-keep-recent` starts over.

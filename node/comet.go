@@ -115,7 +115,7 @@ func (f *follower) build(ctx context.Context) (err error) {
 
 // addReactors adds our own reactors, and wraps those of CometBFT that we listen in on.
 func (f *follower) addReactors() error {
-	f.peers = tip.NewReactor(f.cmt.Switch().Reactor("BLOCKSYNC").(*blocksync.Reactor))
+	f.peers = tip.NewReactor(f.cmt.Switch().Reactor("BLOCKSYNC").(*blocksync.Reactor), func() int64 { return f.app.progress().Height })
 	reactors := map[string]p2p.Reactor{"BLOCKSYNC": f.peers, "STATESYNC": f.holdBlocks()}
 	if stock, ok := f.cmt.MempoolReactor().(*mempool.Reactor); ok {
 		reactors["MEMPOOL"] = gossip{stock, f.intake}

@@ -1,6 +1,7 @@
 package tip
 
 import (
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -14,8 +15,11 @@ import (
 type Reactor struct {
 	*blocksync.Reactor
 
-	mu    sync.Mutex
-	peers map[p2p.Peer]*peerState
+	height func() int64
+
+	mu      sync.Mutex
+	peers   map[p2p.Peer]*peerState
+	answers answers
 }
 
 type peerState struct {
@@ -26,9 +30,9 @@ type peerState struct {
 	unanswered int
 }
 
-// NewReactor wraps a node's block sync reactor.
-func NewReactor(inner *blocksync.Reactor) *Reactor {
-	return &Reactor{Reactor: inner, peers: map[p2p.Peer]*peerState{}}
+// NewReactor wraps a node's block sync reactor. height returns that of its last block.
+func NewReactor(inner *blocksync.Reactor, height func() int64) *Reactor {
+	return &Reactor{Reactor: inner, height: height, peers: map[p2p.Peer]*peerState{}, answers: answers{}}
 }
 
 // InitPeer counts the connection as the first question, since a peer reports as soon as it is made.
@@ -47,18 +51,47 @@ func (r *Reactor) RemovePeer(peer p2p.Peer, reason any) {
 	delete(r.peers, peer)
 	r.mu.Unlock()
 	r.Reactor.RemovePeer(peer, reason)
+	go r.askAgain(peer)
 }
 
-// Receive notes reports, and passes everything on.
-func (r *Reactor) Receive(e p2p.Envelope) {
-	if status, ok := e.Message.(*blocksyncproto.StatusResponse); ok && blocksync.ValidateMsg(status) == nil {
-		r.mu.Lock()
-		if state := r.peers[e.Src]; state != nil && !state.asked.IsZero() {
-			*state = peerState{report: Report{Peer: e.Src.ID(), Base: status.Base, Height: status.Height, Asked: state.asked}}
-		}
-		r.mu.Unlock()
+// askAgain has block sync fetch anew the blocks that it lost with a peer. It
+// takes one piece of news of a block at a time and drops any more, hence the pauses.
+func (r *Reactor) askAgain(gone p2p.Peer) {
+	pause := func() { time.Sleep(10*time.Millisecond + rand.N(40*time.Millisecond)) }
+	pause()
+	if !r.Switch.Peers().Has(gone.ID()) {
+		r.Reactor.RemovePeer(gone, nil) // after a false block, two peers go at once
 	}
+	pause()
+	r.mu.Lock()
+	wasted := r.answers.drop(gone.ID())
+	r.mu.Unlock()
+	for height, senders := range wasted {
+		for _, id := range senders {
+			if peer := r.Switch.Peers().Get(id); peer != nil {
+				r.Reactor.Receive(p2p.Envelope{Src: peer, Message: &blocksyncproto.NoBlockResponse{Height: height}})
+			}
+		}
+	}
+}
+
+// Receive takes notes, and passes everything on.
+func (r *Reactor) Receive(e p2p.Envelope) {
+	r.note(e)
 	r.Reactor.Receive(e)
+}
+
+func (r *Reactor) note(e p2p.Envelope) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	switch message := e.Message.(type) {
+	case *blocksyncproto.StatusResponse:
+		if state := r.peers[e.Src]; state != nil && !state.asked.IsZero() && blocksync.ValidateMsg(message) == nil {
+			*state = peerState{report: Report{Peer: e.Src.ID(), Base: message.Base, Height: message.Height, Asked: state.asked}}
+		}
+	case *blocksyncproto.BlockResponse:
+		r.answers.add(message.GetBlock().GetHeader().Height, e.Src.ID(), r.height())
+	}
 }
 
 // Reports returns each peer's last report.
