@@ -51,7 +51,7 @@ func BenchmarkLayout(b *testing.B) {
 			c.putRoster(block.signers, block.header.Height)
 		}
 	}
-	packed := func(block *lightBlock) []byte { return must(new(must(block.pack())).Marshal()) }
+	packed := func(block *lightBlock) []byte { return must(block.pack().Marshal()) }
 	for _, layout := range []struct {
 		name string
 		put  func(*change, *lightBlock)
@@ -96,7 +96,7 @@ func bareQuorum(block lightBlock) *lightBlock {
 func BenchmarkVerify(b *testing.B) {
 	h := newHistory(benchValidators)
 	block, child := h.next(), h.next().header
-	packed := must(block.pack())
+	packed := block.pack()
 	unpack := func() *lightBlock {
 		return must(packed.unpack(func([]byte) (*roster, error) { return block.signers, nil }))
 	}

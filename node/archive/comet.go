@@ -31,7 +31,11 @@ func (c cometStores) lightBlock(height int64, state sm.State) (*lightBlock, erro
 		if body == nil {
 			return nil, errNotHeld
 		}
-		block.evidence = body.Evidence.Evidence
+		evidence, err := body.Evidence.ToProto()
+		if err != nil {
+			return nil, err
+		}
+		block.evidence = *evidence
 	}
 
 	signers, err := c.validators(height, state)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	cmt "github.com/cometbft/cometbft/types"
 )
 
@@ -12,7 +13,7 @@ import (
 type lightBlock struct {
 	header     *cmt.Header
 	commit     *cmt.Commit
-	evidence   cmt.EvidenceList
+	evidence   cmtproto.EvidenceList // left encoded until it has been verified
 	priorities []int64
 	signers    *roster
 	successors *roster
@@ -27,11 +28,7 @@ func (b *lightBlock) validatorSet() *cmt.ValidatorSet {
 	return b.signers.validatorSet(b.header.ProposerAddress, b.priorities)
 }
 
-func (b *lightBlock) pack() (Block, error) {
-	evidence, err := (&cmt.EvidenceData{Evidence: b.evidence}).ToProto()
-	if err != nil {
-		return Block{}, err
-	}
+func (b *lightBlock) pack() *Block {
 	commit := PackedCommit{Round: b.commit.Round, Parts: b.commit.BlockID.PartSetHeader.ToProto()}
 	for _, vote := range b.commit.Signatures {
 		commit.Flags = append(commit.Flags, byte(vote.BlockIDFlag))
@@ -41,7 +38,7 @@ func (b *lightBlock) pack() (Block, error) {
 			commit.Signatures = append(commit.Signatures, vote.Signature)
 		}
 	}
-	return Block{Header: *b.header.ToProto(), Commit: commit, Evidence: *evidence, Priorities: b.priorities}, nil
+	return &Block{Header: *b.header.ToProto(), Commit: commit, Evidence: b.evidence, Priorities: b.priorities}
 }
 
 // unpack checks that the block is well formed. It does not check that it is the chain's.
@@ -50,7 +47,7 @@ func (b *Block) unpack(find findRoster) (*lightBlock, error) {
 	if err != nil {
 		return nil, err
 	}
-	block := &lightBlock{header: &header, priorities: b.Priorities}
+	block := &lightBlock{header: &header, evidence: b.Evidence, priorities: b.Priorities}
 	if block.signers, err = find(header.ValidatorsHash); err != nil {
 		return nil, err
 	}
@@ -63,11 +60,6 @@ func (b *Block) unpack(find findRoster) (*lightBlock, error) {
 	if block.commit, err = b.Commit.unpack(&header, block.signers); err != nil {
 		return nil, err
 	}
-	var evidence cmt.EvidenceData
-	if err := evidence.FromProto(&b.Evidence); err != nil {
-		return nil, err
-	}
-	block.evidence = evidence.Evidence
 	return block, nil
 }
 

@@ -206,5 +206,9 @@ func (h handlers) blockResults(ctx *rpctypes.Context, height *int64) (*coretypes
 	if archiveErr != nil || len(events) == 0 {
 		return nil, errors.Join(err, archiveErr)
 	}
-	return &coretypes.ResultBlockResults{Height: *height, FinalizeBlockEvents: events}, nil
+	child, err := h.archive.header(*height + 1)
+	if err != nil {
+		return nil, err
+	}
+	return &coretypes.ResultBlockResults{Height: *height, FinalizeBlockEvents: events, AppHash: child.AppHash}, nil
 }

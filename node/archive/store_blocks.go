@@ -61,12 +61,12 @@ func (s *store) evidenceCommittedAt(offence int64, hash []byte) (int64, error) {
 
 func (c *change) putBlock(block *lightBlock) {
 	height := block.header.Height
-	packed, err := block.pack()
-	c.fail(err)
-	c.write(blockTable.key(encodeHeight(height)), &packed)
+	c.write(blockTable.key(encodeHeight(height)), block.pack())
 	c.putRoster(block.signers, height)
 	c.putRoster(block.successors, height)
-	for _, evidence := range block.evidence {
+	var carried cmt.EvidenceData
+	c.fail(carried.FromProto(&block.evidence))
+	for _, evidence := range carried.Evidence {
 		c.set(evidenceTable.key(encodeHeight(evidence.Height()), evidence.Hash()), encodeHeight(height))
 	}
 }

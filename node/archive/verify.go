@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/cometbft/cometbft/crypto/merkle"
 	cmt "github.com/cometbft/cometbft/types"
 )
 
@@ -58,7 +59,19 @@ func (b *lightBlock) verifyAlone(trustedHash []byte) error {
 }
 
 func (b *lightBlock) verifyEvidence() error {
-	if !bytes.Equal(b.evidence.Hash(), b.header.EvidenceHash) {
+	leaves := make([][]byte, len(b.evidence.Evidence))
+	for i, piece := range b.evidence.Evidence {
+		var err error
+		if vote := piece.GetDuplicateVoteEvidence(); vote != nil {
+			leaves[i], err = vote.Marshal()
+		} else if attack := piece.GetLightClientAttackEvidence(); attack != nil {
+			leaves[i], err = attack.Marshal()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if !bytes.Equal(merkle.HashFromByteSlices(leaves), b.header.EvidenceHash) {
 		return fmt.Errorf("not the evidence of block %d", b.header.Height)
 	}
 	return nil

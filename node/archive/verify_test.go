@@ -7,6 +7,7 @@ import (
 	dbm "github.com/cometbft/cometbft-db"
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/crypto/ed25519"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	cmt "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 )
@@ -49,6 +50,9 @@ func TestEveryLieAboutABlockIsCaught(t *testing.T) {
 	require.NoError(t, verifyResponse(decoded(honest), child))
 
 	evidence := must(cmt.EvidenceToProto(must(cmt.NewMockDuplicateVoteEvidence(1, child.Time, testChainID))))
+	hollow := cmtproto.Evidence{Sum: &cmtproto.Evidence_LightClientAttackEvidence{
+		LightClientAttackEvidence: &cmtproto.LightClientAttackEvidence{ConflictingBlock: &cmtproto.LightBlock{}},
+	}}
 	for name, lie := range map[string]func(*Response, *Block){
 		"app hash":        func(_ *Response, b *Block) { b.Header.AppHash[0]++ },
 		"round":           func(_ *Response, b *Block) { b.Commit.Round++ },
@@ -60,6 +64,7 @@ func TestEveryLieAboutABlockIsCaught(t *testing.T) {
 		"votes cut short": func(_ *Response, b *Block) { b.Commit.Signatures = b.Commit.Signatures[:3] },
 		"priorities":      func(_ *Response, b *Block) { b.Priorities = append(b.Priorities, 0) },
 		"evidence":        func(_ *Response, b *Block) { b.Evidence.Evidence = append(b.Evidence.Evidence, *evidence) },
+		"hollow evidence": func(_ *Response, b *Block) { b.Evidence.Evidence = append(b.Evidence.Evidence, hollow) },
 		"power":           func(r *Response, _ *Block) { r.Sets[0].Validators[1].VotingPower++ },
 		"missing key":     func(r *Response, _ *Block) { r.Sets[0].Validators[1].PubKey = nil },
 		"missing set":     func(r *Response, _ *Block) { r.Sets = r.Sets[:1] },
