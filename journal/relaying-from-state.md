@@ -68,3 +68,15 @@ pure function, `plan`.
   another packet that had expired on the way. In a test with a deadline every second, a packet with an hour to spare
   arrived only at the ninth attempt. Now one such refusal holds back all that expire within 10 s, and it arrives at the second.
 - Heights are polled on `/header`. `/status` loads the validator set on every call.
+
+## The transaction that no block would take
+
+After a 90 s stall, one direction of a link stopped for good, with 393 packets pending at the end of the drain. The relayer's
+transaction was neither refused nor in any of the next hundred blocks. We first blamed the stream of expiries above, but that
+fails loudly. The record showed no later transaction of that relayer at all, and the gateway's log that an old node was taking them.
+
+ibc-go checks a packet's deadline when a transaction first enters a mempool, and not when it is rechecked. So if the packet expires
+between a node and its peers, they refuse the transaction and that node keeps it. A validator would propose it and be rid of it.
+An old node after the handoff never proposes, and the account's next sequence there stays one ahead of the chain. No client can
+get out of that through the same endpoint. The node now rechecks deliveries in full (`node/recheck.go`). A test shows the stock
+recheck passing an expired delivery; that this is what happened in the run is inferred, since its mempools were gone.

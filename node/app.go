@@ -51,7 +51,7 @@ type block struct {
 
 func observe(app servertypes.Application, data *disk.Data, logger log.Logger) *observedApp {
 	return &observedApp{
-		Application: server.NewCometABCIWrapper(app),
+		Application: freshRelays{server.NewCometABCIWrapper(app)},
 		snapshots:   app.SnapshotManager(),
 		data:        data,
 		log:         logger,

@@ -116,7 +116,7 @@ func (n *Network) loadProgressFile(p *layout.Process) string {
 
 func (n *Network) relayerConfig(p *layout.Process) relayer.Config {
 	reach := func(chain layout.Chain) relayer.Chain {
-		return relayer.Chain{ID: chain.ID, RPC: p.Via(chain.Gateway.RPC), GRPC: p.Via(chain.Gateway.GRPC), GasPrice: chain.GasPrice()}
+		return relayer.Chain{ID: chain.ID, RPC: p.Via(chain.Gateway.RPC), GRPC: p.Via(chain.Gateway.GRPC), GasPrice: chain.GasPrice(), BlockTime: n.blockTime(chain)}
 	}
 	config := relayer.Config{
 		Name:          p.Name,

@@ -3,7 +3,11 @@
 // of relayers and couriers.
 package relayer
 
-import "changeover/rehearsal/scenario"
+import (
+	"time"
+
+	"changeover/rehearsal/scenario"
+)
 
 // Config describes one relayer process.
 type Config struct {
@@ -30,8 +34,11 @@ type Config struct {
 type Chain struct {
 	ID       string
 	RPC      string // host:port
-	GRPC     string // host:port; only Hermes needs it
 	GasPrice string // such as "0.001ulark" or "0stake"
+
+	// Only Hermes needs these.
+	GRPC      string // host:port
+	BlockTime time.Duration
 }
 
 // Link is a linked chain.

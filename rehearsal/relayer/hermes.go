@@ -67,6 +67,10 @@ func (r *relayer) runHermes(ctx context.Context) error {
 	}
 }
 
+// hermesClearEvery is how often Hermes looks for packets that it has missed. It drops a whole batch
+// when one packet in it expires, and only this brings the others back.
+const hermesClearEvery = 4 * time.Second
+
 //go:embed hermes.toml.tmpl
 var hermesTemplate string
 
@@ -74,7 +78,8 @@ var hermesTemplate string
 func writeHermesHome(cfg Config) (string, error) {
 	type chain struct {
 		Chain
-		Price sdk.DecCoin
+		Price       sdk.DecCoin
+		ClearBlocks int64
 	}
 	served := []Chain{cfg.Chain}
 	for _, link := range cfg.Links {
@@ -87,7 +92,7 @@ func writeHermesHome(cfg Config) (string, error) {
 		if err != nil {
 			return "", fmt.Errorf("%s: gas price: %w", c.ID, err)
 		}
-		chains = append(chains, chain{c, price})
+		chains = append(chains, chain{c, price, max(1, int64(hermesClearEvery/max(c.BlockTime, time.Millisecond)))})
 		if err := writeHermesKey(filepath.Join(keys, c.ID, "keyring-test"), &secp256k1.PrivKey{Key: cfg.Key}); err != nil {
 			return "", err
 		}

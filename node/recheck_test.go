@@ -1,0 +1,62 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cosmos/cosmos-sdk/server"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
+	host "github.com/cosmos/ibc-go/v10/modules/core/24-host"
+	"github.com/stretchr/testify/require"
+
+	"changeover/relay"
+	"changeover/relay/relaytest"
+)
+
+func TestAWaitingDeliveryIsEvictedOnceItsPacketExpires(t *testing.T) {
+	ctx := t.Context()
+	p := relaytest.StartPair(t, relay.ClientOptions{})
+	channel, err := p.Link.OpenTransfer(ctx)
+	require.NoError(t, err)
+	sender := p.A.NewAccount()
+	sent, err := sender.Submit(ctx, relaytest.Transfer(channel.A, sender.Address(), sender.Address(), 0))
+	require.NoError(t, err)
+	packet := sentPacket(t, sent)
+
+	key := relaytest.Key(0)
+	signer := sdk.AccAddress(key.PubKey().Address()).String()
+	at, _, err := p.Link.ToB().Anchor(ctx, sent.Height+1)
+	require.NoError(t, err)
+	proven, err := p.A.Prove(ctx, at, "ibc", host.PacketCommitmentKey(channel.A.Port, channel.A.ID, packet.Sequence))
+	require.NoError(t, err)
+	delivery := channeltypes.NewMsgRecvPacket(packet, proven.Proof, proven.Height, signer)
+	tx, err := relay.Tx{ChainID: p.B.ID(), Gas: 1_000_000, Msgs: []sdk.Msg{delivery}}.Sign(key)
+	require.NoError(t, err)
+	require.Eventually(t, func() bool {
+		header, err := p.B.Latest(ctx)
+		return err == nil && uint64(header.Time.UnixNano()) > packet.TimeoutTimestamp
+	}, relaytest.Patience, 50*time.Millisecond)
+
+	recheck := func(app abci.Application) (verdict *abci.ResponseCheckTx) {
+		p.B.AtEndBlock(func(sdk.Context) { // which keeps the node's own calls out
+			verdict, err = app.CheckTx(context.Background(), &abci.RequestCheckTx{Tx: tx, Type: abci.CheckTxType_Recheck})
+		})
+		require.NoError(t, err)
+		return verdict
+	}
+	stock := server.NewCometABCIWrapper(p.B.App)
+	require.Empty(t, recheck(stock).Log, "ibc-go has mended this, and freshRelays can go")
+	require.Contains(t, recheck(freshRelays{stock}).Log, channeltypes.ErrTimeoutElapsed.Error())
+}
+
+func sentPacket(t *testing.T, receipt *relay.Receipt) channeltypes.Packet {
+	i := slices.IndexFunc(receipt.Events, func(e abci.Event) bool { return e.Type == channeltypes.EventTypeSendPacket })
+	require.NotEqual(t, -1, i)
+	event, err := relay.ParsePacketEvent(receipt.Events[i])
+	require.NoError(t, err)
+	return event.Packet
+}
