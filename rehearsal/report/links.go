@@ -54,8 +54,8 @@ func lastRecovered(run *history.Run) *float64 {
 	for _, leg := range run.Handoffs() {
 		switched := run.Main.SeenAt(leg.Handoff.Height + 1)
 		for _, peer := range run.Linked() {
-			awake := func(relayer record.Relayer) bool {
-				return run.Awake(relayer.Name, switched) && run.AtWork(relayer.Name, switched)
+			awake := func(relayer record.Relayer) bool { // one that a fault holds for a while counts, and delays the figure
+				return run.Awake(relayer.Name, switched) && (run.AtWork(relayer.Name, switched) || run.AtWork(relayer.Name, run.End()))
 			}
 			if !switched.Before(history.Never) || !slices.ContainsFunc(run.Link(peer).Carriers, awake) {
 				continue
