@@ -74,3 +74,12 @@ the timer. The run sends one ordinary transfer each way on every link when the l
 `demo.toml`, load average 150: links open at 26 s, the plan at 47 s, L+1 at 78 s, the verdict at 129 s. Each step
 of a handshake takes a block on one chain and a header after it, so the 14 s of opening links does not grow with their number:
 forty took 16 s.
+
+## Room
+
+The check for memory first guessed six times the state for each node that starts from genesis. One node with 300 MB peaked at
+3.8 GB, since stock IAVL builds the whole first version in memory, so it is now eleven times. By that figure `state-race.toml` needs
+about 135 GB, and is refused on anything smaller, until the state has a store of its own.
+
+The same run found that the set-up gave up at its first error. Committing that genesis took 25 s, so block 2 was already old, and the
+node rightly said that it was catching up.

@@ -106,7 +106,8 @@ func (n *Network) openLinks(ctx context.Context) error {
 // openLink opens a connection and then all its channels at once: one for
 // transfers and, given a key to own them, an ordered one each way.
 func (n *Network) openLink(ctx context.Context, link *Link, options relay.ClientOptions, owner cryptotypes.PrivKey) error {
-	if err := link.Connect(ctx, options); err != nil {
+	// After a slow genesis the first blocks are old, and nodes turn requests away until one isn't.
+	if err := persist(ctx, func() error { return link.Connect(ctx, options) }); err != nil {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)

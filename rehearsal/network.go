@@ -194,14 +194,16 @@ func (n *Network) step(ctx context.Context, what string, limit time.Duration, su
 	return fmt.Errorf("%s: %w", what, err)
 }
 
-// persist repeats a request for as long as faults keep it from a chain. A
-// chain's refusal is an answer, and is returned.
+// persist repeats a request for as long as faults, or a node that is catching
+// up, keep it from a chain. A chain's refusal is an answer, and is returned.
 func persist(ctx context.Context, request func() error) error {
-	return poll(ctx, 250*time.Millisecond, func() (bool, error) {
+	for {
 		err := request()
-		if _, refused := errors.AsType[*relay.Refusal](err); refused {
-			return false, err
+		if _, refused := errors.AsType[*relay.Refusal](err); refused || err == nil {
+			return err
 		}
-		return err == nil, nil
-	})
+		if sleep(ctx, 250*time.Millisecond) != nil {
+			return err
+		}
+	}
 }

@@ -59,9 +59,9 @@ func claimFolder(dir string) (string, error) {
 func estimate(s scenario.Scenario, l *layout.Layout) machine.Need {
 	const (
 		mb             = 1e6
-		diskPerState   = 2.5 // IAVL's tree and its index of leaves, and snapshots
+		diskPerState   = 3.0 // IAVL's tree and its index of leaves, and snapshots
 		diskPerTx      = 4e3 // the block, its results and their index
-		memoryPerState = 6.0 // genesis is built in memory
+		memoryPerState = 11  // genesis is built in memory: 300 MB peaked at 3.8 GB
 	)
 	state := float64(s.Chain.StateBytes)
 	txs := s.Load.Rate * (s.Load.Before + s.Load.After).Seconds()
@@ -74,6 +74,7 @@ func estimate(s scenario.Scenario, l *layout.Layout) machine.Need {
 		}
 	}
 	for _, node := range l.Chain.Nodes {
+		need.MemoryBytes += 100 * mb
 		need.DiskBytes += state*diskPerState + txs*diskPerTx
 		if !node.Joins() {
 			need.MemoryBytes += state * memoryPerState
