@@ -43,6 +43,19 @@ height in the ante handler cures it, but only for one application; instead the n
 first block. With all nodes killed for 45 s, none of 5,234 payments was then refused or lost. The record has those answers
 as "no reply" (3,585 of them), so they count in the wait and not as refusals. The linked chains are stock and still refuse.
 
+**One node for all wallets starved the busiest.** At first every wallet began on the gateway's primary. At 320 payments a
+second (640 in bursts), a third of them from one account, that account fell 6.7 s behind in the client, with a block every
+second: a batch of ten took up to a second. A node checks transactions and answers queries under one lock, in turn, so the
+busy account probably got one check for each of everybody else's. Wallets now start on the other validators in turn.
+
+| Wallets on | Median wait | p99 | Slowest |
+|---|---|---|---|
+| The primary | 1.74 s | 8.15 s | 10.01 s |
+| The other validators | 0.94 s | 1.61 s | 1.74 s |
+
+One run each, across the switch, on a shared machine (load averages of 17 to 38). The first also had a relayer stuck on a
+fault that was mended in between, so some of the difference may be that.
+
 ## Schedule
 
 Arrivals are evenly spaced, not Poisson, so that a short run offers exactly its rate. Every shard draws the whole schedule

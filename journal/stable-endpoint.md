@@ -16,8 +16,8 @@ block much of the time.
 
 After a change of primary, a reply of "height too high", or a status below one already given, is retried for up to 2 s.
 Otherwise replies pass untouched. The price is real: in `rough.toml` the primary used 1.6 cores at a moment when two
-other validators used 0.2 each (one reading, machine overloaded). At the full size, clients will have to be spread by the
-`X-Node` header, which wallets already send.
+other validators used 0.2 each (one reading, machine overloaded). Wallets therefore spread themselves over the
+other nodes with the `X-Node` header. Relayers and watchers do not yet, and at the full size will have to.
 
 **Fitness is relative.** A node is silent if its last answer is a second older than the newest of any node, and late
 if it trails what two nodes had a second ago. Fixed timeouts would empty the pool whenever the machine is busy or the

@@ -18,9 +18,9 @@ type payment struct {
 	due    time.Time
 	failed func() // if set, is called when the payment is saved but did not succeed
 
-	saved   atomic.Bool // the client has seen it in a block
-	bounced atomic.Bool // a block had it out of turn, and the wallet has yet to send it again
-	refused atomic.Bool // ever
+	savedAt atomic.Int64 // the height of its block, once the client has read that
+	bounced atomic.Bool  // a block had it out of turn, and the wallet has yet to send it again
+	refused atomic.Bool  // ever
 
 	delivery delivery // only its wallet's goroutine uses it
 }
@@ -28,10 +28,11 @@ type payment struct {
 // chain is the client's view of one chain, shared by its wallets there.
 type chain struct {
 	Chain
-	endpoint endpoint
-	record   *record.Writer
-	tally    *tally
-	searches chan struct{} // holds a token for each search for a gap
+	endpoint  endpoint
+	record    *record.Writer
+	tally     *tally
+	entrances entrances
+	searches  chan struct{} // holds a token for each search for a gap
 
 	mu      sync.Mutex
 	awaited map[record.Hash]*payment
@@ -88,7 +89,7 @@ func (c *chain) included(p *payment, in position, r result) {
 		return
 	}
 	c.record.Write(record.Entry{At: now, Chain: c.ID, Node: in.node, Saved: &record.Saved{Tx: p.hash, Height: in.height, Code: code}})
-	p.saved.Store(true)
+	p.savedAt.Store(in.height)
 	if code != 0 && p.failed != nil {
 		p.failed()
 	}

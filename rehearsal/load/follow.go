@@ -25,6 +25,7 @@ const (
 
 // follow reads every block from the tip onwards, looking for the client's payments.
 func (c *chain) follow(ctx context.Context) {
+	go c.keepScouting(ctx)
 	announced := make(chan int64, 1)
 	go func() {
 		for ok := true; ok; ok = sleep(ctx, pollInterval) {
@@ -86,6 +87,9 @@ func (c *chain) readNewBlocks(ctx context.Context) error {
 		return err
 	}
 	seen, _ := c.position()
+	if seen.node == "" {
+		c.scout(ctx, tip.node) // the busiest wallets start at once, and may never choose again
+	}
 	if seen.node == "" || seen.height == tip.height { // nothing is sent before the first position
 		c.advance(tip)
 		return nil

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -25,13 +26,15 @@ const (
 type stream struct {
 	chain     *chain
 	pending   []*payment // in order of sequence
+	savedAt   int64      // the block of the last payment that is no longer pending
 	node      string
 	held      int
 	contacted time.Time // when the node last answered
 }
 
 func (s *stream) dropSaved() {
-	for len(s.pending) > 0 && s.pending[0].saved.Load() {
+	for len(s.pending) > 0 && s.pending[0].savedAt.Load() > 0 {
+		s.savedAt = s.pending[0].savedAt.Load()
 		s.pending, s.held = s.pending[1:], max(0, s.held-1)
 	}
 }
@@ -50,9 +53,7 @@ func (s *stream) push(ctx context.Context, seen position) bool {
 		s.findGap(ctx)
 	}
 	if s.held == 0 {
-		// The node that the last block came from has executed every payment that has been dropped.
-		seen, _ = s.chain.position()
-		s.node = seen.node
+		s.node = s.chooseNode()
 	}
 	if s.node == "" {
 		return false
@@ -60,6 +61,7 @@ func (s *stream) push(ctx context.Context, seen position) bool {
 	for batch := range slices.Chunk(s.pending[s.held:], maxBatch) {
 		for i, reply := range s.chain.broadcast(ctx, s.node, batch) {
 			if !gotThrough(reply) {
+				s.chain.entrances.drop(s.node)
 				s.held = 0
 				return false
 			}
@@ -70,6 +72,16 @@ func (s *stream) push(ctx context.Context, seen position) bool {
 		}
 	}
 	return true
+}
+
+// chooseNode returns a node that has executed every payment before the pending ones, as the one
+// that the last block came from certainly has. It returns "" until the client follows the chain.
+func (s *stream) chooseNode() string {
+	seen, _ := s.chain.position()
+	if seen.node == "" {
+		return ""
+	}
+	return cmp.Or(s.chain.entrances.next(s.savedAt), seen.node)
 }
 
 func (s *stream) confirm(p *payment) {
@@ -98,12 +110,11 @@ func (s *stream) findGap(ctx context.Context) {
 // offerAround returns the first of a few nodes to which the payment is new.
 func (s *stream) offerAround(ctx context.Context, p *payment) (node string, found bool) {
 	for range searchedNodes {
-		seen, _ := s.chain.position()
 		other, err := s.chain.endpoint.locate(ctx, anyBut(s.node))
-		if err != nil || p.saved.Load() {
+		if err != nil || p.savedAt.Load() > 0 {
 			break
 		}
-		if other.height >= seen.height && s.chain.broadcast(ctx, other.node, []*payment{p})[0] == record.Accepted {
+		if other.height >= s.savedAt && s.chain.broadcast(ctx, other.node, []*payment{p})[0] == record.Accepted {
 			return other.node, true
 		}
 		if other.node == s.node {

@@ -19,9 +19,10 @@ const maxBackoff = time.Second
 //
 // It has a goroutine only while it has payments, and waits for no other wallet.
 type wallet struct {
-	chain *chain
-	open  func(context.Context) (*signer, error)
-	wake  chan struct{}
+	chain  *chain
+	open   func(context.Context) (*signer, error)
+	wake   chan struct{}
+	stream stream // only the goroutine uses it
 
 	mu       sync.Mutex
 	signer   *signer // nil until opened
@@ -31,7 +32,7 @@ type wallet struct {
 }
 
 func newWallet(c *chain, open func(context.Context) (*signer, error)) *wallet {
-	return &wallet{chain: c, open: open, wake: make(chan struct{}, 1)}
+	return &wallet{chain: c, open: open, wake: make(chan struct{}, 1), stream: stream{chain: c}}
 }
 
 // offer never waits for the network, so that a payment is on record from when it is due.
@@ -70,15 +71,14 @@ func (w *wallet) run(ctx context.Context) {
 	if !w.ensureOpen(ctx) {
 		return
 	}
-	stream := stream{chain: w.chain}
 	for backoff := retryInterval; ctx.Err() == nil; {
 		seen, moved := w.chain.position()
-		stream.dropSaved()
-		if !w.handOver(&stream) {
+		w.stream.dropSaved()
+		if !w.handOver() {
 			return
 		}
 		wake, wait := w.wake, minPatience
-		if stream.push(ctx, seen) {
+		if w.stream.push(ctx, seen) {
 			backoff = retryInterval
 		} else {
 			wake, wait, backoff = nil, backoff, min(2*backoff, maxBackoff)
@@ -112,10 +112,13 @@ func (w *wallet) ensureOpen(ctx context.Context) bool {
 }
 
 // handOver adds new payments to the stream. If that leaves it empty, the goroutine must end.
-func (w *wallet) handOver(s *stream) bool {
+func (w *wallet) handOver() bool {
+	s := &w.stream
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	s.pending, w.signed = append(s.pending, w.signed...), nil
-	w.running = len(s.pending) > 0
+	if w.running = len(s.pending) > 0; !w.running {
+		s.pending = nil // lets go of the saved ones
+	}
 	return w.running
 }
