@@ -70,7 +70,7 @@ func (d *Data) opened(name string, open func() (io.Closer, error)) (*database, e
 
 // CometDB is CometBFT's DBProvider. Those who ask for the same name share a database.
 func (d *Data) CometDB(ctx *cmtconfig.DBContext) (cometdb.DB, error) {
-	db, err := d.opened(ctx.ID, func() (io.Closer, error) { return cmtconfig.DefaultDBProvider(ctx) })
+	db, err := d.opened(ctx.ID, func() (io.Closer, error) { return openCometDB(ctx) })
 	if err != nil {
 		return nil, err
 	}
@@ -80,7 +80,7 @@ func (d *Data) CometDB(ctx *cmtconfig.DBContext) (cometdb.DB, error) {
 
 // AppDB opens the application's database.
 func (d *Data) AppDB(backend appdb.BackendType) (appdb.DB, error) {
-	db, err := d.opened(applicationDB, func() (io.Closer, error) { return appdb.NewDB(applicationDB, backend, d.dir) })
+	db, err := d.opened(applicationDB, func() (io.Closer, error) { return openAppDB(backend, d.dir) })
 	if err != nil {
 		return nil, err
 	}

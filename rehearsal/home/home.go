@@ -11,6 +11,7 @@ import (
 
 	cmtjson "github.com/cometbft/cometbft/libs/json"
 	"github.com/cometbft/cometbft/privval"
+	serverconfig "github.com/cosmos/cosmos-sdk/server/config"
 	"github.com/pelletier/go-toml/v2"
 
 	"changeover/rehearsal/layout"
@@ -114,6 +115,8 @@ func (n Node) appConfig() table {
 		"min-retain-blocks":  n.Retention.Blocks,
 		"pruning":            "nothing",
 		"grpc":               table{"address": n.GRPC},
+		// The SDK takes a missing key to mean no cache, and not its default.
+		"iavl-cache-size": serverconfig.DefaultConfig().IAVLCacheSize,
 		"state-sync": table{
 			"snapshot-interval":    n.Retention.SnapshotInterval,
 			"snapshot-keep-recent": n.Retention.Snapshots,
