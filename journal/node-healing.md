@@ -42,5 +42,8 @@ Wrong guess: that eight seconds without a byte means a dead peer. With a 4,886-t
 overloaded machine, our own execution held the locks that receiving needs, and the node dropped healthy peers.
 Silence now counts only seconds in which the node was free to listen.
 
+The price: after a block that took 26 s (the first, on 300 MB), every node's reports were old, and for about a
+second all refused. To a node that is the same as a pause, so it is the client that must try again.
+
 A group that is cut off together cannot tell that from a stall. It goes on accepting transactions and answering
 queries, which name their height; but after ten quiet seconds it no longer says "not found".

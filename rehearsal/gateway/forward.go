@@ -70,7 +70,8 @@ func (f *forwarder) answer(r *http.Request, body []byte) *reply {
 			if pinned || !sleep(r.Context(), retryInterval) {
 				return first
 			}
-		case !pinned && f.goesBackwards(answer) && f.pool.settling():
+		case !pinned && f.goesBackwards(answer) && f.pool.settling(),
+			!pinned && answer.unsure() && time.Since(began) < outageTimeout:
 			sleep(r.Context(), retryInterval)
 		case answer.lacking() && len(lacking) < maxLackingNodes-1:
 			if lacking = append(lacking, node.index); first == nil {

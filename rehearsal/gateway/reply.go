@@ -13,6 +13,7 @@ const inspectedBytes = 2048
 var (
 	tipPattern      = regexp.MustCompile(`"latest_block_height": ?"(\d+)"`)
 	tooEarlyPattern = regexp.MustCompile(`must be less than or equal to the current blockchain height|height in the future`)
+	unsurePattern   = regexp.MustCompile(`(?:^|")catching up: this node is at height`)
 	lackingPattern  = regexp.MustCompile(`is not available, lowest height|could not find (?:validator set|results|consensus params) for height|` +
 		`failed to load state at height|earlier ones are pruned|catching up`)
 )
@@ -44,6 +45,9 @@ func (a *reply) tooEarly() bool { return a.says(tooEarlyPattern) }
 // lacking reports whether another node may have what this one has not: it has pruned that height,
 // or joined after it, or has just found that it is behind.
 func (a *reply) lacking() bool { return a.says(lackingPattern) }
+
+// unsure reports whether the node cannot tell that it is at the tip. After a very slow block none can, for a moment.
+func (a *reply) unsure() bool { return a.says(unsurePattern) }
 
 func (a *reply) says(pattern *regexp.Regexp) bool {
 	const grpcMessage = "Grpc-Message"
