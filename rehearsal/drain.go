@@ -19,8 +19,8 @@ const (
 	stallLimit = 65 * time.Second
 )
 
-// drain waits until nothing more can be learnt: everything has settled, or
-// its time is up, or the chain has stalled for good.
+// drain waits until nothing more can be learnt: everything that still can has
+// settled, or its time is up.
 func (n *Network) drain(ctx context.Context) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
@@ -36,10 +36,11 @@ func (n *Network) drain(ctx context.Context) error {
 	n.narrator.say("draining, for at most %s", drainLimit)
 	deadline := time.Now().Add(drainLimit)
 	err := poll(ctx, time.Second, func() (bool, error) {
-		if time.Now().After(deadline) || n.stalled() {
+		if time.Now().After(deadline) {
 			return true, nil
 		}
-		if !lastPacketsSent.Load() || !n.loadSaved() {
+		// A stall holds up the last of the load here, but not on the linked chains.
+		if !n.stalled() && (!lastPacketsSent.Load() || !n.loadSaved()) {
 			return false, nil
 		}
 		outstanding, err := survey.Outstanding(record.Dir(n.out))

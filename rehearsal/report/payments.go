@@ -14,7 +14,7 @@ type Payments struct {
 	Saved   int              `json:"saved"`
 	Refused int              `json:"refused"` // at least once
 	Lost    int              `json:"lost"`    // never saved, though no stall held it
-	Pending int              `json:"pending"` // never saved, because the chain stalled for good
+	Pending int              `json:"pending"` // never saved, because its chain stalled for good
 	Failed  int              `json:"failed"`  // saved, with a result that says that it failed
 	Rate    Windows[float64] `json:"rate"`    // saved a second
 	Wait    Windows[Wait]    `json:"wait_s"`  // of those that fell due in the window
@@ -36,9 +36,13 @@ func payments(run *history.Run) Payments {
 		if payment.Kind == record.Probe {
 			continue
 		}
-		p.count(payment, stalled && payment.Chain == run.Main || !run.HasQuorum(payment.Chain, run.End()))
+		// A linked chain that a fault has stopped for good says nothing of how long the switch made anyone wait.
+		abroad := payment.Height == 0 && payment.Chain != run.Main && !run.HasQuorum(payment.Chain, run.End())
+		p.count(payment, abroad || stalled && payment.Chain == run.Main)
 		load.From = history.Earliest(load.From, payment.Due)
-		offered = append(offered, payment)
+		if !abroad {
+			offered = append(offered, payment)
+		}
 	}
 	p.Wait = byWindow(run, func(w window) *Wait { return waitIn(w, offered, run.Last) })
 	p.Rate = byWindow(run, func(w window) *float64 { return rateIn(w, load, offered) })

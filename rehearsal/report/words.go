@@ -44,7 +44,7 @@ func (r *Report) Facts() []Fact {
 	p, gap, checked := r.Payments, r.BlockGap, r.Audit.Checked
 	return []Fact{
 		{"Payments", fmt.Sprintf("%s offered, %s saved, %s refused, %s lost", count(p.Offered), count(p.Saved), count(p.Refused), count(p.Lost)) +
-			ifAny(p.Pending, "held by the stall") + ifAny(p.Failed, "failed in their block")},
+			ifAny(p.Pending, "held by a stall") + ifAny(p.Failed, "failed in their block")},
 		{"Blocks", fmt.Sprintf("every %s before and %s after; %s from L to L+1; %s at worst",
 			span(gap.BeforeMedian), span(gap.AfterMedian), span(gap.Handoff), span(gap.Max))},
 		{"Links", r.linksInWords()},
