@@ -3,7 +3,7 @@
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT ?= .tools/golangci-lint
 
-.PHONY: build demo test unit e2e interop hermes spec lint proto clean
+.PHONY: build demo test unit e2e planted interop hermes spec lint proto clean
 
 # Go decides for itself which of our own binaries are stale.
 build: bin/interchain-security-pd
@@ -28,6 +28,10 @@ unit:
 e2e: build
 	go test -tags e2e -count=1 -p 1 -parallel 1 -timeout 60m ./e2e/...
 
+# Plants bugs in the product, and requires a rehearsal to catch each.
+planted: build
+	go test -tags e2e,planted -count=1 -parallel 3 -timeout 60m -run Planted ./e2e
+
 # Clients that nobody here wrote, each across a handoff of its own. Needs Node.js 20.19 or later.
 interop: build hermes interop/node_modules
 	cd interop && node --test --test-concurrency=1 *.test.js
@@ -49,7 +53,7 @@ spec: .tools/spin
 	spec/get-spin.sh $@
 
 lint: $(GOLANGCI_LINT)
-	$(GOLANGCI_LINT) run --build-tags e2e ./...
+	$(GOLANGCI_LINT) run ./...
 
 .tools/golangci-lint:
 	GOBIN=$(CURDIR)/.tools go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)

@@ -96,8 +96,16 @@ type result struct {
 // rehearse runs a scenario file through the command line.
 func rehearse(t *testing.T, path string) result {
 	t.Helper()
+	return rehearseWith(t, binDir, path)
+}
+
+// rehearseWith does so with the binaries in a folder.
+func rehearseWith(t *testing.T, bin, path string) result {
+	t.Helper()
 	r := result{Dir: outDir(t)}
-	r.Exit = exitCode(t, tool(t, "rehearse", path, "--out", r.Dir))
+	run := tool(t, "rehearse", path, "--out", r.Dir)
+	run.Path = filepath.Join(bin, "changeover")
+	r.Exit = exitCode(t, run)
 	report, err := os.ReadFile(filepath.Join(r.Dir, "report.json"))
 	require.NoError(t, err)
 	require.NoError(t, json.Unmarshal(report, &r))
