@@ -35,22 +35,55 @@ func (s *hubStory) downtimeIsPunished(t *testing.T) {
 
 func (s *hubStory) doubleVoteIsPunished(t *testing.T) {
 	offender := s.Layout.Role(layout.NewNode)[2]
-	block := s.tip(t)
-	evidence, err := cmttypes.NewDuplicateVoteEvidence(
-		precommit(t, offender, block.ValidatorSet, block.Header, tmhash.Sum([]byte("one block"))),
-		precommit(t, offender, block.ValidatorSet, block.Header, tmhash.Sum([]byte("another"))),
-		block.Time, block.ValidatorSet)
-	require.NoError(t, err)
-	s.requirePunishedFor(t, offender, evidence)
+	s.requirePunishedFor(t, offender, doubleVote(t, offender, s.tip(t)))
 }
 
-// The offender holds over a third of the power, and signs a header that makes it the whole set.
 func (s *hubStory) lightClientAttackIsPunished(t *testing.T) {
 	offender := s.Layout.Role(layout.NewNode)[1]
 	common := s.tip(t)
 	s.waitBlocks(t, 3)
-	genuine := s.tip(t)
+	evidence := lightClientAttack(t, offender, common, s.tip(t))
 
+	// The hub's client is then past the attack, as it will be whenever evidence comes late.
+	s.waitBlocks(t, 2)
+	require.NoError(t, s.HubLink.ToB().UpdateClient(s.ctx))
+	s.requirePunishedFor(t, offender, evidence)
+
+	client, err := s.Hub.Client(s.ctx, s.HubLink.B.ClientID)
+	require.NoError(t, err)
+	require.False(t, client.Frozen(), "an attack that did not fool the hub must not cut it off")
+}
+
+// Both offences date from before any running node joined, and the attack forges a header far above L.
+func (s *hubStory) oldKeysArePunished(t *testing.T) {
+	old := s.Layout.Role(layout.OldNode)
+	for _, node := range old {
+		s.KillProcess(node)
+	}
+	s.waitBlocks(t, 2)
+	early, err := s.Chain.LightBlock(s.ctx, 3)
+	require.NoError(t, err)
+
+	for i, evidence := range []cmttypes.Evidence{doubleVote(t, old[0], early), lightClientAttack(t, old[1], early, s.tip(t))} {
+		before := stakeOf(s.ctx, t, s.Chain, old[i]).Tokens
+		s.report(t, evidence)
+		s.await(t, "the chain has jailed "+old[i].Name, func() (bool, error) { return stakeOf(s.ctx, t, s.Chain, old[i]).Jailed, nil })
+		require.True(t, stakeOf(s.ctx, t, s.Chain, old[i]).Tokens.LT(before))
+	}
+	s.waitBlocks(t, 2)
+}
+
+func doubleVote(t *testing.T, offender *layout.Process, at *cmttypes.LightBlock) cmttypes.Evidence {
+	evidence, err := cmttypes.NewDuplicateVoteEvidence(
+		precommit(t, offender, at.ValidatorSet, at.Header, tmhash.Sum([]byte("one block"))),
+		precommit(t, offender, at.ValidatorSet, at.Header, tmhash.Sum([]byte("another"))),
+		at.Time, at.ValidatorSet)
+	require.NoError(t, err)
+	return evidence
+}
+
+// The offender held over a third of the power at the common block, and signs a header that makes it the whole set.
+func lightClientAttack(t *testing.T, offender *layout.Process, common, genuine *cmttypes.LightBlock) cmttypes.Evidence {
 	alone := cmttypes.NewValidatorSet([]*cmttypes.Validator{cmttypes.NewValidator(offender.ConsensusKey().PubKey(), 1)})
 	header := *genuine.Header
 	header.ValidatorsHash, header.NextValidatorsHash, header.ProposerAddress = alone.Hash(), alone.Hash(), alone.Proposer.Address
@@ -63,15 +96,7 @@ func (s *hubStory) lightClientAttackIsPunished(t *testing.T) {
 		Timestamp:        common.Time,
 	}
 	evidence.ByzantineValidators = evidence.GetByzantineValidators(common.ValidatorSet, genuine.SignedHeader)
-
-	// The hub's client is then past the attack, as it will be whenever evidence comes late.
-	s.waitBlocks(t, 2)
-	require.NoError(t, s.HubLink.ToB().UpdateClient(s.ctx))
-	s.requirePunishedFor(t, offender, evidence)
-
-	client, err := s.Hub.Client(s.ctx, s.HubLink.B.ClientID)
-	require.NoError(t, err)
-	require.False(t, client.Frozen(), "an attack that did not fool the hub must not cut it off")
+	return evidence
 }
 
 func precommit(t *testing.T, signer *layout.Process, set *cmttypes.ValidatorSet, at *cmttypes.Header, blockHash []byte) *cmttypes.Vote {
@@ -90,14 +115,7 @@ func precommit(t *testing.T, signer *layout.Process, set *cmttypes.ValidatorSet,
 // requirePunishedFor gives the evidence to a node of the chain, and tells the hub nothing.
 func (s *hubStory) requirePunishedFor(t *testing.T, offender *layout.Process, evidence cmttypes.Evidence) {
 	before := s.onHub(t, offender).Tokens
-	node, err := relay.Dial(s.Chain.ID(), s.Layout.Role(layout.NewNode)[0].RPC)
-	require.NoError(t, err)
-	s.await(t, "a node has taken the evidence", func() (bool, error) {
-		_, err := relay.Call(s.ctx, node, func(ctx context.Context, rpc *rpchttp.HTTP) (*coretypes.ResultBroadcastEvidence, error) {
-			return rpc.BroadcastEvidence(ctx, evidence)
-		})
-		return true, err
-	})
+	s.report(t, evidence)
 	s.awaitJailed(t, offender)
 	require.True(t, s.tombstoned(t, offender))
 
@@ -109,6 +127,17 @@ func (s *hubStory) requirePunishedFor(t *testing.T, offender *layout.Process, ev
 	require.InEpsilon(t, due.MustFloat64(), slashed.MustFloat64(), 0.01)
 }
 
+func (s *hubStory) report(t *testing.T, evidence cmttypes.Evidence) {
+	node, err := relay.Dial(s.Chain.ID(), s.Layout.Role(layout.NewNode)[0].RPC)
+	require.NoError(t, err)
+	s.await(t, "a node has taken the evidence", func() (bool, error) {
+		_, err := relay.Call(s.ctx, node, func(ctx context.Context, rpc *rpchttp.HTTP) (*coretypes.ResultBroadcastEvidence, error) {
+			return rpc.BroadcastEvidence(ctx, evidence)
+		})
+		return true, err
+	})
+}
+
 // awaitJailed waits until the hub has jailed a new node's validator, and the chain has dropped it.
 func (s *hubStory) awaitJailed(t *testing.T, node *layout.Process) {
 	s.await(t, "the hub has jailed "+node.Name, func() (bool, error) { return s.onHub(t, node).Jailed, nil })
@@ -116,8 +145,11 @@ func (s *hubStory) awaitJailed(t *testing.T, node *layout.Process) {
 }
 
 func (s *hubStory) onHub(t *testing.T, node *layout.Process) staking.Validator {
-	answer, err := staking.NewQueryClient(s.Hub).Validator(s.ctx,
-		&staking.QueryValidatorRequest{ValidatorAddr: s.Layout.Hub.Nodes[node.Index].Operator().String()})
+	return stakeOf(s.ctx, t, s.Hub, s.Layout.Hub.Nodes[node.Index])
+}
+
+func stakeOf(ctx context.Context, t *testing.T, chain *relay.Chain, node *layout.Process) staking.Validator {
+	answer, err := staking.NewQueryClient(chain).Validator(ctx, &staking.QueryValidatorRequest{ValidatorAddr: node.Operator().String()})
 	require.NoError(t, err)
 	return answer.Validator
 }

@@ -63,6 +63,7 @@ func TestAgainstTheRealHub(t *testing.T) {
 		{"downtime reaches the hub", s.downtimeIsPunished},
 		{"a double vote reaches the hub", s.doubleVoteIsPunished},
 		{"a light-client attack reaches the hub", s.lightClientAttackIsPunished},
+		{"old keys are punished in the old stake, with no old node left", s.oldKeysArePunished},
 	} {
 		if !t.Run(chapter.name, chapter.play) {
 			t.Fatalf("the courier's status: %+v", s.courier.Status())
