@@ -65,12 +65,26 @@ func (s *hubStory) oldKeysArePunished(t *testing.T) {
 	require.NoError(t, err)
 
 	for i, evidence := range []cmttypes.Evidence{doubleVote(t, old[0], early), lightClientAttack(t, old[1], early, s.tip(t))} {
-		before := stakeOf(s.ctx, t, s.Chain, old[i]).Tokens
+		before := s.liableStake(t, old[i])
 		s.report(t, evidence)
 		s.await(t, "the chain has jailed "+old[i].Name, func() (bool, error) { return stakeOf(s.ctx, t, s.Chain, old[i]).Jailed, nil })
-		require.True(t, stakeOf(s.ctx, t, s.Chain, old[i]).Tokens.LT(before))
+		require.True(t, s.liableStake(t, old[i]).LT(before))
 	}
 	s.waitBlocks(t, 2)
+}
+
+// liableStake includes stake that is on its way out, which is slashed first.
+func (s *hubStory) liableStake(t *testing.T, old *layout.Process) math.Int {
+	leaving, err := staking.NewQueryClient(s.Chain).ValidatorUnbondingDelegations(s.ctx,
+		&staking.QueryValidatorUnbondingDelegationsRequest{ValidatorAddr: old.Operator().String()})
+	require.NoError(t, err)
+	stake := stakeOf(s.ctx, t, s.Chain, old).Tokens
+	for _, delegation := range leaving.UnbondingResponses {
+		for _, entry := range delegation.Entries {
+			stake = stake.Add(entry.Balance)
+		}
+	}
+	return stake
 }
 
 func doubleVote(t *testing.T, offender *layout.Process, at *cmttypes.LightBlock) cmttypes.Evidence {

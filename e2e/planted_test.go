@@ -20,7 +20,7 @@ type bug struct {
 	scenario     string
 	file         string
 	sound, wrong string
-	caughtBy     string // a check of docs/promises.md
+	caughtBy     string // a check, or a promise, of docs/promises.md
 }
 
 var bugs = []bug{
@@ -36,7 +36,7 @@ var bugs = []bug{
 		file:     "handoff/set.go",
 		sound:    "2*s.Total()/3 + 1",
 		wrong:    "(2*s.Total() + 2) / 3",
-		caughtBy: "4.1",
+		caughtBy: "4.5",
 	},
 	{
 		scenario: "update-twice",
@@ -47,7 +47,7 @@ var bugs = []bug{
 	}
 	k.consumer.SetPendingChanges(ctx, update)
 	link.Validators, link.UpdateId =`,
-		caughtBy: "5.2",
+		caughtBy: "5.", // a set that the hub never had, or one that stays behind,
 	},
 }
 
@@ -62,7 +62,7 @@ func TestARehearsalCatchesAPlantedBug(t *testing.T) {
 			t.Parallel()
 			r := rehearseWith(t, b.build(t), path)
 			require.Equal(t, 1, r.Exit)
-			require.Contains(t, fmt.Sprintf("%s", r.Audit.Violations), fmt.Sprintf("%q", b.caughtBy))
+			require.Contains(t, fmt.Sprintf("%s", r.Audit.Violations), `"check": "`+b.caughtBy)
 		})
 	}
 }

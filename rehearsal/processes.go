@@ -46,6 +46,7 @@ func (n *Network) StartProcess(p *layout.Process) error {
 func (n *Network) KillProcess(p *layout.Process) {
 	n.recordUsage(p)
 	n.processes.Kill(p.Name)
+	n.recordSigned(p)
 }
 
 // StopProcess shuts a process down, and returns when it is gone.

@@ -32,6 +32,7 @@ func (n *Network) Run() error {
 	n.stopAll(layout.Observer) // last, since it must see whatever the others did
 	for _, node := range n.Layout.Chain.Nodes {
 		n.recordUsage(node)
+		n.recordSigned(node)
 	}
 	return errors.Join(err, n.record.Close())
 }
