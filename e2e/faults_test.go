@@ -18,6 +18,7 @@ func TestThePromisesHoldUnderFaults(t *testing.T) {
 	for name, symptoms := range map[string][]string{
 		"cancelled":    {"asking peers what this key has signed"},
 		"latecomers":   {"asking peers what this key has signed"},
+		"old-backups":  {"this key signed at"},
 		"disks":        {"this key signed at", "data is damaged"},
 		"misbehaviour": {"verified new evidence of byzantine behavior"},
 	} {

@@ -88,16 +88,31 @@ that peer connected, before it could answer.
 `guard_test.go` runs real CometBFT nodes: genesis, a whole set stopped, one validator, a remote signer, every
 validator restored, and a wipe both on a moving chain and in a stall.
 
+## What the review found
+
+I had written down, as a limit, that a restored quorum with no up-to-date node in reach looks like a set that
+crashed. The review made a scenario of it: the whole old set, partitioned after the handoff and then rolled back.
+It built a second history, with over 300 double votes. The promises have no such exception.
+
+Waiting longer doesn't help: a set that crashed after its other peers left for good must resume, and sees the same.
+Only something that outlives the data can tell the two apart. So the guard now also writes its last signature at
+each step beside the key, and reads that file as one more witness. It is written after the signer's own state and
+never synced, so a crash can't put it ahead, and it costs no wait for the disk. It adds to the evidence and replaces
+none: a whole machine can be lost or restored too, and the simulation and most real-node tests still run without it.
+
+That made a new way to hang. The copy can show a vote that never left the machine, which may not be signed again
+and which the quorum needs. So the guard rebuilds such votes from their signed bytes and casts them as they were.
+
 ## Limits
 
-- **A vote that no reachable node has seen is invisible.** If the chain is stalled and needs us, and our last vote
-  reached only machines that are down or were wiped too, or only a client of our own RPC, we may sign there again.
+- **A vote that no reachable node has seen is invisible**, if the copy beside the key is lost too. If the chain
+  is stalled and needs us, and our last vote reached only machines that are down or were wiped too, or only a client of our own RPC, we may sign there again.
   No guard can exclude this and still end the stall, as promise 4.7 demands below a third.
 - A third or more that forgot stalls the chain until operators decide. I considered resuming when every peer stayed
   up and saw nothing from us at that height. It can't rule out a vote signed and not yet sent, and 1.10 outranks 4.7.
 - A liar can claim that others forgot, and so prolong a stall that needs a node that really did. It can also claim
   that absent validators are present, which leaves only the evidence to protect us.
-- If over two-thirds are restored and can reach no up-to-date node within 5 s, they are a set that crashed, for all
+- If over two-thirds are restored, copies and all, and can reach no up-to-date node within 5 s, they are a set that crashed, for all
   anyone can tell.
 - A validator that doesn't run the guard never answers the roll call. With a third of them, a stall doesn't end.
 - A node that keeps its sign state but loses its consensus log, as one that heals from damage does, can't sign twice

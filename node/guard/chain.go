@@ -86,13 +86,18 @@ func noteRound(l *ledger, state *cstypes.RoundState) {
 		}
 	}
 	if state.Proposal != nil && state.Validators.Proposer != nil {
-		l.noteProposal(state.Validators.Proposer.Address, state.Proposal.ToProto())
+		l.note(state.Validators.Proposer.Address, proposalProof(l.chainID, state.Proposal.ToProto()))
 	}
 }
 
-// cast gives consensus a vote of its own that was signed late.
+// cast gives consensus a vote of its own, unless the height has been decided meanwhile.
 func (c *chain) cast(signed *cmtproto.Vote) error {
-	if !c.consensus.GetState().ConsensusParams.ABCI.VoteExtensionsEnabled(signed.Height) {
+	state := c.consensus.GetState()
+	if signed.Height <= state.LastBlockHeight {
+		return nil
+	}
+	signed.ValidatorIndex, _ = state.Validators.GetByAddress(signed.ValidatorAddress)
+	if !state.ConsensusParams.ABCI.VoteExtensionsEnabled(signed.Height) {
 		signed.ExtensionSignature = nil
 	}
 	vote, err := types.VoteFromProto(signed)

@@ -11,6 +11,8 @@
 //     answers a roll call at our height, and no node can show a signature by our
 //     key that we don't remember.
 //
+// A copy of the last signatures, kept beside the key, counts as one more node.
+//
 // A node that is shown such a signature has forgotten. It never signs at or
 // below that position, and signs at the undecided height only if less than a
 // third of the power has forgotten with it.

@@ -17,6 +17,9 @@ type Config struct {
 	LastSigned Position
 	// Neighbours are the ids of the persistent peers. Waiting is shorter when all have answered.
 	Neighbours []string
+	// Keepsake, if set, is a file for a second copy of the last signatures.
+	// It should be somewhere that isn't wiped or restored with the data.
+	Keepsake string
 }
 
 // Guard is a signer that withholds signatures until they are safe. It signs
@@ -25,8 +28,13 @@ type Guard struct {
 	chainID string
 	signer  types.PrivValidator
 
-	mu    sync.Mutex
-	judge *judge
+	mu          sync.Mutex
+	judge       *judge
+	keepsake    keepsake
+	keepsakeErr error
+	// lostVotes are those in the keepsake that the sign state doesn't know.
+	// They may never have left this machine, and can't be signed again.
+	lostVotes []*cmtproto.Vote
 	// Consensus asks for each vote once, and then waits for a quorum that may
 	// need it. So the latest of each step is kept, to be cast when it is safe.
 	heldPrevote, heldPrecommit *cmtproto.Vote
@@ -44,7 +52,14 @@ func New(cfg Config) (*Guard, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the signer's key: %w", err)
 	}
-	return &Guard{chainID: cfg.ChainID, signer: cfg.Signer, judge: j}, nil
+	g := &Guard{chainID: cfg.ChainID, signer: cfg.Signer, judge: j, keepsake: readKeepsake(cfg.Keepsake, cfg.ChainID, pub)}
+	for _, p := range g.keepsake.last {
+		j.witness.ledger.note(pub.Address(), p)
+		if vote := p.vote(pub.Address()); vote != nil && p.At.after(cfg.LastSigned) {
+			g.lostVotes = append(g.lostVotes, vote)
+		}
+	}
+	return g, nil
 }
 
 // GetPubKey implements types.PrivValidator.
@@ -54,23 +69,25 @@ func (g *Guard) GetPubKey() (crypto.PubKey, error) { return g.signer.GetPubKey()
 func (g *Guard) SignVote(chainID string, vote *cmtproto.Vote) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	at := votePosition(vote)
-	if err := g.judge.permit(at); err != nil {
+	if err := g.judge.permit(votePosition(vote)); err != nil {
 		g.hold(*vote)
 		return fmt.Errorf("withheld by the signing guard: %w", err)
 	}
-	return g.sign(at, func() error { return g.signer.SignVote(chainID, vote) })
+	return g.signVote(chainID, vote)
 }
 
 // SignProposal implements types.PrivValidator.
 func (g *Guard) SignProposal(chainID string, proposal *cmtproto.Proposal) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	at := proposalPosition(proposal)
-	if err := g.judge.permit(at); err != nil {
+	if err := g.judge.permit(proposalPosition(proposal)); err != nil {
 		return fmt.Errorf("withheld by the signing guard: %w", err)
 	}
-	return g.sign(at, func() error { return g.signer.SignProposal(chainID, proposal) })
+	if err := g.signer.SignProposal(chainID, proposal); err != nil {
+		return err
+	}
+	g.remember(proposalProof(chainID, proposal))
+	return nil
 }
 
 // Doubt says why the guard is withholding signatures, or nil if it isn't.
@@ -83,12 +100,18 @@ func (g *Guard) Doubt() error {
 	return nil
 }
 
-func (g *Guard) sign(at Position, sign func() error) error {
-	if err := sign(); err != nil {
+func (g *Guard) signVote(chainID string, vote *cmtproto.Vote) error {
+	if err := g.signer.SignVote(chainID, vote); err != nil {
 		return err
 	}
-	g.judge.signed(at)
+	g.remember(voteProof(chainID, vote))
 	return nil
+}
+
+// remember comes after the signer has saved its state, so that a crash never leaves the keepsake ahead of it.
+func (g *Guard) remember(p proof) {
+	g.judge.signed(p.At)
+	g.keepsakeErr = g.keepsake.keep(p)
 }
 
 func (g *Guard) hold(vote cmtproto.Vote) {
@@ -104,6 +127,7 @@ type outcome struct {
 	bulletin bulletin
 	liars    map[string]error
 	votes    []*cmtproto.Vote // signed at last, and to be given to consensus
+	trouble  error            // with the keepsake
 }
 
 // tick lets the judge weigh what the node sees and hears. note feeds the
@@ -112,10 +136,10 @@ func (g *Guard) tick(v view, heard map[string]bulletin, note func(*ledger)) outc
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	note(g.judge.witness.ledger)
-	var o outcome
+	o := outcome{trouble: g.keepsakeErr}
 	o.bulletin, o.liars = g.judge.tick(v, heard)
 	if g.judge.standing != doubting {
-		o.votes = g.release(v.Height)
+		o.votes, g.lostVotes = append(g.lostVotes, g.release(v.Height)...), nil
 	}
 	return o
 }
@@ -133,7 +157,7 @@ func (g *Guard) release(height int64) (signed []*cmtproto.Vote) {
 		}
 		// The signer refuses a vote that consensus asked for while replaying
 		// its log, if the earlier life had got further.
-		if g.sign(votePosition(vote), func() error { return g.signer.SignVote(g.chainID, vote) }) == nil {
+		if g.signVote(g.chainID, vote) == nil {
 			signed = append(signed, vote)
 		}
 	}

@@ -17,6 +17,7 @@ import (
 
 func TestAFreshChainStartsAndResumesAfterEveryNodeHasStopped(t *testing.T) {
 	n := newNetwork(t, true, 1, 1, 1, 1)
+	n.keepsakes = true
 	start(n.nodes...)
 	n.nodes[0].advance(5)
 	stop(n.nodes...)
@@ -67,25 +68,55 @@ func rollBackEveryValidator(n *network) (validators []*node) {
 	for _, restore := range restores {
 		restore()
 	}
-	start(validators...)
 	return validators
 }
 
 func TestWithoutTheGuardRestoredValidatorsSignTwice(t *testing.T) {
 	n := newNetwork(t, false, 1, 1, 0)
-	rollBackEveryValidator(n)
+	start(rollBackEveryValidator(n)...)
 	require.Eventually(t, func() bool { return len(n.doubleSigns()) > 0 }, deadline, poll)
 }
 
 func TestRestoredValidatorsCatchUpAndStallRatherThanSignTwice(t *testing.T) {
 	n := newNetwork(t, true, 1, 1, 0)
-	for _, v := range rollBackEveryValidator(n) {
+	validators := rollBackEveryValidator(n)
+	start(validators...)
+	for _, v := range validators {
 		require.Eventually(t, func() bool {
 			return strings.Contains(fmt.Sprint(v.guard.Doubt()), "a third or more") || len(n.doubleSigns()) > 0 ||
 				strings.Contains(fmt.Sprint(v.guard.Doubt()), "this key signed at") && v.height() == n.nodes[2].height()
 		}, deadline, poll)
 	}
 	require.Never(t, func() bool { return len(n.doubleSigns()) > 0 }, 3*time.Second, poll)
+}
+
+func TestRestoredValidatorsWithNobodyToAskAreStoppedByTheirKeepsakes(t *testing.T) {
+	n := newNetwork(t, true, 1, 1, 0)
+	n.keepsakes = true
+	validators := rollBackEveryValidator(n)
+	stop(n.nodes[2])
+	start(validators...)
+	for _, v := range validators {
+		require.Eventually(t, func() bool { return strings.Contains(fmt.Sprint(v.guard.Doubt()), "this key signed at") }, deadline, poll)
+	}
+	require.Empty(t, n.doubleSigns())
+}
+
+// The chain stalls, and the only other node that saw the last vote of the one to be wiped stops for good.
+func TestAVoteThatOnlyTheKeepsakeKnowsIsCastAgainAndNotSignedAgain(t *testing.T) {
+	n := newNetwork(t, true, 3, 3, 2, 2)
+	n.keepsakes = true
+	start(n.nodes...)
+	wiped, witness := n.nodes[2], n.nodes[3]
+	wiped.advance(5)
+	stop(n.nodes[:2]...)
+	require.Eventually(t, func() bool { return witness.holdsLastVoteOf(wiped) }, deadline, poll)
+	stop(wiped, witness)
+	wiped.wipe()
+
+	start(n.nodes[:3]...)
+	n.nodes[0].advance(5)
+	require.Empty(t, n.doubleSigns())
 }
 
 func TestAWipedValidatorRejoinsAMovingChain(t *testing.T) {

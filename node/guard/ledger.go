@@ -21,15 +21,15 @@ func (l *ledger) of(validator types.Address) proof { return l.latest[string(vali
 
 func (l *ledger) strike(validator types.Address) { delete(l.latest, string(validator)) }
 
-func (l *ledger) noteVote(vote *cmtproto.Vote) {
-	if at := votePosition(vote); at.after(l.of(vote.ValidatorAddress).At) {
-		l.latest[string(vote.ValidatorAddress)] = proof{at, types.VoteSignBytes(l.chainID, vote), vote.Signature}
+func (l *ledger) note(validator types.Address, p proof) {
+	if p.At.after(l.of(validator).At) {
+		l.latest[string(validator)] = p
 	}
 }
 
-func (l *ledger) noteProposal(proposer types.Address, proposal *cmtproto.Proposal) {
-	if at := proposalPosition(proposal); at.after(l.of(proposer).At) {
-		l.latest[string(proposer)] = proof{at, types.ProposalSignBytes(l.chainID, proposal), proposal.Signature}
+func (l *ledger) noteVote(vote *cmtproto.Vote) {
+	if votePosition(vote).after(l.of(vote.ValidatorAddress).At) { // most are seen many times, so don't encode them
+		l.note(vote.ValidatorAddress, voteProof(l.chainID, vote))
 	}
 }
 
@@ -42,12 +42,4 @@ func (l *ledger) noteCommit(commit *types.Commit) {
 			l.noteVote(commit.GetVote(int32(i)).ToProto()) //nolint:gosec // a commit has at most 10,000 votes
 		}
 	}
-}
-
-func votePosition(vote *cmtproto.Vote) Position {
-	return Position{vote.Height, vote.Round, steps[vote.Type]}
-}
-
-func proposalPosition(proposal *cmtproto.Proposal) Position {
-	return Position{proposal.Height, proposal.Round, stepPropose}
 }

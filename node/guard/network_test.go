@@ -38,6 +38,8 @@ type network struct {
 	genesis *types.GenesisDoc
 	nodes   []*node
 	guarded bool
+	// keepsakes is false where a test is of what peers alone can tell, as if the whole machine were lost.
+	keepsakes bool
 
 	mu      sync.Mutex
 	signed  map[string]string // signatures, by signer and position
@@ -123,6 +125,9 @@ func (n *node) start() {
 	cfg, logger := n.config(), log.NewNopLogger()
 	protected, err := guard.Open(cfg, chainID, logger)
 	require.NoError(n.t, err)
+	if !n.keepsakes {
+		protected.Keepsake = ""
+	}
 	protected.Signer = tapped{protected.Signer, n}
 	n.guard, err = guard.New(protected)
 	require.NoError(n.t, err)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -30,7 +31,11 @@ func Open(cfg *cmtcfg.Config, chainID string, logger log.Logger) (Config, error)
 		return Config{}, fmt.Errorf("open the signer and %s: %w", statePath, err)
 	}
 	cfg.PrivValidatorListenAddr = ""
-	return Config{ChainID: chainID, Signer: signer, LastSigned: last, Neighbours: peerIDs(cfg.P2P.PersistentPeers)}, nil
+	return Config{
+		ChainID: chainID, Signer: signer, LastSigned: last,
+		Neighbours: peerIDs(cfg.P2P.PersistentPeers),
+		Keepsake:   filepath.Join(filepath.Dir(cfg.PrivValidatorKeyFile()), "last_signatures.json"),
+	}, nil
 }
 
 func openLocal(cfg *cmtcfg.Config, chainID string, logger log.Logger) (types.PrivValidator, Position, error) {

@@ -11,6 +11,7 @@ import (
 	"github.com/cometbft/cometbft/libs/protoio"
 	cryptoproto "github.com/cometbft/cometbft/proto/tendermint/crypto"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
 )
 
 // Position is a place in consensus at which a key may sign once.
@@ -76,6 +77,38 @@ type proof struct {
 	At        Position
 	SignBytes []byte
 	Signature []byte
+}
+
+func votePosition(vote *cmtproto.Vote) Position {
+	return Position{vote.Height, vote.Round, steps[vote.Type]}
+}
+
+func proposalPosition(proposal *cmtproto.Proposal) Position {
+	return Position{proposal.Height, proposal.Round, stepPropose}
+}
+
+func voteProof(chainID string, vote *cmtproto.Vote) proof {
+	return proof{votePosition(vote), types.VoteSignBytes(chainID, vote), vote.Signature}
+}
+
+func proposalProof(chainID string, proposal *cmtproto.Proposal) proof {
+	return proof{proposalPosition(proposal), types.ProposalSignBytes(chainID, proposal), proposal.Signature}
+}
+
+// vote rebuilds what was signed, but for the voter's index. It is nil if that was no vote.
+func (p proof) vote(voter types.Address) *cmtproto.Vote {
+	var signed cmtproto.CanonicalVote
+	if p.At.Step <= stepPropose || protoio.UnmarshalDelimited(p.SignBytes, &signed) != nil {
+		return nil
+	}
+	vote := &cmtproto.Vote{
+		Type: signed.Type, Height: p.At.Height, Round: p.At.Round, Timestamp: signed.Timestamp,
+		ValidatorAddress: voter, Signature: p.Signature,
+	}
+	if block := signed.BlockID; block != nil {
+		vote.BlockID = cmtproto.BlockID{Hash: block.Hash, PartSetHeader: cmtproto.PartSetHeader(block.PartSetHeader)}
+	}
+	return vote
 }
 
 func (p proof) verify(chainID string, pub crypto.PubKey) error {

@@ -29,8 +29,9 @@ type reactor struct {
 	inbox map[p2p.Peer][]byte // the latest bulletin not yet read
 
 	// Only the ticking goroutine touches these.
-	links map[p2p.Peer]*link
-	doubt string
+	links  map[p2p.Peer]*link
+	doubt  string
+	warned bool
 }
 
 // A link is what has passed over one connection.
@@ -127,6 +128,10 @@ func (r *reactor) tick() {
 		} else if !bytes.Equal(l.sent, encoded) && peer.TrySend(p2p.Envelope{ChannelID: Channel, Message: &gogotypes.BytesValue{Value: encoded}}) {
 			l.sent = encoded
 		}
+	}
+	if o.trouble != nil && !r.warned {
+		r.warned = true
+		r.Logger.Error("cannot keep a second copy of the last signatures", "err", o.trouble)
 	}
 	r.logDoubt()
 }

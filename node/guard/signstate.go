@@ -63,12 +63,12 @@ func (r recorded) SignVote(chainID string, vote *cmtproto.Vote) error {
 	if err := r.PrivValidator.SignVote(chainID, vote); err != nil {
 		return err
 	}
-	return writeSignState(r.path, proof{votePosition(vote), types.VoteSignBytes(chainID, vote), vote.Signature})
+	return writeSignState(r.path, voteProof(chainID, vote))
 }
 
 func (r recorded) SignProposal(chainID string, proposal *cmtproto.Proposal) error {
 	if err := r.PrivValidator.SignProposal(chainID, proposal); err != nil {
 		return err
 	}
-	return writeSignState(r.path, proof{proposalPosition(proposal), types.ProposalSignBytes(chainID, proposal), proposal.Signature})
+	return writeSignState(r.path, proposalProof(chainID, proposal))
 }
