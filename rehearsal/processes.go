@@ -3,6 +3,7 @@ package rehearsal
 import (
 	"fmt"
 	"os"
+	"runtime"
 	"sync"
 	"syscall"
 	"time"
@@ -119,7 +120,8 @@ func (n *Network) command(p *layout.Process) (process.Command, error) {
 func (n *Network) nodeCommand(p *layout.Process, binary string) process.Command {
 	threads := 1
 	if p.Chain == n.Layout.Chain.ID {
-		threads = 2
+		// With two, a snapshot or a busy RPC starves consensus even when the machine has cores to spare.
+		threads = min(max(2, 3*runtime.NumCPU()/len(n.Layout.Chain.Nodes)), 4)
 	}
 	return process.Command{
 		Path: binary,
