@@ -2,7 +2,6 @@ package history
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -16,7 +15,7 @@ func TestAnExcusedOutageStopsTheClockAndDoesNotResetIt(t *testing.T) {
 	}}
 	for _, c := range []struct {
 		wait    Span
-		seconds time.Duration
+		seconds float64
 	}{
 		{Span{at(0), at(40)}, 40},
 		{Span{at(90), at(215)}, 15},
@@ -24,6 +23,6 @@ func TestAnExcusedOutageStopsTheClockAndDoesNotResetIt(t *testing.T) {
 		{Span{at(280), Never}, 20},
 		{Span{at(50), Never}, 140},
 	} {
-		require.Equal(t, c.seconds*time.Second, run.Counted(c.wait), c.wait)
+		require.Equal(t, c.seconds, run.Counted(c.wait).Seconds(), c.wait)
 	}
 }
