@@ -26,9 +26,9 @@ from the snapshot's own block hash, and block sync waits inside the evidence che
 
 Consensus cannot wait there. It holds a lock that the consensus reactor needs, which stops each connection from
 being read, and the archive's answers come on those connections. Holding the node out of consensus until the
-archive is full would leave it behind its peers' pruning. So in that one case consensus stops, and the node's
-ordinary remedy for falling behind restarts it. Such a node has not yet claimed to be ready. That path has not
-been run.
+archive is full would leave it behind its peers' pruning. So in that one case consensus stops. Such a node has
+not yet claimed to be ready. We left it to the ordinary remedy for falling behind, which does nothing on a chain
+that has stalled; now the node restarts once the archive is filled in ([code-review.md](code-review.md)).
 
 ## An acknowledgement's commitment does not cover its packet
 

@@ -70,7 +70,7 @@ func (n *node) follow(ctx context.Context) error {
 	defer duties.Wait()
 	defer cancel()
 	for _, duty := range []func(context.Context){
-		f.watchPeers, f.keepUp, f.renewAnchor, f.scrub, f.answerDuty, f.tendMempool, f.dropSetAside,
+		f.watchPeers, f.keepUp, f.reviveConsensus, f.renewAnchor, f.scrub, f.answerDuty, f.tendMempool, f.dropSetAside,
 	} {
 		duties.Go(func() { duty(ctx) })
 	}

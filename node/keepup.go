@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"github.com/cometbft/cometbft/consensus"
+
 	"changeover/node/tip"
 )
 
@@ -32,8 +34,14 @@ func (f *follower) keepUp(ctx context.Context) {
 // rejoin gives up the node's state for a newer one, once it has proof that there is a newer one.
 func (f *follower) rejoin(ctx context.Context) {
 	state, err := f.env.StateStore.Load()
+	if err == nil && f.cmt.BlockStore().Height() > state.LastBlockHeight {
+		return // It is executing the next block, and meanwhile hears only peers that take no part in consensus.
+	}
 	if trust, _ := f.rootOfTrust(); err == nil && trust.Height <= state.LastBlockHeight {
-		err = f.anchorAfter(ctx, state)
+		// The block may be only just made. The node goes if it is still without it when next advised to.
+		if err = f.anchorAfter(ctx, state); err == nil {
+			return
+		}
 	}
 	if err != nil {
 		f.log.Error("The peers have pruned the next block, and the node cannot yet rejoin by snapshot", "height", state.LastBlockHeight, "err", err)
@@ -41,6 +49,35 @@ func (f *follower) rejoin(ctx context.Context) {
 	}
 	f.log.Error("The peers have pruned the next block: fetching the state again", "height", state.LastBlockHeight)
 	f.refetch("left behind")
+}
+
+// reviveConsensus restarts a node whose consensus stopped at evidence that the archive could not yet
+// vouch for. It waits for the archive first, or the restart would meet the same block no wiser.
+func (f *follower) reviveConsensus(ctx context.Context) {
+	stopped := make(chan struct{})
+	go func() {
+		f.env.ConsensusState.(*consensus.State).Wait()
+		close(stopped)
+	}()
+	select {
+	case <-ctx.Done():
+		return
+	case <-stopped:
+	}
+	if f.archive == nil || !f.archive.LackedHistory() {
+		return
+	}
+	f.log.Error("Consensus stopped at evidence that is older than the archive: the node will restart when that is filled in")
+	// Its queue would fill, and block the connections on which the archive's answers come.
+	if err := f.cmt.ConsensusReactor().Stop(); err != nil {
+		f.log.Error("Cannot stop the consensus reactor", "err", err)
+	}
+	for sleep(ctx, time.Second) {
+		if extent := f.archive.Extent(); extent.BlocksComplete && extent.Executed >= f.app.progress().Height {
+			f.restart("the archive can now vouch for old evidence")
+			return
+		}
+	}
 }
 
 // blocksTheChain is CometBFT's test for a node that it will not let fetch blocks in bulk.

@@ -3,6 +3,7 @@ package archive
 import (
 	"cmp"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	dbm "github.com/cometbft/cometbft-db"
@@ -29,6 +30,8 @@ type Archive struct {
 
 	comet   cometStores
 	reactor *reactor
+
+	lackedHistory atomic.Bool
 }
 
 // Open opens the archive that db holds. The caller closes db, once the node has stopped.

@@ -123,21 +123,27 @@ func (db evidenceDB) Has(key []byte) (bool, error) {
 // Otherwise the node would take the block for invalid, and ban the peer that sent it.
 //
 // Consensus cannot be held back like this: while it stands still it stops reading from its peers,
-// and the archive's answers arrive on the same connections.
+// and the archive's answers arrive on the same connections. See [Archive.LackedHistory].
 func (a *Archive) awaitHistory(offence int64) error {
-	for a.reactor.blockSyncing() {
+	for ; ; time.Sleep(idlePause) {
 		state, err := a.comet.states.Load()
 		if err != nil {
 			return err
 		}
 		extent := a.Extent()
 		if extent.Executed >= state.LastBlockHeight && (extent.Lowest <= offence || extent.BlocksComplete) {
-			break
+			return nil
 		}
-		time.Sleep(idlePause)
+		if !a.reactor.blockSyncing() {
+			a.lackedHistory.Store(true)
+			return nil
+		}
 	}
-	return nil
 }
+
+// LackedHistory reports whether evidence has been refused that was older than the archive then was.
+// If the chain committed it, consensus has stopped, and can start again once the blocks are complete.
+func (a *Archive) LackedHistory() bool { return a.lackedHistory.Load() }
 
 func unlessNotHeld(err error) error {
 	if errors.Is(err, errNotHeld) {

@@ -32,6 +32,21 @@ var listLimits = []struct {
 	{[]protowire.Number{2, 4, 3}, maxPackets}, // Response.Emissions.Packets
 }
 
+// The lists of keys, signatures and hashes have no limit that every honest block keeps to. But each
+// of their items takes more than minItemBytes, so a message's own size bounds them.
+const minItemBytes = 32
+
+var itemLists = [][]protowire.Number{
+	{2, 3, 1},                   // Response.Sets.Validators
+	{2, 2, 2, 6},                // Response.Blocks.Commit.Signatures
+	{2, 2, 3, 1},                // Response.Blocks.Evidence
+	{2, 2, 3, 1, 2, 1, 1, 2, 4}, // the signatures of an attack's conflicting block
+	{2, 2, 3, 1, 2, 1, 2, 1},    // that block's validators
+	{2, 2, 3, 1, 2, 3},          // an attack's byzantine validators
+	{2, 4, 2, 2, 4},             // Response.Emissions.Tx.Proof.Aunts
+	{2, 4, 2, 6, 4},             // Response.Emissions.Tx.ResultProof.Aunts
+}
+
 func checkListLimits(message []byte) error {
 	for _, limit := range listLimits {
 		if n, err := countFields(message, limit.path); err != nil {
@@ -39,6 +54,17 @@ func checkListLimits(message []byte) error {
 		} else if n > limit.most {
 			return fmt.Errorf("a list of %d items, where at most %d are allowed", n, limit.most)
 		}
+	}
+	items := 0
+	for _, path := range itemLists {
+		n, err := countFields(message, path)
+		if err != nil {
+			return err
+		}
+		items += n
+	}
+	if most := len(message) / minItemBytes; items > most {
+		return fmt.Errorf("%d keys, signatures and hashes, where there is room for at most %d", items, most)
 	}
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	cmt "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protowire"
 )
 
 // servedHistory returns a store of a few blocks and packets, and the header above them.
@@ -149,6 +150,29 @@ func TestLongListsAreRefusedBeforeDecoding(t *testing.T) {
 		{Response: &Response{Emissions: []Emission{{Packets: make([]Packet, maxPackets)}, {Packets: make([]Packet, 1)}}}},
 	} {
 		require.ErrorContains(t, checkListLimits(must(message.Marshal())), "at most", i)
+	}
+}
+
+// A peer needs no invitation to send a response, so any peer can make any node decode one.
+func TestNoMessageDecodesToManyTimesItsSize(t *testing.T) {
+	for name, path := range map[string][]protowire.Number{
+		"validators":           {2, 3, 1},
+		"signatures":           {2, 2, 2, 6},
+		"evidence":             {2, 2, 3, 1},
+		"forged signatures":    {2, 2, 3, 1, 2, 1, 1, 2, 4},
+		"forged validators":    {2, 2, 3, 1, 2, 1, 2, 1},
+		"byzantine validators": {2, 2, 3, 1, 2, 3},
+		"aunts":                {2, 4, 2, 2, 4},
+		"aunts of the result":  {2, 4, 2, 6, 4},
+	} {
+		field := func(number protowire.Number, content []byte) []byte {
+			return protowire.AppendBytes(protowire.AppendTag(nil, number, protowire.BytesType), content)
+		}
+		message := slices.Repeat(field(path[len(path)-1], nil), 1<<20)
+		for _, number := range slices.Backward(path[:len(path)-1]) {
+			message = field(number, message)
+		}
+		require.ErrorContains(t, checkListLimits(message), "at most", name)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"cosmossdk.io/math"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	distrtypes "github.com/cosmos/cosmos-sdk/x/distribution/types"
+	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 	"github.com/stretchr/testify/require"
 
 	"changeover/x/changeover/types"
@@ -83,4 +84,13 @@ func TestOldValidatorsArePaidInFullForL(t *testing.T) {
 	}
 	forH, forL := earnings(), earnings()
 	require.InEpsilon(t, forH, forL, 0.001)
+}
+
+// Governance ends a block before staking does, so staking still lists the leaver, with no power.
+func TestAValidatorWhoLeavesAsThePlanPassesCannotTurnSheddingOff(t *testing.T) {
+	h := newChain(t, oldSet).connectHub()
+	h.do(stakingtypes.NewMsgUndelegate(account("old4").String(), operator("old4").String(), stake(20)))
+	h.do(plan(t, terms("0"), types.Rules{}))
+	h.block()
+	require.EqualValues(t, 100/3, h.status().Changeover.ShedAllowance)
 }

@@ -103,3 +103,24 @@ func TestTheChainDoesNotJoinAHubThatHasClosedTheChannel(t *testing.T) {
 	h.blocks(20)
 	h.requireSeated(oldSet)
 }
+
+// Whoever registers a consumer chooses much of its genesis. Whatever of it the
+// chain accepts, blocks go on, before the swap and after it.
+func FuzzLaunch(f *testing.F) {
+	honest, err := launchOf("0", newSet.updates()).Marshal()
+	require.NoError(f, err)
+	f.Add(honest)
+	f.Add([]byte{0x0a, 0})
+	f.Fuzz(func(t *testing.T, genesis []byte) {
+		h := planned(t, types.Rules{})
+		if len(genesis) == 0 || h.try(&hubtypes.MsgProveLaunch{Genesis: h.put(hubtypes.HubStore, hubtypes.LaunchKey("0"), genesis)}) != nil {
+			return
+		}
+		channelID := h.link().Link.ChannelId
+		h.do(h.answer(channelID))
+		h.do(&hubtypes.MsgProveChannel{Mapping: h.mapping(channelID, "0")})
+		h.blocks(3)
+		h.startBeating(newSet)
+		h.blocks(20)
+	})
+}

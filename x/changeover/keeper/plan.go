@@ -46,7 +46,8 @@ func (k *Keeper) Plan(goCtx context.Context, msg *types.MsgPlan) (*types.MsgPlan
 		PeakTime: ctx.BlockTime(),
 	}
 	changeover.Plan.Rules = msg.Plan.Rules.WithDefaults()
-	changeover.ShedAllowance = changeover.Rules().ShedCap.Of(s.current.set.Total())
+	// Of the seated set: in the middle of a block, staking may offer none that is usable.
+	changeover.ShedAllowance = changeover.Rules().ShedCap.Of(s.seated.Total())
 	return &types.MsgPlanResponse{Id: changeover.Id}, k.save(ctx, types.PhaseIdle, changeover)
 }
 

@@ -1,0 +1,135 @@
+package node_test
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cometbft/cometbft/crypto/tmhash"
+	cmtnode "github.com/cometbft/cometbft/node"
+	"github.com/cometbft/cometbft/p2p"
+	"github.com/cometbft/cometbft/privval"
+	blocksyncproto "github.com/cometbft/cometbft/proto/tendermint/blocksync"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	cmttypes "github.com/cometbft/cometbft/types"
+	"github.com/stretchr/testify/require"
+
+	"changeover/node"
+	"changeover/node/archive"
+)
+
+func init() {
+	daemons["miser"] = node.Options{Reactors: func(n *cmtnode.Node) map[string]p2p.Reactor {
+		return map[string]p2p.Reactor{archive.ReactorName: miser{n.Switch().Reactor(archive.ReactorName), n.Config().RootDir}}
+	}}
+	daemons["braggart"] = node.Options{Reactors: func(n *cmtnode.Node) map[string]p2p.Reactor {
+		liar := &braggart{channels: n.Switch().Reactor("BLOCKSYNC").GetChannels()}
+		liar.BaseReactor = *p2p.NewBaseReactor("Braggart", liar)
+		return map[string]p2p.Reactor{"BLOCKSYNC": liar}
+	}}
+	daemons["plodder"] = node.Options{WrapApp: func(app abci.Application) abci.Application { return plodder{app} }}
+}
+
+// The chain stalls just after, so falling far behind cannot be what saves the joiner.
+func TestAJoinerOutlivesOldEvidenceThatComesBeforeItsArchive(t *testing.T) {
+	nodes := newNetwork(t, 3, 1)
+	witness, absent, offender, joiner := nodes[0], nodes[1], nodes[2], nodes[3]
+	witness.kind, absent.kind, offender.kind = "miser", "miser", "miser"
+	start(witness, absent, offender)
+	witness.awaitReady(2*snapshotEvery + 2)
+	joiner.trust(witness)
+	start(joiner)
+	joiner.await("be at the tip with no archive", func() bool { return joiner.status().Stage == node.FillingArchive })
+
+	_, err := witness.BroadcastEvidence(t.Context(), offender.doubleVote(2))
+	require.NoError(t, err)
+	joiner.awaitLog("don't have header #2")
+	witness.await("unseat the offender", func() bool {
+		set, err := witness.Validators(t.Context(), nil, nil, nil)
+		return err == nil && set.Total == 2
+	})
+	absent.kill()
+
+	require.NoError(t, os.WriteFile(witness.path(relent), nil, 0o600))
+	joiner.awaitReady(witness.status().Height)
+}
+
+func (p *process) doubleVote(height int64) cmttypes.Evidence {
+	header, err := p.Header(p.t.Context(), &height)
+	require.NoError(p.t, err)
+	validators, err := p.Validators(p.t.Context(), &height, nil, nil)
+	require.NoError(p.t, err)
+	set := cmttypes.NewValidatorSet(validators.Validators)
+	key := privval.LoadFilePVEmptyState(p.config.PrivValidatorKeyFile(), "").Key
+	index, _ := set.GetByAddress(key.Address)
+	vote := func(block string) *cmttypes.Vote {
+		hash := tmhash.Sum([]byte(block))
+		id := cmttypes.BlockID{Hash: hash, PartSetHeader: cmttypes.PartSetHeader{Total: 1, Hash: hash}}
+		return cmttypes.MakeVoteNoError(p.t, cmttypes.NewMockPVWithParams(key.PrivKey, false, false),
+			header.Header.ChainID, index, height, 0, cmtproto.PrevoteType, id, header.Header.Time)
+	}
+	evidence, err := cmttypes.NewDuplicateVoteEvidence(vote("a"), vote("b"), header.Header.Time, set)
+	require.NoError(p.t, err)
+	return evidence
+}
+
+// While a node executes a block it hears no peer that takes part in consensus, and so only the liar.
+func TestOneLiarCannotMakeANodeGiveUpItsState(t *testing.T) {
+	nodes := newNetwork(t, 1, 2)
+	validator, victim, liar := nodes[0], nodes[1], nodes[2]
+	victim.kind, liar.kind = "plodder", "braggart"
+	start(validator, victim)
+	victim.awaitReady(2)
+	start(liar)
+	victim.await("meet the liar", func() bool {
+		info, err := victim.NetInfo(t.Context())
+		return err == nil && info.NPeers == 2
+	})
+
+	tx := payment(t, 1)
+	validator.submit(tx)
+	slowBlock := validator.awaitSaved(tx)
+	victim.await("get past the slow block", func() bool { return victim.status().Height >= slowBlock })
+	require.Empty(t, victim.logLines("fetching the state again"))
+}
+
+// miser keeps its archive to itself until its home holds a file named relent.
+type miser struct {
+	p2p.Reactor
+	home string
+}
+
+const relent = "relent"
+
+func (m miser) Receive(e p2p.Envelope) {
+	if _, err := os.Stat(filepath.Join(m.home, relent)); err == nil {
+		m.Reactor.Receive(e)
+	}
+}
+
+// braggart says that it is far ahead, and has pruned everything that others have.
+type braggart struct {
+	p2p.BaseReactor
+	channels []*p2p.ChannelDescriptor
+}
+
+func (b *braggart) GetChannels() []*p2p.ChannelDescriptor { return b.channels }
+
+func (*braggart) Receive(e p2p.Envelope) {
+	if _, asked := e.Message.(*blocksyncproto.StatusRequest); asked {
+		e.Src.TrySend(p2p.Envelope{ChannelID: e.ChannelID, Message: &blocksyncproto.StatusResponse{Base: 1e6, Height: 1e6}})
+	}
+}
+
+// plodder takes as long over any transaction as a busy node does over the block that ends a stall.
+type plodder struct{ abci.Application }
+
+func (p plodder) FinalizeBlock(ctx context.Context, req *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
+	if len(req.Txs) > 0 {
+		time.Sleep(15 * time.Second)
+	}
+	return p.Application.FinalizeBlock(ctx, req)
+}
