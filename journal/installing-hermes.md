@@ -33,3 +33,15 @@ run, at a load average of 46 to 95, so how much of the gain is the setting's was
 
 Hermes takes keys only as mnemonics, and a rehearsal derives raw keys from its seed. The relayer therefore writes Hermes's
 key file itself. That format is not a promised interface, and a later Hermes may change it.
+
+## Hermes under faults
+
+One scenario gave Hermes, a `skip` and a `bisect` relayer a link each, with timeouts of 15 to 90 s, and had them all lie, reorder,
+duplicate, drop for 20 s, pause and be killed. It failed both times that it ran, each time on Hermes's link alone.
+
+1. Three packets with over 60 s to spare were refunded. Its log shows batches dropped whole because one packet had expired. It was
+   looking for missed packets every 20 blocks; it now does every 4 s.
+2. With that, check 3.8 passed, but 14 packets on an ordered channel were never settled. A timeout had closed the channel just before
+   the kill, and on starting Hermes gives no worker to a channel that is closed at its source (`supervisor/spawn.rs`).
+
+The second is not mended. Our own relayer could sweep up behind Hermes, but then `style = "hermes"` would no longer show what Hermes does.
