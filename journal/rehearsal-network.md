@@ -83,3 +83,15 @@ about 135 GB, and is refused on anything smaller, until the state has a store of
 
 The same run found that the set-up gave up at its first error. Committing that genesis took 25 s, so block 2 was already old, and the
 node rightly said that it was catching up.
+
+## Settings that name only what differs
+
+Nodes' files hold only the keys that the rehearsal sets, which makes them easy to read. The trap: the SDK reads
+`iavl-cache-size` straight from the file, with no default behind it, so every node ran with no IAVL cache until `rough.toml` showed it. The
+figures above were taken without the cache.
+
+## A handoff that no header shows
+
+With every validator shared and the same powers on both sides, the set's hash never changes. The chain switched, and the audit, which
+found L from headers alone, said that it had not. It now also considers the block that the chain announces, and still requires its
+next set to be the hub's.

@@ -24,6 +24,7 @@ type Body struct {
 	Source
 	Txs         []Tx
 	Events      []abci.Event // the block's own, as far as they concern IBC
+	Swaps       bool         // the chain says that this block is H
 	Supply      []SupplyChange
 	ResultsHash []byte
 	EventsHash  [sha256.Size]byte
@@ -87,6 +88,7 @@ func newBody(source Source, block *cmttypes.Block, results *abci.ResponseFinaliz
 	body := &Body{
 		Source:      source,
 		Events:      slices.DeleteFunc(slices.Clone(results.Events), func(e abci.Event) bool { return !concernsIBC(e) }),
+		Swaps:       slices.ContainsFunc(results.Events, announcesSwap),
 		ResultsHash: cmttypes.NewResults(results.TxResults).Hash(),
 		EventsHash:  HashEvents(results),
 	}
@@ -128,6 +130,10 @@ func allEvents(results *abci.ResponseFinalizeBlock) iter.Seq[abci.Event] {
 
 func concernsIBC(event abci.Event) bool {
 	return event.Type == "send_packet" || strings.HasPrefix(event.Type, "channel_") || strings.HasPrefix(event.Type, "connection_open_")
+}
+
+func announcesSwap(event abci.Event) bool {
+	return event.Type == "changeover.v1.EventPhase" && Attribute(event, "phase") == `"PHASE_COMMITTED"`
 }
 
 // Attribute returns the value of an event's attribute, or "".

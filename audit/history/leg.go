@@ -84,12 +84,12 @@ func (l *Leg) offer(members []record.Validator, committed time.Time, arrived int
 	return err
 }
 
-// findHandoffs finds each L from the headers alone. It is the first change, after a plan's approval,
+// findHandoffs finds each L from the headers. It is the first change, after a plan's approval,
 // to a set of the plan's source, or to one with a key that the present source never had.
 func (r *Run) findHandoffs() {
 	known := []*verify.Set{r.Main.Genesis}
 	next := 0
-	for _, block := range r.Main.Changes() {
+	for _, block := range r.possibleHandoffs() {
 		if next == len(r.Legs) || block.Height < r.Legs[next].ApprovedHeight {
 			continue
 		}
@@ -109,6 +109,17 @@ func (r *Run) findHandoffs() {
 		}
 		next++
 	}
+}
+
+// possibleHandoffs are the changes of set, and the blocks that the chain itself calls L. A handoff to
+// the very same keys and powers shows in no header. The chain's word alone never makes one: the set
+// must still be the source's.
+func (r *Run) possibleHandoffs() []*Block {
+	return slices.DeleteFunc(slices.Clone(r.Main.Blocks), func(block *Block) bool {
+		parent := r.Main.Block(block.Height - 1)
+		announced := parent != nil && parent.Body != nil && parent.Body.Swaps
+		return block.NextSet == nil || block.NextSet == block.Set && !announced
+	})
 }
 
 // Handoffs lists the legs that have an L.
