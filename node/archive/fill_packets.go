@@ -94,6 +94,9 @@ func (k *keeper) acceptPackets(from *peer, untrusted []Emission, route Route, wa
 			k.dropLiar(from, lie)
 			break
 		}
+		if !k.findable(emission) {
+			continue
+		}
 		for _, packet := range emission.Packets {
 			delete(wanted, packet.ID)
 		}
@@ -106,6 +109,18 @@ func (k *keeper) acceptPackets(from *peer, untrusted []Emission, route Route, wa
 			c.putEmission(emission)
 		}
 	})
+}
+
+// findable reports whether a relayer would find packets where a peer says that they were emitted.
+// Outside transactions that takes the block's header, and results that do not say otherwise.
+func (k *keeper) findable(emission Emission) bool {
+	if emission.place().index != outsideTxs {
+		return true
+	}
+	if results, err := k.comet.states.LoadFinalizeBlockResponse(emission.Height); err == nil {
+		return emitted(emission.Packets, results.Events)
+	}
+	return emission.Height >= k.Extent().Lowest
 }
 
 // verifyPlace returns the emission's transaction if headers prove it. One that is older than every

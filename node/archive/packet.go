@@ -74,6 +74,20 @@ func packetsIn(events []abci.Event) []Packet {
 	return packets
 }
 
+// emitted reports whether every packet is among the events.
+func emitted(packets []Packet, events []abci.Event) bool {
+	found := map[PacketID]bool{}
+	for _, packet := range packetsIn(events) {
+		found[packet.ID] = true
+	}
+	for _, packet := range packets {
+		if !found[packet.ID] {
+			return false
+		}
+	}
+	return true
+}
+
 func parsePacket(event abci.Event) (Packet, error) {
 	values := make(map[string]string, len(event.Attributes))
 	for _, attribute := range event.Attributes {

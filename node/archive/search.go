@@ -133,14 +133,19 @@ func (x deepTxIndex) Search(ctx context.Context, q *query.Query) ([]*abci.TxResu
 	return results, nil
 }
 
-// resultAt prefers the index's result, which has the transaction's other events too.
+// resultAt prefers the index's result, which has the transaction's other events too, unless a
+// peer has filed a send here that the index knows nothing of.
 func (x deepTxIndex) resultAt(at place) (*abci.TxResult, error) {
 	tx, err := x.archive.store.tx(at)
 	if err != nil {
 		return nil, err
 	}
+	packets, err := x.archive.store.packetsAt(at)
+	if err != nil {
+		return nil, err
+	}
 	indexed, err := x.Get(cmt.Tx(tx.Bytes).Hash())
-	if err == nil && indexed != nil && at == (place{indexed.Height, indexed.Index}) {
+	if err == nil && indexed != nil && at == (place{indexed.Height, indexed.Index}) && emitted(packets, indexed.Result.Events) {
 		return indexed, nil
 	}
 	result := &abci.TxResult{Height: at.height, Index: at.index, Tx: tx.Bytes, Result: *tx.result()}
