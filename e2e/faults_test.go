@@ -19,6 +19,7 @@ func TestThePromisesHoldUnderFaults(t *testing.T) {
 		"cancelled":    {"asking peers what this key has signed"},
 		"latecomers":   {"asking peers what this key has signed"},
 		"old-backups":  {"this key signed at"},
+		"lost-witness": {"this key signed at"},
 		"disks":        {"this key signed at", "data is damaged"},
 		"misbehaviour": {"verified new evidence of byzantine behavior"},
 	} {
