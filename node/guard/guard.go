@@ -2,6 +2,7 @@ package guard
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/cometbft/cometbft/crypto"
@@ -139,7 +140,7 @@ func (g *Guard) tick(v view, heard map[string]bulletin, note func(*ledger)) outc
 	o := outcome{trouble: g.keepsakeErr}
 	o.bulletin, o.liars = g.judge.tick(v, heard)
 	if g.judge.standing != doubting {
-		o.votes, g.lostVotes = append(g.lostVotes, g.release(v.Height)...), nil
+		o.votes, g.lostVotes = slices.Concat(g.lostVotes, g.release(v.Height)), nil
 	}
 	return o
 }
