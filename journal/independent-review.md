@@ -1,0 +1,89 @@
+# A review by someone who wrote none of it
+
+The audit was written alongside the code that it checks, so the two can share a blind spot. This review used a
+recorder and a checker of its own, kept outside the repository and importing nothing from it, and scenarios that
+nobody had tried.
+
+## Method
+
+The recorder joins a rehearsal through `endpoints.json`. It sends payments from three accounts to nodes drawn at
+random, and transfers both ways over one link, most with deadlines of 2 to 5 s so that refunds race receipts. Up to
+four times a second it asks **every node directly** for a balance and for transactions known to be saved, whatever
+is being done to that node. Less often it asks for old headers, and resends saved transactions. It listens to every
+node's votes, and writes down each question and answer: 14,000 to 31,000 in a run.
+
+The checker verifies the signatures and counts the power itself. From the rehearsal it takes only who was told to lie.
+It can fail: nine doctored copies of a real record (half a commit's signatures gone, a second block signed with the run's
+keys, a saved payment denied, a wrong balance, acknowledgements turned to refunds, and so on) were each caught by the
+check concerned. Its first two alarms on balances were its own mistakes: the linked chains take no fee, and it had the
+wrong name for an attribute of the refund event.
+
+## What is promised, and how it was checked
+
+| Promise | From | Checked by |
+|---|---|---|
+| Saved means in a quorum-signed block; one block a height; one chain (1.1 to 1.4) | promises.md | Every commit that any node served |
+| Sets after L are the hub's, in its order (1.5, 1.6, 5.2) | promises.md | Keys and powers against the sets that signed the hub's blocks; L from the headers |
+| What was saved is never denied, and takes effect once (1.7, 1.8) | promises.md, node.md | Lookups of each node, and resends |
+| Answers are true (1.9 and 3.3, in part; 5.1) | promises.md | Our accounts' balances, worked out from the blocks for the height that each answer names |
+| No honest key signs twice (1.10) | promises.md, signing-guard.md | All votes heard and all commits |
+| A node with an old or empty disk catches up before it answers | design.md, node.md | Its answers after a restart, against the heights then known |
+| Clients follow, unchanged, and accept only true headers (2.1 to 2.4) | promises.md | Their states on the hub and the link |
+| A ready node serves every old header (2.7) | promises.md, archive.md | Random heights, L and L+1, after pruning |
+| Packets settle once, in time and in order (3.1, 3.2, 3.4, 3.6) | promises.md | The events of both chains |
+| No wait is over 60 s (4.1, 4.7) | promises.md | Our own transactions |
+| Nothing needs an old node after L+1 (5.4); a damaged node mends itself | promises.md, node.md | Scenarios that kill the old set, and then damage new nodes |
+
+## Runs
+
+Four old validators, four to seven new, one link, 1 MB of state, 15 payments a second and ours, blocks of 500 ms. Each
+ran once, on a busy machine. The figures are from the rehearsal's own report.
+
+| Faults | Saved | L to L+1 | Slowest wait | Verdict |
+|---|---|---|---|---|
+| Old set killed as L commits; a new node wiped at L-2, another paused at L+1 | 958 of 958 | 2.9 s | 9.1 s | Kept |
+| Stall at L+1; in it one node wiped, one corrupted, the old set killed; two shared validators | 1,485 of 1,485 | 29.7 s | 32.5 s | Kept |
+| Old set crashes at H, one with an old disk; a liar; a new node cut off at L | 1,157 of 1,157 | 2.7 s | 15.1 s | Kept |
+| The whole new set wiped at H | 908 of 908 | 10.7 s | 10.8 s | Kept |
+| Three of four corrupted, the old set gone | 905 of 905 | 0.5 s | 12.8 s | Kept |
+| 100 ms blocks; a latecomer and a restored node rejoin past pruning, with a liar and no old set | 1,261 of 1,261 | 0.1 s | 1.0 s | Kept |
+| Three of four rolled back, the old set gone | 497 of 1,219 | 0.5 s | | Stalled without a fork, as 4.7 allows. The reviewer had expected it to resume, and was wrong. |
+| `old-backups` | 919 of 919 | 0.5 s | 1.4 s | **Finding 1** |
+| `stale-pair` | 912 of 912 | 0.5 s | 3.1 s | **Finding 2** |
+| `lost-witness` | 1,056 of 1,056 | 0.5 s | 35.9 s | **Finding 5** |
+| `fast-clocks` | | | | **Finding 6**; stopped by hand |
+
+The audit and the outside checker both failed the runs of findings 1, 2 and 5, and the checker found no violation in a run
+that the audit passed.
+
+## Findings
+
+1. **A fork, from honest nodes** (`scenarios/old-backups.toml`; 1.3, 1.7, 1.10). The old set was restored from backups
+   while cut off from the new. It held its roll call among itself, gave up on its absent peers, and built a second history
+   from height 50 with no handoff in it, reporting payments saved there. The guard's only witnesses were its peers.
+2. **Old disks vouch for each other** (`scenarios/stale-pair.toml`; 1.7). Two of seven nodes, rolled back and cut off
+   together, took each other for the tip. They called themselves ready at height 58, having been at 92, and gave 128
+   answers about the latest balance, up to 37 s stale.
+3. **`tx_search` by hash finds nothing for a saved transaction** on a node that joined by snapshot: 48 to 172 times a run.
+   The lookup by hash says "pruned", but the search cannot, and wallets use it. node.md admitted this; 1.7 does not allow it.
+4. **The audit was more lenient than the promises**, by reading:
+   - It looked up transactions and state only before the load and after the drain, never on a node that had just come back.
+   - A flat "not found" passed 1.7 whenever the node's `/status` lacked the block.
+   - A wipe or rollback of a third excused a stall for ever, even of keys that had never signed.
+
+   Its other excuses that were read (outages over 60 s, links with no relayer, false claims before R) follow promises.md.
+5. **One lost disk, one double vote** (`scenarios/lost-witness.toml`; 1.10). In a stall, one validator of four prevoted, and was
+   wiped while the only node that had heard it was down. It then prevoted otherwise in the same round. signing-guard.md
+   named this limit, but 1.10 has no such exception.
+6. **`skew` compounded** (`scenarios/fast-clocks.toml`). It was added to a vote's time after CometBFT had raised that to the
+   block's. With the whole old set 30 s fast, block time gained 30 s a block, until the chain made one block in 30 s.
+   That is a fault of the rehearsal, not of the node: no real clock behaves so.
+
+## Not checked
+
+- By the outside checker: 1.11, 2.5, 2.6, 2.8, 3.5, 3.7, 3.8, 4.2 to 4.6 as such, and 5.3; a replay of state; ICS-23 proofs; the
+  hub's packets. It takes the first sets from the nodes, not from the genesis files, and believes events, which no header covers.
+- Votes that a node signs and no node takes in. Real loss of power: a kill loses no unsynced write.
+- A machine that loses `config/` with its data, which no verb of the contract does.
+- Slashing, rewards, shedding, cancellation, hijacked channels, faults on the hub, relayers and couriers, Hermes, remote signers,
+  expiry of clients, and anything at scale.
