@@ -45,5 +45,9 @@ Silence now counts only seconds in which the node was free to listen.
 The price: after a block that took 26 s (the first, on 300 MB), every node's reports were old, and for about a
 second all refused. To a node that is the same as a pause, so it is the client that must try again.
 
+Review found what peers' word alone allows: two nodes restored from old disks and cut off together took each other
+for the tip, and answered from height 58 having been at 92. The trust anchor already outlived the data, so it is now
+renewed every second, and no node is caught up below it.
+
 A group that is cut off together cannot tell that from a stall. It goes on accepting transactions and answering
 queries, which name their height; but after ten quiet seconds it no longer says "not found".

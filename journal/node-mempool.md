@@ -5,7 +5,10 @@ with `account sequence mismatch`, and their senders' later payments were stuck b
 obvious suspect, and was innocent. CometBFT's mempool checks a transaction under the application's lock and lists
 it after letting go, so two of one account can swap. With 8 goroutines offering the same 4,000 transactions, the
 stock mempool was out of order in 10 runs of 10 (11 to 201 inversions, on a busy machine); with one lock around
-both steps, in 0 of 20. The checks were already serial, so the lock takes no parallelism away.
+both steps, in 0 of 20. We thought the lock free, since the checks were already serial. But it left only one
+transaction at a time waiting for the application, behind every waiting query. In a run with 300 MB, four relayers
+and a busy machine, about 30 of 200 payments a second were saved for a while, though blocks kept coming. That this
+was the cause is our reading, not a measurement. Queries now wait in the same line.
 
 **After a restart.** A test saved a mempool, restarted the node, and the payment was never seen again. Until its
 first commit the SDK checks against height 0, where account numbers are ignored, so every signature is "false".

@@ -18,13 +18,13 @@ import (
 
 const (
 	anchorFile     = "trust_anchor.json"
-	anchorInterval = 10 * time.Minute
+	anchorInterval = time.Second
 	rpcTimeout     = 5 * time.Second
 )
 
 // anchor is a block that the node knows to be the chain's. It is kept with the
-// configuration, so that it outlives the data, and is renewed, so that it does
-// not expire as the hash in config.toml does.
+// configuration, so that it outlives the data: a node on an old or empty disk
+// can fetch state by it, and knows from it that it is behind, whatever its peers say.
 type anchor struct {
 	ChainID string            `json:"chain_id"`
 	Height  int64             `json:"height"`
@@ -57,9 +57,7 @@ func (n *node) rootOfTrust() (anchor, error) {
 	if err := best.Hash.UnmarshalJSON(fmt.Appendf(nil, "%q", settings.TrustHash)); err != nil {
 		return anchor{}, fmt.Errorf("config.toml, [statesync]: trust_hash: %w", err)
 	}
-	var own anchor
-	text, err := os.ReadFile(n.anchorPath())
-	if err == nil && json.Unmarshal(text, &own) == nil && own.ChainID == n.genesis.ChainID && own.Height > best.Height {
+	if own := n.ownAnchor(); own.Height > best.Height {
 		best = own
 	}
 	if err := best.options(settings.TrustPeriod).ValidateBasic(); err != nil {
@@ -68,17 +66,28 @@ func (n *node) rootOfTrust() (anchor, error) {
 	return best, nil
 }
 
-// renewAnchor keeps the anchor at a recent block.
+// ownAnchor returns the zero anchor if the node has none for this chain.
+func (n *node) ownAnchor() anchor {
+	var own anchor
+	text, err := os.ReadFile(n.anchorPath())
+	if err != nil || json.Unmarshal(text, &own) != nil || own.ChainID != n.genesis.ChainID {
+		return anchor{}
+	}
+	return own
+}
+
+// renewAnchor keeps the anchor at the highest block that the node has executed.
 func (f *follower) renewAnchor(ctx context.Context) {
-	for wait := time.Second; sleep(ctx, wait); {
-		meta := f.cmt.BlockStore().LoadBlockMeta(f.cmt.BlockStore().Height())
-		if meta == nil || !f.caughtUp() {
+	for sleep(ctx, anchorInterval) {
+		height := f.app.progress().Height
+		if height <= f.ownAnchor().Height {
 			continue
 		}
-		if err := f.saveAnchor(meta.Header.Height, meta.BlockID.Hash); err != nil {
-			f.log.Error("Cannot save the trust anchor", "err", err)
+		if meta := f.cmt.BlockStore().LoadBlockMeta(height); meta != nil {
+			if err := f.saveAnchor(height, meta.BlockID.Hash); err != nil {
+				f.log.Error("Cannot save the trust anchor", "err", err)
+			}
 		}
-		wait = anchorInterval
 	}
 }
 

@@ -37,6 +37,7 @@ type observedApp struct {
 
 	committed   chan struct{} // holds a token if a block was committed since it was last read
 	bytesServed atomic.Int64
+	accepted    acceptedTxs
 
 	mu        sync.Mutex
 	appHashes map[int64][]byte
@@ -61,7 +62,18 @@ func observe(app servertypes.Application, data *disk.Data, logger log.Logger) *o
 	}
 }
 
+func (a *observedApp) CheckTx(ctx context.Context, req *abci.RequestCheckTx) (*abci.ResponseCheckTx, error) {
+	res, err := a.Application.CheckTx(ctx, req)
+	if err == nil && res.IsOK() {
+		a.accepted.add(req.Tx)
+	}
+	return res, err
+}
+
 func (a *observedApp) FinalizeBlock(ctx context.Context, req *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
+	for _, tx := range req.Txs {
+		a.accepted.add(tx) // it is indexed a moment later
+	}
 	res, err := a.Application.FinalizeBlock(ctx, req)
 	if err == nil {
 		a.mu.Lock()

@@ -35,6 +35,7 @@ type follower struct {
 	peers       *tip.Reactor
 	judge       tip.Judge
 	firstHeight int64 // of the blocks that this node executed, and so indexed
+	reached     int64 // the anchor's height at the start
 	mayLeave    atomic.Bool
 }
 
@@ -48,7 +49,7 @@ func (n *node) follow(ctx context.Context) error {
 	if err := n.reconcileStores(app.CommitMultiStore().LastCommitID().Version); err != nil {
 		return err
 	}
-	f := &follower{node: n, app: observe(app, n.data, n.log)}
+	f := &follower{node: n, app: observe(app, n.data, n.log), reached: n.ownAnchor().Height}
 	if err := f.build(ctx); err != nil {
 		return err
 	}

@@ -109,7 +109,11 @@ func (g gatedTxIndex) Search(ctx context.Context, q *query.Query) ([]*abci.TxRes
 	if err := g.f.admit(); err != nil {
 		return nil, err
 	}
-	return g.TxIndexer.Search(ctx, q)
+	results, err := g.TxIndexer.Search(ctx, q)
+	if err == nil && len(results) == 0 {
+		err = g.f.explainEmptySearch(q)
+	}
+	return results, err
 }
 
 type gatedBlockIndex struct {

@@ -1,11 +1,13 @@
 package node
 
 import (
+	"encoding/hex"
 	"fmt"
 	"strconv"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	cmtconfig "github.com/cometbft/cometbft/config"
+	"github.com/cometbft/cometbft/libs/pubsub/query"
 	"github.com/cometbft/cometbft/state/txindex"
 	cmttypes "github.com/cometbft/cometbft/types"
 )
@@ -50,6 +52,25 @@ func (f *follower) explainMissingTx() error {
 		return fmt.Errorf("not found in blocks %d to %d; earlier ones are pruned", f.firstHeight, indexed)
 	}
 	return fmt.Errorf("not found up to height %d", indexed)
+}
+
+// explainEmptySearch returns an error if a search by hash found nothing that may
+// yet be in a pruned block. Wallets wait for a payment with such searches, and
+// give up at an error; so for one that is known to be new, nothing is the answer.
+func (f *follower) explainEmptySearch(q *query.Query) error {
+	if f.firstHeight <= f.genesis.InitialHeight {
+		return nil
+	}
+	for _, condition := range q.Syntax() {
+		if condition.Tag != cmttypes.TxHashKey || condition.Arg == nil {
+			continue
+		}
+		hash, _ := hex.DecodeString(condition.Arg.Value()) // the index has refused one that is not hex
+		if len(hash) == cmttypes.TxKeySize && !f.app.accepted.has(cmttypes.TxKey(hash)) {
+			return fmt.Errorf("tx (%X) %w", hash, f.explainMissingTx())
+		}
+	}
+	return nil
 }
 
 // completeIndex indexes the last blocks again. CometBFT indexes a block after

@@ -14,6 +14,7 @@ import (
 
 	snapshottypes "cosmossdk.io/store/snapshots/types"
 	abci "github.com/cometbft/cometbft/abci/types"
+	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/cosmos/cosmos-sdk/codec"
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 	protoio "github.com/cosmos/gogoproto/io"
@@ -49,6 +50,22 @@ func TestANodeJoinsAndSaysThatOlderTransactionsArePruned(t *testing.T) {
 
 	recent := payment(t, 2)
 	joiner.submit(recent)
+	search := func(tx cmttypes.Tx) (int, error) {
+		found, err := joiner.TxSearch(t.Context(), fmt.Sprintf("tx.hash='%X'", tx.Hash()), false, nil, nil, "")
+		if err != nil {
+			return 0, err
+		}
+		return found.TotalCount, nil
+	}
+	joiner.await("show a wallet its payment", func() bool {
+		count, err := search(recent)
+		require.NotContains(t, fmt.Sprint(err), "pruned")
+		return count == 1
+	})
+	joiner.await("say pruned to a search", func() bool {
+		_, err := search(old)
+		return isPruned(t, err)
+	})
 	require.Equal(t, validator.awaitSaved(recent), joiner.awaitSaved(recent))
 	joiner.await("say pruned", func() bool {
 		_, err := joiner.Tx(t.Context(), old.Hash(), false)

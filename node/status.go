@@ -88,6 +88,7 @@ func (f *follower) view() tip.View {
 	return tip.View{
 		Now:           time.Now(),
 		Height:        last.Height,
+		Reached:       f.reached,
 		BlockTime:     last.Time,
 		BlockInterval: f.comet.Consensus.TimeoutCommit,
 		BlockSyncing:  f.cmt.ConsensusReactor().WaitSync(),

@@ -40,6 +40,8 @@ type View struct {
 	// Height and BlockTime are those of the node's last block.
 	Height    int64
 	BlockTime time.Time
+	// Reached is a height that the chain is known to have reached, from outside the node's data.
+	Reached int64
 	// BlockInterval is the pause that validators make between blocks.
 	BlockInterval time.Duration
 	BlockSyncing  bool
@@ -87,7 +89,7 @@ func (j *Judge) CaughtUp(v View) bool {
 }
 
 func caughtUp(v View, was bool) bool {
-	if v.BlockSyncing {
+	if v.BlockSyncing || v.Height < v.Reached {
 		return false
 	}
 	recent := v.blockAge() <= 0

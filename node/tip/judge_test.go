@@ -21,6 +21,8 @@ func at(blockAge time.Duration, peerHeights ...int64) View {
 func TestCaughtUp(t *testing.T) {
 	const recent, old = time.Second, time.Minute
 	syncing, woken, restarted := at(recent, 100), at(old, 100, 100), at(0, 100)
+	restored := at(old, 100)
+	restored.Reached = 130
 	syncing.BlockSyncing = true
 	woken.Now = now.Add(time.Minute)
 	restarted.BlockTime = time.Time{}
@@ -38,6 +40,7 @@ func TestCaughtUp(t *testing.T) {
 		"restarted during a stall":          {restarted, true, true},
 		"the stall has just ended":          {at(old, 100, 101), false, true},
 		"an old disk among other old disks": {at(old, 100, 100, 100, 500), false, false},
+		"two old disks, cut off together":   {restored, false, false},
 		"cut off":                           {at(old), false, false},
 		"woken with reports from before":    {woken, false, false},
 	} {
