@@ -56,6 +56,13 @@ busy account probably got one check for each of everybody else's. Wallets now st
 One run each, across the switch, on a shared machine (load averages of 17 to 38). The first also had a relayer stuck on a
 fault that was mended in between, so some of the difference may be that.
 
+**Reading blocks one by one measured the client.** With the primary slowed by 400 ms and a block every 300 ms, the client saw
+blocks up to 4.9 s after the observer did, and the lag grew for as long as the fault lasted. It now fetches up to 32 at once.
+On one node with 50 ms between blocks and 100 ms of delay, the slowest wait in 6 s of load fell from 11.7 s to 1.1 s.
+
+**Still open.** A wallet sends ten payments for each round trip, CometBFT's default limit on a batch, and does not leave a node
+for being slow. With 200 ms of delay on its node, an account that sends more than 50 a second will fall behind.
+
 ## Schedule
 
 Arrivals are evenly spaced, not Poisson, so that a short run offers exactly its rate. Every shard draws the whole schedule

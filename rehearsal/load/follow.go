@@ -21,6 +21,7 @@ const (
 	pollInterval  = 200 * time.Millisecond
 	retryInterval = 20 * time.Millisecond
 	maxEventBytes = 1 << 20
+	readWindow    = 32 // blocks
 )
 
 // follow reads every block from the tip onwards, looking for the client's payments.
@@ -94,31 +95,75 @@ func (c *chain) readNewBlocks(ctx context.Context) error {
 		c.advance(tip)
 		return nil
 	}
-	for height := seen.height + 1; height <= tip.height; height++ {
-		err := c.readBlock(ctx, height)
+	for from := seen.height + 1; from <= tip.height; from += readWindow {
+		upTo := min(from+readWindow-1, tip.height)
+		err := c.readBlocks(ctx, from, position{tip.node, upTo})
 		if err != nil && strings.Contains(err.Error(), "lowest height is") {
-			slog.Warn("blocks were pruned before they were read", "chain", c.ID, "height", height)
-			height, err = tip.height, c.lookUpAwaited(ctx)
+			slog.Warn("blocks were pruned before they were read", "chain", c.ID, "height", from)
+			if err = c.lookUpAwaited(ctx); err == nil {
+				c.advance(tip)
+			}
+			return err
 		}
 		if err != nil {
 			return err
 		}
-		c.advance(position{tip.node, height})
 	}
 	return nil
 }
 
-func (c *chain) readBlock(ctx context.Context, height int64) error {
+// readBlocks fetches blocks all at once, or a node that takes longer to answer than the chain takes
+// to make a block would leave the client ever further behind. It deals with them in order.
+func (c *chain) readBlocks(ctx context.Context, from int64, upTo position) error {
+	type fetched struct {
+		found []inclusion
+		err   error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var blocks []chan fetched
+	for height := from; height <= upTo.height; height++ {
+		block := make(chan fetched, 1)
+		blocks = append(blocks, block)
+		go func() {
+			found, err := c.searchBlock(ctx, height)
+			block <- fetched{found, err}
+		}()
+	}
+	for i, arriving := range blocks {
+		block := <-arriving
+		if block.err != nil {
+			return block.err
+		}
+		for _, found := range block.found {
+			if found.payment.savedAt.Load() == 0 {
+				c.included(found.payment, found.in, found.result)
+			}
+		}
+		c.advance(position{upTo.node, from + int64(i)})
+	}
+	return nil
+}
+
+// inclusion is an awaited payment in a block.
+type inclusion struct {
+	payment *payment
+	in      position
+	result  result
+}
+
+// searchBlock asks for a block's results only if it holds an awaited payment.
+func (c *chain) searchBlock(ctx context.Context, height int64) (found []inclusion, err error) {
 	at := params{"height": strconv.FormatInt(height, 10)}
 	var block struct {
 		Block *struct{ Data struct{ Txs [][]byte } }
 	}
 	node, err := c.endpoint.call(ctx, route{}, "block", at, &block)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if block.Block == nil {
-		return fmt.Errorf("%s has no block %d", node, height)
+		return nil, fmt.Errorf("%s has no block %d", node, height)
 	}
 	var results struct {
 		Txs []result `json:"txs_results"`
@@ -131,15 +176,15 @@ func (c *chain) readBlock(ctx context.Context, height int64) error {
 		}
 		if results.Txs == nil {
 			if _, err := c.endpoint.call(ctx, route{}, "block_results", at, &results); err != nil {
-				return err
+				return nil, err
 			}
 		}
 		if len(results.Txs) != len(txs) {
-			return fmt.Errorf("block %d has %d transactions but %d results", height, len(txs), len(results.Txs))
+			return nil, fmt.Errorf("block %d has %d transactions but %d results", height, len(txs), len(results.Txs))
 		}
-		c.included(p, position{node, height}, results.Txs[i])
+		found = append(found, inclusion{p, position{node, height}, results.Txs[i]})
 	}
-	return nil
+	return found, nil
 }
 
 // lookUpAwaited finds payments in the index of transactions, which outlives the blocks.
