@@ -38,4 +38,8 @@ The hub and the linked chains can't be given hooks.
 | equivocate | A twin with the same key, which needs ports, peers and a second disk, and conflicts only by luck; a remote signer that signs a rival and submits the pair as evidence | The signer. It can't deliver rival proposals. |
 | lie | A proxy on the endpoint's route to the node | That. Nobody state-syncs these chains, so headers are all there is to falsify. |
 
+My first `skew` added its amount to the vote's time. The review showed that this compounds: CometBFT has already raised
+that time to just after the block's, so once the skewed hold the median, 30 s of skew became 30 s more with every block.
+A negative one would have turned time back. It now does what CometBFT does with a wrong clock, floor included.
+
 The rogue's signer sits inside the signing guard, so that votes which the guard casts late are skewed and doubled too.

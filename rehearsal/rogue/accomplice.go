@@ -39,6 +39,7 @@ const retryInterval = 100 * time.Millisecond
 func (a Accomplice) Sign(ctx context.Context, socket string, key crypto.PrivKey, stateFile string) {
 	rivals := make(informer, 1)
 	s := &signer{PrivValidator: privval.NewFilePV(key, "", stateFile), behaviour: a.Behaviour, key: key, audience: rivals}
+	s.commit = a.commits(ctx)
 	var informing sync.WaitGroup
 	defer informing.Wait()
 	informing.Go(func() { a.inform(ctx, rivals) })
@@ -49,6 +50,22 @@ func (a Accomplice) Sign(ctx context.Context, socket string, key crypto.PrivKey,
 			return
 		case <-time.After(retryInterval):
 		}
+	}
+}
+
+// commits asks the node, and gives up well before the node gives up on its signer.
+func (a Accomplice) commits(ctx context.Context) func(int64) *types.Commit {
+	const timeoutSeconds = 1
+	client, badAddress := rpchttp.NewWithTimeout("tcp://"+a.RPC, "/websocket", timeoutSeconds)
+	return func(height int64) *types.Commit {
+		if badAddress != nil {
+			return nil
+		}
+		answer, err := client.Commit(ctx, &height)
+		if err != nil {
+			return nil
+		}
+		return answer.Commit
 	}
 }
 

@@ -35,7 +35,7 @@ func Options(file *behaviour.File) node.Options {
 		Reactors: func(n *cmtnode.Node) map[string]p2p.Reactor {
 			config := n.Config()
 			signer.key = privval.LoadFilePVEmptyState(config.PrivValidatorKeyFile(), config.PrivValidatorStateFile()).Key.PrivKey
-			signer.audience = gossip{n.Switch()}
+			signer.audience, signer.commit = gossip{n.Switch()}, n.BlockStore().LoadSeenCommit
 			return lyingReactors(n.Switch(), lying)
 		},
 		Routes:     func(_ *rpccore.Environment, routes rpccore.RoutesMap) { lieOnRoutes(routes, lying) },

@@ -1,6 +1,8 @@
 package rogue
 
 import (
+	"time"
+
 	"github.com/cometbft/cometbft/consensus"
 	"github.com/cometbft/cometbft/crypto"
 	"github.com/cometbft/cometbft/crypto/tmhash"
@@ -19,6 +21,7 @@ type signer struct {
 	behaviour *behaviour.File
 	key       crypto.PrivKey // the honest signer would refuse to sign a rival
 	audience  audience
+	commit    func(height int64) *types.Commit // nil if it can't be had
 }
 
 // An audience must not block: consensus is waiting for its signature.
@@ -29,7 +32,9 @@ type audience interface {
 
 func (s *signer) SignVote(chainID string, vote *cmtproto.Vote) (err error) {
 	b := s.behaviour.Current()
-	vote.Timestamp = vote.Timestamp.Add(b.Skew)
+	if b.Skew != 0 {
+		vote.Timestamp = s.skewed(vote, time.Now().UTC().Add(b.Skew))
+	}
 	if err := s.PrivValidator.SignVote(chainID, vote); err != nil || !b.Equivocate {
 		return err
 	}
@@ -40,6 +45,29 @@ func (s *signer) SignVote(chainID string, vote *cmtproto.Vote) (err error) {
 	}
 	s.audience.showVote(*vote, rival)
 	return nil
+}
+
+// skewed is the time that CometBFT would put in a vote by a wrong clock: never
+// before that of the block, or the chain's time could run backwards. We aren't
+// shown the block, but its time is no later than the honest vote's, and no later
+// than the last vote in the commit before it.
+func (s *signer) skewed(vote *cmtproto.Vote, clock time.Time) time.Time {
+	if clock.After(vote.Timestamp) {
+		return clock
+	}
+	commit := s.commit(vote.Height - 1)
+	if commit == nil {
+		return vote.Timestamp
+	}
+	for _, signature := range commit.Signatures {
+		if after := signature.Timestamp.Add(time.Millisecond); after.After(clock) {
+			clock = after
+		}
+	}
+	if clock.After(vote.Timestamp) {
+		return vote.Timestamp
+	}
+	return clock
 }
 
 func (s *signer) SignProposal(chainID string, proposal *cmtproto.Proposal) (err error) {

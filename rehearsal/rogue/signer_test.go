@@ -17,14 +17,14 @@ import (
 
 func TestARivalVoteIsEvidenceAndASkewedOneStillVerifies(t *testing.T) {
 	const chainID = "test"
-	dir, key, now := t.TempDir(), ed25519.GenPrivKey(), time.Unix(1e9, 0).UTC()
-	require.NoError(t, behaviour.Write(filepath.Join(dir, "behaviour"), behaviour.Behaviour{Equivocate: true, Skew: -time.Hour}))
+	dir, key, now := t.TempDir(), ed25519.GenPrivKey(), time.Now().UTC()
+	require.NoError(t, behaviour.Write(filepath.Join(dir, "behaviour"), behaviour.Behaviour{Equivocate: true, Skew: time.Hour}))
 	rivals := make(informer, 1)
-	s := &signer{privval.NewFilePV(key, "", filepath.Join(dir, "state")), behaviour.Watch(filepath.Join(dir, "behaviour")), key, rivals}
+	s := &signer{privval.NewFilePV(key, "", filepath.Join(dir, "state")), behaviour.Watch(filepath.Join(dir, "behaviour")), key, rivals, nil}
 
 	vote := &cmtproto.Vote{Type: cmtproto.PrecommitType, Height: 3, Timestamp: now, ValidatorAddress: key.PubKey().Address()}
 	require.NoError(t, s.SignVote(chainID, vote))
-	require.Equal(t, now.Add(-time.Hour), vote.Timestamp)
+	require.False(t, vote.Timestamp.Before(now.Add(time.Hour)))
 
 	pair := <-rivals
 	genuine, err := types.VoteFromProto(vote)
@@ -36,4 +36,20 @@ func TestARivalVoteIsEvidenceAndASkewedOneStillVerifies(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, proof.ValidateBasic())
 	require.NoError(t, evidence.VerifyDuplicateVote(proof, chainID, set))
+}
+
+func TestAWrongClockNeitherCompoundsNorTurnsTheChainsTimeBack(t *testing.T) {
+	at := func(ms int64) time.Time { return time.UnixMilli(ms) }
+	for name, c := range map[string]struct{ honest, clock, lastVote, want int64 }{
+		"fast":                        {honest: 10_000, clock: 40_000, lastVote: 9_000, want: 40_000},
+		"fast, and so is the chain":   {honest: 39_001, clock: 40_000, lastVote: 39_000, want: 40_000},
+		"slow by less than a block":   {honest: 10_000, clock: 9_800, lastVote: 9_000, want: 9_800},
+		"slow by more":                {honest: 10_000, clock: 2_000, lastVote: 9_000, want: 9_001},
+		"slow, while another is fast": {honest: 10_000, clock: 2_000, lastVote: 39_000, want: 10_000},
+	} {
+		s := &signer{commit: func(int64) *types.Commit {
+			return &types.Commit{Signatures: []types.CommitSig{{}, {Timestamp: at(c.lastVote)}}}
+		}}
+		require.Equal(t, at(c.want), s.skewed(&cmtproto.Vote{Timestamp: at(c.honest)}, at(c.clock)), name)
+	}
 }
