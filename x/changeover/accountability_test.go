@@ -20,7 +20,7 @@ func (c *chain) accuse(kind abci.MisbehaviorType, name string, power, height int
 func TestOldStakeAnswersForOldKeysUntilSettled(t *testing.T) {
 	for _, kind := range []abci.MisbehaviorType{abci.MisbehaviorType_DUPLICATE_VOTE, abci.MisbehaviorType_LIGHT_CLIENT_ATTACK} {
 		t.Run(kind.String(), func(t *testing.T) {
-			h := switched(t, newSet, types.Rules{})
+			h := switched(t, newSet)
 			changeover := h.status().Changeover
 			h.do(stakingtypes.NewMsgUndelegate(account("old2").String(), operator("old2").String(), stake(25)))
 
@@ -41,7 +41,7 @@ func TestOldStakeAnswersForOldKeysUntilSettled(t *testing.T) {
 }
 
 func TestASharedKeyAnswersWithTheStakeThatBackedTheHeight(t *testing.T) {
-	h := switched(t, powers{"old4": 20, "new1": 80}, types.Rules{})
+	h := switched(t, powers{"old4": 20, "new1": 80})
 	handoff := h.status().Changeover.HandoffHeight
 	h.accuse(abci.MisbehaviorType_DUPLICATE_VOTE, "old4", 20, handoff+1, h.now)
 	h.block()
@@ -53,7 +53,7 @@ func TestASharedKeyAnswersWithTheStakeThatBackedTheHeight(t *testing.T) {
 }
 
 func TestEvidenceAgainstAValidatorThatStakingHasForgottenFailsNoBlock(t *testing.T) {
-	h := switched(t, newSet, types.Rules{})
+	h := switched(t, newSet)
 	h.do(stakingtypes.NewMsgUndelegate(account("old4").String(), operator("old4").String(), stake(20)))
 	h.block()
 	h.now = h.now.Add(unbonding)
@@ -77,7 +77,7 @@ func TestDowntimeDuringAPlanIsPunishedOnce(t *testing.T) {
 }
 
 func TestANewValidatorsDowntimeIsReportedToTheHubOnce(t *testing.T) {
-	h := switched(t, newSet, types.Rules{})
+	h := switched(t, newSet)
 	h.down["new4"] = true
 	h.blocks(3 * downtimeWindow)
 	require.EqualValues(t, 1, h.reportsSent())

@@ -77,7 +77,7 @@ func TestAHeartbeatIsFreeCountsOnceAndExpires(t *testing.T) {
 }
 
 func TestNoHeartbeatIsWantedOnceTheNewSetRuns(t *testing.T) {
-	h := switched(t, newSet, types.Rules{})
+	h := switched(t, newSet)
 	h.blocks(10)
 	require.Zero(t, h.duty("new1").HeartbeatHeight)
 	require.Equal(t, types.ErrForeignHeartbeat.ABCICode(), h.offer(h.encode(h.heartbeat("new1", h.height-1))).Code)

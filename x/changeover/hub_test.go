@@ -190,8 +190,8 @@ func linked(t testing.TB, next powers, rules types.Rules) *hubStore {
 	return h
 }
 
-func switched(t testing.TB, next powers, rules types.Rules) *hubStore {
-	h := linked(t, next, rules)
+func switched(t testing.TB, next powers) *hubStore {
+	h := linked(t, next, types.Rules{})
 	h.startBeating(next)
 	h.until(types.PhaseSwitched)
 	h.block()

@@ -77,7 +77,7 @@ func TestAPaymentToTheHubsRewardAccountBeforeTheSwitchHaltsNothing(t *testing.T)
 }
 
 func TestAfterTheSwitchTheChainsOwnStakeStillGovernsAndEarns(t *testing.T) {
-	h := switched(t, newSet, types.Rules{})
+	h := switched(t, newSet)
 	user := account("user").String()
 
 	h.send(stakingtypes.NewMsgDelegate(user, operator("old1").String(), stake(900)))

@@ -49,7 +49,7 @@ func TestAnUpdateDuringTheSwapWaitsForTheNewSetToRun(t *testing.T) {
 func TestAnUpdateWithoutALiveQuorumIsHeld(t *testing.T) {
 	grown := powers{"new1": 40, "new2": 30, "new3": 20, "new4": 10, "whale": 50}
 	hold := func(t *testing.T) *hubStore {
-		h := switched(t, newSet, types.Rules{})
+		h := switched(t, newSet)
 		h.update(powers{"whale": 50})
 		h.blocks(30)
 		h.requireSeated(newSet)
@@ -80,7 +80,7 @@ func TestAnUpdateWithoutALiveQuorumIsHeld(t *testing.T) {
 }
 
 func TestAbsenteesCannotBeSeatedALittleAtATime(t *testing.T) {
-	h := switched(t, newSet, types.Rules{})
+	h := switched(t, newSet)
 	for _, absentee := range []string{"ghost1", "ghost2"} {
 		h.down[absentee] = true
 		h.update(powers{absentee: 40})
@@ -116,7 +116,7 @@ func TestAnUpdateThatWouldHaltConsensusIsAcknowledgedAndNeverSeated(t *testing.T
 
 // Whatever a proven packet holds, blocks go on, with a set that CometBFT accepts.
 func FuzzUpdate(f *testing.F) {
-	h := switched(f, newSet, types.Rules{})
+	h := switched(f, newSet)
 	f.Add(ccv.NewValidatorSetChangePacketData(powers{"new1": 41, "new5": 1}.updates(), 1, []string{consAddress("new1").String(), "?"}).GetBytes())
 	f.Add([]byte(`{"validator_updates":[{"pub_key":{"ed25519":"AA=="},"power":"1"},{"power":"-1"}],"valset_update_id":"2"}`))
 	f.Add([]byte(`{`))
