@@ -11,7 +11,6 @@ import (
 
 	cmtjson "github.com/cometbft/cometbft/libs/json"
 	"github.com/cometbft/cometbft/privval"
-	serverconfig "github.com/cosmos/cosmos-sdk/server/config"
 	"github.com/pelletier/go-toml/v2"
 
 	"changeover/rehearsal/layout"
@@ -115,8 +114,9 @@ func (n Node) appConfig() table {
 		"min-retain-blocks":  n.Retention.Blocks,
 		"pruning":            "nothing",
 		"grpc":               table{"address": n.GRPC},
-		// The SDK takes a missing key to mean no cache, and not its default.
-		"iavl-cache-size": serverconfig.DefaultConfig().IAVLCacheSize,
+		// Tree nodes, for each store. The SDK takes a missing key to mean no cache,
+		// and with its usual 781,250 a node that held 300 MB of state grew to 6 GB.
+		"iavl-cache-size": 50_000,
 		"state-sync": table{
 			"snapshot-interval":    n.Retention.SnapshotInterval,
 			"snapshot-keep-recent": n.Retention.Snapshots,
