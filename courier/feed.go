@@ -11,6 +11,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 
+	"changeover/internal/wait"
 	"changeover/relay"
 	"changeover/x/changeover/types"
 )
@@ -74,7 +75,7 @@ func (f *feed) doubt(v view) {
 }
 
 func (f *feed) run(ctx context.Context) {
-	for pause := time.Duration(0); sleep(ctx, pause); {
+	for pause := time.Duration(0); wait.Sleep(ctx, pause); {
 		if err := f.poll(ctx); ctx.Err() == nil {
 			f.line.report(riskOf(err))
 		}

@@ -11,6 +11,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
+	"changeover/internal/wait"
 	"changeover/relay"
 )
 
@@ -41,7 +42,7 @@ func (l *link) run(ctx context.Context) {
 	line := l.board.line(l.host.chain.ID(), "link to "+l.feed.chain.ID())
 	kept := make(map[string]bool)
 
-	for pause := time.Duration(0); sleep(ctx, pause); {
+	for pause := time.Duration(0); wait.Sleep(ctx, pause); {
 		ids, risk := l.survey(ctx)
 		for _, id := range ids {
 			if !kept[id] && len(kept) < maxClients {

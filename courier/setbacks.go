@@ -3,6 +3,8 @@ package courier
 import (
 	"context"
 	"time"
+
+	"changeover/internal/wait"
 )
 
 const (
@@ -40,14 +42,5 @@ func (s setbacks) backOff(ctx context.Context, suspects ...*host) {
 	if s > 1 {
 		suspects[int(s)%len(suspects)].chain.Rotate()
 	}
-	sleep(ctx, min(firstRetry<<min(s-1, 10), slowestRetry))
-}
-
-// sleep reports whether the time passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
-	return ctx.Err() == nil
+	wait.Sleep(ctx, min(firstRetry<<min(s-1, 10), slowestRetry))
 }

@@ -12,6 +12,7 @@ import (
 	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
 	cmttypes "github.com/cometbft/cometbft/types"
 
+	"changeover/internal/wait"
 	"changeover/relay"
 )
 
@@ -48,7 +49,7 @@ func (w *witness) run(ctx context.Context) {
 			w.line.report(riskOf(err))
 		}
 		trouble.backOff(ctx, w.chain, w.hub)
-		sleep(ctx, witnessPace)
+		wait.Sleep(ctx, witnessPace)
 	})
 }
 

@@ -14,6 +14,8 @@ import (
 	"github.com/cometbft/cometbft/light"
 	lighthttp "github.com/cometbft/cometbft/light/provider/http"
 	sm "github.com/cometbft/cometbft/state"
+
+	"changeover/internal/wait"
 )
 
 const (
@@ -78,7 +80,7 @@ func (n *node) ownAnchor() anchor {
 
 // renewAnchor keeps the anchor at the highest block that the node has executed.
 func (f *follower) renewAnchor(ctx context.Context) {
-	for sleep(ctx, anchorInterval) {
+	for wait.Sleep(ctx, anchorInterval) {
 		height := f.app.progress().Height
 		if height <= f.ownAnchor().Height {
 			continue

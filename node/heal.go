@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"fmt"
-	"time"
 
 	dbm "github.com/cometbft/cometbft-db"
 	cmtconfig "github.com/cometbft/cometbft/config"
@@ -11,6 +10,7 @@ import (
 	"github.com/cometbft/cometbft/store"
 	"github.com/cosmos/cosmos-sdk/server"
 
+	"changeover/internal/wait"
 	"changeover/node/disk"
 )
 
@@ -107,18 +107,8 @@ func (f *follower) scrub(ctx context.Context) {
 	for {
 		f.data.Scrub(ctx)
 		f.app.scrubSnapshots(ctx)
-		if !sleep(ctx, f.config.ScrubInterval) {
+		if !wait.Sleep(ctx, f.config.ScrubInterval) {
 			return
 		}
-	}
-}
-
-// sleep reports whether the whole of d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
 	}
 }

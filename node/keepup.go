@@ -6,6 +6,7 @@ import (
 
 	"github.com/cometbft/cometbft/consensus"
 
+	"changeover/internal/wait"
 	"changeover/node/tip"
 )
 
@@ -13,7 +14,7 @@ import (
 func (f *follower) keepUp(ctx context.Context) {
 	var pace tip.Pace
 	stage := Joining
-	for sleep(ctx, 500*time.Millisecond) {
+	for wait.Sleep(ctx, 500*time.Millisecond) {
 		view := f.view()
 		if now := f.stage(); now != stage {
 			stage = now
@@ -72,7 +73,7 @@ func (f *follower) reviveConsensus(ctx context.Context) {
 	if err := f.cmt.ConsensusReactor().Stop(); err != nil {
 		f.log.Error("Cannot stop the consensus reactor", "err", err)
 	}
-	for sleep(ctx, time.Second) {
+	for wait.Sleep(ctx, time.Second) {
 		if extent := f.archive.Extent(); extent.BlocksComplete && extent.Executed >= f.app.progress().Height {
 			f.restart("the archive can now vouch for old evidence")
 			return
@@ -93,7 +94,7 @@ func (f *follower) blocksTheChain() bool {
 // dropSetAside deletes data that was set aside, once all of it has been replaced.
 func (f *follower) dropSetAside(ctx context.Context) {
 	for f.stage() != Ready {
-		if !sleep(ctx, time.Second) {
+		if !wait.Sleep(ctx, time.Second) {
 			return
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	mempoolproto "github.com/cometbft/cometbft/proto/tendermint/mempool"
 	cmttypes "github.com/cometbft/cometbft/types"
 
+	"changeover/internal/wait"
 	"changeover/node/disk"
 )
 
@@ -32,7 +33,7 @@ const (
 // or its state a little behind, the transaction waits here for good.
 func (f *follower) tendMempool(ctx context.Context) {
 	for f.admitTx() != nil {
-		if !sleep(ctx, 50*time.Millisecond) {
+		if !wait.Sleep(ctx, 50*time.Millisecond) {
 			return
 		}
 	}
@@ -40,7 +41,7 @@ func (f *follower) tendMempool(ctx context.Context) {
 	_ = os.Remove(f.data.Path(disk.PendingTxs))
 
 	var waiting txSet
-	for swept := int64(0); sleep(ctx, sweepInterval); {
+	for swept := int64(0); wait.Sleep(ctx, sweepInterval); {
 		height := f.app.progress().Height
 		if height < swept+sweepBlocks {
 			continue
@@ -73,7 +74,7 @@ func (f *follower) offer(txs cmttypes.Txs, timeout time.Duration) {
 			for _, tx := range txs {
 				envelope := p2p.Envelope{ChannelID: mempool.MempoolChannel, Message: &mempoolproto.Txs{Txs: [][]byte{tx}}}
 				for !peer.TrySend(envelope) {
-					if !sleep(ctx, time.Millisecond) {
+					if !wait.Sleep(ctx, time.Millisecond) {
 						return
 					}
 				}

@@ -9,6 +9,8 @@ import (
 
 	"github.com/cometbft/cometbft/p2p"
 	"github.com/cometbft/cometbft/proxy"
+
+	"changeover/internal/wait"
 )
 
 const (
@@ -30,7 +32,7 @@ func (n *node) keepPeers(ctx context.Context, sw *p2p.Switch) {
 	for _, peer := range commaSeparated(n.comet.P2P.PersistentPeers) {
 		dialers.Go(func() {
 			// The jitter parts two nodes that dial each other at once, which fails both.
-			for wait := rand.N(redialInterval / 10); sleep(ctx, wait); wait = redialInterval + rand.N(redialInterval) {
+			for pause := rand.N(redialInterval / 10); wait.Sleep(ctx, pause); pause = redialInterval + rand.N(redialInterval) {
 				if address, err := p2p.NewNetAddressString(peer); err == nil {
 					_ = sw.DialPeerWithAddress(address) // fails at once if it is connected
 				}
@@ -45,13 +47,13 @@ func (f *follower) watchPeers(ctx context.Context) {
 	go f.dropSilentPeers(ctx)
 	// Block sync looks once a second whether it has caught up. If it always looked
 	// just after the reports came in, on a fast chain it would never think so.
-	for sleep(ctx, pollInterval/2+rand.N(pollInterval)) {
+	for wait.Sleep(ctx, pollInterval/2+rand.N(pollInterval)) {
 		f.peers.Poll()
 	}
 }
 
 func (f *follower) dropSilentPeers(ctx context.Context) {
-	for sleep(ctx, time.Second) {
+	for wait.Sleep(ctx, time.Second) {
 		// Executing a block holds the locks that receiving needs. These two wait for them.
 		f.env.ConsensusState.GetLastHeight()
 		_, _ = f.env.ProxyAppQuery.Info(ctx, proxy.RequestInfo)

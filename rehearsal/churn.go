@@ -11,6 +11,7 @@ import (
 	"github.com/cosmos/cosmos-sdk/types/query"
 	staking "github.com/cosmos/cosmos-sdk/x/staking/types"
 
+	"changeover/internal/wait"
 	"changeover/rehearsal/layout"
 )
 
@@ -111,7 +112,7 @@ func (n *Network) churnSteadily(ctx context.Context) error {
 	}
 	gaps := n.draws("churn gaps")
 	for {
-		if err := sleep(ctx, time.Duration((0.5+gaps.Float64())*float64(mean))); err != nil {
+		if err := wait.For(ctx, time.Duration((0.5+gaps.Float64())*float64(mean))); err != nil {
 			return err
 		}
 		if err := n.Churn(ctx, percent, nil); err != nil {

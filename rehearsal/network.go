@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"changeover/audit/record"
+	"changeover/internal/wait"
 	"changeover/rehearsal/faults"
 	"changeover/rehearsal/layout"
 	"changeover/rehearsal/machine"
@@ -159,18 +160,9 @@ func poll(ctx context.Context, every time.Duration, done func() (bool, error)) e
 		if ok, err := done(); ok || err != nil {
 			return err
 		}
-		if err := sleep(ctx, every); err != nil {
+		if err := wait.For(ctx, every); err != nil {
 			return err
 		}
-	}
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	case <-time.After(d):
-		return nil
 	}
 }
 
@@ -202,7 +194,7 @@ func persist(ctx context.Context, request func() error) error {
 		if _, refused := errors.AsType[*relay.Refusal](err); refused || err == nil {
 			return err
 		}
-		if sleep(ctx, 250*time.Millisecond) != nil {
+		if wait.For(ctx, 250*time.Millisecond) != nil {
 			return err
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"changeover/audit/record"
+	"changeover/internal/wait"
 	"changeover/rehearsal/layout"
 	"changeover/rehearsal/scenario"
 	"changeover/x/changeover/types"
@@ -82,7 +83,7 @@ func (n *Network) handOverUnderLoad(ctx context.Context, consumer string) error 
 	defer stop()
 	n.background(churning, n.churnSteadily)
 
-	if err := sleep(ctx, n.Scenario.Load.Before); err != nil {
+	if err := wait.For(ctx, n.Scenario.Load.Before); err != nil {
 		return err
 	}
 	if err := n.approveUnlessStalled(ctx, consumer); err != nil {
@@ -130,7 +131,7 @@ func (n *Network) awaitOutcome(ctx context.Context) error {
 	if status := n.lastTip().status; switched(status) {
 		n.narrator.say("the new set committed block %d", status.Changeover.HandoffHeight+1)
 	}
-	return sleep(ctx, n.Scenario.Load.After)
+	return wait.For(ctx, n.Scenario.Load.After)
 }
 
 // over reports whether the changeover has ended, one way or the other.

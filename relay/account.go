@@ -19,6 +19,8 @@ import (
 	"github.com/cosmos/cosmos-sdk/types/bech32"
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
+
+	"changeover/internal/wait"
 )
 
 const (
@@ -116,7 +118,7 @@ func (a *Account) broadcast(ctx context.Context, draft Tx) ([]byte, error) {
 			return nil, err
 		}
 		a.sequence = expected
-		if err := sleep(ctx, time.Duration(attempt-1)*pollInterval); err != nil {
+		if err := wait.For(ctx, time.Duration(attempt-1)*pollInterval); err != nil {
 			return nil, err
 		}
 	}

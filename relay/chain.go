@@ -14,6 +14,8 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
 	lru "github.com/hashicorp/golang-lru/v2"
+
+	"changeover/internal/wait"
 )
 
 const (
@@ -108,7 +110,7 @@ func (c *Chain) WaitFor(ctx context.Context, height int64) (int64, error) {
 		if err == nil && seen >= height {
 			return seen, nil
 		}
-		if stop := sleep(ctx, pollInterval/2); stop != nil {
+		if stop := wait.For(ctx, pollInterval/2); stop != nil {
 			return 0, fmt.Errorf("waiting for %s to reach height %d: %w", c.id, height, errors.Join(stop, err))
 		}
 	}
@@ -138,15 +140,6 @@ func (c *Chain) polledHeight(ctx context.Context) (int64, error) {
 	}
 	c.poll.height = height
 	return height, nil
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(d):
-		return nil
-	}
 }
 
 // boundedTransport keeps an endpoint from filling our memory with one answer.

@@ -10,6 +10,8 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	connectiontypes "github.com/cosmos/ibc-go/v10/modules/core/03-connection/types"
 	"github.com/cosmos/ibc-go/v10/modules/core/exported"
+
+	"changeover/internal/wait"
 )
 
 // End is one side of a link.
@@ -142,7 +144,7 @@ func untilDone(ctx context.Context, advance func() (done bool, err error)) error
 		if err == nil {
 			continue
 		}
-		if setbacks++; setbacks == maxSetbacks || sleep(ctx, 500*time.Millisecond) != nil {
+		if setbacks++; setbacks == maxSetbacks || wait.For(ctx, 500*time.Millisecond) != nil {
 			return err
 		}
 	}

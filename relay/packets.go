@@ -9,6 +9,8 @@ import (
 	"time"
 
 	cmttypes "github.com/cometbft/cometbft/types"
+
+	"changeover/internal/wait"
 )
 
 const (
@@ -84,13 +86,13 @@ func (c *carrier) run(ctx context.Context) {
 		case err != nil:
 			c.From.Chain.Rotate()
 			c.To.Chain.Rotate()
-			_ = sleep(ctx, retryInterval) // the next pass notices if ctx has ended
+			_ = wait.For(ctx, retryInterval) // the next pass notices if ctx has ended
 		default:
 			idle, cancel := context.WithTimeout(ctx, idleInterval)
 			_, _ = c.From.Chain.WaitFor(idle, height+1) // a new block or the timeout: either is a reason to look
 			cancel()
 		}
-		_ = sleep(ctx, passInterval-time.Since(began))
+		_ = wait.For(ctx, passInterval-time.Since(began))
 	}
 }
 

@@ -14,6 +14,8 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
+
+	"changeover/internal/wait"
 )
 
 const (
@@ -86,7 +88,7 @@ func (c *Chain) Await(ctx context.Context, tx []byte) (*Receipt, error) {
 	hash := cmttypes.Tx(tx).Hash()
 
 	var overtaken error // its sequence is used up: by itself, if the index is only late
-	for offered := time.Now(); sleep(ctx, pollInterval) == nil; {
+	for offered := time.Now(); wait.For(ctx, pollInterval) == nil; {
 		receipt, err := c.receipt(ctx, hash)
 		if err == nil || isRefusal(err) {
 			return receipt, err

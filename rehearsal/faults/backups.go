@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"changeover/internal/wait"
 	"changeover/rehearsal/layout"
 	"changeover/rehearsal/scenario"
 )
@@ -34,7 +35,7 @@ func (e *Engine) keepBackups(ctx context.Context) {
 		}
 	}
 	e.backUp(present)
-	for len(waiting) > 0 && sleep(ctx, 50*time.Millisecond) {
+	for len(waiting) > 0 && wait.Sleep(ctx, 50*time.Millisecond) {
 		var due []string
 		waiting = slices.DeleteFunc(waiting, func(name string) bool {
 			isDue := e.lookout.due(scenario.Trigger{Event: scenario.Planned}) && (!e.targets[name].Joins() || e.lookout.wasReady(name))

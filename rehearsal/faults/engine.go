@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"changeover/audit/record"
+	"changeover/internal/wait"
 	"changeover/rehearsal/layout"
 	"changeover/rehearsal/scenario"
 	"changeover/rehearsal/wire"
@@ -182,7 +183,7 @@ func (e *Engine) carryOut(ctx context.Context, i int, names []string, err error)
 		e.setState(i, state{begun: true, holds: names})
 		return
 	case undo != nil:
-		if !sleep(ctx, f.For-time.Since(began)) {
+		if !wait.Sleep(ctx, f.For-time.Since(began)) {
 			return
 		}
 		err = undo()
@@ -261,14 +262,4 @@ func (e *Engine) held(name string) bool {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	return slices.ContainsFunc(e.states, func(s state) bool { return slices.Contains(s.holds, name) })
-}
-
-// sleep reports false if ctx ended first.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

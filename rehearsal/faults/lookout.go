@@ -9,6 +9,7 @@ import (
 
 	"github.com/gorilla/websocket"
 
+	"changeover/internal/wait"
 	"changeover/rehearsal/layout"
 	"changeover/rehearsal/scenario"
 	changeovertypes "changeover/x/changeover/types"
@@ -41,7 +42,7 @@ func newLookout(l *layout.Layout) *lookout {
 // begin notes the start of the load, with the height from which its triggers count.
 func (l *lookout) begin(ctx context.Context) {
 	began := time.Now()
-	for l.askStatus(ctx, l.layout.Chain.Gateway) != nil && sleep(ctx, retryInterval) {
+	for l.askStatus(ctx, l.layout.Chain.Gateway) != nil && wait.Sleep(ctx, retryInterval) {
 		continue
 	}
 	l.update(func(p *progress) { p.saw(scenario.Start, moment{began, p.height}) })
@@ -51,7 +52,7 @@ func (l *lookout) run(ctx context.Context) {
 	var watching sync.WaitGroup
 	for _, node := range l.layout.Chain.Nodes {
 		watching.Go(func() {
-			for ok := true; ok; ok = sleep(ctx, retryInterval) {
+			for ok := true; ok; ok = wait.Sleep(ctx, retryInterval) {
 				_ = l.listen(ctx, node) // nodes come and go
 			}
 		})

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"time"
 
+	"changeover/internal/wait"
 	"changeover/rehearsal/layout"
 	"changeover/rehearsal/scenario"
 )
@@ -38,7 +39,7 @@ func syncedPercent(joiners []fetch) float64 {
 // followSync polls a new node, until it can no longer make anything come due.
 func (l *lookout) followSync(ctx context.Context, node *layout.Process) {
 	const interval = 50 * time.Millisecond
-	for sleep(ctx, interval) {
+	for wait.Sleep(ctx, interval) {
 		if l.wasReady(node.Name) && l.due(scenario.Trigger{Event: scenario.Ready}) {
 			return
 		}

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"sync"
 	"time"
+
+	"changeover/internal/wait"
 )
 
 const crossCheckInterval = time.Second
@@ -14,7 +16,7 @@ const crossCheckInterval = time.Second
 // Clients verify headers themselves, so this is not for safety: without it, staying with one node
 // would mean staying with a liar.
 func (g *gateway) crossCheck(ctx context.Context) {
-	for sleep(ctx, crossCheckInterval) {
+	for wait.Sleep(ctx, crossCheckInterval) {
 		nodes, height := g.pool.current()
 		if len(nodes) < 3 {
 			continue

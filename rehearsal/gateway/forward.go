@@ -10,6 +10,8 @@ import (
 	"net/url"
 	"strings"
 	"time"
+
+	"changeover/internal/wait"
 )
 
 const (
@@ -61,18 +63,18 @@ func (f *forwarder) answer(r *http.Request, body []byte) *reply {
 			if pinned || first != nil || time.Since(began) > outageTimeout {
 				break
 			}
-			sleep(r.Context(), retryInterval)
+			wait.Sleep(r.Context(), retryInterval)
 			continue
 		}
 		answer, err := f.ask(node, r, body)
 		switch {
 		case err != nil:
-			if pinned || !sleep(r.Context(), retryInterval) {
+			if pinned || !wait.Sleep(r.Context(), retryInterval) {
 				return first
 			}
 		case !pinned && f.goesBackwards(answer) && f.pool.settling(),
 			!pinned && answer.unsure() && time.Since(began) < outageTimeout:
-			sleep(r.Context(), retryInterval)
+			wait.Sleep(r.Context(), retryInterval)
 		case answer.lacking() && len(lacking) < maxLackingNodes-1:
 			if lacking = append(lacking, node.index); first == nil {
 				first = answer

@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"strings"
 	"time"
+
+	"changeover/internal/wait"
 )
 
 const (
@@ -23,7 +25,7 @@ const (
 
 // probe keeps the pool informed of one node.
 func (g *gateway) probe(ctx context.Context, node int) {
-	for ok := true; ok; ok = sleep(ctx, probeInterval) {
+	for ok := true; ok; ok = wait.Sleep(ctx, probeInterval) {
 		asked := time.Now()
 		var h health
 		if reply, err := g.post(ctx, node, probeRequest, probeTimeout); err == nil {
@@ -87,14 +89,4 @@ func readAtMost(r io.Reader, limit int) ([]byte, error) {
 		return nil, errTooLarge
 	}
 	return data, err
-}
-
-// sleep reports false if ctx ended first.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

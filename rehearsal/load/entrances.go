@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"changeover/internal/wait"
 )
 
 const (
@@ -57,7 +59,7 @@ func (e *entrances) next(executed int64) string {
 
 // keepScouting learns of the gateway's other nodes, one after another.
 func (c *chain) keepScouting(ctx context.Context) {
-	for sleep(ctx, scoutInterval) {
+	for wait.Sleep(ctx, scoutInterval) {
 		seen, _ := c.position()
 		c.scout(ctx, seen.node)
 	}

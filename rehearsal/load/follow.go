@@ -14,6 +14,7 @@ import (
 	"github.com/gorilla/websocket"
 
 	"changeover/audit/record"
+	"changeover/internal/wait"
 )
 
 const (
@@ -29,7 +30,7 @@ func (c *chain) follow(ctx context.Context) {
 	go c.keepScouting(ctx)
 	announced := make(chan int64, 1)
 	go func() {
-		for ok := true; ok; ok = sleep(ctx, pollInterval) {
+		for ok := true; ok; ok = wait.Sleep(ctx, pollInterval) {
 			_ = c.subscribe(ctx, announced) // it ends whenever its node does
 		}
 	}()
@@ -205,14 +206,4 @@ func (c *chain) lookUpAwaited(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-// sleep reports false if ctx ended first.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

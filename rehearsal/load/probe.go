@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"changeover/audit/record"
+	"changeover/internal/wait"
 	"changeover/x/changeover/types"
 )
 
@@ -67,7 +68,7 @@ func (c *client) offerProbes(ctx context.Context, due time.Time) {
 
 // watchStatus passes on the module's status after each block.
 func (c *client) watchStatus(ctx context.Context, statuses chan<- *types.QueryStatusResponse) {
-	for sleep(ctx, statusInterval) {
+	for wait.Sleep(ctx, statusInterval) {
 		_, moved := c.home.position()
 		status := new(types.QueryStatusResponse)
 		if c.home.endpoint.query(ctx, "/changeover.v1.Query/Status", &types.QueryStatusRequest{}, status) != nil {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"changeover/audit/record"
+	"changeover/internal/wait"
 )
 
 const (
@@ -50,7 +51,7 @@ func (c *client) run(ctx context.Context) {
 	if c.cfg.Shard < len(c.cfg.Links) {
 		offerers.Go(func() { c.probe(offering, sending) })
 	}
-	for !exists(c.cfg.StopFile) && sleep(ctx, stopFileInterval) {
+	for !exists(c.cfg.StopFile) && wait.Sleep(ctx, stopFileInterval) {
 		continue
 	}
 	stopOffering()
@@ -66,7 +67,7 @@ func (c *client) offerSchedule(offering, sending context.Context) {
 	for {
 		o := orders.next()
 		due := start.Add(o.due)
-		if !sleep(offering, time.Until(due)) {
+		if !wait.Sleep(offering, time.Until(due)) {
 			return
 		}
 		c.offer(sending, o, due)
@@ -74,7 +75,7 @@ func (c *client) offerSchedule(offering, sending context.Context) {
 }
 
 func (c *client) reportProgress(ctx context.Context) {
-	for sleep(ctx, progressInterval) {
+	for wait.Sleep(ctx, progressInterval) {
 		if err := c.saveProgress(); err != nil {
 			slog.Warn("cannot report progress", "error", err)
 		}

@@ -5,6 +5,8 @@ import (
 	"log/slog"
 	"sync"
 	"time"
+
+	"changeover/internal/wait"
 )
 
 const maxBackoff = time.Second
@@ -98,7 +100,7 @@ func (w *wallet) ensureOpen(ctx context.Context) bool {
 		signer, err := w.open(ctx)
 		if err != nil {
 			slog.Warn("cannot open a wallet", "chain", w.chain.ID, "error", err)
-			if !sleep(ctx, maxBackoff) {
+			if !wait.Sleep(ctx, maxBackoff) {
 				return false
 			}
 			continue

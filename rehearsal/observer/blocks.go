@@ -12,6 +12,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"changeover/audit/record"
+	"changeover/internal/wait"
 )
 
 // fetchWindow is how many heights are fetched at once while the observer is behind.
@@ -34,7 +35,7 @@ func (c *chain) recordBlocks(ctx context.Context, stop <-chan struct{}) {
 		height++
 		b := <-arriving
 		for at := c.firstHeard(height); b != nil && !c.keep(ctx, b, previous, at); at = time.Now() {
-			sleep(ctx, retryInterval)
+			wait.Sleep(ctx, retryInterval)
 			b = c.fetchBlock(ctx, height)
 		}
 		if b == nil {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"log/slog"
 	"time"
+
+	"changeover/internal/wait"
 )
 
 const (
@@ -32,7 +34,7 @@ func fetch[T any](ctx context.Context, c *chain, height int64, ask func(context.
 	for failures := 0; ctx.Err() == nil; {
 		if len(untried) == 0 {
 			if untried = c.holders(height); len(untried) == 0 {
-				sleep(ctx, retryInterval)
+				wait.Sleep(ctx, retryInterval)
 				continue
 			}
 		}
@@ -56,7 +58,7 @@ func fetch[T any](ctx context.Context, c *chain, height int64, ask func(context.
 				slog.Warn("no node answers", "chain", c.ID, "height", height, "node", r.from.Name, "error", r.err)
 			}
 			if len(untried) == 0 {
-				sleep(ctx, retryInterval)
+				wait.Sleep(ctx, retryInterval)
 			}
 		case <-time.After(patience):
 			patience = min(2*patience, fetchTimeout)

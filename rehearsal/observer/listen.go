@@ -13,6 +13,7 @@ import (
 	"github.com/gorilla/websocket"
 
 	"changeover/audit/record"
+	"changeover/internal/wait"
 )
 
 const (
@@ -27,7 +28,7 @@ func (c *chain) listen(ctx context.Context, n *node, votes bool) {
 	if votes {
 		events = append(events, cmttypes.EventVote)
 	}
-	for ok := true; ok; ok = sleep(ctx, reconnectInterval) {
+	for ok := true; ok; ok = wait.Sleep(ctx, reconnectInterval) {
 		_ = c.subscribe(ctx, n, events) // nodes are expected to come and go
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"changeover/audit/record"
+	"changeover/internal/wait"
 )
 
 const (
@@ -21,7 +22,7 @@ const (
 // answers, and the node's latest header whenever that differs.
 func (c *chain) poll(ctx context.Context, n *node) {
 	var lastHeader []byte
-	for ok := true; ok; ok = sleep(ctx, pollInterval) {
+	for ok := true; ok; ok = wait.Sleep(ctx, pollInterval) {
 		asking, cancel := context.WithTimeout(ctx, pollTimeout)
 		if c.changesHands {
 			c.recordStatus(asking, n)

@@ -52,13 +52,3 @@ func observe(ctx context.Context, cfg Config, writer *record.Writer) error {
 	running.Wait()
 	return nil
 }
-
-// sleep reports false if ctx ended first.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}

@@ -19,6 +19,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"changeover/audit/record"
+	"changeover/internal/wait"
 )
 
 const (
@@ -57,7 +58,7 @@ func Run(ctx context.Context, cfg Config) error {
 func (w *watcher) follow(ctx context.Context) error {
 	root, err := w.endpoint.LightBlock(ctx, 0)
 	for err != nil {
-		if !sleep(ctx, retryInterval) {
+		if !wait.Sleep(ctx, retryInterval) {
 			return fmt.Errorf("no first header: %w", err)
 		}
 		root, err = w.endpoint.LightBlock(ctx, 0)
@@ -69,7 +70,7 @@ func (w *watcher) follow(ctx context.Context) error {
 
 	draws := rand.New(rand.NewChaCha8(sha256.Sum256(fmt.Appendf(nil, "watcher/%d/%s", w.Seed, w.Name))))
 	for more := true; more; {
-		more = sleep(ctx, time.Duration(draws.Int64N(int64(cmp.Or(w.MaxSleep, defaultMaxSleep)))))
+		more = wait.Sleep(ctx, time.Duration(draws.Int64N(int64(cmp.Or(w.MaxSleep, defaultMaxSleep)))))
 		w.wake(context.WithoutCancel(ctx))
 	}
 	return nil
@@ -82,7 +83,7 @@ func (w *watcher) wake(ctx context.Context) {
 	for {
 		block, err := w.catchUp(ctx)
 		w.write(block, err)
-		if err == nil || errors.As(err, new(light.ErrOldHeaderExpired)) || !sleep(ctx, retryInterval) {
+		if err == nil || errors.As(err, new(light.ErrOldHeaderExpired)) || !wait.Sleep(ctx, retryInterval) {
 			return
 		}
 	}
@@ -109,14 +110,4 @@ func (w *watcher) write(block *cmttypes.LightBlock, err error) {
 		followed.Height, followed.Hash = block.Height, block.Hash()
 	}
 	w.record.Write(record.Entry{Chain: w.ChainID, Node: w.Name, Followed: &followed})
-}
-
-// sleep reports false if ctx ended first.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -7,6 +7,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"changeover/internal/wait"
 )
 
 const (
@@ -33,7 +35,7 @@ func (n *Network) accept(listener net.Listener, route Route) {
 		case errors.Is(err, net.ErrClosed):
 			return
 		default:
-			sleep(n.ctx, acceptBackoff)
+			wait.Sleep(n.ctx, acceptBackoff)
 		}
 	}
 }
@@ -91,7 +93,7 @@ func (n *Network) take(ctx context.Context, sender string, from net.Conn, segmen
 // partition holds back like anything else.
 func (n *Network) deliver(ctx context.Context, sender, receiver string, segments <-chan segment, to net.Conn) error {
 	for s := range segments {
-		sleep(ctx, time.Until(s.due))
+		wait.Sleep(ctx, time.Until(s.due))
 		n.awaitBandwidth(ctx, sender, receiver, len(s.data))
 		if !n.awaitPath(ctx, sender, receiver) {
 			return ctx.Err()
@@ -139,15 +141,5 @@ func (n *Network) awaitPath(ctx context.Context, a, b string) bool {
 		case <-ctx.Done():
 			return false
 		}
-	}
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	if d <= 0 {
-		return
-	}
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
 	}
 }
