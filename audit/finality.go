@@ -6,6 +6,8 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"sort"
+	"strings"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
@@ -229,17 +231,17 @@ func (a *auditor) authorityEndsAtL() {
 }
 
 func (a *auditor) savedStaysSaved() {
-	if len(a.Lookups) == 0 && len(a.Saved) > 0 && a.canBeAsked(a.Main) {
-		a.missingf("any later lookup of a saved transaction")
+	found := slices.ContainsFunc(a.Lookups, func(e record.Entry) bool { return e.Lookup.Height != 0 })
+	if !found && len(a.SaveTimes()) > 0 && a.canBeAsked(a.Main) {
+		a.missingf("any later lookup that found a saved transaction")
 	}
 	for _, e := range a.Lookups {
 		lookup, payment := e.Lookup, a.Payment(e.Lookup.Tx)
 		if !a.Honest(e.Node) || payment == nil || !payment.Saved.Before(e.At) {
 			continue
 		}
-		holdsBlock := lookup.Earliest <= payment.Height && payment.Height <= lookup.Latest
-		if lookup.Height == 0 && holdsBlock {
-			a.failf("%s holds block %d, yet denies %s: %s", e.Node, payment.Height, payment, lookup.Error)
+		if lookup.Height == 0 && !mayNotKnow(lookup, payment.Height) {
+			a.failf("%s denies %s, saved at height %d: %s", e.Node, payment, payment.Height, lookup.Error)
 		} else if lookup.Height != 0 && (lookup.Height != payment.Height || lookup.Code != payment.Code) {
 			a.failf("%s has %s at height %d with code %d; it was saved at %d with code %d",
 				e.Node, payment, lookup.Height, lookup.Code, payment.Height, payment.Code)
@@ -252,16 +254,41 @@ func (a *auditor) savedStaysSaved() {
 	}
 }
 
-// catchesUpBeforeAnswering fails a node that came back with an old disk and called itself ready.
+// mayNotKnow reports whether a node gave one of the allowed reasons for not finding a transaction,
+// or failed in some way that says nothing of it.
+func mayNotKnow(lookup *record.Lookup, height int64) bool {
+	switch {
+	case strings.Contains(lookup.Error, "catching up"), !strings.Contains(lookup.Error, "not found"):
+		return true
+	case height < lookup.Earliest:
+		return strings.Contains(lookup.Error, "pruned")
+	default: // a block is stored, and then run, before it is indexed
+		return height >= lookup.Latest-1
+	}
+}
+
+// catchesUpBeforeAnswering fails a node that came back with an old disk, and called itself ready or
+// gave that disk's state as the newest.
 func (a *auditor) catchesUpBeforeAnswering(node string) {
-	var highest int64
-	for _, e := range a.Statuses[node] {
-		// A crash may cost the block that was being written.
-		if e.Status.Stage == record.StageReady && e.Status.Height < highest-1 {
-			a.failf("%s called itself ready at height %d, having once been at %d", node, e.Status.Height, highest)
+	const crashCost = 1 // the block that was being written
+	statuses := a.Statuses[node]
+	highest := make([]int64, len(statuses)+1) // of the statuses before each
+	for i, e := range statuses {
+		if e.Status.Stage == record.StageReady && e.Status.Height < highest[i]-crashCost {
+			a.failf("%s called itself ready at height %d, having once been at %d", node, e.Status.Height, highest[i])
 			return
 		}
-		highest = max(highest, e.Status.Height)
+		highest[i+1] = max(highest[i], e.Status.Height)
+	}
+	for _, answer := range a.Main.Answers {
+		if !answer.Latest || answer.Node != node {
+			continue
+		}
+		before := sort.Search(len(statuses), func(i int) bool { return !statuses[i].At.Before(answer.At) })
+		if answer.Response.Height < highest[before]-crashCost {
+			a.failf("%s gave height %d as the newest state, having once been at %d", node, answer.Response.Height, highest[before])
+			return
+		}
 	}
 }
 

@@ -86,9 +86,18 @@ var finalityDoctorings = []doctoring{
 	{"a new set with no plan", "1.6", "before any handoff", nil, func(s *specimen) {
 		s.drop(func(e record.Entry) bool { return e.Mark != nil && e.Mark.Kind == record.PlanApproved })
 	}},
-	{"never happened", "1.7", "yet denies", nil, func(s *specimen) {
+	{"never happened", "1.7", "denies", nil, func(s *specimen) {
 		payment, _ := s.payment()
-		s.add(record.Entry{Node: "new0", Lookup: &record.Lookup{Tx: payment.Hashes[0], Earliest: payment.Height, Latest: s.main().Tip()}})
+		s.add(record.Entry{Node: "new0", Lookup: &record.Lookup{Tx: payment.Hashes[0], Error: "not found; earlier ones are pruned", Earliest: payment.Height, Latest: s.main().Tip()}})
+	}},
+	{"never happened, from a node that joined later", "1.7", "denies", nil, func(s *specimen) {
+		payment, _ := s.payment()
+		s.add(record.Entry{Node: "new0", Lookup: &record.Lookup{Tx: payment.Hashes[0], Error: "not found", Earliest: payment.Height + 1, Latest: s.main().Tip()}})
+	}},
+	{"answering from an old disk", "1.7", "as the newest state", []string{"1.9"}, func(s *specimen) {
+		query := must(record.NewQuery("/store/bank/key", nil, abci.ResponseQuery{Height: 30}))
+		query.Latest = true
+		s.add(record.Entry{Node: "new0", Query: query})
 	}},
 	{"moved to another height", "1.7", "it was saved at", nil, func(s *specimen) {
 		payment, _ := s.payment()
@@ -152,6 +161,6 @@ func TestOnlyANodeToldToMisbehaveIsExcused(t *testing.T) {
 func TestANodeMayHavePrunedATransaction(t *testing.T) {
 	s := newSpecimen(t)
 	payment, _ := s.payment()
-	s.add(record.Entry{Node: "new0", Lookup: &record.Lookup{Tx: payment.Hashes[0], Earliest: payment.Height + 1, Latest: s.main().Tip()}})
+	s.add(record.Entry{Node: "new0", Lookup: &record.Lookup{Tx: payment.Hashes[0], Error: "not found; earlier ones are pruned", Earliest: payment.Height + 1, Latest: s.main().Tip()}})
 	require.Empty(t, s.audit().Violations())
 }

@@ -109,3 +109,10 @@ func TestAFaultsDisruptionHasItsOwnWindow(t *testing.T) {
 	stallUnderLoad(s, s.handoff().Height+1, 30*time.Second)
 	require.Empty(t, s.audit().Violations())
 }
+
+func TestAWipeExcusesOnlyThoseWhoHadSigned(t *testing.T) {
+	s := newSpecimen(t)
+	began := stallUnderLoad(s, s.handoff().Height+1, 80*time.Second)
+	s.inject("wipe", s.nodesOf(s.handoff().NextSet), began.Add(-5*time.Second), 10*time.Second)
+	require.True(t, s.fails("4.1"))
+}

@@ -38,3 +38,11 @@ which shows that couriers are needed, and it must fail.
 2.1 wants a header no older than the end of load, and couriers pay for no update that isn't needed. With the last
 packet sent a few seconds before the end, an idle client is behind through nobody's fault. The check stayed as it is,
 and the rehearsal sends one more packet each way when the load ends.
+
+## What a review found
+
+- Any wipe of a third that overlapped a height excused that height for ever, even if those keys had never voted at
+  it. Now the record must hold their votes from before the wipe.
+- A bare "not found" passed 1.7 from any node that lacked the block. Now it must also say "pruned".
+- Nodes were asked only before the load and after the drain, so one that had just come back with an old disk was
+  judged by its status alone. Now each is asked for a balance and a saved transaction every second.

@@ -93,3 +93,12 @@ func (n *Network) survey(ctx context.Context) error {
 	}
 	return survey.Take(ctx, record.Dir(n.out), addresses)
 }
+
+// spotCheck keeps asking the chain's nodes what a user would, until ctx ends.
+func (n *Network) spotCheck(ctx context.Context) error {
+	addresses := map[string]string{}
+	for _, node := range n.Layout.Chain.Nodes {
+		addresses[node.Name] = node.RPC
+	}
+	return survey.SpotCheck(ctx, record.Dir(n.out), addresses)
+}

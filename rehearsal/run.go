@@ -60,6 +60,7 @@ func (n *Network) play(ctx context.Context) error {
 	if err := n.survey(ctx); err != nil {
 		return err
 	}
+	n.background(watching, n.spotCheck)
 	n.jobs.Go(func() { n.faults.Run(watching) })
 	if err := n.handOverUnderLoad(ctx, consumer); err != nil {
 		return err

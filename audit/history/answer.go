@@ -23,12 +23,13 @@ type Answer struct {
 	Source
 	Path     string
 	Data     []byte
+	Latest   bool // it was asked for the newest state
 	Response abci.ResponseQuery
 	Err      error // why its proof is false, if it has one and it is
 }
 
 func (c *Chain) addAnswer(source Source, query *record.Query) error {
-	answer := &Answer{Source: source, Path: query.Path, Data: query.Data}
+	answer := &Answer{Source: source, Path: query.Path, Data: query.Data, Latest: query.Latest}
 	if err := answer.Response.Unmarshal(query.Response); err != nil {
 		return fmt.Errorf("an answer that does not decode: %w", err)
 	}

@@ -104,13 +104,26 @@ func (r *Run) HasQuorum(chain *Chain, t time.Time) bool {
 	return set == nil || r.SetAtWork(chain, set, t) && !r.forgotVotes(chain, tip, t)
 }
 
-// forgotVotes reports whether a third or more of the set had lost its sign state while the height
-// after tip was undecided. Those cannot vote at that height again without risking a double-sign.
+// forgotVotes reports whether, by t, a third or more of the set had voted at the height after tip and
+// then lost its sign state. Those cannot vote at that height again without risking a double-sign.
 func (r *Run) forgotVotes(chain *Chain, tip int64, t time.Time) bool {
-	set, undecided := chain.SetAt(tip+1), Span{chain.SeenAt(tip), t.Add(1)}
-	return 3*set.PowerOf(func(address verify.Address) bool {
-		return slices.ContainsFunc(chain.NodesOf(address), func(node string) bool { return r.held(node, undecided, forgetting) })
-	}) >= set.Total
+	said, set := chain.Heights[tip+1], chain.SetAt(tip+1)
+	if said == nil {
+		return false
+	}
+	forgot := map[verify.Address]bool{}
+	for _, fault := range r.Faults {
+		if !slices.Contains(forgetting, fault.Do) || fault.Span().From.After(t) {
+			continue
+		}
+		for _, vote := range said.Votes {
+			signer := verify.Address(vote.ValidatorAddress)
+			held := slices.ContainsFunc(chain.NodesOf(signer), func(node string) bool { return slices.Contains(fault.Nodes, node) })
+			// A fault is recorded as it begins, a moment before its nodes are dead.
+			forgot[signer] = forgot[signer] || held && vote.Timestamp.Before(fault.Began.Add(time.Second))
+		}
+	}
+	return 3*set.PowerOf(func(address verify.Address) bool { return forgot[address] }) >= set.Total
 }
 
 // turningPoints lists the moments at which who is at work, or who is needed, can change.

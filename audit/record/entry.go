@@ -70,6 +70,7 @@ type Query struct {
 	Path     string
 	Data     []byte
 	Response []byte // tendermint.abci.ResponseQuery
+	Latest   bool   // it named no height; the entry's time is then that of the asking
 }
 
 // A Vote is a prevote or precommit, seen outside any commit.

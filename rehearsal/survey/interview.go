@@ -3,6 +3,7 @@ package survey
 import (
 	"context"
 	"errors"
+	"time"
 
 	rpcclient "github.com/cometbft/cometbft/rpc/client"
 	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
@@ -27,15 +28,19 @@ type witness struct {
 	silent bool // it stopped answering at all, so there is no use in asking on
 }
 
+func newWitness(writer *record.Writer, node record.Node, address string) (*witness, error) {
+	rpc, err := rpchttp.NewWithTimeout("tcp://"+address, "/websocket", timeoutSeconds)
+	return &witness{Node: node, rpc: rpc, writer: writer}, err
+}
+
 // interview returns no error for a node that does not answer: faults keep some down for good, and
 // the audit decides whether enough were heard.
 func interview(ctx context.Context, writer *record.Writer, node record.Node, address string, asked *questions) error {
-	rpc, err := rpchttp.NewWithTimeout("tcp://"+address, "/websocket", timeoutSeconds)
+	w, err := newWitness(writer, node, address)
 	if err != nil {
 		return err
 	}
-	w := &witness{Node: node, rpc: rpc, writer: writer}
-	if status, err := rpc.Status(ctx); err == nil {
+	if status, err := w.rpc.Status(ctx); err == nil {
 		w.latest = status.SyncInfo.LatestBlockHeight
 	} else {
 		w.silent = true
@@ -138,6 +143,7 @@ func (w *witness) askValidators(ctx context.Context, height int64) error {
 }
 
 func (w *witness) askTx(ctx context.Context, hash record.Hash) error {
+	asked := time.Now()
 	lookup := &record.Lookup{Tx: hash, Latest: w.latest}
 	found, err := w.rpc.Tx(ctx, hash[:], false)
 	switch {
@@ -154,6 +160,6 @@ func (w *witness) askTx(ctx context.Context, hash record.Hash) error {
 		}
 		lookup.Earliest = status.SyncInfo.EarliestBlockHeight
 	}
-	w.write(record.Entry{Lookup: lookup})
+	w.write(record.Entry{At: asked, Lookup: lookup})
 	return nil
 }

@@ -43,7 +43,7 @@ func questionsFor(dir string, run *history.Run) (map[string]*questions, error) {
 	for _, channel := range run.Hub.Channels {
 		hub.keys = append(hub.keys, history.ConsumerKey(channel))
 	}
-	balances, err := balanceKeys(dir, run.Main)
+	balances, err := balanceKeys(dir, run.Manifest.Chain)
 	main.keys = append(main.keys, balances...)
 	main.headers, main.blocks, main.txs = crossingHeights(run), prunedHeights(run), savedTxs(run)
 	return asked, err
@@ -64,7 +64,7 @@ func linkKeys(chain *history.Chain) []history.Key {
 }
 
 // balanceKeys picks accounts from all over the population, and more of those that the load favours.
-func balanceKeys(dir string, chain *history.Chain) (keys []history.Key, err error) {
+func balanceKeys(dir string, chain record.Chain) (keys []history.Key, err error) {
 	file, err := record.ReadGenesis(dir, chain.ID)
 	if err != nil {
 		return nil, err
