@@ -52,7 +52,8 @@ chain's word about *which account* it credited.
 
 The launch set comes from a proof against the hub's own header, and updates from the hub's own blocks, on the
 channel that the hub is proven to map to this consumer. L is the first header, after the plan, that names such
-a set or any key foreign to the old one. The module's `Status` is never read.
+a set or any key foreign to the old one. The module's `Status` is never read. (A handoff to the very same
+keys and powers changes no header. There the chain's own event names the candidate, and the set must still be the source's.)
 
 The first version asked the hub for these proofs only after the drain. A scenario in which the hub leaves for
 good would then have failed 1.5 and 5.2 for no fault of the chain's. The proofs that couriers carry are in the
