@@ -79,6 +79,16 @@ that the audit passed.
    block's. With the whole old set 30 s fast, block time gained 30 s a block, until the chain made one block in 30 s.
    That is a fault of the rehearsal, not of the node: no real clock behaves so.
 
+## After the fixes
+
+The same scenarios, unchanged, once each at f018a89. The cures for findings 1, 2 and 5 keep a mark in `config/`, so they hold
+only where that folder outlives the data.
+
+| Scenario | Audit and outside checker | |
+|---|---|---|
+| `old-backups` | Both pass | No empty search for a saved transaction, in this run or the next |
+| `lost-witness` | Both pass | No double vote. The next block came about 26 s after three of four were back; the slowest wait was 38.9 s |
+
 ## Not checked
 
 - By the outside checker: 1.11, 2.5, 2.6, 2.8, 3.5, 3.7, 3.8, 4.2 to 4.6 as such, and 5.3; a replay of state; ICS-23 proofs; the
