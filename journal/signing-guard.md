@@ -91,6 +91,7 @@ validator restored, and a wipe both on a moving chain and in a stall.
 In rehearsals, a whole new set that was killed for 3 s left a gap of 7.5 s between blocks (`disks.toml`, on a busy
 machine). With the three largest of five new validators killed for 90 s at L+1, that block was seen 19 s after their return, at a load average
 near 200 on 32 threads; it held the whole backlog of 4,886 transactions, and the guard had cost it one round.
+On machines of four cores it took 17 s and 25 s. The aim of 15 s has not been seen met.
 
 ## What the review found
 
