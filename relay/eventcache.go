@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -59,13 +60,24 @@ func (c *eventCache) forget(key eventKey) { c.put(key, cachedEvent{}) }
 func (c *eventCache) fetch(ctx context.Context, keyOf func(ChannelEnd, uint64) eventKey, end ChannelEnd, sequences []uint64) (func(uint64) (PacketEvent, bool), error) {
 	var group errgroup.Group
 	group.SetLimit(parallelRequests)
-	searches := 0
+	var failure error
+	searches, batched := 0, true
 	for _, sequence := range sequences[:min(len(sequences), cachedEvents/4)] {
 		key := keyOf(end, sequence)
 		if entry := c.entry(key); entry.found || time.Now().Before(entry.retryAt) {
 			continue
 		}
-		group.Go(func() error { return c.search(ctx, key) })
+		if batched {
+			// One answer may hold the next hundred events, and searches made meanwhile would each fetch it again.
+			var found int
+			found, failure = c.search(ctx, key)
+			batched = found > 1 && failure == nil
+		} else {
+			group.Go(func() error {
+				_, err := c.search(ctx, key)
+				return err
+			})
+		}
 		if searches++; searches == searchesPerFetch {
 			break
 		}
@@ -73,22 +85,23 @@ func (c *eventCache) fetch(ctx context.Context, keyOf func(ChannelEnd, uint64) e
 	return func(sequence uint64) (PacketEvent, bool) {
 		entry := c.entry(keyOf(end, sequence))
 		return entry.PacketEvent, entry.found
-	}, group.Wait()
+	}, cmp.Or(group.Wait(), failure)
 }
 
-func (c *eventCache) search(ctx context.Context, key eventKey) error {
+// search also says how many events came with the answer.
+func (c *eventCache) search(ctx context.Context, key eventKey) (int, error) {
 	found, err := c.chain.searchEvent(ctx, key)
 	for key, event := range found {
 		c.put(key, cachedEvent{PacketEvent: event, found: true})
 	}
 	entry := c.entry(key)
 	if entry.found {
-		return nil
+		return len(found), nil
 	}
 	pause := min(max(2*entry.pause, firstSearchPause), lastSearchPause)
 	c.put(key, cachedEvent{pause: pause, retryAt: time.Now().Add(pause)})
 	if pause == firstSearchPause {
-		return nil // an index trails its chain by a moment, so one miss is no failure
+		return 0, nil // an index trails its chain by a moment, so one miss is no failure
 	}
-	return err
+	return 0, err
 }
