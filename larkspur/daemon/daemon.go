@@ -38,6 +38,7 @@ const envPrefix = "LARKSPURD"
 
 // Main runs the command line, and exits with 1 if it fails.
 func Main(options node.Options) {
+	collectLessOften()
 	if err := servercmd.Execute(Command(options), envPrefix, defaultHome()); err != nil {
 		fmt.Fprintln(os.Stderr, "larkspurd:", err)
 		os.Exit(1)
@@ -99,9 +100,7 @@ func loadConfig(cmd *cobra.Command, clientCtx client.Context) error {
 	if err := client.SetCmdClientContextHandler(clientCtx, cmd); err != nil {
 		return err
 	}
-	appConfig := serverconfig.DefaultConfig()
-	appConfig.MinGasPrices = "0" + larkspur.Denom
-	return server.InterceptConfigsPreRunHandler(cmd, serverconfig.DefaultConfigTemplate+node.ConfigTemplate, appConfig, cmtconfig.DefaultConfig())
+	return server.InterceptConfigsPreRunHandler(cmd, serverconfig.DefaultConfigTemplate+node.ConfigTemplate, AppConfig(), cmtconfig.DefaultConfig())
 }
 
 func newApp(logger log.Logger, db dbm.DB, _ io.Writer, options servertypes.AppOptions) servertypes.Application {

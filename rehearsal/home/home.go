@@ -13,6 +13,7 @@ import (
 	"github.com/cometbft/cometbft/privval"
 	"github.com/pelletier/go-toml/v2"
 
+	"changeover/larkspur/daemon"
 	"changeover/rehearsal/layout"
 )
 
@@ -109,14 +110,15 @@ func (s StateSync) config() table {
 }
 
 func (n Node) appConfig() table {
+	defaults := daemon.AppConfig()
 	config := table{
 		"minimum-gas-prices": n.GasPrice,
 		"min-retain-blocks":  n.Retention.Blocks,
 		"pruning":            "nothing",
 		"grpc":               table{"address": n.GRPC},
-		// Tree nodes, for each store. The SDK takes a missing key to mean no cache,
-		// and with its usual 781,250 a node that held 300 MB of state grew to 6 GB.
-		"iavl-cache-size": 50_000,
+		// The SDK takes a missing key to mean zero, and not the default.
+		"iavl-cache-size":       defaults.IAVLCacheSize,
+		"iavl-disable-fastnode": defaults.IAVLDisableFastNode,
 		"state-sync": table{
 			"snapshot-interval":    n.Retention.SnapshotInterval,
 			"snapshot-keep-recent": n.Retention.Snapshots,

@@ -51,13 +51,13 @@ func RetentionFor(chain scenario.Chain) Retention {
 		proofAge = 20 * time.Second
 	)
 	every := max(leastBetweenSnapshots, time.Duration(chain.StateBytes/snapshotBytesPerSecond)*time.Second)
+	if every > leastBetweenSnapshots {
+		every += every / 2 // so that the two that are kept outlast taking one and restoring it
+	}
 	r := Retention{
 		Blocks:           chain.KeepBlocks,
 		SnapshotInterval: max(2, int64(every/chain.BlockTime)),
 		Snapshots:        2,
-	}
-	if every > leastBetweenSnapshots {
-		r.Snapshots++ // taking one and restoring it now fill most of an interval
 	}
 	if chain.KeepBlocks > 0 {
 		r.States = max(chain.KeepBlocks, int64(proofAge/chain.BlockTime), 2)

@@ -1,0 +1,29 @@
+package daemon
+
+import (
+	"os"
+	"runtime/debug"
+
+	serverconfig "github.com/cosmos/cosmos-sdk/server/config"
+
+	"changeover/larkspur"
+)
+
+// AppConfig is what a new home's app.toml says. The figures behind it are in journal/fitting-on-one-machine.md.
+func AppConfig() *serverconfig.Config {
+	config := serverconfig.DefaultConfig()
+	config.MinGasPrices = "0" + larkspur.Denom
+	// The size is for each store, and every snapshot fills it with cold nodes.
+	config.IAVLCacheSize = 250_000
+	// The index is a second copy of every leaf, which a joining node would have to build before it starts.
+	config.IAVLDisableFastNode = true
+	return config
+}
+
+// collectLessOften spends memory on time, unless the operator has chosen: at
+// Go's default, a third of a node's CPU goes on marking IAVL's cache.
+func collectLessOften() {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(200)
+	}
+}
