@@ -32,6 +32,7 @@ type follower struct {
 	// env reaches CometBFT's parts directly. Clients get them through gates.
 	env         *rpccore.Environment
 	intake      *intake
+	gossip      *gossip // nil if CometBFT has no mempool
 	peers       *tip.Reactor
 	judge       tip.Judge
 	firstHeight int64 // of the blocks that this node executed, and so indexed
@@ -109,7 +110,7 @@ func (f *follower) build(ctx context.Context) (err error) {
 	if f.env, err = f.cmt.ConfigureRPC(); err != nil {
 		return err
 	}
-	f.intake = newIntake(f.cmt.Mempool(), f.comet.Mempool, f.savedTxs())
+	f.intake = &intake{Mempool: f.cmt.Mempool()}
 	f.env.Mempool = f.intake
 	return f.addReactors()
 }
@@ -119,7 +120,8 @@ func (f *follower) addReactors() error {
 	f.peers = tip.NewReactor(f.cmt.Switch().Reactor("BLOCKSYNC").(*blocksync.Reactor), func() int64 { return f.app.progress().Height })
 	reactors := map[string]p2p.Reactor{"BLOCKSYNC": f.peers, "STATESYNC": f.holdBlocks()}
 	if stock, ok := f.cmt.MempoolReactor().(*mempool.Reactor); ok {
-		reactors["MEMPOOL"] = gossip{stock, f.intake}
+		f.gossip = newGossip(stock, f.intake, f.comet.Mempool, func() int64 { return f.app.progress().Height })
+		reactors["MEMPOOL"] = f.gossip
 	}
 	if f.archive != nil {
 		reactors[archive.ReactorName] = f.archive.Reactor()

@@ -26,7 +26,7 @@ func (f *follower) admit() error {
 	return fmt.Errorf("%w: this node is at height %d, and the chain may be further on", ErrCatchingUp, f.app.progress().Height)
 }
 
-// admitTx also refuses until this process has executed a block. Type intake says why.
+// admitTx also refuses until this process has executed a block. tendMempool says why.
 func (f *follower) admitTx() error {
 	if f.app.progress().Time.IsZero() {
 		return fmt.Errorf("%w: this node has seen no block since it started", ErrCatchingUp)

@@ -11,8 +11,6 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	cmtconfig "github.com/cometbft/cometbft/config"
 	"github.com/cometbft/cometbft/mempool"
-	"github.com/cometbft/cometbft/p2p"
-	mempoolproto "github.com/cometbft/cometbft/proto/tendermint/mempool"
 	"github.com/cometbft/cometbft/proxy"
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
@@ -46,7 +44,7 @@ func sequence(count int) (txs cmttypes.Txs) {
 
 func TestTheMempoolKeepsAnAccountsOrder(t *testing.T) {
 	config, txs := cmtconfig.DefaultMempoolConfig(), sequence(4000)
-	pool := newIntake(stockMempool(config), config, nil)
+	pool := &intake{Mempool: stockMempool(config)}
 	var peers sync.WaitGroup
 	for range 8 {
 		peers.Go(func() {
@@ -57,19 +55,6 @@ func TestTheMempoolKeepsAnAccountsOrder(t *testing.T) {
 	}
 	peers.Wait()
 	require.True(t, slices.EqualFunc(txs, pool.ReapMaxTxs(-1), func(a, b cmttypes.Tx) bool { return a.Key() == b.Key() }))
-}
-
-func TestWhatComesBeforeTheFirstBlockWaitsWithinBounds(t *testing.T) {
-	config, txs := cmtconfig.DefaultMempoolConfig(), sequence(20)
-	config.Size = 10
-	stock := stockMempool(config)
-	in := newIntake(stock, config, txs[:3].ToSliceOfBytes())
-	gossip{mempool.NewReactor(config, stock), in}.Receive(p2p.Envelope{Message: &mempoolproto.Txs{Txs: txs.ToSliceOfBytes()}})
-	require.Zero(t, stock.Size())
-	require.Len(t, in.early, config.Size)
-
-	in.open()
-	require.Equal(t, txs[:config.Size], stock.ReapMaxTxs(-1))
 }
 
 func TestAValidatorMayLeaveOnceWhatItHeldIsGone(t *testing.T) {

@@ -31,14 +31,25 @@ const (
 // tendMempool sees to it that what the node accepted reaches a proposer.
 // CometBFT sends a transaction to a peer once. If the peer's mempool was full,
 // or its state a little behind, the transaction waits here for good.
+//
+// From a start until its first block, the SDK checks transactions as if at
+// genesis, and calls every signature false. Nodes that return to end a stall
+// would lose its whole backlog, so until then what peers send is only queued.
 func (f *follower) tendMempool(ctx context.Context) {
 	for f.admitTx() != nil {
 		if !wait.Sleep(ctx, 50*time.Millisecond) {
 			return
 		}
 	}
-	f.intake.open()
+	for _, tx := range f.savedTxs() {
+		_ = f.intake.CheckTx(tx, nil, mempool.TxInfo{}) // many have been saved meanwhile
+	}
 	_ = os.Remove(f.data.Path(disk.PendingTxs))
+	var checker sync.WaitGroup
+	defer checker.Wait()
+	if f.gossip != nil {
+		checker.Go(func() { f.gossip.run(ctx, f.gossipDue) })
+	}
 
 	var waiting txSet
 	for swept := int64(0); wait.Sleep(ctx, sweepInterval); {

@@ -9,12 +9,15 @@ import (
 	"time"
 
 	sdk "github.com/cosmos/cosmos-sdk/types"
+	"github.com/cosmos/gogoproto/proto"
 	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
 )
 
 const (
 	// maxRejects is how often a batch may be refused and mended before the pass starts afresh.
 	maxRejects = 20
+	// maxTxBytes lets a simulation, which travels in hex, fit the megabyte that a stock RPC accepts.
+	maxTxBytes = 450_000
 
 	expiryMargin       = 10 * time.Second
 	expiryMarginBlocks = 10
@@ -48,7 +51,23 @@ func (c *carrier) deliver(ctx context.Context, plannedAt int64, errands []errand
 			return 0, err
 		}
 	}
-	return c.submit(ctx, updates, parcels)
+	return c.submit(ctx, updates, fitting(updates, parcels, maxTxBytes))
+}
+
+// fitting returns the first parcels, as many as fit behind the updates, and at least one.
+func fitting(updates []sdk.Msg, parcels []parcel, room int) []parcel {
+	for _, update := range updates {
+		room -= proto.Size(update)
+	}
+	for i, p := range parcels {
+		if p.err != nil {
+			continue
+		}
+		if room -= proto.Size(p.msg); room < 0 {
+			return parcels[:max(i, 1)]
+		}
+	}
+	return parcels
 }
 
 // submit sends as many of the parcels as To will take, in one transaction, and says how many.

@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	defaultMaxBatch = 100
-	maxBatchBytes   = 128 << 10              // of packet data; a simulation must fit an RPC request, in hex
+	defaultMaxBatch = 250
+	maxBatchBytes   = 128 << 10              // of packet data, so that few proofs are fetched in vain
 	passInterval    = 200 * time.Millisecond // however fast blocks come
 	idleInterval    = 2 * time.Second        // however slowly
 	retryInterval   = 500 * time.Millisecond
@@ -26,7 +26,7 @@ const (
 type Options struct {
 	// Ports limits relaying to channels with one of these ports at either end. Default: all.
 	Ports []string
-	// MaxBatch is the most packet messages in one transaction. Default: 100.
+	// MaxBatch is the most packet messages in one transaction. Default: 250.
 	MaxBatch int
 	// Refresh updates a client that trails its chain by this long, packets or no. Default: never.
 	Refresh time.Duration

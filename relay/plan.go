@@ -66,7 +66,7 @@ func plan(b backlog, known contents, from, to clock) []errand {
 		return append(errands, errand{kind: confirmClose, lane: b.lane})
 	}
 	receipts, _ := b.pick(receive, b.inbound, known.inbound, func(p channeltypes.Packet) bool { return !to.expired(p) })
-	return append(errands, receipts...)
+	return append(receipts, errands...) // first, since only they have a deadline
 }
 
 // pick makes an errand of each sequence that is known and due. On an ordered lane it stops at the

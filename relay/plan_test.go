@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	sdk "github.com/cosmos/cosmos-sdk/types"
 	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
 	"github.com/stretchr/testify/require"
 )
@@ -28,7 +29,7 @@ func TestPlan(t *testing.T) {
 		want             string
 	}{
 		"unordered goes round what it cannot do": {
-			backlog{lane{}, list{1, 2, 3, 4}, list{5, 6}, list{7, 8}}, list{2, 8}, list{3, 5}, "ack6 timeout8 recv1 recv4"},
+			backlog{lane{}, list{1, 2, 3, 4}, list{5, 6}, list{7, 8}}, list{2, 8}, list{3, 5}, "recv1 recv4 ack6 timeout8"},
 		"ordered stops at an expired packet": {
 			backlog{ordered, list{1, 2, 3}, nil, nil}, list{2}, nil, "recv1"},
 		"ordered stops at an unknown packet": {
@@ -70,4 +71,12 @@ func TestABusyLaneDoesNotStarveAQuietOne(t *testing.T) {
 	perLane := [][]errand{errands(receive, 100), nil, errands(acknowledge, 1)}
 	require.Equal(t, "recv1 ack1 recv2 recv3", describe(fairBatch(perLane, 4, 1000)))
 	require.Equal(t, "recv1", describe(fairBatch(perLane, 4, 5)), "an oversized packet goes alone")
+}
+
+func TestABatchIsCutToFitARequest(t *testing.T) {
+	msg := &channeltypes.MsgRecvPacket{ProofCommitment: make([]byte, 1000)}
+	parcels := []parcel{{msg: msg}, {err: errOvertaken}, {msg: msg}, {msg: msg}}
+	require.Len(t, fitting(nil, parcels, 4000), 4)
+	require.Len(t, fitting([]sdk.Msg{msg}, parcels, 4000), 3)
+	require.Len(t, fitting(nil, parcels, 10), 1, "an oversized message goes alone")
 }

@@ -1,0 +1,163 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	cmtconfig "github.com/cometbft/cometbft/config"
+	"github.com/cometbft/cometbft/mempool"
+	"github.com/cometbft/cometbft/p2p"
+	mempoolproto "github.com/cometbft/cometbft/proto/tendermint/mempool"
+	cmttypes "github.com/cometbft/cometbft/types"
+
+	"changeover/internal/wait"
+)
+
+const (
+	// gossipPerTurn is how many of the peers' transactions are checked before clients have a turn.
+	gossipPerTurn = 32
+	gossipPause   = 50 * time.Millisecond
+	// maxTellers bounds the peers remembered as having sent one transaction, and so not sent it back.
+	maxTellers = 64
+	// spareBlocks is how many blocks may save a transaction before a node that is sparing itself checks it.
+	spareBlocks = 2
+)
+
+// gossip is CometBFT's mempool reactor, with a queue between receiving and checking.
+//
+// A peer's messages are read one after another. If each transaction were checked as it is read,
+// the proposal and the votes behind a backlog would come too late, rounds would fail, and the
+// backlog would grow. And one that a block saves while it waits here is never checked at all.
+type gossip struct {
+	*mempool.Reactor
+	in     *intake
+	limits *cmtconfig.MempoolConfig // bound the queue too
+	height func() int64
+	rung   chan struct{} // holds a token if something has come since it was last read
+
+	mu     sync.Mutex
+	queue  []*rumour
+	queued map[cmttypes.TxKey]*rumour
+	bytes  int64
+}
+
+// rumour is a transaction that has yet to be checked.
+type rumour struct {
+	tx     cmttypes.Tx
+	key    cmttypes.TxKey
+	from   []p2p.Peer
+	height int64 // the node's, when it came
+}
+
+func newGossip(stock *mempool.Reactor, in *intake, limits *cmtconfig.MempoolConfig, height func() int64) *gossip {
+	return &gossip{
+		Reactor: stock, in: in, limits: limits, height: height,
+		rung: make(chan struct{}, 1), queued: map[cmttypes.TxKey]*rumour{},
+	}
+}
+
+// Receive never waits for the application.
+func (g *gossip) Receive(e p2p.Envelope) {
+	if message, ok := e.Message.(*mempoolproto.Txs); ok {
+		g.hear(message.Txs, e.Src)
+	} else {
+		g.Reactor.Receive(e)
+	}
+}
+
+// hear drops what it has no room for, as a full mempool would. Peers offer that again.
+func (g *gossip) hear(txs [][]byte, from p2p.Peer) {
+	height := g.height()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, tx := range cmttypes.ToTxs(txs) {
+		key := tx.Key()
+		if known := g.queued[key]; known != nil {
+			if len(known.from) < maxTellers && !slices.Contains(known.from, from) {
+				known.from = append(known.from, from)
+			}
+		} else if len(g.queue) < g.limits.Size && g.bytes+int64(len(tx)) <= g.limits.MaxTxsBytes {
+			g.queued[key] = &rumour{tx, key, []p2p.Peer{from}, height}
+			g.queue, g.bytes = append(g.queue, g.queued[key]), g.bytes+int64(len(tx))
+		}
+	}
+	select {
+	case g.rung <- struct{}{}:
+	default:
+	}
+}
+
+// run checks, in order, whatever came at or below the height that due gives.
+func (g *gossip) run(ctx context.Context, due func() int64) {
+	for ctx.Err() == nil {
+		if g.empty() {
+			select {
+			case <-g.rung:
+			case <-ctx.Done():
+			}
+		} else if !g.checkSome(due()) {
+			wait.Sleep(ctx, gossipPause)
+		}
+	}
+}
+
+func (g *gossip) empty() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return len(g.queue) == 0
+}
+
+// checkSome takes one turn at the intake, and reports whether anything was due.
+func (g *gossip) checkSome(due int64) bool {
+	g.in.turn.Lock()
+	defer g.in.turn.Unlock()
+	for checked := range gossipPerTurn {
+		r := g.next(due)
+		if r == nil {
+			return checked > 0
+		}
+		message, before := &mempoolproto.Txs{Txs: [][]byte{r.tx}}, g.in.Size()
+		// Once it is in, the other peers are only noted as having it. A refused one would be checked for each.
+		for _, peer := range r.from {
+			g.Reactor.Receive(p2p.Envelope{Src: peer, ChannelID: mempool.MempoolChannel, Message: message})
+			if g.in.Size() <= before {
+				break
+			}
+		}
+	}
+	return true
+}
+
+func (g *gossip) next(due int64) *rumour {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if len(g.queue) == 0 || g.queue[0].height > due {
+		return nil
+	}
+	r := g.queue[0]
+	g.queue[0], g.queue, g.bytes = nil, g.queue[1:], g.bytes-int64(len(r.tx))
+	delete(g.queued, r.key)
+	return r
+}
+
+// gossipDue says which of the peers' transactions are worth checking now: those that came at or
+// below the height returned. A check costs about half of what executing the transaction does.
+func (f *follower) gossipDue() int64 {
+	view := f.view()
+	switch {
+	case view.Behind(): // the blocks that it lacks hold many of them, and the predecessors of others
+		return -1
+	case view.Slow() && !f.mayPropose():
+		return view.Height - spareBlocks
+	default:
+		return view.Height
+	}
+}
+
+// mayPropose reports whether the node validates the next block, or the one after.
+func (f *follower) mayPropose() bool {
+	state, address := f.env.ConsensusState.GetState(), f.env.PubKey.Address()
+	return state.Validators.HasAddress(address) || state.NextValidators.HasAddress(address)
+}
