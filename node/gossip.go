@@ -16,9 +16,10 @@ import (
 )
 
 const (
-	// gossipPerTurn is how many of the peers' transactions are checked before clients have a turn.
-	gossipPerTurn = 32
-	gossipPause   = 50 * time.Millisecond
+	// gossipTurn is how long the peers' transactions are checked before clients have a turn. It is
+	// short because a busy account's transactions come one at a time, and each waits for it.
+	gossipTurn  = 4 * time.Millisecond
+	gossipPause = 50 * time.Millisecond
 	// maxTellers bounds the peers remembered as having sent one transaction, and so not sent it back.
 	maxTellers = 64
 	// spareBlocks is how many blocks may save a transaction before a node that is sparing itself checks it.
@@ -92,42 +93,51 @@ func (g *gossip) hear(txs [][]byte, from p2p.Peer) {
 // run checks, in order, whatever came at or below the height that due gives.
 func (g *gossip) run(ctx context.Context, due func() int64) {
 	for ctx.Err() == nil {
-		if g.empty() {
+		if oldest, some := g.oldest(); !some {
 			select {
 			case <-g.rung:
 			case <-ctx.Done():
 			}
-		} else if !g.checkSome(due()) {
+		} else if height := due(); oldest > height {
 			wait.Sleep(ctx, gossipPause)
+		} else {
+			g.checkSome(height)
 		}
 	}
 }
 
-func (g *gossip) empty() bool {
+// oldest is the height at which the first in the queue came.
+func (g *gossip) oldest() (height int64, some bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return len(g.queue) == 0
+	if len(g.queue) == 0 {
+		return 0, false
+	}
+	return g.queue[0].height, true
 }
 
-// checkSome takes one turn at the intake, and reports whether anything was due.
-func (g *gossip) checkSome(due int64) bool {
+// checkSome takes one turn at the intake.
+func (g *gossip) checkSome(due int64) {
 	g.in.turn.Lock()
 	defer g.in.turn.Unlock()
-	for checked := range gossipPerTurn {
-		r := g.next(due)
-		if r == nil {
-			return checked > 0
-		}
-		message, before := &mempoolproto.Txs{Txs: [][]byte{r.tx}}, g.in.Size()
-		// Once it is in, the other peers are only noted as having it. A refused one would be checked for each.
-		for _, peer := range r.from {
-			g.Reactor.Receive(p2p.Envelope{Src: peer, ChannelID: mempool.MempoolChannel, Message: message})
-			if g.in.Size() <= before {
-				break
-			}
+	began := time.Now()
+	for r := g.next(due); r != nil; r = g.next(due) {
+		if g.check(r); time.Since(began) > gossipTurn {
+			return
 		}
 	}
-	return true
+}
+
+// check has the stock reactor receive a transaction from each peer that sent it. Once it is in the
+// mempool, that only notes who has it. A refused one would be checked again each time.
+func (g *gossip) check(r *rumour) {
+	message, before := &mempoolproto.Txs{Txs: [][]byte{r.tx}}, g.in.Size()
+	for _, peer := range r.from {
+		g.Reactor.Receive(p2p.Envelope{Src: peer, ChannelID: mempool.MempoolChannel, Message: message})
+		if g.in.Size() <= before {
+			return
+		}
+	}
 }
 
 func (g *gossip) next(due int64) *rumour {

@@ -16,6 +16,12 @@ func tell(g *gossip, txs cmttypes.Txs) {
 	g.Receive(p2p.Envelope{Src: mock.NewPeer(nil), Message: &mempoolproto.Txs{Txs: txs.ToSliceOfBytes()}})
 }
 
+func checkAll(g *gossip, due int64) {
+	for range len(g.queue) { // a turn checks at least one
+		g.checkSome(due)
+	}
+}
+
 func TestGossipIsQueuedOnceAndWithinBoundsWhileTheApplicationIsBusy(t *testing.T) {
 	config, txs := cmtconfig.DefaultMempoolConfig(), sequence(20)
 	config.Size = 10
@@ -29,7 +35,7 @@ func TestGossipIsQueuedOnceAndWithinBoundsWhileTheApplicationIsBusy(t *testing.T
 	g.in.turn.Unlock()
 	require.Zero(t, stock.Size())
 
-	require.True(t, g.checkSome(1))
+	checkAll(g, 1)
 	require.Equal(t, txs[:config.Size], stock.ReapMaxTxs(-1))
 	require.Empty(t, g.queued)
 	require.Zero(t, g.bytes)
@@ -43,9 +49,10 @@ func TestGossipWaitsUntilItIsDue(t *testing.T) {
 	height++
 	tell(g, txs[1:])
 
-	require.False(t, g.checkSome(4))
-	require.True(t, g.checkSome(5))
+	checkAll(g, 4)
+	require.Zero(t, stock.Size())
+	checkAll(g, 5)
 	require.Equal(t, txs[:1], stock.ReapMaxTxs(-1))
-	require.True(t, g.checkSome(6))
+	checkAll(g, 6)
 	require.Equal(t, txs, stock.ReapMaxTxs(-1))
 }
