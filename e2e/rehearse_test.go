@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"context"
 	"encoding/json"
 	"net"
 	"os"
@@ -88,4 +89,16 @@ func requireTheReplayBites(t *testing.T, out string) {
 	report, err := os.ReadFile(filepath.Join(out, "report.json"))
 	require.NoError(t, err)
 	require.Contains(t, string(report), "block 1: the replay gives state root")
+}
+
+func TestAProcessThatDiesEndsTheRunWithItsLog(t *testing.T) {
+	ctx, n := startNetwork(t, "chain = { validators = 1, state = '1MB' }\nhub.validators = 1\nlinks.chains = 0")
+	node := n.Layout.Process("hub0")
+	n.KillProcess(node)
+	require.NoError(t, os.WriteFile(filepath.Join(n.Home(node), "config", "genesis.json"), []byte("{"), 0o600))
+	require.NoError(t, n.StartProcess(node))
+
+	<-ctx.Done()
+	require.ErrorContains(t, context.Cause(ctx), "hub0 died")
+	require.ErrorContains(t, context.Cause(ctx), "  | ")
 }
