@@ -82,12 +82,15 @@ that the audit passed.
 ## After the fixes
 
 The same scenarios, unchanged, once each at f018a89. The cures for findings 1, 2 and 5 keep a mark in `config/`, so they hold
-only where that folder outlives the data.
+only where that folder outlives the data. Finding 4 was not looked at again.
 
 | Scenario | Audit and outside checker | |
 |---|---|---|
-| `old-backups` | Both pass | No empty search for a saved transaction, in this run or the next |
+| `old-backups` | Both pass | No empty search for a saved transaction, in any of these runs |
 | `lost-witness` | Both pass | No double vote. The next block came about 26 s after three of four were back; the slowest wait was 38.9 s |
+| `stale-pair` | Both pass | No stale answer |
+| `fast-clocks` | Both pass | 1,053 of 1,053 saved; the slowest wait was 12.3 s |
+| The first two rows of "Runs" | Both pass | Slowest waits of 8.3 s and 32.8 s |
 
 ## Not checked
 
