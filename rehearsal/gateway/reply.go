@@ -3,7 +3,9 @@ package gateway
 import (
 	"net/http"
 	"regexp"
+	"slices"
 	"strconv"
+	"strings"
 )
 
 // inspectedBytes covers a status and any error; longer replies are data that a node did have.
@@ -12,10 +14,12 @@ const inspectedBytes = 2048
 // CometBFT and the SDK give these conditions no codes of their own, only words.
 var (
 	tipPattern      = regexp.MustCompile(`"latest_block_height": ?"(\d+)"`)
-	tooEarlyPattern = regexp.MustCompile(`must be less than or equal to the current blockchain height|height in the future`)
-	unsurePattern   = regexp.MustCompile(`(?:^|")catching up: this node is at height`)
-	lackingPattern  = regexp.MustCompile(`is not available, lowest height|could not find (?:validator set|results|consensus params) for height|` +
-		`failed to load state at height|earlier ones are pruned|catching up`)
+	tooEarlyPhrases = []string{"must be less than or equal to the current blockchain height", "height in the future"}
+	unsurePhrases   = []string{`"catching up: this node is at height`}
+	lackingPhrases  = []string{
+		"is not available, lowest height", "could not find validator set for height", "could not find results for height",
+		"could not find consensus params for height", "failed to load state at height", "earlier ones are pruned", "catching up",
+	}
 )
 
 // reply is a node's whole answer to one request.
@@ -40,17 +44,21 @@ func (a *reply) tip() (int64, bool) {
 }
 
 // tooEarly reports whether the node has yet to reach the height that it was asked about.
-func (a *reply) tooEarly() bool { return a.says(tooEarlyPattern) }
+func (a *reply) tooEarly() bool { return a.says(tooEarlyPhrases) }
 
 // lacking reports whether another node may have what this one has not: it has pruned that height,
 // or joined after it, or has just found that it is behind.
-func (a *reply) lacking() bool { return a.says(lackingPattern) }
+func (a *reply) lacking() bool { return a.says(lackingPhrases) }
 
 // unsure reports whether the node cannot tell that it is at the tip. After a very slow block none can, for a moment.
-func (a *reply) unsure() bool { return a.says(unsurePattern) }
+func (a *reply) unsure() bool { return a.says(unsurePhrases) }
 
-func (a *reply) says(pattern *regexp.Regexp) bool {
+// says reads nearly every reply, which is why it takes no regular expression.
+func (a *reply) says(phrases []string) bool {
 	const grpcMessage = "Grpc-Message"
-	return len(a.body) <= inspectedBytes && pattern.Match(a.body) ||
-		pattern.MatchString(a.header.Get(grpcMessage)+a.trailer.Get(grpcMessage))
+	text := `"` + a.header.Get(grpcMessage) + a.trailer.Get(grpcMessage) // opened as it would be in JSON
+	if len(a.body) <= inspectedBytes {
+		text += string(a.body)
+	}
+	return slices.ContainsFunc(phrases, func(phrase string) bool { return strings.Contains(text, phrase) })
 }
