@@ -63,7 +63,7 @@ func wire(logger log.Logger, db dbm.DB, options servertypes.AppOptions, baseOpti
 		return nil, err
 	}
 	app := &App{
-		BaseApp:        baseapp.NewBaseApp(Name, logger, db, encoding.TxConfig.TxDecoder(), baseOptions...),
+		BaseApp:        baseapp.NewBaseApp(Name, logger, db, encoding.TxConfig.TxDecoder(), snapshotApart(db, baseOptions)),
 		EncodingConfig: encoding,
 		keys:           storetypes.NewKVStoreKeys(storeNames...),
 	}
