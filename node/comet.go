@@ -110,7 +110,7 @@ func (f *follower) build(ctx context.Context) (err error) {
 	if f.env, err = f.cmt.ConfigureRPC(); err != nil {
 		return err
 	}
-	f.intake = &intake{Mempool: f.cmt.Mempool()}
+	f.intake = newIntake(f.cmt.Mempool())
 	f.env.Mempool = f.intake
 	return f.addReactors()
 }

@@ -84,9 +84,7 @@ func (g gatedQuery) Query(ctx context.Context, req *abci.RequestQuery) (*abci.Re
 			return nil, err
 		}
 	}
-	// Queries wait in the same line as transactions. Otherwise all of them would go before each transaction.
-	g.f.intake.turn.Lock()
-	defer g.f.intake.turn.Unlock()
+	defer g.f.intake.queryTurn()()
 	return g.AppConnQuery.Query(ctx, req)
 }
 

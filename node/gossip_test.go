@@ -26,7 +26,7 @@ func TestGossipIsQueuedOnceAndWithinBoundsWhileTheApplicationIsBusy(t *testing.T
 	config, txs := cmtconfig.DefaultMempoolConfig(), sequence(20)
 	config.Size = 10
 	stock := stockMempool(config)
-	g := newGossip(mempool.NewReactor(config, stock), &intake{Mempool: stock}, config, func() int64 { return 1 })
+	g := newGossip(mempool.NewReactor(config, stock), newIntake(stock), config, func() int64 { return 1 })
 
 	g.in.turn.Lock()
 	tell(g, txs[:3])
@@ -44,7 +44,7 @@ func TestGossipIsQueuedOnceAndWithinBoundsWhileTheApplicationIsBusy(t *testing.T
 func TestGossipWaitsUntilItIsDue(t *testing.T) {
 	config, txs, height := cmtconfig.DefaultMempoolConfig(), sequence(2), int64(5)
 	stock := stockMempool(config)
-	g := newGossip(mempool.NewReactor(config, stock), &intake{Mempool: stock}, config, func() int64 { return height })
+	g := newGossip(mempool.NewReactor(config, stock), newIntake(stock), config, func() int64 { return height })
 	tell(g, txs[:1])
 	height++
 	tell(g, txs[1:])

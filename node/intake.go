@@ -16,7 +16,26 @@ import (
 // take turns, which the checks did anyway.
 type intake struct {
 	mempool.Mempool
-	turn sync.Mutex
+	turn    sync.Mutex
+	queries chan struct{} // holds a token for each query that has its turn, or waits for it
+}
+
+// queriesInLine keeps relayers, who ask dozens of things at once, from starving a
+// busy account, whose transactions come one at a time and each wait for the whole line.
+const queriesInLine = 4
+
+func newIntake(pool mempool.Mempool) *intake {
+	return &intake{Mempool: pool, queries: make(chan struct{}, queriesInLine)}
+}
+
+// queryTurn has a query wait in line with the transactions, since it needs the same application.
+func (in *intake) queryTurn() (done func()) {
+	in.queries <- struct{}{}
+	in.turn.Lock()
+	return func() {
+		in.turn.Unlock()
+		<-in.queries
+	}
 }
 
 func (in *intake) CheckTx(tx cmttypes.Tx, callback func(*abci.ResponseCheckTx), info mempool.TxInfo) error {

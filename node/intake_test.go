@@ -44,7 +44,7 @@ func sequence(count int) (txs cmttypes.Txs) {
 
 func TestTheMempoolKeepsAnAccountsOrder(t *testing.T) {
 	config, txs := cmtconfig.DefaultMempoolConfig(), sequence(4000)
-	pool := &intake{Mempool: stockMempool(config)}
+	pool := newIntake(stockMempool(config))
 	var peers sync.WaitGroup
 	for range 8 {
 		peers.Go(func() {

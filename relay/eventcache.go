@@ -3,7 +3,9 @@ package relay
 import (
 	"cmp"
 	"context"
+	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -61,6 +63,18 @@ func (c *eventCache) fetch(ctx context.Context, keyOf func(ChannelEnd, uint64) e
 	var group errgroup.Group
 	group.SetLimit(parallelRequests)
 	var failure error
+	// A node goes on with a search that we have given up on, so more of them would only swamp it.
+	var swamped atomic.Bool
+	search := func(key eventKey) (int, error) {
+		if swamped.Load() {
+			return 0, nil
+		}
+		found, err := c.search(ctx, key)
+		if errors.Is(err, context.DeadlineExceeded) {
+			swamped.Store(true)
+		}
+		return found, err
+	}
 	searches, batched := 0, true
 	for _, sequence := range sequences[:min(len(sequences), cachedEvents/4)] {
 		key := keyOf(end, sequence)
@@ -70,11 +84,11 @@ func (c *eventCache) fetch(ctx context.Context, keyOf func(ChannelEnd, uint64) e
 		if batched {
 			// One answer may hold the next hundred events, and searches made meanwhile would each fetch it again.
 			var found int
-			found, failure = c.search(ctx, key)
+			found, failure = search(key)
 			batched = found > 1 && failure == nil
 		} else {
 			group.Go(func() error {
-				_, err := c.search(ctx, key)
+				_, err := search(key)
 				return err
 			})
 		}
@@ -100,7 +114,7 @@ func (c *eventCache) search(ctx context.Context, key eventKey) (int, error) {
 	}
 	pause := min(max(2*entry.pause, firstSearchPause), lastSearchPause)
 	c.put(key, cachedEvent{pause: pause, retryAt: time.Now().Add(pause)})
-	if pause == firstSearchPause {
+	if pause == firstSearchPause && !errors.Is(err, context.DeadlineExceeded) {
 		return 0, nil // an index trails its chain by a moment, so one miss is no failure
 	}
 	return 0, err
