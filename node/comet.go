@@ -73,6 +73,7 @@ func (n *node) follow(ctx context.Context) error {
 	defer cancel()
 	for _, duty := range []func(context.Context){
 		f.watchPeers, f.keepUp, f.reviveConsensus, f.renewAnchor, f.scrub, f.answerDuty, f.tendMempool, f.dropSetAside,
+		f.collectLessOften,
 	} {
 		duties.Go(func() { duty(ctx) })
 	}

@@ -38,7 +38,6 @@ const envPrefix = "LARKSPURD"
 
 // Main runs the command line, and exits with 1 if it fails.
 func Main(options node.Options) {
-	collectLessOften()
 	if err := servercmd.Execute(Command(options), envPrefix, defaultHome()); err != nil {
 		fmt.Fprintln(os.Stderr, "larkspurd:", err)
 		os.Exit(1)

@@ -1,9 +1,6 @@
 package daemon
 
 import (
-	"os"
-	"runtime/debug"
-
 	serverconfig "github.com/cosmos/cosmos-sdk/server/config"
 
 	"changeover/larkspur"
@@ -18,12 +15,4 @@ func AppConfig() *serverconfig.Config {
 	// The index is a second copy of every leaf, which a joining node would have to build before it starts.
 	config.IAVLDisableFastNode = true
 	return config
-}
-
-// collectLessOften spends memory on time, unless the operator has chosen: at
-// Go's default, a third of a node's CPU goes on marking IAVL's cache.
-func collectLessOften() {
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(200)
-	}
 }
