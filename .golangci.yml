@@ -1,7 +1,7 @@
 version: "2"
 
 run:
-  build-tags: [e2e, planted]
+  build-tags: [e2e, slow]
   allow-parallel-runners: true
 
 linters:

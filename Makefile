@@ -3,7 +3,7 @@
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT ?= .tools/golangci-lint
 
-.PHONY: build demo test unit e2e planted interop hermes spec lint proto clean
+.PHONY: build demo test unit e2e faults planted interop hermes spec lint proto clean
 
 # Go decides for itself which of our own binaries are stale.
 build: bin/interchain-security-pd
@@ -24,13 +24,20 @@ test: unit e2e
 unit:
 	go test ./...
 
-# One network at a time, so that a laptop copes.
+# A network wants about four cores.
+NETWORKS ?= $(shell n=$$(($$(getconf _NPROCESSORS_ONLN) / 4)); echo $$((n < 1 ? 1 : n > 4 ? 4 : n)))
+E2E := go test -count=1 -parallel $(NETWORKS) -timeout 60m
+
 e2e: build
-	go test -tags e2e -count=1 -p 1 -parallel 1 -timeout 60m ./e2e/...
+	$(E2E) -tags e2e ./e2e
+
+# Rehearsals that between them use every kind of fault.
+faults: build
+	$(E2E) -tags e2e,slow -run Fault ./e2e
 
 # Plants bugs in the product, and requires a rehearsal to catch each.
 planted: build
-	go test -tags e2e,planted -count=1 -parallel 3 -timeout 60m -run Planted ./e2e
+	$(E2E) -tags e2e,slow -run Planted ./e2e
 
 # Clients that nobody here wrote, each across a handoff of its own. Needs Node.js 20.19 or later.
 interop: build hermes interop/node_modules

@@ -22,6 +22,7 @@ faults = [{ at = "handoff+2blocks", do = "leave", who = "old:all" }]
 `
 
 func TestLateLinksNeedTheArchive(t *testing.T) {
+	t.Parallel()
 	run := func(t *testing.T, archive bool) result {
 		r := rehearse(t, scenarioFile(t, fmt.Sprintf(lateBisectors, archive)))
 		require.Equal(t, "switched", r.Outcome)
@@ -29,12 +30,14 @@ func TestLateLinksNeedTheArchive(t *testing.T) {
 		return r
 	}
 	t.Run("they follow with it", func(t *testing.T) {
+		t.Parallel()
 		r := run(t, true)
 		require.Zero(t, r.Exit)
 		require.Equal(t, 2, r.Links.Following)
 		require.Zero(t, r.Packets.Pending)
 	})
 	t.Run("they break without it", func(t *testing.T) {
+		t.Parallel()
 		r := run(t, false)
 		require.Equal(t, 1, r.Exit)
 		require.Zero(t, r.Links.Following)

@@ -1,4 +1,4 @@
-//go:build e2e
+//go:build e2e && slow
 
 package e2e
 
@@ -14,6 +14,7 @@ import (
 
 // Between them these scenarios use every trigger and every kind of selector and target.
 func TestThePromisesHoldUnderFaults(t *testing.T) {
+	t.Parallel()
 	// What some log must say, to show that the faults were felt.
 	for name, symptoms := range map[string][]string{
 		"cancelled":    {"asking peers what this key has signed"},
@@ -24,7 +25,8 @@ func TestThePromisesHoldUnderFaults(t *testing.T) {
 		"misbehaviour": {"verified new evidence of byzantine behavior"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			r := rehearse(t, filepath.Join("testdata", "faults", name+".toml"))
+			t.Parallel()
+			r := rehearse(t, filepath.Join("..", "scenarios", name+".toml"))
 			require.Zero(t, r.Exit)
 			for _, symptom := range symptoms {
 				require.True(t, someLogSays(t, r.Dir, symptom), symptom)
@@ -34,6 +36,7 @@ func TestThePromisesHoldUnderFaults(t *testing.T) {
 }
 
 func TestAFaultThatNeverComesDueFailsTheRun(t *testing.T) {
+	t.Parallel()
 	r := rehearse(t, scenarioFile(t, `
 		chain = { validators = 1, state = "1MB", accounts = 100 }
 		links.chains = 0

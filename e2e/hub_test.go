@@ -43,6 +43,7 @@ relayers = [{ count = 1, style = "skip", links = 1 }]
 // TestAgainstTheRealHub takes one network through an attacked changeover and the life after it.
 // Each chapter starts where the last one ended, since a network takes long to bring up.
 func TestAgainstTheRealHub(t *testing.T) {
+	t.Parallel()
 	ctx, n := startNetwork(t, hubScenario)
 	s := &hubStory{Network: n, ctx: ctx}
 	s.courier = s.startCourier(t, n.Layout.Process("courier1"), courier.Config{

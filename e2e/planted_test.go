@@ -1,4 +1,4 @@
-//go:build e2e && planted
+//go:build e2e && slow
 
 package e2e
 

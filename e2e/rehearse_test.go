@@ -58,11 +58,13 @@ func TestKillingARehearsalLeavesNothingRunning(t *testing.T) {
 }
 
 func TestTheChainChangesHands(t *testing.T) {
+	t.Parallel()
 	demo, err := os.ReadFile("../scenarios/demo.toml")
 	require.NoError(t, err)
 	require.Contains(t, string(demo), "shared = 0")
 	for _, shared := range []string{"shared = 0", "shared = 2"} {
 		t.Run(shared, func(t *testing.T) {
+			t.Parallel()
 			r := rehearse(t, scenarioFile(t, strings.Replace(string(demo), "shared = 0", shared, 1)))
 			require.Zero(t, r.Exit)
 			require.Equal(t, "switched", r.Outcome)
