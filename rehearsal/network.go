@@ -54,6 +54,7 @@ type Network struct {
 	record    *record.Writer
 	genesis   map[string][]byte // by chain id
 
+	nodeMemory    int64             // see memoryShare
 	signerSockets map[string]string // of the stock nodes that have an accomplice, by name
 
 	// The holders pass proposals on the chain, and move stake on the hub.
@@ -97,6 +98,7 @@ func Prepare(ctx context.Context, s scenario.Scenario, options Options) (_ *Netw
 	if err := machine.CheckRoom(n.out, estimate(s, draft)); err != nil {
 		return nil, err
 	}
+	n.nodeMemory = memoryShare(s, draft)
 	if n.ports, err = machine.LeasePorts(host.Address, draft.Ports(host.Name)); err != nil {
 		return nil, err
 	}

@@ -3,6 +3,7 @@ package rehearsal
 import (
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -55,13 +56,30 @@ func claimFolder(dir string) (string, error) {
 	return filepath.Abs(dir)
 }
 
+const (
+	mb             = 1e6
+	memoryPerState = 11 // genesis is built in memory: 300 MB peaked at 3.8 GB
+)
+
+// memoryShare is the heap at which each of the chain's nodes collects garbage sooner, so that
+// together they do not push the machine into paging. It is never so low that they would do little else.
+func memoryShare(s scenario.Scenario, l *layout.Layout) int64 {
+	const (
+		forTheChain = 0.6 // the rest is for the other processes, and the disk's cache
+		least       = 650 * mb
+	)
+	free, known := machine.FreeMemory()
+	if !known {
+		return math.MaxInt64
+	}
+	return int64(max(free*forTheChain/float64(len(l.Chain.Nodes)), least+memoryPerState*float64(s.Chain.StateBytes)))
+}
+
 // estimate errs on the low side: it is there to refuse what cannot work.
 func estimate(s scenario.Scenario, l *layout.Layout) machine.Need {
 	const (
-		mb             = 1e6
-		diskPerState   = 3.0 // IAVL's tree and its index of leaves, and snapshots
-		diskPerTx      = 4e3 // the block, its results and their index
-		memoryPerState = 11  // genesis is built in memory: 300 MB peaked at 3.8 GB
+		diskPerState = 3.0 // IAVL's tree and its index of leaves, and snapshots
+		diskPerTx    = 4e3 // the block, its results and their index
 	)
 	state := float64(s.Chain.StateBytes)
 	txs := s.Load.Rate * (s.Load.Before + s.Load.After).Seconds()

@@ -118,15 +118,16 @@ func (n *Network) command(p *layout.Process) (process.Command, error) {
 // nodeCommand gives a node few threads. CometBFT runs a timer every 100 µs,
 // and each idle thread of the Go scheduler wakes for it.
 func (n *Network) nodeCommand(p *layout.Process, binary string) process.Command {
-	threads := 1
+	env := []string{"GOMAXPROCS=1"}
 	if p.Chain == n.Layout.Chain.ID {
 		// With two, a snapshot or a busy RPC starves consensus even when the machine has cores to spare.
-		threads = min(max(2, 3*runtime.NumCPU()/len(n.Layout.Chain.Nodes)), 4)
+		threads := min(max(2, 3*runtime.NumCPU()/len(n.Layout.Chain.Nodes)), 4)
+		env = []string{fmt.Sprint("GOMAXPROCS=", threads), fmt.Sprint("GOMEMLIMIT=", n.nodeMemory)}
 	}
 	return process.Command{
 		Path: binary,
 		Args: []string{"start", "--home", n.Home(p), "--log_no_color"},
-		Env:  []string{fmt.Sprint("GOMAXPROCS=", threads)},
+		Env:  env,
 	}
 }
 

@@ -26,13 +26,14 @@ func CheckRoom(dir string, need Need) error {
 	if free := float64(disk.Bavail) * float64(disk.Bsize); free < need.DiskBytes {
 		return fmt.Errorf("too little disk: the scenario needs about %s under %s, and %s is free", size(need.DiskBytes), dir, size(free))
 	}
-	if free, known := freeMemory(); known && free < need.MemoryBytes {
+	if free, known := FreeMemory(); known && free < need.MemoryBytes {
 		return fmt.Errorf("too little memory: the scenario needs about %s, and %s is free", size(need.MemoryBytes), size(free))
 	}
 	return nil
 }
 
-func freeMemory() (bytes float64, known bool) {
+// FreeMemory is what new processes can have, where the system says.
+func FreeMemory() (bytes float64, known bool) {
 	fs, err := procfs.NewDefaultFS()
 	if err != nil {
 		return 0, false
