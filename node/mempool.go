@@ -23,6 +23,8 @@ const (
 	sweepInterval = 2 * time.Second
 	sweepBlocks   = 2
 	sweepLimit    = 2000
+	// While blocks are overdue, they are more likely in the peers' queues than lost.
+	slowSweepBlocks = 8
 	// partingTimeout bounds the care that a node takes of its mempool when it stops.
 	partingTimeout = time.Second
 	flushTime      = 200 * time.Millisecond
@@ -54,7 +56,7 @@ func (f *follower) tendMempool(ctx context.Context) {
 	var waiting txSet
 	for swept := int64(0); wait.Sleep(ctx, sweepInterval); {
 		height := f.app.progress().Height
-		if height < swept+sweepBlocks {
+		if height < swept+sweepBlocks || height < swept+slowSweepBlocks && f.view().Slow() {
 			continue
 		}
 		swept = height
