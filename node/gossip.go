@@ -16,9 +16,11 @@ import (
 )
 
 const (
-	// gossipTurn is how long the peers' transactions are checked before clients have a turn. It is
-	// short because a busy account's transactions come one at a time, and each waits for it.
-	gossipTurn  = 4 * time.Millisecond
+	// The peers' transactions get as long a turn as they waited for it, within these bounds. Any
+	// longer would starve a busy account, whose transactions come one at a time. Any shorter, and
+	// a crowd of clients would keep out of this node's proposals what all the others hold.
+	shortestTurn, longestTurn = 4 * time.Millisecond, 200 * time.Millisecond
+
 	gossipPause = 50 * time.Millisecond
 	// maxTellers bounds the peers remembered as having sent one transaction, and so not sent it back.
 	maxTellers = 64
@@ -118,11 +120,12 @@ func (g *gossip) oldest() (height int64, some bool) {
 
 // checkSome takes one turn at the intake.
 func (g *gossip) checkSome(due int64) {
+	asked := time.Now()
 	g.in.turn.Lock()
 	defer g.in.turn.Unlock()
-	began := time.Now()
+	end := time.Now().Add(min(max(time.Since(asked), shortestTurn), longestTurn))
 	for r := g.next(due); r != nil; r = g.next(due) {
-		if g.check(r); time.Since(began) > gossipTurn {
+		if g.check(r); time.Now().After(end) {
 			return
 		}
 	}
