@@ -21,6 +21,7 @@ func TestThePromisesHoldUnderFaults(t *testing.T) {
 		"latecomers":   {"asking peers what this key has signed"},
 		"old-backups":  {"this key signed at"},
 		"lost-witness": {"this key signed at"},
+		"all-restored": {"this key signed at"},
 		"disks":        {"this key signed at", "data is damaged"},
 		"misbehaviour": {"verified new evidence of byzantine behavior"},
 	} {

@@ -101,19 +101,31 @@ It built a second history, with over 300 double votes. The promises have no such
 
 Waiting longer doesn't help: a set that crashed after its other peers left for good must resume, and sees the same.
 Only something that outlives the data can tell the two apart. So the guard now also writes its last signature at
-each step beside the key, and reads that file as one more witness. It is written after the signer's own state and
-never synced, so a crash can't put it ahead, and it costs no wait for the disk. It adds to the evidence and replaces
+each step beside the key, and reads that file as one more witness. It is written after the signer's own state, so a
+crash can't put it ahead. It adds to the evidence and replaces
 none: a whole machine can be lost or restored too, and the simulation and most real-node tests still run without it.
 
 That made a new way to hang. The copy can show a vote that never left the machine, which may not be signed again
 and which the quorum needs. So the guard rebuilds such votes from their signed bytes and casts them as they were.
+
+## A whole set restored, between two heights
+
+`scenarios/all-restored.toml` restores every new validator at once, while the old nodes still hold the chain. It stalled
+for good, and the audit failed it: nobody had voted at the undecided height, so 4.7 gave no excuse. The guard had
+reasoned that a signature at the height before might have been followed by one that no peer saw.
+
+But the copy beside the key is written before any signature leaves the guard. If it is ahead of the sign state, and no
+peer can show anything later, it is the whole story. What made a third dangerous was lost *locks*, and a lock takes a
+precommit. So a node whose copy shows none at the undecided height no longer counts as having forgotten. The copy is
+now synced after each precommit, one more wait for the disk in each block. What is given up: a copy that is itself
+restored, from a later backup than the data and within two heights of the tip, is believed.
 
 ## Limits
 
 - **A vote that no reachable node has seen is invisible**, if the copy beside the key is lost too. If the chain
   is stalled and needs us, and our last vote reached only machines that are down or were wiped too, or only a client of our own RPC, we may sign there again.
   No guard can exclude this and still end the stall, as promise 4.7 demands below a third.
-- A third or more that forgot stalls the chain until operators decide. I considered resuming when every peer stayed
+- A third or more that forgot, with no such copy or with a precommit in it, stalls the chain until operators decide. I considered resuming when every peer stayed
   up and saw nothing from us at that height. It can't rule out a vote signed and not yet sent, and 1.10 outranks 4.7.
 - A liar can claim that others forgot, and so prolong a stall that needs a node that really did. It can also claim
   that absent validators are present, which leaves only the evidence to protect us.

@@ -15,7 +15,8 @@
 //
 // A node that is shown such a signature has forgotten. It never signs at or
 // below that position, and signs at the undecided height only if less than a
-// third of the power has forgotten with it.
+// third of the power has forgotten with it. One whose keepsake shows all that
+// it signed, and no precommit at that height, is not counted among them.
 //
 // Peers are believed about nothing that could keep a sound node silent: a
 // height is proven only by our own signature. The argument and its limits are

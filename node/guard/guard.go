@@ -54,7 +54,11 @@ func New(cfg Config) (*Guard, error) {
 		return nil, fmt.Errorf("the signer's key: %w", err)
 	}
 	g := &Guard{chainID: cfg.ChainID, signer: cfg.Signer, judge: j, keepsake: readKeepsake(cfg.Keepsake, cfg.ChainID, pub)}
+	j.keptPrecommit = g.keepsake.last[stepPrecommit-1].At
 	for _, p := range g.keepsake.last {
+		if p.At.after(j.kept) {
+			j.kept = p.At
+		}
 		j.witness.ledger.note(pub.Address(), p)
 		if vote := p.vote(pub.Address()); vote != nil && p.At.after(cfg.LastSigned) {
 			g.lostVotes = append(g.lostVotes, vote)

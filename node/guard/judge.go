@@ -49,6 +49,8 @@ type judge struct {
 
 	remembered Position // the last thing that we know we signed
 	forgotten  Position // the last that we have been shown and did not know of
+	// kept is what the keepsake held at the start: the last signature, and the last precommit.
+	kept, keptPrecommit Position
 
 	standing  standing
 	clearedAt int64
@@ -184,7 +186,7 @@ func (j *judge) rollCall(v view, r roll) error {
 		j.wait.withAllHere = 0
 	}
 	patience := 1
-	if j.forgotLately(v.Height) {
+	if j.shownLately(v.Height) {
 		patience = forgottenPatience
 	}
 	if j.wait.withAllHere < patience*settleTicks && j.wait.ticks < patience*graceTicks {
@@ -210,7 +212,15 @@ func (j *judge) objection(v view, r roll) error {
 	return nil
 }
 
+// forgotLately reports whether the key may hold a lock at the undecided height
+// that we don't know of. It doesn't if the keepsake, which has outlived the sign
+// state and which nobody can better, shows no precommit there.
 func (j *judge) forgotLately(height int64) bool {
+	accountedFor := j.forgotten == j.kept && j.keptPrecommit.Height < height
+	return j.shownLately(height) && !accountedFor
+}
+
+func (j *judge) shownLately(height int64) bool {
 	return j.forgotten != Position{} && j.forgotten.Height >= height-recentHeights
 }
 

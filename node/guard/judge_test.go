@@ -140,3 +140,27 @@ func TestANodeFallsSilentWhenItSeesATwin(t *testing.T) {
 	h.pass(1)
 	require.Error(t, h.permit(precommit))
 }
+
+func TestASetThatForgotResumesOnlyOnKeepsakesThatShowNoLock(t *testing.T) {
+	decided, nextRound := Position{9, 0, stepPrecommit}, Position{10, 1, stepPropose}
+	for name, c := range map[string]struct {
+		kept, keptPrecommit, shown Position
+		want                       error
+	}{
+		"nothing signed at this height": {decided, decided, decided, nil},
+		"only a prevote":                {prevote, decided, prevote, nil},
+		"a precommit":                   {precommit, precommit, precommit, errTooMany},
+		"a peer knows of more":          {decided, decided, prevote, errTooMany},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHearing(t, Position{})
+			h.kept, h.keptPrecommit = c.kept, c.keptPrecommit
+			h.show(c.shown)
+			h.say(present, 1, 2, 3, 4, 5)
+			h.say(forgot, 1, 2)
+			h.pass(longEnough)
+			require.ErrorIs(t, h.permit(nextRound), c.want)
+			require.ErrorIs(t, h.permit(c.shown), errForgotten)
+		})
+	}
+}

@@ -11,8 +11,8 @@ import (
 
 // A keepsake is a copy of the key's last signature at each step, kept away from
 // the data. Where it outlives a wipe or a restore it is a witness that can
-// always be reached. It may itself be lost or old, so it only ever adds to the
-// evidence: it isn't synced, and a failure to write it is no reason not to sign.
+// always be reached. It may itself be lost or old, so peers are asked all the
+// same, and a failure to write it is no reason not to sign.
 type keepsake struct {
 	path string // empty for none
 	last [stepPrecommit]proof
@@ -51,5 +51,8 @@ func (k *keepsake) keep(p proof) error {
 	}
 	defer file.Close()
 	_, err = file.Write(append(encoded, bytes.Repeat([]byte{' '}, max(0, keepsakeBytes-len(encoded)))...))
-	return err
+	if err != nil || p.At.Step != stepPrecommit {
+		return err
+	}
+	return file.Sync() // the judge takes the lack of a precommit here to mean the lack of a lock
 }

@@ -39,7 +39,7 @@ func TestARivalVoteIsEvidenceAndASkewedOneStillVerifies(t *testing.T) {
 }
 
 func TestAWrongClockNeitherCompoundsNorTurnsTheChainsTimeBack(t *testing.T) {
-	at := func(ms int64) time.Time { return time.UnixMilli(ms) }
+	at := time.UnixMilli
 	for name, c := range map[string]struct{ honest, clock, lastVote, want int64 }{
 		"fast":                        {honest: 10_000, clock: 40_000, lastVote: 9_000, want: 40_000},
 		"fast, and so is the chain":   {honest: 39_001, clock: 40_000, lastVote: 39_000, want: 40_000},
