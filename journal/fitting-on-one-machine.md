@@ -29,7 +29,7 @@ same, and a test shows that they are the same bytes. I didn't separate the lock'
 
 For a large state the rehearsal also keeps two snapshots where it kept three, half as far apart again. They reach back
 just as far, so the audit's check of pruning is as strict as it was. The price is that joining nodes wait longer for
-the first: in `rough`, until height 222 and not 150.
+the first: in `rough`, until height 225 and not 150.
 
 ## Settings
 
@@ -83,5 +83,5 @@ The run left 30 GB on disk. Seeds 15 and 17, which had failed on four cores, pas
 and seed 15 used nearly all of them.
 
 A node that serves no clients still takes about 0.77 cores at this rate, or 3.8 ms a transaction with relaying and gossip.
-Its profile is now flat: executing 17%, checking 15%, the collector 15%, the scheduler 13%, and signatures, which are
+The nodes' profile is now flat: executing 17%, checking 15%, the collector 15%, the scheduler 13%, and signatures, which are
 checked twice, 7%. The rehearsal's own processes take over four cores, 1.3 of them in the conductor, which runs the proxies.
