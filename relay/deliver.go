@@ -21,6 +21,8 @@ const (
 
 	expiryMargin       = 10 * time.Second
 	expiryMarginBlocks = 10
+	// maxExpiryMargin keeps one slow transaction from costing packets that have a minute to spare.
+	maxExpiryMargin = 30 * time.Second
 )
 
 // parcel is an errand with its message.
@@ -72,6 +74,7 @@ func fitting(updates []sdk.Msg, parcels []parcel, room int) []parcel {
 
 // submit sends as many of the parcels as To will take, in one transaction, and says how many.
 func (c *carrier) submit(ctx context.Context, updates []sdk.Msg, parcels []parcel) (int, error) {
+	parcels = c.likelyInTime(ctx, parcels)
 	var failure error
 	for range maxRejects {
 		var rejected error
@@ -83,8 +86,9 @@ func (c *carrier) submit(ctx context.Context, updates []sdk.Msg, parcels []parce
 		for _, p := range parcels {
 			msgs = append(msgs, p.msg)
 		}
+		began := time.Now()
 		receipt, err := c.To.Sender.Submit(ctx, msgs...)
-		if err == nil {
+		if c.transit = time.Since(began); err == nil {
 			c.log.Info("relayed", "messages", len(parcels), "headers", len(updates), "height", receipt.Height)
 			return len(parcels), failure
 		}
@@ -104,6 +108,20 @@ func (c *carrier) submit(ctx context.Context, updates []sdk.Msg, parcels []parce
 	return 0, failure
 }
 
+// likelyInTime leaves out, while To is slow, the packets that would expire on the way. One such
+// sinks its whole transaction and every later one of the account, and shows it only after the wait.
+func (c *carrier) likelyInTime(ctx context.Context, parcels []parcel) []parcel {
+	if 2*c.transit <= expiryMargin {
+		return parcels
+	}
+	cautious := slices.Clone(parcels)
+	c.holdBackExpiring(ctx, cautious)
+	if rest, _ := c.sendable(cautious); len(rest) == 0 {
+		return parcels // there is nothing for them to sink
+	}
+	return cautious
+}
+
 // holdBackExpiring marks the packets that may expire before the next attempt is in a block, and
 // reports whether there were any. Leaving out only the one that did would not do: in a backlog whose
 // deadlines fall steadily, every attempt would carry another.
@@ -112,7 +130,8 @@ func (c *carrier) holdBackExpiring(ctx context.Context, parcels []parcel) (some 
 	if err != nil {
 		return false
 	}
-	soon := clock{c.To.Chain.IBCHeight(header.Height + expiryMarginBlocks), header.Time.Add(expiryMargin)}
+	margin := min(max(expiryMargin, 2*c.transit), maxExpiryMargin)
+	soon := clock{c.To.Chain.IBCHeight(header.Height + expiryMarginBlocks), header.Time.Add(margin)}
 	for i, p := range parcels {
 		if p.kind == receive && soon.expired(p.event.Packet) {
 			parcels[i].err, some = errOvertaken, true

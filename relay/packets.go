@@ -52,7 +52,8 @@ type carrier struct {
 	options              Options
 	log                  *slog.Logger
 	fromEvents, toEvents *eventCache
-	refreshed            time.Time // From's block time when the client was last known to be fresh
+	refreshed            time.Time     // From's block time when the client was last known to be fresh
+	transit              time.Duration // how long the last transaction took to get into a block, or to fail
 }
 
 func (l *Link) carriers(options Options) [2]*carrier {

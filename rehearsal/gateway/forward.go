@@ -57,6 +57,9 @@ func (f *forwarder) answer(r *http.Request, body []byte) *reply {
 	var lacking []int // nodes without what was asked for
 	var first *reply  // what the first of them said
 	pinned := r.Header.Get(NodeHeader) != ""
+	// Answering a huge request can itself make a node look late. Each time that one
+	// is cut short, the next gets longer, or it would go round the nodes for ever.
+	var grace time.Duration
 	for began := time.Now(); r.Context().Err() == nil; {
 		node, ok := f.pool.choose(r.Header, lacking)
 		if !ok {
@@ -66,9 +69,10 @@ func (f *forwarder) answer(r *http.Request, body []byte) *reply {
 			wait.Sleep(r.Context(), retryInterval)
 			continue
 		}
-		answer, err := f.ask(node, r, body)
+		answer, err := f.ask(node, r, body, grace)
 		switch {
 		case err != nil:
+			grace = 2 * time.Since(began)
 			if pinned || !wait.Sleep(r.Context(), retryInterval) {
 				return first
 			}
@@ -95,11 +99,15 @@ func (f *forwarder) goesBackwards(answer *reply) bool {
 }
 
 // ask sends the request to one node and reads its whole reply, so that a node dying half way
-// through is no different from one that was already dead.
-func (f *forwarder) ask(node backend, r *http.Request, body []byte) (*reply, error) {
+// through is no different from one that was already dead. A node that falls out of service
+// has until the grace is over.
+func (f *forwarder) ask(node backend, r *http.Request, body []byte, grace time.Duration) (*reply, error) {
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
-	defer context.AfterFunc(node.term, cancel)()
+	defer context.AfterFunc(node.term, func() {
+		wait.Sleep(ctx, grace)
+		cancel()
+	})()
 
 	request, err := http.NewRequestWithContext(ctx, r.Method, "http://"+f.address(node.Node)+r.URL.RequestURI(), bytes.NewReader(body))
 	if err != nil {
