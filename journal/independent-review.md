@@ -100,3 +100,48 @@ only where that folder outlives the data. Finding 4 was not looked at again.
 - A machine that loses `config/` with its data, which no verb of the contract does.
 - Slashing, rewards, shedding, cancellation, hijacked channels, faults on the hub, relayers and couriers, Hermes, remote signers,
   expiry of clients, and anything at scale.
+
+## Checked again, at b1f7c29
+
+A second reviewer, who wrote none of it either, ran the same recorder and checker. Each scenario ran once, two at a time,
+on a busy machine (load 24 to 36 on 32 threads). The figures are from the rehearsal's report. The checker again caught all
+nine doctored records.
+
+| Scenario | Saved | L to L+1 | Longest gap | Slowest wait | Audit and outside checker |
+|---|---|---|---|---|---|
+| `old-backups` | 901 of 901 | 0.5 s | 0.6 s | 1.7 s | Both pass |
+| `stale-pair` | 894 of 894 | 0.5 s | 2.9 s | 3.1 s | Both pass |
+| `lost-witness` | 1,067 of 1,067 | 0.5 s | 20.1 s | 30.9 s | Both pass |
+| `fast-clocks` | 1,057 of 1,057 | 0.5 s | 11.2 s | 12.0 s | Both pass |
+| The first row of "Runs" | 946 of 946 | 2.9 s | 8.8 s | 9.0 s | Both pass |
+| The second row of "Runs" | 1,487 of 1,487 | 29.6 s | 29.6 s | 30.2 s | Both pass |
+| `all-restored` | 3,229 of 3,229 | 0.9 s | 13.3 s | 13.7 s | Both pass |
+
+The rest was judged by reading.
+
+**The guard's new exemption (4136afa) is sound under the contract's verbs.** None of them touches `config/`, and the keepsake
+is written before a signature leaves the guard, so it is complete. A key still signs nothing at or below it, and with no
+precommit at the undecided height it has no lock to break. Two limits lie outside those verbs:
+
+- A failed write of the keepsake doesn't stop signing, yet the lack of a precommit there is now believed. A full or read-only
+  `config/`, followed within two heights by the loss of the data, could hide a lock.
+- As before, the bound of a third on those who forgot leaves no room for validators who break their own locks on purpose.
+  The two together can pass a third. `equivocate` signs only for blocks that don't exist, so no rehearsal can show this.
+
+**Finding 4 is fixed (483609f)**, in all three parts, each with a test in which the audit must fail. What remains: a bare "not found"
+passes for a block above the node's own tip, or within one of it, so an old disk is caught by its status and its balances, not
+by its lookups. And `tx_search` is asked only by the outside checker.
+
+| Change to a test | As strict as before? |
+|---|---|
+| ddf4988: the courier's key is funded on both chains | Yes. The assertions are the same. |
+| d25e443: the old stake counts what is unbonding | Yes. Stake that merely starts to unbond no longer passes for a slash. |
+| d25e443: a planted bug is caught by 4.5, not 4.1 | Yes. It is still one named check, and the apter one. |
+| d25e443: a planted bug is caught by `5.`, not 5.2 | **No.** Any of four checks will do. It should name 5.3, the one that catches it. |
+| 82db895: the fault scenarios moved | Yes. Four are unchanged, and two gained a limit of 5 minutes, which is tighter than the default. |
+| 82db895: they left `make test` | **The tests are, the gate is not.** `.ci/run` runs neither `make faults` nor `make planted`. |
+
+**`make planted` fails at this commit**, as running its `no-guard` case confirmed. The line that it replaces left `node/guard/guard.go`
+in 836a138, so that bug can't be planted, and nothing has shown since then that a rehearsal catches a missing guard.
+
+The ten scenarios that came with the contract are unchanged, byte for byte. `rehearsal/scenario/random.go` has one commit, its first.
