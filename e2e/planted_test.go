@@ -20,15 +20,15 @@ type bug struct {
 	scenario     string
 	file         string
 	sound, wrong string
-	caughtBy     string // a check, or a promise, of docs/promises.md
+	caughtBy     string // a check of docs/promises.md
 }
 
 var bugs = []bug{
 	{
 		scenario: "no-guard",
 		file:     "node/guard/guard.go",
-		sound:    "err := g.judge.permit(at); err != nil",
-		wrong:    "err := error(nil); err != nil",
+		sound:    "g.judge.permit(",
+		wrong:    "func(Position) error { return nil }(",
 		caughtBy: "1.10",
 	},
 	{
@@ -47,7 +47,7 @@ var bugs = []bug{
 	}
 	k.consumer.SetPendingChanges(ctx, update)
 	link.Validators, link.UpdateId =`,
-		caughtBy: "5.", // a set that the hub never had, or one that stays behind,
+		caughtBy: "5.3",
 	},
 }
 

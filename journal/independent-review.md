@@ -145,3 +145,6 @@ by its lookups. And `tx_search` is asked only by the outside checker.
 in 836a138, so that bug can't be planted, and nothing has shown since then that a rehearsal catches a missing guard.
 
 The ten scenarios that came with the contract are unchanged, byte for byte. `rehearsal/scenario/random.go` has one commit, its first.
+
+**Since mended:** the missing guard can be planted again, the doubled update must be caught by 5.3 itself, and a keepsake that
+can't be written is removed. If it can't be removed either, the precommit is withheld.

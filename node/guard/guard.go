@@ -1,6 +1,7 @@
 package guard
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -110,6 +111,11 @@ func (g *Guard) signVote(chainID string, vote *cmtproto.Vote) error {
 		return err
 	}
 	g.remember(voteProof(chainID, vote))
+	// A keepsake without this precommit would later be taken to show that the key holds no lock.
+	if vote.Type == cmtproto.PrecommitType && errors.Is(g.keepsakeErr, errStaleKeepsake) {
+		vote.Signature, vote.ExtensionSignature = nil, nil
+		return fmt.Errorf("withheld by the signing guard: %w", g.keepsakeErr)
+	}
 	return nil
 }
 

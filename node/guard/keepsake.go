@@ -3,6 +3,9 @@ package guard
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -12,7 +15,7 @@ import (
 // A keepsake is a copy of the key's last signature at each step, kept away from
 // the data. Where it outlives a wipe or a restore it is a witness that can
 // always be reached. It may itself be lost or old, so peers are asked all the
-// same, and a failure to write it is no reason not to sign.
+// same. One that can't be written is removed, and signing goes on without it.
 type keepsake struct {
 	path string // empty for none
 	last [stepPrecommit]proof
@@ -36,10 +39,25 @@ func readKeepsake(path, chainID string, pub crypto.PubKey) keepsake {
 	return k
 }
 
+// errStaleKeepsake means that the file stays, and lacks a signature that it should have.
+var errStaleKeepsake = errors.New("the copy of the last signatures can be neither written nor removed")
+
 func (k *keepsake) keep(p proof) error {
 	if k.path == "" || p.At.Step == 0 {
 		return nil
 	}
+	err := k.write(p)
+	if err == nil {
+		return nil
+	}
+	_ = os.Remove(k.path)
+	if _, gone := os.Lstat(k.path); !errors.Is(gone, fs.ErrNotExist) {
+		return fmt.Errorf("%w: %w", errStaleKeepsake, err)
+	}
+	return err
+}
+
+func (k *keepsake) write(p proof) error {
 	k.last[p.At.Step-1] = p
 	encoded, err := json.Marshal(k.last)
 	if err != nil {
