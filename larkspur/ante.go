@@ -8,7 +8,7 @@ import (
 )
 
 // anteHandler is the SDK's own, followed by IBC's check that keeps wholly
-// redundant relays out of the mempool. Heartbeats pass by both.
+// redundant relays out of the mempool.
 func (app *App) anteHandler() (sdk.AnteHandler, error) {
 	stock, err := ante.NewAnteHandler(ante.HandlerOptions{
 		AccountKeeper:   app.AccountKeeper,
@@ -20,11 +20,11 @@ func (app *App) anteHandler() (sdk.AnteHandler, error) {
 		return nil, err
 	}
 	relays := sdk.ChainAnteDecorators(ibcante.NewRedundantRelayDecorator(app.IBCKeeper))
-	return app.ChangeoverKeeper.Ante(func(ctx sdk.Context, tx sdk.Tx, simulate bool) (sdk.Context, error) {
+	return func(ctx sdk.Context, tx sdk.Tx, simulate bool) (sdk.Context, error) {
 		ctx, err := stock(ctx, tx, simulate)
 		if err != nil {
 			return ctx, err
 		}
 		return relays(ctx, tx, simulate)
-	}), nil
+	}, nil
 }

@@ -17,6 +17,8 @@ import (
 	"github.com/cosmos/cosmos-sdk/version"
 
 	abci "github.com/cometbft/cometbft/abci/types"
+
+	"changeover/x/changeover/wiring"
 )
 
 const (
@@ -37,6 +39,8 @@ type App struct {
 	Modules *module.Manager
 	Basics  module.BasicManager
 
+	Changeover *wiring.Changeover
+
 	keys map[string]*storetypes.KVStoreKey
 }
 
@@ -46,7 +50,7 @@ func New(logger log.Logger, db dbm.DB, options servertypes.AppOptions, baseOptio
 	if err != nil {
 		return nil, err
 	}
-	if err := app.LoadLatestVersion(); err != nil {
+	if err := app.Changeover.Load(); err != nil {
 		return nil, fmt.Errorf("load the latest state: %w", err)
 	}
 	return app, nil
@@ -73,7 +77,8 @@ func wire(logger log.Logger, db dbm.DB, options servertypes.AppOptions, baseOpti
 	app.MountKVStores(app.keys)
 
 	app.wireKeepers(options)
-	if err := app.wireModules(app.wireIBC()); err != nil {
+	configurator := module.NewConfigurator(app.Codec, app.MsgServiceRouter(), app.GRPCQueryRouter())
+	if err := app.wireModules(app.wireIBC(), configurator); err != nil {
 		return nil, err
 	}
 	anteHandler, err := app.anteHandler()
@@ -87,5 +92,5 @@ func wire(logger log.Logger, db dbm.DB, options servertypes.AppOptions, baseOpti
 	})
 	app.SetBeginBlocker(app.Modules.BeginBlock)
 	app.SetEndBlocker(app.Modules.EndBlock)
-	return app, nil
+	return app, app.installChangeover(configurator)
 }

@@ -17,8 +17,6 @@ import (
 	ibcexported "github.com/cosmos/ibc-go/v10/modules/core/exported"
 	ibckeeper "github.com/cosmos/ibc-go/v10/modules/core/keeper"
 	ibctm "github.com/cosmos/ibc-go/v10/modules/light-clients/07-tendermint"
-
-	"changeover/x/changeover/hub"
 )
 
 // wireIBC builds IBC with its light client and its applications, and returns
@@ -36,10 +34,7 @@ func (app *App) wireIBC() []appModule {
 	app.ICAHostKeeper = icahostkeeper.NewKeeper(app.Codec, app.store(icahosttypes.StoreKey), nil,
 		channels, channels, app.AccountKeeper, app.MsgServiceRouter(), app.GRPCQueryRouter(), authority)
 
-	app.wireChangeover()
-
 	app.IBCKeeper.SetRouter(porttypes.NewRouter().
-		AddRoute(hub.Port, app.HubKeeper.Channel()).
 		AddRoute(transfertypes.ModuleName, transfer.NewIBCModule(app.TransferKeeper)).
 		AddRoute(icacontrollertypes.SubModuleName, icacontroller.NewIBCMiddleware(app.ICAControllerKeeper)).
 		AddRoute(icahosttypes.SubModuleName, icahost.NewIBCModule(app.ICAHostKeeper)))

@@ -44,10 +44,7 @@ import (
 
 	"changeover/larkspur/x/records"
 	recordstypes "changeover/larkspur/x/records/types"
-	"changeover/x/changeover/hub"
-	hubtypes "changeover/x/changeover/hub/types"
-	changeoverkeeper "changeover/x/changeover/keeper"
-	changeovertypes "changeover/x/changeover/types"
+	"changeover/x/changeover/wiring"
 )
 
 var storeNames = []string{
@@ -55,7 +52,6 @@ var storeNames = []string{
 	distrtypes.StoreKey, slashingtypes.StoreKey, evidencetypes.StoreKey, govtypes.StoreKey,
 	consensustypes.StoreKey, upgradetypes.StoreKey,
 	ibcexported.StoreKey, transfertypes.StoreKey, icacontrollertypes.StoreKey, icahosttypes.StoreKey,
-	changeovertypes.StoreKey, hubtypes.StoreKey, hub.ConsumerModuleName,
 	recordstypes.ModuleName,
 }
 
@@ -69,8 +65,6 @@ var moduleAccounts = map[string][]string{
 	govtypes.ModuleName:            {authtypes.Burner},
 	transfertypes.ModuleName:       {authtypes.Minter, authtypes.Burner},
 	icatypes.ModuleName:            nil,
-	hub.LocalRewardsAccount:        nil,
-	hub.HubRewardsAccount:          nil,
 }
 
 // authority may change any module's parameters: governance.
@@ -94,9 +88,6 @@ type Keepers struct {
 	ICAControllerKeeper icacontrollerkeeper.Keeper
 	ICAHostKeeper       icahostkeeper.Keeper
 
-	ChangeoverKeeper *changeoverkeeper.Keeper
-	HubKeeper        *hub.Keeper
-
 	RecordsKeeper records.Keeper
 }
 
@@ -107,7 +98,7 @@ func (app *App) wireKeepers(options servertypes.AppOptions) {
 		app.Codec, cast.ToString(options.Get(flags.FlagHome)), app.BaseApp, authority)
 
 	app.AccountKeeper = authkeeper.NewAccountKeeper(app.Codec, app.store(authtypes.StoreKey),
-		authtypes.ProtoBaseAccount, moduleAccounts, accountAddresses, sdk.Bech32PrefixAccAddr, authority)
+		authtypes.ProtoBaseAccount, wiring.WithHubAccounts(moduleAccounts), accountAddresses, sdk.Bech32PrefixAccAddr, authority)
 	app.BankKeeper = bankkeeper.NewBaseKeeper(app.Codec, app.store(banktypes.StoreKey),
 		app.AccountKeeper, blockedAddresses(), authority, app.Logger())
 	app.RecordsKeeper = records.NewKeeper(app.Codec, app.store(recordstypes.ModuleName), app.BankKeeper)
@@ -140,7 +131,6 @@ func blockedAddresses() map[string]bool {
 		blocked[authtypes.NewModuleAddress(name).String()] = true
 	}
 	delete(blocked, authority)
-	delete(blocked, authtypes.NewModuleAddress(hub.HubRewardsAccount).String())
 	return blocked
 }
 

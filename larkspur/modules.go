@@ -4,8 +4,6 @@ import (
 	icatypes "github.com/cosmos/ibc-go/v10/modules/apps/27-interchain-accounts/types"
 	transfertypes "github.com/cosmos/ibc-go/v10/modules/apps/transfer/types"
 	ibcexported "github.com/cosmos/ibc-go/v10/modules/core/exported"
-	democracystaking "github.com/cosmos/interchain-security/v7/x/ccv/democracy/staking"
-	quietgenutil "github.com/cosmos/interchain-security/v7/x/ccv/no_valupdates_genutil"
 
 	"cosmossdk.io/x/evidence"
 	evidencetypes "cosmossdk.io/x/evidence/types"
@@ -28,16 +26,12 @@ import (
 	minttypes "github.com/cosmos/cosmos-sdk/x/mint/types"
 	"github.com/cosmos/cosmos-sdk/x/slashing"
 	slashingtypes "github.com/cosmos/cosmos-sdk/x/slashing/types"
+	"github.com/cosmos/cosmos-sdk/x/staking"
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 
 	"changeover/larkspur/population"
 	"changeover/larkspur/x/records"
 	recordstypes "changeover/larkspur/x/records/types"
-	"changeover/x/changeover"
-	"changeover/x/changeover/hub"
-	hubtypes "changeover/x/changeover/hub/types"
-	"changeover/x/changeover/ownstake"
-	changeovertypes "changeover/x/changeover/types"
 )
 
 type appModule = module.AppModule //nolint:staticcheck // module.NewManager takes nothing else
@@ -45,35 +39,31 @@ type appModule = module.AppModule //nolint:staticcheck // module.NewManager take
 var (
 	preBlockOrder   = []string{upgradetypes.ModuleName, authtypes.ModuleName}
 	beginBlockOrder = []string{
-		minttypes.ModuleName, changeovertypes.ModuleName, distrtypes.ModuleName, slashingtypes.ModuleName,
-		evidencetypes.ModuleName, stakingtypes.ModuleName, ibcexported.ModuleName, hub.ConsumerModuleName,
+		minttypes.ModuleName, distrtypes.ModuleName, slashingtypes.ModuleName,
+		evidencetypes.ModuleName, stakingtypes.ModuleName, ibcexported.ModuleName,
 	}
-	endBlockOrder = []string{govtypes.ModuleName, stakingtypes.ModuleName, hub.ConsumerModuleName, changeovertypes.ModuleName}
+	endBlockOrder = []string{govtypes.ModuleName, stakingtypes.ModuleName}
 	genesisOrder  = []string{
 		authtypes.ModuleName, banktypes.ModuleName, distrtypes.ModuleName, stakingtypes.ModuleName,
 		slashingtypes.ModuleName, govtypes.ModuleName, minttypes.ModuleName, ibcexported.ModuleName,
 		genutiltypes.ModuleName, evidencetypes.ModuleName, transfertypes.ModuleName, icatypes.ModuleName,
-		upgradetypes.ModuleName, hub.ConsumerModuleName, hubtypes.ModuleName, changeovertypes.ModuleName,
-		recordstypes.ModuleName, population.GenesisKey,
+		upgradetypes.ModuleName, recordstypes.ModuleName, population.GenesisKey,
 	}
 )
 
-func (app *App) wireModules(ibcModules []appModule) error {
+func (app *App) wireModules(ibcModules []appModule, configurator module.Configurator) error {
 	app.Modules = module.NewManager(append(ibcModules,
-		quietgenutil.NewAppModule(app.AccountKeeper, app.StakingKeeper, app, app.TxConfig),
+		genutil.NewAppModule(app.AccountKeeper, app.StakingKeeper, app, app.TxConfig),
 		auth.NewAppModule(app.Codec, app.AccountKeeper, nil, nil),
 		bank.NewAppModule(app.Codec, app.BankKeeper, app.AccountKeeper, nil),
-		democracystaking.NewAppModule(app.Codec, app.StakingKeeper, app.AccountKeeper, app.BankKeeper, nil),
+		staking.NewAppModule(app.Codec, app.StakingKeeper, app.AccountKeeper, app.BankKeeper, nil),
 		mint.NewAppModule(app.Codec, app.MintKeeper, app.AccountKeeper, nil, nil),
-		ownstake.DistributionModule{AppModule: distribution.NewAppModule(app.Codec, app.DistrKeeper, app.AccountKeeper, app.BankKeeper, app.StakingKeeper, nil)},
-		ownstake.SlashingModule{AppModule: slashing.NewAppModule(app.Codec, app.SlashingKeeper, app.AccountKeeper, app.BankKeeper, app.StakingKeeper, nil, app.InterfaceRegistry)},
-		ownstake.EvidenceModule{AppModule: evidence.NewAppModule(*app.EvidenceKeeper)},
+		distribution.NewAppModule(app.Codec, app.DistrKeeper, app.AccountKeeper, app.BankKeeper, app.StakingKeeper, nil),
+		slashing.NewAppModule(app.Codec, app.SlashingKeeper, app.AccountKeeper, app.BankKeeper, app.StakingKeeper, nil, app.InterfaceRegistry),
+		evidence.NewAppModule(*app.EvidenceKeeper),
 		gov.NewAppModule(app.Codec, app.GovKeeper, app.AccountKeeper, app.BankKeeper, nil),
 		consensus.NewAppModule(app.Codec, app.ConsensusKeeper),
 		upgrade.NewAppModule(app.UpgradeKeeper, accountAddresses),
-		changeover.AppModule{Keeper: app.ChangeoverKeeper},
-		hub.AppModule{Keeper: app.HubKeeper},
-		app.HubKeeper.ConsumerModule(),
 		records.NewModule(app.RecordsKeeper),
 		module.NewGenesisOnlyAppModule(populator{&app.Keepers}),
 	)...)
@@ -88,5 +78,5 @@ func (app *App) wireModules(ibcModules []appModule) error {
 	})
 	app.Basics.RegisterInterfaces(app.InterfaceRegistry)
 	app.Basics.RegisterLegacyAminoCodec(app.Amino)
-	return app.Modules.RegisterServices(module.NewConfigurator(app.Codec, app.MsgServiceRouter(), app.GRPCQueryRouter()))
+	return app.Modules.RegisterServices(configurator)
 }

@@ -42,7 +42,7 @@ func (a apart) Snapshot(height uint64, to protoio.Writer) error {
 	view.SetIAVLCacheSize(0)
 	view.SetIAVLDisableFastNode(true) // or loading would write the index
 	view.SetIAVLSyncPruning(true)     // or each tree would leave a goroutine behind
-	for _, name := range storeNames {
+	for name := range a.CommitMultiStore.(*rootmulti.Store).StoreKeysByName() {
 		view.MountStoreWithDB(storetypes.NewKVStoreKey(name), storetypes.StoreTypeIAVL, nil)
 	}
 	if err := view.LoadVersion(int64(height)); err != nil {

@@ -123,7 +123,7 @@ func (h *hubStore) mapping(channelID, consumerID string) hubtypes.Entry {
 }
 
 func (h *hubStore) link() (state hubtypes.QueryLinkResponse) {
-	answer, err := h.app.HubKeeper.Link(h.state(), nil)
+	answer, err := h.app.Changeover.Hub.Link(h.state(), nil)
 	require.NoError(h, err)
 	return *answer
 }

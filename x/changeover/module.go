@@ -74,6 +74,10 @@ func (m AppModule) InitGenesis(ctx sdk.Context, cdc codec.JSONCodec, raw json.Ra
 	if err != nil {
 		panic(fmt.Errorf("%s genesis: %w", types.ModuleName, err))
 	}
+	// In an upgrade CometBFT has these validators already, and the SDK refuses to hear of any.
+	if ctx.ExecMode() == sdk.ExecModeFinalize {
+		return nil
+	}
 	return validators
 }
 

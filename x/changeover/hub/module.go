@@ -11,6 +11,7 @@ import (
 	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/cosmos/cosmos-sdk/types/module"
+	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 	"github.com/grpc-ecosystem/grpc-gateway/runtime"
 
 	"changeover/x/changeover/hub/types"
@@ -72,8 +73,21 @@ func (m AppModule) InitGenesis(ctx sdk.Context, cdc codec.JSONCodec, raw json.Ra
 	}
 	// Make the accounts now. A payment to either address would otherwise put an
 	// ordinary account there, and the first block after the switch would panic on it.
-	m.Keeper.accounts.GetModuleAccount(ctx, LocalRewardsAccount)
-	m.Keeper.accounts.GetModuleAccount(ctx, HubRewardsAccount)
+	m.Keeper.claimAccount(ctx, LocalRewardsAccount)
+	m.Keeper.claimAccount(ctx, HubRewardsAccount)
+}
+
+// claimAccount makes a module account. On a chain that is already running,
+// anyone may have paid its address first, and the SDK would panic on that.
+func (k *Keeper) claimAccount(ctx sdk.Context, name string) {
+	address, permissions := k.accounts.GetModuleAddressAndPermissions(name)
+	switch found := k.accounts.GetAccount(ctx, address).(type) {
+	case nil, sdk.ModuleAccountI:
+		k.accounts.GetModuleAccount(ctx, name)
+	default:
+		base := authtypes.NewBaseAccount(address, nil, found.GetAccountNumber(), 0)
+		k.accounts.SetAccount(ctx, authtypes.NewModuleAccount(base, name, permissions...))
+	}
 }
 
 func (m AppModule) ExportGenesis(ctx sdk.Context, cdc codec.JSONCodec) json.RawMessage {

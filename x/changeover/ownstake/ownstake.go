@@ -37,7 +37,16 @@ func (s *Source) Offer(ctx sdk.Context) (handoff.Set, error) {
 		if err != nil {
 			return nil, err
 		}
-		members[i] = types.MemberOf(types.KeyFromComet(key), validator.ConsensusPower(s.Staking.PowerReduction(ctx)))
+		operator, err := s.Staking.ValidatorAddressCodec().StringToBytes(validator.OperatorAddress)
+		if err != nil {
+			return nil, err
+		}
+		// Not from its tokens, which may have moved since: an upgrade takes this set to be CometBFT's.
+		power, err := s.Staking.GetLastValidatorPower(ctx, operator)
+		if err != nil {
+			return nil, err
+		}
+		members[i] = types.MemberOf(types.KeyFromComet(key), power)
 	}
 	return handoff.NewSet(members...), nil
 }

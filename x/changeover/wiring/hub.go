@@ -1,0 +1,78 @@
+package wiring
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+
+	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
+	transferkeeper "github.com/cosmos/ibc-go/v10/modules/apps/transfer/keeper"
+	porttypes "github.com/cosmos/ibc-go/v10/modules/core/05-port/types"
+	ibckeeper "github.com/cosmos/ibc-go/v10/modules/core/keeper"
+
+	"changeover/x/changeover/hub"
+	hubtypes "changeover/x/changeover/hub/types"
+)
+
+// Hub is what a chain needs to take its validators from a hub.
+type Hub struct {
+	IBC      *ibckeeper.Keeper
+	Transfer *transferkeeper.Keeper
+}
+
+// WithHubAccounts returns the account keeper's permissions, and the two module accounts that a [Hub] needs.
+func WithHubAccounts(permissions map[string][]string) map[string][]string {
+	all := map[string][]string{hub.LocalRewardsAccount: nil, hub.HubRewardsAccount: nil}
+	maps.Copy(all, permissions)
+	return all
+}
+
+func (h *Hub) check(cfg Config) error {
+	switch {
+	case h.IBC == nil || h.Transfer == nil:
+		return errors.New("Config.Hub lacks IBC or Transfer: set both, or leave Hub out")
+	case h.IBC.PortKeeper.Router == nil:
+		return errors.New("IBC has no router yet: call Install after the IBC keeper's SetRouter")
+	case h.IBC.PortKeeper.Router.HasRoute(hub.Port) || cfg.Modules.Modules[hub.ConsumerModuleName] != nil:
+		return errors.New("the application has Interchain Security's consumer already: remove its module and its IBC route, which Install supplies")
+	}
+	for _, name := range []string{hub.LocalRewardsAccount, hub.HubRewardsAccount} {
+		if cfg.Accounts.GetModuleAddress(name) == nil {
+			return fmt.Errorf("the account keeper has no module account %s: pass its permissions through wiring.WithHubAccounts", name)
+		}
+	}
+	if cfg.Bank.BlockedAddr(authtypes.NewModuleAddress(hub.HubRewardsAccount)) {
+		return fmt.Errorf("the bank blocks the account %s, so rewards that time out could not be refunded: take it off the blocked addresses",
+			hub.HubRewardsAccount)
+	}
+	return nil
+}
+
+func (c *Changeover) installHub() {
+	cfg := c.cfg
+	c.mount(hubtypes.StoreKey)
+	c.mount(hub.ConsumerModuleName)
+	c.Hub = hub.New(hub.Config{
+		Codec:        cfg.Codec,
+		Keys:         cfg.Keys,
+		Authority:    cfg.Staking.GetAuthority(),
+		Accounts:     *cfg.Accounts,
+		Bank:         cfg.Bank,
+		Staking:      cfg.Staking,
+		Distribution: *cfg.Distribution,
+		IBC:          cfg.Hub.IBC,
+		Transfer:     cfg.Hub.Transfer,
+	})
+	c.add(c.Hub.ConsumerModule())
+	c.add(hub.AppModule{Keeper: c.Hub})
+
+	// The application's router is sealed by now, so a copy takes its place.
+	ports := cfg.Hub.IBC.PortKeeper
+	router := porttypes.NewRouter().AddRoute(hub.Port, c.Hub.Channel())
+	for _, port := range ports.Router.Keys() {
+		route, _ := ports.Router.Route(port)
+		router.AddRoute(port, route)
+	}
+	router.Seal()
+	ports.Router = router
+}

@@ -1,0 +1,131 @@
+// Package wiring adds changeovers to a finished, ordinary Cosmos SDK
+// application: [Install] comes after everything else is set up, and
+// [Changeover.Load] takes the place of LoadLatestVersion. Each refuses what
+// would go wrong later, and says what to mend. See docs/adopting.md.
+package wiring
+
+import (
+	"fmt"
+
+	storetypes "cosmossdk.io/store/types"
+	evidencekeeper "cosmossdk.io/x/evidence/keeper"
+	upgradekeeper "cosmossdk.io/x/upgrade/keeper"
+	"github.com/cosmos/cosmos-sdk/baseapp"
+	"github.com/cosmos/cosmos-sdk/codec"
+	"github.com/cosmos/cosmos-sdk/runtime"
+	"github.com/cosmos/cosmos-sdk/types/module"
+	authkeeper "github.com/cosmos/cosmos-sdk/x/auth/keeper"
+	bankkeeper "github.com/cosmos/cosmos-sdk/x/bank/keeper"
+	consensuskeeper "github.com/cosmos/cosmos-sdk/x/consensus/keeper"
+	distrkeeper "github.com/cosmos/cosmos-sdk/x/distribution/keeper"
+	slashingkeeper "github.com/cosmos/cosmos-sdk/x/slashing/keeper"
+	stakingkeeper "github.com/cosmos/cosmos-sdk/x/staking/keeper"
+
+	"changeover/x/changeover"
+	"changeover/x/changeover/hub"
+	"changeover/x/changeover/keeper"
+	"changeover/x/changeover/ownstake"
+	"changeover/x/changeover/types"
+)
+
+// Config is the parts of the application. Every field is needed, unless it says otherwise.
+type Config struct {
+	App   *baseapp.BaseApp
+	Codec codec.Codec
+	Amino *codec.LegacyAmino
+	// Keys holds the application's store keys. Install adds its own, and mounts them.
+	Keys         map[string]*storetypes.KVStoreKey
+	Modules      *module.Manager
+	Basics       module.BasicManager
+	Configurator module.Configurator
+
+	// Staking's authority, usually governance, is the one that may plan and cancel.
+	Staking      *stakingkeeper.Keeper
+	Distribution *distrkeeper.Keeper
+	Slashing     *slashingkeeper.Keeper
+	Evidence     *evidencekeeper.Keeper
+	Consensus    *consensuskeeper.Keeper
+	Accounts     *authkeeper.AccountKeeper
+	Bank         bankkeeper.Keeper
+
+	// Hub, if set, lets a plan name an Interchain Security hub.
+	Hub *Hub
+	// Upgrade, if set, is how a chain that is already running takes the module in.
+	Upgrade *Upgrade
+}
+
+// Upgrade is an ordinary software upgrade, whose handler and store loader Install supplies.
+type Upgrade struct {
+	Name   string
+	Keeper *upgradekeeper.Keeper
+}
+
+// Changeover is what Install has added to an application.
+type Changeover struct {
+	Keeper *keeper.Keeper
+	// Hub is nil unless the Config had one.
+	Hub *hub.Keeper
+	// Stores names the new stores, for a chain that writes its own store upgrade.
+	Stores []string
+
+	cfg Config
+}
+
+// Install adds the module and its sources of validators to the application.
+func Install(cfg Config) (*Changeover, error) {
+	if err := cfg.check(); err != nil {
+		return nil, wrong(err)
+	}
+	c := &Changeover{cfg: cfg}
+	own := &ownstake.Source{Staking: cfg.Staking, Distribution: *cfg.Distribution, Slashing: *cfg.Slashing, Evidence: *cfg.Evidence}
+	var destinations []types.Destination
+	if cfg.Hub != nil {
+		c.installHub()
+		destinations = append(destinations, c.Hub)
+	}
+	c.Keeper = keeper.New(keeper.Config{
+		Codec:           cfg.Codec,
+		Store:           runtime.NewKVStoreService(c.mount(types.StoreKey)),
+		Authority:       cfg.Staking.GetAuthority(),
+		ConsensusParams: cfg.Consensus.ParamsStore,
+		OwnStake:        own,
+		Destinations:    destinations,
+	})
+	c.add(changeover.AppModule{Keeper: c.Keeper})
+	takeOver(cfg.Modules)
+	cfg.App.SetAnteHandler(c.admitHeartbeats(cfg.App.AnteHandler()))
+	if cfg.Upgrade != nil {
+		c.handleUpgrade()
+	}
+	return c, cfg.Configurator.Error()
+}
+
+// mount adds a store.
+func (c *Changeover) mount(name string) *storetypes.KVStoreKey {
+	key := storetypes.NewKVStoreKey(name)
+	c.cfg.Keys[name] = key
+	c.cfg.App.MountStores(key)
+	c.Stores = append(c.Stores, name)
+	return key
+}
+
+type newModule interface {
+	module.AppModuleBasic
+	module.HasServices
+}
+
+// add does for one more module what the application has done for its own.
+func (c *Changeover) add(m newModule) {
+	cfg, name := c.cfg, m.Name()
+	cfg.Modules.Modules[name], cfg.Basics[name] = m, m
+	cfg.Modules.OrderInitGenesis = appendTo(cfg.Modules.OrderInitGenesis, name)
+	cfg.Modules.OrderExportGenesis = appendTo(cfg.Modules.OrderExportGenesis, name)
+	if cfg.Modules.OrderMigrations != nil {
+		cfg.Modules.OrderMigrations = appendTo(cfg.Modules.OrderMigrations, name)
+	}
+	m.RegisterInterfaces(cfg.Codec.InterfaceRegistry())
+	m.RegisterLegacyAminoCodec(cfg.Amino)
+	m.RegisterServices(cfg.Configurator)
+}
+
+func wrong(err error) error { return fmt.Errorf("the wiring of x/changeover is wrong: %w", err) }
