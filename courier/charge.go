@@ -24,6 +24,12 @@ type charge struct {
 	consumerID string
 }
 
+// A charge is spent if the hub can no longer hear it, or never could.
+var (
+	errDeleted  = errors.New("the hub has deleted the consumer")
+	errOtherHub = errors.New("the consumer was another hub's")
+)
+
 // consumerAt names the hub's consumer whose validators signed at a height, if the hub's did.
 // What was signed at other heights is for the chain's own stake to answer for.
 func consumerAt(history []types.Changeover, height int64) (id string, ok bool) {
@@ -42,7 +48,7 @@ func consumerAt(history []types.Changeover, height int64) (id string, ok bool) {
 // key is the same for charges of which the hub needs only one.
 func (c charge) key() string {
 	if votes, ok := c.evidence.(*cmttypes.DuplicateVoteEvidence); ok {
-		return "double vote by " + votes.VoteA.ValidatorAddress.String()
+		return "double vote by " + votes.VoteA.ValidatorAddress.String() + " for consumer " + c.consumerID
 	}
 	return fmt.Sprintf("light-client attack %X", c.evidence.Hash())
 }
@@ -53,6 +59,12 @@ func (c charge) press(ctx context.Context, chain, hub *host) error {
 		&providertypes.QueryConsumerChainRequest{ConsumerId: c.consumerID})
 	if err != nil {
 		return err
+	}
+	if consumer.ChainId != chain.chain.ID() {
+		return errOtherHub
+	}
+	if consumer.Phase == providertypes.CONSUMER_PHASE_DELETED.String() {
+		return errDeleted
 	}
 	// The hub remembers no evidence. Only a tombstone keeps it from slashing once for each courier.
 	if !consumer.GetInfractionParameters().GetDoubleSign().GetTombstone() {
@@ -130,7 +142,7 @@ func (c charge) attack(ctx context.Context, chain, hub *host, clientID string, e
 func nobodyLeftToPunish(err error) bool {
 	refusal, ok := errors.AsType[*relay.Refusal](err)
 	if !ok {
-		return false
+		return errors.Is(err, errDeleted) || errors.Is(err, errOtherHub)
 	}
 	for _, words := range []string{
 		"validator is tombstoned",

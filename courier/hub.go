@@ -2,8 +2,10 @@ package courier
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	transfertypes "github.com/cosmos/ibc-go/v10/modules/apps/transfer/types"
@@ -21,8 +23,15 @@ type hubErrands struct {
 	channel    *line
 	packets    map[string]*line // by destination
 
-	link      *relay.Link // A is the chain and B the hub; nil until a plan names the connection
-	stopRelay func()
+	link    *relay.Link          // of the errand in hand: A is the chain and B the hub
+	relays  map[string]relaying  // by connection
+	watched map[uint64]time.Time // by link
+}
+
+// relaying is the carrying of one connection's packets.
+type relaying struct {
+	link relay.Link
+	stop func()
 }
 
 func newHubErrands(chain, hub *host, feed *feed, board *board) *hubErrands {
@@ -33,7 +42,8 @@ func newHubErrands(chain, hub *host, feed *feed, board *board) *hubErrands {
 			hub.chain.ID():   board.line(hub.chain.ID(), "packets from "+chain.chain.ID()),
 			chain.chain.ID(): board.line(chain.chain.ID(), "packets from "+hub.chain.ID()),
 		},
-		stopRelay: func() {},
+		relays:  map[string]relaying{},
+		watched: map[uint64]time.Time{},
 	}
 }
 
@@ -52,7 +62,9 @@ func (e *hubErrands) run(ctx context.Context) {
 			trouble.backOff(ctx, e.chain, e.hub)
 		}
 	})
-	e.stopRelay()
+	for _, running := range e.relays {
+		running.stop()
+	}
 }
 
 // advance takes the next step, if there is one, and reports whether it did.
@@ -61,19 +73,27 @@ func (e *hubErrands) advance(ctx context.Context) (moved bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	state := response.Link
-	if state.Terms.ConnectionId == "" {
-		return false, nil
+	// A consumer that the chain has left may still be owed rewards, or have its channel to close.
+	var failures []error
+	for _, state := range append(response.Earlier, response.Link) {
+		ours, err := e.attach(ctx, state)
+		if ours && err == nil {
+			moved, err = e.tend(ctx, state)
+		}
+		failures = append(failures, err)
 	}
-	if err := e.attach(ctx, state.Terms.ConnectionId); err != nil {
-		return false, err
-	}
+	return moved, errors.Join(failures...)
+}
+
+func (e *hubErrands) tend(ctx context.Context, state hubtypes.Link) (moved bool, err error) {
 	switch {
 	case state.HijackedBy != "":
 		return false, knownRisk{Hijacked, fmt.Sprintf("the hub gave %s to consumer %s, not %s: governance must plan again, with a newly launched consumer",
 			state.ChannelId, state.HijackedBy, state.Terms.ConsumerId)}
-	case state.ChannelProven:
+	case state.Stage >= hubtypes.StageLeaving:
 		return false, nil
+	case state.ChannelProven:
+		return false, e.watch(ctx, state)
 	case state.ChannelId == "":
 		err = e.proveLaunch(ctx, state.Terms.ConsumerId)
 	default:
@@ -82,19 +102,34 @@ func (e *hubErrands) advance(ctx context.Context) (moved bool, err error) {
 	return err == nil, err
 }
 
-// attach starts to carry the packets of the plan's connection, unless that is being done already.
-func (e *hubErrands) attach(ctx context.Context, connectionID string) error {
+// attach starts to carry the packets of a link's connection, unless that is being done already.
+// It reports false if there is none, or it leads to another hub than this courier's.
+func (e *hubErrands) attach(ctx context.Context, state hubtypes.Link) (ours bool, err error) {
+	connectionID := state.Terms.ConnectionId
+	if connectionID == "" {
+		return false, nil
+	}
+	client, err := e.chain.chain.Client(ctx, state.ClientId)
+	if err != nil || client.State.ChainId != e.hub.chain.ID() {
+		return false, err
+	}
 	link := &relay.Link{A: relay.End{Chain: e.chain.chain, Sender: e.chain.sender}, B: relay.End{Chain: e.hub.chain, Sender: e.hub.sender}}
 	// It is read anew each time, so that one false answer does not stay with us.
-	if err := link.Attach(ctx, connectionID); err != nil || (e.link != nil && *e.link == *link) {
-		return err
+	if err := link.Attach(ctx, connectionID); err != nil {
+		return true, err
 	}
-	e.stopRelay()
-	relaying, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	e.link = link
+	if running, found := e.relays[connectionID]; found {
+		if running.link == *link {
+			return true, nil
+		}
+		running.stop()
+	}
+	carrying, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	var running sync.WaitGroup
-	running.Go(func() { e.carryPackets(relaying, link) })
-	e.link, e.stopRelay = link, func() { cancel(); running.Wait() }
-	return nil
+	running.Go(func() { e.carryPackets(carrying, link) })
+	e.relays[connectionID] = relaying{*link, func() { cancel(); running.Wait() }}
+	return true, nil
 }
 
 // carryPackets relays updates, slash requests and the transfers that bring the hub its rewards.
@@ -167,8 +202,8 @@ func (e *hubErrands) prove(ctx context.Context, key []byte) ([]sdk.Msg, hubtypes
 	}
 }
 
-func (e *hubErrands) submit(ctx context.Context, what string, updates []sdk.Msg, msg sdk.Msg) error {
-	if _, err := e.chain.sender.Submit(ctx, append(updates, msg)...); err != nil {
+func (e *hubErrands) submit(ctx context.Context, what string, updates []sdk.Msg, msgs ...sdk.Msg) error {
+	if _, err := e.chain.sender.Submit(ctx, append(updates, msgs...)...); err != nil {
 		return err
 	}
 	e.channel.paid(what)

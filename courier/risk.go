@@ -25,6 +25,7 @@ const (
 	Frozen      Cause = "frozen"      // the client has seen misbehaviour
 	Hijacked    Cause = "hijacked"    // the hub gave the provider channel to another consumer
 	NotLaunched Cause = "unlaunched"  // the hub has not launched the plan's consumer
+	Dropped     Cause = "dropped"     // the hub has stopped a consumer that the chain relies on
 )
 
 // Risk is something that an operator should look at. Its zero value means that all is well.

@@ -23,7 +23,8 @@ func (f Fraction) Of(power int64) int64 {
 
 func (f Fraction) String() string { return fmt.Sprintf("%d/%d", f.Numerator, f.Denominator) }
 
-func (f Fraction) isShare() bool {
+// IsShare reports whether it is from zero to one.
+func (f Fraction) IsShare() bool {
 	return f.Denominator > 0 && 0 <= f.Numerator && f.Numerator <= f.Denominator
 }
 

@@ -57,9 +57,9 @@ func (r Rules) WithDefaults() Rules {
 // Validate names the first rule that is out of range.
 func (r Rules) Validate() error {
 	switch {
-	case !r.Margin.isShare() || r.Margin.Compare(Fraction{2, 3}) <= 0:
+	case !r.Margin.IsShare() || r.Margin.Compare(Fraction{2, 3}) <= 0:
 		return fmt.Errorf("margin is %s, but must be more than 2/3 and at most 1", r.Margin)
-	case !r.ShedCap.isShare() || r.ShedCap.Compare(Fraction{1, 2}) > 0:
+	case !r.ShedCap.IsShare() || r.ShedCap.Compare(Fraction{1, 2}) > 0:
 		return fmt.Errorf("shed cap is %s, but must be from 0 to 1/2", r.ShedCap)
 	case r.ArmingBlocks < minArmingBlocks || r.ArmingBlocks > maxArmingBlocks:
 		return fmt.Errorf("arming blocks is %d, but must be from %d to %d", r.ArmingBlocks, minArmingBlocks, maxArmingBlocks)

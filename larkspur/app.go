@@ -19,6 +19,7 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 
 	"changeover/x/changeover/wiring"
+	"changeover/x/changeover/wiring/withhub"
 )
 
 const (
@@ -40,6 +41,7 @@ type App struct {
 	Basics  module.BasicManager
 
 	Changeover *wiring.Changeover
+	Hub        *withhub.Hub
 
 	keys map[string]*storetypes.KVStoreKey
 }

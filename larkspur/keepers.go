@@ -44,7 +44,7 @@ import (
 
 	"changeover/larkspur/x/records"
 	recordstypes "changeover/larkspur/x/records/types"
-	"changeover/x/changeover/wiring"
+	"changeover/x/changeover/wiring/withhub"
 )
 
 var storeNames = []string{
@@ -98,7 +98,7 @@ func (app *App) wireKeepers(options servertypes.AppOptions) {
 		app.Codec, cast.ToString(options.Get(flags.FlagHome)), app.BaseApp, authority)
 
 	app.AccountKeeper = authkeeper.NewAccountKeeper(app.Codec, app.store(authtypes.StoreKey),
-		authtypes.ProtoBaseAccount, wiring.WithHubAccounts(moduleAccounts), accountAddresses, sdk.Bech32PrefixAccAddr, authority)
+		authtypes.ProtoBaseAccount, withhub.Accounts(moduleAccounts), accountAddresses, sdk.Bech32PrefixAccAddr, authority)
 	app.BankKeeper = bankkeeper.NewBaseKeeper(app.Codec, app.store(banktypes.StoreKey),
 		app.AccountKeeper, blockedAddresses(), authority, app.Logger())
 	app.RecordsKeeper = records.NewKeeper(app.Codec, app.store(recordstypes.ModuleName), app.BankKeeper)

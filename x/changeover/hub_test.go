@@ -81,7 +81,13 @@ func (h *hubStore) put(store string, key, value []byte) hubtypes.Entry {
 	clientStore := h.app.IBCKeeper.ClientKeeper.ClientStore(h.state(), h.clientID)
 	ibctm.SetProcessedTime(clientStore, heightOf(entry), uint64(h.now.UnixNano()))
 	ibctm.SetProcessedHeight(clientStore, heightOf(entry), clienttypes.NewHeight(1, uint64(h.height)))
+	h.hear()
 	return entry
+}
+
+// hear makes the chain's newest header of the hub a fresh one.
+func (h *hubStore) hear() {
+	h.app.IBCKeeper.ClientKeeper.SetClientConsensusState(h.state(), h.clientID, clienttypes.NewHeight(1, 1e6), h.consensusState(blockHash(0)))
 }
 
 func heightOf(entry hubtypes.Entry) clienttypes.Height {
@@ -123,7 +129,7 @@ func (h *hubStore) mapping(channelID, consumerID string) hubtypes.Entry {
 }
 
 func (h *hubStore) link() (state hubtypes.QueryLinkResponse) {
-	answer, err := h.app.Changeover.Hub.Link(h.state(), nil)
+	answer, err := h.app.Hub.Keeper.Link(h.state(), nil)
 	require.NoError(h, err)
 	return *answer
 }

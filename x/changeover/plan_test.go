@@ -75,7 +75,4 @@ func TestAPlanCancelledWhileArmedCanBeMadeAgain(t *testing.T) {
 	h.until(types.PhaseCommitted)
 	h.requireSeated(powers{"new1": 40, "new2": 30, "new3": 20, "new4": 11})
 	require.ErrorIs(t, h.try(&types.MsgCancel{Authority: governance}), types.ErrNothingPending)
-
-	h.until(types.PhaseSwitched)
-	require.ErrorContains(t, h.try(plan(t, terms("1"), types.Rules{})), "already supplies")
 }

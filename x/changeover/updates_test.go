@@ -123,7 +123,7 @@ func FuzzUpdate(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		h.TB = t
 		packet := channeltypes.Packet{DestinationChannel: h.link().Link.ChannelId, Data: data}
-		h.app.Changeover.Hub.Channel().OnRecvPacket(h.state(), ccv.Version, packet, nil)
+		h.app.Hub.Keeper.Channel().OnRecvPacket(h.state(), ccv.Version, packet, nil)
 		h.block()
 	})
 }

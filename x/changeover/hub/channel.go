@@ -20,7 +20,8 @@ func (k *Keeper) stockModule() consumer.AppModule {
 	return consumer.NewAppModule(k.consumer, paramtypes.Subspace{})
 }
 
-// channel is the stock consumer's, but for who may open it and what its updates do.
+// channel is the stock consumer's, but for its handshake and what its updates
+// do. The stock one knows of one channel, and a chain may have one for each link.
 type channel struct {
 	porttypes.IBCModule
 	hub *Keeper
@@ -40,26 +41,50 @@ func (k *Keeper) openChannel(ctx sdk.Context, connectionID string) (channelID st
 
 // OnChanOpenInit refuses everyone but the module. A stranger with a channel of
 // their own could otherwise deliver the first update, and so supply the set.
-func (c channel) OnChanOpenInit(
-	ctx sdk.Context, order channeltypes.Order, hops []string, portID, channelID string,
-	counterparty channeltypes.Counterparty, version string,
+func (channel) OnChanOpenInit(
+	ctx sdk.Context, _ channeltypes.Order, _ []string, _, _ string, _ channeltypes.Counterparty, version string,
 ) (string, error) {
 	if ctx.Value(openedByModule{}) == nil {
 		return "", types.ErrNotOurChannel
 	}
-	return c.IBCModule.OnChanOpenInit(ctx, order, hops, portID, channelID, counterparty, version)
+	return version, nil
 }
 
-// OnChanOpenAck refuses a channel that was opened for an earlier plan.
-func (c channel) OnChanOpenAck(ctx sdk.Context, portID, channelID, hubChannelID, version string) error {
-	link, err := c.hub.link.Get(ctx)
+// OnChanOpenAck learns where the hub wants its rewards. It refuses a channel that has been given up.
+func (c channel) OnChanOpenAck(ctx sdk.Context, _, channelID, _, answer string) error {
+	link, err := c.hub.linkOn(ctx, channelID)
 	if err != nil {
 		return err
 	}
-	if channelID != link.ChannelId {
+	if link.Id == 0 {
 		return types.ErrNotOurChannel.Wrapf("it has given up %s", channelID)
 	}
-	return c.IBCModule.OnChanOpenAck(ctx, portID, channelID, hubChannelID, version)
+	var hub ccv.HandshakeMetadata
+	if err := hub.Unmarshal([]byte(answer)); err != nil {
+		return ccv.ErrInvalidHandshakeMetadata.Wrap(err.Error())
+	}
+	if hub.Version != ccv.Version {
+		return ccv.ErrInvalidVersion.Wrapf("the hub speaks %q, and this chain %q", hub.Version, ccv.Version)
+	}
+	link.FeePool = hub.ProviderFeePoolAddr
+	return c.hub.save(ctx, link)
+}
+
+// OnChanCloseInit lets anyone close a channel that has been given up, and nobody a link's.
+func (c channel) OnChanCloseInit(ctx sdk.Context, _, channelID string) error {
+	link, err := c.hub.linkOn(ctx, channelID)
+	if err == nil && link.Id != 0 {
+		err = types.ErrNotOurChannel.Wrap("nor may anyone else close it")
+	}
+	return err
+}
+
+// OnAcknowledgementPacket keeps a former hub's answer from being taken for that of the present one.
+func (c channel) OnAcknowledgementPacket(ctx sdk.Context, version string, packet channeltypes.Packet, ack []byte, relayer sdk.AccAddress) error {
+	if !c.hub.reportsOn(ctx, packet.SourceChannel) {
+		return nil
+	}
+	return c.IBCModule.OnAcknowledgementPacket(ctx, version, packet, ack, relayer)
 }
 
 // OnRecvPacket folds an update in; the channel's order is the hub's. Any error
@@ -79,22 +104,22 @@ func (c channel) OnRecvPacket(ctx sdk.Context, _ string, packet channeltypes.Pac
 }
 
 func (k *Keeper) receive(ctx sdk.Context, channelID string, update ccv.ValidatorSetChangePacketData) error {
-	link, err := k.link.Get(ctx)
+	link, err := k.linkOn(ctx, channelID)
 	if err != nil {
 		return err
 	}
-	ignored := channelID != link.ChannelId || link.HijackedBy != ""
+	ignored := link.Id == 0 || link.HijackedBy != "" || link.Stage >= types.StageLeaving
 	err = ctx.EventManager().EmitTypedEvent(&types.EventUpdate{UpdateId: update.ValsetUpdateId, ChannelId: channelID, Ignored: ignored})
 	if err != nil || ignored {
 		return err
 	}
 	// The hub has dealt with these validators, so they may be reported again.
 	for _, reported := range update.SlashAcks {
-		if address, err := ccv.GetConsAddrFromBech32(reported); err == nil {
+		if address, err := ccv.GetConsAddrFromBech32(reported); err == nil && link.Stage == types.StageServing {
 			k.consumer.DeleteOutstandingDowntime(ctx, address)
 		}
 	}
 	set := changeover.SetOf(link.Validators).Apply(changeover.ChangesOf(update.ValidatorUpdates))
 	link.Validators, link.UpdateId = changeover.ValidatorsOf(set), update.ValsetUpdateId
-	return k.link.Set(ctx, link)
+	return k.save(ctx, link)
 }

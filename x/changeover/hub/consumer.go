@@ -35,7 +35,7 @@ func (m ConsumerModule) InitGenesis(ctx sdk.Context, cdc codec.JSONCodec, raw js
 	return nil
 }
 
-// BeginBlock is left to [Keeper.Reckon].
+// BeginBlock is left to the source in power.
 func (ConsumerModule) BeginBlock(context.Context) error { return nil }
 
 // EndBlock is left to [Keeper.EndBlock]. The stock one would swap at once.

@@ -8,6 +8,8 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 	consumerkeeper "github.com/cosmos/interchain-security/v7/x/ccv/consumer/keeper"
+
+	"changeover/x/changeover/hub/types"
 )
 
 // downtimeReporter stands in for staking when x/slashing finds a validator down.
@@ -22,7 +24,7 @@ type downtimeReporter struct {
 func (r downtimeReporter) SlashWithInfractionReason(
 	ctx context.Context, address sdk.ConsAddress, _, power int64, _ math.LegacyDec, infraction stakingtypes.Infraction,
 ) (math.Int, error) {
-	link, err := r.hub.link.Get(ctx)
+	link, err := r.hub.linkWhere(ctx, func(link types.Link) bool { return link.Stage == types.StageServing })
 	if err == nil {
 		r.QueueSlashPacket(sdk.UnwrapSDKContext(ctx), abci.Validator{Address: address, Power: power}, link.SeatedUpdateId, infraction)
 	}

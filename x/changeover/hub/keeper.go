@@ -1,15 +1,13 @@
 // Package hub is the source of validator sets that an unmodified Interchain
 // Security hub supplies.
 //
-// It wraps ICS's consumer keeper, which still does the handshake, the reports
-// of downtime and the rewards. What it takes over is the set: where the stock
+// It wraps ICS's consumer keeper, which still does the reports of downtime and
+// the rewards, for whichever link is serving. What it takes over is the set: where the stock
 // consumer trusts a pasted file and the first channel to deliver a packet, this
 // one proves both against the chain's light client of the hub.
 package hub
 
 import (
-	"context"
-
 	"cosmossdk.io/collections"
 	storetypes "cosmossdk.io/store/types"
 	"github.com/cosmos/cosmos-sdk/codec"
@@ -59,17 +57,20 @@ type Config struct {
 	Transfer     ccv.IBCTransferKeeper
 }
 
-// Keeper holds what the chain knows of the hub.
+// Keeper holds what the chain knows of its hubs.
 type Keeper struct {
-	accounts authkeeper.AccountKeeper
-	ibc      *ibckeeper.Keeper
-	consumer consumerkeeper.Keeper
+	accounts     authkeeper.AccountKeeper
+	bank         bankkeeper.Keeper
+	distribution distrkeeper.Keeper
+	transfer     ccv.IBCTransferKeeper
+	ibc          *ibckeeper.Keeper
+	consumer     consumerkeeper.Keeper
 	// downtime shares its store with the chain's slashing keeper, so monitors
 	// find every validator's signing info in the usual place.
 	downtime  slashingkeeper.Keeper
 	democracy democracy.AppModule
 
-	link    collections.Item[types.Link]
+	links   collections.Map[uint64, types.Link]
 	hijacks collections.Map[string, types.Hijack] // by channel
 }
 
@@ -77,11 +78,14 @@ type Keeper struct {
 func New(cfg Config) *Keeper {
 	schema := collections.NewSchemaBuilder(runtime.NewKVStoreService(cfg.Keys[types.StoreKey]))
 	k := &Keeper{
-		accounts:  cfg.Accounts,
-		ibc:       cfg.IBC,
-		democracy: democracy.NewAppModule(cfg.Codec, cfg.Distribution, cfg.Accounts, cfg.Bank, *cfg.Staking, authtypes.FeeCollectorName, nil),
+		accounts:     cfg.Accounts,
+		bank:         cfg.Bank,
+		distribution: cfg.Distribution,
+		transfer:     cfg.Transfer,
+		ibc:          cfg.IBC,
+		democracy:    democracy.NewAppModule(cfg.Codec, cfg.Distribution, cfg.Accounts, cfg.Bank, *cfg.Staking, authtypes.FeeCollectorName, nil),
 
-		link: collections.NewItem(schema, collections.NewPrefix(1), "link", codec.CollValue[types.Link](cfg.Codec)),
+		links: collections.NewMap(schema, collections.NewPrefix(1), "links", collections.Uint64Key, codec.CollValue[types.Link](cfg.Codec)),
 		hijacks: collections.NewMap(schema, collections.NewPrefix(2), "hijacks",
 			collections.StringKey, codec.CollValue[types.Hijack](cfg.Codec)),
 	}
@@ -93,18 +97,4 @@ func New(cfg Config) *Keeper {
 		cfg.Staking.ValidatorAddressCodec(), cfg.Staking.ConsensusAddressCodec())
 	k.consumer.SetHooks(k.downtime.Hooks())
 	return k
-}
-
-// Link describes the link to the hub, and every hijack of it.
-func (k *Keeper) Link(ctx context.Context, _ *types.QueryLinkRequest) (*types.QueryLinkResponse, error) {
-	link, err := k.link.Get(ctx)
-	if err != nil {
-		return nil, err
-	}
-	all, err := k.hijacks.Iterate(ctx, nil)
-	if err != nil {
-		return nil, err
-	}
-	hijacks, err := all.Values()
-	return &types.QueryLinkResponse{Link: link, Hijacks: hijacks}, err
 }

@@ -58,16 +58,20 @@ func (AppModule) ValidateGenesis(cdc codec.JSONCodec, _ client.TxEncodingConfig,
 	if err := cdc.UnmarshalJSON(raw, &genesis); err != nil {
 		return fmt.Errorf("%s genesis: %w", types.ModuleName, err)
 	}
-	if genesis.Link.ClientId == "" {
-		return nil
+	for _, link := range genesis.Links {
+		if err := link.Terms.Validate(); err != nil {
+			return fmt.Errorf("%s genesis: link %d: %w", types.ModuleName, link.Id, err)
+		}
 	}
-	return genesis.Link.Terms.Validate()
+	return nil
 }
 
 func (m AppModule) InitGenesis(ctx sdk.Context, cdc codec.JSONCodec, raw json.RawMessage) {
 	var genesis types.GenesisState
 	cdc.MustUnmarshalJSON(raw, &genesis)
-	must(m.Keeper.link.Set(ctx, genesis.Link))
+	for _, link := range genesis.Links {
+		must(m.Keeper.save(ctx, link))
+	}
 	for _, hijack := range genesis.Hijacks {
 		must(m.Keeper.hijacks.Set(ctx, hijack.ChannelId, hijack))
 	}
@@ -91,9 +95,9 @@ func (k *Keeper) claimAccount(ctx sdk.Context, name string) {
 }
 
 func (m AppModule) ExportGenesis(ctx sdk.Context, cdc codec.JSONCodec) json.RawMessage {
-	state, err := m.Keeper.Link(ctx, nil)
+	state, err := m.Keeper.export(ctx)
 	must(err)
-	return cdc.MustMarshalJSON(&types.GenesisState{Link: state.Link, Hijacks: state.Hijacks})
+	return cdc.MustMarshalJSON(&state)
 }
 
 // AutoCLIOptions describes the module's query to the command line.
@@ -101,7 +105,7 @@ func (AppModule) AutoCLIOptions() *autocliv1.ModuleOptions {
 	return &autocliv1.ModuleOptions{Query: &autocliv1.ServiceCommandDescriptor{
 		Service: types.Query_serviceDesc.ServiceName,
 		RpcCommandOptions: []*autocliv1.RpcCommandOptions{
-			{RpcMethod: "Link", Short: "Show the link to the hub, and every hijack of it"},
+			{RpcMethod: "Link", Short: "Show every link to a hub, and every hijack"},
 		},
 	}}
 }

@@ -19,7 +19,7 @@ var _ types.MsgServer = (*Keeper)(nil)
 // ProveLaunch takes the launch set from the hub's own state, and opens the provider channel.
 func (k *Keeper) ProveLaunch(goCtx context.Context, msg *types.MsgProveLaunch) (*types.MsgProveLaunchResponse, error) {
 	ctx := sdk.UnwrapSDKContext(goCtx)
-	link, err := k.link.Get(ctx)
+	link, err := k.latestLink(ctx)
 	switch {
 	case err != nil:
 		return nil, err
@@ -36,14 +36,14 @@ func (k *Keeper) ProveLaunch(goCtx context.Context, msg *types.MsgProveLaunch) (
 		return nil, err
 	}
 
-	k.consumer.SetParams(ctx, params)
-	k.consumer.SetPort(ctx, Port)
-	k.consumer.SetProviderClientID(ctx, link.ClientId)
+	if link.ConsumerParams, err = params.Marshal(); err != nil {
+		return nil, err
+	}
 	link.Validators = changeover.ValidatorsOf(set)
 	if link.ChannelId, err = k.openChannel(ctx, link.Terms.ConnectionId); err != nil {
 		return nil, err
 	}
-	if err := k.link.Set(ctx, link); err != nil {
+	if err := k.save(ctx, link); err != nil {
 		return nil, err
 	}
 	return &types.MsgProveLaunchResponse{ChannelId: link.ChannelId},
@@ -80,8 +80,7 @@ func (k *Keeper) ProveChannel(goCtx context.Context, msg *types.MsgProveChannel)
 		return nil, types.ErrForeignChannel.Wrapf("%s serves consumer %s, and the plan names %s", link.ChannelId, owner, link.Terms.ConsumerId)
 	}
 	link.ChannelProven = true
-	k.consumer.SetProviderChannel(ctx, link.ChannelId)
-	if err := k.link.Set(ctx, link); err != nil {
+	if err := k.save(ctx, link); err != nil {
 		return nil, err
 	}
 	return &types.MsgProveChannelResponse{},
@@ -107,15 +106,38 @@ func (k *Keeper) ReportHijack(goCtx context.Context, msg *types.MsgReportHijack)
 	if err := k.hijacks.Set(ctx, hijack.ChannelId, hijack); err != nil {
 		return nil, err
 	}
-	if err := k.link.Set(ctx, link); err != nil {
+	if err := k.save(ctx, link); err != nil {
 		return nil, err
 	}
 	return &types.MsgReportHijackResponse{}, ctx.EventManager().EmitTypedEvent(&types.EventHijacked{Hijack: hijack})
 }
 
+// ReportDrop records that the hub has stopped a consumer. The hub merely falls
+// silent then, and closes the channel only when it is too late to punish anyone.
+func (k *Keeper) ReportDrop(goCtx context.Context, msg *types.MsgReportDrop) (*types.MsgReportDropResponse, error) {
+	ctx := sdk.UnwrapSDKContext(goCtx)
+	link, err := k.linkWhere(ctx, func(link types.Link) bool { return link.Id == msg.LinkId && !link.Dropped })
+	switch {
+	case err != nil:
+		return nil, err
+	case link.Id == 0:
+		return nil, types.ErrOutOfTurn.Wrapf("there is no link %d, or it is already known to be dropped", msg.LinkId)
+	case !types.IsStopped(msg.Phase.Value):
+		return nil, types.ErrNotDropped
+	}
+	if err := k.verify(ctx, link, types.PhaseKey(link.Terms.ConsumerId), msg.Phase); err != nil {
+		return nil, err
+	}
+	link.Dropped = true
+	if err := k.save(ctx, link); err != nil {
+		return nil, err
+	}
+	return &types.MsgReportDropResponse{}, ctx.EventManager().EmitTypedEvent(&types.EventDropped{ConsumerId: link.Terms.ConsumerId})
+}
+
 // verifyMapping says which consumer the hub gave the provider channel to.
 func (k *Keeper) verifyMapping(ctx sdk.Context, mapping types.Entry) (link types.Link, owner string, err error) {
-	if link, err = k.link.Get(ctx); err != nil {
+	if link, err = k.latestLink(ctx); err != nil {
 		return link, "", err
 	}
 	channel, found := k.ibc.ChannelKeeper.GetChannel(ctx, Port, link.ChannelId)

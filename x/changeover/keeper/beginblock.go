@@ -27,7 +27,7 @@ func (k *Keeper) BeginBlock(ctx sdk.Context) error {
 
 	latest := history.Latest()
 	if latest.Phase == types.PhaseCommitted && ctx.BlockHeight() == latest.HandoffHeight+1 {
-		if err := k.payBonus(ctx, latest); err != nil {
+		if err := k.payBonus(ctx, history); err != nil {
 			return err
 		}
 	}
@@ -112,11 +112,23 @@ func (s soleOffence) GetEvidence() comet.EvidenceList { return s }
 func (soleOffence) Len() int                          { return 1 }
 func (s soleOffence) Get(int) comet.Evidence          { return s.offence }
 
-// payBonus rewards those whose signatures on L are in block L+1.
-func (k *Keeper) payBonus(ctx sdk.Context, changeover types.Changeover) error {
-	paid, err := k.ownStake.PayBonus(ctx, changeover.Plan.HandoffBonus, votersWhere(ctx, signedBlock))
-	if err != nil || paid.IsZero() {
+// payBonus rewards those whose signatures on L are in block L+1. The handoff
+// cannot be called off by now, so a payment that fails must not fail the block.
+func (k *Keeper) payBonus(ctx sdk.Context, history types.History) error {
+	changeover := history.Latest()
+	outgoing, err := k.sourceAt(history, changeover.HandoffHeight)
+	if err != nil || changeover.Plan.HandoffBonus.IsZero() {
 		return err
+	}
+	trial, keep := ctx.CacheContext()
+	paid, err := outgoing.PayBonus(trial, changeover.Plan.HandoffBonus, votersWhere(ctx, signedBlock))
+	if err != nil {
+		logger(ctx).Error("the handoff bonus could not be paid", "plan", changeover.Id, "err", err)
+		return nil
+	}
+	keep()
+	if paid.IsZero() {
+		return nil
 	}
 	return ctx.EventManager().EmitTypedEvent(&types.EventBonusPaid{PlanId: changeover.Id, Amount: paid.String()})
 }

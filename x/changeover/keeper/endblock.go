@@ -17,11 +17,7 @@ func (k *Keeper) EndBlock(ctx sdk.Context) ([]abci.ValidatorUpdate, error) {
 	if err != nil {
 		return nil, err
 	}
-	signing, err := k.sourceAt(s.history, ctx.BlockHeight())
-	if err != nil {
-		return nil, err
-	}
-	if err := signing.EndBlock(ctx); err != nil {
+	if err := k.endDestinations(ctx, s.history); err != nil {
 		return nil, err
 	}
 	if err := k.settle(ctx, s.history); err != nil {
@@ -36,7 +32,7 @@ func (k *Keeper) EndBlock(ctx sdk.Context) ([]abci.ValidatorUpdate, error) {
 		return nil, err
 	}
 	if s.latest.Phase.Pending() && advanced.Phase.Swapped() {
-		return k.seat(ctx, s, decision{source: s.destination, set: view.New})
+		return k.seat(ctx, s, decision{source: s.destination, set: view.New, swap: true})
 	}
 	return k.seat(ctx, s, s.follow(view, votersWhere(ctx, present).Roll()))
 }

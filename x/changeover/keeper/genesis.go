@@ -19,7 +19,7 @@ func (k *Keeper) InitGenesis(ctx sdk.Context, genesis types.GenesisState) ([]abc
 		return nil, err
 	}
 	for _, changeover := range genesis.Changeovers {
-		if _, err := k.destination(changeover.Plan); err != nil {
+		if _, err := k.sourceOf(changeover.Plan); err != nil {
 			return nil, err
 		}
 		// The seated set signs from the first block, even if the export was made
@@ -34,7 +34,7 @@ func (k *Keeper) InitGenesis(ctx sdk.Context, genesis types.GenesisState) ([]abc
 
 	set := types.SetOf(genesis.Seating.Validators)
 	if len(set) == 0 {
-		if set, err = k.ownStake.Offer(ctx); err != nil {
+		if set, err = k.ownStake.Source(k.ownStake.Terms()).Offer(ctx); err != nil {
 			return nil, err
 		}
 	}

@@ -8,7 +8,6 @@ package keeper
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"cosmossdk.io/collections"
@@ -24,11 +23,9 @@ import (
 
 // OwnStake is the chain's own validators: the source before any changeover.
 type OwnStake interface {
-	types.Source
+	types.Destination
 	// UnbondingTime is how long stake answers for what its keys signed.
 	UnbondingTime(ctx context.Context) (time.Duration, error)
-	// PayBonus shares an amount among signers by power, and says what it paid.
-	PayBonus(ctx sdk.Context, amount sdk.Coins, signers handoff.Set) (sdk.DecCoins, error)
 }
 
 // ConsensusParams reads the chain's consensus parameters.
@@ -44,7 +41,7 @@ type Config struct {
 	Authority       string
 	ConsensusParams ConsensusParams
 	OwnStake        OwnStake
-	// Destinations are the sources that a plan may name.
+	// Destinations are what else a plan may name.
 	Destinations []types.Destination
 }
 
@@ -54,7 +51,7 @@ type Keeper struct {
 	authority       string
 	consensusParams ConsensusParams
 	ownStake        OwnStake
-	destinations    map[string]types.Destination // by the type URL of their terms
+	destinations    []types.Destination
 
 	changeovers collections.Map[uint64, types.Changeover]
 	seating     collections.Item[types.Seating]
@@ -67,12 +64,12 @@ type Keeper struct {
 func New(cfg Config) *Keeper {
 	schema := collections.NewSchemaBuilder(cfg.Store)
 	moment := codec.CollValue[types.Moment](cfg.Codec)
-	k := &Keeper{
+	return &Keeper{
 		codec:           cfg.Codec,
 		authority:       cfg.Authority,
 		consensusParams: cfg.ConsensusParams,
 		ownStake:        cfg.OwnStake,
-		destinations:    map[string]types.Destination{},
+		destinations:    append([]types.Destination{cfg.OwnStake}, cfg.Destinations...),
 
 		changeovers: collections.NewMap(schema, collections.NewPrefix(1), "changeovers",
 			collections.Uint64Key, codec.CollValue[types.Changeover](cfg.Codec)),
@@ -83,10 +80,6 @@ func New(cfg Config) *Keeper {
 		heartbeats: collections.NewMap(schema, collections.NewPrefix(4), "heartbeats", collections.BytesKey, moment),
 		silences:   collections.NewMap(schema, collections.NewPrefix(5), "silences", collections.BytesKey, moment),
 	}
-	for _, destination := range cfg.Destinations {
-		k.destinations[sdk.MsgTypeURL(destination.Terms())] = destination
-	}
-	return k
 }
 
 // History lists every changeover, oldest first.
@@ -96,43 +89,6 @@ func (k *Keeper) History(ctx context.Context) (types.History, error) {
 		return nil, err
 	}
 	return all.Values()
-}
-
-// destination is the source that a plan names.
-func (k *Keeper) destination(plan types.Plan) (types.Destination, error) {
-	destination, known := k.destinations[plan.Source.GetTypeUrl()]
-	if !known {
-		return nil, types.ErrInvalidPlan.Wrapf("this chain cannot take validators from %s", plan.Source.GetTypeUrl())
-	}
-	return destination, nil
-}
-
-// sourceAt is the source of the set that signs a height.
-func (k *Keeper) sourceAt(history types.History, height int64) (types.Source, error) {
-	if changeover, found := history.InPowerAt(height); found {
-		return k.destination(changeover.Plan)
-	}
-	return k.ownStake, nil
-}
-
-// offer is a source's set, if it has one that CometBFT would accept.
-type offer struct {
-	set handoff.Set
-	// lack says why there is no set.
-	lack error
-}
-
-// offerOf tells a source's lack of a usable set, which must never fail a
-// block, from a failure to read it.
-func offerOf(ctx sdk.Context, source types.Source) (offer, error) {
-	set, err := source.Offer(ctx)
-	if err == nil {
-		err = types.CheckSet(ctx, set)
-	}
-	if errors.Is(err, types.ErrNoSetYet) || errors.Is(err, types.ErrUnusableSet) {
-		return offer{lack: err}, nil
-	}
-	return offer{set: set}, err
 }
 
 // withConsensusParams fills in what the SDK leaves out of the contexts for queries and genesis.

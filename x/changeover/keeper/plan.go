@@ -30,7 +30,7 @@ func (k *Keeper) Plan(goCtx context.Context, msg *types.MsgPlan) (*types.MsgPlan
 	if err := k.checkEvidenceWindow(ctx); err != nil {
 		return nil, err
 	}
-	if err := k.prepareDestination(ctx, s, msg.Plan); err != nil {
+	if err := k.prepareDestination(ctx, msg.Plan); err != nil {
 		return nil, err
 	}
 
@@ -96,15 +96,14 @@ func (k *Keeper) checkEvidenceWindow(ctx sdk.Context) error {
 	return nil
 }
 
-func (k *Keeper) prepareDestination(ctx sdk.Context, s situation, plan types.Plan) error {
-	destination, err := k.destination(plan)
+// prepareDestination lets a plan name the source in power, too. That changes
+// the terms or the rules, or is a drill of the gate.
+func (k *Keeper) prepareDestination(ctx sdk.Context, plan types.Plan) error {
+	terms, err := plan.Terms()
 	if err != nil {
 		return err
 	}
-	if destination == s.incumbent {
-		return types.ErrInvalidPlan.Wrapf("%s already supplies the chain's validators", plan.Source.TypeUrl)
-	}
-	terms, err := plan.Terms()
+	destination, err := k.destination(terms)
 	if err != nil {
 		return err
 	}

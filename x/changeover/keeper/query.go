@@ -38,6 +38,7 @@ func (q queries) Status(goCtx context.Context, _ *types.QueryStatusRequest) (*ty
 		Changeover: s.latest,
 		Seated:     describe(s.seated, view),
 		HeldSince:  s.seating.HeldSince,
+		Alarm:      s.seating.Alarm,
 	}
 	for _, address := range s.seating.Shed {
 		answer.Shed = append(answer.Shed, consAddress(types.AddressOf(address)))

@@ -25,6 +25,7 @@ type decision struct {
 	source types.Source
 	set    handoff.Set
 	shed   handoff.Roll
+	swap   bool
 	// held says why the set is not the one that the source offers.
 	held error
 }
@@ -73,12 +74,16 @@ func (k *Keeper) seat(ctx sdk.Context, s situation, d decision) ([]abci.Validato
 	changes := s.seated.ChangesTo(d.set)
 	seating := s.seatingAfter(d, now(ctx))
 	// A swap may change nothing for CometBFT, and its source must hear of it all the same.
-	if len(changes) > 0 || d.source != s.incumbent {
+	if len(changes) > 0 || d.swap {
 		if err := d.source.Seated(ctx, d.set); err != nil {
 			return nil, err
 		}
 	}
 	if err := announce(ctx, s, d); err != nil {
+		return nil, err
+	}
+	var err error
+	if seating.Alarm, err = soundAlarm(ctx, d.source, s.seating.Alarm); err != nil {
 		return nil, err
 	}
 	// Most blocks change nothing, and need not store the whole set again.

@@ -40,7 +40,7 @@ func (k *Keeper) situation(ctx sdk.Context) (s situation, err error) {
 	if s.current, err = offerOf(ctx, s.incumbent); err != nil || !s.latest.Phase.Pending() {
 		return s, err
 	}
-	if s.destination, err = k.destination(s.latest.Plan); err != nil {
+	if s.destination, err = k.sourceOf(s.latest.Plan); err != nil {
 		return s, err
 	}
 	s.planned, err = offerOf(ctx, s.destination)
@@ -74,6 +74,7 @@ func (s situation) awaited(address handoff.Address) (handoff.Member, bool) {
 }
 
 // mayLeave reports whether the chain has changed hands and no longer needs a validator.
+// While a plan's set is unknown, anyone may turn out to be in it.
 func (s situation) mayLeave(address handoff.Address, height int64) bool {
 	for _, departure := range s.seating.Departures {
 		if types.AddressOf(departure.Address) == address {
@@ -81,7 +82,8 @@ func (s situation) mayLeave(address handoff.Address, height int64) bool {
 		}
 	}
 	_, changedHands := s.history.InPowerAt(height)
-	return changedHands && !s.seated.Has(address) && !s.current.set.Has(address) && !s.planned.set.Has(address)
+	return changedHands && s.planned.lack == nil &&
+		!s.seated.Has(address) && !s.current.set.Has(address) && !s.planned.set.Has(address)
 }
 
 func now(ctx sdk.Context) handoff.Moment {

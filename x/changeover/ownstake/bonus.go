@@ -11,8 +11,7 @@ import (
 )
 
 // PayBonus shares an amount from the community pool among signers by power, as
-// an ordinary reward. A pool that has run short pays what it has: the handoff
-// cannot be called off by now.
+// an ordinary reward. A pool that has run short pays what it has.
 func (s *Source) PayBonus(ctx sdk.Context, amount sdk.Coins, signers handoff.Set) (sdk.DecCoins, error) {
 	pool, err := s.Distribution.FeePool.Get(ctx)
 	if err != nil {

@@ -1,17 +1,20 @@
-// Package ownstake is the source that every chain starts on: the validators of
+// Package ownstake is the source that every chain starts on, and may return to: the validators of
 // its own staking module, paid and punished by the SDK's stock modules.
 package ownstake
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	evidencekeeper "cosmossdk.io/x/evidence/keeper"
+	abci "github.com/cometbft/cometbft/abci/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	distrkeeper "github.com/cosmos/cosmos-sdk/x/distribution/keeper"
 	"github.com/cosmos/cosmos-sdk/x/slashing"
 	slashingkeeper "github.com/cosmos/cosmos-sdk/x/slashing/keeper"
 	stakingkeeper "github.com/cosmos/cosmos-sdk/x/staking/keeper"
+	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 
 	"changeover/handoff"
 	"changeover/x/changeover/types"
@@ -24,6 +27,17 @@ type Source struct {
 	Slashing     slashingkeeper.Keeper
 	Evidence     evidencekeeper.Keeper
 }
+
+var _ types.Destination = (*Source)(nil)
+
+// Terms is how a plan names the chain's own staking.
+func (*Source) Terms() types.Terms { return &types.StakingTerms{} }
+
+// Prepare has nothing to do: staking keeps its set up to date whoever signs.
+func (*Source) Prepare(sdk.Context, types.Terms) error { return nil }
+
+// Source is the same on any terms.
+func (s *Source) Source(types.Terms) types.Source { return s }
 
 // Offer is the set that staking itself would have returned to CometBFT.
 func (s *Source) Offer(ctx sdk.Context) (handoff.Set, error) {
@@ -56,17 +70,53 @@ func (*Source) Seated(sdk.Context, handoff.Set) error { return nil }
 
 // Reckon pays the last commit's signers and counts who missed it.
 func (s *Source) Reckon(ctx sdk.Context) error {
+	votes, err := s.stakedVotes(ctx)
+	if err != nil {
+		return err
+	}
+	ctx = ctx.WithVoteInfos(votes)
 	if err := s.Distribution.BeginBlocker(ctx); err != nil {
 		return err
 	}
 	return slashing.BeginBlocker(ctx, s.Slashing)
 }
 
+// stakedVotes leaves out signers whose stake has gone, on whom the stock modules
+// fail the block. A held update can keep one seated for that long.
+func (s *Source) stakedVotes(ctx sdk.Context) (votes []abci.VoteInfo, _ error) {
+	for _, vote := range ctx.VoteInfos() {
+		switch validator, err := s.Staking.GetValidatorByConsAddr(ctx, vote.Validator.Address); {
+		case errors.Is(err, stakingtypes.ErrNoValidatorFound):
+		case err != nil:
+			return nil, err
+		case !validator.IsUnbonded():
+			votes = append(votes, vote)
+		}
+	}
+	return votes, nil
+}
+
+// PayStakers shares the fees by stake, for a block that others signed.
+func (s *Source) PayStakers(ctx sdk.Context) error {
+	bonded, err := s.Offer(ctx)
+	if err != nil {
+		return err
+	}
+	votes := make([]abci.VoteInfo, len(bonded))
+	for i, m := range bonded {
+		votes[i].Validator = abci.Validator{Address: m.Address[:], Power: m.Power}
+	}
+	return s.Distribution.BeginBlocker(ctx.WithVoteInfos(votes))
+}
+
 // Judge slashes, jails and tombstones.
 func (s *Source) Judge(ctx sdk.Context) error { return s.Evidence.BeginBlocker(ctx) }
 
 // EndBlock has nothing to do: staking ends every block, whoever signs it.
-func (*Source) EndBlock(sdk.Context) error { return nil }
+func (*Source) EndBlock(sdk.Context, types.Terms) error { return nil }
+
+// Alarm is never raised: a chain cannot lose touch with itself.
+func (*Source) Alarm(sdk.Context) (string, error) { return "", nil }
 
 // UnbondingTime is staking's.
 func (s *Source) UnbondingTime(ctx context.Context) (time.Duration, error) {

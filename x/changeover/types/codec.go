@@ -8,9 +8,9 @@ import (
 	"github.com/cosmos/cosmos-sdk/types/msgservice"
 )
 
-// RegisterInterfaces makes the module's messages known. Each source registers its own terms.
+// RegisterInterfaces makes the module's messages known, and the terms that need no other module.
 func RegisterInterfaces(registry codectypes.InterfaceRegistry) {
-	registry.RegisterInterface("changeover.v1.Terms", (*Terms)(nil))
+	registry.RegisterInterface("changeover.v1.Terms", (*Terms)(nil), &StakingTerms{}, &ListTerms{})
 	registry.RegisterImplementations((*sdk.Msg)(nil), &MsgPlan{}, &MsgCancel{}, &MsgHeartbeat{})
 	msgservice.RegisterMsgServiceDesc(registry, &_Msg_serviceDesc)
 }
@@ -18,6 +18,8 @@ func RegisterInterfaces(registry codectypes.InterfaceRegistry) {
 // RegisterLegacyAminoCodec lets hardware wallets sign the module's proposals.
 func RegisterLegacyAminoCodec(cdc *codec.LegacyAmino) {
 	cdc.RegisterInterface((*Terms)(nil), nil)
+	cdc.RegisterConcrete(&StakingTerms{}, "changeover/StakingTerms", nil)
+	cdc.RegisterConcrete(&ListTerms{}, "changeover/ListTerms", nil)
 	legacy.RegisterAminoMsg(cdc, &MsgPlan{}, "changeover/MsgPlan")
 	legacy.RegisterAminoMsg(cdc, &MsgCancel{}, "changeover/MsgCancel")
 }

@@ -7,14 +7,14 @@ import (
 	"changeover/handoff"
 )
 
-// Terms are the part of a plan that only its source understands.
+// Terms are the part of a plan that only its destination understands.
 type Terms interface {
 	proto.Message
 	// Validate checks what can be checked without the chain's state.
 	Validate() error
 }
 
-// Source supplies validator sets, and answers for the validators in them.
+// Source supplies validator sets on one plan's terms, and answers for the validators in them.
 type Source interface {
 	// Offer is the set that the source wants seated now, or [ErrNoSetYet].
 	// The module checks it before use.
@@ -25,15 +25,23 @@ type Source interface {
 	Reckon(ctx sdk.Context) error
 	// Judge deals with the misbehaviour in ctx, which dates from its time in power.
 	Judge(ctx sdk.Context) error
-	// EndBlock ends each block that its set signs.
-	EndBlock(ctx sdk.Context) error
+	// PayBonus shares an amount from the community pool, as far as that reaches,
+	// among those of its validators who signed a handoff. It says what it paid.
+	PayBonus(ctx sdk.Context, amount sdk.Coins, signers handoff.Set) (sdk.DecCoins, error)
+	// Alarm says why the source can no longer keep its set current, or is empty.
+	Alarm(ctx sdk.Context) (string, error)
 }
 
-// Destination is a source that a plan can name.
+// Destination is a kind of source that a plan can name. Two plans in a row may
+// name the same kind, so that one source of it is in power while another waits.
 type Destination interface {
-	Source
 	// Terms is an empty value of the type by which a plan names it.
 	Terms() Terms
 	// Prepare checks a newly approved plan's terms, and sets about getting a set.
 	Prepare(ctx sdk.Context, terms Terms) error
+	// Source is the source on terms that Prepare has accepted.
+	Source(terms Terms) Source
+	// EndBlock ends every block, given the terms on which it was signed. They
+	// may be another destination's: duties can outlast a time in power.
+	EndBlock(ctx sdk.Context, inPower Terms) error
 }

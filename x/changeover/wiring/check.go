@@ -39,7 +39,7 @@ func (cfg Config) check() error {
 		return err
 	}
 	if cfg.Hub != nil {
-		if err := cfg.Hub.check(cfg); err != nil {
+		if err := cfg.Hub.Check(cfg); err != nil {
 			return err
 		}
 	}

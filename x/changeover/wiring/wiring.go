@@ -22,8 +22,8 @@ import (
 	stakingkeeper "github.com/cosmos/cosmos-sdk/x/staking/keeper"
 
 	"changeover/x/changeover"
-	"changeover/x/changeover/hub"
 	"changeover/x/changeover/keeper"
+	"changeover/x/changeover/list"
 	"changeover/x/changeover/ownstake"
 	"changeover/x/changeover/types"
 )
@@ -48,10 +48,17 @@ type Config struct {
 	Accounts     *authkeeper.AccountKeeper
 	Bank         bankkeeper.Keeper
 
-	// Hub, if set, lets a plan name an Interchain Security hub.
-	Hub *Hub
+	// Hub, if set, lets a plan name a hub: see package withhub. The chain's own
+	// staking and a list can always be named.
+	Hub Extension
 	// Upgrade, if set, is how a chain that is already running takes the module in.
 	Upgrade *Upgrade
+}
+
+// Extension is a source of validators that needs stores and modules of its own.
+type Extension interface {
+	Check(cfg Config) error
+	Install(cfg Config, c *Changeover) types.Destination
 }
 
 // Upgrade is an ordinary software upgrade, whose handler and store loader Install supplies.
@@ -63,8 +70,6 @@ type Upgrade struct {
 // Changeover is what Install has added to an application.
 type Changeover struct {
 	Keeper *keeper.Keeper
-	// Hub is nil unless the Config had one.
-	Hub *hub.Keeper
 	// Stores names the new stores, for a chain that writes its own store upgrade.
 	Stores []string
 
@@ -78,20 +83,19 @@ func Install(cfg Config) (*Changeover, error) {
 	}
 	c := &Changeover{cfg: cfg}
 	own := &ownstake.Source{Staking: cfg.Staking, Distribution: *cfg.Distribution, Slashing: *cfg.Slashing, Evidence: *cfg.Evidence}
-	var destinations []types.Destination
+	destinations := []types.Destination{list.Destination{OwnStake: own, Bank: cfg.Bank}}
 	if cfg.Hub != nil {
-		c.installHub()
-		destinations = append(destinations, c.Hub)
+		destinations = append(destinations, cfg.Hub.Install(cfg, c))
 	}
 	c.Keeper = keeper.New(keeper.Config{
 		Codec:           cfg.Codec,
-		Store:           runtime.NewKVStoreService(c.mount(types.StoreKey)),
+		Store:           runtime.NewKVStoreService(c.Mount(types.StoreKey)),
 		Authority:       cfg.Staking.GetAuthority(),
 		ConsensusParams: cfg.Consensus.ParamsStore,
 		OwnStake:        own,
 		Destinations:    destinations,
 	})
-	c.add(changeover.AppModule{Keeper: c.Keeper})
+	c.Add(changeover.AppModule{Keeper: c.Keeper})
 	takeOver(cfg.Modules)
 	cfg.App.SetAnteHandler(c.admitHeartbeats(cfg.App.AnteHandler()))
 	if cfg.Upgrade != nil {
@@ -100,8 +104,8 @@ func Install(cfg Config) (*Changeover, error) {
 	return c, cfg.Configurator.Error()
 }
 
-// mount adds a store.
-func (c *Changeover) mount(name string) *storetypes.KVStoreKey {
+// Mount adds a store, for an [Extension].
+func (c *Changeover) Mount(name string) *storetypes.KVStoreKey {
 	key := storetypes.NewKVStoreKey(name)
 	c.cfg.Keys[name] = key
 	c.cfg.App.MountStores(key)
@@ -109,13 +113,14 @@ func (c *Changeover) mount(name string) *storetypes.KVStoreKey {
 	return key
 }
 
-type newModule interface {
+// Module is what [Changeover.Add] needs of a module.
+type Module interface {
 	module.AppModuleBasic
 	module.HasServices
 }
 
-// add does for one more module what the application has done for its own.
-func (c *Changeover) add(m newModule) {
+// Add does for one more module what the application has done for its own.
+func (c *Changeover) Add(m Module) {
 	cfg, name := c.cfg, m.Name()
 	cfg.Modules.Modules[name], cfg.Basics[name] = m, m
 	cfg.Modules.OrderInitGenesis = appendTo(cfg.Modules.OrderInitGenesis, name)

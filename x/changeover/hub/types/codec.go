@@ -13,7 +13,7 @@ import (
 // RegisterInterfaces makes the module's terms and messages known.
 func RegisterInterfaces(registry codectypes.InterfaceRegistry) {
 	registry.RegisterImplementations((*changeover.Terms)(nil), &Terms{})
-	registry.RegisterImplementations((*sdk.Msg)(nil), &MsgProveLaunch{}, &MsgProveChannel{}, &MsgReportHijack{})
+	registry.RegisterImplementations((*sdk.Msg)(nil), &MsgProveLaunch{}, &MsgProveChannel{}, &MsgReportHijack{}, &MsgReportDrop{})
 	msgservice.RegisterMsgServiceDesc(registry, &_Msg_serviceDesc)
 }
 
@@ -23,4 +23,5 @@ func RegisterLegacyAminoCodec(cdc *codec.LegacyAmino) {
 	legacy.RegisterAminoMsg(cdc, &MsgProveLaunch{}, "changeover/MsgProveLaunch")
 	legacy.RegisterAminoMsg(cdc, &MsgProveChannel{}, "changeover/MsgProveChannel")
 	legacy.RegisterAminoMsg(cdc, &MsgReportHijack{}, "changeover/MsgReportHijack")
+	legacy.RegisterAminoMsg(cdc, &MsgReportDrop{}, "changeover/MsgReportDrop")
 }

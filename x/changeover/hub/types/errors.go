@@ -10,4 +10,5 @@ var (
 	ErrForeignChannel = errors.Register(ModuleName, 5, "the hub maps the provider channel to another consumer")
 	ErrNoHijack       = errors.Register(ModuleName, 6, "the hub maps the provider channel to this consumer")
 	ErrNotOurChannel  = errors.Register(ModuleName, 7, "only the module opens the provider channel")
+	ErrNotDropped     = errors.Register(ModuleName, 8, "the hub has not stopped the consumer")
 )

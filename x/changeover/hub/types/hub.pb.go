@@ -10,21 +10,61 @@ import (
 	_ "github.com/cosmos/cosmos-sdk/types/tx/amino"
 	_ "github.com/cosmos/gogoproto/gogoproto"
 	proto "github.com/cosmos/gogoproto/proto"
+	github_com_cosmos_gogoproto_types "github.com/cosmos/gogoproto/types"
+	_ "google.golang.org/protobuf/types/known/durationpb"
 	io "io"
 	math "math"
 	math_bits "math/bits"
+	time "time"
 )
 
 // Reference imports to suppress errors if they are not otherwise used.
 var _ = proto.Marshal
 var _ = fmt.Errorf
 var _ = math.Inf
+var _ = time.Kitchen
 
 // This is a compile-time assertion to ensure that this generated file
 // is compatible with the proto package it is being compiled against.
 // A compilation error at this line likely means your copy of the
 // proto package needs to be updated.
 const _ = proto.GoGoProtoPackageIsVersion3 // please upgrade the proto package
+
+// Stage is how far a link has come.
+type Stage int32
+
+const (
+	// A plan has named the consumer, whose validators have signed nothing yet.
+	StageJoining Stage = 0
+	// Its validators sign the chain's blocks.
+	StageServing Stage = 1
+	// They have handed over. The last rewards and reports are on their way to the hub.
+	StageLeaving Stage = 2
+	// The provider channel is closed.
+	StageLeft Stage = 3
+)
+
+var Stage_name = map[int32]string{
+	0: "STAGE_JOINING",
+	1: "STAGE_SERVING",
+	2: "STAGE_LEAVING",
+	3: "STAGE_LEFT",
+}
+
+var Stage_value = map[string]int32{
+	"STAGE_JOINING": 0,
+	"STAGE_SERVING": 1,
+	"STAGE_LEAVING": 2,
+	"STAGE_LEFT":    3,
+}
+
+func (x Stage) String() string {
+	return proto.EnumName(Stage_name, int32(x))
+}
+
+func (Stage) EnumDescriptor() ([]byte, []int) {
+	return fileDescriptor_9c870dec62434145, []int{0}
+}
 
 // Terms name an Interchain Security hub as the source of a plan's new set.
 type Terms struct {
@@ -36,6 +76,8 @@ type Terms struct {
 	TransferChannelId string `protobuf:"bytes,3,opt,name=transfer_channel_id,json=transferChannelId,proto3" json:"transfer_channel_id,omitempty"`
 	// The denominations of which the hub gets a share.
 	RewardDenoms []string `protobuf:"bytes,4,rep,name=reward_denoms,json=rewardDenoms,proto3" json:"reward_denoms,omitempty"`
+	// How old the chain's newest header of the hub may be before the alarm is raised. Default 24h.
+	MaxSilence time.Duration `protobuf:"bytes,5,opt,name=max_silence,json=maxSilence,proto3,stdduration" json:"max_silence"`
 }
 
 func (m *Terms) Reset()         { *m = Terms{} }
@@ -99,7 +141,14 @@ func (m *Terms) GetRewardDenoms() []string {
 	return nil
 }
 
-// Link is what the chain knows of the hub.
+func (m *Terms) GetMaxSilence() time.Duration {
+	if m != nil {
+		return m.MaxSilence
+	}
+	return 0
+}
+
+// Link is what the chain knows of one consumer on a hub.
 type Link struct {
 	// Empty until a plan names a hub.
 	Terms Terms `protobuf:"bytes,1,opt,name=terms,proto3" json:"terms"`
@@ -120,6 +169,18 @@ type Link struct {
 	UpdateId uint64 `protobuf:"varint,7,opt,name=update_id,json=updateId,proto3" json:"update_id,omitempty"`
 	// The hub's id for the set that CometBFT was last given.
 	SeatedUpdateId uint64 `protobuf:"varint,8,opt,name=seated_update_id,json=seatedUpdateId,proto3" json:"seated_update_id,omitempty"`
+	// Links are numbered from 1, as plans name them.
+	Id    uint64 `protobuf:"varint,9,opt,name=id,proto3" json:"id,omitempty"`
+	Stage Stage  `protobuf:"varint,10,opt,name=stage,proto3,enum=changeover.hub.v1.Stage" json:"stage,omitempty"`
+	// An interchain_security.ccv.v1.ConsumerParams: those of the launch, and from
+	// leaving on, the last that were in force.
+	ConsumerParams []byte `protobuf:"bytes,11,opt,name=consumer_params,json=consumerParams,proto3" json:"consumer_params,omitempty"`
+	// The hub's account for rewards, as it said in the handshake.
+	FeePool string `protobuf:"bytes,12,opt,name=fee_pool,json=feePool,proto3" json:"fee_pool,omitempty"`
+	// The hub is proven to have stopped the consumer.
+	Dropped bool `protobuf:"varint,13,opt,name=dropped,proto3" json:"dropped,omitempty"`
+	// Set from leaving on.
+	Farewell *Farewell `protobuf:"bytes,14,opt,name=farewell,proto3" json:"farewell,omitempty"`
 }
 
 func (m *Link) Reset()         { *m = Link{} }
@@ -211,6 +272,121 @@ func (m *Link) GetSeatedUpdateId() uint64 {
 	return 0
 }
 
+func (m *Link) GetId() uint64 {
+	if m != nil {
+		return m.Id
+	}
+	return 0
+}
+
+func (m *Link) GetStage() Stage {
+	if m != nil {
+		return m.Stage
+	}
+	return StageJoining
+}
+
+func (m *Link) GetConsumerParams() []byte {
+	if m != nil {
+		return m.ConsumerParams
+	}
+	return nil
+}
+
+func (m *Link) GetFeePool() string {
+	if m != nil {
+		return m.FeePool
+	}
+	return ""
+}
+
+func (m *Link) GetDropped() bool {
+	if m != nil {
+		return m.Dropped
+	}
+	return false
+}
+
+func (m *Link) GetFarewell() *Farewell {
+	if m != nil {
+		return m.Farewell
+	}
+	return nil
+}
+
+// Farewell is the account that is settled with a hub when the chain leaves it.
+type Farewell struct {
+	// The first block that its validators did not sign.
+	Began types.Moment `protobuf:"bytes,1,opt,name=began,proto3" json:"began"`
+	// The account that holds what the hub is still owed, and to which a failed payment returns.
+	Purse string `protobuf:"bytes,2,opt,name=purse,proto3" json:"purse,omitempty"`
+	// The denominations in which it is owed.
+	Denoms []string `protobuf:"bytes,3,rep,name=denoms,proto3" json:"denoms,omitempty"`
+	// The sequences of payments that the hub has not yet answered.
+	Unanswered []uint64 `protobuf:"varint,4,rep,packed,name=unanswered,proto3" json:"unanswered,omitempty"`
+}
+
+func (m *Farewell) Reset()         { *m = Farewell{} }
+func (m *Farewell) String() string { return proto.CompactTextString(m) }
+func (*Farewell) ProtoMessage()    {}
+func (*Farewell) Descriptor() ([]byte, []int) {
+	return fileDescriptor_9c870dec62434145, []int{2}
+}
+func (m *Farewell) XXX_Unmarshal(b []byte) error {
+	return m.Unmarshal(b)
+}
+func (m *Farewell) XXX_Marshal(b []byte, deterministic bool) ([]byte, error) {
+	if deterministic {
+		return xxx_messageInfo_Farewell.Marshal(b, m, deterministic)
+	} else {
+		b = b[:cap(b)]
+		n, err := m.MarshalToSizedBuffer(b)
+		if err != nil {
+			return nil, err
+		}
+		return b[:n], nil
+	}
+}
+func (m *Farewell) XXX_Merge(src proto.Message) {
+	xxx_messageInfo_Farewell.Merge(m, src)
+}
+func (m *Farewell) XXX_Size() int {
+	return m.Size()
+}
+func (m *Farewell) XXX_DiscardUnknown() {
+	xxx_messageInfo_Farewell.DiscardUnknown(m)
+}
+
+var xxx_messageInfo_Farewell proto.InternalMessageInfo
+
+func (m *Farewell) GetBegan() types.Moment {
+	if m != nil {
+		return m.Began
+	}
+	return types.Moment{}
+}
+
+func (m *Farewell) GetPurse() string {
+	if m != nil {
+		return m.Purse
+	}
+	return ""
+}
+
+func (m *Farewell) GetDenoms() []string {
+	if m != nil {
+		return m.Denoms
+	}
+	return nil
+}
+
+func (m *Farewell) GetUnanswered() []uint64 {
+	if m != nil {
+		return m.Unanswered
+	}
+	return nil
+}
+
 // Hijack records a provider channel that the hub gave to another consumer.
 type Hijack struct {
 	ChannelId         string `protobuf:"bytes,1,opt,name=channel_id,json=channelId,proto3" json:"channel_id,omitempty"`
@@ -224,7 +400,7 @@ func (m *Hijack) Reset()         { *m = Hijack{} }
 func (m *Hijack) String() string { return proto.CompactTextString(m) }
 func (*Hijack) ProtoMessage()    {}
 func (*Hijack) Descriptor() ([]byte, []int) {
-	return fileDescriptor_9c870dec62434145, []int{2}
+	return fileDescriptor_9c870dec62434145, []int{3}
 }
 func (m *Hijack) XXX_Unmarshal(b []byte) error {
 	return m.Unmarshal(b)
@@ -282,7 +458,7 @@ func (m *Hijack) GetHeight() int64 {
 }
 
 type GenesisState struct {
-	Link    Link     `protobuf:"bytes,1,opt,name=link,proto3" json:"link"`
+	Links   []Link   `protobuf:"bytes,1,rep,name=links,proto3" json:"links"`
 	Hijacks []Hijack `protobuf:"bytes,2,rep,name=hijacks,proto3" json:"hijacks"`
 }
 
@@ -290,7 +466,7 @@ func (m *GenesisState) Reset()         { *m = GenesisState{} }
 func (m *GenesisState) String() string { return proto.CompactTextString(m) }
 func (*GenesisState) ProtoMessage()    {}
 func (*GenesisState) Descriptor() ([]byte, []int) {
-	return fileDescriptor_9c870dec62434145, []int{3}
+	return fileDescriptor_9c870dec62434145, []int{4}
 }
 func (m *GenesisState) XXX_Unmarshal(b []byte) error {
 	return m.Unmarshal(b)
@@ -319,11 +495,11 @@ func (m *GenesisState) XXX_DiscardUnknown() {
 
 var xxx_messageInfo_GenesisState proto.InternalMessageInfo
 
-func (m *GenesisState) GetLink() Link {
+func (m *GenesisState) GetLinks() []Link {
 	if m != nil {
-		return m.Link
+		return m.Links
 	}
-	return Link{}
+	return nil
 }
 
 func (m *GenesisState) GetHijacks() []Hijack {
@@ -343,7 +519,7 @@ func (m *EventLaunchProven) Reset()         { *m = EventLaunchProven{} }
 func (m *EventLaunchProven) String() string { return proto.CompactTextString(m) }
 func (*EventLaunchProven) ProtoMessage()    {}
 func (*EventLaunchProven) Descriptor() ([]byte, []int) {
-	return fileDescriptor_9c870dec62434145, []int{4}
+	return fileDescriptor_9c870dec62434145, []int{5}
 }
 func (m *EventLaunchProven) XXX_Unmarshal(b []byte) error {
 	return m.Unmarshal(b)
@@ -396,7 +572,7 @@ func (m *EventChannelProven) Reset()         { *m = EventChannelProven{} }
 func (m *EventChannelProven) String() string { return proto.CompactTextString(m) }
 func (*EventChannelProven) ProtoMessage()    {}
 func (*EventChannelProven) Descriptor() ([]byte, []int) {
-	return fileDescriptor_9c870dec62434145, []int{5}
+	return fileDescriptor_9c870dec62434145, []int{6}
 }
 func (m *EventChannelProven) XXX_Unmarshal(b []byte) error {
 	return m.Unmarshal(b)
@@ -448,7 +624,7 @@ func (m *EventHijacked) Reset()         { *m = EventHijacked{} }
 func (m *EventHijacked) String() string { return proto.CompactTextString(m) }
 func (*EventHijacked) ProtoMessage()    {}
 func (*EventHijacked) Descriptor() ([]byte, []int) {
-	return fileDescriptor_9c870dec62434145, []int{6}
+	return fileDescriptor_9c870dec62434145, []int{7}
 }
 func (m *EventHijacked) XXX_Unmarshal(b []byte) error {
 	return m.Unmarshal(b)
@@ -496,7 +672,7 @@ func (m *EventUpdate) Reset()         { *m = EventUpdate{} }
 func (m *EventUpdate) String() string { return proto.CompactTextString(m) }
 func (*EventUpdate) ProtoMessage()    {}
 func (*EventUpdate) Descriptor() ([]byte, []int) {
-	return fileDescriptor_9c870dec62434145, []int{7}
+	return fileDescriptor_9c870dec62434145, []int{8}
 }
 func (m *EventUpdate) XXX_Unmarshal(b []byte) error {
 	return m.Unmarshal(b)
@@ -546,63 +722,250 @@ func (m *EventUpdate) GetIgnored() bool {
 	return false
 }
 
+// EventStage is emitted when a link enters a later stage.
+type EventStage struct {
+	ConsumerId string `protobuf:"bytes,1,opt,name=consumer_id,json=consumerId,proto3" json:"consumer_id,omitempty"`
+	ChannelId  string `protobuf:"bytes,2,opt,name=channel_id,json=channelId,proto3" json:"channel_id,omitempty"`
+	Stage      Stage  `protobuf:"varint,3,opt,name=stage,proto3,enum=changeover.hub.v1.Stage" json:"stage,omitempty"`
+}
+
+func (m *EventStage) Reset()         { *m = EventStage{} }
+func (m *EventStage) String() string { return proto.CompactTextString(m) }
+func (*EventStage) ProtoMessage()    {}
+func (*EventStage) Descriptor() ([]byte, []int) {
+	return fileDescriptor_9c870dec62434145, []int{9}
+}
+func (m *EventStage) XXX_Unmarshal(b []byte) error {
+	return m.Unmarshal(b)
+}
+func (m *EventStage) XXX_Marshal(b []byte, deterministic bool) ([]byte, error) {
+	if deterministic {
+		return xxx_messageInfo_EventStage.Marshal(b, m, deterministic)
+	} else {
+		b = b[:cap(b)]
+		n, err := m.MarshalToSizedBuffer(b)
+		if err != nil {
+			return nil, err
+		}
+		return b[:n], nil
+	}
+}
+func (m *EventStage) XXX_Merge(src proto.Message) {
+	xxx_messageInfo_EventStage.Merge(m, src)
+}
+func (m *EventStage) XXX_Size() int {
+	return m.Size()
+}
+func (m *EventStage) XXX_DiscardUnknown() {
+	xxx_messageInfo_EventStage.DiscardUnknown(m)
+}
+
+var xxx_messageInfo_EventStage proto.InternalMessageInfo
+
+func (m *EventStage) GetConsumerId() string {
+	if m != nil {
+		return m.ConsumerId
+	}
+	return ""
+}
+
+func (m *EventStage) GetChannelId() string {
+	if m != nil {
+		return m.ChannelId
+	}
+	return ""
+}
+
+func (m *EventStage) GetStage() Stage {
+	if m != nil {
+		return m.Stage
+	}
+	return StageJoining
+}
+
+// EventDropped is emitted when the hub is proven to have stopped the consumer.
+type EventDropped struct {
+	ConsumerId string `protobuf:"bytes,1,opt,name=consumer_id,json=consumerId,proto3" json:"consumer_id,omitempty"`
+}
+
+func (m *EventDropped) Reset()         { *m = EventDropped{} }
+func (m *EventDropped) String() string { return proto.CompactTextString(m) }
+func (*EventDropped) ProtoMessage()    {}
+func (*EventDropped) Descriptor() ([]byte, []int) {
+	return fileDescriptor_9c870dec62434145, []int{10}
+}
+func (m *EventDropped) XXX_Unmarshal(b []byte) error {
+	return m.Unmarshal(b)
+}
+func (m *EventDropped) XXX_Marshal(b []byte, deterministic bool) ([]byte, error) {
+	if deterministic {
+		return xxx_messageInfo_EventDropped.Marshal(b, m, deterministic)
+	} else {
+		b = b[:cap(b)]
+		n, err := m.MarshalToSizedBuffer(b)
+		if err != nil {
+			return nil, err
+		}
+		return b[:n], nil
+	}
+}
+func (m *EventDropped) XXX_Merge(src proto.Message) {
+	xxx_messageInfo_EventDropped.Merge(m, src)
+}
+func (m *EventDropped) XXX_Size() int {
+	return m.Size()
+}
+func (m *EventDropped) XXX_DiscardUnknown() {
+	xxx_messageInfo_EventDropped.DiscardUnknown(m)
+}
+
+var xxx_messageInfo_EventDropped proto.InternalMessageInfo
+
+func (m *EventDropped) GetConsumerId() string {
+	if m != nil {
+		return m.ConsumerId
+	}
+	return ""
+}
+
+// EventOwedSent is emitted when a hub that the chain has left is sent what it is owed.
+type EventOwedSent struct {
+	ConsumerId string `protobuf:"bytes,1,opt,name=consumer_id,json=consumerId,proto3" json:"consumer_id,omitempty"`
+	Amount     string `protobuf:"bytes,2,opt,name=amount,proto3" json:"amount,omitempty"`
+}
+
+func (m *EventOwedSent) Reset()         { *m = EventOwedSent{} }
+func (m *EventOwedSent) String() string { return proto.CompactTextString(m) }
+func (*EventOwedSent) ProtoMessage()    {}
+func (*EventOwedSent) Descriptor() ([]byte, []int) {
+	return fileDescriptor_9c870dec62434145, []int{11}
+}
+func (m *EventOwedSent) XXX_Unmarshal(b []byte) error {
+	return m.Unmarshal(b)
+}
+func (m *EventOwedSent) XXX_Marshal(b []byte, deterministic bool) ([]byte, error) {
+	if deterministic {
+		return xxx_messageInfo_EventOwedSent.Marshal(b, m, deterministic)
+	} else {
+		b = b[:cap(b)]
+		n, err := m.MarshalToSizedBuffer(b)
+		if err != nil {
+			return nil, err
+		}
+		return b[:n], nil
+	}
+}
+func (m *EventOwedSent) XXX_Merge(src proto.Message) {
+	xxx_messageInfo_EventOwedSent.Merge(m, src)
+}
+func (m *EventOwedSent) XXX_Size() int {
+	return m.Size()
+}
+func (m *EventOwedSent) XXX_DiscardUnknown() {
+	xxx_messageInfo_EventOwedSent.DiscardUnknown(m)
+}
+
+var xxx_messageInfo_EventOwedSent proto.InternalMessageInfo
+
+func (m *EventOwedSent) GetConsumerId() string {
+	if m != nil {
+		return m.ConsumerId
+	}
+	return ""
+}
+
+func (m *EventOwedSent) GetAmount() string {
+	if m != nil {
+		return m.Amount
+	}
+	return ""
+}
+
 func init() {
+	proto.RegisterEnum("changeover.hub.v1.Stage", Stage_name, Stage_value)
 	proto.RegisterType((*Terms)(nil), "changeover.hub.v1.Terms")
 	proto.RegisterType((*Link)(nil), "changeover.hub.v1.Link")
+	proto.RegisterType((*Farewell)(nil), "changeover.hub.v1.Farewell")
 	proto.RegisterType((*Hijack)(nil), "changeover.hub.v1.Hijack")
 	proto.RegisterType((*GenesisState)(nil), "changeover.hub.v1.GenesisState")
 	proto.RegisterType((*EventLaunchProven)(nil), "changeover.hub.v1.EventLaunchProven")
 	proto.RegisterType((*EventChannelProven)(nil), "changeover.hub.v1.EventChannelProven")
 	proto.RegisterType((*EventHijacked)(nil), "changeover.hub.v1.EventHijacked")
 	proto.RegisterType((*EventUpdate)(nil), "changeover.hub.v1.EventUpdate")
+	proto.RegisterType((*EventStage)(nil), "changeover.hub.v1.EventStage")
+	proto.RegisterType((*EventDropped)(nil), "changeover.hub.v1.EventDropped")
+	proto.RegisterType((*EventOwedSent)(nil), "changeover.hub.v1.EventOwedSent")
 }
 
 func init() { proto.RegisterFile("changeover/hub/v1/hub.proto", fileDescriptor_9c870dec62434145) }
 
 var fileDescriptor_9c870dec62434145 = []byte{
-	// 659 bytes of a gzipped FileDescriptorProto
-	0x1f, 0x8b, 0x08, 0x00, 0x00, 0x00, 0x00, 0x00, 0x02, 0xff, 0xa4, 0x54, 0xcb, 0x6e, 0xd3, 0x40,
-	0x14, 0x8d, 0x93, 0x34, 0x4d, 0x6f, 0x1f, 0x6a, 0xa6, 0x08, 0xdc, 0x56, 0xb8, 0xc1, 0x08, 0x29,
-	0x42, 0x60, 0x2b, 0x80, 0x84, 0x00, 0x89, 0x45, 0x0b, 0x22, 0x91, 0xba, 0x40, 0x69, 0x61, 0xc1,
-	0xc6, 0x9a, 0xd8, 0x43, 0x62, 0x9a, 0xcc, 0x44, 0xf6, 0xc4, 0x50, 0x89, 0x2f, 0x60, 0xc5, 0x0f,
-	0xf0, 0x0f, 0x2c, 0xf8, 0x07, 0x2a, 0x56, 0x95, 0xd8, 0xb0, 0x42, 0xa8, 0x5d, 0xf0, 0x1b, 0x68,
-	0x1e, 0xc6, 0x8e, 0x5b, 0x95, 0x05, 0x9b, 0xc4, 0xf7, 0xdc, 0x33, 0x57, 0xf7, 0x9c, 0x39, 0x36,
-	0x6c, 0xfa, 0x43, 0x4c, 0x07, 0x84, 0x25, 0x24, 0x72, 0x87, 0xd3, 0xbe, 0x9b, 0xb4, 0xc5, 0x9f,
-	0x33, 0x89, 0x18, 0x67, 0xa8, 0x91, 0x35, 0x1d, 0x81, 0x26, 0xed, 0x8d, 0x06, 0x1e, 0x87, 0x94,
-	0xb9, 0xf2, 0x57, 0xb1, 0x36, 0xac, 0xdc, 0x88, 0xa4, 0xed, 0xe6, 0xce, 0xa8, 0xfe, 0xba, 0xcf,
-	0xe2, 0x31, 0x8b, 0x3d, 0x59, 0xb9, 0xaa, 0xd0, 0xad, 0x4b, 0x03, 0x36, 0x60, 0x0a, 0x17, 0x4f,
-	0x0a, 0xb5, 0xbf, 0x1b, 0x30, 0xb7, 0x4f, 0xa2, 0x71, 0x8c, 0xb6, 0x60, 0xd1, 0x67, 0x34, 0x9e,
-	0x8e, 0x49, 0xe4, 0x85, 0x81, 0x69, 0x34, 0x8d, 0xd6, 0x42, 0x0f, 0x52, 0xa8, 0x1b, 0xa0, 0xeb,
-	0xb0, 0xec, 0x33, 0x4a, 0x89, 0xcf, 0x43, 0x46, 0x05, 0xa5, 0x2c, 0x29, 0x4b, 0x19, 0xd8, 0x0d,
-	0x90, 0x03, 0x6b, 0x3c, 0xc2, 0x34, 0x7e, 0x4d, 0x22, 0x4f, 0x6c, 0x47, 0xc9, 0x48, 0x50, 0x2b,
-	0x92, 0xda, 0x48, 0x5b, 0x3b, 0xaa, 0xa3, 0x86, 0x46, 0xe4, 0x2d, 0x8e, 0x02, 0x2f, 0x20, 0x94,
-	0x8d, 0x63, 0xb3, 0xda, 0xac, 0x88, 0xa1, 0x0a, 0x7c, 0x22, 0xb1, 0x87, 0xee, 0xb7, 0x2f, 0xb7,
-	0xd7, 0x72, 0x5a, 0x93, 0xb6, 0x23, 0x77, 0xfe, 0xf0, 0xfb, 0xf3, 0xcd, 0x1c, 0xee, 0x76, 0xa6,
-	0x7d, 0x89, 0xdb, 0x5f, 0xcb, 0x50, 0xdd, 0x0d, 0xe9, 0x01, 0xba, 0x07, 0x73, 0x5c, 0x20, 0x52,
-	0xce, 0xe2, 0x1d, 0xd3, 0x39, 0xe3, 0xb2, 0x9a, 0xb4, 0x5d, 0x3d, 0xfa, 0xb9, 0x55, 0xea, 0x29,
-	0x32, 0xda, 0x84, 0x05, 0x7f, 0x14, 0x12, 0xca, 0x33, 0x95, 0x75, 0x05, 0x74, 0x03, 0x74, 0x15,
-	0xe0, 0x8c, 0xb0, 0x05, 0xff, 0xaf, 0xa0, 0x1b, 0xb0, 0x92, 0xb6, 0x27, 0x11, 0x4b, 0x08, 0x35,
-	0xab, 0x4d, 0xa3, 0x55, 0xef, 0x2d, 0x6b, 0xf4, 0xb9, 0x04, 0x85, 0xdb, 0xc3, 0xf0, 0x0d, 0xf6,
-	0x0f, 0x48, 0xe0, 0xf5, 0x0f, 0xcd, 0x39, 0xe5, 0x76, 0x0a, 0x6d, 0x1f, 0xa2, 0xc7, 0x00, 0x09,
-	0x1e, 0x85, 0x01, 0xe6, 0x2c, 0x8a, 0xcd, 0x5a, 0xb3, 0x52, 0x5c, 0x3f, 0x69, 0x3b, 0x2f, 0x53,
-	0x82, 0x5e, 0x3f, 0x77, 0x42, 0x68, 0x98, 0x4e, 0x02, 0xcc, 0x89, 0xd8, 0x72, 0xbe, 0x69, 0xb4,
-	0xaa, 0xbd, 0xba, 0x02, 0xba, 0x01, 0x6a, 0xc1, 0x6a, 0x4c, 0x30, 0x27, 0x81, 0x97, 0x71, 0xea,
-	0x92, 0xb3, 0xa2, 0xf0, 0x17, 0x9a, 0x69, 0x7f, 0x32, 0xa0, 0xd6, 0x91, 0x5b, 0x15, 0x84, 0x1b,
-	0x45, 0xe1, 0x0e, 0xac, 0x4d, 0x46, 0xa2, 0x08, 0xbc, 0x7c, 0x8e, 0x94, 0x7d, 0x0d, 0xdd, 0xda,
-	0xc9, 0xe2, 0x74, 0x0b, 0x10, 0xf6, 0xf9, 0x14, 0x8f, 0x66, 0xe8, 0xca, 0xcf, 0x55, 0xd5, 0xc9,
-	0xb1, 0x2f, 0x43, 0x6d, 0x48, 0xc2, 0xc1, 0x90, 0x4b, 0x3b, 0x2b, 0x3d, 0x5d, 0xd9, 0xef, 0x61,
-	0xe9, 0x19, 0xa1, 0x24, 0x0e, 0xe3, 0x3d, 0x8e, 0x39, 0x41, 0x6d, 0xa8, 0x8e, 0x42, 0x7a, 0xa0,
-	0xef, 0xfb, 0xca, 0x39, 0xf7, 0x2d, 0x72, 0xa1, 0xfd, 0x92, 0x54, 0xf4, 0x00, 0xe6, 0x95, 0xef,
-	0xb1, 0x59, 0x96, 0x36, 0xaf, 0x9f, 0x73, 0x4a, 0x79, 0xa0, 0xcf, 0xa5, 0x7c, 0x7b, 0x0f, 0x1a,
-	0x4f, 0x13, 0x42, 0xf9, 0x2e, 0x9e, 0x52, 0x7f, 0x98, 0x5d, 0xed, 0xc5, 0x2f, 0xd2, 0xac, 0x91,
-	0xe5, 0x82, 0x91, 0xf6, 0x3e, 0x20, 0x39, 0x74, 0xa7, 0x18, 0x98, 0xff, 0x9a, 0xda, 0x81, 0x65,
-	0x39, 0xb5, 0xa3, 0x23, 0x86, 0xee, 0x43, 0x4d, 0xc9, 0xd0, 0x5e, 0xfd, 0x53, 0xb5, 0xa6, 0xdb,
-	0x3e, 0x2c, 0xca, 0x49, 0x2a, 0x23, 0xb3, 0x41, 0x33, 0x0a, 0x41, 0xbb, 0x78, 0x29, 0x64, 0xc2,
-	0x7c, 0x38, 0xa0, 0x2c, 0x22, 0xea, 0xe2, 0xeb, 0xbd, 0xb4, 0xdc, 0x7e, 0x74, 0x74, 0x62, 0x19,
-	0xc7, 0x27, 0x96, 0xf1, 0xeb, 0xc4, 0x32, 0x3e, 0x9e, 0x5a, 0xa5, 0xe3, 0x53, 0xab, 0xf4, 0xe3,
-	0xd4, 0x2a, 0xbd, 0xba, 0x96, 0x7b, 0xe1, 0xdf, 0xb9, 0x85, 0x4f, 0x2a, 0x3f, 0x9c, 0x90, 0xb8,
-	0x5f, 0x93, 0xdf, 0xb6, 0xbb, 0x7f, 0x02, 0x00, 0x00, 0xff, 0xff, 0x1c, 0xa6, 0x2c, 0xb6, 0x71,
-	0x05, 0x00, 0x00,
+	// 1035 bytes of a gzipped FileDescriptorProto
+	0x1f, 0x8b, 0x08, 0x00, 0x00, 0x00, 0x00, 0x00, 0x02, 0xff, 0xa4, 0x56, 0x4d, 0x6f, 0x1b, 0x55,
+	0x17, 0xf6, 0xf8, 0x2b, 0xf6, 0xf1, 0xc7, 0x9b, 0xdc, 0xf4, 0x0d, 0x93, 0x44, 0x75, 0x8c, 0x2b,
+	0x84, 0x55, 0x81, 0x47, 0x6e, 0x91, 0x2a, 0x40, 0x42, 0x6a, 0x3e, 0x9a, 0xb8, 0x0a, 0x6d, 0x34,
+	0x0e, 0x5d, 0xb0, 0xb1, 0xae, 0x67, 0x8e, 0xed, 0x21, 0xe3, 0x7b, 0xad, 0xf9, 0x70, 0x12, 0x09,
+	0xb1, 0x46, 0x61, 0xc3, 0x12, 0x84, 0xc2, 0x86, 0x3f, 0xc0, 0x82, 0x1f, 0x51, 0xb1, 0xea, 0x92,
+	0x15, 0xa0, 0x64, 0xc1, 0xdf, 0x40, 0xf7, 0xde, 0x99, 0x78, 0xe2, 0x46, 0x0d, 0x52, 0x37, 0x49,
+	0xce, 0x73, 0x9e, 0x7b, 0xe6, 0x9c, 0xe7, 0x9e, 0x67, 0x26, 0xb0, 0x6e, 0x8d, 0x28, 0x1b, 0x22,
+	0x9f, 0xa2, 0x67, 0x8c, 0xc2, 0xbe, 0x31, 0x6d, 0x8b, 0x5f, 0xad, 0x89, 0xc7, 0x03, 0x4e, 0x96,
+	0x66, 0xc9, 0x96, 0x40, 0xa7, 0xed, 0xb5, 0x25, 0x3a, 0x76, 0x18, 0x37, 0xe4, 0x4f, 0xc5, 0x5a,
+	0xab, 0x25, 0x4a, 0x4c, 0xdb, 0x46, 0xe2, 0x8c, 0xca, 0xaf, 0x5a, 0xdc, 0x1f, 0x73, 0xbf, 0x27,
+	0x23, 0x43, 0x05, 0x51, 0xea, 0xce, 0x90, 0x0f, 0xb9, 0xc2, 0xc5, 0x5f, 0x71, 0xc1, 0x21, 0xe7,
+	0x43, 0x17, 0x0d, 0x19, 0xf5, 0xc3, 0x81, 0x61, 0x87, 0x1e, 0x0d, 0x1c, 0xce, 0x54, 0xbe, 0xf1,
+	0x63, 0x1a, 0x72, 0x87, 0xe8, 0x8d, 0x7d, 0xb2, 0x01, 0x25, 0x8b, 0x33, 0x3f, 0x1c, 0xa3, 0xd7,
+	0x73, 0x6c, 0x5d, 0xab, 0x6b, 0xcd, 0xa2, 0x09, 0x31, 0xd4, 0xb1, 0xc9, 0x3d, 0xa8, 0x58, 0x9c,
+	0x31, 0xb4, 0xc4, 0x71, 0x41, 0x49, 0x4b, 0x4a, 0x79, 0x06, 0x76, 0x6c, 0xd2, 0x82, 0xe5, 0xc0,
+	0xa3, 0xcc, 0x1f, 0xa0, 0xd7, 0x13, 0xdd, 0x33, 0x74, 0x05, 0x35, 0x23, 0xa9, 0x4b, 0x71, 0x6a,
+	0x4b, 0x65, 0x54, 0x51, 0x0f, 0x8f, 0xa9, 0x67, 0xf7, 0x6c, 0x64, 0x7c, 0xec, 0xeb, 0xd9, 0x7a,
+	0x46, 0x14, 0x55, 0xe0, 0xb6, 0xc4, 0xc8, 0x36, 0x94, 0xc6, 0xf4, 0xa4, 0xe7, 0x3b, 0x2e, 0x32,
+	0x0b, 0xf5, 0x5c, 0x5d, 0x6b, 0x96, 0x1e, 0xac, 0xb6, 0xd4, 0x68, 0xad, 0x78, 0xb4, 0xd6, 0x76,
+	0x34, 0xda, 0x66, 0xe1, 0xe5, 0x9f, 0x1b, 0xa9, 0x1f, 0xfe, 0xda, 0xd0, 0x4c, 0x18, 0xd3, 0x93,
+	0xae, 0x3a, 0xf6, 0x89, 0xf1, 0xfb, 0x6f, 0x1f, 0x2e, 0x27, 0x14, 0x9d, 0xb6, 0x5b, 0x72, 0xf2,
+	0xb3, 0x7f, 0x7e, 0xbd, 0x9f, 0xc0, 0x8d, 0xbd, 0xb0, 0x2f, 0xf1, 0xc6, 0xcf, 0x59, 0xc8, 0xee,
+	0x3b, 0xec, 0x88, 0x7c, 0x04, 0xb9, 0x40, 0x20, 0x52, 0x94, 0xd2, 0x03, 0xbd, 0xf5, 0xda, 0x5d,
+	0xaa, 0x4a, 0x9b, 0x59, 0xf1, 0x60, 0x53, 0x91, 0xc9, 0x3a, 0x14, 0x2d, 0xd7, 0x41, 0x16, 0xcc,
+	0xb4, 0x2a, 0x28, 0xa0, 0x63, 0x93, 0xbb, 0x00, 0xaf, 0xc9, 0x53, 0xb4, 0xae, 0x64, 0x79, 0x0f,
+	0xaa, 0x71, 0x7a, 0xe2, 0xf1, 0x29, 0x32, 0x3d, 0x5b, 0xd7, 0x9a, 0x05, 0xb3, 0x12, 0xa1, 0x07,
+	0x12, 0x14, 0x77, 0x36, 0x72, 0xbe, 0xa2, 0xd6, 0x11, 0xda, 0xbd, 0xfe, 0xa9, 0x14, 0xa6, 0x68,
+	0x42, 0x0c, 0x6d, 0x9e, 0x92, 0xcf, 0x00, 0xa6, 0xd4, 0x75, 0x6c, 0x1a, 0x70, 0xcf, 0xd7, 0xf3,
+	0xf5, 0xcc, 0x7c, 0xfb, 0xd3, 0x76, 0xeb, 0x45, 0x4c, 0x88, 0xda, 0x4f, 0x9c, 0x10, 0x33, 0x84,
+	0x13, 0x9b, 0x06, 0x28, 0xba, 0x5c, 0xa8, 0x6b, 0xcd, 0xac, 0x59, 0x50, 0x40, 0xc7, 0x26, 0x4d,
+	0x58, 0xf4, 0x91, 0x06, 0x68, 0xf7, 0x66, 0x9c, 0x82, 0xe4, 0x54, 0x15, 0xfe, 0x45, 0xcc, 0xac,
+	0x42, 0xda, 0xb1, 0xf5, 0xa2, 0xcc, 0xa5, 0x1d, 0xb1, 0x25, 0x39, 0x3f, 0xa0, 0x43, 0xd4, 0xa1,
+	0xae, 0x35, 0xab, 0x37, 0x0a, 0xda, 0x15, 0x79, 0x53, 0xd1, 0xc8, 0xfb, 0xf0, 0xbf, 0xab, 0xdd,
+	0x9c, 0x50, 0x8f, 0x8e, 0x7d, 0xbd, 0x54, 0xd7, 0x9a, 0x65, 0xb3, 0x1a, 0xc3, 0x07, 0x12, 0x25,
+	0xab, 0x50, 0x18, 0x20, 0xf6, 0x26, 0x9c, 0xbb, 0x7a, 0x59, 0xaa, 0xb1, 0x30, 0x40, 0x3c, 0xe0,
+	0xdc, 0x25, 0x3a, 0x2c, 0xd8, 0x1e, 0x9f, 0x4c, 0xd0, 0xd6, 0x2b, 0x52, 0xcb, 0x38, 0x24, 0x8f,
+	0xa0, 0x30, 0xa0, 0x1e, 0x1e, 0xa3, 0xeb, 0xea, 0x55, 0x79, 0xc3, 0xeb, 0x37, 0x34, 0xf4, 0x24,
+	0xa2, 0x98, 0x57, 0xe4, 0xc6, 0x77, 0x1a, 0x14, 0x62, 0x98, 0xb4, 0x21, 0xd7, 0xc7, 0x21, 0x65,
+	0xd1, 0x92, 0xfc, 0x7f, 0x4e, 0xe5, 0xcf, 0xf9, 0x18, 0x59, 0x10, 0x6f, 0x88, 0x64, 0x92, 0x3b,
+	0x90, 0x9b, 0x84, 0x9e, 0x8f, 0xd1, 0x76, 0xa8, 0x80, 0xac, 0x40, 0x3e, 0xf2, 0x42, 0x46, 0x7a,
+	0x21, 0x8a, 0x48, 0x0d, 0x20, 0x64, 0x94, 0xf9, 0xc7, 0xe8, 0xa1, 0x2d, 0x7d, 0x92, 0x35, 0x13,
+	0x48, 0xe3, 0x5c, 0x83, 0xfc, 0x9e, 0xbc, 0xfa, 0xb9, 0xed, 0xd2, 0xe6, 0xb7, 0xab, 0x05, 0xcb,
+	0x13, 0x57, 0x04, 0x76, 0x2f, 0x69, 0x79, 0xd5, 0xc5, 0x52, 0x94, 0xda, 0x9a, 0x39, 0xff, 0x03,
+	0x20, 0xd4, 0x0a, 0x42, 0xea, 0x5e, 0xa3, 0xab, 0xa5, 0x5d, 0x54, 0x99, 0x04, 0x7b, 0x05, 0xf2,
+	0x23, 0x74, 0x86, 0xa3, 0x40, 0xee, 0x6c, 0xc6, 0x8c, 0xa2, 0xc6, 0x37, 0x50, 0xde, 0x45, 0x86,
+	0xbe, 0xe3, 0x77, 0x03, 0x1a, 0x20, 0x79, 0x08, 0x39, 0xd7, 0x61, 0x47, 0xc2, 0x55, 0x62, 0x2d,
+	0xdf, 0xb9, 0x41, 0x73, 0xe1, 0xbe, 0x58, 0x32, 0xc9, 0x25, 0x1f, 0xc3, 0x82, 0x5a, 0x6f, 0x5f,
+	0x4f, 0xcb, 0x63, 0xab, 0x37, 0x1c, 0x53, 0x2a, 0x44, 0x07, 0x63, 0x7e, 0xa3, 0x0b, 0x4b, 0x3b,
+	0x53, 0x64, 0xc1, 0x3e, 0x0d, 0x99, 0x35, 0x9a, 0x39, 0xe8, 0xcd, 0x6f, 0xbd, 0xeb, 0x52, 0xa6,
+	0xe7, 0xa4, 0x6c, 0x1c, 0x02, 0x91, 0x45, 0xb7, 0xe6, 0x7d, 0xf9, 0x56, 0x55, 0xf7, 0xa0, 0x22,
+	0xab, 0xee, 0x45, 0x4e, 0x26, 0x8f, 0x20, 0xaf, 0xc6, 0x88, 0xb6, 0xeb, 0xd6, 0xa9, 0x23, 0x7a,
+	0xc3, 0x82, 0x92, 0xac, 0xa4, 0xac, 0x78, 0xdd, 0xcf, 0xda, 0x9c, 0x9f, 0xdf, 0xdc, 0x94, 0x30,
+	0x90, 0x33, 0x64, 0x5c, 0x2c, 0x5f, 0x46, 0x19, 0x28, 0x0a, 0x1b, 0x5f, 0x03, 0xc8, 0x87, 0x48,
+	0xcf, 0xbe, 0xed, 0xf0, 0xb3, 0x97, 0x43, 0xe6, 0x3f, 0xbd, 0x1c, 0x1a, 0x06, 0x94, 0xe5, 0xd3,
+	0xb7, 0x23, 0x3b, 0xdf, 0xf6, 0xfc, 0x2b, 0x75, 0x9f, 0x1f, 0xa3, 0xdd, 0x45, 0x16, 0xdc, 0xde,
+	0xf1, 0x0a, 0xe4, 0xe9, 0x98, 0x87, 0x2c, 0x88, 0xba, 0x8d, 0xa2, 0xfb, 0x3f, 0x69, 0x90, 0x53,
+	0x43, 0xdf, 0x83, 0x4a, 0xf7, 0xf0, 0xf1, 0xee, 0x4e, 0xef, 0xe9, 0xf3, 0xce, 0xb3, 0xce, 0xb3,
+	0xdd, 0xc5, 0xd4, 0xda, 0xe2, 0xd9, 0x79, 0xbd, 0x2c, 0xb3, 0x4f, 0xb9, 0xc3, 0x1c, 0x36, 0x9c,
+	0x91, 0xba, 0x3b, 0xe6, 0x0b, 0x41, 0xd2, 0x12, 0xa4, 0x2e, 0x7a, 0xd3, 0x6b, 0xa4, 0xfd, 0x9d,
+	0xc7, 0x92, 0x94, 0x4e, 0x90, 0xf6, 0x91, 0x4a, 0xd2, 0x5d, 0x80, 0x98, 0xf4, 0xe4, 0x70, 0x31,
+	0xb3, 0x56, 0x39, 0x3b, 0xaf, 0x17, 0x23, 0xc6, 0x20, 0x58, 0xcb, 0x7e, 0xfb, 0x4b, 0x2d, 0xb5,
+	0xf9, 0xe9, 0xcb, 0x8b, 0x9a, 0xf6, 0xea, 0xa2, 0xa6, 0xfd, 0x7d, 0x51, 0xd3, 0xbe, 0xbf, 0xac,
+	0xa5, 0x5e, 0x5d, 0xd6, 0x52, 0x7f, 0x5c, 0xd6, 0x52, 0x5f, 0xbe, 0x9b, 0xf8, 0xdc, 0x9d, 0x18,
+	0x73, 0xff, 0xb6, 0x04, 0xa7, 0x13, 0xf4, 0xfb, 0x79, 0xf9, 0x59, 0x7d, 0xf8, 0x6f, 0x00, 0x00,
+	0x00, 0xff, 0xff, 0x78, 0xe2, 0x65, 0xe7, 0xd5, 0x08, 0x00, 0x00,
 }
 
 func (m *Terms) Marshal() (dAtA []byte, err error) {
@@ -625,6 +988,14 @@ func (m *Terms) MarshalToSizedBuffer(dAtA []byte) (int, error) {
 	_ = i
 	var l int
 	_ = l
+	n1, err1 := github_com_cosmos_gogoproto_types.StdDurationMarshalTo(m.MaxSilence, dAtA[i-github_com_cosmos_gogoproto_types.SizeOfStdDuration(m.MaxSilence):])
+	if err1 != nil {
+		return 0, err1
+	}
+	i -= n1
+	i = encodeVarintHub(dAtA, i, uint64(n1))
+	i--
+	dAtA[i] = 0x2a
 	if len(m.RewardDenoms) > 0 {
 		for iNdEx := len(m.RewardDenoms) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.RewardDenoms[iNdEx])
@@ -678,6 +1049,52 @@ func (m *Link) MarshalToSizedBuffer(dAtA []byte) (int, error) {
 	_ = i
 	var l int
 	_ = l
+	if m.Farewell != nil {
+		{
+			size, err := m.Farewell.MarshalToSizedBuffer(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = encodeVarintHub(dAtA, i, uint64(size))
+		}
+		i--
+		dAtA[i] = 0x72
+	}
+	if m.Dropped {
+		i--
+		if m.Dropped {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
+	}
+	if len(m.FeePool) > 0 {
+		i -= len(m.FeePool)
+		copy(dAtA[i:], m.FeePool)
+		i = encodeVarintHub(dAtA, i, uint64(len(m.FeePool)))
+		i--
+		dAtA[i] = 0x62
+	}
+	if len(m.ConsumerParams) > 0 {
+		i -= len(m.ConsumerParams)
+		copy(dAtA[i:], m.ConsumerParams)
+		i = encodeVarintHub(dAtA, i, uint64(len(m.ConsumerParams)))
+		i--
+		dAtA[i] = 0x5a
+	}
+	if m.Stage != 0 {
+		i = encodeVarintHub(dAtA, i, uint64(m.Stage))
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.Id != 0 {
+		i = encodeVarintHub(dAtA, i, uint64(m.Id))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.SeatedUpdateId != 0 {
 		i = encodeVarintHub(dAtA, i, uint64(m.SeatedUpdateId))
 		i--
@@ -735,6 +1152,73 @@ func (m *Link) MarshalToSizedBuffer(dAtA []byte) (int, error) {
 	}
 	{
 		size, err := m.Terms.MarshalToSizedBuffer(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = encodeVarintHub(dAtA, i, uint64(size))
+	}
+	i--
+	dAtA[i] = 0xa
+	return len(dAtA) - i, nil
+}
+
+func (m *Farewell) Marshal() (dAtA []byte, err error) {
+	size := m.Size()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBuffer(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Farewell) MarshalTo(dAtA []byte) (int, error) {
+	size := m.Size()
+	return m.MarshalToSizedBuffer(dAtA[:size])
+}
+
+func (m *Farewell) MarshalToSizedBuffer(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if len(m.Unanswered) > 0 {
+		dAtA5 := make([]byte, len(m.Unanswered)*10)
+		var j4 int
+		for _, num := range m.Unanswered {
+			for num >= 1<<7 {
+				dAtA5[j4] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j4++
+			}
+			dAtA5[j4] = uint8(num)
+			j4++
+		}
+		i -= j4
+		copy(dAtA[i:], dAtA5[:j4])
+		i = encodeVarintHub(dAtA, i, uint64(j4))
+		i--
+		dAtA[i] = 0x22
+	}
+	if len(m.Denoms) > 0 {
+		for iNdEx := len(m.Denoms) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Denoms[iNdEx])
+			copy(dAtA[i:], m.Denoms[iNdEx])
+			i = encodeVarintHub(dAtA, i, uint64(len(m.Denoms[iNdEx])))
+			i--
+			dAtA[i] = 0x1a
+		}
+	}
+	if len(m.Purse) > 0 {
+		i -= len(m.Purse)
+		copy(dAtA[i:], m.Purse)
+		i = encodeVarintHub(dAtA, i, uint64(len(m.Purse)))
+		i--
+		dAtA[i] = 0x12
+	}
+	{
+		size, err := m.Began.MarshalToSizedBuffer(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -829,16 +1313,20 @@ func (m *GenesisState) MarshalToSizedBuffer(dAtA []byte) (int, error) {
 			dAtA[i] = 0x12
 		}
 	}
-	{
-		size, err := m.Link.MarshalToSizedBuffer(dAtA[:i])
-		if err != nil {
-			return 0, err
+	if len(m.Links) > 0 {
+		for iNdEx := len(m.Links) - 1; iNdEx >= 0; iNdEx-- {
+			{
+				size, err := m.Links[iNdEx].MarshalToSizedBuffer(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = encodeVarintHub(dAtA, i, uint64(size))
+			}
+			i--
+			dAtA[i] = 0xa
 		}
-		i -= size
-		i = encodeVarintHub(dAtA, i, uint64(size))
 	}
-	i--
-	dAtA[i] = 0xa
 	return len(dAtA) - i, nil
 }
 
@@ -994,6 +1482,115 @@ func (m *EventUpdate) MarshalToSizedBuffer(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *EventStage) Marshal() (dAtA []byte, err error) {
+	size := m.Size()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBuffer(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *EventStage) MarshalTo(dAtA []byte) (int, error) {
+	size := m.Size()
+	return m.MarshalToSizedBuffer(dAtA[:size])
+}
+
+func (m *EventStage) MarshalToSizedBuffer(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.Stage != 0 {
+		i = encodeVarintHub(dAtA, i, uint64(m.Stage))
+		i--
+		dAtA[i] = 0x18
+	}
+	if len(m.ChannelId) > 0 {
+		i -= len(m.ChannelId)
+		copy(dAtA[i:], m.ChannelId)
+		i = encodeVarintHub(dAtA, i, uint64(len(m.ChannelId)))
+		i--
+		dAtA[i] = 0x12
+	}
+	if len(m.ConsumerId) > 0 {
+		i -= len(m.ConsumerId)
+		copy(dAtA[i:], m.ConsumerId)
+		i = encodeVarintHub(dAtA, i, uint64(len(m.ConsumerId)))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *EventDropped) Marshal() (dAtA []byte, err error) {
+	size := m.Size()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBuffer(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *EventDropped) MarshalTo(dAtA []byte) (int, error) {
+	size := m.Size()
+	return m.MarshalToSizedBuffer(dAtA[:size])
+}
+
+func (m *EventDropped) MarshalToSizedBuffer(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if len(m.ConsumerId) > 0 {
+		i -= len(m.ConsumerId)
+		copy(dAtA[i:], m.ConsumerId)
+		i = encodeVarintHub(dAtA, i, uint64(len(m.ConsumerId)))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *EventOwedSent) Marshal() (dAtA []byte, err error) {
+	size := m.Size()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBuffer(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *EventOwedSent) MarshalTo(dAtA []byte) (int, error) {
+	size := m.Size()
+	return m.MarshalToSizedBuffer(dAtA[:size])
+}
+
+func (m *EventOwedSent) MarshalToSizedBuffer(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if len(m.Amount) > 0 {
+		i -= len(m.Amount)
+		copy(dAtA[i:], m.Amount)
+		i = encodeVarintHub(dAtA, i, uint64(len(m.Amount)))
+		i--
+		dAtA[i] = 0x12
+	}
+	if len(m.ConsumerId) > 0 {
+		i -= len(m.ConsumerId)
+		copy(dAtA[i:], m.ConsumerId)
+		i = encodeVarintHub(dAtA, i, uint64(len(m.ConsumerId)))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
 func encodeVarintHub(dAtA []byte, offset int, v uint64) int {
 	offset -= sovHub(v)
 	base := offset
@@ -1029,6 +1626,8 @@ func (m *Terms) Size() (n int) {
 			n += 1 + l + sovHub(uint64(l))
 		}
 	}
+	l = github_com_cosmos_gogoproto_types.SizeOfStdDuration(m.MaxSilence)
+	n += 1 + l + sovHub(uint64(l))
 	return n
 }
 
@@ -1067,6 +1666,55 @@ func (m *Link) Size() (n int) {
 	if m.SeatedUpdateId != 0 {
 		n += 1 + sovHub(uint64(m.SeatedUpdateId))
 	}
+	if m.Id != 0 {
+		n += 1 + sovHub(uint64(m.Id))
+	}
+	if m.Stage != 0 {
+		n += 1 + sovHub(uint64(m.Stage))
+	}
+	l = len(m.ConsumerParams)
+	if l > 0 {
+		n += 1 + l + sovHub(uint64(l))
+	}
+	l = len(m.FeePool)
+	if l > 0 {
+		n += 1 + l + sovHub(uint64(l))
+	}
+	if m.Dropped {
+		n += 2
+	}
+	if m.Farewell != nil {
+		l = m.Farewell.Size()
+		n += 1 + l + sovHub(uint64(l))
+	}
+	return n
+}
+
+func (m *Farewell) Size() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = m.Began.Size()
+	n += 1 + l + sovHub(uint64(l))
+	l = len(m.Purse)
+	if l > 0 {
+		n += 1 + l + sovHub(uint64(l))
+	}
+	if len(m.Denoms) > 0 {
+		for _, s := range m.Denoms {
+			l = len(s)
+			n += 1 + l + sovHub(uint64(l))
+		}
+	}
+	if len(m.Unanswered) > 0 {
+		l = 0
+		for _, e := range m.Unanswered {
+			l += sovHub(uint64(e))
+		}
+		n += 1 + sovHub(uint64(l)) + l
+	}
 	return n
 }
 
@@ -1100,8 +1748,12 @@ func (m *GenesisState) Size() (n int) {
 	}
 	var l int
 	_ = l
-	l = m.Link.Size()
-	n += 1 + l + sovHub(uint64(l))
+	if len(m.Links) > 0 {
+		for _, e := range m.Links {
+			l = e.Size()
+			n += 1 + l + sovHub(uint64(l))
+		}
+	}
 	if len(m.Hijacks) > 0 {
 		for _, e := range m.Hijacks {
 			l = e.Size()
@@ -1171,6 +1823,56 @@ func (m *EventUpdate) Size() (n int) {
 	}
 	if m.Ignored {
 		n += 2
+	}
+	return n
+}
+
+func (m *EventStage) Size() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.ConsumerId)
+	if l > 0 {
+		n += 1 + l + sovHub(uint64(l))
+	}
+	l = len(m.ChannelId)
+	if l > 0 {
+		n += 1 + l + sovHub(uint64(l))
+	}
+	if m.Stage != 0 {
+		n += 1 + sovHub(uint64(m.Stage))
+	}
+	return n
+}
+
+func (m *EventDropped) Size() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.ConsumerId)
+	if l > 0 {
+		n += 1 + l + sovHub(uint64(l))
+	}
+	return n
+}
+
+func (m *EventOwedSent) Size() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.ConsumerId)
+	if l > 0 {
+		n += 1 + l + sovHub(uint64(l))
+	}
+	l = len(m.Amount)
+	if l > 0 {
+		n += 1 + l + sovHub(uint64(l))
 	}
 	return n
 }
@@ -1337,6 +2039,39 @@ func (m *Terms) Unmarshal(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.RewardDenoms = append(m.RewardDenoms, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxSilence", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowHub
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return ErrInvalidLengthHub
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return ErrInvalidLengthHub
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if err := github_com_cosmos_gogoproto_types.StdDurationUnmarshal(&m.MaxSilence, dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -1609,6 +2344,389 @@ func (m *Link) Unmarshal(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Id", wireType)
+			}
+			m.Id = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowHub
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Id |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stage", wireType)
+			}
+			m.Stage = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowHub
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Stage |= Stage(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConsumerParams", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowHub
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return ErrInvalidLengthHub
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return ErrInvalidLengthHub
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ConsumerParams = append(m.ConsumerParams[:0], dAtA[iNdEx:postIndex]...)
+			if m.ConsumerParams == nil {
+				m.ConsumerParams = []byte{}
+			}
+			iNdEx = postIndex
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FeePool", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowHub
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return ErrInvalidLengthHub
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return ErrInvalidLengthHub
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FeePool = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Dropped", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowHub
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Dropped = bool(v != 0)
+		case 14:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Farewell", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowHub
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return ErrInvalidLengthHub
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return ErrInvalidLengthHub
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Farewell == nil {
+				m.Farewell = &Farewell{}
+			}
+			if err := m.Farewell.Unmarshal(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := skipHub(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return ErrInvalidLengthHub
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Farewell) Unmarshal(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return ErrIntOverflowHub
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Farewell: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Farewell: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Began", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowHub
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return ErrInvalidLengthHub
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return ErrInvalidLengthHub
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if err := m.Began.Unmarshal(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Purse", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowHub
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return ErrInvalidLengthHub
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return ErrInvalidLengthHub
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Purse = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Denoms", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowHub
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return ErrInvalidLengthHub
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return ErrInvalidLengthHub
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Denoms = append(m.Denoms, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 4:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return ErrIntOverflowHub
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.Unanswered = append(m.Unanswered, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return ErrIntOverflowHub
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return ErrInvalidLengthHub
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return ErrInvalidLengthHub
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.Unanswered) == 0 {
+					m.Unanswered = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return ErrIntOverflowHub
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.Unanswered = append(m.Unanswered, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unanswered", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := skipHub(dAtA[iNdEx:])
@@ -1826,7 +2944,7 @@ func (m *GenesisState) Unmarshal(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Link", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Links", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -1853,7 +2971,8 @@ func (m *GenesisState) Unmarshal(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if err := m.Link.Unmarshal(dAtA[iNdEx:postIndex]); err != nil {
+			m.Links = append(m.Links, Link{})
+			if err := m.Links[len(m.Links)-1].Unmarshal(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -2323,6 +3442,335 @@ func (m *EventUpdate) Unmarshal(dAtA []byte) error {
 				}
 			}
 			m.Ignored = bool(v != 0)
+		default:
+			iNdEx = preIndex
+			skippy, err := skipHub(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return ErrInvalidLengthHub
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *EventStage) Unmarshal(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return ErrIntOverflowHub
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: EventStage: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: EventStage: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConsumerId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowHub
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return ErrInvalidLengthHub
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return ErrInvalidLengthHub
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ConsumerId = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChannelId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowHub
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return ErrInvalidLengthHub
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return ErrInvalidLengthHub
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ChannelId = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stage", wireType)
+			}
+			m.Stage = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowHub
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Stage |= Stage(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := skipHub(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return ErrInvalidLengthHub
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *EventDropped) Unmarshal(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return ErrIntOverflowHub
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: EventDropped: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: EventDropped: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConsumerId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowHub
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return ErrInvalidLengthHub
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return ErrInvalidLengthHub
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ConsumerId = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := skipHub(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return ErrInvalidLengthHub
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *EventOwedSent) Unmarshal(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return ErrIntOverflowHub
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: EventOwedSent: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: EventOwedSent: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConsumerId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowHub
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return ErrInvalidLengthHub
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return ErrInvalidLengthHub
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ConsumerId = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Amount", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowHub
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return ErrInvalidLengthHub
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return ErrInvalidLengthHub
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Amount = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := skipHub(dAtA[iNdEx:])

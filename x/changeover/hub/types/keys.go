@@ -2,7 +2,11 @@
 // validators from an Interchain Security hub.
 package types
 
-import providertypes "github.com/cosmos/interchain-security/v7/x/ccv/provider/types"
+import (
+	"encoding/binary"
+
+	providertypes "github.com/cosmos/interchain-security/v7/x/ccv/provider/types"
+)
 
 const (
 	// ModuleName is the module's name in genesis files and on the command line.
@@ -21,4 +25,16 @@ func LaunchKey(consumerID string) []byte { return providertypes.ConsumerGenesisK
 // serves. The channel is named by the hub's end.
 func MappingKey(hubChannelID string) []byte {
 	return providertypes.ChannelToConsumerIdKey(hubChannelID)
+}
+
+// PhaseKey is where the hub keeps a consumer's phase.
+func PhaseKey(consumerID string) []byte { return providertypes.ConsumerIdToPhaseKey(consumerID) }
+
+// IsStopped reports whether the value under a [PhaseKey] says that the hub has stopped the consumer.
+func IsStopped(phase []byte) bool {
+	if len(phase) < 4 {
+		return false
+	}
+	value := providertypes.ConsumerPhase(binary.BigEndian.Uint32(phase))
+	return value == providertypes.CONSUMER_PHASE_STOPPED || value == providertypes.CONSUMER_PHASE_DELETED
 }

@@ -1,7 +1,9 @@
 package types
 
 import (
+	"cmp"
 	"fmt"
+	"time"
 
 	host "github.com/cosmos/ibc-go/v10/modules/core/24-host"
 	ccv "github.com/cosmos/interchain-security/v7/x/ccv/types"
@@ -21,5 +23,16 @@ func (t *Terms) Validate() error {
 	if err := ccv.ValidateDenoms(t.RewardDenoms); err != nil {
 		return fmt.Errorf("reward denoms: %w", err)
 	}
+	if t.MaxSilence < 0 {
+		return fmt.Errorf("max silence is %s, but must not be negative", t.MaxSilence)
+	}
 	return nil
 }
+
+// SameConsumer reports whether both name one consumer on one hub.
+func (t Terms) SameConsumer(other Terms) bool {
+	return t.ConsumerId == other.ConsumerId && t.ConnectionId == other.ConnectionId
+}
+
+// Silence is how old the chain's newest header of the hub may be.
+func (t Terms) Silence() time.Duration { return cmp.Or(t.MaxSilence, 24*time.Hour) }

@@ -1,4 +1,6 @@
-package wiring
+// Package withhub lets a plan name an Interchain Security hub. It stands apart
+// from package wiring so that a chain which wants no hub imports no ICS.
+package withhub
 
 import (
 	"errors"
@@ -12,22 +14,28 @@ import (
 
 	"changeover/x/changeover/hub"
 	hubtypes "changeover/x/changeover/hub/types"
+	"changeover/x/changeover/types"
+	"changeover/x/changeover/wiring"
 )
 
 // Hub is what a chain needs to take its validators from a hub.
 type Hub struct {
 	IBC      *ibckeeper.Keeper
 	Transfer *transferkeeper.Keeper
+
+	// Keeper is set by [wiring.Install].
+	Keeper *hub.Keeper
 }
 
-// WithHubAccounts returns the account keeper's permissions, and the two module accounts that a [Hub] needs.
-func WithHubAccounts(permissions map[string][]string) map[string][]string {
+// Accounts returns the account keeper's permissions, and the two module accounts that a [Hub] needs.
+func Accounts(permissions map[string][]string) map[string][]string {
 	all := map[string][]string{hub.LocalRewardsAccount: nil, hub.HubRewardsAccount: nil}
 	maps.Copy(all, permissions)
 	return all
 }
 
-func (h *Hub) check(cfg Config) error {
+// Check refuses an application that is not ready for a hub.
+func (h *Hub) Check(cfg wiring.Config) error {
 	switch {
 	case h.IBC == nil || h.Transfer == nil:
 		return errors.New("Config.Hub lacks IBC or Transfer: set both, or leave Hub out")
@@ -38,7 +46,7 @@ func (h *Hub) check(cfg Config) error {
 	}
 	for _, name := range []string{hub.LocalRewardsAccount, hub.HubRewardsAccount} {
 		if cfg.Accounts.GetModuleAddress(name) == nil {
-			return fmt.Errorf("the account keeper has no module account %s: pass its permissions through wiring.WithHubAccounts", name)
+			return fmt.Errorf("the account keeper has no module account %s: pass its permissions through withhub.Accounts", name)
 		}
 	}
 	if cfg.Bank.BlockedAddr(authtypes.NewModuleAddress(hub.HubRewardsAccount)) {
@@ -48,11 +56,11 @@ func (h *Hub) check(cfg Config) error {
 	return nil
 }
 
-func (c *Changeover) installHub() {
-	cfg := c.cfg
-	c.mount(hubtypes.StoreKey)
-	c.mount(hub.ConsumerModuleName)
-	c.Hub = hub.New(hub.Config{
+// Install adds the source's stores, modules and IBC route.
+func (h *Hub) Install(cfg wiring.Config, c *wiring.Changeover) types.Destination {
+	c.Mount(hubtypes.StoreKey)
+	c.Mount(hub.ConsumerModuleName)
+	h.Keeper = hub.New(hub.Config{
 		Codec:        cfg.Codec,
 		Keys:         cfg.Keys,
 		Authority:    cfg.Staking.GetAuthority(),
@@ -60,19 +68,20 @@ func (c *Changeover) installHub() {
 		Bank:         cfg.Bank,
 		Staking:      cfg.Staking,
 		Distribution: *cfg.Distribution,
-		IBC:          cfg.Hub.IBC,
-		Transfer:     cfg.Hub.Transfer,
+		IBC:          h.IBC,
+		Transfer:     h.Transfer,
 	})
-	c.add(c.Hub.ConsumerModule())
-	c.add(hub.AppModule{Keeper: c.Hub})
+	c.Add(h.Keeper.ConsumerModule())
+	c.Add(hub.AppModule{Keeper: h.Keeper})
 
 	// The application's router is sealed by now, so a copy takes its place.
-	ports := cfg.Hub.IBC.PortKeeper
-	router := porttypes.NewRouter().AddRoute(hub.Port, c.Hub.Channel())
+	ports := h.IBC.PortKeeper
+	router := porttypes.NewRouter().AddRoute(hub.Port, h.Keeper.Channel())
 	for _, port := range ports.Router.Keys() {
 		route, _ := ports.Router.Route(port)
 		router.AddRoute(port, route)
 	}
 	router.Seal()
 	ports.Router = router
+	return h.Keeper
 }

@@ -1,0 +1,86 @@
+package keeper
+
+import (
+	"errors"
+
+	sdk "github.com/cosmos/cosmos-sdk/types"
+
+	"changeover/handoff"
+	"changeover/x/changeover/types"
+)
+
+// destination is the kind of source that terms name.
+func (k *Keeper) destination(terms types.Terms) (types.Destination, error) {
+	for _, destination := range k.destinations {
+		if sdk.MsgTypeURL(destination.Terms()) == sdk.MsgTypeURL(terms) {
+			return destination, nil
+		}
+	}
+	return nil, types.ErrInvalidPlan.Wrapf("this chain cannot take validators from %s", sdk.MsgTypeURL(terms))
+}
+
+// sourceOf is the source that a plan names.
+func (k *Keeper) sourceOf(plan types.Plan) (types.Source, error) {
+	terms, err := plan.Terms()
+	if err != nil {
+		return nil, err
+	}
+	return k.sourceOn(terms)
+}
+
+// sourceAt is the source of the set that signs a height.
+func (k *Keeper) sourceAt(history types.History, height int64) (types.Source, error) {
+	terms, err := k.termsAt(history, height)
+	if err != nil {
+		return nil, err
+	}
+	return k.sourceOn(terms)
+}
+
+func (k *Keeper) termsAt(history types.History, height int64) (types.Terms, error) {
+	if changeover, found := history.InPowerAt(height); found {
+		return changeover.Plan.Terms()
+	}
+	return k.ownStake.Terms(), nil
+}
+
+func (k *Keeper) sourceOn(terms types.Terms) (types.Source, error) {
+	destination, err := k.destination(terms)
+	if err != nil {
+		return nil, err
+	}
+	return destination.Source(terms), nil
+}
+
+func (k *Keeper) endDestinations(ctx sdk.Context, history types.History) error {
+	inPower, err := k.termsAt(history, ctx.BlockHeight())
+	if err != nil {
+		return err
+	}
+	for _, destination := range k.destinations {
+		if err := destination.EndBlock(ctx, inPower); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// offer is a source's set, if it has one that CometBFT would accept.
+type offer struct {
+	set handoff.Set
+	// lack says why there is no set.
+	lack error
+}
+
+// offerOf tells a source's lack of a usable set, which must never fail a
+// block, from a failure to read it.
+func offerOf(ctx sdk.Context, source types.Source) (offer, error) {
+	set, err := source.Offer(ctx)
+	if err == nil {
+		err = types.CheckSet(ctx, set)
+	}
+	if errors.Is(err, types.ErrNoSetYet) || errors.Is(err, types.ErrUnusableSet) {
+		return offer{lack: err}, nil
+	}
+	return offer{set: set}, err
+}

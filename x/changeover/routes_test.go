@@ -1,0 +1,202 @@
+package changeover_test
+
+import (
+	"testing"
+	"time"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
+	distrtypes "github.com/cosmos/cosmos-sdk/x/distribution/types"
+	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
+	"github.com/stretchr/testify/require"
+
+	"changeover/larkspur"
+	"changeover/x/changeover/types"
+)
+
+var listedSet = powers{"listed1": 1, "listed2": 1, "listed3": 1, "listed4": 1}
+
+func listOf(validators powers) *types.ListTerms {
+	terms := &types.ListTerms{}
+	for name, power := range validators {
+		key := types.PublicKey{Ed25519: consensusKey(name).PubKey().Bytes()}
+		terms.Validators = append(terms.Validators, types.Listed{PubKey: key, Power: power, Payee: account(name).String()})
+	}
+	return terms
+}
+
+// complete takes the pending plan to the first block of its set, and checks who signs on either side of L.
+func (c *chain) complete(next powers) {
+	c.Helper()
+	c.block()
+	old := c.sets[c.height+2]
+	clear(c.beating)
+	c.startBeating(next)
+	c.until(types.PhaseSwitched)
+	handoff := c.status().Changeover.HandoffHeight
+	require.Equal(c, old.Hash(), c.sets[handoff].Hash())
+	c.requireSet(handoff+1, next)
+}
+
+func (c *chain) handOver(terms types.Terms, next powers) {
+	c.Helper()
+	c.do(plan(c, terms, types.Rules{}))
+	c.complete(next)
+}
+
+func (h *hubStore) handOverToHub(consumerID string, next powers) {
+	h.Helper()
+	h.do(plan(h, terms(consumerID), types.Rules{}))
+	h.block()
+	h.linkUp(consumerID, next)
+	h.complete(next)
+}
+
+func (c *chain) balance(address sdk.AccAddress) int64 {
+	return c.app.BankKeeper.GetBalance(c.state(), address, larkspur.Denom).Amount.Int64()
+}
+
+func TestAnySetHandsOverToAnySet(t *testing.T) {
+	h := newChain(t, oldSet).connectHub()
+	otherList, otherHub := powers{"listed1": 5, "listed5": 7}, powers{"new1": 1, "new5": 2}
+	// Every ordered pair of the three sources, and then a restart from each.
+	for _, step := range []func(){
+		func() { h.handOver(&types.StakingTerms{}, oldSet) },
+		func() { h.handOver(listOf(listedSet), listedSet) },
+		func() { h.handOver(listOf(otherList), otherList) },
+		func() { h.handOverToHub("0", newSet) },
+		func() { h.handOverToHub("1", otherHub) },
+		func() { h.handOver(terms("1"), otherHub) },
+		func() { h.handOver(listOf(listedSet), listedSet) },
+		func() { h.handOver(&types.StakingTerms{}, oldSet) },
+		func() { h.handOverToHub("2", newSet) },
+		func() { h.handOver(&types.StakingTerms{}, oldSet) },
+	} {
+		step()
+		h.send(payment(account("friend")))
+		h.restartFromExport()
+		h.blocks(2)
+		require.Empty(t, h.status().Alarm)
+		require.Nil(t, h.status().HeldSince)
+	}
+	require.EqualValues(t, 10, h.status().Changeover.Id)
+}
+
+func TestTheWayBackWaitsForTheStakersNodes(t *testing.T) {
+	h := switched(t, newSet)
+	require.True(t, h.duty("old1").MayLeave)
+	h.do(plan(t, &types.StakingTerms{}, types.Rules{}))
+	h.do(stakingtypes.NewMsgDelegate(account("user").String(), operator("old4").String(), stake(10)))
+	h.startBeating(powers{"old1": 0, "old4": 0})
+	h.blocks(150)
+	require.Equal(t, types.PhaseLinked, h.phase())
+	require.False(t, h.duty("old1").MayLeave)
+
+	h.update(powers{"new4": 11})
+	h.blocks(3)
+	h.requireSeated(powers{"new1": 40, "new2": 30, "new3": 20, "new4": 11})
+	h.startBeating(oldSet)
+	h.until(types.PhaseCommitted)
+	h.block()
+	require.False(t, h.duty("new1").MayLeave, "it has signed L, and nobody has signed L+1")
+	h.block()
+	require.True(t, h.duty("new1").MayLeave)
+
+	h.do(stakingtypes.NewMsgDelegate(account("user").String(), operator("old4").String(), stake(1)))
+	h.blocks(3)
+	h.requireSeated(powers{"old1": 30, "old2": 25, "old3": 25, "old4": 31})
+	h.accuse(abci.MisbehaviorType_DUPLICATE_VOTE, "old2", 25, h.height, h.now)
+	h.block()
+	h.requireSeated(powers{"old1": 30, "old3": 25, "old4": 31})
+}
+
+func TestNobodyMayLeaveWhileAPlansSetIsUnknown(t *testing.T) {
+	h := newChain(t, oldSet).connectHub()
+	h.handOver(listOf(listedSet), listedSet)
+	h.do(plan(t, terms("0"), types.Rules{}))
+	h.block()
+	require.False(t, h.duty("new1").MayLeave)
+}
+
+func TestAPlanForAnotherSourceFollowsACancelledOne(t *testing.T) {
+	h := linked(t, newSet, types.Rules{})
+	h.startBeating(newSet)
+	h.until(types.PhaseArmed)
+	h.do(&types.MsgCancel{Authority: governance})
+	h.handOver(listOf(listedSet), listedSet)
+	h.update(powers{"new4": 11})
+	h.handOver(terms("0"), powers{"new1": 40, "new2": 30, "new3": 20, "new4": 11})
+}
+
+func TestASignerWhoseStakeIsGoneFailsNoBlock(t *testing.T) {
+	c := newChain(t, oldSet)
+	c.do(plan(t, &types.StakingTerms{}, types.Rules{MaxHold: 2 * unbonding}))
+	c.complete(oldSet)
+	c.do(createValidator(t, "user", 1000)) // it runs no node, so the update is held
+	c.do(stakingtypes.NewMsgUndelegate(account("old4").String(), operator("old4").String(), stake(20)))
+	c.blocks(3)
+	c.now = c.now.Add(unbonding)
+	c.blocks(3)
+	c.requireSeated(oldSet)
+}
+
+func TestABadListIsRefused(t *testing.T) {
+	c := newChain(t, oldSet)
+	for complaint, spoil := range map[string]func(*types.ListTerms){
+		"the set is empty": func(l *types.ListTerms) { l.Validators = nil },
+		"in the set twice": func(l *types.ListTerms) { l.Validators[1] = l.Validators[0] },
+		"is not positive":  func(l *types.ListTerms) { l.Validators[0].Power = 0 },
+		"invalid size":     func(l *types.ListTerms) { l.Validators[0].PubKey.Ed25519 = []byte{1} },
+		"a key of type": func(l *types.ListTerms) {
+			l.Validators[0].PubKey = types.PublicKey{Secp256K1: accountKey("x").PubKey().Bytes()}
+		},
+		"payee of":          func(l *types.ListTerms) { l.Validators[0].Payee = "nobody" },
+		"may not be paid":   func(l *types.ListTerms) { l.Validators[0].Payee = authtypes.NewModuleAddress("mint").String() },
+		"must be from 0 to": func(l *types.ListTerms) { l.Pay = types.Fraction{Numerator: 3, Denominator: 2} },
+	} {
+		list := listOf(listedSet)
+		spoil(list)
+		require.ErrorContains(t, c.try(plan(t, list, types.Rules{})), complaint)
+	}
+}
+
+func TestAListsSignersArePaidAndSoAreTheStakers(t *testing.T) {
+	c := newChain(t, oldSet)
+	list := listOf(listedSet)
+	list.Pay = types.Fraction{Numerator: 1, Denominator: 2}
+	c.down["listed4"] = true
+	c.handOver(list, listedSet)
+	stakers, supply := c.rewards("old1"), c.app.BankKeeper.GetSupply(c.state(), larkspur.Denom)
+	c.send(payment(account("friend")))
+	c.block()
+
+	income := c.app.BankKeeper.GetSupply(c.state(), larkspur.Denom).Sub(supply).Add(stake(1)).Amount.Int64()
+	require.InDelta(t, income/8, c.balance(account("listed1")), 2)
+	require.Zero(t, c.balance(account("listed4")))
+	require.InEpsilon(t, float64(income)*5/8*0.98*0.3, c.rewards("old1").Sub(stakers).MustFloat64(), 0.001)
+
+	before := c.balance(account("listed1"))
+	c.do(distrtypes.NewMsgFundCommunityPool(sdk.NewCoins(stake(3000)), account("user").String()))
+	back := plan(t, &types.StakingTerms{}, types.Rules{ShedAfter: time.Hour})
+	back.Plan.HandoffBonus = sdk.NewCoins(stake(3000))
+	c.do(back)
+	c.complete(oldSet)
+	require.InEpsilon(t, stake(1000).Amount.Int64(), c.balance(account("listed1"))-before, 0.01)
+}
+
+func TestAListedKeyThatSignsTwiceIsStruckOff(t *testing.T) {
+	c := newChain(t, oldSet)
+	list := powers{"listed1": 1, "listed2": 1, "listed3": 1, "old4": 1}
+	c.handOver(listOf(list), list)
+	handoff := c.status().Changeover.HandoffHeight
+	c.accuse(abci.MisbehaviorType_DUPLICATE_VOTE, "old4", 1, handoff+1, c.now)
+	c.blocks(2)
+	c.requireSeated(powers{"listed1": 1, "listed2": 1, "listed3": 1})
+	require.ErrorContains(t, c.try(plan(t, listOf(list), types.Rules{})), "has signed twice")
+
+	require.False(t, c.validator("old4").Jailed)
+	c.accuse(abci.MisbehaviorType_DUPLICATE_VOTE, "old4", 20, handoff, c.now)
+	c.block()
+	require.True(t, c.validator("old4").Jailed, "its stake still answers for the time before")
+}

@@ -1,0 +1,178 @@
+// Package plain_test shows that a chain which wants no hub needs nothing of
+// Interchain Security, nor even of IBC. It has a directory of its own so that
+// its binary holds only what it imports.
+package plain_test
+
+import (
+	"os/exec"
+	"testing"
+	"time"
+
+	"cosmossdk.io/log"
+	storetypes "cosmossdk.io/store/types"
+	"cosmossdk.io/x/evidence"
+	evidencekeeper "cosmossdk.io/x/evidence/keeper"
+	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cometbft/cometbft/crypto"
+	"github.com/cometbft/cometbft/crypto/ed25519"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	cmttypes "github.com/cometbft/cometbft/types"
+	dbm "github.com/cosmos/cosmos-db"
+	"github.com/cosmos/cosmos-sdk/baseapp"
+	"github.com/cosmos/cosmos-sdk/codec/address"
+	"github.com/cosmos/cosmos-sdk/runtime"
+	"github.com/cosmos/cosmos-sdk/testutil/sims"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	"github.com/cosmos/cosmos-sdk/types/module"
+	"github.com/cosmos/cosmos-sdk/types/module/testutil"
+	"github.com/cosmos/cosmos-sdk/x/auth"
+	authkeeper "github.com/cosmos/cosmos-sdk/x/auth/keeper"
+	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
+	"github.com/cosmos/cosmos-sdk/x/bank"
+	bankkeeper "github.com/cosmos/cosmos-sdk/x/bank/keeper"
+	consensuskeeper "github.com/cosmos/cosmos-sdk/x/consensus/keeper"
+	"github.com/cosmos/cosmos-sdk/x/distribution"
+	distrkeeper "github.com/cosmos/cosmos-sdk/x/distribution/keeper"
+	"github.com/cosmos/cosmos-sdk/x/slashing"
+	slashingkeeper "github.com/cosmos/cosmos-sdk/x/slashing/keeper"
+	"github.com/cosmos/cosmos-sdk/x/staking"
+	stakingkeeper "github.com/cosmos/cosmos-sdk/x/staking/keeper"
+	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
+	"github.com/stretchr/testify/require"
+
+	"changeover/x/changeover/types"
+	"changeover/x/changeover/wiring"
+)
+
+const chainID = "plain-1"
+
+var authority = authtypes.NewModuleAddress("gov").String()
+
+func TestNothingOfICSIsImported(t *testing.T) {
+	for _, what := range [][]string{{"-test", "."}, {"changeover/node"}} {
+		imports, err := exec.CommandContext(t.Context(), "go", append([]string{"list", "-deps"}, what...)...).Output()
+		require.NoError(t, err)
+		require.Contains(t, string(imports), "changeover/x/changeover/types")
+		require.NotContains(t, string(imports), "interchain-security")
+	}
+}
+
+func TestAChainWithNoHubGoesToAListAndBack(t *testing.T) {
+	staker, listed := ed25519.GenPrivKey(), ed25519.GenPrivKey()
+	c := start(t, staker)
+	c.handOver(&types.ListTerms{Validators: []types.Listed{{PubKey: types.PublicKey{Ed25519: listed.PubKey().Bytes()}, Power: 1}}}, listed)
+	c.handOver(&types.StakingTerms{}, staker)
+}
+
+type chain struct {
+	*testing.T
+	app        *baseapp.BaseApp
+	changeover *wiring.Changeover
+	sets       map[int64]*cmttypes.ValidatorSet
+	hashes     map[int64][]byte
+}
+
+func start(t *testing.T, staker crypto.PrivKey) *chain {
+	encoding := testutil.MakeTestEncodingConfig()
+	cdc := encoding.Codec
+	app := baseapp.NewBaseApp("plain", log.NewNopLogger(), dbm.NewMemDB(), encoding.TxConfig.TxDecoder(), baseapp.SetChainID(chainID))
+	app.SetInterfaceRegistry(encoding.InterfaceRegistry)
+	keys := storetypes.NewKVStoreKeys("acc", "bank", "staking", "distribution", "slashing", "evidence", "consensus")
+	app.MountKVStores(keys)
+
+	addresses, staked := address.NewBech32Codec(sdk.Bech32PrefixAccAddr), []string{authtypes.Burner, authtypes.Staking}
+	consensus := consensuskeeper.NewKeeper(cdc, runtime.NewKVStoreService(keys["consensus"]), authority, runtime.EventService{})
+	accounts := authkeeper.NewAccountKeeper(cdc, runtime.NewKVStoreService(keys["acc"]), authtypes.ProtoBaseAccount, map[string][]string{
+		authtypes.FeeCollectorName: nil, "distribution": nil, stakingtypes.BondedPoolName: staked, stakingtypes.NotBondedPoolName: staked,
+	}, addresses, sdk.Bech32PrefixAccAddr, authority)
+	banking := bankkeeper.NewBaseKeeper(cdc, runtime.NewKVStoreService(keys["bank"]), accounts, nil, authority, app.Logger())
+	stake := stakingkeeper.NewKeeper(cdc, runtime.NewKVStoreService(keys["staking"]), accounts, banking, authority,
+		address.NewBech32Codec(sdk.Bech32PrefixValAddr), address.NewBech32Codec(sdk.Bech32PrefixConsAddr))
+	rewards := distrkeeper.NewKeeper(cdc, runtime.NewKVStoreService(keys["distribution"]), accounts, banking, stake, authtypes.FeeCollectorName, authority)
+	slashes := slashingkeeper.NewKeeper(cdc, encoding.Amino, runtime.NewKVStoreService(keys["slashing"]), stake, authority)
+	offences := evidencekeeper.NewKeeper(cdc, runtime.NewKVStoreService(keys["evidence"]), stake, slashes, addresses, runtime.ProvideCometInfoService())
+	stake.SetHooks(stakingtypes.NewMultiStakingHooks(rewards.Hooks(), slashes.Hooks()))
+
+	modules := module.NewManager(
+		auth.NewAppModule(cdc, accounts, nil, nil), bank.NewAppModule(cdc, banking, accounts, nil),
+		distribution.NewAppModule(cdc, rewards, accounts, banking, stake, nil), staking.NewAppModule(cdc, stake, accounts, banking, nil),
+		slashing.NewAppModule(cdc, slashes, accounts, banking, stake, nil, encoding.InterfaceRegistry), evidence.NewAppModule(*offences))
+	basics := module.NewBasicManagerFromManager(modules, nil)
+	basics.RegisterInterfaces(encoding.InterfaceRegistry)
+	app.SetParamStore(consensus.ParamsStore)
+	app.SetBeginBlocker(modules.BeginBlock)
+	app.SetEndBlocker(modules.EndBlock)
+	app.SetAnteHandler(sdk.ChainAnteDecorators(sdk.Terminator{})) //nolint:staticcheck // nothing but heartbeats is sent
+	app.SetInitChainer(func(ctx sdk.Context, _ *abci.RequestInitChain) (*abci.ResponseInitChain, error) {
+		set := cmttypes.NewValidatorSet([]*cmttypes.Validator{cmttypes.NewValidator(staker.PubKey(), 1)})
+		owner := authtypes.NewBaseAccountWithAddress(sdk.AccAddress(staker.PubKey().Address()))
+		genesis, err := sims.GenesisStateWithValSet(cdc, basics.DefaultGenesis(cdc), set, []authtypes.GenesisAccount{owner})
+		require.NoError(t, err)
+		require.NoError(t, slashes.Hooks().AfterValidatorBonded(ctx, staker.PubKey().Address().Bytes(), nil))
+		return modules.InitGenesis(ctx, cdc, genesis)
+	})
+
+	installed, err := wiring.Install(wiring.Config{
+		App: app, Codec: cdc, Amino: encoding.Amino, Keys: keys, Modules: modules, Basics: basics,
+		Configurator: module.NewConfigurator(cdc, app.MsgServiceRouter(), app.GRPCQueryRouter()),
+		Staking:      stake, Distribution: &rewards, Slashing: &slashes, Evidence: offences, Consensus: &consensus, Accounts: &accounts, Bank: banking,
+	})
+	require.NoError(t, err)
+	require.NoError(t, installed.Load())
+
+	params := cmttypes.DefaultConsensusParams().ToProto()
+	params.Evidence.MaxAgeDuration = stakingtypes.DefaultUnbondingTime
+	started, err := app.InitChain(&abci.RequestInitChain{ChainId: chainID, ConsensusParams: &params})
+	require.NoError(t, err)
+	validators, err := cmttypes.PB2TM.ValidatorUpdates(started.Validators)
+	require.NoError(t, err)
+	first := cmttypes.NewValidatorSet(validators)
+	c := &chain{t, app, installed, map[int64]*cmttypes.ValidatorSet{0: {}, 1: first, 2: first}, map[int64][]byte{}}
+	c.block()
+	return c
+}
+
+func (c *chain) block(txs ...[]byte) {
+	height := c.app.LastBlockHeight() + 1
+	var last abci.CommitInfo
+	for _, validator := range c.sets[height-1].Validators {
+		last.Votes = append(last.Votes, abci.VoteInfo{Validator: cmttypes.TM2PB.Validator(validator), BlockIdFlag: cmtproto.BlockIDFlagCommit})
+	}
+	result, err := c.app.FinalizeBlock(&abci.RequestFinalizeBlock{Height: height, Time: time.Unix(height, 0), Txs: txs, DecidedLastCommit: last})
+	require.NoError(c, err)
+	_, err = c.app.Commit()
+	require.NoError(c, err)
+	changes, err := cmttypes.PB2TM.ValidatorUpdates(result.ValidatorUpdates)
+	require.NoError(c, err)
+	c.hashes[height], c.sets[height+2] = result.AppHash, c.sets[height+1].Copy()
+	require.NoError(c, c.sets[height+2].UpdateWithChangeSet(changes))
+}
+
+func (c *chain) state() sdk.Context {
+	height := c.app.LastBlockHeight()
+	ctx := c.app.NewUncachedContext(false, cmtproto.Header{ChainID: chainID, Height: height, Time: time.Unix(height, 0)})
+	return ctx.WithConsensusParams(c.app.GetConsensusParams(ctx))
+}
+
+func (c *chain) handOver(terms types.Terms, next crypto.PrivKey) {
+	plan, err := types.NewPlan(terms, types.Rules{})
+	require.NoError(c, err)
+	_, err = c.changeover.Keeper.Plan(c.state(), &types.MsgPlan{Authority: authority, Plan: plan})
+	require.NoError(c, err)
+	for range 20 {
+		duty, err := c.changeover.Keeper.Queries().Duty(c.state(), &types.QueryDutyRequest{Address: next.PubKey().Address().String()})
+		require.NoError(c, err)
+		if duty.HeartbeatHeight == 0 {
+			c.block()
+			continue
+		}
+		heartbeat, err := types.NewHeartbeat(next, chainID, duty.PlanId, duty.HeartbeatHeight, c.hashes[duty.HeartbeatHeight])
+		require.NoError(c, err)
+		tx, err := types.HeartbeatTx(heartbeat)
+		require.NoError(c, err)
+		c.block(tx)
+	}
+	signers := c.sets[c.app.LastBlockHeight()]
+	require.Equal(c, 1, signers.Size())
+	require.True(c, signers.HasAddress(next.PubKey().Address()))
+}
