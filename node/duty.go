@@ -9,11 +9,13 @@ import (
 	errorsmod "cosmossdk.io/errors"
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/crypto"
+	"github.com/cometbft/cometbft/crypto/ed25519"
 	cmtjson "github.com/cometbft/cometbft/libs/json"
 	"github.com/cometbft/cometbft/mempool"
 	"github.com/cometbft/cometbft/privval"
 
 	"changeover/node/heartbeat"
+	"changeover/x/changeover/types"
 )
 
 // answerDuty asks the chain, after every block, what it wants of this validator.
@@ -25,6 +27,11 @@ func (f *follower) answerDuty(ctx context.Context) {
 		Query:   f.env.ProxyAppQuery.Query,
 		AppHash: f.app.appHash,
 		Submit:  f.submit,
+	}
+	if validator.Key == nil {
+		// The delegate lives as long as this process, so there is no secret to keep.
+		validator.Key = ed25519.GenPrivKey()
+		validator.Delegate = func(to crypto.PubKey) (*types.Delegation, error) { return f.guard.Delegate(to, f.app.progress().Height) }
 	}
 	var leaving departure
 	var lastFailure string
@@ -69,8 +76,11 @@ func (f *follower) fitToValidate() bool { return f.stage() == Ready && f.guard.D
 
 func (f *follower) claimsReady() bool { return f.options.ClaimReady != nil && f.options.ClaimReady() }
 
-// consensusKey returns nil if the key is with a remote signer, whose protocol has no way to sign a heartbeat.
+// consensusKey returns nil if the key is with a remote signer.
 func (f *follower) consensusKey() crypto.PrivKey {
+	if f.serverCtx.Viper.GetString("priv_validator_laddr") != "" {
+		return nil // even if a copy lies here: a heartbeat should show that the signer works
+	}
 	var file privval.FilePVKey
 	text, err := os.ReadFile(f.comet.PrivValidatorKeyFile())
 	if err != nil || cmtjson.Unmarshal(text, &file) != nil || file.PrivKey == nil || !file.PrivKey.PubKey().Equals(f.env.PubKey) {

@@ -9,6 +9,8 @@ import (
 	"github.com/cometbft/cometbft/crypto"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
+
+	changeover "changeover/x/changeover/types"
 )
 
 // Config says what a guard protects.
@@ -40,6 +42,9 @@ type Guard struct {
 	// Consensus asks for each vote once, and then waits for a quorum that may
 	// need it. So the latest of each step is kept, to be cast when it is safe.
 	heldPrevote, heldPrecommit *cmtproto.Vote
+
+	delegate   crypto.PubKey          // waits for a delegation
+	delegation *changeover.Delegation // the last that was signed
 }
 
 var _ types.PrivValidator = (*Guard)(nil)
@@ -79,6 +84,7 @@ func (g *Guard) SignVote(chainID string, vote *cmtproto.Vote) error {
 		g.hold(*vote)
 		return fmt.Errorf("withheld by the signing guard: %w", err)
 	}
+	g.beforeSigning(vote.Height)
 	return g.signVote(chainID, vote)
 }
 
@@ -89,6 +95,7 @@ func (g *Guard) SignProposal(chainID string, proposal *cmtproto.Proposal) error 
 	if err := g.judge.permit(proposalPosition(proposal)); err != nil {
 		return fmt.Errorf("withheld by the signing guard: %w", err)
 	}
+	g.beforeSigning(proposal.Height)
 	if err := g.signer.SignProposal(chainID, proposal); err != nil {
 		return err
 	}

@@ -10,21 +10,21 @@ import (
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/crypto"
+	sdk "github.com/cosmos/cosmos-sdk/types"
 
 	"changeover/x/changeover/types"
 )
 
 const dutyQuery = "/changeover.v1.Query/Duty"
 
-// ErrNoKey means that a heartbeat is due from a node that cannot sign one.
-var ErrNoKey = errors.New("the consensus key is with a remote signer, which cannot sign heartbeats")
-
 // Validator is a consensus key and the node that it runs on.
 type Validator struct {
 	ChainID string
 	Address crypto.Address
-	// Key is nil if the node does not hold it.
+	// Key signs the heartbeats. It is the consensus key, unless Delegate is set.
 	Key crypto.PrivKey
+	// Delegate returns the consensus key's leave for Key to sign, or nil if there is none yet.
+	Delegate func(crypto.PubKey) (*types.Delegation, error)
 	// Query asks the node's own application.
 	Query func(context.Context, *abci.RequestQuery) (*abci.ResponseQuery, error)
 	// AppHash returns what the node computed by executing a height, or nil if it did not.
@@ -55,15 +55,20 @@ func (v Validator) Answer(duty types.QueryDutyResponse) error {
 	if duty.HeartbeatHeight == 0 {
 		return nil
 	}
-	if v.Key == nil {
-		return ErrNoKey
-	}
 	appHash := v.AppHash(duty.HeartbeatHeight)
 	if appHash == nil {
 		return nil
 	}
-	heartbeat, err := types.NewHeartbeat(v.Key, v.ChainID, duty.PlanId, duty.HeartbeatHeight, appHash)
-	if err != nil {
+	heartbeat := &types.MsgHeartbeat{
+		Validator: sdk.AccAddress(v.Address).String(), PlanId: duty.PlanId, Height: duty.HeartbeatHeight, AppHash: appHash,
+	}
+	if v.Delegate != nil {
+		var err error
+		if heartbeat.Delegation, err = v.Delegate(v.Key.PubKey()); heartbeat.Delegation == nil {
+			return err
+		}
+	}
+	if err := heartbeat.Sign(v.Key, v.ChainID); err != nil {
 		return err
 	}
 	tx, err := types.HeartbeatTx(heartbeat)

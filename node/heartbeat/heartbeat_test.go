@@ -2,8 +2,10 @@ package heartbeat
 
 import (
 	"bytes"
+	"errors"
 	"testing"
 
+	"github.com/cometbft/cometbft/crypto"
 	"github.com/cometbft/cometbft/crypto/ed25519"
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 	"github.com/stretchr/testify/require"
@@ -16,6 +18,7 @@ func TestAnswer(t *testing.T) {
 	var sent [][]byte
 	validator := Validator{
 		ChainID: "larkspur-1",
+		Address: key.PubKey().Address(),
 		Key:     key,
 		AppHash: func(height int64) []byte { return computed[height] },
 		Submit:  func(tx []byte) error { sent = append(sent, tx); return nil },
@@ -35,6 +38,10 @@ func TestAnswer(t *testing.T) {
 	require.EqualValues(t, 2, heartbeat.PlanId)
 	require.True(t, key.PubKey().VerifySignature(heartbeat.SignBytes("larkspur-1"), heartbeat.Signature))
 
-	validator.Key = nil
-	require.ErrorIs(t, validator.Answer(due), ErrNoKey)
+	var refusal error
+	validator.Delegate = func(crypto.PubKey) (*types.Delegation, error) { return nil, refusal }
+	require.NoError(t, validator.Answer(due))
+	refusal = errors.New("the signer is down")
+	require.ErrorIs(t, validator.Answer(due), refusal)
+	require.Len(t, sent, 1, "without a delegation there is no heartbeat")
 }

@@ -71,8 +71,11 @@ func (k *Keeper) Heartbeat(goCtx context.Context, heartbeat *types.MsgHeartbeat)
 		return nil, types.ErrWrongAppHash.Wrapf("%X at height %d, and not %X", heartbeat.AppHash, heartbeat.Height, landmark.AppHash)
 	}
 	key, err := types.KeyOf(member).Parse()
-	if err != nil || !key.VerifySignature(heartbeat.SignBytes(ctx.ChainID()), heartbeat.Signature) {
+	if err != nil {
 		return nil, types.ErrHeartbeatSignature.Wrap(consAddress(address))
+	}
+	if err := heartbeat.Verify(key, ctx.ChainID(), ctx.BlockHeight()); err != nil {
+		return nil, err
 	}
 	return &types.MsgHeartbeatResponse{}, k.heartbeats.Set(ctx, address[:], landmark.Moment)
 }

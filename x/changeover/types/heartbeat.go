@@ -25,17 +25,34 @@ func NewHeartbeat(key crypto.PrivKey, chainID string, planID uint64, height int6
 		Height:    height,
 		AppHash:   appHash,
 	}
-	var err error
-	heartbeat.Signature, err = key.Sign(heartbeat.SignBytes(chainID))
-	return heartbeat, err
+	return heartbeat, heartbeat.Sign(key, chainID)
 }
 
-// SignBytes is what the consensus key signs. It must never pass for a vote or a
+// Sign signs with the consensus key, or with the key that the delegation names.
+func (m *MsgHeartbeat) Sign(key crypto.PrivKey, chainID string) (err error) {
+	m.Signature, err = key.Sign(m.SignBytes(chainID))
+	return err
+}
+
+// Verify checks the signatures against a validator's consensus key, in a block of the given height.
+func (m *MsgHeartbeat) Verify(key crypto.PubKey, chainID string, height int64) (err error) {
+	if m.Delegation != nil {
+		if key, err = m.Delegation.Delegate(key, chainID, height); err != nil {
+			return err
+		}
+	}
+	if !key.VerifySignature(m.SignBytes(chainID), m.Signature) {
+		return ErrHeartbeatSignature.Wrap(m.Validator)
+	}
+	return nil
+}
+
+// SignBytes is what a heartbeat's key signs. It must never pass for a vote or a
 // proposal, which would be evidence against the validator. Those begin with
 // their length, and zero is the length of neither.
 func (m *MsgHeartbeat) SignBytes(chainID string) []byte {
-	return fmt.Appendf(nil, "\x00changeover heartbeat\nchain %q\nplan %d\nheight %d\napp hash %X\n",
-		chainID, m.PlanId, m.Height, m.AppHash)
+	return fmt.Appendf(nil, "\x00changeover heartbeat\nchain %q\nplan %d\nheight %d\napp hash %X\ndelegation %X\n",
+		chainID, m.PlanId, m.Height, m.AppHash, m.Delegation.GetSignature())
 }
 
 // ValidateBasic bounds every field, since nobody pays for a heartbeat's size.
@@ -50,6 +67,8 @@ func (m *MsgHeartbeat) ValidateBasic() error {
 		return ErrMalformedHeartbeat.Wrapf("an app hash of %d bytes", len(m.AppHash))
 	case len(m.Signature) == 0 || len(m.Signature) > maxSignatureBytes:
 		return ErrMalformedHeartbeat.Wrapf("a signature of %d bytes", len(m.Signature))
+	case m.Delegation != nil && !m.Delegation.wellFormed():
+		return ErrMalformedHeartbeat.Wrap("its delegation has a key or a signature of the wrong size")
 	}
 	return nil
 }

@@ -22,7 +22,7 @@ import (
 func (cfg Config) check() error {
 	for field, value := range reflect.ValueOf(cfg).Fields() {
 		if value.IsNil() && field.Name != "Hub" && field.Name != "Upgrade" {
-			return fmt.Errorf("Config.%s is nil: set it", field.Name)
+			return fmt.Errorf("the field Config.%s is nil: set it", field.Name)
 		}
 	}
 	switch {
