@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"fmt"
 
-	autocliv1 "cosmossdk.io/api/cosmos/autocli/v1"
 	"cosmossdk.io/core/appmodule"
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cosmos/cosmos-sdk/client"
@@ -95,22 +94,4 @@ func (m AppModule) BeginBlock(ctx context.Context) error {
 
 func (m AppModule) EndBlock(ctx context.Context) ([]abci.ValidatorUpdate, error) {
 	return m.Keeper.EndBlock(sdk.UnwrapSDKContext(ctx))
-}
-
-// AutoCLIOptions describes the module's queries to the command line. Its
-// messages come from governance and from nodes, and have no commands.
-func (AppModule) AutoCLIOptions() *autocliv1.ModuleOptions {
-	return &autocliv1.ModuleOptions{Query: &autocliv1.ServiceCommandDescriptor{
-		Service: types.Query_serviceDesc.ServiceName,
-		RpcCommandOptions: []*autocliv1.RpcCommandOptions{
-			{RpcMethod: "Status", Short: "Show the latest changeover, its gate and both sets"},
-			{RpcMethod: "History", Short: "List every changeover"},
-			{
-				RpcMethod:      "Duty",
-				Use:            "duty [consensus-address]",
-				Short:          "Show whether a validator owes a heartbeat, and whether it may leave",
-				PositionalArgs: []*autocliv1.PositionalArgDescriptor{{ProtoField: "address"}},
-			},
-		},
-	}}
 }

@@ -1,0 +1,134 @@
+package changeover
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+
+	autocliv1 "cosmossdk.io/api/cosmos/autocli/v1"
+	coretypes "github.com/cometbft/cometbft/rpc/core/types"
+	cmttypes "github.com/cometbft/cometbft/types"
+	"github.com/cosmos/cosmos-sdk/client"
+	"github.com/cosmos/cosmos-sdk/client/flags"
+	"github.com/cosmos/cosmos-sdk/client/tx"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
+	govcli "github.com/cosmos/cosmos-sdk/x/gov/client/cli"
+	govtypes "github.com/cosmos/cosmos-sdk/x/gov/types"
+	"github.com/spf13/cobra"
+
+	"changeover/x/changeover/types"
+)
+
+// AutoCLIOptions describes the module's queries to the command line.
+func (AppModule) AutoCLIOptions() *autocliv1.ModuleOptions {
+	return &autocliv1.ModuleOptions{Query: &autocliv1.ServiceCommandDescriptor{
+		Service: types.Query_serviceDesc.ServiceName,
+		RpcCommandOptions: []*autocliv1.RpcCommandOptions{
+			{RpcMethod: "Status", Short: "Show the latest changeover, its gate and both sets"},
+			{RpcMethod: "History", Short: "List every changeover"},
+			{
+				RpcMethod:      "Duty",
+				Use:            "duty [consensus-address]",
+				Short:          "Show whether a validator owes a heartbeat, and whether it may leave",
+				PositionalArgs: []*autocliv1.PositionalArgDescriptor{{ProtoField: "address"}},
+			},
+		},
+	}}
+}
+
+// GetTxCmd gives autocli the two proposals. The commands that it would generate
+// check nothing, and exit with zero when the node refuses the transaction.
+func (AppModule) GetTxCmd() *cobra.Command {
+	plan := proposalCommand(readPlan, &cobra.Command{
+		Use:     "plan PLAN.json",
+		Short:   "Propose that the chain change hands",
+		Long:    "Propose that the chain change hands. The file holds a plan: its source, and optionally rules and a handoff_bonus.",
+		Example: `plan plan.json --title "Join the hub" --summary "..." --deposit 10000000stake --from me`,
+		Args:    cobra.ExactArgs(1),
+	})
+	cancel := proposalCommand(readCancel, &cobra.Command{
+		Use:     "cancel",
+		Short:   "Propose to withdraw the plan, which can be done until the swap",
+		Example: `cancel --title "Stay as we are" --summary "..." --deposit 10000000stake --from me`,
+		Args:    cobra.NoArgs,
+	})
+	module := &cobra.Command{Use: types.ModuleName, Short: "Propose a changeover, or its end", RunE: client.ValidateCmd}
+	module.AddCommand(plan, cancel)
+	return module
+}
+
+func governance() string { return authtypes.NewModuleAddress(govtypes.ModuleName).String() }
+
+func readPlan(clientCtx client.Context, args []string) (sdk.Msg, error) {
+	text, err := os.ReadFile(args[0])
+	if err != nil {
+		return nil, err
+	}
+	msg := &types.MsgPlan{Authority: governance()}
+	if err := clientCtx.Codec.UnmarshalJSON(text, &msg.Plan); err != nil {
+		return nil, fmt.Errorf("%s is not a plan: %w", args[0], err)
+	}
+	return msg, msg.ValidateBasic()
+}
+
+func readCancel(client.Context, []string) (sdk.Msg, error) {
+	return &types.MsgCancel{Authority: governance()}, nil
+}
+
+// proposalCommand makes a command put a message to governance.
+func proposalCommand(read func(client.Context, []string) (sdk.Msg, error), cmd *cobra.Command) *cobra.Command {
+	flags.AddTxFlagsToCmd(cmd)
+	govcli.AddGovPropFlagsToCmd(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		clientCtx, err := client.GetClientTxContext(cmd)
+		if err != nil {
+			return err
+		}
+		msg, err := read(clientCtx, args)
+		if err != nil {
+			return err
+		}
+		return propose(cmd, clientCtx, msg)
+	}
+	return cmd
+}
+
+func propose(cmd *cobra.Command, clientCtx client.Context, msg sdk.Msg) error {
+	proposal, err := govcli.ReadGovPropFlags(clientCtx, cmd.Flags())
+	switch {
+	case err != nil:
+		return err
+	case proposal.Proposer == "":
+		return errors.New("a proposal needs a proposer: name a key with --from")
+	case proposal.Title == "" || proposal.Summary == "":
+		return errors.New("a proposal needs --title and --summary")
+	}
+	if err := proposal.SetMsgs([]sdk.Msg{msg}); err != nil {
+		return err
+	}
+	factory, err := tx.NewFactoryCLI(clientCtx, cmd.Flags())
+	if err != nil {
+		return err
+	}
+	// A trial run finds what would otherwise fail only in a block, after the command has ended.
+	if !clientCtx.GenerateOnly && !clientCtx.Offline && !cmd.Flags().Changed(flags.FlagGas) {
+		factory = factory.WithSimulateAndExecute(true).WithGasAdjustment(max(factory.GasAdjustment(), 1.5))
+	}
+	if clientCtx.Client != nil {
+		clientCtx = clientCtx.WithClient(refusalsFail{clientCtx.Client})
+	}
+	return tx.GenerateOrBroadcastTxWithFactory(clientCtx, factory, proposal)
+}
+
+// refusalsFail is a node whose refusal of a transaction is an error, and not just a result to print.
+type refusalsFail struct{ client.CometRPC }
+
+func (n refusalsFail) BroadcastTxSync(ctx context.Context, tx cmttypes.Tx) (*coretypes.ResultBroadcastTx, error) {
+	result, err := n.CometRPC.BroadcastTxSync(ctx, tx)
+	if err == nil && result.Code != 0 {
+		return nil, fmt.Errorf("the node refused the transaction: %s", result.Log)
+	}
+	return result, err
+}
