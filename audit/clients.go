@@ -106,7 +106,7 @@ func (a *auditor) watchersFollow() {
 	}
 	wanted := max(leg.Handoff.Height+1, a.tipAtEndOfLoad(a.Main))
 	for _, watcher := range a.Manifest.Watchers {
-		if reached, failure, idled := a.watcherFate(watcher); reached < wanted && !idled {
+		if reached, failure, idled := a.watcherFate(watcher); reached < wanted && !idled && a.AtWork(watcher, a.End()) {
 			a.failf("%s ended at height %d, short of %d. %s", watcher, reached, wanted, failure)
 		}
 	}

@@ -34,32 +34,32 @@ func (n *Network) actorCommand(p *layout.Process, config any) (process.Command, 
 	return command, os.WriteFile(path, text, 0o600)
 }
 
+// stockLanes are few, since there are many such chains and none is changing hands.
+const stockLanes = 5
+
 func (n *Network) gatewayConfig(p *layout.Process) gateway.Config {
-	config := gateway.Config{ChainID: p.Chain, ListenRPC: p.RPC, ListenGRPC: p.GRPC}
-	for _, node := range n.Layout.Processes {
-		if node.IsNode() && node.Chain == p.Chain {
-			config.Nodes = append(config.Nodes, gateway.Node{Name: node.Name, RPC: p.Via(node.RPC), GRPC: p.Via(node.GRPC)})
-		}
+	config := gateway.Config{ChainID: p.Chain, ListenRPC: p.Host.Bind(p.RPC), ListenGRPC: p.Host.Bind(p.GRPC)}
+	if p.Chain != n.Layout.Chain.ID {
+		config.Lanes = stockLanes
+	}
+	for _, node := range p.Backends {
+		config.Nodes = append(config.Nodes, gateway.Node{Name: node.Name, RPC: p.Via(node.RPC), GRPC: p.Via(node.GRPC)})
 	}
 	return config
 }
 
 func (n *Network) observerConfig(p *layout.Process) observer.Config {
-	var chains []observer.Chain
-	for _, chain := range n.Layout.Chains() {
-		observed := observer.Chain{ID: chain.ID, BlockTime: n.blockTime(chain)}
+	config := observer.Config{Name: p.Name, RecordDir: record.Dir(n.out)}
+	for i, chain := range n.Layout.Chains() {
+		observed := observer.Chain{ID: chain.ID, BlockTime: n.blockTime(chain), ChangesHands: i == 0, Blocks: slices.Contains(p.Duties.Blocks, chain.ID)}
 		for _, node := range chain.Nodes {
-			observed.Nodes = append(observed.Nodes, observer.Node{Name: node.Name, RPC: node.RPC})
+			observed.Nodes = append(observed.Nodes, observer.Node{
+				Name: node.Name, RPC: node.RPC, Status: slices.Contains(p.Duties.Statuses, node), Votes: slices.Contains(p.Duties.Votes, node),
+			})
 		}
-		chains = append(chains, observed)
+		config.Chains = append(config.Chains, observed)
 	}
-	return observer.Config{
-		Name:      p.Name,
-		RecordDir: record.Dir(n.out),
-		Chain:     chains[0],
-		Hub:       chains[1],
-		Links:     chains[2:],
-	}
+	return config
 }
 
 func (n *Network) watcherConfig(p *layout.Process) watcher.Config {
@@ -68,7 +68,7 @@ func (n *Network) watcherConfig(p *layout.Process) watcher.Config {
 		RecordDir:      record.Dir(n.out),
 		Seed:           uint64(n.Scenario.Seed),
 		ChainID:        n.Layout.Chain.ID,
-		RPC:            n.Layout.Chain.Gateway.RPC,
+		RPC:            p.Endpoint(n.Layout.Chain).RPC,
 		TrustingPeriod: n.Scenario.Links.TrustingPeriod,
 		TrustLevel:     n.Scenario.Links.TrustLevel.String(),
 	}
@@ -77,7 +77,7 @@ func (n *Network) watcherConfig(p *layout.Process) watcher.Config {
 func (n *Network) loadConfig(p *layout.Process) load.Config {
 	s, people := n.Scenario, genesis.Population(n.Scenario)
 	reach := func(chain layout.Chain) load.Chain {
-		return load.Chain{ID: chain.ID, RPC: chain.Gateway.RPC, Denom: chain.Denom, GasPrice: layout.GasPrice}
+		return load.Chain{ID: chain.ID, RPC: p.Endpoint(chain).RPC, Denom: chain.Denom, GasPrice: layout.GasPrice}
 	}
 	config := load.Config{
 		Name:             p.Name,
@@ -98,10 +98,11 @@ func (n *Network) loadConfig(p *layout.Process) load.Config {
 		MinPacketTimeout: s.Links.PacketTimeout.Min,
 		MaxPacketTimeout: s.Links.PacketTimeout.Max,
 	}
-	for _, link := range n.Links {
-		loaded := load.Link{Chain: reach(link.Counterparty), Channel: link.Transfer.A.ID, RemoteChannel: link.Transfer.B.ID}
+	for i, counterparty := range n.Layout.Links {
+		link := n.link(i)
+		loaded := load.Link{Chain: reach(counterparty), Channel: link.Transfer.A.ID, RemoteChannel: link.Transfer.B.ID}
 		if len(link.Ordered) > 0 {
-			loaded.Ordered = []load.Ordered{{Connection: link.A.ConnectionID}, {Connection: link.B.ConnectionID, Inbound: true}}
+			loaded.Ordered = []load.Ordered{{Connection: link.Connection}, {Connection: link.RemoteConnection, Inbound: true}}
 		}
 		config.Links = append(config.Links, loaded)
 	}
@@ -116,7 +117,8 @@ func (n *Network) loadProgressFile(p *layout.Process) string {
 
 func (n *Network) relayerConfig(p *layout.Process) relayer.Config {
 	reach := func(chain layout.Chain) relayer.Chain {
-		return relayer.Chain{ID: chain.ID, RPC: p.Via(chain.Gateway.RPC), GRPC: p.Via(chain.Gateway.GRPC), GasPrice: chain.GasPrice(), BlockTime: n.blockTime(chain)}
+		endpoint := p.Endpoint(chain)
+		return relayer.Chain{ID: chain.ID, RPC: p.Via(endpoint.RPC), GRPC: p.Via(endpoint.GRPC), GasPrice: chain.GasPrice(), BlockTime: n.blockTime(chain)}
 	}
 	config := relayer.Config{
 		Name:          p.Name,
@@ -132,7 +134,7 @@ func (n *Network) relayerConfig(p *layout.Process) relayer.Config {
 		Home:          n.Home(p),
 	}
 	for _, i := range p.Links {
-		config.Links = append(config.Links, relayer.Link{Chain: reach(n.Layout.Links[i]), ConnectionID: n.Links[i].A.ConnectionID})
+		config.Links = append(config.Links, relayer.Link{Chain: reach(n.Layout.Links[i]), ConnectionID: n.link(i).Connection})
 	}
 	return config
 }

@@ -2,13 +2,10 @@ package rehearsal
 
 import (
 	"context"
-	"os"
-	"slices"
 	"sync/atomic"
 	"time"
 
 	"changeover/audit/record"
-	"changeover/rehearsal/layout"
 	"changeover/rehearsal/survey"
 )
 
@@ -43,6 +40,9 @@ func (n *Network) drain(ctx context.Context) error {
 		if !n.stalled() && (!lastPacketsSent.Load() || !n.loadSaved()) {
 			return false, nil
 		}
+		if err := n.awaitRecord(ctx); err != nil {
+			return false, err
+		}
 		outstanding, err := survey.Outstanding(record.Dir(n.out))
 		return len(outstanding) == 0, err
 	})
@@ -68,7 +68,7 @@ func (n *Network) awaitSleepers(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(n.wakeFile(), nil, 0o600)
+	return sleepersOverdue.pass(ctx, n, time.Now())
 }
 
 // stalled gives a chain its full time from the last change in the faults.
@@ -80,25 +80,10 @@ func (n *Network) stalledForGood() bool { return n.stalled() && !n.faults.Outloo
 
 // loadSaved relies on a load client's leaving once all that it offered is saved.
 func (n *Network) loadSaved() bool {
-	return !slices.ContainsFunc(n.Layout.Role(layout.Load), func(p *layout.Process) bool { return n.processes.Running(p.Name) })
-}
-
-// survey records what each running node says of its state and its past.
-func (n *Network) survey(ctx context.Context) error {
-	addresses := map[string]string{}
-	for _, p := range n.Layout.Processes {
-		if p.IsNode() && n.processes.Running(p.Name) {
-			addresses[p.Name] = p.RPC
+	for _, said := range n.loadNotes() {
+		if said.Loading {
+			return false
 		}
 	}
-	return survey.Take(ctx, record.Dir(n.out), addresses)
-}
-
-// spotCheck keeps asking the chain's nodes what a user would, until ctx ends.
-func (n *Network) spotCheck(ctx context.Context) error {
-	addresses := map[string]string{}
-	for _, node := range n.Layout.Chain.Nodes {
-		addresses[node.Name] = node.RPC
-	}
-	return survey.SpotCheck(ctx, record.Dir(n.out), addresses)
+	return true
 }

@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"strings"
 	"time"
 
 	"changeover/audit/record"
@@ -22,12 +21,15 @@ import (
 var rogueVerbs = []scenario.Verb{scenario.Lie, scenario.Equivocate, scenario.Skew}
 
 func (n *Network) newEngine() *faults.Engine {
-	return faults.New(faults.Config{Faults: n.Scenario.Faults, Layout: n.Layout, Network: n, Wire: n.wire, Report: n.reportFault})
+	return faults.New(faults.Config{
+		Faults: n.Scenario.Faults, Layout: n.Layout, Host: n.host.Name, First: n.first(),
+		Network: n, Wire: n.wire, Facts: n.member, Report: n.reportFault,
+	})
 }
 
 func (n *Network) reportFault(report record.Fault) {
 	n.record.Write(record.Entry{Chain: n.Layout.Chain.ID, Fault: &report})
-	f, names := n.Scenario.Faults[report.Index], strings.Join(report.Nodes, " ")
+	f, names := n.Scenario.Faults[report.Index], some(report.Nodes)
 	switch {
 	case report.Error != "":
 		n.narrator.say("fault failed: %s: %s", f, report.Error)
@@ -80,24 +82,23 @@ func (n *Network) stockNodeCommand(p *layout.Process, binary string) process.Com
 	return command
 }
 
-// enlistAccomplices gives one to each stock node that may have to misbehave.
-// It returns the addresses of the RPC endpoints that they put in front of the nodes' own.
-func (n *Network) enlistAccomplices() (fronts map[string]string, err error) {
-	fronts, n.signerSockets = map[string]string{}, map[string]string{}
-	for _, p := range n.Layout.Role(layout.HubNode, layout.LinkNode) {
+// enlistAccomplices gives one to each of this host's stock nodes that may have to misbehave.
+func (n *Network) enlistAccomplices() (err error) {
+	n.signerSockets = map[string]string{}
+	for _, p := range n.own(n.Layout.Role(layout.HubNode, layout.LinkNode)) {
 		accomplice := rogue.Accomplice{ChainID: p.Chain, RPC: p.RPC, Behaviour: behaviour.Watch(n.BehaviourPath(p))}
 		if n.mayStrike(p, scenario.Equivocate, scenario.Skew) {
 			if n.signerSockets[p.Name], err = n.signFor(p, accomplice); err != nil {
-				return nil, err
+				return err
 			}
 		}
-		if n.mayStrike(p, scenario.Lie) {
-			if fronts[p.RPC], err = n.front(p, accomplice); err != nil {
-				return nil, err
+		if p.Front != "" {
+			if err := n.front(p, accomplice); err != nil {
+				return err
 			}
 		}
 	}
-	return fronts, nil
+	return nil
 }
 
 func (n *Network) signFor(p *layout.Process, accomplice rogue.Accomplice) (socket string, err error) {
@@ -113,13 +114,13 @@ func (n *Network) signFor(p *layout.Process, accomplice rogue.Accomplice) (socke
 	return socket, nil
 }
 
-func (n *Network) front(p *layout.Process, accomplice rogue.Accomplice) (address string, err error) {
-	listener, err := new(net.ListenConfig).Listen(n.life, "tcp", net.JoinHostPort(p.Host.Address, "0"))
+func (n *Network) front(p *layout.Process, accomplice rogue.Accomplice) error {
+	listener, err := new(net.ListenConfig).Listen(n.life, "tcp", p.Host.Bind(p.Front))
 	if err != nil {
-		return "", err
+		return err
 	}
 	server := &http.Server{Handler: accomplice.Front(), ReadHeaderTimeout: time.Minute}
 	context.AfterFunc(n.life, func() { _ = server.Close() })
 	n.background(n.life, func(context.Context) error { return server.Serve(listener) })
-	return listener.Addr().String(), nil
+	return nil
 }

@@ -64,7 +64,7 @@ func (n *Network) ApprovePlan(ctx context.Context, consumer string) error {
 	if err := n.writeManifest(); err != nil || !first {
 		return err
 	}
-	return n.startJoiners(trusted)
+	return planApproved.pass(ctx, n, trustRoot{trusted.Height, trusted.Hash()})
 }
 
 func (n *Network) planMessages(ctx context.Context, consumer string) ([]sdk.Msg, error) {

@@ -103,6 +103,34 @@ func (n *Network) openLinks(ctx context.Context) error {
 	return group.Wait()
 }
 
+// An openedLink is what the other hosts need to know of a link.
+type openedLink struct {
+	Connection, RemoteConnection string
+	Transfer                     relay.Channel
+	Ordered                      []relay.Channel
+}
+
+func (n *Network) openedLinks() (opened []openedLink) {
+	for _, link := range n.allLinks() {
+		opened = append(opened, openedLink{link.A.ConnectionID, link.B.ConnectionID, link.Transfer, link.Ordered})
+	}
+	return opened
+}
+
+func (n *Network) learnLinks(_ context.Context, opened []openedLink) error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.opened = opened[1:]
+	return nil
+}
+
+// link describes the link to a linked chain, on any host.
+func (n *Network) link(i int) openedLink {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.opened[i]
+}
+
 // openLink opens a connection and then all its channels at once: one for
 // transfers and, given a key to own them, an ordered one each way.
 func (n *Network) openLink(ctx context.Context, link *Link, options relay.ClientOptions, owner cryptotypes.PrivKey) error {

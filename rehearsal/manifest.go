@@ -33,13 +33,14 @@ func (n *Network) writeManifest() error {
 		SnapshotBlocks: retention.SnapshotInterval * retention.Snapshots,
 		StateBytes:     s.Chain.StateBytes,
 		StateLeaves:    int64(people.Records + people.Accounts*leavesPerAccount),
-		Machines:       1,
+		Machines:       len(n.hosts),
 		Processes:      len(l.Processes),
 	}
 	for _, link := range l.Links {
 		m.Linked = append(m.Linked, manifestChain(link))
 	}
 	for _, p := range l.Processes {
+		m.Placement = append(m.Placement, record.Placed{Name: p.Name, Role: string(p.Role), Host: p.Host.Name})
 		switch {
 		case p.IsNode():
 			m.Nodes = append(m.Nodes, record.Node{Name: p.Name, Chain: p.Chain, Old: p.Role == layout.OldNode, PubKey: p.ConsensusKey().PubKey().Bytes()})

@@ -3,6 +3,10 @@
 // [Network.Run] plays a scenario from start to verdict. A test that needs to step in
 // makes the same calls on a [Network] itself: Prepare, Start, StartCarriers,
 // LaunchConsumer, ApprovePlan and Close.
+//
+// On many machines each has a Network, and runs its own share of the processes.
+// The first also conducts: it makes those calls, and states each stage that they
+// reach (stages.go). One machine is simply the first and only one.
 package rehearsal
 
 import (
@@ -18,6 +22,7 @@ import (
 
 	"changeover/audit/record"
 	"changeover/internal/wait"
+	"changeover/rehearsal/exchange"
 	"changeover/rehearsal/faults"
 	"changeover/rehearsal/layout"
 	"changeover/rehearsal/machine"
@@ -32,6 +37,10 @@ type Options struct {
 	Out      string    // a folder that no rehearsal has used
 	BinDir   string    // holds what "make build" makes
 	Progress io.Writer // for people to read; may be nil
+	Profile  []string  // the chain's nodes of which to keep CPU profiles
+
+	Hosts []layout.Host // none for this machine alone
+	Host  string        // the name of this one
 }
 
 // Network is the chains of a scenario, and the processes around them.
@@ -40,11 +49,18 @@ type Network struct {
 	Layout   *layout.Layout
 	// Chain and Hub are reached through their public endpoints.
 	Chain, Hub *relay.Chain
-	// HubLink and Links are open once Start has returned.
+	// HubLink and Links are open once Start has returned, on the first host.
 	HubLink *Link
 	Links   []*Link
 
+	hosts  []layout.Host
+	host   layout.Host
+	member *exchange.Member
+	board  *exchange.Board // nil but on the first host
+	gauge  machine.Gauge
+
 	out       string
+	profiled  []string
 	binaries  binaries
 	narrator  *narrator
 	ports     *machine.Lease
@@ -52,7 +68,6 @@ type Network struct {
 	processes *process.Supervisor
 	faults    *faults.Engine
 	record    *record.Writer
-	genesis   map[string][]byte // by chain id
 
 	nodeMemory    int64             // see memoryShare
 	signerSockets map[string]string // of the stock nodes that have an accomplice, by name
@@ -60,13 +75,20 @@ type Network struct {
 	// The holders pass proposals on the chain, and move stake on the hub.
 	holder, hubHolder *relay.Account
 
-	life context.Context // ends, with a cause, when the run cannot go on
-	end  context.CancelCauseFunc
+	// Each of these ends with the one before it, if not sooner.
+	contact     context.Context // ends if this host is interrupted, or has lost the first
+	loseContact context.CancelCauseFunc
+	life        context.Context // ends, with a cause, when the run cannot go on
+	end         context.CancelCauseFunc
+	playing     context.Context // ends when the run starts to wind down
+	stopPlaying context.CancelFunc
+
 	jobs sync.WaitGroup
 	tip  atomic.Pointer[tip]
 
 	mu       sync.Mutex
-	consumer string // the one that the latest plan names
+	consumer string       // the one that the latest plan names
+	opened   []openedLink // to the linked chains
 
 	churns struct {
 		sync.Mutex
@@ -79,8 +101,10 @@ var errClosed = errors.New("the rehearsal is over")
 // Prepare checks that the scenario can run here, and claims its folder and
 // ports. It starts no node. The network lives until ctx ends or Close is called.
 func Prepare(ctx context.Context, s scenario.Scenario, options Options) (_ *Network, err error) {
-	n := &Network{Scenario: s, narrator: newNarrator(options.Progress), wire: wire.New()}
-	n.life, n.end = context.WithCancelCause(ctx)
+	n := &Network{Scenario: s, narrator: newNarrator(options.Progress), wire: wire.New(), profiled: options.Profile}
+	n.contact, n.loseContact = context.WithCancelCause(ctx)
+	n.life, n.end = context.WithCancelCause(n.contact)
+	n.playing, n.stopPlaying = context.WithCancel(n.life)
 	defer func() {
 		if err != nil {
 			n.Close()
@@ -93,20 +117,17 @@ func Prepare(ctx context.Context, s scenario.Scenario, options Options) (_ *Netw
 	if n.out, err = claimFolder(options.Out); err != nil {
 		return nil, err
 	}
-	host := layout.Host{Name: "local", Address: "127.0.0.1"}
-	draft := layout.New(s, host)
-	if err := machine.CheckRoom(n.out, estimate(s, draft)); err != nil {
+	if err := n.layOut(options); err != nil {
 		return nil, err
 	}
-	n.nodeMemory = memoryShare(s, draft)
-	if n.ports, err = machine.LeasePorts(host.Address, draft.Ports(host.Name)); err != nil {
-		return nil, err
+	for _, name := range n.profiled {
+		if p := n.Layout.Process(name); p == nil || p.Profiler == "" {
+			return nil, fmt.Errorf("%q is no node of the chain, and cannot be profiled", name)
+		}
 	}
-	host.FirstPort = n.ports.First
-	n.Layout = layout.New(s, host)
-	n.faults = n.newEngine()
+	n.nodeMemory = n.memoryShare()
 
-	if n.record, err = record.Create(record.Dir(n.out), "run"); err != nil {
+	if n.record, err = record.Create(record.Dir(n.out), "run-"+n.host.Name); err != nil {
 		return nil, err
 	}
 	if err := os.WriteFile(filepath.Join(record.Dir(n.out), "scenario.toml"), []byte(s.Source), 0o600); err != nil {
@@ -115,7 +136,16 @@ func Prepare(ctx context.Context, s scenario.Scenario, options Options) (_ *Netw
 	if n.processes, err = process.NewSupervisor(n.path("logs"), n.exited); err != nil {
 		return nil, err
 	}
-	return n, n.dial()
+	if err := errors.Join(os.MkdirAll(n.path("homes"), 0o700), os.MkdirAll(n.path(profilesFolder), 0o750), n.dial()); err != nil {
+		return nil, err
+	}
+	if err := n.joinExchange(); err != nil {
+		return nil, err
+	}
+	n.faults = n.newEngine()
+	n.takePart()
+	n.member.Reach(rollCall)
+	return n, nil
 }
 
 // Context ends when the network does. If a process has died, its cause says
@@ -124,18 +154,29 @@ func (n *Network) Context() context.Context { return n.life }
 
 // Close kills every process. It may be called more than once.
 func (n *Network) Close() {
-	n.end(errClosed)
-	if n.processes != nil {
-		n.processes.Close()
+	n.stopRunning()
+	n.loseContact(errClosed)
+	if n.member != nil {
+		n.member.Close()
 	}
-	n.jobs.Wait()
-	n.wire.Close()
+	if n.board != nil {
+		n.board.Close()
+	}
 	if n.record != nil {
 		_ = n.record.Close() // Run has closed it already, and seen the error
 	}
 	if n.ports != nil {
 		n.ports.Release()
 	}
+}
+
+func (n *Network) stopRunning() {
+	n.end(errClosed)
+	if n.processes != nil {
+		n.processes.Close()
+	}
+	n.jobs.Wait()
+	n.wire.Close()
 }
 
 func (n *Network) path(parts ...string) string {
@@ -183,7 +224,11 @@ func (n *Network) step(ctx context.Context, what string, limit time.Duration, su
 		err = fmt.Errorf("not done after %s: %w", limit, err)
 	}
 	for _, p := range suspects {
-		err = fmt.Errorf("%w\n%s", err, n.processes.Tail(p.Name))
+		if p.Host.Name == n.host.Name {
+			err = fmt.Errorf("%w\n%s", err, n.processes.Tail(p.Name))
+		} else {
+			err = fmt.Errorf("%w\nsee %s in %s", err, p.Name, n.path("logs", p.Host.Name+tailsExtension))
+		}
 	}
 	return fmt.Errorf("%s: %w", what, err)
 }

@@ -56,47 +56,17 @@ func claimFolder(dir string) (string, error) {
 	return filepath.Abs(dir)
 }
 
-const (
-	mb             = 1e6
-	memoryPerState = 11 // genesis is built in memory: 300 MB peaked at 3.8 GB
-)
-
 // memoryShare is the heap at which each of the chain's nodes collects garbage sooner, so that
 // together they do not push the machine into paging. It is never so low that they would do little else.
-func memoryShare(s scenario.Scenario, l *layout.Layout) int64 {
+func (n *Network) memoryShare() int64 {
 	const (
 		forTheChain = 0.6 // the rest is for the other processes, and the disk's cache
-		least       = 650 * mb
+		least       = 650e6
 	)
 	free, known := machine.FreeMemory()
 	if !known {
 		return math.MaxInt64
 	}
-	return int64(max(free*forTheChain/float64(len(l.Chain.Nodes)), least+memoryPerState*float64(s.Chain.StateBytes)))
-}
-
-// estimate errs on the low side: it is there to refuse what cannot work.
-func estimate(s scenario.Scenario, l *layout.Layout) machine.Need {
-	const (
-		diskPerState = 3.0 // IAVL's tree and its index of leaves, and snapshots
-		diskPerTx    = 4e3 // the block, its results and their index
-	)
-	state := float64(s.Chain.StateBytes)
-	txs := s.Load.Rate * (s.Load.Before + s.Load.After).Seconds()
-	var need machine.Need
-	for _, p := range l.Processes {
-		need.DiskBytes += 5 * mb
-		need.MemoryBytes += 30 * mb
-		if p.IsNode() {
-			need.MemoryBytes += 30 * mb
-		}
-	}
-	for _, node := range l.Chain.Nodes {
-		need.MemoryBytes += 100 * mb
-		need.DiskBytes += state*diskPerState + txs*diskPerTx
-		if !node.Joins() {
-			need.MemoryBytes += state * memoryPerState
-		}
-	}
-	return need
+	share := min(free, n.host.Has.MemoryBytes) * forTheChain / float64(max(1, len(n.own(n.Layout.Chain.Nodes))))
+	return int64(max(share, least+layout.MemoryPerState*float64(n.Scenario.Chain.StateBytes)))
 }

@@ -3,11 +3,11 @@ package rehearsal
 import (
 	"fmt"
 	"os"
-	"runtime"
 	"sync"
 	"syscall"
 	"time"
 
+	"changeover/internal/wait"
 	"changeover/rehearsal/layout"
 	"changeover/rehearsal/process"
 	"changeover/rehearsal/scenario"
@@ -72,9 +72,9 @@ func (n *Network) ResumeProcess(p *layout.Process) {
 	}
 }
 
-// launch is the first start of some processes, under whatever faults await them.
+// launch is the first start of those of some processes that are this host's, under whatever faults await them.
 func (n *Network) launch(processes ...*layout.Process) error {
-	for _, p := range processes {
+	for _, p := range n.own(processes) {
 		if err := n.faults.Launch(p); err != nil {
 			return err
 		}
@@ -84,7 +84,7 @@ func (n *Network) launch(processes ...*layout.Process) error {
 
 func (n *Network) stopAll(roles ...layout.Role) {
 	var stopping sync.WaitGroup
-	for _, p := range n.Layout.Role(roles...) {
+	for _, p := range n.own(n.Layout.Role(roles...)) {
 		stopping.Go(func() { n.StopProcess(p) })
 	}
 	stopping.Wait()
@@ -121,7 +121,7 @@ func (n *Network) nodeCommand(p *layout.Process, binary string) process.Command 
 	env := []string{"GOMAXPROCS=1"}
 	if p.Chain == n.Layout.Chain.ID {
 		// With two, a snapshot or a busy RPC starves consensus even when the machine has cores to spare.
-		threads := min(max(2, 3*runtime.NumCPU()/len(n.Layout.Chain.Nodes)), 4)
+		threads := min(max(2, 3*int(n.host.Has.Cores)/len(n.own(n.Layout.Chain.Nodes))), 4)
 		env = []string{fmt.Sprint("GOMAXPROCS=", threads), fmt.Sprint("GOMEMLIMIT=", n.nodeMemory)}
 	}
 	return process.Command{
@@ -135,6 +135,10 @@ func (n *Network) nodeCommand(p *layout.Process, binary string) process.Command 
 // or a stock node whose data a fault has damaged.
 func (n *Network) exited(name string, err error) {
 	if err == nil && n.Layout.Process(name).Role == layout.Load || n.faults.Excuses(name) {
+		return
+	}
+	// A machine that is being shut down may end its nodes a moment before us. That is a loss, and no failure.
+	if !n.first() && !wait.Sleep(n.life, time.Second) {
 		return
 	}
 	how := "ended unasked"

@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"changeover/rehearsal/layout"
 	"changeover/rehearsal/load"
 	"changeover/x/changeover/types"
 )
@@ -56,7 +55,7 @@ func (n *Network) follow(ctx context.Context) error {
 		}
 		if now.status.Changeover.Phase != before.status.Changeover.Phase || time.Since(printed) >= every {
 			printed = time.Now()
-			n.narrator.say("%s", describe(now, n.loadProgress()))
+			n.narrator.say("%s%s", describe(now, n.loadProgress()), n.strained())
 		}
 		return false, nil
 	})
@@ -69,12 +68,27 @@ func (n *Network) lastTip() tip {
 	return tip{status: &types.QueryStatusResponse{}, advanced: time.Now()}
 }
 
-func (n *Network) loadProgress() load.Progress {
-	var files []string
-	for _, p := range n.Layout.Role(layout.Load) {
-		files = append(files, n.loadProgressFile(p))
+func (n *Network) loadProgress() (total load.Progress) {
+	for _, said := range n.loadNotes() {
+		total.Add(said.Payments)
 	}
-	return load.ReadProgress(files...)
+	return total
+}
+
+// strained names the machines that are running out of cores or memory.
+func (n *Network) strained() string {
+	const busy, littleMemory = 0.9, 300e6
+	var worst []string
+	for _, host := range n.hosts {
+		strain := n.noteOf(host.Name).Strain
+		if len(n.hosts) > 1 && (strain.Busy > busy || strain.FreeMemory > 0 && strain.FreeMemory < littleMemory) {
+			worst = append(worst, fmt.Sprintf("%s(%.0f%%, %.1f GB free)", host.Name, 100*strain.Busy, strain.FreeMemory/1e9))
+		}
+	}
+	if len(worst) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("; %d strained: %s", len(worst), strings.Join(worst[:min(3, len(worst))], " "))
 }
 
 func describe(t tip, payments load.Progress) string {

@@ -1,41 +1,53 @@
 package rehearsal
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"time"
 
 	"changeover/audit/record"
 	"changeover/internal/wait"
-	"changeover/rehearsal/layout"
 	"changeover/rehearsal/scenario"
 	"changeover/x/changeover/types"
 )
 
-// Run plays the scenario to its end, and stops every process. It leaves a
-// record to audit even when it fails, and the record then says why.
-func (n *Network) Run() error {
+// Run plays this host's share of the scenario to its end, and stops every
+// process. It leaves the first host a record even when it fails, and the record
+// then says why. That host calls judge, and every host returns the verdict.
+func (n *Network) Run(judge func() error) error {
 	defer n.Close()
+	if !n.first() {
+		if err := errors.Join(n.awaitEnd(), n.windDown()); err != nil {
+			return err
+		}
+		return n.awaitVerdict()
+	}
+	err := n.conduct()
+	if err != nil {
+		n.narrator.say("the run has failed: %s", err)
+		n.mark(record.Mark{Kind: record.RunFailed, Note: err.Error()})
+	}
+	if err = errors.Join(err, n.windDown()); n.contact.Err() != nil {
+		return err // interrupted: nobody is waiting for a verdict
+	}
+	err = errors.Join(err, judge())
+	n.shareVerdict(err)
+	return err
+}
+
+func (n *Network) conduct() error {
+	if err := errors.Join(n.writeManifest(), n.callTheRoll(n.life)); err != nil {
+		return cmp.Or(context.Cause(n.life), err)
+	}
 	limit := n.Scenario.Limit
 	ctx, cancel := context.WithTimeoutCause(n.life, limit, fmt.Errorf("the run was not over within its limit of %s", limit))
 	defer cancel()
-
-	err := n.play(ctx)
-	if err != nil && ctx.Err() != nil {
-		err = context.Cause(ctx)
+	if err := n.play(ctx); err != nil {
+		return cmp.Or(context.Cause(ctx), err)
 	}
-	if err != nil {
-		n.mark(record.Mark{Kind: record.RunFailed, Note: err.Error()})
-	}
-	n.stopAll(layout.Watcher, layout.Load, layout.Relayer, layout.Courier)
-	n.stopAll(layout.Observer) // last, since it must see whatever the others did
-	for _, node := range n.Layout.Chain.Nodes {
-		n.recordUsage(node)
-		n.recordSigned(node)
-	}
-	return errors.Join(err, n.record.Close())
+	return nil
 }
 
 func (n *Network) play(ctx context.Context) error {
@@ -45,23 +57,19 @@ func (n *Network) play(ctx context.Context) error {
 	if err := n.StartCarriers(); err != nil {
 		return err
 	}
-	if err := n.launch(n.Layout.Role(layout.Watcher)...); err != nil {
-		return err
-	}
 	consumer, err := n.LaunchConsumer(ctx, n.NewSet())
 	if err != nil {
 		return err
 	}
+	n.narrator.say("the hub has launched the chain as a consumer")
 
 	watching, stop := context.WithCancel(ctx)
 	defer stop()
 	n.background(watching, n.follow)
-	n.background(watching, n.sampleUsage)
-	if err := n.survey(ctx); err != nil {
+	if err := n.survey(ctx, firstSurvey); err != nil {
 		return err
 	}
 	n.background(watching, n.spotCheck)
-	n.jobs.Go(func() { n.faults.Run(watching) })
 	if err := n.handOverUnderLoad(ctx, consumer); err != nil {
 		return err
 	}
@@ -71,12 +79,16 @@ func (n *Network) play(ctx context.Context) error {
 	if err := n.drain(ctx); err != nil {
 		return err
 	}
-	return errors.Join(n.survey(ctx), n.faults.Err())
+	return errors.Join(n.survey(ctx, lastSurvey), n.faults.Err())
 }
 
 func (n *Network) handOverUnderLoad(ctx context.Context, consumer string) error {
+	status, err := n.Await(ctx, func(*types.QueryStatusResponse) bool { return true })
+	if err != nil {
+		return err
+	}
 	n.mark(record.Mark{Kind: record.LoadBegan})
-	if err := n.launch(n.Layout.Role(layout.Load)...); err != nil {
+	if err := loadBegun.state(ctx, n, status.Height); err != nil {
 		return err
 	}
 	n.narrator.say("load begins: %g transactions a second", n.Scenario.Load.Rate)
@@ -93,7 +105,7 @@ func (n *Network) handOverUnderLoad(ctx context.Context, consumer string) error 
 	if err := n.awaitOutcome(ctx); err != nil {
 		return err
 	}
-	if err := os.WriteFile(n.loadStopFile(), nil, 0o600); err != nil {
+	if err := loadEnded.state(ctx, n, time.Now()); err != nil {
 		return err
 	}
 	n.mark(record.Mark{Kind: record.LoadEnded})

@@ -1,13 +1,12 @@
 package rehearsal
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"time"
 
-	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 	"golang.org/x/sync/errgroup"
 
 	"changeover/audit/record"
@@ -25,30 +24,23 @@ func (n *Network) stepLimit() time.Duration { return 3*time.Minute + 40*n.Scenar
 // links, and writes endpoints.json. No relayer, courier or new node runs yet.
 func (n *Network) Start(ctx context.Context) error {
 	s, l := n.Scenario, n.Layout
-	n.narrator.say("%s: %d old and %d new validators, %s of state, %d linked chains; %d processes in all",
-		s.Name, s.Chain.Validators, s.Hub.Validators, humanize.Bytes(uint64(s.Chain.StateBytes)), s.Links.Chains, len(l.Processes))
-	if err := n.writeGenesis(ctx); err != nil {
+	n.narrator.say("%s: %d old and %d new validators, %s of state, %d linked chains; %d processes on %s",
+		s.Name, s.Chain.Validators, s.Hub.Validators, humanize.Bytes(uint64(s.Chain.StateBytes)), s.Links.Chains, len(l.Processes),
+		english.Plural(len(n.hosts), "machine", ""))
+	if err := errors.Join(n.writeGenesis(ctx), n.writeManifest()); err != nil {
 		return err
 	}
-	if err := n.writeManifest(); err != nil {
+	if err := chainsFounded.pass(ctx, n, time.Now()); err != nil {
 		return err
-	}
-	if err := n.openRoutes(); err != nil {
-		return err
-	}
-	if err := n.launch(l.Role(layout.Observer, layout.Gateway)...); err != nil {
-		return err
-	}
-	for _, chain := range l.Chains() {
-		if err := n.startFounders(chain); err != nil {
-			return err
-		}
 	}
 	if err := n.awaitBlocks(ctx); err != nil {
 		return err
 	}
 	n.narrator.say("every chain is making blocks; opening links")
 	if err := n.openLinks(ctx); err != nil {
+		return err
+	}
+	if err := linksOpened.pass(ctx, n, n.openedLinks()); err != nil {
 		return err
 	}
 	if err := n.writeEndpoints(); err != nil {
@@ -58,25 +50,36 @@ func (n *Network) Start(ctx context.Context) error {
 	return nil
 }
 
-func (n *Network) openRoutes() error {
-	fronts, err := n.enlistAccomplices()
-	if err != nil {
+// startChains is this host's share of that.
+func (n *Network) startChains(ctx context.Context, _ time.Time) error {
+	if err := n.enlistAccomplices(); err != nil {
 		return err
 	}
 	for _, route := range n.Layout.Routes {
-		target := cmp.Or(fronts[route.Target], route.Target)
-		if _, err := n.wire.Open(wire.Route{From: route.From, To: route.To, Listen: route.Listen, Target: target}); err != nil {
+		if route.From.Host.Name != n.host.Name {
+			continue
+		}
+		if _, err := n.wire.Open(wire.Route{From: route.From.Name, To: route.To.Name, Listen: route.Listen, Target: route.Target}); err != nil {
+			return err
+		}
+	}
+	if err := n.launch(n.Layout.Role(layout.Observer, layout.Gateway)...); err != nil {
+		return err
+	}
+	for _, chain := range n.Layout.Chains() {
+		if err := n.startNodes(ctx, chain, nil); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// StartCarriers starts the relayers and the couriers.
-func (n *Network) StartCarriers() error {
-	return n.launch(n.Layout.Role(layout.Relayer, layout.Courier)...)
-}
+// StartCarriers starts the relayers, the couriers and the watchers.
+func (n *Network) StartCarriers() error { return carriersDue.pass(n.life, n, time.Now()) }
 
+func genesisKey(chain layout.Chain) string { return "genesis/" + chain.ID }
+
+// writeGenesis keeps each chain's in the record, and states it for the hosts that have its nodes.
 func (n *Network) writeGenesis(ctx context.Context) error {
 	hubDefaults, hubErr := genesis.Defaults(ctx, n.binaries.hub)
 	linkDefaults, linkErr := genesis.Defaults(ctx, n.binaries.link)
@@ -84,12 +87,10 @@ func (n *Network) writeGenesis(ctx context.Context) error {
 		return err
 	}
 	builder := genesis.Builder{Scenario: n.Scenario, Layout: n.Layout, Time: time.Now()}
-	n.genesis = map[string][]byte{}
 	var errs []error
 	keep := func(chain layout.Chain) func([]byte, error) {
 		return func(file []byte, err error) {
-			n.genesis[chain.ID] = file
-			errs = append(errs, err, record.WriteGenesis(record.Dir(n.out), chain.ID, file))
+			errs = append(errs, err, record.WriteGenesis(record.Dir(n.out), chain.ID, file), n.member.State(ctx, genesisKey(chain), file))
 		}
 	}
 	keep(n.Layout.Chain)(builder.Chain())
@@ -100,30 +101,30 @@ func (n *Network) writeGenesis(ctx context.Context) error {
 	return errors.Join(errs...)
 }
 
-// startFounders starts the nodes that follow a chain from its genesis.
-func (n *Network) startFounders(chain layout.Chain) error {
-	for _, node := range chain.Nodes {
-		if node.Joins() {
-			continue
-		}
-		if err := n.homeOf(chain, node).Write(n.Home(node)); err != nil {
-			return err
-		}
-		if err := n.launch(node); err != nil {
-			return err
-		}
-	}
-	return nil
+// A trustRoot is a header of the chain from which a node that starts empty can verify the rest.
+type trustRoot struct {
+	Height int64
+	Hash   []byte
 }
 
-// startJoiners starts the new nodes, empty but for a header to trust.
-func (n *Network) startJoiners(trusted *cmttypes.LightBlock) error {
-	for _, node := range n.Layout.Chain.Nodes {
-		if !node.Joins() {
+// startJoiners starts this host's new nodes.
+func (n *Network) startJoiners(ctx context.Context, trusted trustRoot) error {
+	return n.startNodes(ctx, n.Layout.Chain, &trusted)
+}
+
+// startNodes starts this host's nodes that follow a chain from its genesis or, given a root of trust, those that join it.
+func (n *Network) startNodes(ctx context.Context, chain layout.Chain, trusted *trustRoot) error {
+	for _, node := range n.own(chain.Nodes) {
+		if node.Joins() != (trusted != nil) {
 			continue
 		}
-		settings := n.homeOf(n.Layout.Chain, node)
-		settings.StateSync.TrustHeight, settings.StateSync.TrustHash = trusted.Height, trusted.Hash()
+		settings := n.homeOf(chain, node)
+		if err := n.member.Await(ctx, genesisKey(chain), &settings.Genesis); err != nil {
+			return err
+		}
+		if trusted != nil {
+			settings.StateSync.TrustHeight, settings.StateSync.TrustHash = trusted.Height, trusted.Hash
+		}
 		if err := settings.Write(n.Home(node)); err != nil {
 			return err
 		}
@@ -135,7 +136,7 @@ func (n *Network) startJoiners(trusted *cmttypes.LightBlock) error {
 }
 
 func (n *Network) homeOf(chain layout.Chain, node *layout.Process) home.Node {
-	settings := home.Node{Process: node, GasPrice: chain.GasPrice(), Genesis: n.genesis[chain.ID], Pace: home.PaceFor(n.blockTime(chain))}
+	settings := home.Node{Process: node, GasPrice: chain.GasPrice(), Pace: home.PaceFor(n.blockTime(chain))}
 	if chain.ID == n.Layout.Chain.ID {
 		settings.Retention = home.RetentionFor(n.Scenario.Chain)
 		settings.NoArchive = !n.Scenario.Chain.Archive

@@ -10,23 +10,25 @@ import (
 	"changeover/rehearsal/layout"
 )
 
-// sampleUsage records what the chain's nodes cost, until ctx ends. Their use
-// of disk peaks between prunings, so the end alone would not do.
+// sampleUsage records what this host's processes cost, until ctx ends. The nodes'
+// use of disk peaks between prunings, so the end alone would not do.
 func (n *Network) sampleUsage(ctx context.Context) error {
 	return poll(ctx, 10*time.Second, func() (bool, error) {
-		for _, node := range n.Layout.Chain.Nodes {
-			n.writeUsage(node, folderBytes(filepath.Join(n.Home(node), "data")))
+		for _, p := range n.own(n.Layout.Processes) {
+			var stored int64
+			if p.IsNode() && p.Chain == n.Layout.Chain.ID {
+				stored = folderBytes(filepath.Join(n.Home(p), "data"))
+			}
+			n.writeUsage(p, stored)
 		}
+		strain := n.gauge.Read()
+		n.record.Write(record.Entry{Node: n.host.Name, Strain: &record.Strain{Busy: strain.Busy, FreeBytes: int64(strain.FreeMemory)}})
 		return false, nil
 	})
 }
 
 // recordUsage is for a process that is about to end. It must not hold a fault up, so it skips the disk.
-func (n *Network) recordUsage(p *layout.Process) {
-	if p.Chain == n.Layout.Chain.ID && p.IsNode() {
-		n.writeUsage(p, 0)
-	}
-}
+func (n *Network) recordUsage(p *layout.Process) { n.writeUsage(p, 0) }
 
 func (n *Network) writeUsage(node *layout.Process, storedBytes int64) {
 	if usage, ok := n.processes.Usage(node.Name); ok {

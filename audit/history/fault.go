@@ -24,7 +24,7 @@ var (
 )
 
 func (r *Run) addFault(e record.Entry) {
-	if e.Fault.Index < 0 || e.Fault.Index >= len(r.Faults) {
+	if e.Fault.Index < 0 || e.Fault.Index >= len(r.Manifest.Faults) {
 		return
 	}
 	fault := r.Faults[e.Fault.Index]
@@ -35,9 +35,26 @@ func (r *Run) addFault(e record.Entry) {
 	case e.Fault.Error != "":
 		fault.Error = e.Fault.Error
 	case e.Fault.Ended:
-		fault.Ended = e.At
-	default:
+		fault.Ended = Latest(fault.Ended, e.At)
+	case fault.Began.IsZero() || e.At.Before(fault.Began): // each machine that has a part in it says so
 		fault.Began = e.At
+	}
+}
+
+// Unplanned stands for the trigger of a fault that was the loss of a machine.
+const Unplanned = "unplanned"
+
+// addLoss counts a lost machine's processes as killed. One writer records all losses, so they come in order.
+func (r *Run) addLoss(e record.Entry) {
+	loss := record.PlannedFault{At: Unplanned, Do: "kill", Who: "machine:" + e.Loss.Host}
+	if !e.Loss.Ended {
+		r.Faults = append(r.Faults, &Fault{PlannedFault: loss, Nodes: e.Loss.Processes, Began: e.At})
+		return
+	}
+	for _, fault := range r.Faults {
+		if fault.PlannedFault == loss && fault.Ended.IsZero() {
+			fault.Ended = e.At
+		}
 	}
 }
 

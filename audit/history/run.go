@@ -24,13 +24,13 @@ type Run struct {
 
 	Payments []*Payment // in the order that they fell due, probes included
 	Packets  []*Packet
-	Legs     []*Leg // those whose plan was approved
-	Faults   []*Fault
+	Legs     []*Leg   // those whose plan was approved
+	Faults   []*Fault // the Manifest's, and then one for each loss of a machine
 	Outages  []Outage
 
 	// Entries that are kept as they are, each in order of time.
-	Marks, Saved, Lookups, Unserved, Followed, Usage []record.Entry
-	Statuses                                         map[string][]record.Entry // by node
+	Marks, Saved, Lookups, Unserved, Followed, Usage, Strain []record.Entry
+	Statuses                                                 map[string][]record.Entry // by node
 
 	Last time.Time // when the last entry was written
 
@@ -125,6 +125,10 @@ func (r *Run) add(e record.Entry) {
 		r.Usage = append(r.Usage, e)
 	case e.Fault != nil:
 		r.addFault(e)
+	case e.Loss != nil:
+		r.addLoss(e)
+	case e.Strain != nil:
+		r.Strain = append(r.Strain, e)
 	default:
 		if chain := r.Chain(e.Chain); chain != nil {
 			chain.add(e)

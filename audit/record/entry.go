@@ -30,9 +30,11 @@ type Entry struct {
 	Followed *Followed
 
 	// What the run itself did.
-	Mark  *Mark
-	Fault *Fault
-	Usage *Usage
+	Mark   *Mark
+	Fault  *Fault
+	Usage  *Usage
+	Strain *Strain
+	Loss   *Loss
 }
 
 // A Hash identifies a transaction, as CometBFT does.
@@ -203,4 +205,18 @@ type Usage struct {
 	Uptime      time.Duration
 	RSSBytes    int64 // at its peak
 	StoredBytes int64 // its data on disk; zero if not measured this time
+}
+
+// Strain is how hard the machine that the entry's Node names has lately been working.
+type Strain struct {
+	Busy      float64 // the share of its cores
+	FreeBytes int64   // of memory
+}
+
+// A Loss is a machine falling silent, which no scenario asked for, or being heard again.
+// One that begins is dated by the machine's last word.
+type Loss struct {
+	Host      string
+	Processes []string
+	Ended     bool
 }

@@ -50,6 +50,15 @@ type Manifest struct {
 	StateLeaves    int64         `json:"state_leaves"`
 	Machines       int           `json:"machines"`
 	Processes      int           `json:"processes"`
+
+	Placement []Placed `json:"placement,omitempty"`
+}
+
+// Placed says where a process ran.
+type Placed struct {
+	Name string `json:"name"`
+	Role string `json:"role"`
+	Host string `json:"host"`
 }
 
 // A Chain is where the audit's trust in a chain starts. Its genesis file is kept by [WriteGenesis].

@@ -9,16 +9,21 @@ import (
 	"github.com/spf13/cobra"
 
 	"changeover/rehearsal"
+	"changeover/rehearsal/layout"
 	"changeover/rehearsal/scenario"
 )
 
 func rehearseCommand() *cobra.Command {
-	var out string
+	var options rehearsal.Options
+	var hostsFile string
 	var seed int64
 	cmd := &cobra.Command{
-		Use:   "rehearse (SCENARIO.toml | --random SEED) --out DIR",
+		Use:   "rehearse (SCENARIO.toml | --random SEED) --out DIR [--hosts HOSTS --host NAME]",
 		Short: "Run a changeover on real processes, under load and faults, and audit it",
 		Long: `Run a changeover on real processes, under load and faults, and audit it.
+
+On many machines, give each the same line but for --host. HOSTS has a line for
+each: name, address, cores, GB of memory, GB of disk. The first gets the report.
 
 Exit 0: the audit passed, and the outcome is the expected one.
 Exit 1: it did not, or is not.
@@ -37,30 +42,51 @@ Exit 2: bad input, or too little disk or memory. Nothing was started.`,
 			default:
 				s, err = scenario.Read(args[0])
 			}
+			if err == nil {
+				options.Hosts, err = readHosts(hostsFile, options.Host)
+			}
 			if err != nil {
 				return badInput{err}
 			}
-			return rehearse(cmd, s, out)
+			return rehearse(cmd, s, options)
 		},
 	}
-	cmd.Flags().StringVar(&out, "out", "", "a folder for the record, the logs and the report")
+	cmd.Flags().StringVar(&options.Out, "out", "", "a folder for the record, the logs and the report")
+	cmd.Flags().StringVar(&hostsFile, "hosts", "", "a `FILE` that lists the machines")
+	cmd.Flags().StringVar(&options.Host, "host", "", "the `NAME` of this machine in that list")
+	cmd.Flags().StringSliceVar(&options.Profile, "profile", nil, "keep CPU profiles of these `NODES`, such as old3,new7")
 	cmd.Flags().Int64Var(&seed, "random", 0, "draw a scenario from this `SEED`, with faults that the promises cover, and print it")
 	_ = cmd.MarkFlagRequired("out") // fails only for a flag that doesn't exist
 	return cmd
 }
 
-func rehearse(cmd *cobra.Command, s scenario.Scenario, out string) error {
+func readHosts(path, self string) ([]layout.Host, error) {
+	if (path == "") != (self == "") {
+		return nil, errors.New("--hosts and --host go together")
+	}
+	if path == "" {
+		return nil, nil
+	}
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	hosts, err := layout.ParseHosts(string(text))
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return hosts, nil
+}
+
+func rehearse(cmd *cobra.Command, s scenario.Scenario, options rehearsal.Options) error {
 	self, err := os.Executable()
 	if err != nil {
 		return err
 	}
-	network, err := rehearsal.Prepare(cmd.Context(), s, rehearsal.Options{Out: out, BinDir: filepath.Dir(self), Progress: cmd.OutOrStdout()})
+	options.BinDir, options.Progress = filepath.Dir(self), cmd.OutOrStdout()
+	network, err := rehearsal.Prepare(cmd.Context(), s, options)
 	if err != nil {
 		return badInput{err}
 	}
-	err = network.Run()
-	if cmd.Context().Err() != nil {
-		return err // interrupted: nobody is waiting for a verdict
-	}
-	return errors.Join(err, conclude(cmd.OutOrStdout(), out))
+	return network.Run(func() error { return conclude(cmd.OutOrStdout(), options.Out) })
 }

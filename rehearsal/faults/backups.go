@@ -26,7 +26,7 @@ func firstThatMayStrike(faults []scenario.Fault, p *layout.Process, verbs ...sce
 // copied at the start, for a rollback that comes before the plan.
 func (e *Engine) keepBackups(ctx context.Context) {
 	var waiting, present []string
-	for _, p := range e.Layout.Processes {
+	for _, p := range layout.On(e.Host, e.Layout.Processes) {
 		if p.IsNode() && MayStrike(e.Faults, p, scenario.Rollback) {
 			waiting = append(waiting, p.Name)
 			if !p.Joins() {

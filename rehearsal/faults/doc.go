@@ -5,4 +5,7 @@
 // The Engine watches the chain to feed them, and acts through signals, the
 // wire's proxies, the processes' disks and their behaviour files. None of it
 // needs root.
+//
+// Each host has an Engine, which watches for itself and acts on its own processes.
+// They agree on the victims by drawing from the same sighting (sighting.go).
 package faults

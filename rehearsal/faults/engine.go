@@ -38,13 +38,16 @@ type Network interface {
 type Config struct {
 	Faults  []scenario.Fault
 	Layout  *layout.Layout
+	Host    string // whose processes the engine acts on
+	First   bool   // that host also carries out the faults that are transactions
 	Network Network
 	Wire    *wire.Network
-	// Report is told when a fault begins, ends or fails. It may be called concurrently.
+	Facts   Facts
+	// Report is told when a fault in which the host has a part begins, ends or fails. It may be called concurrently.
 	Report func(record.Fault)
 }
 
-// Engine issues a scenario's faults as they come due, and undoes them.
+// Engine issues a scenario's faults as they come due, and undoes them. Each host has one.
 type Engine struct {
 	Config
 	targets map[string]*target
@@ -65,7 +68,7 @@ type state struct {
 // New returns an engine that does nothing until it is run.
 func New(cfg Config) *Engine {
 	e := &Engine{Config: cfg, targets: map[string]*target{}, states: make([]state, len(cfg.Faults))}
-	for _, p := range cfg.Layout.Processes {
+	for _, p := range layout.On(cfg.Host, cfg.Layout.Processes) {
 		e.targets[p.Name] = newTarget(p, cfg.Network)
 	}
 	e.lookout = newLookout(cfg.Layout)
@@ -83,23 +86,37 @@ func (e *Engine) Excuses(name string) bool {
 	return t != nil && t.revive()
 }
 
-// Run issues faults until ctx ends, which leaves them as they stand. Call it when the load begins.
-func (e *Engine) Run(ctx context.Context) {
+// Run issues faults until ctx ends, which leaves them as they stand. Call it when the load begins, with the height then.
+func (e *Engine) Run(ctx context.Context, height int64) {
 	if len(e.Faults) == 0 {
 		return
 	}
 	var running sync.WaitGroup
 	defer running.Wait()
-	e.lookout.begin(ctx)
-	running.Go(func() { e.lookout.run(ctx) })
+	e.lookout.begin(height)
+	running.Go(func() { e.lookout.run(ctx, e.watched(), e.syncsFollowed()) })
 	running.Go(func() { e.keepBackups(ctx) })
+	heard := make([]chan sighting, len(e.Faults))
+	for i := range heard {
+		heard[i] = make(chan sighting, 1)
+		running.Go(func() { e.hear(ctx, i, heard[i]) })
+	}
 
 	const precision = 20 * time.Millisecond // of triggers by the clock; a new height wakes us at once
 	for {
 		for i, f := range e.Faults {
-			if !e.state(i).begun && e.lookout.due(f.At) {
-				names, err := e.choose(ctx, i)
+			if e.state(i).begun || len(heard[i]) == 0 && !e.sees(f.At) {
+				continue
+			}
+			if len(heard[i]) == 0 {
+				e.tell(ctx, i)
+			}
+			select {
+			case seen := <-heard[i]:
+				names, err := e.choose(i, seen)
 				running.Go(func() { e.carryOut(ctx, i, names, err) })
+			case <-ctx.Done():
+				return
 			}
 		}
 		select {
@@ -150,15 +167,10 @@ func (e *Engine) Err() error {
 }
 
 // choose runs for one fault at a time, so that each sees whom the earlier ones hold.
-func (e *Engine) choose(ctx context.Context, i int) (names []string, err error) {
+func (e *Engine) choose(i int, seen sighting) (names []string, err error) {
 	f := e.Faults[i]
 	if f.Do != scenario.Cancel {
-		random := e.random(fmt.Sprint("fault/", i))
-		from := e.lookout.field(ctx, f.Who, random)
-		for j, c := range from.candidates {
-			from.candidates[j].held = e.held(c.name)
-		}
-		names, err = pick(f, from, random)
+		names, err = pick(f, seen.field(), e.random(fmt.Sprint("fault/", i)))
 	}
 	s := state{begun: true, underway: true}
 	if f.Do != scenario.Churn {
@@ -172,7 +184,7 @@ func (e *Engine) carryOut(ctx context.Context, i int, names []string, err error)
 	f, began := e.Faults[i], time.Now()
 	var undo func() error
 	if err == nil {
-		e.Report(record.Fault{Index: i, Nodes: names})
+		e.report(record.Fault{Index: i, Nodes: names})
 		undo, err = e.impose(ctx, i, names)
 	}
 	switch {
@@ -191,7 +203,7 @@ func (e *Engine) carryOut(ctx context.Context, i int, names []string, err error)
 	if err != nil {
 		e.fail(i, names, err)
 	} else {
-		e.Report(record.Fault{Index: i, Nodes: names, Ended: true})
+		e.report(record.Fault{Index: i, Nodes: names, Ended: true})
 	}
 	e.setState(i, state{begun: true})
 }
@@ -200,13 +212,16 @@ func (e *Engine) carryOut(ctx context.Context, i int, names []string, err error)
 func (e *Engine) impose(ctx context.Context, i int, names []string) (undo func() error, err error) {
 	f := e.Faults[i]
 	infallible := func(undo func()) func() error { return func() error { undo(); return nil } }
+	if !e.First && (f.Do == scenario.Cancel || f.Do == scenario.Churn) {
+		return nil, nil
+	}
 	switch f.Do { //nolint:exhaustive // the rest act on each process
 	case scenario.Cancel:
 		return nil, e.Network.Cancel(ctx)
 	case scenario.Churn:
 		var among []*layout.Process
 		for _, name := range names {
-			among = append(among, e.targets[name].Process)
+			among = append(among, e.Layout.Process(name))
 		}
 		return nil, e.Network.Churn(ctx, f.Amount.Percent, among)
 	case scenario.Partition:
@@ -220,11 +235,14 @@ func (e *Engine) impose(ctx context.Context, i int, names []string) (undo func()
 	return undo, e.each(names, func(t *target) error { return t.hold(i, f, e.random(fmt.Sprint("fault/", i, "/", t.Name))) })
 }
 
-// each acts on all at once: a fault is one instant, however many it strikes.
+// each acts at once on all that are this host's: a fault is one instant, however many it strikes.
 func (e *Engine) each(names []string, act func(*target) error) error {
 	errs := make([]error, len(names))
 	var acting sync.WaitGroup
 	for i, name := range names {
+		if e.targets[name] == nil {
+			continue
+		}
 		acting.Go(func() {
 			if err := act(e.targets[name]); err != nil {
 				errs[i] = fmt.Errorf("%s: %w", name, err)
@@ -235,8 +253,16 @@ func (e *Engine) each(names []string, act func(*target) error) error {
 	return errors.Join(errs...)
 }
 
+func (e *Engine) report(f record.Fault) {
+	do := e.Faults[f.Index].Do
+	hasPart := do != scenario.Churn && slices.ContainsFunc(f.Nodes, func(name string) bool { return e.targets[name] != nil })
+	if e.First || hasPart || f.Error != "" {
+		e.Report(f)
+	}
+}
+
 func (e *Engine) fail(i int, names []string, err error) {
-	e.Report(record.Fault{Index: i, Nodes: names, Error: err.Error()})
+	e.report(record.Fault{Index: i, Nodes: names, Error: err.Error()})
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.failures = errors.Join(e.failures, fmt.Errorf("the fault %q could not be carried out: %w", e.Faults[i], err))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -17,8 +18,8 @@ import (
 
 const retryInterval = 100 * time.Millisecond
 
-// A lookout watches the chain for triggers. It listens to every node, and not
-// through the wire, so it learns of a height from whichever commits it first.
+// A lookout watches the chain for triggers. Between them the hosts' lookouts listen to
+// every node, and not through the wire, so a height is seen wherever it is first committed.
 type lookout struct {
 	layout *layout.Layout
 	byKey  map[string]*layout.Process
@@ -40,25 +41,49 @@ func newLookout(l *layout.Layout) *lookout {
 }
 
 // begin notes the start of the load, with the height from which its triggers count.
-func (l *lookout) begin(ctx context.Context) {
-	began := time.Now()
-	for l.askStatus(ctx, l.layout.Chain.Gateway) != nil && wait.Sleep(ctx, retryInterval) {
-		continue
-	}
-	l.update(func(p *progress) { p.saw(scenario.Start, moment{began, p.height}) })
+func (l *lookout) begin(height int64) {
+	l.update(func(p *progress) {
+		p.sawHeight(height, time.Now())
+		p.saw(scenario.Start, moment{time.Now(), height})
+	})
 }
 
-func (l *lookout) run(ctx context.Context) {
+// watched are the host's own nodes, and enough others for it to keep up: many for
+// the first host, and one of each set for another that faults may strike.
+func (e *Engine) watched() []*layout.Process {
+	watched, others := layout.On(e.Host, e.Layout.Chain.Nodes), 0
+	own := layout.On(e.Host, e.Layout.Processes)
+	switch {
+	case len(watched) == len(e.Layout.Chain.Nodes):
+	case e.First:
+		watched, others = append(watched, e.Layout.Chain.Gateway), 8
+	case len(watched) == 0 && slices.ContainsFunc(own, func(p *layout.Process) bool { return MayStrike(e.Faults, p, scenario.Verbs...) }):
+		others = 1
+	}
+	for _, role := range []layout.Role{layout.OldNode, layout.NewNode} {
+		nodes := e.Layout.Role(role)
+		for _, i := range e.random("watched/" + e.Host).Perm(len(nodes))[:min(others, len(nodes))] {
+			if !slices.Contains(watched, nodes[i]) {
+				watched = append(watched, nodes[i])
+			}
+		}
+	}
+	return watched
+}
+
+func (l *lookout) run(ctx context.Context, watched, syncing []*layout.Process) {
 	var watching sync.WaitGroup
-	for _, node := range l.layout.Chain.Nodes {
+	for _, node := range watched {
 		watching.Go(func() {
 			for ok := true; ok; ok = wait.Sleep(ctx, retryInterval) {
 				_ = l.listen(ctx, node) // nodes come and go
 			}
 		})
-		if node.Role == layout.NewNode {
-			watching.Go(func() { l.followSync(ctx, node) })
-		}
+	}
+	for _, node := range syncing {
+		watching.Go(func() {
+			l.followSync(ctx, node, max(50*time.Millisecond, time.Duration(len(syncing))*3*time.Millisecond))
+		})
 	}
 	watching.Wait()
 }

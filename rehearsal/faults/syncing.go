@@ -3,6 +3,7 @@ package faults
 import (
 	"context"
 	"encoding/json"
+	"slices"
 	"time"
 
 	"changeover/internal/wait"
@@ -36,9 +37,18 @@ func syncedPercent(joiners []fetch) float64 {
 	return 100 * sum / float64(len(joiners))
 }
 
+// syncsFollowed are the new nodes whose progress the host needs: all, for the first host to
+// see a trigger that counts them, and otherwise its own that must be copied when ready.
+func (e *Engine) syncsFollowed() []*layout.Process {
+	counts := func(f scenario.Fault) bool { return f.At.Event == scenario.Syncing || f.At.Event == scenario.Ready }
+	return slices.DeleteFunc(e.Layout.Role(layout.NewNode), func(p *layout.Process) bool {
+		needed := e.First && slices.ContainsFunc(e.Faults, counts) || p.Host.Name == e.Host && MayStrike(e.Faults, p, scenario.Rollback)
+		return !needed
+	})
+}
+
 // followSync polls a new node, until it can no longer make anything come due.
-func (l *lookout) followSync(ctx context.Context, node *layout.Process) {
-	const interval = 50 * time.Millisecond
+func (l *lookout) followSync(ctx context.Context, node *layout.Process, interval time.Duration) {
 	for wait.Sleep(ctx, interval) {
 		if l.wasReady(node.Name) && l.due(scenario.Trigger{Event: scenario.Ready}) {
 			return

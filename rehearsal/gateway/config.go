@@ -23,6 +23,8 @@ type Config struct {
 	// Nodes are all that will ever serve the chain, started or not. Among nodes that are equally
 	// fit, earlier ones are preferred.
 	Nodes []Node `json:"nodes"`
+	// Lanes is how many of them are probed, and so in service, at one time. Zero means 16.
+	Lanes int `json:"lanes"`
 }
 
 // Node is where the gateway dials one node.

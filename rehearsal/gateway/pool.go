@@ -45,6 +45,16 @@ func (p *pool) report(node int, h health) {
 	p.update(func() { p.roster.report(node, h, time.Now()) })
 }
 
+// dismiss forgets a node's health if it is unfit, since nobody will be keeping that fresh.
+func (p *pool) dismiss(node int) (dismissed bool) {
+	p.update(func() {
+		if dismissed = p.roster.grades[node] == unfit; dismissed {
+			p.roster.report(node, health{}, time.Now())
+		}
+	})
+	return dismissed
+}
+
 func (p *pool) convict(node int, lied bool) {
 	p.update(func() { p.roster.convict(node, lied) })
 }

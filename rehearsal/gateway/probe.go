@@ -15,7 +15,10 @@ import (
 const (
 	probeInterval = 200 * time.Millisecond
 	// probeTimeout only frees the connection: silence takes a node out of service long before.
-	probeTimeout  = 10 * time.Second
+	probeTimeout = 10 * time.Second
+	// laneTimeout is shorter, since other nodes are waiting for their turn.
+	laneTimeout   = 4 * time.Second
+	defaultLanes  = 16
 	maxProbeBytes = 1 << 20
 
 	// Stock nodes answer the second call with an error, which leaves the stage empty.
@@ -23,15 +26,22 @@ const (
 		`{"jsonrpc":"2.0","id":1,"method":"changeover_node","params":{}}]`
 )
 
-// probe keeps the pool informed of one node.
-func (g *gateway) probe(ctx context.Context, node int) {
-	for ok := true; ok; ok = wait.Sleep(ctx, probeInterval) {
+// probe keeps the pool informed of one node of a lane, which is a range of them. Probing hundreds
+// would cost more than serving does. It stays with a node that is fit, and otherwise tries the next.
+func (g *gateway) probe(ctx context.Context, from, to int) {
+	timeout := probeTimeout
+	if to-from > 1 {
+		timeout = laneTimeout
+	}
+	for node, ok := from, true; ok; ok = wait.Sleep(ctx, probeInterval) {
 		asked := time.Now()
 		var h health
-		if reply, err := g.post(ctx, node, probeRequest, probeTimeout); err == nil {
+		if reply, err := g.post(ctx, node, probeRequest, timeout); err == nil {
 			h = parseHealth(reply, g.chainID, asked)
 		}
-		g.pool.report(node, h)
+		if g.pool.report(node, h); to-from > 1 && g.pool.dismiss(node) {
+			node = from + (node+1-from)%(to-from)
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -57,8 +58,9 @@ func Serve(ctx context.Context, cfg Config, rpc, grpc net.Listener) error {
 	group.Go(func() error { return serve(ctx, rpc, &http1, g.rpc) })
 	group.Go(func() error { return serve(ctx, grpc, &http2, g.grpc) })
 	group.Go(func() error { g.crossCheck(ctx); return nil })
-	for node := range cfg.Nodes {
-		group.Go(func() error { g.probe(ctx, node); return nil })
+	lanes := min(len(cfg.Nodes), cmp.Or(cfg.Lanes, defaultLanes))
+	for lane := range lanes {
+		group.Go(func() error { g.probe(ctx, lane*len(cfg.Nodes)/lanes, (lane+1)*len(cfg.Nodes)/lanes); return nil })
 	}
 	return group.Wait()
 }

@@ -59,12 +59,13 @@ func (n Node) cometConfig() table {
 	return table{
 		"moniker": n.Name,
 		"rpc": table{
-			"laddr":                "tcp://" + n.RPC,
+			"laddr":                "tcp://" + n.Host.Bind(n.RPC),
+			"pprof_laddr":          n.Profiler,
 			"max_open_connections": 10_000,
 			"max_body_bytes":       8 << 20, // a path of headers of a large set
 		},
 		"p2p": table{
-			"laddr":                            "tcp://" + n.P2P,
+			"laddr":                            "tcp://" + n.Host.Bind(n.P2P),
 			"persistent_peers":                 n.peers(),
 			"persistent_peers_max_dial_period": "1s",
 			"pex":                              false,
@@ -115,7 +116,7 @@ func (n Node) appConfig() table {
 		"minimum-gas-prices": n.GasPrice,
 		"min-retain-blocks":  n.Retention.Blocks,
 		"pruning":            "nothing",
-		"grpc":               table{"address": n.GRPC},
+		"grpc":               table{"address": n.Host.Bind(n.GRPC)},
 		// The SDK takes a missing key to mean zero, and not the default.
 		"iavl-cache-size":       defaults.IAVLCacheSize,
 		"iavl-disable-fastnode": defaults.IAVLDisableFastNode,

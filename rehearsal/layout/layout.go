@@ -7,7 +7,6 @@ package layout
 
 import (
 	"fmt"
-	"net"
 	"slices"
 	"strconv"
 
@@ -26,13 +25,6 @@ const (
 // LinkID is the chain id of a linked chain, counted from 0.
 func LinkID(link int) string { return fmt.Sprintf("link%d-1", link) }
 
-// Host is a machine. Its processes listen on consecutive ports from FirstPort.
-type Host struct {
-	Name      string
-	Address   string
-	FirstPort int
-}
-
 // Layout is a whole network.
 type Layout struct {
 	Seed      int64
@@ -41,23 +33,30 @@ type Layout struct {
 	Links     []Chain
 	Processes []*Process
 	Routes    []Route
+	Exchange  string // host:port, on the first host, at which the machines share what they know
 
-	hosts []Host
-	ports map[string]int // how many each host uses
+	faults []scenario.Fault
+	shares []*share
+	byHost map[string]*share
 }
 
 // Chain is a chain and the processes that serve it.
 type Chain struct {
-	ID      string
-	Denom   string
-	Nodes   []*Process // old before new, and within each the largest first
-	Gateway *Process
+	ID       string
+	Denom    string
+	Nodes    []*Process // old before new, and within each the largest first
+	Gateway  *Process   // the public one, and the first of Gateways
+	Gateways []*Process
 }
 
-// New lays a scenario out, dealing its processes to the hosts in turn. There
-// must be at least one.
+// New lays a scenario out on some hosts, whether or not it [Layout.Fits].
+// There must be at least one.
 func New(s scenario.Scenario, hosts ...Host) *Layout {
-	l := &Layout{Seed: s.Seed, hosts: hosts, ports: map[string]int{}}
+	l := &Layout{Seed: s.Seed, faults: s.Faults, byHost: map[string]*share{}}
+	for _, host := range hosts {
+		l.byHost[host.Name] = &share{Host: host}
+		l.shares = append(l.shares, l.byHost[host.Name])
+	}
 	l.addChain(s)
 	l.Hub = l.addStockChain(HubID, HubDenom, HubNode, "hub", s.Hub.Powers)
 	for i := range s.Links.Chains {
@@ -69,17 +68,21 @@ func New(s scenario.Scenario, hosts ...Host) *Layout {
 	for i := range s.Links.Watchers {
 		l.add(&Process{Name: name("watcher", i), Role: Watcher, Index: i})
 	}
-	for i := range 1 + int(s.Load.Rate/ratePerLoadClient) {
+	for i := range loadClients(s) {
 		l.add(&Process{Name: name("load", i), Role: Load, Index: i})
 	}
-	l.add(&Process{Name: "observer", Role: Observer})
+	l.shareOut(l.Role(Load), 1)
+	l.shareOut(l.Role(Relayer), relayersPerGateway)
+	l.shareOut(l.Role(Watcher), watchersPerGateway)
+	l.addObservers(s)
+
+	l.place(s)
+	l.assignAddresses()
+	l.layRoutes()
 	return l
 }
 
-const (
-	linkPower         = 100
-	ratePerLoadClient = 500
-)
+const linkPower = 100
 
 // Chains lists the chain that changes hands, the hub, and then the linked chains.
 func (l *Layout) Chains() []Chain { return append([]Chain{l.Chain, l.Hub}, l.Links...) }
@@ -103,9 +106,6 @@ func (l *Layout) Process(name string) *Process {
 	return nil
 }
 
-// Ports is how many ports a host needs.
-func (l *Layout) Ports(host string) int { return l.ports[host] }
-
 // addChain adds the old and the new nodes. The smallest of each set share a
 // node, which counts as new.
 func (l *Layout) addChain(s scenario.Scenario) {
@@ -128,11 +128,8 @@ func (l *Layout) addChain(s scenario.Scenario) {
 	founders := slices.DeleteFunc(slices.Clone(l.Chain.Nodes), (*Process).Joins)
 	l.mesh(founders)
 	l.mesh(l.Role(NewNode))
-	l.bridge(l.Role(NewNode), founders)
+	bridge(l.Role(NewNode), founders)
 	l.addGateway(&l.Chain)
-	for _, node := range l.Chain.Nodes {
-		l.route(node, l.Chain.Gateway, l.Chain.Gateway.RPC) // for the light client that checks a snapshot
-	}
 }
 
 func (l *Layout) addStockChain(id, denom string, role Role, prefix string, powers []int64) Chain {
@@ -147,33 +144,13 @@ func (l *Layout) addStockChain(id, denom string, role Role, prefix string, power
 
 func (l *Layout) addNode(chain *Chain, node *Process) {
 	node.Chain = chain.ID
-	l.add(node)
-	node.P2P, node.RPC, node.GRPC = l.listen(node.Host), l.listen(node.Host), l.listen(node.Host)
-	chain.Nodes = append(chain.Nodes, node)
-}
-
-func (l *Layout) addGateway(chain *Chain) {
-	gateway := l.add(&Process{Name: "gateway-" + chain.ID, Role: Gateway, Chain: chain.ID})
-	gateway.RPC, gateway.GRPC = l.listen(gateway.Host), l.listen(gateway.Host)
-	for _, node := range chain.Nodes {
-		l.route(gateway, node, node.RPC)
-		l.route(gateway, node, node.GRPC)
-	}
-	chain.Gateway = gateway
+	chain.Nodes = append(chain.Nodes, l.add(node))
 }
 
 func (l *Layout) add(p *Process) *Process {
 	p.seed = l.Seed
-	p.Host = l.hosts[len(l.Processes)%len(l.hosts)]
 	l.Processes = append(l.Processes, p)
 	return p
-}
-
-// listen takes a host's next port.
-func (l *Layout) listen(host Host) string {
-	port := host.FirstPort + l.ports[host.Name]
-	l.ports[host.Name]++
-	return net.JoinHostPort(host.Address, strconv.Itoa(port))
 }
 
 func name(prefix string, index int) string { return prefix + strconv.Itoa(index) }

@@ -36,14 +36,14 @@ func TestKeysFollowTheSeedAlone(t *testing.T) {
 }
 
 func TestNoAddressIsGivenTwice(t *testing.T) {
-	l := lay(t, "relayers = [{ style = 'hermes' }]", local)
-	var addresses []string
+	l := lay(t, "relayers = [{ style = 'hermes' }]\nfaults = [{ do = 'slow', who = 'new:1' }, { do = 'lie', who = 'hub:1' }]", local)
+	addresses := []string{l.Exchange}
 	for _, p := range l.Processes {
-		addresses = append(addresses, p.P2P, p.RPC, p.GRPC)
+		addresses = append(addresses, p.P2P, p.RPC, p.GRPC, p.Profiler, p.Front)
 	}
 	for _, route := range l.Routes {
 		addresses = append(addresses, route.Listen)
-		require.Equal(t, route.Listen, l.Process(route.From).Via(route.Target))
+		require.Equal(t, route.Listen, route.From.Via(route.Target))
 	}
 	addresses = slices.DeleteFunc(addresses, func(a string) bool { return a == "" })
 	slices.Sort(addresses)

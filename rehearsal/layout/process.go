@@ -34,6 +34,8 @@ type Process struct {
 
 	// Of nodes.
 	P2P          string
+	Profiler     string // of the chain's own: Go's profiles, for its own host only
+	Front        string // of a stock node that may lie: where its accomplice answers for it
 	Peers        []*Process
 	Power        int64 // at the start, in the set that its role names: for a new node, on the hub
 	GenesisPower int64 // in its own chain's first set: for a new node, zero unless it is shared
@@ -42,16 +44,34 @@ type Process struct {
 	Links []int                 // the linked chains that it serves
 	Group scenario.RelayerGroup // zero for a courier
 
+	Backends []*Process // of a gateway, in order of preference
+	Duties   Duties     // of an observer
+
 	seed    int64
-	proxies map[string]string // by target
+	placed  bool
+	gateway *Process          // of the chain that changes hands, if not the public one
+	via     map[string]string // by target
 }
 
 // IsNode reports whether the process is a node of some chain.
-func (p *Process) IsNode() bool { return p.P2P != "" }
+func (p *Process) IsNode() bool {
+	return p.Role == OldNode || p.Role == NewNode || p.Role == HubNode || p.Role == LinkNode
+}
+
+// IsService reports whether the process is part of the rehearsal's own means, without which it cannot go on.
+func (p *Process) IsService() bool { return p.Role == Gateway || p.Role == Load || p.Role == Observer }
+
+// Endpoint is the gateway through which the process uses a chain.
+func (p *Process) Endpoint(chain Chain) *Process {
+	if chain.ID == ChainID && p.gateway != nil {
+		return p.gateway
+	}
+	return chain.Gateway
+}
 
 // Joins reports whether the process is a node that starts, empty, when the plan is approved.
 func (p *Process) Joins() bool { return p.Role == NewNode && p.GenesisPower == 0 }
 
 // Via is the address at which the process must dial a target, so that faults
 // can come between them.
-func (p *Process) Via(target string) string { return p.proxies[target] }
+func (p *Process) Via(target string) string { return p.via[target] }

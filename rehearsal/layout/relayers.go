@@ -6,8 +6,7 @@ func (l *Layout) addRelayers(s scenario.Scenario) {
 	index := 0
 	for g, hands := range dealLinks(s.Links.Chains, s.Relayers) {
 		for _, links := range hands {
-			relayer := l.add(&Process{Name: name("relayer", index), Role: Relayer, Index: index, Links: links, Group: s.Relayers[g]})
-			l.reach(relayer)
+			l.add(&Process{Name: name("relayer", index), Role: Relayer, Index: index, Links: links, Group: s.Relayers[g]})
 			index++
 		}
 	}
@@ -19,7 +18,6 @@ func (l *Layout) addCouriers(s scenario.Scenario) {
 		if s.Couriers.Links {
 			courier.Links = upTo(s.Links.Chains)
 		}
-		l.reach(courier)
 	}
 }
 
@@ -34,15 +32,6 @@ func (l *Layout) Served(p *Process) []Chain {
 		chains = append(chains, l.Links[link])
 	}
 	return chains
-}
-
-func (l *Layout) reach(p *Process) {
-	for _, chain := range l.Served(p) {
-		l.route(p, chain.Gateway, chain.Gateway.RPC)
-		if p.Group.Style == scenario.Hermes {
-			l.route(p, chain.Gateway, chain.Gateway.GRPC)
-		}
-	}
 }
 
 // dealLinks gives the links of each relayer of each group. Groups that fall

@@ -1,52 +1,84 @@
 package layout
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+
+	"changeover/rehearsal/scenario"
+)
 
 // Route is a proxy on the dialler's host, for one of the addresses that it dials.
 type Route struct {
-	From, To       string // the names of the two processes
+	From, To       *Process
 	Listen, Target string // host:port
 }
 
+// assignAddresses gives ports to processes that have their hosts.
+func (l *Layout) assignAddresses() {
+	l.Exchange = l.listen(l.shares[0].Host)
+	for _, p := range l.Processes {
+		if p.IsNode() || p.Role == Gateway {
+			p.RPC, p.GRPC = l.listen(p.Host), l.listen(p.Host)
+		}
+		if p.IsNode() {
+			p.P2P = l.listen(p.Host)
+		}
+		if p.IsNode() && p.Chain == ChainID {
+			p.Profiler = l.listen(p.Host.inward())
+		} else if p.IsNode() && l.mayStrike(p, scenario.Lie) {
+			p.Front = l.listen(p.Host)
+		}
+	}
+}
+
+// listen takes a host's next port.
+func (l *Layout) listen(host Host) string {
+	h := l.byHost[host.Name]
+	h.ports++
+	return host.port(h.ports - 1)
+}
+
+// layRoutes works out how each process reaches those that it dials.
+func (l *Layout) layRoutes() {
+	for _, p := range l.Processes {
+		for _, peer := range p.Peers {
+			l.route(p, peer, peer.P2P)
+		}
+		for _, node := range p.Backends {
+			l.route(p, node, node.RPC)
+			l.route(p, node, node.GRPC)
+		}
+		switch p.Role { //nolint:exhaustive // faults do not come between the others and their endpoints
+		case OldNode, NewNode:
+			l.route(p, l.Chain.Gateway, l.Chain.Gateway.RPC) // for the light client that checks a snapshot
+		case Relayer, Courier:
+			for _, chain := range l.Served(p) {
+				gateway := p.Endpoint(chain)
+				if l.route(p, gateway, gateway.RPC); p.Group.Style == scenario.Hermes {
+					l.route(p, gateway, gateway.GRPC)
+				}
+			}
+		}
+	}
+}
+
+// route puts a proxy between two processes only if a fault may need one there: it costs as much as the traffic itself.
 func (l *Layout) route(from, to *Process, target string) {
-	if from.proxies == nil {
-		from.proxies = map[string]string{}
+	dialled := target
+	if target == to.RPC {
+		dialled = cmp.Or(to.Front, target)
 	}
-	listen := l.listen(from.Host)
-	from.proxies[target] = listen
-	l.Routes = append(l.Routes, Route{From: from.Name, To: to.Name, Listen: listen, Target: target})
+	wireVerbs := []scenario.Verb{scenario.Partition, scenario.Slow, scenario.Throttle}
+	if l.mayStrike(from, wireVerbs...) || l.mayStrike(to, wireVerbs...) {
+		route := Route{From: from, To: to, Listen: l.listen(from.Host.inward()), Target: dialled}
+		l.Routes, dialled = append(l.Routes, route), route.Listen
+	}
+	if from.via == nil {
+		from.via = map[string]string{}
+	}
+	from.via[target] = dialled
 }
 
-// connect makes two nodes peers. Each dials the other, so that whichever
-// comes back after a fault need not wait to be called.
-func (l *Layout) connect(a, b *Process) {
-	if a == b || slices.Contains(a.Peers, b) {
-		return
-	}
-	a.Peers, b.Peers = append(a.Peers, b), append(b.Peers, a)
-	l.route(a, b, b.P2P)
-	l.route(b, a, a.P2P)
-}
-
-// mesh joins nodes in a ring with chords. Up to nine are all peers of each
-// other. More have eight peers each, since a node's traffic grows with its
-// peers, and chords long enough that no stretch of failed nodes cuts the ring.
-func (l *Layout) mesh(nodes []*Process) {
-	n := len(nodes)
-	for i, node := range nodes {
-		for _, stride := range []int{1, max(2, n/36), max(3, n/11), max(4, n*3/8)} {
-			l.connect(node, nodes[(i+stride)%n])
-		}
-	}
-}
-
-// bridge gives each node of either group some peers in the other. Three is
-// enough that a joiner isn't left with only a dead peer and a liar.
-func (l *Layout) bridge(joiners, founders []*Process) {
-	const peers = 3
-	for i := range max(len(joiners), len(founders)) {
-		for j := range peers {
-			l.connect(joiners[i%len(joiners)], founders[(i+j*max(1, len(founders)/peers))%len(founders)])
-		}
-	}
+func (l *Layout) mayStrike(p *Process, verbs ...scenario.Verb) bool {
+	return slices.ContainsFunc(l.faults, func(f scenario.Fault) bool { return Role(f.Who.Group) == p.Role && slices.Contains(verbs, f.Do) })
 }

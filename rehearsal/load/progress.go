@@ -27,12 +27,17 @@ func ReadProgress(files ...string) Progress {
 		if err != nil || json.Unmarshal(data, &shard) != nil {
 			continue
 		}
-		total.Offered += shard.Offered
-		total.Saved += shard.Saved
-		total.Refused += shard.Refused
-		total.SlowestWait = max(total.SlowestWait, shard.SlowestWait)
+		total.Add(shard)
 	}
 	return total
+}
+
+// Add counts in other shards.
+func (p *Progress) Add(more Progress) {
+	p.Offered += more.Offered
+	p.Saved += more.Saved
+	p.Refused += more.Refused
+	p.SlowestWait = max(p.SlowestWait, more.SlowestWait)
 }
 
 func (p Progress) write(file string) error {

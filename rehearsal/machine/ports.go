@@ -44,6 +44,18 @@ func LeasePorts(address string, count int) (*Lease, error) {
 	return nil, fmt.Errorf("the scenario needs %d consecutive ports from %d up, and %s has no such run free", count, firstPort, address)
 }
 
+// CheckPorts refuses a run of ports, which others count on, if any is taken.
+func CheckPorts(address string, first, count int) error {
+	for port := first; port < first+count; port++ {
+		probe, err := listen(address, port)
+		if err != nil {
+			return fmt.Errorf("this machine's share needs the ports from %d to %d: %w", first, first+count-1, err)
+		}
+		_ = probe.Close()
+	}
+	return nil
+}
+
 // Release gives the ports back.
 func (l *Lease) Release() {
 	for _, lock := range l.locks {

@@ -110,7 +110,7 @@ func (c *chain) keep(ctx context.Context, b *fullBlock, previous *cmttypes.Heade
 	// The next set is needed now, as its first block may never come.
 	header := b.signed.Header
 	c.validatorSet(ctx, header.NextValidatorsHash, header.Height+1)
-	if c.changesHands && !bytes.Equal(header.NextValidatorsHash, header.ValidatorsHash) {
+	if c.ChangesHands && !bytes.Equal(header.NextValidatorsHash, header.ValidatorsHash) {
 		c.recordStaking(ctx, header.Height-1)
 	}
 	return true

@@ -17,11 +17,10 @@ import (
 // chain is what the observer knows of one chain.
 type chain struct {
 	Chain
-	changesHands bool
-	nodes        []*node
-	record       *record.Writer
-	votes        *recentSet
-	sets         map[string]*cmttypes.ValidatorSet // by hash; only recordBlocks uses it
+	nodes  []*node
+	record *record.Writer
+	votes  *recentSet
+	sets   map[string]*cmttypes.ValidatorSet // by hash; only recordBlocks uses it
 
 	mu        sync.Mutex
 	sightings []sighting    // of ever higher blocks, not yet recorded
@@ -45,9 +44,9 @@ type sighting struct {
 	at     time.Time
 }
 
-func newChain(cfg Chain, changesHands bool, writer *record.Writer) (*chain, error) {
+func newChain(cfg Chain, writer *record.Writer) (*chain, error) {
 	c := &chain{
-		Chain: cfg, changesHands: changesHands, record: writer, votes: newRecentSet(),
+		Chain: cfg, record: writer, votes: newRecentSet(),
 		sets: map[string]*cmttypes.ValidatorSet{}, grown: make(chan struct{}),
 	}
 	for _, n := range cfg.Nodes {

@@ -6,14 +6,12 @@ package observer
 import "time"
 
 // Config describes what to observe. Start the observer before the chains: it must see every
-// block before the nodes prune it.
+// block before the nodes prune it. A large network has several, each with a part of the duties.
 type Config struct {
 	Name      string `json:"name"`
 	RecordDir string `json:"record_dir"`
 
-	Chain Chain   `json:"chain"` // the chain that changes hands
-	Hub   Chain   `json:"hub"`
-	Links []Chain `json:"links"`
+	Chains []Chain `json:"chains"`
 }
 
 // Chain is one chain and all the nodes that will ever serve it, started or not.
@@ -21,6 +19,9 @@ type Chain struct {
 	ID        string        `json:"id"`
 	BlockTime time.Duration `json:"block_time"`
 	Nodes     []Node        `json:"nodes"`
+
+	ChangesHands bool `json:"changes_hands"`
+	Blocks       bool `json:"blocks"` // this observer records them
 }
 
 // Node is a node's own RPC address. The observer dials it directly: what a node says and signs
@@ -28,4 +29,7 @@ type Chain struct {
 type Node struct {
 	Name string `json:"name"`
 	RPC  string `json:"rpc"` // host:port
+
+	Status bool `json:"status"` // this observer records what it says of itself
+	Votes  bool `json:"votes"`  // and the votes that it sees
 }

@@ -23,9 +23,9 @@ const (
 
 // listen follows a node's events, through any number of restarts. They date each height far more
 // exactly than polling could, and they show votes that never reach a commit.
-func (c *chain) listen(ctx context.Context, n *node, votes bool) {
+func (c *chain) listen(ctx context.Context, n *node) {
 	events := []string{cmttypes.EventNewBlockHeader}
-	if votes {
+	if n.Votes {
 		events = append(events, cmttypes.EventVote)
 	}
 	for ok := true; ok; ok = wait.Sleep(ctx, reconnectInterval) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"time"
 
@@ -13,20 +14,24 @@ import (
 )
 
 const (
-	pollInterval  = time.Second
-	pollTimeout   = 5 * time.Second
-	maxStageBytes = 1 << 16
+	pollInterval     = time.Second
+	pollTimeout      = 5 * time.Second
+	maxStageBytes    = 1 << 16
+	headersPerSecond = 25
 )
 
-// poll asks a node about itself every second. For the chain that changes hands it records the
-// answers, and the node's latest header whenever that differs.
+// poll asks a node about itself every second. If that is its duty, it records the answers, and
+// the node's latest header whenever that differs. In a large network each is large and there are
+// many, so the nodes take turns at that.
 func (c *chain) poll(ctx context.Context, n *node) {
 	var lastHeader []byte
-	for ok := true; ok; ok = wait.Sleep(ctx, pollInterval) {
+	headerEvery := 1 + len(c.nodes)/headersPerSecond
+	for turn, ok := rand.IntN(headerEvery), true; ok; turn, ok = turn+1, wait.Sleep(ctx, pollInterval) {
 		asking, cancel := context.WithTimeout(ctx, pollTimeout)
-		if c.changesHands {
-			c.recordStatus(asking, n)
-			lastHeader = c.recordLatestHeader(asking, n, lastHeader)
+		if n.Status {
+			if c.recordStatus(asking, n); turn%headerEvery == 0 {
+				lastHeader = c.recordLatestHeader(asking, n, lastHeader)
+			}
 		} else if info, err := n.rpc.ABCIInfo(asking); err == nil {
 			c.heard(n, info.Response.LastBlockHeight)
 		}

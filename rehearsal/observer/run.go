@@ -10,13 +10,8 @@ import (
 	"changeover/audit/record"
 )
 
-const (
-	// lastCallTimeout is how long Run may take, once told to stop, to fetch the blocks it knows of.
-	lastCallTimeout = 10 * time.Second
-	// maxVoteSources bounds the nodes whose votes are listened to. Each reports every vote that it
-	// sees, so the traffic grows with the square of the set.
-	maxVoteSources = 24
-)
+// lastCallTimeout is how long Run may take, once told to stop, to fetch the blocks it knows of.
+const lastCallTimeout = 10 * time.Second
 
 // Run observes until ctx ends, and then until it has every block that it had heard of.
 func Run(ctx context.Context, cfg Config) error {
@@ -29,8 +24,8 @@ func Run(ctx context.Context, cfg Config) error {
 
 func observe(ctx context.Context, cfg Config, writer *record.Writer) error {
 	var chains []*chain
-	for i, config := range append([]Chain{cfg.Chain, cfg.Hub}, cfg.Links...) {
-		c, err := newChain(config, i == 0, writer)
+	for _, config := range cfg.Chains {
+		c, err := newChain(config, writer)
 		if err != nil {
 			return err
 		}
@@ -42,11 +37,16 @@ func observe(ctx context.Context, cfg Config, writer *record.Writer) error {
 	context.AfterFunc(ctx, func() { time.AfterFunc(lastCallTimeout, stopFetching) })
 	var running sync.WaitGroup
 	for _, c := range chains {
-		running.Go(func() { c.recordBlocks(fetching, ctx.Done()) })
-		stride := (len(c.nodes) + maxVoteSources - 1) / maxVoteSources
-		for i, n := range c.nodes {
-			running.Go(func() { c.poll(ctx, n) })
-			running.Go(func() { c.listen(ctx, n, c.changesHands && i%stride == 0) })
+		if c.Blocks {
+			running.Go(func() { c.recordBlocks(fetching, ctx.Done()) })
+		}
+		for _, n := range c.nodes {
+			if c.Blocks || n.Status {
+				running.Go(func() { c.poll(ctx, n) })
+			}
+			if c.Blocks || n.Votes {
+				running.Go(func() { c.listen(ctx, n) })
+			}
 		}
 	}
 	running.Wait()

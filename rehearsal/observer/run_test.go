@@ -15,9 +15,9 @@ import (
 
 func TestTheRecordHasEveryTrueBlockAndTheLiesToo(t *testing.T) {
 	network := testnet.Start(t, testnet.Options{Nodes: 3, Liar: true})
-	cfg := Config{Name: "observer", RecordDir: t.TempDir(), Chain: Chain{ID: testnet.ChainID}}
+	cfg := Config{Name: "observer", RecordDir: t.TempDir(), Chains: []Chain{{ID: testnet.ChainID, ChangesHands: true, Blocks: true}}}
 	for _, n := range network.Nodes {
-		cfg.Chain.Nodes = append(cfg.Chain.Nodes, Node{Name: n.Name, RPC: n.RPC})
+		cfg.Chains[0].Nodes = append(cfg.Chains[0].Nodes, Node{Name: n.Name, RPC: n.RPC, Status: true, Votes: true})
 	}
 	stop := testnet.Go(t, func(ctx context.Context) error { return Run(ctx, cfg) })
 	for _, n := range network.Nodes {
@@ -83,7 +83,7 @@ func FuzzNodeMessages(f *testing.F) {
 	writer, err := record.Create(f.TempDir(), "observer")
 	require.NoError(f, err)
 	defer writer.Close()
-	c, err := newChain(Chain{Nodes: []Node{{Name: "node", RPC: "127.0.0.1:1"}}}, true, writer)
+	c, err := newChain(Chain{Nodes: []Node{{Name: "node", RPC: "127.0.0.1:1"}}}, writer)
 	require.NoError(f, err)
 	f.Fuzz(func(_ *testing.T, message []byte) {
 		_ = c.onEvent(c.nodes[0], message)

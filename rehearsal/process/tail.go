@@ -19,6 +19,12 @@ func (s *Supervisor) Tail(name string) string {
 	return fmt.Sprintf("from %s:\n%s", path, excerpt(text))
 }
 
+// End gives the last bytes of a process's log, or nothing if it has none.
+func (s *Supervisor) End(name string, size int64) string {
+	text, _ := readEnd(s.LogPath(name), size)
+	return text
+}
+
 func excerpt(log string) string {
 	const count, width = 12, 400
 	lines := strings.Split(strings.TrimSpace(log), "\n")

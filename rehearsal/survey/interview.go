@@ -35,7 +35,7 @@ func newWitness(writer *record.Writer, node record.Node, address string) (*witne
 
 // interview returns no error for a node that does not answer: faults keep some down for good, and
 // the audit decides whether enough were heard.
-func interview(ctx context.Context, writer *record.Writer, node record.Node, address string, asked *questions) error {
+func interview(ctx context.Context, writer *record.Writer, node record.Node, address string, asked *Questions) error {
 	w, err := newWitness(writer, node, address)
 	if err != nil {
 		return err
@@ -45,11 +45,11 @@ func interview(ctx context.Context, writer *record.Writer, node record.Node, add
 	} else {
 		w.silent = true
 	}
-	askEach(ctx, w, asked.keys, w.askKey)
-	askEach(ctx, w, asked.blocks, w.askBlock)
-	askEach(ctx, w, asked.headers, w.askValidators)
-	askEach(ctx, w, asked.headers, w.askCommit)
-	askEach(ctx, w, asked.txs, w.askTx)
+	askEach(ctx, w, asked.Keys, w.askKey)
+	askEach(ctx, w, asked.Blocks, w.askBlock)
+	askEach(ctx, w, asked.Headers, w.askValidators)
+	askEach(ctx, w, asked.Headers, w.askCommit)
+	askEach(ctx, w, asked.Txs, w.askTx)
 	return nil
 }
 

@@ -18,34 +18,34 @@ const (
 	sampleTxs      = 200
 )
 
-// questions are what to ask each node of one chain.
-type questions struct {
-	keys    []history.Key
-	headers []int64
-	blocks  []int64 // that it should have pruned
-	txs     []record.Hash
+// Questions are what to ask each node of one chain.
+type Questions struct {
+	Keys    []history.Key
+	Headers []int64
+	Blocks  []int64 // that it should have pruned
+	Txs     []record.Hash
 }
 
-func questionsFor(dir string, run *history.Run) (map[string]*questions, error) {
-	asked := map[string]*questions{}
+func questionsFor(dir string, run *history.Run) (map[string]*Questions, error) {
+	asked := map[string]*Questions{}
 	for _, chain := range run.Chains {
-		asked[chain.ID] = &questions{keys: linkKeys(chain)}
+		asked[chain.ID] = &Questions{Keys: linkKeys(chain)}
 	}
 	for _, pot := range run.Pots() {
-		asked[pot.Chain.ID].keys = append(asked[pot.Chain.ID].keys, pot.Key)
+		asked[pot.Chain.ID].Keys = append(asked[pot.Chain.ID].Keys, pot.Key)
 	}
 	hub, main := asked[run.Hub.ID], asked[run.Main.ID]
 	for _, leg := range run.Manifest.Route {
 		if leg.ConsumerID != "" {
-			hub.keys = append(hub.keys, history.LaunchKey(leg.ConsumerID))
+			hub.Keys = append(hub.Keys, history.LaunchKey(leg.ConsumerID))
 		}
 	}
 	for _, channel := range run.Hub.Channels {
-		hub.keys = append(hub.keys, history.ConsumerKey(channel))
+		hub.Keys = append(hub.Keys, history.ConsumerKey(channel))
 	}
 	balances, err := balanceKeys(dir, run.Manifest.Chain)
-	main.keys = append(main.keys, balances...)
-	main.headers, main.blocks, main.txs = crossingHeights(run), prunedHeights(run), savedTxs(run)
+	main.Keys = append(main.Keys, balances...)
+	main.Headers, main.Blocks, main.Txs = crossingHeights(run), prunedHeights(run), savedTxs(run)
 	return asked, err
 }
 

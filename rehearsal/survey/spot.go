@@ -15,6 +15,8 @@ import (
 
 const (
 	spotInterval = time.Second
+	// spotsPerSecond bounds the work, and the record, of a large network.
+	spotsPerSecond = 64
 	// recentTxs is how many blocks' transactions are asked about: enough to reach back past a restart.
 	recentTxs = 64
 )
@@ -35,13 +37,14 @@ func SpotCheck(ctx context.Context, dir string, addresses map[string]string) err
 	if err != nil {
 		return err
 	}
+	interval := max(spotInterval, time.Duration(len(addresses))*time.Second/spotsPerSecond)
 	var seen sightings
 	var group sync.WaitGroup
 	for _, node := range manifest.Nodes {
 		if address, known := addresses[node.Name]; known && err == nil {
 			var w *witness
 			if w, err = newWitness(writer, node, address); err == nil {
-				group.Go(func() { w.keepAsking(ctx, balances[0], &seen) })
+				group.Go(func() { w.keepAsking(ctx, balances[0], &seen, interval) })
 			}
 		}
 	}
@@ -49,12 +52,12 @@ func SpotCheck(ctx context.Context, dir string, addresses map[string]string) err
 	return errors.Join(err, writer.Close())
 }
 
-func (w *witness) keepAsking(ctx context.Context, balance history.Key, seen *sightings) {
+func (w *witness) keepAsking(ctx context.Context, balance history.Key, seen *sightings, interval time.Duration) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(spotInterval):
+		case <-time.After(interval):
 		}
 		status, err := w.rpc.Status(ctx)
 		if err != nil {

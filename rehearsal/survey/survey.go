@@ -15,28 +15,36 @@ import (
 
 const nodesAtOnce = 16
 
-// Take surveys the nodes, given by name with the host:port of their RPC. What it asks follows from
-// the record so far, which is at dir. The observer must run on until it returns, since a proof
-// counts only against a recorded header.
-func Take(ctx context.Context, dir string, addresses map[string]string) error {
+// Prepare works out what to ask the nodes of each chain, from the record so far at dir.
+func Prepare(dir string) (map[string]*Questions, error) {
 	run, err := history.Load(dir)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	asked, err := questionsFor(dir, run)
-	if err != nil {
-		return err
+	return questionsFor(dir, run)
+}
+
+// A Subject is a node to survey.
+type Subject struct {
+	record.Node
+	RPC       string // host:port
+	Questions Questions
+}
+
+// Take records the subjects' answers at dir, in a file with the name. The observer must run on
+// until it returns, since a proof counts only against a recorded header.
+func Take(ctx context.Context, dir, name string, subjects []Subject) error {
+	if len(subjects) == 0 {
+		return nil
 	}
-	writer, err := record.Create(dir, "survey")
+	writer, err := record.Create(dir, name)
 	if err != nil {
 		return err
 	}
 	var group errgroup.Group
 	group.SetLimit(nodesAtOnce)
-	for _, node := range run.Manifest.Nodes {
-		if address, known := addresses[node.Name]; known {
-			group.Go(func() error { return interview(ctx, writer, node, address, asked[node.Chain]) })
-		}
+	for _, s := range subjects {
+		group.Go(func() error { return interview(ctx, writer, s.Node, s.RPC, &s.Questions) })
 	}
 	return errors.Join(group.Wait(), writer.Close(), ctx.Err())
 }

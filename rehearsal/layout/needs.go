@@ -1,0 +1,81 @@
+package layout
+
+import "changeover/rehearsal/scenario"
+
+// Need is what a process is expected to use, or what a host has. Memory and
+// disk err on the low side, since they refuse a run. Cores only spread it out.
+type Need struct {
+	Cores       float64
+	MemoryBytes float64
+	DiskBytes   float64
+}
+
+func (n Need) plus(more Need) Need {
+	return Need{n.Cores + more.Cores, n.MemoryBytes + more.MemoryBytes, n.DiskBytes + more.DiskBytes}
+}
+
+const (
+	mb = 1e6
+	// MemoryPerState is for a node that builds genesis in memory: 300 MB peaked at 3.8 GB.
+	MemoryPerState = 11
+	diskPerState   = 3.0 // IAVL's tree and its index of leaves, and snapshots
+	diskPerTx      = 4e3 // the block, its results and their index
+	recordPerTx    = 1e3
+	auditPerTx     = 1e3
+	coresPerVoter  = 0.004 // of a node, for each validator of its chain
+	coresPerTx     = 0.001 // of a node, a load client or its endpoint, for each one a second
+	maxNodeCores   = 4
+)
+
+func transactions(s scenario.Scenario) float64 {
+	return s.Load.Rate * (s.Load.Before + s.Load.After).Seconds()
+}
+
+// conductorNeed is for the first host's own work: it gathers the record, and audits it.
+func conductorNeed(s scenario.Scenario, l *Layout) Need {
+	return Need{Cores: float64(len(l.Processes)) / 800, MemoryBytes: transactions(s) * auditPerTx, DiskBytes: transactions(s) * recordPerTx}
+}
+
+func (l *Layout) needOf(s scenario.Scenario, p *Process) Need {
+	need := Need{MemoryBytes: 30 * mb, DiskBytes: 5 * mb}
+	perShard := coresPerTx * s.Load.Rate / float64(loadClients(s))
+	switch p.Role {
+	case OldNode, NewNode:
+		return need.plus(chainNodeNeed(s, p))
+	case HubNode:
+		return need.plus(Need{Cores: 0.05 + coresPerVoter*float64(s.Hub.Validators), MemoryBytes: 30 * mb})
+	case LinkNode:
+		return need.plus(Need{Cores: 0.1 + coresPerVoter*float64(s.Links.Validators), MemoryBytes: 30 * mb})
+	case Load:
+		need.Cores = 0.05 + perShard
+	case Gateway:
+		if need.Cores = 0.05; p.Chain == ChainID {
+			need.Cores = 0.15
+		}
+		if l.servesLoad(p) {
+			need.Cores += perShard
+		}
+	case Observer:
+		need.Cores = p.Duties.cores
+	case Relayer:
+		need.Cores = 0.15
+	case Courier:
+		need.Cores = 0.1 + 0.02*float64(len(p.Links))
+	case Watcher:
+		need.Cores = 0.01
+	}
+	return need
+}
+
+func chainNodeNeed(s scenario.Scenario, node *Process) Need {
+	state := float64(s.Chain.StateBytes)
+	need := Need{
+		Cores:       min(maxNodeCores, 0.5+coresPerVoter*float64(max(s.Chain.Validators, s.Hub.Validators))+coresPerTx*s.Load.Rate),
+		MemoryBytes: 130 * mb,
+		DiskBytes:   state*diskPerState + transactions(s)*diskPerTx,
+	}
+	if !node.Joins() {
+		need.MemoryBytes += state * MemoryPerState
+	}
+	return need
+}

@@ -1,0 +1,113 @@
+package layout
+
+import (
+	"slices"
+
+	"changeover/rehearsal/scenario"
+)
+
+// A gateway sends all its clients to one node, so many clients need many gateways.
+const (
+	ratePerLoadClient  = 500
+	relayersPerGateway = 8
+	watchersPerGateway = 125
+	// backendsPerSet is how many of the old nodes, and of the new, a further gateway knows.
+	backendsPerSet = 24
+)
+
+func loadClients(s scenario.Scenario) int { return 1 + int(s.Load.Rate/ratePerLoadClient) }
+
+// addGateway gives a chain one more. The first is its public one, and knows every node.
+func (l *Layout) addGateway(chain *Chain) *Process {
+	index := len(chain.Gateways)
+	gateway := &Process{Name: "gateway-" + chain.ID, Role: Gateway, Index: index, Chain: chain.ID}
+	if index > 0 {
+		gateway.Name = name(gateway.Name+"-", index)
+	}
+	for _, role := range []Role{OldNode, NewNode, HubNode, LinkNode} {
+		nodes := slices.DeleteFunc(slices.Clone(chain.Nodes), func(p *Process) bool { return p.Role != role })
+		if index > 0 || len(nodes) > fullMesh { // or all would burden the largest validator
+			shuffle(l.draws(gateway.Name), nodes)
+		}
+		if index > 0 {
+			nodes = nodes[:min(len(nodes), backendsPerSet)]
+		}
+		gateway.Backends = append(gateway.Backends, nodes...)
+	}
+	chain.Gateways = append(chain.Gateways, l.add(gateway))
+	chain.Gateway = chain.Gateways[0]
+	return gateway
+}
+
+// shareOut gives clients gateways of their own, unless the public one can take them all.
+func (l *Layout) shareOut(clients []*Process, each int) {
+	if len(clients) <= each {
+		return
+	}
+	for group := range slices.Chunk(clients, each) {
+		gateway := l.addGateway(&l.Chain)
+		for _, client := range group {
+			client.gateway = gateway
+		}
+	}
+}
+
+// loadWithEndpoints has each load client next to its gateway, so that they tend to share a host.
+func (l *Layout) loadWithEndpoints() (processes []*Process) {
+	for _, client := range l.Role(Load) {
+		processes = append(processes, client, client.Endpoint(l.Chain))
+	}
+	return processes
+}
+
+func (l *Layout) servesLoad(gateway *Process) bool {
+	return slices.Contains(l.loadWithEndpoints(), gateway)
+}
+
+// Duties are one observer's part of the record.
+type Duties struct {
+	Blocks   []string   // the chains whose every block it keeps
+	Statuses []*Process // the nodes that it asks about themselves
+	Votes    []*Process // the nodes that tell it of every vote they see
+
+	cores float64
+}
+
+// addObservers deals the duties to as few observers as can keep up with them.
+func (l *Layout) addObservers(s scenario.Scenario) {
+	const (
+		coresPerObserver = 0.5
+		coresPerNode     = 0.001 // to hear of its blocks
+		coresPerStatus   = 0.003
+		coresPerVote     = 0.0005
+		// Each node reports every vote that it sees, so the traffic is the product of the two.
+		votesHeard, leastSources = 24 * 24, 4
+	)
+	var duties *Duties
+	take := func(cores float64) *Duties {
+		if duties == nil || duties.cores+cores > coresPerObserver {
+			index := len(l.Role(Observer))
+			duties = &l.add(&Process{Name: name("observer", index), Role: Observer, Index: index}).Duties
+		}
+		duties.cores += cores
+		return duties
+	}
+	for i, chain := range l.Chains() {
+		cores := 0.01 + coresPerNode*float64(len(chain.Nodes))
+		if i == 0 {
+			cores += coresPerTx * s.Load.Rate / 2
+		}
+		d := take(cores)
+		d.Blocks = append(d.Blocks, chain.ID)
+	}
+	nodes := l.Chain.Nodes
+	sources := min(len(nodes), max(leastSources, votesHeard/len(nodes)))
+	for i := range sources {
+		d := take(coresPerVote * float64(len(nodes)))
+		d.Votes = append(d.Votes, nodes[(2*i+1)*len(nodes)/(2*sources)])
+	}
+	for _, node := range nodes {
+		d := take(coresPerStatus)
+		d.Statuses = append(d.Statuses, node)
+	}
+}
