@@ -18,6 +18,8 @@ import (
 
 	abci "github.com/cometbft/cometbft/abci/types"
 
+	"changeover/quick"
+
 	"changeover/x/changeover/wiring"
 	"changeover/x/changeover/wiring/withhub"
 )
@@ -58,7 +60,7 @@ func New(logger log.Logger, db dbm.DB, options servertypes.AppOptions, baseOptio
 	return app, nil
 }
 
-// NewInMemory returns an empty application on stock IAVL that touches no disk.
+// NewInMemory returns an empty application that touches no disk, on stock IAVL and without package quick.
 func NewInMemory(chainID string) (*App, error) {
 	return New(log.NewNopLogger(), dbm.NewMemDB(), noOptions{}, baseapp.SetChainID(chainID))
 }
@@ -94,5 +96,17 @@ func wire(logger log.Logger, db dbm.DB, options servertypes.AppOptions, baseOpti
 	})
 	app.SetBeginBlocker(app.Modules.BeginBlock)
 	app.SetEndBlocker(app.Modules.EndBlock)
-	return app, app.installChangeover(configurator)
+	if err := app.installChangeover(configurator); err != nil {
+		return nil, err
+	}
+	if takesShortcuts(options) {
+		quick.Install(app.BaseApp, app.TxConfig, app.AccountKeeper)
+	}
+	return app, nil
+}
+
+// takesShortcuts is false of the application that others are checked against.
+func takesShortcuts(options servertypes.AppOptions) bool {
+	_, plain := options.(noOptions)
+	return !plain
 }

@@ -44,6 +44,7 @@ import (
 
 	"changeover/larkspur/x/records"
 	recordstypes "changeover/larkspur/x/records/types"
+	"changeover/quick"
 	"changeover/x/changeover/wiring/withhub"
 )
 
@@ -97,7 +98,11 @@ func (app *App) wireKeepers(options servertypes.AppOptions) {
 	app.UpgradeKeeper = upgradekeeper.NewKeeper(skippedUpgrades(options), app.store(upgradetypes.StoreKey),
 		app.Codec, cast.ToString(options.Get(flags.FlagHome)), app.BaseApp, authority)
 
-	app.AccountKeeper = authkeeper.NewAccountKeeper(app.Codec, app.store(authtypes.StoreKey),
+	accountCodec := app.Codec
+	if takesShortcuts(options) {
+		accountCodec = quick.AccountCodec(app.Codec)
+	}
+	app.AccountKeeper = authkeeper.NewAccountKeeper(accountCodec, app.store(authtypes.StoreKey),
 		authtypes.ProtoBaseAccount, withhub.Accounts(moduleAccounts), accountAddresses, sdk.Bech32PrefixAccAddr, authority)
 	app.BankKeeper = bankkeeper.NewBaseKeeper(app.Codec, app.store(banktypes.StoreKey),
 		app.AccountKeeper, blockedAddresses(), authority, app.Logger())

@@ -172,6 +172,9 @@ func (f *follower) stopComet() {
 	if err := f.cmt.Stop(); err != nil {
 		f.log.Error("Cannot stop CometBFT", "err", err)
 	}
+	// A proposal may still be executing, and must not outlive the databases. The SDK's only way to
+	// wait for it is to be given another block, which it then refuses for having no height.
+	_, _ = f.app.Application.FinalizeBlock(context.Background(), &abci.RequestFinalizeBlock{})
 }
 
 // serve answers clients until ctx ends.

@@ -26,6 +26,7 @@ import (
 
 	"changeover/larkspur"
 	"changeover/larkspur/population"
+	records "changeover/larkspur/x/records/types"
 )
 
 // ChainID is that of every test chain.
@@ -64,7 +65,21 @@ func Genesis(t testing.TB, people population.Population, validators ...crypto.Pu
 // Tx returns a transaction of account i of the population.
 func Tx(t testing.TB, people population.Population, i, sequence uint64, messages ...sdk.Msg) []byte {
 	t.Helper()
-	tx, err := larkspur.Encoding().TxConfig.TxEncoder()(sign(t, people.Key(i), population.AccountNumber(i), sequence, messages...))
+	return SignedTx(t, people.Key(i), population.AccountNumber(i), sequence, nil, messages...)
+}
+
+// Payment returns a payment of 1 between two accounts of the population, for a fee of 10.
+func Payment(t testing.TB, people population.Population, from, to, sequence uint64) []byte {
+	t.Helper()
+	return SignedTx(t, people.Key(from), population.AccountNumber(from), sequence, sdk.Coins{sdk.NewInt64Coin(larkspur.Denom, 10)}, &records.MsgPay{
+		Sender: people.Address(from).String(), Recipient: people.Address(to).String(), Amount: sdk.NewInt64Coin(larkspur.Denom, 1),
+	})
+}
+
+// SignedTx returns a transaction signed with any key, right or wrong.
+func SignedTx(t testing.TB, key *secp256k1.PrivKey, account, sequence uint64, fee sdk.Coins, messages ...sdk.Msg) []byte {
+	t.Helper()
+	tx, err := larkspur.Encoding().TxConfig.TxEncoder()(sign(t, key, account, sequence, fee, messages...))
 	require.NoError(t, err)
 	return tx
 }
@@ -76,16 +91,17 @@ func gentx(t testing.TB, operator *secp256k1.PrivKey, validator crypto.PubKey, s
 	create, err := stakingtypes.NewMsgCreateValidator(sdk.ValAddress(operator.PubKey().Address()).String(), key, stake,
 		stakingtypes.Description{Moniker: "validator"}, stakingtypes.NewCommissionRates(zero, zero, zero), math.OneInt())
 	require.NoError(t, err)
-	tx, err := larkspur.Encoding().TxConfig.TxJSONEncoder()(sign(t, operator, 0, 0, create))
+	tx, err := larkspur.Encoding().TxConfig.TxJSONEncoder()(sign(t, operator, 0, 0, nil, create))
 	require.NoError(t, err)
 	return tx
 }
 
-func sign(t testing.TB, key *secp256k1.PrivKey, account, sequence uint64, messages ...sdk.Msg) sdk.Tx {
+func sign(t testing.TB, key *secp256k1.PrivKey, account, sequence uint64, fee sdk.Coins, messages ...sdk.Msg) sdk.Tx {
 	const mode = signing.SignMode_SIGN_MODE_DIRECT
 	config := larkspur.Encoding().TxConfig
 	builder := config.NewTxBuilder()
 	builder.SetGasLimit(1_000_000)
+	builder.SetFeeAmount(fee)
 	require.NoError(t, builder.SetMsgs(messages...))
 	require.NoError(t, builder.SetSignatures(signing.SignatureV2{
 		PubKey: key.PubKey(), Sequence: sequence, Data: &signing.SingleSignatureData{SignMode: mode},
