@@ -51,7 +51,7 @@ func New(cfg Config, options Options) (*Courier, error) {
 	if cfg.StatusAddr != "" {
 		listener, err := net.Listen("tcp", cfg.StatusAddr)
 		if err != nil {
-			return nil, fmt.Errorf("status_addr: %w", err)
+			return nil, fmt.Errorf("status_addr: %w: give a host:port that is free", err)
 		}
 		c.tasks = append(c.tasks, func(ctx context.Context) { c.board.serve(ctx, listener) })
 	}

@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/cosmos/cosmos-sdk/crypto/keys/secp256k1"
 	cryptotypes "github.com/cosmos/cosmos-sdk/crypto/types"
@@ -59,16 +60,38 @@ func dial(config ChainConfig, wrap func(*relay.Account) relay.Submitter) (*host,
 func readKey(path string) (cryptotypes.PrivKey, error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("key_file: %w: put a mnemonic, or a secp256k1 key in hex, in that file", err)
 	}
 	secret := strings.Join(strings.Fields(string(text)), " ")
 	if raw, err := hex.DecodeString(secret); err == nil && len(raw) == secp256k1.PrivKeySize {
 		return &secp256k1.PrivKey{Key: raw}, nil
 	}
 	if !bip39.IsMnemonicValid(secret) {
-		return nil, fmt.Errorf("%s holds neither a mnemonic nor 32 bytes in hex", path)
+		return nil, fmt.Errorf("key_file: %s holds neither a mnemonic nor 32 bytes in hex: put one of them in it, and nothing else", path)
 	}
 	return relay.KeyFromMnemonic(secret)
+}
+
+// CheckFunds reads a courier's keys, and says for each chain's id why it could not pay there, or nil.
+// For too low a balance that is [sdkerrors.ErrInsufficientFunds].
+func (c Config) CheckFunds(ctx context.Context) (map[string]error, error) {
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	verdicts := map[string]error{}
+	for _, config := range c.chains() {
+		h, err := dial(*config, func(account *relay.Account) relay.Submitter { return account })
+		if err != nil {
+			return nil, fmt.Errorf("chain %q: %w", config.ID, err)
+		}
+		asking.Go(func() {
+			err := h.checkFunds(ctx)
+			mu.Lock()
+			defer mu.Unlock()
+			verdicts[config.ID] = err
+		})
+	}
+	return verdicts, nil
 }
 
 // checkFunds warns of an empty account before it is needed, which may be only once.

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	sdk "github.com/cosmos/cosmos-sdk/types"
+	"github.com/cosmos/cosmos-sdk/types/query"
 	connectiontypes "github.com/cosmos/ibc-go/v10/modules/core/03-connection/types"
 	commitmenttypes "github.com/cosmos/ibc-go/v10/modules/core/23-commitment/types"
 	host "github.com/cosmos/ibc-go/v10/modules/core/24-host"
@@ -34,6 +36,17 @@ func (c *Chain) Connections(ctx context.Context, clientID string) ([]string, err
 		return nil, nil
 	}
 	return response.GetConnectionPaths(), err
+}
+
+// OpenConnections lists all the chain's open connections to other chains.
+func (c *Chain) OpenConnections(ctx context.Context) ([]*connectiontypes.IdentifiedConnection, error) {
+	all, err := allPages(func(page *query.PageRequest) ([]*connectiontypes.IdentifiedConnection, *query.PageResponse, error) {
+		response, err := connectiontypes.NewQueryClient(c).Connections(ctx, &connectiontypes.QueryConnectionsRequest{Pagination: page})
+		return response.GetConnections(), response.GetPagination(), err
+	})
+	return slices.DeleteFunc(all, func(c *connectiontypes.IdentifiedConnection) bool {
+		return c.State != connectiontypes.OPEN || c.ClientId == exported.LocalhostClientID
+	}), err
 }
 
 // Connect opens a connection and fills in the link's identifiers. It creates only what they don't

@@ -24,10 +24,12 @@ DIR is what was given to rehearse as --out. Its reports are written afresh.
 Exit 0: the audit passed, and the outcome is the expected one.
 Exit 1: it did not, or is not, or the record is damaged.
 Exit 2: DIR holds no record.`,
-		Args: cobra.ExactArgs(1),
+		Example:           `  changeover audit out/demo`,
+		Args:              exactly("the rehearsal's DIR"),
+		ValidArgsFunction: cobra.FixedCompletions(nil, cobra.ShellCompDirectiveFilterDirs),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if _, err := record.ReadManifest(record.Dir(args[0])); err != nil {
-				return badInput{fmt.Errorf("%s holds no record of a rehearsal: %w", args[0], err)}
+				return badInput{fmt.Errorf("%s holds no record of a rehearsal (%w): name the folder that rehearse was given as --out", args[0], err)}
 			}
 			return conclude(cmd.OutOrStdout(), args[0])
 		},

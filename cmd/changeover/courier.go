@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"log/slog"
 
 	"github.com/spf13/cobra"
@@ -19,9 +20,11 @@ func courierCommand() *cobra.Command {
 		Long: `Keeps every light client of the chain able to skip to the tip, and carries the hub's proofs,
 handshake, updates and evidence. A courier needs funds but no trust, keeps nothing on disk,
 and any number may run. docs/courier.toml is a commented configuration.`,
+		Example: `  changeover doctor --config courier.toml    # can it reach, and pay on, every chain?
+  changeover courier --config courier.toml`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			cfg, err := courier.LoadConfig(path)
+			cfg, err := loadCourier(path)
 			if err != nil {
 				return badInput{err}
 			}
@@ -37,8 +40,17 @@ and any number may run. docs/courier.toml is a commented configuration.`,
 			return nil
 		},
 	}
-	cmd.Flags().StringVar(&path, "config", "", "the TOML file that names the chains")
+	cmd.Flags().StringVar(&path, "config", "", "the TOML `FILE` that names the chains")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "log in JSON")
-	cobra.CheckErr(cmd.MarkFlagRequired("config"))
+	must(cmd.MarkFlagRequired("config"))
+	must(cmd.MarkFlagFilename("config", "toml"))
 	return cmd
+}
+
+func loadCourier(path string) (courier.Config, error) {
+	config, err := courier.LoadConfig(path)
+	if err != nil {
+		err = fmt.Errorf("--config: %w: write the file as docs/courier.toml shows", err)
+	}
+	return config, err
 }

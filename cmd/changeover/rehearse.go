@@ -28,6 +28,8 @@ each: name, address, cores, GB of memory, GB of disk. The first gets the report.
 Exit 0: the audit passed, and the outcome is the expected one.
 Exit 1: it did not, or is not.
 Exit 2: bad input, or too little disk or memory. Nothing was started.`,
+		Example: `  changeover rehearse scenarios/demo.toml --out out/demo
+  changeover rehearse --random 7 --out out/random`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			var s scenario.Scenario
@@ -40,7 +42,9 @@ Exit 2: bad input, or too little disk or memory. Nothing was started.`,
 				fmt.Fprintf(cmd.OutOrStdout(), "# To replay this, give the same seed, or save it as a file.\n%s\n", text)
 				s, err = scenario.Parse(text)
 			default:
-				s, err = scenario.Read(args[0])
+				if s, err = scenario.Read(args[0]); err != nil {
+					err = fmt.Errorf("%w\nscenarios/demo.toml is an example, and docs/rehearsal.md lists every key", err)
+				}
 			}
 			if err == nil {
 				options.Hosts, err = readHosts(hostsFile, options.Host)

@@ -1,0 +1,276 @@
+//go:build e2e
+
+package e2e
+
+import (
+	"bytes"
+	"context"
+	"encoding/hex"
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/cosmos/cosmos-sdk/codec"
+	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	"github.com/cosmos/cosmos-sdk/types/tx"
+	consensustypes "github.com/cosmos/cosmos-sdk/x/consensus/types"
+	gov "github.com/cosmos/cosmos-sdk/x/gov/types/v1"
+	provider "github.com/cosmos/interchain-security/v7/x/ccv/provider/types"
+	"github.com/stretchr/testify/require"
+
+	"changeover/courier"
+	"changeover/doctor"
+	"changeover/overview"
+	"changeover/overview/gather"
+	"changeover/rehearsal"
+	"changeover/rehearsal/layout"
+	hubtypes "changeover/x/changeover/hub/types"
+	"changeover/x/changeover/types"
+)
+
+// A chain team's way through a changeover: each file is drafted by the tool and read by the
+// chain's own command line, and status and doctor are asked at each step.
+func TestTheToolsSeeAChangeoverThrough(t *testing.T) {
+	t.Parallel()
+	ctx, n := startNetwork(t, `
+chain = { validators = 2, state = "1MB", block_time = "500ms" }
+hub = { validators = 2, power = "equal", churn = "0s" }
+links = { chains = 1, ordered = 0 }
+couriers = { count = 1 }
+[[relayers]]
+count = 1`)
+	team := chainTeam{t, ctx, n, t.TempDir()}
+	team.writeCourierConfig("funded.toml", n.Layout.Role(layout.Courier)[0].AccountKey().Key)
+	team.writeCourierConfig("penniless.toml", layout.AccountKey(1, "nobody").Key)
+	team.shortenEvidenceWindow()
+
+	require.Equal(t, overview.Idle, team.status().Phase)
+	require.Equal(t, map[string]doctor.Verdict{"evidence": doctor.Warning}, team.doctor(0, "--config", "funded.toml"))
+	require.Equal(t, doctor.Problem, team.doctor(1, "--config", "penniless.toml")["funds"])
+	team.makeMistakes()
+
+	consumer := team.draft("consumer.json", "consumer")
+	team.onHub(n.Layout.Hub.Nodes[0], "create-consumer", consumer)
+	team.refused("say with --consumer which is yours, of 0 (owned by cosmos1", "propose", "plan", "--config", "funded.toml")
+	for _, offer := range n.NewSet() {
+		key, err := json.Marshal(map[string]any{"@type": "/cosmos.crypto.ed25519.PubKey", "key": offer.Key.Bytes()})
+		require.NoError(t, err)
+		team.onHub(offer.Validator, "opt-in", "0", string(key))
+	}
+	plan := team.draft("plan.json", "plan", "--consumer", "0", "--patience", "90s")
+	team.run(0, "propose", "check", plan, "--config", "funded.toml")
+	team.pass(plan)
+	require.Equal(t, overview.Planned, team.status().Phase)
+	require.Contains(t, team.run(1, "propose", "check", plan, "--config", "funded.toml"), "Plan 1 is still pending")
+	require.Equal(t, map[string]doctor.Verdict{"gate": doctor.Warning, "launch": doctor.Warning, "opt-ins": doctor.Warning}, team.doctor(0, "--config", "funded.toml"))
+
+	require.NoError(t, n.StartCarriers())
+	team.onHub(n.Layout.Hub.Nodes[0], "update-consumer", team.draft("launch.json", "launch", "--consumer", "0"))
+	waiting := team.await(func(p *overview.Picture) bool { return p.Phase == overview.Linked })
+	require.Equal(t, []string{"hub0", "hub1"}, names(waiting.New.Those(overview.Missing)))
+	require.Equal(t, []string{"old0", "old1"}, names(waiting.Old.Validators))
+	require.Contains(t, team.run(0, "status", "--config", "funded.toml"), "Not ready (2)")
+	oldHome, newHome := n.Home(n.Layout.Process("old0")), n.Home(n.Layout.Process("new0"))
+	require.Equal(t, doctor.Warning, team.doctor(0, "--home", oldHome)["leave"])
+
+	team.pass(team.draft("cancel.json", "cancel"))
+	require.Equal(t, overview.Cancelled, team.status().Phase)
+	require.NoError(t, n.ApprovePlan(ctx, "0")) // which starts the new nodes
+	after := team.await(func(p *overview.Picture) bool {
+		return p.Phase == overview.Switched && len(p.Links) == 2 && p.Links[0].State == overview.Following && p.Links[1].State == overview.Following
+	})
+	require.Equal(t, []string{"old0", "old1"}, names(after.Old.Those(overview.Retired)))
+	require.Equal(t, []string{"hub0", "hub1"}, names(after.New.Validators))
+	require.GreaterOrEqual(t, after.Links[0].Theirs.Height, after.Plan.Handoff)
+	require.NotContains(t, team.doctor(0, "--home", newHome), "key")
+	team.run(0, "status", "--config", "funded.toml", "--follow", n.Layout.Process("old0").RPC)
+
+	n.KillProcess(n.Layout.Process("old0"))
+	require.Equal(t, doctor.Problem, team.doctor(1, "--home", oldHome, "--node", n.Layout.Process("new0").RPC)["node"])
+}
+
+// makeMistakes covers those that only a live chain can reveal. The rest are in cmd/changeover.
+func (c chainTeam) makeMistakes() {
+	chain, hub, link := c.n.Layout.Chain.Gateway, c.n.Layout.Hub.Gateway, c.n.Layout.Links[0].Gateway
+	propose := func(args ...string) []string { return append([]string{"propose", "--config", "funded.toml"}, args...) }
+	for said, args := range map[string][]string{
+		"has no changeover module: name a node of": {"status", "--node", hub.RPC},
+		"this is its RPC port":                     {"status", "--node", chain.GRPC},
+		"name a node of the hub":                   {"doctor", "--node", chain.RPC, "--hub", chain.RPC},
+		"name a hub that runs Interchain Security": {"propose", "consumer", "--node", chain.RPC, "--hub", link.RPC},
+		"give --hub":                                   {"propose", "consumer", "--node", chain.RPC},
+		"name the home of a node of that chain":        {"doctor", "--node", chain.RPC, "--home", c.n.Home(c.n.Layout.Hub.Nodes[0])},
+		"start with `changeover propose consumer`":     propose("plan"),
+		`has no consumer "9": give the id`:             propose("launch", "--consumer", "9"),
+		"connection-9 is not an open connection":       propose("consumer", "--connection", "connection-9"),
+		c.n.Links[0].A.ConnectionID + " ":              propose("consumer", "--connection", c.n.Links[0].A.ConnectionID),
+		"no open transfer channel channel-9: name one": propose("consumer", "--channel", "channel-9"),
+		"there is nothing to cancel":                   propose("cancel"),
+	} {
+		c.refused(said, args...)
+	}
+}
+
+type chainTeam struct {
+	t   *testing.T
+	ctx context.Context
+	n   *rehearsal.Network
+	dir string
+}
+
+// exec returns a binary's standard output, and all its output.
+func (c chainTeam) exec(exit int, binary string, args ...string) (stdout, all string) {
+	c.t.Helper()
+	path, err := filepath.Abs(filepath.Join(binDir, binary))
+	require.NoError(c.t, err)
+	var out, complaints bytes.Buffer
+	cmd := exec.CommandContext(c.ctx, path, args...)
+	cmd.Dir, cmd.Env, cmd.Stdout, cmd.Stderr = c.dir, append(os.Environ(), "HOME="+c.dir), &out, &complaints
+	code := exitCode(c.t, cmd)
+	all = out.String() + complaints.String()
+	c.t.Logf("%s %q\n%s", binary, args, all)
+	require.Equal(c.t, exit, code)
+	return out.String(), all
+}
+
+func (c chainTeam) run(exit int, args ...string) string {
+	c.t.Helper()
+	stdout, _ := c.exec(exit, "changeover", args...)
+	return stdout
+}
+
+func (c chainTeam) refused(said string, args ...string) {
+	c.t.Helper()
+	stdout, all := c.exec(2, "changeover", args...)
+	require.Empty(c.t, stdout)
+	require.Contains(c.t, all, said)
+}
+
+func (c chainTeam) draft(file string, args ...string) string {
+	c.t.Helper()
+	text := c.run(0, append([]string{"propose", "--config", "funded.toml"}, args...)...)
+	require.NoError(c.t, os.WriteFile(filepath.Join(c.dir, file), []byte(text), 0o600))
+	return file
+}
+
+func (c chainTeam) status() (p *overview.Picture) {
+	c.t.Helper()
+	require.NoError(c.t, json.Unmarshal([]byte(c.run(0, "status", "--json", "--config", "funded.toml")), &p))
+	return p
+}
+
+// await reads `status --watch` until it shows what is wanted.
+func (c chainTeam) await(wanted func(*overview.Picture) bool) *overview.Picture {
+	c.t.Helper()
+	ctx, stop := context.WithCancel(c.ctx)
+	cmd := exec.CommandContext(ctx, filepath.Join(binDir, "changeover"), "status", "--watch", "--json", "--config", filepath.Join(c.dir, "funded.toml"))
+	cmd.Stderr = c.t.Output()
+	lines, err := cmd.StdoutPipe()
+	require.NoError(c.t, err)
+	require.NoError(c.t, cmd.Start())
+	defer func() { stop(); _ = cmd.Wait() }()
+	for decoder := json.NewDecoder(lines); ; {
+		var p overview.Picture
+		require.NoError(c.t, decoder.Decode(&p))
+		if wanted(&p) {
+			return &p
+		}
+	}
+}
+
+// doctor returns the checks that found a problem or gave a warning.
+func (c chainTeam) doctor(exit int, args ...string) map[string]doctor.Verdict {
+	c.t.Helper()
+	var diagnosis doctor.Diagnosis
+	require.NoError(c.t, json.Unmarshal([]byte(c.run(exit, append([]string{"doctor", "--json"}, args...)...)), &diagnosis))
+	amiss := map[string]doctor.Verdict{}
+	for _, check := range diagnosis {
+		// On a busy machine, a validator can miss a few blocks.
+		if check.Verdict != doctor.Sound && check.Verdict != doctor.Skipped && check.ID != "margin" {
+			amiss[check.ID] = check.Verdict
+		}
+	}
+	return amiss
+}
+
+// onHub has a validator's operator send a message of the provider's, with the hub's own command line.
+func (c chainTeam) onHub(operator *layout.Process, args ...string) {
+	c.t.Helper()
+	const hubd = "interchain-security-pd"
+	keyring := []string{"--keyring-backend", "test", "--home", c.t.TempDir()}
+	c.exec(0, hubd, append([]string{"keys", "import-hex", "operator", hex.EncodeToString(operator.AccountKey().Key)}, keyring...)...)
+	args = append(append([]string{"tx", "provider"}, args...), "--from", "operator", "--chain-id", c.n.Hub.ID(), "--node", "http://"+c.n.Layout.Hub.Gateway.RPC)
+	unsigned, _ := c.exec(0, hubd, append(append(args, keyring...), "--generate-only")...)
+	account, err := c.n.Account(c.n.Hub, operator.AccountKey())
+	require.NoError(c.t, err)
+	_, err = account.Submit(c.ctx, c.messagesOf(unsigned)...)
+	require.NoError(c.t, err)
+}
+
+// pass has the chain's own command line read a proposal, and governance carry it out.
+func (c chainTeam) pass(file string) {
+	c.t.Helper()
+	unsigned, _ := c.exec(0, "larkspurd", "tx", "gov", "submit-proposal", file, "--generate-only",
+		"--from", layout.Address(c.n.Layout.HolderKey()).String(), "--chain-id", c.n.Chain.ID(), "--keyring-backend", "test")
+	proposal := c.messagesOf(unsigned)[0].(*gov.MsgSubmitProposal)
+	msgs, err := proposal.GetMsgs()
+	require.NoError(c.t, err)
+	require.NoError(c.t, c.n.Pass(c.ctx, proposal.Title, msgs...))
+	c.awaitNextBlock()
+}
+
+// awaitNextBlock lets every node behind the public endpoint see what has just happened.
+func (c chainTeam) awaitNextBlock() {
+	height, err := c.n.Chain.Height(c.ctx)
+	require.NoError(c.t, err)
+	_, err = c.n.Await(c.ctx, func(s *types.QueryStatusResponse) bool { return s.Height > height+1 })
+	require.NoError(c.t, err)
+}
+
+func (c chainTeam) messagesOf(unsigned string) []sdk.Msg {
+	c.t.Helper()
+	registry := codectypes.NewInterfaceRegistry()
+	for _, register := range []func(codectypes.InterfaceRegistry){
+		sdk.RegisterInterfaces, gov.RegisterInterfaces, consensustypes.RegisterInterfaces,
+		provider.RegisterInterfaces, types.RegisterInterfaces, hubtypes.RegisterInterfaces,
+	} {
+		register(registry)
+	}
+	var decoded tx.Tx
+	require.NoError(c.t, codec.NewProtoCodec(registry).UnmarshalJSON([]byte(unsigned), &decoded))
+	return decoded.GetMsgs()
+}
+
+// shortenEvidenceWindow gives the chain CometBFT's default, as most chains have.
+func (c chainTeam) shortenEvidenceWindow() {
+	now, err := consensustypes.NewQueryClient(c.n.Chain).Params(c.ctx, &consensustypes.QueryParamsRequest{})
+	require.NoError(c.t, err)
+	authority, err := gather.Network{Chain: c.n.Chain}.Governance(c.ctx)
+	require.NoError(c.t, err)
+	now.Params.Evidence.MaxAgeDuration = 48 * time.Hour
+	require.NoError(c.t, c.n.Pass(c.ctx, "Shorten the evidence window", &consensustypes.MsgUpdateParams{
+		Authority: authority, Block: now.Params.Block, Evidence: now.Params.Evidence, Validator: now.Params.Validator,
+	}))
+	c.awaitNextBlock()
+}
+
+func (c chainTeam) writeCourierConfig(file string, key []byte) {
+	var chains []courier.ChainConfig
+	for _, chain := range c.n.Layout.Chains() {
+		chains = append(chains, courier.ChainConfig{ID: chain.ID, RPC: []string{"http://" + chain.Gateway.RPC}, GasPrice: chain.GasPrice()})
+	}
+	path := filepath.Join(c.dir, file)
+	require.NoError(c.t, os.WriteFile(path+".key", []byte(hex.EncodeToString(key)), 0o600))
+	require.NoError(c.t, courier.Config{KeyFile: path + ".key", Chain: chains[0], Hub: chains[1], Links: chains[2:]}.Save(path))
+}
+
+func names(validators []overview.Validator) (names []string) {
+	for _, v := range validators {
+		names = append(names, v.Name)
+	}
+	return names
+}

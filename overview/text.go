@@ -1,0 +1,111 @@
+package overview
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"text/tabwriter"
+)
+
+// Print writes the picture for a terminal. Each list is cut at most lines.
+func (p *Picture) Print(w io.Writer, most int) {
+	fmt.Fprintf(w, "%s at height %s: %s\n%s\n\n", Plain(p.Chain), Count(p.Height), p.Phase, Plain(p.Headline()))
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	p.printSummary(table)
+	table.Flush()
+
+	absent := func(title string, set Set, standing Standing) {
+		section(w, title, set.Those(standing), most, func(v Validator) []string {
+			return []string{v.Name, Percent(set.Share(v.Power)), v.Address}
+		})
+	}
+	absent("Not ready", p.New, Missing)
+	absent("Silent", p.Signing(), Silent)
+	absent("Shed", p.Signing(), Shed)
+	if p.Held != nil {
+		absent("Holding the update up", p.Held.Set, Missing)
+	}
+	section(w, "Nodes", troubleFirst(p.Nodes, func(n Node) bool { return n.Stage == NodeReady }), most, Node.row)
+	section(w, "Links", troubleFirst(p.Links, func(l Link) bool { return l.State == Following }), most, p.linkRow)
+	section(w, "Could not be read", p.Unread, most, func(what string) []string { return []string{what} })
+}
+
+func (p *Picture) printSummary(w io.Writer) {
+	line := func(label, format string, args ...any) {
+		fmt.Fprintf(w, "  %s\t%s\n", label, Plain(fmt.Sprintf(format, args...)))
+	}
+	if plan := p.Plan; plan != nil {
+		source := plan.Source
+		if plan.Hub != nil {
+			source += ", as consumer " + plan.Hub.ConsumerId
+		}
+		line("Plan", "%d, approved %s ago; source: %s", plan.ID, Span(max(0, p.Taken.Sub(plan.Approved))), source)
+	}
+	if gate := p.Gate; gate != nil {
+		line("Gate", "%s: %s", map[bool]string{true: "open", false: "closed"}[gate.Open], gate.Reason)
+		if set := p.New; set.Total > 0 {
+			line("New set", "%s: %d of %d ready, with power %s of %s; the gate needs %s, and opens at once on %s",
+				bar(set.Share(set.Present)), len(set.Those(Ready)), len(set.Validators), Count(set.Present), Count(set.Total), Count(set.Quorum), Count(gate.Margin))
+		}
+	}
+	if set := p.Signing(); set.Total > 0 && p.Phase != Committed {
+		label := map[bool]string{true: "New set", false: "Old set"}[p.Phase.Swapped()]
+		line(label, "%s: %d of %d signing; %s more of its power can go before the chain stalls",
+			bar(set.Share(set.Present)), len(set.Those(Signing)), len(set.Validators), Percent(set.Share(max(0, set.Spare()))))
+	}
+	if held := p.Held; held != nil {
+		line("Held", "an update of which %s is ready; it is applied in %s at the latest",
+			Percent(held.Set.Share(held.Set.Present)), Span(max(0, held.Until.Sub(p.BlockTime))))
+	}
+}
+
+func (n Node) row() []string {
+	switch {
+	case n.Stage == Unanswered:
+		return []string{n.Name, n.Stage, ""}
+	case n.Stage == Joining:
+		return []string{n.Name, n.Stage, bar(n.Synced())}
+	case n.MayLeave:
+		return []string{n.Name, n.Stage, "may leave"}
+	}
+	return []string{n.Name, n.Stage, "at height " + Count(n.Height)}
+}
+
+func (p *Picture) linkRow(l Link) []string {
+	detail := l.Detail
+	if l.State == Following {
+		detail = fmt.Sprintf("their client, %s, is at %s and good for %s", l.Theirs.ID, Count(l.Theirs.Height), Span(l.Theirs.Expires.Sub(p.Taken)))
+	}
+	return []string{l.Chain, l.Connection, string(l.State), detail}
+}
+
+func troubleFirst[T any](items []T, well func(T) bool) []T {
+	ill := slices.DeleteFunc(slices.Clone(items), well)
+	return append(ill, slices.DeleteFunc(slices.Clone(items), func(item T) bool { return !well(item) })...)
+}
+
+func section[T any](w io.Writer, title string, items []T, most int, row func(T) []string) {
+	if len(items) == 0 {
+		return
+	}
+	fmt.Fprintf(w, "\n%s (%d)\n", title, len(items))
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	for _, item := range items[:min(most, len(items))] {
+		cells := row(item)
+		for i := range cells {
+			cells[i] = Plain(cells[i])
+		}
+		fmt.Fprintln(table, "  "+strings.Join(cells, "\t"))
+	}
+	table.Flush()
+	if len(items) > most {
+		fmt.Fprintf(w, "  and %d more; --all lists them\n", len(items)-most)
+	}
+}
+
+func bar(share float64) string {
+	const width = 20
+	full := min(width, max(0, int(share*width)))
+	return strings.Repeat("█", full) + strings.Repeat("░", width-full) + " " + Percent(share)
+}
