@@ -14,6 +14,7 @@ var chainRules = []rule{
 	{"proposal", "Governance can carry the proposal out", func(f *Facts) bool { return f.Draft != nil }, proposal},
 	{"bonus", "The community pool can pay the handoff bonus", func(f *Facts) bool { return f.ahead() && f.Subject.Bonus != "" }, bonus},
 	{"gate", "The new set is ready", func(f *Facts) bool { return f.Gate != nil && f.Draft == nil }, gate},
+	{"source", "The source in power keeps the set current", func(f *Facts) bool { return len(f.Handoffs) > 0 }, source},
 	{"held", "No update of the set is held back", func(f *Facts) bool { return f.Phase.Swapped() }, held},
 }
 
@@ -48,8 +49,7 @@ func evidence(f *Facts, found *findings) {
 		return
 	}
 	// With no plan in view nothing is wrong yet, since the proposal can raise it.
-	verdict := map[bool]Verdict{true: Problem, false: Warning}[f.Subject != nil]
-	found.add(verdict, "Evidence expires after %s, but unbonding takes %s, so old keys could forge headers unpunished. No plan is accepted like that.",
+	found.add(problemIf(f.Subject != nil), "Evidence expires after %s, but unbonding takes %s, so old keys could forge headers unpunished. No plan is accepted like that.",
 		overview.Span(f.EvidenceWindow), overview.Span(f.Unbonding)).
 		mend("Raise the consensus parameter evidence.max_age_duration to %s. `changeover propose plan` does so in the same proposal.", f.Unbonding)
 }
@@ -91,9 +91,18 @@ func gate(f *Facts, found *findings) {
 	}
 }
 
+// A plan may be the remedy for the next two, so they must not stand in the way of one.
+
+func source(f *Facts, found *findings) {
+	if f.Alarm != "" {
+		found.add(problemIf(!f.ahead()), "The chain runs on its last set, whose stake may be leaving: %s.", f.Alarm).
+			mend("See that a courier is running. If the source is gone for good, move on with `changeover propose plan --to staking`.")
+	}
+}
+
 func held(f *Facts, found *findings) {
 	if h := f.Held; h != nil {
-		found.add(Problem, "An update lacks a live quorum. In %s it is applied anyway, and the chain may stall. Not ready: %s.",
+		found.add(problemIf(!f.ahead()), "An update lacks a live quorum. In %s it is applied anyway, and the chain may stall. Not ready: %s.",
 			overview.Span(max(0, h.Until.Sub(f.BlockTime))), named(h.Set, h.Set.Those(overview.Missing))).
 			mend("Ask them to start their nodes before then.")
 	}

@@ -50,6 +50,13 @@ func rules() []rule { return slices.Concat(chainRules, hubRules, linkRules, node
 
 func always(*Facts) bool { return true }
 
+func problemIf(grave bool) Verdict {
+	if grave {
+		return Problem
+	}
+	return Warning
+}
+
 type findings []Finding
 
 // add takes what is amiss as a format and its arguments. The remedy follows, in a call to mend.

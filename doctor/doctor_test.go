@@ -95,6 +95,8 @@ var cases = []struct {
 		f.Phase, f.Gate.Open, f.New = overview.Linked, false, set("new", ready, ready, missing, missing)
 	}},
 	{"gate", Warning, "not proven", func(f *Facts) { f.Gate, f.New, f.Node = &overview.Gate{Reason: "not proven"}, overview.Set{}, nil }},
+	{"source", Problem, "dropped", func(f *Facts) { switched(f); f.Alarm = "dropped" }},
+	{"source", Warning, "dropped", func(f *Facts) { drafted(f); f.Handoffs, f.Alarm = []int64{1}, "dropped" }},
 	{"held", Sound, "", switched},
 	{"held", Problem, "In 1h it is applied", func(f *Facts) {
 		switched(f)

@@ -24,7 +24,7 @@ func (f *Facts) hasLinks() bool { return len(f.Links) > 0 }
 func clients(f *Facts, found *findings) {
 	for _, link := range f.Links {
 		// Every old chain has dead links. Those that matter are the ones that somebody has named.
-		verdict := map[bool]Verdict{true: Problem, false: Warning}[link.Watched]
+		verdict := problemIf(link.Watched)
 		switch link.State {
 		case overview.Expiring:
 			found.add(verdict, "%s: %s.", link.Chain, link.Detail).

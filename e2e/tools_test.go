@@ -89,8 +89,21 @@ count = 1`)
 	require.NotContains(t, team.doctor(0, "--home", newHome), "key")
 	team.run(0, "status", "--config", "funded.toml", "--follow", n.Layout.Process("old0").RPC)
 
-	n.KillProcess(n.Layout.Process("old0"))
-	require.Equal(t, doctor.Problem, team.doctor(1, "--home", oldHome, "--node", n.Layout.Process("new0").RPC)["node"])
+	list, err := json.Marshal(map[string]any{"validators": []any{
+		map[string]any{"pub_key": map[string]any{"ed25519": n.Layout.Process("old1").ConsensusKey().PubKey().Bytes()}, "power": "1"},
+		map[string]any{"pub_key": map[string]any{"ed25519": layout.Secret(1, "absent")}, "power": "1"},
+	}})
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(team.dir, "list.json"), list, 0o600))
+	team.pass(team.draft("listed.json", "plan", "--to", "list", "--list", "list.json"))
+	require.Equal(t, "list", team.status().Plan.Source)
+	team.pass(team.draft("back.json", "plan", "--to", "staking", "--replace"))
+	back := team.await(func(p *overview.Picture) bool { return len(p.Handoffs) == 2 && p.Phase == overview.Switched })
+	require.Equal(t, []string{"hub0", "hub1"}, names(back.Old.Validators))
+	require.Equal(t, []string{"old0", "old1"}, names(back.New.Validators))
+
+	n.KillProcess(n.Layout.Process("new0"))
+	require.Equal(t, doctor.Problem, team.doctor(1, "--home", newHome, "--node", n.Layout.Process("old0").RPC)["node"])
 }
 
 // makeMistakes covers those that only a live chain can reveal. The rest are in cmd/changeover.
@@ -107,8 +120,9 @@ func (c chainTeam) makeMistakes() {
 		"start with `changeover propose consumer`":     propose("plan"),
 		`has no consumer "9": give the id`:             propose("launch", "--consumer", "9"),
 		"connection-9 is not an open connection":       propose("consumer", "--connection", "connection-9"),
-		c.n.Links[0].A.ConnectionID + " ":              propose("consumer", "--connection", c.n.Links[0].A.ConnectionID),
+		"does not lead to meridian-1":                  propose("consumer", "--connection", c.n.Links[0].A.ConnectionID),
 		"no open transfer channel channel-9: name one": propose("consumer", "--channel", "channel-9"),
+		"--list: open absent":                          propose("plan", "--to", "list", "--list", "absent"),
 		"there is nothing to cancel":                   propose("cancel"),
 	} {
 		c.refused(said, args...)
@@ -207,7 +221,9 @@ func (c chainTeam) onHub(operator *layout.Process, args ...string) {
 	unsigned, _ := c.exec(0, hubd, append(append(args, keyring...), "--generate-only")...)
 	account, err := c.n.Account(c.n.Hub, operator.AccountKey())
 	require.NoError(c.t, err)
-	_, err = account.Submit(c.ctx, c.messagesOf(unsigned)...)
+	receipt, err := account.Submit(c.ctx, c.messagesOf(unsigned)...)
+	require.NoError(c.t, err)
+	_, err = c.n.Hub.WaitFor(c.ctx, receipt.Height+2) // so that every node of the hub has executed it
 	require.NoError(c.t, err)
 }
 

@@ -20,7 +20,7 @@ type Names map[string]string
 func Draw(status *types.QueryStatusResponse, retired []types.Member, names Names) *Picture {
 	latest := status.Changeover
 	p := &Picture{
-		Height: status.Height, Phase: PhaseOf(latest.Phase),
+		Height: status.Height, Phase: PhaseOf(latest.Phase), Alarm: status.Alarm,
 		Handoffs: []int64{}, Links: []Link{}, Nodes: []Node{}, Unread: []string{},
 	}
 	if p.Phase != Idle {
@@ -59,8 +59,9 @@ func Draw(status *types.QueryStatusResponse, retired []types.Member, names Names
 func gateOf(status *types.QueryStatusResponse) *Gate {
 	rules, total := status.Changeover.Rules(), status.Gate.GetTotalPower()
 	gate := &Gate{Open: status.Gate.GetOpen(), Reason: status.Gate.GetReason()}
-	// Rounded up, as the gate compares exactly.
-	gate.Margin = total - handoff.Fraction{Numerator: rules.Margin.Denominator - rules.Margin.Numerator, Denominator: rules.Margin.Denominator}.Of(total)
+	if margin := rules.Margin; margin.IsShare() { // rounded up, as the gate compares exactly
+		gate.Margin = total - handoff.Fraction{Numerator: margin.Denominator - margin.Numerator, Denominator: margin.Denominator}.Of(total)
+	}
 	if gate.Reason == string(handoff.StillArriving) {
 		gate.PatienceEnds = status.Changeover.PeakTime.Add(rules.Patience)
 	}

@@ -29,6 +29,8 @@ type Picture struct {
 	// New is the set that waits and, from the swap on, the one that signs.
 	New  Set   `json:"new"`
 	Held *Held `json:"held"`
+	// Alarm says why the source in power can no longer be relied on to keep the set current, if so.
+	Alarm string `json:"alarm,omitempty"`
 	// Handoffs is L of each swap there has been, oldest first.
 	Handoffs []int64 `json:"handoffs"`
 

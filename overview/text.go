@@ -35,6 +35,9 @@ func (p *Picture) printSummary(w io.Writer) {
 	line := func(label, format string, args ...any) {
 		fmt.Fprintf(w, "  %s\t%s\n", label, Plain(fmt.Sprintf(format, args...)))
 	}
+	if p.Alarm != "" {
+		line("ALARM", "%s", p.Alarm)
+	}
 	if plan := p.Plan; plan != nil {
 		source := plan.Source
 		if plan.Hub != nil {

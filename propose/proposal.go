@@ -14,6 +14,7 @@ import (
 	"github.com/cosmos/cosmos-sdk/codec"
 	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
+	"github.com/cosmos/cosmos-sdk/types/bech32"
 	consensustypes "github.com/cosmos/cosmos-sdk/x/consensus/types"
 	gov "github.com/cosmos/cosmos-sdk/x/gov/types/v1"
 
@@ -61,12 +62,13 @@ func Plan(ctx context.Context, network gather.Network, c Choices) ([]byte, error
 		return nil, err
 	}
 	plan.HandoffBonus = c.Bonus
-	if err := plan.Validate(); err != nil {
-		return nil, fmt.Errorf("%w: change the flag that it comes from", err)
-	}
 	authority, err := network.Governance(ctx)
 	if err != nil {
 		return nil, err
+	}
+	msg := &types.MsgPlan{Authority: authority, Plan: plan}
+	if err := validate(msg); err != nil {
+		return nil, fmt.Errorf("%w: change the flag or the file that it comes from", err)
 	}
 	msgs, err := raiseEvidenceWindow(ctx, network, authority)
 	if err != nil {
@@ -80,12 +82,26 @@ func Plan(ctx context.Context, network gather.Network, c Choices) ([]byte, error
 		msgs, summary = append(msgs, &types.MsgCancel{Authority: authority}), summary+" The plan that is pending is cancelled."
 	}
 	title := cmp.Or(c.Title, fmt.Sprintf("Hand %s over to a new validator set", network.Chain.ID()))
-	return write(ctx, network, title, cmp.Or(c.Summary, summary), append(msgs, &types.MsgPlan{Authority: authority, Plan: plan}))
+	return write(ctx, network, title, cmp.Or(c.Summary, summary), append(msgs, msg))
+}
+
+// validate checks a plan as its chain would. The SDK reads addresses by a prefix that is global to the process.
+func validate(msg *types.MsgPlan) error {
+	if prefix, _, err := bech32.DecodeAndConvert(msg.Authority); err == nil {
+		sdk.GetConfig().SetBech32PrefixForAccount(prefix, prefix+sdk.PrefixPublic)
+	}
+	return msg.ValidateBasic()
+}
+
+// ReadList reads a list of validators, in the JSON that a plan has for it.
+func ReadList(text []byte) (*types.ListTerms, error) {
+	var list types.ListTerms
+	return &list, messageCodec().UnmarshalJSON(text, &list)
 }
 
 func summarise(chain, to string, plan types.Plan) string {
 	rules := plan.Rules.Handoff()
-	text := fmt.Sprintf("This hands %s to %s, with no halt. The swap happens once %s of the new power is ready, or once more than two-thirds is and no more has come for %s. "+
+	text := fmt.Sprintf("This hands %s over, with no halt, to %s. The swap happens once %s of the new power is ready, or once more than two-thirds is and no more has come for %s. "+
 		"Until then the present validators carry on, governance can cancel, and silent validators with up to %s of the power may be left out.",
 		chain, to, rules.Margin, overview.Span(rules.Patience), rules.ShedCap)
 	if !plan.HandoffBonus.IsZero() {
@@ -182,7 +198,7 @@ func decode(raw json.RawMessage) (msg sdk.Msg, err error) {
 		return nil, err
 	}
 	if plan, ok := msg.(*types.MsgPlan); ok {
-		err = plan.ValidateBasic()
+		err = validate(plan)
 	}
 	return msg, err
 }

@@ -52,6 +52,7 @@ func TestAMistakeIsNamedWithItsRemedy(t *testing.T) {
 		{"doctor --home absent", "absent/config/config.toml", "name the folder"},
 		{"doctor --home bad", "bad/config/config.toml", "mend the file"},
 		{"propose plan --to moon", `"moon" is no source`, "give one of hub"},
+		{"propose plan --to list", "different sources", "--list FILE"},
 		{"propose plan --margin 95%", "--margin", "write a fraction"},
 		{"propose plan --margin 2/3", "margin is 2/3", "must be more than 2/3"},
 		{"propose plan --patience soon", "--patience", "plan --help"},

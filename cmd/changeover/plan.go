@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"slices"
 	"strings"
 
@@ -20,8 +21,8 @@ import (
 // planFlags are the flags of "propose plan".
 type planFlags struct {
 	propose.Choices
-	source, consumer string
-	hub              propose.HubChoices
+	source, consumer, list string
+	hub                    propose.HubChoices
 }
 
 // sources fill in a plan's terms, and say who gets the chain, for each value of --to.
@@ -33,7 +34,25 @@ var sources = map[string]func(context.Context, gather.Network, *planFlags) error
 		}
 		return err
 	},
+	"staking": func(_ context.Context, _ gather.Network, f *planFlags) error {
+		f.Terms, f.To = &types.StakingTerms{}, "the validators of its own staking module"
+		return nil
+	},
+	"list": func(_ context.Context, _ gather.Network, f *planFlags) error {
+		var list *types.ListTerms
+		text, err := os.ReadFile(f.list)
+		if err == nil {
+			list, err = propose.ReadList(text)
+		}
+		if err != nil {
+			return fmt.Errorf("--list: %w: name a file such as %s", err, listExample)
+		}
+		f.Terms, f.To = list, fmt.Sprintf("the %d validators that it lists", len(list.Validators))
+		return nil
+	},
 }
+
+const listExample = `{"validators": [{"pub_key": {"ed25519": "BASE64"}, "power": "10", "payee": "ADDRESS"}]}`
 
 func planCommand(where *networkFlags) *cobra.Command {
 	var f planFlags
@@ -42,12 +61,19 @@ func planCommand(where *networkFlags) *cobra.Command {
 		Use:   "plan",
 		Short: "Draft the governance proposal, and check it",
 		Long: `Draft the governance proposal, and check it as "changeover doctor" would. If the evidence window is too short
-for a plan, the same proposal raises it. The checks go to standard error; with a problem, no draft is printed.`,
-		Example: `  changeover propose plan --config courier.toml --consumer 7 --bonus 1000000000ulark > plan.json`,
-		Args:    cobra.NoArgs,
+for a plan, the same proposal raises it. The checks go to standard error; with a problem, no draft is printed.
+
+A list is a file such as ` + listExample,
+		Example: `  changeover propose plan --config courier.toml --consumer 7 --bonus 1000000000ulark > plan.json
+  changeover propose plan --to staking > back.json
+  changeover propose plan --to list --list validators.json > plan.json`,
+		Args: cobra.NoArgs,
 		PreRunE: func(*cobra.Command, []string) error {
 			if sources[f.source] == nil {
 				return badInput{fmt.Errorf("--to: %q is no source of validators: give one of %s", f.source, strings.Join(names, ", "))}
+			}
+			if f.consumer != "" && f.source != "hub" || (f.list != "") != (f.source == "list") {
+				return badInput{errors.New("the flags name different sources: give --consumer ID, --to staking, or --to list with --list FILE")}
 			}
 			if err := f.Rules.Handoff().Validate(); err != nil {
 				return badInput{err}
@@ -74,6 +100,7 @@ for a plan, the same proposal raises it. The checks go to standard error; with a
 	flags := cmd.Flags()
 	flags.StringVar(&f.source, "to", "hub", "the `SOURCE` of the new set: "+strings.Join(names, ", "))
 	flags.StringVar(&f.consumer, "consumer", "", "the `ID` that the hub assigned")
+	flags.StringVar(&f.list, "list", "", "the JSON `FILE` of validators, with --to list")
 	addHubFlags(cmd, &f.hub)
 	flags.Var((*fraction)(&f.Rules.Margin), "margin", "the ready share at which the gate opens without waiting")
 	flags.DurationVar(&f.Rules.Patience, "patience", f.Rules.Patience, "below the margin, how long ready power must reach no new high")

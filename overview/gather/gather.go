@@ -18,7 +18,7 @@ import (
 
 const (
 	// patience is how long anything but the chain itself may keep a picture waiting.
-	patience = 5 * time.Second
+	patience = 10 * time.Second
 	// atOnce bounds the questions in flight.
 	atOnce = 32
 )
