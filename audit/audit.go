@@ -9,6 +9,8 @@ package audit
 import (
 	"fmt"
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"changeover/audit/history"
 	"changeover/audit/record"
@@ -68,13 +70,20 @@ func newAuditor(run *history.Run, replay *Replay) *auditor {
 func Audit(run *history.Run, replay *Replay) *Verdict {
 	a := newAuditor(run, replay)
 	verdict := &Verdict{Groups: groups()}
+	var checking sync.WaitGroup
+	var replayed atomic.Int64
 	for _, group := range verdict.Groups {
 		for i := range group.Checks {
-			a.check = &group.Checks[i]
-			a.check.run(a)
+			checking.Go(func() { // checks only read the run
+				own := *a
+				own.check = &group.Checks[i]
+				own.check.run(&own)
+				replayed.Add(own.replayed)
+			})
 		}
 	}
-	verdict.Replayed = a.replayed
+	checking.Wait()
+	verdict.Replayed = replayed.Load()
 	return verdict
 }
 

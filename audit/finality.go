@@ -284,7 +284,7 @@ func (a *auditor) catchesUpBeforeAnswering(node string) {
 		if !answer.Latest || answer.Node != node {
 			continue
 		}
-		before := sort.Search(len(statuses), func(i int) bool { return !statuses[i].At.Before(answer.At) })
+		before := sort.Search(len(statuses), func(i int) bool { return !statuses[i].At.Before(answer.At.Add(-a.ClockSlack())) })
 		if answer.Response.Height < highest[before]-crashCost {
 			a.failf("%s gave height %d as the newest state, having once been at %d", node, answer.Response.Height, highest[before])
 			return

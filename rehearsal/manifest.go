@@ -34,6 +34,7 @@ func (n *Network) writeManifest() error {
 		StateBytes:     s.Chain.StateBytes,
 		StateLeaves:    int64(people.Records + people.Accounts*leavesPerAccount),
 		Machines:       len(n.hosts),
+		FirstMachine:   n.hosts[0].Name,
 		Processes:      len(l.Processes),
 	}
 	for _, link := range l.Links {

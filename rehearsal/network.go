@@ -63,6 +63,7 @@ type Network struct {
 	profiled  []string
 	binaries  binaries
 	narrator  *narrator
+	log       *os.File // all that the narrator says
 	ports     *machine.Lease
 	wire      *wire.Network
 	processes *process.Supervisor
@@ -139,6 +140,10 @@ func Prepare(ctx context.Context, s scenario.Scenario, options Options) (_ *Netw
 	if err := errors.Join(os.MkdirAll(n.path("homes"), 0o700), os.MkdirAll(n.path(profilesFolder), 0o750), n.dial()); err != nil {
 		return nil, err
 	}
+	if n.log, err = os.Create(n.path("logs", "run.log")); err != nil {
+		return nil, err
+	}
+	n.narrator.log = n.log
 	if err := n.joinExchange(); err != nil {
 		return nil, err
 	}
@@ -164,6 +169,9 @@ func (n *Network) Close() {
 	}
 	if n.record != nil {
 		_ = n.record.Close() // Run has closed it already, and seen the error
+	}
+	if n.log != nil {
+		_ = n.log.Close()
 	}
 	if n.ports != nil {
 		n.ports.Release()

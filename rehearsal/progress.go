@@ -16,6 +16,7 @@ import (
 type narrator struct {
 	mu    sync.Mutex
 	to    io.Writer
+	log   io.Writer
 	began time.Time
 }
 
@@ -23,14 +24,21 @@ func newNarrator(to io.Writer) *narrator {
 	if to == nil {
 		to = io.Discard
 	}
-	return &narrator{to: to, began: time.Now()}
+	return &narrator{to: to, log: io.Discard, began: time.Now()}
 }
 
 func (n *narrator) say(format string, args ...any) {
+	n.write(io.MultiWriter(n.log, n.to), format, args...)
+}
+
+// note is for the log alone.
+func (n *narrator) note(format string, args ...any) { n.write(n.log, format, args...) }
+
+func (n *narrator) write(to io.Writer, format string, args ...any) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	seconds := int(time.Since(n.began).Seconds())
-	fmt.Fprintf(n.to, "%2d:%02d  %s\n", seconds/60, seconds%60, fmt.Sprintf(format, args...))
+	fmt.Fprintf(to, "%2d:%02d  %s\n", seconds/60, seconds%60, fmt.Sprintf(format, args...))
 }
 
 // tip is what the run last heard from the chain.

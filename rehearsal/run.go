@@ -32,7 +32,10 @@ func (n *Network) Run(judge func() error) error {
 	if err = errors.Join(err, n.windDown()); n.contact.Err() != nil {
 		return err // interrupted: nobody is waiting for a verdict
 	}
+	n.narrator.say("every process has stopped; auditing")
+	began := time.Now()
 	err = errors.Join(err, judge())
+	n.narrator.note("the audit took %.1fs", time.Since(began).Seconds())
 	n.shareVerdict(err)
 	return err
 }

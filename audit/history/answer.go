@@ -28,28 +28,33 @@ type Answer struct {
 	Err      error // why its proof is false, if it has one and it is
 }
 
-func (c *Chain) addAnswer(source Source, query *record.Query) error {
+func (c *Chain) digestAnswer(source Source, query *record.Query) (filing, error) {
 	answer := &Answer{Source: source, Path: query.Path, Data: query.Data, Latest: query.Latest}
 	if err := answer.Response.Unmarshal(query.Response); err != nil {
-		return fmt.Errorf("an answer that does not decode: %w", err)
+		return nil, fmt.Errorf("an answer that does not decode: %w", err)
 	}
-	if answer.Response.IsOK() {
-		c.Answers = append(c.Answers, answer)
-	}
-	return nil
+	return func() {
+		if answer.Response.IsOK() {
+			c.Answers = append(c.Answers, answer)
+		}
+	}, nil
+}
+
+func (a *Answer) key() Key {
+	return Key{strings.TrimSuffix(strings.TrimPrefix(a.Path, "/store/"), "/key"), string(a.Data)}
 }
 
 func (c *Chain) verifyAnswers() {
 	slices.SortStableFunc(c.Answers, func(a, b *Answer) int { return cmp.Compare(a.Response.Height, b.Response.Height) })
-	for _, answer := range c.Answers {
-		store := strings.TrimSuffix(strings.TrimPrefix(answer.Path, "/store/"), "/key")
-		root := c.RootAfter(answer.Response.Height)
-		if answer.Response.ProofOps == nil || root == nil {
-			continue
-		}
-		if answer.Err = verify.Answer(root, store, answer.Data, &answer.Response); answer.Err == nil {
-			key := Key{store, string(answer.Data)}
-			c.proven[key] = append(c.proven[key], answer)
+	provable := slices.DeleteFunc(slices.Clone(c.Answers), func(a *Answer) bool {
+		return a.Response.ProofOps == nil || c.RootAfter(a.Response.Height) == nil
+	})
+	inParallel(slices.Values(provable), func(a *Answer) {
+		a.Err = verify.Answer(c.RootAfter(a.Response.Height), a.key().Store, a.Data, &a.Response)
+	})
+	for _, answer := range provable {
+		if answer.Err == nil {
+			c.proven[answer.key()] = append(c.proven[answer.key()], answer)
 		}
 	}
 }

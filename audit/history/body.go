@@ -45,32 +45,38 @@ type SupplyChange struct {
 	Burned bool
 }
 
-func (c *Chain) addBlock(source Source, kept *record.Block) error {
+func (c *Chain) digestBlock(source Source, kept *record.Block) (filing, error) {
 	var raw cmtproto.Block
 	var results abci.ResponseFinalizeBlock
 	if err := raw.Unmarshal(kept.Block); err != nil {
-		return fmt.Errorf("a block that does not decode: %w", err)
+		return nil, fmt.Errorf("a block that does not decode: %w", err)
 	}
 	// This ties the transactions, the evidence and the last commit to the header's hashes.
 	block, err := cmttypes.BlockFromProto(&raw)
 	if err != nil {
-		return fmt.Errorf("block %d, which does not match its header: %w", raw.Header.Height, err)
+		return nil, fmt.Errorf("block %d, which does not match its header: %w", raw.Header.Height, err)
 	}
 	if err := results.Unmarshal(kept.Results); err != nil || len(results.TxResults) != len(block.Txs) {
-		return fmt.Errorf("block %d without a result for each transaction", block.Height)
+		return nil, fmt.Errorf("block %d without a result for each transaction", block.Height)
 	}
 	body := newBody(source, block, &results)
 	if c == c.run.Main && c.run.Manifest.StateBytes <= MaxReplayBytes {
 		body.Raw = kept.Block
 	}
-	header := block.Header // a copy, to let go of the rest
-	claim := c.addClaim(&header, source)
-	claim.Bodies = append(claim.Bodies, body)
+	claim, evidence := newClaim(block.Header), block.Evidence.Evidence
+	var lastCommit *Commit
 	if block.Height > 1 {
-		c.addCommit(raw.LastCommit, source)
+		lastCommit = newCommit(raw.LastCommit)
 	}
-	c.addEvidence(block.Evidence.Evidence)
-	return nil
+	return func() {
+		claim = c.addClaim(claim, source)
+		claim.Bodies = append(claim.Bodies, body)
+		if lastCommit != nil {
+			c.addCommit(lastCommit, source)
+		}
+		c.addEvidence(evidence)
+		c.run.hearRelayers(body)
+	}, nil
 }
 
 func (c *Chain) addEvidence(list cmttypes.EvidenceList) {
@@ -79,7 +85,9 @@ func (c *Chain) addEvidence(list cmttypes.EvidenceList) {
 		case *cmttypes.DuplicateVoteEvidence:
 			c.addVotes(evidence.VoteA.ToProto(), evidence.VoteB.ToProto())
 		case *cmttypes.LightClientAttackEvidence:
-			_, _, _ = c.addSigned(evidence.ConflictingBlock.SignedHeader.ToProto()) // malformed, it shows nothing
+			if signed, err := digestSigned(evidence.ConflictingBlock.SignedHeader.ToProto()); err == nil {
+				_, _, _ = c.addSigned(signed) // malformed, it shows nothing
+			}
 		}
 	}
 }

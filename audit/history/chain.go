@@ -77,27 +77,29 @@ func newChain(run *Run, spec record.Chain, genesis *verify.Set) *Chain {
 	}
 }
 
-func (c *Chain) add(e record.Entry) {
+// digest is for what one of the chain's nodes returned.
+func (c *Chain) digest(e record.Entry) filing {
 	source := Source{Node: e.Node, At: e.At}
+	var file filing
 	var err error
 	switch {
 	case e.Header != nil:
-		err = c.addHeader(source, e.Header)
+		file, err = c.digestHeader(source, e.Header)
 	case e.Block != nil:
-		err = c.addBlock(source, e.Block)
+		file, err = c.digestBlock(source, e.Block)
 	case e.Vote != nil:
-		err = c.addVote(e.Vote)
+		file, err = c.digestVote(e.Vote)
 	case e.Query != nil:
-		err = c.addAnswer(source, e.Query)
-	case e.Validators != nil:
+		file, err = c.digestAnswer(source, e.Query)
+	default:
 		var set *verify.Set
-		if set, err = c.run.learnSet(e.Validators.Members); err == nil {
-			c.SetsSeen = append(c.SetsSeen, SetSeen{source, e.Validators.Height, set})
-		}
+		set, err = verify.NewSet(e.Validators.Members)
+		file = func() { c.SetsSeen = append(c.SetsSeen, SetSeen{source, e.Validators.Height, c.run.learnSet(set)}) }
 	}
 	if err != nil {
-		c.Garbled = append(c.Garbled, Garbled{source, err})
+		return func() { c.Garbled = append(c.Garbled, Garbled{source, err}) }
 	}
+	return file
 }
 
 // followFromGenesis trusts the genesis set, and then only what a trusted set has signed.

@@ -5,13 +5,12 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"runtime"
+	"maps"
 	"slices"
 	"time"
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	cmttypes "github.com/cometbft/cometbft/types"
-	"golang.org/x/sync/errgroup"
 
 	"changeover/audit/record"
 	"changeover/audit/verify"
@@ -83,61 +82,80 @@ func (c *Chain) height(height int64) *Height {
 	return c.Heights[height]
 }
 
-func (c *Chain) addHeader(source Source, kept *record.Header) error {
-	var signed cmtproto.SignedHeader
-	if err := signed.Unmarshal(kept.Signed); err != nil {
-		return fmt.Errorf("a header that does not decode: %w", err)
+func (c *Chain) digestHeader(source Source, kept *record.Header) (filing, error) {
+	var raw cmtproto.SignedHeader
+	if err := raw.Unmarshal(kept.Signed); err != nil {
+		return nil, fmt.Errorf("a header that does not decode: %w", err)
 	}
-	_, _, err := c.addSigned(&signed, source)
-	return err
+	signed, err := digestSigned(&raw)
+	return func() {
+		if _, _, err := c.addSigned(signed, source); err != nil {
+			c.Garbled = append(c.Garbled, Garbled{source, err})
+		}
+	}, err
 }
 
-func (c *Chain) addSigned(signed *cmtproto.SignedHeader, servers ...Source) (*Claim, *Commit, error) {
+// A signedHeader has been hashed, but not yet compared with what else was said of its height.
+type signedHeader struct {
+	claim  *Claim
+	commit *Commit
+}
+
+func digestSigned(signed *cmtproto.SignedHeader) (signedHeader, error) {
 	if signed == nil || signed.Commit == nil {
-		return nil, nil, errors.New("a header with no commit")
+		return signedHeader{}, errors.New("a header with no commit")
 	}
 	header, err := cmttypes.HeaderFromProto(signed.Header)
 	if err != nil {
-		return nil, nil, fmt.Errorf("a malformed header: %w", err)
+		return signedHeader{}, fmt.Errorf("a malformed header: %w", err)
 	}
-	claim, commit := c.addClaim(&header, servers...), c.addCommit(signed.Commit, servers...)
-	if signed.Commit.Height != header.Height || !bytes.Equal(commit.BlockHash, claim.Hash) {
-		return nil, nil, fmt.Errorf("header %d with the commit of another block", header.Height)
+	return signedHeader{newClaim(header), newCommit(signed.Commit)}, nil
+}
+
+func newClaim(header cmttypes.Header) *Claim { return &Claim{Header: &header, Hash: header.Hash()} }
+
+func newCommit(raw *cmtproto.Commit) *Commit {
+	encoded, _ := raw.Marshal() // it was decoded from bytes, so it encodes
+	return &Commit{Round: raw.Round, BlockHash: raw.BlockID.Hash, id: sha256.Sum256(encoded), unproven: raw}
+}
+
+func (c *Chain) addSigned(signed signedHeader, servers ...Source) (*Claim, *Commit, error) {
+	claim, commit := c.addClaim(signed.claim, servers...), c.addCommit(signed.commit, servers...)
+	if commit.unproven.Height != claim.Height || !bytes.Equal(commit.BlockHash, claim.Hash) {
+		return nil, nil, fmt.Errorf("header %d with the commit of another block", claim.Height)
 	}
 	return claim, commit, nil
 }
 
-func (c *Chain) addClaim(header *cmttypes.Header, servers ...Source) *Claim {
-	height, hash := c.height(header.Height), header.Hash()
-	claim := height.Claim(hash)
-	if claim == nil {
-		claim = &Claim{Header: header, Hash: hash}
+// addClaim returns the claim that stands for all its equals, and addCommit the commit.
+func (c *Chain) addClaim(claim *Claim, servers ...Source) *Claim {
+	height := c.height(claim.Height)
+	if known := height.Claim(claim.Hash); known != nil {
+		claim = known
+	} else {
 		height.Claims = append(height.Claims, claim)
 	}
 	claim.Servers = append(claim.Servers, servers...)
 	return claim
 }
 
-func (c *Chain) addCommit(raw *cmtproto.Commit, servers ...Source) *Commit {
-	encoded, _ := raw.Marshal() // it was decoded from bytes, so it encodes
-	height, id := c.height(raw.Height), sha256.Sum256(encoded)
-	i := slices.IndexFunc(height.Commits, func(known *Commit) bool { return known.id == id })
-	if i < 0 {
-		i = len(height.Commits)
-		height.Commits = append(height.Commits, &Commit{Round: raw.Round, BlockHash: raw.BlockID.Hash, id: id, unproven: raw})
+func (c *Chain) addCommit(commit *Commit, servers ...Source) *Commit {
+	height := c.height(commit.unproven.Height)
+	if i := slices.IndexFunc(height.Commits, func(known *Commit) bool { return known.id == commit.id }); i >= 0 {
+		commit = height.Commits[i]
+	} else {
+		height.Commits = append(height.Commits, commit)
 	}
-	commit := height.Commits[i]
 	commit.Servers = append(commit.Servers, servers...)
 	return commit
 }
 
-func (c *Chain) addVote(kept *record.Vote) error {
+func (c *Chain) digestVote(kept *record.Vote) (filing, error) {
 	var vote cmtproto.Vote
 	if err := vote.Unmarshal(kept.Vote); err != nil {
-		return fmt.Errorf("a vote that does not decode: %w", err)
+		return nil, fmt.Errorf("a vote that does not decode: %w", err)
 	}
-	c.addVotes(&vote)
-	return nil
+	return func() { c.addVotes(&vote) }, nil
 }
 
 func (c *Chain) addVotes(votes ...*cmtproto.Vote) {
@@ -149,18 +167,11 @@ func (c *Chain) addVotes(votes ...*cmtproto.Vote) {
 
 // verifySignatures runs once every key in the record is known.
 func (c *Chain) verifySignatures() {
-	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	for _, height := range c.Heights {
-		group.Go(func() error {
-			for _, commit := range height.Commits {
-				commit.Precommits, commit.unproven = c.run.keys.Precommits(c.ID, commit.unproven), nil
-			}
-			height.Votes = slices.DeleteFunc(height.Votes, func(vote *cmtproto.Vote) bool {
-				return !c.run.keys.Signed(c.ID, vote)
-			})
-			return nil
-		})
-	}
-	_ = group.Wait() // none fails
+	inParallel(maps.Values(c.Heights), func(height *Height) {
+		checker := c.run.keys.Checker(c.ID)
+		for _, commit := range height.Commits {
+			commit.Precommits, commit.unproven = checker.Precommits(commit.unproven), nil
+		}
+		height.Votes = slices.DeleteFunc(height.Votes, func(vote *cmtproto.Vote) bool { return !checker.Signed(vote) })
+	})
 }

@@ -9,6 +9,7 @@ import (
 	ibctm "github.com/cosmos/ibc-go/v10/modules/light-clients/07-tendermint"
 
 	"changeover/audit/record"
+	"changeover/audit/verify"
 )
 
 // A Client is one chain's light client of another.
@@ -64,37 +65,59 @@ func (c *Client) Expires() time.Time {
 	return newest.Add(c.State.TrustingPeriod)
 }
 
-// hearRelayers adds each header that a relayer put in a block, accepted or not, to what was said
-// of its chain: a fork counts wherever it shows.
-func (r *Run) hearRelayers() {
-	var offered []*ibctm.Header
-	for _, chain := range r.Chains {
-		for _, height := range chain.Heights {
-			for _, claim := range height.Claims {
-				offered = append(offered, offeredIn(claim.Bodies)...)
-			}
-		}
-	}
-	for _, header := range offered {
-		if chain := r.Chain(header.Header.ChainID); chain != nil {
-			// What is malformed is of interest only if a client accepts it.
-			_, _ = r.learnSet(membersOf(header.ValidatorSet))
-			_, _, _ = chain.addSigned(header.SignedHeader)
-		}
-	}
+// A clientUpdate is a MsgUpdateClient, without its bulk: relayers send tens of thousands, each with two whole sets.
+type clientUpdate struct {
+	clientID string
+	offers   []*offer
 }
 
-func offeredIn(bodies []*Body) (headers []*ibctm.Header) {
-	for _, body := range bodies {
-		for _, tx := range body.Txs {
-			for _, message := range tx.Messages {
-				if update, ok := message.Body.(*clienttypes.MsgUpdateClient); ok {
-					headers = append(headers, headersOf(update)...)
+// An offer is a header that a relayer put in a block.
+type offer struct {
+	signedHeader
+	chainID string
+	trusted int64
+	set     *verify.Set // until it is learnt
+	err     error       // what is malformed is of interest only if a client accepts it
+}
+
+// Unmarshal reads a MsgUpdateClient.
+func (u *clientUpdate) Unmarshal(message []byte) error {
+	var msg clienttypes.MsgUpdateClient
+	if err := msg.Unmarshal(message); err != nil {
+		return err
+	}
+	u.clientID = msg.ClientId
+	for _, header := range headersOf(&msg) {
+		o := &offer{chainID: header.Header.ChainID, trusted: int64(header.TrustedHeight.RevisionHeight)}
+		o.set, _ = verify.NewSet(membersOf(header.ValidatorSet))
+		o.signedHeader, o.err = digestSigned(header.SignedHeader)
+		u.offers = append(u.offers, o)
+	}
+	return nil
+}
+
+// hearRelayers adds each header that a relayer put in a block, accepted or not, to what was said
+// of its chain: a fork counts wherever it shows.
+func (r *Run) hearRelayers(body *Body) {
+	for _, tx := range body.Txs {
+		for _, message := range tx.Messages {
+			if update, ok := message.Body.(*clientUpdate); ok {
+				for _, o := range update.offers {
+					r.hearOffer(o)
 				}
 			}
 		}
 	}
-	return headers
+}
+
+func (r *Run) hearOffer(o *offer) {
+	chain := r.Chain(o.chainID)
+	if chain != nil && o.set != nil {
+		r.learnSet(o.set)
+	}
+	if o.set = nil; chain != nil && o.err == nil {
+		o.claim, o.commit, o.err = chain.addSigned(o.signedHeader)
+	}
 }
 
 // headersOf returns the header of an update, or the two of an accusation.
@@ -136,23 +159,25 @@ func (c *Chain) createClient(block *Block, msg *clienttypes.MsgCreateClient, res
 	}
 }
 
-func (c *Chain) updateClient(block *Block, msg *clienttypes.MsgUpdateClient) {
-	client, headers := c.client(msg.ClientId), headersOf(msg)
+func (c *Chain) updateClient(block *Block, update *clientUpdate) {
+	client := c.client(update.clientID)
 	if client == nil {
 		return
 	}
-	if len(headers) == 2 {
+	if len(update.offers) == 2 {
 		client.Accused = block
 		return
 	}
-	for _, header := range headers {
-		claim, commit, err := client.Of.addSigned(header.SignedHeader)
+	for _, o := range update.offers {
+		err := o.err
+		if err == nil && o.chainID != client.Of.ID {
+			err = fmt.Errorf("a header of %q", o.chainID)
+		}
 		if err != nil {
 			c.Garbled = append(c.Garbled, Garbled{block.Body.Source, fmt.Errorf("block %d, in which %s accepts %w", block.Height, client, err)})
 			continue
 		}
-		trusted := int64(header.TrustedHeight.RevisionHeight)
-		client.Updates = append(client.Updates, &Update{Claim: claim, Commit: commit, Trusted: trusted, Block: block})
+		client.Updates = append(client.Updates, &Update{Claim: o.claim, Commit: o.commit, Trusted: o.trusted, Block: block})
 	}
 }
 

@@ -56,7 +56,7 @@ func (c *Chain) traceConnections() {
 		switch body := message.Body.(type) {
 		case *clienttypes.MsgCreateClient:
 			c.createClient(block, body, message.Response)
-		case *clienttypes.MsgUpdateClient:
+		case *clientUpdate:
 			c.updateClient(block, body)
 		}
 		for _, event := range message.Events {

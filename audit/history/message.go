@@ -42,7 +42,7 @@ var messageTypes = map[string]func() decoder{
 	"/changeover.hub.v1.MsgProveLaunch":                             func() decoder { return &hubProof{} },
 	"/changeover.hub.v1.MsgProveChannel":                            func() decoder { return &hubProof{} },
 	"/ibc.core.client.v1.MsgCreateClient":                           func() decoder { return &clienttypes.MsgCreateClient{} },
-	"/ibc.core.client.v1.MsgUpdateClient":                           func() decoder { return &clienttypes.MsgUpdateClient{} },
+	"/ibc.core.client.v1.MsgUpdateClient":                           func() decoder { return &clientUpdate{} },
 	"/ibc.core.channel.v1.MsgRecvPacket":                            func() decoder { return &channeltypes.MsgRecvPacket{} },
 	"/ibc.core.channel.v1.MsgAcknowledgement":                       func() decoder { return &channeltypes.MsgAcknowledgement{} },
 	"/ibc.core.channel.v1.MsgTimeout":                               func() decoder { return &channeltypes.MsgTimeout{} },

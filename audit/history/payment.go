@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
 	"time"
 
@@ -50,14 +51,37 @@ func (r *Run) sentTx(hash record.Hash) *sentTx {
 	return r.sent[hash]
 }
 
-func (r *Run) addSend(e record.Entry) {
-	if e.Tx != nil {
-		sent := r.sentTx(record.HashOf(e.Tx.Bytes))
-		sent.chain, sent.tx = e.Chain, &record.Tx{Kind: e.Tx.Kind, Due: e.Tx.Due, Replaces: e.Tx.Replaces}
-	} else if e.Attempt.Reply <= record.RefusedFinal {
-		r.sentTx(e.Attempt.Tx).replies[e.Attempt.Reply] = true
-	}
+func (r *Run) addTx(hash record.Hash, e record.Entry) {
+	sent := r.sentTx(hash)
+	sent.chain, sent.tx = e.Chain, &record.Tx{Kind: e.Tx.Kind, Due: e.Tx.Due, Replaces: e.Tx.Replaces}
 }
+
+func (r *Run) addAttempt(e record.Entry) {
+	reply := e.Attempt.Reply
+	if reply <= record.RefusedFinal {
+		r.sentTx(e.Attempt.Tx).replies[reply] = true
+	}
+	if reply == record.Accepted || reply == record.Duplicate {
+		return
+	}
+	const reasonBytes = 160
+	reason := e.Chain + ": " + numbers.ReplaceAllString(e.Attempt.Log[:min(reasonBytes, len(e.Attempt.Log))], "N")
+	if r.Setbacks[reason] == nil {
+		r.Setbacks[reason] = &Setback{Reason: reason, Refused: reply != record.NoReply, First: e.At}
+	}
+	s := r.Setbacks[reason]
+	s.Attempts, s.First, s.Last = s.Attempts+1, Earliest(s.First, e.At), Latest(s.Last, e.At)
+}
+
+// A Setback is the attempts that failed for one reason, but for the numbers in it.
+type Setback struct {
+	Reason      string
+	Refused     bool
+	Attempts    int
+	First, Last time.Time
+}
+
+var numbers = regexp.MustCompile(`[0-9]+`)
 
 // Inclusions lists where a client's transaction is in its chain's verified blocks.
 func (r *Run) Inclusions(hash record.Hash) []Inclusion {

@@ -8,7 +8,6 @@ package history
 import (
 	"fmt"
 	"iter"
-	"slices"
 	"time"
 
 	"changeover/audit/record"
@@ -27,6 +26,7 @@ type Run struct {
 	Legs     []*Leg   // those whose plan was approved
 	Faults   []*Fault // the Manifest's, and then one for each loss of a machine
 	Outages  []Outage
+	Setbacks map[string]*Setback
 
 	// Entries that are kept as they are, each in order of time.
 	Marks, Saved, Lookups, Unserved, Followed, Usage, Strain []record.Entry
@@ -55,15 +55,11 @@ func Build(manifest *record.Manifest, entries iter.Seq2[record.Entry, error]) (*
 	if err != nil {
 		return nil, err
 	}
-	for entry, err := range entries {
-		if err != nil {
-			return nil, err
-		}
-		r.add(entry)
+	if err := r.addAll(entries); err != nil {
+		return nil, err
 	}
 	r.sortByTime()
 	r.nameLiars()
-	r.hearRelayers()
 	for _, chain := range r.Chains {
 		chain.verifySignatures()
 		chain.followFromGenesis()
@@ -80,17 +76,18 @@ func Build(manifest *record.Manifest, entries iter.Seq2[record.Entry, error]) (*
 func newRun(manifest *record.Manifest) (*Run, error) {
 	r := &Run{
 		Manifest: manifest,
+		Setbacks: map[string]*Setback{},
 		Statuses: map[string][]record.Entry{},
 		keys:     verify.Keyring{},
 		sets:     map[string]*verify.Set{},
 		sent:     map[record.Hash]*sentTx{},
 	}
 	for _, spec := range manifest.Chains() {
-		genesis, err := r.learnSet(spec.Validators)
+		genesis, err := verify.NewSet(spec.Validators)
 		if err != nil {
 			return nil, fmt.Errorf("the genesis set of %s: %w", spec.ID, err)
 		}
-		r.Chains = append(r.Chains, newChain(r, spec, genesis))
+		r.Chains = append(r.Chains, newChain(r, spec, r.learnSet(genesis)))
 	}
 	r.Main, r.Hub = r.Chains[0], r.Chains[1]
 	for _, node := range manifest.Nodes {
@@ -104,11 +101,25 @@ func newRun(manifest *record.Manifest) (*Run, error) {
 	return r, nil
 }
 
+// digest only reads the run, and only what newRun set.
+func (r *Run) digest(e record.Entry) filing {
+	if e.Tx != nil {
+		hash := record.HashOf(e.Tx.Bytes)
+		return func() { r.addTx(hash, e) }
+	}
+	if e.Header == nil && e.Block == nil && e.Vote == nil && e.Query == nil && e.Validators == nil {
+		return func() { r.add(e) }
+	}
+	if chain := r.Chain(e.Chain); chain != nil {
+		return chain.digest(e)
+	}
+	return func() {}
+}
+
 func (r *Run) add(e record.Entry) {
-	r.Last = Latest(r.Last, e.At)
 	switch {
-	case e.Tx != nil, e.Attempt != nil:
-		r.addSend(e)
+	case e.Attempt != nil:
+		r.addAttempt(e)
 	case e.Saved != nil:
 		r.Saved = append(r.Saved, e)
 	case e.Lookup != nil:
@@ -129,35 +140,26 @@ func (r *Run) add(e record.Entry) {
 		r.addLoss(e)
 	case e.Strain != nil:
 		r.Strain = append(r.Strain, e)
-	default:
-		if chain := r.Chain(e.Chain); chain != nil {
-			chain.add(e)
-		}
 	}
 }
 
 func (r *Run) sortByTime() {
-	byTime := func(a, b record.Entry) int { return a.At.Compare(b.At) }
-	for _, entries := range [][]record.Entry{r.Marks, r.Saved, r.Lookups, r.Unserved, r.Followed, r.Usage} {
-		slices.SortStableFunc(entries, byTime)
+	for _, entries := range []*[]record.Entry{&r.Marks, &r.Saved, &r.Lookups, &r.Unserved, &r.Followed, &r.Usage} {
+		*entries = inOrderOfTime(*entries)
 	}
-	for _, entries := range r.Statuses {
-		slices.SortStableFunc(entries, byTime)
+	for node, entries := range r.Statuses {
+		r.Statuses[node] = inOrderOfTime(entries)
 	}
 }
 
-// learnSet remembers a set by its hash, and its keys by their addresses.
-func (r *Run) learnSet(members []record.Validator) (*verify.Set, error) {
-	set, err := verify.NewSet(members)
-	if err != nil {
-		return nil, err
-	}
+// learnSet remembers a set by its hash, and its keys by their addresses. It returns the one that stands for its equals.
+func (r *Run) learnSet(set *verify.Set) *verify.Set {
 	if known := r.sets[set.Hash]; known != nil {
-		return known, nil
+		return known
 	}
 	r.sets[set.Hash] = set
 	r.keys.Add(set)
-	return set, nil
+	return set
 }
 
 // Set returns the set with this hash, or nil if the record has none.
@@ -184,6 +186,14 @@ func (r *Run) Marked(kind record.MarkKind) time.Time {
 		}
 	}
 	return Never
+}
+
+// ClockSlack is how far apart the clocks of two of the record's writers may be.
+func (r *Run) ClockSlack() time.Duration {
+	if r.Manifest.Machines > 1 {
+		return 100 * time.Millisecond
+	}
+	return 0
 }
 
 // End is when the drain ended, or else when the record does.

@@ -51,7 +51,8 @@ type Manifest struct {
 	Machines       int           `json:"machines"`
 	Processes      int           `json:"processes"`
 
-	Placement []Placed `json:"placement,omitempty"`
+	FirstMachine string   `json:"first_machine,omitempty"`
+	Placement    []Placed `json:"placement,omitempty"`
 }
 
 // Placed says where a process ran.

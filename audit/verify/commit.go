@@ -17,8 +17,24 @@ func (k Keyring) Add(set *Set) {
 	}
 }
 
-// Signed reports whether a vote bears its validator's signature for this chain.
-func (k Keyring) Signed(chainID string, vote *cmtproto.Vote) bool {
+// A Checker verifies one chain's signatures, and each only once: the commits
+// that a height's nodes and relayers hold are nearly all of the same ones.
+type Checker struct {
+	keys    Keyring
+	chainID string
+	valid   map[seal]bool
+}
+
+type seal struct {
+	signer             Address
+	message, signature string
+}
+
+// Checker returns a new one, for one goroutine.
+func (k Keyring) Checker(chainID string) Checker { return Checker{k, chainID, map[seal]bool{}} }
+
+// Signed reports whether a vote bears its validator's signature for the chain.
+func (c Checker) Signed(vote *cmtproto.Vote) bool {
 	if len(vote.ValidatorAddress) != len(Address{}) {
 		return false
 	}
@@ -26,8 +42,12 @@ func (k Keyring) Signed(chainID string, vote *cmtproto.Vote) bool {
 	if _, err := cmttypes.BlockIDFromProto(&vote.BlockID); err != nil {
 		return false
 	}
-	key, known := k[Address(vote.ValidatorAddress)]
-	return known && key.VerifySignature(cmttypes.VoteSignBytes(chainID, vote), vote.Signature)
+	signed := cmttypes.VoteSignBytes(c.chainID, vote)
+	s := seal{Address(vote.ValidatorAddress), string(signed), string(vote.Signature)}
+	if key, known := c.keys[s.signer]; known && !c.valid[s] && key.VerifySignature(signed, vote.Signature) {
+		c.valid[s] = true
+	}
+	return c.valid[s]
 }
 
 // Precommits are the valid signatures of one commit: true for its block, false for nil.
@@ -39,7 +59,7 @@ func (p Precommits) ForBlock(address Address) bool { return p[address] }
 
 // Precommits verifies each signature of a commit, for this chain and the commit's height, round
 // and block. It leaves out those that fail. Who has what power is a separate question, for a [Set].
-func (k Keyring) Precommits(chainID string, commit *cmtproto.Commit) Precommits {
+func (c Checker) Precommits(commit *cmtproto.Commit) Precommits {
 	valid := Precommits{}
 	for _, signature := range commit.Signatures {
 		forBlock := signature.BlockIdFlag == cmtproto.BlockIDFlagCommit
@@ -54,7 +74,7 @@ func (k Keyring) Precommits(chainID string, commit *cmtproto.Commit) Precommits 
 		if forBlock {
 			vote.BlockID = commit.BlockID
 		}
-		if k.Signed(chainID, &vote) {
+		if c.Signed(&vote) {
 			address := Address(vote.ValidatorAddress)
 			valid[address] = valid[address] || forBlock
 		}

@@ -2,10 +2,8 @@ package report
 
 import (
 	"math"
-	"time"
 
 	"changeover/audit/history"
-	"changeover/audit/record"
 )
 
 // Sync is how the first new set got its state.
@@ -16,12 +14,6 @@ type Sync struct {
 	QuorumReady    *float64 `json:"quorum_ready_s"`
 	AllReady       *float64 `json:"all_ready_s"`
 	OldUploadShare *float64 `json:"old_upload_share"` // of all the state that nodes served
-}
-
-// Cost is what a validator of the chain used.
-type Cost struct {
-	CoresMedian *float64 `json:"validator_cores_median"`
-	RSSBytesMax int64    `json:"validator_rss_bytes_max"`
 }
 
 func sync(run *history.Run) Sync {
@@ -55,30 +47,4 @@ func oldUploadShare(run *history.Run) *float64 {
 		return nil
 	}
 	return new(math.Round(1000*float64(old)/float64(all)) / 1000)
-}
-
-func cost(run *history.Run) Cost {
-	var c Cost
-	byNode := map[string][]record.Usage{}
-	for _, e := range run.Usage {
-		byNode[e.Node] = append(byNode[e.Node], *e.Usage)
-	}
-	var cpuPerSecond []time.Duration
-	for _, node := range run.Manifest.Nodes {
-		if node.Chain != run.Main.ID || !run.Main.EverValidates(node) {
-			continue
-		}
-		var cpu, uptime time.Duration
-		for i, usage := range byNode[node.Name] {
-			c.RSSBytesMax = max(c.RSSBytesMax, usage.RSSBytes)
-			if samples := byNode[node.Name]; i+1 == len(samples) || samples[i+1].Uptime < usage.Uptime { // the last of a process
-				cpu, uptime = cpu+usage.CPU, uptime+usage.Uptime
-			}
-		}
-		if uptime > 0 {
-			cpuPerSecond = append(cpuPerSecond, time.Duration(float64(cpu)/uptime.Seconds()))
-		}
-	}
-	c.CoresMedian = quantile(cpuPerSecond, 0.5)
-	return c
 }

@@ -36,6 +36,8 @@ type Report struct {
 	Faults   []Fault  `json:"faults"`
 	Outages  []Outage `json:"outages"`
 
+	Diagnosis Diagnosis `json:"diagnosis"`
+
 	Verdict *audit.Verdict `json:"-"`
 }
 
@@ -93,6 +95,8 @@ func New(run *history.Run, verdict *audit.Verdict) *Report {
 		Faults:   faults(run),
 		Outages:  outages(run),
 		Verdict:  verdict,
+
+		Diagnosis: diagnosis(run),
 	}
 	for _, leg := range run.Handoffs() {
 		r.HandoffHeight, r.HandoffHeights = new(leg.Handoff.Height), append(r.HandoffHeights, leg.Handoff.Height)
