@@ -31,7 +31,9 @@ func (f *follower) answerDuty(ctx context.Context) {
 	if validator.Key == nil {
 		// The delegate lives as long as this process, so there is no secret to keep.
 		validator.Key = ed25519.GenPrivKey()
-		validator.Delegate = func(to crypto.PubKey) (*types.Delegation, error) { return f.guard.Delegate(to, f.app.progress().Height) }
+		validator.Delegate = func(to crypto.PubKey) (*types.Delegation, error) {
+			return f.guard.Delegate(to, f.app.progress().Height)
+		}
 	}
 	var leaving departure
 	var lastFailure string

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	dbm "github.com/cometbft/cometbft-db"
+	abci "github.com/cometbft/cometbft/abci/types"
 	sm "github.com/cometbft/cometbft/state"
 	cmtstore "github.com/cometbft/cometbft/store"
 	cmt "github.com/cometbft/cometbft/types"
@@ -57,6 +58,28 @@ func (c cometStores) lightBlock(height int64, state sm.State) (*lightBlock, erro
 	}
 	block.successors, err = rosterOf(successors)
 	return block, err
+}
+
+// emissions recovers the packet events of blocks that this node executed before it kept an archive.
+// On a chain that has just adopted the module, no peer's archive has them.
+func (c cometStores) emissions(lowest, highest int64) ([]Emission, error) {
+	var all []Emission
+	for height := lowest; height <= highest; height++ {
+		results, err := c.states.LoadFinalizeBlockResponse(height)
+		if err != nil {
+			continue // pruned, discarded, or never executed here
+		}
+		block := c.blocks.LoadBlock(height)
+		if block == nil || len(block.Txs) != len(results.TxResults) {
+			continue
+		}
+		found, err := emissionsOf(&abci.RequestFinalizeBlock{Height: height, Txs: block.Txs.ToSliceOfBytes()}, results)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, found...)
+	}
+	return all, nil
 }
 
 // validators prefers the state, because loading a set by height replays every turn of proposers

@@ -59,9 +59,16 @@ func (k *keeper) fillBlocks(ctx context.Context, extent Extent, state sm.State) 
 	if len(blocks) == 0 {
 		return false, nil
 	}
+	emissions, err := k.comet.emissions(lowest.Height-int64(len(blocks)), lowest.Height)
+	if err != nil {
+		return false, err
+	}
 	return true, k.advance(extent, func(c *change) {
 		for _, block := range blocks {
 			c.putBlock(block)
+		}
+		for _, emission := range emissions {
+			c.putEmission(emission)
 		}
 		c.extent.Lowest -= int64(len(blocks))
 	})

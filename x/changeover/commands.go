@@ -96,7 +96,7 @@ func proposalCommand(read func(client.Context, []string) (sdk.Msg, error), cmd *
 }
 
 func propose(cmd *cobra.Command, clientCtx client.Context, msg sdk.Msg) error {
-	proposal, err := govcli.ReadGovPropFlags(clientCtx, cmd.Flags())
+	proposal, err := govcli.ReadGovPropCmdFlags(clientCtx.GetFromAddress().String(), cmd.Flags())
 	switch {
 	case err != nil:
 		return err
