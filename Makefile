@@ -3,7 +3,7 @@
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT ?= .tools/golangci-lint
 
-.PHONY: build demo test unit e2e faults planted interop hermes spec lint proto clean
+.PHONY: build demo test unit adopter e2e faults planted interop hermes spec lint proto clean
 
 # Go decides for itself which of our own binaries are stale.
 build: bin/interchain-security-pd
@@ -23,12 +23,17 @@ test: unit e2e
 
 unit:
 	go test ./...
+	go test -C examples/adopter ./...
 
 # A network wants about four cores.
 NETWORKS ?= $(shell n=$$(($$(getconf _NPROCESSORS_ONLN) / 4)); echo $$((n < 1 ? 1 : n > 4 ? 4 : n)))
 E2E := go test -count=1 -parallel $(NETWORKS) -timeout 60m
 
-e2e: build
+# Another chain's daemon, before and after it adopts the module.
+adopter:
+	go build -C examples/adopter -o ../../bin/adopter/ ./before ./after
+
+e2e: build adopter
 	$(E2E) -tags e2e ./e2e
 
 # Rehearsals that between them use every kind of fault.

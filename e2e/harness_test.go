@@ -40,9 +40,15 @@ func outDir(t *testing.T) string {
 // scenario's limit.
 func startNetwork(t *testing.T, text string) (context.Context, *rehearsal.Network) {
 	t.Helper()
+	return startNetworkWith(t, binDir, text)
+}
+
+// startNetworkWith does so with the binaries in a folder.
+func startNetworkWith(t *testing.T, bin, text string) (context.Context, *rehearsal.Network) {
+	t.Helper()
 	s, err := scenario.Parse(text)
 	require.NoError(t, err)
-	n, err := rehearsal.Prepare(t.Context(), s, rehearsal.Options{Out: outDir(t), BinDir: binDir, Progress: t.Output()})
+	n, err := rehearsal.Prepare(t.Context(), s, rehearsal.Options{Out: outDir(t), BinDir: bin, Progress: t.Output()})
 	require.NoError(t, err)
 	t.Cleanup(n.Close)
 	ctx, cancel := context.WithTimeout(n.Context(), s.Limit)
