@@ -15,7 +15,6 @@ import (
 	"cosmossdk.io/store/snapshots"
 	snapshottypes "cosmossdk.io/store/snapshots/types"
 	abci "github.com/cometbft/cometbft/abci/types"
-	"github.com/cosmos/cosmos-sdk/server"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 
 	"changeover/node/disk"
@@ -37,7 +36,6 @@ type observedApp struct {
 
 	committed   chan struct{} // holds a token if a block was committed since it was last read
 	bytesServed atomic.Int64
-	accepted    acceptedTxs
 
 	mu        sync.Mutex
 	appHashes map[int64][]byte
@@ -50,9 +48,9 @@ type block struct {
 	Time   time.Time
 }
 
-func observe(app servertypes.Application, data *disk.Data, logger log.Logger) *observedApp {
+func observe(app servertypes.Application, shared *sharedApp, data *disk.Data, logger log.Logger) *observedApp {
 	return &observedApp{
-		Application: freshRelays{server.NewCometABCIWrapper(app)},
+		Application: shared,
 		snapshots:   app.SnapshotManager(),
 		data:        data,
 		log:         logger,
@@ -62,18 +60,7 @@ func observe(app servertypes.Application, data *disk.Data, logger log.Logger) *o
 	}
 }
 
-func (a *observedApp) CheckTx(ctx context.Context, req *abci.RequestCheckTx) (*abci.ResponseCheckTx, error) {
-	res, err := a.Application.CheckTx(ctx, req)
-	if err == nil && res.IsOK() {
-		a.accepted.add(req.Tx)
-	}
-	return res, err
-}
-
 func (a *observedApp) FinalizeBlock(ctx context.Context, req *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
-	for _, tx := range req.Txs {
-		a.accepted.add(tx) // it is indexed a moment later
-	}
 	res, err := a.Application.FinalizeBlock(ctx, req)
 	if err == nil {
 		a.mu.Lock()

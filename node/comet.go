@@ -8,7 +8,6 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/blocksync"
 	cmtconfig "github.com/cometbft/cometbft/config"
-	"github.com/cometbft/cometbft/mempool"
 	cmtnode "github.com/cometbft/cometbft/node"
 	"github.com/cometbft/cometbft/p2p"
 	"github.com/cometbft/cometbft/proxy"
@@ -19,6 +18,7 @@ import (
 
 	"changeover/node/archive"
 	"changeover/node/guard"
+	"changeover/node/pool"
 	"changeover/node/tip"
 )
 
@@ -31,8 +31,9 @@ type follower struct {
 	guard   *guard.Guard
 	// env reaches CometBFT's parts directly. Clients get them through gates.
 	env         *rpccore.Environment
-	intake      *intake
-	gossip      *gossip // nil if CometBFT has no mempool
+	shared      *sharedApp
+	pool        *pool.Pool
+	gossip      *pool.Reactor
 	peers       *tip.Reactor
 	judge       tip.Judge
 	firstHeight int64 // of the blocks that this node executed, and so indexed
@@ -50,7 +51,11 @@ func (n *node) follow(ctx context.Context) error {
 	if err := n.reconcileStores(app.CommitMultiStore().LastCommitID().Version); err != nil {
 		return err
 	}
-	f := &follower{node: n, app: observe(app, n.data, n.log), reached: n.ownAnchor().Height}
+	shared, err := n.share(app)
+	if err != nil {
+		return err
+	}
+	f := &follower{node: n, shared: shared, pool: shared.pool, app: observe(app, shared, n.data, n.log), reached: n.ownAnchor().Height}
 	if err := f.build(ctx); err != nil {
 		return err
 	}
@@ -97,11 +102,12 @@ func (f *follower) build(ctx context.Context) (err error) {
 		app = f.options.WrapApp(app)
 	}
 
-	// CometBFT neither fetches state nor serves the RPC: we do.
-	config, stateSync, rpc := *f.comet, *f.comet.StateSync, *f.comet.RPC
-	config.StateSync, config.RPC = &stateSync, &rpc
-	stateSync.Enable = false
-	f.cmt, err = cmtnode.NewNodeWithContext(ctx, &config, f.guard, f.key, proxy.NewLocalClientCreator(app),
+	// CometBFT does not fetch state, serve the RPC or hold transactions: we do.
+	config, stateSync, rpc, waiting, consensus := *f.comet, *f.comet.StateSync, *f.comet.RPC, *f.comet.Mempool, *f.comet.Consensus
+	config.StateSync, config.RPC, config.Mempool, config.Consensus = &stateSync, &rpc, &waiting, &consensus
+	stateSync.Enable, waiting.Type = false, cmtconfig.MempoolTypeNop
+	consensus.CreateEmptyBlocks, consensus.CreateEmptyBlocksInterval = true, 0 // it could not tell when there is something to put in one
+	f.cmt, err = cmtnode.NewNodeWithContext(ctx, &config, f.guard, f.key, proxy.NewConnSyncLocalClientCreator(app),
 		func() (*cmttypes.GenesisDoc, error) { return f.genesis, nil },
 		databases, cmtnode.DefaultMetricsProvider(config.Instrumentation), f.cometLog)
 	if err != nil {
@@ -111,19 +117,17 @@ func (f *follower) build(ctx context.Context) (err error) {
 	if f.env, err = f.cmt.ConfigureRPC(); err != nil {
 		return err
 	}
-	f.intake = newIntake(f.cmt.Mempool())
-	f.env.Mempool = f.intake
+	f.env.Mempool, f.env.ProxyAppQuery = asMempool{pool: f.pool}, directQuery{f.env.ProxyAppQuery, app}
+	if err := f.openPool(); err != nil {
+		return err
+	}
 	return f.addReactors()
 }
 
 // addReactors adds our own reactors, and wraps those of CometBFT that we listen in on.
 func (f *follower) addReactors() error {
 	f.peers = tip.NewReactor(f.cmt.Switch().Reactor("BLOCKSYNC").(*blocksync.Reactor), func() int64 { return f.app.progress().Height })
-	reactors := map[string]p2p.Reactor{"BLOCKSYNC": f.peers, "STATESYNC": f.holdBlocks()}
-	if stock, ok := f.cmt.MempoolReactor().(*mempool.Reactor); ok {
-		f.gossip = newGossip(stock, f.intake, f.comet.Mempool, func() int64 { return f.app.progress().Height })
-		reactors["MEMPOOL"] = f.gossip
-	}
+	reactors := map[string]p2p.Reactor{"BLOCKSYNC": f.peers, "STATESYNC": f.holdBlocks(), "MEMPOOL": f.gossip}
 	if f.archive != nil {
 		reactors[archive.ReactorName] = f.archive.Reactor()
 	}
@@ -172,9 +176,7 @@ func (f *follower) stopComet() {
 	if err := f.cmt.Stop(); err != nil {
 		f.log.Error("Cannot stop CometBFT", "err", err)
 	}
-	// A proposal may still be executing, and must not outlive the databases. The SDK's only way to
-	// wait for it is to be given another block, which it then refuses for having no height.
-	_, _ = f.app.Application.FinalizeBlock(context.Background(), &abci.RequestFinalizeBlock{})
+	f.shared.abandonProposal()
 }
 
 // serve answers clients until ctx ends.

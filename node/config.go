@@ -29,6 +29,13 @@ archive = true
 # If the chain's nodes had pruned blocks before they began to archive: the first height
 # that they still have. Otherwise no node is ready until that height is an unbonding period old.
 archive-since = 0
+
+# A block that this node proposes is full at this size, whatever the chain would allow, so that an
+# overloaded chain goes on making blocks. It should take the slowest validators about two seconds to execute.
+block-bytes = 2000000
+
+# broadcast_tx_sync waits this long for a peer to hold the transaction too, before it says yes.
+share-wait = "1s"
 `
 
 // Config is the [changeover] section of app.toml.
@@ -37,15 +44,20 @@ type Config struct {
 	HoldBlocks    time.Duration `mapstructure:"hold-blocks"`
 	Archive       bool          `mapstructure:"archive"`
 	ArchiveSince  int64         `mapstructure:"archive-since"`
+	BlockBytes    int           `mapstructure:"block-bytes"`
+	ShareWait     time.Duration `mapstructure:"share-wait"`
 }
 
 func readConfig(settings *viper.Viper) (Config, error) {
-	config := Config{ScrubInterval: 6 * time.Hour, HoldBlocks: time.Hour, Archive: true}
+	config := Config{ScrubInterval: 6 * time.Hour, HoldBlocks: time.Hour, Archive: true, BlockBytes: 2_000_000, ShareWait: time.Second}
 	if err := settings.UnmarshalKey("changeover", &config); err != nil {
 		return config, fmt.Errorf("app.toml, [changeover]: %w", err)
 	}
 	if config.ScrubInterval <= 0 {
 		return config, fmt.Errorf("app.toml, [changeover]: scrub-interval is %s, and must be positive", config.ScrubInterval)
+	}
+	if config.BlockBytes < 1000 {
+		return config, fmt.Errorf("app.toml, [changeover]: block-bytes is %d, and must be at least 1000", config.BlockBytes)
 	}
 	return config, nil
 }

@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"os"
 
-	errorsmod "cosmossdk.io/errors"
-	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/crypto"
 	"github.com/cometbft/cometbft/crypto/ed25519"
 	cmtjson "github.com/cometbft/cometbft/libs/json"
@@ -15,6 +13,7 @@ import (
 	"github.com/cometbft/cometbft/privval"
 
 	"changeover/node/heartbeat"
+	"changeover/node/pool"
 	"changeover/x/changeover/types"
 )
 
@@ -35,7 +34,7 @@ func (f *follower) answerDuty(ctx context.Context) {
 			return f.guard.Delegate(to, f.app.progress().Height)
 		}
 	}
-	var leaving departure
+	var leaving pool.Departure
 	var lastFailure string
 	for {
 		if f.caughtUp() || f.claimsReady() {
@@ -54,7 +53,7 @@ func (f *follower) answerDuty(ctx context.Context) {
 	}
 }
 
-func (f *follower) doDuty(ctx context.Context, validator heartbeat.Validator, leaving *departure) error {
+func (f *follower) doDuty(ctx context.Context, validator heartbeat.Validator, leaving *pool.Departure) error {
 	if f.app.progress().Height == 0 {
 		return nil
 	}
@@ -62,7 +61,7 @@ func (f *follower) doDuty(ctx context.Context, validator heartbeat.Validator, le
 	if err != nil {
 		return err
 	}
-	mayLeave := leaving.update(duty.MayLeave, f.cmt.Mempool())
+	mayLeave := leaving.Update(duty.MayLeave, f.pool)
 	if was := f.mayLeave.Swap(mayLeave); mayLeave && !was {
 		f.log.Info("This validator may leave: the new set has committed a block, and what this node had accepted by then is saved",
 			"height", f.app.progress().Height)
@@ -92,32 +91,8 @@ func (f *follower) consensusKey() crypto.PrivKey {
 }
 
 func (f *follower) submit(tx []byte) error {
-	verdict := make(chan *abci.ResponseCheckTx, 1)
-	err := f.intake.CheckTx(tx, func(res *abci.ResponseCheckTx) { verdict <- res }, mempool.TxInfo{})
-	if errors.Is(err, mempool.ErrTxInCache) {
-		return nil
-	}
-	if err != nil {
+	if err := f.pool.Submit(tx); !errors.Is(err, mempool.ErrTxInCache) {
 		return err
 	}
-	if res := <-verdict; res.IsErr() {
-		return errorsmod.ABCIError(res.Codespace, res.Code, res.Log)
-	}
 	return nil
-}
-
-// departure holds an old validator back until the transactions that it had
-// when the chain released it have left its mempool, saved or found invalid.
-type departure struct{ owed txSet }
-
-func (d *departure) update(released bool, pool mempool.Mempool) (mayLeave bool) {
-	switch {
-	case !released:
-		d.owed = nil
-	case d.owed == nil:
-		d.owed = newTxSet(pool.ReapMaxTxs(-1))
-	case len(d.owed) > 0:
-		d.owed = newTxSet(d.owed.among(pool.ReapMaxTxs(-1)))
-	}
-	return released && len(d.owed) == 0
 }

@@ -13,6 +13,8 @@ import (
 	"github.com/cometbft/cometbft/state/indexer"
 	"github.com/cometbft/cometbft/state/txindex"
 	cmttypes "github.com/cometbft/cometbft/types"
+
+	"changeover/node/pool"
 )
 
 // ErrCatchingUp begins every refusal of a node that is not at the tip. Another node may answer.
@@ -26,10 +28,10 @@ func (f *follower) admit() error {
 	return fmt.Errorf("%w: this node is at height %d, and the chain may be further on", ErrCatchingUp, f.app.progress().Height)
 }
 
-// admitTx also refuses until this process has executed a block. tendMempool says why.
+// admitTx also refuses before the chain's first block.
 func (f *follower) admitTx() error {
-	if f.app.progress().Time.IsZero() {
-		return fmt.Errorf("%w: this node has seen no block since it started", ErrCatchingUp)
+	if !f.pool.Open() {
+		return fmt.Errorf("%w: %w", ErrCatchingUp, pool.ErrClosed)
 	}
 	return f.admit()
 }
@@ -84,7 +86,7 @@ func (g gatedQuery) Query(ctx context.Context, req *abci.RequestQuery) (*abci.Re
 			return nil, err
 		}
 	}
-	defer g.f.intake.queryTurn()()
+	defer g.f.shared.queryTurn(req.Path)()
 	return g.AppConnQuery.Query(ctx, req)
 }
 

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"encoding/binary"
 	"encoding/hex"
 	"fmt"
 	"strconv"
@@ -66,7 +67,7 @@ func (f *follower) explainEmptySearch(q *query.Query) error {
 			continue
 		}
 		hash, _ := hex.DecodeString(condition.Arg.Value()) // the index has refused one that is not hex
-		if len(hash) == cmttypes.TxKeySize && !f.app.accepted.has(cmttypes.TxKey(hash)) {
+		if len(hash) == cmttypes.TxKeySize && !f.pool.IsRecent(binary.BigEndian.Uint64(hash)) {
 			return fmt.Errorf("tx (%X) %w", hash, f.explainMissingTx())
 		}
 	}

@@ -2,104 +2,68 @@ package node
 
 import (
 	"context"
+	"errors"
 	"os"
-	"slices"
 	"sync"
 	"time"
 
+	errorsmod "cosmossdk.io/errors"
+	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/libs/tempfile"
 	"github.com/cometbft/cometbft/mempool"
-	"github.com/cometbft/cometbft/p2p"
 	mempoolproto "github.com/cometbft/cometbft/proto/tendermint/mempool"
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"changeover/internal/wait"
 	"changeover/node/disk"
+	"changeover/node/pool"
 )
 
-const (
-	// The oldest transactions are offered to the peers again if they have waited
-	// from one sweep to the next, and so have been passed over by some blocks.
-	sweepInterval = 2 * time.Second
-	sweepBlocks   = 2
-	sweepLimit    = 2000
-	// While blocks are overdue, they are more likely in the peers' queues than lost.
-	slowSweepBlocks = 8
-	// partingTimeout bounds the care that a node takes of its mempool when it stops.
-	partingTimeout = time.Second
-	flushTime      = 200 * time.Millisecond
-)
+// partingTimeout bounds the care that a node takes of its pool when it stops.
+const partingTimeout = time.Second
 
-// tendMempool sees to it that what the node accepted reaches a proposer.
-// CometBFT sends a transaction to a peer once. If the peer's mempool was full,
-// or its state a little behind, the transaction waits here for good.
-//
-// From a start until its first block, the SDK checks transactions as if at
-// genesis, and calls every signature false. Nodes that return to end a stall
-// would lose its whole backlog, so until then what peers send is only queued.
+func (n *node) poolLimits() pool.Limits {
+	limits := n.comet.Mempool
+	return pool.Limits{Txs: limits.Size, Bytes: int(limits.MaxTxsBytes), TxBytes: limits.MaxTxBytes, BlockBytes: n.config.BlockBytes}
+}
+
+// openPool starts the pool on the state that the node has, and connects it.
+func (f *follower) openPool() error {
+	f.gossip = pool.NewReactor(f.pool, pool.Gossip{
+		Interval: min(max(f.comet.Consensus.TimeoutCommit/12, 2*time.Millisecond), 60*time.Millisecond),
+		Silent:   !f.comet.Mempool.Broadcast,
+		Ready:    func() bool { return f.admitTx() == nil },
+	})
+	state, err := f.env.StateStore.Load()
+	if err != nil || state.LastBlockHeight == 0 {
+		return err
+	}
+	return f.pool.Committed(state.LastBlockHeight, state.LastBlockTime, nil, nil)
+}
+
+// tendMempool looks after the pool, and gives it back what an earlier process held.
 func (f *follower) tendMempool(ctx context.Context) {
+	var tending sync.WaitGroup
+	defer tending.Wait()
+	tending.Go(func() { f.pool.Tend(ctx) })
 	for f.admitTx() != nil {
 		if !wait.Sleep(ctx, 50*time.Millisecond) {
 			return
 		}
 	}
-	for _, tx := range f.savedTxs() {
-		_ = f.intake.CheckTx(tx, nil, mempool.TxInfo{}) // many have been saved meanwhile
-	}
+	f.pool.Restore(f.savedTxs())
 	_ = os.Remove(f.data.Path(disk.PendingTxs))
-	var checker sync.WaitGroup
-	defer checker.Wait()
-	if f.gossip != nil {
-		checker.Go(func() { f.gossip.run(ctx, f.gossipDue) })
-	}
-
-	var waiting txSet
-	for swept := int64(0); wait.Sleep(ctx, sweepInterval); {
-		height := f.app.progress().Height
-		if height < swept+sweepBlocks || height < swept+slowSweepBlocks && f.view().Slow() {
-			continue
-		}
-		swept = height
-		oldest := f.cmt.Mempool().ReapMaxTxs(sweepLimit)
-		f.offer(waiting.among(oldest), sweepInterval)
-		waiting = newTxSet(oldest)
-	}
 }
 
-// handOnMempool offers every peer all that the node holds.
 func (f *follower) handOnMempool() {
-	if txs := f.cmt.Mempool().ReapMaxTxs(-1); len(txs) > 0 {
-		f.offer(txs, partingTimeout)
-		time.Sleep(flushTime)
-	}
-}
-
-// offer sends txs to each peer, in order, for as long as the timeout allows.
-func (f *follower) offer(txs cmttypes.Txs, timeout time.Duration) {
-	if len(txs) == 0 || !f.comet.Mempool.Broadcast {
-		return
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	ctx, cancel := context.WithTimeout(context.Background(), partingTimeout)
 	defer cancel()
-	var senders sync.WaitGroup
-	for _, peer := range f.cmt.Switch().Peers().List() {
-		senders.Go(func() {
-			for _, tx := range txs {
-				envelope := p2p.Envelope{ChannelID: mempool.MempoolChannel, Message: &mempoolproto.Txs{Txs: [][]byte{tx}}}
-				for !peer.TrySend(envelope) {
-					if !wait.Sleep(ctx, time.Millisecond) {
-						return
-					}
-				}
-			}
-		})
-	}
-	senders.Wait()
+	f.gossip.HandOn(ctx)
 }
 
-// saveMempool keeps the mempool for the next start: a node that is cut off may
+// saveMempool keeps the pool for the next start: a node that is cut off may
 // be the only one to hold what it accepted. It does not wait long, since a
-// goroutine that met damaged data may hold the mempool's lock.
+// goroutine that met damaged data may hold the pool's lock.
 func (n *node) saveMempool() {
 	f := n.following.Load()
 	if f == nil {
@@ -107,7 +71,7 @@ func (n *node) saveMempool() {
 	}
 	saved := make(chan error, 1)
 	go func() {
-		txs := append(n.savedTxs(), f.cmt.Mempool().ReapMaxTxs(-1).ToSliceOfBytes()...)
+		txs := append(n.savedTxs(), f.pool.Txs()...)
 		content, err := (&mempoolproto.Txs{Txs: txs}).Marshal()
 		if err == nil && len(txs) > 0 {
 			err = tempfile.WriteFileAtomic(n.data.Path(disk.PendingTxs), content, 0o600)
@@ -133,17 +97,46 @@ func (n *node) savedTxs() [][]byte {
 	return saved.Txs
 }
 
-type txSet map[cmttypes.TxKey]bool
+// asMempool is the pool as CometBFT's RPC uses it.
+type asMempool struct {
+	*mempool.NopMempool
+	pool *pool.Pool
+}
 
-func newTxSet(txs cmttypes.Txs) txSet {
-	set := make(txSet, len(txs))
-	for _, tx := range txs {
-		set[tx.Key()] = true
+func (m asMempool) CheckTx(tx cmttypes.Tx, callback func(*abci.ResponseCheckTx), _ mempool.TxInfo) error {
+	verdict, err := verdictOf(m.pool.Submit(tx))
+	if err == nil && callback != nil {
+		callback(verdict)
 	}
-	return set
+	return err
 }
 
-// among returns those of txs that are in the set.
-func (s txSet) among(txs cmttypes.Txs) cmttypes.Txs {
-	return slices.DeleteFunc(slices.Clone(txs), func(tx cmttypes.Tx) bool { return !s[tx.Key()] })
+// verdictOf puts the application's refusal where clients look for it.
+func verdictOf(err error) (*abci.ResponseCheckTx, error) {
+	var invalid pool.Invalid
+	if !errors.As(err, &invalid) {
+		return &abci.ResponseCheckTx{}, err
+	}
+	codespace, code, log := errorsmod.ABCIInfo(invalid.Unwrap(), false)
+	return &abci.ResponseCheckTx{Codespace: codespace, Code: code, Log: log}, nil
 }
+
+func (m asMempool) ReapMaxTxs(limit int) cmttypes.Txs {
+	txs := m.pool.Txs()
+	if limit >= 0 {
+		txs = txs[:min(limit, len(txs))]
+	}
+	return cmttypes.ToTxs(txs)
+}
+
+func (m asMempool) Size() int {
+	count, _ := m.pool.Size()
+	return count
+}
+
+func (m asMempool) SizeBytes() int64 {
+	_, bytes := m.pool.Size()
+	return int64(bytes)
+}
+
+func (m asMempool) Flush() { m.pool.Flush() }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/cometbft/cometbft/p2p"
-	"github.com/cometbft/cometbft/proxy"
 
 	"changeover/internal/wait"
 )
@@ -54,9 +53,8 @@ func (f *follower) watchPeers(ctx context.Context) {
 
 func (f *follower) dropSilentPeers(ctx context.Context) {
 	for wait.Sleep(ctx, time.Second) {
-		// Executing a block holds the locks that receiving needs. These two wait for them.
+		// Executing a block holds the lock that receiving needs. This waits for it.
 		f.env.ConsensusState.GetLastHeight()
-		_, _ = f.env.ProxyAppQuery.Info(ctx, proxy.RequestInfo)
 		for _, peer := range f.peers.Silent(silentSeconds) {
 			f.cmt.Switch().StopPeerForError(peer, errSilent)
 		}

@@ -59,8 +59,9 @@ func (s *rpcServer) listen(config *cmtconfig.RPCConfig, logger cmtlog.Logger) er
 // serve replaces the routes. Without events there is no websocket.
 func (s *rpcServer) serve(config *cmtconfig.RPCConfig, routes rpccore.RoutesMap, events *cmttypes.EventBus, logger cmtlog.Logger) {
 	logger = logger.With("module", "rpc-server")
-	mux := http.NewServeMux()
-	rpcserver.RegisterRPCFuncs(mux, routes, logger)
+	mux, calls := http.NewServeMux(), http.NewServeMux()
+	rpcserver.RegisterRPCFuncs(calls, routes, logger)
+	mux.Handle("/", holdReplies(calls))
 	if events != nil {
 		sockets := rpcserver.NewWebsocketManager(routes,
 			rpcserver.ReadLimit(config.MaxBodyBytes),

@@ -11,6 +11,7 @@ import (
 	"github.com/cosmos/cosmos-sdk/server/api"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 	"github.com/cosmos/cosmos-sdk/telemetry"
+	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 	gogogrpc "github.com/cosmos/gogoproto/grpc"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
@@ -79,7 +80,15 @@ func (g gatedRegistrar) RegisterService(service *grpc.ServiceDesc, implementatio
 			if err := g.f.admit(); err != nil {
 				return nil, status.Error(codes.Unavailable, err.Error())
 			}
-			reply, err := method.Handler(srv, ctx, decode, next)
+			done := func() {}
+			defer func() { done() }()
+			reply, err := method.Handler(srv, ctx, func(request any) error {
+				err := decode(request)
+				if simulate, ok := request.(*txtypes.SimulateRequest); ok && err == nil {
+					done = g.f.shared.simulation(simulate.TxBytes)
+				}
+				return err
+			}, next)
 			if looksUpTx && status.Code(err) == codes.NotFound {
 				// The SDK has replaced the index's careful words with a bare "not found".
 				err = status.Errorf(codes.NotFound, "tx %v", g.f.explainMissingTx())

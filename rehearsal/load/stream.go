@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// maxBatch is CometBFT's default limit on the calls in one request.
-	maxBatch = 10
+	// maxBatch is the nodes' limit on the calls in one request.
+	maxBatch = 100
 	// searchedNodes is how many nodes are tried for one that lacks an overdue payment.
 	searchedNodes = 3
 	// Behind a backlog every payment is overdue and no search helps. So only maxSearches go on at

@@ -1,13 +1,11 @@
-package node
+package pool
 
 import (
-	"context"
 	"slices"
 	"testing"
 	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
-	"github.com/cosmos/cosmos-sdk/server"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
 	host "github.com/cosmos/ibc-go/v10/modules/core/24-host"
@@ -41,16 +39,25 @@ func TestAWaitingDeliveryIsEvictedOnceItsPacketExpires(t *testing.T) {
 		return err == nil && uint64(header.Time.UnixNano()) > packet.TimeoutTimestamp
 	}, relaytest.Patience, 50*time.Millisecond)
 
-	recheck := func(app abci.Application) (verdict *abci.ResponseCheckTx) {
+	pool, err := New(p.B.App.BaseApp, p.B.App.AppCodec(), testLimits)
+	require.NoError(t, err)
+	commitAt := func(blockTime time.Time) (stock *abci.ResponseCheckTx) {
 		p.B.AtEndBlock(func(sdk.Context) { // which keeps the node's own calls out
-			verdict, err = app.CheckTx(context.Background(), &abci.RequestCheckTx{Tx: tx, Type: abci.CheckTxType_Recheck})
+			err = pool.Committed(p.B.App.LastBlockHeight(), blockTime, nil, nil)
+			stock, _ = p.B.App.CheckTx(&abci.RequestCheckTx{Tx: tx, Type: abci.CheckTxType_Recheck})
 		})
 		require.NoError(t, err)
-		return verdict
+		pool.tend()
+		return stock
 	}
-	stock := server.NewCometABCIWrapper(p.B.App)
-	require.Empty(t, recheck(stock).Log, "ibc-go has mended this, and freshRelays can go")
-	require.Contains(t, recheck(freshRelays{stock}).Log, channeltypes.ErrTimeoutElapsed.Error())
+	deadline := time.Unix(0, int64(packet.TimeoutTimestamp))
+	require.Empty(t, commitAt(deadline.Add(-2*time.Second)).Log, "ibc-go has mended this, and entry.delivers can go")
+	require.NoError(t, pool.Submit(tx))
+	commitAt(deadline.Add(-time.Second))
+	require.Len(t, pool.Txs(), 1)
+	commitAt(deadline)
+	require.Empty(t, pool.Txs())
+	require.ErrorIs(t, pool.Submit(tx), channeltypes.ErrTimeoutElapsed)
 }
 
 func sentPacket(t *testing.T, receipt *relay.Receipt) channeltypes.Packet {

@@ -1,0 +1,234 @@
+package pool
+
+import (
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"time"
+
+	"github.com/cometbft/cometbft/mempool"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
+)
+
+const (
+	// A client's payment may be ahead of the ones before it, which are still on their way from
+	// other nodes. If its account has moved within activeFor, it is taken on trust. If not, the
+	// client is kept waiting for gapWait, and then told which sequence is expected.
+	activeFor = 5 * time.Second
+	gapWait   = 2 * time.Second
+	gapPoll   = 20 * time.Millisecond
+	// widestGap is some seconds of the busiest account.
+	widestGap = 2000
+
+	// sideShare is the part of the pool's size that each other class may hold, and that may be stranded.
+	sideShare = 10
+	// sideBytes bounds what is checked again after every block.
+	sideBytes = 16 << 20
+	// maxDeferred bounds the peers' transactions that are kept for a second try, by count and by size.
+	maxDeferred, maxDeferredBytes = 1000, 8 << 20
+)
+
+// ErrClosed means that the pool has no state to check against yet.
+var ErrClosed = errors.New("no block has been committed yet")
+
+// Invalid is the application's refusal of a transaction. Any other error is the pool's own.
+type Invalid struct{ error }
+
+func (i Invalid) Unwrap() error { return i.error }
+
+// gap is the refusal of a transaction whose predecessor is missing.
+type gap struct {
+	Invalid
+	missing claim
+}
+
+func (g gap) Unwrap() error { return g.Invalid }
+
+type origin int
+
+const (
+	fromClient origin = iota
+	fromPeer
+	// asQuestion is from a client that only wants to know what the answer would be.
+	asQuestion
+)
+
+// Submit admits a client's transaction.
+func (p *Pool) Submit(tx []byte) error {
+	e, decoded, err := p.read(tx)
+	if err != nil {
+		return err
+	}
+	e.local, e.safe = true, make(chan struct{})
+	for deadline := time.Now().Add(gapWait); ; time.Sleep(gapPoll) {
+		var g gap
+		if err = p.admit(e, decoded, fromClient); !errors.As(err, &g) || p.openGaps.Has(g.missing) {
+			return err
+		}
+		if time.Now().After(deadline) {
+			p.openGaps.Add(g.missing) // so that the rest of a batch need not wait too
+			return err
+		}
+	}
+}
+
+// Check says whether Submit would admit a transaction.
+func (p *Pool) Check(tx []byte) error {
+	e, decoded, err := p.read(tx)
+	if err != nil {
+		return err
+	}
+	return p.admit(e, decoded, asQuestion)
+}
+
+// Restore admits what an earlier process held.
+func (p *Pool) Restore(txs [][]byte) {
+	for _, tx := range txs {
+		_ = p.hear(rumour{tx: tx}) // many have been saved meanwhile
+	}
+}
+
+// rumour is a peer's transaction that has yet to be admitted.
+type rumour struct {
+	tx      []byte
+	retried bool
+}
+
+// hear admits a peer's transaction. The peer may be a block ahead, so one that fails has a second
+// try after the next block.
+func (p *Pool) hear(r rumour) error {
+	e, decoded, err := p.read(r.tx)
+	if err != nil {
+		return err
+	}
+	if err = p.admit(e, decoded, fromPeer); errors.As(err, &Invalid{}) && !r.retried {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		size := len(r.tx)
+		for _, other := range p.deferred {
+			size += len(other.tx)
+		}
+		if len(p.deferred) < maxDeferred && size <= maxDeferredBytes {
+			p.deferred = append(p.deferred, rumour{r.tx, true})
+		}
+	}
+	return err
+}
+
+func (p *Pool) read(tx []byte) (*entry, sdk.Tx, error) {
+	v, largest := p.view.Load(), p.limits.TxBytes
+	if v == nil {
+		return nil, nil, ErrClosed
+	}
+	if block := v.room().bytes; block > 0 {
+		largest = min(largest, int(block-block/8)) // a block has a header and a commit too
+	}
+	if len(tx) > largest {
+		return nil, nil, mempool.ErrTxTooLarge{Max: largest, Actual: len(tx)}
+	}
+	if p.Knows(IDOf(tx)) {
+		return nil, nil, mempool.ErrTxInCache
+	}
+	e, decoded, err := p.ledger.read(tx)
+	if err != nil {
+		return nil, nil, Invalid{err}
+	}
+	return e, decoded, nil
+}
+
+func (p *Pool) admit(e *entry, tx sdk.Tx, from origin) error {
+	d := p.deskOf(e)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	p.refresh(d, e.class)
+	bases := d.view.sequences(e.claims)
+	if err := p.place(e, bases, from, false); err != nil {
+		return err
+	}
+	attempt := d.branch.CacheMultiStore()
+	err := d.view.check(attempt, e, tx, false)
+	if errors.Is(err, sdkerrors.ErrPanic) { // stock IAVL can trip a reader while it is being written to
+		attempt = d.branch.CacheMultiStore()
+		err = d.view.check(attempt, e, tx, false)
+	}
+	if err != nil {
+		return Invalid{err}
+	}
+	if from == asQuestion {
+		return nil
+	}
+	e.height, e.at = d.view.height(), p.now()
+	if err := p.place(e, bases, from, true); err != nil {
+		return err
+	}
+	attempt.Write()
+	p.spread(e)
+	return nil
+}
+
+func (p *Pool) deskOf(e *entry) *desk {
+	if e.class != payments {
+		return &p.desks[e.class]
+	}
+	spread := p.desks[payments:]
+	return &spread[maphash.String(p.seed, e.claims[0].account)%uint64(len(spread))]
+}
+
+// place says why there is no place for an entry. If there is one, it may take it.
+func (p *Pool) place(e *entry, bases []uint64, from origin, take bool) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.queue.byID[e.id] != nil || p.saved.Has(e.id) {
+		return mempool.ErrTxInCache
+	}
+	closesGap, now := false, p.now()
+	for i, c := range e.claims {
+		l := p.queue.lane(c.account, bases[i], now)
+		if err := p.checkSequence(e, c, l, from); err != nil {
+			return err
+		}
+		closesGap = closesGap || c.sequence == l.next && l.entries[c.sequence+1] != nil
+	}
+	if err := p.checkRoom(e, from != fromPeer && !closesGap); err != nil {
+		return err
+	}
+	if take {
+		p.queue.add(e, bases)
+		p.taken.Add(e.id)
+	}
+	return nil
+}
+
+func (p *Pool) checkSequence(e *entry, c claim, l *lane, from origin) error {
+	if c.sequence == l.next {
+		return nil
+	}
+	ahead := c.sequence > l.next && l.entries[c.sequence] == nil
+	if ahead && e.class == payments && c.sequence-l.next <= widestGap && p.queue.stranded < p.limits.Txs/sideShare &&
+		(from == fromPeer || p.now().Sub(l.moved) < activeFor) {
+		return nil
+	}
+	// Wallets and relayers read these very words.
+	mismatch := Invalid{sdkerrors.ErrWrongSequence.Wrapf("account sequence mismatch, expected %d, got %d", l.next, c.sequence)}
+	if ahead {
+		return gap{mismatch, claim{c.account, l.next}}
+	}
+	return mismatch
+}
+
+// checkRoom turns clients away a little early, so that what they were promised finds room on other nodes.
+func (p *Pool) checkRoom(e *entry, early bool) error {
+	held, most := p.queue.held[e.class], amount{p.limits.Txs, p.limits.Bytes}
+	if e.class != payments {
+		most = amount{max(most.count/sideShare, 1000), max(min(most.bytes/sideShare, sideBytes), 2*p.limits.TxBytes)}
+	}
+	if early {
+		most = amount{most.count - most.count/sideShare, most.bytes - most.bytes/sideShare}
+	}
+	if held.count < most.count && held.bytes+len(e.tx) <= most.bytes {
+		return nil
+	}
+	full := mempool.ErrMempoolIsFull{NumTxs: held.count, MaxTxs: most.count, TxsBytes: int64(held.bytes), MaxTxsBytes: int64(most.bytes)}
+	return fmt.Errorf("%w; the chain is overloaded, so send it again later", full)
+}

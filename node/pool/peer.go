@@ -1,0 +1,276 @@
+package pool
+
+import (
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/cometbft/cometbft/mempool"
+	"github.com/cometbft/cometbft/p2p"
+	mempoolproto "github.com/cometbft/cometbft/proto/tendermint/mempool"
+	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
+)
+
+const (
+	// A message is closed once it has this many bytes of transactions, or any of its lists this many items.
+	messageBytes = 256 << 10
+	messageItems = 4096
+	// maxAsked is how many transactions may be on their way from one peer, or waiting for their check.
+	maxAsked = 1024
+	// inboxBytes bounds what one peer has sent that is not yet checked.
+	inboxBytes  = 16 << 20
+	letterBytes = 128 // what an item there costs besides its own bytes
+	// answerTime is how long a peer has to answer, before another may be asked.
+	answerTime = time.Second
+	// idlePoll is how often a node that is behind looks whether it still is.
+	idlePoll = 50 * time.Millisecond
+	// penalty is how many times as long as a peer's invalid transaction took, its next must wait.
+	penalty        = 3
+	longestPenalty = 50 * time.Millisecond
+)
+
+// peer is what is still to be said to one peer, and done with what it said. The reactor's lock guards it.
+type peer struct {
+	p2p.Peer
+	pulls, floods bool // it has a pool; it has a stock mempool
+
+	news    []ID // to tell it of
+	owed    []ID // to send it
+	offered []ID // by it, and not yet looked at
+	spare   []ID // offered by it, and asked of another
+	asked   int
+	// confirming is set while its news includes a transaction that it sent unasked.
+	confirming bool
+	reviewed   time.Time
+
+	inbox     []letter
+	inboxSize int
+
+	// Each holds a token: there is something to say now, or soon, or to check.
+	now, soon, mail chan struct{}
+	left            chan struct{}
+	leave           func()
+}
+
+type request struct {
+	of *peer
+	at time.Time // zero once the answer has come
+}
+
+func newPeer(connection p2p.Peer) *peer {
+	info, _ := connection.NodeInfo().(p2p.DefaultNodeInfo)
+	p := &peer{
+		Peer: connection, pulls: info.HasChannel(Channel), floods: !info.HasChannel(Channel) && info.HasChannel(mempool.MempoolChannel),
+		now: make(chan struct{}, 1), soon: make(chan struct{}, 1), mail: make(chan struct{}, 1), left: make(chan struct{}),
+	}
+	p.leave = sync.OnceFunc(func() { close(p.left) })
+	return p
+}
+
+func ring(bell chan struct{}) {
+	select {
+	case bell <- struct{}{}:
+	default:
+	}
+}
+
+func (p *peer) hurry() { ring(p.now) }
+
+// appendUpTo keeps the newest.
+func appendUpTo(list []ID, most int, more ...ID) []ID {
+	list = append(list, more...)
+	return list[max(0, len(list)-most):]
+}
+
+func (p *peer) offer(entries []*entry, most int) {
+	list := &p.news
+	if p.floods {
+		list = &p.owed
+	}
+	for _, e := range entries {
+		*list = appendUpTo(*list, most, e.id)
+	}
+	ring(p.soon)
+}
+
+// talk sends the peer what is due, until it leaves. News waits for the interval, and all else goes at once.
+func (r *Reactor) talk(p *peer) {
+	var due <-chan time.Time
+	for {
+		withNews := false
+		select {
+		case <-p.Quit():
+			return
+		case <-p.left:
+			return
+		case <-p.soon:
+			if due == nil {
+				due = time.After(r.gossip.Interval)
+			}
+			continue
+		case <-p.now:
+		case <-due:
+			due, withNews = nil, true
+		}
+		p.send(r.compose(p, withNews))
+	}
+}
+
+func (p *peer) send(message *Message) {
+	envelopes := []p2p.Envelope{{ChannelID: Channel, Message: message}}
+	if p.floods || message.Size() == 0 {
+		envelopes = nil
+		for _, tx := range message.Txs {
+			envelopes = append(envelopes, p2p.Envelope{ChannelID: mempool.MempoolChannel, Message: &mempoolproto.Txs{Txs: [][]byte{tx}}})
+		}
+	}
+	for _, envelope := range envelopes {
+		p.Send(envelope) // if that takes too long it is lost, as if the peer had no room
+	}
+}
+
+func (r *Reactor) compose(p *peer, withNews bool) *Message {
+	ready := r.gossip.Ready()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	message := &Message{}
+	for size := 0; len(p.owed) > 0 && size < messageBytes && len(message.Txs)+len(message.Lack) < messageItems; p.owed = p.owed[1:] {
+		if e := r.pool.get(p.owed[0]); e != nil {
+			message.Txs, size = append(message.Txs, e.tx), size+len(e.tx)
+		} else {
+			message.Lack = append(message.Lack, p.owed[0])
+		}
+	}
+	if ready {
+		message.Want = r.want(p, withNews)
+	}
+	if withNews || p.confirming || message.Size() > 0 { // a frame is paid for whole
+		count := min(len(p.news), messageItems)
+		message.Have, p.news, p.confirming = p.news[:count:count], p.news[count:], false
+	}
+	if len(p.owed) > 0 {
+		p.hurry()
+	}
+	if len(p.news)+len(p.offered)+len(p.spare)+p.asked > 0 {
+		ring(p.soon)
+	}
+	return message
+}
+
+// want chooses what to ask of a peer. Now and then it looks again at what was asked before.
+func (r *Reactor) want(p *peer, review bool) (wanted []ID) {
+	now := time.Now()
+	if review {
+		if now.Sub(p.reviewed) > answerTime/4 {
+			r.expire(p, now)
+		}
+		p.offered, p.spare = append(p.spare, p.offered...), nil
+	}
+	for ; len(p.offered) > 0 && p.asked < maxAsked && p.inboxSize < inboxBytes/2; p.offered = p.offered[1:] {
+		id := p.offered[0]
+		if earlier, asked := r.asked[id]; asked {
+			if earlier.of != p && !earlier.at.IsZero() {
+				p.spare = appendUpTo(p.spare, 8*maxAsked, id)
+			}
+		} else if !r.pool.Knows(id) {
+			r.asked[id], wanted = request{p, now}, append(wanted, id)
+			p.asked++
+		}
+	}
+	return wanted
+}
+
+func (r *Reactor) expire(p *peer, now time.Time) {
+	p.reviewed = now
+	for id, request := range r.asked {
+		if request.of == p && !request.at.IsZero() && now.Sub(request.at) > answerTime {
+			r.release(id, p)
+		}
+	}
+}
+
+// release ends a request, if it was made of this peer.
+func (r *Reactor) release(id ID, p *peer) {
+	if r.asked[id].of == p {
+		delete(r.asked, id)
+		p.asked--
+	}
+}
+
+// letter is a transaction in a peer's inbox.
+type letter struct {
+	id      ID
+	tx      []byte
+	unasked bool
+}
+
+func (r *Reactor) queue(p *peer, txs [][]byte) {
+	for _, tx := range txs {
+		id := IDOf(tx)
+		request, asked := r.asked[id]
+		if p.inboxSize > inboxBytes {
+			r.release(id, p)
+			continue
+		}
+		if !asked {
+			p.asked++
+		}
+		if !asked || request.of == p {
+			request.of, request.at = p, time.Time{}
+			r.asked[id] = request
+		}
+		p.inbox, p.inboxSize = append(p.inbox, letter{id, tx, !asked}), p.inboxSize+len(tx)+letterBytes
+		ring(p.mail)
+	}
+}
+
+// check admits what a peer sent, in order, until it leaves.
+func (r *Reactor) check(p *peer) {
+	for {
+		select {
+		case <-p.left:
+			return
+		case <-p.mail:
+		}
+		for r.checkNext(p) {
+			select {
+			case <-p.left:
+				return
+			default:
+			}
+		}
+	}
+}
+
+// checkNext reports whether there may be more to check.
+func (r *Reactor) checkNext(p *peer) bool {
+	if !r.gossip.Ready() {
+		time.Sleep(idlePoll)
+		return true
+	}
+	r.mu.Lock()
+	if len(p.inbox) == 0 {
+		r.mu.Unlock()
+		return false
+	}
+	l := p.inbox[0]
+	p.inbox[0], p.inbox, p.inboxSize = letter{}, p.inbox[1:], p.inboxSize-len(l.tx)-letterBytes
+	r.mu.Unlock()
+
+	began := time.Now()
+	err := r.pool.hear(rumour{tx: l.tx})
+
+	r.mu.Lock()
+	r.release(l.id, p)
+	if l.unasked && p.pulls && (err == nil || errors.Is(err, mempool.ErrTxInCache)) { // a client may be waiting to hear this
+		p.news, p.confirming = appendUpTo(p.news, r.pool.limits.Txs, l.id), true
+		p.hurry()
+	} else if len(p.offered) > 0 && p.asked == maxAsked/2 {
+		p.hurry()
+	}
+	r.mu.Unlock()
+	if errors.As(err, &Invalid{}) && !errors.Is(err, sdkerrors.ErrWrongSequence) {
+		time.Sleep(min(penalty*time.Since(began), longestPenalty))
+	}
+	return true
+}

@@ -1,0 +1,147 @@
+package pool
+
+import (
+	"hash/maphash"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	storetypes "cosmossdk.io/store/types"
+	"github.com/cosmos/cosmos-sdk/baseapp"
+	"github.com/cosmos/cosmos-sdk/codec"
+
+	"changeover/internal/recent"
+)
+
+const (
+	// savedKept is over a minute of a very busy chain.
+	savedKept = 150_000
+	// gapsKept bounds the gaps that are remembered as having stayed open.
+	gapsKept = 1000
+)
+
+// Limits bound a pool's memory, and its blocks.
+type Limits struct {
+	// Txs and Bytes bound the payments that wait. Each other class has a tenth as much again.
+	Txs, Bytes int
+	TxBytes    int
+	// BlockBytes is the size at which a proposal is full, whatever the chain would allow.
+	BlockBytes int
+}
+
+// Pool is safe for concurrent use.
+type Pool struct {
+	ledger *ledger
+	limits Limits
+	now    func() time.Time
+	view   atomic.Pointer[view] // nil until there is a committed state
+
+	// Payments are spread over the desks by account. Every other class has one desk.
+	desks     []desk
+	seed      maphash.Seed
+	committed chan struct{}   // holds a token if a block was committed since it was last read
+	saved     *recent.Set[ID] // by recent blocks
+	taken     *recent.Set[ID] // by the pool, or into a recent block
+	openGaps  *recent.Set[claim]
+	// spread is told of each entry that is added, and again of those that blocks pass over.
+	spread func(entries ...*entry)
+
+	mu       sync.Mutex
+	queue    *queue
+	deferred []rumour
+}
+
+// desk checks one transaction at a time, each on the effects of those before it since the last block.
+type desk struct {
+	mu     sync.Mutex
+	view   *view
+	branch storetypes.CacheMultiStore
+}
+
+// New returns a pool that admits nothing until it is told of a committed state.
+func New(app *baseapp.BaseApp, cdc codec.Codec, limits Limits) (*Pool, error) {
+	ledger, err := newLedger(app, cdc)
+	return &Pool{
+		ledger: ledger, limits: limits, now: time.Now,
+		// One core is left for blocks.
+		desks:     make([]desk, int(payments)+max(1, runtime.GOMAXPROCS(0)-1)),
+		seed:      maphash.MakeSeed(),
+		committed: make(chan struct{}, 1),
+		saved:     recent.New[ID](savedKept),
+		taken:     recent.New[ID](savedKept),
+		openGaps:  recent.New[claim](gapsKept),
+		spread:    func(...*entry) {},
+		queue:     newQueue(),
+	}, err
+}
+
+// Open reports whether the pool has a state to check against.
+func (p *Pool) Open() bool { return p.view.Load() != nil }
+
+// Propose returns the transactions for a block of at most maxBytes.
+func (p *Pool) Propose(maxBytes int64) [][]byte {
+	v := p.view.Load()
+	if v == nil {
+		return nil
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.queue.propose(room{bytes: maxBytes, gas: v.room().gas, enough: p.limits.BlockBytes}, v.sequence)
+}
+
+// Knows reports whether a transaction waits here, or was in a recent block.
+func (p *Pool) Knows(id ID) bool { return p.get(id) != nil || p.saved.Has(id) }
+
+// IsRecent reports whether a transaction was new a short while ago, and so is in no old block.
+func (p *Pool) IsRecent(id ID) bool { return p.taken.Has(id) }
+
+// shared notes that a peer holds these.
+func (p *Pool) shared(ids []ID) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, id := range ids {
+		if e := p.queue.byID[id]; e != nil {
+			e.markSafe()
+		}
+	}
+}
+
+func (p *Pool) get(id ID) *entry {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.queue.byID[id]
+}
+
+func (p *Pool) entries() []*entry {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.queue.all()
+}
+
+// Txs returns all that waits.
+func (p *Pool) Txs() (txs [][]byte) {
+	for _, e := range p.entries() {
+		txs = append(txs, e.tx)
+	}
+	return txs
+}
+
+// Size returns how many transactions wait, and their bytes.
+func (p *Pool) Size() (count, bytes int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, held := range p.queue.held {
+		count, bytes = count+held.count, bytes+held.bytes
+	}
+	return count, bytes
+}
+
+// Flush forgets all that waits.
+func (p *Pool) Flush() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, e := range p.queue.all() {
+		p.queue.remove(e)
+	}
+}

@@ -1,0 +1,224 @@
+package pool
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cometbft/cometbft/mempool"
+	"github.com/cometbft/cometbft/p2p"
+	mempoolproto "github.com/cometbft/cometbft/proto/tendermint/mempool"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"changeover/internal/wait"
+)
+
+const (
+	// Channel is the pool's channel on a peer connection.
+	Channel = 0x73
+
+	// keepers is how many peers are sent a client's transaction unasked, so that it outlives this node.
+	keepers = 3
+	peerKey = "pool.peer"
+)
+
+// Gossip says how a pool talks to its peers.
+type Gossip struct {
+	// Interval is how long news is gathered before it is told.
+	Interval time.Duration
+	// Silent keeps the pool from passing anything on.
+	Silent bool
+	// Ready reports whether the node is at the tip. Until it is, what peers send waits unchecked.
+	Ready func() bool
+}
+
+// Reactor passes transactions between pools. To a stock node it speaks as a stock mempool does.
+type Reactor struct {
+	p2p.BaseReactor
+	pool    *Pool
+	gossip  Gossip
+	running sync.WaitGroup
+
+	mu    sync.Mutex // of the peers too
+	peers []*peer
+	// asked holds what has been asked for and not yet checked, so that it is asked of only one peer.
+	asked map[ID]request
+}
+
+// NewReactor connects a pool, which must not be in use yet.
+func NewReactor(pool *Pool, gossip Gossip) *Reactor {
+	r := &Reactor{pool: pool, gossip: gossip, asked: map[ID]request{}}
+	r.BaseReactor = *p2p.NewBaseReactor("Pool", r)
+	pool.spread = r.spread
+	return r
+}
+
+// GetChannels puts transactions below every part of consensus.
+func (r *Reactor) GetChannels() []*p2p.ChannelDescriptor {
+	largest := r.pool.limits.TxBytes + 2*messageBytes
+	return []*p2p.ChannelDescriptor{
+		{ID: Channel, Priority: 5, SendQueueCapacity: 2, RecvMessageCapacity: largest, MessageType: &Message{}},
+		{ID: mempool.MempoolChannel, Priority: 5, RecvMessageCapacity: largest, MessageType: &mempoolproto.Message{}},
+	}
+}
+
+// FilterMsgBytes counts a message's transactions before they are decoded, since an empty one takes
+// twelve times the room in memory that it does on the wire.
+func (r *Reactor) FilterMsgBytes(channel byte, _ p2p.Peer, message []byte) error {
+	if channel == mempool.MempoolChannel {
+		_, _, tag := protowire.ConsumeTag(message)
+		inner, size := protowire.ConsumeBytes(message[max(tag, 0):])
+		if tag+size != len(message) {
+			return errMalformed
+		}
+		message = inner
+	}
+	for fields := 0; len(message) > 0; fields++ {
+		_, _, size := protowire.ConsumeField(message)
+		if size < 0 || fields > 2*messageItems {
+			return errMalformed
+		}
+		message = message[size:]
+	}
+	return nil
+}
+
+var errMalformed = fmt.Errorf("a malformed message, or one of over %d transactions", 2*messageItems)
+
+// InitPeer readies the peer's queues, since it may speak before it is added.
+func (r *Reactor) InitPeer(connection p2p.Peer) p2p.Peer {
+	connection.Set(peerKey, newPeer(connection))
+	return connection
+}
+
+// AddPeer offers the peer all that waits.
+func (r *Reactor) AddPeer(connection p2p.Peer) {
+	p := connection.Get(peerKey).(*peer)
+	if !p.pulls && !p.floods {
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.IsRunning() {
+		return
+	}
+	r.peers = append(r.peers, p)
+	if !r.gossip.Silent {
+		p.offer(r.pool.entries(), r.pool.limits.Txs)
+	}
+	r.running.Go(func() { r.check(p) })
+	go func() {
+		r.talk(p)
+		r.forget(p)
+	}()
+}
+
+// OnStop waits for the checks, since the application is closed next.
+func (r *Reactor) OnStop() {
+	r.mu.Lock()
+	for _, p := range r.peers {
+		p.leave()
+	}
+	r.mu.Unlock()
+	r.running.Wait()
+}
+
+func (r *Reactor) forget(gone *peer) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	gone.leave()
+	r.peers = slices.DeleteFunc(r.peers, func(p *peer) bool { return p == gone })
+	for id, request := range r.asked {
+		if request.of == gone {
+			delete(r.asked, id)
+		}
+	}
+}
+
+// Receive never waits, because the peer's votes arrive on the same goroutine. What there is no room
+// for is dropped, and is offered again once blocks have passed it over.
+func (r *Reactor) Receive(e p2p.Envelope) {
+	p := e.Src.Get(peerKey).(*peer)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	switch message := e.Message.(type) {
+	case *mempoolproto.Txs:
+		r.queue(p, message.Txs)
+	case *Message:
+		most := r.pool.limits.Txs
+		r.queue(p, message.Txs)
+		for _, id := range message.Lack {
+			r.release(id, p)
+		}
+		r.pool.shared(message.Have)
+		p.offered = appendUpTo(p.offered, most, message.Have...)
+		if !r.gossip.Silent {
+			p.owed = appendUpTo(p.owed, most, message.Want...)
+		}
+		p.hurry()
+	}
+}
+
+// spread tells the peers of entries. A client's new one is sent outright to a few, who change each second.
+func (r *Reactor) spread(entries ...*entry) {
+	if r.gossip.Silent || len(entries) == 0 {
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	e, most := entries[0], r.pool.limits.Txs
+	isNew := e.local && !e.spread
+	e.spread = true
+	first := int(e.at.Unix())
+	for i := range r.peers {
+		p := r.peers[(first+i)%len(r.peers)]
+		if isNew && i < keepers {
+			p.owed = appendUpTo(p.owed, most, e.id)
+			p.hurry()
+		} else {
+			p.offer(entries, most)
+		}
+	}
+}
+
+// AwaitShared returns once a peer holds a client's transaction too, or there is no peer to hold it, or ctx ends.
+func (r *Reactor) AwaitShared(ctx context.Context, id ID) {
+	r.mu.Lock()
+	heard := !r.gossip.Silent && slices.ContainsFunc(r.peers, func(p *peer) bool { return p.pulls })
+	r.mu.Unlock()
+	if e := r.pool.get(id); heard && e != nil && e.local {
+		select {
+		case <-e.safe:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// HandOn sends every peer what this node's clients left with it, and waits a little for that to go.
+func (r *Reactor) HandOn(ctx context.Context) {
+	var left []ID
+	for _, e := range r.pool.entries() {
+		if e.local {
+			left = append(left, e.id)
+		}
+	}
+	if len(left) == 0 || r.gossip.Silent {
+		return
+	}
+	r.mu.Lock()
+	for _, p := range r.peers {
+		p.owed = append(p.owed, left...)
+		p.hurry()
+	}
+	r.mu.Unlock()
+	for owing := true; owing && wait.Sleep(ctx, flushTime); {
+		r.mu.Lock()
+		owing = slices.ContainsFunc(r.peers, func(p *peer) bool { return len(p.owed) > 0 })
+		r.mu.Unlock()
+	}
+	time.Sleep(flushTime)
+}
+
+const flushTime = 100 * time.Millisecond

@@ -1,0 +1,154 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"strings"
+	"sync"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cometbft/cometbft/proxy"
+	"github.com/cosmos/cosmos-sdk/baseapp"
+	"github.com/cosmos/cosmos-sdk/server"
+	servertypes "github.com/cosmos/cosmos-sdk/server/types"
+	sdkmempool "github.com/cosmos/cosmos-sdk/types/mempool"
+	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
+
+	"changeover/node/pool"
+)
+
+const (
+	simulateMethod = "/cosmos.tx.v1beta1.Service/Simulate"
+	simulatePath   = "/app/simulate"
+)
+
+// sharedApp is the application, shared between blocks, the pool and queries.
+//
+// CometBFT has them all take turns under one lock, so that a crowd of clients holds up a block,
+// and a block all the clients. Here each waits only for what would change the data under it.
+type sharedApp struct {
+	abci.Application
+	base *baseapp.BaseApp
+	pool *pool.Pool
+
+	// working guards the state that blocks are written to, which only simulations read besides.
+	working sync.RWMutex
+	// committed guards the list of versions, in which proofs are looked up.
+	committed sync.RWMutex
+	// queries and simulations hold a token for each that is running, to leave blocks a core.
+	queries, simulations chan struct{}
+
+	block   *abci.RequestFinalizeBlock
+	results *abci.ResponseFinalizeBlock
+}
+
+func (n *node) share(app servertypes.Application) (*sharedApp, error) {
+	built, ok := app.(interface{ GetBaseApp() *baseapp.BaseApp })
+	if !ok {
+		return nil, errors.New("the application must embed the SDK's BaseApp")
+	}
+	cores := runtime.GOMAXPROCS(0)
+	a := &sharedApp{
+		Application: server.NewCometABCIWrapper(app), base: built.GetBaseApp(),
+		queries: make(chan struct{}, max(2, cores-1)), simulations: make(chan struct{}, max(1, cores/2)),
+	}
+	var err error
+	a.pool, err = pool.New(a.base, n.clientCtx.Codec, n.poolLimits())
+	return a, err
+}
+
+// CheckTx only answers a client's question. Transactions go to the pool.
+func (a *sharedApp) CheckTx(_ context.Context, req *abci.RequestCheckTx) (*abci.ResponseCheckTx, error) {
+	return verdictOf(a.pool.Check(req.Tx))
+}
+
+// PrepareProposal offers the application what the pool chooses.
+func (a *sharedApp) PrepareProposal(ctx context.Context, req *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
+	offer := *req
+	offer.Txs = a.pool.Propose(req.MaxTxBytes)
+	if _, none := a.base.Mempool().(sdkmempool.NoOpMempool); !none {
+		// An application with a mempool of its own proposes only what it has checked.
+		a.working.Lock()
+		defer a.working.Unlock()
+		a.pool.Show(offer.Txs)
+	}
+	return a.Application.PrepareProposal(ctx, &offer)
+}
+
+func (a *sharedApp) FinalizeBlock(ctx context.Context, req *abci.RequestFinalizeBlock) (_ *abci.ResponseFinalizeBlock, err error) {
+	a.working.Lock()
+	defer a.working.Unlock()
+	a.block = req
+	a.results, err = a.Application.FinalizeBlock(ctx, req)
+	return a.results, err
+}
+
+func (a *sharedApp) Commit(ctx context.Context, req *abci.RequestCommit) (*abci.ResponseCommit, error) {
+	a.working.Lock()
+	defer a.working.Unlock()
+	a.committed.Lock()
+	defer a.committed.Unlock()
+	res, err := a.Application.Commit(ctx, req)
+	if err != nil {
+		return nil, err
+	}
+	return res, a.pool.Committed(a.block.Height, a.block.Time, a.block.Txs, a.results.TxResults)
+}
+
+// abandonProposal waits for one that is being executed, which must not outlive the databases. The
+// SDK's only way to that is to be given another block, which it then refuses for having no height.
+func (a *sharedApp) abandonProposal() {
+	_, _ = a.FinalizeBlock(context.Background(), &abci.RequestFinalizeBlock{})
+}
+
+func (a *sharedApp) Info(ctx context.Context, req *abci.RequestInfo) (*abci.ResponseInfo, error) {
+	a.committed.RLock()
+	defer a.committed.RUnlock()
+	return a.Application.Info(ctx, req)
+}
+
+func (a *sharedApp) Query(ctx context.Context, req *abci.RequestQuery) (*abci.ResponseQuery, error) {
+	switch path := "/" + strings.TrimPrefix(req.Path, "/"); {
+	case strings.HasPrefix(path, simulatePath):
+		defer a.simulation(req.Data)()
+	case path == simulateMethod:
+		var simulate txtypes.SimulateRequest
+		_ = simulate.Unmarshal(req.Data) // the application will say what is wrong
+		defer a.simulation(simulate.TxBytes)()
+	case strings.HasPrefix(path, "/store"):
+		a.committed.RLock()
+		defer a.committed.RUnlock()
+	}
+	return a.Application.Query(ctx, req)
+}
+
+// simulation readies the application to simulate a transaction, and keeps it so until done is called.
+func (a *sharedApp) simulation(tx []byte) (done func()) {
+	a.simulations <- struct{}{}
+	a.working.RLock()
+	a.pool.Prime(tx)
+	return func() {
+		a.working.RUnlock()
+		<-a.simulations
+	}
+}
+
+// queryTurn has a client's query wait for a core. Those that wait for something else take none.
+func (a *sharedApp) queryTurn(path string) (done func()) {
+	if path == simulatePath || strings.HasPrefix(path, "/cosmos.tx.") || strings.HasPrefix(path, "/cosmos.base.") {
+		return func() {}
+	}
+	a.queries <- struct{}{}
+	return func() { <-a.queries }
+}
+
+// directQuery is CometBFT's connection for queries, without its line.
+type directQuery struct {
+	proxy.AppConnQuery
+	app abci.Application
+}
+
+func (q directQuery) Query(ctx context.Context, req *abci.RequestQuery) (*abci.ResponseQuery, error) {
+	return q.app.Query(ctx, req)
+}
