@@ -91,10 +91,10 @@ func pay(t *testing.T, from, sequence uint64) []byte {
 	return larkspurtest.Payment(t, people, from, 0, sequence)
 }
 
-// stream is an account's first payments.
-func stream(t *testing.T, from, count uint64) (txs [][]byte) {
+// stream is account 1's first payments.
+func stream(t *testing.T, count uint64) (txs [][]byte) {
 	for sequence := range count {
-		txs = append(txs, pay(t, from, sequence))
+		txs = append(txs, pay(t, 1, sequence))
 	}
 	return txs
 }

@@ -16,7 +16,7 @@ import (
 )
 
 func TestAnAccountsOrderIsKeptHoweverItsPaymentsCome(t *testing.T) {
-	c, txs := newChain(t, testLimits), stream(t, 1, 1000)
+	c, txs := newChain(t, testLimits), stream(t, 1000)
 	var peers sync.WaitGroup
 	for range 8 {
 		peers.Go(func() {
@@ -31,7 +31,7 @@ func TestAnAccountsOrderIsKeptHoweverItsPaymentsCome(t *testing.T) {
 }
 
 func TestABusyAccountGoesOnAcrossBlocksThatTakeOnlySomeOfIt(t *testing.T) {
-	c, txs := newChain(t, testLimits), stream(t, 1, 30)
+	c, txs := newChain(t, testLimits), stream(t, 30)
 	c.submit(txs[:20]...)
 	require.Zero(t, c.commit(txs[:5]...))
 	c.submit(txs[20:]...)
@@ -44,7 +44,7 @@ func TestABusyAccountGoesOnAcrossBlocksThatTakeOnlySomeOfIt(t *testing.T) {
 }
 
 func TestAClientMayBeAheadOnlyOfAnAccountThatIsMoving(t *testing.T) {
-	c, txs := newChain(t, testLimits), stream(t, 1, 6)
+	c, txs := newChain(t, testLimits), stream(t, 6)
 	require.ErrorContains(t, c.Submit(txs[2]), "account sequence mismatch, expected 0, got 2")
 	require.Empty(t, c.Txs(), "what was refused is not kept")
 
@@ -87,10 +87,10 @@ func TestAPaymentThatCanNoLongerPayIsEvictedWithThoseAfterIt(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newChain(t, testLimits)
-			c.submit(stream(t, 1, 3)...)
+			c.submit(stream(t, 3)...)
 			everything := banktypes.NewMsgSend(people.Address(1), people.Address(2), coins(people.Balance))
 			require.Zero(t, c.commit(larkspurtest.Tx(t, people, 1, 0, everything)))
-			require.Equal(t, stream(t, 1, 3)[1:], c.proposal(), "another transaction used the first sequence")
+			require.Equal(t, stream(t, 3)[1:], c.proposal(), "another transaction used the first sequence")
 			blocks(c)
 			require.Empty(t, c.Txs())
 		})
@@ -98,7 +98,7 @@ func TestAPaymentThatCanNoLongerPayIsEvictedWithThoseAfterIt(t *testing.T) {
 }
 
 func TestAProposerCannotLoseAPaymentByPuttingItOutOfOrder(t *testing.T) {
-	c, txs := newChain(t, testLimits), stream(t, 1, 3)
+	c, txs := newChain(t, testLimits), stream(t, 3)
 	c.submit(txs...)
 	require.Equal(t, 2, c.commit(txs[2], txs[1], txs[0]))
 	require.Equal(t, txs[1:], c.proposal())
@@ -114,7 +114,7 @@ func TestAPeersTransactionGetsASecondTryAfterTheNextBlock(t *testing.T) {
 func TestOverloadIsRefusedAndStarvesNoDuty(t *testing.T) {
 	size := len(pay(t, 1, 1))
 	c := newChain(t, Limits{Txs: 100, Bytes: 1 << 20, TxBytes: 10_000, BlockBytes: 20 * size})
-	flood := stream(t, 1, 101)
+	flood := stream(t, 101)
 	c.submit(flood[:90]...)
 	require.ErrorAs(t, c.Submit(flood[90]), &mempool.ErrMempoolIsFull{})
 	for _, tx := range flood[90:100] {
@@ -157,7 +157,7 @@ func TestASimulationFollowsWhatWaits(t *testing.T) {
 }
 
 func TestAValidatorMayLeaveOnceWhatItHeldIsGone(t *testing.T) {
-	c, txs := newChain(t, testLimits), stream(t, 1, 2)
+	c, txs := newChain(t, testLimits), stream(t, 2)
 	var leaving Departure
 	require.False(t, leaving.Update(false, c.Pool))
 

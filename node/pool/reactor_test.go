@@ -68,7 +68,7 @@ func (m *member) await(txs [][]byte) {
 }
 
 func TestAStreamSentToEveryNodeInTurnReachesAllInOrder(t *testing.T) {
-	members, txs := newMembers(t, 5), stream(t, 1, 300)
+	members, txs := newMembers(t, 5), stream(t, 300)
 	for i := range members[1:] {
 		connect(members[i].Switch, members[i+1].Switch)
 	}
@@ -85,7 +85,7 @@ func TestAStreamSentToEveryNodeInTurnReachesAllInOrder(t *testing.T) {
 }
 
 func TestANewPeerFetchesEachTransactionOnceAndNotFromOneThatWithholds(t *testing.T) {
-	members, txs := newMembers(t, 4), stream(t, 1, 200)
+	members, txs := newMembers(t, 4), stream(t, 200)
 	newcomer := members[3]
 	newcomer.behind.Store(true)
 	members[0].deaf.Store(true)
@@ -99,7 +99,7 @@ func TestANewPeerFetchesEachTransactionOnceAndNotFromOneThatWithholds(t *testing
 }
 
 func TestWhatPeersSendWaitsWhileTheNodeIsBehind(t *testing.T) {
-	members, txs := newMembers(t, 2), stream(t, 1, 3)
+	members, txs := newMembers(t, 2), stream(t, 3)
 	entry, late := members[0], members[1]
 	late.behind.Store(true)
 	connect(entry.Switch, late.Switch)
@@ -141,7 +141,7 @@ func TestAPeerCannotFillMemoryWhileTheNodeIsBehind(t *testing.T) {
 }
 
 func TestWhatBlocksPassOverIsOfferedAgain(t *testing.T) {
-	members, txs := newMembers(t, 2), stream(t, 1, 3)
+	members, txs := newMembers(t, 2), stream(t, 3)
 	connect(members[0].Switch, members[1].Switch)
 	members[0].submit(txs...)
 	members[1].await(txs)
@@ -163,7 +163,7 @@ func (r atTheTip) InitPeer(peer p2p.Peer) p2p.Peer {
 func (atTheTip) GetHeight() int64 { return 1 }
 
 func TestAStockNodeIsAPeerBothWays(t *testing.T) {
-	ours, txs := newMembers(t, 1)[0], stream(t, 1, 4)
+	ours, txs := newMembers(t, 1)[0], stream(t, 4)
 	config := cmtconfig.TestMempoolConfig()
 	app := proxy.NewAppConnMempool(abcicli.NewLocalClient(nil, abci.NewBaseApplication()), proxy.NopMetrics())
 	stock := mempool.NewCListMempool(config, app, 0)

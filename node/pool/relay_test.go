@@ -27,7 +27,9 @@ func TestAWaitingDeliveryIsEvictedOnceItsPacketExpires(t *testing.T) {
 
 	key := relaytest.Key(0)
 	signer := sdk.AccAddress(key.PubKey().Address()).String()
-	at, _, err := p.Link.ToB().Anchor(ctx, sent.Height+1)
+	at, updates, err := p.Link.ToB().Anchor(ctx, sent.Height+1)
+	require.NoError(t, err)
+	_, err = p.Link.ToB().To.Sender.Submit(ctx, updates...)
 	require.NoError(t, err)
 	proven, err := p.A.Prove(ctx, at, "ibc", host.PacketCommitmentKey(channel.A.Port, channel.A.ID, packet.Sequence))
 	require.NoError(t, err)
