@@ -1,0 +1,219 @@
+package tree
+
+import (
+	"runtime"
+	"slices"
+)
+
+// checkpointer is the state of the background work, guarded by DB.mu. Its goroutine lives only while there is work.
+type checkpointer struct {
+	due     *View // a later request replaces one that has not been started
+	saving  *View
+	running bool
+
+	// Running totals of memoryCost.grown: now, as of the last request, and as of the last checkpoint.
+	grown, grownAtRequest, grownAtSave int64
+
+	swept          bool
+	writtenAtSweep int64
+}
+
+func (c *checkpointer) unsaved() int64 { return c.grown - c.grownAtSave }
+
+// wantsExtra asks for a checkpoint out of turn at half the limit, so that it can finish before commits have to wait.
+func (c *checkpointer) wantsExtra(limitBytes int64) bool {
+	return c.due == nil && c.grown-c.grownAtRequest > limitBytes/2
+}
+
+func (c *checkpointer) busyWith(version int64) bool {
+	return c.due != nil && c.due.version == version || c.saving != nil && c.saving.version == version
+}
+
+// requestCheckpoint asks for one of the latest version. db.mu is held.
+func (db *DB) requestCheckpoint() {
+	c, latest := &db.checkpointer, db.history.latest()
+	if c.busyWith(latest.version) || db.checkpoints[len(db.checkpoints)-1].version == latest.version {
+		return
+	}
+	c.due, c.grownAtRequest = latest, c.grown
+	if !c.running {
+		c.running = true
+		go db.runCheckpointer()
+	}
+}
+
+func (db *DB) runCheckpointer() {
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	c := &db.checkpointer
+	for c.due != nil && db.failure == nil {
+		view, grown := c.due, c.grownAtRequest
+		c.due, c.saving = nil, view
+		db.mu.Unlock()
+		if err := db.checkpointAndPrune(view); err != nil {
+			_ = db.fail(err) // The next commit returns it.
+		}
+		db.mu.Lock()
+		c.saving, c.grownAtSave = nil, grown
+		db.changed.Broadcast()
+	}
+	c.due, c.running = nil, false
+	db.changed.Broadcast()
+}
+
+func (db *DB) awaitCheckpointer() {
+	for db.checkpointer.running {
+		db.changed.Wait()
+	}
+}
+
+// makeRoom holds a commit back while the changes in memory are over their bound, which happens only if checkpoints
+// cannot keep up.
+func (db *DB) makeRoom() error {
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	for db.checkpointer.running && db.checkpointer.unsaved() > db.options.unsavedBytes() {
+		db.changed.Wait()
+	}
+	return db.failure
+}
+
+// Checkpoint saves the latest version now, and waits for it.
+func (db *DB) Checkpoint() error {
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	version := db.history.latest().version
+	if version == 0 {
+		return noVersion(version)
+	}
+	db.requestCheckpoint()
+	for db.checkpointer.running && (db.checkpointer.busyWith(version) || db.checkpoints[len(db.checkpoints)-1].version < version) {
+		db.changed.Wait()
+	}
+	return db.failure
+}
+
+// Checkpoints lists the versions that can be served in chunks, oldest first.
+func (db *DB) Checkpoints() []Manifest {
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	manifests := make([]Manifest, len(db.checkpoints))
+	for i, c := range db.checkpoints {
+		manifests[i] = c.manifest()
+	}
+	return manifests
+}
+
+func (db *DB) checkpointAndPrune(view *View) error {
+	if !db.checkpointer.swept { // Where the gaps are is not kept across a restart.
+		if err := db.sweep(); err != nil {
+			return err
+		}
+	}
+	// Most cores are left to the blocks.
+	s := saver{chunks: db.chunks, workers: max(1, runtime.GOMAXPROCS(0)/2), warm: true, stop: db.closing}
+	if err := db.saveCheckpoint(view, s); err != nil {
+		return err
+	}
+	pruned, err := db.prune()
+	if err != nil || !pruned {
+		return err
+	}
+	// A sweep reads the whole index, so it waits until it can win back a share of the file.
+	const share = 200
+	if size, _, written := db.chunks.usage(); written-db.checkpointer.writtenAtSweep < size/share {
+		return nil
+	}
+	return db.sweep()
+}
+
+func (db *DB) saveCheckpoint(view *View, s saver) (err error) {
+	c := &checkpoint{version: view.version, trees: make([]savedTree, len(view.trees))}
+	for i, r := range view.trees {
+		c.trees[i] = savedTree{name: r.name, root: chunkRoot{address: address{hash: emptyHash}}}
+		if r.root == nil {
+			continue
+		}
+		if c.trees[i].root, err = s.save(subtree{node: r.root}); err != nil {
+			return err
+		}
+	}
+	if err := c.write(db.dir, db.chunks); err != nil {
+		return err
+	}
+	db.mu.Lock()
+	db.checkpoints = append(db.checkpoints, c)
+	db.mu.Unlock()
+
+	defer db.forwardings.Add(1)
+	for i, r := range view.trees {
+		if root := c.trees[i].root; root.height > 0 {
+			saved := newStub(root.hash, root.height, root.size, place{chunk: root.address})
+			if err := s.forward(r.root, subtree{node: saved}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// baseOf returns the index of the last checkpoint at or before the version, or -1. db.mu is held.
+func (db *DB) baseOf(version int64) int {
+	i := len(db.checkpoints) - 1
+	for i >= 0 && db.checkpoints[i].version > version {
+		i--
+	}
+	return i
+}
+
+// prune drops the checkpoints and the log that no readable or pinned version needs.
+func (db *DB) prune() (bool, error) {
+	db.mu.Lock()
+	base := db.checkpoints[db.baseOf(db.earliest())]
+	db.unbrokenFrom.Store(base.version)
+	var dropped []int64
+	db.checkpoints = slices.DeleteFunc(db.checkpoints, func(c *checkpoint) bool {
+		drop := c.version < base.version && c.pins == 0
+		if drop {
+			dropped = append(dropped, c.version)
+		}
+		return drop
+	})
+	oldest := db.checkpoints[0].version
+	db.mu.Unlock()
+	db.rebuilt.dropExpired()
+
+	for _, version := range dropped {
+		if err := removeFile(db.dir, versionedName(checkpointPrefix, version)); err != nil {
+			return false, err
+		}
+	}
+	return len(dropped) > 0, db.log.dropThrough(oldest)
+}
+
+// sweep frees every chunk that no checkpoint holds.
+func (db *DB) sweep() error {
+	db.mu.Lock()
+	kept := slices.Clone(db.checkpoints)
+	db.mu.Unlock()
+	var alive []extent
+	indexesSeen := map[int64]bool{}
+	for _, c := range kept {
+		err := c.walk(db.chunks, func(chunk chunkRoot) bool {
+			if chunk.height > span {
+				if indexesSeen[chunk.offset] {
+					return false
+				}
+				indexesSeen[chunk.offset] = true
+			}
+			alive = append(alive, chunk.extent)
+			return true
+		})
+		if err != nil {
+			return err
+		}
+	}
+	_, _, db.checkpointer.writtenAtSweep = db.chunks.usage()
+	db.checkpointer.swept = true
+	return db.chunks.keepOnly(alive)
+}

@@ -1,0 +1,186 @@
+package tree
+
+import (
+	"bytes"
+	"errors"
+	"math"
+)
+
+// A tree is cut into chunks by height alone, so every node cuts it alike, and a chunk's content follows from its root's hash.
+//
+// A data chunk is a whole subtree no higher than span. On disk as on the wire it is:
+//
+//	root's height, number of leaves,
+//	for each node, parents first: 2*version+1, or for a leaf 2*version, key's length, value's length,
+//	all keys, all values                                                   (the last two lines compressed)
+//
+// An index chunk holds the next span heights of inner nodes. On the wire it is:
+//
+//	for each node, parents first: height, size, version, and if it is at the bottom, its children's hashes.
+//
+// On disk that is followed by where each child lies, its height, its size and its first key. Those stay off the wire because
+// the root's hash does not bind them: a peer could move size from one child to its sibling. They come from the children.
+const (
+	span       = 6
+	maxTips    = 1 << span
+	maxHeight  = 90 // of a balanced tree with 2^63 leaves
+	maxVersion = math.MaxInt64 / 2
+)
+
+// level is 0 for the root of a data chunk, 1 for the index above it, and so on.
+func level(rootHeight int8) int8 { return (rootHeight - 1) / span }
+
+// atBottom reports whether a node of an index chunk has chunks for children. It asks only the node's own height, which is
+// hashed. Were it to ask the children's, a peer could cut elsewhere and still match the hash.
+func atBottom(height, rootHeight int8) bool { return height <= level(rootHeight)*span+1 }
+
+func isIndexChunk(chunk []byte) bool { return len(chunk) > 0 && chunk[0] > span }
+
+// dataEncoder collects a data chunk's nodes, parents first.
+type dataEncoder struct {
+	shape, keys, values []byte
+}
+
+func (e *dataEncoder) inner(version int64) { e.shape = appendNumber(e.shape, 2*version+1) }
+
+func (e *dataEncoder) leaf(key, value []byte, version int64) {
+	e.shape = appendNumber(appendNumber(appendNumber(e.shape, 2*version), len(key)), len(value))
+	e.keys, e.values = append(e.keys, key...), append(e.values, value...)
+}
+
+// finish returns the chunk, and readies e for another.
+func (e *dataEncoder) finish(height int8, leaves int64) []byte {
+	body := append(append(e.shape, e.keys...), e.values...) //nolint:gocritic // The shape's buffer is reused for the whole.
+	e.shape, e.keys, e.values = body[:0], e.keys[:0], e.values[:0]
+	return appendCompressed(appendNumber(appendNumber(nil, height), leaves), body)
+}
+
+// decodeWire reads a chunk as peers send it.
+func decodeWire(chunk []byte) (*page, error) {
+	if !isIndexChunk(chunk) {
+		return decodeData(chunk)
+	}
+	d := decoder{rest: chunk}
+	return decodeIndex(&d), d.end()
+}
+
+// decodeStored reads a chunk as it lies on disk.
+func decodeStored(chunk []byte) (*page, error) {
+	if !isIndexChunk(chunk) {
+		return decodeData(chunk)
+	}
+	d := decoder{rest: chunk}
+	p := decodeIndex(&d)
+	for i := range p.slots {
+		if s := &p.slots[i]; s.right == 0 && !d.failed {
+			child := &p.below[s.first]
+			*child = decodeChunkRoot(&d, child.hash)
+			s.height, s.size = child.height, child.size
+			p.keys.add(d.field())
+		}
+	}
+	return p, d.end()
+}
+
+// wireForm cuts a stored chunk down to what is sent.
+func wireForm(stored []byte) []byte {
+	if !isIndexChunk(stored) {
+		return stored
+	}
+	d := decoder{rest: stored}
+	decodeIndex(&d)
+	return stored[:len(stored)-len(d.rest)]
+}
+
+// appendChild adds what only the disk holds of an index chunk's next child.
+func appendChild(b []byte, child chunkRoot, firstKey []byte) []byte {
+	return appendField(appendChunkRoot(b, child), firstKey)
+}
+
+func appendChunkRoot(b []byte, c chunkRoot) []byte {
+	b = appendNumber(appendNumber(appendNumber(b, c.offset), c.length), c.checksum)
+	return appendNumber(appendNumber(b, c.height), c.size)
+}
+
+func decodeChunkRoot(d *decoder, hash Hash) chunkRoot {
+	at := address{extent: extent{offset: d.number(), length: d.uint32(), checksum: d.uint32()}, hash: hash}
+	return chunkRoot{address: at, height: d.height(), size: d.number()}
+}
+
+func decodeData(chunk []byte) (*page, error) {
+	header := decoder{rest: chunk}
+	height, leaves := int8(header.upTo(span)), header.upTo(maxTips)
+	if header.failed || leaves == 0 {
+		return nil, errMalformed
+	}
+	body, err := decompress(header.rest)
+	if err != nil {
+		return nil, err
+	}
+	p := &page{slots: make([]slot, 0, 2*leaves-1)}
+	p.keys.ends, p.values.ends = make([]uint32, 0, leaves), make([]uint32, 0, leaves)
+	d := decoder{rest: body}
+	var keyBytes, valueBytes int64
+	var read func(room int8)
+	read = func(room int8) {
+		i, tag := len(p.slots), d.number()
+		p.slots = append(p.slots, slot{version: tag / 2, size: 1, first: uint16(len(p.keys.ends)), tips: 1})
+		if tag%2 == 0 {
+			keyBytes, valueBytes = keyBytes+int64(d.uint32()), valueBytes+int64(d.uint32())
+			p.keys.ends, p.values.ends = append(p.keys.ends, uint32(keyBytes)), append(p.values.ends, uint32(valueBytes))
+			return
+		}
+		if d.require(room > 0); d.failed {
+			return
+		}
+		read(room - 1)
+		rightSlot := len(p.slots)
+		read(room - 1)
+		s, left, right := &p.slots[i], p.slots[i+1], p.slots[rightSlot]
+		s.right, s.tips = uint16(rightSlot), left.tips+right.tips
+		s.height, s.size = max(left.height, right.height)+1, left.size+right.size
+	}
+	read(height)
+	p.keys.data, p.values.data = d.take(keyBytes), d.take(valueBytes)
+	d.require(p.slots[0].height == height && p.slots[0].size == leaves)
+	return p, d.end()
+}
+
+func decodeIndex(d *decoder) *page {
+	p := &page{slots: make([]slot, 0, 2*maxTips-1), below: make([]chunkRoot, 0, maxTips)}
+	var read func(parentHeight int8)
+	read = func(parentHeight int8) {
+		i, first := len(p.slots), uint16(len(p.below))
+		s := slot{height: d.height(), size: d.number(), version: d.number(), first: first}
+		p.slots = append(p.slots, s)
+		if d.require(s.height < parentHeight); d.failed {
+			return
+		}
+		if atBottom(s.height, p.slots[0].height) {
+			s.right = uint16(i + 2)
+			p.slots = append(p.slots, slot{first: first, tips: 1}, slot{first: first + 1, tips: 1})
+			p.below = append(p.below, chunkRoot{address: address{hash: d.hash()}}, chunkRoot{address: address{hash: d.hash()}})
+		} else {
+			read(s.height)
+			s.right = uint16(len(p.slots))
+			read(s.height)
+		}
+		s.tips = uint16(len(p.below)) - first
+		p.slots[i] = s
+	}
+	read(maxHeight + 1)
+	d.require(p.isIndex())
+	return p
+}
+
+// checkOrder refuses a data page whose keys do not ascend.
+func (p *page) checkOrder() error {
+	for i := uint16(1); int(i) < len(p.keys.ends); i++ {
+		if bytes.Compare(p.keys.at(i-1), p.keys.at(i)) >= 0 {
+			return errOutOfOrder
+		}
+	}
+	return nil
+}
+
+var errOutOfOrder = errors.New("keys out of order")

@@ -1,0 +1,156 @@
+package tree
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+)
+
+// An address names a stored chunk, and is enough to read and check it.
+type address struct {
+	extent
+	hash Hash
+}
+
+// syncEveryBytes keeps little unwritten in the page cache, where it would hold up the log's next fsync.
+const syncEveryBytes = 16 << 20
+
+// chunks is the one file that holds the chunks of all trees and checkpoints.
+type chunks struct {
+	file  file
+	cache *cache
+
+	// relinking orders the two ways in which a shared node changes its form: see editor.expand and saver.forward.
+	relinking sync.Mutex
+
+	mu           sync.Mutex
+	space        *space
+	writtenBytes int64
+
+	// syncing lets no fsync succeed after another has failed: the kernel reports a lost write only once.
+	syncing sync.Mutex
+	lost    error
+}
+
+func openChunks(dir folder, cacheBytes int64) (*chunks, error) {
+	f, err := dir.open(chunksName, true)
+	if err != nil {
+		return nil, err
+	}
+	size, err := f.Size()
+	if err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	return &chunks{file: f, cache: newCache(cacheBytes), space: &space{end: size}}, nil
+}
+
+func (c *chunks) read(e extent) ([]byte, error) {
+	b, err := readAt(c.file, e.offset, int64(e.length))
+	if err != nil {
+		return nil, err
+	}
+	if checksum(b) != e.checksum {
+		return nil, damaged("the chunk at byte %d fails its checksum", e.offset)
+	}
+	return b, nil
+}
+
+// decode reads a page past the cache.
+func (c *chunks) decode(at address) (*page, error) {
+	b, err := c.read(at.extent)
+	if err != nil {
+		return nil, err
+	}
+	return pageAt(at, b)
+}
+
+func pageAt(at address, stored []byte) (*page, error) {
+	p, err := decodeStored(stored)
+	if err != nil {
+		return nil, damaged("the chunk at byte %d: %w", at.offset, err)
+	}
+	p.address = at
+	return p, nil
+}
+
+func (c *chunks) load(at address) (*page, error) {
+	if p := c.cache.get(at); p != nil {
+		return p, nil
+	}
+	p, err := c.decode(at)
+	if err == nil {
+		c.cache.add(p)
+	}
+	return p, err
+}
+
+// write stores a chunk. It is durable after the next sync.
+func (c *chunks) write(chunk []byte) (extent, error) {
+	length := int64(len(chunk))
+	if length > math.MaxUint32 {
+		return extent{}, fmt.Errorf("a chunk of %d bytes is too large", length)
+	}
+	c.mu.Lock()
+	offset := c.space.take(length)
+	c.writtenBytes += length
+	due := c.writtenBytes%syncEveryBytes < length
+	c.mu.Unlock()
+
+	_, err := c.file.WriteAt(chunk, offset)
+	if err == nil && due {
+		err = c.sync()
+	}
+	return extent{offset: offset, length: uint32(length), checksum: checksum(chunk)}, err
+}
+
+func (c *chunks) sync() error {
+	c.syncing.Lock()
+	defer c.syncing.Unlock()
+	if c.lost == nil {
+		c.lost = c.file.Sync()
+	}
+	return c.lost
+}
+
+// keepOnly frees everything but these extents. Nothing may be being written.
+func (c *chunks) keepOnly(alive []extent) error {
+	free := spaceAround(alive)
+	c.cache.keepOnly(func(e extent) bool {
+		i, found := slices.BinarySearchFunc(alive, e, byOffset)
+		return found && alive[i] == e
+	})
+	c.mu.Lock()
+	shorter := free.end < c.space.end
+	c.space = free
+	c.mu.Unlock()
+	if shorter {
+		return c.file.Truncate(free.end)
+	}
+	return nil
+}
+
+func (c *chunks) usage() (fileBytes, freeBytes, writtenBytes int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.space.end, c.space.freeBytes, c.writtenBytes
+}
+
+// walk visits a chunk and, unless visit says no, those below it. It reads only index chunks, and past the cache.
+func (c *chunks) walk(root chunkRoot, visit func(chunkRoot) (descend bool)) error {
+	if !visit(root) || root.height <= span {
+		return nil
+	}
+	p, err := c.decode(root.address)
+	if err != nil {
+		return err
+	}
+	for _, child := range p.below {
+		// A damaged index hides only what lies below it.
+		if failure := c.walk(child, visit); err == nil {
+			err = failure
+		}
+	}
+	return err
+}

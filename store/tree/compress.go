@@ -1,0 +1,72 @@
+package tree
+
+import (
+	"errors"
+	"math"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+)
+
+// Values have no greatest size, so chunks have none. What is bounded is how far a chunk may expand: a peer can make us
+// allocate no more than maxExpansion times what it sent, or freeExpansion. A chunk that would shrink further is left as it is.
+const (
+	maxExpansion  = 32
+	freeExpansion = 1 << 20
+)
+
+var errBomb = errors.New("expands too far")
+
+func mayExpand(from int, to int64) bool { return to <= max(freeExpansion, int64(from)*maxExpansion) }
+
+var (
+	compressors = sync.Pool{New: func() any {
+		return must(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithAllLitEntropyCompression(true),
+			zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false), zstd.WithWindowSize(1<<17)))
+	}}
+	decompressors = sync.Pool{New: func() any {
+		return must(zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true)))
+	}}
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// appendCompressed adds the body's length and a zstd frame, or 0 and the body itself.
+func appendCompressed(b, body []byte) []byte {
+	compressor := compressors.Get().(*zstd.Encoder)
+	defer compressors.Put(compressor)
+	header := appendNumber(append(make([]byte, 0, len(b)+len(body)+32), b...), len(body))
+	packed := compressor.EncodeAll(body, header)
+	if frame := len(packed) - len(header); frame < len(body) && mayExpand(frame, int64(len(body))) {
+		return packed
+	}
+	return append(append(packed[:len(b)], 0), body...)
+}
+
+func decompress(b []byte) ([]byte, error) {
+	d := decoder{rest: b}
+	length := d.upTo(math.MaxUint32)
+	switch {
+	case d.failed || int64(len(d.rest)) > math.MaxUint32:
+		return nil, errMalformed
+	case length == 0:
+		return d.rest, nil
+	case int64(len(d.rest)) >= length: // Padding, meant to fill our disk.
+		return nil, errMalformed
+	case !mayExpand(len(d.rest), length):
+		return nil, errBomb
+	}
+	decompressor := decompressors.Get().(*zstd.Decoder)
+	defer decompressors.Put(decompressor)
+	const slack = 16 // lets zstd copy in whole words
+	body, err := decompressor.DecodeAll(d.rest, make([]byte, 0, length+slack))
+	if err == nil && int64(len(body)) != length {
+		err = errMalformed
+	}
+	return body, err
+}

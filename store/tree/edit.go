@@ -1,0 +1,186 @@
+package tree
+
+import "bytes"
+
+// An editor changes a tree exactly as IAVL does. A node's version is hashed, so it matters not only what shape results,
+// but also which nodes are touched on the way.
+type editor struct {
+	chunks  *chunks
+	version int64
+	cost    memoryCost
+}
+
+// memoryCost is what changes have allocated, in bytes.
+type memoryCost struct {
+	grown    int64 // held until a checkpoint has saved it
+	replaced int64 // held as long as the version before is
+}
+
+// edit sets a key, or removes it if the value is nil, and returns the new root. After an error, the nodes that were not
+// sealed may be half changed.
+func (e *editor) edit(root *node, key, value []byte) (_ *node, changed bool, err error) {
+	if value != nil {
+		e.cost.grown += 2*nodeBytes + int64(len(key)+len(value))
+		root, err = e.set(root, newLeaf(key, value, e.version))
+		return root, true, err
+	}
+	r, err := e.remove(root, key)
+	if !r.found {
+		return root, false, err
+	}
+	return r.rest, true, err
+}
+
+func (e *editor) set(n, leaf *node) (*node, error) {
+	if n == nil {
+		return leaf, nil
+	}
+	if n.height == 0 {
+		switch bytes.Compare(leaf.key(), n.key()) {
+		case -1:
+			return newInner(n.key(), leaf, n, e.version), nil
+		case 1:
+			return newInner(leaf.key(), n, leaf, e.version), nil
+		}
+		return leaf, nil
+	}
+	left, right, err := e.children(n)
+	if err != nil {
+		return nil, err
+	}
+	if bytes.Compare(leaf.key(), n.key()) < 0 {
+		left, err = e.set(left, leaf)
+	} else {
+		right, err = e.set(right, leaf)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return e.balance(n, left, right)
+}
+
+// A removal is what became of a subtree that a key was removed from.
+type removal struct {
+	found    bool
+	rest     *node  // nil if the key was the only one
+	firstKey []byte // set if the key was the first
+}
+
+func (e *editor) remove(n *node, key []byte) (removal, error) {
+	if n == nil || n.height == 0 {
+		return removal{found: n != nil && bytes.Equal(key, n.key())}, nil
+	}
+	left, right, err := e.children(n)
+	if err != nil {
+		return removal{}, err
+	}
+	if bytes.Compare(key, n.key()) < 0 {
+		r, err := e.remove(left, key)
+		if err != nil || !r.found {
+			return r, err
+		}
+		if r.rest == nil {
+			return removal{found: true, rest: right, firstKey: n.key()}, nil
+		}
+		r.rest, err = e.balance(n, r.rest, right)
+		return r, err
+	}
+	r, err := e.remove(right, key)
+	if err != nil || !r.found {
+		return r, err
+	}
+	if r.rest == nil {
+		return removal{found: true, rest: left}, nil
+	}
+	if r.firstKey != nil {
+		n = e.relink(n, left, r.rest)
+		n.setKey(r.firstKey)
+	}
+	n, err = e.balance(n, left, r.rest)
+	return removal{found: true, rest: n}, err
+}
+
+// balance gives n new children, and rotates if their heights differ by two.
+func (e *editor) balance(n, left, right *node) (*node, error) {
+	switch {
+	case left.height > right.height+1:
+		outer, inner, err := e.children(left)
+		if err != nil {
+			return nil, err
+		}
+		if outer.height >= inner.height {
+			return e.relink(left, outer, e.relink(n, inner, right)), nil
+		}
+		a, b, err := e.children(inner)
+		if err != nil {
+			return nil, err
+		}
+		return e.relink(inner, e.relink(left, outer, a), e.relink(n, b, right)), nil
+	case right.height > left.height+1:
+		inner, outer, err := e.children(right)
+		if err != nil {
+			return nil, err
+		}
+		if outer.height >= inner.height {
+			return e.relink(right, e.relink(n, left, inner), outer), nil
+		}
+		a, b, err := e.children(inner)
+		if err != nil {
+			return nil, err
+		}
+		return e.relink(inner, e.relink(n, left, a), e.relink(right, b, outer)), nil
+	}
+	return e.relink(n, left, right), nil
+}
+
+// relink returns n in the working version, with these children. It copies n if n may be shared.
+func (e *editor) relink(n, left, right *node) *node {
+	if n.hashed {
+		e.cost.replaced += nodeBytes
+		return newInner(n.key(), left, right, e.version)
+	}
+	n.version = e.version
+	n.link(left, right)
+	return n
+}
+
+// children returns an inner node's children, linking them first if it is a stub. It links in place, where every version
+// that shares the stub sees it, so that a checkpoint's walk finds each node that points into an older checkpoint.
+func (e *editor) children(n *node) (left, right *node, err error) {
+	for {
+		if left, right, ok := n.linked(); ok {
+			return left, right, nil
+		}
+		at := n.place.Load()
+		if err := e.expand(n, at); err != nil && n.place.Load() == at {
+			return nil, nil, err
+		}
+	}
+}
+
+// expand links a stub to its children, unless a checkpoint has meanwhile given it another place.
+func (e *editor) expand(n *node, at *place) error {
+	p, err := e.chunks.load(at.chunk)
+	if err != nil {
+		return err
+	}
+	if err := p.verify(); err != nil {
+		return err
+	}
+	s := p.slots[at.slot]
+	left, right := p.node(at.slot+1), p.node(s.right)
+	e.cost.grown += 2*(nodeBytes+placeBytes) + int64(len(left.data)+len(right.data))
+
+	e.chunks.relinking.Lock()
+	defer e.chunks.relinking.Unlock()
+	if n.place.Load() != at {
+		return nil
+	}
+	if n.data == nil {
+		n.setKey(bytes.Clone(p.separator(at.slot)))
+		n.version = s.version
+	}
+	n.left.Store(left)
+	n.right.Store(right)
+	return nil
+}

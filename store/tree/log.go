@@ -1,0 +1,233 @@
+package tree
+
+import (
+	"errors"
+	"os"
+	"slices"
+	"sync"
+)
+
+// changeLog holds a changeset for each version, in a file for each checkpoint interval. It has one writer and any readers.
+type changeLog struct {
+	dir      folder
+	interval int64
+	tail     file // of the last segment
+
+	mu       sync.Mutex
+	segments []*segment
+}
+
+type segment struct {
+	first int64
+	// offsets has the start of each record, and the end of the last. It is nil until the segment is first read.
+	offsets []int64
+}
+
+func (s *segment) name() string { return versionedName(logPrefix, s.first) }
+func (s *segment) next() int64  { return s.first + int64(len(s.offsets)) - 1 }
+func (s *segment) end() int64   { return s.offsets[len(s.offsets)-1] }
+
+func openLog(dir folder, names []string, interval int64) (*changeLog, error) {
+	l := &changeLog{dir: dir, interval: interval}
+	for _, first := range versionsNamed(logPrefix, names) {
+		l.segments = append(l.segments, &segment{first: first})
+	}
+	if err := l.openTail(maxVersion); err != nil {
+		return nil, errors.Join(err, l.close())
+	}
+	return l, nil
+}
+
+// openTail cuts from the last segment any torn record, and all after the given version.
+func (l *changeLog) openTail(through int64) error {
+	if len(l.segments) == 0 {
+		return nil
+	}
+	s := l.segments[len(l.segments)-1]
+	content, err := readFile(l.dir, s.name())
+	if err != nil {
+		return err
+	}
+	s.offsets = []int64{0}
+	for rest, ok := content, true; len(rest) > 0 && s.next() <= through; {
+		if _, rest, ok = cutRecord(rest, s.next()); !ok {
+			if followed(rest, s.next()) {
+				return damaged("the changeset of version %d is broken", s.next())
+			}
+			break
+		}
+		s.offsets = append(s.offsets, int64(len(content)-len(rest)))
+	}
+	tail, err := l.dir.open(s.name(), false)
+	if err != nil {
+		return err
+	}
+	l.tail = tail
+	// The sync also covers a last record that a killed process wrote but did not sync: we are about to answer from it.
+	return errors.Join(tail.Truncate(s.end()), tail.Sync())
+}
+
+// last returns the newest version in the log, or 0.
+func (l *changeLog) last() int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.segments) == 0 {
+		return 0
+	}
+	return l.segments[len(l.segments)-1].next() - 1
+}
+
+// append is durable on return.
+func (l *changeLog) append(version int64, changeset []byte) error {
+	if l.tail == nil || l.last() != version-1 || (version-1)%l.interval == 0 && l.tailSegment().first != version {
+		if err := l.startSegment(version); err != nil {
+			return err
+		}
+	}
+	s, record := l.tailSegment(), encodeRecord(version, changeset)
+	if _, err := l.tail.WriteAt(record, s.end()); err != nil {
+		return err
+	}
+	if err := l.tail.Sync(); err != nil {
+		return err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	s.offsets = append(s.offsets, s.end()+int64(len(record)))
+	return nil
+}
+
+func (l *changeLog) tailSegment() *segment {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.segments[len(l.segments)-1]
+}
+
+func (l *changeLog) startSegment(first int64) error {
+	if err := l.close(); err != nil {
+		return err
+	}
+	s := &segment{first: first, offsets: []int64{0}}
+	tail, err := l.dir.open(s.name(), true)
+	if err != nil {
+		return err
+	}
+	l.tail = tail
+	l.mu.Lock()
+	l.segments = append(l.segments, s)
+	l.mu.Unlock()
+	return l.dir.sync()
+}
+
+// read returns ErrNoVersion for a version before the log or after it.
+func (l *changeLog) read(version int64) ([]byte, error) {
+	f, start, end, err := l.find(version)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	record, err := readAt(f, start, end-start)
+	if err != nil {
+		return nil, err
+	}
+	changeset, _, ok := cutRecord(record, version)
+	if !ok {
+		return nil, damaged("the changeset of version %d fails its checksum", version)
+	}
+	return changeset, nil
+}
+
+func (l *changeLog) find(version int64) (f file, start, end int64, err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	after, _ := slices.BinarySearchFunc(l.segments, version, func(s *segment, version int64) int {
+		if s.first <= version {
+			return -1
+		}
+		return 1
+	})
+	if after == 0 || after == len(l.segments) && version >= l.segments[after-1].next() {
+		return nil, 0, 0, noVersion(version)
+	}
+	s := l.segments[after-1]
+	if f, err = l.dir.open(s.name(), false); errors.Is(err, os.ErrNotExist) {
+		return nil, 0, 0, damaged("%w", err)
+	} else if err != nil {
+		return nil, 0, 0, err
+	}
+	if s.offsets == nil {
+		s.offsets, err = recordOffsets(f)
+	}
+	if err == nil && version >= s.next() {
+		err = damaged("the changeset of version %d is missing", version)
+	}
+	if err != nil {
+		return nil, 0, 0, errors.Join(err, f.Close())
+	}
+	return f, s.offsets[version-s.first], s.offsets[version-s.first+1], nil
+}
+
+// recordOffsets follows the headers for as long as they are sound.
+func recordOffsets(f file) ([]int64, error) {
+	size, err := f.Size()
+	if err != nil {
+		return nil, err
+	}
+	offsets := []int64{0}
+	for at := int64(0); at+recordHeaderBytes <= size; {
+		b, err := readAt(f, at, recordHeaderBytes)
+		if err != nil {
+			return nil, err
+		}
+		h, ok := decodeRecordHeader(b)
+		if !ok || h.length > size {
+			break
+		}
+		at += recordHeaderBytes + h.length
+		offsets = append(offsets, at)
+	}
+	return offsets, nil
+}
+
+// dropThrough removes the segments that hold nothing after this version, except the last.
+func (l *changeLog) dropThrough(version int64) error {
+	l.mu.Lock()
+	count := 0
+	for count+1 < len(l.segments) && l.segments[count+1].first <= version+1 {
+		count++
+	}
+	dropped := l.segments[:count]
+	l.segments = l.segments[count:]
+	l.mu.Unlock()
+	for _, s := range dropped {
+		if err := removeFile(l.dir, s.name()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// dropAfter goes from the newest back, so that a crash leaves the log unbroken.
+func (l *changeLog) dropAfter(version int64) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if err := l.close(); err != nil {
+		return err
+	}
+	for len(l.segments) > 0 && l.segments[len(l.segments)-1].first > version {
+		if err := removeFile(l.dir, l.segments[len(l.segments)-1].name()); err != nil {
+			return err
+		}
+		l.segments = l.segments[:len(l.segments)-1]
+	}
+	return l.openTail(version)
+}
+
+func (l *changeLog) close() error {
+	if l.tail == nil {
+		return nil
+	}
+	tail := l.tail
+	l.tail = nil
+	return tail.Close()
+}

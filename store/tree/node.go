@@ -1,0 +1,116 @@
+package tree
+
+import (
+	"sync"
+	"sync/atomic"
+)
+
+// A node is a part of a tree that is held in memory. Until it is hashed it belongs to the working version, which changes
+// it in place. From then on what it stands for is fixed and versions share it, but an inner node can still pass between two
+// forms, under the eyes of readers: linked to its children, or a stub that only knows its place in a chunk.
+type node struct {
+	left, right atomic.Pointer[node]  // nil in a leaf and in a stub
+	place       atomic.Pointer[place] // nil until a checkpoint holds the node
+	data        []byte                // a leaf's key and value, or the first key on the right; unset in a stub never yet linked
+	version     int64                 // unset with data
+	size        int64
+	hash        Hash
+	keyLength   uint32
+	height      int8
+	hashed      bool
+}
+
+// A place is where a node lies on disk.
+type place struct {
+	chunk address
+	slot  uint16
+}
+
+// What the allocator spends on each.
+const (
+	nodeBytes  = 112
+	placeBytes = 64
+)
+
+func newLeaf(key, value []byte, version int64) *node {
+	data := make([]byte, len(key)+len(value))
+	copy(data[copy(data, key):], value)
+	return &node{data: data, keyLength: uint32(len(key)), version: version, size: 1}
+}
+
+func newInner(key []byte, left, right *node, version int64) *node {
+	n := &node{version: version}
+	n.setKey(key)
+	n.link(left, right)
+	return n
+}
+
+func newStub(hash Hash, height int8, size int64, at place) *node {
+	n := &node{hash: hash, hashed: true, height: height, size: size}
+	n.place.Store(&at)
+	return n
+}
+
+func (n *node) key() []byte   { return n.data[:n.keyLength:n.keyLength] }
+func (n *node) value() []byte { return n.data[n.keyLength:] }
+
+func (n *node) setKey(key []byte) { n.data, n.keyLength = key, uint32(len(key)) }
+
+func (n *node) link(left, right *node) {
+	n.left.Store(left)
+	n.right.Store(right)
+	n.height, n.size = max(left.height, right.height)+1, left.size+right.size
+}
+
+// linked returns the children, unless n is a leaf or a stub.
+func (n *node) linked() (left, right *node, ok bool) {
+	left, right = n.left.Load(), n.right.Load()
+	return left, right, left != nil && right != nil
+}
+
+// unlink makes n a stub, and returns the children that it had.
+func (n *node) unlink(at place) (left, right *node) {
+	n.place.Store(&at)
+	return n.left.Swap(nil), n.right.Swap(nil)
+}
+
+// seal hashes what is new under n, on 2^forks goroutines. It needs no disk, since stubs know their hashes.
+func (n *node) seal(forks int) {
+	if n.hashed {
+		return
+	}
+	n.hashed = true
+	if n.height == 0 {
+		n.hash = leafHash(n.version, n.key(), n.value())
+		return
+	}
+	left, right, _ := n.linked()
+	if forks > 0 && !left.hashed && !right.hashed {
+		sealBoth(left, right, forks-1)
+	} else {
+		left.seal(forks)
+		right.seal(forks)
+	}
+	n.hash = innerHash(n.height, n.size, n.version, &left.hash, &right.hash)
+}
+
+func sealBoth(left, right *node, forks int) {
+	var other sync.WaitGroup
+	other.Go(func() { left.seal(forks) })
+	right.seal(forks)
+	other.Wait()
+}
+
+func hashOf(root *node) Hash {
+	if root == nil {
+		return emptyHash
+	}
+	return root.hash
+}
+
+func sizeOf(root *node) int64 {
+	if root == nil {
+		return 0
+	}
+	return root.size
+}

@@ -1,0 +1,117 @@
+package tree
+
+import (
+	"bytes"
+	"sort"
+	"sync"
+)
+
+// A page is a chunk decoded. It holds next to no pointers, so a large cache of pages costs the garbage collector little.
+//
+// The tips of a page are its leaves or, in an index page, the chunks below it.
+type page struct {
+	address address
+	slots   []slot // the nodes, each followed by its left subtree and then its right
+	keys    column // for each tip, its first key; an index page lacks that of its first tip
+	values  column
+	below   []chunkRoot // only in an index page
+
+	hashing sync.Once
+	hashes  []Hash // by slot, derived on first need: reads need none
+}
+
+type slot struct {
+	version, size int64
+	right         uint16 // the right child's slot; 0 in a tip
+	first, tips   uint16 // the range of tips below
+	height        int8
+}
+
+// A chunkRoot is what a parent knows of a chunk.
+type chunkRoot struct {
+	address
+	size   int64
+	height int8
+}
+
+// A column is a list of byte strings, laid end to end.
+type column struct {
+	data []byte
+	ends []uint32
+}
+
+func (c *column) at(i uint16) []byte {
+	start := uint32(0)
+	if i > 0 {
+		start = c.ends[i-1]
+	}
+	return c.data[start:c.ends[i]:c.ends[i]]
+}
+
+func (c *column) add(b []byte) {
+	c.data = append(c.data, b...)
+	c.ends = append(c.ends, uint32(len(c.data)))
+}
+
+func (p *page) isIndex() bool { return p.slots[0].height > span }
+
+// separator is an inner node's key. No hash covers it, so it is derived, never stored or sent.
+func (p *page) separator(i uint16) []byte { return p.keys.at(p.slots[p.slots[i].right].first) }
+
+// search returns the tip under slot i that would hold the key.
+func (p *page) search(i uint16, key []byte) uint16 {
+	s := p.slots[i]
+	return s.first + uint16(sort.Search(int(s.tips)-1, func(n int) bool {
+		return bytes.Compare(key, p.keys.at(s.first+uint16(n)+1)) < 0
+	}))
+}
+
+// rootHash derives the hashes of all slots.
+func (p *page) rootHash() Hash {
+	p.hashing.Do(func() {
+		p.hashes = make([]Hash, len(p.slots))
+		for i := len(p.slots) - 1; i >= 0; i-- {
+			switch s := p.slots[i]; {
+			case s.right != 0:
+				p.hashes[i] = innerHash(s.height, s.size, s.version, &p.hashes[i+1], &p.hashes[s.right])
+			case p.isIndex():
+				p.hashes[i] = p.below[s.first].hash
+			default:
+				p.hashes[i] = leafHash(s.version, p.keys.at(s.first), p.values.at(s.first))
+			}
+		}
+	})
+	return p.hashes[0]
+}
+
+// verify must succeed before hashes is read.
+func (p *page) verify() error {
+	if p.rootHash() != p.address.hash {
+		return damaged("chunk %X has the wrong hash", p.address.hash)
+	}
+	return nil
+}
+
+func (p *page) place(i uint16) place {
+	if s := p.slots[i]; s.right == 0 && p.isIndex() {
+		return place{chunk: p.below[s.first].address}
+	}
+	return place{chunk: p.address, slot: i}
+}
+
+// node copies a slot out of a verified page, so that the page can leave the cache.
+func (p *page) node(i uint16) *node {
+	s := p.slots[i]
+	if s.height > 0 {
+		return newStub(p.hashes[i], s.height, s.size, p.place(i))
+	}
+	leaf := newLeaf(p.keys.at(s.first), p.values.at(s.first), s.version)
+	leaf.hash, leaf.hashed = p.hashes[i], true
+	return leaf
+}
+
+// memoryBytes counts the hashes whether or not they have been derived yet.
+func (p *page) memoryBytes() int64 {
+	const fixed, perSlot, perChunk = 512, 24 + 32 + 4, 64
+	return int64(fixed + len(p.keys.data) + len(p.values.data) + cap(p.slots)*perSlot + cap(p.below)*perChunk)
+}

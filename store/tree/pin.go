@@ -1,0 +1,164 @@
+package tree
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+)
+
+// Pin is a version that is not pruned until Release, nor is the log from it to the latest. It does not outlive the process.
+type Pin struct {
+	*View
+	db       *DB
+	base     *checkpoint
+	catalog  *catalog
+	released atomic.Bool
+}
+
+// Pin holds a checkpoint, or any version that View can give.
+func (db *DB) Pin(version int64) (*Pin, error) {
+	p, err := db.pinBase(version)
+	if err != nil {
+		return nil, err
+	}
+	// Recent versions in memory come to point into later checkpoints, which a pin does not hold. So it has nodes of its own.
+	v, err := rebuild(p.base, rebuiltView{}, version, tenure{db: db, version: version, pin: p})
+	if err != nil {
+		p.Release()
+		return nil, db.report(err)
+	}
+	p.View = v.View
+	return p, nil
+}
+
+func (db *DB) pinBase(version int64) (*Pin, error) {
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	for db.checkpointer.busyWith(version) && db.checkpoints[len(db.checkpoints)-1].version < version {
+		db.changed.Wait()
+	}
+	base, err := db.readableBase(version)
+	if i := db.baseOf(version); i >= 0 && db.checkpoints[i].version == version {
+		base = db.checkpoints[i]
+	} else if err != nil {
+		return nil, err
+	}
+	return db.hold(base), nil
+}
+
+// hold pins a checkpoint. db.mu is held.
+func (db *DB) hold(c *checkpoint) *Pin {
+	if c.pins++; c.pins == 1 {
+		c.catalog = &catalog{}
+	}
+	return &Pin{db: db, base: c, catalog: c.catalog}
+}
+
+// Release lets the version be pruned. It may be called again.
+func (p *Pin) Release() {
+	if p.released.Swap(true) {
+		return
+	}
+	p.db.mu.Lock()
+	defer p.db.mu.Unlock()
+	if p.base.pins--; p.base.pins == 0 {
+		p.base.catalog = nil
+	}
+}
+
+// A catalog finds a checkpoint's chunks by name. Only serving needs one, so it is made on demand.
+type catalog struct {
+	once    sync.Once
+	entries []catalogEntry // by name
+	bytes   int64
+	err     error
+}
+
+type catalogEntry struct {
+	name [16]byte // half of the hash is enough to find a chunk: whoever asked verifies it
+	extent
+}
+
+func byName(a, b catalogEntry) int { return bytes.Compare(a.name[:], b.name[:]) }
+
+func (p *Pin) openCatalog() (*catalog, error) {
+	if p.version != p.base.version {
+		return nil, fmt.Errorf("%w: version %d is not a checkpoint", ErrNoChunk, p.version)
+	}
+	c := p.catalog
+	c.once.Do(func() {
+		c.err = p.base.walk(p.db.chunks, func(chunk chunkRoot) bool {
+			c.entries = append(c.entries, catalogEntry{[16]byte(chunk.hash[:]), chunk.extent})
+			c.bytes += int64(chunk.length)
+			return true
+		})
+		c.entries = slices.Clone(c.entries) // without the spare capacity
+		slices.SortFunc(c.entries, byName)
+	})
+	return c, p.explain(c.err)
+}
+
+func (p *Pin) explain(err error) error {
+	if err != nil && p.released.Load() {
+		return noVersion(p.version)
+	}
+	return p.db.report(err)
+}
+
+// Chunk returns a chunk of a pinned checkpoint, as Importer.Add takes it.
+func (p *Pin) Chunk(id Hash) ([]byte, error) {
+	c, err := p.openCatalog()
+	if err != nil {
+		return nil, err
+	}
+	i, found := slices.BinarySearchFunc(c.entries, catalogEntry{name: [16]byte(id[:])}, byName)
+	if !found {
+		return nil, ErrNoChunk
+	}
+	stored, err := p.db.chunks.read(c.entries[i].extent)
+	return wireForm(stored), p.explain(err)
+}
+
+// Bytes is the disk that a pinned checkpoint takes on its own.
+func (p *Pin) Bytes() (int64, error) {
+	c, err := p.openCatalog()
+	if err != nil {
+		return 0, err
+	}
+	return c.bytes, nil
+}
+
+// Scrub reads and hashes all that a restart would need: the last checkpoint and the log after it. It uses one core.
+func (db *DB) Scrub(ctx context.Context) error {
+	db.mu.Lock()
+	if len(db.checkpoints) == 0 {
+		db.mu.Unlock()
+		return nil
+	}
+	p, latest := db.hold(db.checkpoints[len(db.checkpoints)-1]), db.history.latest().version
+	db.mu.Unlock()
+	defer p.Release()
+
+	if _, err := readCheckpoint(db.dir, p.base.version); errors.Is(err, os.ErrNotExist) {
+		return db.report(damaged("%w", err))
+	} else if err != nil {
+		return db.report(err)
+	}
+	for version := p.base.version + 1; version <= latest; version++ {
+		if _, err := db.Changeset(version); err != nil {
+			return err
+		}
+	}
+	return db.report(p.base.eachChunk(db.chunks, 1, func(chunk chunkRoot) error {
+		page, err := db.chunks.decode(chunk.address)
+		if err != nil {
+			return err
+		}
+		return errors.Join(page.verify(), ctx.Err())
+	}))
+}

@@ -1,0 +1,175 @@
+package tree
+
+import (
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// A saver cuts hashed trees into chunks, and writes those that are not on disk yet.
+type saver struct {
+	chunks  *chunks
+	workers int
+	// warm puts each new chunk in the cache, hashed, so that the next block finds it ready. That also checks it.
+	warm bool
+	// stop, when closed, makes the saver give up.
+	stop <-chan struct{}
+}
+
+var dataEncoders = sync.Pool{New: func() any { return new(dataEncoder) }}
+
+// stored returns the chunk that has t for its root, if there is one.
+func stored(t subtree) (chunkRoot, bool) {
+	at, ok := t.place()
+	return chunkRoot{address: at.chunk, height: t.height(), size: t.size()}, ok && at.slot == 0
+}
+
+// save makes t the root of a chunk.
+func (s saver) save(t subtree) (chunkRoot, error) {
+	root, ok := stored(t)
+	if ok {
+		return root, nil
+	}
+	select {
+	case <-s.stop:
+		return root, errClosed
+	default:
+	}
+	encode := s.encodeData
+	if root.height > span {
+		encode = s.encodeIndex
+	}
+	chunk, err := encode(t)
+	if err != nil {
+		return root, err
+	}
+	if root.hash, err = t.hash(); err != nil {
+		return root, err
+	}
+	if root.extent, err = s.chunks.write(chunk); err != nil || !s.warm {
+		return root, err
+	}
+	p, err := pageAt(root.address, chunk)
+	if err != nil {
+		return root, err
+	}
+	s.chunks.cache.add(p)
+	return root, p.verify()
+}
+
+func (s saver) encodeData(root subtree) ([]byte, error) {
+	e := dataEncoders.Get().(*dataEncoder)
+	if err := s.addData(e, root); err != nil {
+		return nil, err
+	}
+	defer dataEncoders.Put(e)
+	return e.finish(root.height(), root.size()), nil
+}
+
+func (s saver) addData(e *dataEncoder, t subtree) error {
+	if t.height() == 0 {
+		e.leaf(t.leaf())
+		return nil
+	}
+	f, err := s.chunks.open(t)
+	if err != nil {
+		return err
+	}
+	e.inner(f.version)
+	if err := s.addData(e, f.left); err != nil {
+		return err
+	}
+	return s.addData(e, f.right)
+}
+
+// indexEncoder collects an index chunk's wire form and its children.
+type indexEncoder struct {
+	rootHeight int8
+	wire       []byte
+	children   []subtree
+	firstKeys  [][]byte
+}
+
+func (s saver) encodeIndex(root subtree) ([]byte, error) {
+	e := indexEncoder{rootHeight: root.height()}
+	if err := s.addIndex(&e, root, nil); err != nil {
+		return nil, err
+	}
+	below, err := s.saveAll(e.children)
+	if err != nil {
+		return nil, err
+	}
+	for i, child := range below {
+		e.wire = appendChild(e.wire, child, e.firstKeys[i])
+	}
+	return e.wire, nil
+}
+
+func (s saver) addIndex(e *indexEncoder, t subtree, firstKey []byte) error {
+	f, err := s.chunks.open(t)
+	if err != nil {
+		return err
+	}
+	e.wire = appendNumber(appendNumber(appendNumber(e.wire, t.height()), t.size()), f.version)
+	if !atBottom(t.height(), e.rootHeight) {
+		if err := s.addIndex(e, f.left, firstKey); err != nil {
+			return err
+		}
+		return s.addIndex(e, f.right, f.key)
+	}
+	for _, child := range []subtree{f.left, f.right} {
+		hash, err := child.hash()
+		if err != nil {
+			return err
+		}
+		e.wire, e.children = append(e.wire, hash[:]...), append(e.children, child)
+	}
+	e.firstKeys = append(e.firstKeys, firstKey, f.key)
+	return nil
+}
+
+// saveAll shares out only the chunks just above the data, so that the workers do not multiply with each level.
+func (s saver) saveAll(subtrees []subtree) ([]chunkRoot, error) {
+	roots := make([]chunkRoot, len(subtrees))
+	var group errgroup.Group
+	group.SetLimit(s.workers)
+	var err error
+	for i, t := range subtrees {
+		if s.workers > 1 && level(t.height()) == 1 {
+			group.Go(func() (err error) {
+				roots[i], err = s.save(t)
+				return err
+			})
+		} else if roots[i], err = s.save(t); err != nil {
+			break
+		}
+	}
+	if failure := group.Wait(); failure != nil {
+		return nil, failure
+	}
+	return roots, err
+}
+
+// forward turns every inner node under n into a stub for its twin under saved. That frees the memory of the changes, and
+// leaves no version from this one on with a pointer into an older checkpoint. It goes beside the writer, and must go from
+// the top down: children that the writer links to a node already passed come from the new checkpoint.
+func (s saver) forward(n *node, saved subtree) error {
+	if n.height == 0 {
+		return nil
+	}
+	at, _ := saved.place()
+	s.chunks.relinking.Lock()
+	left, right := n.unlink(at)
+	s.chunks.relinking.Unlock()
+	if left == nil {
+		return nil
+	}
+	f, err := s.chunks.open(saved)
+	if err != nil {
+		return err
+	}
+	if err := s.forward(left, f.left); err != nil {
+		return err
+	}
+	return s.forward(right, f.right)
+}

@@ -1,0 +1,136 @@
+package tree
+
+import "bytes"
+
+// A subtree is a node in memory or a slot of a page. It lets readers walk both alike, and allocate nothing.
+type subtree struct {
+	node *node
+	page *page
+	slot uint16
+}
+
+// A fork is the inside of an inner node.
+type fork struct {
+	left, right subtree
+	key         []byte
+	version     int64
+}
+
+func (t subtree) height() int8 {
+	if t.node != nil {
+		return t.node.height
+	}
+	return t.page.slots[t.slot].height
+}
+
+func (t subtree) size() int64 {
+	if t.node != nil {
+		return t.node.size
+	}
+	return t.page.slots[t.slot].size
+}
+
+func (t subtree) hash() (Hash, error) {
+	if t.node != nil {
+		return t.node.hash, nil
+	}
+	err := t.page.verify()
+	return t.page.hashes[t.slot], err
+}
+
+// leaf is for a subtree of height 0.
+func (t subtree) leaf() (key, value []byte, version int64) {
+	if t.node != nil {
+		return t.node.key(), t.node.value(), t.node.version
+	}
+	s := t.page.slots[t.slot]
+	return t.page.keys.at(s.first), t.page.values.at(s.first), s.version
+}
+
+// place says where the subtree lies on disk, if it does.
+func (t subtree) place() (place, bool) {
+	if t.node == nil {
+		return t.page.place(t.slot), true
+	}
+	if at := t.node.place.Load(); at != nil {
+		return *at, true
+	}
+	return place{}, false
+}
+
+// open looks into a subtree that is not a leaf.
+func (c *chunks) open(t subtree) (fork, error) {
+	if t.node != nil {
+		if left, right, ok := t.node.linked(); ok {
+			return fork{subtree{node: left}, subtree{node: right}, t.node.key(), t.node.version}, nil
+		}
+	}
+	p, i := t.page, t.slot
+	if t.node != nil || p.slots[i].right == 0 {
+		at, _ := t.place()
+		var err error
+		if p, err = c.load(at.chunk); err != nil {
+			return fork{}, err
+		}
+		i = at.slot
+	}
+	s := p.slots[i]
+	return fork{subtree{page: p, slot: i + 1}, subtree{page: p, slot: s.right}, p.separator(i), s.version}, nil
+}
+
+// get returns the key's value under n, or nil.
+func (c *chunks) get(n *node, key []byte) ([]byte, error) {
+	if n == nil {
+		return nil, nil
+	}
+	for n.height > 0 {
+		left, right, ok := n.linked()
+		switch {
+		case !ok:
+			return c.getStored(*n.place.Load(), key)
+		case bytes.Compare(key, n.key()) < 0:
+			n = left
+		default:
+			n = right
+		}
+	}
+	if !bytes.Equal(key, n.key()) {
+		return nil, nil
+	}
+	return n.value(), nil
+}
+
+func (c *chunks) getStored(at place, key []byte) ([]byte, error) {
+	for {
+		p, err := c.load(at.chunk)
+		if err != nil {
+			return nil, err
+		}
+		switch tip := p.search(at.slot, key); {
+		case p.isIndex():
+			at = place{chunk: p.below[tip].address}
+		case bytes.Equal(key, p.keys.at(tip)):
+			return p.values.at(tip), nil
+		default:
+			return nil, nil
+		}
+	}
+}
+
+// rootNode makes the node from which a stored tree hangs. A leaf is never a stub.
+func (c *chunks) rootNode(root chunkRoot) (*node, error) {
+	if root.size == 0 {
+		return nil, nil
+	}
+	if root.height > 0 {
+		return newStub(root.hash, root.height, root.size, place{chunk: root.address}), nil
+	}
+	p, err := c.load(root.address)
+	if err != nil {
+		return nil, err
+	}
+	if err := p.verify(); err != nil {
+		return nil, err
+	}
+	return p.node(0), nil
+}

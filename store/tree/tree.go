@@ -1,0 +1,87 @@
+package tree
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+)
+
+// Tree is one tree of the working version. One goroutine may write to it while any read. The slices that it returns must
+// not be changed.
+type Tree struct {
+	db   *DB
+	name string
+
+	mu     sync.RWMutex
+	root   *node
+	editor editor
+	tenure tenure
+	edits  []byte
+	logged bool  // false in the store's first version, which is saved as a checkpoint
+	fresh  bool  // added in the working version
+	exists bool  // guarded by db.mu
+	broken error // a write failed half way
+}
+
+// reset starts the working version from a committed root.
+func (t *Tree) reset(root *node, version int64, held tenure) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.root, t.editor, t.tenure = root, editor{chunks: t.db.chunks, version: version}, held
+	t.edits, t.logged, t.fresh, t.broken = nil, held.version > 0, false, nil
+}
+
+// Get returns nil if the key is absent.
+func (t *Tree) Get(key []byte) ([]byte, error) {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.reader().Get(key)
+}
+
+func (t *Tree) reader() *Reader { return &Reader{name: t.name, root: t.root, tenure: t.tenure} }
+
+// Size is the number of keys.
+func (t *Tree) Size() int64 {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return sizeOf(t.root)
+}
+
+// Iterator walks the tree as it is now, whatever is written later.
+func (t *Tree) Iterator(start, end []byte, ascending bool) *Iterator {
+	t.mu.Lock()
+	if t.root != nil {
+		t.root.seal(0) // Sealed nodes are never changed.
+	}
+	r := t.reader()
+	t.mu.Unlock()
+	return r.Iterator(start, end, ascending)
+}
+
+// Set copies the key and the value. The value may be empty, but not nil.
+func (t *Tree) Set(key, value []byte) error {
+	if value == nil {
+		return errors.New("a value may not be nil")
+	}
+	return t.edit(key, value)
+}
+
+// Delete does nothing if the key is absent.
+func (t *Tree) Delete(key []byte) error { return t.edit(key, nil) }
+
+func (t *Tree) edit(key, value []byte) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.broken != nil {
+		return t.broken
+	}
+	root, changed, err := t.editor.edit(t.root, key, value)
+	if err != nil {
+		t.broken = t.db.report(fmt.Errorf("writing to tree %s: %w", t.name, err))
+		return t.broken
+	}
+	if t.root = root; changed && t.logged {
+		t.edits = appendEdit(t.edits, key, value)
+	}
+	return nil
+}
