@@ -20,3 +20,9 @@ is left out too. One honest validator shed from four leaves the dishonest one wi
 `docs/trust.md` states, and no property here would survive it.
 
 The model found no fault in the rules. It was written after them.
+
+## Routes have a model of their own
+
+Three plans need thirteen heights and a choice of source for each, on top of 2.7 million states for nine heights and one.
+So `route.pml` drops what the first model has settled (votes, single nodes, pruning), and keeps what one handoff can do to
+another. It stores 2,143,369 states, and takes 4 s. It too was written after the code, and found no fault in it.

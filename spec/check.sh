@@ -1,24 +1,27 @@
 #!/usr/bin/env bash
-# Checks each property over every run of the model, and then that it fails without each rule behind it.
+# Checks each property over every run of its model, and then that it fails without each rule behind it.
 # Usage: check.sh SPIN [PROPERTY RULE]. With a property and a rule, prints the run that breaks it.
 set -euo pipefail
 spin=$(cd "$(dirname "$1")" && pwd)/$(basename "$1")
-model=$(cd "$(dirname "$0")" && pwd)/changeover.pml
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
-cp "$model" "$work"
+cp "$(dirname "$0")"/*.pml "$work"
 cd "$work"
 
 properties=(
-  "one_block_per_height TWO_THIRDS SIGNING_GUARD NO_WAY_BACK"
-  "no_old_authority NO_WAY_BACK WHOLE_SWAP HANDOFF_AT_H1"
-  "clients_can_cross ARCHIVE READY_IS_FULL GATE STAY_UNTIL_L1 COURIER"
-  "hub_order_is_kept IN_SEQUENCE FOLD PROVEN_CHANNEL"
+  "changeover one_block_per_height TWO_THIRDS SIGNING_GUARD NO_WAY_BACK"
+  "changeover no_old_authority NO_WAY_BACK WHOLE_SWAP HANDOFF_AT_H1"
+  "changeover clients_can_cross ARCHIVE READY_IS_FULL GATE STAY_UNTIL_L1 COURIER"
+  "changeover hub_order_is_kept IN_SEQUENCE FOLD PROVEN_CHANNEL"
+  "route never_hands_to_absent FRESH_HEARTBEATS STAY_IF_PLANNED"
+  "route clients_cross_all EVERY_HANDOFF"
+  "route sets_are_the_sources INCUMBENT_ONLY JUDGE_BY_HEIGHT"
+  "route hub_left_in_order CLOSE_AFTER_L NEW_CONSUMER"
 )
 
 # Prints "holds" only if the search was whole, and "fails" only if it was the property that did.
 search() {
-  "$spin" "$@" -a changeover.pml >/dev/null
+  "$spin" "$@" -a "$model.pml" >/dev/null
   "${CC:-cc}" -w -O1 -DSAFETY -DNOREDUCE -o pan pan.c
   ./pan -m10000 -w22 >report
   if grep -q 'assertion violated' report && ! grep -q 'invalid array index' report; then
@@ -36,20 +39,23 @@ expect() {
     echo "Expected that $subject $verdict $condition." >&2
     exit 1
   fi
-  printf '%-20s %s %-22s %8s states\n' "$subject" "$verdict" "$condition" "$(awk '/states, stored/ {print $1}' report)"
+  printf '%-21s %s %-24s %8s states\n' "$subject" "$verdict" "$condition" "$(awk '/states, stored/ {print $1}' report)"
 }
 
 if [ $# -eq 3 ]; then
+  model=$(basename "$(grep -l "define $2 " ./*.pml)" .pml)
   expect "$2" fails "without $3" -DPROPERTY="$2" -DWITHOUT="$3"
-  "$spin" -DPROPERTY="$2" -DWITHOUT="$3" -t -g -p changeover.pml |
+  "$spin" -DPROPERTY="$2" -DWITHOUT="$3" -t -g -p "$model.pml" |
     awk 'NF == 3 && $2 == "=" && $1 !~ /sizeOf|signs/ && last[$1] != $3 "" { last[$1] = $3; print $1, $2, $3 }'
   exit
 fi
 
-expect "every property" holds "in every run"
+for model in changeover route; do
+  expect "all of $model.pml" holds "in every run"
+done
 for line in "${properties[@]}"; do
-  property=${line%% *}
-  for rule in ${line#* }; do
+  read -r model property rules <<<"$line"
+  for rule in $rules; do
     expect "$property" fails "without $rule" -DPROPERTY="$property" -DWITHOUT="$rule"
   done
 done
