@@ -38,7 +38,7 @@ e2e: build adopter
 
 # Rehearsals that between them use every kind of fault.
 faults: build
-	$(E2E) -tags e2e,slow -run Fault ./e2e
+	$(E2E) -tags e2e,slow -run "Fault|ThereAndBack" ./e2e
 
 # Plants bugs in the product, and requires a rehearsal to catch each.
 planted: build

@@ -94,7 +94,8 @@ func Outstanding(run *history.Run) []string {
 	a.check = &Check{}
 	for _, check := range []func(*auditor){
 		(*auditor).paymentsAreSaved, (*auditor).clientsFollow, (*auditor).lateClientsFollow,
-		(*auditor).linksCarryPackets, (*auditor).packetsSettle, (*auditor).setIsFresh, (*auditor).nothingHeldTheDrain,
+		(*auditor).linksCarryPackets, (*auditor).packetsSettle, (*auditor).setIsFresh, (*auditor).hubsAreLeft,
+		(*auditor).nothingHeldTheDrain,
 	} {
 		check(a)
 	}

@@ -50,11 +50,13 @@ func TestAForgedBlockWithNothingWrongPasses(t *testing.T) {
 	require.Empty(t, s.audit().Violations())
 }
 
-func TestADoctoredRecordFails(t *testing.T) {
-	for _, d := range doctorings() {
+func TestADoctoredRecordFails(t *testing.T) { requireEachToFail(t, original, doctorings()) }
+
+func requireEachToFail(t *testing.T, read func() (*specimen, error), doctorings []doctoring) {
+	for _, d := range doctorings {
 		t.Run(d.check+" "+d.name, func(t *testing.T) {
 			t.Parallel()
-			s := newSpecimen(t)
+			s := copyOf(t, read)
 			d.doctor(s)
 			violations := s.audit().Violations()
 			require.True(t, slices.ContainsFunc(violations, func(v Violation) bool {
@@ -72,7 +74,7 @@ func TestADoctoredRecordFails(t *testing.T) {
 func TestEveryCheckIsShownToFail(t *testing.T) {
 	for _, group := range groups() {
 		for _, check := range group.Checks {
-			require.True(t, slices.ContainsFunc(doctorings(), func(d doctoring) bool { return d.check == check.ID }), check.ID)
+			require.True(t, slices.ContainsFunc(append(doctorings(), routeDoctorings...), func(d doctoring) bool { return d.check == check.ID }), check.ID)
 		}
 	}
 }

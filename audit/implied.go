@@ -15,6 +15,7 @@ func implied() Group {
 		{ID: "5.2", Title: "The source's updates take effect in order, once", run: (*auditor).updatesKeepOrder},
 		{ID: "5.3", Title: "The set keeps up with the hub", run: (*auditor).setIsFresh},
 		{ID: "5.4", Title: "Nothing depends on an old node after L+1", run: (*auditor).newSetStandsAlone},
+		{ID: "5.5", Title: "A hub that is left is paid, and its channel closed", run: func(a *auditor) { a.hubsAreLeft(); a.hubsArePaid() }},
 	}}
 }
 
@@ -120,8 +121,8 @@ func (a *auditor) setIsFresh() {
 
 // setAtLaterPlan returns the chain's set when the plan after a leg was approved, or nil if none was.
 func (a *auditor) setAtLaterPlan(leg *history.Leg) *verify.Set {
-	if next := slices.Index(a.Legs, leg) + 1; next < len(a.Legs) {
-		return a.Main.SetAt(a.Legs[next].ApprovedHeight)
+	if next := a.After(leg); next != nil {
+		return a.Main.SetAt(next.ApprovedHeight)
 	}
 	return nil
 }

@@ -19,7 +19,7 @@ import (
 	"changeover/audit/record"
 )
 
-// A specimen is the record of a real rehearsal, of testdata/scenario.toml, in memory and open to doctoring.
+// A specimen is the record of a real rehearsal, of a scenario in testdata, in memory and open to doctoring.
 type specimen struct {
 	*testing.T
 	manifest *record.Manifest
@@ -29,8 +29,13 @@ type specimen struct {
 	misplay  func(height int64, results *abci.ResponseFinalizeBlock)
 }
 
-var original = sync.OnceValues(func() (*specimen, error) {
-	archive, err := zip.OpenReader("testdata/record.zip")
+var (
+	original      = sync.OnceValues(func() (*specimen, error) { return readSpecimen("testdata/record.zip") })
+	originalRoute = sync.OnceValues(func() (*specimen, error) { return readSpecimen("testdata/route.zip") })
+)
+
+func readSpecimen(path string) (*specimen, error) {
+	archive, err := zip.OpenReader(path)
 	if err != nil {
 		return nil, err
 	}
@@ -52,7 +57,7 @@ var original = sync.OnceValues(func() (*specimen, error) {
 	}
 	s.truth, err = s.build()
 	return s, err
-})
+}
 
 func (s *specimen) read(file *zip.File) error {
 	content, err := file.Open()
@@ -72,8 +77,10 @@ func (s *specimen) read(file *zip.File) error {
 }
 
 // newSpecimen returns a copy. What its entries point to is shared, so replace that and never change it.
-func newSpecimen(t *testing.T) *specimen {
-	shared, err := original()
+func newSpecimen(t *testing.T) *specimen { return copyOf(t, original) }
+
+func copyOf(t *testing.T, read func() (*specimen, error)) *specimen {
+	shared, err := read()
 	require.NoError(t, err)
 	manifest := *shared.manifest
 	manifest.Route, manifest.Relayers = slices.Clone(manifest.Route), slices.Clone(manifest.Relayers)

@@ -146,12 +146,14 @@ func (a *auditor) causedByFault(stretch history.Span) bool {
 
 // handoffHappens allows the gate the plan's patience, and then the usual bound.
 func (a *auditor) handoffHappens() {
-	cancelled := slices.ContainsFunc(a.Faults, func(fault *history.Fault) bool { return fault.Do == "cancel" && !fault.Began.IsZero() })
 	for _, leg := range a.Legs {
+		cancelled := slices.ContainsFunc(a.Faults, func(fault *history.Fault) bool {
+			return fault.Do == "cancel" && !fault.Began.IsZero() && (fault.For == 0 || fault.Began.After(leg.Renewed))
+		})
 		if leg.Handoff != nil || cancelled {
 			continue
 		}
-		if leg.NewSet() == nil && a.canBeAsked(a.Hub) {
+		if leg.NewSet() == nil && (leg.Source == record.SourceHub && a.canBeAsked(a.Hub) || leg.Source != record.SourceHub && !a.Stalled()) {
 			a.failf("the sets of the %s are unknown: %v", leg.Source, leg.SourceErr)
 		}
 		connected := func(node string, t time.Time) bool {
@@ -169,7 +171,7 @@ func (a *auditor) handoffHappens() {
 
 // lastToBeReady is when the last member of a leg's new set that ever reached the tip first did.
 func (a *auditor) lastToBeReady(leg *history.Leg) time.Time {
-	last := leg.Approved
+	last := leg.Renewed
 	for _, node := range a.Manifest.Nodes {
 		if set := leg.NewSet(); set != nil && node.Chain == a.Main.ID && set.Has(verify.AddressOf(node.PubKey)) {
 			if first := a.firstAtTip(node.Name, leg.Approved); first.Before(history.Never) {

@@ -33,7 +33,7 @@ func (s *adoptionStory) remoteSignersBecomeReady(t *testing.T) {
 	var err error
 	s.consumer, err = s.LaunchConsumer(s.ctx, set)
 	require.NoError(t, err)
-	require.NoError(t, s.ApprovePlan(s.ctx, s.consumer)) // which starts the new nodes
+	require.NoError(t, s.ApprovePlan(s.ctx, 0, s.consumer)) // which starts the new nodes
 
 	nodes := s.Layout.Role(layout.NewNode)
 	s.KillProcess(nodes[0])

@@ -22,6 +22,7 @@ func TestThePromisesHoldUnderFaults(t *testing.T) {
 		"old-backups":  {"this key signed at"},
 		"lost-witness": {"this key signed at"},
 		"all-restored": {"this key signed at"},
+		"every-road":   {"verified new evidence of byzantine behavior"},
 		"disks":        {"this key signed at", "data is damaged"},
 		"misbehaviour": {"verified new evidence of byzantine behavior"},
 	} {
@@ -34,6 +35,14 @@ func TestThePromisesHoldUnderFaults(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestThereAndBack(t *testing.T) {
+	t.Parallel()
+	r := rehearse(t, "../scenarios/there-and-back.toml")
+	require.Zero(t, r.Exit)
+	require.Zero(t, r.Payments.Refused)
+	require.Equal(t, r.Links.Total, r.Links.Following)
 }
 
 func TestAFaultThatNeverComesDueFailsTheRun(t *testing.T) {

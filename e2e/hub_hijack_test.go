@@ -33,7 +33,7 @@ func (s *hubStory) launchAttacker(t *testing.T) string {
 // plan approves a plan and only then launches its consumer, whose id must be the hub's next.
 func (s *hubStory) plan(t *testing.T, consumer string) {
 	s.consumer = consumer
-	require.NoError(t, s.ApprovePlan(s.ctx, consumer))
+	require.NoError(t, s.ApprovePlan(s.ctx, 0, consumer))
 	s.awaitRisk(t, courier.NotLaunched)
 	launched, err := s.LaunchConsumer(s.ctx, s.NewSet())
 	require.NoError(t, err)
@@ -78,7 +78,7 @@ func (s *hubStory) hijackBetweenAckAndConfirm(t *testing.T) {
 	}, state.Hijacks[0])
 	require.Contains(t, s.status(t).Gate.GetReason(), "to consumer "+attacker)
 	s.awaitRisk(t, courier.Hijacked)
-	require.ErrorContains(t, s.ApprovePlan(s.ctx, s.consumer), "launch a new one")
+	require.ErrorContains(t, s.ApprovePlan(s.ctx, 0, s.consumer), "launch a new one")
 }
 
 func (s *hubStory) hijackBySecondChannel(t *testing.T) {

@@ -79,7 +79,7 @@ count = 1`)
 
 	team.pass(team.draft("cancel.json", "cancel"))
 	require.Equal(t, overview.Cancelled, team.status().Phase)
-	require.NoError(t, n.ApprovePlan(ctx, "0")) // which starts the new nodes
+	require.NoError(t, n.ApprovePlan(ctx, 0, "0")) // which starts the new nodes
 	after := team.await(func(p *overview.Picture) bool {
 		return p.Phase == overview.Switched && len(p.Links) == 2 && p.Links[0].State == overview.Following && p.Links[1].State == overview.Following
 	})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/base64"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cometbft/cometbft/crypto"
@@ -13,6 +14,7 @@ import (
 
 	"changeover/rehearsal/genesis"
 	"changeover/rehearsal/layout"
+	"changeover/rehearsal/scenario"
 )
 
 // OptIn is a hub validator's offer to validate the chain with a key.
@@ -21,10 +23,10 @@ type OptIn struct {
 	Key       crypto.PubKey
 }
 
-// NewSet is every hub validator, with the key of its new node.
+// NewSet is every hub validator, with the key of its new node. The route must include the hub.
 func (n *Network) NewSet() []OptIn {
 	var set []OptIn
-	for i, node := range n.Layout.Role(layout.NewNode) {
+	for i, node := range n.Layout.Crew(1 + slices.Index(n.Scenario.Plan.Route, scenario.FromHub)) {
 		set = append(set, OptIn{Validator: n.Layout.Hub.Nodes[i], Key: node.ConsensusKey().PubKey()})
 	}
 	return set

@@ -53,7 +53,7 @@ func (n *Network) awaitCalm(ctx context.Context) error {
 	return poll(ctx, 100*time.Millisecond, func() (bool, error) {
 		o := n.faults.Outlook()
 		calm := min(time.Since(began), time.Since(o.LastChange))
-		hopeful := o.Awaited > 0 && !over(n.lastTip().status) && !n.stalled()
+		hopeful := o.Awaited > 0 && !n.routeOver.Load() && !n.stalled()
 		return !o.Busy && !hopeful && calm >= n.Scenario.Load.After, nil
 	})
 }

@@ -13,7 +13,6 @@ import (
 	gov "github.com/cosmos/cosmos-sdk/x/gov/types/v1"
 
 	"changeover/audit/record"
-	hubtypes "changeover/x/changeover/hub/types"
 	"changeover/x/changeover/types"
 )
 
@@ -33,11 +32,15 @@ func (n *Network) Await(ctx context.Context, wanted func(*types.QueryStatusRespo
 	return status, err
 }
 
-// ApprovePlan has governance hand the chain to the hub's validators for a
-// consumer. A plan that is still pending is cancelled by the same proposal.
-// The first approval also starts the new nodes.
-func (n *Network) ApprovePlan(ctx context.Context, consumer string) error {
-	msgs, err := n.planMessages(ctx, consumer)
+// ApprovePlan has governance approve a leg of the route, counted from 0; for the
+// hub it names a consumer. A plan that is still pending is cancelled by the
+// same proposal. A leg's first approval also starts its new nodes.
+func (n *Network) ApprovePlan(ctx context.Context, leg int, consumer string) error {
+	before, err := n.Await(ctx, func(s *types.QueryStatusResponse) bool { return int(s.Handoffs) >= leg })
+	if err != nil {
+		return err
+	}
+	msgs, err := n.planMessages(before, n.planTerms(leg, consumer))
 	if err != nil {
 		return err
 	}
@@ -46,42 +49,37 @@ func (n *Network) ApprovePlan(ctx context.Context, consumer string) error {
 	if err := persist(ctx, func() (err error) { trusted, err = n.Chain.Tip(ctx); return err }); err != nil {
 		return err
 	}
-	if err := n.Pass(ctx, "Hand the chain to the hub's validators", msgs...); err != nil {
+	source := n.Scenario.Plan.Route[leg]
+	if err := n.Pass(ctx, fmt.Sprintf("Hand the chain over: %s", source), msgs...); err != nil {
 		return err
 	}
-	status, err := n.Await(ctx, func(s *types.QueryStatusResponse) bool { return s.Changeover.Phase != types.PhaseIdle })
+	n.mu.Lock()
+	renewed := leg < len(n.approved)
+	n.approved = append(n.approved[:leg], consumer)
+	n.mu.Unlock()
+
+	status, err := n.Await(ctx, func(s *types.QueryStatusResponse) bool { return s.Changeover.Id > before.Changeover.Id })
 	if err != nil {
 		return err
 	}
-	height := status.Changeover.Planned.Height
-	n.mark(record.Mark{Kind: record.PlanApproved, Height: height})
-	n.narrator.say("governance approved the plan at height %d", height)
-
-	n.mu.Lock()
-	first := n.consumer == ""
-	n.consumer = consumer
-	n.mu.Unlock()
-	if err := n.writeManifest(); err != nil || !first {
+	mark := record.Mark{Kind: record.PlanApproved, Height: status.Changeover.Planned.Height}
+	if renewed {
+		mark.Kind = record.PlanRenewed
+	}
+	n.mark(mark)
+	n.narrator.say("governance approved the plan at height %d (handoff %d: %s)", mark.Height, leg+1, source)
+	if err := n.writeManifest(); err != nil || renewed {
 		return err
 	}
-	return planApproved.pass(ctx, n, trustRoot{trusted.Height, trusted.Hash()})
+	return planApproved(leg).pass(ctx, n, trustRoot{trusted.Height, trusted.Hash()})
 }
 
-func (n *Network) planMessages(ctx context.Context, consumer string) ([]sdk.Msg, error) {
-	plan, err := types.NewPlan(&hubtypes.Terms{
-		ConsumerId:        consumer,
-		ConnectionId:      n.HubLink.A.ConnectionID,
-		TransferChannelId: n.HubLink.Transfer.A.ID,
-		RewardDenoms:      []string{n.Layout.Chain.Denom},
-	}, types.Rules{Patience: max(n.Scenario.Plan.Patience, time.Nanosecond)}) // zero would mean the default
+func (n *Network) planMessages(status *types.QueryStatusResponse, terms types.Terms) ([]sdk.Msg, error) {
+	plan, err := types.NewPlan(terms, types.Rules{Patience: max(n.Scenario.Plan.Patience, time.Nanosecond)}) // zero would mean the default
 	if err != nil {
 		return nil, err
 	}
 	plan.HandoffBonus = sdk.NewCoins(sdk.NewInt64Coin(n.Layout.Chain.Denom, 1_000_000))
-	status, err := n.Await(ctx, func(*types.QueryStatusResponse) bool { return true })
-	if err != nil {
-		return nil, err
-	}
 	var msgs []sdk.Msg
 	if status.Changeover.Phase.Pending() {
 		msgs = append(msgs, &types.MsgCancel{Authority: authority()})
@@ -97,6 +95,8 @@ func (n *Network) Cancel(ctx context.Context) error {
 // Pass puts messages to the chain's governance, votes for them, and returns
 // once they have taken effect. It waits out a chain that cannot be reached.
 func (n *Network) Pass(ctx context.Context, title string, msgs ...sdk.Msg) error {
+	n.proposing.Lock() // each must know its own id beforehand
+	defer n.proposing.Unlock()
 	id, err := n.nextProposal(ctx)
 	if err != nil {
 		return err

@@ -24,7 +24,7 @@ func (n *Network) writeManifest() error {
 		Expect:         string(s.Expect),
 		Chain:          manifestChain(l.Chain),
 		Hub:            manifestChain(l.Hub),
-		Route:          []record.Leg{{Source: record.SourceHub, ConsumerID: n.consumer}},
+		Route:          n.manifestRoute(),
 		BlockTime:      s.Chain.BlockTime,
 		NoLoad:         s.Load.Rate == 0,
 		WatcherTrust:   s.Links.TrustingPeriod,
@@ -52,9 +52,25 @@ func (n *Network) writeManifest() error {
 		}
 	}
 	for _, f := range s.Faults {
-		m.Faults = append(m.Faults, record.PlannedFault{At: f.At.String(), Do: string(f.Do), Who: f.Who.String(), For: f.For, Amount: amount(f)})
+		m.Faults = append(m.Faults, record.PlannedFault{At: f.At.String(), Leg: f.Leg, Do: string(f.Do), Who: f.Who.String(), For: f.For, Amount: amount(f)})
 	}
 	return record.WriteManifest(record.Dir(n.out), m)
+}
+
+func (n *Network) manifestRoute() (route []record.Leg) {
+	for i, source := range n.Scenario.Plan.Route {
+		leg := record.Leg{Source: string(source)}
+		if i < len(n.approved) {
+			leg.ConsumerID = n.approved[i]
+		}
+		if source == scenario.FromList {
+			for _, node := range n.Layout.Crew(i + 1) {
+				leg.List = append(leg.List, record.Validator{PubKey: node.ConsensusKey().PubKey().Bytes(), Power: node.Power})
+			}
+		}
+		route = append(route, leg)
+	}
+	return route
 }
 
 // An account is itself and its balance, and an index of each.

@@ -88,8 +88,11 @@ type Network struct {
 	tip  atomic.Pointer[tip]
 
 	mu       sync.Mutex
-	consumer string       // the one that the latest plan names
+	approved []string     // for each leg so far, the consumer that its plan names, if any
 	opened   []openedLink // to the linked chains
+
+	proposing sync.Mutex
+	routeOver atomic.Bool // no handoff is still to come
 
 	churns struct {
 		sync.Mutex

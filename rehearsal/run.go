@@ -60,11 +60,10 @@ func (n *Network) play(ctx context.Context) error {
 	if err := n.StartCarriers(); err != nil {
 		return err
 	}
-	consumer, err := n.LaunchConsumer(ctx, n.NewSet())
+	consumer, err := n.consumerFor(ctx, 0)
 	if err != nil {
 		return err
 	}
-	n.narrator.say("the hub has launched the chain as a consumer")
 
 	watching, stop := context.WithCancel(ctx)
 	defer stop()
@@ -102,10 +101,18 @@ func (n *Network) handOverUnderLoad(ctx context.Context, consumer string) error 
 	if err := wait.For(ctx, n.Scenario.Load.Before); err != nil {
 		return err
 	}
-	if err := n.approveUnlessStalled(ctx, consumer); err != nil {
+	if err := n.approveUnlessStalled(ctx, 0, consumer); err != nil {
 		return err
 	}
-	if err := n.awaitOutcome(ctx); err != nil {
+	onward, halt := context.WithCancel(ctx)
+	halted := make(chan struct{})
+	n.background(ctx, func(ctx context.Context) error {
+		defer close(halted)
+		return n.followRoute(ctx, onward)
+	})
+	err = n.awaitOutcome(ctx)
+	halt()
+	if <-halted; err != nil {
 		return err
 	}
 	if err := loadEnded.state(ctx, n, time.Now()); err != nil {
@@ -118,7 +125,7 @@ func (n *Network) handOverUnderLoad(ctx context.Context, consumer string) error 
 
 // approveUnlessStalled gives up on a chain that faults have stopped before
 // governance could vote. That is an outcome, and no failure of the run.
-func (n *Network) approveUnlessStalled(ctx context.Context, consumer string) error {
+func (n *Network) approveUnlessStalled(ctx context.Context, leg int, consumer string) error {
 	errStalled := errors.New("the chain has stalled")
 	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
@@ -126,33 +133,25 @@ func (n *Network) approveUnlessStalled(ctx context.Context, consumer string) err
 		defer giveUp(errStalled)
 		return poll(ctx, time.Second, func() (bool, error) { return n.stalledForGood(), nil })
 	})
-	if err := n.ApprovePlan(ctx, consumer); !errors.Is(context.Cause(ctx), errStalled) {
+	if err := n.ApprovePlan(ctx, leg, consumer); !errors.Is(context.Cause(ctx), errStalled) {
 		return err
 	}
 	return nil
 }
 
-// awaitOutcome returns when the load has run for long enough after the switch
+// awaitOutcome returns when the load has run for long enough after the last switch
 // or, if none is expected, after the last fault.
 func (n *Network) awaitOutcome(ctx context.Context) error {
 	if n.Scenario.Expect != scenario.Switched {
 		return n.awaitCalm(ctx)
 	}
 	err := poll(ctx, 50*time.Millisecond, func() (bool, error) {
-		return over(n.lastTip().status) || n.stalledForGood(), nil
+		return n.routeOver.Load() || n.stalledForGood(), nil
 	})
 	if err != nil {
 		return err
 	}
-	if status := n.lastTip().status; switched(status) {
-		n.narrator.say("the new set committed block %d", status.Changeover.HandoffHeight+1)
-	}
 	return wait.For(ctx, n.Scenario.Load.After)
-}
-
-// over reports whether the changeover has ended, one way or the other.
-func over(s *types.QueryStatusResponse) bool {
-	return switched(s) || s.Changeover.Phase == types.PhaseCancelled
 }
 
 // switched reports whether the new set has committed a block.

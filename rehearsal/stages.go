@@ -20,12 +20,15 @@ const (
 	linksOpened     stage[[]openedLink] = "links opened"
 	carriersDue     stage[time.Time]    = "carriers due"
 	loadBegun       stage[int64]        = "load begun" // at this height
-	planApproved    stage[trustRoot]    = "plan approved"
 	loadEnded       stage[time.Time]    = "load ended"
 	sleepersOverdue stage[time.Time]    = "sleepers overdue"
 	firstSurvey     stage[time.Time]    = "first survey"
 	lastSurvey      stage[time.Time]    = "last survey"
 )
+
+func planApproved(leg int) stage[trustRoot] {
+	return stage[trustRoot](fmt.Sprintf("plan %d approved", leg+1))
+}
 
 // takePart has this host follow the stages, until the play is over.
 func (n *Network) takePart() {
@@ -40,7 +43,9 @@ func (n *Network) takePart() {
 		n.jobs.Go(func() { n.faults.Run(ctx, height) })
 		return n.launch(n.Layout.Role(layout.Load)...)
 	})
-	planApproved.on(n, n.startJoiners)
+	for leg := range n.Scenario.Plan.Route {
+		planApproved(leg).on(n, func(ctx context.Context, trusted trustRoot) error { return n.startJoiners(ctx, leg, trusted) })
+	}
 	loadEnded.on(n, touch(n.loadStopFile()))
 	sleepersOverdue.on(n, touch(n.wakeFile()))
 	for _, s := range []stage[time.Time]{firstSurvey, lastSurvey} {

@@ -67,7 +67,7 @@ func (n *Network) startChains(ctx context.Context, _ time.Time) error {
 		return err
 	}
 	for _, chain := range n.Layout.Chains() {
-		if err := n.startNodes(ctx, chain, nil); err != nil {
+		if err := n.startNodes(ctx, chain, nil, func(p *layout.Process) bool { return !p.Joins() }); err != nil {
 			return err
 		}
 	}
@@ -107,15 +107,15 @@ type trustRoot struct {
 	Hash   []byte
 }
 
-// startJoiners starts this host's new nodes.
-func (n *Network) startJoiners(ctx context.Context, trusted trustRoot) error {
-	return n.startNodes(ctx, n.Layout.Chain, &trusted)
+// startJoiners starts this host's nodes that a leg of the route is the first to need.
+func (n *Network) startJoiners(ctx context.Context, leg int, trusted trustRoot) error {
+	return n.startNodes(ctx, n.Layout.Chain, &trusted, func(p *layout.Process) bool { return p.Joins() && p.Leg == leg })
 }
 
-// startNodes starts this host's nodes that follow a chain from its genesis or, given a root of trust, those that join it.
-func (n *Network) startNodes(ctx context.Context, chain layout.Chain, trusted *trustRoot) error {
+// startNodes starts those of this host's nodes that are due, to follow a chain from its genesis or, given a root of trust, to join it.
+func (n *Network) startNodes(ctx context.Context, chain layout.Chain, trusted *trustRoot, due func(*layout.Process) bool) error {
 	for _, node := range n.own(chain.Nodes) {
-		if node.Joins() != (trusted != nil) {
+		if !due(node) {
 			continue
 		}
 		settings := n.homeOf(chain, node)

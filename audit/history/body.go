@@ -13,6 +13,7 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
 	"changeover/audit/record"
+	"changeover/audit/verify"
 )
 
 // MaxReplayBytes is the largest state that the audit replays.
@@ -23,8 +24,9 @@ const MaxReplayBytes = 1 << 30
 type Body struct {
 	Source
 	Txs         []Tx
-	Events      []abci.Event // the block's own, as far as they concern IBC
-	Swaps       bool         // the chain says that this block is H
+	Events      []abci.Event     // the block's own, as far as they concern IBC
+	Swaps       bool             // the chain says that this block is H
+	Offenders   []verify.Address // against whom it holds evidence
 	Supply      []SupplyChange
 	ResultsHash []byte
 	EventsHash  [sha256.Size]byte
@@ -103,6 +105,11 @@ func newBody(source Source, block *cmttypes.Block, results *abci.ResponseFinaliz
 	for i, tx := range block.Txs {
 		result := results.TxResults[i]
 		body.Txs = append(body.Txs, Tx{Hash: record.HashOf(tx), Code: result.Code, Messages: readMessages(tx, result)})
+	}
+	for _, offence := range block.Evidence.Evidence.ToABCI() {
+		if address := offence.Validator.Address; len(address) == len(verify.Address{}) {
+			body.Offenders = append(body.Offenders, verify.Address(address))
+		}
 	}
 	for event := range allEvents(results) {
 		if event.Type != "coinbase" && event.Type != "burn" {

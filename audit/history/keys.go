@@ -1,6 +1,7 @@
 package history
 
 import (
+	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 	transfer "github.com/cosmos/ibc-go/v10/modules/apps/transfer/types"
 	host "github.com/cosmos/ibc-go/v10/modules/core/24-host"
 )
@@ -35,3 +36,8 @@ func (c *Connection) Key() Key { return Key{"ibc", string(host.ConnectionKey(c.I
 
 // Key is where the channel is kept.
 func (c *Channel) Key() Key { return Key{"ibc", string(host.ChannelKey(c.Port, c.ID))} }
+
+// HubShareKey is where the chain's bank keeps the fees that are set aside for a hub, and not yet sent.
+func HubShareKey(denom string) Key {
+	return BalanceKey(authtypes.NewModuleAddress("cons_to_send_to_provider"), denom)
+}

@@ -16,6 +16,7 @@ type Leg struct {
 	record.Leg
 	Approved       time.Time
 	ApprovedHeight int64
+	Renewed        time.Time // when its plan was last approved: later than Approved, if one was cancelled
 	Versions       []Version // the sets that its source committed, in order
 	SourceErr      error     // why those are missing or cut short
 	Channel        *Channel  // the hub's end of the channel that carries them
@@ -54,17 +55,20 @@ func (l *Leg) NewSet() *verify.Set {
 
 func (r *Run) traceLegs() {
 	for _, e := range r.Marks {
+		if e.Mark.Kind == record.PlanRenewed && len(r.Legs) > 0 {
+			r.Legs[len(r.Legs)-1].Renewed = e.At
+		}
 		if e.Mark.Kind != record.PlanApproved || len(r.Legs) == len(r.Manifest.Route) {
 			continue
 		}
-		leg := &Leg{Leg: r.Manifest.Route[len(r.Legs)], Approved: e.At, ApprovedHeight: e.Mark.Height, Until: math.MaxInt64}
+		leg := &Leg{Leg: r.Manifest.Route[len(r.Legs)], Approved: e.At, Renewed: e.At, ApprovedHeight: e.Mark.Height, Until: math.MaxInt64}
 		switch leg.Source {
 		case record.SourceHub:
 			leg.SourceErr = r.traceHubSets(leg)
 		case record.SourceStaking:
 			leg.SourceErr = r.traceStakingSets(leg)
 		case record.SourceList:
-			leg.SourceErr = leg.offer(leg.List, e.At, 0)
+			leg.SourceErr = r.traceListSets(leg)
 		default:
 			leg.SourceErr = fmt.Errorf("%q is no source of a set", leg.Source)
 		}
@@ -87,7 +91,7 @@ func (l *Leg) offer(members []record.Validator, committed time.Time, arrived int
 // findHandoffs finds each L from the headers. It is the first change, after a plan's approval,
 // to a set of the plan's source, or to one with a key that the present source never had.
 func (r *Run) findHandoffs() {
-	known := []*verify.Set{r.Main.Genesis}
+	known, present := []*verify.Set{r.Main.Genesis}, record.SourceStaking
 	next := 0
 	for _, block := range r.possibleHandoffs() {
 		if next == len(r.Legs) || block.Height < r.Legs[next].ApprovedHeight {
@@ -97,10 +101,12 @@ func (r *Run) findHandoffs() {
 		stranger := func(a verify.Address) bool {
 			return !slices.ContainsFunc(known, func(set *verify.Set) bool { return set.Has(a) })
 		}
-		if leg.Find(block.NextSet, 0, block.Height) < 0 && block.NextSet.PowerOf(stranger) == 0 {
+		// Two sources of one kind may offer the very same updates, and following one is no handoff to the other.
+		planned := leg.Find(block.NextSet, 0, block.Height) >= 0 && (leg.Source != present || r.announced(block))
+		if !planned && block.NextSet.PowerOf(stranger) == 0 {
 			continue
 		}
-		leg.Handoff, known = block, []*verify.Set{block.NextSet}
+		leg.Handoff, known, present = block, []*verify.Set{block.NextSet}, leg.Source
 		for _, version := range leg.Versions {
 			known = append(known, version.Set)
 		}
@@ -116,10 +122,22 @@ func (r *Run) findHandoffs() {
 // must still be the source's.
 func (r *Run) possibleHandoffs() []*Block {
 	return slices.DeleteFunc(slices.Clone(r.Main.Blocks), func(block *Block) bool {
-		parent := r.Main.Block(block.Height - 1)
-		announced := parent != nil && parent.Body != nil && parent.Body.Swaps
-		return block.NextSet == nil || block.NextSet == block.Set && !announced
+		return block.NextSet == nil || block.NextSet == block.Set && !r.announced(block)
 	})
+}
+
+// announced reports whether the chain itself calls a block L.
+func (r *Run) announced(block *Block) bool {
+	parent := r.Main.Block(block.Height - 1)
+	return parent != nil && parent.Body != nil && parent.Body.Swaps
+}
+
+// After returns the leg that follows another, or nil if no later plan was approved.
+func (r *Run) After(leg *Leg) *Leg {
+	if next := slices.Index(r.Legs, leg) + 1; next < len(r.Legs) {
+		return r.Legs[next]
+	}
+	return nil
 }
 
 // Handoffs lists the legs that have an L.

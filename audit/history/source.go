@@ -83,7 +83,7 @@ func updatesOf(updates []abci.ValidatorUpdate) (members []record.Validator) {
 // but the replay asks each question again.
 func (r *Run) traceStakingSets(leg *Leg) error {
 	for _, answer := range r.Main.Answers {
-		if answer.Path != StakingPath || !r.Honest(answer.Node) {
+		if answer.Path != StakingPath || !r.Honest(answer.Node) || answer.Response.Height < leg.ApprovedHeight {
 			continue
 		}
 		var response staking.QueryValidatorsResponse
@@ -99,6 +99,29 @@ func (r *Run) traceStakingSets(leg *Leg) error {
 		}
 		height := answer.Response.Height
 		if err := leg.offer(members, r.Main.SeenAt(height), height); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// traceListSets starts from the list that was put to governance, and strikes off each key as a block brings evidence against it.
+func (r *Run) traceListSets(leg *Leg) error {
+	if err := leg.offer(leg.List, leg.Approved, 0); err != nil {
+		return err
+	}
+	members := slices.Clone(leg.List)
+	for _, block := range r.Main.Blocks {
+		if block.Body == nil || len(block.Body.Offenders) == 0 {
+			continue
+		}
+		members = slices.DeleteFunc(members, func(m record.Validator) bool {
+			return slices.Contains(block.Body.Offenders, verify.AddressOf(m.PubKey))
+		})
+		if len(members) == 0 {
+			break // the chain keeps its last set
+		}
+		if err := leg.offer(slices.Clone(members), block.Seen, block.Height); err != nil {
 			return err
 		}
 	}

@@ -176,6 +176,7 @@ const (
 	LoadBegan    MarkKind = "load_began"
 	LoadEnded    MarkKind = "load_ended"    // nothing is due after this
 	PlanApproved MarkKind = "plan_approved" // one for each leg of the route; Height is set
+	PlanRenewed  MarkKind = "plan_renewed"  // the latest leg's plan was cancelled, and has been approved again
 	RelayerSlept MarkKind = "relayer_slept" // Who and Height are set
 	RelayerWoke  MarkKind = "relayer_woke"  // Who and Height are set
 	DrainEnded   MarkKind = "drain_ended"

@@ -96,6 +96,7 @@ type Relayer struct {
 // A PlannedFault is a fault as the scenario wrote it.
 type PlannedFault struct {
 	At     string        `json:"at"`
+	Leg    int           `json:"leg,omitempty"` // the handoff that At and Who speak of, from 0
 	Do     string        `json:"do"`
 	Who    string        `json:"who,omitempty"`
 	For    time.Duration `json:"for,omitempty"`

@@ -17,12 +17,12 @@ func MayStrike(faults []scenario.Fault, p *layout.Process, verbs ...scenario.Ver
 
 func firstThatMayStrike(faults []scenario.Fault, p *layout.Process, verbs ...scenario.Verb) int {
 	return slices.IndexFunc(faults, func(f scenario.Fault) bool {
-		return layout.Role(f.Who.Group) == p.Role && slices.Contains(verbs, f.Do)
+		return p.InGroup(f) && slices.Contains(verbs, f.Do)
 	})
 }
 
 // keepBackups copies every disk that may be rolled back: a joining node's when
-// it is first ready, and any other's at the plan's approval. Those are also
+// it is first ready, and any other's at the first plan's approval. Those are also
 // copied at the start, for a rollback that comes before the plan.
 func (e *Engine) keepBackups(ctx context.Context) {
 	var waiting, present []string
@@ -38,7 +38,7 @@ func (e *Engine) keepBackups(ctx context.Context) {
 	for len(waiting) > 0 && wait.Sleep(ctx, 50*time.Millisecond) {
 		var due []string
 		waiting = slices.DeleteFunc(waiting, func(name string) bool {
-			isDue := e.lookout.due(scenario.Trigger{Event: scenario.Planned}) && (!e.targets[name].Joins() || e.lookout.wasReady(name))
+			isDue := e.lookout.due(0, scenario.Trigger{Event: scenario.Planned}) && (!e.targets[name].Joins() || e.lookout.wasReady(name))
 			if isDue {
 				due = append(due, name)
 			}

@@ -30,8 +30,9 @@ type Network interface {
 
 	// Churn moves a percentage of the hub's power between some of its validators.
 	Churn(ctx context.Context, percent float64, among []*layout.Process) error
-	// Cancel has governance cancel the plan.
+	// Cancel has governance cancel the plan, and Renew has it approve the same again.
 	Cancel(context.Context) error
+	Renew(context.Context) error
 }
 
 // Config is what an engine needs.
@@ -105,7 +106,7 @@ func (e *Engine) Run(ctx context.Context, height int64) {
 	const precision = 20 * time.Millisecond // of triggers by the clock; a new height wakes us at once
 	for {
 		for i, f := range e.Faults {
-			if e.state(i).begun || len(heard[i]) == 0 && !e.sees(f.At) {
+			if e.state(i).begun || len(heard[i]) == 0 && !e.sees(f) {
 				continue
 			}
 			if len(heard[i]) == 0 {
@@ -147,7 +148,7 @@ func (e *Engine) Outlook() Outlook {
 		if !s.begun {
 			o.Awaited++
 		}
-		o.Busy = o.Busy || s.underway || !s.begun && e.lookout.coming(e.Faults[i].At)
+		o.Busy = o.Busy || s.underway || !s.begun && e.lookout.coming(e.Faults[i].Leg, e.Faults[i].At)
 	}
 	return o
 }
@@ -217,7 +218,10 @@ func (e *Engine) impose(ctx context.Context, i int, names []string) (undo func()
 	}
 	switch f.Do { //nolint:exhaustive // the rest act on each process
 	case scenario.Cancel:
-		return nil, e.Network.Cancel(ctx)
+		if f.For > 0 {
+			undo = func() error { return e.Network.Renew(ctx) }
+		}
+		return undo, e.Network.Cancel(ctx)
 	case scenario.Churn:
 		var among []*layout.Process
 		for _, name := range names {

@@ -26,25 +26,31 @@ type lookout struct {
 	news   chan struct{} // there may be something newly due
 
 	mu       sync.Mutex
-	progress *progress
-	statusAt int64           // the height of the newest status
-	leader   *layout.Process // the node that was first to the newest height
-	sets     map[layout.Role]set
+	legs     []*progress
+	statusAt int64            // the height of the newest status
+	leader   *layout.Process  // the node that was first to the newest height
+	sets     []set            // of each reign
 	syncs    map[string]fetch // of new nodes, by name
 }
 
 func newLookout(l *layout.Layout) *lookout {
-	return &lookout{
-		layout: l, byKey: nodesByKey(l), news: make(chan struct{}, 1), progress: newProgress(), leader: l.Chain.Gateway,
+	look := &lookout{
+		layout: l, byKey: nodesByKey(l), news: make(chan struct{}, 1), leader: l.Chain.Gateway,
 		sets: firstSets(l), syncs: map[string]fetch{},
 	}
+	for leg := range len(look.sets) - 1 {
+		look.legs = append(look.legs, newProgress(leg))
+	}
+	return look
 }
 
 // begin notes the start of the load, with the height from which its triggers count.
 func (l *lookout) begin(height int64) {
-	l.update(func(p *progress) {
-		p.sawHeight(height, time.Now())
-		p.saw(scenario.Start, moment{time.Now(), height})
+	l.update(func() {
+		for _, p := range l.legs {
+			p.sawHeight(height, time.Now())
+			p.saw(scenario.Start, moment{time.Now(), height})
+		}
 	})
 }
 
@@ -60,8 +66,7 @@ func (e *Engine) watched() []*layout.Process {
 	case len(watched) == 0 && slices.ContainsFunc(own, func(p *layout.Process) bool { return MayStrike(e.Faults, p, scenario.Verbs...) }):
 		others = 1
 	}
-	for _, role := range []layout.Role{layout.OldNode, layout.NewNode} {
-		nodes := e.Layout.Role(role)
+	for _, nodes := range e.Layout.Chain.Cohorts() {
 		for _, i := range e.random("watched/" + e.Host).Perm(len(nodes))[:min(others, len(nodes))] {
 			if !slices.Contains(watched, nodes[i]) {
 				watched = append(watched, nodes[i])
@@ -136,11 +141,13 @@ func readHeight(conn *websocket.Conn) (int64, error) {
 
 // sawHeight reports whether the status at that height is still unknown.
 func (l *lookout) sawHeight(node *layout.Process, height int64) (wanted bool) {
-	l.update(func(p *progress) {
-		if height > p.height {
+	l.update(func() {
+		if height > l.legs[0].height {
 			l.leader = node
 		}
-		p.sawHeight(height, time.Now())
+		for _, p := range l.legs {
+			p.sawHeight(height, time.Now())
+		}
 		wanted = height > l.statusAt
 	})
 	return wanted
@@ -155,34 +162,36 @@ func (l *lookout) askStatus(ctx context.Context, node *layout.Process) error {
 	if err := status.Unmarshal(answer.Response.Value); err != nil || status.Height == 0 {
 		return errors.Join(err, errors.New("no status"))
 	}
-	l.update(func(p *progress) {
+	l.update(func() {
 		if status.Height > l.statusAt {
 			l.statusAt = status.Height
-			p.sawStatus(status, time.Now())
-			l.sawSets(status.Seated, status.Next)
+			for _, p := range l.legs {
+				p.sawStatus(status, time.Now())
+			}
+			l.sawSets(status)
 		}
 	})
 	return nil
 }
 
-func (l *lookout) update(change func(*progress)) {
+func (l *lookout) update(change func()) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	change(l.progress)
+	change()
 	select {
 	case l.news <- struct{}{}:
 	default:
 	}
 }
 
-func (l *lookout) due(t scenario.Trigger) bool {
+func (l *lookout) due(leg int, t scenario.Trigger) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.progress.due(t, time.Now())
+	return l.legs[leg].due(t, time.Now())
 }
 
-func (l *lookout) coming(t scenario.Trigger) bool {
+func (l *lookout) coming(leg int, t scenario.Trigger) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.progress.coming(t, time.Now())
+	return l.legs[leg].coming(t, time.Now())
 }

@@ -13,8 +13,9 @@ type moment struct {
 	height int64
 }
 
-// progress is what has been seen of the first changeover.
+// progress is what has been seen of one handoff of the route.
 type progress struct {
+	leg       int
 	height    int64
 	grewAt    time.Time
 	events    map[scenario.Event]moment
@@ -28,7 +29,7 @@ type syncMark struct {
 	moment
 }
 
-func newProgress() *progress { return &progress{events: map[scenario.Event]moment{}} }
+func newProgress(leg int) *progress { return &progress{leg: leg, events: map[scenario.Event]moment{}} }
 
 // saw notes an event, unless it has been seen before.
 func (p *progress) saw(event scenario.Event, m moment) {
@@ -52,7 +53,11 @@ func (p *progress) sawHeight(height int64, now time.Time) {
 }
 
 func (p *progress) sawStatus(status *changeovertypes.QueryStatusResponse, now time.Time) {
+	defer p.sawHeight(status.Height, now)
 	c := status.Changeover
+	if legOf(status) != p.leg {
+		return
+	}
 	if c.Phase != changeovertypes.PhaseIdle {
 		p.saw(scenario.Planned, moment{now, c.Planned.Height})
 	}
@@ -62,7 +67,14 @@ func (p *progress) sawStatus(status *changeovertypes.QueryStatusResponse, now ti
 	if p.certain == 0 && c.Phase.Swapped() {
 		p.certain = c.HandoffHeight
 	}
-	p.sawHeight(status.Height, now)
+}
+
+// legOf says which handoff of the route the latest plan is for.
+func legOf(status *changeovertypes.QueryStatusResponse) int {
+	if status.Changeover.Phase.Swapped() {
+		return int(status.Handoffs) - 1
+	}
+	return int(status.Handoffs)
 }
 
 func (p *progress) sawSynced(percent float64, now time.Time) {

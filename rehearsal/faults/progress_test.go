@@ -25,7 +25,13 @@ func statusAt(height int64) *changeovertypes.QueryStatusResponse {
 	case height >= 35:
 		c.Phase, c.HandoffHeight, c.Planned.Height = changeovertypes.PhaseCommitted, 36, 33
 	}
-	return &changeovertypes.QueryStatusResponse{Height: height, Changeover: c}
+	status := &changeovertypes.QueryStatusResponse{Height: height, Changeover: c}
+	for _, swap := range []int64{29, 35} {
+		if height >= swap {
+			status.Handoffs++
+		}
+	}
+	return status
 }
 
 func TestWhenEachTriggerComesDue(t *testing.T) {
@@ -40,7 +46,7 @@ func TestWhenEachTriggerComesDue(t *testing.T) {
 	} {
 		trigger, err := scenario.ParseTrigger(text)
 		require.NoError(t, err)
-		p, got := newProgress(), int64(never)
+		p, got := newProgress(0), int64(never)
 		for height := int64(2); height < 50 && got == never; height++ {
 			now := time.Unix(height, 0)
 			p.sawStatus(statusAt(height), now)
@@ -56,8 +62,18 @@ func TestWhenEachTriggerComesDue(t *testing.T) {
 	}
 }
 
+func TestALaterHandoffHasTriggersOfItsOwn(t *testing.T) {
+	p := newProgress(1)
+	for height := range int64(40) {
+		now := time.Unix(height, 0)
+		p.sawStatus(statusAt(height), now)
+		require.Equal(t, height >= 35, p.due(scenario.Trigger{Event: scenario.Planned}, now), height)
+		require.Equal(t, height >= 36, p.due(scenario.Trigger{Event: scenario.Handoff}, now), height)
+	}
+}
+
 func TestNobodyWaitsForBlocksFromAStalledChain(t *testing.T) {
-	p, now := newProgress(), time.Unix(0, 0)
+	p, now := newProgress(0), time.Unix(0, 0)
 	p.sawStatus(statusAt(30), now)
 	inBlocks := scenario.Trigger{Event: scenario.Handoff, Blocks: 2}
 	require.True(t, p.coming(inBlocks, now))

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 
 	cmtbytes "github.com/cometbft/cometbft/libs/bytes"
 
@@ -20,43 +19,41 @@ type set struct {
 	total  int64
 }
 
-// firstSets are the scenario's powers, which stand until a chain shows others.
-func firstSets(l *layout.Layout) map[layout.Role]set {
-	sets := map[layout.Role]set{}
-	for _, role := range []layout.Role{layout.OldNode, layout.NewNode, layout.HubNode, layout.LinkNode} {
-		s := set{powers: map[string]int64{}}
-		for _, node := range l.Role(role) {
-			s.powers[node.Name] = node.Power
-			s.total += node.Power
-		}
-		if role == layout.OldNode {
-			for _, shared := range l.Role(layout.NewNode) {
-				s.total += shared.GenesisPower
-			}
-		}
-		sets[role] = s
+// setOf has the scenario's powers, which stand until a chain shows others.
+func setOf(nodes []*layout.Process, power func(*layout.Process) int64) set {
+	s := set{powers: map[string]int64{}}
+	for _, node := range nodes {
+		s.powers[node.Name] = power(node)
+		s.total += power(node)
+	}
+	return s
+}
+
+func firstSets(l *layout.Layout) (sets []set) {
+	for reign := 0; len(l.Crew(reign)) > 0; reign++ {
+		sets = append(sets, setOf(l.Crew(reign), func(p *layout.Process) int64 { return p.PowerIn(reign) }))
 	}
 	return sets
 }
 
-// sawSets keeps, for the old and the new nodes, the last set that was theirs.
-// A shared node is in both, so it says nothing about whose a set is.
-func (l *lookout) sawSets(sets ...[]changeovertypes.Member) {
-	for _, members := range slices.Backward(sets) {
+// sawSets keeps, for each reign, the last set that was seated in it or offered for it.
+func (l *lookout) sawSets(status *changeovertypes.QueryStatusResponse) {
+	keep := func(reign int, members []changeovertypes.Member) {
+		if reign >= len(l.sets) || len(members) == 0 {
+			return
+		}
 		s := set{powers: map[string]int64{}}
-		var owners []layout.Role
 		for _, m := range members {
 			s.total += m.Power
 			if node := l.byKey[string(m.PubKey.Ed25519)]; node != nil {
 				s.powers[node.Name] = m.Power
-				if node.Role == layout.OldNode || node.Joins() {
-					owners = append(owners, node.Role)
-				}
 			}
 		}
-		for _, role := range owners {
-			l.sets[role] = s
-		}
+		l.sets[reign] = s
+	}
+	keep(int(status.Handoffs), status.Seated)
+	if status.Changeover.Phase.Pending() {
+		keep(int(status.Handoffs)+1, status.Next)
 	}
 }
 
@@ -71,12 +68,17 @@ func nodesByKey(l *layout.Layout) map[string]*layout.Process {
 }
 
 // field describes a selector's group. A chain that doesn't answer is taken to be as last seen.
-func (l *lookout) field(ctx context.Context, who scenario.Selector, random *rand.Rand) field {
-	role := layout.Role(who.Group)
+func (l *lookout) field(ctx context.Context, f scenario.Fault, random *rand.Rand) field {
+	role, group := layout.Role(f.Who.Group), l.layout.Group(f)
 	l.mu.Lock()
-	s, informant := l.sets[role], l.leader
+	outgoing, incoming, informant := l.sets[f.Leg], l.sets[f.Leg+1], l.leader
 	l.mu.Unlock()
+	s := setOf(group, func(p *layout.Process) int64 { return p.Power })
 	switch {
+	case role == layout.OldNode:
+		s = outgoing
+	case role == layout.NewNode:
+		s = incoming
 	case role == layout.HubNode:
 		informant = l.layout.Hub.Gateway
 		if current, err := l.askSet(ctx, informant); err == nil {
@@ -87,11 +89,10 @@ func (l *lookout) field(ctx context.Context, who scenario.Selector, random *rand
 	}
 
 	from := field{total: s.total}
-	group := l.layout.Role(role)
 	for _, p := range group {
 		from.candidates = append(from.candidates, candidate{name: p.Name, power: s.powers[p.Name]})
 	}
-	if who.Pick == scenario.Proposer && s.total > 0 {
+	if f.Who.Pick == scenario.Proposer && s.total > 0 && len(group) > 0 {
 		from.proposer = nextProposer(ctx, informant, group, s)
 	}
 	return from

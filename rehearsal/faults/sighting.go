@@ -40,16 +40,17 @@ func (s sighting) field() field {
 
 // sees reports whether this host has itself seen a trigger. Those that go by the clock
 // it leaves to the first host: no host is earlier, and its own view may be stale.
-func (e *Engine) sees(t scenario.Trigger) bool {
+func (e *Engine) sees(f scenario.Fault) bool {
+	t := f.At
 	byTheClock := t.Delay > 0 || t.Event == scenario.Start && t.Blocks == 0
-	return (e.First || !byTheClock) && e.lookout.due(t)
+	return (e.First || !byTheClock) && e.lookout.due(f.Leg, t)
 }
 
 // tell states what this host sees. It fails only if ctx ends.
 func (e *Engine) tell(ctx context.Context, i int) {
 	var s sighting
 	if f := e.Faults[i]; f.Do != scenario.Cancel {
-		from := e.lookout.field(ctx, f.Who, e.random(fmt.Sprint("informant/", i)))
+		from := e.lookout.field(ctx, f, e.random(fmt.Sprint("informant/", i)))
 		s.Total, s.Proposer = from.total, from.proposer
 		for _, c := range from.candidates {
 			s.Members = append(s.Members, sighted{c.name, c.power, e.held(c.name)})
@@ -63,6 +64,6 @@ func (e *Engine) hear(ctx context.Context, i int, heard chan<- sighting) {
 	var s sighting
 	if e.Facts.Await(ctx, sightingKey(i), &s) == nil {
 		heard <- s
-		e.lookout.update(func(*progress) {})
+		e.lookout.update(func() {})
 	}
 }

@@ -17,6 +17,7 @@ type fetch struct {
 	complete    bool
 	ready       bool
 	wasReady    bool
+	asked       time.Time
 }
 
 // syncedPercent is how much the joining nodes hold of the bytes that they need.
@@ -37,23 +38,31 @@ func syncedPercent(joiners []fetch) float64 {
 	return 100 * sum / float64(len(joiners))
 }
 
-// syncsFollowed are the new nodes whose progress the host needs: all, for the first host to
-// see a trigger that counts them, and otherwise its own that must be copied when ready.
+// syncsFollowed are the nodes whose progress the host needs: a whole new set, for the first host
+// to see a trigger that counts it, and otherwise its own that must be copied when ready.
 func (e *Engine) syncsFollowed() []*layout.Process {
-	counts := func(f scenario.Fault) bool { return f.At.Event == scenario.Syncing || f.At.Event == scenario.Ready }
-	return slices.DeleteFunc(e.Layout.Role(layout.NewNode), func(p *layout.Process) bool {
-		needed := e.First && slices.ContainsFunc(e.Faults, counts) || p.Host.Name == e.Host && MayStrike(e.Faults, p, scenario.Rollback)
+	return slices.DeleteFunc(slices.Clone(e.Layout.Chain.Nodes), func(p *layout.Process) bool {
+		counted := slices.ContainsFunc(e.Faults, func(f scenario.Fault) bool {
+			return p.Serves(f.Leg+1) && (f.At.Event == scenario.Syncing || f.At.Event == scenario.Ready)
+		})
+		needed := e.First && counted || p.Host.Name == e.Host && p.Joins() && MayStrike(e.Faults, p, scenario.Rollback)
 		return !needed
 	})
 }
 
-// followSync polls a new node, until it can no longer make anything come due.
+// awaitsSync reports whether a plan waits for a node, so that its progress can make something come due.
+func (l *lookout) awaitsSync(node *layout.Process) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.ContainsFunc(l.legs, func(p *progress) bool {
+		return node.Serves(p.leg+1) && p.happened(scenario.Planned) && (!p.happened(scenario.Ready) || !l.syncs[node.Name].wasReady)
+	})
+}
+
+// followSync polls a node whenever a plan waits for it.
 func (l *lookout) followSync(ctx context.Context, node *layout.Process, interval time.Duration) {
 	for wait.Sleep(ctx, interval) {
-		if l.wasReady(node.Name) && l.due(scenario.Trigger{Event: scenario.Ready}) {
-			return
-		}
-		if !l.due(scenario.Trigger{Event: scenario.Planned}) {
+		if !l.awaitsSync(node) {
 			continue
 		}
 		var answer struct {
@@ -62,9 +71,9 @@ func (l *lookout) followSync(ctx context.Context, node *layout.Process, interval
 			Total   json.Number `json:"state_bytes_total"`
 		}
 		answered := ask(ctx, node, "changeover_node", &answer) == nil
-		l.update(func(p *progress) {
+		l.update(func() {
 			f := l.syncs[node.Name]
-			f.ready = answered && answer.Stage == "ready"
+			f.ready, f.asked = answered && answer.Stage == "ready", time.Now()
 			f.wasReady = f.wasReady || f.ready
 			if answered {
 				f.complete = f.complete || answer.Stage != "joining"
@@ -72,7 +81,11 @@ func (l *lookout) followSync(ctx context.Context, node *layout.Process, interval
 				f.total, _ = answer.Total.Int64()
 			}
 			l.syncs[node.Name] = f
-			l.sawSyncs(p)
+			for _, p := range l.legs {
+				if node.Serves(p.leg+1) && p.happened(scenario.Planned) {
+					l.sawSyncs(p)
+				}
+			}
 		})
 	}
 }
@@ -80,12 +93,13 @@ func (l *lookout) followSync(ctx context.Context, node *layout.Process, interval
 func (l *lookout) sawSyncs(p *progress) {
 	var joiners []fetch
 	var readyPower int64
-	newSet := l.sets[layout.NewNode]
-	for _, node := range l.layout.Role(layout.NewNode) {
-		if node.Joins() {
-			joiners = append(joiners, l.syncs[node.Name])
+	newSet := l.sets[p.leg+1]
+	for _, node := range l.layout.Crew(p.leg + 1) {
+		f := l.syncs[node.Name]
+		if node.Joins() && node.Leg == p.leg {
+			joiners = append(joiners, f)
 		}
-		if l.syncs[node.Name].ready {
+		if f.ready && f.asked.After(p.events[scenario.Planned].at) {
 			readyPower += newSet.powers[node.Name]
 		}
 	}

@@ -44,7 +44,7 @@ type Layout struct {
 type Chain struct {
 	ID       string
 	Denom    string
-	Nodes    []*Process // old before new, and within each the largest first
+	Nodes    []*Process // by crew, and within each the largest first
 	Gateway  *Process   // the public one, and the first of Gateways
 	Gateways []*Process
 }
@@ -104,32 +104,6 @@ func (l *Layout) Process(name string) *Process {
 		return l.Processes[i]
 	}
 	return nil
-}
-
-// addChain adds the old and the new nodes. The smallest of each set share a
-// node, which counts as new.
-func (l *Layout) addChain(s scenario.Scenario) {
-	l.Chain = Chain{ID: ChainID, Denom: ChainDenom}
-	oldOnly, newOnly := s.Chain.Validators-s.Hub.Shared, s.Hub.Validators-s.Hub.Shared
-	for i, power := range s.Chain.Powers[:oldOnly] {
-		l.addNode(&l.Chain, &Process{Name: name("old", i), Role: OldNode, Index: i, Power: power, GenesisPower: power})
-	}
-	for i := range s.Chain.StockNodes {
-		l.addNode(&l.Chain, &Process{Name: name("stock", i), Role: OldNode, Index: oldOnly + i})
-	}
-	for i, power := range s.Hub.Powers {
-		node := &Process{Name: name("new", i), Role: NewNode, Index: i, Power: power}
-		if i >= newOnly {
-			node.GenesisPower = s.Chain.Powers[oldOnly+i-newOnly]
-		}
-		l.addNode(&l.Chain, node)
-	}
-
-	founders := slices.DeleteFunc(slices.Clone(l.Chain.Nodes), (*Process).Joins)
-	l.mesh(founders)
-	l.mesh(l.Role(NewNode))
-	bridge(l.Role(NewNode), founders)
-	l.addGateway(&l.Chain)
 }
 
 func (l *Layout) addStockChain(id, denom string, role Role, prefix string, powers []int64) Chain {

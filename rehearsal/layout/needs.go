@@ -1,6 +1,10 @@
 package layout
 
-import "changeover/rehearsal/scenario"
+import (
+	"time"
+
+	"changeover/rehearsal/scenario"
+)
 
 // Need is what a process is expected to use, or what a host has. Memory and
 // disk err on the low side, since they refuse a run. Cores only spread it out.
@@ -28,7 +32,7 @@ const (
 )
 
 func transactions(s scenario.Scenario) float64 {
-	return s.Load.Rate * (s.Load.Before + s.Load.After).Seconds()
+	return s.Load.Rate * (time.Duration(len(s.Plan.Route))*s.Load.Before + s.Load.After).Seconds()
 }
 
 // conductorNeed is for the first host's own work: it gathers the record, and audits it.

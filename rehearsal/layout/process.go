@@ -8,8 +8,8 @@ type Role string
 
 // The roles.
 const (
-	OldNode  = Role(scenario.OldNodes) // an old validator, or an extra full node with no power
-	NewNode  = Role(scenario.NewNodes) // the hub validator with the same Index runs it
+	OldNode  = Role(scenario.OldNodes) // a validator of the first set, or an extra full node with no power
+	NewNode  = Role(scenario.NewNodes) // of a later set; for the hub's, its validator with the same Index runs it
 	HubNode  = Role(scenario.HubNodes)
 	LinkNode = Role(scenario.LinkNodes)
 	Relayer  = Role(scenario.Relayers)
@@ -39,6 +39,7 @@ type Process struct {
 	Peers        []*Process
 	Power        int64 // at the start, in the set that its role names: for a new node, on the hub
 	GenesisPower int64 // in its own chain's first set: for a new node, zero unless it is shared
+	Leg          int   // of the route, from 0, at whose plan a node that joins is started
 
 	// Of relayers and couriers.
 	Links []int                 // the linked chains that it serves
@@ -49,6 +50,8 @@ type Process struct {
 
 	seed    int64
 	placed  bool
+	crews   []int             // that a node of the chain is in
+	reigns  []int             // the crew of each
 	gateway *Process          // of the chain that changes hands, if not the public one
 	via     map[string]string // by target
 }
@@ -69,7 +72,7 @@ func (p *Process) Endpoint(chain Chain) *Process {
 	return chain.Gateway
 }
 
-// Joins reports whether the process is a node that starts, empty, when the plan is approved.
+// Joins reports whether the process is a node that starts, empty, when a plan is approved.
 func (p *Process) Joins() bool { return p.Role == NewNode && p.GenesisPower == 0 }
 
 // Via is the address at which the process must dial a target, so that faults

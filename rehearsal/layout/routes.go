@@ -80,5 +80,5 @@ func (l *Layout) route(from, to *Process, target string) {
 }
 
 func (l *Layout) mayStrike(p *Process, verbs ...scenario.Verb) bool {
-	return slices.ContainsFunc(l.faults, func(f scenario.Fault) bool { return Role(f.Who.Group) == p.Role && slices.Contains(verbs, f.Do) })
+	return slices.ContainsFunc(l.faults, func(f scenario.Fault) bool { return p.InGroup(f) && slices.Contains(verbs, f.Do) })
 }

@@ -24,8 +24,7 @@ func (l *Layout) addGateway(chain *Chain) *Process {
 	if index > 0 {
 		gateway.Name = name(gateway.Name+"-", index)
 	}
-	for _, role := range []Role{OldNode, NewNode, HubNode, LinkNode} {
-		nodes := slices.DeleteFunc(slices.Clone(chain.Nodes), func(p *Process) bool { return p.Role != role })
+	for _, nodes := range chain.Cohorts() {
 		if index > 0 || len(nodes) > fullMesh { // or all would burden the largest validator
 			shuffle(l.draws(gateway.Name), nodes)
 		}

@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
+	abci "github.com/cometbft/cometbft/abci/types"
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 
@@ -112,6 +114,10 @@ func (c *chain) keep(ctx context.Context, b *fullBlock, previous *cmttypes.Heade
 	c.validatorSet(ctx, header.NextValidatorsHash, header.Height+1)
 	if c.ChangesHands && !bytes.Equal(header.NextValidatorsHash, header.ValidatorsHash) {
 		c.recordStaking(ctx, header.Height-1)
+	}
+	// A plan's set must be known even if it is never seated, or is seated already.
+	if c.ChangesHands && slices.ContainsFunc(b.results.FinalizeBlockEvents, func(e abci.Event) bool { return e.Type == "changeover.v1.EventPhase" }) {
+		c.recordStaking(ctx, header.Height)
 	}
 	return true
 }

@@ -17,7 +17,7 @@ type BlockGap struct {
 
 func blockGap(run *history.Run) BlockGap {
 	chain, handoffs := run.Main, run.Handoffs()
-	var before, across, after, all []time.Duration
+	var before, after, all []time.Duration
 	for height := max(1, chain.TipAt(run.Marked(record.LoadBegan))); height < chain.TipAt(run.End()); height++ {
 		gap := chain.SeenAt(height + 1).Sub(chain.SeenAt(height))
 		all = append(all, gap)
@@ -27,13 +27,8 @@ func blockGap(run *history.Run) BlockGap {
 			after = append(after, gap)
 		}
 	}
-	for _, leg := range handoffs {
-		if next := chain.Block(leg.Handoff.Height + 1); next != nil {
-			across = append(across, next.Seen.Sub(leg.Handoff.Seen))
-		}
-	}
 	if run.Stalled() && chain.Tip() > 0 {
 		all = append(all, run.End().Sub(chain.SeenAt(chain.Tip())))
 	}
-	return BlockGap{quantile(before, 0.5), quantile(across, 1), quantile(after, 0.5), quantile(all, 1)}
+	return BlockGap{BeforeMedian: quantile(before, 0.5), AfterMedian: quantile(after, 0.5), Max: quantile(all, 1)}
 }

@@ -7,12 +7,13 @@ import (
 
 // A Fault is one that the scenario wrote. Times are in seconds since the load began.
 type Fault struct {
-	At    string   `json:"at"`
-	Do    string   `json:"do"`
-	Who   string   `json:"who"`
-	Nodes []string `json:"nodes"`
-	Began *float64 `json:"began"`
-	Ended *float64 `json:"ended"`
+	At      string   `json:"at"`
+	Handoff int      `json:"handoff"` // of the route, from 1
+	Do      string   `json:"do"`
+	Who     string   `json:"who"`
+	Nodes   []string `json:"nodes"`
+	Began   *float64 `json:"began"`
+	Ended   *float64 `json:"ended"`
 }
 
 // An Outage is a time in which faults had taken the chain's quorum.
@@ -25,7 +26,7 @@ type Outage struct {
 func faults(run *history.Run) []Fault {
 	start, all := run.Marked(record.LoadBegan), []Fault{}
 	for _, f := range run.Faults {
-		all = append(all, Fault{f.At, f.Do, f.Who, append([]string{}, f.Nodes...), between(start, f.Began), between(start, f.Ended)})
+		all = append(all, Fault{f.At, f.Leg + 1, f.Do, f.Who, append([]string{}, f.Nodes...), between(start, f.Began), between(start, f.Ended)})
 	}
 	return all
 }

@@ -27,7 +27,7 @@ type Packets struct {
 }
 
 func links(run *history.Run) Links {
-	l := Links{Total: len(run.Linked()), LastRecovered: lastRecovered(run)}
+	l := Links{Total: len(run.Linked())}
 	for _, peer := range run.Linked() {
 		clients := peer.ClientsOf(run.Main)
 		if len(clients) > 0 && !slices.ContainsFunc(clients, func(client *history.Client) bool { return !following(run, client) }) {
@@ -47,28 +47,26 @@ func following(run *history.Run, client *history.Client) bool {
 	return crossed && client.Accused == nil && client.Expires().After(run.End())
 }
 
-// lastRecovered takes the slowest link of the slowest handoff. It is nil if some link that had a
-// relayer awake never recovered, or if none had one.
-func lastRecovered(run *history.Run) *float64 {
+// lastRecovered takes a handoff's slowest link. It is nil if no link had a relayer awake. It
+// reports false if one that had never recovered.
+func lastRecovered(run *history.Run, leg *history.Leg) (_ *float64, all bool) {
 	var times []time.Duration
-	for _, leg := range run.Handoffs() {
-		switched := run.Main.SeenAt(leg.Handoff.Height + 1)
-		for _, peer := range run.Linked() {
-			awake := func(relayer record.Relayer) bool { // one that a fault holds for a while counts, and delays the figure
-				return run.Awake(relayer.Name, switched) && (run.AtWork(relayer.Name, switched) || run.AtWork(relayer.Name, run.End()))
-			}
-			if !switched.Before(history.Never) || !slices.ContainsFunc(run.Link(peer).Carriers, awake) {
-				continue
-			}
-			// To receive on the word of a header above L, the client must have accepted it.
-			carried := run.FirstCarried(leg, run.Main, peer)
-			if !carried.Before(history.Never) {
-				return nil
-			}
-			times = append(times, carried.Sub(switched))
+	switched := run.Main.SeenAt(leg.Handoff.Height + 1)
+	for _, peer := range run.Linked() {
+		awake := func(relayer record.Relayer) bool { // one that a fault holds for a while counts, and delays the figure
+			return run.Awake(relayer.Name, switched) && (run.AtWork(relayer.Name, switched) || run.AtWork(relayer.Name, run.End()))
 		}
+		if !switched.Before(history.Never) || !slices.ContainsFunc(run.Link(peer).Carriers, awake) {
+			continue
+		}
+		// To receive on the word of a header above L, the client must have accepted it.
+		carried := run.FirstCarried(leg, run.Main, peer)
+		if !carried.Before(history.Never) {
+			return nil, false
+		}
+		times = append(times, carried.Sub(switched))
 	}
-	return quantile(times, 1)
+	return quantile(times, 1), true
 }
 
 func packets(run *history.Run) Packets {
@@ -94,7 +92,8 @@ func packets(run *history.Run) Packets {
 	}
 	for _, chain := range run.Chains {
 		for _, channel := range chain.Channels {
-			if channel.Ordered && slices.ContainsFunc(channel.Sends, func(p *history.Packet) bool { return len(p.Timeouts) > 0 }) {
+			left := slices.ContainsFunc(run.Legs, func(leg *history.Leg) bool { return leg.Channel == channel && leg.Until < run.Main.Tip() })
+			if channel.Ordered && !left && slices.ContainsFunc(channel.Sends, func(p *history.Packet) bool { return len(p.Timeouts) > 0 }) {
 				p.OrderedClosed++
 			}
 		}

@@ -4,9 +4,10 @@ import (
 	"math"
 
 	"changeover/audit/history"
+	"changeover/audit/verify"
 )
 
-// Sync is how the first new set got its state.
+// Sync is how the new set got its state.
 type Sync struct {
 	StateBytes     int64    `json:"state_bytes"`
 	Leaves         int64    `json:"leaves"`
@@ -17,19 +18,19 @@ type Sync struct {
 }
 
 func sync(run *history.Run) Sync {
-	s := Sync{StateBytes: run.Manifest.StateBytes, Leaves: run.Manifest.StateLeaves, OldUploadShare: oldUploadShare(run)}
+	s := Sync{StateBytes: run.Manifest.StateBytes, Leaves: run.Manifest.StateLeaves}
 	for _, e := range run.Usage {
 		s.StoredBytesMax = max(s.StoredBytesMax, e.Usage.StoredBytes)
-	}
-	if len(run.Legs) > 0 {
-		leg := run.Legs[0]
-		s.QuorumReady = between(leg.Approved, run.ClaimedReadyAt(leg, history.Quorum))
-		s.AllReady = between(leg.Approved, run.ClaimedReadyAt(leg, history.All))
 	}
 	return s
 }
 
-func oldUploadShare(run *history.Run) *float64 {
+// oldUploadShare counts what was served from a plan's approval until the next one's.
+func oldUploadShare(run *history.Run, leg *history.Leg) *float64 {
+	during, incoming := history.Span{From: leg.Approved, To: history.Never}, leg.NewSet()
+	if next := run.After(leg); next != nil {
+		during.To = next.Approved
+	}
 	var old, all int64
 	for _, node := range run.Manifest.Nodes {
 		var served, last int64
@@ -37,9 +38,12 @@ func oldUploadShare(run *history.Run) *float64 {
 			if e.Status.StateServed < last { // it has restarted
 				last = 0
 			}
-			served, last = served+e.Status.StateServed-last, e.Status.StateServed
+			if during.Holds(e.At) {
+				served += e.Status.StateServed - last
+			}
+			last = e.Status.StateServed
 		}
-		if all += served; node.Old {
+		if all += served; incoming == nil && node.Old || incoming != nil && !incoming.Has(verify.AddressOf(node.PubKey)) {
 			old += served
 		}
 	}

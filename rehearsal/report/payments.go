@@ -29,24 +29,35 @@ type Wait struct {
 
 func payments(run *history.Run) Payments {
 	var p Payments
-	var offered []*history.Payment
-	load := history.Span{From: history.Never, To: history.Earliest(run.Marked(record.LoadEnded), run.End())}
 	stalled := run.Stalled()
+	for _, payment := range run.Payments {
+		if payment.Kind != record.Probe {
+			p.count(payment, strandedAbroad(run, payment) || stalled && payment.Chain == run.Main)
+		}
+	}
+	timed, load := timedPayments(run)
+	p.Wait = byWindow(run, func(w window) *Wait { return waitIn(w, timed, run.Last) })
+	p.Rate = byWindow(run, func(w window) *float64 { return rateIn(w, load, timed) })
+	return p
+}
+
+// timedPayments are those whose waits count, and when load was offered.
+func timedPayments(run *history.Run) (timed []*history.Payment, load history.Span) {
+	load = history.Span{From: history.Never, To: history.Earliest(run.Marked(record.LoadEnded), run.End())}
 	for _, payment := range run.Payments {
 		if payment.Kind == record.Probe {
 			continue
 		}
-		// A linked chain that a fault has stopped for good says nothing of how long the switch made anyone wait.
-		abroad := payment.Height == 0 && payment.Chain != run.Main && !run.HasQuorum(payment.Chain, run.End())
-		p.count(payment, abroad || stalled && payment.Chain == run.Main)
-		load.From = history.Earliest(load.From, payment.Due)
-		if !abroad {
-			offered = append(offered, payment)
+		if load.From = history.Earliest(load.From, payment.Due); !strandedAbroad(run, payment) {
+			timed = append(timed, payment)
 		}
 	}
-	p.Wait = byWindow(run, func(w window) *Wait { return waitIn(w, offered, run.Last) })
-	p.Rate = byWindow(run, func(w window) *float64 { return rateIn(w, load, offered) })
-	return p
+	return timed, load
+}
+
+// A linked chain that a fault has stopped for good says nothing of how long the switch made anyone wait.
+func strandedAbroad(run *history.Run, payment *history.Payment) bool {
+	return payment.Height == 0 && payment.Chain != run.Main && !run.HasQuorum(payment.Chain, run.End())
 }
 
 func (p *Payments) count(payment *history.Payment, stalled bool) {

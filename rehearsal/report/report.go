@@ -24,6 +24,8 @@ type Report struct {
 	Outcome        string  `json:"outcome"`
 	HandoffHeight  *int64  `json:"handoff_height"` // the last, on a route of several
 	HandoffHeights []int64 `json:"handoff_heights"`
+	// Legs has the figures of each plan that was approved. Those below are the worst of them.
+	Legs []Leg `json:"legs"`
 
 	Audit    Audit    `json:"audit"`
 	Payments Payments `json:"payments"`
@@ -101,6 +103,8 @@ func New(run *history.Run, verdict *audit.Verdict) *Report {
 	for _, leg := range run.Handoffs() {
 		r.HandoffHeight, r.HandoffHeights = new(leg.Handoff.Height), append(r.HandoffHeights, leg.Handoff.Height)
 	}
+	r.Legs = legs(run)
+	r.takeTheWorst()
 	return r
 }
 

@@ -26,6 +26,8 @@ func (r *Report) Headline() string {
 		story = fmt.Sprintf("The chain stalled, having handed over at height %d", *r.HandoffHeight)
 	case r.Outcome == record.Stalled:
 		story = "The chain stalled before any handoff"
+	case r.HandoffHeight != nil:
+		story = fmt.Sprintf("The set that took over at height %d carried on", *r.HandoffHeight)
 	default:
 		story = "The old set carried on"
 	}
@@ -42,7 +44,7 @@ func (r *Report) Headline() string {
 // Facts sums up the figures.
 func (r *Report) Facts() []Fact {
 	p, gap, checked := r.Payments, r.BlockGap, r.Audit.Checked
-	return []Fact{
+	return append(r.legsInWords(), []Fact{
 		{"Payments", fmt.Sprintf("%s offered, %s saved, %s refused, %s lost", count(p.Offered), count(p.Saved), count(p.Refused), count(p.Lost)) +
 			ifAny(p.Pending, "held by a stall") + ifAny(p.Failed, "failed in their block")},
 		{"Blocks", fmt.Sprintf("every %s before and %s after; %s from L to L+1; %s at worst",
@@ -54,7 +56,25 @@ func (r *Report) Facts() []Fact {
 		{"Cost", fmt.Sprintf("%s cores and at most %s of memory a validator; %d processes", figure("%.2f", r.Cost.CoresMedian), size(r.Cost.RSSBytesMax), r.Size.Processes)},
 		{"Audited", fmt.Sprintf("%s blocks (%s replayed), %s transactions, %s packets, %d clients",
 			count(checked.Blocks), count(checked.Replayed), count(checked.Payments), count(checked.Packets), checked.Clients)},
+	}...)
+}
+
+// legsInWords has a line for each handoff, if there is more than one.
+func (r *Report) legsInWords() (facts []Fact) {
+	if len(r.Legs) < 2 {
+		return nil
 	}
+	for i, l := range r.Legs {
+		text := fmt.Sprintf("to %s: a quorum ready after %s", l.Source, span(l.QuorumReady))
+		if l.HandoffHeight != nil {
+			text += fmt.Sprintf("; L = %d, %s to L+1", *l.HandoffHeight, span(l.Gap))
+		}
+		if l.Wait != nil {
+			text += "; the slowest payment " + span(&l.Wait.Max)
+		}
+		facts = append(facts, Fact{fmt.Sprint("Handoff ", i+1), text})
+	}
+	return facts
 }
 
 func (r *Report) linksInWords() string {
@@ -86,6 +106,9 @@ func (r *Report) WaitTable() [][]string {
 func (r *Report) Timeline() (facts []Fact) {
 	for _, fault := range r.Faults {
 		text := strings.TrimSpace(fault.Do+" "+fault.Who) + " at " + fault.At
+		if fault.Handoff > 1 {
+			text += fmt.Sprint(" of handoff ", fault.Handoff)
+		}
 		if len(fault.Nodes) > 0 {
 			text += " (" + some(fault.Nodes) + ")"
 		}

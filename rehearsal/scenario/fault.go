@@ -9,6 +9,7 @@ import (
 
 // Fault is something that goes wrong on purpose.
 type Fault struct {
+	Leg    int // the handoff of the route that At, "old" and "new" speak of, from 0
 	At     Trigger
 	Do     Verb
 	Who    Selector      // the zero value for Cancel
@@ -55,6 +56,9 @@ type Amount struct {
 
 func (f Fault) String() string {
 	s := strings.TrimSpace(fmt.Sprintf("%s %s", f.Do, f.Who)) + " at " + f.At.String()
+	if f.Leg > 0 {
+		s += fmt.Sprintf(" of handoff %d", f.Leg+1)
+	}
 	if f.For > 0 {
 		s += " for " + f.For.String()
 	}
@@ -63,8 +67,9 @@ func (f Fault) String() string {
 
 func readFault(t *table) Fault {
 	f := Fault{
-		At: get(t, "at", Trigger{Event: Handoff, Blocks: -2}, text(ParseTrigger)),
-		Do: get(t, "do", Kill, oneOf(Verbs...)),
+		Leg: get(t, "handoff", 1, intBetween(1, maxCount)) - 1,
+		At:  get(t, "at", Trigger{Event: Handoff, Blocks: -2}, text(ParseTrigger)),
+		Do:  get(t, "do", Kill, oneOf(Verbs...)),
 	}
 	f.Who = readWho(t, f.Do)
 	f.For = get(t, "for", 0, undoAfter)

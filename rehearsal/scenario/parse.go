@@ -152,7 +152,8 @@ func (s Scenario) check() error {
 	refuse(s.Load.Burst.For > s.Load.Burst.Every,
 		"load.burst: a burst of %s does not fit into every %s", s.Load.Burst.For, s.Load.Burst.Every)
 	refuse(len(s.Plan.Route) == 0, "plan.route: names no handoff")
-	refuse(len(s.Plan.Route) > 1 || len(s.Plan.Route) == 1 && s.Plan.Route[0] != FromHub,
-		`plan.route: %q is not yet supported; only ["hub"] is`, s.Plan.Route)
+	for i, f := range s.Faults {
+		refuse(f.Leg >= max(1, len(s.Plan.Route)), "faults[%d].handoff: %d is more than the route has", i+1, f.Leg+1)
+	}
 	return errors.Join(problems...)
 }

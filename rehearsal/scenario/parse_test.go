@@ -23,10 +23,6 @@ func TestShippedScenariosParse(t *testing.T) {
 	require.NotEmpty(t, paths)
 	for _, path := range paths {
 		_, err := Read(path)
-		if filepath.Base(path) == "there-and-back.toml" {
-			require.ErrorContains(t, err, "not yet supported")
-			continue
-		}
 		require.NoError(t, err)
 	}
 }
@@ -52,9 +48,9 @@ func TestValuesAreTyped(t *testing.T) {
 	require.Equal(t, Burst{3, 10 * time.Second, 2 * time.Minute}, s.Load.Burst)
 	require.Equal(t, []RelayerGroup{{Count: 2, Style: Bisect, Links: 1}}, s.Relayers)
 	require.Equal(t, []Fault{
-		{Trigger{Event: Syncing, Percent: 50, Blocks: 3}, Throttle, Selector{Group: NewNodes, Pick: Rank, From: 2, To: 4}, 5 * time.Second, Amount{BytesPerSecond: 2_000_000}},
-		{Trigger{Event: Ready, Delay: time.Minute}, Skew, Selector{Group: OldNodes, Pick: Proposer}, 0, Amount{Duration: -3 * time.Second}},
-		{Trigger{Event: Handoff, Blocks: -3}, Churn, Selector{Group: HubNodes, Pick: All}, 0, Amount{Percent: 25}},
+		{0, Trigger{Event: Syncing, Percent: 50, Blocks: 3}, Throttle, Selector{Group: NewNodes, Pick: Rank, From: 2, To: 4}, 5 * time.Second, Amount{BytesPerSecond: 2_000_000}},
+		{0, Trigger{Event: Ready, Delay: time.Minute}, Skew, Selector{Group: OldNodes, Pick: Proposer}, 0, Amount{Duration: -3 * time.Second}},
+		{0, Trigger{Event: Handoff, Blocks: -3}, Churn, Selector{Group: HubNodes, Pick: All}, 0, Amount{Percent: 25}},
 	}, s.Faults)
 }
 
@@ -70,6 +66,8 @@ func TestMistakesAreNamed(t *testing.T) {
 		"chain.validators = 0":                         "chain.validators: want 1 to",
 		"chain = { validators = 2, power = [1] }":      "lists 1 powers for 2 validators",
 		"hub.power = [1152921504606846975, 1]":         "add up to more than",
+		"faults = [{ handoff = 2 }]":                   "faults[1].handoff: 2 is more than the route has",
+		"plan.route = []":                              "names no handoff",
 		"hub.shared = 5":                               "hub.shared",
 		"links.ordered = 3":                            "links.ordered",
 		"links.trust_level = '1/4'":                    "links.trust_level",

@@ -19,10 +19,16 @@ const (
 	outageBudget = 40 * time.Second
 )
 
+// Seeds up to this one are the recorded fault tests, of one handoff to the hub. Later ones draw a route.
+const lastSeedWithoutRoute = 50
+
 // Random draws a small scenario whose faults are all within what the promises
 // cover, so that any failure is a bug. A seed always gives the same text.
 func Random(seed int64) string {
 	d := &dice{Rand: rand.New(rand.NewPCG(uint64(seed), 0)), outageLeft: outageBudget}
+	if seed > lastSeedWithoutRoute {
+		d.itinerary = drawItinerary(seed)
+	}
 	d.printf("name = \"random-%d\"\nseed = %d\n", seed, seed)
 	d.network()
 
@@ -30,6 +36,8 @@ func Random(seed int64) string {
 	if d.IntN(12) == 0 {
 		outcome, d.cancelled = Waiting, true
 		d.printf("\n[[faults]]\nat = \"planned\"\ndo = %q\n", Cancel)
+	} else if d.itinerary != nil {
+		d.printf("%s", d.itinerary.secondThoughts())
 	}
 	rare := []func(){d.lastingOnOld, d.lastingOnNew, d.lastingOnCarrier, d.churn, d.oldSetLeaves}
 	for _, fault := range rare {
@@ -50,6 +58,7 @@ type dice struct {
 	text       strings.Builder
 	outageLeft time.Duration
 	cancelled  bool
+	itinerary  *itinerary // nil for one handoff to the hub
 }
 
 func (d *dice) network() {
@@ -59,6 +68,9 @@ func (d *dice) network() {
 	d.printf("\n[hub]\nvalidators = %d\npower = %q\nshared = %d\nchurn = %q\n",
 		d.between(5, 7), among(d, powers...), among(d, 0, 0, 0, 1, 2), among(d, "0s", "5s", "20s"))
 	d.printf("\n[plan]\npatience = \"15s\"\n")
+	if d.itinerary != nil {
+		d.printf("route = [\"%s\"]\n", strings.Join(d.itinerary.names(), `", "`))
+	}
 	d.printf("\n[links]\nchains = %d\nordered = %d\npacket_timeout = %q\ntrust_level = %q\nwatchers = %d\n",
 		links, d.between(0, links), among(d, "15s..90s", "2m", "10m"), among(d, "1/3", "2/3"), d.between(0, 1))
 	d.printf("\n[[relayers]]\ncount = 2\nstyle = %q\nlinks = 0\n", among(d, Skip, Bisect))
@@ -136,7 +148,17 @@ func (d *dice) trigger() string {
 }
 
 func (d *dice) fault(at string, do Verb, who string, lasts time.Duration, amount string) {
+	var leg int
+	if d.itinerary != nil {
+		var fits bool
+		if leg, fits = d.itinerary.place(do, who, lasts, d.cancelled); !fits {
+			return
+		}
+	}
 	d.printf("\n[[faults]]\nat = %q\ndo = %q\nwho = %q\n", at, do, who)
+	if leg > 0 {
+		d.printf("handoff = %d\n", leg+1)
+	}
 	if lasts > 0 {
 		d.printf("for = %q\n", lasts)
 	}

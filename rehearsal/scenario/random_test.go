@@ -1,6 +1,8 @@
 package scenario
 
 import (
+	"crypto/sha256"
+	"encoding/hex"
 	"maps"
 	"slices"
 	"testing"
@@ -23,4 +25,29 @@ func TestRandomScenariosAreValidRepeatableAndVaried(t *testing.T) {
 	require.ElementsMatch(t, Verbs, slices.Collect(maps.Keys(verbs)))
 	require.ElementsMatch(t, []Event{Start, Planned, Syncing, Ready, Handoff}, slices.Collect(maps.Keys(events)))
 	require.Subset(t, slices.Collect(maps.Keys(picks)), []Pick{All, Drawn, Share, Top, Rank, Proposer})
+}
+
+func TestTheRecordedSeedsAreAsTheyWere(t *testing.T) {
+	all := sha256.New()
+	for seed := range int64(lastSeedWithoutRoute) {
+		all.Write([]byte(Random(seed + 1)))
+	}
+	require.Equal(t, "141984c6222a05a0bd1da4a0026d0eb12f91d147becd9b7ca343efd5b605ee58", hex.EncodeToString(all.Sum(nil)))
+}
+
+func TestLaterSeedsHandOverFromEverySourceToEvery(t *testing.T) {
+	pairs, legs := map[[2]Source]bool{}, map[int]bool{}
+	for seed := range int64(200) {
+		s, err := Parse(Random(lastSeedWithoutRoute + 1 + seed))
+		require.NoError(t, err)
+		from := FromStaking
+		for _, to := range s.Plan.Route {
+			pairs[[2]Source{from, to}], from = true, to
+		}
+		for _, f := range s.Faults {
+			legs[f.Leg] = true
+		}
+	}
+	require.Len(t, pairs, 9)
+	require.Len(t, legs, 3)
 }

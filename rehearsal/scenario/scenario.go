@@ -169,9 +169,9 @@ func (s Scenario) defaultLimit() time.Duration {
 	)
 	blocks := func(n int64) time.Duration { return time.Duration(n) * (2*s.Chain.BlockTime + blockOverhead) }
 
-	limit := setUpAndDrain + s.Load.Before + s.Load.After + blocks(s.Behind())
-	limit += time.Duration(len(s.Plan.Route)) * (s.Plan.Patience + blocks(100))
-	limit += time.Duration(s.Chain.StateBytes/bytesPerSecond) * time.Second
+	limit := setUpAndDrain + s.Load.After + blocks(s.Behind())
+	fetching := time.Duration(s.Chain.StateBytes/bytesPerSecond) * time.Second
+	limit += time.Duration(len(s.Plan.Route)) * (s.Load.Before + fetching + s.Plan.Patience + blocks(100))
 	limit += time.Duration(s.Links.Chains) * 2 * time.Second
 	for _, f := range s.Faults {
 		limit += f.At.Delay + blocks(max(f.At.Blocks, 0)) + f.For

@@ -44,7 +44,7 @@ func questionsFor(dir string, run *history.Run) (map[string]*Questions, error) {
 		hub.Keys = append(hub.Keys, history.ConsumerKey(channel))
 	}
 	balances, err := balanceKeys(dir, run.Manifest.Chain)
-	main.Keys = append(main.Keys, balances...)
+	main.Keys = append(append(main.Keys, balances...), history.HubShareKey(run.Main.Denom))
 	main.Headers, main.Blocks, main.Txs = crossingHeights(run), prunedHeights(run), savedTxs(run)
 	return asked, err
 }

@@ -80,7 +80,7 @@ func TestAnySetHandsOverToAnySet(t *testing.T) {
 		require.Empty(t, h.status().Alarm)
 		require.Nil(t, h.status().HeldSince)
 	}
-	require.EqualValues(t, 10, h.status().Changeover.Id)
+	require.EqualValues(t, 10, h.status().Handoffs)
 }
 
 func TestTheWayBackWaitsForTheStakersNodes(t *testing.T) {
@@ -193,7 +193,7 @@ func TestAListedKeyThatSignsTwiceIsStruckOff(t *testing.T) {
 	c.accuse(abci.MisbehaviorType_DUPLICATE_VOTE, "old4", 1, handoff+1, c.now)
 	c.blocks(2)
 	c.requireSeated(powers{"listed1": 1, "listed2": 1, "listed3": 1})
-	require.ErrorContains(t, c.try(plan(t, listOf(list), types.Rules{})), "has signed twice")
+	c.handOver(listOf(list), powers{"listed1": 1, "listed2": 1, "listed3": 1})
 
 	require.False(t, c.validator("old4").Jailed)
 	c.accuse(abci.MisbehaviorType_DUPLICATE_VOTE, "old4", 20, handoff, c.now)

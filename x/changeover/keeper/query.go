@@ -40,6 +40,11 @@ func (q queries) Status(goCtx context.Context, _ *types.QueryStatusRequest) (*ty
 		HeldSince:  s.seating.HeldSince,
 		Alarm:      s.seating.Alarm,
 	}
+	for _, changeover := range s.history {
+		if changeover.Phase.Swapped() {
+			answer.Handoffs++
+		}
+	}
 	for _, address := range s.seating.Shed {
 		answer.Shed = append(answer.Shed, consAddress(types.AddressOf(address)))
 	}

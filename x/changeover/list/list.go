@@ -25,17 +25,11 @@ var _ types.Destination = Destination{}
 // Terms is how a plan names a list.
 func (Destination) Terms() types.Terms { return &types.ListTerms{} }
 
-// Prepare refuses a list that could not be seated or paid as it stands.
+// Prepare refuses a list that could not be seated or paid. A key that has signed
+// twice, perhaps during the vote, does not spoil the plan: it is merely never offered.
 func (d Destination) Prepare(ctx sdk.Context, planned types.Terms) error {
 	terms := planned.(*types.ListTerms)
-	convicted, err := d.convicted(ctx)
-	if err != nil {
-		return err
-	}
 	for _, listed := range terms.Validators {
-		if address := listed.Member().Address; convicted[address] {
-			return types.ErrInvalidPlan.Wrapf("%s has signed twice", sdk.ConsAddress(address[:]))
-		}
 		if listed.Payee != "" && d.Bank.BlockedAddr(sdk.MustAccAddressFromBech32(listed.Payee)) {
 			return types.ErrInvalidPlan.Wrapf("%s may not be paid", listed.Payee)
 		}

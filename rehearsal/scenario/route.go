@@ -1,0 +1,31 @@
+package scenario
+
+import "slices"
+
+// A crew is the nodes that run one source's validators. These two are the same
+// whenever their source is in power; each further list has a crew of its own.
+const (
+	// FoundingCrew runs the validators of the chain's own staking.
+	FoundingCrew = iota
+	// MainCrew runs the hub's or, on a route without the hub, the first list's.
+	MainCrew
+)
+
+// Crews says which crew is in power at the start, and then after each handoff.
+func (p Plan) Crews() []int {
+	crews, nextList := []int{FoundingCrew}, MainCrew
+	if slices.Contains(p.Route, FromHub) {
+		nextList++
+	}
+	for _, source := range p.Route {
+		switch source {
+		case FromStaking:
+			crews = append(crews, FoundingCrew)
+		case FromHub:
+			crews = append(crews, MainCrew)
+		case FromList:
+			crews, nextList = append(crews, nextList), nextList+1
+		}
+	}
+	return crews
+}
