@@ -17,6 +17,9 @@ import (
 	"changeover/rehearsal/scenario"
 )
 
+// optInsAtOnce spares the one node of the hub that they all poll for their receipts.
+const optInsAtOnce = 36
+
 // OptIn is a hub validator's offer to validate the chain with a key.
 type OptIn struct {
 	Validator *layout.Process // a node of the hub
@@ -41,6 +44,7 @@ func (n *Network) LaunchConsumer(ctx context.Context, set []OptIn) (id string, e
 			return err
 		}
 		group, all := errgroup.WithContext(ctx)
+		group.SetLimit(optInsAtOnce)
 		for _, offer := range set {
 			group.Go(func() error { return n.optIn(all, id, offer) })
 		}

@@ -84,8 +84,9 @@ type Network struct {
 	playing     context.Context // ends when the run starts to wind down
 	stopPlaying context.CancelFunc
 
-	jobs sync.WaitGroup
-	tip  atomic.Pointer[tip]
+	jobs  sync.WaitGroup
+	steps sync.Map // of the set-up, under way
+	tip   atomic.Pointer[tip]
 
 	mu       sync.Mutex
 	approved []string     // for each leg so far, the consumer that its plan names, if any
@@ -223,6 +224,8 @@ func poll(ctx context.Context, every time.Duration, done func() (bool, error)) e
 // step gives one part of the set-up a deadline, so that a stuck run says so
 // early, and shows the logs of the processes most likely to know why.
 func (n *Network) step(ctx context.Context, what string, limit time.Duration, suspects []*layout.Process, do func(context.Context) error) error {
+	n.steps.Store(what, nil)
+	defer n.steps.Delete(what)
 	limited, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	err := do(limited)

@@ -4,10 +4,14 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"sync"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
+
+	"changeover/internal/wait"
 	"changeover/rehearsal/load"
 	"changeover/x/changeover/types"
 )
@@ -67,6 +71,28 @@ func (n *Network) follow(ctx context.Context) error {
 		}
 		return false, nil
 	})
+}
+
+// followSteps says now and then what the set-up is waiting for, and how far the two large chains have come.
+func (n *Network) followSteps(ctx context.Context) error {
+	const every = 20 * time.Second
+	for wait.Sleep(ctx, every) {
+		var steps []string
+		for what := range n.steps.Range {
+			steps = append(steps, fmt.Sprint(what))
+		}
+		if len(steps) == 0 {
+			continue
+		}
+		brief, cancel := context.WithTimeout(ctx, time.Second)
+		chain, _ := n.Chain.Height(brief) // zero says as much as the error would
+		cancel()
+		brief, cancel = context.WithTimeout(ctx, time.Second)
+		hub, _ := n.Hub.Height(brief)
+		cancel()
+		n.narrator.say("  chain at %d, hub at %d; %s under way: %s%s", chain, hub, english.Plural(len(steps), "step", ""), slices.Min(steps), n.strained())
+	}
+	return nil
 }
 
 func (n *Network) lastTip() tip {

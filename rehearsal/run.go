@@ -54,6 +54,7 @@ func (n *Network) conduct() error {
 }
 
 func (n *Network) play(ctx context.Context) error {
+	n.background(ctx, n.followSteps)
 	if err := n.Start(ctx); err != nil {
 		return err
 	}

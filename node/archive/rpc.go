@@ -9,6 +9,8 @@ import (
 	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
 	sm "github.com/cometbft/cometbft/state"
 	cmt "github.com/cometbft/cometbft/types"
+
+	"changeover/internal/results"
 )
 
 // Serve replaces the routes that relayers and light clients use with ones that reach into the
@@ -26,7 +28,7 @@ func (a *Archive) Serve(routes rpccore.RoutesMap, env *rpccore.Environment) {
 	routes["header"] = rpcserver.NewRPCFunc(h.header, "height", rpcserver.Cacheable("height"))
 	routes["validators"] = rpcserver.NewRPCFunc(deep.Validators, "height,page,per_page", rpcserver.Cacheable("height"))
 	routes["blockchain"] = rpcserver.NewRPCFunc(h.blockchain, "minHeight,maxHeight", rpcserver.Cacheable())
-	routes["block_results"] = rpcserver.NewRPCFunc(h.blockResults, "height", rpcserver.Cacheable("height"))
+	routes["block_results"] = rpcserver.NewRPCFunc(h.quickBlockResults, "height", rpcserver.Cacheable("height"))
 	routes["tx_search"] = rpcserver.NewRPCFunc(deep.TxSearch, "query,prove,page,per_page,order_by")
 	routes["block_search"] = rpcserver.NewRPCFunc(h.blockSearch, "query,page,per_page,order_by")
 }
@@ -70,6 +72,14 @@ func (h handlers) header(_ *rpctypes.Context, height *int64) (*coretypes.ResultH
 	return orPruned(h, height, h.stock.Header, func(b *lightBlock) *coretypes.ResultHeader {
 		return &coretypes.ResultHeader{Header: b.header}
 	})
+}
+
+func (h handlers) quickBlockResults(ctx *rpctypes.Context, height *int64) (*results.Block, error) {
+	stock, err := h.blockResults(ctx, height)
+	if err != nil {
+		return nil, err
+	}
+	return results.Of(stock), nil
 }
 
 func (h handlers) blockchain(ctx *rpctypes.Context, lowest, highest int64) (*coretypes.ResultBlockchainInfo, error) {

@@ -14,6 +14,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"changeover/audit/record"
+	"changeover/internal/results"
 	"changeover/internal/wait"
 )
 
@@ -95,8 +96,9 @@ func (c *chain) fetchBlock(ctx context.Context, height int64) *fullBlock {
 		if commit.Header == nil || commit.Commit == nil || block.Block == nil {
 			return nil, errors.New("empty answer")
 		}
-		results, err := n.rpc.BlockResults(ctx, &height)
-		return &fullBlock{n, &commit.SignedHeader, block.Block, results}, err
+		var outcome results.Block
+		_, err = n.calls.Call(ctx, "block_results", map[string]any{"height": height}, &outcome)
+		return &fullBlock{n, &commit.SignedHeader, block.Block, outcome.Stock()}, err
 	})
 	return b
 }

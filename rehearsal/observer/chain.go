@@ -2,6 +2,7 @@ package observer
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
+	jsonrpc "github.com/cometbft/cometbft/rpc/jsonrpc/client"
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"changeover/audit/record"
@@ -30,8 +32,9 @@ type chain struct {
 
 type node struct {
 	Node
-	http *http.Client
-	rpc  *rpchttp.HTTP
+	http  *http.Client
+	rpc   *rpchttp.HTTP
+	calls *jsonrpc.Client // for an answer that rpc reads too slowly
 
 	// Guarded by the chain's lock.
 	height int64 // that it last said it had executed
@@ -53,10 +56,11 @@ func newChain(cfg Chain, writer *record.Writer) (*chain, error) {
 		// Nodes drop a connection that has been idle for 10 s.
 		client := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: fetchWindow, IdleConnTimeout: 5 * time.Second}}
 		rpc, err := rpchttp.NewWithClient("http://"+n.RPC, "/websocket", client)
-		if err != nil {
+		calls, callsErr := jsonrpc.NewWithHTTPClient("http://"+n.RPC, client)
+		if err := errors.Join(err, callsErr); err != nil {
 			return nil, fmt.Errorf("node %s: %w", n.Name, err)
 		}
-		c.nodes = append(c.nodes, &node{Node: n, http: client, rpc: rpc})
+		c.nodes = append(c.nodes, &node{Node: n, http: client, rpc: rpc, calls: calls})
 	}
 	return c, nil
 }

@@ -1,0 +1,98 @@
+// Package results spells the answer to /block_results exactly as CometBFT does,
+// at a small part of the cost. CometBFT takes each transaction's result through
+// protobuf's reflection: half a second for a block of 1,500 payments, for every
+// client that asks, and longer still to read.
+package results
+
+import (
+	"encoding/json"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	coretypes "github.com/cometbft/cometbft/rpc/core/types"
+)
+
+// Block stands in for [coretypes.ResultBlockResults], in CometBFT's own JSON encoder and decoder.
+type Block struct {
+	Height                int64                     `json:"height"`
+	TxsResults            txs                       `json:"txs_results"`
+	FinalizeBlockEvents   []abci.Event              `json:"finalize_block_events"`
+	ValidatorUpdates      []abci.ValidatorUpdate    `json:"validator_updates"`
+	ConsensusParamUpdates *cmtproto.ConsensusParams `json:"consensus_param_updates"`
+	AppHash               []byte                    `json:"app_hash"`
+}
+
+// Of wraps CometBFT's answer.
+func Of(r *coretypes.ResultBlockResults) *Block {
+	return &Block{r.Height, r.TxsResults, r.FinalizeBlockEvents, r.ValidatorUpdates, r.ConsensusParamUpdates, r.AppHash}
+}
+
+// Stock undoes Of.
+func (b *Block) Stock() *coretypes.ResultBlockResults {
+	return &coretypes.ResultBlockResults{
+		Height: b.Height, TxsResults: b.TxsResults, FinalizeBlockEvents: b.FinalizeBlockEvents,
+		ValidatorUpdates: b.ValidatorUpdates, ConsensusParamUpdates: b.ConsensusParamUpdates, AppHash: b.AppHash,
+	}
+}
+
+type txs []*abci.ExecTxResult
+
+type tx struct {
+	Code      uint32  `json:"code"`
+	Data      []byte  `json:"data"`
+	Log       string  `json:"log"`
+	Info      string  `json:"info"`
+	GasWanted int64   `json:"gas_wanted,string"`
+	GasUsed   int64   `json:"gas_used,string"`
+	Events    []event `json:"events"`
+	Codespace string  `json:"codespace"`
+}
+
+type event struct {
+	Type       string      `json:"type"`
+	Attributes []attribute `json:"attributes"`
+}
+
+type attribute struct {
+	Key   string `json:"key"`
+	Value string `json:"value"`
+	Index bool   `json:"index"`
+}
+
+func (t txs) MarshalJSON() ([]byte, error) {
+	if t == nil {
+		return []byte("null"), nil
+	}
+	return json.Marshal(each(t, func(r *abci.ExecTxResult) tx {
+		return tx{r.GetCode(), r.GetData(), r.GetLog(), r.GetInfo(), r.GetGasWanted(), r.GetGasUsed(), each(r.GetEvents(), plainEvent), r.GetCodespace()}
+	}))
+}
+
+func (t *txs) UnmarshalJSON(text []byte) error {
+	var plain []tx
+	err := json.Unmarshal(text, &plain)
+	*t = each(plain, func(r tx) *abci.ExecTxResult {
+		return &abci.ExecTxResult{
+			Code: r.Code, Data: r.Data, Log: r.Log, Info: r.Info, GasWanted: r.GasWanted, GasUsed: r.GasUsed,
+			Events: each(r.Events, stockEvent), Codespace: r.Codespace,
+		}
+	})
+	return err
+}
+
+func plainEvent(e abci.Event) event {
+	return event{e.Type, each(e.Attributes, func(a abci.EventAttribute) attribute { return attribute(a) })}
+}
+
+func stockEvent(e event) abci.Event {
+	return abci.Event{Type: e.Type, Attributes: each(e.Attributes, func(a attribute) abci.EventAttribute { return abci.EventAttribute(a) })}
+}
+
+// each never returns nil: protobuf's JSON has an empty list there.
+func each[From, To any](items []From, convert func(From) To) []To {
+	converted := make([]To, len(items))
+	for i, item := range items {
+		converted[i] = convert(item)
+	}
+	return converted
+}
