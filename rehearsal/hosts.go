@@ -18,18 +18,12 @@ import (
 	"changeover/rehearsal/machine"
 )
 
-// layOut works out the whole network, and checks that this host can run its share.
-func (n *Network) layOut(options Options) (err error) {
+// layOut works out the whole network, and claims this host's ports.
+func (n *Network) layOut(options Options) error {
 	if n.hosts = options.Hosts; len(n.hosts) == 0 {
-		err = n.layOutAlone()
-	} else {
-		err = n.layOutAmong(options.Host)
+		return n.layOutAlone()
 	}
-	if err != nil {
-		return err
-	}
-	need := n.Layout.Need(n.host.Name)
-	return machine.CheckRoom(n.out, machine.Need{DiskBytes: need.DiskBytes, MemoryBytes: need.MemoryBytes})
+	return n.layOutAmong(options.Host)
 }
 
 // layOutAlone can choose its ports, since nobody else need know them.

@@ -117,11 +117,10 @@ func (n *Network) openedLinks() (opened []openedLink) {
 	return opened
 }
 
-func (n *Network) learnLinks(_ context.Context, opened []openedLink) error {
+func (n *Network) learnLinks(opened []openedLink) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.opened = opened[1:]
-	return nil
 }
 
 // link describes the link to a linked chain, on any host.

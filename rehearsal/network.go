@@ -53,11 +53,12 @@ type Network struct {
 	HubLink *Link
 	Links   []*Link
 
-	hosts  []layout.Host
-	host   layout.Host
-	member *exchange.Member
-	board  *exchange.Board // nil but on the first host
-	gauge  machine.Gauge
+	hosts     []layout.Host
+	host      layout.Host
+	returning bool // to a run that it was part of
+	member    *exchange.Member
+	board     *exchange.Board // nil but on the first host
+	gauge     machine.Gauge
 
 	out       string
 	profiled  []string
@@ -119,11 +120,20 @@ func Prepare(ctx context.Context, s scenario.Scenario, options Options) (_ *Netw
 	if n.binaries, err = findBinaries(options.BinDir, s); err != nil {
 		return nil, err
 	}
-	if n.out, err = claimFolder(options.Out); err != nil {
+	if n.out, err = filepath.Abs(options.Out); err != nil {
 		return nil, err
 	}
-	if err := n.layOut(options); err != nil {
+	if err := errors.Join(os.MkdirAll(n.out, 0o750), n.layOut(options)); err != nil {
 		return nil, err
+	}
+	if err := n.claimFolder(ctx); err != nil {
+		return nil, err
+	}
+	// A returning machine's share is already on its disk.
+	if need := n.Layout.Need(n.host.Name); !n.returning {
+		if err := machine.CheckRoom(n.out, machine.Need{DiskBytes: need.DiskBytes, MemoryBytes: need.MemoryBytes}); err != nil {
+			return nil, err
+		}
 	}
 	for _, name := range n.profiled {
 		if p := n.Layout.Process(name); p == nil || p.Profiler == "" {
@@ -144,7 +154,7 @@ func Prepare(ctx context.Context, s scenario.Scenario, options Options) (_ *Netw
 	if err := errors.Join(os.MkdirAll(n.path("homes"), 0o700), os.MkdirAll(n.path(profilesFolder), 0o750), n.dial()); err != nil {
 		return nil, err
 	}
-	if n.log, err = os.Create(n.path("logs", "run.log")); err != nil {
+	if n.log, err = os.OpenFile(n.path("logs", "run.log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600); err != nil {
 		return nil, err
 	}
 	n.narrator.log = n.log

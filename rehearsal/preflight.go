@@ -1,6 +1,7 @@
 package rehearsal
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -8,8 +9,10 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"changeover/audit/record"
+	"changeover/rehearsal/exchange"
 	"changeover/rehearsal/layout"
 	"changeover/rehearsal/machine"
 	"changeover/rehearsal/relayer"
@@ -44,16 +47,37 @@ func findBinaries(dir string, s scenario.Scenario) (binaries, error) {
 }
 
 // claimFolder refuses a folder that another run has used: the two records would mix.
-func claimFolder(dir string) (string, error) {
-	if err := os.MkdirAll(dir, 0o750); err != nil {
-		return "", err
+// A machine that has been down may come back to the same run, and its nodes to their disks.
+func (n *Network) claimFolder(ctx context.Context) error {
+	if !exists(record.Dir(n.out)) && !exists(n.path("homes")) {
+		return nil
 	}
-	for _, used := range []string{record.Dir(dir), filepath.Join(dir, "homes")} {
-		if _, err := os.Stat(used); err == nil {
-			return "", fmt.Errorf("%s holds an earlier rehearsal: remove it, or name another folder", dir)
-		}
+	if n.first() || !n.partOfThisRun(ctx) {
+		return fmt.Errorf("%s holds an earlier rehearsal: remove it, or name another folder", n.out)
 	}
-	return filepath.Abs(dir)
+	n.returning = true
+	if !exists(record.Dir(n.out)) {
+		return nil
+	}
+	// The first host has all of it but the last moment, and a loss of power may have torn the rest.
+	return os.Rename(record.Dir(n.out), fmt.Sprint(record.Dir(n.out), "-until-", time.Now().Unix()))
+}
+
+func (n *Network) partOfThisRun(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	var founded time.Time
+	return exchange.Peek(ctx, n.Layout.Exchange, string(chainsFounded), &founded) == nil && exists(n.foundingMark(founded))
+}
+
+// foundingMark is an empty file, since a name outlasts a loss of power better than contents do.
+func (n *Network) foundingMark(founded time.Time) string {
+	return n.path("homes", fmt.Sprint("founded-", founded.UnixNano()))
+}
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
 }
 
 // memoryShare is the heap at which each of the chain's nodes collects garbage sooner, so that

@@ -18,7 +18,6 @@ type stage[T any] string
 const (
 	chainsFounded   stage[time.Time]    = "chains founded"
 	linksOpened     stage[[]openedLink] = "links opened"
-	carriersDue     stage[time.Time]    = "carriers due"
 	loadBegun       stage[int64]        = "load begun" // at this height
 	loadEnded       stage[time.Time]    = "load ended"
 	sleepersOverdue stage[time.Time]    = "sleepers overdue"
@@ -33,8 +32,8 @@ func planApproved(leg int) stage[trustRoot] {
 // takePart has this host follow the stages, until the play is over.
 func (n *Network) takePart() {
 	chainsFounded.on(n, n.startChains)
-	linksOpened.on(n, n.learnLinks)
-	carriersDue.on(n, func(context.Context, time.Time) error {
+	linksOpened.on(n, func(_ context.Context, opened []openedLink) error {
+		n.learnLinks(opened)
 		return n.launch(n.Layout.Role(layout.Relayer, layout.Courier, layout.Watcher)...)
 	})
 	loadBegun.on(n, func(ctx context.Context, height int64) error {

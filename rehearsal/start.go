@@ -3,6 +3,7 @@ package rehearsal
 import (
 	"context"
 	"errors"
+	"os"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -40,9 +41,6 @@ func (n *Network) Start(ctx context.Context) error {
 	if err := n.openLinks(ctx); err != nil {
 		return err
 	}
-	if err := linksOpened.pass(ctx, n, n.openedLinks()); err != nil {
-		return err
-	}
 	if err := n.writeEndpoints(); err != nil {
 		return err
 	}
@@ -51,8 +49,8 @@ func (n *Network) Start(ctx context.Context) error {
 }
 
 // startChains is this host's share of that.
-func (n *Network) startChains(ctx context.Context, _ time.Time) error {
-	if err := n.enlistAccomplices(); err != nil {
+func (n *Network) startChains(ctx context.Context, founded time.Time) error {
+	if err := errors.Join(os.WriteFile(n.foundingMark(founded), nil, 0o600), n.enlistAccomplices()); err != nil {
 		return err
 	}
 	for _, route := range n.Layout.Routes {
@@ -75,7 +73,7 @@ func (n *Network) startChains(ctx context.Context, _ time.Time) error {
 }
 
 // StartCarriers starts the relayers, the couriers and the watchers.
-func (n *Network) StartCarriers() error { return carriersDue.pass(n.life, n, time.Now()) }
+func (n *Network) StartCarriers() error { return linksOpened.pass(n.life, n, n.openedLinks()) }
 
 func genesisKey(chain layout.Chain) string { return "genesis/" + chain.ID }
 

@@ -55,6 +55,7 @@ type fact struct {
 }
 
 type presence struct {
+	lives          []int64
 	heard, flushed time.Time
 	lost, failed   bool
 	reached        []string
@@ -131,7 +132,11 @@ func (b *Board) servePulse(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, why, http.StatusConflict)
 		return
 	}
+	life := b.lifeOf(p)
 	for _, c := range p.Chunks {
+		if life > 0 { // it may have forgotten the files of its last, and used their names again
+			c.Name = fmt.Sprintf("life%d-%s", life+1, c.Name)
+		}
 		if err := b.keep(c); err != nil {
 			b.Failed(b.Hosts[0], fmt.Sprintf("keeping %s from %s: %v", c.Name, p.Host, err))
 			http.Error(w, err.Error(), http.StatusInternalServerError)
@@ -139,6 +144,24 @@ func (b *Board) servePulse(w http.ResponseWriter, r *http.Request) {
 		}
 	}
 	b.hear(p, arrived)
+}
+
+// lifeOf counts the member's earlier starts. One that has started again was lost, however briefly.
+func (b *Board) lifeOf(p pulse) int {
+	b.mu.Lock()
+	m := b.presence[p.Host]
+	unnoticed := false
+	if !slices.Contains(m.lives, p.Life) {
+		if m.lives = append(m.lives, p.Life); !m.heard.IsZero() {
+			unnoticed, m.lost = !m.lost, true
+		}
+	}
+	life, heard := slices.Index(m.lives, p.Life), m.heard
+	b.mu.Unlock()
+	if unnoticed {
+		b.Lost(p.Host, heard)
+	}
+	return life
 }
 
 // keep writes at the chunk's own offset, so that hearing it twice does no harm.

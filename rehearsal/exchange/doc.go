@@ -21,6 +21,7 @@ import (
 type pulse struct {
 	Host    string
 	Terms   string
+	Life    int64 // differs each time that the machine's command is started
 	Reached []string
 	Note    []byte
 	Failure string

@@ -50,6 +50,7 @@ type MemberConfig struct {
 // Member is one machine's end of the exchange.
 type Member struct {
 	MemberConfig
+	life   int64
 	client *http.Client
 	nudge  chan struct{}
 	stop   context.CancelFunc
@@ -61,15 +62,27 @@ type Member struct {
 	failure string
 }
 
-// Join starts the member's pulse.
-func Join(cfg MemberConfig) *Member {
+func newMember(cfg MemberConfig) *Member {
 	// Pings find a connection that has died silently, on which facts would be awaited for ever.
 	config := *http2Config
 	config.SendPingTimeout, config.PingTimeout = lostAfter, lostAfter
-	m := &Member{
-		MemberConfig: cfg, client: &http.Client{Transport: &http.Transport{Protocols: http2(), HTTP2: &config, MaxConnsPerHost: 1}},
-		nudge: make(chan struct{}, 1), gone: make(chan struct{}), sent: map[string]int64{},
+	return &Member{
+		MemberConfig: cfg, life: time.Now().UnixNano(),
+		client: &http.Client{Transport: &http.Transport{Protocols: http2(), HTTP2: &config, MaxConnsPerHost: 1}},
+		nudge:  make(chan struct{}, 1), gone: make(chan struct{}), sent: map[string]int64{},
 	}
+}
+
+// Peek waits for a fact on a board, without joining.
+func Peek(ctx context.Context, board, key string, into any) error {
+	m := newMember(MemberConfig{Board: board})
+	defer m.client.CloseIdleConnections()
+	return m.Await(ctx, key, into)
+}
+
+// Join starts the member's pulse.
+func Join(cfg MemberConfig) *Member {
+	m := newMember(cfg)
 	var ctx context.Context
 	ctx, m.stop = context.WithCancel(context.Background())
 	go func() {
@@ -194,7 +207,7 @@ func (m *Member) keepPulsing(ctx context.Context) error {
 // beat reads the files last, so that nothing it claims is newer than they are.
 func (m *Member) beat(ctx context.Context) (pulse, error) {
 	m.mu.Lock()
-	p := pulse{Host: m.Host, Terms: m.Terms, Reached: slices.Clone(m.reached), Failure: m.failure}
+	p := pulse{Host: m.Host, Terms: m.Terms, Life: m.life, Reached: slices.Clone(m.reached), Failure: m.failure}
 	m.mu.Unlock()
 	p.Note = m.Note()
 	if p.Chunks, p.Behind = m.growth(); p.Behind {

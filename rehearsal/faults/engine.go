@@ -53,6 +53,7 @@ type Engine struct {
 	Config
 	targets map[string]*target
 	lookout *lookout
+	made    time.Time
 
 	mu         sync.Mutex
 	states     []state // of each fault
@@ -68,7 +69,7 @@ type state struct {
 
 // New returns an engine that does nothing until it is run.
 func New(cfg Config) *Engine {
-	e := &Engine{Config: cfg, targets: map[string]*target{}, states: make([]state, len(cfg.Faults))}
+	e := &Engine{Config: cfg, made: time.Now(), targets: map[string]*target{}, states: make([]state, len(cfg.Faults))}
 	for _, p := range layout.On(cfg.Host, cfg.Layout.Processes) {
 		e.targets[p.Name] = newTarget(p, cfg.Network)
 	}
@@ -115,7 +116,7 @@ func (e *Engine) Run(ctx context.Context, height int64) {
 			select {
 			case seen := <-heard[i]:
 				names, err := e.choose(i, seen)
-				running.Go(func() { e.carryOut(ctx, i, names, err) })
+				running.Go(func() { e.carryOut(ctx, i, seen.At, names, err) })
 			case <-ctx.Done():
 				return
 			}
@@ -181,8 +182,14 @@ func (e *Engine) choose(i int, seen sighting) (names []string, err error) {
 	return names, err
 }
 
-func (e *Engine) carryOut(ctx context.Context, i int, names []string, err error) {
+func (e *Engine) carryOut(ctx context.Context, i int, sighted time.Time, names []string, err error) {
 	f, began := e.Faults[i], time.Now()
+	if sighted.Before(e.made) { // while this host was down
+		if began = sighted; f.For > 0 && time.Since(began) > f.For {
+			e.setState(i, state{begun: true})
+			return
+		}
+	}
 	var undo func() error
 	if err == nil {
 		e.report(record.Fault{Index: i, Nodes: names})

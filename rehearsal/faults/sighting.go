@@ -3,6 +3,7 @@ package faults
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"changeover/rehearsal/scenario"
 )
@@ -17,6 +18,7 @@ type Facts interface {
 // trigger. Powers churn and proposers turn, so hosts that each went by their own
 // view would draw different victims from the same seed.
 type sighting struct {
+	At       time.Time
 	Members  []sighted
 	Total    int64
 	Proposer string
@@ -48,7 +50,7 @@ func (e *Engine) sees(f scenario.Fault) bool {
 
 // tell states what this host sees. It fails only if ctx ends.
 func (e *Engine) tell(ctx context.Context, i int) {
-	var s sighting
+	s := sighting{At: time.Now()}
 	if f := e.Faults[i]; f.Do != scenario.Cancel {
 		from := e.lookout.field(ctx, f, e.random(fmt.Sprint("informant/", i)))
 		s.Total, s.Proposer = from.total, from.proposer

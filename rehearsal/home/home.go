@@ -39,18 +39,23 @@ type StateSync struct {
 
 type table = map[string]any
 
-// Write fills a new home.
+// Write fills a home, and leaves alone any data that it has.
 func (n Node) Write(dir string) error {
 	key := n.ConsensusKey()
 	signer := privval.FilePVKey{Address: key.PubKey().Address(), PubKey: key.PubKey(), PrivKey: key}
 	verbatim := func(any) ([]byte, error) { return n.Genesis, nil }
+	const signState = "data/priv_validator_state.json"
+	var err error
+	if kept, absent := os.Stat(filepath.Join(dir, signState)); absent != nil || kept.Size() == 0 {
+		err = write(dir, signState, cmtjson.Marshal, privval.FilePVLastSignState{})
+	}
 	return errors.Join(
+		err,
 		write(dir, "config/genesis.json", verbatim, nil),
 		write(dir, "config/config.toml", toml.Marshal, n.cometConfig()),
 		write(dir, "config/app.toml", toml.Marshal, n.appConfig()),
 		write(dir, "config/node_key.json", cmtjson.Marshal, n.NodeKey()),
 		write(dir, "config/priv_validator_key.json", cmtjson.Marshal, signer),
-		write(dir, "data/priv_validator_state.json", cmtjson.Marshal, privval.FilePVLastSignState{}),
 	)
 }
 
