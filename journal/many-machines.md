@@ -38,7 +38,7 @@ a third by count will still strand a node now and then, until one of its peers r
 |---|---|---|
 | A proxy on every connection | Every byte of gossip copied twice more | Only where a `partition`, `slow` or `throttle` may strike |
 | A gateway probes every node five times a second | 1,300 requests a second, for each gateway | 16 lanes, each staying with a node while it is fit |
-| One gateway, so one primary node, for all clients | 1,000 watchers, 60 relayers and all the load on one validator | One for each load client, 8 relayers or 125 watchers, with its own primary |
+| One gateway, so one primary node, for all clients | 1,000 watchers, 60 relayers and all the load on one validator | One for each load client, 8 relayers or 50 watchers, with its own primary |
 | Every node's newest commit, each second | 5 MB of record a second | 25 a second in all, in turn |
 | Votes from 24 nodes | 8,600 messages a second | From 4, in a network that large |
 | One process surveys all nodes | 2 GB of JSON | Each host asks its own |

@@ -10,7 +10,7 @@ import (
 const (
 	ratePerLoadClient  = 500
 	relayersPerGateway = 8
-	watchersPerGateway = 125
+	watchersPerGateway = 50
 	// backendsPerSet is how many of the old nodes, and of the new, a further gateway knows.
 	backendsPerSet = 24
 )

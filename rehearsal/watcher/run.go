@@ -24,8 +24,8 @@ import (
 
 const (
 	defaultMaxSleep = time.Minute
-	// wakeTimeout bounds one waking, with its retries.
-	wakeTimeout   = 10 * time.Second
+	// wakeTimeout bounds one waking, with its retries. At the end of a run all the watchers wake together.
+	wakeTimeout   = 25 * time.Second
 	retryInterval = time.Second
 )
 
