@@ -1,0 +1,87 @@
+package store
+
+import (
+	"strings"
+
+	cmtcrypto "github.com/cometbft/cometbft/proto/tendermint/crypto"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	errorsmod "cosmossdk.io/errors"
+	"cosmossdk.io/store/types"
+
+	"changeover/store/tree"
+)
+
+// Query answers /STORE/key, with a proof of presence or absence if asked, and /STORE/subspace.
+// A version that is not kept is an error, where the stock multistore would answer that the key is absent.
+func (s *Store) Query(request *types.RequestQuery) (*types.ResponseQuery, error) {
+	response, err := s.query(request)
+	if err != nil {
+		return &types.ResponseQuery{}, err
+	}
+	return response, nil
+}
+
+func (s *Store) query(request *types.RequestQuery) (response *types.ResponseQuery, err error) {
+	path, rooted := strings.CutPrefix(request.Path, "/")
+	name, question, _ := strings.Cut(path, "/")
+	switch {
+	case !rooted || question != "key" && question != "subspace":
+		return nil, errorsmod.Wrapf(types.ErrUnknownRequest, "unexpected query path: %s", request.Path)
+	case len(request.Data) == 0:
+		return nil, errorsmod.Wrap(types.ErrTxDecode, "query cannot be zero length")
+	}
+	response = &types.ResponseQuery{Key: request.Data, Height: request.Height}
+	if response.Height == 0 { // the newest version that a header can prove
+		response.Height = max(s.LatestVersion()-1, s.db.Earliest())
+	}
+	view, err := s.db.View(response.Height)
+	if err != nil {
+		return nil, errorsmod.Wrapf(types.ErrInvalidRequest, "height %d: %v; ensure height has not been pruned", response.Height, err)
+	}
+	committed := view.Tree(name)
+	if committed == nil {
+		return nil, errorsmod.Wrapf(types.ErrUnknownRequest, "no such store: %s", name)
+	}
+	if question == "subspace" {
+		response.Value, err = subspace(committed, request.Data)
+		return response, err
+	}
+	if response.Value, err = committed.Get(request.Data); err != nil || !request.Prove {
+		return response, err
+	}
+	proof, err := committed.Prove(request.Data)
+	if err != nil {
+		return nil, err
+	}
+	response.ProofOps = &cmtcrypto.ProofOps{Ops: []cmtcrypto.ProofOp{
+		types.NewIavlCommitmentOp(request.Data, proof).ProofOp(),
+		commitInfo(view.Manifest()).ProofOp(name),
+	}}
+	return response, nil
+}
+
+func commitInfo(manifest tree.Manifest) types.CommitInfo {
+	info := types.CommitInfo{Version: manifest.Version}
+	for _, root := range manifest.Roots {
+		info.StoreInfos = append(info.StoreInfos, types.StoreInfo{Name: root.Name, CommitId: types.CommitID{Version: manifest.Version, Hash: root.Hash[:]}})
+	}
+	return info
+}
+
+// subspace returns every entry under a prefix as the message Pairs, whose type the SDK does not export.
+func subspace(committed *tree.Reader, prefix []byte) ([]byte, error) {
+	field := func(to []byte, number protowire.Number, content []byte) []byte {
+		if len(content) == 0 {
+			return to
+		}
+		return protowire.AppendBytes(protowire.AppendTag(to, number, protowire.BytesType), content)
+	}
+	pairs := []byte{}
+	entries := committed.Iterator(prefix, types.PrefixEndBytes(prefix), true)
+	defer entries.Close()
+	for ; entries.Valid(); entries.Next() {
+		pairs = field(pairs, 1, field(field(nil, 1, entries.Key()), 2, entries.Value()))
+	}
+	return pairs, entries.Error()
+}
