@@ -65,7 +65,7 @@ func (app *App) wireModules(ibcModules []appModule, configurator module.Configur
 		consensus.NewAppModule(app.Codec, app.ConsensusKeeper),
 		upgrade.NewAppModule(app.UpgradeKeeper, accountAddresses),
 		records.NewModule(app.RecordsKeeper),
-		module.NewGenesisOnlyAppModule(populator{&app.Keepers}),
+		module.NewGenesisOnlyAppModule(populator{&app.Keepers, app.seed}),
 	)...)
 	app.Modules.SetOrderPreBlockers(preBlockOrder...)
 	app.Modules.SetOrderBeginBlockers(beginBlockOrder...)

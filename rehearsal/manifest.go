@@ -32,7 +32,7 @@ func (n *Network) writeManifest() error {
 		KeepBlocks:     s.Chain.KeepBlocks,
 		SnapshotBlocks: retention.SnapshotInterval * retention.Snapshots,
 		StateBytes:     s.Chain.StateBytes,
-		StateLeaves:    int64(people.Records + people.Accounts*leavesPerAccount),
+		StateLeaves:    int64(people.Leaves()),
 		Machines:       len(n.hosts),
 		FirstMachine:   n.hosts[0].Name,
 		Processes:      len(l.Processes),

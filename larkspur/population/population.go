@@ -7,11 +7,12 @@ package population
 
 import (
 	"crypto/sha256"
+	"encoding/base32"
 	"encoding/binary"
 	"errors"
 	"math/rand/v2"
 
-	"github.com/cosmos/cosmos-sdk/crypto/keys/secp256k1"
+	"cosmossdk.io/math"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
 	"changeover/larkspur/x/records/types"
@@ -28,8 +29,13 @@ const (
 
 	// What an account and a record add to the state, in keys and values, rounded down.
 	accountBytes = 190
-	recordBytes  = 485
-	detailsBytes = 368
+	recordBytes  = 491
+
+	// A record must not compress to less than half, and 30 GB of them must fit a small disk. So half of each is
+	// random, and is spelled in 368 letters. Runs of records share their parties, or the size of the population
+	// would decide how well addresses compress.
+	invoiceBytes = 230
+	instalments  = 32
 )
 
 // Population is a number of funded accounts, and of records of payments between them.
@@ -65,29 +71,22 @@ func (p Population) Validate() error {
 // AccountNumber returns the number that account i signs with.
 func AccountNumber(i uint64) uint64 { return firstAccountNumber + i }
 
-// Key returns account i's key.
-func (p Population) Key(i uint64) *secp256k1.PrivKey {
-	secret := p.derive("account", i)
-	return secp256k1.GenPrivKeyFromSecret(secret[:])
-}
-
-// Address returns account i's address. It costs a curve multiplication.
-func (p Population) Address(i uint64) sdk.AccAddress {
-	return sdk.AccAddress(p.Key(i).PubKey().Address())
-}
+// Leaves counts what the population adds to the state. An account is itself and its balance, and an index of each.
+func (p Population) Leaves() uint64 { return 4*p.Accounts + p.Records }
 
 // Record returns record id, given every account's address.
 func (p Population) Record(id uint64, addresses []string, denom string) types.Record {
+	parties := rand.NewPCG(p.Seed, id/instalments)
 	source := rand.NewChaCha8(p.derive("record", id))
-	record := types.Record{
+	var invoice [invoiceBytes]byte
+	_, _ = source.Read(invoice[:]) // never fails
+	return types.Record{
 		Id:        id,
-		Sender:    addresses[source.Uint64()%p.Accounts],
-		Recipient: addresses[source.Uint64()%p.Accounts],
-		Amount:    sdk.NewInt64Coin(denom, 1+int64(source.Uint64()%1_000_000)),
-		Details:   make([]byte, detailsBytes),
+		Sender:    addresses[parties.Uint64()%p.Accounts],
+		Recipient: addresses[parties.Uint64()%p.Accounts],
+		Amount:    sdk.Coin{Denom: denom, Amount: math.NewIntFromUint64(1 + source.Uint64()%1_000_000)},
+		Details:   base32.StdEncoding.AppendEncode(nil, invoice[:]),
 	}
-	_, _ = source.Read(record.Details) // never fails
-	return record
 }
 
 func (p Population) derive(purpose string, i uint64) [32]byte {

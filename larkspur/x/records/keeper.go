@@ -4,7 +4,9 @@ package records
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
+	"slices"
 
 	"cosmossdk.io/collections"
 	"cosmossdk.io/core/store"
@@ -22,6 +24,11 @@ type Bank interface {
 	SendCoins(ctx context.Context, from, to sdk.AccAddress, amount sdk.Coins) error
 }
 
+var recordsPrefix = collections.NewPrefix(1)
+
+// Key returns the key of a record in the module's store.
+func Key(id uint64) []byte { return binary.BigEndian.AppendUint64(slices.Clone(recordsPrefix), id) }
+
 // Keeper holds the records, numbered from 0.
 type Keeper struct {
 	bank    Bank
@@ -35,7 +42,7 @@ func NewKeeper(cdc codec.BinaryCodec, service store.KVStoreService, bank Bank) K
 	return Keeper{
 		bank:  bank,
 		count: collections.NewSequence(schema, collections.NewPrefix(0), "count"),
-		records: collections.NewMap(schema, collections.NewPrefix(1), "records",
+		records: collections.NewMap(schema, recordsPrefix, "records",
 			collections.Uint64Key, codec.CollValue[types.Record](cdc)),
 	}
 }
@@ -48,6 +55,15 @@ func (k Keeper) Append(ctx context.Context, record types.Record) (uint64, error)
 	}
 	record.Id = id
 	return id, k.records.Set(ctx, id, record)
+}
+
+// Reserve sets ids aside for records that the caller writes itself, and returns the first.
+func (k Keeper) Reserve(ctx context.Context, count uint64) (uint64, error) {
+	first, err := k.count.Peek(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return first, k.count.Set(ctx, first+count)
 }
 
 func (k Keeper) get(ctx context.Context, id uint64) (types.Record, error) {
