@@ -20,6 +20,7 @@ import (
 
 	"changeover/quick"
 
+	"changeover/store"
 	"changeover/x/changeover/wiring"
 	"changeover/x/changeover/wiring/withhub"
 )
@@ -71,7 +72,7 @@ func wire(logger log.Logger, db dbm.DB, options servertypes.AppOptions, baseOpti
 		return nil, err
 	}
 	app := &App{
-		BaseApp:        baseapp.NewBaseApp(Name, logger, db, encoding.TxConfig.TxDecoder(), snapshotApart(db, baseOptions)),
+		BaseApp:        baseapp.NewBaseApp(Name, logger, db, encoding.TxConfig.TxDecoder(), store.Option(db), snapshotApart(db, baseOptions)),
 		EncodingConfig: encoding,
 		keys:           storetypes.NewKVStoreKeys(storeNames...),
 	}

@@ -42,7 +42,11 @@ func newChain(t *testing.T) *chain {
 }
 
 func startChain(t *testing.T, appState []byte, firstHeight int64) *chain {
-	c := &chain{t: t, db: dbm.NewMemDB(), height: firstHeight - 1}
+	return startChainOn(t, dbm.NewMemDB(), appState, firstHeight)
+}
+
+func startChainOn(t *testing.T, db dbm.DB, appState []byte, firstHeight int64) *chain {
+	c := &chain{t: t, db: db, height: firstHeight - 1}
 	var err error
 	c.App, err = larkspur.New(log.NewNopLogger(), c.db, viper.New(), baseapp.SetChainID(larkspurtest.ChainID))
 	require.NoError(t, err)

@@ -14,7 +14,7 @@ import (
 	"github.com/cosmos/cosmos-sdk/baseapp"
 )
 
-// snapshotApart makes snapshots from a second, read-only view of the database. On the live trees
+// snapshotApart makes stock IAVL's snapshots from a second, read-only view of the database. On the live trees
 // an export holds, through each read of the disk, the lock that blocks need, and it pushes every
 // busy account out of the cache.
 //
@@ -23,7 +23,9 @@ import (
 func snapshotApart(db dbm.DB, options []func(*baseapp.BaseApp)) func(*baseapp.BaseApp) {
 	return func(app *baseapp.BaseApp) {
 		live := app.CommitMultiStore()
-		app.SetCMS(apart{live, db})
+		if _, stock := live.(*rootmulti.Store); stock {
+			app.SetCMS(apart{live, db})
+		}
 		for _, option := range options {
 			option(app)
 		}

@@ -18,6 +18,7 @@ import (
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 
 	"changeover/node/disk"
+	"changeover/store"
 )
 
 // rememberedHashes is more than the age, in blocks, of any height that a heartbeat is asked to name.
@@ -27,6 +28,7 @@ const rememberedHashes = 256
 // came to, and lets no damaged chunk of a snapshot out.
 type observedApp struct {
 	abci.Application
+	chunked   *store.Store // nil on stock IAVL
 	snapshots *snapshots.Manager
 	data      *disk.Data
 	log       log.Logger
@@ -49,7 +51,9 @@ type block struct {
 }
 
 func observe(app servertypes.Application, shared *sharedApp, data *disk.Data, logger log.Logger) *observedApp {
+	chunked, _ := app.CommitMultiStore().(*store.Store)
 	return &observedApp{
+		chunked:     chunked,
 		Application: shared,
 		snapshots:   app.SnapshotManager(),
 		data:        data,

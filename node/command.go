@@ -20,7 +20,12 @@ const stopTimeout = 10 * time.Second
 
 // AddCommands adds the SDK's server commands to root, with a start that runs our node.
 func AddCommands(root *cobra.Command, defaultHome string, newApp servertypes.AppCreator, export servertypes.AppExporter, options Options) {
-	server.AddCommandsWithStartCmdOptions(root, defaultHome, newApp, export, server.StartCmdOptions{
+	newAppOffline := newApp // the node opens its own store, to hear of damage
+	if options.ChunkedStore {
+		root.AddCommand(convertCommand())
+		newAppOffline, export = WithStore(newApp), exportWithStore(export)
+	}
+	server.AddCommandsWithStartCmdOptions(root, defaultHome, newAppOffline, export, server.StartCmdOptions{
 		StartCommandHandler: func(serverCtx *server.Context, clientCtx client.Context, _ servertypes.AppCreator, withComet bool, _ server.StartCmdOptions) error {
 			if !withComet || serverCtx.Viper.GetBool("grpc-only") {
 				return errors.New("this node always runs CometBFT: --with-comet=false and --grpc-only are not supported")

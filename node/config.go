@@ -15,6 +15,16 @@ const ConfigTemplate = `
 
 [changeover]
 
+# How the state is kept. "chunked" has IAVL's hashes and proofs, is several times as fast, and can be
+# fetched in minutes. "iavl" is the SDK's own, and is used if this is missing, or if the application
+# was built without the other. A node that has state in IAVL changes over with the command convert-store.
+store = "chunked"
+
+# What the chunked store may use for its caches and recent heights, and the blocks between its checkpoints.
+# Each checkpoint within pruning-keep-recent takes disk, about as much as the busy part of the state.
+store-memory-mb = 1536
+checkpoint-interval = 100
+
 # The node reads all its data to look for damage: when it starts, and then this often.
 scrub-interval = "6h"
 
@@ -40,6 +50,10 @@ share-wait = "1s"
 
 // Config is the [changeover] section of app.toml.
 type Config struct {
+	Store              StoreKind `mapstructure:"store"`
+	StoreMemoryMB      int64     `mapstructure:"store-memory-mb"`
+	CheckpointInterval int64     `mapstructure:"checkpoint-interval"`
+
 	ScrubInterval time.Duration `mapstructure:"scrub-interval"`
 	HoldBlocks    time.Duration `mapstructure:"hold-blocks"`
 	Archive       bool          `mapstructure:"archive"`
@@ -49,9 +63,15 @@ type Config struct {
 }
 
 func readConfig(settings *viper.Viper) (Config, error) {
-	config := Config{ScrubInterval: 6 * time.Hour, HoldBlocks: time.Hour, Archive: true, BlockBytes: 2_000_000, ShareWait: time.Second}
+	config := Config{
+		Store: StockStore, StoreMemoryMB: 1536, CheckpointInterval: 100,
+		ScrubInterval: 6 * time.Hour, HoldBlocks: time.Hour, Archive: true, BlockBytes: 2_000_000, ShareWait: time.Second,
+	}
 	if err := settings.UnmarshalKey("changeover", &config); err != nil {
 		return config, fmt.Errorf("app.toml, [changeover]: %w", err)
+	}
+	if config.Store != ChunkedStore && config.Store != StockStore {
+		return config, fmt.Errorf("app.toml, [changeover]: store is %q, and must be %q or %q", config.Store, ChunkedStore, StockStore)
 	}
 	if config.ScrubInterval <= 0 {
 		return config, fmt.Errorf("app.toml, [changeover]: scrub-interval is %s, and must be positive", config.ScrubInterval)

@@ -105,6 +105,9 @@ func (h heights) consistent() bool {
 // scrub looks for damage in data that nothing else reads.
 func (f *follower) scrub(ctx context.Context) {
 	for {
+		if f.app.chunked != nil {
+			_ = f.app.chunked.DB().Scrub(ctx) // it reports damage to onDamage
+		}
 		f.data.Scrub(ctx)
 		f.app.scrubSnapshots(ctx)
 		if !wait.Sleep(ctx, f.config.ScrubInterval) {

@@ -37,8 +37,8 @@ func TestADamagedValidatorSaysSoAndVotesAgain(t *testing.T) {
 	})
 
 	for _, damage := range []struct{ files, remedy string }{
-		{"cs.wal/wal", "going on without it"},   // found at the start
-		{"application.db/*.ldb", "fetching it"}, // found by whatever reads it first
+		{"cs.wal/wal", "going on without it"}, // found at the start
+		{"chunked.db/chunks", "fetching it"},  // found by whatever reads it first
 	} {
 		victim.kill()
 		require.NoError(t, os.Remove(victim.path("log")))

@@ -7,8 +7,6 @@ import (
 	"time"
 
 	snapshottypes "cosmossdk.io/store/snapshots/types"
-	"github.com/cosmos/cosmos-sdk/server"
-	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 
 	"changeover/node/join"
 )
@@ -69,14 +67,6 @@ func (n *node) fetchState(ctx context.Context, trust anchor) (join.Result, error
 		config.Patience = genesisPatience
 	}
 	return join.Run(ctx, config)
-}
-
-func (n *node) openApp() (servertypes.Application, error) {
-	db, err := n.data.AppDB(server.GetAppDBBackend(n.serverCtx.Viper))
-	if err != nil {
-		return nil, err
-	}
-	return n.newApp(n.serverCtx.Logger, db, nil, n.serverCtx.Viper), nil
 }
 
 // importSnapshot loads a verified snapshot into the application, which also

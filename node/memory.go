@@ -10,8 +10,8 @@ import (
 )
 
 // collectLessOften spends memory on time, unless the operator has chosen: at Go's
-// default, a third of a node's CPU goes on marking IAVL's cache. It waits out the
-// first block, until which the whole of the genesis state is in memory.
+// default, a third of a node's CPU goes on marking the store's cache. It waits out the
+// first block, until which stock IAVL has the whole of the genesis state in memory.
 func (f *follower) collectLessOften(ctx context.Context) {
 	if os.Getenv("GOGC") != "" {
 		return
@@ -23,4 +23,8 @@ func (f *follower) collectLessOften(ctx context.Context) {
 	}
 	debug.FreeOSMemory()
 	debug.SetGCPercent(200)
+	if f.config.Store == ChunkedStore && os.Getenv("GOMEMLIMIT") == "" {
+		const forTheRest = 1 << 30
+		debug.SetMemoryLimit(forTheRest + 5*f.config.storeOptions().MemoryBytes/2)
+	}
 }

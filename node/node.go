@@ -59,6 +59,9 @@ func newNode(serverCtx *server.Context, clientCtx client.Context, newApp servert
 	if n.config, err = readConfig(serverCtx.Viper); err != nil {
 		return nil, err
 	}
+	if !options.ChunkedStore {
+		n.config.Store = StockStore
+	}
 	if n.sdk, err = serverconfig.GetConfig(serverCtx.Viper); err != nil {
 		return nil, err
 	}

@@ -11,6 +11,10 @@ import (
 // Options let a program put its own parts into a node. The zero value is an
 // ordinary node, and each hook is applied last, around the node's own parts.
 type Options struct {
+	// ChunkedStore says that the application passes store.Option to baseapp.
+	// Without it the node runs on stock IAVL, whatever app.toml says.
+	ChunkedStore bool
+
 	// WrapSigner wraps the signer. The signing guard goes around the result.
 	WrapSigner func(cmttypes.PrivValidator) cmttypes.PrivValidator
 	// WrapApp wraps the application that CometBFT calls.

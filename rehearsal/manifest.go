@@ -73,9 +73,6 @@ func (n *Network) manifestRoute() (route []record.Leg) {
 	return route
 }
 
-// An account is itself and its balance, and an index of each.
-const leavesPerAccount = 4
-
 func manifestChain(chain layout.Chain) record.Chain {
 	described := record.Chain{ID: chain.ID, Denom: chain.Denom}
 	for _, node := range chain.Founders() {

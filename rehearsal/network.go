@@ -71,7 +71,7 @@ type Network struct {
 	faults    *faults.Engine
 	record    *record.Writer
 
-	nodeMemory    int64             // see memoryShare
+	freeMemory    float64           // before anything started
 	signerSockets map[string]string // of the stock nodes that have an accomplice, by name
 
 	// The holders pass proposals on the chain, and move stake on the hub.
@@ -140,7 +140,11 @@ func Prepare(ctx context.Context, s scenario.Scenario, options Options) (_ *Netw
 			return nil, fmt.Errorf("%q is no node of the chain, and cannot be profiled", name)
 		}
 	}
-	n.nodeMemory = n.memoryShare()
+	if free, known := machine.FreeMemory(); known {
+		n.freeMemory = free
+	} else {
+		n.freeMemory = n.host.Has.MemoryBytes
+	}
 
 	if n.record, err = record.Create(record.Dir(n.out), "run-"+n.host.Name); err != nil {
 		return nil, err

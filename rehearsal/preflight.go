@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -14,7 +13,6 @@ import (
 	"changeover/audit/record"
 	"changeover/rehearsal/exchange"
 	"changeover/rehearsal/layout"
-	"changeover/rehearsal/machine"
 	"changeover/rehearsal/relayer"
 	"changeover/rehearsal/scenario"
 )
@@ -82,15 +80,11 @@ func exists(path string) bool {
 
 // memoryShare is the heap at which each of the chain's nodes collects garbage sooner, so that
 // together they do not push the machine into paging. It is never so low that they would do little else.
-func (n *Network) memoryShare() int64 {
+func (n *Network) memoryShare(node *layout.Process) int64 {
 	const (
 		forTheChain = 0.6 // the rest is for the other processes, and the disk's cache
 		least       = 650e6
 	)
-	free, known := machine.FreeMemory()
-	if !known {
-		return math.MaxInt64
-	}
-	share := min(free, n.host.Has.MemoryBytes) * forTheChain / float64(max(1, len(n.own(n.Layout.Chain.Nodes))))
-	return int64(max(share, least+layout.MemoryPerState*float64(n.Scenario.Chain.StateBytes)))
+	share := min(n.freeMemory, n.host.Has.MemoryBytes) * forTheChain / float64(max(1, len(n.own(n.Layout.Chain.Nodes))))
+	return int64(max(share, least+2*layout.StateMemory(n.Scenario, node)))
 }

@@ -122,7 +122,7 @@ func (n *Network) nodeCommand(p *layout.Process, binary string) process.Command 
 	if p.Chain == n.Layout.Chain.ID {
 		// With two, a snapshot or a busy RPC starves consensus even when the machine has cores to spare.
 		threads := min(max(2, 3*int(n.host.Has.Cores)/len(n.own(n.Layout.Chain.Nodes))), 4)
-		env = []string{fmt.Sprint("GOMAXPROCS=", threads), fmt.Sprint("GOMEMLIMIT=", n.nodeMemory)}
+		env = []string{fmt.Sprint("GOMAXPROCS=", threads), fmt.Sprint("GOMEMLIMIT=", n.memoryShare(p))}
 	}
 	return process.Command{
 		Path: binary,

@@ -69,11 +69,12 @@ func Command(options node.Options) *cobra.Command {
 		genutilcli.Commands(encoding.TxConfig, larkspur.Basics(), home),
 		keys.Commands(),
 		debug.Cmd(),
-		snapshot.Cmd(newApp),
+		snapshot.Cmd(node.WithStore(newApp)),
 		server.StatusCommand(),
 		queryCommand(),
 		txCommand(),
 	)
+	options.ChunkedStore = true
 	node.AddCommands(root, home, newApp, export, options)
 	if err := larkspur.AutoCLI(clientCtx).EnhanceRootCommand(root); err != nil {
 		panic(err) // a mistake in the wiring, whatever the input

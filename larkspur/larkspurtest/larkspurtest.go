@@ -4,6 +4,7 @@ package larkspurtest
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -35,6 +36,13 @@ const ChainID = "larkspur-1"
 // Genesis returns a chain with these users, and validators of equal power that are never jailed for absence.
 func Genesis(t testing.TB, people population.Population, validators ...crypto.PubKey) *genutiltypes.AppGenesis {
 	t.Helper()
+	genesis, err := NewGenesis(people, validators...)
+	require.NoError(t, err)
+	return genesis
+}
+
+// NewGenesis is Genesis for a benchmark. Only its time differs from one call to the next.
+func NewGenesis(people population.Population, validators ...crypto.PubKey) (*genutiltypes.AppGenesis, error) {
 	cdc, stake := larkspur.Encoding().Codec, sdk.NewInt64Coin(larkspur.Denom, 100_000_000)
 	var accounts authtypes.GenesisAccounts
 	var gentxs genutiltypes.GenesisState
@@ -44,7 +52,11 @@ func Genesis(t testing.TB, people population.Population, validators ...crypto.Pu
 		address := sdk.AccAddress(key.PubKey().Address())
 		accounts = append(accounts, authtypes.NewBaseAccount(address, nil, uint64(i), 0))
 		bank.Balances = append(bank.Balances, banktypes.Balance{Address: address.String(), Coins: sdk.Coins{stake}})
-		gentxs.GenTxs = append(gentxs.GenTxs, gentx(t, key, validator, stake))
+		tx, err := gentx(key, validator, stake)
+		if err != nil {
+			return nil, err
+		}
+		gentxs.GenTxs = append(gentxs.GenTxs, tx)
 	}
 	slashing := slashingtypes.DefaultGenesisState()
 	slashing.Params.MinSignedPerWindow = math.LegacyZeroDec()
@@ -54,12 +66,12 @@ func Genesis(t testing.TB, people population.Population, validators ...crypto.Pu
 	state[banktypes.ModuleName] = cdc.MustMarshalJSON(bank)
 	state[slashingtypes.ModuleName] = cdc.MustMarshalJSON(slashing)
 	state[genutiltypes.ModuleName] = cdc.MustMarshalJSON(&gentxs)
-	state[population.GenesisKey] = toJSON(t, people)
+	state[population.GenesisKey] = toJSON(people)
 
-	genesis := genutiltypes.NewAppGenesisWithVersion(ChainID, toJSON(t, state))
+	genesis := genutiltypes.NewAppGenesisWithVersion(ChainID, toJSON(state))
 	genesis.GenesisTime, genesis.InitialHeight = time.Now().UTC(), 1
 	genesis.Consensus.Params = cmttypes.DefaultConsensusParams()
-	return genesis
+	return genesis, nil
 }
 
 // Tx returns a transaction of account i of the population.
@@ -79,42 +91,54 @@ func Payment(t testing.TB, people population.Population, from, to, sequence uint
 // SignedTx returns a transaction signed with any key, right or wrong.
 func SignedTx(t testing.TB, key *secp256k1.PrivKey, account, sequence uint64, fee sdk.Coins, messages ...sdk.Msg) []byte {
 	t.Helper()
-	tx, err := larkspur.Encoding().TxConfig.TxEncoder()(sign(t, key, account, sequence, fee, messages...))
+	signed, err := sign(key, account, sequence, fee, messages...)
+	require.NoError(t, err)
+	tx, err := larkspur.Encoding().TxConfig.TxEncoder()(signed)
 	require.NoError(t, err)
 	return tx
 }
 
-func gentx(t testing.TB, operator *secp256k1.PrivKey, validator crypto.PubKey, stake sdk.Coin) json.RawMessage {
+func gentx(operator *secp256k1.PrivKey, validator crypto.PubKey, stake sdk.Coin) (json.RawMessage, error) {
 	key, err := cryptocodec.FromCmtPubKeyInterface(validator)
-	require.NoError(t, err)
+	if err != nil {
+		return nil, err
+	}
 	zero := math.LegacyZeroDec()
 	create, err := stakingtypes.NewMsgCreateValidator(sdk.ValAddress(operator.PubKey().Address()).String(), key, stake,
 		stakingtypes.Description{Moniker: "validator"}, stakingtypes.NewCommissionRates(zero, zero, zero), math.OneInt())
-	require.NoError(t, err)
-	tx, err := larkspur.Encoding().TxConfig.TxJSONEncoder()(sign(t, operator, 0, 0, nil, create))
-	require.NoError(t, err)
-	return tx
+	if err != nil {
+		return nil, err
+	}
+	signed, err := sign(operator, 0, 0, nil, create)
+	if err != nil {
+		return nil, err
+	}
+	return larkspur.Encoding().TxConfig.TxJSONEncoder()(signed)
 }
 
-func sign(t testing.TB, key *secp256k1.PrivKey, account, sequence uint64, fee sdk.Coins, messages ...sdk.Msg) sdk.Tx {
+func sign(key *secp256k1.PrivKey, account, sequence uint64, fee sdk.Coins, messages ...sdk.Msg) (sdk.Tx, error) {
 	const mode = signing.SignMode_SIGN_MODE_DIRECT
 	config := larkspur.Encoding().TxConfig
 	builder := config.NewTxBuilder()
 	builder.SetGasLimit(1_000_000)
 	builder.SetFeeAmount(fee)
-	require.NoError(t, builder.SetMsgs(messages...))
-	require.NoError(t, builder.SetSignatures(signing.SignatureV2{
-		PubKey: key.PubKey(), Sequence: sequence, Data: &signing.SingleSignatureData{SignMode: mode},
-	}))
+	unsigned := signing.SignatureV2{PubKey: key.PubKey(), Sequence: sequence, Data: &signing.SingleSignatureData{SignMode: mode}}
+	if err := errors.Join(builder.SetMsgs(messages...), builder.SetSignatures(unsigned)); err != nil {
+		return nil, err
+	}
 	signer := authsigning.SignerData{ChainID: ChainID, AccountNumber: account, Sequence: sequence, PubKey: key.PubKey()}
 	signature, err := clienttx.SignWithPrivKey(context.Background(), mode, signer, builder, key, config, sequence)
-	require.NoError(t, err)
-	require.NoError(t, builder.SetSignatures(signature))
-	return builder.GetTx()
+	if err != nil {
+		return nil, err
+	}
+	err = builder.SetSignatures(signature)
+	return builder.GetTx(), err
 }
 
-func toJSON(t testing.TB, value any) json.RawMessage {
+func toJSON(value any) json.RawMessage {
 	text, err := json.Marshal(value)
-	require.NoError(t, err)
+	if err != nil {
+		panic(err) // both callers pass plain data
+	}
 	return text
 }

@@ -25,6 +25,7 @@ import (
 // Entries of the data directory.
 const (
 	Archive    = "archive.db"
+	Chunked    = "chunked.db" // the state, unless it is in stock IAVL
 	Snapshots  = "snapshots"
 	PendingTxs = "pending-txs"
 

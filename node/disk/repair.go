@@ -75,7 +75,7 @@ func (d *Data) check(entry string, levelDB bool) error {
 	switch {
 	case entry == consensusLog:
 		return checkConsensusLog(d.Path(entry))
-	case !levelDB:
+	case !levelDB, entry == Chunked: // which checks itself as it opens
 		return nil
 	case entry == Snapshots:
 		return checkWholeDatabase(d.Path(entry, "metadata.db"))

@@ -14,6 +14,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"changeover/larkspur/daemon"
+	"changeover/node"
 	"changeover/rehearsal/layout"
 )
 
@@ -134,9 +135,11 @@ func (n Node) appConfig() table {
 	if n.Retention.States > 0 {
 		config["pruning"], config["pruning-keep-recent"], config["pruning-interval"] = "custom", fmt.Sprint(n.Retention.States), "10"
 	}
-	if n.NoArchive {
-		config["changeover"] = table{"archive": false}
+	own := table{"store": node.ChunkedStore, "archive": !n.NoArchive}
+	if n.StockStore {
+		own["store"] = node.StockStore
 	}
+	config["changeover"] = own
 	return config
 }
 

@@ -20,15 +20,18 @@ func (n Need) plus(more Need) Need {
 
 const (
 	mb = 1e6
-	// MemoryPerState is for a node that builds genesis in memory: 300 MB peaked at 3.8 GB.
-	MemoryPerState = 11
-	diskPerState   = 3.0 // IAVL's tree and its index of leaves, and snapshots
-	diskPerTx      = 4e3 // the block, its results and their index
-	recordPerTx    = 1e3
-	auditPerTx     = 1e3
-	coresPerVoter  = 0.004 // of a node, for each validator of its chain
-	coresPerTx     = 0.001 // of a node, a load client or its endpoint, for each one a second
-	maxNodeCores   = 4
+
+	diskPerState = 0.55 // it compresses
+	// Stock IAVL builds genesis in memory, and keeps its tree uncompressed, with snapshots beside it.
+	stockMemoryPerState = 8
+	stockDiskPerState   = 2.0
+
+	diskPerTx     = 4e3 // the block, its results and their index
+	recordPerTx   = 1e3
+	auditPerTx    = 1e3
+	coresPerVoter = 0.004 // of a node, for each validator of its chain
+	coresPerTx    = 0.001 // of a node, a load client or its endpoint, for each one a second
+	maxNodeCores  = 4
 )
 
 func transactions(s scenario.Scenario) float64 {
@@ -72,14 +75,21 @@ func (l *Layout) needOf(s scenario.Scenario, p *Process) Need {
 }
 
 func chainNodeNeed(s scenario.Scenario, node *Process) Need {
-	state := float64(s.Chain.StateBytes)
-	need := Need{
+	disk := diskPerState
+	if node.StockStore {
+		disk = stockDiskPerState
+	}
+	return Need{
 		Cores:       min(maxNodeCores, 0.5+coresPerVoter*float64(max(s.Chain.Validators, s.Hub.Validators))+coresPerTx*s.Load.Rate),
-		MemoryBytes: 130 * mb,
-		DiskBytes:   state*diskPerState + transactions(s)*diskPerTx,
+		MemoryBytes: 130*mb + StateMemory(s, node),
+		DiskBytes:   disk*float64(s.Chain.StateBytes) + transactions(s)*diskPerTx,
 	}
-	if !node.Joins() {
-		need.MemoryBytes += state * MemoryPerState
+}
+
+// StateMemory is what a node of the chain holds of the state. Ours holds the busy part, within a bound.
+func StateMemory(s scenario.Scenario, node *Process) float64 {
+	if node.StockStore {
+		return stockMemoryPerState * float64(s.Chain.StateBytes)
 	}
-	return need
+	return min(float64(s.Chain.StateBytes), 1000*mb)
 }

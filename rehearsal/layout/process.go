@@ -40,6 +40,7 @@ type Process struct {
 	Power        int64 // at the start, in the set that its role names: for a new node, on the hub
 	GenesisPower int64 // in its own chain's first set: for a new node, zero unless it is shared
 	Leg          int   // of the route, from 0, at whose plan a node that joins is started
+	StockStore   bool  // a node of the chain that keeps its state in stock IAVL
 
 	// Of relayers and couriers.
 	Links []int                 // the linked chains that it serves

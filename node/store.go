@@ -1,0 +1,117 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"cosmossdk.io/log"
+	"cosmossdk.io/store/rootmulti"
+	dbm "github.com/cosmos/cosmos-db"
+	"github.com/cosmos/cosmos-sdk/client/flags"
+	"github.com/cosmos/cosmos-sdk/server"
+	servertypes "github.com/cosmos/cosmos-sdk/server/types"
+	"github.com/spf13/cast"
+	"github.com/spf13/viper"
+
+	"changeover/node/disk"
+	"changeover/store"
+	"changeover/store/tree"
+)
+
+// StoreKind is how a node keeps the chain's state. Nodes of both kinds share one chain.
+type StoreKind string
+
+// The kinds of store.
+const (
+	ChunkedStore StoreKind = "chunked" // package store
+	StockStore   StoreKind = "iavl"
+)
+
+func (c Config) storeOptions() tree.Options {
+	return tree.Options{MemoryBytes: c.StoreMemoryMB << 20, CheckpointInterval: c.CheckpointInterval}
+}
+
+// openApp opens the application on the store that app.toml names.
+func (n *node) openApp() (servertypes.Application, error) {
+	db, err := n.data.AppDB(server.GetAppDBBackend(n.serverCtx.Viper))
+	if err != nil {
+		return nil, err
+	}
+	db, err = chooseStore(db, n.config, n.data.Path(disk.Chunked), n.onDamage)
+	if errors.Is(err, tree.ErrDamaged) {
+		n.onDamage(err)
+	} else if err != nil {
+		return nil, err
+	}
+	app := n.newApp(n.serverCtx.Logger, db, nil, n.serverCtx.Viper)
+	if _, chunked := app.CommitMultiStore().(*store.Store); n.config.Store == ChunkedStore && !chunked {
+		return nil, errors.Join(errors.New("node.Options.ChunkedStore is set, but the application does not pass store.Option to baseapp"), app.Close())
+	}
+	return app, nil
+}
+
+// chooseStore returns db, with the chunked store beside it if that is configured. It refuses to
+// start on an empty store while the state is in the other, which would look like a lost disk.
+func chooseStore(db dbm.DB, config Config, dir string, onDamage func(error)) (dbm.DB, error) {
+	hasStock := rootmulti.GetLatestVersion(db) > 0
+	if config.Store == StockStore {
+		if _, err := os.Stat(dir); err == nil && !hasStock {
+			return nil, fmt.Errorf("the state is in %s: set store = %q in app.toml, or remove that folder", dir, ChunkedStore)
+		}
+		return db, nil
+	}
+	options := config.storeOptions()
+	options.OnDamage = onDamage
+	chunked, err := store.Open(dir, options)
+	if err != nil {
+		return nil, fmt.Errorf("open %s: %w", dir, err)
+	}
+	if hasStock && chunked.LatestVersion() == 0 {
+		return nil, errors.Join(fmt.Errorf("the state is in stock IAVL: run convert-store, or set store = %q in app.toml", StockStore), chunked.Close())
+	}
+	return chunked.Beside(db), nil
+}
+
+// WithStore makes newApp use the store that app.toml names. It is for commands that
+// open the application, such as the SDK's for snapshots, and that AddCommands does not add.
+func WithStore(newApp servertypes.AppCreator) servertypes.AppCreator {
+	return func(logger log.Logger, db dbm.DB, trace io.Writer, options servertypes.AppOptions) servertypes.Application {
+		db, err := storeForCommand(db, options)
+		if err != nil {
+			panic(err) // an AppCreator cannot return it
+		}
+		return newApp(logger, db, trace, options)
+	}
+}
+
+func exportWithStore(export servertypes.AppExporter) servertypes.AppExporter {
+	if export == nil {
+		return nil
+	}
+	return func(logger log.Logger, db dbm.DB, trace io.Writer, height int64, forZeroHeight bool, unjailed []string,
+		options servertypes.AppOptions, modules []string,
+	) (servertypes.ExportedApp, error) {
+		db, err := storeForCommand(db, options)
+		if err != nil {
+			return servertypes.ExportedApp{}, err
+		}
+		defer db.Close()
+		return export(logger, db, trace, height, forZeroHeight, unjailed, options, modules)
+	}
+}
+
+func storeForCommand(db dbm.DB, options servertypes.AppOptions) (dbm.DB, error) {
+	settings, ok := options.(*viper.Viper)
+	if !ok {
+		return nil, fmt.Errorf("cannot read app.toml from a %T", options)
+	}
+	config, err := readConfig(settings)
+	if err != nil {
+		return nil, err
+	}
+	home := cast.ToString(options.Get(flags.FlagHome))
+	return chooseStore(db, config, filepath.Join(home, "data", disk.Chunked), nil)
+}

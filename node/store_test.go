@@ -1,0 +1,38 @@
+package node
+
+import (
+	"path/filepath"
+	"testing"
+
+	"cosmossdk.io/log"
+	"cosmossdk.io/store/metrics"
+	"cosmossdk.io/store/rootmulti"
+	dbm "github.com/cosmos/cosmos-db"
+	"github.com/pelletier/go-toml/v2"
+	"github.com/stretchr/testify/require"
+)
+
+func TestANodeDoesNotStartEmptyBesideItsState(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "chunked")
+	db, err := chooseStore(dbm.NewMemDB(), Config{Store: ChunkedStore}, dir, nil)
+	require.NoError(t, err)
+	require.NoError(t, db.Close())
+	_, err = chooseStore(dbm.NewMemDB(), Config{Store: StockStore}, dir, nil)
+	require.ErrorContains(t, err, `set store = "chunked"`)
+
+	db = dbm.NewMemDB()
+	stock := rootmulti.NewStore(db, log.NewNopLogger(), metrics.NewNoOpMetrics())
+	require.NoError(t, stock.LoadLatestVersion())
+	stock.Commit()
+	_, err = chooseStore(db, Config{Store: ChunkedStore}, dir, nil)
+	require.ErrorContains(t, err, "convert-store")
+}
+
+func TestConversionChangesOneSetting(t *testing.T) {
+	for _, own := range []string{"", "[changeover]\n", "[changeover] # ours\narchive = true\nstore = 'iavl'\n", ConfigTemplate} {
+		var settings struct{ Before, Changeover, After struct{ Store StoreKind } }
+		text := withChunkedStore("[before]\nstore = 'a'\n" + own + "[after]\nstore = 'b'")
+		require.NoError(t, toml.Unmarshal([]byte(text), &settings), text)
+		require.Equal(t, []StoreKind{"a", ChunkedStore, "b"}, []StoreKind{settings.Before.Store, settings.Changeover.Store, settings.After.Store})
+	}
+}
