@@ -3,7 +3,7 @@
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT ?= .tools/golangci-lint
 
-.PHONY: build demo test unit adopter e2e faults planted interop hermes spec lint proto clean
+.PHONY: build bench demo test unit adopter e2e faults planted interop hermes spec lint proto clean
 
 # Go decides for itself which of our own binaries are stale.
 build: bin/interchain-security-pd
@@ -14,6 +14,10 @@ build: bin/interchain-security-pd
 bin/interchain-security-pd: stock/hub/go.mod stock/hub/go.sum
 	go build -C stock/hub -o ../../bin/ tool
 	@touch $@
+
+# The benchmarks that run real nodes. bench/state/README.md says how to use them.
+bench: build
+	go build -o bin/bench-state ./bench/state
 
 demo: build
 	rm -rf out/demo

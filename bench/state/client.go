@@ -1,0 +1,266 @@
+package main
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"sync"
+	"time"
+
+	cmtcrypto "github.com/cometbft/cometbft/proto/tendermint/crypto"
+	rpcclient "github.com/cometbft/cometbft/rpc/client"
+	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
+	cmttypes "github.com/cometbft/cometbft/types"
+
+	"changeover/internal/wait"
+)
+
+const (
+	// Each sender's payments go down one lane, so that they arrive in order.
+	lanes = 64
+	// A lane whose oldest payment has waited this long sends all that it has again, to the next node.
+	resendAfter = 10 * time.Second
+	pollEvery   = 100 * time.Millisecond
+)
+
+// remote is a node's standard RPC.
+type remote struct {
+	*rpchttp.HTTP
+	address string
+}
+
+func dial(address string) remote {
+	transport := &http.Transport{MaxIdleConnsPerHost: 2 * lanes}
+	return remote{must(rpchttp.NewWithClient("http://"+address, "/websocket", &http.Client{Transport: transport, Timeout: 10 * time.Second})), address}
+}
+
+// tip returns the node's height, and whether it says that it is caught up.
+func (r remote) tip(ctx context.Context) (int64, bool) {
+	status, err := r.Status(ctx)
+	if err != nil {
+		return 0, false
+	}
+	return status.SyncInfo.LatestBlockHeight, !status.SyncInfo.CatchingUp
+}
+
+// prover answers from the newest state that a header commits to. One in use for long goes on to newer ones.
+func (r remote) prover() prover {
+	var mu sync.Mutex
+	var header *cmttypes.Header
+	var fetched time.Time
+	recent := func(ctx context.Context) (*cmttypes.Header, error) {
+		mu.Lock()
+		defer mu.Unlock()
+		if time.Since(fetched) > 5*time.Second {
+			answer, err := r.Header(ctx, nil)
+			if err != nil {
+				return nil, err
+			}
+			header, fetched = answer.Header, time.Now()
+		}
+		return header, nil
+	}
+	return func(ctx context.Context, store string, key []byte) ([]byte, *cmtcrypto.ProofOps, []byte, error) {
+		header, err := recent(ctx)
+		if err != nil {
+			return nil, nil, nil, err
+		}
+		answer, err := r.ABCIQueryWithOptions(ctx, "/store/"+store+"/key", key, rpcclient.ABCIQueryOptions{Height: header.Height - 1, Prove: true})
+		if err != nil {
+			return nil, nil, nil, err
+		} else if answer.Response.IsErr() {
+			return nil, nil, nil, fmt.Errorf("code %d: %s", answer.Response.Code, answer.Response.Log)
+		}
+		return answer.Response.Value, answer.Response.ProofOps, header.AppHash, nil
+	}
+}
+
+// client offers traffic on a schedule that waits for no reply, and notes what it sees saved.
+// It never sends a saved payment again, so the loss of one cannot go unnoticed.
+type client struct {
+	*traffic
+	nodes []remote
+
+	mu      sync.Mutex
+	unsaved map[[32]byte]time.Time // when each was due
+	waits   []time.Duration        // of the saved
+	blocks  []savedBlock
+}
+
+type savedBlock struct {
+	height int64
+	hash   []byte
+}
+
+type dueOrder struct {
+	order
+	due time.Time
+}
+
+func newClient(payments *traffic, nodes ...remote) *client {
+	return &client{traffic: payments, nodes: nodes, unsaved: map[[32]byte]time.Time{}}
+}
+
+// run returns once all that was offered is saved, or fails when that has taken longer than patience.
+func (c *client) run(ctx context.Context, rate int, duration, patience time.Duration) error {
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	ctx, stop := context.WithTimeout(ctx, duration+patience)
+	defer stop()
+	from, _ := c.nodes[0].tip(ctx)
+	workers.Go(func() { c.follow(ctx, max(from, 1)) })
+
+	offered := int(duration.Seconds() * float64(rate))
+	var queues [lanes]chan dueOrder
+	for i := range queues {
+		queues[i] = make(chan dueOrder, offered/4+1) // no lane gets a quarter, so none holds the schedule up
+		workers.Go(func() { c.drive(ctx, queues[i], i) })
+	}
+	began := time.Now()
+	for i := 0; i < offered && ctx.Err() == nil; i++ {
+		next := dueOrder{c.next(), began.Add(time.Duration(i) * time.Second / time.Duration(rate))}
+		if ahead := time.Until(next.due); ahead > 0 {
+			time.Sleep(ahead + 5*time.Millisecond) // one wake-up serves several
+		}
+		select {
+		case queues[next.sender%lanes] <- next:
+		case <-ctx.Done():
+		}
+	}
+	for c.saved() < offered {
+		if !wait.Sleep(ctx, pollEvery) {
+			return fmt.Errorf("only %d of %d payments were saved", c.saved(), offered)
+		}
+	}
+	return nil
+}
+
+func (c *client) saved() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.waits)
+}
+
+// drive sends one lane's payments. It ignores replies: only a block says that one is saved.
+func (c *client) drive(ctx context.Context, queue <-chan dueOrder, node int) {
+	type sentTx struct {
+		cmttypes.Tx
+		at time.Time
+	}
+	var sent []sentTx
+	reachable := true // once it is not, the rest wait their turn to be sent again
+	send := func(tx *sentTx) {
+		if tx.at = time.Now(); reachable {
+			_, err := c.nodes[node%len(c.nodes)].BroadcastTxSync(ctx, tx.Tx)
+			reachable = !isNetworkError(err)
+		}
+	}
+	review := time.NewTicker(time.Second)
+	defer review.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case next := <-queue:
+			tx := next.sign(c.people)
+			c.mu.Lock()
+			c.unsaved[sha256.Sum256(tx)] = next.due
+			c.mu.Unlock()
+			sent = append(sent, sentTx{Tx: tx})
+			send(&sent[len(sent)-1])
+		case <-review.C:
+			sent = slices.DeleteFunc(sent, func(tx sentTx) bool { return c.isSaved(tx.Tx) })
+			if len(sent) > 0 && (!reachable || time.Since(sent[0].at) > resendAfter) {
+				node, reachable = node+1, true
+				for i := range sent {
+					send(&sent[i])
+				}
+			}
+		}
+	}
+}
+
+func isNetworkError(err error) bool {
+	var failed *url.Error
+	return errors.As(err, &failed)
+}
+
+func (c *client) isSaved(tx cmttypes.Tx) bool {
+	hash := sha256.Sum256(tx)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	_, unsaved := c.unsaved[hash]
+	return !unsaved
+}
+
+// follow takes each block from whichever node will give it.
+func (c *client) follow(ctx context.Context, height int64) {
+	for node := 0; ctx.Err() == nil; {
+		answer, err := c.nodes[node%len(c.nodes)].Block(ctx, &height)
+		if err != nil || answer.Block == nil {
+			node++
+			wait.Sleep(ctx, pollEvery)
+			continue
+		}
+		c.mu.Lock()
+		c.blocks = append(c.blocks, savedBlock{height, answer.BlockID.Hash})
+		for _, tx := range answer.Block.Txs {
+			hash := sha256.Sum256(tx)
+			if due, ours := c.unsaved[hash]; ours {
+				c.waits = append(c.waits, time.Since(due))
+				delete(c.unsaved, hash)
+			}
+		}
+		c.mu.Unlock()
+		height++
+	}
+}
+
+// check holds a node to all that was seen saved: the same block at every height, and the state that follows from them.
+func (c *client) check(ctx context.Context, node remote, patience time.Duration) error {
+	last := c.blocks[len(c.blocks)-1].height
+	if err := node.await(ctx, last+1, patience); err != nil {
+		return err
+	}
+	status, err := node.Status(ctx)
+	if err != nil {
+		return err
+	}
+	for _, block := range c.blocks {
+		if block.height < status.SyncInfo.EarliestBlockHeight {
+			continue // each later block names its hash
+		}
+		answer, err := node.Commit(ctx, &block.height)
+		if err != nil {
+			return err
+		}
+		if hash := answer.Hash(); !slices.Equal(hash, block.hash) {
+			return fmt.Errorf("block %d was saved as %X, and is now %X", block.height, block.hash, hash)
+		}
+	}
+	return c.verify(ctx, node.prover())
+}
+
+// await returns when the node is caught up, at a height or above it.
+func (r remote) await(ctx context.Context, height int64, patience time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for {
+		if tip, caughtUp := r.tip(ctx); caughtUp && tip >= height {
+			return nil
+		}
+		if !wait.Sleep(ctx, pollEvery) {
+			return fmt.Errorf("%s did not reach height %d: %w", r.address, height, context.Cause(ctx))
+		}
+	}
+}
+
+func (c *client) describeWaits() string {
+	waits := slices.Sorted(slices.Values(c.waits))
+	at := func(share float64) float64 { return waits[int(share*float64(len(waits)-1))].Seconds() }
+	return fmt.Sprintf("waits of %.2f s at the median, %.2f s at p99 and %.2f s at worst", at(0.5), at(0.99), at(1))
+}
