@@ -51,7 +51,7 @@ func TestALargeNetworkIsPlacedByWhatEachHostHas(t *testing.T) {
 
 func TestAShareThatDoesNotFitIsRefused(t *testing.T) {
 	require.ErrorContains(t, lay(t, large, fleet(t, [2]int{3, 1})...).Fits(), "too little memory")
-	require.ErrorContains(t, lay(t, "chain.state = '40GB'", fleet(t, [2]int{20, 400})...).Fits(), "too little disk")
+	require.ErrorContains(t, lay(t, "chain.state = '50GB'", fleet(t, [2]int{20, 400})...).Fits(), "too little disk")
 }
 
 func TestPeersAreFewAndNear(t *testing.T) {
