@@ -33,13 +33,9 @@ func blocks(f *Facts, found *findings) {
 	}
 }
 
-// thinMargin is the spare power, as a share, under which one more departure may be one too many.
-const thinMargin = 0.1
-
 func margin(f *Facts, found *findings) {
-	set := f.Signing()
-	if silent := set.Those(overview.Silent); len(silent) > 0 && set.Share(set.Spare()) < thinMargin {
-		found.add(Warning, "Only %s more of the power can go before the chain stalls. Silent: %s.", overview.Percent(set.Share(max(0, set.Spare()))), named(set, silent)).
+	if set := f.Signing(); set.Thin() {
+		found.add(Warning, "Only %s more of the power can go before the chain stalls. Silent: %s.", overview.Percent(set.Share(max(0, set.Spare()))), named(set, set.Those(overview.Silent))).
 			mend("Ask them to come back. Old validators are paid until the new set has made a block.")
 	}
 }

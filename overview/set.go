@@ -58,6 +58,10 @@ func NewSet(validators []Validator) Set {
 // Spare is how much more power could go before the quorum does. It is negative if that has gone.
 func (s Set) Spare() int64 { return s.Present - s.Quorum }
 
+// Thin reports whether silences have left under a tenth of the power to spare, so that one more
+// may be one too many.
+func (s Set) Thin() bool { return len(s.Those(Silent)) > 0 && 10*s.Spare() < s.Total }
+
 // Share is some power as a part of the set's.
 func (s Set) Share(power int64) float64 { return float64(power) / float64(max(1, s.Total)) }
 

@@ -57,6 +57,7 @@ func rootCommand() *cobra.Command {
 		statusCommand(),
 		doctorCommand(),
 		proposeCommand(),
+		serveCommand(),
 		courierCommand(),
 		rehearseCommand(),
 		auditCommand(),

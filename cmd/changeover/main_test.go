@@ -62,6 +62,8 @@ func TestAMistakeIsNamedWithItsRemedy(t *testing.T) {
 		{"propose check garbage", "not a proposal", "draft one"},
 		{"propose check no-plan.json", "no MsgPlan", "draft one"},
 		{"propose check bad-plan.json", "names no source", "mend it"},
+		{"serve --listen " + website.Listener.Addr().String(), "already in use", "that is free"},
+		{"serve --listen localhost:0 --config down.toml", "cannot read a-1", "name a node of it that is up"},
 		{"courier", `"config" not set`, "courier --help"},
 		{"courier --config absent", "open absent", "docs/courier.toml"},
 		{"courier --config keyless.toml", "absent.key", "put a mnemonic"},
@@ -75,7 +77,7 @@ func TestAMistakeIsNamedWithItsRemedy(t *testing.T) {
 		{"audit", "0 arguments", "give just one"},
 		{"audit absent", "absent holds no record", "name the folder"},
 	}
-	for _, command := range []string{"status", "doctor", "propose consumer", "propose plan", "propose launch", "propose cancel"} {
+	for _, command := range []string{"status", "doctor", "serve --listen localhost:0", "propose consumer", "propose plan", "propose launch", "propose cancel"} {
 		mistakes = append(mistakes,
 			mistake{command + " --node " + nowhere, "connection refused", "check that the node is up"},
 			mistake{command + " --node " + website.URL, "no CometBFT RPC answers at " + website.URL, "usually 26657"},
