@@ -3,7 +3,7 @@
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT ?= .tools/golangci-lint
 
-.PHONY: build bench demo test unit adopter e2e faults planted interop hermes spec lint proto clean
+.PHONY: build bench demo test unit adopter e2e faults planted browser alerts interop hermes spec lint proto clean
 
 # Go decides for itself which of our own binaries are stale.
 build: bin/interchain-security-pd
@@ -47,6 +47,16 @@ faults: build
 # Plants bugs in the product, and requires a rehearsal to catch each.
 planted: build
 	$(E2E) -tags e2e,slow -run Planted ./e2e
+
+# The live page and the report, in Chromium. With SCREENSHOTS=DIR it leaves pictures there.
+browser: build
+	scripts/need.sh chromium chromium chromium-browser google-chrome
+	$(E2E) -tags e2e,slow -run Browser ./e2e
+
+# Shows that each alert rule fires when it should, and not otherwise.
+alerts:
+	scripts/need.sh prometheus promtool
+	promtool test rules monitoring/alerts_test.yml
 
 # Clients that nobody here wrote, each across a handoff of its own. Needs Node.js 20.19 or later.
 interop: build hermes interop/node_modules

@@ -7,9 +7,13 @@ import (
 	"context"
 	"encoding/hex"
 	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"testing"
 	"time"
 
@@ -20,14 +24,17 @@ import (
 	consensustypes "github.com/cosmos/cosmos-sdk/x/consensus/types"
 	gov "github.com/cosmos/cosmos-sdk/x/gov/types/v1"
 	provider "github.com/cosmos/interchain-security/v7/x/ccv/provider/types"
+	"github.com/pelletier/go-toml/v2"
 	"github.com/stretchr/testify/require"
 
 	"changeover/courier"
 	"changeover/doctor"
+	"changeover/internal/wait"
 	"changeover/overview"
 	"changeover/overview/gather"
 	"changeover/rehearsal"
 	"changeover/rehearsal/layout"
+	"changeover/rehearsal/machine"
 	hubtypes "changeover/x/changeover/hub/types"
 	"changeover/x/changeover/types"
 )
@@ -43,9 +50,10 @@ links = { chains = 1, ordered = 0 }
 couriers = { count = 1 }
 [[relayers]]
 count = 1`)
-	team := chainTeam{t, ctx, n, t.TempDir()}
+	team := chainTeam{t, ctx, n, t.TempDir(), freeAddress(t)}
 	team.writeCourierConfig("funded.toml", n.Layout.Role(layout.Courier)[0].AccountKey().Key)
 	team.writeCourierConfig("penniless.toml", layout.AccountKey(1, "nobody").Key)
+	nodeMetrics := team.turnMetricsOn(n.Layout.Process("old1"))
 	team.shortenEvidenceWindow()
 
 	require.Equal(t, overview.Idle, team.status().Phase)
@@ -74,6 +82,7 @@ count = 1`)
 	require.Equal(t, []string{"hub0", "hub1"}, names(waiting.New.Those(overview.Missing)))
 	require.Equal(t, []string{"old0", "old1"}, names(waiting.Old.Validators))
 	require.Contains(t, team.run(0, "status", "--config", "funded.toml"), "Not ready (2)")
+	team.requireMetrics(nodeMetrics)
 	oldHome, newHome := n.Home(n.Layout.Process("old0")), n.Home(n.Layout.Process("new0"))
 	require.Equal(t, doctor.Warning, team.doctor(0, "--home", oldHome)["leave"])
 
@@ -134,6 +143,8 @@ type chainTeam struct {
 	ctx context.Context
 	n   *rehearsal.Network
 	dir string
+
+	courierAddress string
 }
 
 // exec returns a binary's standard output, and all its output.
@@ -241,9 +252,9 @@ func (c chainTeam) pass(file string) {
 
 // awaitNextBlock lets every node behind the public endpoint see what has just happened.
 func (c chainTeam) awaitNextBlock() {
-	height, err := c.n.Chain.Height(c.ctx)
+	now, err := c.n.Await(c.ctx, func(*types.QueryStatusResponse) bool { return true })
 	require.NoError(c.t, err)
-	_, err = c.n.Await(c.ctx, func(s *types.QueryStatusResponse) bool { return s.Height > height+1 })
+	_, err = c.n.Await(c.ctx, func(s *types.QueryStatusResponse) bool { return s.Height > now.Height+1 })
 	require.NoError(c.t, err)
 }
 
@@ -281,7 +292,71 @@ func (c chainTeam) writeCourierConfig(file string, key []byte) {
 	}
 	path := filepath.Join(c.dir, file)
 	require.NoError(c.t, os.WriteFile(path+".key", []byte(hex.EncodeToString(key)), 0o600))
-	require.NoError(c.t, courier.Config{KeyFile: path + ".key", Chain: chains[0], Hub: chains[1], Links: chains[2:]}.Save(path))
+	require.NoError(c.t, courier.Config{StatusAddr: c.courierAddress, KeyFile: path + ".key", Chain: chains[0], Hub: chains[1], Links: chains[2:]}.Save(path))
+}
+
+// turnMetricsOn restarts a node as an operator would have set it up, and returns where its metrics are.
+func (c chainTeam) turnMetricsOn(node *layout.Process) string {
+	address, path := freeAddress(c.t), filepath.Join(c.n.Home(node), "config", "config.toml")
+	config := map[string]any{}
+	text, err := os.ReadFile(path)
+	require.NoError(c.t, err)
+	require.NoError(c.t, toml.Unmarshal(text, &config))
+	config["instrumentation"] = map[string]any{"prometheus": true, "prometheus_listen_addr": address}
+	text, err = toml.Marshal(config)
+	require.NoError(c.t, err)
+	require.NoError(c.t, os.WriteFile(path, text, 0o600))
+	c.n.StopProcess(node)
+	require.NoError(c.t, c.n.StartProcess(node))
+	c.awaitNextBlock()
+	return address
+}
+
+// requireMetrics sees that a node, a courier and the live page between them have all that the alert rules use.
+func (c chainTeam) requireMetrics(node string) {
+	ctx, stop := context.WithCancel(c.ctx)
+	defer stop()
+	page := freeAddress(c.t)
+	// This courier has no funds, so it does not race the one that does the work.
+	for _, args := range [][]string{{"serve", "--listen", page}, {"courier"}} {
+		cmd := exec.CommandContext(ctx, filepath.Join(binDir, "changeover"), append(args, "--config", filepath.Join(c.dir, "penniless.toml"))...)
+		require.NoError(c.t, cmd.Start())
+		go func() { _ = cmd.Wait() }()
+	}
+	all := c.awaitText(node+"/metrics", `changeover_present_power{chain_id="larkspur-1",set="waiting"} 0`) +
+		c.awaitText(node+"/metrics", `changeover_node_validator{chain_id="larkspur-1",set="old",state="signing"} 1`) +
+		c.awaitText(page+"/metrics", `link="link0-1",state="following"} 1`) +
+		c.awaitText(c.courierAddress+"/metrics", `risk="no_funds"`)
+	c.awaitText(page+"/view.json", "The gate needs more than two-thirds")
+	require.Contains(c.t, all, "cometbft_consensus_height")
+
+	rules, err := os.ReadFile("../monitoring/alerts.yml")
+	require.NoError(c.t, err)
+	for _, metric := range regexp.MustCompile(`changeover_\w+`).FindAllString(string(rules), -1) {
+		require.Contains(c.t, all, "\n"+metric+"{")
+	}
+}
+
+func (c chainTeam) awaitText(address, wanted string) string {
+	c.t.Helper()
+	for text := []byte{}; ; {
+		if response, err := http.Get("http://" + address); err == nil {
+			text, _ = io.ReadAll(response.Body)
+			response.Body.Close()
+		}
+		if bytes.Contains(text, []byte(wanted)) {
+			return string(text)
+		}
+		require.NoError(c.t, wait.For(c.ctx, 200*time.Millisecond), "%s never had %s:\n%s", address, wanted, text)
+	}
+}
+
+// freeAddress leases its port, since one that the system picked could be taken again before it is used.
+func freeAddress(t *testing.T) string {
+	lease, err := machine.LeasePorts("127.0.0.1", 1)
+	require.NoError(t, err)
+	t.Cleanup(lease.Release)
+	return fmt.Sprint("127.0.0.1:", lease.First)
 }
 
 func names(validators []overview.Validator) (names []string) {

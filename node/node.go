@@ -95,6 +95,11 @@ func (n *node) run(ctx context.Context) error {
 		return err
 	}
 	defer n.rpc.close()
+	stopMetrics, err := n.serveMetrics()
+	if err != nil {
+		return err
+	}
+	defer stopMetrics()
 
 	if err := n.checkData(); err != nil {
 		return fmt.Errorf("check the data: %w", err)

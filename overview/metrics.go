@@ -43,12 +43,21 @@ type Gauges struct {
 
 // Set sends a gauge. Labels come in pairs, of a name and a value.
 func (g Gauges) Set(name, help string, value float64, labels ...string) {
+	g.send(prometheus.GaugeValue, name, help, value, labels)
+}
+
+// Count sends a counter.
+func (g Gauges) Count(name, help string, value float64) {
+	g.send(prometheus.CounterValue, name, help, value, nil)
+}
+
+func (g Gauges) send(kind prometheus.ValueType, name, help string, value float64, labels []string) {
 	constant := prometheus.Labels{"chain_id": g.Chain}
 	for i := 0; i < len(labels); i += 2 {
 		constant[labels[i]] = labels[i+1]
 	}
 	// A label can hold a stranger's word for a chain's id, which need not be valid.
-	if metric, err := prometheus.NewConstMetric(prometheus.NewDesc("changeover_"+name, help, nil, constant), prometheus.GaugeValue, value); err == nil {
+	if metric, err := prometheus.NewConstMetric(prometheus.NewDesc("changeover_"+name, help, nil, constant), kind, value); err == nil {
 		g.Out <- metric
 	}
 }

@@ -69,6 +69,7 @@ func (n *Network) play(ctx context.Context) error {
 	watching, stop := context.WithCancel(ctx)
 	defer stop()
 	n.background(watching, n.follow)
+	n.background(watching, n.servePage)
 	if err := n.survey(ctx, firstSurvey); err != nil {
 		return err
 	}

@@ -38,6 +38,7 @@ func ViewOf(p *overview.Picture) View {
 		view.Nodes = append(view.Nodes, nodeChip(node))
 	}
 	TroubleFirst(view.Links)
+	TroubleFirst(view.Nodes)
 	return view
 }
 

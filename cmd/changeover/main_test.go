@@ -24,6 +24,7 @@ func TestAMistakeIsNamedWithItsRemedy(t *testing.T) {
 	}
 	for name, text := range map[string]string{
 		"garbage":                "}{",
+		"defaults.toml":          "",
 		"good.key":               strings.Repeat("11", 32),
 		"down.toml":              courier("key_file='good.key'"),
 		"mistyped.toml":          courier("keyfile='good.key'"),
@@ -74,6 +75,9 @@ func TestAMistakeIsNamedWithItsRemedy(t *testing.T) {
 		{"rehearse absent --out out", "absent", "scenarios/demo.toml"},
 		{"rehearse scenario.toml --out out", "chain.validator", "scenarios/demo.toml"},
 		{"rehearse --random x --out out", "--random", "rehearse --help"},
+		{"rehearse defaults.toml --out out --host a", "go together", "give both"},
+		{"rehearse defaults.toml --out out --host a --hosts absent", "open absent", "a line for each machine"},
+		{"rehearse defaults.toml --out out --host a --hosts garbage", "line 1", "a line for each machine"},
 		{"audit", "0 arguments", "give just one"},
 		{"audit absent", "absent holds no record", "name the folder"},
 	}

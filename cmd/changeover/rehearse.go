@@ -66,18 +66,18 @@ Exit 2: bad input, or too little disk or memory. Nothing was started.`,
 
 func readHosts(path, self string) ([]layout.Host, error) {
 	if (path == "") != (self == "") {
-		return nil, errors.New("--hosts and --host go together")
+		return nil, errors.New("--hosts and --host go together: give both, or neither")
 	}
 	if path == "" {
 		return nil, nil
 	}
+	var hosts []layout.Host
 	text, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		hosts, err = layout.ParseHosts(string(text))
 	}
-	hosts, err := layout.ParseHosts(string(text))
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return nil, fmt.Errorf("--hosts: %w: name a file with a line for each machine, such as `alpha 10.0.0.7 4 16 100`", err)
 	}
 	return hosts, nil
 }

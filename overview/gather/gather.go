@@ -19,8 +19,10 @@ import (
 const (
 	// patience is how long anything but the chain itself may keep a picture waiting.
 	patience = 10 * time.Second
+	// nodePatience is less, since a node answers from memory, and in a large set some always hang.
+	nodePatience = 4 * time.Second
 	// atOnce bounds the questions in flight.
-	atOnce = 32
+	atOnce = 64
 )
 
 // A Gatherer takes pictures, and remembers between them what seldom changes. It is not for
@@ -115,6 +117,8 @@ func (g *Gatherer) readHandoffs(ctx context.Context, latest types.Changeover) er
 // AskNodes asks each node how it is getting on.
 func AskNodes(ctx context.Context, nodes []Node) []overview.Node {
 	return each(ctx, nodes, func(ctx context.Context, n Node) overview.Node {
+		ctx, cancel := context.WithTimeout(ctx, nodePatience)
+		defer cancel()
 		status, err := node.FetchStatus(ctx, n.RPC)
 		if err != nil {
 			return overview.Node{Name: n.Name, Stage: overview.Unanswered}

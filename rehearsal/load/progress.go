@@ -16,6 +16,9 @@ type Progress struct {
 	Saved       int64         `json:"saved"`
 	Refused     int64         `json:"refused"`
 	SlowestWait time.Duration `json:"slowest_wait"` // of the saved
+	TotalWait   time.Duration `json:"total_wait"`
+	// RecentSlowest is of those saved in the last second in which any was, and in the one before.
+	RecentSlowest time.Duration `json:"recent_slowest"`
 }
 
 // ReadProgress sums the progress files of several shards. One that has not started counts as zero.
@@ -38,6 +41,8 @@ func (p *Progress) Add(more Progress) {
 	p.Saved += more.Saved
 	p.Refused += more.Refused
 	p.SlowestWait = max(p.SlowestWait, more.SlowestWait)
+	p.TotalWait += more.TotalWait
+	p.RecentSlowest = max(p.RecentSlowest, more.RecentSlowest)
 }
 
 func (p Progress) write(file string) error {
@@ -55,6 +60,8 @@ func (p Progress) write(file string) error {
 type tally struct {
 	mu       sync.Mutex
 	progress Progress
+	second   int64         // in which the last was saved
+	slowest  time.Duration // of that second
 }
 
 func (t *tally) count(kind record.TxKind, change func(*Progress)) {
@@ -69,7 +76,13 @@ func (t *tally) offered(kind record.TxKind) { t.count(kind, func(p *Progress) { 
 func (t *tally) refused(kind record.TxKind) { t.count(kind, func(p *Progress) { p.Refused++ }) }
 
 func (t *tally) saved(kind record.TxKind, wait time.Duration) {
-	t.count(kind, func(p *Progress) { p.Saved, p.SlowestWait = p.Saved+1, max(p.SlowestWait, wait) })
+	t.count(kind, func(p *Progress) {
+		if now := time.Now().Unix(); now != t.second {
+			t.second, t.slowest, p.RecentSlowest = now, 0, t.slowest
+		}
+		t.slowest = max(t.slowest, wait)
+		p.Add(Progress{Saved: 1, SlowestWait: wait, TotalWait: wait, RecentSlowest: wait})
+	})
 }
 
 func (t *tally) snapshot() Progress {

@@ -29,8 +29,7 @@ type Packets struct {
 func links(run *history.Run) Links {
 	l := Links{Total: len(run.Linked())}
 	for _, peer := range run.Linked() {
-		clients := peer.ClientsOf(run.Main)
-		if len(clients) > 0 && !slices.ContainsFunc(clients, func(client *history.Client) bool { return !following(run, client) }) {
+		if linkFollows(run, peer) {
 			l.Following++
 		}
 	}
@@ -39,6 +38,11 @@ func links(run *history.Run) Links {
 		l.MaxLagBlocks = max(l.MaxLagBlocks, woke-slept)
 	}
 	return l
+}
+
+func linkFollows(run *history.Run, peer *history.Chain) bool {
+	clients := peer.ClientsOf(run.Main)
+	return len(clients) > 0 && !slices.ContainsFunc(clients, func(client *history.Client) bool { return !following(run, client) })
 }
 
 func following(run *history.Run, client *history.Client) bool {

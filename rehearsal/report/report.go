@@ -78,7 +78,7 @@ func Conclude(out string, newApp func(chainID string) (abci.Application, error))
 		return nil, err
 	}
 	report := New(run, audit.Audit(run, &audit.Replay{Genesis: genesis, NewApp: newApp}))
-	return report, report.save(out)
+	return report, report.save(out, run)
 }
 
 // New works out the figures of a run.
@@ -120,12 +120,12 @@ func checked(run *history.Run, verdict *audit.Verdict) Checked {
 // OK reports whether the audit passed and the outcome was the expected one.
 func (r *Report) OK() bool { return r.Audit.Passed && r.Outcome == r.Expected }
 
-func (r *Report) save(out string) error {
+func (r *Report) save(out string, run *history.Run) error {
 	data, err := json.MarshalIndent(r, "", "  ")
 	if err != nil {
 		return err
 	}
-	page, err := r.html()
+	page, err := r.html(run)
 	if err != nil {
 		return err
 	}

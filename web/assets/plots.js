@@ -12,7 +12,7 @@ const Plots = (() => {
       lines: [["slowest", "slowest", "--line"], ["typical", "typical", "--soft"]] },
     { title: "Time between blocks", height: 140, unit: seconds, lines: [["gap", "gap", "--line"]] },
     { title: "Readiness, and the quorum", height: 140, unit: percent, ofPower: true,
-      lines: [["ready", "ready", "--new"], ["synced", "state", "--line"], ["signing", "signing", "--old"]] },
+      lines: [["ready", "new set", "--new"], ["synced", "state", "--line"], ["signing", "signers", "--old"]] },
     { title: "Transactions a second", height: 140, unit: count, lines: [["rate", "saved", "--line"]] },
   ];
 
@@ -102,7 +102,7 @@ const Plots = (() => {
     const axis = { stroke: () => colour("--soft"), font: font(), ticks: { show: false }, grid: { stroke: () => colour("--rule"), width: 1 } };
 
     chart.plot = new uPlot({
-      width: frame.clientWidth, height: chart.height, padding: [chart.labelled ? 20 : 10, 14, 0, 0],
+      width: frame.clientWidth, height: chart.height, padding: [chart.labelled ? 20 : 10, 24, 0, 0],
       cursor: { sync: { key: "time" }, y: false, drag: { setScale: false }, dataIdx: nearest, bind: { dblclick: () => () => zoomTo(null) } },
       scales: {
         x: { time: false, range: () => zoom ?? extent() },
@@ -115,7 +115,7 @@ const Plots = (() => {
       ],
       series: [{}, ...chart.lines.map(([, label, name], i) => ({
         label, stroke: () => colour(name), width: 1.5, spanGaps: true, points: { show: false },
-        fill: i ? undefined : () => colour(name) + "1a",
+        fill: i || chart.ofPower ? undefined : () => colour(name) + "1a",
         value: (_, v) => (v == null ? "" : chart.unit(v)),
       }))],
       legend: { markers: { width: 0, fill: (u, i) => u.series[i].stroke() } },

@@ -1,0 +1,90 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"time"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/net/netutil"
+
+	"changeover/overview"
+	"changeover/x/changeover/types"
+)
+
+// serveMetrics stands in for CometBFT's server of metrics, at the same address and under the same
+// switch. That one would start only once the node has state, which is when there is most to watch.
+func (n *node) serveMetrics() (stop func(), err error) {
+	config := n.comet.Instrumentation
+	if !config.IsPrometheusEnabled() {
+		return func() {}, nil
+	}
+	listener, err := net.Listen("tcp", config.PrometheusListenAddr)
+	if err != nil {
+		return nil, fmt.Errorf("config.toml, prometheus_listen_addr: %w", err)
+	}
+	if config.MaxOpenConnections > 0 {
+		listener = netutil.LimitListener(listener, config.MaxOpenConnections)
+	}
+	config.PrometheusListenAddr = ""
+
+	own := prometheus.NewRegistry()
+	own.MustRegister(metrics{n})
+	handler := promhttp.HandlerFor(prometheus.Gatherers{prometheus.DefaultGatherer, own}, promhttp.HandlerOpts{})
+	server := &http.Server{Handler: handler, ReadTimeout: 10 * time.Second}
+	server.SetKeepAlivesEnabled(false) // an idle scraper must not hold one of the few connections
+	go func() { _ = server.Serve(listener) }()
+	return func() { server.Close() }, nil
+}
+
+// metrics are worked out when they are asked for. docs/monitoring.md lists them.
+type metrics struct{ *node }
+
+// Describe implements [prometheus.Collector].
+func (metrics) Describe(chan<- *prometheus.Desc) {}
+
+// Collect implements [prometheus.Collector].
+func (m metrics) Collect(out chan<- prometheus.Metric) {
+	status, g := m.status(), overview.Gauges{Chain: m.genesis.ChainID, Out: out}
+	for _, stage := range []Stage{Joining, CatchingUp, FillingArchive, Ready} {
+		g.Flag("node_stage", "1 for the stage that the node is in.", status.Stage == stage, "stage", string(stage))
+	}
+	g.Set("node_height", "The last block that the node has executed.", float64(status.Height))
+	g.Set("node_state_fetched_bytes", "The state that this process has fetched.", float64(status.StateBytesFetched))
+	g.Set("node_state_wanted_bytes", "The state that it has to fetch in all.", float64(status.StateBytesTotal))
+	g.Count("node_state_served_bytes_total", "The state that it has served to others.", float64(status.StateBytesServed))
+	g.Flag("node_may_leave", "1 once the chain needs nothing more of this validator.", status.MayLeave)
+
+	f := m.following.Load()
+	if f == nil {
+		return
+	}
+	picture := f.picture()
+	if picture == nil {
+		return
+	}
+	overview.Metrics(func() *overview.Picture { return picture }).Collect(out)
+	address := sdk.ConsAddress(f.env.PubKey.Address()).String()
+	for set, members := range map[string]overview.Set{"old": picture.Old, "new": picture.New} {
+		if self, found := members.Find(address); found {
+			g.Set("node_validator", "1 for what the chain has lately heard from this node's key.", 1, "set", set, "state", string(self.State))
+		}
+	}
+}
+
+// picture is the changeover as of the node's last block, or nil.
+func (f *follower) picture() *overview.Picture {
+	var status types.QueryStatusResponse
+	response, err := f.env.ProxyAppQuery.Query(context.Background(), &abci.RequestQuery{Path: "/changeover.v1.Query/Status"})
+	if err != nil || response.IsErr() || status.Unmarshal(response.Value) != nil {
+		return nil
+	}
+	picture := overview.Draw(&status, nil, nil)
+	picture.Chain, picture.BlockTime = f.genesis.ChainID, f.app.progress().Time
+	return picture
+}
