@@ -28,7 +28,7 @@ func (l *Layout) addChain(s scenario.Scenario) {
 		add(&Process{Name: name("old", i), Role: OldNode, Index: i, Power: power, GenesisPower: power}, scenario.FoundingCrew)
 	}
 	for i := range s.Chain.StockNodes {
-		add(&Process{Name: name("stock", i), Role: OldNode, Index: oldOnly + i}, scenario.FoundingCrew)
+		add(&Process{Name: name("stock", i), Role: OldNode, Index: oldOnly + i, StockStore: true}, scenario.FoundingCrew)
 	}
 	for crew := scenario.MainCrew; slices.Contains(reigns, crew); crew++ {
 		leg := slices.Index(reigns, crew) - 1
