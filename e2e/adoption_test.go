@@ -41,7 +41,7 @@ relayers = [{ count = 1, style = "skip", links = 1 }]
 // TestAStockChainAdoptsTheModuleAndChangesHands runs examples/adopter, another Go module, in Larkspur's place.
 func TestAStockChainAdoptsTheModuleAndChangesHands(t *testing.T) {
 	t.Parallel()
-	s := startStockChainOf(t, adoptionScenario)
+	s := startStockChain(t)
 	for _, chapter := range []struct {
 		name string
 		play func(*testing.T)
@@ -71,7 +71,7 @@ type adoptionStory struct {
 	planned string // the plan's file
 }
 
-func startStockChainOf(t *testing.T, scenario string) *adoptionStory {
+func startStockChain(t *testing.T) *adoptionStory {
 	s := &adoptionStory{T: t, bin: t.TempDir(), client: t.TempDir()}
 	built, err := filepath.Abs(binDir)
 	require.NoError(t, err)
@@ -84,7 +84,7 @@ func startStockChainOf(t *testing.T, scenario string) *adoptionStory {
 		require.NotRegexp(t, "changeover|interchain-security", dependency.Path)
 	}
 	s.install(t, "before")
-	s.ctx, s.Network = startNetworkWith(t, s.bin, scenario)
+	s.ctx, s.Network = startNetworkWith(t, s.bin, adoptionScenario)
 	require.NoError(t, s.StartCarriers())
 	return s
 }
@@ -137,7 +137,7 @@ func (s *adoptionStory) upgrade(t *testing.T) {
 		&upgradetypes.MsgSoftwareUpgrade{Authority: governance, Plan: upgradetypes.Plan{Name: "changeover", Height: height}}))
 	s.install(t, "after")
 	old := s.Layout.Chain.Founders()
-	s.restartForUpgrade(t, old, func() { s.moveKeyToRemoteSigner(t, s.Layout.Role(layout.NewNode)[2]) })
+	s.restartForUpgrade(t, old)
 	s.await(t, "the chain has passed the upgrade", func() (bool, error) {
 		tip, err := s.Chain.Tip(s.ctx)
 		return err == nil && tip.Height > height+2, err
@@ -157,7 +157,7 @@ func (s *adoptionStory) upgrade(t *testing.T) {
 }
 
 // restartForUpgrade does what cosmovisor does, without its backup.
-func (s *adoptionStory) restartForUpgrade(t *testing.T, nodes []*layout.Process, whileDown func()) {
+func (s *adoptionStory) restartForUpgrade(t *testing.T, nodes []*layout.Process) {
 	for _, node := range nodes {
 		s.await(t, node.Name+" has stopped for the upgrade", func() (bool, error) {
 			_, err := os.Stat(filepath.Join(s.Home(node), "data", upgradetypes.UpgradeInfoFilename))
@@ -169,7 +169,7 @@ func (s *adoptionStory) restartForUpgrade(t *testing.T, nodes []*layout.Process,
 		stopping.Go(func() { s.KillProcess(node) })
 	}
 	stopping.Wait()
-	whileDown()
+	s.moveKeyToRemoteSigner(t, s.Layout.Role(layout.NewNode)[2])
 	for _, node := range nodes {
 		// The new binary cannot start from a snapshot of before the upgrade.
 		require.NoError(t, os.RemoveAll(filepath.Join(s.Home(node), "data", "snapshots")))
@@ -182,4 +182,3 @@ func (s *adoptionStory) blockAt(t *testing.T, height int64) *cmttypes.LightBlock
 	require.NoError(t, err)
 	return block
 }
-

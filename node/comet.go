@@ -48,6 +48,9 @@ func (n *node) follow(ctx context.Context) error {
 		return err
 	}
 	defer app.Close()
+	if err := checkWiring(app); err != nil {
+		return err
+	}
 	if err := n.reconcileStores(app.CommitMultiStore().LastCommitID().Version); err != nil {
 		return err
 	}

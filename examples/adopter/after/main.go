@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"adopter/app"
+
 	"changeover/node"
 	"changeover/x/changeover/wiring"
 	"changeover/x/changeover/wiring/withhub"

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"adopter/app"
+
 	"changeover/x/changeover/wiring"
 	"changeover/x/changeover/wiring/withhub"
 )
