@@ -121,11 +121,14 @@ func (c *chunks) keepOnly(alive []extent) error {
 		i, found := slices.BinarySearchFunc(alive, e, byOffset)
 		return found && alive[i] == e
 	})
+	size, _, _ := c.usage()
+	if free.end > size {
+		return damaged("the chunk file has %d bytes of %d", size, free.end)
+	}
 	c.mu.Lock()
-	shorter := free.end < c.space.end
 	c.space = free
 	c.mu.Unlock()
-	if shorter {
+	if free.end < size {
 		return c.file.Truncate(free.end)
 	}
 	return nil

@@ -117,13 +117,10 @@ func (c *chunks) getStored(at place, key []byte) ([]byte, error) {
 	}
 }
 
-// rootNode makes the node from which a stored tree hangs. A leaf is never a stub.
+// rootNode makes the node from which a stored tree hangs. Reading the first chunk finds a lost file at once.
 func (c *chunks) rootNode(root chunkRoot) (*node, error) {
 	if root.size == 0 {
 		return nil, nil
-	}
-	if root.height > 0 {
-		return newStub(root.hash, root.height, root.size, place{chunk: root.address}), nil
 	}
 	p, err := c.load(root.address)
 	if err != nil {
