@@ -13,6 +13,9 @@ type checkpoint struct {
 	trees   []savedTree // by name
 	pins    int         // guarded by DB.mu
 	catalog *catalog    // while pinned
+	// lastDependent is the version being made when nodes had all been pointed at this checkpoint. Versions up to that one may
+	// hold nodes that their predecessors have let go of, which a checkpoint of a predecessor will therefore not point elsewhere.
+	lastDependent int64
 }
 
 type savedTree struct {

@@ -145,7 +145,10 @@ func (db *DB) saveCheckpoint(view *View, s saver) (err error) {
 	db.checkpoints = append(db.checkpoints, c)
 	db.mu.Unlock()
 
-	defer db.forwardings.Add(1)
+	defer func() {
+		c.lastDependent = db.latest().version + 1
+		db.forwardings.Add(1)
+	}()
 	for i, r := range view.trees {
 		if root := c.trees[i].root; root.height > 0 {
 			saved := newStub(root.hash, root.height, root.size, place{chunk: root.address})
@@ -173,7 +176,7 @@ func (db *DB) prune() (bool, error) {
 	db.unbrokenFrom.Store(base.version)
 	var dropped []int64
 	db.checkpoints = slices.DeleteFunc(db.checkpoints, func(c *checkpoint) bool {
-		drop := c.version < base.version && c.pins == 0
+		drop := c.version < base.version && c.lastDependent <= base.version && c.pins == 0
 		if drop {
 			dropped = append(dropped, c.version)
 		}

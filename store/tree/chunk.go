@@ -50,7 +50,7 @@ func (e *dataEncoder) leaf(key, value []byte, version int64) {
 
 // finish returns the chunk, and readies e for another.
 func (e *dataEncoder) finish(height int8, leaves int64) []byte {
-	body := append(append(e.shape, e.keys...), e.values...) //nolint:gocritic // The shape's buffer is reused for the whole.
+	body := append(append(e.shape, e.keys...), e.values...)
 	e.shape, e.keys, e.values = body[:0], e.keys[:0], e.values[:0]
 	return appendCompressed(appendNumber(appendNumber(nil, height), leaves), body)
 }

@@ -178,3 +178,20 @@ func TestForgedChangesetsAreRefusedWithNothingKept(t *testing.T) {
 	require.NoError(t, db.Close())
 	require.NoError(t, holds(openInMemory(t, dir, Options{}), third))
 }
+
+// While a node catches up, each checkpoint is of a version that others have long followed.
+func TestCheckpointsThatLagBehindTheCommits(t *testing.T) {
+	t.Parallel()
+	const keys, lag = 1000, 4
+	db := openInMemory(t, newMemoryFolder(), Options{CheckpointInterval: 1000})
+	commitBlock(t, db, 0, keys, keys)
+	for seed := range uint64(40) {
+		m := commitBlock(t, db, 1+seed, keys, 10)
+		if m.Version > 1+lag {
+			db.SetKeepRecent(lag)
+			require.NoError(t, db.checkpointAndPrune(must(db.View(m.Version-lag))))
+			require.NoError(t, holds(db, m))
+		}
+	}
+	require.LessOrEqual(t, db.Stats().Checkpoints, lag+2)
+}

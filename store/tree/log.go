@@ -49,7 +49,8 @@ func (l *changeLog) openTail(through int64) error {
 		return err
 	}
 	s.offsets = []int64{0}
-	for rest, ok := content, true; len(rest) > 0 && s.next() <= through; {
+	for rest := content; len(rest) > 0 && s.next() <= through; {
+		var ok bool
 		if _, rest, ok = cutRecord(rest, s.next()); !ok {
 			if followed(rest, s.next()) {
 				return damaged("the changeset of version %d is broken", s.next())

@@ -151,8 +151,8 @@ func (s saver) saveAll(subtrees []subtree) ([]chunkRoot, error) {
 }
 
 // forward turns every inner node under n into a stub for its twin under saved. That frees the memory of the changes, and
-// leaves no version from this one on with a pointer into an older checkpoint. It goes beside the writer, and must go from
-// the top down: children that the writer links to a node already passed come from the new checkpoint.
+// takes away the pointers into older checkpoints (but see lastDependent). It goes beside the writer, and must go from the
+// top down: children that the writer links to a node already passed come from the new checkpoint.
 func (s saver) forward(n *node, saved subtree) error {
 	if n.height == 0 {
 		return nil
