@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -74,8 +75,15 @@ func (e *hubErrands) advance(ctx context.Context) (moved bool, err error) {
 		return false, err
 	}
 	// A consumer that the chain has left may still be owed rewards, or have its channel to close.
+	links := append(response.Earlier, response.Link)
+	for connectionID, running := range e.relays {
+		if !slices.ContainsFunc(links, func(state hubtypes.Link) bool { return state.Terms.ConnectionId == connectionID }) {
+			running.stop()
+			delete(e.relays, connectionID)
+		}
+	}
 	var failures []error
-	for _, state := range append(response.Earlier, response.Link) {
+	for _, state := range links {
 		ours, err := e.attach(ctx, state)
 		if ours && err == nil {
 			moved, err = e.tend(ctx, state)

@@ -73,7 +73,7 @@ func (k *Keeper) windDown(ctx sdk.Context, link types.Link) error {
 func (k *Keeper) payOwed(ctx sdk.Context, link types.Link, params ccv.ConsumerParams) {
 	k.forgetAnswered(ctx, link, params)
 	// Until another hub's share gathers there, what returns to the common account is this one's.
-	if current, found := k.consumer.GetProviderChannel(ctx); current == link.ChannelId || !found && k.consumer.GetConsumerId(ctx) == params.ConsumerId {
+	if client, _ := k.consumer.GetProviderClientID(ctx); client == link.ClientId && k.consumer.GetConsumerId(ctx) == params.ConsumerId {
 		attempt(ctx, link, "set aside the hub's rewards", func(ctx sdk.Context) error {
 			owed := k.balance(ctx, authtypes.NewModuleAddress(HubRewardsAccount), link.Farewell.Denoms)
 			if owed.IsZero() {
