@@ -24,9 +24,10 @@ type hubErrands struct {
 	channel    *line
 	packets    map[string]*line // by destination
 
-	link    *relay.Link          // of the errand in hand: A is the chain and B the hub
-	relays  map[string]relaying  // by connection
-	watched map[uint64]time.Time // by link
+	link     *relay.Link          // of the errand in hand: A is the chain and B the hub
+	relays   map[string]relaying  // by connection
+	watched  map[uint64]time.Time // by link
+	surveyed time.Time
 }
 
 // relaying is the carrying of one connection's packets.
@@ -63,8 +64,15 @@ func (e *hubErrands) run(ctx context.Context) {
 			trouble.backOff(ctx, e.chain, e.hub)
 		}
 	})
-	for _, running := range e.relays {
-		running.stop()
+	e.stopRelaysBut()
+}
+
+func (e *hubErrands) stopRelaysBut(links ...hubtypes.Link) {
+	for connectionID, running := range e.relays {
+		if !slices.ContainsFunc(links, func(state hubtypes.Link) bool { return state.Terms.ConnectionId == connectionID }) {
+			running.stop()
+			delete(e.relays, connectionID)
+		}
 	}
 }
 
@@ -74,14 +82,12 @@ func (e *hubErrands) advance(ctx context.Context) (moved bool, err error) {
 	if err != nil {
 		return false, err
 	}
+	if response.Link.Id == 0 {
+		return false, e.carryTransfers(ctx)
+	}
 	// A consumer that the chain has left may still be owed rewards, or have its channel to close.
 	links := append(response.Earlier, response.Link)
-	for connectionID, running := range e.relays {
-		if !slices.ContainsFunc(links, func(state hubtypes.Link) bool { return state.Terms.ConnectionId == connectionID }) {
-			running.stop()
-			delete(e.relays, connectionID)
-		}
-	}
+	e.stopRelaysBut(links...)
 	var failures []error
 	for _, state := range links {
 		ours, err := e.attach(ctx, state)
@@ -110,13 +116,30 @@ func (e *hubErrands) tend(ctx context.Context, state hubtypes.Link) (moved bool,
 	return err == nil, err
 }
 
+// carryTransfers serves a hub that no plan has named, on the first connection of the chain's first client of it.
+func (e *hubErrands) carryTransfers(ctx context.Context) error {
+	if len(e.relays) > 0 && time.Since(e.surveyed) < surveyEvery {
+		return nil
+	}
+	clients, err := e.chain.clientsOf(ctx, e.hub.chain.ID())
+	if err != nil || len(clients) == 0 {
+		return err
+	}
+	connections, err := e.chain.chain.Connections(ctx, clients[0])
+	if err != nil || len(connections) == 0 {
+		return err
+	}
+	link := hubtypes.Link{ClientId: clients[0], Terms: hubtypes.Terms{ConnectionId: connections[0]}}
+	e.stopRelaysBut(link)
+	e.surveyed = time.Now()
+	_, err = e.attach(ctx, link)
+	return err
+}
+
 // attach starts to carry the packets of a link's connection, unless that is being done already.
-// It reports false if there is none, or it leads to another hub than this courier's.
+// It reports false if that leads to another hub than this courier's.
 func (e *hubErrands) attach(ctx context.Context, state hubtypes.Link) (ours bool, err error) {
 	connectionID := state.Terms.ConnectionId
-	if connectionID == "" {
-		return false, nil
-	}
 	client, err := e.chain.chain.Client(ctx, state.ClientId)
 	if err != nil || client.State.ChainId != e.hub.chain.ID() {
 		return false, err

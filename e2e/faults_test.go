@@ -17,14 +17,15 @@ func TestThePromisesHoldUnderFaults(t *testing.T) {
 	t.Parallel()
 	// What some log must say, to show that the faults were felt.
 	for name, symptoms := range map[string][]string{
-		"cancelled":    {"asking peers what this key has signed"},
-		"latecomers":   {"asking peers what this key has signed"},
-		"old-backups":  {"this key signed at"},
-		"lost-witness": {"this key signed at"},
-		"all-restored": {"this key signed at"},
-		"every-road":   {"verified new evidence of byzantine behavior"},
-		"disks":        {"this key signed at", "data is damaged"},
-		"misbehaviour": {"verified new evidence of byzantine behavior"},
+		"cancelled":         {"asking peers what this key has signed"},
+		"latecomers":        {"asking peers what this key has signed"},
+		"old-backups":       {"this key signed at"},
+		"lost-witness":      {"this key signed at"},
+		"all-restored":      {"this key signed at"},
+		"every-road":        {"verified new evidence of byzantine behavior"},
+		"sleeping-couriers": {"This validator may leave"},
+		"disks":             {"this key signed at", "data is damaged"},
+		"misbehaviour":      {"verified new evidence of byzantine behavior"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

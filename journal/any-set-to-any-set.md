@@ -33,6 +33,8 @@ that with its own state. A hook at L+1 would have been shorter, but wrong for a 
   the block on such a signer. Before there was a way back, staking's updates were never held. They are now left out of the reckoning.
 - `may_leave` was true for a hub's validators while a plan for that hub still waited for its set, if the chain had changed hands before.
 - The one-call wiring imported the hub's package, so every chain would have linked ICS. A test now reads the import graph.
+- Couriers learnt of the hub's connection only from a plan that named it. On the first routes rehearsed without a hub
+  (seed 59, and `sleeping-couriers`), nobody carried that link's transfers, and the audit failed 2.1, 3.2 and 3.8.
 
 ## In rehearsals
 
