@@ -8,6 +8,7 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/blocksync"
 	cmtconfig "github.com/cometbft/cometbft/config"
+	"github.com/cometbft/cometbft/consensus"
 	cmtnode "github.com/cometbft/cometbft/node"
 	"github.com/cometbft/cometbft/p2p"
 	"github.com/cometbft/cometbft/proxy"
@@ -19,6 +20,7 @@ import (
 	"changeover/node/archive"
 	"changeover/node/guard"
 	"changeover/node/pool"
+	"changeover/node/rounds"
 	"changeover/node/tip"
 )
 
@@ -106,10 +108,10 @@ func (f *follower) build(ctx context.Context) (err error) {
 	}
 
 	// CometBFT does not fetch state, serve the RPC or hold transactions: we do.
-	config, stateSync, rpc, waiting, consensus := *f.comet, *f.comet.StateSync, *f.comet.RPC, *f.comet.Mempool, *f.comet.Consensus
-	config.StateSync, config.RPC, config.Mempool, config.Consensus = &stateSync, &rpc, &waiting, &consensus
+	config, stateSync, rpc, waiting, timers := *f.comet, *f.comet.StateSync, *f.comet.RPC, *f.comet.Mempool, *f.comet.Consensus
+	config.StateSync, config.RPC, config.Mempool, config.Consensus = &stateSync, &rpc, &waiting, &timers
 	stateSync.Enable, waiting.Type = false, cmtconfig.MempoolTypeNop
-	consensus.CreateEmptyBlocks, consensus.CreateEmptyBlocksInterval = true, 0 // it could not tell when there is something to put in one
+	timers.CreateEmptyBlocks, timers.CreateEmptyBlocksInterval = true, 0 // it could not tell when there is something to put in one
 	f.cmt, err = cmtnode.NewNodeWithContext(ctx, &config, f.guard, f.key, proxy.NewConnSyncLocalClientCreator(app),
 		func() (*cmttypes.GenesisDoc, error) { return f.genesis, nil },
 		databases, cmtnode.DefaultMetricsProvider(config.Instrumentation), f.cometLog)
@@ -131,6 +133,9 @@ func (f *follower) build(ctx context.Context) (err error) {
 func (f *follower) addReactors() error {
 	f.peers = tip.NewReactor(f.cmt.Switch().Reactor("BLOCKSYNC").(*blocksync.Reactor), func() int64 { return f.app.progress().Height })
 	reactors := map[string]p2p.Reactor{"BLOCKSYNC": f.peers, "STATESYNC": f.holdBlocks(), "MEMPOOL": f.gossip}
+	state := f.env.ConsensusState.(*consensus.State)
+	rounds.SkipAbsent(state, f.comet.Consensus.TimeoutPropose, f.cometLog.With("module", "consensus"))
+	reactors["CONSENSUS"] = rounds.NewReactor(f.cmt.ConsensusReactor(), state)
 	if f.archive != nil {
 		reactors[archive.ReactorName] = f.archive.Reactor()
 	}

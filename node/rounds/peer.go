@@ -1,0 +1,66 @@
+package rounds
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+
+	"github.com/cometbft/cometbft/consensus"
+	"github.com/cometbft/cometbft/p2p"
+	consensusproto "github.com/cometbft/cometbft/proto/tendermint/consensus"
+	"golang.org/x/sync/semaphore"
+)
+
+// smallPart is the size below which an offer saves less than it costs in time.
+const smallPart = 8 << 10
+
+// peer is a connection that offers block parts where it is told to send them.
+type peer struct {
+	p2p.Peer
+	fetcher *fetcher
+	queue   chan p2p.Envelope
+	room    *semaphore.Weighted // in the queue, in bytes
+
+	mu      sync.Mutex
+	offered []*consensusproto.BlockPart // and not asked for yet
+}
+
+// Send still pushes the parts of a block that this node proposes, since no peer can have them.
+func (p *peer) Send(e p2p.Envelope) bool {
+	part, ok := e.Message.(*consensusproto.BlockPart)
+	if !ok || len(part.Part.Bytes) < smallPart || p.fetcher.isOurs(part) {
+		return p.Peer.Send(e)
+	}
+	p.mu.Lock()
+	// CometBFT offers everything again when the peer moves on, so older offers are not needed.
+	p.offered = slices.DeleteFunc(append(p.offered, part), func(old *consensusproto.BlockPart) bool { return old.Height != part.Height })
+	p.offered = p.offered[max(0, len(p.offered)-2*int(part.Part.Proof.Total)):]
+	p.mu.Unlock()
+	return p.Peer.Send(p2p.Envelope{ChannelID: Channel, Message: &Notice{
+		Height: part.Height, Round: part.Round, Index: part.Part.Index, Hash: part.Part.Proof.LeafHash,
+	}})
+}
+
+// serve sends a part, once for each time that it was offered.
+func (p *peer) serve(wanted *Notice) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	i := slices.IndexFunc(p.offered, func(part *consensusproto.BlockPart) bool {
+		return part.Part.Index == wanted.Index && bytes.Equal(part.Part.Proof.LeafHash, wanted.Hash)
+	})
+	if i >= 0 {
+		p.insist(p2p.Envelope{ChannelID: consensus.DataChannel, Message: p.offered[i]})
+		p.offered = slices.Delete(p.offered, i, i+1)
+	}
+}
+
+// insist sends a message that nobody would send again, without waiting.
+func (p *peer) insist(e p2p.Envelope) {
+	if !p.TrySend(e) {
+		go func() {
+			for p.IsRunning() && !p.Peer.Send(e) {
+				continue
+			}
+		}()
+	}
+}

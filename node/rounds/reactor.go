@@ -1,0 +1,125 @@
+package rounds
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/cometbft/cometbft/consensus"
+	"github.com/cometbft/cometbft/p2p"
+	consensusproto "github.com/cometbft/cometbft/proto/tendermint/consensus"
+	"golang.org/x/sync/semaphore"
+)
+
+const (
+	// Channel carries notices of block parts.
+	Channel = 0x74
+
+	// A peer's messages may wait for consensus up to these bounds. Then the peer waits.
+	queuedMessages = 2048
+	queuedBytes    = 4 << 20
+
+	peerKey = "rounds.peer"
+)
+
+// Reactor is CometBFT's consensus reactor with two changes. A block's parts are offered to peers
+// and sent to those who ask, where stock nodes push each to every peer. And a peer's other
+// messages are still read while consensus is busy executing a block.
+type Reactor struct {
+	*consensus.Reactor
+	fetcher *fetcher
+}
+
+// NewReactor wraps the reactor of a consensus that is not running yet.
+func NewReactor(stock *consensus.Reactor, state *consensus.State) *Reactor {
+	return &Reactor{stock, newFetcher(state.GetRoundState)}
+}
+
+// Start also starts fetching.
+func (r *Reactor) Start() error {
+	go r.fetcher.run(r.Quit())
+	return r.Reactor.Start()
+}
+
+// GetChannels adds our own, as urgent as the parts themselves.
+func (r *Reactor) GetChannels() []*p2p.ChannelDescriptor {
+	return append(r.Reactor.GetChannels(),
+		&p2p.ChannelDescriptor{ID: Channel, Priority: 10, SendQueueCapacity: 256, RecvMessageCapacity: 128, MessageType: &Notice{}})
+}
+
+// InitPeer readies the peer's queue, since it may speak before it is added.
+func (r *Reactor) InitPeer(connection p2p.Peer) p2p.Peer {
+	connection.Set(peerKey, &peer{
+		Peer: connection, fetcher: r.fetcher,
+		queue: make(chan p2p.Envelope, queuedMessages), room: semaphore.NewWeighted(queuedBytes),
+	})
+	return r.Reactor.InitPeer(connection)
+}
+
+// AddPeer has CometBFT's gossip send through us, if the peer understands offers.
+func (r *Reactor) AddPeer(connection p2p.Peer) {
+	p := connection.Get(peerKey).(*peer)
+	go r.deliver(p)
+	if info, ok := connection.NodeInfo().(p2p.DefaultNodeInfo); ok && info.HasChannel(Channel) {
+		connection = p
+	}
+	r.Reactor.AddPeer(connection)
+}
+
+// Receive answers a request at once, and queues all else.
+func (r *Reactor) Receive(e p2p.Envelope) {
+	p := e.Src.Get(peerKey).(*peer)
+	if notice, ok := e.Message.(*Notice); ok && notice.Wanted {
+		p.serve(notice)
+		return
+	}
+	if size := sizeOf(e); !p.room.TryAcquire(size) {
+		ctx, cancel := context.WithCancel(context.Background())
+		defer cancel()
+		go func() {
+			select {
+			case <-p.Quit():
+				cancel()
+			case <-ctx.Done():
+			}
+		}()
+		if p.room.Acquire(ctx, size) != nil {
+			return
+		}
+	}
+	select {
+	case p.queue <- e:
+	case <-p.Quit():
+	}
+}
+
+func sizeOf(e p2p.Envelope) int64 { return int64(e.Message.(interface{ Size() int }).Size()) }
+
+func (r *Reactor) deliver(p *peer) {
+	defer func() {
+		if problem := recover(); problem != nil { // as the connection does for any reactor
+			r.Switch.StopPeerForError(p.Peer, fmt.Errorf("recovered from panic: %v", problem))
+		}
+	}()
+	for {
+		select {
+		case <-p.Quit():
+			return
+		case e := <-p.queue:
+			p.room.Release(sizeOf(e))
+			r.handle(p, e)
+		}
+	}
+}
+
+func (r *Reactor) handle(p *peer, e p2p.Envelope) {
+	switch message := e.Message.(type) {
+	case *Notice:
+		if !r.WaitSync() && p.IsRunning() {
+			r.fetcher.offered(message, p)
+		}
+		return
+	case *consensusproto.BlockPart:
+		r.fetcher.came(message)
+	}
+	r.Reactor.Receive(e)
+}
