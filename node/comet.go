@@ -19,6 +19,7 @@ import (
 
 	"changeover/node/archive"
 	"changeover/node/guard"
+	"changeover/node/index"
 	"changeover/node/pool"
 	"changeover/node/rounds"
 	"changeover/node/tip"
@@ -32,15 +33,15 @@ type follower struct {
 	archive *archive.Archive // nil if it is turned off
 	guard   *guard.Guard
 	// env reaches CometBFT's parts directly. Clients get them through gates.
-	env         *rpccore.Environment
-	shared      *sharedApp
-	pool        *pool.Pool
-	gossip      *pool.Reactor
-	peers       *tip.Reactor
-	judge       tip.Judge
-	firstHeight int64 // of the blocks that this node executed, and so indexed
-	reached     int64 // the anchor's height at the start
-	mayLeave    atomic.Bool
+	env      *rpccore.Environment
+	shared   *sharedApp
+	pool     *pool.Pool
+	gossip   *pool.Reactor
+	peers    *tip.Reactor
+	judge    tip.Judge
+	index    *index.Index // nil if it is turned off
+	reached  int64        // the anchor's height at the start
+	mayLeave atomic.Bool
 }
 
 // follow runs CometBFT, the servers and the node's own duties until ctx ends.
@@ -64,7 +65,7 @@ func (n *node) follow(ctx context.Context) error {
 	if err := f.build(ctx); err != nil {
 		return err
 	}
-	if err := f.completeIndex(); err != nil {
+	if err := f.openIndex(); err != nil {
 		return err
 	}
 	// The SDK's services are queries too, so they must exist before the node makes or lets in any.
@@ -83,7 +84,7 @@ func (n *node) follow(ctx context.Context) error {
 	defer cancel()
 	for _, duty := range []func(context.Context){
 		f.watchPeers, f.keepUp, f.reviveConsensus, f.renewAnchor, f.scrub, f.answerDuty, f.tendMempool, f.dropSetAside,
-		f.collectLessOften,
+		f.collectLessOften, f.keepIndex, f.trimConsensusLog,
 	} {
 		duties.Go(func() { duty(ctx) })
 	}
@@ -112,6 +113,9 @@ func (f *follower) build(ctx context.Context) (err error) {
 	config.StateSync, config.RPC, config.Mempool, config.Consensus = &stateSync, &rpc, &waiting, &timers
 	stateSync.Enable, waiting.Type = false, cmtconfig.MempoolTypeNop
 	timers.CreateEmptyBlocks, timers.CreateEmptyBlocksInterval = true, 0 // it could not tell when there is something to put in one
+	if f.indexes() {
+		config.TxIndex, config.Storage = &cmtconfig.TxIndexConfig{Indexer: "null"}, cmtconfig.DefaultStorageConfig() // ours reads the results
+	}
 	f.cmt, err = cmtnode.NewNodeWithContext(ctx, &config, f.guard, f.key, proxy.NewConnSyncLocalClientCreator(app),
 		func() (*cmttypes.GenesisDoc, error) { return f.genesis, nil },
 		databases, cmtnode.DefaultMetricsProvider(config.Instrumentation), f.cometLog)

@@ -6,12 +6,9 @@ import (
 	"fmt"
 
 	abci "github.com/cometbft/cometbft/abci/types"
-	"github.com/cometbft/cometbft/libs/pubsub/query"
 	"github.com/cometbft/cometbft/mempool"
 	"github.com/cometbft/cometbft/proxy"
 	rpccore "github.com/cometbft/cometbft/rpc/core"
-	"github.com/cometbft/cometbft/state/indexer"
-	"github.com/cometbft/cometbft/state/txindex"
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"changeover/node/pool"
@@ -45,8 +42,7 @@ func (f *follower) gatedEnvironment() *rpccore.Environment {
 	env.ProxyAppMempool = gatedCheck{env.ProxyAppMempool, f}
 	env.ProxyAppQuery = gatedQuery{env.ProxyAppQuery, f}
 	if f.indexes() {
-		env.TxIndexer = gatedTxIndex{env.TxIndexer, f}
-		env.BlockIndexer = gatedBlockIndex{env.BlockIndexer, f}
+		env.TxIndexer, env.BlockIndexer = txIndex{f: f}, blockIndex{f: f}
 	}
 	return &env
 }
@@ -88,42 +84,4 @@ func (g gatedQuery) Query(ctx context.Context, req *abci.RequestQuery) (*abci.Re
 	}
 	defer g.f.shared.queryTurn(req.Path)()
 	return g.AppConnQuery.Query(ctx, req)
-}
-
-type gatedTxIndex struct {
-	txindex.TxIndexer
-	f *follower
-}
-
-// Get returns a transaction that it has at any time, since a saved one is final.
-func (g gatedTxIndex) Get(hash []byte) (*abci.TxResult, error) {
-	missing := g.f.explainMissingTx() // first, or the heights that it names could include one not searched
-	result, err := g.TxIndexer.Get(hash)
-	if result == nil && err == nil {
-		return nil, fmt.Errorf("tx (%X) %w", hash, missing)
-	}
-	return result, err
-}
-
-func (g gatedTxIndex) Search(ctx context.Context, q *query.Query) ([]*abci.TxResult, error) {
-	if err := g.f.admit(); err != nil {
-		return nil, err
-	}
-	results, err := g.TxIndexer.Search(ctx, q)
-	if err == nil && len(results) == 0 {
-		err = g.f.explainEmptySearch(q)
-	}
-	return results, err
-}
-
-type gatedBlockIndex struct {
-	indexer.BlockIndexer
-	f *follower
-}
-
-func (g gatedBlockIndex) Search(ctx context.Context, q *query.Query) ([]int64, error) {
-	if err := g.f.admit(); err != nil {
-		return nil, err
-	}
-	return g.BlockIndexer.Search(ctx, q)
 }

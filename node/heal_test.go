@@ -97,7 +97,7 @@ func TestACrashBeforeIndexingLosesNoTransaction(t *testing.T) {
 	savedAt := validator.awaitSaved(tx)
 	validator.kill()
 
-	require.NoError(t, os.RemoveAll(validator.path("data", "tx_index.db")))
+	require.NoError(t, os.RemoveAll(validator.path("data", "index.db")))
 	start(validator)
 	require.Equal(t, savedAt, validator.awaitSaved(tx))
 }

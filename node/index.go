@@ -1,126 +1,134 @@
 package node
 
 import (
+	"cmp"
+	"context"
 	"encoding/binary"
-	"encoding/hex"
 	"fmt"
-	"strconv"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	cmtconfig "github.com/cometbft/cometbft/config"
 	"github.com/cometbft/cometbft/libs/pubsub/query"
-	"github.com/cometbft/cometbft/state/txindex"
+	sm "github.com/cometbft/cometbft/state"
+	blocknull "github.com/cometbft/cometbft/state/indexer/block/null"
+	txnull "github.com/cometbft/cometbft/state/txindex/null"
 	cmttypes "github.com/cometbft/cometbft/types"
+
+	"changeover/node/index"
 )
 
-// firstHeightKey, in CometBFT's state database, holds the first block that a node which joined by snapshot executed.
-var firstHeightKey = []byte("changeover/first-height")
+// indexes reports whether the node keeps its own index, which takes the place of CometBFT's default one.
+func (n *node) indexes() bool { return n.comet.TxIndex.Indexer == "kv" }
 
-func (n *node) saveFirstHeight(height int64) error {
-	db, err := n.data.CometDB(&cmtconfig.DBContext{ID: "state", Config: n.comet})
-	if err != nil {
-		return err
-	}
-	return db.SetSync(firstHeightKey, strconv.AppendInt(nil, height, 10))
-}
-
-func (n *node) loadFirstHeight() (int64, error) {
-	db, err := n.data.CometDB(&cmtconfig.DBContext{ID: "state", Config: n.comet})
-	if err != nil {
-		return 0, err
-	}
-	text, err := db.Get(firstHeightKey)
-	if err != nil || text == nil {
-		return n.genesis.InitialHeight, err
-	}
-	return strconv.ParseInt(string(text), 10, 64)
-}
-
-func (f *follower) indexes() bool { return f.comet.TxIndex.Indexer == "kv" }
-
-// explainMissingTx says exactly what it means that the index lacks a transaction.
-// It never claims that the transaction did not happen, unless the node can know that.
-func (f *follower) explainMissingTx() error {
-	if err := f.admit(); err != nil {
-		return fmt.Errorf("is unknown here: %w", err)
-	}
-	view := f.view()
-	if view.Quiet() {
-		return fmt.Errorf("is unknown here: %w, or the chain has stalled: this node has seen no block since %d", ErrCatchingUp, view.Height)
-	}
-	indexed := view.Height - 1 // the last block is indexed a moment after it is committed
-	if f.firstHeight > f.genesis.InitialHeight {
-		return fmt.Errorf("not found in blocks %d to %d; earlier ones are pruned", f.firstHeight, indexed)
-	}
-	return fmt.Errorf("not found up to height %d", indexed)
-}
-
-// explainEmptySearch returns an error if a search by hash found nothing that may
-// yet be in a pruned block. Wallets wait for a payment with such searches, and
-// give up at an error; so for one that is known to be new, nothing is the answer.
-func (f *follower) explainEmptySearch(q *query.Query) error {
-	if f.firstHeight <= f.genesis.InitialHeight {
+func (f *follower) openIndex() error {
+	if !f.indexes() {
 		return nil
 	}
-	for _, condition := range q.Syntax() {
-		if condition.Tag != cmttypes.TxHashKey || condition.Arg == nil {
-			continue
-		}
-		hash, _ := hex.DecodeString(condition.Arg.Value()) // the index has refused one that is not hex
-		if len(hash) == cmttypes.TxKeySize && !f.pool.IsRecent(binary.BigEndian.Uint64(hash)) {
-			return fmt.Errorf("tx (%X) %w", hash, f.explainMissingTx())
-		}
-	}
-	return nil
-}
-
-// completeIndex indexes the last blocks again. CometBFT indexes a block after
-// committing it and never looks back, so a crash in between would leave saved
-// transactions that the node says never happened.
-func (f *follower) completeIndex() (err error) {
-	if f.firstHeight, err = f.loadFirstHeight(); err != nil || !f.indexes() {
-		return err
-	}
-	blocks := f.cmt.BlockStore()
-	if blocks.Height() == 0 {
-		return nil
-	}
-	// A block's own events are indexed before its transactions, so the last block that seems done is in doubt too.
-	from := blocks.Height()
-	for ; from > blocks.Base(); from-- {
-		done, err := f.env.BlockIndexer.Has(from)
-		if err != nil {
-			return err
-		}
-		if done {
-			break
-		}
-	}
-	// Replaying the last block may have indexed it just now, over a gap.
-	for height := max(from-2, blocks.Base()); height <= blocks.Height(); height++ {
-		if err := f.indexBlock(height); err != nil {
-			f.log.Error("Cannot index a block again", "height", height, "err", err)
-		}
-	}
-	return nil
-}
-
-func (f *follower) indexBlock(height int64) error {
-	results, err := f.env.StateStore.LoadFinalizeBlockResponse(height)
+	db, err := f.data.CometDB(&cmtconfig.DBContext{ID: "index", Config: f.comet})
 	if err != nil {
 		return err
 	}
-	block := f.cmt.BlockStore().LoadBlock(height)
-	if block == nil || len(block.Txs) != len(results.TxResults) {
-		return fmt.Errorf("block %d is missing, or does not match its results", height)
+	chain := storedBlocks{f.cmt.BlockStore(), f.env.StateStore, f.app.progress().Height}
+	if f.index, err = index.Open(db, chain, int64(f.sdk.MinRetainBlocks)); err == nil {
+		f.shared.index = f.index
 	}
-	batch := txindex.NewBatch(int64(len(block.Txs)))
-	for i, tx := range block.Txs {
-		batch.Ops[i] = &abci.TxResult{Height: height, Index: uint32(i), Tx: tx, Result: *results.TxResults[i]}
+	return err
+}
+
+func (f *follower) keepIndex(ctx context.Context) {
+	if f.index != nil {
+		f.index.Run(ctx, func(err error) { f.log.Error("Cannot write the index", "err", err) })
 	}
-	events := cmttypes.EventDataNewBlockEvents{Height: height, Events: results.Events, NumTxs: int64(len(block.Txs))}
-	if err := f.env.BlockIndexer.Index(events); err != nil {
-		return err
+}
+
+type storedBlocks struct {
+	sm.BlockStore
+	states   sm.Store
+	executed int64
+}
+
+func (s storedBlocks) Executed() int64 { return s.executed }
+
+func (s storedBlocks) Load(height int64) (cmttypes.Txs, *abci.ResponseFinalizeBlock) {
+	results, err := s.states.LoadFinalizeBlockResponse(height)
+	if block := s.LoadBlock(height); block != nil && err == nil {
+		return block.Txs, results
 	}
-	return f.env.TxIndexer.AddBatch(batch)
+	return nil, nil
+}
+
+// lookup is what the node knows of one transaction.
+type lookup struct {
+	found *abci.TxResult
+	// missing says exactly what it means that none was found. It never claims that the transaction
+	// did not happen, unless the node can know that.
+	missing error
+	// certain is set if the transaction is in no earlier block, pruned or not.
+	certain bool
+}
+
+func (f *follower) lookUp(ctx context.Context, hash []byte) lookup {
+	// These come first, or they could be of a later moment than the search.
+	waits := len(hash) == cmttypes.TxKeySize && f.pool.Holds(binary.BigEndian.Uint64(hash))
+	behind, view := f.admit(), f.view()
+	found, searched, err := f.index.Tx(ctx, hash)
+	result := lookup{found: found, certain: err == nil && (waits || searched.First <= f.genesis.InitialHeight)}
+	switch {
+	case found != nil:
+	case behind != nil || err != nil:
+		result.missing = fmt.Errorf("tx (%X) is unknown here: %w", hash, cmp.Or(behind, err))
+	case view.Quiet():
+		result.missing = fmt.Errorf("tx (%X) is unknown here: %w, or the chain has stalled: this node has seen no block since %d", hash, ErrCatchingUp, view.Height)
+	case result.certain:
+		result.missing = fmt.Errorf("tx (%X) not found up to height %d", hash, searched.Last)
+	default:
+		result.missing = fmt.Errorf("tx (%X) not found in blocks %d to %d; earlier ones are pruned", hash, searched.First, searched.Last)
+	}
+	return result
+}
+
+// txIndex is the index as CometBFT's RPC uses it.
+type txIndex struct {
+	*txnull.TxIndex
+	f *follower
+}
+
+// Get returns a transaction that it has at any time, since a saved one is final.
+func (x txIndex) Get(hash []byte) (*abci.TxResult, error) {
+	result := x.f.lookUp(context.Background(), hash)
+	return result.found, result.missing
+}
+
+// Search by hash returns an error if it finds nothing that may yet be in a pruned block. Wallets wait
+// for a payment with such searches, and give up at an error; so for one that waits, nothing is the answer.
+func (x txIndex) Search(ctx context.Context, q *query.Query) ([]*abci.TxResult, error) {
+	if err := x.f.admit(); err != nil {
+		return nil, err
+	}
+	hash, byHash, err := index.HashSought(q)
+	if err != nil {
+		return nil, err
+	} else if !byHash {
+		return x.f.index.Txs(ctx, q)
+	}
+	switch result := x.f.lookUp(ctx, hash); {
+	case result.found != nil:
+		return []*abci.TxResult{result.found}, nil
+	case result.certain:
+		return nil, nil
+	default:
+		return nil, result.missing
+	}
+}
+
+type blockIndex struct {
+	*blocknull.BlockerIndexer
+	f *follower
+}
+
+func (x blockIndex) Search(ctx context.Context, q *query.Query) ([]int64, error) {
+	if err := x.f.admit(); err != nil {
+		return nil, err
+	}
+	return x.f.index.Blocks(ctx, q)
 }

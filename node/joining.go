@@ -109,8 +109,5 @@ func (n *node) bootstrap(joined join.Result) error {
 	if err := states.Bootstrap(joined.State); err != nil {
 		return err
 	}
-	if err := blocks.SaveSeenCommit(joined.State.LastBlockHeight, joined.Commit); err != nil {
-		return err
-	}
-	return n.saveFirstHeight(joined.State.LastBlockHeight + 1)
+	return blocks.SaveSeenCommit(joined.State.LastBlockHeight, joined.Commit)
 }

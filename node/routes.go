@@ -45,6 +45,9 @@ func (f *follower) routes(env *rpccore.Environment) rpccore.RoutesMap {
 		status, err := env.Status(ctx)
 		if err == nil {
 			status.SyncInfo.CatchingUp = catchingUp
+			if f.indexes() {
+				status.NodeInfo.Other.TxIndex = "on"
+			}
 		}
 		return status, err
 	}, "")

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"encoding/hex"
 	"net/http"
 	"slices"
 
@@ -75,23 +76,30 @@ func (g gatedRegistrar) RegisterService(service *grpc.ServiceDesc, implementatio
 	gated := *service
 	gated.Methods = slices.Clone(service.Methods)
 	for i, method := range service.Methods {
-		looksUpTx := service.ServiceName == "cosmos.tx.v1beta1.Service" && method.MethodName == "GetTx"
 		gated.Methods[i].Handler = func(srv any, ctx context.Context, decode func(any) error, next grpc.UnaryServerInterceptor) (any, error) {
 			if err := g.f.admit(); err != nil {
 				return nil, status.Error(codes.Unavailable, err.Error())
 			}
+			var sought string
 			done := func() {}
 			defer func() { done() }()
 			reply, err := method.Handler(srv, ctx, func(request any) error {
-				err := decode(request)
-				if simulate, ok := request.(*txtypes.SimulateRequest); ok && err == nil {
-					done = g.f.shared.simulation(simulate.TxBytes)
+				if err := decode(request); err != nil {
+					return err
 				}
-				return err
+				switch request := request.(type) {
+				case *txtypes.SimulateRequest:
+					done = g.f.shared.simulation(request.TxBytes)
+				case *txtypes.GetTxRequest:
+					sought = request.Hash
+				}
+				return nil
 			}, next)
-			if looksUpTx && status.Code(err) == codes.NotFound {
+			if hash, _ := hex.DecodeString(sought); len(hash) > 0 && g.f.indexes() && status.Code(err) == codes.NotFound {
 				// The SDK has replaced the index's careful words with a bare "not found".
-				err = status.Errorf(codes.NotFound, "tx %v", g.f.explainMissingTx())
+				if missing := g.f.lookUp(ctx, hash).missing; missing != nil {
+					err = status.Error(codes.NotFound, missing.Error())
+				}
 			}
 			return reply, err
 		}

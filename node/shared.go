@@ -15,6 +15,7 @@ import (
 	sdkmempool "github.com/cosmos/cosmos-sdk/types/mempool"
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 
+	"changeover/node/index"
 	"changeover/node/pool"
 )
 
@@ -29,8 +30,9 @@ const (
 // and a block all the clients. Here each waits only for what would change the data under it.
 type sharedApp struct {
 	abci.Application
-	base *baseapp.BaseApp
-	pool *pool.Pool
+	base  *baseapp.BaseApp
+	pool  *pool.Pool
+	index *index.Index // nil while blocks are replayed at the start, or if it is turned off
 
 	// working guards the state that blocks are written to, which only simulations read besides.
 	working sync.RWMutex
@@ -92,6 +94,9 @@ func (a *sharedApp) Commit(ctx context.Context, req *abci.RequestCommit) (*abci.
 	res, err := a.Application.Commit(ctx, req)
 	if err != nil {
 		return nil, err
+	}
+	if a.index != nil { // before the pool lets go, so that a transaction is always in one of them
+		a.index.Add(a.block.Height, a.block.Txs, a.results)
 	}
 	return res, a.pool.Committed(a.block.Height, a.block.Time, a.block.Txs, a.results.TxResults)
 }

@@ -27,8 +27,6 @@ import (
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 	genutilcli "github.com/cosmos/cosmos-sdk/x/genutil/client/cli"
 
-	cmtconfig "github.com/cometbft/cometbft/config"
-
 	"changeover/larkspur"
 	"changeover/node"
 )
@@ -100,7 +98,7 @@ func loadConfig(cmd *cobra.Command, clientCtx client.Context) error {
 	if err := client.SetCmdClientContextHandler(clientCtx, cmd); err != nil {
 		return err
 	}
-	return server.InterceptConfigsPreRunHandler(cmd, serverconfig.DefaultConfigTemplate+node.ConfigTemplate, AppConfig(), cmtconfig.DefaultConfig())
+	return server.InterceptConfigsPreRunHandler(cmd, serverconfig.DefaultConfigTemplate+node.ConfigTemplate, AppConfig(), node.CometConfig())
 }
 
 func newApp(logger log.Logger, db dbm.DB, _ io.Writer, options servertypes.AppOptions) servertypes.Application {

@@ -195,7 +195,6 @@ func (p *Pool) place(e *entry, bases []uint64, from origin, take bool) error {
 	}
 	if take {
 		p.queue.add(e, bases)
-		p.taken.Add(e.id)
 	}
 	return nil
 }

@@ -42,7 +42,6 @@ type Pool struct {
 	seed      maphash.Seed
 	committed chan struct{}   // holds a token if a block was committed since it was last read
 	saved     *recent.Set[ID] // by recent blocks
-	taken     *recent.Set[ID] // by the pool, or into a recent block
 	openGaps  *recent.Set[claim]
 	// spread is told of each entry that is added, and again of those that blocks pass over.
 	spread func(entries ...*entry)
@@ -69,7 +68,6 @@ func New(app *baseapp.BaseApp, cdc codec.Codec, limits Limits) (*Pool, error) {
 		seed:      maphash.MakeSeed(),
 		committed: make(chan struct{}, 1),
 		saved:     recent.New[ID](savedKept),
-		taken:     recent.New[ID](savedKept),
 		openGaps:  recent.New[claim](gapsKept),
 		spread:    func(...*entry) {},
 		queue:     newQueue(),
@@ -93,8 +91,8 @@ func (p *Pool) Propose(maxBytes int64) [][]byte {
 // Knows reports whether a transaction waits here, or was in a recent block.
 func (p *Pool) Knows(id ID) bool { return p.get(id) != nil || p.saved.Has(id) }
 
-// IsRecent reports whether a transaction was new a short while ago, and so is in no old block.
-func (p *Pool) IsRecent(id ID) bool { return p.taken.Has(id) }
+// Holds reports whether a transaction waits here.
+func (p *Pool) Holds(id ID) bool { return p.get(id) != nil }
 
 // shared notes that a peer holds these.
 func (p *Pool) shared(ids []ID) {

@@ -46,7 +46,7 @@ func (p *Pool) Committed(height int64, blockTime time.Time, txs [][]byte, result
 
 // settle deals with a transaction that was in a block. One that failed there may not have used its sequence.
 func (p *Pool) settle(v *view, id ID, result *abci.ExecTxResult) {
-	if p.taken.Add(id); result.IsOK() {
+	if result.IsOK() {
 		p.saved.Add(id)
 	}
 	e, now := p.queue.byID[id], p.now()
