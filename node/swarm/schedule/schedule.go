@@ -1,0 +1,205 @@
+// Package schedule decides which piece of a checkpoint a joining node asks of which peer.
+// It has no network, disk or clock.
+//
+// Validators are busy making blocks, and everyone else is a relay. A validator is asked only when the
+// relays have nothing to give, and then for a piece that none of them has, drawn at random. So each piece
+// leaves the validators a few times, and spreads among the joiners from there.
+package schedule
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+const (
+	// window is how many requests may be open and on time. perPeer bounds those to one peer, on time or not.
+	window  = 6
+	perPeer = 2
+	// A request is overdue, and its peer slow, once it has taken slowFactor times
+	// as long as the best peer takes, but no sooner than leastPatience.
+	slowFactor    = 8
+	leastPatience = time.Second
+	// probeEvery is how often a validator is asked though there is no need. Otherwise a relay
+	// that claimed every piece, and was slow to send them, would be the best peer that we knew.
+	probeEvery = 5 * time.Second
+	// A peer that fails rests, twice as long each time in a row.
+	firstRest, longestRest = 100 * time.Millisecond, 5 * time.Second
+	// A relay's pieces are no longer waited for after so many failures in a row.
+	failuresBorne = 3
+)
+
+// Source is what a peer says of itself.
+type Source struct {
+	Name      string
+	Holds     Set
+	Validator bool
+}
+
+// Request is for one piece, from one peer.
+type Request struct {
+	Peer  string
+	Piece int
+}
+
+// Schedule is the download of one checkpoint. It is not safe for concurrent use.
+type Schedule struct {
+	random  *rand.Rand
+	missing Set
+	peers   []*peer
+	open    []flight
+	probed  time.Time
+	wanted  Set // scratch
+}
+
+type peer struct {
+	name      string
+	validator bool
+	holds     Set           // nil while it is away
+	pace      time.Duration // how long its pieces have lately taken; zero before the first
+	failures  int
+	restUntil time.Time
+}
+
+type flight struct {
+	peer  *peer
+	piece int
+	sent  time.Time
+}
+
+// New returns the schedule for fetching these pieces.
+func New(missing Set, random *rand.Rand, now time.Time) *Schedule {
+	return &Schedule{random: random, missing: slices.Clone(missing), wanted: slices.Clone(missing), probed: now}
+}
+
+// Missing counts the pieces that are still to come.
+func (s *Schedule) Missing() int { return s.missing.Len() }
+
+// Hear replaces what is known of the peers. Those that are left out are away.
+func (s *Schedule) Hear(sources []Source) {
+	for _, p := range s.peers {
+		p.holds = nil
+	}
+	for _, source := range sources {
+		i := slices.IndexFunc(s.peers, func(p *peer) bool { return p.name == source.Name })
+		if i < 0 {
+			i, s.peers = len(s.peers), append(s.peers, &peer{name: source.Name})
+		}
+		s.peers[i].holds, s.peers[i].validator = source.Holds, source.Validator
+	}
+	s.peers = slices.DeleteFunc(s.peers, func(p *peer) bool { return p.holds == nil && s.openTo(p) == 0 })
+}
+
+// Obtainable reports whether any peer claims a piece that is missing.
+func (s *Schedule) Obtainable() bool {
+	return slices.ContainsFunc(s.peers, func(p *peer) bool { return p.holds != nil && s.missing.shared(p.holds) > 0 })
+}
+
+// Next returns a request to send now, if there is one. Each must be followed by Received or Failed.
+func (s *Schedule) Next(now time.Time) (Request, bool) {
+	patience := s.patience()
+	copy(s.wanted, s.missing)
+	onTime, toValidators := 0, 0
+	for _, f := range s.open {
+		if now.Sub(f.sent) > patience {
+			f.peer.pace = max(f.peer.pace, now.Sub(f.sent))
+			continue // another peer may be asked too
+		}
+		s.wanted.remove(f.piece)
+		if f.peer.pace <= patience {
+			onTime++
+			if f.peer.validator {
+				toValidators++
+			}
+		}
+	}
+	if onTime >= window {
+		return Request{}, false
+	}
+	if now.Sub(s.probed) > probeEvery {
+		if request, ok := s.ask(true, patience, now); ok {
+			return request, true
+		}
+	}
+	if request, ok := s.ask(false, patience, now); ok {
+		return request, true
+	}
+
+	relays := 0
+	for _, p := range s.peers {
+		if !p.validator && p.holds != nil && p.failures < failuresBorne && p.pace <= patience {
+			s.wanted.removeAll(p.holds)
+			relays++
+		}
+	}
+	if toValidators >= max(1, window-perPeer*relays) {
+		return Request{}, false
+	}
+	return s.ask(true, patience, now)
+}
+
+// ask draws a wanted piece from the least busy of the validators, or of the relays, that has one.
+func (s *Schedule) ask(validator bool, patience time.Duration, now time.Time) (Request, bool) {
+	s.random.Shuffle(len(s.peers), func(i, j int) { s.peers[i], s.peers[j] = s.peers[j], s.peers[i] })
+	for busy := range perPeer {
+		for _, p := range s.peers {
+			if p.validator != validator || p.holds == nil || now.Before(p.restUntil) || s.openTo(p) != busy || busy > 0 && p.pace > patience {
+				continue
+			}
+			if count := s.wanted.shared(p.holds); count > 0 {
+				piece := s.wanted.nthShared(p.holds, s.random.IntN(count))
+				s.open = append(s.open, flight{p, piece, now})
+				if validator {
+					s.probed = now
+				}
+				return Request{p.name, piece}, true
+			}
+		}
+	}
+	return Request{}, false
+}
+
+func (s *Schedule) openTo(p *peer) (count int) {
+	for _, f := range s.open {
+		if f.peer == p {
+			count++
+		}
+	}
+	return count
+}
+
+func (s *Schedule) patience() time.Duration {
+	var best time.Duration
+	for _, p := range s.peers {
+		if p.holds != nil && p.pace > 0 && (best == 0 || p.pace < best) {
+			best = p.pace
+		}
+	}
+	return max(leastPatience, slowFactor*best)
+}
+
+// Received notes that a piece has come, and is true.
+func (s *Schedule) Received(request Request, now time.Time) {
+	f := s.land(request)
+	s.missing.remove(f.piece)
+	f.peer.failures = 0
+	if took := now.Sub(f.sent); f.peer.pace == 0 {
+		f.peer.pace = took
+	} else {
+		f.peer.pace += (took - f.peer.pace) / 4
+	}
+}
+
+// Failed notes that a request has come to nothing.
+func (s *Schedule) Failed(request Request, now time.Time) {
+	p := s.land(request).peer
+	p.restUntil = now.Add(min(firstRest<<min(p.failures, 10), longestRest))
+	p.failures++
+}
+
+func (s *Schedule) land(request Request) flight {
+	i := slices.IndexFunc(s.open, func(f flight) bool { return f.peer.name == request.Peer && f.piece == request.Piece })
+	f := s.open[i]
+	s.open = slices.Delete(s.open, i, i+1)
+	return f
+}

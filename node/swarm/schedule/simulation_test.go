@@ -1,0 +1,191 @@
+package schedule
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+var fullSize = flag.Bool("full-size", false, "simulate 16 GB, and not 1")
+
+const (
+	pieceBytes = 2e6
+	step       = 10 * time.Millisecond
+	hearEvery  = 250 * time.Millisecond
+)
+
+// machine shares its capacity equally among its transfers, each way.
+type machine struct {
+	name               string
+	validator          bool
+	up, down           float64 // bytes a second
+	peers              []*machine
+	holds              Set
+	schedule           *Schedule // nil if it has every piece
+	startsAt, leavesAt time.Duration
+	claims             Set // what it says that it holds, if that is not the truth
+	refuses            bool
+	uploads, downloads int
+	uploaded           float64
+}
+
+type transfer struct {
+	Request
+	from, to *machine
+	left     float64
+}
+
+type world struct {
+	old, joiners []*machine
+	pieces       int
+}
+
+// newWorld connects machines as a rehearsal does: joiners in a ring with chords, each with three validators.
+func newWorld(old, joiners int, seed uint64) *world {
+	w, random := &world{pieces: 500}, rand.New(rand.NewPCG(seed, 0))
+	if *fullSize {
+		w.pieces = 8000
+	}
+	for i := range old {
+		w.old = append(w.old, &machine{name: "old" + strconv.Itoa(i), validator: true, up: 40e6, holds: fullSet(w.pieces)})
+	}
+	for i := range joiners {
+		speed := 50e6 + 50e6*random.Float64()
+		w.joiners = append(w.joiners, &machine{
+			name: "new" + strconv.Itoa(i), up: speed, down: speed, holds: NewSet(w.pieces),
+			schedule: New(fullSet(w.pieces), random, time.Time{}),
+		})
+	}
+	for i, m := range w.joiners {
+		for _, stride := range []int{1, max(2, joiners/36), max(3, joiners/11), max(4, joiners*3/8)} {
+			if other := w.joiners[(i+stride)%joiners]; other != m && !slices.Contains(m.peers, other) {
+				m.peers, other.peers = append(m.peers, other), append(other.peers, m)
+			}
+		}
+		for j := range min(3, old) {
+			m.peers = append(m.peers, w.old[(i+j*max(1, old/3))%old])
+		}
+	}
+	return w
+}
+
+func (m *machine) gone(at time.Duration) bool { return m.leavesAt > 0 && at >= m.leavesAt }
+
+// run returns how much longer than at 50 MB/s the last joiner took, and the validators' share of the bytes.
+func (w *world) run(t *testing.T) (slowdown, share float64) {
+	var transfers []*transfer
+	ideal := time.Duration(float64(w.pieces) * pieceBytes / 50e6 * float64(time.Second))
+	at := time.Duration(0)
+	for ; slices.ContainsFunc(w.joiners, func(m *machine) bool { return m.schedule != nil && m.schedule.Missing() > 0 }); at += step {
+		require.Less(t, at, 10*ideal, "it never ended")
+		now := time.Time{}.Add(at)
+		for i, m := range w.joiners {
+			if m.schedule == nil || at < m.startsAt {
+				continue
+			}
+			if (at+time.Duration(i)*step)%hearEvery == 0 {
+				m.listen(at)
+			}
+			for request, ok := m.schedule.Next(now); ok; request, ok = m.schedule.Next(now) {
+				from := m.peers[slices.IndexFunc(m.peers, func(p *machine) bool { return p.name == request.Peer })]
+				transfers = append(transfers, &transfer{request, from, m, pieceBytes})
+				from.uploads++
+				m.downloads++
+			}
+		}
+		transfers = slices.DeleteFunc(transfers, func(tr *transfer) bool { return tr.advance(at) })
+	}
+	var byOld, byAll float64
+	for _, m := range slices.Concat(w.old, w.joiners) {
+		if byAll += m.uploaded; m.validator {
+			byOld += m.uploaded
+		}
+	}
+	t.Logf("%s; the validators uploaded %.1f%%, or %.1f copies", at, 100*byOld/byAll, byOld/pieceBytes/float64(w.pieces))
+	return float64(at) / float64(ideal), byOld / byAll
+}
+
+func (m *machine) listen(at time.Duration) {
+	var sources []Source
+	for _, p := range m.peers {
+		switch {
+		case p.gone(at) || at < p.startsAt:
+		case p.claims != nil:
+			sources = append(sources, Source{p.name, p.claims, p.validator})
+		default:
+			sources = append(sources, Source{p.name, slices.Clone(p.holds), p.validator})
+		}
+	}
+	m.schedule.Hear(sources)
+}
+
+func (tr *transfer) advance(at time.Duration) (over bool) {
+	now := time.Time{}.Add(at + step)
+	moved := min(tr.left, min(tr.from.up/float64(tr.from.uploads), tr.to.down/float64(tr.to.downloads))*step.Seconds())
+	tr.left -= moved
+	tr.from.uploaded += moved
+	switch {
+	case tr.from.gone(at) || tr.from.refuses:
+		tr.to.schedule.Failed(tr.Request, now)
+	case tr.left > 0:
+		return false
+	default:
+		tr.to.holds.Add(tr.Piece)
+		tr.to.schedule.Received(tr.Request, now)
+	}
+	tr.from.uploads--
+	tr.to.downloads--
+	return true
+}
+
+func TestTheValidatorsUploadFewCopies(t *testing.T) {
+	for _, c := range []struct {
+		old, joiners int
+		mostShare    float64
+	}{{3, 1, 1}, {3, 8, 0.5}, {80, 180, 0.1}} {
+		t.Run(fmt.Sprintf("%d old and %d new", c.old, c.joiners), func(t *testing.T) {
+			t.Parallel()
+			slowdown, share := newWorld(c.old, c.joiners, 1).run(t)
+			require.LessOrEqual(t, share, c.mostShare)
+			require.Less(t, slowdown, 1.5)
+		})
+	}
+}
+
+func TestBadPeersCostLittleTime(t *testing.T) {
+	boaster := func(w *world, up float64) *machine {
+		m := w.joiners[0]
+		m.schedule, m.claims, m.up = nil, fullSet(w.pieces), up
+		return m
+	}
+	for name, spoil := range map[string]func(*world){
+		"one claims every piece and sends none":     func(w *world) { boaster(w, 0) },
+		"one claims every piece and drips them out": func(w *world) { boaster(w, 5e6) },
+		"one claims every piece and refuses":        func(w *world) { boaster(w, 0).refuses = true },
+		"one takes and hardly gives":                func(w *world) { w.joiners[0].up = 1e5 },
+		"one starts late":                           func(w *world) { w.joiners[0].startsAt = 5 * time.Second },
+		"a validator stalls and another leaves":     func(w *world) { w.old[0].up, w.old[1].leavesAt, w.old[2].up = 0, 5*time.Second, 120e6 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(3, 8, 2)
+			spoil(w)
+			slowdown, _ := w.run(t)
+			require.Less(t, slowdown, 2.0)
+		})
+	}
+}
+
+func fullSet(pieces int) Set {
+	s := NewSet(pieces)
+	for piece := range pieces {
+		s.Add(piece)
+	}
+	return s
+}
