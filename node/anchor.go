@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"time"
 
+	cmtconfig "github.com/cometbft/cometbft/config"
 	cmtbytes "github.com/cometbft/cometbft/libs/bytes"
 	"github.com/cometbft/cometbft/libs/tempfile"
 	"github.com/cometbft/cometbft/light"
@@ -37,8 +38,8 @@ func (a anchor) options(period time.Duration) light.TrustOptions {
 	return light.TrustOptions{Period: period, Height: a.Height, Hash: a.Hash}
 }
 
-func (n *node) anchorPath() string {
-	return filepath.Join(filepath.Dir(n.comet.GenesisFile()), anchorFile)
+func anchorPath(config *cmtconfig.Config) string {
+	return filepath.Join(filepath.Dir(config.GenesisFile()), anchorFile)
 }
 
 func (n *node) saveAnchor(height int64, hash []byte) error {
@@ -46,7 +47,7 @@ func (n *node) saveAnchor(height int64, hash []byte) error {
 	if err != nil {
 		return err
 	}
-	return tempfile.WriteFileAtomic(n.anchorPath(), text, 0o600)
+	return tempfile.WriteFileAtomic(anchorPath(n.comet), text, 0o600)
 }
 
 // rootOfTrust returns the later of the node's own anchor and the one in config.toml.
@@ -71,7 +72,7 @@ func (n *node) rootOfTrust() (anchor, error) {
 // ownAnchor returns the zero anchor if the node has none for this chain.
 func (n *node) ownAnchor() anchor {
 	var own anchor
-	text, err := os.ReadFile(n.anchorPath())
+	text, err := os.ReadFile(anchorPath(n.comet))
 	if err != nil || json.Unmarshal(text, &own) != nil || own.ChainID != n.genesis.ChainID {
 		return anchor{}
 	}
@@ -93,17 +94,19 @@ func (f *follower) renewAnchor(ctx context.Context) {
 	}
 }
 
-// anchorAfter makes the block that follows state the anchor. It succeeds only
+// anchorAhead makes the block so many after state the anchor. It succeeds only
 // if the validators that state names have signed one: so it is also the proof
 // that the node is behind, which no peer's word can be.
-func (n *node) anchorAfter(ctx context.Context, state sm.State) error {
+func (n *node) anchorAhead(ctx context.Context, state sm.State, blocks int64) error {
 	if len(n.comet.StateSync.RPCServers) < 2 {
 		return errors.New("config.toml, [statesync]: two rpc_servers are needed")
 	}
 	var failures error
 	for _, server := range n.comet.StateSync.RPCServers {
-		height, hash, err := blockAfter(ctx, server, state, n.comet.StateSync.TrustPeriod)
-		if err == nil {
+		height, hash, err := blockAhead(ctx, server, state, blocks, n.comet.StateSync.TrustPeriod)
+		if err == nil && height <= n.ownAnchor().Height {
+			return nil
+		} else if err == nil {
 			return n.saveAnchor(height, hash)
 		}
 		failures = errors.Join(failures, fmt.Errorf("%s: %w", server, err))
@@ -111,14 +114,14 @@ func (n *node) anchorAfter(ctx context.Context, state sm.State) error {
 	return failures
 }
 
-func blockAfter(ctx context.Context, server string, state sm.State, trustPeriod time.Duration) (height int64, hash []byte, err error) {
+func blockAhead(ctx context.Context, server string, state sm.State, blocks int64, trustPeriod time.Duration) (height int64, hash []byte, err error) {
 	ctx, cancel := context.WithTimeout(ctx, rpcTimeout)
 	defer cancel()
 	provider, err := lighthttp.New(state.ChainID, server)
 	if err != nil {
 		return 0, nil, err
 	}
-	height = max(state.LastBlockHeight+1, state.InitialHeight)
+	height = max(state.LastBlockHeight+1, state.InitialHeight) + blocks - 1
 	block, err := provider.LightBlock(ctx, height)
 	if err != nil {
 		return 0, nil, err
@@ -126,5 +129,12 @@ func blockAfter(ctx context.Context, server string, state sm.State, trustPeriod 
 	if time.Since(state.LastBlockTime) > trustPeriod {
 		return 0, nil, errors.New("the node's state is older than trust_period: remove its data, and give it a new trust_hash")
 	}
-	return height, block.Hash(), state.Validators.VerifyCommitLight(state.ChainID, block.Commit.BlockID, height, block.Commit)
+	signers := state.Validators
+	if blocks > 1 { // the set may have changed, so this is a light client's skip
+		if err := signers.VerifyCommitLightTrusting(state.ChainID, block.Commit, light.DefaultTrustLevel); err != nil {
+			return 0, nil, err
+		}
+		signers = block.ValidatorSet
+	}
+	return height, block.Hash(), signers.VerifyCommitLight(state.ChainID, block.Commit.BlockID, height, block.Commit)
 }

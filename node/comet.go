@@ -22,6 +22,7 @@ import (
 	"changeover/node/index"
 	"changeover/node/pool"
 	"changeover/node/rounds"
+	"changeover/node/swarm"
 	"changeover/node/tip"
 )
 
@@ -33,15 +34,16 @@ type follower struct {
 	archive *archive.Archive // nil if it is turned off
 	guard   *guard.Guard
 	// env reaches CometBFT's parts directly. Clients get them through gates.
-	env      *rpccore.Environment
-	shared   *sharedApp
-	pool     *pool.Pool
-	gossip   *pool.Reactor
-	peers    *tip.Reactor
-	judge    tip.Judge
-	index    *index.Index // nil if it is turned off
-	reached  int64        // the anchor's height at the start
-	mayLeave atomic.Bool
+	env       *rpccore.Environment
+	shared    *sharedApp
+	pool      *pool.Pool
+	gossip    *pool.Reactor
+	peers     *tip.Reactor
+	announcer *swarm.Announcer
+	judge     tip.Judge
+	index     *index.Index // nil if it is turned off
+	reached   int64        // the anchor's height at the start
+	mayLeave  atomic.Bool
 }
 
 // follow runs CometBFT, the servers and the node's own duties until ctx ends.
@@ -51,6 +53,7 @@ func (n *node) follow(ctx context.Context) error {
 		return err
 	}
 	defer app.Close()
+	defer n.swarm.Offer(nil) // the store closes with the application
 	if err := checkWiring(app); err != nil {
 		return err
 	}
@@ -136,7 +139,8 @@ func (f *follower) build(ctx context.Context) (err error) {
 // addReactors adds our own reactors, and wraps those of CometBFT that we listen in on.
 func (f *follower) addReactors() error {
 	f.peers = tip.NewReactor(f.cmt.Switch().Reactor("BLOCKSYNC").(*blocksync.Reactor), func() int64 { return f.app.progress().Height })
-	reactors := map[string]p2p.Reactor{"BLOCKSYNC": f.peers, "STATESYNC": f.holdBlocks(), "MEMPOOL": f.gossip}
+	f.announcer = swarm.NewAnnouncer(f.swarmPort)
+	reactors := map[string]p2p.Reactor{"BLOCKSYNC": f.peers, "STATESYNC": f.holdBlocks(), "MEMPOOL": f.gossip, swarm.ReactorName: f.announcer}
 	state := f.env.ConsensusState.(*consensus.State)
 	rounds.SkipAbsent(state, f.comet.Consensus.TimeoutPropose, f.cometLog.With("module", "consensus"))
 	reactors["CONSENSUS"] = rounds.NewReactor(f.cmt.ConsensusReactor(), state)

@@ -25,10 +25,20 @@ store = "chunked"
 store-memory-mb = 1536
 checkpoint-interval = 100
 
+# The chunked store is served to peers on this port, at the address of p2p.laddr. Open it wherever that one is open.
+# The node tells its peers the port. 0 takes any that is free, and -1 serves nothing.
+swarm-port = 26661
+
+# Where to fetch state, as "host:port". If there are none, the node uses the ports that its peers announce.
+swarm-peers = []
+
+# The most that a node uploads while it is a validator, in MB a second.
+swarm-validator-mb = 50
+
 # The node reads all its data to look for damage: when it starts, and then this often.
 scrub-interval = "6h"
 
-# Blocks that a peer still needs to catch up are kept past their time, for at most this long.
+# Blocks and checkpoints that a peer still needs are kept past their time, for at most this long.
 hold-blocks = "1h"
 
 # Keep every light block of the last unbonding period, every handoff header and the
@@ -54,6 +64,10 @@ type Config struct {
 	StoreMemoryMB      int64     `mapstructure:"store-memory-mb"`
 	CheckpointInterval int64     `mapstructure:"checkpoint-interval"`
 
+	SwarmPort        int      `mapstructure:"swarm-port"`
+	SwarmPeers       []string `mapstructure:"swarm-peers"`
+	SwarmValidatorMB int64    `mapstructure:"swarm-validator-mb"`
+
 	ScrubInterval time.Duration `mapstructure:"scrub-interval"`
 	HoldBlocks    time.Duration `mapstructure:"hold-blocks"`
 	Archive       bool          `mapstructure:"archive"`
@@ -64,7 +78,7 @@ type Config struct {
 
 func readConfig(settings *viper.Viper) (Config, error) {
 	config := Config{
-		Store: StockStore, StoreMemoryMB: 1536, CheckpointInterval: 100,
+		Store: StockStore, StoreMemoryMB: 1536, CheckpointInterval: 100, SwarmPort: 26661, SwarmValidatorMB: 50,
 		ScrubInterval: 6 * time.Hour, HoldBlocks: time.Hour, Archive: true, BlockBytes: 2_000_000, ShareWait: time.Second,
 	}
 	if err := settings.UnmarshalKey("changeover", &config); err != nil {
@@ -72,6 +86,9 @@ func readConfig(settings *viper.Viper) (Config, error) {
 	}
 	if config.Store != ChunkedStore && config.Store != StockStore {
 		return config, fmt.Errorf("app.toml, [changeover]: store is %q, and must be %q or %q", config.Store, ChunkedStore, StockStore)
+	}
+	if config.SwarmValidatorMB <= 0 {
+		return config, fmt.Errorf("app.toml, [changeover]: swarm-validator-mb is %d, and must be positive", config.SwarmValidatorMB)
 	}
 	if config.ScrubInterval <= 0 {
 		return config, fmt.Errorf("app.toml, [changeover]: scrub-interval is %s, and must be positive", config.ScrubInterval)

@@ -35,11 +35,14 @@ func (n *node) checkData() error {
 // so that nothing is signed or answered on the strength of a failed read.
 func (n *node) onDamage(err error) {
 	n.log.Error("The node's data is damaged", "why", err, "remedy", disk.RemedyRefetch)
-	n.refetch("damaged data")
+	if err := n.data.Damaged(); err != nil {
+		n.log.Error("Cannot mark the data as damaged", "err", err)
+	}
+	n.restart("damaged data")
 	select {}
 }
 
-// refetch starts the node again without its state.
+// refetch starts the node again as one that has yet to join.
 func (n *node) refetch(reason string) {
 	if err := n.data.Condemn(); err != nil {
 		n.log.Error("Cannot mark the data to be set aside", "err", err)

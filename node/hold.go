@@ -76,6 +76,13 @@ func (h *blockHold) hear(peer p2p.ID, message any, now time.Time) {
 	}
 }
 
+// ask notes that a peer will need the blocks from a height on.
+func (h *blockHold) ask(peer p2p.ID, from int64, now time.Time) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.note(peer, need{from, now})
+}
+
 func (h *blockHold) note(peer p2p.ID, latest need) {
 	if _, known := h.needs[peer]; known || len(h.needs) < maxNeeds {
 		h.needs[peer] = latest
@@ -95,9 +102,8 @@ func (s snapshotServer) Receive(e p2p.Envelope) {
 
 // holdBlocks has the node keep what its peers need, and returns the reactor that learns what that is.
 func (f *follower) holdBlocks() p2p.Reactor {
-	hold := &blockHold{limit: f.config.HoldBlocks, needs: map[p2p.ID]need{}}
 	f.app.retain = func(wanted int64) int64 {
-		return hold.retain(wanted, f.cmt.BlockStore().Base(), f.peers.Reports(), time.Now())
+		return f.hold.retain(wanted, f.cmt.BlockStore().Base(), f.peers.Reports(), time.Now())
 	}
-	return snapshotServer{f.cmt.Switch().Reactor("STATESYNC").(*statesync.Reactor), hold}
+	return snapshotServer{f.cmt.Switch().Reactor("STATESYNC").(*statesync.Reactor), f.hold}
 }

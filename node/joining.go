@@ -8,12 +8,17 @@ import (
 
 	snapshottypes "cosmossdk.io/store/snapshots/types"
 
+	"changeover/node/disk"
 	"changeover/node/join"
 )
 
-// genesisPatience is how long a node that could replay the chain from its first
-// block looks for a snapshot. If the peers turn out to have pruned, it looks again.
-const genesisPatience = 8 * time.Second
+const (
+	// genesisPatience is how long a node that could replay the chain from its first
+	// block looks for a state. If the peers turn out to have pruned, it looks again.
+	genesisPatience = 8 * time.Second
+	// storePatience takes its place if there is a store to build on, which a start from genesis would waste.
+	storePatience = time.Minute
+)
 
 // joinIfEmpty gives a node that has no state one from its peers, unless it is to start from genesis.
 func (n *node) joinIfEmpty(ctx context.Context) error {
@@ -29,18 +34,16 @@ func (n *node) joinIfEmpty(ctx context.Context) error {
 		if n.comet.StateSync.Enable {
 			return err
 		}
-		n.log.Info("Starting from genesis", "no_snapshot_because", err)
-		return n.data.Acquit()
+		return n.startFromGenesis(err)
 	}
 
-	// Until the last write below, a restart finds the data condemned and begins again.
+	// Until the last write below, a restart finds the data condemned and comes here again.
 	if err := errors.Join(n.data.Condemn(), n.data.Clear()); err != nil {
 		return err
 	}
 	joined, err := n.fetchState(ctx, trust)
-	if errors.Is(err, join.ErrNoSnapshot) {
-		n.log.Info("Starting from genesis", "no_snapshot_because", err)
-		return n.data.Acquit()
+	if errors.Is(err, join.ErrNothingOffered) {
+		return n.startFromGenesis(err)
 	}
 	if err != nil {
 		return err
@@ -50,6 +53,18 @@ func (n *node) joinIfEmpty(ctx context.Context) error {
 	}
 	return n.data.Acquit()
 }
+
+func (n *node) startFromGenesis(why error) error {
+	n.log.Info("Starting from genesis", "no_state_because", why)
+	if n.data.Condemned() {
+		if err := n.setStoreAside(); err != nil {
+			return err
+		}
+	}
+	return n.data.Acquit()
+}
+
+func (n *node) setStoreAside() error { return errors.Join(n.closeChunked(), n.data.SetStoreAside()) }
 
 func (n *node) fetchState(ctx context.Context, trust anchor) (join.Result, error) {
 	config := join.Config{
@@ -63,22 +78,35 @@ func (n *node) fetchState(ctx context.Context, trust anchor) (join.Result, error
 		Progress:  &n.fetched,
 		Log:       n.cometLog.With("module", "join"),
 	}
-	if !n.comet.StateSync.Enable {
+	if n.config.Store == ChunkedStore {
+		config.Swarm = &join.Swarm{Store: swarmStore{n}, Server: n.swarm, Port: n.swarmPort, Peers: n.config.SwarmPeers}
+	}
+	switch {
+	case n.comet.StateSync.Enable:
+	case n.data.Has(disk.Chunked):
+		config.Patience = storePatience
+	default:
 		config.Patience = genesisPatience
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go n.narrateJoining(ctx)
 	return join.Run(ctx, config)
 }
 
 // importSnapshot loads a verified snapshot into the application, which also
 // keeps it to serve to others. If that fails, it leaves nothing behind.
 func (n *node) importSnapshot(snapshot snapshottypes.Snapshot, chunk func(index uint32) ([]byte, error)) (err error) {
+	if err := n.setStoreAside(); err != nil {
+		return err
+	}
 	app, err := n.openApp()
 	if err != nil {
 		return err
 	}
 	defer func() {
-		if err = errors.Join(err, app.Close()); err != nil {
-			err = errors.Join(err, n.data.Clear())
+		if err = errors.Join(err, n.closeChunked(), app.Close()); err != nil {
+			err = errors.Join(err, n.data.Clear(), n.data.SetStoreAside())
 		}
 	}()
 	manager := app.SnapshotManager()

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"strings"
 	"sync"
 	"testing"
@@ -40,9 +41,9 @@ func TestANodeJoinsAndSaysThatOlderTransactionsArePruned(t *testing.T) {
 	validator.submit(old)
 	validator.awaitReady(validator.awaitSaved(old) + 4*snapshotEvery)
 
-	joiner.trust(validator)
-	start(joiner)
+	joiner.joinFromNothing(validator)
 	joiner.awaitReady(validator.status().Height)
+	require.NotEmpty(t, joiner.logLines("Fetched a verified checkpoint"))
 	status := joiner.status()
 	require.Positive(t, status.StateBytesFetched)
 	require.Equal(t, status.StateBytesTotal, status.StateBytesFetched)
@@ -97,6 +98,9 @@ func TestANodeRefusesAForgedSnapshotAndOutlivesAPrunedOne(t *testing.T) {
 	nodes := newNetwork(t, 1, 2)
 	validator, second, joiner := nodes[0], nodes[1], nodes[2]
 	validator.kind, second.kind = "forger", "pruner"
+	for _, p := range []*process{validator, second} { // so that there is nothing but snapshots
+		require.NoError(t, os.WriteFile(p.path("config", "app.toml"), []byte("[changeover]\nstore = 'iavl'\n"), 0o600))
+	}
 	start(validator)
 	validator.awaitReady(2 * snapshotEvery)
 

@@ -23,6 +23,8 @@ func (f *follower) keepUp(ctx context.Context) {
 		switch pace.Advise(view, f.genesis.InitialHeight) {
 		case tip.Refetch:
 			f.rejoin(ctx)
+		case tip.Replay:
+			f.leap(ctx)
 		case tip.BlockSync:
 			if !f.blocksTheChain() {
 				f.restart("far behind, and only a node that is starting can fetch blocks in bulk")
@@ -40,16 +42,34 @@ func (f *follower) rejoin(ctx context.Context) {
 	}
 	if trust, _ := f.rootOfTrust(); err == nil && trust.Height <= state.LastBlockHeight {
 		// The block may be only just made. The node goes if it is still without it when next advised to.
-		if err = f.anchorAfter(ctx, state); err == nil {
+		if err = f.anchorAhead(ctx, state, 1); err == nil {
 			return
 		}
 	}
 	if err != nil {
-		f.log.Error("The peers have pruned the next block, and the node cannot yet rejoin by snapshot", "height", state.LastBlockHeight, "err", err)
+		f.log.Error("The peers have pruned the next block, and the node cannot yet fetch a newer state", "height", state.LastBlockHeight, "err", err)
 		return
 	}
 	f.log.Error("The peers have pruned the next block: fetching the state again", "height", state.LastBlockHeight)
 	f.refetch("left behind")
+}
+
+// leap has a node that is far behind apply changesets in place of blocks. That costs it the blocks
+// that it has, so it needs proof of the distance, and one that keeps every block goes on executing.
+func (f *follower) leap(ctx context.Context) {
+	if f.chunked == nil || f.sdk.MinRetainBlocks == 0 || len(f.announcer.Addresses()) == 0 {
+		return
+	}
+	state, err := f.env.StateStore.Load()
+	if err == nil {
+		err = f.anchorAhead(ctx, state, tip.VastGap/2)
+	}
+	if err != nil {
+		f.log.Error("The peers say that the node is far behind, and it has no proof", "err", err)
+		return
+	}
+	f.log.Error("The node is far behind: fetching the changes since its state", "height", state.LastBlockHeight)
+	f.refetch("far behind")
 }
 
 // reviveConsensus restarts a node whose consensus stopped at evidence that the archive could not yet

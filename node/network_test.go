@@ -64,6 +64,7 @@ type process struct {
 	rpc, grpc string
 	// keepBlocks is how many blocks it keeps, at least; 0 for all.
 	keepBlocks int
+	joinFlags  []string // if any, it is started by join
 	cmd        *exec.Cmd
 	exited     chan error
 }
@@ -143,6 +144,10 @@ func start(nodes ...*process) {
 		p.cmd = exec.Command(os.Args[0], "start", "--home", p.config.RootDir, "--log_no_color", "--grpc.address", p.grpc,
 			fmt.Sprint("--state-sync.snapshot-interval=", snapshotEvery), "--state-sync.snapshot-keep-recent=3",
 			fmt.Sprint("--min-retain-blocks=", p.keepBlocks), "--minimum-gas-prices=0ulark")
+		if len(p.joinFlags) > 0 {
+			p.cmd.Args = append(p.cmd.Args, p.joinFlags...)
+			p.cmd.Args[1] = "join"
+		}
 		p.cmd.Env = append(os.Environ(), daemonVariable+"="+p.kind, "GOMAXPROCS=1")
 		p.cmd.Stdout, p.cmd.Stderr = log, log
 		require.NoError(p.t, p.cmd.Start())
@@ -174,6 +179,18 @@ func (p *process) trust(source *process) {
 	require.NoError(p.t, err)
 	settings := p.config.StateSync
 	settings.Enable, settings.TrustHeight, settings.TrustHash = true, block.Header.Height, block.Header.Hash().String()
+}
+
+// joinFromNothing starts a node that knows only its own ports and pace, and one block's hash.
+func (p *process) joinFromNothing(source *process) {
+	block, err := source.Header(p.t.Context(), nil)
+	require.NoError(p.t, err)
+	for _, file := range []string{p.config.GenesisFile(), p.config.PrivValidatorKeyFile(), p.config.PrivValidatorStateFile()} {
+		require.NoError(p.t, os.Remove(file))
+	}
+	p.config.P2P.PersistentPeers, p.config.StateSync.RPCServers = "", nil
+	p.joinFlags = []string{"--chain-rpc", source.rpc, fmt.Sprint("--trust-height=", block.Header.Height), "--trust-hash", block.Header.Hash().String()}
+	start(p)
 }
 
 func (p *process) status() node.Status {

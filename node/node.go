@@ -18,7 +18,8 @@ import (
 	genutiltypes "github.com/cosmos/cosmos-sdk/x/genutil/types"
 
 	"changeover/node/disk"
-	"changeover/node/join"
+	"changeover/node/swarm"
+	"changeover/store"
 )
 
 // node is what lasts for the whole of a process.
@@ -37,7 +38,11 @@ type node struct {
 	cometLog  cmtlog.Logger
 	data      *disk.Data
 	rpc       rpcServer
-	fetched   join.Progress
+	chunked   *store.Store // nil unless it is open
+	swarm     *swarm.Server
+	swarmPort int // zero if it is not served
+	hold      *blockHold
+	fetched   swarm.Progress
 	following atomic.Pointer[follower] // nil until CometBFT runs
 	restarts  chan string
 }
@@ -71,8 +76,12 @@ func newNode(serverCtx *server.Context, clientCtx client.Context, newApp servert
 	if n.key, err = p2p.LoadOrGenNodeKey(n.comet.NodeKeyFile()); err != nil {
 		return nil, err
 	}
-	n.genesis, err = readGenesis(n.comet.GenesisFile())
-	return n, err
+	if n.genesis, err = readGenesis(n.comet.GenesisFile()); err != nil {
+		return nil, err
+	}
+	n.hold = &blockHold{limit: n.config.HoldBlocks, needs: map[p2p.ID]need{}}
+	n.swarm = swarm.NewServer(n.genesis.ChainID, swarmHost{n}, n.config.HoldBlocks)
+	return n, nil
 }
 
 func readGenesis(path string) (*cmttypes.GenesisDoc, error) {
@@ -105,6 +114,10 @@ func (n *node) run(ctx context.Context) error {
 		return fmt.Errorf("check the data: %w", err)
 	}
 	defer n.data.Close()
+	defer n.closeChunked() //nolint:errcheck // every commit is already durable
+	if err := n.serveSwarm(ctx); err != nil {
+		return err
+	}
 	if err := n.joinIfEmpty(ctx); err != nil {
 		return fmt.Errorf("fetch the state: %w", err)
 	}

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"net/http"
+
 	abci "github.com/cometbft/cometbft/abci/types"
 	cmtnode "github.com/cometbft/cometbft/node"
 	"github.com/cometbft/cometbft/p2p"
@@ -19,6 +21,8 @@ type Options struct {
 	WrapSigner func(cmttypes.PrivValidator) cmttypes.PrivValidator
 	// WrapApp wraps the application that CometBFT calls.
 	WrapApp func(abci.Application) abci.Application
+	// WrapSwarm wraps what serves state to peers.
+	WrapSwarm func(http.Handler) http.Handler
 	// Reactors is given the node before it starts, and returns reactors to add.
 	// One that takes the name of an existing reactor replaces it.
 	Reactors func(*cmtnode.Node) map[string]p2p.Reactor

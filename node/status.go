@@ -28,7 +28,7 @@ const (
 type Status struct {
 	Stage  Stage `json:"stage"`
 	Height int64 `json:"height"`
-	// The bytes of snapshots that this process has fetched, has to fetch in all, and has served.
+	// The bytes of state that this process has fetched, has to fetch in all, and has served.
 	StateBytesFetched int64 `json:"state_bytes_fetched"`
 	StateBytesTotal   int64 `json:"state_bytes_total"`
 	StateBytesServed  int64 `json:"state_bytes_served"`
@@ -56,11 +56,12 @@ func FetchStatus(ctx context.Context, address string) (Status, error) {
 }
 
 func (n *node) status() Status {
-	status := Status{Stage: Joining, StateBytesFetched: n.fetched.Bytes.Load(), StateBytesTotal: n.fetched.Total.Load()}
+	fetched := n.fetched.Read()
+	status := Status{Stage: Joining, StateBytesFetched: fetched.Held, StateBytesTotal: fetched.Total, StateBytesServed: n.swarm.Served()}
 	if f := n.following.Load(); f != nil {
 		status.Stage = f.stage()
 		status.Height = f.app.progress().Height
-		status.StateBytesServed = f.app.bytesServed.Load()
+		status.StateBytesServed += f.app.bytesServed.Load()
 		status.MayLeave = f.mayLeave.Load()
 	}
 	return status

@@ -40,8 +40,8 @@ func (n *node) openApp() (servertypes.Application, error) {
 	if err != nil {
 		return nil, err
 	}
-	db, err = chooseStore(db, n.config, n.data.Path(disk.Chunked), n.onDamage)
-	if errors.Is(err, tree.ErrDamaged) {
+	db, err = chooseStore(db, n.config, n.data.Path(disk.Chunked), n.openChunked)
+	if errors.Is(err, tree.ErrDamaged) || errors.Is(err, tree.ErrImporting) {
 		n.onDamage(err)
 	} else if err != nil {
 		return nil, err
@@ -53,9 +53,32 @@ func (n *node) openApp() (servertypes.Application, error) {
 	return app, nil
 }
 
+// openChunked opens the chunked store, unless it is open, and offers it to peers.
+func (n *node) openChunked() (_ *store.Store, err error) {
+	if n.chunked == nil {
+		options := n.config.storeOptions()
+		options.OnDamage = n.onDamage
+		if n.chunked, err = store.Open(n.data.Path(disk.Chunked), options); err != nil {
+			return nil, err
+		}
+		n.swarm.Offer(n.chunked.DB())
+	}
+	return n.chunked, nil
+}
+
+func (n *node) closeChunked() error {
+	chunked := n.chunked
+	if chunked == nil {
+		return nil
+	}
+	n.swarm.Offer(nil)
+	n.chunked = nil
+	return chunked.Close()
+}
+
 // chooseStore returns db, with the chunked store beside it if that is configured. It refuses to
 // start on an empty store while the state is in the other, which would look like a lost disk.
-func chooseStore(db dbm.DB, config Config, dir string, onDamage func(error)) (dbm.DB, error) {
+func chooseStore(db dbm.DB, config Config, dir string, open func() (*store.Store, error)) (dbm.DB, error) {
 	hasStock := rootmulti.GetLatestVersion(db) > 0
 	if config.Store == StockStore {
 		if _, err := os.Stat(dir); err == nil && !hasStock {
@@ -63,9 +86,7 @@ func chooseStore(db dbm.DB, config Config, dir string, onDamage func(error)) (db
 		}
 		return db, nil
 	}
-	options := config.storeOptions()
-	options.OnDamage = onDamage
-	chunked, err := store.Open(dir, options)
+	chunked, err := open()
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", dir, err)
 	}
@@ -112,6 +133,6 @@ func storeForCommand(db dbm.DB, options servertypes.AppOptions) (dbm.DB, error) 
 	if err != nil {
 		return nil, err
 	}
-	home := cast.ToString(options.Get(flags.FlagHome))
-	return chooseStore(db, config, filepath.Join(home, "data", disk.Chunked), nil)
+	dir := filepath.Join(cast.ToString(options.Get(flags.FlagHome)), "data", disk.Chunked)
+	return chooseStore(db, config, dir, func() (*store.Store, error) { return store.Open(dir, config.storeOptions()) })
 }

@@ -71,7 +71,7 @@ func (n *Network) ApprovePlan(ctx context.Context, leg int, consumer string) err
 	if err := n.writeManifest(); err != nil || renewed {
 		return err
 	}
-	return planApproved(leg).pass(ctx, n, trustRoot{trusted.Height, trusted.Hash()})
+	return planApproved(leg).pass(ctx, n, trustRoot{n.HubLink.B.ClientID, trusted.Height, trusted.Hash()})
 }
 
 func (n *Network) planMessages(status *types.QueryStatusResponse, terms types.Terms) ([]sdk.Msg, error) {

@@ -71,8 +71,9 @@ type Network struct {
 	faults    *faults.Engine
 	record    *record.Writer
 
-	freeMemory    float64           // before anything started
-	signerSockets map[string]string // of the stock nodes that have an accomplice, by name
+	trusted       atomic.Pointer[trustRoot] // from the plan's approval
+	freeMemory    float64                   // before anything started
+	signerSockets map[string]string         // of the stock nodes that have an accomplice, by name
 
 	// The holders pass proposals on the chain, and move stake on the hub.
 	holder, hubHolder *relay.Account

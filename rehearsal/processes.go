@@ -124,9 +124,13 @@ func (n *Network) nodeCommand(p *layout.Process, binary string) process.Command 
 		threads := min(max(2, 3*int(n.host.Has.Cores)/len(n.own(n.Layout.Chain.Nodes))), 4)
 		env = []string{fmt.Sprint("GOMAXPROCS=", threads), fmt.Sprint("GOMEMLIMIT=", n.memoryShare(p))}
 	}
+	args := []string{"start"}
+	if p.Joins() {
+		args = n.joinArgs(p)
+	}
 	return process.Command{
 		Path: binary,
-		Args: []string{"start", "--home", n.Home(p), "--log_no_color"},
+		Args: append(args, "--home", n.Home(p), "--log_no_color"),
 		Env:  env,
 	}
 }

@@ -3,7 +3,9 @@ package rehearsal
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -14,6 +16,7 @@ import (
 	"changeover/rehearsal/genesis"
 	"changeover/rehearsal/home"
 	"changeover/rehearsal/layout"
+	"changeover/rehearsal/scenario"
 	"changeover/rehearsal/wire"
 	"changeover/relay"
 )
@@ -65,7 +68,7 @@ func (n *Network) startChains(ctx context.Context, founded time.Time) error {
 		return err
 	}
 	for _, chain := range n.Layout.Chains() {
-		if err := n.startNodes(ctx, chain, nil, func(p *layout.Process) bool { return !p.Joins() }); err != nil {
+		if err := n.startNodes(ctx, chain, func(p *layout.Process) bool { return !p.Joins() }); err != nil {
 			return err
 		}
 	}
@@ -99,19 +102,33 @@ func (n *Network) writeGenesis(ctx context.Context) error {
 	return errors.Join(errs...)
 }
 
-// A trustRoot is a header of the chain from which a node that starts empty can verify the rest.
+// A trustRoot is what a node that starts empty can verify the chain from: the hub's light client of it, or a header.
 type trustRoot struct {
-	Height int64
-	Hash   []byte
+	HubClient string
+	Height    int64
+	Hash      []byte
+}
+
+// joinArgs are a new node's command. It goes by the hub, as an operator would, unless the hub
+// may be away for good or no longer follow the chain,
+// or the chain may have forgotten the header that the hub last saw.
+func (n *Network) joinArgs(node *layout.Process) []string {
+	trusted, hub := n.trusted.Load(), n.Layout.Hub
+	hubIsStruck := slices.ContainsFunc(n.Scenario.Faults, func(f scenario.Fault) bool { return f.Who.Group == scenario.HubNodes })
+	if hubIsStruck || node.Leg > 0 || !n.Scenario.Chain.Archive {
+		return []string{"join", fmt.Sprint("--trust-height=", trusted.Height), fmt.Sprintf("--trust-hash=%X", trusted.Hash)}
+	}
+	return []string{"join", "--hub-rpc", node.Via(hub.Gateway.RPC), "--hub-client", trusted.HubClient}
 }
 
 // startJoiners starts this host's nodes that a leg of the route is the first to need.
 func (n *Network) startJoiners(ctx context.Context, leg int, trusted trustRoot) error {
-	return n.startNodes(ctx, n.Layout.Chain, &trusted, func(p *layout.Process) bool { return p.Joins() && p.Leg == leg })
+	n.trusted.Store(&trusted)
+	return n.startNodes(ctx, n.Layout.Chain, func(p *layout.Process) bool { return p.Joins() && p.Leg == leg })
 }
 
-// startNodes starts those of this host's nodes that are due, to follow a chain from its genesis or, given a root of trust, to join it.
-func (n *Network) startNodes(ctx context.Context, chain layout.Chain, trusted *trustRoot, due func(*layout.Process) bool) error {
+// startNodes starts those of this host's nodes that are due.
+func (n *Network) startNodes(ctx context.Context, chain layout.Chain, due func(*layout.Process) bool) error {
 	for _, node := range n.own(chain.Nodes) {
 		if !due(node) {
 			continue
@@ -119,9 +136,6 @@ func (n *Network) startNodes(ctx context.Context, chain layout.Chain, trusted *t
 		settings := n.homeOf(chain, node)
 		if err := n.member.Await(ctx, genesisKey(chain), &settings.Genesis); err != nil {
 			return err
-		}
-		if trusted != nil {
-			settings.StateSync.TrustHeight, settings.StateSync.TrustHash = trusted.Height, trusted.Hash
 		}
 		if err := settings.Write(n.Home(node)); err != nil {
 			return err

@@ -171,17 +171,10 @@ func (h home) cometSettings(ctx context.Context) (map[string]any, error) {
 }
 
 func (h home) appSettings() map[string]any {
-	var peers []string
-	for i := range h.hosts {
-		if i != h.index {
-			peers = append(peers, h.address(i, swarmPort))
-		}
-	}
 	settings := map[string]any{
-		"min-retain-blocks":       keepBlocks,
-		"grpc.address":            "127.0.0.1:" + h.port(h.index, grpcPort),
-		"changeover.swarm-listen": h.listen(swarmPort),
-		"changeover.swarm-peers":  peers,
+		"min-retain-blocks":     keepBlocks,
+		"grpc.address":          "127.0.0.1:" + h.port(h.index, grpcPort),
+		"changeover.swarm-port": h.firstPort + portsPerNode*h.index + swarmPort,
 	}
 	for key, value := range h.settings {
 		settings[key] = value

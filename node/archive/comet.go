@@ -117,8 +117,8 @@ func (c cometStores) dropLeftovers(archived Extent) error {
 	return batch.Write()
 }
 
-// header returns a header that this node has executed or verified.
-func (a *Archive) header(height int64) (*cmt.Header, error) {
+// Header returns a header that this node has executed or verified.
+func (a *Archive) Header(height int64) (*cmt.Header, error) {
 	block, err := a.store.block(height)
 	if err == nil {
 		header, err := cmt.HeaderFromProto(&block.Header)

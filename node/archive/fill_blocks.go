@@ -39,7 +39,7 @@ func (k *keeper) anchor(ctx context.Context, stale Extent, state sm.State) (anch
 
 // fillBlocks extends the run of light blocks downwards, by one round of requests.
 func (k *keeper) fillBlocks(ctx context.Context, extent Extent, state sm.State) (advanced bool, err error) {
-	lowest, err := k.header(extent.Lowest)
+	lowest, err := k.Header(extent.Lowest)
 	if err != nil {
 		return false, err
 	}

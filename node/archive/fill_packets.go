@@ -133,11 +133,11 @@ func (k *keeper) verifyPlace(emission *Emission) (provenTx *ProvenTx, lie, err e
 	if emission.Tx == nil || emission.Height < extent.Lowest {
 		return nil, nil, nil
 	}
-	header, err := k.header(emission.Height)
+	header, err := k.Header(emission.Height)
 	if err != nil {
 		return nil, nil, err
 	}
-	child, err := k.header(emission.Height + 1)
+	child, err := k.Header(emission.Height + 1)
 	if err != nil {
 		return nil, nil, err
 	}

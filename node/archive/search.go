@@ -211,7 +211,7 @@ func (h handlers) blockResults(ctx *rpctypes.Context, height *int64) (*coretypes
 	if archiveErr != nil || len(events) == 0 {
 		return nil, errors.Join(err, archiveErr)
 	}
-	child, err := h.archive.header(*height + 1)
+	child, err := h.archive.Header(*height + 1)
 	if err != nil {
 		return nil, err
 	}

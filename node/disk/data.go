@@ -86,6 +86,9 @@ func (d *Data) Condemn() error {
 	return d.syncDir()
 }
 
+// Condemned reports whether the data is marked.
+func (d *Data) Condemned() bool { return d.Has(condemned) }
+
 // Acquit marks the data as fit to use.
 func (d *Data) Acquit() error {
 	if err := os.RemoveAll(d.Path(condemned)); err != nil {
@@ -103,7 +106,8 @@ func (d *Data) syncDir() error {
 }
 
 // Clear closes every database, and sets aside all that can be fetched again.
-// It spares the archive, which is true whatever state the node fetches next.
+// It spares the archive, which is true whatever state the node fetches next,
+// and the chunked store, which the next is built on.
 func (d *Data) Clear() error {
 	d.closeDatabases()
 	entries, err := d.chainData()
@@ -111,7 +115,7 @@ func (d *Data) Clear() error {
 		return err
 	}
 	for _, entry := range entries {
-		if entry == Archive {
+		if entry == Archive || entry == Chunked {
 			continue
 		}
 		if err := d.setAside(entry); err != nil {

@@ -14,7 +14,7 @@ import (
 
 // What is done about damage.
 const (
-	RemedyRefetch = "setting the state aside, and fetching it again"
+	RemedyRefetch = "fetching it again"
 	RemedyDrop    = "going on without it"
 )
 
@@ -56,13 +56,13 @@ func (d *Data) Repair(levelDB bool) (findings []Finding, err error) {
 			err = d.setAside(entry)
 		default:
 			findings = append(findings, Finding{entry, damage, RemedyRefetch})
-			err = d.Condemn()
+			err = d.Damaged()
 		}
 		if err != nil {
 			return findings, err
 		}
 	}
-	if _, err := os.Stat(d.Path(condemned)); errors.Is(err, fs.ErrNotExist) {
+	if !d.Condemned() {
 		return findings, nil
 	}
 	return findings, d.Clear()

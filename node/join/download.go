@@ -36,6 +36,8 @@ type download struct {
 	missing  []uint32
 	requests map[p2p.ID]request
 	useless  map[p2p.ID]bool // they lack the snapshot after all, or sent a false chunk
+
+	held, total int64 // bytes; the total is an upper bound until the last chunk is in
 }
 
 type request struct {
@@ -48,8 +50,8 @@ func newDownload(config Config, peers *reactor, offer offer, spool spool) *downl
 	for index := range offer.Chunks {
 		d.missing = append(d.missing, offer.Chunks-1-index) // the last first: it settles the total size
 	}
-	config.Progress.Bytes.Store(0)
-	config.Progress.Total.Store(int64(offer.Chunks) * fullChunkBytes)
+	d.total = int64(offer.Chunks) * fullChunkBytes
+	config.Progress.Report(0, d.total, 0)
 	return d
 }
 
@@ -130,7 +132,8 @@ func (d *download) receive(chunk arrival) error {
 		return nil
 	}
 	d.missing = slices.Delete(d.missing, place, place+1)
-	d.config.Progress.Bytes.Add(int64(len(chunk.Chunk)))
-	d.config.Progress.Total.Add(int64(len(chunk.Chunk)) - fullChunkBytes)
+	d.held, d.total = d.held+int64(len(chunk.Chunk)), d.total+int64(len(chunk.Chunk))-fullChunkBytes
+	d.config.Progress.Receive(len(chunk.Chunk))
+	d.config.Progress.Report(d.held, d.total, len(d.peers.offers.holders(d.offer.id)))
 	return d.spool.write(chunk.Index, chunk.Chunk)
 }

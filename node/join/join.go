@@ -1,18 +1,18 @@
-// Package join gives a node that has no state one from its peers.
+// Package join gives a node that has no state one from its peers, and has CometBFT's light client vouch
+// for it. It runs before the node is built, so the node only ever starts from a state that is complete.
 //
-// It speaks CometBFT's state sync protocol, takes the SDK's snapshots, and has
-// CometBFT's light client vouch for them. Only the order differs from stock:
-// nothing is imported until the whole snapshot has been verified, so a false one
-// costs its download and no more. And it runs before the node is built, so the
-// node only ever starts from a state that is complete.
+// A node on the chunked store gets it from the swarm. Any other takes one of the SDK's snapshots by CometBFT's
+// state sync protocol, and so does one whose peers have nothing else. Only the order differs from stock: nothing
+// is imported until the whole snapshot has been verified, so a false one costs its download and no more.
 package join
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"os"
-	"sync/atomic"
+	"slices"
 	"time"
 
 	snapshottypes "cosmossdk.io/store/snapshots/types"
@@ -21,18 +21,23 @@ import (
 	"github.com/cometbft/cometbft/light"
 	"github.com/cometbft/cometbft/p2p"
 	sm "github.com/cometbft/cometbft/state"
-	"github.com/cometbft/cometbft/statesync"
 	cmttypes "github.com/cometbft/cometbft/types"
+
+	"changeover/internal/wait"
+	"changeover/node/swarm"
 )
 
 const (
+	// gatherPeers lets most peers answer before the first is believed.
+	gatherPeers      = 400 * time.Millisecond
 	retryInterval    = 300 * time.Millisecond
 	complainInterval = 10 * time.Second
-	vouchTimeout     = 30 * time.Second
+	// swarmPatience is how long the swarm must have nothing before a snapshot is taken instead.
+	swarmPatience = 5 * time.Second
 )
 
-// ErrNoSnapshot means that patience ran out.
-var ErrNoSnapshot = errors.New("no peer offered a snapshot that could be used")
+// ErrNothingOffered means that patience ran out.
+var ErrNothingOffered = errors.New("no peer offered a state that could be used")
 
 // Config says where to find a state, and what to do with it.
 type Config struct {
@@ -40,20 +45,27 @@ type Config struct {
 	Genesis *cmttypes.GenesisDoc
 	NodeKey *p2p.NodeKey
 	Trust   light.TrustOptions
-	// Dir is for chunks on their way in. It is deleted afterwards.
-	Dir string
-	// Patience is how long to go on starting new attempts. Zero means for ever.
+	// Patience is how long to go on starting new attempts while the swarm has nothing. Zero means for ever.
 	Patience time.Duration
 	// KeepPeers dials the node's persistent peers until its context ends.
 	KeepPeers func(context.Context, *p2p.Switch)
+	Swarm     *Swarm // nil for a node on stock IAVL
+	// Dir is for a snapshot's chunks on their way in. It is deleted afterwards.
+	Dir string
 	// Import loads a verified snapshot into the application. If it fails, another is tried.
 	Import   func(snapshot snapshottypes.Snapshot, chunk func(index uint32) ([]byte, error)) error
-	Progress *Progress
+	Progress *swarm.Progress
 	Log      log.Logger
 }
 
-// Progress counts the bytes of the snapshot being fetched. Total is an upper bound until the first chunk is in.
-type Progress struct{ Bytes, Total atomic.Int64 }
+// Swarm is a node's part in the swarm.
+type Swarm struct {
+	Store  swarm.Store
+	Server *swarm.Server
+	Port   int
+	// Peers are the servers to use. Without any, those of CometBFT's peers are.
+	Peers []string
+}
 
 // Result is CometBFT's half of the state that was imported.
 type Result struct {
@@ -61,54 +73,123 @@ type Result struct {
 	Commit *cmttypes.Commit
 }
 
-// Run tries the peers' snapshots until one has been verified and imported.
-func Run(ctx context.Context, config Config) (Result, error) {
-	peers := newReactor(config.Comet.StateSync.MaxSnapshotChunks)
-	disconnect, err := connect(ctx, config, peers)
+type joiner struct {
+	Config
+	light     *lightClient
+	snapshots *reactor
+	swarm     *swarm.Client // may be nil
+}
+
+// Run tries what the peers offer until a state has been verified and imported.
+func Run(ctx context.Context, config Config) (_ Result, err error) {
+	j := &joiner{
+		Config:    config,
+		light:     &lightClient{genesis: config.Genesis, servers: config.Comet.StateSync.RPCServers, trust: config.Trust},
+		snapshots: newReactor(config.Comet.StateSync.MaxSnapshotChunks),
+	}
+	announcer := swarm.NewAnnouncer(0)
+	if config.Swarm != nil {
+		announcer = swarm.NewAnnouncer(config.Swarm.Port)
+	}
+	disconnect, err := connect(ctx, config, j.snapshots, announcer)
 	if err != nil {
 		return Result{}, err
 	}
 	defer disconnect()
 	defer os.RemoveAll(config.Dir)
-
-	config.Log.Info("Looking for a snapshot", "trusted_height", config.Trust.Height)
-	complained := time.Now()
-	for began := time.Now(); config.Patience == 0 || time.Since(began) < config.Patience; {
-		select {
-		case <-ctx.Done():
-			return Result{}, ctx.Err()
-		case <-time.After(retryInterval):
+	if config.Swarm != nil {
+		if j.swarm, err = j.enterSwarm(announcer); err != nil {
+			return Result{}, err
 		}
-		offer, ok := peers.offers.best(time.Now())
-		if !ok {
-			if time.Since(complained) > complainInterval {
-				complained = time.Now()
-				config.Log.Info("No peer offers a snapshot yet", "peers", peers.Switch.Peers().Size())
-			}
-			continue
-		}
-		result, err := attempt(ctx, config, peers, offer)
-		if err == nil {
-			return result, nil
-		}
-		config.Log.Error("Cannot use a snapshot", "height", offer.Height, "err", err)
-		peers.offers.failed(offer.id, errors.Is(err, errFalse))
+		defer func() { err = errors.Join(err, j.swarm.Close()) }()
 	}
-	return Result{}, ErrNoSnapshot
+	config.Log.Info("Looking for state", "trusted_height", config.Trust.Height)
+	return j.persist(ctx)
 }
 
-func attempt(ctx context.Context, config Config, peers *reactor, offer offer) (Result, error) {
-	result, err := vouch(ctx, config, offer.Height)
-	if err != nil {
-		return Result{}, fmt.Errorf("the light client cannot vouch for its height: %w", err)
+func (j *joiner) enterSwarm(announcer *swarm.Announcer) (*swarm.Client, error) {
+	peers := announcer.Addresses
+	if len(j.Swarm.Peers) > 0 {
+		peers = func() []string { return slices.Clone(j.Swarm.Peers) }
 	}
-	config.Log.Info("Fetching a snapshot", "height", offer.Height, "chunks", offer.Chunks)
-	began := time.Now()
-	chunks, err := newSpool(config.Dir)
+	return swarm.NewClient(swarm.Config{
+		Chain: j.Genesis.ChainID, Self: string(j.NodeKey.ID()), Peers: peers, Tip: j.light.tip, Header: j.light.header,
+		Store: j.Swarm.Store, Server: j.Swarm.Server, Progress: j.Progress, Log: j.Log,
+	})
+}
+
+func (j *joiner) persist(ctx context.Context) (Result, error) {
+	barrenSince, complained, lastFailure := time.Now(), time.Now(), ""
+	for pause := gatherPeers; wait.Sleep(ctx, pause); pause = retryInterval {
+		result, err := j.fromSwarm(ctx)
+		if !errors.Is(err, swarm.ErrNothingOffered) {
+			barrenSince = time.Now()
+		} else if j.swarm == nil || time.Since(barrenSince) > swarmPatience {
+			result, err = j.fromSnapshot(ctx)
+		}
+		switch {
+		case err == nil:
+			return result, nil
+		case errors.Is(err, swarm.ErrNoRoom) && j.Patience == 0 && j.Progress.Read().Received == 0:
+			return Result{}, err // Nothing is lost by stopping, and somebody is likely to be watching.
+		case j.Patience > 0 && time.Since(barrenSince) > j.Patience:
+			return Result{}, ErrNothingOffered
+		case errors.Is(err, swarm.ErrNothingOffered):
+			if time.Since(complained) > complainInterval {
+				complained = time.Now()
+				j.Log.Info("No peer offers state yet", "peers", j.snapshots.Switch.Peers().Size())
+			}
+		case ctx.Err() == nil && (err.Error() != lastFailure || time.Since(complained) > complainInterval):
+			complained, lastFailure = time.Now(), err.Error()
+			j.Log.Error("Cannot use what the peers offer, and will try again", "err", err)
+		}
+	}
+	return Result{}, ctx.Err()
+}
+
+func (j *joiner) fromSwarm(ctx context.Context) (Result, error) {
+	if j.swarm == nil {
+		return Result{}, swarm.ErrNothingOffered
+	}
+	reached, err := j.swarm.Sync(ctx)
 	if err != nil {
 		return Result{}, err
 	}
-	if err := newDownload(config, peers, offer, chunks).run(ctx); err != nil {
+	result, err := j.light.vouch(ctx, reached.Version)
+	if err != nil {
+		return Result{}, fmt.Errorf("the light client cannot vouch for height %d: %w", reached.Version, err)
+	}
+	if !bytes.Equal(result.State.AppHash, reached.AppHash()) {
+		return Result{}, errors.Join(fmt.Errorf("the node's state at height %d is not the chain's", reached.Version), j.swarm.Abandon())
+	}
+	return result, nil
+}
+
+func (j *joiner) fromSnapshot(ctx context.Context) (Result, error) {
+	offer, ok := j.snapshots.offers.best(time.Now())
+	if !ok {
+		return Result{}, swarm.ErrNothingOffered
+	}
+	result, err := j.takeSnapshot(ctx, offer)
+	if err != nil {
+		j.snapshots.offers.failed(offer.id, errors.Is(err, errFalse))
+		return Result{}, fmt.Errorf("snapshot %d: %w", offer.Height, err)
+	}
+	return result, nil
+}
+
+func (j *joiner) takeSnapshot(ctx context.Context, offer offer) (Result, error) {
+	result, err := j.light.vouch(ctx, int64(offer.Height))
+	if err != nil {
+		return Result{}, fmt.Errorf("the light client cannot vouch for its height: %w", err)
+	}
+	j.Log.Info("Fetching a snapshot", "height", offer.Height, "chunks", offer.Chunks)
+	began := time.Now()
+	chunks, err := newSpool(j.Dir)
+	if err != nil {
+		return Result{}, err
+	}
+	if err := newDownload(j.Config, j.snapshots, offer, chunks).run(ctx); err != nil {
 		return Result{}, err
 	}
 	fetched := time.Now()
@@ -116,33 +197,15 @@ func attempt(ctx context.Context, config Config, peers *reactor, offer offer) (R
 		return Result{}, err
 	}
 	verified := time.Now()
-	if err := config.Import(offer.Snapshot, chunks.read); err != nil {
+	if j.swarm != nil {
+		if err := j.swarm.Abandon(); err != nil {
+			return Result{}, err
+		}
+	}
+	if err := j.Import(offer.Snapshot, chunks.read); err != nil {
 		return Result{}, fmt.Errorf("import: %w", err)
 	}
-	config.Log.Info("Imported a verified snapshot", "height", offer.Height, "bytes", config.Progress.Bytes.Load(),
+	j.Log.Info("Imported a verified snapshot", "height", offer.Height, "bytes", j.Progress.Read().Held,
 		"fetch", fetched.Sub(began).String(), "verify", verified.Sub(fetched).String(), "import", time.Since(verified).String())
 	return result, nil
-}
-
-// vouch returns what the chain's validators signed about a height. It needs the
-// two blocks after it too, so on a stalled chain the newest snapshot may not do.
-// The light client is new each time, since it drops for good any server that fails it once.
-func vouch(ctx context.Context, config Config, height uint64) (Result, error) {
-	ctx, cancel := context.WithTimeout(ctx, vouchTimeout)
-	defer cancel()
-	provider, err := statesync.NewLightClientStateProvider(ctx, config.Genesis.ChainID, sm.InitStateVersion,
-		config.Genesis.InitialHeight, config.Comet.StateSync.RPCServers, config.Trust, log.NewNopLogger())
-	if err != nil {
-		return Result{}, err
-	}
-	state, err := provider.State(ctx, height)
-	if err != nil {
-		return Result{}, err
-	}
-	commit, err := provider.Commit(ctx, height)
-	if err != nil {
-		return Result{}, err
-	}
-	// The light client stops at a quorum of signatures. Consensus reads them all, and panics at a bad one.
-	return Result{state, commit}, state.LastValidators.VerifyCommit(state.ChainID, state.LastBlockID, state.LastBlockHeight, commit)
 }

@@ -11,11 +11,13 @@ import (
 	"github.com/cometbft/cometbft/p2p/pex"
 	"github.com/cometbft/cometbft/statesync"
 	"github.com/cometbft/cometbft/version"
+
+	"changeover/node/swarm"
 )
 
 // connect joins the chain's network under the node's own name and address, as a
-// peer that speaks of nothing but snapshots.
-func connect(ctx context.Context, config Config, snapshots *reactor) (disconnect func(), err error) {
+// peer that speaks of nothing but state.
+func connect(ctx context.Context, config Config, snapshots *reactor, announcer *swarm.Announcer) (disconnect func(), err error) {
 	settings := config.Comet.P2P
 	address, err := p2p.NewNetAddressString(p2p.IDAddressString(config.NodeKey.ID(), settings.ListenAddress))
 	if err != nil {
@@ -28,6 +30,7 @@ func connect(ctx context.Context, config Config, snapshots *reactor) (disconnect
 	sw.SetNodeInfo(info)
 	sw.SetNodeKey(config.NodeKey)
 	sw.AddReactor("STATESYNC", snapshots)
+	sw.AddReactor(swarm.ReactorName, announcer)
 	if settings.PexReactor {
 		book := pex.NewAddrBook(settings.AddrBookFile(), settings.AddrBookStrict)
 		book.AddPrivateIDs(commaSeparated(settings.PrivatePeerIDs))
@@ -62,7 +65,7 @@ func nodeInfo(config Config) p2p.DefaultNodeInfo {
 		ListenAddr:      cmp.Or(settings.ExternalAddress, settings.ListenAddress),
 		Network:         config.Genesis.ChainID,
 		Version:         version.TMCoreSemVer,
-		Channels:        []byte{statesync.SnapshotChannel, statesync.ChunkChannel},
+		Channels:        []byte{statesync.SnapshotChannel, statesync.ChunkChannel, swarm.Channel},
 		Moniker:         config.Comet.Moniker,
 	}
 	if settings.PexReactor {

@@ -52,6 +52,9 @@ type View struct {
 // together with its peers. From inside, the two look the same.
 func (v View) Quiet() bool { return v.blockAge() > quietAfter }
 
+// Slow reports whether the next block is overdue.
+func (v View) Slow() bool { return v.blockAge() > 0 }
+
 // blockAge is how much older the last block is than it can be on a healthy
 // chain. A block's time is that of the votes for its parent, hence two intervals.
 func (v View) blockAge() time.Duration {

@@ -11,6 +11,8 @@ const (
 	CarryOn Advice = iota
 	// BlockSync: it gets blocks one by one, as a follower of consensus does, and that is too slow.
 	BlockSync
+	// Replay: it is very far behind, and executing blocks brings it too little nearer. Applying changesets would be faster.
+	Replay
 	// Refetch: no peer still has its next block.
 	Refetch
 )
@@ -21,6 +23,9 @@ const (
 	// A gap of more than wideGap blocks should shrink by a third in each gapPeriod.
 	wideGap   = 50
 	gapPeriod = 5 * time.Second
+	// VastGap is the same for a node in block sync, in each vastPeriod.
+	VastGap    = 500
+	vastPeriod = 30 * time.Second
 )
 
 // Pace watches a node's progress. It is to be given a view about every second.
@@ -29,6 +34,7 @@ type Pace struct {
 	strandedSince time.Time
 	gap           int64
 	gapSince      time.Time
+	blockSyncing  bool
 }
 
 // Advise judges the progress since earlier views. firstHeight is the chain's first block.
@@ -49,13 +55,18 @@ func (p *Pace) Advise(v View, firstHeight int64) Advice {
 	p.strandedSince = time.Time{}
 
 	gap := median(peers) - next
+	tolerated, period, advice := int64(wideGap), gapPeriod, BlockSync
+	if v.BlockSyncing {
+		tolerated, period, advice = VastGap, vastPeriod, Replay
+	}
 	switch {
-	case v.BlockSyncing || gap <= wideGap:
+	case gap <= tolerated:
 		p.gapSince = time.Time{}
-	case p.gapSince.IsZero() || gap <= p.gap-p.gap/3:
-		p.gap, p.gapSince = gap, v.Now
-	case v.Now.Sub(p.gapSince) >= gapPeriod:
-		return BlockSync
+	case p.gapSince.IsZero() || p.blockSyncing != v.BlockSyncing || gap <= p.gap-p.gap/3:
+		p.gap, p.gapSince, p.blockSyncing = gap, v.Now, v.BlockSyncing
+	case v.Now.Sub(p.gapSince) >= period:
+		p.gapSince = time.Time{}
+		return advice
 	}
 	return CarryOn
 }

@@ -7,10 +7,10 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// advice returns the most drastic advice in 20 seconds, given the node's height and its peers at each.
+// advice returns the most drastic advice in 40 seconds, given the node's height and its peers at each.
 func advice(blockSyncing bool, moment func(second int64) (int64, []Report)) (worst Advice) {
 	var pace Pace
-	for second := range int64(20) {
+	for second := range int64(40) {
 		v := View{Now: now.Add(time.Duration(second) * time.Second), BlockSyncing: blockSyncing}
 		v.Height, v.Peers = moment(second)
 		for i := range v.Peers {
@@ -33,6 +33,10 @@ func TestAdvice(t *testing.T) {
 	require.Equal(t, CarryOn, advice(false, stuck(Report{Base: 1, Height: 100}, Report{Base: 1, Height: 100}, whole)), "one peer boasts")
 	require.Equal(t, CarryOn, advice(true, func(second int64) (int64, []Report) { return 100 + second, []Report{pruned} }),
 		"it is getting blocks from somewhere")
+
+	far := Report{Base: 1, Height: 3000}
+	require.Equal(t, Replay, advice(true, func(second int64) (int64, []Report) { return 100 + second, []Report{far} }))
+	require.Equal(t, CarryOn, advice(true, func(second int64) (int64, []Report) { return 100 + 50*second, []Report{far} }))
 
 	require.Equal(t, BlockSync, advice(false, func(second int64) (int64, []Report) { return 100 + second, []Report{whole} }))
 	require.Equal(t, CarryOn, advice(false, func(second int64) (int64, []Report) { return min(100+20*second, 300), []Report{whole} }))

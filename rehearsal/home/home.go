@@ -5,8 +5,10 @@ package home
 import (
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 
 	cmtjson "github.com/cometbft/cometbft/libs/json"
@@ -31,10 +33,7 @@ type Node struct {
 
 // StateSync says how a node fetches state. The zero value is for one that never does.
 type StateSync struct {
-	RPC string // host:port of the chain's public endpoint
-	// A node that starts empty needs a root of trust. Others keep their own.
-	TrustHeight int64
-	TrustHash   []byte
+	RPC         string // host:port of the chain's public endpoint
 	TrustPeriod string
 }
 
@@ -103,17 +102,22 @@ func (n Node) peers() string {
 	return strings.Join(addresses, ",")
 }
 
+func (n Node) swarmPeers() (addresses []string) {
+	for _, peer := range n.Peers {
+		if peer.Swarm != "" {
+			addresses = append(addresses, n.Via(peer.Swarm))
+		}
+	}
+	return addresses
+}
+
 func (s StateSync) config() table {
 	if s.RPC == "" {
 		return table{}
 	}
 	return table{
-		"enable":         s.TrustHeight > 0,
-		"rpc_servers":    fmt.Sprintf("http://%[1]s,http://%[1]s", s.RPC), // the light client wants a witness
-		"trust_height":   s.TrustHeight,
-		"trust_hash":     fmt.Sprintf("%X", s.TrustHash),
-		"trust_period":   s.TrustPeriod,
-		"discovery_time": "5s", // the least that CometBFT allows
+		"rpc_servers":  fmt.Sprintf("http://%[1]s,http://%[1]s", s.RPC), // the light client wants a witness
+		"trust_period": s.TrustPeriod,
 	}
 }
 
@@ -138,6 +142,10 @@ func (n Node) appConfig() table {
 	own := table{"store": node.ChunkedStore, "archive": !n.NoArchive}
 	if n.StockStore {
 		own["store"] = node.StockStore
+	}
+	if _, port, err := net.SplitHostPort(n.Swarm); err == nil {
+		own["swarm-port"], _ = strconv.Atoi(port)
+		own["swarm-peers"] = n.swarmPeers()
 	}
 	config["changeover"] = own
 	return config

@@ -38,31 +38,26 @@ type Retention struct {
 	Snapshots        int64
 }
 
-// RetentionFor spaces snapshots by time and not by height. A joining node
-// needs its snapshot, and every block since, for as long as it takes to
-// restore it. The SDK keeps the blocks since the oldest snapshot, so on a
-// fast chain or with a large state that is more than keep_blocks.
+// RetentionFor keeps old states by time and not by height, since each checkpoint among them takes disk.
+// Snapshots are made only if some node is on the stock store, which can use nothing else.
 func RetentionFor(chain scenario.Chain) Retention {
-	const (
-		// A snapshot costs about a second of CPU for every 8 MB.
-		snapshotBytesPerSecond = 4_000_000
-		leastBetweenSnapshots  = 20 * time.Second
-		// A relayer proves against a header that it read a moment ago.
-		proofAge = 20 * time.Second
-	)
-	every := max(leastBetweenSnapshots, time.Duration(chain.StateBytes/snapshotBytesPerSecond)*time.Second)
-	if every > leastBetweenSnapshots {
-		every += every / 2 // so that the two that are kept outlast taking one and restoring it
-	}
-	r := Retention{
-		Blocks:           chain.KeepBlocks,
-		SnapshotInterval: max(2, int64(every/chain.BlockTime)),
-		Snapshots:        2,
-	}
+	// A relayer proves against a header that it read a moment ago.
+	const leastStateAge, mostStateAge = 20 * time.Second, 100 * time.Second
+	r := Retention{Blocks: chain.KeepBlocks}
 	if chain.KeepBlocks > 0 {
-		r.States = max(chain.KeepBlocks, int64(proofAge/chain.BlockTime), 2)
+		r.States = max(min(chain.KeepBlocks, int64(mostStateAge/chain.BlockTime)), int64(leastStateAge/chain.BlockTime), 2)
+	}
+	if chain.StockNodes > 0 {
+		r.SnapshotInterval, r.Snapshots = max(2, int64(betweenSnapshots(chain.StateBytes)/chain.BlockTime)), 2
 	}
 	return r
+}
+
+// betweenSnapshots is long enough that the two that are kept outlast taking one and restoring it. The SDK
+// keeps the blocks since the older, so on a fast chain or with a large state that is more than keep_blocks.
+func betweenSnapshots(stateBytes int64) time.Duration {
+	const bytesPerSecond = 2_700_000 // a snapshot costs about a second of CPU for every 8 MB
+	return max(20*time.Second, time.Duration(stateBytes/bytesPerSecond)*time.Second)
 }
 
 func clamp(d, least, most time.Duration) time.Duration { return min(max(d, least), most) }

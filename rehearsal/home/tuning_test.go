@@ -11,7 +11,7 @@ import (
 
 func TestASnapshotOutlivesAJoinAtAnyPace(t *testing.T) {
 	for _, blockTime := range []time.Duration{10 * time.Millisecond, 50 * time.Millisecond, time.Second, time.Minute} {
-		r := RetentionFor(scenario.Chain{BlockTime: blockTime, KeepBlocks: 100, StateBytes: 20e6})
+		r := RetentionFor(scenario.Chain{BlockTime: blockTime, KeepBlocks: 100, StateBytes: 20e6, StockNodes: 1})
 		sinceSuperseded := time.Duration(r.SnapshotInterval*(r.Snapshots-1)) * blockTime
 		require.GreaterOrEqual(t, sinceSuperseded, 20*time.Second, blockTime)
 		require.EqualValues(t, 100, r.Blocks)
@@ -24,8 +24,8 @@ func TestASnapshotOutlivesAJoinAtAnyPace(t *testing.T) {
 }
 
 func TestKeepingAllBlocksKeepsAllState(t *testing.T) {
-	r := RetentionFor(scenario.Chain{BlockTime: time.Second})
+	r := RetentionFor(scenario.Chain{BlockTime: time.Second, StockNodes: 1})
 	require.Zero(t, r.Blocks)
 	require.Zero(t, r.States)
-	require.Positive(t, r.SnapshotInterval, "new nodes still need a snapshot")
+	require.Positive(t, r.SnapshotInterval, "stock nodes still need a snapshot")
 }

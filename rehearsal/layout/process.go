@@ -34,6 +34,7 @@ type Process struct {
 
 	// Of nodes.
 	P2P          string
+	Swarm        string // of the chain's own, unless it is on the stock store: where it serves state
 	Profiler     string // of the chain's own: Go's profiles, for its own host only
 	Front        string // of a stock node that may lie: where its accomplice answers for it
 	Peers        []*Process

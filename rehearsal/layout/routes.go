@@ -25,6 +25,9 @@ func (l *Layout) assignAddresses() {
 		}
 		if p.IsNode() && p.Chain == ChainID {
 			p.Profiler = l.listen(p.Host.inward())
+			if !p.StockStore {
+				p.Swarm = l.listen(p.Host)
+			}
 		} else if p.IsNode() && l.mayStrike(p, scenario.Lie) {
 			p.Front = l.listen(p.Host)
 		}
@@ -42,7 +45,12 @@ func (l *Layout) listen(host Host) string {
 func (l *Layout) layRoutes() {
 	for _, p := range l.Processes {
 		for _, peer := range p.Peers {
-			l.route(p, peer, peer.P2P)
+			if l.route(p, peer, peer.P2P); peer.Swarm != "" {
+				l.route(p, peer, peer.Swarm)
+			}
+		}
+		if p.Joins() {
+			l.route(p, l.Hub.Gateway, l.Hub.Gateway.RPC) // for its root of trust
 		}
 		for _, node := range p.Backends {
 			l.route(p, node, node.RPC)
@@ -50,7 +58,7 @@ func (l *Layout) layRoutes() {
 		}
 		switch p.Role { //nolint:exhaustive // faults do not come between the others and their endpoints
 		case OldNode, NewNode:
-			l.route(p, l.Chain.Gateway, l.Chain.Gateway.RPC) // for the light client that checks a snapshot
+			l.route(p, l.Chain.Gateway, l.Chain.Gateway.RPC) // for the light client that checks the state that it fetches
 		case Relayer, Courier:
 			for _, chain := range l.Served(p) {
 				gateway := p.Endpoint(chain)

@@ -7,6 +7,8 @@
 package rogue
 
 import (
+	"net/http"
+
 	cmtnode "github.com/cometbft/cometbft/node"
 	"github.com/cometbft/cometbft/p2p"
 	"github.com/cometbft/cometbft/privval"
@@ -31,7 +33,8 @@ func Options(file *behaviour.File) node.Options {
 			signer.PrivValidator = honest
 			return signer
 		},
-		WrapApp: func(honest abci.Application) abci.Application { return lyingApp{honest, lying} },
+		WrapApp:   func(honest abci.Application) abci.Application { return lyingApp{honest, lying} },
+		WrapSwarm: func(honest http.Handler) http.Handler { return lieInSwarm(honest, lying) },
 		Reactors: func(n *cmtnode.Node) map[string]p2p.Reactor {
 			config := n.Config()
 			signer.key = privval.LoadFilePVEmptyState(config.PrivValidatorKeyFile(), config.PrivValidatorStateFile()).Key.PrivKey

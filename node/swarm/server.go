@@ -1,0 +1,209 @@
+package swarm
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"io"
+	"net"
+	"net/http"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	cmttypes "github.com/cometbft/cometbft/types"
+	"golang.org/x/net/netutil"
+	"golang.org/x/time/rate"
+
+	"changeover/internal/wait"
+	"changeover/store/tree"
+)
+
+const (
+	maxConnections = 512
+	maxUploads     = 64
+	segmentBytes   = 128 << 10
+	// silenceLimit ends a request, on either side, in which no byte has moved for so long.
+	silenceLimit = 15 * time.Second
+)
+
+// Host is the node that a server is part of.
+type Host interface {
+	// Header returns nil for one that the node lacks.
+	Header(height int64) *cmttypes.Header
+	// Validating reports whether the node is making blocks, and how many bytes a second it can then spare.
+	Validating() (validating bool, spare float64)
+	// Hold asks for the blocks from a height to be kept for a peer.
+	Hold(peer string, from int64)
+}
+
+// Server gives peers whatever state the node has.
+type Server struct {
+	chain      string
+	host       Host
+	shelf      shelf
+	uploads    chan struct{}
+	limiter    *rate.Limiter
+	validating atomic.Bool
+	served     atomic.Int64
+}
+
+// NewServer returns a server that has nothing to give yet. It keeps a checkpoint for a peer for at most holdLimit.
+func NewServer(chain string, host Host, holdLimit time.Duration) *Server {
+	return &Server{
+		chain:   chain,
+		host:    host,
+		shelf:   shelf{holdLimit: holdLimit, leases: map[int64]*lease{}},
+		uploads: make(chan struct{}, maxUploads),
+		limiter: rate.NewLimiter(rate.Inf, segmentBytes),
+	}
+}
+
+// Offer has the server give from db. After Offer(nil), the last db may be closed.
+func (s *Server) Offer(db *tree.DB) { s.shelf.stock(nil, db) }
+
+// Served counts the bytes of chunks and changesets sent.
+func (s *Server) Served() int64 { return s.served.Load() }
+
+// Serve answers on listener until ctx ends. The handler is the server's own, or one around it.
+func (s *Server) Serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
+	server := &http.Server{Handler: handler, ReadTimeout: silenceLimit, IdleTimeout: silenceLimit, MaxHeaderBytes: 4 << 10}
+	go func() {
+		for wait.Sleep(ctx, 200*time.Millisecond) {
+			s.shelf.expire(time.Now())
+			validating, spare := s.host.Validating()
+			if s.validating.Store(validating); validating {
+				s.limiter.SetLimit(rate.Limit(spare))
+			} else {
+				s.limiter.SetLimit(rate.Inf)
+			}
+		}
+		_ = server.Close()
+	}()
+	if err := server.Serve(netutil.LimitListener(listener, maxConnections)); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+// An answer sends frames until it has no more, or fails. Either way the peer sees them end.
+type answer func(height int64, request []byte, send func([]byte) error) error
+
+// Handler returns what answers peers' requests.
+func (s *Server) Handler() http.Handler {
+	mux := http.NewServeMux()
+	for path, answer := range map[string]answer{
+		PathStatus: s.status, PathManifest: s.manifest, PathHeaders: s.headers, PathChunks: s.chunks, PathChangesets: s.changesets,
+	} {
+		mux.HandleFunc("POST "+path+"{height}", func(w http.ResponseWriter, r *http.Request) { s.respond(w, r, path, answer) })
+	}
+	return mux
+}
+
+func (s *Server) respond(w http.ResponseWriter, r *http.Request, path string, answer answer) {
+	height, err := strconv.ParseUint(r.PathValue("height"), 10, 60)
+	request, readErr := io.ReadAll(http.MaxBytesReader(w, r.Body, maxChunksAsked*int64(len(tree.Hash{}))))
+	if err != nil || readErr != nil {
+		w.WriteHeader(http.StatusBadRequest)
+		return
+	}
+	out := pacedWriter{ctx: r.Context(), to: w}
+	buffered := bufio.NewWriterSize(&out, 4<<10)
+	if path != PathStatus { // which must get through, or leases would lapse just when they are in most demand
+		select {
+		case s.uploads <- struct{}{}:
+			defer func() { <-s.uploads }()
+		default:
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		out.limiter, buffered = s.limiter, bufio.NewWriterSize(&out, segmentBytes)
+	}
+	_ = answer(int64(height), request, func(content []byte) error {
+		if path == PathChunks || path == PathChangesets {
+			s.served.Add(int64(len(content)))
+		}
+		return writeFrame(buffered, content)
+	})
+	_ = buffered.Flush()
+}
+
+func (s *Server) status(checkpoint int64, request []byte, send func([]byte) error) error {
+	var asker interest
+	if json.Unmarshal(request, &asker) == nil && len(asker.Node) <= 64 && asker.BlocksFrom > 0 {
+		s.host.Hold(asker.Node, asker.BlocksFrom)
+	}
+	described := s.shelf.status(checkpoint, time.Now())
+	described.Chain, described.Validator = s.chain, s.validating.Load()
+	text, err := json.Marshal(described)
+	if err != nil {
+		return err
+	}
+	return send(text)
+}
+
+func (s *Server) manifest(checkpoint int64, _ []byte, send func([]byte) error) error {
+	manifest, err := s.shelf.manifest(checkpoint, time.Now())
+	if err != nil {
+		return err
+	}
+	return send(manifest)
+}
+
+func (s *Server) chunks(checkpoint int64, request []byte, send func([]byte) error) error {
+	ids, err := splitHashes(request)
+	for i := 0; i < len(ids) && err == nil; i++ {
+		var chunk []byte
+		if chunk, err = s.shelf.chunk(checkpoint, ids[i], time.Now()); err == nil {
+			err = send(chunk)
+		}
+	}
+	return err
+}
+
+func (s *Server) changesets(from int64, _ []byte, send func([]byte) error) (err error) {
+	for height := from; height < from+maxChangesets && err == nil; height++ {
+		var changeset []byte
+		if changeset, err = s.shelf.changeset(height); err == nil {
+			err = send(changeset)
+		}
+	}
+	return err
+}
+
+func (s *Server) headers(top int64, _ []byte, send func([]byte) error) (err error) {
+	for height := top; height > max(0, top-maxHeaders) && err == nil; height-- {
+		header := s.host.Header(height)
+		if header == nil {
+			return errNotHeld
+		}
+		var encoded []byte
+		if encoded, err = header.ToProto().Marshal(); err == nil {
+			err = send(encoded)
+		}
+	}
+	return err
+}
+
+// pacedWriter sends no faster than the limiter allows, and gives up on a peer that does not read.
+type pacedWriter struct {
+	ctx     context.Context
+	to      http.ResponseWriter
+	limiter *rate.Limiter // may be nil
+}
+
+func (p *pacedWriter) Write(content []byte) (written int, err error) {
+	for written < len(content) && err == nil {
+		segment := content[written:min(len(content), written+segmentBytes)]
+		if p.limiter != nil {
+			if err := p.limiter.WaitN(p.ctx, len(segment)); err != nil {
+				return written, err
+			}
+		}
+		_ = http.NewResponseController(p.to).SetWriteDeadline(time.Now().Add(silenceLimit))
+		var n int
+		n, err = p.to.Write(segment)
+		written += n
+	}
+	return written, err
+}

@@ -1,0 +1,132 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/cometbft/cometbft/p2p"
+	cmttypes "github.com/cometbft/cometbft/types"
+	"github.com/dustin/go-humanize"
+
+	"changeover/node/disk"
+	"changeover/node/swarm"
+	"changeover/store/tree"
+)
+
+// serveSwarm gives peers whatever state the node has, from now until ctx ends.
+func (n *node) serveSwarm(ctx context.Context) error {
+	if n.config.Store != ChunkedStore || n.config.SwarmPort < 0 {
+		return nil
+	}
+
+	host, _, err := net.SplitHostPort(strings.TrimPrefix(n.comet.P2P.ListenAddress, "tcp://"))
+	if err != nil {
+		return fmt.Errorf("config.toml, [p2p]: laddr: %w", err)
+	}
+	var network net.ListenConfig
+	listener, err := network.Listen(ctx, "tcp", net.JoinHostPort(host, strconv.Itoa(n.config.SwarmPort)))
+	if err != nil {
+		n.log.Error("Cannot serve state on swarm-port, and will use any free one", "err", err)
+		if listener, err = network.Listen(ctx, "tcp", net.JoinHostPort(host, "0")); err != nil {
+			return err
+		}
+	}
+	n.swarmPort = listener.Addr().(*net.TCPAddr).Port
+	handler := n.swarm.Handler()
+	if n.options.WrapSwarm != nil {
+		handler = n.options.WrapSwarm(handler)
+	}
+	go func() {
+		if err := n.swarm.Serve(ctx, listener, handler); err != nil {
+			n.log.Error("Cannot serve state any more", "err", err)
+		}
+	}()
+	return nil
+}
+
+// swarmHost is the node as its swarm server sees it.
+type swarmHost struct{ *node }
+
+func (h swarmHost) Header(height int64) *cmttypes.Header {
+	f := h.following.Load()
+	if f == nil {
+		return nil
+	}
+	if meta := f.cmt.BlockStore().LoadBlockMeta(height); meta != nil {
+		return &meta.Header
+	}
+	if f.archive != nil {
+		if header, err := f.archive.Header(height); err == nil {
+			return header
+		}
+	}
+	return nil
+}
+
+// Validating gives peers less while blocks are late, but not in a stall, which only their joining may end.
+func (h swarmHost) Validating() (validating bool, spare float64) {
+	f := h.following.Load()
+	if f == nil || !f.env.ConsensusState.GetState().Validators.HasAddress(f.env.PubKey.Address()) {
+		return false, 0
+	}
+	spare = float64(h.config.SwarmValidatorMB) * 1e6
+	if view := f.view(); view.Slow() && !view.Quiet() {
+		spare /= 4
+	}
+	return true, spare
+}
+
+func (h swarmHost) Hold(peer string, from int64) {
+	if f := h.following.Load(); f != nil {
+		h.hold.ask(p2p.ID("swarm/"+peer), max(from, f.cmt.BlockStore().Base()), time.Now())
+	}
+}
+
+// swarmStore is the chunked store's folder as a swarm client sees it.
+type swarmStore struct{ *node }
+
+func (s swarmStore) Open() (*tree.DB, error) {
+	if s.data.StoreIsSuspect() {
+		return nil, tree.ErrDamaged
+	}
+	chunked, err := s.openChunked()
+	if err != nil {
+		return nil, err
+	}
+	return chunked.DB(), nil
+}
+
+func (s swarmStore) Import() (*tree.Importer, error) {
+	if err := s.closeChunked(); err != nil {
+		s.log.Error("Cannot close the state that is being given up", "err", err)
+	}
+	importer, err := tree.OpenImporter(s.data.Path(disk.Chunked), s.config.storeOptions())
+	if err != nil {
+		return nil, err
+	}
+	if err := s.data.ClearStoreOfSuspicion(); err != nil { // all that is left of it has been verified
+		return nil, errors.Join(err, importer.Close())
+	}
+	return importer, nil
+}
+
+// Room asks for a tenth more than the state, for the blocks and the changesets that follow.
+// What was set aside goes first, if that is what it takes.
+func (s swarmStore) Room(bytes int64) error {
+	need := bytes + bytes/10
+	room, err := s.data.RoomFor(disk.Chunked)
+	if err == nil && room < need {
+		if err = s.data.DropSetAside(); err == nil {
+			room, err = s.data.RoomFor(disk.Chunked)
+		}
+	}
+	if err == nil && room < need {
+		return fmt.Errorf("%w: it needs %s, and %s has %s", swarm.ErrNoRoom, humanize.Bytes(uint64(need)), s.data.Path(), humanize.Bytes(uint64(room)))
+	}
+	return err
+}
