@@ -16,7 +16,7 @@ func main() {
 	ctx, release := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	root := &cobra.Command{Use: "bench-state", Short: "Benchmarks of the store", SilenceUsage: true}
 	root.CompletionOptions.DisableDefaultCmd = true
-	root.AddCommand(catchUpCommand(), soakCommand(), homeCommand(), witnessCommand())
+	root.AddCommand(joinCommand(), catchUpCommand(), soakCommand(), homeCommand(), witnessCommand())
 	err := root.ExecuteContext(ctx)
 	release()
 	if err != nil {
