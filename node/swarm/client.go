@@ -202,8 +202,7 @@ func (c *Client) chooseManifest(ctx context.Context, above int64) (tree.Manifest
 	if err != nil {
 		return tree.Manifest{}, err
 	}
-	// The size comes with the next poll, unless the only peers are joining too.
-	for began := time.Now(); claimedSize(c.peers.usable(), height) == 0 && time.Since(began) < statusLife; {
+	for began := time.Now(); !mostHaveSized(c.peers.usable(), height) && time.Since(began) < statusLife; {
 		if !wait.Sleep(ctx, pollInterval/10) {
 			return tree.Manifest{}, ctx.Err()
 		}
@@ -211,6 +210,19 @@ func (c *Client) chooseManifest(ctx context.Context, above int64) (tree.Manifest
 	size := claimedSize(c.peers.usable(), height)
 	c.progress.Report(0, size, len(c.peers.usable()))
 	return manifest, c.config.Store.Room(size)
+}
+
+// mostHaveSized reports whether most holders of a checkpoint have said how large it is, so that one liar cannot.
+func mostHaveSized(peers []peer, checkpoint int64) bool {
+	holders, sized := 0, 0
+	for _, p := range peers {
+		if p.whole(checkpoint) {
+			if holders++; p.askedAbout == checkpoint {
+				sized++
+			}
+		}
+	}
+	return holders == 0 || 2*sized > holders
 }
 
 // upTo leaves out the checkpoints that the light client cannot vouch for yet.

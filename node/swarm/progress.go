@@ -1,6 +1,7 @@
 package swarm
 
 import (
+	"cmp"
 	"sync"
 	"sync/atomic"
 
@@ -45,7 +46,7 @@ func (p *Progress) Report(held, total int64, peers int) {
 }
 
 func (p *Progress) fetching(held tree.Progress, claimed int64, peers int) {
-	total := max(claimed, p.Read().Total, held.Bytes+1)
+	total := max(cmp.Or(claimed, p.Read().Total), held.Bytes+1)
 	if held.Done {
 		total = held.Bytes
 	}

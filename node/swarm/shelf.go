@@ -45,7 +45,7 @@ func (s *shelf) stock(importer *tree.Importer, db *tree.DB) {
 	defer s.mu.Unlock()
 	s.importer, s.db = importer, db
 	for height, l := range s.leases {
-		if l.release(); db != nil && slices.Contains(checkpointsOf(db), height) {
+		if l.release(); db != nil && slices.Contains(db.CheckpointVersions(), height) {
 			l.pin, _ = db.Pin(height) // if it is gone, then it is not served
 		}
 	}
@@ -76,9 +76,13 @@ func (s *shelf) expire(now time.Time) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.leasing.Lock()
+	defer s.leasing.Unlock()
 	for _, height := range over {
-		s.leases[height].release()
-		delete(s.leases, height)
+		if l := s.leases[height]; l != nil {
+			l.release()
+			delete(s.leases, height)
+		}
 	}
 }
 
@@ -90,7 +94,7 @@ func (s *shelf) renew(height int64, now time.Time) *tree.Pin {
 	if l == nil {
 		l = &lease{first: now}
 	}
-	if l.pin == nil && s.db != nil && len(s.leases) < 2*maxLeases && slices.Contains(checkpointsOf(s.db), height) {
+	if l.pin == nil && s.db != nil && len(s.leases) < 2*maxLeases && slices.Contains(inDate(s.db), height) {
 		l.pin, _ = s.db.Pin(height) // it may have been pruned just now
 	}
 	if l.pin != nil || s.importer != nil && height > 0 && s.importer.Manifest().Version == height {
@@ -99,9 +103,11 @@ func (s *shelf) renew(height int64, now time.Time) *tree.Pin {
 	return l.pin
 }
 
-func checkpointsOf(db *tree.DB) (heights []int64) {
-	for _, manifest := range db.Checkpoints() {
-		heights = append(heights, manifest.Version)
+// inDate lists the checkpoints that the store keeps for its own sake. Only they can be leased, so a lease that has ended stays so.
+func inDate(db *tree.DB) []int64 {
+	heights, earliest := db.CheckpointVersions(), db.Earliest()
+	for len(heights) > 1 && heights[1] <= earliest {
+		heights = heights[1:]
 	}
 	return heights
 }
@@ -122,7 +128,7 @@ func (s *shelf) status(checkpoint int64, now time.Time) status {
 		return status{}
 	}
 	// The newest, and those that are kept for peers, which a newcomer should fetch along with them.
-	all := checkpointsOf(s.db)
+	all := inDate(s.db)
 	listed := all[max(0, len(all)-(maxCheckpoints-2*maxLeases)):]
 	s.leasing.Lock()
 	for height, l := range s.leases {
@@ -133,7 +139,7 @@ func (s *shelf) status(checkpoint int64, now time.Time) status {
 	s.leasing.Unlock()
 	described := status{Height: s.db.Latest().Version, Checkpoints: listed}
 	if len(all) > 0 {
-		described.Oldest = all[0]
+		described.Oldest = min(all[0], slices.Min(listed))
 	}
 	if pin != nil {
 		described.Bytes, _ = pin.Bytes() // the store reports damage by itself

@@ -122,10 +122,11 @@ func TestALeaseEnds(t *testing.T) {
 	shelf, now := &c.validator(nil).shelf, time.Now()
 	shelf.status(10, now)
 	c.advance(3 * interval)
-	require.Contains(t, checkpointsOf(c.db), int64(10))
+	require.Contains(t, c.db.CheckpointVersions(), int64(10))
 	shelf.expire(now.Add(2 * leaseLife))
+	shelf.status(10, now.Add(2*leaseLife)) // too late to ask again
 	c.advance(interval)
-	require.NotContains(t, checkpointsOf(c.db), int64(10))
+	require.NotContains(t, c.db.CheckpointVersions(), int64(10))
 }
 
 func TestARestartKeepsWhatWasFetchedThoughThePeersHavePrunedIt(t *testing.T) {

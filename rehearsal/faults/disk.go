@@ -138,18 +138,25 @@ func (d disk) dataFiles() (files []string, err error) {
 	return files, err
 }
 
-// flipBytes writes a new file, since the old one may be linked into the backup.
+// flipBytes works in place, since a file may be gigabytes. One that may be linked into the backup is copied first.
 func flipBytes(path string, random *rand.Rand) error {
 	const flips = 3 // odd, so that they can't cancel out
-	content, err := os.ReadFile(filepath.Clean(path))
+	if immutable(path) {
+		if err := errors.Join(copyFile(path, path+".copy"), os.Rename(path+".copy", path)); err != nil {
+			return err
+		}
+	}
+	file, err := os.OpenFile(filepath.Clean(path), os.O_RDWR, 0)
 	if err != nil {
 		return err
 	}
-	for range flips {
-		content[random.IntN(len(content))] ^= 0xff
+	size, err := file.Seek(0, io.SeekEnd)
+	for i := 0; i < flips && err == nil; i++ {
+		at, flipped := int64(random.IntN(int(size))), []byte{0}
+		if _, err = file.ReadAt(flipped, at); err == nil {
+			flipped[0] ^= 0xff
+			_, err = file.WriteAt(flipped, at)
+		}
 	}
-	if err := os.Remove(path); err != nil {
-		return err
-	}
-	return os.WriteFile(path, content, 0o600)
+	return errors.Join(err, file.Close())
 }

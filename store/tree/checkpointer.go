@@ -104,6 +104,17 @@ func (db *DB) Checkpoints() []Manifest {
 	return manifests
 }
 
+// CheckpointVersions is Checkpoints without their roots, which is cheap however many are kept.
+func (db *DB) CheckpointVersions() []int64 {
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	versions := make([]int64, len(db.checkpoints))
+	for i, c := range db.checkpoints {
+		versions[i] = c.version
+	}
+	return versions
+}
+
 func (db *DB) checkpointAndPrune(view *View) error {
 	if !db.checkpointer.swept { // Where the gaps are is not kept across a restart.
 		if err := db.sweep(); err != nil {
