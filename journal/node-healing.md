@@ -25,7 +25,7 @@ unwind goroutines stuck on a failed read while holding locks. The second puts a 
 the node, which SIGSTOP and SIGKILL then miss. `exec` keeps the process id and is, to the disk, just a crash.
 
 One marker file makes it safe to crash anywhere: while it exists, a start sets all chain data aside. Data is
-deleted only when the node is ready again. What to set aside is a list of what we know (`*.db`, snapshots, the
+deleted only when the node is ready again. (The chunked store is [mended in place](swarm.md).) What to set aside is a list of what we know (`*.db`, snapshots, the
 consensus log), so sign state is safe under any name. A damaged consensus log is dropped alone: fetching state would not
 bring back its lock, and the sign state still prevents a double vote.
 

@@ -1,5 +1,7 @@
 # Joining: stock snapshots, in another order
 
+This is now the way only for nodes on stock IAVL, and for peers that have nothing else. [The swarm](swarm.md) is the other.
+
 **Problem.** A new validator must get state from peers that may lie, prune or stall, and may itself be killed
 at any moment. The plan was CometBFT's state sync as it is. Reading it (v0.38.27, store v1.1.2) gave this list:
 
