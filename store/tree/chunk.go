@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"math"
+	"slices"
 )
 
 // A tree is cut into chunks by height alone, so every node cuts it alike, and a chunk's content follows from its root's hash.
@@ -90,6 +91,19 @@ func wireForm(stored []byte) []byte {
 	d := decoder{rest: stored}
 	decodeIndex(&d)
 	return stored[:len(stored)-len(d.rest)]
+}
+
+// storedForm is what an importer keeps of a verified chunk.
+func storedForm(wire []byte) []byte {
+	if isIndexChunk(wire) {
+		return wire
+	}
+	d := decoder{rest: wire}
+	_, _ = d.height(), d.number()
+	if tight := tighten(d.rest); len(tight) < len(d.rest) {
+		return slices.Concat(wire[:len(wire)-len(d.rest)], tight)
+	}
+	return wire
 }
 
 // appendChild adds what only the disk holds of an index chunk's next child.

@@ -48,6 +48,22 @@ func appendCompressed(b, body []byte) []byte {
 	return append(append(packed[:len(b)], 0), body...)
 }
 
+// tighten compresses again what seems to have been compressed badly, as a peer might do to fill our disk.
+func tighten(b []byte) []byte {
+	d := decoder{rest: b}
+	if length := d.number(); length > 0 && 3*int64(len(d.rest)) < 2*length {
+		return b
+	}
+	body, err := decompress(b)
+	if err != nil {
+		return b
+	}
+	if again := appendCompressed(nil, body); len(again) < len(b) {
+		return again
+	}
+	return b
+}
+
 func decompress(b []byte) ([]byte, error) {
 	d := decoder{rest: b}
 	length := d.upTo(math.MaxUint32)

@@ -68,6 +68,7 @@ func (f forest) apply(store *chunks, c changeset) (cost memoryCost, err error) {
 			return cost, errMalformed
 		}
 	}
+	f.prefetch(store, c)
 	roots, editors := make([]*node, len(c.trees)), make([]editor, len(c.trees))
 	var group errgroup.Group
 	for i, change := range c.trees {
@@ -91,6 +92,39 @@ func (f forest) apply(store *chunks, c changeset) (cost memoryCost, err error) {
 		}
 	}
 	return cost, nil
+}
+
+// prefetch reads and hashes, many at once, the chunks that a changeset will touch. Edits must go one at a time, and after a
+// restart each would wait for the disk. Errors are left for the edits to meet.
+func (f forest) prefetch(store *chunks, c changeset) {
+	const readers, batch = 32, 32
+	var group errgroup.Group
+	group.SetLimit(readers)
+	for _, change := range c.trees {
+		root, keys := f[change.name], make([][]byte, 0, batch)
+		if change.fate != edited || root == nil {
+			continue
+		}
+		start := func(keys [][]byte) {
+			group.Go(func() error {
+				for _, key := range keys {
+					store.warm(root, key)
+				}
+				return nil
+			})
+		}
+		_ = eachEdit(change.edits, func(key, _ []byte) error {
+			if keys = append(keys, key); len(keys) == batch {
+				start(keys)
+				keys = make([][]byte, 0, batch)
+			}
+			return nil
+		})
+		if len(keys) > 1 {
+			start(keys)
+		}
+	}
+	_ = group.Wait()
 }
 
 // replay applies a version from our own log. Hashing is most of the work, and is needed only where a version will be used.

@@ -387,7 +387,7 @@ func (im *Importer) store(id Hash, chunk []byte, p *page) (indexComplete bool, e
 	if !wanted {
 		return false, nil
 	}
-	at, err := im.chunks.write(chunk)
+	at, err := im.chunks.write(storedForm(chunk))
 	if err != nil {
 		return false, err
 	}

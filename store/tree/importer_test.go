@@ -243,6 +243,17 @@ func TestAValueThatCompressesLikeABombIsStillServed(t *testing.T) {
 	finish(t, im, dir)
 }
 
+func TestAPeerCannotFillTheDiskWithUncompressedChunks(t *testing.T) {
+	t.Parallel()
+	_, pin := servedState(t, newMemoryFolder(), 400)
+	im := importerFor(t, newMemoryFolder(), pin.Manifest())
+	fetch(t, im, pin, len(im.Missing(0)))
+	id := im.Missing(1)[0]
+	honest := must(pin.Chunk(id))
+	require.NoError(t, im.Add(id, slices.Concat(honest[:2], []byte{0}, must(decompress(honest[2:])))))
+	require.Equal(t, honest, must(im.Chunk(id)))
+}
+
 func TestAManifestMayNotRepeatAName(t *testing.T) {
 	t.Parallel()
 	honest := Manifest{Version: 1, Roots: []Root{{"a", Hash{1}}}}

@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"bytes"
 	"sync"
 	"sync/atomic"
 )
@@ -66,6 +67,20 @@ func (n *node) link(left, right *node) {
 func (n *node) linked() (left, right *node, ok bool) {
 	left, right = n.left.Load(), n.right.Load()
 	return left, right, left != nil && right != nil
+}
+
+// toward follows links to the leaf or the stub under which the key belongs.
+func (n *node) toward(key []byte) *node {
+	for {
+		switch left, right, ok := n.linked(); {
+		case !ok:
+			return n
+		case bytes.Compare(key, n.key()) < 0:
+			n = left
+		default:
+			n = right
+		}
+	}
 }
 
 // unlink makes n a stub, and returns the children that it had.

@@ -83,16 +83,8 @@ func (c *chunks) get(n *node, key []byte) ([]byte, error) {
 	if n == nil {
 		return nil, nil
 	}
-	for n.height > 0 {
-		left, right, ok := n.linked()
-		switch {
-		case !ok:
-			return c.getStored(*n.place.Load(), key)
-		case bytes.Compare(key, n.key()) < 0:
-			n = left
-		default:
-			n = right
-		}
+	if n = n.toward(key); n.height > 0 {
+		return c.getStored(*n.place.Load(), key)
 	}
 	if !bytes.Equal(key, n.key()) {
 		return nil, nil
@@ -114,6 +106,20 @@ func (c *chunks) getStored(at place, key []byte) ([]byte, error) {
 		default:
 			return nil, nil
 		}
+	}
+}
+
+// warm readies the pages that a write to the key will need.
+func (c *chunks) warm(n *node, key []byte) {
+	if n = n.toward(key); n.height == 0 {
+		return
+	}
+	for at := *n.place.Load(); ; {
+		p, err := c.load(at.chunk)
+		if err != nil || p.verify() != nil || !p.isIndex() {
+			return
+		}
+		at = place{chunk: p.below[p.search(at.slot, key)].address}
 	}
 }
 
