@@ -147,7 +147,7 @@ type block struct{ changeset, appHash []byte }
 func runBlocks(db *tree.DB, w *workload) (made []block, err error) {
 	done, before := stopwatch("blocks"), db.Stats()
 	var took []time.Duration
-	var peakFile int64
+	var peakFile, peakUnsaved int64
 	for range *blocks {
 		changes := w.block(*payments)
 		began := time.Now()
@@ -155,7 +155,9 @@ func runBlocks(db *tree.DB, w *workload) (made []block, err error) {
 		if err != nil {
 			return nil, err
 		}
-		took, peakFile = append(took, time.Since(began).Round(time.Millisecond)), max(peakFile, db.Stats().FileBytes)
+		took = append(took, time.Since(began).Round(time.Millisecond))
+		now := db.Stats()
+		peakFile, peakUnsaved = max(peakFile, now.FileBytes), max(peakUnsaved, now.UnsavedBytes)
 		changeset, err := db.Changeset(m.Version)
 		if err != nil {
 			return nil, err
@@ -166,9 +168,9 @@ func runBlocks(db *tree.DB, w *workload) (made []block, err error) {
 	}
 	slices.Sort(took)
 	s := db.Stats()
-	done("Median %v, p99 %v, slowest %v. Wrote %d MB of chunks; file at most %d MB. %d cache misses",
+	done("Median %v, p99 %v, slowest %v. Wrote %d MB of chunks; file at most %d MB, unsaved %d MB. %d cache misses",
 		took[len(took)/2], took[len(took)*99/100], took[len(took)-1],
-		(s.WrittenBytes-before.WrittenBytes)/1e6, peakFile/1e6, s.CacheMisses-before.CacheMisses)
+		(s.WrittenBytes-before.WrittenBytes)/1e6, peakFile/1e6, peakUnsaved/1e6, s.CacheMisses-before.CacheMisses)
 	return made, nil
 }
 

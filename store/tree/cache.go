@@ -59,6 +59,12 @@ func (c *cache) add(p *page) {
 	}
 }
 
+func (c *cache) remove(at address) {
+	s := c.lock(at)
+	defer s.Unlock()
+	s.pages.Remove(at.offset)
+}
+
 // keepOnly drops the pages of dead chunks, which would otherwise fill the cache of even the smallest chain.
 func (c *cache) keepOnly(alive func(extent) bool) {
 	for i := range c.shards {
@@ -68,9 +74,7 @@ func (c *cache) keepOnly(alive func(extent) bool) {
 		s.Unlock()
 		for _, p := range pages {
 			if !alive(p.address.extent) {
-				s.Lock()
-				s.pages.Remove(p.address.offset)
-				s.Unlock()
+				c.remove(p.address)
 			}
 		}
 	}

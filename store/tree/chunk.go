@@ -76,7 +76,7 @@ func decodeStored(chunk []byte) (*page, error) {
 		if s := &p.slots[i]; s.right == 0 && !d.failed {
 			child := &p.below[s.first]
 			*child = decodeChunkRoot(&d, child.hash)
-			s.height, s.size = child.height, child.size
+			s.height, p.sizes[i] = child.height, child.size
 			p.keys.add(d.field())
 		}
 	}
@@ -138,7 +138,7 @@ func decodeData(chunk []byte) (*page, error) {
 	var read func(room int8)
 	read = func(room int8) {
 		i, tag := len(p.slots), d.number()
-		p.slots = append(p.slots, slot{version: tag / 2, size: 1, first: uint16(len(p.keys.ends)), tips: 1})
+		p.slots = append(p.slots, slot{version: tag / 2, first: uint16(len(p.keys.ends)), tips: 1})
 		if tag%2 == 0 {
 			keyBytes, valueBytes = keyBytes+int64(d.uint32()), valueBytes+int64(d.uint32())
 			p.keys.ends, p.values.ends = append(p.keys.ends, uint32(keyBytes)), append(p.values.ends, uint32(valueBytes))
@@ -151,25 +151,26 @@ func decodeData(chunk []byte) (*page, error) {
 		rightSlot := len(p.slots)
 		read(room - 1)
 		s, left, right := &p.slots[i], p.slots[i+1], p.slots[rightSlot]
-		s.right, s.tips = uint16(rightSlot), left.tips+right.tips
-		s.height, s.size = max(left.height, right.height)+1, left.size+right.size
+		s.right, s.tips, s.height = uint16(rightSlot), left.tips+right.tips, max(left.height, right.height)+1
 	}
 	read(height)
 	p.keys.data, p.values.data = d.take(keyBytes), d.take(valueBytes)
-	d.require(p.slots[0].height == height && p.slots[0].size == leaves)
+	d.require(p.slots[0].height == height && int64(p.slots[0].tips) == leaves)
 	return p, d.end()
 }
 
 func decodeIndex(d *decoder) *page {
-	p := &page{slots: make([]slot, 0, 2*maxTips-1), below: make([]chunkRoot, 0, maxTips)}
+	p := &page{slots: make([]slot, 0, 2*maxTips-1), sizes: make([]int64, 2*maxTips-1), below: make([]chunkRoot, 0, maxTips)}
 	var read func(parentHeight int8)
 	read = func(parentHeight int8) {
 		i, first := len(p.slots), uint16(len(p.below))
-		s := slot{height: d.height(), size: d.number(), version: d.number(), first: first}
+		height, size, version := d.height(), d.number(), d.number()
+		s := slot{height: height, version: version, first: first}
 		p.slots = append(p.slots, s)
-		if d.require(s.height < parentHeight); d.failed {
+		if d.require(height < parentHeight); d.failed {
 			return
 		}
+		p.sizes[i] = size
 		if atBottom(s.height, p.slots[0].height) {
 			s.right = uint16(i + 2)
 			p.slots = append(p.slots, slot{first: first, tips: 1}, slot{first: first + 1, tips: 1})

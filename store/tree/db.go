@@ -29,9 +29,9 @@ func (o Options) withDefaults() Options {
 	return o
 }
 
-func (o Options) cacheBytes() int64   { return o.MemoryBytes * 2 / 5 }
-func (o Options) unsavedBytes() int64 { return o.MemoryBytes * 2 / 5 }
-func (o Options) historyBytes() int64 { return o.MemoryBytes / 5 }
+func (o Options) cacheBytes() int64   { return o.MemoryBytes / 2 }
+func (o Options) unsavedBytes() int64 { return o.MemoryBytes * 3 / 8 }
+func (o Options) historyBytes() int64 { return o.MemoryBytes / 8 }
 
 // report passes an error on, and tells OnDamage if it is damage.
 func (o Options) report(err error) error {

@@ -179,7 +179,7 @@ func reencode(p *page, alter func(tip uint16, n *ExportNode)) []byte {
 		alter(s.first, &n)
 		e.leaf(n.Key, n.Value, n.Version)
 	}
-	return e.finish(p.slots[0].height, p.slots[0].size)
+	return e.finish(p.slots[0].height, p.size(0))
 }
 
 func TestForgedChunksAreRefusedWithNothingKept(t *testing.T) {
@@ -282,7 +282,7 @@ func FuzzChunks(f *testing.F) {
 		_ = p.checkOrder()
 		receiptFor(p, extent{})
 		if want := honest[p.rootHash()]; want != nil {
-			require.Equal(t, []any{want.slots, want.keys, want.values, want.below}, []any{p.slots, p.keys, p.values, p.below})
+			require.Equal(t, []any{want.slots, want.sizes, want.keys, want.values, want.below}, []any{p.slots, p.sizes, p.keys, p.values, p.below})
 		}
 	})
 }

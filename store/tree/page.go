@@ -15,16 +15,17 @@ type page struct {
 	keys    column // for each tip, its first key; an index page lacks that of its first tip
 	values  column
 	below   []chunkRoot // only in an index page
+	sizes   []int64     // by slot, only in an index page
 
 	hashing sync.Once
-	hashes  []Hash // by slot, derived on first need: reads need none
+	hashes  []Hash // of the inner nodes in order, derived on first need: reads need none
 }
 
 type slot struct {
-	version, size int64
-	right         uint16 // the right child's slot; 0 in a tip
-	first, tips   uint16 // the range of tips below
-	height        int8
+	version     int64
+	right       uint16 // the right child's slot; 0 in a tip
+	first, tips uint16 // the range of tips below
+	height      int8
 }
 
 // A chunkRoot is what a parent knows of a chunk.
@@ -66,25 +67,39 @@ func (p *page) search(i uint16, key []byte) uint16 {
 	}))
 }
 
-// rootHash derives the hashes of all slots.
+func (p *page) size(i uint16) int64 {
+	if p.isIndex() {
+		return p.sizes[i]
+	}
+	return int64(p.slots[i].tips)
+}
+
+// hash is for a page that has been verified. Leaves' hashes are cheaper to derive again than to keep.
+func (p *page) hash(i uint16) Hash {
+	switch s := p.slots[i]; {
+	case s.right != 0:
+		return p.hashes[i-s.first]
+	case p.isIndex():
+		return p.below[s.first].hash
+	default:
+		return leafHash(s.version, p.keys.at(s.first), p.values.at(s.first))
+	}
+}
+
 func (p *page) rootHash() Hash {
 	p.hashing.Do(func() {
-		p.hashes = make([]Hash, len(p.slots))
-		for i := len(p.slots) - 1; i >= 0; i-- {
-			switch s := p.slots[i]; {
-			case s.right != 0:
-				p.hashes[i] = innerHash(s.height, s.size, s.version, &p.hashes[i+1], &p.hashes[s.right])
-			case p.isIndex():
-				p.hashes[i] = p.below[s.first].hash
-			default:
-				p.hashes[i] = leafHash(s.version, p.keys.at(s.first), p.values.at(s.first))
+		p.hashes = make([]Hash, len(p.slots)/2)
+		for i := uint16(len(p.slots)); i > 0; {
+			if i--; p.slots[i].right != 0 {
+				s := p.slots[i]
+				left, right := p.hash(i+1), p.hash(s.right)
+				p.hashes[i-s.first] = innerHash(s.height, p.size(i), s.version, &left, &right)
 			}
 		}
 	})
-	return p.hashes[0]
+	return p.hash(0)
 }
 
-// verify must succeed before hashes is read.
 func (p *page) verify() error {
 	if p.rootHash() != p.address.hash {
 		return damaged("chunk %X has the wrong hash", p.address.hash)
@@ -103,15 +118,15 @@ func (p *page) place(i uint16) place {
 func (p *page) node(i uint16) *node {
 	s := p.slots[i]
 	if s.height > 0 {
-		return newStub(p.hashes[i], s.height, s.size, p.place(i))
+		return newStub(p.hash(i), s.height, p.size(i), p.place(i))
 	}
 	leaf := newLeaf(p.keys.at(s.first), p.values.at(s.first), s.version)
-	leaf.hash, leaf.hashed = p.hashes[i], true
+	leaf.hash, leaf.hashed = p.hash(i), true
 	return leaf
 }
 
 // memoryBytes counts the hashes whether or not they have been derived yet.
 func (p *page) memoryBytes() int64 {
-	const fixed, perSlot, perChunk = 512, 24 + 32 + 4, 64
+	const fixed, perSlot, perChunk = 512, 16 + 16 + 4, 64 + 16
 	return int64(fixed + len(p.keys.data) + len(p.values.data) + cap(p.slots)*perSlot + cap(p.below)*perChunk)
 }

@@ -16,7 +16,7 @@ type receipt struct {
 
 func receiptFor(p *page, at extent) receipt {
 	root := p.slots[0]
-	r := receipt{extent: at, size: root.size, height: root.height}
+	r := receipt{extent: at, size: p.size(0), height: root.height}
 	if !p.isIndex() {
 		first, last := p.keys.at(0), p.keys.at(root.tips-1)
 		r.bounds, r.firstKeyLength = string(first)+string(last), uint32(len(first))

@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -59,14 +60,20 @@ func (s saver) save(t subtree) (chunkRoot, error) {
 
 func (s saver) encodeData(root subtree) ([]byte, error) {
 	e := dataEncoders.Get().(*dataEncoder)
-	if err := s.addData(e, root); err != nil {
+	var sources []*page
+	if err := s.addData(e, root, &sources); err != nil {
 		return nil, err
+	}
+	// Left in the cache beside their successors, these would double the busy part of the state, and push it out.
+	for _, old := range sources {
+		s.chunks.cache.remove(old.address)
 	}
 	defer dataEncoders.Put(e)
 	return e.finish(root.height(), root.size()), nil
 }
 
-func (s saver) addData(e *dataEncoder, t subtree) error {
+// addData also lists the pages that it has copied from.
+func (s saver) addData(e *dataEncoder, t subtree, sources *[]*page) error {
 	if t.height() == 0 {
 		e.leaf(t.leaf())
 		return nil
@@ -76,10 +83,13 @@ func (s saver) addData(e *dataEncoder, t subtree) error {
 		return err
 	}
 	e.inner(f.version)
-	if err := s.addData(e, f.left); err != nil {
+	if err := s.addData(e, f.left, sources); err != nil {
 		return err
 	}
-	return s.addData(e, f.right)
+	if old := f.left.page; old != nil && t.page == nil && !slices.Contains(*sources, old) {
+		*sources = append(*sources, old)
+	}
+	return s.addData(e, f.right, sources)
 }
 
 // indexEncoder collects an index chunk's wire form and its children.

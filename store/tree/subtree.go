@@ -27,7 +27,7 @@ func (t subtree) size() int64 {
 	if t.node != nil {
 		return t.node.size
 	}
-	return t.page.slots[t.slot].size
+	return t.page.size(t.slot)
 }
 
 func (t subtree) hash() (Hash, error) {
@@ -35,7 +35,7 @@ func (t subtree) hash() (Hash, error) {
 		return t.node.hash, nil
 	}
 	err := t.page.verify()
-	return t.page.hashes[t.slot], err
+	return t.page.hash(t.slot), err
 }
 
 // leaf is for a subtree of height 0.
