@@ -3,6 +3,8 @@ package web
 import (
 	"math"
 	"time"
+
+	"changeover/overview"
 )
 
 // Plots are a changeover over time. Times are in seconds since the Unix epoch.
@@ -29,6 +31,15 @@ type Mark struct {
 	Label string  `json:"label"`
 	From  float64 `json:"from"`
 	To    float64 `json:"to,omitempty"`
+	Minor bool    `json:"minor,omitempty"` // only the largest plot shows it
+}
+
+// Approval marks a plan's.
+func Approval(at time.Time) Mark { return Mark{Label: "plan approved", From: Seconds(at), Minor: true} }
+
+// Handoff marks an L.
+func Handoff(height int64, at time.Time) Mark {
+	return Mark{Label: "handoff, block " + overview.Count(height), From: Seconds(at)}
 }
 
 // Seconds is a time as plots hold it.

@@ -84,7 +84,7 @@ func (plots *Plots) record(p *overview.Picture, blocks []block) {
 		plots.Ready.Add(p.Taken, 100*p.New.Share(p.New.Present))
 	}
 	if p.Plan != nil {
-		plots.mark("plan approved", p.Plan.Approved)
+		plots.mark(Approval(p.Plan.Approved))
 	}
 	var txs int
 	var elapsed time.Duration
@@ -98,13 +98,13 @@ func (plots *Plots) record(p *overview.Picture, blocks []block) {
 			txs, elapsed = 0, 0
 		}
 		if slices.Contains(p.Handoffs, b.height) {
-			plots.mark("handoff, block "+overview.Count(b.height), b.time)
+			plots.mark(Handoff(b.height, b.time))
 		}
 	}
 }
 
-func (plots *Plots) mark(label string, at time.Time) {
-	if mark := (Mark{Label: label, From: Seconds(at)}); !slices.Contains(plots.Marks, mark) {
+func (plots *Plots) mark(mark Mark) {
+	if !slices.Contains(plots.Marks, mark) {
 		plots.Marks = append(plots.Marks, mark)
 	}
 }

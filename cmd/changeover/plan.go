@@ -61,7 +61,7 @@ func planCommand(where *networkFlags) *cobra.Command {
 		Use:   "plan",
 		Short: "Draft the governance proposal, and check it",
 		Long: `Draft the governance proposal, and check it as "changeover doctor" would. If the evidence window is too short
-for a plan, the same proposal raises it. The checks go to standard error; with a problem, no draft is printed.
+for a plan, the same proposal raises it. The checks go to standard error; with a problem, the exit code is 1.
 
 A list is a file such as ` + listExample,
 		Example: `  changeover propose plan --config courier.toml --consumer 7 --bonus 1000000000ulark > plan.json

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"time"
@@ -35,7 +36,8 @@ chain's own command line takes. Nothing is signed or sent.
 	return group(cmd)
 }
 
-// drafting makes a command that prints a draft, and says what to do with it.
+// drafting makes a command that prints a draft, and says what to do with it. One that
+// fails its checks is printed too: a chain whose hub has gone must be able to plan its way out.
 func drafting(where *networkFlags, next string, draft func(context.Context, gather.Network) ([]byte, error)) func(*cobra.Command, []string) error {
 	return func(cmd *cobra.Command, _ []string) error {
 		network, err := where.dial(cmd.Context())
@@ -43,11 +45,13 @@ func drafting(where *networkFlags, next string, draft func(context.Context, gath
 			return err
 		}
 		text, err := draft(cmd.Context(), network)
-		if err != nil {
-			return err
+		if err == nil {
+			fmt.Fprintf(cmd.ErrOrStderr(), "Next: %s\n", next)
 		}
-		fmt.Fprintf(cmd.ErrOrStderr(), "Next: %s\n", next)
-		_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s\n", text)
+		if text != nil {
+			_, unwritten := fmt.Fprintf(cmd.OutOrStdout(), "%s\n", text)
+			err = errors.Join(err, unwritten)
+		}
 		return err
 	}
 }

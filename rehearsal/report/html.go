@@ -33,10 +33,14 @@ func (r *Report) html(run *history.Run) ([]byte, error) {
 	if r.OK() {
 		view.Badge = "Passed"
 	}
+	var failed []string
 	for _, group := range r.Verdict.Groups {
 		for _, check := range group.Failed() {
-			view.Notices = append(view.Notices, fmt.Sprintf("Check %s failed: %s", check.ID, check.Title))
+			failed = append(failed, check.ID)
 		}
+	}
+	if len(failed) > 0 {
+		view.Notices = []string{"These checks failed, with the evidence below: " + strings.Join(failed, ", ") + "."}
 	}
 	var page bytes.Buffer
 	err := web.WritePage(&page, view.Title, view, template.HTML(verdict.String()))

@@ -1,7 +1,6 @@
 package report
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -140,9 +139,9 @@ func synced(run *history.Run, set *verify.Set, t time.Time) float64 {
 
 func markEvents(p *web.Plots, run *history.Run, g grid) {
 	for _, leg := range run.Legs {
-		p.Marks = append(p.Marks, web.Mark{Label: "plan approved", From: web.Seconds(leg.Approved)})
+		p.Marks = append(p.Marks, web.Approval(leg.Approved))
 		if leg.Handoff != nil {
-			p.Marks = append(p.Marks, web.Mark{Label: fmt.Sprint("handoff, block ", count(leg.Handoff.Height)), From: web.Seconds(leg.Handoff.Seen)})
+			p.Marks = append(p.Marks, web.Handoff(leg.Handoff.Height, leg.Handoff.Seen))
 		}
 	}
 	for _, fault := range run.Faults {

@@ -44,29 +44,32 @@ const Plots = (() => {
       ctx.beginPath(); ctx.moveTo(x0, y0); ctx.lineTo(x1, y1); ctx.stroke();
     };
     // A label takes the first row in which it covers no other.
-    const taken = [];
-    const label = (text, from, firstRow) => {
-      if (!chart.labelled || from > right) return;
+    const labels = [], taken = [];
+    const label = ({ text, from, firstRow, ink }) => {
+      if (from > right) return;
       const width = ctx.measureText(text).width + 8 * ratio;
       const left = Math.min(Math.max(from, bbox.left), right - width);
       let row = firstRow;
       while (taken.some((t) => t.row === row && left < t.left + t.width && t.left < left + width)) row++;
       taken.push({ row, left, width });
-      if (row < 6) ctx.fillText(text, left + 4 * ratio, bbox.top + (row * 14 - 12) * ratio);
+      if (row >= 6) return;
+      const where = [text, left + 4 * ratio, bbox.top + (row * 14 - 12) * ratio];
+      ctx.fillStyle = colour(ink);
+      ctx.strokeText(...where);
+      ctx.fillText(...where);
     };
 
     ctx.save();
     ctx.beginPath(); ctx.rect(bbox.left, 0, bbox.width, bbox.top + bbox.height); ctx.clip();
     Object.assign(ctx, { font: font(ratio), textAlign: "left", textBaseline: "top", lineWidth: ratio });
-    ctx.fillStyle = ctx.strokeStyle = colour("--ink");
+    ctx.strokeStyle = colour("--soft");
     for (const mark of plots.marks ?? []) {
-      if (at(mark.from) < bbox.left) continue;
+      if (at(mark.from) < bbox.left || (mark.minor && !chart.labelled)) continue;
       dashed(at(mark.from), chart.labelled ? bbox.top - 12 * ratio : bbox.top, at(mark.from), bbox.top + bbox.height);
-      label(mark.label, at(mark.from), 0);
+      labels.push({ text: mark.label, from: at(mark.from), firstRow: 0, ink: mark.minor ? "--soft" : "--ink" });
     }
     if (chart.ofPower) {
       const quorum = u.valToPos(200 / 3, "y", true);
-      ctx.strokeStyle = colour("--soft");
       dashed(bbox.left, quorum, right, quorum);
     }
     ctx.fillStyle = colour("--bad");
@@ -75,11 +78,15 @@ const Plots = (() => {
       if (to < bbox.left) continue;
       ctx.globalAlpha = 0.08;
       ctx.fillRect(from, bbox.top, to - from, bbox.height);
-      ctx.globalAlpha = 0.6;
+      ctx.globalAlpha = chart.labelled ? 0.6 : 0.3;
       ctx.fillRect(from, bbox.top, ratio, bbox.height);
       ctx.globalAlpha = 1;
-      label(fault.label, from, 1);
+      labels.push({ text: fault.label, from, firstRow: 1, ink: "--bad" });
     }
+    // Labels come last, each with a halo, so that no line runs through one.
+    ctx.setLineDash([]);
+    Object.assign(ctx, { strokeStyle: colour("--card"), lineWidth: 3 * ratio, lineJoin: "round" });
+    if (chart.labelled) labels.forEach(label);
     ctx.restore();
   }
 
@@ -106,7 +113,7 @@ const Plots = (() => {
       cursor: { sync: { key: "time" }, y: false, drag: { setScale: false }, dataIdx: nearest, bind: { dblclick: () => () => zoomTo(null) } },
       scales: {
         x: { time: false, range: () => zoom ?? extent() },
-        y: { range: (_, __, most) => [0, chart.ofPower ? 102 : (most || 1) * 1.3] },
+        y: { range: (_, __, most) => [0, chart.ofPower ? 102 : (most || 1) * (chart.labelled ? 1.5 : 1.2)] },
       },
       axes: [
         { ...axis, size: 24, space: 80, grid: { show: false }, values: (_, ticks) => ticks.map((t) => clock(t + plots.origin)),
