@@ -112,7 +112,7 @@ count = 1`)
 	require.Equal(t, []string{"old0", "old1"}, names(back.New.Validators))
 
 	n.KillProcess(n.Layout.Process("new0"))
-	require.Equal(t, doctor.Problem, team.doctor(1, "--home", newHome, "--node", n.Layout.Process("old0").RPC)["node"])
+	require.Equal(t, doctor.Problem, team.doctor(1, "--home", newHome)["node"])
 }
 
 // makeMistakes covers those that only a live chain can reveal. The rest are in cmd/changeover.
