@@ -28,6 +28,7 @@ var (
 	payments  = flag.Int("payments", 1500, "in a block")
 	skew      = flag.Float64("skew", 1.1, "Zipf exponent over users; 1 or less for none")
 	cold      = flag.Float64("cold", 0.02, "share of payments that amend a uniformly drawn record")
+	pace      = flag.Duration("pace", 0, "the least time between blocks")
 	follow    = flag.Bool("follow", true, "copy the state, and have the copy catch up")
 	parent    = flag.String("dir", os.TempDir(), "where to keep the state while it runs")
 	options   tree.Options
@@ -156,6 +157,7 @@ func runBlocks(db *tree.DB, w *workload) (made []block, err error) {
 			return nil, err
 		}
 		took = append(took, time.Since(began).Round(time.Millisecond))
+		time.Sleep(*pace - time.Since(began))
 		now := db.Stats()
 		peakFile, peakUnsaved = max(peakFile, now.FileBytes), max(peakUnsaved, now.UnsavedBytes)
 		changeset, err := db.Changeset(m.Version)

@@ -210,7 +210,7 @@ func (db *DB) sweep() error {
 	db.mu.Lock()
 	kept := slices.Clone(db.checkpoints)
 	db.mu.Unlock()
-	var alive []extent
+	var alive []stretch
 	indexesSeen := map[int64]bool{}
 	for _, c := range kept {
 		err := c.walk(db.chunks, func(chunk chunkRoot) bool {
@@ -220,7 +220,7 @@ func (db *DB) sweep() error {
 				}
 				indexesSeen[chunk.offset] = true
 			}
-			alive = append(alive, chunk.extent)
+			alive = chunk.appendTo(alive)
 			return true
 		})
 		if err != nil {

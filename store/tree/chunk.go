@@ -113,12 +113,14 @@ func appendChild(b []byte, child chunkRoot, firstKey []byte) []byte {
 
 func appendChunkRoot(b []byte, c chunkRoot) []byte {
 	b = appendNumber(appendNumber(appendNumber(b, c.offset), c.length), c.checksum)
+	b = appendNumber(appendNumber(b, c.tailOffset), c.tailLength)
 	return appendNumber(appendNumber(b, c.height), c.size)
 }
 
 func decodeChunkRoot(d *decoder, hash Hash) chunkRoot {
-	at := address{extent: extent{offset: d.number(), length: d.uint32(), checksum: d.uint32()}, hash: hash}
-	return chunkRoot{address: at, height: d.height(), size: d.number()}
+	e := extent{offset: d.number(), length: d.uint32(), checksum: d.uint32(), tailOffset: d.number(), tailLength: d.uint32()}
+	d.require(e.tailLength <= e.length)
+	return chunkRoot{address: address{e, hash}, height: d.height(), size: d.number()}
 }
 
 func decodeData(chunk []byte) (*page, error) {

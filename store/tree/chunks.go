@@ -47,8 +47,11 @@ func openChunks(dir folder, cacheBytes int64) (*chunks, error) {
 }
 
 func (c *chunks) read(e extent) ([]byte, error) {
-	b, err := readAt(c.file, e.offset, int64(e.length))
-	if err != nil {
+	b, head := make([]byte, e.length), e.head()
+	if err := fill(b[:head.length], c.file, head.offset); err != nil {
+		return nil, err
+	}
+	if err := fill(b[head.length:], c.file, e.tailOffset); err != nil {
 		return nil, err
 	}
 	if checksum(b) != e.checksum {
@@ -93,16 +96,20 @@ func (c *chunks) write(chunk []byte) (extent, error) {
 		return extent{}, fmt.Errorf("a chunk of %d bytes is too large", length)
 	}
 	c.mu.Lock()
-	offset := c.space.take(length)
+	e := c.space.take(length)
 	c.writtenBytes += length
 	due := c.writtenBytes%syncEveryBytes < length
 	c.mu.Unlock()
 
-	_, err := c.file.WriteAt(chunk, offset)
+	e.checksum = checksum(chunk)
+	_, err := c.file.WriteAt(chunk[:e.head().length], e.offset)
+	if err == nil && e.tailLength > 0 {
+		_, err = c.file.WriteAt(chunk[e.head().length:], e.tailOffset)
+	}
 	if err == nil && due {
 		err = c.sync()
 	}
-	return extent{offset: offset, length: uint32(length), checksum: checksum(chunk)}, err
+	return e, err
 }
 
 func (c *chunks) sync() error {
@@ -114,12 +121,12 @@ func (c *chunks) sync() error {
 	return c.lost
 }
 
-// keepOnly frees everything but these extents. Nothing may be being written.
-func (c *chunks) keepOnly(alive []extent) error {
+// keepOnly frees everything but these stretches. Nothing may be being written.
+func (c *chunks) keepOnly(alive []stretch) error {
 	free := spaceAround(alive)
 	c.cache.keepOnly(func(e extent) bool {
-		i, found := slices.BinarySearchFunc(alive, e, byOffset)
-		return found && alive[i] == e
+		i, found := slices.BinarySearchFunc(alive, e.head(), byOffset)
+		return found && alive[i] == e.head()
 	})
 	size, _, _ := c.usage()
 	if free.end > size {

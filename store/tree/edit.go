@@ -20,7 +20,6 @@ type memoryCost struct {
 // sealed may be half changed.
 func (e *editor) edit(root *node, key, value []byte) (_ *node, changed bool, err error) {
 	if value != nil {
-		e.cost.grown += 2*nodeBytes + int64(len(key)+len(value))
 		root, err = e.set(root, newLeaf(key, value, e.version))
 		return root, true, err
 	}
@@ -32,17 +31,8 @@ func (e *editor) edit(root *node, key, value []byte) (_ *node, changed bool, err
 }
 
 func (e *editor) set(n, leaf *node) (*node, error) {
-	if n == nil {
-		return leaf, nil
-	}
-	if n.height == 0 {
-		switch bytes.Compare(leaf.key(), n.key()) {
-		case -1:
-			return newInner(n.key(), leaf, n, e.version), nil
-		case 1:
-			return newInner(leaf.key(), n, leaf, e.version), nil
-		}
-		return leaf, nil
+	if n == nil || n.height == 0 {
+		return e.setAtLeaf(n, leaf), nil
 	}
 	left, right, err := e.children(n)
 	if err != nil {
@@ -57,6 +47,22 @@ func (e *editor) set(n, leaf *node) (*node, error) {
 		return nil, err
 	}
 	return e.balance(n, left, right)
+}
+
+func (e *editor) setAtLeaf(old, leaf *node) *node {
+	if old != nil && bytes.Equal(leaf.key(), old.key()) {
+		e.cost.grown += int64(max(0, len(leaf.data)-len(old.data)))
+		e.cost.replaced += nodeBytes + int64(len(old.data))
+		return leaf
+	}
+	e.cost.grown += 2*nodeBytes + int64(len(leaf.data))
+	switch {
+	case old == nil:
+		return leaf
+	case bytes.Compare(leaf.key(), old.key()) < 0:
+		return newInner(old.key(), leaf, old, e.version)
+	}
+	return newInner(leaf.key(), old, leaf, e.version)
 }
 
 // A removal is what became of a subtree that a key was removed from.

@@ -120,14 +120,18 @@ func versionsNamed(prefix string, names []string) (versions []int64) {
 	return versions
 }
 
-// readAt takes a file that is too short, or a sector that cannot be read, for damage.
-func readAt(f file, offset, length int64) ([]byte, error) {
-	b := make([]byte, length)
+// fill takes a file that is too short, or a sector that cannot be read, for damage.
+func fill(b []byte, f file, offset int64) error {
 	_, err := f.ReadAt(b, offset)
 	if errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO) {
-		err = damaged("reading %d bytes at %d: %w", length, offset, err)
+		err = damaged("reading %d bytes at %d: %w", len(b), offset, err)
 	}
-	return b, err
+	return err
+}
+
+func readAt(f file, offset, length int64) ([]byte, error) {
+	b := make([]byte, length)
+	return b, fill(b, f, offset)
 }
 
 func readFile(dir folder, name string) ([]byte, error) {

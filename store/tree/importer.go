@@ -82,7 +82,7 @@ func (im *Importer) resume() error {
 		return err
 	}
 	fileBytes, _, _ := im.chunks.usage()
-	maps.DeleteFunc(im.held, func(_ Hash, r receipt) bool { return r.end() > fileBytes })
+	maps.DeleteFunc(im.held, func(_ Hash, r receipt) bool { return max(r.head().end(), r.tail().end()) > fileBytes })
 	// From here on the folder is an import, whatever else is still in it.
 	if err := im.book.rewrite(im.held); err != nil {
 		return err
@@ -136,10 +136,10 @@ func (im *Importer) salvage(checkpoints []int64) (map[Hash]receipt, error) {
 }
 
 func (im *Importer) freeUnheld() error {
-	alive := make([]extent, 0, len(im.held))
+	alive := make([]stretch, 0, len(im.held))
 	im.heldBytes = 0
 	for _, r := range im.held {
-		alive, im.heldBytes = append(alive, r.extent), im.heldBytes+int64(r.length)
+		alive, im.heldBytes = r.appendTo(alive), im.heldBytes+int64(r.length)
 	}
 	return im.chunks.keepOnly(alive)
 }

@@ -30,7 +30,7 @@ type place struct {
 // What the allocator spends on each.
 const (
 	nodeBytes  = 112
-	placeBytes = 64
+	placeBytes = 80
 )
 
 func newLeaf(key, value []byte, version int64) *node {

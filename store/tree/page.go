@@ -127,6 +127,6 @@ func (p *page) node(i uint16) *node {
 
 // memoryBytes counts the hashes whether or not they have been derived yet.
 func (p *page) memoryBytes() int64 {
-	const fixed, perSlot, perChunk = 512, 16 + 16 + 4, 64 + 16
+	const fixed, perSlot, perChunk = 512, 16 + 16 + 4, 80 + 16
 	return int64(fixed + len(p.keys.data) + len(p.values.data) + cap(p.slots)*perSlot + cap(p.below)*perChunk)
 }

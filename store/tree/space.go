@@ -6,25 +6,37 @@ import (
 	"slices"
 )
 
-// An extent is where a chunk lies in the chunk file, and the checksum of those bytes.
+// An extent is where a chunk lies in the chunk file, and the checksum of those bytes. Most chunks lie in one stretch.
+// Some have their last tailLength bytes elsewhere.
 type extent struct {
-	offset           int64
-	length, checksum uint32
+	offset, tailOffset int64
+	length, tailLength uint32
+	checksum           uint32
 }
 
-func (e extent) end() int64 { return e.offset + int64(e.length) }
+// A stretch is a range of the chunk file.
+type stretch struct{ offset, length int64 }
 
-func byOffset(a, b extent) int { return cmp.Compare(a.offset, b.offset) }
+func (e extent) head() stretch { return stretch{e.offset, int64(e.length - e.tailLength)} }
+func (e extent) tail() stretch { return stretch{e.tailOffset, int64(e.tailLength)} }
+func (s stretch) end() int64   { return s.offset + s.length }
+
+func (e extent) appendTo(stretches []stretch) []stretch {
+	if e.tailLength > 0 {
+		stretches = append(stretches, e.tail())
+	}
+	return append(stretches, e.head())
+}
+
+func byOffset(a, b stretch) int { return cmp.Compare(a.offset, b.offset) }
 
 // space hands out room in the chunk file. A chunk never moves, and the room of a dead one is used again, so garbage is
 // reclaimed without copying anything. Nothing of this is saved: the gaps follow from the chunks that are alive.
 type space struct {
 	end       int64
 	freeBytes int64
-	gaps      [gapClasses][]gap // by class
+	gaps      [gapClasses][]stretch // by class
 }
-
-type gap struct{ offset, length int64 }
 
 // Each doubling of length is divided into 2^classBits classes.
 const (
@@ -39,24 +51,51 @@ func gapClass(length int64) int {
 	return min(shift<<classBits+int(length>>shift), gapClasses-1)
 }
 
-// take returns the offset of room for length bytes: in about the smallest gap that fits, or else at the end.
-func (s *space) take(length int64) int64 {
-	for class := gapClass(length); class < gapClasses && s.freeBytes >= length; class++ {
-		last := len(s.gaps[class]) - 1
-		if last < 0 || s.gaps[class][last].length < length {
+// take finds room for a chunk: about the smallest gap that fits. Chunks tend to grow a little each time they are written, so
+// often none does. Then it fills the largest gap, and puts the rest elsewhere. Without that, a third of the file ends up in gaps.
+func (s *space) take(length int64) extent {
+	if offset, ok := s.takeGap(length); ok {
+		return extent{offset: offset, length: uint32(length)}
+	}
+	for class := gapClass(length); class > gapClass(length/4) && s.freeBytes > 0; class-- {
+		if len(s.gaps[class]) == 0 {
 			continue
 		}
-		g := s.gaps[class][last]
-		s.gaps[class] = s.gaps[class][:last]
-		s.freeBytes -= g.length
-		s.give(gap{g.offset + length, g.length - length})
-		return g.offset
+		head := s.pop(class)
+		rest := length - head.length
+		offset, ok := s.takeGap(rest)
+		if !ok {
+			offset = s.extend(rest)
+		}
+		return extent{offset: head.offset, length: uint32(length), tailOffset: offset, tailLength: uint32(rest)}
 	}
+	return extent{offset: s.extend(length), length: uint32(length)}
+}
+
+func (s *space) takeGap(length int64) (offset int64, ok bool) {
+	for class := gapClass(length); class < gapClasses && s.freeBytes >= length; class++ {
+		if gaps := s.gaps[class]; len(gaps) > 0 && gaps[len(gaps)-1].length >= length {
+			g := s.pop(class)
+			s.give(stretch{g.offset + length, g.length - length})
+			return g.offset, true
+		}
+	}
+	return 0, false
+}
+
+func (s *space) pop(class int) stretch {
+	last := len(s.gaps[class]) - 1
+	g := s.gaps[class][last]
+	s.gaps[class], s.freeBytes = s.gaps[class][:last], s.freeBytes-g.length
+	return g
+}
+
+func (s *space) extend(length int64) int64 {
 	s.end += length
 	return s.end - length
 }
 
-func (s *space) give(g gap) {
+func (s *space) give(g stretch) {
 	if g.length >= smallestGap {
 		class := gapClass(g.length)
 		s.gaps[class] = append(s.gaps[class], g)
@@ -64,12 +103,12 @@ func (s *space) give(g gap) {
 	}
 }
 
-// spaceAround returns the room that these extents leave. It sorts them, and they may repeat.
-func spaceAround(alive []extent) *space {
+// spaceAround returns the room that these stretches leave. It sorts them, and they may repeat.
+func spaceAround(alive []stretch) *space {
 	slices.SortFunc(alive, byOffset)
 	s := &space{}
 	for _, e := range alive {
-		s.give(gap{s.end, e.offset - s.end})
+		s.give(stretch{s.end, e.offset - s.end})
 		s.end = max(s.end, e.end())
 	}
 	for _, class := range s.gaps {
