@@ -34,7 +34,7 @@ func (t *Tree) load(fill func(bulk) (*node, error)) error {
 	if t.logged || t.root != nil {
 		return fmt.Errorf("tree %s can be loaded in bulk only while it is empty, in the first version", t.name)
 	}
-	root, err := fill(bulk{saver: saver{chunks: t.db.chunks, workers: 1}, version: t.editor.version})
+	root, err := fill(bulk{saver: saver{chunks: t.db.chunks}, version: t.editor.version})
 	if err != nil {
 		return fmt.Errorf("loading tree %s: %w", t.name, err)
 	}

@@ -115,14 +115,23 @@ func (db *DB) CheckpointVersions() []int64 {
 	return versions
 }
 
+// checkpointWorkers leaves most cores to the blocks, since all validators checkpoint at once; unless the next is already due.
+func (db *DB) checkpointWorkers() int {
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	if db.checkpointer.due != nil {
+		return runtime.GOMAXPROCS(0)
+	}
+	return max(1, runtime.GOMAXPROCS(0)/4)
+}
+
 func (db *DB) checkpointAndPrune(view *View) error {
 	if !db.checkpointer.swept { // Where the gaps are is not kept across a restart.
 		if err := db.sweep(); err != nil {
 			return err
 		}
 	}
-	// Most cores are left to the blocks.
-	s := saver{chunks: db.chunks, workers: max(1, runtime.GOMAXPROCS(0)/2), warm: true, stop: db.closing}
+	s := saver{chunks: db.chunks, workers: db.checkpointWorkers, warm: true, stop: db.closing}
 	if err := db.saveCheckpoint(view, s); err != nil {
 		return err
 	}

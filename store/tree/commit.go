@@ -169,7 +169,7 @@ func (db *DB) commitFirst(d draft) error {
 		return err
 	}
 	view := d.forest.view(d.version, db.tenure(d.version))
-	if err := db.saveCheckpoint(view, saver{chunks: db.chunks, workers: runtime.GOMAXPROCS(0)}); err != nil {
+	if err := db.saveCheckpoint(view, saver{chunks: db.chunks, workers: func() int { return runtime.GOMAXPROCS(0) }}); err != nil {
 		return db.fail(err)
 	}
 	db.unbrokenFrom.Store(d.version)

@@ -14,6 +14,7 @@ type Iterator struct {
 	from, to    []byte // what was left of the range when the walk last began at the root
 	forwardings int64  // at that time
 	ahead       []subtree
+	opened      int
 	key, value  []byte
 	valid       bool
 	err         error
@@ -52,7 +53,7 @@ func (it *Iterator) Next() {
 			}
 			continue
 		}
-		f, err := it.reader.db.chunks.open(t)
+		f, err := it.open(t)
 		if err == nil {
 			it.push(f)
 		} else if again, err := it.reader.judge(err, it.forwardings); again {
@@ -62,6 +63,14 @@ func (it *Iterator) Next() {
 		}
 	}
 	it.key, it.value, it.valid = nil, nil, false
+}
+
+func (it *Iterator) open(t subtree) (fork, error) {
+	const longScan = 1 << 14
+	if it.opened++; it.opened > longScan {
+		return it.reader.db.chunks.glance(t)
+	}
+	return it.reader.db.chunks.open(t)
 }
 
 func (it *Iterator) beforeEnd(key []byte) bool { return it.to == nil || bytes.Compare(key, it.to) < 0 }

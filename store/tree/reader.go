@@ -116,7 +116,7 @@ func (e *exporter) export(t subtree) error {
 		key, value, version := t.leaf()
 		return e.yield(ExportNode{Key: key, Value: value, Version: version})
 	}
-	f, err := e.chunks.open(t)
+	f, err := e.chunks.glance(t)
 	if err != nil {
 		return err
 	}

@@ -9,8 +9,9 @@ import (
 
 // A saver cuts hashed trees into chunks, and writes those that are not on disk yet.
 type saver struct {
-	chunks  *chunks
-	workers int
+	chunks *chunks
+	// workers, if set, is asked from time to time how many goroutines may work.
+	workers func() int
 	// warm puts each new chunk in the cache, hashed, so that the next block finds it ready. That also checks it.
 	warm bool
 	// stop, when closed, makes the saver give up.
@@ -142,12 +143,17 @@ func (s saver) addIndex(e *indexEncoder, t subtree, firstKey []byte) error {
 func (s saver) saveAll(subtrees []subtree) ([]chunkRoot, error) {
 	roots := make([]chunkRoot, len(subtrees))
 	var group errgroup.Group
-	group.SetLimit(s.workers)
 	var err error
+	running, finished := 0, make(chan struct{}, len(subtrees))
 	for i, t := range subtrees {
-		if s.workers > 1 && level(t.height()) == 1 {
+		if _, ok := stored(t); !ok && s.workers != nil && level(t.height()) == 1 {
+			if running++; running > s.workers() {
+				<-finished
+				running--
+			}
 			group.Go(func() (err error) {
 				roots[i], err = s.save(t)
+				finished <- struct{}{}
 				return err
 			})
 		} else if roots[i], err = s.save(t); err != nil {

@@ -59,7 +59,12 @@ func (t subtree) place() (place, bool) {
 }
 
 // open looks into a subtree that is not a leaf.
-func (c *chunks) open(t subtree) (fork, error) {
+func (c *chunks) open(t subtree) (fork, error) { return t.open(c.load) }
+
+// glance is open for a long scan, which must not push the busy part of the state out of the cache.
+func (c *chunks) glance(t subtree) (fork, error) { return t.open(c.decode) }
+
+func (t subtree) open(load func(address) (*page, error)) (fork, error) {
 	if t.node != nil {
 		if left, right, ok := t.node.linked(); ok {
 			return fork{subtree{node: left}, subtree{node: right}, t.node.key(), t.node.version}, nil
@@ -69,7 +74,7 @@ func (c *chunks) open(t subtree) (fork, error) {
 	if t.node != nil || p.slots[i].right == 0 {
 		at, _ := t.place()
 		var err error
-		if p, err = c.load(at.chunk); err != nil {
+		if p, err = load(at.chunk); err != nil {
 			return fork{}, err
 		}
 		i = at.slot
