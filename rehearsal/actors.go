@@ -30,7 +30,7 @@ func (n *Network) actorCommand(p *layout.Process, config any) (process.Command, 
 		return process.Command{}, err
 	}
 	path := filepath.Join(n.Home(p), "config.json")
-	command := process.Command{Path: n.binaries.tool, Args: []string{"actor", string(p.Role), path}, Env: []string{actorThreads}}
+	command := process.Command{Path: n.binaries.tool, Args: []string{"actor", string(p.Role), path, "--profiler", p.Profiler}, Env: []string{actorThreads}}
 	return command, os.WriteFile(path, text, 0o600)
 }
 

@@ -37,7 +37,7 @@ type Options struct {
 	Out      string    // a folder that no rehearsal has used
 	BinDir   string    // holds what "make build" makes
 	Progress io.Writer // for people to read; may be nil
-	Profile  []string  // the chain's nodes of which to keep CPU profiles
+	Profile  []string  // the processes of which to keep CPU profiles
 
 	Hosts []layout.Host // none for this machine alone
 	Host  string        // the name of this one
@@ -138,7 +138,7 @@ func Prepare(ctx context.Context, s scenario.Scenario, options Options) (_ *Netw
 	}
 	for _, name := range n.profiled {
 		if p := n.Layout.Process(name); p == nil || p.Profiler == "" {
-			return nil, fmt.Errorf("%q is no node of the chain, and cannot be profiled", name)
+			return nil, fmt.Errorf("there is no process %q that can be profiled", name)
 		}
 	}
 	if free, known := machine.FreeMemory(); known {

@@ -20,11 +20,11 @@ const (
 	profileSeconds = 20
 )
 
-// takeProfiles keeps one CPU profile after another of the chosen nodes, each named by when in the load it began.
+// takeProfiles keeps one CPU profile after another of the chosen processes, each named by when in the load it began.
 func (n *Network) takeProfiles(ctx context.Context) error {
 	began := time.Now()
 	var group errgroup.Group
-	for _, node := range n.own(n.Layout.Chain.Nodes) {
+	for _, node := range n.own(n.Layout.Processes) {
 		if !slices.Contains(n.profiled, node.Name) {
 			continue
 		}

@@ -5,7 +5,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
+	"net/http/pprof"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -40,7 +43,8 @@ func actorOf[Config any](run func(context.Context, Config) error) actor {
 }
 
 func actorCommand() *cobra.Command {
-	return &cobra.Command{
+	var profiler string
+	cmd := &cobra.Command{
 		Use:    "actor KIND CONFIG.json",
 		Short:  "Run one part of a rehearsal",
 		Hidden: true,
@@ -54,6 +58,10 @@ func actorCommand() *cobra.Command {
 			if err != nil {
 				return badInput{err}
 			}
+			if profiler != "" {
+				server := &http.Server{Addr: profiler, Handler: http.HandlerFunc(pprof.Profile), ReadHeaderTimeout: time.Minute}
+				go func() { _ = server.ListenAndServe() }() // the actor can do without it
+			}
 			err = run(cmd.Context(), config)
 			if cmd.Context().Err() != nil && errors.Is(err, context.Canceled) {
 				return nil
@@ -61,4 +69,6 @@ func actorCommand() *cobra.Command {
 			return err
 		},
 	}
+	cmd.Flags().StringVar(&profiler, "profiler", "", "serve CPU profiles at this `HOST:PORT`")
+	return cmd
 }

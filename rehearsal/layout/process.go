@@ -27,6 +27,8 @@ type Process struct {
 	Role  Role
 	Index int // among those of its role on its chain
 	Host  Host
+	// Profiler serves CPU profiles to its own host. Stock nodes, couriers and watchers have none.
+	Profiler string
 
 	// Of nodes and gateways. Addresses are host:port.
 	Chain     string
@@ -35,7 +37,6 @@ type Process struct {
 	// Of nodes.
 	P2P          string
 	Swarm        string // of the chain's own, unless it is on the stock store: where it serves state
-	Profiler     string // of the chain's own: Go's profiles, for its own host only
 	Front        string // of a stock node that may lie: where its accomplice answers for it
 	Peers        []*Process
 	Power        int64 // at the start, in the set that its role names: for a new node, on the hub

@@ -23,7 +23,7 @@ func (l *Layout) assignAddresses() {
 		if p.IsNode() {
 			p.P2P = l.listen(p.Host)
 		}
-		if p.IsNode() && p.Chain == ChainID {
+		if p.IsNode() && p.Chain == ChainID || p.IsService() || p.Role == Relayer {
 			p.Profiler = l.listen(p.Host.inward())
 			if !p.StockStore {
 				p.Swarm = l.listen(p.Host)
