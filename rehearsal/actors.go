@@ -31,6 +31,9 @@ func (n *Network) actorCommand(p *layout.Process, config any) (process.Command, 
 	}
 	path := filepath.Join(n.Home(p), "config.json")
 	command := process.Command{Path: n.binaries.tool, Args: []string{"actor", string(p.Role), path, "--profiler", p.Profiler}, Env: []string{actorThreads}}
+	if p.IsService() { // they make much garbage and keep little
+		command.Env = append(command.Env, "GOGC=300")
+	}
 	return command, os.WriteFile(path, text, 0o600)
 }
 

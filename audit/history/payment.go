@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
-	"regexp"
 	"slices"
 	"time"
 
@@ -65,7 +64,7 @@ func (r *Run) addAttempt(e record.Entry) {
 		return
 	}
 	const reasonBytes = 160
-	reason := e.Chain + ": " + numbers.ReplaceAllString(e.Attempt.Log[:min(reasonBytes, len(e.Attempt.Log))], "N")
+	reason := e.Chain + ": " + withoutNumbers(e.Attempt.Log[:min(reasonBytes, len(e.Attempt.Log))])
 	if r.Setbacks[reason] == nil {
 		r.Setbacks[reason] = &Setback{Reason: reason, Refused: reply != record.NoReply, First: e.At}
 	}
@@ -81,7 +80,19 @@ type Setback struct {
 	First, Last time.Time
 }
 
-var numbers = regexp.MustCompile(`[0-9]+`)
+// withoutNumbers takes no regular expression, since an overloaded run has millions of setbacks.
+func withoutNumbers(text string) string {
+	kept := make([]byte, 0, len(text))
+	isDigit := func(i int) bool { return i >= 0 && '0' <= text[i] && text[i] <= '9' }
+	for i := range len(text) {
+		if !isDigit(i) {
+			kept = append(kept, text[i])
+		} else if !isDigit(i - 1) {
+			kept = append(kept, 'N')
+		}
+	}
+	return string(kept)
+}
 
 // Inclusions lists where a client's transaction is in its chain's verified blocks.
 func (r *Run) Inclusions(hash record.Hash) []Inclusion {

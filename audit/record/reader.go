@@ -54,23 +54,77 @@ func Files(dir string) ([]string, error) {
 	return paths, err
 }
 
-// Entries streams the record at dir, file by file and so not in order of time. It may be called
-// while writers are at work. An error is the last thing yielded.
+// Entries streams the record at dir. Several files are read at once and take turns, so each one's
+// entries come in order, the whole comes in the same order every time, and that is not the order
+// of time. It may be called while writers are at work. An error is the last thing yielded.
 func Entries(dir string) iter.Seq2[Entry, error] {
+	const filesAtOnce = 16
 	return func(yield func(Entry, error) bool) {
 		paths, err := Files(dir)
 		if err != nil {
 			yield(Entry{}, err)
 			return
 		}
-		for _, path := range paths {
-			for entry, err := range FileEntries(path) {
-				if !yield(entry, err) || err != nil {
+		done := make(chan struct{})
+		defer close(done)
+		var turns []<-chan batch
+		for len(turns)+len(paths) > 0 {
+			for ; len(turns) < filesAtOnce && len(paths) > 0; paths = paths[1:] {
+				turns = append(turns, readAhead(paths[0], done))
+			}
+			next, more := <-turns[0]
+			if more {
+				turns = append(turns, turns[0])
+			}
+			turns = turns[1:]
+			for _, entry := range next.entries {
+				if !yield(entry, nil) {
 					return
 				}
 			}
+			if next.err != nil {
+				yield(Entry{}, next.err)
+				return
+			}
 		}
 	}
+}
+
+type batch struct {
+	entries []Entry
+	err     error // what came after them
+}
+
+func readAhead(path string, done <-chan struct{}) <-chan batch {
+	const batchEntries, batchBytes = 1024, 4 << 20
+	batches := make(chan batch, 2)
+	go func() {
+		defer close(batches)
+		var next batch
+		size := 0
+		send := func() bool {
+			select {
+			case batches <- next:
+				next, size = batch{}, 0
+				return true
+			case <-done:
+				return false
+			}
+		}
+		for entry, err := range FileEntries(path) {
+			if next.err = err; err != nil {
+				break
+			}
+			if next.entries = append(next.entries, entry); entry.Block != nil {
+				size += len(entry.Block.Block) + len(entry.Block.Results)
+			}
+			if (len(next.entries) == batchEntries || size > batchBytes) && !send() {
+				return
+			}
+		}
+		send()
+	}()
+	return batches
 }
 
 // FileEntries streams one file. An error is the last thing yielded.

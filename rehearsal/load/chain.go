@@ -32,6 +32,7 @@ type chain struct {
 	record    *record.Writer
 	tally     *tally
 	entrances entrances
+	silences  silences
 	searches  chan struct{} // holds a token for each search for a gap
 
 	mu      sync.Mutex
@@ -106,7 +107,7 @@ func (c *chain) broadcast(ctx context.Context, node string, payments []*payment)
 		calls[i] = params{"tx": p.bytes}
 	}
 	sent := time.Now()
-	replies, _, err := c.endpoint.batch(ctx, only(node), "broadcast_tx_sync", calls...)
+	replies, err := c.endpoint.batch(ctx, only(node), "broadcast_tx_sync", calls...)
 	outcomes := make([]record.Reply, len(payments))
 	for i, p := range payments {
 		var attempt record.Attempt
@@ -118,6 +119,7 @@ func (c *chain) broadcast(ctx context.Context, node string, payments []*payment)
 		attempt.Sent, outcomes[i] = sent, attempt.Reply
 		c.attempted(p, node, attempt)
 	}
+	c.silences.note(node, outcomes[0] == record.NoReply, time.Now())
 	return outcomes
 }
 

@@ -45,12 +45,12 @@ func anyBut(node string) route { return route{gateway.AvoidHeader, node} }
 
 type params map[string]any
 
-// batch has one node make a call for each of the params, in order. It returns that node's name.
-func (e endpoint) batch(ctx context.Context, via route, method string, each ...params) ([]rpctypes.RPCResponse, string, error) {
-	calls := make([]params, len(each))
-	for i, p := range each {
-		calls[i] = params{"jsonrpc": "2.0", "id": i, "method": method, "params": p}
-	}
+func call(id int, method string, p params) params {
+	return params{"jsonrpc": "2.0", "id": id, "method": method, "params": p}
+}
+
+// post returns the body of the answer, and the name of the node that gave it.
+func (e endpoint) post(ctx context.Context, via route, calls any) ([]byte, string, error) {
 	body, err := json.Marshal(calls)
 	if err != nil {
 		return nil, "", err
@@ -67,12 +67,24 @@ func (e endpoint) batch(ctx context.Context, via route, method string, each ...p
 		return nil, "", err
 	}
 	defer response.Body.Close()
-	if body, err = io.ReadAll(io.LimitReader(response.Body, maxReplyBytes)); err != nil {
-		return nil, "", err
-	}
-	replies, err := parseReplies(body, len(each))
-	return replies, response.Header.Get(gateway.NodeHeader), err
+	body, err = io.ReadAll(io.LimitReader(response.Body, maxReplyBytes))
+	return body, response.Header.Get(gateway.NodeHeader), err
 }
+
+// batch has one node make a call for each of the params, in order.
+func (e endpoint) batch(ctx context.Context, via route, method string, each ...params) ([]rpctypes.RPCResponse, error) {
+	calls := make([]params, len(each))
+	for i, p := range each {
+		calls[i] = call(i, method, p)
+	}
+	body, _, err := e.post(ctx, via, calls)
+	if err != nil {
+		return nil, err
+	}
+	return parseReplies(body, len(each))
+}
+
+func notAReply(body []byte) error { return fmt.Errorf("not a reply: %.200s", bytes.TrimSpace(body)) }
 
 func parseReplies(body []byte, calls int) ([]rpctypes.RPCResponse, error) {
 	replies := make([]rpctypes.RPCResponse, 1)
@@ -81,21 +93,29 @@ func parseReplies(body []byte, calls int) ([]rpctypes.RPCResponse, error) {
 		into = &replies[0]
 	}
 	if json.Unmarshal(body, into) != nil || len(replies) != calls {
-		return nil, fmt.Errorf("not a reply: %.200s", bytes.TrimSpace(body))
+		return nil, notAReply(body)
 	}
 	return replies, nil
 }
 
 // call makes one call, and returns the name of the node that answered.
 func (e endpoint) call(ctx context.Context, via route, method string, p params, result any) (string, error) {
-	replies, node, err := e.batch(ctx, via, method, p)
+	body, node, err := e.post(ctx, via, call(0, method, p))
 	if err != nil {
 		return "", err
 	}
-	if replies[0].Error != nil {
-		return node, replies[0].Error
+	// Read straight into the result: a block's are megabytes, and each wrapping would scan them twice more.
+	reply := struct {
+		Result any
+		Error  *rpctypes.RPCError
+	}{Result: result}
+	if json.Unmarshal(body, &reply) != nil {
+		return "", notAReply(body)
 	}
-	return node, json.Unmarshal(replies[0].Result, result)
+	if reply.Error != nil {
+		return node, reply.Error
+	}
+	return node, nil
 }
 
 // position is a node, and a height that it has executed.

@@ -55,7 +55,8 @@ func (s *stream) push(ctx context.Context, seen position) bool {
 	if s.held == 0 {
 		s.node = s.chooseNode()
 	}
-	if s.node == "" {
+	if s.node == "" || s.held < len(s.pending) && !s.chain.silences.mayAsk(s.node, time.Now()) {
+		s.held = 0
 		return false
 	}
 	for batch := range slices.Chunk(s.pending[s.held:], maxBatch) {

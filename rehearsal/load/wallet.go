@@ -79,16 +79,17 @@ func (w *wallet) run(ctx context.Context) {
 		if !w.handOver() {
 			return
 		}
-		wake, wait := w.wake, minPatience
+		wake := w.wake
+		var retry <-chan time.Time // only a block can make a payment that is held overdue
 		if w.stream.push(ctx, seen) {
 			backoff = retryInterval
 		} else {
-			wake, wait, backoff = nil, backoff, min(2*backoff, maxBackoff)
+			wake, retry, backoff = nil, time.After(backoff), min(2*backoff, maxBackoff)
 		}
 		select {
 		case <-wake:
 		case <-moved:
-		case <-time.After(wait):
+		case <-retry:
 		case <-ctx.Done():
 		}
 	}
