@@ -21,7 +21,8 @@ import (
 
 const (
 	// Each sender's payments go down one lane, so that they arrive in order.
-	lanes = 64
+	lanes    = 16
+	maxBatch = 100
 	// A lane whose oldest payment has waited this long sends all that it has again, to the next node.
 	resendAfter = 10 * time.Second
 	pollEvery   = 100 * time.Millisecond
@@ -117,14 +118,14 @@ func (c *client) run(ctx context.Context, rate int, duration, patience time.Dura
 	offered := int(duration.Seconds() * float64(rate))
 	var queues [lanes]chan dueOrder
 	for i := range queues {
-		queues[i] = make(chan dueOrder, offered/4+1) // no lane gets a quarter, so none holds the schedule up
+		queues[i] = make(chan dueOrder, offered/2+1) // no lane gets half, so none holds the schedule up
 		workers.Go(func() { c.drive(ctx, queues[i], i) })
 	}
 	began := time.Now()
 	for i := 0; i < offered && ctx.Err() == nil; i++ {
 		next := dueOrder{c.next(), began.Add(time.Duration(i) * time.Second / time.Duration(rate))}
 		if ahead := time.Until(next.due); ahead > 0 {
-			time.Sleep(ahead + 5*time.Millisecond) // one wake-up serves several
+			time.Sleep(ahead + 20*time.Millisecond) // one wake-up serves several
 		}
 		select {
 		case queues[next.sender%lanes] <- next:
@@ -145,20 +146,15 @@ func (c *client) saved() int {
 	return len(c.waits)
 }
 
+type sentTx struct {
+	cmttypes.Tx
+	at time.Time
+}
+
 // drive sends one lane's payments. It ignores replies: only a block says that one is saved.
 func (c *client) drive(ctx context.Context, queue <-chan dueOrder, node int) {
-	type sentTx struct {
-		cmttypes.Tx
-		at time.Time
-	}
 	var sent []sentTx
 	reachable := true // once it is not, the rest wait their turn to be sent again
-	send := func(tx *sentTx) {
-		if tx.at = time.Now(); reachable {
-			_, err := c.nodes[node%len(c.nodes)].BroadcastTxSync(ctx, tx.Tx)
-			reachable = !isNetworkError(err)
-		}
-	}
 	review := time.NewTicker(time.Second)
 	defer review.Stop()
 	for {
@@ -166,27 +162,44 @@ func (c *client) drive(ctx context.Context, queue <-chan dueOrder, node int) {
 		case <-ctx.Done():
 			return
 		case next := <-queue:
-			tx := next.sign(c.people)
-			c.mu.Lock()
-			c.unsaved[sha256.Sum256(tx)] = next.due
-			c.mu.Unlock()
-			sent = append(sent, sentTx{Tx: tx})
-			send(&sent[len(sent)-1])
+			first := len(sent)
+			sent = append(sent, c.prepare(next))
+			for range min(len(queue), maxBatch-1) {
+				sent = append(sent, c.prepare(<-queue))
+			}
+			reachable = reachable && c.nodes[node%len(c.nodes)].send(ctx, sent[first:])
 		case <-review.C:
 			sent = slices.DeleteFunc(sent, func(tx sentTx) bool { return c.isSaved(tx.Tx) })
 			if len(sent) > 0 && (!reachable || time.Since(sent[0].at) > resendAfter) {
-				node, reachable = node+1, true
-				for i := range sent {
-					send(&sent[i])
-				}
+				node++
+				reachable = c.nodes[node%len(c.nodes)].send(ctx, sent)
 			}
 		}
 	}
 }
 
-func isNetworkError(err error) bool {
-	var failed *url.Error
-	return errors.As(err, &failed)
+func (c *client) prepare(next dueOrder) sentTx {
+	tx := next.sign(c.people)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.unsaved[sha256.Sum256(tx)] = next.due
+	return sentTx{Tx: tx}
+}
+
+// send reports whether the node could be reached.
+func (r remote) send(ctx context.Context, txs []sentTx) bool {
+	for part := range slices.Chunk(txs, maxBatch) {
+		batch := r.NewBatch()
+		for i := range part {
+			part[i].at = time.Now()
+			_, _ = batch.BroadcastTxSync(ctx, part[i].Tx) // it only joins the batch
+		}
+		var failed *url.Error
+		if _, err := batch.Send(ctx); errors.As(err, &failed) {
+			return false
+		}
+	}
+	return true
 }
 
 func (c *client) isSaved(tx cmttypes.Tx) bool {

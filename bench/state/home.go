@@ -40,7 +40,6 @@ type home struct {
 	size
 	dir, program string
 	firstPort    int
-	blockPause   time.Duration
 	settings     map[string]string
 
 	hosts             []string // the validators', and then those of nodes that join
@@ -52,7 +51,6 @@ func (h *home) bind(flags *pflag.FlagSet, gigabytes float64) {
 	flags.StringVar(&h.dir, "dir", "", "the node's home, which must not exist")
 	flags.StringVar(&h.program, "larkspurd", filepath.Join(filepath.Dir(must(os.Executable())), "larkspurd"), "the node's program")
 	flags.IntVar(&h.firstPort, "port", 27000, "the first of the ports to use")
-	flags.DurationVar(&h.blockPause, "block-pause", 700*time.Millisecond, "CometBFT's timeout_commit")
 	flags.StringToStringVar(&h.settings, "set", nil, "settings of app.toml, such as changeover.checkpoint-interval=5")
 }
 
@@ -153,9 +151,6 @@ func (h home) cometSettings(ctx context.Context) (map[string]any, error) {
 		"p2p.pex":                              false,
 		"p2p.addr_book_strict":                 false,
 		"p2p.allow_duplicate_ip":               true,
-		"mempool.size":                         100_000,
-		"mempool.cache_size":                   200_000,
-		"consensus.timeout_commit":             h.blockPause.String(),
 	}
 	if h.index < h.validators {
 		return settings, nil

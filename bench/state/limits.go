@@ -99,8 +99,13 @@ func (c cell) start(cmd *exec.Cmd) error {
 	if err := unix.SchedGetaffinity(0, &all); err != nil {
 		return err
 	}
+	// Two benchmarks on one large machine should not always pick the same cores.
+	skip := os.Getpid() % max(1, all.Count()/c.cores) * c.cores
 	for core := 0; few.Count() < min(c.cores, all.Count()); core++ {
-		if all.IsSet(core) {
+		if !all.IsSet(core) {
+			continue
+		}
+		if skip--; skip < 0 {
 			few.Set(core)
 		}
 	}
