@@ -25,6 +25,7 @@ func TestThePromisesHoldUnderFaults(t *testing.T) {
 		"every-road":        {"verified new evidence of byzantine behavior"},
 		"sleeping-couriers": {"This validator may leave"},
 		"disks":             {"this key signed at", "data is damaged"},
+		"rough-joining":     {"A peer has lied", "data is damaged"},
 		"misbehaviour":      {"verified new evidence of byzantine behavior"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	dbm "github.com/cometbft/cometbft-db"
@@ -33,7 +34,12 @@ type lightClient struct {
 
 	client *light.Client
 	rpcOf  map[provider.Provider]*rpchttp.HTTP
+	lead   atomic.Int64 // how far the tip's time was last said to be ahead of our clock
 }
+
+// now goes by the chain's clock if that is ahead, or no header near the tip could be verified. A later
+// time only makes trust expire sooner, so a server that lies about it can cause a failure and no more.
+func (l *lightClient) now() time.Time { return time.Now().Add(max(0, time.Duration(l.lead.Load()))) }
 
 func (l *lightClient) use(ctx context.Context, do func(context.Context) error) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, lightTimeout)
@@ -58,7 +64,7 @@ func (l *lightClient) connect(ctx context.Context) (err error) {
 		if err != nil {
 			return err
 		}
-		p := patientProvider{lighthttp.NewWithClient(l.genesis.ChainID, rpc)}
+		p := patientProvider{lighthttp.NewWithClient(l.genesis.ChainID, rpc), &l.lead}
 		providers, l.rpcOf[p] = append(providers, p), rpc
 	}
 	l.client, err = light.NewClient(ctx, l.genesis.ChainID, l.trust, providers[0], providers[1:], lightdb.New(dbm.NewMemDB(), ""))
@@ -66,11 +72,17 @@ func (l *lightClient) connect(ctx context.Context) (err error) {
 }
 
 // patientProvider waits a moment for a server that is a block behind. The light client would wait half a minute.
-type patientProvider struct{ provider.Provider }
+type patientProvider struct {
+	provider.Provider
+	lead *atomic.Int64
+}
 
 func (p patientProvider) LightBlock(ctx context.Context, height int64) (*cmttypes.LightBlock, error) {
 	for began := time.Now(); ; {
 		block, err := p.Provider.LightBlock(ctx, height)
+		if err == nil && height == 0 {
+			p.lead.Store(int64(time.Until(block.Time)))
+		}
 		if !errors.Is(err, provider.ErrHeightTooHigh) || time.Since(began) > serverLag || !wait.Sleep(ctx, serverLag/30) {
 			return block, err
 		}
@@ -79,7 +91,7 @@ func (p patientProvider) LightBlock(ctx context.Context, height int64) (*cmttype
 
 func (l *lightClient) tip(ctx context.Context) (header *cmttypes.Header, err error) {
 	err = l.use(ctx, func(ctx context.Context) error {
-		if _, err := l.client.Update(ctx, time.Now()); err != nil {
+		if _, err := l.client.Update(ctx, l.now()); err != nil {
 			return err
 		}
 		block, err := l.client.TrustedLightBlock(0)
@@ -93,7 +105,7 @@ func (l *lightClient) tip(ctx context.Context) (header *cmttypes.Header, err err
 
 func (l *lightClient) header(ctx context.Context, height int64) (header *cmttypes.Header, err error) {
 	err = l.use(ctx, func(ctx context.Context) error {
-		block, err := l.client.VerifyLightBlockAtHeight(ctx, height, time.Now())
+		block, err := l.client.VerifyLightBlockAtHeight(ctx, height, l.now())
 		if err == nil {
 			header = block.Header
 		}
@@ -108,7 +120,7 @@ func (l *lightClient) vouch(ctx context.Context, height int64) (result Result, e
 	err = l.use(ctx, func(ctx context.Context) (err error) {
 		var blocks [3]*cmttypes.LightBlock
 		for i := range blocks {
-			if blocks[i], err = l.client.VerifyLightBlockAtHeight(ctx, height+int64(i), time.Now()); err != nil {
+			if blocks[i], err = l.client.VerifyLightBlockAtHeight(ctx, height+int64(i), l.now()); err != nil {
 				return err
 			}
 		}
