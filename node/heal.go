@@ -107,8 +107,8 @@ func (h heights) consistent() bool {
 
 // scrub looks for damage in data that nothing else reads.
 func (f *follower) scrub(ctx context.Context) {
-	for {
-		if f.app.chunked != nil {
+	for verified := f.imported; ; verified = false {
+		if f.app.chunked != nil && !verified {
 			_ = f.app.chunked.DB().Scrub(ctx) // it reports damage to onDamage
 		}
 		f.data.Scrub(ctx)

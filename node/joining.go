@@ -84,7 +84,7 @@ func (n *node) fetchState(ctx context.Context, trust anchor) (join.Result, error
 	switch {
 	case n.comet.StateSync.Enable:
 	case n.data.Has(disk.Chunked):
-		config.Patience = storePatience
+		config.Patience, config.WaitsAlone = storePatience, true
 	default:
 		config.Patience = genesisPatience
 	}

@@ -39,6 +39,7 @@ type node struct {
 	data      *disk.Data
 	rpc       rpcServer
 	chunked   *store.Store // nil unless it is open
+	imported  bool         // this process has verified every chunk of it
 	swarm     *swarm.Server
 	swarmPort int // zero if it is not served
 	hold      *blockHold

@@ -47,6 +47,8 @@ type Config struct {
 	Trust   light.TrustOptions
 	// Patience is how long to go on starting new attempts while the swarm has nothing. Zero means for ever.
 	Patience time.Duration
+	// WaitsAlone keeps patience from running out while the node has no peer at all.
+	WaitsAlone bool
 	// KeepPeers dials the node's persistent peers until its context ends.
 	KeepPeers func(context.Context, *p2p.Switch)
 	Swarm     *Swarm // nil for a node on stock IAVL
@@ -126,6 +128,9 @@ func (j *joiner) persist(ctx context.Context) (Result, error) {
 			barrenSince = time.Now()
 		} else if j.swarm == nil || time.Since(barrenSince) > swarmPatience {
 			result, err = j.fromSnapshot(ctx)
+		}
+		if j.WaitsAlone && j.snapshots.Switch.Peers().Size() == 0 {
+			barrenSince = time.Now()
 		}
 		switch {
 		case err == nil:
