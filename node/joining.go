@@ -8,6 +8,9 @@ import (
 
 	snapshottypes "cosmossdk.io/store/snapshots/types"
 
+	"github.com/cometbft/cometbft/p2p"
+
+	"changeover/node/dial"
 	"changeover/node/disk"
 	"changeover/node/join"
 )
@@ -73,7 +76,7 @@ func (n *node) fetchState(ctx context.Context, trust anchor) (join.Result, error
 		NodeKey:   n.key,
 		Trust:     trust.options(n.comet.StateSync.TrustPeriod),
 		Dir:       n.data.Path("incoming"),
-		KeepPeers: n.keepPeers,
+		KeepPeers: func(ctx context.Context, sw *p2p.Switch) { dial.Keep(ctx, sw, n.comet.P2P.PersistentPeers) },
 		Import:    n.importSnapshot,
 		Progress:  &n.fetched,
 		Log:       n.cometLog.With("module", "join"),

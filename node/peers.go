@@ -4,17 +4,13 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"sync"
 	"time"
-
-	"github.com/cometbft/cometbft/p2p"
 
 	"changeover/internal/wait"
 )
 
 const (
-	redialInterval = 500 * time.Millisecond
-	pollInterval   = time.Second
+	pollInterval = time.Second
 	// silentSeconds is how long a peer may send not one byte, though it is asked
 	// something every second. CometBFT would keep such a connection for over a
 	// minute and a half, and meanwhile refuse the peer's new one as a duplicate.
@@ -23,26 +19,8 @@ const (
 
 var errSilent = errors.New("the peer has sent nothing for too long")
 
-// keepPeers keeps a switch connected to its persistent peers until ctx ends.
-// CometBFT's own attempts are seconds apart at first, then hours, and then stop.
-func (n *node) keepPeers(ctx context.Context, sw *p2p.Switch) {
-	var dialers sync.WaitGroup
-	defer dialers.Wait()
-	for _, peer := range commaSeparated(n.comet.P2P.PersistentPeers) {
-		dialers.Go(func() {
-			// The jitter parts two nodes that dial each other at once, which fails both.
-			for pause := rand.N(redialInterval / 10); wait.Sleep(ctx, pause); pause = redialInterval + rand.N(redialInterval) {
-				if address, err := p2p.NewNetAddressString(peer); err == nil {
-					_ = sw.DialPeerWithAddress(address) // fails at once if it is connected
-				}
-			}
-		})
-	}
-}
-
-// watchPeers keeps the node connected, and its knowledge of its peers' heights fresh.
+// watchPeers drops dead connections, and keeps the peers' heights fresh. The guard does the dialling.
 func (f *follower) watchPeers(ctx context.Context) {
-	go f.keepPeers(ctx, f.cmt.Switch())
 	go f.dropSilentPeers(ctx)
 	// Block sync looks once a second whether it has caught up. If it always looked
 	// just after the reports came in, on a fast chain it would never think so.

@@ -13,7 +13,7 @@ import (
 const (
 	// settleTicks lets a question and its answer cross the network.
 	settleTicks = 10
-	// graceTicks lets a neighbour connect: CometBFT waits up to 3 s before it dials.
+	// graceTicks lets a neighbour connect and answer. It is dialled about once a second.
 	graceTicks = 50
 	// A node that has forgotten waits this many times as long, so that
 	// neighbours who are merely restarting can come back with what they saw.
@@ -57,11 +57,11 @@ type judge struct {
 	why       error // why we are still doubting
 
 	age, following int // ticks
-	wait           wait
+	wait           vigil
 }
 
-// A wait counts the ticks for which the roll call at a height has been in our favour.
-type wait struct {
+// A vigil counts the ticks for which the roll call at a height has been in our favour.
+type vigil struct {
 	height int64
 	ticks  int
 	// Counted apart, so that the last neighbour to connect has time to answer.
@@ -133,7 +133,7 @@ func (j *judge) listen(heard map[string]bulletin, askers map[key]bool) map[strin
 	}
 	// This also silences a node that finds a twin at work with its key.
 	if seen := j.witness.latest(j.self, j.pub).At; seen.after(j.remembered) && seen.after(j.forgotten) {
-		j.forgotten, j.standing, j.wait, j.why = seen, doubting, wait{}, errForgotten
+		j.forgotten, j.standing, j.wait, j.why = seen, doubting, vigil{}, errForgotten
 	}
 	return liars
 }
@@ -148,10 +148,11 @@ func (j *judge) ownCalls(v view, heard map[string]bulletin, others roll) roll {
 	voter := v.Following && powerOf(v, map[key]bool{j.self: true}) > 0
 	unsure := j.standing != sure
 	// A long sync would otherwise keep the whole network chattering.
-	say(asking, unsure && (voter || j.age <= graceTicks))
+	asks := unsure && (voter || j.age <= graceTicks)
+	say(asking, asks)
 	say(present, voter && j.forgotten.Height <= v.Height && (unsure || others.wantsPresence()))
 	say(forgot, unsure && voter && j.forgotLately(v.Height))
-	say(missing, j.standing == doubting && !j.allHere(heard))
+	say(missing, j.standing == doubting && !j.allHere(heard, asks))
 	return own
 }
 
@@ -175,7 +176,7 @@ func (j *judge) rollCall(v view, r roll) error {
 	}
 	objection := j.objection(v, r)
 	if objection != nil || j.wait.height != v.Height {
-		j.wait = wait{height: v.Height}
+		j.wait = vigil{height: v.Height}
 	}
 	if objection != nil {
 		return objection
@@ -225,9 +226,10 @@ func (j *judge) shownLately(height int64) bool {
 }
 
 // allHere is false for a node with no configured neighbours: it can't know who may yet call.
-func (j *judge) allHere(heard map[string]bulletin) bool {
+// A neighbour passes a question on in the same bulletin as its answer, so one that hasn't has yet to look.
+func (j *judge) allHere(heard map[string]bulletin, asked bool) bool {
 	for _, name := range j.neighbours {
-		if !heard[name].Following {
+		if b := heard[name]; !b.Following || asked && !b.Roll.who(asking)[j.self] {
 			return false
 		}
 	}

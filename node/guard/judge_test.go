@@ -29,6 +29,7 @@ func newHearing(t *testing.T, remembered Position) *hearing {
 	}
 	h.signer = ed25519.GenPrivKeyFromSecret([]byte{0})
 	h.judge, _ = newJudge(simChain, h.signer.PubKey(), remembered, []string{"peer"})
+	h.say(asking, 0)
 	return h
 }
 
@@ -87,6 +88,14 @@ func TestTheLastNeighbourToConnectHasTimeToAnswer(t *testing.T) {
 	h.pass(2 * settleTicks)
 	h.peer.Following = true
 	h.pass(settleTicks - 1)
+	require.ErrorIs(t, h.permit(prevote), errListening)
+}
+
+func TestANeighbourThatIsConnectedButBusyHasNotAnswered(t *testing.T) {
+	h := newHearing(t, Position{})
+	h.peer.Roll = nil
+	h.say(present, 1, 2, 3, 4)
+	h.pass(graceTicks - 1)
 	require.ErrorIs(t, h.permit(prevote), errListening)
 }
 

@@ -2,6 +2,7 @@ package guard
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"sync"
 	"time"
@@ -10,6 +11,9 @@ import (
 	cmtnode "github.com/cometbft/cometbft/node"
 	"github.com/cometbft/cometbft/p2p"
 	gogotypes "github.com/cosmos/gogoproto/types"
+
+	"changeover/internal/wait"
+	"changeover/node/dial"
 )
 
 // Channel is the p2p channel on which guards exchange bulletins.
@@ -23,7 +27,10 @@ type reactor struct {
 	guard *Guard
 	chain chain
 
-	stopping, stopped chan struct{}
+	persistentPeers string
+
+	stop    context.CancelFunc
+	stopped chan struct{}
 
 	mu    sync.Mutex
 	inbox map[p2p.Peer][]byte // the latest bulletin not yet read
@@ -53,7 +60,7 @@ func (g *Guard) Attach(n *cmtnode.Node) error {
 		return fmt.Errorf("the signing guard can't follow a %T", env.ConsensusState)
 	}
 	r := &reactor{
-		guard: g, inbox: map[p2p.Peer][]byte{},
+		guard: g, inbox: map[p2p.Peer][]byte{}, persistentPeers: n.Config().P2P.PersistentPeers,
 		chain: chain{consensus: state, syncing: n.ConsensusReactor().WaitSync, blocks: n.BlockStore(), started: time.Now()},
 	}
 	r.BaseReactor = *p2p.NewBaseReactor("Guard", r)
@@ -82,26 +89,24 @@ func (r *reactor) Receive(e p2p.Envelope) {
 }
 
 func (r *reactor) OnStart() error {
-	r.stopping, r.stopped = make(chan struct{}), make(chan struct{})
-	go r.run()
+	ctx, stop := context.WithCancel(context.Background())
+	r.stop, r.stopped = stop, make(chan struct{})
+	// A neighbour's grace is shorter than CometBFT's pause after one failed dial.
+	go dial.Keep(ctx, r.Switch, r.persistentPeers)
+	go r.run(ctx)
 	return nil
 }
 
 // OnStop waits for the last tick, since the node closes its stores next.
 func (r *reactor) OnStop() {
-	close(r.stopping)
+	r.stop()
 	<-r.stopped
 }
 
-func (r *reactor) run() {
+func (r *reactor) run(ctx context.Context) {
 	defer close(r.stopped)
-	for {
+	for more := true; more; more = wait.Sleep(ctx, tickInterval) {
 		r.tick()
-		select {
-		case <-r.stopping:
-			return
-		case <-time.After(tickInterval):
-		}
 	}
 }
 
