@@ -23,8 +23,9 @@ func (f *follower) collectLessOften(ctx context.Context) {
 	}
 	debug.FreeOSMemory()
 	debug.SetGCPercent(200)
-	if f.config.Store == ChunkedStore && os.Getenv("GOMEMLIMIT") == "" {
+	if f.config.Store == ChunkedStore {
 		const forTheRest = 1 << 30
-		debug.SetMemoryLimit(forTheRest + 5*f.config.storeOptions().MemoryBytes/2)
+		asked := debug.SetMemoryLimit(-1) // GOMEMLIMIT is a ceiling, and no reason to use more
+		debug.SetMemoryLimit(min(asked, forTheRest+5*f.config.storeOptions().MemoryBytes/2))
 	}
 }
