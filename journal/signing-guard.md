@@ -135,3 +135,15 @@ restored, from a later backup than the data and within two heights of the tip, i
 - A node that keeps its sign state but loses its consensus log, as one that heals from damage does, can't sign twice
   but has lost its lock. The guard doesn't count it among those who forgot.
 - A remote signer's state is out of sight, so the guard keeps its own copy: one more synced write for each signature.
+
+## A neighbour that could be reached, and went unheard
+
+`TestRestoredValidatorsCatchUpAndStallRatherThanSignTwice` saw a double signature once, on a machine at a load of about 100,
+and not in 238 runs after that. Nothing was logged, so the cause is inferred. Reading found two ways there, and both are closed.
+
+- The guard gave a neighbour one second from its first bulletin, whatever that said. A neighbour's next look can wait longer than
+  that on its consensus lock. Now it counts only once its bulletin repeats our question, since the answer comes in the same one.
+- When two nodes dial each other at once both fail, and CometBFT tries again after more than the five seconds of grace. The node
+  hid this by dialling for itself, and the guard depended on that without saying so. The guard now does the dialling.
+
+A neighbour that takes more than five seconds still counts as out of reach. The keepsake covers that case, and the test has it off.
