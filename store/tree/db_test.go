@@ -95,16 +95,18 @@ func TestAnIteratorOutlivesTheChunksItBeganOn(t *testing.T) {
 		require.NoError(t, db.AddTree("a").Build(9000, numberedLeaves))
 		must(db.Commit())
 		// Version 2 is replayed over the chunks of version 1, then saved in others, and version 1 is pruned.
-		require.NoError(t, db.Tree("a").Set(numberedKey(4500), []byte("changed")))
-		must(db.Commit())
-		it := must(db.View(2)).Tree("a").Iterator(nil, nil, ascending)
-		require.NoError(t, db.Checkpoint())
 		for i := range int64(9000 / 50) {
 			require.NoError(t, db.Tree("a").Set(numberedKey(i*50), []byte("changed")))
 		}
 		must(db.Commit())
+		it := must(db.View(2)).Tree("a").Iterator(nil, nil, ascending)
+		require.NoError(t, db.Checkpoint())
+		must(db.Commit())
 		require.NoError(t, db.Checkpoint())
 		require.NoError(t, db.sweep())
+		for db.Stats().FreeBytes > 0 {
+			must(db.chunks.write(make([]byte, smallestGap)))
+		}
 
 		for i := range int64(9000) {
 			if !ascending {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/klauspost/compress/zstd"
 	"github.com/stretchr/testify/require"
@@ -149,9 +150,14 @@ func TestImportSurvivesPowerLossAtEveryPoint(t *testing.T) {
 		return nil
 	}
 	im := importerFor(t, dir, second.Manifest())
-	fetch(t, im, second, all)
+	fetchSlowly := func(from server) {
+		for fetch(t, im, from, 3) > 0 {
+			im.bookedAt = time.Time{}
+		}
+	}
+	fetchSlowly(second)
 	require.NoError(t, im.Target(third.Manifest()))
-	fetch(t, im, third, all)
+	fetchSlowly(third)
 	require.NoError(t, im.Finish())
 
 	for _, image := range images {
