@@ -88,29 +88,38 @@ func query(db *DB, version int64, key []byte) error {
 	return it.Error()
 }
 
-func TestAnIteratorOutlivesTheChunksItBeganOn(t *testing.T) {
-	t.Parallel()
-	for _, ascending := range []bool{true, false} {
-		db := openInMemory(t, newMemoryFolder(), Options{KeepRecent: 1})
-		require.NoError(t, db.AddTree("a").Build(9000, numberedLeaves))
-		must(db.Commit())
-		// Version 2 is replayed over the chunks of version 1, then saved in others, and version 1 is pruned.
-		for i := range int64(9000 / 50) {
-			require.NoError(t, db.Tree("a").Set(numberedKey(i*50), []byte("changed")))
-		}
-		must(db.Commit())
-		it := must(db.View(2)).Tree("a").Iterator(nil, nil, ascending)
-		require.NoError(t, db.Checkpoint())
-		must(db.Commit())
-		require.NoError(t, db.Checkpoint())
-		require.NoError(t, db.sweep())
-		for db.Stats().FreeBytes > 0 {
-			must(db.chunks.write(make([]byte, smallestGap)))
-		}
+// overtakenFile makes every so many reads find the chunk gone, as if a checkpoint had just replaced it.
+type overtakenFile struct {
+	file
+	db    *DB
+	reads int
+}
 
-		for i := range int64(9000) {
+func (f *overtakenFile) ReadAt(b []byte, offset int64) (int, error) {
+	if f.reads++; f.reads%23 == 0 {
+		f.db.forwardings.Add(1)
+		return len(b), nil
+	}
+	return f.file.ReadAt(b, offset)
+}
+
+func TestAReadThatACheckpointOvertakesStartsAgain(t *testing.T) {
+	t.Parallel()
+	const keys = 3000
+	db := openInMemory(t, newMemoryFolder(), Options{MemoryBytes: 1})
+	require.NoError(t, db.AddTree("a").Build(keys, numberedLeaves))
+	m := must(db.Commit())
+	db.chunks.file = &overtakenFile{file: db.chunks.file, db: db}
+
+	require.NoError(t, holds(db, m))
+	for i := range int64(30) {
+		require.NoError(t, query(db, m.Version, numberedKey(i*100)))
+	}
+	for _, ascending := range []bool{true, false} {
+		it := db.Tree("a").Iterator(nil, nil, ascending)
+		for i := range int64(keys) {
 			if !ascending {
-				i = 8999 - i
+				i = keys - 1 - i
 			}
 			require.Equal(t, numberedKey(i), it.Key())
 			it.Next()
