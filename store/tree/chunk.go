@@ -39,7 +39,7 @@ func isIndexChunk(chunk []byte) bool { return len(chunk) > 0 && chunk[0] > span 
 
 // dataEncoder collects a data chunk's nodes, parents first.
 type dataEncoder struct {
-	shape, keys, values, hashes []byte
+	shape, keys, values []byte
 }
 
 func (e *dataEncoder) inner(version int64) { e.shape = appendNumber(e.shape, 2*version+1) }
@@ -53,9 +53,7 @@ func (e *dataEncoder) leaf(key, value []byte, version int64) {
 func (e *dataEncoder) finish(height int8, leaves int64) []byte {
 	body := append(append(e.shape, e.keys...), e.values...)
 	e.shape, e.keys, e.values = body[:0], e.keys[:0], e.values[:0]
-	header := appendField(appendNumber(appendNumber(nil, height), leaves), e.hashes)
-	e.hashes = e.hashes[:0]
-	return appendCompressed(header, body)
+	return appendCompressed(appendNumber(appendNumber(nil, height), leaves), body)
 }
 
 // decodeWire reads a chunk as peers send it.
@@ -70,11 +68,7 @@ func decodeWire(chunk []byte) (*page, error) {
 // decodeStored reads a chunk as it lies on disk.
 func decodeStored(chunk []byte) (*page, error) {
 	if !isIndexChunk(chunk) {
-		p, err := decodeData(chunk)
-		if err == nil {
-			p.hashing.Do(func() { p.hashes = p.stored })
-		}
-		return p, err
+		return decodeData(chunk)
 	}
 	d := decoder{rest: chunk}
 	p := decodeIndex(&d)
@@ -105,7 +99,7 @@ func storedForm(wire []byte) []byte {
 		return wire
 	}
 	d := decoder{rest: wire}
-	_, _, _ = d.height(), d.number(), d.field()
+	_, _ = d.height(), d.number()
 	if tight := tighten(d.rest); len(tight) < len(d.rest) {
 		return slices.Concat(wire[:len(wire)-len(d.rest)], tight)
 	}
@@ -132,18 +126,14 @@ func decodeChunkRoot(d *decoder, hash Hash) chunkRoot {
 func decodeData(chunk []byte) (*page, error) {
 	header := decoder{rest: chunk}
 	height, leaves := int8(header.upTo(span)), header.upTo(maxTips)
-	hashes := header.field()
-	if header.failed || leaves == 0 || int64(len(hashes)) != 32*(leaves-1) {
+	if header.failed || leaves == 0 {
 		return nil, errMalformed
 	}
 	body, err := decompress(header.rest)
 	if err != nil {
 		return nil, err
 	}
-	p := &page{slots: make([]slot, 0, 2*leaves-1), stored: make([]Hash, leaves-1)}
-	for i := range p.stored {
-		p.stored[i] = Hash(hashes[32*i:])
-	}
+	p := &page{slots: make([]slot, 0, 2*leaves-1)}
 	p.keys.ends, p.values.ends = make([]uint32, 0, leaves), make([]uint32, 0, leaves)
 	d := decoder{rest: body}
 	var keyBytes, valueBytes int64

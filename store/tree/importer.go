@@ -352,7 +352,7 @@ func verifyChunk(id Hash, chunk []byte) (*page, error) {
 	if err != nil {
 		return nil, forged("chunk %X: %w", id, err)
 	}
-	if p.rootHash() != id || !p.isIndex() && !slices.Equal(p.stored, p.hashes) {
+	if p.rootHash() != id {
 		return nil, forged("chunk %X has another hash", id)
 	}
 	if err := p.checkOrder(); err != nil {

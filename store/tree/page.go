@@ -17,7 +17,6 @@ type page struct {
 	below   []chunkRoot // only in an index page
 	sizes   []int64     // by slot, only in an index page
 
-	stored  []Hash // as the chunk gives them
 	hashing sync.Once
 	hashes  []Hash // of the inner nodes in order, derived on first need: reads need none
 }

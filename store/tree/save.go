@@ -83,11 +83,6 @@ func (s saver) addData(e *dataEncoder, t subtree, sources *[]*page) error {
 	if err != nil {
 		return err
 	}
-	hash, err := t.hash()
-	if err != nil {
-		return err
-	}
-	e.hashes = append(e.hashes, hash[:]...)
 	e.inner(f.version)
 	if err := s.addData(e, f.left, sources); err != nil {
 		return err
