@@ -6,7 +6,6 @@ import (
 	"math"
 	"slices"
 	"sync"
-	"syscall"
 )
 
 // An address names a stored chunk, and is enough to read and check it.
@@ -97,7 +96,7 @@ func (c *chunks) write(chunk []byte) (extent, error) {
 		return extent{}, fmt.Errorf("a chunk of %d bytes is too large", length)
 	}
 	c.mu.Lock()
-	e := extent{offset: c.space.extend(length), length: uint32(length)}
+	e := c.space.take(length)
 	c.writtenBytes += length
 	due := c.writtenBytes%syncEveryBytes < length
 	c.mu.Unlock()
@@ -132,18 +131,6 @@ func (c *chunks) keepOnly(alive []stretch) error {
 	size, _, _ := c.usage()
 	if free.end > size {
 		return damaged("the chunk file has %d bytes of %d", size, free.end)
-	}
-	if f, ok := c.file.(diskFile); ok {
-		for _, class := range free.gaps {
-			for _, g := range class {
-				const block, punchHole = 4096, 3
-				if from, to := (g.offset+block-1)/block*block, g.end()/block*block; from < to {
-					if err := syscall.Fallocate(int(f.Fd()), punchHole, from, to-from); err != nil {
-						return err
-					}
-				}
-			}
-		}
 	}
 	c.mu.Lock()
 	c.space = free

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 )
 
 // Options may all be left zero.
@@ -257,9 +256,6 @@ type Stats struct {
 // Stats measures the store.
 func (db *DB) Stats() (s Stats) {
 	s.FileBytes, s.FreeBytes, s.WrittenBytes = db.chunks.usage()
-	if f, ok := db.chunks.file.(diskFile); ok {
-		s.FileBytes = must(f.Stat()).Sys().(*syscall.Stat_t).Blocks * 512
-	}
 	s.CacheBytes, s.CacheHits, s.CacheMisses = db.chunks.cache.usage()
 	db.mu.Lock()
 	defer db.mu.Unlock()
