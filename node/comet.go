@@ -26,6 +26,9 @@ import (
 	"changeover/node/tip"
 )
 
+// eventsQueued lets consensus go on while the events of a full block are matched against subscriptions.
+const eventsQueued = 10_000
+
 // follower is a node that has state, and follows the chain with CometBFT.
 type follower struct {
 	*node
@@ -116,6 +119,7 @@ func (f *follower) build(ctx context.Context) (err error) {
 	config.StateSync, config.RPC, config.Mempool, config.Consensus = &stateSync, &rpc, &waiting, &timers
 	stateSync.Enable, waiting.Type = false, cmtconfig.MempoolTypeNop
 	timers.CreateEmptyBlocks, timers.CreateEmptyBlocksInterval = true, 0 // it could not tell when there is something to put in one
+	config.EventBusBufferCapacity = max(config.EventBusBufferCapacity, eventsQueued)
 	if f.indexes() {
 		config.TxIndex, config.Storage = &cmtconfig.TxIndexConfig{Indexer: "null"}, cmtconfig.DefaultStorageConfig() // ours reads the results
 	}

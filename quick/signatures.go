@@ -46,12 +46,21 @@ type signer struct {
 	key     *secp256k1.PubKey
 }
 
+type signaturesOnly struct{}
+
+// SignaturesOnly lets a check end as soon as it has found the signatures good. It has no effect in
+// a block, or on an application without this package.
+func SignaturesOnly(ctx sdk.Context) sdk.Context { return ctx.WithValue(signaturesOnly{}, true) }
+
 // spare tells an ante handler not to check signatures that are known to be good. It charges for them all the same.
 func (s *signatures) spare(ante sdk.AnteHandler) sdk.AnteHandler {
 	return func(ctx sdk.Context, tx sdk.Tx, simulate bool) (sdk.Context, error) {
 		// At height 0 the SDK takes every account's number to be 0.
 		if simulate || ctx.IsReCheckTx() || !ctx.IsSigverifyTx() || ctx.BlockHeight() == 0 || !s.vouch(ctx, tx) {
 			return ante(ctx, tx, simulate)
+		}
+		if ctx.IsCheckTx() && ctx.Value(signaturesOnly{}) != nil {
+			return ctx, nil
 		}
 		ctx, err := ante(ctx.WithIsSigverifyTx(false), tx, simulate)
 		return ctx.WithIsSigverifyTx(true), err

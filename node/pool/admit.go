@@ -63,7 +63,7 @@ func (p *Pool) Submit(tx []byte) error {
 	e.local, e.safe = true, make(chan struct{})
 	for deadline := time.Now().Add(gapWait); ; time.Sleep(gapPoll) {
 		var g gap
-		if err = p.admit(e, decoded, fromClient); !errors.As(err, &g) || p.openGaps.Has(g.missing) {
+		if err = p.admit(e, decoded, fromClient, inFull); !errors.As(err, &g) || p.openGaps.Has(g.missing) {
 			return err
 		}
 		if time.Now().After(deadline) {
@@ -79,7 +79,7 @@ func (p *Pool) Check(tx []byte) error {
 	if err != nil {
 		return err
 	}
-	return p.admit(e, decoded, asQuestion)
+	return p.admit(e, decoded, asQuestion, inFull)
 }
 
 // Restore admits what an earlier process held.
@@ -92,6 +92,7 @@ func (p *Pool) Restore(txs [][]byte) {
 // rumour is a peer's transaction that has yet to be admitted.
 type rumour struct {
 	tx      []byte
+	depth   depth
 	retried bool
 }
 
@@ -102,7 +103,7 @@ func (p *Pool) hear(r rumour) error {
 	if err != nil {
 		return err
 	}
-	if err = p.admit(e, decoded, fromPeer); errors.As(err, &Invalid{}) && !r.retried {
+	if err = p.admit(e, decoded, fromPeer, r.depth); errors.As(err, &Invalid{}) && !r.retried {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		size := len(r.tx)
@@ -110,7 +111,7 @@ func (p *Pool) hear(r rumour) error {
 			size += len(other.tx)
 		}
 		if len(p.deferred) < maxDeferred && size <= maxDeferredBytes {
-			p.deferred = append(p.deferred, rumour{r.tx, true})
+			p.deferred = append(p.deferred, rumour{tx: r.tx, retried: true})
 		}
 	}
 	return err
@@ -137,7 +138,7 @@ func (p *Pool) read(tx []byte) (*entry, sdk.Tx, error) {
 	return e, decoded, nil
 }
 
-func (p *Pool) admit(e *entry, tx sdk.Tx, from origin) error {
+func (p *Pool) admit(e *entry, tx sdk.Tx, from origin, how depth) error {
 	d := p.deskOf(e)
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -147,10 +148,10 @@ func (p *Pool) admit(e *entry, tx sdk.Tx, from origin) error {
 		return err
 	}
 	attempt := d.branch.CacheMultiStore()
-	err := d.view.check(attempt, e, tx, false)
+	err := d.view.check(attempt, e, tx, how)
 	if errors.Is(err, sdkerrors.ErrPanic) { // stock IAVL can trip a reader while it is being written to
 		attempt = d.branch.CacheMultiStore()
-		err = d.view.check(attempt, e, tx, false)
+		err = d.view.check(attempt, e, tx, how)
 	}
 	if err != nil {
 		return Invalid{err}

@@ -134,14 +134,27 @@ func (l *ledger) read(bytes []byte) (e *entry, tx sdk.Tx, err error) {
 	return e, tx, err
 }
 
-// check runs the ante handler on a branch. A second check leaves out what cannot have changed.
-func (v *view) check(branch storetypes.MultiStore, e *entry, tx sdk.Tx, second bool) (err error) {
+// depth is how much of the ante handler a check needs.
+type depth int
+
+const (
+	inFull depth = iota
+	// again leaves out what cannot have changed.
+	again
+	// signatures may leave out all else.
+	signatures
+)
+
+// check runs the ante handler on a branch.
+func (v *view) check(branch storetypes.MultiStore, e *entry, tx sdk.Tx, d depth) (err error) {
 	defer recoverInto(&err)
 	v.pretend(branch, e.claims...)
 	ctx := v.ctx.WithMultiStore(branch).WithTxBytes(e.tx).WithEventManager(sdk.NewEventManager()).
 		WithGasMeter(storetypes.NewInfiniteGasMeter()).WithBlockGasMeter(storetypes.NewInfiniteGasMeter())
-	if second && !e.delivers {
+	if d == again && !e.delivers {
 		ctx = ctx.WithIsReCheckTx(true)
+	} else if d == signatures && e.class == payments {
+		ctx = quick.SignaturesOnly(ctx)
 	}
 	if ante := v.app.AnteHandler(); ante != nil {
 		_, err = ante(ctx, tx, false)
@@ -156,7 +169,7 @@ func (v *view) recheck(branch storetypes.MultiStore, e *entry) error {
 		return err
 	}
 	attempt := branch.CacheMultiStore()
-	if err = v.check(attempt, e, tx, true); err == nil {
+	if err = v.check(attempt, e, tx, again); err == nil {
 		attempt.Write()
 	}
 	return err

@@ -8,7 +8,6 @@ import (
 	"github.com/cometbft/cometbft/mempool"
 	"github.com/cometbft/cometbft/p2p"
 	mempoolproto "github.com/cometbft/cometbft/proto/tendermint/mempool"
-	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 )
 
 const (
@@ -43,6 +42,7 @@ type peer struct {
 	confirming bool
 	reviewed   time.Time
 
+	trust     trust // only its checker uses this
 	inbox     []letter
 	inboxSize int
 
@@ -258,7 +258,9 @@ func (r *Reactor) checkNext(p *peer) bool {
 	r.mu.Unlock()
 
 	began := time.Now()
-	err := r.pool.hear(rumour{tx: l.tx})
+	how := p.trust.depth()
+	err := r.pool.hear(rumour{tx: l.tx, depth: how})
+	p.trust.learn(how, err)
 
 	r.mu.Lock()
 	r.release(l.id, p)
@@ -269,7 +271,7 @@ func (r *Reactor) checkNext(p *peer) bool {
 		p.hurry()
 	}
 	r.mu.Unlock()
-	if errors.As(err, &Invalid{}) && !errors.Is(err, sdkerrors.ErrWrongSequence) {
+	if isFault(err) {
 		time.Sleep(min(penalty*time.Since(began), longestPenalty))
 	}
 	return true

@@ -170,3 +170,27 @@ func TestAValidatorMayLeaveOnceWhatItHeldIsGone(t *testing.T) {
 	require.True(t, leaving.Update(true, c.Pool), "a busy chain's pool is never empty")
 	require.False(t, leaving.Update(false, c.Pool), "a new plan wants it back")
 }
+
+func TestATrustedPeerCannotForgeAndIsSoonCaughtIfItsPaymentsCannotPay(t *testing.T) {
+	c, peer := newChain(t, testLimits), trust(0)
+	send := banktypes.NewMsgSend(people.Address(2), people.Address(1), coins(1))
+	tell := func(tx []byte) error {
+		how := peer.depth()
+		err := c.hear(rumour{tx: tx, depth: how})
+		peer.learn(how, err)
+		return err
+	}
+	for _, tx := range stream(t, trustedAfter) {
+		require.NoError(t, tell(tx))
+	}
+	forged := larkspurtest.SignedTx(t, people.Key(1), population.AccountNumber(2), 0, nil, send)
+	require.Error(t, c.hear(rumour{tx: forged, depth: signatures}))
+
+	caught := false
+	for sequence := range uint64(1000) {
+		err := tell(larkspurtest.SignedTx(t, people.Key(2), population.AccountNumber(2), sequence, coins(2*people.Balance), send))
+		require.False(t, caught && err == nil)
+		caught = err != nil
+	}
+	require.True(t, caught)
+}

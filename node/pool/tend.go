@@ -118,7 +118,7 @@ func (p *Pool) refresh(d *desk, c class) {
 
 // sweep sees to what blocks have passed over: the proposers may lack it, or know better.
 func (p *Pool) sweep(v *view) {
-	var again []*entry
+	var passed []*entry
 	rechecks := 0
 	for c := range classes {
 		for _, e := range p.oldest(c, sweepLimit) {
@@ -133,11 +133,11 @@ func (p *Pool) sweep(v *view) {
 				p.evictIf(v.recheck(v.branch(), e), e)
 			}
 			if (v.height()-e.height)%passedOver == 0 {
-				again = append(again, e)
+				passed = append(passed, e)
 			}
 		}
 	}
-	p.spread(again...)
+	p.spread(passed...)
 }
 
 func (p *Pool) oldest(c class, limit int) []*entry {

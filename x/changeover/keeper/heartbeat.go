@@ -55,7 +55,7 @@ func (k *Keeper) Heartbeat(goCtx context.Context, heartbeat *types.MsgHeartbeat)
 	if err := heartbeat.ValidateBasic(); err != nil {
 		return nil, err
 	}
-	s, err := k.situation(ctx)
+	s, err := k.outline(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -63,6 +63,12 @@ func (k *Keeper) Heartbeat(goCtx context.Context, heartbeat *types.MsgHeartbeat)
 		return nil, types.ErrForeignHeartbeat.Wrapf("it names plan %d, and the latest is %d", heartbeat.PlanId, s.latest.Id)
 	}
 	address := types.AddressOf(sdk.MustAccAddressFromBech32(heartbeat.Validator))
+	// A whole planned set sends these in every block of a roll call, and needs no more than the outline.
+	if !s.planned.set.Has(address) && (s.seating.HeldSince != nil || len(s.seating.Shed) > 0) {
+		if s.current, err = offerOf(ctx, s.incumbent); err != nil {
+			return nil, err
+		}
+	}
 	member, landmark, err := k.checkDue(ctx, s, address, heartbeat.Height)
 	if err != nil {
 		return nil, err

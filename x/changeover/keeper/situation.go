@@ -25,19 +25,27 @@ type situation struct {
 	planned     offer
 }
 
-func (k *Keeper) situation(ctx sdk.Context) (s situation, err error) {
+func (k *Keeper) situation(ctx sdk.Context) (situation, error) {
+	s, err := k.outline(ctx)
+	if err != nil {
+		return s, err
+	}
+	s.seated = types.SetOf(s.seating.Validators)
+	s.current, err = offerOf(ctx, s.incumbent)
+	return s, err
+}
+
+// outline leaves out the seated set and what its source offers, which may take reading every validator's stake.
+func (k *Keeper) outline(ctx sdk.Context) (s situation, err error) {
 	if s.history, err = k.History(ctx); err != nil {
 		return s, err
 	}
 	if s.seating, err = k.seating.Get(ctx); err != nil {
 		return s, err
 	}
-	s.latest, s.seated = s.history.Latest(), types.SetOf(s.seating.Validators)
+	s.latest = s.history.Latest()
 
-	if s.incumbent, err = k.sourceAt(s.history, ctx.BlockHeight()+updateDelay); err != nil {
-		return s, err
-	}
-	if s.current, err = offerOf(ctx, s.incumbent); err != nil || !s.latest.Phase.Pending() {
+	if s.incumbent, err = k.sourceAt(s.history, ctx.BlockHeight()+updateDelay); err != nil || !s.latest.Phase.Pending() {
 		return s, err
 	}
 	if s.destination, err = k.sourceOf(s.latest.Plan); err != nil {
