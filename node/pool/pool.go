@@ -19,6 +19,9 @@ const (
 	savedKept = 150_000
 	// gapsKept bounds the gaps that are remembered as having stayed open.
 	gapsKept = 1000
+	// stalledAfter is a wait for a block that only failed rounds explain. While proposers are absent,
+	// blocks are few, and must be larger to keep up.
+	stalledAfter = 3 * time.Second
 )
 
 // Limits bound a pool's memory, and its blocks.
@@ -46,9 +49,10 @@ type Pool struct {
 	// spread is told of each entry that is added, and again of those that blocks pass over.
 	spread func(entries ...*entry)
 
-	mu       sync.Mutex
-	queue    *queue
-	deferred []rumour
+	mu        sync.Mutex
+	queue     *queue
+	deferred  []rumour
+	lastBlock time.Time // when its execution ended
 }
 
 // desk checks one transaction at a time, each on the effects of those before it since the last block.
@@ -85,7 +89,11 @@ func (p *Pool) Propose(maxBytes int64) [][]byte {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.queue.propose(room{bytes: maxBytes, gas: v.room().gas, enough: p.limits.BlockBytes}, v.sequence)
+	r := room{bytes: maxBytes, gas: v.room().gas, enough: p.limits.BlockBytes}
+	if p.now().Sub(p.lastBlock) > stalledAfter {
+		r.enough *= 2
+	}
+	return p.queue.propose(r, v.sequence)
 }
 
 // Knows reports whether a transaction waits here, or was in a recent block.
