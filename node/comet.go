@@ -205,6 +205,10 @@ func (f *follower) serve(ctx context.Context, clientCtx client.Context, app serv
 	routes := f.routes(env)
 	if f.options.Routes != nil {
 		f.options.Routes(env, routes)
+	} else { // a program's own routes may not always give the same answer
+		f.rpc.holds = func(height int64) bool {
+			return height >= f.cmt.BlockStore().Base() && height <= f.app.progress().Height
+		}
 	}
 	f.rpc.serve(f.comet.RPC, routes, f.cmt.EventBus(), f.cometLog)
 	return f.serveSDK(ctx, clientCtx, app)

@@ -28,6 +28,8 @@ type rpcServer struct {
 	listeners []net.Listener
 	closed    atomic.Bool
 	closing   sync.Once
+	// holds, if it is set before the routes are, lets replies about the blocks that it names be shared.
+	holds func(height int64) bool
 }
 
 func (s *rpcServer) listen(config *cmtconfig.RPCConfig, logger cmtlog.Logger) error {
@@ -61,7 +63,11 @@ func (s *rpcServer) serve(config *cmtconfig.RPCConfig, routes rpccore.RoutesMap,
 	logger = logger.With("module", "rpc-server")
 	mux, calls := http.NewServeMux(), http.NewServeMux()
 	rpcserver.RegisterRPCFuncs(calls, routes, logger)
-	mux.Handle("/", holdReplies(calls))
+	if s.holds == nil {
+		mux.Handle("/", holdReplies(calls))
+	} else {
+		mux.Handle("/", shareReplies(holdReplies(calls), s.holds))
+	}
 	if events != nil {
 		sockets := rpcserver.NewWebsocketManager(routes,
 			rpcserver.ReadLimit(config.MaxBodyBytes),

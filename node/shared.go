@@ -12,7 +12,6 @@ import (
 	"github.com/cosmos/cosmos-sdk/baseapp"
 	"github.com/cosmos/cosmos-sdk/server"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
-	sdkmempool "github.com/cosmos/cosmos-sdk/types/mempool"
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 
 	"changeover/node/index"
@@ -30,7 +29,6 @@ const (
 // and a block all the clients. Here each waits only for what would change the data under it.
 type sharedApp struct {
 	abci.Application
-	base  *baseapp.BaseApp
 	pool  *pool.Pool
 	index *index.Index // nil while blocks are replayed at the start, or if it is turned off
 
@@ -52,11 +50,11 @@ func (n *node) share(app servertypes.Application) (*sharedApp, error) {
 	}
 	cores := runtime.GOMAXPROCS(0)
 	a := &sharedApp{
-		Application: server.NewCometABCIWrapper(app), base: built.GetBaseApp(),
-		queries: make(chan struct{}, max(2, cores-1)), simulations: make(chan struct{}, max(1, cores/2)),
+		Application: server.NewCometABCIWrapper(app),
+		queries:     make(chan struct{}, max(2, cores-1)), simulations: make(chan struct{}, max(1, cores/2)),
 	}
 	var err error
-	a.pool, err = pool.New(a.base, n.clientCtx.Codec, n.poolLimits())
+	a.pool, err = pool.New(built.GetBaseApp(), n.clientCtx.Codec, n.poolLimits())
 	return a, err
 }
 
@@ -69,12 +67,6 @@ func (a *sharedApp) CheckTx(_ context.Context, req *abci.RequestCheckTx) (*abci.
 func (a *sharedApp) PrepareProposal(ctx context.Context, req *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
 	offer := *req
 	offer.Txs = a.pool.Propose(req.MaxTxBytes)
-	if _, none := a.base.Mempool().(sdkmempool.NoOpMempool); !none {
-		// An application with a mempool of its own proposes only what it has checked.
-		a.working.Lock()
-		defer a.working.Unlock()
-		a.pool.Show(offer.Txs)
-	}
 	return a.Application.PrepareProposal(ctx, &offer)
 }
 

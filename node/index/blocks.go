@@ -6,6 +6,7 @@ import (
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	cmttypes "github.com/cometbft/cometbft/types"
+	lru "github.com/hashicorp/golang-lru/v2"
 )
 
 const (
@@ -13,6 +14,8 @@ const (
 	// ask about, and a fast chain may prune a block before a wallet has looked.
 	recentBytes  = 48 << 20
 	recentBlocks = 4096
+	// loadedBlocks lets several relayers work through a backlog, each at its own height.
+	loadedBlocks = 8
 )
 
 // Chain is a node's stored blocks.
@@ -58,10 +61,13 @@ type blocks struct {
 	executed int64
 	recent   []*block // consecutive
 	size     int
-	loaded   *block // the last that was read from the disk
+	loaded   *lru.Cache[int64, func() *block] // from the disk, each by the first to ask
 }
 
-func newBlocks(chain Chain) *blocks { return &blocks{chain: chain, executed: chain.Executed()} }
+func newBlocks(chain Chain) *blocks {
+	loaded, _ := lru.New[int64, func() *block](loadedBlocks) // fails only for a size of 0
+	return &blocks{chain: chain, executed: chain.Executed(), loaded: loaded}
+}
 
 func (s *blocks) add(height int64, txs [][]byte, results *abci.ResponseFinalizeBlock) {
 	const perResult = 6000 // roughly, until it is packed
@@ -109,9 +115,6 @@ func (s *blocks) held(height int64) *block {
 	if len(s.recent) > 0 && height >= s.recent[0].height && height <= s.executed {
 		return s.recent[height-s.recent[0].height]
 	}
-	if s.loaded != nil && s.loaded.height == height {
-		return s.loaded
-	}
 	return nil
 }
 
@@ -120,15 +123,23 @@ func (s *blocks) get(height int64) *block {
 	if b := s.held(height); b != nil {
 		return b
 	}
+	load := sync.OnceValue(func() *block { return s.load(height) })
+	if earlier, found, _ := s.loaded.PeekOrAdd(height, load); found {
+		load = earlier
+	}
+	if load() == nil {
+		s.loaded.Remove(height)
+	}
+	return load()
+}
+
+func (s *blocks) load(height int64) *block {
 	txs, results := s.chain.Load(height)
 	if results == nil || len(results.TxResults) != len(txs) {
 		return nil
 	}
 	b := &block{height: height, txs: txs.ToSliceOfBytes()}
 	b.whole.Store(results)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.loaded = b
 	return b
 }
 

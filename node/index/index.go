@@ -128,12 +128,10 @@ func (x *Index) span() Span {
 	return x.indexed
 }
 
-// write saves a block's keys, if there is one, together with the span that they complete.
+// write saves a block's keys, if there is one, and then the span that they complete.
 func (x *Index) write(b *block, span Span) error {
-	batch := x.db.NewBatch()
-	defer batch.Close()
 	if b != nil {
-		if err := x.post(batch, b); err != nil {
+		if err := x.post(b); err != nil {
 			return err
 		}
 	}
@@ -141,10 +139,7 @@ func (x *Index) write(b *block, span Span) error {
 	for _, number := range []int64{x.stride, span.First, span.Last} {
 		meta = binary.BigEndian.AppendUint64(meta, uint64(number))
 	}
-	if err := batch.Set(metaKey, meta); err != nil {
-		return err
-	}
-	if err := batch.Write(); err != nil {
+	if err := x.db.Set(metaKey, meta); err != nil {
 		return err
 	}
 	x.mu.Lock()

@@ -8,14 +8,13 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-
-	dbm "github.com/cometbft/cometbft-db"
 )
 
 // A posting's key is its generation, a value's fingerprint and a height. Its value lists places in that block.
 const (
 	postingsPrefix = 'p'
-	deletedAtOnce  = 20_000
+	// batchKeys is small because LevelDB copies a batch over and over once it passes 3,000 keys.
+	batchKeys = 2500
 )
 
 // A fingerprint stands for an attribute's value, or is the start of a transaction's hash.
@@ -47,7 +46,7 @@ func postingKey(generation int64, value fingerprint, height int64) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(generationKey(generation), value), uint64(height))
 }
 
-func (x *Index) post(batch dbm.Batch, b *block) error {
+func (x *Index) post(b *block) error {
 	type places struct {
 		list []byte
 		last int
@@ -77,8 +76,13 @@ func (x *Index) post(batch dbm.Batch, b *block) error {
 		key := fingerprintOf(value)
 		postings[key] = append(places.list, postings[key]...)
 	}
-	for _, value := range slices.Sorted(maps.Keys(postings)) { // which the database takes faster
-		if err := batch.Set(postingKey(x.generation(b.height), value, b.height), postings[value]); err != nil {
+	for values := range slices.Chunk(slices.Sorted(maps.Keys(postings)), batchKeys) { // the database takes them faster in order
+		var err error
+		batch := x.db.NewBatch()
+		for _, value := range values {
+			err = errors.Join(err, batch.Set(postingKey(x.generation(b.height), value, b.height), postings[value]))
+		}
+		if err := errors.Join(err, batch.Write(), batch.Close()); err != nil {
 			return err
 		}
 	}
@@ -173,7 +177,7 @@ func (x *Index) deleteBelow(limit []byte) error {
 		}
 		var keys [][]byte
 		for from = nil; entries.Valid(); entries.Next() {
-			if len(keys) == deletedAtOnce {
+			if len(keys) == batchKeys {
 				from = slices.Clone(entries.Key())
 				break
 			}

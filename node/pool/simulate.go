@@ -16,24 +16,11 @@ func (p *Pool) Prime(tx []byte) {
 	for _, c := range claims {
 		next, before := p.leadingUpTo(v, c.account)
 		for _, e := range before { // one may update a client that the next relies on
-			p.show(e, abci.CheckTxType_Recheck)
+			p.ledger.pretend(p.ledger.checkState(), e.claims...)
+			_, _ = p.ledger.app.CheckTx(&abci.RequestCheckTx{Tx: e.tx, Type: abci.CheckTxType_Recheck})
 		}
 		p.ledger.pretend(p.ledger.checkState(), claim{c.account, next})
 	}
-}
-
-// Show has the application check waiting transactions itself, under the same condition as Prime.
-func (p *Pool) Show(txs [][]byte) {
-	for _, tx := range txs {
-		if e := p.get(IDOf(tx)); e != nil {
-			p.show(e, abci.CheckTxType_New)
-		}
-	}
-}
-
-func (p *Pool) show(e *entry, kind abci.CheckTxType) {
-	p.ledger.pretend(p.ledger.checkState(), e.claims...)
-	_, _ = p.ledger.app.CheckTx(&abci.RequestCheckTx{Tx: e.tx, Type: kind})
 }
 
 // leadingUpTo returns an account's next sequence, and those of its waiting duties that the application has yet to see.

@@ -1,0 +1,91 @@
+package node
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+)
+
+const (
+	repliesKept = 8
+	// longestQuestion is ample for a method and a height.
+	longestQuestion = 256
+	replyOpening    = `{"jsonrpc":"2.0","id":%s,"result":`
+)
+
+// sharedReplies encodes a block, or its results, once for all who ask. Everyone who follows a chain
+// asks for the same at the same moment, and a full block takes a tenth of a second to encode.
+type sharedReplies struct {
+	next http.Handler
+	// holds reports whether the node has executed a block, and has not pruned it.
+	holds   func(height int64) bool
+	replies *lru.Cache[question, func() []byte] // each returns what follows the opening, or nil
+}
+
+type question struct {
+	method string
+	height int64
+}
+
+func shareReplies(next http.Handler, holds func(height int64) bool) http.Handler {
+	replies, _ := lru.New[question, func() []byte](repliesKept) // fails only for a size of 0
+	return &sharedReplies{next, holds, replies}
+}
+
+func (s *sharedReplies) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if id, q, ok := peek(r); ok && s.holds(q.height) {
+		reply := sync.OnceValue(func() []byte { return s.ask(r, q) })
+		if earlier, found, _ := s.replies.PeekOrAdd(q, reply); found {
+			reply = earlier
+		}
+		if rest := reply(); rest != nil {
+			w.Header().Set("Content-Type", "application/json")
+			w.Header().Set("Cache-Control", "public, max-age=86400")
+			_, _ = fmt.Fprintf(w, replyOpening, id)
+			_, _ = w.Write(rest) // a client that has gone is nobody's loss
+			return
+		}
+		s.replies.Remove(q)
+	}
+	s.next.ServeHTTP(w, r)
+}
+
+func (s *sharedReplies) ask(like *http.Request, q question) []byte {
+	r, w := like.Clone(like.Context()), httptest.NewRecorder()
+	r.Body = io.NopCloser(bytes.NewReader(fmt.Appendf(nil, `{"jsonrpc":"2.0","id":0,"method":%q,"params":{"height":"%d"}}`, q.method, q.height)))
+	s.next.ServeHTTP(w, r)
+	rest, succeeded := bytes.CutPrefix(w.Body.Bytes(), fmt.Appendf(nil, replyOpening, "0"))
+	if !succeeded || !s.holds(q.height) {
+		return nil
+	}
+	return rest
+}
+
+// peek recognises a lone call for a block or its results, and leaves the request to be read again.
+func peek(r *http.Request) (id json.RawMessage, q question, ok bool) {
+	if r.URL.Path != "/" || r.ContentLength <= 0 || r.ContentLength > longestQuestion {
+		return nil, q, false
+	}
+	body, err := io.ReadAll(r.Body)
+	r.Body = io.NopCloser(bytes.NewReader(body))
+	if body = bytes.TrimSpace(body); bytes.HasPrefix(body, []byte("[")) {
+		body = bytes.TrimSuffix(body[1:], []byte("]")) // a batch of one is answered as a single call
+	}
+	var call struct {
+		ID     json.RawMessage
+		Method string
+		Params struct {
+			Height int64 `json:"height,string"`
+		}
+	}
+	if err != nil || !bytes.Contains(body, []byte(`"block`)) || json.Unmarshal(body, &call) != nil || call.ID == nil || string(call.ID) == "null" {
+		return nil, q, false
+	}
+	return call.ID, question{call.Method, call.Params.Height}, call.Params.Height > 0 && (call.Method == "block" || call.Method == "block_results")
+}
