@@ -3,7 +3,7 @@
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT ?= .tools/golangci-lint
 
-.PHONY: build bench demo test unit adopter e2e faults planted browser alerts interop hermes spec lint proto clean
+.PHONY: build bench baseline demo test unit adopter e2e faults planted browser alerts interop hermes spec lint proto clean
 
 # Go decides for itself which of our own binaries are stale.
 build: bin/interchain-security-pd
@@ -15,9 +15,15 @@ bin/interchain-security-pd: stock/hub/go.mod stock/hub/go.sum
 	go build -C stock/hub -o ../../bin/ tool
 	@touch $@
 
-# The benchmarks that run real nodes. bench/state/README.md says how to use them.
+# The benchmarks that run real nodes. The README in each one's folder says how to use it.
 bench: build
 	go build -o bin/bench-state ./bench/state
+	go build -o bin/bench-baseline ./bench/baseline
+	go build -o bin/ ./bench/baseline/sovereignd ./bench/baseline/consumerd
+
+# The README's table: this version, the first working one and stock ICS, three times each.
+baseline: bench
+	bench/baseline/compare.sh out/baseline
 
 demo: build
 	rm -rf out/demo

@@ -63,16 +63,36 @@ func New(logger log.Logger, db dbm.DB, options servertypes.AppOptions, baseOptio
 
 // NewInMemory returns an empty application that touches no disk, on stock IAVL and without package quick.
 func NewInMemory(chainID string) (*App, error) {
-	return New(log.NewNopLogger(), dbm.NewMemDB(), noOptions{}, baseapp.SetChainID(chainID))
+	return New(log.NewNopLogger(), dbm.NewMemDB(), plainOptions{}, baseapp.SetChainID(chainID))
+}
+
+// Ordinary wires Larkspur as a chain that cannot change hands: stock modules on the SDK's own store.
+// The caller may add modules through the configurator, and must then load the state.
+func Ordinary(logger log.Logger, db dbm.DB, home string, baseOptions ...func(*baseapp.BaseApp)) (*App, module.Configurator, error) {
+	return wireOrdinary(logger, db, plainOptions{home}, baseOptions...)
 }
 
 func wire(logger log.Logger, db dbm.DB, options servertypes.AppOptions, baseOptions ...func(*baseapp.BaseApp)) (*App, error) {
-	encoding, err := newEncodingConfig()
+	app, configurator, err := wireOrdinary(logger, db, options, store.Option(db), snapshotApart(db, baseOptions))
 	if err != nil {
 		return nil, err
 	}
+	if err := app.installChangeover(configurator); err != nil {
+		return nil, err
+	}
+	if takesShortcuts(options) {
+		quick.Install(app.BaseApp, app.TxConfig, app.AccountKeeper)
+	}
+	return app, nil
+}
+
+func wireOrdinary(logger log.Logger, db dbm.DB, options servertypes.AppOptions, baseOptions ...func(*baseapp.BaseApp)) (*App, module.Configurator, error) {
+	encoding, err := newEncodingConfig()
+	if err != nil {
+		return nil, nil, err
+	}
 	app := &App{
-		BaseApp:        baseapp.NewBaseApp(Name, logger, db, encoding.TxConfig.TxDecoder(), store.Option(db), snapshotApart(db, baseOptions)),
+		BaseApp:        baseapp.NewBaseApp(Name, logger, db, encoding.TxConfig.TxDecoder(), baseOptions...),
 		EncodingConfig: encoding,
 		keys:           storetypes.NewKVStoreKeys(storeNames...),
 	}
@@ -84,11 +104,11 @@ func wire(logger log.Logger, db dbm.DB, options servertypes.AppOptions, baseOpti
 	app.wireKeepers(options)
 	configurator := module.NewConfigurator(app.Codec, app.MsgServiceRouter(), app.GRPCQueryRouter())
 	if err := app.wireModules(app.wireIBC(), configurator); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	anteHandler, err := app.anteHandler()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	app.SetAnteHandler(anteHandler)
 	app.SetInitChainer(app.initChain)
@@ -97,17 +117,11 @@ func wire(logger log.Logger, db dbm.DB, options servertypes.AppOptions, baseOpti
 	})
 	app.SetBeginBlocker(app.Modules.BeginBlock)
 	app.SetEndBlocker(app.Modules.EndBlock)
-	if err := app.installChangeover(configurator); err != nil {
-		return nil, err
-	}
-	if takesShortcuts(options) {
-		quick.Install(app.BaseApp, app.TxConfig, app.AccountKeeper)
-	}
-	return app, nil
+	return app, configurator, nil
 }
 
 // takesShortcuts is false of the application that others are checked against.
 func takesShortcuts(options servertypes.AppOptions) bool {
-	_, plain := options.(noOptions)
+	_, plain := options.(plainOptions)
 	return !plain
 }

@@ -10,6 +10,7 @@ import (
 	"cosmossdk.io/x/tx/signing"
 
 	"github.com/cosmos/cosmos-sdk/client"
+	"github.com/cosmos/cosmos-sdk/client/flags"
 	"github.com/cosmos/cosmos-sdk/codec"
 	"github.com/cosmos/cosmos-sdk/codec/address"
 	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
@@ -38,16 +39,22 @@ func Encoding() EncodingConfig { return blueprint().EncodingConfig }
 // blueprint is an application with no state, for those who only need to know
 // what its modules are. With it, the modules are listed in one place alone.
 var blueprint = sync.OnceValue(func() *App {
-	app, err := wire(log.NewNopLogger(), dbm.NewMemDB(), noOptions{})
+	app, err := wire(log.NewNopLogger(), dbm.NewMemDB(), plainOptions{})
 	if err != nil {
 		panic(err) // a mistake in the wiring, whatever the input
 	}
 	return app
 })
 
-type noOptions struct{}
+// plainOptions say nothing but where the application's home is, if it has one.
+type plainOptions struct{ home string }
 
-func (noOptions) Get(string) any { return nil }
+func (o plainOptions) Get(name string) any {
+	if name == flags.FlagHome {
+		return o.home
+	}
+	return nil
+}
 
 func newEncodingConfig() (EncodingConfig, error) {
 	registry, err := codectypes.NewInterfaceRegistryWithOptions(codectypes.InterfaceRegistryOptions{

@@ -22,16 +22,16 @@ import (
 // wireIBC builds IBC with its light client and its applications, and returns
 // their modules. The nil arguments are x/params subspaces, which Larkspur never had.
 func (app *App) wireIBC() []appModule {
-	app.IBCKeeper = ibckeeper.NewKeeper(app.Codec, app.store(ibcexported.StoreKey), nil, app.UpgradeKeeper, authority)
+	app.IBCKeeper = ibckeeper.NewKeeper(app.Codec, app.Store(ibcexported.StoreKey), nil, app.UpgradeKeeper, authority)
 	clients, channels := app.IBCKeeper.ClientKeeper, app.IBCKeeper.ChannelKeeper
 	tendermint := ibctm.NewLightClientModule(app.Codec, clients.GetStoreProvider())
 	clients.AddRoute(ibctm.ModuleName, &tendermint)
 
-	app.TransferKeeper = transferkeeper.NewKeeper(app.Codec, app.store(transfertypes.StoreKey), nil,
+	app.TransferKeeper = transferkeeper.NewKeeper(app.Codec, app.Store(transfertypes.StoreKey), nil,
 		channels, channels, app.MsgServiceRouter(), app.AccountKeeper, app.BankKeeper, authority)
-	app.ICAControllerKeeper = icacontrollerkeeper.NewKeeper(app.Codec, app.store(icacontrollertypes.StoreKey), nil,
+	app.ICAControllerKeeper = icacontrollerkeeper.NewKeeper(app.Codec, app.Store(icacontrollertypes.StoreKey), nil,
 		channels, channels, app.MsgServiceRouter(), authority)
-	app.ICAHostKeeper = icahostkeeper.NewKeeper(app.Codec, app.store(icahosttypes.StoreKey), nil,
+	app.ICAHostKeeper = icahostkeeper.NewKeeper(app.Codec, app.Store(icahosttypes.StoreKey), nil,
 		channels, channels, app.AccountKeeper, app.MsgServiceRouter(), app.GRPCQueryRouter(), authority)
 
 	app.IBCKeeper.SetRouter(porttypes.NewRouter().

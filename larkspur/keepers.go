@@ -93,39 +93,40 @@ type Keepers struct {
 }
 
 func (app *App) wireKeepers(options servertypes.AppOptions) {
-	app.ConsensusKeeper = consensuskeeper.NewKeeper(app.Codec, app.store(consensustypes.StoreKey), authority, runtime.EventService{})
+	app.ConsensusKeeper = consensuskeeper.NewKeeper(app.Codec, app.Store(consensustypes.StoreKey), authority, runtime.EventService{})
 	app.SetParamStore(app.ConsensusKeeper.ParamsStore)
-	app.UpgradeKeeper = upgradekeeper.NewKeeper(skippedUpgrades(options), app.store(upgradetypes.StoreKey),
+	app.UpgradeKeeper = upgradekeeper.NewKeeper(skippedUpgrades(options), app.Store(upgradetypes.StoreKey),
 		app.Codec, cast.ToString(options.Get(flags.FlagHome)), app.BaseApp, authority)
 
 	accountCodec := app.Codec
 	if takesShortcuts(options) {
 		accountCodec = quick.AccountCodec(app.Codec)
 	}
-	app.AccountKeeper = authkeeper.NewAccountKeeper(accountCodec, app.store(authtypes.StoreKey),
+	app.AccountKeeper = authkeeper.NewAccountKeeper(accountCodec, app.Store(authtypes.StoreKey),
 		authtypes.ProtoBaseAccount, withhub.Accounts(moduleAccounts), accountAddresses, sdk.Bech32PrefixAccAddr, authority)
-	app.BankKeeper = bankkeeper.NewBaseKeeper(app.Codec, app.store(banktypes.StoreKey),
+	app.BankKeeper = bankkeeper.NewBaseKeeper(app.Codec, app.Store(banktypes.StoreKey),
 		app.AccountKeeper, blockedAddresses(), authority, app.Logger())
-	app.RecordsKeeper = records.NewKeeper(app.Codec, app.store(recordstypes.ModuleName), app.BankKeeper)
+	app.RecordsKeeper = records.NewKeeper(app.Codec, app.Store(recordstypes.ModuleName), app.BankKeeper)
 
-	app.StakingKeeper = stakingkeeper.NewKeeper(app.Codec, app.store(stakingtypes.StoreKey),
+	app.StakingKeeper = stakingkeeper.NewKeeper(app.Codec, app.Store(stakingtypes.StoreKey),
 		app.AccountKeeper, app.BankKeeper, authority, operatorAddresses, consensusAddresses)
-	app.MintKeeper = mintkeeper.NewKeeper(app.Codec, app.store(minttypes.StoreKey),
+	app.MintKeeper = mintkeeper.NewKeeper(app.Codec, app.Store(minttypes.StoreKey),
 		app.StakingKeeper, app.AccountKeeper, app.BankKeeper, authtypes.FeeCollectorName, authority)
-	app.DistrKeeper = distrkeeper.NewKeeper(app.Codec, app.store(distrtypes.StoreKey),
+	app.DistrKeeper = distrkeeper.NewKeeper(app.Codec, app.Store(distrtypes.StoreKey),
 		app.AccountKeeper, app.BankKeeper, app.StakingKeeper, authtypes.FeeCollectorName, authority)
-	app.SlashingKeeper = slashingkeeper.NewKeeper(app.Codec, app.Amino, app.store(slashingtypes.StoreKey),
+	app.SlashingKeeper = slashingkeeper.NewKeeper(app.Codec, app.Amino, app.Store(slashingtypes.StoreKey),
 		app.StakingKeeper, authority)
-	app.EvidenceKeeper = evidencekeeper.NewKeeper(app.Codec, app.store(evidencetypes.StoreKey),
+	app.EvidenceKeeper = evidencekeeper.NewKeeper(app.Codec, app.Store(evidencetypes.StoreKey),
 		app.StakingKeeper, app.SlashingKeeper, accountAddresses, runtime.ProvideCometInfoService())
 	app.StakingKeeper.SetHooks(stakingtypes.NewMultiStakingHooks(app.DistrKeeper.Hooks(), app.SlashingKeeper.Hooks()))
 
-	app.GovKeeper = govkeeper.NewKeeper(app.Codec, app.store(govtypes.StoreKey), app.AccountKeeper, app.BankKeeper,
+	app.GovKeeper = govkeeper.NewKeeper(app.Codec, app.Store(govtypes.StoreKey), app.AccountKeeper, app.BankKeeper,
 		app.StakingKeeper, app.DistrKeeper, app.MsgServiceRouter(), govtypes.DefaultConfig(), authority)
 	app.GovKeeper.SetLegacyRouter(govv1beta1.NewRouter().AddRoute(govtypes.RouterKey, govv1beta1.ProposalHandler))
 }
 
-func (app *App) store(name string) store.KVStoreService {
+// Store opens a module's state.
+func (app *App) Store(name string) store.KVStoreService {
 	return runtime.NewKVStoreService(app.keys[name])
 }
 

@@ -40,7 +40,7 @@ func (n *Network) ApprovePlan(ctx context.Context, leg int, consumer string) err
 	if err != nil {
 		return err
 	}
-	msgs, err := n.planMessages(before, n.planTerms(leg, consumer))
+	msgs, err := n.proposal(ctx, before, leg, consumer)
 	if err != nil {
 		return err
 	}
@@ -74,8 +74,11 @@ func (n *Network) ApprovePlan(ctx context.Context, leg int, consumer string) err
 	return planApproved(leg).pass(ctx, n, trustRoot{n.HubLink.B.ClientID, trusted.Height, trusted.Hash()})
 }
 
-func (n *Network) planMessages(status *types.QueryStatusResponse, terms types.Terms) ([]sdk.Msg, error) {
-	plan, err := types.NewPlan(terms, types.Rules{Patience: max(n.Scenario.Plan.Patience, time.Nanosecond)}) // zero would mean the default
+func (n *Network) proposal(ctx context.Context, status *types.QueryStatusResponse, leg int, consumer string) ([]sdk.Msg, error) {
+	if n.rival != nil {
+		return n.rivalProposal(ctx, consumer)
+	}
+	plan, err := types.NewPlan(n.planTerms(leg, consumer), types.Rules{Patience: max(n.Scenario.Plan.Patience, time.Nanosecond)}) // zero would mean the default
 	if err != nil {
 		return nil, err
 	}

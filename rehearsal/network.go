@@ -39,6 +39,8 @@ type Options struct {
 	Progress io.Writer // for people to read; may be nil
 	Profile  []string  // the processes of which to keep CPU profiles
 
+	Rival Rival // nil for our own way of changing hands
+
 	Hosts []layout.Host // none for this machine alone
 	Host  string        // the name of this one
 }
@@ -63,6 +65,7 @@ type Network struct {
 	out       string
 	profiled  []string
 	binaries  binaries
+	rival     Rival
 	narrator  *narrator
 	log       *os.File // all that the narrator says
 	ports     *machine.Lease
@@ -108,7 +111,7 @@ var errClosed = errors.New("the rehearsal is over")
 // Prepare checks that the scenario can run here, and claims its folder and
 // ports. It starts no node. The network lives until ctx ends or Close is called.
 func Prepare(ctx context.Context, s scenario.Scenario, options Options) (_ *Network, err error) {
-	n := &Network{Scenario: s, narrator: newNarrator(options.Progress), wire: wire.New(), profiled: options.Profile}
+	n := &Network{Scenario: s, narrator: newNarrator(options.Progress), wire: wire.New(), profiled: options.Profile, rival: options.Rival}
 	n.contact, n.loseContact = context.WithCancelCause(ctx)
 	n.life, n.end = context.WithCancelCause(n.contact)
 	n.playing, n.stopPlaying = context.WithCancel(n.life)

@@ -43,6 +43,9 @@ func (n *Network) StartProcess(p *layout.Process) error {
 	return n.processes.Start(command)
 }
 
+// Running reports whether a process exists, paused or not.
+func (n *Network) Running(p *layout.Process) bool { return n.processes.Running(p.Name) }
+
 // KillProcess ends a process at once, and returns when it is gone.
 func (n *Network) KillProcess(p *layout.Process) {
 	n.recordUsage(p)
@@ -93,6 +96,9 @@ func (n *Network) stopAll(roles ...layout.Role) {
 func (n *Network) command(p *layout.Process) (process.Command, error) {
 	switch p.Role {
 	case layout.OldNode, layout.NewNode:
+		if n.rival != nil {
+			return n.rivalCommand(p)
+		}
 		return n.chainNodeCommand(p), nil
 	case layout.HubNode:
 		return n.stockNodeCommand(p, n.binaries.hub), nil
@@ -136,9 +142,9 @@ func (n *Network) nodeCommand(p *layout.Process, binary string) process.Command 
 }
 
 // exited ends the run when a process ends unasked. Only a load client may,
-// or a stock node whose data a fault has damaged.
+// a stock node whose data a fault has damaged, or a rival's node that is meant to.
 func (n *Network) exited(name string, err error) {
-	if err == nil && n.Layout.Process(name).Role == layout.Load || n.faults.Excuses(name) {
+	if err == nil && n.Layout.Process(name).Role == layout.Load || n.faults.Excuses(name) || n.rivalExcuses(name) {
 		return
 	}
 	// A machine that is being shut down may end its nodes a moment before us. That is a loss, and no failure.
