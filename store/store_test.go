@@ -48,7 +48,7 @@ func newTwins(t *testing.T, seed uint64) *twins {
 	return w
 }
 
-func openOurs(t *testing.T, dir string) *store.Store {
+func openOurs(t testing.TB, dir string) *store.Store {
 	ours, err := store.Open(dir, tree.Options{CheckpointInterval: 5})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, ours.Close()) })

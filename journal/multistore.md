@@ -1,0 +1,48 @@
+# The SDK's side of the store
+
+## Getting it into an application
+
+`SetCMS` must come before baseapp's other options, and the SDK opens applications in many places (`start`, `export`,
+`rollback`, `snapshots`), each time with a database and nothing else. It closes nothing but that database.
+
+| Option | Why not |
+|---|---|
+| The application opens the store from its settings | The node must hear of damage, which is also found while opening. An `AppCreator` can only panic. Every chain would copy the same twenty lines, and its own `Close`. |
+| Our own versions of those commands | Four of the SDK's commands to keep in step. |
+| **The store rides inside the database handle** | Chosen. Whoever opens the database decides, the chain passes `store.Option(db)`, and closing one closes both. |
+
+The first version trusted `app.toml` alone, and stopped if the application ignored the store. That broke the chain that
+adopts the module without it. Falling back afterwards is too late, since a joining node picks its way of fetching before any
+application exists. So the program says what it supports, in `node.Options`.
+
+## A failed read must not become a failed transaction
+
+A store can only panic, and baseapp recovers and records the transaction as failed. One bad sector would then give a wrong
+app hash, and an iterator that meets one just ends. So iterators are checked at each step, and the first failure
+in the working version sticks: that block gets no hash. Damage proper goes to the node, which mends itself.
+
+## Branching
+
+The SDK branches the multistore twice for each transaction, and builds a cache for every store each time. Ours builds one on
+first use. `BenchmarkBranch`, with 17 stores of which two are written, in three alternating runs on a busy machine:
+
+| | Time | Allocations |
+|---|---|---|
+| Stock `cachemulti` | 19, 31, 24 µs | 150, of 11.7 KB |
+| On first use | 3.5, 5.6, 3.3 µs | 32, of 2.0 KB |
+
+It costs a lock, because simulations branch off the mempool's state while it is in use. With tracing on, the stock branch is used.
+
+## How it is checked
+
+`store_test.go` gives both multistores the same random blocks, and demands equal reads, hashes, proofs, listeners' output
+and snapshots, byte for byte, across restarts, upgrades and rollbacks. It found one difference: for an empty store, stock
+returns a proof with neither neighbour, which cannot verify. We return an error. The other differences are
+deliberate, and are in [docs/store.md](../docs/store.md).
+
+## Converting
+
+Piping a stock snapshot into `Restore` would need no new code, but it commits before anyone has compared a hash. So conversion
+exports each tree itself, compares, and commits once. Until then the store is empty, and a crash needs no recovery. The size of
+`application.db` is no guide to the room needed, since it holds old versions and perhaps an index, so a thousand leaves of
+each store are sampled.
