@@ -105,7 +105,7 @@ func (s swarmStore) Import() (*tree.Importer, error) {
 	if err := s.closeChunked(); err != nil {
 		s.log.Error("Cannot close the state that is being given up", "err", err)
 	}
-	importer, err := tree.OpenImporter(s.data.Path(disk.Chunked), s.config.storeOptions())
+	importer, err := tree.OpenImporter(s.data.Path(disk.Chunked))
 	if err != nil {
 		return nil, err
 	}

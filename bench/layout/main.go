@@ -107,7 +107,7 @@ func copyState(db *tree.DB, dir string) error {
 		return err
 	}
 	defer pin.Release()
-	im, err := tree.OpenImporter(dir, options)
+	im, err := tree.OpenImporter(dir)
 	if err != nil {
 		return err
 	}

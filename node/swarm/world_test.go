@@ -155,7 +155,7 @@ func (m *member) Open() (_ *tree.DB, err error) {
 
 func (m *member) Import() (*tree.Importer, error) {
 	m.closeStore()
-	return tree.OpenImporter(m.dir, testOptions)
+	return tree.OpenImporter(m.dir)
 }
 
 func (m *member) Room(bytes int64) error {

@@ -256,6 +256,7 @@ func (db *DB) Rollback(version int64) error {
 	if err := db.log.dropAfter(version); err != nil {
 		return db.fail(err)
 	}
+	db.rollbacks.Add(1) // A query may meanwhile have replayed the log that is now gone.
 	if err := db.resume(); err != nil {
 		return db.fail(err)
 	}

@@ -48,7 +48,7 @@ type Progress struct {
 
 // OpenImporter resumes the import in a folder, or begins one. A store in the folder is given up, be it old or damaged,
 // since there may be no room for two. Its sound chunks are kept, and need not be fetched if the target has them.
-func OpenImporter(path string, _ Options) (*Importer, error) {
+func OpenImporter(path string) (*Importer, error) {
 	dir, err := lockFolder(path)
 	if err != nil {
 		return nil, err
