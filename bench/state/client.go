@@ -1,19 +1,14 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
-	"errors"
 	"fmt"
-	"net/http"
-	"net/url"
 	"slices"
 	"sync"
 	"time"
 
-	cmtcrypto "github.com/cometbft/cometbft/proto/tendermint/crypto"
-	rpcclient "github.com/cometbft/cometbft/rpc/client"
-	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"changeover/internal/wait"
@@ -28,58 +23,6 @@ const (
 	pollEvery   = 100 * time.Millisecond
 )
 
-// remote is a node's standard RPC.
-type remote struct {
-	*rpchttp.HTTP
-	address string
-}
-
-func dial(address string) remote {
-	transport := &http.Transport{MaxIdleConnsPerHost: 2 * lanes}
-	return remote{must(rpchttp.NewWithClient("http://"+address, "/websocket", &http.Client{Transport: transport, Timeout: 10 * time.Second})), address}
-}
-
-// tip returns the node's height, and whether it says that it is caught up.
-func (r remote) tip(ctx context.Context) (int64, bool) {
-	status, err := r.Status(ctx)
-	if err != nil {
-		return 0, false
-	}
-	return status.SyncInfo.LatestBlockHeight, !status.SyncInfo.CatchingUp
-}
-
-// prover answers from the newest state that a header commits to. One in use for long goes on to newer ones.
-func (r remote) prover() prover {
-	var mu sync.Mutex
-	var header *cmttypes.Header
-	var fetched time.Time
-	recent := func(ctx context.Context) (*cmttypes.Header, error) {
-		mu.Lock()
-		defer mu.Unlock()
-		if time.Since(fetched) > 5*time.Second {
-			answer, err := r.Header(ctx, nil)
-			if err != nil {
-				return nil, err
-			}
-			header, fetched = answer.Header, time.Now()
-		}
-		return header, nil
-	}
-	return func(ctx context.Context, store string, key []byte) ([]byte, *cmtcrypto.ProofOps, []byte, error) {
-		header, err := recent(ctx)
-		if err != nil {
-			return nil, nil, nil, err
-		}
-		answer, err := r.ABCIQueryWithOptions(ctx, "/store/"+store+"/key", key, rpcclient.ABCIQueryOptions{Height: header.Height - 1, Prove: true})
-		if err != nil {
-			return nil, nil, nil, err
-		} else if answer.Response.IsErr() {
-			return nil, nil, nil, fmt.Errorf("code %d: %s", answer.Response.Code, answer.Response.Log)
-		}
-		return answer.Response.Value, answer.Response.ProofOps, header.AppHash, nil
-	}
-}
-
 // client offers traffic on a schedule that waits for no reply, and notes what it sees saved.
 // It never sends a saved payment again, so the loss of one cannot go unnoticed.
 type client struct {
@@ -90,6 +33,9 @@ type client struct {
 	unsaved map[[32]byte]time.Time // when each was due
 	waits   []time.Duration        // of the saved
 	blocks  []savedBlock
+
+	setbacks     int // batches that were refused in part, or got no reply
+	firstSetback error
 }
 
 type savedBlock struct {
@@ -151,10 +97,10 @@ type sentTx struct {
 	at time.Time
 }
 
-// drive sends one lane's payments. It ignores replies: only a block says that one is saved.
+// drive sends one lane's payments. Only a block says that one is saved.
 func (c *client) drive(ctx context.Context, queue <-chan dueOrder, node int) {
 	var sent []sentTx
-	reachable := true // once it is not, the rest wait their turn to be sent again
+	flowing := true // after a refusal, later payments would only leave gaps in their senders' sequences
 	review := time.NewTicker(time.Second)
 	defer review.Stop()
 	for {
@@ -167,12 +113,12 @@ func (c *client) drive(ctx context.Context, queue <-chan dueOrder, node int) {
 			for range min(len(queue), maxBatch-1) {
 				sent = append(sent, c.prepare(<-queue))
 			}
-			reachable = reachable && c.nodes[node%len(c.nodes)].send(ctx, sent[first:])
+			flowing = flowing && c.send(ctx, node, sent[first:])
 		case <-review.C:
 			sent = slices.DeleteFunc(sent, func(tx sentTx) bool { return c.isSaved(tx.Tx) })
-			if len(sent) > 0 && (!reachable || time.Since(sent[0].at) > resendAfter) {
+			if len(sent) > 0 && (!flowing || time.Since(sent[0].at) > resendAfter) {
 				node++
-				reachable = c.nodes[node%len(c.nodes)].send(ctx, sent)
+				flowing = c.send(ctx, node, sent)
 			}
 		}
 	}
@@ -186,16 +132,16 @@ func (c *client) prepare(next dueOrder) sentTx {
 	return sentTx{Tx: tx}
 }
 
-// send reports whether the node could be reached.
-func (r remote) send(ctx context.Context, txs []sentTx) bool {
+// send reports whether the node has taken them all.
+func (c *client) send(ctx context.Context, node int, txs []sentTx) bool {
 	for part := range slices.Chunk(txs, maxBatch) {
-		batch := r.NewBatch()
 		for i := range part {
 			part[i].at = time.Now()
-			_, _ = batch.BroadcastTxSync(ctx, part[i].Tx) // it only joins the batch
 		}
-		var failed *url.Error
-		if _, err := batch.Send(ctx); errors.As(err, &failed) {
+		if err := c.nodes[node%len(c.nodes)].broadcast(ctx, part); err != nil {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			c.setbacks, c.firstSetback = c.setbacks+1, cmp.Or(c.firstSetback, err)
 			return false
 		}
 	}
@@ -258,22 +204,12 @@ func (c *client) check(ctx context.Context, node remote, patience time.Duration)
 	return c.verify(ctx, node.prover())
 }
 
-// await returns when the node is caught up, at a height or above it.
-func (r remote) await(ctx context.Context, height int64, patience time.Duration) error {
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	for {
-		if tip, caughtUp := r.tip(ctx); caughtUp && tip >= height {
-			return nil
-		}
-		if !wait.Sleep(ctx, pollEvery) {
-			return fmt.Errorf("%s did not reach height %d: %w", r.address, height, context.Cause(ctx))
-		}
-	}
-}
-
 func (c *client) describeWaits() string {
 	waits := slices.Sorted(slices.Values(c.waits))
 	at := func(share float64) float64 { return waits[int(share*float64(len(waits)-1))].Seconds() }
-	return fmt.Sprintf("waits of %.2f s at the median, %.2f s at p99 and %.2f s at worst", at(0.5), at(0.99), at(1))
+	text := fmt.Sprintf("waits of %.2f s at the median, %.2f s at p99 and %.2f s at worst; %d batches sent again", at(0.5), at(0.99), at(1), c.setbacks)
+	if c.setbacks > 0 {
+		text += fmt.Sprintf(" (first: %v)", c.firstSetback)
+	}
+	return text
 }
