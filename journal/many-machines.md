@@ -48,3 +48,10 @@ The last but one weakens check 1.10 at full size: a second vote is seen only if 
 **A block's results.** CometBFT spells each transaction's result through protobuf's reflection. For 1,500 payments
 (4.7 MB) that took the node 508 ms for each client that asked, and a wait ends only when the client has read it. The same bytes
 from plain structs take 58 ms, and reading them 156 ms in place of 712 (`go test -bench . ./internal/results`, one run on a busy machine).
+
+**Genesis at different speeds.** Building 30 GB takes minutes, and twice as long on one machine as on another. The quickest
+two-thirds would start alone and prune what the rest need, so each node is frozen once it has its state, until all have.
+This was foreseen, not seen.
+
+**Gateways found the same node.** On 7 validators, three of the first four gateways looked at took `old1` for their primary,
+because it was the first to be fit, and a primary is kept. For the first five seconds each may now return to its own choice.

@@ -17,6 +17,7 @@ type stage[T any] string
 
 const (
 	chainsFounded   stage[time.Time]    = "chains founded"
+	stateGenerated  stage[time.Time]    = "state generated"
 	linksOpened     stage[[]openedLink] = "links opened"
 	loadBegun       stage[int64]        = "load begun" // at this height
 	loadEnded       stage[time.Time]    = "load ended"
@@ -32,6 +33,7 @@ func planApproved(leg int) stage[trustRoot] {
 // takePart has this host follow the stages, until the play is over.
 func (n *Network) takePart() {
 	chainsFounded.on(n, n.startChains)
+	stateGenerated.on(n, n.releaseFounders)
 	linksOpened.on(n, func(_ context.Context, opened []openedLink) error {
 		n.learnLinks(opened)
 		return n.launch(n.Layout.Role(layout.Relayer, layout.Courier, layout.Watcher)...)

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
 	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
 	"golang.org/x/sync/errgroup"
@@ -24,6 +25,12 @@ import (
 // stepLimit is for a step of the set-up, which takes some fifteen blocks at most.
 func (n *Network) stepLimit() time.Duration { return 3*time.Minute + 40*n.Scenario.Chain.BlockTime }
 
+// genesisLimit allows for a node on the stock store.
+func (n *Network) genesisLimit() time.Duration {
+	const generatedBytesPerSecond = 500_000
+	return n.stepLimit() + time.Duration(n.Scenario.Chain.StateBytes/generatedBytesPerSecond)*time.Second
+}
+
 // Start brings up every chain with its endpoint and the observer, opens the
 // links, and writes endpoints.json. No relayer, courier or new node runs yet.
 func (n *Network) Start(ctx context.Context) error {
@@ -34,7 +41,13 @@ func (n *Network) Start(ctx context.Context) error {
 	if err := errors.Join(n.writeGenesis(ctx), n.writeManifest()); err != nil {
 		return err
 	}
-	if err := chainsFounded.pass(ctx, n, time.Now()); err != nil {
+	err := n.step(ctx, "generating the state", n.genesisLimit(), l.Chain.Nodes[:1], func(ctx context.Context) error {
+		return chainsFounded.pass(ctx, n, time.Now())
+	})
+	if err != nil {
+		return err
+	}
+	if err := stateGenerated.pass(ctx, n, time.Now()); err != nil {
 		return err
 	}
 	if err := n.awaitBlocks(ctx); err != nil {
@@ -72,7 +85,39 @@ func (n *Network) startChains(ctx context.Context, founded time.Time) error {
 			return err
 		}
 	}
+	return n.holdFounders(ctx)
+}
+
+// holdFounders freezes each of this host's first nodes of the chain once it has built its
+// state, until all have. That can take minutes, and twice as long on one machine as on another. The
+// quickest two-thirds would otherwise start alone, and prune the blocks that the rest need.
+func (n *Network) holdFounders(ctx context.Context) error {
+	var group errgroup.Group
+	for _, node := range n.heldAtGenesis() {
+		group.Go(func() error {
+			rpc, err := rpchttp.New("http://"+node.RPC, "/websocket")
+			if err != nil {
+				return err
+			}
+			defer n.PauseProcess(node)
+			return poll(ctx, 100*time.Millisecond, func() (bool, error) {
+				_, err := rpc.NetInfo(ctx) // it has no peers to tell of until CometBFT runs
+				return err == nil, nil
+			})
+		})
+	}
+	return group.Wait()
+}
+
+func (n *Network) releaseFounders(context.Context, time.Time) error {
+	for _, node := range n.heldAtGenesis() {
+		n.ResumeProcess(node)
+	}
 	return nil
+}
+
+func (n *Network) heldAtGenesis() []*layout.Process {
+	return slices.DeleteFunc(n.own(n.Layout.Chain.Nodes), func(p *layout.Process) bool { return p.Joins() || n.returning })
 }
 
 // StartCarriers starts the relayers, the couriers and the watchers.
@@ -169,8 +214,7 @@ func (n *Network) blockTime(chain layout.Chain) time.Duration {
 
 // awaitBlocks waits for every chain's second block, the first whose header commits to any state.
 func (n *Network) awaitBlocks(ctx context.Context) error {
-	const generatedBytesPerSecond = 500_000
-	limit := n.stepLimit() + time.Duration(n.Scenario.Chain.StateBytes/generatedBytesPerSecond)*time.Second
+	limit := n.genesisLimit() // the first block saves the state
 	group, ctx := errgroup.WithContext(ctx)
 	for _, chain := range n.Layout.Chains() {
 		group.Go(func() error {

@@ -13,6 +13,9 @@ const (
 	// allowed for longer, since a full block can take seconds to execute.
 	maxLag         = time.Second
 	maxOneBlockLag = 5 * time.Second
+	// startUp is how long the first primary may be replaced by a node that is merely preferred.
+	// A chain's gateways would otherwise all stay with whichever node was up first.
+	startUp = 5 * time.Second
 )
 
 // health is a node's answer to a probe. The zero value is a node that cannot be reached.
@@ -45,12 +48,13 @@ type sighting struct {
 
 // roster decides which nodes may answer. It does no I/O and reads no clock.
 type roster struct {
-	health    []health
-	liars     []bool
-	grades    []grade
-	primary   int        // answers clients that have no preference; -1 if none can
-	sightings []sighting // of a new tip, oldest first
-	turn      int
+	health     []health
+	liars      []bool
+	grades     []grade
+	primary    int        // answers clients that have no preference; -1 if none can
+	sightings  []sighting // of a new tip, oldest first
+	turn       int
+	firstBlock time.Time // when any node first had one
 }
 
 func newRoster(nodes int) *roster {
@@ -69,7 +73,12 @@ func (r *roster) report(node int, h health, now time.Time) {
 	for len(r.sightings) > 1 && now.Sub(r.sightings[1].at) > maxOneBlockLag+maxSilence {
 		r.sightings = r.sightings[1:]
 	}
-	r.regrade()
+	if r.firstBlock.IsZero() && h.height == 1 {
+		r.firstBlock = now
+	}
+	if r.regrade(); now.Sub(r.firstBlock) < startUp && r.primary >= 0 {
+		r.primary = slices.Index(r.grades, r.grades[r.primary])
+	}
 }
 
 // convict takes a node out of service for contradicting the others, or pardons it.

@@ -1,6 +1,7 @@
 package layout
 
 import (
+	"math"
 	"slices"
 
 	"changeover/rehearsal/scenario"
@@ -26,8 +27,11 @@ func (l *Layout) addGateway(chain *Chain) *Process {
 	}
 	for _, nodes := range chain.Cohorts() {
 		if index > 0 || len(nodes) > fullMesh { // or all would burden the largest validator
-			shuffle(l.draws(gateway.Name), nodes)
+			shuffle(l.draws("backends/"+chain.ID), nodes)
 		}
+		// Steps of the golden ratio keep any number of gateways about as far apart as can be.
+		first := int(float64(index*len(nodes))*math.Phi) % max(1, len(nodes))
+		nodes = slices.Concat(nodes[first:], nodes[:first])
 		if index > 0 {
 			nodes = nodes[:min(len(nodes), backendsPerSet)]
 		}
