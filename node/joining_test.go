@@ -28,16 +28,36 @@ import (
 )
 
 var daemons = map[string]node.Options{
-	"honest": {},
-	"forger": {WrapApp: func(app abci.Application) abci.Application { return &forger{Application: app} }},
-	"pruner": {WrapApp: func(app abci.Application) abci.Application { return &pruner{Application: app} }},
+	"honest":   {},
+	"forger":   {WrapApp: func(app abci.Application) abci.Application { return &forger{Application: app} }},
+	"pruner":   {WrapApp: func(app abci.Application) abci.Application { return &pruner{Application: app} }},
+	"repeater": {WrapApp: func(app abci.Application) abci.Application { return &repeater{Application: app} }},
+}
+
+// repeater puts the first transaction that it proposes in every later block too.
+type repeater struct {
+	abci.Application
+	first []byte
+}
+
+func (r *repeater) PrepareProposal(ctx context.Context, req *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
+	res, err := r.Application.PrepareProposal(ctx, req)
+	if err == nil && r.first != nil {
+		res.Txs = append(res.Txs, r.first)
+	} else if err == nil && len(res.Txs) > 0 {
+		r.first = res.Txs[0]
+	}
+	return res, err
 }
 
 func TestANodeJoinsAndSaysThatOlderTransactionsArePruned(t *testing.T) {
 	nodes := newNetwork(t, 1, 1)
 	validator, joiner := nodes[0], nodes[1]
+	validator.kind = "repeater"
 	start(validator)
-	old := payment(t, 1)
+	repeated, old := payment(t, 3), payment(t, 1)
+	validator.submit(repeated)
+	firstSaved := validator.awaitSaved(repeated)
 	validator.submit(old)
 	validator.awaitReady(validator.awaitSaved(old) + 4*snapshotEvery)
 
@@ -70,6 +90,11 @@ func TestANodeJoinsAndSaysThatOlderTransactionsArePruned(t *testing.T) {
 	require.Equal(t, validator.awaitSaved(recent), joiner.awaitSaved(recent))
 	joiner.await("say pruned", func() bool {
 		_, err := joiner.Tx(t.Context(), old.Hash(), false)
+		return isPruned(t, err)
+	})
+	require.Equal(t, firstSaved, validator.awaitSaved(repeated))
+	joiner.await("not call a repeated payment failed", func() bool {
+		_, err := joiner.Tx(t.Context(), repeated.Hash(), false)
 		return isPruned(t, err)
 	})
 	joiner.await("say pruned over gRPC", func() bool {

@@ -28,7 +28,7 @@ var (
 	ErrFilling = errors.New("catching up: the index is still being filled in")
 )
 
-// Tx returns a transaction, or else nil and the blocks that are known not to hold it.
+// Tx returns a transaction or nil, and the blocks that were searched.
 func (x *Index) Tx(ctx context.Context, hash []byte) (*abci.TxResult, Span, error) {
 	searched := x.settled()
 	var best *abci.TxResult
@@ -45,7 +45,7 @@ func (x *Index) Tx(ctx context.Context, hash []byte) (*abci.TxResult, Span, erro
 		}
 	}
 	if best != nil {
-		return best, searched, nil
+		return best, Span{max(searched.First, x.first()), searched.Last}, nil
 	}
 	first := x.first() // now, since blocks may have been pruned meanwhile
 	return nil, Span{first, searched.Last}, x.checkFilled(searched, first)
@@ -60,6 +60,14 @@ func rank(tx *abci.TxResult) int {
 	default:
 		return 1
 	}
+}
+
+// CameLate reports whether a transaction failed because its sequence had been used. That may have been
+// by itself, in an earlier block: any proposer can repeat a saved transaction.
+func CameLate(tx *abci.TxResult) bool {
+	var expected, got uint64
+	_, err := fmt.Sscanf(tx.Result.Log, "account sequence mismatch, expected %d, got %d", &expected, &got)
+	return rank(tx) == 0 && err == nil && got < expected
 }
 
 func (x *Index) checkFilled(searched Span, first int64) error {
