@@ -40,7 +40,7 @@ func transactions(s scenario.Scenario) float64 {
 
 // conductorNeed is for the first host's own work: it gathers the record, and audits it.
 func conductorNeed(s scenario.Scenario, l *Layout) Need {
-	return Need{Cores: float64(len(l.Processes)) / 800, MemoryBytes: transactions(s) * auditPerTx, DiskBytes: transactions(s) * recordPerTx}
+	return Need{Cores: float64(len(l.Processes)) / 1600, MemoryBytes: transactions(s) * auditPerTx, DiskBytes: transactions(s) * recordPerTx}
 }
 
 func (l *Layout) needOf(s scenario.Scenario, p *Process) Need {
@@ -54,13 +54,13 @@ func (l *Layout) needOf(s scenario.Scenario, p *Process) Need {
 	case LinkNode:
 		return need.plus(Need{Cores: 0.1 + coresPerVoter*float64(s.Links.Validators), MemoryBytes: 30 * mb})
 	case Load:
-		need.Cores = 0.05 + perShard
+		need.Cores = 0.05 + 0.8*perShard
 	case Gateway:
-		if need.Cores = 0.05; p.Chain == ChainID {
+		if need.Cores = 0.07; p.Chain == ChainID {
 			need.Cores = 0.15
 		}
 		if l.servesLoad(p) {
-			need.Cores += perShard
+			need.Cores += 0.3 * perShard
 		}
 	case Observer:
 		need.Cores = p.Duties.cores

@@ -53,7 +53,7 @@ func (l *Layout) place(s scenario.Scenario) {
 		}
 		return cmp.Or(cmp.Compare(strain(a), strain(b)), cmp.Compare(a.chainNodes, b.chainNodes), cmp.Compare(a.Has.Cores, b.Has.Cores))
 	})
-	services := slices.Concat(l.Role(Observer), l.loadWithEndpoints(), l.Role(Gateway))
+	services := slices.Concat(l.Role(Observer)[:1], l.loadWithEndpoints(), l.Role(Observer, Gateway)) // the heaviest first
 	l.put(s, services, func(h *share) bool { return !h.validators }, func(a, b *share, n Need) int {
 		lateness := func(h *share) float64 {
 			switch {
