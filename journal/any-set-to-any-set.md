@@ -41,3 +41,12 @@ that with its own state. A hook at L+1 would have been shorter, but wrong for a 
 A list gets fresh keys on fresh nodes. Reusing the hub's nodes would have cost no processes, but a later handoff would then
 never have met a node that joins, or a third set that a client cannot skip to. Random routes come from a second stream of
 draws, and only above seed 50; a test pins the text of the first fifty.
+
+## Measured
+
+`there-and-back`, twice, on a busy machine. No payment was refused, and the sleeping relayer woke over 1,200 blocks behind.
+
+| Run | Median block | L to L+1: hub | staking | list | Slowest payment |
+|---|---|---|---|---|---|
+| On stock IAVL | 0.25 s | 0.28 s | 0.26 s | 0.33 s | 0.98 s |
+| On the chunked store, joining by the swarm | 0.25 s | 0.27 s | 0.30 s | 0.25 s | 1.31 s |
