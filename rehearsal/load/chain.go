@@ -19,7 +19,7 @@ type payment struct {
 	failed func() // if set, is called when the payment is saved but did not succeed
 
 	savedAt atomic.Int64 // the height of its block, once the client has read that
-	bounced atomic.Bool  // a block had it out of turn, and the wallet has yet to send it again
+	bounced atomic.Bool  // a block turned it away, and the wallet has yet to send it again
 	refused atomic.Bool  // ever
 
 	delivery delivery // only its wallet's goroutine uses it
@@ -79,12 +79,12 @@ func (c *chain) awaiting(hash record.Hash) *payment {
 	return c.awaited[hash]
 }
 
-// included deals with a payment found in a block. One that stands there ahead of its predecessor
-// has not even spent its sequence number: it is not saved, and to its sender that is a refusal.
+// included deals with a payment found in a block. One that was turned away there, as when it stands ahead
+// of its predecessor, has not even spent its sequence number: it is not saved, and to its sender that is a refusal.
 func (c *chain) included(p *payment, in position, r result) {
 	now, code := time.Now(), r.Code
-	if r.wrongSequence() {
-		log := fmt.Sprintf("out of turn in block %d: %s", in.height, r.Log)
+	if r.turnedAway() {
+		log := fmt.Sprintf("turned away in block %d: %s", in.height, r.Log)
 		c.attempted(p, in.node, record.Attempt{Sent: now, Reply: record.Refused, Code: code, Codespace: r.Codespace, Log: log})
 		p.bounced.Store(true)
 		return

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"strings"
@@ -45,7 +46,20 @@ func readReply(reply rpctypes.RPCResponse) record.Attempt {
 type result struct {
 	Code           uint32
 	Codespace, Log string
+	Events         nonEmpty
 }
+
+// nonEmpty reads whether a list has anything in it, and spares decoding what.
+type nonEmpty bool
+
+func (n *nonEmpty) UnmarshalJSON(list []byte) error {
+	*n = bytes.IndexByte(list, '{') >= 0
+	return nil
+}
+
+// turnedAway reports whether a block held the transaction without charging it or spending its
+// sequence number. Those leave events, even if it then fails.
+func (r result) turnedAway() bool { return r.wrongSequence() || r.Code != 0 && !bool(r.Events) }
 
 func (r result) wrongSequence() bool {
 	return r.Codespace == sdkerrors.ErrWrongSequence.Codespace() && r.Code == sdkerrors.ErrWrongSequence.ABCICode()

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"encoding/json"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -36,4 +37,18 @@ func FuzzReplies(f *testing.F) {
 			readReply(reply)
 		}
 	})
+}
+
+func TestAFailureIsSavedOnlyIfItWasCharged(t *testing.T) {
+	for body, want := range map[string]bool{
+		`{"code":0,"events":[]}`:              false,
+		`{"code":5,"events":[{"type":"tx"}]}`: false,
+		`{"code":1,"events":[ ]}`:             true,
+		`{"code":1,"events":null}`:            true,
+		`{"code":32,"codespace":"sdk"}`:       true,
+	} {
+		var r result
+		require.NoError(t, json.Unmarshal([]byte(body), &r))
+		require.Equal(t, want, r.turnedAway(), body)
+	}
 }
