@@ -10,7 +10,7 @@ import (
 )
 
 // A Rival is another way of handing the chain to the hub, to be put through the same load, faults
-// and audit on one machine. Its nodes must answer the module's Status query, by which a run is timed.
+// and audit on one machine. Its nodes must answer the module's Status and History queries, which time a run.
 type Rival interface {
 	// Proposal is what governance passes in place of a plan.
 	Proposal(ctx context.Context, consumer string) ([]sdk.Msg, error)

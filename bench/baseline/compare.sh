@@ -4,7 +4,7 @@
 #
 #   compare.sh OUT [ROUNDS]
 #
-# AT_ONCE   how many networks run side by side; by default one for every five cores
+# AT_ONCE   how many networks run side by side; by default one for every eight cores
 # FIRST     a built checkout of the first working version; by default one is made in OUT
 # SCENARIO  by default the one beside this script
 set -euo pipefail
@@ -14,7 +14,7 @@ root=$(cd "$(dirname "$0")/../.." && pwd)
 out=${1:?name a folder for the runs}
 rounds=${2:-3}
 scenario=${SCENARIO:-$root/bench/baseline/scenario.toml}
-at_once=${AT_ONCE:-$(($(getconf _NPROCESSORS_ONLN) / 5))}
+at_once=${AT_ONCE:-$(($(getconf _NPROCESSORS_ONLN) / 8))}
 first=${FIRST:-$out/first-version}
 
 if [[ ! -x $first/bin/changeover ]]; then
@@ -27,22 +27,22 @@ fi
 run() {
 	local dir=$out/$1/$round
 	while (($(jobs -pr | wc -l) >= (at_once > 1 ? at_once : 1))); do wait -n || true; done
-	mkdir -p "$dir"
+	mkdir -p "$out/$1"
 	{
-		"$2" rehearse "$scenario" --out "$dir" "${@:3}" >"$dir/output" 2>&1 || echo "$dir: $(tail -n 1 "$dir/output")"
+		"$2" rehearse "$scenario" --out "$dir" "${@:3}" >"$dir.log" 2>&1 || echo "$dir: $(tail -n 1 "$dir.log")"
 		rm -rf "$dir/homes"
 	} &
 }
 
-stock=$root/bin/bench-baseline early=(--notice 75) late=(--notice 10)
+stock=$root/bin/bench-baseline early=(--notice 90) late=(--notice 10)
 for ((round = 1; rounds > 0; round++)); do
 	[[ -e $out/1-this-version/$round ]] && continue
 	run 1-this-version "$root/bin/changeover"
 	run 2-first-version "$first/bin/changeover"
-	run 3-stock-expert-early "$stock" --header "${early[@]}"
-	run 4-stock-expert-late "$stock" --header "${late[@]}"
 	run 5-stock-by-the-book-early "$stock" --filter "${early[@]}"
 	run 6-stock-by-the-book-late "$stock" --filter "${late[@]}"
+	run 3-stock-expert-early "$stock" --header "${early[@]}"
+	run 4-stock-expert-late "$stock" --header "${late[@]}"
 	wait
 	rounds=$((rounds - 1))
 done

@@ -95,11 +95,12 @@ func (s *script) Command(node *layout.Process) (path string, args []string, err 
 			s.steps.urgent("swap the binary", 1)
 		}
 	}
+	snapshots := s.Scenario.Chain
 	if node.Joins() {
 		err = s.enableStateSync(node)
+	} else {
+		snapshots.StockNodes++ // so that it makes some
 	}
-	snapshots := s.Scenario.Chain
-	snapshots.StockNodes++ // so that there are some
 	keep := home.RetentionFor(snapshots)
 	return path, []string{
 		"start", "--home", s.Home(node), "--log_no_color", fmt.Sprintf("--%s=%t", stock.FlagFilter, s.filter),

@@ -47,3 +47,11 @@ func (s *status) Status(ctx context.Context, _ *types.QueryStatusRequest) (*type
 	}
 	return answer, nil
 }
+
+func (s *status) History(ctx context.Context, _ *types.QueryHistoryRequest) (*types.QueryHistoryResponse, error) {
+	now, err := s.Status(ctx, nil)
+	if now.Changeover.Id == 0 {
+		return &types.QueryHistoryResponse{}, err
+	}
+	return &types.QueryHistoryResponse{Changeovers: []types.Changeover{now.Changeover}}, err
+}
