@@ -1,5 +1,7 @@
 # Keeping a busy account's payments in order
 
+*This is of CometBFT's mempool, which [the pool](pool.md) has since replaced.*
+
 **Problem.** With a Zipf exponent of 1.1, one account sends over a tenth of all payments, many to a block. A node accepts
 sequence n only if it has n-1, in its state or its mempool. CometBFT offers a transaction to each peer once, so a node
 that misses one turns away all that follow, and is not asked again. The load must neither hide such trouble nor cause it.

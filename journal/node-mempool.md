@@ -1,5 +1,7 @@
 # Three ways in which a stock node loses a good transaction
 
+*This is of CometBFT's mempool, which [the pool](pool.md) has since replaced.*
+
 **Out of order.** The first demo that switched saved 3,362 of 3,499 payments. Block L held three that had failed
 with `account sequence mismatch`, and their senders' later payments were stuck behind them. The handoff was the
 obvious suspect, and was innocent. CometBFT's mempool checks a transaction under the application's lock and lists

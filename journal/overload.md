@@ -1,5 +1,7 @@
 # Overload
 
+*This is of CometBFT's mempool, which [the pool](pool.md) has since replaced.*
+
 ## The problem
 
 On slow 4-core machines, 10 of the random seeds from 15 to 50 failed. Once CPU was short for a moment, heights took

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -115,5 +116,20 @@ func TestWhatANodeAcceptedWhileCutOffIsSavedAfterItsRestart(t *testing.T) {
 	neighbour.kill()
 	entry.stop()
 	start(validator, entry)
+	validator.awaitSaved(tx)
+}
+
+func TestWhatANodeAcceptedOutlivesIt(t *testing.T) {
+	nodes := newNetwork(t, 1, 1)
+	validator, entry := nodes[0], nodes[1]
+	entry.config.P2P.FlushThrottleTimeout = 200 * time.Millisecond // far longer than a kill takes
+	start(nodes...)
+	entry.awaitReady(3)
+	entry.submit(payment(t, 1))
+	validator.awaitSaved(payment(t, 1))
+
+	tx := payment(t, 2)
+	entry.submit(tx)
+	entry.kill()
 	validator.awaitSaved(tx)
 }

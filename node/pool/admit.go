@@ -103,18 +103,30 @@ func (p *Pool) hear(r rumour) error {
 	if err != nil {
 		return err
 	}
-	if err = p.admit(e, decoded, fromPeer, r.depth); errors.As(err, &Invalid{}) && !r.retried {
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		size := len(r.tx)
-		for _, other := range p.deferred {
-			size += len(other.tx)
-		}
-		if len(p.deferred) < maxDeferred && size <= maxDeferredBytes {
-			p.deferred = append(p.deferred, rumour{tx: r.tx, retried: true})
-		}
+	if p.refusedLately(e.id) {
+		return errRefusedLately
+	}
+	if err = p.admit(e, decoded, fromPeer, r.depth); err == nil || errors.Is(err, mempool.ErrTxInCache) {
+		return err
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.refused) < p.limits.Txs {
+		p.refused[e.id] = true
+	}
+	if errors.As(err, &Invalid{}) && !r.retried && len(p.deferred) < maxDeferred && p.deferredBytes+len(r.tx) <= maxDeferredBytes {
+		p.deferred, p.deferredBytes = append(p.deferred, rumour{tx: r.tx, retried: true}), p.deferredBytes+len(r.tx)
 	}
 	return err
+}
+
+var errRefusedLately = errors.New("refused since the last block")
+
+// refusedLately keeps a rival relayer's transaction from being fetched and checked once for each peer that took it.
+func (p *Pool) refusedLately(id ID) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.refused[id]
 }
 
 func (p *Pool) read(tx []byte) (*entry, sdk.Tx, error) {

@@ -21,6 +21,8 @@ const (
 	letterBytes = 128 // what an item there costs besides its own bytes
 	// answerTime is how long a peer has to answer, before another may be asked.
 	answerTime = time.Second
+	// lastWords is how long the checking of what a peer sent may go on without it.
+	lastWords = 2 * time.Second
 	// idlePoll is how often a node that is behind looks whether it still is.
 	idlePoll = 50 * time.Millisecond
 	// penalty is how many times as long as a peer's invalid transaction took, its next must wait.
@@ -172,7 +174,7 @@ func (r *Reactor) want(p *peer, review bool) (wanted []ID) {
 			if earlier.of != p && !earlier.at.IsZero() {
 				p.spare = appendUpTo(p.spare, 8*maxAsked, id)
 			}
-		} else if !r.pool.Knows(id) {
+		} else if !r.pool.Knows(id) && !r.pool.refusedLately(id) {
 			r.asked[id], wanted = request{p, now}, append(wanted, id)
 			p.asked++
 		}
@@ -224,21 +226,29 @@ func (r *Reactor) queue(p *peer, txs [][]byte) {
 	}
 }
 
-// check admits what a peer sent, in order, until it leaves.
+// check admits what a peer sent, in order, until a little after it leaves: its last words may be all that it held.
 func (r *Reactor) check(p *peer) {
-	for {
+	var giveUp time.Time
+	for giveUp.IsZero() {
 		select {
 		case <-p.left:
-			return
+			giveUp = time.Now().Add(lastWords)
 		case <-p.mail:
 		}
-		for r.checkNext(p) {
-			select {
-			case <-p.left:
-				return
-			default:
+		for r.IsRunning() && (giveUp.IsZero() || time.Now().Before(giveUp)) && r.checkNext(p) {
+			if giveUp.IsZero() && p.hasLeft() {
+				giveUp = time.Now().Add(lastWords)
 			}
 		}
+	}
+}
+
+func (p *peer) hasLeft() bool {
+	select {
+	case <-p.left:
+		return true
+	default:
+		return false
 	}
 }
 

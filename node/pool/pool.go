@@ -49,10 +49,12 @@ type Pool struct {
 	// spread is told of each entry that is added, and again of those that blocks pass over.
 	spread func(entries ...*entry)
 
-	mu        sync.Mutex
-	queue     *queue
-	deferred  []rumour
-	lastBlock time.Time // when its execution ended
+	mu            sync.Mutex
+	queue         *queue
+	refused       map[ID]bool // of the peers' transactions, since the last block
+	deferred      []rumour
+	deferredBytes int
+	lastBlock     time.Time // when its execution ended
 }
 
 // desk checks one transaction at a time, each on the effects of those before it since the last block.
@@ -75,6 +77,7 @@ func New(app *baseapp.BaseApp, cdc codec.Codec, limits Limits) (*Pool, error) {
 		openGaps:  recent.New[claim](gapsKept),
 		spread:    func(...*entry) {},
 		queue:     newQueue(),
+		refused:   map[ID]bool{},
 	}, err
 }
 

@@ -9,6 +9,9 @@ var turns = []struct {
 	quarters int
 }{{heartbeats, 4}, {duties, 2}, {unordered, 3}, {payments, 4}, {duties, 4}, {unordered, 4}}
 
+// maxMisfits ends the search of a long queue for something that the chain's limits still let in.
+const maxMisfits = 100
+
 // room is what a block may hold.
 type room struct {
 	// bytes and gas are the chain's limits. Gas is unlimited if it is negative.
@@ -26,6 +29,7 @@ type proposal struct {
 	next     map[string]uint64
 	tried    map[*entry]bool
 	size     int
+	misfits  int // in this turn
 	txs      [][]byte
 }
 
@@ -34,8 +38,9 @@ func (q *queue) propose(r room, sequence func(account string) uint64) [][]byte {
 	p := &proposal{queue: q, room: r, sequence: sequence, next: map[string]uint64{}, tried: map[*entry]bool{}}
 	for _, turn := range turns {
 		limit := r.enough / 4 * turn.quarters
+		p.misfits = 0
 		for _, e := range q.arrived[turn.class] {
-			if p.size >= limit {
+			if p.size >= limit || p.misfits > maxMisfits {
 				break
 			}
 			p.take(e, limit)
@@ -62,6 +67,7 @@ func (p *proposal) take(e *entry, limit int) bool {
 	}
 	size := cmttypes.ComputeProtoSizeForTxs([]cmttypes.Tx{e.tx})
 	if size > p.room.bytes || p.room.gas >= 0 && e.gas > uint64(p.room.gas) {
+		p.misfits++
 		return false
 	}
 	if p.room.bytes -= size; p.room.gas >= 0 {

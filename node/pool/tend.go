@@ -91,7 +91,7 @@ func (p *Pool) tend() {
 	}
 	p.mu.Lock()
 	deferred := p.deferred
-	p.deferred = nil
+	p.deferred, p.deferredBytes, p.refused = nil, 0, map[ID]bool{}
 	p.queue.tidy(p.now().Add(-activeFor))
 	p.mu.Unlock()
 	for _, r := range deferred {
