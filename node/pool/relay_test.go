@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -43,23 +44,27 @@ func TestAWaitingDeliveryIsEvictedOnceItsPacketExpires(t *testing.T) {
 
 	pool, err := New(p.B.App.BaseApp, p.B.App.AppCodec(), testLimits)
 	require.NoError(t, err)
-	commitAt := func(blockTime time.Time) (stock *abci.ResponseCheckTx) {
-		p.B.AtEndBlock(func(sdk.Context) { // which keeps the node's own calls out
-			err = pool.Committed(p.B.App.LastBlockHeight(), blockTime, nil, nil)
-			stock, _ = p.B.App.CheckTx(&abci.RequestCheckTx{Tx: tx, Type: abci.CheckTxType_Recheck})
-		})
-		require.NoError(t, err)
-		pool.tend()
-		return stock
-	}
 	deadline := time.Unix(0, int64(packet.TimeoutTimestamp))
-	require.Empty(t, commitAt(deadline.Add(-2*time.Second)).Log, "ibc-go has mended this, and entry.delivers can go")
-	require.NoError(t, pool.Submit(tx))
-	commitAt(deadline.Add(-time.Second))
-	require.Len(t, pool.Txs(), 1)
-	commitAt(deadline)
-	require.Empty(t, pool.Txs())
-	require.ErrorIs(t, pool.Submit(tx), channeltypes.ErrTimeoutElapsed)
+	var stock *abci.ResponseCheckTx
+	var held []int
+	var inTime, late error
+	p.B.AtEndBlock(func(sdk.Context) { // which keeps the node's own calls out
+		commit := func(blockTime time.Time) {
+			err = errors.Join(err, pool.Committed(p.B.App.LastBlockHeight(), blockTime, nil, nil))
+			pool.tend()
+			held = append(held, len(pool.Txs()))
+		}
+		commit(deadline.Add(-2 * time.Second))
+		inTime = pool.Submit(tx)
+		commit(deadline.Add(-time.Second))
+		commit(deadline)
+		late = pool.Submit(tx)
+		stock, _ = p.B.App.CheckTx(&abci.RequestCheckTx{Tx: tx, Type: abci.CheckTxType_Recheck})
+	})
+	require.NoError(t, errors.Join(err, inTime))
+	require.Equal(t, []int{0, 1, 0}, held)
+	require.ErrorIs(t, late, channeltypes.ErrTimeoutElapsed)
+	require.Empty(t, stock.Log, "ibc-go has mended this, and entry.delivers can go")
 }
 
 func sentPacket(t *testing.T, receipt *relay.Receipt) channeltypes.Packet {
