@@ -2,9 +2,13 @@ package node
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
 	"net/http"
+	"time"
 
-	rpccore "github.com/cometbft/cometbft/rpc/core"
+	"github.com/cometbft/cometbft/mempool"
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	rpcserver "github.com/cometbft/cometbft/rpc/jsonrpc/server"
 	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
@@ -13,56 +17,98 @@ import (
 	"changeover/node/pool"
 )
 
+var errUnshared = fmt.Errorf("%w, or cut off: no peer has confirmed the transaction. "+
+	"It is kept here and may still take effect; send the same bytes to another node too", ErrCatchingUp)
+
 // broadcastRoute is broadcast_tx_sync, but for not saying yes until a peer holds the transaction
 // too, so that it is not lost with this node. All the calls of a batch wait together.
-func (f *follower) broadcastRoute(env *rpccore.Environment) *rpcserver.RPCFunc {
+func (f *follower) broadcastRoute() *rpcserver.RPCFunc {
 	return rpcserver.NewRPCFunc(func(call *rpctypes.Context, tx cmttypes.Tx) (*coretypes.ResultBroadcastTx, error) {
-		result, err := env.BroadcastTxSync(call, tx)
-		if err != nil || result.Code != 0 {
-			return result, err
+		if err := f.admitTx(); err != nil {
+			return nil, err
 		}
-		ctx, cancel := context.WithTimeout(context.Background(), f.config.ShareWait)
-		beforeReplying(call, func() {
-			defer cancel()
-			f.gossip.AwaitShared(ctx, pool.IDOf(tx))
-		})
-		return result, nil
+		reply, held := call.Context().Value(heldReplyKey{}).(*heldReply)
+		if !held { // on a websocket
+			reply = &heldReply{asked: time.Now()}
+		}
+		verdict, err := verdictOf(f.pool.SubmitSince(tx, reply.asked))
+		if err == nil && verdict.IsOK() || errors.Is(err, mempool.ErrTxInCache) {
+			admitted := time.Now()
+			confirm := func() error { return f.awaitShared(pool.IDOf(tx), admitted) }
+			if held {
+				reply.waits = append(reply.waits, callWait{call.JSONReq, confirm})
+			} else if err := confirm(); err != nil {
+				return nil, err
+			}
+		}
+		if err != nil {
+			return nil, err
+		}
+		return &coretypes.ResultBroadcastTx{Code: verdict.Code, Codespace: verdict.Codespace, Log: verdict.Log, Hash: tx.Hash()}, nil
 	}, "tx")
 }
 
-// heldReply is a reply that is not begun until some waits are over.
+func (f *follower) awaitShared(id pool.ID, since time.Time) error {
+	alone := f.comet.P2P.PersistentPeers == "" && f.comet.P2P.Seeds == "" && f.cmt.Switch().Peers().Size() == 0
+	if alone || f.config.ShareWait <= 0 || !f.comet.Mempool.Broadcast {
+		return nil
+	}
+	ctx, cancel := context.WithDeadline(context.Background(), since.Add(f.config.ShareWait))
+	defer cancel()
+	if !f.pool.AwaitShared(ctx, id) {
+		return errUnshared
+	}
+	return nil
+}
+
+// heldReply is a reply that is not written until some waits are over. One that fails puts its error
+// in the place of its call's answer.
 type heldReply struct {
 	http.ResponseWriter
-	waits []func()
+	asked time.Time
+	waits []callWait
+}
+
+type callWait struct {
+	call *rpctypes.RPCRequest // nil if it came as a URL
+	wait func() error
 }
 
 type heldReplyKey struct{}
 
-// holdReplies lets a handler's routes use beforeReplying.
+// holdReplies lets a handler's routes find their heldReply.
 func holdReplies(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		reply := &heldReply{ResponseWriter: w}
-		defer reply.release()
+		reply := &heldReply{ResponseWriter: w, asked: time.Now()}
 		next.ServeHTTP(reply, r.WithContext(context.WithValue(r.Context(), heldReplyKey{}, reply)))
 	})
 }
 
-func beforeReplying(call *rpctypes.Context, wait func()) {
-	if reply, ok := call.Context().Value(heldReplyKey{}).(*heldReply); ok {
-		reply.waits = append(reply.waits, wait)
-	} else { // on a websocket
-		wait()
+// Write is given the whole of a reply at once.
+func (r *heldReply) Write(body []byte) (int, error) {
+	failed := map[any]error{}
+	for _, w := range r.waits {
+		if err := w.wait(); err != nil && w.call != nil {
+			failed[w.call.ID] = err
+		} else if err != nil {
+			failed[rpctypes.JSONRPCIntID(-1)] = err
+		}
 	}
-}
-
-func (r *heldReply) WriteHeader(status int) {
-	r.release()
-	r.ResponseWriter.WriteHeader(status)
-}
-
-func (r *heldReply) release() {
-	for _, wait := range r.waits {
-		wait()
+	if r.waits = nil; len(failed) == 0 {
+		return r.ResponseWriter.Write(body)
 	}
-	r.waits = nil
+	answers := make([]rpctypes.RPCResponse, 1)
+	var all any = &answers
+	if body[0] != '[' {
+		all = &answers[0]
+	}
+	if err := json.Unmarshal(body, all); err != nil {
+		return 0, err
+	}
+	for i, answer := range answers {
+		if err := failed[answer.ID]; err != nil {
+			answers[i] = rpctypes.RPCInternalError(answer.ID, err)
+		}
+	}
+	return len(body), json.NewEncoder(r.ResponseWriter).Encode(all)
 }

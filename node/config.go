@@ -54,8 +54,9 @@ archive-since = 0
 # overloaded chain goes on making blocks. It should take the slowest validators about two seconds to execute.
 block-bytes = 2000000
 
-# broadcast_tx_sync waits this long for a peer to hold the transaction too, before it says yes.
-share-wait = "1s"
+# broadcast_tx_sync says yes once a peer holds the transaction too, and gives an error if none does
+# within this time. With 0 it says yes at once.
+share-wait = "3s"
 `
 
 // Config is the [changeover] section of app.toml.
@@ -79,7 +80,7 @@ type Config struct {
 func readConfig(settings *viper.Viper) (Config, error) {
 	config := Config{
 		Store: StockStore, StoreMemoryMB: 1536, CheckpointInterval: 100, SwarmPort: 26661, SwarmValidatorMB: 50,
-		ScrubInterval: 6 * time.Hour, HoldBlocks: time.Hour, Archive: true, BlockBytes: 2_000_000, ShareWait: time.Second,
+		ScrubInterval: 6 * time.Hour, HoldBlocks: time.Hour, Archive: true, BlockBytes: 2_000_000, ShareWait: 3 * time.Second,
 	}
 	if err := settings.UnmarshalKey("changeover", &config); err != nil {
 		return config, fmt.Errorf("app.toml, [changeover]: %w", err)

@@ -122,13 +122,21 @@ func TestWhatANodeAcceptedWhileCutOffIsSavedAfterItsRestart(t *testing.T) {
 func TestWhatANodeAcceptedOutlivesIt(t *testing.T) {
 	nodes := newNetwork(t, 1, 1)
 	validator, entry := nodes[0], nodes[1]
-	entry.config.P2P.FlushThrottleTimeout = 200 * time.Millisecond // far longer than a kill takes
+	entry.config.P2P.FlushThrottleTimeout = 100 * time.Millisecond // far longer than a kill takes
+	validator.config.Consensus.TimeoutCommit = time.Second         // which so slow a peer can follow
 	start(nodes...)
 	entry.awaitReady(3)
 	entry.submit(payment(t, 1))
 	validator.awaitSaved(payment(t, 1))
 
-	tx := payment(t, 2)
+	validator.signal(syscall.SIGSTOP)
+	for range 2 { // nor does it say that it has it already
+		_, err := entry.BroadcastTxSync(t.Context(), payment(t, 2))
+		require.ErrorContains(t, err, "catching up")
+	}
+	validator.signal(syscall.SIGCONT)
+
+	tx := payment(t, 3)
 	entry.submit(tx)
 	entry.kill()
 	validator.awaitSaved(tx)

@@ -51,7 +51,7 @@ func (f *follower) routes(env *rpccore.Environment) rpccore.RoutesMap {
 		}
 		return status, err
 	}, "")
-	routes["broadcast_tx_sync"] = f.broadcastRoute(env)
+	routes["broadcast_tx_sync"] = f.broadcastRoute()
 	routes[StatusRoute] = f.statusRoute()
 	return routes
 }

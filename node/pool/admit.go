@@ -19,7 +19,7 @@ const (
 	gapWait   = 2 * time.Second
 	gapPoll   = 20 * time.Millisecond
 	// widestGap is some seconds of the busiest account.
-	widestGap = 2000
+	widestGap, narrowGap = 2000, 32
 
 	// sideShare is the part of the pool's size that each other class may hold, and that may be stranded.
 	sideShare = 10
@@ -55,13 +55,16 @@ const (
 )
 
 // Submit admits a client's transaction.
-func (p *Pool) Submit(tx []byte) error {
+func (p *Pool) Submit(tx []byte) error { return p.SubmitSince(tx, time.Now()) }
+
+// SubmitSince is Submit for a client that has been waiting since some time, as for the rest of a batch.
+func (p *Pool) SubmitSince(tx []byte, asked time.Time) error {
 	e, decoded, err := p.read(tx)
 	if err != nil {
 		return err
 	}
 	e.local, e.safe = true, make(chan struct{})
-	for deadline := time.Now().Add(gapWait); ; time.Sleep(gapPoll) {
+	for deadline := asked.Add(gapWait); ; time.Sleep(gapPoll) {
 		var g gap
 		if err = p.admit(e, decoded, fromClient, inFull); !errors.As(err, &g) || p.openGaps.Has(g.missing) {
 			return err
@@ -208,6 +211,9 @@ func (p *Pool) place(e *entry, bases []uint64, from origin, take bool) error {
 	}
 	if take {
 		p.queue.add(e, bases)
+		if most := p.limits.Txs / sideShare; p.queue.stranded > most {
+			p.queue.shed(most * 3 / 4)
+		}
 	}
 	return nil
 }
@@ -217,8 +223,7 @@ func (p *Pool) checkSequence(e *entry, c claim, l *lane, from origin) error {
 		return nil
 	}
 	ahead := c.sequence > l.next && l.entries[c.sequence] == nil
-	if ahead && e.class == payments && c.sequence-l.next <= widestGap && p.queue.stranded < p.limits.Txs/sideShare &&
-		(from == fromPeer || p.now().Sub(l.moved) < activeFor) {
+	if ahead && e.class == payments && c.sequence-l.next <= widestGap && (from == fromPeer || p.takesOnTrust(l)) {
 		return nil
 	}
 	// Wallets and relayers read these very words.
@@ -227,6 +232,12 @@ func (p *Pool) checkSequence(e *entry, c claim, l *lane, from origin) error {
 		return gap{mismatch, claim{c.account, l.next}}
 	}
 	return mismatch
+}
+
+// takesOnTrust reports whether a client may be ahead of its turn. That costs it nothing, so when
+// many are, each may be only a little.
+func (p *Pool) takesOnTrust(l *lane) bool {
+	return p.now().Sub(l.moved) < activeFor && (p.queue.stranded < p.limits.Txs/sideShare/2 || l.stranded() < narrowGap)
 }
 
 // checkRoom turns clients away a little early, so that what they were promised finds room on other nodes.

@@ -2,6 +2,7 @@ package pool
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -114,21 +115,29 @@ func (r *Reactor) talk(p *peer) {
 		case <-due:
 			due, withNews = nil, true
 		}
-		p.send(r.compose(p, withNews))
+		r.send(p, r.compose(p, withNews))
 	}
 }
 
-func (p *peer) send(message *Message) {
-	envelopes := []p2p.Envelope{{ChannelID: Channel, Message: message}}
-	if p.floods || message.Size() == 0 {
-		envelopes = nil
-		for _, tx := range message.Txs {
-			envelopes = append(envelopes, p2p.Envelope{ChannelID: mempool.MempoolChannel, Message: &mempoolproto.Txs{Txs: [][]byte{tx}}})
+// send loses what takes too long to go, as if the peer had had no room.
+func (r *Reactor) send(p *peer, message *Message) {
+	if !p.floods {
+		if message.Size() > 0 {
+			p.Send(p2p.Envelope{ChannelID: Channel, Message: message})
+		}
+		return
+	}
+	for _, tx := range message.Txs {
+		if p.Send(p2p.Envelope{ChannelID: mempool.MempoolChannel, Message: &mempoolproto.Txs{Txs: [][]byte{tx}}}) && !r.anyPulls() {
+			r.pool.shared([]ID{IDOf(tx)}) // a stock node confirms nothing, so this is the best that can be had
 		}
 	}
-	for _, envelope := range envelopes {
-		p.Send(envelope) // if that takes too long it is lost, as if the peer had no room
-	}
+}
+
+func (r *Reactor) anyPulls() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.ContainsFunc(r.peers, func(p *peer) bool { return p.pulls })
 }
 
 func (r *Reactor) compose(p *peer, withNews bool) *Message {

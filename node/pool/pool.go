@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"context"
 	"hash/maphash"
 	"runtime"
 	"sync"
@@ -104,6 +105,25 @@ func (p *Pool) Knows(id ID) bool { return p.get(id) != nil || p.saved.Has(id) }
 
 // Holds reports whether a transaction waits here.
 func (p *Pool) Holds(id ID) bool { return p.get(id) != nil }
+
+// AwaitShared reports whether, before ctx ends, a client's transaction no longer depends on this
+// node alone: a peer holds it too, or it has left the pool.
+func (p *Pool) AwaitShared(ctx context.Context, id ID) bool {
+	e := p.get(id)
+	if e == nil || !e.local {
+		return true
+	}
+	select {
+	case <-e.safe:
+	case <-ctx.Done():
+	}
+	select {
+	case <-e.safe:
+		return true
+	default:
+		return false
+	}
+}
 
 // shared notes that a peer holds these.
 func (p *Pool) shared(ids []ID) {

@@ -194,3 +194,17 @@ func TestATrustedPeerCannotForgeAndIsSoonCaughtIfItsPaymentsCannotPay(t *testing
 	}
 	require.True(t, caught)
 }
+
+func TestGapsThatNeverCloseDoNotCrowdOutThoseThatDo(t *testing.T) {
+	c := newChain(t, Limits{Txs: 1000, Bytes: 1 << 20, TxBytes: 10_000, BlockBytes: 1 << 20})
+	for sequence := range uint64(300) {
+		require.NoError(t, c.hear(rumour{tx: pay(t, 2, sequence+1)}))
+	}
+	require.LessOrEqual(t, c.queue.stranded, 100)
+	txs := stream(t, 20)
+	c.submit(txs[0])
+	for _, tx := range slices.Backward(txs[1:]) {
+		c.submit(tx)
+	}
+	require.Equal(t, txs, c.proposal())
+}

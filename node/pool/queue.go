@@ -151,6 +151,18 @@ func (q *queue) isStranded(e *entry) bool {
 	return slices.ContainsFunc(e.claims, func(c claim) bool { return c.sequence > q.lanes[c.account].next })
 }
 
+// shed drops stranded payments, oldest first, until only so many are left. An honest gap closes in a moment.
+func (q *queue) shed(left int) {
+	for _, e := range q.arrived[payments] {
+		if q.stranded <= left {
+			return
+		}
+		if !e.gone && q.isStranded(e) {
+			q.remove(e)
+		}
+	}
+}
+
 // oldest returns up to limit entries of a class, in order of arrival.
 func (q *queue) oldest(c class, limit int) (entries []*entry) {
 	for _, e := range q.arrived[c] {

@@ -183,19 +183,6 @@ func (r *Reactor) spread(entries ...*entry) {
 	}
 }
 
-// AwaitShared returns once a peer holds a client's transaction too, or there is no peer to hold it, or ctx ends.
-func (r *Reactor) AwaitShared(ctx context.Context, id ID) {
-	r.mu.Lock()
-	heard := !r.gossip.Silent && slices.ContainsFunc(r.peers, func(p *peer) bool { return p.pulls })
-	r.mu.Unlock()
-	if e := r.pool.get(id); heard && e != nil && e.local {
-		select {
-		case <-e.safe:
-		case <-ctx.Done():
-		}
-	}
-}
-
 // HandOn sends every peer what this node's clients left with it, and waits a little for that to go.
 func (r *Reactor) HandOn(ctx context.Context) {
 	var left []ID

@@ -108,12 +108,11 @@ func TestWhatPeersSendWaitsWhileTheNodeIsBehind(t *testing.T) {
 
 	soon, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
 	defer cancel()
-	entry.AwaitShared(soon, IDOf(txs[2]))
-	require.Error(t, soon.Err(), "no peer has checked it")
+	require.False(t, entry.AwaitShared(soon, IDOf(txs[2])), "no peer has checked it")
 	require.Empty(t, late.Txs())
 
 	late.behind.Store(false)
-	entry.AwaitShared(t.Context(), IDOf(txs[2]))
+	require.True(t, entry.AwaitShared(t.Context(), IDOf(txs[2])))
 	require.Equal(t, txs, late.proposal())
 }
 
