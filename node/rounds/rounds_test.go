@@ -19,38 +19,35 @@ func TestOnlyAProposerThatCouldHaveVotedAndDidNotIsHurried(t *testing.T) {
 	set, keys := cmttypes.RandValidatorSet(4, 1)
 	strangers, _ := cmttypes.RandValidatorSet(4, 1)
 	proposer, _ := set.GetByAddress(set.GetProposer().Address)
-	vote := func(index int32, height int64, kind cmtproto.SignedMsgType) *cmttypes.Vote {
-		return cmttypes.MakeVoteNoError(t, keys[index], chainID, index, height, 0, kind, cmttypes.BlockID{}, time.Now())
+	var seen attendance
+	var state *cstypes.RoundState
+	wait := func(round int32, step cstypes.RoundStepType) time.Duration {
+		return seen.shortened(timeout{usual, state.Height, round, step}, state, usual)
 	}
-	after := func(last *cmttypes.ValidatorSet) *cstypes.RoundState {
-		return &cstypes.RoundState{
-			Height: 5, Validators: set, LastValidators: last, Votes: cstypes.NewHeightVoteSet(chainID, 5, set),
-			LastCommit: cmttypes.NewVoteSet(chainID, 4, 0, cmtproto.PrecommitType, last),
-		}
+	begin := func(height int64, validators *cmttypes.ValidatorSet) time.Duration {
+		state = &cstypes.RoundState{Height: height, Validators: validators, Votes: cstypes.NewHeightVoteSet(chainID, height, validators)}
+		return wait(0, cstypes.RoundStepPropose)
 	}
-	wait := func(state *cstypes.RoundState, round int32, step cstypes.RoundStepType) time.Duration {
-		return shortened(timeout{usual, 5, round, step}, state, usual)
-	}
-
-	state := after(set)
-	require.Equal(t, usual/absentShare, wait(state, 0, cstypes.RoundStepPropose))
-	_, err := state.LastCommit.AddVote(vote(proposer, 4, cmtproto.PrecommitType))
-	require.NoError(t, err)
-	require.Equal(t, usual, wait(state, 0, cstypes.RoundStepPropose))
-
-	state = after(strangers)
-	require.Equal(t, usual, wait(state, 0, cstypes.RoundStepPropose), "a new set has had no chance yet")
-	require.Equal(t, usual/absentShare, wait(state, 1, cstypes.RoundStepPropose))
-	_, err = state.Votes.AddVote(vote(proposer, 5, cmtproto.PrevoteType), "", false)
-	require.NoError(t, err)
-	require.Equal(t, usual, wait(state, 1, cstypes.RoundStepPropose))
-
-	for index := range int32(3) {
-		require.Equal(t, usual, wait(state, 0, cstypes.RoundStepPrecommitWait))
-		_, err = state.Votes.AddVote(vote(index, 5, cmtproto.PrecommitType), "", false)
+	vote := func(index int32, kind cmtproto.SignedMsgType) {
+		_, err := state.Votes.AddVote(cmttypes.MakeVoteNoError(t, keys[index], chainID, index, state.Height, 0, kind, cmttypes.BlockID{}, time.Now()), "", false)
 		require.NoError(t, err)
 	}
-	require.Zero(t, wait(state, 0, cstypes.RoundStepPrecommitWait))
+
+	require.Equal(t, usual, begin(1, strangers))
+	require.Equal(t, usual, begin(2, set), "a new set has had no chance yet")
+	require.Equal(t, usual/absentShare, wait(1, cstypes.RoundStepPropose))
+	require.Equal(t, usual/absentShare, begin(3, set))
+	vote(proposer, cmtproto.PrevoteType)
+	require.Equal(t, usual, wait(1, cstypes.RoundStepPropose))
+	require.Equal(t, usual, begin(4, set))
+	require.Equal(t, usual, begin(5, set), "one late vote is forgiven")
+	require.Equal(t, usual/absentShare, begin(6, set))
+
+	for index := range int32(3) {
+		require.Equal(t, usual, wait(0, cstypes.RoundStepPrecommitWait))
+		vote(index, cmtproto.PrecommitType)
+	}
+	require.Zero(t, wait(0, cstypes.RoundStepPrecommitWait))
 }
 
 // wire is a connection that keeps what is sent on it.

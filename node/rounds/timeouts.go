@@ -21,8 +21,9 @@ func SkipAbsent(state *consensus.State, propose time.Duration, logger cmtlog.Log
 	stock := consensus.NewTimeoutTicker()
 	stock.SetLogger(logger)
 	// Timeouts are set by the goroutine that owns the round's state, which may therefore be read without its lock.
+	var seen attendance
 	state.SetTimeoutTicker(shorten(stock, stock.ScheduleTimeout, func(t timeout) time.Duration {
-		return shortened(t, &state.RoundState, propose)
+		return seen.shortened(t, &state.RoundState, propose)
 	}))
 }
 
@@ -50,11 +51,25 @@ func (t ticker[T]) ScheduleTimeout(wanted T) {
 	t.schedule(T(changed))
 }
 
-func shortened(t timeout, state *cstypes.RoundState, propose time.Duration) time.Duration {
-	switch {
-	case t.Step == cstypes.RoundStepPropose && isAbsent(state.Validators.GetProposer().Address, t.Round, state):
-		return propose / absentShare
-	case t.Step == cstypes.RoundStepPrecommitWait:
+// attendance is the votes of this height, and of the last two. The last commit alone would not do:
+// a busy node has only its first two-thirds, and would take the other third for absent.
+type attendance [3]roll
+
+type roll struct {
+	validators *cmttypes.ValidatorSet
+	votes      *cstypes.HeightVoteSet
+}
+
+func (a *attendance) shortened(t timeout, state *cstypes.RoundState, propose time.Duration) time.Duration {
+	if t.Step == cstypes.RoundStepPropose {
+		if a[0].votes != state.Votes {
+			*a = attendance{{state.Validators, state.Votes}, a[0], a[1]}
+		}
+		if a.lacks(state.Validators.GetProposer().Address, t.Round) {
+			return propose / absentShare
+		}
+	}
+	if t.Step == cstypes.RoundStepPrecommitWait {
 		if block, decided := state.Votes.Precommits(t.Round).TwoThirdsMajority(); decided && block.IsZero() {
 			return 0 // no further vote can make a block of this round
 		}
@@ -62,22 +77,24 @@ func shortened(t timeout, state *cstypes.RoundState, propose time.Duration) time
 	return t.Duration
 }
 
-// isAbsent reports whether a validator could have voted since the last block was proposed, and did not.
-// Every round hears from over two-thirds of the power, so those always get their whole time.
-func isAbsent(validator cmttypes.Address, round int32, state *cstypes.RoundState) bool {
-	before, _ := state.LastValidators.GetByAddress(validator)
-	now, _ := state.Validators.GetByAddress(validator)
-	if hasVoted(state.LastCommit, before) {
-		return false
-	}
-	for earlier := max(0, round-2); earlier <= round; earlier++ {
-		if hasVoted(state.Votes.Prevotes(earlier), now) || hasVoted(state.Votes.Precommits(earlier), now) {
-			return false
+// lacks reports whether a validator could have voted lately, and did not. Every round hears from
+// over two-thirds of the power, so those always get their whole time.
+func (a *attendance) lacks(validator cmttypes.Address, round int32) bool {
+	couldHave := round > 0
+	for age, r := range a {
+		if r.votes == nil {
+			break
+		}
+		index, _ := r.validators.GetByAddress(validator)
+		if index < 0 {
+			break
+		}
+		couldHave = couldHave || age > 0
+		for latest := max(0, r.votes.Round()-3); latest <= r.votes.Round(); latest++ {
+			if r.votes.Prevotes(latest).BitArray().GetIndex(int(index)) || r.votes.Precommits(latest).BitArray().GetIndex(int(index)) {
+				return false
+			}
 		}
 	}
-	return round > 0 || before >= 0 && state.LastCommit != nil
-}
-
-func hasVoted(votes *cmttypes.VoteSet, index int32) bool {
-	return index >= 0 && votes.BitArray().GetIndex(int(index))
+	return couldHave
 }
