@@ -33,7 +33,7 @@ swarm-port = 26661
 swarm-peers = []
 
 # The most that a node uploads while it is a validator, in MB a second.
-swarm-validator-mb = 50
+swarm-validator-mb = 20
 
 # The node reads all its data to look for damage: when it starts, and then this often.
 scrub-interval = "6h"
@@ -79,7 +79,7 @@ type Config struct {
 
 func readConfig(settings *viper.Viper) (Config, error) {
 	config := Config{
-		Store: StockStore, StoreMemoryMB: 1536, CheckpointInterval: 100, SwarmPort: 26661, SwarmValidatorMB: 50,
+		Store: StockStore, StoreMemoryMB: 1536, CheckpointInterval: 100, SwarmPort: 26661, SwarmValidatorMB: 20,
 		ScrubInterval: 6 * time.Hour, HoldBlocks: time.Hour, Archive: true, BlockBytes: 2_000_000, ShareWait: 3 * time.Second,
 	}
 	if err := settings.UnmarshalKey("changeover", &config); err != nil {

@@ -54,6 +54,7 @@ type Client struct {
 	peers    *peers
 	progress *Progress
 	stop     func()
+	started  time.Time
 
 	// At most one of db and importer is open. Neither is, if the folder has nothing that can be used as it is.
 	db       *tree.DB
@@ -64,7 +65,7 @@ type Client struct {
 
 // NewClient starts to watch peers. It takes up the state or the import that it finds in the store.
 func NewClient(config Config) (*Client, error) {
-	c := &Client{config: config, peers: newPeers(config.Chain, config.Self, config.Log), progress: config.Progress}
+	c := &Client{config: config, peers: newPeers(config.Chain, config.Self, config.Log), progress: config.Progress, started: time.Now()}
 	switch db, err := config.Store.Open(); {
 	case errors.Is(err, tree.ErrImporting):
 		if err := c.beginImport(); err != nil {
@@ -202,27 +203,33 @@ func (c *Client) chooseManifest(ctx context.Context, above int64) (tree.Manifest
 	if err != nil {
 		return tree.Manifest{}, err
 	}
-	for began := time.Now(); !mostHaveSized(c.peers.usable(), height) && time.Since(began) < statusLife; {
-		if !wait.Sleep(ctx, pollInterval/10) {
-			return tree.Manifest{}, ctx.Err()
-		}
-	}
-	size := claimedSize(c.peers.usable(), height)
-	c.progress.Report(0, size, len(c.peers.usable()))
-	return manifest, c.config.Store.Room(size)
+	return manifest, c.checkRoom(ctx, height)
 }
 
-// mostHaveSized reports whether most holders of a checkpoint have said how large it is, so that one liar cannot.
-func mostHaveSized(peers []peer, checkpoint int64) bool {
-	holders, sized := 0, 0
-	for _, p := range peers {
-		if p.whole(checkpoint) {
-			if holders++; p.askedAbout == checkpoint {
-				sized++
-			}
+// checkRoom goes by the peers' word for the size. It returns ErrNoRoom only if that is more than one liar could bring about.
+func (c *Client) checkRoom(ctx context.Context, checkpoint int64) error {
+	var peers, holders, sized []peer
+	for began := time.Now(); ; {
+		peers = c.peers.usable()
+		holders = slices.DeleteFunc(slices.Clone(peers), func(p peer) bool { return !p.whole(checkpoint) })
+		sized = slices.DeleteFunc(slices.Clone(holders), func(p peer) bool { return p.askedAbout != checkpoint || p.Bytes == 0 })
+		if len(holders) == 0 || 2*len(sized) > len(holders) || time.Since(began) > statusLife {
+			break
+		}
+		if !wait.Sleep(ctx, pollInterval/10) {
+			return ctx.Err()
 		}
 	}
-	return holders == 0 || 2*sized > holders
+	size := claimedSize(sized, checkpoint)
+	err := c.config.Store.Room(size)
+	if err == nil {
+		c.progress.Report(0, size, len(peers))
+	}
+	if errors.Is(err, ErrNoRoom) && len(sized) == 1 && (len(peers) > 1 || time.Since(c.started) < pollTimeout) {
+		c.peers.strike(sized[0].address)
+		return fmt.Errorf("on the word of one peer, %s", err.Error())
+	}
+	return err
 }
 
 // upTo leaves out the checkpoints that the light client cannot vouch for yet.

@@ -86,6 +86,7 @@ func (c *Client) work(ctx context.Context, checkpoint int64, j job) error {
 	for claimed, advanced := time.Now(), time.Now(); plan.Missing() > 0; {
 		for request, ok := plan.Next(time.Now()); ok; request, ok = plan.Next(time.Now()) {
 			requests.Go(func() {
+				lowerPriority()
 				err := c.fetchChunks(ctx, request.Peer, checkpoint, j.missing(request.Piece))
 				select {
 				case outcomes <- outcome{request, err}:

@@ -190,9 +190,21 @@ func TestNothingIsFetchedOrGivenUpWithoutRoom(t *testing.T) {
 	c := newChain(t, 25)
 	source, joiner := c.validator(nil), c.member(false)
 	joiner.room = 1000
-	_, err := joiner.join(t.Context(), source)
+	_, err := joiner.join(t.Context(), source, c.validator(nil))
 	require.ErrorIs(t, err, ErrNoRoom)
 	require.Zero(t, source.Served())
+}
+
+// The liar is the only holder of the checkpoint that would be chosen.
+func TestOnePeerCannotSayThatThereIsNoRoom(t *testing.T) {
+	t.Parallel()
+	c := newChain(t, 23)
+	claim := func(checkpoint, bytes int64) *member {
+		return c.validator(on(PathStatus, func(w http.ResponseWriter, _ *http.Request, _ http.Handler) {
+			_ = writeFrame(w, fmt.Appendf(nil, `{"chain":"test","height":23,"checkpoints":[%d],"bytes":%d}`, checkpoint, bytes))
+		}))
+	}
+	require.EqualValues(t, 10, c.member(false).mustJoin(claim(20, 1<<59), claim(10, 1e6)).begun)
 }
 
 func TestChoose(t *testing.T) {

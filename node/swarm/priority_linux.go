@@ -1,0 +1,18 @@
+package swarm
+
+import (
+	"runtime"
+	"syscall"
+)
+
+// lowerPriority makes the calling goroutine give way to other programs on the machine, such as the hub's
+// validator. Only root could undo that, so the goroutine keeps its thread, and the two end together.
+func lowerPriority() {
+	const nice = 10
+	runtime.LockOSThread()
+	if syscall.Gettid() == syscall.Getpid() {
+		runtime.UnlockOSThread() // the first thread cannot end, and stands for the process
+		return
+	}
+	_ = syscall.Setpriority(syscall.PRIO_PROCESS, syscall.Gettid(), nice) // it may be lower already
+}
