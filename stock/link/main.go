@@ -12,6 +12,7 @@ import (
 	cmtcfg "github.com/cometbft/cometbft/config"
 	dbm "github.com/cosmos/cosmos-db"
 	"github.com/cosmos/cosmos-sdk/client"
+	"github.com/cosmos/cosmos-sdk/client/keys"
 	"github.com/cosmos/cosmos-sdk/server"
 	servercmd "github.com/cosmos/cosmos-sdk/server/cmd"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
@@ -29,7 +30,9 @@ func main() {
 		WithCodec(app.AppCodec()).
 		WithInterfaceRegistry(app.InterfaceRegistry()).
 		WithTxConfig(app.TxConfig()).
-		WithAccountRetriever(authtypes.AccountRetriever{})
+		WithLegacyAmino(app.LegacyAmino()).
+		WithAccountRetriever(authtypes.AccountRetriever{}).
+		WithInput(os.Stdin)
 
 	root := &cobra.Command{
 		Use:          "linkd",
@@ -42,7 +45,11 @@ func main() {
 			return server.InterceptConfigsPreRunHandler(cmd, "", nil, cmtcfg.DefaultConfig())
 		},
 	}
-	root.AddCommand(genutilcli.InitCmd(app.BasicModuleManager, simapp.DefaultNodeHome))
+	root.AddCommand(
+		genutilcli.InitCmd(app.BasicModuleManager, simapp.DefaultNodeHome),
+		genutilcli.Commands(app.TxConfig(), app.BasicModuleManager, simapp.DefaultNodeHome),
+		keys.Commands(),
+	)
 	server.AddCommands(root, simapp.DefaultNodeHome, newApp, noExport, func(*cobra.Command) {})
 
 	if err := servercmd.Execute(root, "", simapp.DefaultNodeHome); err != nil {

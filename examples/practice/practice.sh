@@ -1,0 +1,240 @@
+#!/usr/bin/env bash
+# A network on which to follow the guides by hand: see docs/guides/practice.md.
+# It uses only each chain's own command line, and Hermes. It takes no step of a changeover.
+set -euo pipefail
+
+usage() {
+	echo "usage: $0 up DIR | down DIR [MACHINE...]" >&2
+	exit 2
+}
+fail() {
+	echo "$0: $*" >&2
+	exit 1
+}
+
+[ $# -ge 2 ] || usage
+root=$(cd "$(dirname "$0")/../.." && pwd)
+dir=$(realpath -m "$2")
+net=${PRACTICE_NET:-127.0.77}
+
+# Each machine has a folder for its home, and an address, so that all can use the usual ports.
+olds=(old1 old2 old3)
+news=(new1 new2 new3)
+machines=("${olds[@]}" "${news[@]}" rpc team courier link relayer1 relayer2)
+
+address() {
+	for i in "${!machines[@]}"; do
+		if [ "${machines[i]}" = "$1" ]; then echo "$net.$((i + 1))"; fi
+	done
+}
+# A new validator's node of the hub has an address of its own.
+hub_address() { echo "$net.10${1#new}"; }
+
+# on MACHINE COMMAND...
+on() (
+	# shellcheck source=/dev/null
+	source "$dir/$1/env"
+	"${@:2}"
+)
+
+# spawn MACHINE COMMAND... leaves it running, with a log and a process id in the machine's folder.
+spawn() (
+	# shellcheck source=/dev/null
+	source "$dir/$1/env"
+	nohup "${@:2}" >"$2.log" 2>&1 &
+	echo $! >"$2.pid"
+)
+
+make_machine() {
+	local name=$1 ip hub=new1
+	ip=$(address "$name")
+	if [[ $name == new* ]]; then hub=$name; fi
+	mkdir "$dir/$name"
+	cat >"$dir/$name/env" <<-END
+		export HOME="$dir/$name" PATH="$dir/bin:\$PATH" PS1='$name\$ '
+		cd "\$HOME"
+		# What the guides call for.
+		export NAME=$name MY_RPC=http://$ip:26657 CHAIN_RPC=http://$(address rpc):26657
+		export HUB_RPC=http://$(hub_address $hub):26657 LINK_RPC=http://$(address link):26657
+		# What client.toml would say.
+		export LARKSPURD_CHAIN_ID=larkspur-1 LARKSPURD_NODE=tcp://$(address rpc):26657 LARKSPURD_KEYRING_BACKEND=test
+		# What a machine of its own would not need.
+		export LARKSPURD_P2P_LADDR=tcp://$ip:26656 LARKSPURD_RPC_LADDR=tcp://$ip:26657 LARKSPURD_GRPC_ADDRESS=$ip:9090
+		export LARKSPURD_P2P_ALLOW_DUPLICATE_IP=true LARKSPURD_P2P_ADDR_BOOK_STRICT=false
+	END
+	if [[ $name == new* || $name == team ]]; then
+		on "$name" hubd config set client chain-id meridian-1
+		on "$name" hubd config set client keyring-backend test
+		on "$name" hubd config set client node "tcp://$(hub_address $hub):26657"
+	fi
+}
+
+# new_key MACHINE DAEMON KEY prints the key's address, and leaves KEY.json in the machine's folder.
+new_key() { on "$1" "$2" keys add "$3" --keyring-backend test --output json | tee "$dir/$1/$3.json" | jq -r .address; }
+
+# found DAEMON FOLDER CHAIN DENOM EDIT HOLDERS VALIDATOR... writes a chain's genesis file on its validators' machines.
+found() {
+	local daemon=$1 folder=$2 chain=$3 denom=$4 edit=$5 holders=$6 first=$7 name holder
+	local genesis=$dir/$first/$folder/config/genesis.json
+	for name in "${@:7}"; do
+		holders+=" $(new_key "$name" "$daemon" operator)"
+		on "$name" "$daemon" init "$name" --chain-id "$chain" --default-denom "$denom"
+	done
+	for holder in $holders; do
+		on "$first" "$daemon" genesis add-genesis-account "$holder" "1000000000000$denom"
+	done
+	jq "$edit" "$genesis" >"$genesis.new" && mv "$genesis.new" "$genesis"
+	mkdir -p "$dir/$first/$folder/config/gentx"
+	for name in "${@:7}"; do
+		[ "$name" = "$first" ] || cp "$genesis" "$dir/$name/$folder/config/"
+		on "$name" "$daemon" genesis gentx operator "100000000000$denom" --chain-id "$chain" --keyring-backend test \
+			--ip 127.0.0.1 --output-document "$dir/$first/$folder/config/gentx/$name.json"
+	done
+	on "$first" "$daemon" genesis collect-gentxs
+	for name in "${@:8}"; do cp "$genesis" "$dir/$name/$folder/config/"; done
+}
+
+start_chain() {
+	local name peers=()
+	found larkspurd .larkspur larkspur-1 ulark \
+		'.app_state.gov.params += {voting_period: "20s", expedited_voting_period: "10s"}' "$1" "${olds[@]}"
+	on rpc larkspurd init rpc
+	cp "$dir/old1/.larkspur/config/genesis.json" "$dir/rpc/.larkspur/config/"
+	for name in "${olds[@]}" rpc; do peers+=("$(on "$name" larkspurd comet show-node-id)@$(address "$name"):26656"); done
+	for name in "${olds[@]}" rpc; do
+		spawn "$name" larkspurd start --p2p.persistent_peers "$(IFS=, && echo "${peers[*]}")"
+	done
+}
+
+# start_stock MACHINE DAEMON FOLDER ADDRESS PEERS
+start_stock() {
+	sed -i -e 's/^timeout_commit = .*/timeout_commit = "1s"/' -e 's/^allow_duplicate_ip = .*/allow_duplicate_ip = true/' \
+		-e 's/^addr_book_strict = .*/addr_book_strict = false/' "$dir/$1/$3/config/config.toml"
+	spawn "$1" "$2" start --p2p.laddr "tcp://$4:26656" --rpc.laddr "tcp://$4:26657" --grpc.address "$4:9090" \
+		--rpc.pprof_laddr "" --p2p.persistent_peers "$5" --minimum-gas-prices 0stake
+}
+
+start_hub() {
+	local name peers=()
+	found hubd .interchain-security-p meridian-1 umer '.app_state.provider.params.blocks_per_epoch = "5"' "$1" "${news[@]}"
+	for name in "${news[@]}"; do peers+=("$(on "$name" hubd comet show-node-id)@$(hub_address "$name"):26656"); done
+	for name in "${news[@]}"; do
+		start_stock "$name" hubd .interchain-security-p "$(hub_address "$name")" "$(IFS=, && echo "${peers[*]}")"
+	done
+}
+
+start_link() {
+	found linkd .simapp sorrel-1 usor . "$1" link
+	start_stock link linkd .simapp "$(address link)" ""
+}
+
+await_blocks() {
+	for _ in $(seq 120); do
+		if curl -sf "http://$1:26657/status" | jq -e '.result.sync_info | (.latest_block_height | tonumber) > 1 and (.catching_up | not)'; then return; fi
+		sleep 0.5
+	done
+	fail "the node at $1 makes no blocks"
+}
+
+# hermes_chain ID ADDRESS DENOM
+hermes_chain() {
+	cat <<-END
+		[[chains]]
+		id = "$1"
+		type = "CosmosSdk"
+		rpc_addr = "http://$2:26657"
+		grpc_addr = "http://$2:9090"
+		event_source = { mode = "push", url = "ws://$2:26657/websocket", batch_delay = "200ms" }
+		account_prefix = "cosmos"
+		key_name = "relayer"
+		store_prefix = "ibc"
+		gas_price = { price = 0.001, denom = "$3" }
+		gas_multiplier = 1.5
+		max_gas = 40_000_000
+	END
+}
+
+# start_relayer MACHINE ID ADDRESS DENOM opens a transfer channel from the chain to another, and relays it.
+start_relayer() {
+	mkdir "$dir/$1/.hermes"
+	{
+		# Hermes 1.11 looks for misbehaviour in events that ibc-go v10 leaves out.
+		cat <<-END
+			[mode]
+			clients = { enabled = true, refresh = true, misbehaviour = false }
+			connections = { enabled = false }
+			channels = { enabled = false }
+			packets = { enabled = true }
+		END
+		hermes_chain larkspur-1 "$(address rpc)" ulark
+		hermes_chain "${@:2}"
+	} >"$dir/$1/.hermes/config.toml"
+	for chain in larkspur-1 "$2"; do on "$1" hermes keys add --chain "$chain" --key-file relayer.json; done
+	await_blocks "$(address rpc)"
+	await_blocks "$3"
+	on "$1" hermes create channel --a-chain larkspur-1 --b-chain "$2" --a-port transfer --b-port transfer --new-client-connection --yes
+	spawn "$1" hermes start
+}
+
+# together runs each line of its input, all at once.
+together() {
+	local line job jobs=()
+	while read -r line; do
+		eval "$line" </dev/null &
+		jobs+=($!)
+	done
+	for job in "${jobs[@]}"; do wait "$job"; done
+}
+
+up() {
+	local tool name
+	for tool in jq curl; do command -v $tool >/dev/null || fail "$tool is missing: install it"; done
+	for tool in bin/{changeover,larkspurd,linkd,interchain-security-pd} .tools/hermes; do
+		[ -x "$root/$tool" ] || fail "$tool is missing: run make build hermes"
+	done
+	[ ! -e "$dir" ] || fail "$dir exists: run $0 down $dir, and remove it"
+	! curl -s "http://$(address rpc):26657" >/dev/null || fail "a network is up at $net.x: take it down, or set PRACTICE_NET=127.0.78"
+	mkdir -p "$dir/bin"
+	ln -s "$root"/bin/{changeover,larkspurd,linkd} "$root/.tools/hermes" "$dir/bin/"
+	ln -s "$root/bin/interchain-security-pd" "$dir/bin/hubd"
+
+	echo "Starting three chains and linking them, which takes about a minute."
+	exec 3>&1 >"$dir/up.log" 2>&1
+	trap 'down; { tail -n 5 "$dir/up.log"; echo "That failed: see the logs in $dir"; } >&3' EXIT
+	for name in "${machines[@]}"; do make_machine "$name"; done
+	# Every chain here spells an address in the same way, so one key serves on all three.
+	holders="$(new_key relayer1 larkspurd relayer) $(new_key relayer2 larkspurd relayer) $(new_key courier larkspurd courier)"
+	jq -r .mnemonic "$dir/courier/courier.json" >"$dir/courier/courier.key"
+	together <<-'END'
+		start_chain "$holders $(new_key team larkspurd proposer)"
+		start_hub "$holders $(new_key team hubd owner)"
+		start_link "$holders"
+	END
+	together <<-'END'
+		start_relayer relayer1 meridian-1 "$(hub_address new1)" umer
+		start_relayer relayer2 sorrel-1 "$(address link)" usor
+	END
+	trap - EXIT
+	echo "It is up. To be one of its machines, in a new terminal: source $dir/team/env" >&3
+}
+
+down() {
+	local name file pid
+	[ $# -gt 0 ] || set -- "${machines[@]}"
+	for name; do
+		[ -d "$dir/$name" ] || fail "$dir has no machine $name: name the folder given to up, and any of ${machines[*]}"
+		for file in "$dir/$name"/*.pid; do
+			[ -e "$file" ] || continue
+			pid=$(<"$file")
+			# After a reboot the id may be another program's.
+			if [ "/proc/$pid/cwd" -ef "$dir/$name" ]; then kill "$pid"; fi
+			rm "$file"
+		done
+	done
+}
+
+case $1 in
+up) up ;;
+down) down "${@:3}" ;;
+*) usage ;;
+esac

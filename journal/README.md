@@ -1,0 +1,71 @@
+# Journal
+
+One entry for each decision: the problem, what was tried, the figures, and what failed. An entry tells of its own day;
+[the documents](../docs/README.md) say what is true now.
+
+## The handoff
+
+- [The gate: when to let the old set go](gate.md)
+- [Keeping the model small](model.md)
+- [One module returns the set, as a difference from what CometBFT has](one-module-returns-the-set.md)
+- [Any set to any set](any-set-to-any-set.md)
+- [Who may supply the hub's updates](hijacked-channels.md)
+- [Leaving a hub](leaving-a-hub.md)
+- [Heartbeats from a remote signer](remote-signers.md)
+- [The signing guard](signing-guard.md)
+
+## Links
+
+- [The courier: when to pay, and whom to believe](courier.md)
+- [What a block of the archive costs, and how long 14 days take to fill in](archive-layout.md)
+- [Evidence and packets from before a node joined](archive-trust.md)
+- [A relayer that remembers nothing](relaying-from-state.md)
+
+## State
+
+- [What a chunk is](store-chunks.md)
+- [Checkpoints beside blocks](store-checkpoints.md)
+- [Reclaiming disk without a second copy](store-space.md)
+- [The SDK's side of the store](multistore.md)
+- [The swarm](swarm.md)
+- [Joining: stock snapshots, in another order](node-joining.md)
+- [Damage, and knowing when one is behind](node-healing.md)
+
+## Throughput
+
+- [Executing a payment](execution.md)
+- [Three ways in which a stock node loses a good transaction](node-mempool.md)
+- [Keeping a busy account's payments in order](busy-accounts.md)
+- [Overload](overload.md)
+- [An index that can be pruned](index.md)
+
+## Using it
+
+- [Adoption by another chain](adoption.md)
+- [One picture, for status, doctor, the page and the metrics](one-picture.md)
+
+## Rehearsals
+
+- [Building a rehearsal's network](rehearsal-network.md)
+- [One rehearsal on many machines](many-machines.md)
+- [Carrying out faults](fault-engine.md)
+- [Faults on the wire](wire-faults.md)
+- [The gateway stays with one node](stable-endpoint.md)
+- [Recording every block before it is pruned](observer.md)
+- [Generating 30 GB](synthetic-state.md)
+- [The load client and the audit, at 1,500 payments a second](keeping-up-with-the-load.md)
+- [Installing Hermes](installing-hermes.md)
+
+## Is it right?
+
+- [What the audit may believe](audit-evidence.md)
+- [When a live check is excused](audit-excuses.md)
+- [Would a rehearsal notice?](planted-bugs.md)
+- [A review of the code that holds money](code-review.md)
+- [A review by someone who wrote none of it](independent-review.md)
+
+## Milestones
+
+- [The first working version](first-working-version.md)
+- [What stood between `rough.toml` and a pass](rough-rehearsal.md)
+- [Fitting on one machine](fitting-on-one-machine.md)
