@@ -46,3 +46,6 @@ Piping a stock snapshot into `Restore` would need no new code, but it commits be
 exports each tree itself, compares, and commits once. Until then the store is empty, and a crash needs no recovery. The size of
 `application.db` is no guide to the room needed, since it holds old versions and perhaps an index, so a thousand leaves of
 each store are sampled.
+
+One run on two cores of a busy machine, with 0.3 GB and 972,000 leaves: 18.8 s, from 316 MB to 155 MB. A node was killed two
+seconds into it, ran on stock IAVL, converted, ran, went back through a stock snapshot, and ran again.

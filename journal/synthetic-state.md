@@ -38,3 +38,5 @@ are now 32 long. Levels 1, 3 and 19 all stayed above 51.9%, even with one accoun
 | State | Leaves | Time | Resident after | On disk |
 |---|---|---|---|---|
 | 4 GB | 15.4 million | 32.5, 29.4, 27.0 s | 0.2 GB | 2.18 GB |
+
+Stock IAVL still holds genesis in memory: 0.3 GB peaks at 2.8 GB.
