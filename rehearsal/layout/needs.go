@@ -26,7 +26,10 @@ const (
 	stockMemoryPerState = 8
 	stockDiskPerState   = 2.0
 
-	diskPerTx     = 4e3 // the block, its results and their index
+	diskPerTx = 500 // the block, its results and their index
+	// The checkpoints that are kept hold old copies of what was written, up to a bound.
+	churnPerTx, maxChurn = 2e3, 1000 * mb
+
 	recordPerTx   = 1e3
 	auditPerTx    = 1e3
 	coresPerVoter = 0.004 // of a node, for each validator of its chain
@@ -82,7 +85,7 @@ func chainNodeNeed(s scenario.Scenario, node *Process) Need {
 	return Need{
 		Cores:       min(maxNodeCores, 0.5+coresPerVoter*float64(max(s.Chain.Validators, s.Hub.Validators))+coresPerTx*s.Load.Rate),
 		MemoryBytes: 130*mb + StateMemory(s, node),
-		DiskBytes:   disk*float64(s.Chain.StateBytes) + transactions(s)*diskPerTx,
+		DiskBytes:   disk*float64(s.Chain.StateBytes) + transactions(s)*diskPerTx + min(transactions(s)*churnPerTx, maxChurn),
 	}
 }
 
