@@ -1,9 +1,11 @@
 package pool
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"hash/maphash"
+	"slices"
 	"time"
 
 	"github.com/cometbft/cometbft/mempool"
@@ -59,21 +61,60 @@ func (p *Pool) Submit(tx []byte) error { return p.SubmitSince(tx, time.Now()) }
 
 // SubmitSince is Submit for a client that has been waiting since some time, as for the rest of a batch.
 func (p *Pool) SubmitSince(tx []byte, asked time.Time) error {
+	if err := p.refuseUnread(tx); err != nil {
+		return err
+	}
 	e, decoded, err := p.read(tx)
 	if err != nil {
 		return err
 	}
 	e.local, e.safe = true, make(chan struct{})
-	for deadline := asked.Add(gapWait); ; time.Sleep(gapPoll) {
+	for {
 		var g gap
-		if err = p.admit(e, decoded, fromClient, inFull); !errors.As(err, &g) || p.openGaps.Has(g.missing) {
+		if err = p.admitInTurn(e, decoded); !errors.As(err, &g) || p.openGaps.Has(g.missing) {
 			return err
 		}
-		if time.Now().After(deadline) {
-			p.openGaps.Add(g.missing) // so that the rest of a batch need not wait too
+		if !p.awaitChange(g, asked.Add(gapWait)) {
+			p.openGaps.Add(g.missing) // so that the account's next payments need not wait too
 			return err
 		}
 	}
+}
+
+// refuseUnread turns a payment away from a full pool without decoding it, since a crowd that is
+// refused comes straight back.
+func (p *Pool) refuseUnread(tx []byte) error {
+	p.mu.Lock()
+	err := p.checkRoom(&entry{class: payments, tx: tx}, true)
+	p.mu.Unlock()
+	if err == nil || p.Knows(IDOf(tx)) || slices.ContainsFunc(dutyURLs, func(url string) bool { return bytes.Contains(tx, []byte(url)) }) {
+		return nil
+	}
+	return err
+}
+
+// admitInTurn lets only a few clients' payments line up at the desks, or the peers' would never get there.
+func (p *Pool) admitInTurn(e *entry, tx sdk.Tx) error {
+	if e.class == payments {
+		p.clients <- struct{}{}
+		defer func() { <-p.clients }()
+	}
+	return p.admit(e, tx, fromClient, inFull)
+}
+
+// awaitChange reports whether, before a deadline, a block came or a gap's lane moved.
+func (p *Pool) awaitChange(g gap, deadline time.Time) bool {
+	for v := p.view.Load(); time.Now().Before(deadline); {
+		time.Sleep(gapPoll)
+		p.mu.Lock()
+		l := p.queue.lanes[g.missing.account]
+		moved := l != nil && l.next != g.missing.sequence
+		p.mu.Unlock()
+		if moved || p.view.Load() != v {
+			return true
+		}
+	}
+	return false
 }
 
 // Check says whether Submit would admit a transaction.
@@ -198,15 +239,14 @@ func (p *Pool) place(e *entry, bases []uint64, from origin, take bool) error {
 	if p.queue.byID[e.id] != nil || p.saved.Has(e.id) {
 		return mempool.ErrTxInCache
 	}
-	closesGap, now := false, p.now()
+	now := p.now()
 	for i, c := range e.claims {
 		l := p.queue.lane(c.account, bases[i], now)
 		if err := p.checkSequence(e, c, l, from); err != nil {
 			return err
 		}
-		closesGap = closesGap || c.sequence == l.next && l.entries[c.sequence+1] != nil
 	}
-	if err := p.checkRoom(e, from != fromPeer && !closesGap); err != nil {
+	if err := p.checkRoom(e, from != fromPeer); err != nil {
 		return err
 	}
 	if take {

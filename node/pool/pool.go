@@ -43,6 +43,7 @@ type Pool struct {
 
 	// Payments are spread over the desks by account. Every other class has one desk.
 	desks     []desk
+	clients   chan struct{} // holds a token for each client's payment that is at a desk, or next
 	seed      maphash.Seed
 	committed chan struct{}   // holds a token if a block was committed since it was last read
 	saved     *recent.Set[ID] // by recent blocks
@@ -72,6 +73,7 @@ func New(app *baseapp.BaseApp, cdc codec.Codec, limits Limits) (*Pool, error) {
 		ledger: ledger, limits: limits, now: time.Now,
 		// One core is left for blocks.
 		desks:     make([]desk, int(payments)+max(1, runtime.GOMAXPROCS(0)-1)),
+		clients:   make(chan struct{}, 2*runtime.GOMAXPROCS(0)),
 		seed:      maphash.MakeSeed(),
 		committed: make(chan struct{}, 1),
 		saved:     recent.New[ID](savedKept),
