@@ -23,6 +23,7 @@ type chain struct {
 	record *record.Writer
 	votes  *recentSet
 	sets   map[string]*cmttypes.ValidatorSet // by hash; only recordBlocks uses it
+	asking sync.WaitGroup                    // for what recordBlocks does not wait for
 
 	mu        sync.Mutex
 	sightings []sighting    // of ever higher blocks, not yet recorded

@@ -38,7 +38,10 @@ func observe(ctx context.Context, cfg Config, writer *record.Writer) error {
 	var running sync.WaitGroup
 	for _, c := range chains {
 		if c.Blocks {
-			running.Go(func() { c.recordBlocks(fetching, ctx.Done()) })
+			running.Go(func() {
+				c.recordBlocks(fetching, ctx.Done())
+				c.asking.Wait()
+			})
 		}
 		for _, n := range c.nodes {
 			if c.Blocks || n.Status {

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"time"
 
 	rpcclient "github.com/cometbft/cometbft/rpc/client"
@@ -20,6 +22,8 @@ const (
 	maxSetSize  = 1000
 	// stakingTimeout keeps a state that is already pruned from holding up the blocks after it.
 	stakingTimeout = 2 * time.Second
+	// secondOpinions is how many more nodes are asked for what cannot be proven.
+	secondOpinions = 7
 )
 
 // validatorSet returns the set with this hash, fetching and recording it if it is new.
@@ -68,9 +72,7 @@ func (c *chain) recordStaking(ctx context.Context, height int64) {
 	if err != nil {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, stakingTimeout)
-	defer cancel()
-	answer, from, ok := fetch(ctx, c, height, func(ctx context.Context, n *node) (*record.Query, error) {
+	ask := func(ctx context.Context, n *node) (*record.Query, error) {
 		result, err := n.rpc.ABCIQueryWithOptions(ctx, stakingPath, request, rpcclient.ABCIQueryOptions{Height: height})
 		if err != nil {
 			return nil, err
@@ -79,8 +81,25 @@ func (c *chain) recordStaking(ctx context.Context, height int64) {
 			return nil, errors.New(result.Response.Log)
 		}
 		return record.NewQuery(stakingPath, request, result.Response)
-	})
-	if ok {
-		c.write(from, record.Entry{Query: answer})
+	}
+	first, cancel := context.WithTimeout(ctx, stakingTimeout)
+	defer cancel()
+	answer, from, ok := fetch(first, c, height, ask)
+	if !ok {
+		return
+	}
+	c.write(from, record.Entry{Query: answer})
+
+	// The answer has no proof, and counts only from a node that is honest. Which are, the observer doesn't know.
+	others := slices.DeleteFunc(c.holders(height), func(n *node) bool { return n == from })
+	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	for _, n := range others[:min(len(others), secondOpinions)] {
+		c.asking.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, stakingTimeout)
+			defer cancel()
+			if answer, err := ask(ctx, n); err == nil {
+				c.write(n, record.Entry{Query: answer})
+			}
+		})
 	}
 }
