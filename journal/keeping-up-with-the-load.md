@@ -21,6 +21,20 @@ same point and were level again in 10 s. That is no clean comparison: there were
 A third of a client's time went on scanning each block's results five times, through layers of JSON. It now scans them twice.
 Before that change, on separate 4-core machines, a client of 375 a second took 0.32 cores, its gateway 0.2, and the observer 0.23.
 
+## A distant relayer
+
+The busiest of four links carries 38 packets a second, and a relayer makes a request for each proof and each search. On paper
+it could not keep up from another site. So one link was given that rate, with 2 s blocks, and its relayer `slow` by 200 ms.
+Both builds ran side by side, once.
+
+| Requests at once | A batch of 250 messages took | Drain | Audit |
+|---|---|---|---|
+| 8 | about 20 s | Not done in 120 s | Failed |
+| 32 | about 8 s | 42 s | Passed |
+
+So it is 32. That is still only about 32 messages a second each way, so such a link slowly falls behind. The cost is four times
+as many searches at once on a stock node, which searches have swamped before ([overload](overload.md)); that was not measured again.
+
 ## The audit
 
 It read one file after another and decoded everything on one thread. Now files are read 16 at a time, in turns that are the

@@ -15,7 +15,8 @@ import (
 const (
 	cachedEvents     = 20_000
 	searchesPerFetch = 200
-	parallelRequests = 8
+	// parallelRequests is for a distant endpoint: each message takes a proof, and each packet a search.
+	parallelRequests = 32
 	firstSearchPause = 250 * time.Millisecond
 	lastSearchPause  = 10 * time.Second
 )

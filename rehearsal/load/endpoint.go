@@ -21,20 +21,23 @@ const (
 	// short: the gateway gives up on a dead node long before.
 	callTimeout   = 2 * time.Minute
 	maxReplyBytes = 256 << 20
-	// maxConnections bounds the calls in flight to one chain.
-	maxConnections = 256
+	// maxConnections bounds the broadcasts in flight to one chain, and apart from them the other calls.
+	maxConnections = 512
 )
 
 // endpoint speaks CometBFT's JSON-RPC to a gateway. CometBFT's own client can neither tell which
 // node answered nor return one error for each call of a batch.
 type endpoint struct {
 	address string
-	client  *http.Client
+	// Apart, or reading a block would wait its turn behind broadcasts, and count in the payments' waits.
+	reads, broadcasts *http.Client
 }
 
 func newEndpoint(address string) endpoint {
-	transport := &http.Transport{MaxConnsPerHost: maxConnections, MaxIdleConnsPerHost: maxConnections}
-	return endpoint{address, &http.Client{Transport: transport, Timeout: callTimeout}}
+	client := func() *http.Client {
+		return &http.Client{Transport: &http.Transport{MaxConnsPerHost: maxConnections, MaxIdleConnsPerHost: maxConnections}, Timeout: callTimeout}
+	}
+	return endpoint{address, client(), client()}
 }
 
 // A route tells the gateway which node to ask. The zero route leaves that to the gateway.
@@ -50,7 +53,7 @@ func call(id int, method string, p params) params {
 }
 
 // post returns the body of the answer, and the name of the node that gave it.
-func (e endpoint) post(ctx context.Context, via route, calls any) ([]byte, string, error) {
+func (e endpoint) post(ctx context.Context, client *http.Client, via route, calls any) ([]byte, string, error) {
 	body, err := json.Marshal(calls)
 	if err != nil {
 		return nil, "", err
@@ -62,7 +65,7 @@ func (e endpoint) post(ctx context.Context, via route, calls any) ([]byte, strin
 	if via.node != "" {
 		request.Header.Set(via.header, via.node)
 	}
-	response, err := e.client.Do(request)
+	response, err := client.Do(request)
 	if err != nil {
 		return nil, "", err
 	}
@@ -77,7 +80,7 @@ func (e endpoint) batch(ctx context.Context, via route, method string, each ...p
 	for i, p := range each {
 		calls[i] = call(i, method, p)
 	}
-	body, _, err := e.post(ctx, via, calls)
+	body, _, err := e.post(ctx, e.broadcasts, via, calls)
 	if err != nil {
 		return nil, err
 	}
@@ -100,7 +103,7 @@ func parseReplies(body []byte, calls int) ([]rpctypes.RPCResponse, error) {
 
 // call makes one call, and returns the name of the node that answered.
 func (e endpoint) call(ctx context.Context, via route, method string, p params, result any) (string, error) {
-	body, node, err := e.post(ctx, via, call(0, method, p))
+	body, node, err := e.post(ctx, e.reads, via, call(0, method, p))
 	if err != nil {
 		return "", err
 	}
