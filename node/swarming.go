@@ -81,9 +81,10 @@ func (h swarmHost) Validating() (validating bool, spare float64) {
 	return true, spare
 }
 
+// Hold goes by the peer's own name, so that the need ends as soon as the peer reports a height.
 func (h swarmHost) Hold(peer string, from int64) {
 	if f := h.following.Load(); f != nil {
-		h.hold.ask(p2p.ID("swarm/"+peer), max(from, f.cmt.BlockStore().Base()), time.Now())
+		h.hold.ask(p2p.ID(peer), max(from, f.cmt.BlockStore().Base()), time.Now())
 	}
 }
 

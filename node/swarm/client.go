@@ -35,7 +35,7 @@ type Store interface {
 // Config says where a client finds state, whom it trusts, and where the state goes.
 type Config struct {
 	Chain string
-	Self  string // a name by which peers tell this node's needs from others'
+	Self  string // the node's id, by which peers tell its needs from others'
 	// Peers lists the addresses of other nodes' servers.
 	Peers func() []string
 	// Tip and Header return headers that a light client has verified.

@@ -34,12 +34,12 @@ var (
 func (c *Client) replay(ctx context.Context) error {
 	for before := int64(math.MaxInt64); ; {
 		began := time.Now()
-		c.peers.wantBlocks(max(1, median(c.peers.usable(), func(p peer) int64 { return p.Height })-2*headersAhead))
 		tip, err := c.config.Tip(ctx)
 		if err != nil {
 			return fmt.Errorf("the light client: %w", err)
 		}
 		from, to := c.db.Latest().Version, tip.Height-headersAhead
+		c.peers.wantBlocks(to + 1)
 		if from > to {
 			return c.stepBack(from, to)
 		}
