@@ -65,7 +65,7 @@ func PrunedBy(run *history.Run) int64 {
 		return 0
 	}
 	const slack = 5 // a node at the tip may trail it by a few blocks
-	return run.Main.TipAt(run.End().Add(-2*time.Second)) - max(m.KeepBlocks, m.SnapshotBlocks) - slack
+	return run.Main.TipAt(run.End().Add(-2*time.Second)) - max(m.KeepBlocks, m.SnapshotBlocks, m.HeldBlocks) - slack
 }
 
 func (a *auditor) blocksWerePruned() {

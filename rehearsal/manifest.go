@@ -2,6 +2,7 @@ package rehearsal
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/dustin/go-humanize"
 
@@ -11,6 +12,9 @@ import (
 	"changeover/rehearsal/layout"
 	"changeover/rehearsal/scenario"
 )
+
+// heldFor is the 15 s for which a node keeps blocks for a peer that has gone quiet, and as much for the peer to have been behind.
+const heldFor = 30 * time.Second
 
 // writeManifest tells the audit what was set up.
 func (n *Network) writeManifest() error {
@@ -31,6 +35,7 @@ func (n *Network) writeManifest() error {
 		Patience:       s.Plan.Patience,
 		KeepBlocks:     s.Chain.KeepBlocks,
 		SnapshotBlocks: retention.SnapshotInterval * retention.Snapshots,
+		HeldBlocks:     int64(heldFor / s.Chain.BlockTime),
 		StateBytes:     s.Chain.StateBytes,
 		StateLeaves:    int64(people.Leaves()),
 		Machines:       len(n.hosts),

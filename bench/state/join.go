@@ -172,7 +172,8 @@ func (b *joining) timeOurs(ctx context.Context) (hasState, ready time.Duration, 
 		cancel()
 	}
 	if err := errors.Join(err, watcher.Wait()); err != nil {
-		return 0, 0, err
+		log, _ := os.ReadFile(h.path("log"))
+		return 0, 0, fmt.Errorf("%w\n%s", err, log[max(0, len(log)-4000):])
 	}
 	joiner.stop(syscall.SIGKILL)
 	say("Joined     with at most %s resident and %s of disk", gigabytes(joiner.peakResident), gigabytes(joiner.peakDisk))

@@ -60,6 +60,7 @@ func readChain(t *table) Chain {
 		BlockTime:  get(t, "block_time", time.Second, positiveDuration),
 		KeepBlocks: int64(get(t, "keep_blocks", 100, intBetween(0, 1<<31-1))),
 		StockNodes: get(t, "stock_nodes", 0, asCount),
+		Snapshots:  get(t, "snapshots", false, asBool),
 		Archive:    get(t, "archive", true, asBool),
 	}
 }

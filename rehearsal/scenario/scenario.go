@@ -40,6 +40,7 @@ type Chain struct {
 	BlockTime  time.Duration
 	KeepBlocks int64 // 0 keeps all
 	StockNodes int
+	Snapshots  bool // nodes make stock snapshots even without stock nodes: for a daemon that has only the stock store
 	Archive    bool // false shows what breaks without the archive
 }
 
