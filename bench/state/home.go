@@ -50,7 +50,7 @@ func (h *home) bind(flags *pflag.FlagSet, gigabytes float64) {
 	h.size.bind(flags, gigabytes)
 	flags.StringVar(&h.dir, "dir", "", "the node's home, which must not exist")
 	flags.StringVar(&h.program, "larkspurd", filepath.Join(filepath.Dir(must(os.Executable())), "larkspurd"), "the node's program")
-	flags.IntVar(&h.firstPort, "port", 27000, "the first of the ports to use")
+	flags.IntVar(&h.firstPort, "port", 9000, "the first of the ports to use")
 	flags.StringToStringVar(&h.settings, "set", nil, "settings of app.toml, such as changeover.checkpoint-interval=5")
 }
 

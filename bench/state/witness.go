@@ -31,7 +31,7 @@ seen saved. It also fails if no node ever went down.`,
 	w.size.bind(cmd.Flags(), 2)
 	w.mix.bind(cmd.Flags(), 500)
 	cmd.Flags().StringSliceVar(&w.hosts, "hosts", nil, "of all nodes, the validators first")
-	cmd.Flags().IntVar(&w.firstPort, "port", 27000, "the first of the nodes' ports")
+	cmd.Flags().IntVar(&w.firstPort, "port", 9000, "the first of the nodes' ports")
 	cmd.Flags().DurationVar(&w.duration, "for", 5*time.Minute, "how long the load lasts")
 	cmd.Flags().DurationVar(&w.patience, "patience", patience, "how long after the load every node must be back")
 	return cmd
