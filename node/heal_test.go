@@ -28,8 +28,14 @@ func (p *process) flip(pattern string) {
 }
 
 func TestADamagedValidatorSaysSoAndVotesAgain(t *testing.T) {
+	t.Run("chunked", func(t *testing.T) { damageAValidator(t, node.ChunkedStore, "chunked.db/chunks") })
+	t.Run("stock", func(t *testing.T) { damageAValidator(t, node.StockStore, "application.db/*.ldb") })
+}
+
+func damageAValidator(t *testing.T, store node.StoreKind, stateFiles string) {
 	nodes := newNetwork(t, 4, 0)
 	witness, victim := nodes[0], nodes[3]
+	require.NoError(t, os.WriteFile(victim.path("config", "app.toml"), []byte("[changeover]\nstore = '"+store+"'\nswarm-port = 0\n"), 0o600))
 	start(nodes...)
 	victim.awaitReady(2 * snapshotEvery)
 	victim.await("save an anchor", func() bool {
@@ -39,7 +45,7 @@ func TestADamagedValidatorSaysSoAndVotesAgain(t *testing.T) {
 
 	for _, damage := range []struct{ files, remedy string }{
 		{"cs.wal/wal", "going on without it"}, // found at the start
-		{"chunked.db/chunks", "fetching it"},  // found by whatever reads it first
+		{stateFiles, "fetching it"},           // found by whatever reads it first
 	} {
 		victim.kill()
 		require.NoError(t, os.Remove(victim.path("log")))
