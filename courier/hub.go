@@ -86,7 +86,7 @@ func (e *hubErrands) advance(ctx context.Context) (moved bool, err error) {
 		return false, e.carryTransfers(ctx)
 	}
 	// A consumer that the chain has left may still be owed rewards, or have its channel to close.
-	links := append(response.Earlier, response.Link)
+	links := append(slices.Clone(response.Earlier), response.Link)
 	e.stopRelaysBut(links...)
 	var failures []error
 	for _, state := range links {
