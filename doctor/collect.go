@@ -78,32 +78,32 @@ func (f *Facts) readChain(ctx context.Context, network gather.Network) error {
 	return err
 }
 
-func readHub(ctx context.Context, network gather.Network, terms *hubtypes.Terms) (*Hub, error) {
+func readHub(ctx context.Context, network gather.Network, terms *overview.HubTerms) (*Hub, error) {
 	staking, err := gather.Staking(ctx, network.Hub)
 	if err != nil {
 		return nil, err
 	}
 	hub := &Hub{Unbonding: staking.UnbondingTime}
-	hub.Route, hub.RouteErr = network.RouteToHub(ctx, terms.ConnectionId)
+	hub.Route, hub.RouteErr = network.RouteToHub(ctx, terms.Connection)
 
 	link, err := hubtypes.NewQueryClient(network.Chain).Link(ctx, &hubtypes.QueryLinkRequest{})
 	if err != nil {
 		return nil, err
 	}
 	for _, hijack := range link.Hijacks {
-		if hijack.PlannedConsumerId == terms.ConsumerId {
+		if hijack.PlannedConsumerId == terms.Consumer {
 			hub.HijackedBy = hijack.ActualConsumerId
 		}
 	}
-	registered, err := network.Consumer(ctx, terms.ConsumerId)
+	registered, err := network.Consumer(ctx, terms.Consumer)
 	if hub.ConsumerErr = err; err != nil {
 		return hub, nil //nolint:nilerr // a rule reports it
 	}
 	hub.Consumer = consumerOf(registered)
-	if err := hub.Consumer.readOptIns(ctx, network, terms.ConsumerId); err != nil {
+	if err := hub.Consumer.readOptIns(ctx, network, terms.Consumer); err != nil {
 		return nil, err
 	}
-	return hub, hub.readNeighbours(ctx, network, terms.ConsumerId)
+	return hub, hub.readNeighbours(ctx, network, terms.Consumer)
 }
 
 func consumerOf(c *provider.QueryConsumerChainResponse) Consumer {

@@ -14,7 +14,6 @@ import (
 	"changeover/overview"
 	"changeover/overview/gather"
 	"changeover/relay"
-	hubtypes "changeover/x/changeover/hub/types"
 )
 
 const day = 24 * time.Hour
@@ -40,7 +39,7 @@ const (
 func armed() *Facts {
 	channel := relay.Channel{A: relay.ChannelEnd{Port: "transfer", ID: "channel-0"}, B: relay.ChannelEnd{Port: "transfer", ID: "channel-5"}}
 	plan := &overview.Plan{ID: 1, Source: "hub", Bonus: "100ulark", Handoff: 105,
-		Hub: &hubtypes.Terms{ConsumerId: "7", ConnectionId: "connection-0", TransferChannelId: "channel-0", RewardDenoms: []string{"ulark"}}}
+		Hub: &overview.HubTerms{Consumer: "7", Connection: "connection-0", TransferChannel: "channel-0", RewardDenoms: []string{"ulark"}}}
 	newSet := set("new", ready, ready, ready, ready)
 	return &Facts{
 		Picture: &overview.Picture{
@@ -105,7 +104,7 @@ var cases = []struct {
 
 	{"hub", Skipped, "no endpoint", func(f *Facts) { f.Hub = nil }},
 	{"route", Problem, "impostor", func(f *Facts) { f.Hub.RouteErr = errors.New("an impostor") }},
-	{"route", Problem, "channel-1 is not", func(f *Facts) { f.Subject.Hub.TransferChannelId = "channel-1" }},
+	{"route", Problem, "channel-1 is not", func(f *Facts) { f.Subject.Hub.TransferChannel = "channel-1" }},
 	{"consumer", Problem, "no consumer", func(f *Facts) { f.Hub.ConsumerErr = errors.New("no consumer") }},
 	{"consumer", Problem, "for tansy-1", func(f *Facts) { f.Hub.Consumer.Chain = "tansy-1" }},
 	{"consumer", Problem, "is stopped", func(f *Facts) { f.Hub.Consumer.Phase = Stopped }},

@@ -24,7 +24,7 @@ func (f *Facts) hasConsumer() bool { return f.Hub != nil && f.Hub.ConsumerErr ==
 
 func (f *Facts) rewardChannel() (relay.Channel, bool) {
 	transfers := f.Hub.Route.Transfers
-	i := slices.IndexFunc(transfers, func(c relay.Channel) bool { return c.A.ID == f.Subject.Hub.TransferChannelId })
+	i := slices.IndexFunc(transfers, func(c relay.Channel) bool { return c.A.ID == f.Subject.Hub.TransferChannel })
 	if i < 0 {
 		return relay.Channel{}, false
 	}
@@ -40,14 +40,14 @@ func route(f *Facts, found *findings) {
 	if f.Hub.RouteErr != nil {
 		found.add(Problem, "%s.", f.Hub.RouteErr).mend("Draft the plan again with `changeover propose plan`.")
 	} else if _, open := f.rewardChannel(); !open {
-		found.add(Problem, "%s is not an open transfer channel on %s.", terms.TransferChannelId, terms.ConnectionId).
+		found.add(Problem, "%s is not an open transfer channel on %s.", terms.TransferChannel, terms.Connection).
 			mend("Have a relayer open one, and name it in the plan.")
 	}
 }
 
 func consumer(f *Facts, found *findings) {
 	const anew = "Register another with `changeover propose consumer`, and name it in the plan."
-	c, id := f.Hub.Consumer, f.Subject.Hub.ConsumerId
+	c, id := f.Hub.Consumer, f.Subject.Hub.Consumer
 	switch {
 	case f.Hub.ConsumerErr != nil:
 		found.add(Problem, "%s.", f.Hub.ConsumerErr).mend("Name the right consumer in the plan.")
@@ -61,7 +61,7 @@ func consumer(f *Facts, found *findings) {
 }
 
 func launch(f *Facts, found *findings) {
-	switch c, id := f.Hub.Consumer, f.Subject.Hub.ConsumerId; {
+	switch c, id := f.Hub.Consumer, f.Subject.Hub.Consumer; {
 	case c.Phase == Launched || c.Phase == Stopped || c.Phase == Deleted:
 	case c.Spawn.IsZero():
 		found.add(Warning, "Consumer %s has no spawn time, so the plan waits.", id).
@@ -88,14 +88,14 @@ func optIns(f *Facts, found *findings) {
 	switch set := c.OptedIn; {
 	case len(set.Validators) == 0:
 		found.add(Warning, "None has opted in, and the hub does not launch a consumer that has none.").
-			mend("Ask each to send `tx provider opt-in %s KEY` on the hub.", f.Subject.Hub.ConsumerId)
+			mend("Ask each to send `tx provider opt-in %s KEY` on the hub.", f.Subject.Hub.Consumer)
 	case set.Total-set.Validators[0].Power < set.Quorum:
 		found.add(Warning, "%s could stall the chain alone.", named(set, set.Validators[:1])).
 			mend("Get more validators to opt in, or set the consumer's validators_power_cap.")
 	}
 	if len(c.SharedKeys) > 0 {
 		found.add(Warning, "These would sign with their hub key: %s. A leak from either node would then cost them both.", overview.Some(c.SharedKeys, listed)).
-			mend("Ask each to send `tx provider assign-consensus-key %s KEY` on the hub.", f.Subject.Hub.ConsumerId)
+			mend("Ask each to send `tx provider assign-consensus-key %s KEY` on the hub.", f.Subject.Hub.Consumer)
 	}
 }
 

@@ -10,7 +10,6 @@ import (
 	"strings"
 	"time"
 
-	hubtypes "changeover/x/changeover/hub/types"
 	"changeover/x/changeover/types"
 )
 
@@ -71,27 +70,33 @@ func (p Phase) Swapped() bool { return p == Committed || p == Switched || p == S
 
 // A Plan is what governance approved.
 type Plan struct {
-	ID       uint64          `json:"id"`
-	Source   string          `json:"source"` // of the new set, such as "hub"
-	Hub      *hubtypes.Terms `json:"hub,omitempty"`
-	Bonus    string          `json:"bonus"`
-	Approved time.Time       `json:"approved"`
+	ID       uint64    `json:"id"`
+	Source   string    `json:"source"` // of the new set, such as "hub"
+	Hub      *HubTerms `json:"hub,omitempty"`
+	Bonus    string    `json:"bonus"`
+	Approved time.Time `json:"approved"`
 	// Handoff is L: expected while armed, and certain from then on.
 	Handoff  int64     `json:"handoff_height,omitempty"`
 	Switched time.Time `json:"switched,omitzero"`
 }
 
+// HubTerms say where on a hub the new set comes from. They are not the module's own type, so that
+// a node can draw its metrics without linking Interchain Security.
+type HubTerms struct {
+	Consumer        string   `json:"consumer_id"`
+	Connection      string   `json:"connection_id"`
+	TransferChannel string   `json:"transfer_channel_id"`
+	RewardDenoms    []string `json:"reward_denoms"`
+}
+
 // sourceName finds the word in changeover.hub.v1.Terms, and in changeover.v1.StakingTerms.
 var sourceName = regexp.MustCompile(`(\w+)\.v\d+\.Terms$|(\w+)Terms$`)
 
-// PlanOf describes a plan's terms.
+// PlanOf describes what every plan has. Package gather adds a hub's terms.
 func PlanOf(plan types.Plan) *Plan {
 	described := &Plan{Bonus: plan.HandoffBonus.String()}
 	if name := sourceName.FindStringSubmatch(plan.Source.GetTypeUrl()); name != nil {
 		described.Source = strings.ToLower(name[1] + name[2])
-	}
-	if terms := new(hubtypes.Terms); described.Source == "hub" && terms.Unmarshal(plan.Source.Value) == nil {
-		described.Hub = terms
 	}
 	return described
 }

@@ -41,7 +41,7 @@ func (p *Picture) printSummary(w io.Writer) {
 	if plan := p.Plan; plan != nil {
 		source := plan.Source
 		if plan.Hub != nil {
-			source += ", as consumer " + plan.Hub.ConsumerId
+			source += ", as consumer " + plan.Hub.Consumer
 		}
 		line("Plan", "%d, approved %s ago; source: %s", plan.ID, Span(max(0, p.Taken.Sub(plan.Approved))), source)
 	}

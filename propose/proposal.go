@@ -176,7 +176,7 @@ func Read(text []byte) (*doctor.Draft, error) {
 		case *types.MsgCancel:
 			draft.Cancels = true
 		case *types.MsgPlan:
-			draft.Plan, draft.Authority = overview.PlanOf(msg.Plan), msg.Authority
+			draft.Plan, draft.Authority = gather.PlanOf(msg.Plan), msg.Authority
 			return draft, nil
 		}
 	}

@@ -78,6 +78,9 @@ func (g *Gatherer) Glance(ctx context.Context) (*overview.Picture, error) {
 	g.readNames(ctx, status)
 
 	p := overview.Draw(status, g.retired, g.names)
+	if p.Plan != nil {
+		p.Plan.Hub = hubTerms(status.Changeover.Plan)
+	}
 	p.Chain, p.BlockTime, p.Taken = g.Chain.ID(), tip.Time, time.Now().UTC()
 	p.Handoffs, p.Unread = append(p.Handoffs, g.handoffs...), append(p.Unread, g.unnamed...)
 	if past != nil {
@@ -107,8 +110,8 @@ func (g *Gatherer) readHandoffs(ctx context.Context, latest types.Changeover) er
 		if past.Phase.Swapped() {
 			g.handoffs = append(g.handoffs, past.HandoffHeight)
 		}
-		if hub := overview.PlanOf(past.Plan).Hub; hub != nil {
-			g.consumer = hub.ConsumerId
+		if hub := PlanOf(past.Plan).Hub; hub != nil {
+			g.consumer = hub.Consumer
 		}
 	}
 	return nil
