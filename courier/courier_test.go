@@ -29,6 +29,7 @@ import (
 	ibctm "github.com/cosmos/ibc-go/v10/modules/light-clients/07-tendermint"
 	"github.com/stretchr/testify/require"
 
+	"changeover/internal/testport"
 	"changeover/relay"
 	"changeover/relay/relaytest"
 )
@@ -160,11 +161,11 @@ func TestOutlastsDeadAndLyingEndpoints(t *testing.T) {
 	for _, impostor := range []*relaytest.Chain{behind, ahead} {
 		handoff := p.A.SwapValidators()
 		c, stop := start(t, Config{
-			Chain: endpoints(t, p.A.ID(), fundedKey, relaytest.FreeAddress(t), impostor.RPC, p.A.RPC),
+			Chain: endpoints(t, p.A.ID(), fundedKey, testport.Reserve(t), impostor.RPC, p.A.RPC),
 			Links: []ChainConfig{
 				endpoints(t, "silent-1", fundedKey, silentEndpoint(t)),
-				endpoints(t, "dead-1", fundedKey, relaytest.FreeAddress(t)),
-				endpoints(t, p.B.ID(), fundedKey, relaytest.FreeAddress(t), falseHost.RPC, p.B.RPC),
+				endpoints(t, "dead-1", fundedKey, testport.Reserve(t)),
+				endpoints(t, p.B.ID(), fundedKey, testport.Reserve(t), falseHost.RPC, p.B.RPC),
 			},
 		})
 		awaitClientAt(t, p, handoff)

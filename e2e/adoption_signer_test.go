@@ -21,8 +21,8 @@ import (
 	"github.com/pelletier/go-toml/v2"
 	"github.com/stretchr/testify/require"
 
+	"changeover/internal/testport"
 	"changeover/rehearsal/layout"
-	"changeover/rehearsal/machine"
 	"changeover/x/changeover/types"
 )
 
@@ -38,7 +38,7 @@ func (s *adoptionStory) remoteSignersBecomeReady(t *testing.T) {
 	nodes := s.Layout.Role(layout.NewNode)
 	s.KillProcess(nodes[0])
 	s.moveKeyToRemoteSigner(t, nodes[0])
-	s.rest = s.freeAddress(t)
+	s.rest = testport.Reserve(s.T)
 	s.configure(t, nodes[0], "app.toml", "api", map[string]any{"enable": true, "address": "tcp://" + s.rest, "max-open-connections": 100})
 	require.NoError(t, s.StartProcess(nodes[0]))
 
@@ -79,7 +79,7 @@ func (s *adoptionStory) awaitStatus(t *testing.T, what string, holds func(*types
 // moveKeyToRemoteSigner takes effect at a node's next start. The signer is
 // CometBFT's own, or the tmkms that $TMKMS names, built with softsign.
 func (s *adoptionStory) moveKeyToRemoteSigner(t *testing.T, node *layout.Process) {
-	address, dir, key := s.freeAddress(t), s.TempDir(), node.ConsensusKey()
+	address, dir, key := testport.Reserve(s.T), s.TempDir(), node.ConsensusKey()
 	require.NoError(t, os.Remove(filepath.Join(s.Home(node), "config", "priv_validator_key.json")))
 	s.configure(t, node, "config.toml", "priv_validator_laddr", "tcp://"+address)
 	if tmkms := os.Getenv("TMKMS"); tmkms != "" {
@@ -108,13 +108,6 @@ func (s *adoptionStory) startTmkms(t *testing.T, binary, dir, address string, ke
 	cmd.Dir, cmd.Stdout, cmd.Stderr = dir, s.Output(), s.Output()
 	require.NoError(t, cmd.Start())
 	s.Cleanup(func() { _ = cmd.Wait() })
-}
-
-func (s *adoptionStory) freeAddress(t *testing.T) string {
-	lease, err := machine.LeasePorts("127.0.0.1", 1)
-	require.NoError(t, err)
-	s.Cleanup(lease.Release)
-	return fmt.Sprint("127.0.0.1:", lease.First)
 }
 
 // configure sets one key at the top of one of a node's files.

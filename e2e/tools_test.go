@@ -7,7 +7,6 @@ import (
 	"context"
 	"encoding/hex"
 	"encoding/json"
-	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -29,12 +28,12 @@ import (
 
 	"changeover/courier"
 	"changeover/doctor"
+	"changeover/internal/testport"
 	"changeover/internal/wait"
 	"changeover/overview"
 	"changeover/overview/gather"
 	"changeover/rehearsal"
 	"changeover/rehearsal/layout"
-	"changeover/rehearsal/machine"
 	hubtypes "changeover/x/changeover/hub/types"
 	"changeover/x/changeover/types"
 )
@@ -50,7 +49,7 @@ links = { chains = 1, ordered = 0 }
 couriers = { count = 1 }
 [[relayers]]
 count = 1`)
-	team := chainTeam{t, ctx, n, t.TempDir(), freeAddress(t)}
+	team := chainTeam{t, ctx, n, t.TempDir(), testport.Reserve(t)}
 	team.writeCourierConfig("funded.toml", n.Layout.Role(layout.Courier)[0].AccountKey().Key)
 	team.writeCourierConfig("penniless.toml", layout.AccountKey(1, "nobody").Key)
 	nodeMetrics := team.turnMetricsOn(n.Layout.Process("old1"))
@@ -297,7 +296,7 @@ func (c chainTeam) writeCourierConfig(file string, key []byte) {
 
 // turnMetricsOn restarts a node as an operator would have set it up, and returns where its metrics are.
 func (c chainTeam) turnMetricsOn(node *layout.Process) string {
-	address, path := freeAddress(c.t), filepath.Join(c.n.Home(node), "config", "config.toml")
+	address, path := testport.Reserve(c.t), filepath.Join(c.n.Home(node), "config", "config.toml")
 	config := map[string]any{}
 	text, err := os.ReadFile(path)
 	require.NoError(c.t, err)
@@ -316,7 +315,7 @@ func (c chainTeam) turnMetricsOn(node *layout.Process) string {
 func (c chainTeam) requireMetrics(node string) {
 	ctx, stop := context.WithCancel(c.ctx)
 	defer stop()
-	page := freeAddress(c.t)
+	page := testport.Reserve(c.t)
 	// This courier has no funds, so it does not race the one that does the work.
 	for _, args := range [][]string{{"serve", "--listen", page}, {"courier"}} {
 		cmd := exec.CommandContext(ctx, filepath.Join(binDir, "changeover"), append(args, "--config", filepath.Join(c.dir, "penniless.toml"))...)
@@ -349,14 +348,6 @@ func (c chainTeam) awaitText(address, wanted string) string {
 		}
 		require.NoError(c.t, wait.For(c.ctx, 200*time.Millisecond), "%s never had %s:\n%s", address, wanted, text)
 	}
-}
-
-// freeAddress leases its port, since one that the system picked could be taken again before it is used.
-func freeAddress(t *testing.T) string {
-	lease, err := machine.LeasePorts("127.0.0.1", 1)
-	require.NoError(t, err)
-	t.Cleanup(lease.Release)
-	return fmt.Sprint("127.0.0.1:", lease.First)
 }
 
 func names(validators []overview.Validator) (names []string) {

@@ -3,13 +3,10 @@ package node_test
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -23,6 +20,7 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/stretchr/testify/require"
 
+	"changeover/internal/testport"
 	"changeover/larkspur"
 	"changeover/larkspur/daemon"
 	"changeover/larkspur/larkspurtest"
@@ -95,7 +93,7 @@ func newNetwork(t *testing.T, validators, others int) []*process {
 }
 
 func newProcess(t *testing.T) *process {
-	p := &process{t: t, config: cmtconfig.DefaultConfig().SetRoot(t.TempDir()), kind: "honest", rpc: freeAddress(), grpc: freeAddress()}
+	p := &process{t: t, config: cmtconfig.DefaultConfig().SetRoot(t.TempDir()), kind: "honest", rpc: testport.Reserve(t), grpc: testport.Reserve(t)}
 	cmtconfig.EnsureRoot(p.config.RootDir)
 	key, err := p2p.LoadOrGenNodeKey(p.config.NodeKeyFile())
 	require.NoError(t, err)
@@ -105,7 +103,7 @@ func newProcess(t *testing.T) *process {
 
 	p.config.RPC.ListenAddress = "tcp://" + p.rpc
 	network, consensus := p.config.P2P, p.config.Consensus
-	network.ListenAddress, network.PexReactor, network.AllowDuplicateIP, network.AddrBookStrict = freeAddress(), false, true, false
+	network.ListenAddress, network.PexReactor, network.AllowDuplicateIP, network.AddrBookStrict = testport.Reserve(t), false, true, false
 	network.FlushThrottleTimeout, consensus.PeerGossipSleepDuration = 5*time.Millisecond, 10*time.Millisecond
 	consensus.TimeoutCommit, consensus.TimeoutPropose = 50*time.Millisecond, 400*time.Millisecond
 	consensus.TimeoutPrevote, consensus.TimeoutPrecommit = 100*time.Millisecond, 100*time.Millisecond
@@ -116,20 +114,6 @@ func newProcess(t *testing.T) *process {
 		}
 	})
 	return p
-}
-
-// lastPort counts through ports below the ephemeral range, where no dial takes one while its node is down.
-var lastPort atomic.Int32
-
-func freeAddress() string {
-	lastPort.CompareAndSwap(0, 2000+rand.Int32N(7000))
-	for {
-		address := fmt.Sprintf("127.0.0.1:%d", lastPort.Add(1))
-		if listener, err := net.Listen("tcp", address); err == nil {
-			_ = listener.Close()
-			return address
-		}
-	}
 }
 
 func (p *process) path(elements ...string) string {

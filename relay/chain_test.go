@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"changeover/internal/testport"
 	"changeover/relay"
 	"changeover/relay/relaytest"
 )
@@ -47,7 +48,7 @@ func TestDeadAndLyingEndpointsAreLeftBehind(t *testing.T) {
 		return chain.Prove(t.Context(), tip, "ibc", key)
 	}
 	for name, bad := range map[string]string{
-		"dead":          relaytest.FreeAddress(t),
+		"dead":          testport.Reserve(t),
 		"another chain": relaytest.Start(t, "birch-1").RPC,
 		"false header":  liar(t, honest.RPC, `"app_hash":"....`, `"app_hash":"0000`),
 		"false power":   liar(t, honest.RPC, `"voting_power":"1"`, `"voting_power":"2"`),

@@ -2,7 +2,6 @@ package archive
 
 import (
 	"fmt"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -24,6 +23,8 @@ import (
 	cmtstore "github.com/cometbft/cometbft/store"
 	cmt "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
+
+	"changeover/internal/testport"
 )
 
 const testChainID = "test-1"
@@ -88,9 +89,7 @@ func (n *testNode) db(name string) dbm.DB {
 func (n *testNode) cometConfig() *cmtcfg.Config {
 	config := cmtcfg.TestConfig().SetRoot(n.t.TempDir())
 	require.NoError(n.t, os.MkdirAll(filepath.Join(config.RootDir, "data"), 0o700))
-	listener := must(net.Listen("tcp", "127.0.0.1:0"))
-	defer listener.Close()
-	config.P2P.ListenAddress, config.P2P.PexReactor, config.P2P.AddrBookStrict = "tcp://"+listener.Addr().String(), false, false
+	config.P2P.ListenAddress, config.P2P.PexReactor, config.P2P.AddrBookStrict = "tcp://"+testport.Reserve(n.t), false, false
 	config.RPC.ListenAddress = ""
 	config.Consensus.SkipTimeoutCommit = false
 	return config

@@ -1,9 +1,7 @@
 package guard_test
 
 import (
-	"context"
 	"fmt"
-	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -23,6 +21,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 
+	"changeover/internal/testport"
 	"changeover/node/guard"
 )
 
@@ -67,7 +66,7 @@ func newNetwork(t *testing.T, guarded bool, powers ...int64) *network {
 	n.genesis = &types.GenesisDoc{ChainID: chainID, GenesisTime: time.Now().Add(-time.Hour), ConsensusParams: types.DefaultConsensusParams()}
 	for i, power := range powers {
 		nd := &node{
-			network: n, name: fmt.Sprint("node", i), home: t.TempDir(), address: freeAddress(t),
+			network: n, name: fmt.Sprint("node", i), home: t.TempDir(), address: testport.Reserve(t),
 			key: ed25519.GenPrivKey(), nodeKey: &p2p.NodeKey{PrivKey: ed25519.GenPrivKey()},
 		}
 		cmtcfg.EnsureRoot(nd.home)
@@ -81,20 +80,6 @@ func newNetwork(t *testing.T, guarded bool, powers ...int64) *network {
 	require.NoError(t, n.genesis.ValidateAndComplete())
 	t.Cleanup(func() { stop(n.nodes...) })
 	return n
-}
-
-// freeAddress is a socket in the ephemeral range on an address of its own,
-// where that exists, so that nobody takes the port while a node is down.
-func freeAddress(t *testing.T) string {
-	t.Helper()
-	listener, err := new(net.ListenConfig).Listen(context.Background(), "tcp", "127.0.0.70:0")
-	if err != nil {
-		listener, err = new(net.ListenConfig).Listen(context.Background(), "tcp", "127.0.0.1:0")
-	}
-	require.NoError(t, err)
-	t.Cleanup(func() { _ = listener.Close() })
-	defer listener.Close()
-	return listener.Addr().String()
 }
 
 func (n *node) config() *cmtcfg.Config {

@@ -2,13 +2,14 @@ package exchange
 
 import (
 	"bytes"
-	"net"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"changeover/internal/testport"
 )
 
 type fixture struct {
@@ -18,12 +19,10 @@ type fixture struct {
 }
 
 func open(t *testing.T) fixture {
-	free, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	require.NoError(t, free.Close())
 	f := fixture{T: t, failures: make(chan string, 10)}
+	var err error
 	f.board, err = Open(BoardConfig{
-		Listen: free.Addr().String(), Terms: "terms", Hosts: []string{"a", "b"}, Dir: withRecord(t), Folders: []string{"record"},
+		Listen: testport.Reserve(t), Terms: "terms", Hosts: []string{"a", "b"}, Dir: withRecord(t), Folders: []string{"record"},
 		Failed: func(host, why string) { f.failures <- host + ": " + why }, Lost: func(string, time.Time) {}, Found: func(string) {},
 	})
 	require.NoError(t, err)

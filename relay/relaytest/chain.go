@@ -5,7 +5,6 @@ package relaytest
 import (
 	"encoding/json"
 	"fmt"
-	"net"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -33,6 +32,7 @@ import (
 	"github.com/cosmos/ibc-go/v10/testing/simapp"
 	"github.com/stretchr/testify/require"
 
+	"changeover/internal/testport"
 	"changeover/relay"
 )
 
@@ -60,7 +60,7 @@ type Chain struct {
 // Start runs a chain until the test ends.
 func Start(t testing.TB, chainID string) *Chain {
 	t.Helper()
-	c := &Chain{t: t, RPC: FreeAddress(t), endBlock: make(chan func(sdk.Context))}
+	c := &Chain{t: t, RPC: testport.Reserve(t), endBlock: make(chan func(sdk.Context))}
 	c.App = simapp.NewSimApp(log.NewNopLogger(), dbm.NewMemDB(), nil, false, simtestutil.EmptyAppOptions{},
 		baseapp.SetChainID(chainID), baseapp.SetPruning(pruningtypes.NewCustomPruningOptions(keptVersions, 10)))
 	c.App.SetEndBlocker(c.endBlocker)
@@ -82,14 +82,6 @@ func Start(t testing.TB, chainID string) *Chain {
 	require.NoError(t, err)
 	c.WaitBlocks(3) // the first state that can be proven
 	return c
-}
-
-// FreeAddress is a loopback address on which nothing listens.
-func FreeAddress(t testing.TB) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	defer listener.Close()
-	return listener.Addr().String()
 }
 
 func (c *Chain) config() *cmtcfg.Config {
