@@ -14,8 +14,8 @@ import (
 	provider "github.com/cosmos/interchain-security/v7/x/ccv/provider/types"
 
 	"changeover/courier"
+	"changeover/gather"
 	"changeover/overview"
-	"changeover/overview/gather"
 	hubtypes "changeover/x/changeover/hub/types"
 )
 

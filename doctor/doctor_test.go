@@ -11,8 +11,8 @@ import (
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 	"github.com/stretchr/testify/require"
 
+	"changeover/gather"
 	"changeover/overview"
-	"changeover/overview/gather"
 	"changeover/relay"
 )
 

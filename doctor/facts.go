@@ -5,8 +5,8 @@ import (
 
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
+	"changeover/gather"
 	"changeover/overview"
-	"changeover/overview/gather"
 )
 
 // Facts are all that the rules look at: the picture, and what is too dull to be in it.

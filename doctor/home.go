@@ -13,8 +13,8 @@ import (
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	"github.com/pelletier/go-toml/v2"
 
+	"changeover/gather"
 	"changeover/overview"
-	"changeover/overview/gather"
 	"changeover/relay"
 )
 

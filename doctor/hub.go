@@ -3,8 +3,8 @@ package doctor
 import (
 	"slices"
 
+	"changeover/gather"
 	"changeover/overview"
-	"changeover/overview/gather"
 	"changeover/relay"
 )
 

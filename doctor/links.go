@@ -7,8 +7,8 @@ import (
 
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 
+	"changeover/gather"
 	"changeover/overview"
-	"changeover/overview/gather"
 )
 
 var linkRules = []rule{

@@ -28,10 +28,10 @@ import (
 
 	"changeover/courier"
 	"changeover/doctor"
+	"changeover/gather"
 	"changeover/internal/testport"
 	"changeover/internal/wait"
 	"changeover/overview"
-	"changeover/overview/gather"
 	"changeover/rehearsal"
 	"changeover/rehearsal/layout"
 	hubtypes "changeover/x/changeover/hub/types"

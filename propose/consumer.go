@@ -13,7 +13,7 @@ import (
 	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
 	provider "github.com/cosmos/interchain-security/v7/x/ccv/provider/types"
 
-	"changeover/overview/gather"
+	"changeover/gather"
 	"changeover/relay"
 	hubtypes "changeover/x/changeover/hub/types"
 )

@@ -19,8 +19,8 @@ import (
 	gov "github.com/cosmos/cosmos-sdk/x/gov/types/v1"
 
 	"changeover/doctor"
+	"changeover/gather"
 	"changeover/overview"
-	"changeover/overview/gather"
 	hubtypes "changeover/x/changeover/hub/types"
 	"changeover/x/changeover/types"
 )

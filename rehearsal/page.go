@@ -5,7 +5,7 @@ import (
 	"net"
 	"time"
 
-	"changeover/overview/gather"
+	"changeover/gather"
 	"changeover/rehearsal/load"
 	"changeover/relay"
 	"changeover/web"

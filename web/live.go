@@ -12,9 +12,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"changeover/gather"
 	"changeover/internal/wait"
 	"changeover/overview"
-	"changeover/overview/gather"
 )
 
 const (

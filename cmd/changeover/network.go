@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"changeover/courier"
-	"changeover/overview/gather"
+	"changeover/gather"
 	"changeover/rehearsal"
 	"changeover/relay"
 )

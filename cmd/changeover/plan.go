@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"changeover/doctor"
-	"changeover/overview/gather"
+	"changeover/gather"
 	"changeover/propose"
 	"changeover/x/changeover/types"
 )

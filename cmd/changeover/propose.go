@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"changeover/doctor"
-	"changeover/overview/gather"
+	"changeover/gather"
 	"changeover/propose"
 )
 

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"changeover/overview/gather"
+	"changeover/gather"
 	"changeover/web"
 )
 

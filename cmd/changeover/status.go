@@ -12,9 +12,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"changeover/gather"
 	"changeover/internal/wait"
 	"changeover/overview"
-	"changeover/overview/gather"
 )
 
 func statusCommand() *cobra.Command {
