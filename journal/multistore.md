@@ -49,3 +49,20 @@ each store are sampled.
 
 One run on two cores of a busy machine, with 0.3 GB and 972,000 leaves: 18.8 s, from 316 MB to 155 MB. A node was killed two
 seconds into it, ran on stock IAVL, converted, ran, went back through a stock snapshot, and ran again.
+
+## In a real node
+
+`bench-state`, with 4 GB and 2 million accounts, on 4 cores that other work was also using.
+
+| Soak at 1,500 a second | Saved a second | Peak resident | What held it back |
+|---|---|---|---|
+| CometBFT's mempool and index, 3 min | 1,246 | 6.4 GB | Not profiled. The heap ran to three times what was live, so the node now sets a soft limit. |
+| Our pool, the same index, 4 min | 1,092 | 5.2 GB | The index took a third of the CPU, and 2 MB for each 1,000 payments. The client also sent one payment at a time. |
+| Our index, 6 min | 1,355 | 4.9 GB (sampled each minute) | The full rate for 3 min. Then one slow block made the lone validator refuse payments, and the client kept sending past the gaps. |
+
+None held the rate to the end, and the last two were partly the client's fault. It now sends batches, and holds back after a refusal.
+Restarts took 3.2 to 5.9 s. The store grew by 0.9 GB, and stopped once checkpoints began to be pruned.
+
+Catching up by changesets, from a cold open: 9.3 times real time over 100 blocks, and later 10.7 over 200. Executing the same blocks: 2.2 and 2.3.
+
+The check for loss of power was tried with SIGKILL. It passed through 11 outages, and failed, as it should, when a node's data was removed.
