@@ -1,0 +1,96 @@
+# A second review from outside
+
+The store, the swarm, the pool, the index, block gossip, `quick` and routes all came after [the first review](independent-review.md).
+This one is by someone who wrote none of them, with a new recorder and checker that import nothing from this repository.
+
+## Method
+
+The recorder joins a rehearsal through `endpoints.json`, and talks to **every node directly**, whatever is being done to it.
+
+- Sixty wallets pay through nodes drawn at random. **Once a node says yes, they do not send again** for 20 s and 20 blocks. The
+  rehearsal's own load resends after two blocks, so its audit cannot see a payment that was accepted and dropped.
+- One busy account sends each payment to another node, as soon as the last was accepted.
+- A thief sends twelve kinds of forgery, each time just after the victim's true signature has been cached. Another account sends
+  rivals for one sequence to different nodes at once.
+- Several times a second, each node is asked for a balance (with and without proof, new and old) and for a saved transaction.
+  Less often it is asked for an old header and a search by event. Every vote is heard.
+
+A run leaves 30,000 to 60,000 questions and answers. The checker counts signatures and power itself, and works out the balance
+from the blocks. It can fail: eleven doctored copies of a real record were each caught by the check concerned.
+
+It also raised three false alarms, and was corrected: stock IAVL's "version does not exist" is no balance; any node may lack the
+newest block; and a payment that waits behind a backlog is not lost.
+
+## What is promised, and how it was checked
+
+| Promise | From | Checked by |
+|---|---|---|
+| Nothing saved is lost or changed; one block a height; no honest key signs twice (1.1 to 1.4, 1.8, 1.10) | promises.md | Every block, result and vote, and old headers from every node |
+| A node with an old, empty or damaged disk catches up before it answers (5.1) | node.md | Its answers against those it gave before, and against the tip when it was dead |
+| Answers and proofs are true (1.9) | promises.md, store/tree | One balance and one absence, against the blocks and the signed root |
+| A lookup never says "never happened" (1.7) | node.md | `tx` and `tx_search` for saved transactions; the range that an error names must leave them out |
+| No accepted payment is lost with its node or with the old set (4.2) | throughput.md | Wallets that do not resend |
+| A busy account stays in order, and is not refused | throughput.md | Its payments' places and refusals |
+| Overload is refused clearly | throughput.md | 130 MB sent during a stall, and 11,000 payments ahead of their turn |
+| Results are a stock node's, whatever is sent | `quick` | The forgeries; a stock-store node in one run; and the trial below |
+| Forged chunks and changesets are refused | joining.md | Reading; and nodes that join and mend beside two liars, whose answers are then checked |
+| Packets settle once and in time (3.1, 3.4); no wait is over 60 s (4.1) | promises.md | Both chains' events; our own payments |
+
+**A hostile proposer.** An application with `quick` and one without were given 600 blocks of 24,000 random transactions: wrong and
+missing keys, multisigs, every sign mode, fee payers, accounts made in the same block, repeats and flipped bits. Half were cached first,
+and half of the blocks followed an abandoned proposal. 7,659 succeeded, and every root, code, event and unit of gas agreed (logs were not compared).
+With one check taken out of `quick`, the trial fails.
+
+## Scenarios
+
+Four old validators, four to seven new, one link, 100 payments a second and about 100 of ours.
+
+| Name | Faults |
+|---|---|
+| Cut, then killed | An old node cut off before L, and the old set killed at L. A new node cut off and wiped; two cut off together and killed. |
+| Mending among liars | A liar in each set. Joiners killed halfway. A node corrupted and killed while it mends; one rolled back and then corrupted; one paused past pruning. |
+| Round trip | To the hub, to staking, to a list. An equivocator at the first L, slow nodes at the second, and each later set killed as it hands over. |
+| Stall and crash | The whole old set crashes. A stall at L+1, in which the old set dies, one node is corrupted and one rolled back. Then two throttled and one wiped. |
+| Flood | The gaps and the large transactions above, with three of seven paused. |
+| Fast list | To a list, with a shared validator, 100 ms blocks and 200 MB. Joiners cut off and wiped, the old set throttled and gone, two rolled back, all killed. |
+
+## Findings
+
+No run showed a fork, a double vote by an honest key, a wrong balance, a false proof, a stale answer from a node that had come back,
+a denied transaction or an accepted forgery.
+
+1. **Accepted payments were lost with a node that was cut off**: 19 in one run, which the audit passed. `broadcast_tx_sync` said yes when
+   its wait for a peer ran out. It now gives an error, and none was lost that way again.
+2. **A proposer could make a saved payment look failed** (1.7), by repeating it. A node that lacked the first block answered with the
+   repeat's result, and the sender might pay twice. It now says that earlier blocks are pruned. This covers a repeat that fails on its
+   sequence. One that fails sooner, on its fee or its deadline, is still reported as failed.
+3. **The audit failed a sound handoff to staking** (1.5). The observer asked one node for the staking set, and the audit rightly ignored it,
+   since that node had been told to equivocate. It now asks up to eight.
+4. **Payments ahead of their turn, which cost nothing, got a busy account refused**: 89 times in the flood. The oldest gaps are now shed,
+   and the flood then caused no such refusal.
+5. **One liar could make `join` exit** for want of room, by claiming a vast state. Found by reading, and since mended.
+6. **Not mended: the pool lives in memory, and "yes" means one peer has it.** Two nodes cut off together confirm each other for the few seconds
+   until they notice; killed, they lost 3 payments. A whole set killed at once lost 1 and 15. Nothing that was saved was lost.
+7. **Not mended: payments are served oldest first, whatever their size or fee.** Behind the flood, ours waited 34 s and 42 s, 14 of them for the stall.
+
+## Are the tests as strict as at e4a5d27?
+
+| Change | As strict? |
+|---|---|
+| The guard counts a neighbour only once it has passed the question on; the fixture's neighbour now does | Yes. The product is stricter, no assertion changed, and the old fixture lives on as a test that must wait. |
+| The planted bugs: the guard's line, and 5.3 in place of `5.` | Stricter. |
+| The gossip, intake and recheck tests, replaced by the pool's | Yes. Order, bounds, waiting while behind, leaving and expired deliveries each have a successor, on the real application. |
+| A damaged validator mends: the chunked store in place of IAVL | It was not, for a while. Both are now run. |
+| Forged snapshots on IAVL nodes; joining by `join`; the index's new name; 40 s of advice; heartbeats by delegation | Yes. |
+| A second plan for the same source is no longer refused; `there-and-back` parses | Yes: the behaviour was meant to change. |
+| The audit in parallel, verifying each signature once | Yes. Its doctored records are unchanged, and more were added. |
+| The audit: 100 ms of slack between machines; a watcher on a lost machine; packets to a provider channel that was closed on leaving | Narrow excuses for cases that could not arise before. The last is covered by 5.5. |
+| `random.go` | Yes. Seeds 1 to 50 are pinned by a hash. |
+
+**Where a rehearsal sees less than it might.** Its load hides finding 1. Above 24 nodes, only some are asked for the votes that they hear. Its liar
+flips bytes, but never lies about what it holds, and never proposes a hostile block: findings 2 and 5 were out of its reach.
+
+## Not checked
+
+Remote signers (read only), loss of power, many machines, anything near 1,500 payments a second or 30 GB, light clients, and that a new
+set is its source's. The first sets are taken from the nodes, and events are believed.
