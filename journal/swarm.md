@@ -49,10 +49,38 @@ The store is no longer set aside. After damage anywhere in the data it is marked
 whichever chunks verify. That happens only once a peer has shown a true manifest and the disk has room, so a node that
 is alone loses nothing. A node that was merely left behind keeps its store, and applies changesets if any peer still has them.
 
+## Figures
+
+`bench-state join --gb 1.5 --accounts 500000`: 4.9 million leaves, 0.81 GB stored, four cores of a busy machine, three rounds in turn.
+Stock is the SDK's own two commands, with no network, no start and no fast index. Ours is a real node, from an empty folder.
+
+| Ours, to a state | To ready | Stock export + restore | Stock ÷ ours, to a state | To ready | Floor | Ours ÷ floor |
+|---|---|---|---|---|---|---|
+| 7.8 s | 9.0 s | 124 + 35 s | 20.6 | 17.7 | 0.6 s | 12 |
+| 12.0 s | 16.0 s | 110 + 45 s | 12.9 | 9.6 | 1.0 s | 12 |
+| 8.0 s | 12.1 s | 106 + 42 s | 18.5 | 12.2 | 0.6 s | 14 |
+
+The floor hashes the compressed bytes once; we must unpack them, and hash every leaf and inner node. Over a second of ours is
+start-up. Most of the step from a state to ready is CometBFT's block sync, which waits three seconds before its first request.
+
+In rehearsals on separate machines, with 2 GB and 1,500 payments a second, one run each, validators then uploading up to 50 MB/s:
+
+| Old, new | All ready | The old set uploaded | Slowest 1% before, and during |
+|---|---|---|---|
+| 7, 7 | 50 s | 17% | 3.4 s, 3.5 s |
+| 60, 60 | 51 s | 4.6% | 3.0 s, 2.8 s |
+
 ## What went wrong
 
+- The first `state-race` failed, on a machine that had other work too. Eight nodes fetched 2.2 GB each in 33 s, but left the
+  validators so little that payments waited 20 s, and the set was ready only after about two minutes. Then the disk filled. Each joiner also spent
+  a core scrubbing what it had just verified. Now it does not, its fetching runs at a low priority, and a validator uploads 20 MB/s.
+- Asking for the tip made joining depend on clocks. With the old set's 30 s fast, the light client refused every header as
+  from the future; a snapshot had always been old enough. It now goes by the chain's clock when that is ahead.
+- A peer's need for blocks began at its peers' median height and outlived its joining, so a restored set held up pruning.
+  It now begins at the verified tip, and ends when the peer reports a height.
 - The first test of a chain that moves on found a bug in the store, one run in forty: blocks applied faster than checkpoints
   were saved kept pointers into a checkpoint that was then pruned. Consensus is too slow ever to do that.
 - A lease that had run out could be taken again at once, since a checkpoint is pruned only when the next is made. Now only a
   checkpoint that the store keeps for its own sake can be leased.
-- The disk check first believed whichever peer answered first, so one liar could have made `join` exit. It now takes the median of most.
+- The disk check first believed whichever peer answered first, so one liar could have made `join` exit. It now takes two that agree.
