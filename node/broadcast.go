@@ -31,7 +31,7 @@ func (f *follower) broadcastRoute() *rpcserver.RPCFunc {
 		if !held { // on a websocket
 			reply = &heldReply{asked: time.Now()}
 		}
-		verdict, err := verdictOf(f.pool.SubmitSince(tx, reply.asked))
+		verdict, err := verdictOf(f.pool.SubmitSince(tx, reply.asked, func() { endTurn(call.Context()) }))
 		if err == nil && verdict.IsOK() || errors.Is(err, mempool.ErrTxInCache) {
 			admitted := time.Now()
 			confirm := func() error { return f.awaitShared(pool.IDOf(tx), admitted) }
@@ -65,8 +65,9 @@ func (f *follower) awaitShared(id pool.ID, since time.Time) error {
 // in the place of its call's answer.
 type heldReply struct {
 	http.ResponseWriter
-	asked time.Time
-	waits []callWait
+	request context.Context
+	asked   time.Time
+	waits   []callWait
 }
 
 type callWait struct {
@@ -79,13 +80,14 @@ type heldReplyKey struct{}
 // holdReplies lets a handler's routes find their heldReply.
 func holdReplies(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		reply := &heldReply{ResponseWriter: w, asked: time.Now()}
+		reply := &heldReply{ResponseWriter: w, request: r.Context(), asked: time.Now()}
 		next.ServeHTTP(reply, r.WithContext(context.WithValue(r.Context(), heldReplyKey{}, reply)))
 	})
 }
 
 // Write is given the whole of a reply at once.
 func (r *heldReply) Write(body []byte) (int, error) {
+	endTurn(r.request)
 	failed := map[any]error{}
 	for _, w := range r.waits {
 		if err := w.wait(); err != nil && w.call != nil {

@@ -36,9 +36,13 @@ func (s *rpcServer) listen(config *cmtconfig.RPCConfig, logger cmtlog.Logger) er
 	limits := rpcserver.DefaultConfig()
 	limits.MaxRequestBatchSize = config.MaxRequestBatchSize
 	limits.MaxBodyBytes = config.MaxBodyBytes
-	limits.MaxHeaderBytes = config.MaxHeaderBytes
-	limits.WriteTimeout = max(minReplyTime, config.TimeoutBroadcastTxCommit+time.Second)
 	logger = logger.With("module", "rpc-server")
+	server := &http.Server{
+		Handler:        inTurns(rpcserver.PreChecksHandler(rpcserver.RecoverAndLogHandler(s, logger), limits), config.MaxBodyBytes),
+		ReadTimeout:    limits.ReadTimeout,
+		WriteTimeout:   max(minReplyTime, config.TimeoutBroadcastTxCommit+time.Second),
+		MaxHeaderBytes: config.MaxHeaderBytes,
+	}
 
 	for _, address := range commaSeparated(config.ListenAddress) {
 		listener, err := rpcserver.Listen(address, config.MaxOpenConnections)
@@ -47,11 +51,14 @@ func (s *rpcServer) listen(config *cmtconfig.RPCConfig, logger cmtlog.Logger) er
 			return err
 		}
 		s.listeners = append(s.listeners, listener)
-		go func() { // both log why they ended
+		go func() {
 			if config.IsTLSEnabled() {
-				_ = rpcserver.ServeTLS(listener, s, config.CertFile(), config.KeyFile(), logger, limits)
+				err = server.ServeTLS(listener, config.CertFile(), config.KeyFile())
 			} else {
-				_ = rpcserver.Serve(listener, s, logger, limits)
+				err = server.Serve(listener)
+			}
+			if !s.closed.Load() {
+				logger.Error("The RPC server has stopped", "address", address, "err", err)
 			}
 		}()
 	}

@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"strings"
 	"sync"
+	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/proxy"
@@ -21,6 +22,9 @@ import (
 const (
 	simulateMethod = "/cosmos.tx.v1beta1.Service/Simulate"
 	simulatePath   = "/app/simulate"
+
+	// stalledAfter is a wait for a block that only failed rounds explain.
+	stalledAfter = 3 * time.Second
 )
 
 // sharedApp is the application, shared between blocks, the pool and queries.
@@ -39,8 +43,10 @@ type sharedApp struct {
 	// queries and simulations hold a token for each that is running, to leave blocks a core.
 	queries, simulations chan struct{}
 
-	block   *abci.RequestFinalizeBlock
-	results *abci.ResponseFinalizeBlock
+	block    *abci.RequestFinalizeBlock
+	results  *abci.ResponseFinalizeBlock
+	executed time.Time
+	took     time.Duration
 }
 
 func (n *node) share(app servertypes.Application) (*sharedApp, error) {
@@ -66,7 +72,9 @@ func (a *sharedApp) CheckTx(_ context.Context, req *abci.RequestCheckTx) (*abci.
 // PrepareProposal offers the application what the pool chooses.
 func (a *sharedApp) PrepareProposal(ctx context.Context, req *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
 	offer := *req
-	offer.Txs = a.pool.Propose(req.MaxTxBytes)
+	// While proposers are absent, blocks are few, and must be larger to keep up. Not so if it is execution that is slow.
+	waited := time.Since(a.executed)
+	offer.Txs = a.pool.Propose(req.MaxTxBytes, waited > stalledAfter && waited > 3*a.took)
 	return a.Application.PrepareProposal(ctx, &offer)
 }
 
@@ -74,7 +82,9 @@ func (a *sharedApp) FinalizeBlock(ctx context.Context, req *abci.RequestFinalize
 	a.working.Lock()
 	defer a.working.Unlock()
 	a.block = req
+	began := time.Now()
 	a.results, err = a.Application.FinalizeBlock(ctx, req)
+	a.executed, a.took = time.Now(), time.Since(began)
 	return a.results, err
 }
 

@@ -57,10 +57,11 @@ const (
 )
 
 // Submit admits a client's transaction.
-func (p *Pool) Submit(tx []byte) error { return p.SubmitSince(tx, time.Now()) }
+func (p *Pool) Submit(tx []byte) error { return p.SubmitSince(tx, time.Now(), func() {}) }
 
 // SubmitSince is Submit for a client that has been waiting since some time, as for the rest of a batch.
-func (p *Pool) SubmitSince(tx []byte, asked time.Time) error {
+// It calls idle before it waits for a missing predecessor.
+func (p *Pool) SubmitSince(tx []byte, asked time.Time, idle func()) error {
 	if err := p.refuseUnread(tx); err != nil {
 		return err
 	}
@@ -74,7 +75,7 @@ func (p *Pool) SubmitSince(tx []byte, asked time.Time) error {
 		if err = p.admitInTurn(e, decoded); !errors.As(err, &g) || p.openGaps.Has(g.missing) {
 			return err
 		}
-		if !p.awaitChange(g, asked.Add(gapWait)) {
+		if idle(); !p.awaitChange(g, asked.Add(gapWait)) {
 			p.openGaps.Add(g.missing) // so that the account's next payments need not wait too
 			return err
 		}

@@ -78,7 +78,7 @@ func (c *chain) commit(txs ...[]byte) (failed int) {
 	return failed
 }
 
-func (c *chain) proposal() [][]byte { return c.Propose(20 << 20) }
+func (c *chain) proposal() [][]byte { return c.Propose(20<<20, false) }
 
 func (c *chain) submit(txs ...[]byte) {
 	c.t.Helper()

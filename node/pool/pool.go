@@ -20,9 +20,6 @@ const (
 	savedKept = 150_000
 	// gapsKept bounds the gaps that are remembered as having stayed open.
 	gapsKept = 1000
-	// stalledAfter is a wait for a block that only failed rounds explain. While proposers are absent,
-	// blocks are few, and must be larger to keep up.
-	stalledAfter = 3 * time.Second
 )
 
 // Limits bound a pool's memory, and its blocks.
@@ -56,7 +53,6 @@ type Pool struct {
 	refused       map[ID]bool // of the peers' transactions, since the last block
 	deferred      []rumour
 	deferredBytes int
-	lastBlock     time.Time // when its execution ended
 }
 
 // desk checks one transaction at a time, each on the effects of those before it since the last block.
@@ -87,8 +83,8 @@ func New(app *baseapp.BaseApp, cdc codec.Codec, limits Limits) (*Pool, error) {
 // Open reports whether the pool has a state to check against.
 func (p *Pool) Open() bool { return p.view.Load() != nil }
 
-// Propose returns the transactions for a block of at most maxBytes.
-func (p *Pool) Propose(maxBytes int64) [][]byte {
+// Propose returns the transactions for a block of at most maxBytes, which may be of double the usual size.
+func (p *Pool) Propose(maxBytes int64, double bool) [][]byte {
 	v := p.view.Load()
 	if v == nil {
 		return nil
@@ -96,7 +92,7 @@ func (p *Pool) Propose(maxBytes int64) [][]byte {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	r := room{bytes: maxBytes, gas: v.room().gas, enough: p.limits.BlockBytes}
-	if p.now().Sub(p.lastBlock) > stalledAfter {
+	if double {
 		r.enough *= 2
 	}
 	return p.queue.propose(r, v.sequence)

@@ -34,7 +34,6 @@ func (p *Pool) Committed(height int64, blockTime time.Time, txs [][]byte, result
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.view.Store(v)
-	p.lastBlock = p.now()
 	for i, id := range ids {
 		p.settle(v, id, results[i])
 	}
