@@ -50,7 +50,7 @@ each, gets about 40 a second. It can batch, or send several at once, which the p
 ## The cap
 
 [Overload](overload.md) found no use for a cap on blocks while the rest would be rechecked. Now it is free. It is in bytes,
-since gas limits are whatever wallets say. After failed rounds it doubles: with a third of the proposers absent, blocks of
+since gas limits are whatever wallets say. After failed rounds it doubles, unless execution is slow too: with a third of the proposers absent, blocks of
 6,000 come too seldom to carry 1,500 a second.
 
 ## Result
@@ -67,8 +67,20 @@ All at 1,500 a second across a switch, with 5% packets, and one run each. None w
 
 That is about 1 ms of CPU for a transaction, where it had been 3.8. Consensus and all networking were under a tenth of it at 60.
 
-**Overload.** We offered 6,000 a second to 2 + 2 validators on a machine with a load average of 100, and stopped it after
-four minutes. Blocks kept coming, every 3 to 10 s, with 5,300 to 12,700 transactions. The pool stayed at 90,000 and memory at
-4.8 GB. Governance and heartbeats got through and the gate armed, but it closed again as the starved new nodes fell behind.
-Half of an old node's CPU went on clients, 2,000 of whom stood in line ahead of its peers. Since then a full pool refuses a
-payment without decoding it, and only a few clients may stand in line. That has not been measured.
+## Overload
+
+2 + 2 validators, on a machine with a load average of 60 to 115, each run stopped after four minutes. One run each, and the
+machine's other work differed, so these show a direction. In all, the pool stayed at 90,000, and governance got through.
+
+| Offered | With | Heights | Saved | Longest without a block |
+|---|---|---|---|---|
+| 6,000 a second | The cap, and a bounded pool | 38 | 201,000 | About 10 s |
+| 4,500 | and a full pool refuses without decoding; few clients in line ahead of peers | 39 | 245,000 | 35 s |
+| 4,500 | and a few broadcasts at a time; no doubling when execution is what is slow | 71 | 428,000 | About 10 s |
+
+A cap was not enough. Go shares its cores equally among goroutines, so 2,000 clients' requests left the one that executes a
+tenth of the node's time: 11,657 transactions took 24 s. Rounds then failed, which doubled the next block. Requests for
+broadcasts now take turns on half the cores, from before they are parsed.
+
+So four nodes on this busy machine saturate at about 2,000 a second. A new node cannot catch up with a saturated chain by
+executing, so the gate stays shut, or opens and shuts again, until the load falls. The old set carries on.

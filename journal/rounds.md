@@ -39,3 +39,4 @@ two-thirds of them, and would hurry a third of all proposers just when it is ove
 |---|---|---|
 | Stock timeouts, by arithmetic and not run | 23 s | |
 | 100 a second | 4.6 s | 5.0 s |
+| 250 a second, 100 ms round trips between all | 6.1 s | 7.2 s |
