@@ -44,8 +44,8 @@ func (r *running) awaitSaved(more int64) {
 }
 
 // finish checks that the record shows every payment saved once, and returns the attempts by reply.
-func (r *running) finish() map[record.Reply][]*record.Attempt {
-	attempts := map[record.Reply][]*record.Attempt{}
+func (r *running) finish() map[record.Reply][]record.Attempt {
+	attempts := map[record.Reply][]record.Attempt{}
 	require.NoError(r.t, os.WriteFile(filepath.Join(r.dir, "stop"), nil, 0o600))
 	require.NoError(r.t, r.shards.Wait())
 	pending, offered := map[record.Hash]bool{}, 0
@@ -55,7 +55,7 @@ func (r *running) finish() map[record.Reply][]*record.Attempt {
 			pending[record.HashOf(entry.Tx.Bytes)] = true
 			offered++
 		case entry.Attempt != nil:
-			attempts[entry.Attempt.Reply] = append(attempts[entry.Attempt.Reply], entry.Attempt)
+			attempts[entry.Attempt.Reply] = append(attempts[entry.Attempt.Reply], *entry.Attempt)
 		case entry.Saved != nil:
 			require.Zero(r.t, entry.Saved.Code)
 			require.True(r.t, pending[entry.Saved.Tx])
