@@ -68,4 +68,5 @@ One entry for each decision: the problem, what was tried, the figures, and what 
 
 - [The first working version](first-working-version.md)
 - [What stood between `rough.toml` and a pass](rough-rehearsal.md)
+- [The baseline: how much better than stock?](baseline.md)
 - [Fitting on one machine](fitting-on-one-machine.md)

@@ -1,0 +1,59 @@
+# The baseline: how much better than stock?
+
+**Problem.** [The research](../docs/research/stock.md) timed the stock ICS changeover with another client, another relayer and an empty
+state. Its 31 s could not be set beside any figure of ours.
+
+## How to put stock through the same rehearsal
+
+| Option | Why or why not |
+|---|---|
+| ICS's own example binaries | They lack records and interchain accounts, so the load would differ. The first cannot even create a client. |
+| A conductor of its own, in `bench/` | A second copy of the run, which would drift from the first |
+| **Larkspur without the module, and one interface in the rehearsal** | Chosen. `larkspur.Ordinary` is the first half of the wiring, and a `Rival` supplies the proposal and the nodes' commands. The audit is unchanged. |
+
+The load's probes, the faults' triggers and sleeping relayers all ask the chain for our module's status. Rather than teach each
+a second way, the stock application answers that query from `x/upgrade`'s state. No block depends on it.
+
+## Results
+
+`make baseline` at `a34e1ad`, on 32 cores with no other work. Each round runs all six, four at a time, which used 21 cores on average.
+*Early* gives the new set 90 blocks, and *late* 10, which is less than it needs. No run lost a payment.
+
+| | Slowest payment, s | Before the plan, s | Longest block, s | Refused | Ready, s | Cores a validator | Checks failed |
+|---|---|---|---|---|---|---|---|
+| This version | 1.4 / 1.8 / 1.3 | 1.2 | 1.1 / 1.2 / 1.1 | 0 | 8.5 / 7.0 / 7.2 | 0.24-0.25 | none |
+| First version | 2.4 / 3.5 / 3.3 | 1.6 / 1.8 / 2.0 | 1.8 / 1.4 / 1.6 | 0 | 43.0 / 37.0 / 35.5 | 0.86-0.99 | none |
+| Expert, early | 5.3 / 3.4 / 4.7 | 1.3 | 2.6 / 2.2 / 2.3 | 0 / 1 / 0 | 16.8 / 16.5 / 14.8 | 0.54-0.68 | 1.7 |
+| Expert, late | 8.1 / 7.5 / 8.4 | 1.4 | 5.2 / 5.1 / 6.0 | 0 / 0 / 1 | 14.8 / 13.8 / 14.8 | 0.46-0.48 | 1.7, 4.5 |
+| By the book, early | 16.0 / 14.9 / 16.7 | 1.5 / 1.4 / 1.3 | 2.1 | 374 / 567 / 409 | 19.0 / 18.2 / 16.0 | 0.70-0.72 | 1.7, and the link's |
+| By the book, late | 27.0 / 23.0 / 22.6 | 1.4 / 1.3 / 1.3 | 11.3 / 6.6 / 6.8 | 898 / 670 / 754 | 18.8 / 16.8 / 16.0 | 0.43-0.52 | 1.7, 4.5, and the link's |
+
+- **Done perfectly, at this size, stock is good.** A restart costs its users 2 to 4 s. Most of the rest is the filter, which a team can delete.
+- **What a team cannot delete is the fixed height.** Late, the old set hands over with none of the new set ready (4.5), and the chain stops
+  until it is. That is seconds for 100 MB. For 30 GB it is [however much of a sync](../docs/research/state.md) is left.
+- **The broken link** (2.1, 2.8, 2.9, 3.2, 3.8) is the one whose relayer only skips, and slept through the switch. Its client stayed below L, with 152
+  to 261 packets pending. It is stuck and not damaged: the expert's one update frees it.
+- **1.7** is a promise that stock never made. A node that joined by state sync says "not found" of a payment saved before it joined.
+- **The first version was slower to ready than stock**, on the same store and state sync. Its nodes count only once they also say that they are
+  ready, and its new nodes make snapshots too. We did not separate the two.
+
+## What favours whom
+
+For stock: binaries are swapped within 20 ms and without a backup. The hub's epoch is 5 blocks and not 600, and its set changes every 10 s, so the
+update that lifts the filter is waiting. Nodes have our consensus timers and IAVL settings. One counts as ready once it is at the tip.
+
+For us: the upgrade that adopts the module is not in the run. It costs each old node a binary swap and the chain [one pause](adoption.md), on a day when
+nothing else changes. And old stock nodes make a snapshot every 37 s, which is in their cores.
+
+A step is one command by one party. Stock's are counted by the script as it does them, and those that both ways share from the scenario. By the
+same count, 80 validators, 180 and 40 links take 365 steps with none at the switch, against 926 with 301.
+
+## Wrong guesses
+
+- **"Stock loses 800 payments."** So said the first runs with the filter. The fault was our wallet's. Payments in the upgrade's own block are
+  failed by the filter before they spend their sequence number. The wallet took them as saved, and all its later ones waited behind the gap.
+  It now sends again whatever a block turned away uncharged, and counts that as refused.
+- **"A relayer that only skips always breaks."** None did, in the first trials. One that submits a header at every block lands L by luck. It has to
+  miss that block, so two of the three relayers now sleep through it.
+- **Stock was ready after 37 and 67 s** in the first trial, with five networks at once and every node making snapshots. With four, and snapshots on old
+  nodes alone, it is 14 to 19 s.
