@@ -13,6 +13,7 @@ One entry for each decision: the problem, what was tried, the figures, and what 
 - [Leaving a hub](leaving-a-hub.md)
 - [Heartbeats from a remote signer](remote-signers.md)
 - [The signing guard](signing-guard.md)
+- [Two nodes that dial each other at once](dialling-at-once.md)
 
 ## Links
 

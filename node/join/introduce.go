@@ -121,7 +121,7 @@ func appendPeer(peers []string, info p2p.DefaultNodeInfo, seenAt string) []strin
 
 func firstToAnswer(servers []string, ask func(rpc *rpchttp.HTTP, host string) error) (failures error) {
 	for _, server := range servers {
-		rpc, err := dial(server)
+		rpc, err := dialRPC(server)
 		if err == nil {
 			address, _ := url.Parse(rpc.Remote()) // it has been parsed before
 			if err = ask(rpc, address.Hostname()); err == nil {
@@ -133,7 +133,7 @@ func firstToAnswer(servers []string, ask func(rpc *rpchttp.HTTP, host string) er
 	return failures
 }
 
-func dial(server string) (*rpchttp.HTTP, error) {
+func dialRPC(server string) (*rpchttp.HTTP, error) {
 	if !strings.Contains(server, "://") {
 		server = "http://" + server
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/cometbft/cometbft/statesync"
 	"github.com/cometbft/cometbft/version"
 
+	"changeover/node/dial"
 	"changeover/node/swarm"
 )
 
@@ -31,6 +32,7 @@ func connect(ctx context.Context, config Config, snapshots *reactor, announcer *
 	sw.SetNodeKey(config.NodeKey)
 	sw.AddReactor("STATESYNC", snapshots)
 	sw.AddReactor(swarm.ReactorName, announcer)
+	sw.AddReactor(dial.StraysName, dial.Strays())
 	if settings.PexReactor {
 		book := pex.NewAddrBook(settings.AddrBookFile(), settings.AddrBookStrict)
 		book.AddPrivateIDs(commaSeparated(settings.PrivatePeerIDs))
