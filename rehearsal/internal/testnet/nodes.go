@@ -60,7 +60,7 @@ func startNode(t *testing.T, genesis *cmttypes.GenesisDoc, key cmttypes.MockPV, 
 	node, err := cmtnode.NewNode(config, key, &p2p.NodeKey{PrivKey: ed25519.GenPrivKey()},
 		proxy.NewLocalClientCreator(app),
 		func() (*cmttypes.GenesisDoc, error) { return genesis, nil },
-		cmtconfig.DefaultDBProvider, cmtnode.DefaultMetricsProvider(config.Instrumentation), cmtlog.NewNopLogger(), gossipInTurn)
+		cmtconfig.DefaultDBProvider, cmtnode.DefaultMetricsProvider(config.Instrumentation), cmtlog.NewNopLogger(), takeTurns)
 	require.NoError(t, err)
 	require.NoError(t, node.Start())
 	t.Cleanup(func() { require.NoError(t, node.Stop()) })
@@ -71,7 +71,7 @@ func startNode(t *testing.T, genesis *cmttypes.GenesisDoc, key cmttypes.MockPV, 
 func serveRPC(t *testing.T, node *cmtnode.Node) string {
 	env, err := node.ConfigureRPC()
 	require.NoError(t, err)
-	env.Mempool = mempoolInTurn{env.Mempool}
+	env.Mempool = mempoolInTurn{env.Mempool, node.Switch().Reactor("MEMPOOL").(*turns)}
 	routes, mux := env.GetRoutes(), http.NewServeMux()
 	unsubscribe := rpcserver.OnDisconnect(func(client string) { _ = node.EventBus().UnsubscribeAll(context.Background(), client) })
 	mux.HandleFunc("/websocket", rpcserver.NewWebsocketManager(routes, unsubscribe).WebsocketHandler)
