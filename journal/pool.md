@@ -64,6 +64,7 @@ All at 1,500 a second across a switch, with 5% packets, and one run each. None w
 | 2 + 2 | The same, busier | and the sample | | 5.3 s | |
 | 7 + 7 | Four cores each | The index and parts; no snapshots, no sample | 3.5 s | 4.1 s | 1.9 |
 | 60 + 60 | Four cores each | The same | 3.0 s | 3.8 s | 1.5 |
+| 2 + 2 | One machine, load average 85 | Everything below too | 4.2 s | 4.5 s | 1.6 |
 
 That is about 1 ms of CPU for a transaction, where it had been 3.8. Consensus and all networking were under a tenth of it at 60.
 
