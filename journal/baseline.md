@@ -37,6 +37,12 @@ a second way, the stock application answers that query from `x/upgrade`'s state.
 - **The first version was slower to ready than stock**, on the same store and state sync. Its nodes count only once they also say that they are
   ready, and its new nodes make snapshots too. We did not separate the two.
 
+**With faults**, which the table has none of, there was one run, on a busy machine: a quarter of the old set killed across the upgrade, and
+30% of the new at L, for 10 s each. The chain changed hands and the old node came back. One new node never did, which ended the run. It had been killed
+after executing the upgrade's block and before its commit was done. On restart it computed another app hash for that block, and panicked with
+`version 49 was already saved to different hash`. The likely cause, not confirmed, is that the SDK loads a newly added store at its latest version, so
+that the handler runs on its own results. If so, any upgrade that adds a store to IAVL has that window, the one that adopts our module included.
+
 ## What favours whom
 
 For stock: binaries are swapped within 20 ms and without a backup. The hub's epoch is 5 blocks and not 600, and its set changes every 10 s, so the
