@@ -9,7 +9,7 @@ The rehearsal was one process that started everything, proxied every connection 
 | Option | Against it |
 |---|---|
 | Every host infers every stage from the chains | 1,000 pollers on 42 chains; and "the load has ended" is on no chain |
-| The first host tells the others what to start and kill | An agent that runs what it is sent, which the contract forbids |
+| The first host tells the others what to start and kill | A server that runs what it is sent, which the contract forbids |
 | The first host states facts; each host maps them to its own share | The first host is a single point of failure. It holds the record, so it is one anyway. |
 
 A fact is a key and a value, and the first value stated stands. Hosts wait for the few keys they need, on one HTTP/2

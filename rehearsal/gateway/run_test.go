@@ -123,7 +123,7 @@ func TestALiarIsTakenOutOfService(t *testing.T) {
 	})
 	testnet.Await(t, "forty blocks in a row without the liar", func() bool {
 		for range 40 {
-			if network.AwaitBlocks(1); ask(t, network.Gateway, "node0") != "" {
+			if network.AwaitBlocks(1); ask(t, network.Gateway, "peer0") != "" {
 				return false
 			}
 		}

@@ -83,11 +83,11 @@ func TestNoPaymentIsRefusedOrLostAsEachNodeIsCutOff(t *testing.T) {
 
 func TestPaymentsThatANodeKeepsToItselfReachAValidator(t *testing.T) {
 	network := testnet.Start(t, testnet.Options{Nodes: 2, NoTxGossip: true})
-	heal := network.Wire.Partition("node1")
+	heal := network.Wire.Partition("peer1")
 	load := startLoad(t, network)
 	testnet.Await(t, "the follower to accept payments", func() bool {
 		for _, entry := range testnet.Entries(t, load.dir) {
-			if entry.Attempt != nil && entry.Attempt.Reply == record.Accepted && entry.Node == "node0" {
+			if entry.Attempt != nil && entry.Attempt.Reply == record.Accepted && entry.Node == "peer0" {
 				return true
 			}
 		}

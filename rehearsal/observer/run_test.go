@@ -63,7 +63,7 @@ func count(t *testing.T, network *testnet.Network, entries []record.Entry) tally
 			var signed cmtproto.SignedHeader
 			require.NoError(t, signed.Unmarshal(entry.Header.Signed))
 			if !isTrue(signed.Header) {
-				require.Equal(t, "node0", entry.Node)
+				require.Equal(t, "peer0", entry.Node)
 				seen.lies++
 			}
 		case entry.Status != nil:

@@ -54,7 +54,7 @@ type Options struct {
 // Network is a running chain. It stops when the test ends.
 type Network struct {
 	Wire    *wire.Network  // carries every RPC connection to a node, but not the nodes' own
-	Nodes   []gateway.Node // named node0, node1...
+	Nodes   []gateway.Node // named peer0, peer1...
 	Gateway string         // host:port of its RPC
 
 	t         *testing.T
@@ -71,7 +71,7 @@ func Start(t *testing.T, options Options) *Network {
 		if i == 0 && options.Liar {
 			address = serveLies(t, address)
 		}
-		name := fmt.Sprintf("node%d", i)
+		name := fmt.Sprintf("peer%d", i)
 		address, err := n.Wire.Open(wire.Route{From: "client", To: name, Listen: "127.0.0.1:0", Target: address})
 		require.NoError(t, err)
 		n.Nodes, n.validator = append(n.Nodes, gateway.Node{Name: name, RPC: address}), node
