@@ -44,8 +44,11 @@ func convertStore(ctx context.Context, serverCtx *server.Context, out io.Writer)
 		return err
 	}
 	data := disk.New(serverCtx.Config.DBDir(), func(error) {}) // the read that met the damage fails too
+	if !data.Has("application.db") {
+		return fmt.Errorf("%s has no state in stock IAVL: name the --home of a node that has, and is stopped", data.Path())
+	}
 	if err := data.Lock(); err != nil {
-		return err
+		return fmt.Errorf("%w: stop it first", err)
 	}
 	defer data.Close()
 	db, err := data.AppDB(server.GetAppDBBackend(serverCtx.Viper))
@@ -54,7 +57,7 @@ func convertStore(ctx context.Context, serverCtx *server.Context, out io.Writer)
 	}
 	stock, err := store.ReadStock(db)
 	if err != nil {
-		return err
+		return fmt.Errorf("%s: %w: only a node that has run on stock IAVL has anything to convert", data.Path(), err)
 	}
 	chunked, err := store.Open(data.Path(disk.Chunked), config.storeOptions())
 	if err != nil {
@@ -89,7 +92,7 @@ func checkRoomToConvert(stock *store.Stock, dir string) error {
 		return err
 	}
 	if free := volume.Bavail * uint64(volume.Bsize); free < uint64(need) {
-		return fmt.Errorf("the converted state may take %s, and %s has %s free", humanize.Bytes(uint64(need)), dir, humanize.Bytes(free))
+		return fmt.Errorf("the converted state may take %s, and %s has %s free: make room, or empty the node and join", humanize.Bytes(uint64(need)), dir, humanize.Bytes(free))
 	}
 	return nil
 }

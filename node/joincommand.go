@@ -3,8 +3,11 @@ package node
 import (
 	"cmp"
 	"context"
+	"encoding/hex"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/signal"
 	"path/filepath"
@@ -14,11 +17,15 @@ import (
 	"time"
 
 	cmtconfig "github.com/cometbft/cometbft/config"
+	"github.com/cometbft/cometbft/crypto/tmhash"
 	"github.com/cometbft/cometbft/libs/tempfile"
+	"github.com/cometbft/cometbft/light"
+	"github.com/cometbft/cometbft/p2p"
 	"github.com/cosmos/cosmos-sdk/client"
 	"github.com/cosmos/cosmos-sdk/server"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 	genutiltypes "github.com/cosmos/cosmos-sdk/x/genutil/types"
+	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
 	"github.com/spf13/cobra"
 
 	"changeover/internal/wait"
@@ -38,6 +45,7 @@ type joinFlags struct {
 	hub, hubClient string
 	trustHeight    int64
 	trustHash      string
+	wait           time.Duration
 }
 
 func joinCommand(defaultHome string, newApp servertypes.AppCreator, options Options) *cobra.Command {
@@ -65,15 +73,34 @@ func joinCommand(defaultHome string, newApp servertypes.AppCreator, options Opti
 	set.StringVar(&flags.hubClient, "hub-client", "", "the hub's light client of the chain")
 	set.Int64Var(&flags.trustHeight, "trust-height", 0, "a recent height of the chain")
 	set.StringVar(&flags.trustHash, "trust-hash", "", "the hash of the block at that height")
-	cmd.MarkFlagsRequiredTogether("hub-rpc", "hub-client")
-	cmd.MarkFlagsRequiredTogether("trust-height", "trust-hash")
-	cmd.MarkFlagsOneRequired("hub-rpc", "trust-height")
-	cmd.MarkFlagsMutuallyExclusive("hub-rpc", "trust-height")
+	set.DurationVar(&flags.wait, "wait", 20*time.Second, "how long to keep asking the RPC servers before giving up; 0 is for ever")
 	return cmd
+}
+
+func (j joinFlags) check() error {
+	byHub, byHash := j.hub != "" || j.hubClient != "", j.trustHeight != 0 || j.trustHash != ""
+	switch hash, err := hex.DecodeString(j.trustHash); {
+	case byHub == byHash:
+		return errors.New("name one thing to trust: either --hub-rpc with --hub-client, or --trust-height with --trust-hash")
+	case byHub && (j.hub == "" || !clienttypes.IsValidClientID(j.hubClient)):
+		return errors.New("give both --hub-rpc, a node of the hub, and --hub-client, an id such as 07-tendermint-7")
+	case byHash && (j.trustHeight <= 0 || err != nil || len(hash) != tmhash.Size):
+		return errors.New("give both --trust-height, a recent height, and --trust-hash, the 64 hexadecimal digits of that block's hash")
+	}
+	for _, peer := range j.peers {
+		// A name that does not resolve just now is no mistake.
+		if _, err := p2p.NewNetAddressString(peer); err != nil && !errors.As(err, &p2p.ErrNetAddressLookup{}) {
+			return fmt.Errorf("--peers: %w: write each as id@host:port", err)
+		}
+	}
+	return nil
 }
 
 // prepareHome writes what start needs in order to join.
 func (j joinFlags) prepareHome(ctx context.Context, serverCtx *server.Context) error {
+	if err := j.check(); err != nil {
+		return err
+	}
 	config := serverCtx.Config
 	sync, network := config.StateSync, config.P2P
 	syncBefore, networkBefore := *sync, *network
@@ -81,7 +108,7 @@ func (j joinFlags) prepareHome(ctx context.Context, serverCtx *server.Context) e
 		sync.RPCServers = j.rpc
 	}
 	if len(sync.RPCServers) == 0 {
-		return errors.New("--chain-rpc is needed")
+		return errors.New("name an RPC server of the chain with --chain-rpc")
 	} else if len(sync.RPCServers) == 1 {
 		sync.RPCServers = append(sync.RPCServers, sync.RPCServers[0]) // the light client wants a witness
 	}
@@ -90,6 +117,7 @@ func (j joinFlags) prepareHome(ctx context.Context, serverCtx *server.Context) e
 		sync.TrustHeight, sync.TrustHash = j.trustHeight, j.trustHash
 	}
 
+	began := time.Now()
 	for pause := time.Second; ; pause = min(2*pause, 5*time.Second) {
 		err := j.ask(ctx, config)
 		if err == nil {
@@ -97,6 +125,9 @@ func (j joinFlags) prepareHome(ctx context.Context, serverCtx *server.Context) e
 		}
 		if errors.Is(err, join.ErrUntrustworthy) {
 			return err
+		}
+		if j.wait > 0 && time.Since(began) > j.wait {
+			return fmt.Errorf("gave up after %s (--wait): %w", j.wait, err)
 		}
 		if serverCtx.Logger.Error("Cannot prepare to join, and will try again", "err", err); !wait.Sleep(ctx, pause) {
 			return ctx.Err()
@@ -123,34 +154,72 @@ func (j joinFlags) ask(ctx context.Context, config *cmtconfig.Config) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	sync := config.StateSync
-	if _, err := os.Stat(config.GenesisFile()); err != nil {
-		text, err := join.FetchGenesis(ctx, sync.RPCServers)
-		if err != nil {
-			return fmt.Errorf("the genesis file: %w", err)
+	chainID, err := chainOfHome(config)
+	if err != nil {
+		return fmt.Errorf("%w: %w: remove the file, and it will be fetched", join.ErrUntrustworthy, err)
+	}
+	var fetched []byte
+	if chainID == "" {
+		if chainID, fetched, err = join.FetchGenesis(ctx, sync.RPCServers); err != nil {
+			return fmt.Errorf("the genesis file: %w: see that --chain-rpc is an RPC server of the chain", err)
 		}
-		if err := tempfile.WriteFileAtomic(config.GenesisFile(), text, 0o600); err != nil {
+	}
+	if err := j.findTrust(ctx, config, chainID); err != nil {
+		return err
+	}
+	// Not before, or a mistaken --chain-rpc would leave another chain's file in the home.
+	if fetched != nil {
+		if err := tempfile.WriteFileAtomic(config.GenesisFile(), fetched, 0o600); err != nil {
 			return err
 		}
-	}
-	genesis, err := genutiltypes.AppGenesisFromFile(config.GenesisFile())
-	if err != nil {
-		return fmt.Errorf("%w: %w", join.ErrUntrustworthy, err)
-	}
-	if j.hub != "" && !trustIsFresh(config) {
-		trust, err := join.TrustHub(ctx, j.hub, j.hubClient, genesis.ChainID, sync.RPCServers)
-		if err != nil {
-			return fmt.Errorf("the hub's light client: %w", err)
-		}
-		sync.TrustHeight, sync.TrustHash, sync.TrustPeriod = trust.Height, fmt.Sprintf("%X", trust.Hash), trust.Period
 	}
 	if config.P2P.PersistentPeers == "" && config.P2P.Seeds == "" {
 		peers, err := join.FindPeers(ctx, sync.RPCServers)
 		if err != nil {
-			return fmt.Errorf("finding peers, since --peers names none: %w", err)
+			return fmt.Errorf("finding peers: %w: name some with --peers", err)
 		}
 		config.P2P.PersistentPeers = strings.Join(peers, ",")
 	}
 	return nil
+}
+
+func (j joinFlags) findTrust(ctx context.Context, config *cmtconfig.Config, chainID string) error {
+	sync := config.StateSync
+	if j.hub == "" {
+		if _, err := os.Stat(anchorPath(config)); err == nil {
+			return nil // the node has followed the chain since, and that height may be long gone
+		}
+		hash, _ := hex.DecodeString(j.trustHash) // checked with the flags
+		if err := join.CheckTrust(ctx, light.TrustOptions{Period: sync.TrustPeriod, Height: j.trustHeight, Hash: hash}, chainID, sync.RPCServers); err != nil {
+			return fmt.Errorf("%w: give --trust-height and --trust-hash of a recent block, and a --chain-rpc of the same chain", err)
+		}
+	} else if !trustIsFresh(config) {
+		trust, err := join.TrustHub(ctx, j.hub, j.hubClient, chainID, sync.RPCServers)
+		if err != nil {
+			return fmt.Errorf("the hub's light client: %w: see that --hub-rpc is a node of the hub, and --hub-client its client of the chain at --chain-rpc", err)
+		}
+		sync.TrustHeight, sync.TrustHash, sync.TrustPeriod = trust.Height, fmt.Sprintf("%X", trust.Hash), trust.Period
+	}
+	return nil
+}
+
+// chainOfHome is the chain that the home's genesis file names. It is blank if there is no file, or
+// only the one that init leaves beside a new key, which has neither coins nor validators.
+func chainOfHome(config *cmtconfig.Config) (string, error) {
+	genesis, err := genutiltypes.AppGenesisFromFile(config.GenesisFile())
+	if errors.Is(err, fs.ErrNotExist) {
+		return "", nil
+	} else if err != nil {
+		return "", err
+	}
+	var state struct {
+		Bank *struct{ Balances []struct{} }
+	}
+	hasValidators := genesis.Consensus != nil && len(genesis.Consensus.Validators) > 0
+	if !hasValidators && json.Unmarshal(genesis.AppState, &state) == nil && state.Bank != nil && len(state.Bank.Balances) == 0 {
+		return "", nil
+	}
+	return genesis.ChainID, nil
 }
 
 // trustIsFresh reports whether the node has lately followed the chain, and so can start again without the hub.

@@ -161,9 +161,9 @@ func (n *Network) joinArgs(node *layout.Process) []string {
 	trusted, hub := n.trusted.Load(), n.Layout.Hub
 	hubIsStruck := slices.ContainsFunc(n.Scenario.Faults, func(f scenario.Fault) bool { return f.Who.Group == scenario.HubNodes })
 	if hubIsStruck || node.Leg > 0 || !n.Scenario.Chain.Archive {
-		return []string{"join", fmt.Sprint("--trust-height=", trusted.Height), fmt.Sprintf("--trust-hash=%X", trusted.Hash)}
+		return []string{"join", "--wait=0", fmt.Sprint("--trust-height=", trusted.Height), fmt.Sprintf("--trust-hash=%X", trusted.Hash)}
 	}
-	return []string{"join", "--hub-rpc", node.Via(hub.Gateway.RPC), "--hub-client", trusted.HubClient}
+	return []string{"join", "--wait=0", "--hub-rpc", node.Via(hub.Gateway.RPC), "--hub-client", trusted.HubClient}
 }
 
 // startJoiners starts this host's nodes that a leg of the route is the first to need.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -36,8 +37,10 @@ const envPrefix = "LARKSPURD"
 
 // Main runs the command line, and exits with 1 if it fails.
 func Main(options node.Options) {
-	if err := servercmd.Execute(Command(options), envPrefix, defaultHome()); err != nil {
-		fmt.Fprintln(os.Stderr, "larkspurd:", err)
+	root := Command(options)
+	if err := servercmd.Execute(root, envPrefix, defaultHome()); err != nil {
+		cmd, _, _ := root.Find(os.Args[1:]) // the nearest, if the arguments name none
+		fmt.Fprintln(os.Stderr, "larkspurd:", explain(cmd, err))
 		os.Exit(1)
 	}
 }
@@ -98,7 +101,14 @@ func loadConfig(cmd *cobra.Command, clientCtx client.Context) error {
 	if err := client.SetCmdClientContextHandler(clientCtx, cmd); err != nil {
 		return err
 	}
-	return server.InterceptConfigsPreRunHandler(cmd, serverconfig.DefaultConfigTemplate+node.ConfigTemplate, AppConfig(), node.CometConfig())
+	const template = serverconfig.DefaultConfigTemplate + node.ConfigTemplate
+	// The SDK would write it too, but under start or join with those flags' defaults in place of ours.
+	path := filepath.Join(clientCtx.HomeDir, "config", "app.toml")
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		serverconfig.SetConfigTemplate(template)
+		serverconfig.WriteConfigFile(path, AppConfig())
+	}
+	return server.InterceptConfigsPreRunHandler(cmd, template, AppConfig(), node.CometConfig())
 }
 
 func newApp(logger log.Logger, db dbm.DB, _ io.Writer, options servertypes.AppOptions) servertypes.Application {

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -60,9 +61,28 @@ func TrustHub(ctx context.Context, hubServer, clientID, chainID string, servers 
 	return light.TrustOptions{}, failures
 }
 
+// CheckTrust sees that the chain's servers have the block that the node is told to trust. The light
+// client checks that too, but cannot tell a mistake from a passing failure, and so never stops trying.
+func CheckTrust(ctx context.Context, trust light.TrustOptions, chainID string, servers []string) error {
+	return firstToAnswer(servers, func(rpc *rpchttp.HTTP, _ string) error {
+		commit, err := rpc.Commit(ctx, &trust.Height)
+		switch {
+		case err != nil:
+			return err
+		case commit.Header == nil || !bytes.Equal(commit.Hash(), trust.Hash):
+			return fmt.Errorf("its block %d has another hash", trust.Height)
+		case commit.ChainID != chainID:
+			return fmt.Errorf("it is of %s, and the genesis file is of %s", commit.ChainID, chainID)
+		case time.Since(commit.Time) > trust.Period:
+			return fmt.Errorf("block %d is older than the trust period of %s", trust.Height, trust.Period)
+		}
+		return nil
+	})
+}
+
 // FetchGenesis returns a server's word for the genesis file. A node that joins takes only
 // the chain's name and first height from it, and the light client would fail on a false name.
-func FetchGenesis(ctx context.Context, servers []string) (text []byte, err error) {
+func FetchGenesis(ctx context.Context, servers []string) (chainID string, text []byte, err error) {
 	err = firstToAnswer(servers, func(rpc *rpchttp.HTTP, _ string) error {
 		text = nil
 		for part, parts := 0, 1; part < parts; part++ {
@@ -75,10 +95,13 @@ func FetchGenesis(ctx context.Context, servers []string) (text []byte, err error
 			}
 			parts = answer.TotalChunks
 		}
-		_, err := cmttypes.GenesisDocFromJSON(text)
+		genesis, err := cmttypes.GenesisDocFromJSON(text)
+		if err == nil {
+			chainID = genesis.ChainID
+		}
 		return err
 	})
-	return text, err
+	return chainID, text, err
 }
 
 // FindPeers returns a server's own node, and some of its peers.
@@ -120,7 +143,7 @@ func appendPeer(peers []string, info p2p.DefaultNodeInfo, seenAt string) []strin
 }
 
 func firstToAnswer(servers []string, ask func(rpc *rpchttp.HTTP, host string) error) (failures error) {
-	for _, server := range servers {
+	for _, server := range slices.Compact(slices.Clone(servers)) { // a lone server is named twice
 		rpc, err := dialRPC(server)
 		if err == nil {
 			address, _ := url.Parse(rpc.Remote()) // it has been parsed before

@@ -61,16 +61,22 @@ func (AppModule) GetTxCmd() *cobra.Command {
 
 func governance() string { return authtypes.NewModuleAddress(govtypes.ModuleName).String() }
 
+const planAdvice = `name a file such as {"source": {"@type": "/changeover.v1.StakingTerms"}}, ` +
+	"or give what `changeover propose plan` drafts to `tx gov submit-proposal`"
+
 func readPlan(clientCtx client.Context, args []string) (sdk.Msg, error) {
 	text, err := os.ReadFile(args[0])
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w: %s", err, planAdvice)
 	}
 	msg := &types.MsgPlan{Authority: governance()}
-	if err := clientCtx.Codec.UnmarshalJSON(text, &msg.Plan); err != nil {
-		return nil, fmt.Errorf("%s is not a plan: %w", args[0], err)
+	if err = clientCtx.Codec.UnmarshalJSON(text, &msg.Plan); err == nil {
+		err = msg.ValidateBasic()
 	}
-	return msg, msg.ValidateBasic()
+	if err != nil {
+		return nil, fmt.Errorf("%s is not a plan: %s: %s", args[0], err.Error(), planAdvice)
+	}
+	return msg, nil
 }
 
 func readCancel(client.Context, []string) (sdk.Msg, error) {

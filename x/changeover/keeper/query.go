@@ -134,7 +134,7 @@ func parseAddress(text string) (handoff.Address, error) {
 		raw, err = sdk.ConsAddressFromBech32(text)
 	}
 	if err != nil || len(raw) != len(handoff.Address{}) {
-		return handoff.Address{}, status.Errorf(codes.InvalidArgument, "%q is not a consensus address in bech32 or hex", text)
+		return handoff.Address{}, status.Errorf(codes.InvalidArgument, "%q is not a consensus address in bech32 or hex: a node's `comet show-address` prints its own", text)
 	}
 	return handoff.Address(raw), nil
 }
