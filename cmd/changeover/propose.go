@@ -92,11 +92,19 @@ func launchCommand(where *networkFlags) *cobra.Command {
 		Long:    `Draft the update that sets the consumer's spawn time. Send it once the plan has passed and a courier is running.`,
 		Example: `  changeover propose launch --config courier.toml --consumer 7 > launch.json`,
 		Args:    cobra.NoArgs,
-		RunE: drafting(where, "on the hub, as the consumer's owner, `tx provider update-consumer FILE`. Then `changeover status --watch`.",
-			func(ctx context.Context, network gather.Network) ([]byte, error) {
-				return orBadInput(propose.Launch(ctx, network, consumer, in))
-			}),
 	}
+	cmd.RunE = drafting(where, "on the hub, as the consumer's owner, `tx provider update-consumer FILE`. Then `changeover status --watch`.",
+		func(ctx context.Context, network gather.Network) ([]byte, error) {
+			text, err := orBadInput(propose.Launch(ctx, network, consumer, in))
+			if err != nil {
+				return nil, err
+			}
+			p, err := gather.New(network).Glance(ctx)
+			if err == nil && (!p.Phase.Pending() || p.Plan.Hub == nil || p.Plan.Hub.Consumer != consumer) {
+				fmt.Fprintf(cmd.ErrOrStderr(), "Warning: no plan for consumer %s has passed yet. Launch after it has, or a stranger has until then to take the channel.\n", consumer)
+			}
+			return text, err
+		})
 	cmd.Flags().StringVar(&consumer, "consumer", "", "the `ID` that the hub assigned")
 	cmd.Flags().DurationVar(&in, "in", 0, "how long from now (default: as soon as it is sent)")
 	return cmd
