@@ -3,7 +3,7 @@
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT ?= .tools/golangci-lint
 
-.PHONY: build bench baseline demo test unit adopter e2e faults planted browser alerts interop hermes spec lint proto clean
+.PHONY: build bench baseline demo test unit adopter e2e faults planted browser alerts interop guides hermes spec lint proto clean
 
 # Go decides for itself which of our own binaries are stale.
 build: bin/interchain-security-pd
@@ -71,6 +71,12 @@ interop: build hermes interop/node_modules
 interop/node_modules: interop/package-lock.json
 	cd interop && npm ci
 	@touch $@
+
+# A changeover on the practice network, by the commands in docs/guides. Needs curl and jq.
+guides: build hermes
+	scripts/need.sh curl curl
+	scripts/need.sh jq jq
+	$(E2E) -tags e2e,slow -run Guides ./e2e
 
 hermes: .tools/hermes
 

@@ -35,6 +35,8 @@ One entry for each decision: the problem, what was tried, the figures, and what 
 ## Throughput
 
 - [Executing a payment](execution.md)
+- [The pool](pool.md)
+- [Rounds: block parts, and absent proposers](rounds.md)
 - [Three ways in which a stock node loses a good transaction](node-mempool.md)
 - [Keeping a busy account's payments in order](busy-accounts.md)
 - [Overload](overload.md)
@@ -44,6 +46,7 @@ One entry for each decision: the problem, what was tried, the figures, and what 
 
 - [Adoption by another chain](adoption.md)
 - [One picture, for status, doctor, the page and the metrics](one-picture.md)
+- [A changeover by hand](by-hand.md)
 
 ## Rehearsals
 

@@ -41,7 +41,7 @@ on() (
 spawn() (
 	# shellcheck source=/dev/null
 	source "$dir/$1/env"
-	nohup "${@:2}" >"$2.log" 2>&1 &
+	nohup "${@:2}" >"$2.log" 2>&1 3>&- &
 	echo $! >"$2.pid"
 )
 
@@ -61,6 +61,8 @@ make_machine() {
 		# What a machine of its own would not need.
 		export LARKSPURD_P2P_LADDR=tcp://$ip:26656 LARKSPURD_RPC_LADDR=tcp://$ip:26657 LARKSPURD_GRPC_ADDRESS=$ip:9090
 		export LARKSPURD_P2P_ALLOW_DUPLICATE_IP=true LARKSPURD_P2P_ADDR_BOOK_STRICT=false
+		# Quick blocks make for quick handshakes.
+		export LARKSPURD_CONSENSUS_TIMEOUT_COMMIT=400ms
 	END
 	if [[ $name == new* || $name == team ]]; then
 		on "$name" hubd config set client chain-id meridian-1
@@ -108,7 +110,7 @@ start_chain() {
 
 # start_stock MACHINE DAEMON FOLDER ADDRESS PEERS
 start_stock() {
-	sed -i -e 's/^timeout_commit = .*/timeout_commit = "1s"/' -e 's/^allow_duplicate_ip = .*/allow_duplicate_ip = true/' \
+	sed -i -e 's/^timeout_commit = .*/timeout_commit = "300ms"/' -e 's/^allow_duplicate_ip = .*/allow_duplicate_ip = true/' \
 		-e 's/^addr_book_strict = .*/addr_book_strict = false/' "$dir/$1/$3/config/config.toml"
 	spawn "$1" "$2" start --p2p.laddr "tcp://$4:26656" --rpc.laddr "tcp://$4:26657" --grpc.address "$4:9090" \
 		--rpc.pprof_laddr "" --p2p.persistent_peers "$5" --minimum-gas-prices 0stake
@@ -151,6 +153,7 @@ hermes_chain() {
 		gas_price = { price = 0.001, denom = "$3" }
 		gas_multiplier = 1.5
 		max_gas = 40_000_000
+		max_block_time = "5s"
 	END
 }
 
@@ -178,12 +181,13 @@ start_relayer() {
 
 # together runs each line of its input, all at once.
 together() {
-	local line job jobs=()
+	local line job jobs=() status=0
 	while read -r line; do
 		eval "$line" </dev/null &
 		jobs+=($!)
 	done
-	for job in "${jobs[@]}"; do wait "$job"; done
+	for job in "${jobs[@]}"; do wait "$job" || status=$?; done
+	return $status
 }
 
 up() {
@@ -200,7 +204,7 @@ up() {
 
 	echo "Starting three chains and linking them, which takes about a minute."
 	exec 3>&1 >"$dir/up.log" 2>&1
-	trap 'down; { tail -n 5 "$dir/up.log"; echo "That failed: see the logs in $dir"; } >&3' EXIT
+	trap 'down; { grep -i -m 5 error "$dir/up.log" || true; echo "That failed: see the logs in $dir"; } >&3' EXIT
 	for name in "${machines[@]}"; do make_machine "$name"; done
 	# Every chain here spells an address in the same way, so one key serves on all three.
 	holders="$(new_key relayer1 larkspurd relayer) $(new_key relayer2 larkspurd relayer) $(new_key courier larkspurd courier)"
@@ -219,7 +223,7 @@ up() {
 }
 
 down() {
-	local name file pid
+	local name file pid stopping=()
 	[ $# -gt 0 ] || set -- "${machines[@]}"
 	for name; do
 		[ -d "$dir/$name" ] || fail "$dir has no machine $name: name the folder given to up, and any of ${machines[*]}"
@@ -227,9 +231,15 @@ down() {
 			[ -e "$file" ] || continue
 			pid=$(<"$file")
 			# After a reboot the id may be another program's.
-			if [ "/proc/$pid/cwd" -ef "$dir/$name" ]; then kill "$pid"; fi
+			if [ "/proc/$pid/cwd" -ef "$dir/$name" ]; then
+				kill "$pid"
+				stopping+=("$pid")
+			fi
 			rm "$file"
 		done
+	done
+	for pid in "${stopping[@]}"; do
+		while [ -e "/proc/$pid/cwd" ]; do sleep 0.1; done
 	done
 }
 

@@ -39,6 +39,7 @@ func main() {
 		Short:        "A chain running unmodified ibc-go",
 		SilenceUsage: true,
 		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error {
+			cmd.SetOut(cmd.OutOrStdout()) // or what it prints goes to standard error
 			if err := client.SetCmdClientContextHandler(clientCtx, cmd); err != nil {
 				return err
 			}
