@@ -1,6 +1,8 @@
 package audit
 
 import (
+	"slices"
+
 	"changeover/audit/history"
 	"changeover/audit/record"
 )
@@ -28,6 +30,22 @@ func (a *auditor) hubsAreLeft() {
 			}
 		}
 	}
+}
+
+// closedOnLeaving reports whether the chain closed its end of a provider channel once it had no more
+// use for it: after that hub's validators had handed over, or after a plan was cancelled.
+func (a *auditor) closedOnLeaving(own *history.Channel) bool {
+	if own == nil || own.Closed == nil {
+		return false
+	}
+	for _, leg := range a.Handoffs() {
+		if leg.Channel != nil && a.Main.Channels[leg.Channel.RemoteID] == own {
+			return leg.Until < own.Closed.Height
+		}
+	}
+	return slices.ContainsFunc(a.Faults, func(fault *history.Fault) bool {
+		return fault.Do == "cancel" && fault.Span().From.Before(own.Closed.Seen)
+	})
 }
 
 // hubsArePaid finds nothing of a hub's share left behind. That what was sent arrived is for 3.2 to say.

@@ -387,8 +387,7 @@ func (a *auditor) lastChance(packet *history.Packet) time.Time {
 	if sent.TimeoutTimestamp != 0 && sent.TimeoutTimestamp < uint64(history.Never.UnixNano()) {
 		deadline = time.Unix(0, int64(sent.TimeoutTimestamp))
 	}
-	// The chain closes a provider channel when it leaves the hub. 5.5 judges whether it was right to.
-	if end := packet.To.Channels[sent.DestinationChannel]; end != nil && end.Closed != nil && sent.DestinationPort == consumerPort {
+	if end := packet.To.Channels[sent.DestinationChannel]; sent.DestinationPort == consumerPort && a.closedOnLeaving(end) {
 		deadline = history.Earliest(deadline, end.Closed.Seen)
 	}
 	return history.Earliest(deadline, packet.To.SeenAt(int64(sent.TimeoutHeight.RevisionHeight)))

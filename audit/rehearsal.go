@@ -57,6 +57,9 @@ func (a *auditor) faultsWereCarriedOut() {
 	}
 }
 
+// pruningTime is how long a node may take to drop a block that nobody needs.
+const pruningTime = 2 * time.Second
+
 // PrunedBy is the newest height that every node must have pruned by the end of the drain, or
 // less than 1 if there is none.
 func PrunedBy(run *history.Run) int64 {
@@ -65,7 +68,20 @@ func PrunedBy(run *history.Run) int64 {
 		return 0
 	}
 	const slack = 5 // a node at the tip may trail it by a few blocks
-	return run.Main.TipAt(run.End().Add(-2*time.Second)) - max(m.KeepBlocks, m.SnapshotBlocks, m.HeldBlocks) - slack
+	kept := max(m.KeepBlocks, m.SnapshotBlocks)
+	if slices.ContainsFunc(m.Nodes, func(node record.Node) bool { return mayNeedBlocks(run, node.Name) }) {
+		kept = max(kept, m.HeldBlocks)
+	}
+	return run.Main.TipAt(run.End().Add(-pruningTime)) - kept - slack
+}
+
+// mayNeedBlocks reports whether a node of the chain ended behind the tip, and was heard from so
+// lately that its peers are right to keep blocks for it.
+func mayNeedBlocks(run *history.Run, node string) bool {
+	end := run.End()
+	lately := history.Span{From: end.Add(-time.Duration(run.Manifest.HeldBlocks) * run.Manifest.BlockTime), To: end}
+	behind := !run.AtTip(node, end) || !run.AtTip(node, end.Add(-pruningTime))
+	return behind && slices.ContainsFunc(run.Statuses[node], func(e record.Entry) bool { return lately.Holds(e.At) })
 }
 
 func (a *auditor) blocksWerePruned() {

@@ -1,7 +1,10 @@
 package audit
 
 import (
+	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"changeover/audit/record"
 )
@@ -29,4 +32,16 @@ var rehearsalDoctorings = []doctoring{
 	{"no sign of pruning", "pruning", "lacks any node's word", nil, func(s *specimen) {
 		s.drop(func(e record.Entry) bool { return e.Unserved != nil && e.Unserved.Route == "block" })
 	}},
+}
+
+func TestBlocksMayBeHeldOnlyForANodeThatIsBehind(t *testing.T) {
+	for _, behind := range []bool{false, true} {
+		s := newSpecimen(t)
+		s.manifest.HeldBlocks = s.main().Tip()
+		s.add(record.Entry{At: s.truth.Last, Node: "new0", Block: s.blockEntry(s.main(), 2).Block})
+		if behind {
+			s.inject("kill", []string{"old0"}, s.truth.End().Add(-time.Second), 0)
+		}
+		require.Equal(t, behind, !s.fails("pruning"))
+	}
 }

@@ -111,3 +111,14 @@ func stateWith(s *specimen, key history.Key, value string) (root []byte, _ abci.
 	answer := must(store.Query(&storetypes.RequestQuery{Path: "/" + key.Store + "/key", Data: []byte(key.Key), Height: commit.Version, Prove: true}))
 	return commit.Hash, abci.ResponseQuery{Key: answer.Key, Value: answer.Value, ProofOps: answer.ProofOps}
 }
+
+func TestOnlyAHubThatWasLeftLosesItsUpdates(t *testing.T) {
+	run := must(copyOf(t, originalRoute).build())
+	a, leg := newAuditor(run, nil), run.Legs[toHub]
+	own := run.Main.Channels[leg.Channel.RemoteID]
+	require.True(t, a.closedOnLeaving(own))
+	leg.Until = own.Closed.Height
+	require.False(t, a.closedOnLeaving(own), "its validators still signed")
+	leg.Handoff = nil
+	require.False(t, a.closedOnLeaving(own), "its plan still stood")
+}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"changeover/audit/history"
 	"changeover/audit/record"
 
 	"changeover/rehearsal"
@@ -62,10 +63,13 @@ func TestTheChainChangesHands(t *testing.T) {
 	demo, err := os.ReadFile("../scenarios/demo.toml")
 	require.NoError(t, err)
 	require.Contains(t, string(demo), "shared = 0")
-	for _, shared := range []string{"shared = 0", "shared = 2"} {
-		t.Run(shared, func(t *testing.T) {
+	for name, edit := range map[string]*strings.Replacer{
+		"demo":                         strings.NewReplacer(),
+		"shared keys and a stock node": strings.NewReplacer("shared = 0", "shared = 2", "[chain]", "[chain]\nstock_nodes = 1"),
+	} {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			r := rehearse(t, scenarioFile(t, strings.Replace(string(demo), "shared = 0", shared, 1)))
+			r := rehearse(t, scenarioFile(t, edit.Replace(string(demo))))
 			require.Zero(t, r.Exit)
 			require.Equal(t, "switched", r.Outcome)
 			require.True(t, r.Audit.Passed)
@@ -75,9 +79,24 @@ func TestTheChainChangesHands(t *testing.T) {
 			require.Equal(t, 2, r.Links.Following)
 			require.Positive(t, r.Packets.Received)
 			require.Zero(t, exitCode(t, tool(t, "audit", r.Dir)), "the record alone must convince the audit")
+			if name != "demo" {
+				requireTheStockNodeAgrees(t, r.Dir)
+			}
 			requireTheReplayBites(t, r.Dir)
 		})
 	}
+}
+
+// requireTheStockNodeAgrees finds it at the tip. It ran every block from genesis, and CometBFT
+// takes none whose header has another app hash than the node's own.
+func requireTheStockNodeAgrees(t *testing.T, out string) {
+	t.Helper()
+	run, err := history.Load(record.Dir(out))
+	require.NoError(t, err)
+	require.True(t, run.AtTip("stock0", run.End()))
+	log, err := os.ReadFile(filepath.Join(out, "logs", "stock0.log"))
+	require.NoError(t, err)
+	require.NotContains(t, string(log), "Restarting", "it must not have got there by fetching the state again")
 }
 
 // requireTheReplayBites changes the record's genesis, which nothing but the replay reads.

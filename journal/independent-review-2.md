@@ -94,3 +94,35 @@ flips bytes, but never lies about what it holds, and never proposes a hostile bl
 
 Remote signers (read only), loss of power, many machines, anything near 1,500 payments a second or 30 GB, light clients, and that a new
 set is its source's. The first sets are taken from the nodes, and events are believed.
+
+## Was the audit loosened? A second reading
+
+Every change to the audit and the rehearsal since e4a5d27 was read by someone who had not written it. The rule: a run of a
+size that existed then must be judged at least as strictly now.
+
+| Change | Verdict | What was done |
+|---|---|---|
+| Pruning allows 30 s of held blocks (8c4ff9e) | Stricter than e4a5d27, where snapshots always allowed 40 s or more. But looser than the check that had just caught a real fault, below | Allowed only if a node ends behind the tip and was lately heard from |
+| A lost machine counts as a kill, and its watchers are excused from 2.1 | Sound. A lone machine cannot be lost, no scenario's fault can name a watcher, and no safety check is excused. A node that brings down its own machine would pass as a fault, but the report lists it | Documented |
+| 100 ms of slack in 1.7 | Sound: it is zero on one machine | Documented |
+| Votes from 576 / nodes sources | **Looser** from 25 nodes on: 12 sources at 48 nodes, where there had been 24 | 24 again, up to 64 nodes |
+| Latest headers by turns | **Looser** from 25 nodes on | Every second again, up to 64 nodes |
+| Spot checks at 64 a second | The same up to 64 nodes | Documented |
+| Watchers get 25 s | **Looser** at every size | 10 s again, up to 125 watchers |
+| 3.8 excuses updates on a closed provider channel | **Looser.** It left the closure to 5.5, which looks only at hubs that were handed the chain: one closed under a waiting plan went unjudged | Only after that hub has handed over, or after a cancellation |
+| 4.4 on routes | The same for one handoff to a hub; stricter where a cancelled plan is renewed | |
+| 1.5 and 5.2 on routes | The same for a hub. Staking's sets must now date from the approval, which is stricter. A list may lose a key only on evidence in a verified block. Nothing requires that it does, as before | |
+| The load resends what failed without events | **Looser.** It was made for the baseline, but would also have let our own chain fail a valid payment in one block and run it in another, as a mere refusal | For the baseline alone |
+
+Above 64 nodes, 1.10 is weaker than it looks: at 260, four nodes report votes. A double vote that reaches none of them,
+no commit and no block's evidence goes unseen, unless the signer was to lose its disk and so has its log read.
+
+### Why `old-backups` kept block 111
+
+The four old nodes came back at height 47, found their next block pruned, and fetched the state again at about height 144.
+A joining node asked its peers to hold blocks from the *median height of its peers*, and three of its seven peers were as far
+behind as itself. A peer rounds such a request up to its oldest block, so it stops pruning altogether. The request was also
+filed under another name than the node's own reports, so it outlived the node's arrival at the tip by 15 s, and the run ended 13 s
+after the partition. That is from the code and the timing: nodes do not log what they hold, or for whom.
+
+The node was at fault, and 5d03b3d mends both halves. The allowance that came two minutes later would have hidden it.

@@ -70,6 +70,7 @@ func (n *Network) watcherConfig(p *layout.Process) watcher.Config {
 		Name:           p.Name,
 		RecordDir:      record.Dir(n.out),
 		Seed:           uint64(n.Scenario.Seed),
+		Watchers:       n.Scenario.Links.Watchers,
 		ChainID:        n.Layout.Chain.ID,
 		RPC:            p.Endpoint(n.Layout.Chain).RPC,
 		TrustingPeriod: n.Scenario.Links.TrustingPeriod,
@@ -101,6 +102,7 @@ func (n *Network) loadConfig(p *layout.Process) load.Config {
 		MinPacketTimeout: s.Links.PacketTimeout.Min,
 		MaxPacketTimeout: s.Links.PacketTimeout.Max,
 	}
+	config.Chain.RefusesInBlocks = n.rival != nil
 	for i, counterparty := range n.Layout.Links {
 		link := n.link(i)
 		loaded := load.Link{Chain: reach(counterparty), Channel: link.Transfer.A.ID, RemoteChannel: link.Transfer.B.ID}

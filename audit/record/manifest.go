@@ -43,7 +43,7 @@ type Manifest struct {
 	BlockTime      time.Duration `json:"block_time"`
 	KeepBlocks     int64         `json:"keep_blocks"`
 	SnapshotBlocks int64         `json:"snapshot_blocks"`         // how far back a node's snapshots reach; it keeps the blocks since
-	HeldBlocks     int64         `json:"held_blocks,omitempty"`   // how far back a node may keep blocks for a peer that lately needed them
+	HeldBlocks     int64         `json:"held_blocks,omitempty"`   // how far back a node may keep blocks for a peer that is behind
 	NoLoad         bool          `json:"no_load,omitempty"`       // the scenario offers no payments
 	WatcherTrust   time.Duration `json:"watcher_trust,omitempty"` // the watchers' trusting period
 	Patience       time.Duration `json:"patience"`

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"changeover/rehearsal/observer"
 	"changeover/rehearsal/scenario"
 )
 
@@ -84,7 +85,7 @@ func (l *Layout) addObservers(s scenario.Scenario) {
 		coresPerStatus   = 0.003
 		coresPerVote     = 0.0005
 		// Each node reports every vote that it sees, so the traffic is the product of the two.
-		votesHeard, leastSources = 24 * 24, 4
+		votesHeard, leastSources, mostSources = 24 * 24, 4, 24
 	)
 	var duties *Duties
 	take := func(cores float64) *Duties {
@@ -104,7 +105,10 @@ func (l *Layout) addObservers(s scenario.Scenario) {
 		d.Blocks = append(d.Blocks, chain.ID)
 	}
 	nodes := l.Chain.Nodes
-	sources := min(len(nodes), max(leastSources, votesHeard/len(nodes)))
+	sources := min(len(nodes), mostSources)
+	if len(nodes) > observer.FullyObserved {
+		sources = max(leastSources, votesHeard/len(nodes))
+	}
 	for i := range sources {
 		d := take(coresPerVote * float64(len(nodes)))
 		d.Votes = append(d.Votes, nodes[(2*i+1)*len(nodes)/(2*sources)])

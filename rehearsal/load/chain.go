@@ -83,7 +83,7 @@ func (c *chain) awaiting(hash record.Hash) *payment {
 // of its predecessor, has not even spent its sequence number: it is not saved, and to its sender that is a refusal.
 func (c *chain) included(p *payment, in position, r result) {
 	now, code := time.Now(), r.Code
-	if r.turnedAway() {
+	if r.wrongSequence() || c.RefusesInBlocks && r.turnedAway() {
 		log := fmt.Sprintf("turned away in block %d: %s", in.height, r.Log)
 		c.attempted(p, in.node, record.Attempt{Sent: now, Reply: record.Refused, Code: code, Codespace: r.Codespace, Log: log})
 		p.bounced.Store(true)

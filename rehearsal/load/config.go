@@ -45,6 +45,9 @@ type Chain struct {
 	RPC      string  `json:"rpc"` // host:port of its gateway
 	Denom    string  `json:"denom"`
 	GasPrice float64 `json:"gas_price"` // in Denom
+	// RefusesInBlocks is for a chain that is known to put transactions in blocks only to turn them away
+	// uncharged, as a stock consumer does. Anywhere else, such a transaction is saved, and has failed.
+	RefusesInBlocks bool `json:"refuses_in_blocks"`
 }
 
 // Link is a linked chain and the open channels to it.

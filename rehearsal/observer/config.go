@@ -5,6 +5,9 @@ package observer
 
 import "time"
 
+// FullyObserved is the most nodes that a chain may have before what is recorded of them is thinned.
+const FullyObserved = 64
+
 // Config describes what to observe. Start the observer before the chains: it must see every
 // block before the nodes prune it. A large network has several, each with a part of the duties.
 type Config struct {

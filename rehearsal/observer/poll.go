@@ -25,7 +25,10 @@ const (
 // many, so the nodes take turns at that.
 func (c *chain) poll(ctx context.Context, n *node) {
 	var lastHeader []byte
-	headerEvery := 1 + len(c.nodes)/headersPerSecond
+	headerEvery := 1
+	if len(c.nodes) > FullyObserved {
+		headerEvery += len(c.nodes) / headersPerSecond
+	}
 	for turn, ok := rand.IntN(headerEvery), true; ok; turn, ok = turn+1, wait.Sleep(ctx, pollInterval) {
 		asking, cancel := context.WithTimeout(ctx, pollTimeout)
 		if n.Status {

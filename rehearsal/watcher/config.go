@@ -9,6 +9,7 @@ type Config struct {
 	Name      string `json:"name"` // also sets its intervals apart from other watchers'
 	RecordDir string `json:"record_dir"`
 	Seed      uint64 `json:"seed"`
+	Watchers  int    `json:"watchers"` // in the whole run
 
 	ChainID string `json:"chain_id"`
 	RPC     string `json:"rpc"` // host:port of the chain's gateway

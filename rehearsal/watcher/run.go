@@ -24,9 +24,11 @@ import (
 
 const (
 	defaultMaxSleep = time.Minute
-	// wakeTimeout bounds one waking, with its retries. At the end of a run all the watchers wake together.
-	wakeTimeout   = 25 * time.Second
-	retryInterval = time.Second
+	// wakeTimeout bounds one waking, with its retries.
+	wakeTimeout = 10 * time.Second
+	// At the end of a run all the watchers wake together, and a crowd of them queues at the endpoints.
+	crowd, crowdedTimeout = 125, 25 * time.Second
+	retryInterval         = time.Second
 )
 
 type watcher struct {
@@ -78,7 +80,11 @@ func (w *watcher) follow(ctx context.Context) error {
 
 // wake tries to reach the tip, and records how each try ended.
 func (w *watcher) wake(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, wakeTimeout)
+	timeout := wakeTimeout
+	if w.Watchers > crowd {
+		timeout = crowdedTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for {
 		block, err := w.catchUp(ctx)
