@@ -57,6 +57,7 @@ func (n *Network) Start(ctx context.Context) error {
 	if err := n.openLinks(ctx); err != nil {
 		return err
 	}
+	n.learnLinks(n.openedLinks()) // other hosts do when the carriers start
 	if err := n.writeEndpoints(); err != nil {
 		return err
 	}
