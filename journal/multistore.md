@@ -66,3 +66,32 @@ Restarts took 3.2 to 5.9 s. The store grew by 0.9 GB, and stopped once checkpoin
 Catching up by changesets, from a cold open: 9.3 times real time over 100 blocks, and later 10.7 over 200. Executing the same blocks: 2.2 and 2.3.
 
 The check for loss of power was tried with SIGKILL. It passed through 11 outages, and failed, as it should, when a node's data was removed.
+
+## At 30 GB, on real machines
+
+At fdb986d, each on a 4-core virtual machine of its own, with the node held to 12 GB. One run each, except joining, which
+ran at 71362e0 on three machines. These machines vary in speed by up to two times.
+
+| | Measured | Aim |
+|---|---|---|
+| Generating 30 GB, 68.3 million leaves | 138 s and 152 s; 15.92 GB on disk | 300 s |
+| 15 minutes at 1,500 a second, 2% cold | 1,350,000 saved, on 1.54 cores; p99 1.14 s, slowest 1.61 s | |
+| Peak resident | 5.04 GB | 6 GB |
+| Peak disk, whole node | 17.78 GB | 21 GB |
+| Restart to a new block | 4.8 s after SIGKILL, 4.6 s after SIGTERM | 15 s |
+| Catching up by changesets | 12.8 times real time; executing the same blocks, 2.8 | 10 |
+| Joining with 2 GB, to a verified state | 10.3, 11.5 and 11.0 s | |
+| Stock export and restore of the same | 193, 217 and 187 s: 18.8, 18.9 and 17.0 times ours | 10 |
+| Copying and hashing the stored bytes | 0.5 to 0.6 s: ours takes 18 to 22 times that | |
+
+Counted to *ready*, with catching up and the archive, we are 12.4 to 17.1 times as fast as stock's two steps alone. The floor is far off. It
+hashes 1.1 GB in one stream from the page cache, whereas a join also decompresses them and hashes 22 million nodes one by one.
+
+The soak kept its blocks, results and index, which grew by 0.05 GB a minute. A node that is to run for hours in 21 GB must prune them.
+
+**Loss of power.** Four validators and a joining node, on five machines, at 500 payments a second with a checkpoint every third block. There were 20 cuts
+that dropped unsynced writes: two on the node that was joining, eight on single nodes that followed the chain, and two rounds of all five within seven seconds.
+No node came back without a block that it had, none reported damage, and all five ended with every one of 180,000 payments. The cuts were timed by the
+clock, so we did not see which of them fell inside a commit; the store's own tests cut at every write.
+
+The run found one wrong answer. A joining node said "invalid params", not "catching up", to a call whose parameters were a list (2804852).
