@@ -1,0 +1,16 @@
+# Fifty random seeds
+
+The aim was seeds 1 to 50 in a row, each with its whole network, some 26 processes, on one 4-core machine. The seeds' scenarios never changed,
+and a test now pins them. It took five attempts.
+
+| Commit | Result | Cause | Fix |
+|---|---|---|---|
+| 63ea7cc | 1 to 14 passed; no more were run | | |
+| 49fccee | 15, 17, 21, 23, 24, 25, 26, 28, 41 and 42 failed | Once CPU was short, votes waited behind transactions, and the chain never recovered | [Overload](overload.md), [fitting on one machine](fitting-on-one-machine.md) |
+| 4136afa | 26 failed | The gateway cancelled a huge `block_results` whenever it changed nodes, so no client ever saw the block | An answer under way may finish (b1f7c29) |
+| | 28 failed, on 3.8 | One packet that expired on the way sank a slow relayer's whole batch, again and again | It leaves out what would expire, by a margin that follows its own delay (b1f7c29) |
+| b1f7c29, on slower machines | 28 failed. 7, 26, 37 and 42 had waits over 60 s. Several were not finished. | At 80 payments a second the nodes fell behind before any fault: each spent 3.8 ms of CPU on a payment | The [store](multistore.md), the [pool](pool.md), [execution](execution.md) and the [index](index.md) |
+| fdb986d | **All 50 passed**, in 79 to 136 s each. The slowest wait was 34.7 s, in seed 26. | | |
+
+After the fourth attempt we thought of counting the seeds on 8-core machines, since the chain was simply too slow for four. That
+would have changed the test to suit the result. We made the node cheaper instead, and used machines of the same size.
