@@ -84,7 +84,7 @@ a denied transaction or an accepted forgery.
 | Forged snapshots on IAVL nodes; joining by `join`; the index's new name; 40 s of advice; heartbeats by delegation | Yes. |
 | A second plan for the same source is no longer refused; `there-and-back` parses | Yes: the behaviour was meant to change. |
 | The audit in parallel, verifying each signature once | Yes. Its doctored records are unchanged, and more were added. |
-| The audit: 100 ms of slack between machines; a watcher on a lost machine; packets to a provider channel that was closed on leaving | Narrow excuses for cases that could not arise before. The last is covered by 5.5. |
+| The audit: 100 ms of slack between machines; a watcher on a lost machine; packets to a provider channel that was closed on leaving | The first two could not arise before. The last was passed too easily, and other loosenings were missed: see the second reading below. |
 | `random.go` | Yes. Seeds 1 to 50 are pinned by a hash. |
 
 **Where a rehearsal sees less than it might.** Its load hides finding 1. Above 24 nodes, only some are asked for the votes that they hear. Its liar
@@ -126,3 +126,34 @@ filed under another name than the node's own reports, so it outlived the node's 
 after the partition. That is from the code and the timing: nodes do not log what they hold, or for whom.
 
 The node was at fault, and 5d03b3d mends both halves. The allowance that came two minutes later would have hidden it.
+
+## Checked again, at 0fc12c5
+
+The same six scenarios and recorder, after the last fixes: once each, five at a time, on a busy machine (load 50 to 67 on 32 threads).
+**The audit passed all six. The outside checker passed three, and failed three**, on findings 6 and 8.
+
+| Scenario | Our payments saved | Forgeries refused | The load's slowest wait | Outside checker |
+|---|---|---|---|---|
+| Mending among liars | 6,614 | 761 | 1.5 s | Kept |
+| Round trip | 7,089 | 585 | 8.1 s | Kept |
+| Flood | 4,582 | 394 | 41.9 s | Kept. Ours waited up to 45.8 s. Every refusal of a valid payment said "overloaded". |
+| Cut, then killed | 4,911 | 499 | 4.2 s | **5 accepted and lost**, with the pair that was cut off and killed. None with the old set, or with a lone node. |
+| Fast list | 7,497 | 1,220 | 9.3 s | **3 accepted and lost**, when the whole set was killed. |
+| Stall and crash | 3,138 | 337 | 31.9 s | **37 accepted and lost**, when the whole set was killed; and finding 8. |
+
+Again there was no fork, honest double vote, wrong balance, false proof, stale answer from a node that had come back, or accepted forgery.
+A wallet that does not resend pays dearly for finding 6: the busy account found its four lost payments one at a time, 20 s or more apart,
+and 99 of its payments waited over 60 s, the slowest 107 s. A log of accepted transactions on disk would cure every case seen.
+
+8. **Not mended: two nodes starved of bandwidth took each other for the tip**, in a stall, for about two seconds. They were two blocks
+   behind, and answered from a state 11 s old, naming its height. One gave an empty `tx_search` for a saved payment, twice.
+   An error there would make wallets give up in every stall.
+
+Tests changed since the table above:
+
+| Change | As strict? |
+|---|---|
+| `TestWhatANodeAcceptedOutlivesIt`: a flush of 100 ms in place of 200, and slower blocks | Yes. With the wait for a peer taken out of the node, its original half fails three times in three. It also gained a half. |
+| Ports are reserved; the clients' test network admits one transaction at a time; renamed fields | Yes. No assertion changed. |
+| The expired delivery, within one block; the absent proposer, forgiven one late vote; two holders to say that there is no room | Yes. The first asserts the same, and the others follow changes in the product. |
+| The demo with shared keys also has a stock node | Stricter. |
