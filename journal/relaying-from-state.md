@@ -80,3 +80,24 @@ between a node and its peers, they refuse the transaction and that node keeps it
 An old node after the handoff never proposes, and the account's next sequence there stays one ahead of the chain. No client can
 get out of that through the same endpoint. The node now rechecks deliveries in full (`node/recheck.go`). A test shows the stock
 recheck passing an expired delivery; that this is what happened in the run is inferred, since its mempools were gone.
+
+## Waking to 15,000 packets
+
+In `larkspur-tenth` on 32 machines a relayer slept 400 blocks, and 450 packets then expired although it had worked for over
+a minute. It learnt deadlines in sequence order, 200 searches a pass, and a stock indexer reads the channel's whole history
+for each. Both directions waited for those searches, since each also looks for what to refund. That run's relayer logs were
+not kept, so this comes from reproducing it on one machine.
+
+With more than 200 sends unknown, it now asks for runs of 100 by range, 25 runs a pass. With more than a batch to do, an
+unordered channel goes nearest deadline first. Packets about to expire go last, or they would fill every batch and have it
+refused. Below those sizes nothing changed. The cache grew from 20,000 events to 60,000, of which a lane may seek a quarter.
+
+One run each on a busy machine: one link, 175 packets a second, timeouts of 70 s to 4 min, asleep for 60 blocks.
+The two changes were not measured apart.
+
+| | First batch | A batch of up to 250, in the first minute | Failing check 3.8 | At the end of the drain |
+|---|---|---|---|---|
+| before | 6 s | every 3 to 8 s | 784 | 1,575 of 11,210 pending |
+| after | 9 to 11 s | every 2 to 4 s | 0 | none of 11,132 pending, 49 refunded |
+
+The next limit is one transaction at a time: about 100 messages a second each way.

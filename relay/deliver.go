@@ -130,14 +130,19 @@ func (c *carrier) holdBackExpiring(ctx context.Context, parcels []parcel) (some 
 	if err != nil {
 		return false
 	}
-	margin := min(max(expiryMargin, 2*c.transit), maxExpiryMargin)
-	soon := clock{c.To.Chain.IBCHeight(header.Height + expiryMarginBlocks), header.Time.Add(margin)}
+	soon := c.soonAfter(header.Height, header.Time)
 	for i, p := range parcels {
 		if p.kind == receive && soon.expired(p.event.Packet) {
 			parcels[i].err, some = errOvertaken, true
 		}
 	}
 	return some
+}
+
+// soonAfter is To's clock by when a transaction made at the given height and time should be in a block.
+func (c *carrier) soonAfter(height int64, now time.Time) clock {
+	margin := min(max(expiryMargin, 2*c.transit), maxExpiryMargin)
+	return clock{c.To.Chain.IBCHeight(height + expiryMarginBlocks), now.Add(margin)}
 }
 
 // sendable leaves out the parcels that failed and those that depend on them, and says why the first did.

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	cachedEvents     = 20_000
+	cachedEvents     = 60_000
 	searchesPerFetch = 200
 	// parallelRequests is for a distant endpoint: each message takes a proof, and each packet a search.
 	parallelRequests = 32
@@ -61,6 +61,20 @@ func (c *eventCache) forget(key eventKey) { c.put(key, cachedEvent{}) }
 // fetch searches for the first few events that it lacks among sequences, and returns a way to look
 // them all up. An error means that some are missing; the rest are usable all the same.
 func (c *eventCache) fetch(ctx context.Context, keyOf func(ChannelEnd, uint64) eventKey, end ChannelEnd, sequences []uint64) (func(uint64) (PacketEvent, bool), error) {
+	known := func(sequence uint64) (PacketEvent, bool) {
+		entry := c.entry(keyOf(end, sequence))
+		return entry.PacketEvent, entry.found
+	}
+	var missing []eventKey
+	for _, sequence := range sequences[:min(len(sequences), cachedEvents/4)] {
+		if key := keyOf(end, sequence); c.wants(key) {
+			missing = append(missing, key)
+		}
+	}
+	if len(missing) > searchesPerFetch && c.fetchRuns(ctx, missing) {
+		return known, nil
+	}
+
 	var group errgroup.Group
 	group.SetLimit(parallelRequests)
 	var failure error
@@ -77,9 +91,8 @@ func (c *eventCache) fetch(ctx context.Context, keyOf func(ChannelEnd, uint64) e
 		return found, err
 	}
 	searches, batched := 0, true
-	for _, sequence := range sequences[:min(len(sequences), cachedEvents/4)] {
-		key := keyOf(end, sequence)
-		if entry := c.entry(key); entry.found || time.Now().Before(entry.retryAt) {
+	for _, key := range missing {
+		if !c.wants(key) {
 			continue
 		}
 		if batched {
@@ -97,10 +110,13 @@ func (c *eventCache) fetch(ctx context.Context, keyOf func(ChannelEnd, uint64) e
 			break
 		}
 	}
-	return func(sequence uint64) (PacketEvent, bool) {
-		entry := c.entry(keyOf(end, sequence))
-		return entry.PacketEvent, entry.found
-	}, cmp.Or(group.Wait(), failure)
+	return known, cmp.Or(group.Wait(), failure)
+}
+
+// wants reports whether an event is worth a search now.
+func (c *eventCache) wants(key eventKey) bool {
+	entry := c.entry(key)
+	return !entry.found && !time.Now().Before(entry.retryAt)
 }
 
 // search also says how many events came with the answer.

@@ -102,7 +102,12 @@ func (c *Chain) searchEvent(ctx context.Context, key eventKey) (map[eventKey]Pac
 }
 
 func searchTxs(ctx context.Context, rpc *rpchttp.HTTP, query string) ([]abci.Event, error) {
-	result, err := rpc.TxSearch(ctx, query, false, new(1), new(searchResults), "asc")
+	return searchPage(ctx, rpc, query, searchResults)
+}
+
+// searchPage returns the events of the first transactions that match.
+func searchPage(ctx context.Context, rpc *rpchttp.HTTP, query string, size int) ([]abci.Event, error) {
+	result, err := rpc.TxSearch(ctx, query, false, new(1), &size, "asc")
 	if err != nil {
 		return nil, err
 	}

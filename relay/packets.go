@@ -129,6 +129,7 @@ func (c *carrier) errands(ctx context.Context, header *cmttypes.Header) ([]erran
 	from := clock{c.From.Chain.IBCHeight(header.Height), header.Time}
 	to := clock{c.To.Chain.IBCHeight(destination.Height + 1), destination.Time}
 
+	began := time.Now()
 	all := lanes(onFrom, onTo, c.options.Ports)
 	perLane, failures := make([][]errand, len(all)), make([]error, len(all))
 	inParallel(len(all), func(i int) {
@@ -141,6 +142,9 @@ func (c *carrier) errands(ctx context.Context, header *cmttypes.Header) ([]erran
 		acks, noAck := c.fromEvents.fetch(ctx, ackOf, b.from, b.received)
 		outbound, noOutbound := c.toEvents.fetch(ctx, sendOf, b.to, b.unreceived)
 		perLane[i] = plan(b, contents{inbound, acks, outbound}, from, to)
+		if len(perLane[i]) > c.options.MaxBatch {
+			urgentFirst(perLane[i], c.soonAfter(destination.Height, destination.Time.Add(time.Since(began))))
+		}
 		failures[i] = errors.Join(noInbound, noAck, noOutbound)
 	})
 	return fairBatch(perLane, c.options.MaxBatch, maxBatchBytes), errors.Join(failures...)

@@ -1,6 +1,9 @@
 package relay
 
 import (
+	"cmp"
+	"math"
+	"slices"
 	"time"
 
 	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
@@ -67,6 +70,21 @@ func plan(b backlog, known contents, from, to clock) []errand {
 	}
 	receipts, _ := b.pick(receive, b.inbound, known.inbound, func(p channeltypes.Packet) bool { return !to.expired(p) })
 	return append(receipts, errands...) // first, since only they have a deadline
+}
+
+// urgentFirst sorts the deliveries that lead an unordered lane's plan, nearest deadline first. Those
+// that will have expired by soon go last, or every batch would be filled with them and be refused.
+func urgentFirst(errands []errand, soon clock) {
+	if other := slices.IndexFunc(errands, func(e errand) bool { return e.kind != receive || e.lane.ordered }); other >= 0 {
+		errands = errands[:other]
+	}
+	rank := func(e errand) uint64 {
+		if soon.expired(e.event.Packet) {
+			return math.MaxUint64
+		}
+		return cmp.Or(e.event.Packet.TimeoutTimestamp, math.MaxUint64-1)
+	}
+	slices.SortStableFunc(errands, func(a, b errand) int { return cmp.Compare(rank(a), rank(b)) })
 }
 
 // pick makes an errand of each sequence that is known and due. On an ordered lane it stops at the

@@ -61,6 +61,34 @@ func TestPlan(t *testing.T) {
 	}
 }
 
+func TestABacklogGoesNearestDeadlineFirst(t *testing.T) {
+	sorted := func(l lane) string {
+		var errands []errand
+		for i, deadline := range []uint64{5, 0, 90, 20, 60, 15} {
+			errands = append(errands, errand{receive, l, PacketEvent{Packet: channeltypes.Packet{Sequence: uint64(i + 1), TimeoutTimestamp: deadline}}})
+		}
+		errands[5].kind = acknowledge
+		urgentFirst(errands, clock{time: time.Unix(0, 10)})
+		return describe(errands)
+	}
+	require.Equal(t, "recv4 recv5 recv3 recv2 recv1 ack6", sorted(lane{}))
+	require.Equal(t, "recv1 recv2 recv3 recv4 recv5 ack6", sorted(lane{ordered: true}))
+}
+
+func TestOnlyDenseRunsAreSoughtTogether(t *testing.T) {
+	var missing []eventKey
+	for _, span := range [][2]uint64{{1, 150}, {500, 503}, {900, 950}} {
+		for sequence := span[0]; sequence <= span[1]; sequence++ {
+			missing = append(missing, sendOf(ChannelEnd{}, sequence))
+		}
+	}
+	var got [][2]uint64
+	for _, r := range runsOf(missing) {
+		got = append(got, [2]uint64{r.first.sequence, r.last.sequence})
+	}
+	require.Equal(t, [][2]uint64{{1, 100}, {101, 150}, {900, 950}}, got)
+}
+
 func TestABusyLaneDoesNotStarveAQuietOne(t *testing.T) {
 	errands := func(kind errandKind, n uint64) (all []errand) {
 		for i := range n {
