@@ -61,12 +61,13 @@ type Network struct {
 	validator *cmtnode.Node
 }
 
-// Start returns once the chain has made a block.
+// Start returns once every node has executed a block. Until then the SDK refuses every transaction.
 func Start(t *testing.T, options Options) *Network {
 	n := &Network{Wire: wire.New(), t: t}
 	t.Cleanup(n.Wire.Close)
 	var switches []*p2p.Switch
-	for i, node := range startNodes(t, options) {
+	nodes := startNodes(t, options)
+	for i, node := range nodes {
 		address := serveRPC(t, node)
 		if i == 0 && options.Liar {
 			address = serveLies(t, address)
@@ -82,6 +83,9 @@ func Start(t *testing.T, options Options) *Network {
 	}
 	n.Gateway, _ = Gateway(t, n.Nodes)
 	n.AwaitBlocks(2)
+	for _, node := range nodes {
+		Await(t, "every node to follow", func() bool { return node.BlockStore().Height() >= 2 })
+	}
 	return n
 }
 
