@@ -75,4 +75,5 @@ One entry for each decision: the problem, what was tried, the figures, and what 
 - [The first working version](first-working-version.md)
 - [What stood between `rough.toml` and a pass](rough-rehearsal.md)
 - [The baseline: how much better than stock?](baseline.md)
+- [1,500 payments a second, from 7 validators to 180](scale.md)
 - [Fitting on one machine](fitting-on-one-machine.md)
