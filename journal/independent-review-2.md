@@ -157,3 +157,10 @@ Tests changed since the table above:
 | Ports are reserved; the clients' test network admits one transaction at a time; renamed fields | Yes. No assertion changed. |
 | The expired delivery, within one block; the absent proposer, forgiven one late vote; two holders to say that there is no room | Yes. The first asserts the same, and the others follow changes in the product. |
 | The demo with shared keys also has a stock node | Stricter. |
+
+## What was done about the open findings
+
+**Finding 6.** A node now appends each client's transaction to `data/pending-txs` before it answers: one write, with a sync each second
+in the background. The file is rewritten without what has left the pool once that is half of it. It replaces the file that was written
+only at a stop. A sync for each payment would also cover a power cut on every holder at once, but puts the disk in each client's wait, and was not tried.
+Peers do not log what they confirm, which would multiply the writes: so the node that said yes must come back with its disk.

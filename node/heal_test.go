@@ -147,3 +147,19 @@ func TestWhatANodeAcceptedOutlivesIt(t *testing.T) {
 	entry.kill()
 	validator.awaitSaved(tx)
 }
+
+func TestWhatANodeAcceptedOutlivesItAndItsPeerTogether(t *testing.T) {
+	nodes := newNetwork(t, 1, 2)
+	validator, entry, peer := nodes[0], nodes[1], nodes[2]
+	start(nodes...)
+	entry.awaitReady(3)
+	peer.awaitReady(3)
+	validator.kill()
+
+	tx := payment(t, 1)
+	entry.submit(tx)
+	entry.kill()
+	peer.kill()
+	start(nodes...)
+	validator.awaitSaved(tx)
+}

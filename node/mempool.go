@@ -3,15 +3,12 @@ package node
 import (
 	"context"
 	"errors"
-	"os"
 	"sync"
 	"time"
 
 	errorsmod "cosmossdk.io/errors"
 	abci "github.com/cometbft/cometbft/abci/types"
-	"github.com/cometbft/cometbft/libs/tempfile"
 	"github.com/cometbft/cometbft/mempool"
-	mempoolproto "github.com/cometbft/cometbft/proto/tendermint/mempool"
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"changeover/internal/wait"
@@ -34,6 +31,9 @@ func (f *follower) openPool() error {
 		Silent:   !f.comet.Mempool.Broadcast,
 		Ready:    func() bool { return f.admitTx() == nil },
 	})
+	if err := f.pool.OpenLog(f.data.Path(disk.PendingTxs)); err != nil {
+		f.log.Error("Cannot open the log of accepted transactions", "err", err)
+	}
 	state, err := f.env.StateStore.Load()
 	if err != nil || state.LastBlockHeight == 0 {
 		return err
@@ -51,8 +51,14 @@ func (f *follower) tendMempool(ctx context.Context) {
 			return
 		}
 	}
-	f.pool.Restore(f.savedTxs())
-	_ = os.Remove(f.data.Path(disk.PendingTxs))
+	f.pool.Restore()
+	for failing := false; wait.Sleep(ctx, time.Second); {
+		err := f.pool.TendLog()
+		if err != nil && !failing {
+			f.log.Error("Cannot write the log of accepted transactions", "err", err)
+		}
+		failing = err != nil
+	}
 }
 
 func (f *follower) handOnMempool() {
@@ -61,8 +67,8 @@ func (f *follower) handOnMempool() {
 	f.gossip.HandOn(ctx)
 }
 
-// saveMempool keeps the pool for the next start: a node that is cut off may
-// be the only one to hold what it accepted. It does not wait long, since a
+// saveMempool keeps the whole pool for the next start: a node that is cut off may
+// be the only one left to hold what a peer accepted. It does not wait long, since a
 // goroutine that met damaged data may hold the pool's lock.
 func (n *node) saveMempool() {
 	f := n.following.Load()
@@ -70,14 +76,7 @@ func (n *node) saveMempool() {
 		return
 	}
 	saved := make(chan error, 1)
-	go func() {
-		txs := append(n.savedTxs(), f.pool.Txs()...)
-		content, err := (&mempoolproto.Txs{Txs: txs}).Marshal()
-		if err == nil && len(txs) > 0 {
-			err = tempfile.WriteFileAtomic(n.data.Path(disk.PendingTxs), content, 0o600)
-		}
-		saved <- err
-	}()
+	go func() { saved <- f.pool.LogAll() }()
 	select {
 	case err := <-saved:
 		if err != nil {
@@ -86,15 +85,6 @@ func (n *node) saveMempool() {
 	case <-time.After(partingTimeout):
 		n.log.Error("Cannot save the mempool: it is locked")
 	}
-}
-
-// savedTxs needs no check of its own: each transaction is signed, and is checked again.
-func (n *node) savedTxs() [][]byte {
-	var saved mempoolproto.Txs
-	if content, err := os.ReadFile(n.data.Path(disk.PendingTxs)); err == nil {
-		_ = saved.Unmarshal(content) // what came before any damage is still of use
-	}
-	return saved.Txs
 }
 
 // asMempool is the pool as CometBFT's RPC uses it.

@@ -127,13 +127,6 @@ func (p *Pool) Check(tx []byte) error {
 	return p.admit(e, decoded, asQuestion, inFull)
 }
 
-// Restore admits what an earlier process held.
-func (p *Pool) Restore(txs [][]byte) {
-	for _, tx := range txs {
-		_ = p.hear(rumour{tx: tx}) // many have been saved meanwhile
-	}
-}
-
 // rumour is a peer's transaction that has yet to be admitted.
 type rumour struct {
 	tx      []byte
@@ -221,6 +214,9 @@ func (p *Pool) admit(e *entry, tx sdk.Tx, from origin, how depth) error {
 		return err
 	}
 	attempt.Write()
+	if from == fromClient && e.class != heartbeats {
+		p.log.append(e)
+	}
 	p.spread(e)
 	return nil
 }

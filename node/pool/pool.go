@@ -45,6 +45,7 @@ type Pool struct {
 	committed chan struct{}   // holds a token if a block was committed since it was last read
 	saved     *recent.Set[ID] // by recent blocks
 	openGaps  *recent.Set[claim]
+	log       *txLog // nil unless it was opened
 	// spread is told of each entry that is added, and again of those that blocks pass over.
 	spread func(entries ...*entry)
 
