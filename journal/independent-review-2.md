@@ -164,3 +164,8 @@ Tests changed since the table above:
 in the background. The file is rewritten without what has left the pool once that is half of it. It replaces the file that was written
 only at a stop. A sync for each payment would also cover a power cut on every holder at once, but puts the disk in each client's wait, and was not tried.
 Peers do not log what they confirm, which would multiply the writes: so the node that said yes must come back with its disk.
+
+**The rest of finding 2.** A repeat was known by the words of its error. Now it is any failure without events, which is one in the ante
+handler, of a transaction whose sequence has been used. If the sequence is still unused, it was never saved, and is reported as failed.
+
+**Finding 8 stays**, and node.md states it. From inside, it looks the same as any stall, in which an error would make wallets give up.

@@ -74,8 +74,8 @@ func (f *follower) lookUp(ctx context.Context, hash []byte) lookup {
 	found, searched, err := f.index.Tx(ctx, hash)
 	result := lookup{found: found, certain: err == nil && (waits || searched.First <= f.genesis.InitialHeight)}
 	switch {
-	case found != nil && index.CameLate(found) && searched.First > f.genesis.InitialHeight:
-		// To call it failed could make its sender pay twice.
+	case found != nil && index.ChangedNothing(found) && searched.First > f.genesis.InitialHeight && f.pool.MayHaveRun(found.Tx):
+		// Any proposer can repeat a saved transaction. To call it failed could make its sender pay twice.
 		return lookup{missing: fmt.Errorf("tx (%X) changed nothing in block %d, its sequence having been used; it may have been saved before %d, and those blocks are pruned",
 			hash, found.Height, searched.First)}
 	case found != nil:

@@ -17,13 +17,17 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/cosmos/cosmos-sdk/codec"
+	sdk "github.com/cosmos/cosmos-sdk/types"
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
+	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
 	protoio "github.com/cosmos/gogoproto/io"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
 	"changeover/larkspur"
+	"changeover/larkspur/larkspurtest"
+	"changeover/larkspur/population"
 	"changeover/node"
 )
 
@@ -34,20 +38,34 @@ var daemons = map[string]node.Options{
 	"repeater": {WrapApp: func(app abci.Application) abci.Application { return &repeater{Application: app} }},
 }
 
-// repeater puts the first transaction that it proposes in every later block too.
+// repeater puts the first two transactions that it proposes in every later block too.
 type repeater struct {
 	abci.Application
-	first []byte
+	first [][]byte
 }
 
 func (r *repeater) PrepareProposal(ctx context.Context, req *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
 	res, err := r.Application.PrepareProposal(ctx, req)
-	if err == nil && r.first != nil {
-		res.Txs = append(res.Txs, r.first)
-	} else if err == nil && len(res.Txs) > 0 {
-		r.first = res.Txs[0]
+	if err == nil && len(r.first) >= 2 {
+		res.Txs = append(res.Txs, r.first...)
+	} else if err == nil {
+		r.first = append(r.first, res.Txs...)
 	}
 	return res, err
+}
+
+// unaffordableTwice is an account's first transaction, whose fee is over half of what it has.
+func unaffordableTwice(t *testing.T, p *process, account uint64) cmttypes.Tx {
+	question, err := banktypes.NewQueryBalanceRequest(people.Address(account), larkspur.Denom).Marshal()
+	require.NoError(t, err)
+	var has banktypes.QueryBalanceResponse
+	p.await("give a balance", func() bool {
+		res, err := p.ABCIQuery(t.Context(), "/cosmos.bank.v1beta1.Query/Balance", question)
+		return err == nil && has.Unmarshal(res.Response.Value) == nil && has.Balance != nil
+	})
+	fee := sdk.NewCoins(sdk.NewCoin(larkspur.Denom, has.Balance.Amount.QuoRaw(2).AddRaw(1)))
+	send := banktypes.NewMsgSend(people.Address(account), people.Address(0), sdk.NewCoins(sdk.NewInt64Coin(larkspur.Denom, 1)))
+	return larkspurtest.SignedTx(t, people.Key(account), population.AccountNumber(account), 0, fee, send)
 }
 
 func TestANodeJoinsAndSaysThatOlderTransactionsArePruned(t *testing.T) {
@@ -58,6 +76,9 @@ func TestANodeJoinsAndSaysThatOlderTransactionsArePruned(t *testing.T) {
 	repeated, old := payment(t, 3), payment(t, 1)
 	validator.submit(repeated)
 	firstSaved := validator.awaitSaved(repeated)
+	dear := unaffordableTwice(t, validator, 4)
+	validator.submit(dear)
+	validator.awaitSaved(dear)
 	validator.submit(old)
 	validator.awaitReady(validator.awaitSaved(old) + 4*snapshotEvery)
 
@@ -95,6 +116,10 @@ func TestANodeJoinsAndSaysThatOlderTransactionsArePruned(t *testing.T) {
 	require.Equal(t, firstSaved, validator.awaitSaved(repeated))
 	joiner.await("not call a repeated payment failed", func() bool {
 		_, err := joiner.Tx(t.Context(), repeated.Hash(), false)
+		return isPruned(t, err)
+	})
+	joiner.await("nor one whose repeat failed on its fee", func() bool {
+		_, err := joiner.Tx(t.Context(), dear.Hash(), false)
 		return isPruned(t, err)
 	})
 	joiner.await("say pruned over gRPC", func() bool {

@@ -62,13 +62,9 @@ func rank(tx *abci.TxResult) int {
 	}
 }
 
-// CameLate reports whether a transaction failed because its sequence had been used. That may have been
-// by itself, in an earlier block: any proposer can repeat a saved transaction.
-func CameLate(tx *abci.TxResult) bool {
-	var expected, got uint64
-	_, err := fmt.Sscanf(tx.Result.Log, "account sequence mismatch, expected %d, got %d", &expected, &got)
-	return rank(tx) == 0 && err == nil && got < expected
-}
+// ChangedNothing reports whether a transaction failed in the ante handler, and so did not use its sequence.
+// One that got further has that handler's events, even if it then failed.
+func ChangedNothing(tx *abci.TxResult) bool { return tx.Result.IsErr() && len(tx.Result.Events) == 0 }
 
 func (x *Index) checkFilled(searched Span, first int64) error {
 	if searched.First > first || searched.Last < x.blocks.last()-1 {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"hash/maphash"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -104,6 +105,17 @@ func (p *Pool) Knows(id ID) bool { return p.get(id) != nil || p.saved.Has(id) }
 
 // Holds reports whether a transaction waits here.
 func (p *Pool) Holds(id ID) bool { return p.get(id) != nil }
+
+// MayHaveRun reports whether the state leaves it open that some block ran a transaction: every sequence
+// that it claims has been used.
+func (p *Pool) MayHaveRun(tx []byte) bool {
+	e, _, err := p.ledger.read(tx)
+	if err != nil || e.class == heartbeats {
+		return false
+	}
+	v := p.view.Load()
+	return v == nil || !slices.ContainsFunc(e.claims, func(c claim) bool { return v.sequence(c.account) <= c.sequence })
+}
 
 // AwaitShared reports whether, before ctx ends, a client's transaction no longer depends on this
 // node alone: a peer holds it too, or it has left the pool.

@@ -209,3 +209,11 @@ func TestGapsThatNeverCloseDoNotCrowdOutThoseThatDo(t *testing.T) {
 	}
 	require.Equal(t, txs, c.proposal())
 }
+
+func TestOnlyATransactionWhoseSequenceIsUsedMayHaveRun(t *testing.T) {
+	c, txs := newChain(t, testLimits), stream(t, 2)
+	require.Zero(t, c.commit(txs[0]))
+	require.True(t, c.MayHaveRun(txs[0]))
+	require.False(t, c.MayHaveRun(txs[1]))
+	require.False(t, c.MayHaveRun([]byte("nonsense")))
+}
