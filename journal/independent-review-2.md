@@ -169,3 +169,7 @@ Peers do not log what they confirm, which would multiply the writes: so the node
 handler, of a transaction whose sequence has been used. If the sequence is still unused, it was never saved, and is reported as failed.
 
 **Finding 8 stays**, and node.md states it. From inside, it looks the same as any stall, in which an error would make wallets give up.
+
+The three scenarios that had failed were recorded again with the log, once each, on a busy machine. **None lost an accepted payment**, where they had
+lost 5, 3 and 37, and the slowest wait in "Stall and crash" fell from 107 s to 27 s. That one still fails the outside checker, on finding 8:
+five empty searches within 3 s, for payments saved up to 13 s before. What the log costs at 1,500 a second was not measured.
