@@ -14,3 +14,12 @@ and a test now pins them. It took five attempts.
 
 After the fourth attempt we thought of counting the seeds on 8-core machines, since the chain was simply too slow for four. That
 would have changed the test to suit the result. We made the node cheaper instead, and used machines of the same size.
+
+## Seeds above 50
+
+These also draw routes and cancellations. At afd4e2f, on the same size of machine, 46 of seeds 55 to 102 passed; 51 to 54 had passed at 71362e0. **Two failed, and are not fixed.**
+
+| Seed | What happened | Likely cause, not confirmed |
+|---|---|---|
+| 86 | Check 5.1: the unmodified hub's nodes proved that a balance was absent, and the audit could not verify the proof | ICS-23 cannot verify a neighbour whose value is empty, and the bank's index after the last balance has such values. If so, the audit is wrong, and not the chain. |
+| 89 | Checks 4.2 and 4.3: a wait of 62.9 s, after a stall of 18 s in the third handoff | Its three sets put 40 processes on four cores. The load average was 50, and memory was nearly gone. |

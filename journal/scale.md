@@ -2,8 +2,8 @@
 
 Every run here had each of the chain's nodes on a 4-core, 16 GB virtual machine of its own, with 2 million accounts, 2 GB of state, Zipf 1.1
 traffic, 5% packets to four linked chains and 2% cold reads. The hub, linked chains and clients ran on other machines. Machines differ in speed by up to
-two times, and their traffic passes through tunnels that use their cores. **Each row is one run**, with about three minutes of load, and these are all the runs
-that were made. The scenarios are in [bench/scale](../bench/scale), with the reports of the largest.
+two times, and their traffic passes through tunnels that use their cores. **Each row is one run**, with about three minutes of load, and no run
+of these scenarios is left out. The scenarios are in [bench/scale](../bench/scale), with the reports of the largest.
 
 | Old + new | Commit | p99, worst window | Slowest, steady | Slowest across the switch | Block | L to L+1 | Cores | Quorum ready |
 |---|---|---|---|---|---|---|---|---|
@@ -52,3 +52,11 @@ on 32 machines. **It failed check 3.8.**
 
 All 681,178 payments were saved, and the slowest waited 3.86 s. A node peaked at 5.1 GB of memory and stored 17.2 GB. The failure was the rehearsal's own relayer:
 it woke 400 blocks behind on the busiest link, and 450 packets expired after it had been at work for a minute. See [relaying](relaying-from-state.md).
+
+## Two scenarios on separate machines
+
+At afd4e2f, one run each, with an 8-core first machine and 4-core others. Both passed.
+
+- `state-race`, on 14 machines: all were ready after 68.75 s, and the old set sent 13.5% of the bytes. No packet was refunded. The slowest 1% waited
+  1.69 s while syncing, against 1.87 s before.
+- `rough`, on 13: the slowest payment waited 12.08 s, and none was refused or lost.
