@@ -70,6 +70,19 @@ In rehearsals on separate machines, with 2 GB and 1,500 payments a second, one r
 | 7, 7 | 50 s | 17% | 3.4 s, 3.5 s |
 | 60, 60 | 51 s | 4.6% | 3.0 s, 2.8 s |
 
+**`state-race` on one machine misses two of its four limits.** On a quiet one of 32 threads, before and after the three changes
+named first under "What went wrong". Other commits lie between the two, and there were too few runs to call it a gain.
+
+| | Fetch + replay | Slowest payment | End |
+|---|---|---|---|
+| Before | 41 + 14 s | 26.5 s | Switched, and saved every payment. Stopped at 430 s, before the audit. |
+| After | 58 + 15 s | 17.9 s | The same. |
+| After | 50 + 17 s | 12.7 s | Passed the audit. |
+
+In the last, a quorum was ready after 106 s and all after 114 (limit 90), and the slowest 1% went from 2.0 s to 7.0 s (limit 3.0).
+The old set uploaded 15.5%, and no packet was refunded. The runs averaged 20 to 22 busy threads, and waits were longest
+after joining had ended. So we think that the machine is short of CPU for eleven nodes at full rate, but have not shown it.
+
 ## What went wrong
 
 - The first `state-race` failed, on a machine that had other work too. Eight nodes fetched 2.2 GB each in 33 s, but left the
