@@ -173,3 +173,32 @@ handler, of a transaction whose sequence has been used. If the sequence is still
 The three scenarios that had failed were recorded again with the log, once each, on a busy machine. **None lost an accepted payment**, where they had
 lost 5, 3 and 37, and the slowest wait in "Stall and crash" fell from 107 s to 27 s. That one still fails the outside checker, on finding 8:
 five empty searches within 3 s, for payments saved up to 13 s before. What the log costs at 1,500 a second was not measured.
+
+## Checked a third time, at 315f91e
+
+By someone who wrote neither the code nor the recorder. The same six scenarios, once each, three at a time, on a busy machine
+(load up to 74 on 32 threads). **Four passed both checks. The audit failed "Flood", and the outside checker failed "Stall and crash".**
+
+| Scenario | Our payments saved | Slowest wait: the load's, ours | Audit | Outside checker |
+|---|---|---|---|---|
+| Mending among liars | 7,376 | 1.6 s, 21.5 s | Passed | Kept |
+| Round trip | 7,540 | 5.4 s, 7.3 s | Passed | Kept |
+| Cut, then killed | 5,045 | 4.0 s, 8.4 s | Passed | Kept |
+| Fast list | 7,214 | 10.8 s, 10.3 s | Passed | Kept |
+| Flood | 5,376 | 51.0 s, 58.1 s | **Failed 4.3** | Kept |
+| Stall and crash | 4,342 | 28.0 s, 50.3 s | Passed | **1 accepted and lost**; 3 empty searches (finding 8) |
+
+There was no fork, honest double vote, wrong balance, false proof or accepted forgery.
+
+- **Finding 7 can break a promise, and is not mended.** The stall of 14 s and the backlog behind the flood together outlasted 4.3's window
+  of 60 s. Nothing was lost. At 0fc12c5 the run passed, with a slowest wait of 41.9 s. One run cannot say whether the log, the busy
+  machine or chance made the difference, and it was not run again.
+- **Finding 6 is narrowed, not closed.** Accepted payments lost fell from 45 to 1. An old node accepted that one in the instant before the whole old
+  set was killed for good, during the stall at L+1. No log helps a node that never returns, as throughput.md says. Sent again, it was saved.
+
+| Change to a test or check | As strict? |
+|---|---|
+| f0335b3: pruning, closed provider channels, sources of votes, headers, watchers, the load's resending | Yes, by reading. Each is stricter than before it, or the same in large runs. One node that ends behind still extends the pruning allowance to all. |
+| 96e908f: the clients' test network waits for every node's second block | Yes. No assertion changed. |
+| 71d8ab3: the repeater repeats two payments | Stricter. With the node's check taken out, the old assertion fails; with it narrowed to sequence errors, the new one does. |
+| 09adbe7 and 623c542 | They only add tests. With the write to the log taken out, the new network test fails. |
