@@ -11,6 +11,7 @@ and a test now pins them. It took five attempts.
 | | 28 failed, on 3.8 | One packet that expired on the way sank a slow relayer's whole batch, again and again | It leaves out what would expire, by a margin that follows its own delay (b1f7c29) |
 | b1f7c29, on slower machines | 28 failed. 7, 26, 37 and 42 had waits over 60 s. Several were not finished. | At 80 payments a second the nodes fell behind before any fault: each spent 3.8 ms of CPU on a payment | The [store](multistore.md), the [pool](pool.md), [execution](execution.md) and the [index](index.md) |
 | fdb986d | **All 50 passed**, in 79 to 136 s each. The slowest wait was 34.7 s, in seed 26. | | |
+| 315f91e | **All 50 passed** again. The slowest wait was 28.7 s. | | |
 
 After the fourth attempt we thought of counting the seeds on 8-core machines, since the chain was simply too slow for four. That
 would have changed the test to suit the result. We made the node cheaper instead, and used machines of the same size.
