@@ -10,6 +10,7 @@ of these scenarios is left out. The scenarios are in [bench/scale](../bench/scal
 | 7 + 7, with 0.7 GB | 48c3f02 | **Failed:** 1,300 a second saved, and waits of 48 s and growing | | | 2 to 4 s | | | Never |
 | 7 + 7 | 3366890 | 3.53 s | 4.03 s | 4.06 s | 1.05 s | 1.37 s | 1.86 | 48 s |
 | 20 + 20 | afd4e2f | 1.96 s | 2.49 s | 2.51 s | 1.07 s | 1.06 s | 1.09 | 22 s |
+| The same, with accepted payments logged to disk | 315f91e | 1.92 s | 2.69 s | 2.73 s | 1.08 s | 1.07 s | 1.21 | 22 s |
 | 60 + 60 | 91133f1 | 2.99 s | 3.77 s | 3.03 s | 1.19 s | 1.14 s | 1.48 | 38 s |
 | 80 + 180 | eff005a | 2.38 s | 2.74 s | 2.62 s | 1.19 s | 1.16 s | 1.22 | 33 s |
 | The same, at three sites 100 ms apart | eff005a | 5.21 s | 6.26 s | 5.79 s | 1.44 s | 1.41 s | 1.23 | 50 s |
@@ -30,6 +31,9 @@ In the run at three sites, the hub, linked chains and clients were all at one of
 From 20 validators to 180, a block takes 0.12 s longer and a validator 0.13 of a core more. The row for 60 is higher than either, but it came before
 two savings that were put at 0.2 to 0.3 of a core (a93870e, dbf96c0), so it is not a point on the same curve. We had budgeted up to a core for consensus alone,
 and 1.5 to 2 s a block. That guess was too gloomy: payments are nearly all of the cost. A hub node, which carries no load, took 0.08 of a core at 60 and 0.16 at 180.
+
+The log of accepted payments came after the runs at 180. At 20 it left the waits as they were, and the median validator used 0.12 of a core more, though
+not on quite the same machines. That is as large as the growth above, so take both as rough.
 
 ## Where it saturates
 
