@@ -7,13 +7,13 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"syscall"
 
 	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	"github.com/pelletier/go-toml/v2"
 
 	"changeover/gather"
+	"changeover/internal/volume"
 	"changeover/overview"
 	"changeover/relay"
 )
@@ -94,13 +94,13 @@ func (h *Home) read(ctx context.Context, p *overview.Picture) (*Node, error) {
 }
 
 func (n *Node) measure(data string) error {
-	var disk syscall.Statfs_t
-	if syscall.Statfs(data, &disk) != nil { // it need not exist before the first start
-		if err := syscall.Statfs(filepath.Dir(data), &disk); err != nil {
+	free, err := volume.Free(data)
+	if err != nil { // it need not exist before the first start
+		if free, err = volume.Free(filepath.Dir(data)); err != nil {
 			return err
 		}
 	}
-	n.FreeBytes = int64(disk.Bavail) * int64(disk.Bsize) //nolint:unconvert // the type depends on the system
+	n.FreeBytes = free
 	// A running node deletes files as they are counted, so errors mean nothing. The dot follows a link.
 	return fs.WalkDir(os.DirFS(data), ".", func(_ string, entry fs.DirEntry, err error) error {
 		if err == nil {

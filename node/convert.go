@@ -18,6 +18,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"changeover/internal/volume"
 	"changeover/node/disk"
 	"changeover/store"
 )
@@ -87,12 +88,12 @@ func checkRoomToConvert(stock *store.Stock, dir string) error {
 	if err != nil {
 		return err
 	}
-	var volume syscall.Statfs_t
-	if err := syscall.Statfs(dir, &volume); err != nil {
+	free, err := volume.Free(dir)
+	if err != nil {
 		return err
 	}
-	if free := volume.Bavail * uint64(volume.Bsize); free < uint64(need) {
-		return fmt.Errorf("the converted state may take %s, and %s has %s free: make room, or empty the node and join", humanize.Bytes(uint64(need)), dir, humanize.Bytes(free))
+	if free < need {
+		return fmt.Errorf("the converted state may take %s, and %s has %s free: make room, or empty the node and join", humanize.Bytes(uint64(need)), dir, humanize.Bytes(uint64(free)))
 	}
 	return nil
 }

@@ -5,7 +5,6 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,6 +15,8 @@ import (
 	rpcserver "github.com/cometbft/cometbft/rpc/jsonrpc/server"
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/rs/cors"
+
+	"changeover/internal/commas"
 )
 
 // minReplyTime replaces CometBFT's 10 s, in which a busy node cannot encode the results of the
@@ -44,7 +45,7 @@ func (s *rpcServer) listen(config *cmtconfig.RPCConfig, logger cmtlog.Logger) er
 		MaxHeaderBytes: config.MaxHeaderBytes,
 	}
 
-	for _, address := range commaSeparated(config.ListenAddress) {
+	for _, address := range commas.Split(config.ListenAddress) {
 		listener, err := rpcserver.Listen(address, config.MaxOpenConnections)
 		if err != nil {
 			s.close()
@@ -121,8 +122,4 @@ func (s *rpcServer) close() {
 			_ = listener.Close()
 		}
 	})
-}
-
-func commaSeparated(list string) []string {
-	return strings.FieldsFunc(list, func(r rune) bool { return r == ',' || r == ' ' })
 }

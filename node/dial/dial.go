@@ -5,12 +5,12 @@ package dial
 import (
 	"context"
 	"math/rand/v2"
-	"strings"
 	"sync"
 	"time"
 
 	"github.com/cometbft/cometbft/p2p"
 
+	"changeover/internal/commas"
 	"changeover/internal/wait"
 )
 
@@ -28,11 +28,11 @@ func Keep(ctx context.Context, sw *p2p.Switch, peers string) {
 	}
 	var dialers sync.WaitGroup
 	defer dialers.Wait()
-	for peer := range strings.SplitSeq(peers, ",") {
+	for _, peer := range commas.Split(peers) {
 		dialers.Go(func() {
 			// The jitter parts two nodes that dial each other at once, which fails both.
 			for pause := rand.N(interval / 10); wait.Sleep(ctx, pause); pause = interval + rand.N(interval) {
-				if address, err := p2p.NewNetAddressString(strings.TrimSpace(peer)); err == nil {
+				if address, err := p2p.NewNetAddressString(peer); err == nil {
 					_ = sw.DialPeerWithAddress(address) // fails at once if it is connected
 				}
 			}

@@ -8,6 +8,8 @@ import (
 	"syscall"
 
 	"github.com/cometbft/cometbft/libs/tempfile"
+
+	"changeover/internal/volume"
 )
 
 // The chunked store is not set aside with the rest, since there may be no room for a second. Most of
@@ -51,11 +53,10 @@ func (d *Data) Has(entry string) bool {
 
 // RoomFor returns how large an entry could be: what it takes now, and what is free.
 func (d *Data) RoomFor(entry string) (int64, error) {
-	var volume syscall.Statfs_t
-	if err := syscall.Statfs(d.dir, &volume); err != nil {
+	room, err := volume.Free(d.dir)
+	if err != nil {
 		return 0, err
 	}
-	room := int64(volume.Bavail * uint64(volume.Bsize))
 	files, _ := filepath.Glob(filepath.Join(d.Path(entry), "*"))
 	for _, file := range files {
 		var stat syscall.Stat_t

@@ -3,7 +3,6 @@ package join
 import (
 	"cmp"
 	"context"
-	"strings"
 	"sync"
 
 	"github.com/cometbft/cometbft/libs/log"
@@ -12,6 +11,7 @@ import (
 	"github.com/cometbft/cometbft/statesync"
 	"github.com/cometbft/cometbft/version"
 
+	"changeover/internal/commas"
 	"changeover/node/dial"
 	"changeover/node/swarm"
 )
@@ -35,9 +35,9 @@ func connect(ctx context.Context, config Config, snapshots *reactor, announcer *
 	sw.AddReactor(dial.StraysName, dial.Strays())
 	if settings.PexReactor {
 		book := pex.NewAddrBook(settings.AddrBookFile(), settings.AddrBookStrict)
-		book.AddPrivateIDs(commaSeparated(settings.PrivatePeerIDs))
+		book.AddPrivateIDs(commas.Split(settings.PrivatePeerIDs))
 		sw.SetAddrBook(book)
-		sw.AddReactor("PEX", pex.NewReactor(book, &pex.ReactorConfig{Seeds: commaSeparated(settings.Seeds)}))
+		sw.AddReactor("PEX", pex.NewReactor(book, &pex.ReactorConfig{Seeds: commas.Split(settings.Seeds)}))
 	}
 	if err := transport.Listen(*address); err != nil {
 		return nil, err
@@ -74,8 +74,4 @@ func nodeInfo(config Config) p2p.DefaultNodeInfo {
 		info.Channels = append(info.Channels, pex.PexChannel)
 	}
 	return info
-}
-
-func commaSeparated(list string) []string {
-	return strings.FieldsFunc(list, func(r rune) bool { return r == ',' || r == ' ' })
 }

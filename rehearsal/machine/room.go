@@ -5,10 +5,11 @@ import (
 	"os"
 	"strconv"
 	"strings"
-	"syscall"
 
 	"github.com/dustin/go-humanize"
 	"github.com/prometheus/procfs"
+
+	"changeover/internal/volume"
 )
 
 // Need is what a rehearsal is expected to use.
@@ -19,11 +20,11 @@ type Need struct {
 
 // CheckRoom refuses a need that the disk under dir, or the memory, cannot meet.
 func CheckRoom(dir string, need Need) error {
-	var disk syscall.Statfs_t
-	if err := syscall.Statfs(dir, &disk); err != nil {
+	freeDisk, err := volume.Free(dir)
+	if err != nil {
 		return fmt.Errorf("measuring the disk under %s: %w", dir, err)
 	}
-	if free := float64(disk.Bavail) * float64(disk.Bsize); free < need.DiskBytes {
+	if free := float64(freeDisk); free < need.DiskBytes {
 		return fmt.Errorf("too little disk: the scenario needs about %s under %s, and %s is free", size(need.DiskBytes), dir, size(free))
 	}
 	if free, known := FreeMemory(); known && free < need.MemoryBytes {
