@@ -54,11 +54,13 @@ who = "old:all"`), "--out", out)
 	rehearsal.holds(`text(".new .members li").includes("hub1") && text(".new .members li").includes("missing")`)
 	rehearsal.holds(`count(".old .members li") == 4 && count("#nodes li") == 5 && count("#links li") == 3`)
 	rehearsal.photograph("live-waiting")
-	for name, page := range map[string]*tab{"live-switched": rehearsal, "served-switched": served} {
+	requireSwitched := func(page *tab, name string) {
 		page.await(`text("#steps .current") == "switched" && text("#links h2").includes("3 of 3") && count(".old .members [data-state=retired]") == 4`)
 		page.await(`Plots.charts.every((chart) => chart.plot.data[1].length > 10 && painted(chart))`)
 		page.photograph(name)
 	}
+	requireSwitched(rehearsal, "live-switched")
+	requireSwitched(served, "served-switched")
 	require.NoError(t, run.Wait())
 	served.await(`text("#badge") == "Out of date"`)
 	served.requireNoComplaint()
@@ -99,17 +101,39 @@ func TestABrowserShows180Validators(t *testing.T) {
 		client := overview.Client{Height: p.Height - int64(i), Expires: now.Add(pick(i == 7, time.Hour, 300*time.Hour)), TrustingPeriod: 336 * time.Hour, ID: "07-tendermint-3"}
 		p.Links = append(p.Links, overview.Link{Chain: fmt.Sprintf("link%d-1", i), Ours: client, Theirs: &client, Watched: true}.Judged(p))
 	}
-	var page bytes.Buffer
-	require.NoError(t, web.WritePage(&page, hostile, new(web.ViewOf(p)), ""))
-	path := filepath.Join(t.TempDir(), "page.html")
-	require.NoError(t, os.WriteFile(path, page.Bytes(), 0o600))
 
-	large := openPage(t, "file://"+path)
+	large := openView(t, hostile, web.ViewOf(p))
 	large.await(`count(".new .members li") == 180 && count(".old .power span") == 80 && count("#links li") == 40`)
 	large.holds(`count("img") == 0 && text(".new .members li").startsWith("hub5") && text("#links li").includes("link7-1")`)
 	large.holds(fmt.Sprintf(`Math.abs(width(".new .power [data-state=ready]") / width(".new .power") - %f) < 0.005`, p.New.Share(p.New.Present)))
 	large.photograph("180")
 	large.requireNoComplaint()
+}
+
+// On a steady chain every line is level, and the typical wait, to the second, is also the slowest.
+func TestABrowserShowsLinesThatCoincide(t *testing.T) {
+	t.Parallel()
+	now := time.Now()
+	view := web.ViewOf(&overview.Picture{Chain: "larkspur-1", BlockTime: now, Taken: now})
+	var level web.Series
+	for i := range 60 {
+		level.Add(now.Add(time.Duration(i)*time.Second), 1)
+	}
+	view.Plots = &web.Plots{Slowest: level, Typical: level, Gap: level, Rate: level, Synced: level, Ready: level, Signing: level}
+
+	steady := openView(t, "steady", view)
+	steady.photograph("steady")
+	steady.await(`Plots.charts.every(painted)`)
+	steady.requireNoComplaint()
+}
+
+func openView(t *testing.T, title string, view web.View) *tab {
+	t.Helper()
+	var page bytes.Buffer
+	require.NoError(t, web.WritePage(&page, title, &view, ""))
+	path := filepath.Join(t.TempDir(), "page.html")
+	require.NoError(t, os.WriteFile(path, page.Bytes(), 0o600))
+	return openPage(t, "file://"+path)
 }
 
 func pick[T any](first bool, a, b T) T {

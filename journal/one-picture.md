@@ -20,3 +20,7 @@ and list sources took two entries in one table of `propose plan`, and no change 
 known only to its wallets: the page times the head of one mempool instead, and says so. Peers are told to be old validators by
 moniker alone. A connection that is checked from both ends, against the hub's real header, could still rest on a client that was
 created with a false set and then steered onto the true chain; only knowing its history rules that out.
+
+**A plot that hid its own point.** The browser test failed once, waiting for colour in a plot. The mempool's head is timed to the second, so on a
+steady chain the typical wait equals the slowest, and the grey line lay exactly over the blue. Any one slow payment made the test pass, which is why
+it had. A page of level lines failed every time; the line that matters is now drawn last.

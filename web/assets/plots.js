@@ -6,13 +6,14 @@ const Plots = (() => {
   const percent = (v) => `${+v.toFixed(1)}%`;
   const count = (v) => v.toLocaleString("en", { maximumFractionDigits: v < 10 ? 1 : 0 });
 
-  // Each line is the name of a series in the view, its label and its colour.
+  // Each line is the name of a series in the view, its label and its colour. The last is the one that matters,
+  // and is drawn on top, so that it shows where the lines coincide.
   const charts = [
     { title: "A payment's wait", height: 190, unit: seconds, labelled: true,
-      lines: [["slowest", "slowest", "--line"], ["typical", "typical", "--soft"]] },
+      lines: [["typical", "typical", "--soft"], ["slowest", "slowest", "--line"]] },
     { title: "Time between blocks", height: 140, unit: seconds, lines: [["gap", "gap", "--line"]] },
     { title: "Readiness, and the quorum", height: 140, unit: percent, ofPower: true,
-      lines: [["ready", "new set", "--new"], ["synced", "state", "--line"], ["signing", "signers", "--old"]] },
+      lines: [["signing", "signers", "--old"], ["synced", "state", "--line"], ["ready", "new set", "--new"]] },
     { title: "Transactions a second", height: 140, unit: count, lines: [["rate", "saved", "--line"]] },
   ];
 
@@ -122,7 +123,7 @@ const Plots = (() => {
       ],
       series: [{}, ...chart.lines.map(([, label, name], i) => ({
         label, stroke: () => colour(name), width: 1.5, spanGaps: true, points: { show: false },
-        fill: i || chart.ofPower ? undefined : () => colour(name) + "1a",
+        fill: i < chart.lines.length - 1 || chart.ofPower ? undefined : () => colour(name) + "1a",
         value: (_, v) => (v == null ? "" : chart.unit(v)),
       }))],
       legend: { markers: { width: 0, fill: (u, i) => u.series[i].stroke() } },
