@@ -100,7 +100,7 @@ func readGenesis(path string) (*cmttypes.GenesisDoc, error) {
 // run takes the node through its life, until ctx ends.
 func (n *node) run(ctx context.Context) error {
 	// The RPC's address is taken first: a second node in the same home stops here.
-	n.rpc.serve(n.comet.RPC, n.joiningRoutes(), nil, n.cometLog)
+	n.serveJoining()
 	if err := n.rpc.listen(n.comet.RPC, n.cometLog); err != nil {
 		return err
 	}

@@ -1,11 +1,12 @@
 package node
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
-	"reflect"
+	"io"
+	"net/http"
 	"slices"
-	"strings"
 
 	"github.com/cometbft/cometbft/p2p"
 	rpccore "github.com/cometbft/cometbft/rpc/core"
@@ -14,12 +15,21 @@ import (
 	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
 )
 
+// serveJoining is for a server that is not listening yet.
+func (n *node) serveJoining() {
+	n.rpc.serve(n.comet.RPC, n.joiningRoutes(), nil, n.cometLog)
+	handler := withoutParameters(*n.rpc.handler.Load())
+	n.rpc.handler.Store(&handler)
+}
+
 // joiningRoutes are those of a node with no state: it says how it is getting on, and refuses the rest.
 func (n *node) joiningRoutes() rpccore.RoutesMap {
 	env := &rpccore.Environment{}
 	routes := env.GetRoutes()
 	for name := range routes {
-		routes[name] = refusal(parameterCounts[name])
+		routes[name] = rpcserver.NewRPCFunc(func(*rpctypes.Context) (*struct{}, error) {
+			return nil, fmt.Errorf("%w: this node has no state yet", ErrCatchingUp)
+		}, "")
 	}
 	routes["health"] = rpcserver.NewRPCFunc(env.Health, "")
 	routes["status"] = rpcserver.NewRPCFunc(func(*rpctypes.Context) (*coretypes.ResultStatus, error) {
@@ -32,23 +42,21 @@ func (n *node) joiningRoutes() rpccore.RoutesMap {
 	return routes
 }
 
-// parameterCounts lets a refusal be reached by a call whose parameters are a list.
-// CometBFT counts them first, and its "invalid params" would be taken as final.
-var parameterCounts = map[string]int{
-	"abci_query": 4, "block": 1, "block_by_hash": 1, "block_results": 1, "block_search": 4, "blockchain": 2,
-	"broadcast_evidence": 1, "broadcast_tx_async": 1, "broadcast_tx_commit": 1, "broadcast_tx_sync": 1, "check_tx": 1,
-	"commit": 1, "consensus_params": 1, "genesis_chunked": 1, "header": 1, "header_by_hash": 1,
-	"tx": 2, "tx_search": 5, "unconfirmed_txs": 1, "validators": 3,
-}
-
-// refusal takes so many parameters of any kind, and says that the node is catching up.
-func refusal(parameters int) *rpcserver.RPCFunc {
-	takes := slices.Concat([]reflect.Type{reflect.TypeFor[*rpctypes.Context]()}, slices.Repeat([]reflect.Type{reflect.TypeFor[json.RawMessage]()}, parameters))
-	gives := []reflect.Type{reflect.TypeFor[*struct{}](), reflect.TypeFor[error]()}
-	refuse := reflect.MakeFunc(reflect.FuncOf(takes, gives, false), func([]reflect.Value) []reflect.Value {
-		return []reflect.Value{reflect.Zero(gives[0]), reflect.ValueOf(fmt.Errorf("%w: this node has no state yet", ErrCatchingUp))}
+// withoutParameters takes them out of every call. CometBFT would count them before it
+// reached a refusal, and its "invalid params" would be taken as final.
+func withoutParameters(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body) // what is cut short will not parse
+		var calls []rpctypes.RPCRequest
+		if json.Unmarshal(body, &calls) == nil || json.Unmarshal(slices.Concat([]byte("["), body, []byte("]")), &calls) == nil && len(calls) > 0 {
+			for i := range calls {
+				calls[i].Params = json.RawMessage("{}")
+			}
+			body, _ = json.Marshal(calls) // a batch of one is answered as a single call
+		}
+		r.Body = io.NopCloser(bytes.NewReader(body))
+		next.ServeHTTP(w, r)
 	})
-	return rpcserver.NewRPCFunc(refuse.Interface(), strings.Join(slices.Repeat([]string{"_"}, parameters), ","))
 }
 
 // routes are CometBFT's own, but for a catching_up that can be believed.

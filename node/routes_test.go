@@ -6,14 +6,14 @@ import (
 	"strings"
 	"testing"
 
+	cmtconfig "github.com/cometbft/cometbft/config"
 	cmtlog "github.com/cometbft/cometbft/libs/log"
-	rpcserver "github.com/cometbft/cometbft/rpc/jsonrpc/server"
 	"github.com/stretchr/testify/require"
 )
 
 func TestANodeWithNoStateSaysSoHoweverItIsAsked(t *testing.T) {
-	mux := http.NewServeMux()
-	rpcserver.RegisterRPCFuncs(mux, new(node).joiningRoutes(), cmtlog.NewNopLogger())
+	n := &node{comet: cmtconfig.DefaultConfig(), cometLog: cmtlog.NewNopLogger()}
+	n.serveJoining()
 	for _, call := range []string{
 		`"method":"broadcast_tx_sync","params":["AAEC"]`,
 		`"method":"broadcast_tx_sync","params":{"tx":"AAEC"}`,
@@ -21,7 +21,7 @@ func TestANodeWithNoStateSaysSoHoweverItIsAsked(t *testing.T) {
 		`"method":"net_info","params":[]`,
 	} {
 		reply := httptest.NewRecorder()
-		mux.ServeHTTP(reply, httptest.NewRequest(http.MethodPost, "/", strings.NewReader(`{"jsonrpc":"2.0","id":1,`+call+`}`)))
+		n.rpc.ServeHTTP(reply, httptest.NewRequest(http.MethodPost, "/", strings.NewReader(`{"jsonrpc":"2.0","id":1,`+call+`}`)))
 		require.Contains(t, reply.Body.String(), ErrCatchingUp.Error(), call)
 	}
 }
