@@ -83,7 +83,7 @@ func (d *Data) Condemn() error {
 	if err := tempfile.WriteFileAtomic(d.Path(condemned), nil, 0o600); err != nil {
 		return err
 	}
-	return d.syncDir()
+	return SyncFolder(d.dir)
 }
 
 // Condemned reports whether the data is marked.
@@ -94,11 +94,12 @@ func (d *Data) Acquit() error {
 	if err := os.RemoveAll(d.Path(condemned)); err != nil {
 		return err
 	}
-	return d.syncDir()
+	return SyncFolder(d.dir)
 }
 
-func (d *Data) syncDir() error {
-	dir, err := os.Open(d.dir)
+// SyncFolder makes a change to the names in a folder outlive a power cut.
+func SyncFolder(path string) error {
+	dir, err := os.Open(path)
 	if err != nil {
 		return err
 	}

@@ -7,9 +7,11 @@ import (
 	"sync"
 
 	mempoolproto "github.com/cometbft/cometbft/proto/tendermint/mempool"
+
+	"changeover/node/disk"
 )
 
-// txLog holds on disk what a node's clients left with it, since the peers that confirmed it may be
+// txLog holds on disk what clients and departing nodes left with this one, since the other holders may be
 // killed at the same moment. It needs no checksums: each transaction is signed, and is checked again.
 type txLog struct {
 	path    string
@@ -104,11 +106,7 @@ func (p *Pool) rewriteLog(entries []*entry, replaced int) error {
 	if err != nil {
 		return err
 	}
-	dir, err := os.Open(filepath.Dir(l.path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return disk.SyncFolder(filepath.Dir(l.path))
 }
 
 // append is one write, which outlives a kill. A failure refuses no client: a peer holds a copy.
