@@ -43,6 +43,7 @@ type follower struct {
 	pool      *pool.Pool
 	gossip    *pool.Reactor
 	peers     *tip.Reactor
+	stall     *tip.Stall
 	announcer *swarm.Announcer
 	judge     tip.Judge
 	index     *index.Index // nil if it is turned off
@@ -91,7 +92,7 @@ func (n *node) follow(ctx context.Context) error {
 	defer cancel()
 	for _, duty := range []func(context.Context){
 		f.watchPeers, f.keepUp, f.reviveConsensus, f.renewAnchor, f.scrub, f.answerDuty, f.tendMempool, f.dropSetAside,
-		f.collectLessOften, f.keepIndex, f.trimConsensusLog,
+		f.collectLessOften, f.stall.Run, f.keepIndex, f.trimConsensusLog,
 	} {
 		duties.Go(func() { duty(ctx) })
 	}
@@ -146,6 +147,8 @@ func (f *follower) addReactors() error {
 	f.peers = tip.NewReactor(f.cmt.Switch().Reactor("BLOCKSYNC").(*blocksync.Reactor), func() int64 { return f.app.progress().Height })
 	f.announcer = swarm.NewAnnouncer(f.swarmPort)
 	reactors := map[string]p2p.Reactor{"BLOCKSYNC": f.peers, "STATESYNC": f.holdBlocks(), "MEMPOOL": f.gossip, swarm.ReactorName: f.announcer}
+	f.stall = tip.NewStall(f.env.PubKey.Address(), f.view, f.env.StateStore)
+	reactors["STALL"] = f.stall
 	reactors[dial.StraysName] = dial.Strays()
 	state := f.env.ConsensusState.(*consensus.State)
 	rounds.SkipAbsent(state, f.comet.Consensus.TimeoutPropose, f.cometLog.With("module", "consensus"))

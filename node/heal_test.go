@@ -1,8 +1,10 @@
 package node_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -146,6 +148,30 @@ func TestWhatANodeAcceptedOutlivesIt(t *testing.T) {
 	entry.submit(tx)
 	entry.kill()
 	validator.awaitSaved(tx)
+}
+
+func TestASearchIsEmptyInAStallOnlyWhileAThirdOfThePowerIsKnownToWait(t *testing.T) {
+	nodes := newNetwork(t, 2, 2)
+	entry := nodes[2]
+	start(nodes...)
+	for _, p := range nodes {
+		p.awaitReady(3)
+	}
+	nodes[0].kill()
+	tx := payment(t, 1)
+	entry.await("see a stall", func() bool {
+		status, err := entry.Status(t.Context())
+		return err == nil && time.Since(status.SyncInfo.LatestBlockTime) > 4*time.Second
+	})
+	entry.submit(tx)
+	search := func() error {
+		_, err := entry.TxSearch(t.Context(), fmt.Sprintf("tx.hash='%X'", tx.Hash()), false, nil, nil, "")
+		return err
+	}
+	entry.await("let a wallet go on waiting", func() bool { return search() == nil })
+
+	nodes[1].kill() // for all that the other two can tell, the validators have gone on without them
+	entry.await("say that it cannot tell", func() bool { return strings.Contains(fmt.Sprint(search()), "catching up, or cut off") })
 }
 
 func TestWhatANodeAcceptedOutlivesItAndItsPeerTogether(t *testing.T) {

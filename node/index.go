@@ -63,7 +63,7 @@ type lookup struct {
 	// missing says exactly what it means that none was found. It never claims that the transaction
 	// did not happen, unless the node can know that.
 	missing error
-	// certain is set if the transaction is in no earlier block, pruned or not.
+	// certain is set if the transaction is in no block, pruned or not, unless in the very newest.
 	certain bool
 }
 
@@ -71,8 +71,11 @@ func (f *follower) lookUp(ctx context.Context, hash []byte) lookup {
 	// These come first, or they could be of a later moment than the search.
 	waits := len(hash) == cmttypes.TxKeySize && f.pool.Holds(binary.BigEndian.Uint64(hash))
 	behind, view := f.admit(), f.view()
+	if behind == nil && !f.stall.Explains(view) {
+		behind = fmt.Errorf("%w, or cut off: no block has come since %d, and too few validators are known to be waiting too", ErrCatchingUp, view.Height)
+	}
 	found, searched, err := f.index.Tx(ctx, hash)
-	result := lookup{found: found, certain: err == nil && (waits || searched.First <= f.genesis.InitialHeight)}
+	result := lookup{found: found, certain: behind == nil && err == nil && (waits || searched.First <= f.genesis.InitialHeight)}
 	switch {
 	case found != nil && index.ChangedNothing(found) && searched.First > f.genesis.InitialHeight && f.pool.MayHaveRun(found.Tx):
 		// Any proposer can repeat a saved transaction. To call it failed could make its sender pay twice.
