@@ -202,3 +202,5 @@ There was no fork, honest double vote, wrong balance, false proof or accepted fo
 | 96e908f: the clients' test network waits for every node's second block | Yes. No assertion changed. |
 | 71d8ab3: the repeater repeats two payments | Stricter. With the node's check taken out, the old assertion fails; with it narrowed to sequence errors, the new one does. |
 | 09adbe7 and 623c542 | They only add tests. With the write to the log taken out, the new network test fails. |
+
+Findings 6, 7 and 8 have [since been mended](accepted-and-fair.md).

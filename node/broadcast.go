@@ -17,11 +17,11 @@ import (
 	"changeover/node/pool"
 )
 
-var errUnshared = fmt.Errorf("%w, or cut off: no peer has confirmed the transaction. "+
+var errUnshared = fmt.Errorf("%w, or cut off: no peer that will outlive the old validators has confirmed the transaction. "+
 	"It is kept here and may still take effect; send the same bytes to another node too", ErrCatchingUp)
 
 // broadcastRoute is broadcast_tx_sync, but for not saying yes until a peer holds the transaction
-// too, so that it is not lost with this node. All the calls of a batch wait together.
+// too, so that it is lost neither with this node nor with the old set. All the calls of a batch wait together.
 func (f *follower) broadcastRoute() *rpcserver.RPCFunc {
 	return rpcserver.NewRPCFunc(func(call *rpctypes.Context, tx cmttypes.Tx) (*coretypes.ResultBroadcastTx, error) {
 		if err := f.admitTx(); err != nil {
@@ -33,6 +33,9 @@ func (f *follower) broadcastRoute() *rpcserver.RPCFunc {
 		}
 		verdict, err := verdictOf(f.pool.SubmitSince(tx, reply.asked, func() { endTurn(call.Context()) }))
 		if err == nil && verdict.IsOK() || errors.Is(err, mempool.ErrTxInCache) {
+			if err != nil {
+				f.gossip.Press(pool.IDOf(tx))
+			}
 			admitted := time.Now()
 			confirm := func() error { return f.awaitShared(pool.IDOf(tx), admitted) }
 			if held {

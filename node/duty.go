@@ -37,12 +37,10 @@ func (f *follower) answerDuty(ctx context.Context) {
 	var leaving pool.Departure
 	var lastFailure string
 	for {
-		if f.caughtUp() || f.claimsReady() {
-			err := f.doDuty(ctx, validator, &leaving)
-			if failure := fmt.Sprint(err); failure != lastFailure {
-				if lastFailure = failure; err != nil {
-					f.log.Error("Cannot answer the chain's call for a heartbeat", "err", err)
-				}
+		err := f.doDuty(ctx, validator, &leaving)
+		if failure := fmt.Sprint(err); failure != lastFailure {
+			if lastFailure = failure; err != nil {
+				f.log.Error("Cannot answer the chain's call for a heartbeat", "err", err)
 			}
 		}
 		select {
@@ -60,6 +58,11 @@ func (f *follower) doDuty(ctx context.Context, validator heartbeat.Validator, le
 	duty, err := validator.Duty(ctx)
 	if err != nil {
 		return err
+	}
+	// Even a node that is behind: it may find itself at the tip with no further block, in a stall.
+	f.gossip.Stand(pool.Standing{Era: duty.Era, Lasting: duty.LastingEra})
+	if !f.caughtUp() && !f.claimsReady() {
+		return nil
 	}
 	mayLeave := leaving.Update(duty.MayLeave, f.pool)
 	if was := f.mayLeave.Swap(mayLeave); mayLeave && !was {

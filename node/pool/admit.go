@@ -69,7 +69,7 @@ func (p *Pool) SubmitSince(tx []byte, asked time.Time, idle func()) error {
 	if err != nil {
 		return err
 	}
-	e.local, e.safe = true, make(chan struct{})
+	e.local = true
 	for {
 		var g gap
 		if err = p.admitInTurn(e, decoded); !errors.As(err, &g) || p.openGaps.Has(g.missing) {
@@ -278,15 +278,20 @@ func (p *Pool) takesOnTrust(l *lane) bool {
 }
 
 // checkRoom turns clients away a little early, so that what they were promised finds room on other nodes.
+// Nothing is dropped to make room, so a flood is stopped while there still is some: bulky payments
+// at half, and an account once it holds more than is left for all the others.
 func (p *Pool) checkRoom(e *entry, early bool) error {
 	held, most := p.queue.held[e.class], amount{p.limits.Txs, p.limits.Bytes}
 	if e.class != payments {
 		most = amount{max(most.count/sideShare, 1000), max(min(most.bytes/sideShare, sideBytes), 2*p.limits.TxBytes)}
+	} else if isBulky(e.tx) {
+		most.bytes = min(most.bytes, max(most.bytes/2, 2*p.limits.TxBytes))
 	}
 	if early {
 		most = amount{most.count - most.count/sideShare, most.bytes - most.bytes/sideShare}
 	}
-	if held.count < most.count && held.bytes+len(e.tx) <= most.bytes {
+	left := amount{most.count - held.count, most.bytes - held.bytes}
+	if left.count > 0 && left.bytes >= len(e.tx) && !p.queue.hogs(e, left) {
 		return nil
 	}
 	full := mempool.ErrMempoolIsFull{NumTxs: held.count, MaxTxs: most.count, TxsBytes: int64(held.bytes), MaxTxsBytes: int64(most.bytes)}

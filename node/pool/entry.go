@@ -42,6 +42,9 @@ const (
 
 var dutyURLs = []string{"/ibc.core.", "/cosmos.gov.", "/cosmos.evidence.", "/changeover.", "/interchain_security."}
 
+// isBulky is true of a transaction that is several times as large as a payment needs to be.
+func isBulky(tx []byte) bool { return len(tx) > 1<<10 }
+
 // claim is a sequence number that a transaction would use up.
 type claim struct {
 	account  string
@@ -57,9 +60,9 @@ type entry struct {
 	gas    uint64
 	// delivers packets. ibc-go looks at their deadlines only in a first check.
 	delivers bool
-	// local is set if a client of this node sent it. Then safe is closed once a peer has it too, or it is gone.
+	// local is set if a client of this node sent it.
 	local bool
-	safe  chan struct{}
+	custody
 
 	// When it came.
 	height int64
@@ -67,17 +70,10 @@ type entry struct {
 
 	gone   bool  // from the queue
 	primed int64 // the last height at which a simulation was shown it
-	spread bool  // the peers have been told of it; under the reactor's lock
-}
 
-func (e *entry) markSafe() {
-	select {
-	case <-e.safe:
-	default:
-		if e.local {
-			close(e.safe)
-		}
-	}
+	// Under the reactor's lock.
+	spread bool  // the peers have been told of it
+	pusher *peer // waits for its receipt
 }
 
 func describe(bytes []byte, tx sdk.Tx) (*entry, error) {

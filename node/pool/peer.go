@@ -36,12 +36,16 @@ type peer struct {
 	p2p.Peer
 	pulls, floods bool // it has a pool; it has a stock mempool
 
-	news    []ID // to tell it of
-	owed    []ID // to send it
-	offered []ID // by it, and not yet looked at
-	spare   []ID // offered by it, and asked of another
-	asked   int
-	// confirming is set while its news includes a transaction that it sent unasked.
+	era, toldEra uint64 // its own, by its word; and this node's, as it was last told
+
+	receipts  []ID // to give it
+	news      []ID // to tell it of
+	owed      []ID // to send it
+	owedBulky []ID // and after those
+	offered   []ID // by it, and not yet looked at
+	spare     []ID // offered by it, and asked of another
+	asked     int
+	// confirming is set while its news or receipts include a transaction that it sent unasked.
 	confirming bool
 	reviewed   time.Time
 
@@ -79,6 +83,11 @@ func ring(bell chan struct{}) {
 
 func (p *peer) hurry() { ring(p.now) }
 
+func (p *peer) confirm() {
+	p.confirming = true
+	p.hurry()
+}
+
 // appendUpTo keeps the newest.
 func appendUpTo(list []ID, most int, more ...ID) []ID {
 	list = append(list, more...)
@@ -115,21 +124,23 @@ func (r *Reactor) talk(p *peer) {
 		case <-due:
 			due, withNews = nil, true
 		}
-		r.send(p, r.compose(p, withNews))
+		if message := r.compose(p, withNews); message != nil {
+			r.send(p, message)
+		}
 	}
 }
 
 // send loses what takes too long to go, as if the peer had had no room.
 func (r *Reactor) send(p *peer, message *Message) {
 	if !p.floods {
-		if message.Size() > 0 {
-			p.Send(p2p.Envelope{ChannelID: Channel, Message: message})
-		}
+		p.Send(p2p.Envelope{ChannelID: Channel, Message: message})
 		return
 	}
 	for _, tx := range message.Txs {
 		if p.Send(p2p.Envelope{ChannelID: mempool.MempoolChannel, Message: &mempoolproto.Txs{Txs: [][]byte{tx}}}) && !r.anyPulls() {
-			r.pool.shared([]ID{IDOf(tx)}) // a stock node confirms nothing, so this is the best that can be had
+			r.mu.Lock()
+			r.heldBy(anyEra, p, IDOf(tx)) // a stock node confirms nothing, so this is the best that can be had
+			r.mu.Unlock()
 		}
 	}
 }
@@ -140,32 +151,58 @@ func (r *Reactor) anyPulls() bool {
 	return slices.ContainsFunc(r.peers, func(p *peer) bool { return p.pulls })
 }
 
+// compose returns nil if there is nothing to say.
 func (r *Reactor) compose(p *peer, withNews bool) *Message {
 	ready := r.gossip.Ready()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	message := &Message{}
-	for size := 0; len(p.owed) > 0 && size < messageBytes && len(message.Txs)+len(message.Lack) < messageItems; p.owed = p.owed[1:] {
-		if e := r.pool.get(p.owed[0]); e != nil {
-			message.Txs, size = append(message.Txs, e.tx), size+len(e.tx)
-		} else {
-			message.Lack = append(message.Lack, p.owed[0])
-		}
-	}
+	message := r.pay(p)
 	if ready {
 		message.Want = r.want(p, withNews)
 	}
 	if withNews || p.confirming || message.Size() > 0 { // a frame is paid for whole
-		count := min(len(p.news), messageItems)
-		message.Have, p.news, p.confirming = p.news[:count:count], p.news[count:], false
+		message.Have, message.Receipts, p.confirming = takeSome(&p.news), takeSome(&p.receipts), false
 	}
-	if len(p.owed) > 0 {
+	if p.isOwed() {
 		p.hurry()
 	}
-	if len(p.news)+len(p.offered)+len(p.spare)+p.asked > 0 {
+	if len(p.news)+len(p.receipts)+len(p.offered)+len(p.spare)+p.asked > 0 {
 		ring(p.soon)
 	}
+	if message.Size() == 0 && p.toldEra == r.standing.Era {
+		return nil
+	}
+	message.Era, message.ReceiptsEra, p.toldEra = r.standing.Era, r.standing.Lasting, r.standing.Era
 	return message
+}
+
+// pay starts a message with what a peer is owed. Bulky transactions wait until nothing else does.
+func (r *Reactor) pay(p *peer) *Message {
+	message, size := &Message{}, 0
+	for _, list := range []*[]ID{&p.owed, &p.owedBulky} {
+		for ; len(*list) > 0 && size < messageBytes && len(message.Txs)+len(message.Lack) < messageItems; *list = (*list)[1:] {
+			id := (*list)[0]
+			switch e := r.pool.get(id); {
+			case e == nil:
+				message.Lack = append(message.Lack, id)
+			case list == &p.owed && p.pulls && e.class == payments && isBulky(e.tx):
+				p.owedBulky = appendUpTo(p.owedBulky, r.pool.limits.Txs, id)
+			default:
+				message.Txs, size = append(message.Txs, e.tx), size+len(e.tx)
+			}
+		}
+	}
+	return message
+}
+
+func (p *peer) isOwed() bool { return len(p.owed)+len(p.owedBulky) > 0 }
+
+// takeSome takes from the front of a list as many as go in a message.
+func takeSome(list *[]ID) []ID {
+	count := min(len(*list), messageItems)
+	some := (*list)[:count:count]
+	*list = (*list)[count:]
+	return some
 }
 
 // want chooses what to ask of a peer. Now and then it looks again at what was asked before.
@@ -219,7 +256,7 @@ func (r *Reactor) queue(p *peer, txs [][]byte) {
 	for _, tx := range txs {
 		id := IDOf(tx)
 		request, asked := r.asked[id]
-		if p.inboxSize > inboxBytes {
+		if p.inboxSize > inboxBytes || isBulky(tx) && p.inboxSize > inboxBytes/4*3 {
 			r.release(id, p)
 			continue
 		}
@@ -274,6 +311,7 @@ func (r *Reactor) checkNext(p *peer) bool {
 	}
 	l := p.inbox[0]
 	p.inbox[0], p.inbox, p.inboxSize = letter{}, p.inbox[1:], p.inboxSize-len(l.tx)-letterBytes
+	inherits := p.pulls && r.standing.lasts() && p.era < r.standing.Lasting
 	r.mu.Unlock()
 
 	began := time.Now()
@@ -281,11 +319,18 @@ func (r *Reactor) checkNext(p *peer) bool {
 	err := r.pool.hear(rumour{tx: l.tx, depth: how})
 	p.trust.learn(how, err)
 
+	holds := err == nil || errors.Is(err, mempool.ErrTxInCache)
+	if holds && l.unasked && inherits {
+		if e := r.pool.get(l.id); e != nil && e.class != heartbeats {
+			r.pool.log.append(e) // the node that logged it first may never come back
+		}
+	}
+
 	r.mu.Lock()
 	r.release(l.id, p)
-	if l.unasked && p.pulls && (err == nil || errors.Is(err, mempool.ErrTxInCache)) { // a client may be waiting to hear this
-		p.news, p.confirming = appendUpTo(p.news, r.pool.limits.Txs, l.id), true
-		p.hurry()
+	r.heldBy(p.era, p, l.id)
+	if holds && l.unasked && p.pulls {
+		r.answerPush(p, l.id)
 	} else if len(p.offered) > 0 && p.asked == maxAsked/2 {
 		p.hurry()
 	}

@@ -1,7 +1,6 @@
 package pool
 
 import (
-	"context"
 	"hash/maphash"
 	"runtime"
 	"slices"
@@ -52,6 +51,7 @@ type Pool struct {
 
 	mu            sync.Mutex
 	queue         *queue
+	standing      Standing
 	refused       map[ID]bool // of the peers' transactions, since the last block
 	deferred      []rumour
 	deferredBytes int
@@ -115,36 +115,6 @@ func (p *Pool) MayHaveRun(tx []byte) bool {
 	}
 	v := p.view.Load()
 	return v == nil || !slices.ContainsFunc(e.claims, func(c claim) bool { return v.sequence(c.account) <= c.sequence })
-}
-
-// AwaitShared reports whether, before ctx ends, a client's transaction no longer depends on this
-// node alone: a peer holds it too, or it has left the pool.
-func (p *Pool) AwaitShared(ctx context.Context, id ID) bool {
-	e := p.get(id)
-	if e == nil || !e.local {
-		return true
-	}
-	select {
-	case <-e.safe:
-	case <-ctx.Done():
-	}
-	select {
-	case <-e.safe:
-		return true
-	default:
-		return false
-	}
-}
-
-// shared notes that a peer holds these.
-func (p *Pool) shared(ids []ID) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for _, id := range ids {
-		if e := p.queue.byID[id]; e != nil {
-			e.markSafe()
-		}
-	}
 }
 
 func (p *Pool) get(id ID) *entry {

@@ -1,13 +1,11 @@
 package pool
 
-import cmttypes "github.com/cometbft/cometbft/types"
+import (
+	"math/bits"
+	"slices"
 
-// turns is the order in which classes fill a block, each until it is so many quarters full.
-// Anyone can send a duty, so they cannot have it all while payments wait.
-var turns = []struct {
-	class    class
-	quarters int
-}{{heartbeats, 4}, {duties, 2}, {unordered, 3}, {payments, 4}, {duties, 4}, {unordered, 4}}
+	cmttypes "github.com/cometbft/cometbft/types"
+)
 
 // maxMisfits ends the search of a long queue for something that the chain's limits still let in.
 const maxMisfits = 100
@@ -25,70 +23,138 @@ type proposal struct {
 	queue *queue
 	room  room
 	// sequence returns an account's in the state. The queue's own idea of it may be out of date.
-	sequence func(account string) uint64
-	next     map[string]uint64
-	tried    map[*entry]bool
-	size     int
-	misfits  int // in this turn
-	txs      [][]byte
+	sequence   func(account string) uint64
+	next       map[string]uint64
+	unnumbered map[*entry]bool // those in the block that next cannot show to be
+	size       int
+	txs        [][]byte
 }
 
-// propose fills a block, oldest first within each class, and each account's transactions in order.
+// turn is one pass over the queue.
+type turn struct {
+	*proposal
+	limit   int  // the block's size at which it is over
+	small   bool // it takes nothing bulky
+	tried   map[*entry]bool
+	misfits int
+}
+
+// propose fills a block, with each account's transactions in order. Classes take turns, each until the
+// block is so full. Anyone can send a duty, so they cannot have it all while payments wait.
 func (q *queue) propose(r room, sequence func(account string) uint64) [][]byte {
-	p := &proposal{queue: q, room: r, sequence: sequence, next: map[string]uint64{}, tried: map[*entry]bool{}}
-	for _, turn := range turns {
-		limit := r.enough / 4 * turn.quarters
-		p.misfits = 0
-		for _, e := range q.arrived[turn.class] {
-			if p.size >= limit || p.misfits > maxMisfits {
-				break
-			}
-			p.take(e, limit)
-		}
-	}
+	p := &proposal{queue: q, room: r, sequence: sequence, next: map[string]uint64{}, unnumbered: map[*entry]bool{}}
+	p.oldestFirst(heartbeats, r.enough, false)
+	p.oldestFirst(duties, r.enough/2, false)
+	p.oldestFirst(unordered, r.enough/4*3, false)
+	p.sharePayments(max(r.enough-p.size, r.enough/4))
+	p.oldestFirst(duties, r.enough, false)
+	p.oldestFirst(unordered, r.enough, false)
 	return p.txs
 }
 
-// take adds an entry, after any of its signers' that must come before it. It reports whether it did.
-func (p *proposal) take(e *entry, limit int) bool {
-	if e == nil || e.gone || p.tried[e] {
-		return false
+// sharePayments gives payments so many bytes. If more wait, half go to the accounts that ask least, so
+// that a flood holds up only itself. The rest go by age, so that a busy account is not left to the
+// end of a backlog; and a quarter go by age alone, so that nothing waits for ever.
+func (p *proposal) sharePayments(bytes int) {
+	start, fit := p.size, int(min(int64(bytes), p.room.bytes))
+	if p.queue.held[payments].bytes > fit {
+		p.lightestFirst(start + fit/2)
+		p.oldestFirst(payments, start+fit/4*3, true)
 	}
-	p.tried[e] = true
-	for _, c := range e.claims {
-		if !p.reach(c, limit) {
-			p.tried[e] = p.size < limit // if only the turn is over, a later one may take it
-			return false
+	p.oldestFirst(payments, start+bytes, false)
+}
+
+func (p *proposal) oldestFirst(c class, limit int, small bool) {
+	t := turn{proposal: p, limit: limit, small: small, tried: map[*entry]bool{}}
+	for _, e := range p.queue.arrived[c] {
+		if t.isOver() {
+			return
+		}
+		t.take(e)
+	}
+}
+
+// lightestFirst ranks each payment by the bytes that its account would have had, to within a factor of two.
+func (p *proposal) lightestFirst(limit int) {
+	var ranks [bits.UintSize][]*entry
+	ranked := map[*lane]bool{}
+	for _, first := range p.queue.arrived[payments] {
+		if first.gone {
+			continue
+		}
+		l := p.queue.lanes[first.claims[0].account]
+		if ranked[l] {
+			continue
+		}
+		ranked[l] = true
+		for sequence, bytes := l.base, 0; sequence < l.next; sequence++ {
+			e := l.entries[sequence]
+			if bytes += len(e.tx); bytes > limit {
+				break
+			}
+			rank := bits.Len(uint(bytes))
+			ranks[rank] = append(ranks[rank], e)
 		}
 	}
-	if p.size >= limit {
-		p.tried[e] = false
+	t := turn{proposal: p, limit: limit}
+	for _, rank := range ranks {
+		for _, e := range rank {
+			if p.size+len(e.tx) > limit || t.isOver() {
+				return
+			}
+			if e.class == payments {
+				t.add(e)
+			}
+		}
+	}
+}
+
+func (t *turn) isOver() bool { return t.size >= t.limit || t.misfits > maxMisfits }
+
+// take adds an entry, after any of its signers' that must come before it. It reports whether it did.
+func (t *turn) take(e *entry) bool {
+	if e == nil || e.gone || t.tried[e] || t.small && isBulky(e.tx) {
+		return false
+	}
+	t.tried[e] = true
+	for _, c := range e.claims {
+		for t.nextOf(c.account) < c.sequence {
+			if !t.take(t.queue.lanes[c.account].entries[t.nextOf(c.account)]) {
+				return false
+			}
+		}
+	}
+	return t.size < t.limit && t.add(e)
+}
+
+// add puts an entry in the block, if it is each of its signers' next and the chain's limits allow.
+func (t *turn) add(e *entry) bool {
+	if t.unnumbered[e] || slices.ContainsFunc(e.claims, func(c claim) bool { return t.nextOf(c.account) != c.sequence }) {
 		return false
 	}
 	size := cmttypes.ComputeProtoSizeForTxs([]cmttypes.Tx{e.tx})
-	if size > p.room.bytes || p.room.gas >= 0 && e.gas > uint64(p.room.gas) {
-		p.misfits++
+	if size > t.room.bytes || t.room.gas >= 0 && e.gas > uint64(t.room.gas) {
+		t.misfits++
 		return false
 	}
-	if p.room.bytes -= size; p.room.gas >= 0 {
-		p.room.gas -= int64(e.gas)
+	if t.room.bytes -= size; t.room.gas >= 0 {
+		t.room.gas -= int64(e.gas)
 	}
 	for _, c := range e.claims {
-		p.next[c.account]++
+		t.next[c.account]++
 	}
-	p.txs, p.size = append(p.txs, e.tx), p.size+len(e.tx)
+	if len(e.claims) == 0 {
+		t.unnumbered[e] = true
+	}
+	t.txs, t.size = append(t.txs, e.tx), t.size+len(e.tx)
 	return true
 }
 
-// reach takes an account's transactions up to a claim, and reports whether the claim is then next.
-func (p *proposal) reach(c claim, limit int) bool {
-	if _, known := p.next[c.account]; !known {
-		p.next[c.account] = p.sequence(c.account)
+func (p *proposal) nextOf(account string) uint64 {
+	next, known := p.next[account]
+	if !known {
+		next = p.sequence(account)
+		p.next[account] = next
 	}
-	for p.next[c.account] < c.sequence {
-		if !p.take(p.queue.lanes[c.account].entries[p.next[c.account]], limit) {
-			return false
-		}
-	}
-	return p.next[c.account] == c.sequence
+	return next
 }

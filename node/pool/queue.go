@@ -21,7 +21,13 @@ type amount struct{ count, bytes int }
 type lane struct {
 	entries    map[uint64]*entry
 	base, next uint64
+	bytes      int
 	moved      time.Time // when next last rose
+}
+
+func (l *lane) drop(sequence uint64) {
+	l.bytes -= len(l.entries[sequence].tx)
+	delete(l.entries, sequence)
 }
 
 func (l *lane) stranded() int { return len(l.entries) - int(l.next-l.base) }
@@ -49,7 +55,7 @@ func (q *queue) add(e *entry, bases []uint64) {
 			l.entries, q.lanes[c.account] = map[uint64]*entry{}, l
 		}
 		q.change(l, func() {
-			l.entries[c.sequence] = e
+			l.entries[c.sequence], l.bytes = e, l.bytes+len(e.tx)
 			l.close(e.at)
 		})
 	}
@@ -78,7 +84,7 @@ func (q *queue) advance(account string, base uint64, now time.Time) {
 	q.change(l, func() {
 		for _, sequence := range l.below(base) {
 			spent = append(spent, l.entries[sequence])
-			delete(l.entries, sequence)
+			l.drop(sequence)
 		}
 		if l.base = base; l.next < base {
 			l.next, l.moved = base, now
@@ -114,14 +120,14 @@ func (q *queue) remove(e *entry) {
 		return
 	}
 	e.gone = true
-	e.markSafe()
+	e.wake()
 	delete(q.byID, e.id)
 	q.held[e.class].count--
 	q.held[e.class].bytes -= len(e.tx)
 	for _, c := range e.claims {
 		if l := q.lanes[c.account]; l != nil && l.entries[c.sequence] == e {
 			q.change(l, func() {
-				delete(l.entries, c.sequence)
+				l.drop(c.sequence)
 				l.next = min(l.next, c.sequence)
 			})
 		}
@@ -144,6 +150,14 @@ func (q *queue) evict(e *entry) {
 		}
 		l.moved = time.Time{}
 	}
+}
+
+// hogs reports whether a payment's signer has a long line already, which takes more room than is left.
+func (q *queue) hogs(e *entry, left amount) bool {
+	return e.class == payments && slices.ContainsFunc(e.claims, func(c claim) bool {
+		l := q.lanes[c.account]
+		return l != nil && len(l.entries) > widestGap && (len(l.entries) > left.count || l.bytes > left.bytes)
+	})
 }
 
 // isStranded reports whether an entry waits for a transaction that the queue lacks.

@@ -41,8 +41,9 @@ type Reactor struct {
 	gossip  Gossip
 	running sync.WaitGroup
 
-	mu    sync.Mutex // of the peers too
-	peers []*peer
+	mu       sync.Mutex // of the peers too; taken before the pool's
+	peers    []*peer
+	standing Standing
 	// asked holds what has been asked for and not yet checked, so that it is asked of only one peer.
 	asked map[ID]request
 }
@@ -108,6 +109,7 @@ func (r *Reactor) AddPeer(connection p2p.Peer) {
 	if !r.gossip.Silent {
 		p.offer(r.pool.entries(), r.pool.limits.Txs)
 	}
+	p.hurry() // to tell it this node's era
 	r.running.Go(func() { r.check(p) })
 	go func() {
 		r.talk(p)
@@ -152,7 +154,9 @@ func (r *Reactor) Receive(e p2p.Envelope) {
 		for _, id := range message.Lack {
 			r.release(id, p)
 		}
-		r.pool.shared(message.Have)
+		p.era = message.Era
+		r.heldBy(p.era, p, message.Have...)
+		r.heldBy(message.ReceiptsEra, p, message.Receipts...)
 		p.offered = appendUpTo(p.offered, most, message.Have...)
 		if !r.gossip.Silent {
 			p.owed = appendUpTo(p.owed, most, message.Want...)
@@ -161,25 +165,21 @@ func (r *Reactor) Receive(e p2p.Envelope) {
 	}
 }
 
-// spread tells the peers of entries. A client's new one is sent outright to a few, who change each second.
+// spread tells the peers of entries. A client's new one is sent outright to a few.
 func (r *Reactor) spread(entries ...*entry) {
 	if r.gossip.Silent || len(entries) == 0 {
 		return
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	e, most := entries[0], r.pool.limits.Txs
-	isNew := e.local && !e.spread
+	e := entries[0]
+	if len(entries) == 1 && e.local && !e.spread {
+		r.push(e, keepers)
+		return
+	}
 	e.spread = true
-	first := int(e.at.Unix())
-	for i := range r.peers {
-		p := r.peers[(first+i)%len(r.peers)]
-		if isNew && i < keepers {
-			p.owed = appendUpTo(p.owed, most, e.id)
-			p.hurry()
-		} else {
-			p.offer(entries, most)
-		}
+	for _, p := range r.peers {
+		p.offer(entries, r.pool.limits.Txs)
 	}
 }
 
@@ -202,7 +202,7 @@ func (r *Reactor) HandOn(ctx context.Context) {
 	r.mu.Unlock()
 	for owing := true; owing && wait.Sleep(ctx, flushTime); {
 		r.mu.Lock()
-		owing = slices.ContainsFunc(r.peers, func(p *peer) bool { return len(p.owed) > 0 })
+		owing = slices.ContainsFunc(r.peers, (*peer).isOwed)
 		r.mu.Unlock()
 	}
 	time.Sleep(flushTime)

@@ -1,7 +1,10 @@
 package pool
 
 import (
+	"bytes"
 	"context"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -149,6 +152,83 @@ func TestWhatBlocksPassOverIsOfferedAgain(t *testing.T) {
 		members[0].commit()
 		return len(members[1].Txs()) == len(txs)
 	}, patience, 10*time.Millisecond)
+}
+
+// isSafe allows a confirmation ample time to come, though none should.
+func (m *member) isSafe(tx []byte) bool {
+	soon, cancel := context.WithTimeout(m.t.Context(), 100*time.Millisecond)
+	defer cancel()
+	return m.AwaitShared(soon, IDOf(tx))
+}
+
+func (m *member) awaitSafe(tx []byte) {
+	m.t.Helper()
+	ctx, cancel := context.WithTimeout(m.t.Context(), patience)
+	defer cancel()
+	require.True(m.t, m.AwaitShared(ctx, IDOf(tx)))
+}
+
+func TestOnlyANodeThatWillOutliveTheOldSetMakesAPaymentSafe(t *testing.T) {
+	members, txs := newMembers(t, 5), stream(t, 4)
+	entry, heir := members[0], members[4]
+	stand := func(heirsEra, lasting uint64) {
+		for _, m := range members[:4] {
+			m.Stand(Standing{Lasting: lasting})
+		}
+		heir.Stand(Standing{Era: heirsEra, Lasting: lasting})
+	}
+	path := filepath.Join(t.TempDir(), "log")
+	require.NoError(t, heir.OpenLog(path))
+	heir.behind.Store(true)
+	for i := range members[1:] { // in a line
+		connect(members[i].Switch, members[i+1].Switch)
+	}
+
+	stand(1, 0)
+	entry.submit(txs[0])
+	entry.awaitSafe(txs[0]) // the new set is not ready, and nobody waits for it
+
+	stand(1, 1)
+	entry.submit(txs[1])
+	members[3].await(txs[:2])
+	require.False(t, entry.isSafe(txs[1]), "only old nodes hold it")
+	require.False(t, members[2].isSafe(txs[1]), "nor may a client that sends it again be told that it is had")
+	heir.behind.Store(false)
+	entry.awaitSafe(txs[1])
+	require.True(t, heir.Holds(IDOf(txs[1])))
+
+	members[3].submit(txs[2])
+	members[3].awaitSafe(txs[2])
+	require.Eventually(t, func() bool {
+		logged, err := os.ReadFile(path)
+		return err == nil && bytes.Contains(logged, txs[2])
+	}, patience, time.Millisecond)
+
+	stand(1, 2) // a later handoff
+	heir.submit(txs[3])
+	entry.await(txs)
+	require.False(t, heir.isSafe(txs[3]))
+	require.False(t, entry.isSafe(txs[1]))
+	entry.Stand(Standing{Era: 2, Lasting: 2})
+	members[1].Press(IDOf(txs[3]))
+	heir.awaitSafe(txs[3])
+}
+
+func TestPeersThatClaimToLastAndKeepSilentHoldNothingUp(t *testing.T) {
+	members, tx := newMembers(t, 6), pay(t, 1, 0)
+	entry, neighbour, heir, liars := members[0], members[1], members[2], members[3:]
+	entry.Stand(Standing{Lasting: 1})
+	neighbour.Stand(Standing{Lasting: 1})
+	heir.Stand(Standing{Era: 1, Lasting: 1})
+	for _, liar := range liars {
+		liar.Stand(Standing{Era: 9, Lasting: 1})
+		liar.behind.Store(true)
+		connect(entry.Switch, liar.Switch)
+	}
+	connect(entry.Switch, neighbour.Switch)
+	connect(neighbour.Switch, heir.Switch)
+	entry.submit(tx)
+	entry.awaitSafe(tx)
 }
 
 // atTheTip is what a stock mempool must believe of a peer before it sends anything.

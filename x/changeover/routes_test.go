@@ -111,6 +111,33 @@ func TestTheWayBackWaitsForTheStakersNodes(t *testing.T) {
 	h.requireSeated(powers{"old1": 30, "old3": 25, "old4": 31})
 }
 
+func TestEachHandoffBeginsAnEraThatLastsFromArmingUntilSettlement(t *testing.T) {
+	h := linked(t, newSet, types.Rules{})
+	requireEras := func(old, next, lasting uint64) {
+		t.Helper()
+		require.Equal(t, []uint64{old, next, lasting}, []uint64{h.duty("old1").Era, h.duty("new1").Era, h.duty("old1").LastingEra}, h.phase())
+	}
+	requireEras(0, 1, 0)
+	h.startBeating(newSet)
+	for _, phase := range []types.Phase{types.PhaseArmed, types.PhaseCommitted, types.PhaseSwitched} {
+		h.until(phase)
+		requireEras(0, 1, 1)
+	}
+
+	h.do(plan(t, &types.StakingTerms{}, types.Rules{}))
+	h.until(types.PhaseLinked)
+	requireEras(2, 1, 1)
+	h.startBeating(oldSet)
+	h.until(types.PhaseArmed)
+	requireEras(2, 1, 2)
+	h.until(types.PhaseSwitched)
+	requireEras(2, 0, 2)
+
+	h.now = h.now.Add(unbonding)
+	h.block()
+	requireEras(2, 0, 0)
+}
+
 func TestNobodyMayLeaveWhileAPlansSetIsUnknown(t *testing.T) {
 	h := newChain(t, oldSet).connectHub()
 	h.handOver(listOf(listedSet), listedSet)

@@ -67,6 +67,7 @@ func (q queries) Duty(goCtx context.Context, request *types.QueryDutyRequest) (*
 		return nil, err
 	}
 	duty := &types.QueryDutyResponse{PlanId: s.latest.Id, MayLeave: s.mayLeave(address, ctx.BlockHeight())}
+	duty.Era, duty.LastingEra = s.eras(address, ctx.BlockHeight())
 	height := ctx.BlockHeight() - heartbeatLag
 	switch _, _, err := q.checkDue(ctx, s, address, height); {
 	case err == nil:
