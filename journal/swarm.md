@@ -92,6 +92,8 @@ after joining had ended. So we think that the machine is short of CPU for eleven
   from the future; a snapshot had always been old enough. It now goes by the chain's clock when that is ahead.
 - A peer's need for blocks began at its peers' median height and outlived its joining, so a restored set held up pruning.
   It now begins at the verified tip, and ends when the peer reports a height.
+- That mend opened another hole. The need went out with the next poll, and a replay of 12 ms ended before there was one. On a fast chain that
+  pruned hard, a node then joined, found its next block gone and joined again, twelve times over. A replay now ends by telling every peer.
 - The first test of a chain that moves on found a bug in the store, one run in forty: blocks applied faster than checkpoints
   were saved kept pointers into a checkpoint that was then pruned. Consensus is too slow ever to do that.
 - A lease that had run out could be taken again at once, since a checkpoint is pruned only when the next is made. Now only a

@@ -23,6 +23,8 @@ const (
 	maxPeers     = 32
 	pollInterval = 250 * time.Millisecond
 	pollTimeout  = 10 * time.Second
+	// lastWordTimeout is how long a slow peer may hold up a node that has its state.
+	lastWordTimeout = time.Second
 	// statusLife is how long a peer that has stopped answering is still counted on.
 	statusLife = 4 * time.Second
 	// requestLimit ends a request that a peer drags out.
@@ -100,23 +102,37 @@ func (p *peers) watch(ctx context.Context, addresses func() []string) {
 
 func (p *peers) poll(ctx context.Context, of *peer) {
 	for pause := time.Duration(0); wait.Sleep(ctx, pause); pause = pollInterval/2 + rand.N(pollInterval) {
-		p.mu.Lock()
-		checkpoint := p.checkpoint
-		request, _ := json.Marshal(p.interest)
-		p.mu.Unlock()
-		ctx, cancel := context.WithTimeout(ctx, pollTimeout)
-		_ = p.ask(ctx, of.address, PathStatus, checkpoint, request, func(text []byte) error {
-			said, err := parseStatus(text, p.chain)
-			if err != nil {
-				return err
-			}
-			p.mu.Lock()
-			defer p.mu.Unlock()
-			of.status, of.heard, of.askedAbout = said, time.Now(), checkpoint
-			return errEnough
-		})
-		cancel()
+		p.exchangeNews(ctx, of, pollTimeout)
 	}
+}
+
+// pollNow is for news that cannot wait for the next poll, since there may be none.
+func (p *peers) pollNow(ctx context.Context) {
+	var polls sync.WaitGroup
+	for _, usable := range p.usable() {
+		polls.Go(func() { p.exchangeNews(ctx, &usable, lastWordTimeout) })
+	}
+	polls.Wait()
+}
+
+// exchangeNews tells a peer what the node wants kept, and notes what the peer has.
+func (p *peers) exchangeNews(ctx context.Context, with *peer, timeout time.Duration) {
+	p.mu.Lock()
+	checkpoint := p.checkpoint
+	request, _ := json.Marshal(p.interest)
+	p.mu.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	_ = p.ask(ctx, with.address, PathStatus, checkpoint, request, func(text []byte) error {
+		said, err := parseStatus(text, p.chain)
+		if err != nil {
+			return err
+		}
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		with.status, with.heard, with.askedAbout = said, time.Now(), checkpoint
+		return errEnough
+	})
 }
 
 // want tells every peer, from the next poll on, which checkpoint to keep.

@@ -32,6 +32,8 @@ var (
 
 // replay applies changesets until the store is as near to the tip as CometBFT can start.
 func (c *Client) replay(ctx context.Context) error {
+	// A short replay ends before the next poll, and the peers would never learn which blocks to keep.
+	defer c.peers.pollNow(ctx)
 	for before := int64(math.MaxInt64); ; {
 		began := time.Now()
 		tip, err := c.config.Tip(ctx)

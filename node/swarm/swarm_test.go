@@ -116,6 +116,14 @@ func TestACheckpointIsKeptWhileTheChainMovesOn(t *testing.T) {
 	require.EqualValues(t, 20, client.begun)
 }
 
+func TestPeersLearnWhichBlocksToKeepHoweverQuickTheJoin(t *testing.T) {
+	t.Parallel()
+	c := newChain(t, 25)
+	joiner := c.member(false)
+	joiner.mustJoin(c.validator(nil))
+	require.Equal(t, joiner.db.Latest().Version+1, c.heldFrom.Load())
+}
+
 func TestALeaseEnds(t *testing.T) {
 	t.Parallel()
 	c := newChain(t, 15)

@@ -35,6 +35,8 @@ var testOptions = tree.Options{CheckpointInterval: interval, KeepRecent: 5}
 
 // chain is a real store that makes blocks when told to, with a header for each.
 type chain struct {
+	heldFrom atomic.Int64 // the last height from which any member was asked to keep blocks
+
 	t      testing.TB
 	db     *tree.DB
 	random *rand.Rand
@@ -103,7 +105,7 @@ type host struct {
 }
 
 func (h host) Validating() (bool, float64) { return h.validating, 1e9 }
-func (host) Hold(string, int64)            {}
+func (h host) Hold(_ string, from int64)   { h.heldFrom.Store(from) }
 
 // member is a server on a real port, and the folder of a node that may join.
 type member struct {
