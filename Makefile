@@ -66,6 +66,7 @@ alerts:
 
 # Clients that nobody here wrote, each across a handoff of its own. Needs Node.js 20.19 or later.
 interop: build hermes interop/node_modules
+	go test -count=1 -tags slow -run Hermes ./rehearsal/relayer
 	cd interop && node --test --test-concurrency=1 *.test.js
 
 interop/node_modules: interop/package-lock.json

@@ -60,6 +60,7 @@ One entry for each decision: the problem, what was tried, the figures, and what 
 - [Generating 30 GB](synthetic-state.md)
 - [The load client and the audit, at 1,500 payments a second](keeping-up-with-the-load.md)
 - [Installing Hermes](installing-hermes.md)
+- [Hermes overlooks a channel](hermes-overlooks-a-channel.md)
 
 ## Is it right?
 

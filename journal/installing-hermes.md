@@ -45,3 +45,4 @@ duplicate, drop for 20 s, pause and be killed. It failed both times that it ran,
    the kill, and on starting Hermes gives no worker to a channel that is closed at its source (`supervisor/spawn.rs`).
 
 The second is not mended. Our own relayer could sweep up behind Hermes, but then `style = "hermes"` would no longer show what Hermes does.
+(Later, [Hermes's own command](hermes-overlooks-a-channel.md) was given that job.)

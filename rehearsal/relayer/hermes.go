@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"text/template"
 	"time"
 
@@ -19,7 +20,8 @@ import (
 )
 
 // ErrNoHermes says how to get Hermes.
-var ErrNoHermes = errors.New("the scenario needs Hermes, which is not in .tools/, beside this program or on the PATH: run `make hermes`")
+var ErrNoHermes = errors.New("the scenario needs Hermes, which is not in .tools/, beside this program or on the PATH: " +
+	"run `make hermes`, which builds it in some minutes with cargo, a C++ compiler and pip, or put your own there (see docs/interop.md)")
 
 // FindHermes looks for the binary in the project's .tools, beside this program, and on the PATH.
 func FindHermes() (string, error) {
@@ -54,17 +56,26 @@ func (r *relayer) runHermes(ctx context.Context) error {
 			return nil
 		}
 	}
-	hermes := exec.CommandContext(ctx, r.Hermes, "--config", config, "start")
-	hermes.Stdout, hermes.Stderr = os.Stdout, os.Stderr
-	hermes.Env = append(os.Environ(), "NO_COLOR=1", "RUST_BACKTRACE=0", "TOKIO_WORKER_THREADS=2")
-	hermes.WaitDelay = time.Second
-	err = runAsDependent(hermes)
+	running, stop := context.WithCancel(ctx)
+	var sweeping sync.WaitGroup
+	sweeping.Go(func() { r.sweep(running, config) })
+	err = runAsDependent(r.hermes(running, config, "start"))
+	stop()
+	sweeping.Wait()
 	select {
 	case <-ctx.Done():
 		return nil
 	default:
 		return errors.Join(errors.New("the Hermes process stopped"), err)
 	}
+}
+
+func (r *relayer) hermes(ctx context.Context, config string, arguments ...string) *exec.Cmd {
+	hermes := exec.CommandContext(ctx, r.Hermes, append([]string{"--config", config}, arguments...)...)
+	hermes.Stdout, hermes.Stderr = os.Stdout, os.Stderr
+	hermes.Env = append(os.Environ(), "NO_COLOR=1", "RUST_BACKTRACE=0", "TOKIO_WORKER_THREADS=2")
+	hermes.WaitDelay = time.Second
+	return hermes
 }
 
 // hermesClearEvery is how often Hermes looks for packets that it has missed. It drops a whole batch

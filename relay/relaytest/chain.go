@@ -39,9 +39,10 @@ import (
 const (
 	// Denom is what every funded account holds.
 	Denom = "stake"
+	// BlockTime is how long a chain rests after each block.
+	BlockTime = 50 * time.Millisecond
 
 	fundedAccounts = 32
-	blockTime      = 50 * time.Millisecond
 	keptVersions   = 100
 )
 
@@ -91,7 +92,7 @@ func (c *Chain) config() *cmtcfg.Config {
 	config.RPC.ListenAddress = "tcp://" + c.RPC
 	config.P2P.ListenAddress = "tcp://127.0.0.1:0"
 	config.P2P.PexReactor = false
-	config.Consensus.TimeoutCommit = blockTime
+	config.Consensus.TimeoutCommit = BlockTime
 	return config
 }
 

@@ -92,5 +92,5 @@ func (c *Chain) Uncleared(channel relay.ChannelEnd) int {
 // WaitCleared waits until no packet sent on channel is uncleared.
 func (c *Chain) WaitCleared(channel relay.ChannelEnd) {
 	c.t.Helper()
-	require.Eventually(c.t, func() bool { return c.Uncleared(channel) == 0 }, Patience, blockTime, "%s: packets left on %s", c.ID(), channel)
+	require.Eventually(c.t, func() bool { return c.Uncleared(channel) == 0 }, Patience, BlockTime, "%s: packets left on %s", c.ID(), channel)
 }
