@@ -2,6 +2,7 @@ package verify
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 
@@ -48,8 +49,38 @@ func proven(root []byte, store string, key []byte, proofs []*ics23.CommitmentPro
 		}
 		return exist.Value, nil
 	}
-	if !ics23.VerifyNonMembership(ics23.IavlSpec, storeRoot, proofs[0], key) {
+	if !absent(storeRoot, key, proofs[0].GetNonexist()) {
 		return nil, errors.New("the proof does not show the key to be absent")
 	}
 	return nil, nil
+}
+
+// absent checks that two leaves are neighbours under the root, with the key between them.
+//
+// A leaf's value may be empty, as in the bank's index of denominations, and ICS-23 refuses to hash
+// that. So each value is hashed here, and ICS-23 does all the rest: the leaf's hash is the same.
+func absent(storeRoot, key []byte, proof *ics23.NonExistenceProof) bool {
+	if proof == nil {
+		return false
+	}
+	neighbours := []*ics23.ExistenceProof{proof.Left, proof.Right}
+	for i, neighbour := range neighbours {
+		if neighbour == nil {
+			continue
+		}
+		// Only under IavlSpec itself does ICS-23 check the shape of IAVL's nodes.
+		if neighbour.CheckAgainstSpec(ics23.IavlSpec) != nil {
+			return false
+		}
+		hash := sha256.Sum256(neighbour.Value)
+		neighbours[i] = &ics23.ExistenceProof{Key: neighbour.Key, Value: hash[:], Leaf: ofHashedValue(*neighbour.Leaf), Path: neighbour.Path}
+	}
+	spec := *ics23.IavlSpec
+	spec.LeafSpec = ofHashedValue(*spec.LeafSpec)
+	return (&ics23.NonExistenceProof{Left: neighbours[0], Right: neighbours[1]}).Verify(&spec, storeRoot, key) == nil
+}
+
+func ofHashedValue(leaf ics23.LeafOp) *ics23.LeafOp {
+	leaf.PrehashValue = ics23.HashOp_NO_HASH
+	return &leaf
 }
