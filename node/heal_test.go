@@ -1,6 +1,8 @@
 package node_test
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -9,6 +11,9 @@ import (
 	"testing"
 	"time"
 
+	"cosmossdk.io/store/rootmulti"
+	abci "github.com/cometbft/cometbft/abci/types"
+	dbm "github.com/cosmos/cosmos-db"
 	"github.com/stretchr/testify/require"
 
 	"changeover/node"
@@ -37,7 +42,7 @@ func TestADamagedValidatorSaysSoAndVotesAgain(t *testing.T) {
 func damageAValidator(t *testing.T, store node.StoreKind, stateFiles string) {
 	nodes := newNetwork(t, 4, 0)
 	witness, victim := nodes[0], nodes[3]
-	require.NoError(t, os.WriteFile(victim.path("config", "app.toml"), []byte("[changeover]\nstore = '"+store+"'\nswarm-port = 0\n"), 0o600))
+	victim.useStore(store)
 	start(nodes...)
 	victim.awaitReady(2 * snapshotEvery)
 	victim.await("save an anchor", func() bool {
@@ -109,6 +114,33 @@ func TestACrashBeforeIndexingLosesNoTransaction(t *testing.T) {
 	require.NoError(t, os.RemoveAll(validator.path("data", "index.db")))
 	start(validator)
 	require.Equal(t, savedAt, validator.awaitSaved(tx))
+}
+
+// mayfly dies as soon as it has committed a block.
+type mayfly struct{ abci.Application }
+
+func (m mayfly) Commit(ctx context.Context, req *abci.RequestCommit) (*abci.ResponseCommit, error) {
+	defer os.Exit(1)
+	return m.Application.Commit(ctx, req)
+}
+
+// The chain's first block makes new stores, as an upgrade does. See examples/adopter for that.
+func TestACrashWhileCommittingNewStoresIsMended(t *testing.T) {
+	validator := newNetwork(t, 1, 0)[0]
+	validator.useStore(node.StockStore)
+	validator.kind = "mayfly"
+	start(validator)
+	require.Error(t, <-validator.exited)
+
+	// Without the SDK's last write, this is what a kill just before it leaves.
+	db, err := dbm.NewGoLevelDB("application", validator.path("data"), nil)
+	require.NoError(t, err)
+	require.EqualValues(t, 1, rootmulti.GetLatestVersion(db))
+	require.NoError(t, errors.Join(db.Delete([]byte("s/latest")), db.Delete([]byte("s/1")), db.Close()))
+
+	validator.kind = "honest"
+	start(validator)
+	validator.awaitReady(3)
 }
 
 func TestWhatANodeAcceptedWhileCutOffIsSavedAfterItsRestart(t *testing.T) {

@@ -36,6 +36,7 @@ var daemons = map[string]node.Options{
 	"forger":   {WrapApp: func(app abci.Application) abci.Application { return &forger{Application: app} }},
 	"pruner":   {WrapApp: func(app abci.Application) abci.Application { return &pruner{Application: app} }},
 	"repeater": {WrapApp: func(app abci.Application) abci.Application { return &repeater{Application: app} }},
+	"mayfly":   {WrapApp: func(app abci.Application) abci.Application { return mayfly{app} }},
 }
 
 // repeater puts the first two transactions that it proposes in every later block too.

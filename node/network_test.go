@@ -120,6 +120,10 @@ func (p *process) path(elements ...string) string {
 	return filepath.Join(p.config.RootDir, filepath.Join(elements...))
 }
 
+func (p *process) useStore(store node.StoreKind) {
+	require.NoError(p.t, os.WriteFile(p.path("config", "app.toml"), []byte("[changeover]\nstore = '"+store+"'\nswarm-port = 0\n"), 0o600))
+}
+
 func start(nodes ...*process) {
 	for _, p := range nodes {
 		cmtconfig.WriteConfigFile(p.path("config", "config.toml"), p.config)

@@ -40,6 +40,15 @@ func (n *node) openApp() (servertypes.Application, error) {
 	if err != nil {
 		return nil, err
 	}
+	if n.config.Store == StockStore { // ours commits all of a block or none
+		unfinished, err := disk.DropUnfinishedStores(db, n.genesis.InitialHeight)
+		if err != nil {
+			return nil, err
+		}
+		if len(unfinished) > 0 {
+			n.log.Info("Dropped new stores whose first block was never committed", "stores", unfinished)
+		}
+	}
 	db, err = chooseStore(db, n.config, n.data.Path(disk.Chunked), n.openChunked)
 	if errors.Is(err, tree.ErrDamaged) || errors.Is(err, tree.ErrImporting) {
 		n.onDamage(err)
