@@ -55,6 +55,9 @@ func start(serverCtx *server.Context, clientCtx client.Context, newApp servertyp
 		if signalled.Err() == nil {
 			return err
 		}
+	case err := <-n.quits:
+		n.saveMempool()
+		return err
 	case <-signalled.Done():
 		select {
 		case err := <-ended:

@@ -46,6 +46,7 @@ type node struct {
 	fetched   swarm.Progress
 	following atomic.Pointer[follower] // nil until CometBFT runs
 	restarts  chan string
+	quits     chan error
 }
 
 func newNode(serverCtx *server.Context, clientCtx client.Context, newApp servertypes.AppCreator, options Options) (*node, error) {
@@ -56,9 +57,10 @@ func newNode(serverCtx *server.Context, clientCtx client.Context, newApp servert
 		clientCtx: clientCtx,
 		comet:     serverCtx.Config,
 		log:       serverCtx.Logger.With("module", "node"),
-		cometLog:  serverlog.CometLoggerWrapper{Logger: serverCtx.Logger},
 		restarts:  make(chan string, 1),
+		quits:     make(chan error, 1),
 	}
+	n.cometLog = failureLog{serverlog.CometLoggerWrapper{Logger: serverCtx.Logger}, n.consensusFailed}
 	n.data = disk.New(n.comet.DBDir(), n.onDamage)
 
 	var err error
@@ -111,6 +113,10 @@ func (n *node) run(ctx context.Context) error {
 	}
 	defer stopMetrics()
 
+	if err := n.checkRoom(); err != nil {
+		return err
+	}
+	go n.watchRoom(ctx)
 	if err := n.checkData(); err != nil {
 		return fmt.Errorf("check the data: %w", err)
 	}
@@ -129,6 +135,14 @@ func (n *node) run(ctx context.Context) error {
 func (n *node) restart(reason string) {
 	select {
 	case n.restarts <- reason:
+	default:
+	}
+}
+
+// quit asks for the process to end at once, as in a crash, from which every database recovers.
+func (n *node) quit(reason error) {
+	select {
+	case n.quits <- reason:
 	default:
 	}
 }
