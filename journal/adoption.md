@@ -52,6 +52,22 @@ That is six seconds saved once, at a time of the chain's choosing, against a ris
 would be larger, since the ordinary pause includes opening the state and waiting for operators. If one asks for it, the
 node should own the switch, and restart its servers then.
 
+## A kill during the upgrade
+
+In [the baseline](baseline.md), a stock node killed while it committed an upgrade never started again. We had guessed why, and warned operators.
+The guess was right, and our upgrade had the same window. The SDK commits store by store, and notes the height last. On restart it loads each
+store at the noted height, but a new store has none, and IAVL takes that to mean its latest. The upgrade then runs on its own results.
+
+A test now restarts `examples/adopter` from what each write of that block leaves. **After 12 of the 18, it computed a wrong app hash.** Our first
+version of the test saw none: it looked for the baseline's panic, and here the commit goes through, with only the hash given to CometBFT wrong.
+A chain's first block has the same window. Our own store has none, since a block is one record of its log; the test cuts that at five places.
+
+| Option | Verdict |
+|---|---|
+| A store loader in `wiring` | It is not given the database, and would not cover a chain's own loader or its later upgrades. |
+| Join again, as after damage | A whole download for a few keys, and only if peers have a snapshot from after the upgrade. |
+| Before it opens the application, the node deletes any store that the last commit does not name and that holds no version but the next | **Chosen.** All 18 then give the right hashes. It reads IAVL's key layout, which tests against the real library pin. |
+
 ## The command line
 
 Queries are autocli's. `plan` and `cancel` are written by hand and hung in its tree, since a generated command validates

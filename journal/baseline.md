@@ -42,6 +42,7 @@ a second way, the stock application answers that query from `x/upgrade`'s state.
 after executing the upgrade's block and before its commit was done. On restart it computed another app hash for that block, and panicked with
 `version 49 was already saved to different hash`. The likely cause, not confirmed, is that the SDK loads a newly added store at its latest version, so
 that the handler runs on its own results. If so, any upgrade that adds a store to IAVL has that window, the one that adopts our module included.
+(It was [confirmed later, and our node mends it](adoption.md#a-kill-during-the-upgrade).)
 
 ## What favours whom
 

@@ -51,3 +51,18 @@ renewed every second, and no node is caught up below it.
 
 A group that is cut off together cannot tell that from a stall. It goes on accepting transactions and answering
 queries, which name their height; but after ten quiet seconds it no longer says "not found".
+
+## A full disk
+
+CometBFT recovers from a panic in consensus, logs it, and stays up. So a node with a full disk stopped following, and its supervisor saw nothing wrong.
+
+| Option | Verdict |
+|---|---|
+| Exit whenever consensus stops | The halt for an upgrade is such a stop, and operators' tools expect the node to stay up through it. |
+| Catch the error at our own writes | CometBFT's log of consensus and the signer's file are not ours, and the signer's was the first to fail in 63 of 80 trials. |
+| Look at the free space each second | Kept, for a node that is joining or starting. Alone, it misses a quota, and a disk that was full for a moment. |
+| Overhear the cause that CometBFT logs as consensus stops | Kept. It depends on that line's wording; if that changes, the other check remains. |
+
+The test gives a lone validator a 48 MB tmpfs in a user namespace, which needs no root, and fills it. In 40 trials on each store the node exited with
+its message, refused to start while the disk was full, and then came back with every payment that it had saved or accepted. The failing write was the
+signer's, CometBFT's state, its block store or its log, and never the application's commit: for our store, `store/tree` tests that on its own.

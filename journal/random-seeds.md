@@ -18,9 +18,21 @@ would have changed the test to suit the result. We made the node cheaper instead
 
 ## Seeds above 50
 
-These also draw routes and cancellations. At afd4e2f, on the same size of machine, 46 of seeds 55 to 102 passed; 51 to 54 had passed at 71362e0. **Two failed, and are not fixed.**
+These also draw routes and cancellations. At afd4e2f, on the same size of machine, 46 of seeds 55 to 102 passed; 51 to 54 had passed at 71362e0. **Two failed.** 86 is mended, below, and 89 is not.
 
-| Seed | What happened | Likely cause, not confirmed |
+| Seed | What happened | Cause |
 |---|---|---|
-| 86 | Check 5.1: the unmodified hub's nodes proved that a balance was absent, and the audit could not verify the proof | ICS-23 cannot verify a neighbour whose value is empty, and the bank's index after the last balance has such values. If so, the audit is wrong, and not the chain. |
-| 89 | Checks 4.2 and 4.3: a wait of 62.9 s, after a stall of 18 s in the third handoff | Its three sets put 40 processes on four cores. The load average was 50, and memory was nearly gone. |
+| 86 | Check 5.1: the unmodified hub's nodes proved that a balance was absent, and the audit could not verify the proof | ICS-23 cannot verify a neighbour whose value is empty, and the bank's index after the last balance has such values. The audit was wrong, and not the chain. |
+| 89 | Checks 4.2 and 4.3: a wait of 62.9 s, after a stall of 18 s in the third handoff | Likely, and not confirmed: its three sets put 40 processes on four cores. The load average was 50, and memory was nearly gone. |
+
+### Seed 86
+
+Run again unchanged, it passed, which showed nothing: the hub's escrow happened not to be empty at the end. So we asked that seed's hub for the
+same key at each of its first 20 heights. ICS-23 refused 13 of the proofs with `leaf op needs value`. In each, the right neighbour was the first entry of the bank's
+index. In the other 7 the fee collector, the only account after the escrow, held that block's fees.
+
+Excusing such proofs would have let a node deny any key near an empty value. Instead the audit hashes both neighbours' values itself, and
+has ICS-23 check all the rest as before. It accepts all 20. Twelve false absences, doctored into a record beside empty values, each fail check 5.1.
+
+The courier had the same trap. On a hub that has never launched a consumer, opt-ins can follow the missing launch, and they are empty. It would have
+reported a bad proof where it should say "not launched". [Who else can meet it](../docs/store.md#absence-beside-an-empty-value).
