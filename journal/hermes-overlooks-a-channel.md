@@ -19,9 +19,11 @@ On waking, Hermes gave a packet worker to four of the link's six channel ends, a
   Those are the job of the other end's worker, which did it.
 - Otherwise a worker is spawned by a new packet, and the load had ended.
 
-Every answer that Hermes got was true, and the handoff plays no part. Passing had been luck: commitments are ordered as text, so had there been
-a packet 10, it would have come first. Our 100 ms blocks make it likelier, since a worker takes five commands a second and each block is one,
-so acknowledgements were seconds late when Hermes was stopped.
+Every answer that Hermes got was true, and the handoff plays no part. Our 100 ms blocks set the trap: a worker takes five commands a second
+and each block is one, so acknowledgements were seconds late when Hermes was stopped.
+
+Why it once passed we can only guess, since that record is gone. Commitments are ordered as text, so a packet 10 would have come first, and been
+seen. New nodes took longer to be ready then, so the load ran longer, and may have sent one.
 
 `rehearsal/relayer/hermes_test.go` shows it every time, on two of ibc-go's own test chains, with none of our node: one packet received and not
 acknowledged, one more sent, and then Hermes starts. Without the fix the second is still waiting after two minutes. If the first was not
@@ -39,3 +41,6 @@ received, both arrive within seconds.
 
 The daemon has five of its own clearings first, and each sweep leaves a warning in the relayer's log. The scenario and the audit are unchanged.
 What it gives up: a daemon that stuck on our nodes, where the command did not, would now show as that warning and not as a failure.
+
+The scenario then passed three times of three, on a busy machine, with 270, 268 and 270 packets all received. **Each run met the same trap**, on
+the same channel, and had that one sweep, 25 s after Hermes woke. The daemon had carried everything else.
