@@ -1,6 +1,7 @@
 package layout
 
 import (
+	"slices"
 	"time"
 
 	"changeover/rehearsal/scenario"
@@ -55,26 +56,56 @@ func (l *Layout) needOf(s scenario.Scenario, p *Process) Need {
 	case HubNode:
 		return need.plus(Need{Cores: 0.05 + coresPerVoter*float64(s.Hub.Validators), MemoryBytes: 30 * mb})
 	case LinkNode:
+		if slices.Contains(l.linkPrimaries(), p) {
+			need.Cores = 0.35
+		}
 		return need.plus(Need{Cores: 0.1 + coresPerVoter*float64(s.Links.Validators), MemoryBytes: 30 * mb})
 	case Load:
 		need.Cores = 0.05 + 0.8*perShard
 	case Gateway:
-		if need.Cores = 0.07; p.Chain == ChainID {
-			need.Cores = 0.15
-		}
-		if l.servesLoad(p) {
-			need.Cores += 0.3 * perShard
-		}
+		need.Cores = l.gatewayCores(p, perShard)
 	case Observer:
 		need.Cores = p.Duties.cores
 	case Relayer:
 		need.Cores = 0.15
 	case Courier:
-		need.Cores = 0.1 + 0.02*float64(len(p.Links))
+		need.Cores = 0.1 + 0.01*float64(len(p.Links))
 	case Watcher:
 		need.Cores = 0.01
 	}
 	return need
+}
+
+// linkPrimaries are the nodes that will answer the linked chains' relayers, and search for their backlogs.
+// A small chain's is left out, so that its nodes are dealt evenly and no one machine can stop it.
+func (l *Layout) linkPrimaries() (primaries []*Process) {
+	for _, link := range l.Links {
+		if len(link.Nodes) > fullMesh {
+			primaries = append(primaries, link.Gateway.Backends[0])
+		}
+	}
+	return primaries
+}
+
+// gatewayCores counts its messages too. Each request is two, and on a virtual network they cost more than the gateway does.
+func (l *Layout) gatewayCores(gateway *Process, perShard float64) float64 {
+	const probing, perRelayer, perWatcher = 0.2, 0.07, 0.001
+	if gateway.Chain != ChainID {
+		return 0.15
+	}
+	cores := probing
+	for _, client := range l.Role(Load, Relayer, Courier, Watcher) {
+		switch {
+		case client.Endpoint(l.Chain) != gateway:
+		case client.Role == Load:
+			cores += 0.3 * perShard
+		case client.Role == Watcher:
+			cores += perWatcher
+		default:
+			cores += perRelayer
+		}
+	}
+	return cores
 }
 
 func chainNodeNeed(s scenario.Scenario, node *Process) Need {

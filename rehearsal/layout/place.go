@@ -72,7 +72,7 @@ func (l *Layout) place(s scenario.Scenario) {
 		weight := func(h *share) float64 { return h.strain(n) * float64(1+min(1, h.chainNodes)) }
 		return cmp.Or(cmp.Compare(weight(a), weight(b)), leastStrained(a, b, n))
 	}
-	l.put(s, l.Role(HubNode, LinkNode), freeOfServices, sparingTheChain)
+	l.put(s, slices.Concat(l.Role(HubNode), l.linkPrimaries(), l.Role(LinkNode)), freeOfServices, sparingTheChain)
 	l.put(s, slices.Concat(l.Role(Courier), l.Role(Relayer, Watcher)), func(*share) bool { return true }, sparingTheChain)
 }
 

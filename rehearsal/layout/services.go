@@ -11,7 +11,7 @@ import (
 // A gateway sends all its clients to one node, so many clients need many gateways.
 const (
 	ratePerLoadClient  = 500
-	relayersPerGateway = 8
+	relayersPerGateway = 4
 	watchersPerGateway = 50
 	// backendsPerSet is how many of the old nodes, and of the new, a further gateway knows.
 	backendsPerSet = 24
@@ -64,10 +64,6 @@ func (l *Layout) loadWithEndpoints() (processes []*Process) {
 	return processes
 }
 
-func (l *Layout) servesLoad(gateway *Process) bool {
-	return slices.Contains(l.loadWithEndpoints(), gateway)
-}
-
 // Duties are one observer's part of the record.
 type Duties struct {
 	Blocks   []string   // the chains whose every block it keeps
@@ -81,11 +77,10 @@ type Duties struct {
 func (l *Layout) addObservers(s scenario.Scenario) {
 	const (
 		coresPerObserver = 0.5
-		coresPerNode     = 0.001 // to hear of its blocks
+		coresPerNode     = 0.002 // to hear of its blocks
 		coresPerStatus   = 0.003
 		coresPerVote     = 0.0005
-		// Each node reports every vote that it sees, so the traffic is the product of the two.
-		votesHeard, leastSources, mostSources = 24 * 24, 4, 24
+		mostSources      = 24
 	)
 	var duties *Duties
 	take := func(cores float64) *Duties {
@@ -107,7 +102,7 @@ func (l *Layout) addObservers(s scenario.Scenario) {
 	nodes := l.Chain.Nodes
 	sources := min(len(nodes), mostSources)
 	if len(nodes) > observer.FullyObserved {
-		sources = max(leastSources, votesHeard/len(nodes))
+		sources = 0 // each would report every vote that it sees, and every node's own host records those that it signs
 	}
 	for i := range sources {
 		d := take(coresPerVote * float64(len(nodes)))
