@@ -2,23 +2,27 @@ package rehearsal
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
+	"changeover/audit"
+	"changeover/audit/history"
 	"changeover/audit/record"
-	"changeover/rehearsal/survey"
 )
 
 const (
 	// drainLimit is how long links have to settle, from when all their relayers are awake.
 	drainLimit = 120 * time.Second
+	// glanceLimit is how long the record goes unread while transfers are seen to be under way. Some may never clear.
+	glanceLimit = 30 * time.Second
 	// stallLimit is longer than any pause that the promises allow a chain with a quorum.
 	stallLimit = 65 * time.Second
 )
 
-// drain waits until nothing more can be learnt: everything that still can has
-// settled, or its time is up.
-func (n *Network) drain(ctx context.Context) error {
+// drain waits until nothing more can be learnt: everything that still can has settled, or its time
+// is up. It returns the record as it then was, since a large one takes long to read again.
+func (n *Network) drain(ctx context.Context) (*history.Run, error) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	var lastPacketsSent atomic.Bool
@@ -27,30 +31,51 @@ func (n *Network) drain(ctx context.Context) error {
 		return n.sendLastPackets(ctx)
 	})
 	if err := n.awaitSleepers(ctx); err != nil {
-		return err
+		return nil, err
 	}
 
 	n.narrator.say("draining, for at most %s", drainLimit)
-	deadline := time.Now().Add(drainLimit)
+	began := time.Now()
+	var settled *history.Run
 	err := poll(ctx, time.Second, func() (bool, error) {
-		if time.Now().After(deadline) {
+		if time.Since(began) > drainLimit {
 			return true, nil
 		}
 		// A stall holds up the last of the load here, but not on the linked chains.
 		if !n.stalled() && (!lastPacketsSent.Load() || !n.loadSaved()) {
 			return false, nil
 		}
-		if err := n.awaitRecord(ctx); err != nil {
+		if len(n.hosts) > 1 && time.Since(began) < glanceLimit && !n.transfersCleared(ctx) {
+			return false, nil
+		}
+		run, err := n.readRecord(ctx)
+		if err != nil {
 			return false, err
 		}
-		outstanding, err := survey.Outstanding(record.Dir(n.out))
-		return len(outstanding) == 0, err
+		if outstanding := audit.Outstanding(run); len(outstanding) == 0 {
+			settled = run
+		} else if len(n.hosts) > 1 {
+			n.narrator.say("  not yet: %s", outstanding[0])
+		}
+		return settled != nil, nil
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
-	n.mark(record.Mark{Kind: record.DrainEnded})
-	return nil
+	if settled == nil {
+		n.mark(record.Mark{Kind: record.DrainEnded})
+		return n.readRecord(ctx)
+	}
+	n.record.Write(record.Entry{At: settled.End(), Chain: n.Layout.Chain.ID, Mark: &record.Mark{Kind: record.DrainEnded}})
+	return settled, nil
+}
+
+// transfersCleared is a glance at the chains, to spare a reading of the record that could only say "not yet".
+func (n *Network) transfersCleared(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, healthTimeout)
+	defer cancel()
+	links := n.askLinks(ctx, make([]int64, len(n.allLinks())))
+	return !slices.ContainsFunc(links, func(link linkHealth) bool { return link.uncleared > 0 })
 }
 
 // awaitSleepers returns once the relayers that fall behind have woken. They

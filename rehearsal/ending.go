@@ -44,7 +44,7 @@ func (n *Network) windDown() error {
 	n.stopAll(layout.Observer) // last, since it must see whatever the others did
 	for _, p := range n.own(n.Layout.Processes) {
 		n.recordUsage(p)
-		n.recordSigned(p)
+		n.recordLastSigned(p)
 	}
 	err := errors.Join(n.writeTails(), n.record.Close())
 	if err != nil && !n.first() {

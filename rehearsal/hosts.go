@@ -1,10 +1,8 @@
 package rehearsal
 
 import (
-	"context"
 	"crypto/sha256"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"math"
 	"runtime"
@@ -94,25 +92,23 @@ func (n *Network) terms() string {
 	return fmt.Sprintf("%x", sum.Sum(nil))
 }
 
-const rollCall = "roll call"
-
-func (n *Network) callTheRoll(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, exchange.RollCall)
-	defer cancel()
-	err := n.gather(ctx, rollCall)
-	if absent := n.board.Dismiss(); errors.Is(ctx.Err(), context.DeadlineExceeded) {
-		return fmt.Errorf("after %s there was no word from %s", exchange.RollCall, some(absent))
-	}
-	return err
-}
+// serviceGrace is how long a lost machine has to come back, if the run cannot do without it.
+const serviceGrace = 45 * time.Second
 
 // hostLost lets the run carry on without a machine, as a chain must, unless it took the run's own means with it.
 func (n *Network) hostLost(host string, lastHeard time.Time) {
+	if !n.rollClosed() || n.life.Err() != nil || !slices.ContainsFunc(n.hosts, func(h layout.Host) bool { return h.Name == host }) {
+		return
+	}
 	processes := layout.On(host, n.Layout.Processes)
 	n.record.Write(record.Entry{At: lastHeard, Loss: &record.Loss{Host: host, Processes: names(processes)}})
 	n.narrator.say("machine lost: %s, last heard %.0fs ago [%s]", host, time.Since(lastHeard).Seconds(), some(names(processes)))
 	if i := slices.IndexFunc(processes, (*layout.Process).IsService); i >= 0 {
-		n.end(fmt.Errorf("the machine %s is lost, and the run cannot do without its %s", host, processes[i].Name))
+		time.AfterFunc(serviceGrace, func() {
+			if !n.board.Unbroken(host) {
+				n.end(fmt.Errorf("the machine %s is lost, and the run cannot do without its %s", host, processes[i].Name))
+			}
+		})
 	}
 }
 
@@ -136,6 +132,9 @@ type note struct {
 }
 
 func (n *Network) note() []byte {
+	if !n.rollClosed() {
+		return nil
+	}
 	said := note{Strain: n.gauge.Read()}
 	var files []string
 	for _, p := range n.own(n.Layout.Role(layout.Load)) {

@@ -28,6 +28,7 @@ import (
 	"changeover/rehearsal/machine"
 	"changeover/rehearsal/process"
 	"changeover/rehearsal/scenario"
+	"changeover/rehearsal/votelog"
 	"changeover/rehearsal/wire"
 	"changeover/relay"
 )
@@ -61,6 +62,10 @@ type Network struct {
 	member    *exchange.Member
 	board     *exchange.Board // nil but on the first host
 	gauge     machine.Gauge
+	roll      struct {
+		sync.Mutex
+		closed bool
+	}
 
 	out       string
 	profiled  []string
@@ -73,6 +78,7 @@ type Network struct {
 	processes *process.Supervisor
 	faults    *faults.Engine
 	record    *record.Writer
+	voteLogs  map[string]*votelog.Reader // of this host's nodes of the chain, by name
 
 	trusted       atomic.Pointer[trustRoot] // from the plan's approval
 	freeMemory    float64                   // before anything started
@@ -108,8 +114,8 @@ type Network struct {
 
 var errClosed = errors.New("the rehearsal is over")
 
-// Prepare checks that the scenario can run here, and claims its folder and
-// ports. It starts no node. The network lives until ctx ends or Close is called.
+// Prepare checks that the scenario can run here, claims its folder and ports, and
+// waits for the other hosts. It starts no node. The network lives until ctx ends or Close is called.
 func Prepare(ctx context.Context, s scenario.Scenario, options Options) (_ *Network, err error) {
 	n := &Network{Scenario: s, narrator: newNarrator(options.Progress), wire: wire.New(), profiled: options.Profile, rival: options.Rival}
 	n.contact, n.loseContact = context.WithCancelCause(ctx)
@@ -159,7 +165,7 @@ func Prepare(ctx context.Context, s scenario.Scenario, options Options) (_ *Netw
 	if n.processes, err = process.NewSupervisor(n.path("logs"), n.exited); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(os.MkdirAll(n.path("homes"), 0o700), os.MkdirAll(n.path(profilesFolder), 0o750), n.dial()); err != nil {
+	if err := errors.Join(os.MkdirAll(n.path("homes"), 0o700), os.MkdirAll(n.path(profilesFolder), 0o750)); err != nil {
 		return nil, err
 	}
 	if n.log, err = os.OpenFile(n.path("logs", "run.log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600); err != nil {
@@ -169,9 +175,15 @@ func Prepare(ctx context.Context, s scenario.Scenario, options Options) (_ *Netw
 	if err := n.joinExchange(); err != nil {
 		return nil, err
 	}
+	if err := n.callTheRoll(); err != nil {
+		return nil, err
+	}
+	if err := n.dial(); err != nil {
+		return nil, err
+	}
 	n.faults = n.newEngine()
+	n.openVoteLogs()
 	n.takePart()
-	n.member.Reach(rollCall)
 	return n, nil
 }
 

@@ -50,7 +50,7 @@ func (n *Network) Running(p *layout.Process) bool { return n.processes.Running(p
 func (n *Network) KillProcess(p *layout.Process) {
 	n.recordUsage(p)
 	n.processes.Kill(p.Name)
-	n.recordSigned(p)
+	n.recordLastSigned(p)
 }
 
 // StopProcess shuts a process down, and returns when it is gone.

@@ -129,6 +129,9 @@ func describe(t tip, payments load.Progress) string {
 	s := t.status
 	phase := strings.ToLower(strings.TrimPrefix(s.Changeover.Phase.String(), "PHASE_"))
 	line := fmt.Sprintf("  height %-5d %-9s  saved %d of %d, slowest %.1fs", s.Height, phase, payments.Saved, payments.Offered, payments.SlowestWait.Seconds())
+	if payments.Refused > 0 {
+		line += fmt.Sprintf("; %d REFUSED", payments.Refused)
+	}
 	if l := s.Changeover.HandoffHeight; l > 0 {
 		line += fmt.Sprintf("; L = %d", l)
 	} else if gate := s.Gate; gate != nil && gate.TotalPower > 0 {

@@ -33,6 +33,9 @@ func (n *Network) Run(judge func() error) error {
 		return err // interrupted: nobody is waiting for a verdict
 	}
 	n.narrator.say("every process has stopped; auditing")
+	if len(n.hosts) > 1 {
+		n.narrator.say("the whole record is here: the other machines are no longer needed")
+	}
 	began := time.Now()
 	err = errors.Join(err, judge())
 	n.narrator.note("the audit took %.1fs", time.Since(began).Seconds())
@@ -41,8 +44,8 @@ func (n *Network) Run(judge func() error) error {
 }
 
 func (n *Network) conduct() error {
-	if err := errors.Join(n.writeManifest(), n.callTheRoll(n.life)); err != nil {
-		return cmp.Or(context.Cause(n.life), err)
+	if err := n.writeManifest(); err != nil {
+		return err
 	}
 	limit := n.Scenario.Limit
 	ctx, cancel := context.WithTimeoutCause(n.life, limit, fmt.Errorf("the run was not over within its limit of %s", limit))
@@ -69,8 +72,13 @@ func (n *Network) play(ctx context.Context) error {
 	watching, stop := context.WithCancel(ctx)
 	defer stop()
 	n.background(watching, n.follow)
+	n.background(watching, n.followHealth)
 	n.background(watching, n.servePage)
-	if err := n.survey(ctx, firstSurvey); err != nil {
+	run, err := n.readRecord(ctx)
+	if err != nil {
+		return err
+	}
+	if err := n.survey(ctx, firstSurvey, run); err != nil {
 		return err
 	}
 	n.background(watching, n.spotCheck)
@@ -80,10 +88,10 @@ func (n *Network) play(ctx context.Context) error {
 	if err := n.awaitFaults(ctx); err != nil {
 		return err
 	}
-	if err := n.drain(ctx); err != nil {
+	if run, err = n.drain(ctx); err != nil {
 		return err
 	}
-	return errors.Join(n.survey(ctx, lastSurvey), n.faults.Err())
+	return errors.Join(n.survey(ctx, lastSurvey, run), n.faults.Err())
 }
 
 func (n *Network) handOverUnderLoad(ctx context.Context, consumer string) error {

@@ -1,58 +1,49 @@
 package rehearsal
 
 import (
-	"bytes"
-	"os"
+	"context"
 	"path/filepath"
+	"time"
 
-	"github.com/cometbft/cometbft/consensus"
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"changeover/audit/record"
-	"changeover/rehearsal/faults"
 	"changeover/rehearsal/layout"
-	"changeover/rehearsal/scenario"
+	"changeover/rehearsal/votelog"
 )
 
-// recordSigned copies a node's own votes from its consensus log into the
-// record, if it is one that may lose its disk. Listening is not enough for
-// those: a node that has been sent its forgotten vote by a peer signs the
-// conflicting one, and then drops it unheard.
-func (n *Network) recordSigned(node *layout.Process) {
-	if node.Chain != n.Layout.Chain.ID || !faults.MayStrike(n.Scenario.Faults, node, scenario.Wipe, scenario.Rollback, scenario.Corrupt) {
-		return
-	}
-	own := node.ConsensusKey().PubKey().Address()
-	logs, _ := filepath.Glob(filepath.Join(n.Home(node), "data", "cs.wal", "wal*")) // the pattern is well formed
-	for _, path := range logs {
-		for _, vote := range loggedVotes(path) {
-			if kept, err := record.NewVote(vote); err == nil && bytes.Equal(vote.ValidatorAddress, own) {
-				n.record.Write(record.Entry{Chain: node.Chain, Node: node.Name, Vote: kept})
-			}
-		}
+// openVoteLogs prepares to copy the votes of this host's nodes of the chain. Listening to
+// nodes is not enough: one that has been sent its forgotten vote by a peer signs the conflicting
+// one, and then drops it unheard. Nor could anyone listen to all of a large network.
+func (n *Network) openVoteLogs() {
+	n.voteLogs = map[string]*votelog.Reader{}
+	for _, node := range n.own(n.Layout.Chain.Nodes) {
+		n.voteLogs[node.Name] = votelog.New(filepath.Join(n.Home(node), "data", "cs.wal"), node.ConsensusKey().PubKey().Address())
 	}
 }
 
-// loggedVotes reads as far as it can: the log may be torn, damaged or still growing.
-func loggedVotes(path string) (votes []*cmttypes.Vote) {
-	log, err := os.ReadFile(filepath.Clean(path))
-	if err != nil {
-		return nil
+// keepRecordingSigned goes on until ctx ends. A node keeps its log for half a minute at least.
+func (n *Network) keepRecordingSigned(ctx context.Context) error {
+	nodes := n.own(n.Layout.Chain.Nodes)
+	return poll(ctx, 2*time.Second, func() (bool, error) {
+		for _, node := range nodes {
+			n.recordSigned(node, (*votelog.Reader).Fresh)
+		}
+		return false, nil
+	})
+}
+
+// recordLastSigned is for a process that has been killed, and may be about to lose its disk.
+func (n *Network) recordLastSigned(p *layout.Process) { n.recordSigned(p, (*votelog.Reader).Last) }
+
+func (n *Network) recordSigned(p *layout.Process, read func(*votelog.Reader) []*cmttypes.Vote) {
+	log := n.voteLogs[p.Name]
+	if log == nil {
+		return
 	}
-	for entries := consensus.NewWALDecoder(bytes.NewReader(log)); ; {
-		entry, err := entries.Decode()
-		if err != nil {
-			return votes
-		}
-		// The type of a logged message is private, and its encoding is not.
-		encoded, err := consensus.WALToProto(entry.Msg)
-		if err != nil {
-			continue
-		}
-		if message := encoded.GetMsgInfo(); message != nil && message.Msg.GetVote() != nil {
-			if vote, err := cmttypes.VoteFromProto(message.Msg.GetVote().Vote); err == nil {
-				votes = append(votes, vote)
-			}
+	for _, vote := range read(log) {
+		if kept, err := record.NewVote(vote); err == nil {
+			n.record.Write(record.Entry{Chain: p.Chain, Node: p.Name, Vote: kept})
 		}
 	}
 }

@@ -32,6 +32,7 @@ func planApproved(leg int) stage[trustRoot] {
 
 // takePart has this host follow the stages, until the play is over.
 func (n *Network) takePart() {
+	n.background(n.playing, n.keepRecordingSigned)
 	chainsFounded.on(n, n.startChains)
 	stateGenerated.on(n, n.releaseFounders)
 	linksOpened.on(n, func(_ context.Context, opened []openedLink) error {
@@ -87,16 +88,20 @@ func (s stage[T]) pass(ctx context.Context, n *Network, known T) error {
 
 // gather waits for every host to reach a stage, and says who is holding it up.
 func (n *Network) gather(ctx context.Context, stage string) error {
-	const sayEvery = 10 * time.Second
 	said := time.Now()
 	return poll(ctx, 20*time.Millisecond, func() (bool, error) {
 		missing := n.board.Missing(stage)
-		if len(missing) > 0 && time.Since(said) > sayEvery {
-			said = time.Now()
-			n.narrator.say("%s: still waiting for %s", stage, some(missing))
-		}
+		n.sayWhoIsAwaited(stage, missing, &said)
 		return len(missing) == 0, nil
 	})
+}
+
+func (n *Network) sayWhoIsAwaited(stage string, missing []string, lastSaid *time.Time) {
+	const every = 10 * time.Second
+	if len(missing) > 0 && time.Since(*lastSaid) > every {
+		*lastSaid = time.Now()
+		n.narrator.say("%s: still waiting for %s", stage, some(missing))
+	}
 }
 
 // some lists the first few of many names.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"changeover/audit/history"
 	"changeover/audit/record"
 	"changeover/rehearsal/layout"
 	"changeover/rehearsal/survey"
@@ -11,11 +12,8 @@ import (
 
 // survey records what each running node says of its state and its past. The
 // questions follow from the record, which only the first host has.
-func (n *Network) survey(ctx context.Context, s stage[time.Time]) error {
-	if err := n.awaitRecord(ctx); err != nil {
-		return err
-	}
-	asked, err := survey.Prepare(record.Dir(n.out))
+func (n *Network) survey(ctx context.Context, s stage[time.Time], run *history.Run) error {
+	asked, err := survey.Prepare(record.Dir(n.out), run)
 	if err != nil {
 		return err
 	}
@@ -44,11 +42,15 @@ func (n *Network) interviewNodes(ctx context.Context, s stage[time.Time]) error 
 	return survey.Take(ctx, record.Dir(n.out), "survey-"+n.host.Name, subjects)
 }
 
-// awaitRecord returns when this host has all that the others had recorded when it was called.
-func (n *Network) awaitRecord(ctx context.Context) error {
+// readRecord reads all that the hosts had recorded when it was called.
+func (n *Network) readRecord(ctx context.Context) (*history.Run, error) {
 	const inFlight = 200 * time.Millisecond
 	since := time.Now().Add(inFlight)
-	return poll(ctx, 20*time.Millisecond, func() (bool, error) { return n.board.Flushed(since), nil })
+	if err := poll(ctx, 20*time.Millisecond, func() (bool, error) { return n.board.Flushed(since), nil }); err != nil {
+		return nil, err
+	}
+	defer func() { n.narrator.note("the record was read in %.1fs", time.Since(since).Seconds()) }()
+	return history.Load(record.Dir(n.out))
 }
 
 // spotCheck keeps asking the chain's nodes what a user would, until ctx ends.

@@ -58,6 +58,7 @@ type presence struct {
 	lives          []int64
 	heard, flushed time.Time
 	lost, failed   bool
+	dismissed      bool
 	reached        []string
 	note           []byte
 }
@@ -132,6 +133,10 @@ func (b *Board) servePulse(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, why, http.StatusConflict)
 		return
 	}
+	if b.holds(p.Host, func(m *presence) bool { return m.dismissed }) {
+		http.Error(w, ErrDismissed.Error(), http.StatusConflict)
+		return
+	}
 	life := b.lifeOf(p)
 	for _, c := range p.Chunks {
 		if life > 0 { // it may have forgotten the files of its last, and used their names again
@@ -180,6 +185,10 @@ func (b *Board) keep(c chunk) error {
 func (b *Board) hear(p pulse, arrived time.Time) {
 	b.mu.Lock()
 	m := b.presence[p.Host]
+	if m.dismissed { // while this pulse was being kept
+		b.mu.Unlock()
+		return
+	}
 	found, failed := m.lost, p.Failure != "" && !m.failed
 	m.heard, m.lost, m.failed = time.Now(), false, m.failed || failed
 	if !p.Behind {
@@ -218,9 +227,30 @@ func (b *Board) Missing(stage string) []string {
 	return b.waitingFor(func(m *presence) bool { return !slices.Contains(m.reached, stage) })
 }
 
-// Dismiss stops waiting for the members that have never been heard from, and lists them.
-func (b *Board) Dismiss() []string {
-	return b.waitingFor(func(m *presence) bool { m.lost = m.heard.IsZero(); return m.lost })
+// ErrDismissed is what a machine is told if it comes too late.
+var ErrDismissed = errors.New("the run has begun without this machine")
+
+// Dismiss lists the members that are lost or have never been heard from, and turns them away from now on.
+func (b *Board) Dismiss() (absent []string) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, host := range b.Hosts {
+		if m := b.presence[host]; m.lost || m.heard.IsZero() {
+			m.lost, m.dismissed, absent = true, true, append(absent, host)
+		}
+	}
+	return absent
+}
+
+// Unbroken reports whether a member is in touch, and has never been started again.
+func (b *Board) Unbroken(host string) bool {
+	return b.holds(host, func(m *presence) bool { return !m.lost && len(m.lives) == 1 })
+}
+
+func (b *Board) holds(host string, condition func(*presence) bool) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return condition(b.presence[host])
 }
 
 // Flushed reports whether the board has what every member that is not lost had written shortly before t.

@@ -71,6 +71,14 @@ func TestAStageIsReachedOnlyAfterAllThatWasRecordedBeforeIt(t *testing.T) {
 	require.Empty(t, f.board.Missing("done"))
 }
 
+func TestAMemberThatComesAfterTheRollIsTurnedAway(t *testing.T) {
+	f := open(t)
+	require.Equal(t, []string{"a", "b"}, f.board.Dismiss())
+	_, orphaned := f.join("b", "terms")
+	require.ErrorContains(t, <-orphaned, ErrDismissed.Error())
+	require.False(t, f.board.Unbroken("b"))
+}
+
 func TestAMemberOnOtherTermsEndsTheRunAtBothEnds(t *testing.T) {
 	f := open(t)
 	_, orphaned := f.join("b", "others")

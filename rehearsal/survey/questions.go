@@ -26,7 +26,8 @@ type Questions struct {
 	Txs     []record.Hash
 }
 
-func questionsFor(dir string, run *history.Run) (map[string]*Questions, error) {
+// Prepare works out what to ask the nodes of each chain, from a run so far and its record at dir.
+func Prepare(dir string, run *history.Run) (map[string]*Questions, error) {
 	asked := map[string]*Questions{}
 	for _, chain := range run.Chains {
 		asked[chain.ID] = &Questions{Keys: linkKeys(chain)}

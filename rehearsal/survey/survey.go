@@ -8,21 +8,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"changeover/audit"
-	"changeover/audit/history"
 	"changeover/audit/record"
 )
 
 const nodesAtOnce = 16
-
-// Prepare works out what to ask the nodes of each chain, from the record so far at dir.
-func Prepare(dir string) (map[string]*Questions, error) {
-	run, err := history.Load(dir)
-	if err != nil {
-		return nil, err
-	}
-	return questionsFor(dir, run)
-}
 
 // A Subject is a node to survey.
 type Subject struct {
@@ -47,13 +36,4 @@ func Take(ctx context.Context, dir, name string, subjects []Subject) error {
 		group.Go(func() error { return interview(ctx, writer, s.Node, s.RPC, &s.Questions) })
 	}
 	return errors.Join(group.Wait(), writer.Close(), ctx.Err())
-}
-
-// Outstanding lists what the record at dir shows the drain to be waiting for still.
-func Outstanding(dir string) ([]string, error) {
-	run, err := history.Load(dir)
-	if err != nil {
-		return nil, err
-	}
-	return audit.Outstanding(run), nil
 }
