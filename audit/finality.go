@@ -320,10 +320,7 @@ func (a *auditor) refusalIsFinal() {
 }
 
 func (a *auditor) noDoubleSign() {
-	// Commits alone would show few double-signs: the second vote seldom gets into one.
-	if !slices.ContainsFunc(a.Main.Blocks, func(block *history.Block) bool { return len(a.Main.Heights[block.Height].Votes) > 0 }) {
-		a.missingf("any vote seen outside a commit")
-	}
+	a.everyVoterWasHeard()
 	for _, chain := range a.Chains {
 		for height, said := range heights(chain) {
 			signed := map[ballot]string{}
@@ -334,6 +331,32 @@ func (a *auditor) noDoubleSign() {
 				}
 				signed[ballot] = block
 			}
+		}
+	}
+}
+
+// everyVoterWasHeard is needed because commits alone would show few double-signs: the second vote seldom gets into one.
+func (a *auditor) everyVoterWasHeard() {
+	heard, signed := map[verify.Address]bool{}, map[verify.Address]bool{}
+	for _, block := range a.Main.Blocks {
+		said := a.Main.Heights[block.Height]
+		for _, vote := range said.Votes {
+			heard[verify.Address(vote.ValidatorAddress)] = true
+		}
+		for _, commit := range said.Commits {
+			for signer := range commit.Precommits {
+				signed[signer] = signed[signer] || block.Seen.Before(a.End()) && block.Set.Has(signer)
+			}
+		}
+	}
+	if len(heard) == 0 {
+		a.missingf("any vote seen outside a commit")
+		return
+	}
+	for _, node := range a.Manifest.Nodes {
+		key := verify.AddressOf(node.PubKey)
+		if node.Chain == a.Main.ID && signed[key] && !heard[key] && a.Honest(node.Name) && !a.LostItsMachine(node.Name) {
+			a.missingf("any vote of %s seen outside a commit", node.Name)
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"changeover/audit/history"
 	"changeover/audit/record"
+	"changeover/audit/verify"
 )
 
 var otherHash = bytes.Repeat([]byte{7}, 32)
@@ -136,6 +137,10 @@ var finalityDoctorings = []doctoring{
 	{"no genesis", "1.9", "lacks the genesis", nil, func(s *specimen) { s.genesis = nil }},
 	{"two prevotes", "1.10", "two different prevotes", nil, prevoteTwice},
 	{"no votes", "1.10", "lacks any vote", nil, func(s *specimen) { s.drop(func(e record.Entry) bool { return e.Vote != nil }) }},
+	{"one validator unheard", "1.10", "lacks any vote of", nil, func(s *specimen) {
+		unheard := verify.AddressOf(s.main().Genesis.Members[0].PubKey)
+		s.drop(func(e record.Entry) bool { return e.Vote != nil && bytes.Contains(e.Vote.Vote, unheard[:]) })
+	}},
 	{"a refused payment made", "1.11", "refused as final", nil, func(s *specimen) {
 		payment, _ := s.payment()
 		s.add(record.Entry{Attempt: &record.Attempt{Tx: payment.Hashes[0], Reply: record.RefusedFinal}})

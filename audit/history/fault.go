@@ -58,6 +58,11 @@ func (r *Run) addLoss(e record.Entry) {
 	}
 }
 
+// LostItsMachine reports whether the end of what a process recorded may have gone with its machine.
+func (r *Run) LostItsMachine(name string) bool {
+	return slices.ContainsFunc(r.Faults, func(fault *Fault) bool { return fault.At == Unplanned && slices.Contains(fault.Nodes, name) })
+}
+
 // Span is the time for which the fault held.
 func (f *Fault) Span() Span {
 	switch {
