@@ -78,4 +78,6 @@ One entry for each decision: the problem, what was tried, the figures, and what 
 - [What stood between `rough.toml` and a pass](rough-rehearsal.md)
 - [The baseline: how much better than stock?](baseline.md)
 - [1,500 payments a second, from 7 validators to 180](scale.md)
+- [Before the full size: what could be tried on one machine](before-full-size.md)
+- [Ten times the state, the rate and the links, on paper](ten-times.md)
 - [Fitting on one machine](fitting-on-one-machine.md)

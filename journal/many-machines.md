@@ -44,6 +44,7 @@ a third by count will still strand a node now and then, until one of its peers r
 | One process surveys all nodes | 2 GB of JSON | Each host asks its own |
 
 The last but one weakens check 1.10 at full size: a second vote is seen only if it reaches one of four nodes first, or a commit, or evidence.
+[That has since been mended](before-full-size.md).
 
 **A block's results.** CometBFT spells each transaction's result through protobuf's reflection. For 1,500 payments
 (4.7 MB) that took the node 508 ms for each client that asked, and a wait ends only when the client has read it. The same bytes

@@ -15,4 +15,4 @@ timeout on a paused node would leave a hole. Gaps between blocks are also measur
 
 **Limit.** Every node reports every vote that it sees, and the subscription cannot be narrowed to its own. So votes are
 taken from at most 24 nodes. In a larger network, a double vote is recorded only if each of the two reaches one of those
-nodes first, or a commit, or evidence.
+nodes first, or a commit, or evidence. [That has since been mended](before-full-size.md).
