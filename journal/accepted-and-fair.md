@@ -62,3 +62,11 @@ The reviewer's recorder and scenarios, unchanged, once each, on a busy machine.
 | Flood | Slowest wait 51.0 s, and failed 4.3 | 15.3 s, of which the stall is 14; passed |
 | Stall and crash | 1 accepted and lost; 3 empty searches | Neither, though a node again answered from a state 12.8 s old |
 | Cut, then killed | Kept | Kept |
+
+What it costs, also one run each:
+
+- **At 1,500 a second**, 2 + 2 validators: the slowest wait was 2.27 s before the plan and 2.28 s across the switch, at 1.8 cores, and none was refused.
+  The earlier code was not run beside it. `never-ready` and `there-and-back` refused none either.
+- **With the whole new set dead for 20 s at L**, at 300 a second, old nodes can say yes to nobody, so part of the backlog waits in the wallets and not in
+  the pools. The slowest wait was 28.3 s, against 27.7 s beside it with the eras ignored. At the full rate the difference may be larger; it was not measured.
+- **The last of CometBFT's 16 channels.** Another protocol must share one.
