@@ -37,10 +37,7 @@ received, both arrive within seconds.
 | Restart Hermes, or send one more packet | A restart would hide a Hermes that needs one after a handoff. Another packet changes the load. |
 | Our own relayer sweeps up | The scenario would no longer show that Hermes can do it. |
 | `hermes clear packets` on every channel before `start` | The command would always be the one to cross the handoff, and never the daemon. |
-| `hermes clear packets` where nothing has been sent or cleared for 20 s while packets wait | **Chosen.** It is what an operator does, with the same binary, key and endpoints, and it knows nothing of the handoff. |
+| `hermes clear packets` wherever packets stand still for 20 s | Built (7de8cec), and passed three runs of three. But it was less strict than the test it replaced: a daemon that stuck on our nodes would have been rescued too. |
+| The same, only on a channel that was in this trap as Hermes started, and only after the daemon has itself taken the link's client across any change of set | **Chosen.** It is what an operator does, with the same binary, key and endpoints. Anything else that stops the daemon still fails the run. |
 
-The daemon has five of its own clearings first, and each sweep leaves a warning in the relayer's log. The scenario and the audit are unchanged.
-What it gives up: a daemon that stuck on our nodes, where the command did not, would now show as that warning and not as a failure.
-
-The scenario then passed three times of three, on a busy machine, with 270, 268 and 270 packets all received. **Each run met the same trap**, on
-the same channel, and had that one sweep, 25 s after Hermes woke. The daemon had carried everything else.
+The scenario and the audit are unchanged, and each use leaves a warning in the relayer's log. Each of those three runs met the trap, on the same channel.

@@ -10,11 +10,13 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"text/template"
 	"time"
 
+	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/cosmos/cosmos-sdk/crypto/keys/secp256k1"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 )
@@ -46,22 +48,27 @@ func (r *relayer) runHermes(ctx context.Context) error {
 		return err
 	}
 	// Hermes gives up for good on a chain that does not answer as it starts.
-	for _, link := range r.links {
+	var start *cmttypes.Header
+	for i, link := range r.links {
 		answers := func(ctx context.Context) bool {
-			_, a := link.A.Chain.Height(ctx)
-			_, b := link.B.Chain.Height(ctx)
-			return a == nil && b == nil
+			_, far := link.B.Chain.Height(ctx)
+			start, err = link.A.Chain.Latest(ctx)
+			return far == nil && err == nil && link.Attach(ctx, r.Links[i].ConnectionID) == nil
 		}
 		if !waitUntil(ctx, answers) {
 			return nil
 		}
 	}
 	running, stop := context.WithCancel(ctx)
-	var sweeping sync.WaitGroup
-	sweeping.Go(func() { r.sweep(running, config) })
+	var clearing sync.WaitGroup
+	for _, link := range r.links {
+		for _, packets := range slices.Concat(findOverlooked(ctx, link.ToA()), findOverlooked(ctx, link.ToB())) {
+			clearing.Go(func() { r.clearOverlooked(running, config, link, start, packets) })
+		}
+	}
 	err = runAsDependent(r.hermes(running, config, "start"))
 	stop()
-	sweeping.Wait()
+	clearing.Wait()
 	select {
 	case <-ctx.Done():
 		return nil

@@ -31,7 +31,7 @@ func TestHermesDeliversWhatWasSentWhileItWasStopped(t *testing.T) {
 	t.Run("behind a packet that awaits its acknowledgement", func(t *testing.T) { t.Log(startHermesLate(t, true)) })
 }
 
-// startHermesLate sends two packets before Hermes starts, and requires it to clear both. It returns what the sweep logged.
+// startHermesLate sends two packets before Hermes starts, and requires it to clear both. It returns what the relayer logged.
 func startHermesLate(t *testing.T, firstIsReceived bool) string {
 	t.Parallel()
 	pair := relaytest.StartPair(t, relay.ClientOptions{})
