@@ -22,7 +22,7 @@ because nodes a block apart disagree on who is new, and on a route one handoff's
 
 Nodes that will not last pass such word on to each other, 8 bytes a payment, and at once to whoever pushed it to them. They push to two new validators
 *besides* the usual three keepers, so a peer that falsely claims to last displaces nobody. A liar can still confirm and drop, as it always could.
-A new validator logs what an old node pushes to it.
+A new validator logs what it gets from an old node. (At first it logged only what was pushed, though it vouched for what it pulled too.)
 
 **The rehearsal's load still resends.** A wallet that never did would fail 4.1 whenever both holders are wiped, which nobody can prevent. One that
 resent late would add its patience to the slowest wait. So that wallet is a test of its own, `TestNoFaultOfTheOldSetLosesAnAcceptedPayment`
@@ -39,6 +39,9 @@ resent late would add its patience to the slowest wait. So that wallet is a test
 
 The first three were reasoned, not run. The first try called 2 KB small, and 20,000 accounts with 2,000 bytes each then held the busy accounts up for the whole
 test; the line is now at 1 KB. Below it, a flood from that many accounts cannot be told from users.
+
+It also counted bytes alone. The third review showed that where gas is limited, one account's 200 small transactions, each asking for a whole block's,
+kept everyone out for 200 blocks. A transaction now weighs its larger share of a block.
 
 The ranking is done only by a proposer with more than a block waiting: 18 ms for a pool of 90,000. Shedding a flood from a full pool would break "yes",
 so it is refused earlier instead.

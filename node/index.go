@@ -63,7 +63,7 @@ type lookup struct {
 	// missing says exactly what it means that none was found. It never claims that the transaction
 	// did not happen, unless the node can know that.
 	missing error
-	// certain is set if the transaction is in no block, pruned or not, unless in the very newest.
+	// certain is set if the transaction is in no block, pruned or not, unless in the last few seconds'.
 	certain bool
 }
 

@@ -20,6 +20,7 @@ const paymentBytes, blockBytes = 330, 2_000_000
 
 // backlog is a queue of made-up payments at full scale, and a chain that saves what it proposes.
 type backlog struct {
+	blockGas int64
 	*queue
 	sent, saved map[string]uint64
 	entries     map[*byte]*entry
@@ -29,13 +30,13 @@ type backlog struct {
 
 func newBacklog() *backlog {
 	return &backlog{
-		queue: newQueue(), sent: map[string]uint64{}, saved: map[string]uint64{}, entries: map[*byte]*entry{},
+		blockGas: -1, queue: newQueue(), sent: map[string]uint64{}, saved: map[string]uint64{}, entries: map[*byte]*entry{},
 		zipf: rand.NewZipf(rand.New(rand.NewPCG(1, 2)), 1.1, 1, 2_000_000),
 	}
 }
 
 func (b *backlog) send(account string, size int) {
-	e := &entry{id: ID(len(b.entries)), tx: make([]byte, size), class: payments, claims: []claim{{account, b.sent[account]}}, height: b.height}
+	e := &entry{id: ID(len(b.entries)), tx: make([]byte, size), gas: 100_000, class: payments, claims: []claim{{account, b.sent[account]}}, height: b.height}
 	b.add(e, []uint64{b.saved[account]})
 	b.entries[&e.tx[0]] = e
 	b.sent[account]++
@@ -48,7 +49,7 @@ func (b *backlog) sendHonest(count int) {
 }
 
 func (b *backlog) block() [][]byte {
-	return b.propose(room{bytes: 20 << 20, gas: -1, enough: blockBytes}, func(account string) uint64 { return b.saved[account] })
+	return b.propose(room{bytes: 20 << 20, gas: b.blockGas, enough: blockBytes}, func(account string) uint64 { return b.saved[account] })
 }
 
 // run adds 1,500 honest payments for each block. It returns the most blocks that one has waited, saved or not.
@@ -87,6 +88,22 @@ func TestAFloodHoldsUpOnlyItself(t *testing.T) {
 			require.LessOrEqual(t, b.run(t, 5), int64(1))
 			require.Positive(t, b.saved["flood0"], "nor is it starved")
 		})
+	}
+}
+
+func TestAFloodThatAsksForGasHoldsUpOnlyItself(t *testing.T) {
+	const blockGas = 600_000_000
+	for _, share := range []uint64{1, 2, 10, 100} {
+		b := newBacklog()
+		b.blockGas = blockGas
+		for range 2000 {
+			b.send("flood", paymentBytes)
+		}
+		for _, e := range b.all() {
+			e.gas = blockGas / share
+		}
+		require.LessOrEqual(t, b.run(t, 5), int64(1), "each asks for 1/%d of a block", share)
+		require.NotEmpty(t, b.block(), "it has its turn when nothing else waits")
 	}
 }
 

@@ -320,7 +320,7 @@ func (r *Reactor) checkNext(p *peer) bool {
 	p.trust.learn(how, err)
 
 	holds := err == nil || errors.Is(err, mempool.ErrTxInCache)
-	if holds && l.unasked && inherits {
+	if holds && inherits {
 		if e := r.pool.get(l.id); e != nil && e.class != heartbeats {
 			r.pool.log.append(e) // the node that logged it first may never come back
 		}

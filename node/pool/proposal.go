@@ -26,8 +26,10 @@ type proposal struct {
 	sequence   func(account string) uint64
 	next       map[string]uint64
 	unnumbered map[*entry]bool // those in the block that next cannot show to be
-	size       int
-	txs        [][]byte
+	// size counts each transaction by its weight, and perGas is the weight of a unit of gas.
+	size   int
+	perGas float64
+	txs    [][]byte
 }
 
 // turn is one pass over the queue.
@@ -43,6 +45,9 @@ type turn struct {
 // block is so full. Anyone can send a duty, so they cannot have it all while payments wait.
 func (q *queue) propose(r room, sequence func(account string) uint64) [][]byte {
 	p := &proposal{queue: q, room: r, sequence: sequence, next: map[string]uint64{}, unnumbered: map[*entry]bool{}}
+	if r.gas > 0 {
+		p.perGas = float64(min(int64(r.enough), r.bytes)) / float64(r.gas)
+	}
 	p.oldestFirst(heartbeats, r.enough, false)
 	p.oldestFirst(duties, r.enough/2, false)
 	p.oldestFirst(unordered, r.enough/4*3, false)
@@ -52,12 +57,30 @@ func (q *queue) propose(r room, sequence func(account string) uint64) [][]byte {
 	return p.txs
 }
 
+// weight is a transaction's bytes or, if that is more, its gas as the same share of a block.
+func (p *proposal) weight(e *entry) int {
+	return max(len(e.tx), int(min(p.perGas*float64(e.gas), float64(p.room.enough))))
+}
+
+// paymentsExceed reports whether those that wait weigh more than so much.
+func (p *proposal) paymentsExceed(weight int) bool {
+	for _, e := range p.queue.arrived[payments] {
+		if e.gone {
+			continue
+		}
+		if weight -= p.weight(e); weight < 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // sharePayments gives payments so many bytes. If more wait, half go to the accounts that ask least, so
 // that a flood holds up only itself. The rest go by age, so that a busy account is not left to the
 // end of a backlog; and a quarter go by age alone, so that nothing waits for ever.
 func (p *proposal) sharePayments(bytes int) {
 	start, fit := p.size, int(min(int64(bytes), p.room.bytes))
-	if p.queue.held[payments].bytes > fit {
+	if p.paymentsExceed(fit) {
 		p.lightestFirst(start + fit/2)
 		p.oldestFirst(payments, start+fit/4*3, true)
 	}
@@ -74,7 +97,7 @@ func (p *proposal) oldestFirst(c class, limit int, small bool) {
 	}
 }
 
-// lightestFirst ranks each payment by the bytes that its account would have had, to within a factor of two.
+// lightestFirst ranks each payment by the weight that its account would have had, to within a factor of two.
 func (p *proposal) lightestFirst(limit int) {
 	var ranks [bits.UintSize][]*entry
 	ranked := map[*lane]bool{}
@@ -87,19 +110,19 @@ func (p *proposal) lightestFirst(limit int) {
 			continue
 		}
 		ranked[l] = true
-		for sequence, bytes := l.base, 0; sequence < l.next; sequence++ {
+		for sequence, weight := l.base, 0; sequence < l.next; sequence++ {
 			e := l.entries[sequence]
-			if bytes += len(e.tx); bytes > limit {
+			if weight += p.weight(e); weight > limit {
 				break
 			}
-			rank := bits.Len(uint(bytes))
+			rank := bits.Len(uint(weight))
 			ranks[rank] = append(ranks[rank], e)
 		}
 	}
 	t := turn{proposal: p, limit: limit}
 	for _, rank := range ranks {
 		for _, e := range rank {
-			if p.size+len(e.tx) > limit || t.isOver() {
+			if p.size+p.weight(e) > limit || t.isOver() {
 				return
 			}
 			if e.class == payments {
@@ -146,7 +169,7 @@ func (t *turn) add(e *entry) bool {
 	if len(e.claims) == 0 {
 		t.unnumbered[e] = true
 	}
-	t.txs, t.size = append(t.txs, e.tx), t.size+len(e.tx)
+	t.txs, t.size = append(t.txs, e.tx), t.size+t.weight(e)
 	return true
 }
 

@@ -168,6 +168,21 @@ func (m *member) awaitSafe(tx []byte) {
 	require.True(m.t, m.AwaitShared(ctx, IDOf(tx)))
 }
 
+func TestAnHeirLogsAPaymentThatItHadToAskFor(t *testing.T) {
+	members, tx, path := newMembers(t, 2), pay(t, 1, 0), filepath.Join(t.TempDir(), "log")
+	old, heir := members[0], members[1]
+	require.NoError(t, heir.OpenLog(path))
+	old.Stand(Standing{Lasting: 1})
+	heir.Stand(Standing{Era: 1, Lasting: 1})
+	old.submit(tx)
+	connect(old.Switch, heir.Switch) // too late to be sent it unasked
+	old.awaitSafe(tx)
+	require.Eventually(t, func() bool {
+		logged, _ := os.ReadFile(path)
+		return bytes.Contains(logged, tx)
+	}, patience, time.Millisecond)
+}
+
 func TestOnlyANodeThatWillOutliveTheOldSetMakesAPaymentSafe(t *testing.T) {
 	members, txs := newMembers(t, 5), stream(t, 4)
 	entry, heir := members[0], members[4]

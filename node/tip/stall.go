@@ -102,7 +102,7 @@ func (s *Stall) Receive(e p2p.Envelope) {
 	}
 }
 
-// Explains reports whether the node can be sure that it lacks no block but the newest: either
+// Explains reports whether the node can be sure that it lacks none but the newest blocks: either
 // its last is recent, or a third of the power was lately waiting with it.
 func (s *Stall) Explains(v View) bool {
 	s.mu.Lock()

@@ -16,7 +16,6 @@ import (
 	"text/template"
 	"time"
 
-	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/cosmos/cosmos-sdk/crypto/keys/secp256k1"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 )
@@ -48,12 +47,11 @@ func (r *relayer) runHermes(ctx context.Context) error {
 		return err
 	}
 	// Hermes gives up for good on a chain that does not answer as it starts.
-	var start *cmttypes.Header
 	for i, link := range r.links {
 		answers := func(ctx context.Context) bool {
-			_, far := link.B.Chain.Height(ctx)
-			start, err = link.A.Chain.Latest(ctx)
-			return far == nil && err == nil && link.Attach(ctx, r.Links[i].ConnectionID) == nil
+			_, a := link.A.Chain.Height(ctx)
+			_, b := link.B.Chain.Height(ctx)
+			return a == nil && b == nil && link.Attach(ctx, r.Links[i].ConnectionID) == nil
 		}
 		if !waitUntil(ctx, answers) {
 			return nil
@@ -63,7 +61,7 @@ func (r *relayer) runHermes(ctx context.Context) error {
 	var clearing sync.WaitGroup
 	for _, link := range r.links {
 		for _, packets := range slices.Concat(findOverlooked(ctx, link.ToA()), findOverlooked(ctx, link.ToB())) {
-			clearing.Go(func() { r.clearOverlooked(running, config, link, start, packets) })
+			clearing.Go(func() { r.clearOverlooked(running, config, link, packets) })
 		}
 	}
 	err = runAsDependent(r.hermes(running, config, "start"))

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	cmttypes "github.com/cometbft/cometbft/types"
 	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
 
 	"changeover/internal/wait"
@@ -58,17 +57,16 @@ func (o overlooked) unreceived(ctx context.Context) ([]uint64, error) {
 
 // clearOverlooked does what Hermes asks of its operator. It waits while the link's client has a change
 // of set still to cross, so that it is the daemon that crosses a handoff, and never this command.
-func (r *relayer) clearOverlooked(ctx context.Context, config string, link *relay.Link, start *cmttypes.Header, packets overlooked) {
+func (r *relayer) clearOverlooked(ctx context.Context, config string, link *relay.Link, packets overlooked) {
 	for wait.Sleep(ctx, overlookedFor) {
 		if unreceived, err := packets.unreceived(ctx); err == nil && len(unreceived) == 0 {
 			return
 		}
-		client, err := link.B.Chain.Client(ctx, link.B.ClientID)
-		if err != nil || client.Height() < start.Height && !bytes.Equal(client.Consensus.NextValidatorsHash, start.ValidatorsHash) {
+		if !trustsCurrentSet(ctx, link) {
 			continue
 		}
 		clearing, cancel := context.WithTimeout(ctx, clearTimeout)
-		err = runAsDependent(r.hermes(clearing, config, "clear", "packets",
+		err := runAsDependent(r.hermes(clearing, config, "clear", "packets",
 			"--chain", packets.from.ID(), "--port", packets.channel.PortId, "--channel", packets.channel.ChannelId))
 		cancel()
 		r.log.Warn("Hermes overlooked packets as it started, so `hermes clear packets` was run",
@@ -77,4 +75,13 @@ func (r *relayer) clearOverlooked(ctx context.Context, config string, link *rela
 			return
 		}
 	}
+}
+
+func trustsCurrentSet(ctx context.Context, link *relay.Link) bool {
+	client, err := link.B.Chain.Client(ctx, link.B.ClientID)
+	if err != nil {
+		return false
+	}
+	tip, err := link.A.Chain.Latest(ctx)
+	return err == nil && bytes.Equal(client.Consensus.NextValidatorsHash, tip.NextValidatorsHash)
 }
