@@ -24,6 +24,17 @@ Nodes that will not last pass such word on to each other, 8 bytes a payment, and
 *besides* the usual three keepers, so a peer that falsely claims to last displaces nobody. A liar can still confirm and drop, as it always could.
 A new validator logs what it gets from an old node. (At first it logged only what was pushed, though it vouched for what it pulled too.)
 
+**Cut off together before arming.** The third review cut two old nodes off while the new set was syncing, and killed the old set at L. The pair never
+heard of arming. They said yes for 6 s, which lost 34 payments, and then refused 145 good ones from their stale state. A node whose block is overdue, and
+which cannot explain that (see 8), now gives an error for either answer. That leaves the seconds before it is overdue. Two ways to close them were weighed:
+
+| Option | Against it |
+|---|---|
+| While a plan waits, say yes only after the next block | Every answer takes up to a block, for as long as the new set syncs, and a client that waits for each gets one payment a block |
+| Wait for all three keepers, or else the next block | Peers that are catching up confirm nothing, so during a sync it comes to the same. A group of four defeats it. |
+
+Both make everyone feel the changeover, to save payments that were never reported as saved, when two faults coincide. We stated the limit instead.
+
 **The rehearsal's load still resends.** A wallet that never did would fail 4.1 whenever both holders are wiped, which nobody can prevent. One that
 resent late would add its patience to the slowest wait. So that wallet is a test of its own, `TestNoFaultOfTheOldSetLosesAnAcceptedPayment`
 (`make faults`): the old set is cut off together, and then killed. With the eras ignored, it loses a payment, while the load saves all of its own.

@@ -48,6 +48,8 @@ type observedApp struct {
 type block struct {
 	Height int64
 	Time   time.Time
+	// Committed is by this machine's steady clock, which no skew affects.
+	Committed time.Time
 }
 
 func observe(app servertypes.Application, shared *sharedApp, data *disk.Data, logger log.Logger) *observedApp {
@@ -69,7 +71,7 @@ func (a *observedApp) FinalizeBlock(ctx context.Context, req *abci.RequestFinali
 	if err == nil {
 		a.mu.Lock()
 		defer a.mu.Unlock()
-		a.executing = block{req.Height, req.Time}
+		a.executing = block{Height: req.Height, Time: req.Time}
 		a.appHashes[req.Height] = res.AppHash
 		delete(a.appHashes, req.Height-rememberedHashes)
 	}
@@ -86,6 +88,7 @@ func (a *observedApp) Commit(ctx context.Context, req *abci.RequestCommit) (*abc
 	}
 	a.mu.Lock()
 	a.last = a.executing
+	a.last.Committed = time.Now()
 	a.mu.Unlock()
 	select {
 	case a.committed <- struct{}{}:

@@ -14,11 +14,19 @@ import (
 	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 
+	"changeover/internal/wait"
 	"changeover/node/pool"
 )
 
-var errUnshared = fmt.Errorf("%w, or cut off: no peer that will outlive the old validators has confirmed the transaction. "+
-	"It is kept here and may still take effect; send the same bytes to another node too", ErrCatchingUp)
+var (
+	errUnshared = fmt.Errorf("%w, or cut off: no peer that will outlive the old validators has confirmed the transaction. "+
+		"It is kept here and may still take effect; send the same bytes to another node too", ErrCatchingUp)
+	errAdrift = fmt.Errorf("%w, or cut off: no block has come lately, and too few validators are known to be waiting too. "+
+		"The transaction may still take effect; send the same bytes to another node", ErrCatchingUp)
+)
+
+// adriftAfter is how long a node may go without a block before it doubts that it is in touch with the chain.
+const adriftAfter = 3 * time.Second
 
 // broadcastRoute is broadcast_tx_sync, but for not saying yes until a peer holds the transaction
 // too, so that it is lost neither with this node nor with the old set. All the calls of a batch wait together.
@@ -43,6 +51,8 @@ func (f *follower) broadcastRoute() *rpcserver.RPCFunc {
 			} else if err := confirm(); err != nil {
 				return nil, err
 			}
+		} else if err == nil && f.adrift() {
+			return nil, errAdrift // told that its sequence was wrong, a wallet would sign again
 		}
 		if err != nil {
 			return nil, err
@@ -61,7 +71,18 @@ func (f *follower) awaitShared(id pool.ID, since time.Time) error {
 	if !f.pool.AwaitShared(ctx, id) {
 		return errUnshared
 	}
+	for f.adrift() {
+		if !wait.Sleep(ctx, 100*time.Millisecond) {
+			return errAdrift
+		}
+	}
 	return nil
+}
+
+// adrift reports whether the chain may have gone on without this node and its neighbours. Their
+// word for a transaction is then worth little, and the node's state may be old.
+func (f *follower) adrift() bool {
+	return time.Since(f.app.progress().Committed) > adriftAfter && !f.stall.Explains(f.view())
 }
 
 // heldReply is a reply that is not written until some waits are over. One that fails puts its error

@@ -14,6 +14,7 @@ import (
 	"cosmossdk.io/store/rootmulti"
 	abci "github.com/cometbft/cometbft/abci/types"
 	dbm "github.com/cosmos/cosmos-db"
+	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 
 	"changeover/node"
@@ -204,11 +205,15 @@ func TestASearchIsEmptyInAStallOnlyWhileAThirdOfThePowerIsKnownToWait(t *testing
 
 	nodes[1].kill() // for all that the other two can tell, the validators have gone on without them
 	entry.await("say that it cannot tell", func() bool { return strings.Contains(fmt.Sprint(search()), "catching up, or cut off") })
+	for _, sent := range []cmttypes.Tx{payment(t, 2), cmttypes.Tx("nonsense")} {
+		_, err := entry.BroadcastTxSync(t.Context(), sent)
+		require.ErrorContains(t, err, "catching up", "it can say neither yes nor no")
+	}
 }
 
 func TestWhatANodeAcceptedOutlivesItAndItsPeerTogether(t *testing.T) {
-	nodes := newNetwork(t, 1, 2)
-	validator, entry, peer := nodes[0], nodes[1], nodes[2]
+	nodes := newNetwork(t, 2, 1)
+	validator, peer, entry := nodes[0], nodes[1], nodes[2]
 	start(nodes...)
 	entry.awaitReady(3)
 	peer.awaitReady(3)
