@@ -9,7 +9,11 @@ import (
 	"net/http/httptest"
 	"sync"
 
+	coretypes "github.com/cometbft/cometbft/rpc/core/types"
+	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
 	lru "github.com/hashicorp/golang-lru/v2"
+
+	"changeover/internal/results"
 )
 
 const (
@@ -23,9 +27,15 @@ const (
 // asks for the same at the same moment, and a full block takes a tenth of a second to encode.
 type sharedReplies struct {
 	next http.Handler
+	executedBlocks
+	replies *lru.Cache[question, func() []byte] // each returns what follows the opening, or nil
+}
+
+// executedBlocks is what replies may be shared about.
+type executedBlocks struct {
 	// holds reports whether the node has executed a block, and has not pruned it.
 	holds   func(height int64) bool
-	replies *lru.Cache[question, func() []byte] // each returns what follows the opening, or nil
+	results func(*rpctypes.Context, *int64) (*coretypes.ResultBlockResults, error)
 }
 
 type question struct {
@@ -33,9 +43,9 @@ type question struct {
 	height int64
 }
 
-func shareReplies(next http.Handler, holds func(height int64) bool) http.Handler {
+func shareReplies(next http.Handler, blocks executedBlocks) http.Handler {
 	replies, _ := lru.New[question, func() []byte](repliesKept) // fails only for a size of 0
-	return &sharedReplies{next, holds, replies}
+	return &sharedReplies{next, blocks, replies}
 }
 
 func (s *sharedReplies) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -57,6 +67,9 @@ func (s *sharedReplies) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func (s *sharedReplies) ask(like *http.Request, q question) []byte {
+	if q.method == "block_results" { // every client that waits for a payment waits for this
+		return s.encodeResults(q.height)
+	}
 	r, w := like.Clone(like.Context()), httptest.NewRecorder()
 	r.Body = io.NopCloser(bytes.NewReader(fmt.Appendf(nil, `{"jsonrpc":"2.0","id":0,"method":%q,"params":{"height":"%d"}}`, q.method, q.height)))
 	s.next.ServeHTTP(w, r)
@@ -65,6 +78,18 @@ func (s *sharedReplies) ask(like *http.Request, q question) []byte {
 		return nil
 	}
 	return rest
+}
+
+func (s *sharedReplies) encodeResults(height int64) []byte {
+	stock, err := s.results(nil, &height)
+	if err != nil {
+		return nil
+	}
+	encoded, err := results.Encode(stock)
+	if err != nil || !s.holds(height) {
+		return nil
+	}
+	return append(encoded, '}')
 }
 
 // peek recognises a lone call for a block or its results, and leaves the request to be read again.

@@ -29,8 +29,8 @@ type rpcServer struct {
 	listeners []net.Listener
 	closed    atomic.Bool
 	closing   sync.Once
-	// holds, if it is set before the routes are, lets replies about the blocks that it names be shared.
-	holds func(height int64) bool
+	// blocks, if it is set before the routes are, lets replies about them be shared.
+	blocks *executedBlocks
 }
 
 func (s *rpcServer) listen(config *cmtconfig.RPCConfig, logger cmtlog.Logger) error {
@@ -71,10 +71,10 @@ func (s *rpcServer) serve(config *cmtconfig.RPCConfig, routes rpccore.RoutesMap,
 	logger = logger.With("module", "rpc-server")
 	mux, calls := http.NewServeMux(), http.NewServeMux()
 	rpcserver.RegisterRPCFuncs(calls, routes, logger)
-	if s.holds == nil {
+	if s.blocks == nil {
 		mux.Handle("/", holdReplies(calls))
 	} else {
-		mux.Handle("/", shareReplies(holdReplies(calls), s.holds))
+		mux.Handle("/", shareReplies(holdReplies(calls), *s.blocks))
 	}
 	if events != nil {
 		sockets := rpcserver.NewWebsocketManager(routes,

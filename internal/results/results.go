@@ -1,13 +1,16 @@
-// Package results spells the answer to /block_results exactly as CometBFT does,
+// Package results spells the answers to /block_results and /tx_search exactly as CometBFT does,
 // at a small part of the cost. CometBFT takes each transaction's result through
 // protobuf's reflection: half a second for a block of 1,500 payments, for every
 // client that asks, and longer still to read.
 package results
 
 import (
+	"bytes"
 	"encoding/json"
+	"slices"
 
 	abci "github.com/cometbft/cometbft/abci/types"
+	cmtjson "github.com/cometbft/cometbft/libs/json"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 )
@@ -25,6 +28,20 @@ type Block struct {
 // Of wraps CometBFT's answer.
 func Of(r *coretypes.ResultBlockResults) *Block {
 	return &Block{r.Height, r.TxsResults, r.FinalizeBlockEvents, r.ValidatorUpdates, r.ConsensusParamUpdates, r.AppHash}
+}
+
+// Encode spells an answer directly. CometBFT's encoder and server would each read all of it once more.
+func Encode(r *coretypes.ResultBlockResults) ([]byte, error) {
+	const field = `"txs_results":`
+	bare := Of(r)
+	bare.TxsResults = nil
+	around, err := cmtjson.Marshal(bare)
+	if err != nil {
+		return nil, err
+	}
+	list, err := txs(r.TxsResults).MarshalJSON()
+	before, after, _ := bytes.Cut(around, []byte(field+"null"))
+	return slices.Concat(before, []byte(field), list, after), err
 }
 
 // Stock undoes Of.
@@ -63,9 +80,7 @@ func (t txs) MarshalJSON() ([]byte, error) {
 	if t == nil {
 		return []byte("null"), nil
 	}
-	return json.Marshal(each(t, func(r *abci.ExecTxResult) tx {
-		return tx{r.GetCode(), r.GetData(), r.GetLog(), r.GetInfo(), r.GetGasWanted(), r.GetGasUsed(), each(r.GetEvents(), plainEvent), r.GetCodespace()}
-	}))
+	return json.Marshal(each(t, plainTx))
 }
 
 func (t *txs) UnmarshalJSON(text []byte) error {
@@ -78,6 +93,10 @@ func (t *txs) UnmarshalJSON(text []byte) error {
 		}
 	})
 	return err
+}
+
+func plainTx(r *abci.ExecTxResult) tx {
+	return tx{r.GetCode(), r.GetData(), r.GetLog(), r.GetInfo(), r.GetGasWanted(), r.GetGasUsed(), each(r.GetEvents(), plainEvent), r.GetCodespace()}
 }
 
 func plainEvent(e abci.Event) event {

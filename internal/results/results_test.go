@@ -33,6 +33,9 @@ func TestTheSpellingIsCometBFTs(t *testing.T) {
 		got, err := cmtjson.Marshal(Of(stock))
 		require.NoError(t, err)
 		require.Equal(t, string(want), string(got))
+		got, err = Encode(stock)
+		require.NoError(t, err)
+		require.Equal(t, string(want), string(got))
 
 		var read Block
 		require.NoError(t, cmtjson.Unmarshal(want, &read))
@@ -59,5 +62,21 @@ func BenchmarkAFullBlock(b *testing.B) {
 			}
 		})
 		require.NoError(b, err)
+	}
+}
+
+func TestASearchIsSpeltAsCometBFTs(t *testing.T) {
+	block := cmttypes.Txs{[]byte("one"), []byte("two")}
+	for _, stock := range []*coretypes.ResultTxSearch{{Txs: []*coretypes.ResultTx{}}, {TotalCount: 9, Txs: []*coretypes.ResultTx{
+		{},
+		{Hash: block[1].Hash(), Height: 7, Index: 1, Tx: block[1], Proof: block.Proof(1), TxResult: abci.ExecTxResult{
+			Code: 32, Data: []byte{0xff}, Log: "<\"é>", GasUsed: 1 << 60, Events: []abci.Event{transfer, {}},
+		}},
+	}}} {
+		want, err := cmtjson.Marshal(stock)
+		require.NoError(t, err)
+		got, err := cmtjson.Marshal(OfSearch(stock))
+		require.NoError(t, err)
+		require.Equal(t, string(want), string(got))
 	}
 }

@@ -29,7 +29,7 @@ func (a *Archive) Serve(routes rpccore.RoutesMap, env *rpccore.Environment) {
 	routes["validators"] = rpcserver.NewRPCFunc(deep.Validators, "height,page,per_page", rpcserver.Cacheable("height"))
 	routes["blockchain"] = rpcserver.NewRPCFunc(h.blockchain, "minHeight,maxHeight", rpcserver.Cacheable())
 	routes["block_results"] = rpcserver.NewRPCFunc(h.quickBlockResults, "height", rpcserver.Cacheable("height"))
-	routes["tx_search"] = rpcserver.NewRPCFunc(deep.TxSearch, "query,prove,page,per_page,order_by")
+	routes["tx_search"] = rpcserver.NewRPCFunc(h.quickTxSearch, "query,prove,page,per_page,order_by")
 	routes["block_search"] = rpcserver.NewRPCFunc(h.blockSearch, "query,page,per_page,order_by")
 }
 
@@ -80,6 +80,14 @@ func (h handlers) quickBlockResults(ctx *rpctypes.Context, height *int64) (*resu
 		return nil, err
 	}
 	return results.Of(stock), nil
+}
+
+func (h handlers) quickTxSearch(ctx *rpctypes.Context, query string, prove bool, page, perPage *int, orderBy string) (*results.Search, error) {
+	stock, err := h.deep.TxSearch(ctx, query, prove, page, perPage, orderBy)
+	if err != nil {
+		return nil, err
+	}
+	return results.OfSearch(stock), nil
 }
 
 func (h handlers) blockchain(ctx *rpctypes.Context, lowest, highest int64) (*coretypes.ResultBlockchainInfo, error) {
