@@ -16,6 +16,8 @@ import (
 // builds a cache for each of the chain's stores, where a payment touches two. This one builds them on first use.
 type branch struct {
 	parent func(types.StoreKey) types.KVStore
+	// ofTrees is set if the parent is the store itself. Writing to that takes long, and each tree stands alone.
+	ofTrees bool
 
 	mu     sync.Mutex // simulations branch off the mempool's state while it is in use
 	caches []cache
@@ -28,7 +30,7 @@ type cache struct {
 
 func (s *Store) branch(now *loaded, parent func(types.StoreKey) types.KVStore) types.CacheMultiStore {
 	if !s.TracingEnabled() {
-		return &branch{parent: parent}
+		return &branch{parent: parent, ofTrees: true}
 	}
 	// Tracing is slow in any case, and the SDK's own branch knows how.
 	stores := map[types.StoreKey]types.CacheWrapper{}
@@ -55,8 +57,30 @@ func (b *branch) Write() {
 	b.mu.Lock()
 	caches := b.caches
 	b.mu.Unlock()
+	if b.ofTrees {
+		writeSideBySide(caches)
+		return
+	}
 	for _, cache := range caches {
 		cache.store.Write()
+	}
+}
+
+// writeSideBySide passes on a store's panic to the caller.
+func writeSideBySide(caches []cache) {
+	var writers sync.WaitGroup
+	panics := make([]any, len(caches))
+	for i, cache := range caches {
+		writers.Go(func() {
+			defer func() { panics[i] = recover() }()
+			cache.store.Write()
+		})
+	}
+	writers.Wait()
+	for _, failure := range panics {
+		if failure != nil {
+			panic(failure)
+		}
 	}
 }
 
