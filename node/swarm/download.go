@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"changeover/internal/priority"
 	"changeover/node/swarm/schedule"
 	"changeover/store/tree"
 )
@@ -86,7 +87,7 @@ func (c *Client) work(ctx context.Context, checkpoint int64, j job) error {
 	for claimed, advanced := time.Now(), time.Now(); plan.Missing() > 0; {
 		for request, ok := plan.Next(time.Now()); ok; request, ok = plan.Next(time.Now()) {
 			requests.Go(func() {
-				lowerPriority()
+				priority.Lower()
 				err := c.fetchChunks(ctx, request.Peer, checkpoint, j.missing(request.Piece))
 				select {
 				case outcomes <- outcome{request, err}:

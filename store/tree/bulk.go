@@ -93,7 +93,7 @@ func (b bulk) shed(bottom *node) error {
 		if err != nil {
 			return err
 		}
-		child.unlink(place{chunk: root.address})
+		child.unlink(place{chunk: new(root.address)})
 	}
 	return nil
 }

@@ -41,7 +41,7 @@ func (c *cache) get(at address) *page {
 	s := c.lock(at)
 	defer s.Unlock()
 	// Room is used again, so the offset alone may find a dead chunk.
-	if p, ok := s.pages.Get(at.offset); ok && p.address == at {
+	if p, ok := s.pages.Get(at.offset); ok && *p.address == at {
 		s.hits++
 		return p
 	}
@@ -50,7 +50,7 @@ func (c *cache) get(at address) *page {
 }
 
 func (c *cache) add(p *page) {
-	s := c.lock(p.address)
+	s := c.lock(*p.address)
 	defer s.Unlock()
 	s.pages.Remove(p.address.offset)
 	s.pages.Add(p.address.offset, p)
@@ -74,7 +74,7 @@ func (c *cache) keepOnly(alive func(extent) bool) {
 		s.Unlock()
 		for _, p := range pages {
 			if !alive(p.address.extent) {
-				c.remove(p.address)
+				c.remove(*p.address)
 			}
 		}
 	}

@@ -3,13 +3,16 @@ package tree
 import (
 	"runtime"
 	"slices"
+	"time"
 )
 
 // checkpointer is the state of the background work, guarded by DB.mu. Its goroutine lives only while there is work.
 type checkpointer struct {
-	due     *View // a later request replaces one that has not been started
-	saving  *View
-	running bool
+	due       *View // a later request replaces one that has not been started
+	saving    *View
+	running   bool
+	requested int64 // the version of the last request
+	awaited   int   // by so many callers
 
 	// Running totals of memoryCost.grown: now, as of the last request, and as of the last checkpoint.
 	grown, grownAtRequest, grownAtSave int64
@@ -20,9 +23,27 @@ type checkpointer struct {
 
 func (c *checkpointer) unsaved() int64 { return c.grown - c.grownAtSave }
 
-// wantsExtra asks for a checkpoint out of turn at half the limit, so that it can finish before commits have to wait.
-func (c *checkpointer) wantsExtra(limitBytes int64) bool {
-	return c.due == nil && c.grown-c.grownAtRequest > limitBytes/2
+// wantsExtraCheckpoint asks for one out of turn at half the limit, so that it can finish before commits have to wait.
+// Not so if, at the present rate, the next in turn comes soon enough: it would write most of the same chunks again. db.mu is held.
+func (db *DB) wantsExtraCheckpoint(version int64) bool {
+	c, limit, interval := &db.checkpointer, db.options.unsavedBytes(), db.options.CheckpointInterval
+	grown := c.grown - c.grownAtRequest
+	if c.due != nil || grown <= limit/2 {
+		return false
+	}
+	past := max(1, version-max(c.requested, db.checkpoints[len(db.checkpoints)-1].version))
+	return grown/past*(past+interval-version%interval) > limit*3/4
+}
+
+// hurry keeps the checkpointer from resting until done is called.
+func (c *checkpointer) hurry() (done func()) {
+	c.awaited++
+	return func() { c.awaited-- }
+}
+
+// pressed reports whether something waits for the checkpoint, or commits soon will.
+func (c *checkpointer) pressed(limitBytes int64) bool {
+	return c.awaited > 0 || c.unsaved() > limitBytes*15/16
 }
 
 func (c *checkpointer) busyWith(version int64) bool {
@@ -35,7 +56,7 @@ func (db *DB) requestCheckpoint() {
 	if c.busyWith(latest.version) || db.checkpoints[len(db.checkpoints)-1].version == latest.version {
 		return
 	}
-	c.due, c.grownAtRequest = latest, c.grown
+	c.due, c.requested, c.grownAtRequest = latest, latest.version, c.grown
 	if !c.running {
 		c.running = true
 		go db.runCheckpointer()
@@ -62,6 +83,7 @@ func (db *DB) runCheckpointer() {
 }
 
 func (db *DB) awaitCheckpointer() {
+	defer db.checkpointer.hurry()()
 	for db.checkpointer.running {
 		db.changed.Wait()
 	}
@@ -87,6 +109,7 @@ func (db *DB) Checkpoint() error {
 		return noVersion(version)
 	}
 	db.requestCheckpoint()
+	defer db.checkpointer.hurry()()
 	for db.checkpointer.running && (db.checkpointer.busyWith(version) || db.checkpoints[len(db.checkpoints)-1].version < version) {
 		db.changed.Wait()
 	}
@@ -115,14 +138,27 @@ func (db *DB) CheckpointVersions() []int64 {
 	return versions
 }
 
-// checkpointWorkers leaves most cores to the blocks, since all validators checkpoint at once; unless the next is already due.
+// checkpointWorkers leaves most cores to the blocks, since all validators checkpoint at once; unless it is pressed.
 func (db *DB) checkpointWorkers() int {
 	db.mu.Lock()
 	defer db.mu.Unlock()
-	if db.checkpointer.due != nil {
+	if db.checkpointer.pressed(db.options.unsavedBytes()) {
 		return runtime.GOMAXPROCS(0)
 	}
 	return max(1, runtime.GOMAXPROCS(0)/4)
+}
+
+// restCheckpointer spreads a checkpoint over three times as long. At full speed its work, and collecting its
+// garbage, take nearly half of a node with four cores, and payments wait a second longer meanwhile.
+func (db *DB) restCheckpointer(began time.Time) {
+	const longestRest = 100 * time.Millisecond // a slow disk has left the cores idle already
+	db.mu.Lock()
+	c := &db.checkpointer
+	atLeisure := c.awaited == 0 && c.due == nil && c.unsaved() < db.options.unsavedBytes()*7/8
+	db.mu.Unlock()
+	if atLeisure {
+		time.Sleep(min(2*time.Since(began), longestRest))
+	}
 }
 
 func (db *DB) checkpointAndPrune(view *View) error {
@@ -131,7 +167,7 @@ func (db *DB) checkpointAndPrune(view *View) error {
 			return err
 		}
 	}
-	s := saver{chunks: db.chunks, workers: db.checkpointWorkers, warm: true, stop: db.closing}
+	s := saver{chunks: db.chunks, workers: db.checkpointWorkers, rest: db.restCheckpointer, warm: true, stop: db.closing}
 	if err := db.saveCheckpoint(view, s); err != nil {
 		return err
 	}
@@ -171,7 +207,7 @@ func (db *DB) saveCheckpoint(view *View, s saver) (err error) {
 	}()
 	for i, r := range view.trees {
 		if root := c.trees[i].root; root.height > 0 {
-			saved := newStub(root.hash, root.height, root.size, place{chunk: root.address})
+			saved := newStub(root.hash, root.height, root.size, place{chunk: new(root.address)})
 			if err := s.forward(r.root, subtree{node: saved}); err != nil {
 				return err
 			}

@@ -57,9 +57,12 @@ func (e *dataEncoder) finish(height int8, leaves int64) []byte {
 }
 
 // decodeWire reads a chunk as peers send it.
-func decodeWire(chunk []byte) (*page, error) {
+func decodeWire(chunk []byte) (*page, error) { return decodeWireInto(nil, chunk) }
+
+// decodeWireInto returns a page that may point into room.
+func decodeWireInto(room, chunk []byte) (*page, error) {
 	if !isIndexChunk(chunk) {
-		return decodeData(chunk)
+		return decodeData(room, chunk)
 	}
 	d := decoder{rest: chunk}
 	return decodeIndex(&d), d.end()
@@ -68,7 +71,7 @@ func decodeWire(chunk []byte) (*page, error) {
 // decodeStored reads a chunk as it lies on disk.
 func decodeStored(chunk []byte) (*page, error) {
 	if !isIndexChunk(chunk) {
-		return decodeData(chunk)
+		return decodeData(nil, chunk)
 	}
 	d := decoder{rest: chunk}
 	p := decodeIndex(&d)
@@ -123,13 +126,13 @@ func decodeChunkRoot(d *decoder, hash Hash) chunkRoot {
 	return chunkRoot{address: address{e, hash}, height: d.height(), size: d.number()}
 }
 
-func decodeData(chunk []byte) (*page, error) {
+func decodeData(room, chunk []byte) (*page, error) {
 	header := decoder{rest: chunk}
 	height, leaves := int8(header.upTo(span)), header.upTo(maxTips)
 	if header.failed || leaves == 0 {
 		return nil, errMalformed
 	}
-	body, err := decompress(header.rest)
+	body, err := decompressInto(room, header.rest)
 	if err != nil {
 		return nil, err
 	}

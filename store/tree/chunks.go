@@ -14,13 +14,18 @@ type address struct {
 	hash Hash
 }
 
-// syncEveryBytes keeps little unwritten in the page cache, where it would hold up the log's next fsync.
-const syncEveryBytes = 16 << 20
+// Little is left unwritten in the page cache, where it would hold up the log's next fsync. An import writes
+// fastest and longest, perhaps on the disk of a validator that needs ten fsyncs for each block.
+const (
+	syncEveryBytes       = 16 << 20
+	importSyncEveryBytes = 2 << 20
+)
 
 // chunks is the one file that holds the chunks of all trees and checkpoints.
 type chunks struct {
-	file  file
-	cache *cache
+	file      file
+	cache     *cache
+	syncEvery int64
 
 	// relinking orders the two ways in which a shared node changes its form: see editor.expand and saver.forward.
 	relinking sync.Mutex
@@ -43,7 +48,7 @@ func openChunks(dir folder, cacheBytes int64) (*chunks, error) {
 	if err != nil {
 		return nil, errors.Join(err, f.Close())
 	}
-	return &chunks{file: f, cache: newCache(cacheBytes), space: &space{end: size}}, nil
+	return &chunks{file: f, cache: newCache(cacheBytes), syncEvery: syncEveryBytes, space: &space{end: size}}, nil
 }
 
 func (c *chunks) read(e extent) ([]byte, error) {
@@ -74,7 +79,7 @@ func pageAt(at address, stored []byte) (*page, error) {
 	if err != nil {
 		return nil, damaged("the chunk at byte %d: %w", at.offset, err)
 	}
-	p.address = at
+	p.address = new(at)
 	return p, nil
 }
 
@@ -98,7 +103,7 @@ func (c *chunks) write(chunk []byte) (extent, error) {
 	c.mu.Lock()
 	e := c.space.take(length)
 	c.writtenBytes += length
-	due := c.writtenBytes%syncEveryBytes < length
+	due := c.writtenBytes%c.syncEvery < length
 	c.mu.Unlock()
 
 	e.checksum = checksum(chunk)

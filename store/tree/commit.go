@@ -8,6 +8,8 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+
+	"changeover/internal/priority"
 )
 
 // Tree returns a tree of the working version, or nil. The handle stays good for as long as a tree has its name.
@@ -103,6 +105,7 @@ type draft struct {
 	changes []treeChange
 	cost    memoryCost
 	broken  error
+	applied bool // from a peer's changeset
 }
 
 func (db *DB) draft() draft {
@@ -187,18 +190,20 @@ func (db *DB) commit(d draft, changeset []byte) error {
 	if err := db.log.append(d.version, changeset); err != nil {
 		return db.fail(err)
 	}
-	db.publish(d.forest, d.version, d.cost)
+	db.publish(d)
 	return nil
 }
 
 // publish makes a durable version the latest.
-func (db *DB) publish(f forest, version int64, cost memoryCost) {
-	view := f.view(version, db.tenure(version))
+func (db *DB) publish(d draft) {
+	view := d.forest.view(d.version, db.tenure(d.version))
 	db.mu.Lock()
-	db.history.add(view, cost.total(), db.options.historyBytes())
+	db.history.add(view, d.cost.total(), db.options.historyBytes())
 	db.history.dropBefore(db.earliest())
-	db.checkpointer.grown += cost.grown
-	if version%db.options.CheckpointInterval == 0 || db.checkpointer.wantsExtra(db.options.unsavedBytes()) {
+	db.checkpointer.grown += d.cost.grown
+	// A store that is catching up would only write the same chunks again, seconds later.
+	skips := d.applied && db.checkpointer.running
+	if d.version%db.options.CheckpointInterval == 0 && !skips || db.wantsExtraCheckpoint(d.version) {
 		db.requestCheckpoint()
 	}
 	db.mu.Unlock()
@@ -215,6 +220,9 @@ func (db *DB) Changeset(version int64) ([]byte, error) {
 	return encoded, db.report(err)
 }
 
+// heavyChangesetBytes is where applying one is worth the threads that it takes to give way to other programs.
+const heavyChangesetBytes = 128 << 10
+
 // Apply commits the next version from a peer's changeset, in place of the working version, if it leads to the trusted app
 // hash. If not, it returns ErrForged and has changed nothing.
 func (db *DB) Apply(encoded, trustedAppHash []byte) error {
@@ -224,12 +232,16 @@ func (db *DB) Apply(encoded, trustedAppHash []byte) error {
 	if latest.version == 0 {
 		return errors.New("an empty store has nothing to apply a changeset to")
 	}
-	d := draft{forest: latest.forest(), version: latest.version + 1}
+	d := draft{forest: latest.forest(), version: latest.version + 1, applied: true}
 	c, err := decodeChangeset(encoded)
 	if err != nil || c.version != d.version || !bytes.Equal(c.appHash, trustedAppHash) {
 		return forged("not the changeset of version %d", d.version)
 	}
-	if d.cost, err = d.forest.apply(db.chunks, c); errors.Is(err, errMalformed) {
+	begin := func() {}
+	if len(encoded) > heavyChangesetBytes {
+		begin = priority.Lower
+	}
+	if d.cost, err = d.forest.apply(db.chunks, c, begin); errors.Is(err, errMalformed) {
 		return forged("the changeset of version %d: %w", d.version, err)
 	} else if err != nil {
 		return db.report(err)

@@ -64,7 +64,10 @@ func tighten(b []byte) []byte {
 	return b
 }
 
-func decompress(b []byte) ([]byte, error) {
+func decompress(b []byte) ([]byte, error) { return decompressInto(nil, b) }
+
+// decompressInto uses room for the body, if it fits.
+func decompressInto(room, b []byte) ([]byte, error) {
 	d := decoder{rest: b}
 	length := d.upTo(math.MaxUint32)
 	switch {
@@ -80,7 +83,10 @@ func decompress(b []byte) ([]byte, error) {
 	decompressor := decompressors.Get().(*zstd.Decoder)
 	defer decompressors.Put(decompressor)
 	const slack = 16 // lets zstd copy in whole words
-	body, err := decompressor.DecodeAll(d.rest, make([]byte, 0, length+slack))
+	if int64(cap(room)) < length+slack {
+		room = make([]byte, length+slack)
+	}
+	body, err := decompressor.DecodeAll(d.rest, room[:0:length+slack])
 	if err == nil && int64(len(body)) != length {
 		err = errMalformed
 	}

@@ -155,7 +155,7 @@ func (db *DB) resume() error {
 			if err := db.makeRoom(); err != nil {
 				return err
 			}
-			db.publish(f, version, pending)
+			db.publish(draft{forest: f, version: version, cost: pending})
 			pending = memoryCost{}
 		}
 	}

@@ -166,7 +166,7 @@ func (e *editor) children(n *node) (left, right *node, err error) {
 
 // expand links a stub to its children, unless a checkpoint has meanwhile given it another place.
 func (e *editor) expand(n *node, at *place) error {
-	p, err := e.chunks.load(at.chunk)
+	p, err := e.chunks.load(*at.chunk)
 	if err != nil {
 		return err
 	}
@@ -175,7 +175,10 @@ func (e *editor) expand(n *node, at *place) error {
 	}
 	s := p.slots[at.slot]
 	left, right := p.node(at.slot+1), p.node(s.right)
-	e.cost.grown += 2*(nodeBytes+placeBytes) + int64(len(left.data)+len(right.data))
+	e.cost.grown += 2*(nodeBytes+placeBytes) + int64(len(left.data)+len(right.data)+len(p.separator(at.slot)))
+	if at.slot == 0 {
+		e.cost.grown += 2 * addressBytes
+	}
 
 	e.chunks.relinking.Lock()
 	defer e.chunks.relinking.Unlock()

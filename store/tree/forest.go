@@ -62,13 +62,14 @@ func (v *View) forest() forest {
 }
 
 // apply makes the changes, each tree on its own goroutine, and does not hash. Nodes that were sealed are left as they were.
-func (f forest) apply(store *chunks, c changeset) (cost memoryCost, err error) {
+// Each goroutine that it starts calls begin first.
+func (f forest) apply(store *chunks, c changeset, begin func()) (cost memoryCost, err error) {
 	for _, change := range c.trees {
 		if _, ok := f[change.name]; !ok && change.fate != planted {
 			return cost, errMalformed
 		}
 	}
-	f.prefetch(store, c)
+	f.prefetch(store, c, begin)
 	roots, editors := make([]*node, len(c.trees)), make([]editor, len(c.trees))
 	var group errgroup.Group
 	for i, change := range c.trees {
@@ -76,6 +77,7 @@ func (f forest) apply(store *chunks, c changeset) (cost memoryCost, err error) {
 			roots[i] = f[change.name]
 		}
 		group.Go(func() error {
+			begin()
 			return eachEdit(change.edits, func(key, value []byte) (err error) {
 				roots[i], _, err = editors[i].edit(roots[i], key, value)
 				return err
@@ -96,35 +98,31 @@ func (f forest) apply(store *chunks, c changeset) (cost memoryCost, err error) {
 
 // prefetch reads and hashes, many at once, the chunks that a changeset will touch. Edits must go one at a time, and after a
 // restart each would wait for the disk. Errors are left for the edits to meet.
-func (f forest) prefetch(store *chunks, c changeset) {
-	const readers, batch = 32, 32
-	var group errgroup.Group
-	group.SetLimit(readers)
+func (f forest) prefetch(store *chunks, c changeset, begin func()) {
+	const readers, keysPerReader = 32, 32
+	type write struct {
+		root *node
+		key  []byte
+	}
+	var writes []write
 	for _, change := range c.trees {
-		root, keys := f[change.name], make([][]byte, 0, batch)
-		if change.fate != edited || root == nil {
-			continue
-		}
-		start := func(keys [][]byte) {
-			group.Go(func() error {
-				for _, key := range keys {
-					store.warm(root, key)
-				}
+		if root := f[change.name]; change.fate == edited && root != nil {
+			_ = eachEdit(change.edits, func(key, _ []byte) error {
+				writes = append(writes, write{root, key})
 				return nil
 			})
 		}
-		_ = eachEdit(change.edits, func(key, _ []byte) error {
-			if keys = append(keys, key); len(keys) == batch {
-				start(keys)
-				keys = make([][]byte, 0, batch)
-			}
-			return nil
-		})
-		if len(keys) > 1 {
-			start(keys)
-		}
 	}
-	_ = group.Wait()
+	var group sync.WaitGroup
+	for share := range slices.Chunk(writes, max(keysPerReader, len(writes)/readers+1)) {
+		group.Go(func() {
+			begin()
+			for _, w := range share {
+				store.warm(w.root, w.key)
+			}
+		})
+	}
+	group.Wait()
 }
 
 // replay applies a version from our own log. Hashing is most of the work, and is needed only where a version will be used.
@@ -136,7 +134,7 @@ func (f forest) replay(db *DB, version int64, seal bool) (memoryCost, error) {
 	var cost memoryCost
 	c, err := decodeChangeset(encoded)
 	if err == nil {
-		cost, err = f.apply(db.chunks, c)
+		cost, err = f.apply(db.chunks, c, func() {})
 	}
 	if errors.Is(err, errMalformed) {
 		return cost, damaged("the changeset of version %d: %w", version, err)

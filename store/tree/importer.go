@@ -61,6 +61,7 @@ func openImporter(dir folder) (*Importer, error) {
 	if err != nil {
 		return nil, errors.Join(err, dir.close())
 	}
+	store.syncEvery = importSyncEveryBytes
 	im := &Importer{dir: dir, chunks: store, book: &receiptBook{dir: dir, chunks: store}}
 	if err := im.resume(); err != nil {
 		return nil, errors.Join(err, im.Close())
@@ -347,8 +348,11 @@ func (im *Importer) Progress() Progress {
 	return Progress{Chunks: total - wanted, TotalChunks: total, Bytes: im.heldBytes, Done: im.laidOut && wanted == 0}
 }
 
-func verifyChunk(id Hash, chunk []byte) (*page, error) {
-	p, err := decodeWire(chunk)
+// unpackingRooms spare an import from making the whole state into garbage. Most chunks fit one.
+var unpackingRooms = sync.Pool{New: func() any { return new([128 << 10]byte) }}
+
+func verifyChunk(room []byte, id Hash, chunk []byte) (*page, error) {
+	p, err := decodeWireInto(room, chunk)
 	if err != nil {
 		return nil, forged("chunk %X: %w", id, err)
 	}
@@ -364,7 +368,9 @@ func verifyChunk(id Hash, chunk []byte) (*page, error) {
 // Add verifies a chunk, and stores it if it is wanted. It returns ErrForged, and keeps nothing, if the chunk is not what
 // its name says. Verifying takes a core, so call it from several goroutines.
 func (im *Importer) Add(id Hash, chunk []byte) error {
-	p, err := verifyChunk(id, chunk)
+	room := unpackingRooms.Get().(*[128 << 10]byte)
+	defer unpackingRooms.Put(room)
+	p, err := verifyChunk(room[:], id, chunk)
 	if err != nil {
 		return err
 	}

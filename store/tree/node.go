@@ -21,16 +21,25 @@ type node struct {
 	hashed      bool
 }
 
-// A place is where a node lies on disk.
+// A place is where a node lies on disk. All the places in a chunk share its address, which is four times their size.
 type place struct {
-	chunk address
+	chunk *address
 	slot  uint16
+}
+
+// kept returns a place that holds on to nothing more: a chunk's address may be part of its parent's page.
+func (at place) kept() place {
+	if at.slot == 0 {
+		at.chunk = new(*at.chunk)
+	}
+	return at
 }
 
 // What the allocator spends on each.
 const (
-	nodeBytes  = 112
-	placeBytes = 80
+	nodeBytes    = 112
+	placeBytes   = 16
+	addressBytes = 64
 )
 
 func newLeaf(key, value []byte, version int64) *node {

@@ -10,9 +10,9 @@ import (
 //
 // The tips of a page are its leaves or, in an index page, the chunks below it.
 type page struct {
-	address address
-	slots   []slot // the nodes, each followed by its left subtree and then its right
-	keys    column // for each tip, its first key; an index page lacks that of its first tip
+	address *address // apart, so that places can outlive the page
+	slots   []slot   // the nodes, each followed by its left subtree and then its right
+	keys    column   // for each tip, its first key; an index page lacks that of its first tip
 	values  column
 	below   []chunkRoot // only in an index page
 	sizes   []int64     // by slot, only in an index page
@@ -109,7 +109,7 @@ func (p *page) verify() error {
 
 func (p *page) place(i uint16) place {
 	if s := p.slots[i]; s.right == 0 && p.isIndex() {
-		return place{chunk: p.below[s.first].address}
+		return place{chunk: &p.below[s.first].address}
 	}
 	return place{chunk: p.address, slot: i}
 }
@@ -118,7 +118,7 @@ func (p *page) place(i uint16) place {
 func (p *page) node(i uint16) *node {
 	s := p.slots[i]
 	if s.height > 0 {
-		return newStub(p.hash(i), s.height, p.size(i), p.place(i))
+		return newStub(p.hash(i), s.height, p.size(i), p.place(i).kept())
 	}
 	leaf := newLeaf(p.keys.at(s.first), p.values.at(s.first), s.version)
 	leaf.hash, leaf.hashed = p.hash(i), true

@@ -3,6 +3,7 @@ package tree
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -12,6 +13,8 @@ type saver struct {
 	chunks *chunks
 	// workers, if set, is asked from time to time how many goroutines may work.
 	workers func() int
+	// rest, if set, is called after each few milliseconds of work, with when they began.
+	rest func(began time.Time)
 	// warm puts each new chunk in the cache, hashed, so that the next block finds it ready. That also checks it.
 	warm bool
 	// stop, when closed, makes the saver give up.
@@ -23,7 +26,11 @@ var dataEncoders = sync.Pool{New: func() any { return new(dataEncoder) }}
 // stored returns the chunk that has t for its root, if there is one.
 func stored(t subtree) (chunkRoot, bool) {
 	at, ok := t.place()
-	return chunkRoot{address: at.chunk, height: t.height(), size: t.size()}, ok && at.slot == 0
+	root := chunkRoot{height: t.height(), size: t.size()}
+	if ok = ok && at.slot == 0; ok {
+		root.address = *at.chunk
+	}
+	return root, ok
 }
 
 // save makes t the root of a chunk.
@@ -67,7 +74,7 @@ func (s saver) encodeData(root subtree) ([]byte, error) {
 	}
 	// Left in the cache beside their successors, these would double the busy part of the state, and push it out.
 	for _, old := range sources {
-		s.chunks.cache.remove(old.address)
+		s.chunks.cache.remove(*old.address)
 	}
 	defer dataEncoders.Put(e)
 	return e.finish(root.height(), root.size()), nil
@@ -152,7 +159,10 @@ func (s saver) saveAll(subtrees []subtree) ([]chunkRoot, error) {
 				running--
 			}
 			group.Go(func() (err error) {
-				roots[i], err = s.save(t)
+				began := time.Now()
+				if roots[i], err = s.save(t); s.rest != nil {
+					s.rest(began)
+				}
 				finished <- struct{}{}
 				return err
 			})
@@ -174,9 +184,11 @@ func (s saver) forward(n *node, saved subtree) error {
 		return nil
 	}
 	at, _ := saved.place()
-	s.chunks.relinking.Lock()
-	left, right := n.unlink(at)
-	s.chunks.relinking.Unlock()
+	if at = at.kept(); at.slot == 0 && n.height <= span {
+		s.forwardData(n, at)
+		return nil
+	}
+	left, right := s.unlink(n, at)
 	if left == nil {
 		return nil
 	}
@@ -188,4 +200,21 @@ func (s saver) forward(n *node, saved subtree) error {
 		return err
 	}
 	return s.forward(right, f.right)
+}
+
+// forwardData is forward within a data chunk. It needs no page, since a subtree's size says how many slots it takes.
+func (s saver) forwardData(n *node, at place) {
+	if n.height == 0 {
+		return
+	}
+	if left, right := s.unlink(n, at); left != nil {
+		s.forwardData(left, place{at.chunk, at.slot + 1})
+		s.forwardData(right, place{at.chunk, at.slot + 2*uint16(left.size)})
+	}
+}
+
+func (s saver) unlink(n *node, at place) (left, right *node) {
+	s.chunks.relinking.Lock()
+	defer s.chunks.relinking.Unlock()
+	return n.unlink(at)
 }

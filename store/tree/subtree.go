@@ -74,7 +74,7 @@ func (t subtree) open(load func(address) (*page, error)) (fork, error) {
 	if t.node != nil || p.slots[i].right == 0 {
 		at, _ := t.place()
 		var err error
-		if p, err = load(at.chunk); err != nil {
+		if p, err = load(*at.chunk); err != nil {
 			return fork{}, err
 		}
 		i = at.slot
@@ -99,13 +99,13 @@ func (c *chunks) get(n *node, key []byte) ([]byte, error) {
 
 func (c *chunks) getStored(at place, key []byte) ([]byte, error) {
 	for {
-		p, err := c.load(at.chunk)
+		p, err := c.load(*at.chunk)
 		if err != nil {
 			return nil, err
 		}
 		switch tip := p.search(at.slot, key); {
 		case p.isIndex():
-			at = place{chunk: p.below[tip].address}
+			at = place{chunk: &p.below[tip].address}
 		case bytes.Equal(key, p.keys.at(tip)):
 			return p.values.at(tip), nil
 		default:
@@ -120,11 +120,11 @@ func (c *chunks) warm(n *node, key []byte) {
 		return
 	}
 	for at := *n.place.Load(); ; {
-		p, err := c.load(at.chunk)
+		p, err := c.load(*at.chunk)
 		if err != nil || p.verify() != nil || !p.isIndex() {
 			return
 		}
-		at = place{chunk: p.below[p.search(at.slot, key)].address}
+		at = place{chunk: &p.below[p.search(at.slot, key)].address}
 	}
 }
 

@@ -1,13 +1,13 @@
-package swarm
+package priority
 
 import (
 	"runtime"
 	"syscall"
 )
 
-// lowerPriority makes the calling goroutine give way to other programs on the machine, such as the hub's
+// Lower makes the calling goroutine give way to other programs on the machine, such as the hub's
 // validator. Only root could undo that, so the goroutine keeps its thread, and the two end together.
-func lowerPriority() {
+func Lower() {
 	const nice = 10
 	runtime.LockOSThread()
 	if syscall.Gettid() == syscall.Getpid() {

@@ -1,0 +1,6 @@
+//go:build !linux
+
+package priority
+
+// Lower does nothing where a priority is the whole process's.
+func Lower() {}
