@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/blocksync"
@@ -92,7 +93,7 @@ func (n *node) follow(ctx context.Context) error {
 	defer cancel()
 	for _, duty := range []func(context.Context){
 		f.watchPeers, f.keepUp, f.reviveConsensus, f.renewAnchor, f.scrub, f.answerDuty, f.tendMempool, f.dropSetAside,
-		f.collectLessOften, f.stall.Run, f.keepIndex, f.trimConsensusLog,
+		f.stall.Run, f.keepIndex, f.trimConsensusLog,
 	} {
 		duties.Go(func() { duty(ctx) })
 	}
@@ -144,7 +145,7 @@ func (f *follower) build(ctx context.Context) (err error) {
 
 // addReactors adds our own reactors, and wraps those of CometBFT that we listen in on.
 func (f *follower) addReactors() error {
-	f.peers = tip.NewReactor(f.cmt.Switch().Reactor("BLOCKSYNC").(*blocksync.Reactor), func() int64 { return f.app.progress().Height })
+	f.peers = tip.NewReactor(f.blockSync(), func() int64 { return f.app.progress().Height })
 	f.announcer = swarm.NewAnnouncer(f.swarmPort)
 	reactors := map[string]p2p.Reactor{"BLOCKSYNC": f.peers, "STATESYNC": f.holdBlocks(), "MEMPOOL": f.gossip, swarm.ReactorName: f.announcer}
 	f.stall = tip.NewStall(f.env.PubKey.Address(), f.view, f.env.StateStore)
@@ -164,6 +165,26 @@ func (f *follower) addReactors() error {
 		cmtnode.CustomReactors(f.options.Reactors(f.cmt))(f.cmt)
 	}
 	return nil
+}
+
+// skipsBlockSync is true of a node that changesets have just brought near the tip. Block sync would first wait
+// three seconds, and each block made meanwhile must be executed. But consensus fetches blocks one by one, which
+// may not overtake a fast chain, and only block sync can fetch vote extensions.
+func (f *follower) skipsBlockSync() bool {
+	const unhurried = 750 * time.Millisecond
+	return f.joinedNearTip && f.comet.Consensus.TimeoutCommit >= unhurried && f.cmt.ConsensusReactor().WaitSync() &&
+		f.env.ConsensusState.GetState().ConsensusParams.ABCI.VoteExtensionsEnableHeight == 0
+}
+
+// blockSync returns CometBFT's reactor or, if the node is to skip it, one that only serves peers.
+func (f *follower) blockSync() *blocksync.Reactor {
+	if !f.skipsBlockSync() {
+		return f.cmt.Switch().Reactor("BLOCKSYNC").(*blocksync.Reactor)
+	}
+	state := f.env.ConsensusState.GetState()
+	serving := blocksync.NewReactor(state, nil, f.cmt.BlockStore(), false, blocksync.NopMetrics(), state.LastBlockHeight)
+	serving.SetLogger(f.cometLog.With("module", "blocksync"))
+	return serving
 }
 
 func (f *follower) openArchive() (*archive.Archive, error) {
@@ -189,6 +210,10 @@ func (f *follower) startComet() error {
 	if err := f.cmt.Start(); err != nil {
 		return err
 	}
+	if f.skipsBlockSync() {
+		const skipWAL = true // as after any state sync
+		f.cmt.ConsensusReactor().SwitchToConsensus(f.env.ConsensusState.GetState(), skipWAL)
+	}
 	f.following.Store(f)
 	return nil
 }
@@ -211,9 +236,9 @@ func (f *follower) serve(ctx context.Context, clientCtx client.Context, app serv
 	if f.options.Routes != nil {
 		f.options.Routes(env, routes)
 	} else { // a program's own routes may not always give the same answer
-		f.rpc.holds = func(height int64) bool {
+		f.rpc.blocks = &executedBlocks{results: env.BlockResults, holds: func(height int64) bool {
 			return height >= f.cmt.BlockStore().Base() && height <= f.app.progress().Height
-		}
+		}}
 	}
 	f.rpc.serve(f.comet.RPC, routes, f.cmt.EventBus(), f.cometLog)
 	return f.serveSDK(ctx, clientCtx, app)

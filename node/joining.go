@@ -54,6 +54,7 @@ func (n *node) joinIfEmpty(ctx context.Context) error {
 	if err := n.bootstrap(joined); err != nil {
 		return err
 	}
+	n.joinedNearTip = joined.NearTip
 	return n.data.Acquit()
 }
 

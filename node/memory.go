@@ -6,26 +6,35 @@ import (
 	"runtime/debug"
 	"time"
 
+	"changeover/internal/hugepages"
 	"changeover/internal/wait"
 )
 
-// collectLessOften spends memory on time, unless the operator has chosen: at Go's
-// default, a third of a node's CPU goes on marking the store's cache. It waits out the
-// first block, until which stock IAVL has the whole of the genesis state in memory.
-func (f *follower) collectLessOften(ctx context.Context) {
-	if os.Getenv("GOGC") != "" {
+// tuneMemory lasts until it has nothing more to set, or ctx ends.
+func (n *node) tuneMemory(ctx context.Context) {
+	if n.config.Store == ChunkedStore {
+		const forTheRest = 1400 << 20
+		asked := debug.SetMemoryLimit(-1) // GOMEMLIMIT is a ceiling, and no reason to use more
+		limit := min(asked, forTheRest+5*n.config.storeOptions().MemoryBytes/2)
+		debug.SetMemoryLimit(limit)
+		collectLessOften()
+		hugepages.OnceLarge(ctx, limit)
 		return
 	}
-	for f.app.progress().Height < f.genesis.InitialHeight {
-		if !wait.Sleep(ctx, time.Second) {
+	// Until the first block, stock IAVL has the whole of the genesis state in memory.
+	for wait.Sleep(ctx, time.Second) {
+		if f := n.following.Load(); f != nil && f.app.progress().Height >= n.genesis.InitialHeight {
+			debug.FreeOSMemory()
+			collectLessOften()
 			return
 		}
 	}
-	debug.FreeOSMemory()
-	debug.SetGCPercent(200)
-	if f.config.Store == ChunkedStore {
-		const forTheRest = 1 << 30
-		asked := debug.SetMemoryLimit(-1) // GOMEMLIMIT is a ceiling, and no reason to use more
-		debug.SetMemoryLimit(min(asked, forTheRest+5*f.config.storeOptions().MemoryBytes/2))
+}
+
+// collectLessOften spends memory on time, unless the operator has chosen: at Go's
+// default, a third of a node's CPU goes on marking the store's cache.
+func collectLessOften() {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(200)
 	}
 }

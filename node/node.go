@@ -47,6 +47,8 @@ type node struct {
 	following atomic.Pointer[follower] // nil until CometBFT runs
 	restarts  chan string
 	quits     chan error
+
+	joinedNearTip bool // in this process
 }
 
 func newNode(serverCtx *server.Context, clientCtx client.Context, newApp servertypes.AppCreator, options Options) (*node, error) {
@@ -117,6 +119,7 @@ func (n *node) run(ctx context.Context) error {
 		return err
 	}
 	go n.watchRoom(ctx)
+	go n.tuneMemory(ctx)
 	if err := n.checkData(); err != nil {
 		return fmt.Errorf("check the data: %w", err)
 	}

@@ -73,6 +73,8 @@ type Swarm struct {
 type Result struct {
 	State  sm.State
 	Commit *cmttypes.Commit
+	// NearTip is set if the state is only a few blocks old.
+	NearTip bool
 }
 
 type joiner struct {
@@ -167,6 +169,7 @@ func (j *joiner) fromSwarm(ctx context.Context) (Result, error) {
 	if !bytes.Equal(result.State.AppHash, reached.AppHash()) {
 		return Result{}, errors.Join(fmt.Errorf("the node's state at height %d is not the chain's", reached.Version), j.swarm.Abandon())
 	}
+	result.NearTip = true
 	return result, nil
 }
 

@@ -129,7 +129,7 @@ func (l *lightClient) vouch(ctx context.Context, height int64) (result Result, e
 			return fmt.Errorf("consensus parameters: %w", err)
 		}
 		last := blocks[0]
-		result = Result{stateAfter(last, blocks[1], blocks[2], params.ConsensusParams, l.genesis), last.Commit}
+		result = Result{State: stateAfter(last, blocks[1], blocks[2], params.ConsensusParams, l.genesis), Commit: last.Commit}
 		// The light client stops at a quorum of signatures. Consensus reads them all, and panics at a bad one.
 		return last.ValidatorSet.VerifyCommit(last.ChainID, blocks[1].LastBlockID, height, last.Commit)
 	})

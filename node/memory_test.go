@@ -1,0 +1,21 @@
+package node
+
+import (
+	"context"
+	"math"
+	"runtime/debug"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestTheOperatorsGOGCLeavesTheMemoryLimitInForce(t *testing.T) {
+	t.Setenv("GOGC", "50")
+	defer debug.SetGCPercent(debug.SetGCPercent(50))
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(math.MaxInt64))
+	ended, end := context.WithCancel(t.Context())
+	end()
+	(&node{config: Config{Store: ChunkedStore, StoreMemoryMB: 1536}}).tuneMemory(ended)
+	require.Less(t, debug.SetMemoryLimit(-1), int64(5.6e9))
+	require.Equal(t, 50, debug.SetGCPercent(50))
+}
