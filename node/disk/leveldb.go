@@ -27,7 +27,13 @@ func openCometDB(ctx *cmtconfig.DBContext) (io.Closer, error) {
 	if cometdb.BackendType(ctx.Config.DBBackend) != cometdb.GoLevelDBBackend {
 		return cmtconfig.DefaultDBProvider(ctx)
 	}
-	return cometdb.NewGoLevelDBWithOpts(ctx.ID, ctx.Config.DBDir(), levelDBOptions(opt.DefaultWriteBuffer))
+	options := levelDBOptions(opt.DefaultWriteBuffer)
+	if ctx.ID == "state" || ctx.ID == "blockstore" {
+		// Each block writes keys at both ends of these, so every few blocks the whole first level is
+		// written again. It is ten times this size. Below it, blocks lie side by side, and just move down.
+		options.CompactionTotalSize = opt.MiB
+	}
+	return cometdb.NewGoLevelDBWithOpts(ctx.ID, ctx.Config.DBDir(), options)
 }
 
 func openAppDB(backend appdb.BackendType, dir string) (io.Closer, error) {
