@@ -57,6 +57,9 @@ func (k *keeper) fillPage(ctx context.Context, route Route, wanted map[PacketID]
 		}
 	}
 	peers, rested := k.peers.all()
+	if i := slices.Index(peers[:rested], k.helpful); i > 0 { // when a whole set joins, most peers lack the same
+		peers[0], peers[i] = peers[i], peers[0]
+	}
 	for len(wanted) > 0 && len(peers) > 0 {
 		before := len(wanted)
 		response, err := peers[0].ask(ctx, Request{Packets: slices.Collect(maps.Keys(wanted))})
@@ -66,7 +69,9 @@ func (k *keeper) fillPage(ctx context.Context, route Route, wanted map[PacketID]
 				return err
 			}
 		}
-		pass.fetched += before - len(wanted)
+		if pass.fetched += before - len(wanted); len(wanted) < before {
+			k.helpful = peers[0]
+		}
 		// A full response may have been cut short. Resting peers get one turn between them, so that
 		// the silent ones do not cost a timeout for every page.
 		if len(wanted) == before || response.Size() < responseBytes {

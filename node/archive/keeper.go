@@ -17,6 +17,7 @@ type keeper struct {
 	peers      *peers
 	disconnect func(p2p.Peer, any)
 
+	helpful      *peer // the last that had any of the packets asked for
 	tidied       time.Time
 	lackingSince time.Time // when peers began to answer with none of the packets still missing
 }
