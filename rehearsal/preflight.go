@@ -81,10 +81,11 @@ func exists(path string) bool {
 // memoryShare is the heap at which each of the chain's nodes collects garbage sooner, so that
 // together they do not push the machine into paging. It is never so low that they would do little else.
 func (n *Network) memoryShare(node *layout.Process) int64 {
-	const (
-		forTheChain = 0.6 // the rest is for the other processes, and the disk's cache
-		least       = 650e6
-	)
+	const forTheChain = 0.6 // the rest is for the other processes, and the disk's cache
+	least := 450e6          // twice what a node keeps alive under a light load
+	if node.StockStore {
+		least = 650e6
+	}
 	share := min(n.freeMemory, n.host.Has.MemoryBytes) * forTheChain / float64(max(1, len(n.own(n.Layout.Chain.Nodes))))
 	return int64(max(share, least+2*layout.StateMemory(n.Scenario, node)))
 }

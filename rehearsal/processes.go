@@ -126,9 +126,7 @@ func (n *Network) command(p *layout.Process) (process.Command, error) {
 func (n *Network) nodeCommand(p *layout.Process, binary string) process.Command {
 	env := []string{"GOMAXPROCS=1"}
 	if p.Chain == n.Layout.Chain.ID {
-		// With two, a snapshot or a busy RPC starves consensus even when the machine has cores to spare.
-		threads := min(max(2, 3*int(n.host.Has.Cores)/len(n.own(n.Layout.Chain.Nodes))), 4)
-		env = []string{fmt.Sprint("GOMAXPROCS=", threads), fmt.Sprint("GOMEMLIMIT=", n.memoryShare(p))}
+		env = []string{fmt.Sprint("GOMAXPROCS=", n.chainNodeThreads()), fmt.Sprint("GOMEMLIMIT=", n.memoryShare(p))}
 	}
 	args := []string{"start"}
 	if p.Joins() {
@@ -139,6 +137,17 @@ func (n *Network) nodeCommand(p *layout.Process, binary string) process.Command 
 		Args: append(args, "--home", n.Home(p), "--log_no_color"),
 		Env:  env,
 	}
+}
+
+// chainNodeThreads leaves a node room for its bursts, where the machine has it. Go shares its threads equally, so with too
+// few a block is executed in turns with the collector, a checkpoint and the RPC, while the machine's cores are idle.
+func (n *Network) chainNodeThreads() int {
+	const heavyLoad = 1000 // payments a second
+	cores, most := int(n.host.Has.Cores), 4
+	if n.Scenario.Load.Rate >= heavyLoad {
+		most = min(max(most, cores), 8)
+	}
+	return min(max(2, 3*cores/len(n.own(n.Layout.Chain.Nodes))), most)
 }
 
 // exited ends the run when a process ends unasked. Only a load client may,
