@@ -1,0 +1,65 @@
+# A third review from outside
+
+Of what changed between 63e4570 and c148730, by someone who wrote none of it.
+
+## Method
+
+The recorder and checker of [the second review](independent-review-2.md), read through first. One hole was closed: in a run with named liars, the checker
+skipped its test for lost payments. It counts refusals and empty searches by event without failing on them, so those were read by hand. It does not judge
+a payment accepted in a run's last 20 s, nor what the audit judges: that the handoff happened. Each run was made once for each build, on a busy machine.
+
+The promises are that review's, and these:
+
+| Promise | From | Checked by |
+|---|---|---|
+| From arming, an accepted payment outlives the old set; a new validator logs it | throughput.md | Wallets that do not resend, in the first three new scenarios |
+| Nobody waits for the new set before arming or after a cancellation | throughput.md | "Cancelled": no such error, and no wait over 1.1 s |
+| A flood holds up only itself | README | "Flood", and a trial of the proposer with a gas limit |
+| In a stall, a search is empty only if a third of the power waits too | node.md | Searches for saved payments, on every node |
+| Old validators that die as they commit L cost only time | The design | Three handoffs at which they are killed |
+| A kill during an upgrade, or a full disk, loses nothing | adopting.md, node.md | Reading, and running the project's own tests. Not under load. |
+
+## Runs
+
+| Scenario | At 3005325 | Again, after findings 9 to 13 |
+|---|---|---|
+| Cut, then killed | Kept | **One empty search**, 2.7 s after the save (12) |
+| Mending among liars; fast list | Kept | Kept |
+| Round trip | Kept | **Stalled for good** (15) |
+| Stall and crash; flood | Kept | Kept |
+| New: the new set dead for 20 s from just before L | Kept, with 430 errors (14) | The same |
+| New: a stall at L, a shared key; the old set dies, then the rest of the new crashes | Kept | Kept |
+| New: two of seven old nodes cut off before arming; the old set killed at L | **34 accepted and lost**, 46 false refusals (13) | **26 lost**, none falsely refused |
+| New: cancelled; "cut, then killed" without churn, which had moved its faults to other nodes | Kept | |
+| New: two of the above with 1 s blocks, so that joiners may skip block sync | | Kept |
+
+No run showed a fork, an honest double vote, a wrong balance, a false proof or an accepted forgery.
+
+## Findings
+
+9. **A flood by gas held everyone up**: one account's 200 small transactions, for 200 blocks. Mended: gas now counts as weight.
+10. **A new validator did not log a payment that it had asked for**, though its word made that one safe. Mended.
+11. **`hermes clear packets` could have crossed a handoff**, for a Hermes that started just before L. Mended.
+12. **A node that is cut off trusts its last block for 3 s and two intervals**, and its searches may be empty meanwhile. The documents now say so.
+    The checker allows 2 s, and was left as it was.
+13. **Two nodes cut off together before arming went on answering**, first yes and then "wrong sequence". They now stop after those seconds.
+    What they take until then is still lost if they never return, and the audit does not see it. That is a stated limit.
+14. **While the new set cannot be reached, broadcasts get errors**, which the report does not count as refusals. All were saved later. The README says so.
+15. **The old set, killed as it committed L, took L's precommits with it.** Two of its nodes had committed. Every survivor had the block, none had
+    a quorum for it, and the chain could not go on. Gossip's timers seem to leave some tens of milliseconds in which that can happen. Open when this was written.
+
+## Are the tests as strict as at 63e4570?
+
+| Change | As strict? |
+|---|---|
+| Absence beside an empty value | Yes. The leaf's hash is the same, and IAVL's shape is still checked. 224,424 forgeries on 60 random trees were all refused, and 1,409 true absences accepted. |
+| `hermes clear packets` | Yes, after 11. Hermes's source and the failed run's log bear out the diagnosis. It can rescue only a channel that was in that trap as Hermes started. |
+| Votes for 1.10 | Stricter: every node's own log is read, and a validator that is unheard fails. Above 64 nodes it rests on those logs, commits and evidence alone. |
+| The drain ends at the last entry of the record that showed it settled | Yes. That is earlier by one reading, and safety checks still cover all that follows. |
+| A machine with a load client, gateway or observer may be silent for 60 s, where it was 15 | **Looser**, on several machines only. The loss is still reported as a fault, and waits still count. |
+| Machines that never start are left out | Yes: the same scenario is laid out on the rest. |
+| The browser test | Stricter: the same assertions in a fixed order, and a new case. |
+| `TestWhatANodeAcceptedOutlivesItAndItsPeerTogether`, with two validators | Yes. With the log ignored, it timed out six times in six. |
+| Other tests | New, or only their helpers changed. |
+
+Not checked: a peer that lies in the pool or about a stall (the rehearsal's liars do neither), a cancellation after arming, many machines, and the full rate.
