@@ -29,6 +29,7 @@ One entry for each decision: the problem, what was tried, the figures, and what 
 - [Reclaiming disk without a second copy](store-space.md)
 - [The SDK's side of the store](multistore.md)
 - [The swarm](swarm.md)
+- [Eleven nodes on one machine](state-race.md)
 - [Joining: stock snapshots, in another order](node-joining.md)
 - [Damage, and knowing when one is behind](node-healing.md)
 

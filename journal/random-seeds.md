@@ -25,6 +25,13 @@ These also draw routes and cancellations. At afd4e2f, on the same size of machin
 | 86 | Check 5.1: the unmodified hub's nodes proved that a balance was absent, and the audit could not verify the proof | ICS-23 cannot verify a neighbour whose value is empty, and the bank's index after the last balance has such values. The audit was wrong, and not the chain. |
 | 89 | Checks 4.2 and 4.3: a wait of 62.9 s, after a stall of 18 s in the third handoff | Likely, and not confirmed: its three sets put 40 processes on four cores. The load average was 50, and memory was nearly gone. |
 
+### Seed 89
+
+It failed again when pinned to four threads of a machine with memory to spare, though other work shared them. So CPU is cause enough. Thirteen nodes at 0.18 of a core,
+and everything else at about 1.3, filled the cores before the last seven had started. A node's profile was flat, and the idle hub took only 7% of all.
+Nodes grew to 0.9 GB each, of which one that we looked at kept 0.23 alive. The rehearsal now lets crowded nodes go down to 0.47 GB, not 0.67.
+That should mend the memory and not the CPU; the seed has not been run with it. **It is not fixed.**
+
 ### Seed 86
 
 Run again unchanged, it passed, which showed nothing: the hub's escrow happened not to be empty at the end. So we asked that seed's hub for the

@@ -82,6 +82,7 @@ named first under "What went wrong". Other commits lie between the two, and ther
 In the last, a quorum was ready after 106 s and all after 114 (limit 90), and the slowest 1% went from 2.0 s to 7.0 s (limit 3.0).
 The old set uploaded 15.5%, and no packet was refunded. The runs averaged 20 to 22 busy threads, and waits were longest
 after joining had ended. So we think that the machine is short of CPU for eleven nodes at full rate, but have not shown it.
+[Later we measured it](state-race.md).
 
 ## What went wrong
 
