@@ -46,7 +46,7 @@ No run showed a fork, an honest double vote, a wrong balance, a false proof or a
     What they take until then is still lost if they never return, and the audit does not see it. That is a stated limit.
 14. **While the new set cannot be reached, broadcasts get errors**, which the report does not count as refusals. All were saved later. The README says so.
 15. **The old set, killed as it committed L, took L's precommits with it.** Two of its nodes had committed. Every survivor had the block, none had
-    a quorum for it, and the chain could not go on. Gossip's timers seem to leave some tens of milliseconds in which that can happen. Open when this was written.
+    a quorum for it, and the chain could not go on. Gossip's timers seem to leave some tens of milliseconds in which that can happen. Since [mended](the-last-block.md).
 
 ## Are the tests as strict as at 63e4570?
 

@@ -50,6 +50,7 @@ type follower struct {
 	index     *index.Index // nil if it is turned off
 	reached   int64        // the anchor's height at the start
 	mayLeave  atomic.Bool
+	lastBlock lastBlock
 }
 
 // follow runs CometBFT, the servers and the node's own duties until ctx ends.
@@ -231,6 +232,7 @@ func (f *follower) stopComet() {
 
 // serve answers clients until ctx ends.
 func (f *follower) serve(ctx context.Context, clientCtx client.Context, app servertypes.Application) error {
+	f.rpc.beforeSpeaking.Store(new(f.awaitHeir))
 	env := f.gatedEnvironment()
 	routes := f.routes(env)
 	if f.options.Routes != nil {

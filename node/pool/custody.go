@@ -15,8 +15,8 @@ type Standing struct {
 // anyEra is that of a holder which must do, whatever is asked.
 const anyEra = math.MaxUint64
 
-// lasts reports whether this node will outlive the old set.
-func (s Standing) lasts() bool { return s.Era >= s.Lasting }
+// Lasts reports whether this node will outlive the old set.
+func (s Standing) Lasts() bool { return s.Era >= s.Lasting }
 
 // custody is what is known of who else holds a transaction. The pool's lock guards it.
 type custody struct {
@@ -68,7 +68,7 @@ func (p *Pool) shared(era uint64, ids ...ID) (secured []*entry) {
 		was := e.safe(p.standing)
 		e.shared, e.era = true, max(e.era, era)
 		e.wake()
-		if !was && !p.standing.lasts() && e.safe(p.standing) {
+		if !was && !p.standing.Lasts() && e.safe(p.standing) {
 			secured = append(secured, e)
 		}
 	}

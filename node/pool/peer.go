@@ -311,7 +311,7 @@ func (r *Reactor) checkNext(p *peer) bool {
 	}
 	l := p.inbox[0]
 	p.inbox[0], p.inbox, p.inboxSize = letter{}, p.inbox[1:], p.inboxSize-len(l.tx)-letterBytes
-	inherits := p.pulls && r.standing.lasts() && p.era < r.standing.Lasting
+	inherits := p.pulls && r.standing.Lasts() && p.era < r.standing.Lasting
 	r.mu.Unlock()
 
 	began := time.Now()

@@ -1,5 +1,7 @@
 package pool
 
+import "github.com/cometbft/cometbft/p2p"
+
 // heirs is how many peers that will last are sent a transaction unasked, by a node that will not.
 const heirs = 2
 
@@ -19,6 +21,18 @@ func (r *Reactor) Stand(s Standing) {
 	}
 }
 
+// Heirs returns the peers that say they will outlive the old set.
+func (r *Reactor) Heirs() (found []p2p.Peer) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, p := range r.peers {
+		if p.era >= r.standing.Lasting {
+			found = append(found, p.Peer)
+		}
+	}
+	return found
+}
+
 // Press seeks keepers for a transaction that a client has sent again, unless it is safe.
 func (r *Reactor) Press(id ID) {
 	r.mu.Lock()
@@ -34,7 +48,7 @@ func (r *Reactor) push(e *entry, keepers int) {
 	first, most, found := int(r.pool.now().Unix()), r.pool.limits.Txs, 0
 	for i := range r.peers {
 		p := r.peers[(first+i)%len(r.peers)]
-		isHeir := !r.standing.lasts() && p.era >= r.standing.Lasting && found < heirs
+		isHeir := !r.standing.Lasts() && p.era >= r.standing.Lasting && found < heirs
 		if isHeir {
 			found++
 		}
@@ -73,7 +87,7 @@ func (r *Reactor) receipt(p *peer, id ID, awaited bool) {
 func (r *Reactor) answerPush(p *peer, id ID) {
 	p.news = appendUpTo(p.news, r.pool.limits.Txs, id)
 	p.confirm()
-	if r.standing.lasts() || p.era >= r.standing.Lasting {
+	if r.standing.Lasts() || p.era >= r.standing.Lasting {
 		return
 	}
 	if e := r.pool.unsafe(id); e == nil {

@@ -1,0 +1,26 @@
+//go:build e2e && slow
+
+package e2e
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// The old set commits L while nobody else can hear it, and is killed as soon as it says so.
+func TestNoFaultAsTheOldSetSpeaksOfItsLastBlockEndsTheChain(t *testing.T) {
+	t.Parallel()
+	r := rehearse(t, scenarioFile(t, `
+limit = "3m"
+chain = { state = "1MB", accounts = 100, block_time = "1s" }
+hub = { validators = 4, churn = "0s" }
+links.chains = 0
+load = { rate = 10, before = "2s", after = "10s" }
+faults = [
+	{ at = "handoff-1blocks", do = "partition", who = "old:all", for = "1500ms" },
+	{ at = "handoff", do = "kill", who = "old:all" },
+]`))
+	require.Equal(t, "switched", r.Outcome)
+	require.Zero(t, r.Exit)
+}
