@@ -14,6 +14,7 @@ import (
 	"github.com/cometbft/cometbft/p2p"
 	"github.com/cometbft/cometbft/proxy"
 	rpccore "github.com/cometbft/cometbft/rpc/core"
+	sm "github.com/cometbft/cometbft/state"
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/cosmos/cosmos-sdk/client"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
@@ -183,7 +184,8 @@ func (f *follower) blockSync() *blocksync.Reactor {
 		return f.cmt.Switch().Reactor("BLOCKSYNC").(*blocksync.Reactor)
 	}
 	state := f.env.ConsensusState.GetState()
-	serving := blocksync.NewReactor(state, nil, f.cmt.BlockStore(), false, blocksync.NopMetrics(), state.LastBlockHeight)
+	reader := sm.NewBlockExecutor(f.env.StateStore, f.cometLog, nil, nil, nil, f.cmt.BlockStore()) // serving only reads its store
+	serving := blocksync.NewReactor(state, reader, f.cmt.BlockStore(), false, blocksync.NopMetrics(), state.LastBlockHeight)
 	serving.SetLogger(f.cometLog.With("module", "blocksync"))
 	return serving
 }

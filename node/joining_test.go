@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	snapshottypes "cosmossdk.io/store/snapshots/types"
 	abci "github.com/cometbft/cometbft/abci/types"
@@ -255,4 +256,28 @@ func forge(chunk []byte) ([]byte, error) {
 			return nil, err
 		}
 	}
+}
+
+// On a chain this slow, a node that has joined skips block sync. It must still answer those who do not.
+func TestANodeThatSkippedBlockSyncServesBlocks(t *testing.T) {
+	nodes := newNetwork(t, 1, 2)
+	validator, joiner, sleeper := nodes[0], nodes[1], nodes[2]
+	for _, p := range nodes {
+		p.config.Consensus.TimeoutCommit = 750 * time.Millisecond
+	}
+	start(validator, sleeper)
+	validator.awaitReady(4)
+	joiner.trust(validator)
+	start(joiner)
+	joiner.awaitReady(validator.status().Height + 1)
+	require.Positive(t, joiner.status().StateBytesFetched)
+
+	sleeper.awaitReady(joiner.status().Height)
+	sleeper.kill()
+	tip := validator.status().Height + 4
+	joiner.awaitReady(tip)
+	validator.kill()
+	start(sleeper)
+	sleeper.await("fetch blocks from the joiner", func() bool { return sleeper.status().Height >= tip-1 })
+	require.Empty(t, joiner.logLines("panic"))
 }
