@@ -12,13 +12,15 @@ and a test now pins them. It took five attempts.
 | b1f7c29, on slower machines | 28 failed. 7, 26, 37 and 42 had waits over 60 s. Several were not finished. | At 80 payments a second the nodes fell behind before any fault: each spent 3.8 ms of CPU on a payment | The [store](multistore.md), the [pool](pool.md), [execution](execution.md) and the [index](index.md) |
 | fdb986d | **All 50 passed**, in 79 to 136 s each. The slowest wait was 34.7 s, in seed 26. | | |
 | 315f91e | **All 50 passed** again. The slowest wait was 28.7 s. | | |
+| ce61171 | **All 50 passed** once more. The slowest wait was 25.4 s. | | |
 
 After the fourth attempt we thought of counting the seeds on 8-core machines, since the chain was simply too slow for four. That
 would have changed the test to suit the result. We made the node cheaper instead, and used machines of the same size.
 
 ## Seeds above 50
 
-These also draw routes and cancellations. At afd4e2f, on the same size of machine, 46 of seeds 55 to 102 passed; 51 to 54 had passed at 71362e0. **Two failed.** 86 is mended, below, and 89 is not.
+These also draw routes and cancellations. At afd4e2f, on the same size of machine, 46 of seeds 55 to 102 passed; 51 to 54 had passed at 71362e0. **Two failed.** Both pass at ce61171: see below.
+There, **seeds 103 to 152, which had never been run, all passed**, with a slowest wait of 21.8 s.
 
 | Seed | What happened | Cause |
 |---|---|---|
@@ -30,7 +32,7 @@ These also draw routes and cancellations. At afd4e2f, on the same size of machin
 It failed again when pinned to four threads of a machine with memory to spare, though other work shared them. So CPU is cause enough. Thirteen nodes at 0.18 of a core,
 and everything else at about 1.3, filled the cores before the last seven had started. A node's profile was flat, and the idle hub took only 7% of all.
 Nodes grew to 0.9 GB each, of which one that we looked at kept 0.23 alive. The rehearsal now lets crowded nodes go down to 0.47 GB, not 0.67.
-That should mend the memory and not the CPU; the seed has not been run with it. **It is not fixed.**
+With that and a [cheaper node](state-race.md), it passed at ce61171 on a 4-core machine of its own, and the slowest wait was 13.4 s. That is one run, and it is still a crowded one.
 
 ### Seed 86
 

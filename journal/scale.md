@@ -57,6 +57,27 @@ on 32 machines. **It failed check 3.8.**
 All 681,178 payments were saved, and the slowest waited 3.86 s. A node peaked at 5.1 GB of memory and stored 17.2 GB. The failure was the rehearsal's own relayer:
 it woke 400 blocks behind on the busiest link, and 450 packets expired after it had been at work for a minute. See [relaying](relaying-from-state.md).
 
+### The second attempt
+
+One run at c148730, on 59 machines, with the hub, links and clients on one-core ones as at full size. That is not the 100 that a tenth would be, and there were 2 couriers.
+The old set's machines were destroyed 80 s after it had left. **It failed the check that blocks really were pruned.** Every promise's checks passed, 3.8 included.
+
+| | |
+|---|---|
+| Generating the state; opening links and launching | 121 s; 18 s |
+| From the plan to a ready quorum, and to all ready | 189 s, and 191.5 s. The old set sent 6.3% of the bytes. |
+| Payments | 663,464 saved, none refused or lost |
+| Slowest before the plan, while syncing, across the switch | 2.05 s, 4.53 s, 2.27 s |
+| From L+1 to the last link's packet | 0.62 s |
+| A validator | 1.13 cores at the median; at most 5.51 GB of memory and 17.1 GB of disk |
+| The whole run | 13.8 minutes |
+
+One of the three nodes that were killed at L−1 never caught up, and its peers held their blocks for it. They had [skipped block sync](state-race.md) as they joined,
+and the reactor that we gave them in its place panicked at any request for a block. CometBFT recovers from that by dropping the peer, so no process died. The other two
+presumably had a neighbour that had not skipped. Our own fault scenarios have blocks too short for the skip, and a reading of the change missed it too. It is mended in ce61171, with a
+test that fails without it. **The scenario has not been run since, so it has not yet passed.** Note that only pruning gave the fault away: no check asks that a node which is
+started again reaches the tip.
+
 ## Two scenarios on separate machines
 
 At afd4e2f, one run each, with an 8-core first machine and 4-core others. Both passed.

@@ -53,6 +53,7 @@ Eleven nodes at 1.7 cores and the rest at 5 leave little with which to catch up,
 - A node's peak memory went from 5.05 to 5.53 GB here. The limit at 30 GB is 6, and that benchmark has not been run again. Nor has the one of joining.
 - `bench-state catch-up --gb 2`, old and new side by side on four cores each of a busy machine, twice: changesets at 12.3 and 12.3 times real time before, 11.3 and 12.3 after.
   Executing went from 2.3 and 2.5 to 2.6 and 2.8. Hurrying a checkpoint that changesets had overtaken gave 12.3 as well, so we left that out.
+- Skipping block sync brought a bug: such a node could not serve blocks. [A run on real machines](scale.md#the-second-attempt) found it. That run peaked at 5.51 GB, at 30 GB of state.
 
 ## Wrong guesses
 
