@@ -63,3 +63,23 @@ No run showed a fork, an honest double vote, a wrong balance, a false proof or a
 | Other tests | New, or only their helpers changed. |
 
 Not checked: a peer that lies in the pool or about a stall (the rehearsal's liars do neither), a cancellation after arming, many machines, and the full rate.
+
+## Checked again, at ce61171
+
+By another reviewer, who also wrote none of it: the same recorder and checker, and all thirteen scenarios once each, on a busy machine.
+The audit passed all thirteen, and the checker twelve, the round trip among them. In the run of finding 13, **23 accepted payments were lost**, and
+four of one busy account's waited just over 60 s (44 and 45 did in the runs above). That wallet resends only after 20 s, and each loss blocks what follows.
+
+No process crashed. Three logs say `MConnection panicked`: that is how CometBFT drops a peer whose block comes when no request to it is open.
+Each was a joiner in block sync, which reconnected at once. Older builds did it too. Reading the two last fixes showed no deadlock and no wrong answer.
+
+**On 13.** It breaks 4.2's "nothing accepted vanishes with the old set's queues", and no stated ambiguity excuses it: there was a connected quorum.
+It could be prevented without waiting for a block, by saying yes only once over a third of the power holds the payment, at the cost of more messages and a slower yes.
+So it is a chosen limit. Nothing saved is lost, and a wallet that resends promptly sees only a delay.
+
+16. **The mending of 15 also delays the rehearsal's own sight of L.** `handoff` now comes once a new validator has L, or 3 s late, so a kill at `handoff` cannot fall in the
+    window of 15, and the round trip's pass does not show that window closed. It is not: what was mended is that clients were told. With the old set cut off for 6 s
+    rather than the test's 1.5, it spoke, was killed, and the chain stalled for good. The reported gap from L to L+1 is short by the same delay:
+    1.16 s in a run where it was 3.1. Payments' waits are not affected.
+17. **A query can slip past the wait.** L can be queried a moment before the node notes it as committed. Of four old nodes that were cut off and polled without a pause,
+    one answered from L's state 2 s before any new node had L. Their statuses and searches were all held, though the index is filled in that same moment. Open when this was written.
