@@ -82,4 +82,4 @@ So it is a chosen limit. Nothing saved is lost, and a wallet that resends prompt
     rather than the test's 1.5, it spoke, was killed, and the chain stalled for good. The reported gap from L to L+1 is short by the same delay:
     1.16 s in a run where it was 3.1. Payments' waits are not affected.
 17. **A query can slip past the wait.** L can be queried a moment before the node notes it as committed. Of four old nodes that were cut off and polled without a pause,
-    one answered from L's state 2 s before any new node had L. Their statuses and searches were all held, though the index is filled in that same moment. Open when this was written.
+    one answered from L's state 2 s before any new node had L. Their statuses and searches were all held, though the index is filled in that same moment. Since mended: the wait now begins before the commit. That probe was not run again.

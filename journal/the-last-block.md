@@ -22,3 +22,9 @@ With that test's faults, the node before stalled for good, and this one passed t
 **What it does not cover.** After 3 s the node speaks anyway, or a new set that is down would make the old one mute. A stock node does not wait. And a set
 that dies before it has spoken may still take L with it, as it would any earlier block: then nothing in L was reported as saved, but the chain stalls until a
 quorum of it returns. That is why an old validator is told to stay until L+1.
+
+So this mends what clients are told, and **does not close the window**: cut off for 6 s and then killed for good, the old set still ends the chain. To close it, a precommit for L
+would have to reach a new validator before any old node could count it. That is not built.
+
+It also changes what a rehearsal sees. `handoff` comes when L is first *seen*, which is now once a new validator has it, so a kill at `handoff` no longer falls in the window. And the
+reported gap from L to L+1 leaves out the wait: 1.16 s was reported where a cut-off old set made it 3.1. Payments' waits include it.

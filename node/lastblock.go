@@ -30,7 +30,7 @@ func (f *follower) awaitHeir() {
 	if !last.departing.Load() {
 		return
 	}
-	height := f.app.progress().Height
+	height := f.app.executed()
 	if last.told.Load() >= height {
 		return
 	}
