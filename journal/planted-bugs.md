@@ -13,6 +13,12 @@ The tool is built with the bug too: otherwise the audit's replay would only noti
 We had guessed 4.1 for the first and 5.2 for the second. In the second, every set that the chain used happened to be one
 that the hub had once committed, so only its staleness showed.
 
+## The second once slipped through
+
+At ce61171 a run with the bug passed. Each of that scenario's changes moved every validator's power, so the bug left the chain exactly one update behind, on sets that
+were all the hub's. Check 5.3 asks only for the hub's set at the end of load, so an update that the hub commits after that hides the bug. The scenario had a change every 3 s to
+the very end. It now has three, of which the last is well before the load ends. The bug, the check and the test's assertions are unchanged.
+
 ## The third was not caught at first
 
 Without the guard, the first run passed. The nodes' own logs showed the double-signs, so the scenario was right and the
