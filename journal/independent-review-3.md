@@ -82,4 +82,13 @@ So it is a chosen limit. Nothing saved is lost, and a wallet that resends prompt
     rather than the test's 1.5, it spoke, was killed, and the chain stalled for good. The reported gap from L to L+1 is short by the same delay:
     1.16 s in a run where it was 3.1. Payments' waits are not affected.
 17. **A query can slip past the wait.** L can be queried a moment before the node notes it as committed. Of four old nodes that were cut off and polled without a pause,
-    one answered from L's state 2 s before any new node had L. Their statuses and searches were all held, though the index is filled in that same moment. Since mended: the wait now begins before the commit. That probe was not run again.
+    one answered from L's state 2 s before any new node had L. Their statuses and searches were all held, though the index is filled in that same moment. Since mended: the wait now begins before the commit.
+
+## And at 940ff43
+
+Once each again, by a further reviewer, on a busy machine. The audit passed all thirteen and the checker twelve. In the run of finding 13, **32 accepted payments were lost**,
+and six waited just over 60 s. In one run of 17's probe, the old set signed L while cut off, and none of its four nodes spoke of L until a new node had, 2 s later.
+
+The [planted bug that slipped through](planted-bugs.md) was not the audit's miss. In that run's record the chain used the hub's sets 2 to 9 in order, each as the next arrived.
+Set 9 was the newest at the end of load, and the hub committed set 10 0.58 s later. The new scenario is as strict with the bug, and leaves nothing to that race.
+Its run without the bug is lighter: three updates where there were ten, and none before L or several in one block.
