@@ -48,9 +48,26 @@ Then the scenario itself, twice, at c148730. Both passed the audit and refunded 
 fast after it. In the miss it was slow throughout the sync. The same load cost the clients and gateways a quarter more CPU, and the disk slowed too.
 Eleven nodes at 1.7 cores and the rest at 5 leave little with which to catch up, so what remains is to make following the chain cheaper. Its profile is flat.
 
+### Old against new, on a machine of their own
+
+The scenario itself, at 63e4570 and ce61171 in turn, on 32 threads of a virtual machine that ran nothing else, though its host did. A run was stopped at 560 s, and then left no figures.
+
+| Run | Code | All ready | p99 before, and during sync | Ratio | Refunded | Seconds that its CPUs waited for the host |
+|---|---|---|---|---|---|---|
+| 1 | Old | Stopped | | | | 342 |
+| 2 | New | **91.75 s: missed** | 1.67, 5.76 s | **3.46: missed** | 0 | 105 |
+| 3 | Old | 168.5 s | 2.29, 8.89 s | 3.88 | 2,357 | 64 |
+| 4 | New | 74.5 s | 1.64, 2.31 s | 1.40 | 0 | 4 |
+| 5 | Old | Stopped | | | | 334 |
+| 6 | New | **Stopped** | | | | 159 |
+
+One more run, at 940ff43 on the first machine, met every limit: 73.25 s, p99 from 1.75 to 1.64 s, 13.8% uploaded, none refunded.
+**In all, the new code has met the limits in three runs of six.** The worse the host served the machine, the worse the run, but we do not know how far the stopped ones got.
+
 ## What it costs elsewhere
 
-- A node's peak memory went from 5.05 to 5.53 GB here. The limit at 30 GB is 6, and that benchmark has not been run again. Nor has the one of joining.
+- A node's peak memory went from 5.05 to 5.53 GB here. The limit at 30 GB is 6, and neither that benchmark nor the trial of power cuts has been run again.
+- Joining with 1.5 GB, three rounds at 940ff43: 17.4, 17.7 and 20.7 times as fast as stock to ready, and a state in 8.7 to 9.8 times the floor.
 - `bench-state catch-up --gb 2`, old and new side by side on four cores each of a busy machine, twice: changesets at 12.3 and 12.3 times real time before, 11.3 and 12.3 after.
   Executing went from 2.3 and 2.5 to 2.6 and 2.8. Hurrying a checkpoint that changesets had overtaken gave 12.3 as well, so we left that out.
 - Skipping block sync brought a bug: such a node could not serve blocks. [A run on real machines](scale.md#the-second-attempt) found it. That run peaked at 5.51 GB, at 30 GB of state.
