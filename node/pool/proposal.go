@@ -75,16 +75,16 @@ func (p *proposal) paymentsExceed(weight int) bool {
 	return false
 }
 
-// sharePayments gives payments so many bytes. If more wait, half go to the accounts that ask least, so
+// sharePayments gives payments so much weight. If more wait, half go to the accounts that ask least, so
 // that a flood holds up only itself. The rest go by age, so that a busy account is not left to the
 // end of a backlog; and a quarter go by age alone, so that nothing waits for ever.
-func (p *proposal) sharePayments(bytes int) {
-	start, fit := p.size, int(min(int64(bytes), p.room.bytes))
+func (p *proposal) sharePayments(weight int) {
+	start, fit := p.size, int(min(int64(weight), p.room.bytes))
 	if p.paymentsExceed(fit) {
 		p.lightestFirst(start + fit/2)
 		p.oldestFirst(payments, start+fit/4*3, true)
 	}
-	p.oldestFirst(payments, start+bytes, false)
+	p.oldestFirst(payments, start+weight, false)
 }
 
 func (p *proposal) oldestFirst(c class, limit int, small bool) {

@@ -91,18 +91,17 @@ func (p *peers) watch(ctx context.Context, addresses func() []string) {
 		for _, address := range listed {
 			if p.known[address] == nil && len(p.known) < maxPeers {
 				ctx, cancel := context.WithCancel(ctx)
-				added := &peer{address: address, heard: time.Now(), forget: cancel}
-				p.known[address] = added
-				polls.Go(func() { p.poll(ctx, added) })
+				p.known[address] = &peer{address: address, heard: time.Now(), forget: cancel}
+				polls.Go(func() { p.poll(ctx, address) })
 			}
 		}
 		p.mu.Unlock()
 	}
 }
 
-func (p *peers) poll(ctx context.Context, of *peer) {
+func (p *peers) poll(ctx context.Context, address string) {
 	for pause := time.Duration(0); wait.Sleep(ctx, pause); pause = pollInterval/2 + rand.N(pollInterval) {
-		p.exchangeNews(ctx, of, pollTimeout)
+		p.exchangeNews(ctx, address, pollTimeout)
 	}
 }
 
@@ -110,27 +109,29 @@ func (p *peers) poll(ctx context.Context, of *peer) {
 func (p *peers) pollNow(ctx context.Context) {
 	var polls sync.WaitGroup
 	for _, usable := range p.usable() {
-		polls.Go(func() { p.exchangeNews(ctx, &usable, lastWordTimeout) })
+		polls.Go(func() { p.exchangeNews(ctx, usable.address, lastWordTimeout) })
 	}
 	polls.Wait()
 }
 
 // exchangeNews tells a peer what the node wants kept, and notes what the peer has.
-func (p *peers) exchangeNews(ctx context.Context, with *peer, timeout time.Duration) {
+func (p *peers) exchangeNews(ctx context.Context, address string, timeout time.Duration) {
 	p.mu.Lock()
 	checkpoint := p.checkpoint
 	request, _ := json.Marshal(p.interest)
 	p.mu.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	_ = p.ask(ctx, with.address, PathStatus, checkpoint, request, func(text []byte) error {
+	_ = p.ask(ctx, address, PathStatus, checkpoint, request, func(text []byte) error {
 		said, err := parseStatus(text, p.chain)
 		if err != nil {
 			return err
 		}
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		with.status, with.heard, with.askedAbout = said, time.Now(), checkpoint
+		if known := p.known[address]; known != nil {
+			known.status, known.heard, known.askedAbout = said, time.Now(), checkpoint
+		}
 		return errEnough
 	})
 }
