@@ -37,7 +37,6 @@ func (c checked) Set(key, value []byte) error     { return c.db.check(c.inner.Se
 func (c checked) SetSync(key, value []byte) error { return c.db.check(c.inner.SetSync(key, value)) }
 func (c checked) Delete(key []byte) error         { return c.db.check(c.inner.Delete(key)) }
 func (c checked) DeleteSync(key []byte) error     { return c.db.check(c.inner.DeleteSync(key)) }
-func (c checked) Close() error                    { return c.db.close() }
 
 func (c checked) iterator(inner cometdb.Iterator, err error) (cometdb.Iterator, error) {
 	if err != nil {
@@ -73,6 +72,10 @@ func (c cometDB) ReverseIterator(start, end []byte) (cometdb.Iterator, error) {
 	return c.iterator(c.inner.ReverseIterator(start, end))
 }
 
+// Close leaves the database open until [Data.Close]. CometBFT closes its stores without waiting for the
+// goroutines that read them for peers, and those panic at any error.
+func (c cometDB) Close() error { return nil }
+
 func (c cometDB) NewBatch() cometdb.Batch         { return cometBatch{c.inner.NewBatch(), c.db} }
 func (c cometDB) Compact(start, end []byte) error { return c.db.check(c.inner.Compact(start, end)) }
 func (c cometDB) Print() error                    { return c.inner.Print() }
@@ -99,6 +102,7 @@ func (a appDB) ReverseIterator(start, end []byte) (appdb.Iterator, error) {
 	return a.iterator(a.inner.ReverseIterator(start, end))
 }
 
+func (a appDB) Close() error          { return a.db.close() }
 func (a appDB) NewBatch() appdb.Batch { return appBatch{a.inner.NewBatch(), a.db} }
 func (a appDB) NewBatchWithSize(size int) appdb.Batch {
 	return appBatch{a.inner.NewBatchWithSize(size), a.db}

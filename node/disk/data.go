@@ -17,6 +17,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/cometbft/cometbft/libs/tempfile"
@@ -39,6 +40,7 @@ type Data struct {
 	dir      string
 	onDamage func(error)
 	lock     *os.File
+	closed   atomic.Bool
 
 	mu   sync.Mutex
 	open map[string]*database
@@ -69,8 +71,10 @@ func (d *Data) Lock() (err error) {
 	return nil
 }
 
-// Close closes every database, and lets go of the directory.
+// Close closes every database, and lets go of the directory. It must be the last thing that the process does
+// with them: a goroutine that nobody could wait for, and that uses one later, never returns.
 func (d *Data) Close() {
+	d.closed.Store(true)
 	d.closeDatabases()
 	if d.lock != nil {
 		_ = d.lock.Close()

@@ -33,8 +33,11 @@ type database struct {
 	close func() error
 }
 
-// check passes on any error but damage.
+// check passes on any error but damage, and but one that comes of [Data.Close].
 func (db *database) check(err error) error {
+	if err != nil && db.data.closed.Load() {
+		select {}
+	}
 	if isDamage(err) {
 		// If this cannot be written, the damage is met again after the restart.
 		_ = os.WriteFile(db.data.Path(db.name+".db", condemned), nil, 0o600)
