@@ -240,9 +240,9 @@ func (f *follower) serve(ctx context.Context, clientCtx client.Context, app serv
 	if f.options.Routes != nil {
 		f.options.Routes(env, routes)
 	} else { // a program's own routes may not always give the same answer
-		f.rpc.blocks = &executedBlocks{results: env.BlockResults, holds: func(height int64) bool {
+		f.rpc.blocks = newExecutedBlocks(env, func(height int64) bool {
 			return height >= f.cmt.BlockStore().Base() && height <= f.app.progress().Height
-		}}
+		})
 	}
 	f.rpc.serve(f.comet.RPC, routes, f.cmt.EventBus(), f.cometLog)
 	return f.serveSDK(ctx, clientCtx, app)

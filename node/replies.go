@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/http/httptest"
 	"sync"
 
+	cmtjson "github.com/cometbft/cometbft/libs/json"
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -34,8 +34,22 @@ type sharedReplies struct {
 // executedBlocks is what replies may be shared about.
 type executedBlocks struct {
 	// holds reports whether the node has executed a block, and has not pruned it.
-	holds   func(height int64) bool
-	results func(*rpctypes.Context, *int64) (*coretypes.ResultBlockResults, error)
+	holds func(height int64) bool
+	// encoders give a route's result for a height as the RPC would, by the route's name.
+	encoders map[string]func(height int64) ([]byte, error)
+}
+
+// blockRoutes are those of CometBFT's routes whose replies are worth sharing.
+type blockRoutes interface {
+	Block(*rpctypes.Context, *int64) (*coretypes.ResultBlock, error)
+	BlockResults(*rpctypes.Context, *int64) (*coretypes.ResultBlockResults, error)
+}
+
+func newExecutedBlocks(routes blockRoutes, holds func(height int64) bool) *executedBlocks {
+	return &executedBlocks{holds, map[string]func(int64) ([]byte, error){
+		"block":         encoder(routes.Block, func(block *coretypes.ResultBlock) ([]byte, error) { return cmtjson.Marshal(block) }),
+		"block_results": encoder(routes.BlockResults, results.Encode),
+	}}
 }
 
 type question struct {
@@ -49,8 +63,8 @@ func shareReplies(next http.Handler, blocks executedBlocks) http.Handler {
 }
 
 func (s *sharedReplies) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if id, q, ok := peek(r); ok && s.holds(q.height) {
-		reply := sync.OnceValue(func() []byte { return s.ask(r, q) })
+	if id, q, ok := peek(r); ok && s.encoders[q.method] != nil && s.holds(q.height) {
+		reply := sync.OnceValue(func() []byte { return s.encode(q) })
 		if earlier, found, _ := s.replies.PeekOrAdd(q, reply); found {
 			reply = earlier
 		}
@@ -66,33 +80,26 @@ func (s *sharedReplies) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	s.next.ServeHTTP(w, r)
 }
 
-func (s *sharedReplies) ask(like *http.Request, q question) []byte {
-	if q.method == "block_results" { // every client that waits for a payment waits for this
-		return s.encodeResults(q.height)
-	}
-	r, w := like.Clone(like.Context()), httptest.NewRecorder()
-	r.Body = io.NopCloser(bytes.NewReader(fmt.Appendf(nil, `{"jsonrpc":"2.0","id":0,"method":%q,"params":{"height":"%d"}}`, q.method, q.height)))
-	s.next.ServeHTTP(w, r)
-	rest, succeeded := bytes.CutPrefix(w.Body.Bytes(), fmt.Appendf(nil, replyOpening, "0"))
-	if !succeeded || !s.holds(q.height) {
-		return nil
-	}
-	return rest
-}
-
-func (s *sharedReplies) encodeResults(height int64) []byte {
-	stock, err := s.results(nil, &height)
-	if err != nil {
-		return nil
-	}
-	encoded, err := results.Encode(stock)
-	if err != nil || !s.holds(height) {
+func (s *sharedReplies) encode(q question) []byte {
+	encoded, err := s.encoders[q.method](q.height)
+	if err != nil || !s.holds(q.height) {
 		return nil
 	}
 	return append(encoded, '}')
 }
 
-// peek recognises a lone call for a block or its results, and leaves the request to be read again.
+// encoder makes of a route for a height, and of a way to encode its result, what executedBlocks wants.
+func encoder[R any](route func(*rpctypes.Context, *int64) (R, error), encode func(R) ([]byte, error)) func(int64) ([]byte, error) {
+	return func(height int64) ([]byte, error) {
+		result, err := route(nil, &height)
+		if err != nil {
+			return nil, err
+		}
+		return encode(result)
+	}
+}
+
+// peek recognises a lone call about a block, and leaves the request to be read again.
 func peek(r *http.Request) (id json.RawMessage, q question, ok bool) {
 	if r.URL.Path != "/" || r.ContentLength <= 0 || r.ContentLength > longestQuestion {
 		return nil, q, false
@@ -112,5 +119,5 @@ func peek(r *http.Request) (id json.RawMessage, q question, ok bool) {
 	if err != nil || !bytes.Contains(body, []byte(`"block`)) || json.Unmarshal(body, &call) != nil || call.ID == nil || string(call.ID) == "null" {
 		return nil, q, false
 	}
-	return call.ID, question{call.Method, call.Params.Height}, call.Params.Height > 0 && (call.Method == "block" || call.Method == "block_results")
+	return call.ID, question{call.Method, call.Params.Height}, call.Params.Height > 0
 }

@@ -12,27 +12,42 @@ import (
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	rpcserver "github.com/cometbft/cometbft/rpc/jsonrpc/server"
 	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
+	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 )
 
-func TestASharedReplyIsTheOneThatEachWouldHaveHad(t *testing.T) {
-	encoded, base, stock := 0, int64(1), http.NewServeMux()
-	results := func(_ *rpctypes.Context, height *int64) (*coretypes.ResultBlockResults, error) {
-		if *height < base || *height == 7 {
-			return nil, errors.New("not here")
-		}
-		return &coretypes.ResultBlockResults{Height: *height, TxsResults: []*abci.ExecTxResult{{Log: "<a>"}}}, nil
+// someBlocks has every block from its base, but for the seventh.
+type someBlocks struct {
+	base   int64
+	loaded int
+}
+
+func (b *someBlocks) Block(_ *rpctypes.Context, height *int64) (*coretypes.ResultBlock, error) {
+	if b.loaded++; height == nil {
+		height = new(int64(9))
 	}
+	if *height < b.base || *height == 7 {
+		return nil, errors.New("not here")
+	}
+	block := cmttypes.MakeBlock(*height, []cmttypes.Tx{[]byte("tx")}, &cmttypes.Commit{}, nil)
+	block.ChainID = "<a>"
+	return &coretypes.ResultBlock{Block: block}, nil
+}
+
+func (b *someBlocks) BlockResults(_ *rpctypes.Context, height *int64) (*coretypes.ResultBlockResults, error) {
+	if *height < b.base || *height == 7 {
+		return nil, errors.New("not here")
+	}
+	return &coretypes.ResultBlockResults{Height: *height, TxsResults: []*abci.ExecTxResult{{Log: "<a>"}}}, nil
+}
+
+func TestASharedReplyIsTheOneThatEachWouldHaveHad(t *testing.T) {
+	blocks, stock := &someBlocks{}, http.NewServeMux()
 	rpcserver.RegisterRPCFuncs(stock, map[string]*rpcserver.RPCFunc{
-		"block_results": rpcserver.NewRPCFunc(results, "height"),
-		"block": rpcserver.NewRPCFunc(func(_ *rpctypes.Context, height *int64) (*struct{ Height *int64 }, error) {
-			if encoded++; height != nil && (*height < base || *height == 7) {
-				return nil, errors.New("not here")
-			}
-			return &struct{ Height *int64 }{height}, nil
-		}, "height"),
+		"block":         rpcserver.NewRPCFunc(blocks.Block, "height"),
+		"block_results": rpcserver.NewRPCFunc(blocks.BlockResults, "height"),
 	}, cmtlog.NewNopLogger())
-	shared := shareReplies(stock, executedBlocks{func(height int64) bool { return height >= base }, results})
+	shared := shareReplies(stock, *newExecutedBlocks(blocks, func(height int64) bool { return height >= blocks.base }))
 	ask := func(of http.Handler, call string) string {
 		w := httptest.NewRecorder()
 		of.ServeHTTP(w, httptest.NewRequest(http.MethodPost, "/", strings.NewReader(call)))
@@ -40,19 +55,19 @@ func TestASharedReplyIsTheOneThatEachWouldHaveHad(t *testing.T) {
 	}
 	const five = `{"jsonrpc":"2.0","id":12,"method":"block","params":{"height":"5"}}`
 	calls := []string{
-		five, "[" + five + "]", "[" + five + "," + five + "]", five[1:],
+		five, "[" + five + "]", "[" + five + "," + five + "]", five[1:], strings.Replace(five, "block", "blockchain", 1),
 		strings.Replace(five, "12", `"mine"`, 1), strings.Replace(five, "12", "null", 1),
 		strings.Replace(five, "5", "6", 1), strings.Replace(five, "5", "7", 1), strings.Replace(five, `"5"`, "null", 1),
 	}
 	for _, height := range []string{"5", "6", "7"} {
 		calls = append(calls, strings.NewReplacer("5", height, "block", "block_results").Replace(five))
 	}
-	for _, base = range []int64{1, 6} {
+	for _, blocks.base = range []int64{1, 6} {
 		for _, call := range calls {
 			require.Equal(t, ask(stock, call), ask(shared, call), call)
 		}
 	}
-	before := encoded
+	before := blocks.loaded
 	ask(shared, strings.Replace(five, "5", "6", 1))
-	require.Equal(t, before, encoded)
+	require.Equal(t, before, blocks.loaded)
 }
