@@ -95,7 +95,7 @@ func Outstanding(run *history.Run) []string {
 	for _, check := range []func(*auditor){
 		(*auditor).paymentsAreSaved, (*auditor).clientsFollow, (*auditor).lateClientsFollow,
 		(*auditor).linksCarryPackets, (*auditor).packetsSettle, (*auditor).setIsFresh, (*auditor).hubsAreLeft,
-		(*auditor).nothingHeldTheDrain,
+		(*auditor).validatorsWillComeBack, (*auditor).nothingHeldTheDrain,
 	} {
 		check(a)
 	}

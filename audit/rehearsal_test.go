@@ -26,12 +26,48 @@ var rehearsalDoctorings = []doctoring{
 		s.manifest.Faults = []record.PlannedFault{{Do: "kill"}}
 		s.add(record.Entry{Fault: &record.Fault{Error: "no such process"}})
 	}},
+	{"a validator that never came back", "comeback", "new0 was not at the tip", nil, func(s *specimen) {
+		s.keepAway("new0", 2*time.Minute)
+	}},
 	{"a block that was kept", "pruning", "still had block 2", nil, func(s *specimen) {
 		s.add(record.Entry{At: s.truth.Last, Node: "new0", Block: s.blockEntry(s.main(), 2).Block})
 	}},
 	{"no sign of pruning", "pruning", "lacks any node's word", nil, func(s *specimen) {
 		s.drop(func(e record.Entry) bool { return e.Unserved != nil && e.Unserved.Route == "block" })
 	}},
+}
+
+// keepAway has a node restarted so long before the end, and fall silent for good.
+func (s *specimen) keepAway(node string, length time.Duration) {
+	s.inject("kill", []string{node}, s.truth.End().Add(-length-time.Second), time.Second)
+	s.drop(func(e record.Entry) bool { return e.Status != nil && e.Node == node })
+	s.add(record.Entry{At: s.truth.End().Add(-length - time.Minute), Node: node, Status: &record.Status{}})
+}
+
+func TestANodeHasTimeToComeBack(t *testing.T) {
+	for name, c := range map[string]struct {
+		node          string
+		away          time.Duration
+		stateBytes    int64
+		waited, fails bool
+	}{
+		"too long":              {"new0", 2 * time.Minute, 0, true, true},
+		"only just restarted":   {"new0", time.Second, 0, true, false},
+		"with a large state":    {"new0", 10 * time.Minute, 30e9, false, false},
+		"too long even for one": {"new0", 17 * time.Minute, 30e9, true, true},
+		"no longer a validator": {"old0", 2 * time.Minute, 0, false, false},
+	} {
+		s := newSpecimen(t)
+		s.manifest.StateBytes = c.stateBytes
+		s.keepAway(c.node, c.away)
+		require.Equal(t, []bool{c.waited, c.fails}, []bool{len(Outstanding(must(s.build()))) > 0, s.fails("comeback")}, name)
+	}
+}
+
+func TestANodeThatIsAtTheTipHasComeBack(t *testing.T) {
+	s := newSpecimen(t)
+	s.inject("kill", []string{"new0"}, s.truth.End().Add(-time.Hour), time.Second)
+	require.False(t, s.fails("comeback"))
 }
 
 func TestBlocksMayBeHeldOnlyForANodeThatIsBehind(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"changeover/audit/record"
 	"changeover/rehearsal/exchange"
 	"changeover/rehearsal/layout"
 )
@@ -45,6 +46,7 @@ func (n *Network) windDown() error {
 	for _, p := range n.own(n.Layout.Processes) {
 		n.recordUsage(p)
 		n.recordLastSigned(p)
+		n.recordPanics(p)
 	}
 	err := errors.Join(n.writeTails(), n.record.Close())
 	if err != nil && !n.first() {
@@ -68,6 +70,12 @@ func (n *Network) meet(stage string) {
 		_ = n.member.State(n.contact, stage, true)
 	}
 	_ = n.member.Await(n.contact, stage, new(bool))
+}
+
+func (n *Network) recordPanics(p *layout.Process) {
+	if first, count := n.processes.Panics(p.Name); count > 0 {
+		n.record.Write(record.Entry{Chain: p.Chain, Node: p.Name, Panics: &record.Panics{Count: count, First: first}})
+	}
 }
 
 // writeTails keeps the ends of this host's logs where the first host will get a copy. The whole of them would be too much.

@@ -12,16 +12,18 @@ import (
 
 // A Payment is a transaction that a client meant to get saved, under all the signatures it was given.
 type Payment struct {
-	Chain     *Chain
-	Kind      record.TxKind
-	Hashes    []record.Hash
-	Due       time.Time
-	Saved     time.Time // when a client saw it in a block that really has it, or Never
-	Height    int64     // of that block
-	Code      uint32
-	Accepted  bool          // some node took it
-	Refused   bool          // some live, caught-up node turned it away
-	GivenUpOn []record.Hash // those of its hashes that were refused as final
+	Chain      *Chain
+	Kind       record.TxKind
+	Hashes     []record.Hash
+	Due        time.Time
+	Saved      time.Time // when a client saw it in a block that really has it, or Never
+	Height     int64     // of that block
+	Code       uint32
+	Accepted   bool          // some node took it
+	Refused    bool          // some live, caught-up node turned it away
+	Deferred   bool          // some node that was behind, or cut off, told the client to send it again
+	Unanswered bool          // some attempt reached no node, or got no answer
+	GivenUpOn  []record.Hash // those of its hashes that were refused as final
 }
 
 func (p *Payment) String() string {
@@ -39,6 +41,7 @@ type sentTx struct {
 	chain    string
 	tx       *record.Tx // without its bytes
 	replies  [record.RefusedFinal + 1]bool
+	deferred bool
 	payment  *Payment
 	included []Inclusion
 }
@@ -57,7 +60,9 @@ func (r *Run) addTx(hash record.Hash, e record.Entry) {
 
 func (r *Run) addAttempt(e record.Entry) {
 	reply := e.Attempt.Reply
-	if reply <= record.RefusedFinal {
+	if e.Attempt.Deferred {
+		r.sentTx(e.Attempt.Tx).deferred = true
+	} else if reply <= record.RefusedFinal {
 		r.sentTx(e.Attempt.Tx).replies[reply] = true
 	}
 	if reply == record.Accepted || reply == record.Duplicate {
@@ -150,6 +155,8 @@ func (r *Run) joinPayment(hash record.Hash, sent *sentTx) {
 	payment.Hashes = append(payment.Hashes, hash)
 	payment.Accepted = payment.Accepted || sent.replies[record.Accepted]
 	payment.Refused = payment.Refused || sent.replies[record.Refused] || sent.replies[record.RefusedFinal]
+	payment.Deferred = payment.Deferred || sent.deferred
+	payment.Unanswered = payment.Unanswered || sent.replies[record.NoReply]
 	if sent.replies[record.RefusedFinal] {
 		payment.GivenUpOn = append(payment.GivenUpOn, hash)
 	}

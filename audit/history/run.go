@@ -29,8 +29,8 @@ type Run struct {
 	Setbacks map[string]*Setback
 
 	// Entries that are kept as they are, each in order of time.
-	Marks, Saved, Lookups, Unserved, Followed, Usage, Strain []record.Entry
-	Statuses                                                 map[string][]record.Entry // by node
+	Marks, Saved, Lookups, Unserved, Followed, Usage, Strain, Panics []record.Entry
+	Statuses                                                         map[string][]record.Entry // by node
 
 	Last time.Time // when the last entry was written
 
@@ -140,6 +140,8 @@ func (r *Run) add(e record.Entry) {
 		r.addLoss(e)
 	case e.Strain != nil:
 		r.Strain = append(r.Strain, e)
+	case e.Panics != nil:
+		r.Panics = append(r.Panics, e)
 	}
 }
 

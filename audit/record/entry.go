@@ -35,6 +35,7 @@ type Entry struct {
 	Usage  *Usage
 	Strain *Strain
 	Loss   *Loss
+	Panics *Panics
 }
 
 // A Hash identifies a transaction, as CometBFT does.
@@ -138,6 +139,7 @@ type Attempt struct {
 	Tx        Hash
 	Sent      time.Time
 	Reply     Reply
+	Deferred  bool // with NoReply: a node did answer, but only that the client should send it again
 	Code      uint32
 	Codespace string
 	Log       string // the node's log or the transport's error; empty on success
@@ -212,6 +214,12 @@ type Usage struct {
 type Strain struct {
 	Busy      float64 // the share of its cores
 	FreeBytes int64   // of memory
+}
+
+// Panics is what the log of the entry's Node tells of panics, recovered or not, over all its starts.
+type Panics struct {
+	Count int
+	First []string // the lines of the first few
 }
 
 // A Loss is a machine falling silent, which no scenario asked for, or being heard again.

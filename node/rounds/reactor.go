@@ -3,6 +3,7 @@ package rounds
 import (
 	"context"
 	"fmt"
+	"runtime/debug"
 
 	"github.com/cometbft/cometbft/consensus"
 	"github.com/cometbft/cometbft/p2p"
@@ -97,6 +98,7 @@ func sizeOf(e p2p.Envelope) int64 { return int64(e.Message.(interface{ Size() in
 func (r *Reactor) deliver(p *peer) {
 	defer func() {
 		if problem := recover(); problem != nil { // as the connection does for any reactor
+			r.Logger.Error("The consensus reactor panicked", "err", problem, "stack", string(debug.Stack()))
 			r.Switch.StopPeerForError(p.Peer, fmt.Errorf("recovered from panic: %v", problem))
 		}
 	}()

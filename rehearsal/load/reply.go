@@ -13,7 +13,7 @@ import (
 	"changeover/audit/record"
 )
 
-// catchingUp begins the answer of a node that fell behind after the gateway last probed it.
+// catchingUp begins the answer of a node that is behind, or cannot reach the validators. Either way it is to be sent again.
 const catchingUp = "catching up"
 
 // readReply says what a node's reply to broadcast_tx_sync means. Every transaction of the load is
@@ -25,7 +25,7 @@ func readReply(reply rpctypes.RPCResponse) record.Attempt {
 		case strings.Contains(reply.Error.Data, mempool.ErrTxInCache.Error()):
 			attempt.Reply = record.Duplicate
 		case strings.HasPrefix(reply.Error.Data, catchingUp):
-			attempt.Reply = record.NoReply
+			attempt.Reply, attempt.Deferred = record.NoReply, true
 		}
 		return attempt
 	}

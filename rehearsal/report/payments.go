@@ -10,14 +10,16 @@ import (
 
 // Payments is how the offered load fared, on whichever chain it was sent. Probes are no part of it.
 type Payments struct {
-	Offered int              `json:"offered"`
-	Saved   int              `json:"saved"`
-	Refused int              `json:"refused"` // at least once
-	Lost    int              `json:"lost"`    // never saved, though no stall held it
-	Pending int              `json:"pending"` // never saved, because its chain stalled for good
-	Failed  int              `json:"failed"`  // saved, with a result that says that it failed
-	Rate    Windows[float64] `json:"rate"`    // saved a second
-	Wait    Windows[Wait]    `json:"wait_s"`  // of those that fell due in the window
+	Offered    int              `json:"offered"`
+	Saved      int              `json:"saved"`
+	Refused    int              `json:"refused"`    // at least once
+	Deferred   int              `json:"deferred"`   // told at least once to send again, by a node that was behind or cut off
+	Unanswered int              `json:"unanswered"` // at least once, no node could be reached or none answered
+	Lost       int              `json:"lost"`       // never saved, though no stall held it
+	Pending    int              `json:"pending"`    // never saved, because its chain stalled for good
+	Failed     int              `json:"failed"`     // saved, with a result that says that it failed
+	Rate       Windows[float64] `json:"rate"`       // saved a second
+	Wait       Windows[Wait]    `json:"wait_s"`     // of those that fell due in the window
 }
 
 // Wait sums up how long payments waited.
@@ -72,6 +74,12 @@ func (p *Payments) count(payment *history.Payment, stalled bool) {
 	}
 	if payment.Refused {
 		p.Refused++
+	}
+	if payment.Deferred {
+		p.Deferred++
+	}
+	if payment.Unanswered {
+		p.Unanswered++
 	}
 	if payment.Code != 0 {
 		p.Failed++

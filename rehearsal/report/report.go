@@ -38,6 +38,8 @@ type Report struct {
 	Faults   []Fault  `json:"faults"`
 	Outages  []Outage `json:"outages"`
 
+	Comebacks Comebacks `json:"comebacks"`
+	Panics    Panics    `json:"panics"`
 	Diagnosis Diagnosis `json:"diagnosis"`
 
 	Verdict *audit.Verdict `json:"-"`
@@ -98,6 +100,8 @@ func New(run *history.Run, verdict *audit.Verdict) *Report {
 		Outages:  outages(run),
 		Verdict:  verdict,
 
+		Comebacks: comebacks(run),
+		Panics:    panics(run),
 		Diagnosis: diagnosis(run),
 	}
 	for _, leg := range run.Handoffs() {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -13,8 +14,11 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/stretchr/testify/require"
 
+	"changeover/audit/history"
 	"changeover/audit/record"
 )
+
+func noApplication(string) (abci.Application, error) { return nil, errors.New("no <application>") }
 
 // conclude reports on the audit's specimen. With no application to replay on, 1.9 fails, and nothing else.
 func conclude(t *testing.T) (report *Report, out string) {
@@ -23,7 +27,7 @@ func conclude(t *testing.T) (report *Report, out string) {
 	defer specimen.Close()
 	out = t.TempDir()
 	require.NoError(t, os.CopyFS(record.Dir(out), specimen))
-	report, err = Conclude(out, func(string) (abci.Application, error) { return nil, errors.New("no <application>") })
+	report, err = Conclude(out, noApplication)
 	require.NoError(t, err)
 	return report, out
 }
@@ -78,6 +82,27 @@ func TestAViolationShowsInEveryForm(t *testing.T) {
 	page, err := os.ReadFile(filepath.Join(out, "report.html"))
 	require.NoError(t, err)
 	require.Contains(t, string(page), "no &lt;application&gt;")
+}
+
+func TestPanicsAndErrorsThatAreNoRefusalsAreCounted(t *testing.T) {
+	_, out := conclude(t)
+	run, err := history.Load(record.Dir(out))
+	require.NoError(t, err)
+	payments := slices.DeleteFunc(run.Payments, func(p *history.Payment) bool { return p.Kind == record.Probe })
+	more, err := record.Create(record.Dir(out), "more")
+	require.NoError(t, err)
+	for i, deferred := range []bool{true, true, false} {
+		more.Write(record.Entry{At: run.Last, Attempt: &record.Attempt{Tx: payments[i].Hashes[0], Deferred: deferred}})
+	}
+	more.Write(record.Entry{At: run.Last, Node: "new1", Panics: &record.Panics{Count: 2, First: []string{"MConnection panicked"}}})
+	require.NoError(t, more.Close())
+
+	r, err := Conclude(out, noApplication)
+	require.NoError(t, err)
+	var text strings.Builder
+	r.Print(&text)
+	require.Contains(t, text.String(), "0 refused, 0 lost, 2 told to send again, 1 sent again for want of an answer")
+	require.Contains(t, text.String(), "! panics in the logs: 2, of new1\n      new1: MConnection panicked\n\nFAILED")
 }
 
 func TestAnotherOutcomeThanExpectedIsNotOK(t *testing.T) {

@@ -22,11 +22,24 @@ func (r *Report) Print(w io.Writer) {
 	for _, group := range r.Verdict.Groups {
 		printGroup(w, group)
 	}
+	printPanics(w, r.Panics)
 	word := "FAILED"
 	if r.OK() {
 		word = "PASSED"
 	}
 	fmt.Fprintf(w, "\n%s %s: %s\n", word, r.Name, r.Headline())
+}
+
+// printPanics warns, and fails nothing: a fault that corrupts a stock node's disk is bound to cause one.
+func printPanics(w io.Writer, panics Panics) {
+	if panics.Count > 0 {
+		fmt.Fprintf(w, "  ! %s\n", panics.inWords())
+	}
+	for _, process := range panics.Processes[:min(evidenceShown, len(panics.Processes))] {
+		for _, line := range process.First[:min(1, len(process.First))] {
+			fmt.Fprintf(w, "      %s: %s\n", process.Name, line)
+		}
+	}
 }
 
 func printFacts(w io.Writer, facts []Fact, labelWidth int) {

@@ -46,6 +46,7 @@ func (r *Report) Facts() []Fact {
 	p, gap, checked := r.Payments, r.BlockGap, r.Audit.Checked
 	return append(r.legsInWords(), []Fact{
 		{"Payments", fmt.Sprintf("%s offered, %s saved, %s refused, %s lost", count(p.Offered), count(p.Saved), count(p.Refused), count(p.Lost)) +
+			ifAny(p.Deferred, "told to send again") + ifAny(p.Unanswered, "sent again for want of an answer") +
 			ifAny(p.Pending, "held by a stall") + ifAny(p.Failed, "failed in their block")},
 		{"Blocks", fmt.Sprintf("every %s before and %s after; %s from L to L+1; %s at worst",
 			span(gap.BeforeMedian), span(gap.AfterMedian), span(gap.Handoff), span(gap.Max))},
@@ -53,6 +54,7 @@ func (r *Report) Facts() []Fact {
 		{"Packets", fmt.Sprintf("%s sent, %s received, %s refunded, %s pending", count(r.Packets.Sent), count(r.Packets.Received), count(r.Packets.Refunded), count(r.Packets.Pending)) +
 			ifAny(r.Packets.Rejected, "rejected on receipt") + ifAny(r.Packets.OrderedClosed, "ordered channels closed")},
 		{"State", fmt.Sprintf("%s; a quorum ready after %s, all after %s", size(r.Sync.StateBytes), span(r.Sync.QuorumReady), span(r.Sync.AllReady))},
+		{"Health", r.healthInWords()},
 		{"Cost", fmt.Sprintf("%s cores and at most %s of memory a validator; %d processes", figure("%.2f", r.Cost.CoresMedian), size(r.Cost.RSSBytesMax), r.Size.Processes)},
 		{"Audited", fmt.Sprintf("%s blocks (%s replayed), %s transactions, %s packets, %d clients",
 			count(checked.Blocks), count(checked.Replayed), count(checked.Payments), count(checked.Packets), checked.Clients)},

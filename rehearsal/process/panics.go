@@ -1,0 +1,58 @@
+package process
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"io"
+	"os"
+	"slices"
+)
+
+const (
+	// lineRead is as much of a line as is searched. What follows is a stack.
+	lineRead = 400
+	// panicsKept bounds what is told of a process that panics without end.
+	panicsKept = 20
+)
+
+// The words of Go's runtime begin a line. The others are what CometBFT, the SDK, net/http and our
+// node log when they recover.
+var (
+	crashWords     = []string{"panic: ", "fatal error: "}
+	recoveredWords = []string{"panicked", "CONSENSUS FAILURE", "panic recovered", "panic in ", "Panic in ", "panic serving"}
+	// These panics are no fault: they are how the SDK ends a transaction, and CometBFT drops a peer for a late block.
+	routineWords = []string{"out of gas", "unsolicited BlockResponse"}
+)
+
+// Panics reads a process's whole log. It returns the first few lines that tell of a panic, recovered or not, and how many do.
+func (s *Supervisor) Panics(name string) (first []string, count int) {
+	log, err := os.Open(s.LogPath(name))
+	if err != nil {
+		return nil, 0 // it never started
+	}
+	defer log.Close()
+	return findPanics(log)
+}
+
+func findPanics(log io.Reader) (first []string, count int) {
+	lines := bufio.NewReaderSize(log, 64<<10)
+	for begins := true; ; {
+		line, err := lines.ReadSlice('\n')
+		if line = line[:min(len(line), lineRead)]; begins && tellsOfPanic(line) {
+			if count++; count <= panicsKept {
+				line, _, _ = bytes.Cut(line, []byte(" stack="))
+				first = append(first, string(bytes.TrimSpace(line)))
+			}
+		}
+		if begins = err == nil; err != nil && !errors.Is(err, bufio.ErrBufferFull) {
+			return first, count
+		}
+	}
+}
+
+func tellsOfPanic(line []byte) bool {
+	has := func(words string) bool { return bytes.Contains(line, []byte(words)) }
+	return slices.ContainsFunc(crashWords, func(words string) bool { return bytes.HasPrefix(line, []byte(words)) }) ||
+		slices.ContainsFunc(recoveredWords, has) && !slices.ContainsFunc(routineWords, has)
+}
