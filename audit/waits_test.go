@@ -102,6 +102,24 @@ func TestAStallIsExcusedOnlyByALongLossOfQuorum(t *testing.T) {
 	}
 }
 
+func TestTheOldSetIsExcusedFromItsLastBlockOnlyWithNobodyToHandTo(t *testing.T) {
+	for name, c := range map[string]struct {
+		beforeL int64
+		spared  int
+		excused bool
+	}{
+		"every new validator is down": {0, 0, true},
+		"one is up":                   {0, 1, false},
+		"the block is not yet L":      {1, 0, false},
+	} {
+		s := newSpecimen(t)
+		began := stallUnderLoad(s, s.handoff().Height-c.beforeL, 80*time.Second)
+		s.inject("kill", s.nodesOf(s.handoff().NextSet)[c.spared:], began, 75*time.Second)
+		require.Equal(t, c.excused, !s.fails("4.1"), name)
+		require.Equal(t, c.excused, !s.fails("4.7"), name)
+	}
+}
+
 func TestAFaultsDisruptionHasItsOwnWindow(t *testing.T) {
 	s := newSpecimen(t)
 	second := stallUnderLoad(s, s.handoff().Height+15, 30*time.Second)

@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// The old set commits L while nobody else can hear it, and is killed as soon as it says so.
-func TestNoFaultAsTheOldSetSpeaksOfItsLastBlockEndsTheChain(t *testing.T) {
+// The old set signs L while nobody else can hear it, and is killed for good as soon as it has committed it.
+func TestNoFaultAsTheOldSetCommitsItsLastBlockEndsTheChain(t *testing.T) {
 	t.Parallel()
 	r := rehearse(t, scenarioFile(t, `
 limit = "3m"
@@ -18,7 +18,7 @@ hub = { validators = 4, churn = "0s" }
 links.chains = 0
 load = { rate = 10, before = "2s", after = "10s" }
 faults = [
-	{ at = "handoff-1blocks", do = "partition", who = "old:all", for = "1500ms" },
+	{ at = "handoff-1blocks", do = "partition", who = "old:all", for = "6s" },
 	{ at = "handoff", do = "kill", who = "old:all" },
 ]`))
 	require.Equal(t, "switched", r.Outcome)

@@ -5,26 +5,47 @@ it held. Then one run of [the third review](independent-review-3.md) stalled for
 before their precommits had been gossiped. Every survivor had the block, and none had a quorum for it. A payment in L had been saved on a chain that could not go on.
 The window is some tens of milliseconds. Probably executing L had usually covered it, by accident.
 
-To see it every time, cut the old set off from the rest for 1.5 s from L−1, and kill it when it first speaks of L (`e2e/lastblock_test.go`).
+To see it every time, cut the old set off from the rest from L−1, and kill it for good when L is first seen (`e2e/lastblock_test.go`).
 
 | Option | Against it |
 |---|---|
 | Send L's precommits at once, without gossip's timers | Narrows the window. A slow link opens it again. |
-| Sleep while committing L | A guess at how long is enough. The node holds consensus's lock then, so it can hear no peer say that it has the block, and serves none that lacks a part. |
+| Sleep while committing L, or while signing for it | A guess at how long is enough. The node holds consensus's lock then, so it can hear no peer say that it has the block, and serves none that lacks a part. |
 | Tell clients of L only when L+1 has come | Adds a block to the wait that matters most |
-| **Tell clients of L only when a peer of the new set has committed it** | Built. It holds back everything that the node would say, for that moment. |
+| Tell clients of L only when a new validator has it, or after 3 s | Built first (940ff43). See below. |
+| **Don't commit L until a new validator has** | Built (`node/rounds/lastblock.go`). If no new validator can be reached, L's payments wait too. |
 
-The wait sits under the RPC's connections, so replies and events are covered alike, and consensus goes on meanwhile. While L is still being executed
-the node simply does not show it, so the wait begins only when peers can be heard again. New nodes execute L at the same time, so it is short.
+## First try: keep quiet
 
-With that test's faults, the node before stalled for good, and this one passed twice of twice, with a slowest wait of 2.6 s.
+The node held back every reply and event from committing L until a new validator had too. It passed a cut of 1.5 s. But it mended only what clients were told:
+cut off for 6 s and then killed, the old set still ended the chain. Worse, it hid the window from our own tests, since `handoff` is when L is first *seen*, and it
+shortened the reported gap (1.16 s where the truth was 3.1). We had written that closing the window would need a change to CometBFT's counting of votes. It does not.
 
-**What it does not cover.** After 3 s the node speaks anyway, or a new set that is down would make the old one mute. A stock node does not wait. And a set
-that dies before it has spoken may still take L with it, as it would any earlier block: then nothing in L was reported as saved, but the chain stalls until a
-quorum of it returns. That is why an old validator is told to stay until L+1.
+## What is there now
 
-So this mends what clients are told, and **does not close the window**: cut off for 6 s and then killed for good, the old set still ends the chain. To close it, a precommit for L
-would have to reach a new validator before any old node could count it. That is not built.
+Consensus is safe under any delay of messages, so a node may delay them. We already wrap the consensus reactor. At a block that removes a third of the power or more, a node
+that is not in the next set gives consensus every precommit except those that would complete a quorum, leaving room for its own. It sends the whole quorum
+on to its peers, and counts the rest once any peer is past that height. Only a next validator can get there first. So the rule needs no knowledge of which peer is
+which, and works through sentries. It reads the two sets alone, so it also covers a hub update that replaces a third.
 
-It also changes what a rehearsal sees. `handoff` comes when L is first *seen*, which is now once a new validator has it, so a kill at `handoff` no longer falls in the window. And the
-reported gap from L to L+1 leaves out the wait: 1.16 s was reported where a cut-off old set made it 3.1. Payments' waits include it.
+Three simpler forms would have stopped the chain, on paper:
+
+- **Hold every precommit.** A round that is split between the block and nil then never ends.
+- **Always leave room for the node's own vote.** If it voted nil, or its guard withheld the vote, the node holds votes for a quorum that does not exist. So the room is given up 5 s after its turn.
+- **Pass votes on by CometBFT's gossip.** That sends only the round that the peer is in. Holding can leave old nodes in different rounds, with a quorum in an earlier one.
+
+**No time limit.** We thought of 40 s, so that an old set with a quorum would always keep promise 4.1. But any limit brings the loss back for a longer cut, and buys one block of payments on
+a chain that is about to stall anyway. The price is in the audit, which now also counts as an outage the time at L in which faults hold *every* new validator. Before, that outage began one block later.
+And if they never return, the run stalls without an L, so a fault that waits for `handoff` never comes due.
+
+| Faults, with 4 + 4 validators; the old set is killed for good at `handoff` | Before | Now |
+|---|---|---|
+| The old set cut off for 6 s | The chain ends | Passes; slowest wait 7.0 s |
+| The new set cut off for 75 s | Not run | Passes; L to L+1 in 1.2 s |
+| The new set killed for 25 s | Not run | Passes |
+| The new set wiped for 5 s | Not run | The chain goes on, but **the audit failed** |
+
+That last run found another fault. While its archive was incomplete, a node answered `tx_search` with "catching up" even for a packet that it knew to have been sent outside any transaction.
+Relayers then never tried `block_search`, and the hub's rewards stuck. That is fixed. The headers from before the wipe had gone with the old set, and nothing can bring those back.
+
+**What it does not cover.** A validator with two-thirds of the power commits on its own vote. A stock node does not wait, and a peer that lies about its height ends the wait early. Each of those leaves the window as it was.

@@ -104,13 +104,6 @@ func (a *observedApp) progress() block {
 	return a.last
 }
 
-// executed is the highest block that an answer could reflect. Queries see a block a moment before progress does.
-func (a *observedApp) executed() int64 {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return max(a.executing.Height, a.last.Height)
-}
-
 // appHash returns what this process computed for a recent height, or nil.
 func (a *observedApp) appHash(height int64) []byte {
 	a.mu.Lock()

@@ -51,7 +51,6 @@ type follower struct {
 	index     *index.Index // nil if it is turned off
 	reached   int64        // the anchor's height at the start
 	mayLeave  atomic.Bool
-	lastBlock lastBlock
 }
 
 // follow runs CometBFT, the servers and the node's own duties until ctx ends.
@@ -155,7 +154,7 @@ func (f *follower) addReactors() error {
 	reactors[dial.StraysName] = dial.Strays()
 	state := f.env.ConsensusState.(*consensus.State)
 	rounds.SkipAbsent(state, f.comet.Consensus.TimeoutPropose, f.cometLog.With("module", "consensus"))
-	reactors["CONSENSUS"] = rounds.NewReactor(f.cmt.ConsensusReactor(), state)
+	reactors["CONSENSUS"] = rounds.NewReactor(f.cmt.ConsensusReactor(), state, f.env.PubKey.Address())
 	if f.archive != nil {
 		reactors[archive.ReactorName] = f.archive.Reactor()
 	}
@@ -234,7 +233,6 @@ func (f *follower) stopComet() {
 
 // serve answers clients until ctx ends.
 func (f *follower) serve(ctx context.Context, clientCtx client.Context, app servertypes.Application) error {
-	f.rpc.beforeSpeaking.Store(new(f.awaitHeir))
 	env := f.gatedEnvironment()
 	routes := f.routes(env)
 	if f.options.Routes != nil {

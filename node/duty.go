@@ -60,9 +60,7 @@ func (f *follower) doDuty(ctx context.Context, validator heartbeat.Validator, le
 		return err
 	}
 	// Even a node that is behind: it may find itself at the tip with no further block, in a stall.
-	standing := pool.Standing{Era: duty.Era, Lasting: duty.LastingEra}
-	f.gossip.Stand(standing)
-	f.lastBlock.departing.Store(!standing.Lasts())
+	f.gossip.Stand(pool.Standing{Era: duty.Era, Lasting: duty.LastingEra})
 	if !f.caughtUp() && !f.claimsReady() {
 		return nil
 	}

@@ -38,7 +38,6 @@ func (f *follower) admitTx() error {
 // queries at a given height have none: what is true of a height stays true.
 func (f *follower) gatedEnvironment() *rpccore.Environment {
 	env := *f.env
-	env.BlockStore = executedOnly{env.BlockStore, f}
 	env.Mempool = gatedMempool{env.Mempool, f}
 	env.ProxyAppMempool = gatedCheck{env.ProxyAppMempool, f}
 	env.ProxyAppQuery = gatedQuery{env.ProxyAppQuery, f}

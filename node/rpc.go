@@ -31,14 +31,6 @@ type rpcServer struct {
 	closing   sync.Once
 	// blocks, if it is set before the routes are, lets replies about them be shared.
 	blocks *executedBlocks
-	// beforeSpeaking, once it is set, may hold back whatever is about to be sent.
-	beforeSpeaking atomic.Pointer[func()]
-}
-
-func (s *rpcServer) hush() {
-	if hold := s.beforeSpeaking.Load(); hold != nil {
-		(*hold)()
-	}
 }
 
 func (s *rpcServer) listen(config *cmtconfig.RPCConfig, logger cmtlog.Logger) error {
@@ -59,7 +51,6 @@ func (s *rpcServer) listen(config *cmtconfig.RPCConfig, logger cmtlog.Logger) er
 			s.close()
 			return err
 		}
-		listener = hushedListener{listener, s.hush}
 		s.listeners = append(s.listeners, listener)
 		go func() {
 			if config.IsTLSEnabled() {
@@ -121,7 +112,6 @@ func (s *rpcServer) RoundTrip(r *http.Request) (*http.Response, error) {
 	r.URL.Path = "/"
 	response := httptest.NewRecorder()
 	s.ServeHTTP(response, r)
-	s.hush()
 	return response.Result(), nil
 }
 

@@ -101,7 +101,6 @@ func (g gatedRegistrar) RegisterService(service *grpc.ServiceDesc, implementatio
 					err = status.Error(codes.NotFound, missing.Error())
 				}
 			}
-			g.f.awaitHeir()
 			return reply, err
 		}
 	}

@@ -114,16 +114,30 @@ func (r *Run) AtWork(name string, t time.Time) bool {
 
 // SetAtWork reports whether faults left a quorum of a set at work on a chain at t.
 func (r *Run) SetAtWork(chain *Chain, set *verify.Set, t time.Time) bool {
-	return set.Quorum(func(address verify.Address) bool {
+	return set.Quorum(r.keysAtWork(chain, t))
+}
+
+func (r *Run) keysAtWork(chain *Chain, t time.Time) func(verify.Address) bool {
+	return func(address verify.Address) bool {
 		return !slices.ContainsFunc(chain.NodesOf(address), func(node string) bool { return !r.AtWork(node, t) })
-	})
+	}
 }
 
 // HasQuorum reports whether faults left a chain, at t, a quorum for the height that it was deciding.
 func (r *Run) HasQuorum(chain *Chain, t time.Time) bool {
 	tip := chain.TipAt(t)
 	set := chain.SetAt(tip + 1)
-	return set == nil || r.SetAtWork(chain, set, t) && !r.forgotVotes(chain, tip, t)
+	return set == nil || r.SetAtWork(chain, set, t) && !r.forgotVotes(chain, tip, t) && !r.noneToHandTo(chain, tip, t)
+}
+
+// noneToHandTo reports whether the height after tip is an L, and faults left at t not one validator of
+// the new set. The stall that must then come begins before L and not after it, so that L cannot be lost.
+func (r *Run) noneToHandTo(chain *Chain, tip int64, t time.Time) bool {
+	if block := chain.Block(tip); chain != r.Main || block == nil || block.Body == nil || !block.Body.Swaps {
+		return false
+	}
+	i := slices.IndexFunc(r.Legs, func(leg *Leg) bool { return leg.Handoff == nil || leg.Handoff.Height > tip })
+	return i >= 0 && r.Legs[i].NewSet() != nil && r.Legs[i].NewSet().PowerOf(r.keysAtWork(chain, t)) == 0
 }
 
 // forgotVotes reports whether, by t, a third or more of the set had voted at the height after tip and
@@ -158,6 +172,11 @@ func (r *Run) turningPoints(chains ...*Chain) []time.Time {
 		moments = append(moments, chain.SeenAt(1))
 		for _, block := range chain.Changes() {
 			moments = append(moments, block.Seen)
+		}
+		for _, block := range chain.Blocks {
+			if block.Body != nil && block.Body.Swaps {
+				moments = append(moments, block.Seen)
+			}
 		}
 		for _, fault := range r.Faults {
 			span := fault.Span()

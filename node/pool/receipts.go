@@ -1,7 +1,5 @@
 package pool
 
-import "github.com/cometbft/cometbft/p2p"
-
 // heirs is how many peers that will last are sent a transaction unasked, by a node that will not.
 const heirs = 2
 
@@ -19,18 +17,6 @@ func (r *Reactor) Stand(s Standing) {
 		p.receipts = nil // they were for another era
 		p.hurry()
 	}
-}
-
-// Heirs returns the peers that say they will outlive the old set.
-func (r *Reactor) Heirs() (found []p2p.Peer) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for _, p := range r.peers {
-		if p.era >= r.standing.Lasting {
-			found = append(found, p.Peer)
-		}
-	}
-	return found
 }
 
 // Press seeks keepers for a transaction that a client has sent again, unless it is safe.

@@ -8,6 +8,7 @@ import (
 	"github.com/cometbft/cometbft/consensus"
 	"github.com/cometbft/cometbft/p2p"
 	consensusproto "github.com/cometbft/cometbft/proto/tendermint/consensus"
+	cmttypes "github.com/cometbft/cometbft/types"
 	"golang.org/x/sync/semaphore"
 )
 
@@ -23,6 +24,29 @@ type peer struct {
 
 	mu      sync.Mutex
 	offered []*consensusproto.BlockPart // and not asked for yet
+
+	relayed map[*cmttypes.Vote]bool // only lastBlock uses it
+}
+
+func (p *peer) state() *consensus.PeerState {
+	return p.Get(cmttypes.PeerStateKey).(*consensus.PeerState)
+}
+
+// relay sends one round's precommits, once each, when the peer can use them. Unlike CometBFT's gossip it
+// does so though the peer has gone on to a later round.
+func (p *peer) relay(votes []*cmttypes.Vote) {
+	at := p.state().GetRoundState()
+	for _, vote := range votes {
+		has := p.relayed[vote] || at.Round == vote.Round && at.Precommits.GetIndex(int(vote.ValidatorIndex))
+		if has || at.Height != vote.Height || at.Round < vote.Round {
+			continue
+		}
+		if !p.TrySend(p2p.Envelope{ChannelID: consensus.VoteChannel, Message: &consensusproto.Vote{Vote: vote.ToProto()}}) {
+			return
+		}
+		p.relayed[vote] = true
+		p.state().SetHasVote(vote)
+	}
 }
 
 // Send still pushes the parts of a block that this node proposes, since no peer can have them.

@@ -4,10 +4,12 @@ import (
 	"context"
 	"fmt"
 	"runtime/debug"
+	"time"
 
 	"github.com/cometbft/cometbft/consensus"
 	"github.com/cometbft/cometbft/p2p"
 	consensusproto "github.com/cometbft/cometbft/proto/tendermint/consensus"
+	cmttypes "github.com/cometbft/cometbft/types"
 	"golang.org/x/sync/semaphore"
 )
 
@@ -22,22 +24,35 @@ const (
 	peerKey = "rounds.peer"
 )
 
-// Reactor is CometBFT's consensus reactor with two changes. A block's parts are offered to peers
-// and sent to those who ask, where stock nodes push each to every peer. And a peer's other
-// messages are still read while consensus is busy executing a block.
+// Reactor is CometBFT's consensus reactor with three changes. A block's parts are offered to peers
+// and sent to those who ask, where stock nodes push each to every peer. A peer's other messages are still
+// read while consensus is busy executing a block. And a set's last block is committed by the next set first.
 type Reactor struct {
 	*consensus.Reactor
-	fetcher *fetcher
+	fetcher   *fetcher
+	lastBlock *lastBlock
 }
 
-// NewReactor wraps the reactor of a consensus that is not running yet.
-func NewReactor(stock *consensus.Reactor, state *consensus.State) *Reactor {
-	return &Reactor{stock, newFetcher(state.GetRoundState)}
+// NewReactor wraps the reactor of a consensus that is not running yet. self is the node's consensus address.
+func NewReactor(stock *consensus.Reactor, state *consensus.State, self cmttypes.Address) *Reactor {
+	r := &Reactor{Reactor: stock, fetcher: newFetcher(state.GetRoundState)}
+	r.lastBlock = &lastBlock{
+		self: self, consensus: state, peers: r.peers, deliver: stock.Receive, log: stock.Logger, holding: make(chan struct{}, 1),
+	}
+	return r
 }
 
-// Start also starts fetching.
+func (r *Reactor) peers() (peers []*peer) {
+	for _, connection := range r.Switch.Peers().List() {
+		peers = append(peers, connection.Get(peerKey).(*peer))
+	}
+	return peers
+}
+
+// Start also starts our own work.
 func (r *Reactor) Start() error {
 	go r.fetcher.run(r.Quit())
+	go r.lastBlock.run(r.Quit())
 	return r.Reactor.Start()
 }
 
@@ -50,7 +65,7 @@ func (r *Reactor) GetChannels() []*p2p.ChannelDescriptor {
 // InitPeer readies the peer's queue, since it may speak before it is added.
 func (r *Reactor) InitPeer(connection p2p.Peer) p2p.Peer {
 	connection.Set(peerKey, &peer{
-		Peer: connection, fetcher: r.fetcher,
+		Peer: connection, fetcher: r.fetcher, relayed: map[*cmttypes.Vote]bool{},
 		queue: make(chan p2p.Envelope, queuedMessages), room: semaphore.NewWeighted(queuedBytes),
 	})
 	return r.Reactor.InitPeer(connection)
@@ -122,6 +137,10 @@ func (r *Reactor) handle(p *peer, e p2p.Envelope) {
 		return
 	case *consensusproto.BlockPart:
 		r.fetcher.came(message)
+	case *consensusproto.Vote:
+		if e.ChannelID == consensus.VoteChannel && !r.WaitSync() && r.lastBlock.holds(message, e, time.Now()) {
+			return
+		}
 	}
 	r.Reactor.Receive(e)
 }

@@ -65,7 +65,7 @@ func (w *wire) TrySend(e p2p.Envelope) bool { return w.Send(e) }
 
 func newPeer(f *fetcher) (*peer, *wire) {
 	w := &wire{Peer: mock.NewPeer(nil)}
-	return &peer{Peer: w, fetcher: f}, w
+	return &peer{Peer: w, fetcher: f, relayed: map[*cmttypes.Vote]bool{}}, w
 }
 
 func TestAPartIsAskedOfOnePeerAtATimeUntilConsensusHasIt(t *testing.T) {
