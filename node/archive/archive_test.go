@@ -203,6 +203,9 @@ func TestAWithheldPacketKeepsTheArchiveIncomplete(t *testing.T) {
 	require.False(t, joiner.archive.Complete())
 	_, err := joiner.rpc.TxSearch(t.Context(), hermesQuery(testPacket(false, 1)), false, nil, nil, "")
 	require.ErrorContains(t, err, "catching up", "it must not say that there is no such packet")
+	joiner.reach(source.submit([]byte("send-later 2")) + 1)
+	require.Empty(t, joiner.findTxs(testPacket(false, 2)), "it knows that this one is in no transaction")
+	require.False(t, joiner.archive.Complete())
 	refusals.Store(-1000)
 	require.Len(t, joiner.complete().findTxs(testPacket(false, 1)), 1)
 }

@@ -127,10 +127,14 @@ func (x deepTxIndex) Search(ctx context.Context, q *query.Query) ([]*abci.TxResu
 			return nil, err
 		}
 	}
-	if len(results) == 0 && !complete {
-		return nil, errFilling
+	if len(results) > 0 || complete {
+		return results, nil
 	}
-	return results, nil
+	// A relayer looks outside transactions only once it has been told that the packet is in none.
+	if outside, err := x.archive.store.search(ctx, q, like, false); err != nil || like.namesOne() && len(outside) > 0 {
+		return nil, err
+	}
+	return nil, errFilling
 }
 
 // resultAt prefers the index's result, which has the transaction's other events too, unless a
