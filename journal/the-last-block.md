@@ -42,10 +42,10 @@ And if they never return, the run stalls without an L, so a fault that waits for
 |---|---|---|
 | The old set cut off for 6 s | The chain ends | Passes; slowest wait 7.0 s |
 | The new set cut off for 75 s | Not run | Passes; L to L+1 in 1.2 s |
-| The new set killed for 25 s | Not run | Passes |
-| The new set wiped for 5 s | Not run | The chain goes on, but **the audit failed** |
+| The new set killed for 30 s, and the old set killed and restarted while it waits | Not run | Passes |
+| The new set wiped for 5 s | Not run | The chain went on, but **the audit failed** |
 
 That last run found another fault. While its archive was incomplete, a node answered `tx_search` with "catching up" even for a packet that it knew to have been sent outside any transaction.
-Relayers then never tried `block_search`, and the hub's rewards stuck. That is fixed. The headers from before the wipe had gone with the old set, and nothing can bring those back.
+Relayers then never tried `block_search`, and the hub's rewards stuck. That is fixed, and the run passes. The headers from before the wipe had gone with the old set, and nothing can bring those back.
 
 **What it does not cover.** A validator with two-thirds of the power commits on its own vote. A stock node does not wait, and a peer that lies about its height ends the wait early. Each of those leaves the window as it was.

@@ -69,11 +69,13 @@ func (n *node) rootOfTrust() (anchor, error) {
 	return best, nil
 }
 
-// ownAnchor returns the zero anchor if the node has none for this chain.
-func (n *node) ownAnchor() anchor {
+func (n *node) ownAnchor() anchor { return readAnchor(n.comet, n.genesis.ChainID) }
+
+// readAnchor returns the zero anchor if the home has none for this chain.
+func readAnchor(config *cmtconfig.Config, chainID string) anchor {
 	var own anchor
-	text, err := os.ReadFile(anchorPath(n.comet))
-	if err != nil || json.Unmarshal(text, &own) != nil || own.ChainID != n.genesis.ChainID {
+	text, err := os.ReadFile(anchorPath(config))
+	if err != nil || json.Unmarshal(text, &own) != nil || own.ChainID != chainID {
 		return anchor{}
 	}
 	return own

@@ -183,22 +183,29 @@ func (j joinFlags) ask(ctx context.Context, config *cmtconfig.Config) error {
 	return nil
 }
 
+// findTrust never keeps a node that has followed the chain from starting. After a loss of
+// power the chain's RPC servers may be this node and others like it, each waiting for the rest.
 func (j joinFlags) findTrust(ctx context.Context, config *cmtconfig.Config, chainID string) error {
 	sync := config.StateSync
-	if j.hub == "" {
-		if _, err := os.Stat(anchorPath(config)); err == nil {
-			return nil // the node has followed the chain since, and that height may be long gone
-		}
+	own := readAnchor(config, chainID)
+	followed := own.Height > 0
+	if followed && sync.TrustHeight == 0 { // config.toml has been replaced
+		sync.TrustHeight, sync.TrustHash = own.Height, own.Hash.String()
+	}
+	switch {
+	case followed && (j.hub == "" || anchorIsFresh(config)):
+	case j.hub == "":
 		hash, _ := hex.DecodeString(j.trustHash) // checked with the flags
 		if err := join.CheckTrust(ctx, light.TrustOptions{Period: sync.TrustPeriod, Height: j.trustHeight, Hash: hash}, chainID, sync.RPCServers); err != nil {
 			return fmt.Errorf("%w: give --trust-height and --trust-hash of a recent block, and a --chain-rpc of the same chain", err)
 		}
-	} else if !trustIsFresh(config) {
+	default:
 		trust, err := join.TrustHub(ctx, j.hub, j.hubClient, chainID, sync.RPCServers)
-		if err != nil {
+		if err == nil {
+			sync.TrustHeight, sync.TrustHash, sync.TrustPeriod = trust.Height, fmt.Sprintf("%X", trust.Hash), trust.Period
+		} else if !followed || errors.Is(err, join.ErrUntrustworthy) {
 			return fmt.Errorf("the hub's light client: %w: see that --hub-rpc is a node of the hub, and --hub-client its client of the chain at --chain-rpc", err)
 		}
-		sync.TrustHeight, sync.TrustHash, sync.TrustPeriod = trust.Height, fmt.Sprintf("%X", trust.Hash), trust.Period
 	}
 	return nil
 }
@@ -222,8 +229,8 @@ func chainOfHome(config *cmtconfig.Config) (string, error) {
 	return genesis.ChainID, nil
 }
 
-// trustIsFresh reports whether the node has lately followed the chain, and so can start again without the hub.
-func trustIsFresh(config *cmtconfig.Config) bool {
+// anchorIsFresh reports whether the node has lately followed the chain, and so has no need of the hub.
+func anchorIsFresh(config *cmtconfig.Config) bool {
 	anchor, err := os.Stat(anchorPath(config))
-	return err == nil && config.StateSync.TrustHeight > 0 && time.Since(anchor.ModTime()) < config.StateSync.TrustPeriod/2
+	return err == nil && time.Since(anchor.ModTime()) < config.StateSync.TrustPeriod/2
 }
