@@ -102,7 +102,7 @@ func (n *Network) loadConfig(p *layout.Process) load.Config {
 		MinPacketTimeout: s.Links.PacketTimeout.Min,
 		MaxPacketTimeout: s.Links.PacketTimeout.Max,
 	}
-	config.Chain.RefusesInBlocks = n.rival != nil
+	config.Chain.RefusesInBlocks, config.Chain.AnyOrder = n.rival != nil, n.rival == nil
 	for i, counterparty := range n.Layout.Links {
 		link := n.link(i)
 		loaded := load.Link{Chain: reach(counterparty), Channel: link.Transfer.A.ID, RemoteChannel: link.Transfer.B.ID}

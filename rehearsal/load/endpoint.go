@@ -22,7 +22,7 @@ const (
 	callTimeout   = 2 * time.Minute
 	maxReplyBytes = 256 << 20
 	// maxConnections bounds the broadcasts in flight to one chain, and apart from them the other calls.
-	maxConnections = 512
+	maxConnections = 2048
 )
 
 // endpoint speaks CometBFT's JSON-RPC to a gateway. CometBFT's own client can neither tell which

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"changeover/audit/record"
@@ -28,8 +29,10 @@ type stream struct {
 	pending   []*payment // in order of sequence
 	savedAt   int64      // the block of the last payment that is no longer pending
 	node      string
-	held      int
-	contacted time.Time // when the node last answered
+	held      int           // counting those in flights
+	flights   []flight      // oldest first
+	wake      chan struct{} // is rung when one fails
+	contacted time.Time     // when the node last answered
 }
 
 func (s *stream) dropSaved() {
@@ -40,7 +43,10 @@ func (s *stream) dropSaved() {
 }
 
 // push has the node hold every pending payment. It reports false if it must be tried again.
-func (s *stream) push(ctx context.Context, seen position) bool {
+func (s *stream) push(ctx context.Context, running *sync.WaitGroup, seen position) bool {
+	if !s.land(mostFlights) {
+		return false
+	}
 	for _, p := range s.pending {
 		if p.bounced.Swap(false) { // every node has dropped it, and all that came after it
 			s.held = 0
@@ -53,23 +59,15 @@ func (s *stream) push(ctx context.Context, seen position) bool {
 		s.findGap(ctx)
 	}
 	if s.held == 0 {
-		s.node = s.chooseNode()
+		s.node, s.flights = s.chooseNode(), nil
 	}
 	if s.node == "" || s.held < len(s.pending) && !s.chain.silences.mayAsk(s.node, time.Now()) {
 		s.held = 0
 		return false
 	}
 	for batch := range slices.Chunk(s.pending[s.held:], maxBatch) {
-		for i, reply := range s.chain.broadcast(ctx, s.node, batch) {
-			if !gotThrough(reply) {
-				s.chain.entrances.drop(s.node)
-				s.held = 0
-				return false
-			}
-			if reply == record.Accepted || batch[i].delivery.at.IsZero() {
-				s.confirm(batch[i]) // finding it still queued is no reason to wait for it afresh
-			}
-			s.held, s.contacted = s.held+1, time.Now()
+		if !s.send(ctx, running, batch) {
+			return false
 		}
 	}
 	return true

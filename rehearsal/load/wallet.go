@@ -34,7 +34,8 @@ type wallet struct {
 }
 
 func newWallet(c *chain, open func(context.Context) (*signer, error)) *wallet {
-	return &wallet{chain: c, open: open, wake: make(chan struct{}, 1), stream: stream{chain: c}}
+	wake := make(chan struct{}, 1)
+	return &wallet{chain: c, open: open, wake: wake, stream: stream{chain: c, wake: wake}}
 }
 
 // offer never waits for the network, so that a payment is on record from when it is due.
@@ -45,10 +46,14 @@ func (w *wallet) offer(ctx context.Context, running *sync.WaitGroup, i intent) {
 	w.signAll()
 	if !w.running {
 		w.running = true
-		running.Go(func() { w.run(ctx) })
+		running.Go(func() { w.run(ctx, running) })
 	}
+	ring(w.wake)
+}
+
+func ring(bell chan struct{}) {
 	select {
-	case w.wake <- struct{}{}:
+	case bell <- struct{}{}:
 	default:
 	}
 }
@@ -69,7 +74,7 @@ func (w *wallet) signAll() {
 	w.unsigned = nil
 }
 
-func (w *wallet) run(ctx context.Context) {
+func (w *wallet) run(ctx context.Context, running *sync.WaitGroup) {
 	if !w.ensureOpen(ctx) {
 		return
 	}
@@ -81,7 +86,7 @@ func (w *wallet) run(ctx context.Context) {
 		}
 		wake := w.wake
 		var retry <-chan time.Time // only a block can make a payment that is held overdue
-		if w.stream.push(ctx, seen) {
+		if w.stream.push(ctx, running, seen) {
 			backoff = retryInterval
 		} else {
 			wake, retry, backoff = nil, time.After(backoff), min(2*backoff, maxBackoff)
@@ -121,7 +126,7 @@ func (w *wallet) handOver() bool {
 	defer w.mu.Unlock()
 	s.pending, w.signed = append(s.pending, w.signed...), nil
 	if w.running = len(s.pending) > 0; !w.running {
-		s.pending = nil // lets go of the saved ones
+		s.pending, s.flights = nil, nil // lets go of the saved ones
 	}
 	return w.running
 }
