@@ -14,12 +14,11 @@ import (
 	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 
-	"changeover/internal/wait"
 	"changeover/node/pool"
 )
 
 var (
-	errUnshared = fmt.Errorf("%w, or cut off: no peer that will outlive the old validators has confirmed the transaction. "+
+	errUnshared = fmt.Errorf("%w, or cut off: too few validators are known to hold the transaction. "+
 		"It is kept here and may still take effect; send the same bytes to another node too", ErrCatchingUp)
 	errAdrift = fmt.Errorf("%w, or cut off: no block has come lately, and too few validators are known to be waiting too. "+
 		"The transaction may still take effect; send the same bytes to another node", ErrCatchingUp)
@@ -28,8 +27,8 @@ var (
 // adriftAfter is how long a node may go without a block before it doubts that it is in touch with the chain.
 const adriftAfter = 3 * time.Second
 
-// broadcastRoute is broadcast_tx_sync, but for not saying yes until a peer holds the transaction
-// too, so that it is lost neither with this node nor with the old set. All the calls of a batch wait together.
+// broadcastRoute is broadcast_tx_sync, but for not saying yes until a third of the power holds the
+// transaction, or a block does, so that no quorum can go on without it. All the calls of a batch wait together.
 func (f *follower) broadcastRoute() *rpcserver.RPCFunc {
 	return rpcserver.NewRPCFunc(func(call *rpctypes.Context, tx cmttypes.Tx) (*coretypes.ResultBroadcastTx, error) {
 		if err := f.admitTx(); err != nil {
@@ -41,9 +40,6 @@ func (f *follower) broadcastRoute() *rpcserver.RPCFunc {
 		}
 		verdict, err := verdictOf(f.pool.SubmitSince(tx, reply.asked, func() { endTurn(call.Context()) }))
 		if err == nil && verdict.IsOK() || errors.Is(err, mempool.ErrTxInCache) {
-			if err != nil {
-				f.gossip.Press(pool.IDOf(tx))
-			}
 			admitted := time.Now()
 			confirm := func() error { return f.awaitShared(pool.IDOf(tx), admitted) }
 			if held {
@@ -68,19 +64,13 @@ func (f *follower) awaitShared(id pool.ID, since time.Time) error {
 	}
 	ctx, cancel := context.WithDeadline(context.Background(), since.Add(f.config.ShareWait))
 	defer cancel()
-	if !f.pool.AwaitShared(ctx, id) {
+	if !f.gossip.AwaitSafe(ctx, id) {
 		return errUnshared
-	}
-	for f.adrift() {
-		if !wait.Sleep(ctx, 100*time.Millisecond) {
-			return errAdrift
-		}
 	}
 	return nil
 }
 
-// adrift reports whether the chain may have gone on without this node and its neighbours. Their
-// word for a transaction is then worth little, and the node's state may be old.
+// adrift reports whether the chain may have gone on without this node and its neighbours. Its state may then be old.
 func (f *follower) adrift() bool {
 	return time.Since(f.app.progress().Committed) > adriftAfter && !f.stall.Explains(f.view())
 }

@@ -27,7 +27,7 @@ func TestAWaitThatFailsReplacesOnlyItsOwnAnswer(t *testing.T) {
 		return w.Body.String()
 	}
 	const good, lost = `{"id":1,"method":"send","params":[false]}`, `{"id":"b","method":"send","params":[true]}`
-	require.Regexp(t, `^\[\{"jsonrpc":"2.0","id":1,"result":\{\}\},\{"jsonrpc":"2.0","id":"b","error":.*no peer`, ask("/", "["+good+","+lost+"]"))
-	require.Regexp(t, `^\{"jsonrpc":"2.0","id":"b","error":.*no peer`, ask("/", lost))
-	require.Regexp(t, `^\{"jsonrpc":"2.0","id":-1,"error":.*no peer`, ask("/send?lost=true", ""))
+	require.Regexp(t, `^\[\{"jsonrpc":"2.0","id":1,"result":\{\}\},\{"jsonrpc":"2.0","id":"b","error":.*too few validators`, ask("/", "["+good+","+lost+"]"))
+	require.Regexp(t, `^\{"jsonrpc":"2.0","id":"b","error":.*too few validators`, ask("/", lost))
+	require.Regexp(t, `^\{"jsonrpc":"2.0","id":-1,"error":.*too few validators`, ask("/send?lost=true", ""))
 }

@@ -54,8 +54,9 @@ archive-since = 0
 # overloaded chain goes on making blocks. It should take the slowest validators about two seconds to execute.
 block-bytes = 2000000
 
-# broadcast_tx_sync says yes once a peer holds the transaction too, and gives an error if none does
-# within this time. With 0 it says yes at once.
+# broadcast_tx_sync says yes once validators with a third of the power hold the transaction, or a block
+# does, and gives an error if neither is so within this time. With 0 it says yes at once. Stock nodes confirm
+# nothing, so among them allow for two or three blocks.
 share-wait = "3s"
 `
 

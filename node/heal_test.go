@@ -144,7 +144,7 @@ func TestACrashWhileCommittingNewStoresIsMended(t *testing.T) {
 	validator.awaitReady(3)
 }
 
-func TestWhatANodeAcceptedWhileCutOffIsSavedAfterItsRestart(t *testing.T) {
+func TestNodesCutOffTogetherDoNotSayYesButKeepWhatTheyWereSent(t *testing.T) {
 	nodes := newNetwork(t, 1, 2)
 	validator, entry, neighbour := nodes[0], nodes[1], nodes[2]
 	start(nodes...)
@@ -153,7 +153,8 @@ func TestWhatANodeAcceptedWhileCutOffIsSavedAfterItsRestart(t *testing.T) {
 	validator.kill()
 
 	tx := payment(t, 1)
-	entry.submit(tx)
+	_, err := entry.BroadcastTxSync(t.Context(), tx)
+	require.ErrorContains(t, err, "too few validators are known to hold")
 	neighbour.kill()
 	entry.stop()
 	start(validator, entry)

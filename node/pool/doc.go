@@ -4,5 +4,6 @@
 // committed state. That state never changes, so checks run side by side and wait for no block.
 // An account's payments are filed by sequence number, so they may come in any order and by any
 // way, and need no second check after each block. Peers tell each other what they hold, and each
-// fetches what it lacks from one of them.
+// fetches what it lacks from one of them. Receipts come back by the same ways, and tell a node
+// when every quorum has a holder of what it was sent.
 package pool

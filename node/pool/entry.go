@@ -62,18 +62,18 @@ type entry struct {
 	delivers bool
 	// local is set if a client of this node sent it.
 	local bool
-	custody
 
 	// When it came.
 	height int64
 	at     time.Time
 
-	gone   bool  // from the queue
-	primed int64 // the last height at which a simulation was shown it
+	gone   bool          // from the queue
+	left   chan struct{} // closed then; nil unless a client has waited
+	primed int64         // the last height at which a simulation was shown it
 
 	// Under the reactor's lock.
-	spread bool  // the peers have been told of it
-	pusher *peer // waits for its receipt
+	serial  uint64 // its place among all that this node has announced, from 1
+	doubted bool   // receipts do not cover it
 }
 
 func describe(bytes []byte, tx sdk.Tx) (*entry, error) {

@@ -2,7 +2,6 @@ package pool
 
 import (
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
@@ -38,16 +37,18 @@ type peer struct {
 
 	era, toldEra uint64 // its own, by its word; and this node's, as it was last told
 
-	receipts  []ID // to give it
+	doubts    []ID // to tell it of
 	news      []ID // to tell it of
 	owed      []ID // to send it
 	owedBulky []ID // and after those
 	offered   []ID // by it, and not yet looked at
 	spare     []ID // offered by it, and asked of another
 	asked     int
-	// confirming is set while its news or receipts include a transaction that it sent unasked.
-	confirming bool
-	reviewed   time.Time
+	reviewed  time.Time
+
+	marked  uint64   // the last mark that it was sent
+	account account  // of what it has announced
+	receipt *Receipt // its latest
 
 	trust     trust // only its checker uses this
 	inbox     []letter
@@ -83,24 +84,23 @@ func ring(bell chan struct{}) {
 
 func (p *peer) hurry() { ring(p.now) }
 
-func (p *peer) confirm() {
-	p.confirming = true
-	p.hurry()
-}
-
 // appendUpTo keeps the newest.
 func appendUpTo(list []ID, most int, more ...ID) []ID {
 	list = append(list, more...)
 	return list[max(0, len(list)-most):]
 }
 
-func (p *peer) offer(entries []*entry, most int) {
-	list := &p.news
-	if p.floods {
-		list = &p.owed
+// offer has a peer told of entries. One that has fallen far behind starts again from what still waits.
+func (r *Reactor) offer(p *peer, entries []*entry) {
+	if len(p.news) > 2*r.pool.limits.Txs {
+		p.news, entries = nil, r.pool.entries()
 	}
 	for _, e := range entries {
-		*list = appendUpTo(*list, most, e.id)
+		if p.floods {
+			p.owed = appendUpTo(p.owed, r.pool.limits.Txs, e.id)
+		} else {
+			p.news = append(p.news, e.id)
+		}
 	}
 	ring(p.soon)
 }
@@ -130,25 +130,19 @@ func (r *Reactor) talk(p *peer) {
 	}
 }
 
-// send loses what takes too long to go, as if the peer had had no room.
+// send loses what takes too long to go, as if the peer had had no room, but for what later marks and receipts rest on.
 func (r *Reactor) send(p *peer, message *Message) {
-	if !p.floods {
-		p.Send(p2p.Envelope{ChannelID: Channel, Message: message})
-		return
-	}
-	for _, tx := range message.Txs {
-		if p.Send(p2p.Envelope{ChannelID: mempool.MempoolChannel, Message: &mempoolproto.Txs{Txs: [][]byte{tx}}}) && !r.anyPulls() {
-			r.mu.Lock()
-			r.heldBy(anyEra, p, IDOf(tx)) // a stock node confirms nothing, so this is the best that can be had
-			r.mu.Unlock()
+	if p.floods {
+		for _, tx := range message.Txs {
+			p.Send(p2p.Envelope{ChannelID: mempool.MempoolChannel, Message: &mempoolproto.Txs{Txs: [][]byte{tx}}})
 		}
+	} else if !p.Send(p2p.Envelope{ChannelID: Channel, Message: message}) {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		p.news, p.doubts = append(message.Have, p.news...), append(message.Doubts, p.doubts...)
+		p.marked, p.account.told = 0, nil
+		ring(p.soon)
 	}
-}
-
-func (r *Reactor) anyPulls() bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return slices.ContainsFunc(r.peers, func(p *peer) bool { return p.pulls })
 }
 
 // compose returns nil if there is nothing to say.
@@ -160,19 +154,28 @@ func (r *Reactor) compose(p *peer, withNews bool) *Message {
 	if ready {
 		message.Want = r.want(p, withNews)
 	}
-	if withNews || p.confirming || message.Size() > 0 { // a frame is paid for whole
-		message.Have, message.Receipts, p.confirming = takeSome(&p.news), takeSome(&p.receipts), false
+	if withNews && ready && p.pulls {
+		r.settle(p)
+	}
+	if withNews || message.Size() > 0 { // a frame is paid for whole
+		message.Have, message.Doubts = takeSome(&p.news), takeSome(&p.doubts)
+		if len(p.news) == 0 && p.marked < r.announced && !r.gossip.Silent {
+			message.Mark, p.marked = r.announced, r.announced
+		}
+	}
+	if withNews && len(p.doubts) == 0 {
+		message.Receipt = p.account.receipt(&r.custody)
 	}
 	if p.isOwed() {
 		p.hurry()
 	}
-	if len(p.news)+len(p.receipts)+len(p.offered)+len(p.spare)+p.asked > 0 {
+	if len(p.news)+len(p.doubts)+len(p.offered)+len(p.spare)+p.asked+len(p.account.open) > 0 {
 		ring(p.soon)
 	}
 	if message.Size() == 0 && p.toldEra == r.standing.Era {
 		return nil
 	}
-	message.Era, message.ReceiptsEra, p.toldEra = r.standing.Era, r.standing.Lasting, r.standing.Era
+	message.Era, p.toldEra = r.standing.Era, r.standing.Era
 	return message
 }
 
@@ -247,9 +250,8 @@ func (r *Reactor) release(id ID, p *peer) {
 
 // letter is a transaction in a peer's inbox.
 type letter struct {
-	id      ID
-	tx      []byte
-	unasked bool
+	id ID
+	tx []byte
 }
 
 func (r *Reactor) queue(p *peer, txs [][]byte) {
@@ -267,7 +269,7 @@ func (r *Reactor) queue(p *peer, txs [][]byte) {
 			request.of, request.at = p, time.Time{}
 			r.asked[id] = request
 		}
-		p.inbox, p.inboxSize = append(p.inbox, letter{id, tx, !asked}), p.inboxSize+len(tx)+letterBytes
+		p.inbox, p.inboxSize = append(p.inbox, letter{id, tx}), p.inboxSize+len(tx)+letterBytes
 		ring(p.mail)
 	}
 }
@@ -319,8 +321,7 @@ func (r *Reactor) checkNext(p *peer) bool {
 	err := r.pool.hear(rumour{tx: l.tx, depth: how})
 	p.trust.learn(how, err)
 
-	holds := err == nil || errors.Is(err, mempool.ErrTxInCache)
-	if holds && inherits {
+	if inherits && (err == nil || errors.Is(err, mempool.ErrTxInCache)) {
 		if e := r.pool.get(l.id); e != nil && e.class != heartbeats {
 			r.pool.log.append(e) // the node that logged it first may never come back
 		}
@@ -328,10 +329,7 @@ func (r *Reactor) checkNext(p *peer) bool {
 
 	r.mu.Lock()
 	r.release(l.id, p)
-	r.heldBy(p.era, p, l.id)
-	if holds && l.unasked && p.pulls {
-		r.answerPush(p, l.id)
-	} else if len(p.offered) > 0 && p.asked == maxAsked/2 {
+	if len(p.offered) > 0 && p.asked == maxAsked/2 {
 		p.hurry()
 	}
 	r.mu.Unlock()

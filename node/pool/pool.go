@@ -51,7 +51,6 @@ type Pool struct {
 
 	mu            sync.Mutex
 	queue         *queue
-	standing      Standing
 	refused       map[ID]bool // of the peers' transactions, since the last block
 	deferred      []rumour
 	deferredBytes int

@@ -35,9 +35,11 @@ type Message struct {
 	Txs [][]byte `protobuf:"bytes,4,rep,name=txs,proto3" json:"txs,omitempty"`
 	// The sender's era. It is in every message, and one is sent when it changes.
 	Era uint64 `protobuf:"varint,5,opt,name=era,proto3" json:"era,omitempty"`
-	// The sender holds these, and has been told that a node of receipts_era, or a later one, does too.
-	Receipts    []uint64 `protobuf:"fixed64,6,rep,packed,name=receipts,proto3" json:"receipts,omitempty"`
-	ReceiptsEra uint64   `protobuf:"varint,7,opt,name=receipts_era,json=receiptsEra,proto3" json:"receipts_era,omitempty"`
+	// If not zero: the sender has now announced all of the first so many transactions that it took in, or they have left it.
+	Mark uint64 `protobuf:"varint,8,opt,name=mark,proto3" json:"mark,omitempty"`
+	// These were announced to the sender, and its receipts do not cover them: it, or a node beyond it, did not take them in.
+	Doubts  []uint64 `protobuf:"fixed64,9,rep,packed,name=doubts,proto3" json:"doubts,omitempty"`
+	Receipt *Receipt `protobuf:"bytes,10,opt,name=receipt,proto3" json:"receipt,omitempty"`
 }
 
 func (m *Message) Reset()         { *m = Message{} }
@@ -73,29 +75,77 @@ func (m *Message) XXX_DiscardUnknown() {
 
 var xxx_messageInfo_Message proto.InternalMessageInfo
 
+// Receipt says who holds all that the receiver had announced by some of its marks, but for those in doubt and those in blocks.
+type Receipt struct {
+	// Rising. The sender itself has got as far as the last.
+	Marks []uint64 `protobuf:"fixed64,1,rep,packed,name=marks,proto3" json:"marks,omitempty"`
+	// The hash of the validators' addresses, in order.
+	Roll []byte `protobuf:"bytes,2,opt,name=roll,proto3" json:"roll,omitempty"`
+	// For each of those validators, how many of the marks it is known to have got to.
+	Reached []byte `protobuf:"bytes,3,opt,name=reached,proto3" json:"reached,omitempty"`
+}
+
+func (m *Receipt) Reset()         { *m = Receipt{} }
+func (m *Receipt) String() string { return proto.CompactTextString(m) }
+func (*Receipt) ProtoMessage()    {}
+func (*Receipt) Descriptor() ([]byte, []int) {
+	return fileDescriptor_fb7b2f063c3233de, []int{1}
+}
+func (m *Receipt) XXX_Unmarshal(b []byte) error {
+	return m.Unmarshal(b)
+}
+func (m *Receipt) XXX_Marshal(b []byte, deterministic bool) ([]byte, error) {
+	if deterministic {
+		return xxx_messageInfo_Receipt.Marshal(b, m, deterministic)
+	} else {
+		b = b[:cap(b)]
+		n, err := m.MarshalToSizedBuffer(b)
+		if err != nil {
+			return nil, err
+		}
+		return b[:n], nil
+	}
+}
+func (m *Receipt) XXX_Merge(src proto.Message) {
+	xxx_messageInfo_Receipt.Merge(m, src)
+}
+func (m *Receipt) XXX_Size() int {
+	return m.Size()
+}
+func (m *Receipt) XXX_DiscardUnknown() {
+	xxx_messageInfo_Receipt.DiscardUnknown(m)
+}
+
+var xxx_messageInfo_Receipt proto.InternalMessageInfo
+
 func init() {
 	proto.RegisterType((*Message)(nil), "changeover.pool.v1.Message")
+	proto.RegisterType((*Receipt)(nil), "changeover.pool.v1.Receipt")
 }
 
 func init() { proto.RegisterFile("changeover/pool/v1/pool.proto", fileDescriptor_fb7b2f063c3233de) }
 
 var fileDescriptor_fb7b2f063c3233de = []byte{
-	// 238 bytes of a gzipped FileDescriptorProto
-	0x1f, 0x8b, 0x08, 0x00, 0x00, 0x00, 0x00, 0x00, 0x02, 0xff, 0xe2, 0x92, 0x4d, 0xce, 0x48, 0xcc,
-	0x4b, 0x4f, 0xcd, 0x2f, 0x4b, 0x2d, 0xd2, 0x2f, 0xc8, 0xcf, 0xcf, 0xd1, 0x2f, 0x33, 0x04, 0xd3,
-	0x7a, 0x05, 0x45, 0xf9, 0x25, 0xf9, 0x42, 0x42, 0x08, 0x69, 0x3d, 0xb0, 0x70, 0x99, 0xa1, 0x94,
-	0x48, 0x7a, 0x7e, 0x7a, 0x3e, 0x58, 0x5a, 0x1f, 0xc4, 0x82, 0xa8, 0x54, 0x5a, 0xc1, 0xc8, 0xc5,
-	0xee, 0x9b, 0x5a, 0x5c, 0x9c, 0x98, 0x9e, 0x2a, 0x24, 0xc4, 0xc5, 0x92, 0x91, 0x58, 0x96, 0x2a,
-	0xc1, 0xa8, 0xc0, 0xac, 0xc1, 0x16, 0x04, 0x66, 0x83, 0xc4, 0xca, 0x13, 0xf3, 0x4a, 0x24, 0x98,
-	0x20, 0x62, 0x20, 0x36, 0x48, 0x2c, 0x27, 0x31, 0x39, 0x5b, 0x82, 0x19, 0x22, 0x06, 0x62, 0x0b,
-	0x09, 0x70, 0x31, 0x97, 0x54, 0x14, 0x4b, 0xb0, 0x28, 0x30, 0x6b, 0xf0, 0x04, 0x81, 0x98, 0x20,
-	0x91, 0xd4, 0xa2, 0x44, 0x09, 0x56, 0x05, 0x46, 0x0d, 0x96, 0x20, 0x10, 0x53, 0x48, 0x8a, 0x8b,
-	0xa3, 0x28, 0x35, 0x39, 0x35, 0xb3, 0xa0, 0xa4, 0x58, 0x82, 0x0d, 0xac, 0x17, 0xce, 0x17, 0x52,
-	0xe4, 0xe2, 0x81, 0xb1, 0xe3, 0x41, 0xda, 0xd8, 0xc1, 0xda, 0xb8, 0x61, 0x62, 0xae, 0x45, 0x89,
-	0x4e, 0x46, 0x27, 0x1e, 0xca, 0x31, 0x9c, 0x78, 0x24, 0xc7, 0x78, 0xe1, 0x91, 0x1c, 0xe3, 0x83,
-	0x47, 0x72, 0x8c, 0x13, 0x1e, 0xcb, 0x31, 0x5c, 0x78, 0x2c, 0xc7, 0x70, 0xe3, 0xb1, 0x1c, 0x43,
-	0x94, 0x08, 0x52, 0x88, 0xe4, 0xe5, 0xa7, 0xa4, 0x82, 0x83, 0x23, 0x89, 0x0d, 0xec, 0x4b, 0x63,
-	0x40, 0x00, 0x00, 0x00, 0xff, 0xff, 0x7f, 0x45, 0x2b, 0xc2, 0x30, 0x01, 0x00, 0x00,
+	// 303 bytes of a gzipped FileDescriptorProto
+	0x1f, 0x8b, 0x08, 0x00, 0x00, 0x00, 0x00, 0x00, 0x02, 0xff, 0x64, 0x91, 0xb1, 0x6e, 0x83, 0x30,
+	0x10, 0x40, 0x71, 0x20, 0x40, 0xdd, 0x0c, 0x91, 0x85, 0x2a, 0xab, 0x55, 0x2d, 0x94, 0x89, 0x09,
+	0x94, 0x54, 0xfd, 0x81, 0x8e, 0x91, 0xb2, 0x78, 0xec, 0xe6, 0x80, 0x05, 0x55, 0x28, 0x46, 0x86,
+	0xd2, 0x7e, 0x46, 0x3f, 0x2b, 0x63, 0xc6, 0x8c, 0x2d, 0xfc, 0x48, 0x75, 0x86, 0xa8, 0x95, 0x3a,
+	0xf1, 0xee, 0xdd, 0xe1, 0xf3, 0xf9, 0xf0, 0x7d, 0x5a, 0x88, 0x2a, 0x97, 0xaa, 0x93, 0x3a, 0xa9,
+	0x95, 0x2a, 0x93, 0x6e, 0x6d, 0xbe, 0x71, 0xad, 0x55, 0xab, 0x08, 0xf9, 0x4d, 0xc7, 0x46, 0x77,
+	0xeb, 0xdb, 0x20, 0x57, 0xb9, 0x32, 0xe9, 0x04, 0x68, 0xac, 0x5c, 0x9d, 0x11, 0xf6, 0x76, 0xb2,
+	0x69, 0x44, 0x2e, 0x09, 0xc1, 0x4e, 0x21, 0x3a, 0x49, 0x51, 0x68, 0x47, 0x2e, 0x37, 0x0c, 0xee,
+	0x5d, 0x54, 0x2d, 0x9d, 0x8d, 0x0e, 0x18, 0x5c, 0x29, 0xd2, 0x03, 0xb5, 0x47, 0x07, 0x4c, 0x96,
+	0xd8, 0x6e, 0x3f, 0x1a, 0xea, 0x84, 0x76, 0xb4, 0xe0, 0x80, 0x60, 0xa4, 0x16, 0x74, 0x1e, 0xa2,
+	0xc8, 0xe1, 0x80, 0xf0, 0xdf, 0xab, 0xd0, 0x07, 0xea, 0x1b, 0x65, 0x98, 0xdc, 0x60, 0x37, 0x53,
+	0x6f, 0xfb, 0xb6, 0xa1, 0x57, 0xe6, 0xb4, 0x29, 0x22, 0x8f, 0xd8, 0xd3, 0x32, 0x95, 0x2f, 0x75,
+	0x4b, 0x71, 0x88, 0xa2, 0xeb, 0xcd, 0x5d, 0xfc, 0x7f, 0xa6, 0x98, 0x8f, 0x25, 0xfc, 0x52, 0xbb,
+	0x75, 0x7c, 0x77, 0xe9, 0x6d, 0x1d, 0xdf, 0x5b, 0xfa, 0xab, 0x1d, 0xf6, 0xa6, 0x3c, 0x09, 0xf0,
+	0x1c, 0xba, 0x35, 0xd3, 0x68, 0x63, 0x00, 0xf7, 0xd1, 0xaa, 0x2c, 0xe9, 0x2c, 0x44, 0xd1, 0x82,
+	0x1b, 0x26, 0x14, 0xfa, 0x8a, 0xb4, 0x90, 0x19, 0xb5, 0x8d, 0xbe, 0x84, 0x4f, 0x9b, 0xe3, 0x37,
+	0xb3, 0x8e, 0x3d, 0x43, 0xa7, 0x9e, 0xa1, 0xaf, 0x9e, 0xa1, 0xcf, 0x81, 0x59, 0xa7, 0x81, 0x59,
+	0xe7, 0x81, 0x59, 0xcf, 0xc1, 0x9f, 0x85, 0x54, 0x2a, 0x93, 0x66, 0x1b, 0x7b, 0xd7, 0x3c, 0xf2,
+	0xc3, 0x4f, 0x00, 0x00, 0x00, 0xff, 0xff, 0xeb, 0xc5, 0x9c, 0xf5, 0xaf, 0x01, 0x00, 0x00,
 }
 
 func (m *Message) Marshal() (dAtA []byte, err error) {
@@ -118,19 +168,31 @@ func (m *Message) MarshalToSizedBuffer(dAtA []byte) (int, error) {
 	_ = i
 	var l int
 	_ = l
-	if m.ReceiptsEra != 0 {
-		i = encodeVarintPool(dAtA, i, uint64(m.ReceiptsEra))
-		i--
-		dAtA[i] = 0x38
-	}
-	if len(m.Receipts) > 0 {
-		for iNdEx := len(m.Receipts) - 1; iNdEx >= 0; iNdEx-- {
-			i -= 8
-			encoding_binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Receipts[iNdEx]))
+	if m.Receipt != nil {
+		{
+			size, err := m.Receipt.MarshalToSizedBuffer(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = encodeVarintPool(dAtA, i, uint64(size))
 		}
-		i = encodeVarintPool(dAtA, i, uint64(len(m.Receipts)*8))
 		i--
-		dAtA[i] = 0x32
+		dAtA[i] = 0x52
+	}
+	if len(m.Doubts) > 0 {
+		for iNdEx := len(m.Doubts) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			encoding_binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Doubts[iNdEx]))
+		}
+		i = encodeVarintPool(dAtA, i, uint64(len(m.Doubts)*8))
+		i--
+		dAtA[i] = 0x4a
+	}
+	if m.Mark != 0 {
+		i = encodeVarintPool(dAtA, i, uint64(m.Mark))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.Era != 0 {
 		i = encodeVarintPool(dAtA, i, uint64(m.Era))
@@ -176,6 +238,52 @@ func (m *Message) MarshalToSizedBuffer(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *Receipt) Marshal() (dAtA []byte, err error) {
+	size := m.Size()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBuffer(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Receipt) MarshalTo(dAtA []byte) (int, error) {
+	size := m.Size()
+	return m.MarshalToSizedBuffer(dAtA[:size])
+}
+
+func (m *Receipt) MarshalToSizedBuffer(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if len(m.Reached) > 0 {
+		i -= len(m.Reached)
+		copy(dAtA[i:], m.Reached)
+		i = encodeVarintPool(dAtA, i, uint64(len(m.Reached)))
+		i--
+		dAtA[i] = 0x1a
+	}
+	if len(m.Roll) > 0 {
+		i -= len(m.Roll)
+		copy(dAtA[i:], m.Roll)
+		i = encodeVarintPool(dAtA, i, uint64(len(m.Roll)))
+		i--
+		dAtA[i] = 0x12
+	}
+	if len(m.Marks) > 0 {
+		for iNdEx := len(m.Marks) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			encoding_binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Marks[iNdEx]))
+		}
+		i = encodeVarintPool(dAtA, i, uint64(len(m.Marks)*8))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
 func encodeVarintPool(dAtA []byte, offset int, v uint64) int {
 	offset -= sovPool(v)
 	base := offset
@@ -211,11 +319,35 @@ func (m *Message) Size() (n int) {
 	if m.Era != 0 {
 		n += 1 + sovPool(uint64(m.Era))
 	}
-	if len(m.Receipts) > 0 {
-		n += 1 + sovPool(uint64(len(m.Receipts)*8)) + len(m.Receipts)*8
+	if m.Mark != 0 {
+		n += 1 + sovPool(uint64(m.Mark))
 	}
-	if m.ReceiptsEra != 0 {
-		n += 1 + sovPool(uint64(m.ReceiptsEra))
+	if len(m.Doubts) > 0 {
+		n += 1 + sovPool(uint64(len(m.Doubts)*8)) + len(m.Doubts)*8
+	}
+	if m.Receipt != nil {
+		l = m.Receipt.Size()
+		n += 1 + l + sovPool(uint64(l))
+	}
+	return n
+}
+
+func (m *Receipt) Size() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if len(m.Marks) > 0 {
+		n += 1 + sovPool(uint64(len(m.Marks)*8)) + len(m.Marks)*8
+	}
+	l = len(m.Roll)
+	if l > 0 {
+		n += 1 + l + sovPool(uint64(l))
+	}
+	l = len(m.Reached)
+	if l > 0 {
+		n += 1 + l + sovPool(uint64(l))
 	}
 	return n
 }
@@ -462,7 +594,26 @@ func (m *Message) Unmarshal(dAtA []byte) error {
 					break
 				}
 			}
-		case 6:
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Mark", wireType)
+			}
+			m.Mark = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowPool
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Mark |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
 			if wireType == 1 {
 				var v uint64
 				if (iNdEx + 8) > l {
@@ -470,7 +621,7 @@ func (m *Message) Unmarshal(dAtA []byte) error {
 				}
 				v = uint64(encoding_binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 				iNdEx += 8
-				m.Receipts = append(m.Receipts, v)
+				m.Doubts = append(m.Doubts, v)
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -499,8 +650,8 @@ func (m *Message) Unmarshal(dAtA []byte) error {
 				}
 				var elementCount int
 				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.Receipts) == 0 {
-					m.Receipts = make([]uint64, 0, elementCount)
+				if elementCount != 0 && len(m.Doubts) == 0 {
+					m.Doubts = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint64
@@ -509,16 +660,16 @@ func (m *Message) Unmarshal(dAtA []byte) error {
 					}
 					v = uint64(encoding_binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 					iNdEx += 8
-					m.Receipts = append(m.Receipts, v)
+					m.Doubts = append(m.Doubts, v)
 				}
 			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field Receipts", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Doubts", wireType)
 			}
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReceiptsEra", wireType)
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Receipt", wireType)
 			}
-			m.ReceiptsEra = 0
+			var msglen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return ErrIntOverflowPool
@@ -528,11 +679,198 @@ func (m *Message) Unmarshal(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ReceiptsEra |= uint64(b&0x7F) << shift
+				msglen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			if msglen < 0 {
+				return ErrInvalidLengthPool
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return ErrInvalidLengthPool
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Receipt == nil {
+				m.Receipt = &Receipt{}
+			}
+			if err := m.Receipt.Unmarshal(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := skipPool(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return ErrInvalidLengthPool
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *Receipt) Unmarshal(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return ErrIntOverflowPool
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Receipt: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Receipt: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(encoding_binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.Marks = append(m.Marks, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return ErrIntOverflowPool
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return ErrInvalidLengthPool
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return ErrInvalidLengthPool
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.Marks) == 0 {
+					m.Marks = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(encoding_binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.Marks = append(m.Marks, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Marks", wireType)
+			}
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Roll", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowPool
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return ErrInvalidLengthPool
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return ErrInvalidLengthPool
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Roll = append(m.Roll[:0], dAtA[iNdEx:postIndex]...)
+			if m.Roll == nil {
+				m.Roll = []byte{}
+			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reached", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowPool
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return ErrInvalidLengthPool
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return ErrInvalidLengthPool
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Reached = append(m.Reached[:0], dAtA[iNdEx:postIndex]...)
+			if m.Reached == nil {
+				m.Reached = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := skipPool(dAtA[iNdEx:])

@@ -120,7 +120,9 @@ func (q *queue) remove(e *entry) {
 		return
 	}
 	e.gone = true
-	e.wake()
+	if e.left != nil {
+		close(e.left)
+	}
 	delete(q.byID, e.id)
 	q.held[e.class].count--
 	q.held[e.class].bytes -= len(e.tx)

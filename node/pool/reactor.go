@@ -19,7 +19,7 @@ const (
 	// Channel is the pool's channel on a peer connection.
 	Channel = 0x73
 
-	// keepers is how many peers are sent a client's transaction unasked, so that it outlives this node.
+	// keepers is how many peers are sent a client's transaction unasked, so that it spreads sooner.
 	keepers = 3
 	peerKey = "pool.peer"
 )
@@ -41,16 +41,19 @@ type Reactor struct {
 	gossip  Gossip
 	running sync.WaitGroup
 
-	mu       sync.Mutex // of the peers too; taken before the pool's
-	peers    []*peer
-	standing Standing
+	mu        sync.Mutex // of the peers too; taken before the pool's
+	peers     []*peer
+	standing  Standing
+	announced uint64 // the last serial given to an entry
+	custody   custody
+	clients   map[chan struct{}]*entry // each waits for its entry to be safe
 	// asked holds what has been asked for and not yet checked, so that it is asked of only one peer.
 	asked map[ID]request
 }
 
 // NewReactor connects a pool, which must not be in use yet.
 func NewReactor(pool *Pool, gossip Gossip) *Reactor {
-	r := &Reactor{pool: pool, gossip: gossip, asked: map[ID]request{}}
+	r := &Reactor{pool: pool, gossip: gossip, asked: map[ID]request{}, clients: map[chan struct{}]*entry{}}
 	r.BaseReactor = *p2p.NewBaseReactor("Pool", r)
 	pool.spread = r.spread
 	return r
@@ -107,7 +110,7 @@ func (r *Reactor) AddPeer(connection p2p.Peer) {
 	}
 	r.peers = append(r.peers, p)
 	if !r.gossip.Silent {
-		p.offer(r.pool.entries(), r.pool.limits.Txs)
+		r.offer(p, r.pool.entries())
 	}
 	p.hurry() // to tell it this node's era
 	r.running.Go(func() { r.check(p) })
@@ -155,8 +158,7 @@ func (r *Reactor) Receive(e p2p.Envelope) {
 			r.release(id, p)
 		}
 		p.era = message.Era
-		r.heldBy(p.era, p, message.Have...)
-		r.heldBy(message.ReceiptsEra, p, message.Receipts...)
+		r.hearCustody(p, message)
 		p.offered = appendUpTo(p.offered, most, message.Have...)
 		if !r.gossip.Silent {
 			p.owed = appendUpTo(p.owed, most, message.Want...)
@@ -165,21 +167,32 @@ func (r *Reactor) Receive(e p2p.Envelope) {
 	}
 }
 
-// spread tells the peers of entries. A client's new one is sent outright to a few.
+// spread tells the peers of entries. A client's new one is sent outright to a few, who change each second.
 func (r *Reactor) spread(entries ...*entry) {
-	if r.gossip.Silent || len(entries) == 0 {
+	if len(entries) == 0 {
 		return
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	e := entries[0]
-	if len(entries) == 1 && e.local && !e.spread {
-		r.push(e, keepers)
+	first := entries[0]
+	push := first.local && first.serial == 0
+	for _, e := range entries {
+		if e.serial == 0 {
+			r.announced++
+			e.serial = r.announced
+		}
+	}
+	if r.gossip.Silent {
 		return
 	}
-	e.spread = true
-	for _, p := range r.peers {
-		p.offer(entries, r.pool.limits.Txs)
+	turn := int(r.pool.now().Unix())
+	for i, p := range r.peers {
+		r.offer(p, entries)
+		if push && (turn+i)%len(r.peers) < keepers {
+			if p.hurry(); p.pulls {
+				p.owed = appendUpTo(p.owed, r.pool.limits.Txs, first.id)
+			}
+		}
 	}
 }
 

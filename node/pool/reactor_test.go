@@ -3,6 +3,7 @@ package pool
 import (
 	"bytes"
 	"context"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,9 +16,13 @@ import (
 	cmtconfig "github.com/cometbft/cometbft/config"
 	"github.com/cometbft/cometbft/mempool"
 	"github.com/cometbft/cometbft/p2p"
+	"github.com/cometbft/cometbft/p2p/mock"
 	"github.com/cometbft/cometbft/proxy"
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
+
+	"changeover/handoff"
+	"changeover/internal/recent"
 )
 
 const patience = time.Minute
@@ -26,6 +31,7 @@ const patience = time.Minute
 type member struct {
 	*chain
 	*Reactor
+	address  handoff.Address
 	behind   atomic.Bool
 	deaf     atomic.Bool // to requests
 	received atomic.Int64
@@ -42,13 +48,33 @@ func (m *member) Receive(e p2p.Envelope) {
 }
 
 func newMembers(t *testing.T, count int) (members []*member) {
-	for range count {
-		m := &member{chain: newChain(t, testLimits)}
+	for i := range count {
+		m := &member{chain: newChain(t, testLimits), address: handoff.Address{byte(i + 1)}}
 		m.Reactor = NewReactor(m.Pool, Gossip{Interval: 5 * time.Millisecond, Ready: func() bool { return !m.behind.Load() }})
 		start(t, m)
 		members = append(members, m)
 	}
+	entrust(members, members)
 	return members
+}
+
+// entrust tells members of some sets, in each of which all have equal power.
+func entrust(members []*member, validators ...[]*member) {
+	sets := make([]handoff.Set, len(validators))
+	for i, set := range validators {
+		for _, v := range set {
+			sets[i] = append(sets[i], handoff.Member{Address: v.address, Power: 1})
+		}
+	}
+	for _, m := range members {
+		m.Entrust(m.address, sets...)
+	}
+}
+
+func line(members ...*member) {
+	for i := range members[1:] {
+		connect(members[i].Switch, members[i+1].Switch)
+	}
 }
 
 func start(t *testing.T, reactor p2p.Reactor) *p2p.Switch {
@@ -72,9 +98,7 @@ func (m *member) await(txs [][]byte) {
 
 func TestAStreamSentToEveryNodeInTurnReachesAllInOrder(t *testing.T) {
 	members, txs := newMembers(t, 5), stream(t, 300)
-	for i := range members[1:] {
-		connect(members[i].Switch, members[i+1].Switch)
-	}
+	line(members...)
 	members[0].submit(txs[0])
 	for _, m := range members {
 		m.await(txs[:1])
@@ -111,11 +135,11 @@ func TestWhatPeersSendWaitsWhileTheNodeIsBehind(t *testing.T) {
 
 	soon, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
 	defer cancel()
-	require.False(t, entry.AwaitShared(soon, IDOf(txs[2])), "no peer has checked it")
+	require.False(t, entry.AwaitSafe(soon, IDOf(txs[2])), "no peer has checked it")
 	require.Empty(t, late.Txs())
 
 	late.behind.Store(false)
-	require.True(t, entry.AwaitShared(t.Context(), IDOf(txs[2])))
+	require.True(t, entry.AwaitSafe(t.Context(), IDOf(txs[2])))
 	require.Equal(t, txs, late.proposal())
 }
 
@@ -128,7 +152,7 @@ func TestAPeerCannotFillMemoryWhileTheNodeIsBehind(t *testing.T) {
 	for i := range 500 {
 		ids := slices.Repeat([]ID{ID(i)}, 1000)
 		tx := append(make([]byte, 100_000), byte(i), byte(i>>8))
-		victim.Receive(p2p.Envelope{Src: from, Message: &Message{Have: ids, Want: ids, Txs: [][]byte{tx}}})
+		victim.Receive(p2p.Envelope{Src: from, Message: &Message{Have: ids, Want: ids, Txs: [][]byte{tx}, Mark: 1}})
 	}
 	victim.Reactor.mu.Lock()
 	defer victim.Reactor.mu.Unlock()
@@ -136,6 +160,7 @@ func TestAPeerCannotFillMemoryWhileTheNodeIsBehind(t *testing.T) {
 	require.Less(t, p.inboxSize, inboxBytes+200_000)
 	require.Len(t, victim.asked, len(p.inbox))
 	require.LessOrEqual(t, max(len(p.offered), len(p.owed)), testLimits.Txs)
+	require.LessOrEqual(t, max(p.account.openIDs, len(p.doubts)), 2*testLimits.Txs)
 
 	crowd, err := (&Message{Txs: make([][]byte, 100_000)}).Marshal()
 	require.NoError(t, err)
@@ -158,14 +183,14 @@ func TestWhatBlocksPassOverIsOfferedAgain(t *testing.T) {
 func (m *member) isSafe(tx []byte) bool {
 	soon, cancel := context.WithTimeout(m.t.Context(), 100*time.Millisecond)
 	defer cancel()
-	return m.AwaitShared(soon, IDOf(tx))
+	return m.AwaitSafe(soon, IDOf(tx))
 }
 
 func (m *member) awaitSafe(tx []byte) {
 	m.t.Helper()
 	ctx, cancel := context.WithTimeout(m.t.Context(), patience)
 	defer cancel()
-	require.True(m.t, m.AwaitShared(ctx, IDOf(tx)))
+	require.True(m.t, m.AwaitSafe(ctx, IDOf(tx)))
 }
 
 func TestAnHeirLogsAPaymentThatItHadToAskFor(t *testing.T) {
@@ -183,67 +208,111 @@ func TestAnHeirLogsAPaymentThatItHadToAskFor(t *testing.T) {
 	}, patience, time.Millisecond)
 }
 
-func TestOnlyANodeThatWillOutliveTheOldSetMakesAPaymentSafe(t *testing.T) {
-	members, txs := newMembers(t, 5), stream(t, 4)
-	entry, heir := members[0], members[4]
-	stand := func(heirsEra, lasting uint64) {
-		for _, m := range members[:4] {
-			m.Stand(Standing{Lasting: lasting})
-		}
-		heir.Stand(Standing{Era: heirsEra, Lasting: lasting})
+func TestAPaymentIsSafeOnlyOnceEveryQuorumHasAHolder(t *testing.T) {
+	members, tx := newMembers(t, 6), pay(t, 1, 0)
+	entry, sentry, validators := members[0], members[1], members[2:]
+	var absent []*member
+	for i := range 6 {
+		absent = append(absent, &member{address: handoff.Address{byte(100 + i)}})
 	}
-	path := filepath.Join(t.TempDir(), "log")
-	require.NoError(t, heir.OpenLog(path))
-	heir.behind.Store(true)
-	for i := range members[1:] { // in a line
-		connect(members[i].Switch, members[i+1].Switch)
-	}
+	entrust(members, slices.Concat(validators, absent)) // of ten, three are too few
+	line(members[:5]...)
+	entry.submit(tx)
+	validators[2].await([][]byte{tx})
+	require.False(t, entry.isSafe(tx))
+	require.False(t, sentry.isSafe(tx), "nor may a client that sends it again be told that it is had")
 
-	stand(1, 0)
+	line(members[4:]...)
+	entry.awaitSafe(tx)
+	require.True(t, validators[3].Holds(IDOf(tx)))
+}
+
+func TestFromArmingAThirdOfTheNewSetMustHoldAPaymentToo(t *testing.T) {
+	members, txs := newMembers(t, 6), stream(t, 3)
+	old, next, entry := members[:2], members[2:], members[0]
+	for _, m := range next[1:] {
+		m.behind.Store(true)
+	}
+	line(members...)
+
+	entrust(members, old, nil)
 	entry.submit(txs[0])
 	entry.awaitSafe(txs[0]) // the new set is not ready, and nobody waits for it
 
-	stand(1, 1)
+	entrust(members[1:], old, next)
 	entry.submit(txs[1])
-	members[3].await(txs[:2])
-	require.False(t, entry.isSafe(txs[1]), "only old nodes hold it")
-	require.False(t, members[2].isSafe(txs[1]), "nor may a client that sends it again be told that it is had")
-	heir.behind.Store(false)
+	next[0].await(txs[:2])
+	require.False(t, entry.isSafe(txs[1]), "the entry has yet to hear of arming, but its peers have")
+	entrust(members, old, next)
+	require.False(t, entry.isSafe(txs[1]), "only a quarter of the new set holds it")
+	next[1].behind.Store(false)
 	entry.awaitSafe(txs[1])
-	require.True(t, heir.Holds(IDOf(txs[1])))
+	require.True(t, next[1].Holds(IDOf(txs[1])))
 
-	members[3].submit(txs[2])
-	members[3].awaitSafe(txs[2])
-	require.Eventually(t, func() bool {
-		logged, err := os.ReadFile(path)
-		return err == nil && bytes.Contains(logged, txs[2])
-	}, patience, time.Millisecond)
-
-	stand(1, 2) // a later handoff
-	heir.submit(txs[3])
-	entry.await(txs)
-	require.False(t, heir.isSafe(txs[3]))
-	require.False(t, entry.isSafe(txs[1]))
-	entry.Stand(Standing{Era: 2, Lasting: 2})
-	members[1].Press(IDOf(txs[3]))
-	heir.awaitSafe(txs[3])
+	entrust(members, next, nil)
+	entry.submit(txs[2])
+	entry.awaitSafe(txs[2])
 }
 
-func TestPeersThatClaimToLastAndKeepSilentHoldNothingUp(t *testing.T) {
+func TestWhatStopsOnTheWayIsSafeOnlyInABlockAndHoldsNothingElseUp(t *testing.T) {
+	members, tx, later := newMembers(t, 4), pay(t, 1, 0), pay(t, 2, 0)
+	entry, sentry, validator := members[0], members[2], members[3]
+	entrust(members, members[3:])
+	sentry.submit(vote(t, 1, 0)) // which has the same sequence
+	entry.submit(tx, later)
+	line(members[:2]...)
+	members[1].await([][]byte{tx, later})
+	line(members[1:]...)
+	entry.awaitSafe(later)
+	require.False(t, validator.Holds(IDOf(tx)))
+	require.False(t, entry.isSafe(tx), "though a receipt has come for a later one")
+	entry.commit(tx)
+	entry.awaitSafe(tx)
+}
+
+func TestPeersThatKeepSilentHoldNothingUp(t *testing.T) {
 	members, tx := newMembers(t, 6), pay(t, 1, 0)
-	entry, neighbour, heir, liars := members[0], members[1], members[2], members[3:]
-	entry.Stand(Standing{Lasting: 1})
-	neighbour.Stand(Standing{Lasting: 1})
-	heir.Stand(Standing{Era: 1, Lasting: 1})
-	for _, liar := range liars {
-		liar.Stand(Standing{Era: 9, Lasting: 1})
-		liar.behind.Store(true)
-		connect(entry.Switch, liar.Switch)
+	entry := members[0]
+	entrust(members, members[2:3])
+	for _, silent := range members[3:] {
+		silent.behind.Store(true)
+		line(entry, silent)
 	}
-	connect(entry.Switch, neighbour.Switch)
-	connect(neighbour.Switch, heir.Switch)
+	line(members[:3]...)
 	entry.submit(tx)
 	entry.awaitSafe(tx)
+}
+
+func FuzzMessage(f *testing.F) {
+	for _, m := range []*Message{
+		{Have: []ID{1, 2}, Want: []ID{3}, Lack: []ID{1}, Txs: [][]byte{{1}}, Mark: 2, Doubts: []ID{4}},
+		{Receipt: &Receipt{Marks: []uint64{1, math.MaxUint64}, Reached: []byte{2, 3}}},
+		{Receipt: &Receipt{Reached: []byte{1, 1}}},
+	} {
+		seed, err := m.Marshal()
+		require.NoError(f, err)
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, wire []byte) {
+		var message Message
+		if new(Reactor).FilterMsgBytes(Channel, nil, wire) != nil || message.Unmarshal(wire) != nil {
+			return
+		}
+		pool := &Pool{limits: Limits{Txs: 4}, queue: newQueue(), saved: recent.New[ID](1)}
+		r, connection := NewReactor(pool, Gossip{Ready: func() bool { return true }}), mock.NewPeer(nil)
+		defer func() { _ = connection.Stop() }()
+		r.Entrust(handoff.Address{}, handoff.Set{{Address: handoff.Address{1}, Power: 1}, {Address: handoff.Address{2}, Power: 1}})
+		p := r.InitPeer(connection).Get(peerKey).(*peer)
+		p.pulls, r.peers, r.announced = true, []*peer{p}, 5
+		if message.Receipt != nil {
+			message.Receipt.Roll = r.custody.hash
+		}
+		for range 2 {
+			r.Receive(p2p.Envelope{Src: connection, Message: &message})
+			r.compose(p, true)
+		}
+		require.LessOrEqual(t, r.custody.safe, r.announced, "no peer can vouch for what is yet to come")
+	})
 }
 
 // atTheTip is what a stock mempool must believe of a peer before it sends anything.

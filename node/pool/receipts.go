@@ -1,85 +1,134 @@
 package pool
 
-// heirs is how many peers that will last are sent a transaction unasked, by a node that will not.
-const heirs = 2
+import (
+	"context"
 
-// Stand is to be called after each block.
-func (r *Reactor) Stand(s Standing) {
+	cmttypes "github.com/cometbft/cometbft/types"
+
+	"changeover/handoff"
+)
+
+// largestReceipt has room for two sets of the most validators that CometBFT allows.
+const largestReceipt = 2*cmttypes.MaxVotesCount + 8*mostMarks + 64
+
+// Entrust is to be called after each block, with this node's consensus address and the sets whose quorums may go on with the chain.
+func (r *Reactor) Entrust(self handoff.Address, sets ...handoff.Set) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if s == r.standing {
+	if !r.custody.entrust(self, sets) {
 		return
 	}
-	r.pool.mu.Lock()
-	r.standing, r.pool.standing = s, s
-	r.pool.mu.Unlock()
 	for _, p := range r.peers {
-		p.receipts = nil // they were for another era
-		p.hurry()
+		r.custody.hear(p.receipt, p.marked) // the peer may have had the block first
+		p.account.closed = false
 	}
+	r.passOnCustody()
 }
 
-// Press seeks keepers for a transaction that a client has sent again, unless it is safe.
-func (r *Reactor) Press(id ID) {
+// AwaitSafe reports whether, before ctx ends, every quorum has a holder of a transaction, or it has left the pool.
+func (r *Reactor) AwaitSafe(ctx context.Context, id ID) bool {
+	e, left := r.pool.watch(id)
+	if e == nil {
+		return true
+	}
+	safe := make(chan struct{})
+	r.mu.Lock()
+	if r.isSafe(e) {
+		r.mu.Unlock()
+		return true
+	}
+	r.clients[safe] = e
+	r.mu.Unlock()
+	select {
+	case <-safe:
+	case <-left:
+	case <-ctx.Done():
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if e := r.pool.unsafe(id); e != nil && !r.gossip.Silent {
-		r.push(e, keepers)
-	}
+	_, waits := r.clients[safe]
+	delete(r.clients, safe)
+	return !waits || r.pool.get(id) != e
 }
 
-// push sends an entry outright to some peers, who change each second, and offers it to the rest. Heirs
-// come on top of those, so that a peer which only says that it will last takes no honest keeper's place.
-func (r *Reactor) push(e *entry, keepers int) {
-	first, most, found := int(r.pool.now().Unix()), r.pool.limits.Txs, 0
-	for i := range r.peers {
-		p := r.peers[(first+i)%len(r.peers)]
-		isHeir := !r.standing.Lasts() && p.era >= r.standing.Lasting && found < heirs
-		if isHeir {
-			found++
-		}
-		if isHeir || i < keepers {
-			p.owed = appendUpTo(p.owed, most, e.id)
-			p.hurry()
-		} else if !e.spread {
-			p.offer([]*entry{e}, most)
-		}
+// watch returns an entry, if it waits here, and a channel that is closed when it no longer does.
+func (p *Pool) watch(id ID) (*entry, <-chan struct{}) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	e := p.queue.byID[id]
+	if e == nil {
+		return nil, nil
 	}
-	e.spread = true
+	if e.left == nil {
+		e.left = make(chan struct{})
+	}
+	return e, e.left
 }
 
-// heldBy notes a peer's word that a node of an era holds these. Between nodes that will not last, such
-// word is passed on: the one that took a transaction may have only their like for neighbours.
-func (r *Reactor) heldBy(era uint64, teller *peer, ids ...ID) {
-	for _, e := range r.pool.shared(era, ids...) {
-		for _, p := range r.peers {
-			if p != teller && p.pulls && p.era < r.standing.Lasting {
-				r.receipt(p, e.id, p == e.pusher)
+func (r *Reactor) isSafe(e *entry) bool {
+	return e.serial > 0 && e.serial <= r.custody.safe && !e.doubted
+}
+
+// hearCustody takes doubts before the receipt, which does not cover them.
+func (r *Reactor) hearCustody(p *peer, message *Message) {
+	for _, id := range message.Doubts {
+		if e := r.pool.get(id); e != nil && !e.doubted && !r.isSafe(e) {
+			e.doubted = true
+			for _, other := range r.peers {
+				r.doubt(other, id)
 			}
 		}
 	}
+	r.doubt(p, p.account.add(batch{message.Have, message.Mark}, 2*r.pool.limits.Txs)...)
+	if message.Receipt == nil || message.Receipt.Size() > largestReceipt {
+		return
+	}
+	if p.receipt = message.Receipt; r.custody.hear(p.receipt, p.marked) {
+		r.passOnCustody()
+	}
 }
 
-func (r *Reactor) receipt(p *peer, id ID, awaited bool) {
-	p.receipts = appendUpTo(p.receipts, r.pool.limits.Txs, id)
-	if awaited {
-		p.confirm()
-	} else {
+func (r *Reactor) doubt(p *peer, ids ...ID) {
+	if p.pulls && len(ids) > 0 {
+		p.doubts = appendUpTo(p.doubts, 2*r.pool.limits.Txs, ids...)
 		ring(p.soon)
 	}
 }
 
-// answerPush is for a transaction that a peer sent unasked, and that this node holds: a client may be waiting.
-func (r *Reactor) answerPush(p *peer, id ID) {
-	p.news = appendUpTo(p.news, r.pool.limits.Txs, id)
-	p.confirm()
-	if r.standing.Lasts() || p.era >= r.standing.Lasting {
-		return
+// passOnCustody tells those who wait, clients and peers, what has been learnt.
+func (r *Reactor) passOnCustody() {
+	for safe, e := range r.clients {
+		if r.isSafe(e) {
+			close(safe)
+			delete(r.clients, safe)
+		}
 	}
-	if e := r.pool.unsafe(id); e == nil {
-		r.receipt(p, id, true)
-	} else if !r.gossip.Silent {
-		e.pusher = p
-		r.push(e, 0)
+	for _, p := range r.peers {
+		if !p.account.closed && len(p.account.settled) > 0 {
+			ring(p.soon)
+		}
 	}
+}
+
+// settle finds what has become of a peer's announcements, just after it was chosen which to ask for.
+// A receipt speaks for the nodes beyond this one too, so whatever stopped here must be excepted from it.
+func (r *Reactor) settle(p *peer) {
+	r.pool.mu.Lock()
+	defer r.pool.mu.Unlock()
+	p.account.settle(func(id ID) (serial uint64, known bool) {
+		if e := r.pool.queue.byID[id]; e != nil {
+			if e.doubted {
+				r.doubt(p, id)
+			}
+			return e.serial, e.serial > 0
+		}
+		if r.pool.saved.Has(id) {
+			return 0, true
+		}
+		if _, coming := r.asked[id]; coming || len(p.offered) > 0 && !r.pool.refused[id] {
+			return 0, false
+		}
+		r.doubt(p, id)
+		return 0, true
+	})
 }

@@ -116,6 +116,11 @@ func TestEachHandoffBeginsAnEraThatLastsFromArmingUntilSettlement(t *testing.T) 
 	requireEras := func(old, next, lasting uint64) {
 		t.Helper()
 		require.Equal(t, []uint64{old, next, lasting}, []uint64{h.duty("old1").Era, h.duty("new1").Era, h.duty("old1").LastingEra}, h.phase())
+		duty := h.duty("old1")
+		require.Equal(t, h.phase() == types.PhaseArmed, len(duty.Armed) > 0)
+		if heir := map[uint64]string{1: "new1", 2: "old1"}[lasting]; heir != "" {
+			require.True(t, types.SetOf(append(duty.Seated, duty.Armed...)).Has(types.AddressOf(consAddress(heir))), h.phase())
+		}
 	}
 	requireEras(0, 1, 0)
 	h.startBeating(newSet)

@@ -68,6 +68,9 @@ func (q queries) Duty(goCtx context.Context, request *types.QueryDutyRequest) (*
 	}
 	duty := &types.QueryDutyResponse{PlanId: s.latest.Id, MayLeave: s.mayLeave(address, ctx.BlockHeight())}
 	duty.Era, duty.LastingEra = s.eras(address, ctx.BlockHeight())
+	if duty.Seated = s.seating.Validators; s.latest.Phase == types.PhaseArmed {
+		duty.Armed = types.ValidatorsOf(s.planned.set)
+	}
 	height := ctx.BlockHeight() - heartbeatLag
 	switch _, _, err := q.checkDue(ctx, s, address, height); {
 	case err == nil:
