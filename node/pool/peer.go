@@ -154,8 +154,17 @@ func (r *Reactor) compose(p *peer, withNews bool) *Message {
 	if ready {
 		message.Want = r.want(p, withNews)
 	}
+	if withNews && ready && p.pulls {
+		r.settle(p)
+	}
 	if withNews || message.Size() > 0 { // a frame is paid for whole
-		message.Have = takeSome(&p.news)
+		message.Have, message.Doubts = takeSome(&p.news), takeSome(&p.doubts)
+		if len(p.news) == 0 && p.marked < r.announced && !r.gossip.Silent {
+			message.Mark, p.marked = r.announced, r.announced
+		}
+	}
+	if withNews && len(p.doubts) == 0 {
+		message.Receipt = p.account.receipt(&r.custody)
 	}
 	if p.isOwed() {
 		p.hurry()

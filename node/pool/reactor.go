@@ -158,6 +158,7 @@ func (r *Reactor) Receive(e p2p.Envelope) {
 			r.release(id, p)
 		}
 		p.era = message.Era
+		r.hearCustody(p, message)
 		p.offered = appendUpTo(p.offered, most, message.Have...)
 		if !r.gossip.Silent {
 			p.owed = appendUpTo(p.owed, most, message.Want...)
