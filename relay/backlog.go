@@ -52,19 +52,19 @@ func lanes(onFrom, onTo []*channeltypes.IdentifiedChannel, ports []string) []lan
 func readBacklog(ctx context.Context, from, to gogogrpc.ClientConn, l lane) (backlog, error) {
 	b := backlog{lane: l}
 	if !l.fromClosed && !l.toClosed {
-		sent, err := committed(ctx, from, l.from)
+		sent, err := Committed(ctx, from, l.from)
 		if err != nil {
 			return b, err
 		}
-		if b.inbound, err = unreceived(ctx, to, l.to, sent); err != nil {
+		if b.inbound, err = Unreceived(ctx, to, l.to, sent); err != nil {
 			return b, err
 		}
 	}
-	sent, err := committed(ctx, to, l.to)
+	sent, err := Committed(ctx, to, l.to)
 	if err != nil {
 		return b, err
 	}
-	if b.unreceived, err = unreceived(ctx, from, l.from, sent); err != nil {
+	if b.unreceived, err = Unreceived(ctx, from, l.from, sent); err != nil {
 		return b, err
 	}
 	if !l.toClosed { // a closed channel takes no acknowledgements
@@ -76,7 +76,8 @@ func readBacklog(ctx context.Context, from, to gogogrpc.ClientConn, l lane) (bac
 	return b, nil
 }
 
-func committed(ctx context.Context, state gogogrpc.ClientConn, end ChannelEnd) ([]uint64, error) {
+// Committed lists, in ascending order, the packets sent from a channel's end that have yet to be cleared.
+func Committed(ctx context.Context, state gogogrpc.ClientConn, end ChannelEnd) ([]uint64, error) {
 	sequences, err := allPages(func(page *query.PageRequest) ([]uint64, *query.PageResponse, error) {
 		response, err := channeltypes.NewQueryClient(state).PacketCommitments(ctx,
 			&channeltypes.QueryPacketCommitmentsRequest{PortId: end.Port, ChannelId: end.ID, Pagination: page})
@@ -90,7 +91,8 @@ func committed(ctx context.Context, state gogogrpc.ClientConn, end ChannelEnd) (
 	return sequences, err
 }
 
-func unreceived(ctx context.Context, state gogogrpc.ClientConn, end ChannelEnd, sent []uint64) ([]uint64, error) {
+// Unreceived lists, in ascending order, those of the packets sent to a channel's end that it has not received.
+func Unreceived(ctx context.Context, state gogogrpc.ClientConn, end ChannelEnd, sent []uint64) ([]uint64, error) {
 	var missing []uint64
 	for some := range slices.Chunk(sent, 10*pageSize) {
 		response, err := channeltypes.NewQueryClient(state).UnreceivedPackets(ctx,

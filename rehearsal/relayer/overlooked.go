@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
-
-	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
 
 	"changeover/internal/wait"
 	"changeover/relay"
@@ -23,7 +23,7 @@ const (
 // See journal/hermes-overlooks-a-channel.md.
 type overlooked struct {
 	from, to  *relay.Chain
-	channel   *channeltypes.IdentifiedChannel
+	channel   relay.Channel // A is on from
 	sequences []uint64
 }
 
@@ -31,35 +31,34 @@ type overlooked struct {
 func findOverlooked(ctx context.Context, way relay.Direction) (found []overlooked) {
 	channels, _ := way.From.Chain.Channels(ctx, way.From.ConnectionID)
 	for _, channel := range channels {
-		page, err := channeltypes.NewQueryClient(way.From.Chain).PacketCommitments(ctx,
-			&channeltypes.QueryPacketCommitmentsRequest{PortId: channel.PortId, ChannelId: channel.ChannelId})
+		ends := relay.Channel{
+			A: relay.ChannelEnd{Port: channel.PortId, ID: channel.ChannelId},
+			B: relay.ChannelEnd{Port: channel.Counterparty.PortId, ID: channel.Counterparty.ChannelId},
+		}
+		sent, err := relay.Committed(ctx, way.From.Chain, ends.A)
 		if err != nil {
 			continue
 		}
-		packets := overlooked{from: way.From.Chain, to: way.To.Chain, channel: channel}
-		for _, commitment := range page.Commitments {
-			packets.sequences = append(packets.sequences, commitment.Sequence)
-		}
-		if unreceived, _ := packets.unreceived(ctx); len(unreceived) > 0 && !slices.Contains(unreceived, packets.sequences[0]) {
-			packets.sequences = unreceived
-			found = append(found, packets)
+		unreceived, _ := relay.Unreceived(ctx, way.To.Chain, ends.B, sent)
+		if len(unreceived) > 0 && !slices.Contains(unreceived, firstStored(sent)) {
+			found = append(found, overlooked{way.From.Chain, way.To.Chain, ends, unreceived})
 		}
 	}
 	return found
 }
 
-func (o overlooked) unreceived(ctx context.Context) ([]uint64, error) {
-	response, err := channeltypes.NewQueryClient(o.to).UnreceivedPackets(ctx, &channeltypes.QueryUnreceivedPacketsRequest{
-		PortId: o.channel.Counterparty.PortId, ChannelId: o.channel.Counterparty.ChannelId, PacketCommitmentSequences: o.sequences,
+// firstStored is the commitment that Hermes is given first: the store orders them as text.
+func firstStored(sequences []uint64) uint64 {
+	return slices.MinFunc(sequences, func(a, b uint64) int {
+		return strings.Compare(strconv.FormatUint(a, 10), strconv.FormatUint(b, 10))
 	})
-	return response.GetSequences(), err
 }
 
 // clearOverlooked does what Hermes asks of its operator. It waits while the link's client has a change
 // of set still to cross, so that it is the daemon that crosses a handoff, and never this command.
 func (r *relayer) clearOverlooked(ctx context.Context, config string, link *relay.Link, packets overlooked) {
 	for wait.Sleep(ctx, overlookedFor) {
-		if unreceived, err := packets.unreceived(ctx); err == nil && len(unreceived) == 0 {
+		if unreceived, err := relay.Unreceived(ctx, packets.to, packets.channel.B, packets.sequences); err == nil && len(unreceived) == 0 {
 			return
 		}
 		if !trustsCurrentSet(ctx, link) {
@@ -67,10 +66,10 @@ func (r *relayer) clearOverlooked(ctx context.Context, config string, link *rela
 		}
 		clearing, cancel := context.WithTimeout(ctx, clearTimeout)
 		err := runAsDependent(r.hermes(clearing, config, "clear", "packets",
-			"--chain", packets.from.ID(), "--port", packets.channel.PortId, "--channel", packets.channel.ChannelId))
+			"--chain", packets.from.ID(), "--port", packets.channel.A.Port, "--channel", packets.channel.A.ID))
 		cancel()
 		r.log.Warn("Hermes overlooked packets as it started, so `hermes clear packets` was run",
-			"chain", packets.from.ID(), "channel", packets.channel.ChannelId, "error", err)
+			"chain", packets.from.ID(), "channel", packets.channel.A.ID, "error", err)
 		if err == nil {
 			return
 		}
