@@ -11,8 +11,6 @@ import (
 	"sync"
 	"time"
 
-	rpcclient "github.com/cometbft/cometbft/rpc/client"
-	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
 	"github.com/cosmos/cosmos-sdk/crypto/hd"
 	cryptotypes "github.com/cosmos/cosmos-sdk/crypto/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
@@ -161,8 +159,8 @@ func (a *Account) sign(ctx context.Context, tx Tx) ([]byte, error) {
 
 // simulate returns the gas that tx uses. Unlike the Simulate service, this path needs no gRPC server.
 func (c *Chain) simulate(ctx context.Context, tx []byte) (uint64, error) {
-	return Call(ctx, c, func(ctx context.Context, rpc *rpchttp.HTTP) (uint64, error) {
-		response, err := abciQuery(ctx, rpc, "/app/simulate", tx, rpcclient.DefaultABCIQueryOptions)
+	return callEndpoints(ctx, c, func(ctx context.Context, e *endpoint) (uint64, error) {
+		response, err := e.query(ctx, "/app/simulate", tx, 0, false)
 		if err != nil {
 			return 0, err
 		}

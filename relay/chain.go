@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
+	jsonrpc "github.com/cometbft/cometbft/rpc/jsonrpc/client"
 	cmttypes "github.com/cometbft/cometbft/types"
 	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -59,11 +61,12 @@ func Dial(chainID string, endpoints ...string) (*Chain, error) {
 		if !strings.Contains(address, "://") {
 			address = "http://" + address
 		}
-		rpc, err := rpchttp.NewWithClient(address, "/websocket", client)
-		if err != nil {
+		rpc, badRPC := rpchttp.NewWithClient(address, "/websocket", client)
+		plain, badPlain := jsonrpc.NewWithHTTPClient(address, client)
+		if err := cmp.Or(badRPC, badPlain); err != nil {
 			return nil, fmt.Errorf("%s: endpoint %q: %w", chainID, address, err)
 		}
-		chain.endpoints = append(chain.endpoints, &endpoint{rpc: rpc, index: uint32(len(chain.endpoints))})
+		chain.endpoints = append(chain.endpoints, &endpoint{rpc: rpc, plain: plain, index: uint32(len(chain.endpoints))})
 	}
 	return chain, nil
 }

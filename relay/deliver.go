@@ -90,6 +90,7 @@ func (c *carrier) submit(ctx context.Context, updates []sdk.Msg, parcels []parce
 		receipt, err := c.To.Sender.Submit(ctx, msgs...)
 		if c.transit = time.Since(began); err == nil {
 			c.log.Info("relayed", "messages", len(parcels), "headers", len(updates), "height", receipt.Height)
+			c.toEvents.learn(packetEvents(receipt.Events)) // so the other direction need not search for these acknowledgements
 			done := make([]errand, len(parcels))
 			for i, p := range parcels {
 				done[i] = p.errand

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
+	jsonrpc "github.com/cometbft/cometbft/rpc/jsonrpc/client"
 )
 
 const (
@@ -19,6 +20,7 @@ const (
 
 type endpoint struct {
 	rpc      *rpchttp.HTTP
+	plain    *jsonrpc.Client // the same endpoint, for answers that we decode ourselves
 	index    uint32
 	timedOut atomic.Pointer[time.Time] // nil once it has answered again
 }
@@ -31,6 +33,10 @@ func (e *endpoint) benched() bool {
 // Call runs request against one endpoint after another until it succeeds, and starts with that
 // endpoint next time. A request should check what it gets, so that a false answer fails over too.
 func Call[T any](ctx context.Context, c *Chain, request func(context.Context, *rpchttp.HTTP) (T, error)) (T, error) {
+	return callEndpoints(ctx, c, func(ctx context.Context, e *endpoint) (T, error) { return request(ctx, e.rpc) })
+}
+
+func callEndpoints[T any](ctx context.Context, c *Chain, request func(context.Context, *endpoint) (T, error)) (T, error) {
 	var failures error
 	first := c.Preferred()
 	for _, e := range c.inOrder(first) {
@@ -38,7 +44,7 @@ func Call[T any](ctx context.Context, c *Chain, request func(context.Context, *r
 			break // a second opinion is not worth the wait
 		}
 		attempt, cancel := context.WithTimeout(ctx, attemptTimeout)
-		answer, err := request(attempt, e.rpc)
+		answer, err := request(attempt, e)
 		if attempt.Err() != nil && ctx.Err() == nil {
 			e.timedOut.Store(new(time.Now()))
 		}

@@ -55,6 +55,12 @@ func (c *eventCache) put(key eventKey, entry cachedEvent) {
 	c.entries.Add(key, entry)
 }
 
+func (c *eventCache) learn(events map[eventKey]PacketEvent) {
+	for key, event := range events {
+		c.put(key, cachedEvent{PacketEvent: event, found: true})
+	}
+}
+
 // forget drops an event that turned out to be false.
 func (c *eventCache) forget(key eventKey) { c.put(key, cachedEvent{}) }
 
@@ -122,9 +128,7 @@ func (c *eventCache) wants(key eventKey) bool {
 // search also says how many events came with the answer.
 func (c *eventCache) search(ctx context.Context, key eventKey) (int, error) {
 	found, err := c.chain.searchEvent(ctx, key)
-	for key, event := range found {
-		c.put(key, cachedEvent{PacketEvent: event, found: true})
-	}
+	c.learn(found)
 	entry := c.entry(key)
 	if entry.found {
 		return len(found), nil

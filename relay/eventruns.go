@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"sync/atomic"
 
-	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
 	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
 	"golang.org/x/sync/errgroup"
 )
@@ -51,9 +50,7 @@ func (c *eventCache) fetchRuns(ctx context.Context, missing []eventKey) bool {
 			if err != nil {
 				failed.Store(true)
 			}
-			for key, event := range found {
-				c.put(key, cachedEvent{PacketEvent: event, found: true})
-			}
+			c.learn(found)
 			return nil
 		})
 	}
@@ -70,19 +67,19 @@ func (c *eventCache) fetchRuns(ctx context.Context, missing []eventKey) bool {
 // searchRun finds the sends of a run that were made in transactions. It first finds the heights of
 // its ends, which spare a node that searches its blocks from reading them all.
 func (c *Chain) searchRun(ctx context.Context, r run) (map[eventKey]PacketEvent, error) {
-	return Call(ctx, c, func(ctx context.Context, rpc *rpchttp.HTTP) (map[eventKey]PacketEvent, error) {
+	return callEndpoints(ctx, c, func(ctx context.Context, e *endpoint) (map[eventKey]PacketEvent, error) {
 		var heights [2]int64
 		for i, end := range []eventKey{r.first, r.last} {
-			result, err := rpc.TxSearch(ctx, end.query(), false, new(1), new(1), "asc")
-			if err != nil || len(result.Txs) == 0 || result.Txs[0] == nil {
+			txs, err := e.searchTxs(ctx, end.query(), 1)
+			if err != nil || len(txs) == 0 {
 				return nil, err
 			}
-			heights[i] = result.Txs[0].Height
+			heights[i] = txs[0].Height
 		}
 		query := fmt.Sprintf("%[1]s.%[2]s>=%[3]d AND %[1]s.%[2]s<=%[4]d AND %[1]s.%[5]s='%[6]s' AND tx.height>=%[7]d AND tx.height<=%[8]d",
 			r.first.kind, channeltypes.AttributeKeySequence, r.first.sequence, r.last.sequence,
 			channeltypes.AttributeKeySrcChannel, r.first.channel, heights[0], heights[1])
-		events, err := searchPage(ctx, rpc, query, longestRun)
-		return packetEvents(events), err
+		txs, err := e.searchTxs(ctx, query, longestRun)
+		return packetEvents(eventsOf(txs)), err
 	})
 }

@@ -86,38 +86,25 @@ func packetEvents(events []abci.Event) map[eventKey]PacketEvent {
 // searchEvent finds an event, among transactions or else among blocks' own events. It also returns
 // those that were emitted with it, since relayers work in batches.
 func (c *Chain) searchEvent(ctx context.Context, key eventKey) (map[eventKey]PacketEvent, error) {
-	return Call(ctx, c, func(ctx context.Context, rpc *rpchttp.HTTP) (map[eventKey]PacketEvent, error) {
-		for _, search := range []func(context.Context, *rpchttp.HTTP, string) ([]abci.Event, error){searchTxs, searchBlocks} {
-			events, err := search(ctx, rpc, key.query())
-			if err != nil {
-				return nil, err
-			}
-			found := packetEvents(events)
-			if _, ok := found[key]; ok {
-				return found, nil
-			}
+	return callEndpoints(ctx, c, func(ctx context.Context, e *endpoint) (map[eventKey]PacketEvent, error) {
+		txs, err := e.searchTxs(ctx, key.query(), searchResults)
+		if err != nil {
+			return nil, err
+		}
+		found := packetEvents(eventsOf(txs))
+		if _, ok := found[key]; ok {
+			return found, nil
+		}
+		events, err := searchBlocks(ctx, e.rpc, key.query())
+		if err != nil {
+			return nil, err
+		}
+		found = packetEvents(events)
+		if _, ok := found[key]; ok {
+			return found, nil
 		}
 		return nil, fmt.Errorf("no event matches %s", key.query())
 	})
-}
-
-func searchTxs(ctx context.Context, rpc *rpchttp.HTTP, query string) ([]abci.Event, error) {
-	return searchPage(ctx, rpc, query, searchResults)
-}
-
-// searchPage returns the events of the first transactions that match.
-func searchPage(ctx context.Context, rpc *rpchttp.HTTP, query string, size int) ([]abci.Event, error) {
-	result, err := rpc.TxSearch(ctx, query, false, new(1), &size, "asc")
-	if err != nil {
-		return nil, err
-	}
-	var events []abci.Event
-	for _, tx := range result.Txs {
-		if tx != nil {
-			events = append(events, tx.TxResult.Events...)
-		}
-	}
-	return events, nil
 }
 
 func searchBlocks(ctx context.Context, rpc *rpchttp.HTTP, query string) ([]abci.Event, error) {

@@ -6,8 +6,6 @@ import (
 	"errors"
 	"fmt"
 
-	rpcclient "github.com/cometbft/cometbft/rpc/client"
-	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
 	cmttypes "github.com/cometbft/cometbft/types"
 	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
 	commitmenttypes "github.com/cosmos/ibc-go/v10/modules/core/23-commitment/types"
@@ -25,9 +23,8 @@ type Proven struct {
 // Prove reads key from the named store, in the state to which the header at commits: the state
 // that the block before it left. The proof is checked against that header.
 func (c *Chain) Prove(ctx context.Context, at *cmttypes.LightBlock, store string, key []byte) (Proven, error) {
-	options := rpcclient.ABCIQueryOptions{Height: at.Height - 1, Prove: true}
-	return Call(ctx, c, func(ctx context.Context, rpc *rpchttp.HTTP) (Proven, error) {
-		response, err := abciQuery(ctx, rpc, "/store/"+store+"/key", key, options)
+	return callEndpoints(ctx, c, func(ctx context.Context, e *endpoint) (Proven, error) {
+		response, err := e.query(ctx, "/store/"+store+"/key", key, at.Height-1, true)
 		if err != nil {
 			return Proven{}, err
 		}

@@ -5,9 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	abci "github.com/cometbft/cometbft/abci/types"
-	rpcclient "github.com/cometbft/cometbft/rpc/client"
-	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 	"github.com/cosmos/cosmos-sdk/types/query"
 	gogogrpc "github.com/cosmos/gogoproto/grpc"
@@ -70,25 +67,14 @@ func (p pastState) Invoke(ctx context.Context, method string, request, reply any
 	if err != nil {
 		return err
 	}
-	_, err = Call(ctx, p.Chain, func(ctx context.Context, rpc *rpchttp.HTTP) (struct{}, error) {
-		response, err := abciQuery(ctx, rpc, method, data, rpcclient.ABCIQueryOptions{Height: p.height})
+	_, err = callEndpoints(ctx, p.Chain, func(ctx context.Context, e *endpoint) (struct{}, error) {
+		response, err := e.query(ctx, method, data, p.height, false)
 		if err != nil {
 			return struct{}{}, err
 		}
 		return struct{}{}, proto.Unmarshal(response.Value, out)
 	})
 	return err
-}
-
-func abciQuery(ctx context.Context, rpc *rpchttp.HTTP, path string, data []byte, options rpcclient.ABCIQueryOptions) (*abci.ResponseQuery, error) {
-	result, err := rpc.ABCIQueryWithOptions(ctx, path, data, options)
-	if err != nil {
-		return nil, err
-	}
-	if response := result.Response; !response.IsOK() {
-		return nil, &Refusal{response.Codespace, response.Code, response.Log}
-	}
-	return &result.Response, nil
 }
 
 // allPages gathers every page of a paginated query.

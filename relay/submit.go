@@ -10,7 +10,6 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/mempool"
 	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
-	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
@@ -112,16 +111,20 @@ func (c *Chain) Await(ctx context.Context, tx []byte) (*Receipt, error) {
 }
 
 func (c *Chain) receipt(ctx context.Context, hash []byte) (*Receipt, error) {
-	result, err := Call(ctx, c, func(ctx context.Context, rpc *rpchttp.HTTP) (*coretypes.ResultTx, error) {
-		return rpc.Tx(ctx, hash, false)
+	tx, err := callEndpoints(ctx, c, func(ctx context.Context, e *endpoint) (savedTx, error) {
+		tx, err := e.tx(ctx, hash)
+		if err == nil && tx.Height == 0 {
+			err = errors.New("the answer names no block")
+		}
+		return tx, err
 	})
 	if err != nil {
 		return nil, err
 	}
-	if outcome := result.TxResult; !outcome.IsOK() {
+	if outcome := tx.Result; outcome.Code != abci.CodeTypeOK {
 		return nil, &Refusal{outcome.Codespace, outcome.Code, outcome.Log}
 	}
-	return &Receipt{Hash: hash, Height: result.Height, Events: result.TxResult.Events}, nil
+	return &Receipt{Hash: hash, Height: tx.Height, Events: tx.Result.Stock().Events}, nil
 }
 
 func isRefusal(err error) bool {

@@ -54,7 +54,8 @@ func (b *Block) Stock() *coretypes.ResultBlockResults {
 
 type txs []*abci.ExecTxResult
 
-type tx struct {
+// Tx is a transaction's result, for the standard encoder and decoder.
+type Tx struct {
 	Code      uint32  `json:"code"`
 	Data      []byte  `json:"data"`
 	Log       string  `json:"log"`
@@ -84,19 +85,22 @@ func (t txs) MarshalJSON() ([]byte, error) {
 }
 
 func (t *txs) UnmarshalJSON(text []byte) error {
-	var plain []tx
+	var plain []Tx
 	err := json.Unmarshal(text, &plain)
-	*t = each(plain, func(r tx) *abci.ExecTxResult {
-		return &abci.ExecTxResult{
-			Code: r.Code, Data: r.Data, Log: r.Log, Info: r.Info, GasWanted: r.GasWanted, GasUsed: r.GasUsed,
-			Events: each(r.Events, stockEvent), Codespace: r.Codespace,
-		}
-	})
+	*t = each(plain, Tx.Stock)
 	return err
 }
 
-func plainTx(r *abci.ExecTxResult) tx {
-	return tx{r.GetCode(), r.GetData(), r.GetLog(), r.GetInfo(), r.GetGasWanted(), r.GetGasUsed(), each(r.GetEvents(), plainEvent), r.GetCodespace()}
+// Stock is the result as CometBFT has it.
+func (r Tx) Stock() *abci.ExecTxResult {
+	return &abci.ExecTxResult{
+		Code: r.Code, Data: r.Data, Log: r.Log, Info: r.Info, GasWanted: r.GasWanted, GasUsed: r.GasUsed,
+		Events: each(r.Events, stockEvent), Codespace: r.Codespace,
+	}
+}
+
+func plainTx(r *abci.ExecTxResult) Tx {
+	return Tx{r.GetCode(), r.GetData(), r.GetLog(), r.GetInfo(), r.GetGasWanted(), r.GetGasUsed(), each(r.GetEvents(), plainEvent), r.GetCodespace()}
 }
 
 func plainEvent(e abci.Event) event {
