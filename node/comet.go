@@ -202,6 +202,7 @@ func (f *follower) openSigner() (*guard.Guard, error) {
 	if err != nil {
 		return nil, err
 	}
+	SyncConfig(f.comet.RootDir) // the key may be new
 	if f.options.WrapSigner != nil {
 		config.Signer = f.options.WrapSigner(config.Signer)
 	}

@@ -47,6 +47,7 @@ func start(serverCtx *server.Context, clientCtx client.Context, newApp servertyp
 	if err != nil {
 		return err
 	}
+	SyncConfig(n.comet.RootDir)
 	ended := make(chan error, 1)
 	go func() { ended <- n.run(ctx) }()
 

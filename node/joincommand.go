@@ -53,6 +53,7 @@ func joinCommand(defaultHome string, newApp servertypes.AppCreator, options Opti
 	cmd := server.StartCmdWithOptions(newApp, defaultHome, server.StartCmdOptions{
 		StartCommandHandler: func(serverCtx *server.Context, clientCtx client.Context, _ servertypes.AppCreator, _ bool, _ server.StartCmdOptions) error {
 			ctx, release := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+			SyncConfig(serverCtx.Config.RootDir)
 			err := flags.prepareHome(ctx, serverCtx)
 			if stopped := ctx.Err() != nil; stopped || err != nil {
 				if release(); stopped {

@@ -65,8 +65,10 @@ func Command(options node.Options) *cobra.Command {
 		SilenceUsage:      true,
 		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error { return loadConfig(cmd, clientCtx) },
 	}
+	initHome := genutilcli.InitCmd(larkspur.Basics(), home)
+	initHome.PostRun = func(cmd *cobra.Command, _ []string) { node.SyncConfig(client.GetClientContextFromCmd(cmd).HomeDir) }
 	root.AddCommand(
-		genutilcli.InitCmd(larkspur.Basics(), home),
+		initHome,
 		genutilcli.Commands(encoding.TxConfig, larkspur.Basics(), home),
 		keys.Commands(),
 		debug.Cmd(),
@@ -95,6 +97,7 @@ func loadConfig(cmd *cobra.Command, clientCtx client.Context) error {
 	if err != nil {
 		return err
 	}
+	node.DropEmptyConfig(clientCtx.HomeDir)
 	if clientCtx, err = clientconfig.ReadFromClientConfig(clientCtx); err != nil {
 		return err
 	}

@@ -21,3 +21,19 @@ func TestJoinInAnEmptyFolderWritesOurSettings(t *testing.T) {
 	require.Contains(t, string(text), `minimum-gas-prices = "0ulark"`)
 	require.Contains(t, string(text), `pruning = "custom"`)
 }
+
+func TestFilesThatAPowerCutLeftEmptyAreMadeAgain(t *testing.T) {
+	home, root := t.TempDir(), Command(node.Options{})
+	names := []string{"app.toml", "client.toml", "config.toml", "node_key.json"}
+	require.NoError(t, os.Mkdir(filepath.Join(home, "config"), 0o700))
+	for _, name := range names {
+		require.NoError(t, os.WriteFile(filepath.Join(home, "config", name), nil, 0o600))
+	}
+	root.SetArgs([]string{"init", "again", "--home", home})
+	require.NoError(t, servercmd.Execute(root, envPrefix, home))
+	for _, name := range names {
+		text, err := os.ReadFile(filepath.Join(home, "config", name))
+		require.NoError(t, err)
+		require.NotEmpty(t, text, name)
+	}
+}

@@ -87,7 +87,7 @@ func (d *Data) Condemn() error {
 	if err := tempfile.WriteFileAtomic(d.Path(condemned), nil, 0o600); err != nil {
 		return err
 	}
-	return SyncFolder(d.dir)
+	return Sync(d.dir)
 }
 
 // Condemned reports whether the data is marked.
@@ -98,16 +98,16 @@ func (d *Data) Acquit() error {
 	if err := os.RemoveAll(d.Path(condemned)); err != nil {
 		return err
 	}
-	return SyncFolder(d.dir)
+	return Sync(d.dir)
 }
 
-// SyncFolder makes a change to the names in a folder outlive a power cut.
-func SyncFolder(path string) error {
-	dir, err := os.Open(path)
+// Sync makes a file, or a change to the names in a folder, outlive a power cut.
+func Sync(path string) error {
+	file, err := os.Open(path)
 	if err != nil {
 		return err
 	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return errors.Join(file.Sync(), file.Close())
 }
 
 // Clear closes every database, and sets aside all that can be fetched again.

@@ -32,7 +32,7 @@ func (d *Data) StoreIsSuspect() bool { return d.Has(suspect) }
 
 // ClearStoreOfSuspicion is for when nothing unverified is left in it.
 func (d *Data) ClearStoreOfSuspicion() error {
-	return errors.Join(os.RemoveAll(d.Path(suspect)), SyncFolder(d.dir))
+	return errors.Join(os.RemoveAll(d.Path(suspect)), Sync(d.dir))
 }
 
 // SetStoreAside makes way for a state that cannot be built on the old. The store must be closed.

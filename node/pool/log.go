@@ -106,7 +106,7 @@ func (p *Pool) rewriteLog(entries []*entry, replaced int) error {
 	if err != nil {
 		return err
 	}
-	return disk.SyncFolder(filepath.Dir(l.path))
+	return disk.Sync(filepath.Dir(l.path))
 }
 
 // append is one write, which outlives a kill. A failure refuses no client: a peer holds a copy.
