@@ -48,4 +48,9 @@ And if they never return, the run stalls without an L, so a fault that waits for
 That last run found another fault. While its archive was incomplete, a node answered `tx_search` with "catching up" even for a packet that it knew to have been sent outside any transaction.
 Relayers then never tried `block_search`, and the hub's rewards stuck. That is fixed, and the run passes. The headers from before the wipe had gone with the old set, and nothing can bring those back.
 
-**What it does not cover.** A validator with two-thirds of the power commits on its own vote. A stock node does not wait, and a peer that lies about its height ends the wait early. Each of those leaves the window as it was.
+The [fourth review](independent-review-4.md) found a hole. CometBFT takes votes as soon as block sync ends, and only then replays its log. A node restarted while it waited passed
+a vote against an empty count, and the log completed the quorum. Votes now wait for the replay.
+
+**What it does not cover.** One new validator is enough to end the wait. With the others cut off, and that one destroyed together with the old set, the chain still ends. To cover that, new validators would
+have to wait for one another too, by a new exchange of signed receipts at the very moment that matters most. We did not build it.
+A validator with two-thirds of the power commits on its own vote. A stock node does not wait, and a peer that lies about its height ends the wait early. Each of those leaves the window as it was.

@@ -44,6 +44,7 @@ type follower struct {
 	shared    *sharedApp
 	pool      *pool.Pool
 	gossip    *pool.Reactor
+	rounds    *rounds.Reactor
 	peers     *tip.Reactor
 	stall     *tip.Stall
 	announcer *swarm.Announcer
@@ -154,7 +155,8 @@ func (f *follower) addReactors() error {
 	reactors[dial.StraysName] = dial.Strays()
 	state := f.env.ConsensusState.(*consensus.State)
 	rounds.SkipAbsent(state, f.comet.Consensus.TimeoutPropose, f.cometLog.With("module", "consensus"))
-	reactors["CONSENSUS"] = rounds.NewReactor(f.cmt.ConsensusReactor(), state, f.env.PubKey.Address())
+	f.rounds = rounds.NewReactor(f.cmt.ConsensusReactor(), state, f.env.PubKey.Address())
+	reactors["CONSENSUS"] = f.rounds
 	if f.archive != nil {
 		reactors[archive.ReactorName] = f.archive.Reactor()
 	}
@@ -215,7 +217,7 @@ func (f *follower) startComet() error {
 	}
 	if f.skipsBlockSync() {
 		const skipWAL = true // as after any state sync
-		f.cmt.ConsensusReactor().SwitchToConsensus(f.env.ConsensusState.GetState(), skipWAL)
+		f.rounds.SwitchToConsensus(f.env.ConsensusState.GetState(), skipWAL)
 	}
 	f.following.Store(f)
 	return nil

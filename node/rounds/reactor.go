@@ -4,11 +4,13 @@ import (
 	"context"
 	"fmt"
 	"runtime/debug"
+	"sync"
 	"time"
 
 	"github.com/cometbft/cometbft/consensus"
 	"github.com/cometbft/cometbft/p2p"
 	consensusproto "github.com/cometbft/cometbft/proto/tendermint/consensus"
+	sm "github.com/cometbft/cometbft/state"
 	cmttypes "github.com/cometbft/cometbft/types"
 	"golang.org/x/sync/semaphore"
 )
@@ -31,6 +33,8 @@ type Reactor struct {
 	*consensus.Reactor
 	fetcher   *fetcher
 	lastBlock *lastBlock
+	// starting keeps votes waiting while consensus replays its log, since those in the log are not yet counted.
+	starting sync.RWMutex
 }
 
 // NewReactor wraps the reactor of a consensus that is not running yet. self is the node's consensus address.
@@ -54,6 +58,13 @@ func (r *Reactor) Start() error {
 	go r.fetcher.run(r.Quit())
 	go r.lastBlock.run(r.Quit())
 	return r.Reactor.Start()
+}
+
+// SwitchToConsensus ends block sync. It returns when the log has been replayed.
+func (r *Reactor) SwitchToConsensus(state sm.State, skipWAL bool) {
+	r.starting.Lock()
+	defer r.starting.Unlock()
+	r.Reactor.SwitchToConsensus(state, skipWAL)
 }
 
 // GetChannels adds our own, as urgent as the parts themselves.
@@ -138,6 +149,8 @@ func (r *Reactor) handle(p *peer, e p2p.Envelope) {
 	case *consensusproto.BlockPart:
 		r.fetcher.came(message)
 	case *consensusproto.Vote:
+		r.starting.RLock()
+		defer r.starting.RUnlock()
 		if e.ChannelID == consensus.VoteChannel && !r.WaitSync() && r.lastBlock.holds(message, e, time.Now()) {
 			return
 		}
