@@ -114,6 +114,7 @@ func (s swarmStore) Import() (*tree.Importer, error) {
 		return nil, errors.Join(err, importer.Close())
 	}
 	s.imported = true
+	importer.KeepPages(s.config.storeOptions())
 	return importer, nil
 }
 

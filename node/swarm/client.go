@@ -164,6 +164,7 @@ func (c *Client) fetchCheckpoint(ctx context.Context, above int64) error {
 	if c.db, err = c.config.Store.Open(); err != nil {
 		return err
 	}
+	c.db.Inherit(importer)
 	c.config.Server.Offer(c.db)
 	c.config.Log.Info("Fetched a verified checkpoint", "height", manifest.Version, "bytes", held.Bytes,
 		"received", c.progress.received.Load()-received, "took", time.Since(began).String())

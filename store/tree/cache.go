@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"iter"
 	"math"
 	"sync"
 
@@ -67,17 +68,34 @@ func (c *cache) remove(at address) {
 
 // keepOnly drops the pages of dead chunks, which would otherwise fill the cache of even the smallest chain.
 func (c *cache) keepOnly(alive func(extent) bool) {
-	for i := range c.shards {
-		s := &c.shards[i]
-		s.Lock()
-		pages := s.pages.Values()
-		s.Unlock()
-		for _, p := range pages {
-			if !alive(p.address.extent) {
-				c.remove(*p.address)
+	for p := range c.all() {
+		if !alive(p.address.extent) {
+			c.remove(*p.address)
+		}
+	}
+}
+
+func (c *cache) all() iter.Seq[*page] {
+	return func(yield func(*page) bool) {
+		for i := range c.shards {
+			s := &c.shards[i]
+			s.Lock()
+			pages := s.pages.Values()
+			s.Unlock()
+			for _, p := range pages {
+				if !yield(p) {
+					return
+				}
 			}
 		}
 	}
+}
+
+// hasRoom asks one shard, since they fill alike.
+func (c *cache) hasRoom() bool {
+	s := c.lock(address{})
+	defer s.Unlock()
+	return s.bytes < c.shardLimit*63/64
 }
 
 func (c *cache) usage() (bytes, hits, misses int64) {

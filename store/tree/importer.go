@@ -368,20 +368,25 @@ func verifyChunk(room []byte, id Hash, chunk []byte) (*page, error) {
 // Add verifies a chunk, and stores it if it is wanted. It returns ErrForged, and keeps nothing, if the chunk is not what
 // its name says. Verifying takes a core, so call it from several goroutines.
 func (im *Importer) Add(id Hash, chunk []byte) error {
-	room := unpackingRooms.Get().(*[128 << 10]byte)
-	defer unpackingRooms.Put(room)
-	p, err := verifyChunk(room[:], id, chunk)
+	var room []byte
+	keep := im.keeps(chunk)
+	if !keep {
+		shared := unpackingRooms.Get().(*[128 << 10]byte)
+		defer unpackingRooms.Put(shared)
+		room = shared[:]
+	}
+	p, err := verifyChunk(room, id, chunk)
 	if err != nil {
 		return err
 	}
-	indexComplete, err := im.store(id, chunk, p)
+	indexComplete, err := im.store(id, chunk, p, keep)
 	if err != nil || !indexComplete {
 		return err
 	}
 	return im.exclusively(im.layOut)
 }
 
-func (im *Importer) store(id Hash, chunk []byte, p *page) (indexComplete bool, err error) {
+func (im *Importer) store(id Hash, chunk []byte, p *page, keep bool) (indexComplete bool, err error) {
 	im.storing.RLock()
 	defer im.storing.RUnlock()
 	if im.closed {
@@ -396,6 +401,10 @@ func (im *Importer) store(id Hash, chunk []byte, p *page) (indexComplete bool, e
 	at, err := im.chunks.write(storedForm(chunk))
 	if err != nil {
 		return false, err
+	}
+	if keep {
+		p.address = &address{at, id}
+		im.chunks.cache.add(p)
 	}
 
 	im.mu.Lock()

@@ -1,0 +1,29 @@
+package tree
+
+// A store that has just been imported must at once replay a hundred blocks or more, and most of that work is to read
+// and hash the chunks that they touch. The importer has read and hashed them all, so it hands on those most worth keeping.
+
+// smallLeafBytes marks the chunks that cost most to hash for the memory they take. They hold accounts, balances and indexes.
+const smallLeafBytes = 200
+
+// KeepPages has the importer fill a cache for the store that will be opened with these options. Call it before any Add.
+func (im *Importer) KeepPages(options Options) {
+	im.chunks.cache = newCache(options.withDefaults().cacheBytes())
+}
+
+// keeps reports whether a chunk, which is not verified yet, claims to be of small leaves, and would find room.
+func (im *Importer) keeps(chunk []byte) bool {
+	d := decoder{rest: chunk}
+	_, leaves, length := d.height(), d.number(), d.number()
+	if d.failed || isIndexChunk(chunk) || length == 0 { // the page of one that is not compressed would point into the caller's bytes
+		return false
+	}
+	return length/smallLeafBytes < leaves && im.chunks.cache.hasRoom()
+}
+
+// Inherit takes the pages of the importer that made the store. They are found by hash and checksum, so none can be stale.
+func (db *DB) Inherit(finished *Importer) {
+	for p := range finished.chunks.cache.all() {
+		db.chunks.cache.add(p)
+	}
+}
