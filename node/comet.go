@@ -155,7 +155,7 @@ func (f *follower) addReactors() error {
 	reactors[dial.StraysName] = dial.Strays()
 	state := f.env.ConsensusState.(*consensus.State)
 	rounds.SkipAbsent(state, f.comet.Consensus.TimeoutPropose, f.cometLog.With("module", "consensus"))
-	f.rounds = rounds.NewReactor(f.cmt.ConsensusReactor(), state, f.env.PubKey.Address())
+	f.rounds = rounds.NewReactor(f.cmt.ConsensusReactor(), state, f.cmt.BlockStore(), f.env.PubKey.Address())
 	reactors["CONSENSUS"] = f.rounds
 	if f.archive != nil {
 		reactors[archive.ReactorName] = f.archive.Reactor()

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cometbft/cometbft/consensus"
 	"github.com/cometbft/cometbft/p2p"
@@ -21,6 +22,7 @@ type peer struct {
 	fetcher *fetcher
 	queue   chan p2p.Envelope
 	room    *semaphore.Weighted // in the queue, in bytes
+	helping atomic.Bool         // a commit is being sent to it
 
 	mu      sync.Mutex
 	offered []*consensusproto.BlockPart // and not asked for yet

@@ -26,20 +26,22 @@ const (
 	peerKey = "rounds.peer"
 )
 
-// Reactor is CometBFT's consensus reactor with three changes. A block's parts are offered to peers
+// Reactor is CometBFT's consensus reactor with four changes. A block's parts are offered to peers
 // and sent to those who ask, where stock nodes push each to every peer. A peer's other messages are still
-// read while consensus is busy executing a block. And a set's last block is committed by the next set first.
+// read while consensus is busy executing a block, and one that is behind is helped meanwhile.
+// And a set's last block is committed by the next set first.
 type Reactor struct {
 	*consensus.Reactor
 	fetcher   *fetcher
+	laggards  laggards
 	lastBlock *lastBlock
 	// starting keeps votes waiting while consensus replays its log, since those in the log are not yet counted.
 	starting sync.RWMutex
 }
 
 // NewReactor wraps the reactor of a consensus that is not running yet. self is the node's consensus address.
-func NewReactor(stock *consensus.Reactor, state *consensus.State, self cmttypes.Address) *Reactor {
-	r := &Reactor{Reactor: stock, fetcher: newFetcher(state.GetRoundState)}
+func NewReactor(stock *consensus.Reactor, state *consensus.State, blocks sm.BlockStore, self cmttypes.Address) *Reactor {
+	r := &Reactor{Reactor: stock, fetcher: newFetcher(state.GetRoundState), laggards: laggards{blocks, state.GetState().InitialHeight}}
 	r.lastBlock = &lastBlock{
 		self: self, consensus: state, peers: r.peers, deliver: stock.Receive, log: stock.Logger, holding: make(chan struct{}, 1),
 	}
@@ -146,6 +148,10 @@ func (r *Reactor) handle(p *peer, e p2p.Envelope) {
 			r.fetcher.offered(message, p)
 		}
 		return
+	case *consensusproto.NewRoundStep:
+		if e.ChannelID == consensus.StateChannel && r.IsRunning() && r.laggards.helps(p, message) {
+			return
+		}
 	case *consensusproto.BlockPart:
 		r.fetcher.came(message)
 	case *consensusproto.Vote:
