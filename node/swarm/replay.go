@@ -55,6 +55,9 @@ func (c *Client) replay(ctx context.Context) error {
 		if err := c.applyUpTo(ctx, to, hashes); err != nil {
 			return err
 		}
+		if err := c.db.Settle(); err != nil {
+			return storeError{err}
+		}
 		if time.Since(began) < lastRound || to-from <= headersAhead || to-from >= before {
 			return nil
 		}

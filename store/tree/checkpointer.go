@@ -13,6 +13,7 @@ type checkpointer struct {
 	running   bool
 	requested int64 // the version of the last request
 	awaited   int   // by so many callers
+	hasty     bool  // the latest version came from a heavy changeset
 
 	// Running totals of memoryCost.grown: now, as of the last request, and as of the last checkpoint.
 	grown, grownAtRequest, grownAtSave int64
@@ -22,6 +23,15 @@ type checkpointer struct {
 }
 
 func (c *checkpointer) unsaved() int64 { return c.grown - c.grownAtSave }
+
+// wantsCheckpoint is asked after each version. db.mu is held.
+func (db *DB) wantsCheckpoint(d draft) bool {
+	if d.heavy {
+		return db.wantsCheckpointInHaste(d.version)
+	}
+	skips := d.applied && db.checkpointer.running
+	return d.version%db.options.CheckpointInterval == 0 && !skips || db.wantsExtraCheckpoint(d.version)
+}
 
 // wantsExtraCheckpoint asks for one out of turn at half the limit, so that it can finish before commits have to wait.
 // Not so if, at the present rate, the next in turn comes soon enough: it would write most of the same chunks again. db.mu is held.
@@ -154,7 +164,7 @@ func (db *DB) restCheckpointer(began time.Time) {
 	const longestRest = 100 * time.Millisecond // a slow disk has left the cores idle already
 	db.mu.Lock()
 	c := &db.checkpointer
-	atLeisure := c.awaited == 0 && c.due == nil && c.unsaved() < db.options.unsavedBytes()*7/8
+	atLeisure := c.awaited == 0 && !c.hasty && c.due == nil && c.unsaved() < db.options.unsavedBytes()*7/8
 	db.mu.Unlock()
 	if atLeisure {
 		time.Sleep(min(2*time.Since(began), longestRest))
@@ -167,7 +177,7 @@ func (db *DB) checkpointAndPrune(view *View) error {
 			return err
 		}
 	}
-	s := saver{chunks: db.chunks, workers: db.checkpointWorkers, rest: db.restCheckpointer, warm: true, stop: db.closing}
+	s := saver{chunks: db.chunks, workers: db.checkpointWorkers, begin: db.beginCheckpointWork, rest: db.restCheckpointer, warm: true, stop: db.closing}
 	if err := db.saveCheckpoint(view, s); err != nil {
 		return err
 	}

@@ -106,6 +106,7 @@ type draft struct {
 	cost    memoryCost
 	broken  error
 	applied bool // from a peer's changeset
+	heavy   bool // and that a large one
 }
 
 func (db *DB) draft() draft {
@@ -201,9 +202,7 @@ func (db *DB) publish(d draft) {
 	db.history.add(view, d.cost.total(), db.options.historyBytes())
 	db.history.dropBefore(db.earliest())
 	db.checkpointer.grown += d.cost.grown
-	// A store that is catching up would only write the same chunks again, seconds later.
-	skips := d.applied && db.checkpointer.running
-	if d.version%db.options.CheckpointInterval == 0 && !skips || db.wantsExtraCheckpoint(d.version) {
+	if db.checkpointer.hasty = d.heavy; db.wantsCheckpoint(d) {
 		db.requestCheckpoint()
 	}
 	db.mu.Unlock()
@@ -220,9 +219,6 @@ func (db *DB) Changeset(version int64) ([]byte, error) {
 	return encoded, db.report(err)
 }
 
-// heavyChangesetBytes is where applying one is worth the threads that it takes to give way to other programs.
-const heavyChangesetBytes = 128 << 10
-
 // Apply commits the next version from a peer's changeset, in place of the working version, if it leads to the trusted app
 // hash. If not, it returns ErrForged and has changed nothing.
 func (db *DB) Apply(encoded, trustedAppHash []byte) error {
@@ -232,13 +228,13 @@ func (db *DB) Apply(encoded, trustedAppHash []byte) error {
 	if latest.version == 0 {
 		return errors.New("an empty store has nothing to apply a changeset to")
 	}
-	d := draft{forest: latest.forest(), version: latest.version + 1, applied: true}
+	d := draft{forest: latest.forest(), version: latest.version + 1, applied: true, heavy: len(encoded) > heavyChangesetBytes}
 	c, err := decodeChangeset(encoded)
 	if err != nil || c.version != d.version || !bytes.Equal(c.appHash, trustedAppHash) {
 		return forged("not the changeset of version %d", d.version)
 	}
 	begin := func() {}
-	if len(encoded) > heavyChangesetBytes {
+	if d.heavy {
 		begin = priority.Lower
 	}
 	if d.cost, err = d.forest.apply(db.chunks, c, begin); errors.Is(err, errMalformed) {

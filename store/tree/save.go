@@ -13,6 +13,8 @@ type saver struct {
 	chunks *chunks
 	// workers, if set, is asked from time to time how many goroutines may work.
 	workers func() int
+	// begin, if set, is called first by each goroutine that is started.
+	begin func()
 	// rest, if set, is called after each few milliseconds of work, with when they began.
 	rest func(began time.Time)
 	// warm puts each new chunk in the cache, hashed, so that the next block finds it ready. That also checks it.
@@ -159,6 +161,9 @@ func (s saver) saveAll(subtrees []subtree) ([]chunkRoot, error) {
 				running--
 			}
 			group.Go(func() (err error) {
+				if s.begin != nil {
+					s.begin()
+				}
 				began := time.Now()
 				if roots[i], err = s.save(t); s.rest != nil {
 					s.rest(began)

@@ -1,0 +1,40 @@
+package tree
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestHeavyChangesetsAreSavedSeldomAndThenSettled(t *testing.T) {
+	t.Parallel()
+	const keys = 20_000
+	source, pin := servedState(t, newMemoryFolder(), keys)
+	dir := newMemoryFolder()
+	im := importerFor(t, dir, pin.Manifest())
+	fetch(t, im, pin, all)
+	require.NoError(t, im.Finish())
+	db := openInMemory(t, dir, Options{CheckpointInterval: 1})
+	first := db.Latest().Version
+	apply := func(blocks int) {
+		for range blocks {
+			m := commitBlock(t, source, uint64(source.Latest().Version), keys, 5000)
+			changeset := must(source.Changeset(m.Version))
+			require.Greater(t, len(changeset), heavyChangesetBytes)
+			require.NoError(t, db.Apply(changeset, m.AppHash()))
+		}
+		db.mu.Lock()
+		defer db.mu.Unlock()
+		db.awaitCheckpointer()
+	}
+
+	apply(4)
+	require.Equal(t, []int64{first, first + 4}, db.CheckpointVersions())
+	apply(1)
+	require.NoError(t, db.Settle())
+	require.Len(t, db.CheckpointVersions(), 2, "little is unsaved")
+	db.options.MemoryBytes = 8 * db.checkpointer.unsaved()
+	require.NoError(t, db.Settle())
+	require.Equal(t, []int64{first, first + 4, first + 5}, db.CheckpointVersions())
+	require.NoError(t, holds(db, source.Latest()))
+}
