@@ -6,9 +6,12 @@ import (
 	"runtime/debug"
 	"time"
 
-	"changeover/internal/hugepages"
+	"changeover/internal/memory"
 	"changeover/internal/wait"
 )
+
+// largeHeap is of live objects. In a smaller heap, huge pages would mostly waste memory.
+const largeHeap = 400 << 20
 
 // tuneMemory lasts until it has nothing more to set, or ctx ends.
 func (n *node) tuneMemory(ctx context.Context) {
@@ -18,7 +21,7 @@ func (n *node) tuneMemory(ctx context.Context) {
 		limit := min(asked, forTheRest+5*n.config.storeOptions().MemoryBytes/2)
 		debug.SetMemoryLimit(limit)
 		collectLessOften()
-		hugepages.OnceLarge(ctx, limit)
+		n.growHeap(ctx, limit)
 		return
 	}
 	// Until the first block, stock IAVL has the whole of the genesis state in memory.
@@ -28,6 +31,31 @@ func (n *node) tuneMemory(ctx context.Context) {
 			collectLessOften()
 			return
 		}
+	}
+}
+
+// growHeap asks for huge pages once the heap is large, or is about to be.
+//
+// The first touch of a gigabyte can cost a virtual machine seconds. A node that fetches a large state had better pay that
+// while it waits for the network than while it chases the tip. So until then it lets its garbage fill all that it may use.
+func (n *node) growHeap(ctx context.Context, limit int64) {
+	spare := memory.Total() / 2
+	growsEarly := func() bool {
+		return n.following.Load() == nil && n.fetched.Read().Total > n.config.storeOptions().MemoryBytes && limit <= spare
+	}
+	for memory.LiveHeap() < largeHeap && !growsEarly() {
+		if !wait.Sleep(ctx, 100*time.Millisecond) {
+			return
+		}
+	}
+	memory.AskForHugePages(min(limit, spare))
+	if !growsEarly() || os.Getenv("GOGC") != "" {
+		return
+	}
+	debug.SetGCPercent(-1)
+	defer collectLessOften()
+	for wait.Sleep(ctx, time.Second) && n.status().Stage != Ready {
+		continue
 	}
 }
 

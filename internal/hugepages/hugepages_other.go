@@ -1,8 +1,0 @@
-//go:build !linux
-
-package hugepages
-
-import "context"
-
-// OnceLarge does nothing on this system.
-func OnceLarge(context.Context, int64) {}

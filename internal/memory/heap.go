@@ -1,0 +1,12 @@
+package memory
+
+import "runtime/metrics"
+
+// LiveHeap is what the last collection found in use.
+func LiveHeap() int64 { return read("/gc/heap/live:bytes") }
+
+func read(metric string) int64 {
+	samples := []metrics.Sample{{Name: metric}}
+	metrics.Read(samples)
+	return int64(samples[0].Value.Uint64())
+}

@@ -1,0 +1,9 @@
+//go:build !linux
+
+package memory
+
+// Total is unknown on this system.
+func Total() int64 { return 0 }
+
+// AskForHugePages does nothing on this system.
+func AskForHugePages(int64) {}
