@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -62,7 +63,7 @@ func (k *keeper) fillPage(ctx context.Context, route Route, wanted map[PacketID]
 	}
 	for len(wanted) > 0 && len(peers) > 0 {
 		before := len(wanted)
-		response, err := peers[0].ask(ctx, Request{Packets: slices.Collect(maps.Keys(wanted))})
+		response, err := peers[0].ask(ctx, Request{Packets: inOrder(wanted)})
 		if err == nil {
 			pass.answered = true
 			if err := k.acceptPackets(peers[0], response.Emissions, route, wanted); err != nil {
@@ -82,6 +83,12 @@ func (k *keeper) fillPage(ctx context.Context, route Route, wanted map[PacketID]
 	}
 	pass.missing += len(wanted)
 	return ctx.Err()
+}
+
+// inOrder keeps together the packets of one transaction. Shuffled, each would bring a whole
+// transaction with it, and a response would be full after a few.
+func inOrder(packets map[PacketID][]byte) []PacketID {
+	return slices.SortedFunc(maps.Keys(packets), func(a, b PacketID) int { return cmp.Compare(a.Sequence, b.Sequence) })
 }
 
 // acceptPackets stores what a peer has proven, and takes it off wanted.

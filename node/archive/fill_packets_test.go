@@ -35,3 +35,27 @@ func TestAPeerCannotFileASendWhereNoRelayerFindsIt(t *testing.T) {
 	require.NoError(t, node.archive.comet.states.PruneStates(1, 2, 2))
 	require.False(t, taken(Emission{Height: 1}), "in a block that has no header")
 }
+
+func TestATransactionIsNotSentAgainForEachOfItsPackets(t *testing.T) {
+	const txs, packetsInEach = 8, 30
+	s, wanted := newChain(t, time.Hour).start().archive.store, map[PacketID][]byte{}
+	for i := range uint64(txs) {
+		emission := Emission{Height: 1, Tx: &ProvenTx{Bytes: make([]byte, responseBytes/3)}}
+		emission.Tx.Proof.Index = int64(i)
+		for j := range uint64(packetsInEach) {
+			packet := testPacket(true, 1+i*packetsInEach+j)
+			emission.Packets, wanted[packet.ID] = append(emission.Packets, packet), nil
+		}
+		require.NoError(t, s.apply(func(c *change) { c.putEmission(emission) }))
+	}
+	sent := 0
+	for len(wanted) > 0 {
+		for _, emission := range must(s.answer(&Request{Packets: inOrder(wanted)})).Emissions {
+			sent++
+			for _, packet := range emission.Packets {
+				delete(wanted, packet.ID)
+			}
+		}
+	}
+	require.Less(t, sent, 2*txs, "only the one that fills a response comes twice")
+}
