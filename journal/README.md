@@ -73,6 +73,7 @@ One entry for each decision: the problem, what was tried, the figures, and what 
 - [A review by someone who wrote none of it](independent-review.md)
 - [A second review from outside](independent-review-2.md)
 - [A third review from outside](independent-review-3.md)
+- [A fourth review from outside, on separate machines](independent-review-4.md)
 - [The old set's last block must outlive it](the-last-block.md)
 
 ## Milestones
