@@ -40,8 +40,8 @@ func (f *follower) broadcastRoute() *rpcserver.RPCFunc {
 		}
 		verdict, err := verdictOf(f.pool.SubmitSince(tx, reply.asked, func() { endTurn(call.Context()) }))
 		if err == nil && verdict.IsOK() || errors.Is(err, mempool.ErrTxInCache) {
-			admitted := time.Now()
-			confirm := func() error { return f.awaitShared(pool.IDOf(tx), admitted) }
+			admitted, logged := time.Now(), f.pool.SyncLog()
+			confirm := func() error { return f.awaitShared(pool.IDOf(tx), admitted, logged) }
 			if held {
 				reply.waits = append(reply.waits, callWait{call.JSONReq, confirm})
 			} else if err := confirm(); err != nil {
@@ -57,15 +57,16 @@ func (f *follower) broadcastRoute() *rpcserver.RPCFunc {
 	}, "tx")
 }
 
-func (f *follower) awaitShared(id pool.ID, since time.Time) error {
+func (f *follower) awaitShared(id pool.ID, since time.Time, logged <-chan struct{}) error {
 	alone := f.comet.P2P.PersistentPeers == "" && f.comet.P2P.Seeds == "" && f.cmt.Switch().Peers().Size() == 0
-	if alone || f.config.ShareWait <= 0 || !f.comet.Mempool.Broadcast {
-		return nil
-	}
 	ctx, cancel := context.WithDeadline(context.Background(), since.Add(f.config.ShareWait))
 	defer cancel()
-	if !f.gossip.AwaitSafe(ctx, id) {
+	if !alone && f.config.ShareWait > 0 && f.comet.Mempool.Broadcast && !f.gossip.AwaitSafe(ctx, id) {
 		return errUnshared
+	}
+	select { // every holder may lose power at once
+	case <-logged:
+	case <-ctx.Done(): // a disk that fails refuses no client
 	}
 	return nil
 }

@@ -5,18 +5,23 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"time"
 
 	mempoolproto "github.com/cometbft/cometbft/proto/tendermint/mempool"
 
 	"changeover/node/disk"
 )
 
+// syncRest is the least time between two syncs that clients ask for. It is less than receipts take.
+const syncRest = 40 * time.Millisecond
+
 // txLog holds on disk what clients and departing nodes left with this one, since the other holders may be
 // killed at the same moment. It needs no checksums: each transaction is signed, and is checked again.
 type txLog struct {
-	path    string
-	earlier [][]byte   // what an earlier process left, until it is restored
-	tending sync.Mutex // of those that replace or sync the file
+	path     string
+	earlier  [][]byte   // what an earlier process left, until it is restored
+	tending  sync.Mutex // of those that replace or sync the file
+	nextSync time.Time  // for clients; under that lock
 
 	mu       sync.Mutex // taken before the pool's
 	file     *os.File
@@ -24,6 +29,8 @@ type txLog struct {
 	size     int
 	unsynced bool
 	torn     bool // by a write that failed, so that nothing after it can be read
+
+	synced chan struct{} // is closed by the next sync; nil unless a client has asked for one
 }
 
 // OpenLog makes the pool, which must not be in use yet, write to a file what it accepts from clients.
@@ -64,6 +71,37 @@ func (p *Pool) TendLog() error {
 	return l.sync()
 }
 
+// SyncLog returns a channel that is closed once all that has been logged is on the disk, or has failed to get there.
+// Clients share syncs, and these leave a slow disk to consensus for at least half of the time.
+func (p *Pool) SyncLog() <-chan struct{} {
+	l := p.log
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.synced == nil {
+		l.synced = make(chan struct{})
+		go l.syncForClients()
+	}
+	return l.synced
+}
+
+func (l *txLog) syncForClients() {
+	l.tending.Lock()
+	defer l.tending.Unlock()
+	time.Sleep(time.Until(l.nextSync))
+	l.mu.Lock()
+	synced := l.synced
+	l.synced = nil
+	l.mu.Unlock()
+	defer close(synced)
+	began := time.Now()
+	if l.sync() != nil {
+		l.mu.Lock()
+		l.torn = true // so that TendLog writes it afresh
+		l.mu.Unlock()
+	}
+	l.nextSync = time.Now().Add(max(syncRest, time.Since(began)))
+}
+
 // LogAll adds what the peers sent too, for a node that is about to stop.
 func (p *Pool) LogAll() error {
 	p.log.tending.Lock()
@@ -83,7 +121,7 @@ func (p *Pool) waiting(ids []ID) (entries []*entry, bytes int) {
 	return entries, bytes
 }
 
-// rewriteLog puts entries in the place of the log's first records. Clients do not wait for its syncs.
+// rewriteLog puts entries in the place of the log's first records. Admissions do not wait for its syncs.
 func (p *Pool) rewriteLog(entries []*entry, replaced int) error {
 	l := p.log
 	file, err := os.OpenFile(l.path+".new", os.O_CREATE|os.O_WRONLY|os.O_TRUNC, 0o600)

@@ -67,3 +67,14 @@ func TestALogThatCannotBeWrittenRefusesNobodyAndIsMadeGoodLater(t *testing.T) {
 	require.NoError(t, c.TendLog())
 	require.Equal(t, [][]byte{tx}, logging(t, filepath.Join(dir, "log")).Txs())
 }
+
+func TestAClientWaitsForASyncThatBeginsAfterItsPaymentIsLogged(t *testing.T) {
+	c := newChain(t, testLimits)
+	require.NoError(t, c.OpenLog(filepath.Join(t.TempDir(), "log")))
+	for _, tx := range stream(t, 3) {
+		c.submit(tx)
+		require.True(t, c.log.unsynced)
+		<-c.SyncLog()
+		require.False(t, c.log.unsynced)
+	}
+}
