@@ -33,7 +33,7 @@ which cannot explain that (see 8), now gives an error for either answer. That le
 | While a plan waits, say yes only after the next block | Every answer takes up to a block, for as long as the new set syncs, and a client that waits for each gets one payment a block |
 | Wait for all three keepers, or else the next block | Peers that are catching up confirm nothing, so during a sync it comes to the same. A group of four defeats it. |
 
-Both make everyone feel the changeover, to save payments that were never reported as saved, when two faults coincide. We stated the limit instead.
+Both make everyone feel the changeover, to save payments that were never reported as saved, when two faults coincide. We stated the limit instead, and [later closed it](a-third-holds-it.md).
 
 **The rehearsal's load still resends.** A wallet that never did would fail 4.1 whenever both holders are wiped, which nobody can prevent. One that
 resent late would add its patience to the slowest wait. So that wallet is a test of its own, `TestNoFaultOfTheOldSetLosesAnAcceptedPayment`
