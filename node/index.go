@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	cmtconfig "github.com/cometbft/cometbft/config"
@@ -14,7 +15,9 @@ import (
 	txnull "github.com/cometbft/cometbft/state/txindex/null"
 	cmttypes "github.com/cometbft/cometbft/types"
 
+	"changeover/internal/wait"
 	"changeover/node/index"
+	"changeover/node/tip"
 )
 
 // indexes reports whether the node keeps its own index, which takes the place of CometBFT's default one.
@@ -94,6 +97,17 @@ func (f *follower) lookUp(ctx context.Context, hash []byte) lookup {
 	return result
 }
 
+// lookUpSurely puts off finding nothing while a block is late. An empty search names no
+// height, and the node may just have been cut off from a chain that has since saved the transaction.
+func (f *follower) lookUpSurely(ctx context.Context, hash []byte) lookup {
+	for began := time.Now(); ; {
+		unsure := f.stall.Asking(f.view()) && time.Since(began) <= tip.AskAhead
+		if result := f.lookUp(ctx, hash); result.found != nil || !result.certain || !unsure || !wait.Sleep(ctx, 100*time.Millisecond) {
+			return result
+		}
+	}
+}
+
 // txIndex is the index as CometBFT's RPC uses it.
 type txIndex struct {
 	*txnull.TxIndex
@@ -118,7 +132,7 @@ func (x txIndex) Search(ctx context.Context, q *query.Query) ([]*abci.TxResult, 
 	} else if !byHash {
 		return x.f.index.Txs(ctx, q)
 	}
-	switch result := x.f.lookUp(ctx, hash); {
+	switch result := x.f.lookUpSurely(ctx, hash); {
 	case result.found != nil:
 		return []*abci.TxResult{result.found}, nil
 	case result.certain:

@@ -17,8 +17,8 @@ const (
 	StallChannel = 0x76
 
 	askEvery = 250 * time.Millisecond
-	// askAhead is how long before a block is overdue the asking begins, so that the answer is there by then.
-	askAhead = 2 * time.Second
+	// AskAhead is how long before a block is overdue the asking begins, so that the answer is there by then.
+	AskAhead = 2 * time.Second
 )
 
 // Stall finds out, when a block is late, whether it is late for the validators too. It sends nothing while blocks come.
@@ -52,7 +52,7 @@ func (s *Stall) Run(ctx context.Context) {
 	var loaded int64
 	for wait.Sleep(ctx, askEvery) {
 		v := s.view()
-		if v.blockAge() < -askAhead || v.BlockSyncing {
+		if v.blockAge() < -AskAhead || v.BlockSyncing {
 			continue
 		}
 		if loaded != v.Height {
@@ -100,6 +100,14 @@ func (s *Stall) Receive(e p2p.Envelope) {
 		answer.Asked = word.Asked
 		e.Src.TrySend(p2p.Envelope{ChannelID: StallChannel, Message: answer})
 	}
+}
+
+// Asking reports whether the next block is late enough to have been saved elsewhere, and too few validators have yet said otherwise.
+// Unless they do, or the block comes, Explains turns false within AskAhead.
+func (s *Stall) Asking(v View) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return v.blockAge() >= -AskAhead && !s.waiting.stalled(v.Now)
 }
 
 // Explains reports whether the node can be sure that it lacks none but the newest blocks: either
