@@ -41,9 +41,9 @@ No run showed a fork, an honest double vote, a wrong balance, a false proof or a
 10. **A new validator did not log a payment that it had asked for**, though its word made that one safe. Mended.
 11. **`hermes clear packets` could have crossed a handoff**, for a Hermes that started just before L. Mended.
 12. **A node that is cut off trusts its last block for 3 s and two intervals**, and its searches may be empty meanwhile. The documents now say so.
-    The checker allows 2 s, and was left as it was.
+    The checker allows 2 s, and was left as it was. A later run failed on it, at 2.6 s. So a search that finds nothing now waits, from a second after a block was due, for the block or for word of a stall.
 13. **Two nodes cut off together before arming went on answering**, first yes and then "wrong sequence". They now stop after those seconds.
-    What they take until then is still lost if they never return, and the audit does not see it. That is a stated limit.
+    What they take until then is still lost if they never return, and the audit does not see it. That was a stated limit, and has since been [mended](a-third-holds-it.md).
 14. **While the new set cannot be reached, broadcasts get errors**, which the report does not count as refusals. All were saved later. The README says so.
 15. **The old set, killed as it committed L, took L's precommits with it.** Two of its nodes had committed. Every survivor had the block, none had
     a quorum for it, and the chain could not go on. Gossip's timers seem to leave some tens of milliseconds in which that can happen. Since [mended](the-last-block.md).
