@@ -9,7 +9,6 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	slashingtypes "github.com/cosmos/cosmos-sdk/x/slashing/types"
-	"github.com/cosmos/gogoproto/proto"
 	ibctm "github.com/cosmos/ibc-go/v10/modules/light-clients/07-tendermint"
 	providertypes "github.com/cosmos/interchain-security/v7/x/ccv/provider/types"
 
@@ -38,8 +37,7 @@ func consumerAt(history []types.Changeover, height int64) (id string, ok bool) {
 			continue
 		}
 		var terms hubtypes.Terms
-		source := changeover.Plan.Source
-		ok = source.GetTypeUrl() == "/"+proto.MessageName(&terms) && terms.Unmarshal(source.Value) == nil
+		terms, ok = hubtypes.TermsOf(changeover.Plan)
 		id = terms.ConsumerId
 	}
 	return id, ok

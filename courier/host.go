@@ -1,7 +1,6 @@
 package courier
 
 import (
-	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -119,7 +118,7 @@ func (h *host) clientsOf(ctx context.Context, chainID string) ([]string, error) 
 	if err != nil {
 		return nil, err
 	}
-	slices.SortFunc(candidates, oldestFirst)
+	slices.SortFunc(candidates, relay.OldestFirst) // so that newcomers cannot crowd out the rest
 	var connected []string
 	for _, id := range candidates {
 		open, err := h.hasOpenConnection(ctx, id)
@@ -147,9 +146,6 @@ func (h *host) namedClientsOf(ctx context.Context, chainID string) (ids []string
 	}
 	return ids, err
 }
-
-// oldestFirst orders client ids by their number, so that newcomers cannot crowd out the rest.
-func oldestFirst(a, b string) int { return cmp.Or(len(a)-len(b), strings.Compare(a, b)) }
 
 func (h *host) hasOpenConnection(ctx context.Context, clientID string) (bool, error) {
 	response, err := connectiontypes.NewQueryClient(h.chain).ClientConnections(ctx,

@@ -3,7 +3,6 @@ package courier
 import (
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
@@ -32,10 +31,4 @@ func TestReadKey(t *testing.T) {
 	_, err = addressOf("almost a secret")
 	require.ErrorContains(t, err, "neither a mnemonic nor")
 	require.NotContains(t, err.Error(), "almost")
-}
-
-func TestOlderClientsComeFirst(t *testing.T) {
-	ids := []string{"07-tendermint-10", "07-tendermint-2", "07-tendermint-1"}
-	slices.SortFunc(ids, oldestFirst)
-	require.Equal(t, []string{"07-tendermint-1", "07-tendermint-2", "07-tendermint-10"}, ids)
 }

@@ -45,9 +45,7 @@ func (n Network) RouteToHub(ctx context.Context, connection string) (route HubRo
 	route = HubRoute{Connection: connection, HubConnection: link.B.ConnectionID}
 	for _, c := range channels {
 		if c.State == channeltypes.OPEN && c.PortId == transfertypes.PortID {
-			route.Transfers = append(route.Transfers, relay.Channel{
-				A: relay.ChannelEnd{Port: c.PortId, ID: c.ChannelId}, B: relay.ChannelEnd{Port: c.Counterparty.PortId, ID: c.Counterparty.ChannelId},
-			})
+			route.Transfers = append(route.Transfers, relay.ChannelOf(c))
 		}
 	}
 	return route, err

@@ -1,8 +1,6 @@
 package gather
 
 import (
-	"github.com/cosmos/gogoproto/proto"
-
 	"changeover/overview"
 	hubtypes "changeover/x/changeover/hub/types"
 	"changeover/x/changeover/types"
@@ -16,8 +14,8 @@ func PlanOf(plan types.Plan) *overview.Plan {
 }
 
 func hubTerms(plan types.Plan) *overview.HubTerms {
-	var terms hubtypes.Terms
-	if plan.Source.GetTypeUrl() != "/"+proto.MessageName(&terms) || terms.Unmarshal(plan.Source.Value) != nil {
+	terms, namesHub := hubtypes.TermsOf(plan)
+	if !namesHub {
 		return nil
 	}
 	return &overview.HubTerms{

@@ -64,7 +64,11 @@ func (g Gauges) send(kind prometheus.ValueType, name, help string, value float64
 
 // Flag sends a gauge that is 1 or 0.
 func (g Gauges) Flag(name, help string, on bool, labels ...string) {
-	g.Set(name, help, map[bool]float64{true: 1}[on], labels...)
+	var value float64
+	if on {
+		value = 1
+	}
+	g.Set(name, help, value, labels...)
 }
 
 func (g Gauges) power(role string, set Set) {

@@ -46,14 +46,21 @@ func (p *Picture) printSummary(w io.Writer) {
 		line("Plan", "%d, approved %s ago; source: %s", plan.ID, Span(max(0, p.Taken.Sub(plan.Approved))), source)
 	}
 	if gate := p.Gate; gate != nil {
-		line("Gate", "%s: %s", map[bool]string{true: "open", false: "closed"}[gate.Open], gate.Reason)
+		state := "closed"
+		if gate.Open {
+			state = "open"
+		}
+		line("Gate", "%s: %s", state, gate.Reason)
 		if set := p.New; set.Total > 0 {
 			line("New set", "%s: %d of %d ready, with power %s of %s; the gate needs %s, and opens at once on %s",
 				bar(set.Share(set.Present)), len(set.Those(Ready)), len(set.Validators), Count(set.Present), Count(set.Total), Count(set.Quorum), Count(gate.Margin))
 		}
 	}
 	if set := p.Signing(); set.Total > 0 && p.Phase != Committed {
-		label := map[bool]string{true: "New set", false: "Old set"}[p.Phase.Swapped()]
+		label := "Old set"
+		if p.Phase.Swapped() {
+			label = "New set"
+		}
 		line(label, "%s: %d of %d signing; %s more of its power can go before the chain stalls",
 			bar(set.Share(set.Present)), len(set.Those(Signing)), len(set.Validators), Percent(set.Share(max(0, set.Spare()))))
 	}

@@ -12,7 +12,9 @@ import (
 
 // Headline says in a sentence or two what is happening, and what it waits for.
 func (p *Picture) Headline() string {
-	if stalled := p.Stalled(); stalled > 0 {
+	if stalled := p.Stalled(); stalled > 0 && p.Phase == Committed && p.Height < p.Plan.Handoff {
+		return fmt.Sprintf("There has been no block for %s. The last old block needs more than two-thirds of the old set, and a validator of the new set to hand it to.", Span(stalled))
+	} else if stalled > 0 {
 		return fmt.Sprintf("There has been no block for %s. The chain resumes when more than two-thirds of the signing set is back.", Span(stalled))
 	}
 	switch p.Phase {

@@ -40,7 +40,7 @@ func (c HubChoices) resolve(ctx context.Context, network gather.Network) (t tie,
 	}
 	// The first is the oldest, and so the one whose vouchers the hub's users know.
 	transfers := slices.SortedFunc(slices.Values(t.route.Transfers), func(a, b relay.Channel) int {
-		return cmp.Or(len(a.A.ID)-len(b.A.ID), strings.Compare(a.A.ID, b.A.ID))
+		return relay.OldestFirst(a.A.ID, b.A.ID)
 	})
 	i := slices.IndexFunc(transfers, func(open relay.Channel) bool { return c.Channel == "" || open.A.ID == c.Channel })
 	if i < 0 {

@@ -12,6 +12,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"changeover/internal/wait"
+	"changeover/overview"
 	"changeover/rehearsal/load"
 	"changeover/x/changeover/types"
 )
@@ -127,7 +128,7 @@ func (n *Network) strained() string {
 
 func describe(t tip, payments load.Progress) string {
 	s := t.status
-	phase := strings.ToLower(strings.TrimPrefix(s.Changeover.Phase.String(), "PHASE_"))
+	phase := overview.PhaseOf(s.Changeover.Phase)
 	line := fmt.Sprintf("  height %-5d %-9s  saved %d of %d, slowest %.1fs", s.Height, phase, payments.Saved, payments.Offered, payments.SlowestWait.Seconds())
 	if payments.Refused > 0 {
 		line += fmt.Sprintf("; %d REFUSED", payments.Refused)

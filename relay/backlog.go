@@ -31,12 +31,12 @@ func lanes(onFrom, onTo []*channeltypes.IdentifiedChannel, ports []string) []lan
 	}
 	var found []lane
 	for _, to := range onTo {
-		toEnd := ChannelEnd{to.PortId, to.ChannelId}
+		fromEnd, toEnd := ChannelOf(to).B, ChannelOf(to).A
 		if !established(to) || (len(ports) > 0 && !slices.Contains(ports, to.PortId) && !slices.Contains(ports, to.Counterparty.PortId)) {
 			continue
 		}
 		for _, from := range onFrom {
-			if fromEnd := (ChannelEnd{from.PortId, from.ChannelId}); established(from) && counterparty(to) == fromEnd && counterparty(from) == toEnd {
+			if established(from) && ChannelOf(from) == (Channel{fromEnd, toEnd}) {
 				found = append(found, lane{
 					from: fromEnd, to: toEnd, ordered: to.Ordering == channeltypes.ORDERED,
 					fromClosed: from.State == channeltypes.CLOSED, toClosed: to.State == channeltypes.CLOSED,

@@ -1,10 +1,12 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/cosmos/cosmos-sdk/types/query"
@@ -28,6 +30,14 @@ func (e ChannelEnd) String() string { return e.Port + "/" + e.ID }
 
 // Channel names both ends of a channel of a [Link].
 type Channel struct{ A, B ChannelEnd }
+
+// ChannelOf names both ends of a channel that a chain has listed. A is that chain's.
+func ChannelOf(c *channeltypes.IdentifiedChannel) Channel {
+	return Channel{ChannelEnd{c.PortId, c.ChannelId}, ChannelEnd{c.Counterparty.PortId, c.Counterparty.ChannelId}}
+}
+
+// OldestFirst orders the ids of channels, connections or clients of one kind by their number.
+func OldestFirst(a, b string) int { return cmp.Or(len(a)-len(b), strings.Compare(a, b)) }
 
 // Channel reads one end of a channel.
 func (c *Chain) Channel(ctx context.Context, end ChannelEnd) (*channeltypes.Channel, error) {
@@ -147,7 +157,7 @@ func (l *Link) answeringChannel(ctx context.Context, onA ChannelEnd, a *channelt
 			return onB, nil, err
 		}
 		first := slices.IndexFunc(candidates, func(c *channeltypes.IdentifiedChannel) bool {
-			return c.State == channeltypes.TRYOPEN && c.PortId == onB.Port && counterparty(c) == onA
+			return c.State == channeltypes.TRYOPEN && c.PortId == onB.Port && ChannelOf(c).B == onA
 		})
 		if first < 0 {
 			return onB, nil, nil
@@ -156,8 +166,4 @@ func (l *Link) answeringChannel(ctx context.Context, onA ChannelEnd, a *channelt
 	}
 	b, err := l.B.Chain.Channel(ctx, onB)
 	return onB, b, err
-}
-
-func counterparty(c *channeltypes.IdentifiedChannel) ChannelEnd {
-	return ChannelEnd{c.Counterparty.PortId, c.Counterparty.ChannelId}
 }

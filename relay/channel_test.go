@@ -1,6 +1,7 @@
 package relay_test
 
 import (
+	"slices"
 	"testing"
 
 	transfertypes "github.com/cosmos/ibc-go/v10/modules/apps/transfer/types"
@@ -60,4 +61,10 @@ func TestManyLinksOpenAtOnceFromOneAccount(t *testing.T) {
 	clients, err := b.ClientsOf(ctx, a.ID())
 	require.NoError(t, err)
 	require.Len(t, clients, 8)
+}
+
+func TestOlderIDsComeFirst(t *testing.T) {
+	ids := []string{"07-tendermint-10", "07-tendermint-2", "07-tendermint-1"}
+	slices.SortFunc(ids, relay.OldestFirst)
+	require.Equal(t, []string{"07-tendermint-1", "07-tendermint-2", "07-tendermint-10"}, ids)
 }

@@ -60,7 +60,7 @@ Exit 2: bad input, or too little disk or memory. Nothing was started.`,
 	cmd.Flags().StringVar(&options.Host, "host", "", "the `NAME` of this machine in that list")
 	cmd.Flags().StringSliceVar(&options.Profile, "profile", nil, "keep CPU profiles of these `PROCESSES`, such as old3,new7,load0")
 	cmd.Flags().Int64Var(&seed, "random", 0, "draw a scenario from this `SEED`, with faults that the promises cover, and print it")
-	_ = cmd.MarkFlagRequired("out") // fails only for a flag that doesn't exist
+	must(cmd.MarkFlagRequired("out"))
 	return cmd
 }
 

@@ -66,6 +66,11 @@ The hub gives new validators their names. A link's far end is shown if its chain
 }
 
 func statusPrinter(out io.Writer, watch, asJSON, all bool) func(*overview.Picture) error {
+	const clearScreen = "\x1b[H\x1b[2J"
+	most := 10
+	if all {
+		most = math.MaxInt
+	}
 	return func(p *overview.Picture) error {
 		switch {
 		case asJSON && watch:
@@ -74,11 +79,12 @@ func statusPrinter(out io.Writer, watch, asJSON, all bool) func(*overview.Pictur
 			return printJSON(out, p)
 		}
 		var screen bytes.Buffer // written at once, so that it does not flicker
-		if watch {
-			const clearScreen = "\x1b[H\x1b[2J"
-			screen.WriteString(map[bool]string{true: clearScreen, false: "\n"}[isTerminal(out)])
+		if watch && isTerminal(out) {
+			screen.WriteString(clearScreen)
+		} else if watch {
+			screen.WriteString("\n")
 		}
-		p.Print(&screen, map[bool]int{true: math.MaxInt, false: 10}[all])
+		p.Print(&screen, most)
 		_, err := screen.WriteTo(out)
 		return err
 	}

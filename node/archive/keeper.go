@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/cometbft/cometbft/p2p"
+
+	"changeover/internal/wait"
 )
 
 // idlePause is the keeper's wait after a step that got nowhere.
@@ -32,10 +34,7 @@ func (k *keeper) run(ctx context.Context) {
 		} else if advanced {
 			continue
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(pause):
-		}
+		wait.Sleep(ctx, pause)
 	}
 }
 

@@ -54,7 +54,7 @@ func (r *reactor) OnStart() error {
 	return nil
 }
 
-// OnStop waits, because CometBFT closes its databases next.
+// OnStop waits, because the node closes its databases next.
 func (r *reactor) OnStop() {
 	r.stop()
 	r.running.Wait()

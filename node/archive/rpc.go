@@ -41,7 +41,7 @@ type handlers struct {
 // pruned returns the light block at a height that CometBFT has pruned, and nil at any other.
 func (h handlers) pruned(height *int64) (*lightBlock, error) {
 	if height == nil || *height >= h.stock.BlockStore.Base() {
-		return nil, nil //nolint:nilnil // CometBFT answers.
+		return nil, nil // CometBFT answers.
 	}
 	block, err := h.archive.store.lightBlock(*height)
 	return block, unlessNotHeld(err)

@@ -94,7 +94,7 @@ func (s *store) packetsAt(at place) ([]Packet, error) {
 // tx returns the transaction at a place, or nil if the place is outside transactions.
 func (s *store) tx(at place) (*ProvenTx, error) {
 	if at.index == outsideTxs {
-		return nil, nil //nolint:nilnil // As in Emission.
+		return nil, nil
 	}
 	var tx ProvenTx
 	return &tx, s.read(txTable.key(at.encode()), &tx)

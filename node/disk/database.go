@@ -16,6 +16,8 @@ import (
 	"github.com/syndtr/goleveldb/leveldb"
 	"github.com/syndtr/goleveldb/leveldb/opt"
 	"github.com/syndtr/goleveldb/leveldb/util"
+
+	"changeover/internal/wait"
 )
 
 const (
@@ -114,10 +116,8 @@ func (d *Data) Scrub(ctx context.Context) {
 			if from, more, err = scrubStep(level.DB(), from); db.check(err) != nil {
 				break
 			}
-			select {
-			case <-ctx.Done():
+			if !wait.Sleep(ctx, scrubRest*time.Since(began)) {
 				return
-			case <-time.After(scrubRest * time.Since(began)):
 			}
 		}
 	}

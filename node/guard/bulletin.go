@@ -34,7 +34,7 @@ const (
 )
 
 func (b bulletin) encode() []byte {
-	encoded, _ := json.Marshal(b) //nolint:errchkjson // only numbers and bytes
+	encoded, _ := json.Marshal(b) // only numbers and bytes
 	return encoded
 }
 

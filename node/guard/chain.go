@@ -79,7 +79,7 @@ func noteRound(l *ledger, state *cstypes.RoundState) {
 		sets = append(sets, state.Votes.Prevotes(round), state.Votes.Precommits(round))
 	}
 	for _, set := range sets {
-		for i := range int32(set.Size()) { //nolint:gosec // a set has at most 10,000 votes
+		for i := range int32(set.Size()) {
 			if vote := set.GetByIndex(i); vote != nil {
 				l.noteVote(vote.ToProto())
 			}

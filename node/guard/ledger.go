@@ -39,7 +39,7 @@ func (l *ledger) noteCommit(commit *types.Commit) {
 	}
 	for i, signature := range commit.Signatures {
 		if signature.BlockIDFlag == types.BlockIDFlagCommit || signature.BlockIDFlag == types.BlockIDFlagNil {
-			l.noteVote(commit.GetVote(int32(i)).ToProto()) //nolint:gosec // a commit has at most 10,000 votes
+			l.noteVote(commit.GetVote(int32(i)).ToProto())
 		}
 	}
 }

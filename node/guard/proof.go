@@ -129,11 +129,11 @@ func (p proof) verify(chainID string, pub crypto.PubKey) error {
 func parseSignBytes(signBytes []byte) (chainID string, at Position, err error) {
 	var vote cmtproto.CanonicalVote
 	if protoio.UnmarshalDelimited(signBytes, &vote) == nil && steps[vote.Type] > stepPropose {
-		return vote.ChainID, Position{vote.Height, int32(vote.Round), steps[vote.Type]}, nil //nolint:gosec // signers write 32 bits
+		return vote.ChainID, Position{vote.Height, int32(vote.Round), steps[vote.Type]}, nil // signers write 32 bits
 	}
 	var proposal cmtproto.CanonicalProposal
 	if protoio.UnmarshalDelimited(signBytes, &proposal) == nil && steps[proposal.Type] == stepPropose {
-		return proposal.ChainID, Position{proposal.Height, int32(proposal.Round), stepPropose}, nil //nolint:gosec // as above
+		return proposal.ChainID, Position{proposal.Height, int32(proposal.Round), stepPropose}, nil
 	}
 	return "", Position{}, errors.New("neither a vote nor a proposal")
 }

@@ -47,7 +47,8 @@ func (v Validator) Duty(ctx context.Context) (types.QueryDutyResponse, error) {
 	if response.IsErr() {
 		return duty, fmt.Errorf("query %s: %s", dutyQuery, response.Log)
 	}
-	return duty, duty.Unmarshal(response.Value)
+	err = duty.Unmarshal(response.Value)
+	return duty, err
 }
 
 // Answer sends a heartbeat if one is due, and if the node executed the height that it must name.

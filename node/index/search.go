@@ -206,7 +206,7 @@ func (s *Span) narrow(c syntax.Condition) error {
 	if err != nil || c.Op == syntax.TContains {
 		return fmt.Errorf("%s: a height can only be compared with a whole number", c)
 	}
-	switch c.Op { //nolint:exhaustive // the other tokens are no operators
+	switch c.Op { // the other tokens are no operators
 	case syntax.TEq:
 		*s = Span{max(s.First, height), min(s.Last, height)}
 	case syntax.TGt:

@@ -7,6 +7,8 @@ import (
 	"github.com/cometbft/cometbft/p2p"
 	syncproto "github.com/cometbft/cometbft/proto/tendermint/statesync"
 	"github.com/cometbft/cometbft/statesync"
+
+	"changeover/internal/wait"
 )
 
 const askInterval = time.Second
@@ -61,12 +63,7 @@ func (r *reactor) Receive(e p2p.Envelope) {
 }
 
 func (r *reactor) keepAsking(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(askInterval):
-		}
+	for wait.Sleep(ctx, askInterval) {
 		for _, peer := range r.Switch.Peers().List() {
 			askForOffers(peer)
 		}

@@ -223,7 +223,7 @@ func (e *Engine) impose(ctx context.Context, i int, names []string) (undo func()
 	if !e.First && (f.Do == scenario.Cancel || f.Do == scenario.Churn) {
 		return nil, nil
 	}
-	switch f.Do { //nolint:exhaustive // the rest act on each process
+	switch f.Do { // the rest act on each process
 	case scenario.Cancel:
 		if f.For > 0 {
 			undo = func() error { return e.Network.Renew(ctx) }

@@ -49,7 +49,7 @@ func (t *target) hold(index int, f scenario.Fault, random *rand.Rand) error {
 	if err := t.reconcile(); err != nil || !t.IsNode() || !t.launched {
 		return err // relayers and couriers keep no data
 	}
-	switch f.Do { //nolint:exhaustive // the rest leave the disk alone
+	switch f.Do { // the rest leave the disk alone
 	case scenario.Wipe:
 		return t.disk.wipe()
 	case scenario.Rollback:

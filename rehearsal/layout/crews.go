@@ -94,7 +94,7 @@ func (p *Process) PowerIn(reign int) int64 {
 // InGroup reports whether a fault could pick the process. "old" and "new" are the
 // sets on either side of the fault's handoff. A node in both counts as new, unless they are one crew.
 func (p *Process) InGroup(f scenario.Fault) bool {
-	switch f.Who.Group { //nolint:exhaustive // the rest are the same at every handoff
+	switch f.Who.Group { // the rest are the same at every handoff
 	case scenario.NewNodes:
 		return p.Serves(f.Leg + 1)
 	case scenario.OldNodes:

@@ -56,7 +56,7 @@ func (l *Layout) layRoutes() {
 			l.route(p, node, node.RPC)
 			l.route(p, node, node.GRPC)
 		}
-		switch p.Role { //nolint:exhaustive // faults do not come between the others and their endpoints
+		switch p.Role { // faults do not come between the others and their endpoints
 		case OldNode, NewNode:
 			l.route(p, l.Chain.Gateway, l.Chain.Gateway.RPC) // for the light client that checks the state that it fetches
 		case Relayer, Courier:

@@ -31,10 +31,7 @@ type overlooked struct {
 func findOverlooked(ctx context.Context, way relay.Direction) (found []overlooked) {
 	channels, _ := way.From.Chain.Channels(ctx, way.From.ConnectionID)
 	for _, channel := range channels {
-		ends := relay.Channel{
-			A: relay.ChannelEnd{Port: channel.PortId, ID: channel.ChannelId},
-			B: relay.ChannelEnd{Port: channel.Counterparty.PortId, ID: channel.Counterparty.ChannelId},
-		}
+		ends := relay.ChannelOf(channel)
 		sent, err := relay.Committed(ctx, way.From.Chain, ends.A)
 		if err != nil {
 			continue

@@ -12,6 +12,7 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
 	"changeover/audit/record"
+	"changeover/internal/wait"
 	"changeover/rehearsal/behaviour"
 	"changeover/rehearsal/scenario"
 	"changeover/relay"
@@ -130,10 +131,8 @@ func (r *relayer) relay(ctx context.Context) error {
 // waitUntil polls condition, and reports whether it came to hold before ctx ended.
 func waitUntil(ctx context.Context, condition func(context.Context) bool) bool {
 	for !condition(ctx) {
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, watchEvery) {
 			return false
-		case <-time.After(watchEvery):
 		}
 	}
 	return true

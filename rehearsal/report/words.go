@@ -7,6 +7,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"changeover/audit/record"
+	"changeover/overview"
 )
 
 // The text and the page say the same things, in the words that this file gives them.
@@ -137,14 +138,6 @@ func period(began, ended *float64) string {
 	}
 }
 
-func some(names []string) string {
-	const most = 6
-	if len(names) > most {
-		return fmt.Sprintf("%s and %d more", strings.Join(names[:most], ", "), len(names)-most)
-	}
-	return strings.Join(names, ", ")
-}
-
 func ifAny(n int, what string) string {
 	if n == 0 {
 		return ""
@@ -152,7 +145,8 @@ func ifAny(n int, what string) string {
 	return ", " + count(n) + " " + what
 }
 
-func count[N int | int64](n N) string { return humanize.Comma(int64(n)) }
+func count[N int | int64](n N) string { return overview.Count(n) }
+func some(names []string) string      { return overview.Some(names, 6) }
 func size(bytes int64) string         { return humanize.Bytes(uint64(bytes)) }
 func span(seconds *float64) string    { return figure("%.2f s", seconds) }
 

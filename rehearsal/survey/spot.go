@@ -11,6 +11,7 @@ import (
 
 	"changeover/audit/history"
 	"changeover/audit/record"
+	"changeover/internal/wait"
 )
 
 const (
@@ -53,12 +54,7 @@ func SpotCheck(ctx context.Context, dir string, addresses map[string]string) err
 }
 
 func (w *witness) keepAsking(ctx context.Context, balance history.Key, seen *sightings, interval time.Duration) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(interval):
-		}
+	for wait.Sleep(ctx, interval) {
 		status, err := w.rpc.Status(ctx)
 		if err != nil {
 			continue // it is down

@@ -5,9 +5,21 @@ import (
 	"fmt"
 	"time"
 
+	sdk "github.com/cosmos/cosmos-sdk/types"
 	host "github.com/cosmos/ibc-go/v10/modules/core/24-host"
 	ccv "github.com/cosmos/interchain-security/v7/x/ccv/types"
+
+	changeover "changeover/x/changeover/types"
 )
+
+// TermsOf reads a plan's terms, if it names a hub. It needs no codec, so it suits a plan from a query.
+func TermsOf(plan changeover.Plan) (Terms, bool) {
+	var terms Terms
+	if plan.Source.GetTypeUrl() != sdk.MsgTypeURL(&terms) || terms.Unmarshal(plan.Source.Value) != nil {
+		return Terms{}, false
+	}
+	return terms, true
+}
 
 // Validate checks what can be checked without the chain's state.
 func (t *Terms) Validate() error {
