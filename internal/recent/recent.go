@@ -17,16 +17,35 @@ func New[K comparable](size int) *Set[K] { return &Set[K]{size: size, newer: map
 func (s *Set[K]) Add(key K) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if len(s.newer) >= s.size {
-		s.older, s.newer = s.newer, map[K]struct{}{}
+	s.add(key)
+}
+
+// AddNew remembers a key unless it is remembered already, and reports whether it was new.
+func (s *Set[K]) AddNew(key K) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.has(key) {
+		return false
 	}
-	s.newer[key] = struct{}{}
+	s.add(key)
+	return true
 }
 
 // Has reports whether a key is remembered.
 func (s *Set[K]) Has(key K) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	return s.has(key)
+}
+
+func (s *Set[K]) add(key K) {
+	if len(s.newer) >= s.size {
+		s.older, s.newer = s.newer, map[K]struct{}{}
+	}
+	s.newer[key] = struct{}{}
+}
+
+func (s *Set[K]) has(key K) bool {
 	_, found := s.newer[key]
 	if !found {
 		_, found = s.older[key]

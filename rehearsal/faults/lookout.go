@@ -2,15 +2,15 @@ package faults
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/gorilla/websocket"
+	cmttypes "github.com/cometbft/cometbft/types"
 
 	"changeover/internal/wait"
+	"changeover/rehearsal/internal/events"
 	"changeover/rehearsal/layout"
 	"changeover/rehearsal/scenario"
 	changeovertypes "changeover/x/changeover/types"
@@ -95,48 +95,13 @@ func (l *lookout) run(ctx context.Context, watched, syncing []*layout.Process) {
 
 // listen follows a node's heights. Polling would be too late for blocks of 50 ms.
 func (l *lookout) listen(ctx context.Context, node *layout.Process) error {
-	const subscribe = `{"jsonrpc":"2.0","id":0,"method":"subscribe","params":{"query":"tm.event='NewBlockHeader'"}}`
-	conn, _, err := new(websocket.Dialer).DialContext(ctx, "ws://"+node.RPC+"/websocket", nil) //nolint:bodyclose // the dialer has read it
-	if err != nil {
-		return err
-	}
-	defer conn.Close()
-	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	if err := conn.WriteMessage(websocket.TextMessage, []byte(subscribe)); err != nil {
-		return err
-	}
-	for {
-		height, err := readHeight(conn)
-		if err != nil {
-			return err
-		}
+	return events.Listen(ctx, node.RPC, func(event events.Event) error {
 		// The reply to the subscription has no height. Asking then covers what we missed.
-		if l.sawHeight(node, height) || height == 0 {
+		if height := event.Header.Height; l.sawHeight(node, height) || height == 0 {
 			_ = l.askStatus(ctx, node) // or else another node will tell
 		}
-	}
-}
-
-func readHeight(conn *websocket.Conn) (int64, error) {
-	var event struct {
-		Error  json.RawMessage
-		Result struct {
-			Data struct {
-				Value struct {
-					Header struct {
-						Height int64 `json:"height,string"`
-					}
-				}
-			}
-		}
-	}
-	if err := conn.ReadJSON(&event); err != nil {
-		return 0, err
-	}
-	if event.Error != nil {
-		return 0, errors.New(string(event.Error))
-	}
-	return event.Result.Data.Value.Header.Height, nil
+		return nil
+	}, cmttypes.EventNewBlockHeader)
 }
 
 // sawHeight reports whether the status at that height is still unknown.

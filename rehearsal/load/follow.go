@@ -2,7 +2,6 @@ package load
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -11,17 +10,17 @@ import (
 	"strings"
 	"time"
 
-	"github.com/gorilla/websocket"
+	cmttypes "github.com/cometbft/cometbft/types"
 
 	"changeover/audit/record"
 	"changeover/internal/wait"
+	"changeover/rehearsal/internal/events"
 )
 
 const (
 	// pollInterval matters only while the subscription is down or comes from a slower node.
 	pollInterval  = 200 * time.Millisecond
 	retryInterval = 20 * time.Millisecond
-	maxEventBytes = 1 << 20
 	readWindow    = 32 // blocks
 )
 
@@ -51,36 +50,13 @@ func (c *chain) follow(ctx context.Context) {
 
 // subscribe announces the heights of new blocks, but never waits for a listener.
 func (c *chain) subscribe(ctx context.Context, announced chan<- int64) error {
-	conn, _, err := new(websocket.Dialer).DialContext(ctx, "ws://"+c.RPC+"/websocket", nil) //nolint:bodyclose // the dialer has read it
-	if err != nil {
-		return err
-	}
-	defer conn.Close()
-	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	conn.SetReadLimit(maxEventBytes)
-	err = conn.WriteJSON(params{"jsonrpc": "2.0", "id": 0, "method": "subscribe", "params": params{"query": "tm.event='NewBlockHeader'"}})
-	for err == nil {
-		var event struct {
-			Error  *struct{ Data string }
-			Result struct {
-				Data struct {
-					Value struct {
-						Header struct {
-							Height int64 `json:"height,string"`
-						}
-					}
-				}
-			}
-		}
-		if err = conn.ReadJSON(&event); event.Error != nil {
-			return errors.New(event.Error.Data)
-		}
+	return events.Listen(ctx, c.RPC, func(event events.Event) error {
 		select {
-		case announced <- event.Result.Data.Value.Header.Height:
+		case announced <- event.Header.Height:
 		default:
 		}
-	}
-	return err
+		return nil
+	}, cmttypes.EventNewBlockHeader)
 }
 
 func (c *chain) readNewBlocks(ctx context.Context) error {

@@ -14,6 +14,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"changeover/audit/record"
+	"changeover/internal/recent"
 )
 
 // chain is what the observer knows of one chain.
@@ -21,7 +22,7 @@ type chain struct {
 	Chain
 	nodes  []*node
 	record *record.Writer
-	votes  *recentSet
+	votes  *recent.Set[string]
 	sets   map[string]*cmttypes.ValidatorSet // by hash; only recordBlocks uses it
 	asking sync.WaitGroup                    // for what recordBlocks does not wait for
 
@@ -50,7 +51,7 @@ type sighting struct {
 
 func newChain(cfg Chain, writer *record.Writer) (*chain, error) {
 	c := &chain{
-		Chain: cfg, record: writer, votes: newRecentSet(),
+		Chain: cfg, record: writer, votes: recent.New[string](votesRemembered),
 		sets: map[string]*cmttypes.ValidatorSet{}, grown: make(chan struct{}),
 	}
 	for _, n := range cfg.Nodes {

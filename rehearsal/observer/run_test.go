@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"changeover/audit/record"
+	"changeover/rehearsal/internal/events"
 	"changeover/rehearsal/internal/testnet"
 )
 
@@ -86,7 +87,9 @@ func FuzzNodeMessages(f *testing.F) {
 	c, err := newChain(Chain{Nodes: []Node{{Name: "node", RPC: "127.0.0.1:1"}}}, writer)
 	require.NoError(f, err)
 	f.Fuzz(func(_ *testing.T, message []byte) {
-		_ = c.onEvent(c.nodes[0], message)
+		if event, err := events.Parse(message); err == nil {
+			_ = c.onEvent(c.nodes[0], event)
+		}
 		parseStage(bytes.NewReader(message))
 	})
 }
