@@ -68,6 +68,7 @@ One entry for each decision: the problem, what was tried, the figures, and what 
 
 - [What the audit may believe](audit-evidence.md)
 - [When a live check is excused](audit-excuses.md)
+- [What a pass could hide](what-a-pass-hid.md)
 - [Would a rehearsal notice?](planted-bugs.md)
 - [Fifty random seeds](random-seeds.md)
 - [A review of the code that holds money](code-review.md)

@@ -16,6 +16,7 @@ were answering all 60 relayers, and one spent half a core loading blocks for the
 and wake after the load has ended. Probes cost less than we had feared: relayers' bytes in a block went from 0.1 MB to 0.4, beside 0.5 of payments, and execution from 0.33 s a second to 0.42.
 
 The last row says that a late relayer's margin is CPU on the linked chain. Each pass reads the whole backlog again, and we left that as it is.
+([That was not the cause](relaying-from-state.md#on-a-starved-linked-chain).)
 
 ## What was changed
 

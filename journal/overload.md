@@ -27,7 +27,7 @@ direction, and does not measure any one change.
    as it reads it. Behind a backlog, the proposal, the votes and the peer's report of its height all came late. Rounds
    failed, and nodes without fresh reports called themselves behind: 14,148 payments took 76,849 attempts, 26,717 of
    them answered "catching up". In that state 37% of the nodes' CPU went on gossip and 11% on executing blocks.
-   Now `node/gossip.go` only queues what it reads, once for all peers.
+   Then the gossip (since replaced by [the pool](pool.md)) only queued what it read, once for all peers.
 2. **Every node checked everything, needed or not.** What a block saves while it is queued is now never checked. A node
    that is behind its peers leaves the queue alone, and so for two blocks does one that is no validator, while blocks
    are overdue. The price is that a sentry passes transactions on later at such times.

@@ -78,7 +78,7 @@ fails loudly. The record showed no later transaction of that relayer at all, and
 ibc-go checks a packet's deadline when a transaction first enters a mempool, and not when it is rechecked. So if the packet expires
 between a node and its peers, they refuse the transaction and that node keeps it. A validator would propose it and be rid of it.
 An old node after the handoff never proposes, and the account's next sequence there stays one ahead of the chain. No client can
-get out of that through the same endpoint. The node now rechecks deliveries in full (`node/recheck.go`). A test shows the stock
+get out of that through the same endpoint. The node now rechecks deliveries in full (now in `node/pool`). A test shows the stock
 recheck passing an expired delivery; that this is what happened in the run is inferred, since its mempools were gone.
 
 ## Waking to 15,000 packets
@@ -101,3 +101,26 @@ The two changes were not measured apart.
 | after | 9 to 11 s | every 2 to 4 s | 0 | none of 11,132 pending, 49 refunded |
 
 The next limit is one transaction at a time: about 100 messages a second each way.
+
+## On a starved linked chain
+
+A late relayer had failed 3.2 and 3.8 when its linked chain was short of CPU, and we had blamed its reading the whole backlog for every batch. **That was wrong.**
+Keeping the backlog between batches (commit 29a8283, since removed) gained nothing. Profiles showed why: two-thirds of the relayer's
+time went on JSON. CometBFT's client reads every event's attribute through protobuf's reflection, and reads an answer again at each level. A batch's events came back three times:
+from its simulation, in its receipt, and when the other direction searched for its acknowledgements.
+
+Now those answers go to the standard decoder, and a receipt supplies its own acknowledgements. The relayer's CPU in `BenchmarkClearingABacklog`, at 6,000 packets, fell from 40 s to 14.
+
+One link of 8 validators, 135 packets a second with timeouts of 1 to 5 minutes, asleep for 96 blocks, about 13,000 packets. All 21 processes were held to three threads
+of a busy machine, whose load differed from run to run. Only the last two ran side by side.
+
+| | First batch | Messages a second, each way | Failing 3.8 | Neither received nor refunded at the end |
+|---|---|---|---|---|
+| Before | 25 s | 36 | 3,587 | 5,218 |
+| The backlog kept | 23 s | 39 | 2,676 | 3,781 |
+| That, and plain decoding | 9 s, 10 s | 59, 59 | 0, 0 | 722, 752 |
+| **Plain decoding alone** | 11 s | 64 | 0 | 794 |
+
+**Every one of those runs still failed 3.2**: clearing that backlog within the drain takes about 95 messages a second. What is left is the linked chain's own work, since
+each of its validators checks and executes every batch.
+With the whole machine to run on, the same scenario passed: 153 messages a second each way, and all cleared 77 s after waking.

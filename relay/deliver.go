@@ -32,13 +32,13 @@ type parcel struct {
 	err error // why it cannot be sent
 }
 
-// deliver proves the errands and submits them, behind the client updates that they need. It returns those that are done.
-func (c *carrier) deliver(ctx context.Context, plannedAt int64, errands []errand) ([]errand, error) {
+// deliver proves the errands and submits them, behind the client updates that they need.
+func (c *carrier) deliver(ctx context.Context, plannedAt int64, errands []errand) (int, error) {
 	// Planning may have been slow, and a fast chain may have pruned the state that it read. Proofs
 	// come from a fresh tip, all at once; after that they stay good however long they wait.
 	at, updates, err := c.anchorNow(ctx, plannedAt)
 	if err != nil {
-		return nil, err
+		return 0, err
 	}
 	parcels := make([]parcel, len(errands))
 	prover := prover{c.From.Chain, at, c.To.Sender.Address()}
@@ -50,7 +50,7 @@ func (c *carrier) deliver(ctx context.Context, plannedAt int64, errands []errand
 	if len(updates) > 1 && !slices.ContainsFunc(parcels, func(p parcel) bool { return p.err == nil }) {
 		// The search for a path may itself have outlasted the tip's state. Keep what it found.
 		if _, err := c.To.Sender.Submit(ctx, updates...); err != nil {
-			return nil, err
+			return 0, err
 		}
 	}
 	return c.submit(ctx, updates, fitting(updates, parcels, maxTxBytes))
@@ -72,8 +72,8 @@ func fitting(updates []sdk.Msg, parcels []parcel, room int) []parcel {
 	return parcels
 }
 
-// submit sends as many of the parcels as To will take, in one transaction, and says which.
-func (c *carrier) submit(ctx context.Context, updates []sdk.Msg, parcels []parcel) ([]errand, error) {
+// submit sends as many of the parcels as To will take, in one transaction, and says how many.
+func (c *carrier) submit(ctx context.Context, updates []sdk.Msg, parcels []parcel) (int, error) {
 	parcels = c.likelyInTime(ctx, parcels)
 	var failure error
 	for range maxRejects {
@@ -91,11 +91,7 @@ func (c *carrier) submit(ctx context.Context, updates []sdk.Msg, parcels []parce
 		if c.transit = time.Since(began); err == nil {
 			c.log.Info("relayed", "messages", len(parcels), "headers", len(updates), "height", receipt.Height)
 			c.toEvents.learn(packetEvents(receipt.Events)) // so the other direction need not search for these acknowledgements
-			done := make([]errand, len(parcels))
-			for i, p := range parcels {
-				done[i] = p.errand
-			}
-			return done, failure
+			return len(parcels), failure
 		}
 		if errors.Is(err, channeltypes.ErrRedundantTx) { // a rival has it all in hand
 			break
@@ -106,11 +102,11 @@ func (c *carrier) submit(ctx context.Context, updates []sdk.Msg, parcels []parce
 		// One bad message must not sink the rest.
 		culprit := failedMessage(err) - len(updates)
 		if culprit < 0 || culprit >= len(parcels) {
-			return nil, errors.Join(failure, err)
+			return 0, errors.Join(failure, err)
 		}
 		parcels[culprit].err = err
 	}
-	return nil, failure
+	return 0, failure
 }
 
 // likelyInTime leaves out, while To is slow, the packets that would expire on the way. One such

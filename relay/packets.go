@@ -52,7 +52,6 @@ type carrier struct {
 	options              Options
 	log                  *slog.Logger
 	fromEvents, toEvents *eventCache
-	backlogs             *backlogCache
 	refreshed            time.Time     // From's block time when the client was last known to be fresh
 	transit              time.Duration // how long the last transaction took to get into a block, or to fail
 }
@@ -61,13 +60,10 @@ func (l *Link) carriers(options Options) [2]*carrier {
 	options.MaxBatch = cmp.Or(options.MaxBatch, defaultMaxBatch)
 	log := cmp.Or(options.Log, slog.New(slog.DiscardHandler))
 	a, b := newEventCache(l.A.Chain), newEventCache(l.B.Chain)
-	newCarrier := func(d Direction, fromEvents, toEvents *eventCache) *carrier {
-		return &carrier{
-			Direction: d, options: options, log: log.With("from", d.From.Chain.ID(), "to", d.To.Chain.ID()),
-			fromEvents: fromEvents, toEvents: toEvents, backlogs: newBacklogCache(2 * options.MaxBatch),
-		}
+	return [2]*carrier{
+		{Direction: l.ToB(), options: options, fromEvents: a, toEvents: b, log: log.With("from", l.A.Chain.ID(), "to", l.B.Chain.ID())},
+		{Direction: l.ToA(), options: options, fromEvents: b, toEvents: a, log: log.With("from", l.B.Chain.ID(), "to", l.A.Chain.ID())},
 	}
-	return [2]*carrier{newCarrier(l.ToB(), a, b), newCarrier(l.ToA(), b, a)}
 }
 
 func (c *carrier) run(ctx context.Context) {
@@ -111,9 +107,8 @@ func (c *carrier) pass(ctx context.Context) (height int64, delivered int, err er
 	if len(errands) == 0 {
 		return header.Height, 0, errors.Join(unplanned, c.refresh(ctx, header))
 	}
-	done, err := c.deliver(ctx, header.Height, errands)
-	c.backlogs.settle(done)
-	return header.Height, len(done), errors.Join(unplanned, err)
+	delivered, err = c.deliver(ctx, header.Height, errands)
+	return header.Height, delivered, errors.Join(unplanned, err)
 }
 
 // errands plans a batch. Trouble with one lane is reported, and does not hold up the others.
@@ -138,7 +133,7 @@ func (c *carrier) errands(ctx context.Context, header *cmttypes.Header) ([]erran
 	all := lanes(onFrom, onTo, c.options.Ports)
 	perLane, failures := make([][]errand, len(all)), make([]error, len(all))
 	inParallel(len(all), func(i int) {
-		b, err := c.backlogs.get(all[i], func() (backlog, error) { return readBacklog(ctx, provable, c.To.Chain, all[i]) })
+		b, err := readBacklog(ctx, provable, c.To.Chain, all[i])
 		if err != nil {
 			failures[i] = err
 			return
