@@ -37,7 +37,7 @@ func (n *node) tuneMemory(ctx context.Context) {
 // growHeap asks for huge pages once the heap is large, or is about to be.
 //
 // The first touch of a gigabyte can cost a virtual machine seconds. A node that fetches a large state had better pay that
-// while it waits for the network than while it chases the tip. So it lets its garbage fill all that it may use, in step with the fetch.
+// while it waits for the network than while it chases the tip. So until then it lets its garbage fill all that it may use.
 func (n *node) growHeap(ctx context.Context, limit int64) {
 	spare := memory.Total() / 2
 	growsEarly := func() bool {
@@ -53,14 +53,9 @@ func (n *node) growHeap(ctx context.Context, limit int64) {
 		return
 	}
 	debug.SetGCPercent(-1)
-	defer debug.SetMemoryLimit(limit)
 	defer collectLessOften()
-	for status := n.status(); status.Stage != Ready; status = n.status() {
-		fetched := float64(status.StateBytesFetched) / float64(max(1, status.StateBytesTotal))
-		debug.SetMemoryLimit(min(limit, max(int64(fetched*float64(limit)), 3*max(largeHeap, memory.LiveHeap()))))
-		if !wait.Sleep(ctx, 200*time.Millisecond) {
-			return
-		}
+	for wait.Sleep(ctx, time.Second) && n.status().Stage != Ready {
+		continue
 	}
 }
 
