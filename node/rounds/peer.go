@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cometbft/cometbft/consensus"
 	"github.com/cometbft/cometbft/p2p"
@@ -13,16 +14,21 @@ import (
 	"golang.org/x/sync/semaphore"
 )
 
-// smallPart is the size below which an offer saves less than it costs in time.
-const smallPart = 8 << 10
+const (
+	// smallPart is the size below which an offer saves less than it costs in time.
+	smallPart = 8 << 10
+	// maxInsisted bounds what waits for room on one connection: a request for, and a copy of, each part of the largest block.
+	maxInsisted = 2 * int64(cmttypes.MaxBlockPartsCount)
+)
 
 // peer is a connection that offers block parts where it is told to send them.
 type peer struct {
 	p2p.Peer
-	fetcher *fetcher
-	queue   chan p2p.Envelope
-	room    *semaphore.Weighted // in the queue, in bytes
-	helping atomic.Bool         // a commit is being sent to it
+	fetcher  *fetcher
+	queue    chan p2p.Envelope
+	room     *semaphore.Weighted // in the queue, in bytes
+	helping  atomic.Bool         // a commit is being sent to it
+	insisted atomic.Int64        // messages that wait for room
 
 	mu      sync.Mutex
 	offered []*consensusproto.BlockPart // and not asked for yet
@@ -82,11 +88,17 @@ func (p *peer) serve(wanted *Notice) {
 
 // insist sends a message that nobody would send again, without waiting.
 func (p *peer) insist(e p2p.Envelope) {
-	if !p.TrySend(e) {
-		go func() {
-			for p.IsRunning() && !p.Peer.Send(e) {
-				continue
-			}
-		}()
+	if p.TrySend(e) {
+		return
 	}
+	if p.insisted.Add(1) > maxInsisted {
+		p.insisted.Add(-1)
+		return
+	}
+	go func() {
+		defer p.insisted.Add(-1)
+		for p.IsRunning() && !p.Peer.Send(e) {
+			time.Sleep(answerTime) // Send fails at once on a channel that the peer did not list
+		}
+	}()
 }

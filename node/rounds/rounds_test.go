@@ -2,7 +2,9 @@ package rounds
 
 import (
 	"bytes"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	cstypes "github.com/cometbft/cometbft/consensus/types"
@@ -105,4 +107,33 @@ func TestAPartIsAskedOfOnePeerAtATimeUntilConsensusHasIt(t *testing.T) {
 	require.Equal(t, []int{1, 1, 0}, asked(4*answerTime))
 	require.Empty(t, f.offers)
 	require.Empty(t, f.open)
+}
+
+// shut is a connection to a peer that speaks on a channel which it did not list.
+type shut struct {
+	*mock.Peer
+	tries atomic.Int64
+}
+
+func (s *shut) TrySend(p2p.Envelope) bool { return false }
+
+func (s *shut) Send(p2p.Envelope) bool {
+	s.tries.Add(1)
+	return false
+}
+
+func TestAPeerThatTakesNothingCostsLittle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		connection := &shut{Peer: mock.NewPeer(nil)}
+		p := &peer{Peer: connection}
+		for range 3 * maxInsisted {
+			p.insist(p2p.Envelope{})
+		}
+		time.Sleep(answerTime * 3 / 2)
+		require.EqualValues(t, 2*maxInsisted, connection.tries.Load())
+
+		require.NoError(t, connection.Stop())
+		time.Sleep(answerTime)
+		require.Zero(t, p.insisted.Load())
+	})
 }
