@@ -75,6 +75,9 @@ func newPeer(connection p2p.Peer) *peer {
 	return p
 }
 
+// hasPool reports whether the peer listed a channel for transactions, of either kind.
+func (p *peer) hasPool() bool { return p.pulls || p.floods }
+
 func ring(bell chan struct{}) {
 	select {
 	case bell <- struct{}{}:
@@ -130,7 +133,7 @@ func (r *Reactor) talk(p *peer) {
 	}
 }
 
-// send loses what takes too long to go, as if the peer had had no room, but for what later marks and receipts rest on.
+// send gives up on a message that takes too long to go. Only what later marks and receipts rest on is said again.
 func (r *Reactor) send(p *peer, message *Message) {
 	if p.floods {
 		for _, tx := range message.Txs {

@@ -21,6 +21,9 @@ const (
 
 	// keepers is how many peers are sent a client's transaction unasked, so that it spreads sooner.
 	keepers = 3
+	// flushTime is how long a connection is given to send what it has taken.
+	flushTime = 100 * time.Millisecond
+
 	peerKey = "pool.peer"
 )
 
@@ -100,7 +103,7 @@ func (r *Reactor) InitPeer(connection p2p.Peer) p2p.Peer {
 // AddPeer offers the peer all that waits.
 func (r *Reactor) AddPeer(connection p2p.Peer) {
 	p := connection.Get(peerKey).(*peer)
-	if !p.pulls && !p.floods {
+	if !p.hasPool() {
 		return
 	}
 	r.mu.Lock()
@@ -146,6 +149,9 @@ func (r *Reactor) forget(gone *peer) {
 // for is dropped, and is offered again once blocks have passed it over.
 func (r *Reactor) Receive(e p2p.Envelope) {
 	p := e.Src.Get(peerKey).(*peer)
+	if !p.hasPool() { // CometBFT delivers it all the same, and nothing would ever check it or let go of it
+		return
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	switch message := e.Message.(type) {
@@ -220,5 +226,3 @@ func (r *Reactor) HandOn(ctx context.Context) {
 	}
 	time.Sleep(flushTime)
 }
-
-const flushTime = 100 * time.Millisecond

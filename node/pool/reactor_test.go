@@ -167,6 +167,18 @@ func TestAPeerCannotFillMemoryWhileTheNodeIsBehind(t *testing.T) {
 	require.Error(t, victim.FilterMsgBytes(Channel, from, crowd))
 }
 
+func TestAPeerThatListedNoChannelCannotKeepATransactionOut(t *testing.T) {
+	members, txs := newMembers(t, 2), stream(t, 3)
+	holder, victim := members[0], members[1]
+	stranger := victim.InitPeer(mock.NewPeer(nil))
+	victim.AddPeer(stranger)
+	victim.Receive(p2p.Envelope{Src: stranger, Message: &Message{Txs: txs}})
+
+	holder.submit(txs...)
+	connect(holder.Switch, victim.Switch)
+	victim.await(txs)
+}
+
 func TestWhatBlocksPassOverIsOfferedAgain(t *testing.T) {
 	members, txs := newMembers(t, 2), stream(t, 3)
 	connect(members[0].Switch, members[1].Switch)

@@ -37,10 +37,7 @@ func (p *Pool) Committed(height int64, blockTime time.Time, txs [][]byte, result
 	for i, id := range ids {
 		p.settle(v, id, results[i])
 	}
-	select {
-	case p.committed <- struct{}{}:
-	default:
-	}
+	ring(p.committed)
 	return nil
 }
 
