@@ -64,6 +64,26 @@ func TestANodeHasTimeToComeBack(t *testing.T) {
 	}
 }
 
+func TestWhatDoesNotExcuseANodeThatNeverCameBack(t *testing.T) {
+	for name, doctor := range map[string]func(s *specimen, end time.Time){
+		"it answers, from far behind": func(s *specimen, end time.Time) {
+			s.add(record.Entry{At: end, Node: "new0", Status: &record.Status{Height: 2, AppHash: s.main().RootAfter(2)}})
+		},
+		"it answers, from another state": func(s *specimen, end time.Time) {
+			s.add(record.Entry{At: end, Node: "new0", Status: &record.Status{Height: s.main().TipAt(end) - 1, AppHash: []byte{1}}})
+		},
+		"a delay that has ended": func(s *specimen, end time.Time) {
+			s.inject("slow", []string{"new0"}, end.Add(-time.Minute), time.Second)
+		},
+		"another node that is down": func(s *specimen, end time.Time) { s.inject("kill", []string{"old0"}, end.Add(-time.Second), 0) },
+	} {
+		s := newSpecimen(t)
+		s.keepAway("new0", 2*time.Minute)
+		doctor(s, s.truth.End())
+		require.True(t, s.fails("comeback"), name)
+	}
+}
+
 func TestANodeThatIsAtTheTipHasComeBack(t *testing.T) {
 	s := newSpecimen(t)
 	s.inject("kill", []string{"new0"}, s.truth.End().Add(-time.Hour), time.Second)

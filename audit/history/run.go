@@ -146,7 +146,7 @@ func (r *Run) add(e record.Entry) {
 }
 
 func (r *Run) sortByTime() {
-	for _, entries := range []*[]record.Entry{&r.Marks, &r.Saved, &r.Lookups, &r.Unserved, &r.Followed, &r.Usage} {
+	for _, entries := range []*[]record.Entry{&r.Marks, &r.Saved, &r.Lookups, &r.Unserved, &r.Followed, &r.Usage, &r.Strain, &r.Panics} {
 		*entries = inOrderOfTime(*entries)
 	}
 	for node, entries := range r.Statuses {
