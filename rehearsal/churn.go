@@ -3,7 +3,6 @@ package rehearsal
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -22,7 +21,7 @@ func (n *Network) Churn(ctx context.Context, percent float64, first []*layout.Pr
 	defer n.churns.Unlock()
 	n.churns.count++
 
-	order := n.draws(fmt.Sprint("churn/", n.churns.count)).Perm(len(n.Layout.Hub.Nodes))
+	order := n.Layout.Draws(fmt.Sprint("churn/", n.churns.count)).Perm(len(n.Layout.Hub.Nodes))
 	lateness := func(validator int) int {
 		if slices.ContainsFunc(first, func(p *layout.Process) bool { return p.Index == validator }) {
 			return 0
@@ -110,7 +109,7 @@ func (n *Network) churnSteadily(ctx context.Context) error {
 	if mean == 0 {
 		return nil
 	}
-	gaps := n.draws("churn gaps")
+	gaps := n.Layout.Draws("churn gaps")
 	for {
 		if err := wait.For(ctx, time.Duration((0.5+gaps.Float64())*float64(mean))); err != nil {
 			return err
@@ -119,8 +118,4 @@ func (n *Network) churnSteadily(ctx context.Context) error {
 			return fmt.Errorf("changing the hub's set: %w", err)
 		}
 	}
-}
-
-func (n *Network) draws(purpose string) *rand.Rand {
-	return rand.New(rand.NewChaCha8([32]byte(layout.Secret(n.Scenario.Seed, purpose))))
 }

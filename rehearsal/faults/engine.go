@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -172,7 +171,7 @@ func (e *Engine) Err() error {
 func (e *Engine) choose(i int, seen sighting) (names []string, err error) {
 	f := e.Faults[i]
 	if f.Do != scenario.Cancel {
-		names, err = pick(f, seen.field(), e.random(fmt.Sprint("fault/", i)))
+		names, err = pick(f, seen.field(), e.Layout.Draws(fmt.Sprint("fault/", i)))
 	}
 	s := state{begun: true, underway: true}
 	if f.Do != scenario.Churn {
@@ -243,7 +242,7 @@ func (e *Engine) impose(ctx context.Context, i int, names []string) (undo func()
 		return infallible(e.Wire.Throttle(f.Amount.BytesPerSecond, names...)), nil
 	}
 	undo = func() error { return e.each(names, func(t *target) error { return t.release(i) }) }
-	return undo, e.each(names, func(t *target) error { return t.hold(i, f, e.random(fmt.Sprint("fault/", i, "/", t.Name))) })
+	return undo, e.each(names, func(t *target) error { return t.hold(i, f, e.Layout.Draws(fmt.Sprint("fault/", i, "/", t.Name))) })
 }
 
 // each acts at once on all that are this host's: a fault is one instant, however many it strikes.
@@ -277,10 +276,6 @@ func (e *Engine) fail(i int, names []string, err error) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.failures = errors.Join(e.failures, fmt.Errorf("the fault %q could not be carried out: %w", e.Faults[i], err))
-}
-
-func (e *Engine) random(purpose string) *rand.Rand {
-	return rand.New(rand.NewChaCha8([32]byte(layout.Secret(e.Layout.Seed, purpose))))
 }
 
 func (e *Engine) state(i int) state {

@@ -67,7 +67,7 @@ func (e *Engine) watched() []*layout.Process {
 		others = 1
 	}
 	for _, nodes := range e.Layout.Chain.Cohorts() {
-		for _, i := range e.random("watched/" + e.Host).Perm(len(nodes))[:min(others, len(nodes))] {
+		for _, i := range e.Layout.Draws("watched/" + e.Host).Perm(len(nodes))[:min(others, len(nodes))] {
 			if !slices.Contains(watched, nodes[i]) {
 				watched = append(watched, nodes[i])
 			}

@@ -52,7 +52,7 @@ func (e *Engine) sees(f scenario.Fault) bool {
 func (e *Engine) tell(ctx context.Context, i int) {
 	s := sighting{At: time.Now()}
 	if f := e.Faults[i]; f.Do != scenario.Cancel {
-		from := e.lookout.field(ctx, f, e.random(fmt.Sprint("informant/", i)))
+		from := e.lookout.field(ctx, f, e.Layout.Draws(fmt.Sprint("informant/", i)))
 		s.Total, s.Proposer = from.total, from.proposer
 		for _, c := range from.candidates {
 			s.Members = append(s.Members, sighted{c.name, c.power, e.held(c.name)})

@@ -32,7 +32,7 @@ func (l *Layout) mesh(nodes []*Process) {
 		}
 		return
 	}
-	draws, ring := l.draws("peers/"+nodes[0].Name), slices.Clone(nodes)
+	draws, ring := l.Draws("peers/"+nodes[0].Name), slices.Clone(nodes)
 	next := func(i int) *Process { return ring[(i+1)%len(ring)] }
 	repeatsAnEdge := func() bool {
 		for i, node := range ring {
@@ -69,7 +69,8 @@ func bridge(joiners, founders []*Process) {
 	}
 }
 
-func (l *Layout) draws(purpose string) *rand.Rand {
+// Draws returns the random numbers for one purpose, which are the same on every host.
+func (l *Layout) Draws(purpose string) *rand.Rand {
 	return rand.New(rand.NewChaCha8([32]byte(Secret(l.Seed, purpose))))
 }
 

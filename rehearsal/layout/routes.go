@@ -23,9 +23,9 @@ func (l *Layout) assignAddresses() {
 		if p.IsNode() {
 			p.P2P = l.listen(p.Host)
 		}
-		if p.IsNode() && p.Chain == ChainID || p.IsService() || p.Role == Relayer {
+		if own := p.IsNode() && p.Chain == ChainID; own || p.IsService() || p.Role == Relayer {
 			p.Profiler = l.listen(p.Host.inward())
-			if !p.StockStore {
+			if own && !p.StockStore {
 				p.Swarm = l.listen(p.Host)
 			}
 		} else if p.IsNode() && l.mayStrike(p, scenario.Lie) {

@@ -28,7 +28,7 @@ func (l *Layout) addGateway(chain *Chain) *Process {
 	}
 	for _, nodes := range chain.Cohorts() {
 		if index > 0 || len(nodes) > fullMesh { // or all would burden the largest validator
-			shuffle(l.draws("backends/"+chain.ID), nodes)
+			shuffle(l.Draws("backends/"+chain.ID), nodes)
 		}
 		// Steps of the golden ratio keep any number of gateways about as far apart as can be.
 		first := int(float64(index*len(nodes))*math.Phi) % max(1, len(nodes))

@@ -17,7 +17,7 @@ const (
 
 // entrances are the nodes that wallets may start on, other than the gateway's primary.
 //
-// A node checks transactions and answers queries under one lock, taking callers in turn. If all
+// A stock node checks transactions and answers queries under one lock, taking callers in turn. If all
 // wallets and relayers share a node, the busiest account gets one payment in for each of theirs,
 // and falls behind although the chain has room.
 type entrances struct {

@@ -88,7 +88,7 @@ func (s *stream) confirm(p *payment) {
 	p.delivery.at, p.delivery.height = time.Now(), seen.height
 }
 
-// findGap looks for a node that lacks the oldest payment, and moves there. A node that missed one
+// findGap looks for a node that lacks the oldest payment, and moves there. A stock node that missed one
 // payment of an account, or was not yet running, turns away all the later ones, and gossip offers
 // nothing twice. Once it has them it passes them on, which mends its neighbours too.
 func (s *stream) findGap(ctx context.Context) {

@@ -14,7 +14,7 @@ const maxBackoff = time.Second
 // wallet gets one account's payments into blocks, in order, without waiting for one block before
 // sending the next payment.
 //
-// A node accepts a payment only if it has the one before, in its state or in its mempool, and
+// A stock node accepts a payment only if it has the one before, in its state or in its mempool, and
 // gossip is not sure to have brought that. So a wallet stays with one node while it has payments
 // pending. When it has to move, it goes to a node that has executed all that is saved, and offers
 // it the same bytes again, from the oldest.

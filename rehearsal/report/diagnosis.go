@@ -2,7 +2,6 @@ package report
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -136,7 +135,7 @@ func timeline(run *history.Run) (all []Slice) {
 func setbacks(run *history.Run) (all []Setback) {
 	const shown = 20
 	began := run.Marked(record.LoadBegan)
-	for _, s := range slices.Collect(maps.Values(run.Setbacks)) {
+	for _, s := range run.Setbacks {
 		all = append(all, Setback{s.Reason, s.Refused, s.Attempts, between(began, s.First), between(began, s.Last)})
 	}
 	slices.SortFunc(all, func(a, b Setback) int {

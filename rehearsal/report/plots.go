@@ -21,7 +21,7 @@ type grid struct {
 
 func gridOf(run *history.Run) grid {
 	const mostSteps = 600
-	span := history.Span{From: run.Marked(record.LoadBegan), To: history.Earliest(run.Marked(record.LoadEnded), run.End())}
+	span := underLoad(run)
 	return grid{span, (span.Length()/mostSteps + time.Second).Truncate(time.Second)}
 }
 

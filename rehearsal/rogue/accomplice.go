@@ -21,6 +21,7 @@ import (
 	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
 	"github.com/cometbft/cometbft/types"
 
+	"changeover/internal/wait"
 	"changeover/rehearsal/behaviour"
 	"changeover/relay"
 )
@@ -43,13 +44,8 @@ func (a Accomplice) Sign(ctx context.Context, socket string, key crypto.PrivKey,
 	var informing sync.WaitGroup
 	defer informing.Wait()
 	informing.Go(func() { a.inform(ctx, rivals) })
-	for {
+	for ok := true; ok; ok = wait.Sleep(ctx, retryInterval) {
 		_ = a.serveSignatures(ctx, socket, s) // the node is down, or not up yet
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(retryInterval):
-		}
 	}
 }
 
