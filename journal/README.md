@@ -30,6 +30,7 @@ One entry for each decision: the problem, what was tried, the figures, and what 
 - [The SDK's side of the store](multistore.md)
 - [The swarm](swarm.md)
 - [Eleven nodes on one machine](state-race.md)
+- [The last seconds of joining](last-seconds-of-joining.md)
 - [Joining: stock snapshots, in another order](node-joining.md)
 - [Damage, and knowing when one is behind](node-healing.md)
 

@@ -83,5 +83,5 @@ started again reaches the tip.
 At afd4e2f, one run each, with an 8-core first machine and 4-core others. Both passed.
 
 - `state-race`, on 14 machines: all were ready after 68.75 s, and the old set sent 13.5% of the bytes. No packet was refunded. The slowest 1% waited
-  1.69 s while syncing, against 1.87 s before. **On one 32-thread machine it meets those limits only in some runs**; see [the measurements](state-race.md).
+  1.69 s while syncing, against 1.87 s before. **On one 32-thread machine it meets those limits in most runs, not all**; see [the measurements](last-seconds-of-joining.md).
 - `rough`, on 13: the slowest payment waited 12.08 s, and none was refused or lost.

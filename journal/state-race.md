@@ -13,7 +13,7 @@ payment in it. Also profiles, and the collector's trace. The guess was a part of
 | **Four threads** | Execution took 45% of a core, and yet blocks took 3.7 s. The node used three cores of its four, and the machine had idle ones. Go shares threads equally, so the block took turns with the collector and the RPC. | At 1,000 a second or more, a rehearsal allows a node up to eight, where the machine has them. This is a setting of the rehearsal; the target's nodes have four cores to themselves. |
 | **Replay** | Eight nodes each spent 33 s of CPU on 130 changesets. The store alone does 120 in 10 s; we put the rest down to checkpoints and page faults. | One checkpoint at a time while replaying, and the heavy part runs at a low priority. Block sync's three seconds of waiting are skipped, on chains slow enough. |
 | **Fsyncs** | Mostly 1 ms, but up to 685 ms when the disk slowed, as it did after about 14 GB in three runs of six. | An import syncs every 2 MB, not 16. Beside eight writers of 50 MB/s, another's slowest fsync went from 74 ms to 8, in one trial. |
-| **Fresh memory** | Up to six cores in the kernel, as eight heaps grew to 5 GB at once. The first touch of a gigabyte costs this virtual machine up to 3 s. | Not solved. |
+| **Fresh memory** | Up to six cores in the kernel, as eight heaps grew to 5 GB at once. The first touch of a gigabyte costs this virtual machine up to 3 s. | Not solved then. [Later](last-seconds-of-joining.md) it was moved into the fetch. |
 
 Smaller things, each read from a profile of 20 s: LevelDB wrote its first level again every few blocks (3.7 s, now 1.2); `/block_results` was scanned twice
 more after being encoded (2.3 s, now 1.2); searches went through protobuf's reflection (2.0 s). A block's trees are now written side by side. A joiner asked
@@ -62,7 +62,7 @@ The scenario itself, at 63e4570 and ce61171 in turn, on 32 threads of a virtual 
 | 6 | New | **Stopped** | | | | 159 |
 
 One more run, at 940ff43 on the first machine, met every limit: 73.25 s, p99 from 1.75 to 1.64 s, 13.8% uploaded, none refunded.
-**In all, the new code has met the limits in three runs of six.** The worse the host served the machine, the worse the run, but we do not know how far the stopped ones got.
+**In all, that code met the limits in three runs of six**, and [a later one in seven of eight](last-seconds-of-joining.md). The worse the host served the machine, the worse the run, but we do not know how far the stopped ones got.
 
 ## What it costs elsewhere
 
