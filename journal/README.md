@@ -86,5 +86,6 @@ One entry for each decision: the problem, what was tried, the figures, and what 
 - [The baseline: how much better than stock?](baseline.md)
 - [1,500 payments a second, from 7 validators to 180](scale.md)
 - [Before the full size: what could be tried on one machine](before-full-size.md)
+- [Larkspur at full size](full-size.md)
 - [Ten times the state, the rate and the links, on paper](ten-times.md)
 - [Fitting on one machine](fitting-on-one-machine.md)

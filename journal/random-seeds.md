@@ -21,6 +21,8 @@ would have changed the test to suit the result. We made the node cheaper instead
 
 These also draw routes and cancellations. At afd4e2f, on the same size of machine, 46 of seeds 55 to 102 passed; 51 to 54 had passed at 71362e0. **Two failed.** Both pass at ce61171: see below.
 There, **seeds 103 to 152, which had never been run, all passed**, with a slowest wait of 21.8 s.
+**At a75ed47, fresh seeds 153 to 202 all passed too**, each on a 4-core machine, with a slowest wait of 26.4 s. In 195 the report lists six panics: joining nodes met evidence older than
+the headers that they had yet fetched. CometBFT stops there, and the node restarts itself once its archive can vouch for that evidence.
 
 | Seed | What happened | Cause |
 |---|---|---|
