@@ -7,7 +7,7 @@ The reports are [larkspur.json](../bench/scale/reports/larkspur.json) and [larks
 | | Wanted | Measured |
 |---|---|---|
 | Outcome | Switched, with a clean audit | So it was: 40 of 40 links and every watcher following, no packet pending |
-| Payments | 1,500 a second, none refused or lost | 591,510 offered and saved. 231 were sent again for want of an answer. |
+| Payments | 1,500 a second, none refused or lost | 591,510 offered and saved. 231 were sent again, since a gateway had no live node as old ones left. |
 | Two-thirds of the new power ready | 10 min | 128 s |
 | All of it | 15 min | 227 s |
 | The old set's share of the bytes | A tenth | 1.4% |
@@ -51,7 +51,7 @@ the largest 5.78 GB of memory and 17.3 GB of disk. After the load had ended, 50 
 
 ## Why not 1,000 machines
 
-We had 1,000 core-hours for an attempt, and machines are paid for while they start. They came up at one every two to four seconds, three times as slowly as we had been told, so we started the small ones first and the large ones last.
+We had 1,000 core-hours for an attempt, and machines are paid for while they start. They came up at one every two to four seconds, so we started the small ones first and the large ones last.
 Starting 664 took 31 minutes and 412 core-hours, as much as the run. By our estimate the other 336 would have brought it to about 1,150. They would have had one core each, and only spread out the
 processes of the 399. So what is unmeasured is the rehearsal's own exchange among 1,000 machines, and linked chains with one node to a machine.
 

@@ -75,8 +75,8 @@ The old set's machines were destroyed 80 s after it had left. **It failed the ch
 One of the three nodes that were killed at L−1 never caught up, and its peers held their blocks for it. They had [skipped block sync](state-race.md) as they joined,
 and the reactor that we gave them in its place panicked at any request for a block. CometBFT recovers from that by dropping the peer, so no process died. The other two
 presumably had a neighbour that had not skipped. Our own fault scenarios have blocks too short for the skip, and a reading of the change missed it too. It is mended in ce61171, with a
-test that fails without it. [The next run passed](full-size.md#every-attempt). Note that only pruning gave the fault away: no check asks that a node which is
-started again reaches the tip.
+test that fails without it. [The next run passed](full-size.md#every-attempt). Note that only pruning gave the fault away: no check then asked that a node which is
+started again reaches the tip. One does now.
 
 ## Two scenarios on separate machines
 
