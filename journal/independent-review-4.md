@@ -64,7 +64,7 @@ accepted payments too: its own wallets resend at once, and their slowest wait in
 21. **L may be with just one new validator.** If the others are cut off, and that one is destroyed with the old set, a block that was reported as saved is lost, and the chain ends
     with three quarters of the new power alive. Not mended: [trust.md](../docs/trust.md#what-nobody-can-promise) now says so.
 22. **When every node loses power at once, payments accepted in the last moments are lost**: 20 in one run, and 26 in the next. Their log is synced once a second, as throughput.md said, so
-    the checker counts these apart. It still falls short of 4.2. The wallets were slow to resend, and two more outages followed, so four payments waited 69 s. Open at 8da0324.
+    the checker counts these apart. It still falls short of 4.2. The wallets were slow to resend, and two more outages followed, so four payments waited 69 s. Mended in c4d2c05: none was lost at a75ed47.
 
 ## Are the tests as strict?
 
@@ -76,3 +76,30 @@ accepted payments too: its own wallets resend at once, and their slowest wait in
 | Ours: since old nodes wait for the new set, they cannot be caught committing L while it is frozen | They now lose power as they wait. The new nodes are still caught committing L. |
 
 Not checked: the full rate and state, liars, remote signers, stock nodes, a minority cut off while the gate is armed, and a disk that tears a block of 4 KB. Each run was made once.
+
+## Checked again, at a75ed47
+
+The same faults on 19 machines, once, by another reviewer who wrote none of the code. The checker again caught all eleven planted lies.
+
+| Rehearsal | Audit and checker | Slowest wait: audit, checker | |
+|---|---|---|---|
+| Power | Kept | 22.9 s, 14.5 s | **No accepted payment was lost** (22). 44 good payments were refused (23). |
+| Minorities | Kept | 4.9 s, 19.3 s | Of 180 answers while cut off, none was yes. |
+| The last block, cut for 11 s | Kept | 10.5 s, 12.3 s | Cut at height 46, with L at 48. Blocks went on. |
+| The last block, cut for 8 s | Kept | 9.2 s, 9.3 s | Blocks went on. |
+
+- All 28 cuts of power fell in their phase, and nothing saved was lost. 18 of them dropped writes to the store. One was of `join` by hand.
+- Two attacks on the hold at L passed. **The third still ends the chain (21):** the old set and one new validator had L, and were killed; the other three stayed at L-1.
+- The 13 earlier scenarios on one busy machine all passed both audit and checker. The slowest wait was 30.2 s.
+- Finding 12 is not gone. The stalest answer was 9.8 s old on separate machines, and 13.3 s in the one-machine run of a stall and a crash. These were not traced.
+
+23. **A node that lacks an account's earlier payment refuses the next with `account sequence mismatch`, though another node said yes to the earlier one.** 21 such answers came from
+    new nodes within 13 s of the cut of power during their sync, and 23 from the smaller side of the split of two against three. [throughput.md](../docs/throughput.md) allows that answer, and the
+    checker's wallets sent the same bytes again and lost nothing. But a wallet that believes it may sign again, so `catching up` would be the safer answer. Open.
+
+| Test changed | As strict? |
+|---|---|
+| 32c1f32, `broadcast_test.go` | Yes. Only the error's words changed. |
+| 32c1f32, `heal_test.go` | Stricter. Nodes cut off together must now withhold the yes, and the payment must still be saved. |
+| 32c1f32, `pool/reactor_test.go` | Stricter on when a payment is safe. Two cases went: a second handoff, now tested only as the sets that the module reports, and a new validator's logging of a payment sent to it unasked. Logging of one that it asked for uses the same line, and its test fails without it. |
+| c4d2c05, `pool/log_test.go` | It replaces nothing, but is weak: the package still passes with the call to `Sync` removed, and it does not test that the reply waits. Only the cuts of power check finding 22. |
