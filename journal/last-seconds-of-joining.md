@@ -45,7 +45,9 @@ Old (617db2f) and new in turn, on 32 threads of another virtual machine, with `a
 
 The host was far worse in the first than in any other, so that run says little of the old code.
 
-**With the two runs below, the new code has met every limit in seven of eight, and was always ready within 82 s. The ratio still has no slack against a slow disk.**
+One more run of the unchanged scenario, at a75ed47 on the first machine, was ready in 73.25 s and **missed the ratio too**: 1.83 and 3.45 s, or 1.89. We did not record its disk, and a compiler may have run beside it.
+
+**With the two runs below, the new code has met every limit in seven of nine, but in only two of the four that ran the scenario unchanged, and was always ready within 82 s. The ratio still has no slack against a slow disk.**
 
 ## Growing the heap at once, or in step with the fetch
 
