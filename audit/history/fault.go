@@ -18,7 +18,7 @@ type Fault struct {
 
 // The verbs of faults, by what they do to those whom they hold.
 var (
-	silencing  = []string{"kill", "leave", "pause", "wipe", "rollback", "corrupt", "partition", "drop"}
+	silencing  = []string{"kill", "crash", "leave", "pause", "wipe", "rollback", "corrupt", "partition", "drop"}
 	dishonest  = []string{"lie", "equivocate"}
 	forgetting = []string{"wipe", "rollback"}
 )

@@ -120,6 +120,7 @@ type Tx struct {
 	Kind     TxKind
 	Due      time.Time // when the schedule said to send it, however late the client was
 	Replaces Hash      // if the same payment had to be signed again: the transaction that it stands in for
+	Fixed    bool      // its wallet uses one node and sends it once, so it has one Attempt and may never be saved
 }
 
 // Reply is a client's reading of what came of one attempt.
@@ -130,17 +131,17 @@ const (
 	NoReply      Reply = iota // no live, caught-up node was reached, or none answered
 	Accepted                  // queued, now or by an earlier attempt
 	Duplicate                 // turned away because an earlier attempt had got through
-	Refused                   // a live, caught-up node turned it away; the client will try again
-	RefusedFinal              // turned away for good; the client gives up
+	Refused                   // a live, caught-up node turned it away; a client that resends will try again
+	RefusedFinal              // turned away with a non-zero code, and the client gives up
 )
 
-// An Attempt is one broadcast. The entry's time is that of the reply.
+// An Attempt is one broadcast. The entry's time is that of the reply, and its Node is the node asked, if the client chose one.
 type Attempt struct {
 	Tx        Hash
 	Sent      time.Time
 	Reply     Reply
-	Deferred  bool // with NoReply: a node did answer, but only that the client should send it again
-	Code      uint32
+	Deferred  bool   // with NoReply: a node did answer, but only that the client should send it again
+	Code      uint32 // of the reply; zero if that was an RPC error, or never came
 	Codespace string
 	Log       string // the node's log or the transport's error; empty on success
 }
@@ -178,7 +179,7 @@ const (
 	LoadBegan    MarkKind = "load_began"
 	LoadEnded    MarkKind = "load_ended"    // nothing is due after this
 	PlanApproved MarkKind = "plan_approved" // one for each leg of the route; Height is set
-	PlanRenewed  MarkKind = "plan_renewed"  // the latest leg's plan was cancelled, and has been approved again
+	PlanRenewed  MarkKind = "plan_renewed"  // the latest leg's plan was cancelled, and has been approved again; Height is set
 	RelayerSlept MarkKind = "relayer_slept" // Who and Height are set
 	RelayerWoke  MarkKind = "relayer_woke"  // Who and Height are set
 	DrainEnded   MarkKind = "drain_ended"

@@ -34,13 +34,15 @@ type Manifest struct {
 	Hub    Chain   `json:"hub"`
 	Linked []Chain `json:"linked"`
 
-	Route    []Leg          `json:"route"`
-	Nodes    []Node         `json:"nodes"`
-	Relayers []Relayer      `json:"relayers"`
-	Watchers []string       `json:"watchers"`
-	Faults   []PlannedFault `json:"faults"`
+	Route     []Leg          `json:"route"`
+	Nodes     []Node         `json:"nodes"`
+	Relayers  []Relayer      `json:"relayers"`
+	Watchers  []string       `json:"watchers"`
+	Strangers []string       `json:"strangers,omitempty"` // anonymous peers; they are not among the Nodes
+	Faults    []PlannedFault `json:"faults"`
 
 	BlockTime      time.Duration `json:"block_time"`
+	HubEpoch       time.Duration `json:"hub_epoch,omitempty"` // from one chance for the hub to change a consumer's set to the next
 	KeepBlocks     int64         `json:"keep_blocks"`
 	SnapshotBlocks int64         `json:"snapshot_blocks"`         // how far back a node's snapshots reach; it keeps the blocks since
 	HeldBlocks     int64         `json:"held_blocks,omitempty"`   // how far back a node may keep blocks for a peer that is behind
@@ -79,10 +81,12 @@ type Leg struct {
 
 // A Node is a node of any chain.
 type Node struct {
-	Name   string `json:"name"`
-	Chain  string `json:"chain"`
-	Old    bool   `json:"old,omitempty"`     // it is in the first set only, or joins and leaves with those that are
-	PubKey []byte `json:"pub_key,omitempty"` // its consensus key
+	Name     string `json:"name"`
+	Chain    string `json:"chain"`
+	Old      bool   `json:"old,omitempty"`       // it is in the first set only, or joins and leaves with those that are
+	PubKey   []byte `json:"pub_key,omitempty"`   // its consensus key
+	Fast     bool   `json:"fast,omitempty"`      // it is of the kind that promises to save what it accepts
+	SentryOf string `json:"sentry_of,omitempty"` // the validator's node that it stands in front of
 }
 
 // A Relayer is a relayer or a courier.
