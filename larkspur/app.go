@@ -18,7 +18,7 @@ import (
 
 	abci "github.com/cometbft/cometbft/abci/types"
 
-	"changeover/quick"
+	"changeover/node/fast/fastexec"
 
 	"changeover/store"
 	"changeover/x/changeover/wiring"
@@ -61,7 +61,7 @@ func New(logger log.Logger, db dbm.DB, options servertypes.AppOptions, baseOptio
 	return app, nil
 }
 
-// NewInMemory returns an empty application that touches no disk, on stock IAVL and without package quick.
+// NewInMemory returns an empty application that touches no disk, on stock IAVL and without package fastexec.
 func NewInMemory(chainID string) (*App, error) {
 	return New(log.NewNopLogger(), dbm.NewMemDB(), plainOptions{}, baseapp.SetChainID(chainID))
 }
@@ -81,7 +81,7 @@ func wire(logger log.Logger, db dbm.DB, options servertypes.AppOptions, baseOpti
 		return nil, err
 	}
 	if takesShortcuts(options) {
-		quick.Install(app.BaseApp, app.TxConfig, app.AccountKeeper)
+		fastexec.Install(app.BaseApp, app.TxConfig, app.AccountKeeper)
 	}
 	return app, nil
 }

@@ -44,7 +44,7 @@ import (
 
 	"changeover/larkspur/x/records"
 	recordstypes "changeover/larkspur/x/records/types"
-	"changeover/quick"
+	"changeover/node/fast/fastexec"
 	"changeover/x/changeover/wiring/withhub"
 )
 
@@ -100,7 +100,7 @@ func (app *App) wireKeepers(options servertypes.AppOptions) {
 
 	accountCodec := app.Codec
 	if takesShortcuts(options) {
-		accountCodec = quick.AccountCodec(app.Codec)
+		accountCodec = fastexec.AccountCodec(app.Codec)
 	}
 	app.AccountKeeper = authkeeper.NewAccountKeeper(accountCodec, app.Store(authtypes.StoreKey),
 		authtypes.ProtoBaseAccount, withhub.Accounts(moduleAccounts), accountAddresses, sdk.Bech32PrefixAccAddr, authority)

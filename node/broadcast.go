@@ -14,7 +14,7 @@ import (
 	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 
-	"changeover/node/pool"
+	pool "changeover/node/fast/mempool"
 )
 
 var (

@@ -21,10 +21,10 @@ import (
 
 	"changeover/node/archive"
 	"changeover/node/dial"
+	rounds "changeover/node/fast/consensus"
+	pool "changeover/node/fast/mempool"
+	index "changeover/node/fast/txindex"
 	"changeover/node/guard"
-	"changeover/node/index"
-	"changeover/node/pool"
-	"changeover/node/rounds"
 	"changeover/node/swarm"
 	"changeover/node/tip"
 )

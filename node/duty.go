@@ -12,8 +12,8 @@ import (
 	"github.com/cometbft/cometbft/mempool"
 	"github.com/cometbft/cometbft/privval"
 
+	pool "changeover/node/fast/mempool"
 	"changeover/node/heartbeat"
-	"changeover/node/pool"
 	"changeover/x/changeover/types"
 )
 

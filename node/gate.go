@@ -11,7 +11,7 @@ import (
 	rpccore "github.com/cometbft/cometbft/rpc/core"
 	cmttypes "github.com/cometbft/cometbft/types"
 
-	"changeover/node/pool"
+	pool "changeover/node/fast/mempool"
 )
 
 // ErrCatchingUp begins every refusal of a node that is not at the tip. Another node may answer.

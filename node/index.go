@@ -16,7 +16,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"changeover/internal/wait"
-	"changeover/node/index"
+	index "changeover/node/fast/txindex"
 	"changeover/node/tip"
 )
 

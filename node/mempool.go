@@ -13,7 +13,7 @@ import (
 
 	"changeover/internal/wait"
 	"changeover/node/disk"
-	"changeover/node/pool"
+	pool "changeover/node/fast/mempool"
 )
 
 // partingTimeout bounds the care that a node takes of its pool when it stops.

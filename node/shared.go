@@ -15,8 +15,8 @@ import (
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 
-	"changeover/node/index"
-	"changeover/node/pool"
+	pool "changeover/node/fast/mempool"
+	index "changeover/node/fast/txindex"
 )
 
 const (

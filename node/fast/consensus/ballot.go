@@ -1,0 +1,89 @@
+package consensus
+
+import (
+	"time"
+
+	cstypes "github.com/cometbft/cometbft/consensus/types"
+	"github.com/cometbft/cometbft/p2p"
+	cmttypes "github.com/cometbft/cometbft/types"
+)
+
+// ownVoteTime is how long after its step the node's own precommit may take to be counted: it is first written to disk.
+const ownVoteTime = 5 * time.Second
+
+// ballot is one round's precommits for a last block. It lets consensus have all but those that would make a quorum.
+type ballot struct {
+	round      int32
+	validators *cmttypes.ValidatorSet
+	self       int32             // in the set, or -1
+	votes      *cmttypes.VoteSet // all that peers have sent
+	passed     map[int32]bool    // to consensus, which may not have counted them yet
+	held       map[int32]p2p.Envelope
+	ownDue     time.Time // when the node was first seen to be past its own turn to precommit
+}
+
+// holds takes a precommit for a block, and reports whether it is kept from consensus.
+// What is wrong with a vote is for consensus to find, and to punish.
+func (b *ballot) holds(vote *cmttypes.Vote, e p2p.Envelope, state *cstypes.RoundState, now time.Time) bool {
+	if _, err := b.votes.AddVote(vote); err != nil || b.passed[vote.ValidatorIndex] {
+		return false
+	}
+	b.held[vote.ValidatorIndex] = e
+	return !b.pass(vote.ValidatorIndex, state, now)
+}
+
+// spare gives up the votes that turn out to make no quorum. Without them the round might never end.
+func (b *ballot) spare(state *cstypes.RoundState, now time.Time) (spared []p2p.Envelope) {
+	for index, e := range b.held {
+		if b.pass(index, state, now) {
+			spared = append(spared, e)
+		}
+	}
+	return spared
+}
+
+// pass lets go of a vote, unless consensus could commit with it.
+func (b *ballot) pass(index int32, state *cstypes.RoundState, now time.Time) bool {
+	block, counted := b.votes.GetByIndex(index).BlockID, state.Votes.Precommits(b.round)
+	isFor := func(vote *cmttypes.Vote) bool { return vote != nil && vote.BlockID.Equals(block) }
+	var power int64
+	for i, validator := range b.validators.Validators {
+		i := int32(i)
+		if i == index || isFor(counted.GetByIndex(i)) || b.passed[i] && isFor(b.votes.GetByIndex(i)) ||
+			i == b.self && counted.GetByIndex(i) == nil && b.ownVoteMayCome(state, now) {
+			power += validator.VotingPower
+		}
+	}
+	if 3*power > 2*b.validators.TotalVotingPower() {
+		return false
+	}
+	b.passed[index] = true
+	delete(b.held, index)
+	return true
+}
+
+// ownVoteMayCome matters because the node's own vote goes straight to consensus: room must be left for it.
+func (b *ballot) ownVoteMayCome(state *cstypes.RoundState, now time.Time) bool {
+	if state.Round < b.round || state.Round == b.round && state.Step < cstypes.RoundStepPrecommit {
+		return true
+	}
+	if b.ownDue.IsZero() {
+		b.ownDue = now
+	}
+	return now.Sub(b.ownDue) < ownVoteTime
+}
+
+// known returns every precommit for a block that the node has, its own among them.
+func (b *ballot) known(state *cstypes.RoundState) (votes []*cmttypes.Vote) {
+	counted := state.Votes.Precommits(b.round)
+	for i := range int32(b.validators.Size()) {
+		vote := b.votes.GetByIndex(i)
+		if vote == nil {
+			vote = counted.GetByIndex(i)
+		}
+		if vote != nil && vote.BlockID.IsComplete() {
+			votes = append(votes, vote)
+		}
+	}
+	return votes
+}

@@ -1,0 +1,45 @@
+package consensus
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cometbft/cometbft/consensus"
+	cstypes "github.com/cometbft/cometbft/consensus/types"
+	consensusproto "github.com/cometbft/cometbft/proto/tendermint/consensus"
+	cmttypes "github.com/cometbft/cometbft/types"
+	"github.com/stretchr/testify/require"
+)
+
+// signedUpTo is a block store in which three of four validators signed each block.
+type signedUpTo int64
+
+func (s signedUpTo) Height() int64                                        { return int64(s) }
+func (signedUpTo) LoadBlockExtendedCommit(int64) *cmttypes.ExtendedCommit { return nil }
+
+func (signedUpTo) LoadBlockCommit(height int64) *cmttypes.Commit {
+	signed := cmttypes.CommitSig{BlockIDFlag: cmttypes.BlockIDFlagCommit}
+	return &cmttypes.Commit{Height: height, BlockID: theBlock, Signatures: []cmttypes.CommitSig{signed, signed, cmttypes.NewCommitSigAbsent(), signed}}
+}
+
+func TestAPeerThatIsBehindIsSentEachCommitOnceWithoutConsensus(t *testing.T) {
+	l := laggards{signedUpTo(10), 1}
+	p, w := newPeer(nil)
+	p.Set(cmttypes.PeerStateKey, consensus.NewPeerState(p))
+	says := func(height int64, step cstypes.RoundStepType) bool {
+		helped := l.helps(p, &consensusproto.NewRoundStep{Height: height, Step: uint32(step)})
+		require.Eventually(t, func() bool { return !p.helping.Load() }, time.Minute, time.Millisecond)
+		return helped
+	}
+
+	require.False(t, says(8, 0), "a malformed message is CometBFT's to punish")
+	require.True(t, says(8, cstypes.RoundStepNewHeight))
+	require.True(t, says(8, cstypes.RoundStepPropose))
+	require.True(t, says(9, cstypes.RoundStepNewHeight))
+	require.False(t, says(10, cstypes.RoundStepNewHeight), "the last block's commit is not in any block yet")
+	var heights []int64
+	for _, sent := range w.sent {
+		heights = append(heights, sent.(*consensusproto.Vote).Vote.Height)
+	}
+	require.Equal(t, []int64{8, 8, 8, 9, 9, 9}, heights)
+}

@@ -1,0 +1,183 @@
+package consensus
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/cometbft/cometbft/consensus"
+	cstypes "github.com/cometbft/cometbft/consensus/types"
+	"github.com/cometbft/cometbft/p2p"
+	consensusproto "github.com/cometbft/cometbft/proto/tendermint/consensus"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	sm "github.com/cometbft/cometbft/state"
+	cmttypes "github.com/cometbft/cometbft/types"
+	"github.com/stretchr/testify/require"
+)
+
+const lastHeight = 9
+
+var theBlock = cmttypes.BlockID{
+	Hash: bytes.Repeat([]byte{1}, 32), PartSetHeader: cmttypes.PartSetHeader{Total: 1, Hash: bytes.Repeat([]byte{2}, 32)},
+}
+
+// departing is a validator at its set's last block, with CometBFT's own count of votes, and one peer.
+type departing struct {
+	*testing.T
+	*lastBlock
+	chain sm.State
+	round cstypes.RoundState
+	keys  []cmttypes.PrivValidator
+	peer  *peer
+	wire  *wire
+	now   time.Time
+}
+
+func (d *departing) GetLastHeight() int64               { return d.chain.LastBlockHeight }
+func (d *departing) GetState() sm.State                 { return d.chain }
+func (d *departing) GetRoundState() *cstypes.RoundState { return &d.round }
+
+// newDeparting is validator 0 of a set with these powers, which must not rise.
+func newDeparting(t *testing.T, powers ...int64) *departing {
+	set, keys := cmttypes.RandValidatorSet(len(powers), 1)
+	for i, power := range powers {
+		set.Validators[i].VotingPower = power
+	}
+	set = cmttypes.NewValidatorSet(set.Validators)
+	next, _ := cmttypes.RandValidatorSet(3, 1)
+	d := &departing{
+		T: t, keys: keys, now: time.Now(),
+		chain: sm.State{ChainID: "chain", LastBlockHeight: lastHeight - 1, Validators: set, NextValidators: next},
+		round: cstypes.RoundState{Height: lastHeight, Step: cstypes.RoundStepPrevote, Votes: cstypes.NewHeightVoteSet("chain", lastHeight, set)},
+	}
+	d.peer, d.wire = newPeer(nil)
+	d.peer.Set(cmttypes.PeerStateKey, consensus.NewPeerState(d.peer))
+	d.peerAt(lastHeight, 0, cstypes.RoundStepPrevote)
+	d.lastBlock = &lastBlock{self: set.Validators[0].Address, consensus: d, peers: func() []*peer { return []*peer{d.peer} }}
+	return d
+}
+
+func (d *departing) peerAt(height int64, round int32, step cstypes.RoundStepType) {
+	d.peer.state().ApplyNewRoundStepMessage(&consensus.NewRoundStepMessage{Height: height, Round: round, Step: step})
+}
+
+func (d *departing) sign(index int, block cmttypes.BlockID) *cmttypes.Vote {
+	return cmttypes.MakeVoteNoError(d.T, d.keys[index], "chain", int32(index), lastHeight, 0, cmtproto.PrecommitType, block, d.now)
+}
+
+// precommit has a validator vote: the node itself straight to consensus, and any other through the peer.
+func (d *departing) precommit(index int, block cmttypes.BlockID) {
+	vote := d.sign(index, block)
+	vote.ExtensionSignature = nil
+	e := p2p.Envelope{Src: d.peer, Message: &consensusproto.Vote{Vote: vote.ToProto()}}
+	if index == 0 {
+		d.round.Step = cstypes.RoundStepPrecommit
+	}
+	if index == 0 || !d.holds(e.Message.(*consensusproto.Vote), e, d.now) {
+		d.count(e)
+	}
+}
+
+func (d *departing) count(e p2p.Envelope) {
+	vote, err := cmttypes.VoteFromProto(e.Message.(*consensusproto.Vote).Vote)
+	require.NoError(d, err)
+	_, err = d.round.Votes.AddVote(vote, "", false)
+	require.NoError(d, err)
+}
+
+func (d *departing) after(wait time.Duration) {
+	d.now = d.now.Add(wait)
+	free, _ := d.tend(d.now)
+	for _, e := range free {
+		d.count(e)
+	}
+}
+
+func (d *departing) commits() bool {
+	block, decided := d.round.Votes.Precommits(0).TwoThirdsMajority()
+	return decided && block.IsComplete()
+}
+
+func TestTheLastBlockWaitsForAPeerThatHasItAndNoOtherRoundDoes(t *testing.T) {
+	for seed := range uint64(200) {
+		draw := rand.New(rand.NewPCG(seed, 0))
+		d := newDeparting(t, 30, 25, 20, 9, 8, 5, 2, 1)
+		var forBlock, voters int
+		for _, index := range draw.Perm(len(d.keys)) {
+			switch draw.IntN(8) {
+			case 0: // absent
+				continue
+			case 1:
+				d.precommit(index, cmttypes.BlockID{})
+			default:
+				d.precommit(index, theBlock)
+				d.precommit(index, theBlock) // as from a second peer
+				forBlock += int(d.chain.Validators.Validators[index].VotingPower)
+			}
+			voters++
+			d.after(time.Millisecond)
+		}
+		d.round.Step = cstypes.RoundStepPrecommit
+		d.after(0)
+		d.after(time.Hour)
+		require.False(t, d.commits(), "seed %d", seed)
+		if forBlock <= 66 {
+			require.Len(t, d.round.Votes.Precommits(0).List(), voters, "seed %d: a round without a quorum must be able to end", seed)
+			continue
+		}
+		d.peerAt(lastHeight+1, 0, cstypes.RoundStepNewHeight)
+		d.after(0)
+		require.True(t, d.commits(), "seed %d", seed)
+	}
+}
+
+func TestAPeerIsSentTheWholeQuorumOnceWhenItCanUseIt(t *testing.T) {
+	d := newDeparting(t, 4, 3, 2, 1)
+	d.peer.Set(cmttypes.PeerStateKey, consensus.NewPeerState(d.peer))
+	d.peerAt(lastHeight-1, 0, cstypes.RoundStepPrevote)
+	for index := range 3 {
+		d.precommit(index, theBlock)
+	}
+	d.after(0)
+	require.Empty(t, d.wire.sent, "the peer would drop them")
+
+	d.peerAt(lastHeight, 2, cstypes.RoundStepPrevote)
+	d.after(0)
+	d.after(0)
+	require.Len(t, d.wire.sent, 3)
+
+	d.peerAt(lastHeight, 2, cstypes.RoundStepCommit)
+	d.after(0)
+	require.False(t, d.commits(), "the peer may still lack the block")
+	d.after(2 * partsTime)
+	require.True(t, d.commits())
+}
+
+func TestAForgedVoteIsNeitherCountedNorPassedOn(t *testing.T) {
+	d := newDeparting(t, 4, 3, 2, 1)
+	forged := &consensusproto.Vote{Vote: d.sign(1, theBlock).ToProto()}
+	forged.Vote.ExtensionSignature = nil
+	forged.Vote.Signature[0] ^= 1
+	require.False(t, d.holds(forged, p2p.Envelope{Src: d.peer, Message: forged}, d.now))
+	require.False(t, d.holds(&consensusproto.Vote{}, p2p.Envelope{}, d.now))
+	d.precommit(2, theBlock)
+	d.after(0)
+	require.Empty(t, d.wire.sent)
+	require.Len(t, d.round.Votes.Precommits(0).List(), 1)
+}
+
+func TestNobodyWaitsWhoStaysOrWhoseSetCanFinishWithoutThoseWhoGo(t *testing.T) {
+	for name, staying := range map[string][]int{"it stays": {0}, "a quorum stays": {1, 2, 3}} {
+		d := newDeparting(t, 29, 28, 27, 16)
+		var next []*cmttypes.Validator
+		for _, index := range staying {
+			next = append(next, d.chain.Validators.Validators[index])
+		}
+		d.chain.NextValidators = cmttypes.NewValidatorSet(next)
+		for index := range 3 {
+			d.precommit(index, theBlock)
+		}
+		require.True(t, d.commits(), name)
+	}
+}

@@ -1,0 +1,104 @@
+package consensus
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cometbft/cometbft/consensus"
+	"github.com/cometbft/cometbft/p2p"
+	consensusproto "github.com/cometbft/cometbft/proto/tendermint/consensus"
+	cmttypes "github.com/cometbft/cometbft/types"
+	"golang.org/x/sync/semaphore"
+)
+
+const (
+	// smallPart is the size below which an offer saves less than it costs in time.
+	smallPart = 8 << 10
+	// maxInsisted bounds what waits for room on one connection: a request for, and a copy of, each part of the largest block.
+	maxInsisted = 2 * int64(cmttypes.MaxBlockPartsCount)
+)
+
+// peer is a connection that offers block parts where it is told to send them.
+type peer struct {
+	p2p.Peer
+	fetcher  *fetcher
+	queue    chan p2p.Envelope
+	room     *semaphore.Weighted // in the queue, in bytes
+	helping  atomic.Bool         // a commit is being sent to it
+	insisted atomic.Int64        // messages that wait for room
+
+	mu      sync.Mutex
+	offered []*consensusproto.BlockPart // and not asked for yet
+
+	relayed map[*cmttypes.Vote]bool // only lastBlock uses it
+}
+
+func (p *peer) state() *consensus.PeerState {
+	return p.Get(cmttypes.PeerStateKey).(*consensus.PeerState)
+}
+
+// relay sends one round's precommits, once each, when the peer can use them. Unlike CometBFT's gossip it
+// does so though the peer has gone on to a later round.
+func (p *peer) relay(votes []*cmttypes.Vote) {
+	at := p.state().GetRoundState()
+	for _, vote := range votes {
+		has := p.relayed[vote] || at.Round == vote.Round && at.Precommits.GetIndex(int(vote.ValidatorIndex))
+		if has || at.Height != vote.Height || at.Round < vote.Round {
+			continue
+		}
+		if !p.TrySend(p2p.Envelope{ChannelID: consensus.VoteChannel, Message: &consensusproto.Vote{Vote: vote.ToProto()}}) {
+			return
+		}
+		p.relayed[vote] = true
+		p.state().SetHasVote(vote)
+	}
+}
+
+// Send still pushes the parts of a block that this node proposes, since no peer can have them.
+func (p *peer) Send(e p2p.Envelope) bool {
+	part, ok := e.Message.(*consensusproto.BlockPart)
+	if !ok || len(part.Part.Bytes) < smallPart || p.fetcher.isOurs(part) {
+		return p.Peer.Send(e)
+	}
+	p.mu.Lock()
+	// CometBFT offers everything again when the peer moves on, so older offers are not needed.
+	p.offered = slices.DeleteFunc(append(p.offered, part), func(old *consensusproto.BlockPart) bool { return old.Height != part.Height })
+	p.offered = p.offered[max(0, len(p.offered)-2*int(part.Part.Proof.Total)):]
+	p.mu.Unlock()
+	return p.Peer.Send(p2p.Envelope{ChannelID: Channel, Message: &Notice{
+		Height: part.Height, Round: part.Round, Index: part.Part.Index, Hash: part.Part.Proof.LeafHash,
+	}})
+}
+
+// serve sends a part, once for each time that it was offered.
+func (p *peer) serve(wanted *Notice) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	i := slices.IndexFunc(p.offered, func(part *consensusproto.BlockPart) bool {
+		return part.Part.Index == wanted.Index && bytes.Equal(part.Part.Proof.LeafHash, wanted.Hash)
+	})
+	if i >= 0 {
+		p.insist(p2p.Envelope{ChannelID: consensus.DataChannel, Message: p.offered[i]})
+		p.offered = slices.Delete(p.offered, i, i+1)
+	}
+}
+
+// insist sends a message that nobody would send again, without waiting.
+func (p *peer) insist(e p2p.Envelope) {
+	if p.TrySend(e) {
+		return
+	}
+	if p.insisted.Add(1) > maxInsisted {
+		p.insisted.Add(-1)
+		return
+	}
+	go func() {
+		defer p.insisted.Add(-1)
+		for p.IsRunning() && !p.Peer.Send(e) {
+			time.Sleep(answerTime) // Send fails at once on a channel that the peer did not list
+		}
+	}()
+}

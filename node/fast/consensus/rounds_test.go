@@ -1,0 +1,139 @@
+package consensus
+
+import (
+	"bytes"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	cstypes "github.com/cometbft/cometbft/consensus/types"
+	"github.com/cometbft/cometbft/p2p"
+	"github.com/cometbft/cometbft/p2p/mock"
+	consensusproto "github.com/cometbft/cometbft/proto/tendermint/consensus"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	cmttypes "github.com/cometbft/cometbft/types"
+	"github.com/stretchr/testify/require"
+)
+
+func TestOnlyAProposerThatCouldHaveVotedAndDidNotIsHurried(t *testing.T) {
+	const chainID, usual = "chain", 8 * time.Second
+	set, keys := cmttypes.RandValidatorSet(4, 1)
+	strangers, _ := cmttypes.RandValidatorSet(4, 1)
+	proposer, _ := set.GetByAddress(set.GetProposer().Address)
+	var seen attendance
+	var state *cstypes.RoundState
+	wait := func(round int32, step cstypes.RoundStepType) time.Duration {
+		return seen.shortened(timeout{usual, state.Height, round, step}, state, usual)
+	}
+	begin := func(height int64, validators *cmttypes.ValidatorSet) time.Duration {
+		state = &cstypes.RoundState{Height: height, Validators: validators, Votes: cstypes.NewHeightVoteSet(chainID, height, validators)}
+		return wait(0, cstypes.RoundStepPropose)
+	}
+	vote := func(index int32, kind cmtproto.SignedMsgType) {
+		_, err := state.Votes.AddVote(cmttypes.MakeVoteNoError(t, keys[index], chainID, index, state.Height, 0, kind, cmttypes.BlockID{}, time.Now()), "", false)
+		require.NoError(t, err)
+	}
+
+	require.Equal(t, usual, begin(1, strangers))
+	require.Equal(t, usual, begin(2, set), "a new set has had no chance yet")
+	require.Equal(t, usual/absentShare, wait(1, cstypes.RoundStepPropose))
+	require.Equal(t, usual/absentShare, begin(3, set))
+	vote(proposer, cmtproto.PrevoteType)
+	require.Equal(t, usual, wait(1, cstypes.RoundStepPropose))
+	require.Equal(t, usual, begin(4, set))
+	require.Equal(t, usual, begin(5, set), "one late vote is forgiven")
+	require.Equal(t, usual/absentShare, begin(6, set))
+
+	for index := range int32(3) {
+		require.Equal(t, usual, wait(0, cstypes.RoundStepPrecommitWait))
+		vote(index, cmtproto.PrecommitType)
+	}
+	require.Zero(t, wait(0, cstypes.RoundStepPrecommitWait))
+}
+
+// wire is a connection that keeps what is sent on it.
+type wire struct {
+	*mock.Peer
+	sent []any
+}
+
+func (w *wire) Send(e p2p.Envelope) bool {
+	w.sent = append(w.sent, e.Message)
+	return true
+}
+
+func (w *wire) TrySend(e p2p.Envelope) bool { return w.Send(e) }
+
+func newPeer(f *fetcher) (*peer, *wire) {
+	w := &wire{Peer: mock.NewPeer(nil)}
+	return &peer{Peer: w, fetcher: f, relayed: map[*cmttypes.Vote]bool{}}, w
+}
+
+func TestAPartIsAskedOfOnePeerAtATimeUntilConsensusHasIt(t *testing.T) {
+	block := cmttypes.NewPartSetFromData(bytes.Repeat([]byte{1}, 100_000), cmttypes.BlockPartSizeBytes)
+	encoded, err := block.GetPart(0).ToProto()
+	require.NoError(t, err)
+	part := &consensusproto.BlockPart{Height: 5, Part: *encoded}
+
+	sender, out := newPeer(newFetcher(nil))
+	require.True(t, sender.Send(p2p.Envelope{Message: part}))
+	offer := out.sent[0].(*Notice)
+
+	f, now := newFetcher(nil), time.Now()
+	state := &cstypes.RoundState{Height: 5, ProposalBlockParts: cmttypes.NewPartSetFromHeader(block.Header())}
+	var wires []*wire
+	for range 3 {
+		p, w := newPeer(f)
+		f.offered(offer, p)
+		wires = append(wires, w)
+	}
+	asked := func(at time.Duration) (counts []int) {
+		f.ask(state, now.Add(at))
+		for _, w := range wires {
+			counts = append(counts, len(w.sent))
+		}
+		return counts
+	}
+	require.Equal(t, []int{1, 0, 0}, asked(0))
+	require.Equal(t, []int{1, 0, 0}, asked(answerTime/2))
+	require.Equal(t, []int{1, 1, 0}, asked(2*answerTime))
+
+	sender.serve(wires[1].sent[0].(*Notice))
+	sender.serve(wires[1].sent[0].(*Notice))
+	require.Equal(t, []any{offer, part}, out.sent, "once for each offer")
+	_, err = state.ProposalBlockParts.AddPart(block.GetPart(0))
+	require.NoError(t, err)
+	require.Equal(t, []int{1, 1, 0}, asked(4*answerTime))
+	require.Empty(t, f.offers)
+	require.Empty(t, f.open)
+}
+
+// shut is a connection to a peer that speaks on a channel which it did not list.
+type shut struct {
+	*mock.Peer
+	tries atomic.Int64
+}
+
+func (s *shut) TrySend(p2p.Envelope) bool { return false }
+
+func (s *shut) Send(p2p.Envelope) bool {
+	s.tries.Add(1)
+	return false
+}
+
+func TestAPeerThatTakesNothingCostsLittle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		connection := &shut{Peer: mock.NewPeer(nil)}
+		p := &peer{Peer: connection}
+		for range 3 * maxInsisted {
+			p.insist(p2p.Envelope{})
+		}
+		time.Sleep(answerTime * 3 / 2)
+		require.EqualValues(t, 2*maxInsisted, connection.tries.Load())
+
+		require.NoError(t, connection.Stop())
+		time.Sleep(answerTime)
+		require.Zero(t, p.insisted.Load())
+	})
+}

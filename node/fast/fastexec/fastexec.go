@@ -1,0 +1,42 @@
+// Package fastexec takes work off the one thread that executes a block, and changes no result: an
+// application with it and one without agree on every state root, result and unit of gas.
+//
+// Each shortcut only recognises the common case. Anything else, and every failure, is left to the SDK.
+package fastexec
+
+import (
+	"context"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cosmos/cosmos-sdk/baseapp"
+	"github.com/cosmos/cosmos-sdk/client"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+)
+
+// Accounts is what is needed of x/auth.
+type Accounts interface {
+	GetAccount(context.Context, sdk.AccAddress) sdk.AccountI
+}
+
+// Install has an application check each signature once, decode and check a block's transactions
+// on its other cores, and execute a block while it is being voted on. Call it last, before the
+// state is loaded.
+//
+// The ante handler must check signatures as the SDK's does, and the keepers must hold nothing in
+// memory that a block could spoil if it is executed and then not chosen.
+func Install(app *baseapp.BaseApp, config client.TxConfig, accounts Accounts) {
+	signatures := newSignatures(accounts, config.SignModeHandler())
+	app.SetAnteHandler(signatures.spare(app.AnteHandler()))
+
+	ahead := &readAhead{decode: config.TxDecoder(), signatures: signatures}
+	app.SetTxDecoder(ahead.take)
+	preBlock := app.PreBlocker()
+	app.SetPreBlocker(func(ctx sdk.Context, block *abci.RequestFinalizeBlock) (*sdk.ResponsePreBlock, error) {
+		ahead.start(ctx, app.CommitMultiStore(), block.Txs)
+		if preBlock == nil {
+			return &sdk.ResponsePreBlock{}, nil
+		}
+		return preBlock(ctx, block)
+	})
+	baseapp.SetOptimisticExecution()(app)
+}

@@ -1,0 +1,135 @@
+package fastexec_test
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"cosmossdk.io/log"
+	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cometbft/cometbft/crypto/ed25519"
+	cmttypes "github.com/cometbft/cometbft/types"
+	dbm "github.com/cosmos/cosmos-db"
+	"github.com/cosmos/cosmos-sdk/baseapp"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
+	"github.com/decred/dcrd/dcrec/secp256k1/v4"
+	"github.com/spf13/viper"
+	"github.com/stretchr/testify/require"
+
+	"changeover/larkspur"
+	"changeover/larkspur/larkspurtest"
+	"changeover/larkspur/population"
+	records "changeover/larkspur/x/records/types"
+)
+
+var people = population.New(3, 40, 0)
+
+// twins are an application with the shortcuts and one without, which must always agree.
+type twins struct {
+	t            *testing.T
+	stock, quick *larkspur.App
+	height       int64
+}
+
+func newTwins(t *testing.T) *twins {
+	stock, err := larkspur.NewInMemory(larkspurtest.ChainID)
+	require.NoError(t, err)
+	quick, err := larkspur.New(log.NewNopLogger(), dbm.NewMemDB(), viper.New(), baseapp.SetChainID(larkspurtest.ChainID))
+	require.NoError(t, err)
+	state, params := larkspurtest.Genesis(t, people, ed25519.GenPrivKey().PubKey()).AppState, cmttypes.DefaultConsensusParams().ToProto()
+	for _, app := range []*larkspur.App{stock, quick} {
+		_, err = app.InitChain(&abci.RequestInitChain{ChainId: larkspurtest.ChainID, AppStateBytes: state, InitialHeight: 1, ConsensusParams: &params})
+		require.NoError(t, err)
+	}
+	w := &twins{t: t, stock: stock, quick: quick}
+	w.decide(nil)
+	return w
+}
+
+func (w *twins) block(txs [][]byte) *abci.RequestFinalizeBlock {
+	hash := sha256.Sum256(fmt.Append(bytes.Join(txs, nil), w.height))
+	return &abci.RequestFinalizeBlock{Height: w.height + 1, Time: time.Unix(w.height+1, 0), Hash: hash[:], Txs: txs}
+}
+
+// propose has the quick one begin to execute a block.
+func (w *twins) propose(txs [][]byte) {
+	b := w.block(txs)
+	_, err := w.quick.ProcessProposal(&abci.RequestProcessProposal{Height: b.Height, Time: b.Time, Hash: b.Hash, Txs: b.Txs})
+	require.NoError(w.t, err)
+}
+
+// decide returns how many of the transactions succeeded.
+func (w *twins) decide(txs [][]byte) (succeeded int) {
+	var results []*abci.ResponseFinalizeBlock
+	for _, app := range []*larkspur.App{w.stock, w.quick} {
+		result, err := app.FinalizeBlock(w.block(txs))
+		require.NoError(w.t, err)
+		_, err = app.Commit()
+		require.NoError(w.t, err)
+		results = append(results, result)
+	}
+	w.height++
+	require.Equal(w.t, results[0], results[1])
+	return len(slices.DeleteFunc(results[0].TxResults, (*abci.ExecTxResult).IsErr))
+}
+
+func payments(t *testing.T, sequence uint64) (txs [][]byte) {
+	for from := range uint64(20) {
+		txs = append(txs, larkspurtest.Payment(t, people, from, from+1, sequence))
+	}
+	return txs
+}
+
+func resign(t *testing.T, tx []byte, change func(signature []byte)) []byte {
+	var raw txtypes.TxRaw
+	require.NoError(t, raw.Unmarshal(tx))
+	change(raw.Signatures[0])
+	tx, err := raw.Marshal()
+	require.NoError(t, err)
+	return tx
+}
+
+func forgeries(t *testing.T, from, sequence uint64) [][]byte {
+	pay := &records.MsgPay{Sender: people.Address(from).String(), Recipient: people.Address(0).String(), Amount: sdk.NewInt64Coin(larkspur.Denom, 1)}
+	good, number := larkspurtest.Payment(t, people, from, 0, sequence), population.AccountNumber(from)
+	return [][]byte{
+		larkspurtest.SignedTx(t, people.Key(from+1), number, sequence, nil, pay),
+		larkspurtest.SignedTx(t, people.Key(from), number+1, sequence, nil, pay),
+		larkspurtest.SignedTx(t, people.Key(from), number, sequence+1, nil, pay),
+		resign(t, good, func(signature []byte) { signature[7]++ }),
+		resign(t, good, func(signature []byte) { // as good to the curve, but not to the SDK
+			var s secp256k1.ModNScalar
+			s.SetByteSlice(signature[32:])
+			s.Negate().PutBytesUnchecked(signature[32:])
+		}),
+		good[:len(good)-1],
+		{},
+	}
+}
+
+func TestShortcutsChangeNoResult(t *testing.T) {
+	w := newTwins(t)
+	for sequence := range uint64(3) { // accounts have no key on record until their first payment
+		txs := slices.Concat(forgeries(t, 5, sequence), payments(t, sequence), payments(t, sequence), forgeries(t, 30, 0))
+		if sequence == 1 {
+			for _, tx := range txs {
+				_, err := w.quick.CheckTx(&abci.RequestCheckTx{Tx: tx})
+				require.NoError(t, err)
+			}
+			w.propose(txs)
+		}
+		require.Equal(t, 20, w.decide(txs))
+	}
+}
+
+func TestAProposalThatIsNotChosenLeavesNoTrace(t *testing.T) {
+	w := newTwins(t)
+	w.propose(slices.Concat(payments(t, 0), payments(t, 1)))
+	w.propose(payments(t, 0)[3:])
+	require.Equal(t, 10, w.decide(payments(t, 0)[:10]))
+	require.Equal(t, 10, w.decide(payments(t, 0)))
+}

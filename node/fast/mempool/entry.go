@@ -1,0 +1,124 @@
+package mempool
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"strings"
+	"time"
+
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
+	authsigning "github.com/cosmos/cosmos-sdk/x/auth/signing"
+)
+
+// ID is the first eight bytes of a transaction's hash.
+type ID = uint64
+
+// IDOf names a transaction.
+func IDOf(tx []byte) ID {
+	hash := sha256.Sum256(tx)
+	return binary.BigEndian.Uint64(hash[:])
+}
+
+// A class has room of its own, in the pool and in a block.
+type class int
+
+const (
+	heartbeats class = iota
+	// duties keep the chain and its links running: relaying, governance and evidence.
+	duties
+	// unordered transactions have no sequence numbers.
+	unordered
+	// payments are all the rest. Only they are independent of each other's checks.
+	payments
+	classes
+)
+
+const (
+	heartbeatURL  = "/changeover.v1.MsgHeartbeat"
+	recvPacketURL = "MsgRecvPacket"
+)
+
+var dutyURLs = []string{"/ibc.core.", "/cosmos.gov.", "/cosmos.evidence.", "/changeover.", "/interchain_security."}
+
+// isBulky is true of a transaction that is several times as large as a payment needs to be.
+func isBulky(tx []byte) bool { return len(tx) > 1<<10 }
+
+// claim is a sequence number that a transaction would use up.
+type claim struct {
+	account  string
+	sequence uint64
+}
+
+// entry is a transaction that waits. It keeps nothing decoded, which would be ten times as large.
+type entry struct {
+	id     ID
+	tx     []byte
+	class  class
+	claims []claim
+	gas    uint64
+	// delivers packets. ibc-go looks at their deadlines only in a first check.
+	delivers bool
+	// local is set if a client of this node sent it.
+	local bool
+
+	// When it came.
+	height int64
+	at     time.Time
+
+	gone   bool          // from the queue
+	left   chan struct{} // closed then; nil unless a client has waited
+	primed int64         // the last height at which a simulation was shown it
+
+	// Under the reactor's lock.
+	serial  uint64 // its place among all that this node has announced, from 1
+	doubted bool   // receipts do not cover it
+}
+
+func describe(bytes []byte, tx sdk.Tx) (*entry, error) {
+	e := &entry{id: IDOf(bytes), tx: bytes, class: duties}
+	if fee, ok := tx.(sdk.FeeTx); ok {
+		e.gas = fee.GetGas()
+	}
+	messages := tx.GetMsgs()
+	if len(messages) == 1 && sdk.MsgTypeURL(messages[0]) == heartbeatURL {
+		e.class = heartbeats
+		return e, nil
+	}
+	for _, message := range messages {
+		url := sdk.MsgTypeURL(message)
+		e.delivers = e.delivers || strings.HasSuffix(url, recvPacketURL)
+		if !slices.ContainsFunc(dutyURLs, func(prefix string) bool { return strings.HasPrefix(url, prefix) }) {
+			e.class = payments
+		}
+	}
+	var err error
+	if e.claims, err = claimsOf(tx); len(e.claims) == 0 {
+		e.class = unordered
+	}
+	return e, err
+}
+
+func claimsOf(tx sdk.Tx) ([]claim, error) {
+	signed, ok := tx.(authsigning.SigVerifiableTx)
+	if free, can := tx.(sdk.TxWithUnordered); !ok || can && free.GetUnordered() {
+		return nil, nil
+	}
+	signatures, err := signed.GetSignaturesV2()
+	if err != nil || len(signatures) == 0 {
+		return nil, err
+	}
+	signers, err := signed.GetSigners()
+	if err != nil {
+		return nil, err
+	}
+	if len(signers) != len(signatures) {
+		return nil, sdkerrors.ErrUnauthorized.Wrapf("wrong number of signers; expected %d, got %d", len(signers), len(signatures))
+	}
+	claims := make([]claim, len(signers))
+	for i, signer := range signers {
+		claims[i] = claim{string(signer), signatures[i].Sequence}
+	}
+	return claims, nil
+}

@@ -1,0 +1,183 @@
+package mempool
+
+import (
+	"math/bits"
+	"slices"
+
+	cmttypes "github.com/cometbft/cometbft/types"
+)
+
+// maxMisfits ends the search of a long queue for something that the chain's limits still let in.
+const maxMisfits = 100
+
+// room is what a block may hold.
+type room struct {
+	// bytes and gas are the chain's limits. Gas is unlimited if it is negative.
+	bytes, gas int64
+	// enough is the size at which no more is added. The last transaction may take a block past it.
+	enough int
+}
+
+// proposal is a block being filled.
+type proposal struct {
+	queue *queue
+	room  room
+	// sequence returns an account's in the state. The queue's own idea of it may be out of date.
+	sequence   func(account string) uint64
+	next       map[string]uint64
+	unnumbered map[*entry]bool // those in the block that next cannot show to be
+	// size counts each transaction by its weight, and perGas is the weight of a unit of gas.
+	size   int
+	perGas float64
+	txs    [][]byte
+}
+
+// turn is one pass over the queue.
+type turn struct {
+	*proposal
+	limit   int  // the block's size at which it is over
+	small   bool // it takes nothing bulky
+	tried   map[*entry]bool
+	misfits int
+}
+
+// propose fills a block, with each account's transactions in order. Classes take turns, each until the
+// block is so full. Anyone can send a duty, so they cannot have it all while payments wait.
+func (q *queue) propose(r room, sequence func(account string) uint64) [][]byte {
+	p := &proposal{queue: q, room: r, sequence: sequence, next: map[string]uint64{}, unnumbered: map[*entry]bool{}}
+	if r.gas > 0 {
+		p.perGas = float64(min(int64(r.enough), r.bytes)) / float64(r.gas)
+	}
+	p.oldestFirst(heartbeats, r.enough, false)
+	p.oldestFirst(duties, r.enough/2, false)
+	p.oldestFirst(unordered, r.enough/4*3, false)
+	p.sharePayments(max(r.enough-p.size, r.enough/4))
+	p.oldestFirst(duties, r.enough, false)
+	p.oldestFirst(unordered, r.enough, false)
+	return p.txs
+}
+
+// weight is a transaction's bytes or, if that is more, its gas as the same share of a block.
+func (p *proposal) weight(e *entry) int {
+	return max(len(e.tx), int(min(p.perGas*float64(e.gas), float64(p.room.enough))))
+}
+
+// paymentsExceed reports whether those that wait weigh more than so much.
+func (p *proposal) paymentsExceed(weight int) bool {
+	for _, e := range p.queue.arrived[payments] {
+		if e.gone {
+			continue
+		}
+		if weight -= p.weight(e); weight < 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// sharePayments gives payments so much weight. If more wait, half go to the accounts that ask least, so
+// that a flood holds up only itself. The rest go by age, so that a busy account is not left to the
+// end of a backlog; and a quarter go by age alone, so that nothing waits for ever.
+func (p *proposal) sharePayments(weight int) {
+	start, fit := p.size, int(min(int64(weight), p.room.bytes))
+	if p.paymentsExceed(fit) {
+		p.lightestFirst(start + fit/2)
+		p.oldestFirst(payments, start+fit/4*3, true)
+	}
+	p.oldestFirst(payments, start+weight, false)
+}
+
+func (p *proposal) oldestFirst(c class, limit int, small bool) {
+	t := turn{proposal: p, limit: limit, small: small, tried: map[*entry]bool{}}
+	for _, e := range p.queue.arrived[c] {
+		if t.isOver() {
+			return
+		}
+		t.take(e)
+	}
+}
+
+// lightestFirst ranks each payment by the weight that its account would have had, to within a factor of two.
+func (p *proposal) lightestFirst(limit int) {
+	var ranks [bits.UintSize][]*entry
+	ranked := map[*lane]bool{}
+	for _, first := range p.queue.arrived[payments] {
+		if first.gone {
+			continue
+		}
+		l := p.queue.lanes[first.claims[0].account]
+		if ranked[l] {
+			continue
+		}
+		ranked[l] = true
+		for sequence, weight := l.base, 0; sequence < l.next; sequence++ {
+			e := l.entries[sequence]
+			if weight += p.weight(e); weight > limit {
+				break
+			}
+			rank := bits.Len(uint(weight))
+			ranks[rank] = append(ranks[rank], e)
+		}
+	}
+	t := turn{proposal: p, limit: limit}
+	for _, rank := range ranks {
+		for _, e := range rank {
+			if p.size+p.weight(e) > limit || t.isOver() {
+				return
+			}
+			if e.class == payments {
+				t.add(e)
+			}
+		}
+	}
+}
+
+func (t *turn) isOver() bool { return t.size >= t.limit || t.misfits > maxMisfits }
+
+// take adds an entry, after any of its signers' that must come before it. It reports whether it did.
+func (t *turn) take(e *entry) bool {
+	if e == nil || e.gone || t.tried[e] || t.small && isBulky(e.tx) {
+		return false
+	}
+	t.tried[e] = true
+	for _, c := range e.claims {
+		for t.nextOf(c.account) < c.sequence {
+			if !t.take(t.queue.lanes[c.account].entries[t.nextOf(c.account)]) {
+				return false
+			}
+		}
+	}
+	return t.size < t.limit && t.add(e)
+}
+
+// add puts an entry in the block, if it is each of its signers' next and the chain's limits allow.
+func (t *turn) add(e *entry) bool {
+	if t.unnumbered[e] || slices.ContainsFunc(e.claims, func(c claim) bool { return t.nextOf(c.account) != c.sequence }) {
+		return false
+	}
+	size := cmttypes.ComputeProtoSizeForTxs([]cmttypes.Tx{e.tx})
+	if size > t.room.bytes || t.room.gas >= 0 && e.gas > uint64(t.room.gas) {
+		t.misfits++
+		return false
+	}
+	if t.room.bytes -= size; t.room.gas >= 0 {
+		t.room.gas -= int64(e.gas)
+	}
+	for _, c := range e.claims {
+		t.next[c.account]++
+	}
+	if len(e.claims) == 0 {
+		t.unnumbered[e] = true
+	}
+	t.txs, t.size = append(t.txs, e.tx), t.size+t.weight(e)
+	return true
+}
+
+func (p *proposal) nextOf(account string) uint64 {
+	next, known := p.next[account]
+	if !known {
+		next = p.sequence(account)
+		p.next[account] = next
+	}
+	return next
+}

@@ -1,0 +1,38 @@
+package mempool
+
+import abci "github.com/cometbft/cometbft/abci/types"
+
+// Prime readies the application to simulate a transaction that follows others of its signers.
+// The SDK simulates on the state that its own checks have left, and the pool leaves none there.
+// It must not be called while a block is being written or committed.
+func (p *Pool) Prime(tx []byte) {
+	defer func() { _ = recover() }() // the simulation will say what is wrong
+	v := p.view.Load()
+	decoded, err := p.ledger.app.TxDecode(tx)
+	if v == nil || err != nil {
+		return
+	}
+	claims, _ := claimsOf(decoded)
+	for _, c := range claims {
+		next, before := p.leadingUpTo(v, c.account)
+		for _, e := range before { // one may update a client that the next relies on
+			p.ledger.pretend(p.ledger.checkState(), e.claims...)
+			_, _ = p.ledger.app.CheckTx(&abci.RequestCheckTx{Tx: e.tx, Type: abci.CheckTxType_Recheck})
+		}
+		p.ledger.pretend(p.ledger.checkState(), claim{c.account, next})
+	}
+}
+
+// leadingUpTo returns an account's next sequence, and those of its waiting duties that the application has yet to see.
+func (p *Pool) leadingUpTo(v *view, account string) (next uint64, unseen []*entry) {
+	base := v.sequence(account)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	l := p.queue.lane(account, base, p.now())
+	for sequence := l.base; sequence < l.next; sequence++ {
+		if e := l.entries[sequence]; e.class == duties && e.primed != v.height() {
+			e.primed, unseen = v.height(), append(unseen, e)
+		}
+	}
+	return l.next, unseen
+}

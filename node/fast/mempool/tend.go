@@ -1,0 +1,174 @@
+package mempool
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
+)
+
+const (
+	// A transaction is passed over if this many blocks have come since it did. The oldest such are
+	// offered to the peers again, and the very oldest are checked again.
+	passedOver   = 3
+	sweepLimit   = 2000
+	recheckLimit = 100
+	// gapLife is how long a payment waits for its predecessor. It is as long as wallets wait for a block.
+	gapLife = time.Minute
+)
+
+// Committed tells the pool of the application's latest block, before another is executed.
+// At a start, txs and results may be left out.
+func (p *Pool) Committed(height int64, blockTime time.Time, txs [][]byte, results []*abci.ExecTxResult) error {
+	v, err := p.ledger.viewAt(height, blockTime)
+	if err != nil {
+		return err
+	}
+	ids := make([]ID, len(txs))
+	for i, tx := range txs {
+		ids[i] = IDOf(tx)
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.view.Store(v)
+	for i, id := range ids {
+		p.settle(v, id, results[i])
+	}
+	ring(p.committed)
+	return nil
+}
+
+// settle deals with a transaction that was in a block. One that failed there may not have used its sequence.
+func (p *Pool) settle(v *view, id ID, result *abci.ExecTxResult) {
+	if result.IsOK() {
+		p.saved.Add(id)
+	}
+	e, now := p.queue.byID[id], p.now()
+	if e == nil {
+		return
+	}
+	for _, c := range e.claims {
+		if result.IsOK() {
+			p.queue.advance(c.account, c.sequence+1, now)
+		} else {
+			p.queue.advance(c.account, v.sequence(c.account), now)
+		}
+	}
+	outOfOrder := result.Codespace == sdkerrors.ErrWrongSequence.Codespace() && result.Code == sdkerrors.ErrWrongSequence.ABCICode()
+	switch {
+	case e.gone:
+		p.saved.Add(id)
+	case !outOfOrder: // which is the proposer's fault, and the next may do better
+		p.queue.evict(e)
+	}
+}
+
+// Tend does what is due after each block, until ctx ends.
+func (p *Pool) Tend(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-p.committed:
+			p.tend()
+		}
+	}
+}
+
+func (p *Pool) tend() {
+	for c := range payments {
+		d := &p.desks[c]
+		d.mu.Lock()
+		p.refresh(d, c)
+		d.mu.Unlock()
+	}
+	p.mu.Lock()
+	deferred := p.deferred
+	p.deferred, p.deferredBytes, p.refused = nil, 0, map[ID]bool{}
+	p.queue.tidy(p.now().Add(-activeFor))
+	p.mu.Unlock()
+	for _, r := range deferred {
+		_ = p.hear(r)
+	}
+	p.sweep(p.view.Load())
+}
+
+// refresh moves a desk, which is locked, on to the latest block. Relays and heartbeats make each
+// other redundant, and expire, so those that still wait are checked again, in order. Payments are not.
+func (p *Pool) refresh(d *desk, c class) {
+	v := p.view.Load()
+	if d.view == v {
+		return
+	}
+	if d.view, d.branch = v, v.branch(); c == payments {
+		return
+	}
+	for _, e := range p.oldest(c, -1) {
+		if p.stillWaits(v, e) {
+			p.evictIf(v.recheck(d.branch, e), e)
+		}
+	}
+}
+
+// sweep sees to what blocks have passed over: the proposers may lack it, or know better.
+func (p *Pool) sweep(v *view) {
+	var passed []*entry
+	rechecks := 0
+	for c := range classes {
+		for _, e := range p.oldest(c, sweepLimit) {
+			if v.height()-e.height < passedOver {
+				break
+			}
+			if !p.stillWaits(v, e) {
+				continue
+			}
+			if c == payments && rechecks < recheckLimit && p.isFirst(e) {
+				rechecks++
+				p.evictIf(v.recheck(v.branch(), e), e)
+			}
+			if (v.height()-e.height)%passedOver == 0 {
+				passed = append(passed, e)
+			}
+		}
+	}
+	p.spread(passed...)
+}
+
+func (p *Pool) oldest(c class, limit int) []*entry {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.queue.oldest(c, limit)
+}
+
+// stillWaits drops an entry if another transaction has used its sequence, or if its predecessor never came.
+func (p *Pool) stillWaits(v *view, e *entry) bool {
+	bases, now := v.sequences(e.claims), p.now()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for i, c := range e.claims {
+		p.queue.advance(c.account, bases[i], now)
+	}
+	if !e.gone && now.Sub(e.at) > gapLife && p.queue.isStranded(e) {
+		p.queue.remove(e)
+	}
+	return !e.gone
+}
+
+// isFirst reports whether an entry could be the next of each of its signers in a block.
+func (p *Pool) isFirst(e *entry) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return !e.gone && !slices.ContainsFunc(e.claims, func(c claim) bool { return c.sequence != p.queue.lanes[c.account].base })
+}
+
+// evictIf takes a panic for no verdict: the state that was read may have been pruned meanwhile.
+func (p *Pool) evictIf(err error, e *entry) {
+	if err != nil && !errors.Is(err, sdkerrors.ErrPanic) {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.queue.evict(e)
+	}
+}
