@@ -24,6 +24,7 @@ import (
 	rounds "changeover/node/fast/consensus"
 	pool "changeover/node/fast/mempool"
 	index "changeover/node/fast/txindex"
+	"changeover/node/evidence"
 	"changeover/node/guard"
 	"changeover/node/swarm"
 	"changeover/node/tip"
@@ -115,6 +116,7 @@ func (f *follower) build(ctx context.Context) (err error) {
 		}
 		app, databases = f.archive.Record(app), f.archive.Databases(databases)
 	}
+	app, databases = evidence.Wrap(app, databases, f.cometLog.With("module", "evidence"))
 	if f.options.WrapApp != nil {
 		app = f.options.WrapApp(app)
 	}

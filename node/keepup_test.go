@@ -30,6 +30,7 @@ func init() {
 		liar.BaseReactor = *p2p.NewBaseReactor("Braggart", liar)
 		return map[string]p2p.Reactor{"BLOCKSYNC": liar}
 	}}
+	daemons["stumbler"] = node.Options{WrapApp: func(app abci.Application) abci.Application { return stumbler{app} }}
 	daemons["plodder"] = node.Options{WrapApp: func(app abci.Application) abci.Application { return plodder{app} }}
 }
 
@@ -46,12 +47,15 @@ func TestAJoinerOutlivesOldEvidenceThatComesBeforeItsArchive(t *testing.T) {
 
 	_, err := witness.BroadcastEvidence(t.Context(), offender.doubleVote(2))
 	require.NoError(t, err)
-	joiner.awaitLog("don't have header #2")
 	witness.await("unseat the offender", func() bool {
 		set, err := witness.Validators(t.Context(), nil, nil, nil)
 		return err == nil && set.Total == 2
 	})
 	absent.kill()
+	unseated := witness.status().Height
+	joiner.await("follow the chain past the evidence", func() bool { return joiner.status().Height >= unseated })
+	require.NotEqual(t, node.Ready, joiner.status().Stage, "it was to have no archive yet")
+	require.Empty(t, joiner.logLines("CONSENSUS FAILURE", "Restarting"))
 
 	require.NoError(t, os.WriteFile(witness.path(relent), nil, 0o600))
 	joiner.awaitReady(witness.status().Height)
@@ -132,4 +136,32 @@ func (p plodder) FinalizeBlock(ctx context.Context, req *abci.RequestFinalizeBlo
 		time.Sleep(15 * time.Second)
 	}
 	return p.Application.FinalizeBlock(ctx, req)
+}
+
+// stumbler dies once, when a block with evidence has been stored and not yet executed.
+type stumbler struct{ abci.Application }
+
+func (s stumbler) FinalizeBlock(ctx context.Context, req *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
+	if len(req.Misbehavior) > 0 {
+		os.Exit(1)
+	}
+	return s.Application.FinalizeBlock(ctx, req)
+}
+
+func TestACrashInABlockWithEvidenceDoesNotCommitItTwice(t *testing.T) {
+	nodes := newNetwork(t, 2, 1)
+	crasher, offender, witness := nodes[0], nodes[1], nodes[2]
+	crasher.kind, offender.kind = "stumbler", "stumbler"
+	start(nodes...)
+	witness.awaitReady(3)
+	_, err := witness.BroadcastEvidence(t.Context(), offender.doubleVote(2))
+	require.NoError(t, err)
+	witness.await("see a crash", func() bool { return len(crasher.exited)+len(offender.exited) > 0 })
+	crasher.kill()
+	offender.kill()
+	crasher.kind, offender.kind = "honest", "honest"
+	start(crasher, offender)
+	crasher.awaitReady(witness.status().Height + 5)
+	require.Empty(t, witness.logLines("CONSENSUS FAILURE"))
+	witness.awaitReady(crasher.status().Height)
 }

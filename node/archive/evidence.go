@@ -76,9 +76,13 @@ func (db backedDB) Get(key []byte) ([]byte, error) {
 	}
 	name, number, _ := strings.Cut(string(key), ":")
 	height, _ := strconv.ParseInt(number, 10, 64)
-	// Below a gap, the archive cannot tell which evidence has been committed since.
 	if cometRows[name] == nil || !db.archive.Extent().holds(height) {
 		return nil, nil
+	}
+	// Below a gap, the archive cannot tell which evidence has been committed since. A node that has
+	// just fetched a newer state has one at the top. Read after the state, the extent is otherwise never behind it.
+	if state, err := db.archive.comet.states.Load(); err != nil || db.archive.Extent().Executed < state.LastBlockHeight {
+		return nil, err
 	}
 	block, err := db.archive.store.lightBlock(height)
 	if err != nil {

@@ -1,0 +1,96 @@
+package evidence
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	dbm "github.com/cometbft/cometbft-db"
+	cmtevidence "github.com/cometbft/cometbft/evidence"
+	sm "github.com/cometbft/cometbft/state"
+	cmttypes "github.com/cometbft/cometbft/types"
+	gogotypes "github.com/cosmos/gogoproto/types"
+)
+
+// keptKey is there if the database has been written only through this package since it was last checked in full.
+var keptKey = []byte("changeover/kept")
+
+var noEvidenceHash = cmttypes.EvidenceList{}.Hash()
+
+// Set makes the record of committed evidence durable. CometBFT writes it after the block and
+// before the state, so a crash or a power cut can cost only the record of the last block.
+//
+// It also notes the height of that block, where CometBFT puts that of the offence and never reads it.
+func (p *poolDB) Set(key, value []byte) error {
+	if _, ok := offenceOf(committed, key); ok {
+		return p.SetSync(key, encodeHeight(p.blocks().Height()))
+	}
+	return p.DB.Set(key, value)
+}
+
+// reconcile makes the database say of each piece of evidence what the block store does.
+func (p *poolDB) reconcile() (err error) {
+	state, err := p.states.Load()
+	if err != nil {
+		return err
+	}
+	kept, err := p.DB.Has(keptKey)
+	if err != nil {
+		return err
+	}
+	lowest := state.LastBlockHeight
+	if !kept { // it is a stock node's, or was lost
+		lowest = 0
+	}
+	batch := p.NewBatch()
+	defer batch.Close()
+	if err := errors.Join(p.forgetAbove(batch, state.LastBlockHeight), p.recall(batch, state, lowest), batch.Set(keptKey, []byte{1})); err != nil {
+		return fmt.Errorf("reconcile the evidence pool with the block store: %w", err)
+	}
+	return batch.WriteSync()
+}
+
+// forgetAbove undoes the records of blocks that have been rolled back.
+func (p *poolDB) forgetAbove(batch dbm.Batch, height int64) error {
+	records, err := dbm.IteratePrefix(p.DB, []byte{committed})
+	if err != nil {
+		return err
+	}
+	defer records.Close()
+	for ; records.Valid() && err == nil; records.Next() {
+		var carriedAt gogotypes.Int64Value
+		if err = carriedAt.Unmarshal(records.Value()); err == nil && carriedAt.Value > height {
+			err = batch.Delete(bytes.Clone(records.Key()))
+		}
+	}
+	return errors.Join(err, records.Error())
+}
+
+// recall records the evidence of the blocks down to lowest, as far as it has not expired.
+func (p *poolDB) recall(batch dbm.Batch, state sm.State, lowest int64) error {
+	blocks := p.blocks()
+	for height := state.LastBlockHeight; height >= max(lowest, blocks.Base(), 1); height-- {
+		meta := blocks.LoadBlockMeta(height)
+		if meta == nil || cmtevidence.IsEvidenceExpired(state.LastBlockHeight, state.LastBlockTime, height, meta.Header.Time, state.ConsensusParams.Evidence) {
+			break
+		}
+		if bytes.Equal(meta.Header.EvidenceHash, noEvidenceHash) {
+			continue
+		}
+		block := blocks.LoadBlock(height)
+		if block == nil { // it is the archive's header of a block from before the node joined
+			break
+		}
+		for _, evidence := range block.Evidence.Evidence {
+			if err := errors.Join(batch.Delete(keyOf(pending, evidence)), batch.Set(keyOf(committed, evidence), encodeHeight(height))); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func encodeHeight(height int64) []byte {
+	encoded, _ := (&gogotypes.Int64Value{Value: height}).Marshal() // it cannot fail
+	return encoded
+}
