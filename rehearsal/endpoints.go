@@ -25,6 +25,13 @@ type Endpoint struct {
 	GasPrice float64           `json:"gas_price"`
 	Mnemonic string            `json:"mnemonic"`
 	Channels []EndpointChannel `json:"channels"`
+	Nodes    []EndpointNode    `json:"nodes"`
+}
+
+// EndpointNode is one node's own address, with no gateway in front. A new node answers once it has started.
+type EndpointNode struct {
+	Name string `json:"name"`
+	RPC  string `json:"rpc"`
 }
 
 // EndpointChannel is an open channel, seen from one of its ends.
@@ -56,6 +63,7 @@ func (n *Network) writeEndpoints() error {
 			GasPrice: layout.GasPrice,
 			Mnemonic: mnemonic,
 			Channels: channels[chain.ID],
+			Nodes:    endpointNodes(chain),
 		})
 	}
 	text, err := json.MarshalIndent(endpoints, "", "  ")
@@ -68,6 +76,13 @@ func (n *Network) writeEndpoints() error {
 		return err
 	}
 	return os.Rename(path+".new", path)
+}
+
+func endpointNodes(chain layout.Chain) (nodes []EndpointNode) {
+	for _, node := range chain.Nodes {
+		nodes = append(nodes, EndpointNode{Name: node.Name, RPC: "http://" + node.RPC})
+	}
+	return nodes
 }
 
 func (n *Network) channelsByChain() map[string][]EndpointChannel {

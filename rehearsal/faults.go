@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"changeover/audit/record"
+	"changeover/rehearsal/crash"
 	"changeover/rehearsal/faults"
 	"changeover/rehearsal/layout"
 	"changeover/rehearsal/process"
@@ -15,11 +16,13 @@ import (
 // rogueVerbs are those that a node can't suffer, but must commit.
 var rogueVerbs = []scenario.Verb{scenario.Lie, scenario.Equivocate, scenario.Skew}
 
-func (n *Network) newEngine() *faults.Engine {
+func (n *Network) newEngine(traps map[string]*crash.Trap) (*faults.Engine, error) {
+	holder, err := newDelegator(n)
 	return faults.New(faults.Config{
 		Faults: n.Scenario.Faults, Layout: n.Layout, Host: n.host.Name, First: n.first(),
 		Network: n, Wire: n.wire, Facts: n.member, Report: n.reportFault,
-	})
+		Crash: crasher{n.processes, traps, n.narrator}.crash, Delegate: holder.delegate,
+	}), err
 }
 
 func (n *Network) reportFault(report record.Fault) {

@@ -30,6 +30,7 @@ func (n *Network) writeManifest() error {
 		Hub:            manifestChain(l.Hub),
 		Route:          n.manifestRoute(),
 		BlockTime:      s.Chain.BlockTime,
+		HubEpoch:       time.Duration(s.Hub.Epoch) * genesis.StockBlockTime,
 		NoLoad:         s.Load.Rate == 0,
 		WatcherTrust:   s.Links.TrustingPeriod,
 		Patience:       s.Plan.Patience,
@@ -100,7 +101,7 @@ func amount(f scenario.Fault) string {
 		return f.Amount.Duration.String()
 	case scenario.Throttle:
 		return humanize.Bytes(uint64(f.Amount.BytesPerSecond)) + "/s"
-	case scenario.Churn:
+	case scenario.Churn, scenario.Delegate:
 		return fmt.Sprintf("%g%%", f.Amount.Percent)
 	default:
 		return ""

@@ -20,6 +20,7 @@ import (
 	"sync/atomic"
 
 	"changeover/audit/record"
+	"changeover/rehearsal/crash"
 	"changeover/rehearsal/exchange"
 	"changeover/rehearsal/faults"
 	"changeover/rehearsal/layout"
@@ -33,10 +34,11 @@ import (
 
 // Options say where a rehearsal finds and leaves things.
 type Options struct {
-	Out      string    // a folder that no rehearsal has used
-	BinDir   string    // holds what "make build" makes
-	Progress io.Writer // for people to read; may be nil
-	Profile  []string  // the processes of which to keep CPU profiles
+	Out       string    // a folder that no rehearsal has used
+	BinDir    string    // holds what "make build" makes
+	DaemonDir string    // holds the binaries of the nodes, if BinDir's are not to be used
+	Progress  io.Writer // for people to read; may be nil
+	Profile   []string  // the processes of which to keep CPU profiles
 
 	Rival Rival // nil for our own way of changing hands
 
@@ -125,8 +127,14 @@ func Prepare(ctx context.Context, s scenario.Scenario, options Options) (_ *Netw
 		}
 	}()
 
-	if n.binaries, err = findBinaries(options.BinDir, s); err != nil {
+	if n.binaries, err = findBinaries(options, s); err != nil {
 		return nil, err
+	}
+	var traps map[string]*crash.Trap
+	if s.Uses(scenario.Crash) {
+		if traps, err = findTraps(n.binaries); err != nil {
+			return nil, err
+		}
 	}
 	if n.out, err = filepath.Abs(options.Out); err != nil {
 		return nil, err
@@ -179,7 +187,9 @@ func Prepare(ctx context.Context, s scenario.Scenario, options Options) (_ *Netw
 	if err := n.dial(); err != nil {
 		return nil, err
 	}
-	n.faults = n.newEngine()
+	if n.faults, err = n.newEngine(traps); err != nil {
+		return nil, err
+	}
 	n.openVoteLogs()
 	n.takePart()
 	return n, nil

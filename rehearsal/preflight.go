@@ -1,6 +1,7 @@
 package rehearsal
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,20 +21,20 @@ import (
 // binaries are the paths of the programs that a rehearsal runs.
 type binaries struct{ tool, chain, rogue, hub, link, hermes string }
 
-func findBinaries(dir string, s scenario.Scenario) (binaries, error) {
-	dir, err := filepath.Abs(dir)
-	if err != nil {
-		return binaries{}, err
-	}
+func findBinaries(options Options, s scenario.Scenario) (_ binaries, err error) {
 	var missing []error
-	find := func(name string) string {
-		path, err := exec.LookPath(filepath.Join(dir, name))
+	findIn := func(dir, name string) string {
+		path, err := filepath.Abs(filepath.Join(dir, name))
+		if err == nil {
+			path, err = exec.LookPath(path)
+		}
 		if err != nil {
 			missing = append(missing, fmt.Errorf("%s is not in %s: run `make build`", name, dir))
 		}
 		return path
 	}
-	found := binaries{tool: find("changeover"), chain: find("larkspurd"), hub: find("interchain-security-pd"), link: find("linkd")}
+	find := func(daemon string) string { return findIn(cmp.Or(options.DaemonDir, options.BinDir), daemon) }
+	found := binaries{tool: findIn(options.BinDir, "changeover"), chain: find("larkspurd"), hub: find("interchain-security-pd"), link: find("linkd")}
 	if s.Uses(rogueVerbs...) {
 		found.rogue = find("larkspurd-rogue")
 	}

@@ -2,6 +2,7 @@ package rehearsal
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"changeover/internal/wait"
@@ -47,20 +48,29 @@ func (n *Network) awaitSwitch(ctx context.Context, handoffs int) (done bool) {
 	return done
 }
 
-// Renew has governance approve again the plan that it has cancelled.
-func (n *Network) Renew(ctx context.Context) error {
-	cancelled, err := n.Await(ctx, func(s *types.QueryStatusResponse) bool { return s.Changeover.Phase == types.PhaseCancelled })
+// Renew has governance approve a leg's plan again, once it has approved it at all. With cancelled, it waits to
+// see an earlier cancellation. Otherwise one proposal cancels and approves, so that no block comes between.
+func (n *Network) Renew(ctx context.Context, leg int, cancelled bool) error {
+	var consumer string
+	before, err := n.Await(ctx, func(s *types.QueryStatusResponse) bool {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		if leg >= len(n.approved) || s.Changeover.Phase == types.PhaseIdle {
+			return false
+		}
+		consumer = n.approved[leg]
+		return !cancelled || s.Changeover.Phase == types.PhaseCancelled
+	})
 	if err != nil {
 		return err
 	}
-	n.mu.Lock()
-	leg := len(n.approved) - 1
-	consumer := n.approved[leg]
-	n.mu.Unlock()
+	if int(before.Handoffs) > leg {
+		return errors.New("it is too late: the chain has changed hands")
+	}
 	if err := n.ApprovePlan(ctx, leg, consumer); err != nil {
 		return err
 	}
-	return poll(ctx, 50*time.Millisecond, func() (bool, error) { return n.lastTip().status.Changeover.Id > cancelled.Changeover.Id, nil })
+	return poll(ctx, 50*time.Millisecond, func() (bool, error) { return n.lastTip().status.Changeover.Id > before.Changeover.Id, nil })
 }
 
 // consumerFor launches the consumer for a leg to the hub. It cannot be done

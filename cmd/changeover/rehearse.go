@@ -17,8 +17,9 @@ func rehearseCommand() *cobra.Command {
 	var options rehearsal.Options
 	var hostsFile string
 	var seed int64
+	var settings []string
 	cmd := &cobra.Command{
-		Use:   "rehearse (SCENARIO.toml | --random SEED) --out DIR [--hosts HOSTS --host NAME]",
+		Use:   "rehearse (SCENARIO.toml | --random SEED) --out DIR [--set KEY=VALUE]... [--hosts HOSTS --host NAME]",
 		Short: "Run a changeover on real processes, under load and faults, and audit it",
 		Long: `Run a changeover on real processes, under load and faults, and audit it.
 
@@ -29,7 +30,8 @@ Exit 0: the audit passed, and the outcome is the expected one.
 Exit 1: it did not, or is not.
 Exit 2: bad input, or too little disk or memory. Nothing was started.`,
 		Example: `  changeover rehearse scenarios/demo.toml --out out/demo
-  changeover rehearse --random 7 --out out/random`,
+  changeover rehearse --random 7 --out out/random
+  changeover rehearse scenarios/demo.toml --out out/slow --set hub.epoch=600 --set chain.block_time=5s`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			var s scenario.Scenario
@@ -38,11 +40,11 @@ Exit 2: bad input, or too little disk or memory. Nothing was started.`,
 			case random == (len(args) == 1):
 				err = errors.New("give either a scenario file or --random SEED")
 			case random:
-				text := scenario.Random(seed)
-				fmt.Fprintf(cmd.OutOrStdout(), "# To replay this, give the same seed, or save it as a file.\n%s\n", text)
-				s, err = scenario.Parse(text)
+				if s, err = scenario.Parse(scenario.Random(seed), settings...); err == nil {
+					fmt.Fprintf(cmd.OutOrStdout(), "# To replay this, give the same seed, or save it as a file.\n%s\n", s.Source)
+				}
 			default:
-				if s, err = scenario.Read(args[0]); err != nil {
+				if s, err = scenario.Read(args[0], settings...); err != nil {
 					err = fmt.Errorf("%w\nscenarios/demo.toml is an example, and docs/rehearsal.md lists every key", err)
 				}
 			}
@@ -56,6 +58,8 @@ Exit 2: bad input, or too little disk or memory. Nothing was started.`,
 		},
 	}
 	cmd.Flags().StringVar(&options.Out, "out", "", "a folder for the record, the logs and the report")
+	cmd.Flags().StringArrayVar(&settings, "set", nil, "change one of the scenario's keys: `KEY=VALUE`, such as hub.epoch=600 or 'faults[1].for=20s'; may be repeated")
+	cmd.Flags().StringVar(&options.DaemonDir, "daemons", "", "run the nodes from the binaries in this `DIR`, such as another version's bin")
 	cmd.Flags().StringVar(&hostsFile, "hosts", "", "a `FILE` that lists the machines")
 	cmd.Flags().StringVar(&options.Host, "host", "", "the `NAME` of this machine in that list")
 	cmd.Flags().StringSliceVar(&options.Profile, "profile", nil, "keep CPU profiles of these `PROCESSES`, such as old3,new7,load0")

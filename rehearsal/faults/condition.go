@@ -17,7 +17,7 @@ func conditionUnder(holds map[int]scenario.Fault) condition {
 	var c condition
 	for _, f := range holds {
 		switch f.Do {
-		case scenario.Kill, scenario.Leave, scenario.Wipe, scenario.Rollback, scenario.Corrupt:
+		case scenario.Kill, scenario.Crash, scenario.Leave, scenario.Wipe, scenario.Rollback, scenario.Corrupt:
 			c.down = true
 		case scenario.Pause:
 			c.paused = true
@@ -33,7 +33,7 @@ func conditionUnder(holds map[int]scenario.Fault) condition {
 			c.behaviour.Duplicate = true
 		case scenario.Drop:
 			c.behaviour.Drop = true
-		case scenario.Partition, scenario.Slow, scenario.Throttle, scenario.Churn, scenario.Cancel:
+		case scenario.Partition, scenario.Slow, scenario.Throttle, scenario.Churn, scenario.Cancel, scenario.Replan, scenario.Delegate:
 			// These happen outside the process.
 		}
 	}

@@ -29,9 +29,10 @@ type Network interface {
 
 	// Churn moves a percentage of the hub's power between some of its validators.
 	Churn(ctx context.Context, percent float64, among []*layout.Process) error
-	// Cancel has governance cancel the plan, and Renew has it approve the same again.
+	// Cancel has governance cancel the plan.
 	Cancel(context.Context) error
-	Renew(context.Context) error
+	// Renew has it approve a leg's plan again, and cancel it in the same proposal unless that has been done.
+	Renew(ctx context.Context, leg int, cancelled bool) error
 }
 
 // Config is what an engine needs.
@@ -43,6 +44,10 @@ type Config struct {
 	Network Network
 	Wire    *wire.Network
 	Facts   Facts
+	// Crash makes a process die in its next commit, and returns when it is gone.
+	Crash func(context.Context, *layout.Process) error
+	// Delegate bonds a fault's amount to the validators of some nodes.
+	Delegate func(context.Context, scenario.Fault, []*layout.Process) error
 	// Report is told when a fault in which the host has a part begins, ends or fails. It may be called concurrently.
 	Report func(record.Fault)
 }
@@ -170,11 +175,11 @@ func (e *Engine) Err() error {
 // choose runs for one fault at a time, so that each sees whom the earlier ones hold.
 func (e *Engine) choose(i int, seen sighting) (names []string, err error) {
 	f := e.Faults[i]
-	if f.Do != scenario.Cancel {
+	if f.Who.Group != "" {
 		names, err = pick(f, seen.field(), e.Layout.Draws(fmt.Sprint("fault/", i)))
 	}
 	s := state{begun: true, underway: true}
-	if f.Do != scenario.Churn {
+	if !f.Do.IsTransaction() {
 		s.holds = names
 	}
 	e.setState(i, s)
@@ -219,21 +224,23 @@ func (e *Engine) carryOut(ctx context.Context, i int, sighted time.Time, names [
 func (e *Engine) impose(ctx context.Context, i int, names []string) (undo func() error, err error) {
 	f := e.Faults[i]
 	infallible := func(undo func()) func() error { return func() error { undo(); return nil } }
-	if !e.First && (f.Do == scenario.Cancel || f.Do == scenario.Churn) {
+	if !e.First && f.Do.IsTransaction() {
 		return nil, nil
 	}
 	switch f.Do { // the rest act on each process
 	case scenario.Cancel:
 		if f.For > 0 {
-			undo = func() error { return e.Network.Renew(ctx) }
+			undo = func() error { return e.Network.Renew(ctx, f.Leg, true) }
 		}
 		return undo, e.Network.Cancel(ctx)
+	case scenario.Replan:
+		return nil, e.Network.Renew(ctx, f.Leg, false)
 	case scenario.Churn:
-		var among []*layout.Process
-		for _, name := range names {
-			among = append(among, e.Layout.Process(name))
-		}
-		return nil, e.Network.Churn(ctx, f.Amount.Percent, among)
+		return nil, e.Network.Churn(ctx, f.Amount.Percent, e.processes(names))
+	case scenario.Delegate:
+		return nil, e.Delegate(ctx, f, e.processes(names))
+	case scenario.Crash:
+		return infallible(func() {}), e.each(names, func(t *target) error { return e.crash(ctx, i, t) })
 	case scenario.Partition:
 		return infallible(e.Wire.Partition(names...)), nil
 	case scenario.Slow:
@@ -243,6 +250,25 @@ func (e *Engine) impose(ctx context.Context, i int, names []string) (undo func()
 	}
 	undo = func() error { return e.each(names, func(t *target) error { return t.release(i) }) }
 	return undo, e.each(names, func(t *target) error { return t.hold(i, f, e.Layout.Draws(fmt.Sprint("fault/", i, "/", t.Name))) })
+}
+
+// crash also does its own undoing, since each process dies at a moment of its own, and is down for the fault's time from then.
+func (e *Engine) crash(ctx context.Context, i int, t *target) error {
+	f := e.Faults[i]
+	if err := errors.Join(e.Crash(ctx, t.Process), t.hold(i, f, nil)); err != nil || f.For == 0 {
+		return err
+	}
+	if err := wait.For(ctx, f.For); err != nil {
+		return err
+	}
+	return t.release(i)
+}
+
+func (e *Engine) processes(names []string) (processes []*layout.Process) {
+	for _, name := range names {
+		processes = append(processes, e.Layout.Process(name))
+	}
+	return processes
 }
 
 // each acts at once on all that are this host's: a fault is one instant, however many it strikes.
@@ -265,7 +291,7 @@ func (e *Engine) each(names []string, act func(*target) error) error {
 
 func (e *Engine) report(f record.Fault) {
 	do := e.Faults[f.Index].Do
-	hasPart := do != scenario.Churn && slices.ContainsFunc(f.Nodes, func(name string) bool { return e.targets[name] != nil })
+	hasPart := !do.IsTransaction() && slices.ContainsFunc(f.Nodes, func(name string) bool { return e.targets[name] != nil })
 	if e.First || hasPart || f.Error != "" {
 		e.Report(f)
 	}

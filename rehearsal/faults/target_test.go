@@ -29,7 +29,7 @@ func (d *diary) ResumeProcess(*layout.Process)        { d.done = append(d.done, 
 func (d *diary) Home(*layout.Process) string          { return d.home }
 func (d *diary) BehaviourPath(*layout.Process) string { return filepath.Join(d.home, "behaviour") }
 func (*diary) Cancel(context.Context) error           { return nil }
-func (*diary) Renew(context.Context) error            { return nil }
+func (*diary) Renew(context.Context, int, bool) error { return nil }
 
 func (*diary) Churn(context.Context, float64, []*layout.Process) error { return nil }
 

@@ -21,9 +21,9 @@ import (
 const (
 	// StockBlockTime is the pace of the hub and the linked chains.
 	StockBlockTime = time.Second
-	hubEpochBlocks = 5
 	// downtime is how long a validator may be silent before it is punished.
 	downtime = 10 * time.Minute
+	year     = 365 * 24 * time.Hour
 )
 
 // Builder makes the genesis files of one rehearsal.
@@ -50,8 +50,13 @@ func (b Builder) Chain() ([]byte, error) {
 		return nil, err
 	}
 	blockTime := b.Scenario.Chain.BlockTime
+	inflation := fmt.Sprintf("%.10f", b.Scenario.Chain.Inflation/100)
 	return b.build(b.Layout.Chain, defaults, blockTime, b.Scenario.Chain.KeepBlocks, settings{
-		population.GenesisKey: Population(b.Scenario),
+		"mint.minter.inflation":       inflation,
+		"mint.params.inflation_min":   inflation,
+		"mint.params.inflation_max":   inflation,
+		"mint.params.blocks_per_year": fmt.Sprint(max(1, int64(year/blockTime))),
+		population.GenesisKey:         Population(b.Scenario),
 		// The holder votes in the transaction that proposes, so the next block can decide.
 		"gov.params.voting_period":           seconds(blockTime / 4),
 		"gov.params.expedited_voting_period": seconds(blockTime / 8),
@@ -61,7 +66,7 @@ func (b Builder) Chain() ([]byte, error) {
 // Hub is the hub's genesis, given its application's default app_state.
 func (b Builder) Hub(defaults []byte) ([]byte, error) {
 	return b.build(b.Layout.Hub, defaults, StockBlockTime, 0, settings{
-		"provider.params.blocks_per_epoch":                  fmt.Sprint(hubEpochBlocks),
+		"provider.params.blocks_per_epoch":                  fmt.Sprint(b.Scenario.Hub.Epoch),
 		"provider.params.max_provider_consensus_validators": fmt.Sprint(max(180, b.Scenario.Hub.Validators)),
 		"staking.params.max_entries":                        1_000_000, // churn unbonds far more often than people do
 		// The default would pay no validator for the first two minutes.
@@ -106,7 +111,7 @@ func (b Builder) params(chain layout.Chain, blockTime time.Duration) settings {
 		// A validator is punished for missing more than nine-tenths of the window.
 		"slashing.params.signed_blocks_window":  fmt.Sprint(int64(downtime/blockTime)*10/9 + 1),
 		"slashing.params.min_signed_per_window": "0.1",
-		// With no inflation, any change in a supply is a finding.
+		// Only the chain that changes hands may inflate.
 		"mint.minter.inflation":     "0",
 		"mint.params.inflation_min": "0",
 		"mint.params.inflation_max": "0",

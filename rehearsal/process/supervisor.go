@@ -42,6 +42,7 @@ type Supervisor struct {
 }
 
 type child struct {
+	program string
 	process *os.Process
 	started time.Time
 	asked   bool // to end; guarded by Supervisor.mu
@@ -90,7 +91,7 @@ func (s *Supervisor) Start(c Command) error {
 	if err := cmd.Start(); err != nil {
 		return fmt.Errorf("starting %s: %w", c.Name, err)
 	}
-	started := &child{process: cmd.Process, started: time.Now(), ended: make(chan struct{})}
+	started := &child{program: c.Path, process: cmd.Process, started: time.Now(), ended: make(chan struct{})}
 	s.children[c.Name] = started
 	go s.reap(c.Name, started, cmd)
 	return nil
@@ -132,6 +133,26 @@ func (s *Supervisor) Stop(name string, grace time.Duration) {
 		_ = c.process.Kill()
 		<-c.ended
 	}
+}
+
+// Doom has arm prepare a process to end by itself, kills it if it has not when ctx ends, and returns when it is
+// gone. Since a process may replace its own image, arm is called again and again. Only its last error counts.
+func (s *Supervisor) Doom(ctx context.Context, name string, arm func(program string, pid int) error) (byItself bool, err error) {
+	const rearmInterval = 50 * time.Millisecond
+	c := s.askToEnd(name)
+	for c != nil {
+		err = arm(c.program, c.process.Pid)
+		select {
+		case <-c.ended:
+			return true, nil
+		case <-time.After(rearmInterval):
+		case <-ctx.Done():
+			_ = c.process.Kill()
+			<-c.ended
+			return false, err
+		}
+	}
+	return false, nil
 }
 
 // Pause freezes a process.

@@ -1,7 +1,6 @@
 package scenario
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -12,7 +11,7 @@ type Fault struct {
 	Leg    int // the handoff of the route that At, "old" and "new" speak of, from 0
 	At     Trigger
 	Do     Verb
-	Who    Selector      // the zero value for Cancel
+	Who    Selector      // the zero value for Cancel and Replan
 	For    time.Duration // then undone; 0 means for good
 	Amount Amount
 }
@@ -23,6 +22,7 @@ type Verb string
 // The verbs.
 const (
 	Kill       Verb = "kill"
+	Crash      Verb = "crash"
 	Leave      Verb = "leave"
 	Pause      Verb = "pause"
 	Wipe       Verb = "wipe"
@@ -39,19 +39,24 @@ const (
 	Drop       Verb = "drop"
 	Churn      Verb = "churn"
 	Cancel     Verb = "cancel"
+	Replan     Verb = "replan"
+	Delegate   Verb = "delegate"
 )
 
 // Verbs lists every verb.
 var Verbs = []Verb{
-	Kill, Leave, Pause, Wipe, Rollback, Corrupt, Partition, Slow, Throttle,
-	Lie, Equivocate, Skew, Reorder, Duplicate, Drop, Churn, Cancel,
+	Kill, Crash, Leave, Pause, Wipe, Rollback, Corrupt, Partition, Slow, Throttle,
+	Lie, Equivocate, Skew, Reorder, Duplicate, Drop, Churn, Cancel, Replan, Delegate,
 }
+
+// IsTransaction reports whether the verb is carried out on a chain, and does nothing to any process.
+func (v Verb) IsTransaction() bool { return v == Churn || v == Cancel || v == Replan || v == Delegate }
 
 // Amount is how much of a fault there is. The verb says which field is set.
 type Amount struct {
 	Duration       time.Duration // Slow, and Skew, for which it may be negative
 	BytesPerSecond int64         // Throttle
-	Percent        float64       // Churn: of the hub's power
+	Percent        float64       // Churn: of the hub's power. Delegate: of the old set's
 }
 
 func (f Fault) String() string {
@@ -85,8 +90,8 @@ func undoAfter(raw any) (time.Duration, error) {
 
 func readWho(t *table, do Verb) Selector {
 	switch do {
-	case Cancel:
-		return get(t, "who", Selector{}, func(any) (Selector, error) { return Selector{}, errors.New("cancel takes no who") })
+	case Cancel, Replan:
+		return get(t, "who", Selector{}, func(any) (Selector, error) { return Selector{}, fmt.Errorf("%s takes no who", do) })
 	case Churn:
 		return get(t, "who", Selector{Group: HubNodes, Pick: All}, text(ParseSelector))
 	}
@@ -107,7 +112,7 @@ func readAmount(t *table, do Verb) Amount {
 		return Amount{Duration: get(t, "amount", defaultDuration, text(parseOffset))}
 	case Throttle:
 		return Amount{BytesPerSecond: get(t, "amount", 20_000_000, text(parseBandwidth))}
-	case Churn:
+	case Churn, Delegate:
 		return Amount{Percent: get(t, "amount", 10, asShare)}
 	default:
 		// The other verbs have no use for it, but the key is one of every fault's.

@@ -8,15 +8,15 @@ import (
 	"github.com/pelletier/go-toml/v2"
 )
 
-// Parse reads a scenario from TOML text. It reports every mistake it finds,
-// not only the first.
-func Parse(text string) (Scenario, error) {
-	var values map[string]any
-	if err := toml.Unmarshal([]byte(text), &values); err != nil {
-		if syntax, ok := errors.AsType[*toml.DecodeError](err); ok {
-			line, _ := syntax.Position()
-			return Scenario{}, fmt.Errorf("line %d: %w\n%s", line, err, syntax.String())
-		}
+// Parse reads a scenario from TOML text, with some keys changed by settings such as
+// hub.epoch=600. It reports every mistake it finds, not only the first.
+func Parse(text string, settings ...string) (Scenario, error) {
+	text, err := override(text, settings)
+	if err != nil {
+		return Scenario{}, err
+	}
+	values, err := decode(text)
+	if err != nil {
 		return Scenario{}, err
 	}
 
@@ -50,6 +50,16 @@ func Parse(text string) (Scenario, error) {
 	return s, nil
 }
 
+func decode(text string) (map[string]any, error) {
+	values := map[string]any{}
+	err := toml.Unmarshal([]byte(text), &values)
+	if syntax, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := syntax.Position()
+		return nil, fmt.Errorf("line %d: %w\n%s", line, err, syntax.String())
+	}
+	return values, err
+}
+
 func readChain(t *table) Chain {
 	powers := readPowers(t, 4)
 	return Chain{
@@ -59,6 +69,7 @@ func readChain(t *table) Chain {
 		StateBytes: get(t, "state", 20_000_000, asBytes),
 		BlockTime:  get(t, "block_time", time.Second, positiveDuration),
 		KeepBlocks: int64(get(t, "keep_blocks", 100, intBetween(0, 1<<31-1))),
+		Inflation:  get(t, "inflation", 0, asShare),
 		StockNodes: get(t, "stock_nodes", 0, asCount),
 		Snapshots:  get(t, "snapshots", false, asBool),
 		Archive:    get(t, "archive", true, asBool),
@@ -71,6 +82,7 @@ func readHub(t *table) Hub {
 		Validators: len(powers),
 		Powers:     powers,
 		Shared:     get(t, "shared", 0, asCount),
+		Epoch:      int64(get(t, "epoch", defaultEpoch, intBetween(1, maxCount))),
 		Churn:      get(t, "churn", 20*time.Second, asDuration),
 	}
 }
@@ -125,6 +137,7 @@ func readLoad(t *table) Load {
 		Skew:       get(t, "skew", 1.1, numberUpTo(100)),
 		CrossChain: get(t, "cross_chain", 0.1, numberUpTo(1)),
 		Cold:       get(t, "cold", 0.02, numberUpTo(1)),
+		Fixed:      get(t, "fixed", 0, numberUpTo(1)),
 		Before:     get(t, "before", 15*time.Second, asDuration),
 		After:      get(t, "after", 30*time.Second, asDuration),
 	}

@@ -27,7 +27,7 @@ type Scenario struct {
 	Faults   []Fault
 	Expect   Outcome
 
-	// Source is the text that the scenario was read from.
+	// Source is the text that the scenario was read from, with any settings written into it.
 	Source string
 }
 
@@ -38,7 +38,8 @@ type Chain struct {
 	Accounts   int
 	StateBytes int64
 	BlockTime  time.Duration
-	KeepBlocks int64 // 0 keeps all
+	KeepBlocks int64   // 0 keeps all
+	Inflation  float64 // percent a year
 	StockNodes int
 	Snapshots  bool // nodes make stock snapshots even without stock nodes: for a daemon that has only the stock store
 	Archive    bool // false shows what breaks without the archive
@@ -49,8 +50,12 @@ type Hub struct {
 	Validators int
 	Powers     []int64 // one for each validator, largest first
 	Shared     int
+	Epoch      int64         // blocks from one chance to change a consumer's set to the next
 	Churn      time.Duration // mean time between changes of its set; 0 for none
 }
+
+// defaultEpoch is so short that no limit need allow for it. Real hubs use 600.
+const defaultEpoch = 5
 
 // Plan is what governance approves.
 type Plan struct {
@@ -109,6 +114,7 @@ type Load struct {
 	Skew       float64
 	CrossChain float64
 	Cold       float64
+	Fixed      float64 // the share sent by wallets that use one node, and never resend
 	Burst      Burst
 	Before     time.Duration
 	After      time.Duration
@@ -131,13 +137,13 @@ const (
 	Stalled  Outcome = "stalled"
 )
 
-// Read parses the scenario in a file.
-func Read(path string) (Scenario, error) {
+// Read parses the scenario in a file, with the settings that [Parse] takes.
+func Read(path string, settings ...string) (Scenario, error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return Scenario{}, err
 	}
-	s, err := Parse(string(text))
+	s, err := Parse(string(text), settings...)
 	if err != nil {
 		return Scenario{}, fmt.Errorf("%s: %w", path, err)
 	}
@@ -174,6 +180,8 @@ func (s Scenario) defaultLimit() time.Duration {
 	fetching := time.Duration(s.Chain.StateBytes/bytesPerSecond) * time.Second
 	limit += time.Duration(len(s.Plan.Route)) * (s.Load.Before + fetching + s.Plan.Patience + blocks(100))
 	limit += time.Duration(s.Links.Chains) * 2 * time.Second
+	// Each handoff may wait an epoch for the hub's set, and the drain waits one more. The hub's blocks may take twice their second.
+	limit += time.Duration(len(s.Plan.Route)+1) * time.Duration(max(0, s.Hub.Epoch-defaultEpoch)) * 2 * time.Second
 	for _, f := range s.Faults {
 		limit += f.At.Delay + blocks(max(f.At.Blocks, 0)) + f.For
 	}
