@@ -50,7 +50,7 @@ func (n *Network) writeManifest() error {
 		m.Placement = append(m.Placement, record.Placed{Name: p.Name, Role: string(p.Role), Host: p.Host.Name})
 		switch {
 		case p.IsNode():
-			m.Nodes = append(m.Nodes, record.Node{Name: p.Name, Chain: p.Chain, Old: p.Role == layout.OldNode, PubKey: p.ConsensusKey().PubKey().Bytes()})
+			m.Nodes = append(m.Nodes, manifestNode(p))
 		case p.Role == layout.Relayer || p.Role == layout.Courier:
 			m.Relayers = append(m.Relayers, manifestRelayer(l, p))
 		case p.Role == layout.Watcher:
@@ -85,6 +85,14 @@ func manifestChain(chain layout.Chain) record.Chain {
 		described.Validators = append(described.Validators, record.Validator{PubKey: node.ConsensusKey().PubKey().Bytes(), Power: node.GenesisPower})
 	}
 	return described
+}
+
+func manifestNode(p *layout.Process) record.Node {
+	node := record.Node{Name: p.Name, Chain: p.Chain, Old: p.Principal().Role == layout.OldNode, PubKey: p.ConsensusKey().PubKey().Bytes()}
+	if p.Shields != nil {
+		node.SentryOf = p.Shields.Name
+	}
+	return node
 }
 
 func manifestRelayer(l *layout.Layout, p *layout.Process) record.Relayer {

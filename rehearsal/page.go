@@ -24,7 +24,7 @@ func (n *Network) servePage(ctx context.Context) error {
 	}
 	network := gather.Network{Chain: chains[0], Hub: chains[1], Links: chains[2:]}
 	for _, node := range n.Layout.Chain.Nodes {
-		if node.Joins() {
+		if node.Joins() && node.Shields == nil {
 			network.Nodes = append(network.Nodes, gather.Node{Name: node.Name, RPC: node.RPC})
 		}
 	}

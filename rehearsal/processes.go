@@ -95,7 +95,7 @@ func (n *Network) stopAll(roles ...layout.Role) {
 
 func (n *Network) command(p *layout.Process) (process.Command, error) {
 	switch p.Role {
-	case layout.OldNode, layout.NewNode:
+	case layout.OldNode, layout.NewNode, layout.Sentry:
 		if n.rival != nil {
 			return n.rivalCommand(p)
 		}

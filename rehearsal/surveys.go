@@ -6,7 +6,6 @@ import (
 
 	"changeover/audit/history"
 	"changeover/audit/record"
-	"changeover/rehearsal/layout"
 	"changeover/rehearsal/survey"
 )
 
@@ -56,7 +55,7 @@ func (n *Network) readRecord(ctx context.Context) (*history.Run, error) {
 // spotCheck keeps asking the chain's nodes what a user would, until ctx ends.
 func (n *Network) spotCheck(ctx context.Context) error {
 	addresses := map[string]string{}
-	for _, node := range n.Layout.Role(layout.OldNode, layout.NewNode) {
+	for _, node := range n.Layout.Chain.Nodes {
 		addresses[node.Name] = node.RPC
 	}
 	return survey.SpotCheck(ctx, record.Dir(n.out), addresses)

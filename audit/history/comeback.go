@@ -34,8 +34,11 @@ func (r *Run) Comebacks() (all []Comeback) {
 	return all
 }
 
-// released is when the last of the scenario's faults that silenced a node was undone, or zero.
+// released is when the last of the scenario's faults that silenced a node, or one of its sentries, was undone, or zero.
 func (r *Run) released(node string) (last time.Time) {
+	for _, sentry := range r.SentriesOf(node) {
+		last = Latest(last, r.released(sentry))
+	}
 	for _, fault := range r.Faults {
 		if fault.At != Unplanned && slices.Contains(silencing, fault.Do) && slices.Contains(fault.Nodes, node) {
 			last = Latest(last, fault.Ended)

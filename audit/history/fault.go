@@ -109,7 +109,7 @@ func (r *Run) held(name string, during Span, verbs []string) bool {
 // far as faults go.
 func (r *Run) AtWork(name string, t time.Time) bool {
 	instant := Span{t, t.Add(1)}
-	return !r.held(name, instant, silencing) && !r.held(name, instant, dishonest)
+	return !r.held(name, instant, silencing) && !r.held(name, instant, dishonest) && !r.cutOffBySentries(name, t)
 }
 
 // SetAtWork reports whether faults left a quorum of a set at work on a chain at t.

@@ -178,6 +178,9 @@ func (e *Engine) choose(i int, seen sighting) (names []string, err error) {
 	if f.Who.Group != "" {
 		names, err = pick(f, seen.field(), e.Layout.Draws(fmt.Sprint("fault/", i)))
 	}
+	if f.Do == scenario.Leave {
+		names = e.Layout.WithSentries(names)
+	}
 	s := state{begun: true, underway: true}
 	if !f.Do.IsTransaction() {
 		s.holds = names

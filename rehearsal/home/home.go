@@ -77,7 +77,9 @@ func (n Node) cometConfig() table {
 			"pex":                              false,
 			"addr_book_strict":                 false,
 			"allow_duplicate_ip":               true,
-			"max_num_inbound_peers":            max(40, 2*len(n.Peers)),
+			"max_num_inbound_peers":            n.inboundPeers(),
+			"unconditional_peer_ids":           ids(n.Peers...),
+			"private_peer_ids":                 ids(n.Shields),
 			"flush_throttle_timeout":           n.Pace.Flush.String(),
 			"send_rate":                        bytesPerSecond,
 			"recv_rate":                        bytesPerSecond,
@@ -92,6 +94,24 @@ func (n Node) cometConfig() table {
 		},
 		"statesync": n.StateSync.config(),
 	}
+}
+
+// inboundPeers is on top of the node's own peers, which it always takes.
+func (n Node) inboundPeers() int {
+	if len(n.Sentries) > 0 {
+		return 0
+	}
+	return 40
+}
+
+func ids(nodes ...*layout.Process) string {
+	var ids []string
+	for _, node := range nodes {
+		if node != nil {
+			ids = append(ids, string(node.NodeKey().ID()))
+		}
+	}
+	return strings.Join(ids, ",")
 }
 
 func (n Node) peers() string {

@@ -45,13 +45,14 @@ func (l *Layout) addChain(s scenario.Scenario) {
 			add(node, crew)
 		}
 	}
+	l.addSentries(s.Chain)
 
 	for reign, crew := range reigns {
 		if slices.Index(reigns, crew) == reign {
-			l.mesh(l.Crew(reign))
+			l.mesh(fronts(l.Crew(reign)))
 		}
 		if reign > 0 && crew != reigns[reign-1] {
-			bridge(l.Crew(reign), l.Crew(reign-1))
+			bridge(fronts(l.Crew(reign)), fronts(l.Crew(reign-1)))
 		}
 	}
 	l.addGateway(&l.Chain)
@@ -62,10 +63,11 @@ func (l *Layout) Crew(reign int) []*Process {
 	return slices.DeleteFunc(slices.Clone(l.Chain.Nodes), func(p *Process) bool { return !p.Serves(reign) })
 }
 
-// Cohorts divides a chain's nodes into groups that come and go together.
+// Cohorts divides a chain's public nodes into groups that come and go together.
 func (c Chain) Cohorts() (cohorts [][]*Process) {
-	for i, node := range c.Nodes {
-		if i == 0 || node.Role != c.Nodes[i-1].Role || node.Leg != c.Nodes[i-1].Leg {
+	nodes := c.Public()
+	for i, node := range nodes {
+		if i == 0 || node.Principal().Role != nodes[i-1].Principal().Role || node.Leg != nodes[i-1].Leg {
 			cohorts = append(cohorts, nil)
 		}
 		cohorts[len(cohorts)-1] = append(cohorts[len(cohorts)-1], node)

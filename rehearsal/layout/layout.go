@@ -44,7 +44,7 @@ type Layout struct {
 type Chain struct {
 	ID       string
 	Denom    string
-	Nodes    []*Process // by crew, and within each the largest first
+	Nodes    []*Process // by crew, and within each the largest first; then the sentries
 	Gateway  *Process   // the public one, and the first of Gateways
 	Gateways []*Process
 }

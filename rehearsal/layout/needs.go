@@ -51,7 +51,7 @@ func (l *Layout) needOf(s scenario.Scenario, p *Process) Need {
 	need := Need{MemoryBytes: 30 * mb, DiskBytes: 5 * mb}
 	perShard := coresPerTx * s.Load.Rate / float64(loadClients(s))
 	switch p.Role {
-	case OldNode, NewNode:
+	case OldNode, NewNode, Sentry:
 		return need.plus(chainNodeNeed(s, p))
 	case HubNode:
 		return need.plus(Need{Cores: 0.05 + coresPerVoter*float64(s.Hub.Validators), MemoryBytes: 30 * mb})

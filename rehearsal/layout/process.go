@@ -10,6 +10,7 @@ type Role string
 const (
 	OldNode  = Role(scenario.OldNodes) // a validator of the first set, or an extra full node with no power
 	NewNode  = Role(scenario.NewNodes) // of a later set; for the hub's, its validator with the same Index runs it
+	Sentry   = Role(scenario.Sentries) // a full node in front of one validator of the chain
 	HubNode  = Role(scenario.HubNodes)
 	LinkNode = Role(scenario.LinkNodes)
 	Relayer  = Role(scenario.Relayers)
@@ -44,6 +45,9 @@ type Process struct {
 	Leg          int   // of the route, from 0, at whose plan a node that joins is started
 	StockStore   bool  // a node of the chain that keeps its state in stock IAVL
 
+	Sentries []*Process // of a validator: its only peers, if it has any
+	Shields  *Process   // of a sentry: its validator
+
 	// Of relayers and couriers.
 	Links []int                 // the linked chains that it serves
 	Group scenario.RelayerGroup // zero for a courier
@@ -61,7 +65,7 @@ type Process struct {
 
 // IsNode reports whether the process is a node of some chain.
 func (p *Process) IsNode() bool {
-	return p.Role == OldNode || p.Role == NewNode || p.Role == HubNode || p.Role == LinkNode
+	return p.Role == OldNode || p.Role == NewNode || p.Role == Sentry || p.Role == HubNode || p.Role == LinkNode
 }
 
 // IsService reports whether the process is part of the rehearsal's own means, without which it cannot go on.
@@ -76,7 +80,9 @@ func (p *Process) Endpoint(chain Chain) *Process {
 }
 
 // Joins reports whether the process is a node that starts, empty, when a plan is approved.
-func (p *Process) Joins() bool { return p.Role == NewNode && p.GenesisPower == 0 }
+func (p *Process) Joins() bool {
+	return p.Principal().Role == NewNode && p.Principal().GenesisPower == 0
+}
 
 // Via is the address at which the process must dial a target, so that faults
 // can come between them.

@@ -57,7 +57,7 @@ func (l *Layout) layRoutes() {
 			l.route(p, node, node.GRPC)
 		}
 		switch p.Role { // faults do not come between the others and their endpoints
-		case OldNode, NewNode:
+		case OldNode, NewNode, Sentry:
 			l.route(p, l.Chain.Gateway, l.Chain.Gateway.RPC) // for the light client that checks the state that it fetches
 		case Relayer, Courier:
 			for _, chain := range l.Served(p) {

@@ -71,6 +71,7 @@ func readChain(t *table) Chain {
 		KeepBlocks: int64(get(t, "keep_blocks", 100, intBetween(0, 1<<31-1))),
 		Inflation:  get(t, "inflation", 0, asShare),
 		StockNodes: get(t, "stock_nodes", 0, asCount),
+		Sentries:   get(t, "sentries", 0, asCount),
 		Snapshots:  get(t, "snapshots", false, asBool),
 		Archive:    get(t, "archive", true, asBool),
 	}

@@ -41,6 +41,7 @@ type Chain struct {
 	KeepBlocks int64   // 0 keeps all
 	Inflation  float64 // percent a year
 	StockNodes int
+	Sentries   int  // full nodes in front of each validator
 	Snapshots  bool // nodes make stock snapshots even without stock nodes: for a daemon that has only the stock store
 	Archive    bool // false shows what breaks without the archive
 }

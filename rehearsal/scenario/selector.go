@@ -26,6 +26,7 @@ const (
 	LinkNodes        Group = "link"
 	Relayers         Group = "relayer"
 	CourierProcesses Group = "courier"
+	Sentries         Group = "sentry"
 )
 
 // Pick is how processes are chosen from a group.
@@ -44,7 +45,7 @@ const (
 // ParseSelector reads a fault's "who".
 func ParseSelector(s string) (Selector, error) {
 	name, pick, _ := strings.Cut(s, ":")
-	group, err := choose(name, OldNodes, NewNodes, HubNodes, LinkNodes, Relayers, CourierProcesses)
+	group, err := choose(name, OldNodes, NewNodes, HubNodes, LinkNodes, Relayers, CourierProcesses, Sentries)
 	if err != nil {
 		return Selector{}, err
 	}
