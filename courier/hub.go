@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	cmttypes "github.com/cometbft/cometbft/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	transfertypes "github.com/cosmos/ibc-go/v10/modules/apps/transfer/types"
 	ccv "github.com/cosmos/interchain-security/v7/x/ccv/types"
@@ -226,11 +227,17 @@ func (e *hubErrands) prove(ctx context.Context, key []byte) ([]sdk.Msg, hubtypes
 		if err != nil {
 			return nil, hubtypes.Entry{}, err
 		}
-		proven, err := e.hub.chain.Prove(ctx, at, hubtypes.HubStore, key)
-		if err != nil || len(proven.Value) > 0 || at.Height > newest {
-			return updates, hubtypes.Entry{Value: proven.Value, Proof: proven.Proof, ProofHeight: proven.Height.RevisionHeight}, err
+		entry, err := e.entry(ctx, at, hubtypes.HubStore, key)
+		if err != nil || len(entry.Value) > 0 || at.Height > newest {
+			return updates, entry, err
 		}
 	}
+}
+
+// entry reads a key of the hub, with its proof against a header.
+func (e *hubErrands) entry(ctx context.Context, at *cmttypes.LightBlock, store string, key []byte) (hubtypes.Entry, error) {
+	proven, err := e.hub.chain.Prove(ctx, at, store, key)
+	return hubtypes.Entry{Value: proven.Value, Proof: proven.Proof, ProofHeight: proven.Height.RevisionHeight}, err
 }
 
 func (e *hubErrands) submit(ctx context.Context, what string, updates []sdk.Msg, msgs ...sdk.Msg) error {

@@ -10,8 +10,8 @@ import (
 	hubtypes "changeover/x/changeover/hub/types"
 )
 
-// watch keeps the chain's alarm truthful about a consumer that is linked: it
-// shows the chain that the hub is there, or that the hub has stopped the consumer.
+// watch keeps the chain informed about a consumer that is linked: it shows
+// the chain that it has the hub's newest set, or that the hub has stopped the consumer.
 func (e *hubErrands) watch(ctx context.Context, state hubtypes.Link) error {
 	if state.Dropped {
 		return knownRisk{Dropped, fmt.Sprintf("the hub has stopped consumer %s: governance must plan a changeover", state.Terms.ConsumerId)}
@@ -27,7 +27,7 @@ func (e *hubErrands) watch(ctx context.Context, state hubtypes.Link) error {
 	if consumer.Phase != providertypes.CONSUMER_PHASE_LAUNCHED.String() {
 		err = e.reportDrop(ctx, state)
 	} else {
-		err = e.breakSilence(ctx, state)
+		err = e.proveNewest(ctx, state)
 	}
 	if err == nil {
 		e.watched[state.Id] = time.Now()
@@ -42,21 +42,4 @@ func (e *hubErrands) reportDrop(ctx context.Context, state hubtypes.Link) error 
 	}
 	return e.submit(ctx, "reported that the hub has stopped the consumer", updates,
 		&hubtypes.MsgReportDrop{Signer: e.chain.sender.Address(), LinkId: state.Id, Phase: phase})
-}
-
-// breakSilence brings the chain a header of the hub once half the allowed silence has gone by.
-func (e *hubErrands) breakSilence(ctx context.Context, state hubtypes.Link) error {
-	client, err := e.chain.chain.Client(ctx, state.ClientId)
-	if err != nil {
-		return err
-	}
-	tip, err := e.hub.chain.Latest(ctx)
-	if err != nil || tip.Time.Sub(client.Consensus.Timestamp) < state.Terms.Silence()/2 {
-		return err
-	}
-	_, updates, err := e.link.ToA().Anchor(ctx, tip.Height)
-	if err != nil || len(updates) == 0 {
-		return err
-	}
-	return e.submit(ctx, "showed that the hub is running", updates)
 }

@@ -15,17 +15,18 @@ type Cause string
 
 // The causes. docs/courier.md says what to do about each.
 const (
-	Unreachable Cause = "unreachable" // no endpoint gives a usable answer
-	NoFunds     Cause = "no_funds"    // the courier's account cannot pay
-	NoClient    Cause = "no_client"   // the chain has no client to keep
-	NoPath      Cause = "no_path"     // the headers that the client needs cannot be had
-	Refused     Cause = "refused"     // the chain turned a message or a query down
-	Expiring    Cause = "expiring"    // under a quarter of the trusting period is left
-	Expired     Cause = "expired"     // only the host's governance can help now
-	Frozen      Cause = "frozen"      // the client has seen misbehaviour
-	Hijacked    Cause = "hijacked"    // the hub gave the provider channel to another consumer
-	NotLaunched Cause = "unlaunched"  // the hub has not launched the plan's consumer
-	Dropped     Cause = "dropped"     // the hub has stopped a consumer that the chain relies on
+	Unreachable   Cause = "unreachable" // no endpoint gives a usable answer
+	NoFunds       Cause = "no_funds"    // the courier's account cannot pay
+	NoClient      Cause = "no_client"   // the chain has no client to keep
+	NoPath        Cause = "no_path"     // the headers that the client needs cannot be had
+	Refused       Cause = "refused"     // the chain turned a message or a query down
+	Expiring      Cause = "expiring"    // under a quarter of the trusting period is left
+	Expired       Cause = "expired"     // only the host's governance can help now
+	Frozen        Cause = "frozen"      // the client has seen misbehaviour
+	Hijacked      Cause = "hijacked"    // the hub gave the provider channel to another consumer
+	NotLaunched   Cause = "unlaunched"  // the hub has not launched the plan's consumer
+	AwaitingEpoch Cause = "epoch"       // the hub has more updates queued than can be proven, and sends them at its next epoch
+	Dropped       Cause = "dropped"     // the hub has stopped a consumer that the chain relies on
 )
 
 // Risk is something that an operator should look at. Its zero value means that all is well.

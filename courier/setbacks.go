@@ -12,8 +12,8 @@ const (
 	firstRetry   = 100 * time.Millisecond
 	slowestRetry = 3 * time.Second
 	// mostRaces is how often a courier can lose to a rival in a row: once for each step from the
-	// launch's proof to the channel's. A lost race looks like any other refusal.
-	mostRaces = 5
+	// launch's proof to that of the newest set. A lost race looks like any other refusal.
+	mostRaces = 6
 )
 
 // setbacks counts a task's failures in a row.

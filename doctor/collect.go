@@ -95,6 +95,11 @@ func readHub(ctx context.Context, network gather.Network, terms *overview.HubTer
 			hub.HijackedBy = hijack.ActualConsumerId
 		}
 	}
+	if link := link.Link; link.Terms.ConsumerId == terms.Consumer && link.ChannelProven && link.NewestAt == nil {
+		if hub.Unproven, err = readQueue(ctx, network, terms.Consumer); err != nil {
+			return nil, err
+		}
+	}
 	registered, err := network.Consumer(ctx, terms.Consumer)
 	if hub.ConsumerErr = err; err != nil {
 		return hub, nil //nolint:nilerr // a rule reports it
@@ -104,6 +109,19 @@ func readHub(ctx context.Context, network gather.Network, terms *overview.HubTer
 		return nil, err
 	}
 	return hub, hub.readNeighbours(ctx, network, terms.Consumer)
+}
+
+func readQueue(ctx context.Context, network gather.Network, consumerID string) (*Queue, error) {
+	tip, err := network.Hub.Tip(ctx)
+	if err != nil {
+		return nil, err
+	}
+	queue, err := network.Hub.Prove(ctx, tip, hubtypes.HubStore, hubtypes.QueueKey(consumerID))
+	if err != nil {
+		return nil, err
+	}
+	epoch, err := provider.NewQueryClient(network.Hub).QueryBlocksUntilNextEpoch(ctx, &provider.QueryBlocksUntilNextEpochRequest{})
+	return &Queue{Bytes: len(queue.Value), BlocksToEpoch: int64(epoch.GetBlocksUntilNextEpoch())}, err
 }
 
 func consumerOf(c *provider.QueryConsumerChainResponse) Consumer {

@@ -40,10 +40,17 @@ type Hub struct {
 	RouteErr   error
 	Unbonding  time.Duration
 	HijackedBy string
+	Unproven   *Queue // nil unless the chain lacks only the proof that it has the hub's newest set
 
 	Consumer    Consumer
 	ConsumerErr error
 	Rivals      []string // other consumers that are registered on the same connection
+}
+
+// Queue is the updates that the hub has made for a consumer, and sends at its next epoch.
+type Queue struct {
+	Bytes         int
+	BlocksToEpoch int64
 }
 
 // Consumer is a chain's registration with the hub.

@@ -6,6 +6,7 @@ import (
 	"changeover/gather"
 	"changeover/overview"
 	"changeover/relay"
+	hubtypes "changeover/x/changeover/hub/types"
 )
 
 var hubRules = []rule{
@@ -14,6 +15,7 @@ var hubRules = []rule{
 	{"consumer", "The consumer is this chain's, on that connection", func(f *Facts) bool { return f.Hub != nil }, consumer},
 	{"launch", "The hub has launched the consumer", func(f *Facts) bool { return f.hasConsumer() && f.Draft == nil && f.ahead() }, launch},
 	{"hijack", "No other consumer has taken the provider channel", func(f *Facts) bool { return f.hasConsumer() && f.ahead() }, hijack},
+	{"newest", "The chain has the hub's newest set", func(f *Facts) bool { return f.hasConsumer() && f.Draft == nil && f.ahead() }, newest},
 	{"opt-ins", "The hub's validators have opted in, with keys of their own", (*Facts).hasConsumer, optIns},
 	{"hub-unbonding", "The hub's stake stays bonded for as long as this chain is trusted", (*Facts).hasConsumer, hubUnbonding},
 	{"rewards", "The hub accepts this chain's rewards", (*Facts).hasConsumer, rewards},
@@ -80,6 +82,18 @@ func hijack(f *Facts, found *findings) {
 	case len(f.Hub.Rivals) > 0 && f.New.Total == 0:
 		found.add(Warning, "Other consumers are registered on the same connection: %s. One that launches before the handshake is over takes the channel.", overview.Some(f.Hub.Rivals, listed)).
 			mend("Pass the plan first, have couriers running, and launch last.")
+	}
+}
+
+func newest(f *Facts, found *findings) {
+	switch q := f.Hub.Unproven; {
+	case q == nil:
+	case q.Bytes > hubtypes.MaxCarriedQueue:
+		found.add(Warning, "The chain waits for the hub's next epoch, in %s blocks of the hub: it has queued more updates than a courier can prove.", overview.Count(q.BlocksToEpoch)).
+			mend("Keep a courier running. Meanwhile the old set carries on, and new validators can get ready.")
+	default:
+		found.add(Warning, "Nobody has proven that since the plan was approved, so the chain takes no set from it.").
+			mend("Have a courier running.")
 	}
 }
 

@@ -1,6 +1,9 @@
 package handoff
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Live lists who can be counted on to sign: those who signed the last commit,
 // and those with a heartbeat, unless they have fallen silent since.
@@ -17,9 +20,41 @@ func (v View) Live(signed Roll) Roll {
 	return live
 }
 
-// Hold is the gate after the switch: it reports whether to keep the source's
-// next set waiting, because too few of its members are live. The wait is
-// bounded, since the stake behind the set in power may already be unbonding.
-func (r Rules) Hold(next Set, live Roll, heldFor time.Duration) bool {
-	return !next.HasQuorum(live) && heldFor < r.MaxHold
+// Absentees holds, for each validator that an update is held for, since when.
+type Absentees map[Address]time.Time
+
+// Hold is the gate for updates. If too few members of the source's next set are
+// live, it lists those to wait for; if the set may be seated, it lists nobody.
+//
+// The wait is bounded, since the stake behind the set in power may already be
+// unbonding. Each validator has a clock of its own, so that a later update
+// neither starts the wait again nor brings in a newcomer who has had no time.
+func (r Rules) Hold(next Set, live Roll, before Absentees, now time.Time) Absentees {
+	absentees := Absentees{}
+	for _, m := range next.Without(live) {
+		since, awaited := before[m.Address]
+		if !awaited {
+			since = now
+		}
+		absentees[m.Address] = since
+	}
+	if len(absentees) == 0 || !r.HeldUntil(next, absentees).After(now) {
+		return nil
+	}
+	return absentees
+}
+
+// HeldUntil is when a quorum of the set will be live or have had its time. It is zero if one is live.
+func (r Rules) HeldUntil(next Set, absentees Absentees) (until time.Time) {
+	longestFirst := slices.SortedFunc(slices.Values(next), func(a, b Member) int {
+		return absentees[a.Address].Compare(absentees[b.Address]) // the live have no time, and come first
+	})
+	lacking := next.Quorum()
+	for _, m := range longestFirst {
+		if since, absent := absentees[m.Address]; absent && lacking > 0 {
+			until = since.Add(r.MaxHold)
+		}
+		lacking -= m.Power
+	}
+	return until
 }

@@ -10,9 +10,20 @@ import (
 )
 
 func TestAnUpdateWithoutALiveQuorumIsHeldForABoundedTime(t *testing.T) {
-	require.False(t, defaults.Hold(set(2, 1, 1), roll(0, 1), 0))
-	require.True(t, defaults.Hold(set(1, 1, 1), roll(0, 1), time.Hour-1))
-	require.False(t, defaults.Hold(set(1, 1, 1), roll(0, 1), time.Hour))
+	require.Empty(t, defaults.Hold(set(2, 1, 1), roll(0, 1), nil, epoch))
+	waiting := defaults.Hold(set(1, 1, 1), roll(0, 1), nil, epoch)
+	require.Equal(t, handoff.Absentees{address(2): epoch}, waiting)
+	require.Equal(t, waiting, defaults.Hold(set(1, 1, 2), roll(0, 1), waiting, epoch.Add(time.Hour-1)))
+	require.Empty(t, defaults.Hold(set(1, 1, 2), roll(0, 1), waiting, epoch.Add(time.Hour)))
+}
+
+func TestEachAbsenteeHasItsOwnTime(t *testing.T) {
+	later := epoch.Add(time.Hour)
+	waiting := handoff.Absentees{address(1): epoch}
+	require.Empty(t, defaults.Hold(set(4, 4, 1), roll(0), waiting, later), "a quorum can do without the newcomer")
+
+	waiting = defaults.Hold(set(4, 4, 4), roll(0), waiting, later)
+	require.Equal(t, later.Add(time.Hour), defaults.HeldUntil(set(4, 4, 4), waiting))
 }
 
 func TestSilenceOutweighsAnEarlierHeartbeat(t *testing.T) {

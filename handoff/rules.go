@@ -22,7 +22,7 @@ type Rules struct {
 	ShedAfter time.Duration
 	// ShedCap is the most that may be shed, of the power at approval.
 	ShedCap Fraction
-	// MaxHold is how long an update that lacks a live quorum is held.
+	// MaxHold is how long an update that lacks a live quorum waits for each absent validator.
 	MaxHold time.Duration
 	// Grace is how long after the switch a latecomer is not reported as down.
 	Grace time.Duration

@@ -13,28 +13,37 @@ const shedAfterBlocks = 10
 type Shedding struct {
 	// Offered is the whole set, as its source offers it.
 	Offered Set
-	// Shed is who was left out until now.
-	Shed Roll
-	// Allowance is the most power that may be left out. Shedding concentrates
-	// power in those who remain, and this bounds by how much.
+	// Allowance limits new shedding, which concentrates power in those who
+	// remain. The power of those already shed counts against it.
 	Allowance int64
 }
 
-// Next says who is left out from now on. A heartbeat brings a validator back.
-// Others join them only while a plan is pending; those already shed stay so
-// after a cancellation, since seating the dead again could stall the chain.
-func (s Shedding) Next(rules Rules, phase Phase, view View) Roll {
-	candidates := s.Offered.Only(s.Shed)
-	if phase.Pending() {
-		silent := view.Silences.lasting(window{shedAfterBlocks, rules.ShedAfter}, view.Now)
-		newlySilent := s.Offered.Without(s.Shed).Only(silent)
-		slices.SortStableFunc(newlySilent, func(a, b Member) int { return cmp.Compare(b.Power, a.Power) })
-		candidates = append(candidates, newlySilent...)
+// StillShed lists those who were shed, and have sent no heartbeat since. Nothing
+// else brings one back, since seating the dead again could stall the chain: not
+// a change of power, of plan or of source, nor a time out of the source's set.
+func (v View) StillShed() Roll {
+	shed := Roll{}
+	for address := range v.Shed {
+		if _, back := v.Heartbeats[address]; !back {
+			shed[address] = true
+		}
 	}
+	return shed
+}
 
-	shed, left := Roll{}, s.Allowance
+// Next says who is left out from now on. More are shed only while a plan is pending.
+func (s Shedding) Next(rules Rules, phase Phase, view View) Roll {
+	shed := view.StillShed()
+	if !phase.Pending() {
+		return shed
+	}
+	silent := view.Silences.lasting(window{shedAfterBlocks, rules.ShedAfter}, view.Now)
+	candidates := s.Offered.Only(silent).Without(shed).Without(view.Heartbeats.Ready())
+	slices.SortStableFunc(candidates, func(a, b Member) int { return cmp.Compare(b.Power, a.Power) })
+
+	left := s.Allowance - s.Offered.Only(shed).Total()
 	for _, m := range candidates {
-		if _, back := view.Heartbeats[m.Address]; !back && m.Power <= left {
+		if m.Power <= left {
 			shed[m.Address] = true
 			left -= m.Power
 		}

@@ -20,19 +20,23 @@ func TestShedding(t *testing.T) {
 		"the largest that fit":        {phase: handoff.Linked, silent: []int{0, 1, 2, 3}, silentFor: 10, want: []int{0, 2}},
 		"the cap counts earlier ones": {phase: handoff.Armed, shed: []int{1}, silent: []int{2}, silentFor: 10, want: []int{1}},
 		"a heartbeat reinstates":      {phase: handoff.Linked, shed: []int{0, 1}, heartbeats: []int{1}, want: []int{0}},
+		"a heartbeat keeps a seat":    {phase: handoff.Linked, silent: []int{0}, heartbeats: []int{0}, silentFor: 10},
+		"beyond the cap, none return": {phase: handoff.Linked, shed: []int{1, 3}, want: []int{1, 3}},
+		"and no more are shed":        {phase: handoff.Linked, shed: []int{3}, silent: []int{0}, silentFor: 10, want: []int{3}},
+		"out of the source's set":     {phase: handoff.Linked, shed: []int{9}, silent: []int{2}, silentFor: 10, want: []int{2, 9}},
 		"only during a plan":          {phase: handoff.Switched, silent: []int{0}, silentFor: 10},
 		"a cancellation seats nobody": {phase: handoff.Cancelled, shed: []int{0}, silent: []int{1}, silentFor: 10, want: []int{0}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			shedding := handoff.Shedding{Offered: set(10, 15, 20, 55), Shed: roll(c.shed...), Allowance: 33}
+			shedding := handoff.Shedding{Offered: set(10, 15, 20, 55), Allowance: 33}
 			require.Equal(t, roll(c.want...), shedding.Next(defaults, c.phase, handoff.View{
-				Now: at(100), Silences: each(at(100-c.silentFor), c.silent...), Heartbeats: each(at(98), c.heartbeats...),
+				Now: at(100), Shed: roll(c.shed...), Silences: each(at(100-c.silentFor), c.silent...), Heartbeats: each(at(98), c.heartbeats...),
 			}))
 		})
 	}
 }
 
-func TestTheCapHoldsWhenTheShedGainPower(t *testing.T) {
-	shedding := handoff.Shedding{Offered: set(10, 30, 60), Shed: roll(0, 1), Allowance: 33}
-	require.Equal(t, roll(0), shedding.Next(defaults, handoff.Linked, handoff.View{Now: at(100)}))
+func TestASwapLeavesOutThoseWhoAreStillShed(t *testing.T) {
+	view := handoff.View{New: set(10, 20, 70), Shed: roll(0, 1), Heartbeats: each(at(98), 1, 2)}
+	require.Equal(t, roll(1, 2), view.Incoming().Roll())
 }

@@ -95,7 +95,7 @@ groups:
 
       # Without its label, so that a risk which keeps changing its cause still counts as lasting.
       - alert: ChangeoverCourierAtRisk
-        expr: max without (risk) (changeover_courier_at_risk{risk!="unlaunched"}) == 1
+        expr: max without (risk) (changeover_courier_at_risk{risk!~"unlaunched|epoch"}) == 1
         for: 15m
         labels: {severity: warning}
         annotations:

@@ -50,8 +50,8 @@ func Draw(status *types.QueryStatusResponse, retired []types.Member, names Names
 	default:
 		p.Old, p.New = NewSet(seated), NewSet(nil)
 	}
-	if status.HeldSince != nil && !p.Phase.Pending() {
-		p.Held = &Held{Set: next, Until: status.HeldSince.Add(latest.Rules().MaxHold)}
+	if status.HeldUntil != nil && !p.Phase.Pending() {
+		p.Held = &Held{Set: next, Until: *status.HeldUntil}
 	}
 	return p
 }

@@ -48,7 +48,7 @@ func TestAfterTheSwapTheSeatedSetIsTheNewOne(t *testing.T) {
 		Changeover: types.Changeover{Phase: types.PhaseSwitched},
 		Seated:     []types.Member{{Address: "new", Power: 5}},
 		Next:       []types.Member{{Address: "newer", Power: 9}},
-		HeldSince:  &now,
+		HeldUntil:  new(now.Add(time.Hour)),
 	}, []types.Member{{Address: "old", Power: 1}}, nil)
 	require.Equal(t, []Validator{{"old", "old", 1, Retired}}, p.Old.Validators)
 	require.Equal(t, []Validator{{"new", "new", 5, Signing}}, p.Signing().Validators)

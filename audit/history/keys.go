@@ -25,6 +25,9 @@ func EscrowKey(channel *Channel, denom string) Key {
 // LaunchKey is where the hub keeps the genesis, and so the first set, of a consumer.
 func LaunchKey(consumerID string) Key { return Key{"provider", "\x0e" + consumerID} }
 
+// QueueKey is where the hub keeps the updates that it has made for a consumer, and not yet sent.
+func QueueKey(consumerID string) Key { return Key{"provider", "\x11" + consumerID} }
+
 // ConsumerKey is where the hub keeps the id of the consumer whose updates one of its channels carries.
 func ConsumerKey(channel *Channel) Key { return Key{"provider", "\x06" + channel.ID} }
 

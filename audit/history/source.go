@@ -9,6 +9,7 @@ import (
 	"github.com/cosmos/cosmos-sdk/crypto/keys/ed25519"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	staking "github.com/cosmos/cosmos-sdk/x/staking/types"
+	provider "github.com/cosmos/interchain-security/v7/x/ccv/provider/types"
 	ccv "github.com/cosmos/interchain-security/v7/x/ccv/types"
 
 	"changeover/audit/record"
@@ -16,7 +17,7 @@ import (
 )
 
 // traceHubSets rebuilds a consumer's sets from the hub's own state and blocks: the launch set, and
-// then each update that the hub sent on the channel that it maps to this consumer.
+// then each update that the hub sent on the channel that it maps to this consumer, or had queued for it.
 func (r *Run) traceHubSets(leg *Leg) error {
 	var genesis ccv.ConsumerGenesisState
 	if launch := r.hubValue(LaunchKey(leg.ConsumerID)); launch == nil || genesis.Unmarshal(launch) != nil {
@@ -31,12 +32,64 @@ func (r *Run) traceHubSets(leg *Leg) error {
 		return nil // without a proven channel, no update counts
 	}
 	leg.Channel = channels[i]
+	updates, unread := r.hubUpdates(leg)
+	for _, update := range updates {
+		set, err := leg.Versions[len(leg.Versions)-1].Set.With(updatesOf(update.data.ValidatorUpdates))
+		if err != nil {
+			return fmt.Errorf("update %d: %w", update.data.ValsetUpdateId, err)
+		}
+		update.Set = set
+		leg.Versions = append(leg.Versions, update.Version)
+	}
+	return unread
+}
+
+// A hubUpdate is a version whose set is yet to be worked out.
+type hubUpdate struct {
+	Version
+	data ccv.ValidatorSetChangePacketData
+}
+
+// hubUpdates lists a consumer's updates in order. One reaches the chain as a packet, or sooner in a proof of the hub's queue.
+func (r *Run) hubUpdates(leg *Leg) (updates []hubUpdate, _ error) {
 	for _, packet := range leg.Channel.Sends {
-		if err := leg.fold(packet); err != nil {
-			return fmt.Errorf("%s: %w", packet, err)
+		var data ccv.ValidatorSetChangePacketData
+		if err := ccv.ModuleCdc.UnmarshalJSON(packet.Sent.Packet.Data, &data); err != nil {
+			return updates, fmt.Errorf("%s: %w", packet, err)
+		}
+		arrived := int64(math.MaxInt64)
+		if len(packet.Receipts) > 0 {
+			arrived = packet.Receipts[0].Block.Height
+		}
+		updates = append(updates, hubUpdate{Version{Committed: packet.Sent.Block.Seen, Arrived: arrived}, data})
+	}
+	key := QueueKey(leg.ConsumerID)
+	for block, message := range r.Main.Messages() {
+		carried, ok := message.Body.(*queueProof)
+		if !ok {
+			continue
+		}
+		// A proof that does not hold here is of another consumer's queue, or of none.
+		value, _ := verify.Relayed(r.Hub.RootAfter(carried.height-1), key.Store, []byte(key.Key), carried.proof)
+		var queue provider.ValidatorSetChangePackets
+		if err := queue.Unmarshal(value); err != nil {
+			return updates, fmt.Errorf("the hub's queue at height %d: %w", carried.height-1, err)
+		}
+		for _, data := range queue.List {
+			updates = withQueued(updates, hubUpdate{Version{Committed: r.Hub.SeenAt(carried.height - 1), Arrived: block.Height}, data})
 		}
 	}
-	return nil
+	return updates, nil
+}
+
+// withQueued dates an update from when it was seen in the queue, or adds it if it was never sent.
+func withQueued(updates []hubUpdate, queued hubUpdate) []hubUpdate {
+	i := slices.IndexFunc(updates, func(u hubUpdate) bool { return u.data.ValsetUpdateId == queued.data.ValsetUpdateId })
+	if i < 0 {
+		return append(updates, queued)
+	}
+	updates[i].Committed, updates[i].Arrived = Earliest(updates[i].Committed, queued.Committed), min(updates[i].Arrived, queued.Arrived)
+	return updates
 }
 
 // hubValue returns a value of the hub's, proven against one of its verified headers, or nil. If a fault
@@ -52,23 +105,6 @@ func (r *Run) hubValue(key Key) []byte {
 			}
 		}
 	}
-	return nil
-}
-
-func (l *Leg) fold(packet *Packet) error {
-	var change ccv.ValidatorSetChangePacketData
-	if err := ccv.ModuleCdc.UnmarshalJSON(packet.Sent.Packet.Data, &change); err != nil {
-		return err
-	}
-	set, err := l.Versions[len(l.Versions)-1].Set.With(updatesOf(change.ValidatorUpdates))
-	if err != nil {
-		return err
-	}
-	version := Version{Set: set, Committed: packet.Sent.Block.Seen, Arrived: math.MaxInt64}
-	if len(packet.Receipts) > 0 {
-		version.Arrived = packet.Receipts[0].Block.Height
-	}
-	l.Versions = append(l.Versions, version)
 	return nil
 }
 

@@ -33,10 +33,24 @@ type hubProof struct {
 
 // Unmarshal reads a MsgProveLaunch or a MsgProveChannel.
 func (p *hubProof) Unmarshal(message []byte) error {
-	const entry, proof, proofHeight = 2, 2, 3
-	message = bytesField(message, entry)
-	p.proof, p.height = bytesField(message, proof), intField(message, proofHeight)
+	const entry = 2
+	*p = proofIn(bytesField(message, entry))
 	return nil
+}
+
+// A queueProof shows the updates that the hub had made and not yet sent, or that there were none.
+type queueProof hubProof
+
+// Unmarshal reads a MsgProveNewest.
+func (p *queueProof) Unmarshal(message []byte) error {
+	const queue = 4
+	*p = queueProof(proofIn(bytesField(message, queue)))
+	return nil
+}
+
+func proofIn(entry []byte) hubProof {
+	const proof, proofHeight = 2, 3
+	return hubProof{bytesField(entry, proof), intField(entry, proofHeight)}
 }
 
 func bytesField(message []byte, number protowire.Number) []byte {

@@ -78,6 +78,8 @@ type chain struct {
 	// down validators miss commits, and beating ones send the heartbeats that are due.
 	down, beating map[string]bool
 	evidence      []abci.Misbehavior
+	// courier runs before each block.
+	courier func()
 }
 
 func newChain(t testing.TB, validators powers) *chain {
@@ -149,6 +151,9 @@ func createValidator(t testing.TB, name string, power int64) sdk.Msg {
 // block makes the next block, a second after the last, out of these transactions and the heartbeats due.
 func (c *chain) block(txs ...[]byte) []*abci.ExecTxResult {
 	c.Helper()
+	if c.courier != nil {
+		c.courier()
+	}
 	for name := range c.beating {
 		if duty := c.duty(name); duty.HeartbeatHeight != 0 {
 			txs = append(txs, c.encode(c.heartbeat(name, duty.HeartbeatHeight)))

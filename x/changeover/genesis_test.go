@@ -33,6 +33,30 @@ func TestAChainExportedInAnyPhaseGoesOnToChangeHands(t *testing.T) {
 	}
 }
 
+func TestAnExportAtTheSwapStillHasAHandoffBlock(t *testing.T) {
+	h := linked(t, newSet, types.Rules{})
+	h.startBeating(newSet)
+	h.until(types.PhaseCommitted)
+	clear(h.beating)
+	h.restartFromExport()
+	h.until(types.PhaseSwitched)
+
+	changeover := h.status().Changeover
+	h.requireSet(changeover.HandoffHeight, oldSet)
+	h.requireSet(changeover.HandoffHeight+1, newSet)
+	require.Equal(t, blockHash(changeover.HandoffHeight), changeover.HandoffHash)
+}
+
+func TestAnExportJustAfterAnUpdateStartsOnTheSetThatItsHeaderNames(t *testing.T) {
+	h := switched(t, newSet)
+	h.update(powers{"new1": 0, "new2": 0})
+	h.block()
+	h.restartFromExport()
+	h.requireSet(h.height, newSet)
+	h.requireSeated(powers{"new3": 20, "new4": 10})
+}
+
+// restartFromExport checks that the new chain starts on the set that the last header names, as a light client needs.
 func (h *hubStore) restartFromExport() {
 	exported, err := larkspur.Export(log.NewNopLogger(), h.db, simtestutil.EmptyAppOptions{}, -1, nil)
 	require.NoError(h, err)
@@ -40,9 +64,10 @@ func (h *hubStore) restartFromExport() {
 	require.NoError(h, json.Unmarshal(exported.AppState, &sections))
 	require.NoError(h, larkspur.Basics().ValidateGenesis(h.app.Codec, h.app.TxConfig, sections))
 
-	seated := h.sets[h.height+2]
-	require.Len(h, exported.Validators, seated.Size())
+	promised, courier, down := h.sets[h.height+1], h.courier, h.down
+	require.Len(h, exported.Validators, promised.Size())
 	h.chain = startChain(h.TB, exported.AppState, exported.ConsensusParams, exported.Height, h.now)
-	require.Equal(h, seated.Hash(), h.sets[exported.Height].Hash())
+	require.Equal(h, promised.Hash(), h.sets[exported.Height].Hash())
+	h.courier, h.down = courier, down
 	h.block()
 }

@@ -2,9 +2,11 @@ package changeover_test
 
 import (
 	"bytes"
+	"fmt"
 	"testing"
 
 	errorsmod "cosmossdk.io/errors"
+	storetypes "cosmossdk.io/store/types"
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/libs/protoio"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
@@ -104,4 +106,26 @@ func FuzzTransaction(f *testing.F) {
 		require.NotEqual(t, errorsmod.ErrPanic.ABCICode(), h.block(tx)[0].Code)
 		require.Zero(t, h.status().Gate.ReadyPower)
 	})
+}
+
+// Gas counts what is read from the store, which is most of the cost.
+func TestRefusingAForgedHeartbeatCostsTheSameForSetsOfAnySize(t *testing.T) {
+	costs := func(size int) (gas []uint64) {
+		old, next := powers{}, powers{}
+		for i := range size {
+			old[fmt.Sprint("old", i)], next[fmt.Sprint("new", i)] = 10, 10
+		}
+		h := shedding(t, old, "old0")
+		h.linkUp("0", next)
+		for _, victim := range []string{"nobody", "old0", "new0"} {
+			forged := h.heartbeat(victim, h.height-2)
+			forged.Signature[0]++
+			ctx := h.state().WithGasMeter(storetypes.NewInfiniteGasMeter())
+			_, err := h.app.Changeover.Keeper.Heartbeat(ctx, forged)
+			require.Error(t, err)
+			gas = append(gas, ctx.GasMeter().GasConsumed())
+		}
+		return gas
+	}
+	require.InEpsilonSlice(t, costs(4), costs(40), 0.01)
 }

@@ -1,6 +1,7 @@
 package changeover_test
 
 import (
+	"encoding/binary"
 	"testing"
 	"time"
 
@@ -10,12 +11,14 @@ import (
 	storetypes "cosmossdk.io/store/types"
 	abci "github.com/cometbft/cometbft/abci/types"
 	dbm "github.com/cosmos/cosmos-db"
+	sdk "github.com/cosmos/cosmos-sdk/types"
 	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
 	connectiontypes "github.com/cosmos/ibc-go/v10/modules/core/03-connection/types"
 	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
 	commitmenttypes "github.com/cosmos/ibc-go/v10/modules/core/23-commitment/types"
 	host "github.com/cosmos/ibc-go/v10/modules/core/24-host"
 	ibctm "github.com/cosmos/ibc-go/v10/modules/light-clients/07-tendermint"
+	providertypes "github.com/cosmos/interchain-security/v7/x/ccv/provider/types"
 	ccv "github.com/cosmos/interchain-security/v7/x/ccv/types"
 	"github.com/stretchr/testify/require"
 
@@ -60,6 +63,7 @@ func (c *chain) connectHub() *hubStore {
 		channeltypes.NewCounterparty("transfer", "channel-9"), []string{connectionID}, "ics20-1"))
 	ibc.ChannelKeeper.SetNextSequenceSend(ctx, "transfer", transfer, 1)
 	c.block()
+	c.courier = h.proveNewestIfDue
 	return h
 }
 
@@ -69,20 +73,32 @@ func (h *hubStore) consensusState(root []byte) *ibctm.ConsensusState {
 
 // put commits an entry on the hub, and shows the chain's client the new root.
 func (h *hubStore) put(store string, key, value []byte) hubtypes.Entry {
-	h.store.GetStoreByName(store).(storetypes.KVStore).Set(key, value)
-	commit := h.store.Commit()
-	answer, err := h.store.Query(&storetypes.RequestQuery{Path: "/" + store + "/key", Data: key, Height: commit.Version, Prove: true})
+	h.storeNamed(store).Set(key, value)
+	h.commit()
+	return h.prove(store, key)
+}
+
+func (h *hubStore) storeNamed(name string) storetypes.KVStore {
+	return h.store.GetStoreByName(name).(storetypes.KVStore)
+}
+
+// prove reads a key as it was last committed.
+func (h *hubStore) prove(store string, key []byte) hubtypes.Entry {
+	answer, err := h.store.Query(&storetypes.RequestQuery{Path: "/" + store + "/key", Data: key, Height: h.store.LatestVersion(), Prove: true})
 	require.NoError(h, err)
 	proof, err := commitmenttypes.ConvertProofs(answer.ProofOps)
 	require.NoError(h, err)
+	return hubtypes.Entry{Value: answer.Value, Proof: h.app.Codec.MustMarshal(&proof), ProofHeight: uint64(answer.Height)}
+}
 
-	entry := hubtypes.Entry{Value: value, Proof: h.app.Codec.MustMarshal(&proof), ProofHeight: uint64(commit.Version)}
-	h.app.IBCKeeper.ClientKeeper.SetClientConsensusState(h.state(), h.clientID, heightOf(entry), h.consensusState(commit.Hash))
+func (h *hubStore) commit() {
+	commit := h.store.Commit()
+	height := clienttypes.NewHeight(1, uint64(commit.Version))
+	h.app.IBCKeeper.ClientKeeper.SetClientConsensusState(h.state(), h.clientID, height, h.consensusState(commit.Hash))
 	clientStore := h.app.IBCKeeper.ClientKeeper.ClientStore(h.state(), h.clientID)
-	ibctm.SetProcessedTime(clientStore, heightOf(entry), uint64(h.now.UnixNano()))
-	ibctm.SetProcessedHeight(clientStore, heightOf(entry), clienttypes.NewHeight(1, uint64(h.height)))
+	ibctm.SetProcessedTime(clientStore, height, uint64(h.now.UnixNano()))
+	ibctm.SetProcessedHeight(clientStore, height, clienttypes.NewHeight(1, uint64(h.height)))
 	h.hear()
-	return entry
 }
 
 // hear makes the chain's newest header of the hub a fresh one.
@@ -111,6 +127,7 @@ func launchOf(consumerID string, validators []abci.ValidatorUpdate) *ccv.Consume
 }
 
 func (h *hubStore) launch(genesis *ccv.ConsumerGenesisState) *hubtypes.MsgProveLaunch {
+	h.storeNamed(hubtypes.HubStore).Set(hubtypes.PhaseKey(genesis.Params.ConsumerId), phaseValue(providertypes.CONSUMER_PHASE_LAUNCHED))
 	entry := h.put(hubtypes.HubStore, hubtypes.LaunchKey(genesis.Params.ConsumerId), h.app.Codec.MustMarshal(genesis))
 	return &hubtypes.MsgProveLaunch{Signer: account("user").String(), Genesis: entry}
 }
@@ -120,12 +137,39 @@ func (h *hubStore) answer(channelID string) *channeltypes.MsgChannelOpenAck {
 	version := string(h.app.Codec.MustMarshal(&ccv.HandshakeMetadata{ProviderFeePoolAddr: account("pool").String(), Version: ccv.Version}))
 	end := channeltypes.NewChannel(channeltypes.TRYOPEN, channeltypes.ORDERED,
 		channeltypes.NewCounterparty(ccv.ConsumerPortID, channelID), []string{"connection-9"}, version)
+	h.storeNamed("ibc").Set(host.NextSequenceAckKey(ccv.ProviderPortID, channelID), sdk.Uint64ToBigEndian(1))
 	entry := h.put("ibc", host.ChannelKey(ccv.ProviderPortID, channelID), h.app.Codec.MustMarshal(&end))
 	return channeltypes.NewMsgChannelOpenAck(ccv.ConsumerPortID, channelID, channelID, version, entry.Proof, heightOf(entry), account("user").String())
 }
 
 func (h *hubStore) mapping(channelID, consumerID string) hubtypes.Entry {
 	return h.put(hubtypes.HubStore, hubtypes.MappingKey(channelID), []byte(consumerID))
+}
+
+func phaseValue(phase providertypes.ConsumerPhase) []byte {
+	return binary.BigEndian.AppendUint32(nil, uint32(phase))
+}
+
+// newest accounts for the hub's updates as it stands now, and claims that it has not sent that sequence.
+func (h *hubStore) newest(link hubtypes.Link, unsent uint64) *hubtypes.MsgProveNewest {
+	h.commit()
+	return &hubtypes.MsgProveNewest{
+		Signer: account("user").String(), LinkId: link.Id, UnsentSequence: unsent,
+		Phase:   h.prove(hubtypes.HubStore, hubtypes.PhaseKey(link.Terms.ConsumerId)),
+		Queue:   h.prove(hubtypes.HubStore, hubtypes.QueueKey(link.Terms.ConsumerId)),
+		Unsent:  h.prove("ibc", host.PacketCommitmentKey(ccv.ProviderPortID, link.ChannelId, unsent)),
+		NextAck: h.prove("ibc", host.NextSequenceAckKey(ccv.ProviderPortID, link.ChannelId)),
+	}
+}
+
+// proveNewestIfDue does what a courier would after each approval of a plan. The chain may refuse it.
+func (h *hubStore) proveNewestIfDue() {
+	links := h.link()
+	for _, link := range append(links.Earlier, links.Link) {
+		if link.ChannelProven && link.NewestAt == nil {
+			_ = h.try(h.newest(link, h.sent[link.ChannelId]+1))
+		}
+	}
 }
 
 func (h *hubStore) link() (state hubtypes.QueryLinkResponse) {

@@ -7,6 +7,8 @@ import (
 	"cosmossdk.io/math"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
+	govv1 "github.com/cosmos/cosmos-sdk/x/gov/types/v1"
+	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 	"github.com/stretchr/testify/require"
 
 	hubtypes "changeover/x/changeover/hub/types"
@@ -75,4 +77,31 @@ func TestAPlanCancelledWhileArmedCanBeMadeAgain(t *testing.T) {
 	h.until(types.PhaseCommitted)
 	h.requireSeated(powers{"new1": 40, "new2": 30, "new3": 20, "new4": 11})
 	require.ErrorIs(t, h.try(&types.MsgCancel{Authority: governance}), types.ErrNothingPending)
+}
+
+func TestAProposalMayLowerMaxValidatorsAndPlan(t *testing.T) {
+	for _, terms := range []types.Terms{listOf(listedSet), &types.StakingTerms{}} {
+		c := newChain(t, oldSet)
+		params, err := c.app.StakingKeeper.GetParams(c.state())
+		require.NoError(t, err)
+		params.MaxValidators = 3
+		c.enact(&stakingtypes.MsgUpdateParams{Authority: governance, Params: params}, plan(t, terms, types.Rules{}))
+		require.Equal(t, types.PhaseLinked, c.phase())
+	}
+}
+
+// enact passes a proposal by vote, so that its messages run where governance runs them: before staking ends the block.
+func (c *chain) enact(msgs ...sdk.Msg) {
+	params, err := c.app.GovKeeper.Params.Get(c.state())
+	require.NoError(c, err)
+	id, err := c.app.GovKeeper.ProposalID.Peek(c.state())
+	require.NoError(c, err)
+	proposal, err := govv1.NewMsgSubmitProposal(msgs, params.MinDeposit, account("user").String(), "", "title", "summary", false)
+	require.NoError(c, err)
+	c.do(proposal)
+	for voter := range oldSet {
+		c.do(govv1.NewMsgVote(account(voter), id, govv1.OptionYes, ""))
+	}
+	c.now = c.now.Add(*params.VotingPeriod)
+	c.block()
 }

@@ -77,6 +77,35 @@ func TestAnUpdateWithoutALiveQuorumIsHeld(t *testing.T) {
 		h.block()
 		h.requireSeated(grown)
 	})
+	t.Run("which churn does not lengthen", func(t *testing.T) {
+		h := hold(t)
+		until := *h.status().HeldUntil
+		h.now = until.Add(-time.Minute)
+		h.update(powers{"whale": 51, "minnow": 1})
+		h.block()
+		require.Equal(t, until, *h.status().HeldUntil)
+		h.now = until
+		h.block()
+		require.True(t, h.isSeated("whale"))
+	})
+}
+
+func TestAnUpdateDoesNotInheritTheTimeOfAnEarlierHold(t *testing.T) {
+	for name, earlier := range map[string]powers{
+		"of an unusable set":  {"new1": 0, "new2": 0, "new3": 0, "new4": 0},
+		"of another absentee": {"whale": 100},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := switched(t, newSet)
+			h.update(earlier)
+			h.block()
+			h.now = h.now.Add(2 * time.Hour)
+			h.update(powers{"ghost": 1000})
+			h.blocks(3)
+			h.requireSeated(newSet)
+			require.WithinDuration(t, h.now.Add(time.Hour), *h.status().HeldUntil, 3*time.Second)
+		})
+	}
 }
 
 func TestAbsenteesCannotBeSeatedALittleAtATime(t *testing.T) {

@@ -119,7 +119,14 @@ func (k *Keeper) receive(ctx sdk.Context, channelID string, update ccv.Validator
 			k.consumer.DeleteOutstandingDowntime(ctx, address)
 		}
 	}
-	set := changeover.SetOf(link.Validators).Apply(changeover.ChangesOf(update.ValidatorUpdates))
-	link.Validators, link.UpdateId = changeover.ValidatorsOf(set), update.ValsetUpdateId
-	return k.save(ctx, link)
+	return k.save(ctx, fold(link, update))
+}
+
+// fold applies an update once. One that was proven to be in the hub's queue arrives again as a packet.
+func fold(link types.Link, update ccv.ValidatorSetChangePacketData) types.Link {
+	if update.ValsetUpdateId > link.UpdateId {
+		set := changeover.SetOf(link.Validators).Apply(changeover.ChangesOf(update.ValidatorUpdates))
+		link.Validators, link.UpdateId = changeover.ValidatorsOf(set), update.ValsetUpdateId
+	}
+	return link
 }

@@ -53,14 +53,14 @@ func (k *Keeper) Prepare(ctx sdk.Context, planned changeover.Terms) error {
 			return err
 		}
 	}
-	switch {
-	case link.Stage == types.StageServing:
-		return nil // its terms change at the swap, and not if the plan is cancelled
-	case link.Id == 0:
+	if link.Id == 0 {
 		link = types.Link{Id: latest.Id + 1, ClientId: clientID}
 	}
-	link.Terms = terms
-	return k.save(ctx, link)
+	// The terms of a link that serves change at the swap, and not if the plan is cancelled.
+	if link.Stage != types.StageServing {
+		link.Terms = terms
+	}
+	return k.save(ctx, doubtNewest(ctx, link))
 }
 
 func (k *Keeper) checkConnection(ctx sdk.Context, terms types.Terms) (clientID string, err error) {

@@ -150,12 +150,19 @@ func (k *Keeper) verifyMapping(ctx sdk.Context, mapping types.Entry) (link types
 	return link, string(mapping.Value), k.verify(ctx, link, types.MappingKey(channel.Counterparty.ChannelId), mapping)
 }
 
+// verify checks an entry of the hub's provider store.
 func (k *Keeper) verify(ctx sdk.Context, link types.Link, key []byte, entry types.Entry) error {
-	revision := k.ibc.ClientKeeper.GetClientLatestHeight(ctx, link.ClientId).RevisionNumber
-	height := clienttypes.NewHeight(revision, entry.ProofHeight)
-	path := commitmenttypes.NewMerklePath([]byte(types.HubStore), key)
+	return k.verifyIn(ctx, link, types.HubStore, key, entry)
+}
+
+func (k *Keeper) verifyIn(ctx sdk.Context, link types.Link, store string, key []byte, entry types.Entry) error {
+	height, path := k.hubHeight(ctx, link, entry.ProofHeight), commitmenttypes.NewMerklePath([]byte(store), key)
 	if err := k.ibc.ClientKeeper.VerifyMembership(ctx, link.ClientId, height, 0, 0, entry.Proof, path, entry.Value); err != nil {
 		return types.ErrFalseProof.Wrap(err.Error())
 	}
 	return nil
+}
+
+func (k *Keeper) hubHeight(ctx sdk.Context, link types.Link, height uint64) clienttypes.Height {
+	return clienttypes.NewHeight(k.ibc.ClientKeeper.GetClientLatestHeight(ctx, link.ClientId).RevisionNumber, height)
 }

@@ -32,7 +32,7 @@ func (k *Keeper) EndBlock(ctx sdk.Context) ([]abci.ValidatorUpdate, error) {
 		return nil, err
 	}
 	if s.latest.Phase.Pending() && advanced.Phase.Swapped() {
-		return k.seat(ctx, s, decision{source: s.destination, set: view.New, swap: true})
+		return k.seat(ctx, s, decision{source: s.destination, offered: view.New, set: view.Incoming(), shed: view.StillShed(), swap: true})
 	}
 	return k.seat(ctx, s, s.follow(view, votersWhere(ctx, present).Roll()))
 }

@@ -1,6 +1,8 @@
 package keeper
 
 import (
+	"errors"
+
 	abci "github.com/cometbft/cometbft/abci/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
@@ -18,31 +20,51 @@ func (k *Keeper) InitGenesis(ctx sdk.Context, genesis types.GenesisState) ([]abc
 	if err != nil {
 		return nil, err
 	}
+	seating := genesis.Seating
+	seating.Departures, seating.Unsent = nil, len(seating.Outgoing) > 0
 	for _, changeover := range genesis.Changeovers {
 		if _, err := k.sourceOf(changeover.Plan); err != nil {
 			return nil, err
 		}
-		// The seated set signs from the first block, even if the export was made
-		// between H and L, or the new chain counts its heights from one again.
 		if changeover.Phase.Swapped() {
-			changeover.HandoffHeight = min(changeover.HandoffHeight, max(ctx.BlockHeight()-1, 0))
+			changeover.HandoffHeight = handoffAfterRestart(changeover, seating, max(ctx.BlockHeight(), 1))
 		}
 		if err := k.changeovers.Set(ctx, changeover.Id, changeover); err != nil {
 			return nil, err
 		}
 	}
 
-	set := types.SetOf(genesis.Seating.Validators)
-	if len(set) == 0 {
-		if set, err = k.ownStake.Source(k.ownStake.Terms()).Offer(ctx); err != nil {
+	if len(seating.Validators) == 0 {
+		staked, err := k.ownStake.Source(k.ownStake.Terms()).Offer(ctx)
+		if err != nil {
 			return nil, err
 		}
+		seating.Validators = types.ValidatorsOf(staked.Without(types.RollOf(seating.Shed)))
 	}
-	if err := types.CheckSet(ctx, set); err != nil {
+	first := types.SetOf(nextSigners(seating))
+	if err := errors.Join(types.CheckSet(ctx, types.SetOf(seating.Validators)), types.CheckSet(ctx, first)); err != nil {
 		return nil, err
 	}
-	seating := types.Seating{Validators: types.ValidatorsOf(set), Shed: genesis.Seating.Shed, HeldSince: genesis.Seating.HeldSince}
-	return types.UpdatesOf(set), k.seating.Set(ctx, seating)
+	return types.UpdatesOf(first), k.seating.Set(ctx, seating)
+}
+
+// nextSigners is the set that the last header names for the block after it. A
+// chain that started from an export on any other could not be followed by a light client.
+func nextSigners(seating types.Seating) []types.Validator {
+	if len(seating.Outgoing) > 0 {
+		return seating.Outgoing
+	}
+	return seating.Validators
+}
+
+// handoffAfterRestart is L, for a chain whose first block has the given height.
+func handoffAfterRestart(changeover types.Changeover, seating types.Seating, first int64) int64 {
+	// Exported at H: the first block returns the swap again, and the old set signs the one after.
+	if changeover.Phase == types.PhaseCommitted && seating.Unsent {
+		return first + 1
+	}
+	// The new set signs from the first block, even if the chain counts its heights from one again.
+	return min(changeover.HandoffHeight, first-1)
 }
 
 // ExportGenesis is the inverse of [Keeper.InitGenesis].
@@ -56,15 +78,16 @@ func (k *Keeper) ExportGenesis(ctx sdk.Context) (types.GenesisState, error) {
 	return types.GenesisState{Changeovers: history, Seating: seating}, err
 }
 
-// GenesisValidators is the seated set, for an exported genesis file. Staking's
+// GenesisValidators is the set that signs next, for an exported genesis file. Staking's
 // own list is not it, once the chain has changed hands.
 func (k *Keeper) GenesisValidators(ctx sdk.Context) ([]cmttypes.GenesisValidator, error) {
 	seating, err := k.seating.Get(ctx)
 	if err != nil {
 		return nil, err
 	}
-	validators := make([]cmttypes.GenesisValidator, len(seating.Validators))
-	for i, validator := range seating.Validators {
+	signers := nextSigners(seating)
+	validators := make([]cmttypes.GenesisValidator, len(signers))
+	for i, validator := range signers {
 		key, err := validator.PubKey.Parse()
 		if err != nil {
 			return nil, err

@@ -55,28 +55,27 @@ func (k *Keeper) Heartbeat(goCtx context.Context, heartbeat *types.MsgHeartbeat)
 	if err := heartbeat.ValidateBasic(); err != nil {
 		return nil, err
 	}
-	s, err := k.outline(ctx)
+	address := types.AddressOf(sdk.MustAccAddressFromBech32(heartbeat.Validator))
+	awaited, err := k.awaitedKey(ctx, address)
 	if err != nil {
 		return nil, err
 	}
-	if heartbeat.PlanId != s.latest.Id {
-		return nil, types.ErrForeignHeartbeat.Wrapf("it names plan %d, and the latest is %d", heartbeat.PlanId, s.latest.Id)
+	history, err := k.History(ctx)
+	if err != nil {
+		return nil, err
 	}
-	address := types.AddressOf(sdk.MustAccAddressFromBech32(heartbeat.Validator))
-	// A whole planned set sends these in every block of a roll call, and needs no more than the outline.
-	if !s.planned.set.Has(address) && (s.seating.HeldSince != nil || len(s.seating.Shed) > 0) {
-		if s.current, err = offerOf(ctx, s.incumbent); err != nil {
-			return nil, err
-		}
+	latest := history.Latest()
+	if heartbeat.PlanId != latest.Id {
+		return nil, types.ErrForeignHeartbeat.Wrapf("it names plan %d, and the latest is %d", heartbeat.PlanId, latest.Id)
 	}
-	member, landmark, err := k.checkDue(ctx, s, address, heartbeat.Height)
+	landmark, err := k.checkDue(ctx, latest, address, heartbeat.Height)
 	if err != nil {
 		return nil, err
 	}
 	if !bytes.Equal(heartbeat.AppHash, landmark.AppHash) {
 		return nil, types.ErrWrongAppHash.Wrapf("%X at height %d, and not %X", heartbeat.AppHash, heartbeat.Height, landmark.AppHash)
 	}
-	key, err := types.KeyOf(member).Parse()
+	key, err := awaited.Parse()
 	if err != nil {
 		return nil, types.ErrHeartbeatSignature.Wrap(consAddress(address))
 	}
@@ -86,25 +85,30 @@ func (k *Keeper) Heartbeat(goCtx context.Context, heartbeat *types.MsgHeartbeat)
 	return &types.MsgHeartbeatResponse{}, k.heartbeats.Set(ctx, address[:], landmark.Moment)
 }
 
-// checkDue says why a validator may not send a heartbeat that names a height.
-func (k *Keeper) checkDue(ctx sdk.Context, s situation, address handoff.Address, height int64) (handoff.Member, types.Landmark, error) {
-	member, awaited := s.awaited(address)
-	if !awaited {
-		return member, types.Landmark{}, types.ErrForeignHeartbeat.Wrapf("none is wanted from %s", consAddress(address))
+// awaitedKey is the consensus key of a validator from which heartbeats are wanted.
+func (k *Keeper) awaitedKey(ctx sdk.Context, address handoff.Address) (types.PublicKey, error) {
+	key, err := k.awaited.Get(ctx, address[:])
+	if errors.Is(err, collections.ErrNotFound) {
+		err = types.ErrForeignHeartbeat.Wrapf("none is wanted from %s", consAddress(address))
 	}
+	return key, err
+}
+
+// checkDue says why an awaited validator may not send a heartbeat that names a height.
+func (k *Keeper) checkDue(ctx sdk.Context, latest types.Changeover, address handoff.Address, height int64) (types.Landmark, error) {
 	landmark, err := k.landmarks.Get(ctx, height)
 	if errors.Is(err, collections.ErrNotFound) {
 		err = types.ErrStaleHeartbeat.Wrapf("it names %d, and the chain is at %d", height, ctx.BlockHeight())
 	}
 	if err != nil {
-		return member, landmark, err
+		return landmark, err
 	}
 	last, err := k.heartbeats.Get(ctx, address[:])
 	if errors.Is(err, collections.ErrNotFound) {
-		return member, landmark, nil
+		return landmark, nil
 	}
-	if err == nil && !s.latest.Rules().HeartbeatDue(handoff.Moment(last), handoff.Moment(landmark.Moment), s.latest.ArmedHeight) {
+	if err == nil && !latest.Rules().HeartbeatDue(handoff.Moment(last), handoff.Moment(landmark.Moment), latest.ArmedHeight) {
 		err = types.ErrEarlyHeartbeat.Wrapf("it names %d, and the last named %d", height, last.Height)
 	}
-	return member, landmark, err
+	return landmark, err
 }

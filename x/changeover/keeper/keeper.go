@@ -58,6 +58,7 @@ type Keeper struct {
 	landmarks   collections.Map[int64, types.Landmark]
 	heartbeats  collections.Map[[]byte, types.Moment]
 	silences    collections.Map[[]byte, types.Moment]
+	awaited     collections.Map[[]byte, types.PublicKey]
 }
 
 // New makes a keeper.
@@ -79,6 +80,8 @@ func New(cfg Config) *Keeper {
 			collections.Int64Key, codec.CollValue[types.Landmark](cfg.Codec)),
 		heartbeats: collections.NewMap(schema, collections.NewPrefix(4), "heartbeats", collections.BytesKey, moment),
 		silences:   collections.NewMap(schema, collections.NewPrefix(5), "silences", collections.BytesKey, moment),
+		awaited: collections.NewMap(schema, collections.NewPrefix(6), "awaited",
+			collections.BytesKey, codec.CollValue[types.PublicKey](cfg.Codec)),
 	}
 }
 

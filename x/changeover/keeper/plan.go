@@ -20,12 +20,17 @@ func (k *Keeper) Plan(goCtx context.Context, msg *types.MsgPlan) (*types.MsgPlan
 	if err := msg.Plan.Validate(); err != nil {
 		return nil, err
 	}
-	s, err := k.situation(ctx)
+	history, err := k.History(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if s.latest.Phase.Pending() || s.latest.Phase == types.PhaseCommitted {
-		return nil, types.ErrPlanUnderWay.Wrapf("plan %d is in %s", s.latest.Id, s.latest.Phase)
+	seating, err := k.seating.Get(ctx)
+	if err != nil {
+		return nil, err
+	}
+	latest := history.Latest()
+	if latest.Phase.Pending() || latest.Phase == types.PhaseCommitted {
+		return nil, types.ErrPlanUnderWay.Wrapf("plan %d is in %s", latest.Id, latest.Phase)
 	}
 	if err := k.checkEvidenceWindow(ctx); err != nil {
 		return nil, err
@@ -39,15 +44,16 @@ func (k *Keeper) Plan(goCtx context.Context, msg *types.MsgPlan) (*types.MsgPlan
 		return nil, err
 	}
 	changeover := types.Changeover{
-		Id:       s.latest.Id + 1,
+		Id:       latest.Id + 1,
 		Plan:     msg.Plan,
 		Phase:    types.PhasePlanned,
 		Planned:  types.Moment(now(ctx)),
 		PeakTime: ctx.BlockTime(),
 	}
 	changeover.Plan.Rules = msg.Plan.Rules.WithDefaults()
-	// Of the seated set: in the middle of a block, staking may offer none that is usable.
-	changeover.ShedAllowance = changeover.Rules().ShedCap.Of(s.seated.Total())
+	// As the last block left it: in the middle of one, staking may offer no set that is usable.
+	// Those who are shed count on both sides, so planning again neither adds to the allowance nor takes from it.
+	changeover.ShedAllowance = changeover.Rules().ShedCap.Of(types.SetOf(seating.Validators).Total() + seating.ShedPower)
 	return &types.MsgPlanResponse{Id: changeover.Id}, k.save(ctx, types.PhaseIdle, changeover)
 }
 

@@ -39,14 +39,19 @@ func (q queries) Status(goCtx context.Context, _ *types.QueryStatusRequest) (*ty
 		Seated:     describe(s.seated, view),
 		HeldSince:  s.seating.HeldSince,
 		Alarm:      s.seating.Alarm,
+		ShedPower:  s.seating.ShedPower,
 	}
 	for _, changeover := range s.history {
 		if changeover.Phase.Swapped() {
 			answer.Handoffs++
 		}
 	}
-	for _, address := range s.seating.Shed {
-		answer.Shed = append(answer.Shed, consAddress(types.AddressOf(address)))
+	for _, m := range s.current.set.Apply(s.planned.set).Only(view.Shed) {
+		answer.Shed = append(answer.Shed, consAddress(m.Address))
+	}
+	if len(s.seating.Absentees) > 0 && s.current.lack == nil {
+		rules, _ := s.holdRules(view.Now.Height)
+		answer.HeldUntil = new(rules.HeldUntil(s.current.set.Without(view.Shed), types.AbsenteesOf(s.seating.Absentees)))
 	}
 	switch {
 	case s.latest.Phase.Pending():
@@ -72,7 +77,10 @@ func (q queries) Duty(goCtx context.Context, request *types.QueryDutyRequest) (*
 		duty.Armed = types.ValidatorsOf(s.planned.set)
 	}
 	height := ctx.BlockHeight() - heartbeatLag
-	switch _, _, err := q.checkDue(ctx, s, address, height); {
+	if _, err = q.awaitedKey(ctx, address); err == nil {
+		_, err = q.checkDue(ctx, s.latest, address, height)
+	}
+	switch {
 	case err == nil:
 		duty.HeartbeatHeight = height
 	case !errorsmod.IsOf(err, types.ErrForeignHeartbeat, types.ErrStaleHeartbeat, types.ErrEarlyHeartbeat):

@@ -25,39 +25,31 @@ type situation struct {
 	planned     offer
 }
 
-func (k *Keeper) situation(ctx sdk.Context) (situation, error) {
-	s, err := k.outline(ctx)
-	if err != nil {
-		return s, err
-	}
-	s.seated = types.SetOf(s.seating.Validators)
-	s.current, err = offerOf(ctx, s.incumbent)
-	return s, err
-}
-
-// outline leaves out the seated set and what its source offers, which may take reading every validator's stake.
-func (k *Keeper) outline(ctx sdk.Context) (s situation, err error) {
+func (k *Keeper) situation(ctx sdk.Context) (s situation, err error) {
 	if s.history, err = k.History(ctx); err != nil {
 		return s, err
 	}
 	if s.seating, err = k.seating.Get(ctx); err != nil {
 		return s, err
 	}
-	s.latest = s.history.Latest()
+	s.latest, s.seated = s.history.Latest(), types.SetOf(s.seating.Validators)
 
-	if s.incumbent, err = k.sourceAt(s.history, ctx.BlockHeight()+updateDelay); err != nil || !s.latest.Phase.Pending() {
+	if s.incumbent, err = k.sourceAt(s.history, ctx.BlockHeight()+updateDelay); err != nil {
+		return s, err
+	}
+	if s.current, err = offerOf(ctx, s.incumbent); err != nil || !s.latest.Phase.Pending() {
 		return s, err
 	}
 	if s.destination, err = k.sourceOf(s.latest.Plan); err != nil {
 		return s, err
 	}
-	s.planned, err = offerOf(ctx, s.destination)
+	s.planned, err = plannedOfferOf(ctx, s.destination)
 	return s, err
 }
 
 // view adds what the chain has heard from validators, for the rules to decide on.
 func (k *Keeper) view(ctx sdk.Context, s situation) (view handoff.View, err error) {
-	view = handoff.View{Now: now(ctx), Old: s.seated, New: s.planned.set}
+	view = handoff.View{Now: now(ctx), Old: s.seated, New: s.planned.set, Shed: types.RollOf(s.seating.Shed)}
 	if view.Heartbeats, err = readMoments(ctx, k.heartbeats); err != nil {
 		return view, err
 	}
@@ -66,19 +58,6 @@ func (k *Keeper) view(ctx sdk.Context, s situation) (view handoff.View, err erro
 	}
 	view.RecentBlocks, err = k.countLandmarksSince(ctx, view.Now.Time.Add(-handoff.RollCallTime))
 	return view, err
-}
-
-// awaited finds a validator from which heartbeats are wanted: a member of the
-// planned set or of a held update, or one that has been shed. Nobody else may
-// use the chain free of fees.
-func (s situation) awaited(address handoff.Address) (handoff.Member, bool) {
-	if member, found := s.planned.set.Find(address); found {
-		return member, true
-	}
-	if s.seating.HeldSince != nil || types.RollOf(s.seating.Shed)[address] {
-		return s.current.set.Find(address)
-	}
-	return handoff.Member{}, false
 }
 
 // mayLeave reports whether the chain has changed hands and no longer needs a validator.

@@ -72,6 +72,18 @@ type offer struct {
 	lack error
 }
 
+// plannedOfferOf is the set of a plan's source, if that is known to be its newest.
+func plannedOfferOf(ctx sdk.Context, source types.Source) (offer, error) {
+	planned, err := offerOf(ctx, source)
+	if err != nil || planned.lack != nil {
+		return planned, err
+	}
+	if err = source.CheckNewest(ctx); errors.Is(err, types.ErrNoSetYet) {
+		return offer{lack: err}, nil
+	}
+	return planned, err
+}
+
 // offerOf tells a source's lack of a usable set, which must never fail a
 // block, from a failure to read it.
 func offerOf(ctx sdk.Context, source types.Source) (offer, error) {

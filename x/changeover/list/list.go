@@ -55,5 +55,6 @@ func (s source) Offer(ctx sdk.Context) (handoff.Set, error) {
 	return s.terms.Set().Without(convicted), err
 }
 
+func (source) CheckNewest(sdk.Context) error         { return nil }
 func (source) Seated(sdk.Context, handoff.Set) error { return nil }
 func (source) Alarm(sdk.Context) (string, error)     { return "", nil }

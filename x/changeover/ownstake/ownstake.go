@@ -39,31 +39,32 @@ func (*Source) Prepare(sdk.Context, types.Terms) error { return nil }
 // Source is the same on any terms.
 func (s *Source) Source(types.Terms) types.Source { return s }
 
-// Offer is the set that staking itself would have returned to CometBFT.
+// Offer is the set that staking itself would have returned to CometBFT. It does not
+// use GetLastValidators, which panics in a block that has lowered max_validators.
 func (s *Source) Offer(ctx sdk.Context) (handoff.Set, error) {
-	validators, err := s.Staking.GetLastValidators(ctx)
-	if err != nil {
-		return nil, err
-	}
-	members := make([]handoff.Member, len(validators))
-	for i, validator := range validators {
-		key, err := validator.CmtConsPublicKey()
-		if err != nil {
-			return nil, err
-		}
-		operator, err := s.Staking.ValidatorAddressCodec().StringToBytes(validator.OperatorAddress)
-		if err != nil {
-			return nil, err
-		}
-		// Not from its tokens, which may have moved since: an upgrade takes this set to be CometBFT's.
-		power, err := s.Staking.GetLastValidatorPower(ctx, operator)
-		if err != nil {
-			return nil, err
-		}
-		members[i] = types.MemberOf(types.KeyFromComet(key), power)
-	}
-	return handoff.NewSet(members...), nil
+	var members []handoff.Member
+	var failure error
+	// Not from tokens, which may have moved since: an upgrade takes this set to be CometBFT's.
+	err := s.Staking.IterateLastValidatorPowers(ctx, func(operator sdk.ValAddress, power int64) (stop bool) {
+		var key types.PublicKey
+		key, failure = s.keyOf(ctx, operator)
+		members = append(members, types.MemberOf(key, power))
+		return failure != nil
+	})
+	return handoff.NewSet(members...), errors.Join(err, failure)
 }
+
+func (s *Source) keyOf(ctx sdk.Context, operator sdk.ValAddress) (types.PublicKey, error) {
+	validator, err := s.Staking.GetValidator(ctx, operator)
+	if err != nil {
+		return types.PublicKey{}, err
+	}
+	key, err := validator.CmtConsPublicKey()
+	return types.KeyFromComet(key), err
+}
+
+// CheckNewest has nothing to check: the set is read where it is made.
+func (*Source) CheckNewest(sdk.Context) error { return nil }
 
 // Seated has nothing to do: staking's hooks have already run.
 func (*Source) Seated(sdk.Context, handoff.Set) error { return nil }

@@ -19,6 +19,9 @@ type Source interface {
 	// Offer is the set that the source wants seated now, or [ErrNoSetYet].
 	// The module checks it before use.
 	Offer(ctx sdk.Context) (handoff.Set, error)
+	// CheckNewest returns [ErrNoSetYet] while the offer may be older than what the
+	// source had decided on when the plan was approved. No swap is made to such a set.
+	CheckNewest(ctx sdk.Context) error
 	// Seated tells the source that CometBFT has been given this set of its.
 	Seated(ctx sdk.Context, set handoff.Set) error
 	// Reckon pays and punishes the signers of the last commit, which its set made.

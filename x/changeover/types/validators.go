@@ -1,6 +1,7 @@
 package types
 
 import (
+	"maps"
 	"slices"
 
 	abci "github.com/cometbft/cometbft/abci/types"
@@ -106,6 +107,22 @@ func RollOf(addresses [][]byte) handoff.Roll {
 // AddressesOf writes a roll for storing.
 func AddressesOf(roll handoff.Roll) [][]byte {
 	return convert(roll.Sorted(), func(a handoff.Address) []byte { return a[:] })
+}
+
+// AbsenteesOf reads stored absentees.
+func AbsenteesOf(stored []Absentee) handoff.Absentees {
+	absentees := make(handoff.Absentees, len(stored))
+	for _, absentee := range stored {
+		absentees[AddressOf(absentee.Address)] = absentee.Since
+	}
+	return absentees
+}
+
+// StoredAbsentees writes absentees for storing.
+func StoredAbsentees(absentees handoff.Absentees) []Absentee {
+	return convert(slices.SortedFunc(maps.Keys(absentees), handoff.Address.Compare), func(a handoff.Address) Absentee {
+		return Absentee{Address: a[:], Since: absentees[a]}
+	})
 }
 
 func convert[From, To any](values []From, each func(From) To) []To {

@@ -13,7 +13,7 @@ import (
 // RegisterInterfaces makes the module's terms and messages known.
 func RegisterInterfaces(registry codectypes.InterfaceRegistry) {
 	registry.RegisterImplementations((*changeover.Terms)(nil), &Terms{})
-	registry.RegisterImplementations((*sdk.Msg)(nil), &MsgProveLaunch{}, &MsgProveChannel{}, &MsgReportHijack{}, &MsgReportDrop{})
+	registry.RegisterImplementations((*sdk.Msg)(nil), &MsgProveLaunch{}, &MsgProveChannel{}, &MsgProveNewest{}, &MsgReportHijack{}, &MsgReportDrop{})
 	msgservice.RegisterMsgServiceDesc(registry, &_Msg_serviceDesc)
 }
 
@@ -22,6 +22,7 @@ func RegisterLegacyAminoCodec(cdc *codec.LegacyAmino) {
 	cdc.RegisterConcrete(&Terms{}, "changeover/HubTerms", nil)
 	legacy.RegisterAminoMsg(cdc, &MsgProveLaunch{}, "changeover/MsgProveLaunch")
 	legacy.RegisterAminoMsg(cdc, &MsgProveChannel{}, "changeover/MsgProveChannel")
+	legacy.RegisterAminoMsg(cdc, &MsgProveNewest{}, "changeover/MsgProveNewest")
 	legacy.RegisterAminoMsg(cdc, &MsgReportHijack{}, "changeover/MsgReportHijack")
 	legacy.RegisterAminoMsg(cdc, &MsgReportDrop{}, "changeover/MsgReportDrop")
 }

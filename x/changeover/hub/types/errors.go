@@ -11,4 +11,5 @@ var (
 	ErrNoHijack       = errors.Register(ModuleName, 6, "the hub maps the provider channel to this consumer")
 	ErrNotOurChannel  = errors.Register(ModuleName, 7, "only the module opens the provider channel")
 	ErrNotDropped     = errors.Register(ModuleName, 8, "the hub has not stopped the consumer")
+	ErrNotNewest      = errors.Register(ModuleName, 9, "the hub may have a newer set")
 )

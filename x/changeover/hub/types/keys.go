@@ -14,8 +14,12 @@ const (
 	// StoreKey names the module's store.
 	StoreKey = ModuleName
 
-	// HubStore names the store, on the hub, that every [Entry] is proven to be in.
+	// HubStore names the store, on the hub, that holds the keys below.
 	HubStore = providertypes.StoreKey
+
+	// MaxCarriedQueue is the most bytes under a [QueueKey] that a courier proves. They are in its
+	// transaction twice, beside headers, and nodes take one of a megabyte at most.
+	MaxCarriedQueue = 128 << 10
 )
 
 // LaunchKey is where the hub keeps a consumer's genesis, from its launch on.
@@ -30,11 +34,21 @@ func MappingKey(hubChannelID string) []byte {
 // PhaseKey is where the hub keeps a consumer's phase.
 func PhaseKey(consumerID string) []byte { return providertypes.ConsumerIdToPhaseKey(consumerID) }
 
+// QueueKey is where the hub keeps the updates that it has made for a consumer and not yet sent.
+func QueueKey(consumerID string) []byte { return providertypes.PendingVSCsKey(consumerID) }
+
+// IsLaunched reports whether the value under a [PhaseKey] says that the hub keeps the consumer's set up to date.
+func IsLaunched(phase []byte) bool { return phaseOf(phase) == providertypes.CONSUMER_PHASE_LAUNCHED }
+
 // IsStopped reports whether the value under a [PhaseKey] says that the hub has stopped the consumer.
 func IsStopped(phase []byte) bool {
-	if len(phase) < 4 {
-		return false
-	}
-	value := providertypes.ConsumerPhase(binary.BigEndian.Uint32(phase))
+	value := phaseOf(phase)
 	return value == providertypes.CONSUMER_PHASE_STOPPED || value == providertypes.CONSUMER_PHASE_DELETED
+}
+
+func phaseOf(value []byte) providertypes.ConsumerPhase {
+	if len(value) < 4 {
+		return providertypes.CONSUMER_PHASE_UNSPECIFIED
+	}
+	return providertypes.ConsumerPhase(binary.BigEndian.Uint32(value))
 }

@@ -31,7 +31,7 @@ var _ = math.Inf
 // proto package needs to be updated.
 const _ = proto.GoGoProtoPackageIsVersion3 // please upgrade the proto package
 
-// Entry is a value in the hub's provider store, with its proof.
+// Entry is a value in the hub's state, with its proof. With no value, the proof is of its absence.
 type Entry struct {
 	Value []byte `protobuf:"bytes,1,opt,name=value,proto3" json:"value,omitempty"`
 	// An ibc.core.commitment.v1.MerkleProof, as for a packet.
@@ -281,6 +281,141 @@ func (m *MsgProveChannelResponse) XXX_DiscardUnknown() {
 
 var xxx_messageInfo_MsgProveChannelResponse proto.InternalMessageInfo
 
+// MsgProveNewest accounts for every update that the hub had made at one
+// header: each was either sent, and has been received, or is still queued.
+type MsgProveNewest struct {
+	Signer string `protobuf:"bytes,1,opt,name=signer,proto3" json:"signer,omitempty"`
+	LinkId uint64 `protobuf:"varint,2,opt,name=link_id,json=linkId,proto3" json:"link_id,omitempty"`
+	// The consumer's phase. The hub keeps the set up to date only while it is launched.
+	Phase Entry `protobuf:"bytes,3,opt,name=phase,proto3" json:"phase"`
+	// The updates that the hub will send at its next epoch, or that there are none.
+	Queue Entry `protobuf:"bytes,4,opt,name=queue,proto3" json:"queue"`
+	// A sequence that the hub had not used. The chain must have every packet below it.
+	UnsentSequence uint64 `protobuf:"varint,5,opt,name=unsent_sequence,json=unsentSequence,proto3" json:"unsent_sequence,omitempty"`
+	// That the hub has no commitment to a packet of that sequence.
+	Unsent Entry `protobuf:"bytes,6,opt,name=unsent,proto3" json:"unsent"`
+	// The hub's next sequence to be acknowledged, which shows that it had not merely deleted the commitment.
+	NextAck Entry `protobuf:"bytes,7,opt,name=next_ack,json=nextAck,proto3" json:"next_ack"`
+}
+
+func (m *MsgProveNewest) Reset()         { *m = MsgProveNewest{} }
+func (m *MsgProveNewest) String() string { return proto.CompactTextString(m) }
+func (*MsgProveNewest) ProtoMessage()    {}
+func (*MsgProveNewest) Descriptor() ([]byte, []int) {
+	return fileDescriptor_74bbefa68f9fb8b0, []int{5}
+}
+func (m *MsgProveNewest) XXX_Unmarshal(b []byte) error {
+	return m.Unmarshal(b)
+}
+func (m *MsgProveNewest) XXX_Marshal(b []byte, deterministic bool) ([]byte, error) {
+	if deterministic {
+		return xxx_messageInfo_MsgProveNewest.Marshal(b, m, deterministic)
+	} else {
+		b = b[:cap(b)]
+		n, err := m.MarshalToSizedBuffer(b)
+		if err != nil {
+			return nil, err
+		}
+		return b[:n], nil
+	}
+}
+func (m *MsgProveNewest) XXX_Merge(src proto.Message) {
+	xxx_messageInfo_MsgProveNewest.Merge(m, src)
+}
+func (m *MsgProveNewest) XXX_Size() int {
+	return m.Size()
+}
+func (m *MsgProveNewest) XXX_DiscardUnknown() {
+	xxx_messageInfo_MsgProveNewest.DiscardUnknown(m)
+}
+
+var xxx_messageInfo_MsgProveNewest proto.InternalMessageInfo
+
+func (m *MsgProveNewest) GetSigner() string {
+	if m != nil {
+		return m.Signer
+	}
+	return ""
+}
+
+func (m *MsgProveNewest) GetLinkId() uint64 {
+	if m != nil {
+		return m.LinkId
+	}
+	return 0
+}
+
+func (m *MsgProveNewest) GetPhase() Entry {
+	if m != nil {
+		return m.Phase
+	}
+	return Entry{}
+}
+
+func (m *MsgProveNewest) GetQueue() Entry {
+	if m != nil {
+		return m.Queue
+	}
+	return Entry{}
+}
+
+func (m *MsgProveNewest) GetUnsentSequence() uint64 {
+	if m != nil {
+		return m.UnsentSequence
+	}
+	return 0
+}
+
+func (m *MsgProveNewest) GetUnsent() Entry {
+	if m != nil {
+		return m.Unsent
+	}
+	return Entry{}
+}
+
+func (m *MsgProveNewest) GetNextAck() Entry {
+	if m != nil {
+		return m.NextAck
+	}
+	return Entry{}
+}
+
+type MsgProveNewestResponse struct {
+}
+
+func (m *MsgProveNewestResponse) Reset()         { *m = MsgProveNewestResponse{} }
+func (m *MsgProveNewestResponse) String() string { return proto.CompactTextString(m) }
+func (*MsgProveNewestResponse) ProtoMessage()    {}
+func (*MsgProveNewestResponse) Descriptor() ([]byte, []int) {
+	return fileDescriptor_74bbefa68f9fb8b0, []int{6}
+}
+func (m *MsgProveNewestResponse) XXX_Unmarshal(b []byte) error {
+	return m.Unmarshal(b)
+}
+func (m *MsgProveNewestResponse) XXX_Marshal(b []byte, deterministic bool) ([]byte, error) {
+	if deterministic {
+		return xxx_messageInfo_MsgProveNewestResponse.Marshal(b, m, deterministic)
+	} else {
+		b = b[:cap(b)]
+		n, err := m.MarshalToSizedBuffer(b)
+		if err != nil {
+			return nil, err
+		}
+		return b[:n], nil
+	}
+}
+func (m *MsgProveNewestResponse) XXX_Merge(src proto.Message) {
+	xxx_messageInfo_MsgProveNewestResponse.Merge(m, src)
+}
+func (m *MsgProveNewestResponse) XXX_Size() int {
+	return m.Size()
+}
+func (m *MsgProveNewestResponse) XXX_DiscardUnknown() {
+	xxx_messageInfo_MsgProveNewestResponse.DiscardUnknown(m)
+}
+
+var xxx_messageInfo_MsgProveNewestResponse proto.InternalMessageInfo
+
 type MsgReportHijack struct {
 	Signer string `protobuf:"bytes,1,opt,name=signer,proto3" json:"signer,omitempty"`
 	// The consumer id under the hub's end of the channel.
@@ -291,7 +426,7 @@ func (m *MsgReportHijack) Reset()         { *m = MsgReportHijack{} }
 func (m *MsgReportHijack) String() string { return proto.CompactTextString(m) }
 func (*MsgReportHijack) ProtoMessage()    {}
 func (*MsgReportHijack) Descriptor() ([]byte, []int) {
-	return fileDescriptor_74bbefa68f9fb8b0, []int{5}
+	return fileDescriptor_74bbefa68f9fb8b0, []int{7}
 }
 func (m *MsgReportHijack) XXX_Unmarshal(b []byte) error {
 	return m.Unmarshal(b)
@@ -341,7 +476,7 @@ func (m *MsgReportHijackResponse) Reset()         { *m = MsgReportHijackResponse
 func (m *MsgReportHijackResponse) String() string { return proto.CompactTextString(m) }
 func (*MsgReportHijackResponse) ProtoMessage()    {}
 func (*MsgReportHijackResponse) Descriptor() ([]byte, []int) {
-	return fileDescriptor_74bbefa68f9fb8b0, []int{6}
+	return fileDescriptor_74bbefa68f9fb8b0, []int{8}
 }
 func (m *MsgReportHijackResponse) XXX_Unmarshal(b []byte) error {
 	return m.Unmarshal(b)
@@ -381,7 +516,7 @@ func (m *MsgReportDrop) Reset()         { *m = MsgReportDrop{} }
 func (m *MsgReportDrop) String() string { return proto.CompactTextString(m) }
 func (*MsgReportDrop) ProtoMessage()    {}
 func (*MsgReportDrop) Descriptor() ([]byte, []int) {
-	return fileDescriptor_74bbefa68f9fb8b0, []int{7}
+	return fileDescriptor_74bbefa68f9fb8b0, []int{9}
 }
 func (m *MsgReportDrop) XXX_Unmarshal(b []byte) error {
 	return m.Unmarshal(b)
@@ -438,7 +573,7 @@ func (m *MsgReportDropResponse) Reset()         { *m = MsgReportDropResponse{} }
 func (m *MsgReportDropResponse) String() string { return proto.CompactTextString(m) }
 func (*MsgReportDropResponse) ProtoMessage()    {}
 func (*MsgReportDropResponse) Descriptor() ([]byte, []int) {
-	return fileDescriptor_74bbefa68f9fb8b0, []int{8}
+	return fileDescriptor_74bbefa68f9fb8b0, []int{10}
 }
 func (m *MsgReportDropResponse) XXX_Unmarshal(b []byte) error {
 	return m.Unmarshal(b)
@@ -473,6 +608,8 @@ func init() {
 	proto.RegisterType((*MsgProveLaunchResponse)(nil), "changeover.hub.v1.MsgProveLaunchResponse")
 	proto.RegisterType((*MsgProveChannel)(nil), "changeover.hub.v1.MsgProveChannel")
 	proto.RegisterType((*MsgProveChannelResponse)(nil), "changeover.hub.v1.MsgProveChannelResponse")
+	proto.RegisterType((*MsgProveNewest)(nil), "changeover.hub.v1.MsgProveNewest")
+	proto.RegisterType((*MsgProveNewestResponse)(nil), "changeover.hub.v1.MsgProveNewestResponse")
 	proto.RegisterType((*MsgReportHijack)(nil), "changeover.hub.v1.MsgReportHijack")
 	proto.RegisterType((*MsgReportHijackResponse)(nil), "changeover.hub.v1.MsgReportHijackResponse")
 	proto.RegisterType((*MsgReportDrop)(nil), "changeover.hub.v1.MsgReportDrop")
@@ -482,44 +619,50 @@ func init() {
 func init() { proto.RegisterFile("changeover/hub/v1/tx.proto", fileDescriptor_74bbefa68f9fb8b0) }
 
 var fileDescriptor_74bbefa68f9fb8b0 = []byte{
-	// 577 bytes of a gzipped FileDescriptorProto
-	0x1f, 0x8b, 0x08, 0x00, 0x00, 0x00, 0x00, 0x00, 0x02, 0xff, 0xcc, 0x54, 0x41, 0x8f, 0xd2, 0x40,
-	0x14, 0xa6, 0x8b, 0xb0, 0xe1, 0x81, 0x9a, 0x6d, 0x50, 0x4a, 0x13, 0x2b, 0xf4, 0xc4, 0x92, 0x48,
-	0xdd, 0xf5, 0x60, 0xc4, 0x78, 0x10, 0x35, 0xd9, 0x4d, 0xdc, 0xc4, 0xd4, 0xc4, 0x18, 0x4d, 0x24,
-	0x05, 0xc6, 0x69, 0x5d, 0x98, 0x69, 0x3a, 0x85, 0xec, 0xde, 0x8c, 0xde, 0x3c, 0xf9, 0x33, 0x3c,
-	0x18, 0xc3, 0xc1, 0xbb, 0xd7, 0x3d, 0x6e, 0x3c, 0x79, 0x32, 0x06, 0x0e, 0xfc, 0x0d, 0xd3, 0xe9,
-	0x14, 0x5b, 0x64, 0x17, 0xdd, 0xd3, 0x5e, 0x48, 0xdf, 0xf7, 0xde, 0xf7, 0xe6, 0xfb, 0xe6, 0x3d,
-	0x06, 0xd4, 0xae, 0x6d, 0x11, 0x8c, 0xe8, 0x08, 0x79, 0x86, 0x3d, 0xec, 0x18, 0xa3, 0x2d, 0xc3,
-	0x3f, 0x68, 0xb8, 0x1e, 0xf5, 0xa9, 0xbc, 0xf1, 0x27, 0xd7, 0xb0, 0x87, 0x9d, 0xc6, 0x68, 0x4b,
-	0xdd, 0xb0, 0x06, 0x0e, 0xa1, 0x06, 0xff, 0x0d, 0xab, 0xd4, 0x52, 0x97, 0xb2, 0x01, 0x65, 0xc6,
-	0x80, 0xe1, 0x80, 0x3d, 0x60, 0x58, 0x24, 0xca, 0x61, 0xa2, 0xcd, 0x23, 0x23, 0x0c, 0x44, 0xaa,
-	0x88, 0x29, 0xa6, 0x21, 0x1e, 0x7c, 0x85, 0xa8, 0xfe, 0x0c, 0x32, 0x8f, 0x88, 0xef, 0x1d, 0xca,
-	0x45, 0xc8, 0x8c, 0xac, 0xfe, 0x10, 0x29, 0x52, 0x45, 0xaa, 0x15, 0xcc, 0x30, 0x08, 0x50, 0xd7,
-	0xa3, 0xf4, 0xb5, 0xb2, 0x16, 0xa2, 0x3c, 0x90, 0xab, 0x50, 0xe0, 0x1f, 0x6d, 0x1b, 0x39, 0xd8,
-	0xf6, 0x95, 0x74, 0x45, 0xaa, 0x5d, 0x30, 0xf3, 0x1c, 0xdb, 0xe1, 0x90, 0xfe, 0x59, 0x82, 0x4b,
-	0x7b, 0x0c, 0x3f, 0xf1, 0xe8, 0x08, 0x3d, 0xb6, 0x86, 0xa4, 0x6b, 0xcb, 0x37, 0x21, 0xcb, 0x1c,
-	0x4c, 0x90, 0xc7, 0x8f, 0xc8, 0xb5, 0x94, 0xef, 0x5f, 0x6f, 0x14, 0x85, 0xc4, 0xfb, 0xbd, 0x9e,
-	0x87, 0x18, 0x7b, 0xea, 0x7b, 0x0e, 0xc1, 0xa6, 0xa8, 0x93, 0xef, 0xc1, 0x3a, 0x46, 0x04, 0x31,
-	0x87, 0xf1, 0xf3, 0xf3, 0xdb, 0x4a, 0xe3, 0xaf, 0xeb, 0x69, 0x70, 0xf9, 0xad, 0xdc, 0xd1, 0xcf,
-	0xeb, 0xa9, 0x4f, 0xb3, 0x71, 0x5d, 0x32, 0x23, 0x4e, 0x73, 0xf3, 0xdd, 0x6c, 0x5c, 0x17, 0xbd,
-	0x3e, 0xcc, 0xc6, 0xf5, 0x72, 0xec, 0xde, 0x93, 0xda, 0xf4, 0xdb, 0x70, 0x35, 0x89, 0x98, 0x88,
-	0xb9, 0x94, 0x30, 0x24, 0x5f, 0x03, 0x08, 0x68, 0x04, 0xf5, 0xdb, 0x4e, 0x2f, 0x54, 0x6e, 0xe6,
-	0x04, 0xb2, 0xdb, 0xd3, 0xbf, 0x48, 0x70, 0x39, 0x62, 0x3e, 0x08, 0xd1, 0xb3, 0x19, 0x1d, 0x58,
-	0xae, 0xeb, 0x10, 0xfc, 0x5f, 0x46, 0x05, 0xa7, 0x59, 0x5f, 0x30, 0xaa, 0x2e, 0x31, 0x2a, 0xc4,
-	0xe9, 0x65, 0x28, 0x2d, 0x40, 0x91, 0xd5, 0xc8, 0x8b, 0x89, 0x5c, 0xea, 0xf9, 0x3b, 0xce, 0x1b,
-	0xab, 0xbb, 0x7f, 0xee, 0xbc, 0xc4, 0xc5, 0x09, 0x2f, 0x71, 0x68, 0xee, 0xe5, 0x9b, 0x04, 0x17,
-	0xe7, 0xb9, 0x87, 0x1e, 0x75, 0xcf, 0xe0, 0xa4, 0x04, 0xeb, 0x7d, 0x87, 0xec, 0x07, 0x73, 0x5f,
-	0xe3, 0x1b, 0x9e, 0x0d, 0xc2, 0xdd, 0x9e, 0x7c, 0x07, 0x32, 0xae, 0x6d, 0x31, 0xc4, 0x17, 0xff,
-	0x1f, 0x0d, 0x86, 0x8c, 0x66, 0x6d, 0xc1, 0x9e, 0xb2, 0xcc, 0x5e, 0xa0, 0x57, 0x2f, 0xc1, 0x95,
-	0x04, 0x10, 0x59, 0xdb, 0x7e, 0x9f, 0x86, 0xf4, 0x1e, 0xc3, 0xf2, 0x4b, 0xc8, 0xc7, 0xff, 0x5e,
-	0xd5, 0x25, 0x2a, 0x92, 0x3b, 0xad, 0x6e, 0xae, 0x2c, 0x99, 0xaf, 0xfd, 0x2b, 0x28, 0x24, 0x76,
-	0x5a, 0x3f, 0x85, 0x2a, 0x6a, 0xd4, 0xfa, 0xea, 0x9a, 0x78, 0xff, 0xc4, 0x9e, 0x9d, 0xd0, 0x3f,
-	0x5e, 0x73, 0x52, 0xff, 0x65, 0xf3, 0x97, 0x9f, 0x03, 0xc4, 0x66, 0x5f, 0x39, 0x8d, 0x19, 0x54,
-	0xa8, 0xb5, 0x55, 0x15, 0x51, 0x67, 0x35, 0xf3, 0x36, 0x98, 0x67, 0xeb, 0xee, 0xd1, 0x44, 0x93,
-	0x8e, 0x27, 0x9a, 0xf4, 0x6b, 0xa2, 0x49, 0x1f, 0xa7, 0x5a, 0xea, 0x78, 0xaa, 0xa5, 0x7e, 0x4c,
-	0xb5, 0xd4, 0x8b, 0x6a, 0x6c, 0xa4, 0x07, 0xc6, 0xc2, 0x5b, 0xef, 0x1f, 0xba, 0x88, 0x75, 0xb2,
-	0xfc, 0xf1, 0xbd, 0xf5, 0x3b, 0x00, 0x00, 0xff, 0xff, 0x47, 0x4d, 0x97, 0x21, 0x0a, 0x06, 0x00,
-	0x00,
+	// 688 bytes of a gzipped FileDescriptorProto
+	0x1f, 0x8b, 0x08, 0x00, 0x00, 0x00, 0x00, 0x00, 0x02, 0xff, 0xcc, 0x56, 0x4f, 0x4f, 0xd4, 0x4e,
+	0x18, 0xde, 0xb2, 0xec, 0xf2, 0x63, 0xe0, 0x07, 0xa1, 0x41, 0xb7, 0x34, 0x71, 0x85, 0x5e, 0x5c,
+	0x36, 0x71, 0x2b, 0x78, 0x30, 0x42, 0x34, 0x01, 0x35, 0x81, 0x44, 0x8c, 0x29, 0x89, 0x31, 0x9a,
+	0xb8, 0x29, 0xdd, 0xd7, 0xb6, 0x2e, 0x3b, 0x53, 0x3a, 0xed, 0x0a, 0x37, 0xe3, 0xd1, 0x93, 0x9f,
+	0xc1, 0x93, 0x07, 0x63, 0x38, 0x78, 0xf7, 0xca, 0x91, 0x78, 0xf2, 0x64, 0x08, 0x1c, 0xf8, 0x1a,
+	0x66, 0xfe, 0x74, 0x69, 0xd7, 0x65, 0xf9, 0x73, 0xe2, 0x42, 0x3a, 0xcf, 0xfb, 0x3e, 0x33, 0xcf,
+	0x33, 0xf3, 0xe4, 0x65, 0x91, 0xee, 0x78, 0x36, 0x76, 0x81, 0xb4, 0x21, 0x34, 0xbd, 0x78, 0xc3,
+	0x6c, 0xcf, 0x99, 0xd1, 0x76, 0x2d, 0x08, 0x49, 0x44, 0xd4, 0x89, 0x93, 0x5a, 0xcd, 0x8b, 0x37,
+	0x6a, 0xed, 0x39, 0x7d, 0xc2, 0x6e, 0xf9, 0x98, 0x98, 0xfc, 0xaf, 0xe8, 0xd2, 0x4b, 0x0e, 0xa1,
+	0x2d, 0x42, 0xcd, 0x16, 0x75, 0x19, 0xbb, 0x45, 0x5d, 0x59, 0x98, 0x12, 0x85, 0x3a, 0x5f, 0x99,
+	0x62, 0x21, 0x4b, 0x93, 0x2e, 0x71, 0x89, 0xc0, 0xd9, 0x97, 0x40, 0x8d, 0x17, 0xa8, 0xf0, 0x04,
+	0x47, 0xe1, 0x8e, 0x3a, 0x89, 0x0a, 0x6d, 0x7b, 0x33, 0x06, 0x4d, 0x99, 0x56, 0x2a, 0xa3, 0x96,
+	0x58, 0x30, 0x34, 0x08, 0x09, 0x79, 0xab, 0x0d, 0x08, 0x94, 0x2f, 0xd4, 0x19, 0x34, 0xca, 0x3f,
+	0xea, 0x1e, 0xf8, 0xae, 0x17, 0x69, 0xf9, 0x69, 0xa5, 0x32, 0x68, 0x8d, 0x70, 0x6c, 0x85, 0x43,
+	0xc6, 0x37, 0x05, 0x8d, 0xad, 0x51, 0xf7, 0x79, 0x48, 0xda, 0xf0, 0xd4, 0x8e, 0xb1, 0xe3, 0xa9,
+	0x77, 0x50, 0x91, 0xfa, 0x2e, 0x86, 0x90, 0x1f, 0x31, 0xbc, 0xac, 0xfd, 0xfa, 0x71, 0x7b, 0x52,
+	0x4a, 0x5c, 0x6a, 0x34, 0x42, 0xa0, 0x74, 0x3d, 0x0a, 0x7d, 0xec, 0x5a, 0xb2, 0x4f, 0x7d, 0x80,
+	0x86, 0x5c, 0xc0, 0x40, 0x7d, 0xca, 0xcf, 0x1f, 0x99, 0xd7, 0x6a, 0xff, 0x5c, 0x4f, 0x8d, 0xcb,
+	0x5f, 0x1e, 0xde, 0xfb, 0x73, 0x33, 0xf7, 0xf5, 0x78, 0xb7, 0xaa, 0x58, 0x09, 0x67, 0x61, 0xf6,
+	0xe3, 0xf1, 0x6e, 0x55, 0xee, 0xf5, 0xe9, 0x78, 0xb7, 0x3a, 0x95, 0xba, 0xf7, 0xac, 0x36, 0xe3,
+	0x1e, 0xba, 0x9e, 0x45, 0x2c, 0xa0, 0x01, 0xc1, 0x14, 0xd4, 0x1b, 0x08, 0x31, 0x1a, 0x86, 0xcd,
+	0xba, 0xdf, 0x10, 0xca, 0xad, 0x61, 0x89, 0xac, 0x36, 0x8c, 0xef, 0x0a, 0x1a, 0x4f, 0x98, 0x8f,
+	0x04, 0x7a, 0x39, 0xa3, 0x2d, 0x3b, 0x08, 0x7c, 0xec, 0x5e, 0xc8, 0xa8, 0xe4, 0x2c, 0x54, 0xbb,
+	0x8c, 0xea, 0x3d, 0x8c, 0x4a, 0x71, 0xc6, 0x14, 0x2a, 0x75, 0x41, 0x89, 0x55, 0xe3, 0x4b, 0xfe,
+	0xe4, 0xcd, 0x9e, 0xc1, 0x7b, 0xa0, 0xd1, 0x25, 0xac, 0x94, 0xd0, 0xd0, 0xa6, 0x8f, 0x9b, 0xec,
+	0xb2, 0x06, 0x78, 0x2c, 0x8a, 0x6c, 0xb9, 0xda, 0x50, 0xef, 0xa3, 0x42, 0xe0, 0xd9, 0x14, 0x78,
+	0x5a, 0xce, 0xe9, 0x50, 0x30, 0x18, 0x75, 0x2b, 0x86, 0x18, 0xb4, 0xc1, 0x0b, 0x50, 0x39, 0x43,
+	0xbd, 0x85, 0xc6, 0x63, 0x4c, 0x01, 0x47, 0x75, 0x0a, 0x5b, 0x31, 0x60, 0x07, 0xb4, 0x02, 0x97,
+	0x35, 0x26, 0xe0, 0x75, 0x89, 0xaa, 0x8b, 0xa8, 0x28, 0x10, 0xad, 0x78, 0xfe, 0x43, 0x24, 0x45,
+	0x7d, 0x88, 0xfe, 0xc3, 0xb0, 0x1d, 0xd5, 0x6d, 0xa7, 0xa9, 0x0d, 0x5d, 0xe0, 0x01, 0x19, 0x69,
+	0xc9, 0x69, 0x9e, 0x2b, 0xa9, 0xe2, 0x45, 0x0c, 0xed, 0x24, 0xa9, 0x02, 0xe9, 0x3c, 0x9f, 0x8c,
+	0xa2, 0x05, 0x01, 0x09, 0xa3, 0x15, 0xff, 0x9d, 0xed, 0x34, 0xaf, 0x5c, 0x14, 0xd3, 0xe2, 0x64,
+	0x14, 0xd3, 0x50, 0xc7, 0xcb, 0x4f, 0x05, 0xfd, 0xdf, 0xa9, 0x3d, 0x0e, 0x49, 0x70, 0x35, 0x92,
+	0xb8, 0x50, 0xe9, 0xb2, 0xa7, 0xf5, 0xb2, 0xc7, 0xf4, 0x1a, 0x25, 0x74, 0x2d, 0x03, 0x24, 0xd6,
+	0xe6, 0x0f, 0xf2, 0x28, 0xbf, 0x46, 0x5d, 0xf5, 0x35, 0x1a, 0x49, 0x4f, 0xc7, 0x99, 0x1e, 0x2a,
+	0xb2, 0x23, 0x49, 0x9f, 0x3d, 0xb3, 0xa5, 0x33, 0xb5, 0xde, 0xa0, 0xd1, 0xcc, 0x48, 0x32, 0xfa,
+	0x50, 0x65, 0x8f, 0x5e, 0x3d, 0xbb, 0xa7, 0xb3, 0x7f, 0x22, 0x5e, 0x8e, 0x89, 0x7e, 0xe2, 0x45,
+	0x4b, 0x5f, 0xf1, 0xd9, 0x20, 0x33, 0xf1, 0x99, 0x10, 0x9f, 0x22, 0x3e, 0xdd, 0x73, 0x9a, 0xf8,
+	0x5e, 0xe1, 0x52, 0x5f, 0x22, 0x94, 0x0a, 0xd6, 0x74, 0x3f, 0x26, 0xeb, 0xd0, 0x2b, 0x67, 0x75,
+	0x24, 0x3b, 0xeb, 0x85, 0x0f, 0x2c, 0x2c, 0xcb, 0x8b, 0x7b, 0x87, 0x65, 0x65, 0xff, 0xb0, 0xac,
+	0x1c, 0x1c, 0x96, 0x95, 0xcf, 0x47, 0xe5, 0xdc, 0xfe, 0x51, 0x39, 0xf7, 0xfb, 0xa8, 0x9c, 0x7b,
+	0x35, 0x93, 0xca, 0xcb, 0xb6, 0xd9, 0xf5, 0x3b, 0x20, 0xda, 0x09, 0x80, 0x6e, 0x14, 0xf9, 0x3f,
+	0xe6, 0xbb, 0x7f, 0x03, 0x00, 0x00, 0xff, 0xff, 0xa7, 0xa3, 0x21, 0x1c, 0x26, 0x08, 0x00, 0x00,
 }
 
 // Reference imports to suppress errors if they are not otherwise used.
@@ -538,7 +681,9 @@ type MsgClient interface {
 	ProveLaunch(ctx context.Context, in *MsgProveLaunch, opts ...grpc.CallOption) (*MsgProveLaunchResponse, error)
 	// ProveChannel proves that the hub maps the provider channel to this consumer.
 	ProveChannel(ctx context.Context, in *MsgProveChannel, opts ...grpc.CallOption) (*MsgProveChannelResponse, error)
-	// ReportHijack proves that the hub maps it to another.
+	// ProveNewest proves that the hub has decided on no set that the chain lacks.
+	ProveNewest(ctx context.Context, in *MsgProveNewest, opts ...grpc.CallOption) (*MsgProveNewestResponse, error)
+	// ReportHijack proves that the hub maps the provider channel to another consumer.
 	ReportHijack(ctx context.Context, in *MsgReportHijack, opts ...grpc.CallOption) (*MsgReportHijackResponse, error)
 	// ReportDrop proves that the hub has stopped a consumer, of which it sends no word itself.
 	ReportDrop(ctx context.Context, in *MsgReportDrop, opts ...grpc.CallOption) (*MsgReportDropResponse, error)
@@ -570,6 +715,15 @@ func (c *msgClient) ProveChannel(ctx context.Context, in *MsgProveChannel, opts 
 	return out, nil
 }
 
+func (c *msgClient) ProveNewest(ctx context.Context, in *MsgProveNewest, opts ...grpc.CallOption) (*MsgProveNewestResponse, error) {
+	out := new(MsgProveNewestResponse)
+	err := c.cc.Invoke(ctx, "/changeover.hub.v1.Msg/ProveNewest", in, out, opts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *msgClient) ReportHijack(ctx context.Context, in *MsgReportHijack, opts ...grpc.CallOption) (*MsgReportHijackResponse, error) {
 	out := new(MsgReportHijackResponse)
 	err := c.cc.Invoke(ctx, "/changeover.hub.v1.Msg/ReportHijack", in, out, opts...)
@@ -594,7 +748,9 @@ type MsgServer interface {
 	ProveLaunch(context.Context, *MsgProveLaunch) (*MsgProveLaunchResponse, error)
 	// ProveChannel proves that the hub maps the provider channel to this consumer.
 	ProveChannel(context.Context, *MsgProveChannel) (*MsgProveChannelResponse, error)
-	// ReportHijack proves that the hub maps it to another.
+	// ProveNewest proves that the hub has decided on no set that the chain lacks.
+	ProveNewest(context.Context, *MsgProveNewest) (*MsgProveNewestResponse, error)
+	// ReportHijack proves that the hub maps the provider channel to another consumer.
 	ReportHijack(context.Context, *MsgReportHijack) (*MsgReportHijackResponse, error)
 	// ReportDrop proves that the hub has stopped a consumer, of which it sends no word itself.
 	ReportDrop(context.Context, *MsgReportDrop) (*MsgReportDropResponse, error)
@@ -609,6 +765,9 @@ func (*UnimplementedMsgServer) ProveLaunch(ctx context.Context, req *MsgProveLau
 }
 func (*UnimplementedMsgServer) ProveChannel(ctx context.Context, req *MsgProveChannel) (*MsgProveChannelResponse, error) {
 	return nil, status.Errorf(codes.Unimplemented, "method ProveChannel not implemented")
+}
+func (*UnimplementedMsgServer) ProveNewest(ctx context.Context, req *MsgProveNewest) (*MsgProveNewestResponse, error) {
+	return nil, status.Errorf(codes.Unimplemented, "method ProveNewest not implemented")
 }
 func (*UnimplementedMsgServer) ReportHijack(ctx context.Context, req *MsgReportHijack) (*MsgReportHijackResponse, error) {
 	return nil, status.Errorf(codes.Unimplemented, "method ReportHijack not implemented")
@@ -653,6 +812,24 @@ func _Msg_ProveChannel_Handler(srv interface{}, ctx context.Context, dec func(in
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(MsgServer).ProveChannel(ctx, req.(*MsgProveChannel))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Msg_ProveNewest_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(MsgProveNewest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MsgServer).ProveNewest(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: "/changeover.hub.v1.Msg/ProveNewest",
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MsgServer).ProveNewest(ctx, req.(*MsgProveNewest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -705,6 +882,10 @@ var _Msg_serviceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ProveChannel",
 			Handler:    _Msg_ProveChannel_Handler,
+		},
+		{
+			MethodName: "ProveNewest",
+			Handler:    _Msg_ProveNewest_Handler,
 		},
 		{
 			MethodName: "ReportHijack",
@@ -887,6 +1068,109 @@ func (m *MsgProveChannelResponse) MarshalTo(dAtA []byte) (int, error) {
 }
 
 func (m *MsgProveChannelResponse) MarshalToSizedBuffer(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	return len(dAtA) - i, nil
+}
+
+func (m *MsgProveNewest) Marshal() (dAtA []byte, err error) {
+	size := m.Size()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBuffer(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *MsgProveNewest) MarshalTo(dAtA []byte) (int, error) {
+	size := m.Size()
+	return m.MarshalToSizedBuffer(dAtA[:size])
+}
+
+func (m *MsgProveNewest) MarshalToSizedBuffer(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	{
+		size, err := m.NextAck.MarshalToSizedBuffer(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = encodeVarintTx(dAtA, i, uint64(size))
+	}
+	i--
+	dAtA[i] = 0x3a
+	{
+		size, err := m.Unsent.MarshalToSizedBuffer(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = encodeVarintTx(dAtA, i, uint64(size))
+	}
+	i--
+	dAtA[i] = 0x32
+	if m.UnsentSequence != 0 {
+		i = encodeVarintTx(dAtA, i, uint64(m.UnsentSequence))
+		i--
+		dAtA[i] = 0x28
+	}
+	{
+		size, err := m.Queue.MarshalToSizedBuffer(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = encodeVarintTx(dAtA, i, uint64(size))
+	}
+	i--
+	dAtA[i] = 0x22
+	{
+		size, err := m.Phase.MarshalToSizedBuffer(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = encodeVarintTx(dAtA, i, uint64(size))
+	}
+	i--
+	dAtA[i] = 0x1a
+	if m.LinkId != 0 {
+		i = encodeVarintTx(dAtA, i, uint64(m.LinkId))
+		i--
+		dAtA[i] = 0x10
+	}
+	if len(m.Signer) > 0 {
+		i -= len(m.Signer)
+		copy(dAtA[i:], m.Signer)
+		i = encodeVarintTx(dAtA, i, uint64(len(m.Signer)))
+		i--
+		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *MsgProveNewestResponse) Marshal() (dAtA []byte, err error) {
+	size := m.Size()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBuffer(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *MsgProveNewestResponse) MarshalTo(dAtA []byte) (int, error) {
+	size := m.Size()
+	return m.MarshalToSizedBuffer(dAtA[:size])
+}
+
+func (m *MsgProveNewestResponse) MarshalToSizedBuffer(dAtA []byte) (int, error) {
 	i := len(dAtA)
 	_ = i
 	var l int
@@ -1100,6 +1384,42 @@ func (m *MsgProveChannel) Size() (n int) {
 }
 
 func (m *MsgProveChannelResponse) Size() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	return n
+}
+
+func (m *MsgProveNewest) Size() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.Signer)
+	if l > 0 {
+		n += 1 + l + sovTx(uint64(l))
+	}
+	if m.LinkId != 0 {
+		n += 1 + sovTx(uint64(m.LinkId))
+	}
+	l = m.Phase.Size()
+	n += 1 + l + sovTx(uint64(l))
+	l = m.Queue.Size()
+	n += 1 + l + sovTx(uint64(l))
+	if m.UnsentSequence != 0 {
+		n += 1 + sovTx(uint64(m.UnsentSequence))
+	}
+	l = m.Unsent.Size()
+	n += 1 + l + sovTx(uint64(l))
+	l = m.NextAck.Size()
+	n += 1 + l + sovTx(uint64(l))
+	return n
+}
+
+func (m *MsgProveNewestResponse) Size() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1641,6 +1961,308 @@ func (m *MsgProveChannelResponse) Unmarshal(dAtA []byte) error {
 		}
 		if fieldNum <= 0 {
 			return fmt.Errorf("proto: MsgProveChannelResponse: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		default:
+			iNdEx = preIndex
+			skippy, err := skipTx(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return ErrInvalidLengthTx
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *MsgProveNewest) Unmarshal(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return ErrIntOverflowTx
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: MsgProveNewest: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: MsgProveNewest: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Signer", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowTx
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return ErrInvalidLengthTx
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return ErrInvalidLengthTx
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Signer = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LinkId", wireType)
+			}
+			m.LinkId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowTx
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LinkId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Phase", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowTx
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return ErrInvalidLengthTx
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return ErrInvalidLengthTx
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if err := m.Phase.Unmarshal(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Queue", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowTx
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return ErrInvalidLengthTx
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return ErrInvalidLengthTx
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if err := m.Queue.Unmarshal(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnsentSequence", wireType)
+			}
+			m.UnsentSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowTx
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnsentSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unsent", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowTx
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return ErrInvalidLengthTx
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return ErrInvalidLengthTx
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if err := m.Unsent.Unmarshal(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextAck", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowTx
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return ErrInvalidLengthTx
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return ErrInvalidLengthTx
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if err := m.NextAck.Unmarshal(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := skipTx(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return ErrInvalidLengthTx
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *MsgProveNewestResponse) Unmarshal(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return ErrIntOverflowTx
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: MsgProveNewestResponse: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: MsgProveNewestResponse: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		default:

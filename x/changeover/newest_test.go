@@ -1,0 +1,179 @@
+package changeover_test
+
+import (
+	"testing"
+	"time"
+
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	host "github.com/cosmos/ibc-go/v10/modules/core/24-host"
+	providertypes "github.com/cosmos/interchain-security/v7/x/ccv/provider/types"
+	ccv "github.com/cosmos/interchain-security/v7/x/ccv/types"
+	"github.com/stretchr/testify/require"
+
+	hubtypes "changeover/x/changeover/hub/types"
+	"changeover/x/changeover/types"
+)
+
+// unproven is a link that lacks only the proof of the newest set, with every validator of the launch ready.
+func unproven(t *testing.T, launch powers) (h *hubStore, channelID string) {
+	h = planned(t, types.Rules{})
+	h.courier = nil
+	channelID = h.open("0", launch)
+	h.do(&hubtypes.MsgProveChannel{Mapping: h.mapping(channelID, "0")})
+	h.startBeating(launch)
+	h.block()
+	return h, channelID
+}
+
+// queue makes the hub hold updates for its next epoch, with the ids that its next packets will have.
+func (h *hubStore) queue(updates ...powers) {
+	var queue providertypes.ValidatorSetChangePackets
+	for i, changes := range updates {
+		id := 10 * (h.sent[h.link().Link.ChannelId] + uint64(i) + 1)
+		queue.List = append(queue.List, ccv.NewValidatorSetChangePacketData(changes.updates(), id, nil))
+	}
+	h.put(hubtypes.HubStore, hubtypes.QueueKey("0"), h.app.Codec.MustMarshal(&queue))
+}
+
+func (h *hubStore) requireWaitingForProof(seated powers) {
+	h.Helper()
+	h.blocks(15)
+	h.requireSeated(seated)
+	require.Contains(h, h.status().Gate.Reason, "proven to be the hub's newest")
+}
+
+func TestAHubWhoseSetNeverChangesIsJoinedOnProofOfThat(t *testing.T) {
+	h, _ := unproven(t, newSet)
+	// ICS-23 alone could not prove the queue absent beside this empty value.
+	h.storeNamed(hubtypes.HubStore).Set(providertypes.ConsumerRewardDenomsKey("ulark"), []byte{})
+	h.requireWaitingForProof(oldSet)
+
+	h.do(h.newest(h.link().Link, 1))
+	h.until(types.PhaseCommitted)
+	h.requireSeated(newSet)
+}
+
+func TestUpdatesThatTheHubHasQueuedReplaceTheLaunchSetAtOnceAndOnce(t *testing.T) {
+	h, channelID := unproven(t, powers{"attacker": 1})
+	first, second := powers{"attacker": 0, "new1": 5, "new2": 30}, powers{"new1": 40, "new3": 20, "new4": 10}
+	h.queue(first, second)
+	h.do(h.newest(h.link().Link, 1))
+	h.blocks(15)
+	h.requireSeated(oldSet)
+
+	h.startBeating(newSet)
+	h.until(types.PhaseSwitched)
+	for _, sent := range []powers{first, second} {
+		h.deliver(h.packet(channelID, sent.updates()))
+		h.blocks(3)
+		h.requireSeated(newSet)
+	}
+	h.update(powers{"new4": 0})
+	h.block()
+	h.requireSeated(powers{"new1": 40, "new2": 30, "new3": 20})
+}
+
+func TestNoSetIsOfferedWhileSomeOfTheHubsPacketsAreOnTheirWay(t *testing.T) {
+	h, channelID := unproven(t, newSet)
+	first, second := h.packet(channelID, powers{"new4": 11}.updates()), h.packet(channelID, powers{"new4": 12}.updates())
+	h.deliver(first)
+	require.ErrorIs(t, h.try(h.newest(h.link().Link, 2)), hubtypes.ErrFalseProof)
+	proof := h.newest(h.link().Link, 3)
+	require.ErrorIs(t, h.try(proof), hubtypes.ErrNotNewest)
+	h.requireWaitingForProof(oldSet)
+
+	// The hub goes on changing, with a packet always on its way.
+	h.deliver(second)
+	next := h.packet(channelID, powers{"new4": 13}.updates())
+	h.do(proof)
+	for i := int64(0); h.phase() != types.PhaseCommitted; i++ {
+		require.Less(t, i, int64(20))
+		h.deliver(next)
+		next = h.packet(channelID, powers{"new4": 14 + i}.updates())
+		h.block()
+	}
+}
+
+func TestAPlanApprovedAgainNeedsAProofOfItsOwn(t *testing.T) {
+	for name, c := range map[string]struct {
+		seated powers
+		begin  func(*testing.T) *hubStore
+	}{
+		"after a cancellation": {oldSet, func(t *testing.T) *hubStore {
+			h := linked(t, newSet, types.Rules{})
+			h.do(&types.MsgCancel{Authority: governance})
+			return h
+		}},
+		"for the hub in power": {newSet, func(t *testing.T) *hubStore { return switched(t, newSet) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := c.begin(t)
+			h.courier = nil
+			h.now = h.now.Add(30 * 24 * time.Hour)
+			h.block()
+			before := h.newest(h.link().Link, 1)
+			h.queue(powers{"new1": 0})
+			h.do(plan(t, terms("0"), types.Rules{}))
+			h.startBeating(newSet)
+			h.requireWaitingForProof(c.seated)
+			require.ErrorIs(t, h.try(before), hubtypes.ErrNotNewest)
+
+			h.do(h.newest(h.link().Link, 1))
+			h.until(types.PhaseCommitted)
+			h.requireSeated(powers{"new2": 30, "new3": 20, "new4": 10})
+		})
+	}
+}
+
+func TestAProofOfTheNewestSetLapses(t *testing.T) {
+	h := linked(t, newSet, types.Rules{})
+	h.now = h.now.Add(25 * time.Hour)
+	h.hear() // headers still come, and packets do not
+	h.startBeating(newSet)
+	h.requireWaitingForProof(oldSet)
+
+	h.do(h.newest(h.link().Link, 1))
+	h.until(types.PhaseCommitted)
+}
+
+func TestAProofOfTheNewestSetCannotHideAnUpdate(t *testing.T) {
+	for name, forge := range map[string]func(h *hubStore, channelID string) *hubtypes.MsgProveNewest{
+		"the queue is left out": func(h *hubStore, _ string) *hubtypes.MsgProveNewest {
+			h.queue(powers{"new1": 0})
+			msg := h.newest(h.link().Link, 1)
+			msg.Queue.Value = nil
+			return msg
+		},
+		"the queue is cut short": func(h *hubStore, _ string) *hubtypes.MsgProveNewest {
+			h.queue(powers{"new1": 1})
+			short := h.newest(h.link().Link, 1).Queue.Value
+			h.queue(powers{"new1": 1}, powers{"new1": 0})
+			msg := h.newest(h.link().Link, 1)
+			msg.Queue.Value = short
+			return msg
+		},
+		"the channel is shown before an epoch and the queue after": func(h *hubStore, channelID string) *hubtypes.MsgProveNewest {
+			msg := h.newest(h.link().Link, 1)
+			h.packet(channelID, powers{"new1": 0}.updates())
+			msg.Queue = h.newest(h.link().Link, 1).Queue
+			return msg
+		},
+		"an answered packet passes for an unsent one": func(h *hubStore, channelID string) *hubtypes.MsgProveNewest {
+			h.update(powers{"new1": 1})
+			h.packet(channelID, powers{"new1": 0}.updates())
+			h.storeNamed("ibc").Delete(host.PacketCommitmentKey(ccv.ProviderPortID, channelID, 1))
+			h.put("ibc", host.NextSequenceAckKey(ccv.ProviderPortID, channelID), sdk.Uint64ToBigEndian(2))
+			return h.newest(h.link().Link, 1)
+		},
+		"the hub has stopped making updates": func(h *hubStore, _ string) *hubtypes.MsgProveNewest {
+			h.put(hubtypes.HubStore, hubtypes.PhaseKey("0"), phaseValue(providertypes.CONSUMER_PHASE_STOPPED))
+			return h.newest(h.link().Link, 1)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h, channelID := unproven(t, newSet)
+			require.Error(t, h.try(forge(h, channelID)))
+			h.requireWaitingForProof(oldSet)
+		})
+	}
+}
