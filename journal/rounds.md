@@ -16,6 +16,18 @@ lacks, which costs the same round trip. Not built.
 The same wrapper queues a peer's votes while a block executes. CometBFT would stop reading the connection, and with it
 the pool's gossip.
 
+### Offers that never come
+
+Waiting 400 ms for each peer in turn let strangers queue up in front of the honest peer. Twenty-four identities that repeated every offer and sent nothing left the chain two blocks in a minute.
+
+| Option | Against it |
+|---|---|
+| A reputation for each peer | Identities are free. Two dozen that earn trust and spend it in turn still cost 400 ms at every hop of every block. |
+| One reputation for all strangers together, lost for a minute at the first miss | Written first. A stranger that always delivers after 399 ms never misses. |
+| **Wait only for peers listed in `config.toml`; ask any other at once, and keep nothing** | A node with only discovered peers may fetch a part several times, as a stock node does |
+
+A node also took "no part has come from a peer yet" to mean that it was the proposer, which one junk part undid. It now looks for its own signature on the proposal.
+
 ## Absent proposers
 
 After a swap the largest validators propose first. If they are dead, the first height meets k absent proposers, the next k-1,

@@ -54,3 +54,23 @@ a vote against an empty count, and the log completed the quorum. Votes now wait 
 **What it does not cover.** One new validator is enough to end the wait. With the others cut off, and that one destroyed together with the old set, the chain still ends. To cover that, new validators would
 have to wait for one another too, by a new exchange of signed receipts at the very moment that matters most. We did not build it.
 A validator with two-thirds of the power commits on its own vote. A stock node does not wait, and a peer that lies about its height ends the wait early. Each of those leaves the window as it was.
+
+## A stranger ended the wait
+
+"Any peer is past that height" was a peer's word. One false `NewRoundStep`, sent to any public node, had that node commit L. Its own peers then saw it past L,
+and the hold was gone everywhere within three seconds. The hold is now a package of its own, `node/lastblock`, and only a next validator's signature ends it.
+
+| What ends the hold | Against it |
+|---|---|
+| The height claimed by a peer that the operator has listed | It is still a peer's word, and a public node lists nobody |
+| A next validator's vote at L+1 | No new message. But that vote comes a `timeout_commit` after L, so clients would see L a whole block late, which is the wait that matters most. Behind sentries each hop would also execute L in turn. |
+| A heartbeat for L | It is signed only after L is executed, and it travels by the mempool |
+| **A receipt, signed as soon as L is on a next validator's disk, with the vote to fall back on** | One more message |
+
+The receipt is signed with the key that signs heartbeats, so a remote signer needs nothing new. Old nodes used to wait until a new one had *executed* L. They now start executing at about the same time.
+
+A stock node carries no receipts. So after two seconds a holder tells each peer that claims a greater height that it is at L+1 too. CometBFT then sends it that height's votes, and it checks them against the next set.
+A peer never believes a height to go down again. A holder that turns out to lack the block itself therefore reconnects to those peers, or none of them would send it.
+
+Reading the code again for this found two more ways past the hold, both closed. A quorum from two or more rounds ahead went straight to consensus. And a copy of a held vote with its
+timestamp altered took the real one's place, since CometBFT matches a duplicate by its signature alone; consensus then refused it at the release.

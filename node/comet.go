@@ -21,11 +21,12 @@ import (
 
 	"changeover/node/archive"
 	"changeover/node/dial"
+	"changeover/node/evidence"
 	rounds "changeover/node/fast/consensus"
 	pool "changeover/node/fast/mempool"
 	index "changeover/node/fast/txindex"
-	"changeover/node/evidence"
 	"changeover/node/guard"
+	"changeover/node/lastblock"
 	"changeover/node/swarm"
 	"changeover/node/tip"
 )
@@ -40,6 +41,7 @@ type follower struct {
 	cmt     *cmtnode.Node
 	archive *archive.Archive // nil if it is turned off
 	guard   *guard.Guard
+	signer  lastblock.Signer
 	// env reaches CometBFT's parts directly. Clients get them through gates.
 	env       *rpccore.Environment
 	shared    *sharedApp
@@ -157,7 +159,9 @@ func (f *follower) addReactors() error {
 	reactors[dial.StraysName] = dial.Strays()
 	state := f.env.ConsensusState.(*consensus.State)
 	rounds.SkipAbsent(state, f.comet.Consensus.TimeoutPropose, f.cometLog.With("module", "consensus"))
-	f.rounds = rounds.NewReactor(f.cmt.ConsensusReactor(), state, f.cmt.BlockStore(), f.env.PubKey.Address())
+	f.signer = f.readinessSigner()
+	held := lastblock.NewReactor(f.cmt.ConsensusReactor(), state, f.cmt.BlockStore(), f.signer)
+	f.rounds = rounds.NewReactor(held, state, f.cmt.BlockStore(), f.env.PubKey, dial.Listed(f.comet.P2P))
 	reactors["CONSENSUS"] = f.rounds
 	if f.archive != nil {
 		reactors[archive.ReactorName] = f.archive.Reactor()

@@ -14,6 +14,7 @@ import (
 
 	pool "changeover/node/fast/mempool"
 	"changeover/node/heartbeat"
+	"changeover/node/lastblock"
 	"changeover/x/changeover/types"
 )
 
@@ -22,16 +23,14 @@ func (f *follower) answerDuty(ctx context.Context) {
 	validator := heartbeat.Validator{
 		ChainID: f.genesis.ChainID,
 		Address: f.env.PubKey.Address(),
-		Key:     f.consensusKey(),
+		Key:     f.signer.Key,
 		Query:   f.env.ProxyAppQuery.Query,
 		AppHash: f.app.appHash,
 		Submit:  f.submit,
 	}
-	if validator.Key == nil {
-		// The delegate lives as long as this process, so there is no secret to keep.
-		validator.Key = ed25519.GenPrivKey()
+	if f.signer.Delegate != nil {
 		validator.Delegate = func(to crypto.PubKey) (*types.Delegation, error) {
-			return f.guard.Delegate(to, f.app.progress().Height)
+			return f.signer.Delegate(to, f.app.progress().Height)
 		}
 	}
 	var leaving pool.Departure
@@ -80,6 +79,15 @@ func (f *follower) doDuty(ctx context.Context, validator heartbeat.Validator, le
 func (f *follower) fitToValidate() bool { return f.stage() == Ready && f.guard.Doubt() == nil }
 
 func (f *follower) claimsReady() bool { return f.options.ClaimReady != nil && f.options.ClaimReady() }
+
+// readinessSigner returns what signs the validator's heartbeats, and its receipt for the old set's last block.
+func (f *follower) readinessSigner() lastblock.Signer {
+	if key := f.consensusKey(); key != nil {
+		return lastblock.Signer{Address: f.env.PubKey.Address(), Key: key}
+	}
+	// The delegate lives as long as this process, so there is no secret to keep.
+	return lastblock.Signer{Address: f.env.PubKey.Address(), Key: ed25519.GenPrivKey(), Delegate: f.guard.Delegate}
+}
 
 // consensusKey returns nil if the key is with a remote signer.
 func (f *follower) consensusKey() crypto.PrivKey {

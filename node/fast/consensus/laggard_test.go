@@ -11,6 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+var theBlock = cmttypes.BlockID{Hash: make([]byte, 32), PartSetHeader: cmttypes.PartSetHeader{Total: 1, Hash: make([]byte, 32)}}
+
 // signedUpTo is a block store in which three of four validators signed each block.
 type signedUpTo int64
 
@@ -24,7 +26,7 @@ func (signedUpTo) LoadBlockCommit(height int64) *cmttypes.Commit {
 
 func TestAPeerThatIsBehindIsSentEachCommitOnceWithoutConsensus(t *testing.T) {
 	l := laggards{signedUpTo(10), 1}
-	p, w := newPeer(nil)
+	p, w := newPeer(true)
 	p.Set(cmttypes.PeerStateKey, consensus.NewPeerState(p))
 	says := func(height int64, step cstypes.RoundStepType) bool {
 		helped := l.helps(p, &consensusproto.NewRoundStep{Height: height, Step: uint32(step)})

@@ -10,6 +10,7 @@ import (
 	"github.com/cometbft/cometbft/consensus"
 	"github.com/cometbft/cometbft/p2p"
 	consensusproto "github.com/cometbft/cometbft/proto/tendermint/consensus"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 	"golang.org/x/sync/semaphore"
 )
@@ -24,7 +25,9 @@ const (
 // peer is a connection that offers block parts where it is told to send them.
 type peer struct {
 	p2p.Peer
-	fetcher  *fetcher
+	listed   bool                              // by the operator, so no stranger
+	proposed func(*cmtproto.Proposal) bool     // whether this node signed it
+	own      atomic.Pointer[cmtproto.Proposal] // the last of this node's proposals that the peer was sent
 	queue    chan p2p.Envelope
 	room     *semaphore.Weighted // in the queue, in bytes
 	helping  atomic.Bool         // a commit is being sent to it
@@ -32,35 +35,19 @@ type peer struct {
 
 	mu      sync.Mutex
 	offered []*consensusproto.BlockPart // and not asked for yet
-
-	relayed map[*cmttypes.Vote]bool // only lastBlock uses it
 }
 
 func (p *peer) state() *consensus.PeerState {
 	return p.Get(cmttypes.PeerStateKey).(*consensus.PeerState)
 }
 
-// relay sends one round's precommits, once each, when the peer can use them. Unlike CometBFT's gossip it
-// does so though the peer has gone on to a later round.
-func (p *peer) relay(votes []*cmttypes.Vote) {
-	at := p.state().GetRoundState()
-	for _, vote := range votes {
-		has := p.relayed[vote] || at.Round == vote.Round && at.Precommits.GetIndex(int(vote.ValidatorIndex))
-		if has || at.Height != vote.Height || at.Round < vote.Round {
-			continue
-		}
-		if !p.TrySend(p2p.Envelope{ChannelID: consensus.VoteChannel, Message: &consensusproto.Vote{Vote: vote.ToProto()}}) {
-			return
-		}
-		p.relayed[vote] = true
-		p.state().SetHasVote(vote)
-	}
-}
-
 // Send still pushes the parts of a block that this node proposes, since no peer can have them.
 func (p *peer) Send(e p2p.Envelope) bool {
+	if sent, ok := e.Message.(*consensusproto.Proposal); ok && p.proposed(&sent.Proposal) {
+		p.own.Store(&sent.Proposal)
+	}
 	part, ok := e.Message.(*consensusproto.BlockPart)
-	if !ok || len(part.Part.Bytes) < smallPart || p.fetcher.isOurs(part) {
+	if own := p.own.Load(); !ok || len(part.Part.Bytes) < smallPart || own.GetHeight() == part.Height && own.GetRound() == part.Round {
 		return p.Peer.Send(e)
 	}
 	p.mu.Lock()
@@ -71,6 +58,10 @@ func (p *peer) Send(e p2p.Envelope) bool {
 	return p.Peer.Send(p2p.Envelope{ChannelID: Channel, Message: &Notice{
 		Height: part.Height, Round: part.Round, Index: part.Part.Index, Hash: part.Part.Proof.LeafHash,
 	}})
+}
+
+func (p *peer) request(id partID) {
+	p.insist(p2p.Envelope{ChannelID: Channel, Message: &Notice{Height: id.height, Index: id.index, Hash: id.hash[:], Wanted: true}})
 }
 
 // serve sends a part, once for each time that it was offered.

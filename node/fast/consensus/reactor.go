@@ -4,15 +4,17 @@ import (
 	"context"
 	"fmt"
 	"runtime/debug"
-	"sync"
-	"time"
 
 	"github.com/cometbft/cometbft/consensus"
+	"github.com/cometbft/cometbft/crypto"
 	"github.com/cometbft/cometbft/p2p"
 	consensusproto "github.com/cometbft/cometbft/proto/tendermint/consensus"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	sm "github.com/cometbft/cometbft/state"
 	cmttypes "github.com/cometbft/cometbft/types"
 	"golang.org/x/sync/semaphore"
+
+	"changeover/node/lastblock"
 )
 
 const (
@@ -26,47 +28,27 @@ const (
 	peerKey = "rounds.peer"
 )
 
-// Reactor is CometBFT's consensus reactor with four changes. A block's parts are offered to peers
+// Reactor is the node's consensus reactor with three changes. A block's parts are offered to peers
 // and sent to those who ask, where stock nodes push each to every peer. A peer's other messages are still
 // read while consensus is busy executing a block, and one that is behind is helped meanwhile.
-// And a set's last block is committed by the next set first.
 type Reactor struct {
-	*consensus.Reactor
-	fetcher   *fetcher
-	laggards  laggards
-	lastBlock *lastBlock
-	// starting keeps votes waiting while consensus replays its log, since those in the log are not yet counted.
-	starting sync.RWMutex
+	*lastblock.Reactor
+	fetcher  *fetcher
+	laggards laggards
+	listed   func(p2p.ID) bool
+	proposed func(*cmtproto.Proposal) bool
 }
 
-// NewReactor wraps the reactor of a consensus that is not running yet. self is the node's consensus address.
-func NewReactor(stock *consensus.Reactor, state *consensus.State, blocks sm.BlockStore, self cmttypes.Address) *Reactor {
-	r := &Reactor{Reactor: stock, fetcher: newFetcher(state.GetRoundState), laggards: laggards{blocks, state.GetState().InitialHeight}}
-	r.lastBlock = &lastBlock{
-		self: self, consensus: state, peers: r.peers, deliver: stock.Receive, log: stock.Logger, holding: make(chan struct{}, 1),
+// NewReactor wraps the reactor of a consensus that is not running yet.
+// self is the node's consensus key, and listed tells the peers that its operator chose from strangers.
+func NewReactor(inner *lastblock.Reactor, state *consensus.State, blocks sm.BlockStore, self crypto.PubKey, listed func(p2p.ID) bool) *Reactor {
+	chain := state.GetState()
+	return &Reactor{
+		Reactor: inner, fetcher: newFetcher(state.GetRoundState), laggards: laggards{blocks, chain.InitialHeight}, listed: listed,
+		proposed: func(proposal *cmtproto.Proposal) bool {
+			return self.VerifySignature(cmttypes.ProposalSignBytes(chain.ChainID, proposal), proposal.Signature)
+		},
 	}
-	return r
-}
-
-func (r *Reactor) peers() (peers []*peer) {
-	for _, connection := range r.Switch.Peers().List() {
-		peers = append(peers, connection.Get(peerKey).(*peer))
-	}
-	return peers
-}
-
-// Start also starts our own work.
-func (r *Reactor) Start() error {
-	go r.fetcher.run(r.Quit())
-	go r.lastBlock.run(r.Quit())
-	return r.Reactor.Start()
-}
-
-// SwitchToConsensus ends block sync. It returns when the log has been replayed.
-func (r *Reactor) SwitchToConsensus(state sm.State, skipWAL bool) {
-	r.starting.Lock()
-	defer r.starting.Unlock()
-	r.Reactor.SwitchToConsensus(state, skipWAL)
 }
 
 // GetChannels adds our own, as urgent as the parts themselves.
@@ -78,7 +60,7 @@ func (r *Reactor) GetChannels() []*p2p.ChannelDescriptor {
 // InitPeer readies the peer's queue, since it may speak before it is added.
 func (r *Reactor) InitPeer(connection p2p.Peer) p2p.Peer {
 	connection.Set(peerKey, &peer{
-		Peer: connection, fetcher: r.fetcher, relayed: map[*cmttypes.Vote]bool{},
+		Peer: connection, listed: r.listed(connection.ID()), proposed: r.proposed,
 		queue: make(chan p2p.Envelope, queuedMessages), room: semaphore.NewWeighted(queuedBytes),
 	})
 	return r.Reactor.InitPeer(connection)
@@ -145,19 +127,12 @@ func (r *Reactor) handle(p *peer, e p2p.Envelope) {
 	switch message := e.Message.(type) {
 	case *Notice:
 		if !r.WaitSync() && p.IsRunning() {
+			p.state().SetHasProposalBlockPart(message.Height, message.Round, int(message.Index))
 			r.fetcher.offered(message, p)
 		}
 		return
 	case *consensusproto.NewRoundStep:
 		if e.ChannelID == consensus.StateChannel && r.IsRunning() && r.laggards.helps(p, message) {
-			return
-		}
-	case *consensusproto.BlockPart:
-		r.fetcher.came(message)
-	case *consensusproto.Vote:
-		r.starting.RLock()
-		defer r.starting.RUnlock()
-		if e.ChannelID == consensus.VoteChannel && !r.WaitSync() && r.lastBlock.holds(message, e, time.Now()) {
 			return
 		}
 	}

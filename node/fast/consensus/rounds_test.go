@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"bytes"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -55,58 +56,82 @@ func TestOnlyAProposerThatCouldHaveVotedAndDidNotIsHurried(t *testing.T) {
 // wire is a connection that keeps what is sent on it.
 type wire struct {
 	*mock.Peer
+	mu   sync.Mutex
 	sent []any
 }
 
 func (w *wire) Send(e p2p.Envelope) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
 	w.sent = append(w.sent, e.Message)
 	return true
 }
 
 func (w *wire) TrySend(e p2p.Envelope) bool { return w.Send(e) }
 
-func newPeer(f *fetcher) (*peer, *wire) {
+func newPeer(listed bool) (*peer, *wire) {
 	w := &wire{Peer: mock.NewPeer(nil)}
-	return &peer{Peer: w, fetcher: f, relayed: map[*cmttypes.Vote]bool{}}, w
+	return &peer{Peer: w, listed: listed}, w
 }
 
-func TestAPartIsAskedOfOnePeerAtATimeUntilConsensusHasIt(t *testing.T) {
-	block := cmttypes.NewPartSetFromData(bytes.Repeat([]byte{1}, 100_000), cmttypes.BlockPartSizeBytes)
+// offering is a node that lacks the first part of a block, and a peer's offer of it.
+func offering(t *testing.T) (f *fetcher, block *cmttypes.PartSet, part *consensusproto.BlockPart, sender *peer, offer *Notice) {
+	block = cmttypes.NewPartSetFromData(bytes.Repeat([]byte{1}, 100_000), cmttypes.BlockPartSizeBytes)
 	encoded, err := block.GetPart(0).ToProto()
 	require.NoError(t, err)
-	part := &consensusproto.BlockPart{Height: 5, Part: *encoded}
-
-	sender, out := newPeer(newFetcher(nil))
+	part = &consensusproto.BlockPart{Height: 5, Part: *encoded}
+	sender, out := newPeer(true)
 	require.True(t, sender.Send(p2p.Envelope{Message: part}))
-	offer := out.sent[0].(*Notice)
-
-	f, now := newFetcher(nil), time.Now()
 	state := &cstypes.RoundState{Height: 5, ProposalBlockParts: cmttypes.NewPartSetFromHeader(block.Header())}
-	var wires []*wire
-	for range 3 {
-		p, w := newPeer(f)
-		f.offered(offer, p)
-		wires = append(wires, w)
-	}
-	asked := func(at time.Duration) (counts []int) {
-		f.ask(state, now.Add(at))
-		for _, w := range wires {
-			counts = append(counts, len(w.sent))
-		}
-		return counts
-	}
-	require.Equal(t, []int{1, 0, 0}, asked(0))
-	require.Equal(t, []int{1, 0, 0}, asked(answerTime/2))
-	require.Equal(t, []int{1, 1, 0}, asked(2*answerTime))
+	return newFetcher(func() *cstypes.RoundState { return state }), block, part, sender, out.sent[0].(*Notice)
+}
 
-	sender.serve(wires[1].sent[0].(*Notice))
-	sender.serve(wires[1].sent[0].(*Notice))
-	require.Equal(t, []any{offer, part}, out.sent, "once for each offer")
-	_, err = state.ProposalBlockParts.AddPart(block.GetPart(0))
-	require.NoError(t, err)
-	require.Equal(t, []int{1, 1, 0}, asked(4*answerTime))
-	require.Empty(t, f.offers)
-	require.Empty(t, f.open)
+func TestAPartIsAskedOfOneListedPeerAtATimeUntilConsensusHasIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, block, part, sender, offer := offering(t)
+		var wires []*wire
+		for range 3 {
+			p, w := newPeer(true)
+			f.offered(offer, p)
+			wires = append(wires, w)
+		}
+		askedAfter := func(wait time.Duration) (counts []int) {
+			time.Sleep(wait)
+			synctest.Wait()
+			for _, w := range wires {
+				counts = append(counts, len(w.sent))
+			}
+			return counts
+		}
+		require.Equal(t, []int{1, 0, 0}, askedAfter(0))
+		require.Equal(t, []int{1, 0, 0}, askedAfter(answerTime/2))
+		require.Equal(t, []int{1, 1, 0}, askedAfter(answerTime))
+
+		sender.serve(wires[1].sent[0].(*Notice))
+		sender.serve(wires[1].sent[0].(*Notice))
+		require.Equal(t, []any{offer, part}, sender.Peer.(*wire).sent, "once for each offer")
+		_, err := f.state().ProposalBlockParts.AddPart(block.GetPart(0))
+		require.NoError(t, err)
+		require.Equal(t, []int{1, 1, 0}, askedAfter(4*answerTime))
+		require.Empty(t, f.awaited)
+	})
+}
+
+func TestNobodyWaitsForAStrangersOffer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, _, _, _, offer := offering(t)
+		for range 24 {
+			stranger, _ := newPeer(false)
+			f.offered(offer, stranger)
+		}
+		require.Empty(t, f.awaited, "nothing of theirs is kept")
+		for _, listed := range []bool{true, false} {
+			honest, w := newPeer(listed)
+			f.offered(offer, honest)
+			require.Len(t, w.sent, 1)
+		}
+		time.Sleep(2 * answerTime)
+	})
 }
 
 // shut is a connection to a peer that speaks on a channel which it did not list.

@@ -1,4 +1,4 @@
-package consensus
+package lastblock
 
 import (
 	"bytes"
@@ -9,6 +9,7 @@ import (
 	"github.com/cometbft/cometbft/consensus"
 	cstypes "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/p2p"
+	"github.com/cometbft/cometbft/p2p/mock"
 	consensusproto "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	sm "github.com/cometbft/cometbft/state"
@@ -25,8 +26,7 @@ var theBlock = cmttypes.BlockID{
 // departing is a validator at its set's last block, with CometBFT's own count of votes, and one peer.
 type departing struct {
 	*testing.T
-	*lastBlock
-	chain sm.State
+	*hold
 	round cstypes.RoundState
 	keys  []cmttypes.PrivValidator
 	peer  *peer
@@ -34,9 +34,16 @@ type departing struct {
 	now   time.Time
 }
 
-func (d *departing) GetLastHeight() int64               { return d.chain.LastBlockHeight }
-func (d *departing) GetState() sm.State                 { return d.chain }
-func (d *departing) GetRoundState() *cstypes.RoundState { return &d.round }
+// wire is a connection that keeps what is sent on it.
+type wire struct {
+	*mock.Peer
+	sent []any
+}
+
+func (w *wire) TrySend(e p2p.Envelope) bool {
+	w.sent = append(w.sent, e.Message)
+	return true
+}
 
 // newDeparting is validator 0 of a set with these powers, which must not rise.
 func newDeparting(t *testing.T, powers ...int64) *departing {
@@ -48,18 +55,22 @@ func newDeparting(t *testing.T, powers ...int64) *departing {
 	next, _ := cmttypes.RandValidatorSet(3, 1)
 	d := &departing{
 		T: t, keys: keys, now: time.Now(),
-		chain: sm.State{ChainID: "chain", LastBlockHeight: lastHeight - 1, Validators: set, NextValidators: next},
+		hold:  newHold(sm.State{ChainID: "chain", LastBlockHeight: lastHeight - 1, Validators: set, NextValidators: next}, set.Validators[0].Address),
 		round: cstypes.RoundState{Height: lastHeight, Step: cstypes.RoundStepPrevote, Votes: cstypes.NewHeightVoteSet("chain", lastHeight, set)},
 	}
-	d.peer, d.wire = newPeer(nil)
-	d.peer.Set(cmttypes.PeerStateKey, consensus.NewPeerState(d.peer))
+	d.connect()
 	d.peerAt(lastHeight, 0, cstypes.RoundStepPrevote)
-	d.lastBlock = &lastBlock{self: set.Validators[0].Address, consensus: d, peers: func() []*peer { return []*peer{d.peer} }}
 	return d
 }
 
+func (d *departing) connect() {
+	d.wire = &wire{Peer: mock.NewPeer(nil)}
+	d.wire.Set(cmttypes.PeerStateKey, consensus.NewPeerState(d.wire))
+	d.peer = newPeer(d.wire)
+}
+
 func (d *departing) peerAt(height int64, round int32, step cstypes.RoundStepType) {
-	d.peer.state().ApplyNewRoundStepMessage(&consensus.NewRoundStepMessage{Height: height, Round: round, Step: step})
+	d.peer.state.ApplyNewRoundStepMessage(&consensus.NewRoundStepMessage{Height: height, Round: round, Step: step})
 }
 
 func (d *departing) sign(index int, block cmttypes.BlockID) *cmttypes.Vote {
@@ -74,7 +85,7 @@ func (d *departing) precommit(index int, block cmttypes.BlockID) {
 	if index == 0 {
 		d.round.Step = cstypes.RoundStepPrecommit
 	}
-	if index == 0 || !d.holds(e.Message.(*consensusproto.Vote), e, d.now) {
+	if index == 0 || block.IsZero() || !d.keeps(vote, e, &d.round, d.now) {
 		d.count(e)
 	}
 }
@@ -88,8 +99,14 @@ func (d *departing) count(e p2p.Envelope) {
 
 func (d *departing) after(wait time.Duration) {
 	d.now = d.now.Add(wait)
-	free, _ := d.tend(d.now)
-	for _, e := range free {
+	for _, e := range d.tend(&d.round, []*peer{d.peer}, d.now) {
+		d.count(e)
+	}
+}
+
+func (d *departing) release() {
+	held, _ := d.end(&d.round)
+	for _, e := range held {
 		d.count(e)
 	}
 }
@@ -99,7 +116,7 @@ func (d *departing) commits() bool {
 	return decided && block.IsComplete()
 }
 
-func TestTheLastBlockWaitsForAPeerThatHasItAndNoOtherRoundDoes(t *testing.T) {
+func TestAQuorumIsHeldWhateverAPeerSaysAndNoOtherRoundIs(t *testing.T) {
 	for seed := range uint64(200) {
 		draw := rand.New(rand.NewPCG(seed, 0))
 		d := newDeparting(t, 30, 25, 20, 9, 8, 5, 2, 1)
@@ -127,14 +144,16 @@ func TestTheLastBlockWaitsForAPeerThatHasItAndNoOtherRoundDoes(t *testing.T) {
 			continue
 		}
 		d.peerAt(lastHeight+1, 0, cstypes.RoundStepNewHeight)
-		d.after(0)
+		d.after(time.Hour)
+		require.False(t, d.commits(), "seed %d", seed)
+		d.release()
 		require.True(t, d.commits(), "seed %d", seed)
 	}
 }
 
 func TestAPeerIsSentTheWholeQuorumOnceWhenItCanUseIt(t *testing.T) {
 	d := newDeparting(t, 4, 3, 2, 1)
-	d.peer.Set(cmttypes.PeerStateKey, consensus.NewPeerState(d.peer))
+	d.connect()
 	d.peerAt(lastHeight-1, 0, cstypes.RoundStepPrevote)
 	for index := range 3 {
 		d.precommit(index, theBlock)
@@ -146,38 +165,48 @@ func TestAPeerIsSentTheWholeQuorumOnceWhenItCanUseIt(t *testing.T) {
 	d.after(0)
 	d.after(0)
 	require.Len(t, d.wire.sent, 3)
-
-	d.peerAt(lastHeight, 2, cstypes.RoundStepCommit)
-	d.after(0)
-	require.False(t, d.commits(), "the peer may still lack the block")
-	d.after(2 * partsTime)
-	require.True(t, d.commits())
 }
 
 func TestAForgedVoteIsNeitherCountedNorPassedOn(t *testing.T) {
 	d := newDeparting(t, 4, 3, 2, 1)
-	forged := &consensusproto.Vote{Vote: d.sign(1, theBlock).ToProto()}
-	forged.Vote.ExtensionSignature = nil
-	forged.Vote.Signature[0] ^= 1
-	require.False(t, d.holds(forged, p2p.Envelope{Src: d.peer, Message: forged}, d.now))
-	require.False(t, d.holds(&consensusproto.Vote{}, p2p.Envelope{}, d.now))
+	forged := d.sign(1, theBlock)
+	forged.ExtensionSignature = nil
+	forged.Signature[0] ^= 1
+	require.False(t, d.keeps(forged, p2p.Envelope{}, &d.round, d.now))
 	d.precommit(2, theBlock)
+	require.False(t, d.keeps(forged, p2p.Envelope{}, &d.round, d.now))
 	d.after(0)
 	require.Empty(t, d.wire.sent)
 	require.Len(t, d.round.Votes.Precommits(0).List(), 1)
 }
 
-func TestNobodyWaitsWhoStaysOrWhoseSetCanFinishWithoutThoseWhoGo(t *testing.T) {
-	for name, staying := range map[string][]int{"it stays": {0}, "a quorum stays": {1, 2, 3}} {
-		d := newDeparting(t, 29, 28, 27, 16)
-		var next []*cmttypes.Validator
-		for _, index := range staying {
-			next = append(next, d.chain.Validators.Validators[index])
-		}
-		d.chain.NextValidators = cmttypes.NewValidatorSet(next)
-		for index := range 3 {
-			d.precommit(index, theBlock)
-		}
-		require.True(t, d.commits(), name)
+func TestAnAlteredCopyDoesNotReplaceAHeldVote(t *testing.T) {
+	d := newDeparting(t, 4, 3, 2, 1)
+	d.precommit(0, theBlock)
+	d.precommit(1, theBlock)
+	altered := d.sign(1, theBlock)
+	altered.ExtensionSignature, altered.Timestamp = nil, altered.Timestamp.Add(time.Second)
+	require.True(t, d.keeps(altered, p2p.Envelope{Message: &consensusproto.Vote{Vote: altered.ToProto()}}, &d.round, d.now))
+	d.release()
+	require.True(t, d.commits())
+}
+
+func TestAQuorumFromAFarRoundIsHeldAndOneValidatorOpensFewSuch(t *testing.T) {
+	d := newDeparting(t, 4, 3, 2, 1)
+	kept := func(index, round int32) bool {
+		vote := cmttypes.MakeVoteNoError(t, d.keys[index], "chain", index, lastHeight, round, cmtproto.PrecommitType, theBlock, d.now)
+		vote.ExtensionSignature = nil
+		return d.keeps(vote, p2p.Envelope{}, &d.round, d.now)
 	}
+	require.True(t, kept(1, 7), "with the node's own vote it would be a quorum")
+	for round := range int32(100) {
+		kept(3, 10+round)
+	}
+	require.Len(t, d.ballots, 1+roundsAhead)
+}
+
+func TestABlockIsLastOnlyIfThoseWhoStayCannotCommitIt(t *testing.T) {
+	set := newDeparting(t, 34, 33, 32, 1).chain.Validators
+	require.True(t, isLast(set, cmttypes.NewValidatorSet(set.Validators[1:])))
+	require.False(t, isLast(set, cmttypes.NewValidatorSet(set.Validators[:2])))
 }

@@ -1,10 +1,12 @@
-package consensus
+package lastblock
 
 import (
 	"time"
 
 	cstypes "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/p2p"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	sm "github.com/cometbft/cometbft/state"
 	cmttypes "github.com/cometbft/cometbft/types"
 )
 
@@ -22,11 +24,26 @@ type ballot struct {
 	ownDue     time.Time // when the node was first seen to be past its own turn to precommit
 }
 
+func newBallot(chain sm.State, round, self int32) *ballot {
+	height, newVotes := chain.LastBlockHeight+1, cmttypes.NewVoteSet
+	if chain.ConsensusParams.ABCI.VoteExtensionsEnabled(height) {
+		newVotes = cmttypes.NewExtendedVoteSet
+	}
+	return &ballot{
+		round: round, validators: chain.Validators, self: self, passed: map[int32]bool{}, held: map[int32]p2p.Envelope{},
+		votes: newVotes(chain.ChainID, height, round, cmtproto.PrecommitType, chain.Validators),
+	}
+}
+
 // holds takes a precommit for a block, and reports whether it is kept from consensus.
 // What is wrong with a vote is for consensus to find, and to punish.
 func (b *ballot) holds(vote *cmttypes.Vote, e p2p.Envelope, state *cstypes.RoundState, now time.Time) bool {
-	if _, err := b.votes.AddVote(vote); err != nil || b.passed[vote.ValidatorIndex] {
+	added, err := b.votes.AddVote(vote)
+	if err != nil || b.passed[vote.ValidatorIndex] {
 		return false
+	}
+	if !added { // it was matched by its signature alone, so it must not take the place of the one that was verified
+		return true
 	}
 	b.held[vote.ValidatorIndex] = e
 	return !b.pass(vote.ValidatorIndex, state, now)

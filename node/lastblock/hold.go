@@ -1,0 +1,111 @@
+package lastblock
+
+import (
+	"time"
+
+	cstypes "github.com/cometbft/cometbft/consensus/types"
+	"github.com/cometbft/cometbft/p2p"
+	sm "github.com/cometbft/cometbft/state"
+	cmttypes "github.com/cometbft/cometbft/types"
+)
+
+const (
+	// receiptTime is how long a receipt is waited for, before peers are asked for votes instead.
+	receiptTime = 2 * time.Second
+	// roundsAhead bounds the rounds beyond the node's own that one validator's votes can make it keep count of.
+	roundsAhead = 4
+)
+
+// isLast reports whether a set cannot commit a block without those whom the next set drops.
+func isLast(set, next *cmttypes.ValidatorSet) bool {
+	stays := map[string]bool{}
+	for _, validator := range next.Validators {
+		stays[string(validator.Address)] = true
+	}
+	var staying int64
+	for _, validator := range set.Validators {
+		if stays[string(validator.Address)] {
+			staying += validator.VotingPower
+		}
+	}
+	return 3*staying <= 2*set.TotalVotingPower()
+}
+
+// hold is the precommits that a node keeps from its own consensus at one last block.
+type hold struct {
+	chain   sm.State // before the block
+	self    int32    // in the block's set, or -1
+	ballots map[int32]*ballot
+	ahead   map[int32]int // rounds that each validator has opened early
+	since   time.Time     // when the first vote was held
+}
+
+func newHold(chain sm.State, self cmttypes.Address) *hold {
+	index, _ := chain.Validators.GetByAddress(self)
+	return &hold{chain: chain, self: index, ballots: map[int32]*ballot{}, ahead: map[int32]int{}}
+}
+
+func (h *hold) height() int64 { return h.chain.LastBlockHeight + 1 }
+
+// keeps takes a precommit for a block at the hold's height, and reports whether consensus must not have it now.
+func (h *hold) keeps(vote *cmttypes.Vote, e p2p.Envelope, state *cstypes.RoundState, now time.Time) bool {
+	if h.ballots[vote.Round] == nil {
+		if !h.signed(vote, h.chain.Validators) {
+			return false // for consensus to refuse
+		}
+		if vote.Round > state.Round+1 {
+			if h.ahead[vote.ValidatorIndex]++; h.ahead[vote.ValidatorIndex] > roundsAhead {
+				return true
+			}
+		}
+		h.ballots[vote.Round] = newBallot(h.chain, vote.Round, h.self)
+	}
+	return h.ballots[vote.Round].holds(vote, e, state, now)
+}
+
+// endedBy reports whether a vote shows that a next validator has the block.
+func (h *hold) endedBy(vote *cmttypes.Vote) bool {
+	return vote.Height == h.height()+1 && h.signed(vote, h.chain.NextValidators)
+}
+
+func (h *hold) signed(vote *cmttypes.Vote, set *cmttypes.ValidatorSet) bool {
+	_, validator := set.GetByIndex(vote.ValidatorIndex)
+	return validator != nil && vote.Verify(h.chain.ChainID, validator.PubKey) == nil
+}
+
+// tend passes on what is held, and returns the votes that turn out to make no quorum.
+func (h *hold) tend(state *cstypes.RoundState, peers []*peer, now time.Time) (spared []p2p.Envelope) {
+	for _, b := range h.ballots {
+		if spared = append(spared, b.spare(state, now)...); len(b.held) == 0 {
+			continue
+		}
+		if h.since.IsZero() {
+			h.since = now
+		}
+		votes := b.known(state)
+		for _, p := range peers {
+			if p.relay(votes); h.waited(now) > receiptTime {
+				p.askForVotes(h.height() + 1)
+			}
+		}
+	}
+	return spared
+}
+
+func (h *hold) waited(now time.Time) time.Duration {
+	if h.since.IsZero() {
+		return 0
+	}
+	return now.Sub(h.since)
+}
+
+// end returns every vote that is held, and whether consensus has the block that they are for.
+func (h *hold) end(state *cstypes.RoundState) (held []p2p.Envelope, hasBlock bool) {
+	for _, b := range h.ballots {
+		for index, e := range b.held {
+			block := b.votes.GetByIndex(index).BlockID.Hash
+			held, hasBlock = append(held, e), hasBlock || state.ProposalBlock.HashesTo(block) || state.LockedBlock.HashesTo(block)
+		}
+	}
+	return held, hasBlock
+}
