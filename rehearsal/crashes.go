@@ -47,7 +47,7 @@ func (c crasher) crash(ctx context.Context, p *layout.Process) error {
 		return nil
 	})
 	if byItself {
-		c.narrator.note("%s crashed in a commit", p.Name)
+		c.narrator.note("%s crashed in a commit, unless another fault killed it first", p.Name)
 	}
 	return err
 }

@@ -21,7 +21,7 @@ func (n *Network) newEngine(traps map[string]*crash.Trap) (*faults.Engine, error
 	return faults.New(faults.Config{
 		Faults: n.Scenario.Faults, Layout: n.Layout, Host: n.host.Name, First: n.first(),
 		Network: n, Wire: n.wire, Facts: n.member, Report: n.reportFault,
-		Crash: crasher{n.processes, traps, n.narrator}.crash, Delegate: holder.delegate,
+		Crash: crasher{n.processes, traps, n.narrator}.crash, Delegate: holder.delegate, Departed: departuresIn(n.out).announce,
 	}), err
 }
 

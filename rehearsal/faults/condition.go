@@ -43,3 +43,9 @@ func conditionUnder(holds map[int]scenario.Fault) condition {
 func damagesDisk(do scenario.Verb) bool {
 	return do == scenario.Wipe || do == scenario.Rollback || do == scenario.Corrupt
 }
+
+// removesForGood reports whether those whom a fault strikes will never be of use to a client again.
+func removesForGood(f scenario.Fault) bool {
+	c := conditionUnder(map[int]scenario.Fault{0: f})
+	return f.For == 0 && (c.down || c.paused || f.Do == scenario.Partition)
+}

@@ -48,6 +48,8 @@ type Config struct {
 	Crash func(context.Context, *layout.Process) error
 	// Delegate bonds a fault's amount to the validators of some nodes.
 	Delegate func(context.Context, scenario.Fault, []*layout.Process) error
+	// Departed is told, on every host, of the processes that a fault has taken away for good.
+	Departed func(names []string) error
 	// Report is told when a fault in which the host has a part begins, ends or fails. It may be called concurrently.
 	Report func(record.Fault)
 }
@@ -202,6 +204,9 @@ func (e *Engine) carryOut(ctx context.Context, i int, sighted time.Time, names [
 		e.report(record.Fault{Index: i, Nodes: names})
 		undo, err = e.impose(ctx, i, names)
 	}
+	if err == nil && removesForGood(f) {
+		err = e.Departed(names)
+	}
 	switch {
 	case ctx.Err() != nil:
 		return
@@ -258,6 +263,9 @@ func (e *Engine) impose(ctx context.Context, i int, names []string) (undo func()
 // crash also does its own undoing, since each process dies at a moment of its own, and is down for the fault's time from then.
 func (e *Engine) crash(ctx context.Context, i int, t *target) error {
 	f := e.Faults[i]
+	if t.Chain == layout.ChainID {
+		e.lookout.letFinish(ctx, t.Process)
+	}
 	if err := errors.Join(e.Crash(ctx, t.Process), t.hold(i, f, nil)); err != nil || f.For == 0 {
 		return err
 	}

@@ -139,6 +139,25 @@ func (l *lookout) askStatus(ctx context.Context, node *layout.Process) error {
 	return nil
 }
 
+// letFinish gives a node a moment to commit the newest block. A height is seen when the quickest node has
+// committed it, and for the slower ones that commit is under way, and not their next.
+func (l *lookout) letFinish(ctx context.Context, node *layout.Process) {
+	const moment, interval = time.Second, 5 * time.Millisecond
+	l.mu.Lock()
+	newest := l.legs[0].height
+	l.mu.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, moment)
+	defer cancel()
+	var info struct {
+		Response struct {
+			Height int64 `json:"last_block_height,string"`
+		}
+	}
+	for ask(ctx, node, "abci_info", &info) == nil && info.Response.Height < newest && wait.Sleep(ctx, interval) {
+		continue
+	}
+}
+
 func (l *lookout) update(change func()) {
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -35,7 +35,7 @@ type Builder struct {
 
 // Population is the users and payment records that the chain starts with.
 func Population(s scenario.Scenario) population.Population {
-	return population.New(uint64(s.Seed), uint64(s.Chain.Accounts), uint64(s.Chain.StateBytes))
+	return population.New(uint64(s.Seed), uint64(s.Chain.Accounts)+s.Load.FixedWallets(), uint64(s.Chain.StateBytes))
 }
 
 // UnbondingTime is every chain's. A light client must trust for less than that.

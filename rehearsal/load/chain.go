@@ -4,26 +4,10 @@ import (
 	"context"
 	"fmt"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"changeover/audit/record"
 )
-
-// payment is a signed transaction on its way into a block.
-type payment struct {
-	bytes  []byte
-	hash   record.Hash
-	kind   record.TxKind
-	due    time.Time
-	failed func() // if set, is called when the payment is saved but did not succeed
-
-	savedAt atomic.Int64 // the height of its block, once the client has read that
-	bounced atomic.Bool  // a block turned it away, and the wallet has yet to send it again
-	refused atomic.Bool  // ever
-
-	delivery delivery // only its wallet's goroutine uses it
-}
 
 // chain is the client's view of one chain, shared by its wallets there.
 type chain struct {
@@ -36,7 +20,7 @@ type chain struct {
 	searches  chan struct{} // holds a token for each search for a gap
 
 	mu      sync.Mutex
-	awaited map[record.Hash]*payment
+	awaited map[record.Hash]*signing
 	seen    position      // the last block read, and a node that has it
 	moved   chan struct{} // closed when seen changes
 }
@@ -44,7 +28,7 @@ type chain struct {
 func newChain(cfg Chain, writer *record.Writer, t *tally) *chain {
 	return &chain{
 		Chain: cfg, endpoint: newEndpoint(cfg.RPC), record: writer, tally: t, searches: make(chan struct{}, maxSearches),
-		awaited: map[record.Hash]*payment{}, moved: make(chan struct{}),
+		awaited: map[record.Hash]*signing{}, moved: make(chan struct{}),
 	}
 }
 
@@ -65,15 +49,20 @@ func (c *chain) advance(to position) {
 	}
 }
 
-// await records a payment, and starts looking for it in blocks.
-func (c *chain) await(p *payment) {
-	c.record.Write(record.Entry{Chain: c.ID, Tx: &record.Tx{Bytes: p.bytes, Kind: p.kind, Due: p.due}})
+// await records a transaction, and starts looking for it in blocks.
+func (c *chain) await(s *signing) {
+	p := s.payment
+	tx := &record.Tx{Bytes: s.bytes, Kind: p.kind, Due: p.due, Fixed: p.fixed}
+	if first := p.signings[0]; first != s {
+		tx.Replaces = first.hash
+	}
+	c.record.Write(record.Entry{Chain: c.ID, Tx: tx})
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.awaited[p.hash] = p
+	c.awaited[s.hash] = s
 }
 
-func (c *chain) awaiting(hash record.Hash) *payment {
+func (c *chain) awaiting(hash record.Hash) *signing {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.awaited[hash]
@@ -81,30 +70,41 @@ func (c *chain) awaiting(hash record.Hash) *payment {
 
 // included deals with a payment found in a block. One that was turned away there, as when it stands ahead
 // of its predecessor, has not even spent its sequence number: it is not saved, and to its sender that is a refusal.
-func (c *chain) included(p *payment, in position, r result) {
-	now, code := time.Now(), r.Code
+func (c *chain) included(s *signing, in position, r result) {
+	p, now, code := s.payment, time.Now(), r.Code
 	if r.wrongSequence() || c.RefusesInBlocks && r.turnedAway() {
+		if p.fixed {
+			return // its wallet has had its one reply
+		}
 		log := fmt.Sprintf("turned away in block %d: %s", in.height, r.Log)
-		c.attempted(p, in.node, record.Attempt{Sent: now, Reply: record.Refused, Code: code, Codespace: r.Codespace, Log: log})
+		c.attempted(s, in.node, record.Attempt{Sent: now, Reply: record.Refused, Code: code, Codespace: r.Codespace, Log: log})
 		p.bounced.Store(true)
 		return
 	}
-	c.record.Write(record.Entry{At: now, Chain: c.ID, Node: in.node, Saved: &record.Saved{Tx: p.hash, Height: in.height, Code: code}})
+	c.record.Write(record.Entry{At: now, Chain: c.ID, Node: in.node, Saved: &record.Saved{Tx: s.hash, Height: in.height, Code: code}})
 	p.savedAt.Store(in.height)
 	if code != 0 && p.failed != nil {
 		p.failed()
 	}
-	c.tally.saved(p.kind, now.Sub(p.due))
+	if p.fixed {
+		p.saved()
+	} else {
+		c.tally.saved(p.kind, now.Sub(p.due))
+	}
+	hashes := p.hashes()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	delete(c.awaited, p.hash)
+	for _, hash := range hashes {
+		delete(c.awaited, hash)
+	}
 }
 
 // broadcast offers payments to one node, in order, and records and returns what came of each.
 func (c *chain) broadcast(ctx context.Context, node string, payments []*payment) []record.Reply {
-	calls := make([]params, len(payments))
+	txs, calls := make([]*signing, len(payments)), make([]params, len(payments))
 	for i, p := range payments {
-		calls[i] = params{"tx": p.bytes}
+		txs[i] = p.toSend()
+		calls[i] = params{"tx": txs[i].bytes}
 	}
 	sent := time.Now()
 	replies, err := c.endpoint.batch(ctx, only(node), "broadcast_tx_sync", calls...)
@@ -116,17 +116,21 @@ func (c *chain) broadcast(ctx context.Context, node string, payments []*payment)
 		} else {
 			attempt = readReply(replies[i])
 		}
+		if attempt.Code != 0 && p.giveUpOn(txs[i], c.await) {
+			attempt.Reply = record.RefusedFinal
+		}
 		attempt.Sent, outcomes[i] = sent, attempt.Reply
-		c.attempted(p, node, attempt)
+		c.attempted(txs[i], node, attempt)
 	}
 	c.silences.note(node, outcomes[0] == record.NoReply, time.Now())
 	return outcomes
 }
 
-func (c *chain) attempted(p *payment, node string, attempt record.Attempt) {
-	attempt.Tx = p.hash
+func (c *chain) attempted(s *signing, node string, attempt record.Attempt) {
+	attempt.Tx = s.hash
 	c.record.Write(record.Entry{Chain: c.ID, Node: node, Attempt: &attempt})
-	if attempt.Reply == record.Refused && !p.refused.Swap(true) {
+	refused := attempt.Reply == record.Refused || attempt.Reply == record.RefusedFinal
+	if p := s.payment; refused && !p.fixed && !p.refused.Swap(true) {
 		c.tally.refused(p.kind)
 	}
 }

@@ -22,6 +22,7 @@ type client struct {
 	outbound   []*direction
 	inbound    []*direction       // nil for the links of other shards
 	users      map[uint64]*wallet // of the population, made when first used
+	fixed      *fixedWallets
 	tally      tally
 	wallets    sync.WaitGroup // of those that have payments pending
 }
@@ -32,7 +33,7 @@ func newClient(cfg Config, writer *record.Writer) *client {
 		users: map[uint64]*wallet{}, inbound: make([]*direction, len(cfg.Links)),
 	}
 	c.home = newChain(cfg.Chain, writer, &c.tally)
-	c.chains = append(c.chains, c.home)
+	c.chains, c.fixed = append(c.chains, c.home), newFixedWallets(cfg, c.home)
 	for i, link := range cfg.Links {
 		c.outbound = append(c.outbound, newDirection(cfg, i, false, c.home))
 		if c.owns(order{link: i, inbound: true}) {
@@ -52,10 +53,16 @@ func (c *client) offer(ctx context.Context, o order, due time.Time) {
 	if !c.owns(o) {
 		return
 	}
+	if o.fixed {
+		i := c.localIntent(o)
+		i.due = due
+		c.wallets.Go(func() { c.fixed.pay(ctx, i) })
+		return
+	}
 	c.tally.offered(o.kind)
 	var sender *wallet
 	var i intent
-	if o.kind == record.Payment || o.kind == record.Cold {
+	if o.isLocal() {
 		sender, i = c.user(o.sender), c.localIntent(o)
 	} else {
 		sender, i = c.packetIntent(o, due)

@@ -34,9 +34,25 @@ type Config struct {
 	CrossChain float64 `json:"cross_chain"`
 	Cold       float64 `json:"cold"`
 	Burst      Burst   `json:"burst"`
+	Fixed      Fixed   `json:"fixed"`
 	// Each packet's timeout is drawn uniformly between these two.
 	MinPacketTimeout time.Duration `json:"min_packet_timeout"`
 	MaxPacketTimeout time.Duration `json:"max_packet_timeout"`
+}
+
+// Fixed describes the wallets that each use one node, and never resend. Its zero value is none.
+type Fixed struct {
+	Share   float64 `json:"share"`   // of the load. They send no packets, so it can be no more than what is left.
+	Wallets uint64  `json:"wallets"` // they follow Config.Accounts in the population
+	Nodes   []Node  `json:"nodes"`
+	GoneDir string  `json:"gone_dir"` // has a file by the name of each node that has left for good
+}
+
+// Node is a node that takes clients.
+type Node struct {
+	Name  string `json:"name"`
+	RPC   string `json:"rpc"`   // host:port
+	Joins bool   `json:"joins"` // it is not there at the start
 }
 
 // Chain is how a wallet reaches and pays a chain.
@@ -84,6 +100,8 @@ func (cfg Config) validate() error {
 		return errors.New("there must be accounts")
 	case cfg.Rate < 0 || cfg.Skew < 0:
 		return errors.New("rate and skew must not be negative")
+	case cfg.Fixed.Share > 0 && (len(cfg.Fixed.Nodes) == 0 || cfg.Fixed.Wallets < uint64(cfg.Shards)):
+		return errors.New("fixed wallets need a node, and each shard needs one of them")
 	case len(cfg.Links) > 0 && (cfg.MinPacketTimeout <= 0 || cfg.MaxPacketTimeout < cfg.MinPacketTimeout):
 		return errors.New("packet timeouts must be positive, the least first")
 	}

@@ -87,6 +87,16 @@ func (e endpoint) batch(ctx context.Context, via route, method string, each ...p
 	return parseReplies(body, len(each))
 }
 
+// single makes one call as a wallet does: not in a batch, and with no word for a gateway.
+func (e endpoint) single(ctx context.Context, client *http.Client, method string, p params) (rpctypes.RPCResponse, error) {
+	var reply rpctypes.RPCResponse
+	body, _, err := e.post(ctx, client, route{}, call(0, method, p))
+	if err == nil && json.Unmarshal(body, &reply) != nil {
+		err = notAReply(body)
+	}
+	return reply, err
+}
+
 func notAReply(body []byte) error { return fmt.Errorf("not a reply: %.200s", bytes.TrimSpace(body)) }
 
 func parseReplies(body []byte, calls int) ([]rpctypes.RPCResponse, error) {

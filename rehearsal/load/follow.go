@@ -113,8 +113,8 @@ func (c *chain) readBlocks(ctx context.Context, from int64, upTo position) error
 			return block.err
 		}
 		for _, found := range block.found {
-			if found.payment.savedAt.Load() == 0 {
-				c.included(found.payment, found.in, found.result)
+			if found.tx.payment.savedAt.Load() == 0 {
+				c.included(found.tx, found.in, found.result)
 			}
 		}
 		c.advance(position{upTo.node, from + int64(i)})
@@ -122,11 +122,11 @@ func (c *chain) readBlocks(ctx context.Context, from int64, upTo position) error
 	return nil
 }
 
-// inclusion is an awaited payment in a block.
+// inclusion is an awaited transaction in a block.
 type inclusion struct {
-	payment *payment
-	in      position
-	result  result
+	tx     *signing
+	in     position
+	result result
 }
 
 // searchBlock asks for a block's results only if it holds an awaited payment.
@@ -147,8 +147,8 @@ func (c *chain) searchBlock(ctx context.Context, height int64) (found []inclusio
 	}
 	txs := block.Block.Data.Txs
 	for i, tx := range txs {
-		p := c.awaiting(record.HashOf(tx))
-		if p == nil {
+		s := c.awaiting(record.HashOf(tx))
+		if s == nil {
 			continue
 		}
 		if results.Txs == nil {
@@ -159,7 +159,7 @@ func (c *chain) searchBlock(ctx context.Context, height int64) (found []inclusio
 		if len(results.Txs) != len(txs) {
 			return nil, fmt.Errorf("block %d has %d transactions but %d results", height, len(txs), len(results.Txs))
 		}
-		found = append(found, inclusion{p, position{node, height}, results.Txs[i]})
+		found = append(found, inclusion{s, position{node, height}, results.Txs[i]})
 	}
 	return found, nil
 }
@@ -169,14 +169,14 @@ func (c *chain) lookUpAwaited(ctx context.Context) error {
 	c.mu.Lock()
 	awaited := slices.Collect(maps.Values(c.awaited))
 	c.mu.Unlock()
-	for _, p := range awaited {
+	for _, s := range awaited {
 		var found struct {
 			Height int64  `json:"height,string"`
 			Result result `json:"tx_result"`
 		}
-		switch node, err := c.endpoint.call(ctx, route{}, "tx", params{"hash": p.hash[:]}, &found); {
+		switch node, err := c.endpoint.call(ctx, route{}, "tx", params{"hash": s.hash[:]}, &found); {
 		case err == nil:
-			c.included(p, position{node, found.Height}, found.Result)
+			c.included(s, position{node, found.Height}, found.Result)
 		case node == "":
 			return err
 		}

@@ -56,7 +56,7 @@ func (p Progress) write(file string) error {
 	return os.Rename(file+".new", file)
 }
 
-// tally counts a shard's payments. Probes are no part of the load.
+// tally counts a shard's payments. Probes are no part of the load, and fixed wallets' payments are reported apart.
 type tally struct {
 	mu       sync.Mutex
 	progress Progress

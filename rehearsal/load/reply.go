@@ -16,8 +16,8 @@ import (
 // catchingUp begins the answer of a node that is behind, or cannot reach the validators. Either way it is to be sent again.
 const catchingUp = "catching up"
 
-// readReply says what a node's reply to broadcast_tx_sync means. Every transaction of the load is
-// valid, so no refusal is taken as final.
+// readReply says what a node's reply to broadcast_tx_sync means. Whether a refusal is final
+// depends on whether the transaction had been sent before, which is for the caller to say.
 func readReply(reply rpctypes.RPCResponse) record.Attempt {
 	if reply.Error != nil {
 		attempt := record.Attempt{Reply: record.Refused, Log: reply.Error.Error()}
@@ -66,7 +66,7 @@ func (r result) wrongSequence() bool {
 }
 
 // sequenceIsSpent reports whether the node already expects a later sequence number. A wallet signs
-// one transaction for each number, so the node has had this very one.
+// one payment for each number, so the node has had this very one.
 func (r result) sequenceIsSpent() bool {
 	var expected, got uint64
 	_, err := fmt.Sscanf(r.Log, "account sequence mismatch, expected %d, got %d", &expected, &got)

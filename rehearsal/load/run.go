@@ -41,6 +41,7 @@ func (c *client) run(ctx context.Context) {
 	for _, chain := range c.chains {
 		background.Go(func() { chain.follow(sending) })
 	}
+	background.Go(func() { c.fixed.nodes.keepListing(sending, c.home) })
 	background.Go(func() { c.reportProgress(sending) })
 
 	offering, stopOffering := context.WithCancel(ctx)

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"os"
 	"path/filepath"
@@ -23,7 +24,7 @@ type running struct {
 	shards   errgroup.Group
 }
 
-func startLoad(t *testing.T, network *testnet.Network) *running {
+func startLoad(t *testing.T, network *testnet.Network, changes ...func(*Config)) *running {
 	r := &running{t: t, dir: t.TempDir()}
 	for shard, name := range []string{"load0", "load1"} {
 		cfg := Config{
@@ -31,6 +32,9 @@ func startLoad(t *testing.T, network *testnet.Network) *running {
 			Seed: testnet.Seed, Shard: shard, Shards: 2, Accounts: testnet.Accounts, Records: testnet.Records,
 			Chain: Chain{ID: testnet.ChainID, RPC: network.Gateway, Denom: testnet.Denom, GasPrice: 0.01},
 			Rate:  40, Skew: 2, Cold: 0.1,
+		}
+		for _, change := range changes {
+			change(&cfg)
 		}
 		r.progress = append(r.progress, cfg.ProgressFile)
 		r.shards.Go(func() error { return Run(t.Context(), cfg) })
@@ -43,23 +47,29 @@ func (r *running) awaitSaved(more int64) {
 	testnet.Await(r.t, "payments to be saved", func() bool { return ReadProgress(r.progress...).Saved >= want })
 }
 
-// finish checks that the record shows every payment saved once, and returns the attempts by reply.
+// finish checks that the record shows every ordinary wallet's payment saved once, and returns the attempts by reply.
 func (r *running) finish() map[record.Reply][]record.Attempt {
 	attempts := map[record.Reply][]record.Attempt{}
 	require.NoError(r.t, os.WriteFile(filepath.Join(r.dir, "stop"), nil, 0o600))
 	require.NoError(r.t, r.shards.Wait())
 	pending, offered := map[record.Hash]bool{}, 0
+	first, fixed := map[record.Hash]record.Hash{}, map[record.Hash]bool{}
 	for _, entry := range testnet.Entries(r.t, r.dir) {
 		switch {
+		case entry.Tx != nil && entry.Tx.Fixed:
+			fixed[record.HashOf(entry.Tx.Bytes)] = true
+		case entry.Tx != nil && entry.Tx.Replaces != record.Hash{}:
+			first[record.HashOf(entry.Tx.Bytes)] = entry.Tx.Replaces
 		case entry.Tx != nil:
 			pending[record.HashOf(entry.Tx.Bytes)] = true
 			offered++
 		case entry.Attempt != nil:
 			attempts[entry.Attempt.Reply] = append(attempts[entry.Attempt.Reply], *entry.Attempt)
-		case entry.Saved != nil:
+		case entry.Saved != nil && !fixed[entry.Saved.Tx]:
+			payment := cmp.Or(first[entry.Saved.Tx], entry.Saved.Tx)
 			require.Zero(r.t, entry.Saved.Code)
-			require.True(r.t, pending[entry.Saved.Tx])
-			delete(pending, entry.Saved.Tx)
+			require.True(r.t, pending[payment])
+			delete(pending, payment)
 		}
 	}
 	require.Empty(r.t, pending)
@@ -78,6 +88,7 @@ func TestNoPaymentIsRefusedOrLostAsEachNodeIsCutOff(t *testing.T) {
 	}
 	attempts := load.finish()
 	require.Empty(t, attempts[record.Refused])
+	require.Empty(t, attempts[record.RefusedFinal])
 	require.NotEmpty(t, attempts[record.NoReply], "the partitions never bit")
 }
 
@@ -95,7 +106,9 @@ func TestPaymentsThatANodeKeepsToItselfReachAValidator(t *testing.T) {
 	})
 	heal()
 	load.awaitSaved(60)
-	require.Empty(t, load.finish()[record.Refused])
+	attempts := load.finish()
+	require.Empty(t, attempts[record.Refused])
+	require.Empty(t, attempts[record.RefusedFinal])
 }
 
 // shuffler proposes every third block backwards.

@@ -25,11 +25,14 @@ type order struct {
 	recipient uint64 // in the population
 	amount    int64
 	record    uint64 // to amend
+	fixed     bool   // a fixed wallet sends it, and sender only counts such orders
 
 	link    int
 	inbound bool
 	timeout time.Duration
 }
+
+func (o order) isLocal() bool { return o.kind == record.Payment || o.kind == record.Cold }
 
 // shard says which shard sends the order: the one that owns its sender's sequence numbers.
 func (o order) shard(shards int) int {
@@ -44,6 +47,8 @@ type schedule struct {
 	cfg                          Config
 	draws                        *rand.Rand
 	accounts, links, linkSenders zipf
+	fixedOwed                    float64 // orders by which the fixed wallets are short of their share
+	fixedOrders                  uint64
 	seconds                      float64 // when the next order is due
 }
 
@@ -71,6 +76,11 @@ func (s *schedule) next() order {
 		s.makePacket(&o)
 	case share >= 1-s.cfg.Cold && s.cfg.Records > 0:
 		o.kind, o.record = record.Cold, s.draws.Uint64N(s.cfg.Records)
+	}
+	// This draws nothing, so the same payments fall due whoever sends them.
+	if s.fixedOwed += s.cfg.Fixed.Share; s.fixedOwed >= 1 && o.isLocal() {
+		o.fixed, o.sender = true, s.fixedOrders
+		s.fixedOwed, s.fixedOrders = s.fixedOwed-1, s.fixedOrders+1
 	}
 	return o
 }

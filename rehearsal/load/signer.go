@@ -10,7 +10,7 @@ import (
 	"github.com/cosmos/cosmos-sdk/crypto/keys/secp256k1"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
-	"github.com/cosmos/cosmos-sdk/types/tx/signing"
+	signingtypes "github.com/cosmos/cosmos-sdk/types/tx/signing"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 
 	"changeover/audit/record"
@@ -24,7 +24,11 @@ type intent struct {
 	kind    record.TxKind
 	due     time.Time
 	message func(sender string) (sdk.Msg, error)
-	failed  func()
+	memo    string
+	failed  func() // if set, is called when the payment is saved but did not succeed
+
+	fixed bool   // a fixed wallet sends it
+	saved func() // tells that wallet
 }
 
 // signer signs one account's transactions with consecutive sequence numbers.
@@ -59,8 +63,17 @@ func lookUpSigner(ctx context.Context, c *chain, key *secp256k1.PrivKey) (*signe
 	return s, nil
 }
 
-func (s *signer) sign(i intent) (*payment, error) {
-	doc, err := s.signDoc(i)
+// next signs an intent with the account's next sequence number.
+func (s *signer) next(i intent) (*signing, error) {
+	tx, err := (&payment{intent: i, signer: s, sequence: s.sequence}).sign()
+	if err == nil {
+		s.sequence++
+	}
+	return tx, err
+}
+
+func (s *signer) sign(i intent, sequence uint64, memo string) ([]byte, error) {
+	doc, err := s.signDoc(i, sequence, memo)
 	if err != nil {
 		return nil, err
 	}
@@ -72,15 +85,10 @@ func (s *signer) sign(i intent) (*payment, error) {
 	if err != nil {
 		return nil, err
 	}
-	tx, err := (&txtypes.TxRaw{BodyBytes: doc.BodyBytes, AuthInfoBytes: doc.AuthInfoBytes, Signatures: [][]byte{signature}}).Marshal()
-	if err != nil {
-		return nil, err
-	}
-	s.sequence++
-	return &payment{bytes: tx, hash: record.HashOf(tx), kind: i.kind, due: i.due, failed: i.failed}, nil
+	return (&txtypes.TxRaw{BodyBytes: doc.BodyBytes, AuthInfoBytes: doc.AuthInfoBytes, Signatures: [][]byte{signature}}).Marshal()
 }
 
-func (s *signer) signDoc(i intent) (*txtypes.SignDoc, error) {
+func (s *signer) signDoc(i intent, sequence uint64, memo string) (*txtypes.SignDoc, error) {
 	message, err := i.message(s.address)
 	if err != nil {
 		return nil, err
@@ -89,14 +97,14 @@ func (s *signer) signDoc(i intent) (*txtypes.SignDoc, error) {
 	if err != nil {
 		return nil, err
 	}
-	body, err := (&txtypes.TxBody{Messages: []*codectypes.Any{packed}}).Marshal()
+	body, err := (&txtypes.TxBody{Messages: []*codectypes.Any{packed}, Memo: memo}).Marshal()
 	if err != nil {
 		return nil, err
 	}
-	direct := &txtypes.ModeInfo{Sum: &txtypes.ModeInfo_Single_{Single: &txtypes.ModeInfo_Single{Mode: signing.SignMode_SIGN_MODE_DIRECT}}}
+	direct := &txtypes.ModeInfo{Sum: &txtypes.ModeInfo_Single_{Single: &txtypes.ModeInfo_Single{Mode: signingtypes.SignMode_SIGN_MODE_DIRECT}}}
 	fee := sdk.NewInt64Coin(s.chain.Denom, int64(math.Ceil(gasLimit*s.chain.GasPrice)))
 	authInfo, err := (&txtypes.AuthInfo{
-		SignerInfos: []*txtypes.SignerInfo{{PublicKey: s.publicKey, ModeInfo: direct, Sequence: s.sequence}},
+		SignerInfos: []*txtypes.SignerInfo{{PublicKey: s.publicKey, ModeInfo: direct, Sequence: sequence}},
 		Fee:         &txtypes.Fee{Amount: sdk.NewCoins(fee), GasLimit: gasLimit},
 	}).Marshal()
 	return &txtypes.SignDoc{BodyBytes: body, AuthInfoBytes: authInfo, ChainId: s.chain.ID, AccountNumber: s.number}, err

@@ -17,7 +17,7 @@ const maxBackoff = time.Second
 // A stock node accepts a payment only if it has the one before, in its state or in its mempool, and
 // gossip is not sure to have brought that. So a wallet stays with one node while it has payments
 // pending. When it has to move, it goes to a node that has executed all that is saved, and offers
-// it the same bytes again, from the oldest.
+// it the payments again, from the oldest.
 //
 // It has a goroutine only while it has payments, and waits for no other wallet.
 type wallet struct {
@@ -63,13 +63,13 @@ func (w *wallet) signAll() {
 		return
 	}
 	for _, i := range w.unsigned {
-		p, err := w.signer.sign(i)
+		tx, err := w.signer.next(i)
 		if err != nil {
 			slog.Error("cannot sign a payment", "chain", w.chain.ID, "error", err)
 			continue
 		}
-		w.chain.await(p)
-		w.signed = append(w.signed, p)
+		w.chain.await(tx)
+		w.signed = append(w.signed, tx.payment)
 	}
 	w.unsigned = nil
 }

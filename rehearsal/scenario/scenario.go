@@ -121,6 +121,17 @@ type Load struct {
 	After      time.Duration
 }
 
+// FixedWallets is how many accounts send the fixed share, on top of the chain's. Each makes one
+// payment at a time, so there are enough for none to be needed twice in a stall of two minutes.
+func (l Load) FixedWallets() uint64 {
+	const seconds = 120
+	if l.Fixed == 0 {
+		return 0
+	}
+	loadClients := 1 + l.Rate/100 // more than there can be
+	return uint64(l.Rate*max(1, l.Burst.Times)*l.Fixed*seconds + loadClients)
+}
+
 // Burst multiplies the rate now and then. The zero value means no bursts.
 type Burst struct {
 	Times float64
