@@ -138,11 +138,12 @@ func (p plodder) FinalizeBlock(ctx context.Context, req *abci.RequestFinalizeBlo
 	return p.Application.FinalizeBlock(ctx, req)
 }
 
-// stumbler dies once, when a block with evidence has been stored and not yet executed.
+// stumbler dies when a block with evidence has been stored and not yet executed.
 type stumbler struct{ abci.Application }
 
 func (s stumbler) FinalizeBlock(ctx context.Context, req *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
 	if len(req.Misbehavior) > 0 {
+		time.Sleep(time.Second) // its vote goes out
 		os.Exit(1)
 	}
 	return s.Application.FinalizeBlock(ctx, req)
@@ -151,17 +152,15 @@ func (s stumbler) FinalizeBlock(ctx context.Context, req *abci.RequestFinalizeBl
 func TestACrashInABlockWithEvidenceDoesNotCommitItTwice(t *testing.T) {
 	nodes := newNetwork(t, 2, 1)
 	crasher, offender, witness := nodes[0], nodes[1], nodes[2]
-	crasher.kind, offender.kind = "stumbler", "stumbler"
+	crasher.kind = "stumbler"
 	start(nodes...)
 	witness.awaitReady(3)
 	_, err := witness.BroadcastEvidence(t.Context(), offender.doubleVote(2))
 	require.NoError(t, err)
-	witness.await("see a crash", func() bool { return len(crasher.exited)+len(offender.exited) > 0 })
-	crasher.kill()
-	offender.kill()
-	crasher.kind, offender.kind = "honest", "honest"
-	start(crasher, offender)
-	crasher.awaitReady(witness.status().Height + 5)
+	require.Error(t, <-crasher.exited)
+	crasher.kind = "honest"
+	start(crasher)
+	crasher.awaitReady(witness.status().Height + 10) // by then it is the only validator
 	require.Empty(t, witness.logLines("CONSENSUS FAILURE"))
 	witness.awaitReady(crasher.status().Height)
 }
