@@ -7,6 +7,7 @@
 package audit
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -37,7 +38,8 @@ type Check struct {
 	Failures  int
 	Evidence  []string // of the first few failures
 
-	run func(*auditor)
+	run  func(*auditor)
+	last bool // it reads the verdicts of the others
 }
 
 // A Violation is one way in which a check failed.
@@ -47,7 +49,7 @@ type Violation struct {
 }
 
 func groups() []Group {
-	return []Group{finality(), clients(), packets(), waits(), implied(), rehearsal()}
+	return []Group{finality(), clients(), packets(), waits(), implied(), openNetworks(), rehearsal()}
 }
 
 type auditor struct {
@@ -55,6 +57,7 @@ type auditor struct {
 	replay   *Replay
 	links    []*history.Link // the hub's first
 	check    *Check
+	verdict  *Verdict
 	replayed int64
 }
 
@@ -69,11 +72,20 @@ func newAuditor(run *history.Run, replay *Replay) *auditor {
 // Audit makes every check.
 func Audit(run *history.Run, replay *Replay) *Verdict {
 	a := newAuditor(run, replay)
-	verdict := &Verdict{Groups: groups()}
+	a.verdict = &Verdict{Groups: groups()}
+	a.verdict.Replayed = a.makeChecks(false) + a.makeChecks(true)
+	return a.verdict
+}
+
+// makeChecks makes the checks that come last, or all the others. It returns how many blocks they replayed.
+func (a *auditor) makeChecks(last bool) int64 {
 	var checking sync.WaitGroup
 	var replayed atomic.Int64
-	for _, group := range verdict.Groups {
+	for _, group := range a.verdict.Groups {
 		for i := range group.Checks {
+			if group.Checks[i].last != last {
+				continue
+			}
 			checking.Go(func() { // checks only read the run
 				own := *a
 				own.check = &group.Checks[i]
@@ -83,8 +95,7 @@ func Audit(run *history.Run, replay *Replay) *Verdict {
 		}
 	}
 	checking.Wait()
-	verdict.Replayed = replayed.Load()
-	return verdict
+	return replayed.Load()
 }
 
 // Outstanding lists what the drain is still waiting for. Once it is empty, waiting longer can
@@ -95,7 +106,7 @@ func Outstanding(run *history.Run) []string {
 	for _, check := range []func(*auditor){
 		(*auditor).paymentsAreSaved, (*auditor).clientsFollow, (*auditor).lateClientsFollow,
 		(*auditor).linksCarryPackets, (*auditor).packetsSettle, (*auditor).setIsFresh, (*auditor).hubsAreLeft,
-		(*auditor).validatorsWillComeBack, (*auditor).nothingHeldTheDrain,
+		(*auditor).validatorsWillComeBack, (*auditor).nodesWillCatchUp, (*auditor).fixedPaymentsHaveSettled, (*auditor).nothingHeldTheDrain,
 	} {
 		check(a)
 	}
@@ -117,15 +128,16 @@ func (a *auditor) missingf(format string, args ...any) {
 // honestServer names an honest node among those that gave an answer.
 func (a *auditor) honestServer(servers ...history.Source) (name string, found bool) {
 	i := slices.IndexFunc(servers, func(server history.Source) bool { return a.Honest(server.Node) })
-	switch {
-	case i < 0:
+	if i < 0 {
 		return "", false
-	case servers[i].Node == "":
-		return "the public endpoint", true
-	default:
-		return servers[i].Node, true
 	}
+	return nodeName(servers[i].Node), true
 }
+
+func nodeName(node string) string { return cmp.Or(node, "the public endpoint") }
+
+// mayHaveLied reports whether a reply to a broadcast is known to be from a node that was told to misbehave.
+func (a *auditor) mayHaveLied(node string) bool { return node != "" && !a.Honest(node) }
 
 // tipAtEndOfLoad is the height that "no older than the end of load" means on a chain.
 func (a *auditor) tipAtEndOfLoad(chain *history.Chain) int64 {

@@ -23,7 +23,7 @@ type doctoring struct {
 var anything = []string{"*"}
 
 func doctorings() []doctoring {
-	return slices.Concat(finalityDoctorings, clientDoctorings, packetDoctorings, waitDoctorings, impliedDoctorings, rehearsalDoctorings)
+	return slices.Concat(finalityDoctorings, clientDoctorings, packetDoctorings, waitDoctorings, impliedDoctorings, openDoctorings, rehearsalDoctorings)
 }
 
 func TestATrueRecordPasses(t *testing.T) {

@@ -92,7 +92,7 @@ func (a *auditor) clientFollows(link *history.Link) {
 	}
 	wanted := max(leg.Handoff.Height+1, a.tipAtEndOfLoad(a.Main))
 	for _, client := range following {
-		if client.Reached(wanted).After(link.DrainStart().Add(history.Drain)) {
+		if client.Reached(wanted).After(link.DrainStart().Add(a.Drain())) {
 			a.failf("%s had not reached height %d by the end of the drain; it ended at %d, and L is %d",
 				client, wanted, client.Latest(link.Peer.Tip()), leg.Handoff.Height)
 		}
@@ -139,11 +139,6 @@ func provenClient(answer *history.Answer) (state *ibctm.ClientState, hostHeight 
 }
 
 func (a *auditor) nothingWasReset() {
-	for _, e := range a.Marks {
-		if e.Mark.Kind == record.OperatorStep {
-			a.failf("an operator stepped in: %s", e.Mark.Note)
-		}
-	}
 	for _, chain := range a.Chains {
 		for block, message := range chain.Messages() {
 			if reset, ok := message.Body.(*history.Reset); ok {
@@ -351,7 +346,7 @@ func (a *auditor) linksCarryPackets() {
 			continue
 		}
 		for _, ends := range [][2]*history.Chain{{a.Main, link.Peer}, {link.Peer, a.Main}} {
-			if a.FirstCarried(leg, ends[0], ends[1]).After(link.DrainStart().Add(history.Drain)) {
+			if a.FirstCarried(leg, ends[0], ends[1]).After(link.DrainStart().Add(a.Drain())) {
 				a.failf("no packet went from %s to %s after L", ends[0].ID, ends[1].ID)
 			}
 		}

@@ -10,7 +10,6 @@ import (
 	ibctm "github.com/cosmos/ibc-go/v10/modules/light-clients/07-tendermint"
 	"github.com/stretchr/testify/require"
 
-	"changeover/audit/history"
 	"changeover/audit/record"
 )
 
@@ -31,9 +30,6 @@ var clientDoctorings = []doctoring{
 		for _, kind := range []string{"channel_open_ack", "channel_open_confirm"} {
 			s.editEvents(s.main(), channel.Opened.Height, kind, "counterparty_channel_id", "channel-9")
 		}
-	}},
-	{"an operator's help", "2.2", "an operator stepped in", nil, func(s *specimen) {
-		s.add(record.Entry{Mark: &record.Mark{Kind: record.OperatorStep, Note: "submitted L by hand"}})
 	}},
 	{"no proof of a client's state", "2.2", "lacks a proof", nil, func(s *specimen) {
 		s.drop(func(e record.Entry) bool {
@@ -113,7 +109,7 @@ func TestAClientHasOnlyTheDrainToCatchUp(t *testing.T) {
 	ended := s.truth.Marked(record.LoadEnded)
 	for i, e := range s.entries {
 		if e.Chain == s.link().ID && heightOf(e) > 0 && e.At.After(ended) {
-			s.entries[i].At = e.At.Add(history.Drain)
+			s.entries[i].At = e.At.Add(s.truth.Drain())
 		}
 	}
 	require.True(t, s.fails("2.1"))

@@ -144,9 +144,13 @@ func blockID(hash []byte) cmttypes.BlockID {
 
 // sign commits a header in a round that the true chain never reached, so that nobody signs twice.
 func (s *specimen) sign(chain *history.Chain, header cmttypes.Header, signers []record.Validator) *cmttypes.SignedHeader {
+	return s.signAt(chain, header, signers, header.Time)
+}
+
+func (s *specimen) signAt(chain *history.Chain, header cmttypes.Header, signers []record.Validator, at time.Time) *cmttypes.SignedHeader {
 	commit := &cmttypes.Commit{Height: header.Height, Round: 99, BlockID: blockID(header.Hash())}
 	for _, signer := range signers {
-		vote := &cmttypes.Vote{Type: cmtproto.PrecommitType, Height: commit.Height, Round: commit.Round, BlockID: commit.BlockID, Timestamp: header.Time}
+		vote := &cmttypes.Vote{Type: cmtproto.PrecommitType, Height: commit.Height, Round: commit.Round, BlockID: commit.BlockID, Timestamp: at}
 		commit.Signatures = append(commit.Signatures, s.vote(chain, signer, vote).CommitSig())
 	}
 	return &cmttypes.SignedHeader{Header: &header, Commit: commit}
@@ -179,6 +183,15 @@ func heightOf(e record.Entry) int64 {
 	return first.Header.Height
 }
 
+// answerHeight returns the height of the state that a query was answered from, or zero for another entry.
+func answerHeight(e record.Entry) int64 {
+	var answer abci.ResponseQuery
+	if e.Query != nil {
+		_ = answer.Unmarshal(e.Query.Response) // the specimen's all decode
+	}
+	return answer.Height
+}
+
 func (s *specimen) blockEntry(chain *history.Chain, height int64) *record.Entry {
 	return s.find(func(e record.Entry) bool { return e.Chain == chain.ID && e.Block != nil && heightOf(e) == height })
 }
@@ -202,7 +215,9 @@ type forgery struct {
 	tx       []byte
 	response proto.Message
 	events   []abci.Event // of the transaction, or of the block if it has none
+	evidence []cmttypes.Evidence
 	edit     func(*cmttypes.Header)
+	recommit func(*cmttypes.Commit) // edits its last commit
 }
 
 func txOf(msg proto.Message) []byte {
@@ -223,26 +238,35 @@ func (f forgery) contents() (txs []cmttypes.Tx, results *abci.ResponseFinalizeBl
 
 // extend adds a block at the tip of a chain.
 func (s *specimen) extend(chain *history.Chain, f forgery) {
-	parent := chain.Block(chain.Tip())
-	for parent.Body == nil {
-		parent = chain.Block(parent.Height - 1)
+	s.branch(chain, lastWhole(chain), s.truth.Last, f)
+}
+
+func lastWhole(chain *history.Chain) *history.Block {
+	block := chain.Block(chain.Tip())
+	for block.Body == nil {
+		block = chain.Block(block.Height - 1)
 	}
-	s.branch(chain, parent, s.truth.Last, f)
+	return block
 }
 
 // branch replaces all that follows a block with one block, seen at the given time.
 func (s *specimen) branch(chain *history.Chain, parent *history.Block, seen time.Time, f forgery) {
 	s.entries = slices.DeleteFunc(s.entries, func(e record.Entry) bool {
-		return e.Chain == chain.ID && (heightOf(e) > parent.Height || e.Status != nil && e.Status.Height >= parent.Height)
+		return e.Chain == chain.ID && (heightOf(e) > parent.Height || e.Status != nil && e.Status.Height >= parent.Height || answerHeight(e) >= parent.Height)
 	})
 	txs, results := f.contents()
-	block := cmttypes.MakeBlock(parent.Height+1, txs, s.sign(chain, *parent.Header, parent.Set.Members).Commit, nil)
-	next := []byte(parent.NextSet.Hash)
+	block := cmttypes.MakeBlock(parent.Height+1, txs, s.sign(chain, *parent.Header, parent.Set.Members).Commit, f.evidence)
+	next, proposer := []byte(parent.NextSet.Hash), verify.AddressOf(parent.NextSet.Members[0].PubKey)
 	block.Populate(parent.Version, chain.ID, parent.Time.Add(time.Second), block.LastCommit.BlockID,
-		next, next, parent.ConsensusHash, parent.AppHash, parent.Body.ResultsHash, parent.ProposerAddress)
+		next, next, parent.ConsensusHash, parent.AppHash, parent.Body.ResultsHash, proposer[:])
 	if f.edit != nil {
 		f.edit(&block.Header)
 	}
+	block.LastCommit = s.signAt(chain, *parent.Header, parent.Set.Members, block.Time).Commit // which dates the block
+	if f.recommit != nil {
+		f.recommit(block.LastCommit)
+	}
+	block.LastCommitHash = block.LastCommit.Hash()
 	signed := s.sign(chain, block.Header, parent.NextSet.Members)
 	s.add(record.Entry{At: seen, Chain: chain.ID, Node: parent.Body.Node, Header: must(record.NewHeader(signed))})
 	s.add(record.Entry{At: seen, Chain: chain.ID, Node: parent.Body.Node, Block: &record.Block{

@@ -304,7 +304,7 @@ func (a *auditor) effects(hashes []record.Hash) (heights []int64) {
 }
 
 func (a *auditor) effectAtMostOnce() {
-	for _, payment := range a.Payments {
+	for _, payment := range a.AllPayments() {
 		if heights := a.effects(payment.Hashes); len(heights) > 1 {
 			a.failf("%s took effect at heights %v", payment, heights)
 		}
@@ -312,9 +312,11 @@ func (a *auditor) effectAtMostOnce() {
 }
 
 func (a *auditor) refusalIsFinal() {
-	for _, payment := range a.Payments {
-		if heights := a.effects(payment.GivenUpOn); len(heights) > 0 {
-			a.failf("%s was refused as final, yet took effect at height %d", payment, heights[0])
+	for _, payment := range a.AllPayments() {
+		for _, hash := range payment.GivenUpOn {
+			if heights := a.effects([]record.Hash{hash}); len(heights) > 0 && !a.mayHaveLied(a.Sendings(hash).Node) {
+				a.failf("%s was refused as final, yet took effect at height %d", payment, heights[0])
+			}
 		}
 	}
 }

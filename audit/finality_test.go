@@ -141,9 +141,8 @@ var finalityDoctorings = []doctoring{
 		unheard := verify.AddressOf(s.main().Genesis.Members[0].PubKey)
 		s.drop(func(e record.Entry) bool { return e.Vote != nil && bytes.Contains(e.Vote.Vote, unheard[:]) })
 	}},
-	{"a refused payment made", "1.11", "refused as final", nil, func(s *specimen) {
-		payment, _ := s.payment()
-		s.add(record.Entry{Attempt: &record.Attempt{Tx: payment.Hashes[0], Reply: record.RefusedFinal}})
+	{"a refused payment made", "1.11", "refused as final", []string{"6.5"}, func(s *specimen) {
+		refusePayment(s)
 	}},
 }
 

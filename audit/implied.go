@@ -68,7 +68,7 @@ func (a *auditor) updatesKeepOrder() {
 			}
 			next := leg.Find(block.NextSet, at, block.Height)
 			if next < 0 && i+1 < len(a.Legs) && block.Height >= a.Legs[i+1].ApprovedHeight {
-				next = findShed(leg, block, at, a.Main.SetAt(a.Legs[i+1].ApprovedHeight))
+				next = findShed(leg, block, at, a.setAtLaterPlan(leg))
 			}
 			switch earlier := leg.Find(block.NextSet, 0, block.Height); {
 			case next >= 0:
@@ -103,28 +103,33 @@ func (a *auditor) setIsFresh() {
 	if leg.Channel == nil || leg.Channel.Closed != nil {
 		a.failf("the hub has no open channel on which to send its sets")
 	}
-	wanted := 0
-	for i, version := range leg.Versions {
-		if version.Committed.Before(a.Marked(record.LoadEnded)) {
-			wanted = i
-		}
+	epoch := a.EpochCovering(a.tipAtEndOfLoad(a.Hub))
+	if a.Hub.Tip() < epoch {
+		a.missingf("the hub's block %d, which ends the epoch in which its validators last changed under load", epoch)
 	}
+	wanted := leg.NewestBy(epoch)
 	// A set that faults have left without a quorum is rightly held back.
 	if !a.SetAtWork(a.Main, leg.Versions[wanted].Set, a.End()) {
 		return
 	}
-	last := a.Main.Block(a.Main.TipAt(hub.DrainStart().Add(history.Drain)))
+	last := a.Main.Block(a.Main.TipAt(hub.DrainStart().Add(a.Drain())))
 	if last == nil || last.Height <= leg.Handoff.Height || leg.Find(last.Set, wanted, last.Height) < 0 && findShed(leg, last, wanted, a.setAtLaterPlan(leg)) < 0 {
 		a.failf("by the end of the drain the chain had not reached the hub's set number %d, its newest at the end of load", wanted)
 	}
 }
 
 // setAtLaterPlan returns the chain's set when the plan after a leg was approved, or nil if none was.
+// If it was approved again, that is the one with more power.
 func (a *auditor) setAtLaterPlan(leg *history.Leg) *verify.Set {
-	if next := a.After(leg); next != nil {
-		return a.Main.SetAt(next.ApprovedHeight)
+	next := a.After(leg)
+	if next == nil {
+		return nil
 	}
-	return nil
+	first, last := a.Main.SetAt(next.ApprovedHeight), a.Main.SetAt(next.RenewedHeight)
+	if first != nil && last != nil && last.Total > first.Total {
+		return last
+	}
+	return first
 }
 
 // newSetStandsAlone asks for the evidence of 2.7, and a node at the tip, from the new set itself.

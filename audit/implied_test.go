@@ -33,7 +33,7 @@ var impliedDoctorings = []doctoring{
 	}},
 	{"an update that never took effect", "5.3", "had not reached the hub's set", anything, func(s *specimen) {
 		leg := s.truth.Legs[0]
-		change := ccv.ValidatorSetChangePacketData{ValidatorUpdates: []abci.ValidatorUpdate{abci.Ed25519ValidatorUpdate(leg.NewSet().Members[0].PubKey, 1)}}
+		change := ccv.ValidatorSetChangePacketData{ValidatorUpdates: []abci.ValidatorUpdate{abci.Ed25519ValidatorUpdate(leg.NewSet().Members[0].PubKey, 1)}, ValsetUpdateId: 999}
 		s.extend(s.truth.Hub, forgery{events: []abci.Event{nextSend(leg.Channel, change.GetBytes(), len(leg.Channel.Sends)+1)}})
 		s.mark(record.LoadEnded).At = s.truth.Last.Add(time.Millisecond)
 	}},

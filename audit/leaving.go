@@ -24,7 +24,7 @@ func (a *auditor) hubsAreLeft() {
 			a.failf("%s was closed at height %d, while the validators of consumer %s still signed", own, own.Closed.Height, leg.ConsumerID)
 		case leg.Until < a.Main.Tip() && a.live(a.links[0]):
 			for _, end := range []*history.Channel{own, leg.Channel} {
-				if end.Closed == nil || end.Closed.Seen.After(a.links[0].DrainStart().Add(history.Drain)) {
+				if end.Closed == nil || end.Closed.Seen.After(a.links[0].DrainStart().Add(a.Drain())) {
 					a.failf("%s was still open at the end of the drain, though consumer %s handed over at L = %d", end, leg.ConsumerID, leg.Until)
 				}
 			}
@@ -44,7 +44,7 @@ func (a *auditor) closedOnLeaving(own *history.Channel) bool {
 		}
 	}
 	return slices.ContainsFunc(a.Faults, func(fault *history.Fault) bool {
-		return fault.Do == "cancel" && fault.Span().From.Before(own.Closed.Seen)
+		return (fault.Do == "cancel" || fault.Do == "replan") && fault.Span().From.Before(own.Closed.Seen)
 	})
 }
 

@@ -12,6 +12,7 @@ import (
 	sdkmath "cosmossdk.io/math"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
+	minttypes "github.com/cosmos/cosmos-sdk/x/mint/types"
 	icacontroller "github.com/cosmos/ibc-go/v10/modules/apps/27-interchain-accounts/controller/types"
 	transfer "github.com/cosmos/ibc-go/v10/modules/apps/transfer/types"
 	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
@@ -70,7 +71,7 @@ func (a *auditor) packetsSettle() {
 	due := map[*history.Link]time.Time{}
 	for _, link := range a.links {
 		if a.live(link) {
-			due[link] = link.DrainStart().Add(history.Drain)
+			due[link] = link.DrainStart().Add(a.Drain())
 		}
 	}
 	for _, packet := range a.Packets {
@@ -80,7 +81,7 @@ func (a *auditor) packetsSettle() {
 		}
 		// Chains send packets of their own for ever. One from after the load gets a drain to itself.
 		if sent := packet.Sent.Block.Seen; a.Payment(packet.Sent.Tx) == nil && sent.After(a.Marked(record.LoadEnded)) {
-			if deadline = history.Latest(deadline, sent.Add(history.Drain)); deadline.After(a.End()) {
+			if deadline = history.Latest(deadline, sent.Add(a.Drain())); deadline.After(a.End()) {
 				continue
 			}
 		}
@@ -343,17 +344,36 @@ func (a *auditor) supplyIsConserved(chain *history.Chain) {
 		if block.Body == nil {
 			return // 1.4 says so
 		}
+		before, minted := supply, sdkmath.ZeroInt()
 		for _, change := range block.Body.Supply {
 			if amount := change.Coins.AmountOf(chain.Denom); change.Burned {
 				supply = supply.Sub(amount)
 			} else if _, minter, _ := bech32.DecodeAndConvert(change.By); bytes.Equal(minter, authtypes.NewModuleAddress("mint")) {
-				supply = supply.Add(amount)
+				supply, minted = supply.Add(amount), minted.Add(amount)
 			}
+		}
+		if minted.IsPositive() && !a.mayMint(block, chain, before, minted) {
+			return
 		}
 	}
 	if !supply.Equal(amountIn(last)) {
 		a.failf("the supply of %s is %s at height %d, where inflation and burning leave %s", chain.ID, amountIn(last), last.Response.Height, supply)
 	}
+}
+
+// mayMint holds what a block's events say was minted, which no header covers, to the highest inflation that proven parameters allow.
+func (a *auditor) mayMint(block *history.Block, chain *history.Chain, supply, minted sdkmath.Int) bool {
+	var params minttypes.Params
+	answer := chain.LastProven(history.MintKey())
+	if answer == nil || params.Unmarshal(answer.Response.Value) != nil || params.Validate() != nil {
+		a.missingf("a proof of the inflation of %s", chain.ID)
+		return false
+	}
+	most := params.InflationMax.MulInt(supply).QuoInt(sdkmath.NewIntFromUint64(params.BlocksPerYear)).Ceil().TruncateInt()
+	if minted.GT(most) {
+		a.failf("%s block %d minted %s, where its inflation allows %s", chain.ID, block.Height, minted, most)
+	}
+	return minted.LTE(most)
 }
 
 func (a *auditor) timelyPacketsArrive() {

@@ -6,6 +6,8 @@ import (
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	cmttypes "github.com/cometbft/cometbft/types"
+	"github.com/cosmos/cosmos-sdk/types/bech32"
+	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
 
 	"changeover/audit/history"
@@ -84,6 +86,13 @@ var packetDoctorings = []doctoring{
 			results.Events = append(results.Events, event("burn", "amount", "1"+s.main().Denom))
 		})
 	}},
+	{"more minted than inflation allows", "3.7", "where its inflation allows", nil, func(s *specimen) {
+		minter := must(bech32.ConvertAndEncode("any", authtypes.NewModuleAddress("mint")))
+		s.editResults(s.main(), s.handoff().Height, func(results *abci.ResponseFinalizeBlock) {
+			coins := "1000000000000" + s.main().Denom
+			results.Events = append(results.Events, event("coinbase", "minter", minter, "amount", coins), event("burn", "amount", coins))
+		})
+	}},
 	{"a packet ignored for over a minute", "3.8", "had a working relayer", anything, func(s *specimen) {
 		hangPacket(s)
 		s.mark(record.DrainEnded).At = s.truth.Last.Add(70 * time.Second)
@@ -108,10 +117,7 @@ func timeOut(s *specimen, packet *history.Packet, ack *history.Step) {
 // hangPacket has a client send one more packet, which nobody carries.
 func hangPacket(s *specimen) {
 	channel, tx := s.transfer().Source(), txOf(&channeltypes.MsgChannelOpenInit{})
-	height := s.main().Tip()
-	for s.main().Block(height).Body == nil {
-		height--
-	}
+	height := lastWhole(s.main()).Height
 	s.add(record.Entry{At: s.truth.Last, Tx: &record.Tx{Bytes: tx, Kind: record.Transfer, Due: s.truth.Last}})
 	s.add(record.Entry{At: s.truth.Last, Saved: &record.Saved{Tx: record.HashOf(tx), Height: height + 1}})
 	s.extend(s.main(), forgery{tx: tx, events: []abci.Event{nextSend(channel, []byte("{}"), len(channel.Sends)+1)}})

@@ -26,7 +26,7 @@ var rehearsalDoctorings = []doctoring{
 		s.manifest.Faults = []record.PlannedFault{{Do: "kill"}}
 		s.add(record.Entry{Fault: &record.Fault{Error: "no such process"}})
 	}},
-	{"a validator that never came back", "comeback", "new0 was not at the tip", nil, func(s *specimen) {
+	{"a validator that never came back", "comeback", "new0 was not at the tip", []string{"6.1"}, func(s *specimen) {
 		s.keepAway("new0", 2*time.Minute)
 	}},
 	{"a block that was kept", "pruning", "still had block 2", nil, func(s *specimen) {
@@ -55,7 +55,7 @@ func TestANodeHasTimeToComeBack(t *testing.T) {
 		"only just restarted":   {"new0", time.Second, 0, true, false},
 		"with a large state":    {"new0", 10 * time.Minute, 30e9, false, false},
 		"too long even for one": {"new0", 17 * time.Minute, 30e9, true, true},
-		"no longer a validator": {"old0", 2 * time.Minute, 0, false, false},
+		"no longer a validator": {"old0", 2 * time.Minute, 0, true, false}, // 6.1 waits for it
 	} {
 		s := newSpecimen(t)
 		s.manifest.StateBytes = c.stateBytes

@@ -83,7 +83,7 @@ func copyOf(t *testing.T, read func() (*specimen, error)) *specimen {
 	shared, err := read()
 	require.NoError(t, err)
 	manifest := *shared.manifest
-	manifest.Route, manifest.Relayers = slices.Clone(manifest.Route), slices.Clone(manifest.Relayers)
+	manifest.Route, manifest.Nodes, manifest.Relayers = slices.Clone(manifest.Route), slices.Clone(manifest.Nodes), slices.Clone(manifest.Relayers)
 	return &specimen{T: t, manifest: &manifest, entries: slices.Clone(shared.entries), genesis: shared.genesis, truth: shared.truth}
 }
 

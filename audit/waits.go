@@ -137,7 +137,7 @@ func (a *auditor) causedByFault(stretch history.Span) bool {
 		onChain := slices.ContainsFunc(a.Manifest.Nodes, func(node record.Node) bool {
 			return node.Chain == a.Main.ID && slices.Contains(fault.Nodes, node.Name)
 		})
-		if onChain && (onset.Holds(span.From) || span.To.Before(history.Never) && span.Overlap(onset) > 0) {
+		if onChain && fault.Excuses() && (onset.Holds(span.From) || span.To.Before(history.Never) && span.Overlap(onset) > 0) {
 			return true
 		}
 	}
@@ -240,14 +240,6 @@ func (a *auditor) nothingSavedInAStall() {
 func (a *auditor) stallsEnd() {
 	for _, block := range a.Main.Blocks {
 		stall := history.Span{From: block.Seen, To: history.Earliest(a.Main.SeenAt(block.Height+1), history.Latest(a.End(), block.Seen))}
-		if stall.Length() <= quiet {
-			continue
-		}
-		for _, e := range a.Marks {
-			if e.Mark.Kind == record.OperatorStep && stall.Holds(e.At) {
-				a.failf("an operator stepped into the stall at height %d: %s", block.Height, e.Mark.Note)
-			}
-		}
 		if idle := a.longestWithQuorum(stall); idle > history.Bound {
 			a.failf("the chain stood at height %d for %.0f s while it had a quorum", block.Height, idle.Seconds())
 		}

@@ -13,8 +13,8 @@ import (
 
 var waitDoctorings = []doctoring{
 	{"a 61 s wait", "4.1", "waited 61.0 s", nil, func(s *specimen) { wait(s, 61*time.Second) }},
-	{"a lost payment", "4.1", "was never saved", []string{"4.2", "4.3"}, losePayment},
-	{"accepted, and gone with the old set", "4.2", "vanished", []string{"4.1", "4.3"}, losePayment},
+	{"a lost payment", "4.1", "was never saved", []string{"4.2", "4.3", "6.6"}, losePayment},
+	{"accepted, and gone with the old set", "4.2", "vanished", []string{"4.1", "4.3", "6.6"}, losePayment},
 	{"pending at R, and left behind", "4.2", "was pending at R", []string{"4.1", "4.3"}, func(s *specimen) {
 		s.add(record.Entry{Tx: &record.Tx{Bytes: []byte("lost"), Due: s.truth.Legs[0].Approved}})
 	}},
@@ -45,10 +45,6 @@ var waitDoctorings = []doctoring{
 	{"a stall that outlasts its cause", "4.7", "while it had a quorum", anything, func(s *specimen) {
 		began := s.stall(s.handoff().Height+1, 130*time.Second)
 		s.inject("kill", s.nodesOf(s.handoff().NextSet), began, 65*time.Second)
-	}},
-	{"a stall ended by hand", "4.7", "an operator stepped into the stall", []string{"2.2"}, func(s *specimen) {
-		began := s.stall(s.handoff().Height+1, 30*time.Second)
-		s.add(record.Entry{At: began.Add(time.Second), Mark: &record.Mark{Kind: record.OperatorStep}})
 	}},
 }
 

@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	// drainLimit is how long links have to settle, from when all their relayers are awake.
-	drainLimit = 120 * time.Second
 	// glanceLimit is how long the record goes unread while transfers are seen to be under way. Some may never clear.
 	glanceLimit = 30 * time.Second
 	// stallLimit is longer than any pause that the promises allow a chain with a quorum.
@@ -34,6 +32,7 @@ func (n *Network) drain(ctx context.Context) (*history.Run, error) {
 		return nil, err
 	}
 
+	drainLimit := history.Drain(n.hubEpoch())
 	n.narrator.say("draining, for at most %s", drainLimit)
 	began := time.Now()
 	var settled *history.Run

@@ -30,7 +30,7 @@ func (n *Network) writeManifest() error {
 		Hub:            manifestChain(l.Hub),
 		Route:          n.manifestRoute(),
 		BlockTime:      s.Chain.BlockTime,
-		HubEpoch:       time.Duration(s.Hub.Epoch) * genesis.StockBlockTime,
+		HubEpoch:       n.hubEpoch(),
 		NoLoad:         s.Load.Rate == 0,
 		WatcherTrust:   s.Links.TrustingPeriod,
 		Patience:       s.Plan.Patience,
@@ -50,7 +50,9 @@ func (n *Network) writeManifest() error {
 		m.Placement = append(m.Placement, record.Placed{Name: p.Name, Role: string(p.Role), Host: p.Host.Name})
 		switch {
 		case p.IsNode():
-			m.Nodes = append(m.Nodes, manifestNode(p))
+			node := manifestNode(p)
+			node.Fast = p.Chain == l.Chain.ID
+			m.Nodes = append(m.Nodes, node)
 		case p.Role == layout.Relayer || p.Role == layout.Courier:
 			m.Relayers = append(m.Relayers, manifestRelayer(l, p))
 		case p.Role == layout.Watcher:
@@ -61,6 +63,10 @@ func (n *Network) writeManifest() error {
 		m.Faults = append(m.Faults, record.PlannedFault{At: f.At.String(), Leg: f.Leg, Do: string(f.Do), Who: f.Who.String(), For: f.For, Amount: amount(f)})
 	}
 	return record.WriteManifest(record.Dir(n.out), m)
+}
+
+func (n *Network) hubEpoch() time.Duration {
+	return time.Duration(n.Scenario.Hub.Epoch) * genesis.StockBlockTime
 }
 
 func (n *Network) manifestRoute() (route []record.Leg) {

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"slices"
 	"strings"
+	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
@@ -27,10 +28,19 @@ type Body struct {
 	Events      []abci.Event     // the block's own, as far as they concern IBC
 	Swaps       bool             // the chain says that this block is H
 	Offenders   []verify.Address // against whom it holds evidence
+	Evidence    cmttypes.EvidenceList
+	LastCommit  *Commit  // nil in the first block
+	Signers     []Signer // the last commit's places, in order
 	Supply      []SupplyChange
 	ResultsHash []byte
 	EventsHash  [sha256.Size]byte
 	Raw         []byte // the whole block, if it is to be replayed
+}
+
+// A Signer is one place in a commit. That of an absent validator is zero.
+type Signer struct {
+	Address verify.Address
+	Time    time.Time
 }
 
 // A Tx is a transaction in a block.
@@ -65,7 +75,7 @@ func (c *Chain) digestBlock(source Source, kept *record.Block) (filing, error) {
 	if c == c.run.Main && c.run.Manifest.StateBytes <= MaxReplayBytes {
 		body.Raw = kept.Block
 	}
-	claim, evidence := newClaim(block.Header), block.Evidence.Evidence
+	claim := newClaim(block.Header)
 	var lastCommit *Commit
 	if block.Height > 1 {
 		lastCommit = newCommit(raw.LastCommit)
@@ -74,9 +84,9 @@ func (c *Chain) digestBlock(source Source, kept *record.Block) (filing, error) {
 		claim = c.addClaim(claim, source)
 		claim.Bodies = append(claim.Bodies, body)
 		if lastCommit != nil {
-			c.addCommit(lastCommit, source)
+			body.LastCommit = c.addCommit(lastCommit, source)
 		}
-		c.addEvidence(evidence)
+		c.addEvidence(body.Evidence)
 		c.run.hearRelayers(body)
 	}, nil
 }
@@ -99,6 +109,8 @@ func newBody(source Source, block *cmttypes.Block, results *abci.ResponseFinaliz
 		Source:      source,
 		Events:      slices.DeleteFunc(slices.Clone(results.Events), func(e abci.Event) bool { return !concernsIBC(e) }),
 		Swaps:       slices.ContainsFunc(results.Events, announcesSwap),
+		Evidence:    block.Evidence.Evidence,
+		Signers:     signersOf(block.LastCommit),
 		ResultsHash: cmttypes.NewResults(results.TxResults).Hash(),
 		EventsHash:  HashEvents(results),
 	}
@@ -120,6 +132,15 @@ func newBody(source Source, block *cmttypes.Block, results *abci.ResponseFinaliz
 		body.Supply = append(body.Supply, SupplyChange{By: by, Coins: coins, Burned: event.Type == "burn"})
 	}
 	return body
+}
+
+func signersOf(commit *cmttypes.Commit) []Signer {
+	signers := make([]Signer, len(commit.Signatures))
+	for i, signature := range commit.Signatures {
+		copy(signers[i].Address[:], signature.ValidatorAddress)
+		signers[i].Time = signature.Timestamp
+	}
+	return signers
 }
 
 // HashEvents sums up a block's events, which no header covers.

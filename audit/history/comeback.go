@@ -3,10 +3,12 @@ package history
 import (
 	"slices"
 	"time"
+
+	"changeover/audit/record"
 )
 
-// lately is how long before the end a node that has come back must have been seen at the tip.
-const lately = 30 * time.Second
+// Lately is how long before the end a node must have been seen at the tip.
+const Lately = 30 * time.Second
 
 // A Comeback is an honest node of the chain that faults silenced, and had let go by the end.
 type Comeback struct {
@@ -26,7 +28,7 @@ func (r *Run) Comebacks() (all []Comeback) {
 		}
 		for _, e := range r.Statuses[c.Node] {
 			if e.At.After(c.Released) && r.AtTip(c.Node, e.At) {
-				c.AtTip, c.Stayed = Earliest(c.AtTip, e.At), end.Sub(e.At) < lately
+				c.AtTip, c.Stayed = Earliest(c.AtTip, e.At), end.Sub(e.At) < Lately
 			}
 		}
 		all = append(all, c)
@@ -36,13 +38,39 @@ func (r *Run) Comebacks() (all []Comeback) {
 
 // released is when the last of the scenario's faults that silenced a node, or one of its sentries, was undone, or zero.
 func (r *Run) released(node string) (last time.Time) {
-	for _, sentry := range r.SentriesOf(node) {
-		last = Latest(last, r.released(sentry))
-	}
 	for _, fault := range r.Faults {
-		if fault.At != Unplanned && slices.Contains(silencing, fault.Do) && slices.Contains(fault.Nodes, node) {
+		if fault.At != Unplanned && slices.Contains(silencing, fault.Do) && r.holds(fault, node) {
 			last = Latest(last, fault.Ended)
 		}
 	}
 	return last
+}
+
+// FreeSince is when a node was started, or faults last stopped holding it back. It is Never for one that never ran.
+func (r *Run) FreeSince(node string) time.Time {
+	since := Never
+	if statuses := r.Statuses[node]; len(statuses) > 0 {
+		since = statuses[0].At
+	}
+	// One that never got as far as answering still cost something.
+	if i := slices.IndexFunc(r.Usage, func(e record.Entry) bool { return e.Node == node }); i >= 0 {
+		since = Earliest(since, r.Usage[i].At)
+	}
+	for _, fault := range r.Faults {
+		if fault.Excuses() && r.holds(fault, node) {
+			since = Latest(since, fault.Ended)
+		}
+	}
+	return since
+}
+
+// LastAtTip is when a node last held verified state at the tip, up to the end of the drain, or zero.
+func (r *Run) LastAtTip(node string) time.Time {
+	end := r.End()
+	for _, e := range slices.Backward(r.Statuses[node]) {
+		if !e.At.After(end) && r.AtTip(node, e.At) {
+			return e.At
+		}
+	}
+	return time.Time{}
 }

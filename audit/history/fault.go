@@ -21,6 +21,9 @@ var (
 	silencing  = []string{"kill", "crash", "leave", "pause", "wipe", "rollback", "corrupt", "partition", "drop"}
 	dishonest  = []string{"lie", "equivocate"}
 	forgetting = []string{"wipe", "rollback"}
+	damaging   = []string{"wipe", "rollback", "corrupt"}
+	// Anyone may attack or delegate, and governance may vote, on any day.
+	everyday = []string{"attack", "delegate", "replan"}
 )
 
 func (r *Run) addFault(e record.Entry) {
@@ -62,6 +65,12 @@ func (r *Run) addLoss(e record.Entry) {
 func (r *Run) LostItsMachine(name string) bool {
 	return slices.ContainsFunc(r.Faults, func(fault *Fault) bool { return fault.At == Unplanned && slices.Contains(fault.Nodes, name) })
 }
+
+// Excuses reports whether the fault is of a kind that may earn the system more time.
+func (f *Fault) Excuses() bool { return !slices.Contains(everyday, f.Do) }
+
+// LosesDisks reports whether the fault destroys what its nodes had stored.
+func (f *Fault) LosesDisks() bool { return slices.Contains(damaging, f.Do) }
 
 // Span is the time for which the fault held.
 func (f *Fault) Span() Span {
@@ -110,6 +119,14 @@ func (r *Run) held(name string, during Span, verbs []string) bool {
 func (r *Run) AtWork(name string, t time.Time) bool {
 	instant := Span{t, t.Add(1)}
 	return !r.held(name, instant, silencing) && !r.held(name, instant, dishonest) && !r.cutOffBySentries(name, t)
+}
+
+// Slowed reports whether faults delayed at t what a node hears or says. A cap on any node's bandwidth
+// may, since that can be the node that it fetches from.
+func (r *Run) Slowed(node string, t time.Time) bool {
+	return slices.ContainsFunc(r.Faults, func(fault *Fault) bool {
+		return fault.Span().Holds(t) && (fault.Do == "throttle" || fault.Do == "slow" && r.holds(fault, node))
+	})
 }
 
 // SetAtWork reports whether faults left a quorum of a set at work on a chain at t.

@@ -25,9 +25,6 @@ func EscrowKey(channel *Channel, denom string) Key {
 // LaunchKey is where the hub keeps the genesis, and so the first set, of a consumer.
 func LaunchKey(consumerID string) Key { return Key{"provider", "\x0e" + consumerID} }
 
-// QueueKey is where the hub keeps the updates that it has made for a consumer, and not yet sent.
-func QueueKey(consumerID string) Key { return Key{"provider", "\x11" + consumerID} }
-
 // ConsumerKey is where the hub keeps the id of the consumer whose updates one of its channels carries.
 func ConsumerKey(channel *Channel) Key { return Key{"provider", "\x06" + channel.ID} }
 
@@ -44,3 +41,9 @@ func (c *Channel) Key() Key { return Key{"ibc", string(host.ChannelKey(c.Port, c
 func HubShareKey(denom string) Key {
 	return BalanceKey(authtypes.NewModuleAddress("cons_to_send_to_provider"), denom)
 }
+
+// QueueKey is where the hub keeps the updates of a consumer's set that it has decided on, and not yet sent.
+func QueueKey(consumerID string) Key { return Key{"provider", "\x11" + consumerID} }
+
+// MintKey is where the mint module keeps its parameters.
+func MintKey() Key { return Key{"mint", "\x01"} }

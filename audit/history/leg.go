@@ -17,6 +17,7 @@ type Leg struct {
 	Approved       time.Time
 	ApprovedHeight int64
 	Renewed        time.Time // when its plan was last approved: later than Approved, if one was cancelled
+	RenewedHeight  int64
 	Versions       []Version // the sets that its source committed, in order
 	SourceErr      error     // why those are missing or cut short
 	Channel        *Channel  // the hub's end of the channel that carries them
@@ -27,9 +28,9 @@ type Leg struct {
 
 // A Version is a set that a source committed.
 type Version struct {
-	Set       *verify.Set
-	Committed time.Time
-	Arrived   int64 // the first height at which the chain could know of it
+	Set     *verify.Set
+	Decided int64 // the height at which the source did, on its own chain; zero for the set that it starts from
+	Arrived int64 // the first height at which the chain could know of it
 }
 
 // Find returns the first version from start on that is set and had arrived by a height, or -1.
@@ -40,6 +41,16 @@ func (l *Leg) Find(set *verify.Set, start int, height int64) int {
 		}
 	}
 	return -1
+}
+
+// NewestBy returns the last version that the source had decided on by a height of its own chain.
+func (l *Leg) NewestBy(height int64) (newest int) {
+	for i, version := range l.Versions {
+		if 0 < version.Decided && version.Decided <= height {
+			newest = i
+		}
+	}
+	return newest
 }
 
 // NewSet is the set that took over or, if none did, the last that the source offered. It may be nil.
@@ -56,12 +67,13 @@ func (l *Leg) NewSet() *verify.Set {
 func (r *Run) traceLegs() {
 	for _, e := range r.Marks {
 		if e.Mark.Kind == record.PlanRenewed && len(r.Legs) > 0 {
-			r.Legs[len(r.Legs)-1].Renewed = e.At
+			leg := r.Legs[len(r.Legs)-1]
+			leg.Renewed, leg.RenewedHeight = e.At, e.Mark.Height
 		}
 		if e.Mark.Kind != record.PlanApproved || len(r.Legs) == len(r.Manifest.Route) {
 			continue
 		}
-		leg := &Leg{Leg: r.Manifest.Route[len(r.Legs)], Approved: e.At, Renewed: e.At, ApprovedHeight: e.Mark.Height, Until: math.MaxInt64}
+		leg := &Leg{Leg: r.Manifest.Route[len(r.Legs)], Approved: e.At, Renewed: e.At, ApprovedHeight: e.Mark.Height, RenewedHeight: e.Mark.Height, Until: math.MaxInt64}
 		switch leg.Source {
 		case record.SourceHub:
 			leg.SourceErr = r.traceHubSets(leg)
@@ -80,10 +92,10 @@ func (r *Run) traceLegs() {
 	r.findHandoffs()
 }
 
-func (l *Leg) offer(members []record.Validator, committed time.Time, arrived int64) error {
+func (l *Leg) offer(members []record.Validator, arrived int64) error {
 	set, err := verify.NewSet(members)
 	if err == nil {
-		l.Versions = append(l.Versions, Version{set, committed, arrived})
+		l.Versions = append(l.Versions, Version{Set: set, Arrived: arrived})
 	}
 	return err
 }

@@ -9,8 +9,22 @@ import (
 	"changeover/audit/record"
 )
 
-// Drain is how long a link has to settle once nothing holds it back.
-const Drain = 120 * time.Second
+const (
+	drain = 120 * time.Second
+	// shortEpoch is the longest hub epoch that the drain has room for as it is.
+	shortEpoch = 5 * time.Second
+)
+
+// Drain is how long a link has to settle once nothing holds it back, on a network whose hub has this epoch.
+func Drain(hubEpoch time.Duration) time.Duration {
+	if hubEpoch > shortEpoch {
+		return drain + hubEpoch
+	}
+	return drain
+}
+
+// Drain is the length of this run's.
+func (r *Run) Drain() time.Duration { return Drain(r.Manifest.HubEpoch) }
 
 // A Link is the chain that changes hands and one counterparty, with those who relay between them.
 type Link struct {
@@ -78,7 +92,9 @@ func (l *Link) DrainStart() time.Time {
 	r := l.run
 	start := Earliest(r.Marked(record.LoadEnded), r.End())
 	for _, fault := range r.Faults {
-		start = Latest(start, fault.Ended)
+		if fault.Excuses() {
+			start = Latest(start, fault.Ended)
+		}
 	}
 	if len(l.Working) > 0 {
 		start = Latest(start, l.Working[len(l.Working)-1].From)

@@ -14,6 +14,7 @@ import (
 type Payment struct {
 	Chain      *Chain
 	Kind       record.TxKind
+	Fixed      bool // its wallet sent it once, to one node
 	Hashes     []record.Hash
 	Due        time.Time
 	Saved      time.Time // when a client saw it in a block that really has it, or Never
@@ -42,6 +43,7 @@ type sentTx struct {
 	tx       *record.Tx // without its bytes
 	replies  [record.RefusedFinal + 1]bool
 	deferred bool
+	sendings Sendings
 	payment  *Payment
 	included []Inclusion
 }
@@ -55,11 +57,12 @@ func (r *Run) sentTx(hash record.Hash) *sentTx {
 
 func (r *Run) addTx(hash record.Hash, e record.Entry) {
 	sent := r.sentTx(hash)
-	sent.chain, sent.tx = e.Chain, &record.Tx{Kind: e.Tx.Kind, Due: e.Tx.Due, Replaces: e.Tx.Replaces}
+	sent.chain, sent.tx = e.Chain, &record.Tx{Kind: e.Tx.Kind, Due: e.Tx.Due, Replaces: e.Tx.Replaces, Fixed: e.Tx.Fixed}
 }
 
 func (r *Run) addAttempt(e record.Entry) {
 	reply := e.Attempt.Reply
+	r.sentTx(e.Attempt.Tx).sendings.add(e)
 	if e.Attempt.Deferred {
 		r.sentTx(e.Attempt.Tx).deferred = true
 	} else if reply <= record.RefusedFinal {
@@ -121,9 +124,11 @@ func (r *Run) tracePayments() {
 			r.joinPayment(hash, sent)
 		}
 	}
-	slices.SortFunc(r.Payments, func(a, b *Payment) int {
-		return cmp.Or(a.Due.Compare(b.Due), bytes.Compare(a.Hashes[0][:], b.Hashes[0][:]))
-	})
+	for _, payments := range [][]*Payment{r.Payments, r.Fixed} {
+		slices.SortFunc(payments, func(a, b *Payment) int {
+			return cmp.Or(a.Due.Compare(b.Due), bytes.Compare(a.Hashes[0][:], b.Hashes[0][:]))
+		})
+	}
 	for _, chain := range r.Chains {
 		r.findInclusions(chain)
 	}
@@ -147,8 +152,12 @@ func (r *Run) joinPayment(hash record.Hash, sent *sentTx) {
 		first = earlier
 	}
 	if first.payment == nil {
-		first.payment = &Payment{Chain: r.Chain(sent.chain), Kind: first.tx.Kind, Due: first.tx.Due, Saved: Never}
-		r.Payments = append(r.Payments, first.payment)
+		first.payment = &Payment{Chain: r.Chain(sent.chain), Kind: first.tx.Kind, Fixed: first.tx.Fixed, Due: first.tx.Due, Saved: Never}
+		if first.tx.Fixed {
+			r.Fixed = append(r.Fixed, first.payment)
+		} else {
+			r.Payments = append(r.Payments, first.payment)
+		}
 	}
 	payment := first.payment
 	sent.payment = payment

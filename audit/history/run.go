@@ -21,7 +21,8 @@ type Run struct {
 	Hub      *Chain
 	Chains   []*Chain // those two, then the linked ones
 
-	Payments []*Payment // in the order that they fell due, probes included
+	Payments []*Payment // of ordinary wallets, in the order that they fell due, probes included
+	Fixed    []*Payment // of wallets that use one node and never resend, in that order too
 	Packets  []*Packet
 	Legs     []*Leg   // those whose plan was approved
 	Faults   []*Fault // the Manifest's, and then one for each loss of a machine
@@ -38,6 +39,7 @@ type Run struct {
 	sets      map[string]*verify.Set
 	sent      map[record.Hash]*sentTx
 	dishonest map[string]bool
+	sentries  map[string][]string // by the node that they stand in front of
 }
 
 // Load reads the record at dir.
@@ -81,6 +83,7 @@ func newRun(manifest *record.Manifest) (*Run, error) {
 		keys:     verify.Keyring{},
 		sets:     map[string]*verify.Set{},
 		sent:     map[record.Hash]*sentTx{},
+		sentries: map[string][]string{},
 	}
 	for _, spec := range manifest.Chains() {
 		genesis, err := verify.NewSet(spec.Validators)
@@ -93,6 +96,9 @@ func newRun(manifest *record.Manifest) (*Run, error) {
 	for _, node := range manifest.Nodes {
 		if address := verify.AddressOf(node.PubKey); address != (verify.Address{}) {
 			r.keys[address] = node.PubKey
+		}
+		if node.SentryOf != "" {
+			r.sentries[node.SentryOf] = append(r.sentries[node.SentryOf], node.Name)
 		}
 	}
 	for _, planned := range manifest.Faults {

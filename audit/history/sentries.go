@@ -5,18 +5,13 @@ import (
 	"time"
 )
 
-// SentriesOf names a validator's only peers. It is empty for any node that has no sentries.
-func (r *Run) SentriesOf(name string) (sentries []string) {
-	for _, node := range r.Manifest.Nodes {
-		if node.SentryOf != "" && node.SentryOf == name {
-			sentries = append(sentries, node.Name)
-		}
-	}
-	return sentries
-}
-
 // cutOffBySentries reports whether a validator has sentries, and faults left none of them at work at t.
 func (r *Run) cutOffBySentries(name string, t time.Time) bool {
-	sentries := r.SentriesOf(name)
+	sentries := r.sentries[name]
 	return len(sentries) > 0 && !slices.ContainsFunc(sentries, func(sentry string) bool { return r.AtWork(sentry, t) })
+}
+
+// holds reports whether a fault was on a node, or on one of its sentries.
+func (r *Run) holds(fault *Fault, node string) bool {
+	return slices.ContainsFunc(fault.Nodes, func(held string) bool { return held == node || slices.Contains(r.sentries[node], held) })
 }

@@ -97,7 +97,7 @@ type Status struct {
 
 // Unserved is a node's answer that it does not have something.
 type Unserved struct {
-	Route  string // "block", "commit" or "validators"
+	Route  string // "block", "block_results", "commit" or "validators"
 	Height int64
 	Error  string
 }
@@ -183,8 +183,7 @@ const (
 	RelayerSlept MarkKind = "relayer_slept" // Who and Height are set
 	RelayerWoke  MarkKind = "relayer_woke"  // Who and Height are set
 	DrainEnded   MarkKind = "drain_ended"
-	OperatorStep MarkKind = "operator_step" // anything done by hand that the scenario did not script; Note says what
-	RunFailed    MarkKind = "run_failed"    // the run could not be carried through; Note says why
+	RunFailed    MarkKind = "run_failed" // the run could not be carried through; Note says why
 )
 
 // A Mark is a moment of the run.

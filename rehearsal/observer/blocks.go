@@ -121,6 +121,7 @@ func (c *chain) keep(ctx context.Context, b *fullBlock, previous *cmttypes.Heade
 	if c.ChangesHands && slices.ContainsFunc(b.results.FinalizeBlockEvents, func(e abci.Event) bool { return e.Type == "changeover.v1.EventPhase" }) {
 		c.recordStaking(ctx, header.Height)
 	}
+	c.recordQueues(ctx, header.Height, b.results.TxsResults)
 	return true
 }
 

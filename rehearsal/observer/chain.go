@@ -20,11 +20,12 @@ import (
 // chain is what the observer knows of one chain.
 type chain struct {
 	Chain
-	nodes  []*node
-	record *record.Writer
-	votes  *recent.Set[string]
-	sets   map[string]*cmttypes.ValidatorSet // by hash; only recordBlocks uses it
-	asking sync.WaitGroup                    // for what recordBlocks does not wait for
+	nodes     []*node
+	record    *record.Writer
+	votes     *recent.Set[string]
+	sets      map[string]*cmttypes.ValidatorSet // by hash; only recordBlocks uses it
+	consumers []string                          // that it has created, if it is a hub; only recordBlocks uses them
+	asking    sync.WaitGroup                    // for what recordBlocks does not wait for
 
 	mu        sync.Mutex
 	sightings []sighting    // of ever higher blocks, not yet recorded

@@ -12,14 +12,47 @@ import (
 type Payments struct {
 	Offered    int              `json:"offered"`
 	Saved      int              `json:"saved"`
-	Refused    int              `json:"refused"`    // at least once
-	Deferred   int              `json:"deferred"`   // told at least once to send again, by a node that was behind or cut off
-	Unanswered int              `json:"unanswered"` // at least once, no node could be reached or none answered
-	Lost       int              `json:"lost"`       // never saved, though no stall held it
-	Pending    int              `json:"pending"`    // never saved, because its chain stalled for good
-	Failed     int              `json:"failed"`     // saved, with a result that says that it failed
-	Rate       Windows[float64] `json:"rate"`       // saved a second
-	Wait       Windows[Wait]    `json:"wait_s"`     // of those that fell due in the window
+	Refused    int              `json:"refused"`          // at least once
+	Deferred   int              `json:"deferred"`         // told at least once to send again, by a node that was behind or cut off
+	Unanswered int              `json:"unanswered"`       // at least once, no node could be reached or none answered
+	Lost       int              `json:"lost"`             // never saved, though no stall held it
+	Pending    int              `json:"pending"`          // never saved, because its chain stalled for good
+	Failed     int              `json:"failed"`           // saved, with a result that says that it failed
+	Resent     int              `json:"resent_after_yes"` // sent again, though a node had accepted it
+	Fixed      Fixed            `json:"fixed"`            // which the other figures leave out
+	Rate       Windows[float64] `json:"rate"`             // saved a second
+	Wait       Windows[Wait]    `json:"wait_s"`           // of those that fell due in the window
+}
+
+// Fixed is how the wallets fared that use one node, and never resend.
+type Fixed struct {
+	Sent            int `json:"sent"`
+	Refused         int `json:"refused"` // with a non-zero code
+	Errors          int `json:"errors"`  // got an RPC error, or no reply
+	ErrorsButSaved  int `json:"errors_but_saved"`
+	AcceptedButLost int `json:"accepted_but_lost"` // though no stall held it
+}
+
+func fixed(run *history.Run) (f Fixed) {
+	for _, payment := range run.Fixed {
+		sent, saved := run.Sendings(payment.Hashes[0]), run.Executed(payment)
+		if sent.Count == 0 && !saved {
+			continue // the run ended first
+		}
+		switch f.Sent++; {
+		case sent.Yes != nil && !saved && !run.Halted(payment.Chain):
+			f.AcceptedButLost++
+		case sent.Yes != nil:
+		case sent.Code != 0:
+			f.Refused++
+		case saved:
+			f.ErrorsButSaved++
+			fallthrough
+		default:
+			f.Errors++
+		}
+	}
+	return f
 }
 
 // Wait sums up how long payments waited.
@@ -30,11 +63,14 @@ type Wait struct {
 }
 
 func payments(run *history.Run) Payments {
-	var p Payments
+	p := Payments{Fixed: fixed(run)}
 	stalled := run.Stalled()
 	for _, payment := range run.Payments {
 		if payment.Kind != record.Probe {
 			p.count(payment, strandedAbroad(run, payment) || stalled && payment.Chain == run.Main)
+			if run.ResentAfterYes(payment) {
+				p.Resent++
+			}
 		}
 	}
 	timed, load := timedPayments(run)

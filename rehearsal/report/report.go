@@ -113,7 +113,7 @@ func New(run *history.Run, verdict *audit.Verdict) *Report {
 }
 
 func checked(run *history.Run, verdict *audit.Verdict) Checked {
-	c := Checked{Payments: len(run.Payments), Packets: len(run.Packets), Clients: len(run.Manifest.Watchers), Replayed: verdict.Replayed}
+	c := Checked{Payments: len(run.Payments) + len(run.Fixed), Packets: len(run.Packets), Clients: len(run.Manifest.Watchers), Replayed: verdict.Replayed}
 	for _, chain := range run.Chains {
 		c.Blocks += chain.Tip()
 		c.Clients += len(chain.Clients)

@@ -40,7 +40,8 @@ func TestTheJSONHasEveryFieldOfTheContract(t *testing.T) {
 	require.NoError(t, json.Unmarshal(data, &root))
 	for path := range strings.FieldsSeq(`outcome handoff_height faults
 		audit.passed audit.violations audit.checked.blocks audit.checked.payments audit.checked.packets audit.checked.clients
-		payments.offered payments.saved payments.refused payments.lost
+		payments.offered payments.saved payments.refused payments.lost payments.resent_after_yes
+		payments.fixed.sent payments.fixed.errors payments.fixed.errors_but_saved payments.fixed.accepted_but_lost
 		payments.rate.before payments.rate.sync payments.rate.switch payments.rate.after
 		payments.wait_s.before.p50 payments.wait_s.sync payments.wait_s.switch.p99 payments.wait_s.switch.max payments.wait_s.after
 		block_gap_s.before_median block_gap_s.handoff block_gap_s.after_median block_gap_s.max
@@ -60,9 +61,9 @@ func TestTheJSONHasEveryFieldOfTheContract(t *testing.T) {
 func TestTheFiguresAreThoseOfTheRun(t *testing.T) {
 	r, _ := conclude(t)
 	require.Equal(t, record.Switched, r.Outcome)
-	require.EqualValues(t, 58, *r.HandoffHeight)
-	require.Equal(t, []int{108, 108, 0, 0}, []int{r.Payments.Offered, r.Payments.Saved, r.Payments.Refused, r.Payments.Lost})
-	require.InDelta(t, 0.9, r.Payments.Wait.Switch.Max, 0.05)
+	require.EqualValues(t, 63, *r.HandoffHeight)
+	require.Equal(t, []int{121, 121, 0, 0}, []int{r.Payments.Offered, r.Payments.Saved, r.Payments.Refused, r.Payments.Lost})
+	require.InDelta(t, 1.03, r.Payments.Wait.Switch.Max, 0.05)
 	require.Nil(t, r.Payments.Wait.After)
 	require.InDelta(t, 0.5, *r.BlockGap.Handoff, 0.1)
 	require.Equal(t, r.Packets.Sent, r.Packets.Received+r.Packets.Refunded)
@@ -77,7 +78,7 @@ func TestAViolationShowsInEveryForm(t *testing.T) {
 	var text strings.Builder
 	r.Print(&text)
 	require.Contains(t, text.String(), "no <application>")
-	require.Contains(t, text.String(), "FAILED specimen: The chain changed hands at height 58, but the audit failed.")
+	require.Contains(t, text.String(), "FAILED specimen: The chain changed hands at height 63, but the audit failed.")
 
 	page, err := os.ReadFile(filepath.Join(out, "report.html"))
 	require.NoError(t, err)

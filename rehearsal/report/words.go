@@ -48,9 +48,9 @@ func (r *Report) Facts() []Fact {
 	return append(r.legsInWords(), []Fact{
 		{"Payments", fmt.Sprintf("%s offered, %s saved, %s refused, %s lost", count(p.Offered), count(p.Saved), count(p.Refused), count(p.Lost)) +
 			ifAny(p.Deferred, "told to send again") + ifAny(p.Unanswered, "sent again for want of an answer") +
-			ifAny(p.Pending, "held by a stall") + ifAny(p.Failed, "failed in their block")},
+			ifAny(p.Pending, "held by a stall") + ifAny(p.Failed, "failed in their block") + ifAny(p.Resent, "sent again after a yes") + p.Fixed.inWords()},
 		{"Blocks", fmt.Sprintf("every %s before and %s after; %s from L to L+1; %s at worst",
-			span(gap.BeforeMedian), span(gap.AfterMedian), span(gap.Handoff), span(gap.Max))},
+			span(gap.BeforeMedian), span(gap.AfterMedian), span(gap.Handoff), span(gap.Max)) + gap.attackInWords()},
 		{"Links", r.linksInWords()},
 		{"Packets", fmt.Sprintf("%s sent, %s received, %s refunded, %s pending", count(r.Packets.Sent), count(r.Packets.Received), count(r.Packets.Refunded), count(r.Packets.Pending)) +
 			ifAny(r.Packets.Rejected, "rejected on receipt") + ifAny(r.Packets.OrderedClosed, "ordered channels closed")},
@@ -60,6 +60,21 @@ func (r *Report) Facts() []Fact {
 		{"Audited", fmt.Sprintf("%s blocks (%s replayed), %s transactions, %s packets, %d clients",
 			count(checked.Blocks), count(checked.Replayed), count(checked.Payments), count(checked.Packets), checked.Clients)},
 	}...)
+}
+
+func (f Fixed) inWords() string {
+	if f.Sent == 0 {
+		return ""
+	}
+	return fmt.Sprintf(". Wallets that never resend: %s sent, %s refused, %s errors (%s saved all the same), %s accepted but lost",
+		count(f.Sent), count(f.Refused), count(f.Errors), count(f.ErrorsButSaved), count(f.AcceptedButLost))
+}
+
+func (g BlockGap) attackInWords() string {
+	if g.UnderAttack == nil {
+		return ""
+	}
+	return fmt.Sprintf("; every %s under attack, and %s before it", span(g.UnderAttack), span(g.BeforeAttack))
 }
 
 // legsInWords has a line for each handoff, if there is more than one.

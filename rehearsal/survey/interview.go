@@ -45,6 +45,7 @@ func interview(ctx context.Context, writer *record.Writer, node record.Node, add
 	} else {
 		w.silent = true
 	}
+	askEach(ctx, w, asked.Kept[node.Name], w.askBlock) // first, since the oldest is soon pruned
 	askEach(ctx, w, asked.Keys, w.askKey)
 	askEach(ctx, w, asked.Blocks, w.askBlock)
 	askEach(ctx, w, asked.Headers, w.askValidators)
@@ -103,7 +104,7 @@ func (w *witness) askBlock(ctx context.Context, height int64) error {
 	}
 	results, err := w.rpc.BlockResults(ctx, &height)
 	if err != nil {
-		return err
+		return w.unserved("block_results", height, err)
 	}
 	kept, err := record.NewBlock(block.Block, results)
 	if err == nil {

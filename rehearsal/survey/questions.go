@@ -16,13 +16,16 @@ const (
 	sampleAccounts = 32
 	sampleHeights  = 32
 	sampleTxs      = 200
+	// sampleKept is of all nodes together, since each answer is a whole block. Every node is asked for its oldest.
+	sampleKept = 128
 )
 
 // Questions are what to ask each node of one chain.
 type Questions struct {
 	Keys    []history.Key
 	Headers []int64
-	Blocks  []int64 // that it should have pruned
+	Blocks  []int64            // that it should have pruned
+	Kept    map[string][]int64 // by node: blocks that it once had, and must not have pruned
 	Txs     []record.Hash
 }
 
@@ -47,11 +50,12 @@ func Prepare(dir string, run *history.Run) (map[string]*Questions, error) {
 	balances, err := balanceKeys(dir, run.Manifest.Chain)
 	main.Keys = append(append(main.Keys, balances...), history.HubShareKey(run.Main.Denom))
 	main.Headers, main.Blocks, main.Txs = crossingHeights(run), prunedHeights(run), savedTxs(run)
+	main.Kept = keptHeights(run)
 	return asked, err
 }
 
 func linkKeys(chain *history.Chain) []history.Key {
-	keys := []history.Key{history.SupplyKey(chain.Denom)}
+	keys := []history.Key{history.SupplyKey(chain.Denom), history.MintKey()}
 	for _, client := range chain.Clients {
 		keys = append(keys, client.Key())
 	}
@@ -111,6 +115,14 @@ func prunedHeights(run *history.Run) (heights []int64) {
 	}
 	if newest >= 1 {
 		heights = append(heights, newest)
+	}
+	return heights
+}
+
+func keptHeights(run *history.Run) map[string][]int64 {
+	heights := map[string][]int64{}
+	for node := range run.Statuses {
+		heights[node] = spread(run.MustKeep(node, run.End()), min(4, max(1, sampleKept/len(run.Statuses))))
 	}
 	return heights
 }
