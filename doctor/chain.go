@@ -10,12 +10,13 @@ var chainRules = []rule{
 	{"read", "Everything could be read", func(f *Facts) bool { return len(f.Unread) > 0 }, unread},
 	{"blocks", "The chain is making blocks", always, blocks},
 	{"margin", "The signing set has power to spare", always, margin},
+	{"shed", "No more power is shed than the plan allows", func(f *Facts) bool { return f.ShedPower > 0 }, shed},
 	{"evidence", "Evidence lasts as long as the old stake answers for it", func(f *Facts) bool { return f.Phase != overview.Settled || f.Draft != nil }, evidence},
 	{"proposal", "Governance can carry the proposal out", func(f *Facts) bool { return f.Draft != nil }, proposal},
 	{"bonus", "The community pool can pay the handoff bonus", func(f *Facts) bool { return f.ahead() && f.Subject.Bonus != "" }, bonus},
 	{"gate", "The new set is ready", func(f *Facts) bool { return f.Gate != nil && f.Draft == nil }, gate},
 	{"source", "The source in power keeps the set current", func(f *Facts) bool { return len(f.Handoffs) > 0 }, source},
-	{"held", "No update of the set is held back", func(f *Facts) bool { return f.Phase.Swapped() }, held},
+	{"held", "No update of the set is held back", func(f *Facts) bool { return f.Phase.Swapped() || f.Held != nil }, held},
 }
 
 // ahead reports whether the subject's swap is still to come.
@@ -37,6 +38,14 @@ func margin(f *Facts, found *findings) {
 	if set := f.Signing(); set.Thin() {
 		found.add(Warning, "Only %s more of the power can go before the chain stalls. Silent: %s.", overview.Percent(set.Share(max(0, set.Spare()))), named(set, set.Those(overview.Silent))).
 			mend("Ask them to come back. Old validators are paid until the new set has made a block.")
+	}
+}
+
+func shed(f *Facts, found *findings) {
+	if set := f.Signing(); f.ShedPower > f.ShedAllowance {
+		found.add(Warning, "Shed validators hold %s of power, which is more than the plan's %s and secures nothing. No more can be shed. Shed: %s.",
+			overview.Count(f.ShedPower), overview.Count(f.ShedAllowance), named(set, set.Those(overview.Shed))).
+			mend("Ask them to start their nodes, or their delegators to move to validators who sign.")
 	}
 }
 

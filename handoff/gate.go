@@ -7,20 +7,14 @@ type View struct {
 	Now Moment
 	// Old is the set that signs now.
 	Old Set
-	// New is the exact set that the plan's source offers. It is valid, or else
-	// nil because the source offers none that is.
-	New Set
-	// Shed is who was left out for silence until now.
-	Shed       Roll
+	// New is the exact set that would be swapped in. It is valid, or else nil
+	// because the source offers none that is.
+	New        Set
 	Heartbeats Heartbeats
 	Silences   Silences
 	// RecentBlocks counts the blocks made in the last [RollCallTime].
 	RecentBlocks int64
 }
-
-// Incoming is the set that a swap would seat: the new one, less any that are shed.
-// They still count as not ready, so the gate opens only if they hold under a third of it.
-func (v View) Incoming() Set { return v.New.Without(v.StillShed()) }
 
 // Verdict says whether the gate is open, and why.
 type Verdict string
@@ -52,7 +46,7 @@ func (p Progress) Gate(rules Rules, view View) Verdict {
 		return NoSet
 	case !view.New.HasQuorum(ready):
 		return NoQuorum
-	case view.Incoming().LongestAbsence(ready) > rules.MaxAbsentProposers:
+	case view.New.LongestAbsence(ready) > rules.MaxAbsentProposers:
 		return AbsentProposers
 	case view.New.Share(ready).Compare(rules.Margin) >= 0:
 		return AtMargin
@@ -77,5 +71,5 @@ func (v View) oldSetAtRisk() bool {
 // blocks; the roll call narrows that to the last few before the swap.
 func (p Progress) rollCallAnswered(rules Rules, view View) bool {
 	answered := view.Heartbeats.Since(p.ArmedHeight)
-	return view.New.HasQuorum(answered) && view.Incoming().LongestAbsence(answered) <= rules.MaxAbsentProposers
+	return view.New.HasQuorum(answered) && view.New.LongestAbsence(answered) <= rules.MaxAbsentProposers
 }

@@ -52,7 +52,7 @@ type Progress struct {
 }
 
 // Advance takes a changeover through the end of one block. If the result is
-// newly [Committed], the caller must return the swap to [View.Incoming] in this block.
+// newly [Committed], the caller must return the swap to view.New in this block.
 func (p Progress) Advance(rules Rules, view View) Progress {
 	switch p.Phase {
 	case Planned, Linked:

@@ -13,32 +13,29 @@ const shedAfterBlocks = 10
 type Shedding struct {
 	// Offered is the whole set, as its source offers it.
 	Offered Set
+	// Shed is who was left out until now, whether offered or not.
+	Shed Roll
 	// Allowance limits new shedding, which concentrates power in those who
 	// remain. The power of those already shed counts against it.
 	Allowance int64
 }
 
-// StillShed lists those who were shed, and have sent no heartbeat since. Nothing
-// else brings one back, since seating the dead again could stall the chain: not
-// a change of power, of plan or of source, nor a time out of the source's set.
-func (v View) StillShed() Roll {
-	shed := Roll{}
-	for address := range v.Shed {
-		if _, back := v.Heartbeats[address]; !back {
+// Next says who is left out from now on. More are shed only while a plan is pending.
+//
+// Only a heartbeat brings one back, since seating the dead again could stall the
+// chain: not a change of power or of plan, nor a time out of the source's set.
+func (s Shedding) Next(rules Rules, phase Phase, view View) Roll {
+	heard, shed := view.Heartbeats.Ready(), Roll{}
+	for address := range s.Shed {
+		if !heard[address] {
 			shed[address] = true
 		}
 	}
-	return shed
-}
-
-// Next says who is left out from now on. More are shed only while a plan is pending.
-func (s Shedding) Next(rules Rules, phase Phase, view View) Roll {
-	shed := view.StillShed()
 	if !phase.Pending() {
 		return shed
 	}
 	silent := view.Silences.lasting(window{shedAfterBlocks, rules.ShedAfter}, view.Now)
-	candidates := s.Offered.Only(silent).Without(shed).Without(view.Heartbeats.Ready())
+	candidates := s.Offered.Only(silent).Without(shed).Without(heard)
 	slices.SortStableFunc(candidates, func(a, b Member) int { return cmp.Compare(b.Power, a.Power) })
 
 	left := s.Allowance - s.Offered.Only(shed).Total()

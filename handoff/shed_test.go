@@ -28,15 +28,10 @@ func TestShedding(t *testing.T) {
 		"a cancellation seats nobody": {phase: handoff.Cancelled, shed: []int{0}, silent: []int{1}, silentFor: 10, want: []int{0}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			shedding := handoff.Shedding{Offered: set(10, 15, 20, 55), Allowance: 33}
+			shedding := handoff.Shedding{Offered: set(10, 15, 20, 55), Shed: roll(c.shed...), Allowance: 33}
 			require.Equal(t, roll(c.want...), shedding.Next(defaults, c.phase, handoff.View{
-				Now: at(100), Shed: roll(c.shed...), Silences: each(at(100-c.silentFor), c.silent...), Heartbeats: each(at(98), c.heartbeats...),
+				Now: at(100), Silences: each(at(100-c.silentFor), c.silent...), Heartbeats: each(at(98), c.heartbeats...),
 			}))
 		})
 	}
-}
-
-func TestASwapLeavesOutThoseWhoAreStillShed(t *testing.T) {
-	view := handoff.View{New: set(10, 20, 70), Shed: roll(0, 1), Heartbeats: each(at(98), 1, 2)}
-	require.Equal(t, roll(1, 2), view.Incoming().Roll())
 }

@@ -10,6 +10,8 @@ One entry for each decision: the problem, what was tried, the figures, and what 
 - [One module returns the set, as a difference from what CometBFT has](one-module-returns-the-set.md)
 - [Any set to any set](any-set-to-any-set.md)
 - [Who may supply the hub's updates](hijacked-channels.md)
+- [The hub's newest set](the-hubs-newest-set.md)
+- [Shed until heard from](shed-until-heard.md)
 - [Leaving a hub](leaving-a-hub.md)
 - [Heartbeats from a remote signer](remote-signers.md)
 - [The signing guard](signing-guard.md)

@@ -26,3 +26,9 @@ The model found no fault in the rules. It was written after them.
 Three plans need thirteen heights and a choice of source for each, on top of 2.7 million states for nine heights and one.
 So `route.pml` drops what the first model has settled (votes, single nodes, pruning), and keeps what one handoff can do to
 another. It stores 2,143,369 states, and takes 4 s. It too was written after the code, and found no fault in it.
+
+## So has the choice of who is seated
+
+Both models began with the hub's launch set being current, and left shedding out. Two real faults lay in just those two
+places: [a stale launch set](the-hubs-newest-set.md), and [shed validators seated again](shed-until-heard.md). `seating.pml`
+has the hub's queue, a second approval, and three validators to shed. Its variants `PROVE_NEWEST` and `CAP_ONLY_NEW` are the code as it was.

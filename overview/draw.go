@@ -21,6 +21,7 @@ func Draw(status *types.QueryStatusResponse, retired []types.Member, names Names
 	latest := status.Changeover
 	p := &Picture{
 		Height: status.Height, Phase: PhaseOf(latest.Phase), Alarm: status.Alarm,
+		ShedPower: status.ShedPower, ShedAllowance: latest.ShedAllowance,
 		Handoffs: []int64{}, Links: []Link{}, Nodes: []Node{}, Unread: []string{},
 	}
 	if p.Phase != Idle {

@@ -28,6 +28,9 @@ type Picture struct {
 	// New is the set that waits and, from the swap on, the one that signs.
 	New  Set   `json:"new"`
 	Held *Held `json:"held"`
+	// ShedPower is the power of those who are shed. No more are shed beyond the allowance, but it can grow past it.
+	ShedPower     int64 `json:"shed_power"`
+	ShedAllowance int64 `json:"shed_allowance"`
 	// Alarm says why the source in power can no longer be relied on to keep the set current, if so.
 	Alarm string `json:"alarm,omitempty"`
 	// Handoffs is L of each swap there has been, oldest first.

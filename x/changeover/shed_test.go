@@ -38,14 +38,6 @@ func (c *chain) isSeated(name string) bool {
 }
 
 func TestOnlyAHeartbeatSeatsAShedValidatorAgain(t *testing.T) {
-	// swap hands the chain to a source that offers old1 too.
-	swap := func(h *hubStore, terms types.Terms, ready powers) {
-		h.do(&types.MsgCancel{Authority: governance})
-		h.do(plan(h, terms, types.Rules{Patience: 1}))
-		h.startBeating(ready)
-		h.until(types.PhaseSwitched)
-	}
-	living := powers{"old2": 25, "old3": 25, "old4": 20}
 	for name, disturb := range map[string]func(*hubStore){
 		"a plan made again": func(h *hubStore) { h.replan() },
 		"a plan that sheds nobody": func(h *hubStore) {
@@ -62,25 +54,7 @@ func TestOnlyAHeartbeatSeatsAShedValidatorAgain(t *testing.T) {
 			h.blocks(3)
 			require.NoError(h, h.app.StakingKeeper.Unjail(h.state(), consAddress("old1")))
 		},
-		"an export":         func(h *hubStore) { h.restartFromExport() },
-		"a swap to staking": func(h *hubStore) { swap(h, &types.StakingTerms{}, living) },
-		"a swap to a list":  func(h *hubStore) { swap(h, listOf(oldSet), living) },
-		"a swap to a hub": func(h *hubStore) {
-			h.linkUp("0", oldSet)
-			swap(h, terms("0"), living)
-		},
-		"an update from a hub": func(h *hubStore) {
-			h.linkUp("0", newSet)
-			h.complete(newSet)
-			h.update(powers{"old1": 1})
-		},
-		"a swap away and back": func(h *hubStore) {
-			h.linkUp("0", newSet)
-			h.complete(newSet)
-			h.do(plan(h, &types.StakingTerms{}, types.Rules{Patience: 1}))
-			h.startBeating(living)
-			h.until(types.PhaseCommitted)
-		},
+		"an export": func(h *hubStore) { h.restartFromExport() },
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := shedding(t, oldSet, "old1")
@@ -99,6 +73,46 @@ func TestOnlyAHeartbeatSeatsAShedValidatorAgain(t *testing.T) {
 			require.Empty(t, h.status().Shed)
 		})
 	}
+}
+
+// A swap seats the source's exact set, so it is the gate that keeps the dead from stalling it.
+func TestASwapCountsAShedMemberOfTheNewSetAsAbsent(t *testing.T) {
+	grown := powers{"old1": 36, "old2": 25, "old3": 25, "old4": 20}
+	for name, prepare := range map[string]func(*hubStore) types.Terms{
+		"staking": func(h *hubStore) types.Terms { h.delegate("old1", 6); return &types.StakingTerms{} },
+		"list":    func(*hubStore) types.Terms { return listOf(grown) },
+		"hub":     func(h *hubStore) types.Terms { h.linkUp("0", grown); return terms("0") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := shedding(t, oldSet, "old1")
+			next := prepare(h)
+			h.do(&types.MsgCancel{Authority: governance})
+			h.do(plan(t, next, types.Rules{Patience: 1}))
+			h.startBeating(powers{"old2": 25, "old3": 25, "old4": 20})
+			h.blocks(30)
+			require.Equal(t, types.PhaseLinked, h.phase())
+			require.False(t, h.isSeated("old1"))
+
+			delete(h.down, "old1")
+			h.beating["old1"] = true
+			h.until(types.PhaseSwitched)
+			h.requireSeated(grown)
+		})
+	}
+}
+
+func TestAHubValidatorThatIsShedStaysOutThroughTheHubsUpdates(t *testing.T) {
+	h := switched(t, newSet)
+	clear(h.beating)
+	h.do(plan(t, &types.StakingTerms{}, types.Rules{}))
+	h.down["new2"] = true
+	h.blocks(14)
+	for _, power := range []int64{31, 0, 90} {
+		h.update(powers{"new2": power})
+		h.blocks(3)
+		h.requireSeated(powers{"new1": 40, "new3": 20, "new4": 10})
+	}
+	require.EqualValues(t, 90, h.status().ShedPower)
 }
 
 func TestPlanningAgainDoesNotAddToWhatMayBeShed(t *testing.T) {

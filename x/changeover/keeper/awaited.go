@@ -14,7 +14,7 @@ import (
 func (s situation) awaited(d decision) handoff.Set {
 	switch {
 	case d.swap:
-		return s.planned.set.Only(d.shed)
+		return nil
 	case d.held != nil:
 		return s.current.set.Apply(s.planned.set)
 	}

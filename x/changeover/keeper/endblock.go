@@ -32,7 +32,8 @@ func (k *Keeper) EndBlock(ctx sdk.Context) ([]abci.ValidatorUpdate, error) {
 		return nil, err
 	}
 	if s.latest.Phase.Pending() && advanced.Phase.Swapped() {
-		return k.seat(ctx, s, decision{source: s.destination, offered: view.New, set: view.Incoming(), shed: view.StillShed(), swap: true})
+		// The whole set, even a member that the last one had shed: the gate has counted that one as absent.
+		return k.seat(ctx, s, decision{source: s.destination, set: view.New, swap: true})
 	}
 	return k.seat(ctx, s, s.follow(view, votersWhere(ctx, present).Roll()))
 }

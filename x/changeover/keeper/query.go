@@ -46,12 +46,13 @@ func (q queries) Status(goCtx context.Context, _ *types.QueryStatusRequest) (*ty
 			answer.Handoffs++
 		}
 	}
-	for _, m := range s.current.set.Apply(s.planned.set).Only(view.Shed) {
+	shed := types.RollOf(s.seating.Shed)
+	for _, m := range s.current.set.Only(shed) {
 		answer.Shed = append(answer.Shed, consAddress(m.Address))
 	}
 	if len(s.seating.Absentees) > 0 && s.current.lack == nil {
 		rules, _ := s.holdRules(view.Now.Height)
-		answer.HeldUntil = new(rules.HeldUntil(s.current.set.Without(view.Shed), types.AbsenteesOf(s.seating.Absentees)))
+		answer.HeldUntil = new(rules.HeldUntil(s.current.set.Without(shed), types.AbsenteesOf(s.seating.Absentees)))
 	}
 	switch {
 	case s.latest.Phase.Pending():

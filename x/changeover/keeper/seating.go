@@ -21,11 +21,10 @@ var (
 
 // decision is which set CometBFT should have after this block.
 type decision struct {
-	source  types.Source
-	offered handoff.Set
-	set     handoff.Set
-	shed    handoff.Roll
-	swap    bool
+	source types.Source
+	set    handoff.Set
+	shed   handoff.Roll
+	swap   bool
 	// held says why the set is not the one that the source offers, and absentees for whom it waits.
 	held      error
 	absentees handoff.Absentees
@@ -34,17 +33,17 @@ type decision struct {
 // follow decides on a block without a swap: seat what the incumbent source
 // offers, less those who are shed, unless that must be held.
 func (s situation) follow(view handoff.View, signed handoff.Roll) decision {
-	stay := decision{source: s.incumbent, offered: s.current.set, set: s.seated, shed: view.Shed, held: s.current.lack}
+	stay := decision{source: s.incumbent, set: s.seated, shed: types.RollOf(s.seating.Shed), held: s.current.lack}
 	if stay.held != nil {
 		return stay
 	}
-	shedding := handoff.Shedding{Offered: s.current.set, Allowance: s.latest.ShedAllowance}
+	shedding := handoff.Shedding{Offered: s.current.set, Shed: stay.shed, Allowance: s.latest.ShedAllowance}
 	shed := shedding.Next(s.latest.Rules(), handoff.Phase(s.latest.Phase), view)
 	wanted := s.current.set.Without(shed)
 	if stay.absentees, stay.held = s.reasonToHold(wanted, view, signed); stay.held != nil {
 		return stay
 	}
-	return decision{source: s.incumbent, offered: s.current.set, set: wanted, shed: shed}
+	return decision{source: s.incumbent, set: wanted, shed: shed}
 }
 
 func (s situation) reasonToHold(wanted handoff.Set, view handoff.View, signed handoff.Roll) (handoff.Absentees, error) {
@@ -113,7 +112,7 @@ func (s situation) seatingAfter(given handoff.Set, d decision, now handoff.Momen
 	seating := types.Seating{
 		Validators: types.ValidatorsOf(d.set),
 		Shed:       types.AddressesOf(d.shed),
-		ShedPower:  d.offered.Only(d.shed).Total(),
+		ShedPower:  s.current.set.Only(d.shed).Total(),
 		Absentees:  types.StoredAbsentees(d.absentees),
 	}
 	if !slices.Equal(given, d.set) {
@@ -141,10 +140,8 @@ func announce(ctx sdk.Context, s situation, d decision) error {
 	for _, m := range s.current.set.Only(d.shed).Without(wasShed) {
 		events = append(events, &types.EventShed{Address: consAddress(m.Address)})
 	}
-	for _, address := range wasShed.Sorted() {
-		if !d.shed[address] {
-			events = append(events, &types.EventReinstated{Address: consAddress(address)})
-		}
+	for _, m := range d.set.Only(wasShed).Without(d.shed) {
+		events = append(events, &types.EventReinstated{Address: consAddress(m.Address)})
 	}
 	if d.held != nil && s.seating.HeldSince == nil {
 		logger(ctx).Info("holding a change of validators", "reason", d.held)

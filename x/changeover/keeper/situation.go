@@ -49,7 +49,7 @@ func (k *Keeper) situation(ctx sdk.Context) (s situation, err error) {
 
 // view adds what the chain has heard from validators, for the rules to decide on.
 func (k *Keeper) view(ctx sdk.Context, s situation) (view handoff.View, err error) {
-	view = handoff.View{Now: now(ctx), Old: s.seated, New: s.planned.set, Shed: types.RollOf(s.seating.Shed)}
+	view = handoff.View{Now: now(ctx), Old: s.seated, New: s.planned.set}
 	if view.Heartbeats, err = readMoments(ctx, k.heartbeats); err != nil {
 		return view, err
 	}

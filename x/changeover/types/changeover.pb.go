@@ -636,8 +636,8 @@ func (m *Validator) GetPower() int64 {
 // what its source offers.
 type Seating struct {
 	Validators []Validator `protobuf:"bytes,1,rep,name=validators,proto3" json:"validators"`
-	// Validators left out for silence, until they send a heartbeat. They stay
-	// on this list while no source offers them, and through a swap.
+	// Validators left out for silence, until they send a heartbeat or there is
+	// a swap. They stay on this list while their source does not offer them.
 	Shed [][]byte `protobuf:"bytes,2,rep,name=shed,proto3" json:"shed,omitempty"`
 	// Since when an update has been held for lack of a live quorum, if one is.
 	HeldSince *time.Time `protobuf:"bytes,3,opt,name=held_since,json=heldSince,proto3,stdtime" json:"held_since,omitempty"`

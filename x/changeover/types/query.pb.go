@@ -80,7 +80,7 @@ type QueryStatusResponse struct {
 	Seated []Member `protobuf:"bytes,4,rep,name=seated,proto3" json:"seated"`
 	// The set that waits: the new one until the swap, and later a held update.
 	Next []Member `protobuf:"bytes,5,rep,name=next,proto3" json:"next"`
-	// The addresses of validators that a source offers, and that have been shed.
+	// The addresses of validators that the source in power offers, and that have been shed.
 	Shed []string `protobuf:"bytes,6,rep,name=shed,proto3" json:"shed,omitempty"`
 	// Since when an update has been held, if one is.
 	HeldSince *time.Time `protobuf:"bytes,7,opt,name=held_since,json=heldSince,proto3,stdtime" json:"held_since,omitempty"`

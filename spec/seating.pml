@@ -1,0 +1,125 @@
+/*
+ * Who is seated: a hub that queues its updates until an epoch, a plan that is cancelled and approved
+ * again, and validators that are shed. It leaves out heights and votes, which changeover.pml has.
+ * Rules are removed as there, with -DWITHOUT=NAME.
+ */
+
+#define PROVE_NEWEST    1 /* no set is offered until it is proven to be the hub's newest */
+#define PROOF_PER_PLAN  2 /* the proof is of a header after the plan's last approval */
+#define ALL_RECEIVED    3 /* every packet that the hub had sent by then has been received */
+#define WHOLE_QUEUE     4 /* and every update that it had queued is folded in */
+#define FOLD_ONCE       5 /* such an update changes nothing when it comes again as a packet */
+#define PROVE_SILENCE   6 /* that there has been no update can be proven too */
+#define CAP_ONLY_NEW    7 /* the allowance limits new shedding, and brings nobody back */
+#define SHED_UNOFFERED  8 /* a validator stays shed while its source does not offer it */
+
+#ifndef WITHOUT
+#define WITHOUT 0
+#endif
+#define RULE(name) (WITHOUT != name)
+
+#define EPOCHS 3
+#define PLANS  2
+
+mtype = { Idle, Pending, Cancelled, Swapped };
+
+mtype phase = Idle;
+byte  plans;
+
+/* ---- The hub. Its sets are numbered from 0, the launch set, and update n leads to set n. ---- */
+
+byte  epochs, decided, sent;            /* updates above sent, up to decided, are in its queue */
+bool  channelOpen;
+
+bool  carried;                          /* a courier has a proof, of: */
+byte  carriedDecided, carriedSent, carriedPlan;
+
+byte  received, version;                /* on the chain: packets, and the set that it has */
+bool  proven;
+
+/* ---- Three validators, whom the hub's sets have too. The others never miss a block, and have 4 between them. ---- */
+
+#define ALL 7
+#define Power(set) (((set) & 1) * stake + (((set) >> 1) & 1) + (((set) >> 2) & 1))
+
+byte  stake = 1;                        /* the first one's power, which a delegation raises */
+byte  offered = ALL, seated = ALL, shed, allowance;
+
+/* What the properties watch. */
+byte  atApproval, atSwap;               /* the hub's set at the last approval, and the set swapped in */
+byte  unheard;                          /* shed, and with no heartbeat since */
+bool  atRest;
+
+/* Shedding.Next, and Keeper.seat */
+inline seat() {
+	shed = (RULE(SHED_UNOFFERED) -> shed : shed & offered);
+	shed = (RULE(CAP_ONLY_NEW) || Power(shed & offered) <= allowance -> shed : shed & (shed - 1));
+	seated = offered & ~shed
+}
+
+#define Validator(v) \
+	:: atomic { phase == Pending && (seated & v) && Power((shed | v) & offered) <= allowance && !(silenced & v) -> \
+		silenced = silenced | v; shed = shed | v; unheard = unheard | v; seat() } \
+	:: atomic { (shed & offered & v) -> shed = shed & ~v; unheard = unheard & ~v; seat() } /* a heartbeat */
+
+#define MayProve (carried && (!RULE(PROOF_PER_PLAN) || carriedPlan == plans) && \
+	(!RULE(ALL_RECEIVED) || received >= carriedSent) && (RULE(PROVE_SILENCE) || carriedDecided > 0))
+
+/* ---- Everything that can happen next ---- */
+
+active proctype world() {
+	byte silenced;                      /* each falls silent once, and the first is jailed once, so that runs end */
+	bool jailed;
+	do
+	/* Keeper.Plan. Its allowance is a third, or nothing. */
+	:: atomic { plans < PLANS && (phase == Idle || phase == Cancelled) ->
+		if
+		:: allowance = (4 + Power(offered)) / 3
+		:: allowance = 0
+		fi;
+		plans++; phase = Pending; atApproval = decided; proven = proven && !RULE(PROOF_PER_PLAN); seat() }
+	:: atomic { phase == Pending && plans < PLANS -> phase = Cancelled }
+	:: atomic { phase == Pending && !channelOpen -> channelOpen = true }
+
+	/* An epoch may change the set or not. The hub sends its queue only then, and only on an open channel. */
+	:: atomic { epochs < EPOCHS ->
+		if
+		:: decided++
+		:: skip
+		fi;
+		epochs++; sent = (channelOpen -> decided : sent) }
+	:: atomic { received < sent ->
+		received++;
+		version = (RULE(FOLD_ONCE) && received < version -> version : received) }
+
+	/* hub.Keeper.ProveNewest. A courier may keep a proof for any time before it shows it. */
+	:: atomic { channelOpen && !proven && (!carried || carriedPlan != plans) ->
+		carried = true; carriedDecided = decided; carriedSent = sent; carriedPlan = plans }
+	:: atomic { !proven && MayProve ->
+		proven = true;
+		version = (RULE(WHOLE_QUEUE) && carriedDecided > carriedSent && carriedDecided > version -> carriedDecided : version) }
+
+	/* A swap seats the whole set. The gate, which is in changeover.pml, has counted the shed as absent. */
+	:: atomic { phase == Pending && channelOpen && (proven || !RULE(PROVE_NEWEST)) ->
+		phase = Swapped; atSwap = version; shed = 0; unheard = 0; seat() }
+
+	Validator(1) Validator(2) Validator(4)
+	:: atomic { stake < 3 -> stake++; seat() }
+	:: atomic { !jailed -> jailed = true; offered = ALL & ~1; seat() }
+	:: atomic { offered != ALL -> offered = ALL; seat() }
+
+	:: timeout -> atRest = true; break
+	od
+}
+
+/* ---- The properties ---- */
+
+#define never_a_replaced_set (phase != Swapped || atSwap >= atApproval && version >= atSwap)
+#define the_swap_is_made     (!atRest || phase == Swapped)
+#define shed_until_heard     ((seated & unheard) == 0)
+
+#ifndef PROPERTY
+#define PROPERTY (never_a_replaced_set && the_swap_is_made && shed_until_heard)
+#endif
+
+never { do :: assert(PROPERTY) od }
