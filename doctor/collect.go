@@ -8,9 +8,12 @@ import (
 	"time"
 
 	cryptoenc "github.com/cometbft/cometbft/crypto/encoding"
+	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/cosmos/cosmos-sdk/types/bech32"
 	consensustypes "github.com/cosmos/cosmos-sdk/x/consensus/types"
 	distributiontypes "github.com/cosmos/cosmos-sdk/x/distribution/types"
+	protocolpool "github.com/cosmos/cosmos-sdk/x/protocolpool/types"
+	"github.com/cosmos/gogoproto/grpc"
 	provider "github.com/cosmos/interchain-security/v7/x/ccv/provider/types"
 
 	"changeover/courier"
@@ -68,14 +71,26 @@ func (f *Facts) readChain(ctx context.Context, network gather.Network) error {
 	if err != nil {
 		return err
 	}
-	pool, err := distributiontypes.NewQueryClient(network.Chain).CommunityPool(ctx, &distributiontypes.QueryCommunityPoolRequest{})
-	if err != nil {
+	if f.CommunityPool, err = communityPool(ctx, network.Chain); err != nil {
 		return err
 	}
 	f.Unbonding, f.EvidenceWindow = staking.UnbondingTime, consensus.Params.GetEvidence().GetMaxAgeDuration()
-	f.CommunityPool, _ = pool.Pool.TruncateDecimal()
 	f.Governance, err = network.Governance(ctx)
 	return err
+}
+
+// communityPool asks x/distribution, which refuses to answer on a chain that keeps the pool in x/protocolpool.
+func communityPool(ctx context.Context, chain grpc.ClientConn) (sdk.Coins, error) {
+	own, ownErr := distributiontypes.NewQueryClient(chain).CommunityPool(ctx, &distributiontypes.QueryCommunityPoolRequest{})
+	if ownErr == nil {
+		whole, _ := own.Pool.TruncateDecimal()
+		return whole, nil
+	}
+	external, err := protocolpool.NewQueryClient(chain).CommunityPool(ctx, &protocolpool.QueryCommunityPoolRequest{})
+	if err != nil {
+		return nil, ownErr
+	}
+	return external.Pool, nil
 }
 
 func readHub(ctx context.Context, network gather.Network, terms *overview.HubTerms) (*Hub, error) {

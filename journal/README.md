@@ -13,6 +13,7 @@ One entry for each decision: the problem, what was tried, the figures, and what 
 - [The hub's newest set](the-hubs-newest-set.md)
 - [Shed until heard from](shed-until-heard.md)
 - [Leaving a hub](leaving-a-hub.md)
+- [What the hub is paid, and who decides](paying-the-hub.md)
 - [Heartbeats from a remote signer](remote-signers.md)
 - [The signing guard](signing-guard.md)
 - [Two nodes that dial each other at once](dialling-at-once.md)

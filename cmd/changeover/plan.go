@@ -15,6 +15,7 @@ import (
 	"changeover/doctor"
 	"changeover/gather"
 	"changeover/propose"
+	hubtypes "changeover/x/changeover/hub/types"
 	"changeover/x/changeover/types"
 )
 
@@ -23,6 +24,7 @@ type planFlags struct {
 	propose.Choices
 	source, consumer, list string
 	hub                    propose.HubChoices
+	feeShare               types.Fraction
 }
 
 // sources fill in a plan's terms, and say who gets the chain, for each value of --to.
@@ -30,7 +32,8 @@ var sources = map[string]func(context.Context, gather.Network, *planFlags) error
 	"hub": func(ctx context.Context, network gather.Network, f *planFlags) error {
 		terms, owner, err := propose.HubTerms(ctx, network, f.consumer, f.hub)
 		if err == nil {
-			f.Terms, f.To = terms, fmt.Sprintf("the validators of %s, as its consumer %s, which %s owns", network.Hub.ID(), f.consumer, owner)
+			f.Terms, terms.FeeShare = terms, f.feeShare
+			f.To = fmt.Sprintf("the validators of %s, for %s of the fees, as its consumer %s, which %s owns", network.Hub.ID(), terms.Share(), f.consumer, owner)
 		}
 		return err
 	},
@@ -102,6 +105,8 @@ A list is a file such as ` + listExample,
 	flags.StringVar(&f.consumer, "consumer", "", "the `ID` that the hub assigned")
 	flags.StringVar(&f.list, "list", "", "the JSON `FILE` of validators, with --to list")
 	addHubFlags(cmd, &f.hub)
+	f.feeShare = types.Fraction(hubtypes.Terms{}.Share())
+	flags.Var((*fraction)(&f.feeShare), "fee-share", "the hub's share of the fees in the reward denominations")
 	flags.Var((*fraction)(&f.Rules.Margin), "margin", "the ready share at which the gate opens without waiting")
 	flags.DurationVar(&f.Rules.Patience, "patience", f.Rules.Patience, "below the margin, how long ready power must reach no new high")
 	flags.Var((*fraction)(&f.Rules.ShedCap), "shed-cap", "the most power that may be shed for silence; 0/1 sheds nobody")

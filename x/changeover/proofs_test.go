@@ -36,9 +36,9 @@ func foreignKey(power int64) abci.ValidatorUpdate {
 
 func TestAProvenLaunchThatTheChainCannotUseIsRefused(t *testing.T) {
 	h := planned(t, types.Rules{})
-	elsewhere, greedy := launchOf("0", newSet.updates()), launchOf("0", newSet.updates())
+	elsewhere, neverPaying := launchOf("0", newSet.updates()), launchOf("0", newSet.updates())
 	elsewhere.ConnectionId = "connection-5"
-	greedy.Params.ConsumerRedistributionFraction = "2"
+	neverPaying.Params.BlocksPerDistributionTransmission = 0
 
 	for complaint, genesis := range map[string]*ccv.ConsumerGenesisState{
 		"the set is empty":        launchOf("0", nil),
@@ -47,7 +47,7 @@ func TestAProvenLaunchThatTheChainCannotUseIsRefused(t *testing.T) {
 		"a key of type secp256k1": launchOf("0", []abci.ValidatorUpdate{foreignKey(1)}),
 		"invalid size":            launchOf("0", []abci.ValidatorUpdate{{Power: 1}}),
 		"connection-5":            elsewhere,
-		"greater than 1":          greedy,
+		"must be positive":        neverPaying,
 	} {
 		require.ErrorContains(t, h.try(h.launch(genesis)), complaint)
 	}

@@ -8,7 +8,6 @@ import (
 	connectiontypes "github.com/cosmos/ibc-go/v10/modules/core/03-connection/types"
 	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
 	"github.com/cosmos/ibc-go/v10/modules/core/exported"
-	ccv "github.com/cosmos/interchain-security/v7/x/ccv/types"
 
 	"changeover/x/changeover/hub/types"
 	changeover "changeover/x/changeover/types"
@@ -78,13 +77,6 @@ func (k *Keeper) checkConnection(ctx sdk.Context, terms types.Terms) (clientID s
 	return connection.ClientId, nil
 }
 
-// withRewards takes from the plan what is this chain's to decide, and not the hub's.
-func withRewards(params ccv.ConsumerParams, terms types.Terms) ccv.ConsumerParams {
-	params.DistributionTransmissionChannel = terms.TransferChannelId
-	params.RewardDenoms = terms.RewardDenoms
-	return params
-}
-
 // EndBlock serves the link whose validators signed the block, and winds down any that did before.
 func (k *Keeper) EndBlock(ctx sdk.Context, inPower changeover.Terms) error {
 	links, err := k.allLinks(ctx)
@@ -99,7 +91,9 @@ func (k *Keeper) EndBlock(ctx sdk.Context, inPower changeover.Terms) error {
 			err = k.serve(ctx, link, *terms)
 		case link.Stage == types.StageServing:
 			if !hubInPower {
-				k.listValidators(ctx, nil)
+				if err := k.listValidators(ctx, nil); err != nil {
+					return err
+				}
 			}
 			err = k.beginLeaving(ctx, link)
 		case link.Stage >= types.StageLeaving:

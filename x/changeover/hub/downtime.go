@@ -2,15 +2,49 @@ package hub
 
 import (
 	"context"
+	"errors"
 
+	"cosmossdk.io/collections"
 	"cosmossdk.io/math"
 	abci "github.com/cometbft/cometbft/abci/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
+	"github.com/cosmos/cosmos-sdk/x/slashing"
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 	consumerkeeper "github.com/cosmos/interchain-security/v7/x/ccv/consumer/keeper"
 
 	"changeover/x/changeover/hub/types"
 )
+
+// countAbsences has x/slashing count who missed the last commit.
+func (k *Keeper) countAbsences(ctx sdk.Context) error {
+	for _, vote := range ctx.VoteInfos() {
+		if err := k.keepStartHeight(ctx, vote.Validator.Address); err != nil {
+			return err
+		}
+	}
+	return slashing.BeginBlocker(ctx, k.downtime)
+}
+
+// keepStartHeight undoes what the chain's own staking has done to a hub validator's signing info. Bonding the
+// same key there moves the start height to the present, and nobody is reported within a window of that.
+func (k *Keeper) keepStartHeight(ctx sdk.Context, address sdk.ConsAddress) error {
+	if _, seated := k.consumer.GetCCValidator(ctx, address); !seated {
+		return nil
+	}
+	info, err := k.downtime.GetValidatorSigningInfo(ctx, address)
+	if err != nil {
+		return err
+	}
+	start, err := k.startHeights.Get(ctx, address)
+	if errors.Is(err, collections.ErrNotFound) {
+		return k.startHeights.Set(ctx, address, info.StartHeight)
+	}
+	if err != nil || info.StartHeight == start {
+		return err
+	}
+	info.StartHeight = start
+	return k.downtime.SetValidatorSigningInfo(ctx, address, info)
+}
 
 // downtimeReporter stands in for staking when x/slashing finds a validator down.
 type downtimeReporter struct {

@@ -25,6 +25,7 @@ import (
 	democracy "github.com/cosmos/interchain-security/v7/x/ccv/democracy/distribution"
 	ccv "github.com/cosmos/interchain-security/v7/x/ccv/types"
 
+	"changeover/x/changeover/community"
 	"changeover/x/changeover/hub/types"
 )
 
@@ -59,12 +60,12 @@ type Config struct {
 
 // Keeper holds what the chain knows of its hubs.
 type Keeper struct {
-	accounts     authkeeper.AccountKeeper
-	bank         bankkeeper.Keeper
-	distribution distrkeeper.Keeper
-	transfer     ccv.IBCTransferKeeper
-	ibc          *ibckeeper.Keeper
-	consumer     consumerkeeper.Keeper
+	accounts  authkeeper.AccountKeeper
+	bank      bankkeeper.Keeper
+	community community.Pool
+	transfer  ccv.IBCTransferKeeper
+	ibc       *ibckeeper.Keeper
+	consumer  consumerkeeper.Keeper
 	// downtime shares its store with the chain's slashing keeper, so monitors
 	// find every validator's signing info in the usual place.
 	downtime  slashingkeeper.Keeper
@@ -72,22 +73,25 @@ type Keeper struct {
 
 	links   collections.Map[uint64, types.Link]
 	hijacks collections.Map[string, types.Hijack] // by channel
+	// startHeights is when each seated validator's absences began to count.
+	startHeights collections.Map[[]byte, int64]
 }
 
 // New makes a keeper.
 func New(cfg Config) *Keeper {
 	schema := collections.NewSchemaBuilder(runtime.NewKVStoreService(cfg.Keys[types.StoreKey]))
 	k := &Keeper{
-		accounts:     cfg.Accounts,
-		bank:         cfg.Bank,
-		distribution: cfg.Distribution,
-		transfer:     cfg.Transfer,
-		ibc:          cfg.IBC,
-		democracy:    democracy.NewAppModule(cfg.Codec, cfg.Distribution, cfg.Accounts, cfg.Bank, *cfg.Staking, authtypes.FeeCollectorName, nil),
+		accounts:  cfg.Accounts,
+		bank:      cfg.Bank,
+		community: community.Pool{Distribution: cfg.Distribution, Bank: cfg.Bank},
+		transfer:  cfg.Transfer,
+		ibc:       cfg.IBC,
+		democracy: democracy.NewAppModule(cfg.Codec, cfg.Distribution, cfg.Accounts, cfg.Bank, *cfg.Staking, authtypes.FeeCollectorName, nil),
 
 		links: collections.NewMap(schema, collections.NewPrefix(1), "links", collections.Uint64Key, codec.CollValue[types.Link](cfg.Codec)),
 		hijacks: collections.NewMap(schema, collections.NewPrefix(2), "hijacks",
 			collections.StringKey, codec.CollValue[types.Hijack](cfg.Codec)),
+		startHeights: collections.NewMap(schema, collections.NewPrefix(3), "start_heights", collections.BytesKey, collections.Int64Value),
 	}
 	k.downtime = slashingkeeper.NewKeeper(cfg.Codec, nil, runtime.NewKVStoreService(cfg.Keys[slashingtypes.StoreKey]),
 		downtimeReporter{&k.consumer, k}, cfg.Authority)

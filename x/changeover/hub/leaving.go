@@ -31,8 +31,22 @@ func (k *Keeper) beginLeaving(ctx sdk.Context, link types.Link) (err error) {
 		Denoms: k.consumer.AllowedRewardDenoms(ctx),
 	}
 	link.Farewell.Began.Height, link.Farewell.Began.Time = ctx.BlockHeight(), ctx.BlockTime()
+	k.claimPurse(ctx, purse(link))
 	k.payOwed(ctx, link, params)
+	attempt(ctx, link, "return to the stakers what the hub cannot be sent", func(ctx sdk.Context) error {
+		return k.moveAllBut(ctx, link.Farewell.Denoms, HubRewardsAccount, authtypes.FeeCollectorName)
+	})
 	return k.enter(ctx, link, types.StageLeaving)
+}
+
+// claimPurse makes the purse a plain account. Anyone can work out its address beforehand and put a vesting
+// account there, whose one locked coin would fail every payment of the whole balance.
+func (k *Keeper) claimPurse(ctx sdk.Context, address sdk.AccAddress) {
+	account := k.accounts.GetAccount(ctx, address)
+	if account == nil {
+		account = k.accounts.NewAccountWithAddress(ctx, address)
+	}
+	k.accounts.SetAccount(ctx, authtypes.NewBaseAccount(address, nil, account.GetAccountNumber(), 0))
 }
 
 // windDown closes the provider channel once the hub has its rewards and reports,

@@ -24,7 +24,9 @@ func (k *Keeper) serve(ctx sdk.Context, link types.Link, terms types.Terms) (err
 	if err != nil {
 		return err
 	}
-	k.consumer.EndBlockRD(ctx)
+	if err := k.splitFees(ctx); err != nil {
+		return err
+	}
 	k.sendReports(ctx, link)
 	return nil
 }
@@ -45,9 +47,18 @@ func (k *Keeper) beginServing(ctx sdk.Context, link types.Link) error {
 }
 
 // listValidators keeps the consumer keeper's list of validators in step with CometBFT's.
-func (k *Keeper) listValidators(ctx sdk.Context, set handoff.Set) {
+func (k *Keeper) listValidators(ctx sdk.Context, set handoff.Set) error {
 	known := handoff.NewSet(changeover.ChangesOf(k.consumer.MustGetCurrentValidatorsAsABCIUpdates(ctx))...)
-	k.consumer.ApplyCCValidatorChanges(ctx, changeover.UpdatesOf(known.ChangesTo(set)))
+	changes := known.ChangesTo(set)
+	k.consumer.ApplyCCValidatorChanges(ctx, changeover.UpdatesOf(changes))
+	for _, change := range changes {
+		if change.Power == 0 {
+			if err := k.startHeights.Remove(ctx, change.Address[:]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // reportsOn says whether the consumer keeper's queue of downtime reports is for that channel.

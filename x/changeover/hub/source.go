@@ -7,7 +7,6 @@ import (
 
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
-	"github.com/cosmos/cosmos-sdk/x/slashing"
 	"github.com/cosmos/ibc-go/v10/modules/core/exported"
 
 	"changeover/handoff"
@@ -72,7 +71,9 @@ func (s source) cutOff(ctx sdk.Context, link types.Link) string {
 }
 
 func (s source) Seated(ctx sdk.Context, set handoff.Set) error {
-	s.listValidators(ctx, set)
+	if err := s.listValidators(ctx, set); err != nil {
+		return err
+	}
 	link, err := s.linkTo(ctx, s.terms)
 	if err != nil {
 		return err
@@ -84,10 +85,10 @@ func (s source) Seated(ctx sdk.Context, set handoff.Set) error {
 // Reckon pays the chain's own stakers, who stay on as its representatives, and
 // counts which of the hub's validators missed the last commit.
 func (s source) Reckon(ctx sdk.Context) error {
-	if err := s.democracy.AllocateTokens(ctx); err != nil {
+	if err := s.payStakers(ctx); err != nil {
 		return err
 	}
-	return slashing.BeginBlocker(ctx, s.downtime)
+	return s.countAbsences(ctx)
 }
 
 // Judge has nothing to do. The hub punishes only on the evidence itself, which
@@ -97,16 +98,11 @@ func (source) Judge(sdk.Context) error { return nil }
 // PayBonus adds to the hub's rewards, which it shares by power among all its
 // validators: it has no way to be told who signed.
 func (s source) PayBonus(ctx sdk.Context, amount sdk.Coins, _ handoff.Set) (sdk.DecCoins, error) {
-	pool, err := s.distribution.FeePool.Get(ctx)
-	if err != nil {
-		return nil, err
-	}
-	available, _ := pool.CommunityPool.TruncateDecimal()
 	var bonus sdk.Coins
-	for _, coin := range amount.Min(available) {
+	for _, coin := range amount {
 		if slices.Contains(s.consumer.AllowedRewardDenoms(ctx), coin.Denom) {
 			bonus = bonus.Add(coin)
 		}
 	}
-	return sdk.NewDecCoinsFromCoins(bonus...), s.distribution.DistributeFromFeePool(ctx, bonus, authtypes.NewModuleAddress(HubRewardsAccount))
+	return sdk.NewDecCoinsFromCoins(bonus...), s.community.Distribution.DistributeFromFeePool(ctx, bonus, authtypes.NewModuleAddress(HubRewardsAccount))
 }

@@ -121,7 +121,11 @@ func (k *Keeper) payBonus(ctx sdk.Context, history types.History) error {
 		return err
 	}
 	trial, keep := ctx.CacheContext()
-	paid, err := outgoing.PayBonus(trial, changeover.Plan.HandoffBonus, votersWhere(ctx, signedBlock))
+	var paid sdk.DecCoins
+	bonus, err := k.community.Draw(trial, changeover.Plan.HandoffBonus)
+	if err == nil {
+		paid, err = outgoing.PayBonus(trial, bonus, votersWhere(ctx, signedBlock))
+	}
 	if err != nil {
 		logger(ctx).Error("the handoff bonus could not be paid", "plan", changeover.Id, "err", err)
 		return nil

@@ -18,6 +18,7 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
 	"changeover/handoff"
+	"changeover/x/changeover/community"
 	"changeover/x/changeover/types"
 )
 
@@ -41,6 +42,7 @@ type Config struct {
 	Authority       string
 	ConsensusParams ConsensusParams
 	OwnStake        OwnStake
+	Community       community.Pool
 	// Destinations are what else a plan may name.
 	Destinations []types.Destination
 }
@@ -51,6 +53,7 @@ type Keeper struct {
 	authority       string
 	consensusParams ConsensusParams
 	ownStake        OwnStake
+	community       community.Pool
 	destinations    []types.Destination
 
 	changeovers collections.Map[uint64, types.Changeover]
@@ -70,6 +73,7 @@ func New(cfg Config) *Keeper {
 		authority:       cfg.Authority,
 		consensusParams: cfg.ConsensusParams,
 		ownStake:        cfg.OwnStake,
+		community:       cfg.Community,
 		destinations:    append([]types.Destination{cfg.OwnStake}, cfg.Destinations...),
 
 		changeovers: collections.NewMap(schema, collections.NewPrefix(1), "changeovers",

@@ -25,12 +25,7 @@ func (s source) Reckon(ctx sdk.Context) error {
 }
 
 func (s source) PayBonus(ctx sdk.Context, amount sdk.Coins, signers handoff.Set) (sdk.DecCoins, error) {
-	pool, err := s.OwnStake.Distribution.FeePool.Get(ctx)
-	if err != nil {
-		return nil, err
-	}
-	available, _ := pool.CommunityPool.TruncateDecimal()
-	paid := s.share(ctx, amount.Min(available), signers, signers.Total(),
+	paid := s.share(ctx, amount, signers, signers.Total(),
 		func(ctx sdk.Context, payee sdk.AccAddress, amount sdk.Coins) error {
 			return s.OwnStake.Distribution.DistributeFromFeePool(ctx, amount, payee)
 		})

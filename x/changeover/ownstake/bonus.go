@@ -11,14 +11,13 @@ import (
 )
 
 // PayBonus shares an amount from the community pool among signers by power, as
-// an ordinary reward. A pool that has run short pays what it has.
+// an ordinary reward.
 func (s *Source) PayBonus(ctx sdk.Context, amount sdk.Coins, signers handoff.Set) (sdk.DecCoins, error) {
 	pool, err := s.Distribution.FeePool.Get(ctx)
 	if err != nil {
 		return nil, err
 	}
-	available, _ := pool.CommunityPool.TruncateDecimal()
-	bonus, total := sdk.NewDecCoinsFromCoins(amount.Min(available)...), signers.Total()
+	bonus, total := sdk.NewDecCoinsFromCoins(amount...), signers.Total()
 	if bonus.IsZero() {
 		return nil, nil
 	}

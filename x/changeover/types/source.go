@@ -28,7 +28,7 @@ type Source interface {
 	Reckon(ctx sdk.Context) error
 	// Judge deals with the misbehaviour in ctx, which dates from its time in power.
 	Judge(ctx sdk.Context) error
-	// PayBonus shares an amount from the community pool, as far as that reaches,
+	// PayBonus shares an amount that x/distribution's community pool holds,
 	// among those of its validators who signed a handoff. It says what it paid.
 	PayBonus(ctx sdk.Context, amount sdk.Coins, signers handoff.Set) (sdk.DecCoins, error)
 	// Alarm says why the source can no longer keep its set current, or is empty.

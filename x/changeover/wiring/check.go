@@ -38,6 +38,9 @@ func (cfg Config) check() error {
 	if err := cfg.checkModules(); err != nil {
 		return err
 	}
+	if err := cfg.community().Check(cfg.Accounts); err != nil {
+		return err
+	}
 	if cfg.Hub != nil {
 		if err := cfg.Hub.Check(cfg); err != nil {
 			return err

@@ -22,6 +22,7 @@ import (
 	stakingkeeper "github.com/cosmos/cosmos-sdk/x/staking/keeper"
 
 	"changeover/x/changeover"
+	"changeover/x/changeover/community"
 	"changeover/x/changeover/keeper"
 	"changeover/x/changeover/list"
 	"changeover/x/changeover/ownstake"
@@ -93,6 +94,7 @@ func Install(cfg Config) (*Changeover, error) {
 		Authority:       cfg.Staking.GetAuthority(),
 		ConsensusParams: cfg.Consensus.ParamsStore,
 		OwnStake:        own,
+		Community:       cfg.community(),
 		Destinations:    destinations,
 	})
 	c.Add(changeover.AppModule{Keeper: c.Keeper})
@@ -102,6 +104,10 @@ func Install(cfg Config) (*Changeover, error) {
 		c.handleUpgrade()
 	}
 	return c, cfg.Configurator.Error()
+}
+
+func (cfg Config) community() community.Pool {
+	return community.Pool{Distribution: *cfg.Distribution, Bank: cfg.Bank}
 }
 
 // Mount adds a store, for an [Extension].

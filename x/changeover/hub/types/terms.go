@@ -9,6 +9,7 @@ import (
 	host "github.com/cosmos/ibc-go/v10/modules/core/24-host"
 	ccv "github.com/cosmos/interchain-security/v7/x/ccv/types"
 
+	"changeover/handoff"
 	changeover "changeover/x/changeover/types"
 )
 
@@ -35,6 +36,9 @@ func (t *Terms) Validate() error {
 	if err := ccv.ValidateDenoms(t.RewardDenoms); err != nil {
 		return fmt.Errorf("reward denoms: %w", err)
 	}
+	if share := t.Share(); !share.IsShare() {
+		return fmt.Errorf("the fee share is %s, but must be from 0 to 1", share)
+	}
 	if t.MaxSilence < 0 {
 		return fmt.Errorf("max silence is %s, but must not be negative", t.MaxSilence)
 	}
@@ -44,6 +48,11 @@ func (t *Terms) Validate() error {
 // SameConsumer reports whether both name one consumer on one hub.
 func (t Terms) SameConsumer(other Terms) bool {
 	return t.ConsumerId == other.ConsumerId && t.ConnectionId == other.ConnectionId
+}
+
+// Share is the hub's part of the fees. The default is that of Interchain Security.
+func (t Terms) Share() handoff.Fraction {
+	return cmp.Or(handoff.Fraction(t.FeeShare), handoff.Fraction{Numerator: 1, Denominator: 4})
 }
 
 // Silence is how old the chain's newest header of the hub may be.

@@ -33,6 +33,8 @@ import (
 	consensuskeeper "github.com/cosmos/cosmos-sdk/x/consensus/keeper"
 	"github.com/cosmos/cosmos-sdk/x/distribution"
 	distrkeeper "github.com/cosmos/cosmos-sdk/x/distribution/keeper"
+	poolkeeper "github.com/cosmos/cosmos-sdk/x/protocolpool/keeper"
+	pooltypes "github.com/cosmos/cosmos-sdk/x/protocolpool/types"
 	"github.com/cosmos/cosmos-sdk/x/slashing"
 	slashingkeeper "github.com/cosmos/cosmos-sdk/x/slashing/keeper"
 	"github.com/cosmos/cosmos-sdk/x/staking"
@@ -40,6 +42,7 @@ import (
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 	"github.com/stretchr/testify/require"
 
+	"changeover/x/changeover/community"
 	"changeover/x/changeover/types"
 	"changeover/x/changeover/wiring"
 )
@@ -64,12 +67,33 @@ func TestAChainWithNoHubGoesToAListAndBack(t *testing.T) {
 	c.handOver(&types.StakingTerms{}, staker)
 }
 
+func TestTheBonusIsPaidOutOfProtocolPool(t *testing.T) {
+	staker, listed := ed25519.GenPrivKey(), ed25519.GenPrivKey()
+	c := start(t, staker)
+	held := func(module string) int64 {
+		return c.pool.Bank.GetBalance(c.state(), authtypes.NewModuleAddress(module), "coin").Amount.Int64()
+	}
+	require.NoError(t, c.pool.Bank.MintCoins(c.state(), pooltypes.ModuleName, sdk.NewCoins(sdk.NewInt64Coin("coin", 1000))))
+	c.bonus = sdk.NewCoins(sdk.NewInt64Coin("coin", 600))
+	c.handOver(&types.ListTerms{Validators: []types.Listed{{PubKey: types.PublicKey{Ed25519: listed.PubKey().Bytes()}, Power: 1}}}, listed)
+	require.EqualValues(t, 400, held(pooltypes.ModuleName))
+	require.EqualValues(t, 600, held("distribution"), "as the signer's reward")
+
+	drawn, err := c.pool.Draw(c.state(), c.bonus)
+	require.NoError(t, err)
+	require.Equal(t, "400coin", drawn.String(), "a pool that has run short pays what it has")
+	require.NoError(t, c.pool.PassOn(c.state()))
+	require.EqualValues(t, 400, held(pooltypes.ProtocolPoolEscrowAccount))
+}
+
 type chain struct {
 	*testing.T
 	app        *baseapp.BaseApp
 	changeover *wiring.Changeover
 	sets       map[int64]*cmttypes.ValidatorSet
 	hashes     map[int64][]byte
+	pool       community.Pool
+	bonus      sdk.Coins
 }
 
 func start(t *testing.T, staker crypto.PrivKey) *chain {
@@ -77,18 +101,21 @@ func start(t *testing.T, staker crypto.PrivKey) *chain {
 	cdc := encoding.Codec
 	app := baseapp.NewBaseApp("plain", log.NewNopLogger(), dbm.NewMemDB(), encoding.TxConfig.TxDecoder(), baseapp.SetChainID(chainID))
 	app.SetInterfaceRegistry(encoding.InterfaceRegistry)
-	keys := storetypes.NewKVStoreKeys("acc", "bank", "staking", "distribution", "slashing", "evidence", "consensus")
+	keys := storetypes.NewKVStoreKeys("acc", "bank", "staking", "distribution", "slashing", "evidence", "consensus", "protocolpool")
 	app.MountKVStores(keys)
 
 	addresses, staked := address.NewBech32Codec(sdk.Bech32PrefixAccAddr), []string{authtypes.Burner, authtypes.Staking}
 	consensus := consensuskeeper.NewKeeper(cdc, runtime.NewKVStoreService(keys["consensus"]), authority, runtime.EventService{})
 	accounts := authkeeper.NewAccountKeeper(cdc, runtime.NewKVStoreService(keys["acc"]), authtypes.ProtoBaseAccount, map[string][]string{
 		authtypes.FeeCollectorName: nil, "distribution": nil, stakingtypes.BondedPoolName: staked, stakingtypes.NotBondedPoolName: staked,
+		pooltypes.ModuleName: {authtypes.Minter}, pooltypes.ProtocolPoolEscrowAccount: nil,
 	}, addresses, sdk.Bech32PrefixAccAddr, authority)
 	banking := bankkeeper.NewBaseKeeper(cdc, runtime.NewKVStoreService(keys["bank"]), accounts, nil, authority, app.Logger())
 	stake := stakingkeeper.NewKeeper(cdc, runtime.NewKVStoreService(keys["staking"]), accounts, banking, authority,
 		address.NewBech32Codec(sdk.Bech32PrefixValAddr), address.NewBech32Codec(sdk.Bech32PrefixConsAddr))
-	rewards := distrkeeper.NewKeeper(cdc, runtime.NewKVStoreService(keys["distribution"]), accounts, banking, stake, authtypes.FeeCollectorName, authority)
+	pool := poolkeeper.NewKeeper(cdc, runtime.NewKVStoreService(keys["protocolpool"]), accounts, banking, authority)
+	rewards := distrkeeper.NewKeeper(cdc, runtime.NewKVStoreService(keys["distribution"]), accounts, banking, stake, authtypes.FeeCollectorName, authority,
+		distrkeeper.WithExternalCommunityPool(pool))
 	slashes := slashingkeeper.NewKeeper(cdc, encoding.Amino, runtime.NewKVStoreService(keys["slashing"]), stake, authority)
 	offences := evidencekeeper.NewKeeper(cdc, runtime.NewKVStoreService(keys["evidence"]), stake, slashes, addresses, runtime.ProvideCometInfoService())
 	stake.SetHooks(stakingtypes.NewMultiStakingHooks(rewards.Hooks(), slashes.Hooks()))
@@ -127,7 +154,7 @@ func start(t *testing.T, staker crypto.PrivKey) *chain {
 	validators, err := cmttypes.PB2TM.ValidatorUpdates(started.Validators)
 	require.NoError(t, err)
 	first := cmttypes.NewValidatorSet(validators)
-	c := &chain{t, app, installed, map[int64]*cmttypes.ValidatorSet{0: {}, 1: first, 2: first}, map[int64][]byte{}}
+	c := &chain{t, app, installed, map[int64]*cmttypes.ValidatorSet{0: {}, 1: first, 2: first}, map[int64][]byte{}, community.Pool{Distribution: rewards, Bank: banking}, nil}
 	c.block()
 	return c
 }
@@ -157,6 +184,7 @@ func (c *chain) state() sdk.Context {
 func (c *chain) handOver(terms types.Terms, next crypto.PrivKey) {
 	plan, err := types.NewPlan(terms, types.Rules{})
 	require.NoError(c, err)
+	plan.HandoffBonus = c.bonus
 	_, err = c.changeover.Keeper.Plan(c.state(), &types.MsgPlan{Authority: authority, Plan: plan})
 	require.NoError(c, err)
 	for range 20 {

@@ -6,8 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
+	distrtypes "github.com/cosmos/cosmos-sdk/x/distribution/types"
+	minttypes "github.com/cosmos/cosmos-sdk/x/mint/types"
 	transferkeeper "github.com/cosmos/ibc-go/v10/modules/apps/transfer/keeper"
 	porttypes "github.com/cosmos/ibc-go/v10/modules/core/05-port/types"
 	ibckeeper "github.com/cosmos/ibc-go/v10/modules/core/keeper"
@@ -43,6 +46,8 @@ func (h *Hub) Check(cfg wiring.Config) error {
 		return errors.New("IBC has no router yet: call Install after the IBC keeper's SetRouter")
 	case h.IBC.PortKeeper.Router.HasRoute(hub.Port) || cfg.Modules.Modules[hub.ConsumerModuleName] != nil:
 		return errors.New("the application has Interchain Security's consumer already: remove its module and its IBC route, which Install supplies")
+	case slices.Index(cfg.Modules.OrderBeginBlockers, minttypes.ModuleName) > slices.Index(cfg.Modules.OrderBeginBlockers, distrtypes.ModuleName):
+		return errors.New("x/mint begins a block after x/distribution, so a hub would take its share of inflation for fees: put it first in SetOrderBeginBlockers")
 	}
 	for _, name := range []string{hub.LocalRewardsAccount, hub.HubRewardsAccount} {
 		if cfg.Accounts.GetModuleAddress(name) == nil {
