@@ -7,7 +7,7 @@ GOLANGCI_LINT ?= .tools/golangci-lint
 
 # Go decides for itself which of our own binaries are stale.
 build: bin/interchain-security-pd
-	go build -o bin/ $(wildcard ./cmd/changeover ./larkspur/cmd/larkspurd ./rehearsal/rogue/larkspurd-rogue)
+	go build -o bin/ $(wildcard ./cmd/changeover ./larkspur/cmd/larkspurd ./rehearsal/rogue/larkspurd-rogue ./rehearsal/stock/larkspurd-stock)
 	go build -o bin/linkd ./stock/link
 
 # The hub is ICS's provider, unmodified and on its own pins.

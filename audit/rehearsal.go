@@ -12,6 +12,7 @@ func rehearsal() Group {
 	return Group{"The rehearsal was the one written", []Check{
 		{ID: "run", Title: "The run was carried through", run: (*auditor).runWasCompleted},
 		{ID: "faults", Title: "Every fault was carried out", run: (*auditor).faultsWereCarriedOut},
+		{ID: "attacks", Title: "Every attack reached a node", run: (*auditor).attacksWereDelivered},
 		{ID: "comeback", Title: "Validators that faults let go reached the tip again", run: (*auditor).validatorsComeBack},
 		{ID: "pruning", Title: "Blocks really were pruned", run: (*auditor).blocksWerePruned},
 	}}

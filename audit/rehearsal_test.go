@@ -26,6 +26,14 @@ var rehearsalDoctorings = []doctoring{
 		s.manifest.Faults = []record.PlannedFault{{Do: "kill"}}
 		s.add(record.Entry{Fault: &record.Fault{Error: "no such process"}})
 	}},
+	{"an attack that never got through", "attacks", "the attack garbage never", []string{"6.7"}, func(s *specimen) {
+		s.inject("attack", []string{"stranger0"}, s.truth.Marked(record.LoadBegan), 0)
+		s.add(record.Entry{Node: "stranger0", Attack: &record.Attack{Name: "false-height", Delivered: 3}})
+		s.add(record.Entry{Node: "stranger0", Attack: &record.Attack{Name: "garbage"}})
+	}},
+	{"strangers that never attacked", "attacks", "any stranger's word", []string{"6.7"}, func(s *specimen) {
+		s.inject("attack", []string{"stranger0"}, s.truth.Marked(record.LoadBegan), 0)
+	}},
 	{"a validator that never came back", "comeback", "new0 was not at the tip", []string{"6.1"}, func(s *specimen) {
 		s.keepAway("new0", 2*time.Minute)
 	}},

@@ -40,7 +40,7 @@ func (n *Network) windDown() error {
 	if n.stopPlaying(); n.first() {
 		_ = n.member.State(n.contact, playOver, true) // it fails only if we are interrupted
 	}
-	n.stopAll(layout.Watcher, layout.Load, layout.Relayer, layout.Courier)
+	n.stopAll(layout.Stranger, layout.Watcher, layout.Load, layout.Relayer, layout.Courier)
 	n.meet("clients stopped")
 	n.stopAll(layout.Observer) // last, since it must see whatever the others did
 	for _, p := range n.own(n.Layout.Processes) {

@@ -62,6 +62,9 @@ func (n *Network) mayStrike(p *layout.Process, verbs ...scenario.Verb) bool {
 
 // chainNodeCommand runs the product's own binary wherever the scenario allows.
 func (n *Network) chainNodeCommand(p *layout.Process) process.Command {
+	if p.StockComet {
+		return n.nodeCommand(p, n.binaries.stock)
+	}
 	if !n.mayStrike(p, rogueVerbs...) {
 		return n.nodeCommand(p, n.binaries.chain)
 	}

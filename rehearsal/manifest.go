@@ -55,6 +55,8 @@ func (n *Network) writeManifest() error {
 			m.Nodes = append(m.Nodes, node)
 		case p.Role == layout.Relayer || p.Role == layout.Courier:
 			m.Relayers = append(m.Relayers, manifestRelayer(l, p))
+		case p.Role == layout.Stranger:
+			m.Strangers = append(m.Strangers, p.Name)
 		case p.Role == layout.Watcher:
 			m.Watchers = append(m.Watchers, p.Name)
 		}

@@ -19,7 +19,7 @@ import (
 )
 
 // binaries are the paths of the programs that a rehearsal runs.
-type binaries struct{ tool, chain, rogue, hub, link, hermes string }
+type binaries struct{ tool, chain, rogue, stock, hub, link, hermes string }
 
 func findBinaries(options Options, s scenario.Scenario) (_ binaries, err error) {
 	var missing []error
@@ -37,6 +37,9 @@ func findBinaries(options Options, s scenario.Scenario) (_ binaries, err error) 
 	found := binaries{tool: findIn(options.BinDir, "changeover"), chain: find("larkspurd"), hub: find("interchain-security-pd"), link: find("linkd")}
 	if s.Uses(rogueVerbs...) {
 		found.rogue = find("larkspurd-rogue")
+	}
+	if s.Chain.StockSentries {
+		found.stock = find("larkspurd-stock")
 	}
 	if slices.ContainsFunc(s.Relayers, func(g scenario.RelayerGroup) bool { return g.Style == scenario.Hermes }) {
 		found.hermes, err = relayer.FindHermes()

@@ -114,6 +114,12 @@ func (n *Network) command(p *layout.Process) (process.Command, error) {
 		return n.actorCommand(p, n.loadConfig(p))
 	case layout.Observer:
 		return n.actorCommand(p, n.observerConfig(p))
+	case layout.Seed:
+		return n.actorCommand(p, seedConfig(n, p))
+	case layout.Stranger:
+		command, err := n.actorCommand(p, strangerConfig(n, p))
+		command.Env = []string{"GOMAXPROCS=1"}
+		return command, err
 	case layout.Watcher:
 		return n.actorCommand(p, n.watcherConfig(p))
 	default:

@@ -37,7 +37,7 @@ func (n *Network) takePart() {
 	stateGenerated.on(n, n.releaseFounders)
 	linksOpened.on(n, func(_ context.Context, opened []openedLink) error {
 		n.learnLinks(opened)
-		return n.launch(n.Layout.Role(layout.Relayer, layout.Courier, layout.Watcher)...)
+		return n.launch(n.Layout.Role(layout.Relayer, layout.Courier, layout.Watcher, layout.Stranger)...)
 	})
 	loadBegun.on(n, func(ctx context.Context, height int64) error {
 		n.background(ctx, n.sampleUsage)

@@ -78,7 +78,7 @@ func (n *Network) startChains(ctx context.Context, founded time.Time) error {
 			return err
 		}
 	}
-	if err := n.launch(n.Layout.Role(layout.Observer, layout.Gateway)...); err != nil {
+	if err := n.launch(n.Layout.Role(layout.Observer, layout.Gateway, layout.Seed)...); err != nil {
 		return err
 	}
 	for _, chain := range n.Layout.Chains() {
@@ -197,6 +197,7 @@ func (n *Network) homeOf(chain layout.Chain, node *layout.Process) home.Node {
 	settings := home.Node{Process: node, GasPrice: chain.GasPrice(), Pace: home.PaceFor(n.blockTime(chain))}
 	if chain.ID == n.Layout.Chain.ID {
 		settings.Retention = home.RetentionFor(n.Scenario.Chain)
+		settings.Public = home.PublicFor(n.Scenario)
 		settings.NoArchive = !n.Scenario.Chain.Archive
 		settings.StateSync = home.StateSync{
 			RPC:         node.Via(chain.Gateway.RPC),

@@ -28,6 +28,7 @@ type Run struct {
 	Faults   []*Fault // the Manifest's, and then one for each loss of a machine
 	Outages  []Outage
 	Setbacks map[string]*Setback
+	Attacks  map[string]int // how often strangers delivered each that they tried, by name
 
 	// Entries that are kept as they are, each in order of time.
 	Marks, Saved, Lookups, Unserved, Followed, Usage, Strain, Panics []record.Entry
@@ -79,6 +80,7 @@ func newRun(manifest *record.Manifest) (*Run, error) {
 	r := &Run{
 		Manifest: manifest,
 		Setbacks: map[string]*Setback{},
+		Attacks:  map[string]int{},
 		Statuses: map[string][]record.Entry{},
 		keys:     verify.Keyring{},
 		sets:     map[string]*verify.Set{},
@@ -146,6 +148,8 @@ func (r *Run) add(e record.Entry) {
 		r.addLoss(e)
 	case e.Strain != nil:
 		r.Strain = append(r.Strain, e)
+	case e.Attack != nil:
+		r.Attacks[e.Attack.Name] += e.Attack.Delivered
 	case e.Panics != nil:
 		r.Panics = append(r.Panics, e)
 	}

@@ -36,6 +36,7 @@ type Entry struct {
 	Strain *Strain
 	Loss   *Loss
 	Panics *Panics
+	Attack *Attack
 }
 
 // A Hash identifies a transaction, as CometBFT does.
@@ -200,6 +201,13 @@ type Fault struct {
 	Nodes []string // the nodes, relayers or couriers that it holds
 	Ended bool     // false when it begins; true once it has been undone
 	Error string   // why it could not be carried out
+}
+
+// An Attack is how often the stranger that the entry's Node names has delivered one of its attacks, since it last
+// said. With a count of zero, it says that it is trying.
+type Attack struct {
+	Name      string
+	Delivered int
 }
 
 // Usage is what the entry's Node has cost since its process started.

@@ -16,6 +16,8 @@ import (
 	"changeover/rehearsal/load"
 	"changeover/rehearsal/observer"
 	"changeover/rehearsal/relayer"
+	"changeover/rehearsal/seed"
+	"changeover/rehearsal/stranger"
 	"changeover/rehearsal/watcher"
 )
 
@@ -26,6 +28,8 @@ var actors = map[string]actor{
 	"load":     actorOf(load.Run),
 	"observer": actorOf(observer.Run),
 	"relayer":  actorOf(relayer.Run),
+	"seed":     actorOf(seed.Run),
+	"stranger": actorOf(stranger.Run),
 	"watcher":  actorOf(watcher.Run),
 }
 

@@ -21,6 +21,13 @@ type Behaviour struct {
 	Lie        bool          `json:"lie,omitempty"`
 	Equivocate bool          `json:"equivocate,omitempty"`
 	Skew       time.Duration `json:"skew,omitempty"`
+	Attack     Band          `json:"attack,omitzero"`
+}
+
+// A Band is the strangers who attack together, and one's place among them, from 0. They share the work out by it.
+type Band struct {
+	Size int `json:"size"`
+	Rank int `json:"rank"`
 }
 
 // Write replaces the file at path in one step, so that no reader sees half of it.

@@ -13,7 +13,7 @@ type condition struct {
 	behaviour behaviour.Behaviour
 }
 
-func conditionUnder(holds map[int]scenario.Fault) condition {
+func conditionUnder(holds map[int]scenario.Fault, band behaviour.Band) condition {
 	var c condition
 	for _, f := range holds {
 		switch f.Do {
@@ -27,6 +27,8 @@ func conditionUnder(holds map[int]scenario.Fault) condition {
 			c.behaviour.Equivocate = true
 		case scenario.Skew:
 			c.behaviour.Skew += f.Amount.Duration
+		case scenario.Attack:
+			c.behaviour.Attack = band
 		case scenario.Reorder:
 			c.behaviour.Reorder = true
 		case scenario.Duplicate:
@@ -46,6 +48,6 @@ func damagesDisk(do scenario.Verb) bool {
 
 // removesForGood reports whether those whom a fault strikes will never be of use to a client again.
 func removesForGood(f scenario.Fault) bool {
-	c := conditionUnder(map[int]scenario.Fault{0: f})
+	c := conditionUnder(map[int]scenario.Fault{0: f}, behaviour.Band{})
 	return f.For == 0 && (c.down || c.paused || f.Do == scenario.Partition)
 }

@@ -249,6 +249,8 @@ func (e *Engine) impose(ctx context.Context, i int, names []string) (undo func()
 		return nil, e.Delegate(ctx, f, e.processes(names))
 	case scenario.Crash:
 		return infallible(func() {}), e.each(names, func(t *target) error { return e.crash(ctx, i, t) })
+	case scenario.Attack:
+		_ = e.each(names, func(t *target) error { return t.enlist(names) }) // which cannot fail
 	case scenario.Partition:
 		return infallible(e.Wire.Partition(names...)), nil
 	case scenario.Slow:

@@ -2,6 +2,7 @@ package faults
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -18,6 +19,7 @@ type target struct {
 
 	mu        sync.Mutex
 	holds     map[int]scenario.Fault
+	band      behaviour.Band // of a stranger, in the latest attack that picked it
 	launched  bool
 	actual    condition
 	corrupted bool
@@ -37,6 +39,13 @@ func (t *target) launch() error {
 	defer t.mu.Unlock()
 	t.launched = true
 	return t.reconcile()
+}
+
+func (t *target) enlist(among []string) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.band = behaviour.Band{Size: len(among), Rank: slices.Index(among, t.Name)}
+	return nil
 }
 
 func (t *target) hold(index int, f scenario.Fault, random *rand.Rand) error {
@@ -70,7 +79,7 @@ func (t *target) release(index int) error {
 
 // reconcile brings the process into the condition that its faults ask for.
 func (t *target) reconcile() error {
-	want := conditionUnder(t.holds)
+	want := conditionUnder(t.holds, t.band)
 	want.down = want.down || !t.launched
 	if want.behaviour != t.actual.behaviour {
 		if err := behaviour.Write(t.network.BehaviourPath(t.Process), want.behaviour); err != nil {

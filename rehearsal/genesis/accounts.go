@@ -65,6 +65,11 @@ func (b Builder) funded(chain layout.Chain) ([]sdk.AccAddress, error) {
 	for _, p := range slices.Concat(chain.Founders(), l.Role(layout.Relayer, layout.Courier)) {
 		addresses = append(addresses, layout.Address(p.AccountKey()))
 	}
+	if chain.ID == l.Chain.ID {
+		for _, stranger := range l.Role(layout.Stranger) {
+			addresses = append(addresses, layout.Address(stranger.AccountKey()), layout.Address(stranger.SpareAccountKey()))
+		}
+	}
 	isEnd := func(counterparty layout.Chain) bool { return chain.ID == l.Chain.ID || chain.ID == counterparty.ID }
 	if isEnd(l.Hub) {
 		addresses = append(addresses, layout.Address(l.OpenerKey(l.Hub.ID)))

@@ -3,11 +3,13 @@
 package home
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -29,6 +31,7 @@ type Node struct {
 	Retention Retention
 	StateSync StateSync
 	NoArchive bool
+	Public    Public
 }
 
 // StateSync says how a node fetches state. The zero value is for one that never does.
@@ -67,14 +70,16 @@ func (n Node) cometConfig() table {
 			"laddr":                  "tcp://" + n.Host.Bind(n.RPC),
 			"pprof_laddr":            n.Profiler,
 			"max_request_batch_size": 100,
-			"max_open_connections":   10_000,
+			"max_open_connections":   cmp.Or(n.Public.RPCConnections, 10_000),
 			"max_body_bytes":         8 << 20, // a path of headers of a large set
 		},
 		"p2p": table{
 			"laddr":                            "tcp://" + n.Host.Bind(n.P2P),
 			"persistent_peers":                 n.peers(),
 			"persistent_peers_max_dial_period": "1s",
-			"pex":                              false,
+			"pex":                              len(n.Seeds) > 0,
+			"seeds":                            n.seeds(),
+			"external_address":                 n.externalAddress(),
 			"addr_book_strict":                 false,
 			"allow_duplicate_ip":               true,
 			"max_num_inbound_peers":            n.inboundPeers(),
@@ -101,7 +106,7 @@ func (n Node) inboundPeers() int {
 	if len(n.Sentries) > 0 {
 		return 0
 	}
-	return 40
+	return 40 + n.Public.ExtraPeers
 }
 
 func ids(nodes ...*layout.Process) string {
@@ -122,7 +127,28 @@ func (n Node) peers() string {
 	return strings.Join(addresses, ",")
 }
 
+func (n Node) seeds() string {
+	var addresses []string
+	for _, seed := range n.Seeds {
+		addresses = append(addresses, fmt.Sprintf("%s@%s", seed.NodeKey().ID(), seed.P2P))
+	}
+	return strings.Join(addresses, ",")
+}
+
+// externalAddress is what seed nodes pass on, since the node may listen on every interface.
+func (n Node) externalAddress() string {
+	if len(n.Seeds) == 0 {
+		return ""
+	}
+	return n.P2P
+}
+
+// swarmPeers is empty where the node can go by what its peers announce, strangers too, as it does by default.
 func (n Node) swarmPeers() (addresses []string) {
+	proxied := func(peer *layout.Process) bool { return n.Via(peer.P2P) != peer.P2P }
+	if len(n.Seeds) > 0 || n.Public.ExtraPeers > 0 && !slices.ContainsFunc(n.Peers, proxied) {
+		return nil
+	}
 	for _, peer := range n.Peers {
 		if peer.Swarm != "" {
 			addresses = append(addresses, n.Via(peer.Swarm))

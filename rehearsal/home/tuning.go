@@ -47,7 +47,7 @@ func RetentionFor(chain scenario.Chain) Retention {
 	if chain.KeepBlocks > 0 {
 		r.States = max(min(chain.KeepBlocks, int64(mostStateAge/chain.BlockTime)), int64(leastStateAge/chain.BlockTime), 2)
 	}
-	if chain.StockNodes > 0 || chain.Snapshots {
+	if chain.StockNodes > 0 || chain.StockSentries || chain.Snapshots {
 		r.SnapshotInterval, r.Snapshots = max(2, int64(betweenSnapshots(chain.StateBytes)/chain.BlockTime)), 2
 	}
 	return r
@@ -61,3 +61,19 @@ func betweenSnapshots(stateBytes int64) time.Duration {
 }
 
 func clamp(d, least, most time.Duration) time.Duration { return min(max(d, least), most) }
+
+// Public is the room that a node has for those whom it does not know. The zero value is for a closed network.
+type Public struct {
+	ExtraPeers     int
+	RPCConnections int
+}
+
+// PublicFor lets every stranger in as a peer, so that none of their attacks is kept out by luck. The RPC has
+// CometBFT's usual limit unless the load needs more, so that they can reach it with few connections.
+func PublicFor(s scenario.Scenario) Public {
+	const connectionsPerStranger, usualRPCLimit = 3, 900
+	if s.Strangers == 0 {
+		return Public{}
+	}
+	return Public{ExtraPeers: connectionsPerStranger * s.Strangers, RPCConnections: max(usualRPCLimit, int(5*s.Load.Rate))}
+}

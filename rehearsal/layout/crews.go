@@ -46,7 +46,13 @@ func (l *Layout) addChain(s scenario.Scenario) {
 		}
 	}
 	l.addSentries(s.Chain)
+	if l.addSeeds(s.Chain.Seeds); s.Chain.Seeds == 0 {
+		l.connectCrews(reigns)
+	}
+	l.addGateway(&l.Chain)
+}
 
+func (l *Layout) connectCrews(reigns []int) {
 	for reign, crew := range reigns {
 		if slices.Index(reigns, crew) == reign {
 			l.mesh(fronts(l.Crew(reign)))
@@ -55,7 +61,6 @@ func (l *Layout) addChain(s scenario.Scenario) {
 			bridge(fronts(l.Crew(reign)), fronts(l.Crew(reign-1)))
 		}
 	}
-	l.addGateway(&l.Chain)
 }
 
 // Crew lists the nodes that run the set of a reign, with any full nodes that come and go with them.

@@ -68,6 +68,9 @@ func New(s scenario.Scenario, hosts ...Host) *Layout {
 	for i := range s.Links.Watchers {
 		l.add(&Process{Name: name("watcher", i), Role: Watcher, Index: i})
 	}
+	for i := range s.Strangers {
+		l.add(&Process{Name: name("stranger", i), Role: Stranger, Index: i})
+	}
 	for i := range loadClients(s) {
 		l.add(&Process{Name: name("load", i), Role: Load, Index: i})
 	}
@@ -79,6 +82,7 @@ func New(s scenario.Scenario, hosts ...Host) *Layout {
 	l.place(s)
 	l.assignAddresses()
 	l.layRoutes()
+	l.routeStrangers()
 	return l
 }
 

@@ -72,6 +72,8 @@ func (l *Layout) needOf(s scenario.Scenario, p *Process) Need {
 		need.Cores = 0.1 + 0.01*float64(len(p.Links))
 	case Watcher:
 		need.Cores = 0.01
+	case Stranger:
+		need.Cores = 0.005 * float64(len(l.Chain.Public()))
 	}
 	return need
 }

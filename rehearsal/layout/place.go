@@ -53,7 +53,7 @@ func (l *Layout) place(s scenario.Scenario) {
 		}
 		return cmp.Or(cmp.Compare(strain(a), strain(b)), cmp.Compare(a.chainNodes, b.chainNodes), cmp.Compare(a.Has.Cores, b.Has.Cores))
 	})
-	services := slices.Concat(l.Role(Observer)[:1], l.loadWithEndpoints(), l.Role(Observer, Gateway)) // the heaviest first
+	services := slices.Concat(l.Role(Observer)[:1], l.loadWithEndpoints(), l.Role(Observer, Gateway, Seed)) // the heaviest first
 	l.put(s, services, func(h *share) bool { return !h.validators }, func(a, b *share, n Need) int {
 		lateness := func(h *share) float64 {
 			switch {
@@ -74,6 +74,8 @@ func (l *Layout) place(s scenario.Scenario) {
 	}
 	l.put(s, slices.Concat(l.Role(HubNode), l.linkPrimaries(), l.Role(LinkNode)), freeOfServices, sparingTheChain)
 	l.put(s, slices.Concat(l.Role(Courier), l.Role(Relayer, Watcher)), func(*share) bool { return true }, sparingTheChain)
+	// To other machines a stranger has its host's address, and nodes may hold that against whoever shares it.
+	l.put(s, l.Role(Stranger), func(h *share) bool { return !h.services && h.chainNodes == 0 }, sparingTheChain)
 }
 
 // put places each process that has no host yet on the best of the preferred

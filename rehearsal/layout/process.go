@@ -15,11 +15,13 @@ const (
 	LinkNode = Role(scenario.LinkNodes)
 	Relayer  = Role(scenario.Relayers)
 	Courier  = Role(scenario.CourierProcesses)
+	Stranger = Role(scenario.Strangers)
 
 	Gateway  Role = "gateway"
 	Load     Role = "load"
 	Observer Role = "observer"
 	Watcher  Role = "watcher"
+	Seed     Role = "seed"
 )
 
 // Process is one process of the operating system.
@@ -45,8 +47,10 @@ type Process struct {
 	Leg          int   // of the route, from 0, at whose plan a node that joins is started
 	StockStore   bool  // a node of the chain that keeps its state in stock IAVL
 
-	Sentries []*Process // of a validator: its only peers, if it has any
-	Shields  *Process   // of a sentry: its validator
+	StockComet bool       // a node of the chain that runs the SDK's own start command, and so on the stock store
+	Seeds      []*Process // through which it finds peers, if it does
+	Sentries   []*Process // of a validator: its only peers, if it has any
+	Shields    *Process   // of a sentry: its validator
 
 	// Of relayers and couriers.
 	Links []int                 // the linked chains that it serves
@@ -69,7 +73,9 @@ func (p *Process) IsNode() bool {
 }
 
 // IsService reports whether the process is part of the rehearsal's own means, without which it cannot go on.
-func (p *Process) IsService() bool { return p.Role == Gateway || p.Role == Load || p.Role == Observer }
+func (p *Process) IsService() bool {
+	return p.Role == Gateway || p.Role == Load || p.Role == Observer || p.Role == Seed
+}
 
 // Endpoint is the gateway through which the process uses a chain.
 func (p *Process) Endpoint(chain Chain) *Process {

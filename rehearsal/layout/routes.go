@@ -20,10 +20,10 @@ func (l *Layout) assignAddresses() {
 		if p.IsNode() || p.Role == Gateway {
 			p.RPC, p.GRPC = l.listen(p.Host), l.listen(p.Host)
 		}
-		if p.IsNode() {
+		if p.IsNode() || p.Role == Seed {
 			p.P2P = l.listen(p.Host)
 		}
-		if own := p.IsNode() && p.Chain == ChainID; own || p.IsService() || p.Role == Relayer {
+		if own := p.IsNode() && p.Chain == ChainID; own || p.IsService() || p.Role == Relayer || p.Role == Stranger {
 			p.Profiler = l.listen(p.Host.inward())
 			if own && !p.StockStore {
 				p.Swarm = l.listen(p.Host)
@@ -76,8 +76,7 @@ func (l *Layout) route(from, to *Process, target string) {
 	if target == to.RPC {
 		dialled = cmp.Or(to.Front, target)
 	}
-	wireVerbs := []scenario.Verb{scenario.Partition, scenario.Slow, scenario.Throttle}
-	if l.mayStrike(from, wireVerbs...) || l.mayStrike(to, wireVerbs...) {
+	if l.mayStrike(from, scenario.WireVerbs...) || l.mayStrike(to, scenario.WireVerbs...) {
 		route := Route{From: from, To: to, Listen: l.listen(from.Host.inward()), Target: dialled}
 		l.Routes, dialled = append(l.Routes, route), route.Listen
 	}

@@ -18,6 +18,8 @@ func (l *Layout) addSentries(chain scenario.Chain) {
 		}
 		for i := range chain.Sentries {
 			sentry := &Process{Name: fmt.Sprint(validator.Name, "-sentry", i), Role: Sentry, Index: index, Leg: validator.Leg, Shields: validator}
+			sentry.StockComet = chain.StockSentries && validator.Role == OldNode
+			sentry.StockStore = sentry.StockComet
 			l.addNode(&l.Chain, sentry)
 			validator.Sentries = append(validator.Sentries, sentry)
 			connect(validator, sentry)

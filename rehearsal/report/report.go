@@ -41,6 +41,8 @@ type Report struct {
 	Comebacks Comebacks `json:"comebacks"`
 	Panics    Panics    `json:"panics"`
 	Diagnosis Diagnosis `json:"diagnosis"`
+	// Attacks has how often strangers delivered each.
+	Attacks map[string]int `json:"attacks"`
 
 	Verdict *audit.Verdict `json:"-"`
 }
@@ -103,6 +105,7 @@ func New(run *history.Run, verdict *audit.Verdict) *Report {
 		Comebacks: comebacks(run),
 		Panics:    panics(run),
 		Diagnosis: diagnosis(run),
+		Attacks:   run.Attacks,
 	}
 	for _, leg := range run.Handoffs() {
 		r.HandoffHeight, r.HandoffHeights = new(leg.Handoff.Height), append(r.HandoffHeights, leg.Handoff.Height)

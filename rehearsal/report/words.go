@@ -2,6 +2,7 @@ package report
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/dustin/go-humanize"
@@ -45,7 +46,7 @@ func (r *Report) Headline() string {
 // Facts sums up the figures.
 func (r *Report) Facts() []Fact {
 	p, gap, checked := r.Payments, r.BlockGap, r.Audit.Checked
-	return append(r.legsInWords(), []Fact{
+	return slices.Concat(r.legsInWords(), []Fact{
 		{"Payments", fmt.Sprintf("%s offered, %s saved, %s refused, %s lost", count(p.Offered), count(p.Saved), count(p.Refused), count(p.Lost)) +
 			ifAny(p.Deferred, "told to send again") + ifAny(p.Unanswered, "sent again for want of an answer") +
 			ifAny(p.Pending, "held by a stall") + ifAny(p.Failed, "failed in their block") + ifAny(p.Resent, "sent again after a yes") + p.Fixed.inWords()},
@@ -59,7 +60,7 @@ func (r *Report) Facts() []Fact {
 		{"Cost", fmt.Sprintf("%s cores and at most %s of memory a validator; %d processes", figure("%.2f", r.Cost.CoresMedian), size(r.Cost.RSSBytesMax), r.Size.Processes)},
 		{"Audited", fmt.Sprintf("%s blocks (%s replayed), %s transactions, %s packets, %d clients",
 			count(checked.Blocks), count(checked.Replayed), count(checked.Payments), count(checked.Packets), checked.Clients)},
-	}...)
+	}, r.attacksInWords())
 }
 
 func (f Fixed) inWords() string {

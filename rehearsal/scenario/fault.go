@@ -39,6 +39,7 @@ const (
 	Drop       Verb = "drop"
 	Churn      Verb = "churn"
 	Cancel     Verb = "cancel"
+	Attack     Verb = "attack"
 	Replan     Verb = "replan"
 	Delegate   Verb = "delegate"
 )
@@ -46,11 +47,14 @@ const (
 // Verbs lists every verb.
 var Verbs = []Verb{
 	Kill, Crash, Leave, Pause, Wipe, Rollback, Corrupt, Partition, Slow, Throttle,
-	Lie, Equivocate, Skew, Reorder, Duplicate, Drop, Churn, Cancel, Replan, Delegate,
+	Lie, Equivocate, Skew, Reorder, Duplicate, Drop, Churn, Cancel, Replan, Delegate, Attack,
 }
 
 // IsTransaction reports whether the verb is carried out on a chain, and does nothing to any process.
 func (v Verb) IsTransaction() bool { return v == Churn || v == Cancel || v == Replan || v == Delegate }
+
+// WireVerbs are those that need a proxy on each connection.
+var WireVerbs = []Verb{Partition, Slow, Throttle}
 
 // Amount is how much of a fault there is. The verb says which field is set.
 type Amount struct {
@@ -92,6 +96,12 @@ func readWho(t *table, do Verb) Selector {
 	switch do {
 	case Cancel, Replan:
 		return get(t, "who", Selector{}, func(any) (Selector, error) { return Selector{}, fmt.Errorf("%s takes no who", do) })
+	case Attack:
+		who := get(t, "who", Selector{Group: Strangers, Pick: All}, text(ParseSelector))
+		if who.Group != Strangers {
+			t.refuse("who", fmt.Errorf("only a stranger can attack, not %q", who))
+		}
+		return who
 	case Churn:
 		return get(t, "who", Selector{Group: HubNodes, Pick: All}, text(ParseSelector))
 	}

@@ -3,6 +3,7 @@ package scenario
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
@@ -22,18 +23,19 @@ func Parse(text string, settings ...string) (Scenario, error) {
 
 	file := newTable(values)
 	s := Scenario{
-		Source:   text,
-		Name:     get(file, "name", "demo", asString),
-		Seed:     get(file, "seed", 1, asInt64),
-		Limit:    get(file, "limit", 0, positiveDuration),
-		Chain:    readChain(file.table("chain")),
-		Hub:      readHub(file.table("hub")),
-		Plan:     readPlan(file.table("plan")),
-		Links:    readLinks(file.table("links")),
-		Couriers: readCouriers(file.table("couriers")),
-		Relayers: readRelayers(file),
-		Load:     readLoad(file.table("load")),
-		Expect:   get(file.table("expect"), "outcome", Switched, oneOf(Switched, Waiting, Stalled)),
+		Source:    text,
+		Name:      get(file, "name", "demo", asString),
+		Seed:      get(file, "seed", 1, asInt64),
+		Limit:     get(file, "limit", 0, positiveDuration),
+		Chain:     readChain(file.table("chain")),
+		Hub:       readHub(file.table("hub")),
+		Plan:      readPlan(file.table("plan")),
+		Links:     readLinks(file.table("links")),
+		Couriers:  readCouriers(file.table("couriers")),
+		Relayers:  readRelayers(file),
+		Strangers: get(file.table("strangers"), "count", 0, asCount),
+		Load:      readLoad(file.table("load")),
+		Expect:    get(file.table("expect"), "outcome", Switched, oneOf(Switched, Waiting, Stalled)),
 	}
 	for _, t := range file.tables("faults") {
 		s.Faults = append(s.Faults, readFault(t))
@@ -63,17 +65,19 @@ func decode(text string) (map[string]any, error) {
 func readChain(t *table) Chain {
 	powers := readPowers(t, 4)
 	return Chain{
-		Validators: len(powers),
-		Powers:     powers,
-		Accounts:   get(t, "accounts", 10_000, intBetween(2, 1<<31-1)),
-		StateBytes: get(t, "state", 20_000_000, asBytes),
-		BlockTime:  get(t, "block_time", time.Second, positiveDuration),
-		KeepBlocks: int64(get(t, "keep_blocks", 100, intBetween(0, 1<<31-1))),
-		Inflation:  get(t, "inflation", 0, asShare),
-		StockNodes: get(t, "stock_nodes", 0, asCount),
-		Sentries:   get(t, "sentries", 0, asCount),
-		Snapshots:  get(t, "snapshots", false, asBool),
-		Archive:    get(t, "archive", true, asBool),
+		Validators:    len(powers),
+		Powers:        powers,
+		Accounts:      get(t, "accounts", 10_000, intBetween(2, 1<<31-1)),
+		StateBytes:    get(t, "state", 20_000_000, asBytes),
+		BlockTime:     get(t, "block_time", time.Second, positiveDuration),
+		KeepBlocks:    int64(get(t, "keep_blocks", 100, intBetween(0, 1<<31-1))),
+		Inflation:     get(t, "inflation", 0, asShare),
+		StockNodes:    get(t, "stock_nodes", 0, asCount),
+		Sentries:      get(t, "sentries", 0, asCount),
+		StockSentries: get(t, "stock_sentries", false, asBool),
+		Seeds:         get(t, "seeds", 0, asCount),
+		Snapshots:     get(t, "snapshots", false, asBool),
+		Archive:       get(t, "archive", true, asBool),
 	}
 }
 
@@ -167,7 +171,13 @@ func (s Scenario) check() error {
 	refuse(s.Load.Burst.For > s.Load.Burst.Every,
 		"load.burst: a burst of %s does not fit into every %s", s.Load.Burst.For, s.Load.Burst.Every)
 	refuse(len(s.Plan.Route) == 0, "plan.route: names no handoff")
+	refuse(s.Uses(Attack) && s.Strangers == 0, "strangers.count: an attack needs at least one")
+	refuse(s.Chain.StockSentries && s.Chain.Sentries == 0, "chain.stock_sentries: there are no sentries")
 	for i, f := range s.Faults {
+		onChain := slices.Contains([]Group{OldNodes, NewNodes, Sentries}, f.Who.Group)
+		refuse(s.Chain.Seeds > 0 && onChain && slices.Contains(WireVerbs, f.Do),
+			"faults[%d].do: %s cannot come between nodes that find each other through chain.seeds", i+1, f.Do)
+		refuse(s.Chain.StockSentries && f.Who.Group == Sentries && f.Do == Lie, "faults[%d].do: with chain.stock_sentries, a sentry cannot lie", i+1)
 		refuse(f.Leg >= max(1, len(s.Plan.Route)), "faults[%d].handoff: %d is more than the route has", i+1, f.Leg+1)
 	}
 	return errors.Join(problems...)

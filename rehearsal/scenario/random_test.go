@@ -22,7 +22,7 @@ func TestRandomScenariosAreValidRepeatableAndVaried(t *testing.T) {
 			verbs[f.Do], events[f.At.Event], picks[f.Who.Pick] = true, true, true
 		}
 	}
-	require.ElementsMatch(t, slices.DeleteFunc(slices.Clone(Verbs), func(v Verb) bool { return v == Crash || v == Replan || v == Delegate }), slices.Collect(maps.Keys(verbs)))
+	require.ElementsMatch(t, slices.DeleteFunc(slices.Clone(Verbs), func(v Verb) bool { return v == Crash || v == Replan || v == Delegate || v == Attack }), slices.Collect(maps.Keys(verbs)))
 	require.ElementsMatch(t, []Event{Start, Planned, Syncing, Ready, Handoff}, slices.Collect(maps.Keys(events)))
 	require.Subset(t, slices.Collect(maps.Keys(picks)), []Pick{All, Drawn, Share, Top, Rank, Proposer})
 }

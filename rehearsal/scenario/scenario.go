@@ -23,9 +23,11 @@ type Scenario struct {
 	Links    Links
 	Couriers Couriers
 	Relayers []RelayerGroup
-	Load     Load
-	Faults   []Fault
-	Expect   Outcome
+	// Strangers is how many anonymous peers the chain has.
+	Strangers int
+	Load      Load
+	Faults    []Fault
+	Expect    Outcome
 
 	// Source is the text that the scenario was read from, with any settings written into it.
 	Source string
@@ -33,17 +35,19 @@ type Scenario struct {
 
 // Chain is the chain that changes hands.
 type Chain struct {
-	Validators int
-	Powers     []int64 // one for each validator, largest first
-	Accounts   int
-	StateBytes int64
-	BlockTime  time.Duration
-	KeepBlocks int64   // 0 keeps all
-	Inflation  float64 // percent a year
-	StockNodes int
-	Sentries   int  // full nodes in front of each validator
-	Snapshots  bool // nodes make stock snapshots even without stock nodes: for a daemon that has only the stock store
-	Archive    bool // false shows what breaks without the archive
+	Validators    int
+	Powers        []int64 // one for each validator, largest first
+	Accounts      int
+	StateBytes    int64
+	BlockTime     time.Duration
+	KeepBlocks    int64   // 0 keeps all
+	Inflation     float64 // percent a year
+	StockNodes    int
+	Sentries      int  // full nodes in front of each validator
+	StockSentries bool // the old set's run stock CometBFT
+	Seeds         int  // seed nodes; with any, nodes find each other by peer exchange
+	Snapshots     bool // nodes make stock snapshots even without stock nodes: for a daemon that has only the stock store
+	Archive       bool // false shows what breaks without the archive
 }
 
 // Hub is the chain whose validators take over.

@@ -27,6 +27,7 @@ const (
 	Relayers         Group = "relayer"
 	CourierProcesses Group = "courier"
 	Sentries         Group = "sentry"
+	Strangers        Group = "stranger"
 )
 
 // Pick is how processes are chosen from a group.
@@ -45,7 +46,7 @@ const (
 // ParseSelector reads a fault's "who".
 func ParseSelector(s string) (Selector, error) {
 	name, pick, _ := strings.Cut(s, ":")
-	group, err := choose(name, OldNodes, NewNodes, HubNodes, LinkNodes, Relayers, CourierProcesses, Sentries)
+	group, err := choose(name, OldNodes, NewNodes, HubNodes, LinkNodes, Relayers, CourierProcesses, Sentries, Strangers)
 	if err != nil {
 		return Selector{}, err
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"net/netip"
 	"sync"
 	"time"
 
@@ -48,7 +49,7 @@ func (n *Network) connect(dialler net.Conn, route Route) {
 	if !n.awaitPath(ctx, route.From, route.To) {
 		return
 	}
-	target, err := new(net.Dialer).DialContext(ctx, "tcp", route.Target)
+	target, err := dialAs(dialler, route.Target).DialContext(ctx, "tcp", route.Target)
 	if err != nil {
 		return
 	}
@@ -67,6 +68,15 @@ func (n *Network) connect(dialler net.Conn, route Route) {
 	carry(route.From, route.To, dialler, target)
 	carry(route.To, route.From, target, dialler)
 	directions.Wait()
+}
+
+// dialAs keeps a dialler's own loopback address, by which the target tells it from others.
+func dialAs(dialler net.Conn, target string) *net.Dialer {
+	to, err := netip.ParseAddrPort(target)
+	if from, ok := dialler.RemoteAddr().(*net.TCPAddr); ok && err == nil && to.Addr().IsLoopback() && from.IP.IsLoopback() && !from.IP.Equal(net.IPv4(127, 0, 0, 1)) {
+		return &net.Dialer{LocalAddr: &net.TCPAddr{IP: from.IP}}
+	}
+	return new(net.Dialer)
 }
 
 // take stamps what the sender writes with the time at which it may arrive.

@@ -1,0 +1,57 @@
+package stranger
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+// The fields of the fast mempool's message.
+const (
+	poolHave    = 1
+	poolWant    = 2
+	poolTxs     = 4
+	poolMark    = 8
+	poolReceipt = 10
+
+	poolIDBytes = 8
+)
+
+// parkHeartbeats keeps its queue at each node full of forgeries. It fetches each heartbeat as early as it can, and puts
+// it at the back of those queues. Nodes once asked no honest peer for it then, and the chain never saw a set as ready.
+func parkHeartbeats(r *peerRaid) {
+	r.listen(poolChannel, func(message []byte) {
+		fields(message).each(func(field protowire.Number, value []byte) {
+			switch {
+			case field == poolHave:
+				if news := r.newsAmong(value); len(news) > 0 {
+					r.send(poolChannel, fields{}.bytes(poolWant, news))
+					r.sendToAll(poolChannel, fields{}.bytes(poolHave, news))
+				}
+			case field == poolTxs && bytes.Contains(value, []byte("MsgHeartbeat")):
+				r.sendToAll(poolChannel, fields{}.bytes(poolTxs, value))
+			}
+		})
+	})
+	model := r.campaign.scout.wallets[0].payment(0, 7, "")
+	backlog := 110
+	r.every(10*time.Millisecond, func() {
+		count := 8
+		if backlog--; backlog >= 0 {
+			count = 100
+		}
+		// Any question is answered at once, and with the news.
+		r.send(poolChannel, fields{}.bytes(poolWant, noise(poolIDBytes)).bytes(poolTxs, forgeries(model, count)...))
+	})
+}
+
+func (r *peerRaid) newsAmong(ids []byte) (news []byte) {
+	for id := range slices.Chunk(ids, poolIDBytes) {
+		if r.isNews(id) {
+			news = append(news, id...)
+		}
+	}
+	return news
+}

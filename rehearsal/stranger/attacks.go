@@ -1,0 +1,56 @@
+package stranger
+
+// An attack has exactly one of the four functions, which runs for as long as its raid does.
+type attack struct {
+	name string
+	// A heavy attack takes much of a stranger's time, and needs few identities. Only the first of a band make it.
+	heavy bool
+	// A brief attack has a connection to itself, since it would spoil the others' claims or get them dropped.
+	brief bool
+
+	asPeer                func(*peerRaid)
+	onP2P, onSwarm, onRPC func(*portRaid)
+}
+
+const heavyAttackers = 2
+
+// attacks are all that have ever been found. None is to be removed.
+var attacks = []*attack{
+	{name: "empty-offers", asPeer: offerPartsThatNeverCome},
+	{name: "false-step", asPeer: claimAFarStep, brief: true},
+	{name: "forged-votes", asPeer: forgeVotes},
+	{name: "forged-evidence", asPeer: forgeEvidence, brief: true},
+	{name: "false-height", asPeer: claimAFarHeight},
+	{name: "block-requests", asPeer: askForBlocks},
+	{name: "false-snapshots", asPeer: offerFalseSnapshots},
+	{name: "false-stall", asPeer: claimThatAllAreWaiting},
+	{name: "false-addresses", asPeer: spreadFalseAddresses, brief: true},
+
+	{name: "invented-keys", asPeer: inventKeys},
+	{name: "crowded-witness", asPeer: crowdTheWitness, brief: true},
+	{name: "archive-requests", asPeer: pesterTheArchive},
+	{name: "false-swarm", asPeer: announceAFalseSwarm},
+
+	{name: "parked-heartbeats", asPeer: parkHeartbeats, heavy: true},
+	{name: "sequence-gap", asPeer: strandTransactions, heavy: true},
+	{name: "forged-heartbeats", asPeer: forgeHeartbeats},
+	{name: "forged-payments", asPeer: forgePayments},
+	{name: "rival-payments", asPeer: spendTwice},
+	{name: "withheld-transactions", asPeer: withholdTransactions},
+
+	{name: "garbage", asPeer: sendGarbage, brief: true},
+	{name: "garbled-echoes", asPeer: garbleEchoes, brief: true},
+	{name: "unfinished-messages", asPeer: leaveMessagesUnfinished, brief: true},
+	{name: "unfinished-handshakes", onP2P: leaveHandshakesUnfinished},
+
+	{name: "swarm-connections", onSwarm: leaveSwarmRequestsUnfinished},
+	{name: "swarm-unread", onSwarm: leaveDownloadsUnread},
+	{name: "swarm-holds", onSwarm: askToKeepEverything},
+
+	{name: "rpc-connections", onRPC: leaveCallsUnfinished},
+	{name: "rpc-unread", onRPC: leaveAnswersUnread},
+	{name: "rpc-batches", onRPC: sendHugeBatches},
+	{name: "rpc-queries", onRPC: askCostlyQuestions},
+	{name: "rpc-broadcasts", onRPC: broadcastJunk},
+	{name: "rpc-subscriptions", onRPC: takeAllSubscriptions},
+}

@@ -1,0 +1,85 @@
+package stranger
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"math/rand/v2"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/cosmos/gogoproto/proto"
+
+	"changeover/internal/wait"
+	changeovertypes "changeover/x/changeover/types"
+)
+
+// A scout asks the nodes what any client may, so that forgeries get past the cheap checks.
+type scout struct {
+	*stranger
+	client  *http.Client
+	wallets [2]*wallet
+	latest  atomic.Pointer[intelligence]
+}
+
+type intelligence struct {
+	status  changeovertypes.QueryStatusResponse
+	height  int64
+	appHash []byte // after that height
+}
+
+func newScout(s *stranger) *scout {
+	sc := &scout{stranger: s, client: s.httpClient()}
+	for i, key := range s.Keys {
+		sc.wallets[i] = newWallet(s.Config, key)
+	}
+	sc.latest.Store(&intelligence{height: 1, appHash: noise(32)})
+	return sc
+}
+
+func (s *scout) run(ctx context.Context) {
+	defer s.client.CloseIdleConnections()
+	node := rand.IntN(len(s.Nodes))
+	every(ctx, redialPause, func() {
+		if s.look(ctx, s.Nodes[node%len(s.Nodes)].RPC) {
+			wait.Sleep(ctx, time.Second)
+		} else {
+			node++
+		}
+	})
+}
+
+func (s *scout) look(ctx context.Context, rpc string) bool {
+	var info struct {
+		Height  int64  `json:"last_block_height,string"`
+		AppHash []byte `json:"last_block_app_hash"`
+	}
+	var news intelligence
+	if !s.ask(ctx, rpc, call("abci_info", ""), &info) || !s.query(ctx, rpc, "/changeover.v1.Query/Status", nil, &news.status) {
+		return false
+	}
+	news.height, news.appHash = info.Height, info.AppHash
+	s.latest.Store(&news)
+	for _, w := range s.wallets {
+		w.refresh(func(path string, request []byte, answer proto.Message) bool {
+			return s.query(ctx, rpc, path, request, answer)
+		})
+	}
+	return true
+}
+
+func (s *scout) query(ctx context.Context, rpc, path string, request []byte, answer proto.Message) bool {
+	var response struct{ Value []byte }
+	return s.ask(ctx, rpc, call("abci_query", `"path":%q,"data":"%x"`, path, request), &response) &&
+		len(response.Value) > 0 && proto.Unmarshal(response.Value, answer) == nil
+}
+
+func (s *scout) ask(ctx context.Context, rpc, request string, response any) bool {
+	var text bytes.Buffer
+	var answer struct {
+		Result struct{ Response json.RawMessage }
+	}
+	return post(ctx, s.client, rpc, request, &text) == nil &&
+		json.Unmarshal(text.Bytes(), &answer) == nil && json.Unmarshal(answer.Result.Response, response) == nil
+}
