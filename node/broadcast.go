@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"time"
 
+	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/mempool"
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	rpcserver "github.com/cometbft/cometbft/rpc/jsonrpc/server"
@@ -17,63 +18,78 @@ import (
 	pool "changeover/node/fast/mempool"
 )
 
+// Those that begin with ErrCatchingUp tell a client that another node may do better. Only errUnshared is said of a transaction that was kept.
 var (
 	errUnshared = fmt.Errorf("%w, or cut off: too few validators are known to hold the transaction. "+
 		"It is kept here and may still take effect; send the same bytes to another node too", ErrCatchingUp)
-	errAdrift = fmt.Errorf("%w, or cut off: no block has come lately, and too few validators are known to be waiting too. "+
-		"The transaction may still take effect; send the same bytes to another node", ErrCatchingUp)
+	errAdrift  = fmt.Errorf("%w, or cut off: no block has come lately, so this node cannot judge the transaction, and has not kept it", ErrCatchingUp)
+	errCrowded = fmt.Errorf("%w, or cut off: too many clients are waiting for an answer, so this node has not kept the transaction", ErrCatchingUp)
 )
 
-// adriftAfter is how long a node may go without a block before it doubts that it is in touch with the chain.
-const adriftAfter = 3 * time.Second
-
-// broadcastRoute is broadcast_tx_sync, but for not saying yes until a third of the power holds the
-// transaction, or a block does, so that no quorum can go on without it. All the calls of a batch wait together.
+// broadcastRoute is broadcast_tx_sync, but for not saying yes until a third of the power has the transaction
+// on its disks, or a block has it, so that no quorum can go on without it. All the calls of a batch wait together.
+//
+// A wallet that is refused signs again. So a refusal comes before the transaction is kept, or else only after ShareWait.
 func (f *follower) broadcastRoute() *rpcserver.RPCFunc {
 	return rpcserver.NewRPCFunc(func(call *rpctypes.Context, tx cmttypes.Tx) (*coretypes.ResultBroadcastTx, error) {
-		if err := f.admitTx(); err != nil {
-			return nil, err
-		}
 		reply, held := call.Context().Value(heldReplyKey{}).(*heldReply)
 		if !held { // on a websocket
 			reply = &heldReply{asked: time.Now()}
 		}
-		verdict, err := verdictOf(f.pool.SubmitSince(tx, reply.asked, func() { endTurn(call.Context()) }))
-		if err == nil && verdict.IsOK() || errors.Is(err, mempool.ErrTxInCache) {
-			admitted, logged := time.Now(), f.pool.SyncLog()
-			confirm := func() error { return f.awaitShared(pool.IDOf(tx), admitted, logged) }
-			if held {
-				reply.waits = append(reply.waits, callWait{call.JSONReq, confirm})
-			} else if err := confirm(); err != nil {
+		verdict, err := f.judgeTx(call.Context(), tx, reply.asked, !reply.erred)
+		if err != nil {
+			reply.erred = true
+			return nil, err
+		}
+		if confirm := func() error { return f.awaitShared(call.Context(), pool.IDOf(tx), reply.asked) }; verdict.IsOK() && held {
+			reply.waits = append(reply.waits, callWait{call.JSONReq, confirm})
+		} else if verdict.IsOK() {
+			if err := confirm(); err != nil {
 				return nil, err
 			}
-		} else if err == nil && f.adrift() {
-			return nil, errAdrift // told that its sequence was wrong, a wallet would sign again
-		}
-		if err != nil {
-			return nil, err
 		}
 		return &coretypes.ResultBroadcastTx{Code: verdict.Code, Codespace: verdict.Codespace, Log: verdict.Log, Hash: tx.Hash()}, nil
 	}, "tx")
 }
 
-func (f *follower) awaitShared(id pool.ID, since time.Time, logged <-chan struct{}) error {
-	alone := f.comet.P2P.PersistentPeers == "" && f.comet.P2P.Seeds == "" && f.cmt.Switch().Peers().Size() == 0
-	ctx, cancel := context.WithDeadline(context.Background(), since.Add(f.config.ShareWait))
-	defer cancel()
-	if !alone && f.config.ShareWait > 0 && f.comet.Mempool.Broadcast && !f.gossip.AwaitSafe(ctx, id) {
-		return errUnshared
+// judgeTx keeps a transaction if its verdict is good, and otherwise has shown it to nobody. If patient, it waits for a missing predecessor.
+func (f *follower) judgeTx(ctx context.Context, tx cmttypes.Tx, asked time.Time, patient bool) (*abci.ResponseCheckTx, error) {
+	if err := f.admitTx(); err != nil {
+		return nil, err
 	}
-	select { // every holder may lose power at once
-	case <-logged:
-	case <-ctx.Done(): // a disk that fails refuses no client
+	if f.lobby.Full() {
+		return nil, errCrowded
 	}
-	return nil
+	defer f.lobby.Enter()()
+	ctx, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	if !patient {
+		giveUp()
+	}
+	verdict, err := verdictOf(f.pool.SubmitSince(ctx, tx, asked, func() { endTurn(ctx) }))
+	switch {
+	case errors.Is(err, mempool.ErrTxInCache):
+		return &abci.ResponseCheckTx{}, nil
+	case errors.Is(err, pool.ErrAhead):
+		return nil, fmt.Errorf("%w, or cut off: %w", ErrCatchingUp, err)
+	case err == nil && verdict.IsErr() && f.blockIsOverdue(): // the state may be old
+		return nil, errAdrift
+	}
+	return verdict, err
 }
 
-// adrift reports whether the chain may have gone on without this node and its neighbours. Its state may then be old.
-func (f *follower) adrift() bool {
-	return time.Since(f.app.progress().Committed) > adriftAfter && !f.stall.Explains(f.view())
+func (f *follower) awaitShared(ctx context.Context, id pool.ID, asked time.Time) error {
+	if f.config.ShareWait == 0 {
+		return nil
+	}
+	defer f.lobby.Enter()()
+	ctx, cancel := context.WithDeadline(ctx, asked.Add(f.config.ShareWait))
+	defer cancel()
+	err := f.gossip.AwaitSafe(ctx, id)
+	if err != nil && !errors.Is(err, pool.ErrDropped) {
+		return errUnshared
+	}
+	return err
 }
 
 // heldReply is a reply that is not written until some waits are over. One that fails puts its error
@@ -83,6 +99,7 @@ type heldReply struct {
 	request context.Context
 	asked   time.Time
 	waits   []callWait
+	erred   bool // for some call, which may be the predecessor of a later one
 }
 
 type callWait struct {

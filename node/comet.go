@@ -19,6 +19,7 @@ import (
 	"github.com/cosmos/cosmos-sdk/client"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 
+	"changeover/internal/lobby"
 	"changeover/node/archive"
 	"changeover/node/dial"
 	"changeover/node/evidence"
@@ -55,6 +56,7 @@ type follower struct {
 	index     *index.Index // nil if it is turned off
 	reached   int64        // the anchor's height at the start
 	mayLeave  atomic.Bool
+	lobby     *lobby.Lobby
 }
 
 // follow runs CometBFT, the servers and the node's own duties until ctx ends.
@@ -76,6 +78,7 @@ func (n *node) follow(ctx context.Context) error {
 		return err
 	}
 	f := &follower{node: n, shared: shared, pool: shared.pool, app: observe(app, shared, n.data, n.log), reached: n.ownAnchor().Height}
+	f.lobby = lobby.New(n.comet.RPC.MaxOpenConnections)
 	if err := f.build(ctx); err != nil {
 		return err
 	}
@@ -233,7 +236,6 @@ func (f *follower) startComet() error {
 func (f *follower) stopComet() {
 	f.rpc.close()
 	f.handOnMempool()
-	f.saveMempool()
 	if err := f.cmt.Stop(); err != nil {
 		f.log.Error("Cannot stop CometBFT", "err", err)
 	}

@@ -57,7 +57,6 @@ func start(serverCtx *server.Context, clientCtx client.Context, newApp servertyp
 			return err
 		}
 	case err := <-n.quits:
-		n.saveMempool()
 		return err
 	case <-signalled.Done():
 		select {
@@ -68,7 +67,6 @@ func start(serverCtx *server.Context, clientCtx client.Context, newApp servertyp
 		}
 	case reason := <-n.restarts:
 		n.log.Info("Restarting", "reason", reason)
-		n.saveMempool()
 		if signalled.Err() == nil {
 			return replaceProcess()
 		}

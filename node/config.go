@@ -54,10 +54,10 @@ archive-since = 0
 # overloaded chain goes on making blocks. It should take the slowest validators about two seconds to execute.
 block-bytes = 2000000
 
-# broadcast_tx_sync says yes once validators with a third of the power hold the transaction, or a block
-# does, and gives an error if neither is so within this time. With 0 it says yes at once. Stock nodes confirm
-# nothing, so among them allow for two or three blocks.
-share-wait = "3s"
+# broadcast_tx_sync says yes once validators with a third of the power have the transaction on their disks, or
+# a block has it. Word of the first is believed only from peers that config.toml names. If neither comes within
+# this time, which is at most a minute, it gives an error. With 0 it says yes at once, as a stock node does.
+share-wait = "1m"
 `
 
 // Config is the [changeover] section of app.toml.
@@ -81,7 +81,7 @@ type Config struct {
 func readConfig(settings *viper.Viper) (Config, error) {
 	config := Config{
 		Store: StockStore, StoreMemoryMB: 1536, CheckpointInterval: 100, SwarmPort: 26661, SwarmValidatorMB: 20,
-		ScrubInterval: 6 * time.Hour, HoldBlocks: time.Hour, Archive: true, BlockBytes: 2_000_000, ShareWait: 3 * time.Second,
+		ScrubInterval: 6 * time.Hour, HoldBlocks: time.Hour, Archive: true, BlockBytes: 2_000_000, ShareWait: longestHold,
 	}
 	if err := settings.UnmarshalKey("changeover", &config); err != nil {
 		return config, fmt.Errorf("app.toml, [changeover]: %w", err)
@@ -94,6 +94,9 @@ func readConfig(settings *viper.Viper) (Config, error) {
 	}
 	if config.ScrubInterval <= 0 {
 		return config, fmt.Errorf("app.toml, [changeover]: scrub-interval is %s, and must be positive", config.ScrubInterval)
+	}
+	if config.ShareWait < 0 || config.ShareWait > longestHold {
+		return config, fmt.Errorf("app.toml, [changeover]: share-wait is %s, and must be from 0 to %s", config.ShareWait, longestHold)
 	}
 	if config.BlockBytes < 1000 {
 		return config, fmt.Errorf("app.toml, [changeover]: block-bytes is %d, and must be at least 1000", config.BlockBytes)

@@ -59,7 +59,6 @@ func (f *follower) doDuty(ctx context.Context, validator heartbeat.Validator, le
 		return err
 	}
 	// Even a node that is behind: it may find itself at the tip with no further block, in a stall.
-	f.gossip.Stand(pool.Standing{Era: duty.Era, Lasting: duty.LastingEra})
 	f.gossip.Entrust(types.AddressOf(validator.Address), types.SetOf(duty.Seated), types.SetOf(duty.Armed))
 	if !f.caughtUp() && !f.claimsReady() {
 		return nil

@@ -3,17 +3,14 @@ package node_test
 import (
 	"context"
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"cosmossdk.io/store/rootmulti"
 	abci "github.com/cometbft/cometbft/abci/types"
-	cmttypes "github.com/cometbft/cometbft/types"
 	dbm "github.com/cosmos/cosmos-db"
 	"github.com/stretchr/testify/require"
 
@@ -147,6 +144,7 @@ func TestACrashWhileCommittingNewStoresIsMended(t *testing.T) {
 func TestNodesCutOffTogetherDoNotSayYesButKeepWhatTheyWereSent(t *testing.T) {
 	nodes := newNetwork(t, 1, 2)
 	validator, entry, neighbour := nodes[0], nodes[1], nodes[2]
+	entry.giveUpSoon()
 	start(nodes...)
 	entry.awaitReady(3)
 	neighbour.awaitReady(3)
@@ -166,6 +164,7 @@ func TestWhatANodeAcceptedOutlivesIt(t *testing.T) {
 	validator, entry := nodes[0], nodes[1]
 	entry.config.P2P.FlushThrottleTimeout = 100 * time.Millisecond // far longer than a kill takes
 	validator.config.Consensus.TimeoutCommit = time.Second         // which so slow a peer can follow
+	entry.giveUpSoon()
 	start(nodes...)
 	entry.awaitReady(3)
 	entry.submit(payment(t, 1))
@@ -182,34 +181,6 @@ func TestWhatANodeAcceptedOutlivesIt(t *testing.T) {
 	entry.submit(tx)
 	entry.kill()
 	validator.awaitSaved(tx)
-}
-
-func TestASearchIsEmptyInAStallOnlyWhileAThirdOfThePowerIsKnownToWait(t *testing.T) {
-	nodes := newNetwork(t, 2, 2)
-	entry := nodes[2]
-	start(nodes...)
-	for _, p := range nodes {
-		p.awaitReady(3)
-	}
-	nodes[0].kill()
-	tx := payment(t, 1)
-	entry.await("see a stall", func() bool {
-		status, err := entry.Status(t.Context())
-		return err == nil && time.Since(status.SyncInfo.LatestBlockTime) > 4*time.Second
-	})
-	entry.submit(tx)
-	search := func() error {
-		_, err := entry.TxSearch(t.Context(), fmt.Sprintf("tx.hash='%X'", tx.Hash()), false, nil, nil, "")
-		return err
-	}
-	entry.await("let a wallet go on waiting", func() bool { return search() == nil })
-
-	nodes[1].kill() // for all that the other two can tell, the validators have gone on without them
-	entry.await("say that it cannot tell", func() bool { return strings.Contains(fmt.Sprint(search()), "catching up, or cut off") })
-	for _, sent := range []cmttypes.Tx{payment(t, 2), cmttypes.Tx("nonsense")} {
-		_, err := entry.BroadcastTxSync(t.Context(), sent)
-		require.ErrorContains(t, err, "catching up", "it can say neither yes nor no")
-	}
 }
 
 func TestWhatANodeAcceptedOutlivesItAndItsPeerTogether(t *testing.T) {

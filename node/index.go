@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"time"
 
@@ -17,7 +18,6 @@ import (
 
 	"changeover/internal/wait"
 	index "changeover/node/fast/txindex"
-	"changeover/node/tip"
 )
 
 // indexes reports whether the node keeps its own index, which takes the place of CometBFT's default one.
@@ -73,9 +73,9 @@ type lookup struct {
 func (f *follower) lookUp(ctx context.Context, hash []byte) lookup {
 	// These come first, or they could be of a later moment than the search.
 	waits := len(hash) == cmttypes.TxKeySize && f.pool.Holds(binary.BigEndian.Uint64(hash))
-	behind, view := f.admit(), f.view()
-	if behind == nil && !f.stall.Explains(view) {
-		behind = fmt.Errorf("%w, or cut off: no block has come since %d, and too few validators are known to be waiting too", ErrCatchingUp, view.Height)
+	behind, height := f.admit(), f.app.progress().Height
+	if behind == nil && f.blockIsOverdue() {
+		behind = fmt.Errorf("%w, or cut off, or the chain has stalled: no block has come since %d", ErrCatchingUp, height)
 	}
 	found, searched, err := f.index.Tx(ctx, hash)
 	result := lookup{found: found, certain: behind == nil && err == nil && (waits || searched.First <= f.genesis.InitialHeight)}
@@ -87,8 +87,6 @@ func (f *follower) lookUp(ctx context.Context, hash []byte) lookup {
 	case found != nil:
 	case behind != nil || err != nil:
 		result.missing = fmt.Errorf("tx (%X) is unknown here: %w", hash, cmp.Or(behind, err))
-	case view.Quiet():
-		result.missing = fmt.Errorf("tx (%X) is unknown here: %w, or the chain has stalled: this node has seen no block since %d", hash, ErrCatchingUp, view.Height)
 	case result.certain:
 		result.missing = fmt.Errorf("tx (%X) not found up to height %d", hash, searched.Last)
 	default:
@@ -97,12 +95,32 @@ func (f *follower) lookUp(ctx context.Context, hash []byte) lookup {
 	return result
 }
 
-// lookUpSurely puts off finding nothing while a block is late. An empty search names no
-// height, and the node may just have been cut off from a chain that has since saved the transaction.
+const (
+	// longestHold is the longest that an answer is held back. It is as long as wallets wait for a block.
+	longestHold = time.Minute
+	// A block is late, and then overdue, this long after the pause that validators make between blocks.
+	lateAfter, overdueAfter = time.Second, 2 * time.Second
+)
+
+// sinceBlockWasDue goes by the steady clock, which no skew affects.
+func (f *follower) sinceBlockWasDue() time.Duration {
+	return time.Since(f.app.progress().Committed.Add(f.comet.Consensus.TimeoutCommit))
+}
+
+// blockIsOverdue reports whether the chain may have gone on without this node. From inside, that looks just like a stall.
+func (f *follower) blockIsOverdue() bool { return f.sinceBlockWasDue() > overdueAfter }
+
+// lookUpSurely is for wallets, which take an error for the payment's failure, and an empty search for its not being
+// saved yet. A node that is behind, or whose next block is late, can give neither answer. So it waits until it can.
 func (f *follower) lookUpSurely(ctx context.Context, hash []byte) lookup {
+	if f.lobby.Full() {
+		return f.lookUp(ctx, hash)
+	}
+	defer f.lobby.Enter()()
 	for began := time.Now(); ; {
-		unsure := f.stall.Asking(f.view()) && time.Since(began) <= tip.AskAhead
-		if result := f.lookUp(ctx, hash); result.found != nil || !result.certain || !unsure || !wait.Sleep(ctx, 100*time.Millisecond) {
+		sure := f.caughtUp() && f.sinceBlockWasDue() < lateAfter && f.pool.Restored()
+		result := f.lookUp(ctx, hash)
+		if result.found != nil || sure && !errors.Is(result.missing, ErrCatchingUp) || time.Since(began) > longestHold || !wait.Sleep(ctx, 50*time.Millisecond) {
 			return result
 		}
 	}
@@ -123,13 +141,13 @@ func (x txIndex) Get(hash []byte) (*abci.TxResult, error) {
 // Search by hash returns an error if it finds nothing that may yet be in a pruned block. Wallets wait
 // for a payment with such searches, and give up at an error; so for one that waits, nothing is the answer.
 func (x txIndex) Search(ctx context.Context, q *query.Query) ([]*abci.TxResult, error) {
-	if err := x.f.admit(); err != nil {
-		return nil, err
-	}
 	hash, byHash, err := index.HashSought(q)
 	if err != nil {
 		return nil, err
 	} else if !byHash {
+		if err := x.f.admit(); err != nil {
+			return nil, err
+		}
 		return x.f.index.Txs(ctx, q)
 	}
 	switch result := x.f.lookUpSurely(ctx, hash); {

@@ -11,7 +11,7 @@ import (
 	"github.com/cometbft/cometbft/mempool"
 	cmttypes "github.com/cometbft/cometbft/types"
 
-	"changeover/internal/wait"
+	"changeover/node/dial"
 	"changeover/node/disk"
 	pool "changeover/node/fast/mempool"
 )
@@ -30,10 +30,9 @@ func (f *follower) openPool() error {
 		Interval: min(max(f.comet.Consensus.TimeoutCommit/12, 2*time.Millisecond), 60*time.Millisecond),
 		Silent:   !f.comet.Mempool.Broadcast,
 		Ready:    func() bool { return f.admitTx() == nil },
+		Listed:   dial.Listed(f.comet.P2P),
 	})
-	if err := f.pool.OpenLog(f.data.Path(disk.PendingTxs)); err != nil {
-		f.log.Error("Cannot open the log of accepted transactions", "err", err)
-	}
+	f.pool.OpenLog(f.data.Path(disk.PendingTxs))
 	state, err := f.env.StateStore.Load()
 	if err != nil || state.LastBlockHeight == 0 {
 		return err
@@ -46,45 +45,13 @@ func (f *follower) tendMempool(ctx context.Context) {
 	var tending sync.WaitGroup
 	defer tending.Wait()
 	tending.Go(func() { f.pool.Tend(ctx) })
-	for f.admitTx() != nil {
-		if !wait.Sleep(ctx, 50*time.Millisecond) {
-			return
-		}
-	}
-	f.pool.Restore()
-	for failing := false; wait.Sleep(ctx, time.Second); {
-		err := f.pool.TendLog()
-		if err != nil && !failing {
-			f.log.Error("Cannot write the log of accepted transactions", "err", err)
-		}
-		failing = err != nil
-	}
+	f.gossip.KeepLog(ctx, func(err error) { f.log.Error("Cannot write the log of waiting transactions", "err", err) })
 }
 
 func (f *follower) handOnMempool() {
 	ctx, cancel := context.WithTimeout(context.Background(), partingTimeout)
 	defer cancel()
 	f.gossip.HandOn(ctx)
-}
-
-// saveMempool keeps the whole pool for the next start: a node that is cut off may
-// be the only one left to hold what a peer accepted. It does not wait long, since a
-// goroutine that met damaged data may hold the pool's lock.
-func (n *node) saveMempool() {
-	f := n.following.Load()
-	if f == nil {
-		return
-	}
-	saved := make(chan error, 1)
-	go func() { saved <- f.pool.LogAll() }()
-	select {
-	case err := <-saved:
-		if err != nil {
-			n.log.Error("Cannot save the mempool", "err", err)
-		}
-	case <-time.After(partingTimeout):
-		n.log.Error("Cannot save the mempool: it is locked")
-	}
 }
 
 // asMempool is the pool as CometBFT's RPC uses it.

@@ -60,6 +60,7 @@ type process struct {
 	id        p2p.ID
 	kind      string
 	rpc, grpc string
+	gasPrice  string
 	// keepBlocks is how many blocks it keeps, at least; 0 for all.
 	keepBlocks int
 	joinFlags  []string // if any, it is started by join
@@ -93,7 +94,7 @@ func newNetwork(t *testing.T, validators, others int) []*process {
 }
 
 func newProcess(t *testing.T) *process {
-	p := &process{t: t, config: cmtconfig.DefaultConfig().SetRoot(t.TempDir()), kind: "honest", rpc: testport.Reserve(t), grpc: testport.Reserve(t)}
+	p := &process{t: t, config: cmtconfig.DefaultConfig().SetRoot(t.TempDir()), kind: "honest", gasPrice: "0ulark", rpc: testport.Reserve(t), grpc: testport.Reserve(t)}
 	cmtconfig.EnsureRoot(p.config.RootDir)
 	key, err := p2p.LoadOrGenNodeKey(p.config.NodeKeyFile())
 	require.NoError(t, err)
@@ -131,7 +132,7 @@ func start(nodes ...*process) {
 		require.NoError(p.t, err)
 		p.cmd = exec.Command(os.Args[0], "start", "--home", p.config.RootDir, "--log_no_color", "--grpc.address", p.grpc,
 			fmt.Sprint("--state-sync.snapshot-interval=", snapshotEvery), "--state-sync.snapshot-keep-recent=3",
-			fmt.Sprint("--min-retain-blocks=", p.keepBlocks), "--minimum-gas-prices=0ulark")
+			fmt.Sprint("--min-retain-blocks=", p.keepBlocks), "--minimum-gas-prices="+p.gasPrice)
 		if len(p.joinFlags) > 0 {
 			p.cmd.Args = append(p.cmd.Args, p.joinFlags...)
 			p.cmd.Args[1] = "join"

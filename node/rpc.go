@@ -20,8 +20,8 @@ import (
 )
 
 // minReplyTime replaces CometBFT's 10 s, in which a busy node cannot encode the results of the
-// block that ends a stall.
-const minReplyTime = time.Minute
+// block that ends a stall. It also outlasts the longest that an answer is held back.
+const minReplyTime = longestHold + time.Minute
 
 // rpcServer serves CometBFT's RPC from routes that can be replaced while it listens.
 type rpcServer struct {

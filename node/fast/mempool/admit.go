@@ -2,6 +2,7 @@ package mempool
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"hash/maphash"
@@ -11,28 +12,32 @@ import (
 	"github.com/cometbft/cometbft/mempool"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
+
+	"changeover/internal/wait"
 )
 
 const (
-	// A client's payment may be ahead of the ones before it, which are still on their way from
-	// other nodes. If its account has moved within activeFor, it is taken on trust. If not, the
-	// client is kept waiting for gapWait, and then told which sequence is expected.
-	activeFor = 5 * time.Second
-	gapWait   = 2 * time.Second
-	gapPoll   = 20 * time.Millisecond
-	// widestGap is some seconds of the busiest account.
-	widestGap, narrowGap = 2000, 32
+	// A client's transaction may be ahead of those before it, which are still on their way from other
+	// nodes. Its sequence is called wrong only if they are missing from a block that comes gapWait later.
+	gapWait = 2 * time.Second
+	gapPoll = 10 * time.Millisecond
+	// longestGapWait is less than the 10 s that Hermes gives a node to answer.
+	longestGapWait = 8 * time.Second
+	// longLine is some seconds of the busiest account.
+	longLine = 2000
 
-	// sideShare is the part of the pool's size that each other class may hold, and that may be stranded.
+	// sideShare is the part of the pool's size that each other class may hold.
 	sideShare = 10
 	// sideBytes bounds what is checked again after every block.
 	sideBytes = 16 << 20
-	// maxDeferred bounds the peers' transactions that are kept for a second try, by count and by size.
-	maxDeferred, maxDeferredBytes = 1000, 8 << 20
 )
 
-// ErrClosed means that the pool has no state to check against yet.
-var ErrClosed = errors.New("no block has been committed yet")
+var (
+	// ErrClosed means that the pool has no state to check against yet.
+	ErrClosed = errors.New("no block has been committed yet")
+	// ErrAhead means that the transaction was not kept, though there may be nothing wrong with it.
+	ErrAhead = errors.New("this node lacks an earlier transaction of the signer, and cannot tell whether others have it")
+)
 
 // Invalid is the application's refusal of a transaction. Any other error is the pool's own.
 type Invalid struct{ error }
@@ -42,7 +47,9 @@ func (i Invalid) Unwrap() error { return i.error }
 // gap is the refusal of a transaction whose predecessor is missing.
 type gap struct {
 	Invalid
-	missing claim
+	// claimed is the transaction's own claim that is ahead of its turn.
+	claimed claim
+	class   class
 }
 
 func (g gap) Unwrap() error { return g.Invalid }
@@ -57,11 +64,14 @@ const (
 )
 
 // Submit admits a client's transaction.
-func (p *Pool) Submit(tx []byte) error { return p.SubmitSince(tx, time.Now(), func() {}) }
+func (p *Pool) Submit(tx []byte) error {
+	return p.SubmitSince(context.Background(), tx, time.Now(), func() {})
+}
 
 // SubmitSince is Submit for a client that has been waiting since some time, as for the rest of a batch.
-// It calls idle before it waits for a missing predecessor.
-func (p *Pool) SubmitSince(tx []byte, asked time.Time, idle func()) error {
+// It calls idle before it waits for a missing predecessor, which it does at most until ctx ends.
+// After any error but mempool.ErrTxInCache, the transaction has been neither kept nor shown to anyone.
+func (p *Pool) SubmitSince(ctx context.Context, tx []byte, asked time.Time, idle func()) error {
 	if err := p.refuseUnread(tx); err != nil {
 		return err
 	}
@@ -71,13 +81,12 @@ func (p *Pool) SubmitSince(tx []byte, asked time.Time, idle func()) error {
 	}
 	e.local = true
 	for {
-		var g gap
-		if err = p.admitInTurn(e, decoded); !errors.As(err, &g) || p.openGaps.Has(g.missing) {
+		v, g := p.view.Load(), gap{}
+		if err = p.admitInTurn(e, decoded); !errors.As(err, &g) || v.since.Sub(asked) > gapWait && !p.peers.backlogged() {
 			return err
 		}
-		if idle(); !p.awaitChange(g, asked.Add(gapWait)) {
-			p.openGaps.Add(g.missing) // so that the account's next payments need not wait too
-			return err
+		if idle(); !p.awaitChange(ctx, v, g.claimed, asked.Add(longestGapWait)) {
+			return ErrAhead
 		}
 	}
 }
@@ -103,19 +112,22 @@ func (p *Pool) admitInTurn(e *entry, tx sdk.Tx) error {
 	return p.admit(e, tx, fromClient, inFull)
 }
 
-// awaitChange reports whether, before a deadline, a block came or a gap's lane moved.
-func (p *Pool) awaitChange(g gap, deadline time.Time) bool {
-	for v := p.view.Load(); time.Now().Before(deadline); {
-		time.Sleep(gapPoll)
-		p.mu.Lock()
-		l := p.queue.lanes[g.missing.account]
-		moved := l != nil && l.next != g.missing.sequence
-		p.mu.Unlock()
-		if moved || p.view.Load() != v {
+// awaitChange reports whether, before a deadline, a block came after a view, or a claim's turn did.
+func (p *Pool) awaitChange(ctx context.Context, v *view, c claim, deadline time.Time) bool {
+	for time.Now().Before(deadline) && wait.Sleep(ctx, gapPoll) {
+		if p.view.Load() != v || p.hasReached(c) {
 			return true
 		}
 	}
 	return false
+}
+
+// hasReached reports whether a claim's predecessor waits here.
+func (p *Pool) hasReached(c claim) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	l := p.queue.lanes[c.account]
+	return l != nil && l.next >= c.sequence
 }
 
 // Check says whether Submit would admit a transaction.
@@ -127,38 +139,27 @@ func (p *Pool) Check(tx []byte) error {
 	return p.admit(e, decoded, asQuestion, inFull)
 }
 
-// rumour is a peer's transaction that has yet to be admitted.
-type rumour struct {
-	tx      []byte
-	depth   depth
-	retried bool
-}
-
-// hear admits a peer's transaction. The peer may be a block ahead, so one that fails has a second
-// try after the next block.
-func (p *Pool) hear(r rumour) error {
-	e, decoded, err := p.read(r.tx)
+// hear admits a transaction that another node has passed on.
+func (p *Pool) hear(tx []byte, how depth) error {
+	e, decoded, err := p.read(tx)
 	if err != nil {
 		return err
 	}
 	if p.refusedLately(e.id) {
-		return errRefusedLately
+		return Invalid{errRefusedLately}
 	}
-	if err = p.admit(e, decoded, fromPeer, r.depth); err == nil || errors.Is(err, mempool.ErrTxInCache) {
-		return err
-	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if len(p.refused) < p.limits.Txs {
-		p.refused[e.id] = true
-	}
-	if errors.As(err, &Invalid{}) && !r.retried && len(p.deferred) < maxDeferred && p.deferredBytes+len(r.tx) <= maxDeferredBytes {
-		p.deferred, p.deferredBytes = append(p.deferred, rumour{tx: r.tx, retried: true}), p.deferredBytes+len(r.tx)
-	}
-	return err
+	return p.admit(e, decoded, fromPeer, how)
 }
 
 var errRefusedLately = errors.New("refused since the last block")
+
+func (p *Pool) noteRefusal(id ID) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.refused) < p.limits.Txs {
+		p.refused[id] = true
+	}
+}
 
 // refusedLately keeps a rival relayer's transaction from being fetched and checked once for each peer that took it.
 func (p *Pool) refusedLately(id ID) bool {
@@ -194,7 +195,7 @@ func (p *Pool) admit(e *entry, tx sdk.Tx, from origin, how depth) error {
 	defer d.mu.Unlock()
 	p.refresh(d, e.class)
 	bases := d.view.sequences(e.claims)
-	if err := p.place(e, bases, from, false); err != nil {
+	if err := p.place(e, d.view, bases, from, false); err != nil {
 		return err
 	}
 	attempt := d.branch.CacheMultiStore()
@@ -209,15 +210,12 @@ func (p *Pool) admit(e *entry, tx sdk.Tx, from origin, how depth) error {
 	if from == asQuestion {
 		return nil
 	}
-	e.height, e.at = d.view.height(), p.now()
-	if err := p.place(e, bases, from, true); err != nil {
+	e.height = d.view.height()
+	if err := p.place(e, d.view, bases, from, true); err != nil {
 		return err
 	}
 	attempt.Write()
-	if from == fromClient && e.class != heartbeats {
-		p.log.append(e)
-	}
-	p.spread(e)
+	p.peers.spread(e)
 	return nil
 }
 
@@ -229,17 +227,19 @@ func (p *Pool) deskOf(e *entry) *desk {
 	return &spread[maphash.String(p.seed, e.claims[0].account)%uint64(len(spread))]
 }
 
-// place says why there is no place for an entry. If there is one, it may take it.
-func (p *Pool) place(e *entry, bases []uint64, from origin, take bool) error {
+// place says why there is no place for an entry. If there is one, it may take it. bases are its signers' sequences in a view.
+func (p *Pool) place(e *entry, v *view, bases []uint64, from origin, take bool) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.queue.byID[e.id] != nil || p.saved.Has(e.id) {
 		return mempool.ErrTxInCache
 	}
-	now := p.now()
+	if latest := p.view.Load(); latest != v {
+		bases = latest.sequences(e.claims)
+	}
+	p.queue.advance(e.claims, bases)
 	for i, c := range e.claims {
-		l := p.queue.lane(c.account, bases[i], now)
-		if err := p.checkSequence(e, c, l, from); err != nil {
+		if err := checkSequence(e, c, p.queue.lane(c.account, bases[i]).next); err != nil {
 			return err
 		}
 	}
@@ -247,34 +247,22 @@ func (p *Pool) place(e *entry, bases []uint64, from origin, take bool) error {
 		return err
 	}
 	if take {
-		p.queue.add(e, bases)
-		if most := p.limits.Txs / sideShare; p.queue.stranded > most {
-			p.queue.shed(most * 3 / 4)
-		}
+		p.queue.add(e)
+		p.log.note(e)
 	}
 	return nil
 }
 
-func (p *Pool) checkSequence(e *entry, c claim, l *lane, from origin) error {
-	if c.sequence == l.next {
-		return nil
-	}
-	ahead := c.sequence > l.next && l.entries[c.sequence] == nil
-	if ahead && e.class == payments && c.sequence-l.next <= widestGap && (from == fromPeer || p.takesOnTrust(l)) {
+func checkSequence(e *entry, c claim, next uint64) error {
+	if c.sequence == next {
 		return nil
 	}
 	// Wallets and relayers read these very words.
-	mismatch := Invalid{sdkerrors.ErrWrongSequence.Wrapf("account sequence mismatch, expected %d, got %d", l.next, c.sequence)}
-	if ahead {
-		return gap{mismatch, claim{c.account, l.next}}
+	mismatch := Invalid{sdkerrors.ErrWrongSequence.Wrapf("account sequence mismatch, expected %d, got %d", next, c.sequence)}
+	if c.sequence > next {
+		return gap{mismatch, c, e.class}
 	}
 	return mismatch
-}
-
-// takesOnTrust reports whether a client may be ahead of its turn. That costs it nothing, so when
-// many are, each may be only a little.
-func (p *Pool) takesOnTrust(l *lane) bool {
-	return p.now().Sub(l.moved) < activeFor && (p.queue.stranded < p.limits.Txs/sideShare/2 || l.stranded() < narrowGap)
 }
 
 // checkRoom turns clients away a little early, so that what they were promised finds room on other nodes.

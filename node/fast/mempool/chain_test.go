@@ -1,7 +1,6 @@
 package mempool
 
 import (
-	"sync"
 	"testing"
 	"time"
 
@@ -32,9 +31,6 @@ type chain struct {
 	*Pool
 	t   *testing.T
 	app *larkspur.App
-
-	mu    sync.Mutex
-	clock time.Time
 }
 
 func newChain(t *testing.T, limits Limits) *chain {
@@ -45,25 +41,18 @@ func newChain(t *testing.T, limits Limits) *chain {
 	_, err = app.InitChain(&abci.RequestInitChain{ChainId: larkspurtest.ChainID, AppStateBytes: state, InitialHeight: 1, ConsensusParams: &params})
 	require.NoError(t, err)
 
-	c := &chain{t: t, app: app, clock: time.Unix(1_000_000, 0)}
+	c := &chain{t: t, app: app}
 	c.Pool, err = New(app.BaseApp, app.Codec, limits)
 	require.NoError(t, err)
-	c.now = func() time.Time { return c.pass(0) }
 	require.ErrorIs(t, c.Submit(pay(t, 1, 0)), ErrClosed)
 	c.commit()
 	return c
 }
 
-func (c *chain) pass(d time.Duration) time.Time {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.clock = c.clock.Add(d)
-	return c.clock
-}
-
 // commit makes a block, and returns how many of its transactions failed.
 func (c *chain) commit(txs ...[]byte) (failed int) {
-	height, now := c.app.LastBlockHeight()+1, c.pass(time.Second)
+	height := c.app.LastBlockHeight() + 1
+	now := time.Unix(1_000_000+height, 0)
 	res, err := c.app.FinalizeBlock(&abci.RequestFinalizeBlock{Height: height, Time: now, Txs: txs})
 	require.NoError(c.t, err)
 	_, err = c.app.Commit()

@@ -10,7 +10,7 @@ import (
 	"changeover/handoff"
 )
 
-// custody is which validators hold what this node holds. It has no lock, clock or network.
+// custody is which validators have on their disks what this node holds. It has no lock, clock or network.
 //
 // A node numbers its transactions as it takes them in, and announces them in that order. So one
 // number for each validator says how many of them it holds, however many hops away it is.
@@ -19,9 +19,10 @@ type custody struct {
 	roll []handoff.Address // their members, in order
 	hash []byte            // of the roll
 
+	self   handoff.Address
+	synced uint64   // to this node's own disk
 	held   []uint64 // by each of the roll
-	shared uint64   // by some peer
-	// safe is how many are held by a peer, and by a third of the power of each set: no quorum is without a holder.
+	// safe is how many are held by a third of the power of each set: no quorum is without a holder.
 	safe uint64
 }
 
@@ -39,19 +40,32 @@ func (c *custody) entrust(self handoff.Address, sets []handoff.Set) bool {
 	for i, address := range roll {
 		hash.Write(address[:])
 		if held[i] = c.heldBy(address); address == self {
-			held[i] = math.MaxUint64
+			held[i] = c.synced
 		}
 	}
-	c.sets, c.roll, c.hash, c.held = sets, roll, hash.Sum(nil), held
+	c.self, c.sets, c.roll, c.hash, c.held = self, sets, roll, hash.Sum(nil), held
 	c.count()
 	return true
 }
 
 func (c *custody) heldBy(address handoff.Address) uint64 {
-	if i, found := slices.BinarySearchFunc(c.roll, address, handoff.Address.Compare); found {
+	if i, found := c.find(address); found {
 		return c.held[i]
 	}
 	return 0
+}
+
+func (c *custody) find(address handoff.Address) (int, bool) {
+	return slices.BinarySearchFunc(c.roll, address, handoff.Address.Compare)
+}
+
+// sync notes how many this node has on its own disk.
+func (c *custody) sync(serial uint64) {
+	c.synced = serial
+	if i, found := c.find(c.self); found {
+		c.held[i] = max(c.held[i], serial)
+		c.count()
+	}
 }
 
 // hear reports whether a peer's receipt had any news. It cannot be for more than the peer was told of.
@@ -59,14 +73,10 @@ func (c *custody) hear(r *Receipt, marked uint64) (news bool) {
 	if r == nil || len(r.Marks) == 0 || !bytes.Equal(r.Roll, c.hash) || len(r.Reached) != len(c.held) {
 		return false
 	}
-	raise := func(held *uint64, marks int) {
-		if marks > 0 && marks <= len(r.Marks) && min(r.Marks[marks-1], marked) > *held {
-			*held, news = min(r.Marks[marks-1], marked), true
-		}
-	}
-	raise(&c.shared, len(r.Marks))
 	for i, marks := range r.Reached {
-		raise(&c.held[i], int(marks))
+		if marks > 0 && int(marks) <= len(r.Marks) && min(r.Marks[marks-1], marked) > c.held[i] {
+			c.held[i], news = min(r.Marks[marks-1], marked), true
+		}
 	}
 	if news {
 		c.count()
@@ -75,7 +85,7 @@ func (c *custody) hear(r *Receipt, marked uint64) (news bool) {
 }
 
 func (c *custody) count() {
-	if c.safe = c.shared; len(c.roll) == 0 {
+	if c.safe = math.MaxUint64; len(c.roll) == 0 {
 		c.safe = 0
 	}
 	for _, set := range c.sets {

@@ -2,8 +2,11 @@
 //
 // Each node checks a transaction once, with the application's own ante handler, against the last
 // committed state. That state never changes, so checks run side by side and wait for no block.
-// An account's payments are filed by sequence number, so they may come in any order and by any
-// way, and need no second check after each block. Peers tell each other what they hold, and each
-// fetches what it lacks from one of them. Receipts come back by the same ways, and tell a node
-// when every quorum has a holder of what it was sent.
+// An account's payments are filed by sequence number, and need no second check after each block.
+// One that comes ahead of its turn waits outside, at the expense of whoever brought it.
+//
+// Peers tell each other what they hold, and each fetches what it lacks from one of them. Receipts
+// come back by the same ways, and tell a node when every quorum has a validator with a transaction
+// on its disk. They are believed only from listed peers, which are those that the operator has named.
+// All other peers are strangers: they pass transactions on like any other, but nobody waits long for them.
 package mempool

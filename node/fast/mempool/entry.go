@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"slices"
 	"strings"
-	"time"
 
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
@@ -63,13 +62,14 @@ type entry struct {
 	// local is set if a client of this node sent it.
 	local bool
 
-	// When it came.
-	height int64
-	at     time.Time
+	// When it came: after which block, and as which of the queue's arrivals.
+	height  int64
+	arrival uint64
 
-	gone   bool          // from the queue
-	left   chan struct{} // closed then; nil unless a client has waited
-	primed int64         // the last height at which a simulation was shown it
+	gone    bool          // from the queue
+	inBlock bool          // which is why, or is about to be
+	left    chan struct{} // closed then; nil unless a client has waited
+	primed  int64         // the last height at which a simulation was shown it
 
 	// Under the reactor's lock.
 	serial  uint64 // its place among all that this node has announced, from 1

@@ -37,7 +37,7 @@ func newBacklog() *backlog {
 
 func (b *backlog) send(account string, size int) {
 	e := &entry{id: ID(len(b.entries)), tx: make([]byte, size), gas: 100_000, class: payments, claims: []claim{{account, b.sent[account]}}, height: b.height}
-	b.add(e, []uint64{b.saved[account]})
+	b.add(e)
 	b.entries[&e.tx[0]] = e
 	b.sent[account]++
 }
@@ -66,9 +66,9 @@ func (b *backlog) run(t *testing.T, blocks int) (slowest int64) {
 			c := b.entries[&tx[0]].claims[0]
 			require.Equal(t, b.saved[c.account], c.sequence)
 			b.saved[c.account]++
-			b.advance(c.account, c.sequence+1, time.Time{})
+			b.advance([]claim{c}, []uint64{c.sequence + 1})
 		}
-		b.tidy(time.Time{})
+		b.tidy()
 	}
 	return slowest
 }
@@ -134,7 +134,7 @@ func TestAFloodOfLargeTransactionsLeavesRoomForPayments(t *testing.T) {
 	c := newChain(t, Limits{Txs: 1000, Bytes: 100_000, TxBytes: 10_000, BlockBytes: 1 << 20})
 	var err error
 	for from := uint64(2); err == nil; from++ {
-		err = c.hear(rumour{tx: bulky(t, from, 0)})
+		err = c.hear(bulky(t, from, 0), inFull)
 	}
 	require.ErrorAs(t, err, &mempool.ErrMempoolIsFull{})
 	c.submit(stream(t, 100)...)

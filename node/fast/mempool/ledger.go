@@ -41,7 +41,8 @@ func (l *ledger) checkState() storetypes.MultiStore {
 // view is the state that one block left. It is safe for concurrent use.
 type view struct {
 	*ledger
-	ctx sdk.Context // on a store that is never written to
+	ctx   sdk.Context // on a store that is never written to
+	since time.Time   // by this machine's clock
 }
 
 // viewAt must not be called while a block is being committed.
@@ -52,7 +53,7 @@ func (l *ledger) viewAt(height int64, blockTime time.Time) (*view, error) {
 	}
 	// After a start the SDK's own context is at height 0, where it calls every signature false.
 	ctx := l.app.GetContextForCheckTx(nil).WithMultiStore(store).WithBlockHeight(height).WithBlockTime(blockTime)
-	return &view{l, ctx.WithHeaderInfo(header.Info{ChainID: ctx.ChainID(), Height: height, Time: blockTime})}, nil
+	return &view{l, ctx.WithHeaderInfo(header.Info{ChainID: ctx.ChainID(), Height: height, Time: blockTime}), time.Now()}, nil
 }
 
 func (v *view) height() int64 { return v.ctx.BlockHeight() }

@@ -3,7 +3,6 @@ package mempool
 import (
 	"os"
 	"path/filepath"
-	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,36 +11,39 @@ import (
 // logging is a new process on the same first block.
 func logging(t *testing.T, path string) *chain {
 	c := newChain(t, testLimits)
-	require.NoError(t, c.OpenLog(path))
-	c.Restore()
+	c.OpenLog(path)
+	c.restore()
+	t.Cleanup(c.log.close)
 	return c
 }
 
-func TestTheLogKeepsWhatWaitsAndDropsWhatIsSaved(t *testing.T) {
-	path, txs, heard := filepath.Join(t.TempDir(), "log"), stream(t, 300), pay(t, 2, 0)
+// logAll submits transactions, and writes them to the disk.
+func (c *chain) logAll(txs ...[]byte) {
+	c.submit(txs...)
+	require.NoError(c.t, c.writeLog())
+}
+
+func TestTheLogKeepsWhatWaitsInOrderAndDropsWhatIsSaved(t *testing.T) {
+	path, txs := filepath.Join(t.TempDir(), "log"), append(stream(t, 100), vote(t, 1, 100), pay(t, 1, 101))
 	c := logging(t, path)
-	c.submit(txs[:100]...)
-	require.Zero(t, c.commit(txs[:90]...))
-	var client sync.WaitGroup
-	client.Go(func() { c.submit(txs[100:]...) })
-	require.NoError(t, c.TendLog())
-	client.Wait()
-	require.NoError(t, c.hear(rumour{tx: heard}))
-	require.Subset(t, logging(t, path).Txs(), txs[90:])
+	c.logAll(txs[:50]...)
+	for _, tx := range txs[50:] {
+		require.NoError(t, c.hear(tx, inFull))
+	}
+	c.logAll()
+	for range 2 { // after a second kill too
+		c = logging(t, path)
+		require.Equal(t, txs, c.Txs())
+		c.logAll()
+	}
 
-	c = logging(t, path)
-	require.NoError(t, c.TendLog())
-	c = logging(t, path)
-	require.Subset(t, c.Txs(), txs[90:], "after a second kill too")
-	require.NotContains(t, c.Txs(), heard)
-
-	require.NoError(t, c.hear(rumour{tx: heard}))
-	require.NoError(t, c.LogAll())
-	c = logging(t, path)
-	require.Contains(t, c.Txs(), heard, "a clean stop keeps the peers' too")
-
-	require.Zero(t, c.commit(append(txs, heard)...))
-	require.NoError(t, c.TendLog())
+	for sequence := range uint64(250) {
+		txs = append(txs, bulky(t, 2, sequence))
+	}
+	c.logAll(txs[102:]...)
+	c.commit(txs...)
+	c.Flush()
+	c.logAll()
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
 	require.Empty(t, content)
@@ -49,32 +51,22 @@ func TestTheLogKeepsWhatWaitsAndDropsWhatIsSaved(t *testing.T) {
 
 func TestADamagedLogCostsOnlyWhatWasDamaged(t *testing.T) {
 	path, txs := filepath.Join(t.TempDir(), "log"), [][]byte{pay(t, 1, 0), pay(t, 2, 0), pay(t, 3, 0), pay(t, 4, 0)}
-	logging(t, path).submit(txs[:3]...)
+	logging(t, path).logAll(txs[:3]...)
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
 	content[len(txs[0])-5] ^= 1
 	require.NoError(t, os.WriteFile(path, content[:len(content)-10], 0o600))
 
-	logging(t, path).submit(txs[3])
+	logging(t, path).logAll(txs[3])
 	require.Equal(t, [][]byte{txs[1], txs[3]}, logging(t, path).Txs())
 }
 
 func TestALogThatCannotBeWrittenRefusesNobodyAndIsMadeGoodLater(t *testing.T) {
 	c, dir, tx := newChain(t, testLimits), filepath.Join(t.TempDir(), "missing"), pay(t, 1, 0)
-	require.Error(t, c.OpenLog(filepath.Join(dir, "log")))
+	c.OpenLog(filepath.Join(dir, "log"))
 	c.submit(tx)
+	require.Error(t, c.writeLog())
 	require.NoError(t, os.Mkdir(dir, 0o700))
-	require.NoError(t, c.TendLog())
+	c.logAll()
 	require.Equal(t, [][]byte{tx}, logging(t, filepath.Join(dir, "log")).Txs())
-}
-
-func TestAClientWaitsForASyncThatBeginsAfterItsPaymentIsLogged(t *testing.T) {
-	c := newChain(t, testLimits)
-	require.NoError(t, c.OpenLog(filepath.Join(t.TempDir(), "log")))
-	for _, tx := range stream(t, 3) {
-		c.submit(tx)
-		require.True(t, c.log.unsynced)
-		<-c.SyncLog()
-		require.False(t, c.log.unsynced)
-	}
 }

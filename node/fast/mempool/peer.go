@@ -1,33 +1,21 @@
 package mempool
 
 import (
-	"errors"
 	"sync"
 	"time"
 
 	"github.com/cometbft/cometbft/mempool"
 	"github.com/cometbft/cometbft/p2p"
 	mempoolproto "github.com/cometbft/cometbft/proto/tendermint/mempool"
+	"golang.org/x/time/rate"
 )
 
 const (
 	// A message is closed once it has this many bytes of transactions, or any of its lists this many items.
 	messageBytes = 256 << 10
 	messageItems = 4096
-	// maxAsked is how many transactions may be on their way from one peer, or waiting for their check.
-	maxAsked = 1024
-	// inboxBytes bounds what one peer has sent that is not yet checked.
-	inboxBytes  = 16 << 20
-	letterBytes = 128 // what an item there costs besides its own bytes
-	// answerTime is how long a peer has to answer, before another may be asked.
-	answerTime = time.Second
-	// lastWords is how long the checking of what a peer sent may go on without it.
-	lastWords = 2 * time.Second
-	// idlePoll is how often a node that is behind looks whether it still is.
-	idlePoll = 50 * time.Millisecond
-	// penalty is how many times as long as a peer's invalid transaction took, its next must wait.
-	penalty        = 3
-	longestPenalty = 50 * time.Millisecond
+	// A stranger's messages may list this many items a second, and each counts as messageCost more. The rest are dropped.
+	strangerRate, messageCost = 30_000, 4
 )
 
 // peer is what is still to be said to one peer, and done with what it said. The reactor's lock guards it.
@@ -35,24 +23,28 @@ type peer struct {
 	p2p.Peer
 	pulls, floods bool // it has a pool; it has a stock mempool
 
-	era, toldEra uint64 // its own, by its word; and this node's, as it was last told
+	// listed is set if the operator has named it. All other peers are strangers.
+	listed    bool
+	allowance *rate.Limiter // of a stranger
 
 	doubts    []ID // to tell it of
 	news      []ID // to tell it of
 	owed      []ID // to send it
 	owedBulky []ID // and after those
-	offered   []ID // by it, and not yet looked at
-	spare     []ID // offered by it, and asked of another
-	asked     int
-	reviewed  time.Time
+	// credit is how many more bytes it may be sent: twice those that it was offered.
+	credit int
+
+	offered  []ID             // by it, and not yet looked at
+	spare    []spare          // offered by it, and asked of another
+	asked    map[ID]time.Time // of it, and when; the time is zero while the answer waits for its check
+	reviewed time.Time
 
 	marked  uint64   // the last mark that it was sent
 	account account  // of what it has announced
 	receipt *Receipt // its latest
 
-	trust     trust // only its checker uses this
-	inbox     []letter
-	inboxSize int
+	trust trust // only its checker uses this
+	inbox inbox
 
 	// Each holds a token: there is something to say now, or soon, or to check.
 	now, soon, mail chan struct{}
@@ -60,23 +52,31 @@ type peer struct {
 	leave           func()
 }
 
-type request struct {
-	of *peer
-	at time.Time // zero once the answer has come
-}
-
-func newPeer(connection p2p.Peer) *peer {
+func newPeer(connection p2p.Peer, listed bool, limits Limits) *peer {
 	info, _ := connection.NodeInfo().(p2p.DefaultNodeInfo)
 	p := &peer{
 		Peer: connection, pulls: info.HasChannel(Channel), floods: !info.HasChannel(Channel) && info.HasChannel(mempool.MempoolChannel),
-		now: make(chan struct{}, 1), soon: make(chan struct{}, 1), mail: make(chan struct{}, 1), left: make(chan struct{}),
+		listed: listed, asked: map[ID]time.Time{}, inbox: newInbox(listed),
+		allowance: rate.NewLimiter(strangerRate, 3*limits.Txs+8*messageItems), // at first it announces all that it holds
+		now:       make(chan struct{}, 1), soon: make(chan struct{}, 1), mail: make(chan struct{}, 1), left: make(chan struct{}),
 	}
 	p.leave = sync.OnceFunc(func() { close(p.left) })
 	return p
 }
 
-// hasPool reports whether the peer listed a channel for transactions, of either kind.
+// hasPool reports whether the peer has a channel for transactions, of either kind.
 func (p *peer) hasPool() bool { return p.pulls || p.floods }
+
+// isHeard reports whether a message is worth the lock that all peers share. No honest one has too long a list.
+func (p *peer) isHeard(m *Message) bool {
+	items := messageCost
+	for _, length := range []int{len(m.Have), len(m.Want), len(m.Lack), len(m.Doubts), len(m.Txs)} {
+		if items += length; length > messageItems {
+			return false
+		}
+	}
+	return p.hasPool() && (p.listed || p.allowance.AllowN(time.Now(), items))
+}
 
 func ring(bell chan struct{}) {
 	select {
@@ -99,7 +99,7 @@ func (r *Reactor) offer(p *peer, entries []*entry) {
 		p.news, entries = nil, r.pool.entries()
 	}
 	for _, e := range entries {
-		if p.floods {
+		if p.credit = min(p.credit+2*len(e.tx), 4*r.pool.limits.Bytes); p.floods {
 			p.owed = appendUpTo(p.owed, r.pool.limits.Txs, e.id)
 		} else {
 			p.news = append(p.news, e.id)
@@ -172,13 +172,12 @@ func (r *Reactor) compose(p *peer, withNews bool) *Message {
 	if p.isOwed() {
 		p.hurry()
 	}
-	if len(p.news)+len(p.doubts)+len(p.offered)+len(p.spare)+p.asked+len(p.account.open) > 0 {
+	if len(p.news)+len(p.doubts)+len(p.offered)+len(p.spare)+len(p.asked)+len(p.account.open) > 0 {
 		ring(p.soon)
 	}
-	if message.Size() == 0 && p.toldEra == r.standing.Era {
+	if message.Size() == 0 {
 		return nil
 	}
-	message.Era, p.toldEra = r.standing.Era, r.standing.Era
 	return message
 }
 
@@ -189,12 +188,12 @@ func (r *Reactor) pay(p *peer) *Message {
 		for ; len(*list) > 0 && size < messageBytes && len(message.Txs)+len(message.Lack) < messageItems; *list = (*list)[1:] {
 			id := (*list)[0]
 			switch e := r.pool.get(id); {
-			case e == nil:
+			case e == nil || len(e.tx) > p.credit:
 				message.Lack = append(message.Lack, id)
 			case list == &p.owed && p.pulls && e.class == payments && isBulky(e.tx):
 				p.owedBulky = appendUpTo(p.owedBulky, r.pool.limits.Txs, id)
 			default:
-				message.Txs, size = append(message.Txs, e.tx), size+len(e.tx)
+				message.Txs, size, p.credit = append(message.Txs, e.tx), size+len(e.tx), p.credit-len(e.tx)
 			}
 		}
 	}
@@ -209,135 +208,4 @@ func takeSome(list *[]ID) []ID {
 	some := (*list)[:count:count]
 	*list = (*list)[count:]
 	return some
-}
-
-// want chooses what to ask of a peer. Now and then it looks again at what was asked before.
-func (r *Reactor) want(p *peer, review bool) (wanted []ID) {
-	now := time.Now()
-	if review {
-		if now.Sub(p.reviewed) > answerTime/4 {
-			r.expire(p, now)
-		}
-		p.offered, p.spare = append(p.spare, p.offered...), nil
-	}
-	for ; len(p.offered) > 0 && p.asked < maxAsked && p.inboxSize < inboxBytes/2; p.offered = p.offered[1:] {
-		id := p.offered[0]
-		if earlier, asked := r.asked[id]; asked {
-			if earlier.of != p && !earlier.at.IsZero() {
-				p.spare = appendUpTo(p.spare, 8*maxAsked, id)
-			}
-		} else if !r.pool.Knows(id) && !r.pool.refusedLately(id) {
-			r.asked[id], wanted = request{p, now}, append(wanted, id)
-			p.asked++
-		}
-	}
-	return wanted
-}
-
-func (r *Reactor) expire(p *peer, now time.Time) {
-	p.reviewed = now
-	for id, request := range r.asked {
-		if request.of == p && !request.at.IsZero() && now.Sub(request.at) > answerTime {
-			r.release(id, p)
-		}
-	}
-}
-
-// release ends a request, if it was made of this peer.
-func (r *Reactor) release(id ID, p *peer) {
-	if r.asked[id].of == p {
-		delete(r.asked, id)
-		p.asked--
-	}
-}
-
-// letter is a transaction in a peer's inbox.
-type letter struct {
-	id ID
-	tx []byte
-}
-
-func (r *Reactor) queue(p *peer, txs [][]byte) {
-	for _, tx := range txs {
-		id := IDOf(tx)
-		request, asked := r.asked[id]
-		if p.inboxSize > inboxBytes || isBulky(tx) && p.inboxSize > inboxBytes/4*3 {
-			r.release(id, p)
-			continue
-		}
-		if !asked {
-			p.asked++
-		}
-		if !asked || request.of == p {
-			request.of, request.at = p, time.Time{}
-			r.asked[id] = request
-		}
-		p.inbox, p.inboxSize = append(p.inbox, letter{id, tx}), p.inboxSize+len(tx)+letterBytes
-		ring(p.mail)
-	}
-}
-
-// check admits what a peer sent, in order, until a little after it leaves: its last words may be all that it held.
-func (r *Reactor) check(p *peer) {
-	var giveUp time.Time
-	for giveUp.IsZero() {
-		select {
-		case <-p.left:
-			giveUp = time.Now().Add(lastWords)
-		case <-p.mail:
-		}
-		for r.IsRunning() && (giveUp.IsZero() || time.Now().Before(giveUp)) && r.checkNext(p) {
-			if giveUp.IsZero() && p.hasLeft() {
-				giveUp = time.Now().Add(lastWords)
-			}
-		}
-	}
-}
-
-func (p *peer) hasLeft() bool {
-	select {
-	case <-p.left:
-		return true
-	default:
-		return false
-	}
-}
-
-// checkNext reports whether there may be more to check.
-func (r *Reactor) checkNext(p *peer) bool {
-	if !r.gossip.Ready() {
-		time.Sleep(idlePoll)
-		return true
-	}
-	r.mu.Lock()
-	if len(p.inbox) == 0 {
-		r.mu.Unlock()
-		return false
-	}
-	l := p.inbox[0]
-	p.inbox[0], p.inbox, p.inboxSize = letter{}, p.inbox[1:], p.inboxSize-len(l.tx)-letterBytes
-	inherits := p.pulls && r.standing.Lasts() && p.era < r.standing.Lasting
-	r.mu.Unlock()
-
-	began := time.Now()
-	how := p.trust.depth()
-	err := r.pool.hear(rumour{tx: l.tx, depth: how})
-	p.trust.learn(how, err)
-
-	if inherits && (err == nil || errors.Is(err, mempool.ErrTxInCache)) {
-		if e := r.pool.get(l.id); e != nil && e.class != heartbeats {
-			r.pool.log.append(e) // the node that logged it first may never come back
-		}
-	}
-
-	r.mu.Lock()
-	r.release(l.id, p)
-	if len(p.offered) > 0 && p.asked == maxAsked/2 {
-		p.hurry()
-	}
-	r.mu.Unlock()
-	if isFault(err) {
-		time.Sleep(min(penalty*time.Since(began), longestPenalty))
-	}
-	return true
 }

@@ -1,12 +1,12 @@
 package mempool
 
 import (
+	"cmp"
 	"hash/maphash"
 	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	storetypes "cosmossdk.io/store/types"
 	"github.com/cosmos/cosmos-sdk/baseapp"
@@ -15,12 +15,8 @@ import (
 	"changeover/internal/recent"
 )
 
-const (
-	// savedKept is over a minute of a very busy chain.
-	savedKept = 150_000
-	// gapsKept bounds the gaps that are remembered as having stayed open.
-	gapsKept = 1000
-)
+// savedKept is over a minute of a very busy chain.
+const savedKept = 150_000
 
 // Limits bound a pool's memory, and its blocks.
 type Limits struct {
@@ -35,7 +31,6 @@ type Limits struct {
 type Pool struct {
 	ledger *ledger
 	limits Limits
-	now    func() time.Time
 	view   atomic.Pointer[view] // nil until there is a committed state
 
 	// Payments are spread over the desks by account. Every other class has one desk.
@@ -44,17 +39,29 @@ type Pool struct {
 	seed      maphash.Seed
 	committed chan struct{}   // holds a token if a block was committed since it was last read
 	saved     *recent.Set[ID] // by recent blocks
-	openGaps  *recent.Set[claim]
-	log       *txLog // nil unless it was opened
-	// spread is told of each entry that is added, and again of those that blocks pass over.
-	spread func(entries ...*entry)
+	log       *txLog          // nil unless it was opened
+	peers     network
 
-	mu            sync.Mutex
-	queue         *queue
-	refused       map[ID]bool // of the peers' transactions, since the last block
-	deferred      []rumour
-	deferredBytes int
+	mu      sync.Mutex
+	queue   *queue
+	refused map[ID]bool // of the listed peers' transactions, since the last block
 }
+
+// network is what a pool needs of its reactor.
+type network interface {
+	// spread is told of each entry that is added, and again of those that blocks pass over.
+	spread(entries ...*entry)
+	// retry is called after each block.
+	retry()
+	// backlogged reports whether much that the peers hold has yet to be taken in.
+	backlogged() bool
+}
+
+type noNetwork struct{}
+
+func (noNetwork) spread(...*entry) {}
+func (noNetwork) retry()           {}
+func (noNetwork) backlogged() bool { return false }
 
 // desk checks one transaction at a time, each on the effects of those before it since the last block.
 type desk struct {
@@ -67,15 +74,14 @@ type desk struct {
 func New(app *baseapp.BaseApp, cdc codec.Codec, limits Limits) (*Pool, error) {
 	ledger, err := newLedger(app, cdc)
 	return &Pool{
-		ledger: ledger, limits: limits, now: time.Now,
+		ledger: ledger, limits: limits,
 		// One core is left for blocks.
 		desks:     make([]desk, int(payments)+max(1, runtime.GOMAXPROCS(0)-1)),
 		clients:   make(chan struct{}, 2*runtime.GOMAXPROCS(0)),
 		seed:      maphash.MakeSeed(),
 		committed: make(chan struct{}, 1),
 		saved:     recent.New[ID](savedKept),
-		openGaps:  recent.New[claim](gapsKept),
-		spread:    func(...*entry) {},
+		peers:     noNetwork{},
 		queue:     newQueue(),
 		refused:   map[ID]bool{},
 	}, err
@@ -122,10 +128,13 @@ func (p *Pool) get(id ID) *entry {
 	return p.queue.byID[id]
 }
 
+// entries returns all that waits, in order of arrival.
 func (p *Pool) entries() []*entry {
 	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.queue.all()
+	entries := p.queue.all()
+	p.mu.Unlock()
+	slices.SortFunc(entries, func(a, b *entry) int { return cmp.Compare(a.arrival, b.arrival) })
+	return entries
 }
 
 // Txs returns all that waits.
@@ -150,7 +159,5 @@ func (p *Pool) Size() (count, bytes int) {
 func (p *Pool) Flush() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for _, e := range p.queue.all() {
-		p.queue.remove(e)
-	}
+	p.queue.remove(p.queue.all()...)
 }

@@ -1,10 +1,9 @@
 package mempool
 
 import (
-	"math/rand/v2"
 	"slices"
-	"sync"
 	"testing"
+	"time"
 
 	"github.com/cometbft/cometbft/mempool"
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
@@ -14,21 +13,6 @@ import (
 	"changeover/larkspur/larkspurtest"
 	"changeover/larkspur/population"
 )
-
-func TestAnAccountsOrderIsKeptHoweverItsPaymentsCome(t *testing.T) {
-	c, txs := newChain(t, testLimits), stream(t, 1000)
-	var peers sync.WaitGroup
-	for range 8 {
-		peers.Go(func() {
-			for _, i := range rand.Perm(len(txs)) {
-				_ = c.hear(rumour{tx: txs[i]})
-			}
-		})
-	}
-	peers.Wait()
-	require.Equal(t, txs, c.proposal())
-	require.Zero(t, c.queue.stranded)
-}
 
 func TestABusyAccountGoesOnAcrossBlocksThatTakeOnlySomeOfIt(t *testing.T) {
 	c, txs := newChain(t, testLimits), stream(t, 30)
@@ -43,24 +27,43 @@ func TestABusyAccountGoesOnAcrossBlocksThatTakeOnlySomeOfIt(t *testing.T) {
 	require.Empty(t, c.Txs())
 }
 
-func TestAClientMayBeAheadOnlyOfAnAccountThatIsMoving(t *testing.T) {
-	c, txs := newChain(t, testLimits), stream(t, 6)
-	require.ErrorContains(t, c.Submit(txs[2]), "account sequence mismatch, expected 0, got 2")
+// submitting sends a transaction, and returns once it is waiting for its predecessor.
+func (c *chain) submitting(tx []byte, asked time.Time) <-chan error {
+	answer, idle := make(chan error, 1), make(chan struct{}, 1)
+	go func() { answer <- c.SubmitSince(c.t.Context(), tx, asked, func() { ring(idle) }) }()
+	<-idle
+	return answer
+}
+
+func TestAClientThatIsAheadOfItsTurnWaitsForItsPredecessor(t *testing.T) {
+	c, txs := newChain(t, testLimits), stream(t, 3)
+	c.submit(txs[0])
+	answer := c.submitting(txs[2], time.Now())
+	require.Equal(t, txs[:1], c.Txs())
+	require.NoError(t, c.hear(txs[1], inFull))
+	require.NoError(t, <-answer)
+	require.Equal(t, txs, c.proposal())
+}
+
+func TestASequenceIsCalledWrongOnlyByANodeThatGetsBlocks(t *testing.T) {
+	c, tx := newChain(t, testLimits), pay(t, 1, 2)
+	c.view.Load().since = time.Now().Add(-time.Hour)
+	require.ErrorIs(t, <-c.submitting(tx, time.Now().Add(-longestGapWait)), ErrAhead)
+
+	answer := c.submitting(tx, time.Now().Add(-gapWait))
+	c.commit()
+	require.ErrorContains(t, <-answer, "account sequence mismatch, expected 0, got 2")
 	require.Empty(t, c.Txs(), "what was refused is not kept")
+}
 
-	c.submit(txs[0], txs[2], txs[3])
-	require.Equal(t, txs[:1], c.proposal())
-	c.submit(txs[1])
-	require.Equal(t, txs[:4], c.proposal())
-
-	c.submit(txs[5])
-	require.Zero(t, c.commit(txs[:4]...))
-	c.pass(gapLife)
-	for range passedOver {
-		c.commit()
+func TestWhatFollowsARemovedTransactionGoesWithItForEverySigner(t *testing.T) {
+	q := newQueue()
+	shared, unrelated := &entry{id: 1, claims: []claim{{"a", 0}, {"b", 0}}}, &entry{id: 4, claims: []claim{{"d", 0}}}
+	for _, e := range []*entry{shared, {id: 2, claims: []claim{{"b", 1}, {"c", 0}}}, {id: 3, claims: []claim{{"c", 1}}}, unrelated} {
+		q.add(e)
 	}
-	require.Empty(t, c.Txs(), "its predecessor never came")
-	require.Zero(t, c.queue.stranded)
+	q.advance([]claim{{account: "a"}}, []uint64{1}) // by some other transaction
+	require.Equal(t, []*entry{unrelated}, q.all())
 }
 
 func TestWhatTheApplicationRefusesIsNotKept(t *testing.T) {
@@ -72,7 +75,7 @@ func TestWhatTheApplicationRefusesIsNotKept(t *testing.T) {
 	require.ErrorIs(t, c.Submit([]byte("nonsense")), sdkerrors.ErrTxDecode)
 	require.ErrorAs(t, c.Submit(make([]byte, testLimits.TxBytes+1)), &mempool.ErrTxTooLarge{})
 	require.ErrorIs(t, c.Submit(larkspurtest.SignedTx(t, people.Key(1), 7, 0, nil, send)), sdkerrors.ErrUnauthorized)
-	require.ErrorIs(t, c.hear(rumour{tx: larkspurtest.SignedTx(t, people.Key(2), population.AccountNumber(1), 5, nil, send)}), sdkerrors.ErrInvalidPubKey)
+	require.ErrorIs(t, c.hear(larkspurtest.SignedTx(t, people.Key(2), population.AccountNumber(1), 0, nil, send), inFull), sdkerrors.ErrInvalidPubKey)
 	require.NoError(t, c.Check(paying(0, 1)))
 	require.Empty(t, c.Txs())
 
@@ -104,13 +107,6 @@ func TestAProposerCannotLoseAPaymentByPuttingItOutOfOrder(t *testing.T) {
 	require.Equal(t, txs[1:], c.proposal())
 }
 
-func TestAPeersTransactionGetsASecondTryAfterTheNextBlock(t *testing.T) {
-	c, next := newChain(t, testLimits), vote(t, 1, 1)
-	require.ErrorIs(t, c.hear(rumour{tx: next}), sdkerrors.ErrWrongSequence)
-	c.commit(pay(t, 1, 0))
-	require.Equal(t, [][]byte{next}, c.proposal())
-}
-
 func TestOverloadIsRefusedAndStarvesNoDuty(t *testing.T) {
 	size := len(pay(t, 1, 1))
 	c := newChain(t, Limits{Txs: 100, Bytes: 1 << 20, TxBytes: 10_000, BlockBytes: 20 * size})
@@ -118,9 +114,9 @@ func TestOverloadIsRefusedAndStarvesNoDuty(t *testing.T) {
 	c.submit(flood[:90]...)
 	require.ErrorAs(t, c.Submit(flood[90]), &mempool.ErrMempoolIsFull{})
 	for _, tx := range flood[90:100] {
-		require.NoError(t, c.hear(rumour{tx: tx}), "what another node accepted")
+		require.NoError(t, c.hear(tx, inFull), "what another node accepted")
 	}
-	require.ErrorAs(t, c.hear(rumour{tx: flood[100]}), &mempool.ErrMempoolIsFull{})
+	require.ErrorAs(t, c.hear(flood[100], inFull), &mempool.ErrMempoolIsFull{})
 
 	c.submit(vote(t, 2, 0))
 	block := c.proposal()
@@ -177,7 +173,7 @@ func TestATrustedPeerCannotForgeAndIsSoonCaughtIfItsPaymentsCannotPay(t *testing
 	send := banktypes.NewMsgSend(people.Address(2), people.Address(1), coins(1))
 	tell := func(tx []byte) error {
 		how := peer.depth()
-		err := c.hear(rumour{tx: tx, depth: how})
+		err := c.hear(tx, how)
 		peer.learn(how, err)
 		return err
 	}
@@ -185,29 +181,17 @@ func TestATrustedPeerCannotForgeAndIsSoonCaughtIfItsPaymentsCannotPay(t *testing
 		require.NoError(t, tell(tx))
 	}
 	forged := larkspurtest.SignedTx(t, people.Key(1), population.AccountNumber(2), 0, nil, send)
-	require.Error(t, c.hear(rumour{tx: forged, depth: signatures}))
+	require.Error(t, c.hear(forged, signatures))
 
 	caught := false
-	for sequence := range uint64(1000) {
-		err := tell(larkspurtest.SignedTx(t, people.Key(2), population.AccountNumber(2), sequence, coins(2*people.Balance), send))
+	for sequence, tries := uint64(0), 0; tries < 1000; tries++ {
+		err := tell(larkspurtest.SignedTx(t, people.Key(2), population.AccountNumber(2), sequence, coins(2*people.Balance+int64(tries)), send))
 		require.False(t, caught && err == nil)
-		caught = err != nil
+		if caught = err != nil; !caught {
+			sequence++
+		}
 	}
 	require.True(t, caught)
-}
-
-func TestGapsThatNeverCloseDoNotCrowdOutThoseThatDo(t *testing.T) {
-	c := newChain(t, Limits{Txs: 1000, Bytes: 1 << 20, TxBytes: 10_000, BlockBytes: 1 << 20})
-	for sequence := range uint64(300) {
-		require.NoError(t, c.hear(rumour{tx: pay(t, 2, sequence+1)}))
-	}
-	require.LessOrEqual(t, c.queue.stranded, 100)
-	txs := stream(t, 20)
-	c.submit(txs[0])
-	for _, tx := range slices.Backward(txs[1:]) {
-		c.submit(tx)
-	}
-	require.Equal(t, txs, c.proposal())
 }
 
 func TestOnlyATransactionWhoseSequenceIsUsedMayHaveRun(t *testing.T) {

@@ -1,28 +1,26 @@
 package mempool
 
-import (
-	"slices"
-	"time"
-)
+import "slices"
 
 // queue is what the pool holds, by arrival and by account. It has no lock, clock or application.
+//
+// It never has a gap: each entry could go into a block after those that came before it. So all that
+// is passed on to peers can be made to pay its fee, and whoever holds an entry holds its predecessors.
 type queue struct {
-	byID    map[ID]*entry
-	arrived [classes][]*entry // may still list some that are gone
-	held    [classes]amount
-	lanes   map[string]*lane
-	// stranded counts the places in lanes that lie beyond a gap.
-	stranded int
+	byID     map[ID]*entry
+	arrived  [classes][]*entry // may still list some that are gone
+	arrivals uint64
+	held     [classes]amount
+	lanes    map[string]*lane
 }
 
 type amount struct{ count, bytes int }
 
-// lane is one account's entries, by sequence. It has every one from base up to next, and lacks next.
+// lane is one account's entries, by sequence. It has every one from base up to next, and no other.
 type lane struct {
 	entries    map[uint64]*entry
 	base, next uint64
 	bytes      int
-	moved      time.Time // when next last rose
 }
 
 func (l *lane) drop(sequence uint64) {
@@ -30,127 +28,70 @@ func (l *lane) drop(sequence uint64) {
 	delete(l.entries, sequence)
 }
 
-func (l *lane) stranded() int { return len(l.entries) - int(l.next-l.base) }
-
 func newQueue() *queue { return &queue{byID: map[ID]*entry{}, lanes: map[string]*lane{}} }
 
 // lane returns an account's lane, or else what it would be, given the account's sequence in the state.
-func (q *queue) lane(account string, base uint64, now time.Time) *lane {
-	if q.lanes[account] == nil {
-		return &lane{base: base, next: base}
+func (q *queue) lane(account string, base uint64) *lane {
+	if l := q.lanes[account]; l != nil {
+		return l
 	}
-	q.advance(account, base, now)
-	return q.lanes[account]
+	return &lane{base: base, next: base}
 }
 
-// add files an entry whose places are free. bases are its signers' sequences in the state.
-func (q *queue) add(e *entry, bases []uint64) {
-	q.byID[e.id] = e
+// add files an entry that is the next of each of its signers.
+func (q *queue) add(e *entry) {
+	q.arrivals++
+	q.byID[e.id], e.arrival = e, q.arrivals
 	q.arrived[e.class] = append(q.arrived[e.class], e)
 	q.held[e.class].count++
 	q.held[e.class].bytes += len(e.tx)
-	for i, c := range e.claims {
-		l := q.lane(c.account, bases[i], e.at)
+	for _, c := range e.claims {
+		l := q.lane(c.account, c.sequence)
 		if l.entries == nil {
 			l.entries, q.lanes[c.account] = map[uint64]*entry{}, l
 		}
-		q.change(l, func() {
-			l.entries[c.sequence], l.bytes = e, l.bytes+len(e.tx)
-			l.close(e.at)
-		})
+		l.entries[c.sequence], l.next, l.bytes = e, c.sequence+1, l.bytes+len(e.tx)
 	}
 }
 
-// close moves next past whatever has come.
-func (l *lane) close(now time.Time) {
-	for l.entries[l.next] != nil {
-		l.next, l.moved = l.next+1, now
-	}
-}
-
-func (q *queue) change(l *lane, change func()) {
-	q.stranded -= l.stranded()
-	change()
-	q.stranded += l.stranded()
-}
-
-// advance notes that the chain has used an account's sequences below base, and drops what claimed them.
-func (q *queue) advance(account string, base uint64, now time.Time) {
-	l := q.lanes[account]
-	if l == nil || base <= l.base {
-		return
-	}
+// advance notes that the chain has used the sequences below bases, of the accounts of claims, and removes what claimed them.
+func (q *queue) advance(claims []claim, bases []uint64) {
 	var spent []*entry
-	q.change(l, func() {
-		for _, sequence := range l.below(base) {
+	for i, c := range claims {
+		l := q.lanes[c.account]
+		if l == nil || bases[i] <= l.base {
+			continue
+		}
+		for sequence := l.base; sequence < min(bases[i], l.next); sequence++ {
 			spent = append(spent, l.entries[sequence])
 			l.drop(sequence)
 		}
-		if l.base = base; l.next < base {
-			l.next, l.moved = base, now
-		}
-		l.close(now)
-	})
-	for _, e := range spent {
-		q.remove(e)
+		l.base, l.next = bases[i], max(l.next, bases[i])
 	}
+	q.remove(spent...)
 }
 
-// below lists the sequences held that are below a limit, at the cost of the fewer of the two.
-func (l *lane) below(limit uint64) (sequences []uint64) {
-	if limit-l.base > uint64(len(l.entries)) {
-		for sequence := range l.entries {
-			if sequence < limit {
-				sequences = append(sequences, sequence)
+// remove takes entries out, and with them all that their signers sent later, which no block could take now.
+func (q *queue) remove(entries ...*entry) {
+	for i := 0; i < len(entries); i++ {
+		e := entries[i]
+		if e.gone {
+			continue
+		}
+		if e.gone = true; e.left != nil {
+			close(e.left)
+		}
+		delete(q.byID, e.id)
+		q.held[e.class].count--
+		q.held[e.class].bytes -= len(e.tx)
+		for _, c := range e.claims {
+			l := q.lanes[c.account]
+			for l != nil && l.entries[c.sequence] == e {
+				l.next--
+				entries = append(entries, l.entries[l.next])
+				l.drop(l.next)
 			}
 		}
-		return sequences
-	}
-	for sequence := l.base; sequence < limit; sequence++ {
-		if l.entries[sequence] != nil {
-			sequences = append(sequences, sequence)
-		}
-	}
-	return sequences
-}
-
-// remove takes one entry out, and leaves a gap wherever its sequence is not yet used.
-func (q *queue) remove(e *entry) {
-	if e.gone {
-		return
-	}
-	e.gone = true
-	if e.left != nil {
-		close(e.left)
-	}
-	delete(q.byID, e.id)
-	q.held[e.class].count--
-	q.held[e.class].bytes -= len(e.tx)
-	for _, c := range e.claims {
-		if l := q.lanes[c.account]; l != nil && l.entries[c.sequence] == e {
-			q.change(l, func() {
-				l.drop(c.sequence)
-				l.next = min(l.next, c.sequence)
-			})
-		}
-	}
-}
-
-// evict removes an entry that has become invalid, and all that its signers sent after it, so that
-// they are told at once which sequence to go on from.
-func (q *queue) evict(e *entry) {
-	if e.gone {
-		return
-	}
-	q.remove(e)
-	for _, c := range e.claims {
-		l := q.lanes[c.account]
-		for sequence, later := range l.entries {
-			if sequence > c.sequence {
-				q.remove(later)
-			}
-		}
-		l.moved = time.Time{}
 	}
 }
 
@@ -158,25 +99,8 @@ func (q *queue) evict(e *entry) {
 func (q *queue) hogs(e *entry, left amount) bool {
 	return e.class == payments && slices.ContainsFunc(e.claims, func(c claim) bool {
 		l := q.lanes[c.account]
-		return l != nil && len(l.entries) > widestGap && (len(l.entries) > left.count || l.bytes > left.bytes)
+		return l != nil && len(l.entries) > longLine && (len(l.entries) > left.count || l.bytes > left.bytes)
 	})
-}
-
-// isStranded reports whether an entry waits for a transaction that the queue lacks.
-func (q *queue) isStranded(e *entry) bool {
-	return slices.ContainsFunc(e.claims, func(c claim) bool { return c.sequence > q.lanes[c.account].next })
-}
-
-// shed drops stranded payments, oldest first, until only so many are left. An honest gap closes in a moment.
-func (q *queue) shed(left int) {
-	for _, e := range q.arrived[payments] {
-		if q.stranded <= left {
-			return
-		}
-		if !e.gone && q.isStranded(e) {
-			q.remove(e)
-		}
-	}
 }
 
 // oldest returns up to limit entries of a class, in order of arrival.
@@ -200,13 +124,13 @@ func (q *queue) all() (entries []*entry) {
 	return entries
 }
 
-// tidy forgets entries that are gone, and empty lanes that have not moved since a time.
-func (q *queue) tidy(idleSince time.Time) {
+// tidy forgets entries that are gone, and lanes that are empty.
+func (q *queue) tidy() {
 	for c := range q.arrived {
 		q.arrived[c] = slices.DeleteFunc(q.arrived[c], func(e *entry) bool { return e.gone })
 	}
 	for account, l := range q.lanes {
-		if len(l.entries) == 0 && l.moved.Before(idleSince) {
+		if len(l.entries) == 0 {
 			delete(q.lanes, account)
 		}
 	}

@@ -3,6 +3,7 @@ package mempool
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -35,6 +36,8 @@ type Gossip struct {
 	Silent bool
 	// Ready reports whether the node is at the tip. Until it is, what peers send waits unchecked.
 	Ready func() bool
+	// Listed reports whether the operator has named a peer. Only such a peer's receipts are believed.
+	Listed func(p2p.ID) bool
 }
 
 // Reactor passes transactions between pools. To a stock node it speaks as a stock mempool does.
@@ -43,22 +46,26 @@ type Reactor struct {
 	pool    *Pool
 	gossip  Gossip
 	running sync.WaitGroup
+	// strangers holds a token for each stranger's transaction that is being checked.
+	strangers chan struct{}
 
 	mu        sync.Mutex // of the peers too; taken before the pool's
 	peers     []*peer
-	standing  Standing
 	announced uint64 // the last serial given to an entry
 	custody   custody
 	clients   map[chan struct{}]*entry // each waits for its entry to be safe
-	// asked holds what has been asked for and not yet checked, so that it is asked of only one peer.
-	asked map[ID]request
+	// fetching holds what has been asked for and not yet checked, and of whom, so that it is seldom fetched twice.
+	fetching map[ID]*peer
 }
 
 // NewReactor connects a pool, which must not be in use yet.
 func NewReactor(pool *Pool, gossip Gossip) *Reactor {
-	r := &Reactor{pool: pool, gossip: gossip, asked: map[ID]request{}, clients: map[chan struct{}]*entry{}}
+	r := &Reactor{
+		pool: pool, gossip: gossip, strangers: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
+		fetching: map[ID]*peer{}, clients: map[chan struct{}]*entry{},
+	}
 	r.BaseReactor = *p2p.NewBaseReactor("Pool", r)
-	pool.spread = r.spread
+	pool.peers = r
 	return r
 }
 
@@ -96,7 +103,7 @@ var errMalformed = fmt.Errorf("a malformed message, or one of over %d transactio
 
 // InitPeer readies the peer's queues, since it may speak before it is added.
 func (r *Reactor) InitPeer(connection p2p.Peer) p2p.Peer {
-	connection.Set(peerKey, newPeer(connection))
+	connection.Set(peerKey, newPeer(connection, r.gossip.Listed(connection.ID()), r.pool.limits))
 	return connection
 }
 
@@ -115,7 +122,7 @@ func (r *Reactor) AddPeer(connection p2p.Peer) {
 	if !r.gossip.Silent {
 		r.offer(p, r.pool.entries())
 	}
-	p.hurry() // to tell it this node's era
+	p.hurry() // it may have spoken already
 	r.running.Go(func() { r.check(p) })
 	go func() {
 		r.talk(p)
@@ -138,10 +145,8 @@ func (r *Reactor) forget(gone *peer) {
 	defer r.mu.Unlock()
 	gone.leave()
 	r.peers = slices.DeleteFunc(r.peers, func(p *peer) bool { return p == gone })
-	for id, request := range r.asked {
-		if request.of == gone {
-			delete(r.asked, id)
-		}
+	for id := range gone.asked {
+		r.release(id, gone)
 	}
 }
 
@@ -149,28 +154,31 @@ func (r *Reactor) forget(gone *peer) {
 // for is dropped, and is offered again once blocks have passed it over.
 func (r *Reactor) Receive(e p2p.Envelope) {
 	p := e.Src.Get(peerKey).(*peer)
-	if !p.hasPool() { // CometBFT delivers it all the same, and nothing would ever check it or let go of it
+	message, ours := e.Message.(*Message)
+	if flood, ok := e.Message.(*mempoolproto.Txs); ok {
+		message = &Message{Txs: flood.Txs}
+	}
+	if message == nil || !p.isHeard(message) { // CometBFT delivers even what comes by a channel that the peer never named
 		return
+	}
+	letters := make([]letter, len(message.Txs))
+	for i, tx := range message.Txs {
+		letters[i] = letter{id: IDOf(tx), tx: tx}
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	switch message := e.Message.(type) {
-	case *mempoolproto.Txs:
-		r.queue(p, message.Txs)
-	case *Message:
-		most := r.pool.limits.Txs
-		r.queue(p, message.Txs)
-		for _, id := range message.Lack {
-			r.release(id, p)
-		}
-		p.era = message.Era
-		r.hearCustody(p, message)
-		p.offered = appendUpTo(p.offered, most, message.Have...)
-		if !r.gossip.Silent {
-			p.owed = appendUpTo(p.owed, most, message.Want...)
-		}
-		p.hurry()
+	if r.deliver(p, letters); !ours || p.hasLeft() {
+		return
 	}
+	for _, id := range message.Lack {
+		r.release(id, p)
+	}
+	r.hearCustody(p, message)
+	p.offered = appendUpTo(p.offered, r.pool.limits.Txs, message.Have...)
+	if !r.gossip.Silent {
+		p.owed = appendUpTo(p.owed, r.pool.limits.Txs, message.Want...)
+	}
+	p.hurry()
 }
 
 // spread tells the peers of entries. A client's new one is sent outright to a few, who change each second.
@@ -186,12 +194,14 @@ func (r *Reactor) spread(entries ...*entry) {
 		if e.serial == 0 {
 			r.announced++
 			e.serial = r.announced
+			r.wakeSuccessors(e)
+			r.pool.log.hurry()
 		}
 	}
 	if r.gossip.Silent {
 		return
 	}
-	turn := int(r.pool.now().Unix())
+	turn := int(time.Now().Unix())
 	for i, p := range r.peers {
 		r.offer(p, entries)
 		if push && (turn+i)%len(r.peers) < keepers {
@@ -215,7 +225,7 @@ func (r *Reactor) HandOn(ctx context.Context) {
 	}
 	r.mu.Lock()
 	for _, p := range r.peers {
-		p.owed = append(p.owed, left...)
+		p.owed, p.credit = append(p.owed, left...), p.credit+r.pool.limits.Bytes
 		p.hurry()
 	}
 	r.mu.Unlock()

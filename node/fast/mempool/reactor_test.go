@@ -1,12 +1,12 @@
 package mempool
 
 import (
-	"bytes"
 	"context"
 	"math"
-	"os"
+	"math/rand/v2"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -19,10 +19,13 @@ import (
 	"github.com/cometbft/cometbft/p2p/mock"
 	"github.com/cometbft/cometbft/proxy"
 	cmttypes "github.com/cometbft/cometbft/types"
+	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
 	"github.com/stretchr/testify/require"
 
 	"changeover/handoff"
 	"changeover/internal/recent"
+	"changeover/larkspur/larkspurtest"
+	"changeover/larkspur/population"
 )
 
 const patience = time.Minute
@@ -35,6 +38,8 @@ type member struct {
 	behind   atomic.Bool
 	deaf     atomic.Bool // to requests
 	received atomic.Int64
+	stopLog  func()
+	unlisted sync.Map // of the IDs of its strangers
 }
 
 func (m *member) Receive(e p2p.Envelope) {
@@ -47,11 +52,29 @@ func (m *member) Receive(e p2p.Envelope) {
 	m.Reactor.Receive(e)
 }
 
+func (m *member) lists(id p2p.ID) bool {
+	_, stranger := m.unlisted.Load(id)
+	return !stranger
+}
+
+func keepLog(t *testing.T, r *Reactor) (stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var keeper sync.WaitGroup
+	keeper.Go(func() { r.KeepLog(ctx, func(err error) { t.Error(err) }) })
+	t.Cleanup(keeper.Wait)
+	return func() {
+		cancel()
+		keeper.Wait()
+	}
+}
+
 func newMembers(t *testing.T, count int) (members []*member) {
 	for i := range count {
 		m := &member{chain: newChain(t, testLimits), address: handoff.Address{byte(i + 1)}}
-		m.Reactor = NewReactor(m.Pool, Gossip{Interval: 5 * time.Millisecond, Ready: func() bool { return !m.behind.Load() }})
+		m.Reactor = NewReactor(m.Pool, Gossip{Interval: 5 * time.Millisecond, Ready: func() bool { return !m.behind.Load() }, Listed: m.lists})
 		start(t, m)
+		m.OpenLog(filepath.Join(t.TempDir(), "log"))
+		m.stopLog = keepLog(t, m.Reactor)
 		members = append(members, m)
 	}
 	entrust(members, members)
@@ -111,6 +134,28 @@ func TestAStreamSentToEveryNodeInTurnReachesAllInOrder(t *testing.T) {
 	}
 }
 
+func TestAnAccountsOrderIsKeptHoweverItsPaymentsCome(t *testing.T) {
+	m, txs := newMembers(t, 1)[0], stream(t, 600)
+	says := []func(*Message){m.meet(), m.meet(), m.meet()}
+	for _, i := range rand.Perm(len(txs)) {
+		says[i%len(says)](&Message{Txs: txs[i : i+1]})
+	}
+	m.await(txs)
+}
+
+func TestAPeersTransactionGetsAnotherTryAfterTheNextBlock(t *testing.T) {
+	m, marker := newMembers(t, 1)[0], pay(t, 3, 0)
+	send := func(from, sequence uint64, fee, amount int64) []byte {
+		return larkspurtest.SignedTx(t, people.Key(from), population.AccountNumber(from), sequence, coins(fee),
+			banktypes.NewMsgSend(people.Address(from), people.Address(2), coins(amount)))
+	}
+	early, unfunded := vote(t, 1, 1), send(2, 0, people.Balance+1, 1)
+	m.meet()(&Message{Txs: [][]byte{early, unfunded, marker}})
+	m.await([][]byte{marker})
+	require.Zero(t, m.commit(send(1, 0, 1, 1000), marker))
+	m.await([][]byte{early, unfunded})
+}
+
 func TestANewPeerFetchesEachTransactionOnceAndNotFromOneThatWithholds(t *testing.T) {
 	members, txs := newMembers(t, 4), stream(t, 200)
 	newcomer := members[3]
@@ -129,17 +174,18 @@ func TestWhatPeersSendWaitsWhileTheNodeIsBehind(t *testing.T) {
 	members, txs := newMembers(t, 2), stream(t, 3)
 	entry, late := members[0], members[1]
 	late.behind.Store(true)
+	entrust(members, members[1:])
 	connect(entry.Switch, late.Switch)
 	entry.submit(txs...)
 	require.Eventually(t, func() bool { return late.received.Load() == 3 }, patience, time.Millisecond)
 
 	soon, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
 	defer cancel()
-	require.False(t, entry.AwaitSafe(soon, IDOf(txs[2])), "no peer has checked it")
+	require.Error(t, entry.AwaitSafe(soon, IDOf(txs[2])), "no peer has checked it")
 	require.Empty(t, late.Txs())
 
 	late.behind.Store(false)
-	require.True(t, entry.AwaitSafe(t.Context(), IDOf(txs[2])))
+	require.NoError(t, entry.AwaitSafe(t.Context(), IDOf(txs[2])))
 	require.Equal(t, txs, late.proposal())
 }
 
@@ -157,8 +203,8 @@ func TestAPeerCannotFillMemoryWhileTheNodeIsBehind(t *testing.T) {
 	victim.Reactor.mu.Lock()
 	defer victim.Reactor.mu.Unlock()
 	p := victim.peers[0]
-	require.Less(t, p.inboxSize, inboxBytes+200_000)
-	require.Len(t, victim.asked, len(p.inbox))
+	require.Less(t, p.inbox.bytes, listedInboxBytes+200_000)
+	require.Len(t, victim.fetching, len(p.inbox.unread))
 	require.LessOrEqual(t, max(len(p.offered), len(p.owed)), testLimits.Txs)
 	require.LessOrEqual(t, max(p.account.openIDs, len(p.doubts)), 2*testLimits.Txs)
 
@@ -195,29 +241,43 @@ func TestWhatBlocksPassOverIsOfferedAgain(t *testing.T) {
 func (m *member) isSafe(tx []byte) bool {
 	soon, cancel := context.WithTimeout(m.t.Context(), 100*time.Millisecond)
 	defer cancel()
-	return m.AwaitSafe(soon, IDOf(tx))
+	return m.AwaitSafe(soon, IDOf(tx)) == nil
 }
 
 func (m *member) awaitSafe(tx []byte) {
 	m.t.Helper()
 	ctx, cancel := context.WithTimeout(m.t.Context(), patience)
 	defer cancel()
-	require.True(m.t, m.AwaitSafe(ctx, IDOf(tx)))
+	require.NoError(m.t, m.AwaitSafe(ctx, IDOf(tx)))
 }
 
-func TestAnHeirLogsAPaymentThatItHadToAskFor(t *testing.T) {
-	members, tx, path := newMembers(t, 2), pay(t, 1, 0), filepath.Join(t.TempDir(), "log")
-	old, heir := members[0], members[1]
-	require.NoError(t, heir.OpenLog(path))
-	old.Stand(Standing{Lasting: 1})
-	heir.Stand(Standing{Era: 1, Lasting: 1})
-	old.submit(tx)
-	connect(old.Switch, heir.Switch) // too late to be sent it unasked
-	old.awaitSafe(tx)
-	require.Eventually(t, func() bool {
-		logged, _ := os.ReadFile(path)
-		return bytes.Contains(logged, tx)
-	}, patience, time.Millisecond)
+func TestAValidatorVouchesOnlyForWhatIsOnItsDisk(t *testing.T) {
+	members, txs := newMembers(t, 2), stream(t, 2)
+	entry, validator := members[0], members[1]
+	entrust(members, members[1:])
+	line(members...)
+	entry.submit(txs[0])
+	entry.awaitSafe(txs[0])
+	require.Equal(t, txs[:1], logging(t, validator.log.path).Txs())
+
+	validator.stopLog()
+	entry.submit(txs[1])
+	validator.await(txs)
+	require.False(t, entry.isSafe(txs[1]))
+}
+
+func TestWhatIsDroppedWhileItsClientWaitsGetsNoYes(t *testing.T) {
+	members, txs := newMembers(t, 2), stream(t, 2)
+	entry := members[0]
+	entrust(members, members[1:])
+	entry.submit(txs...)
+	everything := banktypes.NewMsgSend(people.Address(1), people.Address(2), coins(people.Balance))
+	entry.commit(larkspurtest.Tx(t, people, 1, 0, everything))
+	entry.commit()
+	entry.commit()
+	for _, tx := range txs {
+		require.ErrorIs(t, entry.AwaitSafe(t.Context(), IDOf(tx)), ErrDropped)
+	}
 }
 
 func TestAPaymentIsSafeOnlyOnceEveryQuorumHasAHolder(t *testing.T) {
@@ -241,7 +301,7 @@ func TestAPaymentIsSafeOnlyOnceEveryQuorumHasAHolder(t *testing.T) {
 
 func TestFromArmingAThirdOfTheNewSetMustHoldAPaymentToo(t *testing.T) {
 	members, txs := newMembers(t, 6), stream(t, 3)
-	old, next, entry := members[:2], members[2:], members[0]
+	old, next, entry := members[1:2], members[2:], members[0]
 	for _, m := range next[1:] {
 		m.behind.Store(true)
 	}
@@ -311,7 +371,7 @@ func FuzzMessage(f *testing.F) {
 			return
 		}
 		pool := &Pool{limits: Limits{Txs: 4}, queue: newQueue(), saved: recent.New[ID](1)}
-		r, connection := NewReactor(pool, Gossip{Ready: func() bool { return true }}), mock.NewPeer(nil)
+		r, connection := NewReactor(pool, Gossip{Ready: func() bool { return true }, Listed: func(p2p.ID) bool { return true }}), mock.NewPeer(nil)
 		defer func() { _ = connection.Stop() }()
 		r.Entrust(handoff.Address{}, handoff.Set{{Address: handoff.Address{1}, Power: 1}, {Address: handoff.Address{2}, Power: 1}})
 		p := r.InitPeer(connection).Get(peerKey).(*peer)

@@ -2,6 +2,8 @@ package mempool
 
 import (
 	"context"
+	"errors"
+	"time"
 
 	cmttypes "github.com/cometbft/cometbft/types"
 
@@ -25,30 +27,47 @@ func (r *Reactor) Entrust(self handoff.Address, sets ...handoff.Set) {
 	r.passOnCustody()
 }
 
-// AwaitSafe reports whether, before ctx ends, every quorum has a holder of a transaction, or it has left the pool.
-func (r *Reactor) AwaitSafe(ctx context.Context, id ID) bool {
+// ErrDropped means that a transaction became invalid here after it had been passed on.
+var ErrDropped = errors.New("this node has dropped the transaction, which a block made invalid while it waited; other nodes may still have it")
+
+// AwaitSafe returns nil once a transaction is in a block, or every quorum has a validator with it on its disk.
+// Otherwise it returns ErrDropped, or the error of ctx.
+func (r *Reactor) AwaitSafe(ctx context.Context, id ID) error {
 	e, left := r.pool.watch(id)
 	if e == nil {
-		return true
+		return r.pool.whyGone(id, nil)
 	}
 	safe := make(chan struct{})
 	r.mu.Lock()
 	if r.isSafe(e) {
-		r.mu.Unlock()
-		return true
+		close(safe)
+	} else {
+		r.clients[safe] = e
 	}
-	r.clients[safe] = e
 	r.mu.Unlock()
+	defer func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		delete(r.clients, safe)
+	}()
 	select {
 	case <-safe:
+		return nil
 	case <-left:
+		return r.pool.whyGone(id, e)
 	case <-ctx.Done():
+		return ctx.Err()
 	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	_, waits := r.clients[safe]
-	delete(r.clients, safe)
-	return !waits || r.pool.get(id) != e
+}
+
+// whyGone returns nil if a transaction has left the pool for a block.
+func (p *Pool) whyGone(id ID, e *entry) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if e != nil && e.inBlock || p.saved.Has(id) {
+		return nil
+	}
+	return ErrDropped
 }
 
 // watch returns an entry, if it waits here, and a channel that is closed when it no longer does.
@@ -69,8 +88,13 @@ func (r *Reactor) isSafe(e *entry) bool {
 	return e.serial > 0 && e.serial <= r.custody.safe && !e.doubted
 }
 
-// hearCustody takes doubts before the receipt, which does not cover them.
+// hearCustody takes doubts before the receipt, which does not cover them. Neither is signed, so both
+// count only from a listed peer. It in turn passes on only what its own listed peers have told it.
 func (r *Reactor) hearCustody(p *peer, message *Message) {
+	r.doubt(p, p.account.add(batch{message.Have, message.Mark}, 2*r.pool.limits.Txs)...)
+	if !p.listed {
+		return
+	}
 	for _, id := range message.Doubts {
 		if e := r.pool.get(id); e != nil && !e.doubted && !r.isSafe(e) {
 			e.doubted = true
@@ -79,7 +103,6 @@ func (r *Reactor) hearCustody(p *peer, message *Message) {
 			}
 		}
 	}
-	r.doubt(p, p.account.add(batch{message.Have, message.Mark}, 2*r.pool.limits.Txs)...)
 	if message.Receipt == nil || message.Receipt.Size() > largestReceipt {
 		return
 	}
@@ -115,6 +138,7 @@ func (r *Reactor) passOnCustody() {
 func (r *Reactor) settle(p *peer) {
 	r.pool.mu.Lock()
 	defer r.pool.mu.Unlock()
+	now := time.Now()
 	p.account.settle(func(id ID) (serial uint64, known bool) {
 		if e := r.pool.queue.byID[id]; e != nil {
 			if e.doubted {
@@ -125,7 +149,7 @@ func (r *Reactor) settle(p *peer) {
 		if r.pool.saved.Has(id) {
 			return 0, true
 		}
-		if _, coming := r.asked[id]; coming || len(p.offered) > 0 && !r.pool.refused[id] {
+		if !r.pool.refused[id] && r.isComing(p, id, now) {
 			return 0, false
 		}
 		r.doubt(p, id)

@@ -28,7 +28,8 @@ func (p *Pool) leadingUpTo(v *view, account string) (next uint64, unseen []*entr
 	base := v.sequence(account)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	l := p.queue.lane(account, base, p.now())
+	p.queue.advance([]claim{{account: account}}, []uint64{base})
+	l := p.queue.lane(account, base)
 	for sequence := l.base; sequence < l.next; sequence++ {
 		if e := l.entries[sequence]; e.class == duties && e.primed != v.height() {
 			e.primed, unseen = v.height(), append(unseen, e)

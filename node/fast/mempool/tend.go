@@ -16,8 +16,6 @@ const (
 	passedOver   = 3
 	sweepLimit   = 2000
 	recheckLimit = 100
-	// gapLife is how long a payment waits for its predecessor. It is as long as wallets wait for a block.
-	gapLife = time.Minute
 )
 
 // Committed tells the pool of the application's latest block, before another is executed.
@@ -46,23 +44,24 @@ func (p *Pool) settle(v *view, id ID, result *abci.ExecTxResult) {
 	if result.IsOK() {
 		p.saved.Add(id)
 	}
-	e, now := p.queue.byID[id], p.now()
+	e := p.queue.byID[id]
 	if e == nil {
 		return
 	}
-	for _, c := range e.claims {
-		if result.IsOK() {
-			p.queue.advance(c.account, c.sequence+1, now)
-		} else {
-			p.queue.advance(c.account, v.sequence(c.account), now)
+	bases := make([]uint64, len(e.claims))
+	for i, c := range e.claims {
+		if bases[i] = c.sequence + 1; !result.IsOK() {
+			bases[i] = v.sequence(c.account)
 		}
 	}
+	p.queue.advance(e.claims, bases)
 	outOfOrder := result.Codespace == sdkerrors.ErrWrongSequence.Codespace() && result.Code == sdkerrors.ErrWrongSequence.ABCICode()
-	switch {
-	case e.gone:
+	if e.gone {
 		p.saved.Add(id)
-	case !outOfOrder: // which is the proposer's fault, and the next may do better
-		p.queue.evict(e)
+	}
+	if !outOfOrder { // which is the proposer's fault, and the next may do better
+		e.inBlock = true
+		p.queue.remove(e)
 	}
 }
 
@@ -86,13 +85,10 @@ func (p *Pool) tend() {
 		d.mu.Unlock()
 	}
 	p.mu.Lock()
-	deferred := p.deferred
-	p.deferred, p.deferredBytes, p.refused = nil, 0, map[ID]bool{}
-	p.queue.tidy(p.now().Add(-activeFor))
+	p.refused = map[ID]bool{}
+	p.queue.tidy()
 	p.mu.Unlock()
-	for _, r := range deferred {
-		_ = p.hear(r)
-	}
+	p.peers.retry()
 	p.sweep(p.view.Load())
 }
 
@@ -134,7 +130,7 @@ func (p *Pool) sweep(v *view) {
 			}
 		}
 	}
-	p.spread(passed...)
+	p.peers.spread(passed...)
 }
 
 func (p *Pool) oldest(c class, limit int) []*entry {
@@ -143,17 +139,12 @@ func (p *Pool) oldest(c class, limit int) []*entry {
 	return p.queue.oldest(c, limit)
 }
 
-// stillWaits drops an entry if another transaction has used its sequence, or if its predecessor never came.
+// stillWaits drops an entry if another transaction has used its sequence.
 func (p *Pool) stillWaits(v *view, e *entry) bool {
-	bases, now := v.sequences(e.claims), p.now()
+	bases := v.sequences(e.claims)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for i, c := range e.claims {
-		p.queue.advance(c.account, bases[i], now)
-	}
-	if !e.gone && now.Sub(e.at) > gapLife && p.queue.isStranded(e) {
-		p.queue.remove(e)
-	}
+	p.queue.advance(e.claims, bases)
 	return !e.gone
 }
 
@@ -169,6 +160,6 @@ func (p *Pool) evictIf(err error, e *entry) {
 	if err != nil && !errors.Is(err, sdkerrors.ErrPanic) {
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		p.queue.evict(e)
+		p.queue.remove(e)
 	}
 }

@@ -13,12 +13,12 @@ const (
 	sampleOneIn  = 16
 )
 
-// trust is how many of a peer's transactions in a row have passed a full check.
+// trust is how many of a listed peer's transactions in a row have passed a full check.
 //
 // The node that takes a payment from a client checks it in full. Others always check its signature,
 // so that nobody can take an account's place. But they check that it can pay its fee only in a sample,
 // for as long as they find that it always can. So a peer that lies gets about sampleOneIn worthless
-// payments in for every trustedAfter good ones.
+// payments in for every trustedAfter good ones. A stranger's are all checked in full.
 type trust int
 
 func (t trust) depth() depth {
@@ -39,5 +39,6 @@ func (t *trust) learn(checked depth, err error) {
 
 // isFault is false of what honest peers send, by being a little ahead or behind, or by carrying rival relayers.
 func isFault(err error) bool {
-	return errors.As(err, &Invalid{}) && !errors.Is(err, sdkerrors.ErrWrongSequence) && !errors.Is(err, channeltypes.ErrRedundantTx)
+	return errors.As(err, &Invalid{}) && !errors.Is(err, sdkerrors.ErrWrongSequence) && !errors.Is(err, channeltypes.ErrRedundantTx) &&
+		!errors.Is(err, errRefusedLately)
 }

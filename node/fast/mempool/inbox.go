@@ -1,0 +1,137 @@
+package mempool
+
+import "time"
+
+const (
+	// These bound what one peer has sent that is not yet checked. As much again may be set aside.
+	listedInboxBytes, strangerInboxBytes = 16 << 20, 2 << 20
+	// letterBytes is what an item there costs besides its own bytes.
+	letterBytes = 128
+	// gapLife is how long a peer's transaction waits for its predecessor, while blocks come.
+	gapLife = 10 * time.Second
+)
+
+// inbox is the transactions of one peer that are not in the pool. It has no lock, clock or network.
+//
+// Nothing here is passed on, or takes any room but its sender's own.
+type inbox struct {
+	room int
+
+	// due are checked before unread. They were set aside, and their time has come.
+	due, unread []letter
+	bytes       int
+
+	// early are ahead of their turn, and failed have a second try after the next block, since the peer may be one ahead.
+	early      map[claim]letter
+	failed     []letter
+	asideBytes int
+	// hopes says until when each early payment is still expected to have its turn.
+	hopes map[ID]time.Time
+}
+
+// letter is a transaction in an inbox.
+type letter struct {
+	id        ID
+	tx        []byte
+	setAside  time.Time // for the first time
+	hasFailed bool
+}
+
+func (l letter) size() int { return len(l.tx) + letterBytes }
+
+func newInbox(listed bool) inbox {
+	in := inbox{room: strangerInboxBytes, early: map[claim]letter{}, hopes: map[ID]time.Time{}}
+	if listed {
+		in.room = listedInboxBytes
+	}
+	return in
+}
+
+func (in *inbox) isHalfEmpty() bool { return in.bytes < in.room/2 }
+
+// add reports whether there was room.
+func (in *inbox) add(l letter) bool {
+	if in.bytes > in.room || isBulky(l.tx) && in.bytes > in.room/4*3 {
+		return false
+	}
+	in.unread, in.bytes = append(in.unread, l), in.bytes+l.size()
+	return true
+}
+
+func (in *inbox) next() (l letter, ok bool) {
+	for _, list := range []*[]letter{&in.due, &in.unread} {
+		if len(*list) > 0 {
+			l, (*list)[0], *list = (*list)[0], letter{}, (*list)[1:]
+			in.bytes -= l.size()
+			return l, true
+		}
+	}
+	return l, false
+}
+
+// makeRoomAside forgets all that is set aside once that is too much. Of an honest peer it is next to nothing.
+func (in *inbox) makeRoomAside(l letter) {
+	if in.asideBytes > in.room {
+		clear(in.early)
+		clear(in.hopes)
+		in.failed, in.asideBytes = nil, 0
+	}
+	in.asideBytes += l.size()
+}
+
+// holdForTurn sets aside a transaction whose predecessor is missing. That is usually on its way from another peer.
+func (in *inbox) holdForTurn(l letter, g gap, now time.Time) {
+	if l.setAside.IsZero() {
+		l.setAside = now
+	}
+	in.takeEarly(g.claimed)
+	in.makeRoomAside(l)
+	if in.early[g.claimed] = l; g.class == payments { // a relayer's has more likely lost its predecessor to a rival
+		in.hopes[l.id] = l.setAside.Add(answerTime)
+	}
+}
+
+func (in *inbox) holdForBlock(l letter) {
+	if !l.hasFailed {
+		l.hasFailed = true
+		in.makeRoomAside(l)
+		in.failed = append(in.failed, l)
+	}
+}
+
+func (in *inbox) takeEarly(c claim) (letter, bool) {
+	l, ok := in.early[c]
+	if ok {
+		delete(in.early, c)
+		delete(in.hopes, l.id)
+		in.asideBytes -= l.size()
+	}
+	return l, ok
+}
+
+// wake has the transaction that makes a claim checked next, if there is one.
+func (in *inbox) wake(c claim) (woken letter, ok bool) {
+	if woken, ok = in.takeEarly(c); ok {
+		in.due, in.bytes = append(in.due, woken), in.bytes+woken.size()
+	}
+	return woken, ok
+}
+
+// afterBlock gives a second try to what failed, and returns the claims whose predecessors the block may have had.
+func (in *inbox) afterBlock(now time.Time) (first []claim) {
+	for _, l := range in.failed {
+		in.due, in.bytes, in.asideBytes = append(in.due, l), in.bytes+l.size(), in.asideBytes-l.size()
+	}
+	in.failed = nil
+	for c, l := range in.early {
+		if now.Sub(l.setAside) > gapLife {
+			in.takeEarly(c)
+		}
+	}
+	for c := range in.early {
+		if _, follows := in.early[claim{c.account, c.sequence - 1}]; !follows {
+			first = append(first, c)
+		}
+	}
+	return first
+}

@@ -1,0 +1,117 @@
+package node_test
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"syscall"
+	"testing"
+	"time"
+
+	coretypes "github.com/cometbft/cometbft/rpc/core/types"
+	cmttypes "github.com/cometbft/cometbft/types"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
+	"github.com/stretchr/testify/require"
+
+	"changeover/larkspur"
+	"changeover/larkspur/larkspurtest"
+)
+
+// giveUpSoon has a node hold back the answer to a broadcast for only three seconds.
+func (p *process) giveUpSoon() {
+	require.NoError(p.t, os.WriteFile(p.path("config", "app.toml"), []byte("[changeover]\nshare-wait = '3s'\n"), 0o600))
+}
+
+func (p *process) search(ctx context.Context, tx cmttypes.Tx) (*coretypes.ResultTxSearch, error) {
+	return p.TxSearch(ctx, fmt.Sprintf("tx.hash='%X'", tx.Hash()), false, nil, nil, "")
+}
+
+// asking makes a call in the background.
+func asking[T any](t *testing.T, call func() (T, error)) (answered func() bool, answer func() T) {
+	var result T
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		result, err = call()
+		done <- err
+	}()
+	return func() bool { return len(done) > 0 }, func() T {
+		require.NoError(t, <-done)
+		return result
+	}
+}
+
+func TestAWalletOnANodeThatIsCutOffWaitsAndIsToldNothingFalse(t *testing.T) {
+	nodes := newNetwork(t, 1, 2)
+	validator, entry, tx := nodes[0], nodes[1], payment(t, 1)
+	start(nodes...)
+	entry.awaitReady(3)
+	nodes[2].awaitReady(3)
+	validator.signal(syscall.SIGSTOP)
+
+	sent, verdict := asking(t, func() (*coretypes.ResultBroadcastTx, error) { return entry.BroadcastTxSync(t.Context(), tx) })
+	// For all that this node can tell, the account's first payment has had a yes from the others.
+	second := larkspurtest.Tx(t, people, 2, 1, banktypes.NewMsgSend(people.Address(2), people.Address(0), sdk.NewCoins(sdk.NewInt64Coin(larkspur.Denom, 1))))
+	ahead, answer := asking(t, func() (string, error) {
+		_, err := entry.BroadcastTxSync(t.Context(), second)
+		return fmt.Sprint(err), nil
+	})
+	time.Sleep(2 * time.Second) // until the next block is late
+	searched, found := asking(t, func() (*coretypes.ResultTxSearch, error) { return entry.search(t.Context(), tx) })
+	entry.await("answer a payment that is ahead of its turn", ahead)
+	require.Contains(t, answer(), "catching up")
+	_, err := entry.BroadcastTxSync(t.Context(), cmttypes.Tx("nonsense"))
+	require.ErrorContains(t, err, "catching up", "its state may be old")
+	require.False(t, sent(), "it can say neither yes nor no")
+	require.False(t, searched(), "nor that the payment is in no block")
+
+	validator.signal(syscall.SIGCONT)
+	require.Zero(t, verdict().Code)
+	found()
+	validator.awaitSaved(tx)
+}
+
+func TestASearchInAStallIsAnsweredWhenBlocksComeAgain(t *testing.T) {
+	nodes := newNetwork(t, 2, 1)
+	entry, saved, tx := nodes[2], payment(t, 1), payment(t, 2)
+	start(nodes...)
+	entry.awaitReady(3)
+	entry.submit(saved)
+	entry.awaitSaved(saved)
+	nodes[0].kill()
+	entry.await("see a stall", func() bool {
+		status, err := entry.Status(t.Context())
+		return err == nil && time.Since(status.SyncInfo.LatestBlockTime) > 4*time.Second
+	})
+	entry.submit(tx)
+	searched, found := asking(t, func() (*coretypes.ResultTxSearch, error) { return entry.search(t.Context(), tx) })
+
+	nodes[1].kill() // for all that the entry can tell, the validators have gone on without it
+	entry.await("find that it is alone", func() bool { return entry.status().Stage == "catching_up" })
+	result, err := entry.search(t.Context(), saved)
+	require.NoError(t, err)
+	require.Len(t, result.Txs, 1, "what is saved is final")
+	require.False(t, searched())
+
+	start(nodes[:2]...)
+	found()
+	entry.awaitSaved(tx)
+}
+
+func TestAPeerWithAHigherGasPriceFailsNoBroadcast(t *testing.T) {
+	nodes := newNetwork(t, 1, 2)
+	entry, dear := nodes[1], nodes[2]
+	dear.gasPrice = "1ulark"
+	for _, p := range nodes {
+		p.config.Consensus.TimeoutCommit = 5 * time.Second
+	}
+	start(nodes...)
+	entry.awaitReady(1)
+	dear.awaitReady(1)
+	nodes[0].signal(syscall.SIGSTOP) // so that the doubt comes before the receipt
+	_, verdict := asking(t, func() (*coretypes.ResultBroadcastTx, error) { return entry.BroadcastTxSync(t.Context(), payment(t, 1)) })
+	time.Sleep(time.Second / 2)
+	nodes[0].signal(syscall.SIGCONT)
+	require.Zero(t, verdict().Code)
+}
