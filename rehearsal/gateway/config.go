@@ -5,6 +5,9 @@
 // queried, and a transaction follows the one sent before it. So the gateway does not balance.
 // It stays with one node for as long as that node keeps up, and after a move it gives the next
 // node a moment to reach every height reported so far.
+//
+// A request that a node fails to answer goes to another. If that request is a broadcast, the first
+// node may have kept the transaction, so the second one's refusal is not passed on.
 package gateway
 
 // NodeHeader names, in every reply, the node that gave it. A client may send it back, like a

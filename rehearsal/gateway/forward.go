@@ -28,9 +28,10 @@ const (
 
 // forwarder serves one protocol, RPC or gRPC, from the pool's nodes.
 type forwarder struct {
-	pool      *pool
-	transport http.RoundTripper
-	address   func(Node) string
+	pool *pool
+	// A node may hold back its answers to broadcasts, which must then leave connections for all else.
+	reads, broadcasts http.RoundTripper
+	address           func(Node) string
 }
 
 func (f *forwarder) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -45,15 +46,18 @@ func (f *forwarder) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), requestTimeout)
 	defer cancel()
-	if answer := f.answer(r.WithContext(ctx), body); answer != nil {
-		answer.write(w)
-	} else {
+	switch answer, attempts := f.answer(r.WithContext(ctx), body); {
+	case answer == nil:
 		unavailable(w)
+	case attempts > 1 && isBroadcast(r, body) && answer.refuses(r):
+		inDoubt(w)
+	default:
+		answer.write(w)
 	}
 }
 
 // answer asks nodes until one gives a reply worth passing on. It returns nil if none replies.
-func (f *forwarder) answer(r *http.Request, body []byte) *reply {
+func (f *forwarder) answer(r *http.Request, body []byte) (_ *reply, attempts int) {
 	var lacking []int // nodes without what was asked for
 	var first *reply  // what the first of them said
 	pinned := r.Header.Get(NodeHeader) != ""
@@ -69,12 +73,13 @@ func (f *forwarder) answer(r *http.Request, body []byte) *reply {
 			wait.Sleep(r.Context(), retryInterval)
 			continue
 		}
+		attempts++
 		answer, err := f.ask(node, r, body, grace)
 		switch {
 		case err != nil:
 			grace = 2 * time.Since(began)
 			if pinned || !wait.Sleep(r.Context(), retryInterval) {
-				return first
+				return first, attempts
 			}
 		case !pinned && f.goesBackwards(answer) && f.pool.settling(),
 			!pinned && answer.unsure() && time.Since(began) < outageTimeout:
@@ -84,10 +89,10 @@ func (f *forwarder) answer(r *http.Request, body []byte) *reply {
 				first = answer
 			}
 		default:
-			return answer
+			return answer, attempts
 		}
 	}
-	return first
+	return first, attempts
 }
 
 // goesBackwards reports whether a reply may come from a node that is behind its predecessor.
@@ -115,7 +120,11 @@ func (f *forwarder) ask(node backend, r *http.Request, body []byte, grace time.D
 	}
 	request.Header = r.Header.Clone()
 	request.Header.Del("Connection")
-	response, err := f.transport.RoundTrip(request)
+	transport := f.reads
+	if isBroadcast(r, body) {
+		transport = f.broadcasts
+	}
+	response, err := transport.RoundTrip(request)
 	if err == nil && response.StatusCode == http.StatusServiceUnavailable { // it is shutting down
 		err = errors.Join(errors.New(response.Status), response.Body.Close())
 	}
@@ -144,7 +153,7 @@ func (f *forwarder) stream(w http.ResponseWriter, r *http.Request) {
 	defer cancel()
 	defer context.AfterFunc(node.term, cancel)()
 	proxy := httputil.ReverseProxy{
-		Transport:     f.transport,
+		Transport:     f.reads,
 		FlushInterval: -1,
 		Rewrite: func(out *httputil.ProxyRequest) {
 			out.SetURL(&url.URL{Scheme: "http", Host: f.address(node.Node)})

@@ -83,7 +83,7 @@ func (g *gateway) post(ctx context.Context, node int, body string, timeout time.
 	if err != nil {
 		return nil, err
 	}
-	response, err := g.rpc.transport.RoundTrip(request)
+	response, err := g.probes.RoundTrip(request)
 	if err != nil {
 		return nil, err
 	}

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// maxNodeConnections bounds the RPC requests in flight to one node; more wait their turn.
-	maxNodeConnections = 512
+	// These bound the RPC requests in flight to one node, within the 900 connections that it takes; more wait their turn.
+	maxBroadcasts, maxReads, maxProbes = 512, 256, 4
 	// idleTimeout is below the 10 s after which a CometBFT node drops an idle connection, so
 	// that a request never races with that.
 	idleTimeout   = 5 * time.Second
@@ -25,6 +25,7 @@ type gateway struct {
 	chainID   string
 	pool      *pool
 	rpc, grpc *forwarder
+	probes    http.RoundTripper
 }
 
 // Run serves the chain's addresses until ctx ends.
@@ -50,9 +51,9 @@ func Serve(ctx context.Context, cfg Config, rpc, grpc net.Listener) error {
 	var http1, http2 http.Protocols
 	http1.SetHTTP1(true)
 	http2.SetUnencryptedHTTP2(true)
-	g := &gateway{chainID: cfg.ChainID, pool: newPool(cfg.Nodes)}
-	g.rpc = &forwarder{g.pool, newTransport(&http1), func(n Node) string { return n.RPC }}
-	g.grpc = &forwarder{g.pool, newTransport(&http2), func(n Node) string { return n.GRPC }}
+	g := &gateway{chainID: cfg.ChainID, pool: newPool(cfg.Nodes), probes: newTransport(&http1, maxProbes)}
+	g.rpc = &forwarder{g.pool, newTransport(&http1, maxReads), newTransport(&http1, maxBroadcasts), func(n Node) string { return n.RPC }}
+	g.grpc = &forwarder{g.pool, newTransport(&http2, maxReads), newTransport(&http2, maxBroadcasts), func(n Node) string { return n.GRPC }}
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return serve(ctx, rpc, &http1, g.rpc) })
@@ -65,11 +66,11 @@ func Serve(ctx context.Context, cfg Config, rpc, grpc net.Listener) error {
 	return group.Wait()
 }
 
-func newTransport(protocols *http.Protocols) *http.Transport {
+func newTransport(protocols *http.Protocols, connections int) *http.Transport {
 	return &http.Transport{
 		Protocols:           protocols,
-		MaxConnsPerHost:     maxNodeConnections,
-		MaxIdleConnsPerHost: maxNodeConnections,
+		MaxConnsPerHost:     connections,
+		MaxIdleConnsPerHost: connections,
 		IdleConnTimeout:     idleTimeout,
 		DisableCompression:  true,
 	}
