@@ -25,10 +25,11 @@ type hubErrands struct {
 	channel    *line
 	packets    map[string]*line // by destination
 
-	link     *relay.Link          // of the errand in hand: A is the chain and B the hub
-	relays   map[string]relaying  // by connection
-	watched  map[uint64]time.Time // by link
-	surveyed time.Time
+	link       *relay.Link          // of the errand in hand: A is the chain and B the hub
+	relays     map[string]relaying  // by connection
+	watched    map[uint64]time.Time // by link
+	longQueues map[uint64]longQueue // by link
+	surveyed   time.Time
 }
 
 // relaying is the carrying of one connection's packets.
@@ -45,8 +46,9 @@ func newHubErrands(chain, hub *host, feed *feed, board *board) *hubErrands {
 			hub.chain.ID():   board.line(hub.chain.ID(), "packets from "+chain.chain.ID()),
 			chain.chain.ID(): board.line(chain.chain.ID(), "packets from "+hub.chain.ID()),
 		},
-		relays:  map[string]relaying{},
-		watched: map[uint64]time.Time{},
+		relays:     map[string]relaying{},
+		watched:    map[uint64]time.Time{},
+		longQueues: map[uint64]longQueue{},
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
 	ibchost "github.com/cosmos/ibc-go/v10/modules/core/24-host"
 	"github.com/cosmos/ibc-go/v10/modules/core/exported"
+	providertypes "github.com/cosmos/interchain-security/v7/x/ccv/provider/types"
 	ccv "github.com/cosmos/interchain-security/v7/x/ccv/types"
 
 	"changeover/internal/wait"
@@ -26,6 +27,9 @@ func (e *hubErrands) proveNewest(ctx context.Context, state hubtypes.Link) error
 	if state.NewestAt != nil && tip.Time.Sub(*state.NewestAt) < state.Terms.Silence()/2 {
 		return nil
 	}
+	if long := e.longQueues[state.Id]; tip.Height <= long.epoch && time.Since(long.read) < rereadLongQueue {
+		return long.risk()
+	}
 	channel, err := e.chain.chain.Channel(ctx, relay.ChannelEnd{Port: ccv.ConsumerPortID, ID: state.ChannelId})
 	if err != nil {
 		return err
@@ -40,7 +44,7 @@ func (e *hubErrands) proveNewest(ctx context.Context, state hubtypes.Link) error
 		return err
 	}
 	if len(msg.Queue.Value) > hubtypes.MaxCarriedQueue {
-		return knownRisk{AwaitingEpoch, fmt.Sprintf("the hub has queued %d bytes of updates, too many to prove: it sends them at its next epoch", len(msg.Queue.Value))}
+		return e.awaitEpoch(ctx, state, at.Height)
 	}
 	if msg.Phase, err = e.entry(ctx, at, hubtypes.HubStore, hubtypes.PhaseKey(state.Terms.ConsumerId)); err != nil {
 		return err
@@ -53,6 +57,30 @@ func (e *hubErrands) proveNewest(ctx context.Context, state hubtypes.Link) error
 		return err
 	}
 	return e.submit(ctx, "proved that the chain has the hub's newest set", updates, msg)
+}
+
+// A queue that is too long to prove may be megabytes, and only an epoch empties it.
+// It is read again before then all the same, in case the endpoint lied.
+const rereadLongQueue = time.Minute
+
+// longQueue is when a queue was found too long to prove, and the height at which the hub will send it.
+type longQueue struct {
+	read  time.Time
+	epoch int64
+}
+
+func (q longQueue) risk() error {
+	return knownRisk{AwaitingEpoch, fmt.Sprintf("the hub has queued too many updates to prove, and sends them at its next epoch, at height %d", q.epoch)}
+}
+
+func (e *hubErrands) awaitEpoch(ctx context.Context, state hubtypes.Link, height int64) error {
+	// The proof was of the state before that height.
+	left, err := providertypes.NewQueryClient(e.hub.chain.At(height-1)).QueryBlocksUntilNextEpoch(ctx, &providertypes.QueryBlocksUntilNextEpochRequest{})
+	if err != nil {
+		return err
+	}
+	e.longQueues[state.Id] = longQueue{time.Now(), height - 1 + int64(left.BlocksUntilNextEpoch)}
+	return e.longQueues[state.Id].risk()
 }
 
 // awaitPackets waits until the chain has every packet that the hub had sent at a header, and proves that

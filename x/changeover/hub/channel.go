@@ -9,6 +9,7 @@ import (
 	"github.com/cosmos/interchain-security/v7/x/ccv/consumer"
 	ccv "github.com/cosmos/interchain-security/v7/x/ccv/types"
 
+	"changeover/handoff"
 	"changeover/x/changeover/hub/types"
 	changeover "changeover/x/changeover/types"
 )
@@ -122,11 +123,14 @@ func (k *Keeper) receive(ctx sdk.Context, channelID string, update ccv.Validator
 	return k.save(ctx, fold(link, update))
 }
 
-// fold applies an update once. One that was proven to be in the hub's queue arrives again as a packet.
-func fold(link types.Link, update ccv.ValidatorSetChangePacketData) types.Link {
-	if update.ValsetUpdateId > link.UpdateId {
-		set := changeover.SetOf(link.Validators).Apply(changeover.ChangesOf(update.ValidatorUpdates))
-		link.Validators, link.UpdateId = changeover.ValidatorsOf(set), update.ValsetUpdateId
+// fold applies updates in order, each once. One that was proven to be in the hub's queue arrives again as a packet.
+func fold(link types.Link, updates ...ccv.ValidatorSetChangePacketData) types.Link {
+	var changes []handoff.Member
+	for _, update := range updates {
+		if update.ValsetUpdateId > link.UpdateId {
+			changes, link.UpdateId = append(changes, changeover.ChangesOf(update.ValidatorUpdates)...), update.ValsetUpdateId
+		}
 	}
+	link.Validators = changeover.ValidatorsOf(changeover.SetOf(link.Validators).Apply(changes))
 	return link
 }

@@ -72,9 +72,7 @@ func (k *Keeper) ProveNewest(goCtx context.Context, msg *types.MsgProveNewest) (
 		return nil, err
 	}
 
-	for _, update := range queued {
-		link = fold(link, update)
-	}
+	link = fold(link, queued...)
 	link.NewestAt, link.ProveAfter = &header.Timestamp, header.Timestamp
 	if err := k.save(ctx, link); err != nil {
 		return nil, err
