@@ -1,22 +1,34 @@
 package guard
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 )
 
-// A bulletin is all that a node has to tell its neighbours. Each replaces the
-// last, so nothing queues, and while nobody is in doubt nothing is sent.
+// A bulletin is what a node tells one peer. Each replaces the last, so nothing
+// queues, and while nobody is in doubt nothing is sent.
 type bulletin struct {
-	// Following is false until the sender runs consensus, and so has replayed
-	// the votes in its log.
-	Following bool       `json:"following,omitempty"`
-	Height    int64      `json:"height,omitempty"` // the sender's undecided height
-	Roll      roll       `json:"roll,omitempty"`
+	// Calls and Sightings are signed by validators. They are all that is ever passed on.
+	Calls     []call     `json:"calls,omitempty"`
 	Sightings []sighting `json:"sightings,omitempty"`
+
+	// Asks is the sender's key, while it wants to see that key's last signature, and Height is then its undecided height.
+	Asks   key   `json:"asks,omitempty"`
+	Height int64 `json:"height,omitempty"`
+	// Answers is the key that the reader asked about. What the sender knows of it is among the sightings.
+	Answers key `json:"answers,omitempty"`
+
+	// The rest is heeded only from a neighbour, which is a peer that the operator has listed.
+
+	// Following is false until the sender runs consensus, and so has replayed the votes in its log.
+	Following bool `json:"following,omitempty"`
+	// Missing says that the sender is in doubt, and that a neighbour of its own has not answered it.
+	Missing bool `json:"missing,omitempty"`
+	// Unguarded is the sender's undecided height, if a peer that it chose is there too and runs no guard.
+	Unguarded int64 `json:"unguarded,omitempty"`
 }
 
 // A sighting is the last signature that the sender knows of by a key that is asking.
@@ -26,11 +38,12 @@ type sighting struct {
 }
 
 const (
-	maxBulletinBytes = 1 << 20
-	maxCalls         = 2048
-	maxSightings     = 512
-	maxKeyBytes      = 64
-	maxProofBytes    = 512
+	maxBulletinBytes = 512 << 10
+	// maxListed is how many calls fit in a bulletin, and how many sightings. More go out as they are renewed.
+	maxListed         = 256
+	maxKeyBytes       = 64
+	maxSignatureBytes = 128
+	maxProofBytes     = 512
 )
 
 func (b bulletin) encode() []byte {
@@ -39,33 +52,34 @@ func (b bulletin) encode() []byte {
 }
 
 func decodeBulletin(encoded []byte) (bulletin, error) {
-	var b bulletin
-	if len(encoded) > maxBulletinBytes {
+	// Counted first, because a few bytes of JSON can make a large element.
+	const fieldsPerPair = 32
+	if len(encoded) > maxBulletinBytes || bytes.Count(encoded, []byte{','}) > maxListed*fieldsPerPair {
 		return bulletin{}, errors.New("bulletin too large")
 	}
+	var b bulletin
 	if err := json.Unmarshal(encoded, &b); err != nil {
 		return bulletin{}, fmt.Errorf("malformed bulletin: %w", err)
 	}
-	if len(b.Roll) > maxCalls || len(b.Sightings) > maxSightings {
+	if len(b.Calls) > maxListed || len(b.Sightings) > maxListed || max(len(b.Asks), len(b.Answers)) > maxKeyBytes ||
+		slices.ContainsFunc(b.Calls, call.oversized) || slices.ContainsFunc(b.Sightings, sighting.oversized) {
 		return bulletin{}, errors.New("bulletin lists too much")
 	}
-	for _, c := range b.Roll {
-		if len(c.Key) > maxKeyBytes || c.Says > missing {
-			return bulletin{}, errors.New("malformed call")
+	for i, c := range b.Calls {
+		pub, err := c.Key.decode()
+		if err != nil {
+			return bulletin{}, fmt.Errorf("malformed call: %w", err)
 		}
-	}
-	for _, s := range b.Sightings {
-		if len(s.Key) > maxKeyBytes || len(s.Proof.SignBytes)+len(s.Proof.Signature) > maxProofBytes {
-			return bulletin{}, errors.New("malformed sighting")
-		}
+		b.Calls[i].from = addressOf(pub)
 	}
 	return b, nil
 }
 
-func inOrder(byName map[string]bulletin) []bulletin {
-	bulletins := make([]bulletin, 0, len(byName))
-	for _, name := range slices.Sorted(maps.Keys(byName)) {
-		bulletins = append(bulletins, byName[name])
-	}
-	return bulletins
+func (c call) oversized() bool {
+	return len(c.Key) > maxKeyBytes || len(c.Signature) > maxSignatureBytes ||
+		c.Warrant != nil && (len(c.Warrant.Key) > maxKeyBytes || len(c.Warrant.Signature) > maxSignatureBytes)
+}
+
+func (s sighting) oversized() bool {
+	return len(s.Key) > maxKeyBytes || len(s.Proof.SignBytes)+len(s.Proof.Signature) > maxProofBytes
 }

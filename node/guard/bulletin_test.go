@@ -2,7 +2,6 @@ package guard
 
 import (
 	"bytes"
-	"fmt"
 	"math"
 	"testing"
 
@@ -25,57 +24,46 @@ func signedProof(t testing.TB, signer ed25519.PrivKey, chainID string, at Positi
 }
 
 func TestTheLargestBulletinFitsAndSurvivesTheWire(t *testing.T) {
-	k := key(bytes.Repeat([]byte{0xff}, maxKeyBytes))
-	b := bulletin{Following: true, Height: math.MinInt64}
-	for range maxCalls {
-		b.Roll = append(b.Roll, call{k, missing, maxHops})
-	}
-	for range maxSightings {
+	long, signature := key(bytes.Repeat([]byte{0xff}, maxKeyBytes)), make([]byte, maxSignatureBytes)
+	b := bulletin{Asks: long, Height: math.MinInt64, Answers: long, Following: true, Missing: true, Unguarded: math.MinInt64}
+	c := callOf(keyNumber(0), math.MaxUint8, math.MinInt64, timeAt(0))
+	c.Signature, c.Warrant = signature, &warrant{[]byte(long), math.MinInt64, math.MinInt64, signature}
+	for range maxListed {
 		at := Position{math.MinInt64, math.MinInt32, math.MinInt8}
-		b.Sightings = append(b.Sightings, sighting{k, proof{at, make([]byte, maxProofBytes-1), []byte{1}}})
+		b.Calls, b.Sightings = append(b.Calls, c), append(b.Sightings, sighting{long, proof{at, make([]byte, maxProofBytes-1), []byte{1}}})
 	}
 	decoded, err := decodeBulletin(b.encode())
 	require.NoError(t, err)
 	require.Equal(t, b, decoded)
 
-	b.Roll = append(b.Roll, b.Roll[0])
+	b.Calls = append(b.Calls, c)
 	_, err = decodeBulletin(b.encode())
 	require.Error(t, err)
-}
-
-func TestInventedCallsDoNotCrowdOutRealOnes(t *testing.T) {
-	var liar, honest bulletin
-	for i := range maxCalls {
-		liar.Roll = append(liar.Roll, call{Key: key(fmt.Sprint("invented", i)), Says: missing})
-	}
-	for i := range 500 {
-		honest.Roll = append(honest.Roll, call{Key: key(fmt.Sprint("real", i)), Says: asking, Hops: 5})
-	}
-	require.Len(t, gather(1, []bulletin{liar, honest}).who(asking), 500)
 }
 
 // Whatever a peer sends, only our own signature makes us think we forgot, and
 // what we pass on is never something for which our peers would drop us.
 func FuzzBulletin(f *testing.F) {
-	signer := ed25519.GenPrivKeyFromSecret([]byte("fuzz"))
+	signer, other := keyNumber(0), keyNumber(1)
 	self, _ := keyOf(signer.PubKey())
-	other, _ := keyOf(ed25519.GenPrivKeyFromSecret([]byte("other")).PubKey())
-	genuine := signedProof(f, signer, simChain, Position{7, 1, stepPrecommit})
-	f.Add(bulletin{Following: true, Height: 7, Roll: roll{{other, asking, 1}, {other, present, 1}}, Sightings: []sighting{{self, genuine}}}.encode())
+	genuine, asks := signedProof(f, signer, simChain, Position{7, 1, stepPrecommit}), callOf(other, asking|present, 7, timeAt(1))
+	f.Add(bulletin{Following: true, Asks: asks.Key, Height: 7, Calls: []call{asks}, Sightings: []sighting{{self, genuine}}}.encode())
 	f.Add(bulletin{Sightings: []sighting{{self, signedProof(f, signer, "another", Position{9, 0, stepPropose})}}}.encode())
-	f.Add(bulletin{Roll: roll{{"", asking, 255}}, Sightings: []sighting{{self, proof{Position{Height: 99}, genuine.SignBytes, genuine.Signature}}}}.encode())
+	asks.Warrant = &warrant{Time: math.MinInt64, Height: -1}
+	f.Add(bulletin{Calls: []call{asks}, Sightings: []sighting{{self, proof{Position{Height: 99}, genuine.SignBytes, genuine.Signature}}}}.encode())
 
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		b, err := decodeBulletin(encoded)
 		if err != nil {
 			return
 		}
-		j, err := newJudge(simChain, signer.PubKey(), Position{}, nil)
-		require.NoError(t, err)
-		v := view{Height: 7, Following: true, Validators: []*types.Validator{types.NewValidator(signer.PubKey(), 1)}}
-		ours, _ := j.tick(v, map[string]bulletin{"peer": b})
+		j := judgeOf(t, signer, Position{})
+		v := view{Now: timeAt(2), Height: 7, Following: true, Validators: []*types.Validator{types.NewValidator(signer.PubKey(), 1), types.NewValidator(other.PubKey(), 1)}}
+		told, _ := j.tick(v, map[string]bulletin{"peer": b})
 		require.Contains(t, []Position{{}, genuine.At}, j.forgotten)
-		_, err = decodeBulletin(ours.encode())
+		ours, err := decodeBulletin(told["peer"].encode())
 		require.NoError(t, err)
+		_, liars := judgeOf(t, keyNumber(2), Position{}).tick(v, map[string]bulletin{"us": ours})
+		require.Empty(t, liars)
 	})
 }

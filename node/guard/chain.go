@@ -1,6 +1,7 @@
 package guard
 
 import (
+	"iter"
 	"time"
 
 	"github.com/cometbft/cometbft/consensus"
@@ -27,14 +28,27 @@ type chain struct {
 func (c *chain) view() view {
 	following := !c.syncing()
 	state := c.consensus.GetState()
+	height := max(state.LastBlockHeight+1, state.InitialHeight)
 	return view{
-		Height:     max(state.LastBlockHeight+1, state.InitialHeight),
-		Validators: state.Validators.Validators,
-		Following:  following,
+		Now: time.Now(), Started: c.started, Height: height,
+		Validators: state.Validators.Validators, Next: state.NextValidators.Validators,
+		Voted:     c.votersAt(height),
+		Following: following,
 		// A block's time is that of the votes for its parent, so it can't be
 		// later than our start unless the block was made after it.
 		Moved: state.LastBlockTime.After(c.started),
 	}
+}
+
+// votersAt lists those who have voted at a height since this process started.
+func (c *chain) votersAt(height int64) map[address]bool {
+	voters := map[address]bool{}
+	for vote := range votesOf(c.consensus.GetRoundState()) {
+		if vote.Height == height && vote.Timestamp.After(c.started) {
+			voters[address(vote.ValidatorAddress)] = true
+		}
+	}
+	return voters
 }
 
 // signatures collects what the node has seen signed since the last call, and
@@ -70,7 +84,8 @@ func (c *chain) commit(height int64) *types.Commit {
 	return c.blocks.LoadSeenCommit(height)
 }
 
-func noteRound(l *ledger, state *cstypes.RoundState) {
+// votesOf yields the votes that consensus holds, for the last height and this one.
+func votesOf(state *cstypes.RoundState) iter.Seq[*types.Vote] {
 	sets := []*types.VoteSet{state.LastCommit}
 	// A validator's last vote is in the latest round that it reached, and
 	// consensus keeps votes for up to one round ahead of its own.
@@ -78,12 +93,20 @@ func noteRound(l *ledger, state *cstypes.RoundState) {
 	for round := max(0, state.Round-roundsToRecall); round <= state.Round+1; round++ {
 		sets = append(sets, state.Votes.Prevotes(round), state.Votes.Precommits(round))
 	}
-	for _, set := range sets {
-		for i := range int32(set.Size()) {
-			if vote := set.GetByIndex(i); vote != nil {
-				l.noteVote(vote.ToProto())
+	return func(yield func(*types.Vote) bool) {
+		for _, set := range sets {
+			for i := range int32(set.Size()) {
+				if vote := set.GetByIndex(i); vote != nil && !yield(vote) {
+					return
+				}
 			}
 		}
+	}
+}
+
+func noteRound(l *ledger, state *cstypes.RoundState) {
+	for vote := range votesOf(state) {
+		l.noteVote(vote.ToProto())
 	}
 	if state.Proposal != nil && state.Validators.Proposer != nil {
 		l.note(state.Validators.Proposer.Address, proposalProof(l.chainID, state.Proposal.ToProto()))

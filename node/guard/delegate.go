@@ -28,26 +28,36 @@ func (g *Guard) delegateAt(decided int64) error {
 	if g.delegate == nil || decided < 1 {
 		return nil
 	}
-	delegation := &changeover.Delegation{Key: g.delegate.Bytes(), Height: decided, Time: time.Now().UTC()}
+	delegation, err := g.delegateTo(g.delegate, decided)
+	if delegation != nil || err != nil {
+		// A signer that no longer signs is not ready, whatever it signed before.
+		g.delegate, g.delegation = nil, delegation
+	}
+	return err
+}
+
+// delegateTo returns nothing if the key has passed the height.
+func (g *Guard) delegateTo(to crypto.PubKey, decided int64) (*changeover.Delegation, error) {
+	delegation := &changeover.Delegation{Key: to.Bytes(), Height: decided, Time: time.Now().UTC()}
 	proposal := delegation.Proposal()
 	at := proposalPosition(proposal)
 	if !at.after(g.judge.remembered) {
-		return nil
+		return nil, nil
 	}
-	// A signer that no longer signs is not ready, whatever it signed before.
-	g.delegate, g.delegation = nil, nil
 	if err := g.judge.permit(at); err != nil {
-		return fmt.Errorf("withheld by the signing guard: %w", err)
+		return nil, fmt.Errorf("%w: %w", errWithheld, err)
 	}
 	if err := g.signer.SignProposal(g.chainID, proposal); err != nil {
-		return fmt.Errorf("the signer would not delegate heartbeats: %w", err)
+		return nil, fmt.Errorf("the signer would not delegate heartbeats: %w", err)
 	}
 	g.judge.signed(at)
 	delegation.Time, delegation.Signature = proposal.Timestamp, proposal.Signature
-	g.delegation = delegation
-	return nil
+	return delegation, nil
 }
 
 // beforeSigning is the moment between two heights. Consensus signs at one only
 // when the one before is decided, and a failure here must not cost it the vote.
-func (g *Guard) beforeSigning(height int64) { _ = g.delegateAt(height - 1) }
+func (g *Guard) beforeSigning(height int64) {
+	g.seekWarrant(height - 1)
+	_ = g.delegateAt(height - 1)
+}

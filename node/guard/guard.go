@@ -19,11 +19,18 @@ type Config struct {
 	Signer  types.PrivValidator
 	// LastSigned is what the sign state on this disk says. See Open.
 	LastSigned Position
+	// Adopting says that a remote signer has been at work here without a guard. It has left no
+	// sign state on this disk, and yet nothing is lost: the consensus log has its votes and its lock.
+	Adopting bool
 	// Neighbours are the ids of the persistent peers. Waiting is shorter when all have answered.
 	Neighbours []string
 	// Keepsake, if set, is a file for a second copy of the last signatures.
 	// It should be somewhere that isn't wiped or restored with the data.
 	Keepsake string
+	// CallKey signs this validator's part in a roll call. If it is not the consensus
+	// key, it needs the signer's warrant, which is kept in WarrantFile.
+	CallKey     crypto.PrivKey
+	WarrantFile string
 }
 
 // Guard is a signer that withholds signatures until they are safe. It signs
@@ -34,6 +41,7 @@ type Guard struct {
 
 	mu          sync.Mutex
 	judge       *judge
+	view        view // as of the last tick
 	keepsake    keepsake
 	keepsakeErr error
 	// lostVotes are those in the keepsake that the sign state doesn't know.
@@ -45,9 +53,14 @@ type Guard struct {
 
 	delegate   crypto.PubKey          // waits for a delegation
 	delegation *changeover.Delegation // the last that was signed
+
+	warrantFile     string
+	warrantsRefused int
 }
 
 var _ types.PrivValidator = (*Guard)(nil)
+
+var errWithheld = errors.New("withheld by the signing guard")
 
 // New wraps a signer.
 func New(cfg Config) (*Guard, error) {
@@ -55,11 +68,12 @@ func New(cfg Config) (*Guard, error) {
 	if err != nil {
 		return nil, fmt.Errorf("ask the signer for its key: %w", err)
 	}
-	j, err := newJudge(cfg.ChainID, pub, cfg.LastSigned, cfg.Neighbours)
+	j, err := newJudge(cfg, pub)
 	if err != nil {
 		return nil, fmt.Errorf("the signer's key: %w", err)
 	}
 	g := &Guard{chainID: cfg.ChainID, signer: cfg.Signer, judge: j, keepsake: readKeepsake(cfg.Keepsake, cfg.ChainID, pub)}
+	g.warrantFile, j.voice.warrant = cfg.WarrantFile, readWarrant(cfg.WarrantFile, &j.voice)
 	j.keptPrecommit = g.keepsake.last[stepPrecommit-1].At
 	for _, p := range g.keepsake.last {
 		if p.At.after(j.kept) {
@@ -82,7 +96,7 @@ func (g *Guard) SignVote(chainID string, vote *cmtproto.Vote) error {
 	defer g.mu.Unlock()
 	if err := g.judge.permit(votePosition(vote)); err != nil {
 		g.hold(*vote)
-		return fmt.Errorf("withheld by the signing guard: %w", err)
+		return fmt.Errorf("%w: %w", errWithheld, err)
 	}
 	g.beforeSigning(vote.Height)
 	return g.signVote(chainID, vote)
@@ -93,7 +107,7 @@ func (g *Guard) SignProposal(chainID string, proposal *cmtproto.Proposal) error 
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if err := g.judge.permit(proposalPosition(proposal)); err != nil {
-		return fmt.Errorf("withheld by the signing guard: %w", err)
+		return fmt.Errorf("%w: %w", errWithheld, err)
 	}
 	g.beforeSigning(proposal.Height)
 	if err := g.signer.SignProposal(chainID, proposal); err != nil {
@@ -121,7 +135,7 @@ func (g *Guard) signVote(chainID string, vote *cmtproto.Vote) error {
 	// A keepsake without this precommit would later be taken to show that the key holds no lock.
 	if vote.Type == cmtproto.PrecommitType && errors.Is(g.keepsakeErr, errStaleKeepsake) {
 		vote.Signature, vote.ExtensionSignature = nil, nil
-		return fmt.Errorf("withheld by the signing guard: %w", g.keepsakeErr)
+		return fmt.Errorf("%w: %w", errWithheld, g.keepsakeErr)
 	}
 	return nil
 }
@@ -142,10 +156,10 @@ func (g *Guard) hold(vote cmtproto.Vote) {
 
 // An outcome is what one tick leaves for the reactor to do.
 type outcome struct {
-	bulletin bulletin
-	liars    map[string]error
-	votes    []*cmtproto.Vote // signed at last, and to be given to consensus
-	trouble  error            // with the keepsake
+	told    map[string]bulletin // by peer
+	liars   map[string]error
+	votes   []*cmtproto.Vote // signed at last, and to be given to consensus
+	trouble error            // with the keepsake
 }
 
 // tick lets the judge weigh what the node sees and hears. note feeds the
@@ -154,9 +168,13 @@ func (g *Guard) tick(v view, heard map[string]bulletin, note func(*ledger)) outc
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	note(g.judge.witness.ledger)
+	g.view = v
 	o := outcome{trouble: g.keepsakeErr}
-	o.bulletin, o.liars = g.judge.tick(v, heard)
+	o.told, o.liars = g.judge.tick(v, heard)
 	if g.judge.standing != doubting {
+		if g.judge.votes(v) {
+			g.seekWarrant(v.Height - 1)
+		}
 		o.votes, g.lostVotes = slices.Concat(g.lostVotes, g.release(v.Height)), nil
 	}
 	return o

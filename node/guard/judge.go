@@ -3,13 +3,15 @@ package guard
 import (
 	"errors"
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/cometbft/cometbft/crypto"
 	"github.com/cometbft/cometbft/types"
 )
 
-// Time is counted in ticks, not read from a clock, so that a process that is
-// paused or starved doesn't use up its patience without having listened.
+// Patience is counted in ticks, not read from a clock, so that a process that
+// is paused or starved doesn't use it up without having listened.
 const (
 	// settleTicks lets a question and its answer cross the network.
 	settleTicks = 10
@@ -18,6 +20,8 @@ const (
 	// A node that has forgotten waits this many times as long, so that
 	// neighbours who are merely restarting can come back with what they saw.
 	forgottenPatience = 3
+	// A node that has no roll call to go by waits this long for a neighbour that is away.
+	unguardedTicks = 150
 	// A validator whose last signature is more than this many heights old had
 	// stopped signing before the undecided height came.
 	recentHeights = 2
@@ -25,10 +29,17 @@ const (
 
 // A view is what the node's own consensus sees.
 type view struct {
-	Height     int64 // the undecided one
-	Validators []*types.Validator
-	Following  bool // consensus is running, as opposed to state sync or block sync
-	Moved      bool // the last block's time is later than this process's start
+	Now, Started     time.Time
+	Height           int64              // the undecided one
+	Validators, Next []*types.Validator // of that height, and of the one after
+	Following        bool               // consensus is running, as opposed to state sync or block sync
+	Moved            bool               // the last block's time is later than this process's start
+	Voted            map[address]bool   // at this height, since this process's start
+
+	// Heights are those that the neighbours' consensus reports, by name.
+	Heights map[string]int64
+	// Unguarded is true if a peer that this node chose is at its height, and runs no guard.
+	Unguarded bool
 }
 
 // standing is how sure a node is that it may sign.
@@ -36,17 +47,20 @@ type standing int
 
 const (
 	doubting standing = iota
-	cleared           // by a roll call; it keeps asking until the chain has moved on
+	cleared           // for a chain that is waiting; it keeps asking until the chain has moved on
 	sure
 )
 
 // A judge decides when signing is safe. It is pure: it has no clock, disk or network.
 type judge struct {
-	self       key
-	pub        crypto.PubKey
-	neighbours []string // those that the node is configured to dial
+	address    address
+	neighbours []string // the peers that the node is configured to dial
+	voice      voice
+	roll       roll
 	witness    witness
+	met        map[string]int // the tick at which each peer first spoke
 
+	adopting   bool     // see Config
 	remembered Position // the last thing that we know we signed
 	forgotten  Position // the last that we have been shown and did not know of
 	// kept is what the keepsake held at the start: the last signature, and the last precommit.
@@ -56,11 +70,11 @@ type judge struct {
 	clearedAt int64
 	why       error // why we are still doubting
 
-	age, following int // ticks
-	wait           vigil
+	age, following       int // ticks
+	rollCall, noRollCall vigil
 }
 
-// A vigil counts the ticks for which the roll call at a height has been in our favour.
+// A vigil counts the ticks for which an argument for signing at a height has held.
 type vigil struct {
 	height int64
 	ticks  int
@@ -68,11 +82,30 @@ type vigil struct {
 	withAllHere int
 }
 
-func newJudge(chainID string, pub crypto.PubKey, remembered Position, neighbours []string) (*judge, error) {
+func (w *vigil) keep(height int64, holds, allHere bool) {
+	if !holds || w.height != height {
+		*w = vigil{height: height}
+	}
+	if !holds {
+		return
+	}
+	w.ticks++
+	if w.withAllHere++; !allHere {
+		w.withAllHere = 0
+	}
+}
+
+func (w *vigil) lasted(withAllHere, otherwise int) bool {
+	return w.withAllHere >= withAllHere || w.ticks >= otherwise
+}
+
+func newJudge(cfg Config, pub crypto.PubKey) (*judge, error) {
 	self, err := keyOf(pub)
 	return &judge{
-		self: self, pub: pub, neighbours: neighbours, remembered: remembered,
-		witness: witness{ledger: newLedger(chainID), proven: map[key]proof{}},
+		address: addressOf(pub), neighbours: cfg.Neighbours, remembered: cfg.LastSigned, adopting: cfg.Adopting,
+		voice: voice{chainID: cfg.ChainID, self: self, pub: pub, key: cfg.CallKey},
+		roll:  roll{}, met: map[string]int{},
+		witness: witness{ledger: newLedger(cfg.ChainID), proven: map[address]testimony{}},
 		why:     errCatchingUp,
 	}, err
 }
@@ -106,111 +139,161 @@ func (j *judge) signed(at Position) {
 	}
 }
 
-// tick weighs the neighbours' bulletins, by name. It returns our own, and the neighbours who lied.
-func (j *judge) tick(v view, heard map[string]bulletin) (bulletin, map[string]error) {
+// tick weighs the peers' bulletins, by name. It returns ours for each, and the peers who lied.
+func (j *judge) tick(v view, heard map[string]bulletin) (map[string]bulletin, map[string]error) {
 	j.age++
 	if v.Following {
 		j.following++
 	}
-	others := gather(v.Height, inOrder(heard)).without(j.self)
-	liars := j.listen(heard, others.who(asking))
-	r := append(j.ownCalls(v, heard, others), others...)
-	j.weigh(v, r)
+	liars := j.listen(v, heard)
+	j.recall(v)
 
-	b := bulletin{Following: v.Following, Roll: r, Sightings: j.witness.testify(r, j.self)}
-	if len(r) > 0 {
-		b.Height = v.Height
+	says, own := j.statement(v, heard)
+	if c, said := j.voice.say(says, v, j.age); said {
+		j.roll[j.address] = entry{c, j.age}
 	}
-	return b, liars
+	j.weigh(v, says, heard)
+	return j.tell(own, heard), liars
 }
 
-func (j *judge) listen(heard map[string]bulletin, askers map[key]bool) map[string]error {
-	liars := map[string]error{}
-	for name, b := range heard {
-		if err := j.witness.hear(b.Sightings, askers, j.self); err != nil {
-			liars[name] = err
-		}
+// recall compares what the key is known to have signed with what we remember. This also
+// silences a node that finds a twin at work with its key.
+func (j *judge) recall(v view) {
+	seen := j.witness.latest(j.voice.pub, j.age).At
+	if j.adopting && j.standing == doubting && j.kept == (Position{}) && seen.Height <= v.Height {
+		j.signed(seen)
 	}
-	// This also silences a node that finds a twin at work with its key.
-	if seen := j.witness.latest(j.self, j.pub).At; seen.after(j.remembered) && seen.after(j.forgotten) {
-		j.forgotten, j.standing, j.wait, j.why = seen, doubting, vigil{}, errForgotten
+	if seen.after(j.remembered) && seen.after(j.forgotten) {
+		j.forgotten, j.standing, j.why = seen, doubting, errForgotten
+		j.rollCall, j.noRollCall = vigil{}, vigil{}
 	}
-	return liars
 }
 
-func (j *judge) ownCalls(v view, heard map[string]bulletin, others roll) roll {
-	var own roll
+// statement is what we have to say to all validators, and the bulletin what we have to say to our peers alone.
+func (j *judge) statement(v view, heard map[string]bulletin) (says statement, b bulletin) {
 	say := func(s statement, when bool) {
 		if when {
-			own = append(own, call{Key: j.self, Says: s})
+			says |= s
 		}
 	}
-	voter := v.Following && powerOf(v, map[key]bool{j.self: true}) > 0
-	unsure := j.standing != sure
+	voter, unsure := j.votes(v), j.standing != sure
 	// A long sync would otherwise keep the whole network chattering.
 	asks := unsure && (voter || j.age <= graceTicks)
+	if asks {
+		b.Asks, b.Height = j.voice.self, v.Height
+	}
+	b.Following, b.Missing = v.Following, j.standing == doubting && !j.allHere(heard, asks)
+	if v.Unguarded {
+		b.Unguarded = v.Height
+	}
 	say(asking, asks)
-	say(present, voter && j.forgotten.Height <= v.Height && (unsure || others.wantsPresence()))
+	say(present, voter && j.forgotten.Height <= v.Height && (unsure || j.wantedAt(v.Height)))
 	say(forgot, unsure && voter && j.forgotLately(v.Height))
-	say(missing, j.standing == doubting && !j.allHere(heard, asks))
-	return own
+	say(missing, asks && j.standing == doubting && (b.Missing || j.anyNeighbour(heard, func(b bulletin) bool { return b.Missing })))
+	return says, b
 }
 
-func (j *judge) weigh(v view, r roll) {
+func (j *judge) votes(v view) bool {
+	return v.Following && powerOf(v, func(a address) bool { return a == j.address }) > 0
+}
+
+// wantedAt reports whether a validator at a height is waiting to learn who else is.
+func (j *judge) wantedAt(height int64) bool {
+	for from, c := range j.roll.who(asking|present, time.Time{}, j.age) {
+		if from != j.address && c.Height == height {
+			return true
+		}
+	}
+	return false
+}
+
+func (j *judge) weigh(v view, says statement, heard map[string]bulletin) {
 	movedOn := v.Moved && j.following >= settleTicks && v.Height > j.forgotten.Height+1
 	switch {
 	case j.standing == sure:
 	case movedOn, j.standing == cleared && v.Height > j.clearedAt+recentHeights:
 		j.standing = sure
 	case j.standing == doubting:
-		if j.why = j.rollCall(v, r); j.why == nil {
+		if j.why = j.waitedFor(v, says, heard); j.why == nil {
 			j.standing, j.clearedAt = cleared, v.Height
 		}
 	}
 }
 
-// rollCall decides whether to sign on a chain that isn't moving without us.
-func (j *judge) rollCall(v view, r roll) error {
-	if len(j.neighbours) == 0 && len(v.Validators) == 1 && powerOf(v, map[key]bool{j.self: true}) > 0 && j.forgotten == (Position{}) {
+// waitedFor decides whether to sign on a chain that isn't moving without us.
+func (j *judge) waitedFor(v view, says statement, heard map[string]bulletin) error {
+	if len(j.neighbours) == 0 && len(v.Validators) == 1 && says&present != 0 && j.forgotten == (Position{}) {
 		return nil // there is nobody to ask
 	}
-	objection := j.objection(v, r)
-	if objection != nil || j.wait.height != v.Height {
-		j.wait = vigil{height: v.Height}
-	}
-	if objection != nil {
-		return objection
-	}
-	j.wait.ticks++
-	j.wait.withAllHere++
-	if len(r.who(missing)) > 0 {
-		j.wait.withAllHere = 0
-	}
+	objection := j.objection(v, says)
+	j.rollCall.keep(v.Height, objection == nil, says&missing == 0 && len(j.roll.who(missing, v.Started, j.age)) == 0)
+	unheard := errors.Is(objection, errNoQuorum) && j.beyondRollCall(v, heard) && !j.forgotLately(v.Height)
+	level, allLevel := j.levelWithNeighbours(v)
+	j.noRollCall.keep(v.Height, unheard && level, allLevel)
+
 	patience := 1
 	if j.shownLately(v.Height) {
 		patience = forgottenPatience
 	}
-	if j.wait.withAllHere < patience*settleTicks && j.wait.ticks < patience*graceTicks {
+	switch {
+	case j.rollCall.lasted(patience*settleTicks, patience*graceTicks), j.noRollCall.lasted(graceTicks, unguardedTicks):
+		return nil
+	case objection == nil, j.noRollCall.ticks > 0:
 		return errListening
 	}
-	return nil
+	return objection
 }
 
-func (j *judge) objection(v view, r roll) error {
-	here, total := r.who(present), totalPower(v)
+func (j *judge) objection(v view, says statement) error {
 	switch {
 	case j.forgotten.Height > v.Height:
 		return fmt.Errorf("%w: this key signed at %s", errCatchingUp, j.forgotten)
-	case !here[j.self]:
+	case says&present == 0:
 		return errCatchingUp
-	case 3*powerOf(v, here) <= 2*total:
+	case 3*j.presentPower(v) <= 2*totalPower(v):
 		// A vote could decide nothing, so withholding it is free.
 		return errNoQuorum
-	case j.forgotLately(v.Height) && 3*powerOf(v, r.who(forgot)) >= total:
+	case j.forgotLately(v.Height) && 3*j.forgetfulPower(v) >= totalPower(v):
 		// Those who forgot have lost their locks too, and could fork the chain.
 		return fmt.Errorf("%w (this key was last seen at %s)", errTooMany, j.forgotten)
 	}
 	return nil
+}
+
+// presentPower counts only what was signed after our start: a call or a vote from before it may be a recording of the past.
+func (j *judge) presentPower(v view) int64 {
+	callers := j.roll.who(present, v.Started, j.age)
+	return powerOf(v, func(a address) bool { return a == j.address || v.Voted[a] || callers[a].Height == v.Height })
+}
+
+// forgetfulPower includes our own.
+func (j *judge) forgetfulPower(v view) int64 {
+	callers := j.roll.who(forgot, v.Started, j.age)
+	return powerOf(v, func(a address) bool { return a == j.address || callers[a].Says != 0 })
+}
+
+// beyondRollCall reports whether a quorum could be waiting for us without our hearing it:
+// calls don't pass through nodes that run no guard, and nobody answers a node that can't make one.
+func (j *judge) beyondRollCall(v view, heard map[string]bulletin) bool {
+	return v.Unguarded || j.voice.mute() || j.anyNeighbour(heard, func(b bulletin) bool { return b.Unguarded == v.Height })
+}
+
+// levelWithNeighbours reports whether a neighbour is at our height and none is above it, and whether all
+// are at it. Consensus then brings us any block, and any vote of ours at this height, that they have.
+func (j *judge) levelWithNeighbours(v view) (some, all bool) {
+	if len(j.neighbours) == 0 {
+		return true, false
+	}
+	level := 0
+	for _, name := range j.neighbours {
+		switch height := v.Heights[name]; {
+		case height > v.Height:
+			return false, false
+		case height == v.Height:
+			level++
+		}
+	}
+	return level > 0, level == len(j.neighbours)
 }
 
 // forgotLately reports whether the key may hold a lock at the undecided height
@@ -226,28 +309,22 @@ func (j *judge) shownLately(height int64) bool {
 }
 
 // allHere is false for a node with no configured neighbours: it can't know who may yet call.
-// A neighbour passes a question on in the same bulletin as its answer, so one that hasn't has yet to look.
 func (j *judge) allHere(heard map[string]bulletin, asked bool) bool {
-	for _, name := range j.neighbours {
-		if b := heard[name]; !b.Following || asked && !b.Roll.who(asking)[j.self] {
-			return false
-		}
-	}
-	return len(j.neighbours) > 0
+	silent := func(b bulletin) bool { return !b.Following || asked && b.Answers != j.voice.self }
+	return len(j.neighbours) > 0 && !j.anyNeighbour(heard, silent)
 }
 
-func powerOf(v view, keys map[key]bool) (power int64) {
+func (j *judge) anyNeighbour(heard map[string]bulletin, says func(bulletin) bool) bool {
+	return slices.ContainsFunc(j.neighbours, func(name string) bool { return says(heard[name]) })
+}
+
+func powerOf(v view, counts func(address) bool) (power int64) {
 	for _, validator := range v.Validators {
-		if k, err := keyOf(validator.PubKey); err == nil && keys[k] {
+		if counts(address(validator.Address)) {
 			power += validator.VotingPower
 		}
 	}
 	return power
 }
 
-func totalPower(v view) (power int64) {
-	for _, validator := range v.Validators {
-		power += validator.VotingPower
-	}
-	return power
-}
+func totalPower(v view) int64 { return powerOf(v, func(address) bool { return true }) }

@@ -1,7 +1,9 @@
 package guard
 
 import (
+	"cmp"
 	"testing"
+	"time"
 
 	"github.com/cometbft/cometbft/crypto/ed25519"
 	"github.com/cometbft/cometbft/types"
@@ -11,41 +13,63 @@ import (
 // A hearing is one judge, the first of six equal validators, stalled at height 10 with one neighbour.
 type hearing struct {
 	*judge
-	t      *testing.T
-	signer ed25519.PrivKey
-	keys   []key
-	view   view
-	peer   bulletin
+	t    *testing.T
+	view view
+	peer bulletin
+	// What each of the others keeps saying, and at which height.
+	says   map[int]statement
+	height int64
+	// stranger, if set, makes the bulletin of a peer that is no neighbour.
+	stranger func() bulletin
+}
+
+func keyNumber(i int) ed25519.PrivKey { return ed25519.GenPrivKeyFromSecret([]byte{byte(i)}) }
+
+func judgeOf(t testing.TB, signer ed25519.PrivKey, remembered Position, neighbours ...string) *judge {
+	t.Helper()
+	j, err := newJudge(Config{ChainID: simChain, LastSigned: remembered, Neighbours: neighbours, CallKey: signer}, signer.PubKey())
+	require.NoError(t, err)
+	return j
+}
+
+func callOf(signer ed25519.PrivKey, says statement, height int64, at time.Time) call {
+	k, _ := keyOf(signer.PubKey())
+	c, _ := (&voice{chainID: simChain, self: k, pub: signer.PubKey(), key: signer}).say(says, view{Height: height, Now: at}, 0)
+	return c
 }
 
 func newHearing(t *testing.T, remembered Position) *hearing {
 	t.Helper()
-	h := &hearing{t: t, view: view{Height: 10, Following: true}, peer: bulletin{Following: true, Height: 10}}
-	for i := range byte(6) {
-		pub := ed25519.GenPrivKeyFromSecret([]byte{i}).PubKey()
-		k, err := keyOf(pub)
-		require.NoError(t, err)
-		h.keys, h.view.Validators = append(h.keys, k), append(h.view.Validators, types.NewValidator(pub, 1))
+	h := &hearing{judge: judgeOf(t, keyNumber(0), remembered, "peer"), t: t, says: map[int]statement{}, height: 10}
+	h.view = view{Now: timeAt(0), Started: timeAt(0), Height: 10, Following: true}
+	h.peer = bulletin{Following: true, Answers: h.voice.self}
+	for i := range 6 {
+		h.view.Validators = append(h.view.Validators, types.NewValidator(keyNumber(i).PubKey(), 1))
 	}
-	h.signer = ed25519.GenPrivKeyFromSecret([]byte{0})
-	h.judge, _ = newJudge(simChain, h.signer.PubKey(), remembered, []string{"peer"})
-	h.say(asking, 0)
 	return h
 }
 
 func (h *hearing) say(s statement, validators ...int) {
 	for _, i := range validators {
-		h.peer.Roll = append(h.peer.Roll, call{Key: h.keys[i], Says: s})
+		h.says[i] |= s
 	}
 }
 
 func (h *hearing) show(at Position) {
-	h.peer.Sightings = []sighting{{h.self, signedProof(h.t, h.signer, simChain, at)}}
+	h.peer.Sightings = []sighting{{h.voice.self, signedProof(h.t, keyNumber(0), simChain, at)}}
 }
 
 func (h *hearing) pass(ticks int) {
 	for range ticks {
-		h.tick(h.view, map[string]bulletin{"peer": h.peer})
+		h.view.Now, h.peer.Calls = h.view.Now.Add(tickInterval), nil
+		for i, says := range h.says {
+			h.peer.Calls = append(h.peer.Calls, callOf(keyNumber(i), says, h.height, h.view.Now))
+		}
+		heard := map[string]bulletin{"peer": h.peer}
+		if h.stranger != nil {
+			heard["a stranger"] = h.stranger()
+		}
+		h.tick(h.view, heard)
 	}
 }
 
@@ -66,7 +90,7 @@ func TestExactlyTwoThirdsPresentIsNoReasonToSign(t *testing.T) {
 func TestAQuorumAtAnotherHeightDoesNotCount(t *testing.T) {
 	h := newHearing(t, Position{})
 	h.say(present, 1, 2, 3, 4, 5)
-	h.peer.Height = 900
+	h.height = 900
 	h.pass(longEnough)
 	require.ErrorIs(t, h.permit(prevote), errNoQuorum)
 }
@@ -93,7 +117,7 @@ func TestTheLastNeighbourToConnectHasTimeToAnswer(t *testing.T) {
 
 func TestANeighbourThatIsConnectedButBusyHasNotAnswered(t *testing.T) {
 	h := newHearing(t, Position{})
-	h.peer.Roll = nil
+	h.peer.Answers = ""
 	h.say(present, 1, 2, 3, 4)
 	h.pass(graceTicks - 1)
 	require.ErrorIs(t, h.permit(prevote), errListening)
@@ -172,4 +196,65 @@ func TestASetThatForgotResumesOnlyOnKeepsakesThatShowNoLock(t *testing.T) {
 			require.ErrorIs(t, h.permit(c.shown), errForgotten)
 		})
 	}
+}
+
+func TestAVoteSinceOurStartShowsPresenceAsACallDoes(t *testing.T) {
+	h := newHearing(t, Position{})
+	h.say(present, 1, 2, 3)
+	h.view.Voted = map[address]bool{addressOf(keyNumber(4).PubKey()): true}
+	h.pass(settleTicks)
+	require.NoError(t, h.permit(prevote))
+}
+
+func TestBehindSentriesWithNoGuardANodeGoesByWhereTheyAre(t *testing.T) {
+	for name, c := range map[string]struct {
+		heights map[string]int64
+		shown   Position
+		ticks   int // after which it signs, or 0 for never
+	}{
+		"all are level":           {map[string]int64{"peer": 10, "other": 10}, Position{}, graceTicks},
+		"one is away":             {map[string]int64{"peer": 10}, Position{}, unguardedTicks},
+		"one is ahead":            {map[string]int64{"peer": 10, "other": 900}, Position{}, 0},
+		"none is there":           {map[string]int64{"outbound": 10}, Position{}, 0},
+		"it may have lost a lock": {map[string]int64{"peer": 10, "other": 10}, prevote, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHearing(t, Position{})
+			h.neighbours, h.peer = []string{"peer", "other"}, bulletin{}
+			h.view.Unguarded, h.view.Heights = true, c.heights
+			if c.shown != (Position{}) {
+				h.witness.ledger.note(h.voice.pub.Address(), signedProof(t, keyNumber(0), simChain, c.shown))
+			}
+			h.pass(cmp.Or(c.ticks, 2*unguardedTicks) - 1)
+			require.Error(t, h.permit(precommit))
+			h.pass(1)
+			require.Equal(t, c.ticks > 0, h.permit(precommit) == nil)
+		})
+	}
+}
+
+func TestASentryTellsOfPeersThatRunNoGuard(t *testing.T) {
+	h := newHearing(t, Position{})
+	h.view.Heights, h.peer.Unguarded = map[string]int64{"peer": 10}, 10
+	h.pass(graceTicks)
+	require.NoError(t, h.permit(prevote))
+}
+
+func TestAnOverrideNamesThePositionAndLiftsOneDoubt(t *testing.T) {
+	h := newHearing(t, Position{})
+	h.show(prevote)
+	h.pass(longEnough)
+	require.ErrorContains(t, h.override(h.view, order{"10/0/0", h.view.Now}), "after 10/0/2")
+	require.Error(t, h.override(h.view, order{"10/0/2", timeAt(0)}), "it was left lying")
+	require.Error(t, h.override(view{Now: h.view.Now, Started: h.view.Now.Add(1)}, order{"10/0/2", h.view.Now}), "it was for an earlier process")
+	require.ErrorIs(t, h.permit(precommit), errNoQuorum)
+
+	require.NoError(t, h.override(h.view, order{"10/0/2", h.view.Now}))
+	require.NoError(t, h.permit(precommit))
+	require.ErrorIs(t, h.permit(prevote), errForgotten)
+
+	h.show(Position{11, 0, stepPrevote})
+	h.pass(1)
+	require.Error(t, h.permit(Position{11, 0, stepPrecommit}))
+	require.ErrorContains(t, h.override(h.view, order{"11/0/2", h.view.Now}), "only at height 10")
 }

@@ -10,20 +10,20 @@ import (
 // with the chain's validators and no faster.
 type ledger struct {
 	chainID string
-	latest  map[string]proof // by address
+	latest  map[address]proof
 }
 
 func newLedger(chainID string) *ledger {
-	return &ledger{chainID: chainID, latest: map[string]proof{}}
+	return &ledger{chainID: chainID, latest: map[address]proof{}}
 }
 
-func (l *ledger) of(validator types.Address) proof { return l.latest[string(validator)] }
+func (l *ledger) of(validator types.Address) proof { return l.latest[address(validator)] }
 
-func (l *ledger) strike(validator types.Address) { delete(l.latest, string(validator)) }
+func (l *ledger) has(validator address) bool { return l.latest[validator].At != Position{} }
 
 func (l *ledger) note(validator types.Address, p proof) {
 	if p.At.after(l.of(validator).At) {
-		l.latest[string(validator)] = p
+		l.latest[address(validator)] = p
 	}
 }
 

@@ -31,7 +31,7 @@ const (
 	poll     = 20 * time.Millisecond
 )
 
-// A network is real CometBFT nodes, on real sockets and disks, all peers of each other.
+// A network is real CometBFT nodes, on real sockets and disks, all peers of each other unless they are kept apart.
 type network struct {
 	t       *testing.T
 	genesis *types.GenesisDoc
@@ -52,7 +52,9 @@ type node struct {
 	address string
 	key     ed25519.PrivKey
 	nodeKey *p2p.NodeKey
-	remote  string // the address at which it listens for a remote signer, if it has one
+	remote  string         // the address at which it listens for a remote signer, if it has one
+	stock   bool           // it has no guard, and none of its channels
+	apart   map[*node]bool // those that are not its peers
 
 	comet *cmtnode.Node
 	guard *guard.Guard
@@ -67,7 +69,7 @@ func newNetwork(t *testing.T, guarded bool, powers ...int64) *network {
 	for i, power := range powers {
 		nd := &node{
 			network: n, name: fmt.Sprint("node", i), home: t.TempDir(), address: testport.Reserve(t),
-			key: ed25519.GenPrivKey(), nodeKey: &p2p.NodeKey{PrivKey: ed25519.GenPrivKey()},
+			key: ed25519.GenPrivKey(), apart: map[*node]bool{}, nodeKey: &p2p.NodeKey{PrivKey: ed25519.GenPrivKey()},
 		}
 		cmtcfg.EnsureRoot(nd.home)
 		cfg := nd.config()
@@ -92,7 +94,7 @@ func (n *node) config() *cmtcfg.Config {
 	cfg.Consensus.PeerQueryMaj23SleepDuration = 100 * time.Millisecond
 	var peers []string
 	for _, peer := range n.nodes {
-		if peer != n {
+		if peer != n && !n.apart[peer] && !peer.apart[n] {
 			peers = append(peers, p2p.IDAddressString(peer.nodeKey.ID(), peer.address))
 		}
 	}
@@ -118,14 +120,16 @@ func (n *node) start() {
 	require.NoError(n.t, err)
 
 	signer := protected.Signer
-	if n.guarded {
+	if n.guarded && !n.stock {
 		signer = n.guard
 	}
 	n.comet, err = cmtnode.NewNode(cfg, signer, n.nodeKey, proxy.NewLocalClientCreator(kvstore.NewInMemoryApplication()),
 		func() (*types.GenesisDoc, error) { return n.genesis, nil }, cmtcfg.DefaultDBProvider,
 		cmtnode.DefaultMetricsProvider(cfg.Instrumentation), logger)
 	require.NoError(n.t, err)
-	require.NoError(n.t, n.guard.Attach(n.comet))
+	if !n.stock {
+		require.NoError(n.t, n.guard.Attach(n.comet))
+	}
 	require.NoError(n.t, n.comet.Start())
 }
 

@@ -10,7 +10,9 @@ import (
 	"time"
 
 	cmtcfg "github.com/cometbft/cometbft/config"
+	"github.com/cometbft/cometbft/crypto"
 	"github.com/cometbft/cometbft/libs/log"
+	"github.com/cometbft/cometbft/p2p"
 	"github.com/cometbft/cometbft/privval"
 	"github.com/cometbft/cometbft/types"
 )
@@ -30,12 +32,30 @@ func Open(cfg *cmtcfg.Config, chainID string, logger log.Logger) (Config, error)
 	if err != nil {
 		return Config{}, fmt.Errorf("open the signer and %s: %w", statePath, err)
 	}
+	callKey, err := callKeyOf(signer, cfg)
+	if err != nil {
+		return Config{}, err
+	}
+	_, noLog := os.Stat(cfg.Consensus.WalFile())
+	adopting := cfg.PrivValidatorListenAddr != "" && last == Position{} && noLog == nil
 	cfg.PrivValidatorListenAddr = ""
+	beside := filepath.Dir(cfg.PrivValidatorKeyFile())
 	return Config{
-		ChainID: chainID, Signer: signer, LastSigned: last,
+		ChainID: chainID, Signer: signer, LastSigned: last, Adopting: adopting, CallKey: callKey,
 		Neighbours: peerIDs(cfg.P2P.PersistentPeers),
-		Keepsake:   filepath.Join(filepath.Dir(cfg.PrivValidatorKeyFile()), "last_signatures.json"),
+		Keepsake:   filepath.Join(beside, "last_signatures.json"), WarrantFile: filepath.Join(beside, "roll_call_warrant.json"),
 	}, nil
+}
+
+func callKeyOf(signer types.PrivValidator, cfg *cmtcfg.Config) (crypto.PrivKey, error) {
+	if local, ok := signer.(*privval.FilePV); ok {
+		return local.Key.PrivKey, nil
+	}
+	nodeKey, err := p2p.LoadOrGenNodeKey(cfg.NodeKeyFile())
+	if err != nil {
+		return nil, err
+	}
+	return nodeKey.PrivKey, nil
 }
 
 func openLocal(cfg *cmtcfg.Config, chainID string, logger log.Logger) (types.PrivValidator, Position, error) {

@@ -36,9 +36,16 @@ var steps = map[cmtproto.SignedMsgType]int8{
 
 func (p Position) String() string { return fmt.Sprintf("%d/%d/%d", p.Height, p.Round, p.Step) }
 
-func (p Position) after(q Position) bool {
-	return cmp.Or(cmp.Compare(p.Height, q.Height), cmp.Compare(p.Round, q.Round), cmp.Compare(p.Step, q.Step)) > 0
+func (p Position) compare(q Position) int {
+	return cmp.Or(cmp.Compare(p.Height, q.Height), cmp.Compare(p.Round, q.Round), cmp.Compare(p.Step, q.Step))
 }
+
+func (p Position) after(q Position) bool { return p.compare(q) > 0 }
+
+// address is a validator's consensus address, as a map's key.
+type address string
+
+func addressOf(pub crypto.PubKey) address { return address(pub.Address()) }
 
 // key is a public key in its protobuf encoding, so that it can index a map.
 type key string

@@ -1,15 +1,15 @@
 package guard
 
 import (
-	"bytes"
 	"context"
 	"fmt"
-	"sync"
+	"slices"
 	"time"
 
 	"github.com/cometbft/cometbft/consensus"
 	cmtnode "github.com/cometbft/cometbft/node"
 	"github.com/cometbft/cometbft/p2p"
+	"github.com/cometbft/cometbft/types"
 	gogotypes "github.com/cosmos/gogoproto/types"
 
 	"changeover/internal/wait"
@@ -21,30 +21,21 @@ const Channel = 0x70
 
 const tickInterval = 100 * time.Millisecond
 
-// A reactor keeps one bulletin for each peer, and reads it at most once a tick.
+// A reactor carries bulletins between the guard and the peers, once a tick.
 type reactor struct {
 	p2p.BaseReactor
 	guard *Guard
 	chain chain
 
-	persistentPeers string
+	persistentPeers, orderFile string
 
 	stop    context.CancelFunc
 	stopped chan struct{}
 
-	mu    sync.Mutex
-	inbox map[p2p.Peer][]byte // the latest bulletin not yet read
-
 	// Only the ticking goroutine touches these.
-	links  map[p2p.Peer]*link
-	doubt  string
-	warned bool
-}
-
-// A link is what has passed over one connection.
-type link struct {
-	heard bulletin
-	sent  []byte
+	reason   string
+	reported time.Time
+	warned   bool
 }
 
 // Attach connects the guard to the node that it signs for, and must be called
@@ -60,7 +51,7 @@ func (g *Guard) Attach(n *cmtnode.Node) error {
 		return fmt.Errorf("the signing guard can't follow a %T", env.ConsensusState)
 	}
 	r := &reactor{
-		guard: g, inbox: map[p2p.Peer][]byte{}, persistentPeers: n.Config().P2P.PersistentPeers,
+		guard: g, persistentPeers: n.Config().P2P.PersistentPeers, orderFile: orderFile(n.Config()),
 		chain: chain{consensus: state, syncing: n.ConsensusReactor().WaitSync, blocks: n.BlockStore(), started: time.Now()},
 	}
 	r.BaseReactor = *p2p.NewBaseReactor("Guard", r)
@@ -80,11 +71,17 @@ func (*reactor) GetChannels() []*p2p.ChannelDescriptor {
 	}}
 }
 
+func (r *reactor) InitPeer(peer p2p.Peer) p2p.Peer {
+	peer.Set(linkKey, newLink(peer))
+	return peer
+}
+
+// Receive decodes on the peer's own goroutine, so that one peer's bulletins don't hold up the reading of another's.
 func (r *reactor) Receive(e p2p.Envelope) {
 	if message, ok := e.Message.(*gogotypes.BytesValue); ok {
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		r.inbox[e.Src] = message.Value
+		if err := linkOf(e.Src).receive(message.Value); err != nil {
+			r.Switch.StopPeerForError(e.Src, err)
+		}
 	}
 }
 
@@ -111,82 +108,79 @@ func (r *reactor) run(ctx context.Context) {
 }
 
 func (r *reactor) tick() {
-	r.readInbox()
-	heard := make(map[string]bulletin, len(r.links))
-	var heights []int64
-	for peer, l := range r.links {
-		heard[string(peer.ID())] = l.heard
-		heights = append(heights, l.heard.Height)
+	v, peers := r.chain.view(), r.Switch.Peers().List()
+	r.placePeers(&v, peers)
+	heard := make(map[string]bulletin, len(peers))
+	var stragglers []int64
+	for _, peer := range peers {
+		if l := linkOf(peer); l.guarded {
+			b := l.read()
+			heard[string(peer.ID())] = b
+			if b.Height > 0 && l.lookups.Allow() {
+				stragglers = append(stragglers, b.Height)
+			}
+		}
 	}
 
-	o := r.guard.tick(r.chain.view(), heard, r.chain.signatures(heights))
+	o := r.guard.tick(v, heard, r.chain.signatures(stragglers))
 
 	for _, vote := range o.votes {
 		if err := r.chain.cast(vote); err != nil {
 			r.Logger.Error("could not cast a withheld vote", "err", err)
 		}
 	}
-	encoded := o.bulletin.encode()
-	for peer, l := range r.links {
+	for _, peer := range peers {
 		if lie := o.liars[string(peer.ID())]; lie != nil {
 			r.Switch.StopPeerForError(peer, lie)
-		} else if !bytes.Equal(l.sent, encoded) && peer.TrySend(p2p.Envelope{ChannelID: Channel, Message: &gogotypes.BytesValue{Value: encoded}}) {
-			l.sent = encoded
+		} else if l := linkOf(peer); l.guarded {
+			l.send(o.told[string(peer.ID())])
 		}
 	}
 	if o.trouble != nil && !r.warned {
 		r.warned = true
 		r.Logger.Error("cannot keep a second copy of the last signatures", "err", o.trouble)
 	}
-	r.logDoubt()
+	r.obey()
+	r.report()
 }
 
-// readInbox brings the links up to date with the peers and what they have sent.
-func (r *reactor) readInbox() {
-	links := map[p2p.Peer]*link{}
-	for _, peer := range r.Switch.Peers().List() {
-		if links[peer] = r.links[peer]; links[peer] == nil {
-			links[peer] = &link{}
+// placePeers notes where the peers that this node chose say that they are. One that came unasked has no say.
+func (r *reactor) placePeers(v *view, peers []p2p.Peer) {
+	v.Heights = map[string]int64{}
+	for _, peer := range peers {
+		state, ok := peer.Get(types.PeerStateKey).(*consensus.PeerState)
+		listed := slices.Contains(r.guard.judge.neighbours, string(peer.ID()))
+		if !ok || !listed && !peer.IsOutbound() {
+			continue
 		}
-	}
-	r.links = links
-
-	for peer, encoded := range r.takeInbox() {
-		b, err := decodeBulletin(encoded)
-		if err != nil {
-			r.Switch.StopPeerForError(peer, err)
-		}
-		r.links[peer].heard = b
+		height := state.GetHeight()
+		v.Heights[string(peer.ID())] = height
+		v.Unguarded = v.Unguarded || height == v.Height && !linkOf(peer).guarded
 	}
 }
 
-// takeInbox leaves what came from a peer that the switch has yet to list.
-func (r *reactor) takeInbox() map[p2p.Peer][]byte {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	taken := map[p2p.Peer][]byte{}
-	for peer, encoded := range r.inbox {
-		if r.links[peer] != nil {
-			taken[peer] = encoded
-		}
-		if r.links[peer] != nil || !peer.IsRunning() {
-			delete(r.inbox, peer)
-		}
+func (r *reactor) obey() {
+	switch after, err := r.guard.takeOrder(r.orderFile); {
+	case err != nil:
+		r.Logger.Error("refused an override", "err", err)
+	case after != "":
+		r.Logger.Error("the operator has overridden the signing guard", "after", after)
 	}
-	return taken
 }
 
-func (r *reactor) logDoubt() {
-	doubt := ""
-	if err := r.guard.Doubt(); err != nil {
-		doubt = err.Error()
-	}
-	switch doubt {
-	case r.doubt:
-	case "":
+// report logs each change, and keeps saying so while a validator is held back.
+func (r *reactor) report() {
+	const remindEvery = 30 * time.Second
+	s := r.guard.Status()
+	switch {
+	case s.Reason != r.reason && s.Reason == "":
 		r.Logger.Info("safe to sign")
+	case s.Reason != r.reason:
+		r.Logger.Info("withholding signatures", "reason", s.Reason)
+	case s.Override != "" && time.Since(r.reported) > remindEvery:
+		r.Logger.Error("still withholding signatures", "reason", s.Reason, "present_power", s.PresentPower, "total_power", s.TotalPower, "override", s.Override)
 	default:
-		r.Logger.Info("withholding signatures", "reason", doubt)
+		return
 	}
-	r.doubt = doubt
+	r.reason, r.reported = s.Reason, time.Now()
 }

@@ -2,94 +2,82 @@ package guard
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
+	"time"
 )
-
-// A statement is something that a node says of itself in a roll call.
-//
-// Statements are not signed, because a remote signer signs only votes and
-// proposals. So none of them can silence a node that has forgotten nothing: a
-// false one costs it a bounded wait at most.
-type statement uint8
 
 const (
-	// asking: show me the last thing that my key signed.
-	asking statement = iota
-	// present: I am a validator at this height. It passes only between nodes at one height.
-	present
-	// forgot: I was signing until about this height, and have lost track of what.
-	forgot
-	// missing: I am in doubt, and a neighbour who may know better is not here.
-	missing
+	// A validator renews its call while it has something to say, so that a node which has just started hears a fresh one.
+	renewTicks = 10
+	// callTicks is how long a call counts if it is not renewed.
+	callTicks = 50
+	// newsTicks is how many bulletins in a row carry the same news, since a reader sees only the latest.
+	newsTicks = 3
+	// maxSkew is how far from our clock a call's time may be. One from the far future would hide all that follow it.
+	maxSkew = 10 * time.Minute
 )
 
-// A call is a statement on its way through the network.
-type call struct {
-	Key  key       `json:"key"`
-	Says statement `json:"says"`
-	Hops uint8     `json:"hops"`
+// A roll holds the latest call of each known validator, verified. Nothing else gets a place in it, so nothing can be crowded out.
+type roll map[address]entry
+
+type entry struct {
+	call
+	heardAt int // a tick
 }
 
-// maxHops is how far a call travels. It is also how a call dies out once its
-// node no longer makes it: the echoes grow by a hop with every tick.
-const maxHops = 16
+func (e entry) lapsed(tick int) bool { return tick >= e.heardAt+callTicks }
 
-// A roll is the calls that a node has heard, the nearest first.
-type roll []call
-
-// gather merges what the neighbours have heard, for a node at a height. It
-// takes from each in turn, so that one that invents calls can't crowd out the rest.
-func gather(height int64, neighbours []bulletin) roll {
-	const roomForOwnCalls = 4
-	nearest := map[call]uint8{} // hops, by call with no hops
-	for i := range maxCalls {
-		more := false
-		for _, b := range neighbours {
-			if i >= len(b.Roll) {
-				continue
-			}
-			more = true
-			c := b.Roll[i]
-			if c.Hops >= maxHops || c.Says == present && b.Height != height {
-				continue
-			}
-			id := call{Key: c.Key, Says: c.Says}
-			if hops, known := nearest[id]; known && c.Hops < hops || !known && len(nearest) < maxCalls-roomForOwnCalls {
-				nearest[id] = c.Hops + 1
+// hear takes the calls that are new, of the validators that it may.
+func (r roll) hear(chainID string, heard map[string]bulletin, wanted func(address) bool, now time.Time, tick int, liars map[string]error) {
+	offers := map[address][]offer[call]{}
+	earliest, latest := now.Add(-maxSkew).UnixNano(), now.Add(maxSkew).UnixNano()
+	for peer, b := range heard {
+		for _, c := range b.Calls {
+			if c.Time > max(earliest, r[c.from].Time) && c.Time < latest && wanted(c.from) {
+				offers[c.from] = append(offers[c.from], offer[call]{peer, c})
 			}
 		}
-		if !more {
-			break
+	}
+	for from, offered := range offers {
+		newest := func(a, b call) int { return cmp.Compare(b.Time, a.Time) }
+		if c, found := bestTrue(offered, newest, func(c call) error { return c.verify(chainID) }, liars); found {
+			r[from] = entry{c, tick}
 		}
 	}
-	merged := make(roll, 0, len(nearest))
-	for id, hops := range nearest {
-		merged = append(merged, call{id.Key, id.Says, hops})
-	}
-	slices.SortFunc(merged, func(a, b call) int {
-		return cmp.Or(cmp.Compare(a.Hops, b.Hops), cmp.Compare(a.Key, b.Key), cmp.Compare(a.Says, b.Says))
-	})
-	return merged
 }
 
-// who lists the keys that make a statement.
-func (r roll) who(says statement) map[key]bool {
-	keys := map[key]bool{}
-	for _, c := range r {
-		if c.Says == says {
-			keys[c.Key] = true
+// who lists the validators whose call has not lapsed, makes a statement, and was signed after a time.
+func (r roll) who(says statement, since time.Time, tick int) map[address]call {
+	callers := map[address]call{}
+	for from, e := range r {
+		if e.Says&says == says && !e.lapsed(tick) && time.Unix(0, e.Time).After(since) {
+			callers[from] = e.call
 		}
 	}
-	return keys
+	return callers
 }
 
-// without drops one key's calls: a node is the only authority on its own.
-func (r roll) without(k key) roll {
-	return slices.DeleteFunc(r, func(c call) bool { return c.Key == k })
+// An offer is something signed, as a peer sent it, and not yet verified.
+type offer[T any] struct {
+	peer   string
+	signed T
 }
 
-// wantsPresence reports whether a validator at this height is waiting to learn who else is.
-func (r roll) wantsPresence() bool {
-	askers := r.who(asking)
-	return slices.ContainsFunc(r, func(c call) bool { return c.Says == present && askers[c.Key] })
+// bestTrue returns the best offer that verifies. An honest peer passes on only what it has verified, so
+// a peer with one false offer is a liar, and its others are not tried. A tick therefore costs at
+// most one verification for each validator, and one for each peer.
+func bestTrue[T any](offers []offer[T], order func(a, b T) int, verify func(T) error, liars map[string]error) (best T, found bool) {
+	slices.SortFunc(offers, func(a, b offer[T]) int { return cmp.Or(order(a.signed, b.signed), cmp.Compare(a.peer, b.peer)) })
+	for _, o := range offers {
+		if liars[o.peer] != nil {
+			continue
+		}
+		if err := verify(o.signed); err != nil {
+			liars[o.peer] = fmt.Errorf("it sent the signing guard a forgery: %w", err)
+			continue
+		}
+		return o.signed, true
+	}
+	return best, false
 }

@@ -1,74 +1,54 @@
 package guard
 
-import (
-	"fmt"
-	"maps"
+import "github.com/cometbft/cometbft/crypto"
 
-	"github.com/cometbft/cometbft/crypto"
-)
-
-// A witness knows the last signature of every key that is asking: from its own
-// ledger, or second-hand. So one up-to-date node is enough to warn all those
+// A witness knows the last signature of every validator that is asking: from its
+// own ledger, or second-hand. So one up-to-date node is enough to warn all those
 // that it is connected to, by however many stale ones.
 type witness struct {
 	ledger *ledger
-	proven map[key]proof // verified; of other keys, kept only while they are asking
+	// proven has a place only for our own key, those in the roll and those in the ledger, and forgets none.
+	proven map[address]testimony
 }
 
-// checksPerTick bounds the signatures that one neighbour can make us verify.
-// The rest wait for the next tick.
-const checksPerTick = 64
+// A testimony is a verified proof.
+type testimony struct {
+	proof
+	since int // a tick
+}
 
-// hear takes in a neighbour's sightings of the keys that are asking, our own
-// first. An error means that the neighbour forged one.
-func (w *witness) hear(sightings []sighting, askers map[key]bool, self key) error {
-	checks := 0
-	for _, s := range sightings {
-		wanted := s.Key == self || askers[s.Key] && checks < checksPerTick
-		if !wanted || !s.Proof.At.after(w.proven[s.Key].At) {
-			continue
-		}
-		checks++
-		pub, err := s.Key.decode()
-		if err == nil {
-			err = s.Proof.verify(w.ledger.chainID, pub)
-		}
-		if err != nil {
-			return fmt.Errorf("false sighting: %w", err)
-		}
-		w.proven[s.Key] = s.Proof
+// hear takes in the peers' sightings of the keys that we want to hear of.
+func (w *witness) hear(heard map[string]bulletin, wanted map[key]crypto.PubKey, tick int, liars map[string]error) {
+	offers := map[key][]offer[proof]{}
+	known := make(map[key]Position, len(wanted))
+	for k, pub := range wanted {
+		known[k] = w.latest(pub, tick).At
 	}
-	return nil
+	for peer, b := range heard {
+		for _, s := range b.Sightings {
+			if at, isWanted := known[s.Key]; isWanted && s.Proof.At.after(at) {
+				offers[s.Key] = append(offers[s.Key], offer[proof]{peer, s.Proof})
+			}
+		}
+	}
+	for k, offered := range offers {
+		highest := func(a, b proof) int { return b.At.compare(a.At) }
+		if p, found := bestTrue(offered, highest, func(p proof) error { return p.verify(w.ledger.chainID, wanted[k]) }, liars); found {
+			w.proven[addressOf(wanted[k])] = testimony{p, tick}
+		}
+	}
 }
 
 // latest checks the ledger's entry too: a commit that came by block sync was
 // verified only as far as two-thirds, and a disk can be damaged.
-func (w *witness) latest(k key, pub crypto.PubKey) proof {
-	if seen := w.ledger.of(pub.Address()); seen.At.after(w.proven[k].At) {
+func (w *witness) latest(pub crypto.PubKey, tick int) testimony {
+	of := addressOf(pub)
+	if seen := w.ledger.latest[of]; seen.At.after(w.proven[of].At) {
 		if seen.verify(w.ledger.chainID, pub) == nil {
-			w.proven[k] = seen
+			w.proven[of] = testimony{seen, tick}
 		} else {
-			w.ledger.strike(pub.Address())
+			delete(w.ledger.latest, of)
 		}
 	}
-	return w.proven[k]
-}
-
-// testify lists what is known of the keys that are asking, and forgets the others.
-func (w *witness) testify(r roll, self key) []sighting {
-	askers := r.who(asking)
-	maps.DeleteFunc(w.proven, func(k key, _ proof) bool { return !askers[k] && k != self })
-
-	var sightings []sighting
-	for _, c := range r {
-		if c.Says != asking || len(sightings) == maxSightings {
-			continue
-		}
-		if pub, err := c.Key.decode(); err == nil {
-			if last := w.latest(c.Key, pub); last.At != (Position{}) {
-				sightings = append(sightings, sighting{c.Key, last})
-			}
-		}
-	}
-	return sightings
+	return w.proven[of]
 }

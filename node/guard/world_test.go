@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/cometbft/cometbft/crypto/ed25519"
@@ -29,6 +30,7 @@ type world struct {
 	decidedAt  map[int64]int
 	signed     map[ballot]bool
 	doubled    []ballot
+	recorded   map[int64][]call
 }
 
 type ballot struct {
@@ -50,7 +52,7 @@ type machine struct {
 	guard   *Guard // nil while it is down
 	started int
 	asked   Position
-	said    bulletin
+	said    map[string]bulletin // to each peer
 }
 
 type simDisk struct {
@@ -67,7 +69,7 @@ func emptyDisk() simDisk {
 
 // newWorld joins the machines in a line, with the one that never fails at its end, or else each to all.
 func newWorld(random *rand.Rand, guarded, line bool, powers []int64) *world {
-	w := &world{random: random, guarded: guarded, decidedAt: map[int64]int{}, signed: map[ballot]bool{}}
+	w := &world{random: random, guarded: guarded, decidedAt: map[int64]int{}, signed: map[ballot]bool{}, recorded: map[int64][]call{}}
 	for i := range len(powers) + 1 {
 		m := &machine{world: w, index: i, key: ed25519.GenPrivKeyFromSecret([]byte{byte(i)}), peers: map[*machine]int{}, disk: emptyDisk()}
 		for _, other := range w.machines {
@@ -116,8 +118,8 @@ func (m *machine) start() {
 			m.connect(peer, m.now+m.random.IntN(30))
 		}
 	}
-	m.guard, _ = New(Config{ChainID: simChain, Signer: simSigner{types.NewMockPVWithParams(m.key, false, false), m}, LastSigned: votePosition(m.disk.last), Neighbours: neighbours})
-	m.started, m.asked, m.said = m.now, Position{}, bulletin{}
+	m.guard, _ = New(Config{ChainID: simChain, Signer: simSigner{types.NewMockPVWithParams(m.key, false, false), m}, LastSigned: votePosition(m.disk.last), Neighbours: neighbours, CallKey: m.key})
+	m.started, m.asked, m.said = m.now, Position{}, nil
 	for _, vote := range m.disk.votes {
 		m.guard.judge.witness.ledger.noteVote(vote)
 	}
@@ -139,7 +141,7 @@ func (m *machine) tick() {
 	heard := map[string]bulletin{}
 	for peer, from := range m.peers {
 		if peer.guard != nil && from <= m.now {
-			heard[fmt.Sprint(peer.index)] = peer.said
+			heard[fmt.Sprint(peer.index)] = peer.said[fmt.Sprint(m.index)]
 			m.gossipFrom(peer)
 		}
 	}
@@ -147,19 +149,50 @@ func (m *machine) tick() {
 		heard["liar"] = m.lies()
 	}
 	m.decide()
-	v := view{Height: m.disk.height, Validators: m.validators, Following: true, Moved: m.decidedAt[m.disk.height-2] > m.started}
-	o := m.guard.tick(v, heard, func(*ledger) {})
-	m.said = o.bulletin
+	o := m.guard.tick(m.view(), heard, func(*ledger) {})
+	m.said = o.told
+	m.record(o.told)
 	for _, vote := range o.votes {
 		m.receive(ballot{m.index, votePosition(vote)}, vote)
 	}
 }
 
+func timeAt(tick int) time.Time { return time.Unix(1<<30, 0).Add(time.Duration(tick) * tickInterval) }
+
+func (m *machine) view() view {
+	v := view{
+		Now: timeAt(m.now), Started: timeAt(m.started), Height: m.disk.height, Validators: m.validators,
+		Following: true, Moved: m.decidedAt[m.disk.height-2] > m.started, Voted: map[address]bool{},
+	}
+	for voter := range m.validators {
+		if vote := m.disk.votes[ballot{voter, Position{Height: v.Height, Step: stepPrevote}}]; vote != nil && vote.Timestamp.After(v.Started) {
+			v.Voted[address(vote.ValidatorAddress)] = true
+		}
+	}
+	return v
+}
+
+// record keeps, for liars to play back, the first call in which each validator was present at each height.
+func (w *world) record(told map[string]bulletin) {
+	for _, b := range told {
+		for _, c := range b.Calls {
+			if c.Says&present != 0 && !slices.ContainsFunc(w.recorded[c.Height], func(old call) bool { return old.from == c.from }) {
+				w.recorded[c.Height] = append(w.recorded[c.Height], c)
+			}
+		}
+	}
+}
+
+// lies are forgeries and recordings by turns, since nothing more is taken from a peer once it has been caught.
 func (m *machine) lies() bulletin {
-	b := bulletin{Following: true, Height: []int64{math.MaxInt64, m.disk.height, m.disk.height + 1}[m.random.IntN(3)]}
+	b := bulletin{Following: true, Missing: true, Height: []int64{math.MaxInt64, m.disk.height, m.disk.height + 1}[m.random.IntN(3)]}
+	if b.Unguarded = b.Height; m.now%2 == 0 {
+		b.Calls = m.recorded[m.disk.height]
+		return b
+	}
 	for _, v := range m.validators {
 		k, _ := keyOf(v.PubKey)
-		b.Roll = append(b.Roll, call{Key: k, Says: missing}, call{Key: k, Says: asking})
+		b.Calls = append(b.Calls, call{Key: k, Height: b.Height, Says: asking | present | forgot | missing, Time: timeAt(m.now + 1).UnixNano(), from: addressOf(v.PubKey)})
 		b.Sightings = append(b.Sightings, sighting{k, proof{At: Position{Height: math.MaxInt64}}})
 	}
 	return b
@@ -211,7 +244,7 @@ func (m *machine) quorum(step int8) bool {
 }
 
 func (m *machine) vote(kind cmtproto.SignedMsgType) {
-	vote := &cmtproto.Vote{Type: kind, Height: m.disk.height, Timestamp: time.Unix(int64(m.now), 0), ValidatorAddress: m.key.PubKey().Address()}
+	vote := &cmtproto.Vote{Type: kind, Height: m.disk.height, Timestamp: timeAt(m.now), ValidatorAddress: m.key.PubKey().Address()}
 	if m == m.witness() || !votePosition(vote).after(m.asked) {
 		return
 	}
