@@ -13,6 +13,8 @@ import (
 	"github.com/cosmos/cosmos-sdk/server"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 	"github.com/spf13/cobra"
+
+	"changeover/node/guard"
 )
 
 // stopTimeout bounds a clean stop. Giving up on one is no worse than a crash.
@@ -20,7 +22,7 @@ const stopTimeout = 10 * time.Second
 
 // AddCommands adds the SDK's server commands to root, with a start that runs our node.
 func AddCommands(root *cobra.Command, defaultHome string, newApp servertypes.AppCreator, export servertypes.AppExporter, options Options) {
-	root.AddCommand(joinCommand(defaultHome, newApp, options))
+	root.AddCommand(joinCommand(defaultHome, newApp, options), guard.OverrideCommand())
 	newAppOffline := newApp // the node opens its own store, to hear of damage
 	if options.ChunkedStore {
 		root.AddCommand(convertCommand())
