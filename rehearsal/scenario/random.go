@@ -22,6 +22,9 @@ const (
 // Seeds up to this one are the recorded fault tests, of one handoff to the hub. Later ones draw a route.
 const lastSeedWithoutRoute = 50
 
+// Seeds up to this one draw convenient settings. Later ones also draw what real chains have, and the faults that go with it.
+const lastPlainSeed = 1_000_000
+
 // Random draws a small scenario whose faults are all within what the promises
 // cover, so that any failure is a bug. A seed always gives the same text.
 func Random(seed int64) string {

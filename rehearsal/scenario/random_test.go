@@ -51,3 +51,13 @@ func TestLaterSeedsHandOverFromEverySourceToEvery(t *testing.T) {
 	require.Len(t, pairs, 9)
 	require.Len(t, legs, 3)
 }
+
+func TestSeedsUpToAMillionAreAsTheyWere(t *testing.T) {
+	all := sha256.New()
+	for _, first := range []int64{-100, 880_000, lastPlainSeed - 999} {
+		for seed := range int64(1000) {
+			all.Write([]byte(Random(first + seed)))
+		}
+	}
+	require.Equal(t, "b2afcc5edb79dfffc4906122c3493089d694fc820c443cc29a42ca2837fa5fd6", hex.EncodeToString(all.Sum(nil)))
+}
