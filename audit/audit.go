@@ -36,6 +36,7 @@ type Group struct {
 type Check struct {
 	ID, Title string
 	Failures  int
+	Lacks     int      // of those, the ones for want of evidence
 	Evidence  []string // of the first few failures
 
 	run  func(*auditor)
@@ -122,6 +123,7 @@ func (a *auditor) failf(format string, args ...any) {
 
 // missingf fails the check for lack of evidence.
 func (a *auditor) missingf(format string, args ...any) {
+	a.check.Lacks++
 	a.failf("the record lacks "+format, args...)
 }
 

@@ -2,6 +2,7 @@ package relay_test
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -88,4 +89,21 @@ func TestAnAccountSurvivesOthersUsingItsKey(t *testing.T) {
 	funds := chain.Balance(twins[0].Address(), relaytest.Denom)
 	require.ErrorIs(t, pay(twins[0], 1e15), sdkerrors.ErrInsufficientFunds)
 	require.Equal(t, funds, chain.Balance(twins[0].Address(), relaytest.Denom), "what was bound to fail cost no fee")
+}
+
+// A node that has just restarted wants the account number 0 of everyone, in the words that any node has for the account that is number 0.
+func TestANodeThatWantsAccountNumberZeroHasNotRefusedForTheChain(t *testing.T) {
+	t.Parallel()
+	chain := relaytest.Start(t, "alder-1")
+	for number, isTheChainsWord := range []bool{false, true} {
+		key := relaytest.Key(number)
+		address := sdk.AccAddress(key.PubKey().Address())
+		send := banktypes.NewMsgSend(address, address, sdk.NewCoins(sdk.NewInt64Coin(relaytest.Denom, 1)))
+		tx, err := relay.Tx{ChainID: chain.ID(), AccountNumber: 7, Msgs: []sdk.Msg{send}, Gas: 200_000}.Sign(key)
+		require.NoError(t, err)
+		err = chain.Broadcast(t.Context(), tx)
+		require.ErrorContains(t, err, "signature verification failed")
+		_, refused := errors.AsType[*relay.Refusal](err)
+		require.Equal(t, isTheChainsWord, refused)
+	}
 }

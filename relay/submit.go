@@ -59,6 +59,10 @@ func attributes(event abci.Event) map[string]string {
 	return values
 }
 
+// noBlockYet is how an SDK node refuses every signature between its start and its first commit. It takes itself
+// to be at genesis, where all accounts sign with the number 0. That is the endpoint's trouble, and not the chain's "no".
+const noBlockYet = "please verify account number (0)"
+
 // Broadcast hands a signed transaction to a mempool. It is no error if the node already has it.
 func (c *Chain) Broadcast(ctx context.Context, tx []byte) error {
 	refusal, err := Call(ctx, c, func(ctx context.Context, rpc *rpchttp.HTTP) (*Refusal, error) {
@@ -68,6 +72,8 @@ func (c *Chain) Broadcast(ctx context.Context, tx []byte) error {
 			return nil, nil
 		case err != nil:
 			return nil, err
+		case result.Code != abci.CodeTypeOK && strings.Contains(result.Log, noBlockYet):
+			return nil, fmt.Errorf("the node seems to have committed no block since it started: %s", result.Log)
 		case result.Code != abci.CodeTypeOK:
 			return &Refusal{result.Codespace, result.Code, result.Log}, nil
 		}

@@ -39,7 +39,9 @@ func (r *Report) html(run *history.Run) ([]byte, error) {
 			failed = append(failed, check.ID)
 		}
 	}
-	if len(failed) > 0 {
+	if r.CutShort != nil {
+		view.Notices = []string{unjudged}
+	} else if len(failed) > 0 {
 		view.Notices = []string{"These checks failed, with the evidence below: " + strings.Join(failed, ", ") + "."}
 	}
 	var page bytes.Buffer
@@ -48,14 +50,16 @@ func (r *Report) html(run *history.Run) ([]byte, error) {
 }
 
 func (r *Report) tiles() []web.Tile {
-	wait := web.Tile{Label: "Slowest payment across the switch", Value: span(nil), Note: "there was no switch under load"}
+	wait := web.Tile{Label: "Slowest payment from the switch on", Value: span(nil), Note: "there was no switch under load"}
 	if across := r.Payments.Wait.Switch; across != nil {
-		wait.Value, wait.Note, wait.Tone = span(&across.Max), "the median was "+span(&across.P50), web.GoodIf(across.Max <= history.Bound.Seconds(), web.Bad)
+		slowest := r.Payments.SlowestFromSwitch
+		wait.Value, wait.Tone = span(slowest), web.GoodIf(*slowest <= history.Bound.Seconds(), web.Bad)
+		wait.Note = fmt.Sprintf("%s in the switch window, where the median was %s", span(&across.Max), span(&across.P50))
 	}
 	paid, links := r.Payments, r.Links
 	recovered := "light clients of this chain"
-	if links.LastRecovered != nil {
-		recovered = "all carried packets within " + span(links.LastRecovered)
+	if links.Total > 0 && r.BlockGap.Handoff != nil {
+		recovered = links.recoveryInWords()
 	}
 	return []web.Tile{
 		wait,

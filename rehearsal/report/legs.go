@@ -15,6 +15,7 @@ type Leg struct {
 	Wait           *Wait    `json:"wait_s"`      // in its switch window, as is the rate
 	Rate           *float64 `json:"rate"`
 	LastRecovered  *float64 `json:"last_recovered_s"`
+	AllRecovered   *float64 `json:"all_recovered_s"`
 	QuorumReady    *float64 `json:"quorum_ready_s"`
 	AllReady       *float64 `json:"all_ready_s"`
 	OldUploadShare *float64 `json:"old_upload_share"`
@@ -37,7 +38,7 @@ func legs(run *history.Run) []Leg {
 			recovered, allDid := lastRecovered(run, leg)
 			l.HandoffHeight, l.Gap = &handoff.Height, between(handoff.Seen, run.Main.SeenAt(handoff.Height+1))
 			l.Wait, l.Rate = waitIn(switching, timed, run.Last), rateIn(switching, load, timed)
-			l.LastRecovered, l.linkLost = recovered, !allDid
+			l.LastRecovered, l.AllRecovered, l.linkLost = recovered, allRecovered(run, leg), !allDid
 		}
 		all = append(all, l)
 	}
@@ -50,6 +51,7 @@ func (r *Report) takeTheWorst() {
 	for _, l := range r.Legs {
 		r.BlockGap.Handoff = most(r.BlockGap.Handoff, l.Gap)
 		r.Links.LastRecovered = most(r.Links.LastRecovered, l.LastRecovered)
+		r.Links.AllRecovered = most(r.Links.AllRecovered, l.AllRecovered)
 		r.Sync.QuorumReady = most(r.Sync.QuorumReady, l.QuorumReady)
 		r.Sync.AllReady = most(r.Sync.AllReady, l.AllReady)
 		r.Sync.OldUploadShare = most(r.Sync.OldUploadShare, l.OldUploadShare)
@@ -64,6 +66,7 @@ func (r *Report) takeTheWorst() {
 	for figure, missed := range map[**float64]func(Leg) bool{
 		&r.BlockGap.Handoff:    func(l Leg) bool { return l.HandoffHeight != nil && l.Gap == nil },
 		&r.Links.LastRecovered: func(l Leg) bool { return l.linkLost },
+		&r.Links.AllRecovered:  func(l Leg) bool { return l.HandoffHeight != nil && l.AllRecovered == nil },
 		&r.Sync.QuorumReady:    func(l Leg) bool { return l.QuorumReady == nil },
 		&r.Sync.AllReady:       func(l Leg) bool { return l.AllReady == nil },
 	} {

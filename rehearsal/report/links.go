@@ -11,8 +11,9 @@ import (
 // Links is how the linked chains fared. The hub is not counted among them.
 type Links struct {
 	Total         int      `json:"total"`
-	Following     int      `json:"following"` // whose clients are live, and above L if there is an L+1
-	LastRecovered *float64 `json:"last_recovered_s"`
+	Following     int      `json:"following"`        // whose clients are live, and above L if there is an L+1
+	LastRecovered *float64 `json:"last_recovered_s"` // of those that had a relayer awake at L+1
+	AllRecovered  *float64 `json:"all_recovered_s"`  // of all; null if one never did
 	MaxLagBlocks  int64    `json:"max_lag_blocks"`
 }
 
@@ -71,6 +72,18 @@ func lastRecovered(run *history.Run, leg *history.Leg) (_ *float64, all bool) {
 		times = append(times, carried.Sub(switched))
 	}
 	return quantile(times, 1), true
+}
+
+// allRecovered takes a handoff's slowest link, whatever its relayers were doing. It is nil if one never recovered.
+func allRecovered(run *history.Run, leg *history.Leg) (slowest *float64) {
+	for _, peer := range run.Linked() {
+		took := between(run.Main.SeenAt(leg.Handoff.Height+1), run.FirstCarried(leg, run.Main, peer))
+		if took == nil {
+			return nil
+		}
+		slowest = most(slowest, took)
+	}
+	return slowest
 }
 
 func packets(run *history.Run) Packets {

@@ -22,6 +22,8 @@ type Payments struct {
 	Fixed      Fixed            `json:"fixed"`            // which the other figures leave out
 	Rate       Windows[float64] `json:"rate"`             // saved a second
 	Wait       Windows[Wait]    `json:"wait_s"`           // of those that fell due in the window
+	// SlowestFromSwitch is the longest wait from when the first switch window opens to the end of the load.
+	SlowestFromSwitch *float64 `json:"slowest_from_switch_s"`
 }
 
 // Fixed is how the wallets fared that use one node, and never resend.
@@ -75,6 +77,11 @@ func payments(run *history.Run) Payments {
 	}
 	timed, load := timedPayments(run)
 	p.Wait = byWindow(run, func(w window) *Wait { return waitIn(w, timed, run.Last) })
+	if handoffs := run.Handoffs(); len(handoffs) > 0 {
+		if w := waitIn(window{{From: handoffs[0].Handoff.Seen.Add(-beforeL), To: history.Never}}, timed, run.Last); w != nil {
+			p.SlowestFromSwitch = &w.Max
+		}
+	}
 	p.Rate = byWindow(run, func(w window) *float64 { return rateIn(w, load, timed) })
 	return p
 }

@@ -27,16 +27,17 @@ type Report struct {
 	// Legs has the figures of each plan that was approved. Those below are the worst of them.
 	Legs []Leg `json:"legs"`
 
-	Audit    Audit    `json:"audit"`
-	Payments Payments `json:"payments"`
-	BlockGap BlockGap `json:"block_gap_s"`
-	Links    Links    `json:"links"`
-	Packets  Packets  `json:"packets"`
-	Sync     Sync     `json:"sync"`
-	Cost     Cost     `json:"cost"`
-	Size     Size     `json:"size"`
-	Faults   []Fault  `json:"faults"`
-	Outages  []Outage `json:"outages"`
+	Audit    Audit     `json:"audit"`
+	CutShort *CutShort `json:"cut_short"`
+	Payments Payments  `json:"payments"`
+	BlockGap BlockGap  `json:"block_gap_s"`
+	Links    Links     `json:"links"`
+	Packets  Packets   `json:"packets"`
+	Sync     Sync      `json:"sync"`
+	Cost     Cost      `json:"cost"`
+	Size     Size      `json:"size"`
+	Faults   []Fault   `json:"faults"`
+	Outages  []Outage  `json:"outages"`
 
 	Comebacks Comebacks `json:"comebacks"`
 	Panics    Panics    `json:"panics"`
@@ -88,9 +89,11 @@ func Conclude(out string, newApp func(chainID string) (abci.Application, error))
 // New works out the figures of a run.
 func New(run *history.Run, verdict *audit.Verdict) *Report {
 	m := run.Manifest
+	cut, verdict := cutShort(run, verdict)
 	r := &Report{
 		Name: m.Name, Seed: m.Seed, Expected: m.Expect, Outcome: run.Outcome(), HandoffHeights: []int64{},
 		Audit:    Audit{Passed: verdict.Passed(), Violations: verdict.Violations(), Checked: checked(run, verdict)},
+		CutShort: cut,
 		Payments: payments(run),
 		BlockGap: blockGap(run),
 		Links:    links(run),

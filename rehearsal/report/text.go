@@ -22,6 +22,9 @@ func (r *Report) Print(w io.Writer) {
 	for _, group := range r.Verdict.Groups {
 		printGroup(w, group)
 	}
+	if r.CutShort != nil {
+		fmt.Fprintf(w, "  %s\n", unjudged)
+	}
 	printPanics(w, r.Panics)
 	word := "FAILED"
 	if r.OK() {

@@ -18,6 +18,9 @@ type Fact struct{ Label, Text string }
 
 // Headline says in one sentence how the run ended.
 func (r *Report) Headline() string {
+	if r.CutShort != nil {
+		return r.CutShort.headline()
+	}
 	var story string
 	switch {
 	case r.Outcome == record.Switched && len(r.HandoffHeights) > 1:
@@ -50,6 +53,7 @@ func (r *Report) Facts() []Fact {
 		{"Payments", fmt.Sprintf("%s offered, %s saved, %s refused, %s lost", count(p.Offered), count(p.Saved), count(p.Refused), count(p.Lost)) +
 			ifAny(p.Deferred, "told to send again") + ifAny(p.Unanswered, "sent again for want of an answer") +
 			ifAny(p.Pending, "held by a stall") + ifAny(p.Failed, "failed in their block") + ifAny(p.Resent, "sent again after a yes") + p.Fixed.inWords()},
+		{"Slowest", r.slowestInWords()},
 		{"Blocks", fmt.Sprintf("every %s before and %s after; %s from L to L+1; %s at worst",
 			span(gap.BeforeMedian), span(gap.AfterMedian), span(gap.Handoff), span(gap.Max)) + gap.attackInWords()},
 		{"Links", r.linksInWords()},
@@ -96,10 +100,31 @@ func (r *Report) legsInWords() (facts []Fact) {
 	return facts
 }
 
+// slowestInWords gives both figures, since a backlog that the switch began may peak after its window has closed.
+func (r *Report) slowestInWords() string {
+	across := r.Payments.Wait.Switch
+	if across == nil {
+		return "no payment was due across a switch"
+	}
+	return fmt.Sprintf("a payment waited %s from the switch on; %s in its window (30 s before L to 60 s after)", span(r.Payments.SlowestFromSwitch), span(&across.Max))
+}
+
+// recoveryInWords gives both figures where they differ, since the contract's leaves out links whose relayers slept.
+func (l Links) recoveryInWords() string {
+	all := "not every link carried a packet after L+1"
+	if l.AllRecovered != nil {
+		all = fmt.Sprintf("every link carried a packet within %s of L+1", span(l.AllRecovered))
+	}
+	if l.LastRecovered == nil || l.AllRecovered != nil && *l.AllRecovered == *l.LastRecovered {
+		return all
+	}
+	return fmt.Sprintf("%s; those with a relayer awake did within %s", all, span(l.LastRecovered))
+}
+
 func (r *Report) linksInWords() string {
 	text := fmt.Sprintf("%d of %d following", r.Links.Following, r.Links.Total)
-	if r.Links.LastRecovered != nil {
-		text += fmt.Sprintf("; the last carried a packet %s after L+1", span(r.Links.LastRecovered))
+	if r.Links.Total > 0 && r.BlockGap.Handoff != nil {
+		text += "; " + r.Links.recoveryInWords()
 	}
 	if r.Links.MaxLagBlocks > 0 {
 		text += fmt.Sprintf("; a relayer woke %s blocks behind", count(r.Links.MaxLagBlocks))

@@ -28,7 +28,7 @@ const lastPlainSeed = 1_000_000
 // Random draws a small scenario whose faults are all within what the promises
 // cover, so that any failure is a bug. A seed always gives the same text.
 func Random(seed int64) string {
-	d := &dice{Rand: rand.New(rand.NewPCG(uint64(seed), 0)), outageLeft: outageBudget}
+	d := &dice{Rand: rand.New(rand.NewPCG(uint64(seed), 0)), outageLeft: outageBudget, real: seed > lastPlainSeed}
 	if seed > lastSeedWithoutRoute {
 		d.itinerary = drawItinerary(seed)
 	}
@@ -40,8 +40,11 @@ func Random(seed int64) string {
 		outcome, d.cancelled = Waiting, true
 		d.printf("\n[[faults]]\nat = \"planned\"\ndo = %q\n", Cancel)
 	} else if d.itinerary != nil {
-		d.printf("%s", d.itinerary.secondThoughts())
+		thoughts := d.itinerary.secondThoughts()
+		d.reconsidered = thoughts != ""
+		d.printf("%s", thoughts)
 	}
+	d.realFaults()
 	rare := []func(){d.lastingOnOld, d.lastingOnNew, d.lastingOnCarrier, d.churn, d.oldSetLeaves}
 	for _, fault := range rare {
 		if d.IntN(2) == 0 {
@@ -58,18 +61,24 @@ func Random(seed int64) string {
 // dice write a scenario as they are thrown.
 type dice struct {
 	*rand.Rand
-	text       strings.Builder
-	outageLeft time.Duration
-	cancelled  bool
-	itinerary  *itinerary // nil for one handoff to the hub
+	text         strings.Builder
+	outageLeft   time.Duration
+	cancelled    bool
+	reconsidered bool // a plan is cancelled, and approved again
+	shared       int
+	real         bool       // see random_real.go
+	itinerary    *itinerary // nil for one handoff to the hub
 }
 
 func (d *dice) network() {
 	powers, links := []string{"equal", "zipf:0.5", "zipf:0.9"}, d.between(1, 2)
 	d.printf("\n[chain]\nvalidators = %d\npower = %q\naccounts = 2_000\nstate = %q\nblock_time = %q\n",
 		d.between(5, 6), among(d, powers...), among(d, "2MB", "10MB"), among(d, "200ms", "500ms", "1s"))
-	d.printf("\n[hub]\nvalidators = %d\npower = %q\nshared = %d\nchurn = %q\n",
-		d.between(5, 7), among(d, powers...), among(d, 0, 0, 0, 1, 2), among(d, "0s", "5s", "20s"))
+	d.realKey("inflation", `"0%"`, `"7%"`, `"20%"`)
+	d.printf("\n[hub]\nvalidators = %d\npower = %q\n", d.between(5, 7), among(d, powers...))
+	d.shared = among(d, 0, 0, 0, 1, 2)
+	d.printf("shared = %d\nchurn = %q\n", d.shared, among(d, "0s", "5s", "20s"))
+	d.realKey("epoch", "5", "5", "20", "60")
 	d.printf("\n[plan]\npatience = \"15s\"\n")
 	if d.itinerary != nil {
 		d.printf("route = [\"%s\"]\n", strings.Join(d.itinerary.names(), `", "`))
@@ -78,6 +87,7 @@ func (d *dice) network() {
 		links, d.between(0, links), among(d, "15s..90s", "2m", "10m"), among(d, "1/3", "2/3"), d.between(0, 1))
 	d.printf("\n[[relayers]]\ncount = 2\nstyle = %q\nlinks = 0\n", among(d, Skip, Bisect))
 	d.printf("\n[load]\nrate = %d\ncross_chain = 0.15\nbefore = \"8s\"\nafter = \"30s\"\n", among(d, 20, 50, 80))
+	d.realKey("fixed", "0.0", "0.1", "0.3")
 }
 
 func (d *dice) lastingOnOld() { d.lasting(OldNodes) }
