@@ -91,5 +91,5 @@ func (n *Network) memoryShare(node *layout.Process) int64 {
 		least = 650e6
 	}
 	share := min(n.freeMemory, n.host.Has.MemoryBytes) * forTheChain / float64(max(1, len(n.own(n.Layout.Chain.Nodes))))
-	return int64(max(share, least+2*layout.StateMemory(n.Scenario, node)))
+	return int64(max(share, least+layout.StateHeap(n.Scenario, node)))
 }

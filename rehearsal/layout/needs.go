@@ -54,12 +54,12 @@ func (l *Layout) needOf(s scenario.Scenario, p *Process) Need {
 	case OldNode, NewNode, Sentry:
 		return need.plus(chainNodeNeed(s, p))
 	case HubNode:
-		return need.plus(Need{Cores: 0.05 + coresPerVoter*float64(s.Hub.Validators), MemoryBytes: 30 * mb})
+		return need.plus(Need{Cores: 0.05 + coresPerVoter*float64(s.Hub.Validators), MemoryBytes: 70 * mb})
 	case LinkNode:
 		if slices.Contains(l.linkPrimaries(), p) {
 			need.Cores = 0.35
 		}
-		return need.plus(Need{Cores: 0.1 + coresPerVoter*float64(s.Links.Validators), MemoryBytes: 30 * mb})
+		return need.plus(Need{Cores: 0.1 + coresPerVoter*float64(s.Links.Validators), MemoryBytes: 70 * mb})
 	case Load:
 		need.Cores = 0.05 + 0.8*perShard
 	case Gateway:
@@ -117,15 +117,17 @@ func chainNodeNeed(s scenario.Scenario, node *Process) Need {
 	}
 	return Need{
 		Cores:       min(maxNodeCores, 0.5+coresPerVoter*float64(max(s.Chain.Validators, s.Hub.Validators))+coresPerTx*s.Load.Rate),
-		MemoryBytes: 130*mb + StateMemory(s, node),
+		MemoryBytes: 270*mb + StateHeap(s, node),
 		DiskBytes:   disk*float64(s.Chain.StateBytes) + transactions(s)*diskPerTx + min(transactions(s)*churnPerTx, maxChurn),
 	}
 }
 
-// StateMemory is what a node of the chain holds of the state. Ours holds the busy part, within a bound.
-func StateMemory(s scenario.Scenario, node *Process) float64 {
+// StateHeap is the memory that the state takes in a node of the chain. Our store holds the busy part, within a
+// bound. Garbage takes as much again, since that is the least that a rehearsal lets Go's collector leave.
+func StateHeap(s scenario.Scenario, node *Process) float64 {
+	const withGarbage = 2
 	if node.StockStore {
-		return stockMemoryPerState * float64(s.Chain.StateBytes)
+		return withGarbage * stockMemoryPerState * float64(s.Chain.StateBytes)
 	}
-	return min(float64(s.Chain.StateBytes), 1000*mb)
+	return withGarbage * min(float64(s.Chain.StateBytes), 1000*mb)
 }

@@ -84,3 +84,11 @@ func TestHostsListenEverywhereUnlessOnLoopback(t *testing.T) {
 		require.Error(t, err, bad)
 	}
 }
+
+// Such a run was once let begin, and the machine ran out of memory.
+func TestFifteenNodesWithAGigabyteEachDoNotFitInThirtyTwo(t *testing.T) {
+	machine := fleet(t, [2]int{1, 8})
+	machine[0].Has.DiskBytes = 1e12
+	require.ErrorContains(t, lay(t, "chain = { validators = 5, state = '1GB' }\nhub.validators = 10", machine...).Fits(), "too little memory")
+	require.NoError(t, lay(t, "chain = { validators = 3, state = '4GB' }\nhub.validators = 8\nload.rate = 1500", machine...).Fits())
+}

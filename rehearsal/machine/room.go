@@ -47,9 +47,20 @@ func FreeMemory() (bytes float64, known bool) {
 	// In a container, /proc describes the host.
 	text, _ := os.ReadFile("/sys/fs/cgroup/memory.max")
 	if limit, err := strconv.ParseFloat(strings.TrimSpace(string(text)), 64); err == nil {
-		bytes = min(bytes, limit)
+		bytes = min(bytes, limit-usedInContainer())
 	}
 	return bytes, true
+}
+
+// usedInContainer leaves out the disk's cache, which gives way.
+func usedInContainer() (bytes float64) {
+	stat, _ := os.ReadFile("/sys/fs/cgroup/memory.stat")
+	for line := range strings.Lines(string(stat)) {
+		if value, found := strings.CutPrefix(line, "anon "); found {
+			bytes, _ = strconv.ParseFloat(strings.TrimSpace(value), 64)
+		}
+	}
+	return bytes
 }
 
 func size(bytes float64) string { return humanize.SIWithDigits(bytes, 1, "B") }
