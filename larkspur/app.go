@@ -120,8 +120,8 @@ func wireOrdinary(logger log.Logger, db dbm.DB, options servertypes.AppOptions, 
 	return app, configurator, nil
 }
 
-// takesShortcuts is false of the application that others are checked against.
+// takesShortcuts is false of the application that others are checked against, and where app.toml says so.
 func takesShortcuts(options servertypes.AppOptions) bool {
 	_, plain := options.(plainOptions)
-	return !plain
+	return !plain && fastexec.Wanted(options)
 }

@@ -41,28 +41,21 @@ type observedApp struct {
 
 	mu        sync.Mutex
 	appHashes map[int64][]byte
-	executing block
-	last      block // the last that was committed
+	executing Block
+	last      Block // the last that was committed
 }
 
-type block struct {
-	Height int64
-	Time   time.Time
-	// Committed is by this machine's steady clock, which no skew affects.
-	Committed time.Time
-}
-
-func observe(app servertypes.Application, shared *sharedApp, data *disk.Data, logger log.Logger) *observedApp {
+func observe(app servertypes.Application, called abci.Application, data *disk.Data, logger log.Logger) *observedApp {
 	chunked, _ := app.CommitMultiStore().(*store.Store)
 	return &observedApp{
 		chunked:     chunked,
-		Application: shared,
+		Application: called,
 		snapshots:   app.SnapshotManager(),
 		data:        data,
 		log:         logger,
 		committed:   make(chan struct{}, 1),
 		appHashes:   map[int64][]byte{},
-		last:        block{Height: app.CommitMultiStore().LastCommitID().Version},
+		last:        Block{Height: app.CommitMultiStore().LastCommitID().Version},
 	}
 }
 
@@ -71,7 +64,7 @@ func (a *observedApp) FinalizeBlock(ctx context.Context, req *abci.RequestFinali
 	if err == nil {
 		a.mu.Lock()
 		defer a.mu.Unlock()
-		a.executing = block{Height: req.Height, Time: req.Time}
+		a.executing = Block{Height: req.Height, Time: req.Time}
 		a.appHashes[req.Height] = res.AppHash
 		delete(a.appHashes, req.Height-rememberedHashes)
 	}
@@ -98,7 +91,7 @@ func (a *observedApp) Commit(ctx context.Context, req *abci.RequestCommit) (*abc
 }
 
 // progress returns the last block committed. Its time is known only if this process executed it.
-func (a *observedApp) progress() block {
+func (a *observedApp) progress() Block {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return a.last

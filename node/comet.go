@@ -4,57 +4,49 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
-	"github.com/cometbft/cometbft/blocksync"
 	cmtconfig "github.com/cometbft/cometbft/config"
 	"github.com/cometbft/cometbft/consensus"
 	cmtnode "github.com/cometbft/cometbft/node"
 	"github.com/cometbft/cometbft/p2p"
 	"github.com/cometbft/cometbft/proxy"
 	rpccore "github.com/cometbft/cometbft/rpc/core"
-	sm "github.com/cometbft/cometbft/state"
 	cmttypes "github.com/cometbft/cometbft/types"
-	"github.com/cosmos/cosmos-sdk/client"
+	"github.com/cosmos/cosmos-sdk/server"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 
 	"changeover/internal/lobby"
 	"changeover/node/archive"
 	"changeover/node/dial"
 	"changeover/node/evidence"
-	rounds "changeover/node/fast/consensus"
-	pool "changeover/node/fast/mempool"
-	index "changeover/node/fast/txindex"
 	"changeover/node/guard"
 	"changeover/node/lastblock"
 	"changeover/node/swarm"
 	"changeover/node/tip"
+	"changeover/node/txsearch"
 )
-
-// eventsQueued lets consensus go on while the events of a full block are matched against subscriptions.
-const eventsQueued = 10_000
 
 // follower is a node that has state, and follows the chain with CometBFT.
 type follower struct {
 	*node
 	app     *observedApp
+	shared  SharedApp // nil if CometBFT has the application's callers take turns
 	cmt     *cmtnode.Node
 	archive *archive.Archive // nil if it is turned off
 	guard   *guard.Guard
 	signer  lastblock.Signer
 	// env reaches CometBFT's parts directly. Clients get them through gates.
 	env       *rpccore.Environment
-	shared    *sharedApp
-	pool      *pool.Pool
-	gossip    *pool.Reactor
-	rounds    *rounds.Reactor
+	parts     Parts
+	mempool   Mempool
+	consensus Consensus
+	index     txsearch.Index // nil if it is turned off
 	peers     *tip.Reactor
 	stall     *tip.Stall
 	announcer *swarm.Announcer
 	judge     tip.Judge
-	index     *index.Index // nil if it is turned off
-	reached   int64        // the anchor's height at the start
+	reached   int64 // the anchor's height at the start
 	mayLeave  atomic.Bool
 	lobby     *lobby.Lobby
 }
@@ -73,16 +65,12 @@ func (n *node) follow(ctx context.Context) error {
 	if err := n.reconcileStores(app.CommitMultiStore().LastCommitID().Version); err != nil {
 		return err
 	}
-	shared, err := n.share(app)
-	if err != nil {
+	f := &follower{node: n, reached: n.ownAnchor().Height, lobby: lobby.New(n.comet.RPC.MaxOpenConnections)}
+	config := f.cometConfig()
+	if err := f.chooseParts(app, config); err != nil {
 		return err
 	}
-	f := &follower{node: n, shared: shared, pool: shared.pool, app: observe(app, shared, n.data, n.log), reached: n.ownAnchor().Height}
-	f.lobby = lobby.New(n.comet.RPC.MaxOpenConnections)
-	if err := f.build(ctx); err != nil {
-		return err
-	}
-	if err := f.openIndex(); err != nil {
+	if err := f.build(ctx, config); err != nil {
 		return err
 	}
 	// The SDK's services are queries too, so they must exist before the node makes or lets in any.
@@ -90,9 +78,10 @@ func (n *node) follow(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := f.startComet(); err != nil {
+	if err := f.cmt.Start(); err != nil {
 		return err
 	}
+	n.following.Store(f)
 	defer f.stopComet()
 
 	ctx, cancel := context.WithCancel(ctx)
@@ -100,21 +89,56 @@ func (n *node) follow(ctx context.Context) error {
 	defer duties.Wait()
 	defer cancel()
 	for _, duty := range []func(context.Context){
-		f.watchPeers, f.keepUp, f.reviveConsensus, f.renewAnchor, f.scrub, f.answerDuty, f.tendMempool, f.dropSetAside,
-		f.stall.Run, f.keepIndex, f.trimConsensusLog,
+		f.watchPeers, f.keepUp, f.reviveConsensus, f.renewAnchor, f.scrub, f.answerDuty, f.mempool.Run, f.dropSetAside,
+		f.stall.Run, f.keepIndex, f.consensus.Run,
 	} {
 		duties.Go(func() { duty(ctx) })
 	}
-	return f.serve(ctx, clientCtx, app)
+	f.rpc.Serve(f.routes(n.statusRoute()))
+	return f.serveSDK(ctx, clientCtx, app)
+}
+
+// cometConfig is a copy of config.toml, but that CometBFT does not fetch state: the node has done so.
+func (f *follower) cometConfig() *cmtconfig.Config {
+	config := *f.comet
+	config.StateSync, config.RPC = new(*config.StateSync), new(*config.RPC)
+	config.Mempool, config.Consensus = new(*config.Mempool), new(*config.Consensus)
+	config.StateSync.Enable = false
+	return &config
+}
+
+// chooseParts takes CometBFT's own for whatever the program does not replace.
+func (f *follower) chooseParts(app servertypes.Application, config *cmtconfig.Config) (err error) {
+	if f.options.Replace != nil {
+		setup := Setup{App: app, Settings: f.serverCtx.Viper, Comet: config, Codec: f.clientCtx.Codec, Data: f.data, Log: f.log}
+		if f.parts, err = f.options.Replace(setup); err != nil {
+			return err
+		}
+	}
+	if f.parts.App == nil {
+		f.parts.App = server.NewCometABCIWrapper(app)
+	}
+	if f.parts.Mempool == nil {
+		f.parts.useStockMempool()
+	}
+	if f.parts.Index == nil {
+		f.parts.Index = f.openKVIndex
+	}
+	if f.parts.Consensus == nil {
+		f.parts.Consensus = useStockConsensus
+	}
+	f.shared, _ = f.parts.App.(SharedApp)
+	f.app = observe(app, f.parts.App, f.data, f.log)
+	return nil
 }
 
 // build puts the CometBFT node together, and replays what the application lacks.
-func (f *follower) build(ctx context.Context) (err error) {
+func (f *follower) build(ctx context.Context, config *cmtconfig.Config) (err error) {
 	if f.guard, err = f.openSigner(); err != nil {
 		return err
 	}
 	var app abci.Application = f.app
-	databases := cmtconfig.DBProvider(f.data.CometDB)
+	databases := txsearch.IgnoreRepeats(f.data.CometDB)
 	if f.config.Archive {
 		if f.archive, err = f.openArchive(); err != nil {
 			return err
@@ -126,46 +150,68 @@ func (f *follower) build(ctx context.Context) (err error) {
 		app = f.options.WrapApp(app)
 	}
 
-	// CometBFT does not fetch state, serve the RPC or hold transactions: we do.
-	config, stateSync, rpc, waiting, timers := *f.comet, *f.comet.StateSync, *f.comet.RPC, *f.comet.Mempool, *f.comet.Consensus
-	config.StateSync, config.RPC, config.Mempool, config.Consensus = &stateSync, &rpc, &waiting, &timers
-	stateSync.Enable, waiting.Type = false, cmtconfig.MempoolTypeNop
-	timers.CreateEmptyBlocks, timers.CreateEmptyBlocksInterval = true, 0 // it could not tell when there is something to put in one
-	config.EventBusBufferCapacity = max(config.EventBusBufferCapacity, eventsQueued)
-	if f.indexes() {
-		config.TxIndex, config.Storage = &cmtconfig.TxIndexConfig{Indexer: "null"}, cmtconfig.DefaultStorageConfig() // ours reads the results
+	connections := proxy.NewLocalClientCreator(app)
+	if f.shared != nil {
+		connections = proxy.NewConnSyncLocalClientCreator(app)
 	}
-	f.cmt, err = cmtnode.NewNodeWithContext(ctx, &config, f.guard, f.key, proxy.NewConnSyncLocalClientCreator(app),
+	f.cmt, err = cmtnode.NewNodeWithContext(ctx, config, f.guard, f.key, connections,
 		func() (*cmttypes.GenesisDoc, error) { return f.genesis, nil },
 		databases, cmtnode.DefaultMetricsProvider(config.Instrumentation), f.cometLog)
 	if err != nil {
 		return err
 	}
-	rpc.ListenAddress = ""
+	config.RPC.ListenAddress = "" // package rpc is listening there
 	if f.env, err = f.cmt.ConfigureRPC(); err != nil {
 		return err
 	}
-	f.env.Mempool, f.env.ProxyAppQuery = asMempool{pool: f.pool}, directQuery{f.env.ProxyAppQuery, app}
-	if err := f.openPool(); err != nil {
+	if f.shared != nil {
+		f.env.ProxyAppQuery = directQuery{f.env.ProxyAppQuery, app}
+	}
+	if err := f.openParts(); err != nil {
 		return err
 	}
 	return f.addReactors()
 }
 
+func (f *follower) host() Host {
+	return Host{
+		Comet: f.cmt, Env: f.env, JoinedNearTip: f.joinedNearTip, Lobby: f.lobby,
+		LastBlock: f.app.progress, AdmitTx: f.admitTx, BlockIsOverdue: f.blockIsOverdue,
+	}
+}
+
+func (f *follower) openParts() (err error) {
+	if f.mempool, err = f.parts.Mempool(f.host()); err != nil {
+		return err
+	}
+	f.signer = f.readinessSigner()
+	held := lastblock.NewReactor(f.cmt.ConsensusReactor(), f.env.ConsensusState.(*consensus.State), f.cmt.BlockStore(), f.signer)
+	f.consensus = f.parts.Consensus(f.host(), held)
+	if f.indexes() {
+		f.index, err = f.parts.Index(f.host())
+	}
+	return err
+}
+
+// directQuery is CometBFT's connection for queries, without its line.
+type directQuery struct {
+	proxy.AppConnQuery
+	app abci.Application
+}
+
+func (q directQuery) Query(ctx context.Context, req *abci.RequestQuery) (*abci.ResponseQuery, error) {
+	return q.app.Query(ctx, req)
+}
+
 // addReactors adds our own reactors, and wraps those of CometBFT that we listen in on.
 func (f *follower) addReactors() error {
-	f.peers = tip.NewReactor(f.blockSync(), func() int64 { return f.app.progress().Height })
+	f.peers = tip.NewReactor(f.consensus.BlockSync(), func() int64 { return f.app.progress().Height })
 	f.announcer = swarm.NewAnnouncer(f.swarmPort)
-	reactors := map[string]p2p.Reactor{"BLOCKSYNC": f.peers, "STATESYNC": f.holdBlocks(), "MEMPOOL": f.gossip, swarm.ReactorName: f.announcer}
+	reactors := map[string]p2p.Reactor{"BLOCKSYNC": f.peers, "STATESYNC": f.holdBlocks(), "MEMPOOL": f.mempool.Reactor(), swarm.ReactorName: f.announcer}
 	f.stall = tip.NewStall(f.env.PubKey.Address(), f.view, f.env.StateStore)
 	reactors["STALL"] = f.stall
 	reactors[dial.StraysName] = dial.Strays()
-	state := f.env.ConsensusState.(*consensus.State)
-	rounds.SkipAbsent(state, f.comet.Consensus.TimeoutPropose, f.cometLog.With("module", "consensus"))
-	f.signer = f.readinessSigner()
-	held := lastblock.NewReactor(f.cmt.ConsensusReactor(), state, f.cmt.BlockStore(), f.signer)
-	f.rounds = rounds.NewReactor(held, state, f.cmt.BlockStore(), f.env.PubKey, dial.Listed(f.comet.P2P))
-	reactors["CONSENSUS"] = f.rounds
+	reactors["CONSENSUS"] = f.consensus.Reactor()
 	if f.archive != nil {
 		reactors[archive.ReactorName] = f.archive.Reactor()
 	}
@@ -179,33 +225,15 @@ func (f *follower) addReactors() error {
 	return nil
 }
 
-// skipsBlockSync is true of a node that changesets have just brought near the tip. Block sync would first wait
-// three seconds, and each block made meanwhile must be executed. But consensus fetches blocks one by one, which
-// may not overtake a fast chain, and only block sync can fetch vote extensions.
-func (f *follower) skipsBlockSync() bool {
-	const unhurried = 750 * time.Millisecond
-	return f.joinedNearTip && f.comet.Consensus.TimeoutCommit >= unhurried && f.cmt.ConsensusReactor().WaitSync() &&
-		f.env.ConsensusState.GetState().ConsensusParams.ABCI.VoteExtensionsEnableHeight == 0
-}
-
-// blockSync returns CometBFT's reactor or, if the node is to skip it, one that only serves peers.
-func (f *follower) blockSync() *blocksync.Reactor {
-	if !f.skipsBlockSync() {
-		return f.cmt.Switch().Reactor("BLOCKSYNC").(*blocksync.Reactor)
-	}
-	state := f.env.ConsensusState.GetState()
-	reader := sm.NewBlockExecutor(f.env.StateStore, f.cometLog, nil, nil, nil, f.cmt.BlockStore()) // serving only reads its store
-	serving := blocksync.NewReactor(state, reader, f.cmt.BlockStore(), false, blocksync.NopMetrics(), state.LastBlockHeight)
-	serving.SetLogger(f.cometLog.With("module", "blocksync"))
-	return serving
-}
-
 func (f *follower) openArchive() (*archive.Archive, error) {
 	db, err := f.data.CometDB(&cmtconfig.DBContext{ID: "archive", Config: f.comet})
 	if err != nil {
 		return nil, err
 	}
-	return archive.Open(db, archive.AppLedger(f.app.Query), archive.Config{Since: f.config.ArchiveSince}, f.cometLog.With("module", "archive"))
+	query := func(ctx context.Context, req *abci.RequestQuery) (*abci.ResponseQuery, error) {
+		return f.env.ProxyAppQuery.Query(ctx, req)
+	}
+	return archive.Open(db, archive.AppLedger(query), archive.Config{Since: f.config.ArchiveSince}, f.cometLog.With("module", "archive"))
 }
 
 func (f *follower) openSigner() (*guard.Guard, error) {
@@ -220,39 +248,14 @@ func (f *follower) openSigner() (*guard.Guard, error) {
 	return guard.New(config)
 }
 
-func (f *follower) startComet() error {
-	if err := f.cmt.Start(); err != nil {
-		return err
-	}
-	if f.skipsBlockSync() {
-		const skipWAL = true // as after any state sync
-		f.rounds.SwitchToConsensus(f.env.ConsensusState.GetState(), skipWAL)
-	}
-	f.following.Store(f)
-	return nil
-}
-
 // stopComet takes no more transactions, hands on those that it has, and stops.
 func (f *follower) stopComet() {
-	f.rpc.close()
-	f.handOnMempool()
+	f.rpc.Close()
+	f.mempool.HandOn()
 	if err := f.cmt.Stop(); err != nil {
 		f.log.Error("Cannot stop CometBFT", "err", err)
 	}
-	f.shared.abandonProposal()
-}
-
-// serve answers clients until ctx ends.
-func (f *follower) serve(ctx context.Context, clientCtx client.Context, app servertypes.Application) error {
-	env := f.gatedEnvironment()
-	routes := f.routes(env)
-	if f.options.Routes != nil {
-		f.options.Routes(env, routes)
-	} else { // a program's own routes may not always give the same answer
-		f.rpc.blocks = newExecutedBlocks(env, func(height int64) bool {
-			return height >= f.cmt.BlockStore().Base() && height <= f.app.progress().Height
-		})
+	if f.parts.Stopped != nil {
+		f.parts.Stopped()
 	}
-	f.rpc.serve(f.comet.RPC, routes, f.cmt.EventBus(), f.cometLog)
-	return f.serveSDK(ctx, clientCtx, app)
 }

@@ -49,15 +49,6 @@ archive = true
 # If the chain's nodes had pruned blocks before they began to archive: the first height
 # that they still have. Otherwise no node is ready until that height is an unbonding period old.
 archive-since = 0
-
-# A block that this node proposes is full at this size, whatever the chain would allow, so that an
-# overloaded chain goes on making blocks. It should take the slowest validators about two seconds to execute.
-block-bytes = 2000000
-
-# broadcast_tx_sync says yes once validators with a third of the power have the transaction on their disks, or
-# a block has it. Word of the first is believed only from peers that config.toml names. If neither comes within
-# this time, which is at most a minute, it gives an error. With 0 it says yes at once, as a stock node does.
-share-wait = "1m"
 `
 
 // Config is the [changeover] section of app.toml.
@@ -74,14 +65,12 @@ type Config struct {
 	HoldBlocks    time.Duration `mapstructure:"hold-blocks"`
 	Archive       bool          `mapstructure:"archive"`
 	ArchiveSince  int64         `mapstructure:"archive-since"`
-	BlockBytes    int           `mapstructure:"block-bytes"`
-	ShareWait     time.Duration `mapstructure:"share-wait"`
 }
 
 func readConfig(settings *viper.Viper) (Config, error) {
 	config := Config{
 		Store: StockStore, StoreMemoryMB: 1536, CheckpointInterval: 100, SwarmPort: 26661, SwarmValidatorMB: 20,
-		ScrubInterval: 6 * time.Hour, HoldBlocks: time.Hour, Archive: true, BlockBytes: 2_000_000, ShareWait: longestHold,
+		ScrubInterval: 6 * time.Hour, HoldBlocks: time.Hour, Archive: true,
 	}
 	if err := settings.UnmarshalKey("changeover", &config); err != nil {
 		return config, fmt.Errorf("app.toml, [changeover]: %w", err)
@@ -94,12 +83,6 @@ func readConfig(settings *viper.Viper) (Config, error) {
 	}
 	if config.ScrubInterval <= 0 {
 		return config, fmt.Errorf("app.toml, [changeover]: scrub-interval is %s, and must be positive", config.ScrubInterval)
-	}
-	if config.ShareWait < 0 || config.ShareWait > longestHold {
-		return config, fmt.Errorf("app.toml, [changeover]: share-wait is %s, and must be from 0 to %s", config.ShareWait, longestHold)
-	}
-	if config.BlockBytes < 1000 {
-		return config, fmt.Errorf("app.toml, [changeover]: block-bytes is %d, and must be at least 1000", config.BlockBytes)
 	}
 	return config, nil
 }

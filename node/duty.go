@@ -2,17 +2,14 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 
 	"github.com/cometbft/cometbft/crypto"
 	"github.com/cometbft/cometbft/crypto/ed25519"
 	cmtjson "github.com/cometbft/cometbft/libs/json"
-	"github.com/cometbft/cometbft/mempool"
 	"github.com/cometbft/cometbft/privval"
 
-	pool "changeover/node/fast/mempool"
 	"changeover/node/heartbeat"
 	"changeover/node/lastblock"
 	"changeover/x/changeover/types"
@@ -26,17 +23,16 @@ func (f *follower) answerDuty(ctx context.Context) {
 		Key:     f.signer.Key,
 		Query:   f.env.ProxyAppQuery.Query,
 		AppHash: f.app.appHash,
-		Submit:  f.submit,
+		Submit:  f.mempool.SubmitHeartbeat,
 	}
 	if f.signer.Delegate != nil {
 		validator.Delegate = func(to crypto.PubKey) (*types.Delegation, error) {
 			return f.signer.Delegate(to, f.app.progress().Height)
 		}
 	}
-	var leaving pool.Departure
 	var lastFailure string
 	for {
-		err := f.doDuty(ctx, validator, &leaving)
+		err := f.doDuty(ctx, validator)
 		if failure := fmt.Sprint(err); failure != lastFailure {
 			if lastFailure = failure; err != nil {
 				f.log.Error("Cannot answer the chain's call for a heartbeat", "err", err)
@@ -50,7 +46,7 @@ func (f *follower) answerDuty(ctx context.Context) {
 	}
 }
 
-func (f *follower) doDuty(ctx context.Context, validator heartbeat.Validator, leaving *pool.Departure) error {
+func (f *follower) doDuty(ctx context.Context, validator heartbeat.Validator) error {
 	if f.app.progress().Height == 0 {
 		return nil
 	}
@@ -59,11 +55,11 @@ func (f *follower) doDuty(ctx context.Context, validator heartbeat.Validator, le
 		return err
 	}
 	// Even a node that is behind: it may find itself at the tip with no further block, in a stall.
-	f.gossip.Entrust(types.AddressOf(validator.Address), types.SetOf(duty.Seated), types.SetOf(duty.Armed))
+	f.mempool.Follow(duty)
 	if !f.caughtUp() && !f.claimsReady() {
 		return nil
 	}
-	mayLeave := leaving.Update(duty.MayLeave, f.pool)
+	mayLeave := f.mempool.Drained(duty.MayLeave)
 	if was := f.mayLeave.Swap(mayLeave); mayLeave && !was {
 		f.log.Info("This validator may leave: the new set has committed a block, and what this node had accepted by then is saved",
 			"height", f.app.progress().Height)
@@ -99,11 +95,4 @@ func (f *follower) consensusKey() crypto.PrivKey {
 		return nil
 	}
 	return file.PrivKey
-}
-
-func (f *follower) submit(tx []byte) error {
-	if err := f.pool.Submit(tx); !errors.Is(err, mempool.ErrTxInCache) {
-		return err
-	}
-	return nil
 }

@@ -10,8 +10,6 @@ import (
 	"github.com/cometbft/cometbft/proxy"
 	rpccore "github.com/cometbft/cometbft/rpc/core"
 	cmttypes "github.com/cometbft/cometbft/types"
-
-	pool "changeover/node/fast/mempool"
 )
 
 // ErrCatchingUp begins every refusal of a node that is not at the tip. Another node may answer.
@@ -25,10 +23,10 @@ func (f *follower) admit() error {
 	return fmt.Errorf("%w: this node is at height %d, and the chain may be further on", ErrCatchingUp, f.app.progress().Height)
 }
 
-// admitTx also refuses before the chain's first block.
+// admitTx also refuses until the mempool has a state to check against.
 func (f *follower) admitTx() error {
-	if !f.pool.Open() {
-		return fmt.Errorf("%w: %w", ErrCatchingUp, pool.ErrClosed)
+	if !f.mempool.Open() {
+		return fmt.Errorf("%w: this node takes transactions once it has committed a block", ErrCatchingUp)
 	}
 	return f.admit()
 }
@@ -38,7 +36,7 @@ func (f *follower) admitTx() error {
 // queries at a given height have none: what is true of a height stays true.
 func (f *follower) gatedEnvironment() *rpccore.Environment {
 	env := *f.env
-	env.Mempool = gatedMempool{env.Mempool, f}
+	env.Mempool = gatedMempool{f.mempool, f}
 	env.ProxyAppMempool = gatedCheck{env.ProxyAppMempool, f}
 	env.ProxyAppQuery = gatedQuery{env.ProxyAppQuery, f}
 	if f.indexes() {
@@ -82,6 +80,8 @@ func (g gatedQuery) Query(ctx context.Context, req *abci.RequestQuery) (*abci.Re
 			return nil, err
 		}
 	}
-	defer g.f.shared.queryTurn(req.Path)()
+	if g.f.shared != nil {
+		defer g.f.shared.QueryTurn(req.Path)()
+	}
 	return g.AppConnQuery.Query(ctx, req)
 }

@@ -3,61 +3,40 @@ package node
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
-	cmtconfig "github.com/cometbft/cometbft/config"
 	"github.com/cometbft/cometbft/libs/pubsub/query"
-	sm "github.com/cometbft/cometbft/state"
+	blockindexer "github.com/cometbft/cometbft/state/indexer/block"
 	blocknull "github.com/cometbft/cometbft/state/indexer/block/null"
 	txnull "github.com/cometbft/cometbft/state/txindex/null"
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"changeover/internal/wait"
-	index "changeover/node/fast/txindex"
+	"changeover/node/rpc"
+	"changeover/node/txsearch"
 )
 
-// indexes reports whether the node keeps its own index, which takes the place of CometBFT's default one.
-func (n *node) indexes() bool { return n.comet.TxIndex.Indexer == "kv" }
+// indexes is false if the operator has turned the index off, or keeps it in a database that the node cannot search.
+func (f *follower) indexes() bool { return f.comet.TxIndex.Indexer == "kv" }
 
-func (f *follower) openIndex() error {
-	if !f.indexes() {
-		return nil
-	}
-	db, err := f.data.CometDB(&cmtconfig.DBContext{ID: "index", Config: f.comet})
+// openKVIndex opens CometBFT's own index.
+func (f *follower) openKVIndex(host Host) (txsearch.Index, error) {
+	txs, events, err := blockindexer.IndexerFromConfig(f.comet, txsearch.IgnoreRepeats(f.data.CometDB), f.genesis.ChainID)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	chain := storedBlocks{f.cmt.BlockStore(), f.env.StateStore, f.app.progress().Height}
-	if f.index, err = index.Open(db, chain, int64(f.sdk.MinRetainBlocks)); err == nil {
-		f.shared.index = f.index
-	}
-	return err
+	txs.SetLogger(f.cometLog.With("module", "txindex"))
+	events.SetLogger(f.cometLog.With("module", "txindex"))
+	return txsearch.NewKV(txs, events, host.Env.BlockStore, host.Env.StateStore, func() int64 { return host.LastBlock().Height }), nil
 }
 
 func (f *follower) keepIndex(ctx context.Context) {
 	if f.index != nil {
 		f.index.Run(ctx, func(err error) { f.log.Error("Cannot write the index", "err", err) })
 	}
-}
-
-type storedBlocks struct {
-	sm.BlockStore
-	states   sm.Store
-	executed int64
-}
-
-func (s storedBlocks) Executed() int64 { return s.executed }
-
-func (s storedBlocks) Load(height int64) (cmttypes.Txs, *abci.ResponseFinalizeBlock) {
-	results, err := s.states.LoadFinalizeBlockResponse(height)
-	if block := s.LoadBlock(height); block != nil && err == nil {
-		return block.Txs, results
-	}
-	return nil, nil
 }
 
 // lookup is what the node knows of one transaction.
@@ -72,7 +51,7 @@ type lookup struct {
 
 func (f *follower) lookUp(ctx context.Context, hash []byte) lookup {
 	// These come first, or they could be of a later moment than the search.
-	waits := len(hash) == cmttypes.TxKeySize && f.pool.Holds(binary.BigEndian.Uint64(hash))
+	waits := len(hash) == cmttypes.TxKeySize && f.mempool.Admitted(cmttypes.TxKey(hash))
 	behind, height := f.admit(), f.app.progress().Height
 	if behind == nil && f.blockIsOverdue() {
 		behind = fmt.Errorf("%w, or cut off, or the chain has stalled: no block has come since %d", ErrCatchingUp, height)
@@ -80,7 +59,7 @@ func (f *follower) lookUp(ctx context.Context, hash []byte) lookup {
 	found, searched, err := f.index.Tx(ctx, hash)
 	result := lookup{found: found, certain: behind == nil && err == nil && (waits || searched.First <= f.genesis.InitialHeight)}
 	switch {
-	case found != nil && index.ChangedNothing(found) && searched.First > f.genesis.InitialHeight && f.pool.MayHaveRun(found.Tx):
+	case found != nil && txsearch.ChangedNothing(found) && searched.First > f.genesis.InitialHeight && f.mempool.MayHaveRun(found.Tx):
 		// Any proposer can repeat a saved transaction. To call it failed could make its sender pay twice.
 		return lookup{missing: fmt.Errorf("tx (%X) changed nothing in block %d, its sequence having been used; it may have been saved before %d, and those blocks are pruned",
 			hash, found.Height, searched.First)}
@@ -95,12 +74,8 @@ func (f *follower) lookUp(ctx context.Context, hash []byte) lookup {
 	return result
 }
 
-const (
-	// longestHold is the longest that an answer is held back. It is as long as wallets wait for a block.
-	longestHold = time.Minute
-	// A block is late, and then overdue, this long after the pause that validators make between blocks.
-	lateAfter, overdueAfter = time.Second, 2 * time.Second
-)
+// A block is late, and then overdue, this long after the pause that validators make between blocks.
+const lateAfter, overdueAfter = time.Second, 2 * time.Second
 
 // sinceBlockWasDue goes by the steady clock, which no skew affects.
 func (f *follower) sinceBlockWasDue() time.Duration {
@@ -118,9 +93,9 @@ func (f *follower) lookUpSurely(ctx context.Context, hash []byte) lookup {
 	}
 	defer f.lobby.Enter()()
 	for began := time.Now(); ; {
-		sure := f.caughtUp() && f.sinceBlockWasDue() < lateAfter && f.pool.Restored()
+		sure := f.caughtUp() && f.sinceBlockWasDue() < lateAfter && f.mempool.Restored()
 		result := f.lookUp(ctx, hash)
-		if result.found != nil || sure && !errors.Is(result.missing, ErrCatchingUp) || time.Since(began) > longestHold || !wait.Sleep(ctx, 50*time.Millisecond) {
+		if result.found != nil || sure && !errors.Is(result.missing, ErrCatchingUp) || time.Since(began) > rpc.LongestHold || !wait.Sleep(ctx, 50*time.Millisecond) {
 			return result
 		}
 	}
@@ -141,7 +116,7 @@ func (x txIndex) Get(hash []byte) (*abci.TxResult, error) {
 // Search by hash returns an error if it finds nothing that may yet be in a pruned block. Wallets wait
 // for a payment with such searches, and give up at an error; so for one that waits, nothing is the answer.
 func (x txIndex) Search(ctx context.Context, q *query.Query) ([]*abci.TxResult, error) {
-	hash, byHash, err := index.HashSought(q)
+	hash, byHash, err := txsearch.HashSought(q)
 	if err != nil {
 		return nil, err
 	} else if !byHash {

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 
@@ -18,6 +19,7 @@ import (
 	genutiltypes "github.com/cosmos/cosmos-sdk/x/genutil/types"
 
 	"changeover/node/disk"
+	"changeover/node/rpc"
 	"changeover/node/swarm"
 	"changeover/store"
 )
@@ -37,7 +39,7 @@ type node struct {
 	log       log.Logger
 	cometLog  cmtlog.Logger
 	data      *disk.Data
-	rpc       rpcServer
+	rpc       *rpc.Server
 	chunked   *store.Store // nil unless it is open
 	imported  bool         // this process has verified every chunk of it
 	swarm     *swarm.Server
@@ -69,6 +71,9 @@ func newNode(serverCtx *server.Context, clientCtx client.Context, newApp servert
 	if n.config, err = readConfig(serverCtx.Viper); err != nil {
 		return nil, err
 	}
+	if options.Replace == nil && serverCtx.Viper.IsSet("changeover.fast") {
+		return nil, errors.New("app.toml has [changeover.fast], but this daemon was built without package fast: remove that section")
+	}
 	if !options.ChunkedStore {
 		n.config.Store = StockStore
 	}
@@ -86,6 +91,7 @@ func newNode(serverCtx *server.Context, clientCtx client.Context, newApp servert
 	}
 	n.hold = &blockHold{limit: n.config.HoldBlocks, needs: map[p2p.ID]need{}}
 	n.swarm = swarm.NewServer(n.genesis.ChainID, swarmHost{n}, n.config.HoldBlocks)
+	n.rpc = rpc.NewServer(n.comet.RPC, n.joiningRoutes(), n.cometLog)
 	return n, nil
 }
 
@@ -104,11 +110,10 @@ func readGenesis(path string) (*cmttypes.GenesisDoc, error) {
 // run takes the node through its life, until ctx ends.
 func (n *node) run(ctx context.Context) error {
 	// The RPC's address is taken first: a second node in the same home stops here.
-	n.serveJoining()
-	if err := n.rpc.listen(n.comet.RPC, n.cometLog); err != nil {
+	if err := n.rpc.Listen(); err != nil {
 		return err
 	}
-	defer n.rpc.close()
+	defer n.rpc.Close()
 	stopMetrics, err := n.serveMetrics()
 	if err != nil {
 		return err

@@ -1,66 +1,58 @@
 package node
 
 import (
-	"bytes"
+	"context"
 	"encoding/json"
 	"fmt"
-	"io"
-	"net/http"
-	"slices"
 
 	"github.com/cometbft/cometbft/p2p"
 	rpccore "github.com/cometbft/cometbft/rpc/core"
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	rpcserver "github.com/cometbft/cometbft/rpc/jsonrpc/server"
 	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
+
+	"changeover/node/rpc"
 )
 
-// serveJoining is for a server that is not listening yet.
-func (n *node) serveJoining() {
-	n.rpc.serve(n.comet.RPC, n.joiningRoutes(), nil, n.cometLog)
-	handler := withoutParameters(*n.rpc.handler.Load())
-	n.rpc.handler.Store(&handler)
-}
-
 // joiningRoutes are those of a node with no state: it says how it is getting on, and refuses the rest.
-func (n *node) joiningRoutes() rpccore.RoutesMap {
-	env := &rpccore.Environment{}
-	routes := env.GetRoutes()
-	for name := range routes {
-		routes[name] = rpcserver.NewRPCFunc(func(*rpctypes.Context) (*struct{}, error) {
-			return nil, fmt.Errorf("%w: this node has no state yet", ErrCatchingUp)
+func (n *node) joiningRoutes() rpc.Routes {
+	routes := rpccore.RoutesMap{StatusRoute: n.statusRoute()}
+	for name := range new(rpccore.Environment).GetRoutes() {
+		routes[name] = rpcserver.NewRPCFunc(func(*rpctypes.Context) (*json.RawMessage, error) {
+			result, err := n.answerJoining(name)
+			return new(rpctypes.NewRPCSuccessResponse(nil, result).Result), err
 		}, "")
 	}
-	routes["health"] = rpcserver.NewRPCFunc(env.Health, "")
-	routes["status"] = rpcserver.NewRPCFunc(func(*rpctypes.Context) (*coretypes.ResultStatus, error) {
+	// CometBFT would count a call's parameters before it reached a refusal, and its "invalid params" would be taken as final.
+	whateverTheParameters := func(_ context.Context, calls []rpctypes.RPCRequest) (answers []rpctypes.RPCResponse) {
+		for _, call := range calls {
+			result, err := n.answerJoining(call.Method)
+			answers = append(answers, rpc.Answer(call, result, err))
+		}
+		return answers
+	}
+	return rpc.Routes{Stock: routes, Shortcuts: []rpc.Shortcut{whateverTheParameters}}
+}
+
+func (n *node) answerJoining(method string) (any, error) {
+	switch method {
+	case "health":
+		return &coretypes.ResultHealth{}, nil
+	case "status":
 		return &coretypes.ResultStatus{
 			NodeInfo: p2p.DefaultNodeInfo{DefaultNodeID: n.key.ID(), Network: n.genesis.ChainID, Moniker: n.comet.Moniker},
 			SyncInfo: coretypes.SyncInfo{CatchingUp: true},
 		}, nil
-	}, "")
-	routes[StatusRoute] = n.statusRoute()
-	return routes
-}
-
-// withoutParameters takes them out of every call. CometBFT would count them before it
-// reached a refusal, and its "invalid params" would be taken as final.
-func withoutParameters(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		body, _ := io.ReadAll(r.Body) // what is cut short will not parse
-		var calls []rpctypes.RPCRequest
-		if json.Unmarshal(body, &calls) == nil || json.Unmarshal(slices.Concat([]byte("["), body, []byte("]")), &calls) == nil && len(calls) > 0 {
-			for i := range calls {
-				calls[i].Params = json.RawMessage("{}")
-			}
-			body, _ = json.Marshal(calls) // a batch of one is answered as a single call
-		}
-		r.Body = io.NopCloser(bytes.NewReader(body))
-		next.ServeHTTP(w, r)
-	})
+	case StatusRoute:
+		return new(n.status()), nil
+	default:
+		return nil, fmt.Errorf("%w: this node has no state yet", ErrCatchingUp)
+	}
 }
 
 // routes are CometBFT's own, but for a catching_up that can be believed.
-func (f *follower) routes(env *rpccore.Environment) rpccore.RoutesMap {
+func (f *follower) routes(status *rpcserver.RPCFunc) rpc.Routes {
+	env := f.gatedEnvironment()
 	routes := env.GetRoutes()
 	if f.comet.RPC.Unsafe {
 		env.AddUnsafeRoutes(routes)
@@ -79,9 +71,15 @@ func (f *follower) routes(env *rpccore.Environment) rpccore.RoutesMap {
 		}
 		return status, err
 	}, "")
-	routes["broadcast_tx_sync"] = f.broadcastRoute()
-	routes[StatusRoute] = f.statusRoute()
-	return routes
+	routes[StatusRoute] = status
+	served := rpc.Routes{Stock: routes, Events: f.cmt.EventBus()}
+	if f.parts.Routes != nil {
+		f.parts.Routes(f.host(), &served)
+	}
+	if f.options.Routes != nil {
+		f.options.Routes(&served)
+	}
+	return served
 }
 
 func (n *node) statusRoute() *rpcserver.RPCFunc {

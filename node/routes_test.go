@@ -9,11 +9,13 @@ import (
 	cmtconfig "github.com/cometbft/cometbft/config"
 	cmtlog "github.com/cometbft/cometbft/libs/log"
 	"github.com/stretchr/testify/require"
+
+	"changeover/node/rpc"
 )
 
 func TestANodeWithNoStateSaysSoHoweverItIsAsked(t *testing.T) {
 	n := &node{comet: cmtconfig.DefaultConfig(), cometLog: cmtlog.NewNopLogger()}
-	n.serveJoining()
+	n.rpc = rpc.NewServer(n.comet.RPC, n.joiningRoutes(), n.cometLog)
 	for _, call := range []string{
 		`"method":"broadcast_tx_sync","params":["AAEC"]`,
 		`"method":"broadcast_tx_sync","params":{"tx":"AAEC"}`,

@@ -3,10 +3,8 @@ package node
 import (
 	"context"
 	"encoding/hex"
-	"net/http"
 	"slices"
 
-	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
 	"github.com/cosmos/cosmos-sdk/client"
 	"github.com/cosmos/cosmos-sdk/server"
 	"github.com/cosmos/cosmos-sdk/server/api"
@@ -23,7 +21,7 @@ import (
 // registerServices adds the SDK's services for transactions, blocks and the
 // node itself, and returns the context through which they reach the node.
 func (f *follower) registerServices(app servertypes.Application) (client.Context, error) {
-	self, err := rpchttp.NewWithClient("http://self", "/websocket", &http.Client{Transport: &f.rpc})
+	self, err := f.rpc.Client()
 	if err != nil {
 		return client.Context{}, err
 	}
@@ -89,7 +87,9 @@ func (g gatedRegistrar) RegisterService(service *grpc.ServiceDesc, implementatio
 				}
 				switch request := request.(type) {
 				case *txtypes.SimulateRequest:
-					done = g.f.shared.simulation(request.TxBytes)
+					if g.f.shared != nil {
+						done = g.f.shared.Simulation(request.TxBytes)
+					}
 				case *txtypes.GetTxRequest:
 					sought = request.Hash
 				}

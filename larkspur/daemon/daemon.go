@@ -30,6 +30,7 @@ import (
 
 	"changeover/larkspur"
 	"changeover/node"
+	"changeover/node/fast"
 )
 
 // envPrefix lets LARKSPURD_HOME and the like stand for flags.
@@ -77,7 +78,7 @@ func Command(options node.Options) *cobra.Command {
 		queryCommand(),
 		txCommand(),
 	)
-	options.ChunkedStore = true
+	options.ChunkedStore, options.Replace = true, fast.Parts
 	node.AddCommands(root, home, newApp, export, options)
 	if err := larkspur.AutoCLI(clientCtx).EnhanceRootCommand(root); err != nil {
 		panic(err) // a mistake in the wiring, whatever the input
@@ -104,14 +105,14 @@ func loadConfig(cmd *cobra.Command, clientCtx client.Context) error {
 	if err := client.SetCmdClientContextHandler(clientCtx, cmd); err != nil {
 		return err
 	}
-	const template = serverconfig.DefaultConfigTemplate + node.ConfigTemplate
+	const template = serverconfig.DefaultConfigTemplate + node.ConfigTemplate + fast.ConfigTemplate
 	// The SDK would write it too, but under start or join with those flags' defaults in place of ours.
 	path := filepath.Join(clientCtx.HomeDir, "config", "app.toml")
 	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
 		serverconfig.SetConfigTemplate(template)
 		serverconfig.WriteConfigFile(path, AppConfig())
 	}
-	return server.InterceptConfigsPreRunHandler(cmd, template, AppConfig(), node.CometConfig())
+	return server.InterceptConfigsPreRunHandler(cmd, template, AppConfig(), fast.CometConfig())
 }
 
 func newApp(logger log.Logger, db dbm.DB, _ io.Writer, options servertypes.AppOptions) servertypes.Application {

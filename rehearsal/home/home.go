@@ -19,6 +19,7 @@ import (
 
 	"changeover/larkspur/daemon"
 	"changeover/node"
+	"changeover/node/fast"
 	"changeover/rehearsal/layout"
 )
 
@@ -185,7 +186,7 @@ func (n Node) appConfig() table {
 	if n.Retention.States > 0 {
 		config["pruning"], config["pruning-keep-recent"], config["pruning-interval"] = "custom", fmt.Sprint(n.Retention.States), "10"
 	}
-	own := table{"store": node.ChunkedStore, "archive": !n.NoArchive}
+	own := table{"store": node.ChunkedStore, "archive": !n.NoArchive, "fast": fast.Switches(n.Fast)}
 	if n.StockStore {
 		own["store"] = node.StockStore
 	}

@@ -2,6 +2,7 @@ package layout
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 
 	"changeover/rehearsal/scenario"
@@ -46,6 +47,7 @@ func (l *Layout) addChain(s scenario.Scenario) {
 		}
 	}
 	l.addSentries(s.Chain)
+	drawKinds(l.Chain.Nodes, s)
 	if l.addSeeds(s.Chain.Seeds); s.Chain.Seeds == 0 {
 		l.connectCrews(reigns)
 	}
@@ -60,6 +62,14 @@ func (l *Layout) connectCrews(reigns []int) {
 		if reign > 0 && crew != reigns[reign-1] {
 			bridge(fronts(l.Crew(reign)), fronts(l.Crew(reign-1)))
 		}
+	}
+}
+
+// drawKinds settles which nodes are fast. A mixed chain has some of each kind, however few its nodes.
+func drawKinds(nodes []*Process, s scenario.Scenario) {
+	places := rand.New(rand.NewPCG(uint64(s.Seed), uint64(len(nodes)))).Perm(len(nodes))
+	for i, node := range nodes {
+		node.Fast = s.Chain.Node == scenario.Fast || s.Chain.Node == scenario.Mixed && places[i]%2 == 0
 	}
 }
 

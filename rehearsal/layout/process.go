@@ -45,6 +45,7 @@ type Process struct {
 	Power        int64 // at the start, in the set that its role names: for a new node, on the hub
 	GenesisPower int64 // in its own chain's first set: for a new node, zero unless it is shared
 	Leg          int   // of the route, from 0, at whose plan a node that joins is started
+	Fast         bool  // a node of the chain that runs every replacement of package fast, and not a standard one
 	StockStore   bool  // a node of the chain that keeps its state in stock IAVL
 
 	StockComet bool       // a node of the chain that runs the SDK's own start command, and so on the stock store

@@ -12,12 +12,12 @@ import (
 	cmtnode "github.com/cometbft/cometbft/node"
 	"github.com/cometbft/cometbft/p2p"
 	"github.com/cometbft/cometbft/privval"
-	rpccore "github.com/cometbft/cometbft/rpc/core"
 	"github.com/cometbft/cometbft/types"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 
 	"changeover/node"
+	"changeover/node/rpc"
 	"changeover/rehearsal/behaviour"
 )
 
@@ -41,7 +41,10 @@ func Options(file *behaviour.File) node.Options {
 			signer.audience, signer.commit = gossip{n.Switch()}, n.BlockStore().LoadSeenCommit
 			return lyingReactors(n.Switch(), lying)
 		},
-		Routes:     func(_ *rpccore.Environment, routes rpccore.RoutesMap) { lieOnRoutes(routes, lying) },
+		Routes: func(routes *rpc.Routes) {
+			lieOnRoutes(routes.Stock, lying)
+			routes.Shortcuts = unlessAboutBlocks(routes.Shortcuts)
+		},
 		ClaimReady: lying,
 	}
 }

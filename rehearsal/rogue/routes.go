@@ -1,6 +1,7 @@
 package rogue
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -14,6 +15,8 @@ import (
 	rpcserver "github.com/cometbft/cometbft/rpc/jsonrpc/server"
 	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
 	"github.com/cometbft/cometbft/types"
+
+	"changeover/node/rpc"
 )
 
 // lieOnRoutes falsifies every header that the node serves by height.
@@ -26,6 +29,19 @@ func lieOnRoutes(routes rpccore.RoutesMap, lying func() bool) {
 		}
 		return &r.Block.Header
 	})
+}
+
+// unlessAboutBlocks keeps a fast node from answering with the true block that it has encoded for others.
+func unlessAboutBlocks(honest []rpc.Shortcut) (shortcuts []rpc.Shortcut) {
+	for _, shortcut := range honest {
+		shortcuts = append(shortcuts, func(ctx context.Context, calls []rpctypes.RPCRequest) []rpctypes.RPCResponse {
+			if calls[0].Method == "block" {
+				return nil
+			}
+			return shortcut(ctx, calls)
+		})
+	}
+	return shortcuts
 }
 
 // lieOn wraps a route. CometBFT lets one be called only through a server, so it has one of its own, in memory.

@@ -72,6 +72,7 @@ func readChain(t *table) Chain {
 		BlockTime:     get(t, "block_time", time.Second, positiveDuration),
 		KeepBlocks:    int64(get(t, "keep_blocks", 100, intBetween(0, 1<<31-1))),
 		Inflation:     get(t, "inflation", 0, asShare),
+		Node:          get(t, "node", Fast, oneOf(Standard, Fast, Mixed)),
 		StockNodes:    get(t, "stock_nodes", 0, asCount),
 		Sentries:      get(t, "sentries", 0, asCount),
 		StockSentries: get(t, "stock_sentries", false, asBool),

@@ -42,6 +42,7 @@ type Chain struct {
 	BlockTime     time.Duration
 	KeepBlocks    int64   // 0 keeps all
 	Inflation     float64 // percent a year
+	Node          NodeKind
 	StockNodes    int
 	Sentries      int  // full nodes in front of each validator
 	StockSentries bool // the old set's run stock CometBFT
@@ -49,6 +50,16 @@ type Chain struct {
 	Snapshots     bool // nodes make stock snapshots even without stock nodes: for a daemon that has only the stock store
 	Archive       bool // false shows what breaks without the archive
 }
+
+// NodeKind is what the chain's nodes run.
+type NodeKind string
+
+// The kinds of node.
+const (
+	Standard NodeKind = "standard" // CometBFT's own parts
+	Fast     NodeKind = "fast"     // every replacement of package fast
+	Mixed    NodeKind = "mixed"    // each node draws one of those two
+)
 
 // Hub is the chain whose validators take over.
 type Hub struct {

@@ -10,12 +10,20 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cosmos/cosmos-sdk/baseapp"
 	"github.com/cosmos/cosmos-sdk/client"
+	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
+	"github.com/spf13/cast"
 )
 
 // Accounts is what is needed of x/auth.
 type Accounts interface {
 	GetAccount(context.Context, sdk.AccAddress) sdk.AccountI
+}
+
+// Wanted is false if app.toml turns execution off under [changeover.fast].
+func Wanted(options servertypes.AppOptions) bool {
+	on := options.Get("changeover.fast.execution")
+	return on == nil || cast.ToBool(on)
 }
 
 // Install has an application check each signature once, decode and check a block's transactions

@@ -14,6 +14,8 @@ import (
 
 	dbm "github.com/cometbft/cometbft-db"
 	abci "github.com/cometbft/cometbft/abci/types"
+
+	"changeover/node/txsearch"
 )
 
 // Index is safe for concurrent use.
@@ -31,7 +33,7 @@ type Index struct {
 }
 
 // Span is a range of heights, both ends included.
-type Span struct{ First, Last int64 }
+type Span = txsearch.Span
 
 var metaKey = []byte("meta")
 
@@ -46,10 +48,10 @@ func Open(db dbm.DB, chain Chain, keep int64) (*Index, error) {
 		return nil, err
 	}
 	if len(meta) == 24 && int64(binary.BigEndian.Uint64(meta)) == x.stride {
-		x.indexed = Span{int64(binary.BigEndian.Uint64(meta[8:])), int64(binary.BigEndian.Uint64(meta[16:]))}
+		x.indexed = Span{First: int64(binary.BigEndian.Uint64(meta[8:])), Last: int64(binary.BigEndian.Uint64(meta[16:]))}
 		return x, nil
 	}
-	x.indexed = Span{x.blocks.last() + 1, x.blocks.last()}
+	x.indexed = Span{First: x.blocks.last() + 1, Last: x.blocks.last()}
 	return x, x.deleteBelow([]byte{postingsPrefix + 1})
 }
 
@@ -86,21 +88,21 @@ func (x *Index) step() (more bool, err error) {
 	have, first := x.span(), x.first()
 	switch {
 	case have.Last+1 < first: // the node has jumped
-		return true, x.write(nil, Span{first, first - 1})
+		return true, x.write(nil, Span{First: first, Last: first - 1})
 	case have.Last < x.blocks.last():
 		if b := x.blocks.get(have.Last + 1); b != nil {
-			return true, x.write(b, Span{have.First, b.height})
+			return true, x.write(b, Span{First: have.First, Last: b.height})
 		}
 		x.setFloor(have.Last + 2)
 		return true, nil
 	case have.First > first:
 		if b := x.blocks.get(have.First - 1); b != nil {
-			return true, x.write(b, Span{b.height, have.Last})
+			return true, x.write(b, Span{First: b.height, Last: have.Last})
 		}
 		x.setFloor(have.First)
 		return true, nil
 	case x.generation(have.First) < x.generation(first):
-		if err := x.write(nil, Span{first, have.Last}); err != nil {
+		if err := x.write(nil, Span{First: first, Last: have.Last}); err != nil {
 			return false, err
 		}
 		return true, x.deleteBelow(generationKey(x.generation(first)))

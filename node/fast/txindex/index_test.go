@@ -12,6 +12,8 @@ import (
 	"github.com/cometbft/cometbft/state/txindex/kv"
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
+
+	"changeover/node/txsearch"
 )
 
 // history is a chain whose blocks are made up from their heights.
@@ -68,7 +70,7 @@ func TestSearchesFindWhatCometBFTsIndexFinds(t *testing.T) {
 	h, stock := &history{base: 1, executed: 30}, kv.NewTxIndex(dbm.NewMemDB())
 	x := open(t, dbm.NewMemDB(), h, 40)
 	_, _, err := x.Tx(t.Context(), txOf(3, 0).Hash())
-	require.ErrorIs(t, err, ErrFilling)
+	require.ErrorIs(t, err, txsearch.ErrFilling)
 	h.grow(t, x, 60) // half are read from the disk, and half were seen as they were committed
 	for height := range int64(61) {
 		txs, results := h.Load(height)
@@ -118,7 +120,7 @@ func TestTheIndexGoesWithTheBlocksAndSaysWhatItSearched(t *testing.T) {
 	found, searched, err := x.Tx(t.Context(), txOf(3, 2).Hash())
 	require.NoError(t, err)
 	require.Nil(t, found)
-	require.Equal(t, Span{161, 203}, searched)
+	require.Equal(t, Span{First: 161, Last: 203}, searched)
 	for _, height := range []int64{161, 203} {
 		found, _, err = x.Tx(t.Context(), txOf(height, 0).Hash())
 		require.NoError(t, err)

@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
-	"encoding/hex"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -16,17 +14,14 @@ import (
 	"github.com/cometbft/cometbft/libs/pubsub/query"
 	"github.com/cometbft/cometbft/libs/pubsub/query/syntax"
 	cmttypes "github.com/cometbft/cometbft/types"
-	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
+
+	"changeover/node/txsearch"
 )
 
 // maxCandidates bounds the memory and time that one search can take.
 const maxCandidates = 50_000
 
-var (
-	errTooMany = fmt.Errorf("more than %d results: narrow the search, by height for instance", maxCandidates)
-	// ErrFilling means that what was sought may be in a block that the node holds and has yet to index.
-	ErrFilling = errors.New("catching up: the index is still being filled in")
-)
+var errTooMany = fmt.Errorf("more than %d results: narrow the search, by height for instance", maxCandidates)
 
 // Tx returns a transaction or nil, and the blocks that were searched.
 func (x *Index) Tx(ctx context.Context, hash []byte) (*abci.TxResult, Span, error) {
@@ -38,37 +33,21 @@ func (x *Index) Tx(ctx context.Context, hash []byte) (*abci.TxResult, Span, erro
 			return nil, searched, err
 		}
 		for _, at := range places {
-			// A proposer may repeat a transaction, or have it too early. Only one place can use its sequence.
-			if found := x.txAt(at); found != nil && bytes.Equal(cmttypes.Tx(found.Tx).Hash(), hash) && (best == nil || rank(found) > rank(best)) {
+			if found := x.txAt(at); found != nil && bytes.Equal(cmttypes.Tx(found.Tx).Hash(), hash) && (best == nil || txsearch.Outranks(found, best)) {
 				best = found
 			}
 		}
 	}
 	if best != nil {
-		return best, Span{max(searched.First, x.first()), searched.Last}, nil
+		return best, Span{First: max(searched.First, x.first()), Last: searched.Last}, nil
 	}
 	first := x.first() // now, since blocks may have been pruned meanwhile
-	return nil, Span{first, searched.Last}, x.checkFilled(searched, first)
+	return nil, Span{First: first, Last: searched.Last}, x.checkFilled(searched, first)
 }
-
-func rank(tx *abci.TxResult) int {
-	switch result := tx.Result; {
-	case result.IsOK():
-		return 2
-	case result.Codespace == sdkerrors.ErrWrongSequence.Codespace() && result.Code == sdkerrors.ErrWrongSequence.ABCICode():
-		return 0
-	default:
-		return 1
-	}
-}
-
-// ChangedNothing reports whether a transaction failed in the ante handler, and so did not use its sequence.
-// One that got further has that handler's events, even if it then failed.
-func ChangedNothing(tx *abci.TxResult) bool { return tx.Result.IsErr() && len(tx.Result.Events) == 0 }
 
 func (x *Index) checkFilled(searched Span, first int64) error {
 	if searched.First > first || searched.Last < x.blocks.last()-1 {
-		return ErrFilling
+		return txsearch.ErrFilling
 	}
 	return nil
 }
@@ -79,17 +58,6 @@ func (x *Index) txAt(at place) *abci.TxResult {
 		return nil
 	}
 	return &abci.TxResult{Height: at.height, Index: uint32(at.index), Tx: b.txs[at.index], Result: *b.result(at.index)}
-}
-
-// HashSought returns the hash of the one transaction that a query asks for, if it does.
-func HashSought(q *query.Query) (hash []byte, sought bool, err error) {
-	for _, condition := range q.Syntax() {
-		if condition.Tag == cmttypes.TxHashKey && condition.Arg != nil {
-			hash, err = hex.DecodeString(condition.Arg.Value())
-			return hash, true, err
-		}
-	}
-	return nil, false, nil
 }
 
 // Txs returns the transactions whose events match, oldest first.
@@ -124,7 +92,7 @@ func (x *Index) search(ctx context.Context, q *query.Query, heightKey string, tr
 	if err := x.checkFilled(indexed, max(first, p.within.First)); err != nil {
 		return err
 	}
-	within := Span{max(first, p.within.First), min(indexed.Last, p.within.Last)}
+	within := Span{First: max(first, p.within.First), Last: min(indexed.Last, p.within.Last)}
 	if len(p.values) == 0 {
 		return x.walk(ctx, within, heightKey == cmttypes.TxHeightKey, func(b *block, i int) { try(b, i, p.matches) })
 	}
@@ -175,11 +143,11 @@ type plan struct {
 }
 
 func planOf(q *query.Query, heightKey string) (p plan, err error) {
-	p = plan{within: Span{1, math.MaxInt64 - 1}, byType: map[string]*query.Query{}}
+	p = plan{within: Span{First: 1, Last: math.MaxInt64 - 1}, byType: map[string]*query.Query{}}
 	conditions := map[string]syntax.Query{}
 	for _, c := range q.Syntax() {
 		if c.Tag == heightKey {
-			if err := p.within.narrow(c); err != nil {
+			if err := narrow(&p.within, c); err != nil {
 				return p, err
 			}
 			continue
@@ -198,7 +166,7 @@ func planOf(q *query.Query, heightKey string) (p plan, err error) {
 	return p, nil
 }
 
-func (s *Span) narrow(c syntax.Condition) error {
+func narrow(s *Span, c syntax.Condition) error {
 	if c.Op == syntax.TExists {
 		return nil
 	}
@@ -208,7 +176,7 @@ func (s *Span) narrow(c syntax.Condition) error {
 	}
 	switch c.Op { // the other tokens are no operators
 	case syntax.TEq:
-		*s = Span{max(s.First, height), min(s.Last, height)}
+		*s = Span{First: max(s.First, height), Last: min(s.Last, height)}
 	case syntax.TGt:
 		s.First = max(s.First, height+1)
 	case syntax.TGeq:

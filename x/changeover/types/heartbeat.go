@@ -1,6 +1,7 @@
 package types
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"fmt"
 
@@ -85,4 +86,14 @@ func HeartbeatTx(heartbeat *MsgHeartbeat) ([]byte, error) {
 		AuthInfo: &txtypes.AuthInfo{Fee: &txtypes.Fee{GasLimit: HeartbeatGas}},
 	}
 	return tx.Marshal()
+}
+
+// IsHeartbeatTx reports whether a transaction is a heartbeat and nothing else, valid or not.
+func IsHeartbeatTx(tx []byte) bool {
+	const longest = 1000
+	var raw txtypes.TxRaw
+	var body txtypes.TxBody
+	url := sdk.MsgTypeURL(&MsgHeartbeat{})
+	return len(tx) <= longest && bytes.Contains(tx, []byte(url)) && raw.Unmarshal(tx) == nil && body.Unmarshal(raw.BodyBytes) == nil &&
+		len(body.Messages) == 1 && body.Messages[0].TypeUrl == url
 }

@@ -1,4 +1,4 @@
-package node
+package fast
 
 import (
 	"cmp"
@@ -13,12 +13,12 @@ import (
 
 const trimInterval = 30 * time.Second
 
-// trimConsensusLog deletes the files of CometBFT's log that end before the last two blocks. Only
+// trimLog deletes the files of CometBFT's log that end before the last two blocks. Only
 // the undecided height is ever replayed, but CometBFT keeps a gigabyte.
-func (f *follower) trimConsensusLog(ctx context.Context) {
-	for then, height := time.Now(), f.app.progress().Height; wait.Sleep(ctx, trimInterval); {
-		if now := f.app.progress().Height; now > height+2 {
-			deleteFinished(f.comet.Consensus.WalFile(), then)
+func (c fastConsensus) trimLog(ctx context.Context) {
+	for then, height := time.Now(), c.LastBlock().Height; wait.Sleep(ctx, trimInterval); {
+		if now := c.LastBlock().Height; now > height+2 {
+			deleteFinished(c.Comet.Config().Consensus.WalFile(), then)
 			then, height = time.Now(), now
 		}
 	}

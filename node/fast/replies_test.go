@@ -1,4 +1,4 @@
-package node
+package fast
 
 import (
 	"errors"
@@ -8,12 +8,15 @@ import (
 	"testing"
 
 	abci "github.com/cometbft/cometbft/abci/types"
+	cmtconfig "github.com/cometbft/cometbft/config"
 	cmtlog "github.com/cometbft/cometbft/libs/log"
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	rpcserver "github.com/cometbft/cometbft/rpc/jsonrpc/server"
 	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
+
+	"changeover/node/rpc"
 )
 
 // someBlocks has every block from its base, but for the seventh.
@@ -42,12 +45,14 @@ func (b *someBlocks) BlockResults(_ *rpctypes.Context, height *int64) (*coretype
 }
 
 func TestASharedReplyIsTheOneThatEachWouldHaveHad(t *testing.T) {
-	blocks, stock := &someBlocks{}, http.NewServeMux()
-	rpcserver.RegisterRPCFuncs(stock, map[string]*rpcserver.RPCFunc{
+	blocks := &someBlocks{}
+	routes := rpc.Routes{Stock: map[string]*rpcserver.RPCFunc{
 		"block":         rpcserver.NewRPCFunc(blocks.Block, "height"),
 		"block_results": rpcserver.NewRPCFunc(blocks.BlockResults, "height"),
-	}, cmtlog.NewNopLogger())
-	shared := shareReplies(stock, *newExecutedBlocks(blocks, func(height int64) bool { return height >= blocks.base }))
+	}}
+	stock := rpc.NewServer(cmtconfig.DefaultRPCConfig(), routes, cmtlog.NewNopLogger())
+	routes.Shortcuts = []rpc.Shortcut{shareReplies(*newExecutedBlocks(blocks, func(height int64) bool { return height >= blocks.base }))}
+	shared := rpc.NewServer(cmtconfig.DefaultRPCConfig(), routes, cmtlog.NewNopLogger())
 	ask := func(of http.Handler, call string) string {
 		w := httptest.NewRecorder()
 		of.ServeHTTP(w, httptest.NewRequest(http.MethodPost, "/", strings.NewReader(call)))

@@ -1,22 +1,16 @@
-package node
+package fast
 
 import (
 	"context"
-	"errors"
 	"runtime"
 	"strings"
 	"sync"
 	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
-	"github.com/cometbft/cometbft/proxy"
-	"github.com/cosmos/cosmos-sdk/baseapp"
-	"github.com/cosmos/cosmos-sdk/server"
-	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 
-	pool "changeover/node/fast/mempool"
-	index "changeover/node/fast/txindex"
+	"changeover/node/fast/mempool"
 )
 
 const (
@@ -33,8 +27,7 @@ const (
 // and a block all the clients. Here each waits only for what would change the data under it.
 type sharedApp struct {
 	abci.Application
-	pool  *pool.Pool
-	index *index.Index // nil while blocks are replayed at the start, or if it is turned off
+	pool *mempool.Pool
 
 	// working guards the state that blocks are written to, which only simulations read besides.
 	working sync.RWMutex
@@ -49,19 +42,12 @@ type sharedApp struct {
 	took     time.Duration
 }
 
-func (n *node) share(app servertypes.Application) (*sharedApp, error) {
-	built, ok := app.(interface{ GetBaseApp() *baseapp.BaseApp })
-	if !ok {
-		return nil, errors.New("the application must embed the SDK's BaseApp")
-	}
+func share(app abci.Application, pool *mempool.Pool) *sharedApp {
 	cores := runtime.GOMAXPROCS(0)
-	a := &sharedApp{
-		Application: server.NewCometABCIWrapper(app),
-		queries:     make(chan struct{}, max(2, cores-1)), simulations: make(chan struct{}, max(1, cores/2)),
+	return &sharedApp{
+		Application: app, pool: pool,
+		queries: make(chan struct{}, max(2, cores-1)), simulations: make(chan struct{}, max(1, cores/2)),
 	}
-	var err error
-	a.pool, err = pool.New(built.GetBaseApp(), n.clientCtx.Codec, n.poolLimits())
-	return a, err
 }
 
 // CheckTx only answers a client's question. Transactions go to the pool.
@@ -97,16 +83,7 @@ func (a *sharedApp) Commit(ctx context.Context, req *abci.RequestCommit) (*abci.
 	if err != nil {
 		return nil, err
 	}
-	if a.index != nil { // before the pool lets go, so that a transaction is always in one of them
-		a.index.Add(a.block.Height, a.block.Txs, a.results)
-	}
 	return res, a.pool.Committed(a.block.Height, a.block.Time, a.block.Txs, a.results.TxResults)
-}
-
-// abandonProposal waits for one that is being executed, which must not outlive the databases. The
-// SDK's only way to that is to be given another block, which it then refuses for having no height.
-func (a *sharedApp) abandonProposal() {
-	_, _ = a.FinalizeBlock(context.Background(), &abci.RequestFinalizeBlock{})
 }
 
 func (a *sharedApp) Info(ctx context.Context, req *abci.RequestInfo) (*abci.ResponseInfo, error) {
@@ -118,11 +95,11 @@ func (a *sharedApp) Info(ctx context.Context, req *abci.RequestInfo) (*abci.Resp
 func (a *sharedApp) Query(ctx context.Context, req *abci.RequestQuery) (*abci.ResponseQuery, error) {
 	switch path := "/" + strings.TrimPrefix(req.Path, "/"); {
 	case strings.HasPrefix(path, simulatePath):
-		defer a.simulation(req.Data)()
+		defer a.Simulation(req.Data)()
 	case path == simulateMethod:
 		var simulate txtypes.SimulateRequest
 		_ = simulate.Unmarshal(req.Data) // the application will say what is wrong
-		defer a.simulation(simulate.TxBytes)()
+		defer a.Simulation(simulate.TxBytes)()
 	case strings.HasPrefix(path, "/store"):
 		a.committed.RLock()
 		defer a.committed.RUnlock()
@@ -130,8 +107,8 @@ func (a *sharedApp) Query(ctx context.Context, req *abci.RequestQuery) (*abci.Re
 	return a.Application.Query(ctx, req)
 }
 
-// simulation readies the application to simulate a transaction, and keeps it so until done is called.
-func (a *sharedApp) simulation(tx []byte) (done func()) {
+// Simulation readies the application to simulate a transaction, and keeps it so until done is called.
+func (a *sharedApp) Simulation(tx []byte) (done func()) {
 	a.simulations <- struct{}{}
 	a.working.RLock()
 	a.pool.Prime(tx)
@@ -141,21 +118,11 @@ func (a *sharedApp) simulation(tx []byte) (done func()) {
 	}
 }
 
-// queryTurn has a client's query wait for a core. Those that wait for something else take none.
-func (a *sharedApp) queryTurn(path string) (done func()) {
+// QueryTurn has a client's query wait for a core. Those that wait for something else take none.
+func (a *sharedApp) QueryTurn(path string) (done func()) {
 	if path == simulatePath || strings.HasPrefix(path, "/cosmos.tx.") || strings.HasPrefix(path, "/cosmos.base.") {
 		return func() {}
 	}
 	a.queries <- struct{}{}
 	return func() { <-a.queries }
-}
-
-// directQuery is CometBFT's connection for queries, without its line.
-type directQuery struct {
-	proxy.AppConnQuery
-	app abci.Application
-}
-
-func (q directQuery) Query(ctx context.Context, req *abci.RequestQuery) (*abci.ResponseQuery, error) {
-	return q.app.Query(ctx, req)
 }

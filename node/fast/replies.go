@@ -1,11 +1,7 @@
-package node
+package fast
 
 import (
-	"bytes"
-	"encoding/json"
-	"fmt"
-	"io"
-	"net/http"
+	"context"
 	"sync"
 
 	cmtjson "github.com/cometbft/cometbft/libs/json"
@@ -14,21 +10,20 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"changeover/internal/results"
+	"changeover/node"
+	"changeover/node/rpc"
 )
 
 const (
-	repliesKept = 8
-	// longestQuestion is ample for a method and a height.
-	longestQuestion = 256
-	replyOpening    = `{"jsonrpc":"2.0","id":%s,"result":`
+	repliesKept  = 8
+	eventsQueued = 10_000
 )
 
 // sharedReplies encodes a block, or its results, once for all who ask. Everyone who follows a chain
 // asks for the same at the same moment, and a full block takes a tenth of a second to encode.
 type sharedReplies struct {
-	next http.Handler
 	executedBlocks
-	replies *lru.Cache[question, func() []byte] // each returns what follows the opening, or nil
+	replies *lru.Cache[question, func() []byte] // each returns the result, or nil
 }
 
 // executedBlocks is what replies may be shared about.
@@ -57,27 +52,42 @@ type question struct {
 	height int64
 }
 
-func shareReplies(next http.Handler, blocks executedBlocks) http.Handler {
-	replies, _ := lru.New[question, func() []byte](repliesKept) // fails only for a size of 0
-	return &sharedReplies{next, blocks, replies}
+// shareBlocks also lets consensus go on while a full block's events are matched against subscriptions.
+func shareBlocks(setup node.Setup, parts *node.Parts) {
+	setup.Comet.EventBusBufferCapacity = max(setup.Comet.EventBusBufferCapacity, eventsQueued)
+	addRoutes(parts, func(host node.Host, routes *rpc.Routes) {
+		holds := func(height int64) bool {
+			return height >= host.Env.BlockStore.Base() && height <= host.LastBlock().Height
+		}
+		routes.Shortcuts = append(routes.Shortcuts, shareReplies(*newExecutedBlocks(host.Env, holds)))
+	})
 }
 
-func (s *sharedReplies) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if id, q, ok := peek(r); ok && s.encoders[q.method] != nil && s.holds(q.height) {
-		reply := sync.OnceValue(func() []byte { return s.encode(q) })
-		if earlier, found, _ := s.replies.PeekOrAdd(q, reply); found {
-			reply = earlier
-		}
-		if rest := reply(); rest != nil {
-			w.Header().Set("Content-Type", "application/json")
-			w.Header().Set("Cache-Control", "public, max-age=86400")
-			_, _ = fmt.Fprintf(w, replyOpening, id)
-			_, _ = w.Write(rest) // a client that has gone is nobody's loss
-			return
-		}
-		s.replies.Remove(q)
+func shareReplies(blocks executedBlocks) rpc.Shortcut {
+	replies, _ := lru.New[question, func() []byte](repliesKept) // fails only for a size of 0
+	return (&sharedReplies{blocks, replies}).answer
+}
+
+// answer takes a lone call about a block.
+func (s *sharedReplies) answer(_ context.Context, calls []rpctypes.RPCRequest) []rpctypes.RPCResponse {
+	call := calls[0]
+	if len(calls) > 1 || s.encoders[call.Method] == nil {
+		return nil
 	}
-	s.next.ServeHTTP(w, r)
+	height, ok := rpc.Param[int64](call, "height")
+	if !ok || height <= 0 || !s.holds(height) {
+		return nil
+	}
+	q := question{call.Method, height}
+	reply := sync.OnceValue(func() []byte { return s.encode(q) })
+	if earlier, found, _ := s.replies.PeekOrAdd(q, reply); found {
+		reply = earlier
+	}
+	if result := reply(); result != nil {
+		return []rpctypes.RPCResponse{{JSONRPC: "2.0", ID: call.ID, Result: result}}
+	}
+	s.replies.Remove(q)
+	return nil
 }
 
 func (s *sharedReplies) encode(q question) []byte {
@@ -85,7 +95,7 @@ func (s *sharedReplies) encode(q question) []byte {
 	if err != nil || !s.holds(q.height) {
 		return nil
 	}
-	return append(encoded, '}')
+	return encoded
 }
 
 // encoder makes of a route for a height, and of a way to encode its result, what executedBlocks wants.
@@ -97,27 +107,4 @@ func encoder[R any](route func(*rpctypes.Context, *int64) (R, error), encode fun
 		}
 		return encode(result)
 	}
-}
-
-// peek recognises a lone call about a block, and leaves the request to be read again.
-func peek(r *http.Request) (id json.RawMessage, q question, ok bool) {
-	if r.URL.Path != "/" || r.ContentLength <= 0 || r.ContentLength > longestQuestion {
-		return nil, q, false
-	}
-	body, err := io.ReadAll(r.Body)
-	r.Body = io.NopCloser(bytes.NewReader(body))
-	if body = bytes.TrimSpace(body); bytes.HasPrefix(body, []byte("[")) {
-		body = bytes.TrimSuffix(body[1:], []byte("]")) // a batch of one is answered as a single call
-	}
-	var call struct {
-		ID     json.RawMessage
-		Method string
-		Params struct {
-			Height int64 `json:"height,string"`
-		}
-	}
-	if err != nil || !bytes.Contains(body, []byte(`"block`)) || json.Unmarshal(body, &call) != nil || call.ID == nil || string(call.ID) == "null" {
-		return nil, q, false
-	}
-	return call.ID, question{call.Method, call.Params.Height}, call.Params.Height > 0
 }

@@ -1,0 +1,102 @@
+package fast
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	cmtmempool "github.com/cometbft/cometbft/mempool"
+	coretypes "github.com/cometbft/cometbft/rpc/core/types"
+	rpcserver "github.com/cometbft/cometbft/rpc/jsonrpc/server"
+	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
+	cmttypes "github.com/cometbft/cometbft/types"
+
+	"changeover/node"
+	"changeover/node/fast/mempool"
+	"changeover/node/rpc"
+)
+
+// Those that begin with ErrCatchingUp tell a client that another node may do better. Only errUnshared is said of a transaction that was kept.
+var (
+	errUnshared = fmt.Errorf("%w, or cut off: too few validators are known to hold the transaction. "+
+		"It is kept here and may still take effect; send the same bytes to another node too", node.ErrCatchingUp)
+	errAdrift  = fmt.Errorf("%w, or cut off: no block has come lately, so this node cannot judge the transaction, and has not kept it", node.ErrCatchingUp)
+	errCrowded = fmt.Errorf("%w, or cut off: too many clients are waiting for an answer, so this node has not kept the transaction", node.ErrCatchingUp)
+)
+
+const broadcastMethod = "broadcast_tx_sync"
+
+// verdict waits until there is an answer to a broadcast.
+type verdict func() (*coretypes.ResultBroadcastTx, error)
+
+// serveBroadcasts replaces broadcast_tx_sync, however it is called.
+func (m *fastMempool) serveBroadcasts(_ node.Host, routes *rpc.Routes) {
+	routes.Stock[broadcastMethod] = rpcserver.NewRPCFunc(func(call *rpctypes.Context, tx cmttypes.Tx) (*coretypes.ResultBroadcastTx, error) {
+		return m.broadcast(call.Context(), cmttypes.Txs{tx}, func() {})[0]()
+	}, "tx")
+	routes.Shortcuts = append(routes.Shortcuts, inBatches(m.broadcast))
+}
+
+// broadcast does not say yes until a third of the power has a transaction on its disks, or a block has it,
+// so that no quorum can go on without it. It calls beforeWaiting if it has to wait before it returns.
+//
+// A wallet that is refused signs again. So a refusal comes before the transaction is kept, or else only after ShareWait.
+func (m *fastMempool) broadcast(ctx context.Context, txs cmttypes.Txs, beforeWaiting func()) (verdicts []verdict) {
+	asked, patient := time.Now(), true
+	for _, tx := range txs {
+		judged, err := m.judgeTx(ctx, tx, asked, patient, beforeWaiting)
+		patient = patient && err == nil // one that was turned away may be the predecessor of a later one
+		verdicts = append(verdicts, func() (*coretypes.ResultBroadcastTx, error) {
+			if err == nil && judged.IsOK() {
+				err = m.awaitShared(ctx, mempool.IDOf(tx), asked)
+			}
+			if err != nil {
+				return nil, err
+			}
+			return &coretypes.ResultBroadcastTx{Code: judged.Code, Codespace: judged.Codespace, Log: judged.Log, Hash: tx.Hash()}, nil
+		})
+	}
+	return verdicts
+}
+
+// judgeTx keeps a transaction if its verdict is good, and otherwise has shown it to nobody. If patient, it waits for a missing predecessor.
+func (m *fastMempool) judgeTx(ctx context.Context, tx cmttypes.Tx, asked time.Time, patient bool, beforeWaiting func()) (*abci.ResponseCheckTx, error) {
+	if err := m.AdmitTx(); err != nil {
+		return nil, err
+	}
+	if m.Lobby.Full() {
+		return nil, errCrowded
+	}
+	defer m.Lobby.Enter()()
+	ctx, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	if !patient {
+		giveUp()
+	}
+	verdict, err := verdictOf(m.pool.SubmitSince(ctx, tx, asked, beforeWaiting))
+	switch {
+	case errors.Is(err, cmtmempool.ErrTxInCache):
+		return &abci.ResponseCheckTx{}, nil
+	case errors.Is(err, mempool.ErrAhead):
+		return nil, fmt.Errorf("%w, or cut off: %w", node.ErrCatchingUp, err)
+	case err == nil && verdict.IsErr() && m.BlockIsOverdue(): // the state may be old
+		return nil, errAdrift
+	}
+	return verdict, err
+}
+
+func (m *fastMempool) awaitShared(ctx context.Context, id mempool.ID, asked time.Time) error {
+	if m.config.ShareWait == 0 {
+		return nil
+	}
+	defer m.Lobby.Enter()()
+	ctx, cancel := context.WithDeadline(ctx, asked.Add(m.config.ShareWait))
+	defer cancel()
+	err := m.gossip.AwaitSafe(ctx, id)
+	if err != nil && !errors.Is(err, mempool.ErrDropped) {
+		return errUnshared
+	}
+	return err
+}

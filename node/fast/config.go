@@ -1,0 +1,74 @@
+package fast
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	servertypes "github.com/cosmos/cosmos-sdk/server/types"
+	"github.com/spf13/viper"
+
+	"changeover/node/rpc"
+)
+
+// ConfigTemplate is the fast node's section of app.toml, to follow [node.ConfigTemplate].
+const ConfigTemplate = `
+# Each of these five takes the place of a part of CometBFT or the SDK, for the sake of speed. Any may be
+# turned off, and with all of them off this is a standard node. Nodes of every kind share one chain.
+[changeover.fast]
+
+# A mempool that fetches and checks each transaction once, while blocks execute.
+mempool = true
+# Each block is fetched once, and an absent proposer is waited for less.
+consensus = true
+# An index that takes a twentieth of the disk, and is pruned with the blocks. It applies if indexer = "kv".
+tx-index = true
+# A block and its results are encoded once for all the clients that ask.
+rpc = true
+# Signatures are checked once, on other cores, and a block executes while it is voted on.
+execution = true
+
+# With the mempool above, a block that this node proposes is full at this size, whatever the chain would allow, so that
+# an overloaded chain goes on making blocks. It should take the slowest validators about two seconds to execute.
+block-bytes = 2000000
+
+# With the mempool above, broadcast_tx_sync says yes once validators with a third of the power have the transaction on
+# their disks, or a block has it. Word of the first is believed only from peers that config.toml names. If neither comes
+# within this time, which is at most a minute, it gives an error. With 0 it says yes at once, as a stock node does.
+share-wait = "1m"
+`
+
+// Config is the [changeover.fast] section of app.toml. A switch that is missing is on.
+type Config struct {
+	Mempool   bool `mapstructure:"mempool"`
+	Consensus bool `mapstructure:"consensus"`
+	TxIndex   bool `mapstructure:"tx-index"`
+	RPC       bool `mapstructure:"rpc"`
+	// Execution is for the application to obey, by way of fastexec.Wanted.
+	Execution bool `mapstructure:"execution"`
+
+	BlockBytes int           `mapstructure:"block-bytes"`
+	ShareWait  time.Duration `mapstructure:"share-wait"`
+}
+
+// Switches returns the section's settings that turn every replacement on, or off.
+func Switches(on bool) map[string]any {
+	return map[string]any{"mempool": on, "consensus": on, "tx-index": on, "rpc": on, "execution": on}
+}
+
+// ReadConfig refuses a key that it does not know, since a misspelt switch would stay on.
+func ReadConfig(settings servertypes.AppOptions) (Config, error) {
+	config := Config{Mempool: true, Consensus: true, TxIndex: true, RPC: true, Execution: true, BlockBytes: 2_000_000, ShareWait: rpc.LongestHold}
+	section := viper.New()
+	values, _ := settings.Get("changeover.fast").(map[string]any)
+	if err := errors.Join(section.MergeConfigMap(values), section.UnmarshalExact(&config)); err != nil {
+		return config, fmt.Errorf("app.toml, [changeover.fast]: %w", err)
+	}
+	if config.ShareWait < 0 || config.ShareWait > rpc.LongestHold {
+		return config, fmt.Errorf("app.toml, [changeover.fast]: share-wait is %s, and must be from 0 to %s", config.ShareWait, rpc.LongestHold)
+	}
+	if config.BlockBytes < 1000 {
+		return config, fmt.Errorf("app.toml, [changeover.fast]: block-bytes is %d, and must be at least 1000", config.BlockBytes)
+	}
+	return config, nil
+}

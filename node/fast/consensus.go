@@ -1,0 +1,59 @@
+package fast
+
+import (
+	"context"
+	"time"
+
+	"github.com/cometbft/cometbft/blocksync"
+	cmtconsensus "github.com/cometbft/cometbft/consensus"
+	"github.com/cometbft/cometbft/p2p"
+	sm "github.com/cometbft/cometbft/state"
+
+	"changeover/node"
+	"changeover/node/dial"
+	"changeover/node/fast/consensus"
+	"changeover/node/lastblock"
+)
+
+// fastConsensus is CometBFT's state machine, with our gossip and timers around it.
+type fastConsensus struct {
+	node.Host
+	reactor *consensus.Reactor
+}
+
+func newConsensus(host node.Host, held *lastblock.Reactor) node.Consensus {
+	state := host.Env.ConsensusState.(*cmtconsensus.State)
+	consensus.SkipAbsent(state, host.Comet.Config().Consensus.TimeoutPropose, host.Comet.Logger.With("module", "consensus"))
+	return fastConsensus{host, consensus.NewReactor(held, state, host.Comet.BlockStore(), host.Env.PubKey, dial.Listed(host.Comet.Config().P2P))}
+}
+
+func (c fastConsensus) Reactor() p2p.Reactor { return c.reactor }
+
+func (c fastConsensus) Run(ctx context.Context) {
+	if c.skipsBlockSync() {
+		const skipWAL = true // as after any state sync
+		c.reactor.SwitchToConsensus(c.Env.ConsensusState.GetState(), skipWAL)
+	}
+	c.trimLog(ctx)
+}
+
+// skipsBlockSync is true of a node that changesets have just brought near the tip. Block sync would first wait
+// three seconds, and each block made meanwhile must be executed. But consensus fetches blocks one by one, which
+// may not overtake a fast chain, and only block sync can fetch vote extensions.
+func (c fastConsensus) skipsBlockSync() bool {
+	const unhurried = 750 * time.Millisecond
+	return c.JoinedNearTip && c.Comet.Config().Consensus.TimeoutCommit >= unhurried && c.Comet.ConsensusReactor().WaitSync() &&
+		c.Env.ConsensusState.GetState().ConsensusParams.ABCI.VoteExtensionsEnableHeight == 0
+}
+
+// BlockSync returns CometBFT's reactor or, if the node is to skip it, one that only serves peers.
+func (c fastConsensus) BlockSync() *blocksync.Reactor {
+	if !c.skipsBlockSync() {
+		return c.Comet.Switch().Reactor("BLOCKSYNC").(*blocksync.Reactor)
+	}
+	state := c.Env.ConsensusState.GetState()
+	reader := sm.NewBlockExecutor(c.Env.StateStore, c.Comet.Logger, nil, nil, nil, c.Comet.BlockStore()) // serving only reads its store
+	serving := blocksync.NewReactor(state, reader, c.Comet.BlockStore(), false, blocksync.NopMetrics(), state.LastBlockHeight)
+	serving.SetLogger(c.Comet.Logger.With("module", "blocksync"))
+	return serving
+}

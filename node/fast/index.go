@@ -1,0 +1,68 @@
+package fast
+
+import (
+	"context"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	cmtconfig "github.com/cometbft/cometbft/config"
+	sm "github.com/cometbft/cometbft/state"
+	cmttypes "github.com/cometbft/cometbft/types"
+
+	"changeover/node"
+	"changeover/node/fast/txindex"
+	"changeover/node/txsearch"
+)
+
+// replaceIndex puts package txindex in the place of the kv index.
+func replaceIndex(setup node.Setup, parts *node.Parts, retainedBlocks int64) {
+	setup.Comet.TxIndex, setup.Comet.Storage = &cmtconfig.TxIndexConfig{Indexer: "null"}, cmtconfig.DefaultStorageConfig() // ours reads the results
+	app := &indexedApp{Application: parts.App}
+	parts.App = app
+	parts.Index = func(host node.Host) (txsearch.Index, error) {
+		db, err := setup.Data.CometDB(&cmtconfig.DBContext{ID: "index", Config: setup.Comet})
+		if err != nil {
+			return nil, err
+		}
+		app.index, err = txindex.Open(db, storedBlocks{host.Env.BlockStore, host.Env.StateStore, host.LastBlock().Height}, retainedBlocks)
+		return app.index, err
+	}
+}
+
+// indexedApp tells the index of a block before any mempool lets go of its transactions, so that each is always in one of them.
+type indexedApp struct {
+	abci.Application
+	index *txindex.Index // nil while blocks are replayed at the start
+
+	block   *abci.RequestFinalizeBlock
+	results *abci.ResponseFinalizeBlock
+}
+
+func (a *indexedApp) FinalizeBlock(ctx context.Context, req *abci.RequestFinalizeBlock) (_ *abci.ResponseFinalizeBlock, err error) {
+	a.block = req
+	a.results, err = a.Application.FinalizeBlock(ctx, req)
+	return a.results, err
+}
+
+func (a *indexedApp) Commit(ctx context.Context, req *abci.RequestCommit) (*abci.ResponseCommit, error) {
+	res, err := a.Application.Commit(ctx, req)
+	if err == nil && a.index != nil {
+		a.index.Add(a.block.Height, a.block.Txs, a.results)
+	}
+	return res, err
+}
+
+type storedBlocks struct {
+	sm.BlockStore
+	states   sm.Store
+	executed int64
+}
+
+func (s storedBlocks) Executed() int64 { return s.executed }
+
+func (s storedBlocks) Load(height int64) (cmttypes.Txs, *abci.ResponseFinalizeBlock) {
+	results, err := s.states.LoadFinalizeBlockResponse(height)
+	if block := s.LoadBlock(height); block != nil && err == nil {
+		return block.Txs, results
+	}
+	return nil, nil
+}

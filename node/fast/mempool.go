@@ -1,0 +1,158 @@
+package fast
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"sync"
+	"time"
+
+	errorsmod "cosmossdk.io/errors"
+	"cosmossdk.io/log"
+	abci "github.com/cometbft/cometbft/abci/types"
+	cmtconfig "github.com/cometbft/cometbft/config"
+	cmtmempool "github.com/cometbft/cometbft/mempool"
+	"github.com/cometbft/cometbft/p2p"
+	cmttypes "github.com/cometbft/cometbft/types"
+	"github.com/cosmos/cosmos-sdk/baseapp"
+	sdkmempool "github.com/cosmos/cosmos-sdk/types/mempool"
+
+	"changeover/node"
+	"changeover/node/dial"
+	"changeover/node/disk"
+	"changeover/node/fast/mempool"
+	"changeover/x/changeover/types"
+)
+
+// partingTimeout bounds the care that a node takes of its pool when it stops.
+const partingTimeout = time.Second
+
+// fastMempool is package mempool as the node uses it.
+type fastMempool struct {
+	*cmtmempool.NopMempool
+	node.Host
+	config  Config
+	log     log.Logger
+	pool    *mempool.Pool
+	gossip  *mempool.Reactor
+	leaving mempool.Departure
+}
+
+// replaceMempool also takes the application out from under CometBFT's lock, which only that mempool needs.
+func replaceMempool(setup node.Setup, parts *node.Parts, config Config) error {
+	built, ok := setup.App.(interface{ GetBaseApp() *baseapp.BaseApp })
+	if !ok {
+		return errors.New("the application must embed the SDK's BaseApp")
+	}
+	if _, none := built.GetBaseApp().Mempool().(sdkmempool.NoOpMempool); !none {
+		return errors.New("the application has a mempool of its own, which would be left empty: " +
+			"turn this off, or set max-txs = -1 under [mempool] and do not call SetMempool")
+	}
+	limits, timers := setup.Comet.Mempool, setup.Comet.Consensus
+	limits.Type = cmtconfig.MempoolTypeNop
+	timers.CreateEmptyBlocks, timers.CreateEmptyBlocksInterval = true, 0 // CometBFT could not tell when there is something to put in one
+	pool, err := mempool.New(built.GetBaseApp(), setup.Codec,
+		mempool.Limits{Txs: limits.Size, Bytes: int(limits.MaxTxsBytes), TxBytes: limits.MaxTxBytes, BlockBytes: config.BlockBytes})
+	if err != nil {
+		return err
+	}
+	m := &fastMempool{config: config, log: setup.Log, pool: pool}
+	parts.App = share(parts.App, pool)
+	parts.Mempool = func(host node.Host) (node.Mempool, error) { return m, m.open(host, setup.Data.Path(disk.PendingTxs)) }
+	addRoutes(parts, m.serveBroadcasts)
+	return nil
+}
+
+// open starts the pool on the state that the node has, and connects it.
+func (m *fastMempool) open(host node.Host, logPath string) error {
+	m.Host = host
+	m.gossip = mempool.NewReactor(m.pool, mempool.Gossip{
+		Interval: min(max(host.Comet.Config().Consensus.TimeoutCommit/12, 2*time.Millisecond), 60*time.Millisecond),
+		Silent:   !host.Comet.Config().Mempool.Broadcast,
+		Ready:    func() bool { return host.AdmitTx() == nil },
+		Listed:   dial.Listed(host.Comet.Config().P2P),
+	})
+	m.pool.OpenLog(logPath)
+	state, err := m.Env.StateStore.Load()
+	if err != nil || state.LastBlockHeight == 0 {
+		return err
+	}
+	return m.pool.Committed(state.LastBlockHeight, state.LastBlockTime, nil, nil)
+}
+
+// Run looks after the pool, and gives it back what an earlier process held.
+func (m *fastMempool) Run(ctx context.Context) {
+	var tending sync.WaitGroup
+	defer tending.Wait()
+	tending.Go(func() { m.pool.Tend(ctx) })
+	m.gossip.KeepLog(ctx, func(err error) { m.log.Error("Cannot write the log of waiting transactions", "err", err) })
+}
+
+func (m *fastMempool) HandOn() {
+	ctx, cancel := context.WithTimeout(context.Background(), partingTimeout)
+	defer cancel()
+	m.gossip.HandOn(ctx)
+}
+
+func (m *fastMempool) Reactor() p2p.Reactor { return m.gossip }
+
+func (m *fastMempool) Open() bool { return m.pool.Open() }
+
+func (m *fastMempool) Restored() bool { return m.pool.Restored() }
+
+func (m *fastMempool) Admitted(key cmttypes.TxKey) bool {
+	return m.pool.Holds(binary.BigEndian.Uint64(key[:]))
+}
+
+func (m *fastMempool) MayHaveRun(tx []byte) bool { return m.pool.MayHaveRun(tx) }
+
+func (m *fastMempool) SubmitHeartbeat(tx []byte) error {
+	if err := m.pool.Submit(tx); !errors.Is(err, cmtmempool.ErrTxInCache) {
+		return err
+	}
+	return nil
+}
+
+func (m *fastMempool) Follow(duty types.QueryDutyResponse) {
+	m.gossip.Entrust(types.AddressOf(m.Env.PubKey.Address()), types.SetOf(duty.Seated), types.SetOf(duty.Armed))
+}
+
+func (m *fastMempool) Drained(released bool) bool { return m.leaving.Update(released, m.pool) }
+
+func (m *fastMempool) CheckTx(tx cmttypes.Tx, callback func(*abci.ResponseCheckTx), _ cmtmempool.TxInfo) error {
+	verdict, err := verdictOf(m.pool.Submit(tx))
+	if err == nil && callback != nil {
+		callback(verdict)
+	}
+	return err
+}
+
+// verdictOf puts the application's refusal where clients look for it.
+func verdictOf(err error) (*abci.ResponseCheckTx, error) {
+	var invalid mempool.Invalid
+	if !errors.As(err, &invalid) {
+		return &abci.ResponseCheckTx{}, err
+	}
+	codespace, code, log := errorsmod.ABCIInfo(invalid.Unwrap(), false)
+	return &abci.ResponseCheckTx{Codespace: codespace, Code: code, Log: log}, nil
+}
+
+func (m *fastMempool) ReapMaxTxs(limit int) cmttypes.Txs {
+	txs := m.pool.Txs()
+	if limit >= 0 {
+		txs = txs[:min(limit, len(txs))]
+	}
+	return cmttypes.ToTxs(txs)
+}
+
+func (m *fastMempool) Size() int {
+	count, _ := m.pool.Size()
+	return count
+}
+
+func (m *fastMempool) SizeBytes() int64 {
+	_, bytes := m.pool.Size()
+	return int64(bytes)
+}
+
+func (m *fastMempool) Flush() { m.pool.Flush() }

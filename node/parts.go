@@ -1,0 +1,138 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"cosmossdk.io/log"
+	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cometbft/cometbft/blocksync"
+	cmtconfig "github.com/cometbft/cometbft/config"
+	"github.com/cometbft/cometbft/mempool"
+	cmtnode "github.com/cometbft/cometbft/node"
+	"github.com/cometbft/cometbft/p2p"
+	rpccore "github.com/cometbft/cometbft/rpc/core"
+	cmttypes "github.com/cometbft/cometbft/types"
+	"github.com/cosmos/cosmos-sdk/codec"
+	servertypes "github.com/cosmos/cosmos-sdk/server/types"
+
+	"changeover/internal/lobby"
+	"changeover/node/disk"
+	"changeover/node/lastblock"
+	"changeover/node/rpc"
+	"changeover/node/txsearch"
+	"changeover/x/changeover/types"
+)
+
+// This file is the whole of the seam between the standard node and package fast.
+
+// Setup is what [Options.Replace] is given, before CometBFT is built.
+type Setup struct {
+	App      servertypes.Application
+	Settings servertypes.AppOptions
+	// Comet is a copy of config.toml, which CometBFT will be given. What is replaced is turned off here.
+	Comet *cmtconfig.Config
+	Codec codec.Codec
+	Data  *disk.Data
+	Log   log.Logger
+}
+
+// Parts take the place of CometBFT's own. Each that is nil leaves CometBFT's where it is.
+// The functions are called once CometBFT is built, and before it starts.
+type Parts struct {
+	// App is Setup.App as CometBFT is to call it. It may be a [SharedApp].
+	App     abci.Application
+	Mempool func(Host) (Mempool, error)
+	Index   func(Host) (txsearch.Index, error)
+	// Consensus is given CometBFT's reactor, within the hold on the old set's last block.
+	Consensus func(Host, *lastblock.Reactor) Consensus
+	// Routes may edit what the RPC is about to serve.
+	Routes func(Host, *rpc.Routes)
+	// Stopped is called after CometBFT has stopped, and before the application is closed.
+	Stopped func()
+}
+
+// Host is the node as a part sees it.
+type Host struct {
+	Comet *cmtnode.Node
+	// Env reaches CometBFT's own parts.
+	Env *rpccore.Environment
+	// JoinedNearTip is set if changesets have just brought the node to within a few blocks of the tip.
+	JoinedNearTip bool
+	// LastBlock returns the last that was committed.
+	LastBlock func() Block
+	// AdmitTx returns an error that begins with [ErrCatchingUp] while the node cannot judge a transaction.
+	AdmitTx func() error
+	// BlockIsOverdue reports whether the chain may have gone on without this node.
+	BlockIsOverdue func() bool
+	// Lobby bounds the clients whose answers are held back.
+	Lobby *lobby.Lobby
+}
+
+// Block is one that the node has committed. Its times are known only if this process executed it.
+type Block struct {
+	Height int64
+	Time   time.Time
+	// Committed is by this machine's steady clock, which no skew affects.
+	Committed time.Time
+}
+
+// SharedApp is an application that does its own locking, so that CometBFT need not make all callers take turns.
+type SharedApp interface {
+	abci.Application
+	// QueryTurn is called before each query of a client's, and done after it.
+	QueryTurn(path string) (done func())
+	// Simulation is called before each simulation that comes by gRPC, and done after it.
+	Simulation(tx []byte) (done func())
+}
+
+// Mempool holds the transactions that wait for a block.
+type Mempool interface {
+	// Mempool is what CometBFT's RPC handlers use.
+	mempool.Mempool
+	Reactor() p2p.Reactor
+	// Run lasts from CometBFT's start until ctx ends.
+	Run(ctx context.Context)
+	// Open reports whether it has a state to check transactions against.
+	Open() bool
+	// Restored reports whether it has taken back all that it will of what an earlier process held.
+	Restored() bool
+	// Admitted reports whether it has lately found a transaction valid, which was therefore in no block before then.
+	Admitted(cmttypes.TxKey) bool
+	// MayHaveRun reports whether the state leaves it open that some block ran a transaction.
+	MayHaveRun(tx []byte) bool
+	SubmitHeartbeat(tx []byte) error
+	// Follow is told after each block what the chain says of this validator and its set.
+	Follow(types.QueryDutyResponse)
+	// Drained is told after each block whether the chain has released this validator. It returns true
+	// once the transactions that it held at that moment have gone.
+	Drained(released bool) bool
+	// HandOn gives peers what they lack, before a clean stop.
+	HandOn()
+}
+
+// Consensus is what carries blocks and votes between nodes.
+type Consensus interface {
+	Reactor() p2p.Reactor
+	BlockSync() *blocksync.Reactor
+	// Run lasts from CometBFT's start until ctx ends.
+	Run(ctx context.Context)
+}
+
+// stockConsensus is CometBFT's own.
+type stockConsensus struct {
+	comet *cmtnode.Node
+	held  *lastblock.Reactor
+}
+
+func useStockConsensus(host Host, held *lastblock.Reactor) Consensus {
+	return stockConsensus{host.Comet, held}
+}
+
+func (c stockConsensus) Reactor() p2p.Reactor { return c.held }
+
+func (c stockConsensus) BlockSync() *blocksync.Reactor {
+	return c.comet.Switch().Reactor("BLOCKSYNC").(*blocksync.Reactor)
+}
+
+func (stockConsensus) Run(context.Context) {}

@@ -1,0 +1,57 @@
+package rpc
+
+import (
+	"context"
+	"net"
+	"net/http"
+
+	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
+)
+
+// idlePipes is about as many calls as the SDK's services make at once.
+const idlePipes = 64
+
+// Client lets the SDK's services ask the same routes as any client, even if the RPC has no address.
+func (s *Server) Client() (*rpchttp.HTTP, error) {
+	transport := &http.Transport{DialContext: s.inProcess.dial, MaxIdleConnsPerHost: idlePipes}
+	return rpchttp.NewWithClient("http://self", "/websocket", &http.Client{Transport: transport})
+}
+
+// pipes is a listener for connections from within the process.
+type pipes struct {
+	dialled chan net.Conn
+	open    context.Context
+	close   context.CancelFunc
+}
+
+func newPipes() *pipes {
+	p := &pipes{dialled: make(chan net.Conn)}
+	p.open, p.close = context.WithCancel(context.Background())
+	return p
+}
+
+func (p *pipes) dial(context.Context, string, string) (net.Conn, error) {
+	client, server := net.Pipe()
+	select {
+	case p.dialled <- server:
+		return client, nil
+	case <-p.open.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+func (p *pipes) Accept() (net.Conn, error) {
+	select {
+	case conn := <-p.dialled:
+		return conn, nil
+	case <-p.open.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+func (p *pipes) Close() error {
+	p.close()
+	return nil
+}
+
+func (*pipes) Addr() net.Addr { return &net.UnixAddr{Net: "pipe"} }

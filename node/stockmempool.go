@@ -1,0 +1,140 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"maps"
+	"time"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cometbft/cometbft/mempool"
+	"github.com/cometbft/cometbft/p2p"
+	mempoolproto "github.com/cometbft/cometbft/proto/tendermint/mempool"
+	cmttypes "github.com/cometbft/cometbft/types"
+
+	"changeover/internal/recent"
+	"changeover/internal/wait"
+	"changeover/node/heartbeat"
+	"changeover/x/changeover/types"
+)
+
+const (
+	// passedOver is how many blocks may leave out the oldest transaction before peers are taken to lack it.
+	passedOver = 2
+	// resentBytes bounds what each peer is then sent.
+	resentBytes = 1 << 20
+	// admissionsKept is many minutes of the busiest chain that this mempool can carry.
+	admissionsKept = 100_000
+)
+
+// stockMempool is CometBFT's own, with a lane for heartbeats beside it.
+type stockMempool struct {
+	mempool.Mempool
+	host     Host
+	reactor  *heartbeat.Reactor
+	admitted *recent.Set[cmttypes.TxKey]
+	owed     map[cmttypes.TxKey]bool // nil until the chain releases this validator
+}
+
+// useStockMempool fills in parts that name no other.
+func (p *Parts) useStockMempool() {
+	admitted := recent.New[cmttypes.TxKey](admissionsKept)
+	lane := heartbeat.NewLane(admissions{p.App, admitted})
+	p.App = lane
+	p.Mempool = func(host Host) (Mempool, error) {
+		stock, floods := host.Comet.MempoolReactor().(*mempool.Reactor)
+		if !floods {
+			return nil, errors.New(`config.toml, [mempool]: heartbeats travel on the mempool's channel, so type must be "flood"`)
+		}
+		reactor := heartbeat.NewReactor(stock, lane, host.Env.ProxyAppMempool)
+		return &stockMempool{Mempool: host.Comet.Mempool(), host: host, reactor: reactor, admitted: admitted}, nil
+	}
+}
+
+// admissions notes what the application lets into the mempool, which cannot be asked for one transaction.
+type admissions struct {
+	abci.Application
+	admitted *recent.Set[cmttypes.TxKey]
+}
+
+func (a admissions) CheckTx(ctx context.Context, req *abci.RequestCheckTx) (*abci.ResponseCheckTx, error) {
+	res, err := a.Application.CheckTx(ctx, req)
+	if err == nil && res.IsOK() && req.Type == abci.CheckTxType_New {
+		a.admitted.Add(cmttypes.Tx(req.Tx).Key())
+	}
+	return res, err
+}
+
+func (m *stockMempool) Reactor() p2p.Reactor { return m.reactor }
+
+// Open is false until a block is committed: till then the SDK checks as at height 0, and calls every signature false.
+func (m *stockMempool) Open() bool { return !m.host.LastBlock().Committed.IsZero() }
+
+func (m *stockMempool) SubmitHeartbeat(tx []byte) error { return m.reactor.Submit(tx) }
+
+// Run sends the oldest transactions again when blocks pass them over. CometBFT sends each once, and a peer that
+// was catching up drops it. After a handoff only old validators might then hold it, and they propose no more.
+func (m *stockMempool) Run(ctx context.Context) {
+	if !m.host.Comet.Config().Mempool.Broadcast {
+		return
+	}
+	var oldest cmttypes.Tx
+	var since int64
+	for wait.Sleep(ctx, 250*time.Millisecond) {
+		front, height := m.ReapMaxTxs(1), m.host.LastBlock().Height
+		switch {
+		case len(front) == 0:
+			oldest = nil
+		case !bytes.Equal(front[0], oldest):
+			oldest, since = front[0], height
+		case height >= since+passedOver:
+			since = height
+			m.resend(m.ReapMaxBytesMaxGas(resentBytes+cmttypes.ComputeProtoSizeForTxs(front[:1]), -1))
+		}
+	}
+}
+
+func (m *stockMempool) resend(txs cmttypes.Txs) {
+	for _, peer := range m.host.Comet.Switch().Peers().List() {
+		go func() {
+			for _, tx := range txs {
+				if !peer.Send(p2p.Envelope{ChannelID: mempool.MempoolChannel, Message: &mempoolproto.Txs{Txs: [][]byte{tx}}}) {
+					return
+				}
+			}
+		}()
+	}
+}
+
+func (m *stockMempool) Drained(released bool) bool {
+	switch {
+	case !released:
+		m.owed = nil
+	case m.owed == nil:
+		m.owed = m.keys()
+	case len(m.owed) > 0:
+		held := m.keys()
+		maps.DeleteFunc(m.owed, func(key cmttypes.TxKey, _ bool) bool { return !held[key] })
+	}
+	return released && len(m.owed) == 0
+}
+
+func (m *stockMempool) keys() map[cmttypes.TxKey]bool {
+	keys := map[cmttypes.TxKey]bool{}
+	for _, tx := range m.ReapMaxTxs(-1) {
+		keys[tx.Key()] = true
+	}
+	return keys
+}
+
+func (m *stockMempool) Admitted(key cmttypes.TxKey) bool { return m.admitted.Has(key) }
+
+// Restored is true from the start, since CometBFT's mempool keeps nothing on disk.
+func (*stockMempool) Restored() bool { return true }
+
+// MayHaveRun is more than CometBFT's mempool can tell.
+func (*stockMempool) MayHaveRun([]byte) bool { return true }
+
+func (*stockMempool) Follow(types.QueryDutyResponse) {}
+func (*stockMempool) HandOn()                        {}

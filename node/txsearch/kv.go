@@ -1,0 +1,153 @@
+package txsearch
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cometbft/cometbft/libs/pubsub/query"
+	sm "github.com/cometbft/cometbft/state"
+	"github.com/cometbft/cometbft/state/indexer"
+	"github.com/cometbft/cometbft/state/txindex"
+	cmttypes "github.com/cometbft/cometbft/types"
+
+	"changeover/internal/wait"
+)
+
+const (
+	// unsettled is more blocks than CometBFT can have begun to index and not finished.
+	unsettled = 10
+	// indexingTime is how long a search waits for the last block to be indexed.
+	indexingTime = time.Second
+)
+
+// KV is CometBFT's kv index. CometBFT indexes a block once, some time after it is committed, so a
+// crash leaves a hole for good. KV fills holes in, and keeps track of which blocks are indexed.
+type KV struct {
+	txs      txindex.TxIndexer
+	events   indexer.BlockIndexer
+	blocks   sm.BlockStore
+	states   sm.Store
+	executed func() int64
+	started  int64 // the last block that was executed before CometBFT began to run
+
+	first   atomic.Int64 // from which every block is indexed
+	filling atomic.Bool
+
+	mu   sync.Mutex
+	last int64
+}
+
+// NewKV is called before CometBFT starts. The indexers must not be those that CometBFT writes through, which
+// are not safe for two writers, but others on the same database. executed returns the node's last block.
+func NewKV(txs txindex.TxIndexer, events indexer.BlockIndexer, blocks sm.BlockStore, states sm.Store, executed func() int64) *KV {
+	x := &KV{txs: txs, events: events, blocks: blocks, states: states, executed: executed, started: executed(), last: executed()}
+	x.first.Store(x.started + 1)
+	x.filling.Store(true)
+	return x
+}
+
+// Run goes back through the blocks from before this start, as far as they are indexed or can be.
+func (x *KV) Run(ctx context.Context, report func(error)) {
+	defer x.filling.Store(false)
+	for height := x.started; height > 0 && ctx.Err() == nil; height-- {
+		if begun := x.begun(height); !begun || height > x.started-unsettled && !x.finished(height) {
+			if done, err := x.index(height); err != nil {
+				report(err)
+				return
+			} else if !done {
+				return
+			}
+		}
+		x.first.Store(height)
+	}
+}
+
+// begun is true of a block whose own events are indexed. Its transactions come next, all at once.
+func (x *KV) begun(height int64) bool {
+	has, err := x.events.Has(height)
+	return has && err == nil
+}
+
+func (x *KV) finished(height int64) bool {
+	if !x.begun(height) {
+		return false
+	}
+	block := x.blocks.LoadBlock(height)
+	if block == nil { // pruned, long after it was indexed
+		return true
+	}
+	for _, tx := range block.Txs { // any but a repeat, which is filed at its other place, tells of them all
+		if found, _ := x.txs.Get(tx.Hash()); found == nil || found.Height == height {
+			return found != nil
+		}
+	}
+	return true
+}
+
+// index does nothing about a block whose results the node does not have.
+func (x *KV) index(height int64) (done bool, _ error) {
+	results, _ := x.states.LoadFinalizeBlockResponse(height)
+	block := x.blocks.LoadBlock(height)
+	if results == nil || block == nil || len(results.TxResults) != len(block.Txs) {
+		return false, nil
+	}
+	batch := txindex.NewBatch(int64(len(block.Txs)))
+	for i, tx := range block.Txs {
+		batch.Ops[i] = &abci.TxResult{Height: height, Index: uint32(i), Tx: tx, Result: *results.TxResults[i]}
+	}
+	if err := x.txs.AddBatch(batch); err != nil {
+		return false, err
+	}
+	return true, x.events.Index(cmttypes.EventDataNewBlockEvents{Height: height, Events: results.Events, NumTxs: int64(len(block.Txs))})
+}
+
+// lastIndexed goes by CometBFT's indexing one block after another.
+func (x *KV) lastIndexed(executed int64) int64 {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	for height := executed; height > max(x.last, executed-unsettled); height-- {
+		if x.finished(height) {
+			x.last = height
+		}
+	}
+	return x.last
+}
+
+// settled waits a little for the last block to be indexed, and returns what is.
+func (x *KV) settled(ctx context.Context) (Span, error) {
+	executed := x.executed()
+	ctx, cancel := context.WithTimeout(ctx, indexingTime)
+	defer cancel()
+	for x.lastIndexed(executed) < executed && wait.Sleep(ctx, 10*time.Millisecond) {
+		continue
+	}
+	filling := x.filling.Load()
+	indexed := Span{x.first.Load(), x.lastIndexed(executed)}
+	if indexed.Last < executed-1 || filling && indexed.First > max(1, x.started-unsettled) {
+		return indexed, ErrFilling
+	}
+	return indexed, nil
+}
+
+// Tx implements [Index].
+func (x *KV) Tx(ctx context.Context, hash []byte) (*abci.TxResult, Span, error) {
+	searched, unfilled := x.settled(ctx)
+	found, err := x.txs.Get(hash)
+	if found != nil || err != nil {
+		return found, searched, err
+	}
+	return nil, searched, unfilled
+}
+
+// Txs implements [Index].
+func (x *KV) Txs(ctx context.Context, q *query.Query) ([]*abci.TxResult, error) {
+	return x.txs.Search(ctx, q)
+}
+
+// Blocks implements [Index].
+func (x *KV) Blocks(ctx context.Context, q *query.Query) ([]int64, error) {
+	return x.events.Search(ctx, q)
+}
