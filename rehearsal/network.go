@@ -27,6 +27,7 @@ import (
 	"changeover/rehearsal/machine"
 	"changeover/rehearsal/process"
 	"changeover/rehearsal/scenario"
+	"changeover/rehearsal/stranger"
 	"changeover/rehearsal/votelog"
 	"changeover/rehearsal/wire"
 	"changeover/relay"
@@ -127,6 +128,9 @@ func Prepare(ctx context.Context, s scenario.Scenario, options Options) (_ *Netw
 		}
 	}()
 
+	if err := stranger.CheckNames(s.Strangers.Attacks); err != nil {
+		return nil, err
+	}
 	if n.binaries, err = findBinaries(options, s); err != nil {
 		return nil, err
 	}

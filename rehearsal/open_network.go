@@ -15,6 +15,7 @@ func strangerConfig(n *Network, p *layout.Process) stranger.Config {
 	chain := n.Layout.Chain
 	config := stranger.Config{
 		Name: p.Name, RecordDir: record.Dir(n.out), BehaviourFile: n.BehaviourPath(p),
+		Only:    n.Scenario.Strangers.Attacks,
 		Address: p.OwnAddress(), Keys: [2][]byte{p.AccountKey().Key, p.SpareAccountKey().Key},
 		ChainID: chain.ID, Denom: chain.Denom, GasPrice: layout.GasPrice,
 	}

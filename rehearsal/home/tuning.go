@@ -72,8 +72,8 @@ type Public struct {
 // CometBFT's usual limit unless the load needs more, so that they can reach it with few connections.
 func PublicFor(s scenario.Scenario) Public {
 	const connectionsPerStranger, usualRPCLimit = 3, 900
-	if s.Strangers == 0 {
+	if s.Strangers.Count == 0 {
 		return Public{}
 	}
-	return Public{ExtraPeers: connectionsPerStranger * s.Strangers, RPCConnections: max(usualRPCLimit, int(5*s.Load.Rate))}
+	return Public{ExtraPeers: connectionsPerStranger * s.Strangers.Count, RPCConnections: max(usualRPCLimit, int(5*s.Load.Rate))}
 }

@@ -68,7 +68,7 @@ func New(s scenario.Scenario, hosts ...Host) *Layout {
 	for i := range s.Links.Watchers {
 		l.add(&Process{Name: name("watcher", i), Role: Watcher, Index: i})
 	}
-	for i := range s.Strangers {
+	for i := range s.Strangers.Count {
 		l.add(&Process{Name: name("stranger", i), Role: Stranger, Index: i})
 	}
 	for i := range loadClients(s) {

@@ -33,7 +33,7 @@ func Parse(text string, settings ...string) (Scenario, error) {
 		Links:     readLinks(file.table("links")),
 		Couriers:  readCouriers(file.table("couriers")),
 		Relayers:  readRelayers(file),
-		Strangers: get(file.table("strangers"), "count", 0, asCount),
+		Strangers: readStrangers(file.table("strangers")),
 		Load:      readLoad(file.table("load")),
 		Expect:    get(file.table("expect"), "outcome", Switched, oneOf(Switched, Waiting, Stalled)),
 	}
@@ -120,6 +120,10 @@ func readCouriers(t *table) Couriers {
 	}
 }
 
+func readStrangers(t *table) Crowd {
+	return Crowd{Count: get(t, "count", 0, asCount), Attacks: get(t, "attacks", nil, listOf(asString))}
+}
+
 func readRelayers(file *table) []RelayerGroup {
 	tables := file.tables("relayers")
 	if !file.has("relayers") {
@@ -172,7 +176,7 @@ func (s Scenario) check() error {
 	refuse(s.Load.Burst.For > s.Load.Burst.Every,
 		"load.burst: a burst of %s does not fit into every %s", s.Load.Burst.For, s.Load.Burst.Every)
 	refuse(len(s.Plan.Route) == 0, "plan.route: names no handoff")
-	refuse(s.Uses(Attack) && s.Strangers == 0, "strangers.count: an attack needs at least one")
+	refuse(s.Uses(Attack) && s.Strangers.Count == 0, "strangers.count: an attack needs at least one")
 	refuse(s.Chain.StockSentries && s.Chain.Sentries == 0, "chain.stock_sentries: there are no sentries")
 	for i, f := range s.Faults {
 		onChain := slices.Contains([]Group{OldNodes, NewNodes, Sentries}, f.Who.Group)

@@ -14,17 +14,16 @@ import (
 
 // Scenario is one rehearsal: a network, its load, and what goes wrong.
 type Scenario struct {
-	Name     string
-	Seed     int64
-	Limit    time.Duration // the run fails if it isn't over by then
-	Chain    Chain
-	Hub      Hub
-	Plan     Plan
-	Links    Links
-	Couriers Couriers
-	Relayers []RelayerGroup
-	// Strangers is how many anonymous peers the chain has.
-	Strangers int
+	Name      string
+	Seed      int64
+	Limit     time.Duration // the run fails if it isn't over by then
+	Chain     Chain
+	Hub       Hub
+	Plan      Plan
+	Links     Links
+	Couriers  Couriers
+	Relayers  []RelayerGroup
+	Strangers Crowd
 	Load      Load
 	Faults    []Fault
 	Expect    Outcome
@@ -104,6 +103,12 @@ type Links struct {
 type Couriers struct {
 	Count int
 	Links bool // false: they serve the hub alone
+}
+
+// Crowd describes the strangers: anonymous peers of the chain, with no stake.
+type Crowd struct {
+	Count   int
+	Attacks []string // by name, those that an attack is made of; none means all
 }
 
 // RelayerGroup is a number of like relayers.

@@ -2,7 +2,6 @@ package stranger
 
 import (
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/cometbft/cometbft/crypto/ed25519"
@@ -17,10 +16,8 @@ func forgeHeartbeats(r *peerRaid) {
 	r.every(200*time.Millisecond, func() {
 		known := r.campaign.scout.latest.Load()
 		validator := noise(20)
-		if members := slices.Concat(known.status.Next, known.status.Seated); len(members) > 0 && rand.IntN(2) == 0 {
-			if key := members[rand.IntN(len(members))].PubKey.Ed25519; len(key) == ed25519.PubKeySize {
-				validator = ed25519.PubKey(key).Address()
-			}
+		if rand.IntN(2) == 0 {
+			validator = ed25519.PubKey(known.anyValidator()).Address()
 		}
 		tx, err := changeovertypes.HeartbeatTx(&changeovertypes.MsgHeartbeat{
 			Validator: sdk.AccAddress(validator).String(), PlanId: known.status.Changeover.Id,

@@ -1,5 +1,11 @@
 package stranger
 
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
 // An attack has exactly one of the four functions, which runs for as long as its raid does.
 type attack struct {
 	name string
@@ -28,6 +34,9 @@ var attacks = []*attack{
 
 	{name: "invented-keys", asPeer: inventKeys},
 	{name: "crowded-witness", asPeer: crowdTheWitness, brief: true},
+	{name: "forged-calls", asPeer: forgeCalls, brief: true},
+	{name: "stale-calls", asPeer: replayCalls},
+	{name: "forged-receipts", asPeer: forgeReceipts},
 	{name: "archive-requests", asPeer: pesterTheArchive},
 	{name: "false-swarm", asPeer: announceAFalseSwarm},
 
@@ -53,4 +62,22 @@ var attacks = []*attack{
 	{name: "rpc-queries", onRPC: askCostlyQuestions},
 	{name: "rpc-broadcasts", onRPC: broadcastJunk},
 	{name: "rpc-subscriptions", onRPC: takeAllSubscriptions},
+}
+
+// Attacks lists the name of every attack.
+func Attacks() (names []string) {
+	for _, a := range attacks {
+		names = append(names, a.name)
+	}
+	return names
+}
+
+// CheckNames reports the first name that is no attack's.
+func CheckNames(names []string) error {
+	for _, name := range names {
+		if !slices.Contains(Attacks(), name) {
+			return fmt.Errorf("strangers.attacks: there is no %q; the choices are %s", name, strings.Join(Attacks(), ", "))
+		}
+	}
+	return nil
 }

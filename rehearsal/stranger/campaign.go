@@ -2,6 +2,7 @@ package stranger
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -46,7 +47,7 @@ func (c *campaign) besiege(ctx context.Context, node Node) {
 	var all sync.WaitGroup
 	var asPeer []*attack
 	for _, a := range attacks {
-		if a.heavy && c.band.Rank >= heavyAttackers || a.onSwarm != nil && node.Swarm == "" {
+		if !c.makes(a, node) {
 			continue
 		}
 		c.tally.add(a.name, 0)
@@ -63,6 +64,11 @@ func (c *campaign) besiege(ctx context.Context, node Node) {
 	}
 	newSiege(c, node, asPeer).run(ctx)
 	all.Wait()
+}
+
+func (c *campaign) makes(a *attack, on Node) bool {
+	chosen := len(c.Only) == 0 || slices.Contains(c.Only, a.name)
+	return chosen && (!a.heavy || c.band.Rank < heavyAttackers) && (a.onSwarm == nil || on.Swarm != "")
 }
 
 func (c *campaign) awaitListener(ctx context.Context, address string) bool {

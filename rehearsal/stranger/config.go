@@ -6,6 +6,9 @@ type Config struct {
 	RecordDir     string
 	BehaviourFile string
 
+	// Only has the names of the attacks to make, unless that is all of them.
+	Only []string
+
 	// Address is where it connects from, to nodes that it reaches over loopback.
 	Address string
 	// Keys are those of its two funded accounts.

@@ -6,9 +6,11 @@ import (
 	"encoding/json"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/cometbft/cometbft/crypto/ed25519"
 	"github.com/cosmos/gogoproto/proto"
 
 	"changeover/internal/wait"
@@ -27,6 +29,24 @@ type intelligence struct {
 	status  changeovertypes.QueryStatusResponse
 	height  int64
 	appHash []byte // after that height
+}
+
+// validators lists the keys of the next set, and of the seated one.
+func (i *intelligence) validators() (keys [][]byte) {
+	for _, member := range slices.Concat(i.status.Next, i.status.Seated) {
+		if key := member.PubKey.Ed25519; len(key) == ed25519.PubKeySize {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
+// anyValidator invents a key until it knows of one.
+func (i *intelligence) anyValidator() []byte {
+	if keys := i.validators(); len(keys) > 0 {
+		return keys[rand.IntN(len(keys))]
+	}
+	return noise(ed25519.PubKeySize)
 }
 
 func newScout(s *stranger) *scout {

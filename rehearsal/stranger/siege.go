@@ -15,6 +15,8 @@ const (
 	trial = 150 * time.Millisecond
 	// briefLife is how long a brief connection lasts if the node puts up with it.
 	briefLife = time.Second
+	// briefPause spares the strangers' machine: a handshake costs them as much as it does the node.
+	briefPause = 700 * time.Millisecond
 )
 
 // A siege is a stranger's attacks on one node as its peer. Some bite only if they last, and others make the node hang
@@ -37,13 +39,10 @@ func newSiege(c *campaign, node Node, attacks []*attack) *siege {
 func (s *siege) run(ctx context.Context) {
 	var both sync.WaitGroup
 	both.Go(func() { every(ctx, redialPause, func() { s.stay(ctx) }) })
-	turn := 0
 	every(ctx, redialPause, func() {
-		for !s.isBrief(s.attacks[turn%len(s.attacks)]) {
-			turn++
-		}
-		if s.hitAndRun(ctx, s.attacks[turn%len(s.attacks)]) {
-			turn++
+		for _, a := range s.attacks {
+			for s.isBrief(a) && wait.Sleep(ctx, briefPause) && !s.hitAndRun(ctx, a) {
+			}
 		}
 	})
 	both.Wait()

@@ -25,12 +25,13 @@ const (
 
 // The channels that our nodes have, or once had.
 const (
-	guardChannel   = 0x70
-	archiveChannel = 0x71
-	poolChannel    = 0x73
-	roundsChannel  = 0x74
-	swarmChannel   = 0x75
-	stallChannel   = 0x76
+	guardChannel     = 0x70
+	archiveChannel   = 0x71
+	lastBlockChannel = 0x72
+	poolChannel      = 0x73
+	roundsChannel    = 0x74
+	swarmChannel     = 0x75
+	stallChannel     = 0x76
 )
 
 var stockChannels = []byte{
