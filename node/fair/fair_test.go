@@ -1,0 +1,105 @@
+package fair
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func client(i int) Client { return ClientAt(fmt.Sprintf("10.0.0.%d:1", i)) }
+
+func TestAClientIsAnAddressOrASubscribersBlock(t *testing.T) {
+	require.Equal(t, ClientAt("10.0.0.1:1"), ClientAt("[::ffff:10.0.0.1]:2"))
+	require.NotEqual(t, ClientAt("10.0.0.1:1"), ClientAt("10.0.0.2:1"))
+	require.Equal(t, ClientAt("[2001:db8::1]:1"), ClientAt("[2001:db8::2]:1"))
+	require.NotEqual(t, ClientAt("[2001:db8::1]:1"), ClientAt("[2001:db8:0:1::1]:1"))
+	require.Equal(t, ClientAt("@"), ClientAt(""))
+}
+
+// crowd fills a room, and counts each client's evictions.
+type crowd struct {
+	*Room
+	evicted map[int]int
+}
+
+func (c crowd) take(who, seats int) (taken []*Seat) {
+	for range seats {
+		if seat := c.Take(client(who), 1, func() { c.evicted[who]++ }); seat != nil {
+			taken = append(taken, seat)
+		}
+	}
+	return taken
+}
+
+func TestALoneClientHasTheWholeRoomUntilAnotherWantsItsShare(t *testing.T) {
+	c := crowd{NewRoom(10), map[int]int{}}
+	require.Len(t, c.take(1, 12), 10)
+	require.Len(t, c.take(2, 12), 5)
+	require.Equal(t, map[int]int{1: 5}, c.evicted)
+	require.Empty(t, c.take(1, 1), "it cannot win them back")
+
+	seats := c.take(3, 1)
+	seats[0].Leave()
+	seats[0].Leave()
+	require.Len(t, c.take(1, 2), 1, "a seat is freed once")
+}
+
+func TestThoseWhoKeepTheServerWaitingGoFirstHoweverFewSeatsEachHas(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := crowd{NewRoom(10), map[int]int{}}
+		for who := 1; who <= 5; who++ {
+			c.take(who, 1)[0].AwaitClient()
+		}
+		require.Len(t, c.take(0, 10), 5, "nobody has stalled yet")
+		time.Sleep(stallAfter)
+		require.Len(t, c.take(0, 10), 5)
+		require.Equal(t, map[int]int{1: 1, 2: 1, 3: 1, 4: 1, 5: 1}, c.evicted)
+	})
+}
+
+func TestALightClientWaitsOneTurnBehindACrowdOfCostlyWork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const costly = 100 * time.Millisecond
+		turns := NewTurns(1, time.Second)
+		work := func(who int, lasts time.Duration) (waited time.Duration) {
+			asked := time.Now()
+			end, err := turns.Await(t.Context(), client(who))
+			require.NoError(t, err)
+			defer end()
+			defer time.Sleep(lasts)
+			return time.Since(asked)
+		}
+		for range 100 {
+			go work(1, costly)
+		}
+		time.Sleep(3*costly + costly/2)
+		for range 10 {
+			require.LessOrEqual(t, work(2, time.Millisecond), 2*costly)
+		}
+		time.Sleep(100 * costly)
+	})
+}
+
+func TestNeitherStuckNorAbandonedWorkKeepsATurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		turns := NewTurns(1, time.Second)
+		stuck, err := turns.Await(t.Context(), client(1))
+		require.NoError(t, err)
+		impatient, giveUp := context.WithTimeout(t.Context(), time.Millisecond)
+		defer giveUp()
+		_, err = turns.Await(impatient, client(2))
+		require.Error(t, err)
+
+		asked := time.Now()
+		end, err := turns.Await(t.Context(), client(3))
+		require.NoError(t, err)
+		require.Equal(t, time.Second-time.Millisecond, time.Since(asked))
+		stuck()
+		end()
+		require.Equal(t, 1, turns.free)
+	})
+}

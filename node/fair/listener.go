@@ -1,0 +1,68 @@
+package fair
+
+import (
+	"context"
+	"crypto/tls"
+	"math"
+	"net"
+)
+
+// Listen shares so many connections among clients, or any number for 0. Unlike a listener that stops accepting
+// when it is full, it always hears a newcomer out, and hangs up on whoever has the least claim to stay.
+func Listen(inner net.Listener, connections int) net.Listener {
+	if connections <= 0 {
+		connections = math.MaxInt32
+	}
+	return &listener{inner, NewRoom(int64(connections))}
+}
+
+type listener struct {
+	net.Listener
+	room *Room
+}
+
+func (l *listener) Accept() (net.Conn, error) {
+	for {
+		socket, err := l.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		hangUp := func() { _ = socket.Close() }
+		if seat := l.room.Take(ClientAt(socket.RemoteAddr().String()), 1, hangUp); seat != nil {
+			seat.AwaitClient()
+			return &Conn{socket, seat}, nil
+		}
+		hangUp()
+	}
+}
+
+// A Conn is a connection and its seat. The seat awaits the client until the server says otherwise.
+type Conn struct {
+	net.Conn
+	*Seat
+}
+
+// Close also leaves the seat.
+func (c *Conn) Close() error {
+	c.Leave()
+	return c.Conn.Close()
+}
+
+// Client is who is at the other end.
+func (c *Conn) Client() Client { return c.client }
+
+type connKey struct{}
+
+// WithConn is for [net/http.Server.ConnContext], so that a handler can use [ConnOf].
+func WithConn(ctx context.Context, conn net.Conn) context.Context {
+	if secure, ok := conn.(*tls.Conn); ok {
+		conn = secure.NetConn()
+	}
+	return context.WithValue(ctx, connKey{}, conn)
+}
+
+// ConnOf returns nil for a request that did not come through [Listen].
+func ConnOf(request context.Context) *Conn {
+	conn, _ := request.Value(connKey{}).(*Conn)
+	return conn
+}
