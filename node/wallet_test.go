@@ -20,7 +20,7 @@ import (
 
 // giveUpSoon has a node hold back the answer to a broadcast for only three seconds.
 func (p *process) giveUpSoon() {
-	require.NoError(p.t, os.WriteFile(p.path("config", "app.toml"), []byte("[changeover]\nshare-wait = '3s'\n"), 0o600))
+	require.NoError(p.t, os.WriteFile(p.path("config", "app.toml"), []byte("[changeover.fast]\nshare-wait = '3s'\n"), 0o600))
 }
 
 func (p *process) search(ctx context.Context, tx cmttypes.Tx) (*coretypes.ResultTxSearch, error) {
