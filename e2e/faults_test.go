@@ -17,16 +17,20 @@ func TestThePromisesHoldUnderFaults(t *testing.T) {
 	t.Parallel()
 	// What some log must say, to show that the faults were felt.
 	for name, symptoms := range map[string][]string{
-		"cancelled":         {"asking peers what this key has signed"},
-		"latecomers":        {"asking peers what this key has signed"},
-		"old-backups":       {"this key signed at"},
-		"lost-witness":      {"this key signed at"},
-		"all-restored":      {"this key signed at"},
-		"every-road":        {"verified new evidence of byzantine behavior"},
-		"sleeping-couriers": {"This validator may leave"},
-		"disks":             {"this key signed at", "data is damaged"},
-		"rough-joining":     {"A peer has lied", "data is damaged"},
-		"misbehaviour":      {"verified new evidence of byzantine behavior"},
+		"cancelled":              {"asking peers what this key has signed"},
+		"latecomers":             {"asking peers what this key has signed"},
+		"old-backups":            {"this key signed at"},
+		"lost-witness":           {"this key signed at"},
+		"all-restored":           {"this key signed at"},
+		"every-road":             {"verified new evidence of byzantine behavior"},
+		"sleeping-couriers":      {"This validator may leave"},
+		"disks":                  {"this key signed at", "data is damaged"},
+		"rough-joining":          {"A peer has lied", "data is damaged"},
+		"evidence-twice":         {"verified new evidence of byzantine behavior", "Replay last block using real app"},
+		"second-thoughts":        {"fault ends: replan"},
+		"delegating-to-the-dead": {"fault ends: delegate old:rank:8..10 at planned+55s [old0 old1 old2]"},
+		"orphans":                nil,
+		"misbehaviour":           {"verified new evidence of byzantine behavior"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -36,6 +40,19 @@ func TestThePromisesHoldUnderFaults(t *testing.T) {
 				require.True(t, someLogSays(t, r.Dir, symptom), symptom)
 			}
 		})
+	}
+}
+
+func TestEveryKindOfNodeComesBackFromAFaultInItsCommit(t *testing.T) {
+	t.Parallel()
+	r := rehearse(t, "../scenarios/crashes.toml")
+	require.Zero(t, r.Exit)
+	require.Positive(t, r.Payments.Fixed.Sent)
+	// CometBFT says this only if it starts with a block in its store that the application lacks.
+	for _, node := range []string{"old0", "stock0", "new0", "new4", "link0-0"} {
+		log, err := os.ReadFile(filepath.Join(r.Dir, "logs", node+".log"))
+		require.NoError(t, err)
+		require.True(t, bytes.Contains(log, []byte("Replay last block using real app")), node)
 	}
 }
 

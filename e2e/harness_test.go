@@ -91,8 +91,11 @@ type result struct {
 		Passed     bool
 		Violations []json.RawMessage
 	}
-	Payments struct{ Offered, Saved, Refused, Lost int }
-	Links    struct {
+	Payments struct {
+		Offered, Saved, Refused, Lost int
+		Fixed                         struct{ Sent int }
+	}
+	Links struct {
 		Total, Following int
 		MaxLagBlocks     int64 `json:"max_lag_blocks"`
 	}

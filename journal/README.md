@@ -58,6 +58,8 @@ One entry for each decision: the problem, what was tried, the figures, and what 
 ## Rehearsals
 
 - [Building a rehearsal's network](rehearsal-network.md)
+- [Crashing a node in its commit](crashing-in-a-commit.md)
+- [Wallets that never resend, and reports that do not flatter](wallets-that-never-resend.md)
 - [One rehearsal on many machines](many-machines.md)
 - [Carrying out faults](fault-engine.md)
 - [Faults on the wire](wire-faults.md)
