@@ -1,0 +1,38 @@
+# Wallets that never resend, and reports that do not flatter
+
+The load's wallets resend until a payment is saved, and took no refusal as final. So the report said "0 lost" where accepted payments had vanished, and
+the check that a refusal is final could not fail.
+
+## What a simple wallet does about its sequence
+
+A wallet that sends a payment once must still decide which sequence number to use next, when it does not know what became of the last.
+
+| Way | What it would measure |
+|---|---|
+| Count on, as the busy wallets do | One lost payment makes every later one fail. That measures the wallet. |
+| Ask the node before each payment, as CosmJS does | With a payment still in some mempool, two transactions get one number. One is then "accepted but lost" through no node's fault, and the audit would have to excuse it. |
+| **One payment at a time, and many wallets** | A number is used again only once its transaction cannot take effect. Every error and loss is then the node's. |
+
+I built only the last. It does not exercise a node's answer to the query for an account; the tests with real CosmJS do that.
+On the old nodes, the first run of `orphans.toml` had 165 payments of such wallets that were never saved, and 19 of them had been accepted.
+
+The busy wallets now also take a non-zero code as final, if it answers the first sending of those bytes, and sign the payment anew with the same number.
+After a second sending a code proves nothing, since the first node may still hold the transaction.
+
+## Seed 880120
+
+It was thought to sign with account number 0, read from a hub that was restarting. It signed correctly. An SDK node that has committed no block since it
+started checks transactions at height 0, takes that for genesis, and wants the number 0 from everybody. `relay` took this for the chain's refusal, so a
+courier could have too. It now counts as that endpoint's failure.
+
+## Memory
+
+A run with 15 nodes and 1 GB of state was let begin on a machine of 32 GB, and ran out. The check counted 1.16 GB for a node, while the rehearsal told
+each node's collector that it could use 2.45 GB. In a run of two minutes a node reached 1.14 GB, which is how the estimate could look right. Both figures now
+take the state's part from one function, and that run is refused. It is still an estimate: the load and the length of a run are not in it.
+
+## The headline
+
+One report gave 38.7 s as the slowest payment across the switch, when the backlog that the switch began reached 143 s after the window had closed. It also said that all links
+carried packets within 4.4 s, when one whose relayer slept took 480 s. Each figure was the contract's, and each was labelled as more than it was. The page now leads with the
+slowest wait from the switch on and with the slowest of all links, and gives the narrower figures beside them, by their names.
