@@ -26,9 +26,13 @@ export function changeover(t, log, ...args) {
 export async function rehearse(t, name) {
   const out = join(root, "out", "interop", name);
   await rm(out, { recursive: true, force: true });
+  return start(t, join(import.meta.dirname, "scenarios", `${name}.toml`), out);
+}
+
+/** Starts any rehearsal, in a folder that no other has used. */
+export async function start(t, scenario, out, flags = []) {
   await mkdir(join(out, ".."), { recursive: true });
-  const scenario = join(import.meta.dirname, "scenarios", `${name}.toml`);
-  const exited = changeover(t, `${out}.log`, "rehearse", scenario, "--out", out);
+  const exited = changeover(t, `${out}.log`, "rehearse", scenario, "--out", out, ...flags);
   let over = false;
   exited.then(() => (over = true));
 
