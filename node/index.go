@@ -88,7 +88,7 @@ func (f *follower) blockIsOverdue() bool { return f.sinceBlockWasDue() > overdue
 // lookUpSurely is for wallets, which take an error for the payment's failure, and an empty search for its not being
 // saved yet. A node that is behind, or whose next block is late, can give neither answer. So it waits until it can.
 func (f *follower) lookUpSurely(ctx context.Context, hash []byte) lookup {
-	if f.lobby.Full() {
+	if f.lobby.Crowded() {
 		return f.lookUp(ctx, hash)
 	}
 	defer f.lobby.Enter()()

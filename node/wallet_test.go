@@ -115,3 +115,35 @@ func TestAPeerWithAHigherGasPriceFailsNoBroadcast(t *testing.T) {
 	nodes[0].signal(syscall.SIGCONT)
 	require.Zero(t, verdict().Code)
 }
+
+func TestANodeWithNoRoomForAnotherWaitingClientRefusesBeforeItKeeps(t *testing.T) {
+	const connections, seats = 60, 50
+	nodes := newNetwork(t, 1, 2)
+	validator, entry := nodes[0], nodes[1]
+	entry.config.RPC.MaxOpenConnections = connections
+	start(nodes...)
+	entry.awaitReady(3)
+	nodes[2].awaitReady(3)
+	validator.signal(syscall.SIGSTOP)
+	kept := func() int {
+		waiting, err := entry.NumUnconfirmedTxs(t.Context())
+		require.NoError(t, err)
+		return waiting.Total
+	}
+	var verdicts []func() *coretypes.ResultBroadcastTx
+	for account := range uint64(seats) {
+		tx := payment(t, account+1)
+		_, verdict := asking(t, func() (*coretypes.ResultBroadcastTx, error) { return entry.BroadcastTxSync(t.Context(), tx) })
+		verdicts = append(verdicts, verdict)
+	}
+	entry.await("keep them all", func() bool { return kept() == seats })
+	time.Sleep(100 * time.Millisecond) // the last is kept a moment before it takes its seat
+	_, err := entry.BroadcastTxSync(t.Context(), payment(t, seats+1))
+	require.ErrorContains(t, err, "has not kept")
+	require.Equal(t, seats, kept())
+
+	validator.signal(syscall.SIGCONT)
+	for _, verdict := range verdicts {
+		require.Zero(t, verdict().Code)
+	}
+}

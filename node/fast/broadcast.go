@@ -69,12 +69,12 @@ func (m *fastMempool) judgeTx(ctx context.Context, tx cmttypes.Tx, asked time.Ti
 	if m.Lobby.Full() {
 		return nil, errCrowded
 	}
-	defer m.Lobby.Enter()()
 	ctx, giveUp := context.WithCancel(ctx)
 	defer giveUp()
-	if !patient {
+	if !patient || m.Lobby.Crowded() {
 		giveUp()
 	}
+	defer m.Lobby.Enter()()
 	verdict, err := verdictOf(m.pool.SubmitSince(ctx, tx, asked, beforeWaiting))
 	switch {
 	case errors.Is(err, cmtmempool.ErrTxInCache):

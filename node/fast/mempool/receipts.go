@@ -40,10 +40,10 @@ func (r *Reactor) AwaitSafe(ctx context.Context, id ID) error {
 	safe := make(chan struct{})
 	r.mu.Lock()
 	if r.isSafe(e) {
-		close(safe)
-	} else {
-		r.clients[safe] = e
+		r.mu.Unlock()
+		return nil
 	}
+	r.clients[safe] = e
 	r.mu.Unlock()
 	defer func() {
 		r.mu.Lock()
