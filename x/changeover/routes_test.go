@@ -111,36 +111,29 @@ func TestTheWayBackWaitsForTheStakersNodes(t *testing.T) {
 	h.requireSeated(powers{"old1": 30, "old3": 25, "old4": 31})
 }
 
-func TestEachHandoffBeginsAnEraThatLastsFromArmingUntilSettlement(t *testing.T) {
+func TestADutyNamesTheSetThatWillSignFromArmingOn(t *testing.T) {
 	h := linked(t, newSet, types.Rules{})
-	requireEras := func(old, next, lasting uint64) {
+	requireSets := func(seated, armed powers) {
 		t.Helper()
-		require.Equal(t, []uint64{old, next, lasting}, []uint64{h.duty("old1").Era, h.duty("new1").Era, h.duty("old1").LastingEra}, h.phase())
 		duty := h.duty("old1")
-		require.Equal(t, h.phase() == types.PhaseArmed, len(duty.Armed) > 0)
-		if heir := map[uint64]string{1: "new1", 2: "old1"}[lasting]; heir != "" {
-			require.True(t, types.SetOf(append(duty.Seated, duty.Armed...)).Has(types.AddressOf(consAddress(heir))), h.phase())
+		require.ElementsMatch(t, seated.updates(), types.UpdatesOf(types.SetOf(duty.Seated)), h.phase())
+		require.ElementsMatch(t, armed.updates(), types.UpdatesOf(types.SetOf(duty.Armed)), h.phase())
+	}
+	handOver := func(from, to powers) {
+		h.until(types.PhaseLinked)
+		requireSets(from, nil)
+		h.startBeating(to)
+		h.until(types.PhaseArmed)
+		requireSets(from, to)
+		for _, phase := range []types.Phase{types.PhaseCommitted, types.PhaseSwitched} {
+			h.until(phase)
+			requireSets(to, nil)
 		}
 	}
-	requireEras(0, 1, 0)
-	h.startBeating(newSet)
-	for _, phase := range []types.Phase{types.PhaseArmed, types.PhaseCommitted, types.PhaseSwitched} {
-		h.until(phase)
-		requireEras(0, 1, 1)
-	}
-
+	handOver(oldSet, newSet)
 	h.do(plan(t, &types.StakingTerms{}, types.Rules{}))
-	h.until(types.PhaseLinked)
-	requireEras(2, 1, 1)
-	h.startBeating(oldSet)
-	h.until(types.PhaseArmed)
-	requireEras(2, 1, 2)
-	h.until(types.PhaseSwitched)
-	requireEras(2, 0, 2)
-
-	h.now = h.now.Add(unbonding)
 	h.block()
-	requireEras(2, 0, 0)
+	handOver(newSet, oldSet)
 }
 
 func TestNobodyMayLeaveWhileAPlansSetIsUnknown(t *testing.T) {

@@ -73,7 +73,6 @@ func (q queries) Duty(goCtx context.Context, request *types.QueryDutyRequest) (*
 		return nil, err
 	}
 	duty := &types.QueryDutyResponse{PlanId: s.latest.Id, MayLeave: s.mayLeave(address, ctx.BlockHeight())}
-	duty.Era, duty.LastingEra = s.eras(address, ctx.BlockHeight())
 	if duty.Seated = s.seating.Validators; s.latest.Phase == types.PhaseArmed {
 		duty.Armed = types.ValidatorsOf(s.planned.set)
 	}

@@ -73,24 +73,6 @@ func (s situation) mayLeave(address handoff.Address, height int64) bool {
 		!s.seated.Has(address) && !s.current.set.Has(address) && !s.planned.set.Has(address)
 }
 
-// eras returns the latest era in which a validator has a seat or the offer of one, and the earliest that is sure to last.
-func (s situation) eras(address handoff.Address, height int64) (own, lasting uint64) {
-	swapped, _ := s.history.InPowerAt(height + updateDelay)
-	switch {
-	case s.planned.set.Has(address):
-		own = s.latest.Id
-	case s.seated.Has(address):
-		own = swapped.Id
-	}
-	switch {
-	case s.latest.Phase == types.PhaseArmed:
-		lasting = s.latest.Id
-	case swapped.Phase != types.PhaseSettled:
-		lasting = swapped.Id
-	}
-	return own, lasting
-}
-
 func now(ctx sdk.Context) handoff.Moment {
 	return handoff.Moment{Height: ctx.BlockHeight(), Time: ctx.BlockTime()}
 }
