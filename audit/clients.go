@@ -294,7 +294,7 @@ func (a *auditor) headersStayAvailable() {
 	}
 	for _, e := range a.Unserved {
 		status := a.StatusAt(e.Node, e.At)
-		asked := e.Chain == a.Main.ID && e.Unserved.Route != "block" && a.Honest(e.Node)
+		asked := e.Chain == a.Main.ID && !isOfABlock(e.Unserved) && a.Honest(e.Node)
 		if asked && status != nil && status.Status.Stage == record.StageReady && e.Unserved.Height <= status.Status.Height && a.mustKeep(e.Unserved.Height) {
 			a.failf("%s is ready, but did not serve /%s for height %d: %s", e.Node, e.Unserved.Route, e.Unserved.Height, e.Unserved.Error)
 		}

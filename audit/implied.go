@@ -68,7 +68,7 @@ func (a *auditor) updatesKeepOrder() {
 			}
 			next := leg.Find(block.NextSet, at, block.Height)
 			if next < 0 && i+1 < len(a.Legs) && block.Height >= a.Legs[i+1].ApprovedHeight {
-				next = findShed(leg, block, at, a.setAtLaterPlan(leg))
+				next = a.findShed(leg, block, at)
 			}
 			switch earlier := leg.Find(block.NextSet, 0, block.Height); {
 			case next >= 0:
@@ -82,16 +82,34 @@ func (a *auditor) updatesKeepOrder() {
 	}
 }
 
-// findShed finds a version that is the block's next set but for validators shed under a later
-// plan, who may hold a third of the power at its approval.
-func findShed(leg *history.Leg, block *history.Block, start int, atApproval *verify.Set) int {
+// findShed finds a version that is the block's next set but for validators shed under a later plan. To
+// shed anyone, all who are out may hold a third of the power at its approval. The source may then give
+// them more, and by 6.3 they stay out all the same.
+func (a *auditor) findShed(leg *history.Leg, block *history.Block, start int) int {
+	atApproval := a.setAtLaterPlan(leg)
 	for i := start; i < len(leg.Versions) && atApproval != nil; i++ {
 		whole := leg.Versions[i]
-		if whole.Arrived <= block.Height && block.NextSet.Within(whole.Set) && 3*(whole.Set.Total-block.NextSet.Total) <= atApproval.Total {
+		if whole.Arrived > block.Height || !block.NextSet.Within(whole.Set) {
+			continue
+		}
+		shedBefore := func(address verify.Address) bool {
+			return block.NextSet.Has(address) || a.wasShedBefore(leg, block, address)
+		}
+		if 3*(whole.Set.Total-block.NextSet.Total) <= atApproval.Total || whole.Set.PowerOf(shedBefore) == whole.Set.Total {
 			return i
 		}
 	}
 	return -1
+}
+
+// wasShedBefore reports whether a validator is out of a block's set, having been shed under the plan after a leg.
+func (a *auditor) wasShedBefore(leg *history.Leg, block *history.Block, address verify.Address) bool {
+	for height := block.Height - 1; height > a.After(leg).ApprovedHeight && !block.Set.Has(address); height-- {
+		if earlier := a.Main.Block(height); earlier.Set.Has(address) {
+			return !a.droppedBySource(earlier, address)
+		}
+	}
+	return false
 }
 
 func (a *auditor) setIsFresh() {
@@ -113,7 +131,7 @@ func (a *auditor) setIsFresh() {
 		return
 	}
 	last := a.Main.Block(a.Main.TipAt(hub.DrainStart().Add(a.Drain())))
-	if last == nil || last.Height <= leg.Handoff.Height || leg.Find(last.Set, wanted, last.Height) < 0 && findShed(leg, last, wanted, a.setAtLaterPlan(leg)) < 0 {
+	if last == nil || last.Height <= leg.Handoff.Height || leg.Find(last.Set, wanted, last.Height) < 0 && a.findShed(leg, last, wanted) < 0 {
 		a.failf("by the end of the drain the chain had not reached the hub's set number %d, its newest at the end of load", wanted)
 	}
 }

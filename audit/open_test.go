@@ -66,13 +66,7 @@ var openDoctorings = []doctoring{
 		})
 	}},
 	{"shed, and seated again unheard", "6.3", "with no heartbeat in between", nil, func(s *specimen) {
-		s.manifest.Route = append(s.manifest.Route, record.Leg{Source: record.SourceList, List: s.main().Genesis.Members})
-		last := lastWhole(s.main())
-		s.add(record.Entry{Mark: &record.Mark{Kind: record.PlanApproved, Height: last.Height}})
-		whole := last.NextSet.Members
-		handTo(s, must(verify.NewSet(whole[:len(whole)-1])))
-		s.truth = must(s.build())
-		handTo(s, last.NextSet)
+		handTo(s, shed(s, 1))
 	}},
 	{"a refused payment made", "6.5", "sent once and refused with code 32", []string{"1.11"}, refusePayment},
 	{"a refusal that a wallet took for a yes", "6.5", "sent once and refused with code 32", nil, func(s *specimen) {
@@ -145,6 +139,16 @@ func approveAgainAtTheEnd(s *specimen) {
 	s.add(record.Entry{Mark: &record.Mark{Kind: record.PlanRenewed, Height: s.main().TipAt(s.truth.End())}})
 }
 
+// shed approves a second plan at the tip, and leaves out the smallest validators. It returns the whole set.
+func shed(s *specimen, smallest int) *verify.Set {
+	last := lastWhole(s.main())
+	s.manifest.Route = append(s.manifest.Route, record.Leg{Source: record.SourceList, List: s.main().Genesis.Members})
+	s.add(record.Entry{Mark: &record.Mark{Kind: record.PlanApproved, Height: last.Height}})
+	handTo(s, must(verify.NewSet(last.NextSet.Members[:len(last.NextSet.Members)-smallest])))
+	s.truth = must(s.build())
+	return last.NextSet
+}
+
 // answer changes the one reply that a saved payment got.
 func answer(s *specimen, reply record.Attempt) {
 	payment, _ := s.payment()
@@ -171,6 +175,33 @@ func discardFirstBlock(s *specimen) {
 
 func (s *specimen) failsSaying(check, saying string) bool {
 	return slices.ContainsFunc(s.audit().Violations(), func(v Violation) bool { return v.Check == check && strings.Contains(v.Evidence, saying) })
+}
+
+func TestTheCapBoundsSheddingAndNotWhatTheShedAreThenGiven(t *testing.T) {
+	s := newSpecimen(t)
+	shed(s, 2)
+	require.True(t, s.fails("5.2"), "two of the four are over a third")
+
+	s = newSpecimen(t)
+	whole := shed(s, 1)
+	require.Empty(t, s.audit().Violations())
+
+	// The hub then changes one validator's power, and gives the one that is out as much as all had.
+	a := newAuditor(s.truth, nil)
+	leg, tip := a.Legs[0], a.Main.Block(a.Main.Tip())
+	seatedChange := record.Validator{PubKey: whole.Members[0].PubKey, Power: whole.Members[0].Power + 1}
+	next := &history.Block{Header: &cmttypes.Header{Height: tip.Height + 1}, Set: tip.NextSet, NextSet: must(tip.NextSet.With([]record.Validator{seatedChange}))}
+	for name, c := range map[string]struct {
+		key     []byte
+		allowed bool
+	}{
+		"the one that was shed":     {whole.Members[3].PubKey, true},
+		"one that was never seated": {s.main().Genesis.Members[0].PubKey, false},
+	} {
+		grown := must(whole.With([]record.Validator{seatedChange, {PubKey: c.key, Power: whole.Total}}))
+		leg.Versions = append(leg.Versions, history.Version{Set: grown, Arrived: next.Height})
+		require.Equal(t, c.allowed, a.findShed(leg, next, len(leg.Versions)-1) >= 0, name)
+	}
 }
 
 func TestSoundEvidencePasses(t *testing.T) {
