@@ -204,6 +204,25 @@ func TestTheCapBoundsSheddingAndNotWhatTheShedAreThenGiven(t *testing.T) {
 	}
 }
 
+func TestABlockIsDatedAsCometBFTWouldHaveIt(t *testing.T) {
+	// The smallest validator votes nil, first. The largest votes next, and the other two after it.
+	for late, valid := range map[time.Duration]bool{0: false, time.Second: true, 2 * time.Second: true, 3 * time.Second: false} {
+		s := newSpecimen(t)
+		parent := lastWhole(s.main())
+		began, members := parent.Time.Add(time.Second), parent.Set.Members
+		s.extend(s.main(), forgery{edit: func(h *cmttypes.Header) { h.Time = began.Add(late) }, recommit: func(c *cmttypes.Commit) {
+			for i, member := range members {
+				vote := &cmttypes.Vote{Type: cmtproto.PrecommitType, Height: c.Height, Round: c.Round, Timestamp: began}
+				if i < len(members)-1 {
+					vote.BlockID, vote.Timestamp = c.BlockID, began.Add(time.Duration(i+1)*time.Second)
+				}
+				c.Signatures[i] = s.vote(s.main(), member, vote).CommitSig()
+			}
+		}})
+		require.Equal(t, valid, !s.fails("6.1"), late)
+	}
+}
+
 func TestSoundEvidencePasses(t *testing.T) {
 	s := newSpecimen(t)
 	s.extend(s.main(), forgery{evidence: []cmttypes.Evidence{doubleVote(s), attackWith(s, s.rival(5, s.main().Genesis.Members[:2]))}})

@@ -49,22 +49,28 @@ func validBlock(block, parent *history.Block) error {
 	if !bytes.Equal(commit.BlockHash, parent.Hash) || len(signers) != len(parent.Set.Members) || !parent.Set.Quorum(commit.Precommits.ForBlock) {
 		return errors.New("lacks a commit for its parent from a quorum of that set")
 	}
-	var times []*cmttime.WeightedTime
-	var power int64
 	for i, signer := range signers {
-		if signer.Address == (verify.Address{}) {
-			continue
-		}
-		member := parent.Set.Members[i]
-		if _, valid := commit.Precommits[signer.Address]; !valid || signer.Address != verify.AddressOf(member.PubKey) {
+		_, valid := commit.Precommits[signer.Address]
+		if absent := signer.Address == (verify.Address{}); !absent && (!valid || signer.Address != verify.AddressOf(parent.Set.Members[i].PubKey)) {
 			return fmt.Errorf("has a false signature in place %d of its last commit", i)
 		}
-		times, power = append(times, cmttime.NewWeightedTime(signer.Time, member.Power)), power+member.Power
 	}
-	if median := cmttime.WeightedMedian(times, power); !block.Time.Equal(median) {
+	// CometBFT takes the median of the votes for the block, and accepts that of its older releases, which count nil votes too.
+	forBlock := cmttime.WeightedMedian(weighTimes(signers, parent.Set, commit.Precommits.ForBlock))
+	ofAll := cmttime.WeightedMedianLegacy(weighTimes(signers, parent.Set, parent.Set.Has))
+	if !block.Time.Equal(forBlock) && !block.Time.Equal(ofAll) {
 		return fmt.Errorf("is dated %s, and not by its last commit", block.Time.Format(time.RFC3339Nano))
 	}
 	return nil
+}
+
+func weighTimes(signers []history.Signer, set *verify.Set, counts func(verify.Address) bool) (times []*cmttime.WeightedTime, total int64) {
+	for _, signer := range signers {
+		if power := set.Power[signer.Address]; counts(signer.Address) {
+			times, total = append(times, cmttime.NewWeightedTime(signer.Time, power)), total+power
+		}
+	}
+	return times, total
 }
 
 func validEvidence(chain *history.Chain, holder *history.Block, evidence cmttypes.Evidence) error {
