@@ -205,7 +205,7 @@ func (q directQuery) Query(ctx context.Context, req *abci.RequestQuery) (*abci.R
 
 // addReactors adds our own reactors, and wraps those of CometBFT that we listen in on.
 func (f *follower) addReactors() error {
-	f.peers = tip.NewReactor(f.consensus.BlockSync(), func() int64 { return f.app.progress().Height })
+	f.peers = tip.NewReactor(f.consensus.BlockSync(), func() int64 { return f.app.progress().Height }, f.env.StateStore, dial.Listed(f.comet.P2P))
 	f.announcer = swarm.NewAnnouncer(f.swarmPort)
 	reactors := map[string]p2p.Reactor{"BLOCKSYNC": f.peers, "STATESYNC": f.holdBlocks(), "MEMPOOL": f.mempool.Reactor(), swarm.ReactorName: f.announcer}
 	f.stall = tip.NewStall(f.env.PubKey.Address(), f.view, f.env.StateStore)

@@ -12,16 +12,16 @@ import (
 	"changeover/node/tip"
 )
 
-const (
-	// needLife lets a peer be out of touch while it starts, or starts again.
-	needLife = 15 * time.Second
-	maxNeeds = 1000
-)
+// needLife lets a peer be out of touch while it starts, or starts again.
+const needLife = 15 * time.Second
 
 // blockHold keeps blocks from being pruned while a peer still needs them.
 // Otherwise a node that takes longer to import a snapshot than its peers keep
 // the blocks after it would fetch one snapshot after another, and never arrive.
+//
+// It does so only for peers that the operator has listed, since anyone else could fill the disk just by asking.
 type blockHold struct {
+	listed func(p2p.ID) bool
 	// limit is how long pruning may be held up without a break, since a need is only a peer's word.
 	limit time.Duration
 
@@ -84,7 +84,7 @@ func (h *blockHold) ask(peer p2p.ID, from int64, now time.Time) {
 }
 
 func (h *blockHold) note(peer p2p.ID, latest need) {
-	if _, known := h.needs[peer]; known || len(h.needs) < maxNeeds {
+	if h.listed(peer) {
 		h.needs[peer] = latest
 	}
 }
@@ -103,7 +103,7 @@ func (s snapshotServer) Receive(e p2p.Envelope) {
 // holdBlocks has the node keep what its peers need, and returns the reactor that learns what that is.
 func (f *follower) holdBlocks() p2p.Reactor {
 	f.app.retain = func(wanted int64) int64 {
-		return f.hold.retain(wanted, f.cmt.BlockStore().Base(), f.peers.Reports(), time.Now())
+		return f.hold.retain(wanted, f.cmt.BlockStore().Base(), f.view().Peers, time.Now())
 	}
 	return snapshotServer{f.cmt.Switch().Reactor("STATESYNC").(*statesync.Reactor), f.hold}
 }

@@ -13,7 +13,7 @@ import (
 
 func TestBlocksAreHeldForPeersButNotForEver(t *testing.T) {
 	const base, wanted = 10, 100
-	hold := &blockHold{limit: time.Hour, needs: map[p2p.ID]need{}}
+	hold := &blockHold{listed: func(peer p2p.ID) bool { return peer != "stranger" }, limit: time.Hour, needs: map[p2p.ID]need{}}
 	now := time.Unix(1_000_000, 0)
 	retain := func(peerHeights ...int64) int64 {
 		var peers []tip.Report
@@ -28,6 +28,8 @@ func TestBlocksAreHeldForPeersButNotForEver(t *testing.T) {
 	require.EqualValues(t, 41, retain(), "it may be restarting")
 	now = now.Add(needLife + time.Second)
 
+	hold.ask("stranger", base, now)
+	hold.hear("stranger", &syncproto.ChunkRequest{Height: 20}, now)
 	hold.hear("browser", &syncproto.SnapshotsRequest{}, now)
 	require.EqualValues(t, wanted, retain())
 	hold.hear("joiner", &syncproto.ChunkRequest{Height: 20}, now)

@@ -26,7 +26,7 @@ func (f *follower) keepUp(ctx context.Context) {
 		case tip.Replay:
 			f.leap(ctx)
 		case tip.BlockSync:
-			if !f.blocksTheChain() {
+			if !f.blocksTheChain() && !f.peers.Starved() {
 				f.restart("far behind, and only a node that is starting can fetch blocks in bulk")
 			}
 		case tip.CarryOn:

@@ -18,6 +18,7 @@ import (
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 	genutiltypes "github.com/cosmos/cosmos-sdk/x/genutil/types"
 
+	"changeover/node/dial"
 	"changeover/node/disk"
 	"changeover/node/rpc"
 	"changeover/node/swarm"
@@ -89,7 +90,7 @@ func newNode(serverCtx *server.Context, clientCtx client.Context, newApp servert
 	if n.genesis, err = readGenesis(n.comet.GenesisFile()); err != nil {
 		return nil, err
 	}
-	n.hold = &blockHold{limit: n.config.HoldBlocks, needs: map[p2p.ID]need{}}
+	n.hold = &blockHold{listed: dial.Listed(n.comet.P2P), limit: n.config.HoldBlocks, needs: map[p2p.ID]need{}}
 	n.swarm = swarm.NewServer(n.genesis.ChainID, swarmHost{n}, n.config.HoldBlocks)
 	n.rpc = rpc.NewServer(n.comet.RPC, n.joiningRoutes(), n.cometLog)
 	return n, nil

@@ -4,9 +4,14 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
+	"sync"
 	"time"
 
+	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
+
 	"changeover/internal/wait"
+	"changeover/node/join"
 )
 
 const (
@@ -19,13 +24,38 @@ const (
 
 var errSilent = errors.New("the peer has sent nothing for too long")
 
-// watchPeers drops dead connections, and keeps the peers' heights fresh. The guard does the dialling.
+// watchPeers drops dead connections, and keeps the peers' heights fresh and proven. The guard does the dialling.
 func (f *follower) watchPeers(ctx context.Context) {
+	var helpers sync.WaitGroup
+	defer helpers.Wait()
+	helpers.Go(func() { f.peers.Run(ctx, f.view) })
+	helpers.Go(func() { f.askServersForProof(ctx) })
 	go f.dropSilentPeers(ctx)
 	// Block sync looks once a second whether it has caught up. If it always looked
 	// just after the reports came in, on a fast chain it would never think so.
 	for wait.Sleep(ctx, pollInterval/2+rand.N(pollInterval)) {
 		f.peers.Poll()
+	}
+}
+
+// askServersForProof is for a node whose peers have pruned every commit that it could check, as after
+// a handoff. The servers in config.toml are believed no more than peers are, but they may have an archive.
+func (f *follower) askServersForProof(ctx context.Context) {
+	var servers []*rpchttp.HTTP
+	for _, address := range slices.Compact(slices.Clone(f.comet.StateSync.RPCServers)) {
+		if server, err := join.DialRPC(address); err == nil {
+			servers = append(servers, server)
+		}
+	}
+	for turn := 0; len(servers) > 0 && wait.Sleep(ctx, pollInterval); turn++ {
+		if view := f.view(); view.WantsProof() {
+			height := max(view.Height+1, f.genesis.InitialHeight) + 1
+			asking, cancel := context.WithTimeout(ctx, rpcTimeout)
+			if answer, err := servers[turn%len(servers)].Commit(asking, &height); err == nil && answer.Commit != nil {
+				f.peers.Consider(answer.Commit)
+			}
+			cancel()
+		}
 	}
 }
 

@@ -86,13 +86,13 @@ func (f *follower) caughtUp() bool {
 
 func (f *follower) view() tip.View {
 	last := f.app.progress()
-	return tip.View{
+	return f.peers.Complete(tip.View{
 		Now:           time.Now(),
 		Height:        last.Height,
 		Reached:       f.reached,
 		BlockTime:     last.Time,
 		BlockInterval: f.comet.Consensus.TimeoutCommit,
 		BlockSyncing:  f.cmt.ConsensusReactor().WaitSync(),
-		Peers:         f.peers.Reports(),
-	}
+		Executing:     f.cmt.BlockStore().Height() > last.Height,
+	})
 }

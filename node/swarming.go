@@ -82,8 +82,9 @@ func (h swarmHost) Validating() (validating bool, spare float64) {
 }
 
 // Hold goes by the peer's own name, so that the need ends as soon as the peer reports a height.
+// Nothing proves that name, so it must at least be that of a peer that is connected.
 func (h swarmHost) Hold(peer string, from int64) {
-	if f := h.following.Load(); f != nil {
+	if f := h.following.Load(); f != nil && f.cmt.Switch().Peers().Has(p2p.ID(peer)) {
 		h.hold.ask(p2p.ID(peer), max(from, f.cmt.BlockStore().Base()), time.Now())
 	}
 }

@@ -144,7 +144,7 @@ func appendPeer(peers []string, info p2p.DefaultNodeInfo, seenAt string) []strin
 
 func firstToAnswer(servers []string, ask func(rpc *rpchttp.HTTP, host string) error) (failures error) {
 	for _, server := range slices.Compact(slices.Clone(servers)) { // a lone server is named twice
-		rpc, err := dialRPC(server)
+		rpc, err := DialRPC(server)
 		if err == nil {
 			address, _ := url.Parse(rpc.Remote()) // it has been parsed before
 			if err = ask(rpc, address.Hostname()); err == nil {
@@ -156,7 +156,8 @@ func firstToAnswer(servers []string, ask func(rpc *rpchttp.HTTP, host string) er
 	return failures
 }
 
-func dialRPC(server string) (*rpchttp.HTTP, error) {
+// DialRPC returns a client of a server as config.toml names it.
+func DialRPC(server string) (*rpchttp.HTTP, error) {
 	if !strings.Contains(server, "://") {
 		server = "http://" + server
 	}

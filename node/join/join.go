@@ -89,7 +89,7 @@ func Run(ctx context.Context, config Config) (_ Result, err error) {
 	j := &joiner{
 		Config:    config,
 		light:     &lightClient{genesis: config.Genesis, servers: config.Comet.StateSync.RPCServers, trust: config.Trust},
-		snapshots: newReactor(config.Comet.StateSync.MaxSnapshotChunks),
+		snapshots: newReactor(config),
 	}
 	announcer := swarm.NewAnnouncer(0)
 	if config.Swarm != nil {

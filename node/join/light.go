@@ -60,7 +60,7 @@ func (l *lightClient) connect(ctx context.Context) (err error) {
 	var providers []provider.Provider
 	l.rpcOf = map[provider.Provider]*rpchttp.HTTP{}
 	for _, server := range l.servers {
-		rpc, err := dialRPC(server)
+		rpc, err := DialRPC(server)
 		if err != nil {
 			return err
 		}

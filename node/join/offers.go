@@ -55,11 +55,19 @@ func parseOffer(message *syncproto.SnapshotsResponse, maxChunks uint32) (offer, 
 
 // offers is who has which snapshot, and how far each is to be believed.
 // Nobody is banned: a peer that failed us is only asked after those that have not.
+//
+// Identities are free, so a newcomer begins with a strike for each attempt that has failed so far,
+// and the peers that the operator has listed get at least every other attempt.
 type offers struct {
+	listed func(p2p.ID) bool
+	// listedOnly ignores what anyone else offers. They may still send the chunks, whose hashes are in the offer.
+	listedOnly bool
+
 	mu       sync.Mutex
 	byPeer   map[p2p.ID][]listing
 	strikes  map[p2p.ID]int
 	failures map[offerID]int
+	attempts int // that failed
 }
 
 type listing struct {
@@ -72,6 +80,9 @@ func (o *offers) add(peer p2p.ID, offer offer, now time.Time) {
 	defer o.mu.Unlock()
 	if o.byPeer == nil {
 		o.byPeer = map[p2p.ID][]listing{}
+	}
+	if _, known := o.strikes[peer]; !known {
+		o.strikes = remember(o.strikes, peer, o.attempts)
 	}
 	listings := slices.DeleteFunc(o.byPeer[peer], func(l listing) bool { return l.id == offer.id })
 	if len(listings) == maxOffersPerPeer {
@@ -87,11 +98,21 @@ func (o *offers) withdraw(peer p2p.ID) {
 }
 
 // best returns the newest of the snapshots with the fewest failures, counting those of its best peer.
-func (o *offers) best(now time.Time) (best offer, found bool) {
+func (o *offers) best(now time.Time) (offer, bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	if best, found := o.bestOf(o.listed, now); o.listedOnly || found && o.attempts%2 == 0 {
+		return best, found
+	}
+	return o.bestOf(func(p2p.ID) bool { return true }, now)
+}
+
+func (o *offers) bestOf(counts func(p2p.ID) bool, now time.Time) (best offer, found bool) {
 	fewest := math.MaxInt
 	for peer, listings := range o.byPeer {
+		if !counts(peer) {
+			continue
+		}
 		for _, l := range listings {
 			doubt := o.strikes[peer] + o.failures[l.id]
 			if now.Sub(l.seen) <= offerLife && (doubt < fewest || doubt == fewest && l.Height > best.Height) {
@@ -102,12 +123,16 @@ func (o *offers) best(now time.Time) (best offer, found bool) {
 	return best, found
 }
 
-// holders returns the peers that have listed a snapshot.
+// holders returns the peers that have offered a snapshot, the listed ones first.
 func (o *offers) holders(id offerID) (peers []p2p.ID) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for peer, listings := range o.byPeer {
-		if slices.ContainsFunc(listings, func(l listing) bool { return l.id == id }) {
+		switch {
+		case !slices.ContainsFunc(listings, func(l listing) bool { return l.id == id }):
+		case o.listed(peer):
+			peers = slices.Insert(peers, 0, peer)
+		default:
 			peers = append(peers, peer)
 		}
 	}
@@ -125,7 +150,7 @@ func (o *offers) failed(id offerID, lie bool) {
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.failures = remember(o.failures, id, strikes)
+	o.failures, o.attempts = remember(o.failures, id, strikes), o.attempts+1
 }
 
 func (o *offers) strike(peer p2p.ID, strikes int) {

@@ -2,10 +2,12 @@ package join
 
 import (
 	"crypto/sha256"
+	"fmt"
 	"testing"
 	"time"
 
 	snapshottypes "cosmossdk.io/store/snapshots/types"
+	"github.com/cometbft/cometbft/p2p"
 	syncproto "github.com/cometbft/cometbft/proto/tendermint/statesync"
 	"github.com/stretchr/testify/require"
 )
@@ -24,6 +26,8 @@ func offerOf(t *testing.T, height uint64, content string) offer {
 	return o
 }
 
+func isListed(peer p2p.ID) bool { return peer == "listed" }
+
 func requireBest(t *testing.T, o *offers, want offer) {
 	t.Helper()
 	best, _ := o.best(now)
@@ -31,7 +35,7 @@ func requireBest(t *testing.T, o *offers, want offer) {
 }
 
 func TestAnOlderSnapshotIsTriedWhenTheNewestWillNotDo(t *testing.T) {
-	var o offers
+	o := offers{listed: isListed}
 	older, newest := offerOf(t, 10, "a"), offerOf(t, 20, "b")
 	o.add("peer", older, now)
 	o.add("peer", newest, now)
@@ -44,7 +48,7 @@ func TestAnOlderSnapshotIsTriedWhenTheNewestWillNotDo(t *testing.T) {
 }
 
 func TestALiarGainsNothingByInventingSnapshots(t *testing.T) {
-	var o offers
+	o := offers{listed: isListed}
 	honest, forged := offerOf(t, 10, "true"), offerOf(t, 20, "false")
 	o.add("honest", honest, now)
 	o.add("liar", forged, now)
@@ -54,6 +58,22 @@ func TestALiarGainsNothingByInventingSnapshots(t *testing.T) {
 	}
 	requireBest(t, &o, honest)
 	require.Len(t, o.byPeer["liar"], maxOffersPerPeer)
+}
+
+func TestFreshIdentitiesDoNotKeepAnHonestOfferWaiting(t *testing.T) {
+	for _, honestPeer := range []p2p.ID{"listed", "unlisted"} {
+		o := offers{listed: isListed}
+		honest, tries := offerOf(t, 10, "true"), 0
+		o.add(honestPeer, honest, now)
+		for attempt := range uint64(6) {
+			o.add(p2p.ID(fmt.Sprint("stranger", attempt)), offerOf(t, 100+attempt, "false"), now)
+			best, _ := o.best(now)
+			if o.failed(best.id, false); best.id == honest.id {
+				tries++
+			}
+		}
+		require.GreaterOrEqual(t, tries, map[p2p.ID]int{"listed": 3, "unlisted": 1}[honestPeer], honestPeer)
+	}
 }
 
 func FuzzParseOffer(f *testing.F) {

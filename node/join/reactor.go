@@ -9,6 +9,7 @@ import (
 	"github.com/cometbft/cometbft/statesync"
 
 	"changeover/internal/wait"
+	"changeover/node/dial"
 )
 
 const askInterval = time.Second
@@ -27,8 +28,12 @@ type arrival struct {
 	*syncproto.ChunkResponse
 }
 
-func newReactor(maxChunks uint32) *reactor {
-	r := &reactor{maxChunks: maxChunks, arrivals: make(chan arrival, maxRequests)}
+func newReactor(config Config) *reactor {
+	r := &reactor{
+		maxChunks: config.Comet.StateSync.MaxSnapshotChunks,
+		offers:    offers{listed: dial.Listed(config.Comet.P2P)},
+		arrivals:  make(chan arrival, maxRequests),
+	}
 	r.BaseReactor = *p2p.NewBaseReactor("Join", r)
 	return r
 }

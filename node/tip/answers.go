@@ -2,9 +2,12 @@ package tip
 
 import (
 	"maps"
+	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/cometbft/cometbft/p2p"
+	blocksyncproto "github.com/cometbft/cometbft/proto/tendermint/blocksync"
 )
 
 // answers remembers which peers sent each block that block sync has yet to apply.
@@ -36,4 +39,25 @@ func (a answers) drop(peer p2p.ID) (wasted answers) {
 		}
 	}
 	return wasted
+}
+
+// askAgain has block sync fetch anew the blocks that it lost with a peer. It
+// takes one piece of news of a block at a time and drops any more, hence the pauses.
+func (r *Reactor) askAgain(gone p2p.Peer) {
+	pause := func() { time.Sleep(10*time.Millisecond + rand.N(40*time.Millisecond)) }
+	pause()
+	if !r.Switch.Peers().Has(gone.ID()) {
+		r.Reactor.RemovePeer(gone, nil) // after a false block, two peers go at once
+	}
+	pause()
+	r.mu.Lock()
+	wasted := r.answers.drop(gone.ID())
+	r.mu.Unlock()
+	for height, senders := range wasted {
+		for _, id := range senders {
+			if peer := r.Switch.Peers().Get(id); peer != nil {
+				r.Reactor.Receive(p2p.Envelope{Src: peer, Message: &blocksyncproto.NoBlockResponse{Height: height}})
+			}
+		}
+	}
 }

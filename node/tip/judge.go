@@ -3,8 +3,10 @@
 //
 // CometBFT's catching_up turns false once, on leaving block sync, and stays so
 // through any pause or partition. Here the question is asked again each time.
-// Peers' heights are only their word, so a lying peer can make a node refuse to
-// answer while the chain stands still. It can never make it answer wrongly.
+//
+// A peer's height is only a claim. It tells the node whom to ask for proof: a commit
+// that validators whom the node knows have signed. Only proof makes a node say that it is
+// behind, stay in block sync, restart or fetch another state.
 package tip
 
 import (
@@ -23,12 +25,16 @@ const (
 	blockSlack = 3 * time.Second
 	// quietAfter is how much longer the chain may be silent before silence means something.
 	quietAfter = 5 * time.Second
+	// proofWait is how long peers get to prove their claims, once the node is in touch with them. No claim extends it.
+	proofWait = 3 * time.Second
 )
 
 // Report is the range of blocks that a peer said it had.
 type Report struct {
 	Peer         p2p.ID
 	Base, Height int64
+	// Listed is set if the node's operator has named the peer in config.toml.
+	Listed bool
 	// Asked is when the question was sent: the answer is at least that new,
 	// however long it then lay in a socket while this node was paused.
 	Asked time.Time
@@ -45,8 +51,22 @@ type View struct {
 	// BlockInterval is the pause that validators make between blocks.
 	BlockInterval time.Duration
 	BlockSyncing  bool
-	Peers         []Report
+	// Executing is set while the node has a block that it has not finished with.
+	Executing bool
+
+	// The rest is what [Reactor.Complete] adds.
+	Peers []Report
+	// Proven is the highest block that signatures have shown the chain to have.
+	Proven int64
+	// AskingSince is when the node got in touch with its peers or, if that is later, when it was last proven behind.
+	AskingSince time.Time
 }
+
+// behind allows for the one block that is always on its way to some node.
+func (v View) behind() bool { return v.Proven > v.Height+1 }
+
+// awaitsProof reports whether a claim may yet turn out to be true.
+func (v View) awaitsProof() bool { return v.Now.Sub(v.AskingSince) < proofWait }
 
 // Quiet reports whether the chain has stalled, or else the node is cut off
 // together with its peers. From inside, the two look the same.
@@ -99,14 +119,18 @@ func caughtUp(v View, was bool) bool {
 	if was && recent {
 		return true
 	}
-	peers := v.fresh()
-	if recent {
-		return v.Height >= median(peers)
+	peers, height := v.fresh(), v.Height
+	if was {
+		height++ // the next block is on its way
 	}
-	// The last block is old. Unless the chain has stalled, some peer has a newer one.
-	if len(peers) == 0 {
+	switch {
+	case height < v.Proven, !recent && len(peers) == 0:
 		return false
+	case !v.awaitsProof():
+		return true
+	case recent:
+		return height >= median(peers)
+	default: // The last block is old. Unless the chain has stalled, some peer has a newer one.
+		return height >= peers[len(peers)-1].Height
 	}
-	highest := peers[len(peers)-1].Height
-	return v.Height >= highest || was && v.Height == highest-1
 }

@@ -11,10 +11,16 @@ var now = time.Unix(1_000_000, 0)
 
 // at is the view of a node at height 100 whose last block has this age, with peers that have just reported.
 func at(blockAge time.Duration, peerHeights ...int64) View {
-	v := View{Now: now, Height: 100, BlockTime: now.Add(-blockAge), BlockInterval: time.Second}
+	v := View{Now: now, Height: 100, BlockTime: now.Add(-blockAge), BlockInterval: time.Second, AskingSince: now}
 	for _, height := range peerHeights {
 		v.Peers = append(v.Peers, Report{Base: 1, Height: height, Asked: now})
 	}
+	return v
+}
+
+// later is a view once the peers have had time to prove their claims, and have proven a height.
+func later(v View, proven int64) View {
+	v.AskingSince, v.Proven = now.Add(-proofWait), proven
 	return v
 }
 
@@ -41,6 +47,11 @@ func TestCaughtUp(t *testing.T) {
 		"the stall has just ended":          {at(old, 100, 101), false, true},
 		"an old disk among other old disks": {at(old, 100, 100, 100, 500), false, false},
 		"two old disks, cut off together":   {restored, false, false},
+		"all boast in a stall":              {later(at(old, 9999, 9999), 0), true, true},
+		"all boast while blocks come":       {later(at(recent, 9999, 9999), 0), true, true},
+		"proven to be behind":               {later(at(old, 100, 100, 500), 102), false, false},
+		"the next block is proven":          {later(at(old, 101), 101), false, true},
+		"cut off for long":                  {later(at(old), 0), false, false},
 		"cut off":                           {at(old), false, false},
 		"woken with reports from before":    {woken, false, false},
 	} {

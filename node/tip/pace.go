@@ -1,6 +1,9 @@
 package tip
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Advice is what a node should do to reach the tip.
 type Advice int
@@ -20,6 +23,8 @@ const (
 const (
 	// strandedAfter gives the other peers time to connect and report.
 	strandedAfter = 3 * time.Second
+	// abandonedAfter takes its place if only strangers say that the next block is pruned.
+	abandonedAfter = time.Minute
 	// A gap of more than wideGap blocks should shrink by a third in each gapPeriod.
 	wideGap   = 50
 	gapPeriod = 5 * time.Second
@@ -38,15 +43,15 @@ type Pace struct {
 }
 
 // Advise judges the progress since earlier views. firstHeight is the chain's first block.
+// Without proof that the node is behind, the advice is always to carry on.
 func (p *Pace) Advise(v View, firstHeight int64) Advice {
-	peers := v.fresh()
 	next := max(v.Height+1, firstHeight)
-	if stranded(peers, next) {
+	if patience, pruned := stranded(v.fresh(), next); pruned && v.Proven >= next {
 		p.gapSince = time.Time{}
 		if p.strandedSince.IsZero() || p.strandedAt != next {
 			p.strandedAt, p.strandedSince = next, v.Now
 		}
-		if v.Now.Sub(p.strandedSince) < strandedAfter {
+		if v.Now.Sub(p.strandedSince) < patience {
 			return CarryOn
 		}
 		p.strandedSince = time.Time{}
@@ -54,7 +59,7 @@ func (p *Pace) Advise(v View, firstHeight int64) Advice {
 	}
 	p.strandedSince = time.Time{}
 
-	gap := median(peers) - next
+	gap := v.Proven - next
 	tolerated, period, advice := int64(wideGap), gapPeriod, BlockSync
 	if v.BlockSyncing {
 		tolerated, period, advice = VastGap, vastPeriod, Replay
@@ -71,16 +76,25 @@ func (p *Pace) Advise(v View, firstHeight int64) Advice {
 	return CarryOn
 }
 
-// stranded reports whether some peers are past the next block, and none of them has it.
-func stranded(peers []Report, next int64) bool {
-	ahead := false
+// stranded reports whether the next block seems to have been pruned, and for how long it must then fail to come.
+// Nobody can prove that a block is not to be had. So only a listed peer is believed to have it, and a stranger
+// who says that it is gone counts for little more than the block's absence.
+func stranded(peers []Report, next int64) (patience time.Duration, pruned bool) {
+	patience = abandonedAfter
 	for _, peer := range peers {
-		if peer.Height >= next {
-			if peer.Base <= next {
-				return false
+		if peer.Listed && peer.has(next) {
+			return 0, false
+		}
+		if peer.Base > next {
+			if pruned = true; peer.Listed {
+				patience = strandedAfter
 			}
-			ahead = true
 		}
 	}
-	return ahead
+	if slices.ContainsFunc(peers, func(peer Report) bool { return peer.has(next) }) {
+		patience = abandonedAfter
+	}
+	return patience, pruned
 }
+
+func (r Report) has(height int64) bool { return r.Base <= height && height <= r.Height }

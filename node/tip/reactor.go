@@ -1,25 +1,39 @@
 package tip
 
 import (
-	"math/rand/v2"
+	"context"
 	"sync"
 	"time"
 
 	"github.com/cometbft/cometbft/blocksync"
 	"github.com/cometbft/cometbft/p2p"
 	blocksyncproto "github.com/cometbft/cometbft/proto/tendermint/blocksync"
+	sm "github.com/cometbft/cometbft/state"
+
+	"changeover/internal/wait"
 )
 
-// Reactor is CometBFT's block sync, made to go on asking peers for their heights
-// after it has finished. Stock nodes answer too.
+// round is how often the reactor asks for proofs and brings block sync up to date.
+const round = 100 * time.Millisecond
+
+// Reactor stands between CometBFT's block sync and the peers, and has no messages of its own. It goes on
+// asking peers for their heights after block sync has finished, has them prove those heights (proof.go), and
+// tells block sync only of those who have (blocksync.go). Stock nodes answer too.
 type Reactor struct {
 	*blocksync.Reactor
 
 	height func() int64
+	states sm.Store
+	listed func(p2p.ID) bool
 
-	mu      sync.Mutex
-	peers   map[p2p.Peer]*peerState
-	answers answers
+	mu          sync.Mutex
+	peers       map[p2p.Peer]*peerState
+	lastReport  time.Time
+	askingSince time.Time
+	proven      int64
+	lastProbe   time.Time // of a peer that had delivered before
+	sync        syncState
+	answers     answers
 }
 
 type peerState struct {
@@ -28,83 +42,106 @@ type peerState struct {
 	asked time.Time
 	// unanswered counts the calls of Silent since the last report.
 	unanswered int
+
+	probe
+	admission
 }
 
-// NewReactor wraps a node's block sync reactor. height returns that of its last block.
-func NewReactor(inner *blocksync.Reactor, height func() int64) *Reactor {
-	return &Reactor{Reactor: inner, height: height, peers: map[p2p.Peer]*peerState{}, answers: answers{}}
+// NewReactor wraps a node's block sync reactor. height returns that of its last block, and
+// listed whether the operator has named a peer. Block sync makes no progress without [Reactor.Run].
+func NewReactor(inner *blocksync.Reactor, height func() int64, states sm.Store, listed func(p2p.ID) bool) *Reactor {
+	return &Reactor{Reactor: inner, height: height, states: states, listed: listed, peers: map[p2p.Peer]*peerState{}, answers: answers{}}
+}
+
+// Run lasts until ctx ends. view returns a view that is complete.
+func (r *Reactor) Run(ctx context.Context, view func() View) {
+	for wait.Sleep(ctx, round) {
+		v := view()
+		r.mu.Lock()
+		if v.behind() {
+			r.askingSince = v.Now
+		}
+		r.askForProof(v)
+		if v.BlockSyncing {
+			r.steerBlockSync(v)
+		}
+		r.mu.Unlock()
+	}
 }
 
 // InitPeer counts the connection as the first question, since a peer reports as soon as it is made.
 func (r *Reactor) InitPeer(peer p2p.Peer) p2p.Peer {
 	if info, ok := peer.NodeInfo().(p2p.DefaultNodeInfo); ok && info.HasChannel(blocksync.BlocksyncChannel) {
 		r.mu.Lock()
-		r.peers[peer] = &peerState{asked: time.Now()}
+		r.peers[peer] = &peerState{asked: time.Now(), probe: probe{sent: time.Now(), reach: farthest}}
 		r.mu.Unlock()
 	}
 	return r.Reactor.InitPeer(peer)
 }
 
 // RemovePeer forgets the peer's report.
-func (r *Reactor) RemovePeer(peer p2p.Peer, reason any) {
+func (r *Reactor) RemovePeer(peer p2p.Peer, _ any) {
 	r.mu.Lock()
+	defer r.mu.Unlock()
+	if state := r.peers[peer]; state != nil {
+		r.dismiss(peer, state)
+	}
 	delete(r.peers, peer)
-	r.mu.Unlock()
-	r.Reactor.RemovePeer(peer, reason)
-	go r.askAgain(peer)
 }
 
-// askAgain has block sync fetch anew the blocks that it lost with a peer. It
-// takes one piece of news of a block at a time and drops any more, hence the pauses.
-func (r *Reactor) askAgain(gone p2p.Peer) {
-	pause := func() { time.Sleep(10*time.Millisecond + rand.N(40*time.Millisecond)) }
-	pause()
-	if !r.Switch.Peers().Has(gone.ID()) {
-		r.Reactor.RemovePeer(gone, nil) // after a false block, two peers go at once
-	}
-	pause()
-	r.mu.Lock()
-	wasted := r.answers.drop(gone.ID())
-	r.mu.Unlock()
-	for height, senders := range wasted {
-		for _, id := range senders {
-			if peer := r.Switch.Peers().Get(id); peer != nil {
-				r.Reactor.Receive(p2p.Envelope{Src: peer, Message: &blocksyncproto.NoBlockResponse{Height: height}})
-			}
+// Receive keeps heights and proofs from block sync, and passes on the rest.
+func (r *Reactor) Receive(e p2p.Envelope) {
+	switch message := e.Message.(type) {
+	case *blocksyncproto.StatusResponse:
+		if blocksync.ValidateMsg(message) == nil {
+			r.noteReport(e.Src, message)
+			return
+		}
+	case *blocksyncproto.BlockResponse:
+		height := message.GetBlock().GetHeader().Height
+		if r.closeProbe(e.Src, height) {
+			r.judgeProbe(e.Src, height, message.Block.LastCommit)
+			return
+		}
+		if !r.noteAnswer(e.Src, height) {
+			return
+		}
+	case *blocksyncproto.NoBlockResponse:
+		if r.closeProbe(e.Src, message.Height) {
+			return
 		}
 	}
-}
-
-// Receive takes notes, and passes everything on.
-func (r *Reactor) Receive(e p2p.Envelope) {
-	r.note(e)
 	r.Reactor.Receive(e)
 }
 
-func (r *Reactor) note(e p2p.Envelope) {
+func (r *Reactor) noteReport(peer p2p.Peer, status *blocksyncproto.StatusResponse) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	switch message := e.Message.(type) {
-	case *blocksyncproto.StatusResponse:
-		if state := r.peers[e.Src]; state != nil && !state.asked.IsZero() && blocksync.ValidateMsg(message) == nil {
-			*state = peerState{report: Report{Peer: e.Src.ID(), Base: message.Base, Height: message.Height, Asked: state.asked}}
-		}
-	case *blocksyncproto.BlockResponse:
-		r.answers.add(message.GetBlock().GetHeader().Height, e.Src.ID(), r.height())
+	state := r.peers[peer]
+	if state == nil || state.asked.IsZero() {
+		return
 	}
+	state.report = Report{Peer: peer.ID(), Base: status.Base, Height: status.Height, Listed: r.listed(peer.ID()), Asked: state.asked}
+	if time.Since(r.lastReport) > reportLife { // the node was paused, cut off, or has just started
+		r.askingSince = time.Now()
+	}
+	if state.asked.After(r.lastReport) {
+		r.lastReport = state.asked
+	}
+	state.asked, state.unanswered = time.Time{}, 0
 }
 
-// Reports returns each peer's last report.
-func (r *Reactor) Reports() []Report {
+// Complete adds to a view what the node has from its peers.
+func (r *Reactor) Complete(v View) View {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	reports := make([]Report, 0, len(r.peers))
+	v.Proven, v.AskingSince, v.Peers = r.proven, r.askingSince, make([]Report, 0, len(r.peers))
 	for _, state := range r.peers {
 		if !state.report.Asked.IsZero() {
-			reports = append(reports, state.report)
+			v.Peers = append(v.Peers, state.report)
 		}
 	}
-	return reports
+	return v
 }
 
 // Poll asks each peer for a report.

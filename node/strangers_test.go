@@ -1,0 +1,92 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cometbft/cometbft/blocksync"
+	cmtconfig "github.com/cometbft/cometbft/config"
+	"github.com/cometbft/cometbft/crypto/ed25519"
+	"github.com/cometbft/cometbft/p2p"
+	blocksyncproto "github.com/cometbft/cometbft/proto/tendermint/blocksync"
+	"github.com/cometbft/cometbft/version"
+	"github.com/stretchr/testify/require"
+
+	"changeover/internal/wait"
+	"changeover/node"
+)
+
+// claimant says that it has a million blocks, and never sends one.
+type claimant struct{ p2p.BaseReactor }
+
+func (*claimant) GetChannels() []*p2p.ChannelDescriptor { return (&blocksync.Reactor{}).GetChannels() }
+
+func (*claimant) AddPeer(peer p2p.Peer) {
+	peer.TrySend(p2p.Envelope{ChannelID: blocksync.BlocksyncChannel, Message: &blocksyncproto.StatusResponse{Base: 1, Height: 1e6}})
+}
+
+func (c *claimant) Receive(e p2p.Envelope) {
+	if _, asked := e.Message.(*blocksyncproto.StatusRequest); asked {
+		c.AddPeer(e.Src)
+	}
+}
+
+// besiege keeps 24 claimants connected to a node, however often they are dropped or it restarts.
+func (p *process) besiege(chainID string) {
+	target, err := p2p.NewNetAddressString(p2p.IDAddressString(p.id, p.config.P2P.ListenAddress))
+	require.NoError(p.t, err)
+	for range 24 {
+		key, config := &p2p.NodeKey{PrivKey: ed25519.GenPrivKey()}, cmtconfig.DefaultP2PConfig()
+		info := p2p.DefaultNodeInfo{
+			ProtocolVersion: p2p.NewProtocolVersion(version.P2PProtocol, version.BlockProtocol, 0), DefaultNodeID: key.ID(),
+			ListenAddr: "127.0.0.1:1", Network: chainID, Version: version.TMCoreSemVer, Channels: []byte{blocksync.BlocksyncChannel}, Moniker: "stranger",
+		}
+		stranger, reactor := p2p.NewSwitch(config, p2p.NewMultiplexTransport(info, *key, p2p.MConnConfig(config))), &claimant{}
+		reactor.BaseReactor = *p2p.NewBaseReactor("Claimant", reactor)
+		stranger.AddReactor("BLOCKSYNC", reactor)
+		stranger.SetNodeInfo(info)
+		stranger.SetNodeKey(key)
+		require.NoError(p.t, stranger.Start())
+		go func() {
+			defer stranger.Stop() //nolint:errcheck // it was started
+			for wait.Sleep(p.t.Context(), 50*time.Millisecond) {
+				_ = stranger.DialPeerWithAddress(target)
+			}
+		}()
+	}
+}
+
+func TestClaimsOfHeightMoveNothing(t *testing.T) {
+	nodes := newNetwork(t, 4, 0)
+	witness, victim := nodes[0], nodes[3]
+	start(nodes...)
+	victim.awaitReady(3)
+	status, err := victim.Status(t.Context())
+	require.NoError(t, err)
+	victim.besiege(status.NodeInfo.Network)
+	victim.await("meet the strangers", func() bool {
+		info, err := victim.NetInfo(t.Context())
+		return err == nil && info.NPeers == 3+24
+	})
+
+	// Without proof to the contrary it stays ready, even in a stall.
+	nodes[1].kill()
+	nodes[2].kill()
+	for end := time.Now().Add(8 * time.Second); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
+		require.Equal(t, node.Ready, victim.status().Stage)
+	}
+
+	// It leaves block sync when it has nothing to fetch, and the chain needs it.
+	victim.kill()
+	start(victim, nodes[1])
+	victim.awaitSignature(witness)
+
+	// And it fetches what it has missed from those who have it.
+	start(nodes[2])
+	nodes[2].awaitSignature(witness)
+	victim.kill()
+	witness.awaitReady(witness.status().Height + 20)
+	start(victim)
+	victim.awaitSignature(witness)
+	require.Empty(t, victim.logLines("Restarting"))
+}
