@@ -15,6 +15,7 @@ import (
 	"github.com/cometbft/cometbft/light"
 	lighthttp "github.com/cometbft/cometbft/light/provider/http"
 	sm "github.com/cometbft/cometbft/state"
+	cmttypes "github.com/cometbft/cometbft/types"
 
 	"changeover/internal/wait"
 )
@@ -96,47 +97,44 @@ func (f *follower) renewAnchor(ctx context.Context) {
 	}
 }
 
-// anchorAhead makes the block so many after state the anchor. It succeeds only
-// if the validators that state names have signed one: so it is also the proof
-// that the node is behind, which no peer's word can be.
-func (n *node) anchorAhead(ctx context.Context, state sm.State, blocks int64) error {
-	if len(n.comet.StateSync.RPCServers) < 2 {
+// anchorAhead makes the node's next block its anchor, unless it has a later one, so that it can fetch a state beyond.
+func (f *follower) anchorAhead(ctx context.Context) error {
+	state, err := f.env.StateStore.Load()
+	if err != nil {
+		return err
+	}
+	if trust, _ := f.rootOfTrust(); trust.Height > state.LastBlockHeight {
+		return nil
+	}
+	if len(f.comet.StateSync.RPCServers) < 2 {
 		return errors.New("config.toml, [statesync]: two rpc_servers are needed")
 	}
 	var failures error
-	for _, server := range n.comet.StateSync.RPCServers {
-		height, hash, err := blockAhead(ctx, server, state, blocks, n.comet.StateSync.TrustPeriod)
-		if err == nil && height <= n.ownAnchor().Height {
-			return nil
-		} else if err == nil {
-			return n.saveAnchor(height, hash)
+	for _, server := range f.comet.StateSync.RPCServers {
+		block, err := nextBlock(ctx, server, state, f.comet.StateSync.TrustPeriod)
+		if err == nil {
+			return f.saveAnchor(block.Height, block.Hash())
 		}
 		failures = errors.Join(failures, fmt.Errorf("%s: %w", server, err))
 	}
 	return failures
 }
 
-func blockAhead(ctx context.Context, server string, state sm.State, blocks int64, trustPeriod time.Duration) (height int64, hash []byte, err error) {
+// nextBlock succeeds only if the validators that state names have signed one.
+func nextBlock(ctx context.Context, server string, state sm.State, trustPeriod time.Duration) (*cmttypes.LightBlock, error) {
+	if time.Since(state.LastBlockTime) > trustPeriod {
+		return nil, errors.New("the node's state is older than trust_period: remove its data, and give it a new trust_hash")
+	}
 	ctx, cancel := context.WithTimeout(ctx, rpcTimeout)
 	defer cancel()
 	provider, err := lighthttp.New(state.ChainID, server)
 	if err != nil {
-		return 0, nil, err
+		return nil, err
 	}
-	height = max(state.LastBlockHeight+1, state.InitialHeight) + blocks - 1
+	height := max(state.LastBlockHeight+1, state.InitialHeight)
 	block, err := provider.LightBlock(ctx, height)
 	if err != nil {
-		return 0, nil, err
+		return nil, err
 	}
-	if time.Since(state.LastBlockTime) > trustPeriod {
-		return 0, nil, errors.New("the node's state is older than trust_period: remove its data, and give it a new trust_hash")
-	}
-	signers := state.Validators
-	if blocks > 1 { // the set may have changed, so this is a light client's skip
-		if err := signers.VerifyCommitLightTrusting(state.ChainID, block.Commit, light.DefaultTrustLevel); err != nil {
-			return 0, nil, err
-		}
-		signers = block.ValidatorSet
-	}
-	return height, block.Hash(), signers.VerifyCommitLight(state.ChainID, block.Commit.BlockID, height, block.Commit)
+	return block, state.Validators.VerifyCommitLight(state.ChainID, block.Commit.BlockID, height, block.Commit)
 }

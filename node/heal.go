@@ -28,15 +28,20 @@ func (n *node) checkData() error {
 	for _, finding := range findings {
 		n.log.Error("The node's data is damaged", "where", finding.Entry, "why", finding.Err, "remedy", finding.Remedy)
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return n.spareOldVersions()
 }
 
 // onDamage is called by whichever goroutine met damaged data. It never returns,
 // so that nothing is signed or answered on the strength of a failed read.
 func (n *node) onDamage(err error) {
-	n.log.Error("The node's data is damaged", "why", err, "remedy", disk.RemedyRefetch)
-	if err := n.data.Damaged(); err != nil {
-		n.log.Error("Cannot mark the data as damaged", "err", err)
+	n.log.Error("The node's data is damaged", "why", err, "remedy", disk.Remedy(err))
+	if disk.Remedy(err) == disk.RemedyRefetch {
+		if err := n.data.Damaged(); err != nil {
+			n.log.Error("Cannot mark the data as damaged", "err", err)
+		}
 	}
 	n.restart("damaged data")
 	select {}

@@ -40,11 +40,16 @@ func (n *node) joinIfEmpty(ctx context.Context) error {
 		return n.startFromGenesis(err)
 	}
 
+	extensions, err := n.snapshotExtensions(ctx)
+	if err != nil {
+		return err
+	}
+
 	// Until the last write below, a restart finds the data condemned and comes here again.
 	if err := errors.Join(n.data.Condemn(), n.data.Clear()); err != nil {
 		return err
 	}
-	joined, err := n.fetchState(ctx, trust)
+	joined, err := n.fetchState(ctx, trust, extensions)
 	if errors.Is(err, join.ErrNothingOffered) {
 		return n.startFromGenesis(err)
 	}
@@ -55,7 +60,10 @@ func (n *node) joinIfEmpty(ctx context.Context) error {
 		return err
 	}
 	n.joinedNearTip = joined.NearTip
-	return n.data.Acquit()
+	if err := n.data.Acquit(); err != nil || len(extensions) == 0 {
+		return err
+	}
+	return n.startAfresh(ctx)
 }
 
 func (n *node) startFromGenesis(why error) error {
@@ -70,7 +78,7 @@ func (n *node) startFromGenesis(why error) error {
 
 func (n *node) setStoreAside() error { return errors.Join(n.closeChunked(), n.data.SetStoreAside()) }
 
-func (n *node) fetchState(ctx context.Context, trust anchor) (join.Result, error) {
+func (n *node) fetchState(ctx context.Context, trust anchor, extensions []string) (join.Result, error) {
 	config := join.Config{
 		Comet:     n.comet,
 		Genesis:   n.genesis,
@@ -79,8 +87,18 @@ func (n *node) fetchState(ctx context.Context, trust anchor) (join.Result, error
 		Dir:       n.data.Path("incoming"),
 		KeepPeers: func(ctx context.Context, sw *p2p.Switch) { dial.Keep(ctx, sw, n.comet.P2P.PersistentPeers) },
 		Import:    n.importSnapshot,
+		Extensions: extensions,
 		Progress:  &n.fetched,
 		Log:       n.cometLog.With("module", "join"),
+	}
+	if len(extensions) > 0 {
+		config.Import = func(snapshot snapshottypes.Snapshot, chunk func(uint32) ([]byte, error)) error {
+			if err := n.importSnapshot(snapshot, chunk); err != nil {
+				n.log.Error("Cannot import the snapshot", "height", snapshot.Height, "err", err)
+				return n.startAfresh(ctx)
+			}
+			return nil
+		}
 	}
 	if n.config.Store == ChunkedStore {
 		config.Swarm = &join.Swarm{Store: swarmStore{n}, Server: n.swarm, Port: n.swarmPort, Peers: n.config.SwarmPeers}

@@ -2,17 +2,23 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/cometbft/cometbft/consensus"
 
 	"changeover/internal/wait"
+	"changeover/node/history"
+	"changeover/node/join"
 	"changeover/node/tip"
 )
+
+const complainInterval = 30 * time.Second
 
 // keepUp acts when CometBFT alone would take too long to reach the tip, or never would.
 func (f *follower) keepUp(ctx context.Context) {
 	var pace tip.Pace
+	var complained time.Time
 	stage := Joining
 	for wait.Sleep(ctx, 500*time.Millisecond) {
 		view := f.view()
@@ -20,60 +26,65 @@ func (f *follower) keepUp(ctx context.Context) {
 			stage = now
 			f.log.Info("The node's stage has changed", "stage", stage, "height", view.Height)
 		}
+		var obstacle error
 		switch pace.Advise(view, f.genesis.InitialHeight) {
 		case tip.Refetch:
-			f.rejoin(ctx)
+			obstacle = f.rejoin(ctx, view)
 		case tip.Replay:
-			f.leap(ctx)
+			obstacle = f.leap(ctx, view)
 		case tip.BlockSync:
 			if !f.blocksTheChain() && !f.peers.Starved() {
 				f.restart("far behind, and only a node that is starting can fetch blocks in bulk")
 			}
 		case tip.CarryOn:
 		}
-	}
-}
-
-// rejoin gives up the node's state for a newer one, once it has proof that there is a newer one.
-func (f *follower) rejoin(ctx context.Context) {
-	state, err := f.env.StateStore.Load()
-	if err == nil && f.cmt.BlockStore().Height() > state.LastBlockHeight {
-		return // It is executing the next block, and meanwhile hears only peers that take no part in consensus.
-	}
-	if trust, _ := f.rootOfTrust(); err == nil && trust.Height <= state.LastBlockHeight {
-		// The block may be only just made. The node goes if it is still without it when next advised to.
-		if err = f.anchorAhead(ctx, state, 1); err == nil {
-			return
+		if obstacle != nil && time.Since(complained) > complainInterval {
+			complained = time.Now()
+			f.log.Error("Cannot catch up", "why", obstacle)
 		}
 	}
-	if err != nil {
-		f.log.Error("The peers have pruned the next block, and the node cannot yet fetch a newer state", "height", state.LastBlockHeight, "err", err)
-		return
-	}
-	f.log.Error("The peers have pruned the next block: fetching the state again", "height", state.LastBlockHeight)
-	f.refetch("left behind")
 }
 
-// leap has a node that is far behind apply changesets in place of blocks. That costs it the blocks
-// that it has, so it needs proof of the distance, and one that keeps every block goes on executing.
-func (f *follower) leap(ctx context.Context) {
-	if f.chunked == nil || f.sdk.MinRetainBlocks == 0 || len(f.announcer.Addresses()) == 0 {
-		return
+// rejoin gives up the node's state for a newer one, since no peer has the next block.
+func (f *follower) rejoin(ctx context.Context, view tip.View) error {
+	if view.Executing {
+		return nil // It has the next block, and meanwhile hears only peers that take no part in consensus.
 	}
-	state, err := f.env.StateStore.Load()
-	if err == nil {
-		err = f.anchorAhead(ctx, state, tip.VastGap/2)
+	if err := f.retention().Forbids(f.heldBlocks(), f.genesis.InitialHeight, view.Proven); err != nil {
+		return fmt.Errorf("no peer has block %d, and the node will wait for one that does: %w. "+
+			"Add an archive node to persistent_peers; or, to skip to the tip, lower that setting and restart", view.Height+1, err)
 	}
-	if err != nil {
-		f.log.Error("The peers say that the node is far behind, and it has no proof", "err", err)
-		return
+	if err := f.anchorAhead(ctx); err != nil {
+		return fmt.Errorf("no peer has block %d, and the node cannot yet fetch a newer state: %w", view.Height+1, err)
 	}
-	f.log.Error("The node is far behind: fetching the changes since its state", "height", state.LastBlockHeight)
+	if f.cmt.BlockStore().Height() <= view.Height { // or it came after all
+		f.log.Error("The peers have pruned the next block: fetching the state again", "height", view.Height)
+		f.refetch("left behind")
+	}
+	return nil
+}
+
+// leap has a node that is far behind apply changesets in place of blocks. That is only faster, so
+// a node that keeps history goes on executing. So does one that needs more than changesets carry.
+func (f *follower) leap(ctx context.Context, view tip.View) error {
+	if keep := f.retention(); f.chunked == nil || len(f.announcer.Addresses()) == 0 || keep.Blocks == history.All ||
+		keep.Forbids(f.heldBlocks(), f.genesis.InitialHeight, view.Proven) != nil {
+		return nil
+	}
+	if extensions := join.Extensions(f.app.snapshots); len(extensions) > 0 {
+		return fmt.Errorf("the node is far behind, and will go on executing blocks: changesets would leave out the snapshot extensions %q. "+
+			"To be quicker, give it an empty data folder and a listed peer that takes snapshots", extensions)
+	}
+	if err := f.anchorAhead(ctx); err != nil {
+		return fmt.Errorf("the node is far behind, and cannot yet fetch changesets: %w", err)
+	}
+	f.log.Error("The node is far behind: fetching the changes since its state", "height", view.Height)
 	f.refetch("far behind")
+	return nil
 }
 
-// reviveConsensus restarts a node whose consensus stopped at evidence that the archive could not yet
-// vouch for. It waits for the archive first, or the restart would meet the same block no wiser.
+// reviveConsensus restarts a node whose consensus stopped at evidence of an attack on light clients, which
+// the archive could not yet vouch for. Package evidence sees to any other. It waits for the archive first, or the restart would meet the same block no wiser.
 func (f *follower) reviveConsensus(ctx context.Context) {
 	stopped := make(chan struct{})
 	go func() {
@@ -109,16 +120,4 @@ func (f *follower) blocksTheChain() bool {
 	}
 	_, self := state.Validators.GetByAddress(f.env.PubKey.Address())
 	return self != nil && self.VotingPower >= state.Validators.TotalVotingPower()/3
-}
-
-// dropSetAside deletes data that was set aside, once all of it has been replaced.
-func (f *follower) dropSetAside(ctx context.Context) {
-	for f.stage() != Ready {
-		if !wait.Sleep(ctx, time.Second) {
-			return
-		}
-	}
-	if err := f.data.DropSetAside(); err != nil {
-		f.log.Error("Cannot delete the data that was set aside", "err", err)
-	}
 }

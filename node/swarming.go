@@ -120,12 +120,12 @@ func (s swarmStore) Import() (*tree.Importer, error) {
 }
 
 // Room asks for a tenth more than the state, for the blocks and the changesets that follow.
-// What was set aside goes first, if that is what it takes.
+// What was set aside goes first, if that is what it takes, unless it is history.
 func (s swarmStore) Room(bytes int64) error {
 	need := bytes + bytes/10
 	room, err := s.data.RoomFor(disk.Chunked)
 	if err == nil && room < need {
-		if err = s.data.DropSetAside(); err == nil {
+		if err = s.data.DropSetAside(s.retention().Entries()...); err == nil {
 			room, err = s.data.RoomFor(disk.Chunked)
 		}
 	}

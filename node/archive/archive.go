@@ -8,6 +8,8 @@ import (
 
 	dbm "github.com/cometbft/cometbft-db"
 	"github.com/cometbft/cometbft/libs/log"
+	rpccore "github.com/cometbft/cometbft/rpc/core"
+	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 )
 
 // Config holds an operator's choices. The zero value suits a chain that has always kept an archive.
@@ -19,6 +21,9 @@ type Config struct {
 	Patience time.Duration
 	// TidyEvery is the time between two rounds of pruning. The default is a minute.
 	TidyEvery time.Duration
+	// BlockResults is asked for a block's whole results, before the archive offers its packet events alone.
+	// The default is CometBFT's route.
+	BlockResults func(env *rpccore.Environment, height *int64) (*coretypes.ResultBlockResults, error)
 }
 
 // Archive is one node's archive.
@@ -42,6 +47,11 @@ func Open(db dbm.DB, ledger Ledger, config Config, logger log.Logger) (*Archive,
 	}
 	config.Patience = cmp.Or(config.Patience, 5*time.Minute)
 	config.TidyEvery = cmp.Or(config.TidyEvery, time.Minute)
+	if config.BlockResults == nil {
+		config.BlockResults = func(env *rpccore.Environment, height *int64) (*coretypes.ResultBlockResults, error) {
+			return env.BlockResults(nil, height)
+		}
+	}
 	archive := &Archive{config: config, store: store, ledger: ledger, logger: logger}
 	archive.reactor = newReactor(archive)
 	return archive, nil

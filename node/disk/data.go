@@ -5,14 +5,13 @@
 // checked before a database is opened, every read goes through a wrapper that
 // does not return from damage, and a scrub reads what nothing else does.
 //
-// Damaged data is set aside, and deleted only once it has been replaced. What a
+// Damaged data is set aside, and deleted only once it has been replaced, or shelved if it is history. What a
 // validator has signed is never touched: nobody else could supply it again.
 package disk
 
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -25,6 +24,10 @@ import (
 
 // Entries of the data directory.
 const (
+	Application = applicationDB + ".db"
+	Blocks = "blockstore.db"
+	Results = "state.db" // CometBFT's state, and the results of blocks
+	History = "history" // former databases, which hold what the operator keeps
 	Archive    = "archive.db"
 	Chunked    = "chunked.db" // the state, unless it is in stock IAVL
 	Snapshots  = "snapshots"
@@ -142,17 +145,3 @@ func (d *Data) chainData() ([]string, error) {
 	}
 	return names, err
 }
-
-// setAside keeps the first copy of an entry: a later one is a replacement that was never finished.
-func (d *Data) setAside(entry string) error {
-	if err := os.MkdirAll(d.Path(setAside), 0o700); err != nil {
-		return err
-	}
-	if _, err := os.Stat(d.Path(setAside, entry)); !errors.Is(err, fs.ErrNotExist) {
-		return os.RemoveAll(d.Path(entry))
-	}
-	return os.Rename(d.Path(entry), d.Path(setAside, entry))
-}
-
-// DropSetAside deletes what was set aside.
-func (d *Data) DropSetAside() error { return os.RemoveAll(d.Path(setAside)) }

@@ -2,10 +2,8 @@ package disk
 
 import (
 	"context"
-	"fmt"
 	"io"
 	"maps"
-	"os"
 	"slices"
 	"sync"
 	"time"
@@ -41,9 +39,8 @@ func (db *database) check(err error) error {
 		select {}
 	}
 	if isDamage(err) {
-		// If this cannot be written, the damage is met again after the restart.
-		_ = os.WriteFile(db.data.Path(db.name+".db", condemned), nil, 0o600)
-		db.data.onDamage(fmt.Errorf("%s.db: %w", db.name, err))
+		db.data.mark(db.name + ".db")
+		db.data.onDamage(Damage{db.name + ".db", err})
 	}
 	return err
 }

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/syndtr/goleveldb/leveldb"
@@ -30,6 +31,30 @@ func isDamage(err error) bool {
 	return errors.Is(err, errDamaged)
 }
 
+// disposable reports whether the node can go on without an entry, and make it again from the others or from its peers.
+func disposable(entry string) bool {
+	return slices.Contains([]string{Snapshots, consensusLog, Archive, "evidence.db", "index.db", "tx_index.db"}, entry)
+}
+
+// Damage is the error of a database that was found damaged while the node ran.
+type Damage struct {
+	Entry string
+	Err   error
+}
+
+func (d Damage) Error() string { return d.Entry + ": " + d.Err.Error() }
+
+// Remedy returns what the next start is to do about damage.
+func Remedy(damage error) string {
+	if found := (Damage{}); errors.As(damage, &found) && disposable(found.Entry) {
+		return RemedyDrop
+	}
+	return RemedyRefetch
+}
+
+// mark notes in a database that it is damaged. If that cannot be written, the damage is met again.
+func (d *Data) mark(entry string) { _ = os.WriteFile(d.Path(entry, condemned), nil, 0o600) }
+
 // Finding is damage in one entry of the data directory.
 type Finding struct {
 	Entry  string
@@ -51,11 +76,12 @@ func (d *Data) Repair(levelDB bool) (findings []Finding, err error) {
 			continue
 		case !isDamage(damage):
 			return findings, damage
-		case entry == Snapshots || entry == consensusLog || entry == Archive:
+		case disposable(entry):
 			findings = append(findings, Finding{entry, damage, RemedyDrop})
 			err = d.setAside(entry)
 		default:
 			findings = append(findings, Finding{entry, damage, RemedyRefetch})
+			d.mark(entry)
 			err = d.Damaged()
 		}
 		if err != nil {

@@ -52,6 +52,8 @@ type Config struct {
 	// KeepPeers dials the node's persistent peers until its context ends.
 	KeepPeers func(context.Context, *p2p.Switch)
 	Swarm     *Swarm // nil for a node on stock IAVL
+	// Extensions are the application's snapshot extensions. With any, only a listed peer's snapshot will do.
+	Extensions []string
 	// Dir is for a snapshot's chunks on their way in. It is deleted afterwards.
 	Dir string
 	// Import loads a verified snapshot into the application. If it fails, another is tried.
@@ -86,6 +88,10 @@ type joiner struct {
 
 // Run tries what the peers offer until a state has been verified and imported.
 func Run(ctx context.Context, config Config) (_ Result, err error) {
+	if len(config.Extensions) > 0 {
+		config.Swarm = nil
+		config.Log.Info("Not using the swarm", "why", leftOut(config.Extensions))
+	}
 	j := &joiner{
 		Config:    config,
 		light:     &lightClient{genesis: config.Genesis, servers: config.Comet.StateSync.RPCServers, trust: config.Trust},
@@ -144,7 +150,7 @@ func (j *joiner) persist(ctx context.Context) (Result, error) {
 		case errors.Is(err, swarm.ErrNothingOffered):
 			if time.Since(complained) > complainInterval {
 				complained = time.Now()
-				j.Log.Info("No peer offers state yet", "peers", j.snapshots.Switch.Peers().Size())
+				j.complainOfNothing()
 			}
 		case ctx.Err() == nil && (err.Error() != lastFailure || time.Since(complained) > complainInterval):
 			complained, lastFailure = time.Now(), err.Error()
@@ -152,6 +158,14 @@ func (j *joiner) persist(ctx context.Context) (Result, error) {
 		}
 	}
 	return Result{}, ctx.Err()
+}
+
+func (j *joiner) complainOfNothing() {
+	if peers := j.snapshots.Switch.Peers().Size(); len(j.Extensions) > 0 {
+		j.Log.Error("No listed peer offers a snapshot yet", "peers", peers, "why", leftOut(j.Extensions))
+	} else {
+		j.Log.Info("No peer offers state yet", "peers", peers)
+	}
 }
 
 func (j *joiner) fromSwarm(ctx context.Context) (Result, error) {
@@ -201,7 +215,7 @@ func (j *joiner) takeSnapshot(ctx context.Context, offer offer) (Result, error) 
 		return Result{}, err
 	}
 	fetched := time.Now()
-	if err := chunks.verify(offer.Snapshot, result.State.AppHash); err != nil {
+	if err := chunks.verify(offer.Snapshot, result.State.AppHash, j.Extensions); err != nil {
 		return Result{}, err
 	}
 	verified := time.Now()

@@ -31,7 +31,7 @@ type arrival struct {
 func newReactor(config Config) *reactor {
 	r := &reactor{
 		maxChunks: config.Comet.StateSync.MaxSnapshotChunks,
-		offers:    offers{listed: dial.Listed(config.Comet.P2P)},
+		offers:    offers{listed: dial.Listed(config.Comet.P2P), listedOnly: len(config.Extensions) > 0},
 		arrivals:  make(chan arrival, maxRequests),
 	}
 	r.BaseReactor = *p2p.NewBaseReactor("Join", r)

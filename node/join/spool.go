@@ -31,8 +31,8 @@ func (s spool) write(index uint32, chunk []byte) error {
 }
 func (s spool) read(index uint32) ([]byte, error) { return os.ReadFile(s.path(index)) }
 
-// verify checks that the chunks are the state that has this app hash.
-func (s spool) verify(snapshot snapshottypes.Snapshot, trustedAppHash []byte) error {
+// verify checks that the chunks are the state that has this app hash, and that they have each of the extensions.
+func (s spool) verify(snapshot snapshottypes.Snapshot, trustedAppHash []byte, extensions []string) error {
 	chunks, done := make(chan io.ReadCloser), make(chan struct{})
 	go func() {
 		defer close(chunks)
@@ -50,10 +50,11 @@ func (s spool) verify(snapshot snapshottypes.Snapshot, trustedAppHash []byte) er
 	}()
 	defer close(done)
 
-	items, err := snapshots.NewStreamReader(chunks)
+	stream, err := snapshots.NewStreamReader(chunks)
 	if err != nil {
 		return fmt.Errorf("%w: %w", errFalse, err)
 	}
+	items := &extensionSpotter{Reader: stream}
 	appHash, err := hashState(items)
 	if err != nil {
 		return fmt.Errorf("%w: %w", errFalse, err)
@@ -61,5 +62,5 @@ func (s spool) verify(snapshot snapshottypes.Snapshot, trustedAppHash []byte) er
 	if !bytes.Equal(appHash, trustedAppHash) {
 		return fmt.Errorf("%w: its app hash is %X, and the chain's is %X", errFalse, appHash, trustedAppHash)
 	}
-	return nil
+	return items.require(extensions)
 }

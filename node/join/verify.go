@@ -20,7 +20,7 @@ const maxStores = 1000
 var errFalse = errors.New("it is false")
 
 // hashState returns the app hash of the stores in a snapshot, and writes nothing.
-// Extensions may follow the stores. The app hash does not cover them, so each checks its own.
+// Extensions may follow the stores. The app hash does not cover them.
 func hashState(items protoio.Reader) ([]byte, error) {
 	var stores []storetypes.StoreInfo
 	var current tree

@@ -1,0 +1,37 @@
+package node_test
+
+import (
+	"fmt"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"changeover/node"
+)
+
+// A node that has just been cut off cannot know it, and for some seconds answers from an old state. So does a stock node, for good.
+func TestACutOffNodeStopsAnsweringWhereAStockNodeGoesOn(t *testing.T) {
+	nodes := newNetwork(t, 1, 2)
+	validator, ours, stock := nodes[0], nodes[1], nodes[2]
+	stock.kind = "stock"
+	for _, p := range nodes[1:] {
+		p.config.P2P.PersistentPeers = fmt.Sprintf("%s@%s", validator.id, validator.config.P2P.ListenAddress)
+	}
+	start(nodes...)
+	answers := func(p *process) bool {
+		status, err := p.Status(t.Context())
+		if err != nil || status.SyncInfo.CatchingUp {
+			return false
+		}
+		reply, err := p.ABCIQuery(t.Context(), "/larkspur.records.v1.Query/Count", nil)
+		return err == nil && reply.Response.IsOK()
+	}
+	stock.await("answer", func() bool { return answers(stock) })
+	ours.awaitReady(3)
+
+	validator.signal(syscall.SIGSTOP)
+	ours.await("refuse", func() bool { return !answers(ours) })
+	require.Equal(t, node.CatchingUp, ours.status().Stage)
+	require.True(t, answers(stock))
+}

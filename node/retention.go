@@ -1,0 +1,60 @@
+package node
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	pruningtypes "cosmossdk.io/store/pruning/types"
+	dbm "github.com/cometbft/cometbft-db"
+	"github.com/spf13/cast"
+
+	"changeover/internal/wait"
+	"changeover/node/disk"
+	"changeover/node/history"
+)
+
+// retention reads app.toml. The SDK's default pruning is nobody's wish, so it counts as none.
+func (n *node) retention() history.Retention {
+	keep := history.Retention{Blocks: history.Window(n.sdk.MinRetainBlocks), Versions: 1}
+	switch strings.ToLower(n.sdk.Pruning) {
+	case pruningtypes.PruningOptionNothing:
+		keep.Versions = history.All
+	case pruningtypes.PruningOptionCustom:
+		keep.Versions = history.Window(max(1, cast.ToInt64(n.sdk.PruningKeepRecent)))
+	}
+	return keep
+}
+
+// spareOldVersions sets the chunked store aside with the rest if it holds history, which mending it in place would lose.
+func (n *node) spareOldVersions() error {
+	if n.data.Condemned() && n.retention().Versions.Long() && !n.data.HasSetAside(disk.Chunked) {
+		return n.data.SetStoreAside()
+	}
+	return nil
+}
+
+func (f *follower) openShelf() (err error) {
+	height := max(f.app.progress().Height, f.reached)
+	f.shelf, err = history.Open(f.data, dbm.BackendType(f.comet.DBBackend), f.retention(), height, f.cometLog.With("module", "history"))
+	return err
+}
+
+func (f *follower) heldBlocks() history.Span {
+	return history.Span{Base: f.cmt.BlockStore().Base(), Height: f.cmt.BlockStore().Height()}
+}
+
+// dropFormerData deletes what was set aside once it has been replaced, and what was shelved once it is too old to keep.
+func (f *follower) dropFormerData(ctx context.Context) {
+	for f.stage() != Ready {
+		if !wait.Sleep(ctx, time.Second) {
+			return
+		}
+	}
+	if err := f.data.DropSetAside(); err != nil {
+		f.log.Error("Cannot delete the data that was set aside", "err", err)
+	}
+	for ok := true; ok; ok = wait.Sleep(ctx, 10*time.Second) {
+		f.shelf.Prune(f.heldBlocks(), f.genesis.InitialHeight)
+	}
+}
