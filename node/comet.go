@@ -21,6 +21,7 @@ import (
 	"changeover/node/dial"
 	"changeover/node/evidence"
 	"changeover/node/guard"
+	"changeover/node/history"
 	"changeover/node/lastblock"
 	"changeover/node/swarm"
 	"changeover/node/tip"
@@ -43,7 +44,7 @@ type follower struct {
 	consensus Consensus
 	index     txsearch.Index // nil if it is turned off
 	peers     *tip.Reactor
-	stall     *tip.Stall
+	shelf     *history.Shelf
 	announcer *swarm.Announcer
 	judge     tip.Judge
 	reached   int64 // the anchor's height at the start
@@ -70,6 +71,10 @@ func (n *node) follow(ctx context.Context) error {
 	if err := f.chooseParts(app, config); err != nil {
 		return err
 	}
+	if err := f.openShelf(); err != nil {
+		return err
+	}
+	defer f.shelf.Close()
 	if err := f.build(ctx, config); err != nil {
 		return err
 	}
@@ -89,8 +94,8 @@ func (n *node) follow(ctx context.Context) error {
 	defer duties.Wait()
 	defer cancel()
 	for _, duty := range []func(context.Context){
-		f.watchPeers, f.keepUp, f.reviveConsensus, f.renewAnchor, f.scrub, f.answerDuty, f.mempool.Run, f.dropSetAside,
-		f.stall.Run, f.keepIndex, f.consensus.Run,
+		f.watchPeers, f.keepUp, f.reviveConsensus, f.renewAnchor, f.scrub, f.answerDuty, f.mempool.Run, f.dropFormerData,
+		f.keepIndex, f.consensus.Run,
 	} {
 		duties.Go(func() { duty(ctx) })
 	}
@@ -208,8 +213,6 @@ func (f *follower) addReactors() error {
 	f.peers = tip.NewReactor(f.consensus.BlockSync(), func() int64 { return f.app.progress().Height }, f.env.StateStore, dial.Listed(f.comet.P2P))
 	f.announcer = swarm.NewAnnouncer(f.swarmPort)
 	reactors := map[string]p2p.Reactor{"BLOCKSYNC": f.peers, "STATESYNC": f.holdBlocks(), "MEMPOOL": f.mempool.Reactor(), swarm.ReactorName: f.announcer}
-	f.stall = tip.NewStall(f.env.PubKey.Address(), f.view, f.env.StateStore)
-	reactors["STALL"] = f.stall
 	reactors[dial.StraysName] = dial.Strays()
 	reactors["CONSENSUS"] = f.consensus.Reactor()
 	if f.archive != nil {
@@ -233,7 +236,7 @@ func (f *follower) openArchive() (*archive.Archive, error) {
 	query := func(ctx context.Context, req *abci.RequestQuery) (*abci.ResponseQuery, error) {
 		return f.env.ProxyAppQuery.Query(ctx, req)
 	}
-	return archive.Open(db, archive.AppLedger(query), archive.Config{Since: f.config.ArchiveSince}, f.cometLog.With("module", "archive"))
+	return archive.Open(db, archive.AppLedger(query), archive.Config{Since: f.config.ArchiveSince, BlockResults: f.shelf.BlockResults}, f.cometLog.With("module", "archive"))
 }
 
 func (f *follower) openSigner() (*guard.Guard, error) {

@@ -80,16 +80,16 @@ func (n *node) setStoreAside() error { return errors.Join(n.closeChunked(), n.da
 
 func (n *node) fetchState(ctx context.Context, trust anchor, extensions []string) (join.Result, error) {
 	config := join.Config{
-		Comet:     n.comet,
-		Genesis:   n.genesis,
-		NodeKey:   n.key,
-		Trust:     trust.options(n.comet.StateSync.TrustPeriod),
-		Dir:       n.data.Path("incoming"),
-		KeepPeers: func(ctx context.Context, sw *p2p.Switch) { dial.Keep(ctx, sw, n.comet.P2P.PersistentPeers) },
-		Import:    n.importSnapshot,
+		Comet:      n.comet,
+		Genesis:    n.genesis,
+		NodeKey:    n.key,
+		Trust:      trust.options(n.comet.StateSync.TrustPeriod),
+		Dir:        n.data.Path("incoming"),
+		KeepPeers:  func(ctx context.Context, sw *p2p.Switch) { dial.Keep(ctx, sw, n.comet.P2P.PersistentPeers) },
+		Import:     n.importSnapshot,
 		Extensions: extensions,
-		Progress:  &n.fetched,
-		Log:       n.cometLog.With("module", "join"),
+		Progress:   &n.fetched,
+		Log:        n.cometLog.With("module", "join"),
 	}
 	if len(extensions) > 0 {
 		config.Import = func(snapshot snapshottypes.Snapshot, chunk func(uint32) ([]byte, error)) error {

@@ -46,7 +46,11 @@ func TestMain(m *testing.M) {
 			}
 			os.Exit(1) // the tests died without cleaning up
 		}(os.Getppid())
-		daemon.Main(daemons[kind])
+		if program := programs[kind]; program != nil {
+			runProgram(program)
+		} else {
+			daemon.Main(daemons[kind])
+		}
 		return
 	}
 	os.Exit(m.Run())

@@ -57,6 +57,7 @@ func (f *follower) routes(status *rpcserver.RPCFunc) rpc.Routes {
 	if f.comet.RPC.Unsafe {
 		env.AddUnsafeRoutes(routes)
 	}
+	f.shelf.Serve(routes, env)
 	if f.archive != nil {
 		f.archive.Serve(routes, env)
 	}

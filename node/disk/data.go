@@ -25,13 +25,13 @@ import (
 // Entries of the data directory.
 const (
 	Application = applicationDB + ".db"
-	Blocks = "blockstore.db"
-	Results = "state.db" // CometBFT's state, and the results of blocks
-	History = "history" // former databases, which hold what the operator keeps
-	Archive    = "archive.db"
-	Chunked    = "chunked.db" // the state, unless it is in stock IAVL
-	Snapshots  = "snapshots"
-	PendingTxs = "pending-txs"
+	Blocks      = "blockstore.db"
+	Results     = "state.db" // CometBFT's state, and the results of blocks
+	History     = "history"  // former databases, which hold what the operator keeps
+	Archive     = "archive.db"
+	Chunked     = "chunked.db" // the state, unless it is in stock IAVL
+	Snapshots   = "snapshots"
+	PendingTxs  = "pending-txs"
 
 	consensusLog = "cs.wal"
 	setAside     = "set-aside"

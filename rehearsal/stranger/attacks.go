@@ -29,7 +29,6 @@ var attacks = []*attack{
 	{name: "false-height", asPeer: claimAFarHeight},
 	{name: "block-requests", asPeer: askForBlocks},
 	{name: "false-snapshots", asPeer: offerFalseSnapshots},
-	{name: "false-stall", asPeer: claimThatAllAreWaiting},
 	{name: "false-addresses", asPeer: spreadFalseAddresses, brief: true},
 
 	{name: "invented-keys", asPeer: inventKeys},
