@@ -21,12 +21,13 @@ import (
 	"changeover/larkspur"
 	"changeover/larkspur/daemon"
 	"changeover/node"
+	"changeover/node/fast"
 )
 
 func init() {
 	programs["stock"] = func(root *cobra.Command) { root.AddCommand(server.StartCmd(newLarkspur, "")) }
 	programs["contracts"] = func(root *cobra.Command) {
-		node.AddCommands(root, "", newAppWithContracts, nil, node.Options{ChunkedStore: true})
+		node.AddCommands(root, "", newAppWithContracts, nil, node.Options{ChunkedStore: true, Replace: fast.Parts})
 	}
 }
 

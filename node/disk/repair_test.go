@@ -216,3 +216,31 @@ func TestTheArchiveIsSetAsideOnlyForItsOwnDamage(t *testing.T) {
 	require.NoError(t, err)
 	require.NoDirExists(t, data.Path(Archive))
 }
+
+func TestWhatCanBeMadeAgainIsDroppedAlone(t *testing.T) {
+	for name, remedy := range map[string]string{
+		"index": RemedyDrop, "tx_index": RemedyDrop, "evidence": RemedyDrop, "archive": RemedyDrop, "blockstore": RemedyRefetch, "state": RemedyRefetch,
+	} {
+		var damage error
+		data := New(sample(t), func(err error) { damage = err })
+		require.NoError(t, os.Mkdir(data.Path(name+".db"), 0o700))
+		require.Error(t, (&database{name: name, data: data}).check(errDamaged))
+		require.Equal(t, remedy, Remedy(damage), name)
+
+		_, err := data.Repair(true)
+		require.NoError(t, err)
+		require.False(t, data.Has(name+".db"), name)
+		require.Equal(t, remedy == RemedyDrop, data.Has(Application), name)
+	}
+}
+
+func TestMakingRoomSparesHistory(t *testing.T) {
+	data := New(sample(t), nil)
+	require.NoError(t, os.Mkdir(data.Path(Blocks), 0o700))
+	require.NoError(t, data.Clear())
+	require.NoError(t, data.DropSetAside(Blocks))
+	require.False(t, data.HasSetAside(Application))
+	require.NoError(t, data.Shelve("7", []string{Blocks, Results}))
+	require.NoError(t, data.DropSetAside())
+	require.DirExists(t, data.Path(History, "7", Blocks))
+}
