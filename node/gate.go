@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/mempool"
@@ -39,6 +40,9 @@ func (f *follower) gatedEnvironment() *rpccore.Environment {
 	env.Mempool = gatedMempool{f.mempool, f}
 	env.ProxyAppMempool = gatedCheck{env.ProxyAppMempool, f}
 	env.ProxyAppQuery = gatedQuery{env.ProxyAppQuery, f}
+	if env.Config.MaxSubscriptionClients > 0 {
+		env.Config.MaxSubscriptionClients = math.MaxInt // the server shares that many websockets out, and first come would be first served here
+	}
 	if f.indexes() {
 		env.TxIndexer, env.BlockIndexer = txIndex{f: f}, blockIndex{f: f}
 	}

@@ -92,6 +92,7 @@ func (f *follower) lookUpSurely(ctx context.Context, hash []byte) lookup {
 		return f.lookUp(ctx, hash)
 	}
 	defer f.lobby.Enter()()
+	rpc.EndTurn(ctx)
 	for began := time.Now(); ; {
 		sure := f.caughtUp() && f.sinceBlockWasDue() < lateAfter && f.mempool.Restored()
 		result := f.lookUp(ctx, hash)

@@ -118,7 +118,7 @@ func (n *Network) command(p *layout.Process) (process.Command, error) {
 		return n.actorCommand(p, seedConfig(n, p))
 	case layout.Stranger:
 		command, err := n.actorCommand(p, strangerConfig(n, p))
-		command.Env = []string{"GOMAXPROCS=1"}
+		command.Env = []string{"GOMAXPROCS=1", "GOGC=150"}
 		return command, err
 	case layout.Watcher:
 		return n.actorCommand(p, n.watcherConfig(p))

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strings"
 
 	cmtjson "github.com/cometbft/cometbft/libs/json"
 	rpcserver "github.com/cometbft/cometbft/rpc/jsonrpc/server"
@@ -47,27 +48,46 @@ type dispatcher struct {
 }
 
 func (d dispatcher) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if calls := d.read(r); len(calls) > 0 {
-		for _, shortcut := range d.shortcuts {
-			if answers := shortcut(r.Context(), calls); answers != nil {
-				write(w, answers)
-				return
-			}
-		}
+	body, err := io.ReadAll(io.LimitReader(r.Body, d.limits.MaxBodyBytes+1))
+	if err != nil {
+		http.Error(w, "the request did not come whole", http.StatusBadRequest)
+		return
 	}
-	d.stock.ServeHTTP(w, r)
+	r.Body = io.NopCloser(bytes.NewReader(body))
+	ctx, visit := r.Context(), visitOf(r.Context())
+	if method := strings.TrimPrefix(r.URL.Path, "/"); method != "" {
+		if visit.work(ctx, len(body) > 0 || needTurn([]rpctypes.RPCRequest{{Method: method}})) {
+			d.stock.ServeHTTP(w, r)
+		}
+		return
+	}
+	if !visit.work(ctx, len(body) >= largeBytes) { // even to parse it
+		return
+	}
+	if calls := d.parse(body); visit.work(ctx, needTurn(calls)) && !d.takeShortcut(ctx, w, calls) {
+		d.stock.ServeHTTP(w, r)
+	}
 }
 
-// read returns the calls of a well-formed request, and leaves its body to be read again.
-func (d dispatcher) read(r *http.Request) (calls []rpctypes.RPCRequest) {
-	if r.URL.Path != "/" {
+func (d dispatcher) takeShortcut(ctx context.Context, w http.ResponseWriter, calls []rpctypes.RPCRequest) (taken bool) {
+	if len(calls) == 0 {
+		return false
+	}
+	for _, shortcut := range d.shortcuts {
+		if answers := shortcut(ctx, calls); answers != nil {
+			write(w, answers)
+			return true
+		}
+	}
+	return false
+}
+
+// parse returns the calls of a well-formed request.
+func (d dispatcher) parse(body []byte) (calls []rpctypes.RPCRequest) {
+	if int64(len(body)) > d.limits.MaxBodyBytes {
 		return nil
 	}
-	body, err := io.ReadAll(io.LimitReader(r.Body, d.limits.MaxBodyBytes+1))
-	r.Body = io.NopCloser(bytes.NewReader(body))
-	if err != nil || int64(len(body)) > d.limits.MaxBodyBytes {
-		return nil
-	}
+	var err error
 	if bytes.HasPrefix(bytes.TrimSpace(body), []byte("[")) {
 		err = json.Unmarshal(body, &calls)
 	} else {

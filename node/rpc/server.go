@@ -1,7 +1,8 @@
 // Package rpc listens where CometBFT's RPC would, and serves CometBFT's own handlers.
 //
 // CometBFT's server starts only once a node has state, and its routes are fixed. This one answers
-// from the start of the process, and is given other routes when the node has joined.
+// from the start of the process, and is given other routes when the node has joined. CometBFT's limits on connections
+// and subscribers go to whoever comes first; here they are shared among the clients' addresses, as are memory and time.
 package rpc
 
 import (
@@ -20,6 +21,7 @@ import (
 	"github.com/rs/cors"
 
 	"changeover/internal/commas"
+	"changeover/node/fair"
 )
 
 const (
@@ -45,6 +47,7 @@ type Server struct {
 	log    cmtlog.Logger
 
 	handler   atomic.Pointer[http.Handler]
+	shares    *shares
 	inProcess *pipes
 	listeners []net.Listener
 	closed    atomic.Bool
@@ -53,7 +56,7 @@ type Server struct {
 
 // NewServer returns a server that is not listening yet.
 func NewServer(config *cmtconfig.RPCConfig, routes Routes, logger cmtlog.Logger) *Server {
-	s := &Server{config: config, log: logger.With("module", "rpc-server"), inProcess: newPipes()}
+	s := &Server{config: config, log: logger.With("module", "rpc-server"), shares: newShares(config), inProcess: newPipes()}
 	s.Serve(routes)
 	return s
 }
@@ -65,16 +68,18 @@ func (s *Server) Listen() error {
 		ReadTimeout:    rpcserver.DefaultConfig().ReadTimeout,
 		WriteTimeout:   max(minReplyTime, s.config.TimeoutBroadcastTxCommit+time.Second),
 		MaxHeaderBytes: s.config.MaxHeaderBytes,
+		ConnContext:    fair.WithConn,
 	}
 	s.listeners = []net.Listener{s.inProcess}
 	go func() { _ = (&http.Server{Handler: s}).Serve(s.inProcess) }() // it ends with the listener
 
 	for _, address := range commas.Split(s.config.ListenAddress) {
-		listener, err := rpcserver.Listen(address, s.config.MaxOpenConnections)
+		listener, err := rpcserver.Listen(address, 0)
 		if err != nil {
 			s.Close()
 			return err
 		}
+		listener = fair.Listen(listener, s.config.MaxOpenConnections)
 		s.listeners = append(s.listeners, listener)
 		go func() {
 			if s.config.IsTLSEnabled() {
@@ -97,12 +102,9 @@ func (s *Server) Serve(routes Routes) {
 	mux := http.NewServeMux()
 	rpcserver.RegisterRPCFuncs(mux, routes.Stock, s.log)
 	if routes.Events != nil {
-		mux.HandleFunc("/websocket", s.websockets(routes))
+		mux.HandleFunc(websocketPath, s.websockets(routes))
 	}
-	handler := rpcserver.PreChecksHandler(mux, limits)
-	if len(routes.Shortcuts) > 0 {
-		handler = dispatcher{routes.Shortcuts, limits, handler}
-	}
+	var handler http.Handler = dispatcher{routes.Shortcuts, limits, rpcserver.PreChecksHandler(mux, limits)}
 	if s.config.IsCorsEnabled() {
 		handler = cors.New(cors.Options{
 			AllowedOrigins: s.config.CORSAllowedOrigins,
@@ -131,7 +133,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "the node is stopping", http.StatusServiceUnavailable)
 		return
 	}
-	(*s.handler.Load()).ServeHTTP(w, r)
+	s.shares.serve(w, r, s.config.MaxBodyBytes, *s.handler.Load())
 }
 
 // Close takes no more requests. It may be called again.

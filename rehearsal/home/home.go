@@ -68,11 +68,12 @@ func (n Node) cometConfig() table {
 	return table{
 		"moniker": n.Name,
 		"rpc": table{
-			"laddr":                  "tcp://" + n.Host.Bind(n.RPC),
-			"pprof_laddr":            n.Profiler,
-			"max_request_batch_size": 100,
-			"max_open_connections":   cmp.Or(n.Public.RPCConnections, 10_000),
-			"max_body_bytes":         8 << 20, // a path of headers of a large set
+			"laddr":                    "tcp://" + n.Host.Bind(n.RPC),
+			"pprof_laddr":              n.Profiler,
+			"max_request_batch_size":   100,
+			"max_open_connections":     cmp.Or(n.Public.RPCConnections, 10_000),
+			"max_subscription_clients": cmp.Or(n.Public.Websockets, 100),
+			"max_body_bytes":           8 << 20, // a path of headers of a large set
 		},
 		"p2p": table{
 			"laddr":                            "tcp://" + n.Host.Bind(n.P2P),

@@ -66,14 +66,22 @@ func clamp(d, least, most time.Duration) time.Duration { return min(max(d, least
 type Public struct {
 	ExtraPeers     int
 	RPCConnections int
+	Websockets     int
 }
 
-// PublicFor lets every stranger in as a peer, so that none of their attacks is kept out by luck. The RPC has
-// CometBFT's usual limit unless the load needs more, so that they can reach it with few connections.
+// PublicFor lets every stranger in as a peer, so that none of their attacks is kept out by luck. The RPC has CometBFT's
+// usual limits, so that they can reach them with few connections, unless honest clients need more. On one machine
+// those all have one address, and a node owes an address no more than an equal share.
 func PublicFor(s scenario.Scenario) Public {
-	const connectionsPerStranger, usualRPCLimit = 3, 900
-	if s.Strangers.Count == 0 {
+	const connectionsPerStranger, usualConnections, usualWebsockets, honestWebsockets = 3, 900, 100, 12
+	strangers := s.Strangers.Count
+	if strangers == 0 {
 		return Public{}
 	}
-	return Public{ExtraPeers: connectionsPerStranger * s.Strangers.Count, RPCConnections: max(usualRPCLimit, int(5*s.Load.Rate))}
+	websockets := max(usualWebsockets, honestWebsockets*(strangers+1))
+	return Public{
+		ExtraPeers:     connectionsPerStranger * strangers,
+		RPCConnections: max(usualConnections, 3*websockets, int(5*s.Load.Rate)),
+		Websockets:     websockets,
+	}
 }

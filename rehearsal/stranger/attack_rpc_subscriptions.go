@@ -9,12 +9,12 @@ import (
 	"github.com/gorilla/websocket"
 )
 
-// takeAllSubscriptions opens more websockets than CometBFT takes subscribers by default, so that a relayer
+// takeAllSubscriptions opens more websockets than the node takes subscribers, so that a relayer
 // finds none left. On one it asks for every transaction and block, and reads none.
 func takeAllSubscriptions(r *portRaid) {
 	var all sync.WaitGroup
 	defer all.Wait()
-	for i := range r.share(120) {
+	for i := range max(14, r.share(120)) {
 		queries := []string{"tm.event = 'Tx' AND transfer.amount CONTAINS 'never'"}
 		if i == 0 {
 			queries = []string{"tm.event = 'Tx'", "tm.event = 'NewBlock'"}

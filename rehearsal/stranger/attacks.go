@@ -60,6 +60,7 @@ var attacks = []*attack{
 	{name: "rpc-batches", onRPC: sendHugeBatches},
 	{name: "rpc-queries", onRPC: askCostlyQuestions},
 	{name: "rpc-broadcasts", onRPC: broadcastJunk},
+	{name: "rpc-polls", onRPC: pollForNothing},
 	{name: "rpc-subscriptions", onRPC: takeAllSubscriptions},
 }
 

@@ -1,0 +1,162 @@
+package rpc
+
+import (
+	"context"
+	"net/http"
+	"runtime"
+	"slices"
+	"strings"
+	"time"
+
+	cmtconfig "github.com/cometbft/cometbft/config"
+	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
+
+	"changeover/node/fair"
+)
+
+const (
+	websocketPath = "/websocket"
+
+	// largeBytes is the size from which a request or an answer is counted against bufferedBytes.
+	largeBytes = 256 << 10
+	// bufferedBytes bounds the large requests that are coming in, and the large answers that are waiting to be read.
+	bufferedBytes = 256 << 20
+	// hurriedRead is how long a client has to read an answer for which there is no room.
+	hurriedRead = 5 * time.Second
+	// longestTurn keeps a call that is stuck from holding up the others.
+	longestTurn = 250 * time.Millisecond
+	// fewCalls is the longest batch of light calls that needs no turn.
+	fewCalls = 4
+)
+
+// lightMethods cost about as much to answer as to ask. Those who watch a node's health use them.
+var lightMethods = []string{"health", "status", "abci_info", "changeover_node", "num_unconfirmed_txs"}
+
+// shares are what clients compete for, besides connections.
+type shares struct {
+	websockets *fair.Room
+	buffers    *fair.Room
+	// turns leave consensus its part of the cores: Go shares them equally among goroutines, however many clients start.
+	turns *fair.Turns
+}
+
+func newShares(config *cmtconfig.RPCConfig) *shares {
+	return &shares{
+		websockets: fair.NewRoom(int64(max(1, config.MaxSubscriptionClients))),
+		buffers:    fair.NewRoom(max(bufferedBytes, config.MaxBodyBytes)),
+		turns:      fair.NewTurns(max(2, runtime.GOMAXPROCS(0)), longestTurn),
+	}
+}
+
+// serve holds a request to its client's share. Calls from within the process are not held to any.
+func (s *shares) serve(w http.ResponseWriter, r *http.Request, maxBodyBytes int64, next http.Handler) {
+	conn := fair.ConnOf(r.Context())
+	if conn == nil {
+		next.ServeHTTP(w, r)
+		return
+	}
+	defer conn.AwaitClient()
+	v := &visit{ResponseWriter: w, shares: s, conn: conn, endTurn: func() {}}
+	defer v.end()
+
+	size := r.ContentLength
+	if size < 0 || size > maxBodyBytes {
+		size = maxBodyBytes
+	}
+	switch {
+	case r.URL.Path == websocketPath && v.take(s.websockets, 1):
+		conn.Serve()
+		next.ServeHTTP(w, r)
+	case r.URL.Path == websocketPath, size >= largeBytes && !v.take(s.buffers, size):
+		w.Header().Set("Connection", "close")
+		http.Error(w, "the node is busy, and this address has its share of it", http.StatusTooManyRequests)
+	default:
+		v.awaitClient()
+		next.ServeHTTP(v, r.WithContext(context.WithValue(r.Context(), visitKey{}, v)))
+	}
+}
+
+// A visit is one request from the network, and what it holds.
+type visit struct {
+	http.ResponseWriter
+	shares  *shares
+	conn    *fair.Conn
+	seats   []*fair.Seat
+	endTurn func()
+}
+
+type visitKey struct{}
+
+// visitOf returns nil for a call from within the process, or over a websocket.
+func visitOf(request context.Context) *visit {
+	v, _ := request.Value(visitKey{}).(*visit)
+	return v
+}
+
+func (v *visit) take(room *fair.Room, size int64) bool {
+	seat := room.Take(v.conn.Client(), size, func() { _ = v.conn.Close() })
+	if seat != nil {
+		v.seats = append(v.seats, seat)
+	}
+	return seat != nil
+}
+
+// awaitClient is for while the request is still coming in, and while the answer is going out.
+func (v *visit) awaitClient() {
+	for _, seat := range append(v.seats, v.conn.Seat) {
+		seat.AwaitClient()
+	}
+}
+
+// work is for a request that has all come in. It returns once the work may begin, or false if the client has gone.
+func (v *visit) work(ctx context.Context, needsTurn bool) bool {
+	if v == nil {
+		return true
+	}
+	for _, seat := range append(v.seats, v.conn.Seat) {
+		seat.Serve()
+	}
+	if v.endTurn(); !needsTurn {
+		return true
+	}
+	end, err := v.shares.turns.Await(ctx, v.conn.Client())
+	if err == nil {
+		v.endTurn = end
+	}
+	return err == nil
+}
+
+// Write ends the turn, since an answer is whole before any of it is sent.
+func (v *visit) Write(answer []byte) (int, error) {
+	v.endTurn()
+	if len(answer) >= largeBytes && !v.take(v.shares.buffers, int64(len(answer))) {
+		_ = http.NewResponseController(v.ResponseWriter).SetWriteDeadline(time.Now().Add(hurriedRead))
+	}
+	v.awaitClient()
+	return v.ResponseWriter.Write(answer)
+}
+
+func (v *visit) end() {
+	v.endTurn()
+	for _, seat := range v.seats {
+		seat.Leave()
+	}
+}
+
+// EndTurn lets other clients' calls run, while this one waits for something other than a core.
+func EndTurn(request context.Context) {
+	if v := visitOf(request); v != nil {
+		v.endTurn()
+	}
+}
+
+// needTurn is false of a few light calls. It is false of broadcasts too, which mostly wait, and which the mempool takes one by one.
+func needTurn(calls []rpctypes.RPCRequest) bool {
+	isLight := func(call rpctypes.RPCRequest) bool {
+		return len(calls) <= fewCalls && slices.Contains(lightMethods, call.Method)
+	}
+	isCostly := func(call rpctypes.RPCRequest) bool {
+		return !isLight(call) && !strings.HasPrefix(call.Method, "broadcast_tx_")
+	}
+	return len(calls) == 0 || slices.ContainsFunc(calls, isCostly)
+}
