@@ -32,6 +32,7 @@ func Random(seed int64) string {
 	if seed > lastSeedWithoutRoute {
 		d.itinerary = drawItinerary(seed)
 	}
+	d.drawOpenness(seed)
 	d.printf("name = \"random-%d\"\nseed = %d\n", seed, seed)
 	d.network()
 
@@ -54,6 +55,7 @@ func Random(seed int64) string {
 	for range d.between(1, 3) {
 		among(d, d.outage, d.outage, d.badNetwork, d.badCarrier)()
 	}
+	d.openFaults()
 	d.printf("\n[expect]\noutcome = %q\n", outcome)
 	return d.text.String()
 }
@@ -67,13 +69,17 @@ type dice struct {
 	reconsidered bool // a plan is cancelled, and approved again
 	shared       int
 	real         bool       // see random_real.go
+	open         *openness  // see random_open.go
 	itinerary    *itinerary // nil for one handoff to the hub
 }
 
 func (d *dice) network() {
 	powers, links := []string{"equal", "zipf:0.5", "zipf:0.9"}, d.between(1, 2)
-	d.printf("\n[chain]\nvalidators = %d\npower = %q\naccounts = 2_000\nstate = %q\nblock_time = %q\n",
-		d.between(5, 6), among(d, powers...), among(d, "2MB", "10MB"), among(d, "200ms", "500ms", "1s"))
+	d.printf("\n[chain]\nvalidators = %d\npower = %q\naccounts = 2_000\nstate = %q\n",
+		d.between(5, 6), among(d, powers...), among(d, "2MB", "10MB"))
+	blockTime := among(d, "200ms", "500ms", "1s")
+	d.printf("block_time = %q\n", blockTime)
+	d.sentryKey(blockTime)
 	d.realKey("inflation", `"0%"`, `"7%"`, `"20%"`)
 	d.printf("\n[hub]\nvalidators = %d\npower = %q\n", d.between(5, 7), among(d, powers...))
 	d.shared = among(d, 0, 0, 0, 1, 2)
