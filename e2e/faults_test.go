@@ -30,6 +30,9 @@ func TestThePromisesHoldUnderFaults(t *testing.T) {
 		"second-thoughts":        {"fault ends: replan"},
 		"delegating-to-the-dead": {"fault ends: delegate old:rank:8..10 at planned+55s [old0 old1 old2]"},
 		"orphans":                nil,
+		"strangers":              {"Stopping peer for error"},
+		"stock-sentries":         {"Imported a verified snapshot"},
+		"seeds":                  {"Falling back to seeds"},
 		"misbehaviour":           {"verified new evidence of byzantine behavior"},
 	} {
 		t.Run(name, func(t *testing.T) {
