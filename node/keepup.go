@@ -3,6 +3,8 @@ package node
 import (
 	"context"
 	"fmt"
+	"os"
+	"strconv"
 	"time"
 
 	"github.com/cometbft/cometbft/consensus"
@@ -13,10 +15,18 @@ import (
 	"changeover/node/tip"
 )
 
-const complainInterval = 30 * time.Second
+const (
+	complainInterval = 30 * time.Second
+	// provenVariable carries a proven height across a restart into block sync. A node that is slow
+	// might otherwise leave block sync before the proof has come again, and so restart over and over.
+	provenVariable = "CHANGEOVER_PROVEN_HEIGHT"
+)
 
 // keepUp acts when CometBFT alone would take too long to reach the tip, or never would.
 func (f *follower) keepUp(ctx context.Context) {
+	if proven, err := strconv.ParseInt(os.Getenv(provenVariable), 10, 64); err == nil {
+		f.peers.Recall(proven)
+	}
 	var pace tip.Pace
 	var complained time.Time
 	stage := Joining
@@ -34,6 +44,7 @@ func (f *follower) keepUp(ctx context.Context) {
 			obstacle = f.leap(ctx, view)
 		case tip.BlockSync:
 			if !f.blocksTheChain() && !f.peers.Starved() {
+				_ = os.Setenv(provenVariable, strconv.FormatInt(view.Proven, 10)) // it only saves asking again
 				f.restart("far behind, and only a node that is starting can fetch blocks in bulk")
 			}
 		case tip.CarryOn:

@@ -41,20 +41,27 @@ type finisher struct{ p2p.Peer }
 
 func (finisher) ID() p2p.ID { return "nobody-is-ahead" }
 
-func (r *Reactor) steerBlockSync(v View) {
-	// Block sync itself finishes two blocks short of the highest claim.
-	tooHigh := func(claim Report) bool { return claim.Height > v.Height+2 }
-	needed := v.awaitsProof() && slices.ContainsFunc(v.fresh(), tooHigh) && v.Now.Sub(r.sync.starved) > restAfterStarving
+// beyondConsensus reports whether a height is too far to leave to consensus. Block sync finishes two blocks short of the highest claim.
+func (v View) beyondConsensus(height int64) bool { return height > v.Height+2 }
 
+// needsBlockSync counts old reports too, since a node that is short of CPU has no others.
+func (v View) needsBlockSync() bool {
+	return v.beyondConsensus(v.Proven) ||
+		v.awaitsProof() && slices.ContainsFunc(v.Peers, func(claim Report) bool { return v.beyondConsensus(claim.Height) })
+}
+
+// steerBlockSync lets block sync know only of peers whose heights lead it to the same conclusion as the proofs do.
+func (r *Reactor) steerBlockSync(v View) {
+	needed := v.needsBlockSync() && v.Now.Sub(r.sync.starved) > restAfterStarving
 	r.sync.listedServe = false
 	for _, state := range r.peers {
-		if state.delivered && state.report.Listed && state.report.has(v.Height+1) {
+		if state.delivered && state.report.Listed && state.report.has(v.Height+1) && v.beyondConsensus(state.report.Height) {
 			r.sync.listedServe = true
 		}
 	}
 	var anyone p2p.Peer
 	for peer, state := range r.peers {
-		if state.delivered && (state.report.Listed || !r.sync.listedServe) && (needed || !tooHigh(state.report)) {
+		if state.delivered && (state.report.Listed || !r.sync.listedServe) && needed == v.beyondConsensus(state.report.Height) {
 			r.admit(peer, state)
 		} else {
 			r.dismiss(peer, state)
@@ -105,7 +112,8 @@ func (s *syncState) measure(v View) {
 		s.busy++
 	}
 	gap := v.Proven - v.Height
-	if v.behind() && !s.listedServe && slices.ContainsFunc(v.fresh(), func(peer Report) bool { return peer.has(v.Height + 1) }) {
+	onOffer := slices.ContainsFunc(v.fresh(), func(peer Report) bool { return peer.has(v.Height + 1) })
+	if v.behind() && onOffer && !s.listedServe && !s.measured.IsZero() {
 		if v.Now.Sub(s.measured) < starvedAfter {
 			return
 		}

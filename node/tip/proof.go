@@ -60,6 +60,13 @@ func (r *Reactor) Consider(commit *cmttypes.Commit) bool {
 	return true
 }
 
+// Recall takes a height that was proven before the node restarted itself.
+func (r *Reactor) Recall(proven int64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.proven = max(r.proven, proven)
+}
+
 // WantsProof reports whether it matters that a peer claims to be ahead, and nothing has shown that yet.
 func (v View) WantsProof() bool {
 	return !v.behind() && v.mayBeBehind() && slices.ContainsFunc(v.fresh(), v.isAhead)
