@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 
@@ -104,7 +105,7 @@ func (a *twoFaced) PrepareProposal(ctx context.Context, request *abci.RequestPre
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.proposes && len(a.refused) > 0 {
-		txs := append(a.refused, request.Txs...)
+		txs := slices.Concat(a.refused, request.Txs)
 		a.refused = nil
 		return &abci.ResponsePrepareProposal{Txs: txs}, nil
 	}
