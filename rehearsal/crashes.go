@@ -23,7 +23,7 @@ type crasher struct {
 // findTraps is done before anything starts, so that a binary that cannot be crashed is bad input.
 func findTraps(b binaries) (map[string]*crash.Trap, error) {
 	traps := map[string]*crash.Trap{}
-	for _, daemon := range []string{b.chain, b.rogue, b.hub, b.link} {
+	for _, daemon := range []string{b.chain, b.rogue, b.stock, b.hub, b.link} {
 		if daemon == "" {
 			continue
 		}

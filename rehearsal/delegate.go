@@ -67,7 +67,7 @@ func (d delegator) tokens(f scenario.Fault) math.Int {
 }
 
 // validatorOf finds where a node's power is staked: for a member of the hub's set, that is on the hub.
-// It is nil for a process with no stake, such as a member of a list or a relayer.
+// It is nil for a process with no stake, such as a member of a list, a sentry or a relayer.
 func (d delegator) validatorOf(node *layout.Process, f scenario.Fault) *layout.Process {
 	reign, source := f.Leg, scenario.FromStaking
 	if f.Who.Group == scenario.NewNodes {
@@ -77,7 +77,7 @@ func (d delegator) validatorOf(node *layout.Process, f scenario.Fault) *layout.P
 		source = d.route[reign-1]
 	}
 	switch {
-	case source == scenario.FromHub && node.PowerIn(reign) > 0:
+	case source == scenario.FromHub && node.Serves(reign):
 		return d.layout.Hub.Nodes[node.Index]
 	case source == scenario.FromStaking && node.GenesisPower > 0:
 		return node

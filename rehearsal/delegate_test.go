@@ -11,7 +11,7 @@ import (
 
 func TestADelegationGoesWhereThePowerIsStaked(t *testing.T) {
 	s, err := scenario.Parse(`
-		chain = { power = [600, 300, 100], stock_nodes = 1 }
+		chain = { power = [600, 300, 100], stock_nodes = 1, sentries = 1 }
 		hub = { power = [50, 30, 20], shared = 1 }
 		plan.route = ["hub", "list", "staking"]`)
 	require.NoError(t, err)
@@ -31,6 +31,7 @@ func TestADelegationGoesWhereThePowerIsStaked(t *testing.T) {
 		{2, scenario.NewNodes, "new2", "new2"},
 		{1, scenario.HubNodes, "hub2", "hub2"},
 		{1, scenario.LinkNodes, "link1-0", "link1-0"},
+		{1, scenario.Group(layout.Sentry), "new0-sentry0", ""},
 		{0, scenario.Relayers, "relayer0", ""},
 	} {
 		f := scenario.Fault{Leg: c.leg, Who: scenario.Selector{Group: c.group}}

@@ -55,7 +55,8 @@ func (n *Network) Renew(ctx context.Context, leg int, cancelled bool) error {
 	before, err := n.Await(ctx, func(s *types.QueryStatusResponse) bool {
 		n.mu.Lock()
 		defer n.mu.Unlock()
-		if leg >= len(n.approved) || s.Changeover.Phase == types.PhaseIdle {
+		lagging := s.Changeover.Phase == types.PhaseIdle || switched(s) && int(s.Handoffs) == leg
+		if leg >= len(n.approved) || lagging {
 			return false
 		}
 		consumer = n.approved[leg]
