@@ -124,7 +124,7 @@ func (f *follower) chooseParts(app servertypes.Application, config *cmtconfig.Co
 		f.parts.App = server.NewCometABCIWrapper(app)
 	}
 	if f.parts.Mempool == nil {
-		f.parts.useStockMempool()
+		f.parts.useStockMempool(app)
 	}
 	if f.parts.Index == nil {
 		f.parts.Index = f.openKVIndex

@@ -7,10 +7,8 @@ import (
 	"math"
 
 	abci "github.com/cometbft/cometbft/abci/types"
-	"github.com/cometbft/cometbft/mempool"
 	"github.com/cometbft/cometbft/proxy"
 	rpccore "github.com/cometbft/cometbft/rpc/core"
-	cmttypes "github.com/cometbft/cometbft/types"
 )
 
 // ErrCatchingUp begins every refusal of a node that is not at the tip. Another node may answer.
@@ -37,7 +35,7 @@ func (f *follower) admitTx() error {
 // queries at a given height have none: what is true of a height stays true.
 func (f *follower) gatedEnvironment() *rpccore.Environment {
 	env := *f.env
-	env.Mempool = gatedMempool{f.mempool, f}
+	env.Mempool = f.mempool // it has its own gate
 	env.ProxyAppMempool = gatedCheck{env.ProxyAppMempool, f}
 	env.ProxyAppQuery = gatedQuery{env.ProxyAppQuery, f}
 	if env.Config.MaxSubscriptionClients > 0 {
@@ -47,18 +45,6 @@ func (f *follower) gatedEnvironment() *rpccore.Environment {
 		env.TxIndexer, env.BlockIndexer = txIndex{f: f}, blockIndex{f: f}
 	}
 	return &env
-}
-
-type gatedMempool struct {
-	mempool.Mempool
-	f *follower
-}
-
-func (g gatedMempool) CheckTx(tx cmttypes.Tx, callback func(*abci.ResponseCheckTx), info mempool.TxInfo) error {
-	if err := g.f.admitTx(); err != nil {
-		return err
-	}
-	return g.Mempool.CheckTx(tx, callback, info)
 }
 
 type gatedCheck struct {

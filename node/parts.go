@@ -88,7 +88,7 @@ type SharedApp interface {
 
 // Mempool holds the transactions that wait for a block.
 type Mempool interface {
-	// Mempool is what CometBFT's RPC handlers use.
+	// Mempool is what CometBFT's RPC handlers use. Its CheckTx must heed [Host.AdmitTx].
 	mempool.Mempool
 	Reactor() p2p.Reactor
 	// Run lasts from CometBFT's start until ctx ends.

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
+	"sync/atomic"
 	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
@@ -12,6 +14,8 @@ import (
 	"github.com/cometbft/cometbft/p2p"
 	mempoolproto "github.com/cometbft/cometbft/proto/tendermint/mempool"
 	cmttypes "github.com/cometbft/cometbft/types"
+	servertypes "github.com/cosmos/cosmos-sdk/server/types"
+	sdkmempool "github.com/cosmos/cosmos-sdk/types/mempool"
 
 	"changeover/internal/recent"
 	"changeover/internal/wait"
@@ -22,6 +26,7 @@ import (
 const (
 	// passedOver is how many blocks may leave out the oldest transaction before peers are taken to lack it.
 	passedOver = 2
+	lookEvery  = 250 * time.Millisecond
 	// resentBytes bounds what each peer is then sent.
 	resentBytes = 1 << 20
 	// admissionsKept is many minutes of the busiest chain that this mempool can carry.
@@ -34,13 +39,18 @@ type stockMempool struct {
 	host     Host
 	reactor  *heartbeat.Reactor
 	admitted *recent.Set[cmttypes.TxKey]
+	arrived  atomic.Bool             // at the tip, at some time since the start
 	owed     map[cmttypes.TxKey]bool // nil until the chain releases this validator
 }
 
 // useStockMempool fills in parts that name no other.
-func (p *Parts) useStockMempool() {
+func (p *Parts) useStockMempool(app servertypes.Application) {
 	admitted := recent.New[cmttypes.TxKey](admissionsKept)
 	lane := heartbeat.NewLane(admissions{p.App, admitted})
+	if base, ok := app.(interface{ Mempool() sdkmempool.Mempool }); ok {
+		_, takesOffers := base.Mempool().(sdkmempool.NoOpMempool)
+		lane.Appends = !takesOffers
+	}
 	p.App = lane
 	p.Mempool = func(host Host) (Mempool, error) {
 		stock, floods := host.Comet.MempoolReactor().(*mempool.Reactor)
@@ -71,17 +81,48 @@ func (m *stockMempool) Reactor() p2p.Reactor { return m.reactor }
 // Open is false until a block is committed: till then the SDK checks as at height 0, and calls every signature false.
 func (m *stockMempool) Open() bool { return !m.host.LastBlock().Committed.IsZero() }
 
+// CheckTx takes a client's transaction as a stock node does, even while it is cut off. But it gives no refusal
+// that rests on a state that may be old, and no answer at all until it has once caught up.
+func (m *stockMempool) CheckTx(tx cmttypes.Tx, callback func(*abci.ResponseCheckTx), info mempool.TxInfo) error {
+	behind := m.behind()
+	if behind != nil && !m.arrived.Load() {
+		return behind
+	}
+	var verdict *abci.ResponseCheckTx // an application in the same process gives it at once
+	if err := m.Mempool.CheckTx(tx, func(res *abci.ResponseCheckTx) { verdict = res }, info); err != nil {
+		return err
+	}
+	if verdict.IsErr() && (behind != nil || m.host.BlockIsOverdue()) {
+		return fmt.Errorf("%w, or cut off, so this node has not kept the transaction: on its state, which may be old, %s", ErrCatchingUp, verdict.Log)
+	}
+	if callback != nil {
+		callback(verdict)
+	}
+	return nil
+}
+
+func (m *stockMempool) behind() error {
+	err := m.host.AdmitTx()
+	if err == nil {
+		m.arrived.Store(true)
+	}
+	return err
+}
+
 func (m *stockMempool) SubmitHeartbeat(tx []byte) error { return m.reactor.Submit(tx) }
 
 // Run sends the oldest transactions again when blocks pass them over. CometBFT sends each once, and a peer that
 // was catching up drops it. After a handoff only old validators might then hold it, and they propose no more.
 func (m *stockMempool) Run(ctx context.Context) {
+	for m.behind() != nil && wait.Sleep(ctx, lookEvery) {
+		continue
+	}
 	if !m.host.Comet.Config().Mempool.Broadcast {
 		return
 	}
 	var oldest cmttypes.Tx
 	var since int64
-	for wait.Sleep(ctx, 250*time.Millisecond) {
+	for wait.Sleep(ctx, lookEvery) {
 		front, height := m.ReapMaxTxs(1), m.host.LastBlock().Height
 		switch {
 		case len(front) == 0:

@@ -120,6 +120,9 @@ func (m *fastMempool) Follow(duty types.QueryDutyResponse) {
 func (m *fastMempool) Drained(released bool) bool { return m.leaving.Update(released, m.pool) }
 
 func (m *fastMempool) CheckTx(tx cmttypes.Tx, callback func(*abci.ResponseCheckTx), _ cmtmempool.TxInfo) error {
+	if err := m.AdmitTx(); err != nil {
+		return err
+	}
 	verdict, err := verdictOf(m.pool.Submit(tx))
 	if err == nil && callback != nil {
 		callback(verdict)

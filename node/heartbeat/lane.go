@@ -19,6 +19,11 @@ import (
 // validator that the chain is waiting to hear from, so the lane needs no bound of its own.
 type Lane struct {
 	abci.Application
+	// Appends is for an application with a mempool of its own, which proposes nothing that it is offered.
+	Appends bool
+
+	maxGas  int64 // of a block; 0 until one has been executed
+	debated int64 // the last height at which some proposal was seen
 
 	mu      sync.Mutex
 	waiting []entry // in the order of their serials
@@ -60,23 +65,6 @@ func (l *Lane) Commit(ctx context.Context, req *abci.RequestCommit) (*abci.Respo
 		}
 	}
 	return res, nil
-}
-
-// PrepareProposal offers the application the heartbeats ahead of the mempool's transactions.
-func (l *Lane) PrepareProposal(ctx context.Context, req *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
-	waiting, _ := l.since(0)
-	offer := *req
-	offer.Txs = nil
-	for _, e := range waiting {
-		offer.Txs = append(offer.Txs, e.tx)
-	}
-	offer.Txs = append(offer.Txs, slices.DeleteFunc(slices.Clone(req.Txs), types.IsHeartbeatTx)...)
-	for size := cmttypes.ComputeProtoSizeForTxs(cmttypes.ToTxs(offer.Txs)); size > req.MaxTxBytes; { // as CometBFT promises
-		last := len(offer.Txs) - 1
-		size -= cmttypes.ComputeProtoSizeForTxs(cmttypes.Txs{offer.Txs[last]})
-		offer.Txs = offer.Txs[:last]
-	}
-	return l.Application.PrepareProposal(ctx, &offer)
 }
 
 func (l *Lane) add(tx cmttypes.Tx) {

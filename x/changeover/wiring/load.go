@@ -21,6 +21,7 @@ func (c *Changeover) Load() error {
 	if err := c.addStoresIfDue(); err != nil {
 		return err
 	}
+	c.spareMempool()
 	err := c.cfg.App.LoadLatestVersion()
 	// The SDK has no typed error for this.
 	lacks := func(store string) bool { return strings.Contains(err.Error(), "version of store "+store+" mismatch") }
