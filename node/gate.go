@@ -70,8 +70,6 @@ func (g gatedQuery) Query(ctx context.Context, req *abci.RequestQuery) (*abci.Re
 			return nil, err
 		}
 	}
-	if g.f.shared != nil {
-		defer g.f.shared.QueryTurn(req.Path)()
-	}
+	defer g.f.parts.QueryTurn(req.Path)()
 	return g.AppConnQuery.Query(ctx, req)
 }

@@ -49,6 +49,11 @@ type lookup struct {
 	certain bool
 }
 
+// pending reports whether the node will know better soon.
+func (l lookup) pending() bool {
+	return errors.Is(l.missing, ErrCatchingUp) || errors.Is(l.missing, txsearch.ErrFilling)
+}
+
 func (f *follower) lookUp(ctx context.Context, hash []byte) lookup {
 	// These come first, or they could be of a later moment than the search.
 	waits := len(hash) == cmttypes.TxKeySize && f.mempool.Admitted(cmttypes.TxKey(hash))
@@ -88,7 +93,7 @@ func (f *follower) blockIsOverdue() bool { return f.sinceBlockWasDue() > overdue
 // lookUpSurely is for wallets, which take an error for the payment's failure, and an empty search for its not being
 // saved yet. A node that is behind, or whose next block is late, can give neither answer. So it waits until it can.
 func (f *follower) lookUpSurely(ctx context.Context, hash []byte) lookup {
-	if f.lobby.Crowded() {
+	if f.lobby.Crowded() || rpc.InProcess(ctx) {
 		return f.lookUp(ctx, hash)
 	}
 	defer f.lobby.Enter()()
@@ -96,7 +101,7 @@ func (f *follower) lookUpSurely(ctx context.Context, hash []byte) lookup {
 	for began := time.Now(); ; {
 		sure := f.caughtUp() && f.sinceBlockWasDue() < lateAfter && f.mempool.Restored()
 		result := f.lookUp(ctx, hash)
-		if result.found != nil || sure && !errors.Is(result.missing, ErrCatchingUp) || time.Since(began) > rpc.LongestHold || !wait.Sleep(ctx, 50*time.Millisecond) {
+		if result.found != nil || sure && !result.pending() || time.Since(began) > rpc.LongestHold || !wait.Sleep(ctx, 50*time.Millisecond) {
 			return result
 		}
 	}

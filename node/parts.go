@@ -43,7 +43,9 @@ type Parts struct {
 	// App is Setup.App as CometBFT is to call it. It may be a [SharedApp].
 	App     abci.Application
 	Mempool func(Host) (Mempool, error)
-	Index   func(Host) (txsearch.Index, error)
+	// QueryTurn goes with Mempool. It is called before each query of a client's, and done after it.
+	QueryTurn func(path string) (done func())
+	Index     func(Host) (txsearch.Index, error)
 	// Consensus is given CometBFT's reactor, within the hold on the old set's last block.
 	Consensus func(Host, *lastblock.Reactor) Consensus
 	// Routes may edit what the RPC is about to serve.
@@ -80,8 +82,6 @@ type Block struct {
 // SharedApp is an application that does its own locking, so that CometBFT need not make all callers take turns.
 type SharedApp interface {
 	abci.Application
-	// QueryTurn is called before each query of a client's, and done after it.
-	QueryTurn(path string) (done func())
 	// Simulation is called before each simulation that comes by gRPC, and done after it.
 	Simulation(tx []byte) (done func())
 }

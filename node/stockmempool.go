@@ -38,6 +38,7 @@ type stockMempool struct {
 	mempool.Mempool
 	host     Host
 	reactor  *heartbeat.Reactor
+	line     line
 	admitted *recent.Set[cmttypes.TxKey]
 	arrived  atomic.Bool             // at the tip, at some time since the start
 	owed     map[cmttypes.TxKey]bool // nil until the chain releases this validator
@@ -51,14 +52,15 @@ func (p *Parts) useStockMempool(app servertypes.Application) {
 		_, takesOffers := base.Mempool().(sdkmempool.NoOpMempool)
 		lane.Appends = !takesOffers
 	}
-	p.App = lane
+	line := newLine()
+	p.App, p.QueryTurn = lane, func(string) func() { return line.client() }
 	p.Mempool = func(host Host) (Mempool, error) {
 		stock, floods := host.Comet.MempoolReactor().(*mempool.Reactor)
 		if !floods {
 			return nil, errors.New(`config.toml, [mempool]: heartbeats travel on the mempool's channel, so type must be "flood"`)
 		}
-		reactor := heartbeat.NewReactor(stock, lane, host.Env.ProxyAppMempool)
-		return &stockMempool{Mempool: host.Comet.Mempool(), host: host, reactor: reactor, admitted: admitted}, nil
+		reactor := heartbeat.NewReactor(linedReactor{stock, line}, lane, host.Env.ProxyAppMempool)
+		return &stockMempool{Mempool: host.Comet.Mempool(), host: host, reactor: reactor, line: line, admitted: admitted}, nil
 	}
 }
 
@@ -84,15 +86,15 @@ func (m *stockMempool) Open() bool { return !m.host.LastBlock().Committed.IsZero
 // CheckTx takes a client's transaction as a stock node does, even while it is cut off. But it gives no refusal
 // that rests on a state that may be old, and no answer at all until it has once caught up.
 func (m *stockMempool) CheckTx(tx cmttypes.Tx, callback func(*abci.ResponseCheckTx), info mempool.TxInfo) error {
-	behind := m.behind()
-	if behind != nil && !m.arrived.Load() {
+	if behind := m.behind(); behind != nil && !m.arrived.Load() {
 		return behind
 	}
+	defer m.line.client()()
 	var verdict *abci.ResponseCheckTx // an application in the same process gives it at once
 	if err := m.Mempool.CheckTx(tx, func(res *abci.ResponseCheckTx) { verdict = res }, info); err != nil {
 		return err
 	}
-	if verdict.IsErr() && (behind != nil || m.host.BlockIsOverdue()) {
+	if verdict.IsErr() && (m.behind() != nil || m.host.BlockIsOverdue()) {
 		return fmt.Errorf("%w, or cut off, so this node has not kept the transaction: on its state, which may be old, %s", ErrCatchingUp, verdict.Log)
 	}
 	if callback != nil {

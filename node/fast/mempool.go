@@ -57,7 +57,8 @@ func replaceMempool(setup node.Setup, parts *node.Parts, config Config) error {
 		return err
 	}
 	m := &fastMempool{config: config, log: setup.Log, pool: pool}
-	parts.App = share(parts.App, pool)
+	shared := share(parts.App, pool)
+	parts.App, parts.QueryTurn = shared, shared.queryTurn
 	parts.Mempool = func(host node.Host) (node.Mempool, error) { return m, m.open(host, setup.Data.Path(disk.PendingTxs)) }
 	addRoutes(parts, m.serveBroadcasts)
 	return nil

@@ -118,8 +118,8 @@ func (a *sharedApp) Simulation(tx []byte) (done func()) {
 	}
 }
 
-// QueryTurn has a client's query wait for a core. Those that wait for something else take none.
-func (a *sharedApp) QueryTurn(path string) (done func()) {
+// queryTurn has a client's query wait for a core. Those that wait for something else take none.
+func (a *sharedApp) queryTurn(path string) (done func()) {
 	if path == simulatePath || strings.HasPrefix(path, "/cosmos.tx.") || strings.HasPrefix(path, "/cosmos.base.") {
 		return func() {}
 	}

@@ -13,16 +13,22 @@ import (
 	"changeover/x/changeover/types"
 )
 
+// MempoolReactor is what CometBFT's switch uses of its mempool's reactor.
+type MempoolReactor interface {
+	p2p.Reactor
+	FilterMsgBytes(channel byte, from p2p.Peer, message []byte) error
+}
+
 // Reactor is CometBFT's mempool reactor, with heartbeats taken aside into a Lane. On the wire they are
 // ordinary transactions, so stock nodes pass them on. They are sent even if broadcast is turned off.
 type Reactor struct {
-	*mempool.Reactor
+	MempoolReactor
 	lane *Lane
 	app  proxy.AppConnMempool
 }
 
 // NewReactor is given CometBFT's connection to the application that the lane wraps.
-func NewReactor(stock *mempool.Reactor, lane *Lane, app proxy.AppConnMempool) *Reactor {
+func NewReactor(stock MempoolReactor, lane *Lane, app proxy.AppConnMempool) *Reactor {
 	return &Reactor{stock, lane, app}
 }
 
@@ -44,12 +50,12 @@ func (r *Reactor) Receive(e p2p.Envelope) {
 		_ = r.Submit(message.Txs[0]) // an honest peer's may be late, or early
 		return
 	}
-	r.Reactor.Receive(e)
+	r.MempoolReactor.Receive(e)
 }
 
 // AddPeer begins to send the peer the lane's heartbeats.
 func (r *Reactor) AddPeer(peer p2p.Peer) {
-	r.Reactor.AddPeer(peer)
+	r.MempoolReactor.AddPeer(peer)
 	go r.gossip(peer)
 }
 

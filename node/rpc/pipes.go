@@ -17,6 +17,16 @@ func (s *Server) Client() (*rpchttp.HTTP, error) {
 	return rpchttp.NewWithClient("http://self", "/websocket", &http.Client{Transport: transport})
 }
 
+type inProcessKey struct{}
+
+func markInProcess(net.Listener) context.Context {
+	return context.WithValue(context.Background(), inProcessKey{}, true)
+}
+
+// InProcess reports whether a request came from [Server.Client]. Its answer must not wait for a block:
+// the service that asks may have been called through the application, and so hold the lock that blocks need.
+func InProcess(request context.Context) bool { return request.Value(inProcessKey{}) != nil }
+
 // pipes is a listener for connections from within the process.
 type pipes struct {
 	dialled chan net.Conn

@@ -71,7 +71,7 @@ func (s *Server) Listen() error {
 		ConnContext:    fair.WithConn,
 	}
 	s.listeners = []net.Listener{s.inProcess}
-	go func() { _ = (&http.Server{Handler: s}).Serve(s.inProcess) }() // it ends with the listener
+	go func() { _ = (&http.Server{Handler: s, BaseContext: markInProcess}).Serve(s.inProcess) }() // it ends with the listener
 
 	for _, address := range commas.Split(s.config.ListenAddress) {
 		listener, err := rpcserver.Listen(address, 0)

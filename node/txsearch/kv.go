@@ -4,7 +4,6 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/libs/pubsub/query"
@@ -12,16 +11,10 @@ import (
 	"github.com/cometbft/cometbft/state/indexer"
 	"github.com/cometbft/cometbft/state/txindex"
 	cmttypes "github.com/cometbft/cometbft/types"
-
-	"changeover/internal/wait"
 )
 
-const (
-	// unsettled is more blocks than CometBFT can have begun to index and not finished.
-	unsettled = 10
-	// indexingTime is how long a search waits for the last block to be indexed.
-	indexingTime = time.Second
-)
+// unsettled is more blocks than CometBFT can have begun to index and not finished.
+const unsettled = 10
 
 // KV is CometBFT's kv index. CometBFT indexes a block once, some time after it is committed, so a
 // crash leaves a hole for good. KV fills holes in, and keeps track of which blocks are indexed.
@@ -36,8 +29,10 @@ type KV struct {
 	first   atomic.Int64 // from which every block is indexed
 	filling atomic.Bool
 
-	mu   sync.Mutex
-	last int64
+	mu        sync.Mutex
+	last      int64
+	newest    int64 // the last block that CometBFT was seen to have begun
+	newestTxs cmttypes.Txs
 }
 
 // NewKV is called before CometBFT starts. The indexers must not be those that CometBFT writes through, which
@@ -53,7 +48,7 @@ func NewKV(txs txindex.TxIndexer, events indexer.BlockIndexer, blocks sm.BlockSt
 func (x *KV) Run(ctx context.Context, report func(error)) {
 	defer x.filling.Store(false)
 	for height := x.started; height > 0 && ctx.Err() == nil; height-- {
-		if begun := x.begun(height); !begun || height > x.started-unsettled && !x.finished(height) {
+		if !x.begun(height) || height > x.started-unsettled && !x.filed(height, x.txsAt(height)) {
 			if done, err := x.index(height); err != nil {
 				report(err)
 				return
@@ -71,15 +66,17 @@ func (x *KV) begun(height int64) bool {
 	return has && err == nil
 }
 
-func (x *KV) finished(height int64) bool {
-	if !x.begun(height) {
-		return false
+// txsAt returns none for a block that is pruned, which is long after it was indexed.
+func (x *KV) txsAt(height int64) cmttypes.Txs {
+	if block := x.blocks.LoadBlock(height); block != nil {
+		return block.Txs
 	}
-	block := x.blocks.LoadBlock(height)
-	if block == nil { // pruned, long after it was indexed
-		return true
-	}
-	for _, tx := range block.Txs { // any but a repeat, which is filed at its other place, tells of them all
+	return nil
+}
+
+// filed reports whether a block's transactions are indexed. Any but a repeat, which is filed at its other place, tells of them all.
+func (x *KV) filed(height int64, txs cmttypes.Txs) bool {
+	for _, tx := range txs {
 		if found, _ := x.txs.Get(tx.Hash()); found == nil || found.Height == height {
 			return found != nil
 		}
@@ -109,37 +106,28 @@ func (x *KV) lastIndexed(executed int64) int64 {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	for height := executed; height > max(x.last, executed-unsettled); height-- {
-		if x.finished(height) {
-			x.last = height
+		if !x.begun(height) {
+			continue
+		}
+		if x.newest != height {
+			x.newest, x.newestTxs = height, x.txsAt(height)
+		}
+		if x.last = height; !x.filed(height, x.newestTxs) {
+			x.last--
 		}
 	}
 	return x.last
 }
 
-// settled waits a little for the last block to be indexed, and returns what is.
-func (x *KV) settled(ctx context.Context) (Span, error) {
-	executed := x.executed()
-	ctx, cancel := context.WithTimeout(ctx, indexingTime)
-	defer cancel()
-	for x.lastIndexed(executed) < executed && wait.Sleep(ctx, 10*time.Millisecond) {
-		continue
-	}
-	filling := x.filling.Load()
-	indexed := Span{x.first.Load(), x.lastIndexed(executed)}
-	if indexed.Last < executed-1 || filling && indexed.First > max(1, x.started-unsettled) {
-		return indexed, ErrFilling
-	}
-	return indexed, nil
-}
-
-// Tx implements [Index].
-func (x *KV) Tx(ctx context.Context, hash []byte) (*abci.TxResult, Span, error) {
-	searched, unfilled := x.settled(ctx)
+// Tx implements [Index]. It waits for nothing, since it may be called under the application's lock.
+func (x *KV) Tx(_ context.Context, hash []byte) (*abci.TxResult, Span, error) {
+	executed, filling := x.executed(), x.filling.Load()
+	searched := Span{x.first.Load(), x.lastIndexed(executed)}
 	found, err := x.txs.Get(hash)
-	if found != nil || err != nil {
-		return found, searched, err
+	if found == nil && err == nil && (searched.Last < executed-1 || filling && searched.First > max(1, x.started-unsettled)) {
+		err = ErrFilling
 	}
-	return nil, searched, unfilled
+	return found, searched, err
 }
 
 // Txs implements [Index].
