@@ -102,16 +102,19 @@ func TestANodeLeftBehindByPruningRefusesAndThenRejoins(t *testing.T) {
 }
 
 func TestACrashBeforeIndexingLosesNoTransaction(t *testing.T) {
-	validator := newNetwork(t, 1, 0)[0]
-	start(validator)
-	tx := payment(t, 1)
-	validator.submit(tx)
-	savedAt := validator.awaitSaved(tx)
-	validator.kill()
+	onBothKinds(t, 1, 0, func(t *testing.T, nodes []*process) {
+		validator := nodes[0]
+		start(validator)
+		tx := payment(t, 1)
+		validator.submit(tx)
+		savedAt := validator.awaitSaved(tx)
+		validator.awaitReady(savedAt + 2) // or the block might be replayed
+		validator.kill()
 
-	require.NoError(t, os.RemoveAll(validator.path("data", "index.db")))
-	start(validator)
-	require.Equal(t, savedAt, validator.awaitSaved(tx))
+		require.NoError(t, errors.Join(os.RemoveAll(validator.path("data", "index.db")), os.RemoveAll(validator.path("data", "tx_index.db"))))
+		start(validator)
+		require.Equal(t, savedAt, validator.awaitSaved(tx))
+	})
 }
 
 // mayfly dies as soon as it has committed a block.

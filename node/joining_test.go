@@ -71,7 +71,10 @@ func unaffordableTwice(t *testing.T, p *process, account uint64) cmttypes.Tx {
 }
 
 func TestANodeJoinsAndSaysThatOlderTransactionsArePruned(t *testing.T) {
-	nodes := newNetwork(t, 1, 1)
+	onBothKinds(t, 1, 1, joinsAndSaysPruned)
+}
+
+func joinsAndSaysPruned(t *testing.T, nodes []*process) {
 	validator, joiner := nodes[0], nodes[1]
 	validator.kind = "repeater"
 	start(validator)

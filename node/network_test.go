@@ -27,11 +27,13 @@ import (
 	"changeover/larkspur/population"
 	records "changeover/larkspur/x/records/types"
 	"changeover/node"
+	"changeover/rehearsal/stock"
 )
 
 const (
 	// daemonVariable makes the test binary a larkspurd, of the kind that its value names.
 	daemonVariable = "NODE_TEST_DAEMON"
+	stockDaemon    = "stock" // the SDK's own start
 	patience       = 2 * time.Minute
 	snapshotEvery  = 10
 )
@@ -48,6 +50,8 @@ func TestMain(m *testing.M) {
 		}(os.Getppid())
 		if program := programs[kind]; program != nil {
 			runProgram(program)
+		} else if kind == stockDaemon {
+			stock.Main()
 		} else {
 			daemon.Main(daemons[kind])
 		}
@@ -65,6 +69,7 @@ type process struct {
 	kind      string
 	rpc, grpc string
 	gasPrice  string
+	cores     int
 	// keepBlocks is how many blocks it keeps, at least; 0 for all.
 	keepBlocks int
 	joinFlags  []string // if any, it is started by join
@@ -141,7 +146,7 @@ func start(nodes ...*process) {
 			p.cmd.Args = append(p.cmd.Args, p.joinFlags...)
 			p.cmd.Args[1] = "join"
 		}
-		p.cmd.Env = append(os.Environ(), daemonVariable+"="+p.kind, "GOMAXPROCS=1")
+		p.cmd.Env = append(os.Environ(), daemonVariable+"="+p.kind, fmt.Sprint("GOMAXPROCS=", max(1, p.cores)))
 		p.cmd.Stdout, p.cmd.Stderr = log, log
 		require.NoError(p.t, p.cmd.Start())
 		require.NoError(p.t, log.Close())

@@ -1,0 +1,97 @@
+package node_test
+
+import (
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"slices"
+	"testing"
+
+	cmttypes "github.com/cometbft/cometbft/types"
+	"github.com/pelletier/go-toml/v2"
+	"github.com/stretchr/testify/require"
+
+	"changeover/node/fast"
+)
+
+type table = map[string]any
+
+// configure writes an app.toml with these switches. appMempool is the size of the SDK's mempool, or -1 for none.
+func (p *process) configure(switches table, appMempool int) {
+	text, err := toml.Marshal(table{"mempool": table{"max-txs": appMempool}, "changeover": table{"store": "chunked", "swarm-port": 0, "fast": switches}})
+	require.NoError(p.t, err)
+	require.NoError(p.t, os.WriteFile(p.path("config", "app.toml"), text, 0o600))
+}
+
+func standard(nodes ...*process) {
+	for _, p := range nodes {
+		p.configure(fast.Switches(false), -1)
+	}
+}
+
+// onBothKinds runs a test with fast nodes, and with standard ones.
+func onBothKinds(t *testing.T, validators, others int, test func(*testing.T, []*process)) {
+	t.Parallel()
+	t.Run("fast", func(t *testing.T) { test(t, newNetwork(t, validators, others)) })
+	t.Run("standard", func(t *testing.T) {
+		nodes := newNetwork(t, validators, others)
+		standard(nodes...)
+		test(t, nodes)
+	})
+}
+
+func TestAStandardNodeLinksNothingOfTheFastOne(t *testing.T) {
+	for dir, daemon := range map[string]string{".": ".", "../examples/adopter": "./after"} {
+		imports, err := exec.CommandContext(t.Context(), "go", "list", "-C", dir, "-deps", daemon).Output()
+		require.NoError(t, err)
+		require.Contains(t, string(imports), "changeover/node/heartbeat\n")
+		require.NotContains(t, string(imports), "changeover/node/fast")
+	}
+}
+
+// Each home goes through eight of the combinations, and must find in each what it saved in the others.
+func TestEveryCombinationOfSwitchesWorksOnTheSameData(t *testing.T) {
+	t.Parallel()
+	const homes = 4
+	names := slices.Sorted(maps.Keys(fast.Switches(true)))
+	for home := range homes {
+		t.Run(fmt.Sprint(home), func(t *testing.T) {
+			validator, savedAt := newNetwork(t, 1, 0)[0], map[string]int64{}
+			for combination := home; combination < 1<<len(names); combination += homes {
+				switches := table{}
+				for i, name := range names {
+					switches[name] = combination>>(len(names)-1-i)&1 == 1
+				}
+				t.Log(switches)
+				validator.configure(switches, -1)
+				start(validator)
+				tx := payment(t, uint64(1+combination))
+				validator.submit(tx)
+				savedAt[string(tx)] = validator.awaitSaved(tx)
+				for earlier, height := range savedAt {
+					require.Equal(t, height, validator.awaitSaved(cmttypes.Tx(earlier)))
+				}
+				validator.stop()
+			}
+		})
+	}
+}
+
+func TestWhatCannotWorkIsRefusedAtTheStart(t *testing.T) {
+	p := newNetwork(t, 1, 0)[0]
+	refused := func(reason string) {
+		t.Helper()
+		start(p)
+		require.Error(t, <-p.exited)
+		p.cmd = nil
+		require.NotEmpty(t, p.logLines(reason))
+	}
+	p.configure(fast.Switches(true), 100)
+	refused("the application has a mempool of its own")
+	p.configure(table{"mempol": false}, -1)
+	refused("invalid keys: mempol")
+	standard(p)
+	p.config.Mempool.Type = "nop"
+	refused(`type must be "flood"`)
+}
