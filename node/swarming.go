@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -13,6 +15,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/dustin/go-humanize"
 
+	"changeover/node/dial"
 	"changeover/node/disk"
 	"changeover/node/swarm"
 	"changeover/store/tree"
@@ -82,11 +85,25 @@ func (h swarmHost) Validating() (validating bool, spare float64) {
 }
 
 // Hold goes by the peer's own name, so that the need ends as soon as the peer reports a height.
-// Nothing proves that name, so it must at least be that of a peer that is connected.
-func (h swarmHost) Hold(peer string, from int64) {
-	if f := h.following.Load(); f != nil && f.cmt.Switch().Peers().Has(p2p.ID(peer)) {
-		h.hold.ask(p2p.ID(peer), max(from, f.cmt.BlockStore().Base()), time.Now())
+// A name counts only from the address at which that peer is connected, or anyone could speak for it.
+func (h swarmHost) Hold(name string, at netip.Addr, from int64) {
+	f := h.following.Load()
+	if f == nil {
+		return
 	}
+	if peer := f.cmt.Switch().Peers().Get(p2p.ID(name)); peer != nil && peer.RemoteIP().Equal(at.AsSlice()) {
+		h.hold.ask(peer.ID(), max(from, f.cmt.BlockStore().Base()), time.Now())
+	}
+}
+
+func (h swarmHost) Friend(at netip.Addr) bool {
+	if strings.Contains(h.comet.P2P.PersistentPeers, "@"+net.JoinHostPort(at.String(), "")) {
+		return true
+	}
+	f, listed := h.following.Load(), dial.Listed(h.comet.P2P)
+	return f != nil && slices.ContainsFunc(f.cmt.Switch().Peers().List(), func(peer p2p.Peer) bool {
+		return listed(peer.ID()) && peer.RemoteIP().Equal(at.AsSlice())
+	})
 }
 
 // swarmStore is the chunked store's folder as a swarm client sees it.

@@ -24,6 +24,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"changeover/internal/wait"
+	"changeover/node/dial"
 	"changeover/node/swarm"
 )
 
@@ -118,12 +119,14 @@ func Run(ctx context.Context, config Config) (_ Result, err error) {
 }
 
 func (j *joiner) enterSwarm(announcer *swarm.Announcer) (*swarm.Client, error) {
-	peers := announcer.Addresses
+	named := dial.Listed(j.Comet.P2P)
+	peers, listed := announcer.Addresses, func() []string { return announcer.AddressesOf(named) }
 	if len(j.Swarm.Peers) > 0 {
 		peers = func() []string { return slices.Clone(j.Swarm.Peers) }
+		listed = peers
 	}
 	return swarm.NewClient(swarm.Config{
-		Chain: j.Genesis.ChainID, Self: string(j.NodeKey.ID()), Peers: peers, Tip: j.light.tip, Header: j.light.header,
+		Chain: j.Genesis.ChainID, Self: string(j.NodeKey.ID()), Peers: peers, Listed: listed, Tip: j.light.tip, Header: j.light.header,
 		Store: j.Swarm.Store, Server: j.Swarm.Server, Progress: j.Progress, Log: j.Log,
 	})
 }

@@ -44,17 +44,20 @@ func (a *Announcer) AddPeer(peer p2p.Peer) {
 	}
 }
 
-// Receive implements p2p.Reactor.
+// Receive takes one announcement from each connection.
 func (a *Announcer) Receive(e p2p.Envelope) {
-	if port, ok := e.Message.(*gogotypes.UInt32Value); ok && port.Value > 0 && port.Value <= math.MaxUint16 {
+	if port, ok := e.Message.(*gogotypes.UInt32Value); ok && port.Value > 0 && port.Value <= math.MaxUint16 && e.Src.Get(addressKey) == nil {
 		e.Src.Set(addressKey, net.JoinHostPort(e.Src.RemoteIP().String(), strconv.Itoa(int(port.Value))))
 	}
 }
 
 // Addresses lists the servers of the peers that have announced one.
-func (a *Announcer) Addresses() (addresses []string) {
+func (a *Announcer) Addresses() []string { return a.AddressesOf(func(p2p.ID) bool { return true }) }
+
+// AddressesOf lists those of some peers.
+func (a *Announcer) AddressesOf(chosen func(p2p.ID) bool) (addresses []string) {
 	for _, peer := range a.Switch.Peers().List() {
-		if address, ok := peer.Get(addressKey).(string); ok {
+		if address, ok := peer.Get(addressKey).(string); ok && chosen(peer.ID()) {
 			addresses = append(addresses, address)
 		}
 	}

@@ -52,6 +52,11 @@ func choose(peers []peer, mine, above int64) int64 {
 	}).height
 }
 
+// byRecord puts first the peers that have proven themselves, and among those the listed ones.
+func byRecord(a, b peer) int {
+	return cmp.Or(compareBools(b.proven(), a.proven()), cmp.Compare(a.strikes, b.strikes), compareBools(b.listed, a.listed))
+}
+
 func compareBools(a, b bool) int {
 	switch {
 	case a == b:

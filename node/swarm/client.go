@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/cometbft/cometbft/libs/log"
@@ -36,8 +38,8 @@ type Store interface {
 type Config struct {
 	Chain string
 	Self  string // the node's id, by which peers tell its needs from others'
-	// Peers lists the addresses of other nodes' servers.
-	Peers func() []string
+	// Peers gives the addresses of other nodes' servers, and Listed those among them that the operator has named.
+	Peers, Listed func() []string
 	// Tip and Header return headers that a light client has verified.
 	Tip    func(context.Context) (*cmttypes.Header, error)
 	Header func(ctx context.Context, height int64) (*cmttypes.Header, error)
@@ -82,7 +84,7 @@ func NewClient(config Config) (*Client, error) {
 	stopped := make(chan struct{})
 	go func() {
 		defer close(stopped)
-		c.peers.watch(ctx, config.Peers)
+		c.peers.watch(ctx, config.Peers, config.Listed)
 	}()
 	c.stop = func() { cancel(); <-stopped }
 	return c, nil
@@ -106,7 +108,7 @@ func (c *Client) Abandon() error {
 
 // Sync makes one attempt, and returns the state that it reached. A later attempt goes on from wherever this one failed.
 func (c *Client) Sync(ctx context.Context) (tree.Manifest, error) {
-	peers, above := c.peers.usable(), int64(0)
+	peers, above := c.peers.council(), int64(0)
 	if !slices.ContainsFunc(peers, func(p peer) bool { return len(p.Checkpoints) > 0 || p.Fetching > 0 }) {
 		return tree.Manifest{}, ErrNothingOffered
 	}
@@ -189,7 +191,7 @@ func (c *Client) chooseManifest(ctx context.Context, above int64) (tree.Manifest
 	if err != nil {
 		return tree.Manifest{}, fmt.Errorf("the light client: %w", err)
 	}
-	height := choose(upTo(c.peers.usable(), tip.Height-headersAhead), c.begun, above)
+	height := choose(upTo(c.peers.council(), tip.Height-headersAhead), c.begun, above)
 	if height == 0 {
 		return tree.Manifest{}, ErrNothingOffered
 	}
@@ -207,12 +209,12 @@ func (c *Client) chooseManifest(ctx context.Context, above int64) (tree.Manifest
 	return manifest, c.checkRoom(ctx, height)
 }
 
-// checkRoom goes by the peers' word for the size. It returns ErrNoRoom only if that is more than one liar could bring about.
+// checkRoom goes by the peers' word for the size. It returns ErrNoRoom only if that is more than strangers, or one liar, could bring about.
 func (c *Client) checkRoom(ctx context.Context, checkpoint int64) error {
 	var peers, holders, sized []peer
 	for began := time.Now(); ; {
-		peers = c.peers.usable()
-		holders = slices.DeleteFunc(slices.Clone(peers), func(p peer) bool { return !p.whole(checkpoint) })
+		peers = c.peers.council()
+		holders = leastStruck(slices.DeleteFunc(slices.Clone(peers), func(p peer) bool { return !p.whole(checkpoint) }))
 		sized = slices.DeleteFunc(slices.Clone(holders), func(p peer) bool { return p.askedAbout != checkpoint || p.Bytes == 0 })
 		if len(holders) == 0 || 2*len(sized) > len(holders) || time.Since(began) > statusLife {
 			break
@@ -226,11 +228,23 @@ func (c *Client) checkRoom(ctx context.Context, checkpoint int64) error {
 	if err == nil {
 		c.progress.Report(0, size, len(peers))
 	}
-	if errors.Is(err, ErrNoRoom) && len(sized) == 1 && (len(peers) > 1 || time.Since(c.started) < pollTimeout) {
-		c.peers.strike(sized[0].address)
-		return fmt.Errorf("on the word of one peer, %s", err.Error())
+	claimants := slices.DeleteFunc(sized, func(p peer) bool { return p.Bytes < size })
+	alone := len(claimants) == 1 && (len(c.peers.usable()) > 1 || time.Since(c.started) < pollTimeout)
+	if !errors.Is(err, ErrNoRoom) || !alone && slices.ContainsFunc(claimants, func(p peer) bool { return p.listed }) {
+		return err
 	}
-	return err
+	for _, p := range claimants {
+		c.peers.strike(p.address)
+	}
+	return fmt.Errorf("on the word of one peer, or of strangers, %s", err.Error())
+}
+
+func leastStruck(peers []peer) []peer {
+	fewest := math.MaxInt
+	for _, p := range peers {
+		fewest = min(fewest, p.strikes)
+	}
+	return slices.DeleteFunc(peers, func(p peer) bool { return p.strikes > fewest })
 }
 
 // upTo leaves out the checkpoints that the light client cannot vouch for yet.
@@ -258,24 +272,44 @@ func (c *Client) appHash(ctx context.Context, height int64, tip *cmttypes.Header
 	return header.AppHash, nil
 }
 
-func (c *Client) fetchManifest(ctx context.Context, height int64, appHash []byte) (found tree.Manifest, _ error) {
-	for _, p := range c.peers.usable() {
-		if !p.whole(height) && p.Fetching != height {
-			continue
+// fetchManifest asks one holder after another without waiting for the last to fail, so that any number who stall cost one turn.
+func (c *Client) fetchManifest(ctx context.Context, height int64, appHash []byte) (tree.Manifest, error) {
+	const stagger = 50 * time.Millisecond
+	holders := slices.DeleteFunc(c.peers.usable(), func(p peer) bool { return !p.whole(height) && p.Fetching != height })
+	slices.SortStableFunc(holders, byRecord)
+	found := make(chan tree.Manifest, len(holders))
+	race, won := context.WithCancel(ctx)
+	defer won()
+	var asking sync.WaitGroup
+	for i, p := range holders {
+		if i > 0 && !wait.Sleep(race, stagger) {
+			break
 		}
-		ctx, cancel := context.WithTimeout(ctx, turnLimit)
-		_ = c.peers.ask(ctx, p.address, PathManifest, height, nil, func(encoded []byte) error {
-			manifest, err := tree.DecodeManifest(encoded)
-			if err != nil || manifest.Version != height || !bytes.Equal(manifest.AppHash(), appHash) {
-				return fmt.Errorf("manifest %d: %w", height, errLie)
+		asking.Go(func() {
+			if manifest, given := c.askForManifest(race, p.address, height, appHash); given {
+				found <- manifest
+				won()
+			} else if race.Err() == nil {
+				c.peers.strike(p.address)
 			}
-			found = manifest
-			return errEnough
 		})
-		if cancel(); found.Version > 0 {
-			return found, nil
-		}
-		c.peers.strike(p.address)
 	}
-	return found, fmt.Errorf("no peer gave the manifest of checkpoint %d", height)
+	if asking.Wait(); len(found) == 0 {
+		return tree.Manifest{}, fmt.Errorf("no peer gave the manifest of checkpoint %d", height)
+	}
+	return <-found, nil
+}
+
+func (c *Client) askForManifest(ctx context.Context, address string, height int64, appHash []byte) (found tree.Manifest, given bool) {
+	ctx, cancel := context.WithTimeout(ctx, turnLimit)
+	defer cancel()
+	_ = c.peers.ask(ctx, address, PathManifest, height, nil, func(encoded []byte) error {
+		manifest, err := tree.DecodeManifest(encoded)
+		if err != nil || manifest.Version != height || !bytes.Equal(manifest.AppHash(), appHash) {
+			return fmt.Errorf("manifest %d: %w", height, errLie)
+		}
+		found, given = manifest, true
+		return errEnough
+	})
+	return found, given
 }

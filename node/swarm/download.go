@@ -130,15 +130,15 @@ func (c *Client) sources(j job) (sources []schedule.Source) {
 				holds.Add(batch)
 			}
 		}
-		sources = append(sources, schedule.Source{Name: p.address, Holds: holds, Validator: p.Validator})
+		sources = append(sources, schedule.Source{Name: p.address, Holds: holds, Validator: p.Validator, OnTrial: !p.proven()})
 	}
 	return sources
 }
 
 // reconsider returns why the node should turn to another checkpoint, if it should.
 func (c *Client) reconsider(checkpoint int64, unclaimed, idle time.Duration) error {
-	peers, held := c.peers.usable(), c.importer.Progress()
-	c.progress.fetching(held, claimedSize(peers, checkpoint), len(peers))
+	peers, held := c.peers.council(), c.importer.Progress()
+	c.progress.fetching(held, claimedSize(peers, checkpoint), len(c.peers.usable()))
 	switch {
 	case unclaimed > orphanLimit:
 		return errOrphaned

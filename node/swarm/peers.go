@@ -4,10 +4,12 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -38,12 +40,14 @@ var errEnough = errors.New("enough")
 
 // peers keeps in touch with other nodes' servers.
 type peers struct {
-	chain string
-	http  *http.Client
-	log   log.Logger
+	chain      string
+	http       *http.Client
+	log        log.Logger
+	largeFrame chan struct{}
 
 	mu         sync.Mutex
 	known      map[string]*peer
+	worst      int // the most strikes that any peer has had. A newcomer starts with as many, so a new name wipes no slate.
 	interest   interest
 	checkpoint int64
 }
@@ -52,7 +56,9 @@ type peers struct {
 type peer struct {
 	address string
 	status
-	heard        time.Time
+	listed       bool // the operator has named it. Any other is a stranger.
+	served       bool // it has sent something that verified
+	met, heard   time.Time
 	askedAbout   int64
 	lies         int
 	strikes      int // how often what it offered came to nothing
@@ -62,7 +68,7 @@ type peer struct {
 
 func newPeers(chain, self string, logger log.Logger) *peers {
 	return &peers{
-		chain: chain, log: logger, known: map[string]*peer{}, interest: interest{Node: self},
+		chain: chain, log: logger, known: map[string]*peer{}, interest: interest{Node: self}, largeFrame: make(chan struct{}, 1),
 		http: &http.Client{
 			Transport: &http.Transport{
 				MaxIdleConnsPerHost: 4, IdleConnTimeout: silenceLimit / 2, DisableCompression: true, MaxResponseHeaderBytes: 4 << 10,
@@ -72,31 +78,54 @@ func newPeers(chain, self string, logger log.Logger) *peers {
 	}
 }
 
-// watch polls the servers that addresses lists from time to time, until ctx ends.
-func (p *peers) watch(ctx context.Context, addresses func() []string) {
+// watch polls the servers that there are from time to time, until ctx ends.
+func (p *peers) watch(ctx context.Context, all, listed func() []string) {
 	var polls sync.WaitGroup
 	defer p.http.CloseIdleConnections()
 	defer polls.Wait()
 	for pause := time.Duration(0); wait.Sleep(ctx, pause); pause = pollInterval {
-		listed := addresses()
-		rand.Shuffle(len(listed), func(i, j int) { listed[i], listed[j] = listed[j], listed[i] })
+		addresses, favoured := all(), listed()
 		p.mu.Lock()
-		for address, known := range p.known {
-			// One that has dropped out of the list may only have lost its other connection.
-			if time.Since(known.heard) > pollTimeout && (len(listed) > maxPeers || !slices.Contains(listed, address)) {
-				known.forget()
-				delete(p.known, address)
-			}
-		}
-		for _, address := range listed {
-			if p.known[address] == nil && len(p.known) < maxPeers {
-				ctx, cancel := context.WithCancel(ctx)
-				p.known[address] = &peer{address: address, heard: time.Now(), forget: cancel}
-				polls.Go(func() { p.poll(ctx, address) })
-			}
+		for _, newcomer := range p.admit(addresses, favoured, time.Now()) {
+			var polling context.Context
+			polling, newcomer.forget = context.WithCancel(ctx)
+			polls.Go(func() { p.poll(polling, newcomer.address) })
 		}
 		p.mu.Unlock()
 	}
+}
+
+// admit brings the known peers up to date, and returns the new ones. Listed peers and strangers have
+// maxPeers places each, and a stranger that has been of no use gives its place to one that is waiting.
+func (p *peers) admit(addresses, listed []string, now time.Time) (newcomers []*peer) {
+	waiting := slices.DeleteFunc(slices.Clone(addresses), func(address string) bool { return p.known[address] != nil })
+	rand.Shuffle(len(waiting), func(i, j int) { waiting[i], waiting[j] = waiting[j], waiting[i] })
+	places := map[bool]int{true: maxPeers, false: maxPeers}
+	toMakeRoom := len(waiting)
+	for address, known := range p.known {
+		known.listed = known.listed || slices.Contains(listed, address)
+		// One that has dropped out of the list may only have lost its other connection.
+		gone := now.Sub(known.heard) > pollTimeout && (len(waiting) > 0 || !slices.Contains(addresses, address))
+		useless := toMakeRoom > 0 && len(p.known) >= maxPeers && !known.listed && !known.served && now.Sub(known.met) > pollTimeout
+		if gone || useless {
+			known.forget()
+			delete(p.known, address)
+			toMakeRoom--
+		} else {
+			places[known.listed]--
+		}
+	}
+	for _, address := range waiting {
+		newcomer := &peer{address: address, listed: slices.Contains(listed, address), met: now, heard: now}
+		if !newcomer.listed {
+			newcomer.strikes = p.worst
+		}
+		if places[newcomer.listed] > 0 && p.known[address] == nil {
+			places[newcomer.listed]--
+			p.known[address], newcomers = newcomer, append(newcomers, newcomer)
+		}
+	}
+	return newcomers
 }
 
 func (p *peers) poll(ctx context.Context, address string) {
@@ -163,12 +192,40 @@ func (p *peers) usable() (list []peer) {
 	return list
 }
 
+// council returns the peers whose word decides what to fetch. Strangers, who may be any number, have
+// a say only while no listed peer offers a checkpoint, or when all that do have let the node down more.
+func (p *peers) council() []peer {
+	usable := p.usable()
+	fewest := map[bool]int{true: math.MaxInt, false: math.MaxInt}
+	for _, known := range usable {
+		if len(known.Checkpoints) > 0 {
+			fewest[known.listed] = min(fewest[known.listed], known.strikes)
+		}
+	}
+	if fewest[true] == math.MaxInt || fewest[true] > fewest[false] {
+		return usable
+	}
+	return slices.DeleteFunc(usable, func(known peer) bool { return !known.listed })
+}
+
+// proven is false of a stranger that has so far only made claims.
+func (p peer) proven() bool { return p.listed || p.served }
+
+func (p *peers) credit(address string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if known := p.known[address]; known != nil {
+		known.served = true
+	}
+}
+
 // strike puts a peer behind those that have not let the node down.
 func (p *peers) strike(address string) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if known := p.known[address]; known != nil {
 		known.strikes++
+		p.worst = max(p.worst, known.strikes)
 	}
 }
 
@@ -178,6 +235,7 @@ func (p *peers) shun(address string, lie error) {
 	if liar := p.known[address]; liar != nil && time.Now().After(liar.shunnedUntil) {
 		span := firstShunning << min(liar.lies, 6)
 		liar.shunnedUntil, liar.lies, liar.strikes = time.Now().Add(span), liar.lies+1, liar.strikes+1
+		p.worst = max(p.worst, liar.strikes)
 		p.log.Error("A peer has lied", "peer", address, "lie", lie, "shunned_for", span.String())
 	}
 }
@@ -206,13 +264,16 @@ func (p *peers) ask(ctx context.Context, address, path string, height int64, bod
 		most, buffer = maxLargeBytes, 64<<10
 	}
 	frames := bufio.NewReaderSize(watchedReader{response.Body, silence}, buffer)
-	for err == nil {
+	for credited := path == PathStatus; err == nil; {
 		var frame []byte
-		if frame, err = readFrame(frames, most); errors.Is(err, io.EOF) {
+		if frame, err = p.nextFrame(ctx, address, frames, most); errors.Is(err, io.EOF) {
 			return nil
 		} else if err == nil {
 			silence.Stop() // the time that take needs is not the peer's
-			err = take(frame)
+			if err = take(frame); !credited && (err == nil || errors.Is(err, errEnough)) {
+				p.credit(address)
+				credited = true
+			}
 		}
 	}
 	switch {
@@ -224,6 +285,25 @@ func (p *peers) ask(ctx context.Context, address, path string, height int64, bod
 		p.shun(address, err)
 	}
 	return err
+}
+
+// nextFrame reads only one large frame at a time from strangers, who could otherwise fill the memory with what will not verify.
+func (p *peers) nextFrame(ctx context.Context, address string, frames *bufio.Reader, most int) ([]byte, error) {
+	if prefix, err := frames.Peek(4); err == nil && binary.BigEndian.Uint32(prefix) > maxCommonBytes && !p.isListed(address) {
+		select {
+		case p.largeFrame <- struct{}{}:
+			defer func() { <-p.largeFrame }()
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	return readFrame(frames, most)
+}
+
+func (p *peers) isListed(address string) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.known[address] != nil && p.known[address].listed
 }
 
 // watchedReader puts off a timer for as long as bytes come.

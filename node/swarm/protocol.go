@@ -32,8 +32,9 @@ const (
 	maxHeaders     = 256
 	maxCheckpoints = 16 // in a status
 
-	maxSmallBytes = 1 << 20 // a request, a status, a manifest or a header
-	maxLargeBytes = 256 << 20
+	maxSmallBytes  = 1 << 20 // a request, a status, a manifest or a header
+	maxCommonBytes = 4 << 20 // few chunks and changesets are larger
+	maxLargeBytes  = 256 << 20
 )
 
 // errLie marks an answer that no honest peer would give.

@@ -21,8 +21,9 @@ const (
 	maxReplay = 5000
 	// lastRound is how short a round of replaying must be to leave the rest to consensus.
 	lastRound = time.Second
-	// turnLimit is how long one peer may take before the next is tried. It doubles whenever a whole turn brings nothing.
-	turnLimit = 4 * time.Second
+	// turnLimit is how long one peer may take before the next is tried. It doubles for a peer whose whole turn brings nothing.
+	turnLimit      = 4 * time.Second
+	firstTurnLimit = 500 * time.Millisecond
 )
 
 var (
@@ -98,16 +99,17 @@ func (c *Client) applyUpTo(ctx context.Context, last int64, hashes *appHashes) e
 }
 
 // inTurn asks one peer at a time until nothing is left, keeping to one for as long as it serves well.
-// Validators come last, and before them those that were slow or had nothing.
+// Those that were slow or had nothing come last, before them strangers, and before them validators.
 func (c *Client) inTurn(ctx context.Context, left func() int64, ask func(context.Context, peer) error) error {
-	misses, limit := map[string]int{}, turnLimit
+	misses, timeouts := map[string]int{}, map[string]int{}
+	patience := orphanLimit
 	for advanced := time.Now(); left() > 0; {
 		peers := slices.DeleteFunc(c.peers.usable(), func(p peer) bool { return p.Height == 0 })
 		slices.SortStableFunc(peers, func(a, b peer) int {
-			return cmp.Or(cmp.Compare(misses[a.address], misses[b.address]), compareBools(a.Validator, b.Validator))
+			return cmp.Or(cmp.Compare(misses[a.address], misses[b.address]), byRecord(a, b), compareBools(a.Validator, b.Validator))
 		})
 		if len(peers) == 0 || misses[peers[0].address] > 0 {
-			if time.Since(advanced) > orphanLimit+limit-turnLimit {
+			if time.Since(advanced) > patience {
 				return errLacking
 			}
 			if !wait.Sleep(ctx, pollInterval/2) {
@@ -117,21 +119,35 @@ func (c *Client) inTurn(ctx context.Context, left func() int64, ask func(context
 				continue
 			}
 		}
-		before := left()
+		p, before := peers[0], left()
+		limit := min(p.turn()<<min(timeouts[p.address], 10), requestLimit)
 		turn, cancel := context.WithTimeout(ctx, limit)
-		err := ask(turn, peers[0])
+		err := ask(turn, p)
 		cancel()
 		if errors.As(err, &storeError{}) || ctx.Err() != nil {
 			return cmp.Or(ctx.Err(), err)
 		}
+		timedOut := errors.Is(err, context.DeadlineExceeded)
 		if left() < before {
 			advanced = time.Now()
-		} else if errors.Is(err, context.DeadlineExceeded) {
-			limit = min(2*limit, requestLimit)
+		} else if timedOut && p.proven() {
+			timeouts[p.address]++
+			patience = max(patience, orphanLimit+min(2*limit, requestLimit)-turnLimit)
+		}
+		if timedOut && !p.listed {
+			c.peers.strike(p.address)
 		}
 		if err != nil || left() == before {
-			misses[peers[0].address]++
+			misses[p.address]++
 		}
 	}
 	return nil
+}
+
+// turn is short for a stranger's first try, since there may be dozens who never answer. It grows with each that has failed.
+func (p peer) turn() time.Duration {
+	if p.proven() {
+		return turnLimit
+	}
+	return min(turnLimit, firstTurnLimit*time.Duration(1+p.strikes))
 }

@@ -7,15 +7,16 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/netip"
 	"strconv"
 	"sync/atomic"
 	"time"
 
 	cmttypes "github.com/cometbft/cometbft/types"
-	"golang.org/x/net/netutil"
 	"golang.org/x/time/rate"
 
 	"changeover/internal/wait"
+	"changeover/node/fair"
 	"changeover/store/tree"
 )
 
@@ -33,8 +34,10 @@ type Host interface {
 	Header(height int64) *cmttypes.Header
 	// Validating reports whether the node is making blocks, and how many bytes a second it can then spare.
 	Validating() (validating bool, spare float64)
-	// Hold asks for the blocks from a height to be kept for a peer.
-	Hold(peer string, from int64)
+	// Hold asks for the blocks from a height to be kept for a peer. Its name is only the word of whoever is at that address.
+	Hold(peer string, at netip.Addr, from int64)
+	// Friend reports whether a peer that the operator has listed is at an address. Anyone else is a stranger.
+	Friend(netip.Addr) bool
 }
 
 // Server gives peers whatever state the node has.
@@ -42,8 +45,9 @@ type Server struct {
 	chain      string
 	host       Host
 	shelf      shelf
-	uploads    chan struct{}
+	uploads    *fair.Room // friends'
 	limiter    *rate.Limiter
+	strangers  strangers
 	validating atomic.Bool
 	served     atomic.Int64
 }
@@ -51,11 +55,12 @@ type Server struct {
 // NewServer returns a server that has nothing to give yet. It keeps a checkpoint for a peer for at most holdLimit.
 func NewServer(chain string, host Host, holdLimit time.Duration) *Server {
 	return &Server{
-		chain:   chain,
-		host:    host,
-		shelf:   shelf{holdLimit: holdLimit, leases: map[int64]*lease{}},
-		uploads: make(chan struct{}, maxUploads),
-		limiter: rate.NewLimiter(rate.Inf, segmentBytes),
+		chain:     chain,
+		host:      host,
+		shelf:     shelf{holdLimit: holdLimit, leases: map[int64]*lease{}},
+		uploads:   fair.NewRoom(maxUploads),
+		strangers: strangers{uploads: fair.NewRoom(maxUploads), limiter: rate.NewLimiter(strangersBytes, 4*segmentBytes)},
+		limiter:   rate.NewLimiter(rate.Inf, segmentBytes),
 	}
 }
 
@@ -67,7 +72,7 @@ func (s *Server) Served() int64 { return s.served.Load() }
 
 // Serve answers on listener until ctx ends. The handler is the server's own, or one around it.
 func (s *Server) Serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
-	server := &http.Server{Handler: handler, ReadTimeout: silenceLimit, IdleTimeout: silenceLimit, MaxHeaderBytes: 4 << 10}
+	server := &http.Server{Handler: handler, ReadTimeout: silenceLimit, IdleTimeout: silenceLimit, MaxHeaderBytes: 4 << 10, ConnContext: fair.WithConn}
 	go func() {
 		for wait.Sleep(ctx, 200*time.Millisecond) {
 			s.shelf.expire(time.Now())
@@ -80,14 +85,14 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, handler http.
 		}
 		_ = server.Close()
 	}()
-	if err := server.Serve(netutil.LimitListener(listener, maxConnections)); ctx.Err() == nil {
+	if err := server.Serve(fair.Listen(listener, maxConnections)); ctx.Err() == nil {
 		return err
 	}
 	return nil
 }
 
 // An answer sends frames until it has no more, or fails. Either way the peer sees them end.
-type answer func(height int64, request []byte, send func([]byte) error) error
+type answer func(to *caller, height int64, request []byte, send func([]byte) error) error
 
 // Handler returns what answers peers' requests.
 func (s *Server) Handler() http.Handler {
@@ -107,33 +112,33 @@ func (s *Server) respond(w http.ResponseWriter, r *http.Request, path string, an
 		w.WriteHeader(http.StatusBadRequest)
 		return
 	}
-	out := pacedWriter{ctx: r.Context(), to: w}
-	buffered := bufio.NewWriterSize(&out, 4<<10)
+	to := s.receive(w, r)
+	defer to.leave()
+	buffered := bufio.NewWriterSize(to, 4<<10)
 	if path != PathStatus { // which must get through, or leases would lapse just when they are in most demand
-		select {
-		case s.uploads <- struct{}{}:
-			defer func() { <-s.uploads }()
-		default:
+		if !to.beginUpload() {
 			w.WriteHeader(http.StatusServiceUnavailable)
 			return
 		}
-		out.limiter, buffered = s.limiter, bufio.NewWriterSize(&out, segmentBytes)
+		buffered = bufio.NewWriterSize(to, segmentBytes)
 	}
-	_ = answer(int64(height), request, func(content []byte) error {
+	_ = answer(to, int64(height), request, func(content []byte) error {
 		if path == PathChunks || path == PathChangesets {
 			s.served.Add(int64(len(content)))
+		} else if err := to.payForSmallAnswer(); err != nil {
+			return err
 		}
 		return writeFrame(buffered, content)
 	})
 	_ = buffered.Flush()
 }
 
-func (s *Server) status(checkpoint int64, request []byte, send func([]byte) error) error {
+func (s *Server) status(to *caller, checkpoint int64, request []byte, send func([]byte) error) error {
 	var asker interest
 	if json.Unmarshal(request, &asker) == nil && len(asker.Node) <= 64 && asker.BlocksFrom > 0 {
-		s.host.Hold(asker.Node, asker.BlocksFrom)
+		s.host.Hold(asker.Node, to.ip, asker.BlocksFrom)
 	}
-	described := s.shelf.status(checkpoint, time.Now())
+	described := s.shelf.status(checkpoint, time.Now(), to.friend)
 	described.Chain, described.Validator = s.chain, s.validating.Load()
 	text, err := json.Marshal(described)
 	if err != nil {
@@ -142,7 +147,7 @@ func (s *Server) status(checkpoint int64, request []byte, send func([]byte) erro
 	return send(text)
 }
 
-func (s *Server) manifest(checkpoint int64, _ []byte, send func([]byte) error) error {
+func (s *Server) manifest(_ *caller, checkpoint int64, _ []byte, send func([]byte) error) error {
 	manifest, err := s.shelf.manifest(checkpoint, time.Now())
 	if err != nil {
 		return err
@@ -150,7 +155,7 @@ func (s *Server) manifest(checkpoint int64, _ []byte, send func([]byte) error) e
 	return send(manifest)
 }
 
-func (s *Server) chunks(checkpoint int64, request []byte, send func([]byte) error) error {
+func (s *Server) chunks(_ *caller, checkpoint int64, request []byte, send func([]byte) error) error {
 	ids, err := splitHashes(request)
 	for i := 0; i < len(ids) && err == nil; i++ {
 		var chunk []byte
@@ -161,7 +166,7 @@ func (s *Server) chunks(checkpoint int64, request []byte, send func([]byte) erro
 	return err
 }
 
-func (s *Server) changesets(from int64, _ []byte, send func([]byte) error) (err error) {
+func (s *Server) changesets(_ *caller, from int64, _ []byte, send func([]byte) error) (err error) {
 	for height := from; height < from+maxChangesets && err == nil; height++ {
 		var changeset []byte
 		if changeset, err = s.shelf.changeset(height); err == nil {
@@ -171,7 +176,7 @@ func (s *Server) changesets(from int64, _ []byte, send func([]byte) error) (err 
 	return err
 }
 
-func (s *Server) headers(top int64, _ []byte, send func([]byte) error) (err error) {
+func (s *Server) headers(_ *caller, top int64, _ []byte, send func([]byte) error) (err error) {
 	for height := top; height > max(0, top-maxHeaders) && err == nil; height-- {
 		header := s.host.Header(height)
 		if header == nil {
@@ -183,27 +188,4 @@ func (s *Server) headers(top int64, _ []byte, send func([]byte) error) (err erro
 		}
 	}
 	return err
-}
-
-// pacedWriter sends no faster than the limiter allows, and gives up on a peer that does not read.
-type pacedWriter struct {
-	ctx     context.Context
-	to      http.ResponseWriter
-	limiter *rate.Limiter // may be nil
-}
-
-func (p *pacedWriter) Write(content []byte) (written int, err error) {
-	for written < len(content) && err == nil {
-		segment := content[written:min(len(content), written+segmentBytes)]
-		if p.limiter != nil {
-			if err := p.limiter.WaitN(p.ctx, len(segment)); err != nil {
-				return written, err
-			}
-		}
-		_ = http.NewResponseController(p.to).SetWriteDeadline(time.Now().Add(silenceLimit))
-		var n int
-		n, err = p.to.Write(segment)
-		written += n
-	}
-	return written, err
 }

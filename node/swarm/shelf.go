@@ -1,6 +1,7 @@
 package swarm
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -36,6 +37,7 @@ type shelf struct {
 type lease struct {
 	pin          *tree.Pin // nil while the shelf has no store
 	first, asked time.Time
+	friend       bool // has asked for it
 }
 
 // stock replaces what is on the shelf. When it returns, the last is no longer in use.
@@ -63,8 +65,10 @@ func (s *shelf) expire(now time.Time) {
 	over := func() (heights []int64) {
 		s.leasing.Lock()
 		defer s.leasing.Unlock()
-		// The oldest checkpoints are spared first: the store keeps the newest anyway.
-		for i, height := range slices.Sorted(maps.Keys(s.leases)) {
+		// Friends' checkpoints are spared first, and then the oldest: the store keeps the newest anyway.
+		for i, height := range slices.SortedFunc(maps.Keys(s.leases), func(a, b int64) int {
+			return cmp.Or(compareBools(s.leases[b].friend, s.leases[a].friend), cmp.Compare(a, b))
+		}) {
 			if l := s.leases[height]; i-len(heights) >= maxLeases || now.Sub(l.asked) > leaseLife || now.Sub(l.first) > s.holdLimit {
 				heights = append(heights, height)
 			}
@@ -87,7 +91,7 @@ func (s *shelf) expire(now time.Time) {
 }
 
 // renew begins or renews a lease, and returns its pin, if it has one. The caller holds mu.
-func (s *shelf) renew(height int64, now time.Time) *tree.Pin {
+func (s *shelf) renew(height int64, now time.Time, friend bool) *tree.Pin {
 	s.leasing.Lock()
 	defer s.leasing.Unlock()
 	l := s.leases[height]
@@ -98,7 +102,7 @@ func (s *shelf) renew(height int64, now time.Time) *tree.Pin {
 		l.pin, _ = s.db.Pin(height) // it may have been pruned just now
 	}
 	if l.pin != nil || s.importer != nil && height > 0 && s.importer.Manifest().Version == height {
-		l.asked, s.leases[height] = now, l
+		l.asked, l.friend, s.leases[height] = now, l.friend || friend, l
 	}
 	return l.pin
 }
@@ -113,10 +117,10 @@ func inDate(db *tree.DB) []int64 {
 }
 
 // status describes the shelf to a peer that is after a checkpoint.
-func (s *shelf) status(checkpoint int64, now time.Time) status {
+func (s *shelf) status(checkpoint int64, now time.Time, friend bool) status {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	pin := s.renew(checkpoint, now)
+	pin := s.renew(checkpoint, now, friend)
 	switch {
 	case s.importer != nil:
 		described := status{Fetching: s.importer.Manifest().Version}
@@ -150,7 +154,7 @@ func (s *shelf) status(checkpoint int64, now time.Time) status {
 func (s *shelf) manifest(checkpoint int64, now time.Time) ([]byte, error) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	if pin := s.renew(checkpoint, now); pin != nil {
+	if pin := s.renew(checkpoint, now, false); pin != nil {
 		return pin.Manifest().Encode(), nil
 	}
 	if s.importer != nil {
@@ -167,7 +171,7 @@ func (s *shelf) chunk(checkpoint int64, id tree.Hash, now time.Time) ([]byte, er
 	if s.importer != nil {
 		return s.importer.Chunk(id)
 	}
-	if pin := s.renew(checkpoint, now); pin != nil {
+	if pin := s.renew(checkpoint, now, false); pin != nil {
 		return pin.Chunk(id)
 	}
 	return nil, errNotHeld

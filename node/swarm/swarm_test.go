@@ -128,11 +128,11 @@ func TestALeaseEnds(t *testing.T) {
 	t.Parallel()
 	c := newChain(t, 15)
 	shelf, now := &c.validator(nil).shelf, time.Now()
-	shelf.status(10, now)
+	shelf.status(10, now, true)
 	c.advance(3 * interval)
 	require.Contains(t, c.db.CheckpointVersions(), int64(10))
 	shelf.expire(now.Add(2 * leaseLife))
-	shelf.status(10, now.Add(2*leaseLife)) // too late to ask again
+	shelf.status(10, now.Add(2*leaseLife), true) // too late to ask again
 	c.advance(interval)
 	require.NotContains(t, c.db.CheckpointVersions(), int64(10))
 }

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -104,8 +105,9 @@ type host struct {
 	validating bool
 }
 
-func (h host) Validating() (bool, float64) { return h.validating, 1e9 }
-func (h host) Hold(_ string, from int64)   { h.heldFrom.Store(from) }
+func (h host) Validating() (bool, float64)             { return h.validating, 1e9 }
+func (h host) Hold(_ string, _ netip.Addr, from int64) { h.heldFrom.Store(from) }
+func (host) Friend(netip.Addr) bool                    { return false }
 
 // member is a server on a real port, and the folder of a node that may join.
 type member struct {
@@ -116,6 +118,7 @@ type member struct {
 	db       *tree.DB
 	room     int64
 	progress *Progress
+	stranger bool // those who join have not listed it
 	sawLie   atomic.Bool
 	// meddle, if set, answers in place of the honest handler.
 	meddle atomic.Pointer[meddler]
@@ -182,17 +185,20 @@ func (m *member) closeStore() {
 
 // join syncs as a node does, until it has a state, runs out of room, or ctx ends.
 func (m *member) join(ctx context.Context, peers ...*member) (*Client, error) {
-	var addresses []string
+	var addresses, listed []string
 	for _, peer := range peers {
 		if peer != m {
 			addresses = append(addresses, peer.address)
+		}
+		if peer != m && !peer.stranger {
+			listed = append(listed, peer.address)
 		}
 	}
 	m.closeStore()
 	m.progress.received.Store(0)
 	m.progress.Report(0, 0, 0)
 	client, err := NewClient(Config{
-		Chain: testChain, Peers: func() []string { return slices.Clone(addresses) }, Tip: m.chain.tip,
+		Chain: testChain, Peers: func() []string { return slices.Clone(addresses) }, Listed: func() []string { return listed }, Tip: m.chain.tip,
 		Header: func(_ context.Context, height int64) (*cmttypes.Header, error) { return m.chain.Header(height), nil },
 		Store:  m, Server: m.Server, Progress: m.progress, Log: log.NewTMLogger(m),
 	})

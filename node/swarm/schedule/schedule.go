@@ -34,6 +34,8 @@ type Source struct {
 	Name      string
 	Holds     Set
 	Validator bool
+	// OnTrial is a stranger that has yet to send anything true. It is asked for one piece, and nothing waits for that.
+	OnTrial bool
 }
 
 // Request is for one piece, from one peer.
@@ -55,6 +57,7 @@ type Schedule struct {
 type peer struct {
 	name      string
 	validator bool
+	onTrial   bool
 	holds     Set           // nil while it is away
 	pace      time.Duration // how long its pieces have lately taken; zero before the first
 	failures  int
@@ -85,7 +88,7 @@ func (s *Schedule) Hear(sources []Source) {
 		if i < 0 {
 			i, s.peers = len(s.peers), append(s.peers, &peer{name: source.Name})
 		}
-		s.peers[i].holds, s.peers[i].validator = source.Holds, source.Validator
+		s.peers[i].holds, s.peers[i].validator, s.peers[i].onTrial = source.Holds, source.Validator, source.OnTrial
 	}
 	s.peers = slices.DeleteFunc(s.peers, func(p *peer) bool { return p.holds == nil && s.openTo(p) == 0 })
 }
@@ -101,6 +104,9 @@ func (s *Schedule) Next(now time.Time) (Request, bool) {
 	copy(s.wanted, s.missing)
 	onTime, toValidators := 0, 0
 	for _, f := range s.open {
+		if f.peer.onTrial {
+			continue
+		}
 		if now.Sub(f.sent) > patience {
 			f.peer.pace = max(f.peer.pace, now.Sub(f.sent))
 			continue // another peer may be asked too
@@ -127,7 +133,7 @@ func (s *Schedule) Next(now time.Time) (Request, bool) {
 
 	relays := 0
 	for _, p := range s.peers {
-		if !p.validator && p.holds != nil && p.failures < failuresBorne && p.pace <= patience {
+		if !p.validator && !p.onTrial && p.holds != nil && p.failures < failuresBorne && p.pace <= patience {
 			s.wanted.removeAll(p.holds)
 			relays++
 		}
@@ -143,13 +149,13 @@ func (s *Schedule) ask(validator bool, patience time.Duration, now time.Time) (R
 	s.random.Shuffle(len(s.peers), func(i, j int) { s.peers[i], s.peers[j] = s.peers[j], s.peers[i] })
 	for busy := range perPeer {
 		for _, p := range s.peers {
-			if p.validator != validator || p.holds == nil || now.Before(p.restUntil) || s.openTo(p) != busy || busy > 0 && p.pace > patience {
+			if p.validator != validator || p.holds == nil || now.Before(p.restUntil) || s.openTo(p) != busy || busy > 0 && (p.onTrial || p.pace > patience) {
 				continue
 			}
 			if count := s.wanted.shared(p.holds); count > 0 {
 				piece := s.wanted.nthShared(p.holds, s.random.IntN(count))
 				s.open = append(s.open, flight{p, piece, now})
-				if validator {
+				if validator && !p.onTrial {
 					s.probed = now
 				}
 				return Request{p.name, piece}, true

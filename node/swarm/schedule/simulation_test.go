@@ -117,9 +117,9 @@ func (m *machine) listen(at time.Duration) {
 		switch {
 		case p.gone(at) || at < p.startsAt:
 		case p.claims != nil:
-			sources = append(sources, Source{p.name, p.claims, p.validator})
+			sources = append(sources, Source{Name: p.name, Holds: p.claims, Validator: p.validator})
 		default:
-			sources = append(sources, Source{p.name, slices.Clone(p.holds), p.validator})
+			sources = append(sources, Source{Name: p.name, Holds: slices.Clone(p.holds), Validator: p.validator})
 		}
 	}
 	m.schedule.Hear(sources)
