@@ -236,7 +236,8 @@ func (f *follower) openArchive() (*archive.Archive, error) {
 	query := func(ctx context.Context, req *abci.RequestQuery) (*abci.ResponseQuery, error) {
 		return f.env.ProxyAppQuery.Query(ctx, req)
 	}
-	return archive.Open(db, archive.AppLedger(query), archive.Config{Since: f.config.ArchiveSince, BlockResults: f.shelf.BlockResults}, f.cometLog.With("module", "archive"))
+	config := archive.Config{Since: f.config.ArchiveSince, BlockResults: f.shelf.BlockResults, Listed: dial.Listed(f.comet.P2P)}
+	return archive.Open(db, archive.AppLedger(query), config, f.cometLog.With("module", "archive"))
 }
 
 func (f *follower) openSigner() (*guard.Guard, error) {

@@ -2,12 +2,14 @@ package archive
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
 
 	dbm "github.com/cometbft/cometbft-db"
 	"github.com/cometbft/cometbft/libs/log"
+	"github.com/cometbft/cometbft/p2p"
 	rpccore "github.com/cometbft/cometbft/rpc/core"
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 )
@@ -24,6 +26,8 @@ type Config struct {
 	// BlockResults is asked for a block's whole results, before the archive offers its packet events alone.
 	// The default is CometBFT's route.
 	BlockResults func(env *rpccore.Environment, height *int64) (*coretypes.ResultBlockResults, error)
+	// Listed reports whether the operator has named a peer. Any other, unless it is persistent, is a stranger.
+	Listed func(p2p.ID) bool
 }
 
 // Archive is one node's archive.
@@ -62,6 +66,19 @@ func (a *Archive) Complete() bool {
 	extent := a.Extent()
 	return extent.BlocksComplete && extent.PacketsComplete
 }
+
+// Lack says why the archive is not complete, or nil if it is.
+func (a *Archive) Lack() error {
+	switch {
+	case a.Complete():
+		return nil
+	case len(a.reactor.peers.those(func(*peer) bool { return true })) == 0:
+		return errNoSource
+	}
+	return errors.New("its archive is still being filled in")
+}
+
+var errNoSource = errors.New("its archive cannot be filled in, since none of its peers keeps one: connect it to a node that does")
 
 // Extent says how much the archive holds.
 func (a *Archive) Extent() Extent {

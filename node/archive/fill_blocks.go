@@ -3,7 +3,9 @@ package archive
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	sm "github.com/cometbft/cometbft/state"
@@ -14,6 +16,8 @@ const (
 	maxParallel = 8 // peers asked for blocks at once
 	// A peer that lacks the blocks is most likely filling them in too.
 	restWhenLacking = 2 * time.Second
+	// trialTimeout is how long strangers have to show that they can serve one block.
+	trialTimeout = 2 * time.Second
 )
 
 // anchor begins a new run of light blocks at a state that the archive did not see executed. It does
@@ -99,7 +103,11 @@ type stretch struct {
 
 // fetchAncestors asks several peers for a stretch each, and keeps those that join up below child.
 func (k *keeper) fetchAncestors(ctx context.Context, child *cmt.Header, floor int64) []*lightBlock {
-	peers, rested := k.peers.all()
+	peers, rested := k.peers.reliable()
+	if rested == 0 {
+		k.tryStrangers(ctx, child)
+		peers, rested = k.peers.reliable()
+	}
 	needed := int((child.Height - floor + maxBlocks - 1) / maxBlocks)
 	peers = peers[:min(len(peers), max(rested, 1), maxParallel, needed)]
 
@@ -174,17 +182,45 @@ func (k *keeper) finishBlocks(ctx context.Context, extent Extent, floor int64) (
 }
 
 func (k *keeper) fetchAlone(ctx context.Context, height int64, trustedHash []byte) *lightBlock {
-	peers, _ := k.peers.all()
-	for _, peer := range peers {
-		s := fetchStretch(ctx, peer, height, 1)
-		if len(s.blocks) > 0 {
-			if s.lie = s.blocks[0].verifyAlone(trustedHash); s.lie == nil {
-				return s.blocks[0]
-			}
-		}
-		if s.lie != nil {
-			k.dropLiar(peer, s.lie)
-		}
+	verify := func(b *lightBlock) error { return b.verifyAlone(trustedHash) }
+	reliable, _ := k.peers.reliable()
+	if block := k.canvass(ctx, reliable, requestTimeout, height, verify); block != nil {
+		return block
 	}
-	return nil
+	return k.canvass(ctx, k.peers.untried(), trialTimeout, height, verify)
+}
+
+// tryStrangers finds out which of them can serve the parent of a block. One that has just failed is tried again only if there is nobody else.
+func (k *keeper) tryStrangers(ctx context.Context, child *cmt.Header) {
+	untried := k.peers.untried()
+	if reliable, _ := k.peers.reliable(); len(reliable) > 0 {
+		untried = slices.DeleteFunc(untried, func(p *peer) bool { return time.Now().Before(p.restUntil) })
+	}
+	k.canvass(ctx, untried, trialTimeout, child.Height-1, func(b *lightBlock) error { return b.verifyParent(child) })
+}
+
+// canvass asks peers for one block all at once, so that any number who stay silent cost one wait. Those who serve it are proven.
+func (k *keeper) canvass(ctx context.Context, peers []*peer, limit time.Duration, height int64, verify func(*lightBlock) error) *lightBlock {
+	const forRunnersUp = 200 * time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	var found atomic.Pointer[lightBlock]
+	var asking sync.WaitGroup
+	for _, peer := range peers {
+		asking.Go(func() {
+			s := fetchStretch(ctx, peer, height, 1)
+			if len(s.blocks) > 0 {
+				s.lie = verify(s.blocks[0])
+			}
+			if s.lie != nil {
+				k.dropLiar(peer, s.lie)
+			} else if len(s.blocks) > 0 {
+				peer.proven = true
+				found.Store(s.blocks[0])
+				time.AfterFunc(forRunnersUp, cancel)
+			}
+		})
+	}
+	asking.Wait()
+	return found.Load()
 }

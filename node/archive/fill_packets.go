@@ -12,7 +12,7 @@ import (
 // A tally is the outcome of one pass over the commitments in state.
 type tally struct {
 	fetched, missing int
-	answered         bool // by any peer
+	answered         bool // by a peer that this node chose, since a stranger's "no" proves nothing
 }
 
 // fillPackets fetches the event of every commitment in state that the archive has none for.
@@ -41,6 +41,9 @@ func (k *keeper) fillPackets(ctx context.Context, extent Extent) (advanced bool,
 		k.lackingSince = time.Now()
 	}
 	if pass.missing > 0 && time.Since(k.lackingSince) < k.config.Patience {
+		if tip, err := k.Header(extent.Executed - 1); err == nil && pass.fetched == 0 {
+			k.tryStrangers(ctx, tip)
+		}
 		return pass.fetched > 0, nil
 	}
 	k.lackingSince = time.Time{}
@@ -57,7 +60,7 @@ func (k *keeper) fillPage(ctx context.Context, route Route, wanted map[PacketID]
 			delete(wanted, id)
 		}
 	}
-	peers, rested := k.peers.all()
+	peers, rested := k.peers.reliable()
 	if i := slices.Index(peers[:rested], k.helpful); i > 0 { // when a whole set joins, most peers lack the same
 		peers[0], peers[i] = peers[i], peers[0]
 	}
@@ -65,7 +68,7 @@ func (k *keeper) fillPage(ctx context.Context, route Route, wanted map[PacketID]
 		before := len(wanted)
 		response, err := peers[0].ask(ctx, Request{Packets: inOrder(wanted)})
 		if err == nil {
-			pass.answered = true
+			pass.answered = pass.answered || peers[0].listed || peers[0].IsOutbound()
 			if err := k.acceptPackets(peers[0], response.Emissions, route, wanted); err != nil {
 				return err
 			}

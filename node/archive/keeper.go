@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/cometbft/cometbft/p2p"
@@ -20,6 +21,7 @@ type keeper struct {
 	disconnect func(p2p.Peer, any)
 
 	helpful      *peer // the last that had any of the packets asked for
+	aloneSince   time.Time
 	tidied       time.Time
 	lackingSince time.Time // when peers began to answer with none of the packets still missing
 }
@@ -34,7 +36,18 @@ func (k *keeper) run(ctx context.Context) {
 		} else if advanced {
 			continue
 		}
+		k.complain()
 		wait.Sleep(ctx, pause)
+	}
+}
+
+// complain says once a minute that there is nobody to ask.
+func (k *keeper) complain() {
+	if !errors.Is(k.Lack(), errNoSource) || k.aloneSince.IsZero() {
+		k.aloneSince = time.Now()
+	} else if time.Since(k.aloneSince) > time.Minute {
+		k.aloneSince = time.Now()
+		k.logger.Error("This node cannot become ready", "reason", errNoSource)
 	}
 }
 

@@ -17,6 +17,7 @@ const (
 	// A response is closed once it has passed responseBytes. Its last item may be as large as a block.
 	responseBytes = 1 << 20
 	maxMessage    = 24 << 20
+	maxRequest    = 64 << 10
 )
 
 // listLimits bounds each list in a message, by its path of field numbers. Two bytes on the wire can

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -34,11 +35,15 @@ type peer struct {
 	requests  chan question
 	responses chan *Response
 	awaited   atomic.Uint64 // the id of our latest request
-	restUntil time.Time     // the keeper's alone
+	listed    bool          // by the operator
+
+	// These are the keeper's alone.
+	restUntil time.Time
+	proven    bool // a stranger that has served a true block, and has not been slow since
 }
 
-func newPeer(connection p2p.Peer) *peer {
-	return &peer{Peer: connection, requests: make(chan question, 2), responses: make(chan *Response, 2)}
+func newPeer(connection p2p.Peer, listed bool) *peer {
+	return &peer{Peer: connection, listed: listed, requests: make(chan question, 2), responses: make(chan *Response, 2)}
 }
 
 func peerOf(connection p2p.Peer) *peer {
@@ -54,6 +59,7 @@ func (p *peer) ask(ctx context.Context, request Request) (*Response, error) {
 	defer func() {
 		if took := time.Since(began); took > slowAnswer {
 			p.rest(10 * took)
+			p.proven = false
 		}
 	}()
 	request.ID = p.awaited.Add(1)
@@ -111,18 +117,31 @@ func (ps *peers) forget() {
 	ps.connected = slices.DeleteFunc(ps.connected, func(p *peer) bool { return !p.IsRunning() || ps.liars.Contains(p.ID()) })
 }
 
-// all returns the peers with those who rest last, soonest back first, and says how many do not rest.
-func (ps *peers) all() (all []*peer, rested int) {
+// reliable returns the peers that are worth waiting for: those that are listed or proven. Those who rest
+// come last, soonest back first, and before them strangers. It also says how many do not rest.
+func (ps *peers) reliable() (reliable []*peer, rested int) {
+	reliable = ps.those(func(p *peer) bool { return p.listed || p.proven })
+	now := time.Now()
+	wait := func(p *peer) time.Duration { return max(0, p.restUntil.Sub(now)) }
+	rank := map[bool]int{true: 0, false: 1}
+	slices.SortStableFunc(reliable, func(a, b *peer) int { return cmp.Or(cmp.Compare(wait(a), wait(b)), rank[a.listed]-rank[b.listed]) })
+	for rested < len(reliable) && wait(reliable[rested]) == 0 {
+		rested++
+	}
+	return reliable, rested
+}
+
+// untried returns the others.
+func (ps *peers) untried() []*peer {
+	return ps.those(func(p *peer) bool { return !p.listed && !p.proven })
+}
+
+// those returns peers in random order.
+func (ps *peers) those(wanted func(*peer) bool) []*peer {
 	ps.mutex.Lock()
 	defer ps.mutex.Unlock()
 	ps.forget()
-	all = slices.Clone(ps.connected)
-	rand.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
-	now := time.Now()
-	wait := func(p *peer) time.Duration { return max(0, p.restUntil.Sub(now)) }
-	slices.SortStableFunc(all, func(a, b *peer) int { return int(wait(a) - wait(b)) })
-	for rested < len(all) && wait(all[rested]) == 0 {
-		rested++
-	}
-	return all, rested
+	those := slices.DeleteFunc(slices.Clone(ps.connected), func(p *peer) bool { return !wanted(p) })
+	rand.Shuffle(len(those), func(i, j int) { those[i], those[j] = those[j], those[i] })
+	return those
 }

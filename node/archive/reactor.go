@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"github.com/cometbft/cometbft/p2p"
 )
@@ -18,6 +19,8 @@ type reactor struct {
 	p2p.BaseReactor
 	archive *Archive
 	peers   *peers
+	// strangersTurn is held while a stranger is served, and for as long again. So together they take half a core at most.
+	strangersTurn sync.Mutex
 
 	stop    context.CancelFunc
 	running sync.WaitGroup
@@ -61,7 +64,8 @@ func (r *reactor) OnStop() {
 }
 
 func (r *reactor) InitPeer(connection p2p.Peer) p2p.Peer {
-	connection.Set(peerKey, newPeer(connection))
+	listed := r.archive.config.Listed
+	connection.Set(peerKey, newPeer(connection, connection.IsPersistent() || listed != nil && listed(connection.ID())))
 	return connection
 }
 
@@ -73,7 +77,11 @@ func (r *reactor) AddPeer(connection p2p.Peer) {
 	}
 }
 
-func (r *reactor) FilterMsgBytes(_ byte, _ p2p.Peer, message []byte) error {
+func (r *reactor) FilterMsgBytes(_ byte, from p2p.Peer, message []byte) error {
+	// Only a response can be large.
+	if len(message) > maxRequest && peerOf(from).awaited.Load() == 0 {
+		return errors.New("an archive response that nobody asked for")
+	}
 	return checkListLimits(message)
 }
 
@@ -107,11 +115,19 @@ func (r *reactor) serve(peer *peer) {
 		case <-peer.Quit():
 			return
 		case question := <-peer.requests:
-			response, err := r.archive.store.answer(question.request)
+			response, err := r.answer(peer, question.request)
 			if err != nil {
 				r.Logger.Error("Cannot read the archive", "err", err)
 			}
 			question.from.Send(p2p.Envelope{ChannelID: Channel, Message: &Message{Response: response}})
 		}
 	}
+}
+
+func (r *reactor) answer(to *peer, request *Request) (*Response, error) {
+	if !to.listed {
+		r.strangersTurn.Lock()
+		defer func(began time.Time) { time.AfterFunc(time.Since(began), r.strangersTurn.Unlock) }(time.Now())
+	}
+	return r.archive.store.answer(request)
 }

@@ -25,6 +25,9 @@ import (
 // maxMatches bounds the memory that one search can take.
 const maxMatches = 50_000
 
+// maxScans is how many searches may read through the packets at once.
+const maxScans = 2
+
 var (
 	errNoIndex = errors.New("indexing is disabled: only packet events can be searched for")
 	errFilling = errors.New("catching up: the archive is still being filled in, and may yet come to hold this packet")
@@ -61,6 +64,13 @@ func (id PacketID) namesOne() bool { return id.Channel != "" && id.Sequence != 0
 
 // search returns the places of the packet events that match, inside or outside transactions.
 func (s *store) search(ctx context.Context, q *query.Query, like PacketID, inTxs bool) (map[place]bool, error) {
+	// Only a search that names a channel and a sequence goes straight to its packet. Others read many, and take turns.
+	if !like.namesOne() {
+		if err := s.scans.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		defer s.scans.Release(1)
+	}
 	found := map[place]bool{}
 	err := s.scanPackets(like, func(packet Packet, at place) error {
 		if inTxs == (at.index == outsideTxs) {

@@ -8,6 +8,7 @@ import (
 	dbm "github.com/cometbft/cometbft-db"
 	"github.com/cosmos/gogoproto/proto"
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/semaphore"
 )
 
 // A table is the first byte of a key.
@@ -42,6 +43,7 @@ var errNotHeld = errors.New("not in the archive")
 type store struct {
 	db      dbm.DB
 	rosters *lru.Cache[string, *roster]
+	scans   *semaphore.Weighted
 
 	mutex  sync.RWMutex // held for the whole of a change
 	extent Extent
@@ -52,7 +54,7 @@ func openStore(db dbm.DB) (*store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &store{db: db, rosters: rosters}
+	s := &store{db: db, rosters: rosters, scans: semaphore.NewWeighted(maxScans)}
 	if err := s.read(extentTable.key(), &s.extent); err != nil && !errors.Is(err, errNotHeld) {
 		return nil, err
 	}
