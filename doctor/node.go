@@ -31,7 +31,7 @@ func (f *Facts) isLeaving() bool {
 
 func running(f *Facts, found *findings) {
 	switch n := f.Node; n.Stage {
-	case overview.NodeReady:
+	case overview.NodeReady, overview.Uncounted: // the rule about its key says the rest
 	case overview.Unanswered:
 		found.add(Problem, "Nothing that runs the changeover's node answers at %s.", n.RPC).
 			mend("Start it. If it is running, check rpc.laddr in its config.toml.")
@@ -93,6 +93,12 @@ func key(f *Facts, found *findings) {
 	case !isOld && !isNew:
 		found.add(Warning, "Its key, %s, is in neither set.", address).
 			mend("If it is meant to validate, give the new set's source this node's key (`comet show-validator`): on a hub, by opting in with it.")
+	case f.Node.Override != "":
+		found.add(Problem, "Its signing guard is withholding signatures: %s.", f.Node.Withholding).
+			mend("That ends by itself within seconds of a quorum's return. If not, read docs/signing-guard.md. An override would name %s.", f.Node.Override)
+	case f.Node.Uncounted != "" && (f.Node.Stage == overview.Uncounted || next.State == overview.Missing):
+		found.add(Problem, "The chain does not count it as ready: %s.", f.Node.Uncounted).
+			mend("If that lasts for more than a few blocks, see docs/guides/waiting.md.")
 	case next.State == overview.Missing && f.Node.Stage == overview.NodeReady:
 		found.add(Problem, "The node says that it is ready, but the chain has no live heartbeat from %s.", next.Name).
 			mend("If that lasts for more than a few blocks, look in its log for the word heartbeat, and check its signer.")

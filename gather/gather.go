@@ -129,6 +129,7 @@ func AskNodes(ctx context.Context, nodes []Node) []overview.Node {
 		return overview.Node{
 			Name: n.Name, Stage: string(status.Stage), Height: status.Height,
 			Fetched: status.StateBytesFetched, Total: status.StateBytesTotal, MayLeave: status.MayLeave,
+			Uncounted: overview.Plain(status.Uncounted), Withholding: overview.Plain(status.Signing.Reason), Override: overview.Plain(status.Signing.Override),
 		}
 	})
 }

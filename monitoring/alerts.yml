@@ -76,12 +76,20 @@ groups:
       - alert: ChangeoverValidatorUnheard
         expr: |
           changeover_node_validator{state=~"missing|silent|shed"} == 1
-          and ignoring (set, state, stage) changeover_node_stage{stage="ready"} == 1
+          and ignoring (set, state, stage) changeover_node_stage{stage=~"uncounted|ready"} == 1
         for: 2m
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} is ready, but the chain has it as {{ $labels.state }}"
           description: "Check its signer, and run `changeover doctor --home` on it."
+
+      - alert: ChangeoverSignaturesWithheld
+        expr: changeover_node_signatures_withheld{cause!="catching_up"} == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "The signing guard of {{ $labels.instance }} is withholding signatures: {{ $labels.cause }}"
+          description: "Run `changeover doctor --home` on it, and read docs/signing-guard.md."
 
   - name: changeover-courier
     rules:

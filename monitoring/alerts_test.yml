@@ -85,11 +85,21 @@ tests:
   - interval: 1m
     input_series:
       - {series: 'changeover_node_validator{chain_id="ill",set="new",state="missing"}', values: 1+0x5}
-      - {series: 'changeover_node_stage{chain_id="ill",stage="ready"}', values: 1+0x5}
+      - {series: 'changeover_node_stage{chain_id="ill",stage="uncounted"}', values: 1+0x5}
+      - {series: 'changeover_node_stage{chain_id="ill",stage="ready"}', values: 0+0x5}
       - {series: 'changeover_node_validator{chain_id="well",set="new",state="missing"}', values: 1+0x5}
       - {series: 'changeover_node_stage{chain_id="well",stage="ready"}', values: 0+0x5}
     promql_expr_test:
       - expr: count by (chain_id) (ALERTS{alertname="ChangeoverValidatorUnheard", alertstate="firing"})
+        eval_time: 3m
+        exp_samples: [{labels: '{chain_id="ill"}', value: 1}]
+
+  - interval: 1m
+    input_series:
+      - {series: 'changeover_node_signatures_withheld{chain_id="ill",cause="no_quorum"}', values: 1+0x5}
+      - {series: 'changeover_node_signatures_withheld{chain_id="well",cause="catching_up"}', values: 1+0x5}
+    promql_expr_test:
+      - expr: count by (chain_id) (ALERTS{alertname="ChangeoverSignaturesWithheld", alertstate="firing"})
         eval_time: 3m
         exp_samples: [{labels: '{chain_id="ill"}', value: 1}]
 

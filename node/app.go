@@ -18,6 +18,7 @@ import (
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 
 	"changeover/node/disk"
+	"changeover/node/heartbeat"
 	"changeover/store"
 )
 
@@ -38,6 +39,7 @@ type observedApp struct {
 
 	committed   chan struct{} // holds a token if a block was committed since it was last read
 	bytesServed atomic.Int64
+	heartbeats  heartbeat.Watch
 
 	mu        sync.Mutex
 	appHashes map[int64][]byte
@@ -62,6 +64,7 @@ func observe(app servertypes.Application, called abci.Application, data *disk.Da
 func (a *observedApp) FinalizeBlock(ctx context.Context, req *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
 	res, err := a.Application.FinalizeBlock(ctx, req)
 	if err == nil {
+		a.heartbeats.Executed(req.Txs, res.TxResults)
 		a.mu.Lock()
 		defer a.mu.Unlock()
 		a.executing = Block{Height: req.Height, Time: req.Time}

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 
@@ -23,7 +24,10 @@ func (f *follower) answerDuty(ctx context.Context) {
 		Key:     f.signer.Key,
 		Query:   f.env.ProxyAppQuery.Query,
 		AppHash: f.app.appHash,
-		Submit:  f.mempool.SubmitHeartbeat,
+		Submit: func(tx []byte) error {
+			f.app.heartbeats.Sent(tx)
+			return f.mempool.SubmitHeartbeat(tx)
+		},
 	}
 	if f.signer.Delegate != nil {
 		validator.Delegate = func(to crypto.PubKey) (*types.Delegation, error) {
@@ -56,22 +60,53 @@ func (f *follower) doDuty(ctx context.Context, validator heartbeat.Validator) er
 	}
 	// Even a node that is behind: it may find itself at the tip with no further block, in a stall.
 	f.mempool.Follow(duty)
-	if !f.caughtUp() && !f.claimsReady() {
-		return nil
+	if f.caughtUp() || f.claimsReady() {
+		f.noteRelease(duty.MayLeave)
 	}
-	mayLeave := f.mempool.Drained(duty.MayLeave)
+	obstacle := f.unfit()
+	if obstacle == nil || f.claimsReady() {
+		err = validator.Answer(duty)
+		obstacle = err
+	}
+	f.noteCount(duty, obstacle)
+	return err
+}
+
+func (f *follower) noteRelease(released bool) {
+	mayLeave := f.mempool.Drained(released)
 	if was := f.mayLeave.Swap(mayLeave); mayLeave && !was {
 		f.log.Info("This validator may leave: the new set has committed a block, and what this node had accepted by then is saved",
 			"height", f.app.progress().Height)
 	}
-	if f.fitToValidate() || f.claimsReady() {
-		return validator.Answer(duty)
+}
+
+// noteCount logs each change in whether the chain counts this validator, and why not.
+func (f *follower) noteCount(duty types.QueryDutyResponse, obstacle error) {
+	before := f.app.heartbeats.Verdict()
+	switch now := f.app.heartbeats.Note(f.app.progress().Height, duty, obstacle); {
+	case now == before || errors.Is(obstacle, ErrCatchingUp):
+	case now.Overdue:
+		f.log.Error("The chain does not count this validator as ready", "reason", now.Why)
+	case duty.Unplanned:
+		f.log.Info("The chain does not count this node as a new validator", "reason", now.Why, "address", f.env.PubKey.Address())
+	case duty.Counted:
+		f.log.Info("The chain counts this validator as ready")
+	}
+}
+
+// unfit says why the node cannot claim what a heartbeat does, or nil if it can.
+func (f *follower) unfit() error {
+	switch f.stage() {
+	case CatchingUp:
+		return ErrCatchingUp
+	case FillingArchive:
+		return f.archive.Lack()
+	}
+	if err := f.guard.Doubt(); err != nil {
+		return fmt.Errorf("the signing guard is withholding signatures: %w", err)
 	}
 	return nil
 }
-
-// fitToValidate is what a heartbeat claims.
-func (f *follower) fitToValidate() bool { return f.stage() == Ready && f.guard.Doubt() == nil }
 
 func (f *follower) claimsReady() bool { return f.options.ClaimReady != nil && f.options.ClaimReady() }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"changeover/internal/memory"
@@ -54,7 +55,7 @@ func (n *node) growHeap(ctx context.Context, limit int64) {
 	}
 	debug.SetGCPercent(-1)
 	defer collectLessOften()
-	for wait.Sleep(ctx, time.Second) && n.status().Stage != Ready {
+	for wait.Sleep(ctx, time.Second) && !slices.Contains([]Stage{Uncounted, Ready}, n.status().Stage) {
 		continue
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/net/netutil"
 
+	"changeover/node/guard"
 	"changeover/overview"
 	"changeover/x/changeover/types"
 )
@@ -51,7 +52,7 @@ func (metrics) Describe(chan<- *prometheus.Desc) {}
 // Collect implements [prometheus.Collector].
 func (m metrics) Collect(out chan<- prometheus.Metric) {
 	status, g := m.status(), overview.Gauges{Chain: m.genesis.ChainID, Out: out}
-	for _, stage := range []Stage{Joining, CatchingUp, FillingArchive, Ready} {
+	for _, stage := range []Stage{Joining, CatchingUp, FillingArchive, Uncounted, Ready} {
 		g.Flag("node_stage", "1 for the stage that the node is in.", status.Stage == stage, "stage", string(stage))
 	}
 	g.Set("node_height", "The last block that the node has executed.", float64(status.Height))
@@ -59,6 +60,9 @@ func (m metrics) Collect(out chan<- prometheus.Metric) {
 	g.Set("node_state_wanted_bytes", "The state that it has to fetch in all.", float64(status.StateBytesTotal))
 	g.Count("node_state_served_bytes_total", "The state that it has served to others.", float64(status.StateBytesServed))
 	g.Flag("node_may_leave", "1 once the chain needs nothing more of this validator.", status.MayLeave)
+	for _, cause := range guard.Causes() {
+		g.Flag("node_signatures_withheld", "1 for the cause for which the signing guard withholds signatures.", status.Signing.Cause == cause, "cause", cause)
+	}
 
 	f := m.following.Load()
 	if f == nil {

@@ -7,6 +7,7 @@ import (
 
 	rpcclient "github.com/cometbft/cometbft/rpc/jsonrpc/client"
 
+	"changeover/node/guard"
 	"changeover/node/tip"
 )
 
@@ -21,6 +22,7 @@ const (
 	Joining        Stage = "joining"         // it has no state yet
 	CatchingUp     Stage = "catching_up"     // it is not at the tip, or cannot tell
 	FillingArchive Stage = "filling_archive" // it is at the tip, but lacks old headers
+	Uncounted      Stage = "uncounted"       // it is fit to validate, but the chain wants its heartbeat and has none
 	Ready          Stage = "ready"
 )
 
@@ -34,6 +36,10 @@ type Status struct {
 	StateBytesServed  int64 `json:"state_bytes_served"`
 	// MayLeave is set once the chain needs nothing more of this validator.
 	MayLeave bool `json:"may_leave"`
+	// Uncounted says why the chain does not count this node's key as ready, while it is counting.
+	Uncounted string `json:"uncounted"`
+	// Signing says whether the signing guard is withholding signatures, and why.
+	Signing guard.Status `json:"signing"`
 }
 
 // FetchStatus asks the node whose RPC is at address, a URL or host:port.
@@ -63,10 +69,16 @@ func (n *node) status() Status {
 		status.Height = f.app.progress().Height
 		status.StateBytesServed += f.app.bytesServed.Load()
 		status.MayLeave = f.mayLeave.Load()
+		status.Signing = f.guard.Status()
+		count := f.app.heartbeats.Verdict()
+		if status.Uncounted = count.Why; count.Missing && status.Stage == Ready {
+			status.Stage = Uncounted
+		}
 	}
 	return status
 }
 
+// stage is how far the node is by its own account.
 func (f *follower) stage() Stage {
 	// Before the first block, no quorum has signed for any state.
 	if !f.caughtUp() || f.app.progress().Height == 0 {

@@ -128,12 +128,18 @@ type Node struct {
 	Fetched  int64  `json:"state_bytes_fetched"`
 	Total    int64  `json:"state_bytes_total"`
 	MayLeave bool   `json:"may_leave"`
+	// Uncounted says why the chain does not count its key as ready, and Withholding why its signing guard holds back.
+	Uncounted   string `json:"uncounted,omitempty"`
+	Withholding string `json:"withholding,omitempty"`
+	// Override is the position at which an operator could overrule the guard, if it is a validator that the guard holds back.
+	Override string `json:"override,omitempty"`
 }
 
 // The stages that matter here.
 const (
 	Unanswered = "unanswered"
 	Joining    = "joining"
+	Uncounted  = "uncounted"
 	NodeReady  = "ready"
 )
 

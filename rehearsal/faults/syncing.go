@@ -73,7 +73,7 @@ func (l *lookout) followSync(ctx context.Context, node *layout.Process, interval
 		answered := ask(ctx, node, "changeover_node", &answer) == nil
 		l.update(func() {
 			f := l.syncs[node.Name]
-			f.ready, f.asked = answered && answer.Stage == "ready", time.Now()
+			f.ready, f.asked = answered && (answer.Stage == "ready" || answer.Stage == "uncounted"), time.Now()
 			f.wasReady = f.wasReady || f.ready
 			if answered {
 				f.complete = f.complete || answer.Stage != "joining"

@@ -96,5 +96,9 @@ func parseStage(reply io.Reader) (record.Status, bool) {
 	}
 	err := json.NewDecoder(reply).Decode(&parsed)
 	r := parsed.Result
+	// The record keeps what a node is fit for. Whether the chain counts it is for the audit to find, and must not excuse anything.
+	if r.Stage == "uncounted" {
+		r.Stage = record.StageReady
+	}
 	return record.Status{Stage: r.Stage, StateFetched: r.Fetched, StateTotal: r.Total, StateServed: r.Served}, err == nil && r.Stage != ""
 }

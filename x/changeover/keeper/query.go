@@ -77,9 +77,14 @@ func (q queries) Duty(goCtx context.Context, request *types.QueryDutyRequest) (*
 		duty.Armed = types.ValidatorsOf(s.planned.set)
 	}
 	height := ctx.BlockHeight() - heartbeatLag
+	if duty.Counted, err = q.heartbeats.Has(ctx, address[:]); err != nil {
+		return nil, err
+	}
 	if _, err = q.awaitedKey(ctx, address); err == nil {
+		duty.Awaited = true
 		_, err = q.checkDue(ctx, s.latest, address, height)
 	}
+	duty.Unplanned = !duty.Awaited && s.latest.Phase.Pending() && s.planned.lack == nil
 	switch {
 	case err == nil:
 		duty.HeartbeatHeight = height
