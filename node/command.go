@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"fmt"
 	"os"
 	"os/signal"
 	"syscall"
@@ -14,6 +13,9 @@ import (
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 	"github.com/spf13/cobra"
 
+	"changeover/node/cli"
+	"changeover/node/recovery"
+
 	"changeover/node/guard"
 )
 
@@ -22,10 +24,13 @@ const stopTimeout = 10 * time.Second
 
 // AddCommands adds the SDK's server commands to root, with a start that runs our node.
 func AddCommands(root *cobra.Command, defaultHome string, newApp servertypes.AppCreator, export servertypes.AppExporter, options Options) {
-	root.AddCommand(joinCommand(defaultHome, newApp, options), guard.OverrideCommand())
+	startNode := func(serverCtx *server.Context, clientCtx client.Context) error {
+		return start(serverCtx, clientCtx, newApp, options)
+	}
+	root.AddCommand(cli.Join(defaultHome, newApp, startNode), guard.OverrideCommand())
 	newAppOffline := newApp // the node opens its own store, to hear of damage
 	if options.ChunkedStore {
-		root.AddCommand(convertCommand())
+		root.AddCommand(cli.ConvertStore(readStoreOptions))
 		newAppOffline, export = WithStore(newApp), exportWithStore(export)
 	}
 	server.AddCommandsWithStartCmdOptions(root, defaultHome, newAppOffline, export, server.StartCmdOptions{
@@ -33,7 +38,7 @@ func AddCommands(root *cobra.Command, defaultHome string, newApp servertypes.App
 			if !withComet || serverCtx.Viper.GetBool("grpc-only") {
 				return errors.New("this node always runs CometBFT: --with-comet=false and --grpc-only are not supported")
 			}
-			return start(serverCtx, clientCtx, newApp, options)
+			return startNode(serverCtx, clientCtx)
 		},
 	})
 }
@@ -45,11 +50,12 @@ func start(serverCtx *server.Context, clientCtx client.Context, newApp servertyp
 	ctx, cancel := context.WithCancel(signalled)
 	defer cancel()
 
-	n, err := newNode(serverCtx, clientCtx, newApp, options)
+	h, err := readHome(serverCtx, clientCtx, options)
 	if err != nil {
 		return err
 	}
-	SyncConfig(n.comet.RootDir)
+	SyncConfig(h.comet.RootDir)
+	n := newNode(h, newApp)
 	ended := make(chan error, 1)
 	go func() { ended <- n.run(ctx) }()
 
@@ -58,7 +64,7 @@ func start(serverCtx *server.Context, clientCtx client.Context, newApp servertyp
 		if signalled.Err() == nil {
 			return err
 		}
-	case err := <-n.quits:
+	case err := <-n.recovery.Quits():
 		return err
 	case <-signalled.Done():
 		select {
@@ -67,21 +73,11 @@ func start(serverCtx *server.Context, clientCtx client.Context, newApp servertyp
 		case <-time.After(stopTimeout):
 			n.log.Error("Gave up waiting for a clean stop")
 		}
-	case reason := <-n.restarts:
+	case reason := <-n.recovery.Restarts():
 		n.log.Info("Restarting", "reason", reason)
 		if signalled.Err() == nil {
-			return replaceProcess()
+			return recovery.ReplaceProcess()
 		}
 	}
 	return nil
-}
-
-// replaceProcess runs the same command line again under the same process id,
-// so that whoever supervises the node need not know. It returns only on failure.
-func replaceProcess() error {
-	program, err := os.Executable()
-	if err == nil {
-		err = syscall.Exec(program, os.Args, os.Environ())
-	}
-	return fmt.Errorf("the node must be restarted, and could not do that itself: %w", err)
 }

@@ -32,7 +32,7 @@ func (n *node) snapshotExtensions(ctx context.Context) ([]string, error) {
 // startAfresh comes after each use of an application that has extensions. It may hold their
 // files for as long as the process lasts, as wasmvm does, and so cannot be built twice in one.
 func (n *node) startAfresh(ctx context.Context) error {
-	n.restart("an application with snapshot extensions is built only once in a process")
+	n.recovery.Restart("an application with snapshot extensions is built only once in a process")
 	<-ctx.Done()
 	return ctx.Err()
 }

@@ -1,28 +1,89 @@
 package node
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 
+	"cosmossdk.io/log"
 	cmtconfig "github.com/cometbft/cometbft/config"
+	cmtlog "github.com/cometbft/cometbft/libs/log"
+	"github.com/cometbft/cometbft/p2p"
+	cmttypes "github.com/cometbft/cometbft/types"
+	"github.com/cosmos/cosmos-sdk/client"
+	"github.com/cosmos/cosmos-sdk/server"
+	serverconfig "github.com/cosmos/cosmos-sdk/server/config"
+	serverlog "github.com/cosmos/cosmos-sdk/server/log"
+	genutiltypes "github.com/cosmos/cosmos-sdk/x/genutil/types"
 
+	"changeover/node/anchor"
 	"changeover/node/disk"
+	"changeover/node/recovery"
 )
 
-// SyncConfig makes a home's settings and keys outlive a loss of power. The SDK and CometBFT leave
-// that to the system, which may take half a minute. It passes over what cannot be synced, such as a read-only mount.
-func SyncConfig(home string) {
-	dir := filepath.Join(home, cmtconfig.DefaultConfigDir)
-	entries, _ := os.ReadDir(dir)
-	for _, entry := range entries {
-		if entry.Type().IsRegular() {
-			_ = disk.Sync(filepath.Join(dir, entry.Name()))
-		}
-	}
-	for _, folder := range []string{dir, home, filepath.Dir(filepath.Clean(home))} {
-		_ = disk.Sync(folder)
-	}
+// home is a node's folder, as it was read when the process began. No field changes afterwards.
+type home struct {
+	options   Options
+	serverCtx *server.Context
+	clientCtx client.Context
+
+	config   Config
+	comet    *cmtconfig.Config
+	sdk      serverconfig.Config
+	genesis  *cmttypes.GenesisDoc
+	key      *p2p.NodeKey
+	anchor   anchor.File
+	log      log.Logger
+	cometLog cmtlog.Logger
+	data     *disk.Data
+	recovery *recovery.Recovery
 }
+
+func readHome(serverCtx *server.Context, clientCtx client.Context, options Options) (_ *home, err error) {
+	h := &home{
+		options: options, serverCtx: serverCtx, clientCtx: clientCtx, comet: serverCtx.Config,
+		log: serverCtx.Logger.With("module", "node"), cometLog: serverlog.CometLoggerWrapper{Logger: serverCtx.Logger},
+	}
+	h.recovery, h.data = recovery.New(h.comet, h.log)
+	if h.config, err = readConfig(serverCtx.Viper); err != nil {
+		return nil, err
+	}
+	if options.Replace == nil && serverCtx.Viper.IsSet("changeover.fast") {
+		return nil, errors.New("app.toml has [changeover.fast], but this daemon was built without package fast: remove that section")
+	}
+	if !options.ChunkedStore {
+		h.config.Store = StockStore
+	}
+	if h.sdk, err = serverconfig.GetConfig(serverCtx.Viper); err != nil {
+		return nil, err
+	}
+	if err := h.sdk.ValidateBasic(); err != nil {
+		return nil, err
+	}
+	if h.key, err = p2p.LoadOrGenNodeKey(h.comet.NodeKeyFile()); err != nil {
+		return nil, err
+	}
+	if h.genesis, err = readGenesis(h.comet.GenesisFile()); err != nil {
+		return nil, err
+	}
+	h.anchor = anchor.File{Config: h.comet, ChainID: h.genesis.ChainID}
+	return h, nil
+}
+
+func readGenesis(path string) (*cmttypes.GenesisDoc, error) {
+	file, err := genutiltypes.AppGenesisFromFile(path)
+	if err != nil {
+		return nil, err
+	}
+	genesis, err := file.ToGenesisDoc()
+	if err != nil {
+		return nil, err
+	}
+	return genesis, genesis.ValidateAndComplete()
+}
+
+// SyncConfig makes a home's settings and keys outlive a loss of power. Call it after init.
+func SyncConfig(home string) { disk.SyncConfig(home) }
 
 // DropEmptyConfig removes the files that a loss of power has left empty before they were synced, so that
 // they are made again. A consensus key is never made again unasked. Call it before the settings are read.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	snapshottypes "cosmossdk.io/store/snapshots/types"
-
+	"github.com/cometbft/cometbft/light"
 	"github.com/cometbft/cometbft/p2p"
 
 	"changeover/node/dial"
@@ -25,14 +25,14 @@ const (
 
 // joinIfEmpty gives a node that has no state one from its peers, unless it is to start from genesis.
 func (n *node) joinIfEmpty(ctx context.Context) error {
-	states, _, err := n.cometStores()
+	states, _, err := n.recovery.CometStores()
 	if err != nil {
 		return err
 	}
 	if state, err := states.Load(); err != nil || state.LastBlockHeight > 0 {
 		return err
 	}
-	trust, err := n.rootOfTrust()
+	trust, err := n.anchor.RootOfTrust()
 	if err != nil {
 		if n.comet.StateSync.Enable {
 			return err
@@ -59,7 +59,7 @@ func (n *node) joinIfEmpty(ctx context.Context) error {
 	if err := n.bootstrap(joined); err != nil {
 		return err
 	}
-	n.joinedNearTip = joined.NearTip
+	n.arrival.nearTip = joined.NearTip
 	if err := n.data.Acquit(); err != nil || len(extensions) == 0 {
 		return err
 	}
@@ -78,12 +78,12 @@ func (n *node) startFromGenesis(why error) error {
 
 func (n *node) setStoreAside() error { return errors.Join(n.closeChunked(), n.data.SetStoreAside()) }
 
-func (n *node) fetchState(ctx context.Context, trust anchor, extensions []string) (join.Result, error) {
+func (n *node) fetchState(ctx context.Context, trust light.TrustOptions, extensions []string) (join.Result, error) {
 	config := join.Config{
 		Comet:      n.comet,
 		Genesis:    n.genesis,
 		NodeKey:    n.key,
-		Trust:      trust.options(n.comet.StateSync.TrustPeriod),
+		Trust:      trust,
 		Dir:        n.data.Path("incoming"),
 		KeepPeers:  func(ctx context.Context, sw *p2p.Switch) { dial.Keep(ctx, sw, n.comet.P2P.PersistentPeers) },
 		Import:     n.importSnapshot,
@@ -152,7 +152,7 @@ func (n *node) importSnapshot(snapshot snapshottypes.Snapshot, chunk func(index 
 
 // bootstrap tells CometBFT where the imported state stands in the chain.
 func (n *node) bootstrap(joined join.Result) error {
-	states, blocks, err := n.cometStores()
+	states, blocks, err := n.recovery.CometStores()
 	if err != nil {
 		return err
 	}

@@ -45,7 +45,7 @@ func (f *follower) keepUp(ctx context.Context) {
 		case tip.BlockSync:
 			if !f.blocksTheChain() && !f.peers.Starved() {
 				_ = os.Setenv(provenVariable, strconv.FormatInt(view.Proven, 10)) // it only saves asking again
-				f.restart("far behind, and only a node that is starting can fetch blocks in bulk")
+				f.recovery.Restart("far behind, and only a node that is starting can fetch blocks in bulk")
 			}
 		case tip.CarryOn:
 		}
@@ -70,7 +70,7 @@ func (f *follower) rejoin(ctx context.Context, view tip.View) error {
 	}
 	if f.cmt.BlockStore().Height() <= view.Height { // or it came after all
 		f.log.Error("The peers have pruned the next block: fetching the state again", "height", view.Height)
-		f.refetch("left behind")
+		f.recovery.Refetch("left behind")
 	}
 	return nil
 }
@@ -78,7 +78,7 @@ func (f *follower) rejoin(ctx context.Context, view tip.View) error {
 // leap has a node that is far behind apply changesets in place of blocks. That is only faster, so
 // a node that keeps history goes on executing. So does one that needs more than changesets carry.
 func (f *follower) leap(ctx context.Context, view tip.View) error {
-	if keep := f.retention(); f.chunked == nil || len(f.announcer.Addresses()) == 0 || keep.Blocks == history.All ||
+	if keep := f.retention(); f.app.chunked == nil || len(f.announcer.Addresses()) == 0 || keep.Blocks == history.All ||
 		keep.Forbids(f.heldBlocks(), f.genesis.InitialHeight, view.Proven) != nil {
 		return nil
 	}
@@ -90,7 +90,7 @@ func (f *follower) leap(ctx context.Context, view tip.View) error {
 		return fmt.Errorf("the node is far behind, and cannot yet fetch changesets: %w", err)
 	}
 	f.log.Error("The node is far behind: fetching the changes since its state", "height", view.Height)
-	f.refetch("far behind")
+	f.recovery.Refetch("far behind")
 	return nil
 }
 
@@ -107,6 +107,7 @@ func (f *follower) reviveConsensus(ctx context.Context) {
 		return
 	case <-stopped:
 	}
+	f.recovery.ConsensusStopped()
 	if f.archive == nil || !f.archive.LackedHistory() {
 		return
 	}
@@ -117,7 +118,7 @@ func (f *follower) reviveConsensus(ctx context.Context) {
 	}
 	for wait.Sleep(ctx, time.Second) {
 		if extent := f.archive.Extent(); extent.BlocksComplete && extent.Executed >= f.app.progress().Height {
-			f.restart("the archive can now vouch for old evidence")
+			f.recovery.Restart("the archive can now vouch for old evidence")
 			return
 		}
 	}

@@ -2,110 +2,46 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync/atomic"
 
-	"cosmossdk.io/log"
-	cmtconfig "github.com/cometbft/cometbft/config"
-	cmtlog "github.com/cometbft/cometbft/libs/log"
 	"github.com/cometbft/cometbft/p2p"
-	cmttypes "github.com/cometbft/cometbft/types"
-	"github.com/cosmos/cosmos-sdk/client"
 	"github.com/cosmos/cosmos-sdk/server"
-	serverconfig "github.com/cosmos/cosmos-sdk/server/config"
-	serverlog "github.com/cosmos/cosmos-sdk/server/log"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
-	genutiltypes "github.com/cosmos/cosmos-sdk/x/genutil/types"
 
+	"changeover/internal/lobby"
 	"changeover/node/dial"
-	"changeover/node/disk"
 	"changeover/node/rpc"
 	"changeover/node/swarm"
 	"changeover/store"
 )
 
-// node is what lasts for the whole of a process.
+// node is what lasts for the whole of a process, with state or without.
 type node struct {
-	options   Options
+	*home
 	newApp    servertypes.AppCreator
-	serverCtx *server.Context
-	clientCtx client.Context
-
-	config    Config
-	comet     *cmtconfig.Config
-	sdk       serverconfig.Config
-	genesis   *cmttypes.GenesisDoc
-	key       *p2p.NodeKey
-	log       log.Logger
-	cometLog  cmtlog.Logger
-	data      *disk.Data
 	rpc       *rpc.Server
 	chunked   *store.Store // nil unless it is open
-	imported  bool         // this process has verified every chunk of it
 	swarm     *swarm.Server
 	swarmPort int // zero if it is not served
 	hold      *blockHold
 	fetched   swarm.Progress
+	arrival   arrival
 	following atomic.Pointer[follower] // nil until CometBFT runs
-	restarts  chan string
-	quits     chan error
-
-	joinedNearTip bool // in this process
 }
 
-func newNode(serverCtx *server.Context, clientCtx client.Context, newApp servertypes.AppCreator, options Options) (*node, error) {
-	n := &node{
-		options:   options,
-		newApp:    newApp,
-		serverCtx: serverCtx,
-		clientCtx: clientCtx,
-		comet:     serverCtx.Config,
-		log:       serverCtx.Logger.With("module", "node"),
-		restarts:  make(chan string, 1),
-		quits:     make(chan error, 1),
-	}
-	n.cometLog = failureLog{serverlog.CometLoggerWrapper{Logger: serverCtx.Logger}, n.consensusFailed}
-	n.data = disk.New(n.comet.DBDir(), n.onDamage)
+// arrival is how this process came by its state. It is zero if the state was on the disk.
+type arrival struct {
+	verified bool // every chunk of it
+	nearTip  bool
+}
 
-	var err error
-	if n.config, err = readConfig(serverCtx.Viper); err != nil {
-		return nil, err
-	}
-	if options.Replace == nil && serverCtx.Viper.IsSet("changeover.fast") {
-		return nil, errors.New("app.toml has [changeover.fast], but this daemon was built without package fast: remove that section")
-	}
-	if !options.ChunkedStore {
-		n.config.Store = StockStore
-	}
-	if n.sdk, err = serverconfig.GetConfig(serverCtx.Viper); err != nil {
-		return nil, err
-	}
-	if err := n.sdk.ValidateBasic(); err != nil {
-		return nil, err
-	}
-	if n.key, err = p2p.LoadOrGenNodeKey(n.comet.NodeKeyFile()); err != nil {
-		return nil, err
-	}
-	if n.genesis, err = readGenesis(n.comet.GenesisFile()); err != nil {
-		return nil, err
-	}
+func newNode(h *home, newApp servertypes.AppCreator) *node {
+	n := &node{home: h, newApp: newApp}
 	n.hold = &blockHold{listed: dial.Listed(n.comet.P2P), limit: n.config.HoldBlocks, needs: map[p2p.ID]need{}}
 	n.swarm = swarm.NewServer(n.genesis.ChainID, swarmHost{n}, n.config.HoldBlocks)
 	n.rpc = rpc.NewServer(n.comet.RPC, n.joiningRoutes(), n.cometLog)
-	return n, nil
-}
-
-func readGenesis(path string) (*cmttypes.GenesisDoc, error) {
-	file, err := genutiltypes.AppGenesisFromFile(path)
-	if err != nil {
-		return nil, err
-	}
-	genesis, err := file.ToGenesisDoc()
-	if err != nil {
-		return nil, err
-	}
-	return genesis, genesis.ValidateAndComplete()
+	return n
 }
 
 // run takes the node through its life, until ctx ends.
@@ -121,10 +57,10 @@ func (n *node) run(ctx context.Context) error {
 	}
 	defer stopMetrics()
 
-	if err := n.checkRoom(); err != nil {
+	if err := n.recovery.CheckDiskSpace(); err != nil {
 		return err
 	}
-	go n.watchRoom(ctx)
+	go n.recovery.WatchDiskSpace(ctx)
 	go n.tuneMemory(ctx)
 	if err := n.checkData(); err != nil {
 		return fmt.Errorf("check the data: %w", err)
@@ -140,18 +76,35 @@ func (n *node) run(ctx context.Context) error {
 	return n.follow(ctx)
 }
 
-// restart asks for a fresh process.
-func (n *node) restart(reason string) {
-	select {
-	case n.restarts <- reason:
-	default:
+// checkData runs before any database is opened.
+func (n *node) checkData() error {
+	if err := n.recovery.CheckData(string(server.GetAppDBBackend(n.serverCtx.Viper))); err != nil {
+		return err
 	}
+	return n.spareOldVersions()
 }
 
-// quit asks for the process to end at once, as in a crash, from which every database recovers.
-func (n *node) quit(reason error) {
-	select {
-	case n.quits <- reason:
-	default:
+// follow opens the application, and follows the chain until ctx ends.
+func (n *node) follow(ctx context.Context) error {
+	app, err := n.openApp()
+	if err != nil {
+		return err
 	}
+	defer app.Close()
+	defer n.swarm.Offer(nil) // the store closes with the application
+	if err := checkWiring(app); err != nil {
+		return err
+	}
+	if err := n.recovery.Reconcile(n.genesis.InitialHeight, app.CommitMultiStore().LastCommitID().Version); err != nil {
+		return err
+	}
+	f := &follower{
+		home: n.home, rpc: n.rpc, hold: n.hold, swarmPort: n.swarmPort, arrival: n.arrival,
+		reached: n.anchor.Read().Height, lobby: lobby.New(n.comet.RPC.MaxOpenConnections),
+	}
+	return f.run(ctx, app, func(routes rpc.Routes) {
+		n.following.Store(f)
+		routes.Stock[StatusRoute] = n.statusRoute()
+		n.rpc.Serve(routes)
+	})
 }

@@ -15,13 +15,13 @@ import (
 )
 
 // retention reads app.toml. The SDK's default pruning is nobody's wish, so it counts as none.
-func (n *node) retention() history.Retention {
-	keep := history.Retention{Blocks: history.Window(n.sdk.MinRetainBlocks), Versions: 1}
-	switch strings.ToLower(n.sdk.Pruning) {
+func (h *home) retention() history.Retention {
+	keep := history.Retention{Blocks: history.Window(h.sdk.MinRetainBlocks), Versions: 1}
+	switch strings.ToLower(h.sdk.Pruning) {
 	case pruningtypes.PruningOptionNothing:
 		keep.Versions = history.All
 	case pruningtypes.PruningOptionCustom:
-		keep.Versions = history.Window(max(1, cast.ToInt64(n.sdk.PruningKeepRecent)))
+		keep.Versions = history.Window(max(1, cast.ToInt64(h.sdk.PruningKeepRecent)))
 	}
 	return keep
 }

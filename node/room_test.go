@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"changeover/node"
+	"changeover/node/recovery"
 )
 
 // moveToSmallDisk puts the node's data on a file system of its own, which a user may mount in a namespace.
@@ -46,7 +47,7 @@ func (p *process) requireToQuitForRoom() {
 		p.t.Fatal("the node is still running")
 	}
 	p.t.Log(p.logLines("larkspurd:"))
-	require.Contains(p.t, p.logLines("larkspurd:"), node.ErrDiskFull.Error())
+	require.Contains(p.t, p.logLines("larkspurd:"), recovery.ErrDiskFull.Error())
 	require.NoError(p.t, os.Remove(p.path("log")))
 }
 

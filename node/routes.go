@@ -51,7 +51,7 @@ func (n *node) answerJoining(method string) (any, error) {
 }
 
 // routes are CometBFT's own, but for a catching_up that can be believed.
-func (f *follower) routes(status *rpcserver.RPCFunc) rpc.Routes {
+func (f *follower) routes() rpc.Routes {
 	env := f.gatedEnvironment()
 	routes := env.GetRoutes()
 	if f.comet.RPC.Unsafe {
@@ -72,7 +72,6 @@ func (f *follower) routes(status *rpcserver.RPCFunc) rpc.Routes {
 		}
 		return status, err
 	}, "")
-	routes[StatusRoute] = status
 	served := rpc.Routes{Stock: routes, Events: f.cmt.EventBus()}
 	if f.parts.Routes != nil {
 		f.parts.Routes(f.host(), &served)

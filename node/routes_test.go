@@ -14,7 +14,7 @@ import (
 )
 
 func TestANodeWithNoStateSaysSoHoweverItIsAsked(t *testing.T) {
-	n := &node{comet: cmtconfig.DefaultConfig(), cometLog: cmtlog.NewNopLogger()}
+	n := &node{home: &home{comet: cmtconfig.DefaultConfig(), cometLog: cmtlog.NewNopLogger()}}
 	n.rpc = rpc.NewServer(n.comet.RPC, n.joiningRoutes(), n.cometLog)
 	for _, call := range []string{
 		`"method":"broadcast_tx_sync","params":["AAEC"]`,

@@ -34,6 +34,11 @@ func (c Config) storeOptions() tree.Options {
 	return tree.Options{MemoryBytes: c.StoreMemoryMB << 20, CheckpointInterval: c.CheckpointInterval}
 }
 
+func readStoreOptions(settings *viper.Viper) (tree.Options, error) {
+	config, err := readConfig(settings)
+	return config.storeOptions(), err
+}
+
 // openApp opens the application on the store that app.toml names.
 func (n *node) openApp() (servertypes.Application, error) {
 	db, err := n.data.AppDB(server.GetAppDBBackend(n.serverCtx.Viper))
@@ -51,7 +56,7 @@ func (n *node) openApp() (servertypes.Application, error) {
 	}
 	db, err = chooseStore(db, n.config, n.data.Path(disk.Chunked), n.openChunked)
 	if errors.Is(err, tree.ErrDamaged) || errors.Is(err, tree.ErrImporting) {
-		n.onDamage(err)
+		n.recovery.OnDamage(err)
 	} else if err != nil {
 		return nil, err
 	}
@@ -66,7 +71,7 @@ func (n *node) openApp() (servertypes.Application, error) {
 func (n *node) openChunked() (_ *store.Store, err error) {
 	if n.chunked == nil {
 		options := n.config.storeOptions()
-		options.OnDamage = n.onDamage
+		options.OnDamage = n.recovery.OnDamage
 		if n.chunked, err = store.Open(n.data.Path(disk.Chunked), options); err != nil {
 			return nil, err
 		}

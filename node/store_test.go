@@ -8,7 +8,6 @@ import (
 	storemetrics "cosmossdk.io/store/metrics"
 	"cosmossdk.io/store/rootmulti"
 	dbm "github.com/cosmos/cosmos-db"
-	"github.com/pelletier/go-toml/v2"
 	"github.com/stretchr/testify/require"
 
 	"changeover/store"
@@ -30,13 +29,4 @@ func TestANodeDoesNotStartEmptyBesideItsState(t *testing.T) {
 	stock.Commit()
 	_, err = chooseStore(db, Config{Store: ChunkedStore}, dir, open)
 	require.ErrorContains(t, err, "convert-store")
-}
-
-func TestConversionChangesOneSetting(t *testing.T) {
-	for _, own := range []string{"", "[changeover]\n", "[changeover] # ours\narchive = true\nstore = 'iavl'\n", ConfigTemplate} {
-		var settings struct{ Before, Changeover, After struct{ Store StoreKind } }
-		text := withChunkedStore("[before]\nstore = 'a'\n" + own + "[after]\nstore = 'b'")
-		require.NoError(t, toml.Unmarshal([]byte(text), &settings), text)
-		require.Equal(t, []StoreKind{"a", ChunkedStore, "b"}, []StoreKind{settings.Before.Store, settings.Changeover.Store, settings.After.Store})
-	}
 }

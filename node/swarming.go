@@ -131,7 +131,7 @@ func (s swarmStore) Import() (*tree.Importer, error) {
 	if err := s.data.ClearStoreOfSuspicion(); err != nil { // all that is left of it has been verified
 		return nil, errors.Join(err, importer.Close())
 	}
-	s.imported = true
+	s.arrival.verified = true
 	importer.KeepPages(s.config.storeOptions())
 	return importer, nil
 }

@@ -1,4 +1,4 @@
-package node
+package cli
 
 import (
 	"bytes"
@@ -17,13 +17,16 @@ import (
 	"github.com/cosmos/cosmos-sdk/server"
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
+	"github.com/spf13/viper"
 
 	"changeover/internal/volume"
 	"changeover/node/disk"
 	"changeover/store"
+	"changeover/store/tree"
 )
 
-func convertCommand() *cobra.Command {
+// ConvertStore returns the command convert-store. options reads those of the chunked store from app.toml.
+func ConvertStore(options func(*viper.Viper) (tree.Options, error)) *cobra.Command {
 	return &cobra.Command{
 		Use:   "convert-store",
 		Short: "Move a stopped node's state from stock IAVL to the chunked store",
@@ -34,16 +37,17 @@ so the command can be interrupted at any point, and run again.`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			ctx, release := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM)
 			defer release()
-			return convertStore(ctx, server.GetServerContextFromCmd(cmd), cmd.OutOrStdout())
+			serverCtx := server.GetServerContextFromCmd(cmd)
+			options, err := options(serverCtx.Viper)
+			if err != nil {
+				return err
+			}
+			return convertStore(ctx, serverCtx, options, cmd.OutOrStdout())
 		},
 	}
 }
 
-func convertStore(ctx context.Context, serverCtx *server.Context, out io.Writer) (err error) {
-	config, err := readConfig(serverCtx.Viper)
-	if err != nil {
-		return err
-	}
+func convertStore(ctx context.Context, serverCtx *server.Context, options tree.Options, out io.Writer) (err error) {
 	data := disk.New(serverCtx.Config.DBDir(), func(error) {}) // the read that met the damage fails too
 	if !data.Has("application.db") {
 		return fmt.Errorf("%s has no state in stock IAVL: name the --home of a node that has, and is stopped", data.Path())
@@ -60,7 +64,7 @@ func convertStore(ctx context.Context, serverCtx *server.Context, out io.Writer)
 	if err != nil {
 		return fmt.Errorf("%s: %w: only a node that has run on stock IAVL has anything to convert", data.Path(), err)
 	}
-	chunked, err := store.Open(data.Path(disk.Chunked), config.storeOptions())
+	chunked, err := store.Open(data.Path(disk.Chunked), options)
 	if err != nil {
 		return err
 	}
@@ -125,7 +129,7 @@ func useChunkedStore(appToml string) error {
 }
 
 func withChunkedStore(text string) string {
-	setting := fmt.Sprintf("store = %q", ChunkedStore)
+	const setting = `store = "chunked"`
 	header := ownSection.FindStringIndex(text)
 	if header == nil {
 		return text + "\n[changeover]\n" + setting + "\n"

@@ -1,8 +1,7 @@
-package node
+package cli
 
 import (
 	"bytes"
-	"encoding/json"
 	"os"
 	"testing"
 	"time"
@@ -10,6 +9,8 @@ import (
 	"github.com/cosmos/cosmos-sdk/server"
 	genutiltypes "github.com/cosmos/cosmos-sdk/x/genutil/types"
 	"github.com/stretchr/testify/require"
+
+	"changeover/node/anchor"
 )
 
 func TestANodeThatHasFollowedTheChainStartsThoughNobodyAnswers(t *testing.T) {
@@ -23,10 +24,9 @@ func TestANodeThatHasFollowedTheChainStartsThoughNobodyAnswers(t *testing.T) {
 		require.NoError(t, genutiltypes.NewAppGenesisWithVersion("chain", []byte("{}")).SaveAs(config.GenesisFile()))
 		require.ErrorContains(t, flags.prepareHome(t.Context(), home), "gave up", "an empty folder has nothing to trust")
 
-		text, err := json.Marshal(anchor{ChainID: "chain", Height: 7, Hash: bytes.Repeat([]byte{1}, 32)})
-		require.NoError(t, err)
-		require.NoError(t, os.WriteFile(anchorPath(config), text, 0o600))
-		require.NoError(t, os.Chtimes(anchorPath(config), time.Time{}, time.Now().Add(-age)))
+		file := anchor.File{Config: config, ChainID: "chain"}
+		require.NoError(t, file.Save(7, bytes.Repeat([]byte{1}, 32)))
+		require.NoError(t, os.Chtimes(file.Path(), time.Time{}, time.Now().Add(-age)))
 		require.NoError(t, flags.prepareHome(t.Context(), home), "an anchor %s old", age)
 		require.EqualValues(t, 7, config.StateSync.TrustHeight)
 	}

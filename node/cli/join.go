@@ -1,4 +1,5 @@
-package node
+// Package cli has the commands that a node adds to those of the SDK.
+package cli
 
 import (
 	"cmp"
@@ -29,6 +30,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"changeover/internal/wait"
+	"changeover/node/anchor"
+	"changeover/node/disk"
 	"changeover/node/join"
 )
 
@@ -48,12 +51,13 @@ type joinFlags struct {
 	wait           time.Duration
 }
 
-func joinCommand(defaultHome string, newApp servertypes.AppCreator, options Options) *cobra.Command {
+// Join returns the command join, which prepares a home and then calls start.
+func Join(defaultHome string, newApp servertypes.AppCreator, start func(*server.Context, client.Context) error) *cobra.Command {
 	var flags joinFlags
 	cmd := server.StartCmdWithOptions(newApp, defaultHome, server.StartCmdOptions{
 		StartCommandHandler: func(serverCtx *server.Context, clientCtx client.Context, _ servertypes.AppCreator, _ bool, _ server.StartCmdOptions) error {
 			ctx, release := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-			SyncConfig(serverCtx.Config.RootDir)
+			disk.SyncConfig(serverCtx.Config.RootDir)
 			err := flags.prepareHome(ctx, serverCtx)
 			if stopped := ctx.Err() != nil; stopped || err != nil {
 				if release(); stopped {
@@ -62,7 +66,7 @@ func joinCommand(defaultHome string, newApp servertypes.AppCreator, options Opti
 				return err
 			}
 			defer release()
-			return start(serverCtx, clientCtx, newApp, options)
+			return start(serverCtx, clientCtx)
 		},
 	})
 	cmd.Use, cmd.Short, cmd.Long, cmd.Args = "join", "Take a new node from an empty folder to ready", joinHelp, cobra.NoArgs
@@ -188,13 +192,14 @@ func (j joinFlags) ask(ctx context.Context, config *cmtconfig.Config) error {
 // power the chain's RPC servers may be this node and others like it, each waiting for the rest.
 func (j joinFlags) findTrust(ctx context.Context, config *cmtconfig.Config, chainID string) error {
 	sync := config.StateSync
-	own := readAnchor(config, chainID)
+	file := anchor.File{Config: config, ChainID: chainID}
+	own := file.Read()
 	followed := own.Height > 0
 	if followed && sync.TrustHeight == 0 { // config.toml has been replaced
 		sync.TrustHeight, sync.TrustHash = own.Height, own.Hash.String()
 	}
 	switch {
-	case followed && (j.hub == "" || anchorIsFresh(config)):
+	case followed && (j.hub == "" || file.IsFresh()):
 	case j.hub == "":
 		hash, _ := hex.DecodeString(j.trustHash) // checked with the flags
 		if err := join.CheckTrust(ctx, light.TrustOptions{Period: sync.TrustPeriod, Height: j.trustHeight, Hash: hash}, chainID, sync.RPCServers); err != nil {
@@ -228,10 +233,4 @@ func chainOfHome(config *cmtconfig.Config) (string, error) {
 		return "", nil
 	}
 	return genesis.ChainID, nil
-}
-
-// anchorIsFresh reports whether the node has lately followed the chain, and so has no need of the hub.
-func anchorIsFresh(config *cmtconfig.Config) bool {
-	anchor, err := os.Stat(anchorPath(config))
-	return err == nil && time.Since(anchor.ModTime()) < config.StateSync.TrustPeriod/2
 }

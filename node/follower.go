@@ -23,6 +23,7 @@ import (
 	"changeover/node/guard"
 	"changeover/node/history"
 	"changeover/node/lastblock"
+	"changeover/node/rpc"
 	"changeover/node/swarm"
 	"changeover/node/tip"
 	"changeover/node/txsearch"
@@ -30,7 +31,12 @@ import (
 
 // follower is a node that has state, and follows the chain with CometBFT.
 type follower struct {
-	*node
+	*home
+	rpc       *rpc.Server
+	hold      *blockHold
+	swarmPort int
+	arrival   arrival
+
 	app     *observedApp
 	shared  SharedApp // nil if CometBFT has the application's callers take turns
 	cmt     *cmtnode.Node
@@ -52,21 +58,9 @@ type follower struct {
 	lobby     *lobby.Lobby
 }
 
-// follow runs CometBFT, the servers and the node's own duties until ctx ends.
-func (n *node) follow(ctx context.Context) error {
-	app, err := n.openApp()
-	if err != nil {
-		return err
-	}
-	defer app.Close()
-	defer n.swarm.Offer(nil) // the store closes with the application
-	if err := checkWiring(app); err != nil {
-		return err
-	}
-	if err := n.reconcileStores(app.CommitMultiStore().LastCommitID().Version); err != nil {
-		return err
-	}
-	f := &follower{node: n, reached: n.ownAnchor().Height, lobby: lobby.New(n.comet.RPC.MaxOpenConnections)}
+// run builds CometBFT around the application, and runs it, the servers and the node's own tasks until ctx ends.
+// Once CometBFT has started, it calls started with the routes to serve.
+func (f *follower) run(ctx context.Context, app servertypes.Application, started func(rpc.Routes)) error {
 	config := f.cometConfig()
 	if err := f.chooseParts(app, config); err != nil {
 		return err
@@ -86,20 +80,19 @@ func (n *node) follow(ctx context.Context) error {
 	if err := f.cmt.Start(); err != nil {
 		return err
 	}
-	n.following.Store(f)
 	defer f.stopComet()
+	started(f.routes())
 
 	ctx, cancel := context.WithCancel(ctx)
-	var duties sync.WaitGroup
-	defer duties.Wait()
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
 	defer cancel()
-	for _, duty := range []func(context.Context){
+	for _, task := range []func(context.Context){
 		f.watchPeers, f.keepUp, f.reviveConsensus, f.renewAnchor, f.scrub, f.answerDuty, f.mempool.Run, f.dropFormerData,
 		f.keepIndex, f.consensus.Run,
 	} {
-		duties.Go(func() { duty(ctx) })
+		tasks.Go(func() { task(ctx) })
 	}
-	f.rpc.Serve(f.routes(n.statusRoute()))
 	return f.serveSDK(ctx, clientCtx, app)
 }
 
@@ -180,7 +173,7 @@ func (f *follower) build(ctx context.Context, config *cmtconfig.Config) (err err
 
 func (f *follower) host() Host {
 	return Host{
-		Comet: f.cmt, Env: f.env, JoinedNearTip: f.joinedNearTip, Lobby: f.lobby,
+		Comet: f.cmt, Env: f.env, JoinedNearTip: f.arrival.nearTip, Lobby: f.lobby,
 		LastBlock: f.app.progress, AdmitTx: f.admitTx, BlockIsOverdue: f.blockIsOverdue,
 	}
 }

@@ -1,0 +1,81 @@
+// Package anchor keeps a block that the node knows to be the chain's. It lies with the configuration,
+// so that it outlives the data: a node on an old or empty disk can fetch state by it, and knows from
+// it that it is behind, whatever its peers say.
+package anchor
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	cmtconfig "github.com/cometbft/cometbft/config"
+	cmtbytes "github.com/cometbft/cometbft/libs/bytes"
+	"github.com/cometbft/cometbft/libs/tempfile"
+	"github.com/cometbft/cometbft/light"
+)
+
+// Anchor is what the file holds.
+type Anchor struct {
+	ChainID string            `json:"chain_id"`
+	Height  int64             `json:"height"`
+	Hash    cmtbytes.HexBytes `json:"hash"`
+}
+
+// File is where one home keeps its anchor for one chain.
+type File struct {
+	Config  *cmtconfig.Config
+	ChainID string
+}
+
+// Path is beside the genesis file.
+func (f File) Path() string {
+	return filepath.Join(filepath.Dir(f.Config.GenesisFile()), "trust_anchor.json")
+}
+
+// Read returns the zero anchor if the home has none for this chain.
+func (f File) Read() Anchor {
+	var own Anchor
+	text, err := os.ReadFile(f.Path())
+	if err != nil || json.Unmarshal(text, &own) != nil || own.ChainID != f.ChainID {
+		return Anchor{}
+	}
+	return own
+}
+
+// Save replaces the anchor.
+func (f File) Save(height int64, hash []byte) error {
+	text, err := json.Marshal(Anchor{ChainID: f.ChainID, Height: height, Hash: hash})
+	if err != nil {
+		return err
+	}
+	return tempfile.WriteFileAtomic(f.Path(), text, 0o600)
+}
+
+// IsFresh reports whether the node has lately followed the chain, and so needs nobody else's word.
+func (f File) IsFresh() bool {
+	file, err := os.Stat(f.Path())
+	return err == nil && time.Since(file.ModTime()) < f.Config.StateSync.TrustPeriod/2
+}
+
+// RootOfTrust returns the later of the node's own anchor and the one in config.toml.
+func (f File) RootOfTrust() (light.TrustOptions, error) {
+	settings := f.Config.StateSync
+	if len(settings.RPCServers) < 2 {
+		return light.TrustOptions{}, errors.New("config.toml, [statesync]: two rpc_servers are needed")
+	}
+	best := Anchor{Height: settings.TrustHeight}
+	if err := best.Hash.UnmarshalJSON(fmt.Appendf(nil, "%q", settings.TrustHash)); err != nil {
+		return light.TrustOptions{}, fmt.Errorf("config.toml, [statesync]: trust_hash: %w", err)
+	}
+	if own := f.Read(); own.Height > best.Height {
+		best = own
+	}
+	trust := light.TrustOptions{Period: settings.TrustPeriod, Height: best.Height, Hash: best.Hash}
+	if err := trust.ValidateBasic(); err != nil {
+		return light.TrustOptions{}, fmt.Errorf("no trusted block is known: %w", err)
+	}
+	return trust, nil
+}

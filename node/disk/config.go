@@ -1,0 +1,23 @@
+package disk
+
+import (
+	"os"
+	"path/filepath"
+
+	cmtconfig "github.com/cometbft/cometbft/config"
+)
+
+// SyncConfig makes a home's settings and keys outlive a loss of power. The SDK and CometBFT leave
+// that to the system, which may take half a minute. It passes over what cannot be synced, such as a read-only mount.
+func SyncConfig(home string) {
+	dir := filepath.Join(home, cmtconfig.DefaultConfigDir)
+	entries, _ := os.ReadDir(dir)
+	for _, entry := range entries {
+		if entry.Type().IsRegular() {
+			_ = Sync(filepath.Join(dir, entry.Name()))
+		}
+	}
+	for _, folder := range []string{dir, home, filepath.Dir(filepath.Clean(home))} {
+		_ = Sync(folder)
+	}
+}
