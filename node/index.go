@@ -98,11 +98,18 @@ func (f *follower) lookUpSurely(ctx context.Context, hash []byte) lookup {
 	}
 	defer f.lobby.Enter()()
 	rpc.EndTurn(ctx)
-	for began := time.Now(); ; {
-		sure := f.caughtUp() && f.sinceBlockWasDue() < lateAfter && f.mempool.Restored()
-		result := f.lookUp(ctx, hash)
-		if result.found != nil || sure && !result.pending() || time.Since(began) > rpc.LongestHold || !wait.Sleep(ctx, 50*time.Millisecond) {
+	var result lookup
+	for began, searchedAt := time.Now(), int64(-1); ; {
+		// A crowd may be waiting, so each does next to nothing until there is news.
+		sure := f.sinceBlockWasDue() < lateAfter && f.caughtUp() && f.mempool.Restored()
+		if height := f.app.progress().Height; sure || height != searchedAt {
+			result, searchedAt = f.lookUp(ctx, hash), height
+		}
+		if result.found != nil || sure && !result.pending() {
 			return result
+		}
+		if time.Since(began) > rpc.LongestHold || !wait.Sleep(ctx, 50*time.Millisecond) {
+			return f.lookUp(ctx, hash)
 		}
 	}
 }

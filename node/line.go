@@ -1,8 +1,14 @@
 package node
 
 import (
+	"context"
+	"time"
+
 	"github.com/cometbft/cometbft/mempool"
 	"github.com/cometbft/cometbft/p2p"
+	mempoolproto "github.com/cometbft/cometbft/proto/tendermint/mempool"
+
+	"changeover/node/fair"
 )
 
 // line has transactions enter CometBFT's mempool one at a time, in the order in which they came.
@@ -14,13 +20,27 @@ type line struct {
 	all chan struct{}
 	// clients wait here first, so that a crowd of them does not hold up a peer, whose votes come behind its transactions.
 	clients chan struct{}
+	// strangers, the peers that the operator has not listed, likewise have one place in the line between them.
+	strangers *fair.Turns
 }
 
-func newLine() line { return line{make(chan struct{}, 1), make(chan struct{}, 1)} }
+func newLine() line {
+	const never = time.Hour // a turn that is stuck holds the application's lock, and so the next could not begin anyway
+	return line{make(chan struct{}, 1), make(chan struct{}, 1), fair.NewTurns(1, never)}
+}
 
 func (l line) peer() (done func()) {
 	l.all <- struct{}{}
 	return func() { <-l.all }
+}
+
+func (l line) stranger(at fair.Client) (done func()) {
+	endTurn, _ := l.strangers.Await(context.Background(), at) // which cannot end
+	leave := l.peer()
+	return func() {
+		leave()
+		endTurn()
+	}
 }
 
 // client is for queries too. Otherwise each transaction would wait for all of them at the application's lock.
@@ -36,10 +56,25 @@ func (l line) client() (done func()) {
 // linedReactor is CometBFT's mempool reactor.
 type linedReactor struct {
 	*mempool.Reactor
-	line line
+	line   line
+	listed func(p2p.ID) bool
 }
 
+// Receive lines a stranger up for each transaction, since one message may have thousands.
 func (r linedReactor) Receive(e p2p.Envelope) {
-	defer r.line.peer()()
+	message, isTxs := e.Message.(*mempoolproto.Txs)
+	if !isTxs || len(message.Txs) == 0 || r.listed(e.Src.ID()) {
+		defer r.line.peer()()
+		r.Reactor.Receive(e)
+		return
+	}
+	for i := 0; i < len(message.Txs) && (i == 0 || e.Src.IsRunning()); i++ {
+		e.Message = &mempoolproto.Txs{Txs: message.Txs[i : i+1]}
+		r.receiveFromStranger(e)
+	}
+}
+
+func (r linedReactor) receiveFromStranger(e p2p.Envelope) {
+	defer r.line.stranger(fair.ClientAt(e.Src.RemoteAddr().String()))()
 	r.Reactor.Receive(e)
 }

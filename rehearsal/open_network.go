@@ -1,6 +1,8 @@
 package rehearsal
 
 import (
+	"slices"
+
 	"changeover/audit/record"
 	"changeover/rehearsal/layout"
 	"changeover/rehearsal/seed"
@@ -20,9 +22,18 @@ func strangerConfig(n *Network, p *layout.Process) stranger.Config {
 		ChainID: chain.ID, Denom: chain.Denom, GasPrice: layout.GasPrice,
 	}
 	for _, node := range chain.Public() {
+		turn, turns := floodTurn(chain, node)
 		config.Nodes = append(config.Nodes, stranger.Node{
 			Name: node.Name, P2P: p.StrangersWay(node, node.P2P), RPC: p.StrangersWay(node, node.RPC), Swarm: p.StrangersWay(node, node.Swarm),
+			Turn: turn, Turns: turns,
 		})
 	}
 	return config
+}
+
+// floodTurn has one public node flooded at a time for every four cores of its machine.
+func floodTurn(chain layout.Chain, node *layout.Process) (turn, turns int) {
+	neighbours, atOnce := layout.On(node.Host.Name, chain.Public()), max(1, int(node.Host.Has.Cores)/4)
+	turns = (len(neighbours) + atOnce - 1) / atOnce
+	return slices.Index(neighbours, node) % turns, turns
 }

@@ -29,7 +29,7 @@ func (r *portRaid) subscribe(queries []string, keepsReading bool) {
 	dialer := websocket.Dialer{NetDialContext: func(ctx context.Context, _, address string) (net.Conn, error) { return r.dial(ctx, address, true) }}
 	socket, response, err := dialer.DialContext(ctx, "ws://"+r.address+"/websocket", nil)
 	if response != nil { // a refusal too
-		r.tally.add(r.attack, 1)
+		r.delivered()
 		_ = response.Body.Close()
 	}
 	if err != nil {

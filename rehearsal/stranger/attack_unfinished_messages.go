@@ -4,7 +4,7 @@ package stranger
 func leaveMessagesUnfinished(r *peerRaid) {
 	for _, size := range []int{8, 64 << 10} { // the first fits every channel
 		for _, channel := range r.channels {
-			r.post(parcel{attack: r.attack, channel: channel, message: make([]byte, size), unfinished: true})
+			r.post(parcel{attack: r.attack.name, channel: channel, message: make([]byte, size), unfinished: true})
 		}
 	}
 }

@@ -11,6 +11,8 @@ type attack struct {
 	name string
 	// A heavy attack takes much of a stranger's time, and needs few identities. Only the first of a band make it.
 	heavy bool
+	// A flood costs the node in proportion to its rate, and so keeps to the node's turn.
+	flood bool
 	// A brief attack has a connection to itself, since it would spoil the others' claims or get them dropped.
 	brief bool
 
@@ -27,8 +29,9 @@ var attacks = []*attack{
 	{name: "forged-votes", asPeer: forgeVotes},
 	{name: "forged-evidence", asPeer: forgeEvidence, brief: true},
 	{name: "false-height", asPeer: claimAFarHeight},
-	{name: "block-requests", asPeer: askForBlocks},
+	{name: "block-requests", asPeer: askForBlocks, flood: true},
 	{name: "false-snapshots", asPeer: offerFalseSnapshots},
+	{name: "false-stall", asPeer: claimThatAllAreWaiting},
 	{name: "false-addresses", asPeer: spreadFalseAddresses, brief: true},
 
 	{name: "invented-keys", asPeer: inventKeys},
@@ -36,13 +39,13 @@ var attacks = []*attack{
 	{name: "forged-calls", asPeer: forgeCalls, brief: true},
 	{name: "stale-calls", asPeer: replayCalls},
 	{name: "forged-receipts", asPeer: forgeReceipts},
-	{name: "archive-requests", asPeer: pesterTheArchive},
+	{name: "archive-requests", asPeer: pesterTheArchive, flood: true},
 	{name: "false-swarm", asPeer: announceAFalseSwarm},
 
 	{name: "parked-heartbeats", asPeer: parkHeartbeats, heavy: true},
-	{name: "sequence-gap", asPeer: strandTransactions, heavy: true},
-	{name: "forged-heartbeats", asPeer: forgeHeartbeats},
-	{name: "forged-payments", asPeer: forgePayments},
+	{name: "sequence-gap", asPeer: strandTransactions, heavy: true, flood: true},
+	{name: "forged-heartbeats", asPeer: forgeHeartbeats, flood: true},
+	{name: "forged-payments", asPeer: forgePayments, flood: true},
 	{name: "rival-payments", asPeer: spendTwice},
 	{name: "withheld-transactions", asPeer: withholdTransactions},
 
@@ -51,16 +54,16 @@ var attacks = []*attack{
 	{name: "unfinished-messages", asPeer: leaveMessagesUnfinished, brief: true},
 	{name: "unfinished-handshakes", onP2P: leaveHandshakesUnfinished},
 
-	{name: "swarm-connections", onSwarm: leaveSwarmRequestsUnfinished},
-	{name: "swarm-unread", onSwarm: leaveDownloadsUnread},
+	{name: "swarm-connections", onSwarm: leaveSwarmRequestsUnfinished, flood: true},
+	{name: "swarm-unread", onSwarm: leaveDownloadsUnread, flood: true},
 	{name: "swarm-holds", onSwarm: askToKeepEverything},
 
-	{name: "rpc-connections", onRPC: leaveCallsUnfinished},
-	{name: "rpc-unread", onRPC: leaveAnswersUnread},
-	{name: "rpc-batches", onRPC: sendHugeBatches},
-	{name: "rpc-queries", onRPC: askCostlyQuestions},
-	{name: "rpc-broadcasts", onRPC: broadcastJunk},
-	{name: "rpc-polls", onRPC: pollForNothing},
+	{name: "rpc-connections", onRPC: leaveCallsUnfinished, flood: true},
+	{name: "rpc-unread", onRPC: leaveAnswersUnread, flood: true},
+	{name: "rpc-batches", onRPC: sendHugeBatches, flood: true},
+	{name: "rpc-queries", onRPC: askCostlyQuestions, flood: true},
+	{name: "rpc-broadcasts", onRPC: broadcastJunk, flood: true},
+	{name: "rpc-polls", onRPC: pollForNothing, flood: true},
 	{name: "rpc-subscriptions", onRPC: takeAllSubscriptions},
 }
 

@@ -55,11 +55,11 @@ func (c *campaign) besiege(ctx context.Context, node Node) {
 		case a.asPeer != nil:
 			asPeer = append(asPeer, a)
 		case a.onP2P != nil:
-			all.Go(func() { a.onP2P(&portRaid{c, ctx, a.name, node.P2P}) })
+			all.Go(func() { a.onP2P(&portRaid{c, ctx, a, node, node.P2P}) })
 		case a.onSwarm != nil:
-			all.Go(func() { a.onSwarm(&portRaid{c, ctx, a.name, node.Swarm}) })
+			all.Go(func() { a.onSwarm(&portRaid{c, ctx, a, node, node.Swarm}) })
 		case a.onRPC != nil:
-			all.Go(func() { a.onRPC(&portRaid{c, ctx, a.name, node.RPC}) })
+			all.Go(func() { a.onRPC(&portRaid{c, ctx, a, node, node.RPC}) })
 		}
 	}
 	newSiege(c, node, asPeer).run(ctx)
@@ -83,6 +83,17 @@ func (c *campaign) awaitListener(ctx context.Context, address string) bool {
 
 // share is this stranger's part of what the band must do between them, but at least one.
 func (c *campaign) share(total int) int { return (total + c.band.Size - 1) / c.band.Size }
+
+// repeat acts at once, and then after each pause, but for a flood only while it is the node's turn.
+func (a *attack) repeat(ctx context.Context, on Node, pause time.Duration, act func()) {
+	first := true
+	every(ctx, pause, func() {
+		if first || !a.flood || on.flooded(time.Now()) {
+			act()
+		}
+		first = false
+	})
+}
 
 // every acts at once, and then after each pause, until ctx ends.
 func every(ctx context.Context, pause time.Duration, act func()) {

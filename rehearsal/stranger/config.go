@@ -1,5 +1,7 @@
 package stranger
 
+import "time"
+
 // Config is one stranger, and what anybody could find out about the network.
 type Config struct {
 	Name          string
@@ -24,4 +26,13 @@ type Config struct {
 type Node struct {
 	Name            string
 	P2P, RPC, Swarm string
+	// Turn is this node's place in the rota of floods, of so many Turns. See [Node.flooded].
+	Turn, Turns int
+}
+
+// flooded reports whether it is the node's turn. A flood takes about a core of each node, so where the nodes have far
+// less than that each, flooding them all at once would measure only their machine. They then get it in turns, at its full rate.
+func (n Node) flooded(now time.Time) bool {
+	const secondsPerTurn = 10
+	return n.Turns <= 1 || now.Unix()/secondsPerTurn%int64(n.Turns) == int64(n.Turn)
 }

@@ -10,12 +10,13 @@ import (
 type peerRaid struct {
 	*connection
 	campaign *campaign
-	attack   string
+	attack   *attack
+	node     Node
 }
 
 // raid makes an attack for as long as the connection lasts.
-func (c *campaign) raid(on *connection, a *attack) {
-	r := &peerRaid{on, c, a.name}
+func (c *campaign) raid(node Node, on *connection, a *attack) {
+	r := &peerRaid{on, c, a, node}
 	c.mu.Lock()
 	c.raids[r] = true
 	c.mu.Unlock()
@@ -29,7 +30,7 @@ func (c *campaign) raid(on *connection, a *attack) {
 }
 
 func (r *peerRaid) send(channel byte, message []byte) {
-	r.post(parcel{attack: r.attack, channel: channel, message: message})
+	r.post(parcel{attack: r.attack.name, channel: channel, message: message})
 }
 
 // sendToAll sends to every node on which the stranger is making this attack.
@@ -45,8 +46,10 @@ func (r *peerRaid) sendToAll(channel byte, message []byte) {
 }
 
 // isNews reports whether this attack meets something for the first time, at any node.
-func (r *peerRaid) isNews(key []byte) bool { return r.campaign.heard.AddNew(r.attack + string(key)) }
+func (r *peerRaid) isNews(key []byte) bool {
+	return r.campaign.heard.AddNew(r.attack.name + string(key))
+}
 
-func (r *peerRaid) every(pause time.Duration, act func()) { every(r.ctx, pause, act) }
+func (r *peerRaid) every(pause time.Duration, act func()) { r.attack.repeat(r.ctx, r.node, pause, act) }
 
 func (r *peerRaid) has(channel byte) bool { return slices.Contains(r.channels, channel) }

@@ -17,11 +17,14 @@ import (
 type portRaid struct {
 	*campaign
 	ctx     context.Context
-	attack  string
+	attack  *attack
+	node    Node
 	address string
 }
 
-func (r *portRaid) every(pause time.Duration, act func()) { every(r.ctx, pause, act) }
+func (r *portRaid) every(pause time.Duration, act func()) { r.attack.repeat(r.ctx, r.node, pause, act) }
+
+func (r *portRaid) delivered() { r.tally.add(r.attack.name, 1) }
 
 // hold keeps so many connections open. On each it says opening, and then reads nothing and writes drip every few
 // seconds, which also tells it when the node has hung up. Each connection that takes its opening counts as delivered.
@@ -40,7 +43,7 @@ func (r *portRaid) hold(connections int, opening func() string, drip string) {
 				defer socket.Close()
 				defer context.AfterFunc(r.ctx, func() { _ = socket.Close() })()
 				if _, err = io.WriteString(socket, opening()); err == nil {
-					r.tally.add(r.attack, 1)
+					r.delivered()
 				}
 				for wait.Sleep(r.ctx, dripPause) && err == nil {
 					_, err = io.WriteString(socket, drip)
@@ -58,7 +61,7 @@ func (r *portRaid) flood(pause time.Duration, request func() (path, body string)
 	r.every(pause, func() {
 		path, body := request()
 		if post(r.ctx, client, r.address+path, body, io.Discard) == nil {
-			r.tally.add(r.attack, 1)
+			r.delivered()
 		}
 	})
 }

@@ -59,7 +59,7 @@ func (s *siege) stay(ctx context.Context) {
 		for _, a := range s.attacks {
 			if !begun[a] && !s.isBrief(a) && c.ctx.Err() == nil {
 				begun[a] = true
-				go s.raid(c, a)
+				go s.raid(s.node, c, a)
 				s.blame(a, !wait.Sleep(c.ctx, trial))
 			}
 		}
@@ -73,7 +73,7 @@ func (s *siege) hitAndRun(ctx context.Context, a *attack) bool {
 		return false
 	}
 	defer c.hangUp()
-	go s.raid(c, a)
+	go s.raid(s.node, c, a)
 	s.blame(a, !wait.Sleep(c.ctx, briefLife))
 	return true
 }

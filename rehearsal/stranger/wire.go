@@ -31,6 +31,7 @@ const (
 	poolChannel      = 0x73
 	roundsChannel    = 0x74
 	swarmChannel     = 0x75
+	stallChannel     = 0x76
 )
 
 var stockChannels = []byte{
