@@ -39,6 +39,7 @@ swarm-validator-mb = 20
 scrub-interval = "6h"
 
 # Blocks and checkpoints that a peer still needs are kept past their time, for at most this long.
+# Blocks are kept only for a peer that config.toml names.
 hold-blocks = "1h"
 
 # Keep every light block of the last unbonding period, every handoff header and the

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -31,7 +32,9 @@ func TestACutOffNodeStopsAnsweringWhereAStockNodeGoesOn(t *testing.T) {
 	ours.awaitReady(3)
 
 	validator.signal(syscall.SIGSTOP)
+	cut := time.Now()
 	ours.await("refuse", func() bool { return !answers(ours) })
+	t.Log("refusing after", time.Since(cut))
 	require.Equal(t, node.CatchingUp, ours.status().Stage)
 	require.True(t, answers(stock))
 }

@@ -9,6 +9,7 @@ import (
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/crypto/tmhash"
+	lighthttp "github.com/cometbft/cometbft/light/provider/http"
 	cmtnode "github.com/cometbft/cometbft/node"
 	"github.com/cometbft/cometbft/p2p"
 	"github.com/cometbft/cometbft/privval"
@@ -59,6 +60,66 @@ func TestAJoinerOutlivesOldEvidenceThatComesBeforeItsArchive(t *testing.T) {
 
 	require.NoError(t, os.WriteFile(witness.path(relent), nil, 0o600))
 	joiner.awaitReady(witness.status().Height)
+}
+
+// CometBFT checks this kind of evidence whatever it is told, so consensus stops, and must be started again.
+func TestAJoinerOutlivesAnOldAttackOnLightClientsThatComesBeforeItsArchive(t *testing.T) {
+	nodes := newNetwork(t, 4, 1)
+	witness, absent, offenders, joiner := nodes[0], nodes[1], nodes[2:4], nodes[4]
+	for _, validator := range nodes[:4] {
+		validator.kind = "miser"
+	}
+	start(nodes[:4]...)
+	witness.awaitReady(2*snapshotEvery + 2)
+	joiner.trust(witness)
+	start(joiner)
+	joiner.await("be at the tip with no archive", func() bool { return joiner.status().Stage == node.FillingArchive })
+
+	_, err := witness.BroadcastEvidence(t.Context(), witness.forgeBlock(2, offenders))
+	require.NoError(t, err)
+	joiner.awaitLog("don't have header #2")
+	witness.await("unseat the offenders", func() bool {
+		set, err := witness.Validators(t.Context(), nil, nil, nil)
+		return err == nil && set.Total == 2
+	})
+	absent.kill()
+
+	require.NoError(t, os.WriteFile(witness.path(relent), nil, 0o600))
+	joiner.awaitReady(witness.status().Height)
+}
+
+// forgeBlock has some of a height's validators sign a later header in which they are the only ones.
+func (p *process) forgeBlock(height int64, offenders []*process) cmttypes.Evidence {
+	provider := lighthttp.NewWithClient(p.chainID(), p.HTTP)
+	common, err := provider.LightBlock(p.t.Context(), height)
+	require.NoError(p.t, err)
+	forged, err := provider.LightBlock(p.t.Context(), height+2)
+	require.NoError(p.t, err)
+
+	keys, members := map[string]cmttypes.PrivValidator{}, []*cmttypes.Validator{}
+	for _, offender := range offenders {
+		key := privval.LoadFilePVEmptyState(offender.config.PrivValidatorKeyFile(), "").Key
+		_, member := common.ValidatorSet.GetByAddress(key.Address)
+		keys[key.Address.String()], members = cmttypes.NewMockPVWithParams(key.PrivKey, false, false), append(members, member)
+	}
+	forged.ValidatorSet = cmttypes.NewValidatorSet(members)
+	forged.ValidatorsHash = forged.ValidatorSet.Hash()
+	forged.Commit.BlockID.Hash, forged.Commit.Signatures = forged.Hash(), nil
+	for i, member := range forged.ValidatorSet.Validators {
+		vote := cmttypes.MakeVoteNoError(p.t, keys[member.Address.String()],
+			forged.ChainID, int32(i), forged.Height, forged.Commit.Round, cmtproto.PrecommitType, forged.Commit.BlockID, forged.Time)
+		forged.Commit.Signatures = append(forged.Commit.Signatures, vote.CommitSig())
+	}
+	return &cmttypes.LightClientAttackEvidence{
+		ConflictingBlock: forged, CommonHeight: height, Timestamp: common.Time,
+		ByzantineValidators: forged.ValidatorSet.Validators, TotalVotingPower: common.ValidatorSet.TotalVotingPower(),
+	}
+}
+
+func (p *process) chainID() string {
+	status, err := p.Status(p.t.Context())
+	require.NoError(p.t, err)
+	return status.NodeInfo.Network
 }
 
 func (p *process) doubleVote(height int64) cmttypes.Evidence {

@@ -32,7 +32,8 @@ func (c *claimant) Receive(e p2p.Envelope) {
 }
 
 // besiege keeps 24 claimants connected to a node, however often they are dropped or it restarts.
-func (p *process) besiege(chainID string) {
+func (p *process) besiege() {
+	chainID := p.chainID()
 	target, err := p2p.NewNetAddressString(p2p.IDAddressString(p.id, p.config.P2P.ListenAddress))
 	require.NoError(p.t, err)
 	for range 24 {
@@ -61,9 +62,7 @@ func TestClaimsOfHeightMoveNothing(t *testing.T) {
 	witness, victim := nodes[0], nodes[3]
 	start(nodes...)
 	victim.awaitReady(3)
-	status, err := victim.Status(t.Context())
-	require.NoError(t, err)
-	victim.besiege(status.NodeInfo.Network)
+	victim.besiege()
 	victim.await("meet the strangers", func() bool {
 		info, err := victim.NetInfo(t.Context())
 		return err == nil && info.NPeers == 3+24
@@ -78,8 +77,10 @@ func TestClaimsOfHeightMoveNothing(t *testing.T) {
 
 	// It leaves block sync when it has nothing to fetch, and the chain needs it.
 	victim.kill()
+	restarted := time.Now()
 	start(victim, nodes[1])
 	victim.awaitSignature(witness)
+	t.Log("signing again after", time.Since(restarted))
 
 	// And it fetches what it has missed from those who have it.
 	start(nodes[2])
