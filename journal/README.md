@@ -36,6 +36,9 @@ One entry for each decision: the problem, what was tried, the figures, and what 
 - [The last seconds of joining](last-seconds-of-joining.md)
 - [Joining: stock snapshots, in another order](node-joining.md)
 - [Damage, and knowing when one is behind](node-healing.md)
+- [What healing may not lose](keeping-history.md)
+- [A height counts once it is proven](proven-heights.md)
+- [One evidence pool on every node](evidence-pool.md)
 
 ## Throughput
 

@@ -34,6 +34,8 @@ every disk. So the node first needs a signed header above its own height.
 
 ## Caught up
 
+Peers' reports have since [ceased to count without proof](proven-heights.md), and healing [keeps history](keeping-history.md).
+
 CometBFT's `catching_up` goes false once and stays so. Ours is judged at each request, from the age of the last
 block and from peers' reports. A report is dated by when it was *asked for*, so one that lay in a socket through a
 pause is old, and no pause detector is needed.
