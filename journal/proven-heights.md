@@ -17,6 +17,7 @@ have the next block kept a stranded node from ever fetching a state; and any req
 
 The commits of the next two blocks are checked in full. A later one needs a third of the known set, and proves only the height *before* its own: in a
 stall anyone can gather real precommits for a block that was never decided, and a node that believed in that block would say `catching up` until the stall ended.
+The proof is checked again as the node goes on, and lapses once its signers have left: a third of an old set must not be able to hold a laggard back for good.
 
 ## Block sync
 

@@ -54,17 +54,39 @@ func (r *Reactor) Consider(commit *cmttypes.Commit) bool {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.proven = max(r.proven, height); height > state.LastBlockHeight+1 {
+	if height > r.proven {
+		r.proven, r.proof = height, commit
+	}
+	if height > state.LastBlockHeight+1 {
 		r.askingSince = time.Now()
 	}
 	return true
 }
 
-// Recall takes a height that was proven before the node restarted itself.
+// reconsider forgets a proof whose signers the node has since seen leave. Validators
+// who have handed over could otherwise hold a node that was behind in block sync for good.
+func (r *Reactor) reconsider() {
+	r.mu.Lock()
+	proof := r.proof
+	r.mu.Unlock()
+	state, err := r.states.Load()
+	if proof == nil || err != nil {
+		return
+	}
+	if _, err := provenBy(state, proof); err != nil {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if r.proof == proof {
+			r.proven, r.proof = 0, nil
+		}
+	}
+}
+
+// Recall takes a height that was proven before the node restarted itself. Without its commit, it counts only for a start.
 func (r *Reactor) Recall(proven int64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.proven = max(r.proven, proven)
+	r.proven = max(r.proven, min(proven, r.height()+wideGap))
 }
 
 // WantsProof reports whether it matters that a peer claims to be ahead, and nothing has shown that yet.

@@ -3,6 +3,7 @@ package tip
 import (
 	"testing"
 
+	dbm "github.com/cometbft/cometbft-db"
 	"github.com/cometbft/cometbft/crypto/tmhash"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	sm "github.com/cometbft/cometbft/state"
@@ -55,4 +56,25 @@ func TestWhatACommitProves(t *testing.T) {
 		}
 		require.Equal(t, test.proven, proven, name)
 	}
+}
+
+func TestAProofLapsesWhenItsSignersHaveLeft(t *testing.T) {
+	old, incoming := newTestSet(), newTestSet()
+	states := sm.NewStore(dbm.NewMemDB(), sm.StoreOptions{})
+	moveTo := func(height int64, set testSet) {
+		require.NoError(t, states.Save(sm.State{
+			ChainID: "test", InitialHeight: 1, LastBlockHeight: height,
+			LastValidators: set.ValidatorSet, Validators: set.ValidatorSet, NextValidators: set.ValidatorSet,
+		}))
+	}
+	r := NewReactor(nil, nil, states, nil)
+	provenAt := func(height int64, set testSet) int64 {
+		moveTo(height, set)
+		r.reconsider()
+		return r.Complete(View{}).Proven
+	}
+	moveTo(100, old)
+	require.True(t, r.Consider(old.commit(t, 1e6, 2)))
+	require.EqualValues(t, 1e6-1, provenAt(150, old))
+	require.Zero(t, provenAt(200, incoming))
 }

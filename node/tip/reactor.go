@@ -9,6 +9,7 @@ import (
 	"github.com/cometbft/cometbft/p2p"
 	blocksyncproto "github.com/cometbft/cometbft/proto/tendermint/blocksync"
 	sm "github.com/cometbft/cometbft/state"
+	cmttypes "github.com/cometbft/cometbft/types"
 
 	"changeover/internal/wait"
 )
@@ -31,7 +32,8 @@ type Reactor struct {
 	lastReport  time.Time
 	askingSince time.Time
 	proven      int64
-	lastProbe   time.Time // of a peer that had delivered before
+	proof       *cmttypes.Commit // of that height
+	lastProbe   time.Time        // of a peer that had delivered before
 	sync        syncState
 	answers     answers
 }
@@ -55,8 +57,11 @@ func NewReactor(inner *blocksync.Reactor, height func() int64, states sm.Store, 
 
 // Run lasts until ctx ends. view returns a view that is complete.
 func (r *Reactor) Run(ctx context.Context, view func() View) {
-	for wait.Sleep(ctx, round) {
+	for rounds := 0; wait.Sleep(ctx, round); rounds++ {
 		v := view()
+		if v.behind() && rounds%int(time.Second/round) == 0 {
+			r.reconsider()
+		}
 		r.mu.Lock()
 		if v.behind() {
 			r.askingSince = v.Now
