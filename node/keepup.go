@@ -78,8 +78,9 @@ func (f *follower) rejoin(ctx context.Context, view tip.View) error {
 // leap has a node that is far behind apply changesets in place of blocks. That is only faster, so
 // a node that keeps history goes on executing. So does one that needs more than changesets carry.
 func (f *follower) leap(ctx context.Context, view tip.View) error {
-	if keep := f.retention(); f.app.chunked == nil || len(f.announcer.Addresses()) == 0 || keep.Blocks == history.All ||
-		keep.Forbids(f.heldBlocks(), f.genesis.InitialHeight, view.Proven) != nil {
+	keep := f.retention()
+	keepsHistory := keep.Blocks == history.All || keep.Forbids(f.heldBlocks(), f.genesis.InitialHeight, view.Proven) != nil
+	if keepsHistory || f.app.chunked == nil || len(f.announcer.Addresses()) == 0 {
 		return nil
 	}
 	if extensions := join.Extensions(f.app.snapshots); len(extensions) > 0 {
