@@ -16,12 +16,11 @@ const mostPayments = 1000;
 // What happens this close to the network's end may be due to that, and is not counted.
 const closingMs = 10_000;
 
-/** Gives each node some wallets, with money. */
+/** Gives each node, and the gateway, some wallets, with money. */
 async function fund(chain) {
   const { client, address } = await guest(chain);
-  const wallets = await Promise.all(
-    chain.nodes.flatMap((node) => Array.from({ length: walletsPerNode }, async () => ({ node, ...(await stranger()) }))),
-  );
+  const nodes = [...chain.nodes, { name: "gateway", rpc: chain.rpc }];
+  const wallets = await Promise.all(nodes.flatMap((node) => Array.from({ length: walletsPerNode }, async () => ({ node, ...(await stranger()) }))));
   const amount = [coin(mostPayments * Math.ceil(gas * chain.gas_price + 1), chain.denom)];
   const sends = wallets.map((w) => ({ typeUrl: "/cosmos.bank.v1beta1.MsgSend", value: { fromAddress: address, toAddress: w.address, amount } }));
   assertIsDeliverTxSuccess(await client.signAndBroadcast(address, sends, 1.6));

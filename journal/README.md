@@ -46,6 +46,8 @@ One entry for each decision: the problem, what was tried, the figures, and what 
 - [The pool](pool.md)
 - [What "yes" means, who goes first, and when "not found" is true](accepted-and-fair.md)
 - [Yes, once a third of the power holds it](a-third-holds-it.md)
+- [What a wallet is told](what-a-wallet-is-told.md)
+- [A mempool among strangers](mempool-among-strangers.md)
 - [Rounds: block parts, and absent proposers](rounds.md)
 - [Three ways in which a stock node loses a good transaction](node-mempool.md)
 - [Keeping a busy account's payments in order](busy-accounts.md)

@@ -16,7 +16,6 @@ import (
 	"github.com/cosmos/cosmos-sdk/server"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 
-	"changeover/internal/lobby"
 	"changeover/node/archive"
 	"changeover/node/dial"
 	"changeover/node/evidence"
@@ -55,7 +54,7 @@ type follower struct {
 	judge     tip.Judge
 	reached   int64 // the anchor's height at the start
 	mayLeave  atomic.Bool
-	lobby     *lobby.Lobby
+	lobby     *rpc.Lobby
 }
 
 // run builds CometBFT around the application, and runs it, the servers and the node's own tasks until ctx ends.

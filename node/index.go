@@ -47,11 +47,13 @@ type lookup struct {
 	missing error
 	// certain is set if the transaction is in no block, pruned or not, unless in the last few seconds'.
 	certain bool
+	// unindexed is set if it may have left the mempool for a block that the index has yet to reach.
+	unindexed bool
 }
 
 // pending reports whether the node will know better soon.
 func (l lookup) pending() bool {
-	return errors.Is(l.missing, ErrCatchingUp) || errors.Is(l.missing, txsearch.ErrFilling)
+	return l.unindexed || errors.Is(l.missing, ErrCatchingUp) || errors.Is(l.missing, txsearch.ErrFilling)
 }
 
 func (f *follower) lookUp(ctx context.Context, hash []byte) lookup {
@@ -74,6 +76,7 @@ func (f *follower) lookUp(ctx context.Context, hash []byte) lookup {
 	case result.certain:
 		result.missing = fmt.Errorf("tx (%X) not found up to height %d", hash, searched.Last)
 	default:
+		result.unindexed = searched.Last < f.app.progress().Height
 		result.missing = fmt.Errorf("tx (%X) not found in blocks %d to %d; earlier ones are pruned", hash, searched.First, searched.Last)
 	}
 	return result
@@ -93,10 +96,10 @@ func (f *follower) blockIsOverdue() bool { return f.sinceBlockWasDue() > overdue
 // lookUpSurely is for wallets, which take an error for the payment's failure, and an empty search for its not being
 // saved yet. A node that is behind, or whose next block is late, can give neither answer. So it waits until it can.
 func (f *follower) lookUpSurely(ctx context.Context, hash []byte) lookup {
-	if f.lobby.Crowded() || rpc.InProcess(ctx) {
+	if f.lobby.Crowded(ctx) || rpc.InProcess(ctx) {
 		return f.lookUp(ctx, hash)
 	}
-	defer f.lobby.Enter()()
+	defer f.lobby.Enter(ctx)()
 	rpc.EndTurn(ctx)
 	var result lookup
 	for began, searchedAt := time.Now(), int64(-1); ; {

@@ -9,7 +9,6 @@ import (
 	"github.com/cosmos/cosmos-sdk/server"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 
-	"changeover/internal/lobby"
 	"changeover/node/dial"
 	"changeover/node/rpc"
 	"changeover/node/swarm"
@@ -100,7 +99,7 @@ func (n *node) follow(ctx context.Context) error {
 	}
 	f := &follower{
 		home: n.home, rpc: n.rpc, hold: n.hold, swarmPort: n.swarmPort, arrival: n.arrival,
-		reached: n.anchor.Read().Height, lobby: lobby.New(n.comet.RPC.MaxOpenConnections),
+		reached: n.anchor.Read().Height, lobby: rpc.NewLobby(n.comet.RPC.MaxOpenConnections),
 	}
 	return f.run(ctx, app, func(routes rpc.Routes) {
 		n.following.Store(f)

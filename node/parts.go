@@ -16,7 +16,6 @@ import (
 	"github.com/cosmos/cosmos-sdk/codec"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 
-	"changeover/internal/lobby"
 	"changeover/node/disk"
 	"changeover/node/lastblock"
 	"changeover/node/rpc"
@@ -68,7 +67,7 @@ type Host struct {
 	// BlockIsOverdue reports whether the chain may have gone on without this node.
 	BlockIsOverdue func() bool
 	// Lobby bounds the clients whose answers are held back.
-	Lobby *lobby.Lobby
+	Lobby *rpc.Lobby
 }
 
 // Block is one that the node has committed. Its times are known only if this process executed it.

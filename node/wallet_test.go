@@ -80,9 +80,12 @@ func TestASearchInAStallIsAnsweredWhenBlocksComeAgain(t *testing.T) {
 	entry.submit(saved)
 	entry.awaitSaved(saved)
 	nodes[0].kill()
+	height, since := int64(0), time.Now()
 	entry.await("see a stall", func() bool {
-		status, err := entry.Status(t.Context())
-		return err == nil && time.Since(status.SyncInfo.LatestBlockTime) > 4*time.Second
+		if now := entry.status().Height; now != height {
+			height, since = now, time.Now()
+		}
+		return time.Since(since) > 4*time.Second
 	})
 	entry.submit(tx)
 	searched, found := asking(t, func() (*coretypes.ResultTxSearch, error) { return entry.search(t.Context(), tx) })

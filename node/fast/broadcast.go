@@ -66,15 +66,15 @@ func (m *fastMempool) judgeTx(ctx context.Context, tx cmttypes.Tx, asked time.Ti
 	if err := m.AdmitTx(); err != nil {
 		return nil, err
 	}
-	if m.Lobby.Full() {
+	if m.Lobby.Full(ctx) {
 		return nil, errCrowded
 	}
 	ctx, giveUp := context.WithCancel(ctx)
 	defer giveUp()
-	if !patient || m.Lobby.Crowded() {
+	if !patient || m.Lobby.Crowded(ctx) {
 		giveUp()
 	}
-	defer m.Lobby.Enter()()
+	defer m.Lobby.Enter(ctx)()
 	verdict, err := verdictOf(m.pool.SubmitSince(ctx, tx, asked, beforeWaiting))
 	switch {
 	case errors.Is(err, cmtmempool.ErrTxInCache):
@@ -91,7 +91,7 @@ func (m *fastMempool) awaitShared(ctx context.Context, id mempool.ID, asked time
 	if m.config.ShareWait == 0 {
 		return nil
 	}
-	defer m.Lobby.Enter()()
+	defer m.Lobby.Enter(ctx)()
 	ctx, cancel := context.WithDeadline(ctx, asked.Add(m.config.ShareWait))
 	defer cancel()
 	err := m.gossip.AwaitSafe(ctx, id)

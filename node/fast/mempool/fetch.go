@@ -8,7 +8,7 @@ import (
 const (
 	// maxAsked is how many transactions may be on their way from one peer, or waiting for their check.
 	maxAsked = 1024
-	// answerTime is how long a peer has to answer. It is also the longest that any offer is put off.
+	// answerTime is how long a peer has to answer.
 	answerTime = time.Second
 )
 
@@ -24,8 +24,8 @@ func putOff(offering, other *peer) time.Duration {
 	switch {
 	case other == nil || other == offering:
 		return 0
-	case other.listed:
-		return answerTime
+	case other.listed: // if it fails, there is time for one more to try, before all do
+		return 3 * answerTime
 	case offering.listed:
 		return 0
 	default:

@@ -200,8 +200,8 @@ func TestAPeerCannotFillMemoryWhileTheNodeIsBehind(t *testing.T) {
 		tx := append(make([]byte, 100_000), byte(i), byte(i>>8))
 		victim.Receive(p2p.Envelope{Src: from, Message: &Message{Have: ids, Want: ids, Txs: [][]byte{tx}, Mark: 1}})
 	}
-	victim.Reactor.mu.Lock()
-	defer victim.Reactor.mu.Unlock()
+	victim.mu.Lock()
+	defer victim.mu.Unlock()
 	p := victim.peers[0]
 	require.Less(t, p.inbox.bytes, listedInboxBytes+200_000)
 	require.Len(t, victim.fetching, len(p.inbox.unread))

@@ -45,8 +45,8 @@ func TestAStrangerCannotParkATransactionBehindItsJunk(t *testing.T) {
 	connect(holder.Switch, victim.Switch)
 	victim.await([][]byte{tx})
 
-	victim.Reactor.mu.Lock()
-	defer victim.Reactor.mu.Unlock()
+	victim.mu.Lock()
+	defer victim.mu.Unlock()
 	require.NotEmpty(t, victim.peers[0].inbox.unread, "it came from the holder, while the stranger's copy still waited")
 }
 
@@ -64,16 +64,16 @@ func TestStrangersCannotKeepATransactionOutByOfferingIt(t *testing.T) {
 			offer := &Message{Have: []ID{IDOf(tx)}, Lack: []ID{IDOf(tx)}}
 			say(offer)
 			connect(holder.Switch, victim.Switch)
-			victim.Reactor.mu.Lock()
+			victim.mu.Lock()
 			stranger := victim.peers[0]
-			victim.Reactor.mu.Unlock()
+			victim.mu.Unlock()
 			for began := time.Now(); !victim.Holds(IDOf(tx)); time.Sleep(time.Millisecond) {
 				require.Less(t, time.Since(began), patience)
-				victim.Reactor.mu.Lock()
+				victim.mu.Lock()
 				victim.release(IDOf(tx), stranger)
 				stranger.offered = append(stranger.offered, IDOf(tx))
 				victim.want(stranger, false)
-				victim.Reactor.mu.Unlock()
+				victim.mu.Unlock()
 			}
 		})
 	}
@@ -110,8 +110,8 @@ func TestAStrangersReceiptMakesNoYesAndItsDoubtPreventsNone(t *testing.T) {
 	say := entry.meet()
 	entry.submit(tx)
 	require.Eventually(t, func() bool {
-		entry.Reactor.mu.Lock()
-		defer entry.Reactor.mu.Unlock()
+		entry.mu.Lock()
+		defer entry.mu.Unlock()
 		return entry.peers[0].marked > 0
 	}, patience, time.Millisecond)
 	say(&Message{Receipt: &Receipt{Marks: []uint64{math.MaxUint64}, Roll: entry.custody.hash, Reached: []byte{1}}})

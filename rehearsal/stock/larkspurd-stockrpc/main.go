@@ -6,13 +6,9 @@ package main
 import (
 	"os"
 
-	cmtconfig "github.com/cometbft/cometbft/config"
 	cmtnode "github.com/cometbft/cometbft/node"
 	"github.com/cometbft/cometbft/p2p"
 	rpccore "github.com/cometbft/cometbft/rpc/core"
-	blockindex "github.com/cometbft/cometbft/state/indexer/block/kv"
-	"github.com/cometbft/cometbft/state/txindex"
-	"github.com/cometbft/cometbft/state/txindex/kv"
 
 	"changeover/larkspur/daemon"
 	"changeover/node/rpc"
@@ -25,7 +21,11 @@ func main() {
 	rogueReactors, rogueRoutes := options.Reactors, options.Routes
 	var stock rpccore.RoutesMap
 	options.Reactors = func(comet *cmtnode.Node) map[string]p2p.Reactor {
-		stock = stockRoutes(comet)
+		env, err := comet.ConfigureRPC()
+		if err != nil {
+			panic(err) // the hook cannot return it
+		}
+		stock = env.GetRoutes()
 		return rogueReactors(comet)
 	}
 	options.Routes = func(routes *rpc.Routes) {
@@ -35,22 +35,4 @@ func main() {
 		rogueRoutes(routes)
 	}
 	daemon.Main(options)
-}
-
-// stockRoutes feeds an index as CometBFT would, since the node has turned that off in favour of feeding its own.
-func stockRoutes(comet *cmtnode.Node) rpccore.RoutesMap {
-	env := must(comet.ConfigureRPC())
-	db := must(cmtconfig.DefaultDBProvider(&cmtconfig.DBContext{ID: "stock_index", Config: comet.Config()}))
-	env.TxIndexer, env.BlockIndexer = kv.NewTxIndex(db), blockindex.New(db)
-	if err := txindex.NewIndexerService(env.TxIndexer, env.BlockIndexer, comet.EventBus(), false).Start(); err != nil {
-		panic(err)
-	}
-	return env.GetRoutes()
-}
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err) // the hook cannot return it
-	}
-	return value
 }
