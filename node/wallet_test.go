@@ -4,10 +4,12 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
 
+	abci "github.com/cometbft/cometbft/abci/types"
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
@@ -16,6 +18,9 @@ import (
 
 	"changeover/larkspur"
 	"changeover/larkspur/larkspurtest"
+	"changeover/node"
+	"changeover/node/fast"
+	"changeover/node/txsearch"
 )
 
 // giveUpSoon has a node hold back the answer to a broadcast for only three seconds.
@@ -149,4 +154,45 @@ func TestANodeWithNoRoomForAnotherWaitingClientRefusesBeforeItKeeps(t *testing.T
 	for _, verdict := range verdicts {
 		require.Zero(t, verdict().Code)
 	}
+}
+
+// slowIndex is that of a node which joined at height 2, and has so busy a disk that it indexes a transaction's block a second late.
+type slowIndex struct {
+	txsearch.Index
+	firstFound sync.Map
+}
+
+func (x *slowIndex) Tx(ctx context.Context, hash []byte) (*abci.TxResult, txsearch.Span, error) {
+	found, searched, err := x.Index.Tx(ctx, hash)
+	if searched.First = 2; found != nil {
+		if at, _ := x.firstFound.LoadOrStore(found.Height, time.Now()); time.Since(at.(time.Time)) < time.Second {
+			found, searched.Last = nil, found.Height-1
+		}
+	}
+	return found, searched, err
+}
+
+func init() {
+	daemons["slow index"] = node.Options{Replace: func(setup node.Setup) (node.Parts, error) {
+		parts, err := fast.Parts(setup)
+		open := parts.Index
+		parts.Index = func(host node.Host) (txsearch.Index, error) {
+			index, err := open(host)
+			return &slowIndex{Index: index}, err
+		}
+		return parts, err
+	}}
+}
+
+func TestAPollDoesNotFailBetweenTheMempoolAndTheIndex(t *testing.T) {
+	validator, tx := newNetwork(t, 1, 0)[0], payment(t, 1)
+	validator.kind = "slow index"
+	start(validator)
+	validator.awaitReady(3)
+	validator.submit(tx)
+	validator.await("find the payment", func() bool {
+		result, err := validator.search(t.Context(), tx)
+		require.NoError(t, err)
+		return len(result.Txs) == 1
+	})
 }

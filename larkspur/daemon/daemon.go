@@ -78,7 +78,9 @@ func Command(options node.Options) *cobra.Command {
 		queryCommand(),
 		txCommand(),
 	)
-	options.ChunkedStore, options.Replace = true, fast.Parts
+	if options.ChunkedStore = true; options.Replace == nil {
+		options.Replace = fast.Parts
+	}
 	node.AddCommands(root, home, newApp, export, options)
 	if err := larkspur.AutoCLI(clientCtx).EnhanceRootCommand(root); err != nil {
 		panic(err) // a mistake in the wiring, whatever the input
