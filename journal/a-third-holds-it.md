@@ -1,5 +1,7 @@
 # Yes, once a third of the power holds it
 
+*Since changed: see [what a wallet is told](what-a-wallet-is-told.md).*
+
 **Problem.** Yes meant that one peer had a payment, and from arming one new validator. [The third review](independent-review-3.md) (13) cut two old nodes off
 together before arming, and lost 23 to 34 accepted payments in each run. We had [called that a limit](accepted-and-fair.md), but promise 4.2 does not allow it.
 
