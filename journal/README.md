@@ -16,6 +16,8 @@ One entry for each decision: the problem, what was tried, the figures, and what 
 - [What the hub is paid, and who decides](paying-the-hub.md)
 - [Heartbeats from a remote signer](remote-signers.md)
 - [The signing guard](signing-guard.md)
+- [A roll call that strangers cannot join](signed-roll-call.md)
+- [Ready means counted](ready-means-counted.md)
 - [Two nodes that dial each other at once](dialling-at-once.md)
 
 ## Links
@@ -32,6 +34,7 @@ One entry for each decision: the problem, what was tried, the figures, and what 
 - [Reclaiming disk without a second copy](store-space.md)
 - [The SDK's side of the store](multistore.md)
 - [The swarm](swarm.md)
+- [The swarm and the archive among strangers](swarm-among-strangers.md)
 - [Eleven nodes on one machine](state-race.md)
 - [The last seconds of joining](last-seconds-of-joining.md)
 - [Joining: stock snapshots, in another order](node-joining.md)

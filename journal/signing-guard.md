@@ -1,5 +1,7 @@
 # The signing guard
 
+The roll call has since been [signed, and made to work behind stock sentries](signed-roll-call.md).
+
 ## The problem
 
 CometBFT's signer refuses to sign at or below the position in its state file. A wipe or a restore from backup

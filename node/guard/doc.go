@@ -18,10 +18,12 @@
 // third of the power has forgotten with it. One whose keepsake shows all that
 // it signed, and no precommit at that height, is not counted among them.
 //
-// Peers are believed about nothing that could keep a sound node silent: a
-// height is proven only by our own signature. The argument and its limits are
-// in journal/signing-guard.md.
+// Calls and signatures are kept and passed on only if a known validator signed
+// them, so a stranger can neither crowd them out nor invent them. Where the
+// roll call can't pass, as behind sentries that run stock CometBFT, the node
+// goes by the heights of the peers that it chose. The arguments and their limits
+// are in journal/signing-guard.md and journal/signed-roll-call.md.
 //
-// The judge, the roll call and the ledger are pure. Guard, the reactor and
-// chain.go connect them to CometBFT.
+// The judge, the roll, the witness and the ledger are pure. Guard, the reactor,
+// its links and chain.go connect them to CometBFT.
 package guard

@@ -101,7 +101,7 @@ func (c *caller) Write(content []byte) (written int, err error) {
 		if err := c.pace(len(segment)); err != nil {
 			return written, err
 		}
-		_ = http.NewResponseController(c.response).SetWriteDeadline(time.Now().Add(silenceLimit))
+		_ = http.NewResponseController(c.response).SetWriteDeadline(time.Now().Add(c.server.silence))
 		c.mark((*fair.Seat).AwaitClient)
 		var n int
 		n, err = c.response.Write(segment)

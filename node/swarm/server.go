@@ -44,6 +44,7 @@ type Host interface {
 type Server struct {
 	chain      string
 	host       Host
+	silence    time.Duration // silenceLimit
 	shelf      shelf
 	uploads    *fair.Room // friends'
 	limiter    *rate.Limiter
@@ -56,6 +57,7 @@ type Server struct {
 func NewServer(chain string, host Host, holdLimit time.Duration) *Server {
 	return &Server{
 		chain:     chain,
+		silence:   silenceLimit,
 		host:      host,
 		shelf:     shelf{holdLimit: holdLimit, leases: map[int64]*lease{}},
 		uploads:   fair.NewRoom(maxUploads),
@@ -72,7 +74,7 @@ func (s *Server) Served() int64 { return s.served.Load() }
 
 // Serve answers on listener until ctx ends. The handler is the server's own, or one around it.
 func (s *Server) Serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
-	server := &http.Server{Handler: handler, ReadTimeout: silenceLimit, IdleTimeout: silenceLimit, MaxHeaderBytes: 4 << 10, ConnContext: fair.WithConn}
+	server := &http.Server{Handler: handler, ReadTimeout: s.silence, IdleTimeout: s.silence, MaxHeaderBytes: 4 << 10, ConnContext: fair.WithConn}
 	go func() {
 		for wait.Sleep(ctx, 200*time.Millisecond) {
 			s.shelf.expire(time.Now())

@@ -19,7 +19,8 @@ func occupy(t *testing.T, address string, connections int, says string) {
 		socket, err := new(net.Dialer).DialContext(t.Context(), "tcp", address)
 		require.NoError(t, err)
 		t.Cleanup(func() { _ = socket.Close() })
-		_, _ = io.WriteString(socket, says)
+		require.NoError(t, socket.(*net.TCPConn).SetReadBuffer(1))
+		go io.WriteString(socket, says) //nolint:errcheck // the server may hang up
 	}
 }
 
@@ -30,18 +31,20 @@ func TestStrangersWhoHoldEveryPlaceGiveWay(t *testing.T) {
 		"with answers that they never read": func(c *chain) (int, string) {
 			roots := c.db.Checkpoints()[len(c.db.Checkpoints())-1].Roots
 			hashes := strings.Repeat(string(roots[1].Hash[:]), maxChunksAsked)
-			return maxUploads + 8, strings.Repeat(fmt.Sprintf(request, PathChunks, len(hashes), hashes), 2)
+			return maxUploads + 8, strings.Repeat(fmt.Sprintf(request, PathChunks, len(hashes), hashes), 32)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := newChain(t, 15)
+			c.silence = time.Hour
 			source := c.validator(nil)
 			count, says := occupants(c)
-			began := time.Now()
 			occupy(t, source.address, count, says)
+			for served := int64(-1); served < source.Served(); time.Sleep(time.Second) { // until their buffers are full
+				served = source.Served()
+			}
 			c.member(false).mustJoin(source)
-			require.Less(t, time.Since(began), silenceLimit, "it got in only when they timed out")
 		})
 	}
 }

@@ -2,6 +2,7 @@ package swarm
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -38,9 +39,10 @@ var testOptions = tree.Options{CheckpointInterval: interval, KeepRecent: 5}
 type chain struct {
 	heldFrom atomic.Int64 // the last height from which any member was asked to keep blocks
 
-	t      testing.TB
-	db     *tree.DB
-	random *rand.Rand
+	t       testing.TB
+	db      *tree.DB
+	random  *rand.Rand
+	silence time.Duration // if set, how long its servers bear with a client that stalls
 
 	mu      sync.Mutex
 	headers []*cmttypes.Header // from height 1
@@ -131,6 +133,7 @@ func (c *chain) member(validating bool) *member {
 	require.NoError(c.t, err)
 	m := &member{Server: NewServer(testChain, host{c, validating}, time.Hour), chain: c, address: listener.Addr().String(), dir: c.t.TempDir(), room: 1e9, progress: &Progress{}}
 	m.validating.Store(validating)
+	m.silence = cmp.Or(c.silence, m.silence)
 	honest := m.Handler()
 	go m.Serve(c.t.Context(), listener, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { //nolint:errcheck // it ends with the test
 		if meddle := m.meddle.Load(); meddle != nil {

@@ -129,3 +129,17 @@ func TestRefusingAForgedHeartbeatCostsTheSameForSetsOfAnySize(t *testing.T) {
 	}
 	require.InEpsilonSlice(t, costs(4), costs(40), 0.01)
 }
+
+func TestADutySaysWhetherTheChainCountsAValidator(t *testing.T) {
+	h := linked(t, newSet, types.Rules{})
+	standing := func(name string) [3]bool {
+		duty := h.duty(name)
+		return [3]bool{duty.Awaited, duty.Counted, duty.Unplanned}
+	}
+	require.Equal(t, [3]bool{true, false, false}, standing("new1"))
+	require.Equal(t, [3]bool{false, false, true}, standing("nobody"))
+	h.block(h.encode(h.heartbeat("new1", h.height-2)))
+	require.Equal(t, [3]bool{true, true, false}, standing("new1"))
+	h.blocks(20)
+	require.Equal(t, [3]bool{true, false, false}, standing("new1"), "its heartbeat has expired")
+}
