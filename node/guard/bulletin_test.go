@@ -27,6 +27,7 @@ func TestTheLargestBulletinFitsAndSurvivesTheWire(t *testing.T) {
 	long, signature := key(bytes.Repeat([]byte{0xff}, maxKeyBytes)), make([]byte, maxSignatureBytes)
 	b := bulletin{Asks: long, Height: math.MinInt64, Answers: long, Following: true, Missing: true, Unguarded: math.MinInt64}
 	c := callOf(keyNumber(0), math.MaxUint8, math.MinInt64, timeAt(0))
+	c.Heard = math.MinInt64
 	c.Signature, c.Warrant = signature, &warrant{[]byte(long), math.MinInt64, math.MinInt64, signature}
 	for range maxListed {
 		at := Position{math.MinInt64, math.MinInt32, math.MinInt8}

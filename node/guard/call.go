@@ -23,19 +23,22 @@ const (
 
 // A call is a validator's signed statement. It replaces any with an earlier time.
 type call struct {
-	Key       key       `json:"key"`
-	Height    int64     `json:"height"`
-	Says      statement `json:"says"`
-	Time      int64     `json:"time"`              // in nanoseconds since 1970
-	Warrant   *warrant  `json:"warrant,omitempty"` // names the key that signed, if that is not Key
-	Signature []byte    `json:"signature"`
+	Key    key       `json:"key"`
+	Height int64     `json:"height"`
+	Says   statement `json:"says"`
+	Time   int64     `json:"time"` // in nanoseconds since 1970
+	// Heard is the time of the latest question that the validator had heard. It shows that the call came after that, whatever its own clock says.
+	Heard     int64    `json:"heard,omitempty"`
+	Warrant   *warrant `json:"warrant,omitempty"` // names the key that signed, if that is not Key
+	Signature []byte   `json:"signature"`
 
 	from address // Key's
 }
 
 // signBytes can't be taken for a vote's or a proposal's, which begin with their length and then a field's tag.
 func (c call) signBytes(chainID string) []byte {
-	return fmt.Appendf(nil, "changeover roll call\nchain %q\nkey %X\nheight %d\nsays %d\ntime %d\n", chainID, c.Key, c.Height, c.Says, c.Time)
+	return fmt.Appendf(nil, "changeover roll call\nchain %q\nkey %X\nheight %d\nsays %d\ntime %d\nheard %d\n",
+		chainID, c.Key, c.Height, c.Says, c.Time, c.Heard)
 }
 
 func (c call) verify(chainID string) error {
@@ -70,12 +73,15 @@ func (v *voice) mute() bool {
 }
 
 // say returns a call if there is something new to say, or if it is time to say it again.
-func (v *voice) say(says statement, now view, tick int) (call, bool) {
+func (v *voice) say(says statement, now view, heard int64, tick int) (call, bool) {
 	unchanged := says == v.last.Says && (says == 0 || now.Height == v.last.Height && tick < v.lastAt+renewTicks)
 	if unchanged || v.mute() {
 		return call{}, false
 	}
-	c := call{Key: v.self, Height: now.Height, Says: says, Time: max(now.Now.UnixNano(), v.last.Time+1), Warrant: v.warrant, from: addressOf(v.pub)}
+	c := call{
+		Key: v.self, Height: now.Height, Says: says, Time: max(now.Now.UnixNano(), v.last.Time+1), Heard: heard,
+		Warrant: v.warrant, from: addressOf(v.pub),
+	}
 	var err error
 	if c.Signature, err = v.key.Sign(c.signBytes(v.chainID)); err != nil {
 		return call{}, false

@@ -31,7 +31,7 @@ func (j *judge) listen(v view, heard map[string]bulletin) map[string]error {
 // the whole roll, the others what is new in it, and one that has yet to speak nothing of it.
 func (j *judge) tell(own bulletin, heard map[string]bulletin) map[string]bulletin {
 	news, whole := j.digest(own, newsTicks), j.digest(own, callTicks)
-	maps.DeleteFunc(j.met, func(peer string, _ int) bool { return !heard[peer].spoken() })
+	maps.DeleteFunc(j.met, func(peer string, _ int) bool { _, connected := heard[peer]; return !connected })
 	told := make(map[string]bulletin, len(heard))
 	for peer, theirs := range heard {
 		if theirs.spoken() && j.met[peer] == 0 {

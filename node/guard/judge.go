@@ -149,7 +149,7 @@ func (j *judge) tick(v view, heard map[string]bulletin) (map[string]bulletin, ma
 	j.recall(v)
 
 	says, own := j.statement(v, heard)
-	if c, said := j.voice.say(says, v, j.age); said {
+	if c, said := j.voice.say(says, v, j.roll.lastQuestion(j.age), j.age); said {
 		j.roll[j.address] = entry{c, j.age}
 	}
 	j.weigh(v, says, heard)

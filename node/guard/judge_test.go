@@ -21,6 +21,7 @@ type hearing struct {
 	height int64
 	// stranger, if set, makes the bulletin of a peer that is no neighbour.
 	stranger func() bulletin
+	told     map[string]bulletin
 }
 
 func keyNumber(i int) ed25519.PrivKey { return ed25519.GenPrivKeyFromSecret([]byte{byte(i)}) }
@@ -34,7 +35,7 @@ func judgeOf(t testing.TB, signer ed25519.PrivKey, remembered Position, neighbou
 
 func callOf(signer ed25519.PrivKey, says statement, height int64, at time.Time) call {
 	k, _ := keyOf(signer.PubKey())
-	c, _ := (&voice{chainID: simChain, self: k, pub: signer.PubKey(), key: signer}).say(says, view{Height: height, Now: at}, 0)
+	c, _ := (&voice{chainID: simChain, self: k, pub: signer.PubKey(), key: signer}).say(says, view{Height: height, Now: at}, 0, 0)
 	return c
 }
 
@@ -69,7 +70,7 @@ func (h *hearing) pass(ticks int) {
 		if h.stranger != nil {
 			heard["a stranger"] = h.stranger()
 		}
-		h.tick(h.view, heard)
+		h.told, _ = h.tick(h.view, heard)
 	}
 }
 
@@ -257,4 +258,21 @@ func TestAnOverrideNamesThePositionAndLiftsOneDoubt(t *testing.T) {
 	h.pass(1)
 	require.Error(t, h.permit(Position{11, 0, stepPrecommit}))
 	require.ErrorContains(t, h.override(h.view, order{"11/0/2", h.view.Now}), "only at height 10")
+}
+
+func TestAnAnswerToOurCallIsFreshWhateverTheClocksSay(t *testing.T) {
+	h := newHearing(t, Position{})
+	h.say(present, 1, 2, 3)
+	slow := judgeOf(t, keyNumber(4), Position{})
+	slow.standing = sure
+	var ours, theirs map[string]bulletin
+	for range 2 * settleTicks {
+		behind := h.view
+		behind.Now, behind.Started = h.view.Now.Add(-maxSkew/2), timeAt(0).Add(-time.Hour)
+		theirs, _ = slow.tick(behind, map[string]bulletin{"us": ours["a stranger"]})
+		h.stranger = func() bulletin { return theirs["us"] }
+		h.pass(1)
+		ours = h.told
+	}
+	require.NoError(t, h.permit(prevote))
 }

@@ -51,11 +51,18 @@ func (r roll) hear(chainID string, heard map[string]bulletin, wanted func(addres
 func (r roll) who(says statement, since time.Time, tick int) map[address]call {
 	callers := map[address]call{}
 	for from, e := range r {
-		if e.Says&says == says && !e.lapsed(tick) && time.Unix(0, e.Time).After(since) {
+		if e.Says&says == says && !e.lapsed(tick) && time.Unix(0, max(e.Time, e.Heard)).After(since) {
 			callers[from] = e.call
 		}
 	}
 	return callers
+}
+
+func (r roll) lastQuestion(tick int) (asked int64) {
+	for _, c := range r.who(asking, time.Time{}, tick) {
+		asked = max(asked, c.Time)
+	}
+	return asked
 }
 
 // An offer is something signed, as a peer sent it, and not yet verified.

@@ -22,6 +22,7 @@ type secondCall struct {
 	Height    int64  `json:"height"`
 	Says      int    `json:"says"`
 	Time      int64  `json:"time"`
+	Heard     int64  `json:"heard,omitempty"`
 	Signature []byte `json:"signature"`
 }
 
