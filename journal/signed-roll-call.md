@@ -49,6 +49,8 @@ and an RPC route could be reached by strangers.
 - The simulation's liars now forge calls and play recordings back. In 1,000 worlds no key signed twice, and none was stuck with under a third lost.
 - In a rehearsal of 4 + 4 validators behind sentries, with six strangers attacking the guard, the swarm and the archive, the whole new set
   was killed for 3 s. The longest gap between blocks was 5.7 s. That is one run, on a busy machine.
+- `BenchmarkATickAsASetRestarts`: while all of 180 validators ask at once, a sentry with 50 peers spends 27 ms of each 100 ms tick, and sends each
+  peer 260 KB a second. That lasts for the seconds of a restart. While nobody is in doubt nothing is sent.
 
 **A wrong guess.** At adoption we first excused a remote signer only for signatures at decided heights. The test then hung on one run
 of two: a node that is simply stopped has often voted at the next height. It now always stops a node so, and the guard excuses that vote
@@ -61,4 +63,5 @@ too if the consensus log, which holds the lock, is still there.
   It waits for fresh votes from a quorum, or for an override. So such a stall may need an operator though under a third forgot.
 - A node passes on only the calls of keys that it knows. A relay that was rolled back to before a validator joined does not relay for it.
 - A warrant does not expire. Whoever steals that node's p2p key can speak for the validator in roll calls, though never vote.
-- The roll call has not been run with more than a handful of validators since it was signed.
+- A validator whose clock is ahead, by ten minutes at most, makes calls look fresh for that long.
+- On real nodes the signed roll call has been run only with a handful of validators.
