@@ -58,6 +58,7 @@ func requireEachToFail(t *testing.T, read func() (*specimen, error), doctorings 
 			t.Parallel()
 			s := copyOf(t, read)
 			d.doctor(s)
+			require.Empty(t, s.unreal(), "no rehearsal has written the like")
 			violations := s.audit().Violations()
 			require.True(t, slices.ContainsFunc(violations, func(v Violation) bool {
 				return v.Check == d.check && strings.Contains(v.Evidence, d.saying)

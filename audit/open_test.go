@@ -69,9 +69,6 @@ var openDoctorings = []doctoring{
 		handTo(s, shed(s, 1))
 	}},
 	{"a refused payment made", "6.5", "sent once and refused with code 32", []string{"1.11"}, refusePayment},
-	{"a refusal that a wallet took for a yes", "6.5", "sent once and refused with code 32", nil, func(s *specimen) {
-		answer(s, record.Attempt{Reply: record.Refused, Code: 32})
-	}},
 	{"a fixed wallet's reply unrecorded", "6.5", "lacks the reply", nil, func(s *specimen) {
 		payment, sent := s.payment()
 		sent.Tx = &record.Tx{Bytes: sent.Tx.Bytes, Due: sent.Tx.Due, Fixed: true}
@@ -318,13 +315,25 @@ func TestAnAttackExcusesNothing(t *testing.T) {
 }
 
 func TestOnlyALostDiskExcusesLostHistory(t *testing.T) {
-	for verb, excused := range map[string]bool{"wipe": true, "corrupt": true, "kill": false, "partition": false} {
+	for name, c := range map[string]struct {
+		verb, flipped string
+		excused       bool
+	}{
+		"wiped":                   {"wipe", "", true},
+		"its block store damaged": {"corrupt", "blockstore.db/000001.log", true},
+		"only its index damaged":  {"corrupt", "index.db/000001.log", false},
+		"killed":                  {"kill", "", false},
+		"cut off":                 {"partition", "", false},
+	} {
 		s := newSpecimen(t)
 		s.manifest.KeepBlocks = 0
 		discardFirstBlock(s)
 		s.drop(func(e record.Entry) bool { return e.Node == "old0" && e.Unserved != nil && e.Unserved.Height > 1 })
-		s.inject(verb, []string{"old0"}, s.truth.End().Add(-5*time.Second), time.Second)
-		require.Equal(t, excused, !s.failsSaying("6.8", "old0 no longer serves"), verb)
+		s.inject(c.verb, []string{"old0"}, s.truth.End().Add(-5*time.Second), time.Second)
+		if c.flipped != "" {
+			s.entries[len(s.entries)-1].Fault.Flipped = map[string][]string{"old0": {c.flipped}}
+		}
+		require.Equal(t, c.excused, !s.failsSaying("6.8", "old0 no longer serves"), name)
 	}
 }
 

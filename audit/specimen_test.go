@@ -32,6 +32,11 @@ type specimen struct {
 var (
 	original      = sync.OnceValues(func() (*specimen, error) { return readSpecimen("testdata/record.zip") })
 	originalRoute = sync.OnceValues(func() (*specimen, error) { return readSpecimen("testdata/route.zip") })
+	troubled      = sync.OnceValues(func() (*specimen, error) { return readSpecimen("testdata/troubled.zip") })
+	broken        = sync.OnceValues(func() (*specimen, error) { return readSpecimen("testdata/broken.zip") })
+	refusing      = sync.OnceValues(func() (*specimen, error) { return readSpecimen("testdata/refusing.zip") })
+
+	specimens = []func() (*specimen, error){original, originalRoute, troubled, broken, refusing}
 )
 
 func readSpecimen(path string) (*specimen, error) {

@@ -12,6 +12,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"changeover/audit/record"
 )
 
 // bug is one change to the product's source. It is laid over the tree by the
@@ -49,6 +51,24 @@ var bugs = []bug{
 	link.Validators, link.UpdateId =`,
 		caughtBy: "5.3",
 	},
+	{
+		scenario: "refused-but-kept",
+		file:     "node/fast/broadcast.go",
+		sound:    "Code: judged.Code,",
+		wrong:    "Code: max(judged.Code, uint32(tx.Hash()[0]/240)*32),", // one in sixteen
+		caughtBy: "6.5",
+	},
+	{
+		scenario: "accepted-but-dropped",
+		file:     "node/fast/broadcast.go",
+		sound:    "		judged, err := m.judgeTx(",
+		wrong: `		if tx.Hash()[0] >= 240 && time.Now().Unix()%4 == 0 {
+			verdicts = append(verdicts, func() (*coretypes.ResultBroadcastTx, error) { return &coretypes.ResultBroadcastTx{Hash: tx.Hash()}, nil })
+			continue
+		}
+		judged, err := m.judgeTx(`,
+		caughtBy: "6.6",
+	},
 }
 
 func TestARehearsalCatchesAPlantedBug(t *testing.T) {
@@ -61,6 +81,8 @@ func TestARehearsalCatchesAPlantedBug(t *testing.T) {
 		t.Run(b.scenario+"/with it", func(t *testing.T) {
 			t.Parallel()
 			r := rehearseWith(t, b.build(t), path)
+			// With -artifacts this is kept, and can become one of the audit's specimens.
+			require.NoError(t, os.CopyFS(record.Dir(t.ArtifactDir()), os.DirFS(record.Dir(r.Dir))))
 			require.Equal(t, 1, r.Exit)
 			require.Contains(t, fmt.Sprintf("%s", r.Audit.Violations), `"check": "`+b.caughtBy)
 		})

@@ -84,6 +84,7 @@ One entry for each decision: the problem, what was tried, the figures, and what 
 - [When a live check is excused](audit-excuses.md)
 - [What a pass could hide](what-a-pass-hid.md)
 - [Would a rehearsal notice?](planted-bugs.md)
+- [Checks that can fail](checks-that-can-fail.md)
 - [Fifty random seeds](random-seeds.md)
 - [A review of the code that holds money](code-review.md)
 - [A review by someone who wrote none of it](independent-review.md)

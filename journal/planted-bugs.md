@@ -36,3 +36,8 @@ messages would have let it out.
 
 It is read when a node that may lose its disk is killed, and at the end. Votes in a log that the node itself has set aside
 as damaged are still missed.
+
+## Two more, for wallets
+
+A node that answers one payment in sixteen with code 32, and keeps it, fails 1.11 and 6.5. One that says yes to a few payments, and drops them, fails 6.6.
+[Why they were added](checks-that-can-fail.md).

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -14,6 +15,7 @@ type Fault struct {
 	Nodes        []string
 	Began, Ended time.Time // zero if it did not
 	Error        string
+	Flipped      map[string][]string // by node: the files that it corrupted
 }
 
 // The verbs of faults, by what they do to those whom they hold.
@@ -34,6 +36,7 @@ func (r *Run) addFault(e record.Entry) {
 	if len(e.Fault.Nodes) > 0 {
 		fault.Nodes = e.Fault.Nodes
 	}
+	maps.Copy(fault.Flipped, e.Fault.Flipped) // each machine tells of its own nodes
 	switch {
 	case e.Fault.Error != "":
 		fault.Error = e.Fault.Error

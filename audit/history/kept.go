@@ -2,6 +2,7 @@ package history
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"changeover/audit/record"
@@ -25,7 +26,7 @@ func (r *Run) keptBelow(tip int64) int64 {
 func (r *Run) Held(node string, t time.Time) (heights []int64) {
 	var since time.Time
 	for _, fault := range r.Faults {
-		if span := fault.Span(); fault.LosesDisks() && slices.Contains(fault.Nodes, node) && span.From.Before(Never) {
+		if span := fault.Span(); fault.destroysBlocksOf(node) && span.From.Before(Never) {
 			since = Latest(since, span.To)
 		}
 	}
@@ -36,6 +37,15 @@ func (r *Run) Held(node string, t time.Time) (heights []int64) {
 	}
 	slices.Sort(heights)
 	return slices.Compact(heights)
+}
+
+// destroysBlocksOf is false of a corrupt that is known to have spared CometBFT's stores of blocks and results.
+func (f *Fault) destroysBlocksOf(node string) bool {
+	flipped, known := f.Flipped[node]
+	holdsBlocks := func(path string) bool {
+		return strings.Contains(path, "blockstore.db/") || strings.Contains(path, "state.db/")
+	}
+	return f.LosesDisks() && slices.Contains(f.Nodes, node) && (!known || slices.ContainsFunc(flipped, holdsBlocks))
 }
 
 // MustKeep lists those of the heights that a node held by t which it must still have a while later.

@@ -104,7 +104,7 @@ func newRun(manifest *record.Manifest) (*Run, error) {
 		}
 	}
 	for _, planned := range manifest.Faults {
-		r.Faults = append(r.Faults, &Fault{PlannedFault: planned})
+		r.Faults = append(r.Faults, &Fault{PlannedFault: planned, Flipped: map[string][]string{}})
 	}
 	return r, nil
 }

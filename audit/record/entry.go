@@ -201,6 +201,8 @@ type Fault struct {
 	Nodes []string // the nodes, relayers or couriers that it holds
 	Ended bool     // false when it begins; true once it has been undone
 	Error string   // why it could not be carried out
+
+	Flipped map[string][]string // at the end of a corrupt: by node, the files of its data folder that were damaged
 }
 
 // An Attack is how often the stranger that the entry's Node names has delivered one of its attacks, since it last

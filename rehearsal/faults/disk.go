@@ -105,19 +105,20 @@ func copyFile(from, to string) error {
 
 // corrupt flips bytes in about half of the data files. Damage to all would
 // always show as the node starts, and the damage found later is the harder test.
-func (d disk) corrupt(random *rand.Rand) error {
+func (d disk) corrupt(random *rand.Rand) (flipped []string, _ error) {
 	const mostFiles = 64
 	files, err := d.dataFiles()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	random.Shuffle(len(files), func(i, j int) { files[i], files[j] = files[j], files[i] })
 	for _, path := range files[:min((len(files)+1)/2, mostFiles)] {
 		if err := flipBytes(path, random); err != nil {
-			return err
+			return nil, err
 		}
+		flipped = append(flipped, filepath.ToSlash(strings.TrimPrefix(path, d.data()+string(filepath.Separator))))
 	}
-	return nil
+	return flipped, nil
 }
 
 func (d disk) dataFiles() (files []string, err error) {

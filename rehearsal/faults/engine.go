@@ -223,7 +223,7 @@ func (e *Engine) carryOut(ctx context.Context, i int, sighted time.Time, names [
 	if err != nil {
 		e.fail(i, names, err)
 	} else {
-		e.report(record.Fault{Index: i, Nodes: names, Ended: true})
+		e.report(record.Fault{Index: i, Nodes: names, Ended: true, Flipped: e.flippedBy(i, names)})
 	}
 	e.setState(i, state{begun: true})
 }
@@ -300,6 +300,20 @@ func (e *Engine) each(names []string, act func(*target) error) error {
 	}
 	acting.Wait()
 	return errors.Join(errs...)
+}
+
+// flippedBy lets the audit tell what a fault destroyed from what a node then threw away.
+func (e *Engine) flippedBy(i int, names []string) map[string][]string {
+	if e.Faults[i].Do != scenario.Corrupt {
+		return nil
+	}
+	files := map[string][]string{}
+	for _, name := range names {
+		if t := e.targets[name]; t != nil {
+			files[name] = t.flippedBy(i)
+		}
+	}
+	return files
 }
 
 func (e *Engine) report(f record.Fault) {

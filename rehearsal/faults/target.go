@@ -23,14 +23,16 @@ type target struct {
 	launched  bool
 	actual    condition
 	corrupted bool
+	flipped   map[int][]string // by fault: the files that it damaged
 }
 
 func newTarget(p *layout.Process, network Network) *target {
 	return &target{
 		Process: p, network: network,
-		disk:   disk{home: network.Home(p), stock: p.Role == layout.HubNode || p.Role == layout.LinkNode},
-		holds:  map[int]scenario.Fault{},
-		actual: condition{down: true},
+		disk:    disk{home: network.Home(p), stock: p.Role == layout.HubNode || p.Role == layout.LinkNode},
+		holds:   map[int]scenario.Fault{},
+		flipped: map[int][]string{},
+		actual:  condition{down: true},
 	}
 }
 
@@ -65,9 +67,17 @@ func (t *target) hold(index int, f scenario.Fault, random *rand.Rand) error {
 		return t.disk.rollBack()
 	case scenario.Corrupt:
 		t.corrupted = true
-		return t.disk.corrupt(random)
+		flipped, err := t.disk.corrupt(random)
+		t.flipped[index] = flipped
+		return err
 	}
 	return nil
+}
+
+func (t *target) flippedBy(index int) []string {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.flipped[index]
 }
 
 func (t *target) release(index int) error {

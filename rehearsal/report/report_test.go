@@ -21,8 +21,10 @@ import (
 func noApplication(string) (abci.Application, error) { return nil, errors.New("no <application>") }
 
 // conclude reports on the audit's specimen. With no application to replay on, 1.9 fails, and nothing else.
-func conclude(t *testing.T) (report *Report, out string) {
-	specimen, err := zip.OpenReader("../../audit/testdata/record.zip")
+func conclude(t *testing.T) (report *Report, out string) { return concludeOn(t, "record") }
+
+func concludeOn(t *testing.T, name string) (report *Report, out string) {
+	specimen, err := zip.OpenReader("../../audit/testdata/" + name + ".zip")
 	require.NoError(t, err)
 	defer specimen.Close()
 	out = t.TempDir()
@@ -68,6 +70,60 @@ func TestTheFiguresAreThoseOfTheRun(t *testing.T) {
 	require.InDelta(t, 0.5, *r.BlockGap.Handoff, 0.1)
 	require.Equal(t, r.Packets.Sent, r.Packets.Received+r.Packets.Refunded)
 	require.Equal(t, r.Links.Total, r.Links.Following)
+}
+
+// The expected figures are counted here from the clients' own entries, where the report goes by the verified blocks.
+func TestFixedWalletsAndAttacksHaveTheirOwnFigures(t *testing.T) {
+	r, out := concludeOn(t, "troubled")
+	replies, saved, isFixed := map[record.Hash]record.Reply{}, map[record.Hash]bool{}, map[record.Hash]bool{}
+	for e, err := range record.Entries(record.Dir(out)) {
+		require.NoError(t, err)
+		switch {
+		case e.Tx != nil && e.Tx.Fixed:
+			isFixed[record.HashOf(e.Tx.Bytes)] = true
+		case e.Attempt != nil:
+			replies[e.Attempt.Tx] = e.Attempt.Reply
+		case e.Saved != nil:
+			saved[e.Saved.Tx] = true
+		}
+	}
+	want := Fixed{Sent: len(isFixed)}
+	for hash := range isFixed {
+		if replies[hash] != record.Accepted {
+			want.Errors++
+		} else if !saved[hash] {
+			want.AcceptedButLost++
+		}
+	}
+	require.Positive(t, want.AcceptedButLost, "its nodes are standard ones, and were all killed")
+	require.Equal(t, want, r.Payments.Fixed)
+	require.Equal(t, []int{423, 423, 0, 6}, []int{r.Payments.Offered, r.Payments.Saved, r.Payments.Lost, r.Payments.Resent})
+	// The attack fell into the wait for the killed nodes.
+	require.Equal(t, r.BlockGap.Max, r.BlockGap.UnderAttack)
+	require.InDelta(t, 1, *r.BlockGap.BeforeAttack, 0.1)
+}
+
+func TestAnErrorForAPaymentThatIsThenSavedIsCounted(t *testing.T) {
+	before, out := concludeOn(t, "troubled")
+	run, err := history.Load(record.Dir(out))
+	require.NoError(t, err)
+	saved := run.Payments[slices.IndexFunc(run.Payments, func(p *history.Payment) bool { return p.Height != 0 })]
+	doctored, err := history.Build(run.Manifest, func(yield func(record.Entry, error) bool) {
+		for e, err := range record.Entries(record.Dir(out)) {
+			if e.Tx != nil && record.HashOf(e.Tx.Bytes) == saved.Hashes[0] {
+				e.Tx.Fixed = true
+			} else if e.Attempt != nil && e.Attempt.Tx == saved.Hashes[0] {
+				e.Attempt.Reply = record.NoReply
+			}
+			if !yield(e, err) {
+				return
+			}
+		}
+	})
+	require.NoError(t, err)
+	want := before.Payments.Fixed
+	want.Sent, want.Errors, want.ErrorsButSaved = want.Sent+1, want.Errors+1, 1
+	require.Equal(t, want, fixed(doctored))
 }
 
 func TestAViolationShowsInEveryForm(t *testing.T) {
