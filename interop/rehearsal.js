@@ -11,6 +11,9 @@ import { GasPrice, SigningStargateClient } from "@cosmjs/stargate";
 
 const root = join(import.meta.dirname, "..");
 
+// "standard", "fast" or "mixed". Without it the scenario decides.
+const kind = process.env.CHANGEOVER_NODE;
+
 /** Starts the changeover tool, and stops it when the test ends. Its output goes to a log. */
 export function changeover(t, log, ...args) {
   const child = spawn(join(root, "bin", "changeover"), args, { cwd: root });
@@ -26,7 +29,7 @@ export function changeover(t, log, ...args) {
 export async function rehearse(t, name) {
   const out = join(root, "out", "interop", name);
   await rm(out, { recursive: true, force: true });
-  return start(t, join(import.meta.dirname, "scenarios", `${name}.toml`), out);
+  return start(t, join(import.meta.dirname, "scenarios", `${name}.toml`), out, kind ? ["--set", `chain.node=${kind}`] : []);
 }
 
 /** Starts any rehearsal, in a folder that no other has used. */

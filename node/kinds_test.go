@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"slices"
 	"testing"
+	"time"
 
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/pelletier/go-toml/v2"
@@ -83,6 +84,7 @@ func TestWhatCannotWorkIsRefusedAtTheStart(t *testing.T) {
 	refused := func(reason string) {
 		t.Helper()
 		start(p)
+		require.Eventually(t, func() bool { return len(p.exited) > 0 }, patience, 25*time.Millisecond)
 		require.Error(t, <-p.exited)
 		p.cmd = nil
 		require.NotEmpty(t, p.logLines(reason))

@@ -7,7 +7,9 @@ import (
 	"github.com/cometbft/cometbft/mempool"
 	"github.com/cometbft/cometbft/p2p"
 	mempoolproto "github.com/cometbft/cometbft/proto/tendermint/mempool"
+	cmttypes "github.com/cometbft/cometbft/types"
 
+	"changeover/internal/recent"
 	"changeover/node/fair"
 )
 
@@ -56,14 +58,19 @@ func (l line) client() (done func()) {
 // linedReactor is CometBFT's mempool reactor.
 type linedReactor struct {
 	*mempool.Reactor
-	line   line
-	listed func(p2p.ID) bool
+	line     line
+	listed   func(p2p.ID) bool
+	admitted *recent.Set[cmttypes.TxKey]
 }
 
 // Receive lines a stranger up for each transaction, since one message may have thousands.
 func (r linedReactor) Receive(e p2p.Envelope) {
 	message, isTxs := e.Message.(*mempoolproto.Txs)
-	if !isTxs || len(message.Txs) == 0 || r.listed(e.Src.ID()) {
+	if !isTxs || len(message.Txs) == 0 || r.isCopy(message) {
+		r.Reactor.Receive(e)
+		return
+	}
+	if r.listed(e.Src.ID()) {
 		defer r.line.peer()()
 		r.Reactor.Receive(e)
 		return
@@ -77,4 +84,9 @@ func (r linedReactor) Receive(e p2p.Envelope) {
 func (r linedReactor) receiveFromStranger(e p2p.Envelope) {
 	defer r.line.stranger(fair.ClientAt(e.Src.RemoteAddr().String()))()
 	r.Reactor.Receive(e)
+}
+
+// isCopy spares the line most messages: each transaction comes from every peer, and only the first is checked.
+func (r linedReactor) isCopy(message *mempoolproto.Txs) bool {
+	return len(message.Txs) == 1 && r.admitted.Has(cmttypes.Tx(message.Txs[0]).Key())
 }

@@ -134,9 +134,18 @@ func (p *process) useStore(store node.StoreKind) {
 	require.NoError(p.t, os.WriteFile(p.path("config", "app.toml"), []byte("[changeover]\nstore = '"+store+"'\nswarm-port = 0\n"), 0o600))
 }
 
+// writeConfig puts in the mempool's type, which CometBFT's template leaves at its default.
+func (p *process) writeConfig() {
+	path := p.path("config", "config.toml")
+	cmtconfig.WriteConfigFile(path, p.config)
+	text, err := os.ReadFile(path)
+	require.NoError(p.t, err)
+	require.NoError(p.t, os.WriteFile(path, []byte(strings.Replace(string(text), `type = "flood"`, fmt.Sprintf("type = %q", p.config.Mempool.Type), 1)), 0o600))
+}
+
 func start(nodes ...*process) {
 	for _, p := range nodes {
-		cmtconfig.WriteConfigFile(p.path("config", "config.toml"), p.config)
+		p.writeConfig()
 		log, err := os.OpenFile(p.path("log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
 		require.NoError(p.t, err)
 		p.cmd = exec.Command(os.Args[0], "start", "--home", p.config.RootDir, "--log_no_color", "--grpc.address", p.grpc,

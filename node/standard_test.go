@@ -63,6 +63,13 @@ func TestHeartbeatsGetThroughWhateverTheSettings(t *testing.T) {
 			p.configure(fast.Switches(false), 100)
 			params.ABCI.VoteExtensionsEnableHeight, params.Block.MaxGas = 1, 10_000_000
 		},
+		"fast nodes with no broadcast, and vote extensions": func(p *process, params *cmttypes.ConsensusParams) {
+			if p.kind != stockDaemon {
+				p.configure(fast.Switches(true), -1)
+				p.config.Mempool.Broadcast = false
+			}
+			params.ABCI.VoteExtensionsEnableHeight = 1
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			nodes := newNetwork(t, 1, 2)

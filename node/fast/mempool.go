@@ -13,6 +13,7 @@ import (
 	cmtconfig "github.com/cometbft/cometbft/config"
 	cmtmempool "github.com/cometbft/cometbft/mempool"
 	"github.com/cometbft/cometbft/p2p"
+	mempoolproto "github.com/cometbft/cometbft/proto/tendermint/mempool"
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/cosmos/cosmos-sdk/baseapp"
 	sdkmempool "github.com/cosmos/cosmos-sdk/types/mempool"
@@ -107,7 +108,11 @@ func (m *fastMempool) Admitted(key cmttypes.TxKey) bool {
 
 func (m *fastMempool) MayHaveRun(tx []byte) bool { return m.pool.MayHaveRun(tx) }
 
+// SubmitHeartbeat sends the validator's own even if broadcast is turned off, or the chain would never count it.
 func (m *fastMempool) SubmitHeartbeat(tx []byte) error {
+	if !m.Comet.Config().Mempool.Broadcast {
+		m.Comet.Switch().Broadcast(p2p.Envelope{ChannelID: cmtmempool.MempoolChannel, Message: &mempoolproto.Txs{Txs: [][]byte{tx}}})
+	}
 	if err := m.pool.Submit(tx); !errors.Is(err, cmtmempool.ErrTxInCache) {
 		return err
 	}
