@@ -32,6 +32,9 @@ The first version passed the node's tests, and failed in `rough.toml` on a machi
 each block restarted two to five times each. They left block sync though proven behind, as soon as they had reached another laggard, or their reports were over four seconds
 old, or the proof took over 3 s to come again after the restart. Now a proof alone keeps a node in block sync, and is carried across its restart.
 
+That cure had a flaw of its own. Under attack a node trailed the tip by two blocks, each new block proved it behind once more, and each proof renewed
+the wait for the strangers' claims. A node that listed no peers stayed in block sync for 150 blocks, having had 20 to fetch. Now claims are awaited only while the last block is old.
+
 ## What was removed
 
 The gossip about who was waiting for the next block, with its channel. It was unsigned, and a search now waits for the block instead. The attack on it went too.
@@ -39,7 +42,7 @@ The gossip about who was waiting for the next block, with its channel. It was un
 ## Seen
 
 With 24 strangers claiming a million, a validator stays `ready` through a stall, and never restarts. Killed and started again, it waits 3 s for proof that
-does not come, and then signs. The same test fails on the code before.
+does not come, and then signs: 9.7 s and 12.1 s after the start, in two runs on a machine with three to eight times more work than cores. The same test fails on the code before.
 
 ## Stale answers
 

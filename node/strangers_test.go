@@ -32,8 +32,7 @@ func (c *claimant) Receive(e p2p.Envelope) {
 }
 
 // besiege keeps 24 claimants connected to a node, however often they are dropped or it restarts.
-func (p *process) besiege() {
-	chainID := p.chainID()
+func (p *process) besiege(chainID string) {
 	target, err := p2p.NewNetAddressString(p2p.IDAddressString(p.id, p.config.P2P.ListenAddress))
 	require.NoError(p.t, err)
 	for range 24 {
@@ -62,7 +61,7 @@ func TestClaimsOfHeightMoveNothing(t *testing.T) {
 	witness, victim := nodes[0], nodes[3]
 	start(nodes...)
 	victim.awaitReady(3)
-	victim.besiege()
+	victim.besiege(victim.chainID())
 	victim.await("meet the strangers", func() bool {
 		info, err := victim.NetInfo(t.Context())
 		return err == nil && info.NPeers == 3+24
@@ -90,4 +89,18 @@ func TestClaimsOfHeightMoveNothing(t *testing.T) {
 	start(victim)
 	victim.awaitSignature(witness)
 	require.Empty(t, victim.logLines("Restarting"))
+}
+
+func TestANodeThatListsNoPeersSyncsAmongStrangers(t *testing.T) {
+	nodes := newNetwork(t, 1, 1)
+	validator, latecomer := nodes[0], nodes[1]
+	latecomer.config.P2P.PersistentPeers, latecomer.config.StateSync.RPCServers = "", nil
+	validator.config.Consensus.TimeoutCommit *= 4
+	start(validator)
+	validator.awaitReady(20)
+	latecomer.besiege(validator.chainID())
+	start(latecomer)
+	latecomer.awaitReady(validator.status().Height)
+	require.Empty(t, latecomer.logLines("Restarting"))
+	t.Log(latecomer.logLines("Time to switch"))
 }

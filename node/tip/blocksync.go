@@ -44,13 +44,21 @@ func (finisher) ID() p2p.ID { return "nobody-is-ahead" }
 // beyondConsensus reports whether a height is too far to leave to consensus. Block sync finishes two blocks short of the highest claim.
 func (v View) beyondConsensus(height int64) bool { return height > v.Height+2 }
 
-// needsBlockSync counts old reports too, since a node that is short of CPU has no others.
+// needsBlockSync waits for claims to be proven only while the last block is old: near the tip, each new block
+// would renew the wait. It counts old reports too, since a node that is short of CPU has no others.
 func (v View) needsBlockSync() bool {
 	return v.beyondConsensus(v.Proven) ||
-		v.awaitsProof() && slices.ContainsFunc(v.Peers, func(claim Report) bool { return v.beyondConsensus(claim.Height) })
+		v.Slow() && v.awaitsProof() && slices.ContainsFunc(v.Peers, func(claim Report) bool { return v.beyondConsensus(claim.Height) })
 }
 
-// steerBlockSync lets block sync know only of peers whose heights lead it to the same conclusion as the proofs do.
+// mayTell keeps from block sync a claim that would hold it when it is not needed, or end it while the node is proven behind.
+func (v View) mayTell(claim Report, needed bool) bool {
+	if v.beyondConsensus(claim.Height) {
+		return needed
+	}
+	return !needed || !v.beyondConsensus(v.Proven)
+}
+
 func (r *Reactor) steerBlockSync(v View) {
 	needed := v.needsBlockSync() && v.Now.Sub(r.sync.starved) > restAfterStarving
 	r.sync.listedServe = false
@@ -61,7 +69,7 @@ func (r *Reactor) steerBlockSync(v View) {
 	}
 	var anyone p2p.Peer
 	for peer, state := range r.peers {
-		if state.delivered && (state.report.Listed || !r.sync.listedServe) && needed == v.beyondConsensus(state.report.Height) {
+		if state.delivered && (state.report.Listed || !r.sync.listedServe) && v.mayTell(state.report, needed) {
 			r.admit(peer, state)
 		} else {
 			r.dismiss(peer, state)

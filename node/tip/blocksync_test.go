@@ -18,6 +18,7 @@ func TestWhenBlockSyncIsNeeded(t *testing.T) {
 		"nobody is ahead":                   {at(old, 100, 102), false},
 		"a claim may yet be proven":         {at(old, 100, 500), true},
 		"though the report was slow":        {slow, true},
+		"blocks come on time":               {at(time.Second, 102, 9999), false},
 		"it was not":                        {later(at(old, 100, 9999), 0), false},
 		"it was":                            {later(at(old, 100, 500), 498), true},
 		"only other laggards are connected": {later(at(old, 101), 498), true},
@@ -25,6 +26,15 @@ func TestWhenBlockSyncIsNeeded(t *testing.T) {
 	} {
 		require.Equal(t, test.needed, test.view.needsBlockSync(), name)
 	}
+}
+
+func TestOnlyAPeerAtTheTipEndsBlockSync(t *testing.T) {
+	near, far := Report{Height: 102}, Report{Height: 9999}
+	unproven, behind := at(time.Minute), later(at(time.Minute), 498)
+	require.True(t, unproven.mayTell(near, true), "or strangers' claims would keep the node two blocks behind for ever")
+	require.False(t, behind.mayTell(near, true))
+	require.True(t, behind.mayTell(far, true))
+	require.False(t, unproven.mayTell(far, false))
 }
 
 func TestBlockSyncIsGivenUpOnlyIfStrangersStarveIt(t *testing.T) {
