@@ -33,7 +33,7 @@ each block restarted two to five times each. They left block sync though proven 
 old, or the proof took over 3 s to come again after the restart. Now a proof alone keeps a node in block sync, and is carried across its restart.
 
 That cure had a flaw of its own. Under attack a node trailed the tip by two blocks, each new block proved it behind once more, and each proof renewed
-the wait for the strangers' claims. A node that listed no peers stayed in block sync for 150 blocks, having had 20 to fetch. Now claims are awaited only while the last block is old.
+the wait for the strangers' claims. A node that listed no peers stayed in block sync for 150 blocks, having had 20 to fetch. Now claims are awaited only while the last block is old, and it left by block 37 in three runs of three.
 
 ## What was removed
 
