@@ -4,12 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/cometbft/cometbft/mempool"
-	"github.com/cometbft/cometbft/p2p"
-	mempoolproto "github.com/cometbft/cometbft/proto/tendermint/mempool"
-	cmttypes "github.com/cometbft/cometbft/types"
-
-	"changeover/internal/recent"
 	"changeover/node/fair"
 )
 
@@ -20,7 +14,7 @@ import (
 type line struct {
 	// Channels, unlike mutexes, serve those who wait in order.
 	all chan struct{}
-	// clients wait here first, so that a crowd of them does not hold up a peer, whose votes come behind its transactions.
+	// clients wait here first, so that a crowd of them does not hold up the peers.
 	clients chan struct{}
 	// strangers, the peers that the operator has not listed, likewise have one place in the line between them.
 	strangers *fair.Turns
@@ -36,12 +30,17 @@ func (l line) peer() (done func()) {
 	return func() { <-l.all }
 }
 
-func (l line) stranger(at fair.Client) (done func()) {
+// stranger has a transaction checked. If that was in vain, all strangers stand back for three times as long
+// as it took. So what they waste is a quarter of the time at most, and a good transaction costs them nothing.
+func (l line) stranger(at fair.Client, check func() (admitted bool)) {
+	const penalty, longestPenalty = 3, 200 * time.Millisecond
 	endTurn, _ := l.strangers.Await(context.Background(), at) // which cannot end
+	defer endTurn()
 	leave := l.peer()
-	return func() {
-		leave()
-		endTurn()
+	began := time.Now()
+	admitted := check()
+	if leave(); !admitted {
+		time.Sleep(min(penalty*time.Since(began), longestPenalty))
 	}
 }
 
@@ -53,40 +52,4 @@ func (l line) client() (done func()) {
 		<-l.all
 		<-l.clients
 	}
-}
-
-// linedReactor is CometBFT's mempool reactor.
-type linedReactor struct {
-	*mempool.Reactor
-	line     line
-	listed   func(p2p.ID) bool
-	admitted *recent.Set[cmttypes.TxKey]
-}
-
-// Receive lines a stranger up for each transaction, since one message may have thousands.
-func (r linedReactor) Receive(e p2p.Envelope) {
-	message, isTxs := e.Message.(*mempoolproto.Txs)
-	if !isTxs || len(message.Txs) == 0 || r.isCopy(message) {
-		r.Reactor.Receive(e)
-		return
-	}
-	if r.listed(e.Src.ID()) {
-		defer r.line.peer()()
-		r.Reactor.Receive(e)
-		return
-	}
-	for i := 0; i < len(message.Txs) && (i == 0 || e.Src.IsRunning()); i++ {
-		e.Message = &mempoolproto.Txs{Txs: message.Txs[i : i+1]}
-		r.receiveFromStranger(e)
-	}
-}
-
-func (r linedReactor) receiveFromStranger(e p2p.Envelope) {
-	defer r.line.stranger(fair.ClientAt(e.Src.RemoteAddr().String()))()
-	r.Reactor.Receive(e)
-}
-
-// isCopy spares the line most messages: each transaction comes from every peer, and only the first is checked.
-func (r linedReactor) isCopy(message *mempoolproto.Txs) bool {
-	return len(message.Txs) == 1 && r.admitted.Has(cmttypes.Tx(message.Txs[0]).Key())
 }

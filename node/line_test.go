@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"testing/synctest"
@@ -16,10 +17,7 @@ func TestACrowdOfStrangersHasOnePlaceInTheLine(t *testing.T) {
 		const check, crowd = time.Millisecond, 50
 		l := newLine()
 		for i := range crowd {
-			go func() {
-				defer l.stranger(fair.ClientAt(fmt.Sprintf("10.0.0.%d:1", i)))()
-				time.Sleep(check)
-			}()
+			go l.stranger(fair.ClientAt(fmt.Sprintf("10.0.0.%d:1", i)), func() bool { time.Sleep(check); return true })
 		}
 		synctest.Wait()
 		for _, enter := range []func() func(){l.peer, l.client} {
@@ -28,5 +26,36 @@ func TestACrowdOfStrangersHasOnePlaceInTheLine(t *testing.T) {
 			require.LessOrEqual(t, time.Since(came), check)
 		}
 		time.Sleep(crowd * check)
+	})
+}
+
+func TestStrangersWasteAQuarterOfTheLinesTimeAtMost(t *testing.T) {
+	for admitted, lasts := range map[bool]time.Duration{true: 10 * time.Millisecond, false: 40 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			l, began := newLine(), time.Now()
+			for range 10 {
+				l.stranger(fair.Client{}, func() bool { time.Sleep(time.Millisecond); return admitted })
+			}
+			require.Equal(t, lasts, time.Since(began))
+		})
+	}
+}
+
+func TestAPeerIsHeardWhileItsTransactionsWaitUntilItHasSentTooMuch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const size = inboxBytes/4 - itemBytes
+		var checked []byte
+		locked := make(chan struct{})
+		in := newInbox(func(tx []byte) { <-locked; checked = append(checked, tx[0]) })
+		for i := range byte(4) {
+			in.add(bytes.Repeat([]byte{i}, size)) // it would be a deadlock if this waited
+		}
+		added := false
+		go func() { in.add([]byte{4}); added = true }()
+		synctest.Wait()
+		require.False(t, added)
+		close(locked)
+		synctest.Wait()
+		require.Equal(t, []byte{0, 1, 2, 3, 4}, checked)
 	})
 }

@@ -60,7 +60,7 @@ func (p *Parts) useStockMempool(app servertypes.Application) {
 		if !floods {
 			return nil, errors.New(`config.toml, [mempool]: heartbeats travel on the mempool's channel, so type must be "flood"`)
 		}
-		reactor := heartbeat.NewReactor(linedReactor{stock, line, dial.Listed(host.Comet.Config().P2P), admitted}, lane, host.Env.ProxyAppMempool)
+		reactor := heartbeat.NewReactor(linedReactor{stock, line, dial.Listed(host.Comet.Config().P2P), admitted.Has}, lane, host.Env.ProxyAppMempool)
 		return &stockMempool{Mempool: host.Comet.Mempool(), host: host, reactor: reactor, line: line, admitted: admitted}, nil
 	}
 }

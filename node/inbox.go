@@ -1,0 +1,106 @@
+package node
+
+import (
+	"context"
+	"sync"
+
+	"github.com/cometbft/cometbft/mempool"
+	"github.com/cometbft/cometbft/p2p"
+	mempoolproto "github.com/cometbft/cometbft/proto/tendermint/mempool"
+	cmttypes "github.com/cometbft/cometbft/types"
+	"golang.org/x/sync/semaphore"
+
+	"changeover/node/fair"
+)
+
+const (
+	inboxKey = "mempool.inbox"
+	// inboxBytes is some seconds of the busiest chain that CometBFT's mempool can carry. A peer that sends more waits.
+	inboxBytes = 2 << 20
+	itemBytes  = 128 // what a transaction costs there besides its own bytes
+)
+
+// linedReactor is CometBFT's mempool reactor, fed from an inbox for each peer. CometBFT checks a transaction on the
+// goroutine that reads the connection, so the peer's votes would wait behind it for as long as others kept the application busy.
+type linedReactor struct {
+	*mempool.Reactor
+	line     line
+	listed   func(p2p.ID) bool
+	admitted func(cmttypes.TxKey) bool
+}
+
+func (r linedReactor) InitPeer(peer p2p.Peer) p2p.Peer {
+	peer.Set(inboxKey, newInbox(func(tx []byte) { r.check(peer, tx) }))
+	return r.Reactor.InitPeer(peer)
+}
+
+func (r linedReactor) Receive(e p2p.Envelope) {
+	message, isTxs := e.Message.(*mempoolproto.Txs)
+	if !isTxs || len(message.Txs) == 0 {
+		r.Reactor.Receive(e) // which says what is amiss
+		return
+	}
+	for _, tx := range message.Txs {
+		e.Src.Get(inboxKey).(*inbox).add(tx)
+	}
+}
+
+// check goes on with what a listed peer sent before it left: that may be all that an old validator held.
+func (r linedReactor) check(from p2p.Peer, tx []byte) {
+	receive := func() (admitted bool) {
+		if r.IsRunning() {
+			r.Reactor.Receive(p2p.Envelope{ChannelID: mempool.MempoolChannel, Src: from, Message: &mempoolproto.Txs{Txs: [][]byte{tx}}})
+		}
+		return r.admitted(cmttypes.Tx(tx).Key())
+	}
+	switch {
+	case r.admitted(cmttypes.Tx(tx).Key()): // which spares the line most: each comes from every peer, and only the first is checked
+		receive()
+	case r.listed(from.ID()):
+		defer r.line.peer()()
+		receive()
+	case !from.IsRunning(): // or a stranger could come and go, and leave one full inbox after another
+	default:
+		r.line.stranger(fair.ClientAt(from.RemoteAddr().String()), receive)
+	}
+}
+
+// An inbox has one peer's transactions checked in order, on a goroutine that lasts while any wait.
+type inbox struct {
+	check func(tx []byte)
+	room  *semaphore.Weighted
+
+	mu      sync.Mutex
+	waiting [][]byte // the first is being checked
+}
+
+func newInbox(check func(tx []byte)) *inbox {
+	return &inbox{check: check, room: semaphore.NewWeighted(inboxBytes)}
+}
+
+func roomFor(tx []byte) int64 { return min(int64(len(tx))+itemBytes, inboxBytes) }
+
+func (in *inbox) add(tx []byte) {
+	_ = in.room.Acquire(context.Background(), roomFor(tx)) // which cannot end
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.waiting = append(in.waiting, tx); len(in.waiting) == 1 {
+		go in.work(tx)
+	}
+}
+
+func (in *inbox) work(tx []byte) {
+	for more := true; more; tx, more = in.next() {
+		in.check(tx)
+		in.room.Release(roomFor(tx))
+	}
+}
+
+func (in *inbox) next() (tx []byte, more bool) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.waiting[0], in.waiting = nil, in.waiting[1:]; len(in.waiting) == 0 {
+		return nil, false
+	}
+	return in.waiting[0], true
+}
