@@ -16,7 +16,7 @@ import (
 )
 
 // A Shortcut answers all the calls of one request, in their order, or returns nil to leave them to CometBFT.
-// Unlike a route, it sees a batch whole, and may give a result that is encoded already.
+// Unlike a route, it sees a batch of broadcasts whole, and may give a result that is encoded already.
 type Shortcut func(ctx context.Context, calls []rpctypes.RPCRequest) []rpctypes.RPCResponse
 
 // Answer is the response that CometBFT makes of what a route returns.
@@ -55,19 +55,54 @@ func (d dispatcher) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	r.Body = io.NopCloser(bytes.NewReader(body))
 	ctx, visit := r.Context(), visitOf(r.Context())
+	if len(body) >= largeBytes && !visit.work(ctx, read) { // even to parse it
+		return
+	}
 	if method := strings.TrimPrefix(r.URL.Path, "/"); method != "" {
-		if visit.work(ctx, len(body) > 0 || needTurn([]rpctypes.RPCRequest{{Method: method}})) {
-			d.stock.ServeHTTP(w, r)
-		}
+		d.answer(w, r, nil, costOf(method))
 		return
 	}
-	if !visit.work(ctx, len(body) >= largeBytes) { // even to parse it
-		return
+	switch calls := d.parse(body); {
+	case len(calls) == 0:
+		d.answer(w, r, nil, read)
+	case len(calls) == 1 || goesWhole(calls):
+		d.answer(w, r, calls, costOf(calls[0].Method))
+	default:
+		d.answerOneByOne(w, r, calls)
 	}
-	if calls := d.parse(body); visit.work(ctx, needTurn(calls)) && !d.takeShortcut(ctx, w, calls) {
+}
+
+func (d dispatcher) answer(w http.ResponseWriter, r *http.Request, calls []rpctypes.RPCRequest, on cost) {
+	if ctx := r.Context(); visitOf(ctx).work(ctx, on) && !d.takeShortcut(ctx, w, calls) {
 		d.stock.ServeHTTP(w, r)
 	}
 }
+
+// answerOneByOne gives each call of a batch a turn of its own, and sends its answer before it begins the next.
+// CometBFT would hold them all in memory, three times over, and a hundred blocks can be gigabytes.
+func (d dispatcher) answerOneByOne(w http.ResponseWriter, r *http.Request, calls []rpctypes.RPCRequest) {
+	w.Header().Set("Content-Type", "application/json")
+	before := "["
+	for i, call := range calls {
+		if _, err := io.WriteString(w, before); err != nil || r.Context().Err() != nil {
+			return
+		}
+		body, _ := json.Marshal(call) // it has just been parsed
+		alone := r.WithContext(r.Context())
+		alone.Body, before = io.NopCloser(bytes.NewReader(body)), ","
+		d.answer(element{w, http.Header{}}, alone, calls[i:i+1], costOf(call.Method))
+	}
+	_, _ = io.WriteString(w, "]")
+}
+
+// An element is one answer in a list, whose head has been sent.
+type element struct {
+	io.Writer
+	unsent http.Header
+}
+
+func (e element) Header() http.Header { return e.unsent }
+func (element) WriteHeader(int)       {}
 
 func (d dispatcher) takeShortcut(ctx context.Context, w http.ResponseWriter, calls []rpctypes.RPCRequest) (taken bool) {
 	if len(calls) == 0 {
@@ -95,10 +130,10 @@ func (d dispatcher) parse(body []byte) (calls []rpctypes.RPCRequest) {
 		err = json.Unmarshal(body, &calls[0])
 	}
 	tooMany := d.limits.MaxRequestBatchSize > 0 && len(calls) > d.limits.MaxRequestBatchSize
-	if err != nil || tooMany || slices.ContainsFunc(calls, isNotification) {
+	if err != nil || tooMany {
 		return nil
 	}
-	return calls
+	return slices.DeleteFunc(calls, isNotification) // as CometBFT does
 }
 
 func isNotification(call rpctypes.RPCRequest) bool { return call.ID == nil }

@@ -24,7 +24,7 @@ const (
 	// hurriedRead is how long a client has to read an answer for which there is no room.
 	hurriedRead = 5 * time.Second
 	// longestTurn keeps a call that is stuck from holding up the others.
-	longestTurn = 250 * time.Millisecond
+	longestTurn = 2 * time.Second
 	// fewCalls is the longest batch of light calls that needs no turn.
 	fewCalls = 4
 )
@@ -36,15 +36,17 @@ var lightMethods = []string{"health", "status", "abci_info", "changeover_node", 
 type shares struct {
 	websockets *fair.Room
 	buffers    *fair.Room
-	// turns leave consensus its part of the cores: Go shares them equally among goroutines, however many clients start.
-	turns *fair.Turns
+	// Turns leave consensus half of the cores: Go shares them equally among goroutines, however many clients start.
+	// Calls to the application have their own, since they also wait for it to finish a block.
+	reads, queries *fair.Turns
 }
 
 func newShares(config *cmtconfig.RPCConfig) *shares {
 	return &shares{
 		websockets: fair.NewRoom(int64(max(1, config.MaxSubscriptionClients))),
 		buffers:    fair.NewRoom(max(bufferedBytes, config.MaxBodyBytes)),
-		turns:      fair.NewTurns(max(2, runtime.GOMAXPROCS(0)), longestTurn),
+		reads:      fair.NewTurns(max(1, runtime.GOMAXPROCS(0)/2), longestTurn),
+		queries:    fair.NewTurns(max(2, runtime.GOMAXPROCS(0)/2), longestTurn),
 	}
 }
 
@@ -94,7 +96,7 @@ func visitOf(request context.Context) *visit {
 }
 
 func (v *visit) take(room *fair.Room, size int64) bool {
-	seat := room.Take(v.conn.Client(), size, func() { _ = v.conn.Close() })
+	seat := room.Take(v.conn.Client(), size, v.hangUp)
 	if seat != nil {
 		v.seats = append(v.seats, seat)
 	}
@@ -109,17 +111,21 @@ func (v *visit) awaitClient() {
 }
 
 // work is for a request that has all come in. It returns once the work may begin, or false if the client has gone.
-func (v *visit) work(ctx context.Context, needsTurn bool) bool {
+func (v *visit) work(ctx context.Context, on cost) bool {
 	if v == nil {
 		return true
 	}
 	for _, seat := range append(v.seats, v.conn.Seat) {
 		seat.Serve()
 	}
-	if v.endTurn(); !needsTurn {
+	if v.endTurn(); on == light {
 		return true
 	}
-	end, err := v.shares.turns.Await(ctx, v.conn.Client())
+	turns := v.shares.reads
+	if on == query {
+		turns = v.shares.queries
+	}
+	end, err := turns.Await(ctx, v.conn.Client())
 	if err == nil {
 		v.endTurn = end
 	}
@@ -129,12 +135,20 @@ func (v *visit) work(ctx context.Context, needsTurn bool) bool {
 // Write ends the turn, since an answer is whole before any of it is sent.
 func (v *visit) Write(answer []byte) (int, error) {
 	v.endTurn()
-	if len(answer) >= largeBytes && !v.take(v.shares.buffers, int64(len(answer))) {
-		_ = http.NewResponseController(v.ResponseWriter).SetWriteDeadline(time.Now().Add(hurriedRead))
-	}
 	v.awaitClient()
+	if len(answer) < largeBytes {
+		return v.ResponseWriter.Write(answer)
+	}
+	if seat := v.shares.buffers.Take(v.conn.Client(), int64(len(answer)), v.hangUp); seat != nil {
+		seat.AwaitClient()
+		defer seat.Leave()
+	} else {
+		defer time.AfterFunc(hurriedRead, v.hangUp).Stop()
+	}
 	return v.ResponseWriter.Write(answer)
 }
+
+func (v *visit) hangUp() { _ = v.conn.Close() }
 
 func (v *visit) end() {
 	v.endTurn()
@@ -150,13 +164,32 @@ func EndTurn(request context.Context) {
 	}
 }
 
-// needTurn is false of a few light calls. It is false of broadcasts too, which mostly wait, and which the mempool takes one by one.
-func needTurn(calls []rpctypes.RPCRequest) bool {
-	isLight := func(call rpctypes.RPCRequest) bool {
-		return len(calls) <= fewCalls && slices.Contains(lightMethods, call.Method)
+// A cost says which turns a call waits for.
+type cost int
+
+const (
+	light cost = iota // none
+	read
+	query
+)
+
+// costOf counts broadcasts as light: they mostly wait, and the mempool takes them one by one.
+func costOf(method string) cost {
+	switch {
+	case slices.Contains(lightMethods, method), isBroadcast(method):
+		return light
+	case method == "abci_query", method == "check_tx":
+		return query
+	default:
+		return read
 	}
-	isCostly := func(call rpctypes.RPCRequest) bool {
-		return !isLight(call) && !strings.HasPrefix(call.Method, "broadcast_tx_")
-	}
-	return len(calls) == 0 || slices.ContainsFunc(calls, isCostly)
+}
+
+func isBroadcast(method string) bool { return strings.HasPrefix(method, "broadcast_tx_") }
+
+// goesWhole is true of a batch of broadcasts, and of a few light calls.
+func goesWhole(batch []rpctypes.RPCRequest) bool {
+	return !slices.ContainsFunc(batch, func(call rpctypes.RPCRequest) bool {
+		return costOf(call.Method) != light || len(batch) > fewCalls && !isBroadcast(call.Method)
+	})
 }

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"context"
+	"encoding/json"
 	"io"
 	"net"
 	"net/http"
@@ -111,7 +112,7 @@ func TestACrowdOfCostlyCallsRunsAFewAtATimeAndAnotherClientGoesFirst(t *testing.
 	var begun atomic.Int64
 	s := newSite(t, func() string {
 		begun.Add(1)
-		time.Sleep(longestTurn / 2)
+		time.Sleep(20 * time.Millisecond)
 		return "a block"
 	})
 	for range crowd {
@@ -136,4 +137,21 @@ func TestAnswersThatNobodyReadsAreDroppedToMakeRoom(t *testing.T) {
 	first, _ := io.Copy(io.Discard, unread[0])
 	second, _ := io.Copy(io.Discard, unread[1])
 	require.Less(t, min(first, second), int64(answerBytes))
+}
+
+func TestABatchIsAnsweredOnlyAsFastAsItIsRead(t *testing.T) {
+	const size = 10
+	var begun atomic.Int64
+	s := newSite(t, func() string {
+		begun.Add(1)
+		return strings.Repeat("x", 8<<20) // more than a socket holds
+	})
+	batch := "[" + strings.Repeat(`{"jsonrpc":"2.0","id":1,"method":"block"},`, size-1) + `{"jsonrpc":"2.0","method":"block"}]`
+	response, err := http.Post("http://"+s.address, "", strings.NewReader(batch))
+	require.NoError(t, err)
+	defer response.Body.Close()
+	require.Less(t, begun.Load(), int64(size/2))
+	var answers []rpctypes.RPCResponse
+	require.NoError(t, json.NewDecoder(response.Body).Decode(&answers))
+	require.Len(t, answers, size-1, "the last asked for no answer")
 }
