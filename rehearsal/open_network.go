@@ -25,7 +25,7 @@ func strangerConfig(n *Network, p *layout.Process) stranger.Config {
 		turn, turns := floodTurn(chain, node)
 		config.Nodes = append(config.Nodes, stranger.Node{
 			Name: node.Name, P2P: p.StrangersWay(node, node.P2P), RPC: p.StrangersWay(node, node.RPC), Swarm: p.StrangersWay(node, node.Swarm),
-			Turn: turn, Turns: turns,
+			Proxied: p.Via(node.RPC) != node.RPC, Turn: turn, Turns: turns,
 		})
 	}
 	return config

@@ -4,7 +4,7 @@ import "math/rand/v2"
 
 // leaveCallsUnfinished takes more connections than the node allows, for calls whose head or body never ends.
 func leaveCallsUnfinished(r *portRaid) {
-	r.hold(max(40, r.share(1000)), func() string {
+	r.hold(r.share(1000, 40), func() string {
 		if rand.IntN(2) == 0 {
 			return "POST / HTTP/1.1\r\nHost: node\r\nCookie: "
 		}

@@ -12,7 +12,7 @@ import (
 func pollForNothing(r *portRaid) {
 	var all sync.WaitGroup
 	defer all.Wait()
-	for range r.share(600) {
+	for range r.share(600, 1) {
 		all.Go(func() {
 			r.flood(5*time.Second, func() (path, body string) { return "/", call("tx_search", `"query":"tx.hash='%X'"`, noise(32)) })
 		})

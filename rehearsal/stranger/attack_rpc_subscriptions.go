@@ -14,7 +14,7 @@ import (
 func takeAllSubscriptions(r *portRaid) {
 	var all sync.WaitGroup
 	defer all.Wait()
-	for i := range max(14, r.share(120)) {
+	for i := range r.share(120, 14) {
 		queries := []string{"tm.event = 'Tx' AND transfer.amount CONTAINS 'never'"}
 		if i == 0 {
 			queries = []string{"tm.event = 'Tx'", "tm.event = 'NewBlock'"}

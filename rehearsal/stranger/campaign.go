@@ -81,9 +81,6 @@ func (c *campaign) awaitListener(ctx context.Context, address string) bool {
 	return false
 }
 
-// share is this stranger's part of what the band must do between them, but at least one.
-func (c *campaign) share(total int) int { return (total + c.band.Size - 1) / c.band.Size }
-
 // repeat acts at once, and then after each pause, but for a flood only while it is the node's turn.
 func (a *attack) repeat(ctx context.Context, on Node, pause time.Duration, act func()) {
 	first := true

@@ -26,6 +26,8 @@ type Config struct {
 type Node struct {
 	Name            string
 	P2P, RPC, Swarm string
+	// Proxied is set if its connections cost the rehearsal itself two descriptors each.
+	Proxied bool
 	// Turn is this node's place in the rota of floods, of so many Turns. See [Node.flooded].
 	Turn, Turns int
 }

@@ -8,6 +8,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cometbft/cometbft/crypto/ed25519"
@@ -32,6 +33,7 @@ type connection struct {
 	from     net.Addr
 	tally    *tally
 	outbox   chan parcel
+	reached  atomic.Bool // some attack has been delivered
 	ponged   chan struct{}
 
 	mu        sync.Mutex
@@ -192,6 +194,7 @@ func (c *connection) write(secret *p2pconn.SecretConnection) {
 		case <-c.ponged:
 			for _, attack := range pinged {
 				c.tally.add(attack, 1)
+				c.reached.Store(true)
 			}
 			pinged = nil
 		case <-c.ctx.Done():

@@ -26,6 +26,16 @@ func (r *portRaid) every(pause time.Duration, act func()) { r.attack.repeat(r.ct
 
 func (r *portRaid) delivered() { r.tally.add(r.attack.name, 1) }
 
+// share is how many connections this stranger opens, of so many that the band must between them: no fewer than least, since
+// a node that has more strangers has more room. Neither it nor the rehearsal's proxies must run out of descriptors.
+func (r *portRaid) share(total, least int) int {
+	const mostForOneAttack, sparedForProxies = 1500, 20
+	if r.node.Proxied {
+		total, least = total/sparedForProxies, 1
+	}
+	return max(1, min(max(least, (total+r.band.Size-1)/r.band.Size), mostForOneAttack/len(r.Nodes)))
+}
+
 // hold keeps so many connections open. On each it says opening, and then reads nothing and writes drip every few
 // seconds, which also tells it when the node has hung up. Each connection that takes its opening counts as delivered.
 func (r *portRaid) hold(connections int, opening func() string, drip string) {

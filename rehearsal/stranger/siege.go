@@ -39,11 +39,14 @@ func newSiege(c *campaign, node Node, attacks []*attack) *siege {
 func (s *siege) run(ctx context.Context) {
 	var both sync.WaitGroup
 	both.Go(func() { every(ctx, redialPause, func() { s.stay(ctx) }) })
+	var pause time.Duration // none in the first round, so that a short attack has some of everything
 	every(ctx, redialPause, func() {
 		for _, a := range s.attacks {
-			for s.isBrief(a) && wait.Sleep(ctx, briefPause) && !s.hitAndRun(ctx, a) {
+			for s.isBrief(a) && wait.Sleep(ctx, pause) && !s.hitAndRun(ctx, a) {
+				wait.Sleep(ctx, redialPause)
 			}
 		}
+		pause = briefPause
 	})
 	both.Wait()
 }
@@ -74,7 +77,10 @@ func (s *siege) hitAndRun(ctx context.Context, a *attack) bool {
 	}
 	defer c.hangUp()
 	go s.raid(s.node, c, a)
-	s.blame(a, !wait.Sleep(c.ctx, briefLife))
+	for lives := 1; wait.Sleep(c.ctx, briefLife) && !c.reached.Load() && lives < 5; lives++ {
+		continue // a busy node may not have read it yet
+	}
+	s.blame(a, c.dropped())
 	return true
 }
 
