@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -123,6 +124,8 @@ func TestAStandardNodeListsAnAccountsPaymentsInOrder(t *testing.T) {
 	entry.config.Mempool.Broadcast, entry.config.RPC.Unsafe, entry.cores = false, true, 4
 	start(nodes...)
 	entry.awaitReady(3)
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
 	for account := range uint64(10) {
 		var txs cmttypes.Txs
 		for sequence := range uint64(payments) {
@@ -131,14 +134,15 @@ func TestAStandardNodeListsAnAccountsPaymentsInOrder(t *testing.T) {
 		var sending sync.WaitGroup
 		for client := range clients {
 			sending.Go(func() {
-				for i := client; i < payments && t.Context().Err() == nil; {
-					if res, err := entry.BroadcastTxSync(t.Context(), txs[i]); err == nil && res.Code == 0 {
+				for i := client; i < payments && ctx.Err() == nil; {
+					if res, err := entry.BroadcastTxSync(ctx, txs[i]); err == nil && res.Code == 0 {
 						i += clients
 					}
 				}
 			})
 		}
 		sending.Wait()
+		require.NoError(t, ctx.Err(), "one that was out of order has been dropped, and no later one is taken")
 		listed, err := entry.UnconfirmedTxs(t.Context(), new(payments))
 		require.NoError(t, err)
 		require.Equal(t, txs.Hash(), cmttypes.Txs(listed.Txs[:payments]).Hash())
