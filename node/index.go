@@ -58,13 +58,16 @@ func (l lookup) pending() bool {
 
 func (f *follower) lookUp(ctx context.Context, hash []byte) lookup {
 	// These come first, or they could be of a later moment than the search.
-	waits := len(hash) == cmttypes.TxKeySize && f.mempool.Admitted(cmttypes.TxKey(hash))
+	absentUpTo := f.genesis.InitialHeight - 1
+	if len(hash) == cmttypes.TxKeySize {
+		absentUpTo = max(absentUpTo, f.mempool.ValidAt(cmttypes.TxKey(hash)))
+	}
 	behind, height := f.admit(), f.app.progress().Height
 	if behind == nil && f.blockIsOverdue() {
 		behind = fmt.Errorf("%w, or cut off, or the chain has stalled: no block has come since %d", ErrCatchingUp, height)
 	}
 	found, searched, err := f.index.Tx(ctx, hash)
-	result := lookup{found: found, certain: behind == nil && err == nil && (waits || searched.First <= f.genesis.InitialHeight)}
+	result := lookup{found: found, certain: behind == nil && err == nil && searched.First <= absentUpTo+1}
 	switch {
 	case found != nil && txsearch.ChangedNothing(found) && searched.First > f.genesis.InitialHeight && f.mempool.MayHaveRun(found.Tx):
 		// Any proposer can repeat a saved transaction. To call it failed could make its sender pay twice.

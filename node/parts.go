@@ -96,8 +96,8 @@ type Mempool interface {
 	Open() bool
 	// Restored reports whether it has taken back all that it will of what an earlier process held.
 	Restored() bool
-	// Admitted reports whether it has lately found a transaction valid, which was therefore in no block before then.
-	Admitted(cmttypes.TxKey) bool
+	// ValidAt returns a height after which it found a transaction valid, so that no block up to there ran it; or 0.
+	ValidAt(cmttypes.TxKey) int64
 	// MayHaveRun reports whether the state leaves it open that some block ran a transaction.
 	MayHaveRun(tx []byte) bool
 	SubmitHeartbeat(tx []byte) error

@@ -17,7 +17,6 @@ import (
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 	sdkmempool "github.com/cosmos/cosmos-sdk/types/mempool"
 
-	"changeover/internal/recent"
 	"changeover/internal/wait"
 	"changeover/node/dial"
 	"changeover/node/heartbeat"
@@ -30,8 +29,6 @@ const (
 	lookEvery  = 250 * time.Millisecond
 	// resentBytes bounds what each peer is then sent.
 	resentBytes = 1 << 20
-	// admissionsKept is many minutes of the busiest chain that this mempool can carry.
-	admissionsKept = 100_000
 )
 
 // stockMempool is CometBFT's own, with a lane for heartbeats beside it.
@@ -40,15 +37,15 @@ type stockMempool struct {
 	host     Host
 	reactor  *heartbeat.Reactor
 	line     line
-	admitted *recent.Set[cmttypes.TxKey]
+	admitted *admissions
 	arrived  atomic.Bool             // at the tip, at some time since the start
 	owed     map[cmttypes.TxKey]bool // nil until the chain releases this validator
 }
 
 // useStockMempool fills in parts that name no other.
 func (p *Parts) useStockMempool(app servertypes.Application) {
-	admitted := recent.New[cmttypes.TxKey](admissionsKept)
-	lane := heartbeat.NewLane(admissions{p.App, admitted})
+	admitted := newAdmissions(p.App)
+	lane := heartbeat.NewLane(admitted)
 	if base, ok := app.(interface{ Mempool() sdkmempool.Mempool }); ok {
 		_, takesOffers := base.Mempool().(sdkmempool.NoOpMempool)
 		lane.Appends = !takesOffers
@@ -60,23 +57,10 @@ func (p *Parts) useStockMempool(app servertypes.Application) {
 		if !floods {
 			return nil, errors.New(`config.toml, [mempool]: heartbeats travel on the mempool's channel, so type must be "flood"`)
 		}
-		reactor := heartbeat.NewReactor(linedReactor{stock, line, dial.Listed(host.Comet.Config().P2P), admitted.Has}, lane, host.Env.ProxyAppMempool)
+		admitted.lastBlock = host.LastBlock
+		reactor := heartbeat.NewReactor(linedReactor{stock, line, dial.Listed(host.Comet.Config().P2P), admitted.has}, lane, host.Env.ProxyAppMempool)
 		return &stockMempool{Mempool: host.Comet.Mempool(), host: host, reactor: reactor, line: line, admitted: admitted}, nil
 	}
-}
-
-// admissions notes what the application lets into the mempool, which cannot be asked for one transaction.
-type admissions struct {
-	abci.Application
-	admitted *recent.Set[cmttypes.TxKey]
-}
-
-func (a admissions) CheckTx(ctx context.Context, req *abci.RequestCheckTx) (*abci.ResponseCheckTx, error) {
-	res, err := a.Application.CheckTx(ctx, req)
-	if err == nil && res.IsOK() && req.Type == abci.CheckTxType_New {
-		a.admitted.Add(cmttypes.Tx(req.Tx).Key())
-	}
-	return res, err
 }
 
 func (m *stockMempool) Reactor() p2p.Reactor { return m.reactor }
@@ -124,16 +108,16 @@ func (m *stockMempool) Run(ctx context.Context) {
 		return
 	}
 	var oldest cmttypes.Tx
-	var since int64
+	var since, due int64
 	for wait.Sleep(ctx, lookEvery) {
 		front, height := m.ReapMaxTxs(1), m.host.LastBlock().Height
 		switch {
 		case len(front) == 0:
 			oldest = nil
 		case !bytes.Equal(front[0], oldest):
-			oldest, since = front[0], height
-		case height >= since+passedOver:
-			since = height
+			oldest, since, due = front[0], height, height+passedOver
+		case height >= due:
+			due += height - since // ever less often, since proposers may have it and prefer others
 			m.resend(m.ReapMaxBytesMaxGas(resentBytes+cmttypes.ComputeProtoSizeForTxs(front[:1]), -1))
 		}
 	}
@@ -172,7 +156,7 @@ func (m *stockMempool) keys() map[cmttypes.TxKey]bool {
 	return keys
 }
 
-func (m *stockMempool) Admitted(key cmttypes.TxKey) bool { return m.admitted.Has(key) }
+func (m *stockMempool) ValidAt(key cmttypes.TxKey) int64 { return m.admitted.validAt(key) }
 
 // Restored is true from the start, since CometBFT's mempool keeps nothing on disk.
 func (*stockMempool) Restored() bool { return true }

@@ -102,8 +102,11 @@ func (m *fastMempool) Open() bool { return m.pool.Open() }
 
 func (m *fastMempool) Restored() bool { return m.pool.Restored() }
 
-func (m *fastMempool) Admitted(key cmttypes.TxKey) bool {
-	return m.pool.Holds(binary.BigEndian.Uint64(key[:]))
+func (m *fastMempool) ValidAt(key cmttypes.TxKey) int64 {
+	if height := m.LastBlock().Height; m.pool.Holds(binary.BigEndian.Uint64(key[:])) {
+		return height
+	}
+	return 0
 }
 
 func (m *fastMempool) MayHaveRun(tx []byte) bool { return m.pool.MayHaveRun(tx) }
