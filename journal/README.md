@@ -60,6 +60,7 @@ One entry for each decision: the problem, what was tried, the figures, and what 
 ## Using it
 
 - [Adoption by another chain](adoption.md)
+- [Two kinds of node](two-kinds-of-node.md)
 - [One picture, for status, doctor, the page and the metrics](one-picture.md)
 - [A changeover by hand](by-hand.md)
 

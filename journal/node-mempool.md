@@ -1,6 +1,6 @@
 # Three ways in which a stock node loses a good transaction
 
-*This is of CometBFT's mempool, which [the pool](pool.md) has since replaced.*
+*This is of CometBFT's mempool. A fast node has [the pool](pool.md) instead, and a standard one [two of these cures](two-kinds-of-node.md).*
 
 **Out of order.** The first demo that switched saved 3,362 of 3,499 payments. Block L held three that had failed
 with `account sequence mismatch`, and their senders' later payments were stuck behind them. The handoff was the
