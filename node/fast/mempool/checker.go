@@ -13,8 +13,9 @@ const (
 	// idlePoll is how often a node that is behind looks whether it still is.
 	idlePoll = 50 * time.Millisecond
 	// penalty is how many times as long as a peer's invalid transaction took, its next must wait.
-	penalty        = 3
-	longestPenalty = 50 * time.Millisecond
+	penalty          = 3
+	strangersPenalty = 10
+	longestPenalty   = 50 * time.Millisecond
 )
 
 // deliver puts what a peer has sent in its inbox, whether or not it was asked for.
@@ -77,9 +78,21 @@ func (r *Reactor) checkNext(p *peer) bool {
 	r.file(p, l, err)
 	r.mu.Unlock()
 	if isFault(err) {
-		time.Sleep(min(penalty*took, longestPenalty))
+		r.punish(p, took)
 	}
 	return true
+}
+
+// punish has strangers serve their penalties one after another, so that however many they are, their invalid
+// transactions take a tenth of one core. A stranger that sends only valid ones never waits here.
+func (r *Reactor) punish(p *peer, took time.Duration) {
+	if p.listed {
+		time.Sleep(min(penalty*took, longestPenalty))
+		return
+	}
+	r.penance <- struct{}{}
+	time.Sleep(min(strangersPenalty*took, longestPenalty))
+	<-r.penance
 }
 
 // hear lets all strangers together have at most half of the cores, and takes nothing on trust from them.

@@ -48,6 +48,8 @@ type Reactor struct {
 	running sync.WaitGroup
 	// strangers holds a token for each stranger's transaction that is being checked.
 	strangers chan struct{}
+	// penance holds a token while one of them waits out a penalty.
+	penance chan struct{}
 
 	mu        sync.Mutex // of the peers too; taken before the pool's
 	peers     []*peer
@@ -61,7 +63,7 @@ type Reactor struct {
 // NewReactor connects a pool, which must not be in use yet.
 func NewReactor(pool *Pool, gossip Gossip) *Reactor {
 	r := &Reactor{
-		pool: pool, gossip: gossip, strangers: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
+		pool: pool, gossip: gossip, strangers: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)), penance: make(chan struct{}, 1),
 		fetching: map[ID]*peer{}, clients: map[chan struct{}]*entry{},
 	}
 	r.BaseReactor = *p2p.NewBaseReactor("Pool", r)

@@ -3,7 +3,9 @@ package mempool
 import (
 	"math"
 	"slices"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cometbft/cometbft/p2p"
@@ -120,4 +122,17 @@ func TestAStrangersReceiptMakesNoYesAndItsDoubtPreventsNone(t *testing.T) {
 	say(&Message{Doubts: []ID{IDOf(tx)}})
 	connect(entry.Switch, validator.Switch)
 	entry.awaitSafe(tx)
+}
+
+func TestMoreStrangersCanWasteNoMoreTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const crowd, check = 20, time.Millisecond
+		r, began := &Reactor{penance: make(chan struct{}, 1)}, time.Now()
+		var all sync.WaitGroup
+		for range crowd {
+			all.Go(func() { r.punish(&peer{}, check) })
+		}
+		all.Wait()
+		require.GreaterOrEqual(t, time.Since(began), 10*crowd*check)
+	})
 }
