@@ -25,7 +25,7 @@ formatters:
   enable: [gofmt, goimports]
   settings:
     goimports:
-      local-prefixes: [changeover]
+      local-prefixes: [example.org/changeover]
 
 issues:
   max-issues-per-linter: 0

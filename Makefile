@@ -7,27 +7,26 @@ GOLANGCI_LINT ?= .tools/golangci-lint
 
 # Go decides for itself which of our own binaries are stale.
 build: bin/interchain-security-pd
-	go build -o bin/ $(wildcard ./cmd/changeover ./larkspur/cmd/larkspurd ./rehearsal/rogue/larkspurd-rogue ./rehearsal/stock/larkspurd-stock)
-	go build -o bin/linkd ./stock/link
+	go build -o bin/ ./operator/cmd/changeover ./lab/cmd/larkspurd ./lab/cmd/larkspurd-rogue ./lab/cmd/larkspurd-stock ./lab/cmd/linkd
 
 # The hub is ICS's provider, unmodified and on its own pins.
-bin/interchain-security-pd: stock/hub/go.mod stock/hub/go.sum
-	go build -C stock/hub -o ../../bin/ tool
+bin/interchain-security-pd: lab/provider/go.mod lab/provider/go.sum
+	go build -C lab/provider -o ../../bin/ tool
 	@touch $@
 
 # The benchmarks that run real nodes. The README in each one's folder says how to use it.
 bench: build
-	go build -o bin/bench-state ./bench/state
-	go build -o bin/bench-baseline ./bench/baseline
-	go build -o bin/ ./bench/baseline/sovereignd ./bench/baseline/consumerd
+	go build -o bin/bench-state ./lab/bench/state
+	go build -o bin/bench-baseline ./lab/bench/baseline
+	go build -o bin/ ./lab/bench/baseline/sovereignd ./lab/bench/baseline/consumerd
 
 # The README's table: this version, the first working one and stock ICS, three times each.
 baseline: bench
-	bench/baseline/compare.sh out/baseline
+	lab/bench/baseline/compare.sh out/baseline
 
 demo: build
 	rm -rf out/demo
-	bin/changeover rehearse scenarios/demo.toml --out out/demo
+	bin/changeover rehearse lab/scenarios/demo.toml --out out/demo
 
 test: unit e2e
 
@@ -44,52 +43,52 @@ adopter:
 	go build -C examples/adopter -o ../../bin/adopter/ ./before ./after
 
 e2e: build adopter
-	$(E2E) -tags e2e ./e2e
+	$(E2E) -tags e2e ./lab/e2e
 
 # Rehearsals that between them use every kind of fault.
 faults: build
-	$(E2E) -tags e2e,slow -run "Fault|ThereAndBack" ./e2e
+	$(E2E) -tags e2e,slow -run "Fault|ThereAndBack" ./lab/e2e
 
 # Plants bugs in the product, and requires a rehearsal to catch each.
 planted: build
-	$(E2E) -tags e2e,slow -run Planted ./e2e
+	$(E2E) -tags e2e,slow -run Planted ./lab/e2e
 
 # The live page and the report, in Chromium. With SCREENSHOTS=DIR it leaves pictures there.
 browser: build
-	scripts/need.sh chromium chromium chromium-browser google-chrome
-	$(E2E) -tags e2e,slow -run Browser ./e2e
+	.ci/need.sh chromium chromium chromium-browser google-chrome
+	$(E2E) -tags e2e,slow -run Browser ./lab/e2e
 
 # Shows that each alert rule fires when it should, and not otherwise.
 alerts:
-	scripts/need.sh prometheus promtool
-	promtool test rules monitoring/alerts_test.yml
+	.ci/need.sh prometheus promtool
+	promtool test rules operator/monitoring/alerts_test.yml
 
 # Clients that nobody here wrote, each across a handoff of its own. Needs Node.js 20.19 or later.
-interop: build hermes interop/node_modules
-	go test -count=1 -tags slow -run Hermes ./rehearsal/relayer
-	cd interop && node --test --test-concurrency=1 *.test.js
+interop: build hermes lab/interop/node_modules
+	go test -count=1 -tags slow -run Hermes ./lab/rehearsal/relayer
+	cd lab/interop && node --test --test-concurrency=1 *.test.js
 
-interop/node_modules: interop/package-lock.json
-	cd interop && npm ci
+lab/interop/node_modules: lab/interop/package-lock.json
+	cd lab/interop && npm ci
 	@touch $@
 
 # A changeover on the practice network, by the commands in docs/guides. Needs curl and jq.
 guides: build hermes
-	scripts/need.sh curl curl
-	scripts/need.sh jq jq
-	$(E2E) -tags e2e,slow -run Guides ./e2e
+	.ci/need.sh curl curl
+	.ci/need.sh jq jq
+	$(E2E) -tags e2e,slow -run Guides ./lab/e2e
 
 hermes: .tools/hermes
 
 .tools/hermes:
-	interop/install-hermes.sh .tools
+	lab/interop/install-hermes.sh .tools
 
 # Checks the protocol's model over every run, and that each property fails without its rules. Needs a C compiler.
 spec: .tools/spin
-	spec/check.sh .tools/spin
+	handoff/spec/check.sh .tools/spin
 
 .tools/spin:
-	spec/get-spin.sh $@
+	handoff/spec/get-spin.sh $@
 
 lint: $(GOLANGCI_LINT)
 	$(GOLANGCI_LINT) run ./...
@@ -99,7 +98,7 @@ lint: $(GOLANGCI_LINT)
 	GOBIN=$(CURDIR)/.tools go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
 
 proto:
-	scripts/protocgen.sh
+	proto/generate.sh
 
 clean:
 	rm -rf bin out

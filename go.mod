@@ -1,4 +1,4 @@
-module changeover
+module example.org/changeover
 
 go 1.26
 

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"changeover/handoff"
+	"example.org/changeover/handoff"
 )
 
 func TestGate(t *testing.T) {

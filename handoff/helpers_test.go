@@ -3,7 +3,7 @@ package handoff_test
 import (
 	"time"
 
-	"changeover/handoff"
+	"example.org/changeover/handoff"
 )
 
 var (

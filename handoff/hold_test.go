@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"changeover/handoff"
+	"example.org/changeover/handoff"
 )
 
 func TestAnUpdateWithoutALiveQuorumIsHeldForABoundedTime(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"changeover/handoff"
+	"example.org/changeover/handoff"
 )
 
 // story runs a changeover block by block, with heartbeats from whoever is up.

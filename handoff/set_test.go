@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"changeover/handoff"
+	"example.org/changeover/handoff"
 )
 
 func TestValidateRefusesWhatWouldHaltConsensus(t *testing.T) {

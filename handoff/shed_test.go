@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"changeover/handoff"
+	"example.org/changeover/handoff"
 )
 
 func TestShedding(t *testing.T) {

@@ -1,8 +1,8 @@
 # Larkspur at full size
 
-[`larkspur.toml`](../scenarios/larkspur.toml), unchanged, ran once, at a75ed47, and passed. **It had 664 machines, not 1,000.** All of its 2,076 processes
+[`larkspur.toml`](../lab/scenarios/larkspur.toml), unchanged, ran once, at a75ed47, and passed. **It had 664 machines, not 1,000.** All of its 2,076 processes
 were there: 80 + 180 validators with 30 GB each, 180 hub nodes, 40 chains of 12, 60 relayers and 1,000 watchers.
-The reports are [larkspur.json](../bench/scale/reports/larkspur.json) and [larkspur.html](../bench/scale/reports/larkspur.html); machines are renamed in the first.
+The reports are [larkspur.json](../lab/bench/scale/reports/larkspur.json) and [larkspur.html](../lab/bench/scale/reports/larkspur.html); machines are renamed in the first.
 
 | | Wanted | Measured |
 |---|---|---|
@@ -62,7 +62,7 @@ processes of the 399. So what is unmeasured is the rehearsal's own exchange amon
 | A tenth | eff005a | 32 | [Failed 3.8](scale.md#the-target-at-a-tenth-of-its-size): the late relayer was too slow |
 | A tenth | c148730 | 59 | [Failed the check of pruning](scale.md#the-second-attempt): a restarted node never caught up |
 | A tenth | c4d2c05 | 100 | The machines could not be had, and nothing ran |
-| A tenth | 2316ff0 | 59, the chain's nodes on 3 cores | [Passed](../bench/scale/reports/larkspur-tenth-third.json): all ready in 221 s, 3.56 s across the switch, 6.1% uploaded by the old set. Set-up took 3:12. |
+| A tenth | 2316ff0 | 59, the chain's nodes on 3 cores | [Passed](../lab/bench/scale/reports/larkspur-tenth-third.json): all ready in 221 s, 3.56 s across the switch, 6.1% uploaded by the old set. Set-up took 3:12. |
 | The whole | a75ed47 | 664 | Passed |
 
 **Wrong guesses.** We expected 180 nodes to be slower to fetch than 18. Their quorum was ready sooner, 128 s against 214, though with a fourth core. Probably that is because ten times as many old validators

@@ -68,7 +68,7 @@ validators' checkpoint, which begins 20 s into the fetch, but the old code's rat
   That benchmark has no import to gain from, and leaves out the last checkpoint.
 - A restart in the middle of a heavy replay may have four intervals of log to replay, and not one.
 
-The benchmark at 30 GB was run again: see [its figures](../bench/state/README.md#figures).
+The benchmark at 30 GB was run again: see [its figures](../lab/bench/state/README.md#figures).
 
 ## Not built
 

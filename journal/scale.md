@@ -3,7 +3,7 @@
 Every run here had each of the chain's nodes on a 4-core, 16 GB virtual machine of its own, with 2 million accounts, 2 GB of state, Zipf 1.1
 traffic, 5% packets to four linked chains and 2% cold reads. The hub, linked chains and clients ran on other machines. Machines differ in speed by up to
 two times, and their traffic passes through tunnels that use their cores. **Each row is one run**, with about three minutes of load, and no run
-of these scenarios is left out. The scenarios are in [bench/scale](../bench/scale), with the reports of the largest.
+of these scenarios is left out. The scenarios are in [bench/scale](../lab/bench/scale), with the reports of the largest.
 
 | Old + new | Commit | p99, worst window | Slowest, steady | Slowest across the switch | Block | L to L+1 | Cores | Quorum ready |
 |---|---|---|---|---|---|---|---|---|
@@ -43,7 +43,7 @@ be a little higher. On one machine, [executing a payment](execution.md) takes 26
 
 ## The target at a tenth of its size
 
-[`larkspur-tenth.toml`](../bench/scale/larkspur-tenth.toml) has the full 30 GB and load, 8 + 18 validators and the target's faults. One run, at eff005a,
+[`larkspur-tenth.toml`](../lab/bench/scale/larkspur-tenth.toml) has the full 30 GB and load, 8 + 18 validators and the target's faults. One run, at eff005a,
 on 32 machines. **It failed check 3.8.**
 
 | Stage | Took |

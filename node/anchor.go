@@ -10,7 +10,7 @@ import (
 	sm "github.com/cometbft/cometbft/state"
 	cmttypes "github.com/cometbft/cometbft/types"
 
-	"changeover/internal/wait"
+	"example.org/changeover/internal/wait"
 )
 
 const (

@@ -17,9 +17,9 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 
-	"changeover/node/disk"
-	"changeover/node/heartbeat"
-	"changeover/store"
+	"example.org/changeover/node/internal/disk"
+	"example.org/changeover/node/internal/heartbeat"
+	"example.org/changeover/store"
 )
 
 // rememberedHashes is more than the age, in blocks, of any height that a heartbeat is asked to name.

@@ -13,10 +13,10 @@ import (
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 	"github.com/spf13/cobra"
 
-	"changeover/node/cli"
-	"changeover/node/recovery"
+	"example.org/changeover/node/internal/cli"
+	"example.org/changeover/node/internal/recovery"
 
-	"changeover/node/guard"
+	"example.org/changeover/node/internal/signer"
 )
 
 // stopTimeout bounds a clean stop. Giving up on one is no worse than a crash.
@@ -27,7 +27,7 @@ func AddCommands(root *cobra.Command, defaultHome string, newApp servertypes.App
 	startNode := func(serverCtx *server.Context, clientCtx client.Context) error {
 		return start(serverCtx, clientCtx, newApp, options)
 	}
-	root.AddCommand(cli.Join(defaultHome, newApp, startNode), guard.OverrideCommand())
+	root.AddCommand(cli.Join(defaultHome, newApp, startNode), signer.OverrideCommand())
 	newAppOffline := newApp // the node opens its own store, to hear of damage
 	if options.ChunkedStore {
 		root.AddCommand(cli.ConvertStore(readStoreOptions))

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"changeover/node/disk"
+	"example.org/changeover/node/internal/disk"
 )
 
 // command runs one of the daemon's commands on a stopped node.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"changeover/node"
+	"example.org/changeover/node"
 )
 
 // A node that has just been cut off cannot know it, and for some seconds answers from an old state. So does a stock node, for good.

@@ -11,9 +11,9 @@ import (
 	cmtjson "github.com/cometbft/cometbft/libs/json"
 	"github.com/cometbft/cometbft/privval"
 
-	"changeover/node/heartbeat"
-	"changeover/node/lastblock"
-	"changeover/x/changeover/types"
+	"example.org/changeover/node/internal/heartbeat"
+	"example.org/changeover/node/internal/lastblock"
+	"example.org/changeover/x/changeover/types"
 )
 
 // answerDuty asks the chain, after every block, what it wants of this validator.

@@ -7,7 +7,7 @@ import (
 
 	dbm "github.com/cosmos/cosmos-db"
 
-	"changeover/node/join"
+	"example.org/changeover/node/internal/statesync/join"
 )
 
 // extensionsVariable carries the names of the application's snapshot extensions across the node's own restarts.

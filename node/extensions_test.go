@@ -18,10 +18,10 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
 
-	"changeover/larkspur"
-	"changeover/larkspur/daemon"
-	"changeover/node"
-	"changeover/node/fast"
+	"example.org/changeover/internal/larkspur"
+	"example.org/changeover/internal/larkspur/daemon"
+	"example.org/changeover/node"
+	"example.org/changeover/node/fast"
 )
 
 func init() {

@@ -16,16 +16,16 @@ import (
 	"github.com/cosmos/cosmos-sdk/server"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 
-	"changeover/node/archive"
-	"changeover/node/dial"
-	"changeover/node/evidence"
-	"changeover/node/guard"
-	"changeover/node/history"
-	"changeover/node/lastblock"
-	"changeover/node/rpc"
-	"changeover/node/swarm"
-	"changeover/node/tip"
-	"changeover/node/txsearch"
+	"example.org/changeover/node/internal/archive"
+	"example.org/changeover/node/internal/catchup"
+	"example.org/changeover/node/internal/dial"
+	"example.org/changeover/node/internal/evidence"
+	"example.org/changeover/node/internal/history"
+	"example.org/changeover/node/internal/lastblock"
+	"example.org/changeover/node/internal/rpc"
+	"example.org/changeover/node/internal/signer"
+	"example.org/changeover/node/internal/statesync/swarm"
+	"example.org/changeover/node/internal/txsearch"
 )
 
 // follower is a node that has state, and follows the chain with CometBFT.
@@ -40,7 +40,7 @@ type follower struct {
 	shared  SharedApp // nil if CometBFT has the application's callers take turns
 	cmt     *cmtnode.Node
 	archive *archive.Archive // nil if it is turned off
-	guard   *guard.Guard
+	guard   *signer.Guard
 	signer  lastblock.Signer
 	// env reaches CometBFT's parts directly. Clients get them through gates.
 	env       *rpccore.Environment
@@ -48,10 +48,10 @@ type follower struct {
 	mempool   Mempool
 	consensus Consensus
 	index     txsearch.Index // nil if it is turned off
-	peers     *tip.Reactor
+	peers     *catchup.Reactor
 	shelf     *history.Shelf
 	announcer *swarm.Announcer
-	judge     tip.Judge
+	judge     catchup.Judge
 	reached   int64 // the anchor's height at the start
 	mayLeave  atomic.Bool
 	lobby     *rpc.Lobby
@@ -202,7 +202,7 @@ func (q directQuery) Query(ctx context.Context, req *abci.RequestQuery) (*abci.R
 
 // addReactors adds our own reactors, and wraps those of CometBFT that we listen in on.
 func (f *follower) addReactors() error {
-	f.peers = tip.NewReactor(f.consensus.BlockSync(), func() int64 { return f.app.progress().Height }, f.env.StateStore, dial.Listed(f.comet.P2P))
+	f.peers = catchup.NewReactor(f.consensus.BlockSync(), func() int64 { return f.app.progress().Height }, f.env.StateStore, dial.Listed(f.comet.P2P))
 	f.announcer = swarm.NewAnnouncer(f.swarmPort)
 	reactors := map[string]p2p.Reactor{"BLOCKSYNC": f.peers, "STATESYNC": f.holdBlocks(), "MEMPOOL": f.mempool.Reactor(), swarm.ReactorName: f.announcer}
 	reactors[dial.StraysName] = dial.Strays()
@@ -232,8 +232,8 @@ func (f *follower) openArchive() (*archive.Archive, error) {
 	return archive.Open(db, archive.AppLedger(query), config, f.cometLog.With("module", "archive"))
 }
 
-func (f *follower) openSigner() (*guard.Guard, error) {
-	config, err := guard.Open(f.comet, f.genesis.ChainID, f.cometLog)
+func (f *follower) openSigner() (*signer.Guard, error) {
+	config, err := signer.Open(f.comet, f.genesis.ChainID, f.cometLog)
 	if err != nil {
 		return nil, err
 	}
@@ -241,7 +241,7 @@ func (f *follower) openSigner() (*guard.Guard, error) {
 	if f.options.WrapSigner != nil {
 		config.Signer = f.options.WrapSigner(config.Signer)
 	}
-	return guard.New(config)
+	return signer.New(config)
 }
 
 // stopComet takes no more transactions, hands on those that it has, and stops.

@@ -14,7 +14,7 @@ import (
 	dbm "github.com/cosmos/cosmos-db"
 	"github.com/stretchr/testify/require"
 
-	"changeover/node"
+	"example.org/changeover/node"
 )
 
 // flip damages the middle of each file under the node's data that matches.

@@ -9,7 +9,7 @@ import (
 	syncproto "github.com/cometbft/cometbft/proto/tendermint/statesync"
 	"github.com/cometbft/cometbft/statesync"
 
-	"changeover/node/tip"
+	"example.org/changeover/node/internal/catchup"
 )
 
 // needLife lets a peer be out of touch while it starts, or starts again.
@@ -38,7 +38,7 @@ type need struct {
 
 // retain returns the lowest block to keep, given that the application asks for
 // wanted, that the node has base, and what its peers report.
-func (h *blockHold) retain(wanted, base int64, peers []tip.Report, now time.Time) int64 {
+func (h *blockHold) retain(wanted, base int64, peers []catchup.Report, now time.Time) int64 {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, report := range peers {

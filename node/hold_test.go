@@ -8,7 +8,7 @@ import (
 	syncproto "github.com/cometbft/cometbft/proto/tendermint/statesync"
 	"github.com/stretchr/testify/require"
 
-	"changeover/node/tip"
+	"example.org/changeover/node/internal/catchup"
 )
 
 func TestBlocksAreHeldForPeersButNotForEver(t *testing.T) {
@@ -16,9 +16,9 @@ func TestBlocksAreHeldForPeersButNotForEver(t *testing.T) {
 	hold := &blockHold{listed: func(peer p2p.ID) bool { return peer != "stranger" }, limit: time.Hour, needs: map[p2p.ID]need{}}
 	now := time.Unix(1_000_000, 0)
 	retain := func(peerHeights ...int64) int64 {
-		var peers []tip.Report
+		var peers []catchup.Report
 		for i, height := range peerHeights {
-			peers = append(peers, tip.Report{Peer: p2p.ID(rune(i)), Height: height, Asked: now})
+			peers = append(peers, catchup.Report{Peer: p2p.ID(rune(i)), Height: height, Asked: now})
 		}
 		return hold.retain(wanted, base, peers, now)
 	}

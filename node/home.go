@@ -16,9 +16,9 @@ import (
 	serverlog "github.com/cosmos/cosmos-sdk/server/log"
 	genutiltypes "github.com/cosmos/cosmos-sdk/x/genutil/types"
 
-	"changeover/node/anchor"
-	"changeover/node/disk"
-	"changeover/node/recovery"
+	"example.org/changeover/node/internal/anchor"
+	"example.org/changeover/node/internal/disk"
+	"example.org/changeover/node/internal/recovery"
 )
 
 // home is a node's folder, as it was read when the process began. No field changes afterwards.

@@ -10,7 +10,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 	"golang.org/x/sync/semaphore"
 
-	"changeover/node/fair"
+	"example.org/changeover/node/internal/fair"
 )
 
 const (

@@ -14,9 +14,9 @@ import (
 	txnull "github.com/cometbft/cometbft/state/txindex/null"
 	cmttypes "github.com/cometbft/cometbft/types"
 
-	"changeover/internal/wait"
-	"changeover/node/rpc"
-	"changeover/node/txsearch"
+	"example.org/changeover/internal/wait"
+	"example.org/changeover/node/internal/rpc"
+	"example.org/changeover/node/internal/txsearch"
 )
 
 // indexes is false if the operator has turned the index off, or keeps it in a database that the node cannot search.

@@ -10,9 +10,9 @@ import (
 	"github.com/cometbft/cometbft/light"
 	"github.com/cometbft/cometbft/p2p"
 
-	"changeover/node/dial"
-	"changeover/node/disk"
-	"changeover/node/join"
+	"example.org/changeover/node/internal/dial"
+	"example.org/changeover/node/internal/disk"
+	"example.org/changeover/node/internal/statesync/join"
 )
 
 const (

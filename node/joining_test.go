@@ -26,10 +26,10 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
-	"changeover/larkspur"
-	"changeover/larkspur/larkspurtest"
-	"changeover/larkspur/population"
-	"changeover/node"
+	"example.org/changeover/internal/larkspur"
+	"example.org/changeover/internal/larkspur/larkspurtest"
+	"example.org/changeover/internal/larkspur/population"
+	"example.org/changeover/node"
 )
 
 var daemons = map[string]node.Options{

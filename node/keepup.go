@@ -9,10 +9,10 @@ import (
 
 	"github.com/cometbft/cometbft/consensus"
 
-	"changeover/internal/wait"
-	"changeover/node/history"
-	"changeover/node/join"
-	"changeover/node/tip"
+	"example.org/changeover/internal/wait"
+	"example.org/changeover/node/internal/catchup"
+	"example.org/changeover/node/internal/history"
+	"example.org/changeover/node/internal/statesync/join"
 )
 
 const (
@@ -27,7 +27,7 @@ func (f *follower) keepUp(ctx context.Context) {
 	if proven, err := strconv.ParseInt(os.Getenv(provenVariable), 10, 64); err == nil {
 		f.peers.Recall(proven)
 	}
-	var pace tip.Pace
+	var pace catchup.Pace
 	var complained time.Time
 	stage := Joining
 	for wait.Sleep(ctx, 500*time.Millisecond) {
@@ -38,16 +38,16 @@ func (f *follower) keepUp(ctx context.Context) {
 		}
 		var obstacle error
 		switch pace.Advise(view, f.genesis.InitialHeight) {
-		case tip.Refetch:
+		case catchup.Refetch:
 			obstacle = f.rejoin(ctx, view)
-		case tip.Replay:
+		case catchup.Replay:
 			obstacle = f.leap(ctx, view)
-		case tip.BlockSync:
+		case catchup.BlockSync:
 			if !f.blocksTheChain() && !f.peers.Starved() {
 				_ = os.Setenv(provenVariable, strconv.FormatInt(view.Proven, 10)) // it only saves asking again
 				f.recovery.Restart("far behind, and only a node that is starting can fetch blocks in bulk")
 			}
-		case tip.CarryOn:
+		case catchup.CarryOn:
 		}
 		if obstacle != nil && time.Since(complained) > complainInterval {
 			complained = time.Now()
@@ -57,7 +57,7 @@ func (f *follower) keepUp(ctx context.Context) {
 }
 
 // rejoin gives up the node's state for a newer one, since no peer has the next block.
-func (f *follower) rejoin(ctx context.Context, view tip.View) error {
+func (f *follower) rejoin(ctx context.Context, view catchup.View) error {
 	if view.Executing {
 		return nil // It has the next block, and meanwhile hears only peers that take no part in consensus.
 	}
@@ -77,7 +77,7 @@ func (f *follower) rejoin(ctx context.Context, view tip.View) error {
 
 // leap has a node that is far behind apply changesets in place of blocks. That is only faster, so
 // a node that keeps history goes on executing. So does one that needs more than changesets carry.
-func (f *follower) leap(ctx context.Context, view tip.View) error {
+func (f *follower) leap(ctx context.Context, view catchup.View) error {
 	keep := f.retention()
 	keepsHistory := keep.Blocks == history.All || keep.Forbids(f.heldBlocks(), f.genesis.InitialHeight, view.Proven) != nil
 	if keepsHistory || f.app.chunked == nil || len(f.announcer.Addresses()) == 0 {

@@ -18,8 +18,8 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 
-	"changeover/node"
-	"changeover/node/archive"
+	"example.org/changeover/node"
+	"example.org/changeover/node/internal/archive"
 )
 
 func init() {

@@ -13,7 +13,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 	"github.com/stretchr/testify/require"
 
-	"changeover/node/fast"
+	"example.org/changeover/node/fast"
 )
 
 type table = map[string]any
@@ -46,8 +46,8 @@ func TestAStandardNodeLinksNothingOfTheFastOne(t *testing.T) {
 	for dir, daemon := range map[string]string{".": ".", "../examples/adopter": "./after"} {
 		imports, err := exec.CommandContext(t.Context(), "go", "list", "-C", dir, "-deps", daemon).Output()
 		require.NoError(t, err)
-		require.Contains(t, string(imports), "changeover/node/heartbeat\n")
-		require.NotContains(t, string(imports), "changeover/node/fast")
+		require.Contains(t, string(imports), "example.org/changeover/node/internal/heartbeat\n")
+		require.NotContains(t, string(imports), "example.org/changeover/node/fast")
 	}
 }
 

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"changeover/node/fair"
+	"example.org/changeover/node/internal/fair"
 )
 
 // line has transactions enter CometBFT's mempool one at a time, in the order in which they came.

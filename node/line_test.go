@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"changeover/node/fair"
+	"example.org/changeover/node/internal/fair"
 )
 
 func TestACrowdOfStrangersHasOnePlaceInTheLine(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"changeover/internal/memory"
-	"changeover/internal/wait"
+	"example.org/changeover/internal/memory"
+	"example.org/changeover/internal/wait"
 )
 
 // largeHeap is of live objects. In a smaller heap, huge pages would mostly waste memory.

@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"changeover/node/swarm"
+	"example.org/changeover/node/internal/statesync/swarm"
 )
 
 // mostChannels is CometBFT's limit. A node with more fails every handshake.

@@ -13,9 +13,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/net/netutil"
 
-	"changeover/node/guard"
-	"changeover/overview"
-	"changeover/x/changeover/types"
+	"example.org/changeover/internal/overview"
+	"example.org/changeover/node/internal/signer"
+	"example.org/changeover/x/changeover/types"
 )
 
 // serveMetrics stands in for CometBFT's server of metrics, at the same address and under the same
@@ -60,7 +60,7 @@ func (m metrics) Collect(out chan<- prometheus.Metric) {
 	g.Set("node_state_wanted_bytes", "The state that it has to fetch in all.", float64(status.StateBytesTotal))
 	g.Count("node_state_served_bytes_total", "The state that it has served to others.", float64(status.StateBytesServed))
 	g.Flag("node_may_leave", "1 once the chain needs nothing more of this validator.", status.MayLeave)
-	for _, cause := range guard.Causes() {
+	for _, cause := range signer.Causes() {
 		g.Flag("node_signatures_withheld", "1 for the cause for which the signing guard withholds signatures.", status.Signing.Cause == cause, "cause", cause)
 	}
 

@@ -20,14 +20,14 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/stretchr/testify/require"
 
-	"changeover/internal/testport"
-	"changeover/larkspur"
-	"changeover/larkspur/daemon"
-	"changeover/larkspur/larkspurtest"
-	"changeover/larkspur/population"
-	records "changeover/larkspur/x/records/types"
-	"changeover/node"
-	"changeover/rehearsal/stock"
+	"example.org/changeover/internal/larkspur"
+	"example.org/changeover/internal/larkspur/daemon"
+	"example.org/changeover/internal/larkspur/larkspurtest"
+	"example.org/changeover/internal/larkspur/population"
+	"example.org/changeover/internal/larkspur/stock"
+	records "example.org/changeover/internal/larkspur/x/records/types"
+	"example.org/changeover/internal/testport"
+	"example.org/changeover/node"
 )
 
 const (

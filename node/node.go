@@ -9,10 +9,10 @@ import (
 	"github.com/cosmos/cosmos-sdk/server"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 
-	"changeover/node/dial"
-	"changeover/node/rpc"
-	"changeover/node/swarm"
-	"changeover/store"
+	"example.org/changeover/node/internal/dial"
+	"example.org/changeover/node/internal/rpc"
+	"example.org/changeover/node/internal/statesync/swarm"
+	"example.org/changeover/store"
 )
 
 // node is what lasts for the whole of a process, with state or without.

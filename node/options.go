@@ -8,7 +8,7 @@ import (
 	"github.com/cometbft/cometbft/p2p"
 	cmttypes "github.com/cometbft/cometbft/types"
 
-	"changeover/node/rpc"
+	"example.org/changeover/node/internal/rpc"
 )
 
 // Options let a program put its own parts into a node. The zero value is a

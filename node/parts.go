@@ -16,11 +16,11 @@ import (
 	"github.com/cosmos/cosmos-sdk/codec"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 
-	"changeover/node/disk"
-	"changeover/node/lastblock"
-	"changeover/node/rpc"
-	"changeover/node/txsearch"
-	"changeover/x/changeover/types"
+	"example.org/changeover/node/internal/disk"
+	"example.org/changeover/node/internal/lastblock"
+	"example.org/changeover/node/internal/rpc"
+	"example.org/changeover/node/internal/txsearch"
+	"example.org/changeover/x/changeover/types"
 )
 
 // This file is the whole of the seam between the standard node and package fast.

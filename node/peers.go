@@ -10,8 +10,8 @@ import (
 
 	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
 
-	"changeover/internal/wait"
-	"changeover/node/join"
+	"example.org/changeover/internal/wait"
+	"example.org/changeover/node/internal/statesync/join"
 )
 
 const (

@@ -7,8 +7,8 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"changeover/internal/wait"
-	"changeover/node/swarm"
+	"example.org/changeover/internal/wait"
+	"example.org/changeover/node/internal/statesync/swarm"
 )
 
 const progressInterval = 2 * time.Second

@@ -9,9 +9,9 @@ import (
 	dbm "github.com/cometbft/cometbft-db"
 	"github.com/spf13/cast"
 
-	"changeover/internal/wait"
-	"changeover/node/disk"
-	"changeover/node/history"
+	"example.org/changeover/internal/wait"
+	"example.org/changeover/node/internal/disk"
+	"example.org/changeover/node/internal/history"
 )
 
 // retention reads app.toml. The SDK's default pruning is nobody's wish, so it counts as none.

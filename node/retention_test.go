@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"changeover/node"
+	"example.org/changeover/node"
 )
 
 // requireServes demands a block and its results.

@@ -12,8 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"changeover/node"
-	"changeover/node/recovery"
+	"example.org/changeover/node"
+	"example.org/changeover/node/internal/recovery"
 )
 
 // moveToSmallDisk puts the node's data on a file system of its own, which a user may mount in a namespace.

@@ -11,7 +11,7 @@ import (
 	rpcserver "github.com/cometbft/cometbft/rpc/jsonrpc/server"
 	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
 
-	"changeover/node/rpc"
+	"example.org/changeover/node/internal/rpc"
 )
 
 // joiningRoutes are those of a node with no state: it says how it is getting on, and refuses the rest.

@@ -10,7 +10,7 @@ import (
 	cmtlog "github.com/cometbft/cometbft/libs/log"
 	"github.com/stretchr/testify/require"
 
-	"changeover/node/rpc"
+	"example.org/changeover/node/internal/rpc"
 )
 
 func TestANodeWithNoStateSaysSoHoweverItIsAsked(t *testing.T) {

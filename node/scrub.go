@@ -3,7 +3,7 @@ package node
 import (
 	"context"
 
-	"changeover/internal/wait"
+	"example.org/changeover/internal/wait"
 )
 
 // scrub looks for damage in data that nothing else reads.

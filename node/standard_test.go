@@ -17,10 +17,10 @@ import (
 	genutiltypes "github.com/cosmos/cosmos-sdk/x/genutil/types"
 	"github.com/stretchr/testify/require"
 
-	"changeover/larkspur"
-	"changeover/larkspur/larkspurtest"
-	"changeover/node/fast"
-	"changeover/x/changeover/types"
+	"example.org/changeover/internal/larkspur"
+	"example.org/changeover/internal/larkspur/larkspurtest"
+	"example.org/changeover/node/fast"
+	"example.org/changeover/x/changeover/types"
 )
 
 func (p *process) listing(power int64) types.Listed {

@@ -7,8 +7,8 @@ import (
 
 	rpcclient "github.com/cometbft/cometbft/rpc/jsonrpc/client"
 
-	"changeover/node/guard"
-	"changeover/node/tip"
+	"example.org/changeover/node/internal/catchup"
+	"example.org/changeover/node/internal/signer"
 )
 
 // StatusRoute is the RPC route that returns a Status.
@@ -39,7 +39,7 @@ type Status struct {
 	// Uncounted says why the chain does not count this node's key as ready, while it is counting.
 	Uncounted string `json:"uncounted"`
 	// Signing says whether the signing guard is withholding signatures, and why.
-	Signing guard.Status `json:"signing"`
+	Signing signer.Status `json:"signing"`
 }
 
 // FetchStatus asks the node whose RPC is at address, a URL or host:port.
@@ -96,9 +96,9 @@ func (f *follower) caughtUp() bool {
 	return f.judge.CaughtUp(f.view())
 }
 
-func (f *follower) view() tip.View {
+func (f *follower) view() catchup.View {
 	last := f.app.progress()
-	return f.peers.Complete(tip.View{
+	return f.peers.Complete(catchup.View{
 		Now:           time.Now(),
 		Height:        last.Height,
 		Reached:       f.reached,

@@ -17,10 +17,10 @@ import (
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 	sdkmempool "github.com/cosmos/cosmos-sdk/types/mempool"
 
-	"changeover/internal/wait"
-	"changeover/node/dial"
-	"changeover/node/heartbeat"
-	"changeover/x/changeover/types"
+	"example.org/changeover/internal/wait"
+	"example.org/changeover/node/internal/dial"
+	"example.org/changeover/node/internal/heartbeat"
+	"example.org/changeover/x/changeover/types"
 )
 
 const (

@@ -16,9 +16,9 @@ import (
 	"github.com/spf13/cast"
 	"github.com/spf13/viper"
 
-	"changeover/node/disk"
-	"changeover/store"
-	"changeover/store/tree"
+	"example.org/changeover/internal/tree"
+	"example.org/changeover/node/internal/disk"
+	"example.org/changeover/store"
 )
 
 // StoreKind is how a node keeps the chain's state. Nodes of both kinds share one chain.

@@ -10,8 +10,8 @@ import (
 	dbm "github.com/cosmos/cosmos-db"
 	"github.com/stretchr/testify/require"
 
-	"changeover/store"
-	"changeover/store/tree"
+	"example.org/changeover/internal/tree"
+	"example.org/changeover/store"
 )
 
 func TestANodeDoesNotStartEmptyBesideItsState(t *testing.T) {

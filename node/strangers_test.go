@@ -12,8 +12,8 @@ import (
 	"github.com/cometbft/cometbft/version"
 	"github.com/stretchr/testify/require"
 
-	"changeover/internal/wait"
-	"changeover/node"
+	"example.org/changeover/internal/wait"
+	"example.org/changeover/node"
 )
 
 // claimant says that it has a million blocks, and never sends one.

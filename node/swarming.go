@@ -15,10 +15,10 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/dustin/go-humanize"
 
-	"changeover/node/dial"
-	"changeover/node/disk"
-	"changeover/node/swarm"
-	"changeover/store/tree"
+	"example.org/changeover/internal/tree"
+	"example.org/changeover/node/internal/dial"
+	"example.org/changeover/node/internal/disk"
+	"example.org/changeover/node/internal/statesync/swarm"
 )
 
 // serveSwarm gives peers whatever state the node has, from now until ctx ends.

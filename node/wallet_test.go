@@ -16,11 +16,11 @@ import (
 	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
 	"github.com/stretchr/testify/require"
 
-	"changeover/larkspur"
-	"changeover/larkspur/larkspurtest"
-	"changeover/node"
-	"changeover/node/fast"
-	"changeover/node/txsearch"
+	"example.org/changeover/internal/larkspur"
+	"example.org/changeover/internal/larkspur/larkspurtest"
+	"example.org/changeover/node"
+	"example.org/changeover/node/fast"
+	"example.org/changeover/node/internal/txsearch"
 )
 
 // giveUpSoon has a node hold back the answer to a broadcast for only three seconds.

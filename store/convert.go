@@ -16,7 +16,7 @@ import (
 	"cosmossdk.io/store/types"
 	"cosmossdk.io/store/wrapper"
 
-	"changeover/store/tree"
+	"example.org/changeover/internal/tree"
 )
 
 // Stock is the latest version in the database of a stock multistore. It is only ever read.

@@ -12,7 +12,7 @@ import (
 	"cosmossdk.io/store/tracekv"
 	"cosmossdk.io/store/types"
 
-	"changeover/store/tree"
+	"example.org/changeover/internal/tree"
 )
 
 // kvStore is one tree as the SDK sees it, in the working version or a committed one.

@@ -10,7 +10,7 @@ import (
 	"cosmossdk.io/store/transient"
 	"cosmossdk.io/store/types"
 
-	"changeover/store/tree"
+	"example.org/changeover/internal/tree"
 )
 
 // loaded is the mounted stores. It is replaced and never changed, since queries read it.

@@ -9,7 +9,7 @@ import (
 	errorsmod "cosmossdk.io/errors"
 	"cosmossdk.io/store/types"
 
-	"changeover/store/tree"
+	"example.org/changeover/internal/tree"
 )
 
 // Query answers /STORE/key, with a proof of presence or absence if asked, and /STORE/subspace.

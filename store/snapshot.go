@@ -11,7 +11,7 @@ import (
 	snapshottypes "cosmossdk.io/store/snapshots/types"
 	"cosmossdk.io/store/types"
 
-	"changeover/store/tree"
+	"example.org/changeover/internal/tree"
 )
 
 // Snapshot writes a version exactly as the stock multistore would, so that peers of either kind can serve its chunks.

@@ -11,7 +11,7 @@ import (
 	pruningtypes "cosmossdk.io/store/pruning/types"
 	"cosmossdk.io/store/types"
 
-	"changeover/store/tree"
+	"example.org/changeover/internal/tree"
 )
 
 var (
@@ -34,7 +34,7 @@ type Store struct {
 }
 
 // Open opens the store in dir, which it creates or recovers.
-func Open(dir string, options tree.Options) (*Store, error) {
+func Open(dir string, options Options) (*Store, error) {
 	db, err := tree.Open(dir, options)
 	if err != nil {
 		return nil, err
@@ -196,3 +196,6 @@ func (s *Store) CacheWrap() types.CacheWrap { return s.CacheMultiStore() }
 func (s *Store) CacheWrapWithTrace(io.Writer, types.TraceContext) types.CacheWrap {
 	return s.CacheWrap()
 }
+
+// Options tune the store. The zero value gives the defaults.
+type Options = tree.Options

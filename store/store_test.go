@@ -21,8 +21,8 @@ import (
 	snapshottypes "cosmossdk.io/store/snapshots/types"
 	"cosmossdk.io/store/types"
 
-	"changeover/store"
-	"changeover/store/tree"
+	"example.org/changeover/internal/tree"
+	"example.org/changeover/store"
 )
 
 var (

@@ -3,7 +3,6 @@ module adopter
 go 1.26
 
 require (
-	changeover v0.0.0
 	cosmossdk.io/client/v2 v2.0.0-beta.11
 	cosmossdk.io/core v0.11.3
 	cosmossdk.io/log v1.6.1
@@ -11,6 +10,7 @@ require (
 	cosmossdk.io/x/evidence v0.2.0
 	cosmossdk.io/x/tx v0.14.0
 	cosmossdk.io/x/upgrade v0.2.0
+	example.org/changeover v0.0.0
 	github.com/cometbft/cometbft v0.38.27
 	github.com/cosmos/cosmos-db v1.1.3
 	github.com/cosmos/cosmos-sdk v0.53.9
@@ -223,7 +223,7 @@ require (
 	sigs.k8s.io/yaml v1.6.0 // indirect
 )
 
-replace changeover => ../..
+replace example.org/changeover => ../..
 
 // The SDK's state queries fail on newer versions of goleveldb.
 replace github.com/syndtr/goleveldb => github.com/syndtr/goleveldb v1.0.1-0.20210819022825-2ae1ddf74ef7

@@ -13,9 +13,9 @@ import (
 	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 
-	"changeover/node"
-	"changeover/node/fast/mempool"
-	"changeover/node/rpc"
+	"example.org/changeover/node"
+	"example.org/changeover/node/fast/internal/mempool"
+	"example.org/changeover/node/internal/rpc"
 )
 
 // Those that begin with ErrCatchingUp tell a client that another node may do better. Only errUnshared is said of a transaction that was kept.

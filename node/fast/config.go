@@ -8,7 +8,7 @@ import (
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 	"github.com/spf13/viper"
 
-	"changeover/node/rpc"
+	"example.org/changeover/node/internal/rpc"
 )
 
 // ConfigTemplate is the fast node's section of app.toml, to follow [node.ConfigTemplate].

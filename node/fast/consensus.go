@@ -9,10 +9,10 @@ import (
 	"github.com/cometbft/cometbft/p2p"
 	sm "github.com/cometbft/cometbft/state"
 
-	"changeover/node"
-	"changeover/node/dial"
-	"changeover/node/fast/consensus"
-	"changeover/node/lastblock"
+	"example.org/changeover/node"
+	"example.org/changeover/node/fast/internal/consensus"
+	"example.org/changeover/node/internal/dial"
+	"example.org/changeover/node/internal/lastblock"
 )
 
 // fastConsensus is CometBFT's state machine, with our gossip and timers around it.

@@ -13,7 +13,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 
-	"changeover/node/rpc"
+	"example.org/changeover/node/internal/rpc"
 )
 
 func TestAWaitThatFailsReplacesOnlyItsOwnAnswer(t *testing.T) {

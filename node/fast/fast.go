@@ -11,8 +11,8 @@ import (
 	"github.com/cosmos/cosmos-sdk/server"
 	"github.com/spf13/cast"
 
-	"changeover/node"
-	"changeover/node/rpc"
+	"example.org/changeover/node"
+	"example.org/changeover/node/internal/rpc"
 )
 
 // Parts returns the replacements that app.toml asks for.

@@ -8,9 +8,9 @@ import (
 	sm "github.com/cometbft/cometbft/state"
 	cmttypes "github.com/cometbft/cometbft/types"
 
-	"changeover/node"
-	"changeover/node/fast/txindex"
-	"changeover/node/txsearch"
+	"example.org/changeover/node"
+	"example.org/changeover/node/fast/internal/txindex"
+	"example.org/changeover/node/internal/txsearch"
 )
 
 // replaceIndex puts package txindex in the place of the kv index.

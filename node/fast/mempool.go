@@ -18,11 +18,11 @@ import (
 	"github.com/cosmos/cosmos-sdk/baseapp"
 	sdkmempool "github.com/cosmos/cosmos-sdk/types/mempool"
 
-	"changeover/node"
-	"changeover/node/dial"
-	"changeover/node/disk"
-	"changeover/node/fast/mempool"
-	"changeover/x/changeover/types"
+	"example.org/changeover/node"
+	"example.org/changeover/node/fast/internal/mempool"
+	"example.org/changeover/node/internal/dial"
+	"example.org/changeover/node/internal/disk"
+	"example.org/changeover/x/changeover/types"
 )
 
 // partingTimeout bounds the care that a node takes of its pool when it stops.

@@ -9,9 +9,9 @@ import (
 	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"changeover/internal/results"
-	"changeover/node"
-	"changeover/node/rpc"
+	"example.org/changeover/internal/results"
+	"example.org/changeover/node"
+	"example.org/changeover/node/internal/rpc"
 )
 
 const (

@@ -16,7 +16,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 
-	"changeover/node/rpc"
+	"example.org/changeover/node/internal/rpc"
 )
 
 // someBlocks has every block from its base, but for the seventh.

@@ -10,7 +10,7 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 
-	"changeover/node/fast/mempool"
+	"example.org/changeover/node/fast/internal/mempool"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"changeover/internal/wait"
+	"example.org/changeover/internal/wait"
 )
 
 const trimInterval = 30 * time.Second

@@ -28,8 +28,8 @@ import (
 	"github.com/cosmos/gogoproto/proto"
 	"github.com/stretchr/testify/require"
 
-	"changeover/larkspur"
-	"changeover/x/changeover/types"
+	"example.org/changeover/internal/larkspur"
+	"example.org/changeover/x/changeover/types"
 )
 
 const (

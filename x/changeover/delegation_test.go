@@ -8,7 +8,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 
-	"changeover/x/changeover/types"
+	"example.org/changeover/x/changeover/types"
 )
 
 func TestADelegateSendsHeartbeatsOnlyWithItsValidatorsLeave(t *testing.T) {

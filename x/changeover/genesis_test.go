@@ -8,8 +8,8 @@ import (
 	simtestutil "github.com/cosmos/cosmos-sdk/testutil/sims"
 	"github.com/stretchr/testify/require"
 
-	"changeover/larkspur"
-	"changeover/x/changeover/types"
+	"example.org/changeover/internal/larkspur"
+	"example.org/changeover/x/changeover/types"
 )
 
 func TestAChainExportedInAnyPhaseGoesOnToChangeHands(t *testing.T) {

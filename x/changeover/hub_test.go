@@ -22,16 +22,16 @@ import (
 	ccv "github.com/cosmos/interchain-security/v7/x/ccv/types"
 	"github.com/stretchr/testify/require"
 
-	"changeover/larkspur"
-	hubtypes "changeover/x/changeover/hub/types"
-	"changeover/x/changeover/types"
+	"example.org/changeover/internal/larkspur"
+	hubtypes "example.org/changeover/x/changeover/hub/types"
+	"example.org/changeover/x/changeover/types"
 )
 
 const connectionID = "connection-0"
 
 // hubStore is a hub's state and nothing more. Its proofs are real, and its
 // contents are whatever a test likes, which a real hub would never allow. The
-// real provider is met in e2e/.
+// real provider is met in lab/e2e/.
 type hubStore struct {
 	*chain
 	store    *rootmulti.Store

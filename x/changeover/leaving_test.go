@@ -14,9 +14,9 @@ import (
 	ccv "github.com/cosmos/interchain-security/v7/x/ccv/types"
 	"github.com/stretchr/testify/require"
 
-	"changeover/x/changeover/hub"
-	hubtypes "changeover/x/changeover/hub/types"
-	"changeover/x/changeover/types"
+	"example.org/changeover/x/changeover/hub"
+	hubtypes "example.org/changeover/x/changeover/hub/types"
+	"example.org/changeover/x/changeover/types"
 )
 
 var escrow = transfertypes.GetEscrowAddress("transfer", "channel-0")

@@ -16,8 +16,8 @@ import (
 	"github.com/cosmos/cosmos-sdk/types/module"
 	"github.com/grpc-ecosystem/grpc-gateway/runtime"
 
-	"changeover/x/changeover/keeper"
-	"changeover/x/changeover/types"
+	"example.org/changeover/x/changeover/keeper"
+	"example.org/changeover/x/changeover/types"
 )
 
 // AppModule presents the keeper to the SDK's module manager.

@@ -10,8 +10,8 @@ import (
 	ccv "github.com/cosmos/interchain-security/v7/x/ccv/types"
 	"github.com/stretchr/testify/require"
 
-	hubtypes "changeover/x/changeover/hub/types"
-	"changeover/x/changeover/types"
+	hubtypes "example.org/changeover/x/changeover/hub/types"
+	"example.org/changeover/x/changeover/types"
 )
 
 // unproven is a link that lacks only the proof of the newest set, with every validator of the launch ready.

@@ -9,7 +9,7 @@ import (
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 	"github.com/stretchr/testify/require"
 
-	"changeover/x/changeover/types"
+	"example.org/changeover/x/changeover/types"
 )
 
 func TestDeparturesOneAfterAnotherDoNotAddUpToAStall(t *testing.T) {

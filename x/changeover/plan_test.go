@@ -11,8 +11,8 @@ import (
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 	"github.com/stretchr/testify/require"
 
-	hubtypes "changeover/x/changeover/hub/types"
-	"changeover/x/changeover/types"
+	hubtypes "example.org/changeover/x/changeover/hub/types"
+	"example.org/changeover/x/changeover/types"
 )
 
 func TestGovernancePlansAndCancels(t *testing.T) {

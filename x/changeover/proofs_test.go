@@ -9,9 +9,9 @@ import (
 	ccv "github.com/cosmos/interchain-security/v7/x/ccv/types"
 	"github.com/stretchr/testify/require"
 
-	"changeover/handoff"
-	hubtypes "changeover/x/changeover/hub/types"
-	"changeover/x/changeover/types"
+	"example.org/changeover/handoff"
+	hubtypes "example.org/changeover/x/changeover/hub/types"
+	"example.org/changeover/x/changeover/types"
 )
 
 func TestAFalseLaunchIsRefused(t *testing.T) {

@@ -13,10 +13,10 @@ import (
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 	"github.com/stretchr/testify/require"
 
-	"changeover/larkspur"
-	"changeover/x/changeover/hub"
-	hubtypes "changeover/x/changeover/hub/types"
-	"changeover/x/changeover/types"
+	"example.org/changeover/internal/larkspur"
+	"example.org/changeover/x/changeover/hub"
+	hubtypes "example.org/changeover/x/changeover/hub/types"
+	"example.org/changeover/x/changeover/types"
 )
 
 var hubRewards = authtypes.NewModuleAddress(hub.HubRewardsAccount)

@@ -11,8 +11,8 @@ import (
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 	"github.com/stretchr/testify/require"
 
-	"changeover/larkspur"
-	"changeover/x/changeover/types"
+	"example.org/changeover/internal/larkspur"
+	"example.org/changeover/x/changeover/types"
 )
 
 var listedSet = powers{"listed1": 1, "listed2": 1, "listed3": 1, "listed4": 1}

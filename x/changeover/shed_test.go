@@ -6,7 +6,7 @@ import (
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 	"github.com/stretchr/testify/require"
 
-	"changeover/x/changeover/types"
+	"example.org/changeover/x/changeover/types"
 )
 
 // shedding is a chain with a pending plan that has shed one validator.

@@ -10,8 +10,8 @@ import (
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 	"github.com/stretchr/testify/require"
 
-	"changeover/x/changeover/hub"
-	"changeover/x/changeover/types"
+	"example.org/changeover/x/changeover/hub"
+	"example.org/changeover/x/changeover/types"
 )
 
 func TestTheSwap(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
 	"github.com/stretchr/testify/require"
 
-	"changeover/larkspur"
+	"example.org/changeover/internal/larkspur"
 )
 
 func signed(t testing.TB, name string, number, sequence uint64, msgs ...sdk.Msg) sdk.Tx {

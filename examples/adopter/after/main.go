@@ -7,9 +7,9 @@ import (
 
 	"adopter/app"
 
-	"changeover/node"
-	"changeover/x/changeover/wiring"
-	"changeover/x/changeover/wiring/withhub"
+	"example.org/changeover/node"
+	"example.org/changeover/x/changeover/wiring"
+	"example.org/changeover/x/changeover/wiring/withhub"
 )
 
 func main() { app.Release{Open: open, AddServerCommands: addServerCommands}.Main() }

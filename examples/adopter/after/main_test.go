@@ -17,8 +17,8 @@ import (
 
 	"adopter/app"
 
-	"changeover/x/changeover/wiring"
-	"changeover/x/changeover/wiring/withhub"
+	"example.org/changeover/x/changeover/wiring"
+	"example.org/changeover/x/changeover/wiring/withhub"
 )
 
 func environment(t *testing.T) app.Environment {

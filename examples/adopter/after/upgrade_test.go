@@ -22,9 +22,8 @@ import (
 
 	"adopter/app"
 
-	"changeover/node/disk"
-	"changeover/store"
-	"changeover/store/tree"
+	"example.org/changeover/node/nodetest"
+	"example.org/changeover/store"
 )
 
 const upgradeHeight = 3
@@ -133,7 +132,7 @@ func TestAKillAfterAnyWriteOfTheUpgradeIsSurvivedOnStockIAVL(t *testing.T) {
 		}
 
 		env.DB = frame
-		_, err = disk.DropUnfinishedStores(frame, 1) // as the node does
+		_, err = nodetest.DropUnfinishedStores(frame, 1) // as the node does
 		require.NoError(t, err)
 		require.Equal(t, want, resume(t, env))
 	}
@@ -145,7 +144,7 @@ func TestAKillAfterAnyWriteOfTheUpgradeIsSurvivedOnStockIAVL(t *testing.T) {
 func TestAKillDuringTheUpgradeIsSurvivedOnOurStore(t *testing.T) {
 	env, dir := environment(t), t.TempDir()
 	withStore := func(dir string, run func(app.Environment)) {
-		chunked, err := store.Open(dir, tree.Options{})
+		chunked, err := store.Open(dir, store.Options{})
 		require.NoError(t, err)
 		env.DB = chunked.Beside(dbm.NewMemDB())
 		env.Options = []func(*baseapp.BaseApp){store.Option(env.DB)}

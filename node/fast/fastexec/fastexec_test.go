@@ -20,10 +20,10 @@ import (
 	"github.com/spf13/viper"
 	"github.com/stretchr/testify/require"
 
-	"changeover/larkspur"
-	"changeover/larkspur/larkspurtest"
-	"changeover/larkspur/population"
-	records "changeover/larkspur/x/records/types"
+	"example.org/changeover/internal/larkspur"
+	"example.org/changeover/internal/larkspur/larkspurtest"
+	"example.org/changeover/internal/larkspur/population"
+	records "example.org/changeover/internal/larkspur/x/records/types"
 )
 
 var people = population.New(3, 40, 0)

@@ -16,7 +16,7 @@ import (
 	ethcrypto "github.com/ethereum/go-ethereum/crypto"
 	"google.golang.org/protobuf/types/known/anypb"
 
-	"changeover/internal/recent"
+	"example.org/changeover/internal/recent"
 )
 
 // signaturesKept outlasts a full pool of waiting transactions.

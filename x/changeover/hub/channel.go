@@ -9,9 +9,9 @@ import (
 	"github.com/cosmos/interchain-security/v7/x/ccv/consumer"
 	ccv "github.com/cosmos/interchain-security/v7/x/ccv/types"
 
-	"changeover/handoff"
-	"changeover/x/changeover/hub/types"
-	changeover "changeover/x/changeover/types"
+	"example.org/changeover/handoff"
+	"example.org/changeover/x/changeover/hub/types"
+	changeover "example.org/changeover/x/changeover/types"
 )
 
 // Channel is the IBC application for [Port].

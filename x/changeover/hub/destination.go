@@ -9,8 +9,8 @@ import (
 	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
 	"github.com/cosmos/ibc-go/v10/modules/core/exported"
 
-	"changeover/x/changeover/hub/types"
-	changeover "changeover/x/changeover/types"
+	"example.org/changeover/x/changeover/hub/types"
+	changeover "example.org/changeover/x/changeover/types"
 )
 
 var _ changeover.Destination = (*Keeper)(nil)

@@ -12,7 +12,7 @@ import (
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 	consumerkeeper "github.com/cosmos/interchain-security/v7/x/ccv/consumer/keeper"
 
-	"changeover/x/changeover/hub/types"
+	"example.org/changeover/x/changeover/hub/types"
 )
 
 // countAbsences has x/slashing count who missed the last commit.

@@ -25,8 +25,8 @@ import (
 	democracy "github.com/cosmos/interchain-security/v7/x/ccv/democracy/distribution"
 	ccv "github.com/cosmos/interchain-security/v7/x/ccv/types"
 
-	"changeover/x/changeover/community"
-	"changeover/x/changeover/hub/types"
+	"example.org/changeover/x/changeover/community"
+	"example.org/changeover/x/changeover/hub/types"
 )
 
 // What an application adds for this source.

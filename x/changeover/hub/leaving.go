@@ -11,7 +11,7 @@ import (
 	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
 	ccv "github.com/cosmos/interchain-security/v7/x/ccv/types"
 
-	"changeover/x/changeover/hub/types"
+	"example.org/changeover/x/changeover/hub/types"
 )
 
 // longestFarewell bounds how long the provider channel stays open for a hub that does not answer.

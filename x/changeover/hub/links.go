@@ -6,7 +6,7 @@ import (
 
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
-	"changeover/x/changeover/hub/types"
+	"example.org/changeover/x/changeover/hub/types"
 )
 
 // Link describes every link to a hub, and every hijack.

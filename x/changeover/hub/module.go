@@ -14,7 +14,7 @@ import (
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 	"github.com/grpc-ecosystem/grpc-gateway/runtime"
 
-	"changeover/x/changeover/hub/types"
+	"example.org/changeover/x/changeover/hub/types"
 )
 
 // AppModule presents the keeper to the SDK's module manager.

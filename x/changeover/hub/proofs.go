@@ -9,9 +9,9 @@ import (
 	commitmenttypes "github.com/cosmos/ibc-go/v10/modules/core/23-commitment/types"
 	ccv "github.com/cosmos/interchain-security/v7/x/ccv/types"
 
-	"changeover/handoff"
-	"changeover/x/changeover/hub/types"
-	changeover "changeover/x/changeover/types"
+	"example.org/changeover/handoff"
+	"example.org/changeover/x/changeover/hub/types"
+	changeover "example.org/changeover/x/changeover/types"
 )
 
 var _ types.MsgServer = (*Keeper)(nil)

@@ -8,7 +8,7 @@ import (
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 	ccv "github.com/cosmos/interchain-security/v7/x/ccv/types"
 
-	"changeover/x/changeover/hub/types"
+	"example.org/changeover/x/changeover/hub/types"
 )
 
 // withRewards takes from the plan all that decides what the hub is paid. The rest of the parameters

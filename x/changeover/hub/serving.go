@@ -6,9 +6,9 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	ccv "github.com/cosmos/interchain-security/v7/x/ccv/types"
 
-	"changeover/handoff"
-	"changeover/x/changeover/hub/types"
-	changeover "changeover/x/changeover/types"
+	"example.org/changeover/handoff"
+	"example.org/changeover/x/changeover/hub/types"
+	changeover "example.org/changeover/x/changeover/types"
 )
 
 // serve splits the block's fees, and sends the hub its share and any reports that are due.

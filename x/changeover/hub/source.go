@@ -9,9 +9,9 @@ import (
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 	"github.com/cosmos/ibc-go/v10/modules/core/exported"
 
-	"changeover/handoff"
-	"changeover/x/changeover/hub/types"
-	changeover "changeover/x/changeover/types"
+	"example.org/changeover/handoff"
+	"example.org/changeover/x/changeover/hub/types"
+	changeover "example.org/changeover/x/changeover/types"
 )
 
 // source is one consumer on one hub.

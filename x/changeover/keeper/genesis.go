@@ -7,7 +7,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
-	"changeover/x/changeover/types"
+	"example.org/changeover/x/changeover/types"
 )
 
 // InitGenesis restores the module and returns the chain's first validators.

@@ -17,9 +17,9 @@ import (
 	"github.com/cosmos/cosmos-sdk/codec"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
-	"changeover/handoff"
-	"changeover/x/changeover/community"
-	"changeover/x/changeover/types"
+	"example.org/changeover/handoff"
+	"example.org/changeover/x/changeover/community"
+	"example.org/changeover/x/changeover/types"
 )
 
 // OwnStake is the chain's own validators: the source before any changeover.

@@ -11,8 +11,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"changeover/handoff"
-	"changeover/x/changeover/types"
+	"example.org/changeover/handoff"
+	"example.org/changeover/x/changeover/types"
 )
 
 // The chain learns a height's app hash one block later. One more block of lag

@@ -8,9 +8,9 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	bankkeeper "github.com/cosmos/cosmos-sdk/x/bank/keeper"
 
-	"changeover/handoff"
-	"changeover/x/changeover/ownstake"
-	"changeover/x/changeover/types"
+	"example.org/changeover/handoff"
+	"example.org/changeover/x/changeover/ownstake"
+	"example.org/changeover/x/changeover/types"
 )
 
 // Destination lets a plan name a list.

@@ -7,7 +7,7 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 
-	"changeover/handoff"
+	"example.org/changeover/handoff"
 )
 
 // PayBonus shares an amount from the community pool among signers by power, as

@@ -16,8 +16,8 @@ import (
 	stakingkeeper "github.com/cosmos/cosmos-sdk/x/staking/keeper"
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 
-	"changeover/handoff"
-	"changeover/x/changeover/types"
+	"example.org/changeover/handoff"
+	"example.org/changeover/x/changeover/types"
 )
 
 // Source is the chain's own staking, and the stock keepers around it.

@@ -6,7 +6,7 @@ import (
 
 	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
 
-	"changeover/handoff"
+	"example.org/changeover/handoff"
 )
 
 // Pending reports whether there is a plan whose swap is still to come.

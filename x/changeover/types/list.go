@@ -5,7 +5,7 @@ import (
 
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
-	"changeover/handoff"
+	"example.org/changeover/handoff"
 )
 
 // Validate checks what can be checked without the chain's state.

@@ -3,7 +3,7 @@ package types
 import (
 	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
 
-	"changeover/handoff"
+	"example.org/changeover/handoff"
 )
 
 // NewPlan makes a plan for the source that the terms name.

@@ -4,7 +4,7 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/cosmos/gogoproto/proto"
 
-	"changeover/handoff"
+	"example.org/changeover/handoff"
 )
 
 // Terms are the part of a plan that only its destination understands.

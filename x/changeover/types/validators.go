@@ -10,7 +10,7 @@ import (
 	cmtcrypto "github.com/cometbft/cometbft/proto/tendermint/crypto"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
-	"changeover/handoff"
+	"example.org/changeover/handoff"
 )
 
 // KeyFromComet reads a key in CometBFT's form.

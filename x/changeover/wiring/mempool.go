@@ -6,7 +6,7 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/cosmos/cosmos-sdk/types/mempool"
 
-	"changeover/x/changeover/types"
+	"example.org/changeover/x/changeover/types"
 )
 
 // spareMempool keeps heartbeats from a mempool of the application's own. The SDK's sort by a transaction's first

@@ -21,12 +21,12 @@ import (
 	slashingkeeper "github.com/cosmos/cosmos-sdk/x/slashing/keeper"
 	stakingkeeper "github.com/cosmos/cosmos-sdk/x/staking/keeper"
 
-	"changeover/x/changeover"
-	"changeover/x/changeover/community"
-	"changeover/x/changeover/keeper"
-	"changeover/x/changeover/list"
-	"changeover/x/changeover/ownstake"
-	"changeover/x/changeover/types"
+	"example.org/changeover/x/changeover"
+	"example.org/changeover/x/changeover/community"
+	"example.org/changeover/x/changeover/keeper"
+	"example.org/changeover/x/changeover/list"
+	"example.org/changeover/x/changeover/ownstake"
+	"example.org/changeover/x/changeover/types"
 )
 
 // Config is the parts of the application. Every field is needed, unless it says otherwise.

@@ -7,7 +7,7 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/cosmos/cosmos-sdk/types/msgservice"
 
-	changeover "changeover/x/changeover/types"
+	changeover "example.org/changeover/x/changeover/types"
 )
 
 // RegisterInterfaces makes the module's terms and messages known.

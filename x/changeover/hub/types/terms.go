@@ -9,8 +9,8 @@ import (
 	host "github.com/cosmos/ibc-go/v10/modules/core/24-host"
 	ccv "github.com/cosmos/interchain-security/v7/x/ccv/types"
 
-	"changeover/handoff"
-	changeover "changeover/x/changeover/types"
+	"example.org/changeover/handoff"
+	changeover "example.org/changeover/x/changeover/types"
 )
 
 // TermsOf reads a plan's terms, if it names a hub. It needs no codec, so it suits a plan from a query.

@@ -42,9 +42,9 @@ import (
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 	"github.com/stretchr/testify/require"
 
-	"changeover/x/changeover/community"
-	"changeover/x/changeover/types"
-	"changeover/x/changeover/wiring"
+	"example.org/changeover/x/changeover/community"
+	"example.org/changeover/x/changeover/types"
+	"example.org/changeover/x/changeover/wiring"
 )
 
 const chainID = "plain-1"
@@ -52,10 +52,10 @@ const chainID = "plain-1"
 var authority = authtypes.NewModuleAddress("gov").String()
 
 func TestNothingOfICSIsImported(t *testing.T) {
-	for _, what := range [][]string{{"-test", "."}, {"changeover/node"}} {
+	for _, what := range [][]string{{"-test", "."}, {"example.org/changeover/node"}} {
 		imports, err := exec.CommandContext(t.Context(), "go", append([]string{"list", "-deps"}, what...)...).Output()
 		require.NoError(t, err)
-		require.Contains(t, string(imports), "changeover/x/changeover/types")
+		require.Contains(t, string(imports), "example.org/changeover/x/changeover/types")
 		require.NotContains(t, string(imports), "interchain-security")
 	}
 }

@@ -15,10 +15,10 @@ import (
 	porttypes "github.com/cosmos/ibc-go/v10/modules/core/05-port/types"
 	ibckeeper "github.com/cosmos/ibc-go/v10/modules/core/keeper"
 
-	"changeover/x/changeover/hub"
-	hubtypes "changeover/x/changeover/hub/types"
-	"changeover/x/changeover/types"
-	"changeover/x/changeover/wiring"
+	"example.org/changeover/x/changeover/hub"
+	hubtypes "example.org/changeover/x/changeover/hub/types"
+	"example.org/changeover/x/changeover/types"
+	"example.org/changeover/x/changeover/wiring"
 )
 
 // Hub is what a chain needs to take its validators from a hub.

@@ -1,0 +1,188 @@
+package ibcclient
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"regexp"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/cosmos/cosmos-sdk/crypto/hd"
+	cryptotypes "github.com/cosmos/cosmos-sdk/crypto/types"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	"github.com/cosmos/cosmos-sdk/types/bech32"
+	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
+	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
+
+	"example.org/changeover/internal/wait"
+)
+
+const (
+	sequenceAttempts = 8
+	// A simulation sees the mempool's effects, so work that a rival has pending looks free in it.
+	// If ours gets into a block first, it pays for that work after all.
+	spareGasPerMsg = 150_000
+	defaultMaxGas  = 100_000_000
+)
+
+// AccountOptions say how an account pays and is named. Each zero value means its default.
+type AccountOptions struct {
+	GasPrice sdk.DecCoin // no fee
+	MaxGas   uint64      // 100 million: an endpoint's estimate can cost no more than this
+	Prefix   string      // "cosmos"
+	Memo     string
+}
+
+// Account signs and submits transactions with one key. Concurrent calls share a block. It follows
+// the chain's word on its sequence, so it survives restarts and others using the same key.
+type Account struct {
+	chain   *Chain
+	key     cryptotypes.PrivKey
+	address string
+	options AccountOptions
+
+	mu       sync.Mutex // held from signing until a mempool has the transaction
+	known    bool
+	number   uint64
+	sequence uint64
+}
+
+// NewAccount prepares to sign for key on chain. It does no I/O.
+func NewAccount(chain *Chain, key cryptotypes.PrivKey, options AccountOptions) (*Account, error) {
+	address, err := bech32.ConvertAndEncode(cmp.Or(options.Prefix, "cosmos"), key.PubKey().Address())
+	if err != nil {
+		return nil, err
+	}
+	options.MaxGas = cmp.Or(options.MaxGas, defaultMaxGas)
+	return &Account{chain: chain, key: key, address: address, options: options}, nil
+}
+
+// KeyFromMnemonic derives a mnemonic's first key on the Cosmos path, as wallets and Hermes do.
+func KeyFromMnemonic(mnemonic string) (cryptotypes.PrivKey, error) {
+	secret, err := hd.Secp256k1.Derive()(mnemonic, "", sdk.FullFundraiserPath)
+	if err != nil {
+		return nil, fmt.Errorf("mnemonic: %w", err)
+	}
+	return hd.Secp256k1.Generate()(secret), nil
+}
+
+// Address is the account's bech32 address.
+func (a *Account) Address() string { return a.address }
+
+// Submit implements [Submitter]. It simulates first, so what is bound to fail costs nothing.
+func (a *Account) Submit(ctx context.Context, msgs ...sdk.Msg) (*Receipt, error) {
+	return a.SubmitWithGas(ctx, 0, msgs...)
+}
+
+// SubmitWithGas is Submit with a gas limit in place of the simulation, unless gas is zero.
+func (a *Account) SubmitWithGas(ctx context.Context, gas uint64, msgs ...sdk.Msg) (*Receipt, error) {
+	draft := Tx{ChainID: a.chain.id, Msgs: msgs, Memo: a.options.Memo, Gas: gas}
+	for attempt := 1; ; attempt++ {
+		tx, err := a.broadcast(ctx, draft)
+		if err != nil {
+			return nil, err
+		}
+		receipt, err := a.chain.Await(ctx, tx)
+		if !errors.Is(err, sdkerrors.ErrWrongSequence) || attempt == sequenceAttempts {
+			return receipt, err
+		}
+		// A block had it out of order, so it did nothing. The same bytes would be taken for a replay.
+		draft.Memo += " "
+	}
+}
+
+func (a *Account) broadcast(ctx context.Context, draft Tx) ([]byte, error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if err := a.load(ctx); err != nil {
+		return nil, err
+	}
+	for attempt := 1; ; attempt++ {
+		tx, err := a.sign(ctx, draft)
+		if err == nil {
+			err = a.chain.Broadcast(ctx, tx)
+		}
+		if err == nil {
+			a.sequence++
+			return tx, nil
+		}
+		expected, clash := expectedSequence(err)
+		if !clash || attempt == sequenceAttempts {
+			a.known = false // in case it was the account number that an endpoint got wrong
+			return nil, err
+		}
+		a.sequence = expected
+		if err := wait.For(ctx, time.Duration(attempt-1)*pollInterval); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (a *Account) load(ctx context.Context) error {
+	if a.known {
+		return nil
+	}
+	response, err := authtypes.NewQueryClient(a.chain).AccountInfo(ctx, &authtypes.QueryAccountInfoRequest{Address: a.address})
+	if err != nil {
+		return fmt.Errorf("account %s: %w", a.address, err)
+	}
+	if response.Info == nil {
+		return fmt.Errorf("account %s: empty answer", a.address)
+	}
+	a.known, a.number, a.sequence = true, response.Info.AccountNumber, max(a.sequence, response.Info.Sequence)
+	return nil
+}
+
+func (a *Account) sign(ctx context.Context, tx Tx) ([]byte, error) {
+	tx.AccountNumber, tx.Sequence = a.number, a.sequence
+	if tx.Gas == 0 {
+		trial, err := tx.Sign(a.key)
+		if err != nil {
+			return nil, err
+		}
+		used, err := a.chain.simulate(ctx, trial)
+		if err != nil {
+			return nil, err
+		}
+		used = min(used, a.options.MaxGas)
+		tx.Gas = min(used+used/3+spareGasPerMsg*uint64(len(tx.Msgs)), a.options.MaxGas)
+	}
+	if price := a.options.GasPrice; price.Denom != "" {
+		tx.Fee = sdk.NewCoins(sdk.NewCoin(price.Denom, price.Amount.MulInt64(int64(tx.Gas)).Ceil().TruncateInt()))
+	}
+	return tx.Sign(a.key)
+}
+
+// simulate returns the gas that tx uses. Unlike the Simulate service, this path needs no gRPC server.
+func (c *Chain) simulate(ctx context.Context, tx []byte) (uint64, error) {
+	return callEndpoints(ctx, c, func(ctx context.Context, e *endpoint) (uint64, error) {
+		response, err := e.query(ctx, "/app/simulate", tx, 0, false)
+		if err != nil {
+			return 0, err
+		}
+		var result struct {
+			Gas struct {
+				Used uint64 `json:"gas_used,string"`
+			} `json:"gas_info"`
+		}
+		err = json.Unmarshal(response.Value, &result)
+		return result.Gas.Used, err
+	})
+}
+
+var sequenceMismatch = regexp.MustCompile(`account sequence mismatch, expected (\d+)`)
+
+// expectedSequence reads from a refusal the sequence that the node wanted. Unlike a query, that
+// counts the transactions in its mempool.
+func expectedSequence(err error) (uint64, bool) {
+	match := sequenceMismatch.FindStringSubmatch(err.Error())
+	if match == nil {
+		return 0, false
+	}
+	sequence, err := strconv.ParseUint(match[1], 10, 64)
+	return sequence, err == nil
+}

@@ -1,0 +1,68 @@
+package ibcclient
+
+import (
+	"context"
+	"encoding/json"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	cmtbytes "github.com/cometbft/cometbft/libs/bytes"
+	cmtcrypto "github.com/cometbft/cometbft/proto/tendermint/crypto"
+
+	"example.org/changeover/internal/results"
+)
+
+// CometBFT's client reads results and proofs through protobuf's reflection, and again at each level
+// of the answer. For a batch of 250 packets that was most of a relayer's work, so they are read here.
+
+// savedTx is what matters of an answer to /tx.
+type savedTx struct {
+	Height int64      `json:"height,string"`
+	Result results.Tx `json:"tx_result"`
+}
+
+// queryAnswer is what matters of an answer to /abci_query.
+type queryAnswer struct {
+	Code           uint32
+	Codespace, Log string
+	Value          []byte
+	ProofOps       *cmtcrypto.ProofOps
+}
+
+// plainJSON has CometBFT's decoder leave a value to the standard one.
+type plainJSON[T any] struct{ value T }
+
+func (p *plainJSON[T]) UnmarshalJSON(text []byte) error { return json.Unmarshal(text, &p.value) }
+
+func (e *endpoint) tx(ctx context.Context, hash []byte) (savedTx, error) {
+	var answer plainJSON[savedTx]
+	_, err := e.plain.Call(ctx, "tx", map[string]any{"hash": hash, "prove": false}, &answer)
+	return answer.value, err
+}
+
+// searchTxs returns the first transactions that match, oldest first.
+func (e *endpoint) searchTxs(ctx context.Context, query string, most int) ([]savedTx, error) {
+	var answer plainJSON[struct{ Txs []savedTx }]
+	params := map[string]any{"query": query, "prove": false, "page": 1, "per_page": most, "order_by": "asc"}
+	_, err := e.plain.Call(ctx, "tx_search", params, &answer)
+	return answer.value.Txs, err
+}
+
+// query asks about the state that the block at height left, or about the newest if that is zero.
+func (e *endpoint) query(ctx context.Context, path string, data []byte, height int64, prove bool) (queryAnswer, error) {
+	var answer plainJSON[struct{ Response queryAnswer }]
+	params := map[string]any{"path": path, "data": cmtbytes.HexBytes(data), "height": height, "prove": prove}
+	if _, err := e.plain.Call(ctx, "abci_query", params, &answer); err != nil {
+		return queryAnswer{}, err
+	}
+	if r := answer.value.Response; r.Code != abci.CodeTypeOK {
+		return queryAnswer{}, &Refusal{r.Codespace, r.Code, r.Log}
+	}
+	return answer.value.Response, nil
+}
+
+func eventsOf(txs []savedTx) (events []abci.Event) {
+	for _, tx := range txs {
+		events = append(events, tx.Result.Stock().Events...)
+	}
+	return events
+}

@@ -1,0 +1,157 @@
+package ibcclient
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
+	jsonrpc "github.com/cometbft/cometbft/rpc/jsonrpc/client"
+	cmttypes "github.com/cometbft/cometbft/types"
+	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"example.org/changeover/internal/wait"
+)
+
+const (
+	pollInterval     = 100 * time.Millisecond
+	staleAfter       = 5 * time.Second // with no new block for this long, ask another endpoint
+	maxResponseBytes = 128 << 20
+	cachedSets       = 64
+)
+
+// Chain is one chain, reached through any of several untrusted RPC endpoints. It is safe for
+// concurrent use, and is a gRPC connection: pass it to any module's NewQueryClient.
+type Chain struct {
+	id        string
+	endpoints []*endpoint
+	preferred atomic.Uint32
+	sets      *lru.Cache[string, *cmttypes.ValidatorSet] // by hash
+
+	poll struct { // shared by all who wait for a block
+		sync.Mutex
+		height          int64
+		asked, advanced time.Time
+	}
+}
+
+// Dial prepares to reach the chain at the given endpoints, each a URL or a host:port. It does no I/O.
+func Dial(chainID string, endpoints ...string) (*Chain, error) {
+	if len(endpoints) == 0 {
+		return nil, fmt.Errorf("%s: no RPC endpoint", chainID)
+	}
+	sets, err := lru.New[string, *cmttypes.ValidatorSet](cachedSets)
+	if err != nil {
+		return nil, err
+	}
+	chain := &Chain{id: chainID, sets: sets}
+	client := &http.Client{Transport: boundedTransport{&http.Transport{
+		Proxy:               http.ProxyFromEnvironment,
+		MaxIdleConnsPerHost: 32,
+		IdleConnTimeout:     5 * time.Second, // CometBFT hangs up after ten
+	}}}
+	for _, address := range endpoints {
+		if !strings.Contains(address, "://") {
+			address = "http://" + address
+		}
+		rpc, badRPC := rpchttp.NewWithClient(address, "/websocket", client)
+		plain, badPlain := jsonrpc.NewWithHTTPClient(address, client)
+		if err := cmp.Or(badRPC, badPlain); err != nil {
+			return nil, fmt.Errorf("%s: endpoint %q: %w", chainID, address, err)
+		}
+		chain.endpoints = append(chain.endpoints, &endpoint{rpc: rpc, plain: plain, index: uint32(len(chain.endpoints))})
+	}
+	return chain, nil
+}
+
+// ID is the chain's identifier.
+func (c *Chain) ID() string { return c.id }
+
+// IBCHeight is a block height as IBC writes it, with the chain's revision.
+func (c *Chain) IBCHeight(height int64) clienttypes.Height {
+	return clienttypes.NewHeight(clienttypes.ParseChainID(c.id), uint64(height))
+}
+
+// Latest is the newest header, on an endpoint's word alone. [Chain.Tip] checks signatures.
+func (c *Chain) Latest(ctx context.Context) (*cmttypes.Header, error) {
+	// Not /status, which rebuilds the validator set's priorities on every call.
+	return Call(ctx, c, func(ctx context.Context, rpc *rpchttp.HTTP) (*cmttypes.Header, error) {
+		result, err := rpc.Header(ctx, nil)
+		switch {
+		case err != nil:
+			return nil, err
+		case result.Header == nil:
+			return nil, errors.New("no block yet")
+		case result.Header.ChainID != c.id:
+			return nil, fmt.Errorf("the endpoint serves %q", result.Header.ChainID)
+		}
+		return result.Header, nil
+	})
+}
+
+// Height is the height of [Chain.Latest].
+func (c *Chain) Height(ctx context.Context) (int64, error) {
+	header, err := c.Latest(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return header.Height, nil
+}
+
+// WaitFor blocks until the chain has reached height, and returns the height it saw. It outlasts
+// failing endpoints: only ctx ends it early.
+func (c *Chain) WaitFor(ctx context.Context, height int64) (int64, error) {
+	for {
+		seen, err := c.polledHeight(ctx)
+		if err == nil && seen >= height {
+			return seen, nil
+		}
+		if stop := wait.For(ctx, pollInterval/2); stop != nil {
+			return 0, fmt.Errorf("waiting for %s to reach height %d: %w", c.id, height, errors.Join(stop, err))
+		}
+	}
+}
+
+func (c *Chain) polledHeight(ctx context.Context) (int64, error) {
+	c.poll.Lock()
+	if time.Since(c.poll.asked) < pollInterval {
+		defer c.poll.Unlock()
+		return c.poll.height, nil
+	}
+	c.poll.asked = time.Now()
+	c.poll.Unlock()
+
+	height, err := c.Height(ctx)
+	if err != nil {
+		return 0, err
+	}
+
+	c.poll.Lock()
+	defer c.poll.Unlock()
+	if height > c.poll.height {
+		c.poll.advanced = time.Now()
+	} else if time.Since(c.poll.advanced) > staleAfter {
+		c.poll.advanced = time.Now()
+		c.Rotate()
+	}
+	c.poll.height = height
+	return height, nil
+}
+
+// boundedTransport keeps an endpoint from filling our memory with one answer.
+type boundedTransport struct{ inner http.RoundTripper }
+
+func (t boundedTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := t.inner.RoundTrip(request)
+	if err == nil {
+		response.Body = http.MaxBytesReader(nil, response.Body, maxResponseBytes)
+	}
+	return response, err
+}

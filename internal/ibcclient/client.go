@@ -1,0 +1,211 @@
+package ibcclient
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	cmttypes "github.com/cometbft/cometbft/types"
+	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	"github.com/cosmos/cosmos-sdk/types/query"
+	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
+	"github.com/cosmos/gogoproto/proto"
+	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
+	commitmenttypes "github.com/cosmos/ibc-go/v10/modules/core/23-commitment/types"
+	ibctm "github.com/cosmos/ibc-go/v10/modules/light-clients/07-tendermint"
+)
+
+// Client is a Tendermint light client on some host chain, as it was when it was read.
+type Client struct {
+	ID        string
+	State     *ibctm.ClientState
+	Consensus *ibctm.ConsensusState // at State.LatestHeight
+}
+
+// Height is the newest height that the client has accepted.
+func (c *Client) Height() int64 { return int64(c.State.LatestHeight.RevisionHeight) }
+
+// Frozen reports whether the client has seen misbehaviour.
+func (c *Client) Frozen() bool { return !c.State.FrozenHeight.IsZero() }
+
+// Expiry is when, by its host's block time, the client stops accepting headers.
+func (c *Client) Expiry() time.Time { return c.Consensus.Timestamp.Add(c.State.TrustingPeriod) }
+
+// Client reads one of the light clients that this chain hosts.
+func (c *Chain) Client(ctx context.Context, id string) (*Client, error) {
+	queries := clienttypes.NewQueryClient(c)
+	client := &Client{ID: id, State: &ibctm.ClientState{}, Consensus: &ibctm.ConsensusState{}}
+
+	state, err := queries.ClientState(ctx, &clienttypes.QueryClientStateRequest{ClientId: id})
+	if err == nil {
+		err = unpack(state.ClientState, client.State)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("client %s: %w", id, err)
+	}
+	return c.withConsensus(ctx, client)
+}
+
+// ClientAsOf is a client seen from the newest height it holds that is not above the given one.
+// Updates made from there fill in a header that the client skipped.
+func (c *Chain) ClientAsOf(ctx context.Context, id string, height int64) (*Client, error) {
+	client, err := c.Client(ctx, id)
+	if err != nil || client.Height() <= height {
+		return client, err
+	}
+	held, err := allPages(func(page *query.PageRequest) ([]clienttypes.Height, *query.PageResponse, error) {
+		response, err := clienttypes.NewQueryClient(c).ConsensusStateHeights(ctx,
+			&clienttypes.QueryConsensusStateHeightsRequest{ClientId: id, Pagination: page})
+		return response.GetConsensusStateHeights(), response.GetPagination(), err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("client %s: %w", id, err)
+	}
+	asOf := &client.State.LatestHeight
+	asOf.RevisionHeight = 0
+	for _, h := range held {
+		if h.RevisionNumber == asOf.RevisionNumber && h.RevisionHeight <= uint64(height) {
+			asOf.RevisionHeight = max(asOf.RevisionHeight, h.RevisionHeight)
+		}
+	}
+	if asOf.RevisionHeight == 0 {
+		return nil, fmt.Errorf("%w: client %s holds nothing up to height %d", ErrNoPath, id, height)
+	}
+	return c.withConsensus(ctx, client)
+}
+
+func (c *Chain) withConsensus(ctx context.Context, client *Client) (*Client, error) {
+	consensus, err := clienttypes.NewQueryClient(c).ConsensusState(ctx, &clienttypes.QueryConsensusStateRequest{
+		ClientId:       client.ID,
+		RevisionNumber: client.State.LatestHeight.RevisionNumber,
+		RevisionHeight: client.State.LatestHeight.RevisionHeight,
+	})
+	if err == nil {
+		err = unpack(consensus.ConsensusState, client.Consensus)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("client %s: %w", client.ID, err)
+	}
+	return client, nil
+}
+
+// ClientsOf lists the clients on this chain that claim to follow chainID. Anyone can make that claim.
+func (c *Chain) ClientsOf(ctx context.Context, chainID string) ([]string, error) {
+	return allPages(func(page *query.PageRequest) ([]string, *query.PageResponse, error) {
+		response, err := clienttypes.NewQueryClient(c).ClientStates(ctx, &clienttypes.QueryClientStatesRequest{Pagination: page})
+		if err != nil {
+			return nil, nil, err
+		}
+		var ids []string
+		for _, client := range response.ClientStates {
+			var state ibctm.ClientState
+			if unpack(client.ClientState, &state) == nil && state.ChainId == chainID {
+				ids = append(ids, client.ClientId)
+			}
+		}
+		return ids, response.Pagination, nil
+	})
+}
+
+// Trust is what the client believes now. It fails if source's validators are not the ones that the
+// client expects, as when the client follows another chain of the same name.
+func (c *Client) Trust(ctx context.Context, source Source) (Trust, error) {
+	next, err := source.Validators(ctx, c.Height()+1, c.Consensus.NextValidatorsHash)
+	if err != nil {
+		return Trust{}, fmt.Errorf("validators that client %s trusts: %w", c.ID, err)
+	}
+	return Trust{Height: c.Height(), Next: next, Level: c.State.TrustLevel.ToTendermint()}, nil
+}
+
+// Updates returns the messages that take the client to target: none if it is there or beyond.
+func (c *Client) Updates(ctx context.Context, source Source, target *cmttypes.LightBlock, style Style, signer string) ([]sdk.Msg, error) {
+	if c.Height() >= target.Height {
+		return nil, nil
+	}
+	trust, err := c.Trust(ctx, source)
+	if err != nil {
+		return nil, err
+	}
+	path, err := FindPath(ctx, source, trust, target, style)
+	if err != nil {
+		return nil, fmt.Errorf("client %s: %w", c.ID, err)
+	}
+	msgs := make([]sdk.Msg, len(path))
+	for i, hop := range path {
+		if msgs[i], err = hop.Update(c.ID, signer); err != nil {
+			return nil, err
+		}
+	}
+	return msgs, nil
+}
+
+// Header is the hop as an IBC header.
+func (h Hop) Header() (*ibctm.Header, error) {
+	signers, err := h.To.ValidatorSet.ToProto()
+	if err != nil {
+		return nil, err
+	}
+	trusted, err := h.From.Next.ToProto()
+	if err != nil {
+		return nil, err
+	}
+	return &ibctm.Header{
+		SignedHeader:      h.To.SignedHeader.ToProto(),
+		ValidatorSet:      signers,
+		TrustedHeight:     clienttypes.NewHeight(clienttypes.ParseChainID(h.To.ChainID), uint64(h.From.Height)),
+		TrustedValidators: trusted,
+	}, nil
+}
+
+// Update is the message that offers the hop to a client.
+func (h Hop) Update(clientID, signer string) (sdk.Msg, error) {
+	header, err := h.Header()
+	if err != nil {
+		return nil, err
+	}
+	return clienttypes.NewMsgUpdateClient(clientID, header, signer)
+}
+
+// ClientOptions are a new client's trust parameters. Each zero value means its default.
+type ClientOptions struct {
+	TrustLevel     ibctm.Fraction // 1/3
+	TrustingPeriod time.Duration  // two-thirds of the followed chain's unbonding period
+	MaxClockDrift  time.Duration  // ten minutes, so that a host that has stalled still takes new headers
+}
+
+// CreateClient creates a client of source, at its tip, on the chain to which host submits.
+func CreateClient(ctx context.Context, host Submitter, source *Chain, options ClientOptions) (string, error) {
+	staking, err := stakingtypes.NewQueryClient(source).Params(ctx, &stakingtypes.QueryParamsRequest{})
+	if err != nil {
+		return "", err
+	}
+	tip, err := source.Tip(ctx)
+	if err != nil {
+		return "", err
+	}
+	unbonding := staking.Params.UnbondingTime
+	state := ibctm.NewClientState(source.ID(),
+		cmp.Or(options.TrustLevel, ibctm.DefaultTrustLevel),
+		cmp.Or(options.TrustingPeriod, unbonding/3*2), unbonding,
+		cmp.Or(options.MaxClockDrift, 10*time.Minute),
+		source.IBCHeight(tip.Height), commitmenttypes.GetSDKSpecs(), []string{"upgrade", "upgradedIBCState"})
+	consensus := ibctm.NewConsensusState(tip.Time, commitmenttypes.NewMerkleRoot(tip.AppHash), tip.NextValidatorsHash)
+	msg, err := clienttypes.NewMsgCreateClient(state, consensus, host.Address())
+	if err != nil {
+		return "", err
+	}
+	receipt, err := host.Submit(ctx, msg)
+	if err != nil {
+		return "", fmt.Errorf("creating a client of %s: %w", source.ID(), err)
+	}
+	return receipt.Attribute(clienttypes.EventTypeCreateClient, clienttypes.AttributeKeyClientID)
+}
+
+func unpack(packed *codectypes.Any, into proto.Message) error {
+	if want := "/" + proto.MessageName(into); packed.GetTypeUrl() != want {
+		return fmt.Errorf("got %q, want %q", packed.GetTypeUrl(), want)
+	}
+	return proto.Unmarshal(packed.Value, into)
+}

@@ -1,0 +1,86 @@
+package ibcclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
+	jsonrpc "github.com/cometbft/cometbft/rpc/jsonrpc/client"
+)
+
+const (
+	attemptTimeout = 10 * time.Second
+	// benchTime is how long an endpoint that kept us waiting is asked only as a last resort. It is
+	// short, since the others may all be liars.
+	benchTime = time.Minute
+)
+
+type endpoint struct {
+	rpc      *rpchttp.HTTP
+	plain    *jsonrpc.Client // the same endpoint, for answers that we decode ourselves
+	index    uint32
+	timedOut atomic.Pointer[time.Time] // nil once it has answered again
+}
+
+func (e *endpoint) benched() bool {
+	at := e.timedOut.Load()
+	return at != nil && time.Since(*at) < benchTime
+}
+
+// Call runs request against one endpoint after another until it succeeds, and starts with that
+// endpoint next time. A request should check what it gets, so that a false answer fails over too.
+func Call[T any](ctx context.Context, c *Chain, request func(context.Context, *rpchttp.HTTP) (T, error)) (T, error) {
+	return callEndpoints(ctx, c, func(ctx context.Context, e *endpoint) (T, error) { return request(ctx, e.rpc) })
+}
+
+func callEndpoints[T any](ctx context.Context, c *Chain, request func(context.Context, *endpoint) (T, error)) (T, error) {
+	var failures error
+	first := c.Preferred()
+	for _, e := range c.inOrder(first) {
+		if e.benched() && isRefusal(failures) {
+			break // a second opinion is not worth the wait
+		}
+		attempt, cancel := context.WithTimeout(ctx, attemptTimeout)
+		answer, err := request(attempt, e)
+		if attempt.Err() != nil && ctx.Err() == nil {
+			e.timedOut.Store(new(time.Now()))
+		}
+		cancel()
+		if err == nil {
+			e.timedOut.Store(nil)
+			c.preferred.CompareAndSwap(first, e.index)
+			return answer, nil
+		}
+		if failures = errors.Join(failures, err); ctx.Err() != nil {
+			break
+		}
+	}
+	var none T
+	return none, fmt.Errorf("%s: %w", c.id, failures)
+}
+
+// inOrder lists the endpoints from first round to the one before it, with the benched ones last.
+func (c *Chain) inOrder(first uint32) []*endpoint {
+	var fit, benched []*endpoint
+	for i := range c.endpoints {
+		if e := c.endpoints[(int(first)+i)%len(c.endpoints)]; e.benched() {
+			benched = append(benched, e)
+		} else {
+			fit = append(fit, e)
+		}
+	}
+	return append(fit, benched...)
+}
+
+// Preferred names the endpoint that is asked first, which is normally the last to have answered.
+func (c *Chain) Preferred() uint32 { return c.preferred.Load() }
+
+// Leave prefers the endpoint after the one named. Many may say so of one bad answer without
+// leading back to it, as they might with [Chain.Rotate].
+func (c *Chain) Leave(endpoint uint32) { c.preferred.Store((endpoint + 1) % uint32(len(c.endpoints))) }
+
+// Rotate prefers the next endpoint. Call it when answers were well formed but proved useless.
+func (c *Chain) Rotate() { c.Leave(c.Preferred()) }

@@ -1,0 +1,114 @@
+package ibcclient
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/cometbft/cometbft/crypto"
+	"github.com/cometbft/cometbft/crypto/encoding"
+	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
+	cmttypes "github.com/cometbft/cometbft/types"
+)
+
+// Tip is the newest light block.
+func (c *Chain) Tip(ctx context.Context) (*cmttypes.LightBlock, error) { return c.lightBlock(ctx, nil) }
+
+// LightBlock is the header at height, its commit and its validators. A quorum of those validators
+// has signed it; whether they are the chain's is for [FindPath] to say. Don't modify the result.
+func (c *Chain) LightBlock(ctx context.Context, height int64) (*cmttypes.LightBlock, error) {
+	return c.lightBlock(ctx, &height)
+}
+
+func (c *Chain) lightBlock(ctx context.Context, height *int64) (*cmttypes.LightBlock, error) {
+	return Call(ctx, c, func(ctx context.Context, rpc *rpchttp.HTTP) (*cmttypes.LightBlock, error) {
+		result, err := rpc.Commit(ctx, height)
+		if err != nil {
+			return nil, err
+		}
+		signed := &result.SignedHeader
+		if err := signed.ValidateBasic(c.id); err != nil {
+			return nil, err
+		}
+		if height != nil && signed.Height != *height {
+			return nil, fmt.Errorf("asked for height %d, got %d", *height, signed.Height)
+		}
+		set, err := c.validators(ctx, rpc, signed.Height, signed.ValidatorsHash)
+		if err != nil {
+			return nil, err
+		}
+		if err := set.VerifyCommitLight(c.id, signed.Commit.BlockID, signed.Height, signed.Commit); err != nil {
+			return nil, fmt.Errorf("commit at height %d: %w", signed.Height, err)
+		}
+		return &cmttypes.LightBlock{SignedHeader: signed, ValidatorSet: set}, nil
+	})
+}
+
+// Validators is the set that signs at height, which must have the given hash. Sets are cached by
+// hash, so proposer priorities may be another height's. Don't modify the result.
+func (c *Chain) Validators(ctx context.Context, height int64, hash []byte) (*cmttypes.ValidatorSet, error) {
+	return Call(ctx, c, func(ctx context.Context, rpc *rpchttp.HTTP) (*cmttypes.ValidatorSet, error) {
+		return c.validators(ctx, rpc, height, hash)
+	})
+}
+
+func (c *Chain) validators(ctx context.Context, rpc *rpchttp.HTTP, height int64, hash []byte) (*cmttypes.ValidatorSet, error) {
+	if set, ok := c.sets.Get(string(hash)); ok {
+		return set, nil
+	}
+	var members []*cmttypes.Validator
+	for page, perPage := 1, 100; ; page++ {
+		result, err := rpc.Validators(ctx, &height, &page, &perPage)
+		if err != nil {
+			return nil, err
+		}
+		members = append(members, result.Validators...)
+		if len(members) >= min(result.Total, cmttypes.MaxVotesCount) || len(result.Validators) == 0 {
+			break
+		}
+	}
+	set, err := checkedSet(members, hash)
+	if err != nil {
+		return nil, fmt.Errorf("validators at height %d: %w", height, err)
+	}
+	c.sets.Add(string(hash), set)
+	return set, nil
+}
+
+// checkedSet builds a set from an untrusted list. The hash covers only keys and powers, so nothing
+// else is taken from the list.
+func checkedSet(untrusted []*cmttypes.Validator, hash []byte) (*cmttypes.ValidatorSet, error) {
+	var total int64
+	members := make([]*cmttypes.Validator, len(untrusted))
+	for i, v := range untrusted {
+		if v == nil || !wellFormedKey(v.PubKey) {
+			return nil, errors.New("a validator has no valid key")
+		}
+		if v.VotingPower <= 0 || v.VotingPower > cmttypes.MaxTotalVotingPower-total {
+			return nil, errors.New("voting power out of range")
+		}
+		total += v.VotingPower
+		members[i] = cmttypes.NewValidator(v.PubKey, v.VotingPower)
+	}
+	set, err := cmttypes.ValidatorSetFromExistingValidators(members)
+	if err != nil {
+		return nil, err
+	}
+	if !bytes.Equal(set.Hash(), hash) {
+		return nil, fmt.Errorf("the set hashes to %X, not %X", set.Hash(), hash)
+	}
+	return set, nil
+}
+
+// wellFormedKey guards against keys of the wrong length, whose Address method panics.
+func wellFormedKey(key crypto.PubKey) bool {
+	if key == nil {
+		return false
+	}
+	encoded, err := encoding.PubKeyToProto(key)
+	if err == nil {
+		_, err = encoding.PubKeyFromProto(encoded)
+	}
+	return err == nil
+}

@@ -1,0 +1,101 @@
+package ibcclient
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+
+	cmtmath "github.com/cometbft/cometbft/libs/math"
+	cmttypes "github.com/cometbft/cometbft/types"
+)
+
+// Style is how hard a relayer tries to bring a light client to a height.
+type Style int
+
+const (
+	// Bisect searches for the headers in between that the client needs.
+	Bisect Style = iota
+	// Skip offers only the newest header, as several real relayers do.
+	Skip
+)
+
+// maxHops bounds the search. Each hop replaces a third of the stake or more.
+const maxHops = 256
+
+// ErrNoPath means that the client would refuse the header, and that the style found no way round.
+var ErrNoPath = errors.New("the client cannot trust the header")
+
+// Source serves one chain's light blocks. [Chain] is one.
+type Source interface {
+	LightBlock(ctx context.Context, height int64) (*cmttypes.LightBlock, error)
+	Validators(ctx context.Context, height int64, hash []byte) (*cmttypes.ValidatorSet, error)
+}
+
+// Trust is what a light client believes after accepting a header.
+type Trust struct {
+	Height int64
+	Next   *cmttypes.ValidatorSet // the validators of Height+1
+	Level  cmtmath.Fraction       // more than this share of Next must sign a later header
+}
+
+// Reaches reports whether the client would accept the block in one step, clocks aside.
+func (t Trust) Reaches(block *cmttypes.LightBlock) bool {
+	switch {
+	case block.Height <= t.Height:
+		return false
+	case block.Height == t.Height+1:
+		return bytes.Equal(block.ValidatorsHash, t.Next.Hash())
+	default:
+		return t.Next.VerifyCommitLightTrusting(block.ChainID, block.Commit, t.Level) == nil
+	}
+}
+
+// Hop is one update of a client: a block, and the trust from which it is reached.
+type Hop struct {
+	From Trust
+	To   *cmttypes.LightBlock
+}
+
+// FindPath returns the hops that take a client to target, the last of which ends there. Each goes
+// as far as it can, so across a total change of validators the path is the handoff block and target.
+func FindPath(ctx context.Context, source Source, from Trust, target *cmttypes.LightBlock, style Style) ([]Hop, error) {
+	var path []Hop
+	for !from.Reaches(target) {
+		if style == Skip || len(path) == maxHops {
+			return nil, fmt.Errorf("%w: from height %d to %d", ErrNoPath, from.Height, target.Height)
+		}
+		pivot, err := farthest(ctx, source, from, target.Height)
+		if err != nil {
+			return nil, err
+		}
+		next, err := source.Validators(ctx, pivot.Height+1, pivot.NextValidatorsHash)
+		if err != nil {
+			return nil, err
+		}
+		path = append(path, Hop{from, pivot})
+		from = Trust{Height: pivot.Height, Next: next, Level: from.Level}
+	}
+	return append(path, Hop{from, target}), nil
+}
+
+// farthest bisects for a block that can be reached while the one after it cannot.
+func farthest(ctx context.Context, source Source, from Trust, unreachable int64) (*cmttypes.LightBlock, error) {
+	var best *cmttypes.LightBlock
+	for reached := from.Height; unreachable-reached > 1; {
+		middle := reached + (unreachable-reached)/2
+		block, err := source.LightBlock(ctx, middle)
+		if err != nil {
+			return nil, fmt.Errorf("bisecting from height %d: %w", from.Height, err)
+		}
+		if from.Reaches(block) {
+			best, reached = block, middle
+		} else {
+			unreachable = middle
+		}
+	}
+	if best == nil {
+		return nil, fmt.Errorf("%w: no block follows from height %d", ErrNoPath, from.Height)
+	}
+	return best, nil
+}

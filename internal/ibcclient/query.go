@@ -1,0 +1,95 @@
+package ibcclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
+	"github.com/cosmos/cosmos-sdk/types/query"
+	gogogrpc "github.com/cosmos/gogoproto/grpc"
+	"github.com/cosmos/gogoproto/proto"
+	"google.golang.org/grpc"
+)
+
+const (
+	pageSize = 1000
+	maxPages = 200
+)
+
+// Refusal is a chain's "no" to a query or a transaction. It matches the SDK's registered errors,
+// as in errors.Is(err, sdkerrors.ErrInsufficientFunds).
+type Refusal struct {
+	Codespace string
+	Code      uint32
+	Log       string
+}
+
+func (r *Refusal) Error() string { return fmt.Sprintf("%s (%s %d)", r.Log, r.Codespace, r.Code) }
+
+// Is reports whether target is the registered error with this codespace and code.
+func (r *Refusal) Is(target error) bool {
+	registered, ok := target.(interface {
+		Codespace() string
+		ABCICode() uint32
+	})
+	return ok && registered.Codespace() == r.Codespace && registered.ABCICode() == r.Code
+}
+
+// IsNotFound reports whether a query failed because what it asked for does not exist.
+func IsNotFound(err error) bool { return errors.Is(err, sdkerrors.ErrKeyNotFound) }
+
+// Invoke answers a gRPC query from the newest state.
+func (c *Chain) Invoke(ctx context.Context, method string, request, reply any, _ ...grpc.CallOption) error {
+	return c.At(0).Invoke(ctx, method, request, reply)
+}
+
+// NewStream always fails: ABCI has no streams.
+func (c *Chain) NewStream(context.Context, *grpc.StreamDesc, string, ...grpc.CallOption) (grpc.ClientStream, error) {
+	return nil, errors.New("streams are not available over RPC")
+}
+
+// At is a gRPC connection to the state that the block at height left.
+func (c *Chain) At(height int64) gogogrpc.ClientConn { return pastState{c, height} }
+
+type pastState struct {
+	*Chain
+	height int64
+}
+
+func (p pastState) Invoke(ctx context.Context, method string, request, reply any, _ ...grpc.CallOption) error {
+	in, isRequest := request.(proto.Message)
+	out, isReply := reply.(proto.Message)
+	if !isRequest || !isReply {
+		return fmt.Errorf("%s: %T and %T must be protobuf messages", method, request, reply)
+	}
+	data, err := proto.Marshal(in)
+	if err != nil {
+		return err
+	}
+	_, err = callEndpoints(ctx, p.Chain, func(ctx context.Context, e *endpoint) (struct{}, error) {
+		response, err := e.query(ctx, method, data, p.height, false)
+		if err != nil {
+			return struct{}{}, err
+		}
+		return struct{}{}, proto.Unmarshal(response.Value, out)
+	})
+	return err
+}
+
+// allPages gathers every page of a paginated query.
+func allPages[T any](fetch func(*query.PageRequest) ([]T, *query.PageResponse, error)) ([]T, error) {
+	var all []T
+	page := &query.PageRequest{Limit: pageSize}
+	for range maxPages {
+		items, next, err := fetch(page)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, items...)
+		if page.Key = next.GetNextKey(); len(page.Key) == 0 {
+			return all, nil
+		}
+	}
+	return nil, fmt.Errorf("the answer has more than %d pages", maxPages)
+}

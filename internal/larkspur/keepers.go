@@ -1,0 +1,149 @@
+package larkspur
+
+import (
+	"github.com/spf13/cast"
+
+	icacontrollerkeeper "github.com/cosmos/ibc-go/v10/modules/apps/27-interchain-accounts/controller/keeper"
+	icacontrollertypes "github.com/cosmos/ibc-go/v10/modules/apps/27-interchain-accounts/controller/types"
+	icahostkeeper "github.com/cosmos/ibc-go/v10/modules/apps/27-interchain-accounts/host/keeper"
+	icahosttypes "github.com/cosmos/ibc-go/v10/modules/apps/27-interchain-accounts/host/types"
+	icatypes "github.com/cosmos/ibc-go/v10/modules/apps/27-interchain-accounts/types"
+	transferkeeper "github.com/cosmos/ibc-go/v10/modules/apps/transfer/keeper"
+	transfertypes "github.com/cosmos/ibc-go/v10/modules/apps/transfer/types"
+	ibcexported "github.com/cosmos/ibc-go/v10/modules/core/exported"
+	ibckeeper "github.com/cosmos/ibc-go/v10/modules/core/keeper"
+
+	"cosmossdk.io/core/store"
+	evidencekeeper "cosmossdk.io/x/evidence/keeper"
+	evidencetypes "cosmossdk.io/x/evidence/types"
+	upgradekeeper "cosmossdk.io/x/upgrade/keeper"
+	upgradetypes "cosmossdk.io/x/upgrade/types"
+
+	"github.com/cosmos/cosmos-sdk/client/flags"
+	"github.com/cosmos/cosmos-sdk/runtime"
+	"github.com/cosmos/cosmos-sdk/server"
+	servertypes "github.com/cosmos/cosmos-sdk/server/types"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	authkeeper "github.com/cosmos/cosmos-sdk/x/auth/keeper"
+	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
+	bankkeeper "github.com/cosmos/cosmos-sdk/x/bank/keeper"
+	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
+	consensuskeeper "github.com/cosmos/cosmos-sdk/x/consensus/keeper"
+	consensustypes "github.com/cosmos/cosmos-sdk/x/consensus/types"
+	distrkeeper "github.com/cosmos/cosmos-sdk/x/distribution/keeper"
+	distrtypes "github.com/cosmos/cosmos-sdk/x/distribution/types"
+	govkeeper "github.com/cosmos/cosmos-sdk/x/gov/keeper"
+	govtypes "github.com/cosmos/cosmos-sdk/x/gov/types"
+	govv1beta1 "github.com/cosmos/cosmos-sdk/x/gov/types/v1beta1"
+	mintkeeper "github.com/cosmos/cosmos-sdk/x/mint/keeper"
+	minttypes "github.com/cosmos/cosmos-sdk/x/mint/types"
+	slashingkeeper "github.com/cosmos/cosmos-sdk/x/slashing/keeper"
+	slashingtypes "github.com/cosmos/cosmos-sdk/x/slashing/types"
+	stakingkeeper "github.com/cosmos/cosmos-sdk/x/staking/keeper"
+	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
+
+	"example.org/changeover/internal/larkspur/x/records"
+	recordstypes "example.org/changeover/internal/larkspur/x/records/types"
+	"example.org/changeover/node/fast/fastexec"
+	"example.org/changeover/x/changeover/wiring/withhub"
+)
+
+var storeNames = []string{
+	authtypes.StoreKey, banktypes.StoreKey, stakingtypes.StoreKey, minttypes.StoreKey,
+	distrtypes.StoreKey, slashingtypes.StoreKey, evidencetypes.StoreKey, govtypes.StoreKey,
+	consensustypes.StoreKey, upgradetypes.StoreKey,
+	ibcexported.StoreKey, transfertypes.StoreKey, icacontrollertypes.StoreKey, icahosttypes.StoreKey,
+	recordstypes.ModuleName,
+}
+
+// moduleAccounts lists the accounts that modules own, and what each may do.
+var moduleAccounts = map[string][]string{
+	authtypes.FeeCollectorName:     nil,
+	distrtypes.ModuleName:          nil,
+	minttypes.ModuleName:           {authtypes.Minter},
+	stakingtypes.BondedPoolName:    {authtypes.Burner, authtypes.Staking},
+	stakingtypes.NotBondedPoolName: {authtypes.Burner, authtypes.Staking},
+	govtypes.ModuleName:            {authtypes.Burner},
+	transfertypes.ModuleName:       {authtypes.Minter, authtypes.Burner},
+	icatypes.ModuleName:            nil,
+}
+
+// authority may change any module's parameters: governance.
+var authority = authtypes.NewModuleAddress(govtypes.ModuleName).String()
+
+// Keepers give access to each module's state.
+type Keepers struct {
+	AccountKeeper   authkeeper.AccountKeeper
+	BankKeeper      bankkeeper.BaseKeeper
+	StakingKeeper   *stakingkeeper.Keeper
+	MintKeeper      mintkeeper.Keeper
+	DistrKeeper     distrkeeper.Keeper
+	SlashingKeeper  slashingkeeper.Keeper
+	EvidenceKeeper  *evidencekeeper.Keeper
+	GovKeeper       *govkeeper.Keeper
+	ConsensusKeeper consensuskeeper.Keeper
+	UpgradeKeeper   *upgradekeeper.Keeper
+
+	IBCKeeper           *ibckeeper.Keeper
+	TransferKeeper      transferkeeper.Keeper
+	ICAControllerKeeper icacontrollerkeeper.Keeper
+	ICAHostKeeper       icahostkeeper.Keeper
+
+	RecordsKeeper records.Keeper
+}
+
+func (app *App) wireKeepers(options servertypes.AppOptions) {
+	app.ConsensusKeeper = consensuskeeper.NewKeeper(app.Codec, app.Store(consensustypes.StoreKey), authority, runtime.EventService{})
+	app.SetParamStore(app.ConsensusKeeper.ParamsStore)
+	app.UpgradeKeeper = upgradekeeper.NewKeeper(skippedUpgrades(options), app.Store(upgradetypes.StoreKey),
+		app.Codec, cast.ToString(options.Get(flags.FlagHome)), app.BaseApp, authority)
+
+	accountCodec := app.Codec
+	if takesShortcuts(options) {
+		accountCodec = fastexec.AccountCodec(app.Codec)
+	}
+	app.AccountKeeper = authkeeper.NewAccountKeeper(accountCodec, app.Store(authtypes.StoreKey),
+		authtypes.ProtoBaseAccount, withhub.Accounts(moduleAccounts), accountAddresses, sdk.Bech32PrefixAccAddr, authority)
+	app.BankKeeper = bankkeeper.NewBaseKeeper(app.Codec, app.Store(banktypes.StoreKey),
+		app.AccountKeeper, blockedAddresses(), authority, app.Logger())
+	app.RecordsKeeper = records.NewKeeper(app.Codec, app.Store(recordstypes.ModuleName), app.BankKeeper)
+
+	app.StakingKeeper = stakingkeeper.NewKeeper(app.Codec, app.Store(stakingtypes.StoreKey),
+		app.AccountKeeper, app.BankKeeper, authority, operatorAddresses, consensusAddresses)
+	app.MintKeeper = mintkeeper.NewKeeper(app.Codec, app.Store(minttypes.StoreKey),
+		app.StakingKeeper, app.AccountKeeper, app.BankKeeper, authtypes.FeeCollectorName, authority)
+	app.DistrKeeper = distrkeeper.NewKeeper(app.Codec, app.Store(distrtypes.StoreKey),
+		app.AccountKeeper, app.BankKeeper, app.StakingKeeper, authtypes.FeeCollectorName, authority)
+	app.SlashingKeeper = slashingkeeper.NewKeeper(app.Codec, app.Amino, app.Store(slashingtypes.StoreKey),
+		app.StakingKeeper, authority)
+	app.EvidenceKeeper = evidencekeeper.NewKeeper(app.Codec, app.Store(evidencetypes.StoreKey),
+		app.StakingKeeper, app.SlashingKeeper, accountAddresses, runtime.ProvideCometInfoService())
+	app.StakingKeeper.SetHooks(stakingtypes.NewMultiStakingHooks(app.DistrKeeper.Hooks(), app.SlashingKeeper.Hooks()))
+
+	app.GovKeeper = govkeeper.NewKeeper(app.Codec, app.Store(govtypes.StoreKey), app.AccountKeeper, app.BankKeeper,
+		app.StakingKeeper, app.DistrKeeper, app.MsgServiceRouter(), govtypes.DefaultConfig(), authority)
+	app.GovKeeper.SetLegacyRouter(govv1beta1.NewRouter().AddRoute(govtypes.RouterKey, govv1beta1.ProposalHandler))
+}
+
+// Store opens a module's state.
+func (app *App) Store(name string) store.KVStoreService {
+	return runtime.NewKVStoreService(app.keys[name])
+}
+
+// blockedAddresses are the module accounts whose books a stray payment would upset.
+func blockedAddresses() map[string]bool {
+	blocked := make(map[string]bool, len(moduleAccounts))
+	for name := range moduleAccounts {
+		blocked[authtypes.NewModuleAddress(name).String()] = true
+	}
+	delete(blocked, authority)
+	return blocked
+}
+
+func skippedUpgrades(options servertypes.AppOptions) map[int64]bool {
+	skipped := map[int64]bool{}
+	for _, height := range cast.ToIntSlice(options.Get(server.FlagUnsafeSkipUpgrades)) {
+		skipped[int64(height)] = true
+	}
+	return skipped
+}

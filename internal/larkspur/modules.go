@@ -1,0 +1,82 @@
+package larkspur
+
+import (
+	icatypes "github.com/cosmos/ibc-go/v10/modules/apps/27-interchain-accounts/types"
+	transfertypes "github.com/cosmos/ibc-go/v10/modules/apps/transfer/types"
+	ibcexported "github.com/cosmos/ibc-go/v10/modules/core/exported"
+
+	"cosmossdk.io/x/evidence"
+	evidencetypes "cosmossdk.io/x/evidence/types"
+	"cosmossdk.io/x/upgrade"
+	upgradetypes "cosmossdk.io/x/upgrade/types"
+
+	"github.com/cosmos/cosmos-sdk/types/module"
+	"github.com/cosmos/cosmos-sdk/x/auth"
+	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
+	"github.com/cosmos/cosmos-sdk/x/bank"
+	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
+	"github.com/cosmos/cosmos-sdk/x/consensus"
+	"github.com/cosmos/cosmos-sdk/x/distribution"
+	distrtypes "github.com/cosmos/cosmos-sdk/x/distribution/types"
+	"github.com/cosmos/cosmos-sdk/x/genutil"
+	genutiltypes "github.com/cosmos/cosmos-sdk/x/genutil/types"
+	"github.com/cosmos/cosmos-sdk/x/gov"
+	govtypes "github.com/cosmos/cosmos-sdk/x/gov/types"
+	"github.com/cosmos/cosmos-sdk/x/mint"
+	minttypes "github.com/cosmos/cosmos-sdk/x/mint/types"
+	"github.com/cosmos/cosmos-sdk/x/slashing"
+	slashingtypes "github.com/cosmos/cosmos-sdk/x/slashing/types"
+	"github.com/cosmos/cosmos-sdk/x/staking"
+	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
+
+	"example.org/changeover/internal/larkspur/population"
+	"example.org/changeover/internal/larkspur/x/records"
+	recordstypes "example.org/changeover/internal/larkspur/x/records/types"
+)
+
+type appModule = module.AppModule //nolint:staticcheck // module.NewManager takes nothing else
+
+var (
+	preBlockOrder   = []string{upgradetypes.ModuleName, authtypes.ModuleName}
+	beginBlockOrder = []string{
+		minttypes.ModuleName, distrtypes.ModuleName, slashingtypes.ModuleName,
+		evidencetypes.ModuleName, stakingtypes.ModuleName, ibcexported.ModuleName,
+	}
+	endBlockOrder = []string{govtypes.ModuleName, stakingtypes.ModuleName}
+	genesisOrder  = []string{
+		authtypes.ModuleName, banktypes.ModuleName, distrtypes.ModuleName, stakingtypes.ModuleName,
+		slashingtypes.ModuleName, govtypes.ModuleName, minttypes.ModuleName, ibcexported.ModuleName,
+		genutiltypes.ModuleName, evidencetypes.ModuleName, transfertypes.ModuleName, icatypes.ModuleName,
+		upgradetypes.ModuleName, recordstypes.ModuleName, population.GenesisKey,
+	}
+)
+
+func (app *App) wireModules(ibcModules []appModule, configurator module.Configurator) error {
+	app.Modules = module.NewManager(append(ibcModules,
+		genutil.NewAppModule(app.AccountKeeper, app.StakingKeeper, app, app.TxConfig),
+		auth.NewAppModule(app.Codec, app.AccountKeeper, nil, nil),
+		bank.NewAppModule(app.Codec, app.BankKeeper, app.AccountKeeper, nil),
+		staking.NewAppModule(app.Codec, app.StakingKeeper, app.AccountKeeper, app.BankKeeper, nil),
+		mint.NewAppModule(app.Codec, app.MintKeeper, app.AccountKeeper, nil, nil),
+		distribution.NewAppModule(app.Codec, app.DistrKeeper, app.AccountKeeper, app.BankKeeper, app.StakingKeeper, nil),
+		slashing.NewAppModule(app.Codec, app.SlashingKeeper, app.AccountKeeper, app.BankKeeper, app.StakingKeeper, nil, app.InterfaceRegistry),
+		evidence.NewAppModule(*app.EvidenceKeeper),
+		gov.NewAppModule(app.Codec, app.GovKeeper, app.AccountKeeper, app.BankKeeper, nil),
+		consensus.NewAppModule(app.Codec, app.ConsensusKeeper),
+		upgrade.NewAppModule(app.UpgradeKeeper, accountAddresses),
+		records.NewModule(app.RecordsKeeper),
+		module.NewGenesisOnlyAppModule(populator{&app.Keepers, app.seed}),
+	)...)
+	app.Modules.SetOrderPreBlockers(preBlockOrder...)
+	app.Modules.SetOrderBeginBlockers(beginBlockOrder...)
+	app.Modules.SetOrderEndBlockers(endBlockOrder...)
+	app.Modules.SetOrderInitGenesis(genesisOrder...)
+	app.Modules.SetOrderExportGenesis(genesisOrder...)
+
+	app.Basics = module.NewBasicManagerFromManager(app.Modules, map[string]module.AppModuleBasic{
+		genutiltypes.ModuleName: genutil.NewAppModuleBasic(genutiltypes.DefaultMessageValidator),
+	})
+	app.Basics.RegisterInterfaces(app.InterfaceRegistry)
+	app.Basics.RegisterLegacyAminoCodec(app.Amino)
+	return app.Modules.RegisterServices(configurator)
+}

@@ -1,0 +1,94 @@
+package overview
+
+import (
+	"cmp"
+	"slices"
+
+	"example.org/changeover/handoff"
+	"example.org/changeover/x/changeover/types"
+)
+
+// silentAfter is how many commits in a row a validator must miss to be called silent. Any
+// validator misses one now and then, since a commit does not wait for all.
+const silentAfter = 3
+
+// Names gives validators' names by their consensus addresses, in bech32.
+type Names map[string]string
+
+// Draw makes a picture from the module's answer. That answer forgets the old set at the swap, so
+// from then on the caller supplies it, or leaves it out.
+func Draw(status *types.QueryStatusResponse, retired []types.Member, names Names) *Picture {
+	latest := status.Changeover
+	p := &Picture{
+		Height: status.Height, Phase: PhaseOf(latest.Phase), Alarm: status.Alarm,
+		ShedPower: status.ShedPower, ShedAllowance: latest.ShedAllowance,
+		Handoffs: []int64{}, Links: []Link{}, Nodes: []Node{}, Unread: []string{},
+	}
+	if p.Phase != Idle {
+		p.Plan = PlanOf(latest.Plan)
+		p.Plan.ID, p.Plan.Approved = latest.Id, latest.Planned.Time
+		p.Plan.Handoff, p.Plan.Switched = latest.HandoffHeight, latest.SwitchTime
+	}
+
+	seated := names.describe(status.Seated, func(m types.Member) Standing {
+		if m.SilentSince > 0 && status.Height-m.SilentSince >= silentAfter {
+			return Silent
+		}
+		return Signing
+	})
+	for _, address := range status.Shed {
+		seated = append(seated, Validator{Name: cmp.Or(names[address], address), Address: address, State: Shed})
+	}
+	next := NewSet(names.describe(status.Next, waiting))
+
+	switch p.Phase {
+	case Committed: // the old set still has L to sign, and the new one has signed nothing
+		p.Old, p.New = NewSet(names.describe(retired, always(Signing))), NewSet(names.describe(status.Seated, waiting))
+	case Switched, Settled:
+		p.Old, p.New = NewSet(names.describe(retired, always(Retired))), NewSet(seated)
+	case Planned, Linked, Armed:
+		p.Old, p.New, p.Gate = NewSet(seated), next, gateOf(status)
+	default:
+		p.Old, p.New = NewSet(seated), NewSet(nil)
+	}
+	if status.HeldUntil != nil && !p.Phase.Pending() {
+		p.Held = &Held{Set: next, Until: *status.HeldUntil}
+	}
+	return p
+}
+
+func gateOf(status *types.QueryStatusResponse) *Gate {
+	rules, total := status.Changeover.Rules(), status.Gate.GetTotalPower()
+	gate := &Gate{Open: status.Gate.GetOpen(), Reason: status.Gate.GetReason()}
+	if margin := rules.Margin; margin.IsShare() { // rounded up, as the gate compares exactly
+		gate.Margin = total - handoff.Fraction{Numerator: margin.Denominator - margin.Numerator, Denominator: margin.Denominator}.Of(total)
+	}
+	if gate.Reason == string(handoff.StillArriving) {
+		gate.PatienceEnds = status.Changeover.PeakTime.Add(rules.Patience)
+	}
+	return gate
+}
+
+func waiting(m types.Member) Standing {
+	if m.Ready {
+		return Ready
+	}
+	return Missing
+}
+
+func always(standing Standing) func(types.Member) Standing {
+	return func(types.Member) Standing { return standing }
+}
+
+func (n Names) describe(members []types.Member, standing func(types.Member) Standing) []Validator {
+	validators := make([]Validator, len(members))
+	for i, m := range members {
+		validators[i] = Validator{Name: cmp.Or(n[m.Address], m.Address), Address: m.Address, Power: m.Power, State: standing(m)}
+	}
+	return validators
+}
+
+// Cover reports whether every member has a name.
+func (n Names) Cover(sets ...[]types.Member) bool {
+	return !slices.ContainsFunc(slices.Concat(sets...), func(m types.Member) bool { return n[m.Address] == "" })
+}

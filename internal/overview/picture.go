@@ -1,0 +1,182 @@
+// Package overview is one picture of a changeover: its phase, both sets, the gate, the nodes that
+// are fetching state, and every link. The status command, the doctor, the live page and the metrics
+// are all drawn from it, so they cannot disagree.
+//
+// It does no I/O. Package gather fills a picture in from live chains.
+package overview
+
+import (
+	"regexp"
+	"strings"
+	"time"
+
+	"example.org/changeover/x/changeover/types"
+)
+
+// A Picture is a changeover at one height. It rests on the word of the endpoints that were asked.
+type Picture struct {
+	Chain     string    `json:"chain"`
+	Height    int64     `json:"height"`
+	BlockTime time.Time `json:"block_time"`
+	Taken     time.Time `json:"taken"`
+
+	Phase Phase `json:"phase"`
+	Plan  *Plan `json:"plan"` // the latest; nil if there has been none
+	Gate  *Gate `json:"gate"` // nil unless a plan waits at it
+	// Old is the set that the plan replaces or, with no plan, the one that signs.
+	Old Set `json:"old"`
+	// New is the set that waits and, from the swap on, the one that signs.
+	New  Set   `json:"new"`
+	Held *Held `json:"held"`
+	// ShedPower is the power of those who are shed. No more are shed beyond the allowance, but it can grow past it.
+	ShedPower     int64 `json:"shed_power"`
+	ShedAllowance int64 `json:"shed_allowance"`
+	// Alarm says why the source in power can no longer be relied on to keep the set current, if so.
+	Alarm string `json:"alarm,omitempty"`
+	// Handoffs is L of each swap there has been, oldest first.
+	Handoffs []int64 `json:"handoffs"`
+
+	Links []Link `json:"links"`
+	Nodes []Node `json:"nodes"`
+	// Unread says what is left out because it could not be had.
+	Unread []string `json:"unread"`
+}
+
+// Phase is how far a changeover has come, in a word.
+type Phase string
+
+// The phases.
+const (
+	Idle      Phase = "idle"
+	Planned   Phase = "planned"
+	Linked    Phase = "linked"
+	Armed     Phase = "armed"
+	Committed Phase = "committed"
+	Switched  Phase = "switched"
+	Settled   Phase = "settled"
+	Cancelled Phase = "cancelled"
+)
+
+// Phases lists them all.
+var Phases = []Phase{Idle, Planned, Linked, Armed, Committed, Switched, Settled, Cancelled}
+
+// PhaseOf names one of the module's phases.
+func PhaseOf(phase types.Phase) Phase {
+	return Phase(strings.ToLower(strings.TrimPrefix(phase.String(), "PHASE_")))
+}
+
+// Pending reports whether a plan has been approved, and can still be cancelled.
+func (p Phase) Pending() bool { return p == Planned || p == Linked || p == Armed }
+
+// Swapped reports whether the latest plan is past the point of no return.
+func (p Phase) Swapped() bool { return p == Committed || p == Switched || p == Settled }
+
+// A Plan is what governance approved.
+type Plan struct {
+	ID       uint64    `json:"id"`
+	Source   string    `json:"source"` // of the new set, such as "hub"
+	Hub      *HubTerms `json:"hub,omitempty"`
+	Bonus    string    `json:"bonus"`
+	Approved time.Time `json:"approved"`
+	// Handoff is L: expected while armed, and certain from then on.
+	Handoff  int64     `json:"handoff_height,omitempty"`
+	Switched time.Time `json:"switched,omitzero"`
+}
+
+// HubTerms say where on a hub the new set comes from. They are not the module's own type, so that
+// a node can draw its metrics without linking Interchain Security.
+type HubTerms struct {
+	Consumer        string   `json:"consumer_id"`
+	Connection      string   `json:"connection_id"`
+	TransferChannel string   `json:"transfer_channel_id"`
+	RewardDenoms    []string `json:"reward_denoms"`
+}
+
+// sourceName finds the word in changeover.hub.v1.Terms, and in changeover.v1.StakingTerms.
+var sourceName = regexp.MustCompile(`(\w+)\.v\d+\.Terms$|(\w+)Terms$`)
+
+// PlanOf describes what every plan has. Package gather adds a hub's terms.
+func PlanOf(plan types.Plan) *Plan {
+	described := &Plan{Bonus: plan.HandoffBonus.String()}
+	if name := sourceName.FindStringSubmatch(plan.Source.GetTypeUrl()); name != nil {
+		described.Source = strings.ToLower(name[1] + name[2])
+	}
+	return described
+}
+
+// A Gate says whether the swap may go ahead, and why.
+type Gate struct {
+	Open   bool   `json:"open"`
+	Reason string `json:"reason"`
+	// Margin is the ready power at which it opens without waiting.
+	Margin int64 `json:"margin_power"`
+	// PatienceEnds is when it will open if no more power arrives. It is set only if nothing else holds the gate.
+	PatienceEnds time.Time `json:"patience_ends,omitzero"`
+}
+
+// Held is an update of the set that the chain holds back, since it lacks a live quorum.
+type Held struct {
+	Set   Set       `json:"set"`
+	Until time.Time `json:"until"` // it is then applied, even if the chain stalls
+}
+
+// A Node is what one node says of itself.
+type Node struct {
+	Name     string `json:"name"`
+	Stage    string `json:"stage"` // one of the node's own, or Unanswered
+	Height   int64  `json:"height"`
+	Fetched  int64  `json:"state_bytes_fetched"`
+	Total    int64  `json:"state_bytes_total"`
+	MayLeave bool   `json:"may_leave"`
+	// Uncounted says why the chain does not count its key as ready, and Withholding why its signing guard holds back.
+	Uncounted   string `json:"uncounted,omitempty"`
+	Withholding string `json:"withholding,omitempty"`
+	// Override is the position at which an operator could overrule the guard, if it is a validator that the guard holds back.
+	Override string `json:"override,omitempty"`
+}
+
+// The stages that matter here.
+const (
+	Unanswered = "unanswered"
+	Joining    = "joining"
+	Uncounted  = "uncounted"
+	NodeReady  = "ready"
+)
+
+// Synced is the share of the state that the node holds.
+func (n Node) Synced() float64 {
+	switch {
+	case n.Stage != Joining && n.Stage != Unanswered:
+		return 1
+	case n.Total > 0:
+		return min(1, float64(n.Fetched)/float64(n.Total))
+	}
+	return 0
+}
+
+// Synced is the share of the state that the nodes hold between them.
+func (p *Picture) Synced() (share float64) {
+	for _, node := range p.Nodes {
+		share += node.Synced() / float64(len(p.Nodes))
+	}
+	return share
+}
+
+// Signing is the set that the chain depends on now.
+func (p *Picture) Signing() Set {
+	if p.Phase == Switched || p.Phase == Settled || p.Phase == Committed && p.Height >= p.Plan.Handoff {
+		return p.New
+	}
+	return p.Old
+}
+
+// stallAfter is how long a chain may go without a block before it is said to have stalled.
+const stallAfter = 30 * time.Second
+
+// Stalled is how long the chain has made no block, or zero if that is not yet remarkable.
+func (p *Picture) Stalled() time.Duration {
+	if age := p.Taken.Sub(p.BlockTime); age > stallAfter {
+		return age
+	}
+	return 0
+}

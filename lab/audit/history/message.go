@@ -1,0 +1,115 @@
+package history
+
+import (
+	"bytes"
+	"slices"
+	"strconv"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
+	icacontroller "github.com/cosmos/ibc-go/v10/modules/apps/27-interchain-accounts/controller/types"
+	transfer "github.com/cosmos/ibc-go/v10/modules/apps/transfer/types"
+	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
+	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
+
+	"example.org/changeover/lab/audit/record"
+)
+
+// A Message is one message of a transaction, with what came of it.
+type Message struct {
+	Tx       record.Hash
+	Body     any    // nil if only its events are of interest
+	Response []byte // covered by the next header, as events are not
+	Events   []abci.Event
+}
+
+// A Reset is a message, or a proposal of one, that replaces a light client's state by fiat.
+type Reset struct{ Type string }
+
+var resetTypes = []string{
+	"/ibc.core.client.v1.MsgRecoverClient",
+	"/ibc.core.client.v1.MsgUpgradeClient",
+	"/ibc.core.client.v1.MsgIBCSoftwareUpgrade",
+	"/ibc.core.client.v1.ClientUpdateProposal",
+}
+
+type decoder interface{ Unmarshal([]byte) error }
+
+var messageTypes = map[string]func() decoder{
+	"/changeover.v1.MsgHeartbeat":                                   func() decoder { return &Heartbeat{} },
+	"/changeover.hub.v1.MsgProveLaunch":                             func() decoder { return &hubProof{} },
+	"/changeover.hub.v1.MsgProveChannel":                            func() decoder { return &hubProof{} },
+	"/changeover.hub.v1.MsgProveNewest":                             func() decoder { return &queueProof{} },
+	"/ibc.core.client.v1.MsgCreateClient":                           func() decoder { return &clienttypes.MsgCreateClient{} },
+	"/ibc.core.client.v1.MsgUpdateClient":                           func() decoder { return &clientUpdate{} },
+	"/ibc.core.channel.v1.MsgRecvPacket":                            func() decoder { return &channeltypes.MsgRecvPacket{} },
+	"/ibc.core.channel.v1.MsgAcknowledgement":                       func() decoder { return &channeltypes.MsgAcknowledgement{} },
+	"/ibc.core.channel.v1.MsgTimeout":                               func() decoder { return &channeltypes.MsgTimeout{} },
+	"/ibc.core.channel.v1.MsgTimeoutOnClose":                        func() decoder { return &channeltypes.MsgTimeoutOnClose{} },
+	"/ibc.applications.transfer.v1.MsgTransfer":                     func() decoder { return &transfer.MsgTransfer{} },
+	"/ibc.applications.interchain_accounts.controller.v1.MsgSendTx": func() decoder { return &icacontroller.MsgSendTx{} },
+}
+
+func readMessages(tx []byte, result *abci.ExecTxResult) []Message {
+	var raw txtypes.TxRaw
+	var body txtypes.TxBody
+	if raw.Unmarshal(tx) != nil || body.Unmarshal(raw.BodyBytes) != nil {
+		return nil
+	}
+	var data sdk.TxMsgData
+	_ = data.Unmarshal(result.Data) // a failed transaction has no responses
+	var messages []Message
+	for i, packed := range body.Messages {
+		message := Message{Body: decodeMessage(packed), Events: eventsOf(result, i)}
+		if message.Body == nil && !slices.ContainsFunc(message.Events, concernsIBC) {
+			continue
+		}
+		message.Tx = record.HashOf(tx)
+		if i < len(data.MsgResponses) {
+			message.Response = data.MsgResponses[i].GetValue()
+		}
+		messages = append(messages, message)
+	}
+	return messages
+}
+
+func decodeMessage(packed *codectypes.Any) any {
+	if create, known := messageTypes[packed.GetTypeUrl()]; known {
+		if body := create(); body.Unmarshal(packed.GetValue()) == nil {
+			return body
+		}
+		return nil
+	}
+	for _, reset := range resetTypes {
+		if packed.GetTypeUrl() == reset || bytes.Contains(packed.GetValue(), []byte(reset)) {
+			return &Reset{Type: reset}
+		}
+	}
+	return nil
+}
+
+// eventsOf keeps those of a message's events that tell of IBC, or of coins arriving.
+func eventsOf(result *abci.ExecTxResult, index int) []abci.Event {
+	var events []abci.Event
+	for _, event := range result.Events {
+		wanted := concernsIBC(event) || event.Type == "coin_received" || event.Type == "write_acknowledgement"
+		if wanted && Attribute(event, "msg_index") == strconv.Itoa(index) {
+			events = append(events, event)
+		}
+	}
+	return events
+}
+
+// Credited returns the coins that the message paid to an account.
+func (m Message) Credited(account string) sdk.Coins {
+	var sum sdk.Coins
+	for _, event := range m.Events {
+		if event.Type == "coin_received" && Attribute(event, "receiver") == account {
+			coins, _ := sdk.ParseCoinsNormalized(Attribute(event, "amount")) // if malformed, the sum will be wrong
+			sum = sum.Add(coins...)
+		}
+	}
+	return sum
+}

@@ -1,0 +1,79 @@
+package history
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"example.org/changeover/lab/audit/record"
+)
+
+// Bound is the longest that a payment may wait.
+const Bound = 60 * time.Second
+
+// An Outage is a time in which injected faults left the chain without a quorum, and no payment was saved.
+type Outage struct {
+	Span
+	Excused bool // it does not count towards anyone's wait
+}
+
+func (r *Run) traceOutages() {
+	saves := r.SaveTimes()
+	for _, span := range spansWhere(r.turningPoints(r.Main), func(t time.Time) bool { return !r.HasQuorum(r.Main, t) }) {
+		// Stragglers are still saved just after a fault begins, and a liar may go on voting. Whatever
+		// the faults, there was no outage while payments were being saved.
+		first := sort.Search(len(saves), func(i int) bool { return saves[i].After(span.From) })
+		for _, save := range saves[first:] {
+			if !span.Holds(save) {
+				break
+			}
+			r.addOutage(Span{span.From, save})
+			span.From = save
+		}
+		r.addOutage(span)
+	}
+	for _, leg := range r.Handoffs() {
+		r.excuseFalseClaims(leg)
+	}
+	slices.SortFunc(r.Outages, func(a, b Outage) int { return a.From.Compare(b.From) })
+}
+
+func (r *Run) addOutage(span Span) {
+	if span.Length() > time.Second+2*r.Manifest.BlockTime {
+		r.Outages = append(r.Outages, Outage{span, span.Length() > Bound})
+	}
+}
+
+// excuseFalseClaims covers a swap that liars brought about before R: their claims do not start the clock.
+func (r *Run) excuseFalseClaims(leg *Leg) {
+	handoff := leg.Handoff
+	stall := Span{handoff.Seen, Earliest(r.Main.SeenAt(handoff.Height+1), r.ReadyAt(leg, TwoThirds))}
+	if stall.Length() > 0 && handoff.NextSet.PowerOf(r.Main.HonestKey) < handoff.NextSet.Total {
+		r.Outages = append(r.Outages, Outage{stall, true})
+	}
+}
+
+// SaveTimes lists when payments were saved on the chain that changes hands, in order.
+func (r *Run) SaveTimes() []time.Time {
+	var times []time.Time
+	for _, payment := range r.Payments {
+		if payment.Chain == r.Main && payment.Kind != record.Probe && payment.Saved.Before(Never) {
+			times = append(times, payment.Saved)
+		}
+	}
+	slices.SortFunc(times, time.Time.Compare)
+	return times
+}
+
+// Counted is how much of a span counts against the bound: all but the excused outages.
+func (r *Run) Counted(span Span) time.Duration {
+	var counted time.Duration
+	for _, outage := range r.Outages {
+		if !outage.Excused || outage.Overlap(span) == 0 {
+			continue
+		}
+		counted += max(0, outage.From.Sub(span.From))
+		span.From = Earliest(outage.To, span.To)
+	}
+	return counted + span.Length()
+}

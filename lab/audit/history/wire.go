@@ -1,0 +1,80 @@
+package history
+
+import (
+	"github.com/cosmos/cosmos-sdk/types/bech32"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"example.org/changeover/lab/audit/verify"
+)
+
+// The audit imports none of the code that it checks, so it reads the module's messages off the wire.
+
+// A Heartbeat is a validator's claim, in a block, to hold the state after a height.
+type Heartbeat struct {
+	Validator verify.Address
+	Height    int64
+	AppHash   []byte
+}
+
+// Unmarshal reads a MsgHeartbeat.
+func (h *Heartbeat) Unmarshal(message []byte) error {
+	const validator, height, appHash = 1, 3, 4
+	_, address, err := bech32.DecodeAndConvert(string(bytesField(message, validator)))
+	copy(h.Validator[:], address)
+	h.Height, h.AppHash = intField(message, height), bytesField(message, appHash)
+	return err
+}
+
+// A hubProof is a proof of something in the hub's state, which a courier brought to the chain.
+type hubProof struct {
+	proof  []byte
+	height int64
+}
+
+// Unmarshal reads a MsgProveLaunch or a MsgProveChannel.
+func (p *hubProof) Unmarshal(message []byte) error {
+	const entry = 2
+	*p = proofIn(bytesField(message, entry))
+	return nil
+}
+
+// A queueProof shows the updates that the hub had made and not yet sent, or that there were none.
+type queueProof hubProof
+
+// Unmarshal reads a MsgProveNewest.
+func (p *queueProof) Unmarshal(message []byte) error {
+	const queue = 4
+	*p = queueProof(proofIn(bytesField(message, queue)))
+	return nil
+}
+
+func proofIn(entry []byte) hubProof {
+	const proof, proofHeight = 2, 3
+	return hubProof{bytesField(entry, proof), intField(entry, proofHeight)}
+}
+
+func bytesField(message []byte, number protowire.Number) []byte {
+	value, _ := protowire.ConsumeBytes(field(message, number, protowire.BytesType))
+	return value
+}
+
+func intField(message []byte, number protowire.Number) int64 {
+	value, _ := protowire.ConsumeVarint(field(message, number, protowire.VarintType))
+	return int64(value)
+}
+
+// field returns a field's encoded value, or nil. As in any protobuf decoder, the last one counts.
+func field(message []byte, number protowire.Number, kind protowire.Type) (value []byte) {
+	for len(message) > 0 {
+		foundNumber, foundKind, size := protowire.ConsumeField(message)
+		if size < 0 {
+			return nil
+		}
+		if foundNumber == number && foundKind == kind {
+			_, _, tag := protowire.ConsumeTag(message)
+			value = message[tag:size]
+		}
+		message = message[size:]
+	}
+	return value
+}

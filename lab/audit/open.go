@@ -1,0 +1,33 @@
+package audit
+
+import (
+	"slices"
+
+	"example.org/changeover/lab/audit/history"
+)
+
+func openNetworks() Group {
+	return Group{"It holds for real wallets and operators, and among strangers", []Check{
+		{ID: "6.1", Title: "Every block is valid, and no node is left behind", run: func(a *auditor) { a.blocksAreValid(); a.nobodyIsLeftBehind() }},
+		{ID: "6.2", Title: "The set at L is no older than the plan's approval", run: (*auditor).handoffIsFresh},
+		{ID: "6.3", Title: "A shed validator is seated again only after a heartbeat", run: (*auditor).shedStayOut},
+		{ID: "6.5", Title: "A transaction refused with a code never takes effect", run: (*auditor).codeIsFinal},
+		{ID: "6.6", Title: "Among fast nodes, an accepted transaction is saved", run: (*auditor).yesIsKept},
+		{ID: "6.7", Title: "Every check holds under attack", run: (*auditor).attackCostsOnlyTime, last: true},
+		{ID: "6.8", Title: "No node discards blocks that it was asked to keep", run: (*auditor).historyIsKept},
+	}}
+}
+
+// attackCostsOnlyTime sums up the other checks, none of which takes an attack as an excuse.
+func (a *auditor) attackCostsOnlyTime() {
+	if !slices.ContainsFunc(a.Faults, func(fault *history.Fault) bool { return fault.Do == "attack" && !fault.Began.IsZero() }) {
+		return
+	}
+	for _, group := range a.verdict.Groups {
+		for i := range group.Checks {
+			if check := &group.Checks[i]; !check.last && check.Failures > 0 {
+				a.failf("strangers attacked, and check %s did not hold", check.ID)
+			}
+		}
+	}
+}

@@ -1,0 +1,104 @@
+package audit
+
+import (
+	"slices"
+	"time"
+
+	"example.org/changeover/lab/audit/history"
+	"example.org/changeover/lab/audit/record"
+)
+
+func rehearsal() Group {
+	return Group{"The rehearsal was the one written", []Check{
+		{ID: "run", Title: "The run was carried through", run: (*auditor).runWasCompleted},
+		{ID: "faults", Title: "Every fault was carried out", run: (*auditor).faultsWereCarriedOut},
+		{ID: "attacks", Title: "Every attack reached a node", run: (*auditor).attacksWereDelivered},
+		{ID: "comeback", Title: "Validators that faults let go reached the tip again", run: (*auditor).validatorsComeBack},
+		{ID: "pruning", Title: "Blocks really were pruned", run: (*auditor).blocksWerePruned},
+	}}
+}
+
+func (a *auditor) runWasCompleted() {
+	for _, e := range a.Marks {
+		if e.Mark.Kind == record.RunFailed {
+			a.failf("%s", e.Mark.Note)
+		}
+	}
+	for _, kind := range []record.MarkKind{record.LoadBegan, record.LoadEnded, record.DrainEnded} {
+		if !a.Marked(kind).Before(history.Never) {
+			a.missingf("the moment %s", kind)
+		}
+	}
+	if a.Marked(record.DrainEnded).Before(history.Never) {
+		a.nothingHeldTheDrain()
+	}
+}
+
+// nothingHeldTheDrain keeps a run from excusing its live checks by ending too soon.
+func (a *auditor) nothingHeldTheDrain() {
+	for _, relayer := range a.Manifest.Relayers {
+		if !a.Awake(relayer.Name, a.End()) && a.AtWork(relayer.Name, a.End()) && !a.Stalled() {
+			a.failf("the drain ended with %s asleep", relayer.Name)
+		}
+	}
+	for _, fault := range a.Faults {
+		if fault.For > 0 && fault.Span().Holds(a.End()) && !slices.Contains([]string{"leave", "churn", "cancel", "replan", "delegate"}, fault.Do) {
+			a.failf("the drain ended before %s %s was undone", fault.Do, fault.Who)
+		}
+	}
+}
+
+func (a *auditor) faultsWereCarriedOut() {
+	for _, fault := range a.Faults {
+		switch {
+		case fault.Error != "":
+			a.failf("%s %s at %s could not be carried out: %s", fault.Do, fault.Who, fault.At, fault.Error)
+		case fault.Began.IsZero():
+			a.failf("%s %s at %s never came due", fault.Do, fault.Who, fault.At)
+		}
+	}
+}
+
+// pruningTime is how long a node may take to drop a block that nobody needs.
+const pruningTime = 2 * time.Second
+
+// PrunedBy is the newest height that every node must have pruned by the end of the drain, or
+// less than 1 if there is none.
+func PrunedBy(run *history.Run) int64 {
+	m := run.Manifest
+	if m.KeepBlocks == 0 {
+		return 0
+	}
+	const slack = 5 // a node at the tip may trail it by a few blocks
+	kept := max(m.KeepBlocks, m.SnapshotBlocks)
+	if slices.ContainsFunc(m.Nodes, func(node record.Node) bool { return mayNeedBlocks(run, node.Name) }) {
+		kept = max(kept, m.HeldBlocks)
+	}
+	return run.Main.TipAt(run.End().Add(-pruningTime)) - kept - slack
+}
+
+// mayNeedBlocks reports whether a node of the chain ended behind the tip, and was heard from so
+// lately that its peers are right to keep blocks for it.
+func mayNeedBlocks(run *history.Run, node string) bool {
+	end := run.End()
+	lately := history.Span{From: end.Add(-time.Duration(run.Manifest.HeldBlocks) * run.Manifest.BlockTime), To: end}
+	behind := !run.AtTip(node, end) || !run.AtTip(node, end.Add(-pruningTime))
+	return behind && slices.ContainsFunc(run.Statuses[node], func(e record.Entry) bool { return lately.Holds(e.At) })
+}
+
+func (a *auditor) blocksWerePruned() {
+	pruned := PrunedBy(a.Run)
+	if pruned < 1 || !a.canBeAsked(a.Main) {
+		return
+	}
+	if !slices.ContainsFunc(a.Unserved, func(e record.Entry) bool { return e.Chain == a.Main.ID && e.Unserved.Route == "block" }) {
+		a.missingf("any node's word that it has pruned a block")
+	}
+	for _, block := range a.Main.Blocks[:pruned] {
+		for _, body := range a.Main.Heights[block.Height].Claim(block.Hash).Bodies {
+			if body.At.After(a.End()) && a.AtTip(body.Node, a.End()) {
+				a.failf("%s still had block %d, %d below the tip, with keep_blocks = %d", body.Node, block.Height, a.Main.TipAt(a.End())-block.Height, a.Manifest.KeepBlocks)
+			}
+		}
+	}
+}

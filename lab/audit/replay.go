@@ -1,0 +1,151 @@
+package audit
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	cmttypes "github.com/cometbft/cometbft/types"
+	genutil "github.com/cosmos/cosmos-sdk/x/genutil/types"
+
+	"example.org/changeover/lab/audit/history"
+	"example.org/changeover/lab/audit/verify"
+)
+
+// Replay is what check 1.9 needs besides the entries.
+type Replay struct {
+	Genesis []byte // the chain's genesis.json
+	// NewApp returns the chain's application, empty and on stock IAVL.
+	NewApp func(chainID string) (abci.Application, error)
+}
+
+// replayAgrees runs every block again, and asks the application all that honest nodes were asked.
+// What nodes said of their roots is held against the same headers by 5.1.
+func (a *auditor) replayAgrees() {
+	if a.Manifest.StateBytes > history.MaxReplayBytes {
+		return
+	}
+	if err := a.replayBlocks(context.Background()); err != nil {
+		a.failf("%v", err)
+	}
+}
+
+func (a *auditor) replayBlocks(ctx context.Context) (err error) {
+	defer func() { // the SDK panics on a bad genesis or block, and a record is outside input
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("the application panicked after block %d: %v", a.replayed, cause)
+		}
+	}()
+	app, err := a.replay.start(ctx, a.Main)
+	if err != nil {
+		return fmt.Errorf("the replay could not start: %w", err)
+	}
+	answers := a.Main.Answers
+	for _, block := range a.Main.Blocks {
+		if block.Body == nil {
+			break // 1.4 says whether that is a gap
+		}
+		if err := a.replayBlock(ctx, app, block); err != nil {
+			return fmt.Errorf("block %d: %w", block.Height, err)
+		}
+		a.replayed++
+		for ; len(answers) > 0 && answers[0].Response.Height <= block.Height; answers = answers[1:] {
+			a.askAgain(ctx, app, answers[0])
+		}
+	}
+	return nil
+}
+
+func (r *Replay) start(ctx context.Context, chain *history.Chain) (abci.Application, error) {
+	if r == nil || r.Genesis == nil {
+		return nil, errors.New("the record lacks the genesis file")
+	}
+	genesis, err := genutil.AppGenesisFromReader(bytes.NewReader(r.Genesis))
+	if err != nil {
+		return nil, err
+	}
+	if err := genesis.ValidateAndComplete(); err != nil {
+		return nil, err
+	}
+	app, err := r.NewApp(chain.ID)
+	if err != nil {
+		return nil, err
+	}
+	params := genesis.Consensus.Params.ToProto()
+	request := &abci.RequestInitChain{
+		Time: genesis.GenesisTime, ChainId: genesis.ChainID, InitialHeight: genesis.InitialHeight,
+		ConsensusParams: &params, AppStateBytes: genesis.AppState,
+	}
+	for _, validator := range genesis.Consensus.Validators {
+		request.Validators = append(request.Validators, abci.Ed25519ValidatorUpdate(validator.PubKey.Bytes(), validator.Power))
+	}
+	_, err = app.InitChain(ctx, request)
+	return app, err
+}
+
+func (a *auditor) replayBlock(ctx context.Context, app abci.Application, block *history.Block) error {
+	request, err := a.finalizeRequest(block)
+	if err != nil {
+		return err
+	}
+	results, err := app.FinalizeBlock(ctx, request)
+	if err != nil {
+		return err
+	}
+	if _, err := app.Commit(ctx, &abci.RequestCommit{}); err != nil {
+		return err
+	}
+	switch root := a.Main.RootAfter(block.Height); {
+	case !bytes.Equal(cmttypes.NewResults(results.TxResults).Hash(), block.Body.ResultsHash):
+		return errors.New("the replay gives other results")
+	case root != nil && !bytes.Equal(results.AppHash, root):
+		return fmt.Errorf("the replay gives state root %X, where the chain signed %X", results.AppHash, root)
+	case history.HashEvents(results) != block.Body.EventsHash:
+		a.failf("block %d: the replay gives other events than %s served", block.Height, block.Body.Node)
+	}
+	return nil
+}
+
+func (a *auditor) finalizeRequest(verified *history.Block) (*abci.RequestFinalizeBlock, error) {
+	var raw cmtproto.Block
+	if err := raw.Unmarshal(verified.Body.Raw); err != nil {
+		return nil, err
+	}
+	block, err := cmttypes.BlockFromProto(&raw)
+	if err != nil {
+		return nil, err
+	}
+	votes := abci.CommitInfo{Round: block.LastCommit.Round}
+	if parent := a.Main.Block(block.Height - 1); parent != nil {
+		if len(block.LastCommit.Signatures) != len(parent.Set.Members) {
+			return nil, errors.New("its last commit is not the size of its parent's set")
+		}
+		for i, member := range parent.Set.Members {
+			address := verify.AddressOf(member.PubKey)
+			votes.Votes = append(votes.Votes, abci.VoteInfo{
+				Validator:   abci.Validator{Address: address[:], Power: member.Power},
+				BlockIdFlag: cmtproto.BlockIDFlag(block.LastCommit.Signatures[i].BlockIDFlag),
+			})
+		}
+	}
+	return &abci.RequestFinalizeBlock{
+		Hash: verified.Hash, Height: block.Height, Time: block.Time, Txs: block.Txs.ToSliceOfBytes(),
+		NextValidatorsHash: block.NextValidatorsHash, ProposerAddress: block.ProposerAddress,
+		DecidedLastCommit: votes, Misbehavior: block.Evidence.Evidence.ToABCI(),
+	}, nil
+}
+
+func (a *auditor) askAgain(ctx context.Context, app abci.Application, answer *history.Answer) {
+	node, honest := a.honestServer(answer.Source)
+	if !honest {
+		return
+	}
+	again, err := app.Query(ctx, &abci.RequestQuery{Path: answer.Path, Data: answer.Data, Height: answer.Response.Height})
+	if err != nil || !slices.Equal(again.Value, answer.Response.Value) {
+		a.failf("%s answered %s for %X at height %d otherwise than the replay", node, answer.Path, answer.Data, answer.Response.Height)
+	}
+}

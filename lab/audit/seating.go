@@ -1,0 +1,108 @@
+package audit
+
+import (
+	"slices"
+
+	"example.org/changeover/lab/audit/history"
+	"example.org/changeover/lab/audit/record"
+	"example.org/changeover/lab/audit/verify"
+)
+
+// handoffIsFresh leaves a set that is not the source's at all to 1.5.
+func (a *auditor) handoffIsFresh() {
+	for _, leg := range a.Handoffs() {
+		named := leg.Find(leg.Handoff.NextSet, 0, leg.Handoff.Height)
+		if named < 0 {
+			continue
+		}
+		decided := leg.NewestBy(a.sourceAtApproval(leg))
+		if leg.Find(leg.Handoff.NextSet, decided, leg.Handoff.Height) < 0 {
+			a.failf("L = %d hands over to the %s's set number %d, though it had decided on number %d when the plan was approved, at height %d",
+				leg.Handoff.Height, leg.Source, named, decided, leg.RenewedHeight)
+		}
+	}
+}
+
+// sourceAtApproval is how far a leg's source had come, on its own chain, when the plan was last
+// approved. It fails the check unless the record shows all that the source had decided by then.
+func (a *auditor) sourceAtApproval(leg *history.Leg) int64 {
+	switch leg.Source {
+	case record.SourceHub:
+		// A block is dated by the commit of its parent, and the state after the hub's last block has no signed root.
+		height := min(a.Hub.TipAt(a.Main.SeenAt(leg.RenewedHeight-1)), a.Hub.Tip()-1)
+		if leg.RenewedHeight == 0 || !a.queueIsKnown(leg, height) {
+			a.missingf("a proof of the updates that the hub had queued at its height %d, when the plan was approved", height)
+		}
+		return height
+	case record.SourceStaking:
+		if a.Bonded(leg.RenewedHeight) == nil && leg.RenewedHeight > leg.ApprovedHeight && a.HasQuorum(a.Main, leg.Renewed) {
+			a.missingf("staking's set at height %d, when the plan was approved again", leg.RenewedHeight)
+		}
+	}
+	return leg.RenewedHeight
+}
+
+// queueIsKnown allows for a consumer created a moment before the approval, and for faults that left nobody to ask.
+func (a *auditor) queueIsKnown(leg *history.Leg, height int64) bool {
+	proven := a.Hub.Proven(history.QueueKey(leg.ConsumerID))
+	return !a.canBeAsked(a.Hub) || len(proven) > 0 && proven[0].Response.Height > height && len(proven[0].Response.Value) == 0 ||
+		slices.ContainsFunc(proven, func(answer *history.Answer) bool { return answer.Response.Height == height })
+}
+
+// shedStayOut does not take the chain's word for who was shed: it is whoever left the set during a
+// plan, unless the record shows that the source in power had dropped it.
+func (a *auditor) shedStayOut() {
+	heartbeats := map[verify.Address][]int64{}
+	for block, message := range a.Main.Messages() {
+		if beat, ok := message.Body.(*history.Heartbeat); ok {
+			heartbeats[beat.Validator] = append(heartbeats[beat.Validator], block.Height)
+		}
+	}
+	shed := map[verify.Address]int64{} // by the block that decided it, which is the one before the change
+	for _, block := range a.Main.Blocks {
+		if slices.ContainsFunc(a.Legs, func(leg *history.Leg) bool { return leg.Handoff == block }) {
+			clear(shed) // by 1.5, a handoff seats all of its source's set
+			continue
+		}
+		if block.NextSet == nil || block.NextSet == block.Set {
+			continue
+		}
+		for _, member := range block.NextSet.Members {
+			address := verify.AddressOf(member.PubKey)
+			since, wasShed := shed[address]
+			if wasShed && !slices.ContainsFunc(heartbeats[address], func(height int64) bool { return since < height && height < block.Height }) {
+				a.failf("%v, shed at height %d, was seated again at height %d with no heartbeat in between", a.Main.NodesOf(address), since+2, block.Height+1)
+			}
+			delete(shed, address)
+		}
+		for address := range block.Set.Power {
+			if !block.NextSet.Has(address) && a.duringAPlan(block) && !a.droppedBySource(block, address) {
+				shed[address] = block.Height - 1
+			}
+		}
+	}
+}
+
+// duringAPlan includes the time after a cancellation.
+func (a *auditor) duringAPlan(block *history.Block) bool {
+	return slices.ContainsFunc(a.Legs, func(leg *history.Leg) bool {
+		return leg.ApprovedHeight < block.Height && (leg.Handoff == nil || block.Height < leg.Handoff.Height)
+	})
+}
+
+// droppedBySource reports whether a block's next set lacks a validator because the source in power no longer offered it.
+func (a *auditor) droppedBySource(block *history.Block, address verify.Address) bool {
+	var inPower *history.Leg
+	for _, leg := range a.Handoffs() {
+		if leg.Handoff.Height < block.Height {
+			inPower = leg
+		}
+	}
+	if inPower == nil || inPower.Source == record.SourceStaking {
+		bonded := a.Bonded(block.Height - 1)
+		return bonded != nil && !bonded.Has(address)
+	}
+	return slices.ContainsFunc(inPower.Versions, func(version history.Version) bool {
+		return version.Arrived <= block.Height && !version.Set.Has(address) && block.NextSet.Within(version.Set)
+	})
+}

@@ -1,0 +1,12 @@
+#!/usr/bin/env bash
+# Keeps the record of a rehearsal as one of the specimens that the audit's tests doctor.
+set -euo pipefail
+
+if [ $# -ne 2 ]; then
+  echo "usage: $0 DIR NAME    # DIR is the --out of the rehearsal that docs/audit.md names" >&2
+  exit 2
+fi
+specimen="$(cd "$(dirname "$0")" && pwd)/$2.zip"
+rm -f "$specimen"
+cd "$1/record"
+zip -q -9 "$specimen" manifest.json ./*.rec genesis/larkspur-1.json

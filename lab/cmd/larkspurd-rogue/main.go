@@ -1,0 +1,15 @@
+// Command larkspurd-rogue is larkspurd with the power to lie, equivocate and
+// skew its clock, for rehearsals. It is honest until its behaviour file says otherwise.
+package main
+
+import (
+	"os"
+
+	"example.org/changeover/internal/larkspur/daemon"
+	"example.org/changeover/lab/rehearsal/behaviour"
+	"example.org/changeover/lab/rehearsal/rogue"
+)
+
+func main() {
+	daemon.Main(rogue.Options(behaviour.Watch(os.Getenv(rogue.BehaviourVariable))))
+}

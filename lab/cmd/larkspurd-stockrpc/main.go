@@ -1,0 +1,38 @@
+// Command larkspurd-stockrpc shows a wallet what a stock node would, in a rehearsal that no stock node could
+// run. It is larkspurd-rogue, but a wallet's calls go to CometBFT's own handlers, mempool and index, with
+// none of our checks in front. It must run as a standard node, and it breaks promises that those keep.
+package main
+
+import (
+	"os"
+
+	cmtnode "github.com/cometbft/cometbft/node"
+	"github.com/cometbft/cometbft/p2p"
+	rpccore "github.com/cometbft/cometbft/rpc/core"
+
+	"example.org/changeover/internal/larkspur/daemon"
+	"example.org/changeover/lab/rehearsal/behaviour"
+	"example.org/changeover/lab/rehearsal/rogue"
+	"example.org/changeover/node/nodetest"
+)
+
+func main() {
+	options := rogue.Options(behaviour.Watch(os.Getenv(rogue.BehaviourVariable)))
+	rogueReactors, rogueRoutes := options.Reactors, options.Routes
+	var stock rpccore.RoutesMap
+	options.Reactors = func(comet *cmtnode.Node) map[string]p2p.Reactor {
+		env, err := comet.ConfigureRPC()
+		if err != nil {
+			panic(err) // the hook cannot return it
+		}
+		stock = env.GetRoutes()
+		return rogueReactors(comet)
+	}
+	options.Routes = func(routes *nodetest.Routes) {
+		for _, method := range []string{"abci_query", "broadcast_tx_sync", "tx_search"} {
+			routes.Stock[method] = stock[method]
+		}
+		rogueRoutes(routes)
+	}
+	daemon.Main(options)
+}

@@ -1,0 +1,115 @@
+//go:build e2e && slow
+
+package e2e
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/lab/audit/record"
+)
+
+// bug is one change to the product's source. It is laid over the tree by the
+// compiler, so no file that a user would build ever holds it.
+type bug struct {
+	scenario     string
+	file         string
+	sound, wrong string
+	caughtBy     string // a check of docs/promises.md
+}
+
+var bugs = []bug{
+	{
+		scenario: "no-guard",
+		file:     "node/internal/signer/guard.go",
+		sound:    "g.judge.permit(",
+		wrong:    "func(Position) error { return nil }(",
+		caughtBy: "1.10",
+	},
+	{
+		scenario: "exactly-two-thirds",
+		file:     "handoff/set.go",
+		sound:    "2*s.Total()/3 + 1",
+		wrong:    "(2*s.Total() + 2) / 3",
+		caughtBy: "4.5",
+	},
+	{
+		scenario: "update-twice",
+		file:     "x/changeover/hub/channel.go",
+		sound:    "	link.Validators, link.UpdateId =",
+		wrong: `	if last, found := k.consumer.GetPendingChanges(ctx); found {
+		set = set.Apply(changeover.ChangesOf(last.ValidatorUpdates))
+	}
+	k.consumer.SetPendingChanges(ctx, update)
+	link.Validators, link.UpdateId =`,
+		caughtBy: "5.3",
+	},
+	{
+		scenario: "refused-but-kept",
+		file:     "node/fast/broadcast.go",
+		sound:    "Code: judged.Code,",
+		wrong:    "Code: max(judged.Code, uint32(tx.Hash()[0]/240)*32),", // one in sixteen
+		caughtBy: "6.5",
+	},
+	{
+		scenario: "accepted-but-dropped",
+		file:     "node/fast/broadcast.go",
+		sound:    "		judged, err := m.judgeTx(",
+		wrong: `		if tx.Hash()[0] >= 240 && time.Now().Unix()%4 == 0 {
+			verdicts = append(verdicts, func() (*coretypes.ResultBroadcastTx, error) { return &coretypes.ResultBroadcastTx{Hash: tx.Hash()}, nil })
+			continue
+		}
+		judged, err := m.judgeTx(`,
+		caughtBy: "6.6",
+	},
+}
+
+func TestARehearsalCatchesAPlantedBug(t *testing.T) {
+	for _, b := range bugs {
+		path := filepath.Join("planted", b.scenario+".toml")
+		t.Run(b.scenario+"/without the bug", func(t *testing.T) {
+			t.Parallel()
+			require.Zero(t, rehearse(t, path).Exit)
+		})
+		t.Run(b.scenario+"/with it", func(t *testing.T) {
+			t.Parallel()
+			r := rehearseWith(t, b.build(t), path)
+			// With -artifacts this is kept, and can become one of the audit's specimens.
+			require.NoError(t, os.CopyFS(record.Dir(t.ArtifactDir()), os.DirFS(record.Dir(r.Dir))))
+			require.Equal(t, 1, r.Exit)
+			require.Contains(t, fmt.Sprintf("%s", r.Audit.Violations), `"check": "`+b.caughtBy)
+		})
+	}
+}
+
+// build plants the bug in the tool too. Otherwise the audit's replay would
+// notice a different program, which says nothing about the promises.
+func (b bug) build(t *testing.T) (bin string) {
+	root, err := filepath.Abs("../..")
+	require.NoError(t, err)
+	source, err := os.ReadFile(filepath.Join(root, b.file))
+	require.NoError(t, err)
+	require.Contains(t, string(source), b.sound)
+
+	bin = t.TempDir()
+	planted, overlay := filepath.Join(bin, "planted.go"), filepath.Join(bin, "overlay.json")
+	replace, err := json.Marshal(map[string]map[string]string{"Replace": {filepath.Join(root, b.file): planted}})
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(overlay, replace, 0o600))
+	require.NoError(t, os.WriteFile(planted, []byte(strings.ReplaceAll(string(source), b.sound, b.wrong)), 0o600))
+
+	build := exec.CommandContext(t.Context(), "go", "build", "-C", root, "-overlay", overlay, "-o", bin+"/", "./operator/cmd/changeover", "./lab/cmd/larkspurd")
+	output, err := build.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	for _, stock := range []string{"interchain-security-pd", "linkd", "larkspurd-rogue"} {
+		require.NoError(t, os.Symlink(filepath.Join(root, "bin", stock), filepath.Join(bin, stock)))
+	}
+	return bin
+}

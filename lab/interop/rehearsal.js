@@ -1,0 +1,81 @@
+// Runs a rehearsal, and looks at it only as an outsider can: through endpoints.json and the RPC.
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { createWriteStream } from "node:fs";
+import { mkdir, readFile, rm } from "node:fs/promises";
+import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { DirectSecp256k1HdWallet } from "@cosmjs/proto-signing";
+import { GasPrice, SigningStargateClient } from "@cosmjs/stargate";
+
+const root = join(import.meta.dirname, "..", "..");
+
+// "standard", "fast" or "mixed". Without it the scenario decides.
+const kind = process.env.CHANGEOVER_NODE;
+
+/** Starts the changeover tool, and stops it when the test ends. Its output goes to a log. */
+export function changeover(t, log, ...args) {
+  const child = spawn(join(root, "bin", "changeover"), args, { cwd: root });
+  const output = createWriteStream(log);
+  child.stdout.pipe(output, { end: false });
+  child.stderr.pipe(output, { end: false });
+  const exited = once(child, "close").then(([code]) => (output.end(), code));
+  t.after(() => (child.kill("SIGINT"), exited));
+  return exited;
+}
+
+/** Starts the rehearsal of interop/scenarios/NAME.toml, and resolves once its network is up. */
+export async function rehearse(t, name) {
+  const out = join(root, "out", "interop", name);
+  await rm(out, { recursive: true, force: true });
+  return start(t, join(import.meta.dirname, "scenarios", `${name}.toml`), out, kind ? ["--set", `chain.node=${kind}`] : []);
+}
+
+/** Starts any rehearsal, in a folder that no other has used. */
+export async function start(t, scenario, out, flags = []) {
+  await mkdir(join(out, ".."), { recursive: true });
+  const exited = changeover(t, `${out}.log`, "rehearse", scenario, "--out", out, ...flags);
+  let over = false;
+  exited.then(() => (over = true));
+
+  const log = () => readFile(`${out}.log`, "utf8");
+  /** Polls until probe gives something truthy. The scenario's own limit is the deadline. */
+  async function until(what, probe) {
+    while (!over) {
+      const found = await probe();
+      if (found) return found;
+      await sleep(250);
+    }
+    throw new Error(`the rehearsal ended before ${what}:\n${await log()}`);
+  }
+
+  const text = await until("its network was up", () => readFile(join(out, "endpoints.json"), "utf8").catch(() => null));
+  const [chain, , link] = JSON.parse(text).chains;
+  const oldSet = await signers(chain);
+  /** Whether the newest block was signed by none of the validators that the chain began with. */
+  const switched = async () => (await signers(chain)).every((address) => !oldSet.includes(address));
+  return { out, chain, link, exited, log, until, switched };
+}
+
+async function signers(chain) {
+  const { result } = await (await fetch(`${chain.rpc}/commit`)).json();
+  return result.signed_header.commit.signatures.map((s) => s.validator_address).filter(Boolean);
+}
+
+export const gasPrice = (chain) => `${chain.gas_price}${chain.denom}`;
+
+/** Connects CosmJS to a chain, as the funded guest. */
+export async function guest(chain) {
+  const wallet = await DirectSecp256k1HdWallet.fromMnemonic(chain.mnemonic, { prefix: chain.prefix });
+  const [{ address }] = await wallet.getAccounts();
+  const options = { gasPrice: GasPrice.fromString(gasPrice(chain)), broadcastPollIntervalMs: 250 };
+  return { wallet, address, client: await SigningStargateClient.connectWithSigner(chain.rpc, wallet, options) };
+}
+
+/** Makes a wallet that holds nothing. */
+export async function stranger() {
+  const wallet = await DirectSecp256k1HdWallet.generate(12);
+  const [{ address }] = await wallet.getAccounts();
+  return { wallet, address };
+}

@@ -1,0 +1,115 @@
+package rehearsal
+
+import (
+	"context"
+	"encoding/base64"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cometbft/cometbft/crypto"
+	transfertypes "github.com/cosmos/ibc-go/v10/modules/apps/transfer/types"
+	provider "github.com/cosmos/interchain-security/v7/x/ccv/provider/types"
+	"golang.org/x/sync/errgroup"
+
+	"example.org/changeover/lab/rehearsal/genesis"
+	"example.org/changeover/lab/rehearsal/layout"
+	"example.org/changeover/lab/rehearsal/scenario"
+)
+
+// optInsAtOnce spares the one node of the hub that they all poll for their receipts.
+const optInsAtOnce = 36
+
+// OptIn is a hub validator's offer to validate the chain with a key.
+type OptIn struct {
+	Validator *layout.Process // a node of the hub
+	Key       crypto.PubKey
+}
+
+// NewSet is every hub validator, with the key of its new node. The route must include the hub.
+func (n *Network) NewSet() []OptIn {
+	var set []OptIn
+	for i, node := range n.Layout.Crew(1 + slices.Index(n.Scenario.Plan.Route, scenario.FromHub)) {
+		set = append(set, OptIn{Validator: n.Layout.Hub.Nodes[i], Key: node.ConsensusKey().PubKey()})
+	}
+	return set
+}
+
+// LaunchConsumer registers the chain with the hub on their existing
+// connection, as anyone may, and launches it with a set. It returns the
+// consumer's id.
+func (n *Network) LaunchConsumer(ctx context.Context, set []OptIn) (id string, err error) {
+	err = n.step(ctx, "launching the chain as a consumer of the hub", n.stepLimit(), n.Layout.Hub.Nodes[:1], func(ctx context.Context) error {
+		if id, err = n.createConsumer(ctx); err != nil {
+			return err
+		}
+		group, all := errgroup.WithContext(ctx)
+		group.SetLimit(optInsAtOnce)
+		for _, offer := range set {
+			group.Go(func() error { return n.optIn(all, id, offer) })
+		}
+		if err := group.Wait(); err != nil {
+			return err
+		}
+		return n.spawnConsumer(ctx, id)
+	})
+	return id, err
+}
+
+// createConsumer names no spawn time, so that the launch waits for every validator.
+func (n *Network) createConsumer(ctx context.Context) (string, error) {
+	owner, channel := n.HubLink.B.Sender, n.HubLink.Transfer.B
+	rewards := transfertypes.NewDenom(n.Layout.Chain.Denom, transfertypes.NewHop(channel.Port, channel.ID))
+	receipt, err := owner.Submit(ctx, &provider.MsgCreateConsumer{
+		Submitter:                owner.Address(),
+		ChainId:                  n.Chain.ID(),
+		Metadata:                 provider.ConsumerMetadata{Name: "Larkspur", Description: "A payments chain", Metadata: "{}"},
+		InitializationParameters: n.consumerParameters(time.Time{}),
+		AllowlistedRewardDenoms:  &provider.AllowlistedRewardDenoms{Denoms: []string{rewards.IBCDenom()}},
+	})
+	if err != nil {
+		return "", err
+	}
+	return receipt.Attribute(provider.EventTypeCreateConsumer, provider.AttributeConsumerId)
+}
+
+func (n *Network) consumerParameters(spawn time.Time) *provider.ConsumerInitializationParameters {
+	const rewardsEvery = 20 * time.Second // often enough to be seen in a short run
+	p := provider.DefaultConsumerInitializationParameters()
+	p.SpawnTime = spawn
+	p.ConnectionId = n.HubLink.B.ConnectionID
+	p.DistributionTransmissionChannel = n.HubLink.Transfer.A.ID
+	p.BlocksPerDistributionTransmission = max(1, int64(rewardsEvery/n.Scenario.Chain.BlockTime))
+	p.UnbondingPeriod = genesis.UnbondingTime(n.Scenario)
+	return &p
+}
+
+func (n *Network) optIn(ctx context.Context, id string, offer OptIn) error {
+	operator, err := n.Account(n.Hub, offer.Validator.AccountKey())
+	if err != nil {
+		return err
+	}
+	_, err = operator.Submit(ctx, &provider.MsgOptIn{
+		ConsumerId:   id,
+		ProviderAddr: offer.Validator.Operator().String(),
+		ConsumerKey:  fmt.Sprintf(`{"@type":"/cosmos.crypto.ed25519.PubKey","key":%q}`, base64.StdEncoding.EncodeToString(offer.Key.Bytes())),
+		Signer:       operator.Address(),
+	})
+	return err
+}
+
+func (n *Network) spawnConsumer(ctx context.Context, id string) error {
+	now, err := n.Hub.Latest(ctx)
+	if err != nil {
+		return err
+	}
+	owner := n.HubLink.B.Sender
+	update := &provider.MsgUpdateConsumer{Owner: owner.Address(), ConsumerId: id, InitializationParameters: n.consumerParameters(now.Time)}
+	if _, err := owner.Submit(ctx, update); err != nil {
+		return err
+	}
+	return poll(ctx, 100*time.Millisecond, func() (bool, error) {
+		_, err := provider.NewQueryClient(n.Hub).QueryConsumerGenesis(ctx, &provider.QueryConsumerGenesisRequest{ConsumerId: id})
+		return err == nil, nil
+	})
+}

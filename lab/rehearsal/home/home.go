@@ -1,0 +1,212 @@
+// Package home writes a node's home folder: its keys, genesis and settings.
+// The files name only what differs from the defaults.
+package home
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	cmtjson "github.com/cometbft/cometbft/libs/json"
+	"github.com/cometbft/cometbft/privval"
+	"github.com/pelletier/go-toml/v2"
+
+	"example.org/changeover/internal/larkspur/daemon"
+	"example.org/changeover/lab/rehearsal/layout"
+	"example.org/changeover/node"
+	"example.org/changeover/node/fast"
+)
+
+// Node is everything that goes into one home.
+type Node struct {
+	*layout.Process
+	GasPrice  string
+	Genesis   []byte
+	Pace      Pace
+	Retention Retention
+	StateSync StateSync
+	NoArchive bool
+	Public    Public
+}
+
+// StateSync says how a node fetches state. The zero value is for one that never does.
+type StateSync struct {
+	RPC         string // host:port of the chain's public endpoint
+	TrustPeriod string
+}
+
+type table = map[string]any
+
+// Write fills a home, and leaves alone any data that it has.
+func (n Node) Write(dir string) error {
+	key := n.ConsensusKey()
+	signer := privval.FilePVKey{Address: key.PubKey().Address(), PubKey: key.PubKey(), PrivKey: key}
+	verbatim := func(any) ([]byte, error) { return n.Genesis, nil }
+	const signState = "data/priv_validator_state.json"
+	var err error
+	if kept, absent := os.Stat(filepath.Join(dir, signState)); absent != nil || kept.Size() == 0 {
+		err = write(dir, signState, cmtjson.Marshal, privval.FilePVLastSignState{})
+	}
+	return errors.Join(
+		err,
+		write(dir, "config/genesis.json", verbatim, nil),
+		write(dir, "config/config.toml", toml.Marshal, n.cometConfig()),
+		write(dir, "config/app.toml", toml.Marshal, n.appConfig()),
+		write(dir, "config/node_key.json", cmtjson.Marshal, n.NodeKey()),
+		write(dir, "config/priv_validator_key.json", cmtjson.Marshal, signer),
+	)
+}
+
+func (n Node) cometConfig() table {
+	const bytesPerSecond = 100 << 20
+	return table{
+		"moniker": n.Name,
+		"rpc": table{
+			"laddr":                    "tcp://" + n.Host.Bind(n.RPC),
+			"pprof_laddr":              n.Profiler,
+			"max_request_batch_size":   100,
+			"max_open_connections":     cmp.Or(n.Public.RPCConnections, 10_000),
+			"max_subscription_clients": cmp.Or(n.Public.Websockets, 100),
+			"max_body_bytes":           8 << 20, // a path of headers of a large set
+		},
+		"p2p": table{
+			"laddr":                            "tcp://" + n.Host.Bind(n.P2P),
+			"persistent_peers":                 n.peers(),
+			"persistent_peers_max_dial_period": "1s",
+			"pex":                              len(n.Seeds) > 0,
+			"seeds":                            n.seeds(),
+			"external_address":                 n.externalAddress(),
+			"addr_book_strict":                 false,
+			"allow_duplicate_ip":               true,
+			"max_num_inbound_peers":            n.inboundPeers(),
+			"unconditional_peer_ids":           ids(n.Peers...),
+			"private_peer_ids":                 ids(n.Shields),
+			"flush_throttle_timeout":           n.Pace.Flush.String(),
+			"send_rate":                        bytesPerSecond,
+			"recv_rate":                        bytesPerSecond,
+		},
+		"mempool": table{"size": 100_000, "cache_size": 200_000, "max_tx_bytes": 4 << 20},
+		"consensus": table{
+			"timeout_propose":            n.Pace.Propose.String(),
+			"timeout_prevote":            n.Pace.Vote.String(),
+			"timeout_precommit":          n.Pace.Vote.String(),
+			"timeout_commit":             n.Pace.Commit.String(),
+			"peer_gossip_sleep_duration": n.Pace.Gossip.String(),
+		},
+		"statesync": n.StateSync.config(),
+	}
+}
+
+// inboundPeers is on top of the node's own peers, which it always takes.
+func (n Node) inboundPeers() int {
+	if len(n.Sentries) > 0 {
+		return 0
+	}
+	return 40 + n.Public.ExtraPeers
+}
+
+func ids(nodes ...*layout.Process) string {
+	var ids []string
+	for _, node := range nodes {
+		if node != nil {
+			ids = append(ids, string(node.NodeKey().ID()))
+		}
+	}
+	return strings.Join(ids, ",")
+}
+
+func (n Node) peers() string {
+	var addresses []string
+	for _, peer := range n.Peers {
+		addresses = append(addresses, fmt.Sprintf("%s@%s", peer.NodeKey().ID(), n.Via(peer.P2P)))
+	}
+	return strings.Join(addresses, ",")
+}
+
+func (n Node) seeds() string {
+	var addresses []string
+	for _, seed := range n.Seeds {
+		addresses = append(addresses, fmt.Sprintf("%s@%s", seed.NodeKey().ID(), seed.P2P))
+	}
+	return strings.Join(addresses, ",")
+}
+
+// externalAddress is what seed nodes pass on, since the node may listen on every interface.
+func (n Node) externalAddress() string {
+	if len(n.Seeds) == 0 {
+		return ""
+	}
+	return n.P2P
+}
+
+// swarmPeers is empty where the node can go by what its peers announce, strangers too, as it does by default.
+func (n Node) swarmPeers() (addresses []string) {
+	proxied := func(peer *layout.Process) bool { return n.Via(peer.P2P) != peer.P2P }
+	if len(n.Seeds) > 0 || n.Public.ExtraPeers > 0 && !slices.ContainsFunc(n.Peers, proxied) {
+		return nil
+	}
+	for _, peer := range n.Peers {
+		if peer.Swarm != "" {
+			addresses = append(addresses, n.Via(peer.Swarm))
+		}
+	}
+	return addresses
+}
+
+func (s StateSync) config() table {
+	if s.RPC == "" {
+		return table{}
+	}
+	return table{
+		"rpc_servers":  fmt.Sprintf("http://%[1]s,http://%[1]s", s.RPC), // the light client wants a witness
+		"trust_period": s.TrustPeriod,
+	}
+}
+
+func (n Node) appConfig() table {
+	defaults := daemon.AppConfig()
+	config := table{
+		"minimum-gas-prices": n.GasPrice,
+		"min-retain-blocks":  n.Retention.Blocks,
+		"pruning":            "nothing",
+		"grpc":               table{"address": n.Host.Bind(n.GRPC)},
+		// The SDK takes a missing key to mean zero, and not the default.
+		"iavl-cache-size":       defaults.IAVLCacheSize,
+		"iavl-disable-fastnode": defaults.IAVLDisableFastNode,
+		"state-sync": table{
+			"snapshot-interval":    n.Retention.SnapshotInterval,
+			"snapshot-keep-recent": n.Retention.Snapshots,
+		},
+	}
+	if n.Retention.States > 0 {
+		config["pruning"], config["pruning-keep-recent"], config["pruning-interval"] = "custom", fmt.Sprint(n.Retention.States), "10"
+	}
+	own := table{"store": node.ChunkedStore, "archive": !n.NoArchive, "fast": fast.Switches(n.Fast)}
+	if n.StockStore {
+		own["store"] = node.StockStore
+	}
+	if _, port, err := net.SplitHostPort(n.Swarm); err == nil {
+		own["swarm-port"], _ = strconv.Atoi(port)
+		own["swarm-peers"] = n.swarmPeers()
+	}
+	config["changeover"] = own
+	return config
+}
+
+func write(dir, name string, marshal func(any) ([]byte, error), value any) error {
+	content, err := marshal(value)
+	if err != nil {
+		return fmt.Errorf("%s: %w", name, err)
+	}
+	path := filepath.Join(dir, name)
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	return os.WriteFile(path, content, 0o600)
+}

@@ -1,0 +1,24 @@
+package home
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/lab/rehearsal/layout"
+	"example.org/changeover/lab/rehearsal/scenario"
+	"example.org/changeover/node"
+)
+
+// A stock node that ran our store would agree with the others, and show nothing.
+func TestStockNodesAloneRunStockIAVL(t *testing.T) {
+	s, err := scenario.Parse("chain.stock_nodes = 2")
+	require.NoError(t, err)
+	var stock []string
+	for _, process := range layout.New(s, layout.Host{Name: "local", Has: layout.Need{Cores: 1}}).Chain.Nodes {
+		if (Node{Process: process}).appConfig()["changeover"].(table)["store"] != node.ChunkedStore {
+			stock = append(stock, process.Name)
+		}
+	}
+	require.Equal(t, []string{"stock0", "stock1"}, stock)
+}

@@ -1,0 +1,91 @@
+package layout
+
+import (
+	"cmp"
+	"slices"
+
+	"example.org/changeover/lab/rehearsal/scenario"
+)
+
+// Route is a proxy on the dialler's host, for one of the addresses that it dials.
+type Route struct {
+	From, To       *Process
+	Listen, Target string // host:port
+}
+
+// assignAddresses gives ports to processes that have their hosts.
+func (l *Layout) assignAddresses() {
+	l.Exchange = l.listen(l.shares[0].Host)
+	for _, p := range l.Processes {
+		if p.IsNode() || p.Role == Gateway {
+			p.RPC, p.GRPC = l.listen(p.Host), l.listen(p.Host)
+		}
+		if p.IsNode() || p.Role == Seed {
+			p.P2P = l.listen(p.Host)
+		}
+		if own := p.IsNode() && p.Chain == ChainID; own || p.IsService() || p.Role == Relayer || p.Role == Stranger {
+			p.Profiler = l.listen(p.Host.inward())
+			if own && !p.StockStore {
+				p.Swarm = l.listen(p.Host)
+			}
+		} else if p.IsNode() && l.mayStrike(p, scenario.Lie) {
+			p.Front = l.listen(p.Host)
+		}
+	}
+}
+
+// listen takes a host's next port.
+func (l *Layout) listen(host Host) string {
+	h := l.byHost[host.Name]
+	h.ports++
+	return host.port(h.ports - 1)
+}
+
+// layRoutes works out how each process reaches those that it dials.
+func (l *Layout) layRoutes() {
+	for _, p := range l.Processes {
+		for _, peer := range p.Peers {
+			if l.route(p, peer, peer.P2P); peer.Swarm != "" {
+				l.route(p, peer, peer.Swarm)
+			}
+		}
+		if p.Joins() {
+			l.route(p, l.Hub.Gateway, l.Hub.Gateway.RPC) // for its root of trust
+		}
+		for _, node := range p.Backends {
+			l.route(p, node, node.RPC)
+			l.route(p, node, node.GRPC)
+		}
+		switch p.Role { // faults do not come between the others and their endpoints
+		case OldNode, NewNode, Sentry:
+			l.route(p, l.Chain.Gateway, l.Chain.Gateway.RPC) // for the light client that checks the state that it fetches
+		case Relayer, Courier:
+			for _, chain := range l.Served(p) {
+				gateway := p.Endpoint(chain)
+				if l.route(p, gateway, gateway.RPC); p.Group.Style == scenario.Hermes {
+					l.route(p, gateway, gateway.GRPC)
+				}
+			}
+		}
+	}
+}
+
+// route puts a proxy between two processes only if a fault may need one there: it costs as much as the traffic itself.
+func (l *Layout) route(from, to *Process, target string) {
+	dialled := target
+	if target == to.RPC {
+		dialled = cmp.Or(to.Front, target)
+	}
+	if l.mayStrike(from, scenario.WireVerbs...) || l.mayStrike(to, scenario.WireVerbs...) {
+		route := Route{From: from, To: to, Listen: l.listen(from.Host.inward()), Target: dialled}
+		l.Routes, dialled = append(l.Routes, route), route.Listen
+	}
+	if from.via == nil {
+		from.via = map[string]string{}
+	}
+	from.via[target] = dialled
+}
+
+func (l *Layout) mayStrike(p *Process, verbs ...scenario.Verb) bool {
+	return slices.ContainsFunc(l.faults, func(f scenario.Fault) bool { return p.InGroup(f) && slices.Contains(verbs, f.Do) })
+}

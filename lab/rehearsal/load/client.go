@@ -1,0 +1,123 @@
+package load
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	sdk "github.com/cosmos/cosmos-sdk/types"
+
+	"example.org/changeover/internal/larkspur/population"
+	recordstypes "example.org/changeover/internal/larkspur/x/records/types"
+	"example.org/changeover/lab/audit/record"
+)
+
+// client turns one shard's orders into messages, and hands each to its sender's wallet.
+type client struct {
+	cfg        Config
+	population population.Population
+	home       *chain   // the chain that changes hands
+	chains     []*chain // every chain that this shard sends on
+	outbound   []*direction
+	inbound    []*direction       // nil for the links of other shards
+	users      map[uint64]*wallet // of the population, made when first used
+	fixed      *fixedWallets
+	tally      tally
+	wallets    sync.WaitGroup // of those that have payments pending
+}
+
+func newClient(cfg Config, writer *record.Writer) *client {
+	c := &client{
+		cfg: cfg, population: population.Population{Seed: cfg.Seed, Accounts: cfg.Accounts},
+		users: map[uint64]*wallet{}, inbound: make([]*direction, len(cfg.Links)),
+	}
+	c.home = newChain(cfg.Chain, writer, &c.tally)
+	c.chains, c.fixed = append(c.chains, c.home), newFixedWallets(cfg, c.home)
+	for i, link := range cfg.Links {
+		c.outbound = append(c.outbound, newDirection(cfg, i, false, c.home))
+		if c.owns(order{link: i, inbound: true}) {
+			remote := newChain(link.Chain, writer, &c.tally)
+			c.chains = append(c.chains, remote)
+			c.inbound[i] = newDirection(cfg, i, true, remote)
+		}
+	}
+	return c
+}
+
+func (c *client) owns(o order) bool { return o.shard(c.cfg.Shards) == c.cfg.Shard }
+
+// offer starts an order on its way, if it is this shard's. The wallet works on it until ctx ends.
+// Only probes may be offered concurrently with other orders.
+func (c *client) offer(ctx context.Context, o order, due time.Time) {
+	if !c.owns(o) {
+		return
+	}
+	if o.fixed {
+		i := c.localIntent(o)
+		i.due = due
+		c.wallets.Go(func() { c.fixed.pay(ctx, i) })
+		return
+	}
+	c.tally.offered(o.kind)
+	var sender *wallet
+	var i intent
+	if o.isLocal() {
+		sender, i = c.user(o.sender), c.localIntent(o)
+	} else {
+		sender, i = c.packetIntent(o, due)
+	}
+	i.due = due
+	sender.offer(ctx, &c.wallets, i)
+}
+
+func (c *client) localIntent(o order) intent {
+	return intent{kind: o.kind, message: func(sender string) (sdk.Msg, error) {
+		if o.kind == record.Cold {
+			return &recordstypes.MsgAmend{Sender: sender, Id: o.record, Note: fmt.Sprintf("see invoice %d", o.amount)}, nil
+		}
+		return &recordstypes.MsgPay{Sender: sender, Recipient: c.address(o.recipient), Amount: sdk.NewInt64Coin(c.home.Denom, o.amount)}, nil
+	}}
+}
+
+func (c *client) packetIntent(o order, due time.Time) (*wallet, intent) {
+	way := c.outbound[o.link]
+	if o.inbound {
+		way = c.inbound[o.link]
+	}
+	transfer := intent{kind: record.Transfer, message: func(sender string) (sdk.Msg, error) {
+		return way.transfer(sender, c.address(o.recipient), o.amount, due.Add(o.timeout)), nil
+	}}
+	switch channel := way.ordered; {
+	case o.kind == record.Probe:
+		transfer.kind = record.Probe
+		return way.prober, transfer
+	case o.kind == record.Ordered && channel.closed.Load(): // the rate is kept up all the same
+		return channel.owner, transfer
+	case o.kind == record.Ordered:
+		return channel.owner, intent{
+			kind:    record.Ordered,
+			message: func(owner string) (sdk.Msg, error) { return channel.command(owner, c.address(o.recipient), o.timeout) },
+			failed:  func() { channel.closed.Store(true) },
+		}
+	case o.inbound:
+		return way.senders[o.sender], transfer
+	default:
+		return c.user(o.sender), transfer
+	}
+}
+
+func (c *client) address(user uint64) string { return c.population.Address(user).String() }
+
+// user returns a wallet that needs no query: the population starts at sequence 0, and only the
+// load spends from it.
+func (c *client) user(i uint64) *wallet {
+	w, known := c.users[i]
+	if !known {
+		w = newWallet(c.home, func(context.Context) (*signer, error) {
+			return newSigner(c.home.Chain, c.population.Key(i), population.AccountNumber(i))
+		})
+		c.users[i] = w
+	}
+	return w
+}

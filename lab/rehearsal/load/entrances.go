@@ -1,0 +1,72 @@
+package load
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"example.org/changeover/internal/wait"
+)
+
+const (
+	scoutInterval = 200 * time.Millisecond
+	// entranceLife keeps wallets from nodes that the gateway no longer offers.
+	entranceLife = time.Second
+)
+
+// entrances are the nodes that wallets may start on, other than the gateway's primary.
+//
+// A stock node checks transactions and answers queries under one lock, taking callers in turn. If all
+// wallets and relayers share a node, the busiest account gets one payment in for each of theirs,
+// and falls behind although the chain has room.
+type entrances struct {
+	mu    sync.Mutex
+	known []entrance
+	turn  int
+}
+
+type entrance struct {
+	position
+	at time.Time
+}
+
+func (e *entrances) add(p position, now time.Time) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.known = slices.DeleteFunc(e.known, func(old entrance) bool { return old.node == p.node || now.Sub(old.at) > entranceLife })
+	e.known = append(e.known, entrance{p, now})
+}
+
+func (e *entrances) drop(node string) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.known = slices.DeleteFunc(e.known, func(old entrance) bool { return old.node == node })
+}
+
+// next returns, each in turn, the nodes known to have executed a height. It returns "" if none is.
+func (e *entrances) next(executed int64) string {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for range e.known {
+		e.turn++
+		if candidate := e.known[e.turn%len(e.known)]; candidate.height >= executed {
+			return candidate.node
+		}
+	}
+	return ""
+}
+
+// keepScouting learns of the gateway's other nodes, one after another.
+func (c *chain) keepScouting(ctx context.Context) {
+	for wait.Sleep(ctx, scoutInterval) {
+		seen, _ := c.position()
+		c.scout(ctx, seen.node)
+	}
+}
+
+func (c *chain) scout(ctx context.Context, primary string) {
+	if other, err := c.endpoint.locate(ctx, anyBut(primary)); err == nil && other.node != primary {
+		c.entrances.add(other, time.Now())
+	}
+}

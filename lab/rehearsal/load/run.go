@@ -1,0 +1,96 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"sync"
+	"time"
+
+	"example.org/changeover/internal/wait"
+	"example.org/changeover/lab/audit/record"
+)
+
+const (
+	stopFileInterval = 20 * time.Millisecond
+	progressInterval = 250 * time.Millisecond
+)
+
+// Run offers the load until the stop file appears, and returns when all of it is saved.
+// If ctx ends first it returns at once; what is still pending is in the record.
+func Run(ctx context.Context, cfg Config) error {
+	if err := cfg.validate(); err != nil {
+		return fmt.Errorf("load: %w", err)
+	}
+	writer, err := record.Create(cfg.RecordDir, cfg.Name)
+	if err != nil {
+		return fmt.Errorf("start the record: %w", err)
+	}
+	c := newClient(cfg, writer)
+	c.run(ctx)
+	return errors.Join(c.saveProgress(), writer.Close())
+}
+
+func (c *client) run(ctx context.Context) {
+	sending, stopSending := context.WithCancel(ctx)
+	var background sync.WaitGroup
+	defer background.Wait()
+	defer stopSending()
+	for _, chain := range c.chains {
+		background.Go(func() { chain.follow(sending) })
+	}
+	background.Go(func() { c.fixed.nodes.keepListing(sending, c.home) })
+	background.Go(func() { c.reportProgress(sending) })
+
+	offering, stopOffering := context.WithCancel(ctx)
+	var offerers sync.WaitGroup
+	if c.cfg.Rate > 0 {
+		offerers.Go(func() { c.offerSchedule(offering, sending) })
+	}
+	if c.cfg.Shard < len(c.cfg.Links) {
+		offerers.Go(func() { c.probe(offering, sending) })
+	}
+	for !exists(c.cfg.StopFile) && wait.Sleep(ctx, stopFileInterval) {
+		continue
+	}
+	stopOffering()
+	offerers.Wait()
+	c.wallets.Wait()
+}
+
+// offerSchedule keeps each order's due time however late the client itself is, so that a slow
+// client shows as waiting and not as less load.
+func (c *client) offerSchedule(offering, sending context.Context) {
+	orders := newSchedule(c.cfg)
+	start := time.Now()
+	for {
+		o := orders.next()
+		due := start.Add(o.due)
+		if !wait.Sleep(offering, time.Until(due)) {
+			return
+		}
+		c.offer(sending, o, due)
+	}
+}
+
+func (c *client) reportProgress(ctx context.Context) {
+	for wait.Sleep(ctx, progressInterval) {
+		if err := c.saveProgress(); err != nil {
+			slog.Warn("cannot report progress", "error", err)
+		}
+	}
+}
+
+func (c *client) saveProgress() error {
+	if c.cfg.ProgressFile == "" {
+		return nil
+	}
+	return c.tally.snapshot().write(c.cfg.ProgressFile)
+}
+
+func exists(file string) bool {
+	_, err := os.Stat(file)
+	return err == nil
+}

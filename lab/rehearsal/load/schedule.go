@@ -1,0 +1,125 @@
+package load
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"example.org/changeover/lab/audit/record"
+)
+
+const (
+	// orderedShare of the packets go on an ordered channel, where the link has one their way.
+	orderedShare = 0.25
+	maxAmount    = 1000
+	// scheduleStream sets the schedule's draws apart from others made from the same seed.
+	scheduleStream = 0x6c6f6164
+)
+
+// order is one transaction of the schedule.
+type order struct {
+	due       time.Duration // after the start of the load
+	kind      record.TxKind
+	sender    uint64 // in the population; for an inbound transfer, among the link's senders
+	recipient uint64 // in the population
+	amount    int64
+	record    uint64 // to amend
+	fixed     bool   // a fixed wallet sends it, and sender only counts such orders
+
+	link    int
+	inbound bool
+	timeout time.Duration
+}
+
+func (o order) isLocal() bool { return o.kind == record.Payment || o.kind == record.Cold }
+
+// shard says which shard sends the order: the one that owns its sender's sequence numbers.
+func (o order) shard(shards int) int {
+	if o.inbound || o.kind == record.Ordered || o.kind == record.Probe {
+		return o.link % shards
+	}
+	return int(o.sender % uint64(shards))
+}
+
+// schedule is the endless list of orders that a Config's seed stands for.
+type schedule struct {
+	cfg                          Config
+	draws                        *rand.Rand
+	accounts, links, linkSenders zipf
+	fixedOwed                    float64 // orders by which the fixed wallets are short of their share
+	fixedOrders                  uint64
+	seconds                      float64 // when the next order is due
+}
+
+func newSchedule(cfg Config) *schedule {
+	return &schedule{
+		cfg:         cfg,
+		draws:       rand.New(rand.NewPCG(cfg.Seed, scheduleStream)),
+		accounts:    newZipf(cfg.Accounts, cfg.Skew),
+		links:       newZipf(uint64(len(cfg.Links)), cfg.Skew),
+		linkSenders: newZipf(sendersPerLink, cfg.Skew),
+	}
+}
+
+func (s *schedule) next() order {
+	o := order{
+		due:       time.Duration(s.seconds * float64(time.Second)),
+		kind:      record.Payment,
+		sender:    s.accounts.draw(s.draws),
+		recipient: s.accounts.draw(s.draws),
+		amount:    1 + s.draws.Int64N(maxAmount),
+	}
+	s.seconds += 1 / (s.cfg.Rate * s.cfg.Burst.factor(o.due))
+	switch share := s.draws.Float64(); {
+	case share < s.cfg.CrossChain && len(s.cfg.Links) > 0:
+		s.makePacket(&o)
+	case share >= 1-s.cfg.Cold && s.cfg.Records > 0:
+		o.kind, o.record = record.Cold, s.draws.Uint64N(s.cfg.Records)
+	}
+	// This draws nothing, so the same payments fall due whoever sends them.
+	if s.fixedOwed += s.cfg.Fixed.Share; s.fixedOwed >= 1 && o.isLocal() {
+		o.fixed, o.sender = true, s.fixedOrders
+		s.fixedOwed, s.fixedOrders = s.fixedOwed-1, s.fixedOrders+1
+	}
+	return o
+}
+
+func (s *schedule) makePacket(o *order) {
+	o.kind = record.Transfer
+	o.link = int(s.links.draw(s.draws))
+	o.timeout = s.cfg.MinPacketTimeout + time.Duration(s.draws.Int64N(int64(s.cfg.MaxPacketTimeout-s.cfg.MinPacketTimeout)+1))
+	if o.inbound = s.draws.IntN(2) == 0; o.inbound {
+		o.sender = s.linkSenders.draw(s.draws)
+	}
+	goesThatWay := func(channel Ordered) bool { return channel.Inbound == o.inbound }
+	if s.draws.Float64() < orderedShare && slices.ContainsFunc(s.cfg.Links[o.link].Ordered, goesThatWay) {
+		o.kind = record.Ordered
+	}
+}
+
+// factor is what the rate is multiplied by at a time after the start.
+func (b Burst) factor(at time.Duration) float64 {
+	if b.Times > 0 && b.Every > 0 && at%b.Every >= b.Every-b.For {
+		return b.Times
+	}
+	return 1
+}
+
+// zipf draws i in proportion to 1/(i+1)^exponent, from a table of running sums.
+// The standard library's takes only exponents above 1.
+type zipf []float64
+
+func newZipf(n uint64, exponent float64) zipf {
+	sums, sum := make(zipf, n), 0.0
+	for i := range sums {
+		sum += math.Pow(float64(i+1), -exponent)
+		sums[i] = sum
+	}
+	return sums
+}
+
+func (z zipf) draw(draws *rand.Rand) uint64 {
+	i, _ := slices.BinarySearch(z, draws.Float64()*z[len(z)-1])
+	return uint64(i)
+}

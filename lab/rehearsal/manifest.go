@@ -1,0 +1,125 @@
+package rehearsal
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"example.org/changeover/lab/audit/record"
+	"example.org/changeover/lab/rehearsal/genesis"
+	"example.org/changeover/lab/rehearsal/home"
+	"example.org/changeover/lab/rehearsal/layout"
+	"example.org/changeover/lab/rehearsal/scenario"
+)
+
+// heldFor is the 15 s for which a node keeps blocks for a peer that has gone quiet, and as much for the peer to have been behind.
+const heldFor = 30 * time.Second
+
+// writeManifest tells the audit what was set up.
+func (n *Network) writeManifest() error {
+	s, l, people := n.Scenario, n.Layout, genesis.Population(n.Scenario)
+	retention := home.RetentionFor(s.Chain)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	m := &record.Manifest{
+		Name:           s.Name,
+		Seed:           s.Seed,
+		Expect:         string(s.Expect),
+		Chain:          manifestChain(l.Chain),
+		Hub:            manifestChain(l.Hub),
+		Route:          n.manifestRoute(),
+		BlockTime:      s.Chain.BlockTime,
+		HubEpoch:       n.hubEpoch(),
+		NoLoad:         s.Load.Rate == 0,
+		WatcherTrust:   s.Links.TrustingPeriod,
+		Patience:       s.Plan.Patience,
+		KeepBlocks:     s.Chain.KeepBlocks,
+		SnapshotBlocks: retention.SnapshotInterval * retention.Snapshots,
+		HeldBlocks:     int64(heldFor / s.Chain.BlockTime),
+		StateBytes:     s.Chain.StateBytes,
+		StateLeaves:    int64(people.Leaves()),
+		Machines:       len(n.hosts),
+		FirstMachine:   n.hosts[0].Name,
+		Processes:      len(l.Processes),
+	}
+	for _, link := range l.Links {
+		m.Linked = append(m.Linked, manifestChain(link))
+	}
+	for _, p := range l.Processes {
+		m.Placement = append(m.Placement, record.Placed{Name: p.Name, Role: string(p.Role), Host: p.Host.Name})
+		switch {
+		case p.IsNode():
+			node := manifestNode(p)
+			node.Fast = p.Fast
+			m.Nodes = append(m.Nodes, node)
+		case p.Role == layout.Relayer || p.Role == layout.Courier:
+			m.Relayers = append(m.Relayers, manifestRelayer(l, p))
+		case p.Role == layout.Stranger:
+			m.Strangers = append(m.Strangers, p.Name)
+		case p.Role == layout.Watcher:
+			m.Watchers = append(m.Watchers, p.Name)
+		}
+	}
+	for _, f := range s.Faults {
+		m.Faults = append(m.Faults, record.PlannedFault{At: f.At.String(), Leg: f.Leg, Do: string(f.Do), Who: f.Who.String(), For: f.For, Amount: amount(f)})
+	}
+	return record.WriteManifest(record.Dir(n.out), m)
+}
+
+func (n *Network) hubEpoch() time.Duration {
+	return time.Duration(n.Scenario.Hub.Epoch) * genesis.StockBlockTime
+}
+
+func (n *Network) manifestRoute() (route []record.Leg) {
+	for i, source := range n.Scenario.Plan.Route {
+		leg := record.Leg{Source: string(source)}
+		if i < len(n.approved) {
+			leg.ConsumerID = n.approved[i]
+		}
+		if source == scenario.FromList {
+			for _, node := range n.Layout.Crew(i + 1) {
+				leg.List = append(leg.List, record.Validator{PubKey: node.ConsensusKey().PubKey().Bytes(), Power: node.Power})
+			}
+		}
+		route = append(route, leg)
+	}
+	return route
+}
+
+func manifestChain(chain layout.Chain) record.Chain {
+	described := record.Chain{ID: chain.ID, Denom: chain.Denom}
+	for _, node := range chain.Founders() {
+		described.Validators = append(described.Validators, record.Validator{PubKey: node.ConsensusKey().PubKey().Bytes(), Power: node.GenesisPower})
+	}
+	return described
+}
+
+func manifestNode(p *layout.Process) record.Node {
+	node := record.Node{Name: p.Name, Chain: p.Chain, Old: p.Principal().Role == layout.OldNode, PubKey: p.ConsensusKey().PubKey().Bytes()}
+	if p.Shields != nil {
+		node.SentryOf = p.Shields.Name
+	}
+	return node
+}
+
+func manifestRelayer(l *layout.Layout, p *layout.Process) record.Relayer {
+	relayer := record.Relayer{Name: p.Name, Courier: p.Role == layout.Courier, Style: string(p.Group.Style), Behind: p.Group.Behind}
+	for _, chain := range l.Served(p)[1:] {
+		relayer.Chains = append(relayer.Chains, chain.ID)
+	}
+	return relayer
+}
+
+func amount(f scenario.Fault) string {
+	switch f.Do {
+	case scenario.Slow, scenario.Skew:
+		return f.Amount.Duration.String()
+	case scenario.Throttle:
+		return humanize.Bytes(uint64(f.Amount.BytesPerSecond)) + "/s"
+	case scenario.Churn, scenario.Delegate:
+		return fmt.Sprintf("%g%%", f.Amount.Percent)
+	default:
+		return ""
+	}
+}

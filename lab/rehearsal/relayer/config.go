@@ -1,0 +1,48 @@
+// Package relayer is a rehearsal's third-party relayer: one that only skips, one that bisects, or
+// unmodified Hermes. It can fall behind on purpose, and it holds the misbehaviour that faults ask
+// of relayers and couriers.
+package relayer
+
+import (
+	"time"
+
+	"example.org/changeover/lab/rehearsal/scenario"
+)
+
+// Config describes one relayer process.
+type Config struct {
+	Name  string
+	Style scenario.Style
+	Key   []byte // secp256k1, funded on Chain and on each link
+	Chain Chain  // the one that changes hands
+	Links []Link
+
+	// Behind, if positive, is how many blocks after the last handoff the relayer wakes. It falls
+	// asleep when a plan is approved.
+	Behind   int64
+	Handoffs int    // in the route; zero means one
+	WakeFile string // optional: the relayer wakes for good once this exists, for runs with no handoff
+
+	BehaviourFile string
+	RecordDir     string
+
+	Hermes string // the binary, from FindHermes; for that style only
+	Home   string // a folder for its configuration and keys
+}
+
+// Chain says how to reach a chain and pay on it.
+type Chain struct {
+	ID       string
+	RPC      string // host:port
+	GasPrice string // such as "0.001ulark" or "0stake"
+
+	// Only Hermes needs these.
+	GRPC      string // host:port
+	BlockTime time.Duration
+}
+
+// Link is a linked chain.
+type Link struct {
+	Chain        Chain
+	ConnectionID string // on the chain that changes hands
+}

@@ -1,0 +1,75 @@
+//go:build slow
+
+package relayer
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"log/slog"
+	"testing"
+	"time"
+
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/ibcclient"
+	"example.org/changeover/internal/ibcclient/ibcclienttest"
+	"example.org/changeover/lab/rehearsal/scenario"
+)
+
+type unreachable struct{ ibcclient.Submitter }
+
+func (unreachable) Submit(context.Context, ...sdk.Msg) (*ibcclient.Receipt, error) {
+	return nil, errors.New("unreachable")
+}
+
+// Hermes judges a channel by its first uncleared packet alone. If that one was received and awaits
+// its acknowledgement, Hermes does not see those behind it.
+func TestHermesDeliversWhatWasSentWhileItWasStopped(t *testing.T) {
+	t.Run("by itself", func(t *testing.T) { require.Empty(t, startHermesLate(t, false)) })
+	t.Run("behind a packet that awaits its acknowledgement", func(t *testing.T) { t.Log(startHermesLate(t, true)) })
+}
+
+// startHermesLate sends two packets before Hermes starts, and requires it to clear both. It returns what the relayer logged.
+func startHermesLate(t *testing.T, firstIsReceived bool) string {
+	t.Parallel()
+	pair := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
+	channel, err := pair.Link.OpenTransfer(t.Context())
+	require.NoError(t, err)
+	payer, payee := pair.A.NewAccount(), pair.B.NewAccount().Address()
+	arrived := func() int64 { return pair.B.Balance(payee, ibcclienttest.Voucher(channel.B)) }
+	send := func() {
+		_, err := payer.Submit(t.Context(), ibcclienttest.Transfer(channel.A, payer.Address(), payee, time.Hour))
+		require.NoError(t, err)
+	}
+
+	send()
+	if firstIsReceived {
+		pair.Link.A.Sender = unreachable{pair.Link.A.Sender}
+		stop := pair.Relay(pair.Link, ibcclient.Options{})
+		require.Eventually(t, func() bool { return arrived() == 1 }, ibcclienttest.Patience, watchEvery)
+		stop()
+	}
+	send()
+	pair.A.WaitBlocks(2)
+	require.Equal(t, 2, pair.A.Uncleared(channel.A))
+
+	reach := func(c *ibcclienttest.Chain) Chain {
+		return Chain{ID: c.ID(), RPC: c.RPC, GRPC: c.ServeGRPC(), GasPrice: "0.001" + ibcclienttest.Denom, BlockTime: ibcclienttest.BlockTime}
+	}
+	r, err := newRelayer(Config{
+		Style: scenario.Hermes, Key: ibcclienttest.Key(0).Key, Hermes: "../../../.tools/hermes", Home: t.TempDir(),
+		Chain: reach(pair.A), Links: []Link{{reach(pair.B), pair.Link.A.ConnectionID}},
+	})
+	require.NoError(t, err)
+	var log bytes.Buffer
+	r.log = slog.New(slog.NewTextHandler(&log, nil))
+	cleared := func(context.Context) bool { return pair.A.Uncleared(channel.A) == 0 }
+	ctx, cancel := context.WithTimeout(t.Context(), ibcclienttest.Patience)
+	defer cancel()
+	require.NoError(t, runUntil(ctx, r.work, cleared))
+	require.EqualValues(t, 2, arrived())
+	require.True(t, cleared(ctx))
+	return log.String()
+}

@@ -1,0 +1,152 @@
+package relayer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/cosmos/cosmos-sdk/crypto/keys/secp256k1"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+
+	"example.org/changeover/internal/ibcclient"
+	"example.org/changeover/internal/wait"
+	"example.org/changeover/lab/audit/record"
+	"example.org/changeover/lab/rehearsal/behaviour"
+	"example.org/changeover/lab/rehearsal/scenario"
+)
+
+const (
+	// refreshAfter keeps clients fresh on a quiet link, as a real relayer does over days.
+	refreshAfter = 10 * time.Second
+	watchEvery   = 200 * time.Millisecond
+)
+
+// Run relays until ctx ends.
+func Run(ctx context.Context, cfg Config) (err error) {
+	r, err := newRelayer(cfg)
+	if err != nil {
+		return err
+	}
+	if cfg.Behind == 0 {
+		return r.work(ctx)
+	}
+	writer, err := record.Create(cfg.RecordDir, cfg.Name)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, writer.Close()) }()
+	return r.workUnlessAsleep(ctx, writer)
+}
+
+type relayer struct {
+	Config
+	chain     *ibcclient.Chain
+	links     []*ibcclient.Link // in the order of Config.Links
+	behaviour *behaviour.File
+	log       *slog.Logger
+}
+
+func newRelayer(cfg Config) (*relayer, error) {
+	if len(cfg.Key) != secp256k1.PrivKeySize {
+		return nil, fmt.Errorf("the key has %d bytes, not %d", len(cfg.Key), secp256k1.PrivKeySize)
+	}
+	r := &relayer{Config: cfg, behaviour: behaviour.Watch(cfg.BehaviourFile), log: slog.Default()}
+	home, err := r.end(cfg.Chain)
+	if err != nil {
+		return nil, err
+	}
+	r.chain = home.Chain
+	style := ibcclient.Bisect
+	if cfg.Style == scenario.Skip {
+		style = ibcclient.Skip
+	}
+	for _, link := range cfg.Links {
+		far, err := r.end(link.Chain)
+		if err != nil {
+			return nil, err
+		}
+		r.links = append(r.links, &ibcclient.Link{A: home, B: far, Style: style})
+	}
+	return r, nil
+}
+
+func (r *relayer) end(c Chain) (ibcclient.End, error) {
+	chain, err := ibcclient.Dial(c.ID, c.RPC)
+	if err != nil {
+		return ibcclient.End{}, err
+	}
+	price, err := sdk.ParseDecCoin(c.GasPrice)
+	if err != nil {
+		return ibcclient.End{}, fmt.Errorf("%s: gas price: %w", c.ID, err)
+	}
+	account, err := ibcclient.NewAccount(chain, &secp256k1.PrivKey{Key: r.Key}, ibcclient.AccountOptions{GasPrice: price, Memo: r.Name})
+	if err != nil {
+		return ibcclient.End{}, err
+	}
+	return ibcclient.End{Chain: chain, Sender: Misbehave(account, r.behaviour)}, nil
+}
+
+// work relays, in the configured style, until ctx ends.
+func (r *relayer) work(ctx context.Context) error {
+	if r.Style != scenario.Hermes {
+		return r.relay(ctx)
+	}
+	// Hermes cannot be told to misbehave. While a fault asks for that, our own relayer takes its key.
+	for ctx.Err() == nil {
+		honest := r.honest()
+		job := r.relay
+		if honest {
+			job = r.runHermes
+		}
+		if err := runUntil(ctx, job, func(context.Context) bool { return r.honest() != honest }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *relayer) honest() bool {
+	b := r.behaviour.Current()
+	return !b.Drop && !b.Lie && !b.Reorder && !b.Duplicate
+}
+
+func (r *relayer) relay(ctx context.Context) error {
+	var links sync.WaitGroup
+	for i, link := range r.links {
+		links.Go(func() {
+			attached := waitUntil(ctx, func(ctx context.Context) bool { return link.Attach(ctx, r.Links[i].ConnectionID) == nil })
+			if attached {
+				link.Relay(ctx, ibcclient.Options{Refresh: refreshAfter, Log: r.log})
+			}
+		})
+	}
+	links.Wait()
+	<-ctx.Done() // a relayer that was dealt no link idles
+	return nil
+}
+
+// waitUntil polls condition, and reports whether it came to hold before ctx ended.
+func waitUntil(ctx context.Context, condition func(context.Context) bool) bool {
+	for !condition(ctx) {
+		if !wait.Sleep(ctx, watchEvery) {
+			return false
+		}
+	}
+	return true
+}
+
+// runUntil runs job, and ends its context once condition holds.
+func runUntil(ctx context.Context, job func(context.Context) error, condition func(context.Context) bool) error {
+	ctx, stop := context.WithCancel(ctx)
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	defer stop()
+	watcher.Go(func() {
+		waitUntil(ctx, condition)
+		stop()
+	})
+	return job(ctx)
+}

@@ -1,0 +1,84 @@
+package report
+
+import (
+	"cmp"
+	"slices"
+
+	"example.org/changeover/lab/audit/history"
+)
+
+// A Leg is the figures of one handoff of the route.
+type Leg struct {
+	Source         string   `json:"source"`
+	HandoffHeight  *int64   `json:"handoff_height"`
+	Gap            *float64 `json:"block_gap_s"` // from L to L+1
+	Wait           *Wait    `json:"wait_s"`      // in its switch window, as is the rate
+	Rate           *float64 `json:"rate"`
+	LastRecovered  *float64 `json:"last_recovered_s"`
+	AllRecovered   *float64 `json:"all_recovered_s"`
+	QuorumReady    *float64 `json:"quorum_ready_s"`
+	AllReady       *float64 `json:"all_ready_s"`
+	OldUploadShare *float64 `json:"old_upload_share"`
+
+	linkLost bool
+}
+
+func legs(run *history.Run) []Leg {
+	all := []Leg{}
+	timed, load := timedPayments(run)
+	for _, leg := range run.Legs {
+		l := Leg{
+			Source:         leg.Source,
+			QuorumReady:    between(leg.Approved, run.ClaimedReadyAt(leg, history.Quorum)),
+			AllReady:       between(leg.Approved, run.ClaimedReadyAt(leg, history.All)),
+			OldUploadShare: oldUploadShare(run, leg),
+		}
+		if handoff := leg.Handoff; handoff != nil {
+			switching := window{}.with(handoff.Seen.Add(-beforeL), handoff.Seen.Add(afterL))
+			recovered, allDid := lastRecovered(run, leg)
+			l.HandoffHeight, l.Gap = &handoff.Height, between(handoff.Seen, run.Main.SeenAt(handoff.Height+1))
+			l.Wait, l.Rate = waitIn(switching, timed, run.Last), rateIn(switching, load, timed)
+			l.LastRecovered, l.AllRecovered, l.linkLost = recovered, allRecovered(run, leg), !allDid
+		}
+		all = append(all, l)
+	}
+	return all
+}
+
+// takeTheWorst picks each figure apart, so that two good handoffs cannot hide a bad one. What never came is worst of all.
+func (r *Report) takeTheWorst() {
+	r.Payments.Wait.Switch, r.Payments.Rate.Switch = nil, nil
+	for _, l := range r.Legs {
+		r.BlockGap.Handoff = most(r.BlockGap.Handoff, l.Gap)
+		r.Links.LastRecovered = most(r.Links.LastRecovered, l.LastRecovered)
+		r.Links.AllRecovered = most(r.Links.AllRecovered, l.AllRecovered)
+		r.Sync.QuorumReady = most(r.Sync.QuorumReady, l.QuorumReady)
+		r.Sync.AllReady = most(r.Sync.AllReady, l.AllReady)
+		r.Sync.OldUploadShare = most(r.Sync.OldUploadShare, l.OldUploadShare)
+		if rate := r.Payments.Rate.Switch; rate == nil || l.Rate != nil && *l.Rate < *rate {
+			r.Payments.Rate.Switch = l.Rate
+		}
+		if l.Wait != nil {
+			w := cmp.Or(r.Payments.Wait.Switch, l.Wait)
+			r.Payments.Wait.Switch = &Wait{max(w.P50, l.Wait.P50), max(w.P99, l.Wait.P99), max(w.Max, l.Wait.Max)}
+		}
+	}
+	for figure, missed := range map[**float64]func(Leg) bool{
+		&r.BlockGap.Handoff:    func(l Leg) bool { return l.HandoffHeight != nil && l.Gap == nil },
+		&r.Links.LastRecovered: func(l Leg) bool { return l.linkLost },
+		&r.Links.AllRecovered:  func(l Leg) bool { return l.HandoffHeight != nil && l.AllRecovered == nil },
+		&r.Sync.QuorumReady:    func(l Leg) bool { return l.QuorumReady == nil },
+		&r.Sync.AllReady:       func(l Leg) bool { return l.AllReady == nil },
+	} {
+		if slices.ContainsFunc(r.Legs, missed) {
+			*figure = nil
+		}
+	}
+}
+
+func most(a, b *float64) *float64 {
+	if a == nil || b != nil && *b > *a {
+		return b
+	}
+	return a
+}

@@ -1,0 +1,43 @@
+package rehearsal
+
+import (
+	"context"
+
+	sdk "github.com/cosmos/cosmos-sdk/types"
+
+	"example.org/changeover/lab/rehearsal/layout"
+	"example.org/changeover/lab/rehearsal/process"
+)
+
+// A Rival is another way of handing the chain to the hub, to be put through the same load, faults
+// and audit on one machine. Its nodes must answer the module's Status and History queries, which time a run.
+type Rival interface {
+	// Proposal is what governance passes in place of a plan.
+	Proposal(ctx context.Context, consumer string) ([]sdk.Msg, error)
+	// Attend does, from then until ctx ends, whatever people must.
+	Attend(ctx context.Context) error
+	// Command is the program and arguments with which one of the chain's nodes is to start now.
+	Command(node *layout.Process) (path string, args []string, err error)
+	// Excuses reports whether one of those was meant to end, and if so does what its operator would.
+	Excuses(node *layout.Process) bool
+}
+
+func (n *Network) rivalProposal(ctx context.Context, consumer string) ([]sdk.Msg, error) {
+	msgs, err := n.rival.Proposal(ctx, consumer)
+	if err == nil {
+		n.background(n.playing, n.rival.Attend)
+	}
+	return msgs, err
+}
+
+// rivalCommand gives a rival's node the same threads and memory as ours.
+func (n *Network) rivalCommand(p *layout.Process) (command process.Command, err error) {
+	command = n.nodeCommand(p, "")
+	command.Path, command.Args, err = n.rival.Command(p)
+	return command, err
+}
+
+func (n *Network) rivalExcuses(name string) bool {
+	p := n.Layout.Process(name)
+	return n.rival != nil && p.IsNode() && p.Chain == n.Layout.Chain.ID && n.rival.Excuses(p)
+}

@@ -1,0 +1,146 @@
+package survey
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"example.org/changeover/internal/larkspur/population"
+	"example.org/changeover/lab/audit"
+	"example.org/changeover/lab/audit/history"
+	"example.org/changeover/lab/audit/record"
+)
+
+// How many of each kind to ask about, where there are too many to ask about all.
+const (
+	sampleAccounts = 32
+	sampleHeights  = 32
+	sampleTxs      = 200
+	// sampleKept is of all nodes together, since each answer is a whole block. Every node is asked for its oldest.
+	sampleKept = 128
+)
+
+// Questions are what to ask each node of one chain.
+type Questions struct {
+	Keys    []history.Key
+	Headers []int64
+	Blocks  []int64            // that it should have pruned
+	Kept    map[string][]int64 // by node: blocks that it once had, and must not have pruned
+	Txs     []record.Hash
+}
+
+// Prepare works out what to ask the nodes of each chain, from a run so far and its record at dir.
+func Prepare(dir string, run *history.Run) (map[string]*Questions, error) {
+	asked := map[string]*Questions{}
+	for _, chain := range run.Chains {
+		asked[chain.ID] = &Questions{Keys: linkKeys(chain)}
+	}
+	for _, pot := range run.Pots() {
+		asked[pot.Chain.ID].Keys = append(asked[pot.Chain.ID].Keys, pot.Key)
+	}
+	hub, main := asked[run.Hub.ID], asked[run.Main.ID]
+	for _, leg := range run.Manifest.Route {
+		if leg.ConsumerID != "" {
+			hub.Keys = append(hub.Keys, history.LaunchKey(leg.ConsumerID))
+		}
+	}
+	for _, channel := range run.Hub.Channels {
+		hub.Keys = append(hub.Keys, history.ConsumerKey(channel))
+	}
+	balances, err := balanceKeys(dir, run.Manifest.Chain)
+	main.Keys = append(append(main.Keys, balances...), history.HubShareKey(run.Main.Denom))
+	main.Headers, main.Blocks, main.Txs = crossingHeights(run), prunedHeights(run), savedTxs(run)
+	main.Kept = keptHeights(run)
+	return asked, err
+}
+
+func linkKeys(chain *history.Chain) []history.Key {
+	keys := []history.Key{history.SupplyKey(chain.Denom), history.MintKey()}
+	for _, client := range chain.Clients {
+		keys = append(keys, client.Key())
+	}
+	for _, connection := range chain.Connections {
+		keys = append(keys, connection.Key())
+	}
+	for _, channel := range chain.Channels {
+		keys = append(keys, channel.Key())
+	}
+	return keys
+}
+
+// balanceKeys picks accounts from all over the population, and more of those that the load favours.
+func balanceKeys(dir string, chain record.Chain) (keys []history.Key, err error) {
+	file, err := record.ReadGenesis(dir, chain.ID)
+	if err != nil {
+		return nil, err
+	}
+	var genesis struct {
+		AppState struct{ Population population.Population } `json:"app_state"`
+	}
+	if err := json.Unmarshal(file, &genesis); err != nil {
+		return nil, fmt.Errorf("reading the genesis of %s: %w", chain.ID, err)
+	}
+	people := genesis.AppState.Population
+	for i := range min(sampleAccounts/2, people.Accounts) {
+		for _, account := range []uint64{i, (i + 1) * (people.Accounts - 1) / (sampleAccounts / 2)} {
+			keys = append(keys, history.BalanceKey(people.Address(account), chain.Denom))
+		}
+	}
+	return keys, nil
+}
+
+// crossingHeights lists both sides of each handoff and of other changes of the set, and heights in
+// between, such as a relayer probes when it searches for a path.
+func crossingHeights(run *history.Run) (heights []int64) {
+	changes := spread(run.Main.Changes(), sampleHeights)
+	for _, leg := range run.Handoffs() {
+		changes = append(changes, leg.Handoff)
+	}
+	for _, block := range changes {
+		heights = append(heights, block.Height, block.Height+1)
+	}
+	for _, block := range spread(run.Main.Blocks, sampleHeights) {
+		heights = append(heights, block.Height)
+	}
+	slices.Sort(heights)
+	return slices.Compact(heights)
+}
+
+func prunedHeights(run *history.Run) (heights []int64) {
+	newest := audit.PrunedBy(run)
+	for _, leg := range run.Handoffs() {
+		if leg.Handoff.Height < newest {
+			heights = append(heights, leg.Handoff.Height)
+		}
+	}
+	if newest >= 1 {
+		heights = append(heights, newest)
+	}
+	return heights
+}
+
+func keptHeights(run *history.Run) map[string][]int64 {
+	heights := map[string][]int64{}
+	for node := range run.Statuses {
+		heights[node] = spread(run.MustKeep(node, run.End()), min(4, max(1, sampleKept/len(run.Statuses))))
+	}
+	return heights
+}
+
+func savedTxs(run *history.Run) (hashes []record.Hash) {
+	for _, e := range run.Saved {
+		if e.Chain == run.Main.ID {
+			hashes = append(hashes, e.Saved.Tx)
+		}
+	}
+	return spread(hashes, sampleTxs)
+}
+
+// spread picks at most n items, evenly, starting with the first.
+func spread[T any](items []T, n int) (picked []T) {
+	n = min(n, len(items))
+	for i := range n {
+		picked = append(picked, items[i*len(items)/n])
+	}
+	return picked
+}

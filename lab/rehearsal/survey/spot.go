@@ -1,0 +1,118 @@
+package survey
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	rpcclient "github.com/cometbft/cometbft/rpc/client"
+
+	"example.org/changeover/internal/wait"
+	"example.org/changeover/lab/audit/history"
+	"example.org/changeover/lab/audit/record"
+)
+
+const (
+	spotInterval = time.Second
+	// spotsPerSecond bounds the work, and the record, of a large network.
+	spotsPerSecond = 64
+	// recentTxs is how many blocks' transactions are asked about: enough to reach back past a restart.
+	recentTxs = 64
+)
+
+// SpotCheck asks each of the chain's nodes, every second until ctx ends, for the newest balance of an
+// account and for a transaction from an earlier block. A node that comes back with an old disk has
+// only moments in which to give a wrong answer, and a survey at the end would miss them.
+func SpotCheck(ctx context.Context, dir string, addresses map[string]string) error {
+	manifest, err := record.ReadManifest(dir)
+	if err != nil {
+		return err
+	}
+	balances, err := balanceKeys(dir, manifest.Chain)
+	if err != nil || len(balances) == 0 {
+		return err
+	}
+	writer, err := record.Create(dir, "spot")
+	if err != nil {
+		return err
+	}
+	interval := max(spotInterval, time.Duration(len(addresses))*time.Second/spotsPerSecond)
+	var seen sightings
+	var group sync.WaitGroup
+	for _, node := range manifest.Nodes {
+		if address, known := addresses[node.Name]; known && err == nil {
+			var w *witness
+			if w, err = newWitness(writer, node, address); err == nil {
+				group.Go(func() { w.keepAsking(ctx, balances[0], &seen, interval) })
+			}
+		}
+	}
+	group.Wait()
+	return errors.Join(err, writer.Close())
+}
+
+func (w *witness) keepAsking(ctx context.Context, balance history.Key, seen *sightings, interval time.Duration) {
+	for wait.Sleep(ctx, interval) {
+		status, err := w.rpc.Status(ctx)
+		if err != nil {
+			continue // it is down
+		}
+		w.latest = status.SyncInfo.LatestBlockHeight
+		w.askNewest(ctx, balance)
+		if hash, found := seen.pick(); found {
+			_ = w.askTx(ctx, hash) // silence is no answer, and so no wrong one
+		}
+		if seen.due() {
+			if block, err := w.rpc.Block(ctx, nil); err == nil && block.Block != nil && len(block.Block.Txs) > 0 {
+				seen.add(record.HashOf(block.Block.Txs[0]))
+			}
+		}
+	}
+}
+
+func (w *witness) askNewest(ctx context.Context, key history.Key) {
+	asked := time.Now()
+	result, err := w.rpc.ABCIQueryWithOptions(ctx, key.Path(), []byte(key.Key), rpcclient.ABCIQueryOptions{Prove: true})
+	if err != nil {
+		return
+	}
+	if query, err := record.NewQuery(key.Path(), []byte(key.Key), result.Response); err == nil {
+		query.Latest = true
+		w.write(record.Entry{At: asked, Query: query})
+	}
+}
+
+// sightings are transactions lately seen in blocks. The audit works out which of them were saved.
+type sightings struct {
+	mu     sync.Mutex
+	hashes []record.Hash
+	looked time.Time
+}
+
+// due lets one node a second be asked for a block, however many there are.
+func (s *sightings) due() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if time.Since(s.looked) < spotInterval {
+		return false
+	}
+	s.looked = time.Now()
+	return true
+}
+
+func (s *sightings) add(hash record.Hash) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.hashes = append(s.hashes[max(0, len(s.hashes)+1-recentTxs):], hash)
+}
+
+func (s *sightings) pick() (record.Hash, bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.hashes) == 0 {
+		return record.Hash{}, false
+	}
+	return s.hashes[rand.IntN(len(s.hashes))], true
+}

@@ -1,0 +1,155 @@
+package wire
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"sync"
+	"time"
+
+	"example.org/changeover/internal/wait"
+)
+
+const (
+	// segmentBytes is the most that is read, delayed and charged to a cap as one piece.
+	segmentBytes = 32 << 10
+	// segmentsInFlight bounds what a proxy holds for one direction. Beyond it the sender blocks,
+	// as it would on a full TCP window.
+	segmentsInFlight = 256
+	// acceptBackoff follows a failed accept, which usually means that descriptors ran out.
+	acceptBackoff = 50 * time.Millisecond
+)
+
+type segment struct {
+	data []byte
+	due  time.Time
+}
+
+func (n *Network) accept(listener net.Listener, route Route) {
+	for {
+		dialler, err := listener.Accept()
+		switch {
+		case err == nil:
+			n.running.Go(func() { n.connect(dialler, route) })
+		case errors.Is(err, net.ErrClosed):
+			return
+		default:
+			wait.Sleep(n.ctx, acceptBackoff)
+		}
+	}
+}
+
+// connect carries one connection until both directions have ended, or either has failed.
+func (n *Network) connect(dialler net.Conn, route Route) {
+	ctx, hangUp := context.WithCancel(n.ctx)
+	defer hangUp()
+	context.AfterFunc(ctx, func() { _ = dialler.Close() })
+	if !n.awaitPath(ctx, route.From, route.To) {
+		return
+	}
+	target, err := dialAs(dialler, route.Target).DialContext(ctx, "tcp", route.Target)
+	if err != nil {
+		return
+	}
+	context.AfterFunc(ctx, func() { _ = target.Close() })
+
+	var directions sync.WaitGroup
+	carry := func(sender, receiver string, from, to net.Conn) {
+		segments := make(chan segment, segmentsInFlight)
+		directions.Go(func() { n.take(ctx, sender, from, segments) })
+		directions.Go(func() {
+			if n.deliver(ctx, sender, receiver, segments, to) != nil {
+				hangUp()
+			}
+		})
+	}
+	carry(route.From, route.To, dialler, target)
+	carry(route.To, route.From, target, dialler)
+	directions.Wait()
+}
+
+// dialAs keeps a dialler's own loopback address, by which the target tells it from others.
+func dialAs(dialler net.Conn, target string) *net.Dialer {
+	to, err := netip.ParseAddrPort(target)
+	if from, ok := dialler.RemoteAddr().(*net.TCPAddr); ok && err == nil && to.Addr().IsLoopback() && from.IP.IsLoopback() && !from.IP.Equal(net.IPv4(127, 0, 0, 1)) {
+		return &net.Dialer{LocalAddr: &net.TCPAddr{IP: from.IP}}
+	}
+	return new(net.Dialer)
+}
+
+// take stamps what the sender writes with the time at which it may arrive.
+func (n *Network) take(ctx context.Context, sender string, from net.Conn, segments chan<- segment) {
+	defer close(segments)
+	buffer := make([]byte, segmentBytes)
+	for {
+		size, err := from.Read(buffer)
+		if size > 0 {
+			due := time.Now().Add(n.conditions.Load().delay(sender))
+			select {
+			case segments <- segment{data: bytes.Clone(buffer[:size]), due: due}:
+			case <-ctx.Done():
+				return
+			}
+		}
+		if err != nil {
+			return
+		}
+	}
+}
+
+// deliver passes segments on as the faults allow, and then the end of the stream, which a
+// partition holds back like anything else.
+func (n *Network) deliver(ctx context.Context, sender, receiver string, segments <-chan segment, to net.Conn) error {
+	for s := range segments {
+		wait.Sleep(ctx, time.Until(s.due))
+		n.awaitBandwidth(ctx, sender, receiver, len(s.data))
+		if !n.awaitPath(ctx, sender, receiver) {
+			return ctx.Err()
+		}
+		if _, err := to.Write(s.data); err != nil {
+			return err
+		}
+	}
+	if !n.awaitPath(ctx, sender, receiver) {
+		return ctx.Err()
+	}
+	if tcp, ok := to.(*net.TCPConn); ok {
+		return tcp.CloseWrite()
+	}
+	return to.Close()
+}
+
+// awaitBandwidth waits out the caps between two processes, unless they are lifted meanwhile.
+func (n *Network) awaitBandwidth(ctx context.Context, sender, receiver string, size int) {
+	current := n.conditions.Load()
+	wait := current.reserve(sender, receiver, size)
+	if wait == 0 {
+		return
+	}
+	for paid := time.After(wait); len(current.caps(sender, receiver)) > 0; current = n.conditions.Load() {
+		select {
+		case <-current.superseded:
+		case <-paid:
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// awaitPath waits until no partition separates a from b. It reports false if ctx ends first.
+func (n *Network) awaitPath(ctx context.Context, a, b string) bool {
+	for {
+		current := n.conditions.Load()
+		if !current.cut(a, b) {
+			return true
+		}
+		select {
+		case <-current.superseded:
+		case <-ctx.Done():
+			return false
+		}
+	}
+}

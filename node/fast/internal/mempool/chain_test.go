@@ -1,0 +1,95 @@
+package mempool
+
+import (
+	"testing"
+	"time"
+
+	"cosmossdk.io/log"
+	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cometbft/cometbft/crypto/ed25519"
+	cmttypes "github.com/cometbft/cometbft/types"
+	dbm "github.com/cosmos/cosmos-db"
+	"github.com/cosmos/cosmos-sdk/baseapp"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	govtypes "github.com/cosmos/cosmos-sdk/x/gov/types/v1"
+	"github.com/spf13/viper"
+	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/larkspur"
+	"example.org/changeover/internal/larkspur/larkspurtest"
+	"example.org/changeover/internal/larkspur/population"
+)
+
+var (
+	people     = population.New(5, 50, 0)
+	testLimits = Limits{Txs: 10_000, Bytes: 10 << 20, TxBytes: 100_000, BlockBytes: 1 << 20}
+	validator  = ed25519.GenPrivKey().PubKey()
+)
+
+// chain is a pool on a real application, whose blocks and clock the test makes.
+type chain struct {
+	*Pool
+	t   *testing.T
+	app *larkspur.App
+}
+
+func newChain(t *testing.T, limits Limits) *chain {
+	app, err := larkspur.New(log.NewNopLogger(), dbm.NewMemDB(), viper.New(), baseapp.SetChainID(larkspurtest.ChainID))
+	require.NoError(t, err)
+	state := larkspurtest.Genesis(t, people, validator).AppState
+	params := cmttypes.DefaultConsensusParams().ToProto()
+	_, err = app.InitChain(&abci.RequestInitChain{ChainId: larkspurtest.ChainID, AppStateBytes: state, InitialHeight: 1, ConsensusParams: &params})
+	require.NoError(t, err)
+
+	c := &chain{t: t, app: app}
+	c.Pool, err = New(app.BaseApp, app.Codec, limits)
+	require.NoError(t, err)
+	require.ErrorIs(t, c.Submit(pay(t, 1, 0)), ErrClosed)
+	c.commit()
+	return c
+}
+
+// commit makes a block, and returns how many of its transactions failed.
+func (c *chain) commit(txs ...[]byte) (failed int) {
+	height := c.app.LastBlockHeight() + 1
+	now := time.Unix(1_000_000+height, 0)
+	res, err := c.app.FinalizeBlock(&abci.RequestFinalizeBlock{Height: height, Time: now, Txs: txs})
+	require.NoError(c.t, err)
+	_, err = c.app.Commit()
+	require.NoError(c.t, err)
+	require.NoError(c.t, c.Committed(height, now, txs, res.TxResults))
+	c.tend()
+	for _, result := range res.TxResults {
+		if result.IsErr() {
+			failed++
+		}
+	}
+	return failed
+}
+
+func (c *chain) proposal() [][]byte { return c.Propose(20<<20, false) }
+
+func (c *chain) submit(txs ...[]byte) {
+	c.t.Helper()
+	for _, tx := range txs {
+		require.NoError(c.t, c.Submit(tx))
+	}
+}
+
+func pay(t *testing.T, from, sequence uint64) []byte {
+	return larkspurtest.Payment(t, people, from, 0, sequence)
+}
+
+// stream is account 1's first payments.
+func stream(t *testing.T, count uint64) (txs [][]byte) {
+	for sequence := range count {
+		txs = append(txs, pay(t, 1, sequence))
+	}
+	return txs
+}
+
+func vote(t *testing.T, from, sequence uint64) []byte {
+	return larkspurtest.Tx(t, people, from, sequence, govtypes.NewMsgVote(people.Address(from), 1, govtypes.OptionYes, ""))
+}
+
+func coins(amount int64) sdk.Coins { return sdk.Coins{sdk.NewInt64Coin(larkspur.Denom, amount)} }

@@ -1,0 +1,171 @@
+package mempool
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	mempoolproto "github.com/cometbft/cometbft/proto/tendermint/mempool"
+
+	"example.org/changeover/internal/wait"
+	"example.org/changeover/node/internal/disk"
+)
+
+const (
+	// syncRest is the least time between two syncs of a validator. It is less than receipts take.
+	syncRest = 40 * time.Millisecond
+	// idleRest is that of any other node, for which nobody waits, and of one whose disk is failing.
+	idleRest = time.Second
+	// staleBytes is how much of what no longer waits is never worth a rewrite.
+	staleBytes = 1 << 20
+)
+
+// txLog is a copy of the pool on disk, in order of arrival, since all who hold a transaction may be
+// killed at the same moment. It needs no checksums: each transaction is signed, and is checked again.
+type txLog struct {
+	path     string
+	restored atomic.Bool
+	news     chan struct{} // holds a token if there may be something to write
+
+	unwritten []*entry // under the pool's lock
+
+	// Only the log's keeper uses these.
+	earlier [][]byte // what an earlier process left, until it is restored
+	file    *os.File // nil until it is rewritten, since nothing after a torn record can be read
+	size    int
+}
+
+// OpenLog makes the pool, which must not be in use yet, keep its transactions in a file.
+func (p *Pool) OpenLog(path string) {
+	var left mempoolproto.Txs
+	if content, err := os.ReadFile(path); err == nil {
+		_ = left.Unmarshal(content) // what came before any damage is still of use
+	}
+	p.log = &txLog{path: path, earlier: left.Txs, news: make(chan struct{}, 1)}
+}
+
+// Restored reports whether the pool has taken back what it held before the node was started.
+func (p *Pool) Restored() bool { return p.log.restored.Load() }
+
+func (l *txLog) note(e *entry) {
+	if l != nil && e.class != heartbeats {
+		l.unwritten = append(l.unwritten, e)
+	}
+}
+
+func (l *txLog) hurry() {
+	if l != nil {
+		ring(l.news)
+	}
+}
+
+// KeepLog restores the pool from its log once the node is at the tip, and then writes the log until ctx ends.
+// A validator counts as a holder only of what it has synced. A slow disk is left to consensus for half of the time.
+func (r *Reactor) KeepLog(ctx context.Context, failed func(error)) {
+	for !r.gossip.Ready() {
+		if !wait.Sleep(ctx, idlePoll) {
+			return
+		}
+	}
+	r.pool.restore()
+	defer r.pool.log.close()
+	for failing := false; ; {
+		began, stopping := time.Now(), ctx.Err() != nil
+		awaited, err := r.syncLog()
+		if err != nil && !failing {
+			failed(err)
+		}
+		if failing = err != nil; stopping {
+			return
+		}
+		if failing || !awaited {
+			wait.Sleep(ctx, idleRest)
+			continue
+		}
+		wait.Sleep(ctx, max(syncRest, time.Since(began)))
+		select {
+		case <-r.pool.log.news:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// syncLog also reports whether this node is one of the validators whose receipts count.
+func (r *Reactor) syncLog() (awaited bool, err error) {
+	r.mu.Lock()
+	serial := r.announced // each was noted for the log before it was given its serial
+	r.mu.Unlock()
+	if err := r.pool.writeLog(); err != nil {
+		return false, err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.custody.sync(serial)
+	r.passOnCustody()
+	_, awaited = r.custody.find(r.custody.self)
+	return awaited, nil
+}
+
+func (p *Pool) restore() {
+	for _, tx := range p.log.earlier {
+		_ = p.hear(tx, inFull) // many have been saved meanwhile
+	}
+	p.log.earlier = nil
+	p.log.restored.Store(true)
+}
+
+// writeLog puts all that waits on the disk. It drops the rest once that is half of the file.
+func (p *Pool) writeLog() error {
+	l := p.log
+	p.mu.Lock()
+	entries := slices.DeleteFunc(l.unwritten, func(e *entry) bool { return e.gone })
+	l.unwritten = nil
+	p.mu.Unlock()
+	if _, bytes := p.Size(); l.file == nil || l.size > 2*bytes+staleBytes {
+		return l.rewrite(p.entries())
+	}
+	return l.append(entries)
+}
+
+func (l *txLog) rewrite(entries []*entry) (err error) {
+	l.close()
+	if l.file, err = os.OpenFile(l.path+".new", os.O_CREATE|os.O_WRONLY|os.O_TRUNC, 0o600); err != nil {
+		return err
+	}
+	if err := l.append(entries); err != nil {
+		return err
+	}
+	if err = errors.Join(os.Rename(l.file.Name(), l.path), disk.Sync(filepath.Dir(l.path))); err != nil {
+		l.close()
+	}
+	return err
+}
+
+func (l *txLog) append(entries []*entry) error {
+	if len(entries) == 0 {
+		return nil
+	}
+	var records mempoolproto.Txs // several of which, end to end, read as one
+	for _, e := range entries {
+		records.Txs, l.size = append(records.Txs, e.tx), l.size+len(e.tx)
+	}
+	content, err := records.Marshal()
+	if err == nil {
+		_, err = l.file.Write(content)
+	}
+	if err = errors.Join(err, l.file.Sync()); err != nil {
+		l.close()
+	}
+	return err
+}
+
+func (l *txLog) close() {
+	if l.file != nil {
+		_ = l.file.Close() // it has been synced, or has failed already
+	}
+	l.file, l.size = nil, 0
+}

@@ -1,0 +1,163 @@
+package mempool
+
+import (
+	"cmp"
+	"hash/maphash"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	storetypes "cosmossdk.io/store/types"
+	"github.com/cosmos/cosmos-sdk/baseapp"
+	"github.com/cosmos/cosmos-sdk/codec"
+
+	"example.org/changeover/internal/recent"
+)
+
+// savedKept is over a minute of a very busy chain.
+const savedKept = 150_000
+
+// Limits bound a pool's memory, and its blocks.
+type Limits struct {
+	// Txs and Bytes bound the payments that wait. Each other class has a tenth as much again.
+	Txs, Bytes int
+	TxBytes    int
+	// BlockBytes is the size at which a proposal is full, whatever the chain would allow.
+	BlockBytes int
+}
+
+// Pool is safe for concurrent use.
+type Pool struct {
+	ledger *ledger
+	limits Limits
+	view   atomic.Pointer[view] // nil until there is a committed state
+
+	// Payments are spread over the desks by account. Every other class has one desk.
+	desks     []desk
+	clients   chan struct{} // holds a token for each client's payment that is at a desk, or next
+	seed      maphash.Seed
+	committed chan struct{}   // holds a token if a block was committed since it was last read
+	saved     *recent.Set[ID] // by recent blocks
+	log       *txLog          // nil unless it was opened
+	peers     network
+
+	mu      sync.Mutex
+	queue   *queue
+	refused map[ID]bool // of the listed peers' transactions, since the last block
+}
+
+// network is what a pool needs of its reactor.
+type network interface {
+	// spread is told of each entry that is added, and again of those that blocks pass over.
+	spread(entries ...*entry)
+	// retry is called after each block.
+	retry()
+	// backlogged reports whether much that the peers hold has yet to be taken in.
+	backlogged() bool
+}
+
+type noNetwork struct{}
+
+func (noNetwork) spread(...*entry) {}
+func (noNetwork) retry()           {}
+func (noNetwork) backlogged() bool { return false }
+
+// desk checks one transaction at a time, each on the effects of those before it since the last block.
+type desk struct {
+	mu     sync.Mutex
+	view   *view
+	branch storetypes.CacheMultiStore
+}
+
+// New returns a pool that admits nothing until it is told of a committed state.
+func New(app *baseapp.BaseApp, cdc codec.Codec, limits Limits) (*Pool, error) {
+	ledger, err := newLedger(app, cdc)
+	return &Pool{
+		ledger: ledger, limits: limits,
+		// One core is left for blocks.
+		desks:     make([]desk, int(payments)+max(1, runtime.GOMAXPROCS(0)-1)),
+		clients:   make(chan struct{}, 2*runtime.GOMAXPROCS(0)),
+		seed:      maphash.MakeSeed(),
+		committed: make(chan struct{}, 1),
+		saved:     recent.New[ID](savedKept),
+		peers:     noNetwork{},
+		queue:     newQueue(),
+		refused:   map[ID]bool{},
+	}, err
+}
+
+// Open reports whether the pool has a state to check against.
+func (p *Pool) Open() bool { return p.view.Load() != nil }
+
+// Propose returns the transactions for a block of at most maxBytes, which may be of double the usual size.
+func (p *Pool) Propose(maxBytes int64, double bool) [][]byte {
+	v := p.view.Load()
+	if v == nil {
+		return nil
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	r := room{bytes: maxBytes, gas: v.room().gas, enough: p.limits.BlockBytes}
+	if double {
+		r.enough *= 2
+	}
+	return p.queue.propose(r, v.sequence)
+}
+
+// Knows reports whether a transaction waits here, or was in a recent block.
+func (p *Pool) Knows(id ID) bool { return p.get(id) != nil || p.saved.Has(id) }
+
+// Holds reports whether a transaction waits here.
+func (p *Pool) Holds(id ID) bool { return p.get(id) != nil }
+
+// MayHaveRun reports whether the state leaves it open that some block ran a transaction: every sequence
+// that it claims has been used.
+func (p *Pool) MayHaveRun(tx []byte) bool {
+	e, _, err := p.ledger.read(tx)
+	if err != nil || e.class == heartbeats {
+		return false
+	}
+	v := p.view.Load()
+	return v == nil || !slices.ContainsFunc(e.claims, func(c claim) bool { return v.sequence(c.account) <= c.sequence })
+}
+
+func (p *Pool) get(id ID) *entry {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.queue.byID[id]
+}
+
+// entries returns all that waits, in order of arrival.
+func (p *Pool) entries() []*entry {
+	p.mu.Lock()
+	entries := p.queue.all()
+	p.mu.Unlock()
+	slices.SortFunc(entries, func(a, b *entry) int { return cmp.Compare(a.arrival, b.arrival) })
+	return entries
+}
+
+// Txs returns all that waits.
+func (p *Pool) Txs() (txs [][]byte) {
+	for _, e := range p.entries() {
+		txs = append(txs, e.tx)
+	}
+	return txs
+}
+
+// Size returns how many transactions wait, and their bytes.
+func (p *Pool) Size() (count, bytes int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, held := range p.queue.held {
+		count, bytes = count+held.count, bytes+held.bytes
+	}
+	return count, bytes
+}
+
+// Flush forgets all that waits.
+func (p *Pool) Flush() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.queue.remove(p.queue.all()...)
+}

@@ -1,0 +1,203 @@
+package mempool
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cometbft/cometbft/mempool"
+	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
+	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
+	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/larkspur/larkspurtest"
+	"example.org/changeover/internal/larkspur/population"
+)
+
+func TestABusyAccountGoesOnAcrossBlocksThatTakeOnlySomeOfIt(t *testing.T) {
+	c, txs := newChain(t, testLimits), stream(t, 30)
+	c.submit(txs[:20]...)
+	require.Zero(t, c.commit(txs[:5]...))
+	c.submit(txs[20:]...)
+	require.Equal(t, txs[5:], c.proposal())
+	require.ErrorIs(t, c.Submit(txs[0]), mempool.ErrTxInCache)
+	require.ErrorIs(t, c.Submit(txs[5]), mempool.ErrTxInCache)
+	require.ErrorContains(t, c.Submit(larkspurtest.Payment(t, people, 1, 2, 7)), "account sequence mismatch, expected 30, got 7")
+	require.Zero(t, c.commit(c.proposal()...))
+	require.Empty(t, c.Txs())
+}
+
+// submitting sends a transaction, and returns once it is waiting for its predecessor.
+func (c *chain) submitting(tx []byte, asked time.Time) <-chan error {
+	answer, idle := make(chan error, 1), make(chan struct{}, 1)
+	go func() { answer <- c.SubmitSince(c.t.Context(), tx, asked, func() { ring(idle) }) }()
+	<-idle
+	return answer
+}
+
+func TestAClientThatIsAheadOfItsTurnWaitsForItsPredecessor(t *testing.T) {
+	c, txs := newChain(t, testLimits), stream(t, 3)
+	c.submit(txs[0])
+	answer := c.submitting(txs[2], time.Now())
+	require.Equal(t, txs[:1], c.Txs())
+	require.NoError(t, c.hear(txs[1], inFull))
+	require.NoError(t, <-answer)
+	require.Equal(t, txs, c.proposal())
+}
+
+func TestASequenceIsCalledWrongOnlyByANodeThatGetsBlocks(t *testing.T) {
+	c, tx := newChain(t, testLimits), pay(t, 1, 2)
+	c.view.Load().since = time.Now().Add(-time.Hour)
+	require.ErrorIs(t, <-c.submitting(tx, time.Now().Add(-longestGapWait)), ErrAhead)
+
+	answer := c.submitting(tx, time.Now().Add(-gapWait))
+	c.commit()
+	require.ErrorContains(t, <-answer, "account sequence mismatch, expected 0, got 2")
+	require.Empty(t, c.Txs(), "what was refused is not kept")
+}
+
+func TestWhatFollowsARemovedTransactionGoesWithItForEverySigner(t *testing.T) {
+	q := newQueue()
+	shared, unrelated := &entry{id: 1, claims: []claim{{"a", 0}, {"b", 0}}}, &entry{id: 4, claims: []claim{{"d", 0}}}
+	for _, e := range []*entry{shared, {id: 2, claims: []claim{{"b", 1}, {"c", 0}}}, {id: 3, claims: []claim{{"c", 1}}}, unrelated} {
+		q.add(e)
+	}
+	q.advance([]claim{{account: "a"}}, []uint64{1}) // by some other transaction
+	require.Equal(t, []*entry{unrelated}, q.all())
+}
+
+func TestWhatTheApplicationRefusesIsNotKept(t *testing.T) {
+	c := newChain(t, testLimits)
+	send := banktypes.NewMsgSend(people.Address(1), people.Address(2), coins(1))
+	paying := func(sequence uint64, fee int64) []byte {
+		return larkspurtest.SignedTx(t, people.Key(1), population.AccountNumber(1), sequence, coins(fee), send)
+	}
+	require.ErrorIs(t, c.Submit([]byte("nonsense")), sdkerrors.ErrTxDecode)
+	require.ErrorAs(t, c.Submit(make([]byte, testLimits.TxBytes+1)), &mempool.ErrTxTooLarge{})
+	require.ErrorIs(t, c.Submit(larkspurtest.SignedTx(t, people.Key(1), 7, 0, nil, send)), sdkerrors.ErrUnauthorized)
+	require.ErrorIs(t, c.hear(larkspurtest.SignedTx(t, people.Key(2), population.AccountNumber(1), 0, nil, send), inFull), sdkerrors.ErrInvalidPubKey)
+	require.NoError(t, c.Check(paying(0, 1)))
+	require.Empty(t, c.Txs())
+
+	c.submit(paying(0, people.Balance*2/3))
+	require.ErrorIs(t, c.Submit(paying(1, people.Balance*2/3)), sdkerrors.ErrInsufficientFunds, "the fees of both")
+}
+
+func TestAPaymentThatCanNoLongerPayIsEvictedWithThoseAfterIt(t *testing.T) {
+	for name, blocks := range map[string]func(*chain){
+		"in a block":  func(c *chain) { require.Equal(t, 1, c.commit(c.proposal()[0])) },
+		"passed over": func(c *chain) { c.commit(); c.commit() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newChain(t, testLimits)
+			c.submit(stream(t, 3)...)
+			everything := banktypes.NewMsgSend(people.Address(1), people.Address(2), coins(people.Balance))
+			require.Zero(t, c.commit(larkspurtest.Tx(t, people, 1, 0, everything)))
+			require.Equal(t, stream(t, 3)[1:], c.proposal(), "another transaction used the first sequence")
+			blocks(c)
+			require.Empty(t, c.Txs())
+		})
+	}
+}
+
+func TestAProposerCannotLoseAPaymentByPuttingItOutOfOrder(t *testing.T) {
+	c, txs := newChain(t, testLimits), stream(t, 3)
+	c.submit(txs...)
+	require.Equal(t, 2, c.commit(txs[2], txs[1], txs[0]))
+	require.Equal(t, txs[1:], c.proposal())
+}
+
+func TestOverloadIsRefusedAndStarvesNoDuty(t *testing.T) {
+	size := len(pay(t, 1, 1))
+	c := newChain(t, Limits{Txs: 100, Bytes: 1 << 20, TxBytes: 10_000, BlockBytes: 20 * size})
+	flood := stream(t, 101)
+	c.submit(flood[:90]...)
+	require.ErrorAs(t, c.Submit(flood[90]), &mempool.ErrMempoolIsFull{})
+	for _, tx := range flood[90:100] {
+		require.NoError(t, c.hear(tx, inFull), "what another node accepted")
+	}
+	require.ErrorAs(t, c.hear(flood[100], inFull), &mempool.ErrMempoolIsFull{})
+
+	c.submit(vote(t, 2, 0))
+	block := c.proposal()
+	require.Equal(t, slices.Concat([][]byte{vote(t, 2, 0)}, flood[:20]), block)
+	require.Len(t, c.Propose(20<<20, true), 41)
+	require.Len(t, c.Propose(int64(3*size), false), 3, "the chain's own limit is never passed")
+
+	for sequence := range uint64(100) {
+		c.submit(vote(t, 3, sequence))
+	}
+	block = c.proposal()
+	require.Subset(t, block, flood[:9], "nor do duties starve payments")
+	require.LessOrEqual(t, len(slices.Concat(block...)), 21*size)
+}
+
+func TestADutyBringsItsAccountsPaymentsForward(t *testing.T) {
+	c := newChain(t, testLimits)
+	c.submit(pay(t, 1, 0), pay(t, 2, 0), vote(t, 2, 1))
+	require.Equal(t, [][]byte{pay(t, 2, 0), vote(t, 2, 1), pay(t, 1, 0)}, c.proposal())
+}
+
+func TestASimulationFollowsWhatWaits(t *testing.T) {
+	c := newChain(t, testLimits)
+	c.submit(pay(t, 1, 0), vote(t, 1, 1), pay(t, 1, 2))
+	simulate := func(sequence uint64) error {
+		tx := pay(t, 1, sequence)
+		c.Prime(tx)
+		_, _, err := c.app.Simulate(tx)
+		return err
+	}
+	require.NoError(t, simulate(3))
+	require.ErrorContains(t, simulate(0), "expected 3, got 0")
+	c.commit(pay(t, 1, 0))
+	require.NoError(t, simulate(3))
+}
+
+func TestAValidatorMayLeaveOnceWhatItHeldIsGone(t *testing.T) {
+	c, txs := newChain(t, testLimits), stream(t, 2)
+	var leaving Departure
+	require.False(t, leaving.Update(false, c.Pool))
+
+	c.submit(txs[0])
+	require.False(t, leaving.Update(true, c.Pool))
+	c.submit(txs[1])
+	require.False(t, leaving.Update(true, c.Pool))
+
+	c.commit(txs[0])
+	require.True(t, leaving.Update(true, c.Pool), "a busy chain's pool is never empty")
+	require.False(t, leaving.Update(false, c.Pool), "a new plan wants it back")
+}
+
+func TestATrustedPeerCannotForgeAndIsSoonCaughtIfItsPaymentsCannotPay(t *testing.T) {
+	c, peer := newChain(t, testLimits), trust(0)
+	send := banktypes.NewMsgSend(people.Address(2), people.Address(1), coins(1))
+	tell := func(tx []byte) error {
+		how := peer.depth()
+		err := c.hear(tx, how)
+		peer.learn(how, err)
+		return err
+	}
+	for _, tx := range stream(t, trustedAfter) {
+		require.NoError(t, tell(tx))
+	}
+	forged := larkspurtest.SignedTx(t, people.Key(1), population.AccountNumber(2), 0, nil, send)
+	require.Error(t, c.hear(forged, signatures))
+
+	caught := false
+	for sequence, tries := uint64(0), 0; tries < 1000; tries++ {
+		err := tell(larkspurtest.SignedTx(t, people.Key(2), population.AccountNumber(2), sequence, coins(2*people.Balance+int64(tries)), send))
+		require.False(t, caught && err == nil)
+		if caught = err != nil; !caught {
+			sequence++
+		}
+	}
+	require.True(t, caught)
+}
+
+func TestOnlyATransactionWhoseSequenceIsUsedMayHaveRun(t *testing.T) {
+	c, txs := newChain(t, testLimits), stream(t, 2)
+	require.Zero(t, c.commit(txs[0]))
+	require.True(t, c.MayHaveRun(txs[0]))
+	require.False(t, c.MayHaveRun(txs[1]))
+	require.False(t, c.MayHaveRun([]byte("nonsense")))
+}

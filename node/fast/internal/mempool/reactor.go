@@ -1,0 +1,240 @@
+package mempool
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cometbft/cometbft/mempool"
+	"github.com/cometbft/cometbft/p2p"
+	mempoolproto "github.com/cometbft/cometbft/proto/tendermint/mempool"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"example.org/changeover/internal/wait"
+)
+
+const (
+	// Channel is the pool's channel on a peer connection.
+	Channel = 0x73
+
+	// keepers is how many peers are sent a client's transaction unasked, so that it spreads sooner.
+	keepers = 3
+	// flushTime is how long a connection is given to send what it has taken.
+	flushTime = 100 * time.Millisecond
+
+	peerKey = "pool.peer"
+)
+
+// Gossip says how a pool talks to its peers.
+type Gossip struct {
+	// Interval is how long news is gathered before it is told.
+	Interval time.Duration
+	// Silent keeps the pool from passing anything on.
+	Silent bool
+	// Ready reports whether the node is at the tip. Until it is, what peers send waits unchecked.
+	Ready func() bool
+	// Listed reports whether the operator has named a peer. Only such a peer's receipts are believed.
+	Listed func(p2p.ID) bool
+}
+
+// Reactor passes transactions between pools. To a stock node it speaks as a stock mempool does.
+type Reactor struct {
+	p2p.BaseReactor
+	pool    *Pool
+	gossip  Gossip
+	running sync.WaitGroup
+	// strangers holds a token for each stranger's transaction that is being checked.
+	strangers chan struct{}
+	// penance holds a token while one of them waits out a penalty.
+	penance chan struct{}
+
+	mu        sync.Mutex // of the peers too; taken before the pool's
+	peers     []*peer
+	announced uint64 // the last serial given to an entry
+	custody   custody
+	clients   map[chan struct{}]*entry // each waits for its entry to be safe
+	// fetching holds what has been asked for and not yet checked, and of whom, so that it is seldom fetched twice.
+	fetching map[ID]*peer
+}
+
+// NewReactor connects a pool, which must not be in use yet.
+func NewReactor(pool *Pool, gossip Gossip) *Reactor {
+	r := &Reactor{
+		pool: pool, gossip: gossip, strangers: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)), penance: make(chan struct{}, 1),
+		fetching: map[ID]*peer{}, clients: map[chan struct{}]*entry{},
+	}
+	r.BaseReactor = *p2p.NewBaseReactor("Pool", r)
+	pool.peers = r
+	return r
+}
+
+// GetChannels puts transactions below every part of consensus.
+func (r *Reactor) GetChannels() []*p2p.ChannelDescriptor {
+	largest := r.pool.limits.TxBytes + 2*messageBytes
+	return []*p2p.ChannelDescriptor{
+		{ID: Channel, Priority: 5, SendQueueCapacity: 2, RecvMessageCapacity: largest, MessageType: &Message{}},
+		{ID: mempool.MempoolChannel, Priority: 5, RecvMessageCapacity: largest, MessageType: &mempoolproto.Message{}},
+	}
+}
+
+// FilterMsgBytes counts a message's transactions before they are decoded, since an empty one takes
+// twelve times the room in memory that it does on the wire.
+func (r *Reactor) FilterMsgBytes(channel byte, _ p2p.Peer, message []byte) error {
+	if channel == mempool.MempoolChannel {
+		_, _, tag := protowire.ConsumeTag(message)
+		inner, size := protowire.ConsumeBytes(message[max(tag, 0):])
+		if tag+size != len(message) {
+			return errMalformed
+		}
+		message = inner
+	}
+	for fields := 0; len(message) > 0; fields++ {
+		_, _, size := protowire.ConsumeField(message)
+		if size < 0 || fields > 2*messageItems {
+			return errMalformed
+		}
+		message = message[size:]
+	}
+	return nil
+}
+
+var errMalformed = fmt.Errorf("a malformed message, or one of over %d transactions", 2*messageItems)
+
+// InitPeer readies the peer's queues, since it may speak before it is added.
+func (r *Reactor) InitPeer(connection p2p.Peer) p2p.Peer {
+	connection.Set(peerKey, newPeer(connection, r.gossip.Listed(connection.ID()), r.pool.limits))
+	return connection
+}
+
+// AddPeer offers the peer all that waits.
+func (r *Reactor) AddPeer(connection p2p.Peer) {
+	p := connection.Get(peerKey).(*peer)
+	if !p.hasPool() {
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.IsRunning() {
+		return
+	}
+	r.peers = append(r.peers, p)
+	if !r.gossip.Silent {
+		r.offer(p, r.pool.entries())
+	}
+	p.hurry() // it may have spoken already
+	r.running.Go(func() { r.check(p) })
+	go func() {
+		r.talk(p)
+		r.forget(p)
+	}()
+}
+
+// OnStop waits for the checks, since the application is closed next.
+func (r *Reactor) OnStop() {
+	r.mu.Lock()
+	for _, p := range r.peers {
+		p.leave()
+	}
+	r.mu.Unlock()
+	r.running.Wait()
+}
+
+func (r *Reactor) forget(gone *peer) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	gone.leave()
+	r.peers = slices.DeleteFunc(r.peers, func(p *peer) bool { return p == gone })
+	for id := range gone.asked {
+		r.release(id, gone)
+	}
+}
+
+// Receive never waits, because the peer's votes arrive on the same goroutine. What there is no room
+// for is dropped, and is offered again once blocks have passed it over.
+func (r *Reactor) Receive(e p2p.Envelope) {
+	p := e.Src.Get(peerKey).(*peer)
+	message, ours := e.Message.(*Message)
+	if flood, ok := e.Message.(*mempoolproto.Txs); ok {
+		message = &Message{Txs: flood.Txs}
+	}
+	if message == nil || !p.isHeard(message) { // CometBFT delivers even what comes by a channel that the peer never named
+		return
+	}
+	letters := make([]letter, len(message.Txs))
+	for i, tx := range message.Txs {
+		letters[i] = letter{id: IDOf(tx), tx: tx}
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.deliver(p, letters); !ours || p.hasLeft() {
+		return
+	}
+	for _, id := range message.Lack {
+		r.release(id, p)
+	}
+	r.hearCustody(p, message)
+	p.offered = appendUpTo(p.offered, r.pool.limits.Txs, message.Have...)
+	if !r.gossip.Silent {
+		p.owed = appendUpTo(p.owed, r.pool.limits.Txs, message.Want...)
+	}
+	p.hurry()
+}
+
+// spread tells the peers of entries. A client's new one is sent outright to a few, who change each second.
+func (r *Reactor) spread(entries ...*entry) {
+	if len(entries) == 0 {
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	first := entries[0]
+	push := first.local && first.serial == 0
+	for _, e := range entries {
+		if e.serial == 0 {
+			r.announced++
+			e.serial = r.announced
+			r.wakeSuccessors(e)
+			r.pool.log.hurry()
+		}
+	}
+	if r.gossip.Silent {
+		return
+	}
+	turn := int(time.Now().Unix())
+	for i, p := range r.peers {
+		r.offer(p, entries)
+		if push && (turn+i)%len(r.peers) < keepers {
+			if p.hurry(); p.pulls {
+				p.owed = appendUpTo(p.owed, r.pool.limits.Txs, first.id)
+			}
+		}
+	}
+}
+
+// HandOn sends every peer what this node's clients left with it, and waits a little for that to go.
+func (r *Reactor) HandOn(ctx context.Context) {
+	var left []ID
+	for _, e := range r.pool.entries() {
+		if e.local {
+			left = append(left, e.id)
+		}
+	}
+	if len(left) == 0 || r.gossip.Silent {
+		return
+	}
+	r.mu.Lock()
+	for _, p := range r.peers {
+		p.owed, p.credit = append(p.owed, left...), p.credit+r.pool.limits.Bytes
+		p.hurry()
+	}
+	r.mu.Unlock()
+	for owing := true; owing && wait.Sleep(ctx, flushTime); {
+		r.mu.Lock()
+		owing = slices.ContainsFunc(r.peers, (*peer).isOwed)
+		r.mu.Unlock()
+	}
+	time.Sleep(flushTime)
+}

@@ -1,0 +1,413 @@
+package mempool
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	abcicli "github.com/cometbft/cometbft/abci/client"
+	abci "github.com/cometbft/cometbft/abci/types"
+	cmtconfig "github.com/cometbft/cometbft/config"
+	"github.com/cometbft/cometbft/mempool"
+	"github.com/cometbft/cometbft/p2p"
+	"github.com/cometbft/cometbft/p2p/mock"
+	"github.com/cometbft/cometbft/proxy"
+	cmttypes "github.com/cometbft/cometbft/types"
+	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
+	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/handoff"
+	"example.org/changeover/internal/larkspur/larkspurtest"
+	"example.org/changeover/internal/larkspur/population"
+	"example.org/changeover/internal/recent"
+)
+
+const patience = time.Minute
+
+// member is a pool on a real connection to others.
+type member struct {
+	*chain
+	*Reactor
+	address  handoff.Address
+	behind   atomic.Bool
+	deaf     atomic.Bool // to requests
+	received atomic.Int64
+	stopLog  func()
+	unlisted sync.Map // of the IDs of its strangers
+}
+
+func (m *member) Receive(e p2p.Envelope) {
+	if message, ok := e.Message.(*Message); ok {
+		m.received.Add(int64(len(message.Txs)))
+		if m.deaf.Load() {
+			message.Want = nil
+		}
+	}
+	m.Reactor.Receive(e)
+}
+
+func (m *member) lists(id p2p.ID) bool {
+	_, stranger := m.unlisted.Load(id)
+	return !stranger
+}
+
+func keepLog(t *testing.T, r *Reactor) (stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var keeper sync.WaitGroup
+	keeper.Go(func() { r.KeepLog(ctx, func(err error) { t.Error(err) }) })
+	t.Cleanup(keeper.Wait)
+	return func() {
+		cancel()
+		keeper.Wait()
+	}
+}
+
+func newMembers(t *testing.T, count int) (members []*member) {
+	for i := range count {
+		m := &member{chain: newChain(t, testLimits), address: handoff.Address{byte(i + 1)}}
+		m.Reactor = NewReactor(m.Pool, Gossip{Interval: 5 * time.Millisecond, Ready: func() bool { return !m.behind.Load() }, Listed: m.lists})
+		start(t, m)
+		m.OpenLog(filepath.Join(t.TempDir(), "log"))
+		m.stopLog = keepLog(t, m.Reactor)
+		members = append(members, m)
+	}
+	entrust(members, members)
+	return members
+}
+
+// entrust tells members of some sets, in each of which all have equal power.
+func entrust(members []*member, validators ...[]*member) {
+	sets := make([]handoff.Set, len(validators))
+	for i, set := range validators {
+		for _, v := range set {
+			sets[i] = append(sets[i], handoff.Member{Address: v.address, Power: 1})
+		}
+	}
+	for _, m := range members {
+		m.Entrust(m.address, sets...)
+	}
+}
+
+func line(members ...*member) {
+	for i := range members[1:] {
+		connect(members[i].Switch, members[i+1].Switch)
+	}
+}
+
+func start(t *testing.T, reactor p2p.Reactor) *p2p.Switch {
+	config := cmtconfig.TestP2PConfig()
+	config.FlushThrottleTimeout = time.Millisecond
+	sw := p2p.MakeSwitch(config, 0, func(_ int, sw *p2p.Switch) *p2p.Switch {
+		sw.AddReactor("MEMPOOL", reactor)
+		return sw
+	})
+	require.NoError(t, sw.Start())
+	t.Cleanup(func() { _ = sw.Stop() })
+	return sw
+}
+
+func connect(a, b *p2p.Switch) { p2p.Connect2Switches([]*p2p.Switch{a, b}, 0, 1) }
+
+func (m *member) await(txs [][]byte) {
+	m.t.Helper()
+	require.Eventually(m.t, func() bool { return slices.EqualFunc(m.proposal(), txs, slices.Equal) }, patience, 5*time.Millisecond)
+}
+
+func TestAStreamSentToEveryNodeInTurnReachesAllInOrder(t *testing.T) {
+	members, txs := newMembers(t, 5), stream(t, 300)
+	line(members...)
+	members[0].submit(txs[0])
+	for _, m := range members {
+		m.await(txs[:1])
+	}
+	for i, tx := range txs[1:] {
+		members[i*2%len(members)].submit(tx)
+	}
+	for _, m := range members {
+		m.await(txs)
+	}
+}
+
+func TestAnAccountsOrderIsKeptHoweverItsPaymentsCome(t *testing.T) {
+	m, txs := newMembers(t, 1)[0], stream(t, 600)
+	says := []func(*Message){m.meet(), m.meet(), m.meet()}
+	for _, i := range rand.Perm(len(txs)) {
+		says[i%len(says)](&Message{Txs: txs[i : i+1]})
+	}
+	m.await(txs)
+}
+
+func TestAPeersTransactionGetsAnotherTryAfterTheNextBlock(t *testing.T) {
+	m, marker := newMembers(t, 1)[0], pay(t, 3, 0)
+	send := func(from, sequence uint64, fee, amount int64) []byte {
+		return larkspurtest.SignedTx(t, people.Key(from), population.AccountNumber(from), sequence, coins(fee),
+			banktypes.NewMsgSend(people.Address(from), people.Address(2), coins(amount)))
+	}
+	early, unfunded := vote(t, 1, 1), send(2, 0, people.Balance+1, 1)
+	m.meet()(&Message{Txs: [][]byte{early, unfunded, marker}})
+	m.await([][]byte{marker})
+	require.Zero(t, m.commit(send(1, 0, 1, 1000), marker))
+	m.await([][]byte{early, unfunded})
+}
+
+func TestANewPeerFetchesEachTransactionOnceAndNotFromOneThatWithholds(t *testing.T) {
+	members, txs := newMembers(t, 4), stream(t, 200)
+	newcomer := members[3]
+	newcomer.behind.Store(true)
+	members[0].deaf.Store(true)
+	for _, m := range members[:3] {
+		m.submit(txs...)
+		connect(m.Switch, newcomer.Switch)
+	}
+	newcomer.behind.Store(false)
+	newcomer.await(txs)
+	require.Less(t, newcomer.received.Load(), int64(2*len(txs)))
+}
+
+func TestWhatPeersSendWaitsWhileTheNodeIsBehind(t *testing.T) {
+	members, txs := newMembers(t, 2), stream(t, 3)
+	entry, late := members[0], members[1]
+	late.behind.Store(true)
+	entrust(members, members[1:])
+	connect(entry.Switch, late.Switch)
+	entry.submit(txs...)
+	require.Eventually(t, func() bool { return late.received.Load() == 3 }, patience, time.Millisecond)
+
+	soon, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+	defer cancel()
+	require.Error(t, entry.AwaitSafe(soon, IDOf(txs[2])), "no peer has checked it")
+	require.Empty(t, late.Txs())
+
+	late.behind.Store(false)
+	require.NoError(t, entry.AwaitSafe(t.Context(), IDOf(txs[2])))
+	require.Equal(t, txs, late.proposal())
+}
+
+func TestAPeerCannotFillMemoryWhileTheNodeIsBehind(t *testing.T) {
+	members := newMembers(t, 2)
+	victim := members[0]
+	victim.behind.Store(true)
+	connect(victim.Switch, members[1].Switch)
+	from := victim.Switch.Peers().List()[0]
+	for i := range 500 {
+		ids := slices.Repeat([]ID{ID(i)}, 1000)
+		tx := append(make([]byte, 100_000), byte(i), byte(i>>8))
+		victim.Receive(p2p.Envelope{Src: from, Message: &Message{Have: ids, Want: ids, Txs: [][]byte{tx}, Mark: 1}})
+	}
+	victim.mu.Lock()
+	defer victim.mu.Unlock()
+	p := victim.peers[0]
+	require.Less(t, p.inbox.bytes, listedInboxBytes+200_000)
+	require.Len(t, victim.fetching, len(p.inbox.unread))
+	require.LessOrEqual(t, max(len(p.offered), len(p.owed)), testLimits.Txs)
+	require.LessOrEqual(t, max(p.account.openIDs, len(p.doubts)), 2*testLimits.Txs)
+
+	crowd, err := (&Message{Txs: make([][]byte, 100_000)}).Marshal()
+	require.NoError(t, err)
+	require.Error(t, victim.FilterMsgBytes(Channel, from, crowd))
+}
+
+func TestAPeerThatListedNoChannelCannotKeepATransactionOut(t *testing.T) {
+	members, txs := newMembers(t, 2), stream(t, 3)
+	holder, victim := members[0], members[1]
+	stranger := victim.InitPeer(mock.NewPeer(nil))
+	victim.AddPeer(stranger)
+	victim.Receive(p2p.Envelope{Src: stranger, Message: &Message{Txs: txs}})
+
+	holder.submit(txs...)
+	connect(holder.Switch, victim.Switch)
+	victim.await(txs)
+}
+
+func TestWhatBlocksPassOverIsOfferedAgain(t *testing.T) {
+	members, txs := newMembers(t, 2), stream(t, 3)
+	connect(members[0].Switch, members[1].Switch)
+	members[0].submit(txs...)
+	members[1].await(txs)
+	members[1].Flush()
+	require.Eventually(t, func() bool {
+		members[0].commit()
+		return len(members[1].Txs()) == len(txs)
+	}, patience, 10*time.Millisecond)
+}
+
+// isSafe allows a confirmation ample time to come, though none should.
+func (m *member) isSafe(tx []byte) bool {
+	soon, cancel := context.WithTimeout(m.t.Context(), 100*time.Millisecond)
+	defer cancel()
+	return m.AwaitSafe(soon, IDOf(tx)) == nil
+}
+
+func (m *member) awaitSafe(tx []byte) {
+	m.t.Helper()
+	ctx, cancel := context.WithTimeout(m.t.Context(), patience)
+	defer cancel()
+	require.NoError(m.t, m.AwaitSafe(ctx, IDOf(tx)))
+}
+
+func TestAValidatorVouchesOnlyForWhatIsOnItsDisk(t *testing.T) {
+	members, txs := newMembers(t, 2), stream(t, 2)
+	entry, validator := members[0], members[1]
+	entrust(members, members[1:])
+	line(members...)
+	entry.submit(txs[0])
+	entry.awaitSafe(txs[0])
+	require.Equal(t, txs[:1], logging(t, validator.log.path).Txs())
+
+	validator.stopLog()
+	entry.submit(txs[1])
+	validator.await(txs)
+	require.False(t, entry.isSafe(txs[1]))
+}
+
+func TestWhatIsDroppedWhileItsClientWaitsGetsNoYes(t *testing.T) {
+	members, txs := newMembers(t, 2), stream(t, 2)
+	entry := members[0]
+	entrust(members, members[1:])
+	entry.submit(txs...)
+	everything := banktypes.NewMsgSend(people.Address(1), people.Address(2), coins(people.Balance))
+	entry.commit(larkspurtest.Tx(t, people, 1, 0, everything))
+	entry.commit()
+	entry.commit()
+	for _, tx := range txs {
+		require.ErrorIs(t, entry.AwaitSafe(t.Context(), IDOf(tx)), ErrDropped)
+	}
+}
+
+func TestAPaymentIsSafeOnlyOnceEveryQuorumHasAHolder(t *testing.T) {
+	members, tx := newMembers(t, 6), pay(t, 1, 0)
+	entry, sentry, validators := members[0], members[1], members[2:]
+	var absent []*member
+	for i := range 6 {
+		absent = append(absent, &member{address: handoff.Address{byte(100 + i)}})
+	}
+	entrust(members, slices.Concat(validators, absent)) // of ten, three are too few
+	line(members[:5]...)
+	entry.submit(tx)
+	validators[2].await([][]byte{tx})
+	require.False(t, entry.isSafe(tx))
+	require.False(t, sentry.isSafe(tx), "nor may a client that sends it again be told that it is had")
+
+	line(members[4:]...)
+	entry.awaitSafe(tx)
+	require.True(t, validators[3].Holds(IDOf(tx)))
+}
+
+func TestFromArmingAThirdOfTheNewSetMustHoldAPaymentToo(t *testing.T) {
+	members, txs := newMembers(t, 6), stream(t, 3)
+	old, next, entry := members[1:2], members[2:], members[0]
+	for _, m := range next[1:] {
+		m.behind.Store(true)
+	}
+	line(members...)
+
+	entrust(members, old, nil)
+	entry.submit(txs[0])
+	entry.awaitSafe(txs[0]) // the new set is not ready, and nobody waits for it
+
+	entrust(members[1:], old, next)
+	entry.submit(txs[1])
+	next[0].await(txs[:2])
+	require.False(t, entry.isSafe(txs[1]), "the entry has yet to hear of arming, but its peers have")
+	entrust(members, old, next)
+	require.False(t, entry.isSafe(txs[1]), "only a quarter of the new set holds it")
+	next[1].behind.Store(false)
+	entry.awaitSafe(txs[1])
+	require.True(t, next[1].Holds(IDOf(txs[1])))
+
+	entrust(members, next, nil)
+	entry.submit(txs[2])
+	entry.awaitSafe(txs[2])
+}
+
+func TestWhatStopsOnTheWayIsSafeOnlyInABlockAndHoldsNothingElseUp(t *testing.T) {
+	members, tx, later := newMembers(t, 4), pay(t, 1, 0), pay(t, 2, 0)
+	entry, sentry, validator := members[0], members[2], members[3]
+	entrust(members, members[3:])
+	sentry.submit(vote(t, 1, 0)) // which has the same sequence
+	entry.submit(tx, later)
+	line(members[:2]...)
+	members[1].await([][]byte{tx, later})
+	line(members[1:]...)
+	entry.awaitSafe(later)
+	require.False(t, validator.Holds(IDOf(tx)))
+	require.False(t, entry.isSafe(tx), "though a receipt has come for a later one")
+	entry.commit(tx)
+	entry.awaitSafe(tx)
+}
+
+func TestPeersThatKeepSilentHoldNothingUp(t *testing.T) {
+	members, tx := newMembers(t, 6), pay(t, 1, 0)
+	entry := members[0]
+	entrust(members, members[2:3])
+	for _, silent := range members[3:] {
+		silent.behind.Store(true)
+		line(entry, silent)
+	}
+	line(members[:3]...)
+	entry.submit(tx)
+	entry.awaitSafe(tx)
+}
+
+func FuzzMessage(f *testing.F) {
+	for _, m := range []*Message{
+		{Have: []ID{1, 2}, Want: []ID{3}, Lack: []ID{1}, Txs: [][]byte{{1}}, Mark: 2, Doubts: []ID{4}},
+		{Receipt: &Receipt{Marks: []uint64{1, math.MaxUint64}, Reached: []byte{2, 3}}},
+		{Receipt: &Receipt{Reached: []byte{1, 1}}},
+	} {
+		seed, err := m.Marshal()
+		require.NoError(f, err)
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, wire []byte) {
+		var message Message
+		if new(Reactor).FilterMsgBytes(Channel, nil, wire) != nil || message.Unmarshal(wire) != nil {
+			return
+		}
+		pool := &Pool{limits: Limits{Txs: 4}, queue: newQueue(), saved: recent.New[ID](1)}
+		r, connection := NewReactor(pool, Gossip{Ready: func() bool { return true }, Listed: func(p2p.ID) bool { return true }}), mock.NewPeer(nil)
+		defer func() { _ = connection.Stop() }()
+		r.Entrust(handoff.Address{}, handoff.Set{{Address: handoff.Address{1}, Power: 1}, {Address: handoff.Address{2}, Power: 1}})
+		p := r.InitPeer(connection).Get(peerKey).(*peer)
+		p.pulls, r.peers, r.announced = true, []*peer{p}, 5
+		if message.Receipt != nil {
+			message.Receipt.Roll = r.custody.hash
+		}
+		for range 2 {
+			r.Receive(p2p.Envelope{Src: connection, Message: &message})
+			r.compose(p, true)
+		}
+		require.LessOrEqual(t, r.custody.safe, r.announced, "no peer can vouch for what is yet to come")
+	})
+}
+
+// atTheTip is what a stock mempool must believe of a peer before it sends anything.
+type atTheTip struct{ *mempool.Reactor }
+
+func (r atTheTip) InitPeer(peer p2p.Peer) p2p.Peer {
+	peer.Set(cmttypes.PeerStateKey, r)
+	return r.Reactor.InitPeer(peer)
+}
+
+func (atTheTip) GetHeight() int64 { return 1 }
+
+func TestAStockNodeIsAPeerBothWays(t *testing.T) {
+	ours, txs := newMembers(t, 1)[0], stream(t, 4)
+	config := cmtconfig.TestMempoolConfig()
+	app := proxy.NewAppConnMempool(abcicli.NewLocalClient(nil, abci.NewBaseApplication()), proxy.NopMetrics())
+	stock := mempool.NewCListMempool(config, app, 0)
+	connect(ours.Switch, start(t, atTheTip{mempool.NewReactor(config, stock)}))
+
+	ours.submit(txs[:2]...)
+	require.Eventually(t, func() bool { return stock.Size() == 2 }, patience, time.Millisecond)
+	for _, tx := range txs[2:] {
+		require.NoError(t, stock.CheckTx(tx, nil, mempool.TxInfo{}))
+	}
+	ours.await(txs)
+}

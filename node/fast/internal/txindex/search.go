@@ -1,0 +1,210 @@
+package txindex
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cometbft/cometbft/libs/pubsub/query"
+	"github.com/cometbft/cometbft/libs/pubsub/query/syntax"
+	cmttypes "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/node/internal/txsearch"
+)
+
+// maxCandidates bounds the memory and time that one search can take.
+const maxCandidates = 50_000
+
+var errTooMany = fmt.Errorf("more than %d results: narrow the search, by height for instance", maxCandidates)
+
+// Tx returns a transaction or nil, and the blocks that were searched.
+func (x *Index) Tx(ctx context.Context, hash []byte) (*abci.TxResult, Span, error) {
+	searched := x.settled()
+	var best *abci.TxResult
+	if len(hash) == cmttypes.TxKeySize {
+		places, err := x.candidates(ctx, []fingerprint{binary.BigEndian.Uint64(hash)}, searched)
+		if err != nil {
+			return nil, searched, err
+		}
+		for _, at := range places {
+			if found := x.txAt(at); found != nil && bytes.Equal(cmttypes.Tx(found.Tx).Hash(), hash) && (best == nil || txsearch.Outranks(found, best)) {
+				best = found
+			}
+		}
+	}
+	if best != nil {
+		return best, Span{First: max(searched.First, x.first()), Last: searched.Last}, nil
+	}
+	first := x.first() // now, since blocks may have been pruned meanwhile
+	return nil, Span{First: first, Last: searched.Last}, x.checkFilled(searched, first)
+}
+
+func (x *Index) checkFilled(searched Span, first int64) error {
+	if searched.First > first || searched.Last < x.blocks.last()-1 {
+		return txsearch.ErrFilling
+	}
+	return nil
+}
+
+func (x *Index) txAt(at place) *abci.TxResult {
+	b := x.blocks.get(at.height)
+	if b == nil || at.index >= len(b.txs) {
+		return nil
+	}
+	return &abci.TxResult{Height: at.height, Index: uint32(at.index), Tx: b.txs[at.index], Result: *b.result(at.index)}
+}
+
+// Txs returns the transactions whose events match, oldest first.
+func (x *Index) Txs(ctx context.Context, q *query.Query) (found []*abci.TxResult, err error) {
+	err = x.search(ctx, q, cmttypes.TxHeightKey, func(b *block, i int, matches func([]abci.Event) bool) {
+		if i < len(b.txs) {
+			if result := b.result(i); matches(result.Events) {
+				found = append(found, &abci.TxResult{Height: b.height, Index: uint32(i), Tx: b.txs[i], Result: *result})
+			}
+		}
+	})
+	return found, err
+}
+
+// Blocks returns the heights of the blocks whose own events match, oldest first.
+func (x *Index) Blocks(ctx context.Context, q *query.Query) (found []int64, err error) {
+	err = x.search(ctx, q, cmttypes.BlockHeightKey, func(b *block, i int, matches func([]abci.Event) bool) {
+		if i == len(b.txs) && matches(b.result(i).Events) {
+			found = append(found, b.height)
+		}
+	})
+	return found, err
+}
+
+// search calls try with each place that may match.
+func (x *Index) search(ctx context.Context, q *query.Query, heightKey string, try func(*block, int, func([]abci.Event) bool)) error {
+	p, err := planOf(q, heightKey)
+	if err != nil {
+		return err
+	}
+	indexed, first := x.settled(), x.first()
+	if err := x.checkFilled(indexed, max(first, p.within.First)); err != nil {
+		return err
+	}
+	within := Span{First: max(first, p.within.First), Last: min(indexed.Last, p.within.Last)}
+	if len(p.values) == 0 {
+		return x.walk(ctx, within, heightKey == cmttypes.TxHeightKey, func(b *block, i int) { try(b, i, p.matches) })
+	}
+	places, err := x.candidates(ctx, p.values, within)
+	if err != nil {
+		return err
+	}
+	var b *block
+	for i, at := range places {
+		if i == 0 || at.height != places[i-1].height {
+			b = x.blocks.get(at.height)
+		}
+		if b != nil && at.index <= len(b.txs) {
+			try(b, at.index, p.matches)
+		}
+		if ctx.Err() != nil {
+			break
+		}
+	}
+	return ctx.Err()
+}
+
+// walk visits every transaction within a span, or else every block's own events.
+func (x *Index) walk(ctx context.Context, within Span, txs bool, visit func(*block, int)) error {
+	for height, visited := within.First, 0; height <= within.Last && ctx.Err() == nil; height++ {
+		if visited++; visited > maxCandidates {
+			return errTooMany
+		}
+		b := x.blocks.get(height)
+		if b != nil && txs {
+			for i := range b.txs {
+				visit(b, i)
+			}
+			visited += len(b.txs)
+		} else if b != nil {
+			visit(b, len(b.txs))
+		}
+	}
+	return ctx.Err()
+}
+
+// plan is a query taken apart.
+type plan struct {
+	within Span
+	values []fingerprint
+	// byType holds the conditions on each type of event, all of which one event must meet.
+	byType map[string]*query.Query
+}
+
+func planOf(q *query.Query, heightKey string) (p plan, err error) {
+	p = plan{within: Span{First: 1, Last: math.MaxInt64 - 1}, byType: map[string]*query.Query{}}
+	conditions := map[string]syntax.Query{}
+	for _, c := range q.Syntax() {
+		if c.Tag == heightKey {
+			if err := narrow(&p.within, c); err != nil {
+				return p, err
+			}
+			continue
+		}
+		if c.Op == syntax.TEq && (c.Arg.Type == syntax.TString || c.Arg.Type == syntax.TNumber) {
+			p.values = append(p.values, fingerprintOf(c.Arg.Value()))
+		}
+		kind := c.Tag[:max(0, strings.LastIndex(c.Tag, "."))]
+		conditions[kind] = append(conditions[kind], c)
+	}
+	for kind, group := range conditions {
+		if p.byType[kind], err = query.Compile(group); err != nil {
+			return p, err
+		}
+	}
+	return p, nil
+}
+
+func narrow(s *Span, c syntax.Condition) error {
+	if c.Op == syntax.TExists {
+		return nil
+	}
+	height, err := strconv.ParseInt(c.Arg.Value(), 10, 63)
+	if err != nil || c.Op == syntax.TContains {
+		return fmt.Errorf("%s: a height can only be compared with a whole number", c)
+	}
+	switch c.Op { // the other tokens are no operators
+	case syntax.TEq:
+		*s = Span{First: max(s.First, height), Last: min(s.Last, height)}
+	case syntax.TGt:
+		s.First = max(s.First, height+1)
+	case syntax.TGeq:
+		s.First = max(s.First, height)
+	case syntax.TLt:
+		s.Last = min(s.Last, height-1)
+	case syntax.TLeq:
+		s.Last = min(s.Last, height)
+	}
+	return nil
+}
+
+func (p plan) matches(events []abci.Event) bool {
+	for kind, conditions := range p.byType {
+		if !slices.ContainsFunc(events, func(event abci.Event) bool {
+			if !strings.HasPrefix(kind, event.Type) && kind != "" {
+				return false
+			}
+			values := map[string][]string{}
+			for _, attribute := range event.Attributes {
+				key := event.Type + "." + attribute.Key
+				values[key] = append(values[key], attribute.Value)
+			}
+			matches, _ := conditions.Matches(values)
+			return matches
+		}) {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,90 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/cometbft/cometbft/p2p"
+
+	"example.org/changeover/internal/wait"
+)
+
+// idlePause is the keeper's wait after a step that got nowhere.
+const idlePause = 200 * time.Millisecond
+
+// The keeper is the one goroutine that fills the archive in and tidies it. All that it has achieved
+// is in the stored extent, so after a restart it carries on where it was.
+type keeper struct {
+	*Archive
+	peers      *peers
+	disconnect func(p2p.Peer, any)
+
+	helpful      *peer // the last that had any of the packets asked for
+	aloneSince   time.Time
+	tidied       time.Time
+	lackingSince time.Time // when peers began to answer with none of the packets still missing
+}
+
+func (k *keeper) run(ctx context.Context) {
+	for ctx.Err() == nil {
+		advanced, err := k.step(ctx)
+		pause := idlePause
+		if err != nil && ctx.Err() == nil {
+			k.logger.Error("Cannot keep the archive; will try again", "err", err)
+			pause *= 10
+		} else if advanced {
+			continue
+		}
+		k.complain()
+		wait.Sleep(ctx, pause)
+	}
+}
+
+// complain says once a minute that there is nobody to ask.
+func (k *keeper) complain() {
+	if !errors.Is(k.Lack(), errNoSource) || k.aloneSince.IsZero() {
+		k.aloneSince = time.Now()
+	} else if time.Since(k.aloneSince) > time.Minute {
+		k.aloneSince = time.Now()
+		k.logger.Error("This node cannot become ready", "reason", errNoSource)
+	}
+}
+
+func (k *keeper) step(ctx context.Context) (advanced bool, err error) {
+	state, err := k.comet.states.Load()
+	if err != nil {
+		return false, err
+	}
+	// Read after the state, the extent is behind it only if the node has jumped.
+	switch extent := k.Extent(); {
+	case state.LastBlockHeight == 0 || state.LastBlockHeight < extent.Executed-1:
+		return false, nil // The node is fetching its state anew, so the ledger cannot be asked.
+	case state.LastBlockHeight > extent.Executed:
+		return k.anchor(ctx, extent, state)
+	case time.Since(k.tidied) >= k.config.TidyEvery:
+		k.tidied = time.Now()
+		return true, k.tidy(ctx, state)
+	case !extent.BlocksComplete:
+		return k.fillBlocks(ctx, extent, state)
+	case !extent.PacketsComplete && k.comet.blocks.LoadBlockMeta(extent.Executed) != nil:
+		return k.fillPackets(ctx, extent) // A snapshot's last results are proven by the block after it.
+	default:
+		return false, nil
+	}
+}
+
+// advance applies what was fetched for the given extent, unless the node has jumped meanwhile.
+func (k *keeper) advance(from Extent, edit func(*change)) error {
+	return k.store.apply(func(c *change) {
+		if c.extent.Lowest == from.Lowest {
+			edit(c)
+		}
+	})
+}
+
+func (k *keeper) dropLiar(liar *peer, lie error) {
+	k.logger.Error("Dropping a peer that served a false archive", "peer", liar.ID(), "err", lie)
+	k.peers.ban(liar)
+	k.disconnect(liar.Peer, lie)
+}

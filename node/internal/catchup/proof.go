@@ -1,0 +1,218 @@
+package catchup
+
+import (
+	"cmp"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/cometbft/cometbft/blocksync"
+	"github.com/cometbft/cometbft/light"
+	"github.com/cometbft/cometbft/p2p"
+	blocksyncproto "github.com/cometbft/cometbft/proto/tendermint/blocksync"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	sm "github.com/cometbft/cometbft/state"
+	cmttypes "github.com/cometbft/cometbft/types"
+)
+
+const (
+	// A block is costly, so peers that have delivered before are asked one at a time, and the others a few in each round.
+	probeInterval = 500 * time.Millisecond
+	untriedAtOnce = 2
+	probeLife     = 30 * time.Second
+	// askAhead is how long before a block is overdue the asking begins, so that the proof is there by then.
+	askAhead = time.Second
+
+	// A probe reaches so many blocks ahead. The nearest carries a commit that the node can always check, even at a handoff.
+	nearest, farthest = 3, math.MaxInt32
+	reachGrowth       = 8
+)
+
+// provenBy returns the height that a commit shows the chain to have reached. The node knows who signs the next two
+// blocks. Beyond those, a third of its set includes someone honest, who votes only once the block before is decided.
+func provenBy(state sm.State, commit *cmttypes.Commit) (int64, error) {
+	switch next := max(state.LastBlockHeight+1, state.InitialHeight); commit.Height {
+	case next:
+		return next, state.Validators.VerifyCommitLight(state.ChainID, commit.BlockID, next, commit)
+	case next + 1:
+		return next + 1, state.NextValidators.VerifyCommitLight(state.ChainID, commit.BlockID, next+1, commit)
+	default:
+		return commit.Height - 1, state.NextValidators.VerifyCommitLightTrusting(state.ChainID, commit, light.DefaultTrustLevel)
+	}
+}
+
+// Consider takes a commit from anywhere, and reports whether it proved anything.
+func (r *Reactor) Consider(commit *cmttypes.Commit) bool {
+	state, err := r.states.Load()
+	if err != nil || state.IsEmpty() || commit.ValidateBasic() != nil {
+		return false
+	}
+	height, err := provenBy(state, commit)
+	if err != nil {
+		return false
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if height > r.proven {
+		r.proven, r.proof = height, commit
+	}
+	if height > state.LastBlockHeight+1 {
+		r.askingSince = time.Now()
+	}
+	return true
+}
+
+// reconsider forgets a proof whose signers the node has since seen leave. Validators
+// who have handed over could otherwise hold a node that was behind in block sync for good.
+func (r *Reactor) reconsider() {
+	r.mu.Lock()
+	proof := r.proof
+	r.mu.Unlock()
+	state, err := r.states.Load()
+	if proof == nil || err != nil {
+		return
+	}
+	if _, err := provenBy(state, proof); err != nil {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if r.proof == proof {
+			r.proven, r.proof = 0, nil
+		}
+	}
+}
+
+// Recall takes a height that was proven before the node restarted itself. Without its commit, it counts only for a start.
+func (r *Reactor) Recall(proven int64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.proven = max(r.proven, min(proven, r.height()+wideGap))
+}
+
+// WantsProof reports whether it matters that a peer claims to be ahead, and nothing has shown that yet.
+func (v View) WantsProof() bool {
+	return !v.behind() && v.mayBeBehind() && slices.ContainsFunc(v.fresh(), v.isAhead)
+}
+
+// mayBeBehind is false of a node whose last block shows by its time that it is at the tip. Such a node asks for nothing.
+func (v View) mayBeBehind() bool {
+	return v.BlockSyncing || v.awaitsProof() || v.blockAge() > -askAhead
+}
+
+// isAhead reports whether a peer claims a block that would carry the commit of the node's next.
+func (v View) isAhead(peer Report) bool { return peer.Height >= v.Height+2 }
+
+// probe is the request for a block with which a peer can prove its claim, since each carries the commit of the one before.
+type probe struct {
+	sent      time.Time // or when the peer connected, so that a new identity goes to the back of the queue
+	open      int64     // the height asked for, until the answer comes
+	reach     int64
+	tried     bool
+	delivered bool // it has answered one with a true commit
+}
+
+// worthProbing reports whether a peer's proof could change what the node does.
+func (r *Reactor) worthProbing(v View, peer *peerState) bool {
+	claim := peer.report
+	switch {
+	case !v.isAhead(claim) || v.Now.Sub(claim.Asked) > reportLife, peer.open != 0 && v.Now.Sub(peer.sent) < probeLife:
+		return false
+	case v.BlockSyncing && !peer.delivered && (claim.Listed || !r.sync.listedServe):
+		return true
+	default:
+		news := v.Proven <= v.Height || claim.Height-2 > v.Proven
+		return news && (!v.behind() || claim.Height > v.Height+wideGap)
+	}
+}
+
+// askForProof goes round the peers that are ahead. One that never answers is in nobody's way, since none is waited for.
+func (r *Reactor) askForProof(v View) {
+	if !v.mayBeBehind() {
+		return
+	}
+	var queue []p2p.Peer
+	for peer, state := range r.peers {
+		if r.worthProbing(v, state) {
+			queue = append(queue, peer)
+		}
+	}
+	slices.SortFunc(queue, func(a, b p2p.Peer) int {
+		return cmp.Or(cmp.Compare(r.peers[a].rank(), r.peers[b].rank()), r.peers[a].sent.Compare(r.peers[b].sent))
+	})
+	untried := untriedAtOnce
+	for _, peer := range queue {
+		switch state := r.peers[peer]; {
+		case state.delivered && v.Now.Sub(r.lastProbe) >= probeInterval:
+			r.lastProbe = v.Now
+			state.send(v, peer)
+		case !state.delivered && untried > 0:
+			untried--
+			state.send(v, peer)
+		}
+	}
+}
+
+// rank puts first the listed peers that have not been asked yet. The rest take turns.
+func (p *peerState) rank() int {
+	if p.report.Listed && !p.tried {
+		return 0
+	}
+	return 1
+}
+
+func (p *peerState) send(v View, peer p2p.Peer) {
+	height := max(p.report.Base, min(p.report.Height, v.Height+p.reach))
+	if p.sent, p.tried = v.Now, true; peer.TrySend(p2p.Envelope{ChannelID: blocksync.BlocksyncChannel, Message: &blocksyncproto.BlockRequest{Height: height}}) {
+		p.open = height
+	}
+}
+
+// closeProbe reports whether an answer is to a probe.
+func (r *Reactor) closeProbe(peer p2p.Peer, height int64) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	state := r.peers[peer]
+	if state == nil || state.open == 0 || state.open != height {
+		return false
+	}
+	state.open = 0
+	return true
+}
+
+// judgeProbe blames nobody for a commit that cannot be checked: the validators may have changed by its height.
+func (r *Reactor) judgeProbe(peer p2p.Peer, height int64, last *cmtproto.Commit) {
+	commit, err := cmttypes.CommitFromProto(last)
+	proved := err == nil && commit.Height == height-1 && r.Consider(commit)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if state := r.peers[peer]; state != nil && proved {
+		state.delivered, state.reach = true, min(state.reach*reachGrowth, farthest)
+	} else if state != nil {
+		state.reach = nearest
+	}
+}
+
+var errTooManySignatures = errors.New("a block has more signatures than there can be validators")
+
+// FilterMsgBytes lets in the blocks that CometBFT does not know were asked for, within the bounds that it sets for its own.
+func (r *Reactor) FilterMsgBytes(channel byte, peer p2p.Peer, message []byte) error {
+	r.mu.Lock()
+	state := r.peers[peer]
+	expected := state != nil && (state.open != 0 || state.dismissed)
+	r.mu.Unlock()
+	if !expected {
+		return r.Reactor.FilterMsgBytes(channel, peer, message)
+	}
+	var counts blocksyncproto.SigCountMessage
+	if err := counts.Unmarshal(message); err != nil {
+		return err
+	}
+	if response := counts.BlockResponse; response != nil {
+		block, extended := response.Block, response.ExtCommit
+		if block != nil && block.LastCommit != nil && len(block.LastCommit.Signatures) > cmttypes.MaxVotesCount ||
+			extended != nil && len(extended.ExtendedSignatures) > cmttypes.MaxVotesCount {
+			return errTooManySignatures
+		}
+	}
+	return nil
+}

@@ -1,0 +1,80 @@
+package catchup
+
+import (
+	"testing"
+
+	dbm "github.com/cometbft/cometbft-db"
+	"github.com/cometbft/cometbft/crypto/tmhash"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	sm "github.com/cometbft/cometbft/state"
+	cmttypes "github.com/cometbft/cometbft/types"
+	"github.com/stretchr/testify/require"
+)
+
+type testSet struct {
+	*cmttypes.ValidatorSet
+	keys []cmttypes.PrivValidator
+}
+
+func newTestSet() (s testSet) {
+	s.ValidatorSet, s.keys = cmttypes.RandValidatorSet(4, 10)
+	return s
+}
+
+// commit is signed by the first few of the set.
+func (s testSet) commit(t *testing.T, height int64, signers int) *cmttypes.Commit {
+	hash := tmhash.Sum([]byte("block"))
+	commit := &cmttypes.Commit{Height: height, BlockID: cmttypes.BlockID{Hash: hash, PartSetHeader: cmttypes.PartSetHeader{Total: 1, Hash: hash}}}
+	for i, key := range s.keys {
+		signature := cmttypes.NewCommitSigAbsent()
+		if i < signers {
+			signature = cmttypes.MakeVoteNoError(t, key, "test", int32(i), height, 0, cmtproto.PrecommitType, commit.BlockID, now).CommitSig()
+		}
+		commit.Signatures = append(commit.Signatures, signature)
+	}
+	return commit
+}
+
+func TestWhatACommitProves(t *testing.T) {
+	old, incoming, strangers := newTestSet(), newTestSet(), newTestSet()
+	state := sm.State{ChainID: "test", InitialHeight: 1, LastBlockHeight: 100, Validators: old.ValidatorSet, NextValidators: incoming.ValidatorSet}
+	for name, test := range map[string]struct {
+		commit *cmttypes.Commit
+		proven int64
+	}{
+		"the handoff block":                     {old.commit(t, 101, 3), 101},
+		"the new set's first":                   {incoming.commit(t, 102, 3), 102},
+		"precommits gathered in a stall":        {old.commit(t, 101, 2), 0},
+		"such precommits, further on":           {incoming.commit(t, 500, 2), 499},
+		"a quarter of the power":                {incoming.commit(t, 500, 1), 0},
+		"the old set, after it has handed over": {old.commit(t, 500, 4), 0},
+		"invented keys":                         {strangers.commit(t, 500, 4), 0},
+	} {
+		proven, err := provenBy(state, test.commit)
+		if err != nil {
+			proven = 0
+		}
+		require.Equal(t, test.proven, proven, name)
+	}
+}
+
+func TestAProofLapsesWhenItsSignersHaveLeft(t *testing.T) {
+	old, incoming := newTestSet(), newTestSet()
+	states := sm.NewStore(dbm.NewMemDB(), sm.StoreOptions{})
+	moveTo := func(height int64, set testSet) {
+		require.NoError(t, states.Save(sm.State{
+			ChainID: "test", InitialHeight: 1, LastBlockHeight: height,
+			LastValidators: set.ValidatorSet, Validators: set.ValidatorSet, NextValidators: set.ValidatorSet,
+		}))
+	}
+	r := NewReactor(nil, nil, states, nil)
+	provenAt := func(height int64, set testSet) int64 {
+		moveTo(height, set)
+		r.reconsider()
+		return r.Complete(View{}).Proven
+	}
+	moveTo(100, old)
+	require.True(t, r.Consider(old.commit(t, 1e6, 2)))
+	require.EqualValues(t, 1e6-1, provenAt(150, old))
+	require.Zero(t, provenAt(200, incoming))
+}

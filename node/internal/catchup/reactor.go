@@ -1,0 +1,181 @@
+package catchup
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/cometbft/cometbft/blocksync"
+	"github.com/cometbft/cometbft/p2p"
+	blocksyncproto "github.com/cometbft/cometbft/proto/tendermint/blocksync"
+	sm "github.com/cometbft/cometbft/state"
+	cmttypes "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/internal/wait"
+)
+
+// round is how often the reactor asks for proofs and brings block sync up to date.
+const round = 100 * time.Millisecond
+
+// Reactor stands between CometBFT's block sync and the peers, and has no messages of its own. It goes on
+// asking peers for their heights after block sync has finished, has them prove those heights (proof.go), and
+// tells block sync only of those who have (blocksync.go). Stock nodes answer too.
+type Reactor struct {
+	*blocksync.Reactor
+
+	height func() int64
+	states sm.Store
+	listed func(p2p.ID) bool
+
+	mu          sync.Mutex
+	peers       map[p2p.Peer]*peerState
+	lastReport  time.Time
+	askingSince time.Time
+	proven      int64
+	proof       *cmttypes.Commit // of that height
+	lastProbe   time.Time        // of a peer that had delivered before
+	sync        syncState
+	answers     answers
+}
+
+type peerState struct {
+	report Report
+	// asked is when the question that is still open was sent.
+	asked time.Time
+	// unanswered counts the calls of Silent since the last report.
+	unanswered int
+
+	probe
+	admission
+}
+
+// NewReactor wraps a node's block sync reactor. height returns that of its last block, and
+// listed whether the operator has named a peer. Block sync makes no progress without [Reactor.Run].
+func NewReactor(inner *blocksync.Reactor, height func() int64, states sm.Store, listed func(p2p.ID) bool) *Reactor {
+	return &Reactor{Reactor: inner, height: height, states: states, listed: listed, peers: map[p2p.Peer]*peerState{}, answers: answers{}}
+}
+
+// Run lasts until ctx ends. view returns a view that is complete.
+func (r *Reactor) Run(ctx context.Context, view func() View) {
+	for rounds := 0; wait.Sleep(ctx, round); rounds++ {
+		v := view()
+		if v.behind() && rounds%int(time.Second/round) == 0 {
+			r.reconsider()
+		}
+		r.mu.Lock()
+		if v.behind() {
+			r.askingSince = v.Now
+		}
+		r.askForProof(v)
+		if v.BlockSyncing {
+			r.steerBlockSync(v)
+		}
+		r.mu.Unlock()
+	}
+}
+
+// InitPeer counts the connection as the first question, since a peer reports as soon as it is made.
+func (r *Reactor) InitPeer(peer p2p.Peer) p2p.Peer {
+	if info, ok := peer.NodeInfo().(p2p.DefaultNodeInfo); ok && info.HasChannel(blocksync.BlocksyncChannel) {
+		r.mu.Lock()
+		r.peers[peer] = &peerState{asked: time.Now(), probe: probe{sent: time.Now(), reach: farthest}}
+		r.mu.Unlock()
+	}
+	return r.Reactor.InitPeer(peer)
+}
+
+// RemovePeer forgets the peer's report.
+func (r *Reactor) RemovePeer(peer p2p.Peer, _ any) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if state := r.peers[peer]; state != nil {
+		r.dismiss(peer, state)
+	}
+	delete(r.peers, peer)
+}
+
+// Receive keeps heights and proofs from block sync, and passes on the rest.
+func (r *Reactor) Receive(e p2p.Envelope) {
+	switch message := e.Message.(type) {
+	case *blocksyncproto.StatusResponse:
+		if blocksync.ValidateMsg(message) == nil {
+			r.noteReport(e.Src, message)
+			return
+		}
+	case *blocksyncproto.BlockResponse:
+		height := message.GetBlock().GetHeader().Height
+		if r.closeProbe(e.Src, height) {
+			r.judgeProbe(e.Src, height, message.Block.LastCommit)
+			return
+		}
+		if !r.noteAnswer(e.Src, height) {
+			return
+		}
+	case *blocksyncproto.NoBlockResponse:
+		if r.closeProbe(e.Src, message.Height) {
+			return
+		}
+	}
+	r.Reactor.Receive(e)
+}
+
+func (r *Reactor) noteReport(peer p2p.Peer, status *blocksyncproto.StatusResponse) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	state := r.peers[peer]
+	if state == nil || state.asked.IsZero() {
+		return
+	}
+	state.report = Report{Peer: peer.ID(), Base: status.Base, Height: status.Height, Listed: r.listed(peer.ID()), Asked: state.asked}
+	if time.Since(r.lastReport) > reportLife { // the node was paused, cut off, or has just started
+		r.askingSince = time.Now()
+	}
+	if state.asked.After(r.lastReport) {
+		r.lastReport = state.asked
+	}
+	state.asked, state.unanswered = time.Time{}, 0
+}
+
+// Complete adds to a view what the node has from its peers.
+func (r *Reactor) Complete(v View) View {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	v.Proven, v.AskingSince, v.Peers = r.proven, r.askingSince, make([]Report, 0, len(r.peers))
+	for _, state := range r.peers {
+		if !state.report.Asked.IsZero() {
+			v.Peers = append(v.Peers, state.report)
+		}
+	}
+	return v
+}
+
+// Poll asks each peer for a report.
+func (r *Reactor) Poll() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for peer, state := range r.peers {
+		if state.asked.IsZero() {
+			state.asked = time.Now()
+		}
+		peer.TrySend(p2p.Envelope{ChannelID: blocksync.BlocksyncChannel, Message: &blocksyncproto.StatusRequest{}})
+	}
+}
+
+// Silent returns the peers that have sent nothing for so many seconds. It is to
+// be called once in each second in which the node was free to listen: silence is
+// counted in calls too, so that a node does not blame its own pause on its peers.
+func (r *Reactor) Silent(seconds int) (silent []p2p.Peer) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for peer, state := range r.peers {
+		state.unanswered++
+		switch {
+		case state.unanswered <= seconds:
+		case !peer.IsRunning():
+			delete(r.peers, peer) // it was refused after InitPeer, so RemovePeer will not come
+		case peer.Status().RecvMonitor.Idle > time.Duration(seconds)*time.Second:
+			silent = append(silent, peer)
+		}
+	}
+	return silent
+}

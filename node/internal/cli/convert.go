@@ -1,0 +1,145 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"regexp"
+	"syscall"
+	"time"
+
+	"github.com/cometbft/cometbft/libs/tempfile"
+	"github.com/cosmos/cosmos-sdk/server"
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+	"github.com/spf13/viper"
+
+	"example.org/changeover/internal/tree"
+	"example.org/changeover/internal/volume"
+	"example.org/changeover/node/internal/disk"
+	"example.org/changeover/store"
+)
+
+// ConvertStore returns the command convert-store. options reads those of the chunked store from app.toml.
+func ConvertStore(options func(*viper.Viper) (tree.Options, error)) *cobra.Command {
+	return &cobra.Command{
+		Use:   "convert-store",
+		Short: "Move a stopped node's state from stock IAVL to the chunked store",
+		Long: `Copies the latest height from stock IAVL into the chunked store, checks that its app hash is the
+same, and then changes app.toml. Older heights are not copied. The stock data is only read,
+so the command can be interrupted at any point, and run again.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			ctx, release := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM)
+			defer release()
+			serverCtx := server.GetServerContextFromCmd(cmd)
+			options, err := options(serverCtx.Viper)
+			if err != nil {
+				return err
+			}
+			return convertStore(ctx, serverCtx, options, cmd.OutOrStdout())
+		},
+	}
+}
+
+func convertStore(ctx context.Context, serverCtx *server.Context, options tree.Options, out io.Writer) (err error) {
+	data := disk.New(serverCtx.Config.DBDir(), func(error) {}) // the read that met the damage fails too
+	if !data.Has("application.db") {
+		return fmt.Errorf("%s has no state in stock IAVL: name the --home of a node that has, and is stopped", data.Path())
+	}
+	if err := data.Lock(); err != nil {
+		return fmt.Errorf("%w: stop it first", err)
+	}
+	defer data.Close()
+	db, err := data.AppDB(server.GetAppDBBackend(serverCtx.Viper))
+	if err != nil {
+		return err
+	}
+	stock, err := store.ReadStock(db)
+	if err != nil {
+		return fmt.Errorf("%s: %w: only a node that has run on stock IAVL has anything to convert", data.Path(), err)
+	}
+	chunked, err := store.Open(data.Path(disk.Chunked), options)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, chunked.Close()) }()
+
+	// They are the same if an earlier run ended just before it changed app.toml.
+	if !bytes.Equal(chunked.LastCommitID().Hash, stock.Hash) {
+		if err := checkRoomToConvert(stock, data.Path()); err != nil {
+			return err
+		}
+		if err := chunked.Convert(ctx, stock, reportLeaves(out, stock.Leaves())); err != nil {
+			return err
+		}
+	}
+	if err := useChunkedStore(filepath.Join(serverCtx.Config.RootDir, "config", "app.toml")); err != nil {
+		return err
+	}
+	fmt.Fprintf(out, "Height %d, app hash %X, is in %s, and app.toml says so.\nOnce the node has run on it, stop it and remove %s.\n",
+		stock.Version, stock.Hash, data.Path(disk.Chunked), data.Path("application.db"))
+	return nil
+}
+
+func checkRoomToConvert(stock *store.Stock, dir string) error {
+	need, err := stock.Bytes()
+	if err != nil {
+		return err
+	}
+	free, err := volume.Free(dir)
+	if err != nil {
+		return err
+	}
+	if free < need {
+		return fmt.Errorf("the converted state may take %s, and %s has %s free: make room, or empty the node and join", humanize.Bytes(uint64(need)), dir, humanize.Bytes(uint64(free)))
+	}
+	return nil
+}
+
+func reportLeaves(out io.Writer, total int64) func() {
+	var done int64
+	last := time.Now()
+	return func() {
+		if done++; done%1024 == 0 && time.Since(last) > 5*time.Second {
+			last = time.Now()
+			fmt.Fprintf(out, "%s of %s entries\n", humanize.Comma(done), humanize.Comma(total))
+		}
+	}
+}
+
+var (
+	ownSection   = regexp.MustCompile(`(?m)^\s*\[changeover\].*\n?`)
+	nextSection  = regexp.MustCompile(`(?m)^\s*\[`)
+	storeSetting = regexp.MustCompile(`(?m)^[ \t]*store[ \t]*=.*$`)
+)
+
+// useChunkedStore edits the file as text, to keep the operator's comments.
+func useChunkedStore(appToml string) error {
+	text, err := os.ReadFile(appToml)
+	if err != nil {
+		return err
+	}
+	return tempfile.WriteFileAtomic(appToml, []byte(withChunkedStore(string(text))), 0o600)
+}
+
+func withChunkedStore(text string) string {
+	const setting = `store = "chunked"`
+	header := ownSection.FindStringIndex(text)
+	if header == nil {
+		return text + "\n[changeover]\n" + setting + "\n"
+	}
+	before, section, after := text[:header[1]], text[header[1]:], ""
+	if next := nextSection.FindStringIndex(section); next != nil {
+		section, after = section[:next[0]], section[next[0]:]
+	}
+	if storeSetting.MatchString(section) {
+		return before + storeSetting.ReplaceAllString(section, setting) + after
+	}
+	return before + "\n" + setting + "\n" + section + after
+}

@@ -1,0 +1,236 @@
+// Package cli has the commands that a node adds to those of the SDK.
+package cli
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"syscall"
+	"time"
+
+	cmtconfig "github.com/cometbft/cometbft/config"
+	"github.com/cometbft/cometbft/crypto/tmhash"
+	"github.com/cometbft/cometbft/libs/tempfile"
+	"github.com/cometbft/cometbft/light"
+	"github.com/cometbft/cometbft/p2p"
+	"github.com/cosmos/cosmos-sdk/client"
+	"github.com/cosmos/cosmos-sdk/server"
+	servertypes "github.com/cosmos/cosmos-sdk/server/types"
+	genutiltypes "github.com/cosmos/cosmos-sdk/x/genutil/types"
+	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
+	"github.com/spf13/cobra"
+
+	"example.org/changeover/internal/wait"
+	"example.org/changeover/node/internal/anchor"
+	"example.org/changeover/node/internal/disk"
+	"example.org/changeover/node/internal/statesync/join"
+)
+
+const joinHelp = `Takes a node from an empty folder to ready, and goes on running it as start would.
+
+It trusts one thing: either the light client of the chain that a hub keeps, read from a node of
+the hub that you trust, or a height and its block's hash. The chain's RPC servers and peers need
+not be honest. Keys, a genesis file and settings that the home already has are kept, and the rest
+are made. It can be run again at any time, and goes on from where it was.`
+
+// joinFlags are those that join has besides start's.
+type joinFlags struct {
+	rpc, peers     []string
+	hub, hubClient string
+	trustHeight    int64
+	trustHash      string
+	wait           time.Duration
+}
+
+// Join returns the command join, which prepares a home and then calls start.
+func Join(defaultHome string, newApp servertypes.AppCreator, start func(*server.Context, client.Context) error) *cobra.Command {
+	var flags joinFlags
+	cmd := server.StartCmdWithOptions(newApp, defaultHome, server.StartCmdOptions{
+		StartCommandHandler: func(serverCtx *server.Context, clientCtx client.Context, _ servertypes.AppCreator, _ bool, _ server.StartCmdOptions) error {
+			ctx, release := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+			disk.SyncConfig(serverCtx.Config.RootDir)
+			err := flags.prepareHome(ctx, serverCtx)
+			if stopped := ctx.Err() != nil; stopped || err != nil {
+				if release(); stopped {
+					return nil
+				}
+				return err
+			}
+			defer release()
+			return start(serverCtx, clientCtx)
+		},
+	})
+	cmd.Use, cmd.Short, cmd.Long, cmd.Args = "join", "Take a new node from an empty folder to ready", joinHelp, cobra.NoArgs
+	cmd.Example = "join --chain-rpc https://rpc.example.org --hub-rpc http://localhost:36657 --hub-client 07-tendermint-7"
+	set := cmd.Flags()
+	set.StringSliceVar(&flags.rpc, "chain-rpc", nil, "the chain's RPC servers; by default, rpc_servers in config.toml")
+	set.StringSliceVar(&flags.peers, "peers", nil, "peers as id@host:port; by default those in config.toml, or else the RPC server and its peers")
+	set.StringVar(&flags.hub, "hub-rpc", "", "a node of the hub that you trust")
+	set.StringVar(&flags.hubClient, "hub-client", "", "the hub's light client of the chain")
+	set.Int64Var(&flags.trustHeight, "trust-height", 0, "a recent height of the chain")
+	set.StringVar(&flags.trustHash, "trust-hash", "", "the hash of the block at that height")
+	set.DurationVar(&flags.wait, "wait", 20*time.Second, "how long to keep asking the RPC servers before giving up; 0 is for ever")
+	return cmd
+}
+
+func (j joinFlags) check() error {
+	byHub, byHash := j.hub != "" || j.hubClient != "", j.trustHeight != 0 || j.trustHash != ""
+	switch hash, err := hex.DecodeString(j.trustHash); {
+	case byHub == byHash:
+		return errors.New("name one thing to trust: either --hub-rpc with --hub-client, or --trust-height with --trust-hash")
+	case byHub && (j.hub == "" || !clienttypes.IsValidClientID(j.hubClient)):
+		return errors.New("give both --hub-rpc, a node of the hub, and --hub-client, an id such as 07-tendermint-7")
+	case byHash && (j.trustHeight <= 0 || err != nil || len(hash) != tmhash.Size):
+		return errors.New("give both --trust-height, a recent height, and --trust-hash, the 64 hexadecimal digits of that block's hash")
+	}
+	for _, peer := range j.peers {
+		// A name that does not resolve just now is no mistake.
+		if _, err := p2p.NewNetAddressString(peer); err != nil && !errors.As(err, &p2p.ErrNetAddressLookup{}) {
+			return fmt.Errorf("--peers: %w: write each as id@host:port", err)
+		}
+	}
+	return nil
+}
+
+// prepareHome writes what start needs in order to join.
+func (j joinFlags) prepareHome(ctx context.Context, serverCtx *server.Context) error {
+	if err := j.check(); err != nil {
+		return err
+	}
+	config := serverCtx.Config
+	sync, network := config.StateSync, config.P2P
+	syncBefore, networkBefore := *sync, *network
+	if len(j.rpc) > 0 {
+		sync.RPCServers = j.rpc
+	}
+	if len(sync.RPCServers) == 0 {
+		return errors.New("name an RPC server of the chain with --chain-rpc")
+	} else if len(sync.RPCServers) == 1 {
+		sync.RPCServers = append(sync.RPCServers, sync.RPCServers[0]) // the light client wants a witness
+	}
+	network.PersistentPeers = cmp.Or(strings.Join(j.peers, ","), network.PersistentPeers)
+	if j.trustHeight > 0 {
+		sync.TrustHeight, sync.TrustHash = j.trustHeight, j.trustHash
+	}
+
+	began := time.Now()
+	for pause := time.Second; ; pause = min(2*pause, 5*time.Second) {
+		err := j.ask(ctx, config)
+		if err == nil {
+			break
+		}
+		if errors.Is(err, join.ErrUntrustworthy) {
+			return err
+		}
+		if j.wait > 0 && time.Since(began) > j.wait {
+			return fmt.Errorf("gave up after %s (--wait): %w", j.wait, err)
+		}
+		if serverCtx.Logger.Error("Cannot prepare to join, and will try again", "err", err); !wait.Sleep(ctx, pause) {
+			return ctx.Err()
+		}
+	}
+	sync.Enable = true
+	if err := config.ValidateBasic(); err != nil {
+		return err
+	}
+	if !reflect.DeepEqual(*sync, syncBefore) || *network != networkBefore {
+		path := filepath.Join(config.RootDir, cmtconfig.DefaultConfigDir, cmtconfig.DefaultConfigFileName)
+		cmtconfig.WriteConfigFile(path+".new", config)
+		text, err := os.ReadFile(path + ".new")
+		if err != nil {
+			return err
+		}
+		return errors.Join(tempfile.WriteFileAtomic(path, text, 0o600), os.Remove(path+".new"))
+	}
+	return nil
+}
+
+// ask gets from the network what the home lacks.
+func (j joinFlags) ask(ctx context.Context, config *cmtconfig.Config) error {
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	sync := config.StateSync
+	chainID, err := chainOfHome(config)
+	if err != nil {
+		return fmt.Errorf("%w: %w: remove the file, and it will be fetched", join.ErrUntrustworthy, err)
+	}
+	var fetched []byte
+	if chainID == "" {
+		if chainID, fetched, err = join.FetchGenesis(ctx, sync.RPCServers); err != nil {
+			return fmt.Errorf("the genesis file: %w: see that --chain-rpc is an RPC server of the chain", err)
+		}
+	}
+	if err := j.findTrust(ctx, config, chainID); err != nil {
+		return err
+	}
+	// Not before, or a mistaken --chain-rpc would leave another chain's file in the home.
+	if fetched != nil {
+		if err := tempfile.WriteFileAtomic(config.GenesisFile(), fetched, 0o600); err != nil {
+			return err
+		}
+	}
+	if config.P2P.PersistentPeers == "" && config.P2P.Seeds == "" {
+		peers, err := join.FindPeers(ctx, sync.RPCServers)
+		if err != nil {
+			return fmt.Errorf("finding peers: %w: name some with --peers", err)
+		}
+		config.P2P.PersistentPeers = strings.Join(peers, ",")
+	}
+	return nil
+}
+
+// findTrust never keeps a node that has followed the chain from starting. After a loss of
+// power the chain's RPC servers may be this node and others like it, each waiting for the rest.
+func (j joinFlags) findTrust(ctx context.Context, config *cmtconfig.Config, chainID string) error {
+	sync := config.StateSync
+	file := anchor.File{Config: config, ChainID: chainID}
+	own := file.Read()
+	followed := own.Height > 0
+	if followed && sync.TrustHeight == 0 { // config.toml has been replaced
+		sync.TrustHeight, sync.TrustHash = own.Height, own.Hash.String()
+	}
+	switch {
+	case followed && (j.hub == "" || file.IsFresh()):
+	case j.hub == "":
+		hash, _ := hex.DecodeString(j.trustHash) // checked with the flags
+		if err := join.CheckTrust(ctx, light.TrustOptions{Period: sync.TrustPeriod, Height: j.trustHeight, Hash: hash}, chainID, sync.RPCServers); err != nil {
+			return fmt.Errorf("%w: give --trust-height and --trust-hash of a recent block, and a --chain-rpc of the same chain", err)
+		}
+	default:
+		trust, err := join.TrustHub(ctx, j.hub, j.hubClient, chainID, sync.RPCServers)
+		if err == nil {
+			sync.TrustHeight, sync.TrustHash, sync.TrustPeriod = trust.Height, fmt.Sprintf("%X", trust.Hash), trust.Period
+		} else if !followed || errors.Is(err, join.ErrUntrustworthy) {
+			return fmt.Errorf("the hub's light client: %w: see that --hub-rpc is a node of the hub, and --hub-client its client of the chain at --chain-rpc", err)
+		}
+	}
+	return nil
+}
+
+// chainOfHome is the chain that the home's genesis file names. It is blank if there is no file, or
+// only the one that init leaves beside a new key, which has neither coins nor validators.
+func chainOfHome(config *cmtconfig.Config) (string, error) {
+	genesis, err := genutiltypes.AppGenesisFromFile(config.GenesisFile())
+	if errors.Is(err, fs.ErrNotExist) {
+		return "", nil
+	} else if err != nil {
+		return "", err
+	}
+	var state struct {
+		Bank *struct{ Balances []struct{} }
+	}
+	hasValidators := genesis.Consensus != nil && len(genesis.Consensus.Validators) > 0
+	if !hasValidators && json.Unmarshal(genesis.AppState, &state) == nil && state.Bank != nil && len(state.Bank.Balances) == 0 {
+		return "", nil
+	}
+	return genesis.ChainID, nil
+}

@@ -1,0 +1,23 @@
+package dial
+
+import (
+	"strings"
+
+	cmtconfig "github.com/cometbft/cometbft/config"
+	"github.com/cometbft/cometbft/p2p"
+
+	"example.org/changeover/internal/commas"
+)
+
+// Listed returns a test of whether the operator has named a peer in config.toml, as persistent, unconditional
+// or private. A connection proves its peer's id, so a stranger cannot pass for one of these.
+func Listed(config *cmtconfig.P2PConfig) func(p2p.ID) bool {
+	listed := map[p2p.ID]bool{}
+	for _, list := range []string{config.PersistentPeers, config.UnconditionalPeerIDs, config.PrivatePeerIDs} {
+		for _, peer := range commas.Split(list) {
+			id, _, _ := strings.Cut(strings.TrimPrefix(peer, "tcp://"), "@")
+			listed[p2p.ID(id)] = true
+		}
+	}
+	return func(id p2p.ID) bool { return listed[id] }
+}

@@ -1,0 +1,68 @@
+package disk
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"github.com/cometbft/cometbft/libs/tempfile"
+
+	"example.org/changeover/internal/volume"
+)
+
+// The chunked store is not set aside with the rest, since there may be no room for a second. Most of
+// it is usually sound, and it is mended where it lies. Until then this file says that it is not to be opened.
+const suspect = "chunked-is-suspect"
+
+// Damaged condemns the data, and has every chunk of the store verified before it is used again:
+// a disk that has spoilt one file has often spoilt others.
+func (d *Data) Damaged() error {
+	if d.Has(Chunked) {
+		if err := tempfile.WriteFileAtomic(d.Path(suspect), nil, 0o600); err != nil {
+			return err
+		}
+	}
+	return d.Condemn()
+}
+
+// StoreIsSuspect reports whether damage was found since the store was last verified.
+func (d *Data) StoreIsSuspect() bool { return d.Has(suspect) }
+
+// ClearStoreOfSuspicion is for when nothing unverified is left in it.
+func (d *Data) ClearStoreOfSuspicion() error {
+	return errors.Join(os.RemoveAll(d.Path(suspect)), Sync(d.dir))
+}
+
+// SetStoreAside makes way for a state that cannot be built on the old. The store must be closed.
+func (d *Data) SetStoreAside() error {
+	if d.Has(Chunked) {
+		if err := d.setAside(Chunked); err != nil {
+			return err
+		}
+	}
+	return d.ClearStoreOfSuspicion()
+}
+
+// Has reports whether the directory has an entry.
+func (d *Data) Has(entry string) bool {
+	_, err := os.Stat(d.Path(entry))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// RoomFor returns how large an entry could be: what it takes now, and what is free.
+func (d *Data) RoomFor(entry string) (int64, error) {
+	room, err := volume.Free(d.dir)
+	if err != nil {
+		return 0, err
+	}
+	files, _ := filepath.Glob(filepath.Join(d.Path(entry), "*"))
+	for _, file := range files {
+		var stat syscall.Stat_t
+		if syscall.Stat(file, &stat) == nil {
+			room += stat.Blocks * 512
+		}
+	}
+	return room, nil
+}

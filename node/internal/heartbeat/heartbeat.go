@@ -1,0 +1,84 @@
+// Package heartbeat tells the chain that a validator's node is ready. The chain
+// says when it wants to hear, and of which height; the node signs the app hash
+// that it computed for that height, which it cannot know without the state.
+package heartbeat
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cometbft/cometbft/crypto"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+
+	"example.org/changeover/x/changeover/types"
+)
+
+const dutyQuery = "/changeover.v1.Query/Duty"
+
+// Validator is a consensus key and the node that it runs on.
+type Validator struct {
+	ChainID string
+	Address crypto.Address
+	// Key signs the heartbeats. It is the consensus key, unless Delegate is set.
+	Key crypto.PrivKey
+	// Delegate returns the consensus key's leave for Key to sign, or nil if there is none yet.
+	Delegate func(crypto.PubKey) (*types.Delegation, error)
+	// Query asks the node's own application.
+	Query func(context.Context, *abci.RequestQuery) (*abci.ResponseQuery, error)
+	// AppHash returns what the node computed by executing a height, or nil if it did not.
+	AppHash func(height int64) []byte
+	// Submit puts a transaction in the node's mempool.
+	Submit func(tx []byte) error
+}
+
+// Duty returns what the chain wants of the validator, as of the node's last block.
+func (v Validator) Duty(ctx context.Context) (types.QueryDutyResponse, error) {
+	var duty types.QueryDutyResponse
+	request, err := (&types.QueryDutyRequest{Address: v.Address.String()}).Marshal()
+	if err != nil {
+		return duty, err
+	}
+	response, err := v.Query(ctx, &abci.RequestQuery{Path: dutyQuery, Data: request})
+	if err != nil {
+		return duty, err
+	}
+	if response.IsErr() {
+		return duty, fmt.Errorf("query %s: %s", dutyQuery, response.Log)
+	}
+	err = duty.Unmarshal(response.Value)
+	return duty, err
+}
+
+// Answer sends a heartbeat if one is due, and if the node executed the height that it must name.
+func (v Validator) Answer(duty types.QueryDutyResponse) error {
+	if duty.HeartbeatHeight == 0 {
+		return nil
+	}
+	appHash := v.AppHash(duty.HeartbeatHeight)
+	if appHash == nil {
+		return nil
+	}
+	heartbeat := &types.MsgHeartbeat{
+		Validator: sdk.AccAddress(v.Address).String(), PlanId: duty.PlanId, Height: duty.HeartbeatHeight, AppHash: appHash,
+	}
+	if v.Delegate != nil {
+		var err error
+		if heartbeat.Delegation, err = v.Delegate(v.Key.PubKey()); heartbeat.Delegation == nil {
+			return err
+		}
+	}
+	if err := heartbeat.Sign(v.Key, v.ChainID); err != nil {
+		return err
+	}
+	tx, err := types.HeartbeatTx(heartbeat)
+	if err != nil {
+		return err
+	}
+	// One stays due until it is in a block, so the last may still be in the mempool.
+	if err := v.Submit(tx); !errors.Is(err, types.ErrEarlyHeartbeat) {
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,131 @@
+package history
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
+
+	dbm "github.com/cometbft/cometbft-db"
+	"github.com/cometbft/cometbft/libs/log"
+	sm "github.com/cometbft/cometbft/state"
+	cmtstore "github.com/cometbft/cometbft/store"
+
+	"example.org/changeover/node/internal/disk"
+)
+
+// Shelf is the databases that a node had before it fetched a newer state. Each such time
+// has a folder, which is named for a height that none of its blocks is above.
+type Shelf struct {
+	keep Retention
+	log  log.Logger
+
+	mu      sync.RWMutex
+	folders []*folder
+}
+
+type folder struct {
+	path   string
+	height int64
+	dbs    []dbm.DB
+	blocks *cmtstore.BlockStore // nil if it is damaged: the files are kept all the same
+	states sm.Store
+}
+
+// Entries are those of the data directory that may hold what is to be kept.
+func (r Retention) Entries() []string {
+	if r.Versions.Long() {
+		return []string{disk.Blocks, disk.Results, disk.Application, disk.Chunked}
+	}
+	return []string{disk.Blocks, disk.Results}
+}
+
+// Open shelves what the node has set aside, and opens the shelf. height is no lower than any that the node has had.
+func Open(data *disk.Data, backend dbm.BackendType, keep Retention, height int64, logger log.Logger) (*Shelf, error) {
+	if err := data.Shelve(strconv.FormatInt(height, 10), keep.Entries()); err != nil {
+		return nil, err
+	}
+	names, err := os.ReadDir(data.Path(disk.History))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	s := &Shelf{keep: keep, log: logger}
+	for _, name := range names {
+		f := &folder{path: data.Path(disk.History, name.Name())}
+		if f.height, err = strconv.ParseInt(name.Name(), 10, 64); err != nil {
+			continue // the operator's own
+		}
+		if err := f.open(backend); err != nil {
+			logger.Error("Keeping former data that cannot all be served", "folder", f.path, "err", err)
+		}
+		s.folders = append(s.folders, f)
+	}
+	return s, nil
+}
+
+func (f *folder) open(backend dbm.BackendType) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil { // it is how CometBFT's stores report a failed read
+			err = fmt.Errorf("%v", cause)
+		}
+	}()
+	blockDB, err := f.openDB(disk.Blocks, backend)
+	if err != nil {
+		return err
+	}
+	f.blocks = cmtstore.NewBlockStore(blockDB)
+	f.height = max(f.height, f.blocks.Height())
+	stateDB, err := f.openDB(disk.Results, backend)
+	if err != nil {
+		stateDB = dbm.NewMemDB() // the blocks are served without their results
+	}
+	f.states = sm.NewStore(stateDB, sm.StoreOptions{})
+	return err
+}
+
+func (f *folder) openDB(entry string, backend dbm.BackendType) (dbm.DB, error) {
+	db, err := disk.OpenShelved(filepath.Join(f.path, entry), backend)
+	if err == nil {
+		f.dbs = append(f.dbs, db)
+	}
+	return db, err
+}
+
+func (f *folder) close() {
+	for _, db := range f.dbs {
+		_ = db.Close() // nothing was written
+	}
+}
+
+// Close closes the databases.
+func (s *Shelf) Close() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, f := range s.folders {
+		f.close()
+	}
+	s.folders = nil
+}
+
+// Prune deletes the folders that hold nothing that is still to be kept. live is what the node's own block store has.
+func (s *Shelf) Prune(live Span, first int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.folders = slices.DeleteFunc(s.folders, func(f *folder) bool {
+		empty := f.blocks != nil && f.blocks.Height() == 0
+		replayed := live.Base <= first && live.Height >= f.height && live.Height > 0
+		wanted := s.keep.Blocks.covers(f.height, live.Height) || s.keep.Versions.Long() && s.keep.Versions.covers(f.height, live.Height)
+		if wanted && !empty && !replayed {
+			return false
+		}
+		f.close()
+		if err := os.RemoveAll(f.path); err != nil {
+			s.log.Error("Cannot delete former data", "folder", f.path, "err", err)
+		}
+		return true
+	})
+}

@@ -1,0 +1,187 @@
+package lastblock
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	cmtconfig "github.com/cometbft/cometbft/config"
+	"github.com/cometbft/cometbft/consensus"
+	"github.com/cometbft/cometbft/crypto"
+	"github.com/cometbft/cometbft/crypto/ed25519"
+	"github.com/cometbft/cometbft/libs/log"
+	cmtnode "github.com/cometbft/cometbft/node"
+	"github.com/cometbft/cometbft/p2p"
+	consensusproto "github.com/cometbft/cometbft/proto/tendermint/consensus"
+	"github.com/cometbft/cometbft/proxy"
+	cmttypes "github.com/cometbft/cometbft/types"
+	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/testport"
+	"example.org/changeover/node/internal/dial"
+	"example.org/changeover/x/changeover/types"
+)
+
+const patience = time.Minute
+
+// swap is an application that replaces the whole set, so that lastHeight is the first set's last.
+type swap struct {
+	abci.BaseApplication
+	updates []abci.ValidatorUpdate
+}
+
+func (s swap) FinalizeBlock(_ context.Context, block *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
+	if block.Height == lastHeight-1 {
+		return &abci.ResponseFinalizeBlock{ValidatorUpdates: s.updates}, nil
+	}
+	return &abci.ResponseFinalizeBlock{}, nil
+}
+
+// member is a real CometBFT node.
+type member struct {
+	*cmtnode.Node
+	key     ed25519.PrivKey
+	address string
+	stock   bool // it runs none of our code
+	remote  bool // its receipts are signed by a delegate
+	mute    bool // it signs no votes
+}
+
+// network is two old validators, the sentry that is their only other peer, and the one new validator behind that.
+type network struct {
+	*testing.T
+	old          [2]*member
+	sentry, next *member
+	genesis      *cmttypes.GenesisDoc
+	app          swap
+}
+
+func newMember(t *testing.T) *member {
+	return &member{key: ed25519.GenPrivKey(), address: testport.Reserve(t)}
+}
+
+func newNetwork(t *testing.T) *network {
+	t.Parallel()
+	n := &network{T: t, old: [2]*member{newMember(t), newMember(t)}, sentry: newMember(t), next: newMember(t)}
+	n.genesis = &cmttypes.GenesisDoc{ChainID: "chain", GenesisTime: time.Now()}
+	n.app.updates = []abci.ValidatorUpdate{abci.Ed25519ValidatorUpdate(n.next.key.PubKey().Bytes(), 1)}
+	for _, old := range n.old {
+		n.genesis.Validators = append(n.genesis.Validators, cmttypes.GenesisValidator{PubKey: old.key.PubKey(), Power: 1})
+		n.app.updates = append(n.app.updates, abci.Ed25519ValidatorUpdate(old.key.PubKey().Bytes(), 0))
+	}
+	require.NoError(t, n.genesis.ValidateAndComplete())
+	return n
+}
+
+func (n *network) start(m *member, peers ...*member) {
+	config := cmtconfig.TestConfig().SetRoot(n.TempDir())
+	cmtconfig.EnsureRoot(config.RootDir)
+	config.RPC.ListenAddress, config.RPC.GRPCListenAddress, config.P2P.ListenAddress, config.P2P.PexReactor = "", "", m.address, false
+	config.Consensus.SkipTimeoutCommit, config.Consensus.TimeoutCommit, config.Consensus.TimeoutPropose = false, 50*time.Millisecond, time.Second
+	voter := cmttypes.NewMockPVWithParams(m.key, m.mute, m.mute)
+	var err error
+	m.Node, err = cmtnode.NewNode(config, voter, &p2p.NodeKey{PrivKey: m.key}, proxy.NewLocalClientCreator(n.app),
+		func() (*cmttypes.GenesisDoc, error) { return n.genesis, nil }, cmtconfig.DefaultDBProvider,
+		cmtnode.DefaultMetricsProvider(config.Instrumentation), log.NewNopLogger())
+	require.NoError(n, err)
+	if !m.stock {
+		env, err := m.ConfigureRPC()
+		require.NoError(n, err)
+		held := NewReactor(m.ConsensusReactor(), env.ConsensusState.(*consensus.State), m.BlockStore(), m.signer())
+		cmtnode.CustomReactors(map[string]p2p.Reactor{"CONSENSUS": held})(m.Node)
+	}
+	require.NoError(n, m.Start())
+	n.Cleanup(func() { _ = m.Stop() })
+	var addresses []string
+	for _, peer := range peers {
+		addresses = append(addresses, p2p.IDAddressString(p2p.PubKeyToID(peer.key.PubKey()), peer.address))
+	}
+	go dial.Keep(n.Context(), m.Switch(), strings.Join(addresses, ","))
+}
+
+func (m *member) signer() Signer {
+	if !m.remote {
+		return Signer{Address: m.key.PubKey().Address(), Key: m.key}
+	}
+	return Signer{Address: m.key.PubKey().Address(), Key: ed25519.GenPrivKey(), Delegate: func(to crypto.PubKey, decided int64) (d *types.Delegation, err error) {
+		d = &types.Delegation{Key: to.Bytes(), Height: decided, Time: time.Now().UTC()}
+		d.Signature, err = m.key.Sign(cmttypes.ProposalSignBytes("chain", d.Proposal()))
+		return d, err
+	}}
+}
+
+// reachLastBlock runs all but the new validator.
+func (n *network) reachLastBlock() {
+	n.start(n.sentry)
+	n.start(n.old[0], n.sentry)
+	n.start(n.old[1], n.sentry, n.old[0])
+	n.await(lastHeight-1, n.old[0], n.old[1], n.sentry)
+}
+
+func (n *network) await(height int64, members ...*member) {
+	n.Helper()
+	for _, m := range members {
+		require.Eventually(n, func() bool { return m.BlockStore().Height() >= height }, patience, 10*time.Millisecond)
+	}
+}
+
+func (n *network) requireHeld(wait time.Duration, members ...*member) {
+	n.Helper()
+	time.Sleep(wait)
+	for _, m := range members {
+		require.EqualValues(n, lastHeight-1, m.BlockStore().Height())
+	}
+}
+
+func TestOnlyANextValidatorsReceiptEndsTheHold(t *testing.T) {
+	for name, remote := range map[string]bool{"its own key": false, "a remote signer": true} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t)
+			n.next.remote, n.next.mute = remote, true
+			n.reachLastBlock()
+
+			stranger := newMember(t)
+			n.start(stranger, n.sentry)
+			n.await(lastHeight-1, stranger)
+			connection := stranger.Switch().Peers().List()[0]
+			connection.Send(p2p.Envelope{ChannelID: consensus.StateChannel, Message: &consensusproto.NewRoundStep{Height: 1 << 40, Step: 1}})
+			n.requireHeld(2*receiptTime, n.old[0], n.old[1], n.sentry)
+
+			forged := &Receipt{Height: lastHeight, Validator: n.next.key.PubKey().Address()}
+			forged.Signature, _ = stranger.key.Sign(forged.signBytes("chain"))
+			connection.Send(p2p.Envelope{ChannelID: Channel, Message: forged})
+			require.Eventually(t, func() bool { return !connection.IsRunning() }, patience, 10*time.Millisecond, "a forger is dropped")
+			n.requireHeld(time.Second, n.old[0], n.old[1], n.sentry)
+
+			n.start(n.next, n.sentry)
+			n.await(lastHeight, n.old[0], n.old[1], n.sentry, stranger)
+		})
+	}
+}
+
+func TestBehindAStockNodeAVoteAtTheNextHeightEndsTheHold(t *testing.T) {
+	n := newNetwork(t)
+	n.sentry.stock = true
+	n.reachLastBlock()
+	n.await(lastHeight, n.sentry)
+	n.requireHeld(2*receiptTime, n.old[0], n.old[1])
+	n.start(n.next, n.sentry)
+	n.await(lastHeight+5, n.old[0], n.old[1])
+}
+
+func TestANodeThatComesLateToTheLastBlockAmongStockPeersGetsPastIt(t *testing.T) {
+	n := newNetwork(t)
+	n.sentry.stock = true
+	n.reachLastBlock()
+	n.start(n.next, n.sentry)
+	n.await(lastHeight+3, n.sentry)
+
+	late := newMember(t)
+	n.start(late)
+	late.Switch().Reactor("CONSENSUS").(*Reactor).SwitchToConsensus(late.Switch().Reactor("CONSENSUS").(*Reactor).consensus.GetState(), true)
+	require.NoError(t, late.Switch().Reactor("BLOCKSYNC").Stop()) // so that it catches up by votes, as after a pause
+	go dial.Keep(t.Context(), n.sentry.Switch(), p2p.IDAddressString(p2p.PubKeyToID(late.key.PubKey()), late.address))
+	n.await(lastHeight+3, late)
+}

@@ -1,0 +1,104 @@
+package recovery
+
+import (
+	"fmt"
+
+	dbm "github.com/cometbft/cometbft-db"
+	cmtconfig "github.com/cometbft/cometbft/config"
+	sm "github.com/cometbft/cometbft/state"
+	"github.com/cometbft/cometbft/store"
+
+	"example.org/changeover/node/internal/disk"
+)
+
+// CheckData locks the data, and sets aside what is damaged. It comes before any database is opened.
+func (r *Recovery) CheckData(appBackend string) error {
+	if err := r.data.Lock(); err != nil {
+		return err
+	}
+	levelDB := r.config.DBBackend == string(dbm.GoLevelDBBackend) && appBackend == string(dbm.GoLevelDBBackend)
+	if !levelDB {
+		r.log.Error("Only goleveldb is checked for damage, and this node uses another database")
+	}
+	findings, err := r.data.Repair(levelDB)
+	for _, finding := range findings {
+		r.log.Error("The node's data is damaged", "where", finding.Entry, "why", finding.Err, "remedy", finding.Remedy)
+	}
+	return err
+}
+
+// OnDamage is called by whichever goroutine met damaged data. It never returns,
+// so that nothing is signed or answered on the strength of a failed read.
+func (r *Recovery) OnDamage(err error) {
+	r.log.Error("The node's data is damaged", "why", err, "remedy", disk.Remedy(err))
+	if disk.Remedy(err) == disk.RemedyRefetch {
+		if err := r.data.Damaged(); err != nil {
+			r.log.Error("Cannot mark the data as damaged", "err", err)
+		}
+	}
+	r.Restart("damaged data")
+	select {}
+}
+
+// Refetch starts the node again as one that has yet to join.
+func (r *Recovery) Refetch(reason string) {
+	if err := r.data.Condemn(); err != nil {
+		r.log.Error("Cannot mark the data to be set aside", "err", err)
+	}
+	r.Restart(reason)
+}
+
+// CometStores opens CometBFT's own stores. The node gets the same databases later.
+func (r *Recovery) CometStores() (sm.Store, *store.BlockStore, error) {
+	stateDB, err := r.data.CometDB(&cmtconfig.DBContext{ID: "state", Config: r.config})
+	if err != nil {
+		return nil, nil, err
+	}
+	blockDB, err := r.data.CometDB(&cmtconfig.DBContext{ID: "blockstore", Config: r.config})
+	if err != nil {
+		return nil, nil, err
+	}
+	options := sm.StoreOptions{DiscardABCIResponses: r.config.Storage.DiscardABCIResponses}
+	return sm.NewStore(stateDB, options), store.NewBlockStore(blockDB), nil
+}
+
+// Reconcile makes sure that CometBFT can start from what is on the disk.
+func (r *Recovery) Reconcile(firstHeight, appHeight int64) error {
+	states, blocks, err := r.CometStores()
+	if err != nil {
+		return err
+	}
+	state, err := states.Load()
+	if err != nil {
+		return err
+	}
+	found := heights{
+		first: firstHeight, app: appHeight, state: state.LastBlockHeight,
+		base: blocks.Base(), blocks: blocks.Height(),
+	}
+	if !found.consistent() {
+		r.OnDamage(fmt.Errorf("the databases are from different moments: %+v", found))
+	}
+	if found.blocks > 0 {
+		return nil
+	}
+	// CometBFT forgets this on its first start, and panics on the next if it has stored no block by then.
+	return states.SetOfflineStateSyncHeight(found.state)
+}
+
+// heights is how far each of a node's databases has come.
+type heights struct {
+	first        int64 // the chain's first block
+	app, state   int64
+	base, blocks int64 // the block store's lowest and highest
+}
+
+// consistent reports whether a crash could have left these heights. A block is
+// stored, then the application commits it, and then CometBFT saves its state.
+func (h heights) consistent() bool {
+	after := func(height int64) int64 { return max(height+1, h.first) }
+	if h.blocks == 0 {
+		return h.app == h.state
+	}
+	return (h.blocks == h.state || h.blocks == after(h.state)) && h.app <= h.blocks && after(h.app) >= h.base
+}

@@ -1,0 +1,58 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"syscall"
+	"time"
+
+	"example.org/changeover/internal/volume"
+	"example.org/changeover/internal/wait"
+)
+
+// leastRoom is a few full blocks' worth. With less, a write is about to fail.
+const leastRoom = 16 << 20
+
+// ErrDiskFull begins the last words of a node that has run out of room.
+var ErrDiskFull = errors.New("the disk is full")
+
+func (r *Recovery) diskFull(sign string) error {
+	return fmt.Errorf("%w (%s): make room for %s, and start the node again", ErrDiskFull, sign, r.data.Path())
+}
+
+// CheckDiskSpace fails if the disk is as good as full. One that cannot be measured gets the benefit of the doubt.
+func (r *Recovery) CheckDiskSpace() error {
+	if free, err := volume.Free(r.data.Path()); err == nil && free < leastRoom {
+		return r.diskFull(fmt.Sprintf("%d MB are free, and the node needs %d", free>>20, leastRoom>>20))
+	}
+	return nil
+}
+
+// WatchDiskSpace ends the process when the disk fills, whatever the node is doing.
+func (r *Recovery) WatchDiskSpace(ctx context.Context) {
+	for wait.Sleep(ctx, time.Second) {
+		if err := r.CheckDiskSpace(); err != nil {
+			r.quit(err)
+		}
+	}
+}
+
+// ConsensusStopped ends the process if the disk will not take a write: a quota may have been met, which free space
+// does not show. After other failures, such as the halt for an upgrade, the node stays up as a stock one does.
+func (r *Recovery) ConsensusStopped() {
+	if err := tryWriting(r.data.Path()); errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		r.quit(r.diskFull(err.Error()))
+	}
+}
+
+func tryWriting(dir string) error {
+	file, err := os.CreateTemp(dir, "room")
+	if err != nil {
+		return err
+	}
+	_ = os.Remove(file.Name()) // its space is taken until it is closed
+	_, err = file.Write(make([]byte, leastRoom))
+	return errors.Join(err, file.Sync(), file.Close())
+}

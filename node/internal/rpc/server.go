@@ -1,0 +1,147 @@
+// Package rpc listens where CometBFT's RPC would, and serves CometBFT's own handlers.
+//
+// CometBFT's server starts only once a node has state, and its routes are fixed. This one answers
+// from the start of the process, and is given other routes when the node has joined. CometBFT's limits on connections
+// and subscribers go to whoever comes first; here they are shared among the clients' addresses, as are memory and time.
+package rpc
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	cmtconfig "github.com/cometbft/cometbft/config"
+	cmtlog "github.com/cometbft/cometbft/libs/log"
+	rpccore "github.com/cometbft/cometbft/rpc/core"
+	rpcserver "github.com/cometbft/cometbft/rpc/jsonrpc/server"
+	cmttypes "github.com/cometbft/cometbft/types"
+	"github.com/rs/cors"
+
+	"example.org/changeover/internal/commas"
+	"example.org/changeover/node/internal/fair"
+)
+
+const (
+	// LongestHold is the longest that an answer is held back. It is as long as wallets wait for a block.
+	LongestHold = time.Minute
+	// minReplyTime replaces CometBFT's 10 s, in which a busy node cannot encode the results of the block that ends a stall.
+	minReplyTime = LongestHold + time.Minute
+)
+
+// Routes are what a Server answers.
+type Routes struct {
+	// Stock are served by CometBFT's handlers.
+	Stock rpccore.RoutesMap
+	// Shortcuts are offered each JSON-RPC request first.
+	Shortcuts []Shortcut
+	// Events feeds the websocket. Without it there is none.
+	Events *cmttypes.EventBus
+}
+
+// Server serves routes that can be replaced while it listens.
+type Server struct {
+	config *cmtconfig.RPCConfig
+	log    cmtlog.Logger
+
+	handler   atomic.Pointer[http.Handler]
+	shares    *shares
+	inProcess *pipes
+	listeners []net.Listener
+	closed    atomic.Bool
+	closing   sync.Once
+}
+
+// NewServer returns a server that is not listening yet.
+func NewServer(config *cmtconfig.RPCConfig, routes Routes, logger cmtlog.Logger) *Server {
+	s := &Server{config: config, log: logger.With("module", "rpc-server"), shares: newShares(config), inProcess: newPipes()}
+	s.Serve(routes)
+	return s
+}
+
+// Listen takes the addresses that config.toml names.
+func (s *Server) Listen() error {
+	server := &http.Server{
+		Handler:        s,
+		ReadTimeout:    rpcserver.DefaultConfig().ReadTimeout,
+		WriteTimeout:   max(minReplyTime, s.config.TimeoutBroadcastTxCommit+time.Second),
+		MaxHeaderBytes: s.config.MaxHeaderBytes,
+		ConnContext:    fair.WithConn,
+	}
+	s.listeners = []net.Listener{s.inProcess}
+	go func() { _ = (&http.Server{Handler: s, BaseContext: markInProcess}).Serve(s.inProcess) }() // it ends with the listener
+
+	for _, address := range commas.Split(s.config.ListenAddress) {
+		listener, err := rpcserver.Listen(address, 0)
+		if err != nil {
+			s.Close()
+			return err
+		}
+		listener = fair.Listen(listener, s.config.MaxOpenConnections)
+		s.listeners = append(s.listeners, listener)
+		go func() {
+			if s.config.IsTLSEnabled() {
+				err = server.ServeTLS(listener, s.config.CertFile(), s.config.KeyFile())
+			} else {
+				err = server.Serve(listener)
+			}
+			if !s.closed.Load() {
+				s.log.Error("The RPC server has stopped", "address", address, "err", err)
+			}
+		}()
+	}
+	return nil
+}
+
+// Serve replaces the routes.
+func (s *Server) Serve(routes Routes) {
+	limits := rpcserver.DefaultConfig()
+	limits.MaxRequestBatchSize, limits.MaxBodyBytes = s.config.MaxRequestBatchSize, s.config.MaxBodyBytes
+	mux := http.NewServeMux()
+	rpcserver.RegisterRPCFuncs(mux, routes.Stock, s.log)
+	if routes.Events != nil {
+		mux.HandleFunc(websocketPath, s.websockets(routes))
+	}
+	var handler http.Handler = dispatcher{routes.Shortcuts, limits, rpcserver.PreChecksHandler(mux, limits)}
+	if s.config.IsCorsEnabled() {
+		handler = cors.New(cors.Options{
+			AllowedOrigins: s.config.CORSAllowedOrigins,
+			AllowedMethods: s.config.CORSAllowedMethods,
+			AllowedHeaders: s.config.CORSAllowedHeaders,
+		}).Handler(handler)
+	}
+	handler = rpcserver.RecoverAndLogHandler(handler, s.log)
+	s.handler.Store(&handler)
+}
+
+func (s *Server) websockets(routes Routes) http.HandlerFunc {
+	sockets := rpcserver.NewWebsocketManager(routes.Stock,
+		rpcserver.ReadLimit(s.config.MaxBodyBytes),
+		rpcserver.WriteChanCapacity(s.config.WebSocketWriteBufferSize),
+		rpcserver.OnDisconnect(func(remote string) {
+			_ = routes.Events.UnsubscribeAll(context.Background(), remote) // fails if it never subscribed
+		}))
+	sockets.SetLogger(s.log.With("protocol", "websocket"))
+	return sockets.WebsocketHandler
+}
+
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if s.closed.Load() {
+		w.Header().Set("Connection", "close")
+		http.Error(w, "the node is stopping", http.StatusServiceUnavailable)
+		return
+	}
+	s.shares.serve(w, r, s.config.MaxBodyBytes, *s.handler.Load())
+}
+
+// Close takes no more requests. It may be called again.
+func (s *Server) Close() {
+	s.closing.Do(func() {
+		s.closed.Store(true)
+		for _, listener := range s.listeners {
+			_ = listener.Close()
+		}
+	})
+}

@@ -1,0 +1,195 @@
+package rpc
+
+import (
+	"context"
+	"net/http"
+	"runtime"
+	"slices"
+	"strings"
+	"time"
+
+	cmtconfig "github.com/cometbft/cometbft/config"
+	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
+
+	"example.org/changeover/node/internal/fair"
+)
+
+const (
+	websocketPath = "/websocket"
+
+	// largeBytes is the size from which a request or an answer is counted against bufferedBytes.
+	largeBytes = 256 << 10
+	// bufferedBytes bounds the large requests that are coming in, and the large answers that are waiting to be read.
+	bufferedBytes = 256 << 20
+	// hurriedRead is how long a client has to read an answer for which there is no room.
+	hurriedRead = 5 * time.Second
+	// longestTurn keeps a call that is stuck from holding up the others.
+	longestTurn = 2 * time.Second
+	// fewCalls is the longest batch of light calls that needs no turn.
+	fewCalls = 4
+)
+
+// lightMethods cost about as much to answer as to ask. Those who watch a node's health use them.
+var lightMethods = []string{"health", "status", "abci_info", "changeover_node", "num_unconfirmed_txs"}
+
+// shares are what clients compete for, besides connections.
+type shares struct {
+	websockets *fair.Room
+	buffers    *fair.Room
+	// Turns leave consensus half of the cores: Go shares them equally among goroutines, however many clients start.
+	// Calls to the application have their own, since they also wait for it to finish a block.
+	reads, queries *fair.Turns
+}
+
+func newShares(config *cmtconfig.RPCConfig) *shares {
+	return &shares{
+		websockets: fair.NewRoom(int64(max(1, config.MaxSubscriptionClients))),
+		buffers:    fair.NewRoom(max(bufferedBytes, config.MaxBodyBytes)),
+		reads:      fair.NewTurns(max(1, runtime.GOMAXPROCS(0)/2), longestTurn),
+		queries:    fair.NewTurns(max(2, runtime.GOMAXPROCS(0)/2), longestTurn),
+	}
+}
+
+// serve holds a request to its client's share. Calls from within the process are not held to any.
+func (s *shares) serve(w http.ResponseWriter, r *http.Request, maxBodyBytes int64, next http.Handler) {
+	conn := fair.ConnOf(r.Context())
+	if conn == nil {
+		next.ServeHTTP(w, r)
+		return
+	}
+	defer conn.AwaitClient()
+	v := &visit{ResponseWriter: w, shares: s, conn: conn, endTurn: func() {}}
+	defer v.end()
+
+	size := r.ContentLength
+	if size < 0 || size > maxBodyBytes {
+		size = maxBodyBytes
+	}
+	switch {
+	case r.URL.Path == websocketPath && v.take(s.websockets, 1):
+		conn.Serve()
+		next.ServeHTTP(w, r)
+	case r.URL.Path == websocketPath, size >= largeBytes && !v.take(s.buffers, size):
+		w.Header().Set("Connection", "close")
+		http.Error(w, "the node is busy, and this address has its share of it", http.StatusTooManyRequests)
+	default:
+		v.awaitClient()
+		next.ServeHTTP(v, r.WithContext(context.WithValue(r.Context(), visitKey{}, v)))
+	}
+}
+
+// A visit is one request from the network, and what it holds.
+type visit struct {
+	http.ResponseWriter
+	shares  *shares
+	conn    *fair.Conn
+	seats   []*fair.Seat
+	endTurn func()
+}
+
+type visitKey struct{}
+
+// visitOf returns nil for a call from within the process, or over a websocket.
+func visitOf(request context.Context) *visit {
+	v, _ := request.Value(visitKey{}).(*visit)
+	return v
+}
+
+func (v *visit) take(room *fair.Room, size int64) bool {
+	seat := room.Take(v.conn.Client(), size, v.hangUp)
+	if seat != nil {
+		v.seats = append(v.seats, seat)
+	}
+	return seat != nil
+}
+
+// awaitClient is for while the request is still coming in, and while the answer is going out.
+func (v *visit) awaitClient() {
+	for _, seat := range append(v.seats, v.conn.Seat) {
+		seat.AwaitClient()
+	}
+}
+
+// work is for a request that has all come in. It returns once the work may begin, or false if the client has gone.
+func (v *visit) work(ctx context.Context, on cost) bool {
+	if v == nil {
+		return true
+	}
+	for _, seat := range append(v.seats, v.conn.Seat) {
+		seat.Serve()
+	}
+	if v.endTurn(); on == light {
+		return true
+	}
+	turns := v.shares.reads
+	if on == query {
+		turns = v.shares.queries
+	}
+	end, err := turns.Await(ctx, v.conn.Client())
+	if err == nil {
+		v.endTurn = end
+	}
+	return err == nil
+}
+
+// Write ends the turn, since an answer is whole before any of it is sent.
+func (v *visit) Write(answer []byte) (int, error) {
+	v.endTurn()
+	v.awaitClient()
+	if len(answer) < largeBytes {
+		return v.ResponseWriter.Write(answer)
+	}
+	if seat := v.shares.buffers.Take(v.conn.Client(), int64(len(answer)), v.hangUp); seat != nil {
+		seat.AwaitClient()
+		defer seat.Leave()
+	} else {
+		defer time.AfterFunc(hurriedRead, v.hangUp).Stop()
+	}
+	return v.ResponseWriter.Write(answer)
+}
+
+func (v *visit) hangUp() { _ = v.conn.Close() }
+
+func (v *visit) end() {
+	v.endTurn()
+	for _, seat := range v.seats {
+		seat.Leave()
+	}
+}
+
+// EndTurn lets other clients' calls run, while this one waits for something other than a core.
+func EndTurn(request context.Context) {
+	if v := visitOf(request); v != nil {
+		v.endTurn()
+	}
+}
+
+// A cost says which turns a call waits for.
+type cost int
+
+const (
+	light cost = iota // none
+	read
+	query
+)
+
+// costOf counts broadcasts as light: they mostly wait, and the mempool takes them one by one.
+func costOf(method string) cost {
+	switch {
+	case slices.Contains(lightMethods, method), isBroadcast(method):
+		return light
+	case method == "abci_query", method == "check_tx":
+		return query
+	default:
+		return read
+	}
+}
+
+func isBroadcast(method string) bool { return strings.HasPrefix(method, "broadcast_tx_") }
+
+// goesWhole is true of a batch of broadcasts, and of a few light calls.
+func goesWhole(batch []rpctypes.RPCRequest) bool {
+	return !slices.ContainsFunc(batch, func(call rpctypes.RPCRequest) bool {
+		return costOf(call.Method) != light || len(batch) > fewCalls && !isBroadcast(call.Method)
+	})
+}

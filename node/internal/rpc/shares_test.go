@@ -1,0 +1,157 @@
+package rpc
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"net"
+	"net/http"
+	"runtime"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	cmtconfig "github.com/cometbft/cometbft/config"
+	cmtlog "github.com/cometbft/cometbft/libs/log"
+	rpccore "github.com/cometbft/cometbft/rpc/core"
+	rpcserver "github.com/cometbft/cometbft/rpc/jsonrpc/server"
+	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
+	cmttypes "github.com/cometbft/cometbft/types"
+	"github.com/gorilla/websocket"
+	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/node/internal/fair"
+)
+
+const wallet, stranger = "127.0.0.1", "127.0.0.2"
+
+// A site is a server with room for ten connections and four websockets.
+type site struct {
+	t       *testing.T
+	server  *Server
+	address string
+}
+
+func newSite(t *testing.T, costly func() string) site {
+	probe, err := net.Listen("tcp", stranger+":0")
+	if err != nil {
+		t.Skip("this system's loopback has only one address")
+	}
+	require.NoError(t, probe.Close())
+	route := func(answer func() string) *rpcserver.RPCFunc {
+		return rpcserver.NewRPCFunc(func(*rpctypes.Context) (*string, error) { return new(answer()), nil }, "")
+	}
+	config := cmtconfig.DefaultRPCConfig()
+	config.ListenAddress, config.MaxOpenConnections, config.MaxSubscriptionClients = "tcp://127.0.0.1:0", 10, 4
+	if costly != nil {
+		config.MaxOpenConnections = 0
+	}
+	events := cmttypes.NewEventBus()
+	require.NoError(t, events.Start())
+	routes := Routes{Stock: rpccore.RoutesMap{"health": route(func() string { return "well" }), "block": route(costly)}, Events: events}
+	server := NewServer(config, routes, cmtlog.NewNopLogger())
+	require.NoError(t, server.Listen())
+	t.Cleanup(server.Close)
+	return site{t, server, server.listeners[1].Addr().String()}
+}
+
+func (s site) dialer(from string) func(context.Context, string, string) (net.Conn, error) {
+	return (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(from)}}).DialContext
+}
+
+// say sends some text, and leaves the connection open.
+func (s site) say(from, text string) net.Conn {
+	conn, err := s.dialer(from)(s.t.Context(), "tcp", s.address)
+	require.NoError(s.t, err)
+	s.t.Cleanup(func() { _ = conn.Close() })
+	_, _ = io.WriteString(conn, text) // the server may have hung up
+	return conn
+}
+
+func (s site) call(from, method string) string {
+	client := http.Client{Timeout: 8 * time.Second, Transport: &http.Transport{DialContext: s.dialer(from), DisableKeepAlives: true}}
+	response, err := client.Post("http://"+s.address, "", strings.NewReader(`{"jsonrpc":"2.0","id":1,"method":"`+method+`"}`))
+	if err != nil {
+		return err.Error()
+	}
+	defer response.Body.Close()
+	answer, _ := io.ReadAll(response.Body)
+	return string(answer)
+}
+
+func TestRequestsThatNeverEndKeepNobodyOut(t *testing.T) {
+	s := newSite(t, nil)
+	for range 30 {
+		s.say(stranger, "POST / HTTP/1.1\r\nHost: node\r\nContent-Length: 100\r\n\r\n{")
+	}
+	require.Contains(t, s.call(wallet, "health"), "well")
+}
+
+func TestWebsocketsAreSharedAmongAddresses(t *testing.T) {
+	s := newSite(t, nil)
+	open := func(from string) (opened int) {
+		for range 6 {
+			socket, response, err := (&websocket.Dialer{NetDialContext: s.dialer(from)}).Dial("ws://"+s.address+websocketPath, nil)
+			require.NotNil(t, response, err)
+			_ = response.Body.Close()
+			if err == nil {
+				opened++
+				t.Cleanup(func() { _ = socket.Close() })
+			}
+		}
+		return opened
+	}
+	require.Equal(t, 4, open(stranger))
+	require.Equal(t, 2, open(wallet))
+}
+
+func TestACrowdOfCostlyCallsRunsAFewAtATimeAndAnotherClientGoesFirst(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	const crowd = 400
+	var begun atomic.Int64
+	s := newSite(t, func() string {
+		begun.Add(1)
+		time.Sleep(20 * time.Millisecond)
+		return "a block"
+	})
+	for range crowd {
+		s.say(stranger, "GET /block HTTP/1.1\r\nHost: node\r\n\r\n")
+	}
+	require.Contains(t, s.call(wallet, "block"), "a block")
+	require.Less(t, begun.Load(), int64(crowd/2))
+}
+
+func TestAnswersThatNobodyReadsAreDroppedToMakeRoom(t *testing.T) {
+	const answerBytes = 16 << 20
+	s := newSite(t, func() string { return strings.Repeat("x", answerBytes) })
+	s.server.shares.buffers = fair.NewRoom(5 * answerBytes / 2)
+	var unread []net.Conn
+	for range 2 {
+		conn := s.say(stranger, "GET /block HTTP/1.1\r\nHost: node\r\nConnection: close\r\n\r\n")
+		_, err := conn.Read(make([]byte, 1)) // so the answer is on its way
+		require.NoError(t, err)
+		unread = append(unread, conn)
+	}
+	require.Greater(t, len(s.call(wallet, "block")), answerBytes)
+	first, _ := io.Copy(io.Discard, unread[0])
+	second, _ := io.Copy(io.Discard, unread[1])
+	require.Less(t, min(first, second), int64(answerBytes))
+}
+
+func TestABatchIsAnsweredOnlyAsFastAsItIsRead(t *testing.T) {
+	const size = 10
+	var begun atomic.Int64
+	s := newSite(t, func() string {
+		begun.Add(1)
+		return strings.Repeat("x", 8<<20) // more than a socket holds
+	})
+	batch := "[" + strings.Repeat(`{"jsonrpc":"2.0","id":1,"method":"block"},`, size-1) + `{"jsonrpc":"2.0","method":"block"}]`
+	response, err := http.Post("http://"+s.address, "", strings.NewReader(batch))
+	require.NoError(t, err)
+	defer response.Body.Close()
+	require.Less(t, begun.Load(), int64(size/2))
+	var answers []rpctypes.RPCResponse
+	require.NoError(t, json.NewDecoder(response.Body).Decode(&answers))
+	require.Len(t, answers, size-1, "the last asked for no answer")
+}

@@ -1,0 +1,91 @@
+package signer
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/cometbft/cometbft/crypto"
+)
+
+// A statement is a set of things that a validator says of itself in a roll call.
+type statement uint8
+
+const (
+	// asking: show me the last thing that my key signed.
+	asking statement = 1 << iota
+	// present: I am a validator at this height, and it is not decided.
+	present
+	// forgot: I was signing until about this height, and have lost track of what.
+	forgot
+	// missing: I am in doubt, and a neighbour who may know better is not here.
+	missing
+)
+
+// A call is a validator's signed statement. It replaces any with an earlier time.
+type call struct {
+	Key    key       `json:"key"`
+	Height int64     `json:"height"`
+	Says   statement `json:"says"`
+	Time   int64     `json:"time"` // in nanoseconds since 1970
+	// Heard is the time of the latest question that the validator had heard. It shows that the call came after that, whatever its own clock says.
+	Heard     int64    `json:"heard,omitempty"`
+	Warrant   *warrant `json:"warrant,omitempty"` // names the key that signed, if that is not Key
+	Signature []byte   `json:"signature"`
+
+	from address // Key's
+}
+
+// signBytes can't be taken for a vote's or a proposal's, which begin with their length and then a field's tag.
+func (c call) signBytes(chainID string) []byte {
+	return fmt.Appendf(nil, "changeover roll call\nchain %q\nkey %X\nheight %d\nsays %d\ntime %d\nheard %d\n",
+		chainID, c.Key, c.Height, c.Says, c.Time, c.Heard)
+}
+
+func (c call) verify(chainID string) error {
+	signer, err := c.Key.decode()
+	if err == nil && c.Warrant != nil {
+		signer, err = c.Warrant.holder(chainID, signer)
+	}
+	if err != nil {
+		return err
+	}
+	if !signer.VerifySignature(c.signBytes(chainID), c.Signature) {
+		return errors.New("wrong signature")
+	}
+	return nil
+}
+
+// A voice makes one validator's calls.
+type voice struct {
+	chainID string
+	self    key
+	pub     crypto.PubKey
+	key     crypto.PrivKey // the consensus key, or one that needs a warrant
+	warrant *warrant
+
+	last   call
+	lastAt int // a tick
+}
+
+// mute is true of a remote signer until it has given a warrant.
+func (v *voice) mute() bool {
+	return v.key == nil || v.warrant == nil && !v.key.PubKey().Equals(v.pub)
+}
+
+// say returns a call if there is something new to say, or if it is time to say it again.
+func (v *voice) say(says statement, now view, heard int64, tick int) (call, bool) {
+	unchanged := says == v.last.Says && (says == 0 || now.Height == v.last.Height && tick < v.lastAt+renewTicks)
+	if unchanged || v.mute() {
+		return call{}, false
+	}
+	c := call{
+		Key: v.self, Height: now.Height, Says: says, Time: max(now.Now.UnixNano(), v.last.Time+1), Heard: heard,
+		Warrant: v.warrant, from: addressOf(v.pub),
+	}
+	var err error
+	if c.Signature, err = v.key.Sign(c.signBytes(v.chainID)); err != nil {
+		return call{}, false
+	}
+	v.last, v.lastAt = c, tick
+	return c, true
+}

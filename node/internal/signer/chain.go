@@ -1,0 +1,132 @@
+package signer
+
+import (
+	"iter"
+	"time"
+
+	"github.com/cometbft/cometbft/consensus"
+	cstypes "github.com/cometbft/cometbft/consensus/types"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/store"
+	"github.com/cometbft/cometbft/types"
+)
+
+// commitsToRecall is how far back a node reads its commits when it starts, or
+// when it has synced faster than the guard ticks.
+const commitsToRecall = 256
+
+// chain is the guard's window on its own node.
+type chain struct {
+	consensus *consensus.State
+	syncing   func() bool
+	blocks    *store.BlockStore
+	started   time.Time
+
+	recalled int64 // the last height whose commit went into the ledger
+}
+
+func (c *chain) view() view {
+	following := !c.syncing()
+	state := c.consensus.GetState()
+	height := max(state.LastBlockHeight+1, state.InitialHeight)
+	return view{
+		Now: time.Now(), Started: c.started, Height: height,
+		Validators: state.Validators.Validators, Next: state.NextValidators.Validators,
+		Voted:     c.votersAt(height),
+		Following: following,
+		// A block's time is that of the votes for its parent, so it can't be
+		// later than our start unless the block was made after it.
+		Moved: state.LastBlockTime.After(c.started),
+	}
+}
+
+// votersAt lists those who have voted at a height since this process started.
+func (c *chain) votersAt(height int64) map[address]bool {
+	voters := map[address]bool{}
+	for vote := range votesOf(c.consensus.GetRoundState()) {
+		if vote.Height == height && vote.Timestamp.After(c.started) {
+			voters[address(vote.ValidatorAddress)] = true
+		}
+	}
+	return voters
+}
+
+// signatures collects what the node has seen signed since the last call, and
+// what was signed just above the heights at which stragglers stand: they may be
+// validators that left the set before this node started.
+func (c *chain) signatures(stragglers []int64) func(*ledger) {
+	var commits []*types.Commit
+	tip := c.blocks.Height()
+	// The last tip is read again, because its commit gains the late votes with the next block.
+	for h := max(c.recalled, tip-commitsToRecall, 1); h <= tip && tip > c.recalled; h++ {
+		commits = append(commits, c.commit(h))
+	}
+	c.recalled = tip
+	for _, h := range stragglers {
+		if h > 0 && h < tip-commitsToRecall {
+			commits = append(commits, c.commit(h+1))
+		}
+	}
+	round := c.consensus.GetRoundState()
+	return func(l *ledger) {
+		for _, commit := range commits {
+			l.noteCommit(commit)
+		}
+		noteRound(l, round)
+	}
+}
+
+// commit reaches pruned heights too, on a node whose archive stands behind its block store.
+func (c *chain) commit(height int64) *types.Commit {
+	if commit := c.blocks.LoadBlockCommit(height); commit != nil {
+		return commit
+	}
+	return c.blocks.LoadSeenCommit(height)
+}
+
+// votesOf yields the votes that consensus holds, for the last height and this one.
+func votesOf(state *cstypes.RoundState) iter.Seq[*types.Vote] {
+	sets := []*types.VoteSet{state.LastCommit}
+	// A validator's last vote is in the latest round that it reached, and
+	// consensus keeps votes for up to one round ahead of its own.
+	const roundsToRecall = 8
+	for round := max(0, state.Round-roundsToRecall); round <= state.Round+1; round++ {
+		sets = append(sets, state.Votes.Prevotes(round), state.Votes.Precommits(round))
+	}
+	return func(yield func(*types.Vote) bool) {
+		for _, set := range sets {
+			for i := range int32(set.Size()) {
+				if vote := set.GetByIndex(i); vote != nil && !yield(vote) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func noteRound(l *ledger, state *cstypes.RoundState) {
+	for vote := range votesOf(state) {
+		l.noteVote(vote.ToProto())
+	}
+	if state.Proposal != nil && state.Validators.Proposer != nil {
+		l.note(state.Validators.Proposer.Address, proposalProof(l.chainID, state.Proposal.ToProto()))
+	}
+}
+
+// cast gives consensus a vote of its own, unless the height has been decided meanwhile.
+func (c *chain) cast(signed *cmtproto.Vote) error {
+	state := c.consensus.GetState()
+	if signed.Height <= state.LastBlockHeight {
+		return nil
+	}
+	signed.ValidatorIndex, _ = state.Validators.GetByAddress(signed.ValidatorAddress)
+	if !state.ConsensusParams.ABCI.VoteExtensionsEnabled(signed.Height) {
+		signed.ExtensionSignature = nil
+	}
+	vote, err := types.VoteFromProto(signed)
+	if err != nil {
+		return err
+	}
+	_, err = c.consensus.AddVote(vote, "")
+	return err
+}

@@ -1,0 +1,83 @@
+package signer
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/cometbft/cometbft/crypto"
+)
+
+// listen takes in what the peers' bulletins hold that is signed and new. It returns the peers who sent a forgery.
+func (j *judge) listen(v view, heard map[string]bulletin) map[string]error {
+	liars := map[string]error{}
+	seated := map[address]bool{}
+	for _, validator := range slices.Concat(v.Validators, v.Next) {
+		seated[address(validator.Address)] = true
+	}
+	// The ledger also has those that have left the set, and may not know it.
+	known := func(a address) bool { return a != j.address && (seated[a] || j.witness.ledger.has(a)) }
+	j.roll.hear(j.voice.chainID, heard, known, v.Now, j.age, liars)
+
+	wanted := map[key]crypto.PubKey{j.voice.self: j.voice.pub}
+	for _, c := range j.roll.who(asking, time.Time{}, j.age) {
+		wanted[c.Key], _ = c.Key.decode() // it verified
+	}
+	j.witness.hear(heard, wanted, j.age, liars)
+	return liars
+}
+
+// tell completes a bulletin for each peer. A peer that has just spoken for the first time gets
+// the whole roll, the others what is new in it, and one that has yet to speak nothing of it.
+func (j *judge) tell(own bulletin, heard map[string]bulletin) map[string]bulletin {
+	news, whole := j.digest(own, newsTicks), j.digest(own, callTicks)
+	maps.DeleteFunc(j.met, func(peer string, _ int) bool { _, connected := heard[peer]; return !connected })
+	told := make(map[string]bulletin, len(heard))
+	for peer, theirs := range heard {
+		if theirs.spoken() && j.met[peer] == 0 {
+			j.met[peer] = j.age
+		}
+		switch {
+		case !theirs.spoken():
+			told[peer] = j.answer(own, "")
+		case j.age < j.met[peer]+newsTicks:
+			told[peer] = j.answer(whole, theirs.Asks)
+		default:
+			told[peer] = j.answer(news, theirs.Asks)
+		}
+	}
+	return told
+}
+
+func (b bulletin) spoken() bool { return b.Following || b.Asks != "" }
+
+// digest adds the calls of the last so many ticks, and for those that ask, the answers.
+func (j *judge) digest(b bulletin, ticks int) bulletin {
+	for _, from := range slices.Sorted(maps.Keys(j.roll)) {
+		e := j.roll[from]
+		recent := j.age < e.heardAt+ticks
+		if recent && len(b.Calls) < maxListed {
+			b.Calls = append(b.Calls, e.call)
+		}
+		last, seen := j.witness.proven[from]
+		const roomForAnAnswer = 1
+		if seen && e.Says&asking != 0 && !e.lapsed(j.age) && (recent || j.age < last.since+ticks) && len(b.Sightings) < maxListed-roomForAnAnswer {
+			b.Sightings = append(b.Sightings, sighting{e.Key, last.proof})
+		}
+	}
+	return b
+}
+
+// answer meets a peer's own question. That is unsigned, so it is not passed on.
+func (j *judge) answer(b bulletin, asked key) bulletin {
+	pub, err := asked.decode()
+	if err != nil {
+		b.Unguarded = 0 // it changes with every block, and only one who asks has a use for it
+		return b
+	}
+	b.Answers = asked
+	if last := j.witness.latest(pub, j.age); last.At != (Position{}) {
+		b.Sightings = append(slices.Clip(b.Sightings), sighting{asked, last.proof})
+	}
+	return b
+}

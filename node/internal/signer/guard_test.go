@@ -1,0 +1,164 @@
+package signer_test
+
+import (
+	"bytes"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cometbft/cometbft/consensus"
+	"github.com/cometbft/cometbft/libs/log"
+	"github.com/cometbft/cometbft/privval"
+	cmttypes "github.com/cometbft/cometbft/types"
+	"github.com/stretchr/testify/require"
+)
+
+func TestAFreshChainStartsAndResumesAfterEveryNodeHasStopped(t *testing.T) {
+	n := newNetwork(t, true, 1, 1, 1, 1)
+	n.keepsakes = true
+	start(n.nodes...)
+	n.nodes[0].advance(5)
+	stop(n.nodes...)
+
+	start(n.nodes[:3]...) // so each of them is needed
+	n.nodes[0].advance(5)
+	require.Empty(t, n.doubleSigns())
+}
+
+func TestASoleValidatorNeedsNobody(t *testing.T) {
+	only := newNetwork(t, true, 1).nodes[0]
+	start(only)
+	only.advance(3)
+	stop(only)
+	start(only)
+	only.advance(3)
+	require.Empty(t, only.doubleSigns())
+}
+
+func TestARemoteSignerIsGuardedToo(t *testing.T) {
+	only := newNetwork(t, true, 1).nodes[0]
+	for range 2 {
+		socket := filepath.Join(t.TempDir(), "s")
+		only.remote = "unix://" + socket
+		dialer := privval.NewSignerDialerEndpoint(log.NewNopLogger(), privval.DialUnixFn(socket), privval.SignerDialerEndpointConnRetries(10_000))
+		server := privval.NewSignerServer(dialer, chainID, cmttypes.NewMockPVWithParams(only.key, false, false))
+		require.NoError(t, server.Start())
+		start(only)
+		only.advance(3)
+		stop(only)
+		require.NoError(t, server.Stop())
+	}
+}
+
+// rollBackEveryValidator leaves only the last node, which has no power, up to date.
+func rollBackEveryValidator(n *network) (validators []*node) {
+	validators, witness := n.nodes[:len(n.nodes)-1], n.nodes[len(n.nodes)-1]
+	start(n.nodes...)
+	witness.advance(3)
+	stop(validators...)
+	var restores []func()
+	for _, v := range validators {
+		restores = append(restores, v.backUp())
+	}
+	start(validators...)
+	witness.advance(10)
+	stop(validators...)
+	for _, restore := range restores {
+		restore()
+	}
+	return validators
+}
+
+func TestWithoutTheGuardRestoredValidatorsSignTwice(t *testing.T) {
+	n := newNetwork(t, false, 1, 1, 0)
+	start(rollBackEveryValidator(n)...)
+	require.Eventually(t, func() bool { return len(n.doubleSigns()) > 0 }, deadline, poll)
+}
+
+func TestRestoredValidatorsCatchUpAndStallRatherThanSignTwice(t *testing.T) {
+	n := newNetwork(t, true, 1, 1, 0)
+	validators := rollBackEveryValidator(n)
+	start(validators...)
+	for _, v := range validators {
+		require.Eventually(t, func() bool {
+			return strings.Contains(fmt.Sprint(v.guard.Doubt()), "a third or more") || len(n.doubleSigns()) > 0 ||
+				strings.Contains(fmt.Sprint(v.guard.Doubt()), "this key signed at") && v.height() == n.nodes[2].height()
+		}, deadline, poll)
+	}
+	require.Never(t, func() bool { return len(n.doubleSigns()) > 0 }, 3*time.Second, poll)
+}
+
+func TestRestoredValidatorsWithNobodyToAskAreStoppedByTheirKeepsakes(t *testing.T) {
+	n := newNetwork(t, true, 1, 1, 0)
+	n.keepsakes = true
+	validators := rollBackEveryValidator(n)
+	stop(n.nodes[2])
+	start(validators...)
+	for _, v := range validators {
+		require.Eventually(t, func() bool { return strings.Contains(fmt.Sprint(v.guard.Doubt()), "this key signed at") }, deadline, poll)
+	}
+	require.Empty(t, n.doubleSigns())
+}
+
+// The chain stalls, and the only other node that saw the last vote of the one to be wiped stops for good.
+func TestAVoteThatOnlyTheKeepsakeKnowsIsCastAgainAndNotSignedAgain(t *testing.T) {
+	n := newNetwork(t, true, 3, 3, 2, 2)
+	n.keepsakes = true
+	start(n.nodes...)
+	wiped, witness := n.nodes[2], n.nodes[3]
+	wiped.advance(5)
+	stop(n.nodes[:2]...)
+	require.Eventually(t, func() bool { return witness.holdsLastVoteOf(wiped) }, deadline, poll)
+	stop(wiped, witness)
+	wiped.wipe()
+
+	start(n.nodes[:3]...)
+	n.nodes[0].advance(5)
+	require.Empty(t, n.doubleSigns())
+}
+
+func TestAWipedValidatorRejoinsAMovingChain(t *testing.T) {
+	n := newNetwork(t, true, 1, 1, 1, 1)
+	start(n.nodes...)
+	wiped := n.nodes[3]
+	wiped.advance(5)
+	stop(wiped)
+	wiped.wipe()
+	start(wiped)
+	require.Eventually(t, func() bool { return wiped.guard.Doubt() == nil }, deadline, poll)
+
+	stop(n.nodes[0]) // so the wiped one is needed
+	wiped.advance(5)
+	require.Empty(t, n.doubleSigns())
+}
+
+// Two of four stop, so the chain stalls with the other two having prevoted. One of those is then wiped.
+func TestAValidatorWipedDuringAStallHelpsToEndIt(t *testing.T) {
+	n := newNetwork(t, true, 1, 1, 1, 1)
+	start(n.nodes...)
+	witness, wiped := n.nodes[0], n.nodes[1]
+	witness.advance(5)
+	stop(n.nodes[2:]...)
+	require.Eventually(t, func() bool { return witness.holdsLastVoteOf(wiped) }, deadline, poll)
+	stop(wiped)
+	wiped.wipe()
+
+	start(wiped, n.nodes[2])
+	witness.advance(5)
+	require.Empty(t, n.doubleSigns())
+}
+
+func (n *node) holdsLastVoteOf(other *node) bool {
+	env, err := n.comet.ConfigureRPC()
+	require.NoError(n.t, err)
+	state := env.ConsensusState.(*consensus.State).GetRoundState()
+	last := privval.LoadFilePV(other.config().PrivValidatorKeyFile(), other.config().PrivValidatorStateFile()).LastSignState
+	for _, votes := range []*cmttypes.VoteSet{state.Votes.Prevotes(last.Round), state.Votes.Precommits(last.Round)} {
+		if vote := votes.GetByAddress(other.key.PubKey().Address()); vote != nil && bytes.Equal(vote.Signature, last.Signature) {
+			return true
+		}
+	}
+	return false
+}

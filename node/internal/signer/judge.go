@@ -1,0 +1,330 @@
+package signer
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cometbft/cometbft/crypto"
+	"github.com/cometbft/cometbft/types"
+)
+
+// Patience is counted in ticks, not read from a clock, so that a process that
+// is paused or starved doesn't use it up without having listened.
+const (
+	// settleTicks lets a question and its answer cross the network.
+	settleTicks = 10
+	// graceTicks lets a neighbour connect and answer. It is dialled about once a second.
+	graceTicks = 50
+	// A node that has forgotten waits this many times as long, so that
+	// neighbours who are merely restarting can come back with what they saw.
+	forgottenPatience = 3
+	// A node that has no roll call to go by waits this long for a neighbour that is away.
+	unguardedTicks = 150
+	// A validator whose last signature is more than this many heights old had
+	// stopped signing before the undecided height came.
+	recentHeights = 2
+)
+
+// A view is what the node's own consensus sees.
+type view struct {
+	Now, Started     time.Time
+	Height           int64              // the undecided one
+	Validators, Next []*types.Validator // of that height, and of the one after
+	Following        bool               // consensus is running, as opposed to state sync or block sync
+	Moved            bool               // the last block's time is later than this process's start
+	Voted            map[address]bool   // at this height, since this process's start
+
+	// Heights are those that the neighbours' consensus reports, by name.
+	Heights map[string]int64
+	// Unguarded is true if a peer that this node chose is at its height, and runs no guard.
+	Unguarded bool
+}
+
+// standing is how sure a node is that it may sign.
+type standing int
+
+const (
+	doubting standing = iota
+	cleared           // for a chain that is waiting; it keeps asking until the chain has moved on
+	sure
+)
+
+// A judge decides when signing is safe. It is pure: it has no clock, disk or network.
+type judge struct {
+	address    address
+	neighbours []string // the peers that the node is configured to dial
+	voice      voice
+	roll       roll
+	witness    witness
+	met        map[string]int // the tick at which each peer first spoke
+
+	adopting   bool     // see Config
+	remembered Position // the last thing that we know we signed
+	forgotten  Position // the last that we have been shown and did not know of
+	// kept is what the keepsake held at the start: the last signature, and the last precommit.
+	kept, keptPrecommit Position
+
+	standing  standing
+	clearedAt int64
+	why       error // why we are still doubting
+
+	age, following       int // ticks
+	rollCall, noRollCall vigil
+}
+
+// A vigil counts the ticks for which an argument for signing at a height has held.
+type vigil struct {
+	height int64
+	ticks  int
+	// Counted apart, so that the last neighbour to connect has time to answer.
+	withAllHere int
+}
+
+func (w *vigil) keep(height int64, holds, allHere bool) {
+	if !holds || w.height != height {
+		*w = vigil{height: height}
+	}
+	if !holds {
+		return
+	}
+	w.ticks++
+	if w.withAllHere++; !allHere {
+		w.withAllHere = 0
+	}
+}
+
+func (w *vigil) lasted(withAllHere, otherwise int) bool {
+	return w.withAllHere >= withAllHere || w.ticks >= otherwise
+}
+
+func newJudge(cfg Config, pub crypto.PubKey) (*judge, error) {
+	self, err := keyOf(pub)
+	return &judge{
+		address: addressOf(pub), neighbours: cfg.Neighbours, remembered: cfg.LastSigned, adopting: cfg.Adopting,
+		voice: voice{chainID: cfg.ChainID, self: self, pub: pub, key: cfg.CallKey},
+		roll:  roll{}, met: map[string]int{},
+		witness: witness{ledger: newLedger(cfg.ChainID), proven: map[address]testimony{}},
+		why:     errCatchingUp,
+	}, err
+}
+
+var (
+	errCatchingUp = errors.New("catching up")
+	errNoQuorum   = errors.New("waiting for a new block, or for more than two-thirds of the power to gather at this height")
+	errListening  = errors.New("asking peers what this key has signed")
+	errTooMany    = errors.New("a third or more of the power has lost its sign state at this height; see docs/signing-guard.md")
+	errForgotten  = errors.New("this key may already have signed here")
+)
+
+// permit says why the key must not sign at a position, or nil if it may. Within
+// one life the wrapped signer keeps it from signing twice.
+func (j *judge) permit(at Position) error {
+	switch {
+	case !at.after(j.forgotten):
+		return errForgotten
+	case j.standing == doubting:
+		return j.why
+	case j.standing == cleared && at.Step == stepPropose && j.forgotLately(at.Height):
+		// Peers drop a round's proposal when it ends, so ours could go unreported.
+		return errForgotten
+	}
+	return nil
+}
+
+func (j *judge) signed(at Position) {
+	if at.after(j.remembered) {
+		j.remembered = at
+	}
+}
+
+// tick weighs the peers' bulletins, by name. It returns ours for each, and the peers who lied.
+func (j *judge) tick(v view, heard map[string]bulletin) (map[string]bulletin, map[string]error) {
+	j.age++
+	if v.Following {
+		j.following++
+	}
+	liars := j.listen(v, heard)
+	j.recall(v)
+
+	says, own := j.statement(v, heard)
+	if c, said := j.voice.say(says, v, j.roll.lastQuestion(j.age), j.age); said {
+		j.roll[j.address] = entry{c, j.age}
+	}
+	j.weigh(v, says, heard)
+	return j.tell(own, heard), liars
+}
+
+// recall compares what the key is known to have signed with what we remember. This also
+// silences a node that finds a twin at work with its key.
+func (j *judge) recall(v view) {
+	seen := j.witness.latest(j.voice.pub, j.age).At
+	if j.adopting && j.standing == doubting && j.kept == (Position{}) && seen.Height <= v.Height {
+		j.signed(seen)
+	}
+	if seen.after(j.remembered) && seen.after(j.forgotten) {
+		j.forgotten, j.standing, j.why = seen, doubting, errForgotten
+		j.rollCall, j.noRollCall = vigil{}, vigil{}
+	}
+}
+
+// statement is what we have to say to all validators, and the bulletin what we have to say to our peers alone.
+func (j *judge) statement(v view, heard map[string]bulletin) (says statement, b bulletin) {
+	say := func(s statement, when bool) {
+		if when {
+			says |= s
+		}
+	}
+	voter, unsure := j.votes(v), j.standing != sure
+	// A long sync would otherwise keep the whole network chattering.
+	asks := unsure && (voter || j.age <= graceTicks)
+	if asks {
+		b.Asks, b.Height = j.voice.self, v.Height
+	}
+	b.Following, b.Missing = v.Following, j.standing == doubting && !j.allHere(heard, asks)
+	if v.Unguarded {
+		b.Unguarded = v.Height
+	}
+	say(asking, asks)
+	say(present, voter && j.forgotten.Height <= v.Height && (unsure || j.wantedAt(v.Height)))
+	say(forgot, unsure && voter && j.forgotLately(v.Height))
+	say(missing, asks && j.standing == doubting && (b.Missing || j.anyNeighbour(heard, func(b bulletin) bool { return b.Missing })))
+	return says, b
+}
+
+func (j *judge) votes(v view) bool {
+	return v.Following && powerOf(v, func(a address) bool { return a == j.address }) > 0
+}
+
+// wantedAt reports whether a validator at a height is waiting to learn who else is.
+func (j *judge) wantedAt(height int64) bool {
+	for from, c := range j.roll.who(asking|present, time.Time{}, j.age) {
+		if from != j.address && c.Height == height {
+			return true
+		}
+	}
+	return false
+}
+
+func (j *judge) weigh(v view, says statement, heard map[string]bulletin) {
+	movedOn := v.Moved && j.following >= settleTicks && v.Height > j.forgotten.Height+1
+	switch {
+	case j.standing == sure:
+	case movedOn, j.standing == cleared && v.Height > j.clearedAt+recentHeights:
+		j.standing = sure
+	case j.standing == doubting:
+		if j.why = j.waitedFor(v, says, heard); j.why == nil {
+			j.standing, j.clearedAt = cleared, v.Height
+		}
+	}
+}
+
+// waitedFor decides whether to sign on a chain that isn't moving without us.
+func (j *judge) waitedFor(v view, says statement, heard map[string]bulletin) error {
+	if len(j.neighbours) == 0 && len(v.Validators) == 1 && says&present != 0 && j.forgotten == (Position{}) {
+		return nil // there is nobody to ask
+	}
+	objection := j.objection(v, says)
+	j.rollCall.keep(v.Height, objection == nil, says&missing == 0 && len(j.roll.who(missing, v.Started, j.age)) == 0)
+	unheard := errors.Is(objection, errNoQuorum) && j.beyondRollCall(v, heard) && !j.forgotLately(v.Height)
+	level, allLevel := j.levelWithNeighbours(v)
+	j.noRollCall.keep(v.Height, unheard && level, allLevel)
+
+	patience := 1
+	if j.shownLately(v.Height) {
+		patience = forgottenPatience
+	}
+	switch {
+	case j.rollCall.lasted(patience*settleTicks, patience*graceTicks), j.noRollCall.lasted(graceTicks, unguardedTicks):
+		return nil
+	case objection == nil, j.noRollCall.ticks > 0:
+		return errListening
+	}
+	return objection
+}
+
+func (j *judge) objection(v view, says statement) error {
+	switch {
+	case j.forgotten.Height > v.Height:
+		return fmt.Errorf("%w: this key signed at %s", errCatchingUp, j.forgotten)
+	case says&present == 0:
+		return errCatchingUp
+	case 3*j.presentPower(v) <= 2*totalPower(v):
+		// A vote could decide nothing, so withholding it is free.
+		return errNoQuorum
+	case j.forgotLately(v.Height) && 3*j.forgetfulPower(v) >= totalPower(v):
+		// Those who forgot have lost their locks too, and could fork the chain.
+		return fmt.Errorf("%w (this key was last seen at %s)", errTooMany, j.forgotten)
+	}
+	return nil
+}
+
+// presentPower counts only what was signed after our start: a call or a vote from before it may be a recording of the past.
+func (j *judge) presentPower(v view) int64 {
+	callers := j.roll.who(present, v.Started, j.age)
+	return powerOf(v, func(a address) bool { return a == j.address || v.Voted[a] || callers[a].Height == v.Height })
+}
+
+// forgetfulPower includes our own.
+func (j *judge) forgetfulPower(v view) int64 {
+	callers := j.roll.who(forgot, v.Started, j.age)
+	return powerOf(v, func(a address) bool { return a == j.address || callers[a].Says != 0 })
+}
+
+// beyondRollCall reports whether a quorum could be waiting for us without our hearing it:
+// calls don't pass through nodes that run no guard, and nobody answers a node that can't make one.
+func (j *judge) beyondRollCall(v view, heard map[string]bulletin) bool {
+	return v.Unguarded || j.voice.mute() || j.anyNeighbour(heard, func(b bulletin) bool { return b.Unguarded == v.Height })
+}
+
+// levelWithNeighbours reports whether a neighbour is at our height and none is above it, and whether all
+// are at it. Consensus then brings us any block, and any vote of ours at this height, that they have.
+func (j *judge) levelWithNeighbours(v view) (some, all bool) {
+	if len(j.neighbours) == 0 {
+		return true, false
+	}
+	level := 0
+	for _, name := range j.neighbours {
+		switch height := v.Heights[name]; {
+		case height > v.Height:
+			return false, false
+		case height == v.Height:
+			level++
+		}
+	}
+	return level > 0, level == len(j.neighbours)
+}
+
+// forgotLately reports whether the key may hold a lock at the undecided height
+// that we don't know of. It doesn't if the keepsake, which has outlived the sign
+// state and which nobody can better, shows no precommit there.
+func (j *judge) forgotLately(height int64) bool {
+	accountedFor := j.forgotten == j.kept && j.keptPrecommit.Height < height
+	return j.shownLately(height) && !accountedFor
+}
+
+func (j *judge) shownLately(height int64) bool {
+	return j.forgotten != Position{} && j.forgotten.Height >= height-recentHeights
+}
+
+// allHere is false for a node with no configured neighbours: it can't know who may yet call.
+func (j *judge) allHere(heard map[string]bulletin, asked bool) bool {
+	silent := func(b bulletin) bool { return !b.Following || asked && b.Answers != j.voice.self }
+	return len(j.neighbours) > 0 && !j.anyNeighbour(heard, silent)
+}
+
+func (j *judge) anyNeighbour(heard map[string]bulletin, says func(bulletin) bool) bool {
+	return slices.ContainsFunc(j.neighbours, func(name string) bool { return says(heard[name]) })
+}
+
+func powerOf(v view, counts func(address) bool) (power int64) {
+	for _, validator := range v.Validators {
+		if counts(address(validator.Address)) {
+			power += validator.VotingPower
+		}
+	}
+	return power
+}
+
+func totalPower(v view) int64 { return powerOf(v, func(address) bool { return true }) }

@@ -1,0 +1,278 @@
+package signer
+
+import (
+	"cmp"
+	"testing"
+	"time"
+
+	"github.com/cometbft/cometbft/crypto/ed25519"
+	"github.com/cometbft/cometbft/types"
+	"github.com/stretchr/testify/require"
+)
+
+// A hearing is one judge, the first of six equal validators, stalled at height 10 with one neighbour.
+type hearing struct {
+	*judge
+	t    *testing.T
+	view view
+	peer bulletin
+	// What each of the others keeps saying, and at which height.
+	says   map[int]statement
+	height int64
+	// stranger, if set, makes the bulletin of a peer that is no neighbour.
+	stranger func() bulletin
+	told     map[string]bulletin
+}
+
+func keyNumber(i int) ed25519.PrivKey { return ed25519.GenPrivKeyFromSecret([]byte{byte(i)}) }
+
+func judgeOf(t testing.TB, signer ed25519.PrivKey, remembered Position, neighbours ...string) *judge {
+	t.Helper()
+	j, err := newJudge(Config{ChainID: simChain, LastSigned: remembered, Neighbours: neighbours, CallKey: signer}, signer.PubKey())
+	require.NoError(t, err)
+	return j
+}
+
+func callOf(signer ed25519.PrivKey, says statement, height int64, at time.Time) call {
+	k, _ := keyOf(signer.PubKey())
+	c, _ := (&voice{chainID: simChain, self: k, pub: signer.PubKey(), key: signer}).say(says, view{Height: height, Now: at}, 0, 0)
+	return c
+}
+
+func newHearing(t *testing.T, remembered Position) *hearing {
+	t.Helper()
+	h := &hearing{judge: judgeOf(t, keyNumber(0), remembered, "peer"), t: t, says: map[int]statement{}, height: 10}
+	h.view = view{Now: timeAt(0), Started: timeAt(0), Height: 10, Following: true}
+	h.peer = bulletin{Following: true, Answers: h.voice.self}
+	for i := range 6 {
+		h.view.Validators = append(h.view.Validators, types.NewValidator(keyNumber(i).PubKey(), 1))
+	}
+	return h
+}
+
+func (h *hearing) say(s statement, validators ...int) {
+	for _, i := range validators {
+		h.says[i] |= s
+	}
+}
+
+func (h *hearing) show(at Position) {
+	h.peer.Sightings = []sighting{{h.voice.self, signedProof(h.t, keyNumber(0), simChain, at)}}
+}
+
+func (h *hearing) pass(ticks int) {
+	for range ticks {
+		h.view.Now, h.peer.Calls = h.view.Now.Add(tickInterval), nil
+		for i, says := range h.says {
+			h.peer.Calls = append(h.peer.Calls, callOf(keyNumber(i), says, h.height, h.view.Now))
+		}
+		heard := map[string]bulletin{"peer": h.peer}
+		if h.stranger != nil {
+			heard["a stranger"] = h.stranger()
+		}
+		h.told, _ = h.tick(h.view, heard)
+	}
+}
+
+const longEnough = forgottenPatience * graceTicks
+
+var prevote, precommit = Position{10, 0, stepPrevote}, Position{10, 0, stepPrecommit}
+
+func TestExactlyTwoThirdsPresentIsNoReasonToSign(t *testing.T) {
+	h := newHearing(t, Position{})
+	h.say(present, 1, 2, 3)
+	h.pass(longEnough)
+	require.ErrorIs(t, h.permit(prevote), errNoQuorum)
+	h.say(present, 4)
+	h.pass(settleTicks)
+	require.NoError(t, h.permit(prevote), "a newcomer of whom nothing is known may end the stall")
+}
+
+func TestAQuorumAtAnotherHeightDoesNotCount(t *testing.T) {
+	h := newHearing(t, Position{})
+	h.say(present, 1, 2, 3, 4, 5)
+	h.height = 900
+	h.pass(longEnough)
+	require.ErrorIs(t, h.permit(prevote), errNoQuorum)
+}
+
+func TestAMissingNeighbourIsWaitedForButNotForEver(t *testing.T) {
+	h := newHearing(t, Position{})
+	h.say(present, 1, 2, 3, 4)
+	h.say(missing, 4)
+	h.pass(graceTicks - 1)
+	require.ErrorIs(t, h.permit(prevote), errListening)
+	h.pass(1)
+	require.NoError(t, h.permit(prevote))
+}
+
+func TestTheLastNeighbourToConnectHasTimeToAnswer(t *testing.T) {
+	h := newHearing(t, Position{})
+	h.say(present, 1, 2, 3, 4)
+	h.peer.Following = false
+	h.pass(2 * settleTicks)
+	h.peer.Following = true
+	h.pass(settleTicks - 1)
+	require.ErrorIs(t, h.permit(prevote), errListening)
+}
+
+func TestANeighbourThatIsConnectedButBusyHasNotAnswered(t *testing.T) {
+	h := newHearing(t, Position{})
+	h.peer.Answers = ""
+	h.say(present, 1, 2, 3, 4)
+	h.pass(graceTicks - 1)
+	require.ErrorIs(t, h.permit(prevote), errListening)
+}
+
+func TestANodeThatRemembersIsNotSilencedByOthersWhoForgot(t *testing.T) {
+	h := newHearing(t, prevote)
+	h.show(prevote)
+	h.say(present, 1, 2, 3, 4)
+	h.say(forgot, 0, 1, 2, 3, 4)
+	h.pass(settleTicks)
+	require.NoError(t, h.permit(precommit))
+}
+
+func TestANodeThatForgotSignsOnlyAboveWhatItIsShownAndDoesNotPropose(t *testing.T) {
+	h := newHearing(t, Position{})
+	h.show(prevote)
+	h.say(present, 1, 2, 3, 4)
+	h.pass(longEnough)
+	require.ErrorIs(t, h.permit(prevote), errForgotten)
+	require.NoError(t, h.permit(precommit))
+	require.ErrorIs(t, h.permit(Position{10, 1, stepPropose}), errForgotten)
+}
+
+func TestAThirdThatForgotStaysSilentUntilTheChainMoves(t *testing.T) {
+	h := newHearing(t, Position{})
+	h.show(Position{9, 0, stepPrecommit})
+	h.say(present, 1, 2, 3, 4, 5)
+	h.say(forgot, 1)
+	h.pass(longEnough)
+	require.ErrorIs(t, h.permit(prevote), errTooMany)
+
+	h.view.Height, h.view.Moved = 12, true
+	h.pass(1)
+	require.NoError(t, h.permit(Position{12, 0, stepPropose}))
+}
+
+func TestAWrongClockDoesNotOverruleOurOwnSignature(t *testing.T) {
+	h := newHearing(t, Position{})
+	h.view.Moved = true
+	h.show(Position{500, 0, stepPropose})
+	h.pass(longEnough)
+	require.Error(t, h.permit(prevote))
+	require.Error(t, h.permit(Position{501, 0, stepPrevote}))
+}
+
+func TestANodeFallsSilentWhenItSeesATwin(t *testing.T) {
+	h := newHearing(t, Position{})
+	h.view.Moved = true
+	h.pass(settleTicks)
+	require.NoError(t, h.permit(precommit))
+	h.show(prevote)
+	h.pass(1)
+	require.Error(t, h.permit(precommit))
+}
+
+func TestASetThatForgotResumesOnlyOnKeepsakesThatShowNoLock(t *testing.T) {
+	decided, nextRound := Position{9, 0, stepPrecommit}, Position{10, 1, stepPropose}
+	for name, c := range map[string]struct {
+		kept, keptPrecommit, shown Position
+		want                       error
+	}{
+		"nothing signed at this height": {decided, decided, decided, nil},
+		"only a prevote":                {prevote, decided, prevote, nil},
+		"a precommit":                   {precommit, precommit, precommit, errTooMany},
+		"a peer knows of more":          {decided, decided, prevote, errTooMany},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHearing(t, Position{})
+			h.kept, h.keptPrecommit = c.kept, c.keptPrecommit
+			h.show(c.shown)
+			h.say(present, 1, 2, 3, 4, 5)
+			h.say(forgot, 1, 2)
+			h.pass(longEnough)
+			require.ErrorIs(t, h.permit(nextRound), c.want)
+			require.ErrorIs(t, h.permit(c.shown), errForgotten)
+		})
+	}
+}
+
+func TestAVoteSinceOurStartShowsPresenceAsACallDoes(t *testing.T) {
+	h := newHearing(t, Position{})
+	h.say(present, 1, 2, 3)
+	h.view.Voted = map[address]bool{addressOf(keyNumber(4).PubKey()): true}
+	h.pass(settleTicks)
+	require.NoError(t, h.permit(prevote))
+}
+
+func TestBehindSentriesWithNoGuardANodeGoesByWhereTheyAre(t *testing.T) {
+	for name, c := range map[string]struct {
+		heights map[string]int64
+		shown   Position
+		ticks   int // after which it signs, or 0 for never
+	}{
+		"all are level":           {map[string]int64{"peer": 10, "other": 10}, Position{}, graceTicks},
+		"one is away":             {map[string]int64{"peer": 10}, Position{}, unguardedTicks},
+		"one is ahead":            {map[string]int64{"peer": 10, "other": 900}, Position{}, 0},
+		"none is there":           {map[string]int64{"outbound": 10}, Position{}, 0},
+		"it may have lost a lock": {map[string]int64{"peer": 10, "other": 10}, prevote, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHearing(t, Position{})
+			h.neighbours, h.peer = []string{"peer", "other"}, bulletin{}
+			h.view.Unguarded, h.view.Heights = true, c.heights
+			if c.shown != (Position{}) {
+				h.witness.ledger.note(h.voice.pub.Address(), signedProof(t, keyNumber(0), simChain, c.shown))
+			}
+			h.pass(cmp.Or(c.ticks, 2*unguardedTicks) - 1)
+			require.Error(t, h.permit(precommit))
+			h.pass(1)
+			require.Equal(t, c.ticks > 0, h.permit(precommit) == nil)
+		})
+	}
+}
+
+func TestASentryTellsOfPeersThatRunNoGuard(t *testing.T) {
+	h := newHearing(t, Position{})
+	h.view.Heights, h.peer.Unguarded = map[string]int64{"peer": 10}, 10
+	h.pass(graceTicks)
+	require.NoError(t, h.permit(prevote))
+}
+
+func TestAnOverrideNamesThePositionAndLiftsOneDoubt(t *testing.T) {
+	h := newHearing(t, Position{})
+	h.show(prevote)
+	h.pass(longEnough)
+	require.ErrorContains(t, h.override(h.view, order{"10/0/0", h.view.Now}), "after 10/0/2")
+	require.Error(t, h.override(h.view, order{"10/0/2", timeAt(0)}), "it was left lying")
+	require.Error(t, h.override(view{Now: h.view.Now, Started: h.view.Now.Add(1)}, order{"10/0/2", h.view.Now}), "it was for an earlier process")
+	require.ErrorIs(t, h.permit(precommit), errNoQuorum)
+
+	require.NoError(t, h.override(h.view, order{"10/0/2", h.view.Now}))
+	require.NoError(t, h.permit(precommit))
+	require.ErrorIs(t, h.permit(prevote), errForgotten)
+
+	h.show(Position{11, 0, stepPrevote})
+	h.pass(1)
+	require.Error(t, h.permit(Position{11, 0, stepPrecommit}))
+	require.ErrorContains(t, h.override(h.view, order{"11/0/2", h.view.Now}), "only at height 10")
+}
+
+func TestAnAnswerToOurCallIsFreshWhateverTheClocksSay(t *testing.T) {
+	h := newHearing(t, Position{})
+	h.say(present, 1, 2, 3)
+	slow := judgeOf(t, keyNumber(4), Position{})
+	slow.standing = sure
+	var ours, theirs map[string]bulletin
+	for range 2 * settleTicks {
+		behind := h.view
+		behind.Now, behind.Started = h.view.Now.Add(-maxSkew/2), timeAt(0).Add(-time.Hour)
+		theirs, _ = slow.tick(behind, map[string]bulletin{"us": ours["a stranger"]})
+		h.stranger = func() bulletin { return theirs["us"] }
+		h.pass(1)
+		ours = h.told
+	}
+	require.NoError(t, h.permit(prevote))
+}

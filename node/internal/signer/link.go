@@ -1,0 +1,67 @@
+package signer
+
+import (
+	"bytes"
+	"sync"
+	"time"
+
+	"github.com/cometbft/cometbft/p2p"
+	gogotypes "github.com/cosmos/gogoproto/types"
+	"golang.org/x/time/rate"
+)
+
+const (
+	linkKey = "guard.link"
+	// linkBytes is how much of a peer's bulletins is read in a second. Two hundred validators who all ask send half of it.
+	linkBytes = 2 * maxBulletinBytes
+)
+
+// A link is what has passed over one connection. It is all that a peer's word can fill.
+type link struct {
+	peer    p2p.Peer
+	guarded bool          // the peer has our channel
+	bytes   *rate.Limiter // of bulletins to decode
+	lookups *rate.Limiter // of an old commit, at a height that the peer names
+	sent    []byte
+
+	mu     sync.Mutex
+	latest bulletin
+}
+
+func newLink(peer p2p.Peer) *link {
+	info, _ := peer.NodeInfo().(p2p.DefaultNodeInfo)
+	return &link{
+		peer: peer, guarded: info.HasChannel(Channel),
+		bytes: rate.NewLimiter(linkBytes, 2*linkBytes), lookups: rate.NewLimiter(rate.Every(time.Second/2), 1),
+	}
+}
+
+func linkOf(peer p2p.Peer) *link { return peer.Get(linkKey).(*link) }
+
+func (l *link) receive(encoded []byte) error {
+	const leastCost = 4 << 10
+	if !l.bytes.AllowN(time.Now(), max(len(encoded), leastCost)) {
+		return nil
+	}
+	b, err := decodeBulletin(encoded)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.latest = b
+	return err
+}
+
+// read returns the peer's latest bulletin. What is signed in it is returned only once.
+func (l *link) read() bulletin {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	b := l.latest
+	l.latest.Calls, l.latest.Sightings = nil, nil
+	return b
+}
+
+func (l *link) send(b bulletin) {
+	encoded := b.encode()
+	if !bytes.Equal(l.sent, encoded) && l.peer.TrySend(p2p.Envelope{ChannelID: Channel, Message: &gogotypes.BytesValue{Value: encoded}}) {
+		l.sent = encoded
+	}
+}

@@ -1,0 +1,116 @@
+package signer
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	cmtcfg "github.com/cometbft/cometbft/config"
+	"github.com/cometbft/cometbft/crypto"
+	"github.com/cometbft/cometbft/libs/log"
+	"github.com/cometbft/cometbft/p2p"
+	"github.com/cometbft/cometbft/privval"
+	"github.com/cometbft/cometbft/types"
+)
+
+// Open opens the signer that a node's configuration names, local or remote,
+// and returns what a guard needs to protect it. A sign state that is missing or
+// damaged counts as lost: the node starts, and the guard finds out the rest.
+//
+// CometBFT would put its own client of a remote signer in place of the guard,
+// so Open clears that setting in cfg.
+func Open(cfg *cmtcfg.Config, chainID string, logger log.Logger) (Config, error) {
+	open, statePath := openLocal, cfg.PrivValidatorStateFile()
+	if cfg.PrivValidatorListenAddr != "" {
+		open = openRemote
+	}
+	signer, last, err := open(cfg, chainID, logger)
+	if err != nil {
+		return Config{}, fmt.Errorf("open the signer and %s: %w", statePath, err)
+	}
+	callKey, err := callKeyOf(signer, cfg)
+	if err != nil {
+		return Config{}, err
+	}
+	_, noLog := os.Stat(cfg.Consensus.WalFile())
+	adopting := cfg.PrivValidatorListenAddr != "" && last == Position{} && noLog == nil
+	cfg.PrivValidatorListenAddr = ""
+	beside := filepath.Dir(cfg.PrivValidatorKeyFile())
+	return Config{
+		ChainID: chainID, Signer: signer, LastSigned: last, Adopting: adopting, CallKey: callKey,
+		Neighbours: peerIDs(cfg.P2P.PersistentPeers),
+		Keepsake:   filepath.Join(beside, "last_signatures.json"), WarrantFile: filepath.Join(beside, "roll_call_warrant.json"),
+	}, nil
+}
+
+func callKeyOf(signer types.PrivValidator, cfg *cmtcfg.Config) (crypto.PrivKey, error) {
+	if local, ok := signer.(*privval.FilePV); ok {
+		return local.Key.PrivKey, nil
+	}
+	nodeKey, err := p2p.LoadOrGenNodeKey(cfg.NodeKeyFile())
+	if err != nil {
+		return nil, err
+	}
+	return nodeKey.PrivKey, nil
+}
+
+func openLocal(cfg *cmtcfg.Config, chainID string, logger log.Logger) (types.PrivValidator, Position, error) {
+	keyFile, stateFile := cfg.PrivValidatorKeyFile(), cfg.PrivValidatorStateFile()
+	if _, err := os.Stat(keyFile); errors.Is(err, fs.ErrNotExist) {
+		privval.GenFilePV(keyFile, stateFile).Key.Save() // as CometBFT does
+	}
+	last, err := recoverSignState(stateFile, chainID, privval.LoadFilePVEmptyState(keyFile, stateFile), logger)
+	if err != nil {
+		return nil, Position{}, err
+	}
+	return privval.LoadFilePV(keyFile, stateFile), last, nil
+}
+
+func openRemote(cfg *cmtcfg.Config, chainID string, logger log.Logger) (types.PrivValidator, Position, error) {
+	const retries, pause = 50, 100 * time.Millisecond // as in CometBFT
+	endpoint, err := privval.NewSignerListener(cfg.PrivValidatorListenAddr, logger)
+	if err != nil {
+		return nil, Position{}, err
+	}
+	client, err := privval.NewSignerClient(endpoint, chainID)
+	if err != nil {
+		return nil, Position{}, err
+	}
+	signer := recorded{privval.NewRetrySignerClient(client, retries, pause), cfg.PrivValidatorStateFile()}
+	last, err := recoverSignState(signer.path, chainID, signer, logger)
+	return signer, last, err
+}
+
+// recoverSignState leaves a sound file at path, if need be an empty one.
+func recoverSignState(path, chainID string, signer types.PrivValidator, logger log.Logger) (Position, error) {
+	pub, err := signer.GetPubKey()
+	if err != nil {
+		return Position{}, err
+	}
+	last, err := readSignState(path, chainID, pub)
+	switch {
+	case errors.Is(err, errDamaged):
+		logger.Error("the sign state is damaged, and counts as lost", "path", path, "err", err)
+		if err := os.Rename(path, path+".damaged"); err != nil {
+			return Position{}, err
+		}
+	case !errors.Is(err, fs.ErrNotExist):
+		return last, err
+	}
+	return Position{}, writeSignState(path, proof{})
+}
+
+func peerIDs(addresses string) []string {
+	var ids []string
+	for address := range strings.SplitSeq(addresses, ",") {
+		address = strings.TrimPrefix(strings.TrimSpace(address), "tcp://")
+		if id, _, found := strings.Cut(address, "@"); found {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}

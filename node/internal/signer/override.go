@@ -1,0 +1,115 @@
+package signer
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	cmtcfg "github.com/cometbft/cometbft/config"
+	"github.com/cometbft/cometbft/libs/tempfile"
+
+	"example.org/changeover/internal/wait"
+)
+
+// orderLife is how long a running node has to take an order. One that is left behind is void.
+const orderLife = 10 * time.Second
+
+// An order is an operator's override. It goes through a file, so that only someone who could also read the key can give it.
+type order struct {
+	After   string    `json:"after"`
+	Written time.Time `json:"written"`
+}
+
+func orderFile(cfg *cmtcfg.Config) string {
+	return filepath.Join(filepath.Dir(cfg.PrivValidatorKeyFile()), "signing_override.json")
+}
+
+func replyFile(orderFile string) string { return orderFile + ".reply" }
+
+// Override tells the running node of a configuration to sign after a position, which must be the one that its
+// status names. That lifts the present doubt and no later one, and never allows a position that is known to be signed.
+func Override(ctx context.Context, cfg *cmtcfg.Config, after string) error {
+	path := orderFile(cfg)
+	encoded, err := json.Marshal(order{after, time.Now()})
+	if err != nil {
+		return err
+	}
+	_ = os.Remove(replyFile(path))
+	if err := tempfile.WriteFileAtomic(path, encoded, 0o600); err != nil {
+		return err
+	}
+	defer os.Remove(path)
+	defer os.Remove(replyFile(path))
+
+	ctx, cancel := context.WithTimeout(ctx, orderLife)
+	defer cancel()
+	for wait.Sleep(ctx, tickInterval) {
+		switch refusal, err := os.ReadFile(replyFile(path)); {
+		case err != nil:
+		case len(refusal) > 0:
+			return fmt.Errorf("the node refused: %s", refusal)
+		default:
+			return nil
+		}
+	}
+	return errors.New("no running node took the override, and it has been withdrawn")
+}
+
+// takeOrder carries out an order, if there is one, and returns the position that it named.
+func (g *Guard) takeOrder(path string) (after string, err error) {
+	encoded, err := os.ReadFile(filepath.Clean(path))
+	if err != nil {
+		return "", nil //nolint:nilerr // there is none
+	}
+	var o order
+	if err = errors.Join(os.Remove(path), json.Unmarshal(encoded, &o)); err == nil {
+		g.mu.Lock()
+		err = g.judge.override(g.view, o)
+		g.mu.Unlock()
+	}
+	var refusal []byte
+	if err != nil {
+		refusal = []byte(err.Error())
+	}
+	_ = tempfile.WriteFileAtomic(replyFile(path), refusal, 0o600) // the log says it too
+	return o.After, err
+}
+
+func (j *judge) override(v view, o order) error {
+	if o.Written.Before(v.Started) || v.Now.Sub(o.Written).Abs() > orderLife {
+		return errors.New("the override was not written just now, for this process")
+	}
+	at, err := j.overridable(v)
+	if err != nil {
+		return err
+	}
+	if o.After != at.String() {
+		return fmt.Errorf("the guard is withholding signatures after %s, not after %s", at, o.After)
+	}
+	j.standing, j.clearedAt = cleared, v.Height
+	return nil
+}
+
+// overridable returns the position after which the key would sign: the start of the
+// undecided height, or the last signature there that it is known to have made.
+func (j *judge) overridable(v view) (Position, error) {
+	switch {
+	case j.standing != doubting:
+		return Position{}, errors.New("the guard is not withholding signatures")
+	case j.forgotten.Height > v.Height:
+		return Position{}, fmt.Errorf("this key signed at %s, and the node is only at height %d", j.forgotten, v.Height)
+	case !j.votes(v):
+		return Position{}, errors.New("the node is still syncing, or its key is not in the validator set")
+	}
+	at := Position{Height: v.Height}
+	for _, signed := range []Position{j.remembered, j.forgotten} {
+		if signed.after(at) {
+			at = signed
+		}
+	}
+	return at, nil
+}

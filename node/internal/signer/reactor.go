@@ -1,0 +1,186 @@
+package signer
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cometbft/cometbft/consensus"
+	cmtnode "github.com/cometbft/cometbft/node"
+	"github.com/cometbft/cometbft/p2p"
+	"github.com/cometbft/cometbft/types"
+	gogotypes "github.com/cosmos/gogoproto/types"
+
+	"example.org/changeover/internal/wait"
+	"example.org/changeover/node/internal/dial"
+)
+
+// Channel is the p2p channel on which guards exchange bulletins.
+const Channel = 0x70
+
+const tickInterval = 100 * time.Millisecond
+
+// A reactor carries bulletins between the guard and the peers, once a tick.
+type reactor struct {
+	p2p.BaseReactor
+	guard *Guard
+	chain chain
+
+	persistentPeers, orderFile string
+
+	stop    context.CancelFunc
+	stopped chan struct{}
+
+	// Only the ticking goroutine touches these.
+	reason   string
+	reported time.Time
+	warned   bool
+}
+
+// Attach connects the guard to the node that it signs for, and must be called
+// before that starts. Every node should have a guard, validator or not, since
+// any may be the one that saw a signature.
+func (g *Guard) Attach(n *cmtnode.Node) error {
+	env, err := n.ConfigureRPC()
+	if err != nil {
+		return err
+	}
+	state, ok := env.ConsensusState.(*consensus.State)
+	if !ok {
+		return fmt.Errorf("the signing guard can't follow a %T", env.ConsensusState)
+	}
+	r := &reactor{
+		guard: g, persistentPeers: n.Config().P2P.PersistentPeers, orderFile: orderFile(n.Config()),
+		chain: chain{consensus: state, syncing: n.ConsensusReactor().WaitSync, blocks: n.BlockStore(), started: time.Now()},
+	}
+	r.BaseReactor = *p2p.NewBaseReactor("Guard", r)
+	r.SetLogger(n.Logger.With("module", "guard"))
+	cmtnode.CustomReactors(map[string]p2p.Reactor{"GUARD": r})(n)
+	return nil
+}
+
+func (*reactor) GetChannels() []*p2p.ChannelDescriptor {
+	const envelopeBytes = 16
+	return []*p2p.ChannelDescriptor{{
+		ID:                  Channel,
+		Priority:            5,
+		SendQueueCapacity:   1,
+		RecvMessageCapacity: maxBulletinBytes + envelopeBytes,
+		MessageType:         &gogotypes.BytesValue{},
+	}}
+}
+
+func (r *reactor) InitPeer(peer p2p.Peer) p2p.Peer {
+	peer.Set(linkKey, newLink(peer))
+	return peer
+}
+
+// Receive decodes on the peer's own goroutine, so that one peer's bulletins don't hold up the reading of another's.
+func (r *reactor) Receive(e p2p.Envelope) {
+	if message, ok := e.Message.(*gogotypes.BytesValue); ok {
+		if err := linkOf(e.Src).receive(message.Value); err != nil {
+			r.Switch.StopPeerForError(e.Src, err)
+		}
+	}
+}
+
+func (r *reactor) OnStart() error {
+	ctx, stop := context.WithCancel(context.Background())
+	r.stop, r.stopped = stop, make(chan struct{})
+	// A neighbour's grace is shorter than CometBFT's pause after one failed dial.
+	go dial.Keep(ctx, r.Switch, r.persistentPeers)
+	go r.run(ctx)
+	return nil
+}
+
+// OnStop waits for the last tick, since the node closes its stores next.
+func (r *reactor) OnStop() {
+	r.stop()
+	<-r.stopped
+}
+
+func (r *reactor) run(ctx context.Context) {
+	defer close(r.stopped)
+	for more := true; more; more = wait.Sleep(ctx, tickInterval) {
+		r.tick()
+	}
+}
+
+func (r *reactor) tick() {
+	v, peers := r.chain.view(), r.Switch.Peers().List()
+	r.placePeers(&v, peers)
+	heard := make(map[string]bulletin, len(peers))
+	var stragglers []int64
+	for _, peer := range peers {
+		if l := linkOf(peer); l.guarded {
+			b := l.read()
+			heard[string(peer.ID())] = b
+			if b.Height > 0 && l.lookups.Allow() {
+				stragglers = append(stragglers, b.Height)
+			}
+		}
+	}
+
+	o := r.guard.tick(v, heard, r.chain.signatures(stragglers))
+
+	for _, vote := range o.votes {
+		if err := r.chain.cast(vote); err != nil {
+			r.Logger.Error("could not cast a withheld vote", "err", err)
+		}
+	}
+	for _, peer := range peers {
+		if lie := o.liars[string(peer.ID())]; lie != nil {
+			r.Switch.StopPeerForError(peer, lie)
+		} else if l := linkOf(peer); l.guarded {
+			l.send(o.told[string(peer.ID())])
+		}
+	}
+	if o.trouble != nil && !r.warned {
+		r.warned = true
+		r.Logger.Error("cannot keep a second copy of the last signatures", "err", o.trouble)
+	}
+	r.obey()
+	r.report()
+}
+
+// placePeers notes where the peers that this node chose say that they are. One that came unasked has no say.
+func (r *reactor) placePeers(v *view, peers []p2p.Peer) {
+	v.Heights = map[string]int64{}
+	for _, peer := range peers {
+		state, ok := peer.Get(types.PeerStateKey).(*consensus.PeerState)
+		listed := slices.Contains(r.guard.judge.neighbours, string(peer.ID()))
+		if !ok || !listed && !peer.IsOutbound() {
+			continue
+		}
+		height := state.GetHeight()
+		v.Heights[string(peer.ID())] = height
+		v.Unguarded = v.Unguarded || height == v.Height && !linkOf(peer).guarded
+	}
+}
+
+func (r *reactor) obey() {
+	switch after, err := r.guard.takeOrder(r.orderFile); {
+	case err != nil:
+		r.Logger.Error("refused an override", "err", err)
+	case after != "":
+		r.Logger.Error("the operator has overridden the signing guard", "after", after)
+	}
+}
+
+// report logs each change, and keeps saying so while a validator is held back.
+func (r *reactor) report() {
+	const remindEvery = 30 * time.Second
+	s := r.guard.Status()
+	switch {
+	case s.Reason != r.reason && s.Reason == "":
+		r.Logger.Info("safe to sign")
+	case s.Reason != r.reason:
+		r.Logger.Info("withholding signatures", "reason", s.Reason)
+	case s.Override != "" && time.Since(r.reported) > remindEvery:
+		r.Logger.Error("still withholding signatures", "reason", s.Reason, "present_power", s.PresentPower, "total_power", s.TotalPower, "override", s.Override)
+	default:
+		return
+	}
+	r.reason, r.reported = s.Reason, time.Now()
+}

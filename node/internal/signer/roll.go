@@ -1,0 +1,90 @@
+package signer
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+)
+
+const (
+	// A validator renews its call while it has something to say, so that a node which has just started hears a fresh one.
+	renewTicks = 10
+	// callTicks is how long a call counts if it is not renewed.
+	callTicks = 50
+	// newsTicks is how many bulletins in a row carry the same news, since a reader sees only the latest.
+	newsTicks = 3
+	// maxSkew is how far from our clock a call's time may be. One from the far future would hide all that follow it.
+	maxSkew = 10 * time.Minute
+)
+
+// A roll holds the latest call of each known validator, verified. Nothing else gets a place in it, so nothing can be crowded out.
+type roll map[address]entry
+
+type entry struct {
+	call
+	heardAt int // a tick
+}
+
+func (e entry) lapsed(tick int) bool { return tick >= e.heardAt+callTicks }
+
+// hear takes the calls that are new, of the validators that it may.
+func (r roll) hear(chainID string, heard map[string]bulletin, wanted func(address) bool, now time.Time, tick int, liars map[string]error) {
+	offers := map[address][]offer[call]{}
+	earliest, latest := now.Add(-maxSkew).UnixNano(), now.Add(maxSkew).UnixNano()
+	for peer, b := range heard {
+		for _, c := range b.Calls {
+			if c.Time > max(earliest, r[c.from].Time) && c.Time < latest && wanted(c.from) {
+				offers[c.from] = append(offers[c.from], offer[call]{peer, c})
+			}
+		}
+	}
+	for from, offered := range offers {
+		newest := func(a, b call) int { return cmp.Compare(b.Time, a.Time) }
+		if c, found := bestTrue(offered, newest, func(c call) error { return c.verify(chainID) }, liars); found {
+			r[from] = entry{c, tick}
+		}
+	}
+}
+
+// who lists the validators whose call has not lapsed, makes a statement, and was signed after a time.
+func (r roll) who(says statement, since time.Time, tick int) map[address]call {
+	callers := map[address]call{}
+	for from, e := range r {
+		if e.Says&says == says && !e.lapsed(tick) && time.Unix(0, max(e.Time, e.Heard)).After(since) {
+			callers[from] = e.call
+		}
+	}
+	return callers
+}
+
+func (r roll) lastQuestion(tick int) (asked int64) {
+	for _, c := range r.who(asking, time.Time{}, tick) {
+		asked = max(asked, c.Time)
+	}
+	return asked
+}
+
+// An offer is something signed, as a peer sent it, and not yet verified.
+type offer[T any] struct {
+	peer   string
+	signed T
+}
+
+// bestTrue returns the best offer that verifies. An honest peer passes on only what it has verified, so
+// a peer with one false offer is a liar, and its others are not tried. A tick therefore costs at
+// most one verification for each validator, and one for each peer.
+func bestTrue[T any](offers []offer[T], order func(a, b T) int, verify func(T) error, liars map[string]error) (best T, found bool) {
+	slices.SortFunc(offers, func(a, b offer[T]) int { return cmp.Or(order(a.signed, b.signed), cmp.Compare(a.peer, b.peer)) })
+	for _, o := range offers {
+		if liars[o.peer] != nil {
+			continue
+		}
+		if err := verify(o.signed); err != nil {
+			liars[o.peer] = fmt.Errorf("it sent the signing guard a forgery: %w", err)
+			continue
+		}
+		return o.signed, true
+	}
+	return best, false
+}

@@ -1,0 +1,71 @@
+package signer
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/cometbft/cometbft/crypto"
+	"github.com/cometbft/cometbft/crypto/ed25519"
+	"github.com/cometbft/cometbft/libs/tempfile"
+	"github.com/cometbft/cometbft/types"
+
+	changeover "example.org/changeover/x/changeover/types"
+)
+
+// A warrant lets a node's p2p key answer roll calls for a remote signer, which signs only votes and
+// proposals. It is a delegation, as for heartbeats. It is kept on disk, because a signer that has
+// voted at the undecided height can't give another, and that is when it is needed.
+type warrant struct {
+	Key       []byte `json:"key"`
+	Height    int64  `json:"height"`
+	Time      int64  `json:"time"`
+	Signature []byte `json:"signature"`
+}
+
+// holder returns the key that a validator gave the warrant to.
+func (w *warrant) holder(chainID string, validator crypto.PubKey) (crypto.PubKey, error) {
+	signed := changeover.Delegation{Key: w.Key, Height: w.Height, Time: time.Unix(0, w.Time).UTC()}
+	if len(w.Key) != ed25519.PubKeySize || !validator.VerifySignature(types.ProposalSignBytes(chainID, signed.Proposal()), w.Signature) {
+		return nil, errors.New("the validator did not give that warrant")
+	}
+	return ed25519.PubKey(w.Key), nil
+}
+
+// readWarrant returns nil unless the file holds one that this voice can use.
+func readWarrant(path string, v *voice) *warrant {
+	w := new(warrant)
+	encoded, err := os.ReadFile(filepath.Clean(path))
+	if err != nil || v.key == nil || json.Unmarshal(encoded, w) != nil || !bytes.Equal(w.Key, v.key.PubKey().Bytes()) {
+		return nil
+	}
+	if _, err := w.holder(v.chainID, v.pub); err != nil {
+		return nil
+	}
+	return w
+}
+
+// seekWarrant asks a remote signer for one, if there is none and the key has not passed the decided height.
+func (g *Guard) seekWarrant(decided int64) {
+	voice := &g.judge.voice
+	if !voice.mute() || voice.key == nil || g.warrantsRefused >= warrantAttempts {
+		return
+	}
+	given, err := g.delegateTo(voice.key.PubKey(), decided)
+	if err != nil && !errors.Is(err, errWithheld) {
+		g.warrantsRefused++
+	}
+	if given == nil {
+		return
+	}
+	voice.warrant = &warrant{given.Key, given.Height, given.Time.UnixNano(), given.Signature}
+	if encoded, err := json.Marshal(voice.warrant); err == nil && g.warrantFile != "" {
+		_ = tempfile.WriteFileAtomic(g.warrantFile, encoded, 0o600) // or the next start asks again
+	}
+}
+
+// warrantAttempts keeps a signer that will never give one from being asked before every vote.
+const warrantAttempts = 3

@@ -1,0 +1,165 @@
+package join
+
+import (
+	"bytes"
+	"context"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cometbft/cometbft/light"
+	"github.com/cometbft/cometbft/p2p"
+	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
+	cmttypes "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/internal/ibcclient"
+)
+
+const (
+	maxGenesisBytes = 2 << 30
+	introductions   = 10
+)
+
+// ErrUntrustworthy means that what the node was told to trust is of no use, and asking again would not help.
+var ErrUntrustworthy = errors.New("it cannot be trusted")
+
+// TrustHub returns a block of the chain that a hub's light client vouches for. The hub's server is believed, and the chain's are not.
+func TrustHub(ctx context.Context, hubServer, clientID, chainID string, servers []string) (light.TrustOptions, error) {
+	hub, hubErr := ibcclient.Dial("", hubServer)
+	chain, chainErr := ibcclient.Dial(chainID, servers...)
+	if err := errors.Join(hubErr, chainErr); err != nil {
+		return light.TrustOptions{}, fmt.Errorf("%w: %w", ErrUntrustworthy, err)
+	}
+	client, err := hub.Client(ctx, clientID)
+	switch {
+	case err != nil:
+		return light.TrustOptions{}, err
+	case client.State.ChainId != chainID:
+		return light.TrustOptions{}, fmt.Errorf("%w: it follows %s, and the genesis file is of %s", ErrUntrustworthy, client.State.ChainId, chainID)
+	case client.Frozen() || time.Now().After(client.Expiry()):
+		return light.TrustOptions{}, fmt.Errorf("%w: it is frozen, or has expired", ErrUntrustworthy)
+	}
+	// The hub keeps no block's hash. Anyone can make a header with the time and the app hash that it
+	// does keep, but only the validators that it names can sign one. In a stall there is no next block.
+	var failures error
+	for _, height := range []int64{client.Height() + 1, client.Height()} {
+		block, err := chain.LightBlock(ctx, height) // which checks that the block's own validators signed it
+		if err == nil && !bytes.Equal(block.ValidatorsHash, client.Consensus.NextValidatorsHash) {
+			err = errors.New("its validators are not those that the hub expects")
+		}
+		if err == nil {
+			return light.TrustOptions{Period: client.State.TrustingPeriod, Height: block.Height, Hash: block.Hash()}, nil
+		}
+		failures = errors.Join(failures, fmt.Errorf("block %d: %w", height, err))
+	}
+	return light.TrustOptions{}, failures
+}
+
+// CheckTrust sees that the chain's servers have the block that the node is told to trust. The light
+// client checks that too, but cannot tell a mistake from a passing failure, and so never stops trying.
+func CheckTrust(ctx context.Context, trust light.TrustOptions, chainID string, servers []string) error {
+	return firstToAnswer(servers, func(rpc *rpchttp.HTTP, _ string) error {
+		commit, err := rpc.Commit(ctx, &trust.Height)
+		switch {
+		case err != nil:
+			return err
+		case commit.Header == nil || !bytes.Equal(commit.Hash(), trust.Hash):
+			return fmt.Errorf("its block %d has another hash", trust.Height)
+		case commit.ChainID != chainID:
+			return fmt.Errorf("it is of %s, and the genesis file is of %s", commit.ChainID, chainID)
+		case time.Since(commit.Time) > trust.Period:
+			return fmt.Errorf("block %d is older than the trust period of %s", trust.Height, trust.Period)
+		}
+		return nil
+	})
+}
+
+// FetchGenesis returns a server's word for the genesis file. A node that joins takes only
+// the chain's name and first height from it, and the light client would fail on a false name.
+func FetchGenesis(ctx context.Context, servers []string) (chainID string, text []byte, err error) {
+	err = firstToAnswer(servers, func(rpc *rpchttp.HTTP, _ string) error {
+		text = nil
+		for part, parts := 0, 1; part < parts; part++ {
+			answer, err := rpc.GenesisChunked(ctx, uint(part))
+			if err != nil {
+				return err
+			}
+			if text, err = base64.StdEncoding.AppendDecode(text, []byte(answer.Data)); err != nil || len(text) > maxGenesisBytes {
+				return errors.New("it is malformed, or too large")
+			}
+			parts = answer.TotalChunks
+		}
+		genesis, err := cmttypes.GenesisDocFromJSON(text)
+		if err == nil {
+			chainID = genesis.ChainID
+		}
+		return err
+	})
+	return chainID, text, err
+}
+
+// FindPeers returns a server's own node, and some of its peers.
+func FindPeers(ctx context.Context, servers []string) (peers []string, err error) {
+	err = firstToAnswer(servers, func(rpc *rpchttp.HTTP, host string) error {
+		status, err := rpc.Status(ctx)
+		if err != nil {
+			return err
+		}
+		peers = appendPeer(nil, status.NodeInfo, host)
+		if network, err := rpc.NetInfo(ctx); err == nil {
+			for _, i := range rand.Perm(len(network.Peers))[:min(len(network.Peers), introductions)] {
+				peers = appendPeer(peers, network.Peers[i].NodeInfo, network.Peers[i].RemoteIP)
+			}
+		}
+		if len(peers) == 0 {
+			return errors.New("it names no peer")
+		}
+		return nil
+	})
+	return peers, err
+}
+
+// appendPeer goes by the host at which a node was seen, unless the node names one.
+func appendPeer(peers []string, info p2p.DefaultNodeInfo, seenAt string) []string {
+	host, port, err := net.SplitHostPort(strings.TrimPrefix(info.ListenAddr, "tcp://"))
+	if err != nil {
+		return peers
+	}
+	if host == "" || net.ParseIP(host).IsUnspecified() {
+		host = seenAt
+	}
+	// Parsed, since it is a stranger's text and goes into config.toml.
+	address, err := p2p.NewNetAddressString(p2p.IDAddressString(info.ID(), net.JoinHostPort(host, port)))
+	if err != nil {
+		return peers
+	}
+	return append(peers, address.String())
+}
+
+func firstToAnswer(servers []string, ask func(rpc *rpchttp.HTTP, host string) error) (failures error) {
+	for _, server := range slices.Compact(slices.Clone(servers)) { // a lone server is named twice
+		rpc, err := DialRPC(server)
+		if err == nil {
+			address, _ := url.Parse(rpc.Remote()) // it has been parsed before
+			if err = ask(rpc, address.Hostname()); err == nil {
+				return nil
+			}
+		}
+		failures = errors.Join(failures, fmt.Errorf("%s: %w", server, err))
+	}
+	return failures
+}
+
+// DialRPC returns a client of a server as config.toml names it.
+func DialRPC(server string) (*rpchttp.HTTP, error) {
+	if !strings.Contains(server, "://") {
+		server = "http://" + server
+	}
+	return rpchttp.New(server, "/websocket")
+}

@@ -1,0 +1,236 @@
+// Package join gives a node that has no state one from its peers, and has CometBFT's light client vouch
+// for it. It runs before the node is built, so the node only ever starts from a state that is complete.
+//
+// A node on the chunked store gets it from the swarm. Any other takes one of the SDK's snapshots by CometBFT's
+// state sync protocol, and so does one whose peers have nothing else. Only the order differs from stock: nothing
+// is imported until the whole snapshot has been verified, so a false one costs its download and no more.
+package join
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	snapshottypes "cosmossdk.io/store/snapshots/types"
+	cmtconfig "github.com/cometbft/cometbft/config"
+	"github.com/cometbft/cometbft/libs/log"
+	"github.com/cometbft/cometbft/light"
+	"github.com/cometbft/cometbft/p2p"
+	sm "github.com/cometbft/cometbft/state"
+	cmttypes "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/internal/wait"
+	"example.org/changeover/node/internal/dial"
+	"example.org/changeover/node/internal/statesync/swarm"
+)
+
+const (
+	// gatherPeers lets most peers answer before the first is believed.
+	gatherPeers      = 400 * time.Millisecond
+	retryInterval    = 300 * time.Millisecond
+	complainInterval = 10 * time.Second
+	// swarmPatience is how long the swarm must have nothing before a snapshot is taken instead.
+	swarmPatience = 5 * time.Second
+)
+
+// ErrNothingOffered means that patience ran out.
+var ErrNothingOffered = errors.New("no peer offered a state that could be used")
+
+// Config says where to find a state, and what to do with it.
+type Config struct {
+	Comet   *cmtconfig.Config
+	Genesis *cmttypes.GenesisDoc
+	NodeKey *p2p.NodeKey
+	Trust   light.TrustOptions
+	// Patience is how long to go on starting new attempts while the swarm has nothing. Zero means for ever.
+	Patience time.Duration
+	// WaitsAlone keeps patience from running out while the node has no peer at all.
+	WaitsAlone bool
+	// KeepPeers dials the node's persistent peers until its context ends.
+	KeepPeers func(context.Context, *p2p.Switch)
+	Swarm     *Swarm // nil for a node on stock IAVL
+	// Extensions are the application's snapshot extensions. With any, only a listed peer's snapshot will do.
+	Extensions []string
+	// Dir is for a snapshot's chunks on their way in. It is deleted afterwards.
+	Dir string
+	// Import loads a verified snapshot into the application. If it fails, another is tried.
+	Import   func(snapshot snapshottypes.Snapshot, chunk func(index uint32) ([]byte, error)) error
+	Progress *swarm.Progress
+	Log      log.Logger
+}
+
+// Swarm is a node's part in the swarm.
+type Swarm struct {
+	Store  swarm.Store
+	Server *swarm.Server
+	Port   int
+	// Peers are the servers to use. Without any, those of CometBFT's peers are.
+	Peers []string
+}
+
+// Result is CometBFT's half of the state that was imported.
+type Result struct {
+	State  sm.State
+	Commit *cmttypes.Commit
+	// NearTip is set if the state is only a few blocks old.
+	NearTip bool
+}
+
+type joiner struct {
+	Config
+	light     *lightClient
+	snapshots *reactor
+	swarm     *swarm.Client // may be nil
+}
+
+// Run tries what the peers offer until a state has been verified and imported.
+func Run(ctx context.Context, config Config) (_ Result, err error) {
+	if len(config.Extensions) > 0 {
+		config.Swarm = nil
+		config.Log.Info("Not using the swarm", "why", leftOut(config.Extensions))
+	}
+	j := &joiner{
+		Config:    config,
+		light:     &lightClient{genesis: config.Genesis, servers: config.Comet.StateSync.RPCServers, trust: config.Trust},
+		snapshots: newReactor(config),
+	}
+	announcer := swarm.NewAnnouncer(0)
+	if config.Swarm != nil {
+		announcer = swarm.NewAnnouncer(config.Swarm.Port)
+	}
+	disconnect, err := connect(ctx, config, j.snapshots, announcer)
+	if err != nil {
+		return Result{}, err
+	}
+	defer disconnect()
+	defer os.RemoveAll(config.Dir)
+	if config.Swarm != nil {
+		if j.swarm, err = j.enterSwarm(announcer); err != nil {
+			return Result{}, err
+		}
+		defer func() { err = errors.Join(err, j.swarm.Close()) }()
+	}
+	config.Log.Info("Looking for state", "trusted_height", config.Trust.Height)
+	return j.persist(ctx)
+}
+
+func (j *joiner) enterSwarm(announcer *swarm.Announcer) (*swarm.Client, error) {
+	named := dial.Listed(j.Comet.P2P)
+	peers, listed := announcer.Addresses, func() []string { return announcer.AddressesOf(named) }
+	if len(j.Swarm.Peers) > 0 {
+		peers = func() []string { return slices.Clone(j.Swarm.Peers) }
+		listed = peers
+	}
+	return swarm.NewClient(swarm.Config{
+		Chain: j.Genesis.ChainID, Self: string(j.NodeKey.ID()), Peers: peers, Listed: listed, Tip: j.light.tip, Header: j.light.header,
+		Store: j.Swarm.Store, Server: j.Swarm.Server, Progress: j.Progress, Log: j.Log,
+	})
+}
+
+func (j *joiner) persist(ctx context.Context) (Result, error) {
+	barrenSince, complained, lastFailure := time.Now(), time.Now(), ""
+	for pause := gatherPeers; wait.Sleep(ctx, pause); pause = retryInterval {
+		result, err := j.fromSwarm(ctx)
+		if !errors.Is(err, swarm.ErrNothingOffered) {
+			barrenSince = time.Now()
+		} else if j.swarm == nil || time.Since(barrenSince) > swarmPatience {
+			result, err = j.fromSnapshot(ctx)
+		}
+		if j.WaitsAlone && j.snapshots.Switch.Peers().Size() == 0 {
+			barrenSince = time.Now()
+		}
+		switch {
+		case err == nil:
+			return result, nil
+		case errors.Is(err, swarm.ErrNoRoom) && j.Patience == 0 && j.Progress.Read().Received == 0:
+			return Result{}, err // Nothing is lost by stopping, and somebody is likely to be watching.
+		case j.Patience > 0 && time.Since(barrenSince) > j.Patience:
+			return Result{}, ErrNothingOffered
+		case errors.Is(err, swarm.ErrNothingOffered):
+			if time.Since(complained) > complainInterval {
+				complained = time.Now()
+				j.complainOfNothing()
+			}
+		case ctx.Err() == nil && (err.Error() != lastFailure || time.Since(complained) > complainInterval):
+			complained, lastFailure = time.Now(), err.Error()
+			j.Log.Error("Cannot use what the peers offer, and will try again", "err", err)
+		}
+	}
+	return Result{}, ctx.Err()
+}
+
+func (j *joiner) complainOfNothing() {
+	if peers := j.snapshots.Switch.Peers().Size(); len(j.Extensions) > 0 {
+		j.Log.Error("No listed peer offers a snapshot yet", "peers", peers, "why", leftOut(j.Extensions))
+	} else {
+		j.Log.Info("No peer offers state yet", "peers", peers)
+	}
+}
+
+func (j *joiner) fromSwarm(ctx context.Context) (Result, error) {
+	if j.swarm == nil {
+		return Result{}, swarm.ErrNothingOffered
+	}
+	reached, err := j.swarm.Sync(ctx)
+	if err != nil {
+		return Result{}, err
+	}
+	result, err := j.light.vouch(ctx, reached.Version)
+	if err != nil {
+		return Result{}, fmt.Errorf("the light client cannot vouch for height %d: %w", reached.Version, err)
+	}
+	if !bytes.Equal(result.State.AppHash, reached.AppHash()) {
+		return Result{}, errors.Join(fmt.Errorf("the node's state at height %d is not the chain's", reached.Version), j.swarm.Abandon())
+	}
+	result.NearTip = true
+	return result, nil
+}
+
+func (j *joiner) fromSnapshot(ctx context.Context) (Result, error) {
+	offer, ok := j.snapshots.offers.best(time.Now())
+	if !ok {
+		return Result{}, swarm.ErrNothingOffered
+	}
+	result, err := j.takeSnapshot(ctx, offer)
+	if err != nil {
+		j.snapshots.offers.failed(offer.id, errors.Is(err, errFalse))
+		return Result{}, fmt.Errorf("snapshot %d: %w", offer.Height, err)
+	}
+	return result, nil
+}
+
+func (j *joiner) takeSnapshot(ctx context.Context, offer offer) (Result, error) {
+	result, err := j.light.vouch(ctx, int64(offer.Height))
+	if err != nil {
+		return Result{}, fmt.Errorf("the light client cannot vouch for its height: %w", err)
+	}
+	j.Log.Info("Fetching a snapshot", "height", offer.Height, "chunks", offer.Chunks)
+	began := time.Now()
+	chunks, err := newSpool(j.Dir)
+	if err != nil {
+		return Result{}, err
+	}
+	if err := newDownload(j.Config, j.snapshots, offer, chunks).run(ctx); err != nil {
+		return Result{}, err
+	}
+	fetched := time.Now()
+	if err := chunks.verify(offer.Snapshot, result.State.AppHash, j.Extensions); err != nil {
+		return Result{}, err
+	}
+	verified := time.Now()
+	if j.swarm != nil {
+		if err := j.swarm.Abandon(); err != nil {
+			return Result{}, err
+		}
+	}
+	if err := j.Import(offer.Snapshot, chunks.read); err != nil {
+		return Result{}, fmt.Errorf("import: %w", err)
+	}
+	j.Log.Info("Imported a verified snapshot", "height", offer.Height, "bytes", j.Progress.Read().Held,
+		"fetch", fetched.Sub(began).String(), "verify", verified.Sub(fetched).String(), "import", time.Since(verified).String())
+	return result, nil
+}

@@ -1,0 +1,89 @@
+package join
+
+import (
+	"context"
+	"time"
+
+	"github.com/cometbft/cometbft/p2p"
+	syncproto "github.com/cometbft/cometbft/proto/tendermint/statesync"
+	"github.com/cometbft/cometbft/statesync"
+
+	"example.org/changeover/internal/wait"
+	"example.org/changeover/node/internal/dial"
+)
+
+const askInterval = time.Second
+
+// reactor is the asking side of CometBFT's state sync protocol.
+type reactor struct {
+	p2p.BaseReactor
+	maxChunks uint32
+	offers    offers
+	// arrivals has room for the chunks that a download asks for at once. Any more are dropped.
+	arrivals chan arrival
+}
+
+type arrival struct {
+	from p2p.ID
+	*syncproto.ChunkResponse
+}
+
+func newReactor(config Config) *reactor {
+	r := &reactor{
+		maxChunks: config.Comet.StateSync.MaxSnapshotChunks,
+		offers:    offers{listed: dial.Listed(config.Comet.P2P), listedOnly: len(config.Extensions) > 0},
+		arrivals:  make(chan arrival, maxRequests),
+	}
+	r.BaseReactor = *p2p.NewBaseReactor("Join", r)
+	return r
+}
+
+func (r *reactor) GetChannels() []*p2p.ChannelDescriptor {
+	return (&statesync.Reactor{}).GetChannels()
+}
+
+func (r *reactor) AddPeer(peer p2p.Peer) {
+	if !r.Switch.IsRunning() {
+		// A dial that ended after the switch did would hold the node's name against the node itself.
+		r.Switch.StopPeerGracefully(peer)
+		return
+	}
+	askForOffers(peer)
+}
+
+func (r *reactor) RemovePeer(peer p2p.Peer, _ any) { r.offers.withdraw(peer.ID()) }
+
+func (r *reactor) Receive(e p2p.Envelope) {
+	switch message := e.Message.(type) {
+	case *syncproto.SnapshotsResponse:
+		if offer, err := parseOffer(message, r.maxChunks); err == nil {
+			r.offers.add(e.Src.ID(), offer, time.Now())
+		}
+	case *syncproto.ChunkResponse:
+		select {
+		case r.arrivals <- arrival{e.Src.ID(), message}:
+		default:
+		}
+	}
+}
+
+func (r *reactor) keepAsking(ctx context.Context) {
+	for wait.Sleep(ctx, askInterval) {
+		for _, peer := range r.Switch.Peers().List() {
+			askForOffers(peer)
+		}
+	}
+}
+
+func askForOffers(peer p2p.Peer) {
+	peer.TrySend(p2p.Envelope{ChannelID: statesync.SnapshotChannel, Message: &syncproto.SnapshotsRequest{}})
+}
+
+// askForChunk reports whether the request went out.
+func (r *reactor) askForChunk(id p2p.ID, offer offer, index uint32) bool {
+	peer := r.Switch.Peers().Get(id)
+	return peer != nil && peer.TrySend(p2p.Envelope{
+		ChannelID: statesync.ChunkChannel,
+		Message:   &syncproto.ChunkRequest{Height: offer.Height, Format: offer.Format, Index: index},
+	})
+}

@@ -1,0 +1,193 @@
+package swarm
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"io"
+	"net"
+	"net/http"
+	"net/netip"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	cmttypes "github.com/cometbft/cometbft/types"
+	"golang.org/x/time/rate"
+
+	"example.org/changeover/internal/tree"
+	"example.org/changeover/internal/wait"
+	"example.org/changeover/node/internal/fair"
+)
+
+const (
+	maxConnections = 512
+	maxUploads     = 64
+	segmentBytes   = 128 << 10
+	// silenceLimit ends a request, on either side, in which no byte has moved for so long.
+	silenceLimit = 15 * time.Second
+)
+
+// Host is the node that a server is part of.
+type Host interface {
+	// Header returns nil for one that the node lacks.
+	Header(height int64) *cmttypes.Header
+	// Validating reports whether the node is making blocks, and how many bytes a second it can then spare.
+	Validating() (validating bool, spare float64)
+	// Hold asks for the blocks from a height to be kept for a peer. Its name is only the word of whoever is at that address.
+	Hold(peer string, at netip.Addr, from int64)
+	// Friend reports whether a peer that the operator has listed is at an address. Anyone else is a stranger.
+	Friend(netip.Addr) bool
+}
+
+// Server gives peers whatever state the node has.
+type Server struct {
+	chain      string
+	host       Host
+	silence    time.Duration // silenceLimit
+	shelf      shelf
+	uploads    *fair.Room // friends'
+	limiter    *rate.Limiter
+	strangers  strangers
+	validating atomic.Bool
+	served     atomic.Int64
+}
+
+// NewServer returns a server that has nothing to give yet. It keeps a checkpoint for a peer for at most holdLimit.
+func NewServer(chain string, host Host, holdLimit time.Duration) *Server {
+	return &Server{
+		chain:     chain,
+		silence:   silenceLimit,
+		host:      host,
+		shelf:     shelf{holdLimit: holdLimit, leases: map[int64]*lease{}},
+		uploads:   fair.NewRoom(maxUploads),
+		strangers: strangers{uploads: fair.NewRoom(maxUploads), limiter: rate.NewLimiter(strangersBytes, 4*segmentBytes)},
+		limiter:   rate.NewLimiter(rate.Inf, segmentBytes),
+	}
+}
+
+// Offer has the server give from db. After Offer(nil), the last db may be closed.
+func (s *Server) Offer(db *tree.DB) { s.shelf.stock(nil, db) }
+
+// Served counts the bytes of chunks and changesets sent.
+func (s *Server) Served() int64 { return s.served.Load() }
+
+// Serve answers on listener until ctx ends. The handler is the server's own, or one around it.
+func (s *Server) Serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
+	server := &http.Server{Handler: handler, ReadTimeout: s.silence, IdleTimeout: s.silence, MaxHeaderBytes: 4 << 10, ConnContext: fair.WithConn}
+	go func() {
+		for wait.Sleep(ctx, 200*time.Millisecond) {
+			s.shelf.expire(time.Now())
+			validating, spare := s.host.Validating()
+			if s.validating.Store(validating); validating {
+				s.limiter.SetLimit(rate.Limit(spare))
+			} else {
+				s.limiter.SetLimit(rate.Inf)
+			}
+		}
+		_ = server.Close()
+	}()
+	if err := server.Serve(fair.Listen(listener, maxConnections)); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+// An answer sends frames until it has no more, or fails. Either way the peer sees them end.
+type answer func(to *caller, height int64, request []byte, send func([]byte) error) error
+
+// Handler returns what answers peers' requests.
+func (s *Server) Handler() http.Handler {
+	mux := http.NewServeMux()
+	for path, answer := range map[string]answer{
+		PathStatus: s.status, PathManifest: s.manifest, PathHeaders: s.headers, PathChunks: s.chunks, PathChangesets: s.changesets,
+	} {
+		mux.HandleFunc("POST "+path+"{height}", func(w http.ResponseWriter, r *http.Request) { s.respond(w, r, path, answer) })
+	}
+	return mux
+}
+
+func (s *Server) respond(w http.ResponseWriter, r *http.Request, path string, answer answer) {
+	height, err := strconv.ParseUint(r.PathValue("height"), 10, 60)
+	request, readErr := io.ReadAll(http.MaxBytesReader(w, r.Body, maxChunksAsked*int64(len(tree.Hash{}))))
+	if err != nil || readErr != nil {
+		w.WriteHeader(http.StatusBadRequest)
+		return
+	}
+	to := s.receive(w, r)
+	defer to.leave()
+	buffered := bufio.NewWriterSize(to, 4<<10)
+	if path != PathStatus { // which must get through, or leases would lapse just when they are in most demand
+		if !to.beginUpload() {
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		buffered = bufio.NewWriterSize(to, segmentBytes)
+	}
+	_ = answer(to, int64(height), request, func(content []byte) error {
+		if path == PathChunks || path == PathChangesets {
+			s.served.Add(int64(len(content)))
+		} else if err := to.payForSmallAnswer(); err != nil {
+			return err
+		}
+		return writeFrame(buffered, content)
+	})
+	_ = buffered.Flush()
+}
+
+func (s *Server) status(to *caller, checkpoint int64, request []byte, send func([]byte) error) error {
+	var asker interest
+	if json.Unmarshal(request, &asker) == nil && len(asker.Node) <= 64 && asker.BlocksFrom > 0 {
+		s.host.Hold(asker.Node, to.ip, asker.BlocksFrom)
+	}
+	described := s.shelf.status(checkpoint, time.Now(), to.friend)
+	described.Chain, described.Validator = s.chain, s.validating.Load()
+	text, err := json.Marshal(described)
+	if err != nil {
+		return err
+	}
+	return send(text)
+}
+
+func (s *Server) manifest(_ *caller, checkpoint int64, _ []byte, send func([]byte) error) error {
+	manifest, err := s.shelf.manifest(checkpoint, time.Now())
+	if err != nil {
+		return err
+	}
+	return send(manifest)
+}
+
+func (s *Server) chunks(_ *caller, checkpoint int64, request []byte, send func([]byte) error) error {
+	ids, err := splitHashes(request)
+	for i := 0; i < len(ids) && err == nil; i++ {
+		var chunk []byte
+		if chunk, err = s.shelf.chunk(checkpoint, ids[i], time.Now()); err == nil {
+			err = send(chunk)
+		}
+	}
+	return err
+}
+
+func (s *Server) changesets(_ *caller, from int64, _ []byte, send func([]byte) error) (err error) {
+	for height := from; height < from+maxChangesets && err == nil; height++ {
+		var changeset []byte
+		if changeset, err = s.shelf.changeset(height); err == nil {
+			err = send(changeset)
+		}
+	}
+	return err
+}
+
+func (s *Server) headers(_ *caller, top int64, _ []byte, send func([]byte) error) (err error) {
+	for height := top; height > max(0, top-maxHeaders) && err == nil; height-- {
+		header := s.host.Header(height)
+		if header == nil {
+			return errNotHeld
+		}
+		var encoded []byte
+		if encoded, err = header.ToProto().Marshal(); err == nil {
+			err = send(encoded)
+		}
+	}
+	return err
+}

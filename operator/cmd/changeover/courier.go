@@ -1,0 +1,56 @@
+package main
+
+import (
+	"fmt"
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"example.org/changeover/operator/courier"
+)
+
+func courierCommand() *cobra.Command {
+	var (
+		path   string
+		asJSON bool
+	)
+	cmd := &cobra.Command{
+		Use:   "courier --config FILE",
+		Short: "Keep a chain's links, and its hub, connected through a changeover",
+		Long: `Keeps every light client of the chain able to skip to the tip, and carries the hub's proofs,
+handshake, updates and evidence. A courier needs funds but no trust, keeps nothing on disk,
+and any number may run. docs/courier.toml is a commented configuration.`,
+		Example: `  changeover doctor --config courier.toml    # can it reach, and pay on, every chain?
+  changeover courier --config courier.toml`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			cfg, err := loadCourier(path)
+			if err != nil {
+				return badInput{err}
+			}
+			var handler slog.Handler = slog.NewTextHandler(cmd.ErrOrStderr(), nil)
+			if asJSON {
+				handler = slog.NewJSONHandler(cmd.ErrOrStderr(), nil)
+			}
+			c, err := courier.New(cfg, courier.Options{Log: slog.New(handler)})
+			if err != nil {
+				return badInput{err}
+			}
+			c.Run(cmd.Context())
+			return nil
+		},
+	}
+	cmd.Flags().StringVar(&path, "config", "", "the TOML `FILE` that names the chains")
+	cmd.Flags().BoolVar(&asJSON, "json", false, "log in JSON")
+	must(cmd.MarkFlagRequired("config"))
+	must(cmd.MarkFlagFilename("config", "toml"))
+	return cmd
+}
+
+func loadCourier(path string) (courier.Config, error) {
+	config, err := courier.LoadConfig(path)
+	if err != nil {
+		err = fmt.Errorf("--config: %w: write the file as docs/courier.toml shows", err)
+	}
+	return config, err
+}

@@ -1,0 +1,145 @@
+package main
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/spf13/cobra"
+	"github.com/stretchr/testify/require"
+)
+
+// Mistakes that only a live chain can reveal are in lab/e2e/tools_test.go.
+func TestAMistakeIsNamedWithItsRemedy(t *testing.T) {
+	website := httptest.NewServer(http.NotFoundHandler())
+	defer website.Close()
+	const nowhere = "http://127.0.0.1:1"
+	t.Chdir(t.TempDir())
+	courier := func(top string) string {
+		return fmt.Sprintf("%s\n[chain]\nid='a-1'\nrpc=[%[2]q]\ngas_price='1aaa'\n[hub]\nid='b-1'\nrpc=[%[2]q]\ngas_price='1bbb'", top, nowhere)
+	}
+	for name, text := range map[string]string{
+		"garbage":                "}{",
+		"defaults.toml":          "",
+		"good.key":               strings.Repeat("11", 32),
+		"down.toml":              courier("key_file='good.key'"),
+		"mistyped.toml":          courier("keyfile='good.key'"),
+		"keyless.toml":           courier("key_file='absent.key'"),
+		"bad-key.toml":           courier("key_file='garbage'"),
+		"taken.toml":             courier(fmt.Sprintf("key_file='good.key'\nstatus_addr=%q", website.Listener.Addr())),
+		"scenario.toml":          "[chain]\nvalidator = 4",
+		"no-plan.json":           `{"messages": [{"@type": "/cosmos.bank.v1beta1.MsgSend"}]}`,
+		"bad-plan.json":          `{"messages": [{"@type": "/changeover.v1.MsgPlan", "plan": {}}]}`,
+		"bad/config/config.toml": "}{",
+		"bad/endpoints.json":     "{}",
+	} {
+		require.NoError(t, os.MkdirAll(filepath.Dir(name), 0o700))
+		require.NoError(t, os.WriteFile(name, []byte(text), 0o600))
+	}
+
+	type mistake struct{ line, wrong, remedy string }
+	mistakes := []mistake{
+		{"stats", `unknown command "stats"`, "status"},
+		{"completion bush", `unknown command "bush"`, "give one of bash"},
+		{"propose plot", `unknown command "plot"`, "give one of"},
+		{"status extra", `"extra"`, "status --help"},
+		{"status --follow ://", `"://" is not an address`, "write one such as"},
+		{"status --config down.toml", "cannot read a-1", "name a node of it that is up"},
+		{"doctor --config down.toml", "cannot read a-1", "name a node of it that is up"},
+		{"doctor --home absent", "absent/config/config.toml", "name the folder"},
+		{"doctor --home bad", "bad/config/config.toml", "mend the file"},
+		{"propose plan --to moon", `"moon" is no source`, "give one of hub"},
+		{"propose plan --to list", "different sources", "--list FILE"},
+		{"propose plan --margin 95%", "--margin", "write a fraction"},
+		{"propose plan --margin 2/3", "margin is 2/3", "must be more than 2/3"},
+		{"propose plan --patience soon", "--patience", "plan --help"},
+		{"propose plan --bonus lots", "--bonus", "write an amount"},
+		{"propose check", "0 arguments", "give just one"},
+		{"propose check absent", "open absent", "name a file"},
+		{"propose check garbage", "not a proposal", "draft one"},
+		{"propose check no-plan.json", "no MsgPlan", "draft one"},
+		{"propose check bad-plan.json", "names no source", "mend it"},
+		{"serve --listen " + website.Listener.Addr().String(), "already in use", "that is free"},
+		{"serve --listen localhost:0 --config down.toml", "cannot read a-1", "name a node of it that is up"},
+		{"courier", `"config" not set`, "courier --help"},
+		{"courier --config absent", "open absent", "docs/courier.toml"},
+		{"courier --config keyless.toml", "absent.key", "put a mnemonic"},
+		{"courier --config bad-key.toml", "neither a mnemonic nor", "put one of them"},
+		{"courier --config taken.toml", "status_addr", "that is free"},
+		{"rehearse --out out", "a scenario file", "give either"},
+		{"rehearse scenario.toml", `"out" not set`, "rehearse --help"},
+		{"rehearse absent --out out", "absent", "lab/scenarios/demo.toml"},
+		{"rehearse scenario.toml --out out", "chain.validator", "lab/scenarios/demo.toml"},
+		{"rehearse --random x --out out", "--random", "rehearse --help"},
+		{"rehearse defaults.toml --out out --host a", "go together", "give both"},
+		{"rehearse defaults.toml --out out --host a --hosts absent", "open absent", "a line for each machine"},
+		{"rehearse defaults.toml --out out --host a --hosts garbage", "line 1", "a line for each machine"},
+		{"audit", "0 arguments", "give just one"},
+		{"audit absent", "absent holds no record", "name the folder"},
+	}
+	for _, command := range []string{"status", "doctor", "serve --listen localhost:0", "propose consumer", "propose plan", "propose launch", "propose cancel"} {
+		mistakes = append(mistakes,
+			mistake{command + " --node " + nowhere, "connection refused", "check that the node is up"},
+			mistake{command + " --node " + website.URL, "no CometBFT RPC answers at " + website.URL, "usually 26657"},
+			mistake{command + " --node ://", `"://" is not an address`, "write one such as"},
+			mistake{command + " --config absent", "open absent", "docs/courier.toml"},
+			mistake{command + " --config mistyped.toml", "line 1: unknown key keyfile", "docs/courier.toml"},
+			mistake{command + " --config down.toml --hub " + nowhere, "named twice", "give only one"},
+			mistake{command + " --rehearsal absent", "absent/endpoints.json", "name the --out"},
+			mistake{command + " --rehearsal bad", "lacks the chain", "name the --out"},
+		)
+	}
+	eachCommand(rootCommand(), func(cmd *cobra.Command) {
+		line := strings.TrimPrefix(cmd.CommandPath(), "changeover")
+		mistakes = append(mistakes, mistake{line + " --nonsense", "unknown flag: --nonsense", "See `" + cmd.CommandPath() + " --help`"})
+	})
+
+	for _, m := range mistakes {
+		t.Run(m.line, func(t *testing.T) {
+			var stdout, stderr strings.Builder
+			require.Equal(t, exitBadInput, run(t.Context(), strings.Fields(m.line), &stdout, &stderr), stderr.String())
+			require.Contains(t, stderr.String(), m.wrong)
+			require.Contains(t, stderr.String(), m.remedy)
+			require.Empty(t, stdout.String())
+		})
+	}
+}
+
+func TestEveryCommandHasExamplesThatParse(t *testing.T) {
+	eachCommand(rootCommand(), func(cmd *cobra.Command) {
+		require.NotEmpty(t, cmd.Example, cmd.CommandPath())
+		for line := range strings.Lines(cmd.Example) {
+			if end := strings.IndexAny(line, "#>|"); end >= 0 {
+				line = line[:end]
+			}
+			if words := strings.Fields(line); len(words) > 0 && words[0] == "changeover" {
+				found, args, err := rootCommand().Find(words[1:])
+				require.NoError(t, err, line)
+				found.InitDefaultHelpFlag()
+				require.NoError(t, found.ParseFlags(args), line)
+				require.NoError(t, found.ValidateArgs(found.Flags().Args()), line)
+			}
+		}
+	})
+}
+
+func TestTheShellIsToldWhatMayComeNext(t *testing.T) {
+	for line, offered := range map[string]string{"doc": "doctor", "propose plan --to h": "hub", "status --wat": "--watch"} {
+		var stdout, stderr strings.Builder
+		require.Zero(t, run(t.Context(), append([]string{cobra.ShellCompRequestCmd}, strings.Fields(line)...), &stdout, &stderr))
+		require.Contains(t, stdout.String(), offered)
+	}
+}
+
+func eachCommand(cmd *cobra.Command, visit func(*cobra.Command)) {
+	if !cmd.Hidden {
+		visit(cmd)
+	}
+	for _, sub := range cmd.Commands() {
+		eachCommand(sub, visit)
+	}
+}

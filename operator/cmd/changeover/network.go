@@ -1,0 +1,139 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"example.org/changeover/internal/ibcclient"
+	"example.org/changeover/lab/rehearsal"
+	"example.org/changeover/operator/courier"
+	"example.org/changeover/operator/dashboard/gather"
+)
+
+// networkFlags say where the chains are, in the same way for every command that reads them.
+type networkFlags struct {
+	chain, hub, links []string
+	config, rehearsal string
+
+	courier *courier.Config // once read
+}
+
+const networkHelp = `Say where the chains are in one of three ways: with --node, --hub and --link; with a
+courier's --config; or with the folder of a running --rehearsal. The default is a node on this machine.`
+
+func (f *networkFlags) addTo(cmd *cobra.Command) {
+	flags := cmd.PersistentFlags()
+	flags.StringSliceVar(&f.chain, "node", nil, "the `RPC` address of a node of the chain that changes hands; more are tried in turn")
+	flags.StringSliceVar(&f.hub, "hub", nil, "the `RPC` address of a node of the hub")
+	flags.StringSliceVar(&f.links, "link", nil, "the `RPC` address of a linked chain; repeat it for each")
+	flags.StringVar(&f.config, "config", "", "a courier's TOML `FILE`, which names them all")
+	flags.StringVar(&f.rehearsal, "rehearsal", "", "the `DIR` that a running rehearsal was given as --out")
+	must(cmd.MarkPersistentFlagFilename("config", "toml"))
+	must(cmd.MarkPersistentFlagDirname("rehearsal"))
+}
+
+// dial finds the chains. With none named, the chain is sought at the fallback's endpoints, or else on this machine.
+func (f *networkFlags) dial(ctx context.Context, fallback ...string) (network gather.Network, err error) {
+	switch byAddress := len(f.chain)+len(f.hub)+len(f.links) > 0; {
+	case f.config != "" && f.rehearsal != "", byAddress && f.config+f.rehearsal != "":
+		err = errors.New("the chains are named twice: give only one of --config, --rehearsal, and --node with --hub and --link")
+	case f.config != "":
+		network, err = f.fromCourier()
+	case f.rehearsal != "":
+		network, err = f.fromRehearsal()
+	case len(f.chain) > 0:
+		network, err = f.fromAddresses(ctx, f.chain)
+	case len(fallback) > 0:
+		network, err = f.fromAddresses(ctx, fallback)
+	default:
+		network, err = f.fromAddresses(ctx, []string{"http://localhost:26657"})
+	}
+	if err != nil {
+		return network, badInput{err}
+	}
+	return network, nil
+}
+
+func (f *networkFlags) fromAddresses(ctx context.Context, chain []string) (network gather.Network, err error) {
+	if network.Chain, err = gather.Dial(ctx, chain...); err != nil {
+		return network, fmt.Errorf("--node: %w", err)
+	}
+	if len(f.hub) > 0 {
+		if network.Hub, err = gather.Dial(ctx, f.hub...); err != nil {
+			return network, fmt.Errorf("--hub: %w", err)
+		}
+		if network.Hub.ID() == network.Chain.ID() {
+			return network, fmt.Errorf("--hub: that is %s itself: name a node of the hub", network.Chain.ID())
+		}
+	}
+	for _, address := range f.links {
+		link, err := gather.Dial(ctx, address)
+		if err != nil {
+			return network, fmt.Errorf("--link: %w", err)
+		}
+		network.Links = append(network.Links, link)
+	}
+	return network, nil
+}
+
+func (f *networkFlags) fromCourier() (gather.Network, error) {
+	config, err := loadCourier(f.config)
+	if err != nil {
+		return gather.Network{}, err
+	}
+	f.courier = &config
+	return dialAll(append([]courier.ChainConfig{config.Chain, config.Hub}, config.Links...))
+}
+
+func (f *networkFlags) fromRehearsal() (gather.Network, error) {
+	var endpoints rehearsal.Endpoints
+	text, err := os.ReadFile(filepath.Join(f.rehearsal, "endpoints.json"))
+	if err == nil {
+		err = json.Unmarshal(text, &endpoints)
+	}
+	if err == nil && len(endpoints.Chains) < 2 {
+		err = errors.New("its endpoints.json lacks the chain or the hub")
+	}
+	if err != nil {
+		return gather.Network{}, fmt.Errorf("--rehearsal: %w: name the --out of a rehearsal, once its network is up", err)
+	}
+	var chains []courier.ChainConfig
+	for _, chain := range endpoints.Chains {
+		chains = append(chains, courier.ChainConfig{ID: chain.ID, RPC: []string{chain.RPC}})
+	}
+	return dialAll(chains)
+}
+
+// dialAll takes the chain, the hub, which may be blank, and then the linked chains.
+func dialAll(configs []courier.ChainConfig) (_ gather.Network, err error) {
+	chains := make([]*ibcclient.Chain, len(configs))
+	for i, config := range configs {
+		if config.ID == "" {
+			continue
+		}
+		if chains[i], err = ibcclient.Dial(config.ID, config.RPC...); err != nil {
+			return gather.Network{}, err
+		}
+	}
+	return gather.Network{Chain: chains[0], Hub: chains[1], Links: chains[2:]}, nil
+}
+
+// addFollowFlag adds the flag that names nodes to follow one by one, and returns what reads it.
+func addFollowFlag(cmd *cobra.Command) func() ([]gather.Node, error) {
+	addresses := cmd.Flags().StringSlice("follow", nil, "the `RPC` address of a node whose progress in fetching state is to be shown; repeat it for each")
+	return func() (nodes []gather.Node, _ error) {
+		for _, address := range *addresses {
+			if _, err := ibcclient.Dial("", address); err != nil {
+				return nil, badInput{fmt.Errorf("--follow: %q is not an address: write one such as http://localhost:26657", address)}
+			}
+			nodes = append(nodes, gather.Node{Name: address, RPC: address})
+		}
+		return nodes, nil
+	}
+}

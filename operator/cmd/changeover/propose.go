@@ -1,0 +1,151 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"example.org/changeover/operator/dashboard/gather"
+	"example.org/changeover/operator/doctor"
+	"example.org/changeover/operator/propose"
+)
+
+func proposeCommand() *cobra.Command {
+	var where networkFlags
+	cmd := &cobra.Command{
+		Use:   "propose",
+		Short: "Draft and check the proposal, and the hub's registration, from the live chains",
+		Long: `Draft the files that a changeover needs signed. Each goes to standard output, in the form that the
+chain's own command line takes. Nothing is signed or sent.
+
+` + networkHelp,
+		Example: `  # To a hub, in the order that leaves a stranger the least time to take the provider channel:
+  changeover propose consumer --config courier.toml > consumer.json
+  hubd tx provider create-consumer consumer.json --from owner     # the hub assigns an id; validators opt in
+  changeover propose plan --config courier.toml --consumer 7 > plan.json
+  larkspurd tx gov submit-proposal plan.json --from proposer      # vote, and start the couriers
+  changeover propose launch --config courier.toml --consumer 7 > launch.json
+  hubd tx provider update-consumer launch.json --from owner`,
+	}
+	where.addTo(cmd)
+	cmd.AddCommand(consumerCommand(&where), planCommand(&where), launchCommand(&where), cancelCommand(&where), checkCommand(&where))
+	return group(cmd)
+}
+
+// drafting makes a command that prints a draft, and says what to do with it. One that
+// fails its checks is printed too: a chain whose hub has gone must be able to plan its way out.
+func drafting(where *networkFlags, next string, draft func(context.Context, gather.Network) ([]byte, error)) func(*cobra.Command, []string) error {
+	return func(cmd *cobra.Command, _ []string) error {
+		network, err := where.dial(cmd.Context())
+		if err != nil {
+			return err
+		}
+		text, err := draft(cmd.Context(), network)
+		if err == nil {
+			fmt.Fprintf(cmd.ErrOrStderr(), "Next: %s\n", next)
+		}
+		if text != nil {
+			_, unwritten := fmt.Fprintf(cmd.OutOrStdout(), "%s\n", text)
+			err = errors.Join(err, unwritten)
+		}
+		return err
+	}
+}
+
+func addHubFlags(cmd *cobra.Command, choices *propose.HubChoices) {
+	cmd.Flags().StringVar(&choices.Connection, "connection", "", "the `ID` of the chain's end of its connection to the hub (default: the only one)")
+	cmd.Flags().StringVar(&choices.Channel, "channel", "", "the `ID` of the chain's end of the transfer channel for rewards (default: the oldest)")
+	cmd.Flags().StringSliceVar(&choices.RewardDenoms, "reward-denom", nil, "a `DENOM` of which the hub gets a share (default: the staking coin)")
+}
+
+func consumerCommand(where *networkFlags) *cobra.Command {
+	var choices propose.HubChoices
+	var name, description string
+	cmd := &cobra.Command{
+		Use:   "consumer",
+		Short: "Draft the chain's registration with the hub",
+		Long: `Draft the chain's registration with the hub, on the connection that they already have. It names no spawn time.
+Whoever sends it owns the consumer, and can change who validates: use an account that the chain controls.`,
+		Example: `  changeover propose consumer --config courier.toml --name Larkspur > consumer.json`,
+		Args:    cobra.NoArgs,
+		RunE: drafting(where, "on the hub, `tx provider create-consumer FILE`. Then ask its validators to opt in, and run `changeover propose plan`.",
+			func(ctx context.Context, network gather.Network) ([]byte, error) {
+				return orBadInput(propose.Consumer(ctx, network, choices, name, description))
+			}),
+	}
+	addHubFlags(cmd, &choices)
+	cmd.Flags().StringVar(&name, "name", "", "the chain's name, for the hub's explorers (default: its id)")
+	cmd.Flags().StringVar(&description, "description", "", "a line about it")
+	return cmd
+}
+
+func launchCommand(where *networkFlags) *cobra.Command {
+	var consumer string
+	var in time.Duration
+	cmd := &cobra.Command{
+		Use:     "launch --consumer ID",
+		Short:   "Draft the update that sets the consumer's spawn time",
+		Long:    `Draft the update that sets the consumer's spawn time. Send it once the plan has passed and a courier is running.`,
+		Example: `  changeover propose launch --config courier.toml --consumer 7 > launch.json`,
+		Args:    cobra.NoArgs,
+	}
+	cmd.RunE = drafting(where, "on the hub, as the consumer's owner, `tx provider update-consumer FILE`. Then `changeover status --watch`.",
+		func(ctx context.Context, network gather.Network) ([]byte, error) {
+			text, err := orBadInput(propose.Launch(ctx, network, consumer, in))
+			if err != nil {
+				return nil, err
+			}
+			p, err := gather.New(network).Glance(ctx)
+			if err == nil && (!p.Phase.Pending() || p.Plan.Hub == nil || p.Plan.Hub.Consumer != consumer) {
+				fmt.Fprintf(cmd.ErrOrStderr(), "Warning: no plan for consumer %s has passed yet. Launch after it has, or a stranger has until then to take the channel.\n", consumer)
+			}
+			return text, err
+		})
+	cmd.Flags().StringVar(&consumer, "consumer", "", "the `ID` that the hub assigned")
+	cmd.Flags().DurationVar(&in, "in", 0, "how long from now (default: as soon as it is sent)")
+	return cmd
+}
+
+func cancelCommand(where *networkFlags) *cobra.Command {
+	return &cobra.Command{
+		Use:     "cancel",
+		Short:   "Draft the proposal that withdraws the pending plan",
+		Example: `  changeover propose cancel --node https://rpc.larkspur.example > cancel.json`,
+		Args:    cobra.NoArgs,
+		RunE: drafting(where, "on the chain, `tx gov submit-proposal FILE`.", func(ctx context.Context, network gather.Network) ([]byte, error) {
+			return orBadInput(propose.Cancel(ctx, network))
+		}),
+	}
+}
+
+func checkCommand(where *networkFlags) *cobra.Command {
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use:     "check FILE",
+		Short:   "Check a proposal against the live chains",
+		Long:    `Check a proposal that was edited, or written by somebody else, as "changeover doctor" would check its plan.`,
+		Example: `  changeover propose check plan.json --config courier.toml`,
+		Args:    exactly("the proposal's FILE"),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			text, err := os.ReadFile(args[0])
+			if err != nil {
+				return badInput{fmt.Errorf("%w: name a file that `changeover propose plan` wrote", err)}
+			}
+			draft, err := propose.Read(text)
+			if err != nil {
+				return badInput{fmt.Errorf("%s: %w", args[0], err)}
+			}
+			network, err := where.dial(cmd.Context())
+			if err != nil {
+				return err
+			}
+			return examine(cmd.Context(), doctor.Patient{Network: network, Draft: draft}, cmd.OutOrStdout(), asJSON)
+		},
+	}
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	return cmd
+}

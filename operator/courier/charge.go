@@ -1,0 +1,156 @@
+package courier
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	cmttypes "github.com/cometbft/cometbft/types"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	slashingtypes "github.com/cosmos/cosmos-sdk/x/slashing/types"
+	ibctm "github.com/cosmos/ibc-go/v10/modules/light-clients/07-tendermint"
+	providertypes "github.com/cosmos/interchain-security/v7/x/ccv/provider/types"
+
+	"example.org/changeover/internal/ibcclient"
+	hubtypes "example.org/changeover/x/changeover/hub/types"
+	"example.org/changeover/x/changeover/types"
+)
+
+// charge is evidence from a time when the hub's validators ran the chain as the given consumer.
+type charge struct {
+	evidence   cmttypes.Evidence
+	consumerID string
+}
+
+// A charge is spent if the hub can no longer hear it, or never could.
+var (
+	errDeleted  = errors.New("the hub has deleted the consumer")
+	errOtherHub = errors.New("the consumer was another hub's")
+)
+
+// consumerAt names the hub's consumer whose validators signed at a height, if the hub's did.
+// What was signed at other heights is for the chain's own stake to answer for.
+func consumerAt(history []types.Changeover, height int64) (id string, ok bool) {
+	for _, changeover := range history {
+		if !changeover.Phase.Swapped() || height <= changeover.HandoffHeight {
+			continue
+		}
+		var terms hubtypes.Terms
+		terms, ok = hubtypes.TermsOf(changeover.Plan)
+		id = terms.ConsumerId
+	}
+	return id, ok
+}
+
+// key is the same for charges of which the hub needs only one.
+func (c charge) key() string {
+	if votes, ok := c.evidence.(*cmttypes.DuplicateVoteEvidence); ok {
+		return "double vote by " + votes.VoteA.ValidatorAddress.String() + " for consumer " + c.consumerID
+	}
+	return fmt.Sprintf("light-client attack %X", c.evidence.Hash())
+}
+
+// press submits the charge to the hub.
+func (c charge) press(ctx context.Context, chain, hub *host) error {
+	consumer, err := providertypes.NewQueryClient(hub.chain).QueryConsumerChain(ctx,
+		&providertypes.QueryConsumerChainRequest{ConsumerId: c.consumerID})
+	if err != nil {
+		return err
+	}
+	if consumer.ChainId != chain.chain.ID() {
+		return errOtherHub
+	}
+	if consumer.Phase == providertypes.CONSUMER_PHASE_DELETED.String() {
+		return errDeleted
+	}
+	// The hub remembers no evidence. Only a tombstone keeps it from slashing once for each courier.
+	if !consumer.GetInfractionParameters().GetDoubleSign().GetTombstone() {
+		return knownRisk{Refused, "this consumer's offenders are not tombstoned, so evidence must be submitted by hand, once"}
+	}
+	var msgs []sdk.Msg
+	switch evidence := c.evidence.(type) {
+	case *cmttypes.DuplicateVoteEvidence:
+		msgs, err = c.doubleVote(ctx, chain, hub, evidence)
+	case *cmttypes.LightClientAttackEvidence:
+		msgs, err = c.attack(ctx, chain, hub, consumer.ClientId, evidence)
+	default:
+		err = fmt.Errorf("the hub takes no %T", evidence)
+	}
+	if err == nil {
+		_, err = hub.sender.Submit(ctx, msgs...)
+	}
+	return err
+}
+
+func (c charge) doubleVote(ctx context.Context, chain, hub *host, evidence *cmttypes.DuplicateVoteEvidence) ([]sdk.Msg, error) {
+	// The hub wants the header only to look the offender's key up in its set.
+	block, err := chain.chain.LightBlock(ctx, evidence.Height())
+	if err != nil {
+		return nil, err
+	}
+	set, err := block.ValidatorSet.ToProto()
+	if err != nil {
+		return nil, err
+	}
+	return []sdk.Msg{&providertypes.MsgSubmitConsumerDoubleVoting{
+		Submitter:             hub.sender.Address(),
+		ConsumerId:            c.consumerID,
+		DuplicateVoteEvidence: evidence.ToProto(),
+		InfractionBlockHeader: &ibctm.Header{SignedHeader: block.SignedHeader.ToProto(), ValidatorSet: set},
+	}}, nil
+}
+
+// attack shows the hub the forged header beside the real one. The hub checks both against a state
+// of its own client, which must trust the validators that CometBFT held responsible: those of the
+// evidence's common height. So the header before that height is put into the client first.
+func (c charge) attack(ctx context.Context, chain, hub *host, clientID string, evidence *cmttypes.LightClientAttackEvidence) ([]sdk.Msg, error) {
+	genuine, err := chain.chain.LightBlock(ctx, evidence.ConflictingBlock.Height)
+	if err != nil {
+		return nil, err
+	}
+	root, err := chain.chain.LightBlock(ctx, evidence.CommonHeight-1)
+	if err != nil {
+		return nil, err
+	}
+	responsible, err := chain.chain.Validators(ctx, evidence.CommonHeight, root.NextValidatorsHash)
+	if err != nil {
+		return nil, err
+	}
+	client, err := hub.chain.ClientAsOf(ctx, clientID, root.Height)
+	if err != nil {
+		return nil, err
+	}
+	updates, err := client.Updates(ctx, chain.chain, root, ibcclient.Bisect, hub.sender.Address())
+	if err != nil {
+		return nil, err
+	}
+	trust := ibcclient.Trust{Height: root.Height, Next: responsible}
+	first, noFirst := ibcclient.Hop{From: trust, To: evidence.ConflictingBlock}.Header()
+	second, noSecond := ibcclient.Hop{From: trust, To: genuine}.Header()
+	return append(updates, &providertypes.MsgSubmitConsumerMisbehaviour{
+		Submitter:    hub.sender.Address(),
+		ConsumerId:   c.consumerID,
+		Misbehaviour: ibctm.NewMisbehaviour(clientID, first, second),
+	}), errors.Join(noFirst, noSecond)
+}
+
+// nobodyLeftToPunish recognises the hub's word that a charge is spent. Most of these refusals have
+// no error code of their own.
+func nobodyLeftToPunish(err error) bool {
+	refusal, ok := errors.AsType[*ibcclient.Refusal](err)
+	if !ok {
+		return errors.Is(err, errDeleted) || errors.Is(err, errOtherHub)
+	}
+	for _, words := range []string{
+		"validator is tombstoned",
+		"validator is unbonded",
+		"failed to slash, jail, or tombstone all validators",
+		slashingtypes.ErrNoValidatorForAddress.Error(),
+	} {
+		if strings.Contains(refusal.Log, words) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,71 @@
+package courier
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const minimal = `key_file = "key"
+[chain]
+id = "larkspur-1"
+rpc = ["http://127.0.0.1:1"]
+gas_price = "0ulark"
+[[link]]
+`
+
+const sorrel = `id = "sorrel-4"
+rpc = ["http://127.0.0.1:2"]
+gas_price = "0.025usor"
+`
+
+// load writes a configuration and the files beside it, given as name and content, and reads it.
+func load(t *testing.T, text string, files ...string) (Config, error) {
+	dir := t.TempDir()
+	for files = append(files, "courier.toml", text); len(files) > 0; files = files[2:] {
+		require.NoError(t, os.WriteFile(filepath.Join(dir, files[0]), []byte(files[1]), 0o600))
+	}
+	return LoadConfig(filepath.Join(dir, "courier.toml"))
+}
+
+func TestTheExampleLoads(t *testing.T) {
+	cfg, err := LoadConfig("../../docs/courier.toml")
+	require.NoError(t, err)
+	require.Equal(t, "../../docs/courier.key", cfg.Hub.KeyFile)
+	require.Equal(t, "cosmos", cfg.Hub.Prefix)
+	require.Equal(t, "../../docs/sorrel.key", cfg.Links[0].KeyFile)
+	require.Equal(t, Duration(72*time.Hour), cfg.Links[0].Refresh)
+}
+
+func TestSavedConfigIsReadBack(t *testing.T) {
+	cfg, err := load(t, minimal+sorrel+`refresh = "90s"`)
+	require.NoError(t, err)
+	path := filepath.Join(t.TempDir(), "again.toml")
+	require.NoError(t, cfg.Save(path))
+	again, err := LoadConfig(path)
+	require.NoError(t, err)
+	require.Equal(t, cfg, again)
+	require.False(t, again.hasHub())
+}
+
+func TestMistakesAreNamed(t *testing.T) {
+	for want, text := range map[string]string{
+		"line 10: unknown key link.gas": minimal + sorrel + "gas = 1",
+		"line 7":                        minimal + "id = ",
+		"id is missing":                 minimal,
+		"rpc is missing":                minimal + `id = "x"`,
+		"is not a URL":                  minimal + strings.Replace(sorrel, "http://", "", 1),
+		"is not a price":                minimal + strings.Replace(sorrel, "usor", "", 1),
+		"named twice":                   minimal + sorrel + "[[link]]\n" + sorrel,
+		"nothing to do":                 strings.TrimSuffix(minimal, "[[link]]\n"),
+		"key_file is missing":           strings.TrimPrefix(minimal, `key_file = "key"`) + sorrel,
+		"a second or more":              minimal + sorrel + `refresh = "-1h"`,
+	} {
+		_, err := load(t, text)
+		require.ErrorContains(t, err, want)
+	}
+}

@@ -1,0 +1,97 @@
+package courier
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"sync"
+
+	"example.org/changeover/internal/ibcclient"
+)
+
+// Options are what a program that embeds a courier may change. Each zero value means its default.
+type Options struct {
+	// Log hears of each transaction and each change of risk. Default: [slog.Default].
+	Log *slog.Logger
+	// Wrap stands between the courier and each of its accounts. Default: nothing does.
+	Wrap func(*ibcclient.Account) ibcclient.Submitter
+}
+
+// Courier is a set of tasks that share nothing but their view of the chains.
+type Courier struct {
+	board     *board
+	eagerness float64
+	tasks     []func(context.Context)
+}
+
+// New reads the keys and opens the status port. It reaches for no chain, so that one which is
+// down cannot keep a courier from starting.
+func New(cfg Config, options Options) (*Courier, error) {
+	if options.Log == nil {
+		options.Log = slog.Default()
+	}
+	if options.Wrap == nil {
+		options.Wrap = func(account *ibcclient.Account) ibcclient.Submitter { return account }
+	}
+	var hosts []*host
+	for _, config := range cfg.chains() {
+		host, err := dial(*config, options.Wrap)
+		if err != nil {
+			return nil, fmt.Errorf("chain %q: %w", config.ID, err)
+		}
+		hosts = append(hosts, host)
+	}
+
+	c := &Courier{board: &board{log: options.Log}, eagerness: rand.Float64()}
+	if err := c.assignTasks(hosts[0], hosts[1:], cfg.hasHub()); err != nil {
+		return nil, err
+	}
+	if cfg.StatusAddr != "" {
+		listener, err := net.Listen("tcp", cfg.StatusAddr)
+		if err != nil {
+			return nil, fmt.Errorf("status_addr: %w: give a host:port that is free", err)
+		}
+		c.tasks = append(c.tasks, func(ctx context.Context) { c.board.serve(ctx, listener) })
+	}
+	return c, nil
+}
+
+// Run works until ctx ends. Whatever goes wrong meanwhile is reported as a [Risk], and tried again.
+func (c *Courier) Run(ctx context.Context) {
+	var running sync.WaitGroup
+	for _, task := range c.tasks {
+		running.Go(func() { task(ctx) })
+	}
+	running.Wait()
+}
+
+// Status lists all that the courier looks after.
+func (c *Courier) Status() []Status { return c.board.statuses() }
+
+func (c *Courier) assignTasks(chain *host, others []*host, firstIsHub bool) error {
+	tips, err := newFeed(chain.config, c.board)
+	if err != nil {
+		return err
+	}
+	tips.changesHands = true
+	c.tasks = append(c.tasks, tips.run)
+	for _, other := range others {
+		// A link is lost if either of its clients expires.
+		otherTips, err := newFeed(other.config, c.board)
+		if err != nil {
+			return err
+		}
+		c.tasks = append(c.tasks, c.link(other, tips).run, otherTips.run, c.link(chain, otherTips).run)
+	}
+	if firstIsHub {
+		hub := others[0]
+		c.tasks = append(c.tasks, newHubErrands(chain, hub, tips, c.board).run, newWitness(chain, hub, tips, c.board).run)
+	}
+	return nil
+}
+
+func (c *Courier) link(on *host, followed *feed) *link {
+	return &link{host: on, feed: followed, board: c.board, eagerness: c.eagerness}
+}

@@ -1,0 +1,166 @@
+package courier
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/cosmos/cosmos-sdk/crypto/keys/secp256k1"
+	cryptotypes "github.com/cosmos/cosmos-sdk/crypto/types"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
+	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
+	"github.com/cosmos/go-bip39"
+	connectiontypes "github.com/cosmos/ibc-go/v10/modules/core/03-connection/types"
+
+	"example.org/changeover/internal/ibcclient"
+)
+
+const (
+	// reserveGas is what an account should be able to buy: a few updates for a large set.
+	reserveGas = 5_000_000
+	// maxClients bounds what strangers can make a courier keep on one chain.
+	maxClients = 32
+)
+
+// host is a chain that the courier reads, and pays on.
+type host struct {
+	config ChainConfig
+	chain  *ibcclient.Chain
+	sender ibcclient.Submitter
+	price  sdk.DecCoin
+}
+
+func dial(config ChainConfig, wrap func(*ibcclient.Account) ibcclient.Submitter) (*host, error) {
+	key, err := readKey(config.KeyFile)
+	if err != nil {
+		return nil, err
+	}
+	price, err := sdk.ParseDecCoin(config.GasPrice)
+	if err != nil {
+		return nil, err
+	}
+	chain, err := ibcclient.Dial(config.ID, config.RPC...)
+	if err != nil {
+		return nil, err
+	}
+	account, err := ibcclient.NewAccount(chain, key, ibcclient.AccountOptions{GasPrice: price, Prefix: config.Prefix, Memo: "changeover courier"})
+	if err != nil {
+		return nil, err
+	}
+	return &host{config: config, chain: chain, sender: wrap(account), price: price}, nil
+}
+
+func readKey(path string) (cryptotypes.PrivKey, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("key_file: %w: put a mnemonic, or a secp256k1 key in hex, in that file", err)
+	}
+	secret := strings.Join(strings.Fields(string(text)), " ")
+	if raw, err := hex.DecodeString(secret); err == nil && len(raw) == secp256k1.PrivKeySize {
+		return &secp256k1.PrivKey{Key: raw}, nil
+	}
+	if !bip39.IsMnemonicValid(secret) {
+		return nil, fmt.Errorf("key_file: %s holds neither a mnemonic nor 32 bytes in hex: put one of them in it, and nothing else", path)
+	}
+	return ibcclient.KeyFromMnemonic(secret)
+}
+
+// CheckFunds reads a courier's keys, and says for each chain's id why it could not pay there, or nil.
+// For too low a balance that is [sdkerrors.ErrInsufficientFunds].
+func (c Config) CheckFunds(ctx context.Context) (map[string]error, error) {
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	verdicts := map[string]error{}
+	for _, config := range c.chains() {
+		h, err := dial(*config, func(account *ibcclient.Account) ibcclient.Submitter { return account })
+		if err != nil {
+			return nil, fmt.Errorf("chain %q: %w", config.ID, err)
+		}
+		asking.Go(func() {
+			err := h.checkFunds(ctx)
+			mu.Lock()
+			defer mu.Unlock()
+			verdicts[config.ID] = err
+		})
+	}
+	return verdicts, nil
+}
+
+// checkFunds warns of an empty account before it is needed, which may be only once.
+func (h *host) checkFunds(ctx context.Context) error {
+	response, err := banktypes.NewQueryClient(h.chain).Balance(ctx,
+		&banktypes.QueryBalanceRequest{Address: h.sender.Address(), Denom: h.price.Denom})
+	if err != nil {
+		return err
+	}
+	// Even where gas is free, an account does not exist until it has been sent something.
+	reserve := h.price.Amount.MulInt64(reserveGas).TruncateInt()
+	if balance := response.Balance; balance == nil || balance.Amount.IsNil() || balance.Amount.LTE(reserve) {
+		return fmt.Errorf("%s needs more than %s%s: %w", h.sender.Address(), reserve, h.price.Denom, sdkerrors.ErrInsufficientFunds)
+	}
+	return nil
+}
+
+// clientsOf lists the clients of a chain that are worth keeping. Anyone can create a client, but
+// only one that works can open a connection.
+func (h *host) clientsOf(ctx context.Context, chainID string) ([]string, error) {
+	if len(h.config.Clients) > 0 {
+		return h.namedClientsOf(ctx, chainID)
+	}
+	candidates, err := h.chain.ClientsOf(ctx, chainID)
+	if err != nil {
+		return nil, err
+	}
+	slices.SortFunc(candidates, ibcclient.OldestFirst) // so that newcomers cannot crowd out the rest
+	var connected []string
+	for _, id := range candidates {
+		open, err := h.hasOpenConnection(ctx, id)
+		if err != nil {
+			return nil, err
+		}
+		if open {
+			connected = append(connected, id)
+		}
+		if len(connected) == maxClients {
+			break
+		}
+	}
+	return connected, nil
+}
+
+// namedClientsOf picks from the configured clients, since one host may have some of several chains.
+func (h *host) namedClientsOf(ctx context.Context, chainID string) (ids []string, err error) {
+	for _, id := range h.config.Clients {
+		client, unread := h.chain.Client(ctx, id)
+		if unread == nil && client.State.ChainId == chainID {
+			ids = append(ids, id)
+		}
+		err = errors.Join(err, unread)
+	}
+	return ids, err
+}
+
+func (h *host) hasOpenConnection(ctx context.Context, clientID string) (bool, error) {
+	response, err := connectiontypes.NewQueryClient(h.chain).ClientConnections(ctx,
+		&connectiontypes.QueryClientConnectionsRequest{ClientId: clientID})
+	if ibcclient.IsNotFound(err) {
+		return false, nil
+	}
+	if err != nil {
+		return false, err
+	}
+	for _, id := range response.ConnectionPaths {
+		connection, err := h.chain.Connection(ctx, id)
+		if err != nil || connection.State == connectiontypes.OPEN {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}

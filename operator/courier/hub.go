@@ -1,0 +1,251 @@
+package courier
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	cmttypes "github.com/cometbft/cometbft/types"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	transfertypes "github.com/cosmos/ibc-go/v10/modules/apps/transfer/types"
+	ccv "github.com/cosmos/interchain-security/v7/x/ccv/types"
+
+	"example.org/changeover/internal/ibcclient"
+	hubtypes "example.org/changeover/x/changeover/hub/types"
+)
+
+// hubErrands gives the chain what it waits for from the hub. Each step is worked out from the two
+// chains' state alone, so a step that a rival took first is merely found to be done.
+type hubErrands struct {
+	chain, hub *host
+	feed       *feed
+	channel    *line
+	packets    map[string]*line // by destination
+
+	link       *ibcclient.Link      // of the errand in hand: A is the chain and B the hub
+	relays     map[string]relaying  // by connection
+	watched    map[uint64]time.Time // by link
+	longQueues map[uint64]longQueue // by link
+	surveyed   time.Time
+}
+
+// relaying is the carrying of one connection's packets.
+type relaying struct {
+	link ibcclient.Link
+	stop func()
+}
+
+func newHubErrands(chain, hub *host, feed *feed, board *board) *hubErrands {
+	return &hubErrands{
+		chain: chain, hub: hub, feed: feed,
+		channel: board.line(hub.chain.ID(), "provider channel"),
+		packets: map[string]*line{
+			hub.chain.ID():   board.line(hub.chain.ID(), "packets from "+chain.chain.ID()),
+			chain.chain.ID(): board.line(chain.chain.ID(), "packets from "+hub.chain.ID()),
+		},
+		relays:     map[string]relaying{},
+		watched:    map[uint64]time.Time{},
+		longQueues: map[uint64]longQueue{},
+	}
+}
+
+func (e *hubErrands) run(ctx context.Context) {
+	var trouble setbacks
+	e.feed.each(ctx, func(view) {
+		for moved := true; moved; {
+			// A step that waits for a stalled chain must not hide that from the operator.
+			step, cancel := context.WithTimeout(ctx, stepTimeout)
+			var err error
+			moved, err = e.advance(step)
+			cancel()
+			if trouble.note(ctx, err) {
+				e.channel.report(riskOf(err))
+			}
+			trouble.backOff(ctx, e.chain, e.hub)
+		}
+	})
+	e.stopRelaysBut()
+}
+
+func (e *hubErrands) stopRelaysBut(links ...hubtypes.Link) {
+	for connectionID, running := range e.relays {
+		if !slices.ContainsFunc(links, func(state hubtypes.Link) bool { return state.Terms.ConnectionId == connectionID }) {
+			running.stop()
+			delete(e.relays, connectionID)
+		}
+	}
+}
+
+// advance takes the next step, if there is one, and reports whether it did.
+func (e *hubErrands) advance(ctx context.Context) (moved bool, err error) {
+	response, err := hubtypes.NewQueryClient(e.chain.chain).Link(ctx, &hubtypes.QueryLinkRequest{})
+	if err != nil {
+		return false, err
+	}
+	if response.Link.Id == 0 {
+		return false, e.carryTransfers(ctx)
+	}
+	// A consumer that the chain has left may still be owed rewards, or have its channel to close.
+	links := append(slices.Clone(response.Earlier), response.Link)
+	e.stopRelaysBut(links...)
+	var failures []error
+	for _, state := range links {
+		ours, err := e.attach(ctx, state)
+		if ours && err == nil {
+			moved, err = e.tend(ctx, state)
+		}
+		failures = append(failures, err)
+	}
+	return moved, errors.Join(failures...)
+}
+
+func (e *hubErrands) tend(ctx context.Context, state hubtypes.Link) (moved bool, err error) {
+	switch {
+	case state.HijackedBy != "":
+		return false, knownRisk{Hijacked, fmt.Sprintf("the hub gave %s to consumer %s, not %s: governance must plan again, with a newly launched consumer",
+			state.ChannelId, state.HijackedBy, state.Terms.ConsumerId)}
+	case state.Stage >= hubtypes.StageLeaving:
+		return false, nil
+	case state.ChannelProven:
+		return false, e.watch(ctx, state)
+	case state.ChannelId == "":
+		err = e.proveLaunch(ctx, state.Terms.ConsumerId)
+	default:
+		err = e.openChannel(ctx, state)
+	}
+	return err == nil, err
+}
+
+// carryTransfers serves a hub that no plan has named, on the first connection of the chain's first client of it.
+func (e *hubErrands) carryTransfers(ctx context.Context) error {
+	if len(e.relays) > 0 && time.Since(e.surveyed) < surveyEvery {
+		return nil
+	}
+	clients, err := e.chain.clientsOf(ctx, e.hub.chain.ID())
+	if err != nil || len(clients) == 0 {
+		return err
+	}
+	connections, err := e.chain.chain.Connections(ctx, clients[0])
+	if err != nil || len(connections) == 0 {
+		return err
+	}
+	link := hubtypes.Link{ClientId: clients[0], Terms: hubtypes.Terms{ConnectionId: connections[0]}}
+	e.stopRelaysBut(link)
+	e.surveyed = time.Now()
+	_, err = e.attach(ctx, link)
+	return err
+}
+
+// attach starts to carry the packets of a link's connection, unless that is being done already.
+// It reports false if that leads to another hub than this courier's.
+func (e *hubErrands) attach(ctx context.Context, state hubtypes.Link) (ours bool, err error) {
+	connectionID := state.Terms.ConnectionId
+	client, err := e.chain.chain.Client(ctx, state.ClientId)
+	if err != nil || client.State.ChainId != e.hub.chain.ID() {
+		return false, err
+	}
+	link := &ibcclient.Link{A: ibcclient.End{Chain: e.chain.chain, Sender: e.chain.sender}, B: ibcclient.End{Chain: e.hub.chain, Sender: e.hub.sender}}
+	// It is read anew each time, so that one false answer does not stay with us.
+	if err := link.Attach(ctx, connectionID); err != nil {
+		return true, err
+	}
+	e.link = link
+	if running, found := e.relays[connectionID]; found {
+		if running.link == *link {
+			return true, nil
+		}
+		running.stop()
+	}
+	carrying, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	var running sync.WaitGroup
+	running.Go(func() { e.carryPackets(carrying, link) })
+	e.relays[connectionID] = relaying{*link, func() { cancel(); running.Wait() }}
+	return true, nil
+}
+
+// carryPackets relays updates, slash requests and the transfers that bring the hub its rewards.
+func (e *hubErrands) carryPackets(ctx context.Context, link *ibcclient.Link) {
+	trouble := map[string]*setbacks{link.A.Chain.ID(): new(setbacks), link.B.Chain.ID(): new(setbacks)}
+	link.Relay(ctx, ibcclient.Options{
+		Ports: []string{ccv.ConsumerPortID, transfertypes.PortID},
+		Log:   e.channel.board.log,
+		Report: func(direction ibcclient.Direction, err error) {
+			if to := direction.To.Chain.ID(); trouble[to].note(ctx, err) {
+				e.packets[to].report(riskOf(err))
+			}
+		},
+	})
+}
+
+func (e *hubErrands) proveLaunch(ctx context.Context, consumerID string) error {
+	updates, genesis, err := e.prove(ctx, hubtypes.LaunchKey(consumerID))
+	if err != nil {
+		return err
+	}
+	if len(genesis.Value) == 0 {
+		return knownRisk{NotLaunched, fmt.Sprintf("the hub has not launched consumer %s", consumerID)}
+	}
+	return e.submit(ctx, "proved the launch", updates, &hubtypes.MsgProveLaunch{Signer: e.chain.sender.Address(), Genesis: genesis})
+}
+
+// openChannel makes a move in the handshake that the module began. Once that is over, it shows the
+// chain whom the hub believes the channel to serve.
+func (e *hubErrands) openChannel(ctx context.Context, state hubtypes.Link) error {
+	channel, open, err := e.link.StepChannel(ctx, ibcclient.ChannelEnd{Port: ccv.ConsumerPortID, ID: state.ChannelId})
+	if err != nil {
+		return err
+	}
+	if !open {
+		e.channel.paid("moved the handshake on", "channel", state.ChannelId)
+		return nil
+	}
+	updates, mapping, err := e.prove(ctx, hubtypes.MappingKey(channel.B.ID))
+	signer := e.chain.sender.Address()
+	switch {
+	case err != nil:
+		return err
+	case len(mapping.Value) == 0:
+		return knownRisk{Refused, fmt.Sprintf("the hub maps its %s to no consumer", channel.B.ID)}
+	case string(mapping.Value) == state.Terms.ConsumerId:
+		return e.submit(ctx, "proved the channel", updates, &hubtypes.MsgProveChannel{Signer: signer, Mapping: mapping})
+	default:
+		return e.submit(ctx, "reported a hijack", updates, &hubtypes.MsgReportHijack{Signer: signer, Mapping: mapping})
+	}
+}
+
+// prove reads an entry of the hub's store, with the client updates that must come before it.
+// The entry has no value if the hub's newest state has none.
+func (e *hubErrands) prove(ctx context.Context, key []byte) ([]sdk.Msg, hubtypes.Entry, error) {
+	newest, err := e.hub.chain.Height(ctx)
+	if err != nil {
+		return nil, hubtypes.Entry{}, err
+	}
+	// A header commits to the state before its own block, so a fresh entry needs the next one.
+	for minHeight := newest; ; minHeight++ {
+		at, updates, err := e.link.ToA().Anchor(ctx, minHeight)
+		if err != nil {
+			return nil, hubtypes.Entry{}, err
+		}
+		entry, err := e.entry(ctx, at, hubtypes.HubStore, key)
+		if err != nil || len(entry.Value) > 0 || at.Height > newest {
+			return updates, entry, err
+		}
+	}
+}
+
+// entry reads a key of the hub, with its proof against a header.
+func (e *hubErrands) entry(ctx context.Context, at *cmttypes.LightBlock, store string, key []byte) (hubtypes.Entry, error) {
+	proven, err := e.hub.chain.Prove(ctx, at, store, key)
+	return hubtypes.Entry{Value: proven.Value, Proof: proven.Proof, ProofHeight: proven.Height.RevisionHeight}, err
+}
+
+func (e *hubErrands) submit(ctx context.Context, what string, updates []sdk.Msg, msgs ...sdk.Msg) error {
+	if _, err := e.chain.sender.Submit(ctx, append(updates, msgs...)...); err != nil {
+		return err
+	}
+	e.channel.paid(what)
+	return nil
+}

@@ -1,0 +1,167 @@
+package courier
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	cmttypes "github.com/cometbft/cometbft/types"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+
+	"example.org/changeover/internal/ibcclient"
+	"example.org/changeover/internal/wait"
+)
+
+const (
+	surveyEvery  = 30 * time.Second
+	troubledPace = 2 * time.Second // of surveys, while something is wrong
+	rereadEvery  = 30 * time.Second
+)
+
+// link looks after the clients that one host has of one chain. Every link, and every client of
+// it, has a goroutine of its own, so that none waits for another.
+type link struct {
+	host      *host
+	feed      *feed
+	board     *board
+	eagerness float64
+
+	// clock is the host's block time less our own: expiry goes by the host's clock alone.
+	clock atomic.Int64
+}
+
+func (l *link) now() time.Time { return time.Now().Add(time.Duration(l.clock.Load())) }
+
+// run surveys the host now and then, and starts a keeper for each client that it has not seen before.
+func (l *link) run(ctx context.Context) {
+	var keepers sync.WaitGroup
+	defer keepers.Wait()
+	line := l.board.line(l.host.chain.ID(), "link to "+l.feed.chain.ID())
+	kept := make(map[string]bool)
+
+	for pause := time.Duration(0); wait.Sleep(ctx, pause); {
+		ids, risk := l.survey(ctx)
+		for _, id := range ids {
+			if !kept[id] && len(kept) < maxClients {
+				kept[id] = true
+				keeper := &keeper{link: l, id: id, line: l.board.line(l.host.chain.ID(), "client "+id)}
+				keepers.Go(func() { l.feed.each(ctx, func(v view) { keeper.visit(ctx, v) }) })
+			}
+		}
+		if ctx.Err() == nil {
+			line.report(risk)
+		}
+		pause = surveyEvery
+		if risk.Cause != "" {
+			pause = troubledPace
+		}
+	}
+}
+
+func (l *link) survey(ctx context.Context) ([]string, Risk) {
+	// Taking turns keeps one endpoint from hiding a client's plight for long. But the next
+	// endpoint may be a slow one, so not just before a handoff.
+	if v, _ := l.feed.latest(); v.tip != nil && !v.imminent {
+		l.host.chain.Rotate()
+	}
+	header, err := l.host.chain.Latest(ctx)
+	if err != nil {
+		return nil, riskOf(err)
+	}
+	l.clock.Store(int64(time.Until(header.Time)))
+	ids, err := l.host.clientsOf(ctx, l.feed.chain.ID())
+	switch {
+	case err != nil:
+		return ids, riskOf(err)
+	case len(ids) == 0:
+		return nil, Risk{NoClient, fmt.Sprintf("no client of %s is named, or has an open connection", l.feed.chain.ID())}
+	}
+	return ids, riskOf(l.host.checkFunds(ctx))
+}
+
+// keeper keeps one client able to skip to the tip.
+type keeper struct {
+	*link
+	id   string
+	line *line
+
+	standing standing
+	read     time.Time // when standing was; zero if it must be read again
+	readSet  []byte    // the hash of the tip's validators then
+	trouble  setbacks
+}
+
+func (k *keeper) visit(ctx context.Context, v view) {
+	err := k.tend(ctx, v)
+	if k.trouble.note(ctx, err) {
+		k.line.reportClient(k.standing.client, clientRisk(k.standing.client, k.now(), err))
+	}
+	k.trouble.backOff(ctx, k.host)
+}
+
+// tend costs the host nothing for most views: what was last read of the client is enough to show
+// that all is well. Money is spent only on a fresh reading.
+func (k *keeper) tend(ctx context.Context, v view) error {
+	if time.Since(k.read) < rereadEvery && bytes.Equal(k.readSet, v.tip.ValidatorsHash) {
+		if need, _ := k.decide(v); need == needNothing && !k.standing.contradicts(v.tip) {
+			return nil
+		}
+	}
+	if err := k.reread(ctx, v); err != nil {
+		return err
+	}
+	if k.standing.contradicts(v.tip) {
+		k.feed.doubt(v)
+		return fmt.Errorf("%w: it is at height %d, yet older than the tip at %d", ibcclient.ErrNoPath, k.standing.trust.Height, v.tip.Height)
+	}
+	need, target := k.decide(v)
+	if need == needNothing {
+		return nil
+	}
+	k.read = time.Time{} // whatever comes of it, the client may have moved
+	return k.update(ctx, v, need, target)
+}
+
+func (k *keeper) decide(v view) (need, *cmttypes.LightBlock) {
+	maxAge := refreshAge(k.standing.client.State.TrustingPeriod, time.Duration(k.host.config.Refresh), k.eagerness)
+	return decide(k.standing, v, k.now(), maxAge)
+}
+
+func (k *keeper) reread(ctx context.Context, v view) error {
+	k.read = time.Time{}
+	client, err := k.host.chain.Client(ctx, k.id)
+	if err != nil {
+		return err
+	}
+	k.standing = standing{client: client}
+	if !beyondHelp(client, k.now()) {
+		if k.standing.trust, err = client.Trust(ctx, k.feed.chain); err != nil {
+			return fmt.Errorf("%w: %w", ibcclient.ErrNoPath, err)
+		}
+	}
+	k.read, k.readSet = time.Now(), v.tip.ValidatorsHash
+	return nil
+}
+
+func (k *keeper) update(ctx context.Context, v view, need need, target *cmttypes.LightBlock) error {
+	path, err := ibcclient.FindPath(ctx, k.feed.chain, k.standing.trust, target, ibcclient.Bisect)
+	if err != nil {
+		k.feed.doubt(v)
+		return err
+	}
+	path = need.worthPaying(path)
+	msgs := make([]sdk.Msg, len(path))
+	for i, hop := range path {
+		if msgs[i], err = hop.Update(k.id, k.host.sender.Address()); err != nil {
+			return err
+		}
+	}
+	if _, err := k.host.sender.Submit(ctx, msgs...); err != nil {
+		return err
+	}
+	k.line.paid("updated the client", "need", need, "from", k.standing.trust.Height, "to", path[len(path)-1].To.Height, "headers", len(path))
+	return nil
+}

@@ -1,0 +1,106 @@
+package courier
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	cmttypes "github.com/cometbft/cometbft/types"
+	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
+	ibchost "github.com/cosmos/ibc-go/v10/modules/core/24-host"
+	"github.com/cosmos/ibc-go/v10/modules/core/exported"
+	providertypes "github.com/cosmos/interchain-security/v7/x/ccv/provider/types"
+	ccv "github.com/cosmos/interchain-security/v7/x/ccv/types"
+
+	"example.org/changeover/internal/ibcclient"
+	"example.org/changeover/internal/wait"
+	hubtypes "example.org/changeover/x/changeover/hub/types"
+)
+
+// proveNewest shows the chain that the hub has no newer set. It does so once for each approval of a plan,
+// and again whenever half the allowed silence has gone by, which also shows that the hub is running.
+func (e *hubErrands) proveNewest(ctx context.Context, state hubtypes.Link) error {
+	tip, err := e.hub.chain.Latest(ctx)
+	if err != nil || !tip.Time.After(state.ProveAfter) {
+		return err
+	}
+	if state.NewestAt != nil && tip.Time.Sub(*state.NewestAt) < state.Terms.Silence()/2 {
+		return nil
+	}
+	if long := e.longQueues[state.Id]; tip.Height <= long.epoch && time.Since(long.read) < rereadLongQueue {
+		return long.risk()
+	}
+	channel, err := e.chain.chain.Channel(ctx, ibcclient.ChannelEnd{Port: ccv.ConsumerPortID, ID: state.ChannelId})
+	if err != nil {
+		return err
+	}
+	at, updates, err := e.link.ToA().Anchor(ctx, tip.Height)
+	if err != nil {
+		return err
+	}
+
+	msg := &hubtypes.MsgProveNewest{Signer: e.chain.sender.Address(), LinkId: state.Id}
+	if msg.Queue, err = e.entry(ctx, at, hubtypes.HubStore, hubtypes.QueueKey(state.Terms.ConsumerId)); err != nil {
+		return err
+	}
+	if len(msg.Queue.Value) > hubtypes.MaxCarriedQueue {
+		return e.awaitEpoch(ctx, state, at.Height)
+	}
+	if msg.Phase, err = e.entry(ctx, at, hubtypes.HubStore, hubtypes.PhaseKey(state.Terms.ConsumerId)); err != nil {
+		return err
+	}
+	hubEnd := channel.Counterparty
+	if msg.NextAck, err = e.entry(ctx, at, exported.StoreKey, ibchost.NextSequenceAckKey(hubEnd.PortId, hubEnd.ChannelId)); err != nil {
+		return err
+	}
+	if msg.UnsentSequence, msg.Unsent, err = e.awaitPackets(ctx, at, state.ChannelId, hubEnd); err != nil {
+		return err
+	}
+	return e.submit(ctx, "proved that the chain has the hub's newest set", updates, msg)
+}
+
+// A queue that is too long to prove may be megabytes, and only an epoch empties it.
+// It is read again before then all the same, in case the endpoint lied.
+const rereadLongQueue = time.Minute
+
+// longQueue is when a queue was found too long to prove, and the height at which the hub will send it.
+type longQueue struct {
+	read  time.Time
+	epoch int64
+}
+
+func (q longQueue) risk() error {
+	return knownRisk{AwaitingEpoch, fmt.Sprintf("the hub has queued too many updates to prove, and sends them at its next epoch, at height %d", q.epoch)}
+}
+
+func (e *hubErrands) awaitEpoch(ctx context.Context, state hubtypes.Link, height int64) error {
+	// The proof was of the state before that height.
+	left, err := providertypes.NewQueryClient(e.hub.chain.At(height-1)).QueryBlocksUntilNextEpoch(ctx, &providertypes.QueryBlocksUntilNextEpochRequest{})
+	if err != nil {
+		return err
+	}
+	e.longQueues[state.Id] = longQueue{time.Now(), height - 1 + int64(left.BlocksUntilNextEpoch)}
+	return e.longQueues[state.Id].risk()
+}
+
+// awaitPackets waits until the chain has every packet that the hub had sent at a header, and proves that
+// the next was unsent. It keeps to that header, or a hub that churns might always have one on its way.
+func (e *hubErrands) awaitPackets(
+	ctx context.Context, at *cmttypes.LightBlock, channelID string, hubEnd channeltypes.Counterparty,
+) (uint64, hubtypes.Entry, error) {
+	for {
+		next, err := channeltypes.NewQueryClient(e.chain.chain).NextSequenceReceive(ctx,
+			&channeltypes.QueryNextSequenceReceiveRequest{PortId: ccv.ConsumerPortID, ChannelId: channelID})
+		if err != nil {
+			return 0, hubtypes.Entry{}, err
+		}
+		sequence := next.NextSequenceReceive
+		commitment, err := e.entry(ctx, at, exported.StoreKey, ibchost.PacketCommitmentKey(hubEnd.PortId, hubEnd.ChannelId, sequence))
+		if err != nil || len(commitment.Value) == 0 {
+			return sequence, commitment, err
+		}
+		if !wait.Sleep(ctx, time.Second/2) {
+			return 0, hubtypes.Entry{}, fmt.Errorf("the hub's update %d has not been delivered: %w", sequence, ctx.Err())
+		}
+	}
+}

@@ -1,0 +1,81 @@
+package courier
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
+
+	"example.org/changeover/internal/ibcclient"
+)
+
+// Cause is why something is at risk, in a word that an alert can match.
+type Cause string
+
+// The causes. docs/courier.md says what to do about each.
+const (
+	Unreachable   Cause = "unreachable" // no endpoint gives a usable answer
+	NoFunds       Cause = "no_funds"    // the courier's account cannot pay
+	NoClient      Cause = "no_client"   // the chain has no client to keep
+	NoPath        Cause = "no_path"     // the headers that the client needs cannot be had
+	Refused       Cause = "refused"     // the chain turned a message or a query down
+	Expiring      Cause = "expiring"    // under a quarter of the trusting period is left
+	Expired       Cause = "expired"     // only the host's governance can help now
+	Frozen        Cause = "frozen"      // the client has seen misbehaviour
+	Hijacked      Cause = "hijacked"    // the hub gave the provider channel to another consumer
+	NotLaunched   Cause = "unlaunched"  // the hub has not launched the plan's consumer
+	AwaitingEpoch Cause = "epoch"       // the hub has more updates queued than can be proven, and sends them at its next epoch
+	Dropped       Cause = "dropped"     // the hub has stopped a consumer that the chain relies on
+)
+
+// Risk is something that an operator should look at. Its zero value means that all is well.
+type Risk struct {
+	Cause  Cause  `json:"risk,omitempty"`
+	Detail string `json:"detail,omitempty"`
+}
+
+// knownRisk is an error whose cause is already understood.
+type knownRisk Risk
+
+func (r knownRisk) Error() string { return r.Detail }
+
+func riskOf(err error) Risk {
+	if err == nil {
+		return Risk{}
+	}
+	if risk, ok := errors.AsType[knownRisk](err); ok {
+		return Risk(risk)
+	}
+	cause := Unreachable
+	if _, refused := errors.AsType[*ibcclient.Refusal](err); refused {
+		cause = Refused
+	}
+	switch {
+	case errors.Is(err, sdkerrors.ErrInsufficientFunds), errors.Is(err, sdkerrors.ErrUnknownAddress):
+		cause = NoFunds
+	case errors.Is(err, ibcclient.ErrNoPath):
+		cause = NoPath
+	}
+	return Risk{cause, err.Error()}
+}
+
+// clientRisk is the gravest thing to say of a client, given how the last attempt to tend it ended.
+// The client is nil if it has never been read.
+func clientRisk(client *ibcclient.Client, now time.Time, err error) Risk {
+	if client == nil {
+		return riskOf(err)
+	}
+	expiry := client.Expiry().UTC().Format(time.RFC3339)
+	switch left := client.Expiry().Sub(now); {
+	case client.Frozen():
+		return Risk{Frozen, "it has been shown conflicting headers"}
+	case left <= 0:
+		return Risk{Expired, "it expired at " + expiry}
+	case left < client.State.TrustingPeriod/4 && err != nil:
+		return Risk{Expiring, fmt.Sprintf("it expires at %s, and the last update failed: %v", expiry, err)}
+	case left < client.State.TrustingPeriod/4:
+		return Risk{Expiring, "it expires at " + expiry}
+	}
+	return riskOf(err)
+}

@@ -1,0 +1,46 @@
+package courier
+
+import (
+	"context"
+	"time"
+
+	"example.org/changeover/internal/wait"
+)
+
+const (
+	stepTimeout  = 90 * time.Second
+	firstRetry   = 100 * time.Millisecond
+	slowestRetry = 3 * time.Second
+	// mostRaces is how often a courier can lose to a rival in a row: once for each step from the
+	// launch's proof to that of the newest set. A lost race looks like any other refusal.
+	mostRaces = 6
+)
+
+// setbacks counts a task's failures in a row.
+type setbacks int
+
+// note counts the outcome of an attempt, and says whether it is worth reporting.
+func (s *setbacks) note(ctx context.Context, err error) bool {
+	if err == nil {
+		*s = 0
+		return ctx.Err() == nil
+	}
+	*s++
+	if riskOf(err).Cause == Refused {
+		return ctx.Err() == nil && *s > mostRaces
+	}
+	return ctx.Err() == nil && *s > 1
+}
+
+// backOff does nothing after a success. After a failure it waits, longer each time, and after
+// more than one it has other endpoints tried.
+func (s setbacks) backOff(ctx context.Context, suspects ...*host) {
+	if s == 0 {
+		return
+	}
+	// The suspects take turns, since moving all at once might never pair two honest endpoints.
+	if s > 1 {
+		suspects[int(s)%len(suspects)].chain.Rotate()
+	}
+	wait.Sleep(ctx, min(firstRetry<<min(s-1, 10), slowestRetry))
+}

@@ -1,0 +1,152 @@
+package courier
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"example.org/changeover/internal/ibcclient"
+)
+
+// Status is the state of one thing that a courier looks after. /status serves a list of them.
+type Status struct {
+	Chain   string `json:"chain"`
+	Subject string `json:"subject"` // such as "client 07-tendermint-0" or "provider channel"
+	Risk
+	Since   time.Time `json:"since"`            // when the risk last changed
+	Paid    int       `json:"paid"`             // transactions that this process has got through, packets aside
+	Height  int64     `json:"height,omitempty"` // of a client
+	Expires time.Time `json:"expires,omitzero"` // of a client
+}
+
+// board gathers what every part of the courier has to say, for the log, /status and /metrics.
+type board struct {
+	log *slog.Logger
+
+	mu    sync.Mutex
+	lines []*line
+}
+
+// line is one subject's place on the board.
+type line struct {
+	board  *board
+	log    *slog.Logger
+	status Status
+}
+
+func (b *board) line(chain, subject string) *line {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	l := &line{board: b, log: b.log.With("chain", chain, "subject", subject), status: Status{Chain: chain, Subject: subject, Since: time.Now()}}
+	b.lines = append(b.lines, l)
+	return l
+}
+
+// report logs a risk when it arises, changes its cause or passes, and not while it lasts.
+func (l *line) report(risk Risk) {
+	l.board.mu.Lock()
+	was := l.status.Cause
+	l.status.Risk = risk
+	if risk.Cause != was {
+		l.status.Since = time.Now()
+	}
+	l.board.mu.Unlock()
+
+	switch risk.Cause {
+	case was:
+	case "":
+		l.log.Info("no longer at risk", "was", was)
+	default:
+		l.log.Warn("at risk", "risk", risk.Cause, "detail", risk.Detail)
+	}
+}
+
+func (l *line) reportClient(client *ibcclient.Client, risk Risk) {
+	if client != nil {
+		l.board.mu.Lock()
+		l.status.Height, l.status.Expires = client.Height(), client.Expiry()
+		l.board.mu.Unlock()
+	}
+	l.report(risk)
+}
+
+// paid logs a transaction that took effect.
+func (l *line) paid(what string, details ...any) {
+	l.board.mu.Lock()
+	l.status.Paid++
+	l.board.mu.Unlock()
+	l.log.Info(what, details...)
+}
+
+func (b *board) statuses() []Status {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	statuses := make([]Status, len(b.lines))
+	for i, l := range b.lines {
+		statuses[i] = l.status
+	}
+	return statuses
+}
+
+var (
+	subjectLabels = []string{"chain", "subject"}
+	riskMetric    = prometheus.NewDesc("changeover_courier_at_risk", "1 if the subject is at risk, and why.", []string{"chain", "subject", "risk"}, nil)
+	paidMetric    = prometheus.NewDesc("changeover_courier_transactions_total", "Transactions that took effect, packets aside.", subjectLabels, nil)
+	heightMetric  = prometheus.NewDesc("changeover_courier_client_height", "The client's newest height.", subjectLabels, nil)
+	expiryMetric  = prometheus.NewDesc("changeover_courier_client_expiry_timestamp_seconds", "When the client expires.", subjectLabels, nil)
+)
+
+// Describe implements [prometheus.Collector]. It describes nothing, since subjects are discovered.
+func (b *board) Describe(chan<- *prometheus.Desc) {}
+
+// Collect implements [prometheus.Collector].
+func (b *board) Collect(metrics chan<- prometheus.Metric) {
+	for _, s := range b.statuses() {
+		emit := func(desc *prometheus.Desc, kind prometheus.ValueType, value float64, labels ...string) {
+			// A subject can hold an endpoint's word for a client's id, which need not be a valid label.
+			if metric, err := prometheus.NewConstMetric(desc, kind, value, append([]string{s.Chain, s.Subject}, labels...)...); err == nil {
+				metrics <- metric
+			}
+		}
+		atRisk := 0.0
+		if s.Cause != "" {
+			atRisk = 1
+		}
+		emit(riskMetric, prometheus.GaugeValue, atRisk, string(s.Cause))
+		emit(paidMetric, prometheus.CounterValue, float64(s.Paid))
+		if s.Height > 0 {
+			emit(heightMetric, prometheus.GaugeValue, float64(s.Height))
+			emit(expiryMetric, prometheus.GaugeValue, float64(s.Expires.Unix()))
+		}
+	}
+}
+
+func (b *board) handler() http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(b)
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
+	mux.HandleFunc("GET /status", func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "application/json")
+		encoder := json.NewEncoder(w)
+		encoder.SetIndent("", "  ")
+		_ = encoder.Encode(b.statuses()) // it fails only if the reader has gone
+	})
+	return mux
+}
+
+func (b *board) serve(ctx context.Context, listener net.Listener) {
+	server := &http.Server{Handler: b.handler(), ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Second}
+	defer context.AfterFunc(ctx, func() { server.Close() })()
+	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		b.log.Error("no longer serving the status", "err", err)
+	}
+}

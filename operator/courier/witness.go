@@ -1,0 +1,157 @@
+package courier
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
+	cmttypes "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/internal/ibcclient"
+	"example.org/changeover/internal/wait"
+)
+
+const (
+	// lookBack is how many blocks a courier that starts up searches for evidence that it missed.
+	lookBack      = 100_000
+	headersAtOnce = 20 // the most that CometBFT gives
+	witnessPace   = time.Second
+	maxCharges    = 1000
+)
+
+var noEvidence = cmttypes.EvidenceList{}.Hash()
+
+// witness brings the hub the evidence that the chain's blocks hold against the hub's validators.
+// The chain cannot punish them, and the hub does so only when someone shows it the signatures.
+type witness struct {
+	chain, hub *host
+	feed       *feed
+	line       *line
+
+	scanned int64             // every block up to here has been searched
+	charges map[string]charge // not yet settled by the hub
+}
+
+func newWitness(chain, hub *host, feed *feed, board *board) *witness {
+	return &witness{chain: chain, hub: hub, feed: feed, line: board.line(hub.chain.ID(), "evidence"), charges: make(map[string]charge)}
+}
+
+func (w *witness) run(ctx context.Context) {
+	var trouble setbacks
+	w.feed.each(ctx, func(v view) {
+		err := errors.Join(w.scan(ctx, v), w.press(ctx))
+		if trouble.note(ctx, err) {
+			w.line.report(riskOf(err))
+		}
+		trouble.backOff(ctx, w.chain, w.hub)
+		wait.Sleep(ctx, witnessPace)
+	})
+}
+
+// scan searches the blocks that are new since the last scan.
+func (w *witness) scan(ctx context.Context, v view) error {
+	if len(v.handoffs) == 0 || w.scanned == v.tip.Height {
+		return nil
+	}
+	changeovers, err := readHistory(ctx, w.chain.chain)
+	if err != nil {
+		return err
+	}
+	oldest, err := ibcclient.Call(ctx, w.chain.chain, func(ctx context.Context, rpc *rpchttp.HTTP) (int64, error) {
+		status, err := rpc.Status(ctx)
+		if err != nil {
+			return 0, err
+		}
+		return status.SyncInfo.EarliestBlockHeight, nil
+	})
+	if err != nil {
+		return err
+	}
+	// The tip may be false, so only a search that succeeds moves the mark up, and a lower tip moves it back.
+	w.scanned = min(w.scanned, v.tip.Height)
+	first := max(w.scanned, v.handoffs[0].Height, oldest-1, v.tip.Height-lookBack) + 1
+	for ; first <= v.tip.Height && len(w.charges) < maxCharges; first += headersAtOnce {
+		last := min(first+headersAtOnce-1, v.tip.Height)
+		found, err := w.evidenceIn(ctx, first, last)
+		if err != nil {
+			return err
+		}
+		for _, evidence := range found {
+			if consumerID, ok := consumerAt(changeovers, evidence.Height()); ok {
+				c := charge{evidence, consumerID}
+				w.charges[c.key()] = c
+			}
+		}
+		w.scanned = last
+	}
+	return nil
+}
+
+// evidenceIn fetches only those blocks whose headers say that they hold evidence.
+func (w *witness) evidenceIn(ctx context.Context, first, last int64) ([]cmttypes.Evidence, error) {
+	return ibcclient.Call(ctx, w.chain.chain, func(ctx context.Context, rpc *rpchttp.HTTP) ([]cmttypes.Evidence, error) {
+		result, err := rpc.BlockchainInfo(ctx, first, last)
+		if err != nil {
+			return nil, err
+		}
+		if len(result.BlockMetas) != int(last-first+1) || slices.Contains(result.BlockMetas, nil) {
+			return nil, fmt.Errorf("some of the blocks from %d to %d are missing", first, last)
+		}
+		var found []cmttypes.Evidence
+		for _, meta := range result.BlockMetas {
+			if bytes.Equal(meta.Header.EvidenceHash, noEvidence) {
+				continue
+			}
+			block, err := rpc.Block(ctx, &meta.Header.Height)
+			if err != nil {
+				return nil, err
+			}
+			if err := checkEvidence(block.Block, meta.Header.EvidenceHash); err != nil {
+				return nil, fmt.Errorf("block %d: %w", meta.Header.Height, err)
+			}
+			found = append(found, block.Block.Evidence.Evidence...)
+		}
+		return found, nil
+	})
+}
+
+// checkEvidence makes sure that an endpoint's evidence is well formed, and is what the header says.
+func checkEvidence(block *cmttypes.Block, hash []byte) (err error) {
+	// CometBFT's checks assume evidence decoded from protobuf, and panic on gaps that JSON allows.
+	defer func() {
+		if p := recover(); p != nil {
+			err = fmt.Errorf("malformed evidence: %v", p)
+		}
+	}()
+	for _, evidence := range block.Evidence.Evidence {
+		if err := evidence.ValidateBasic(); err != nil {
+			return err
+		}
+	}
+	if !bytes.Equal(block.Evidence.Evidence.Hash(), hash) {
+		return errors.New("the evidence is not what the header commits to")
+	}
+	return nil
+}
+
+// press puts each open charge to the hub.
+func (w *witness) press(ctx context.Context) error {
+	var failures []error
+	for _, key := range slices.Sorted(maps.Keys(w.charges)) {
+		switch err := w.charges[key].press(ctx, w.chain, w.hub); {
+		case err == nil:
+			w.line.paid("the hub punished", "offence", key)
+			delete(w.charges, key)
+		case nobodyLeftToPunish(err):
+			delete(w.charges, key)
+		default:
+			failures = append(failures, fmt.Errorf("%s: %w", key, err))
+		}
+	}
+	return errors.Join(failures...)
+}

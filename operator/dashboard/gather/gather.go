@@ -1,0 +1,153 @@
+// Package gather asks live chains and nodes for a picture of a changeover.
+package gather
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
+	"golang.org/x/sync/errgroup"
+
+	"example.org/changeover/internal/overview"
+	"example.org/changeover/node"
+	"example.org/changeover/x/changeover/types"
+)
+
+const (
+	// patience is how long anything but the chain itself may keep a picture waiting.
+	patience = 10 * time.Second
+	// nodePatience is less, since a node answers from memory, and in a large set some always hang.
+	nodePatience = 4 * time.Second
+	// atOnce bounds the questions in flight.
+	atOnce = 64
+)
+
+// A Gatherer takes pictures, and remembers between them what seldom changes. It is not for
+// concurrent use.
+type Gatherer struct {
+	Network
+
+	names    overview.Names
+	namedAt  time.Time
+	namedFor int      // the size of the waiting set then
+	unnamed  []string // why some names are missing
+
+	retired   []types.Member
+	retiredAt int64 // the L that they signed
+
+	handoffs   []int64
+	consumer   string           // of the latest plan that named a hub
+	handoffsAt types.Changeover // the latest changeover when they were read
+
+	routes   []route
+	routedAt time.Time
+}
+
+// New prepares to take pictures of a network.
+func New(network Network) *Gatherer { return &Gatherer{Network: network, names: overview.Names{}} }
+
+// Take gathers a whole picture. It fails only if the chain itself cannot be read.
+func (g *Gatherer) Take(ctx context.Context) (*overview.Picture, error) {
+	p, err := g.Glance(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var both sync.WaitGroup
+	both.Go(func() { p.Nodes = AskNodes(ctx, g.Nodes) })
+	both.Go(func() { g.addLinks(ctx, p) })
+	both.Wait()
+	return p, nil
+}
+
+// Glance leaves out links and nodes, and so mostly costs two questions.
+func (g *Gatherer) Glance(ctx context.Context) (*overview.Picture, error) {
+	tip, err := g.Chain.Latest(ctx)
+	if err != nil {
+		return nil, g.explain(err)
+	}
+	status, err := types.NewQueryClient(g.Chain).Status(ctx, &types.QueryStatusRequest{})
+	if err != nil {
+		return nil, g.explain(err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	past := errors.Join(g.readHandoffs(ctx, status.Changeover), g.readRetired(ctx, status))
+	g.readNames(ctx, status)
+
+	p := overview.Draw(status, g.retired, g.names)
+	if p.Plan != nil {
+		p.Plan.Hub = hubTerms(status.Changeover.Plan)
+	}
+	p.Chain, p.BlockTime, p.Taken = g.Chain.ID(), tip.Time, time.Now().UTC()
+	p.Handoffs, p.Unread = append(p.Handoffs, g.handoffs...), append(p.Unread, g.unnamed...)
+	if past != nil {
+		p.Unread = append(p.Unread, "past handoffs: "+Brief(past))
+	}
+	return p, nil
+}
+
+func (g *Gatherer) explain(err error) error {
+	if errors.Is(err, sdkerrors.ErrUnknownRequest) {
+		return fmt.Errorf("%s has no changeover module: name a node of the chain that changes hands, or first add the module in an upgrade", g.Chain.ID())
+	}
+	return fmt.Errorf("cannot read %s (%s): name a node of it that is up and has caught up", g.Chain.ID(), Brief(err))
+}
+
+func (g *Gatherer) readHandoffs(ctx context.Context, latest types.Changeover) error {
+	if latest.Id == g.handoffsAt.Id && latest.Phase == g.handoffsAt.Phase {
+		return nil
+	}
+	history, err := types.NewQueryClient(g.Chain).History(ctx, &types.QueryHistoryRequest{})
+	if err != nil {
+		return err
+	}
+	// What was read may be another node's, and a block older: it is then read again next time.
+	g.handoffs, g.handoffsAt = nil, types.History(history.Changeovers).Latest()
+	for _, past := range history.Changeovers {
+		if past.Phase.Swapped() {
+			g.handoffs = append(g.handoffs, past.HandoffHeight)
+		}
+		if hub := PlanOf(past.Plan).Hub; hub != nil {
+			g.consumer = hub.Consumer
+		}
+	}
+	return nil
+}
+
+// AskNodes asks each node how it is getting on.
+func AskNodes(ctx context.Context, nodes []Node) []overview.Node {
+	return each(ctx, nodes, func(ctx context.Context, n Node) overview.Node {
+		ctx, cancel := context.WithTimeout(ctx, nodePatience)
+		defer cancel()
+		status, err := node.FetchStatus(ctx, n.RPC)
+		if err != nil {
+			return overview.Node{Name: n.Name, Stage: overview.Unanswered}
+		}
+		return overview.Node{
+			Name: n.Name, Stage: string(status.Stage), Height: status.Height,
+			Fetched: status.StateBytesFetched, Total: status.StateBytesTotal, MayLeave: status.MayLeave,
+			Uncounted: overview.Plain(status.Uncounted), Withholding: overview.Plain(status.Signing.Reason), Override: overview.Plain(status.Signing.Override),
+		}
+	})
+}
+
+// each asks many questions side by side. Each has its own time, so that those who hang cannot make
+// the rest seem to.
+func each[Q, A any](ctx context.Context, questions []Q, ask func(context.Context, Q) A) []A {
+	answers := make([]A, len(questions))
+	var group errgroup.Group
+	group.SetLimit(atOnce)
+	for i, question := range questions {
+		group.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, patience)
+			defer cancel()
+			answers[i] = ask(ctx, question)
+			return nil
+		})
+	}
+	_ = group.Wait() // none fails
+	return answers
+}

@@ -1,0 +1,114 @@
+package doctor
+
+import (
+	sdk "github.com/cosmos/cosmos-sdk/types"
+
+	"example.org/changeover/internal/overview"
+)
+
+var chainRules = []rule{
+	{"read", "Everything could be read", func(f *Facts) bool { return len(f.Unread) > 0 }, unread},
+	{"blocks", "The chain is making blocks", always, blocks},
+	{"margin", "The signing set has power to spare", always, margin},
+	{"shed", "No more power is shed than the plan allows", func(f *Facts) bool { return f.ShedPower > 0 }, shed},
+	{"evidence", "Evidence lasts as long as the old stake answers for it", func(f *Facts) bool { return f.Phase != overview.Settled || f.Draft != nil }, evidence},
+	{"proposal", "Governance can carry the proposal out", func(f *Facts) bool { return f.Draft != nil }, proposal},
+	{"bonus", "The community pool can pay the handoff bonus", func(f *Facts) bool { return f.ahead() && f.Subject.Bonus != "" }, bonus},
+	{"gate", "The new set is ready", func(f *Facts) bool { return f.Gate != nil && f.Draft == nil }, gate},
+	{"source", "The source in power keeps the set current", func(f *Facts) bool { return len(f.Handoffs) > 0 }, source},
+	{"held", "No update of the set is held back", func(f *Facts) bool { return f.Phase.Swapped() || f.Held != nil }, held},
+}
+
+// ahead reports whether the subject's swap is still to come.
+func (f *Facts) ahead() bool { return f.Draft != nil || f.Phase.Pending() }
+
+func unread(f *Facts, found *findings) {
+	found.add(Warning, "This could not be read: %s.", overview.Some(f.Unread, 3)).
+		mend("Try again, or name other endpoints.")
+}
+
+func blocks(f *Facts, found *findings) {
+	if stalled := f.Stalled(); stalled > 0 {
+		found.add(Problem, "Its last block, %s, is %s old.", overview.Count(f.Height), overview.Span(stalled)).
+			mend("If other nodes say the same, bring back more than two-thirds of the signing set. The chain then resumes by itself: reset nothing.")
+	}
+}
+
+func margin(f *Facts, found *findings) {
+	if set := f.Signing(); set.Thin() {
+		found.add(Warning, "Only %s more of the power can go before the chain stalls. Silent: %s.", overview.Percent(set.Share(max(0, set.Spare()))), named(set, set.Those(overview.Silent))).
+			mend("Ask them to come back. Old validators are paid until the new set has made a block.")
+	}
+}
+
+func shed(f *Facts, found *findings) {
+	if set := f.Signing(); f.ShedPower > f.ShedAllowance {
+		found.add(Warning, "Shed validators hold %s of power, which is more than the plan's %s and secures nothing. No more can be shed. Shed: %s.",
+			overview.Count(f.ShedPower), overview.Count(f.ShedAllowance), named(set, set.Those(overview.Shed))).
+			mend("Ask them to start their nodes, or their delegators to move to validators who sign.")
+	}
+}
+
+func evidence(f *Facts, found *findings) {
+	if f.EvidenceWindow >= f.Unbonding {
+		return
+	}
+	// With no plan in view nothing is wrong yet, since the proposal can raise it.
+	found.add(problemIf(f.Subject != nil), "Evidence expires after %s, but unbonding takes %s, so old keys could forge headers unpunished. No plan is accepted like that.",
+		overview.Span(f.EvidenceWindow), overview.Span(f.Unbonding)).
+		mend("Raise the consensus parameter evidence.max_age_duration to %s. `changeover propose plan` does so in the same proposal.", f.Unbonding)
+}
+
+func proposal(f *Facts, found *findings) {
+	if f.Draft.Authority != f.Governance {
+		found.add(Problem, "Its authority is %q, which is not this chain's governance.", f.Draft.Authority).
+			mend("Set it to %s.", f.Governance)
+	}
+	switch {
+	case f.Phase.Pending() && !f.Draft.Cancels:
+		found.add(Problem, "Plan %d is still pending.", f.Plan.ID).
+			mend("Cancel it in the same proposal, with `changeover propose plan --replace`.")
+	case !f.Phase.Pending() && f.Draft.Cancels:
+		found.add(Problem, "It cancels a plan, but none is pending.").
+			mend("Leave the cancellation out.")
+	case f.Phase == overview.Committed:
+		found.add(Problem, "A swap is under way.").
+			mend("Wait until the new set has made a block.")
+	}
+}
+
+func bonus(f *Facts, found *findings) {
+	if coins, err := sdk.ParseCoinsNormalized(f.Subject.Bonus); err != nil || !f.CommunityPool.IsAllGTE(coins) {
+		found.add(Warning, "The bonus is %s, but the pool holds [%s]. It pays only as far as it reaches.", f.Subject.Bonus, f.CommunityPool).
+			mend("Fund the community pool before the handoff, or promise less.")
+	}
+}
+
+func gate(f *Facts, found *findings) {
+	switch {
+	case f.Gate.Open:
+	case f.New.Total == 0:
+		found.add(Warning, "There is no new set yet: %s.", f.Gate.Reason).
+			mend("See to what the other checks find. If the source is a hub, a courier must be running.")
+	default:
+		found.add(Warning, "%s Not ready: %s.", f.Headline(), named(f.New, f.New.Those(overview.Missing))).
+			mend("Ask the largest to start their nodes, and to run `changeover doctor --home`. Meanwhile the old set carries on, and users lose nothing.")
+	}
+}
+
+// A plan may be the remedy for the next two, so they must not stand in the way of one.
+
+func source(f *Facts, found *findings) {
+	if f.Alarm != "" {
+		found.add(problemIf(!f.ahead()), "The chain runs on its last set, whose stake may be leaving: %s.", f.Alarm).
+			mend("See that a courier is running. If the source is gone for good, move on with `changeover propose plan --to staking`.")
+	}
+}
+
+func held(f *Facts, found *findings) {
+	if h := f.Held; h != nil {
+		found.add(problemIf(!f.ahead()), "An update lacks a live quorum. In %s it is applied anyway, and the chain may stall. Not ready: %s.",
+			overview.Span(max(0, h.Until.Sub(f.BlockTime))), named(h.Set, h.Set.Those(overview.Missing))).
+			mend("Ask them to start their nodes before then.")
+	}
+}

@@ -1,0 +1,198 @@
+package doctor
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
+	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/ibcclient"
+	"example.org/changeover/internal/overview"
+	"example.org/changeover/operator/dashboard/gather"
+)
+
+const day = 24 * time.Hour
+
+var now = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+
+// set has a validator of power 10 for each standing.
+func set(prefix string, standings ...overview.Standing) overview.Set {
+	var validators []overview.Validator
+	for i, standing := range standings {
+		name := fmt.Sprint(prefix, i)
+		validators = append(validators, overview.Validator{Name: name, Address: name + "-key", Power: 10, State: standing})
+	}
+	return overview.NewSet(validators)
+}
+
+const (
+	signing, silent = overview.Signing, overview.Silent
+	ready, missing  = overview.Ready, overview.Missing
+)
+
+// armed is a healthy changeover just before the swap, seen from a new validator's node.
+func armed() *Facts {
+	channel := ibcclient.Channel{A: ibcclient.ChannelEnd{Port: "transfer", ID: "channel-0"}, B: ibcclient.ChannelEnd{Port: "transfer", ID: "channel-5"}}
+	plan := &overview.Plan{ID: 1, Source: "hub", Bonus: "100ulark", Handoff: 105,
+		Hub: &overview.HubTerms{Consumer: "7", Connection: "connection-0", TransferChannel: "channel-0", RewardDenoms: []string{"ulark"}}}
+	newSet := set("new", ready, ready, ready, ready)
+	return &Facts{
+		Picture: &overview.Picture{
+			Chain: "larkspur-1", Height: 100, BlockTime: now, Taken: now, Phase: overview.Armed, Plan: plan,
+			Gate: &overview.Gate{Open: true}, Old: set("old", signing, signing, signing, signing), New: newSet,
+			Links: []overview.Link{{Chain: "sorrel-4", State: overview.Following, Watched: true, Theirs: &overview.Client{TrustingPeriod: 14 * day}}},
+		},
+		Subject: plan, Unbonding: 21 * day, EvidenceWindow: 21 * day, Governance: "gov", CommunityPool: sdk.NewCoins(sdk.NewInt64Coin("ulark", 100)),
+		Hub: &Hub{
+			Route: gather.HubRoute{Connection: "connection-0", HubConnection: "connection-3", Transfers: []ibcclient.Channel{channel}}, Unbonding: 21 * day,
+			Consumer: Consumer{Chain: "larkspur-1", Connection: "connection-3", Phase: Launched, Unbonding: 21 * day, OptedIn: newSet,
+				RewardDenoms: []string{gather.RewardDenom("ulark", channel)}},
+		},
+		Couriers: map[string]error{"sorrel-4": nil},
+		Node: &Node{Node: overview.Node{Stage: overview.NodeReady}, Validator: "new0-key", Peers: []string{"old0", "new1"},
+			Archive: true, TrustServers: 2, DataBytes: 100, FreeBytes: 20},
+	}
+}
+
+func switched(f *Facts) {
+	f.Phase, f.Gate, f.Handoffs = overview.Switched, nil, []int64{90}
+	f.Old, f.New = set("old", overview.Retired), set("new", signing, signing, signing, signing)
+}
+
+func drafted(f *Facts) {
+	f.Phase, f.Gate, f.Plan, f.New, f.Node = overview.Idle, nil, nil, overview.Set{}, nil
+	f.Draft, f.Hub.Consumer.Phase = &Draft{Plan: f.Subject, Authority: "gov"}, "registered"
+}
+
+// Each case changes the healthy facts, and must trouble its rule and no other. One with no
+// verdict is close to what its rule looks for, and must trouble none.
+var cases = []struct {
+	rule    string
+	verdict Verdict
+	says    string
+	change  func(*Facts)
+}{
+	{"read", Warning, "names", func(f *Facts) { f.Unread = []string{"names"} }},
+	{"blocks", Problem, "is 31s old", func(f *Facts) { f.Taken = now.Add(31 * time.Second) }},
+	{"blocks", Sound, "", func(f *Facts) { f.Taken = now.Add(30 * time.Second) }},
+	{"margin", Warning, "old3 (25%)", func(f *Facts) { f.Old = set("old", signing, signing, signing, silent) }},
+	{"margin", Sound, "", func(f *Facts) { f.Old = set("old", signing, signing, signing, signing, signing, silent) }},
+	{"evidence", Problem, "after 2d", func(f *Facts) { f.EvidenceWindow = 2 * day }},
+	{"evidence", Warning, "after 2d", func(f *Facts) { drafted(f); f.Draft, f.Subject, f.Hub, f.EvidenceWindow = nil, nil, nil, 2*day }},
+	{"proposal", Sound, "", drafted},
+	{"proposal", Problem, "authority", func(f *Facts) { drafted(f); f.Draft.Authority = "me" }},
+	{"proposal", Problem, "none is pending", func(f *Facts) { drafted(f); f.Draft.Cancels = true }},
+	{"proposal", Problem, "still pending", func(f *Facts) { f.Draft = &Draft{Authority: "gov"} }},
+	{"proposal", Sound, "", func(f *Facts) { f.Draft = &Draft{Authority: "gov", Cancels: true} }},
+	{"bonus", Warning, "101ulark", func(f *Facts) { f.Subject.Bonus = "101ulark" }},
+	{"gate", Warning, "new2 (25%), new3 (25%)", func(f *Facts) {
+		f.Phase, f.Gate.Open, f.New = overview.Linked, false, set("new", ready, ready, missing, missing)
+	}},
+	{"gate", Warning, "not proven", func(f *Facts) { f.Gate, f.New, f.Node = &overview.Gate{Reason: "not proven"}, overview.Set{}, nil }},
+	{"source", Problem, "dropped", func(f *Facts) { switched(f); f.Alarm = "dropped" }},
+	{"source", Warning, "dropped", func(f *Facts) { drafted(f); f.Handoffs, f.Alarm = []int64{1}, "dropped" }},
+	{"held", Sound, "", switched},
+	{"held", Problem, "In 1h it is applied", func(f *Facts) {
+		switched(f)
+		f.Held = &overview.Held{Set: set("later", missing), Until: now.Add(time.Hour)}
+	}},
+
+	{"hub", Skipped, "no endpoint", func(f *Facts) { f.Hub = nil }},
+	{"route", Problem, "impostor", func(f *Facts) { f.Hub.RouteErr = errors.New("an impostor") }},
+	{"route", Problem, "channel-1 is not", func(f *Facts) { f.Subject.Hub.TransferChannel = "channel-1" }},
+	{"consumer", Problem, "no consumer", func(f *Facts) { f.Hub.ConsumerErr = errors.New("no consumer") }},
+	{"consumer", Problem, "for tansy-1", func(f *Facts) { f.Hub.Consumer.Chain = "tansy-1" }},
+	{"consumer", Problem, "is stopped", func(f *Facts) { f.Hub.Consumer.Phase = Stopped }},
+	{"consumer", Problem, "connection-4", func(f *Facts) { f.Hub.Consumer.Connection = "connection-4" }},
+	{"launch", Warning, "no spawn time", func(f *Facts) { f.Hub.Consumer.Phase = "registered" }},
+	{"launch", Warning, "in 1d", func(f *Facts) { f.Hub.Consumer.Phase, f.Hub.Consumer.Spawn = "initialized", now.Add(day) }},
+	{"shed", Warning, "more than the plan's 33", func(f *Facts) { f.ShedPower, f.ShedAllowance = 36, 33 }},
+	{"shed", Sound, "", func(f *Facts) { f.ShedPower, f.ShedAllowance = 33, 33 }},
+	{"newest", Warning, "Nobody has proven", func(f *Facts) { f.Hub.Unproven = &Queue{Bytes: 100, BlocksToEpoch: 412} }},
+	{"newest", Warning, "next epoch, in 412 blocks", func(f *Facts) { f.Hub.Unproven = &Queue{Bytes: 1 << 20, BlocksToEpoch: 412} }},
+	{"hijack", Problem, "consumer 8", func(f *Facts) { f.Hub.HijackedBy = "8" }},
+	{"hijack", Warning, "same connection: 8", func(f *Facts) { drafted(f); f.Hub.Rivals = []string{"8"} }},
+	{"hijack", Sound, "", func(f *Facts) { f.Hub.Rivals = []string{"8"} }},
+	{"opt-ins", Warning, "None has", func(f *Facts) { f.Hub.Consumer.OptedIn = overview.Set{} }},
+	{"opt-ins", Warning, "new0 (33.3%) could stall", func(f *Facts) { f.Hub.Consumer.OptedIn = set("new", ready, ready, ready) }},
+	{"opt-ins", Warning, "hub key: new2", func(f *Facts) { f.Hub.Consumer.SharedKeys = []string{"new2"} }},
+	{"hub-unbonding", Problem, "unbond in 14d", func(f *Facts) { f.Hub.Unbonding, f.Hub.Consumer.Unbonding = 14*day, 14*day }},
+	{"hub-unbonding", Warning, "claims", func(f *Facts) { f.Hub.Unbonding = 20 * day }},
+	{"rewards", Warning, "ulark", func(f *Facts) { f.Hub.Consumer.RewardDenoms = []string{"ulark"} }},
+
+	{"clients", Problem, "sorrel-4", func(f *Facts) { f.Links[0].State = overview.Expiring }},
+	{"clients", Problem, "sorrel-4", func(f *Facts) { f.Links[0].State = overview.Frozen }},
+	{"clients", Warning, "sorrel-4", func(f *Facts) { f.Links[0] = overview.Link{Chain: "sorrel-4", State: overview.Expired} }},
+	{"trusting", Problem, "unbonds in 14d", func(f *Facts) { f.Unbonding = 14 * day }},
+	{"crossed", Warning, "sorrel-4", func(f *Facts) { switched(f); f.Links[0].State = overview.Behind }},
+	{"reach", Warning, "sorrel-4", func(f *Facts) { f.Links[0].State = overview.Unreachable }},
+	{"reach", Warning, "No endpoint", func(f *Facts) { f.Links[0].State = overview.Unwatched }},
+	{"funds", Problem, "On sorrel-4", func(f *Facts) { f.Couriers["sorrel-4"] = sdkerrors.ErrInsufficientFunds }},
+	{"funds", Warning, "could not be read", func(f *Facts) { f.Couriers["sorrel-4"] = errors.New("down") }},
+	{"funds", Skipped, "No courier", func(f *Facts) { f.Couriers = nil }},
+
+	{"node", Problem, "Nothing", func(f *Facts) { f.Node.Stage = overview.Unanswered }},
+	{"node", Warning, "50% of the state", func(f *Facts) { f.Node.Node = overview.Node{Stage: overview.Joining, Fetched: 20, Total: 40} }},
+	{"node", Warning, "catching_up", func(f *Facts) { f.Node.Stage = "catching_up" }},
+	{"settings", Problem, "archive", func(f *Facts) { f.Node.Archive = false }},
+	{"settings", Warning, "needs two", func(f *Facts) { f.Node.TrustServers = 1 }},
+	{"disk", Warning, "19 B is free", func(f *Facts) { f.Node.FreeBytes = 19 }},
+	{"peers", Problem, "no peers", func(f *Facts) { f.Node.Peers = []string{} }},
+	{"peers", Problem, "old0, old1", func(f *Facts) { f.Node.Peers = []string{"old0", "old1"} }},
+	{"peers", Sound, "", func(f *Facts) { f.Node.Peers = []string{"old0", "a sentry"} }},
+	{"peers", Sound, "", func(f *Facts) { f.Node.Peers, f.New.Validators[1].Name = []string{"old0"}, "old0" }},
+	{"key", Warning, "neither set", func(f *Facts) { f.Node.Validator = "another-key" }},
+	{"key", Problem, "no live heartbeat from new0", func(f *Facts) { f.New.Validators[0].State = missing }},
+	{"key", Problem, "as ready: they fail", func(f *Facts) { f.Node.Stage, f.Node.Uncounted = overview.Uncounted, "they fail" }},
+	{"key", Problem, "signatures: no quorum", func(f *Facts) { f.Node.Withholding, f.Node.Override = "no quorum", "9/0/0" }},
+	{"key", Problem, "not signing", func(f *Facts) { switched(f); f.New.Validators[0].State = silent }},
+	{"key", Problem, "shed", func(f *Facts) { switched(f); f.New.Validators[0].State = overview.Shed }},
+	{"leave", Warning, "Not yet", func(f *Facts) { f.Node.Validator, f.Node.Peers = "old0-key", []string{"old1"} }},
+	{"leave", Sound, "", func(f *Facts) { switched(f); f.Node.Validator, f.Node.MayLeave = "old0-key", true }},
+}
+
+func TestNothingIsAmissWithAHealthyChangeover(t *testing.T) {
+	diagnosis := Examine(armed())
+	require.Equal(t, len(diagnosis), diagnosis.Count(Sound), "%+v", diagnosis)
+}
+
+func TestEachRuleFindsItsOwnTroubleAndNoOther(t *testing.T) {
+	fired := map[string]bool{}
+	for _, c := range cases {
+		t.Run(c.rule+" "+c.says, func(t *testing.T) {
+			facts := armed()
+			c.change(facts)
+			applied := false
+			for _, check := range Examine(facts) {
+				if check.ID != c.rule {
+					require.Empty(t, check.Findings, check.ID)
+					continue
+				}
+				applied = true
+				require.Equal(t, c.verdict, check.Verdict, "%+v", check)
+				if c.verdict != Sound {
+					fired[c.rule] = true
+					require.Contains(t, check.Findings[0].What, c.says)
+					require.NotEmpty(t, check.Findings[0].Mend)
+				}
+			}
+			require.True(t, applied)
+		})
+	}
+	for _, rule := range rules() {
+		require.True(t, fired[rule.id], "no case troubles %q", rule.id)
+	}
+}
+
+func TestStateThatWillNotFitIsAProblem(t *testing.T) {
+	facts := armed()
+	facts.Node.Node = overview.Node{Stage: overview.Joining, Fetched: 19, Total: 40}
+	var text strings.Builder
+	Examine(facts).Print(&text)
+	require.Contains(t, text.String(), "✗ The node's disk has room\n    It has 21 B of state still to fetch, and 20 B free.\n    → Free or add at least 1 B.")
+}

@@ -1,0 +1,88 @@
+package doctor
+
+import (
+	"time"
+
+	sdk "github.com/cosmos/cosmos-sdk/types"
+
+	"example.org/changeover/internal/overview"
+	"example.org/changeover/operator/dashboard/gather"
+)
+
+// Facts are all that the rules look at: the picture, and what is too dull to be in it.
+type Facts struct {
+	*overview.Picture
+	// Subject is the plan in question: a draft, or else the latest that was not cancelled. It may be nil.
+	Subject *overview.Plan
+	Draft   *Draft
+
+	Unbonding      time.Duration
+	EvidenceWindow time.Duration // as it will be, if the draft changes it
+	CommunityPool  sdk.Coins
+	Governance     string // the module's address
+
+	Hub      *Hub             // nil unless the subject names a hub, and its address is known
+	Couriers map[string]error // why a courier cannot pay, by chain; nil with no courier's configuration
+	Node     *Node            // nil with no node's home
+}
+
+// A Draft is a proposal that has not been put to the vote.
+type Draft struct {
+	Plan           *overview.Plan
+	Authority      string
+	Cancels        bool          // it first cancels the plan that is pending
+	EvidenceWindow time.Duration // that it sets before the plan; zero if none
+}
+
+// Hub is what the hub says of the consumer that a plan names.
+type Hub struct {
+	Route      gather.HubRoute
+	RouteErr   error
+	Unbonding  time.Duration
+	HijackedBy string
+	Unproven   *Queue // nil unless the chain lacks only the proof that it has the hub's newest set
+
+	Consumer    Consumer
+	ConsumerErr error
+	Rivals      []string // other consumers that are registered on the same connection
+}
+
+// Queue is the updates that the hub has made for a consumer, and sends at its next epoch.
+type Queue struct {
+	Bytes         int
+	BlocksToEpoch int64
+}
+
+// Consumer is a chain's registration with the hub.
+type Consumer struct {
+	Chain, Owner, Connection string
+	Phase                    ConsumerPhase
+	Spawn                    time.Time
+	Unbonding                time.Duration
+	RewardDenoms             []string // that the hub accepts from it
+	// OptedIn are the validators that it has or would have; SharedKeys, those of them that use their hub key.
+	OptedIn    overview.Set
+	SharedKeys []string
+}
+
+// ConsumerPhase is how far a consumer has come.
+type ConsumerPhase string
+
+// The phases that matter here.
+const (
+	Launched ConsumerPhase = "launched"
+	Stopped  ConsumerPhase = "stopped"
+	Deleted  ConsumerPhase = "deleted"
+)
+
+// Node is what a node's home and its RPC say of it.
+type Node struct {
+	overview.Node
+	RPC       string
+	Validator string   // its consensus address, if it has said
+	Peers     []string // their monikers; nil if it did not say
+	Archive   bool
+	// TrustServers counts the RPC servers through which it can find signed headers.
+	TrustServers         int
+	DataBytes, FreeBytes int64
+}

@@ -1,0 +1,113 @@
+package doctor
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
+	coretypes "github.com/cometbft/cometbft/rpc/core/types"
+	"github.com/pelletier/go-toml/v2"
+
+	"example.org/changeover/internal/ibcclient"
+	"example.org/changeover/internal/overview"
+	"example.org/changeover/internal/volume"
+	"example.org/changeover/operator/dashboard/gather"
+)
+
+// Home is a node's folder, and those of its settings that matter here. No key in it is read.
+type Home struct {
+	rpc, data    string
+	trustServers []string
+	archive      bool
+}
+
+// ReadHome reads a node's settings.
+func ReadHome(dir string) (*Home, error) {
+	var comet struct {
+		DBDir     string `toml:"db_dir"`
+		RPC       struct{ Laddr string }
+		StateSync struct {
+			Servers string `toml:"rpc_servers"`
+		}
+	}
+	var app struct{ Changeover struct{ Archive bool } }
+	comet.DBDir, comet.RPC.Laddr, app.Changeover.Archive = "data", "tcp://127.0.0.1:26657", true
+	for _, file := range []struct {
+		name string
+		into any
+	}{{"config.toml", &comet}, {"app.toml", &app}} {
+		path := filepath.Join(dir, "config", file.name)
+		text, err := os.ReadFile(path)
+		if err != nil {
+			return nil, fmt.Errorf("%w: name the folder that the node is given as its --home", err)
+		}
+		if err := toml.Unmarshal(text, file.into); err != nil {
+			return nil, fmt.Errorf("%s: %w: mend the file, since the node cannot read it either", path, err)
+		}
+	}
+	home := &Home{
+		rpc:          strings.NewReplacer("tcp://", "http://", "0.0.0.0", "127.0.0.1").Replace(comet.RPC.Laddr),
+		data:         comet.DBDir,
+		trustServers: strings.FieldsFunc(comet.StateSync.Servers, func(r rune) bool { return r == ',' || r == ' ' }),
+		archive:      app.Changeover.Archive,
+	}
+	if !filepath.IsAbs(home.data) {
+		home.data = filepath.Join(dir, home.data)
+	}
+	return home, nil
+}
+
+// Endpoints are where to ask about the chain: the servers that the node knows, since it may itself
+// be what is wrong, and then the node.
+func (h *Home) Endpoints() []string { return append(append([]string{}, h.trustServers...), h.rpc) }
+
+func (h *Home) read(ctx context.Context, p *overview.Picture) (*Node, error) {
+	n := &Node{Node: gather.AskNodes(ctx, []gather.Node{{RPC: h.rpc}})[0], RPC: h.rpc, Archive: h.archive, TrustServers: len(h.trustServers)}
+	if err := n.measure(h.data); err != nil {
+		return nil, fmt.Errorf("measuring the disk under %s: %w", h.data, err)
+	}
+	own, err := ibcclient.Dial(p.Chain, h.rpc)
+	if err != nil {
+		return nil, err
+	}
+	status, err := ibcclient.Call(ctx, own, func(ctx context.Context, rpc *rpchttp.HTTP) (*coretypes.ResultStatus, error) { return rpc.Status(ctx) })
+	if err == nil && status.NodeInfo.Network != p.Chain {
+		return nil, fmt.Errorf("the node at %s is on %s, and not on %s: name the home of a node of that chain", h.rpc, status.NodeInfo.Network, p.Chain)
+	}
+	// A node that has no state yet answers neither question in full.
+	if signing := p.Signing().Validators; err == nil && len(status.ValidatorInfo.Address) > 0 && len(signing) > 0 {
+		n.Validator = gather.Readdress(signing[0].Address, status.ValidatorInfo.Address)
+	}
+	if info, err := ibcclient.Call(ctx, own, func(ctx context.Context, rpc *rpchttp.HTTP) (*coretypes.ResultNetInfo, error) {
+		return rpc.NetInfo(ctx)
+	}); err == nil {
+		n.Peers = []string{}
+		for _, peer := range info.Peers {
+			n.Peers = append(n.Peers, overview.Plain(peer.NodeInfo.Moniker))
+		}
+	}
+	return n, nil
+}
+
+func (n *Node) measure(data string) error {
+	free, err := volume.Free(data)
+	if err != nil { // it need not exist before the first start
+		if free, err = volume.Free(filepath.Dir(data)); err != nil {
+			return err
+		}
+	}
+	n.FreeBytes = free
+	// A running node deletes files as they are counted, so errors mean nothing. The dot follows a link.
+	return fs.WalkDir(os.DirFS(data), ".", func(_ string, entry fs.DirEntry, err error) error {
+		if err == nil {
+			if info, err := entry.Info(); err == nil && !entry.IsDir() {
+				n.DataBytes += info.Size()
+			}
+		}
+		return nil
+	})
+}

@@ -1,0 +1,119 @@
+package doctor
+
+import (
+	"slices"
+
+	"github.com/dustin/go-humanize"
+
+	"example.org/changeover/internal/overview"
+)
+
+var nodeRules = []rule{
+	{"node", "The node is running, and has caught up", (*Facts).hasNode, running},
+	{"settings", "The node keeps an archive, and can mend itself", (*Facts).hasNode, settings},
+	{"disk", "The node's disk has room", (*Facts).hasNode, disk},
+	{"peers", "The node has peers that will outlast the old set", func(f *Facts) bool { return f.hasNode() && f.Node.Peers != nil }, peers},
+	{"key", "The chain hears from this validator", func(f *Facts) bool { return f.hasNode() && f.Node.Validator != "" }, key},
+	{"leave", "This old validator may leave", (*Facts).isLeaving, leave},
+}
+
+func (f *Facts) hasNode() bool { return f.Node != nil }
+
+// isLeaving reports whether the node's key is in the old set of a plan, and not in its new one.
+func (f *Facts) isLeaving() bool {
+	if !f.hasNode() || !f.Phase.Pending() && !f.Phase.Swapped() {
+		return false
+	}
+	_, old := f.Old.Find(f.Node.Validator)
+	_, stays := f.New.Find(f.Node.Validator)
+	return old && !stays
+}
+
+func running(f *Facts, found *findings) {
+	switch n := f.Node; n.Stage {
+	case overview.NodeReady, overview.Uncounted: // the rule about its key says the rest
+	case overview.Unanswered:
+		found.add(Problem, "Nothing that runs the changeover's node answers at %s.", n.RPC).
+			mend("Start it. If it is running, check rpc.laddr in its config.toml.")
+	case overview.Joining:
+		found.add(Warning, "It has %s of the state.", overview.Percent(n.Synced())).
+			mend("Wait. If that does not rise, check its peers and its log.")
+	default:
+		found.add(Warning, "It is %s, at height %s of %s.", n.Stage, overview.Count(n.Height), overview.Count(f.Height)).
+			mend("Wait. If that does not change, check its peers and its log.")
+	}
+}
+
+func settings(f *Facts, found *findings) {
+	if !f.Node.Archive {
+		found.add(Problem, "Its archive is off. It cannot serve late relayers, and may halt on evidence from before it joined.").
+			mend("Set archive = true under [changeover] in app.toml.")
+	}
+	if f.Node.TrustServers < 2 {
+		found.add(Warning, "It knows %d RPC servers, and needs two to fetch the state again after damage.", f.Node.TrustServers).
+			mend("Set rpc_servers under [statesync] in config.toml, to servers that will outlast the old set.")
+	}
+}
+
+func disk(f *Facts, found *findings) {
+	n := f.Node
+	size := func(bytes int64) string { return humanize.Bytes(uint64(bytes)) }
+	switch toFetch := n.Total - n.Fetched; {
+	case n.Stage == overview.Joining && n.FreeBytes < toFetch:
+		found.add(Problem, "It has %s of state still to fetch, and %s free.", size(toFetch), size(n.FreeBytes)).
+			mend("Free or add at least %s.", size(toFetch-n.FreeBytes))
+	case n.FreeBytes < n.DataBytes/5:
+		found.add(Warning, "Its data takes %s, and only %s is free.", size(n.DataBytes), size(n.FreeBytes)).
+			mend("Free or add at least %s, or keep fewer blocks (min-retain-blocks).", size(n.DataBytes/5-n.FreeBytes))
+	}
+}
+
+// A peer does not say which key it signs with, so peers are told apart by their monikers.
+func peers(f *Facts, found *findings) {
+	in := func(set overview.Set, moniker string) bool {
+		return slices.ContainsFunc(set.Validators, func(v overview.Validator) bool { return v.Name == moniker })
+	}
+	stays := func(moniker string) bool { return !in(f.Old, moniker) || in(f.New, moniker) }
+	_, old := f.Old.Find(f.Node.Validator)
+	switch {
+	case len(f.Node.Peers) == 0 && len(f.Signing().Validators) > 1:
+		found.add(Problem, "It has no peers.").
+			mend("Set persistent_peers in config.toml, and check that its p2p port is open.")
+	case len(f.Node.Peers) > 0 && !slices.ContainsFunc(f.Node.Peers, stays) && (!old || f.New.Total > 0 && !f.isLeaving()):
+		found.add(Problem, "Going by their monikers, all its peers are old validators: %s. When they leave, it is cut off.", overview.Some(f.Node.Peers, listed)).
+			mend("Add some of the new validators to persistent_peers in config.toml.")
+	}
+}
+
+func key(f *Facts, found *findings) {
+	address := f.Node.Validator
+	old, isOld := f.Old.Find(address)
+	next, isNew := f.New.Find(address)
+	switch {
+	case !isOld && !isNew:
+		found.add(Warning, "Its key, %s, is in neither set.", address).
+			mend("If it is meant to validate, give the new set's source this node's key (`comet show-validator`): on a hub, by opting in with it.")
+	case f.Node.Override != "":
+		found.add(Problem, "Its signing guard is withholding signatures: %s.", f.Node.Withholding).
+			mend("That ends by itself within seconds of a quorum's return. If not, read docs/signing-guard.md. An override would name %s.", f.Node.Override)
+	case f.Node.Uncounted != "" && (f.Node.Stage == overview.Uncounted || next.State == overview.Missing):
+		found.add(Problem, "The chain does not count it as ready: %s.", f.Node.Uncounted).
+			mend("If that lasts for more than a few blocks, see docs/guides/waiting.md.")
+	case next.State == overview.Missing && f.Node.Stage == overview.NodeReady:
+		found.add(Problem, "The node says that it is ready, but the chain has no live heartbeat from %s.", next.Name).
+			mend("If that lasts for more than a few blocks, look in its log for the word heartbeat, and check its signer.")
+	case old.State == overview.Shed || next.State == overview.Shed:
+		found.add(Problem, "It has been shed for silence, and earns nothing.").
+			mend("Let the node catch up: one heartbeat brings it back.")
+	case old.State == overview.Silent || next.State == overview.Silent:
+		found.add(Problem, "It is not signing blocks.").
+			mend("Check its signer, and its log. After a lost disk it abstains until it is sure not to sign twice.")
+	}
+}
+
+func leave(f *Facts, found *findings) {
+	if !f.Node.MayLeave {
+		found.add(Warning, "Not yet: the chain needs it until the new set has made a block and its mempool has drained.").
+			mend("Keep it running until its log says that it may leave. Then guard or destroy its key: the stake answers for it for %s more.", overview.Span(f.Unbonding))
+	}
+}

@@ -1,0 +1,204 @@
+// Package propose drafts, from the live chains, the files that a changeover needs signed: the
+// hub's consumer registration, its launch, and the chain's governance proposal. They are in the
+// forms that the chains' own command lines take, so this package never holds a key.
+package propose
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/cosmos/cosmos-sdk/codec"
+	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	"github.com/cosmos/cosmos-sdk/types/bech32"
+	consensustypes "github.com/cosmos/cosmos-sdk/x/consensus/types"
+	gov "github.com/cosmos/cosmos-sdk/x/gov/types/v1"
+
+	"example.org/changeover/internal/overview"
+	"example.org/changeover/operator/dashboard/gather"
+	"example.org/changeover/operator/doctor"
+	hubtypes "example.org/changeover/x/changeover/hub/types"
+	"example.org/changeover/x/changeover/types"
+)
+
+// proposal is the file that `tx gov submit-proposal` takes.
+type proposal struct {
+	Title    string            `json:"title"`
+	Summary  string            `json:"summary"`
+	Metadata string            `json:"metadata"`
+	Deposit  string            `json:"deposit"`
+	Messages []json.RawMessage `json:"messages"`
+}
+
+var messageCodec = sync.OnceValue(func() *codec.ProtoCodec {
+	registry := codectypes.NewInterfaceRegistry()
+	sdk.RegisterInterfaces(registry)
+	types.RegisterInterfaces(registry)
+	hubtypes.RegisterInterfaces(registry)
+	consensustypes.RegisterInterfaces(registry)
+	return codec.NewProtoCodec(registry)
+})
+
+// Choices are what a chain team decides about its plan.
+type Choices struct {
+	Terms   types.Terms
+	To      string // who gets the chain, for the voters to read
+	Rules   types.Rules
+	Bonus   sdk.Coins
+	Replace bool // cancel the plan that is pending
+	// Title and Summary replace those that would be written.
+	Title, Summary string
+}
+
+// Plan drafts the proposal for a changeover. It spells every rule out, so that voters see what
+// they approve, and first raises the evidence window if the plan would be refused without.
+func Plan(ctx context.Context, network gather.Network, c Choices) ([]byte, error) {
+	plan, err := types.NewPlan(c.Terms, c.Rules.WithDefaults())
+	if err != nil {
+		return nil, err
+	}
+	plan.HandoffBonus = c.Bonus
+	authority, err := network.Governance(ctx)
+	if err != nil {
+		return nil, err
+	}
+	msg := &types.MsgPlan{Authority: authority, Plan: plan}
+	if err := validate(msg); err != nil {
+		return nil, fmt.Errorf("%w: change the flag or the file that it comes from", err)
+	}
+	msgs, err := raiseEvidenceWindow(ctx, network, authority)
+	if err != nil {
+		return nil, err
+	}
+	summary := summarise(network.Chain.ID(), c.To, plan)
+	if len(msgs) > 0 {
+		summary += " The evidence window is raised to the unbonding period, so that the old stake answers for its keys until it unbonds."
+	}
+	if c.Replace {
+		msgs, summary = append(msgs, &types.MsgCancel{Authority: authority}), summary+" The plan that is pending is cancelled."
+	}
+	title := cmp.Or(c.Title, fmt.Sprintf("Hand %s over to a new validator set", network.Chain.ID()))
+	return write(ctx, network, title, cmp.Or(c.Summary, summary), append(msgs, msg))
+}
+
+// validate checks a plan as its chain would. The SDK reads addresses by a prefix that is global to the process.
+func validate(msg *types.MsgPlan) error {
+	if prefix, _, err := bech32.DecodeAndConvert(msg.Authority); err == nil {
+		sdk.GetConfig().SetBech32PrefixForAccount(prefix, prefix+sdk.PrefixPublic)
+	}
+	return msg.ValidateBasic()
+}
+
+// ReadList reads a list of validators, in the JSON that a plan has for it.
+func ReadList(text []byte) (*types.ListTerms, error) {
+	var list types.ListTerms
+	return &list, messageCodec().UnmarshalJSON(text, &list)
+}
+
+func summarise(chain, to string, plan types.Plan) string {
+	rules := plan.Rules.Handoff()
+	text := fmt.Sprintf("This hands %s over, with no halt, to %s. The swap happens once %s of the new power is ready, or once more than two-thirds is and no more has come for %s. "+
+		"Until then the present validators carry on, governance can cancel, and silent validators with up to %s of the power may be left out.",
+		chain, to, rules.Margin, overview.Span(rules.Patience), rules.ShedCap)
+	if !plan.HandoffBonus.IsZero() {
+		text += fmt.Sprintf(" Those who sign the handoff share %s from the community pool.", plan.HandoffBonus)
+	}
+	return text
+}
+
+func raiseEvidenceWindow(ctx context.Context, network gather.Network, authority string) ([]sdk.Msg, error) {
+	staking, err := gather.Staking(ctx, network.Chain)
+	if err != nil {
+		return nil, err
+	}
+	response, err := consensustypes.NewQueryClient(network.Chain).Params(ctx, &consensustypes.QueryParamsRequest{})
+	now := response.GetParams()
+	if err != nil || now.GetEvidence() == nil || now.Evidence.MaxAgeDuration >= staking.UnbondingTime {
+		return nil, err
+	}
+	now.Evidence.MaxAgeDuration = staking.UnbondingTime
+	return []sdk.Msg{&consensustypes.MsgUpdateParams{Authority: authority, Block: now.Block, Evidence: now.Evidence, Validator: now.Validator, Abci: now.Abci}}, nil
+}
+
+// Cancel drafts the proposal that withdraws the pending plan.
+func Cancel(ctx context.Context, network gather.Network) ([]byte, error) {
+	p, err := gather.New(network).Glance(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if !p.Phase.Pending() {
+		return nil, fmt.Errorf("%s is %s, so there is nothing to cancel: see `changeover status`", p.Chain, p.Phase)
+	}
+	authority, err := network.Governance(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return write(ctx, network, "Cancel the changeover", fmt.Sprintf("This withdraws plan %d, unless the swap comes first. The present validators carry on.", p.Plan.ID),
+		[]sdk.Msg{&types.MsgCancel{Authority: authority}})
+}
+
+func write(ctx context.Context, network gather.Network, title, summary string, msgs []sdk.Msg) ([]byte, error) {
+	params, err := gov.NewQueryClient(network.Chain).Params(ctx, &gov.QueryParamsRequest{})
+	if err != nil {
+		return nil, err
+	}
+	file := proposal{Title: title, Summary: summary, Deposit: sdk.Coins(params.Params.GetMinDeposit()).String()}
+	for _, msg := range msgs {
+		text, err := messageCodec().MarshalInterfaceJSON(msg)
+		if err != nil {
+			return nil, err
+		}
+		file.Messages = append(file.Messages, text)
+	}
+	return json.MarshalIndent(file, "", "  ")
+}
+
+// Read finds the plan in a proposal's file, and what comes before it, for the doctor to examine.
+func Read(text []byte) (*doctor.Draft, error) {
+	const remedy = "draft one with `changeover propose plan`"
+	var file proposal
+	if err := json.Unmarshal(text, &file); err != nil {
+		return nil, fmt.Errorf("it is not a proposal in JSON (%w): %s", err, remedy)
+	}
+	draft := &doctor.Draft{}
+	for i, raw := range file.Messages {
+		msg, err := decode(raw)
+		if err != nil {
+			return nil, fmt.Errorf("message %d: %w: mend it, or %s", i+1, err, remedy)
+		}
+		switch msg := msg.(type) {
+		case *consensustypes.MsgUpdateParams:
+			draft.EvidenceWindow = msg.Evidence.GetMaxAgeDuration()
+		case *types.MsgCancel:
+			draft.Cancels = true
+		case *types.MsgPlan:
+			draft.Plan, draft.Authority = gather.PlanOf(msg.Plan), msg.Authority
+			return draft, nil
+		}
+	}
+	return nil, errors.New("it holds no MsgPlan: " + remedy)
+}
+
+// decode returns nil for a message of another module's.
+func decode(raw json.RawMessage) (msg sdk.Msg, err error) {
+	var head struct {
+		Type string `json:"@type"`
+	}
+	if err := json.Unmarshal(raw, &head); err != nil {
+		return nil, err
+	}
+	if _, unknown := messageCodec().InterfaceRegistry().Resolve(head.Type); unknown != nil {
+		return nil, nil //nolint:nilerr // the chain will judge it
+	}
+	if err := messageCodec().UnmarshalInterfaceJSON(raw, &msg); err != nil {
+		return nil, err
+	}
+	if plan, ok := msg.(*types.MsgPlan); ok {
+		err = validate(plan)
+	}
+	return msg, err
+}
