@@ -21,8 +21,8 @@ const (
 var (
 	crashWords     = []string{"panic: ", "fatal error: "}
 	recoveredWords = []string{"panicked", "CONSENSUS FAILURE", "panic recovered", "panic in ", "Panic in ", "panic serving"}
-	// These panics are no fault: they are how the SDK ends a transaction, and CometBFT drops a peer for a late block.
-	routineWords = []string{"out of gas", "unsolicited BlockResponse"}
+	// These panics are no fault: they are how the SDK ends a transaction, and CometBFT drops a peer for a late block or a malformed message.
+	routineWords = []string{"out of gas", "unsolicited BlockResponse", `err="unmarshaling message: `, `err="unwrapping message: `, `err="rejected msg on chID`}
 )
 
 // Panics reads a process's whole log. It returns the first few lines that tell of a panic, recovered or not, and how many do.

@@ -13,6 +13,7 @@ func TestPanicsAreFoundWhetherOrNotTheyWereRecovered(t *testing.T) {
 		`ERR MConnection panicked err="nil pointer" stack="` + strings.Repeat("panic: ", 50_000) + `"`,
 		`ERR Stopping peer for error err="recovered from panic: nil pointer"`,
 		`ERR MConnection panicked err="unsolicited BlockResponse: blocksync not active"`,
+		`ERR MConnection panicked err="unmarshaling message: unexpected EOF into type: *consensus.Message"`,
 		`ERR panic recovered in runTx err="out of gas in location: ReadFlat"`,
 		`ERR CONSENSUS FAILURE!!! err="wrong app hash"`,
 		`panic: leveldb: closed`,

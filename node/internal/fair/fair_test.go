@@ -55,9 +55,26 @@ func TestThoseWhoKeepTheServerWaitingGoFirstHoweverFewSeatsEachHas(t *testing.T)
 			c.take(who, 1)[0].AwaitClient()
 		}
 		require.Len(t, c.take(0, 10), 5, "nobody has stalled yet")
-		time.Sleep(stallAfter)
+		time.Sleep(time.Second)
 		require.Len(t, c.take(0, 10), 5)
 		require.Equal(t, map[int]int{1: 1, 2: 1, 3: 1, 4: 1, 5: 1}, c.evicted)
+	})
+}
+
+func TestABusyClientKeepsItsIdleConnectionsWhileOthersHaveSeveralStuck(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := crowd{NewRoom(20), map[int]int{}}
+		for _, seat := range c.take(0, 9) {
+			seat.Idle()
+		}
+		c.take(0, 1)[0].AwaitClient()
+		time.Sleep(time.Minute)
+		for _, seat := range append(c.take(1, 5), c.take(2, 5)...) {
+			seat.AwaitClient()
+		}
+		time.Sleep(time.Second / 2)
+		require.Len(t, c.take(0, 6), 6)
+		require.Equal(t, map[int]int{1: 3, 2: 3}, c.evicted)
 	})
 }
 

@@ -6,8 +6,16 @@ import (
 	"time"
 )
 
-// stallAfter is how long a seat may wait for its client before it is the first to go.
-const stallAfter = time.Second
+// A stall is a way of keeping the server waiting that makes a client the first to go.
+type stall struct {
+	lasting time.Duration
+	seats   int  // at least so many at once
+	idleToo bool // also between requests
+}
+
+// stalls are in order of blame. An honest client that is busy has many idle connections, and
+// one that is far away has a slow request. Neither has several that are stuck in the middle.
+var stalls = []stall{{lasting: 100 * time.Millisecond, seats: 3}, {lasting: time.Second, seats: 1, idleToo: true}}
 
 // A Room has a fixed amount of something, such as connections or bytes. When it is full, a newcomer displaces the client
 // that is keeping the most waiting, or else the one that has the most, if that is more than the newcomer would have.
@@ -27,7 +35,12 @@ type Seat struct {
 	size    int64
 	taken   time.Time
 	evict   func()
-	waiting atomic.Pointer[time.Time] // since when; nil while the server is at work on it
+	waiting atomic.Pointer[wait] // nil while the server is at work on it
+}
+
+type wait struct {
+	since time.Time
+	idle  bool
 }
 
 // NewRoom returns an empty room.
@@ -53,10 +66,7 @@ func (r *Room) seat(newcomer *Seat) (evicted []*Seat, seated bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for r.used+newcomer.size > r.capacity {
-		loser := r.mostStalled(newcomer.taken)
-		if loser == nil {
-			loser = r.greediest(r.held[newcomer.client] + newcomer.size)
-		}
+		loser := r.leastEntitled(newcomer)
 		if loser == nil {
 			return evicted, false
 		}
@@ -68,25 +78,35 @@ func (r *Room) seat(newcomer *Seat) (evicted []*Seat, seated bool) {
 	return evicted, true
 }
 
+func (r *Room) leastEntitled(newcomer *Seat) *Seat {
+	for _, kind := range stalls {
+		if loser := r.mostStalled(kind, newcomer.taken); loser != nil {
+			return loser
+		}
+	}
+	return r.greediest(r.held[newcomer.client] + newcomer.size)
+}
+
 // mostStalled is the seat that has waited longest, of the client that has the most in stalled seats.
-func (r *Room) mostStalled(now time.Time) (loser *Seat) {
-	type stall struct {
+func (r *Room) mostStalled(kind stall, now time.Time) (loser *Seat) {
+	type tally struct {
+		seats  int
 		size   int64
 		oldest *Seat
 		since  time.Time
 	}
-	stalls, most := map[Client]stall{}, int64(0)
+	tallies, most := map[Client]tally{}, int64(0)
 	for seat := range r.seats {
-		since := seat.waiting.Load()
-		if since == nil || now.Sub(*since) < stallAfter {
+		w := seat.waiting.Load()
+		if w == nil || w.idle && !kind.idleToo || now.Sub(w.since) < kind.lasting {
 			continue
 		}
-		s := stalls[seat.client]
-		if s.size += seat.size; s.oldest == nil || since.Before(s.since) {
-			s.oldest, s.since = seat, *since
+		t := tallies[seat.client]
+		if t.seats, t.size = t.seats+1, t.size+seat.size; t.oldest == nil || w.since.Before(t.since) {
+			t.oldest, t.since = seat, w.since
 		}
-		if stalls[seat.client] = s; s.size > most {
-			loser, most = s.oldest, s.size
+		if tallies[seat.client] = t; t.size > most && t.seats >= kind.seats {
+			loser, most = t.oldest, t.size
 		}
 	}
 	return loser
@@ -122,7 +142,10 @@ func (s *Seat) Leave() {
 }
 
 // AwaitClient says that from now on the server is only waiting for the client to send or to read.
-func (s *Seat) AwaitClient() { s.waiting.Store(new(time.Now())) }
+func (s *Seat) AwaitClient() { s.waiting.Store(&wait{since: time.Now()}) }
+
+// Idle says that the client has had all that it asked for, and may ask again.
+func (s *Seat) Idle() { s.waiting.Store(&wait{since: time.Now(), idle: true}) }
 
 // Serve says that the server is at work for the client, as it is when a seat has just been taken.
 func (s *Seat) Serve() { s.waiting.Store(nil) }

@@ -57,7 +57,7 @@ func (s *shares) serve(w http.ResponseWriter, r *http.Request, maxBodyBytes int6
 		next.ServeHTTP(w, r)
 		return
 	}
-	defer conn.AwaitClient()
+	defer conn.Idle()
 	v := &visit{ResponseWriter: w, shares: s, conn: conn, endTurn: func() {}}
 	defer v.end()
 
