@@ -54,14 +54,20 @@ func (l *Layout) addChain(s scenario.Scenario) {
 	l.addGateway(&l.Chain)
 }
 
+// connectCrews gives a crew peers in every other, and not only in the next. An operator who keeps a
+// retired node running lists nodes of each set that takes over, since the sets in between may leave.
 func (l *Layout) connectCrews(reigns []int) {
+	var earlier [][]*Process
 	for reign, crew := range reigns {
-		if slices.Index(reigns, crew) == reign {
-			l.mesh(fronts(l.Crew(reign)))
+		if slices.Index(reigns, crew) < reign {
+			continue
 		}
-		if reign > 0 && crew != reigns[reign-1] {
-			bridge(fronts(l.Crew(reign)), fronts(l.Crew(reign-1)))
+		nodes := fronts(l.Crew(reign))
+		l.mesh(nodes)
+		for _, founders := range earlier {
+			bridge(nodes, founders)
 		}
+		earlier = append(earlier, nodes)
 	}
 }
 

@@ -82,3 +82,20 @@ func TestLinksAreDealtInTurnWithSleepersFirst(t *testing.T) {
 		{Count: 2, Links: 1, Behind: 100},
 	}))
 }
+
+// Any set but the one in charge may have left.
+func TestARetiredNodeHasAPeerInEverySetThatFollows(t *testing.T) {
+	for _, route := range []string{"'list', 'list', 'list'", "'list', 'hub', 'list'", "'hub', 'list', 'hub', 'list'"} {
+		for _, chain := range []string{"sentries = 0", "sentries = 2", "validators = 30", "stock_nodes = 1"} {
+			l := lay(t, "hub.validators = 12\nplan.route = ["+route+"]\nchain."+chain, local)
+			for reign := 1; len(l.Crew(reign)) > 0; reign++ {
+				inCharge := func(p *Process) bool { return p.Principal().Serves(reign) }
+				for earlier := range reign {
+					for _, node := range fronts(l.Crew(earlier)) {
+						require.True(t, slices.ContainsFunc(node.Peers, inCharge), "%s in reign %d of %s, with %s", node.Name, reign, route, chain)
+					}
+				}
+			}
+		}
+	}
+}
