@@ -49,6 +49,8 @@ and an RPC route could be reached by strangers.
 - The simulation's liars now forge calls and play recordings back. In 1,000 worlds no key signed twice, and none was stuck with under a third lost.
 - In a rehearsal of 4 + 4 validators behind sentries, with six strangers attacking the guard, the swarm and the archive, the whole new set
   was killed for 3 s. The longest gap between blocks was 5.7 s. That is one run, on a busy machine.
+- With 3 + 3 validators and no listed peers, only a seed, the same fault left a gap of 8.1 s. With the old set behind stock sentries
+  and killed for 3 s, it resumed, and the slowest payment at that moment waited 10.8 s. That run then failed for [another reason](swarm-among-strangers.md).
 - `BenchmarkATickAsASetRestarts`: while all of 180 validators ask at once, a sentry with 50 peers spends 27 ms of each 100 ms tick, and sends each
   peer 260 KB a second. That lasts for the seconds of a restart. While nobody is in doubt nothing is sent.
 

@@ -32,8 +32,13 @@ On the serving side strangers share one allowance, and a full port hangs up on w
 31 impostors then took 44 s. The schedule calls a peer slow at eight times the best pace that it knows, and when only stallers have been
 asked, the best pace is theirs. Not counting a stranger's first request at all brought it to 1.9 s, and needed less code.
 
+**What the tests missed.** In a rehearsal with stock sentries no honest peer had a swarm at all, and no new node ever joined: a stranger's
+offer failed again and again, and each failure counted as a sign that the swarm was worth waiting for. Now an offer that only
+strangers make, and that brings nothing, counts as none, and the node goes on to a snapshot.
+
 ## Limits
 
+- If strangers are the only swarm, one that has the true state and sends a chunk every few seconds keeps a node from turning to a snapshot.
 - Headers and changesets are asked of one peer at a time, so with no listed peer each silent stranger costs half a second: 12 of the 18 s above.
 - A stranger that first serves something true, and then stalls, costs a whole turn: 4 s in the swarm, 10 s in the archive. It is asked only after the listed peers, or beside them.
 - Anyone can have a checkpoint kept for `hold-blocks`. That costs disk, and honest joiners need it. A listed peer's comes first.

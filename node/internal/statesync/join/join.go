@@ -135,10 +135,12 @@ func (j *joiner) persist(ctx context.Context) (Result, error) {
 	barrenSince, complained, lastFailure := time.Now(), time.Now(), ""
 	for pause := gatherPeers; wait.Sleep(ctx, pause); pause = retryInterval {
 		result, err := j.fromSwarm(ctx)
-		if !errors.Is(err, swarm.ErrNothingOffered) {
+		if !errors.Is(err, swarm.ErrNothingOffered) && !errors.Is(err, swarm.ErrEmptyOffer) {
 			barrenSince = time.Now()
 		} else if j.swarm == nil || time.Since(barrenSince) > swarmPatience {
-			result, err = j.fromSnapshot(ctx)
+			if imported, failure := j.fromSnapshot(ctx); !errors.Is(failure, swarm.ErrNothingOffered) {
+				result, err = imported, failure
+			}
 		}
 		if j.WaitsAlone && j.snapshots.Switch.Peers().Size() == 0 {
 			barrenSince = time.Now()

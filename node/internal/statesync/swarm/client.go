@@ -20,6 +20,8 @@ import (
 var (
 	// ErrNothingOffered means that no peer has a checkpoint that would help.
 	ErrNothingOffered = errors.New("no peer offers a checkpoint")
+	// ErrEmptyOffer means that only strangers offered a checkpoint, and that none of it came.
+	ErrEmptyOffer = errors.New("only strangers offer a checkpoint")
 	// ErrNoRoom means that the disk cannot take the state.
 	ErrNoRoom = errors.New("there is no room for the state")
 )
@@ -108,10 +110,19 @@ func (c *Client) Abandon() error {
 
 // Sync makes one attempt, and returns the state that it reached. A later attempt goes on from wherever this one failed.
 func (c *Client) Sync(ctx context.Context) (tree.Manifest, error) {
-	peers, above := c.peers.council(), int64(0)
-	if !slices.ContainsFunc(peers, func(p peer) bool { return len(p.Checkpoints) > 0 || p.Fetching > 0 }) {
+	peers, received := c.peers.council(), c.progress.received.Load()
+	if !slices.ContainsFunc(peers, peer.offers) {
 		return tree.Manifest{}, ErrNothingOffered
 	}
+	reached, err := c.syncFrom(ctx, peers)
+	if err != nil && c.progress.received.Load() == received && !slices.ContainsFunc(peers, func(p peer) bool { return p.listed && p.offers() }) {
+		err = fmt.Errorf("%w: %w", ErrEmptyOffer, err)
+	}
+	return reached, err
+}
+
+func (c *Client) syncFrom(ctx context.Context, peers []peer) (tree.Manifest, error) {
+	above := int64(0)
 	if c.db != nil {
 		above = c.db.Latest().Version
 	}

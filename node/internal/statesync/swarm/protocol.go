@@ -76,6 +76,8 @@ func parseStatus(text []byte, chain string) (status, error) {
 	return s, nil
 }
 
+func (s status) offers() bool { return len(s.Checkpoints) > 0 || s.Fetching > 0 }
+
 func (s status) whole(checkpoint int64) bool { return slices.Contains(s.Checkpoints, checkpoint) }
 
 func (s status) hasPiece(checkpoint int64, piece int) bool {
