@@ -50,8 +50,11 @@ Each is a single run of about 150 s of load, stopped by hand, on a 32-core machi
 So they show what the line does to order, and nothing about speed. A test with eight clients on one account fails without the line.
 Clients' queries wait in it too, for the reason that the earlier entry gives.
 
-**After a restart** the node says "catching up" until it has committed a block, and drops what peers send meanwhile. **Sent once** has the cure for both: when two blocks
-have passed over the oldest transaction, the front of the mempool is sent again. Without that, a payment taken by a node that was cut off was never saved.
+**Sent once.** When two blocks have passed over the oldest transaction, the front of the mempool is sent again, and then ever less often.
+
+**After a restart** the node says "catching up" until it has committed a block. We let it drop what peers sent meanwhile, thinking that the last cure
+covered this too. It does only if the peers are ours. With stock sentries, and every validator killed for 3 s, only 620 of 1,105 payments had been saved 100 s later: the rest lay
+in the sentries, or behind ones that did. Now up to 2 MB from each peer waits for the first commit. More is still dropped, since to stop reading would hold up the votes for that commit.
 
 What it still loses is what a stock node does: a transaction whose holders all stop. The rehearsal counts those.
 

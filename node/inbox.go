@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/cometbft/cometbft/mempool"
 	"github.com/cometbft/cometbft/p2p"
@@ -27,6 +28,8 @@ type linedReactor struct {
 	line     line
 	listed   func(p2p.ID) bool
 	admitted func(cmttypes.TxKey) bool
+	// open is false until the first commit. What peers send is kept till then, since a stock one never sends it again.
+	open func() bool
 }
 
 func (r linedReactor) InitPeer(peer p2p.Peer) p2p.Peer {
@@ -41,12 +44,22 @@ func (r linedReactor) Receive(e p2p.Envelope) {
 		return
 	}
 	for _, tx := range message.Txs {
-		e.Src.Get(inboxKey).(*inbox).add(tx)
+		if in := e.Src.Get(inboxKey).(*inbox); r.open() {
+			in.add(tx)
+		} else {
+			in.addIfRoom(tx) // to wait would hold up the votes for that commit
+		}
 	}
 }
 
 // check goes on with what a listed peer sent before it left: that may be all that an old validator held.
 func (r linedReactor) check(from p2p.Peer, tx []byte) {
+	for !r.open() {
+		if !from.IsRunning() { // it will send all that it has on its next connection
+			return
+		}
+		time.Sleep(20 * time.Millisecond)
+	}
 	receive := func() (admitted bool) {
 		if r.IsRunning() {
 			r.Reactor.Receive(p2p.Envelope{ChannelID: mempool.MempoolChannel, Src: from, Message: &mempoolproto.Txs{Txs: [][]byte{tx}}})
@@ -82,6 +95,16 @@ func roomFor(tx []byte) int64 { return min(int64(len(tx))+itemBytes, inboxBytes)
 
 func (in *inbox) add(tx []byte) {
 	_ = in.room.Acquire(context.Background(), roomFor(tx)) // which cannot end
+	in.push(tx)
+}
+
+func (in *inbox) addIfRoom(tx []byte) {
+	if in.room.TryAcquire(roomFor(tx)) {
+		in.push(tx)
+	}
+}
+
+func (in *inbox) push(tx []byte) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if in.waiting = append(in.waiting, tx); len(in.waiting) == 1 {

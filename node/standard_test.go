@@ -95,7 +95,6 @@ func TestHeartbeatsGetThroughWhateverTheSettings(t *testing.T) {
 	}
 }
 
-// A node that has just started refuses what its peers send, until it has committed a block.
 func TestAStandardNodeThatIsCutOffTakesAPaymentAndSendsItUntilItIsSaved(t *testing.T) {
 	nodes := newNetwork(t, 1, 1)
 	validator, entry, tx := nodes[0], nodes[1], payment(t, 1)
@@ -173,4 +172,37 @@ func (p *process) flushMempool() error {
 		_, err = client.Call(p.t.Context(), "unsafe_flush_mempool", map[string]any{}, new(struct{}))
 	}
 	return err
+}
+
+// A stock node sends each transaction once on a connection, and that is before a node that has just started has committed a block.
+func TestAStandardNodeThatRestartsTakesWhatItsStockSentryHolds(t *testing.T) {
+	nodes := newNetwork(t, 1, 1)
+	validator, sentry, tx := nodes[0], nodes[1], payment(t, 1)
+	standard(validator)
+	sentry.kind = stockDaemon
+	start(nodes...)
+	sentry.submit(payment(t, 2))
+	validator.awaitSaved(payment(t, 2))
+	validator.stop()
+
+	sentry.submit(tx)
+	validator.config.Consensus.TimeoutCommit = 3 * time.Second
+	start(validator)
+	validator.awaitSaved(tx)
+}
+
+func TestAStandardNodeSendsAgainWhatAFullPeerDropped(t *testing.T) {
+	nodes := newNetwork(t, 1, 1)
+	validator, entry := nodes[0], nodes[1]
+	standard(nodes...)
+	validator.config.Mempool.Size, validator.config.Consensus.TimeoutCommit = 1, 500*time.Millisecond
+	start(nodes...)
+	entry.awaitReady(2)
+	txs := cmttypes.Txs{payment(t, 1), payment(t, 2), payment(t, 3), payment(t, 4)}
+	for _, tx := range txs {
+		entry.submit(tx)
+	}
+	for _, tx := range txs {
+		validator.awaitSaved(tx)
+	}
 }

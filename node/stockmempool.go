@@ -58,8 +58,10 @@ func (p *Parts) useStockMempool(app servertypes.Application) {
 			return nil, errors.New(`config.toml, [mempool]: heartbeats travel on the mempool's channel, so type must be "flood"`)
 		}
 		admitted.lastBlock = host.LastBlock
-		reactor := heartbeat.NewReactor(linedReactor{stock, line, dial.Listed(host.Comet.Config().P2P), admitted.has}, lane, host.Env.ProxyAppMempool)
-		return &stockMempool{Mempool: host.Comet.Mempool(), host: host, reactor: reactor, line: line, admitted: admitted}, nil
+		m := &stockMempool{Mempool: host.Comet.Mempool(), host: host, line: line, admitted: admitted}
+		lined := linedReactor{stock, line, dial.Listed(host.Comet.Config().P2P), admitted.has, m.Open}
+		m.reactor = heartbeat.NewReactor(lined, lane, host.Env.ProxyAppMempool)
+		return m, nil
 	}
 }
 
