@@ -7,7 +7,7 @@ GOLANGCI_LINT ?= .tools/golangci-lint
 
 # Go decides for itself which of our own binaries are stale.
 build: bin/interchain-security-pd
-	go build -o bin/ ./operator/cmd/changeover ./lab/cmd/larkspurd ./lab/cmd/larkspurd-rogue ./lab/cmd/larkspurd-stock ./lab/cmd/linkd
+	go build -o bin/ ./operator/cmd/changeover ./lab/cmd/changeover-lab ./lab/cmd/larkspurd ./lab/cmd/larkspurd-rogue ./lab/cmd/larkspurd-stock ./lab/cmd/linkd
 
 # The hub is ICS's provider, unmodified and on its own pins.
 bin/interchain-security-pd: lab/provider/go.mod lab/provider/go.sum

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/node"
+	"example.org/changeover/internal/nodestatus"
 )
 
 // A node that has just been cut off cannot know it, and for some seconds answers from an old state. So does a stock node, for good.
@@ -35,6 +35,6 @@ func TestACutOffNodeStopsAnsweringWhereAStockNodeGoesOn(t *testing.T) {
 	cut := time.Now()
 	ours.await("refuse", func() bool { return !answers(ours) })
 	t.Log("refusing after", time.Since(cut))
-	require.Equal(t, node.CatchingUp, ours.status().Stage)
+	require.Equal(t, nodestatus.CatchingUp, ours.status().Stage)
 	require.True(t, answers(stock))
 }

@@ -11,6 +11,7 @@ import (
 	cmtjson "github.com/cometbft/cometbft/libs/json"
 	"github.com/cometbft/cometbft/privval"
 
+	"example.org/changeover/internal/nodestatus"
 	"example.org/changeover/node/internal/heartbeat"
 	"example.org/changeover/node/internal/lastblock"
 	"example.org/changeover/x/changeover/types"
@@ -97,9 +98,9 @@ func (f *follower) noteCount(duty types.QueryDutyResponse, obstacle error) {
 // unfit says why the node cannot claim what a heartbeat does, or nil if it can.
 func (f *follower) unfit() error {
 	switch f.stage() {
-	case CatchingUp:
+	case nodestatus.CatchingUp:
 		return ErrCatchingUp
-	case FillingArchive:
+	case nodestatus.FillingArchive:
 		return f.archive.Lack()
 	}
 	if err := f.guard.Doubt(); err != nil {

@@ -20,6 +20,7 @@ import (
 
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/larkspur/daemon"
+	"example.org/changeover/internal/nodestatus"
 	"example.org/changeover/node"
 	"example.org/changeover/node/fast"
 )
@@ -96,7 +97,7 @@ func TestAJoinerTakesNoStateThatLacksAnExtension(t *testing.T) {
 	start(joiner)
 	joiner.awaitLog("which the swarm does not carry")
 	joiner.awaitLog("it lacks the extension")
-	require.Equal(t, node.Joining, joiner.status().Stage)
+	require.Equal(t, nodestatus.Joining, joiner.status().Stage)
 
 	start(whole)
 	joiner.awaitReady(lacking.status().Height)

@@ -29,6 +29,7 @@ import (
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/larkspur/larkspurtest"
 	"example.org/changeover/internal/larkspur/population"
+	"example.org/changeover/internal/nodestatus"
 	"example.org/changeover/node"
 )
 
@@ -162,7 +163,7 @@ func TestANodeRefusesAForgedSnapshotAndOutlivesAPrunedOne(t *testing.T) {
 	joiner.trust(validator)
 	start(joiner)
 	joiner.awaitLog("an inner node's key is not the first on its right")
-	require.Equal(t, node.Joining, joiner.status().Stage)
+	require.Equal(t, nodestatus.Joining, joiner.status().Stage)
 	_, err := joiner.BroadcastTxSync(t.Context(), payment(t, 1))
 	require.ErrorContains(t, err, "catching up")
 

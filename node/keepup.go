@@ -9,6 +9,7 @@ import (
 
 	"github.com/cometbft/cometbft/consensus"
 
+	"example.org/changeover/internal/nodestatus"
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/catchup"
 	"example.org/changeover/node/internal/history"
@@ -29,7 +30,7 @@ func (f *follower) keepUp(ctx context.Context) {
 	}
 	var pace catchup.Pace
 	var complained time.Time
-	stage := Joining
+	stage := nodestatus.Joining
 	for wait.Sleep(ctx, 500*time.Millisecond) {
 		view := f.view()
 		if now := f.stage(); now != stage {

@@ -18,6 +18,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/nodestatus"
 	"example.org/changeover/node"
 	"example.org/changeover/node/internal/archive"
 )
@@ -44,7 +45,7 @@ func TestAJoinerOutlivesOldEvidenceThatComesBeforeItsArchive(t *testing.T) {
 	witness.awaitReady(2*snapshotEvery + 2)
 	joiner.trust(witness)
 	start(joiner)
-	joiner.await("be at the tip with no archive", func() bool { return joiner.status().Stage == node.FillingArchive })
+	joiner.await("be at the tip with no archive", func() bool { return joiner.status().Stage == nodestatus.FillingArchive })
 
 	_, err := witness.BroadcastEvidence(t.Context(), offender.doubleVote(2))
 	require.NoError(t, err)
@@ -55,7 +56,7 @@ func TestAJoinerOutlivesOldEvidenceThatComesBeforeItsArchive(t *testing.T) {
 	absent.kill()
 	unseated := witness.status().Height
 	joiner.await("follow the chain past the evidence", func() bool { return joiner.status().Height >= unseated })
-	require.NotEqual(t, node.Ready, joiner.status().Stage, "it was to have no archive yet")
+	require.NotEqual(t, nodestatus.Ready, joiner.status().Stage, "it was to have no archive yet")
 	require.Empty(t, joiner.logLines("CONSENSUS FAILURE", "Restarting"))
 
 	require.NoError(t, os.WriteFile(witness.path(relent), nil, 0o600))
@@ -73,7 +74,7 @@ func TestAJoinerOutlivesAnOldAttackOnLightClientsThatComesBeforeItsArchive(t *te
 	witness.awaitReady(2*snapshotEvery + 2)
 	joiner.trust(witness)
 	start(joiner)
-	joiner.await("be at the tip with no archive", func() bool { return joiner.status().Stage == node.FillingArchive })
+	joiner.await("be at the tip with no archive", func() bool { return joiner.status().Stage == nodestatus.FillingArchive })
 
 	_, err := witness.BroadcastEvidence(t.Context(), witness.forgeBlock(2, offenders))
 	require.NoError(t, err)

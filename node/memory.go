@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.org/changeover/internal/memory"
+	"example.org/changeover/internal/nodestatus"
 	"example.org/changeover/internal/wait"
 )
 
@@ -55,7 +56,7 @@ func (n *node) growHeap(ctx context.Context, limit int64) {
 	}
 	debug.SetGCPercent(-1)
 	defer collectLessOften()
-	for wait.Sleep(ctx, time.Second) && !slices.Contains([]Stage{Uncounted, Ready}, n.status().Stage) {
+	for wait.Sleep(ctx, time.Second) && !slices.Contains([]nodestatus.Stage{nodestatus.Uncounted, nodestatus.Ready}, n.status().Stage) {
 		continue
 	}
 }

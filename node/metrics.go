@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/net/netutil"
 
+	"example.org/changeover/internal/nodestatus"
 	"example.org/changeover/internal/overview"
 	"example.org/changeover/node/internal/signer"
 	"example.org/changeover/x/changeover/types"
@@ -52,7 +53,7 @@ func (metrics) Describe(chan<- *prometheus.Desc) {}
 // Collect implements [prometheus.Collector].
 func (m metrics) Collect(out chan<- prometheus.Metric) {
 	status, g := m.status(), overview.Gauges{Chain: m.genesis.ChainID, Out: out}
-	for _, stage := range []Stage{Joining, CatchingUp, FillingArchive, Uncounted, Ready} {
+	for _, stage := range []nodestatus.Stage{nodestatus.Joining, nodestatus.CatchingUp, nodestatus.FillingArchive, nodestatus.Uncounted, nodestatus.Ready} {
 		g.Flag("node_stage", "1 for the stage that the node is in.", status.Stage == stage, "stage", string(stage))
 	}
 	g.Set("node_height", "The last block that the node has executed.", float64(status.Height))

@@ -26,6 +26,7 @@ import (
 	"example.org/changeover/internal/larkspur/population"
 	"example.org/changeover/internal/larkspur/stock"
 	records "example.org/changeover/internal/larkspur/x/records/types"
+	"example.org/changeover/internal/nodestatus"
 	"example.org/changeover/internal/testport"
 	"example.org/changeover/node"
 )
@@ -200,10 +201,10 @@ func (p *process) joinFromNothing(source *process) {
 	start(p)
 }
 
-func (p *process) status() node.Status {
+func (p *process) status() nodestatus.Status {
 	ctx, cancel := context.WithTimeout(p.t.Context(), 10*time.Second)
 	defer cancel()
-	status, _ := node.FetchStatus(ctx, p.rpc)
+	status, _ := nodestatus.Fetch(ctx, p.rpc)
 	return status
 }
 
@@ -221,7 +222,7 @@ func (p *process) awaitReady(height int64) {
 	p.t.Helper()
 	p.await(fmt.Sprint("be ready at height ", height), func() bool {
 		status := p.status()
-		return status.Stage == node.Ready && status.Height >= height
+		return status.Stage == nodestatus.Ready && status.Height >= height
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/cosmos/cosmos-sdk/server"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 
+	"example.org/changeover/internal/nodestatus"
 	"example.org/changeover/node/internal/dial"
 	"example.org/changeover/node/internal/rpc"
 	"example.org/changeover/node/internal/statesync/swarm"
@@ -103,7 +104,7 @@ func (n *node) follow(ctx context.Context) error {
 	}
 	return f.run(ctx, app, func(routes rpc.Routes) {
 		n.following.Store(f)
-		routes.Stock[StatusRoute] = n.statusRoute()
+		routes.Stock[nodestatus.Route] = n.statusRoute()
 		n.rpc.Serve(routes)
 	})
 }

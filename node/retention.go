@@ -9,6 +9,7 @@ import (
 	dbm "github.com/cometbft/cometbft-db"
 	"github.com/spf13/cast"
 
+	"example.org/changeover/internal/nodestatus"
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/disk"
 	"example.org/changeover/node/internal/history"
@@ -46,7 +47,7 @@ func (f *follower) heldBlocks() history.Span {
 
 // dropFormerData deletes what was set aside once it has been replaced, and what was shelved once it is too old to keep.
 func (f *follower) dropFormerData(ctx context.Context) {
-	for f.stage() != Ready {
+	for f.stage() != nodestatus.Ready {
 		if !wait.Sleep(ctx, time.Second) {
 			return
 		}

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/node"
+	"example.org/changeover/internal/nodestatus"
 )
 
 // requireServes demands a block and its results.
@@ -47,7 +47,7 @@ func TestAnArchiveNodeWaitsForAPeerThatHasItsNextBlock(t *testing.T) {
 
 	start(archive)
 	archive.awaitLog("will wait for one that does")
-	require.Equal(t, node.CatchingUp, archive.status().Stage)
+	require.Equal(t, nodestatus.CatchingUp, archive.status().Stage)
 	start(other)
 	archive.awaitReady(validator.status().Height)
 	require.Empty(t, archive.logLines("Restarting"))

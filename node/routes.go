@@ -11,12 +11,13 @@ import (
 	rpcserver "github.com/cometbft/cometbft/rpc/jsonrpc/server"
 	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
 
+	"example.org/changeover/internal/nodestatus"
 	"example.org/changeover/node/internal/rpc"
 )
 
 // joiningRoutes are those of a node with no state: it says how it is getting on, and refuses the rest.
 func (n *node) joiningRoutes() rpc.Routes {
-	routes := rpccore.RoutesMap{StatusRoute: n.statusRoute()}
+	routes := rpccore.RoutesMap{nodestatus.Route: n.statusRoute()}
 	for name := range new(rpccore.Environment).GetRoutes() {
 		routes[name] = rpcserver.NewRPCFunc(func(*rpctypes.Context) (*json.RawMessage, error) {
 			result, err := n.answerJoining(name)
@@ -43,7 +44,7 @@ func (n *node) answerJoining(method string) (any, error) {
 			NodeInfo: p2p.DefaultNodeInfo{DefaultNodeID: n.key.ID(), Network: n.genesis.ChainID, Moniker: n.comet.Moniker},
 			SyncInfo: coretypes.SyncInfo{CatchingUp: true},
 		}, nil
-	case StatusRoute:
+	case nodestatus.Route:
 		return new(n.status()), nil
 	default:
 		return nil, fmt.Errorf("%w: this node has no state yet", ErrCatchingUp)
@@ -83,7 +84,7 @@ func (f *follower) routes() rpc.Routes {
 }
 
 func (n *node) statusRoute() *rpcserver.RPCFunc {
-	return rpcserver.NewRPCFunc(func(*rpctypes.Context) (*Status, error) {
+	return rpcserver.NewRPCFunc(func(*rpctypes.Context) (*nodestatus.Status, error) {
 		status := n.status()
 		return &status, nil
 	}, "")

@@ -12,8 +12,8 @@ import (
 	"github.com/cometbft/cometbft/version"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/nodestatus"
 	"example.org/changeover/internal/wait"
-	"example.org/changeover/node"
 )
 
 // claimant says that it has a million blocks, and never sends one.
@@ -71,7 +71,7 @@ func TestClaimsOfHeightMoveNothing(t *testing.T) {
 	nodes[1].kill()
 	nodes[2].kill()
 	for end := time.Now().Add(8 * time.Second); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
-		require.Equal(t, node.Ready, victim.status().Stage)
+		require.Equal(t, nodestatus.Ready, victim.status().Stage)
 	}
 
 	// It leaves block sync when it has nothing to fetch, and the chain needs it.

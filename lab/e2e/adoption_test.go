@@ -75,7 +75,7 @@ func startStockChain(t *testing.T) *adoptionStory {
 	s := &adoptionStory{T: t, bin: t.TempDir(), client: t.TempDir()}
 	built, err := filepath.Abs(binDir)
 	require.NoError(t, err)
-	for _, name := range []string{"changeover", "linkd", "interchain-security-pd", "adopter"} {
+	for _, name := range []string{"changeover", "changeover-lab", "linkd", "interchain-security-pd", "adopter"} {
 		require.NoError(t, os.Symlink(filepath.Join(built, name), filepath.Join(s.bin, name)))
 	}
 	stock, err := buildinfo.ReadFile(s.release("before"))

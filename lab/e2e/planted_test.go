@@ -89,7 +89,7 @@ func TestARehearsalCatchesAPlantedBug(t *testing.T) {
 	}
 }
 
-// build plants the bug in the tool too. Otherwise the audit's replay would
+// build plants the bug in the laboratory too. Otherwise the audit's replay would
 // notice a different program, which says nothing about the promises.
 func (b bug) build(t *testing.T) (bin string) {
 	root, err := filepath.Abs("../..")
@@ -105,7 +105,7 @@ func (b bug) build(t *testing.T) (bin string) {
 	require.NoError(t, os.WriteFile(overlay, replace, 0o600))
 	require.NoError(t, os.WriteFile(planted, []byte(strings.ReplaceAll(string(source), b.sound, b.wrong)), 0o600))
 
-	build := exec.CommandContext(t.Context(), "go", "build", "-C", root, "-overlay", overlay, "-o", bin+"/", "./operator/cmd/changeover", "./lab/cmd/larkspurd")
+	build := exec.CommandContext(t.Context(), "go", "build", "-C", root, "-overlay", overlay, "-o", bin+"/", "./operator/cmd/changeover", "./lab/cmd/changeover-lab", "./lab/cmd/larkspurd")
 	output, err := build.CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	for _, stock := range []string{"interchain-security-pd", "linkd", "larkspurd-rogue"} {

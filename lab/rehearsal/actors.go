@@ -23,14 +23,14 @@ import (
 // actorThreads keeps a hundred small processes from each sizing itself for the whole machine.
 const actorThreads = "GOMAXPROCS=4"
 
-// actorCommand saves a configuration, and has the tool itself play the process's role from it.
+// actorCommand saves a configuration, and has the laboratory itself play the process's role from it.
 func (n *Network) actorCommand(p *layout.Process, config any) (process.Command, error) {
 	text, err := json.MarshalIndent(config, "", "  ")
 	if err != nil {
 		return process.Command{}, err
 	}
 	path := filepath.Join(n.Home(p), "config.json")
-	command := process.Command{Path: n.binaries.tool, Args: []string{"actor", string(p.Role), path, "--profiler", p.Profiler}, Env: []string{actorThreads}}
+	command := process.Command{Path: n.binaries.lab, Args: []string{"actor", string(p.Role), path, "--profiler", p.Profiler}, Env: []string{actorThreads}}
 	if p.IsService() { // they make much garbage and keep little
 		command.Env = append(command.Env, "GOGC=300")
 	}

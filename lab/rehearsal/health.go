@@ -14,9 +14,9 @@ import (
 	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
 
 	"example.org/changeover/internal/ibcclient"
+	"example.org/changeover/internal/nodestatus"
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/lab/rehearsal/layout"
-	"example.org/changeover/node"
 )
 
 const (
@@ -47,7 +47,7 @@ func (n *Network) followHealth(ctx context.Context) error {
 type nodeHealth struct {
 	name   string
 	role   layout.Role
-	status node.Status // zero if it did not answer
+	status nodestatus.Status // zero if it did not answer
 }
 
 func (n *Network) askNodes(ctx context.Context) []nodeHealth {
@@ -55,7 +55,7 @@ func (n *Network) askNodes(ctx context.Context) []nodeHealth {
 	var asking sync.WaitGroup
 	for i, p := range n.Layout.Chain.Nodes {
 		asking.Go(func() {
-			status, _ := node.FetchStatus(ctx, p.RPC)
+			status, _ := nodestatus.Fetch(ctx, p.RPC)
 			nodes[i] = nodeHealth{p.Name, p.Role, status}
 		})
 	}
@@ -72,7 +72,7 @@ func describeNodes(nodes []nodeHealth, tip int64) string {
 		s := h.status
 		counts[fmt.Sprint(h.role, " ", cmp.Or(string(s.Stage), "down"))]++
 		switch {
-		case s.Stage == node.Joining:
+		case s.Stage == nodestatus.Joining:
 			fetched[h.name] = 100 * s.StateBytesFetched / max(1, s.StateBytesTotal)
 			allFetched += fetched[h.name]
 		case s.Stage != "" && tip-s.Height > fewBlocks:

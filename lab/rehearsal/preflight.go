@@ -19,7 +19,7 @@ import (
 )
 
 // binaries are the paths of the programs that a rehearsal runs.
-type binaries struct{ tool, chain, rogue, stock, hub, link, hermes string }
+type binaries struct{ tool, lab, chain, rogue, stock, hub, link, hermes string }
 
 func findBinaries(options Options, s scenario.Scenario) (_ binaries, err error) {
 	var missing []error
@@ -34,7 +34,10 @@ func findBinaries(options Options, s scenario.Scenario) (_ binaries, err error) 
 		return path
 	}
 	find := func(daemon string) string { return findIn(cmp.Or(options.DaemonDir, options.BinDir), daemon) }
-	found := binaries{tool: findIn(options.BinDir, "changeover"), chain: find("larkspurd"), hub: find("interchain-security-pd"), link: find("linkd")}
+	found := binaries{
+		tool: findIn(options.BinDir, "changeover"), lab: findIn(options.BinDir, "changeover-lab"),
+		chain: find("larkspurd"), hub: find("interchain-security-pd"), link: find("linkd"),
+	}
 	if s.Uses(rogueVerbs...) {
 		found.rogue = find("larkspurd-rogue")
 	}

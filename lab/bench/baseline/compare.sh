@@ -13,7 +13,7 @@ first_commit=2cfa8ee76922a5975a929722173a2ed503e22111
 root=$(cd "$(dirname "$0")/../../.." && pwd)
 out=${1:?name a folder for the runs}
 rounds=${2:-3}
-scenario=${SCENARIO:-$root/bench/baseline/scenario.toml}
+scenario=${SCENARIO:-$root/lab/bench/baseline/scenario.toml}
 at_once=${AT_ONCE:-$(($(getconf _NPROCESSORS_ONLN) / 8))}
 first=${FIRST:-$out/first-version}
 

@@ -21,6 +21,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"example.org/changeover/internal/nodestatus"
 	"example.org/changeover/internal/tree"
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node"
@@ -157,11 +158,11 @@ func (b *joining) timeOurs(ctx context.Context) (hasState, ready time.Duration, 
 	began := time.Now()
 	watcher.Go(func() error {
 		for wait.Sleep(ctx, 20*time.Millisecond) {
-			status, err := node.FetchStatus(ctx, joiner.address)
-			if err == nil && status.Stage != node.Joining && hasState == 0 {
+			status, err := nodestatus.Fetch(ctx, joiner.address)
+			if err == nil && status.Stage != nodestatus.Joining && hasState == 0 {
 				hasState = time.Since(began)
 			}
-			if status.Stage == node.Ready {
+			if status.Stage == nodestatus.Ready {
 				ready = time.Since(began)
 				return nil
 			}

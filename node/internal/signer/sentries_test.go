@@ -15,6 +15,7 @@ import (
 	gogotypes "github.com/cosmos/gogoproto/types"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/nodestatus"
 	"example.org/changeover/node/internal/signer"
 )
 
@@ -154,7 +155,7 @@ func TestAnOperatorOverridesTheGuardOfARunningNode(t *testing.T) {
 	start(alone)
 	require.Eventually(t, func() bool { return alone.guard.Status().Cause == "no_quorum" }, deadline, poll)
 	status := alone.guard.Status()
-	require.Equal(t, signer.Status{Cause: "no_quorum", Reason: status.Reason, PresentPower: 1, TotalPower: 2, Override: "1/0/0"}, status)
+	require.Equal(t, nodestatus.Signing{Cause: "no_quorum", Reason: status.Reason, PresentPower: 1, TotalPower: 2, Override: "1/0/0"}, status)
 
 	require.ErrorContains(t, signer.Override(t.Context(), alone.config(), "2/0/0"), "not after 2/0/0")
 	require.NoError(t, signer.Override(t.Context(), alone.config(), "1/0/0"))

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.org/changeover/internal/cmdline"
 	"example.org/changeover/operator/courier"
 )
 
@@ -26,7 +27,7 @@ and any number may run. docs/courier.toml is a commented configuration.`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			cfg, err := loadCourier(path)
 			if err != nil {
-				return badInput{err}
+				return cmdline.BadInput(err)
 			}
 			var handler slog.Handler = slog.NewTextHandler(cmd.ErrOrStderr(), nil)
 			if asJSON {
@@ -34,7 +35,7 @@ and any number may run. docs/courier.toml is a commented configuration.`,
 			}
 			c, err := courier.New(cfg, courier.Options{Log: slog.New(handler)})
 			if err != nil {
-				return badInput{err}
+				return cmdline.BadInput(err)
 			}
 			c.Run(cmd.Context())
 			return nil
@@ -42,8 +43,8 @@ and any number may run. docs/courier.toml is a commented configuration.`,
 	}
 	cmd.Flags().StringVar(&path, "config", "", "the TOML `FILE` that names the chains")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "log in JSON")
-	must(cmd.MarkFlagRequired("config"))
-	must(cmd.MarkFlagFilename("config", "toml"))
+	cmdline.Must(cmd.MarkFlagRequired("config"))
+	cmdline.Must(cmd.MarkFlagFilename("config", "toml"))
 	return cmd
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.org/changeover/internal/cmdline"
 	"example.org/changeover/operator/doctor"
 )
 
@@ -38,7 +39,7 @@ Exit 2: bad input, or the chain could not be read.`,
 			var known []string
 			if home != "" {
 				if patient.Home, err = doctor.ReadHome(home); err != nil {
-					return badInput{fmt.Errorf("--home: %w", err)}
+					return cmdline.BadInput(fmt.Errorf("--home: %w", err))
 				}
 				known = patient.Home.Endpoints()
 			}
@@ -52,14 +53,14 @@ Exit 2: bad input, or the chain could not be read.`,
 	where.addTo(cmd)
 	cmd.Flags().StringVar(&home, "home", "", "the `DIR` of a node to check as well")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
-	must(cmd.MarkFlagDirname("home"))
+	cmdline.Must(cmd.MarkFlagDirname("home"))
 	return cmd
 }
 
 func examine(ctx context.Context, patient doctor.Patient, out io.Writer, asJSON bool) error {
 	facts, err := doctor.Collect(ctx, patient)
 	if err != nil {
-		return badInput{err}
+		return cmdline.BadInput(err)
 	}
 	diagnosis := doctor.Examine(facts)
 	if asJSON {

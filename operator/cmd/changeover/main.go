@@ -3,41 +3,13 @@
 package main
 
 import (
-	"context"
-	"errors"
-	"fmt"
-	"io"
-	"os"
-	"os/signal"
-	"strings"
-	"syscall"
-
 	"github.com/spf13/cobra"
+
+	"example.org/changeover/internal/cmdline"
 )
-
-// Exit codes, besides 0.
-const (
-	exitFailed   = 1
-	exitBadInput = 2
-)
-
-// badInput marks an error found before anything started.
-type badInput struct{ error }
-
-func (e badInput) Unwrap() error { return e.error }
-
-func orBadInput[T any](value T, err error) (T, error) {
-	if err != nil {
-		err = badInput{err}
-	}
-	return value, err
-}
 
 func main() {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
-	code := run(ctx, os.Args[1:], os.Stdout, os.Stderr)
-	stop()
-	os.Exit(code)
+	cmdline.Main(rootCommand())
 }
 
 func rootCommand() *cobra.Command {
@@ -50,8 +22,6 @@ func rootCommand() *cobra.Command {
   changeover courier --config courier.toml                  # keep the links
   changeover status --config courier.toml --watch           # what is it waiting for?
   source <(changeover completion bash)`,
-		SilenceUsage:  true,
-		SilenceErrors: true,
 	}
 	root.AddCommand(
 		statusCommand(),
@@ -59,72 +29,8 @@ func rootCommand() *cobra.Command {
 		proposeCommand(),
 		serveCommand(),
 		courierCommand(),
-		rehearseCommand(),
-		auditCommand(),
-		actorCommand(),
+		labCommand("rehearse", "Run a changeover on real processes, under load and faults, and audit it"),
+		labCommand("audit", "Check a rehearsal's saved record against the promises, with nothing running"),
 	)
 	return root
-}
-
-func run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
-	root := rootCommand()
-	root.SetArgs(args)
-	root.SetOut(stdout)
-	root.SetErr(stderr)
-	root.InitDefaultCompletionCmd()
-	completion, _, err := root.Find([]string{"completion"})
-	must(err)
-	group(completion)
-	// Cobra does not check required flags until after its hooks have run.
-	understood := false
-	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
-		err := cmd.ValidateRequiredFlags()
-		understood = err == nil
-		return err
-	}
-
-	cmd, err := root.ExecuteContextC(ctx)
-	if err == nil {
-		return 0
-	}
-	fmt.Fprintln(stderr, "changeover:", strings.TrimSpace(err.Error()))
-	if _, bad := errors.AsType[badInput](err); bad || !understood {
-		fmt.Fprintf(stderr, "See `%s --help`.\n", cmd.CommandPath())
-		return exitBadInput
-	}
-	return exitFailed
-}
-
-// group makes a command that only holds others refuse a mistyped one. Left alone, Cobra would
-// print its help and succeed.
-func group(cmd *cobra.Command) *cobra.Command {
-	cmd.Args = cobra.ArbitraryArgs
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if len(args) == 0 {
-			return cmd.Help()
-		}
-		var names []string
-		for _, sub := range cmd.Commands() {
-			names = append(names, sub.Name())
-		}
-		return badInput{fmt.Errorf("unknown command %q: give one of %s", args[0], strings.Join(names, ", "))}
-	}
-	return cmd
-}
-
-// exactly requires one argument, and says what it should be.
-func exactly(what string) cobra.PositionalArgs {
-	return func(_ *cobra.Command, args []string) error {
-		if len(args) != 1 {
-			return fmt.Errorf("there are %d arguments: give just one, %s", len(args), what)
-		}
-		return nil
-	}
-}
-
-// must is for setting commands up, which fails only for a flag or a command that does not exist.
-func must(err error) {
-	if err != nil {
-		panic(err)
-	}
 }

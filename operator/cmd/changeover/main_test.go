@@ -11,6 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/cmdline"
+	"example.org/changeover/internal/cmdline/cmdlinetest"
 )
 
 // Mistakes that only a live chain can reveal are in lab/e2e/tools_test.go.
@@ -24,14 +27,12 @@ func TestAMistakeIsNamedWithItsRemedy(t *testing.T) {
 	}
 	for name, text := range map[string]string{
 		"garbage":                "}{",
-		"defaults.toml":          "",
 		"good.key":               strings.Repeat("11", 32),
 		"down.toml":              courier("key_file='good.key'"),
 		"mistyped.toml":          courier("keyfile='good.key'"),
 		"keyless.toml":           courier("key_file='absent.key'"),
 		"bad-key.toml":           courier("key_file='garbage'"),
 		"taken.toml":             courier(fmt.Sprintf("key_file='good.key'\nstatus_addr=%q", website.Listener.Addr())),
-		"scenario.toml":          "[chain]\nvalidator = 4",
 		"no-plan.json":           `{"messages": [{"@type": "/cosmos.bank.v1beta1.MsgSend"}]}`,
 		"bad-plan.json":          `{"messages": [{"@type": "/changeover.v1.MsgPlan", "plan": {}}]}`,
 		"bad/config/config.toml": "}{",
@@ -41,7 +42,7 @@ func TestAMistakeIsNamedWithItsRemedy(t *testing.T) {
 		require.NoError(t, os.WriteFile(name, []byte(text), 0o600))
 	}
 
-	type mistake struct{ line, wrong, remedy string }
+	type mistake = cmdlinetest.Mistake
 	mistakes := []mistake{
 		{"stats", `unknown command "stats"`, "status"},
 		{"completion bush", `unknown command "bush"`, "give one of bash"},
@@ -70,16 +71,6 @@ func TestAMistakeIsNamedWithItsRemedy(t *testing.T) {
 		{"courier --config keyless.toml", "absent.key", "put a mnemonic"},
 		{"courier --config bad-key.toml", "neither a mnemonic nor", "put one of them"},
 		{"courier --config taken.toml", "status_addr", "that is free"},
-		{"rehearse --out out", "a scenario file", "give either"},
-		{"rehearse scenario.toml", `"out" not set`, "rehearse --help"},
-		{"rehearse absent --out out", "absent", "lab/scenarios/demo.toml"},
-		{"rehearse scenario.toml --out out", "chain.validator", "lab/scenarios/demo.toml"},
-		{"rehearse --random x --out out", "--random", "rehearse --help"},
-		{"rehearse defaults.toml --out out --host a", "go together", "give both"},
-		{"rehearse defaults.toml --out out --host a --hosts absent", "open absent", "a line for each machine"},
-		{"rehearse defaults.toml --out out --host a --hosts garbage", "line 1", "a line for each machine"},
-		{"audit", "0 arguments", "give just one"},
-		{"audit absent", "absent holds no record", "name the folder"},
 	}
 	for _, command := range []string{"status", "doctor", "serve --listen localhost:0", "propose consumer", "propose plan", "propose launch", "propose cancel"} {
 		mistakes = append(mistakes,
@@ -93,53 +84,17 @@ func TestAMistakeIsNamedWithItsRemedy(t *testing.T) {
 			mistake{command + " --rehearsal bad", "lacks the chain", "name the --out"},
 		)
 	}
-	eachCommand(rootCommand(), func(cmd *cobra.Command) {
-		line := strings.TrimPrefix(cmd.CommandPath(), "changeover")
-		mistakes = append(mistakes, mistake{line + " --nonsense", "unknown flag: --nonsense", "See `" + cmd.CommandPath() + " --help`"})
-	})
-
-	for _, m := range mistakes {
-		t.Run(m.line, func(t *testing.T) {
-			var stdout, stderr strings.Builder
-			require.Equal(t, exitBadInput, run(t.Context(), strings.Fields(m.line), &stdout, &stderr), stderr.String())
-			require.Contains(t, stderr.String(), m.wrong)
-			require.Contains(t, stderr.String(), m.remedy)
-			require.Empty(t, stdout.String())
-		})
-	}
+	cmdlinetest.RequireRemedies(t, rootCommand, mistakes)
 }
 
 func TestEveryCommandHasExamplesThatParse(t *testing.T) {
-	eachCommand(rootCommand(), func(cmd *cobra.Command) {
-		require.NotEmpty(t, cmd.Example, cmd.CommandPath())
-		for line := range strings.Lines(cmd.Example) {
-			if end := strings.IndexAny(line, "#>|"); end >= 0 {
-				line = line[:end]
-			}
-			if words := strings.Fields(line); len(words) > 0 && words[0] == "changeover" {
-				found, args, err := rootCommand().Find(words[1:])
-				require.NoError(t, err, line)
-				found.InitDefaultHelpFlag()
-				require.NoError(t, found.ParseFlags(args), line)
-				require.NoError(t, found.ValidateArgs(found.Flags().Args()), line)
-			}
-		}
-	})
+	cmdlinetest.RequireExamples(t, rootCommand)
 }
 
 func TestTheShellIsToldWhatMayComeNext(t *testing.T) {
 	for line, offered := range map[string]string{"doc": "doctor", "propose plan --to h": "hub", "status --wat": "--watch"} {
 		var stdout, stderr strings.Builder
-		require.Zero(t, run(t.Context(), append([]string{cobra.ShellCompRequestCmd}, strings.Fields(line)...), &stdout, &stderr))
+		require.Zero(t, cmdline.Run(t.Context(), rootCommand(), append([]string{cobra.ShellCompRequestCmd}, strings.Fields(line)...), &stdout, &stderr))
 		require.Contains(t, stdout.String(), offered)
-	}
-}
-
-func eachCommand(cmd *cobra.Command, visit func(*cobra.Command)) {
-	if !cmd.Hidden {
-		visit(cmd)
-	}
-	for _, sub := range cmd.Commands() {
-		eachCommand(sub, visit)
 	}
 }

@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.org/changeover/internal/cmdline"
 	"example.org/changeover/internal/ibcclient"
-	"example.org/changeover/lab/rehearsal"
 	"example.org/changeover/operator/courier"
 	"example.org/changeover/operator/dashboard/gather"
 )
@@ -34,8 +34,8 @@ func (f *networkFlags) addTo(cmd *cobra.Command) {
 	flags.StringSliceVar(&f.links, "link", nil, "the `RPC` address of a linked chain; repeat it for each")
 	flags.StringVar(&f.config, "config", "", "a courier's TOML `FILE`, which names them all")
 	flags.StringVar(&f.rehearsal, "rehearsal", "", "the `DIR` that a running rehearsal was given as --out")
-	must(cmd.MarkPersistentFlagFilename("config", "toml"))
-	must(cmd.MarkPersistentFlagDirname("rehearsal"))
+	cmdline.Must(cmd.MarkPersistentFlagFilename("config", "toml"))
+	cmdline.Must(cmd.MarkPersistentFlagDirname("rehearsal"))
 }
 
 // dial finds the chains. With none named, the chain is sought at the fallback's endpoints, or else on this machine.
@@ -55,7 +55,7 @@ func (f *networkFlags) dial(ctx context.Context, fallback ...string) (network ga
 		network, err = f.fromAddresses(ctx, []string{"http://localhost:26657"})
 	}
 	if err != nil {
-		return network, badInput{err}
+		return network, cmdline.BadInput(err)
 	}
 	return network, nil
 }
@@ -92,7 +92,9 @@ func (f *networkFlags) fromCourier() (gather.Network, error) {
 }
 
 func (f *networkFlags) fromRehearsal() (gather.Network, error) {
-	var endpoints rehearsal.Endpoints
+	var endpoints struct {
+		Chains []struct{ ID, RPC string } // the chain, the hub, and then the linked chains
+	}
 	text, err := os.ReadFile(filepath.Join(f.rehearsal, "endpoints.json"))
 	if err == nil {
 		err = json.Unmarshal(text, &endpoints)
@@ -130,7 +132,7 @@ func addFollowFlag(cmd *cobra.Command) func() ([]gather.Node, error) {
 	return func() (nodes []gather.Node, _ error) {
 		for _, address := range *addresses {
 			if _, err := ibcclient.Dial("", address); err != nil {
-				return nil, badInput{fmt.Errorf("--follow: %q is not an address: write one such as http://localhost:26657", address)}
+				return nil, cmdline.BadInput(fmt.Errorf("--follow: %q is not an address: write one such as http://localhost:26657", address))
 			}
 			nodes = append(nodes, gather.Node{Name: address, RPC: address})
 		}

@@ -12,6 +12,7 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/spf13/cobra"
 
+	"example.org/changeover/internal/cmdline"
 	"example.org/changeover/operator/dashboard/gather"
 	"example.org/changeover/operator/doctor"
 	"example.org/changeover/operator/propose"
@@ -73,24 +74,24 @@ A list is a file such as ` + listExample,
 		Args: cobra.NoArgs,
 		PreRunE: func(*cobra.Command, []string) error {
 			if sources[f.source] == nil {
-				return badInput{fmt.Errorf("--to: %q is no source of validators: give one of %s", f.source, strings.Join(names, ", "))}
+				return cmdline.BadInput(fmt.Errorf("--to: %q is no source of validators: give one of %s", f.source, strings.Join(names, ", ")))
 			}
 			if f.consumer != "" && f.source != "hub" || (f.list != "") != (f.source == "list") {
-				return badInput{errors.New("the flags name different sources: give --consumer ID, --to staking, or --to list with --list FILE")}
+				return cmdline.BadInput(errors.New("the flags name different sources: give --consumer ID, --to staking, or --to list with --list FILE"))
 			}
 			if err := f.Rules.Handoff().Validate(); err != nil {
-				return badInput{err}
+				return cmdline.BadInput(err)
 			}
 			return nil
 		},
 	}
 	cmd.RunE = drafting(where, "on the chain, `tx gov submit-proposal FILE`.", func(ctx context.Context, network gather.Network) ([]byte, error) {
 		if err := sources[f.source](ctx, network, &f); err != nil {
-			return nil, badInput{err}
+			return nil, cmdline.BadInput(err)
 		}
 		text, err := propose.Plan(ctx, network, f.Choices)
 		if err != nil {
-			return nil, badInput{err}
+			return nil, cmdline.BadInput(err)
 		}
 		draft, err := propose.Read(text)
 		if err != nil {
@@ -114,7 +115,7 @@ A list is a file such as ` + listExample,
 	flags.BoolVar(&f.Replace, "replace", false, "cancel the pending plan in the same proposal")
 	flags.StringVar(&f.Title, "title", "", "replaces the title")
 	flags.StringVar(&f.Summary, "summary", "", "replaces the summary")
-	must(cmd.RegisterFlagCompletionFunc("to", cobra.FixedCompletions(names, cobra.ShellCompDirectiveNoFileComp)))
+	cmdline.Must(cmd.RegisterFlagCompletionFunc("to", cobra.FixedCompletions(names, cobra.ShellCompDirectiveNoFileComp)))
 	return cmd
 }
 

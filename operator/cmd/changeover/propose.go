@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.org/changeover/internal/cmdline"
 	"example.org/changeover/operator/dashboard/gather"
 	"example.org/changeover/operator/doctor"
 	"example.org/changeover/operator/propose"
@@ -33,7 +34,7 @@ chain's own command line takes. Nothing is signed or sent.
 	}
 	where.addTo(cmd)
 	cmd.AddCommand(consumerCommand(&where), planCommand(&where), launchCommand(&where), cancelCommand(&where), checkCommand(&where))
-	return group(cmd)
+	return cmdline.Group(cmd)
 }
 
 // drafting makes a command that prints a draft, and says what to do with it. One that
@@ -74,7 +75,7 @@ Whoever sends it owns the consumer, and can change who validates: use an account
 		Args:    cobra.NoArgs,
 		RunE: drafting(where, "on the hub, `tx provider create-consumer FILE`. Then ask its validators to opt in, and run `changeover propose plan`.",
 			func(ctx context.Context, network gather.Network) ([]byte, error) {
-				return orBadInput(propose.Consumer(ctx, network, choices, name, description))
+				return cmdline.OrBadInput(propose.Consumer(ctx, network, choices, name, description))
 			}),
 	}
 	addHubFlags(cmd, &choices)
@@ -95,7 +96,7 @@ func launchCommand(where *networkFlags) *cobra.Command {
 	}
 	cmd.RunE = drafting(where, "on the hub, as the consumer's owner, `tx provider update-consumer FILE`. Then `changeover status --watch`.",
 		func(ctx context.Context, network gather.Network) ([]byte, error) {
-			text, err := orBadInput(propose.Launch(ctx, network, consumer, in))
+			text, err := cmdline.OrBadInput(propose.Launch(ctx, network, consumer, in))
 			if err != nil {
 				return nil, err
 			}
@@ -117,7 +118,7 @@ func cancelCommand(where *networkFlags) *cobra.Command {
 		Example: `  changeover propose cancel --node https://rpc.larkspur.example > cancel.json`,
 		Args:    cobra.NoArgs,
 		RunE: drafting(where, "on the chain, `tx gov submit-proposal FILE`.", func(ctx context.Context, network gather.Network) ([]byte, error) {
-			return orBadInput(propose.Cancel(ctx, network))
+			return cmdline.OrBadInput(propose.Cancel(ctx, network))
 		}),
 	}
 }
@@ -129,15 +130,15 @@ func checkCommand(where *networkFlags) *cobra.Command {
 		Short:   "Check a proposal against the live chains",
 		Long:    `Check a proposal that was edited, or written by somebody else, as "changeover doctor" would check its plan.`,
 		Example: `  changeover propose check plan.json --config courier.toml`,
-		Args:    exactly("the proposal's FILE"),
+		Args:    cmdline.Exactly("the proposal's FILE"),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			text, err := os.ReadFile(args[0])
 			if err != nil {
-				return badInput{fmt.Errorf("%w: name a file that `changeover propose plan` wrote", err)}
+				return cmdline.BadInput(fmt.Errorf("%w: name a file that `changeover propose plan` wrote", err))
 			}
 			draft, err := propose.Read(text)
 			if err != nil {
-				return badInput{fmt.Errorf("%s: %w", args[0], err)}
+				return cmdline.BadInput(fmt.Errorf("%s: %w", args[0], err))
 			}
 			network, err := where.dial(cmd.Context())
 			if err != nil {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.org/changeover/internal/cmdline"
 	"example.org/changeover/operator/dashboard/gather"
 	"example.org/changeover/operator/dashboard/web"
 )
@@ -36,7 +37,7 @@ and every link. /metrics has the same for Prometheus. It only reads, and keeps n
 		}
 		listener, err := net.Listen("tcp", address)
 		if err != nil {
-			return badInput{fmt.Errorf("--listen: %w: give a host:port that is free", err)}
+			return cmdline.BadInput(fmt.Errorf("--listen: %w: give a host:port that is free", err))
 		}
 		defer listener.Close()
 		network, err := where.dial(cmd.Context())
@@ -44,7 +45,7 @@ and every link. /metrics has the same for Prometheus. It only reads, and keeps n
 			return err
 		}
 		if _, err := gather.New(network).Glance(cmd.Context()); err != nil {
-			return badInput{err}
+			return cmdline.BadInput(err)
 		}
 		network.Nodes = nodes
 		fmt.Fprintf(cmd.OutOrStdout(), "Watch %s at http://%s\n", network.Chain.ID(), listener.Addr())

@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.org/changeover/internal/cmdline"
 	"example.org/changeover/internal/overview"
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/operator/dashboard/gather"
@@ -54,7 +55,7 @@ The hub gives new validators their names. A link's far end is shown if its chain
 		gatherer, out := gather.New(network), cmd.OutOrStdout()
 		picture, err := gatherer.Take(cmd.Context())
 		if err != nil {
-			return badInput{err}
+			return cmdline.BadInput(err)
 		}
 		show := statusPrinter(out, watch, asJSON, all)
 		if err := show(picture); err != nil || !watch {

@@ -11,8 +11,8 @@ import (
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 	"golang.org/x/sync/errgroup"
 
+	"example.org/changeover/internal/nodestatus"
 	"example.org/changeover/internal/overview"
-	"example.org/changeover/node"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -122,7 +122,7 @@ func AskNodes(ctx context.Context, nodes []Node) []overview.Node {
 	return each(ctx, nodes, func(ctx context.Context, n Node) overview.Node {
 		ctx, cancel := context.WithTimeout(ctx, nodePatience)
 		defer cancel()
-		status, err := node.FetchStatus(ctx, n.RPC)
+		status, err := nodestatus.Fetch(ctx, n.RPC)
 		if err != nil {
 			return overview.Node{Name: n.Name, Stage: overview.Unanswered}
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.org/changeover/internal/cmdline"
 	"example.org/changeover/lab/rehearsal"
 	"example.org/changeover/lab/rehearsal/layout"
 	"example.org/changeover/lab/rehearsal/scenario"
@@ -45,26 +46,26 @@ Exit 2: bad input, or too little disk or memory. Nothing was started.`,
 				}
 			default:
 				if s, err = scenario.Read(args[0], settings...); err != nil {
-					err = fmt.Errorf("%w\nscenarios/demo.toml is an example, and docs/rehearsal.md lists every key", err)
+					err = fmt.Errorf("%w\nlab/scenarios/demo.toml is an example, and docs/rehearsal.md lists every key", err)
 				}
 			}
 			if err == nil {
 				options.Hosts, err = readHosts(hostsFile, options.Host)
 			}
 			if err != nil {
-				return badInput{err}
+				return cmdline.BadInput(err)
 			}
 			return rehearse(cmd, s, options)
 		},
 	}
 	cmd.Flags().StringVar(&options.Out, "out", "", "a folder for the record, the logs and the report")
 	cmd.Flags().StringArrayVar(&settings, "set", nil, "change one of the scenario's keys: `KEY=VALUE`, such as hub.epoch=600 or 'faults[1].for=20s'; may be repeated")
-	cmd.Flags().StringVar(&options.DaemonDir, "daemons", "", "run the nodes from the binaries in this `DIR`, such as another version's bin")
+	cmd.Flags().StringVar(&options.DaemonDir, "binaries", "", "run the nodes from the binaries in this `DIR`, such as another version's bin")
 	cmd.Flags().StringVar(&hostsFile, "hosts", "", "a `FILE` that lists the machines")
 	cmd.Flags().StringVar(&options.Host, "host", "", "the `NAME` of this machine in that list")
 	cmd.Flags().StringSliceVar(&options.Profile, "profile", nil, "keep CPU profiles of these `PROCESSES`, such as old3,new7,load0")
 	cmd.Flags().Int64Var(&seed, "random", 0, "draw a scenario from this `SEED`, with faults that the promises cover, and print it")
-	must(cmd.MarkFlagRequired("out"))
+	cmdline.Must(cmd.MarkFlagRequired("out"))
 	return cmd
 }
 
@@ -94,7 +95,7 @@ func rehearse(cmd *cobra.Command, s scenario.Scenario, options rehearsal.Options
 	options.BinDir, options.Progress = filepath.Dir(self), cmd.OutOrStdout()
 	network, err := rehearsal.Prepare(cmd.Context(), s, options)
 	if err != nil {
-		return badInput{err}
+		return cmdline.BadInput(err)
 	}
 	return network.Run(func() error { return conclude(cmd.OutOrStdout(), options.Out) })
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.org/changeover/internal/cmdline"
 	"example.org/changeover/lab/rehearsal/gateway"
 	"example.org/changeover/lab/rehearsal/load"
 	"example.org/changeover/lab/rehearsal/observer"
@@ -40,7 +41,7 @@ func actorOf[Config any](run func(context.Context, Config) error) actor {
 	return func(ctx context.Context, config []byte) error {
 		var cfg Config
 		if err := json.Unmarshal(config, &cfg); err != nil {
-			return badInput{err}
+			return cmdline.BadInput(err)
 		}
 		return run(ctx, cfg)
 	}
@@ -56,11 +57,11 @@ func actorCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, args []string) error {
 			run, ok := actors[args[0]]
 			if !ok {
-				return badInput{fmt.Errorf("no such actor: %q", args[0])}
+				return cmdline.BadInput(fmt.Errorf("no such actor: %q", args[0]))
 			}
 			config, err := os.ReadFile(args[1])
 			if err != nil {
-				return badInput{err}
+				return cmdline.BadInput(err)
 			}
 			if profiler != "" {
 				server := &http.Server{Addr: profiler, Handler: http.HandlerFunc(pprof.Profile), ReadHeaderTimeout: time.Minute}

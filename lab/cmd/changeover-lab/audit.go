@@ -9,6 +9,7 @@ import (
 	"github.com/cosmos/cosmos-sdk/server"
 	"github.com/spf13/cobra"
 
+	"example.org/changeover/internal/cmdline"
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/lab/audit/record"
 	"example.org/changeover/lab/rehearsal/report"
@@ -25,11 +26,11 @@ Exit 0: the audit passed, and the outcome is the expected one.
 Exit 1: it did not, or is not, or the record is damaged.
 Exit 2: DIR holds no record.`,
 		Example:           `  changeover audit out/demo`,
-		Args:              exactly("the rehearsal's DIR"),
+		Args:              cmdline.Exactly("the rehearsal's DIR"),
 		ValidArgsFunction: cobra.FixedCompletions(nil, cobra.ShellCompDirectiveFilterDirs),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if _, err := record.ReadManifest(record.Dir(args[0])); err != nil {
-				return badInput{fmt.Errorf("%s holds no record of a rehearsal (%w): name the folder that rehearse was given as --out", args[0], err)}
+				return cmdline.BadInput(fmt.Errorf("%s holds no record of a rehearsal (%w): name the folder that rehearse was given as --out", args[0], err))
 			}
 			return conclude(cmd.OutOrStdout(), args[0])
 		},
