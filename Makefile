@@ -3,11 +3,12 @@
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT ?= .tools/golangci-lint
 
-.PHONY: build bench baseline demo test unit adopter e2e faults planted browser alerts interop guides hermes spec lint proto clean
+.PHONY: build bench baseline demo test unit adopter e2e faults review planted browser alerts interop guides hermes spec lint proto clean
 
 # Go decides for itself which of our own binaries are stale.
 build: bin/interchain-security-pd
 	go build -o bin/ ./operator/cmd/changeover ./lab/cmd/changeover-lab ./lab/cmd/larkspurd ./lab/cmd/larkspurd-rogue ./lab/cmd/larkspurd-stock ./lab/cmd/linkd
+	go build -o bin/changeover-review ./lab/review
 
 # The hub is ICS's provider, unmodified and on its own pins.
 bin/interchain-security-pd: lab/provider/go.mod lab/provider/go.sum
@@ -48,6 +49,16 @@ e2e: build adopter
 # Rehearsals that between them use every kind of fault.
 faults: build
 	$(E2E) -tags e2e,slow -run "Fault|ThereAndBack" ./lab/e2e
+
+# An outside client checks the promises beside each scenario, with each kind of node. See lab/review/README.md.
+SCENARIOS ?= $(wildcard lab/review/scenarios/*.toml)
+KINDS ?= fast standard mixed
+review: build
+	rm -rf out/review
+	@failed=; for scenario in $(SCENARIOS); do for kind in $(KINDS); do \
+		run=$$(basename $$scenario .toml)-$$kind; \
+		lab/review/run.sh out/review/$$run $$kind $$scenario || failed="$$failed $$run"; \
+	done; done; [ -z "$$failed" ] || { echo "Failed:$$failed"; exit 1; }
 
 # Plants bugs in the product, and requires a rehearsal to catch each.
 planted: build

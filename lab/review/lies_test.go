@@ -1,0 +1,257 @@
+package main
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"go/build"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	cmtjson "github.com/cometbft/cometbft/libs/json"
+	coretypes "github.com/cometbft/cometbft/rpc/core/types"
+	cmttypes "github.com/cometbft/cometbft/types"
+	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
+	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
+	"github.com/stretchr/testify/require"
+)
+
+var specimenPath = flag.String("record", "testdata/record.gz", "a record of fast nodes that kept every promise")
+
+var specimen = sync.OnceValues(func() ([]exchange, error) { return readRecord(*specimenPath) })
+
+// forgery is a copy of the specimen, and what was true of it.
+type forgery struct {
+	*testing.T
+	record []exchange
+	truth  *trial
+	paid   *payment // an early one of a loyal wallet
+	height int64    // the block that has it
+}
+
+func newForgery(t *testing.T) *forgery {
+	record, err := specimen()
+	require.NoError(t, err)
+	f := &forgery{T: t, record: slices.Clone(record), truth: &trial{verdict: verdict{broken: map[rule][]string{}}, record: record}}
+	f.truth.learnBlocks()
+	f.truth.learnPayments()
+	f.paid = f.truth.payments[slices.IndexFunc(f.truth.payments, func(p *payment) bool { return p.Role == loyal && p.saved != nil })]
+	f.height = f.paid.saved.Height
+	return f
+}
+
+func (f *forgery) find(is func(exchange) bool) *exchange {
+	i := slices.IndexFunc(f.record, is)
+	require.GreaterOrEqual(f, i, 0, "the specimen has no such exchange")
+	return &f.record[i]
+}
+
+func (f *forgery) at(method string, height int64) *exchange {
+	return f.find(func(x exchange) bool {
+		return x.Method == method && x.Params["height"] == fmt.Sprint(height) && x.Result != nil
+	})
+}
+
+func (f *forgery) broadcast() *exchange {
+	return f.find(func(x exchange) bool { return x.Params["tx"] == f.paid.Params["tx"] })
+}
+
+// found is the poll that told the payment's wallet that it was saved.
+func (f *forgery) found() *exchange {
+	return f.find(func(x exchange) bool {
+		return x.Role == loyal && strings.Contains(x.Params["query"], f.paid.hash) && strings.Contains(string(x.Result), f.paid.hash)
+	})
+}
+
+func (f *forgery) query(path string) *exchange {
+	return f.find(func(x exchange) bool {
+		var r coretypes.ResultABCIQuery
+		return x.Role != funder && x.Params["path"] == path && x.into(&r) && r.Response.IsOK() && r.Response.Height == f.height
+	})
+}
+
+// again has another node give the same answer, some time later.
+func (f *forgery) again(x *exchange, later time.Duration) *exchange {
+	copied := *x
+	copied.Node, copied.Asked, copied.Answered = "liar", x.Asked.Add(later), x.Answered.Add(later)
+	f.record = append(f.record, copied)
+	return &f.record[len(f.record)-1]
+}
+
+func edit[T any](x *exchange, change func(*T)) {
+	result := new(T)
+	x.into(result)
+	change(result)
+	x.Result = must(cmtjson.Marshal(result))
+}
+
+func (x *exchange) fail(words string) { x.Result, x.Error = nil, words }
+
+func (f *forgery) drop(is func(exchange) bool) { f.record = slices.DeleteFunc(f.record, is) }
+
+// rewrite changes a block wherever it was served.
+func (f *forgery) rewrite(height int64, change func(*cmttypes.Block)) {
+	for i, x := range f.record {
+		if x.Method == "block" && x.Params["height"] == fmt.Sprint(height) {
+			edit(&f.record[i], func(r *coretypes.ResultBlock) { change(r.Block) })
+		}
+	}
+}
+
+// neverSaved adds a broadcast like the payment's, of other bytes.
+func (f *forgery) neverSaved() *exchange {
+	x := f.again(f.broadcast(), 0)
+	signed := []byte(x.Params["tx"])
+	signed[len(signed)-10] = map[bool]byte{true: 'A', false: 'B'}[signed[len(signed)-10] != 'A'] // in the signature
+	x.Params = params{"tx": string(signed)}
+	return x
+}
+
+func mismatch(r *coretypes.ResultBroadcastTx) { r.Code, r.Log = 32, "account sequence mismatch" }
+
+const long = 3 * lag
+
+var lies = []struct {
+	name   string
+	breaks rule
+	plant  func(*forgery)
+}{
+	{"a second block", oneBlock, func(f *forgery) {
+		edit(f.again(f.at("block", f.height), 0), func(r *coretypes.ResultBlock) { r.Block.Time = r.Block.Time.Add(1) })
+	}},
+	{"a block short of a transaction", oneBlock, func(f *forgery) {
+		edit(f.again(f.at("block", f.height), 0), func(r *coretypes.ResultBlock) { r.Block.Txs = r.Block.Txs[1:] })
+	}},
+	{"a status on a fork", oneBlock, func(f *forgery) {
+		edit(f.find(func(x exchange) bool { return x.Method == "status" && x.Result != nil }), func(r *coretypes.ResultStatus) {
+			r.SyncInfo.LatestBlockHeight, r.SyncInfo.LatestBlockHash = f.height, f.truth.blocks[f.height+1].Hash()
+		})
+	}},
+	{"a commit for another block", oneBlock, func(f *forgery) {
+		edit(f.at("commit", f.height), func(r *coretypes.ResultCommit) { r.Commit.BlockID.Hash[0] ^= 1 })
+	}},
+	{"half of the signatures", quorum, func(f *forgery) {
+		edit(f.at("commit", f.height), func(r *coretypes.ResultCommit) {
+			for i := range len(r.Commit.Signatures) / 2 {
+				r.Commit.Signatures[i] = cmttypes.NewCommitSigAbsent()
+			}
+		})
+	}},
+	{"signatures of another round", quorum, func(f *forgery) {
+		edit(f.at("commit", f.height), func(r *coretypes.ResultCommit) { r.Commit.Round++ })
+	}},
+	{"another voting power", quorum, func(f *forgery) {
+		edit(f.at("validators", f.height), func(r *coretypes.ResultValidators) { r.Validators[0].VotingPower++ })
+	}},
+	{"a set that the parent did not name", chained, func(f *forgery) {
+		f.rewrite(f.truth.last, func(b *cmttypes.Block) { b.ValidatorsHash[0] ^= 1 })
+	}},
+	{"another parent", chained, func(f *forgery) {
+		f.rewrite(f.truth.last, func(b *cmttypes.Block) { b.LastBlockID.Hash[0] ^= 1 })
+	}},
+	{"a gap", evidence, func(f *forgery) {
+		f.drop(func(x exchange) bool { return x.Method == "block" && x.Params["height"] == fmt.Sprint(f.height) })
+	}},
+	{"another result", sameResults, func(f *forgery) {
+		edit(f.again(f.at("block_results", f.height), 0), func(r *coretypes.ResultBlockResults) { r.TxsResults[0].Code++ })
+	}},
+	{"saved in another block", savedIsTrue, func(f *forgery) {
+		edit(f.found(), func(r *coretypes.ResultTxSearch) { r.Txs[0].Height++ })
+	}},
+	{"saved, and said to have failed", savedIsTrue, func(f *forgery) {
+		edit(f.found(), func(r *coretypes.ResultTxSearch) { r.Txs[0].TxResult.Code = 5 })
+	}},
+	{"paid twice", atMostOnce, func(f *forgery) {
+		twice := f.paid.saved.Txs[slices.IndexFunc(f.paid.saved.Txs, func(tx cmttypes.Tx) bool { return hashOf(tx) == f.paid.hash })]
+		f.rewrite(f.height+2, func(b *cmttypes.Block) {
+			b.Txs[0] = twice
+			b.DataHash = b.Txs.Hash()
+		})
+	}},
+	{"refused with a code, and saved", refusalIsFinal, func(f *forgery) { edit(f.broadcast(), mismatch) }},
+	{"turned away, and saved", refusalIsFinal, func(f *forgery) { f.broadcast().fail("catching up") }},
+	{"a yes that was lost", yesIsSaved, func(f *forgery) { f.neverSaved() }},
+	{"a good payment out of turn", goodIsAccepted, func(f *forgery) { edit(f.neverSaved(), mismatch) }},
+	{"an empty search for what is saved", notFound, func(f *forgery) {
+		f.again(f.found(), long).Result = json.RawMessage(`{"txs":[],"total_count":"0"}`)
+	}},
+	{"not found up to its own block", notFound, func(f *forgery) {
+		f.again(f.found(), 0).fail(fmt.Sprint("not found up to height ", f.height))
+	}},
+	{"not found in a span that has it", notFound, func(f *forgery) {
+		f.again(f.found(), 0).fail(fmt.Sprintf("not found in blocks %d to %d; earlier ones are pruned", f.height, f.height+1))
+	}},
+	{"never heard of", notFound, func(f *forgery) { f.again(f.found(), long).fail("tx not found") }},
+	{"an error for a wallet that polls", pollHolds, func(f *forgery) { f.found().fail("catching up") }},
+	{"a coin too many", trueState, func(f *forgery) {
+		edit(f.query(balanceQuery), func(r *coretypes.ResultABCIQuery) {
+			var answer banktypes.QueryBalanceResponse
+			require.NoError(f, answer.Unmarshal(r.Response.Value))
+			answer.Balance.Amount = answer.Balance.Amount.AddRaw(1)
+			r.Response.Value = must(answer.Marshal())
+		})
+	}},
+	{"a sequence too far", trueState, func(f *forgery) {
+		edit(f.query(accountQuery), func(r *coretypes.ResultABCIQuery) {
+			var answer authtypes.QueryAccountInfoResponse
+			require.NoError(f, answer.Unmarshal(r.Response.Value))
+			answer.Info.Sequence++
+			r.Response.Value = must(answer.Marshal())
+		})
+	}},
+	{"an old answer from a node alone", freshState, func(f *forgery) { f.again(f.query(balanceQuery), long) }},
+	{"an old answer from a node that came back", catchesUp, func(f *forgery) {
+		down := f.again(f.query(balanceQuery), long-time.Second)
+		down.Result, down.Silence, down.Down = nil, "connection refused", true
+		f.again(f.query(balanceQuery), long)
+		f.again(f.query(balanceQuery), long).Node = "its neighbour"
+	}},
+	{"a wait of 61 s", waits, func(f *forgery) { f.broadcast().Asked = f.paid.saved.seen.Add(-longestWait - time.Second) }},
+	{"a stall that never ends", waits, func(f *forgery) {
+		f.again(&f.record[len(f.record)-1], longestWait+time.Second).Method = "health"
+	}},
+}
+
+func TestATrueRecordPasses(t *testing.T) {
+	verdict, err := judge(newForgery(t).record, true)
+	require.NoError(t, err)
+	require.Empty(t, verdict.broken)
+}
+
+func TestEachLieIsCaught(t *testing.T) {
+	for _, lie := range lies {
+		t.Run(lie.name, func(t *testing.T) {
+			t.Parallel()
+			f := newForgery(t)
+			lie.plant(f)
+			verdict, err := judge(f.record, true)
+			require.NoError(t, err)
+			require.Contains(t, verdict.broken, lie.breaks, verdict)
+		})
+	}
+}
+
+func TestStandardNodesMayLoseAYesAndRefuseOnlyARoamerOutOfTurn(t *testing.T) {
+	for sender, allowed := range map[role]bool{roamer: true, loyal: false} {
+		f := newForgery(t)
+		f.neverSaved()
+		x := f.neverSaved()
+		x.Role = sender
+		edit(x, mismatch)
+		verdict, err := judge(f.record, false)
+		require.NoError(t, err)
+		require.Equal(t, allowed, len(verdict.broken) == 0, verdict)
+	}
+}
+
+func TestItImportsNothingOfTheProject(t *testing.T) {
+	self, err := build.ImportDir(".", 0)
+	require.NoError(t, err)
+	require.NotEmpty(t, self.Imports)
+	for _, path := range self.Imports {
+		require.NotContains(t, path, "changeover")
+	}
+}
