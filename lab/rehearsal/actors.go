@@ -103,7 +103,12 @@ func (n *Network) loadConfig(p *layout.Process) load.Config {
 		MinPacketTimeout: s.Links.PacketTimeout.Min,
 		MaxPacketTimeout: s.Links.PacketTimeout.Max,
 	}
-	config.Chain.RefusesInBlocks, config.Chain.AnyOrder = n.rival != nil, n.rival == nil
+	config.Chain.RefusesInBlocks = n.rival != nil
+	for _, node := range n.Layout.Chain.Public() {
+		if n.rival == nil && node.Fast && !node.StockComet {
+			config.Chain.AnyOrder = append(config.Chain.AnyOrder, node.Name)
+		}
+	}
 	for i, counterparty := range n.Layout.Links {
 		link := n.link(i)
 		loaded := load.Link{Chain: reach(counterparty), Channel: link.Transfer.A.ID, RemoteChannel: link.Transfer.B.ID}

@@ -64,8 +64,9 @@ type Chain struct {
 	// RefusesInBlocks is for a chain that is known to put transactions in blocks only to turn them away
 	// uncharged, as a stock consumer does. Anywhere else, such a transaction is saved, and has failed.
 	RefusesInBlocks bool `json:"refuses_in_blocks"`
-	// AnyOrder is for a chain whose nodes take an account's payments in any order, so that one need not wait for the answer to the last.
-	AnyOrder bool `json:"any_order"`
+	// AnyOrder names the nodes that take an account's payments in any order, so that one need not wait for the answer
+	// to the last. CometBFT's own mempool refuses a payment that has overtaken the one before.
+	AnyOrder []string `json:"any_order"`
 }
 
 // Link is a linked chain and the open channels to it.

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// overlapAfter is how long a wallet waits for an answer before it sends more. A node passes a payment
+	// overlapAfter is how long a wallet waits for an answer before it sends more. A fast node passes a payment
 	// on at once, but says yes only when word has come back from a third of the power.
 	overlapAfter = 40 * time.Millisecond
 	mostFlights  = 16
@@ -34,7 +34,7 @@ func (s *stream) send(ctx context.Context, running *sync.WaitGroup, batch []*pay
 		}
 	})
 	s.flights, s.held = append(s.flights, f), s.held+len(batch)
-	if !s.chain.AnyOrder {
+	if !slices.Contains(s.chain.AnyOrder, s.node) {
 		return s.land(0)
 	}
 	select {

@@ -3,10 +3,16 @@ package load
 import (
 	"cmp"
 	"context"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/stretchr/testify/require"
@@ -127,4 +133,32 @@ func TestAPaymentThatABlockHasOutOfTurnIsSentAgain(t *testing.T) {
 	testnet.Await(t, "a refusal", func() bool { return ReadProgress(load.progress...).Refused > 0 })
 	load.awaitSaved(40)
 	require.NotEmpty(t, load.finish()[record.Refused])
+}
+
+// unevenRoad leads to the gateway, and holds up every third request for long enough that the next overtakes it.
+func unevenRoad(t *testing.T, gateway string) (address string) {
+	var requests atomic.Int64
+	onward := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: gateway})
+	road := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if requests.Add(1)%3 == 0 {
+			time.Sleep(4 * overlapAfter)
+		}
+		onward.ServeHTTP(w, r)
+	}))
+	t.Cleanup(road.Close)
+	return road.Listener.Addr().String()
+}
+
+// The node is stock, so saying that it takes any order shows what overtaking would cost.
+func TestPaymentsOvertakeEachOtherOnlyOnTheWayToANodeThatTakesAnyOrder(t *testing.T) {
+	for anyOrder, overtakes := range map[string]bool{"peer0": true, "another": false} {
+		t.Run(anyOrder, func(t *testing.T) {
+			network := testnet.Start(t, testnet.Options{Nodes: 1})
+			road := unevenRoad(t, network.Gateway)
+			load := startLoad(t, network, func(cfg *Config) { cfg.Chain.RPC, cfg.Chain.AnyOrder = road, []string{anyOrder} })
+			load.awaitSaved(100)
+			attempts := load.finish()
+			require.Equal(t, overtakes, len(attempts[record.Refused])+len(attempts[record.RefusedFinal]) > 0)
+		})
+	}
 }
