@@ -35,6 +35,11 @@ swarm-peers = []
 # The most that a node uploads while it is a validator, in MB a second.
 swarm-validator-mb = 20
 
+# The part of one core that the RPC spends on the queries of all public addresses together: those that are neither
+# this machine's nor in a private network. Broadcasts are not counted. On a node that is there to serve the public,
+# set 0, which leaves only the limit that all clients have: half of the cores.
+rpc-public-share = 0.1
+
 # The node reads all its data to look for damage: when it starts, and then this often.
 scrub-interval = "6h"
 
@@ -62,6 +67,8 @@ type Config struct {
 	SwarmPeers       []string `mapstructure:"swarm-peers"`
 	SwarmValidatorMB int64    `mapstructure:"swarm-validator-mb"`
 
+	RPCPublicShare float64 `mapstructure:"rpc-public-share"`
+
 	ScrubInterval time.Duration `mapstructure:"scrub-interval"`
 	HoldBlocks    time.Duration `mapstructure:"hold-blocks"`
 	Archive       bool          `mapstructure:"archive"`
@@ -71,7 +78,7 @@ type Config struct {
 func readConfig(settings *viper.Viper) (Config, error) {
 	config := Config{
 		Store: StockStore, StoreMemoryMB: 1536, CheckpointInterval: 100, SwarmPort: 26661, SwarmValidatorMB: 20,
-		ScrubInterval: 6 * time.Hour, HoldBlocks: time.Hour, Archive: true,
+		RPCPublicShare: 0.1, ScrubInterval: 6 * time.Hour, HoldBlocks: time.Hour, Archive: true,
 	}
 	if err := settings.UnmarshalKey("changeover", &config); err != nil {
 		return config, fmt.Errorf("app.toml, [changeover]: %w", err)
@@ -81,6 +88,9 @@ func readConfig(settings *viper.Viper) (Config, error) {
 	}
 	if config.SwarmValidatorMB <= 0 {
 		return config, fmt.Errorf("app.toml, [changeover]: swarm-validator-mb is %d, and must be positive", config.SwarmValidatorMB)
+	}
+	if config.RPCPublicShare < 0 || config.RPCPublicShare > 1 {
+		return config, fmt.Errorf("app.toml, [changeover]: rpc-public-share is %g, and must be from 0 to 1", config.RPCPublicShare)
 	}
 	if config.ScrubInterval <= 0 {
 		return config, fmt.Errorf("app.toml, [changeover]: scrub-interval is %s, and must be positive", config.ScrubInterval)

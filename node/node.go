@@ -41,6 +41,9 @@ func newNode(h *home, newApp servertypes.AppCreator) *node {
 	n.hold = &blockHold{listed: dial.Listed(n.comet.P2P), limit: n.config.HoldBlocks, needs: map[p2p.ID]need{}}
 	n.swarm = swarm.NewServer(n.genesis.ChainID, swarmHost{n}, n.config.HoldBlocks)
 	n.rpc = rpc.NewServer(n.comet.RPC, n.joiningRoutes(), n.cometLog)
+	if n.config.RPCPublicShare > 0 {
+		n.rpc.LimitPublic(n.config.RPCPublicShare)
+	}
 	return n
 }
 

@@ -51,7 +51,7 @@ func (n *Network) writeManifest() error {
 		switch {
 		case p.IsNode():
 			node := manifestNode(p)
-			node.Fast = p.Fast
+			node.Fast = p.Fast && !p.StockComet
 			m.Nodes = append(m.Nodes, node)
 		case p.Role == layout.Relayer || p.Role == layout.Courier:
 			m.Relayers = append(m.Relayers, manifestRelayer(l, p))

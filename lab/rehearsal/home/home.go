@@ -188,6 +188,9 @@ func (n Node) appConfig() table {
 		config["pruning"], config["pruning-keep-recent"], config["pruning-interval"] = "custom", fmt.Sprint(n.Retention.States), "10"
 	}
 	own := table{"store": node.ChunkedStore, "archive": !n.NoArchive, "fast": fast.Switches(n.Fast)}
+	if n.Public == (Public{}) {
+		own["rpc-public-share"] = 0 // every client is the rehearsal's own, whatever its machine's address
+	}
 	if n.StockStore {
 		own["store"] = node.StockStore
 	}

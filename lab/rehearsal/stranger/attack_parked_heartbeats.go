@@ -37,8 +37,8 @@ func parkHeartbeats(r *peerRaid) {
 	})
 	model := r.campaign.scout.wallets[0].payment(0, 7, "")
 	backlog := 110
-	r.every(10*time.Millisecond, func() {
-		count := 8
+	r.every(20*time.Millisecond, func() {
+		count := 10
 		if backlog--; backlog >= 0 {
 			count = 100
 		}

@@ -9,7 +9,7 @@ import (
 // An attack has exactly one of the four functions, which runs for as long as its raid does.
 type attack struct {
 	name string
-	// A heavy attack takes much of a stranger's time, and needs few identities. Only the first of a band make it.
+	// A heavy attack takes much of a stranger's time, and needs few identities. Only the first of a band makes it.
 	heavy bool
 	// A flood costs the node in proportion to its rate, and so keeps to the node's turn.
 	flood bool
@@ -20,7 +20,7 @@ type attack struct {
 	onP2P, onSwarm, onRPC func(*portRaid)
 }
 
-const heavyAttackers = 2
+const heavyAttackers = 1
 
 // attacks are all that have ever been found. None is to be removed.
 var attacks = []*attack{

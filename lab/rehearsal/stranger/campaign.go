@@ -81,8 +81,17 @@ func (c *campaign) awaitListener(ctx context.Context, address string) bool {
 	return false
 }
 
+// spaced stretches a pause in a large band, so that more strangers are more identities and addresses, and no more volume.
+func (c *campaign) spaced(pause time.Duration) time.Duration {
+	const atFullRate = 8
+	return pause * time.Duration(max(atFullRate, c.band.Size)) / atFullRate
+}
+
 // repeat acts at once, and then after each pause, but for a flood only while it is the node's turn.
-func (a *attack) repeat(ctx context.Context, on Node, pause time.Duration, act func()) {
+func (c *campaign) repeat(ctx context.Context, a *attack, on Node, pause time.Duration, act func()) {
+	if !a.heavy {
+		pause = c.spaced(pause)
+	}
 	first := true
 	every(ctx, pause, func() {
 		if first || !a.flood || on.flooded(time.Now()) {

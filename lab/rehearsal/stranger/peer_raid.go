@@ -50,6 +50,8 @@ func (r *peerRaid) isNews(key []byte) bool {
 	return r.campaign.heard.AddNew(r.attack.name + string(key))
 }
 
-func (r *peerRaid) every(pause time.Duration, act func()) { r.attack.repeat(r.ctx, r.node, pause, act) }
+func (r *peerRaid) every(pause time.Duration, act func()) {
+	r.campaign.repeat(r.ctx, r.attack, r.node, pause, act)
+}
 
 func (r *peerRaid) has(channel byte) bool { return slices.Contains(r.channels, channel) }

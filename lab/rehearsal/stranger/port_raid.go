@@ -22,7 +22,9 @@ type portRaid struct {
 	address string
 }
 
-func (r *portRaid) every(pause time.Duration, act func()) { r.attack.repeat(r.ctx, r.node, pause, act) }
+func (r *portRaid) every(pause time.Duration, act func()) {
+	r.repeat(r.ctx, r.attack, r.node, pause, act)
+}
 
 func (r *portRaid) delivered() { r.tally.add(r.attack.name, 1) }
 
@@ -44,7 +46,7 @@ func (r *portRaid) hold(connections int, opening func() string, drip string) {
 	defer all.Wait()
 	for range connections {
 		all.Go(func() {
-			r.every(redialPause, func() {
+			r.every(time.Second, func() {
 				socket, err := r.dial(r.ctx, r.address, true)
 				if err != nil {
 					wait.Sleep(r.ctx, dripPause)

@@ -46,7 +46,7 @@ func (s *siege) run(ctx context.Context) {
 				wait.Sleep(ctx, redialPause)
 			}
 		}
-		pause = briefPause
+		pause = s.spaced(briefPause)
 	})
 	both.Wait()
 }

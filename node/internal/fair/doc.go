@@ -16,3 +16,12 @@ func ClientAt(address string) Client {
 	prefix, _ := ip.Prefix(min(ip.BitLen(), 64))
 	return Client(prefix)
 }
+
+var ownLoopback = netip.MustParsePrefix("127.0.0.0/24")
+
+// Public is false of the machine itself and of private networks, where the operator's own proxies and relayers are.
+// Loopback addresses beyond 127.0.0.x are nobody's by default, and so can stand for the public in a test.
+func (c Client) Public() bool {
+	ip := netip.Prefix(c).Addr()
+	return ip.IsValid() && !ip.IsPrivate() && !ip.IsUnspecified() && !ownLoopback.Contains(ip) // the block of ::1 is unspecified
+}

@@ -3,6 +3,7 @@ package fair
 import (
 	"context"
 	"fmt"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -118,5 +119,33 @@ func TestNeitherStuckNorAbandonedWorkKeepsATurn(t *testing.T) {
 		stuck()
 		end()
 		require.Equal(t, 1, turns.free)
+	})
+}
+
+func TestTheOperatorsOwnAddressesAreNotPublic(t *testing.T) {
+	for address, public := range map[string]bool{
+		"127.0.0.1:1": false, "[::1]:1": false, "@": false, "172.17.0.1:1": false, "[fd00::1]:1": false,
+		"203.0.113.1:1": true, "[2001:db8::1]:1": true, "127.1.0.1:1": true,
+	} {
+		require.Equal(t, public, ClientAt(address).Public(), address)
+	}
+}
+
+func TestAnyNumberOfClientsHaveOneBudget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const crowd, work = 30, 10 * time.Millisecond
+		budget, began := NewBudget(0.25), time.Now()
+		var all sync.WaitGroup
+		for i := range crowd {
+			all.Go(func() {
+				end, err := budget.Await(t.Context(), client(i))
+				require.NoError(t, err)
+				time.Sleep(work)
+				end()
+			})
+		}
+		all.Wait()
+		require.Equal(t, 4*(crowd-1)*work+work, time.Since(began))
+		time.Sleep(longestRest)
 	})
 }

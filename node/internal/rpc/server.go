@@ -61,6 +61,9 @@ func NewServer(config *cmtconfig.RPCConfig, routes Routes, logger cmtlog.Logger)
 	return s
 }
 
+// LimitPublic gives the costly calls of all public addresses together so much of one core. Call it before Listen.
+func (s *Server) LimitPublic(part float64) { s.shares.public = fair.NewBudget(part) }
+
 // Listen takes the addresses that config.toml names.
 func (s *Server) Listen() error {
 	server := &http.Server{

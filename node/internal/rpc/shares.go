@@ -39,6 +39,8 @@ type shares struct {
 	// Turns leave consensus half of the cores: Go shares them equally among goroutines, however many clients start.
 	// Calls to the application have their own, since they also wait for it to finish a block.
 	reads, queries *fair.Turns
+	// public is for the calls of all public addresses together, in place of turns. It may be nil.
+	public *fair.Budget
 }
 
 func newShares(config *cmtconfig.RPCConfig) *shares {
@@ -121,11 +123,14 @@ func (v *visit) work(ctx context.Context, on cost) bool {
 	if v.endTurn(); on == light {
 		return true
 	}
-	turns := v.shares.reads
-	if on == query {
-		turns = v.shares.queries
+	await := v.shares.reads.Await
+	switch {
+	case v.shares.public != nil && v.conn.Client().Public():
+		await = v.shares.public.Await
+	case on == query:
+		await = v.shares.queries.Await
 	}
-	end, err := turns.Await(ctx, v.conn.Client())
+	end, err := await(ctx, v.conn.Client())
 	if err == nil {
 		v.endTurn = end
 	}
