@@ -77,6 +77,28 @@ func TestAWalletOnANodeThatIsCutOffWaitsAndIsToldNothingFalse(t *testing.T) {
 	validator.awaitSaved(tx)
 }
 
+func TestANodeThatFallsBehindWhileAPaymentWaitsForItsTurnGivesNoCode(t *testing.T) {
+	nodes := newNetwork(t, 1, 1)
+	validator, entry := nodes[0], nodes[1]
+	start(nodes...)
+	entry.awaitReady(3)
+	send := banktypes.NewMsgSend(people.Address(2), people.Address(0), sdk.NewCoins(sdk.NewInt64Coin(larkspur.Denom, 1)))
+	first, second := larkspurtest.Tx(t, people, 2, 0, send), larkspurtest.Tx(t, people, 2, 1, send)
+	_, code := asking(t, func() (uint32, error) {
+		if verdict, _ := entry.BroadcastTxSync(t.Context(), second); verdict != nil { // an error is allowed
+			return verdict.Code, nil
+		}
+		return 0, nil
+	})
+	time.Sleep(time.Second / 2)
+	entry.signal(syscall.SIGSTOP)
+	time.Sleep(5 * time.Second) // so that the first blocks that it then gets are old, and lack the payment
+	validator.submit(first)
+	validator.awaitSaved(first)
+	entry.signal(syscall.SIGCONT)
+	require.Zero(t, code())
+}
+
 func TestASearchInAStallIsAnsweredWhenBlocksComeAgain(t *testing.T) {
 	nodes := newNetwork(t, 2, 1)
 	entry, saved, tx := nodes[2], payment(t, 1), payment(t, 2)

@@ -22,7 +22,7 @@ import (
 var (
 	errUnshared = fmt.Errorf("%w, or cut off: too few validators are known to hold the transaction. "+
 		"It is kept here and may still take effect; send the same bytes to another node too", node.ErrCatchingUp)
-	errAdrift  = fmt.Errorf("%w, or cut off: no block has come lately, so this node cannot judge the transaction, and has not kept it", node.ErrCatchingUp)
+	errAdrift  = fmt.Errorf("%w, or cut off: its state may be old, so this node cannot judge the transaction, and has not kept it", node.ErrCatchingUp)
 	errCrowded = fmt.Errorf("%w, or cut off: too many clients are waiting for an answer, so this node has not kept the transaction", node.ErrCatchingUp)
 )
 
@@ -81,7 +81,7 @@ func (m *fastMempool) judgeTx(ctx context.Context, tx cmttypes.Tx, asked time.Ti
 		return &abci.ResponseCheckTx{}, nil
 	case errors.Is(err, mempool.ErrAhead):
 		return nil, fmt.Errorf("%w, or cut off: %w", node.ErrCatchingUp, err)
-	case err == nil && verdict.IsErr() && m.BlockIsOverdue(): // the state may be old
+	case err == nil && verdict.IsErr() && (m.BlockIsOverdue() || m.AdmitTx() != nil): // it may have fallen behind while the client waited
 		return nil, errAdrift
 	}
 	return verdict, err
