@@ -19,9 +19,6 @@ func (p *Picture) Headline() string {
 	}
 	switch p.Phase {
 	case Planned:
-		if p.Gate != nil && p.Gate.Reason != "" {
-			return "The plan is approved, and waits for its new set: " + p.Gate.Reason + "."
-		}
 		return "The plan is approved, and waits for its new set."
 	case Linked:
 		return p.awaited()

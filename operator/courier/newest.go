@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	cmttypes "github.com/cometbft/cometbft/types"
+	sdk "github.com/cosmos/cosmos-sdk/types"
 	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
 	ibchost "github.com/cosmos/ibc-go/v10/modules/core/24-host"
 	"github.com/cosmos/ibc-go/v10/modules/core/exported"
@@ -50,10 +50,11 @@ func (e *hubErrands) proveNewest(ctx context.Context, state hubtypes.Link) error
 		return err
 	}
 	hubEnd := channel.Counterparty
-	if msg.NextAck, err = e.entry(ctx, at, exported.StoreKey, ibchost.NextSequenceAckKey(hubEnd.PortId, hubEnd.ChannelId)); err != nil {
+	if msg.NextSend, err = e.entry(ctx, at, exported.StoreKey, ibchost.NextSequenceSendKey(hubEnd.PortId, hubEnd.ChannelId)); err != nil {
 		return err
 	}
-	if msg.UnsentSequence, msg.Unsent, err = e.awaitPackets(ctx, at, state.ChannelId, hubEnd); err != nil {
+	// The proof keeps to its header meanwhile, or a hub that churns might always have a packet on its way.
+	if err := e.awaitPackets(ctx, state.ChannelId, sdk.BigEndianToUint64(msg.NextSend.Value)); err != nil {
 		return err
 	}
 	return e.submit(ctx, "proved that the chain has the hub's newest set", updates, msg)
@@ -83,24 +84,16 @@ func (e *hubErrands) awaitEpoch(ctx context.Context, state hubtypes.Link, height
 	return e.longQueues[state.Id].risk()
 }
 
-// awaitPackets waits until the chain has every packet that the hub had sent at a header, and proves that
-// the next was unsent. It keeps to that header, or a hub that churns might always have one on its way.
-func (e *hubErrands) awaitPackets(
-	ctx context.Context, at *cmttypes.LightBlock, channelID string, hubEnd channeltypes.Counterparty,
-) (uint64, hubtypes.Entry, error) {
+// awaitPackets waits until the chain has every update below a sequence.
+func (e *hubErrands) awaitPackets(ctx context.Context, channelID string, below uint64) error {
 	for {
 		next, err := channeltypes.NewQueryClient(e.chain.chain).NextSequenceReceive(ctx,
 			&channeltypes.QueryNextSequenceReceiveRequest{PortId: ccv.ConsumerPortID, ChannelId: channelID})
-		if err != nil {
-			return 0, hubtypes.Entry{}, err
+		if err != nil || next.NextSequenceReceive >= below {
+			return err
 		}
-		sequence := next.NextSequenceReceive
-		commitment, err := e.entry(ctx, at, exported.StoreKey, ibchost.PacketCommitmentKey(hubEnd.PortId, hubEnd.ChannelId, sequence))
-		if err != nil || len(commitment.Value) == 0 {
-			return sequence, commitment, err
-		}
-		if !wait.Sleep(ctx, time.Second/2) {
-			return 0, hubtypes.Entry{}, fmt.Errorf("the hub's update %d has not been delivered: %w", sequence, ctx.Err())
+		if !wait.Sleep(ctx, idlePoll) {
+			return fmt.Errorf("the hub's packet %d has not been delivered: %w", next.NextSequenceReceive, ctx.Err())
 		}
 	}
 }

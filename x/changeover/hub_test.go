@@ -137,7 +137,7 @@ func (h *hubStore) answer(channelID string) *channeltypes.MsgChannelOpenAck {
 	version := string(h.app.Codec.MustMarshal(&ccv.HandshakeMetadata{ProviderFeePoolAddr: account("pool").String(), Version: ccv.Version}))
 	end := channeltypes.NewChannel(channeltypes.TRYOPEN, channeltypes.ORDERED,
 		channeltypes.NewCounterparty(ccv.ConsumerPortID, channelID), []string{"connection-9"}, version)
-	h.storeNamed("ibc").Set(host.NextSequenceAckKey(ccv.ProviderPortID, channelID), sdk.Uint64ToBigEndian(1))
+	h.storeNamed("ibc").Set(host.NextSequenceSendKey(ccv.ProviderPortID, channelID), sdk.Uint64ToBigEndian(1))
 	entry := h.put("ibc", host.ChannelKey(ccv.ProviderPortID, channelID), h.app.Codec.MustMarshal(&end))
 	return channeltypes.NewMsgChannelOpenAck(ccv.ConsumerPortID, channelID, channelID, version, entry.Proof, heightOf(entry), account("user").String())
 }
@@ -150,15 +150,14 @@ func phaseValue(phase providertypes.ConsumerPhase) []byte {
 	return binary.BigEndian.AppendUint32(nil, uint32(phase))
 }
 
-// newest accounts for the hub's updates as it stands now, and claims that it has not sent that sequence.
-func (h *hubStore) newest(link hubtypes.Link, unsent uint64) *hubtypes.MsgProveNewest {
+// newest accounts for the hub's updates as it stands now.
+func (h *hubStore) newest(link hubtypes.Link) *hubtypes.MsgProveNewest {
 	h.commit()
 	return &hubtypes.MsgProveNewest{
-		Signer: account("user").String(), LinkId: link.Id, UnsentSequence: unsent,
-		Phase:   h.prove(hubtypes.HubStore, hubtypes.PhaseKey(link.Terms.ConsumerId)),
-		Queue:   h.prove(hubtypes.HubStore, hubtypes.QueueKey(link.Terms.ConsumerId)),
-		Unsent:  h.prove("ibc", host.PacketCommitmentKey(ccv.ProviderPortID, link.ChannelId, unsent)),
-		NextAck: h.prove("ibc", host.NextSequenceAckKey(ccv.ProviderPortID, link.ChannelId)),
+		Signer: account("user").String(), LinkId: link.Id,
+		Phase:    h.prove(hubtypes.HubStore, hubtypes.PhaseKey(link.Terms.ConsumerId)),
+		Queue:    h.prove(hubtypes.HubStore, hubtypes.QueueKey(link.Terms.ConsumerId)),
+		NextSend: h.prove("ibc", host.NextSequenceSendKey(ccv.ProviderPortID, link.ChannelId)),
 	}
 }
 
@@ -167,7 +166,7 @@ func (h *hubStore) proveNewestIfDue() {
 	links := h.link()
 	for _, link := range append(links.Earlier, links.Link) {
 		if link.ChannelProven && link.NewestAt == nil {
-			_ = h.try(h.newest(link, h.sent[link.ChannelId]+1))
+			_ = h.try(h.newest(link))
 		}
 	}
 }
@@ -199,6 +198,7 @@ func (h *hubStore) packet(channelID string, changes []abci.ValidatorUpdate) *cha
 	data := ccv.NewValidatorSetChangePacketData(changes, 10*h.sent[channelID], nil).GetBytes()
 	packet := channeltypes.NewPacket(data, h.sent[channelID], ccv.ProviderPortID, channelID, ccv.ConsumerPortID, channelID,
 		clienttypes.NewHeight(1, 1e9), 0)
+	h.storeNamed("ibc").Set(host.NextSequenceSendKey(ccv.ProviderPortID, channelID), sdk.Uint64ToBigEndian(packet.Sequence+1))
 	entry := h.put("ibc", host.PacketCommitmentKey(ccv.ProviderPortID, channelID, packet.Sequence), channeltypes.CommitPacket(packet))
 	return channeltypes.NewMsgRecvPacket(packet, entry.Proof, heightOf(entry), account("user").String())
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	sdk "github.com/cosmos/cosmos-sdk/types"
-	host "github.com/cosmos/ibc-go/v10/modules/core/24-host"
 	providertypes "github.com/cosmos/interchain-security/v7/x/ccv/provider/types"
 	ccv "github.com/cosmos/interchain-security/v7/x/ccv/types"
 	"github.com/stretchr/testify/require"
@@ -48,7 +47,7 @@ func TestAHubWhoseSetNeverChangesIsJoinedOnProofOfThat(t *testing.T) {
 	h.storeNamed(hubtypes.HubStore).Set(providertypes.ConsumerRewardDenomsKey("ulark"), []byte{})
 	h.requireWaitingForProof(oldSet)
 
-	h.do(h.newest(h.link().Link, 1))
+	h.do(h.newest(h.link().Link))
 	h.until(types.PhaseCommitted)
 	h.requireSeated(newSet)
 }
@@ -57,7 +56,7 @@ func TestUpdatesThatTheHubHasQueuedReplaceTheLaunchSetAtOnceAndOnce(t *testing.T
 	h, channelID := unproven(t, powers{"attacker": 1})
 	first, second := powers{"attacker": 0, "new1": 5, "new2": 30}, powers{"new1": 40, "new3": 20, "new4": 10}
 	h.queue(first, second)
-	h.do(h.newest(h.link().Link, 1))
+	h.do(h.newest(h.link().Link))
 	h.blocks(15)
 	h.requireSeated(oldSet)
 
@@ -77,8 +76,7 @@ func TestNoSetIsOfferedWhileSomeOfTheHubsPacketsAreOnTheirWay(t *testing.T) {
 	h, channelID := unproven(t, newSet)
 	first, second := h.packet(channelID, powers{"new4": 11}.updates()), h.packet(channelID, powers{"new4": 12}.updates())
 	h.deliver(first)
-	require.ErrorIs(t, h.try(h.newest(h.link().Link, 2)), hubtypes.ErrFalseProof)
-	proof := h.newest(h.link().Link, 3)
+	proof := h.newest(h.link().Link)
 	require.ErrorIs(t, h.try(proof), hubtypes.ErrNotNewest)
 	h.requireWaitingForProof(oldSet)
 
@@ -111,14 +109,14 @@ func TestAPlanApprovedAgainNeedsAProofOfItsOwn(t *testing.T) {
 			h.courier = nil
 			h.now = h.now.Add(30 * 24 * time.Hour)
 			h.block()
-			before := h.newest(h.link().Link, 1)
+			before := h.newest(h.link().Link)
 			h.queue(powers{"new1": 0})
 			h.do(plan(t, terms("0"), types.Rules{}))
 			h.startBeating(newSet)
 			h.requireWaitingForProof(c.seated)
 			require.ErrorIs(t, h.try(before), hubtypes.ErrNotNewest)
 
-			h.do(h.newest(h.link().Link, 1))
+			h.do(h.newest(h.link().Link))
 			h.until(types.PhaseCommitted)
 			h.requireSeated(powers{"new2": 30, "new3": 20, "new4": 10})
 		})
@@ -132,7 +130,7 @@ func TestAProofOfTheNewestSetLapses(t *testing.T) {
 	h.startBeating(newSet)
 	h.requireWaitingForProof(oldSet)
 
-	h.do(h.newest(h.link().Link, 1))
+	h.do(h.newest(h.link().Link))
 	h.until(types.PhaseCommitted)
 }
 
@@ -140,34 +138,40 @@ func TestAProofOfTheNewestSetCannotHideAnUpdate(t *testing.T) {
 	for name, forge := range map[string]func(h *hubStore, channelID string) *hubtypes.MsgProveNewest{
 		"the queue is left out": func(h *hubStore, _ string) *hubtypes.MsgProveNewest {
 			h.queue(powers{"new1": 0})
-			msg := h.newest(h.link().Link, 1)
+			msg := h.newest(h.link().Link)
 			msg.Queue.Value = nil
 			return msg
 		},
 		"the queue is cut short": func(h *hubStore, _ string) *hubtypes.MsgProveNewest {
 			h.queue(powers{"new1": 1})
-			short := h.newest(h.link().Link, 1).Queue.Value
+			short := h.newest(h.link().Link).Queue.Value
 			h.queue(powers{"new1": 1}, powers{"new1": 0})
-			msg := h.newest(h.link().Link, 1)
+			msg := h.newest(h.link().Link)
 			msg.Queue.Value = short
 			return msg
 		},
-		"the channel is shown before an epoch and the queue after": func(h *hubStore, channelID string) *hubtypes.MsgProveNewest {
-			msg := h.newest(h.link().Link, 1)
+		"the queue alone is shown after an epoch": func(h *hubStore, channelID string) *hubtypes.MsgProveNewest {
+			msg := h.newest(h.link().Link)
 			h.packet(channelID, powers{"new1": 0}.updates())
-			msg.Queue = h.newest(h.link().Link, 1).Queue
+			msg.Queue = h.newest(h.link().Link).Queue
 			return msg
 		},
-		"an answered packet passes for an unsent one": func(h *hubStore, channelID string) *hubtypes.MsgProveNewest {
-			h.update(powers{"new1": 1})
+		"a packet is left uncounted": func(h *hubStore, channelID string) *hubtypes.MsgProveNewest {
 			h.packet(channelID, powers{"new1": 0}.updates())
-			h.storeNamed("ibc").Delete(host.PacketCommitmentKey(ccv.ProviderPortID, channelID, 1))
-			h.put("ibc", host.NextSequenceAckKey(ccv.ProviderPortID, channelID), sdk.Uint64ToBigEndian(2))
-			return h.newest(h.link().Link, 1)
+			msg := h.newest(h.link().Link)
+			msg.NextSend.Value = sdk.Uint64ToBigEndian(1)
+			return msg
+		},
+		"the channel alone is shown before an epoch": func(h *hubStore, channelID string) *hubtypes.MsgProveNewest {
+			before := h.newest(h.link().Link)
+			h.packet(channelID, powers{"new1": 0}.updates())
+			msg := h.newest(h.link().Link)
+			msg.NextSend = before.NextSend
+			return msg
 		},
 		"the hub has stopped making updates": func(h *hubStore, _ string) *hubtypes.MsgProveNewest {
 			h.put(hubtypes.HubStore, hubtypes.PhaseKey("0"), phaseValue(providertypes.CONSUMER_PHASE_STOPPED))
-			return h.newest(h.link().Link, 1)
+			return h.newest(h.link().Link)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

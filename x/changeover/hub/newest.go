@@ -64,7 +64,7 @@ func (k *Keeper) ProveNewest(goCtx context.Context, msg *types.MsgProveNewest) (
 	if err := k.verifyLaunched(ctx, link, msg.Phase); err != nil {
 		return nil, err
 	}
-	if err := k.verifyAllReceived(ctx, link, header, msg); err != nil {
+	if err := k.verifyAllReceived(ctx, link, msg.NextSend); err != nil {
 		return nil, err
 	}
 	queued, err := k.verifyQueue(ctx, link, header, msg.Queue)
@@ -85,7 +85,7 @@ func (k *Keeper) ProveNewest(goCtx context.Context, msg *types.MsgProveNewest) (
 // headerOf finds the one header that all the proofs lead to. Between two, an update could have left the queue unseen.
 func (k *Keeper) headerOf(ctx sdk.Context, link types.Link, msg *types.MsgProveNewest) (*ibctm.ConsensusState, error) {
 	height := msg.Phase.ProofHeight
-	if msg.Queue.ProofHeight != height || msg.Unsent.ProofHeight != height || msg.NextAck.ProofHeight != height {
+	if msg.Queue.ProofHeight != height || msg.NextSend.ProofHeight != height {
 		return nil, types.ErrFalseProof.Wrap("its parts are of different heights")
 	}
 	state, _ := k.ibc.ClientKeeper.GetClientConsensusState(ctx, link.ClientId, k.hubHeight(ctx, link, height))
@@ -106,28 +106,24 @@ func (k *Keeper) verifyLaunched(ctx sdk.Context, link types.Link, phase types.En
 	return k.verify(ctx, link, types.PhaseKey(link.Terms.ConsumerId), phase)
 }
 
-// verifyAllReceived checks that no packet was on its way. The hub's next sequence
-// to send would show that in one proof, but its key differs between versions of ibc-go.
-func (k *Keeper) verifyAllReceived(ctx sdk.Context, link types.Link, header *ibctm.ConsensusState, msg *types.MsgProveNewest) error {
+// verifyAllReceived checks that the chain has every packet that the hub had sent.
+func (k *Keeper) verifyAllReceived(ctx sdk.Context, link types.Link, nextSend types.Entry) error {
 	channel, _ := k.ibc.ChannelKeeper.GetChannel(ctx, Port, link.ChannelId)
-	hubEnd := channel.Counterparty
-	if next, _ := k.ibc.ChannelKeeper.GetNextSequenceRecv(ctx, Port, link.ChannelId); next < msg.UnsentSequence {
-		return types.ErrNotNewest.Wrapf("packet %d has not been received", next)
-	}
-	if err := k.verifyIn(ctx, link, exported.StoreKey, host.NextSequenceAckKey(hubEnd.PortId, hubEnd.ChannelId), msg.NextAck); err != nil {
+	key := host.NextSequenceSendKey(channel.Counterparty.PortId, channel.Counterparty.ChannelId)
+	if err := k.verifyIn(ctx, link, exported.StoreKey, key, nextSend); err != nil {
 		return err
 	}
-	if msg.UnsentSequence < sdk.BigEndianToUint64(msg.NextAck.Value) {
-		return types.ErrNotNewest.Wrapf("it had sent packet %d, and had its answer", msg.UnsentSequence)
+	if next, _ := k.ibc.ChannelKeeper.GetNextSequenceRecv(ctx, Port, link.ChannelId); next < sdk.BigEndianToUint64(nextSend.Value) {
+		return types.ErrNotNewest.Wrapf("packet %d has not been received", next)
 	}
-	return verifyAbsence(header, exported.StoreKey, host.PacketCommitmentKey(hubEnd.PortId, hubEnd.ChannelId, msg.UnsentSequence), msg.Unsent)
+	return nil
 }
 
 // verifyQueue returns the updates that the hub has yet to send, oldest first.
 func (k *Keeper) verifyQueue(ctx sdk.Context, link types.Link, header *ibctm.ConsensusState, entry types.Entry) ([]ccv.ValidatorSetChangePacketData, error) {
 	key := types.QueueKey(link.Terms.ConsumerId)
 	if len(entry.Value) == 0 {
-		return nil, verifyAbsence(header, types.HubStore, key, entry)
+		return nil, verifyAbsence(header, key, entry)
 	}
 	if err := k.verify(ctx, link, key, entry); err != nil {
 		return nil, err
@@ -138,11 +134,11 @@ func (k *Keeper) verifyQueue(ctx sdk.Context, link types.Link, header *ibctm.Con
 }
 
 // verifyAbsence does not ask whether the client is active. The proof of the phase has.
-func verifyAbsence(header *ibctm.ConsensusState, store string, key []byte, entry types.Entry) error {
+func verifyAbsence(header *ibctm.ConsensusState, key []byte, entry types.Entry) error {
 	var proof commitmenttypes.MerkleProof
 	err := proof.Unmarshal(entry.Proof)
 	if err == nil {
-		err = absence.Verify(proof, header.Root, commitmenttypes.NewMerklePath([]byte(store), key))
+		err = absence.Verify(proof, header.Root, commitmenttypes.NewMerklePath([]byte(types.HubStore), key))
 	}
 	if err != nil {
 		return types.ErrFalseProof.Wrap(err.Error())
