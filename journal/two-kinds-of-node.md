@@ -47,7 +47,8 @@ proposer went on making such blocks the chain would halt, so a node adds them on
 | Entered one at a time, in order (9199fb4) | 0 | 3,800, and 6,700 more as "catching up" |
 
 Each is a single run of about 150 s of load, stopped by hand, on a 32-core machine with a load average of 240 to 380. Neither kept up: blocks took 10 s and more.
-So they show what the line does to order, and nothing about speed. A test with eight clients on one account fails without the line.
+Many of the refusals were the load's own doing: it sent an account's payments in overlapping requests, which only a fast node allows (mended in d59bdf7).
+So the runs show what the line does to order, and nothing about speed. A test with eight clients on one account fails without the line.
 Clients' queries wait in it too, for the reason that the earlier entry gives.
 
 **Sent once.** When two blocks have passed over the oldest transaction, the front of the mempool is sent again, and then ever less often.
@@ -55,6 +56,7 @@ Clients' queries wait in it too, for the reason that the earlier entry gives.
 **After a restart** the node says "catching up" until it has committed a block. We let it drop what peers sent meanwhile, thinking that the last cure
 covered this too. It does only if the peers are ours. With stock sentries, and every validator killed for 3 s, only 620 of 1,105 payments had been saved 100 s later: the rest lay
 in the sentries, or behind ones that did. Now up to 2 MB from each peer waits for the first commit. More is still dropped, since to stop reading would hold up the votes for that commit.
+The same rehearsal then saved all of 1,297.
 
 What it still loses is what a stock node does: a transaction whose holders all stop. The rehearsal counts those.
 
@@ -73,6 +75,12 @@ The archive needs nothing: it has its own record of packets, and asks the index 
 **Two mistakes of ours.** A search first waited up to a second for the last block to be indexed, and loaded that block every 10 ms: 18% of a node's CPU.
 And it waited *under the application's lock* whenever it came by `abci_query`, through the SDK's transaction service. So did the held answer to a wallet's poll, for
 up to a minute: anyone could have stopped a standard node with one call, while a block was late. Calls from within the process are now never held.
+
+## Rehearsals
+
+On standard nodes, single runs of `demo`, `attrition`, `never-ready`, `vanishing` and `there-and-back` passed, as did `demo` on mixed ones, and CosmJS's two tests.
+In `there-and-back` the slowest payment waited 0.97 s across each of three handoffs. `rough.toml` has not passed on standard or mixed nodes as this is written. On one
+machine with 8 cores it failed on all three kinds, before the load was mended.
 
 ## Tidying
 
