@@ -82,13 +82,19 @@ func (p *Pool) SubmitSince(ctx context.Context, tx []byte, asked time.Time, idle
 	e.local = true
 	for {
 		v, g := p.view.Load(), gap{}
-		if err = p.admitInTurn(e, decoded); !errors.As(err, &g) || v.since.Sub(asked) > gapWait && !p.peers.backlogged() {
+		if err = p.admitInTurn(e, decoded); !errors.As(err, &g) || v.wellAfter(asked) && !p.peers.backlogged() {
 			return err
 		}
 		if idle(); !p.awaitChange(ctx, v, g.claimed, asked.Add(longestGapWait)) {
 			return ErrAhead
 		}
 	}
+}
+
+// wellAfter reports whether a view's block came gapWait after a moment, and was not made before it:
+// to a node that was cut off, old blocks come late.
+func (v *view) wellAfter(asked time.Time) bool {
+	return v.since.Sub(asked) > gapWait && v.ctx.BlockTime().After(asked)
 }
 
 // refuseUnread turns a payment away from a full pool without decoding it, since a crowd that is

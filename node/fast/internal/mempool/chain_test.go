@@ -50,9 +50,10 @@ func newChain(t *testing.T, limits Limits) *chain {
 }
 
 // commit makes a block, and returns how many of its transactions failed.
-func (c *chain) commit(txs ...[]byte) (failed int) {
+func (c *chain) commit(txs ...[]byte) (failed int) { return c.commitDated(time.Now(), txs...) }
+
+func (c *chain) commitDated(now time.Time, txs ...[]byte) (failed int) {
 	height := c.app.LastBlockHeight() + 1
-	now := time.Unix(1_000_000+height, 0)
 	res, err := c.app.FinalizeBlock(&abci.RequestFinalizeBlock{Height: height, Time: now, Txs: txs})
 	require.NoError(c.t, err)
 	_, err = c.app.Commit()

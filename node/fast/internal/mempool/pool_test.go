@@ -56,6 +56,15 @@ func TestASequenceIsCalledWrongOnlyByANodeThatGetsBlocks(t *testing.T) {
 	require.Empty(t, c.Txs(), "what was refused is not kept")
 }
 
+func TestABlockFromBeforeTheCallDoesNotShowThatASequenceIsWrong(t *testing.T) {
+	c, txs, asked := newChain(t, testLimits), stream(t, 2), time.Now().Add(-gapWait)
+	answer := c.submitting(txs[1], asked)
+	c.commitDated(asked.Add(-time.Second)) // the node was cut off for a moment, and gets it only now
+	time.Sleep(10 * gapPoll)
+	c.commit(txs[0])
+	require.NoError(t, <-answer)
+}
+
 func TestWhatFollowsARemovedTransactionGoesWithItForEverySigner(t *testing.T) {
 	q := newQueue()
 	shared, unrelated := &entry{id: 1, claims: []claim{{"a", 0}, {"b", 0}}}, &entry{id: 4, claims: []claim{{"d", 0}}}
