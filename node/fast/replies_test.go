@@ -50,7 +50,8 @@ func TestASharedReplyIsTheOneThatEachWouldHaveHad(t *testing.T) {
 		"block":         rpcserver.NewRPCFunc(blocks.Block, "height"),
 		"block_results": rpcserver.NewRPCFunc(blocks.BlockResults, "height"),
 	}}
-	stock := rpc.NewServer(cmtconfig.DefaultRPCConfig(), routes, cmtlog.NewNopLogger())
+	stock := http.NewServeMux()
+	rpcserver.RegisterRPCFuncs(stock, routes.Stock, cmtlog.NewNopLogger())
 	routes.Shortcuts = []rpc.Shortcut{shareReplies(*newExecutedBlocks(blocks, func(height int64) bool { return height >= blocks.base }))}
 	shared := rpc.NewServer(cmtconfig.DefaultRPCConfig(), routes, cmtlog.NewNopLogger())
 	ask := func(of http.Handler, call string) string {

@@ -180,6 +180,21 @@ func TestAForgedVoteIsNeitherCountedNorPassedOn(t *testing.T) {
 	require.Len(t, d.round.Votes.Precommits(0).List(), 1)
 }
 
+func TestAMalformedVoteIsLeftToConsensus(t *testing.T) {
+	r := &Reactor{hold: newDeparting(t, 4, 3, 2, 1).hold, height: lastHeight}
+	for _, vote := range []*cmtproto.Vote{nil, {}, {Type: cmtproto.PrecommitType, Height: lastHeight}} {
+		require.False(t, r.keeps(vote, p2p.Envelope{}))
+	}
+}
+
+func TestAVoteForNoBlockIsNotHeld(t *testing.T) {
+	d := newDeparting(t, 4, 3, 2, 1)
+	d.precommit(0, theBlock)
+	vote := d.sign(1, cmttypes.BlockID{})
+	vote.ExtensionSignature = nil
+	require.False(t, (&Reactor{hold: d.hold, height: lastHeight}).keeps(vote.ToProto(), p2p.Envelope{}))
+}
+
 func TestAnAlteredCopyDoesNotReplaceAHeldVote(t *testing.T) {
 	d := newDeparting(t, 4, 3, 2, 1)
 	d.precommit(0, theBlock)

@@ -3,7 +3,9 @@ package mempool
 import (
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -47,6 +49,19 @@ func TestTheLogKeepsWhatWaitsInOrderAndDropsWhatIsSaved(t *testing.T) {
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
 	require.Empty(t, content)
+}
+
+func TestWhatArrivesWhileTheLogIsWrittenIsInTheNextWrite(t *testing.T) {
+	path, txs := filepath.Join(t.TempDir(), "log"), stream(t, 300)
+	c := logging(t, path)
+	var client sync.WaitGroup
+	client.Go(func() { c.submit(txs...) })
+	for deadline := time.Now().Add(patience); len(c.Txs()) < len(txs) && time.Now().Before(deadline); c.log.close() { // so that it is rewritten
+		c.logAll()
+	}
+	c.logAll()
+	client.Wait()
+	require.Equal(t, txs, logging(t, path).Txs())
 }
 
 func TestADamagedLogCostsOnlyWhatWasDamaged(t *testing.T) {
