@@ -87,12 +87,12 @@ func (c *campaign) spaced(pause time.Duration) time.Duration {
 	return pause * time.Duration(max(atFullRate, c.band.Size)) / atFullRate
 }
 
-// repeat acts at once, and then after each pause, but for a flood only while it is the node's turn.
+// repeat acts at once, and then after each pause, but floods a node only in its turn.
 func (c *campaign) repeat(ctx context.Context, a *attack, on Node, pause time.Duration, act func()) {
 	if !a.heavy {
 		pause = c.spaced(pause)
 	}
-	first := true
+	first := c.band.Rank == 0 // so that even a short attack tries each flood on every node
 	every(ctx, pause, func() {
 		if first || !a.flood || on.flooded(time.Now()) {
 			act()
