@@ -3,12 +3,19 @@
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT ?= .tools/golangci-lint
 
-.PHONY: build bench baseline demo test unit adopter e2e faults review planted browser alerts interop guides hermes spec lint proto clean
+# The library, the operator's tool, the laboratory, and a chain that depends on the library.
+MODULES := . operator lab examples/adopter
+# $(call each,COMMAND) runs a command in every module, and fails at the end if any failed.
+each = failed=; for module in $(MODULES); do (cd $$module && $(1)) || failed="$$failed $$module"; done; \
+	[ -z "$$failed" ] || { echo "Failed in:$$failed"; exit 1; }
+
+.PHONY: build bench baseline demo test unit adopter e2e faults review planted browser alerts interop guides hermes spec lint tidy proto clean
 
 # Go decides for itself which of our own binaries are stale.
 build: bin/interchain-security-pd
-	go build -o bin/ ./operator/cmd/changeover ./lab/cmd/changeover-lab ./lab/cmd/larkspurd ./lab/cmd/larkspurd-rogue ./lab/cmd/larkspurd-stock ./lab/cmd/linkd
-	go build -o bin/changeover-review ./lab/review
+	go build -C operator -o ../bin/ ./cmd/changeover
+	go build -C lab -o ../bin/ ./cmd/changeover-lab ./cmd/larkspurd ./cmd/larkspurd-rogue ./cmd/larkspurd-stock ./cmd/linkd
+	go build -C lab -o ../bin/changeover-review ./review
 
 # The hub is ICS's provider, unmodified and on its own pins.
 bin/interchain-security-pd: lab/provider/go.mod lab/provider/go.sum
@@ -17,9 +24,9 @@ bin/interchain-security-pd: lab/provider/go.mod lab/provider/go.sum
 
 # The benchmarks that run real nodes. The README in each one's folder says how to use it.
 bench: build
-	go build -o bin/bench-state ./lab/bench/state
-	go build -o bin/bench-baseline ./lab/bench/baseline
-	go build -o bin/ ./lab/bench/baseline/sovereignd ./lab/bench/baseline/consumerd
+	go build -C lab -o ../bin/bench-state ./bench/state
+	go build -C lab -o ../bin/bench-baseline ./bench/baseline
+	go build -C lab -o ../bin/ ./bench/baseline/sovereignd ./bench/baseline/consumerd
 
 # The README's table: this version, the first working one and stock ICS, three times each.
 baseline: bench
@@ -32,23 +39,22 @@ demo: build
 test: unit e2e
 
 unit:
-	go test ./...
-	go test -C examples/adopter ./...
+	@$(call each,go test ./...)
 
 # A network wants about four cores.
 NETWORKS ?= $(shell n=$$(($$(getconf _NPROCESSORS_ONLN) / 4)); echo $$((n < 1 ? 1 : n > 4 ? 4 : n)))
-E2E := go test -count=1 -parallel $(NETWORKS) -timeout 60m
+E2E := go test -C lab -count=1 -parallel $(NETWORKS) -timeout 60m
 
 # Another chain's daemon, before and after it adopts the module.
 adopter:
 	go build -C examples/adopter -o ../../bin/adopter/ ./before ./after
 
 e2e: build adopter
-	$(E2E) -tags e2e ./lab/e2e
+	$(E2E) -tags e2e ./e2e
 
 # Rehearsals that between them use every kind of fault.
 faults: build
-	$(E2E) -tags e2e,slow -run "Fault|ThereAndBack" ./lab/e2e
+	$(E2E) -tags e2e,slow -run "Fault|ThereAndBack" ./e2e
 
 # An outside client checks the promises beside each scenario, with each kind of node. See lab/review/README.md.
 SCENARIOS ?= $(wildcard lab/review/scenarios/*.toml)
@@ -62,12 +68,12 @@ review: build
 
 # Plants bugs in the product, and requires a rehearsal to catch each.
 planted: build
-	$(E2E) -tags e2e,slow -run Planted ./lab/e2e
+	$(E2E) -tags e2e,slow -run Planted ./e2e
 
 # The live page and the report, in Chromium. With SCREENSHOTS=DIR it leaves pictures there.
 browser: build
 	.ci/need.sh chromium chromium chromium-browser google-chrome
-	$(E2E) -tags e2e,slow -run Browser ./lab/e2e
+	$(E2E) -tags e2e,slow -run Browser ./e2e
 
 # Shows that each alert rule fires when it should, and not otherwise.
 alerts:
@@ -76,7 +82,7 @@ alerts:
 
 # Clients that nobody here wrote, each across a handoff of its own. Needs Node.js 20.19 or later.
 interop: build hermes lab/interop/node_modules
-	go test -count=1 -tags slow -run Hermes ./lab/rehearsal/relayer
+	go test -C lab -count=1 -tags slow -run Hermes ./rehearsal/relayer
 	cd lab/interop && node --test --test-concurrency=1 *.test.js
 
 lab/interop/node_modules: lab/interop/package-lock.json
@@ -87,7 +93,7 @@ lab/interop/node_modules: lab/interop/package-lock.json
 guides: build hermes
 	.ci/need.sh curl curl
 	.ci/need.sh jq jq
-	$(E2E) -tags e2e,slow -run Guides ./lab/e2e
+	$(E2E) -tags e2e,slow -run Guides ./e2e
 
 hermes: .tools/hermes
 
@@ -102,8 +108,10 @@ spec: .tools/spin
 	handoff/spec/get-spin.sh $@
 
 lint: $(GOLANGCI_LINT)
-	$(GOLANGCI_LINT) run ./...
-	cd examples/adopter && $(abspath $(GOLANGCI_LINT)) run ./...
+	@$(call each,go mod tidy -diff && $(abspath $(GOLANGCI_LINT)) run ./...)
+
+tidy:
+	@$(call each,go mod tidy)
 
 .tools/golangci-lint:
 	GOBIN=$(CURDIR)/.tools go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)

@@ -105,9 +105,11 @@ func (b bug) build(t *testing.T) (bin string) {
 	require.NoError(t, os.WriteFile(overlay, replace, 0o600))
 	require.NoError(t, os.WriteFile(planted, []byte(strings.ReplaceAll(string(source), b.sound, b.wrong)), 0o600))
 
-	build := exec.CommandContext(t.Context(), "go", "build", "-C", root, "-overlay", overlay, "-o", bin+"/", "./operator/cmd/changeover", "./lab/cmd/changeover-lab", "./lab/cmd/larkspurd")
-	output, err := build.CombinedOutput()
-	require.NoError(t, err, "%s", output)
+	for _, program := range []string{"operator/cmd/changeover", "lab/cmd/changeover-lab", "lab/cmd/larkspurd"} {
+		build := exec.CommandContext(t.Context(), "go", "build", "-C", filepath.Join(root, program), "-overlay", overlay, "-o", bin+"/")
+		output, err := build.CombinedOutput()
+		require.NoError(t, err, "%s", output)
+	}
 	for _, stock := range []string{"interchain-security-pd", "linkd", "larkspurd-rogue"} {
 		require.NoError(t, os.Symlink(filepath.Join(root, "bin", stock), filepath.Join(bin, stock)))
 	}

@@ -14,7 +14,7 @@ for kind; do
   if [ "$kind" = stock ]; then
     mkdir -p "$out/daemons"
     daemons=$(cd "$out/daemons" && pwd)
-    go build -C "$root" -o "$daemons/larkspurd" ./lab/cmd/larkspurd-stockrpc
+    go build -C "$root/lab" -o "$daemons/larkspurd" ./cmd/larkspurd-stockrpc
     ln -sf larkspurd "$daemons/larkspurd-rogue"
     ln -sf "$root/bin/interchain-security-pd" "$root/bin/linkd" "$daemons"
     flags=(--set chain.node=standard --binaries "$daemons")
