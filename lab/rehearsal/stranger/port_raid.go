@@ -2,12 +2,15 @@ package stranger
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.org/changeover/internal/wait"
@@ -66,13 +69,17 @@ func (r *portRaid) hold(connections int, opening func() string, drip string) {
 	}
 }
 
-// flood posts one request after another, and reads the answers. Any answer, a refusal too, counts as delivered.
+// flood posts one request after another, and reads the answers. A request counts as delivered if it has
+// any answer, a refusal too, or if the node took it whole and then kept the stranger waiting until it gave up.
 func (r *portRaid) flood(pause time.Duration, request func() (path, body string)) {
 	client := r.httpClient()
 	defer client.CloseIdleConnections()
 	r.every(pause, func() {
 		path, body := request()
-		if post(r.ctx, client, r.address+path, body, io.Discard) == nil {
+		var taken atomic.Bool
+		trace := &httptrace.ClientTrace{WroteRequest: func(wrote httptrace.WroteRequestInfo) { taken.Store(wrote.Err == nil) }}
+		err := post(httptrace.WithClientTrace(r.ctx, trace), client, r.address+path, body, io.Discard)
+		if err == nil || taken.Load() && errors.Is(err, context.DeadlineExceeded) {
 			r.delivered()
 		}
 	})

@@ -6,7 +6,6 @@
 package rpc
 
 import (
-	"context"
 	"net"
 	"net/http"
 	"sync"
@@ -19,6 +18,7 @@ import (
 	rpcserver "github.com/cometbft/cometbft/rpc/jsonrpc/server"
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/rs/cors"
+	"golang.org/x/time/rate"
 
 	"example.org/changeover/internal/commas"
 	"example.org/changeover/node/internal/fair"
@@ -61,8 +61,10 @@ func NewServer(config *cmtconfig.RPCConfig, routes Routes, logger cmtlog.Logger)
 	return s
 }
 
-// LimitPublic gives the costly calls of all public addresses together so much of one core. Call it before Listen.
-func (s *Server) LimitPublic(part float64) { s.shares.public = fair.NewBudget(part) }
+// LimitPublic gives the costly calls of all public addresses together so much of one core, and their events as much again. Call it before Listen.
+func (s *Server) LimitPublic(part float64) {
+	s.shares.public, s.shares.publicEvents = fair.NewBudget(part), rate.NewLimiter(rate.Limit(part*eventBytesPerCore), segmentBytes)
+}
 
 // Listen takes the addresses that config.toml names.
 func (s *Server) Listen() error {
@@ -117,17 +119,6 @@ func (s *Server) Serve(routes Routes) {
 	}
 	handler = rpcserver.RecoverAndLogHandler(handler, s.log)
 	s.handler.Store(&handler)
-}
-
-func (s *Server) websockets(routes Routes) http.HandlerFunc {
-	sockets := rpcserver.NewWebsocketManager(routes.Stock,
-		rpcserver.ReadLimit(s.config.MaxBodyBytes),
-		rpcserver.WriteChanCapacity(s.config.WebSocketWriteBufferSize),
-		rpcserver.OnDisconnect(func(remote string) {
-			_ = routes.Events.UnsubscribeAll(context.Background(), remote) // fails if it never subscribed
-		}))
-	sockets.SetLogger(s.log.With("protocol", "websocket"))
-	return sockets.WebsocketHandler
 }
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {

@@ -10,6 +10,7 @@ import (
 
 	cmtconfig "github.com/cometbft/cometbft/config"
 	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
+	"golang.org/x/time/rate"
 
 	"example.org/changeover/node/internal/fair"
 )
@@ -40,7 +41,8 @@ type shares struct {
 	// Calls to the application have their own, since they also wait for it to finish a block.
 	reads, queries *fair.Turns
 	// public is for the calls of all public addresses together, in place of turns. It may be nil.
-	public *fair.Budget
+	public       *fair.Budget
+	publicEvents *rate.Limiter
 }
 
 func newShares(config *cmtconfig.RPCConfig) *shares {

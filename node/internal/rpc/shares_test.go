@@ -3,11 +3,13 @@ package rpc
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"io"
 	"net"
 	"net/http"
 	"runtime"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -19,12 +21,13 @@ import (
 	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/gorilla/websocket"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/node/internal/fair"
 )
 
-const wallet, stranger = "127.0.0.1", "127.0.0.2"
+const wallet, stranger = "127.0.0.1", "127.1.0.1"
 
 // A site is a server with room for ten connections and four websockets.
 type site struct {
@@ -33,7 +36,7 @@ type site struct {
 	address string
 }
 
-func newSite(t *testing.T, costly func() string) site {
+func newSite(t *testing.T, costly func() string, prepare ...func(*Server)) site {
 	probe, err := net.Listen("tcp", stranger+":0")
 	if err != nil {
 		t.Skip("this system's loopback has only one address")
@@ -51,6 +54,9 @@ func newSite(t *testing.T, costly func() string) site {
 	require.NoError(t, events.Start())
 	routes := Routes{Stock: rpccore.RoutesMap{"health": route(func() string { return "well" }), "block": route(costly)}, Events: events}
 	server := NewServer(config, routes, cmtlog.NewNopLogger())
+	for _, step := range prepare {
+		step(server)
+	}
 	require.NoError(t, server.Listen())
 	t.Cleanup(server.Close)
 	return site{t, server, server.listeners[1].Addr().String()}
@@ -154,4 +160,28 @@ func TestABatchIsAnsweredOnlyAsFastAsItIsRead(t *testing.T) {
 	var answers []rpctypes.RPCResponse
 	require.NoError(t, json.NewDecoder(response.Body).Decode(&answers))
 	require.Len(t, answers, size-1, "the last asked for no answer")
+}
+
+func TestThePublicWorksOneCallAtATimeOverWebsocketsToo(t *testing.T) {
+	var running, most atomic.Int64
+	s := newSite(t, func() string {
+		most.Store(max(most.Load(), running.Add(1)))
+		defer running.Add(-1)
+		time.Sleep(10 * time.Millisecond)
+		return "a block"
+	}, func(server *Server) { server.LimitPublic(0.5) })
+	var all sync.WaitGroup
+	for range 4 {
+		socket, response, err := (&websocket.Dialer{NetDialContext: s.dialer(stranger)}).Dial("ws://"+s.address+websocketPath, nil)
+		require.NoError(t, errors.Join(err, response.Body.Close()))
+		all.Go(func() { assert.Contains(t, s.call(stranger, "block"), "a block") })
+		all.Go(func() {
+			defer socket.Close()
+			assert.NoError(t, socket.WriteMessage(websocket.TextMessage, []byte(`{"jsonrpc":"2.0","id":1,"method":"block"}`)))
+			_, answer, _ := socket.ReadMessage()
+			assert.Contains(t, string(answer), "a block")
+		})
+	}
+	all.Wait()
+	require.EqualValues(t, 1, most.Load())
 }
