@@ -4,7 +4,7 @@ import "time"
 
 // View is what the chain knows at the end of a block.
 type View struct {
-	Now Moment
+	Now BlockInfo
 	// Old is the set that signs now.
 	Old Set
 	// New is the exact set that would be swapped in. It is valid, or else nil
@@ -12,7 +12,7 @@ type View struct {
 	New        Set
 	Heartbeats Heartbeats
 	Silences   Silences
-	// RecentBlocks counts the blocks made in the last [RollCallTime].
+	// RecentBlocks counts the blocks made in the last [ConfirmationTime].
 	RecentBlocks int64
 }
 
@@ -66,10 +66,10 @@ func (v View) oldSetAtRisk() bool {
 	return v.Old.Share(quiet).Compare(Fraction{1, 4}) >= 0
 }
 
-// rollCallAnswered reports whether the new set could run on those alone who
+// confirmed reports whether the new set could run on those alone who
 // have been heard from since arming. A heartbeat outlives a crash by many
-// blocks; the roll call narrows that to the last few before the swap.
-func (p Progress) rollCallAnswered(rules Rules, view View) bool {
+// blocks; the confirmation narrows that to the last few before the swap.
+func (p Progress) confirmed(rules Rules, view View) bool {
 	answered := view.Heartbeats.Since(p.ArmedHeight)
 	return view.New.HasQuorum(answered) && view.New.LongestAbsence(answered) <= rules.MaxAbsentProposers
 }

@@ -34,7 +34,7 @@ func TestGate(t *testing.T) {
 		"seven absent proposers later":   {next: thirty, ready: span(0, 23), sincePeak: 999, want: handoff.AbsentProposers},
 	} {
 		t.Run(name, func(t *testing.T) {
-			progress := handoff.Progress{Phase: handoff.Linked, PeakTime: at(1000 - c.sincePeak).Time}
+			progress := handoff.Progress{Phase: handoff.AwaitingReadiness, PeakTime: at(1000 - c.sincePeak).Time}
 			require.Equal(t, c.want, progress.Gate(defaults, handoff.View{
 				Now: at(1000), Old: set(25, 24, 51), New: c.next,
 				Heartbeats: each(at(998), c.ready...), Silences: each(at(990), c.oldSilent...),

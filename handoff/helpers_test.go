@@ -22,8 +22,8 @@ func set(powers ...int64) handoff.Set {
 	return handoff.NewSet(members...)
 }
 
-func roll(validators ...int) handoff.Roll {
-	r := handoff.Roll{}
+func addresses(validators ...int) handoff.AddressSet {
+	r := handoff.AddressSet{}
 	for _, n := range validators {
 		r[address(n)] = true
 	}
@@ -38,12 +38,12 @@ func span(from, to int) (validators []int) {
 }
 
 // at is a moment on a chain that makes a block a second.
-func at(height int64) handoff.Moment {
-	return handoff.Moment{Height: height, Time: epoch.Add(time.Duration(height) * time.Second)}
+func at(height int64) handoff.BlockInfo {
+	return handoff.BlockInfo{Height: height, Time: epoch.Add(time.Duration(height) * time.Second)}
 }
 
-func each(moment handoff.Moment, validators ...int) map[handoff.Address]handoff.Moment {
-	moments := map[handoff.Address]handoff.Moment{}
+func each(moment handoff.BlockInfo, validators ...int) map[handoff.Address]handoff.BlockInfo {
+	moments := map[handoff.Address]handoff.BlockInfo{}
 	for _, n := range validators {
 		moments[address(n)] = moment
 	}

@@ -7,8 +7,8 @@ import (
 
 // Live lists who can be counted on to sign: those who signed the last commit,
 // and those with a heartbeat, unless they have fallen silent since.
-func (v View) Live(signed Roll) Roll {
-	live := Roll{}
+func (v View) Live(signed AddressSet) AddressSet {
+	live := AddressSet{}
 	for address, named := range v.Heartbeats {
 		if since, silent := v.Silences[address]; !silent || named.Height >= since.Height {
 			live[address] = true
@@ -24,12 +24,12 @@ func (v View) Live(signed Roll) Roll {
 type Absentees map[Address]time.Time
 
 // Hold is the gate for updates. If too few members of the source's next set are
-// live, it lists those to wait for; if the set may be seated, it lists nobody.
+// live, it lists those to wait for; if the set may be applied, it lists nobody.
 //
 // The wait is bounded, since the stake behind the set in power may already be
 // unbonding. Each validator has a clock of its own, so that a later update
 // neither starts the wait again nor brings in a newcomer who has had no time.
-func (r Rules) Hold(next Set, live Roll, before Absentees, now time.Time) Absentees {
+func (r Rules) Hold(next Set, live AddressSet, before Absentees, now time.Time) Absentees {
 	absentees := Absentees{}
 	for _, m := range next.Without(live) {
 		since, awaited := before[m.Address]

@@ -7,14 +7,14 @@ type Phase int32
 
 // The life of a changeover:
 //
-//	Idle -> Planned -> Linked -> Armed -> Committed (H) -> Switched (L+1) -> Settled
+//	Idle -> Planned -> AwaitingReadiness -> Armed -> Committed (H) -> Switched (L+1) -> Settled
 //	           |          | ^       |
 //	           |          | '-------|  the gate closes again
 //	           '----------'---------'--> Cancelled
 const (
 	Idle Phase = iota
 	Planned
-	Linked
+	AwaitingReadiness
 	Armed
 	Committed
 	Switched
@@ -24,28 +24,28 @@ const (
 
 // Pending reports whether there is a plan whose swap is still to come. Only
 // such a plan can be cancelled.
-func (p Phase) Pending() bool { return p == Planned || p == Linked || p == Armed }
+func (p Phase) Pending() bool { return p == Planned || p == AwaitingReadiness || p == Armed }
 
 // Swapped reports whether the swap has been returned.
 func (p Phase) Swapped() bool { return p == Committed || p == Switched || p == Settled }
 
-// RollCallTime is the least time for which the gate stays armed, however fast
+// ConfirmationTime is the least time for which the gate stays armed, however fast
 // blocks are, so that heartbeats can cross the network.
-const RollCallTime = 3 * time.Second
+const ConfirmationTime = 3 * time.Second
 
-// Each missed roll call doubles the time given to the next, this many times at most.
-const maxRollCallDoublings = 3
+// Each missed confirmation doubles the time given to the next, this many times at most.
+const maxConfirmationDoublings = 3
 
 // Progress is all that a changeover remembers from block to block.
 type Progress struct {
 	Phase Phase
 	// Handoff is L: expected while armed, and certain from then on.
-	Handoff         int64
-	ArmedHeight     int64
-	MissedRollCalls int64
+	Handoff             int64
+	ArmedHeight         int64
+	MissedConfirmations int64
 	// Peak is who was ready at the last new high. It is a roll and not a sum
 	// so that power moving about at the source does not pass for a new high.
-	Peak     Roll
+	Peak     AddressSet
 	PeakTime time.Time
 	// SwitchTime is the time of L+1.
 	SwitchTime time.Time
@@ -55,7 +55,7 @@ type Progress struct {
 // newly [Committed], the caller must return the swap to view.New in this block.
 func (p Progress) Advance(rules Rules, view View) Progress {
 	switch p.Phase {
-	case Planned, Linked:
+	case Planned, AwaitingReadiness:
 		return p.await(rules, view)
 	case Armed:
 		return p.countDown(rules, view)
@@ -88,13 +88,13 @@ func (p Progress) await(rules Rules, view View) Progress {
 	if view.New == nil {
 		return p
 	}
-	p.Phase = Linked
+	p.Phase = AwaitingReadiness
 	ready := view.Heartbeats.Ready()
 	if view.New.Only(ready).Total() > view.New.Only(p.Peak).Total() {
 		p.Peak, p.PeakTime = ready, view.Now.Time
 	}
 	if p.Gate(rules, view).Open() {
-		blocks := max(rules.ArmingBlocks, view.RecentBlocks) << min(p.MissedRollCalls, maxRollCallDoublings)
+		blocks := max(rules.ArmingBlocks, view.RecentBlocks) << min(p.MissedConfirmations, maxConfirmationDoublings)
 		p.Phase, p.ArmedHeight, p.Handoff = Armed, view.Now.Height, view.Now.Height+blocks+1
 	}
 	return p
@@ -107,14 +107,14 @@ func (p Progress) countDown(rules Rules, view View) Progress {
 		return p.disarm()
 	case view.Now.Height < p.Handoff-1:
 		return p
-	case !p.rollCallAnswered(rules, view):
-		p.MissedRollCalls++
+	case !p.confirmed(rules, view):
+		p.MissedConfirmations++
 		return p.disarm()
 	}
-	return Progress{Phase: Committed, Handoff: view.Now.Height + 1, MissedRollCalls: p.MissedRollCalls}
+	return Progress{Phase: Committed, Handoff: view.Now.Height + 1, MissedConfirmations: p.MissedConfirmations}
 }
 
 func (p Progress) disarm() Progress {
-	p.Phase, p.ArmedHeight, p.Handoff = Linked, 0, 0
+	p.Phase, p.ArmedHeight, p.Handoff = AwaitingReadiness, 0, 0
 	return p
 }

@@ -46,7 +46,7 @@ func TestTheLifeOfAChangeover(t *testing.T) {
 	s := begin(t, nil)
 	s.blocks(5, handoff.Planned)
 	s.view.New = set(1, 1, 1)
-	s.blocks(5, handoff.Linked)
+	s.blocks(5, handoff.AwaitingReadiness)
 	s.up = span(0, 3)
 	s.blocks(6, handoff.Armed)
 	require.EqualValues(t, 18, s.Handoff)
@@ -63,7 +63,7 @@ func TestTheLifeOfAChangeover(t *testing.T) {
 
 func TestCancelInTheLastBlockBeforeTheSwap(t *testing.T) {
 	s := begin(t, set(1))
-	s.blocks(5, handoff.Linked)
+	s.blocks(5, handoff.AwaitingReadiness)
 	s.up = []int{0}
 	s.blocks(6, handoff.Armed)
 	s.Progress, _ = s.Cancel()
@@ -73,21 +73,21 @@ func TestCancelInTheLastBlockBeforeTheSwap(t *testing.T) {
 
 func TestANewHighRestartsPatienceAndChurnDoesNot(t *testing.T) {
 	s := begin(t, set(70, 10, 20))
-	s.blocks(5, handoff.Linked)
+	s.blocks(5, handoff.AwaitingReadiness)
 	s.up = []int{0}
-	s.blocks(100, handoff.Linked)
+	s.blocks(100, handoff.AwaitingReadiness)
 	s.up = []int{0, 1}
-	s.blocks(60, handoff.Linked)
+	s.blocks(60, handoff.AwaitingReadiness)
 	s.view.New = set(75, 10, 15)
-	s.blocks(60, handoff.Linked)
+	s.blocks(60, handoff.AwaitingReadiness)
 	s.blocks(1, handoff.Armed)
 }
 
 func TestALatecomerDoesNotCloseTheGate(t *testing.T) {
 	s := begin(t, set(70, 10, 20))
-	s.blocks(5, handoff.Linked)
+	s.blocks(5, handoff.AwaitingReadiness)
 	s.up = []int{0}
-	s.blocks(120, handoff.Linked)
+	s.blocks(120, handoff.AwaitingReadiness)
 	s.blocks(1, handoff.Armed)
 	s.up = []int{0, 1}
 	s.blocks(5, handoff.Armed)
@@ -96,24 +96,24 @@ func TestALatecomerDoesNotCloseTheGate(t *testing.T) {
 
 func TestAnUpdateInBlockHIsChecked(t *testing.T) {
 	s := begin(t, set(1, 1))
-	s.blocks(5, handoff.Linked)
+	s.blocks(5, handoff.AwaitingReadiness)
 	s.up = []int{0, 1}
 	s.blocks(6, handoff.Armed)
 	s.view.New = set(1, 1, 1)
-	s.blocks(1, handoff.Linked)
+	s.blocks(1, handoff.AwaitingReadiness)
 	require.Zero(t, s.Handoff)
 }
 
 func TestACrashIsCaughtByTheRollCallBeforeItsHeartbeatExpires(t *testing.T) {
 	s := begin(t, set(1, 1))
-	s.blocks(5, handoff.Linked)
+	s.blocks(5, handoff.AwaitingReadiness)
 	s.up = []int{0, 1}
 	s.blocks(1, handoff.Armed)
 	s.up = []int{0}
 	s.blocks(5, handoff.Armed)
-	s.blocks(1, handoff.Linked)
+	s.blocks(1, handoff.AwaitingReadiness)
 
-	// Perhaps it was only slow, so the next roll call lasts twice as long.
+	// Perhaps it was only slow, so the next confirmation lasts twice as long.
 	s.up = []int{0, 1}
 	s.blocks(12, handoff.Armed)
 	s.blocks(1, handoff.Committed)
@@ -121,7 +121,7 @@ func TestACrashIsCaughtByTheRollCallBeforeItsHeartbeatExpires(t *testing.T) {
 
 func TestAFastChainStaysArmedForAsLong(t *testing.T) {
 	s := begin(t, set(1))
-	s.blocks(5, handoff.Linked)
+	s.blocks(5, handoff.AwaitingReadiness)
 	s.up, s.view.RecentBlocks = []int{0}, 60
 	s.blocks(60, handoff.Armed)
 	s.blocks(1, handoff.Committed)

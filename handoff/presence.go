@@ -2,20 +2,20 @@ package handoff
 
 // Heartbeats holds, for each validator, the moment that its latest heartbeat
 // named. Expired ones are left out.
-type Heartbeats map[Address]Moment
+type Heartbeats map[Address]BlockInfo
 
 // Ready lists everyone who has a heartbeat.
-func (h Heartbeats) Ready() Roll { return h.Since(0) }
+func (h Heartbeats) Ready() AddressSet { return h.Since(0) }
 
 // Since lists those whose heartbeat names that height or a later one.
-func (h Heartbeats) Since(height int64) Roll {
-	roll := Roll{}
+func (h Heartbeats) Since(height int64) AddressSet {
+	addresses := AddressSet{}
 	for address, named := range h {
 		if named.Height >= height {
-			roll[address] = true
+			addresses[address] = true
 		}
 	}
-	return roll
+	return addresses
 }
 
 const (
@@ -27,29 +27,29 @@ const (
 
 // Expired reports whether a heartbeat that names this moment no longer counts.
 // Its age is that of the height named, so holding one back gains nothing.
-func (r Rules) Expired(named, now Moment) bool {
+func (r Rules) Expired(named, now BlockInfo) bool {
 	return window{heartbeatLifeBlocks, r.HeartbeatLife}.passed(named, now)
 }
 
 // HeartbeatDue reports whether a validator whose last heartbeat named last may
 // send one that names next. Heartbeats are free, so this is what bounds them:
-// a few in each life, and one more to answer the roll call of an arming.
-func (r Rules) HeartbeatDue(last, next Moment, armedHeight int64) bool {
-	answersRollCall := last.Height < armedHeight && armedHeight <= next.Height
-	return answersRollCall || window{1, r.HeartbeatLife / heartbeatsPerLife}.passed(last, next)
+// a few in each life, and one more to answer the confirmation of an arming.
+func (r Rules) HeartbeatDue(last, next BlockInfo, armedHeight int64) bool {
+	confirms := last.Height < armedHeight && armedHeight <= next.Height
+	return confirms || window{1, r.HeartbeatLife / heartbeatsPerLife}.passed(last, next)
 }
 
 // Silences holds, for each validator missing from the last commit, the moment
 // from which it has been missing.
-type Silences map[Address]Moment
+type Silences map[Address]BlockInfo
 
 // lasting lists those who have been silent for a whole window.
-func (s Silences) lasting(w window, now Moment) Roll {
-	roll := Roll{}
+func (s Silences) lasting(w window, now BlockInfo) AddressSet {
+	addresses := AddressSet{}
 	for address, since := range s {
 		if w.passed(since, now) {
-			roll[address] = true
+			addresses[address] = true
 		}
 	}
-	return roll
+	return addresses
 }

@@ -12,8 +12,8 @@ import (
 func TestHeartbeatsExpireByBothTimeAndBlocks(t *testing.T) {
 	require.False(t, defaults.Expired(at(100), at(119)))
 	require.True(t, defaults.Expired(at(100), at(120)))
-	require.False(t, defaults.Expired(at(100), handoff.Moment{Height: 400, Time: at(115).Time}), "fast blocks")
-	require.False(t, defaults.Expired(at(100), handoff.Moment{Height: 102, Time: at(100).Time.Add(time.Hour)}), "a stall")
+	require.False(t, defaults.Expired(at(100), handoff.BlockInfo{Height: 400, Time: at(115).Time}), "fast blocks")
+	require.False(t, defaults.Expired(at(100), handoff.BlockInfo{Height: 102, Time: at(100).Time.Add(time.Hour)}), "a stall")
 }
 
 func TestHeartbeatsAreRationed(t *testing.T) {

@@ -6,7 +6,7 @@ package handoff
 // CometBFT gives all newcomers one priority, so their order follows from the
 // powers alone. Members carried over from the old set keep a higher priority
 // and propose sooner than is reckoned here.
-func (s Set) LongestAbsence(present Roll) int64 {
+func (s Set) LongestAbsence(present AddressSet) int64 {
 	var run, longest int64
 	for _, proposer := range s.Proposers(len(s)) {
 		if present[proposer] {

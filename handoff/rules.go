@@ -30,7 +30,7 @@ type Rules struct {
 
 const (
 	// A heartbeat names a height two blocks old and takes up to two more to
-	// land, so no roll call could be answered in fewer blocks than this.
+	// land, so no confirmation could be answered in fewer blocks than this.
 	minArmingBlocks = 5
 	maxArmingBlocks = 10_000
 	// The chain remembers an app hash for each block of a heartbeat's life.

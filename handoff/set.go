@@ -88,35 +88,35 @@ func (s Set) Total() int64 {
 }
 
 // Only keeps the members who are on the roll.
-func (s Set) Only(roll Roll) Set {
-	return slices.DeleteFunc(slices.Clone(s), func(m Member) bool { return !roll[m.Address] })
+func (s Set) Only(addresses AddressSet) Set {
+	return slices.DeleteFunc(slices.Clone(s), func(m Member) bool { return !addresses[m.Address] })
 }
 
 // Without drops the members who are on the roll.
-func (s Set) Without(roll Roll) Set {
-	return slices.DeleteFunc(slices.Clone(s), func(m Member) bool { return roll[m.Address] })
+func (s Set) Without(addresses AddressSet) Set {
+	return slices.DeleteFunc(slices.Clone(s), func(m Member) bool { return addresses[m.Address] })
 }
 
 // Share is the part of the set's power that is on the roll.
-func (s Set) Share(roll Roll) Fraction {
-	return Fraction{s.Only(roll).Total(), s.Total()}
+func (s Set) Share(addresses AddressSet) Fraction {
+	return Fraction{s.Only(addresses).Total(), s.Total()}
 }
 
 // HasQuorum reports whether strictly more than two-thirds of the power is on the roll.
-func (s Set) HasQuorum(roll Roll) bool {
-	return s.Only(roll).Total() >= s.Quorum()
+func (s Set) HasQuorum(addresses AddressSet) bool {
+	return s.Only(addresses).Total() >= s.Quorum()
 }
 
 // Quorum is the least power that is more than two-thirds of the set's.
 func (s Set) Quorum() int64 { return 2*s.Total()/3 + 1 }
 
-// Roll lists the members.
-func (s Set) Roll() Roll {
-	roll := make(Roll, len(s))
+// Addresses lists the members.
+func (s Set) Addresses() AddressSet {
+	addresses := make(AddressSet, len(s))
 	for _, m := range s {
-		roll[m.Address] = true
+		addresses[m.Address] = true
 	}
-	return roll
+	return addresses
 }
 
 // Apply folds changes in. A change states a power outright, and zero removes.
@@ -149,10 +149,10 @@ func (s Set) ChangesTo(next Set) []Member {
 	return changes
 }
 
-// Roll is a list of validators, without powers: those who are ready, say.
-type Roll map[Address]bool
+// AddressSet is a set of validators, without powers: those who are ready, say.
+type AddressSet map[Address]bool
 
 // Sorted gives the addresses in an order that every node agrees on.
-func (r Roll) Sorted() []Address {
+func (r AddressSet) Sorted() []Address {
 	return slices.SortedFunc(maps.Keys(r), Address.Compare)
 }

@@ -24,14 +24,14 @@ func TestValidateRefusesWhatWouldHaltConsensus(t *testing.T) {
 }
 
 func TestQuorumIsStrictlyMoreThanTwoThirds(t *testing.T) {
-	require.False(t, set(1, 1, 1).HasQuorum(roll(0, 1)), "exactly two-thirds")
-	require.False(t, set(1, 1, 1, 2).HasQuorum(roll(0, 1, 2)), "a majority by count")
-	require.False(t, set(1, 1, 1).HasQuorum(roll(0, 1, 7)), "a stranger")
-	require.True(t, set(1, 1, 1, 1).HasQuorum(roll(0, 1, 2)))
+	require.False(t, set(1, 1, 1).HasQuorum(addresses(0, 1)), "exactly two-thirds")
+	require.False(t, set(1, 1, 1, 2).HasQuorum(addresses(0, 1, 2)), "a majority by count")
+	require.False(t, set(1, 1, 1).HasQuorum(addresses(0, 1, 7)), "a stranger")
+	require.True(t, set(1, 1, 1, 1).HasQuorum(addresses(0, 1, 2)))
 
 	const third = handoff.MaxPower / 3 // too large for a float to tell these apart
-	require.False(t, set(2*third, third).HasQuorum(roll(0)))
-	require.True(t, set(2*third+1, third-1).HasQuorum(roll(0)))
+	require.False(t, set(2*third, third).HasQuorum(addresses(0)))
+	require.True(t, set(2*third+1, third-1).HasQuorum(addresses(0)))
 }
 
 func TestChangesTakeCometBFTToTheSameSet(t *testing.T) {

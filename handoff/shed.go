@@ -14,7 +14,7 @@ type Shedding struct {
 	// Offered is the whole set, as its source offers it.
 	Offered Set
 	// Shed is who was left out until now, whether offered or not.
-	Shed Roll
+	Shed AddressSet
 	// Allowance limits new shedding, which concentrates power in those who
 	// remain. The power of those already shed counts against it.
 	Allowance int64
@@ -24,8 +24,8 @@ type Shedding struct {
 //
 // Only a heartbeat brings one back, since seating the dead again could stall the
 // chain: not a change of power or of plan, nor a time out of the source's set.
-func (s Shedding) Next(rules Rules, phase Phase, view View) Roll {
-	heard, shed := view.Heartbeats.Ready(), Roll{}
+func (s Shedding) Next(rules Rules, phase Phase, view View) AddressSet {
+	heard, shed := view.Heartbeats.Ready(), AddressSet{}
 	for address := range s.Shed {
 		if !heard[address] {
 			shed[address] = true

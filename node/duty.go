@@ -30,9 +30,9 @@ func (f *follower) answerDuty(ctx context.Context) {
 			return f.mempool.SubmitHeartbeat(tx)
 		},
 	}
-	if f.signer.Delegate != nil {
-		validator.Delegate = func(to crypto.PubKey) (*types.Delegation, error) {
-			return f.signer.Delegate(to, f.app.progress().Height)
+	if f.signer.Grant != nil {
+		validator.Grant = func(to crypto.PubKey) (*types.HeartbeatKeyGrant, error) {
+			return f.signer.Grant(to, f.app.progress().Height)
 		}
 	}
 	var lastFailure string
@@ -55,7 +55,7 @@ func (f *follower) doDuty(ctx context.Context, validator heartbeat.Validator) er
 	if f.app.progress().Height == 0 {
 		return nil
 	}
-	duty, err := validator.Duty(ctx)
+	duty, err := validator.Status(ctx)
 	if err != nil {
 		return err
 	}
@@ -82,7 +82,7 @@ func (f *follower) noteRelease(released bool) {
 }
 
 // noteCount logs each change in whether the chain counts this validator, and why not.
-func (f *follower) noteCount(duty types.QueryDutyResponse, obstacle error) {
+func (f *follower) noteCount(duty types.QueryValidatorStatusResponse, obstacle error) {
 	before := f.app.heartbeats.Verdict()
 	switch now := f.app.heartbeats.Note(f.app.progress().Height, duty, obstacle); {
 	case now == before || errors.Is(obstacle, ErrCatchingUp):
@@ -116,8 +116,8 @@ func (f *follower) readinessSigner() lastblock.Signer {
 	if key := f.consensusKey(); key != nil {
 		return lastblock.Signer{Address: f.env.PubKey.Address(), Key: key}
 	}
-	// The delegate lives as long as this process, so there is no secret to keep.
-	return lastblock.Signer{Address: f.env.PubKey.Address(), Key: ed25519.GenPrivKey(), Delegate: f.guard.Delegate}
+	// The grantee lives as long as this process, so there is no secret to keep.
+	return lastblock.Signer{Address: f.env.PubKey.Address(), Key: ed25519.GenPrivKey(), Grant: f.guard.Grant}
 }
 
 // consensusKey returns nil if the key is with a remote signer.

@@ -102,7 +102,7 @@ type Mempool interface {
 	MayHaveRun(tx []byte) bool
 	SubmitHeartbeat(tx []byte) error
 	// Follow is told after each block what the chain says of this validator and its set.
-	Follow(types.QueryDutyResponse)
+	Follow(types.QueryValidatorStatusResponse)
 	// Drained is told after each block whether the chain has released this validator. It returns true
 	// once the transactions that it held at that moment have gone.
 	Drained(released bool) bool

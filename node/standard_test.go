@@ -23,14 +23,14 @@ import (
 	"example.org/changeover/x/changeover/types"
 )
 
-func (p *process) listing(power int64) types.Listed {
+func (p *process) listing(power int64) types.ListedValidator {
 	key := privval.LoadFilePVEmptyState(p.config.PrivValidatorKeyFile(), "").Key.PubKey
-	return types.Listed{PubKey: types.PublicKey{Ed25519: key.Bytes()}, Power: power}
+	return types.ListedValidator{PubKey: types.PublicKey{Ed25519: key.Bytes()}, Power: power}
 }
 
 // planHandoff begins the chain with a plan that governance has approved.
 func planHandoff(t *testing.T, nodes []*process, from, to *process, edit func(*cmttypes.ConsensusParams)) {
-	plan, err := types.NewPlan(&types.ListTerms{Validators: []types.Listed{to.listing(1)}}, types.Rules{}.WithDefaults())
+	plan, err := types.NewPlan(&types.ListTerms{Validators: []types.ListedValidator{to.listing(1)}}, types.Rules{}.WithDefaults())
 	require.NoError(t, err)
 	genesis, err := genutiltypes.AppGenesisFromFile(from.config.GenesisFile())
 	require.NoError(t, err)
@@ -38,7 +38,7 @@ func planHandoff(t *testing.T, nodes []*process, from, to *process, edit func(*c
 	require.NoError(t, json.Unmarshal(genesis.AppState, &state))
 	state[types.ModuleName] = larkspur.Encoding().Codec.MustMarshalJSON(&types.GenesisState{
 		Changeovers: []types.Changeover{{Id: 1, Plan: plan, Phase: types.PhasePlanned, PeakTime: genesis.GenesisTime}},
-		Seating:     types.Seating{Validators: []types.Validator{{PubKey: from.listing(0).PubKey, Power: 100}}},
+		ActiveSet:   types.ActiveSet{Validators: []types.Validator{{PubKey: from.listing(0).PubKey, Power: 100}}},
 	})
 	genesis.AppState, err = json.Marshal(state)
 	require.NoError(t, err)

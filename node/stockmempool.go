@@ -166,5 +166,5 @@ func (*stockMempool) Restored() bool { return true }
 // MayHaveRun is more than CometBFT's mempool can tell.
 func (*stockMempool) MayHaveRun([]byte) bool { return true }
 
-func (*stockMempool) Follow(types.QueryDutyResponse) {}
-func (*stockMempool) HandOn()                        {}
+func (*stockMempool) Follow(types.QueryValidatorStatusResponse) {}
+func (*stockMempool) HandOn()                                   {}

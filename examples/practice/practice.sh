@@ -27,8 +27,8 @@ address() {
 		if [ "${machines[i]}" = "$1" ]; then echo "$net.$((i + 1))"; fi
 	done
 }
-# A new validator's node of the hub has an address of its own.
-hub_address() { echo "$net.10${1#new}"; }
+# A new validator's node of the provider has an address of its own.
+provider_address() { echo "$net.10${1#new}"; }
 
 # on MACHINE COMMAND...
 on() (
@@ -46,16 +46,16 @@ spawn() (
 )
 
 make_machine() {
-	local name=$1 ip hub=new1
+	local name=$1 ip provider=new1
 	ip=$(address "$name")
-	if [[ $name == new* ]]; then hub=$name; fi
+	if [[ $name == new* ]]; then provider=$name; fi
 	mkdir "$dir/$name"
 	cat >"$dir/$name/env" <<-END
 		export HOME="$dir/$name" PATH="$dir/bin:\$PATH" PS1='$name\$ '
 		cd "\$HOME"
 		# What the guides call for.
 		export NAME=$name MY_RPC=http://$ip:26657 CHAIN_RPC=http://$(address rpc):26657
-		export HUB_RPC=http://$(hub_address $hub):26657 LINK_RPC=http://$(address link):26657
+		export PROVIDER_RPC=http://$(provider_address $provider):26657 LINK_RPC=http://$(address link):26657
 		# What client.toml would say.
 		export LARKSPURD_CHAIN_ID=larkspur-1 LARKSPURD_NODE=tcp://$(address rpc):26657 LARKSPURD_KEYRING_BACKEND=test
 		# What a machine of its own would not need.
@@ -65,9 +65,9 @@ make_machine() {
 		export LARKSPURD_CONSENSUS_TIMEOUT_COMMIT=400ms
 	END
 	if [[ $name == new* || $name == team ]]; then
-		on "$name" hubd config set client chain-id meridian-1
-		on "$name" hubd config set client keyring-backend test
-		on "$name" hubd config set client node "tcp://$(hub_address $hub):26657"
+		on "$name" providerd config set client chain-id meridian-1
+		on "$name" providerd config set client keyring-backend test
+		on "$name" providerd config set client node "tcp://$(provider_address $provider):26657"
 	fi
 }
 
@@ -116,12 +116,12 @@ start_stock() {
 		--rpc.pprof_laddr "" --p2p.persistent_peers "$5" --minimum-gas-prices 0stake
 }
 
-start_hub() {
+start_provider() {
 	local name peers=()
-	found hubd .interchain-security-p meridian-1 umer '.app_state.provider.params.blocks_per_epoch = "5"' "$1" "${news[@]}"
-	for name in "${news[@]}"; do peers+=("$(on "$name" hubd comet show-node-id)@$(hub_address "$name"):26656"); done
+	found providerd .interchain-security-p meridian-1 umer '.app_state.provider.params.blocks_per_epoch = "5"' "$1" "${news[@]}"
+	for name in "${news[@]}"; do peers+=("$(on "$name" providerd comet show-node-id)@$(provider_address "$name"):26656"); done
 	for name in "${news[@]}"; do
-		start_stock "$name" hubd .interchain-security-p "$(hub_address "$name")" "$(IFS=, && echo "${peers[*]}")"
+		start_stock "$name" providerd .interchain-security-p "$(provider_address "$name")" "$(IFS=, && echo "${peers[*]}")"
 	done
 }
 
@@ -200,7 +200,7 @@ up() {
 	! curl -s "http://$(address rpc):26657" >/dev/null || fail "a network is up at $net.x: take it down, or set PRACTICE_NET=127.0.78"
 	mkdir -p "$dir/bin"
 	ln -s "$root"/bin/{changeover,larkspurd,linkd} "$root/.tools/hermes" "$dir/bin/"
-	ln -s "$root/bin/interchain-security-pd" "$dir/bin/hubd"
+	ln -s "$root/bin/interchain-security-pd" "$dir/bin/providerd"
 
 	echo "Starting three chains and linking them, which takes about a minute."
 	exec 3>&1 >"$dir/up.log" 2>&1
@@ -211,11 +211,11 @@ up() {
 	jq -r .mnemonic "$dir/courier/courier.json" >"$dir/courier/courier.key"
 	together <<-'END'
 		start_chain "$holders $(new_key team larkspurd proposer)"
-		start_hub "$holders $(new_key team hubd owner)"
+		start_provider "$holders $(new_key team providerd owner)"
 		start_link "$holders"
 	END
 	together <<-'END'
-		start_relayer relayer1 meridian-1 "$(hub_address new1)" umer
+		start_relayer relayer1 meridian-1 "$(provider_address new1)" umer
 		start_relayer relayer2 sorrel-1 "$(address link)" usor
 	END
 	trap - EXIT

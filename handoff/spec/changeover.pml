@@ -1,5 +1,5 @@
 /*
- * One changeover, from the plan to a few blocks past the handoff: the chain, the hub, nodes that
+ * One changeover, from the plan to a few blocks past the handoff: the chain, the provider, nodes that
  * join and leave, and one light client. Any step may be delayed for any time, which stands for
  * crashes, partitions and slow relayers. README.md says what is left out.
  *
@@ -16,7 +16,7 @@
 #define READY_IS_FULL   8 /* being ready includes holding the archive */
 #define STAY_UNTIL_L1   9 /* old validators leave only once L+1 is committed */
 #define COURIER        10 /* someone lands headers other than the newest */
-#define IN_SEQUENCE    11 /* the hub's updates are received in order, once each */
+#define IN_SEQUENCE    11 /* the provider's updates are received in order, once each */
 #define FOLD           12 /* each update is folded into those before it, seated or not */
 #define PROVEN_CHANNEL 13 /* updates count only on the channel that is proven to be this chain's */
 
@@ -48,7 +48,7 @@ hidden byte sizeOf[2048];               /* a table, filled in at the start */
 #define LAST 9                          /* the model's last height */
 #define KEEP 2                          /* blocks that a node does not prune */
 
-mtype = { Planned, Linked, Armed, Committed, Switched, Cancelled };
+mtype = { Planned, AwaitingReadiness, Armed, Committed, Switched, Cancelled };
 
 byte  tip = 1;
 short signs[LAST + 3] = OLD;            /* CometBFT's set for each height */
@@ -114,10 +114,10 @@ inline seat(set) {
 inline endBlock() {
 	signs[tip + 2] = signs[tip + 1];
 	if
-	:: phase == Planned && channelProven          -> phase = Linked
-	:: phase == Linked && GateMayOpen             -> phase = Armed
+	:: phase == Planned && channelProven          -> phase = AwaitingReadiness
+	:: phase == AwaitingReadiness && GateMayOpen             -> phase = Armed
 	:: phase == Armed && GateMayOpen              -> phase = Committed; L = tip + RULE(HANDOFF_AT_H1); seat(offered)
-	:: phase == Armed                             -> phase = Linked
+	:: phase == Armed                             -> phase = AwaitingReadiness
 	:: phase == Committed && tip > L              -> phase = Switched
 	:: phase == Switched                          -> seat(offered)
 	:: phase != Armed && (phase != Committed || tip <= L)
@@ -140,11 +140,11 @@ inline makeBlock() {
 	votesA = 0; votesB = 0
 }
 
-/* ---- The hub. A relayer may offer any of its updates, at any time and any number of times. ---- */
+/* ---- The provider. A relayer may offer any of its updates, at any time and any number of times. ---- */
 
 #define Due(sequence) (!RULE(IN_SEQUENCE) || received == sequence - 1)
 
-/* An update is a difference between two of the hub's sets. */
+/* An update is a difference between two of the provider's sets. */
 inline receive(sequence, from, to) {
 	offered = ((RULE(FOLD) || !Swapped -> offered : seated) & ~(from & ~to)) | (to & ~from);
 	received = sequence
@@ -201,12 +201,12 @@ active proctype world() {
 
 #define one_block_per_height (!forked)
 #define no_old_authority     (L == 0 || tip <= L || (authority & OLD) == 0)
-#define hub_order_is_kept    (!disordered)
+#define provider_order_is_kept    (!disordered)
 /* Every run comes to rest, and the client may have slept through any part of it. */
 #define clients_can_cross    (!atRest || trusted == tip)
 
 #ifndef PROPERTY
-#define PROPERTY (one_block_per_height && no_old_authority && clients_can_cross && hub_order_is_kept)
+#define PROPERTY (one_block_per_height && no_old_authority && clients_can_cross && provider_order_is_kept)
 #endif
 
 never { do :: assert(PROPERTY) od }

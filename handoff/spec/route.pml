@@ -9,8 +9,8 @@
 #define EVERY_HANDOFF    3 /* each handoff header is kept and landed, and not only the last */
 #define INCUMBENT_ONLY   4 /* only the source in power changes the set */
 #define JUDGE_BY_HEIGHT  5 /* an offence goes to the source that was in power at its height */
-#define CLOSE_AFTER_L    6 /* a hub's channel is closed only once its validators have signed their last */
-#define NEW_CONSUMER     7 /* going back to a hub takes a new channel */
+#define CLOSE_AFTER_L    6 /* a provider's channel is closed only once its validators have signed their last */
+#define NEW_CONSUMER     7 /* going back to a provider takes a new channel */
 
 #ifndef WITHOUT
 #define WITHOUT 0
@@ -20,15 +20,15 @@
 /* ---- Sources. A set is a mask of four keys with equal power. ---- */
 
 #define STAKING 0
-#define HUB     1
+#define PROVIDER     1
 #define LIST    2
 
 #define OWN    15                       /* keys 0 1 2 3 */
 #define HUB0   120                      /* keys 3 4 5 6: one is shared */
-#define HUB1   240                      /* keys 4 5 6 7, after the hub's update */
+#define HUB1   240                      /* keys 4 5 6 7, after the provider's update */
 #define LISTED 3840                     /* keys 8 9 10 11 */
-#define Offer(s)     ((s) == STAKING -> OWN : ((s) == LIST -> LISTED : hubSet))
-#define IsOf(set, s) ((s) == HUB -> (set) == HUB0 || (set) == HUB1 : (set) == Offer(s))
+#define Offer(s)     ((s) == STAKING -> OWN : ((s) == LIST -> LISTED : providerSet))
+#define IsOf(set, s) ((s) == PROVIDER -> (set) == HUB0 || (set) == HUB1 : (set) == Offer(s))
 
 hidden byte sizeOf[4096];               /* a table, filled in at the start */
 
@@ -37,7 +37,7 @@ hidden byte sizeOf[4096];               /* a table, filled in at the start */
 #define LAST  13                        /* the model's last height */
 #define PLANS 3
 
-mtype = { Idle, Linked, Committed, Switched, Cancelled };
+mtype = { Idle, AwaitingReadiness, Committed, Switched, Cancelled };
 
 byte  tip = 1;
 short signs[LAST + 3] = OWN;            /* CometBFT's set for each height */
@@ -47,7 +47,7 @@ byte  plans, planned;                   /* how many there have been, and the lat
 byte  handoffs, L[PLANS], to[PLANS];    /* the history */
 byte  beating;                          /* a bit for each source whose nodes have sent heartbeats */
 
-short hubSet = HUB0;
+short providerSet = HUB0;
 bool  channelOpen, serving;
 
 byte  running = 1 << STAKING;           /* a bit for each source whose nodes are at the tip */
@@ -66,10 +66,10 @@ bool  blind, misjudged, atRest;
 #define Incumbent    InPowerAt(tip + 2)
 #define LastL        (handoffs -> L[handoffs - 1] : 0)
 
-/* hub.Keeper.EndBlock */
-inline tendHub() {
+/* provider.Keeper.EndBlock */
+inline tendProvider() {
 	if
-	:: InPowerAt(RULE(CLOSE_AFTER_L) -> tip : tip + 2) == HUB -> serving = true
+	:: InPowerAt(RULE(CLOSE_AFTER_L) -> tip : tip + 2) == PROVIDER -> serving = true
 	:: else -> channelOpen = channelOpen && !serving; serving = false
 	fi
 }
@@ -78,31 +78,31 @@ inline endBlock() {
 	signs[tip + 2] = signs[tip + 1];
 	owner[tip + 2] = owner[tip + 1];
 	if
-	:: phase == Linked && Has(beating, planned) ->
+	:: phase == AwaitingReadiness && Has(beating, planned) ->
 		phase = Committed; L[handoffs] = tip + 1; to[handoffs] = planned; handoffs++;
 		signs[tip + 2] = Offer(planned); owner[tip + 2] = planned;
 		blind = blind || !Has(running, planned)
 	:: phase == Committed && tip > LastL -> phase = Switched
-	:: phase != Committed && tip > LastL + 1 -> signs[tip + 2] = (RULE(INCUMBENT_ONLY) || !channelOpen -> Offer(Incumbent) : hubSet)
+	:: phase != Committed && tip > LastL + 1 -> signs[tip + 2] = (RULE(INCUMBENT_ONLY) || !channelOpen -> Offer(Incumbent) : providerSet)
 	:: phase != Committed || tip <= LastL   /* the gate stays closed, or an update is held */
 	fi;
-	tendHub()
+	tendProvider()
 }
 
-/* Keeper.Plan, and the hub's Prepare. A link that has been left is never taken up again. */
+/* Keeper.Plan, and the provider's Prepare. A link that has been left is never taken up again. */
 #define Plan(s) \
-	:: atomic { plans < PLANS && phase != Linked && phase != Committed -> \
-		channelOpen = channelOpen || (s) == HUB && (RULE(NEW_CONSUMER) || handoffs == 0); \
-		beating = (RULE(FRESH_HEARTBEATS) -> 0 : beating); phase = Linked; planned = s; plans++ }
+	:: atomic { plans < PLANS && phase != AwaitingReadiness && phase != Committed -> \
+		channelOpen = channelOpen || (s) == PROVIDER && (RULE(NEW_CONSUMER) || handoffs == 0); \
+		beating = (RULE(FRESH_HEARTBEATS) -> 0 : beating); phase = AwaitingReadiness; planned = s; plans++ }
 
 /* ---- Nodes: situation.mayLeave ---- */
 
 #define Needed(s) (InPowerAt(tip) == (s) || InPowerAt(tip + 1) == (s) || Incumbent == (s) || \
-	RULE(STAY_IF_PLANNED) && phase == Linked && planned == (s))
+	RULE(STAY_IF_PLANNED) && phase == AwaitingReadiness && planned == (s))
 #define Nodes(s) \
-	:: atomic { !Has(running, s) && phase == Linked && planned == (s) && !Has(beating, s) -> running = running | 1 << (s) } \
-	:: atomic { Has(running & ~beating, s) && phase == Linked && planned == (s) -> beating = beating | 1 << (s) } \
-	:: atomic { Has(running, s) && !Needed(s) && (phase != Linked || planned != (s) || Has(beating, s)) -> running = running & ~(1 << (s)) }
+	:: atomic { !Has(running, s) && phase == AwaitingReadiness && planned == (s) && !Has(beating, s) -> running = running | 1 << (s) } \
+	:: atomic { Has(running & ~beating, s) && phase == AwaitingReadiness && planned == (s) -> beating = beating | 1 << (s) } \
+	:: atomic { Has(running, s) && !Needed(s) && (phase != AwaitingReadiness || planned != (s) || Has(beating, s)) -> running = running & ~(1 << (s)) }
 
 /* ---- The light client, with the commit that is of least use to it. Only the tip and handoff headers are at hand. ---- */
 
@@ -120,10 +120,10 @@ active proctype world() {
 		i = 0
 	}
 	do
-	Plan(STAKING) Plan(HUB) Plan(LIST)
-	:: atomic { phase == Linked -> phase = Cancelled }
-	:: atomic { hubSet == HUB0 && channelOpen -> hubSet = HUB1 }
-	Nodes(STAKING) Nodes(HUB) Nodes(LIST)
+	Plan(STAKING) Plan(PROVIDER) Plan(LIST)
+	:: atomic { phase == AwaitingReadiness -> phase = Cancelled }
+	:: atomic { providerSet == HUB0 && channelOpen -> providerSet = HUB1 }
+	Nodes(STAKING) Nodes(PROVIDER) Nodes(LIST)
 
 	:: atomic { CanLand(tip) -> trusted = tip } /* a relayer that offers only the newest header */
 	Courier(0) Courier(1) Courier(2)
@@ -144,10 +144,10 @@ active proctype world() {
 #define never_hands_to_absent (!blind && (!atRest || tip == LAST))
 #define clients_cross_all     (!atRest || trusted == tip)
 #define sets_are_the_sources  (IsOf(signs[tip], owner[tip]) && !misjudged)
-#define hub_left_in_order     ((owner[tip] != HUB || channelOpen) && (owner[tip] == HUB || !serving))
+#define provider_left_in_order     ((owner[tip] != PROVIDER || channelOpen) && (owner[tip] == PROVIDER || !serving))
 
 #ifndef PROPERTY
-#define PROPERTY (never_hands_to_absent && clients_cross_all && sets_are_the_sources && hub_left_in_order)
+#define PROPERTY (never_hands_to_absent && clients_cross_all && sets_are_the_sources && provider_left_in_order)
 #endif
 
 never { do :: assert(PROPERTY) od }

@@ -1,12 +1,12 @@
 /*
- * Who is seated: a hub that queues its updates until an epoch, a plan that is cancelled and approved
+ * Who is seated: a provider that queues its updates until an epoch, a plan that is cancelled and approved
  * again, and validators that are shed. It leaves out heights and votes, which changeover.pml has.
  * Rules are removed as there, with -DWITHOUT=NAME.
  */
 
-#define PROVE_NEWEST    1 /* no set is offered until it is proven to be the hub's newest */
+#define PROVE_NEWEST    1 /* no set is offered until it is proven to be the provider's newest */
 #define PROOF_PER_PLAN  2 /* the proof is of a header after the plan's last approval */
-#define ALL_RECEIVED    3 /* every packet that the hub had sent by then has been received */
+#define ALL_RECEIVED    3 /* every packet that the provider had sent by then has been received */
 #define WHOLE_QUEUE     4 /* and every update that it had queued is folded in */
 #define FOLD_ONCE       5 /* such an update changes nothing when it comes again as a packet */
 #define PROVE_SILENCE   6 /* that there has been no update can be proven too */
@@ -26,7 +26,7 @@ mtype = { Idle, Pending, Cancelled, Swapped };
 mtype phase = Idle;
 byte  plans;
 
-/* ---- The hub. Its sets are numbered from 0, the launch set, and update n leads to set n. ---- */
+/* ---- The provider. Its sets are numbered from 0, the launch set, and update n leads to set n. ---- */
 
 byte  epochs, decided, sent;            /* updates above sent, up to decided, are in its queue */
 bool  channelOpen;
@@ -37,7 +37,7 @@ byte  carriedDecided, carriedSent, carriedPlan;
 byte  received, version;                /* on the chain: packets, and the set that it has */
 bool  proven;
 
-/* ---- Three validators, whom the hub's sets have too. The others never miss a block, and have 4 between them. ---- */
+/* ---- Three validators, whom the provider's sets have too. The others never miss a block, and have 4 between them. ---- */
 
 #define ALL 7
 #define Power(set) (((set) & 1) * stake + (((set) >> 1) & 1) + (((set) >> 2) & 1))
@@ -46,7 +46,7 @@ byte  stake = 1;                        /* the first one's power, which a delega
 byte  offered = ALL, seated = ALL, shed, allowance;
 
 /* What the properties watch. */
-byte  atApproval, atSwap;               /* the hub's set at the last approval, and the set swapped in */
+byte  atApproval, atSwap;               /* the provider's set at the last approval, and the set swapped in */
 byte  unheard;                          /* shed, and with no heartbeat since */
 bool  atRest;
 
@@ -81,7 +81,7 @@ active proctype world() {
 	:: atomic { phase == Pending && plans < PLANS -> phase = Cancelled }
 	:: atomic { phase == Pending && !channelOpen -> channelOpen = true }
 
-	/* An epoch may change the set or not. The hub sends its queue only then, and only on an open channel. */
+	/* An epoch may change the set or not. The provider sends its queue only then, and only on an open channel. */
 	:: atomic { epochs < EPOCHS ->
 		if
 		:: decided++
@@ -92,7 +92,7 @@ active proctype world() {
 		received++;
 		version = (RULE(FOLD_ONCE) && received < version -> version : received) }
 
-	/* hub.Keeper.ProveNewest. A courier may keep a proof for any time before it shows it. */
+	/* provider.Keeper.ProveNewest. A courier may keep a proof for any time before it shows it. */
 	:: atomic { channelOpen && !proven && (!carried || carriedPlan != plans) ->
 		carried = true; carriedDecided = decided; carriedSent = sent; carriedPlan = plans }
 	:: atomic { !proven && MayProve ->

@@ -11,7 +11,7 @@ import (
 )
 
 // Verify hashes the values of the key's neighbours itself, since ICS-23 refuses an empty one.
-// IBC's store has none where it matters, but a hub's opt-ins and reward denominations are empty.
+// IBC's store has none where it matters, but a provider's opt-ins and reward denominations are empty.
 func Verify(proof commitmenttypes.MerkleProof, root commitmenttypes.MerkleRoot, path pathtypes.MerklePath) error {
 	if len(proof.Proofs) != 2 || proof.Proofs[0].GetNonexist() == nil {
 		return errors.New("not a proof of absence from a store")

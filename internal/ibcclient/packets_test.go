@@ -53,7 +53,7 @@ func TestALateRelayerSettlesEverythingItMissed(t *testing.T) {
 	send(t, alice, channel.A, bob.Address(), 4, time.Millisecond) // expire
 	send(t, alice, channel.A, "nobody", 2, never)                 // earn an error acknowledgement
 	send(t, bob, channel.B, alice.Address(), 7, never)
-	p.A.AtEndBlock(func(ctx sdk.Context) { // as the hub's updates are sent
+	p.A.AtEndBlock(func(ctx sdk.Context) { // as the provider's updates are sent
 		_, err := p.A.App.TransferKeeper.Transfer(ctx, ibcclienttest.Transfer(channel.A, alice.Address(), bob.Address(), never))
 		assert.NoError(t, err)
 	})

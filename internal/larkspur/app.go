@@ -22,7 +22,7 @@ import (
 
 	"example.org/changeover/store"
 	"example.org/changeover/x/changeover/wiring"
-	"example.org/changeover/x/changeover/wiring/withhub"
+	"example.org/changeover/x/changeover/wiring/withprovider"
 )
 
 const (
@@ -44,7 +44,7 @@ type App struct {
 	Basics  module.BasicManager
 
 	Changeover *wiring.Changeover
-	Hub        *withhub.Hub
+	Provider   *withprovider.Provider
 
 	keys map[string]*storetypes.KVStoreKey
 }

@@ -45,7 +45,7 @@ import (
 	"example.org/changeover/internal/larkspur/x/records"
 	recordstypes "example.org/changeover/internal/larkspur/x/records/types"
 	"example.org/changeover/node/fast/fastexec"
-	"example.org/changeover/x/changeover/wiring/withhub"
+	"example.org/changeover/x/changeover/wiring/withprovider"
 )
 
 var storeNames = []string{
@@ -103,7 +103,7 @@ func (app *App) wireKeepers(options servertypes.AppOptions) {
 		accountCodec = fastexec.AccountCodec(app.Codec)
 	}
 	app.AccountKeeper = authkeeper.NewAccountKeeper(accountCodec, app.Store(authtypes.StoreKey),
-		authtypes.ProtoBaseAccount, withhub.Accounts(moduleAccounts), accountAddresses, sdk.Bech32PrefixAccAddr, authority)
+		authtypes.ProtoBaseAccount, withprovider.Accounts(moduleAccounts), accountAddresses, sdk.Bech32PrefixAccAddr, authority)
 	app.BankKeeper = bankkeeper.NewBaseKeeper(app.Codec, app.Store(banktypes.StoreKey),
 		app.AccountKeeper, blockedAddresses(), authority, app.Logger())
 	app.RecordsKeeper = records.NewKeeper(app.Codec, app.Store(recordstypes.ModuleName), app.BankKeeper)

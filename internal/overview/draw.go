@@ -30,7 +30,7 @@ func Draw(status *types.QueryStatusResponse, retired []types.Member, names Names
 		p.Plan.Handoff, p.Plan.Switched = latest.HandoffHeight, latest.SwitchTime
 	}
 
-	seated := names.describe(status.Seated, func(m types.Member) Standing {
+	seated := names.describe(status.Active, func(m types.Member) Standing {
 		if m.SilentSince > 0 && status.Height-m.SilentSince >= silentAfter {
 			return Silent
 		}
@@ -43,10 +43,10 @@ func Draw(status *types.QueryStatusResponse, retired []types.Member, names Names
 
 	switch p.Phase {
 	case Committed: // the old set still has L to sign, and the new one has signed nothing
-		p.Old, p.New = NewSet(names.describe(retired, always(Signing))), NewSet(names.describe(status.Seated, waiting))
+		p.Old, p.New = NewSet(names.describe(retired, always(Signing))), NewSet(names.describe(status.Active, waiting))
 	case Switched, Settled:
 		p.Old, p.New = NewSet(names.describe(retired, always(Retired))), NewSet(seated)
-	case Planned, Linked, Armed:
+	case Planned, AwaitingReadiness, Armed:
 		p.Old, p.New, p.Gate = NewSet(seated), next, gateOf(status)
 	default:
 		p.Old, p.New = NewSet(seated), NewSet(nil)

@@ -47,18 +47,18 @@ type Phase string
 
 // The phases.
 const (
-	Idle      Phase = "idle"
-	Planned   Phase = "planned"
-	Linked    Phase = "linked"
-	Armed     Phase = "armed"
-	Committed Phase = "committed"
-	Switched  Phase = "switched"
-	Settled   Phase = "settled"
-	Cancelled Phase = "cancelled"
+	Idle              Phase = "idle"
+	Planned           Phase = "planned"
+	AwaitingReadiness Phase = "awaiting_readiness"
+	Armed             Phase = "armed"
+	Committed         Phase = "committed"
+	Switched          Phase = "switched"
+	Settled           Phase = "settled"
+	Cancelled         Phase = "cancelled"
 )
 
 // Phases lists them all.
-var Phases = []Phase{Idle, Planned, Linked, Armed, Committed, Switched, Settled, Cancelled}
+var Phases = []Phase{Idle, Planned, AwaitingReadiness, Armed, Committed, Switched, Settled, Cancelled}
 
 // PhaseOf names one of the module's phases.
 func PhaseOf(phase types.Phase) Phase {
@@ -66,36 +66,36 @@ func PhaseOf(phase types.Phase) Phase {
 }
 
 // Pending reports whether a plan has been approved, and can still be cancelled.
-func (p Phase) Pending() bool { return p == Planned || p == Linked || p == Armed }
+func (p Phase) Pending() bool { return p == Planned || p == AwaitingReadiness || p == Armed }
 
 // Swapped reports whether the latest plan is past the point of no return.
 func (p Phase) Swapped() bool { return p == Committed || p == Switched || p == Settled }
 
 // A Plan is what governance approved.
 type Plan struct {
-	ID       uint64    `json:"id"`
-	Source   string    `json:"source"` // of the new set, such as "hub"
-	Hub      *HubTerms `json:"hub,omitempty"`
-	Bonus    string    `json:"bonus"`
-	Approved time.Time `json:"approved"`
+	ID       uint64         `json:"id"`
+	Source   string         `json:"source"` // of the new set, such as "provider"
+	Provider *ProviderTerms `json:"provider,omitempty"`
+	Bonus    string         `json:"bonus"`
+	Approved time.Time      `json:"approved"`
 	// Handoff is L: expected while armed, and certain from then on.
 	Handoff  int64     `json:"handoff_height,omitempty"`
 	Switched time.Time `json:"switched,omitzero"`
 }
 
-// HubTerms say where on a hub the new set comes from. They are not the module's own type, so that
+// ProviderTerms say where on a provider the new set comes from. They are not the module's own type, so that
 // a node can draw its metrics without linking Interchain Security.
-type HubTerms struct {
+type ProviderTerms struct {
 	Consumer        string   `json:"consumer_id"`
 	Connection      string   `json:"connection_id"`
 	TransferChannel string   `json:"transfer_channel_id"`
 	RewardDenoms    []string `json:"reward_denoms"`
 }
 
-// sourceName finds the word in changeover.hub.v1.Terms, and in changeover.v1.StakingTerms.
+// sourceName finds the word in changeover.provider.v1.Terms, and in changeover.v1.StakingTerms.
 var sourceName = regexp.MustCompile(`(\w+)\.v\d+\.Terms$|(\w+)Terms$`)
 
-// PlanOf describes what every plan has. Package gather adds a hub's terms.
+// PlanOf describes what every plan has. Package gather adds a provider's terms.
 func PlanOf(plan types.Plan) *Plan {
 	described := &Plan{Bonus: plan.HandoffBonus.String()}
 	if name := sourceName.FindStringSubmatch(plan.Source.GetTypeUrl()); name != nil {

@@ -17,9 +17,9 @@ var now = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 func linked() *Picture {
 	p := Draw(&types.QueryStatusResponse{
 		Height:     100,
-		Changeover: types.Changeover{Id: 1, Phase: types.PhaseLinked, PeakTime: now.Add(-30 * time.Second), Planned: types.Moment{Time: now.Add(-time.Hour)}},
+		Changeover: types.Changeover{Id: 1, Phase: types.PhaseAwaitingReadiness, PeakTime: now.Add(-30 * time.Second), Planned: types.BlockInfo{Time: now.Add(-time.Hour)}},
 		Gate:       &types.Gate{Reason: string(handoff.StillArriving), TotalPower: 99},
-		Seated:     []types.Member{{Address: "a", Power: 70, SilentSince: 99}, {Address: "b", Power: 20, SilentSince: 97}},
+		Active:     []types.Member{{Address: "a", Power: 70, SilentSince: 99}, {Address: "b", Power: 20, SilentSince: 97}},
 		Next:       []types.Member{{Address: "c", Power: 19}, {Address: "d", Power: 80, Ready: true}},
 		Shed:       []string{"e"},
 	}, nil, Names{"b": "Birch", "c": "Cedar\x1b[2J"})
@@ -46,7 +46,7 @@ func TestAPictureSaysWhatHoldsTheGateAndWhoIsMissing(t *testing.T) {
 func TestAfterTheSwapTheSeatedSetIsTheNewOne(t *testing.T) {
 	p := Draw(&types.QueryStatusResponse{
 		Changeover: types.Changeover{Phase: types.PhaseSwitched},
-		Seated:     []types.Member{{Address: "new", Power: 5}},
+		Active:     []types.Member{{Address: "new", Power: 5}},
 		Next:       []types.Member{{Address: "newer", Power: 9}},
 		HeldUntil:  new(now.Add(time.Hour)),
 	}, []types.Member{{Address: "old", Power: 1}}, nil)
@@ -57,7 +57,7 @@ func TestAfterTheSwapTheSeatedSetIsTheNewOne(t *testing.T) {
 }
 
 func TestASourceIsNamedAfterItsTerms(t *testing.T) {
-	for url, name := range map[string]string{"/changeover.hub.v1.Terms": "hub", "/changeover.v1.StakingTerms": "staking", "/changeover.v1.ListTerms": "list"} {
+	for url, name := range map[string]string{"/changeover.provider.v1.Terms": "provider", "/changeover.v1.StakingTerms": "staking", "/changeover.v1.ListTerms": "list"} {
 		require.Equal(t, name, PlanOf(types.Plan{Source: &codectypes.Any{TypeUrl: url}}).Source)
 	}
 }

@@ -40,8 +40,8 @@ func (p *Picture) printSummary(w io.Writer) {
 	}
 	if plan := p.Plan; plan != nil {
 		source := plan.Source
-		if plan.Hub != nil {
-			source += ", as consumer " + plan.Hub.Consumer
+		if plan.Provider != nil {
+			source += ", as consumer " + plan.Provider.Consumer
 		}
 		line("Plan", "%d, approved %s ago; source: %s", plan.ID, Span(max(0, p.Taken.Sub(plan.Approved))), source)
 	}

@@ -20,7 +20,7 @@ func (p *Picture) Headline() string {
 	switch p.Phase {
 	case Planned:
 		return "The plan is approved, and waits for its new set."
-	case Linked:
+	case AwaitingReadiness:
 		return p.awaited()
 	case Armed:
 		return fmt.Sprintf("The gate is open. The handoff is expected at block %s.", Count(p.Plan.Handoff))

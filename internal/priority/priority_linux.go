@@ -5,7 +5,7 @@ import (
 	"syscall"
 )
 
-// Lower makes the calling goroutine give way to other programs on the machine, such as the hub's
+// Lower makes the calling goroutine give way to other programs on the machine, such as the provider's
 // validator. Only root could undo that, so the goroutine keeps its thread, and the two end together.
 func Lower() {
 	const nice = 10

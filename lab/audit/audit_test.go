@@ -91,7 +91,7 @@ func TestTheAuditSharesNoCodeWithWhatItChecks(t *testing.T) {
 		pkg, err := build.ImportDir(dir, 0)
 		require.NoError(t, err)
 		for _, path := range pkg.Imports {
-			require.False(t, strings.HasPrefix(path, "changeover/") && !strings.HasPrefix(path, "changeover/audit/"), "%s imports %s", dir, path)
+			require.False(t, strings.HasPrefix(path, "example.org/changeover/") && !strings.HasPrefix(path, "example.org/changeover/lab/audit/"), "%s imports %s", dir, path)
 		}
 	}
 }

@@ -132,7 +132,7 @@ func (s *specimen) nodesOf(set *verify.Set) (names []string) {
 
 func (s *specimen) vote(chain *history.Chain, member record.Validator, vote *cmttypes.Vote) *cmttypes.Vote {
 	address := verify.AddressOf(member.PubKey)
-	secret := sha256.Sum256(fmt.Appendf(nil, "changeover lab/rehearsal/%d/%s/consensus", s.manifest.Seed, chain.NodesOf(address)[0]))
+	secret := sha256.Sum256(fmt.Appendf(nil, "changeover rehearsal/%d/%s/consensus", s.manifest.Seed, chain.NodesOf(address)[0]))
 	vote.ValidatorAddress = address[:]
 	vote.Signature = must(ed25519.GenPrivKeyFromSecret(secret[:]).Sign(cmttypes.VoteSignBytes(chain.ID, vote.ToProto())))
 	return vote

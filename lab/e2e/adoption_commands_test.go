@@ -43,7 +43,7 @@ func (s *adoptionStory) proposal(verb string, args ...string) []string {
 
 func (s *adoptionStory) planFile(t *testing.T, connection, rules string) string {
 	path := filepath.Join(s.TempDir(), "plan.json")
-	require.NoError(t, os.WriteFile(path, fmt.Appendf(nil, `{"source": {"@type": "/changeover.hub.v1.Terms",
+	require.NoError(t, os.WriteFile(path, fmt.Appendf(nil, `{"source": {"@type": "/changeover.provider.v1.Terms",
 		"consumer_id": "0", "connection_id": %q, "transfer_channel_id": %q}, "rules": %s}`,
 		connection, s.HubLink.Transfer.A.ID, rules), 0o600))
 	return path
@@ -66,8 +66,8 @@ func (s *adoptionStory) wrongCommandsFail(t *testing.T) {
 		"key not found":             s.proposal("cancel", "--from", "nobody"),
 		"insufficient fee":          s.proposal("cancel", "--gas-prices", ""),
 		"deposit":                   s.proposal("cancel", "--deposit", "1"+layout.ChainDenom),
-		"not a consensus address":   s.query("changeover", "duty", "nobody"),
-		"accepts 1 arg":             s.query("changeover", "duty"),
+		"not a consensus address":   s.query("changeover", "validator-status", "nobody"),
+		"accepts 1 arg":             s.query("changeover", "validator-status"),
 		`unknown command "statues"`: {"query", "changeover", "statues"},
 		"connection refused":        {"query", "changeover", "status", "--node", "tcp://127.0.0.1:1"},
 	} {
@@ -122,8 +122,8 @@ func (s *adoptionStory) queriesAnswer(t *testing.T) {
 	}{
 		{[]string{"changeover", "status"}, "/changeover/v1/status", "PHASE_SWITCHED"},
 		{[]string{"changeover", "history"}, "/changeover/v1/history", "PHASE_CANCELLED"},
-		{[]string{"changeover", "duty", old}, "/changeover/v1/duty/" + old, `"may_leave": ?true`},
-		{[]string{"hubsource", "link"}, "/changeover/hub/v1/link", `"channel_proven": ?true`},
+		{[]string{"changeover", "validator-status", old}, "/changeover/v1/validator_status/" + old, `"may_leave": ?true`},
+		{[]string{"providersource", "consumer-record"}, "/changeover/provider/v1/consumer_record", `"channel_proven": ?true`},
 	} {
 		output, err := s.daemon(s.query(c.command...)...)
 		require.NoError(t, err, output)
@@ -132,7 +132,7 @@ func (s *adoptionStory) queriesAnswer(t *testing.T) {
 		require.Equal(t, http.StatusOK, code, body)
 		require.Regexp(t, c.shows, body)
 	}
-	code, body := get("/changeover/v1/duty/nobody")
+	code, body := get("/changeover/v1/validator_status/nobody")
 	require.Equal(t, http.StatusBadRequest, code, body)
 	require.Contains(t, body, "not a consensus address")
 }

@@ -17,7 +17,7 @@ import (
 	"github.com/cometbft/cometbft/privval"
 	cmttypes "github.com/cometbft/cometbft/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
-	provider "github.com/cosmos/interchain-security/v7/x/ccv/provider/types"
+	icsprovider "github.com/cosmos/interchain-security/v7/x/ccv/provider/types"
 	"github.com/pelletier/go-toml/v2"
 	"github.com/stretchr/testify/require"
 
@@ -57,7 +57,7 @@ func (s *adoptionStory) assignedKeyOpensTheGate(t *testing.T) {
 	offer := s.NewSet()[1]
 	operator, err := s.Account(s.Hub, offer.Validator.AccountKey())
 	require.NoError(t, err)
-	_, err = operator.Submit(s.ctx, &provider.MsgAssignConsumerKey{
+	_, err = operator.Submit(s.ctx, &icsprovider.MsgAssignConsumerKey{
 		ConsumerId: s.consumer, ProviderAddr: offer.Validator.Operator().String(), Signer: operator.Address(),
 		ConsumerKey: fmt.Sprintf(`{"@type":"/cosmos.crypto.ed25519.PubKey","key":%q}`, base64.StdEncoding.EncodeToString(offer.Key.Bytes())),
 	})

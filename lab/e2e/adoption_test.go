@@ -22,7 +22,7 @@ import (
 
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/lab/rehearsal/layout"
-	"example.org/changeover/x/changeover/hub"
+	providertypes "example.org/changeover/x/changeover/provider/types"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -126,7 +126,7 @@ func (s *adoptionStory) upgrade(t *testing.T) {
 	// This puts an ordinary account where the upgrade must make a module's.
 	squatter := s.HubLink.A.Sender
 	_, err := squatter.Submit(s.ctx, &banktypes.MsgSend{
-		FromAddress: squatter.Address(), ToAddress: authtypes.NewModuleAddress(hub.LocalRewardsAccount).String(),
+		FromAddress: squatter.Address(), ToAddress: authtypes.NewModuleAddress(providertypes.LocalRewardsAccount).String(),
 		Amount: sdk.NewCoins(sdk.NewInt64Coin(layout.ChainDenom, 1)),
 	})
 	require.NoError(t, err)
@@ -148,8 +148,8 @@ func (s *adoptionStory) upgrade(t *testing.T) {
 	require.Equal(t, before.ValidatorsHash, s.tip(t).NextValidatorsHash)
 	status := s.status(t)
 	require.Equal(t, types.PhaseIdle, status.Changeover.Phase)
-	require.Len(t, status.Seated, len(old))
-	for _, member := range status.Seated {
+	require.Len(t, status.Active, len(old))
+	for _, member := range status.Active {
 		require.True(t, slices.ContainsFunc(before.ValidatorSet.Validators, func(v *cmttypes.Validator) bool {
 			return sdk.ConsAddress(v.Address).String() == member.Address && v.VotingPower == member.Power
 		}))

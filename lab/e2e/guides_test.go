@@ -50,7 +50,7 @@ func TestTheGuidesLeadThroughAChangeover(t *testing.T) {
 	join := guides.take("new-validator.md", "2. Join")
 	p.leaveRunning(join, "new1", "new2")
 	p.await("two of three to be ready", func(s *overview.Picture) bool {
-		return s.Phase == overview.Linked && slices.Equal(names(s.New.Those(overview.Missing)), []string{"new3"})
+		return s.Phase == overview.AwaitingReadiness && slices.Equal(names(s.New.Those(overview.Missing)), []string{"new3"})
 	})
 	p.do(`grep -q MsgCreateValidator .larkspur/config/genesis.json`, "new1") // the chain's file, and not init's
 	p.do(guides.take("new-validator.md", "3. See that the chain hears from you"), "new1", "new2")
@@ -77,7 +77,7 @@ func TestTheGuidesLeadThroughAChangeover(t *testing.T) {
 func (p *practice) makeMistakes() {
 	const (
 		join    = `larkspurd join --home "$(mktemp -dp .)" --wait 1ms `
-		byHub   = ` --hub-rpc $HUB_RPC --hub-client 07-tendermint-0`
+		byHub   = ` --provider-rpc $PROVIDER_RPC --provider-client 07-tendermint-0`
 		byHash  = ` --trust-height 2 --trust-hash $(printf %064d 0)`
 		cancel  = `larkspurd tx changeover cancel --title t --summary s --yes `
 		nowhere = `http://127.0.0.1:1`
@@ -85,24 +85,24 @@ func (p *practice) makeMistakes() {
 	var group errgroup.Group
 	group.SetLimit(4)
 	for command, said := range map[string]string{
-		join + `--chain-rpc $CHAIN_RPC`:                   `name one thing to trust`,
-		join + `--nope`:                                   `unknown flag.*see .larkspurd join --help`,
-		join + byHub:                                      `name an RPC server of the chain with --chain-rpc`,
-		join + `--trust-height 2 --trust-hash zz`:         `64 hexadecimal digits`,
-		join + `--hub-rpc $HUB_RPC --hub-client 7`:        `an id such as 07-tendermint-7`,
-		join + `--peers x --chain-rpc $CHAIN_RPC` + byHub: `write each as id@host:port`,
-		join + `--chain-rpc ` + nowhere + byHub:           `refused.*see that --chain-rpc is`,
-		join + `--chain-rpc $LINK_RPC` + byHub:            `follows larkspur-1.*sorrel-1.*see that`,
-		join + `--chain-rpc $CHAIN_RPC` + byHash:          `block 2 has another hash: give --trust-height`,
-		join + `--chain-rpc $CHAIN_RPC --hub-rpc $HUB_RPC --hub-client 07-tendermint-9`:        `not found.*see that --hub-rpc is`,
-		join + `--chain-rpc $CHAIN_RPC --hub-rpc ` + nowhere + ` --hub-client 07-tendermint-0`: `refused.*see that --hub-rpc is`,
+		join + `--chain-rpc $CHAIN_RPC`:           `name one thing to trust`,
+		join + `--nope`:                           `unknown flag.*see .larkspurd join --help`,
+		join + byHub:                              `name an RPC server of the chain with --chain-rpc`,
+		join + `--trust-height 2 --trust-hash zz`: `64 hexadecimal digits`,
+		join + `--provider-rpc $PROVIDER_RPC --provider-client 7`:                                        `an id such as 07-tendermint-7`,
+		join + `--peers x --chain-rpc $CHAIN_RPC` + byHub:                                                `write each as id@host:port`,
+		join + `--chain-rpc ` + nowhere + byHub:                                                          `refused.*see that --chain-rpc is`,
+		join + `--chain-rpc $LINK_RPC` + byHub:                                                           `follows larkspur-1.*sorrel-1.*see that`,
+		join + `--chain-rpc $CHAIN_RPC` + byHash:                                                         `block 2 has another hash: give --trust-height`,
+		join + `--chain-rpc $CHAIN_RPC --provider-rpc $PROVIDER_RPC --provider-client 07-tendermint-9`:   `not found.*see that --provider-rpc is`,
+		join + `--chain-rpc $CHAIN_RPC --provider-rpc ` + nowhere + ` --provider-client 07-tendermint-0`: `refused.*see that --provider-rpc is`,
 
 		`larkspurd convert-store`: `no state in stock IAVL: name the --home`,
 
-		`larkspurd query changeover status --node ` + nowhere: `refused.*give --node the RPC address`,
-		`larkspurd query changeover status --node $HUB_RPC`:   `give --node a node of this chain`,
-		`larkspurd query changeover duty`:                     `see .larkspurd query changeover duty --help`,
-		`larkspurd query changeover duty me`:                  `comet show-address`,
+		`larkspurd query changeover status --node ` + nowhere:    `refused.*give --node the RPC address`,
+		`larkspurd query changeover status --node $PROVIDER_RPC`: `give --node a node of this chain`,
+		`larkspurd query changeover validator-status`:            `see .larkspurd query changeover validator-status --help`,
+		`larkspurd query changeover validator-status me`:         `comet show-address`,
 
 		`larkspurd tx changeover plan absent.json`:                            `no such file.*name a file such as`,
 		`larkspurd tx changeover plan plan.json`:                              `is not a plan.*tx gov submit-proposal`,
@@ -250,7 +250,7 @@ func (p *practice) await(what string, wanted func(*overview.Picture) bool) *over
 	p.t.Helper()
 	for {
 		var picture overview.Picture
-		text, err := p.shell("changeover status --json --node $CHAIN_RPC --hub $HUB_RPC --link $LINK_RPC", "team").Output()
+		text, err := p.shell("changeover status --json --node $CHAIN_RPC --provider $PROVIDER_RPC --link $LINK_RPC", "team").Output()
 		if err == nil && json.Unmarshal(text, &picture) == nil && wanted(&picture) {
 			return &picture
 		}

@@ -17,7 +17,7 @@ import (
 	"example.org/changeover/lab/rehearsal"
 	"example.org/changeover/lab/rehearsal/layout"
 	"example.org/changeover/operator/courier"
-	hubtypes "example.org/changeover/x/changeover/hub/types"
+	providertypes "example.org/changeover/x/changeover/provider/types"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -59,8 +59,8 @@ func (s *hubStory) hijackBetweenAckAndConfirm(t *testing.T) {
 	s.stirHub(t)
 
 	// The attacker's update arrives before the chain knows whose channel this is.
-	s.withhold(&hubtypes.MsgReportHijack{})
-	link := s.awaitLink(t, "the attacker's update has arrived", func(l hubtypes.Link) bool { return l.UpdateId > 0 }).Link
+	s.withhold(&providertypes.MsgReportHijack{})
+	link := s.awaitRecord(t, "the attacker's update has arrived", func(l providertypes.ConsumerRecord) bool { return l.ValsetUpdateId > 0 }).Record
 	require.True(t, slices.ContainsFunc(link.Validators, func(v types.Validator) bool {
 		return bytes.Equal(v.PubKey.GetEd25519(), attackersKey.Bytes())
 	}), "the attack should get this far")
@@ -69,11 +69,11 @@ func (s *hubStory) hijackBetweenAckAndConfirm(t *testing.T) {
 	require.Empty(t, s.status(t).Next)
 
 	s.withheld.Store(nil)
-	state := s.awaitLink(t, "the hijack is reported", func(l hubtypes.Link) bool { return l.HijackedBy != "" })
-	require.Equal(t, attacker, state.Link.HijackedBy)
-	require.Empty(t, state.Link.Validators)
+	state := s.awaitRecord(t, "the hijack is reported", func(l providertypes.ConsumerRecord) bool { return l.HijackedBy != "" })
+	require.Equal(t, attacker, state.Record.HijackedBy)
+	require.Empty(t, state.Record.Validators)
 	require.Len(t, state.Hijacks, 1)
-	require.Equal(t, hubtypes.Hijack{
+	require.Equal(t, providertypes.Hijack{
 		ChannelId: link.ChannelId, PlannedConsumerId: s.consumer, ActualConsumerId: attacker, Height: state.Hijacks[0].Height,
 	}, state.Hijacks[0])
 	require.Contains(t, s.status(t).Gate.GetReason(), "to consumer "+attacker)
@@ -82,7 +82,7 @@ func (s *hubStory) hijackBetweenAckAndConfirm(t *testing.T) {
 }
 
 func (s *hubStory) hijackBySecondChannel(t *testing.T) {
-	proof := s.withhold(&hubtypes.MsgProveChannel{})
+	proof := s.withhold(&providertypes.MsgProveChannel{})
 	s.plan(t, "2")
 	s.await(t, "the honest handshake is over", func() (bool, error) { return proof.due.Load(), nil })
 	s.launchAttacker(t)
@@ -90,13 +90,13 @@ func (s *hubStory) hijackBySecondChannel(t *testing.T) {
 	here, there := s.HubLink.A, s.HubLink.B
 	_, err := s.HubLink.OpenChannel(s.ctx, here.Sender, channeltypes.NewMsgChannelOpenInit(ccv.ConsumerPortID, ccv.Version,
 		channeltypes.ORDERED, []string{here.ConnectionID}, ccv.ProviderPortID, here.Sender.Address()))
-	require.ErrorContains(t, err, hubtypes.ErrNotOurChannel.Error())
+	require.ErrorContains(t, err, providertypes.ErrNotOurChannel.Error())
 	_, err = there.Sender.Submit(s.ctx, channeltypes.NewMsgChannelOpenInit(ccv.ProviderPortID, ccv.Version,
 		channeltypes.ORDERED, []string{there.ConnectionID}, ccv.ConsumerPortID, there.Sender.Address()))
 	require.ErrorContains(t, err, "must be initiated by consumer chain")
 
 	// The channel that the attacker did win is still open, and delivers first if it can.
-	stolen := s.awaitLink(t, "the link can be read", func(hubtypes.Link) bool { return true }).Hijacks[0].ChannelId
+	stolen := s.awaitRecord(t, "the link can be read", func(providertypes.ConsumerRecord) bool { return true }).Hijacks[0].ChannelId
 	before := s.nextReceive(t, stolen)
 	s.stirHub(t)
 	s.await(t, "the stolen channel has delivered", func() (bool, error) { return s.nextReceive(t, stolen) > before, nil })

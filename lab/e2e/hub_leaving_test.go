@@ -14,15 +14,14 @@ import (
 	distribution "github.com/cosmos/cosmos-sdk/x/distribution/types"
 	transfertypes "github.com/cosmos/ibc-go/v10/modules/apps/transfer/types"
 	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
-	provider "github.com/cosmos/interchain-security/v7/x/ccv/provider/types"
+	icsprovider "github.com/cosmos/interchain-security/v7/x/ccv/provider/types"
 	ccv "github.com/cosmos/interchain-security/v7/x/ccv/types"
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/lab/rehearsal/layout"
 	"example.org/changeover/operator/courier"
-	"example.org/changeover/x/changeover/hub"
-	hubtypes "example.org/changeover/x/changeover/hub/types"
+	providertypes "example.org/changeover/x/changeover/provider/types"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -41,7 +40,7 @@ func TestLeavingTheRealHub(t *testing.T) {
 	t.Parallel()
 	ctx, n := startNetwork(t, leavingScenario)
 	s := &hubStory{Network: n, ctx: ctx}
-	s.courier = s.startCourier(t, n.Layout.Process("courier0"), courier.Config{Chain: s.reach(n.Layout.Chain), Hub: s.reach(n.Layout.Hub)})
+	s.courier = s.startCourier(t, n.Layout.Process("courier0"), courier.Config{Chain: s.reach(n.Layout.Chain), Provider: s.reach(n.Layout.Hub)})
 	founders := s.tip(t).ValidatorsHash
 	s.launch(t)
 	require.NoError(t, s.ApprovePlan(ctx, 0, s.consumer))
@@ -111,7 +110,7 @@ func (s *hubStory) balance(t *testing.T, address string) math.Int {
 
 func (s *hubStory) leaveCleanly(t *testing.T) {
 	s.approve(t, &types.StakingTerms{}) // the hub is owed a share of this proposal's fee, at the least
-	link := s.awaitLink(t, "the chain has left", func(l hubtypes.Link) bool { return l.Stage == hubtypes.StageLeft }).Link
+	link := s.awaitRecord(t, "the chain has left", func(l providertypes.ConsumerRecord) bool { return l.Stage == providertypes.StageLeft }).Record
 	own, err := s.Chain.Channel(s.ctx, ibcclient.ChannelEnd{Port: ccv.ConsumerPortID, ID: link.ChannelId})
 	require.NoError(t, err)
 	require.Equal(t, channeltypes.CLOSED, own.State)
@@ -120,8 +119,8 @@ func (s *hubStory) leaveCleanly(t *testing.T) {
 		return err == nil && end.State == channeltypes.CLOSED, err
 	})
 
-	require.True(t, s.balance(t, authtypes.NewModuleAddress(hub.HubRewardsAccount).String()).IsZero())
-	require.True(t, s.balance(t, link.Farewell.Purse).IsZero())
+	require.True(t, s.balance(t, authtypes.NewModuleAddress(providertypes.ProviderRewardsAccount).String()).IsZero())
+	require.True(t, s.balance(t, link.Offboarding.PayoutAccount).IsZero())
 	sent := s.balance(t, transfertypes.GetEscrowAddress(s.HubLink.Transfer.A.Port, s.HubLink.Transfer.A.ID).String())
 	require.True(t, sent.IsPositive())
 	voucher := voucherOf(layout.ChainDenom, s.HubLink.Transfer.B)
@@ -135,8 +134,8 @@ func (s *hubStory) leaveCleanly(t *testing.T) {
 func (s *hubStory) punishAfterLeaving(t *testing.T, underTheHub *cmttypes.LightBlock) {
 	s.stirHub(t) // the hub finds the channel closed when it next has an update to send
 	s.await(t, "the hub has stopped the consumer", func() (bool, error) {
-		consumer, err := provider.NewQueryClient(s.Hub).QueryConsumerChain(s.ctx, &provider.QueryConsumerChainRequest{ConsumerId: s.consumer})
-		return consumer.GetPhase() == provider.CONSUMER_PHASE_STOPPED.String(), err
+		consumer, err := icsprovider.NewQueryClient(s.Hub).QueryConsumerChain(s.ctx, &icsprovider.QueryConsumerChainRequest{ConsumerId: s.consumer})
+		return consumer.GetPhase() == icsprovider.CONSUMER_PHASE_STOPPED.String(), err
 	})
 	offender := s.Layout.Role(layout.NewNode)[2]
 	before := s.onHub(t, offender).Tokens
@@ -150,7 +149,7 @@ const maxSilence = 10 * time.Second
 
 func (s *hubStory) joinAgain(t *testing.T) {
 	s.launch(t)
-	s.approve(t, &hubtypes.Terms{
+	s.approve(t, &providertypes.Terms{
 		ConsumerId: s.consumer, ConnectionId: s.HubLink.A.ConnectionID, TransferChannelId: s.HubLink.Transfer.A.ID,
 		RewardDenoms: []string{layout.ChainDenom}, MaxSilence: maxSilence,
 	})
@@ -170,9 +169,9 @@ func (s *hubStory) hubFallsSilent(t *testing.T) {
 
 func (s *hubStory) hubDropsTheChain(t *testing.T) {
 	before, owner := s.tip(t).ValidatorsHash, s.HubLink.B.Sender
-	_, err := owner.Submit(s.ctx, &provider.MsgRemoveConsumer{Owner: owner.Address(), ConsumerId: s.consumer})
+	_, err := owner.Submit(s.ctx, &icsprovider.MsgRemoveConsumer{Owner: owner.Address(), ConsumerId: s.consumer})
 	require.NoError(t, err)
 	s.awaitAlarm(t, "has stopped consumer "+s.consumer)
-	s.awaitRisk(t, courier.Dropped)
+	s.awaitRisk(t, courier.Stopped)
 	require.Equal(t, before, s.tip(t).NextValidatorsHash)
 }

@@ -8,7 +8,7 @@ import (
 	"fmt"
 	"testing"
 
-	provider "github.com/cosmos/interchain-security/v7/x/ccv/provider/types"
+	icsprovider "github.com/cosmos/interchain-security/v7/x/ccv/provider/types"
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/lab/rehearsal"
@@ -37,7 +37,7 @@ relayers = [{ count = 1, style = "skip", links = 1 }]
 	t.Cleanup(cancel)
 	require.NoError(t, n.Start(ctx))
 	s := &hubStory{Network: n, ctx: ctx}
-	s.courier = s.startCourier(t, n.Layout.Process("courier1"), courier.Config{Chain: s.reach(n.Layout.Chain), Hub: s.reach(n.Layout.Hub)})
+	s.courier = s.startCourier(t, n.Layout.Process("courier1"), courier.Config{Chain: s.reach(n.Layout.Chain), Provider: s.reach(n.Layout.Hub)})
 
 	offers := s.NewSet()
 	honest, attacker := offers[:3], offers[3]
@@ -47,9 +47,9 @@ relayers = [{ count = 1, style = "skip", links = 1 }]
 		operator, err := n.Account(n.Hub, offer.Validator.AccountKey())
 		require.NoError(t, err)
 		if offer.Key.Equals(attacker.Key) {
-			_, err = operator.Submit(ctx, &provider.MsgOptOut{ConsumerId: id, ProviderAddr: offer.Validator.Operator().String(), Signer: operator.Address()})
+			_, err = operator.Submit(ctx, &icsprovider.MsgOptOut{ConsumerId: id, ProviderAddr: offer.Validator.Operator().String(), Signer: operator.Address()})
 		} else {
-			_, err = operator.Submit(ctx, &provider.MsgOptIn{
+			_, err = operator.Submit(ctx, &icsprovider.MsgOptIn{
 				ConsumerId: id, ProviderAddr: offer.Validator.Operator().String(), Signer: operator.Address(),
 				ConsumerKey: fmt.Sprintf(`{"@type":"/cosmos.crypto.ed25519.PubKey","key":%q}`, base64.StdEncoding.EncodeToString(offer.Key.Bytes())),
 			})
@@ -57,7 +57,7 @@ relayers = [{ count = 1, style = "skip", links = 1 }]
 		require.NoError(t, err)
 	}
 	s.await(t, "the hub's set is the other three", func() (bool, error) {
-		answer, err := provider.NewQueryClient(s.Hub).QueryConsumerValidators(ctx, &provider.QueryConsumerValidatorsRequest{ConsumerId: id})
+		answer, err := icsprovider.NewQueryClient(s.Hub).QueryConsumerValidators(ctx, &icsprovider.QueryConsumerValidatorsRequest{ConsumerId: id})
 		return len(answer.GetValidators()) == len(honest), err
 	})
 

@@ -17,14 +17,14 @@ import (
 	"github.com/cometbft/cometbft/crypto/ed25519"
 	cmttypes "github.com/cometbft/cometbft/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
-	provider "github.com/cosmos/interchain-security/v7/x/ccv/provider/types"
+	icsprovider "github.com/cosmos/interchain-security/v7/x/ccv/provider/types"
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/lab/rehearsal"
 	"example.org/changeover/lab/rehearsal/layout"
 	"example.org/changeover/operator/courier"
-	hubtypes "example.org/changeover/x/changeover/hub/types"
+	providertypes "example.org/changeover/x/changeover/provider/types"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -47,7 +47,7 @@ func TestAgainstTheRealHub(t *testing.T) {
 	ctx, n := startNetwork(t, hubScenario)
 	s := &hubStory{Network: n, ctx: ctx}
 	s.courier = s.startCourier(t, n.Layout.Process("courier1"), courier.Config{
-		Chain: s.reach(n.Layout.Chain), Hub: s.reach(n.Layout.Hub),
+		Chain: s.reach(n.Layout.Chain), Provider: s.reach(n.Layout.Hub),
 	})
 	require.NoError(t, n.StartProcess(n.Layout.Process("relayer0")))
 
@@ -150,11 +150,11 @@ func (s *hubStory) await(t *testing.T, what string, holds func() (bool, error)) 
 	}
 }
 
-func (s *hubStory) awaitLink(t *testing.T, what string, holds func(hubtypes.Link) bool) (state *hubtypes.QueryLinkResponse) {
+func (s *hubStory) awaitRecord(t *testing.T, what string, holds func(providertypes.ConsumerRecord) bool) (state *providertypes.QueryConsumerRecordResponse) {
 	t.Helper()
 	s.await(t, what, func() (_ bool, err error) {
-		state, err = hubtypes.NewQueryClient(s.Chain).Link(s.ctx, &hubtypes.QueryLinkRequest{})
-		return err == nil && holds(state.Link), err
+		state, err = providertypes.NewQueryClient(s.Chain).ConsumerRecord(s.ctx, &providertypes.QueryConsumerRecordRequest{})
+		return err == nil && holds(state.Record), err
 	})
 	return state
 }
@@ -180,7 +180,7 @@ func (s *hubStory) waitBlocks(t *testing.T, blocks int64) {
 func (s *hubStory) awaitHubsSet(t *testing.T, wanted func(*cmttypes.ValidatorSet) bool) {
 	t.Helper()
 	s.await(t, "the chain has the hub's set", func() (bool, error) {
-		answer, err := provider.NewQueryClient(s.Hub).QueryConsumerValidators(s.ctx, &provider.QueryConsumerValidatorsRequest{ConsumerId: s.consumer})
+		answer, err := icsprovider.NewQueryClient(s.Hub).QueryConsumerValidators(s.ctx, &icsprovider.QueryConsumerValidatorsRequest{ConsumerId: s.consumer})
 		if err != nil {
 			return false, err
 		}

@@ -42,13 +42,14 @@ var bugs = []bug{
 	},
 	{
 		scenario: "update-twice",
-		file:     "x/changeover/hub/channel.go",
-		sound:    "	link.Validators, link.UpdateId =",
-		wrong: `	if last, found := k.consumer.GetPendingChanges(ctx); found {
-		set = set.Apply(changeover.ChangesOf(last.ValidatorUpdates))
+		file:     "x/changeover/internal/source/provider/channel.go",
+		sound:    "	return k.save(ctx, fold(record, update))",
+		wrong: `	record = fold(record, update)
+	if last, found := k.consumer.GetPendingChanges(ctx); found {
+		record.Validators = changeover.ValidatorsOf(changeover.SetOf(record.Validators).Apply(changeover.ChangesOf(last.ValidatorUpdates)))
 	}
 	k.consumer.SetPendingChanges(ctx, update)
-	link.Validators, link.UpdateId =`,
+	return k.save(ctx, record)`,
 		caughtBy: "5.3",
 	},
 	{

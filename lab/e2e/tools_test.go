@@ -22,7 +22,7 @@ import (
 	"github.com/cosmos/cosmos-sdk/types/tx"
 	consensustypes "github.com/cosmos/cosmos-sdk/x/consensus/types"
 	gov "github.com/cosmos/cosmos-sdk/x/gov/types/v1"
-	provider "github.com/cosmos/interchain-security/v7/x/ccv/provider/types"
+	icsprovider "github.com/cosmos/interchain-security/v7/x/ccv/provider/types"
 	"github.com/pelletier/go-toml/v2"
 	"github.com/stretchr/testify/require"
 
@@ -34,7 +34,7 @@ import (
 	"example.org/changeover/operator/courier"
 	"example.org/changeover/operator/dashboard/gather"
 	"example.org/changeover/operator/doctor"
-	hubtypes "example.org/changeover/x/changeover/hub/types"
+	providertypes "example.org/changeover/x/changeover/provider/types"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -77,7 +77,7 @@ count = 1`)
 
 	require.NoError(t, n.StartCarriers())
 	team.onHub(n.Layout.Hub.Nodes[0], "update-consumer", team.draft("launch.json", "launch", "--consumer", "0"))
-	waiting := team.await(func(p *overview.Picture) bool { return p.Phase == overview.Linked })
+	waiting := team.await(func(p *overview.Picture) bool { return p.Phase == overview.AwaitingReadiness })
 	require.Equal(t, []string{"hub0", "hub1"}, names(waiting.New.Those(overview.Missing)))
 	require.Equal(t, []string{"old0", "old1"}, names(waiting.Old.Validators))
 	require.Contains(t, team.run(0, "status", "--config", "funded.toml"), "Not ready (2)")
@@ -119,19 +119,19 @@ func (c chainTeam) makeMistakes() {
 	chain, hub, link := c.n.Layout.Chain.Gateway, c.n.Layout.Hub.Gateway, c.n.Layout.Links[0].Gateway
 	propose := func(args ...string) []string { return append([]string{"propose", "--config", "funded.toml"}, args...) }
 	for said, args := range map[string][]string{
-		"has no changeover module: name a node of": {"status", "--node", hub.RPC},
-		"this is its RPC port":                     {"status", "--node", chain.GRPC},
-		"name a node of the hub":                   {"doctor", "--node", chain.RPC, "--hub", chain.RPC},
-		"name a hub that runs Interchain Security": {"propose", "consumer", "--node", chain.RPC, "--hub", link.RPC},
-		"give --hub":                                   {"propose", "consumer", "--node", chain.RPC},
-		"name the home of a node of that chain":        {"doctor", "--node", chain.RPC, "--home", c.n.Home(c.n.Layout.Hub.Nodes[0])},
-		"start with `changeover propose consumer`":     propose("plan"),
-		`has no consumer "9": give the id`:             propose("launch", "--consumer", "9"),
-		"connection-9 is not an open connection":       propose("consumer", "--connection", "connection-9"),
-		"does not lead to meridian-1":                  propose("consumer", "--connection", c.n.Links[0].A.ConnectionID),
-		"no open transfer channel channel-9: name one": propose("consumer", "--channel", "channel-9"),
-		"--list: open absent":                          propose("plan", "--to", "list", "--list", "absent"),
-		"there is nothing to cancel":                   propose("cancel"),
+		"has no changeover module: name a node of":      {"status", "--node", hub.RPC},
+		"this is its RPC port":                          {"status", "--node", chain.GRPC},
+		"name a node of the provider":                   {"doctor", "--node", chain.RPC, "--provider", chain.RPC},
+		"name a provider that runs Interchain Security": {"propose", "consumer", "--node", chain.RPC, "--provider", link.RPC},
+		"give --provider":                               {"propose", "consumer", "--node", chain.RPC},
+		"name the home of a node of that chain":         {"doctor", "--node", chain.RPC, "--home", c.n.Home(c.n.Layout.Hub.Nodes[0])},
+		"start with `changeover propose consumer`":      propose("plan"),
+		`has no consumer "9": give the id`:              propose("launch", "--consumer", "9"),
+		"connection-9 is not an open connection":        propose("consumer", "--connection", "connection-9"),
+		"does not lead to meridian-1":                   propose("consumer", "--connection", c.n.Links[0].A.ConnectionID),
+		"no open transfer channel channel-9: name one":  propose("consumer", "--channel", "channel-9"),
+		"--list: open absent":                           propose("plan", "--to", "list", "--list", "absent"),
+		"there is nothing to cancel":                    propose("cancel"),
 	} {
 		c.refused(said, args...)
 	}
@@ -224,16 +224,16 @@ func (c chainTeam) doctor(exit int, args ...string) map[string]doctor.Verdict {
 // onHub has a validator's operator send a message of the provider's, with the hub's own command line.
 func (c chainTeam) onHub(operator *layout.Process, args ...string) {
 	c.t.Helper()
-	const hubd = "interchain-security-pd"
+	const providerd = "interchain-security-pd"
 	keyring := []string{"--keyring-backend", "test", "--home", c.t.TempDir()}
-	c.exec(0, hubd, append([]string{"keys", "import-hex", "operator", hex.EncodeToString(operator.AccountKey().Key)}, keyring...)...)
+	c.exec(0, providerd, append([]string{"keys", "import-hex", "operator", hex.EncodeToString(operator.AccountKey().Key)}, keyring...)...)
 	args = append(append([]string{"tx", "provider"}, args...), "--from", "operator", "--chain-id", c.n.Hub.ID(), "--node", "http://"+c.n.Layout.Hub.Gateway.RPC)
-	unsigned, _ := c.exec(0, hubd, append(append(args, keyring...), "--generate-only")...)
+	unsigned, _ := c.exec(0, providerd, append(append(args, keyring...), "--generate-only")...)
 	account, err := c.n.Account(c.n.Hub, operator.AccountKey())
 	require.NoError(c.t, err)
 	receipt, err := account.Submit(c.ctx, c.messagesOf(unsigned)...)
 	require.NoError(c.t, err)
-	_, err = c.n.Hub.WaitFor(c.ctx, receipt.Height+2) // so that every node of the hub has executed it
+	_, err = c.n.Hub.WaitFor(c.ctx, receipt.Height+2) // so that every node of the provider has executed it
 	require.NoError(c.t, err)
 }
 
@@ -262,7 +262,7 @@ func (c chainTeam) messagesOf(unsigned string) []sdk.Msg {
 	registry := codectypes.NewInterfaceRegistry()
 	for _, register := range []func(codectypes.InterfaceRegistry){
 		sdk.RegisterInterfaces, gov.RegisterInterfaces, consensustypes.RegisterInterfaces,
-		provider.RegisterInterfaces, types.RegisterInterfaces, hubtypes.RegisterInterfaces,
+		icsprovider.RegisterInterfaces, types.RegisterInterfaces, providertypes.RegisterInterfaces,
 	} {
 		register(registry)
 	}
@@ -291,7 +291,7 @@ func (c chainTeam) writeCourierConfig(file string, key []byte) {
 	}
 	path := filepath.Join(c.dir, file)
 	require.NoError(c.t, os.WriteFile(path+".key", []byte(hex.EncodeToString(key)), 0o600))
-	require.NoError(c.t, courier.Config{StatusAddr: c.courierAddress, KeyFile: path + ".key", Chain: chains[0], Hub: chains[1], Links: chains[2:]}.Save(path))
+	require.NoError(c.t, courier.Config{StatusAddr: c.courierAddress, KeyFile: path + ".key", Chain: chains[0], Provider: chains[1], Links: chains[2:]}.Save(path))
 }
 
 // turnMetricsOn restarts a node as an operator would have set it up, and returns where its metrics are.

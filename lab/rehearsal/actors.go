@@ -163,7 +163,7 @@ func (n *Network) courierCommand(p *layout.Process) (process.Command, error) {
 			GasPrice: chain.GasPrice(),
 		})
 	}
-	config := courier.Config{KeyFile: filepath.Join(n.Home(p), "key"), Chain: chains[0], Hub: chains[1], Links: chains[2:]}
+	config := courier.Config{KeyFile: filepath.Join(n.Home(p), "key"), Chain: chains[0], Provider: chains[1], Links: chains[2:]}
 	if err := os.WriteFile(config.KeyFile, []byte(hex.EncodeToString(p.AccountKey().Key)), 0o600); err != nil {
 		return process.Command{}, err
 	}

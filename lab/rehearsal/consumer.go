@@ -9,7 +9,7 @@ import (
 
 	"github.com/cometbft/cometbft/crypto"
 	transfertypes "github.com/cosmos/ibc-go/v10/modules/apps/transfer/types"
-	provider "github.com/cosmos/interchain-security/v7/x/ccv/provider/types"
+	icsprovider "github.com/cosmos/interchain-security/v7/x/ccv/provider/types"
 	"golang.org/x/sync/errgroup"
 
 	"example.org/changeover/lab/rehearsal/genesis"
@@ -60,22 +60,22 @@ func (n *Network) LaunchConsumer(ctx context.Context, set []OptIn) (id string, e
 func (n *Network) createConsumer(ctx context.Context) (string, error) {
 	owner, channel := n.HubLink.B.Sender, n.HubLink.Transfer.B
 	rewards := transfertypes.NewDenom(n.Layout.Chain.Denom, transfertypes.NewHop(channel.Port, channel.ID))
-	receipt, err := owner.Submit(ctx, &provider.MsgCreateConsumer{
+	receipt, err := owner.Submit(ctx, &icsprovider.MsgCreateConsumer{
 		Submitter:                owner.Address(),
 		ChainId:                  n.Chain.ID(),
-		Metadata:                 provider.ConsumerMetadata{Name: "Larkspur", Description: "A payments chain", Metadata: "{}"},
+		Metadata:                 icsprovider.ConsumerMetadata{Name: "Larkspur", Description: "A payments chain", Metadata: "{}"},
 		InitializationParameters: n.consumerParameters(time.Time{}),
-		AllowlistedRewardDenoms:  &provider.AllowlistedRewardDenoms{Denoms: []string{rewards.IBCDenom()}},
+		AllowlistedRewardDenoms:  &icsprovider.AllowlistedRewardDenoms{Denoms: []string{rewards.IBCDenom()}},
 	})
 	if err != nil {
 		return "", err
 	}
-	return receipt.Attribute(provider.EventTypeCreateConsumer, provider.AttributeConsumerId)
+	return receipt.Attribute(icsprovider.EventTypeCreateConsumer, icsprovider.AttributeConsumerId)
 }
 
-func (n *Network) consumerParameters(spawn time.Time) *provider.ConsumerInitializationParameters {
+func (n *Network) consumerParameters(spawn time.Time) *icsprovider.ConsumerInitializationParameters {
 	const rewardsEvery = 20 * time.Second // often enough to be seen in a short run
-	p := provider.DefaultConsumerInitializationParameters()
+	p := icsprovider.DefaultConsumerInitializationParameters()
 	p.SpawnTime = spawn
 	p.ConnectionId = n.HubLink.B.ConnectionID
 	p.DistributionTransmissionChannel = n.HubLink.Transfer.A.ID
@@ -89,7 +89,7 @@ func (n *Network) optIn(ctx context.Context, id string, offer OptIn) error {
 	if err != nil {
 		return err
 	}
-	_, err = operator.Submit(ctx, &provider.MsgOptIn{
+	_, err = operator.Submit(ctx, &icsprovider.MsgOptIn{
 		ConsumerId:   id,
 		ProviderAddr: offer.Validator.Operator().String(),
 		ConsumerKey:  fmt.Sprintf(`{"@type":"/cosmos.crypto.ed25519.PubKey","key":%q}`, base64.StdEncoding.EncodeToString(offer.Key.Bytes())),
@@ -104,12 +104,12 @@ func (n *Network) spawnConsumer(ctx context.Context, id string) error {
 		return err
 	}
 	owner := n.HubLink.B.Sender
-	update := &provider.MsgUpdateConsumer{Owner: owner.Address(), ConsumerId: id, InitializationParameters: n.consumerParameters(now.Time)}
+	update := &icsprovider.MsgUpdateConsumer{Owner: owner.Address(), ConsumerId: id, InitializationParameters: n.consumerParameters(now.Time)}
 	if _, err := owner.Submit(ctx, update); err != nil {
 		return err
 	}
 	return poll(ctx, 100*time.Millisecond, func() (bool, error) {
-		_, err := provider.NewQueryClient(n.Hub).QueryConsumerGenesis(ctx, &provider.QueryConsumerGenesisRequest{ConsumerId: id})
+		_, err := icsprovider.NewQueryClient(n.Hub).QueryConsumerGenesis(ctx, &icsprovider.QueryConsumerGenesisRequest{ConsumerId: id})
 		return err == nil, nil
 	})
 }

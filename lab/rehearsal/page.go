@@ -22,7 +22,7 @@ func (n *Network) servePage(ctx context.Context) error {
 		}
 		chains = append(chains, dialled)
 	}
-	network := gather.Network{Chain: chains[0], Hub: chains[1], Links: chains[2:]}
+	network := gather.Network{Chain: chains[0], Provider: chains[1], Links: chains[2:]}
 	for _, node := range n.Layout.Chain.Nodes {
 		if node.Joins() && node.Shields == nil {
 			network.Nodes = append(network.Nodes, gather.Node{Name: node.Name, RPC: node.RPC})

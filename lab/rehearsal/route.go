@@ -8,7 +8,7 @@ import (
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/lab/rehearsal/layout"
 	"example.org/changeover/lab/rehearsal/scenario"
-	hubtypes "example.org/changeover/x/changeover/hub/types"
+	providertypes "example.org/changeover/x/changeover/provider/types"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -95,11 +95,11 @@ func (n *Network) planTerms(leg int, consumer string) types.Terms {
 		list := &types.ListTerms{Pay: types.Fraction{Numerator: 1, Denominator: 4}}
 		for _, node := range n.Layout.Crew(leg + 1) {
 			key := types.PublicKey{Ed25519: node.ConsensusKey().PubKey().Bytes()}
-			list.Validators = append(list.Validators, types.Listed{PubKey: key, Power: node.Power, Payee: layout.Address(node.AccountKey()).String()})
+			list.Validators = append(list.Validators, types.ListedValidator{PubKey: key, Power: node.Power, Payee: layout.Address(node.AccountKey()).String()})
 		}
 		return list
 	default:
-		return &hubtypes.Terms{
+		return &providertypes.Terms{
 			ConsumerId:        consumer,
 			ConnectionId:      n.HubLink.A.ConnectionID,
 			TransferChannelId: n.HubLink.Transfer.A.ID,

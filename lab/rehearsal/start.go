@@ -164,7 +164,7 @@ func (n *Network) joinArgs(node *layout.Process) []string {
 	if hubIsStruck || node.Leg > 0 || !n.Scenario.Chain.Archive {
 		return []string{"join", "--wait=0", fmt.Sprint("--trust-height=", trusted.Height), fmt.Sprintf("--trust-hash=%X", trusted.Hash)}
 	}
-	return []string{"join", "--wait=0", "--hub-rpc", node.Via(hub.Gateway.RPC), "--hub-client", trusted.HubClient}
+	return []string{"join", "--wait=0", "--provider-rpc", node.Via(hub.Gateway.RPC), "--provider-client", trusted.HubClient}
 }
 
 // startJoiners starts this host's nodes that a leg of the route is the first to need.

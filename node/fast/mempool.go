@@ -122,8 +122,8 @@ func (m *fastMempool) SubmitHeartbeat(tx []byte) error {
 	return nil
 }
 
-func (m *fastMempool) Follow(duty types.QueryDutyResponse) {
-	m.gossip.Entrust(types.AddressOf(m.Env.PubKey.Address()), types.SetOf(duty.Seated), types.SetOf(duty.Armed))
+func (m *fastMempool) Follow(duty types.QueryValidatorStatusResponse) {
+	m.gossip.Entrust(types.AddressOf(m.Env.PubKey.Address()), types.SetOf(duty.Active), types.SetOf(duty.Armed))
 }
 
 func (m *fastMempool) Drained(released bool) bool { return m.leaving.Update(released, m.pool) }

@@ -10,40 +10,40 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	slashingtypes "github.com/cosmos/cosmos-sdk/x/slashing/types"
 	ibctm "github.com/cosmos/ibc-go/v10/modules/light-clients/07-tendermint"
-	providertypes "github.com/cosmos/interchain-security/v7/x/ccv/provider/types"
+	icsprovider "github.com/cosmos/interchain-security/v7/x/ccv/provider/types"
 
 	"example.org/changeover/internal/ibcclient"
-	hubtypes "example.org/changeover/x/changeover/hub/types"
+	providertypes "example.org/changeover/x/changeover/provider/types"
 	"example.org/changeover/x/changeover/types"
 )
 
-// charge is evidence from a time when the hub's validators ran the chain as the given consumer.
+// charge is evidence from a time when the provider's validators ran the chain as the given consumer.
 type charge struct {
 	evidence   cmttypes.Evidence
 	consumerID string
 }
 
-// A charge is spent if the hub can no longer hear it, or never could.
+// A charge is spent if the provider can no longer hear it, or never could.
 var (
-	errDeleted  = errors.New("the hub has deleted the consumer")
-	errOtherHub = errors.New("the consumer was another hub's")
+	errDeleted       = errors.New("the provider has deleted the consumer")
+	errOtherProvider = errors.New("the consumer was another provider's")
 )
 
-// consumerAt names the hub's consumer whose validators signed at a height, if the hub's did.
+// consumerAt names the provider's consumer whose validators signed at a height, if the provider's did.
 // What was signed at other heights is for the chain's own stake to answer for.
 func consumerAt(history []types.Changeover, height int64) (id string, ok bool) {
 	for _, changeover := range history {
 		if !changeover.Phase.Swapped() || height <= changeover.HandoffHeight {
 			continue
 		}
-		var terms hubtypes.Terms
-		terms, ok = hubtypes.TermsOf(changeover.Plan)
+		var terms providertypes.Terms
+		terms, ok = providertypes.TermsOf(changeover.Plan)
 		id = terms.ConsumerId
 	}
 	return id, ok
 }
 
-// key is the same for charges of which the hub needs only one.
+// key is the same for charges of which the provider needs only one.
 func (c charge) key() string {
 	if votes, ok := c.evidence.(*cmttypes.DuplicateVoteEvidence); ok {
 		return "double vote by " + votes.VoteA.ValidatorAddress.String() + " for consumer " + c.consumerID
@@ -51,40 +51,40 @@ func (c charge) key() string {
 	return fmt.Sprintf("light-client attack %X", c.evidence.Hash())
 }
 
-// press submits the charge to the hub.
-func (c charge) press(ctx context.Context, chain, hub *host) error {
-	consumer, err := providertypes.NewQueryClient(hub.chain).QueryConsumerChain(ctx,
-		&providertypes.QueryConsumerChainRequest{ConsumerId: c.consumerID})
+// press submits the charge to the provider.
+func (c charge) press(ctx context.Context, chain, provider *host) error {
+	consumer, err := icsprovider.NewQueryClient(provider.chain).QueryConsumerChain(ctx,
+		&icsprovider.QueryConsumerChainRequest{ConsumerId: c.consumerID})
 	if err != nil {
 		return err
 	}
 	if consumer.ChainId != chain.chain.ID() {
-		return errOtherHub
+		return errOtherProvider
 	}
-	if consumer.Phase == providertypes.CONSUMER_PHASE_DELETED.String() {
+	if consumer.Phase == icsprovider.CONSUMER_PHASE_DELETED.String() {
 		return errDeleted
 	}
-	// The hub remembers no evidence. Only a tombstone keeps it from slashing once for each courier.
+	// The provider remembers no evidence. Only a tombstone keeps it from slashing once for each courier.
 	if !consumer.GetInfractionParameters().GetDoubleSign().GetTombstone() {
 		return knownRisk{Refused, "this consumer's offenders are not tombstoned, so evidence must be submitted by hand, once"}
 	}
 	var msgs []sdk.Msg
 	switch evidence := c.evidence.(type) {
 	case *cmttypes.DuplicateVoteEvidence:
-		msgs, err = c.doubleVote(ctx, chain, hub, evidence)
+		msgs, err = c.doubleVote(ctx, chain, provider, evidence)
 	case *cmttypes.LightClientAttackEvidence:
-		msgs, err = c.attack(ctx, chain, hub, consumer.ClientId, evidence)
+		msgs, err = c.attack(ctx, chain, provider, consumer.ClientId, evidence)
 	default:
-		err = fmt.Errorf("the hub takes no %T", evidence)
+		err = fmt.Errorf("the provider takes no %T", evidence)
 	}
 	if err == nil {
-		_, err = hub.sender.Submit(ctx, msgs...)
+		_, err = provider.sender.Submit(ctx, msgs...)
 	}
 	return err
 }
 
-func (c charge) doubleVote(ctx context.Context, chain, hub *host, evidence *cmttypes.DuplicateVoteEvidence) ([]sdk.Msg, error) {
-	// The hub wants the header only to look the offender's key up in its set.
+func (c charge) doubleVote(ctx context.Context, chain, provider *host, evidence *cmttypes.DuplicateVoteEvidence) ([]sdk.Msg, error) {
+	// The provider wants the header only to look the offender's key up in its set.
 	block, err := chain.chain.LightBlock(ctx, evidence.Height())
 	if err != nil {
 		return nil, err
@@ -93,18 +93,18 @@ func (c charge) doubleVote(ctx context.Context, chain, hub *host, evidence *cmtt
 	if err != nil {
 		return nil, err
 	}
-	return []sdk.Msg{&providertypes.MsgSubmitConsumerDoubleVoting{
-		Submitter:             hub.sender.Address(),
+	return []sdk.Msg{&icsprovider.MsgSubmitConsumerDoubleVoting{
+		Submitter:             provider.sender.Address(),
 		ConsumerId:            c.consumerID,
 		DuplicateVoteEvidence: evidence.ToProto(),
 		InfractionBlockHeader: &ibctm.Header{SignedHeader: block.SignedHeader.ToProto(), ValidatorSet: set},
 	}}, nil
 }
 
-// attack shows the hub the forged header beside the real one. The hub checks both against a state
+// attack shows the provider the forged header beside the real one. The provider checks both against a state
 // of its own client, which must trust the validators that CometBFT held responsible: those of the
 // evidence's common height. So the header before that height is put into the client first.
-func (c charge) attack(ctx context.Context, chain, hub *host, clientID string, evidence *cmttypes.LightClientAttackEvidence) ([]sdk.Msg, error) {
+func (c charge) attack(ctx context.Context, chain, provider *host, clientID string, evidence *cmttypes.LightClientAttackEvidence) ([]sdk.Msg, error) {
 	genuine, err := chain.chain.LightBlock(ctx, evidence.ConflictingBlock.Height)
 	if err != nil {
 		return nil, err
@@ -117,30 +117,30 @@ func (c charge) attack(ctx context.Context, chain, hub *host, clientID string, e
 	if err != nil {
 		return nil, err
 	}
-	client, err := hub.chain.ClientAsOf(ctx, clientID, root.Height)
+	client, err := provider.chain.ClientAsOf(ctx, clientID, root.Height)
 	if err != nil {
 		return nil, err
 	}
-	updates, err := client.Updates(ctx, chain.chain, root, ibcclient.Bisect, hub.sender.Address())
+	updates, err := client.Updates(ctx, chain.chain, root, ibcclient.Bisect, provider.sender.Address())
 	if err != nil {
 		return nil, err
 	}
 	trust := ibcclient.Trust{Height: root.Height, Next: responsible}
 	first, noFirst := ibcclient.Hop{From: trust, To: evidence.ConflictingBlock}.Header()
 	second, noSecond := ibcclient.Hop{From: trust, To: genuine}.Header()
-	return append(updates, &providertypes.MsgSubmitConsumerMisbehaviour{
-		Submitter:    hub.sender.Address(),
+	return append(updates, &icsprovider.MsgSubmitConsumerMisbehaviour{
+		Submitter:    provider.sender.Address(),
 		ConsumerId:   c.consumerID,
 		Misbehaviour: ibctm.NewMisbehaviour(clientID, first, second),
 	}), errors.Join(noFirst, noSecond)
 }
 
-// nobodyLeftToPunish recognises the hub's word that a charge is spent. Most of these refusals have
+// nobodyLeftToPunish recognises the provider's word that a charge is spent. Most of these refusals have
 // no error code of their own.
 func nobodyLeftToPunish(err error) bool {
 	refusal, ok := errors.AsType[*ibcclient.Refusal](err)
 	if !ok {
-		return errors.Is(err, errDeleted) || errors.Is(err, errOtherHub)
+		return errors.Is(err, errDeleted) || errors.Is(err, errOtherProvider)
 	}
 	for _, words := range []string{
 		"validator is tombstoned",

@@ -6,22 +6,22 @@ import (
 	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
 	"github.com/stretchr/testify/require"
 
-	hubtypes "example.org/changeover/x/changeover/hub/types"
+	providertypes "example.org/changeover/x/changeover/provider/types"
 	"example.org/changeover/x/changeover/types"
 )
 
-func TestOnlyTheHubsErasAreChargedToIt(t *testing.T) {
-	hub := func(consumerID string) types.Plan {
-		source, err := codectypes.NewAnyWithValue(&hubtypes.Terms{ConsumerId: consumerID})
+func TestOnlyTheProvidersErasAreChargedToIt(t *testing.T) {
+	provider := func(consumerID string) types.Plan {
+		source, err := codectypes.NewAnyWithValue(&providertypes.Terms{ConsumerId: consumerID})
 		require.NoError(t, err)
 		return types.Plan{Source: source}
 	}
 	changeovers := []types.Changeover{
-		{Plan: hub("0"), Phase: types.PhaseCancelled},
-		{Plan: hub("1"), Phase: types.PhaseSettled, HandoffHeight: 100},
+		{Plan: provider("0"), Phase: types.PhaseCancelled},
+		{Plan: provider("1"), Phase: types.PhaseSettled, HandoffHeight: 100},
 		{Plan: types.Plan{Source: &codectypes.Any{TypeUrl: "/another.Source"}}, Phase: types.PhaseSwitched, HandoffHeight: 200},
-		{Plan: hub("2"), Phase: types.PhaseSwitched, HandoffHeight: 300},
-		{Plan: hub("3"), Phase: types.PhaseArmed, HandoffHeight: 400},
+		{Plan: provider("2"), Phase: types.PhaseSwitched, HandoffHeight: 300},
+		{Plan: provider("3"), Phase: types.PhaseArmed, HandoffHeight: 400},
 	}
 	for height, want := range map[int64]string{1: "", 100: "", 101: "1", 200: "1", 201: "", 300: "", 301: "2", 401: "2"} {
 		id, ok := consumerAt(changeovers, height)

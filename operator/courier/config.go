@@ -19,9 +19,9 @@ type Config struct {
 	KeyFile    string `toml:"key_file,omitempty"    comment:"Holds a mnemonic, or a secp256k1 key in hex. It pays on every chain that names no key of its own."`
 	StatusAddr string `toml:"status_addr,omitempty" comment:"host:port on which /status and /metrics are served."`
 
-	Chain ChainConfig   `toml:"chain"          comment:"The chain that changes hands."`
-	Hub   ChainConfig   `toml:"hub,omitempty"  comment:"The hub. Leave it out if the new set comes from elsewhere."`
-	Links []ChainConfig `toml:"link,omitempty" comment:"A linked chain. With none, the courier serves the hub alone."`
+	Chain    ChainConfig   `toml:"chain"          comment:"The chain that changes hands."`
+	Provider ChainConfig   `toml:"provider,omitempty"  comment:"The provider. Leave it out if the new set comes from elsewhere."`
+	Links    []ChainConfig `toml:"link,omitempty" comment:"A linked chain. With none, the courier serves the provider alone."`
 }
 
 // ChainConfig says how to reach one chain, and how to pay on it.
@@ -93,14 +93,14 @@ func (c Config) Save(path string) error {
 	return os.WriteFile(path, text, 0o600)
 }
 
-func (c *Config) hasHub() bool {
-	return c.Hub.ID != "" || c.Hub.Registry != "" || len(c.Hub.RPC) > 0
+func (c *Config) hasProvider() bool {
+	return c.Provider.ID != "" || c.Provider.Registry != "" || len(c.Provider.RPC) > 0
 }
 
 func (c *Config) chains() []*ChainConfig {
 	chains := []*ChainConfig{&c.Chain}
-	if c.hasHub() {
-		chains = append(chains, &c.Hub)
+	if c.hasProvider() {
+		chains = append(chains, &c.Provider)
 	}
 	for i := range c.Links {
 		chains = append(chains, &c.Links[i])
@@ -120,7 +120,7 @@ func (c *Config) validate() error {
 		seen = append(seen, chain.ID)
 	}
 	if len(seen) == 1 {
-		return errors.New("nothing to do: name a [hub], a [[link]], or both")
+		return errors.New("nothing to do: name a [provider], a [[link]], or both")
 	}
 	return nil
 }

@@ -35,8 +35,8 @@ func load(t *testing.T, text string, files ...string) (Config, error) {
 func TestTheExampleLoads(t *testing.T) {
 	cfg, err := LoadConfig("../../docs/courier.toml")
 	require.NoError(t, err)
-	require.Equal(t, "../../docs/courier.key", cfg.Hub.KeyFile)
-	require.Equal(t, "cosmos", cfg.Hub.Prefix)
+	require.Equal(t, "../../docs/courier.key", cfg.Provider.KeyFile)
+	require.Equal(t, "cosmos", cfg.Provider.Prefix)
 	require.Equal(t, "../../docs/sorrel.key", cfg.Links[0].KeyFile)
 	require.Equal(t, Duration(72*time.Hour), cfg.Links[0].Refresh)
 }
@@ -49,7 +49,7 @@ func TestSavedConfigIsReadBack(t *testing.T) {
 	again, err := LoadConfig(path)
 	require.NoError(t, err)
 	require.Equal(t, cfg, again)
-	require.False(t, again.hasHub())
+	require.False(t, again.hasProvider())
 }
 
 func TestMistakesAreNamed(t *testing.T) {

@@ -45,7 +45,7 @@ func New(cfg Config, options Options) (*Courier, error) {
 	}
 
 	c := &Courier{board: &board{log: options.Log}, eagerness: rand.Float64()}
-	if err := c.assignTasks(hosts[0], hosts[1:], cfg.hasHub()); err != nil {
+	if err := c.assignTasks(hosts[0], hosts[1:], cfg.hasProvider()); err != nil {
 		return nil, err
 	}
 	if cfg.StatusAddr != "" {
@@ -70,7 +70,7 @@ func (c *Courier) Run(ctx context.Context) {
 // Status lists all that the courier looks after.
 func (c *Courier) Status() []Status { return c.board.statuses() }
 
-func (c *Courier) assignTasks(chain *host, others []*host, firstIsHub bool) error {
+func (c *Courier) assignTasks(chain *host, others []*host, firstIsProvider bool) error {
 	tips, err := newFeed(chain.config, c.board)
 	if err != nil {
 		return err
@@ -85,9 +85,9 @@ func (c *Courier) assignTasks(chain *host, others []*host, firstIsHub bool) erro
 		}
 		c.tasks = append(c.tasks, c.link(other, tips).run, otherTips.run, c.link(chain, otherTips).run)
 	}
-	if firstIsHub {
-		hub := others[0]
-		c.tasks = append(c.tasks, newHubErrands(chain, hub, tips, c.board).run, newWitness(chain, hub, tips, c.board).run)
+	if firstIsProvider {
+		provider := others[0]
+		c.tasks = append(c.tasks, newProviderErrands(chain, provider, tips, c.board).run, newWitness(chain, provider, tips, c.board).run)
 	}
 	return nil
 }

@@ -35,7 +35,7 @@ import (
 )
 
 // These tests run whole couriers against real chains, of which A changes hands and B is linked to it.
-// The hub's side needs its binary, and is tested in e2e.
+// The provider's side needs its binary, and is tested in e2e.
 
 const (
 	fundedKey   = 0

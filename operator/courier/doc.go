@@ -2,9 +2,9 @@
 //
 // On every linked chain it finds the chain's light clients, and keeps each one able to skip
 // to the tip: across a handoff, after later churn, and before expiry. It does the same for the
-// chain's own clients of its counterparties. For the hub it also carries the proofs that the
-// changeover module waits for, the provider channel's handshake and packets, the hub's share
-// of rewards, and evidence against the hub's validators.
+// chain's own clients of its counterparties. For the provider it also carries the proofs that the
+// changeover module waits for, the provider channel's handshake and packets, the provider's share
+// of rewards, and evidence against the provider's validators.
 //
 // A courier is not trusted, since both ends verify all that it brings. It keeps nothing on
 // disk: each round it reads what the chains still lack. So it may be killed at any moment,

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	remotePoll = 2 * time.Second // of the hub and the linked chains
+	remotePoll = 2 * time.Second // of the provider and the linked chains
 	idlePoll   = 250 * time.Millisecond
 	urgentPoll = 20 * time.Millisecond // from arming until L
 	// An endpoint is given up once its tip has not moved for stuckAfter, or is laggingAfter old.
@@ -40,7 +40,7 @@ type feed struct {
 	changed chan struct{} // closed when current is replaced
 }
 
-// newFeed makes its own choice among the endpoints, which no trouble with the hub can disturb.
+// newFeed makes its own choice among the endpoints, which no trouble with the provider can disturb.
 func newFeed(config ChainConfig, board *board) (*feed, error) {
 	chain, err := ibcclient.Dial(config.ID, config.RPC...)
 	return &feed{chain: chain, line: board.line(config.ID, "headers"), moved: time.Now(), changed: make(chan struct{})}, err

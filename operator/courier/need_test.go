@@ -23,8 +23,8 @@ func TestDecide(t *testing.T) {
 	reweighted := members{"a": 30, "b": 10, "c": 5}
 	twoStay := members{"a": 10, "b": 10, "x": 40}
 	oneStays := members{"a": 10, "x": 10, "y": 10}
-	hub := members{"x": 10, "y": 10, "z": 10}
-	handoff, back := old.block(50, hub), hub.block(70, old)
+	provider := members{"x": 10, "y": 10, "z": 10}
+	handoff, back := old.block(50, provider), provider.block(70, old)
 
 	frozen := old.trustedAt(10, oneThird)
 	frozen.client.State.FrozenHeight = clienttypes.NewHeight(0, 1)
@@ -47,23 +47,23 @@ func TestDecide(t *testing.T) {
 		{name: "exactly a third is not enough", client: old.trustedAt(10, oneThird), view: tip(oneStays, 60), need: needBridge, target: 60},
 		{name: "members count only if they sign", client: old.trustedAt(10, oneThird), view: tip(twoStay, 60, "b"), need: needBridge, target: 60},
 		{name: "no update helps a client that wants every signature", client: old.trustedAt(10, ibctm.Fraction{Numerator: 1, Denominator: 1}), view: tip(old, 60)},
-		{name: "our endpoint is behind the client", client: hub.trustedAt(80, oneThird), view: tip(old, 40)},
+		{name: "our endpoint is behind the client", client: provider.trustedAt(80, oneThird), view: tip(old, 40)},
 
 		{name: "L is the tip", client: old.trustedAt(10, oneThird), view: after(view{tip: handoff}, handoff), need: needHandoff, target: 50},
-		{name: "L is long past", client: old.trustedAt(49, oneThird), view: after(tip(hub, 700), handoff), need: needHandoff, target: 50},
-		{name: "L has landed", client: hub.trustedAt(50, oneThird), view: after(tip(hub, 400), handoff)},
-		{name: "a relayer crossed by itself", client: hub.trustedAt(55, oneThird), view: after(tip(hub, 60), handoff)},
+		{name: "L is long past", client: old.trustedAt(49, oneThird), view: after(tip(provider, 700), handoff), need: needHandoff, target: 50},
+		{name: "L has landed", client: provider.trustedAt(50, oneThird), view: after(tip(provider, 400), handoff)},
+		{name: "a relayer crossed by itself", client: provider.trustedAt(55, oneThird), view: after(tip(provider, 60), handoff)},
 		{name: "the first of two handoffs", client: old.trustedAt(10, oneThird), view: after(tip(old, 90), handoff, back), need: needHandoff, target: 50},
-		{name: "the second of two handoffs", client: hub.trustedAt(50, oneThird), view: after(tip(old, 90), handoff, back), need: needHandoff, target: 70},
-		{name: "a handoff that the history hides", client: old.trustedAt(10, oneThird), view: tip(hub, 51), need: needBridge, target: 51},
+		{name: "the second of two handoffs", client: provider.trustedAt(50, oneThird), view: after(tip(old, 90), handoff, back), need: needHandoff, target: 70},
+		{name: "a handoff that the history hides", client: old.trustedAt(10, oneThird), view: tip(provider, 51), need: needBridge, target: 51},
 
 		{name: "just short of the age", client: old.trustedAt(10, oneThird), view: tip(old, 509)},
 		{name: "of age", client: old.trustedAt(10, oneThird), view: tip(old, 510), need: needRefresh, target: 510},
 		{name: "of age in a stall, with time to gain", client: old.trustedAt(10, oneThird), view: tip(old, 300), now: 600, need: needRefresh, target: 300},
 		{name: "of age in a stall, with none", client: old.trustedAt(10, oneThird), view: tip(old, 12), now: 600},
 		{name: "in its last second", client: old.trustedAt(10, oneThird), view: tip(old, 1009), need: needRefresh, target: 1009},
-		{name: "expired", client: old.trustedAt(10, oneThird), view: after(tip(hub, 1010), handoff)},
-		{name: "frozen", client: frozen, view: after(tip(hub, 60), handoff)},
+		{name: "expired", client: old.trustedAt(10, oneThird), view: after(tip(provider, 1010), handoff)},
+		{name: "frozen", client: frozen, view: after(tip(provider, 60), handoff)},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			need, target := decide(c.client, c.view, timeOf(max(c.now, c.view.tip.Height)), trustingPeriod/2)

@@ -9,18 +9,18 @@ import (
 	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
 	ibchost "github.com/cosmos/ibc-go/v10/modules/core/24-host"
 	"github.com/cosmos/ibc-go/v10/modules/core/exported"
-	providertypes "github.com/cosmos/interchain-security/v7/x/ccv/provider/types"
+	icsprovider "github.com/cosmos/interchain-security/v7/x/ccv/provider/types"
 	ccv "github.com/cosmos/interchain-security/v7/x/ccv/types"
 
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/wait"
-	hubtypes "example.org/changeover/x/changeover/hub/types"
+	providertypes "example.org/changeover/x/changeover/provider/types"
 )
 
-// proveNewest shows the chain that the hub has no newer set. It does so once for each approval of a plan,
-// and again whenever half the allowed silence has gone by, which also shows that the hub is running.
-func (e *hubErrands) proveNewest(ctx context.Context, state hubtypes.Link) error {
-	tip, err := e.hub.chain.Latest(ctx)
+// proveNewest shows the chain that the provider has no newer set. It does so once for each approval of a plan,
+// and again whenever half the allowed silence has gone by, which also shows that the provider is running.
+func (e *providerErrands) proveNewest(ctx context.Context, state providertypes.ConsumerRecord) error {
+	tip, err := e.provider.chain.Latest(ctx)
 	if err != nil || !tip.Time.After(state.ProveAfter) {
 		return err
 	}
@@ -39,44 +39,44 @@ func (e *hubErrands) proveNewest(ctx context.Context, state hubtypes.Link) error
 		return err
 	}
 
-	msg := &hubtypes.MsgProveNewest{Signer: e.chain.sender.Address(), LinkId: state.Id}
-	if msg.Queue, err = e.entry(ctx, at, hubtypes.HubStore, hubtypes.QueueKey(state.Terms.ConsumerId)); err != nil {
+	msg := &providertypes.MsgProveNewest{Signer: e.chain.sender.Address(), RecordId: state.Id}
+	if msg.Queue, err = e.entry(ctx, at, providertypes.ProviderStore, providertypes.QueueKey(state.Terms.ConsumerId)); err != nil {
 		return err
 	}
-	if len(msg.Queue.Value) > hubtypes.MaxCarriedQueue {
+	if len(msg.Queue.Value) > providertypes.MaxCarriedQueue {
 		return e.awaitEpoch(ctx, state, at.Height)
 	}
-	if msg.Phase, err = e.entry(ctx, at, hubtypes.HubStore, hubtypes.PhaseKey(state.Terms.ConsumerId)); err != nil {
+	if msg.Phase, err = e.entry(ctx, at, providertypes.ProviderStore, providertypes.PhaseKey(state.Terms.ConsumerId)); err != nil {
 		return err
 	}
-	hubEnd := channel.Counterparty
-	if msg.NextSend, err = e.entry(ctx, at, exported.StoreKey, ibchost.NextSequenceSendKey(hubEnd.PortId, hubEnd.ChannelId)); err != nil {
+	providerEnd := channel.Counterparty
+	if msg.NextSend, err = e.entry(ctx, at, exported.StoreKey, ibchost.NextSequenceSendKey(providerEnd.PortId, providerEnd.ChannelId)); err != nil {
 		return err
 	}
-	// The proof keeps to its header meanwhile, or a hub that churns might always have a packet on its way.
+	// The proof keeps to its header meanwhile, or a provider that churns might always have a packet on its way.
 	if err := e.awaitPackets(ctx, state.ChannelId, sdk.BigEndianToUint64(msg.NextSend.Value)); err != nil {
 		return err
 	}
-	return e.submit(ctx, "proved that the chain has the hub's newest set", updates, msg)
+	return e.submit(ctx, "proved that the chain has the provider's newest set", updates, msg)
 }
 
 // A queue that is too long to prove may be megabytes, and only an epoch empties it.
 // It is read again before then all the same, in case the endpoint lied.
 const rereadLongQueue = time.Minute
 
-// longQueue is when a queue was found too long to prove, and the height at which the hub will send it.
+// longQueue is when a queue was found too long to prove, and the height at which the provider will send it.
 type longQueue struct {
 	read  time.Time
 	epoch int64
 }
 
 func (q longQueue) risk() error {
-	return knownRisk{AwaitingEpoch, fmt.Sprintf("the hub has queued too many updates to prove, and sends them at its next epoch, at height %d", q.epoch)}
+	return knownRisk{AwaitingEpoch, fmt.Sprintf("the provider has queued too many updates to prove, and sends them at its next epoch, at height %d", q.epoch)}
 }
 
-func (e *hubErrands) awaitEpoch(ctx context.Context, state hubtypes.Link, height int64) error {
+func (e *providerErrands) awaitEpoch(ctx context.Context, state providertypes.ConsumerRecord, height int64) error {
 	// The proof was of the state before that height.
-	left, err := providertypes.NewQueryClient(e.hub.chain.At(height-1)).QueryBlocksUntilNextEpoch(ctx, &providertypes.QueryBlocksUntilNextEpochRequest{})
+	left, err := icsprovider.NewQueryClient(e.provider.chain.At(height-1)).QueryBlocksUntilNextEpoch(ctx, &icsprovider.QueryBlocksUntilNextEpochRequest{})
 	if err != nil {
 		return err
 	}
@@ -85,7 +85,7 @@ func (e *hubErrands) awaitEpoch(ctx context.Context, state hubtypes.Link, height
 }
 
 // awaitPackets waits until the chain has every update below a sequence.
-func (e *hubErrands) awaitPackets(ctx context.Context, channelID string, below uint64) error {
+func (e *providerErrands) awaitPackets(ctx context.Context, channelID string, below uint64) error {
 	for {
 		next, err := channeltypes.NewQueryClient(e.chain.chain).NextSequenceReceive(ctx,
 			&channeltypes.QueryNextSequenceReceiveRequest{PortId: ccv.ConsumerPortID, ChannelId: channelID})
@@ -93,7 +93,7 @@ func (e *hubErrands) awaitPackets(ctx context.Context, channelID string, below u
 			return err
 		}
 		if !wait.Sleep(ctx, idlePoll) {
-			return fmt.Errorf("the hub's packet %d has not been delivered: %w", next.NextSequenceReceive, ctx.Err())
+			return fmt.Errorf("the provider's packet %d has not been delivered: %w", next.NextSequenceReceive, ctx.Err())
 		}
 	}
 }

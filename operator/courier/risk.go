@@ -23,10 +23,10 @@ const (
 	Expiring      Cause = "expiring"    // under a quarter of the trusting period is left
 	Expired       Cause = "expired"     // only the host's governance can help now
 	Frozen        Cause = "frozen"      // the client has seen misbehaviour
-	Hijacked      Cause = "hijacked"    // the hub gave the provider channel to another consumer
-	NotLaunched   Cause = "unlaunched"  // the hub has not launched the plan's consumer
-	AwaitingEpoch Cause = "epoch"       // the hub has more updates queued than can be proven, and sends them at its next epoch
-	Dropped       Cause = "dropped"     // the hub has stopped a consumer that the chain relies on
+	Hijacked      Cause = "hijacked"    // the provider gave the provider channel to another consumer
+	NotLaunched   Cause = "unlaunched"  // the provider has not launched the plan's consumer
+	AwaitingEpoch Cause = "epoch"       // the provider has more updates queued than can be proven, and sends them at its next epoch
+	Stopped       Cause = "stopped"     // the provider has stopped a consumer that the chain relies on
 )
 
 // Risk is something that an operator should look at. Its zero value means that all is well.

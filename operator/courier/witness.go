@@ -26,19 +26,19 @@ const (
 
 var noEvidence = cmttypes.EvidenceList{}.Hash()
 
-// witness brings the hub the evidence that the chain's blocks hold against the hub's validators.
-// The chain cannot punish them, and the hub does so only when someone shows it the signatures.
+// witness brings the provider the evidence that the chain's blocks hold against the provider's validators.
+// The chain cannot punish them, and the provider does so only when someone shows it the signatures.
 type witness struct {
-	chain, hub *host
-	feed       *feed
-	line       *line
+	chain, provider *host
+	feed            *feed
+	line            *line
 
 	scanned int64             // every block up to here has been searched
-	charges map[string]charge // not yet settled by the hub
+	charges map[string]charge // not yet settled by the provider
 }
 
-func newWitness(chain, hub *host, feed *feed, board *board) *witness {
-	return &witness{chain: chain, hub: hub, feed: feed, line: board.line(hub.chain.ID(), "evidence"), charges: make(map[string]charge)}
+func newWitness(chain, provider *host, feed *feed, board *board) *witness {
+	return &witness{chain: chain, provider: provider, feed: feed, line: board.line(provider.chain.ID(), "evidence"), charges: make(map[string]charge)}
 }
 
 func (w *witness) run(ctx context.Context) {
@@ -48,7 +48,7 @@ func (w *witness) run(ctx context.Context) {
 		if trouble.note(ctx, err) {
 			w.line.report(riskOf(err))
 		}
-		trouble.backOff(ctx, w.chain, w.hub)
+		trouble.backOff(ctx, w.chain, w.provider)
 		wait.Sleep(ctx, witnessPace)
 	})
 }
@@ -139,13 +139,13 @@ func checkEvidence(block *cmttypes.Block, hash []byte) (err error) {
 	return nil
 }
 
-// press puts each open charge to the hub.
+// press puts each open charge to the provider.
 func (w *witness) press(ctx context.Context) error {
 	var failures []error
 	for _, key := range slices.Sorted(maps.Keys(w.charges)) {
-		switch err := w.charges[key].press(ctx, w.chain, w.hub); {
+		switch err := w.charges[key].press(ctx, w.chain, w.provider); {
 		case err == nil:
-			w.line.paid("the hub punished", "offence", key)
+			w.line.paid("the provider punished", "offence", key)
 			delete(w.charges, key)
 		case nobodyLeftToPunish(err):
 			delete(w.charges, key)

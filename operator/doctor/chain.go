@@ -89,7 +89,7 @@ func gate(f *Facts, found *findings) {
 	case f.Gate.Open:
 	case f.New.Total == 0:
 		found.add(Warning, "There is no new set yet: %s.", f.Gate.Reason).
-			mend("See to what the other checks find. If the source is a hub, a courier must be running.")
+			mend("See to what the other checks find. If the source is a provider, a courier must be running.")
 	default:
 		found.add(Warning, "%s Not ready: %s.", f.Headline(), named(f.New, f.New.Those(overview.Missing))).
 			mend("Ask the largest to start their nodes, and to run `changeover doctor --home`. Meanwhile the old set carries on, and users lose nothing.")

@@ -14,12 +14,12 @@ import (
 	distributiontypes "github.com/cosmos/cosmos-sdk/x/distribution/types"
 	protocolpool "github.com/cosmos/cosmos-sdk/x/protocolpool/types"
 	"github.com/cosmos/gogoproto/grpc"
-	provider "github.com/cosmos/interchain-security/v7/x/ccv/provider/types"
+	icsprovider "github.com/cosmos/interchain-security/v7/x/ccv/provider/types"
 
 	"example.org/changeover/internal/overview"
 	"example.org/changeover/operator/courier"
 	"example.org/changeover/operator/dashboard/gather"
-	hubtypes "example.org/changeover/x/changeover/hub/types"
+	providertypes "example.org/changeover/x/changeover/provider/types"
 )
 
 // Patient is what to examine. Only the network is needed.
@@ -46,9 +46,9 @@ func Collect(ctx context.Context, p Patient) (*Facts, error) {
 	if p.Draft != nil {
 		f.Subject, f.EvidenceWindow = p.Draft.Plan, cmp.Or(p.Draft.EvidenceWindow, f.EvidenceWindow)
 	}
-	if f.namesHub() && p.Hub != nil {
-		if f.Hub, err = readHub(ctx, p.Network, f.Subject.Hub); err != nil {
-			return nil, fmt.Errorf("cannot read the hub, %s (%s): try again, or name another node of it", p.Hub.ID(), gather.Brief(err))
+	if f.namesProvider() && p.Provider != nil {
+		if f.Provider, err = readProvider(ctx, p.Network, f.Subject.Provider); err != nil {
+			return nil, fmt.Errorf("cannot read the provider, %s (%s): try again, or name another node of it", p.Provider.ID(), gather.Brief(err))
 		}
 	}
 	if p.Courier != nil {
@@ -93,53 +93,53 @@ func communityPool(ctx context.Context, chain grpc.ClientConn) (sdk.Coins, error
 	return external.Pool, nil
 }
 
-func readHub(ctx context.Context, network gather.Network, terms *overview.HubTerms) (*Hub, error) {
-	staking, err := gather.Staking(ctx, network.Hub)
+func readProvider(ctx context.Context, network gather.Network, terms *overview.ProviderTerms) (*Provider, error) {
+	staking, err := gather.Staking(ctx, network.Provider)
 	if err != nil {
 		return nil, err
 	}
-	hub := &Hub{Unbonding: staking.UnbondingTime}
-	hub.Route, hub.RouteErr = network.RouteToHub(ctx, terms.Connection)
+	provider := &Provider{Unbonding: staking.UnbondingTime}
+	provider.Route, provider.RouteErr = network.RouteToProvider(ctx, terms.Connection)
 
-	link, err := hubtypes.NewQueryClient(network.Chain).Link(ctx, &hubtypes.QueryLinkRequest{})
+	answer, err := providertypes.NewQueryClient(network.Chain).ConsumerRecord(ctx, &providertypes.QueryConsumerRecordRequest{})
 	if err != nil {
 		return nil, err
 	}
-	for _, hijack := range link.Hijacks {
+	for _, hijack := range answer.Hijacks {
 		if hijack.PlannedConsumerId == terms.Consumer {
-			hub.HijackedBy = hijack.ActualConsumerId
+			provider.HijackedBy = hijack.ActualConsumerId
 		}
 	}
-	if link := link.Link; link.Terms.ConsumerId == terms.Consumer && link.ChannelProven && link.NewestAt == nil {
-		if hub.Unproven, err = readQueue(ctx, network, terms.Consumer); err != nil {
+	if record := answer.Record; record.Terms.ConsumerId == terms.Consumer && record.ChannelProven && record.NewestAt == nil {
+		if provider.Unproven, err = readQueue(ctx, network, terms.Consumer); err != nil {
 			return nil, err
 		}
 	}
 	registered, err := network.Consumer(ctx, terms.Consumer)
-	if hub.ConsumerErr = err; err != nil {
-		return hub, nil //nolint:nilerr // a rule reports it
+	if provider.ConsumerErr = err; err != nil {
+		return provider, nil //nolint:nilerr // a rule reports it
 	}
-	hub.Consumer = consumerOf(registered)
-	if err := hub.Consumer.readOptIns(ctx, network, terms.Consumer); err != nil {
+	provider.Consumer = consumerOf(registered)
+	if err := provider.Consumer.readOptIns(ctx, network, terms.Consumer); err != nil {
 		return nil, err
 	}
-	return hub, hub.readNeighbours(ctx, network, terms.Consumer)
+	return provider, provider.readNeighbours(ctx, network, terms.Consumer)
 }
 
 func readQueue(ctx context.Context, network gather.Network, consumerID string) (*Queue, error) {
-	tip, err := network.Hub.Tip(ctx)
+	tip, err := network.Provider.Tip(ctx)
 	if err != nil {
 		return nil, err
 	}
-	queue, err := network.Hub.Prove(ctx, tip, hubtypes.HubStore, hubtypes.QueueKey(consumerID))
+	queue, err := network.Provider.Prove(ctx, tip, providertypes.ProviderStore, providertypes.QueueKey(consumerID))
 	if err != nil {
 		return nil, err
 	}
-	epoch, err := provider.NewQueryClient(network.Hub).QueryBlocksUntilNextEpoch(ctx, &provider.QueryBlocksUntilNextEpochRequest{})
+	epoch, err := icsprovider.NewQueryClient(network.Provider).QueryBlocksUntilNextEpoch(ctx, &icsprovider.QueryBlocksUntilNextEpochRequest{})
 	return &Queue{Bytes: len(queue.Value), BlocksToEpoch: int64(epoch.GetBlocksUntilNextEpoch())}, err
 }
 
-func consumerOf(c *provider.QueryConsumerChainResponse) Consumer {
+func consumerOf(c *icsprovider.QueryConsumerChainResponse) Consumer {
 	consumer := Consumer{
 		Chain: c.ChainId, Owner: c.OwnerAddress, Connection: c.InitParams.ConnectionId, Unbonding: c.InitParams.UnbondingPeriod,
 		Phase: ConsumerPhase(strings.ToLower(strings.TrimPrefix(c.Phase, "CONSUMER_PHASE_"))),
@@ -151,12 +151,12 @@ func consumerOf(c *provider.QueryConsumerChainResponse) Consumer {
 }
 
 func (c *Consumer) readOptIns(ctx context.Context, network gather.Network, id string) error {
-	response, err := provider.NewQueryClient(network.Hub).QueryConsumerValidators(ctx, &provider.QueryConsumerValidatorsRequest{ConsumerId: id})
+	response, err := icsprovider.NewQueryClient(network.Provider).QueryConsumerValidators(ctx, &icsprovider.QueryConsumerValidatorsRequest{ConsumerId: id})
 	var validators []overview.Validator
 	for _, v := range response.GetValidators() {
 		name := cmp.Or(overview.Plain(v.Description.Moniker), v.ProviderOperatorAddress)
 		validators = append(validators, overview.Validator{Name: name, Power: v.ConsumerPower})
-		if usesHubKey(v) {
+		if usesProviderKey(v) {
 			c.SharedKeys = append(c.SharedKeys, name)
 		}
 	}
@@ -164,18 +164,18 @@ func (c *Consumer) readOptIns(ctx context.Context, network gather.Network, id st
 	return err
 }
 
-func usesHubKey(v *provider.QueryConsumerValidatorsValidator) bool {
+func usesProviderKey(v *icsprovider.QueryConsumerValidatorsValidator) bool {
 	if v.ConsumerKey == nil {
 		return false
 	}
 	key, err := cryptoenc.PubKeyFromProto(*v.ConsumerKey)
-	_, onHub, _ := bech32.DecodeAndConvert(v.ProviderAddress)
-	return err == nil && string(key.Address()) == string(onHub)
+	_, onProvider, _ := bech32.DecodeAndConvert(v.ProviderAddress)
+	return err == nil && string(key.Address()) == string(onProvider)
 }
 
-// readNeighbours finds the denominations that the hub takes from the consumer, and its rivals.
-func (h *Hub) readNeighbours(ctx context.Context, network gather.Network, id string) error {
-	common, err := provider.NewQueryClient(network.Hub).QueryRegisteredConsumerRewardDenoms(ctx, &provider.QueryRegisteredConsumerRewardDenomsRequest{})
+// readNeighbours finds the denominations that the provider takes from the consumer, and its rivals.
+func (h *Provider) readNeighbours(ctx context.Context, network gather.Network, id string) error {
+	common, err := icsprovider.NewQueryClient(network.Provider).QueryRegisteredConsumerRewardDenoms(ctx, &icsprovider.QueryRegisteredConsumerRewardDenomsRequest{})
 	if err != nil {
 		return err
 	}
@@ -184,8 +184,8 @@ func (h *Hub) readNeighbours(ctx context.Context, network gather.Network, id str
 	for _, c := range consumers {
 		if c.ConsumerId == id {
 			h.Consumer.RewardDenoms = append(h.Consumer.RewardDenoms, c.AllowlistedRewardDenoms.GetDenoms()...)
-		} else if c.Phase != provider.CONSUMER_PHASE_LAUNCHED.String() { // none launches twice
-			if other, err := network.Consumer(ctx, c.ConsumerId); err == nil && other.InitParams.ConnectionId == h.Route.HubConnection {
+		} else if c.Phase != icsprovider.CONSUMER_PHASE_LAUNCHED.String() { // none launches twice
+			if other, err := network.Consumer(ctx, c.ConsumerId); err == nil && other.InitParams.ConnectionId == h.Route.ProviderConnection {
 				h.Rivals = append(h.Rivals, c.ConsumerId)
 			}
 		}

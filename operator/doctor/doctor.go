@@ -46,7 +46,7 @@ type rule struct {
 	check     func(*Facts, *findings)
 }
 
-func rules() []rule { return slices.Concat(chainRules, hubRules, linkRules, nodeRules) }
+func rules() []rule { return slices.Concat(chainRules, providerRules, linkRules, nodeRules) }
 
 func always(*Facts) bool { return true }
 

@@ -38,8 +38,8 @@ const (
 // armed is a healthy changeover just before the swap, seen from a new validator's node.
 func armed() *Facts {
 	channel := ibcclient.Channel{A: ibcclient.ChannelEnd{Port: "transfer", ID: "channel-0"}, B: ibcclient.ChannelEnd{Port: "transfer", ID: "channel-5"}}
-	plan := &overview.Plan{ID: 1, Source: "hub", Bonus: "100ulark", Handoff: 105,
-		Hub: &overview.HubTerms{Consumer: "7", Connection: "connection-0", TransferChannel: "channel-0", RewardDenoms: []string{"ulark"}}}
+	plan := &overview.Plan{ID: 1, Source: "provider", Bonus: "100ulark", Handoff: 105,
+		Provider: &overview.ProviderTerms{Consumer: "7", Connection: "connection-0", TransferChannel: "channel-0", RewardDenoms: []string{"ulark"}}}
 	newSet := set("new", ready, ready, ready, ready)
 	return &Facts{
 		Picture: &overview.Picture{
@@ -48,8 +48,8 @@ func armed() *Facts {
 			Links: []overview.Link{{Chain: "sorrel-4", State: overview.Following, Watched: true, Theirs: &overview.Client{TrustingPeriod: 14 * day}}},
 		},
 		Subject: plan, Unbonding: 21 * day, EvidenceWindow: 21 * day, Governance: "gov", CommunityPool: sdk.NewCoins(sdk.NewInt64Coin("ulark", 100)),
-		Hub: &Hub{
-			Route: gather.HubRoute{Connection: "connection-0", HubConnection: "connection-3", Transfers: []ibcclient.Channel{channel}}, Unbonding: 21 * day,
+		Provider: &Provider{
+			Route: gather.ProviderRoute{Connection: "connection-0", ProviderConnection: "connection-3", Transfers: []ibcclient.Channel{channel}}, Unbonding: 21 * day,
 			Consumer: Consumer{Chain: "larkspur-1", Connection: "connection-3", Phase: Launched, Unbonding: 21 * day, OptedIn: newSet,
 				RewardDenoms: []string{gather.RewardDenom("ulark", channel)}},
 		},
@@ -66,7 +66,7 @@ func switched(f *Facts) {
 
 func drafted(f *Facts) {
 	f.Phase, f.Gate, f.Plan, f.New, f.Node = overview.Idle, nil, nil, overview.Set{}, nil
-	f.Draft, f.Hub.Consumer.Phase = &Draft{Plan: f.Subject, Authority: "gov"}, "registered"
+	f.Draft, f.Provider.Consumer.Phase = &Draft{Plan: f.Subject, Authority: "gov"}, "registered"
 }
 
 // Each case changes the healthy facts, and must trouble its rule and no other. One with no
@@ -83,7 +83,7 @@ var cases = []struct {
 	{"margin", Warning, "old3 (25%)", func(f *Facts) { f.Old = set("old", signing, signing, signing, silent) }},
 	{"margin", Sound, "", func(f *Facts) { f.Old = set("old", signing, signing, signing, signing, signing, silent) }},
 	{"evidence", Problem, "after 2d", func(f *Facts) { f.EvidenceWindow = 2 * day }},
-	{"evidence", Warning, "after 2d", func(f *Facts) { drafted(f); f.Draft, f.Subject, f.Hub, f.EvidenceWindow = nil, nil, nil, 2*day }},
+	{"evidence", Warning, "after 2d", func(f *Facts) { drafted(f); f.Draft, f.Subject, f.Provider, f.EvidenceWindow = nil, nil, nil, 2*day }},
 	{"proposal", Sound, "", drafted},
 	{"proposal", Problem, "authority", func(f *Facts) { drafted(f); f.Draft.Authority = "me" }},
 	{"proposal", Problem, "none is pending", func(f *Facts) { drafted(f); f.Draft.Cancels = true }},
@@ -91,7 +91,7 @@ var cases = []struct {
 	{"proposal", Sound, "", func(f *Facts) { f.Draft = &Draft{Authority: "gov", Cancels: true} }},
 	{"bonus", Warning, "101ulark", func(f *Facts) { f.Subject.Bonus = "101ulark" }},
 	{"gate", Warning, "new2 (25%), new3 (25%)", func(f *Facts) {
-		f.Phase, f.Gate.Open, f.New = overview.Linked, false, set("new", ready, ready, missing, missing)
+		f.Phase, f.Gate.Open, f.New = overview.AwaitingReadiness, false, set("new", ready, ready, missing, missing)
 	}},
 	{"gate", Warning, "not proven", func(f *Facts) { f.Gate, f.New, f.Node = &overview.Gate{Reason: "not proven"}, overview.Set{}, nil }},
 	{"source", Problem, "dropped", func(f *Facts) { switched(f); f.Alarm = "dropped" }},
@@ -102,28 +102,28 @@ var cases = []struct {
 		f.Held = &overview.Held{Set: set("later", missing), Until: now.Add(time.Hour)}
 	}},
 
-	{"hub", Skipped, "no endpoint", func(f *Facts) { f.Hub = nil }},
-	{"route", Problem, "impostor", func(f *Facts) { f.Hub.RouteErr = errors.New("an impostor") }},
-	{"route", Problem, "channel-1 is not", func(f *Facts) { f.Subject.Hub.TransferChannel = "channel-1" }},
-	{"consumer", Problem, "no consumer", func(f *Facts) { f.Hub.ConsumerErr = errors.New("no consumer") }},
-	{"consumer", Problem, "for tansy-1", func(f *Facts) { f.Hub.Consumer.Chain = "tansy-1" }},
-	{"consumer", Problem, "is stopped", func(f *Facts) { f.Hub.Consumer.Phase = Stopped }},
-	{"consumer", Problem, "connection-4", func(f *Facts) { f.Hub.Consumer.Connection = "connection-4" }},
-	{"launch", Warning, "no spawn time", func(f *Facts) { f.Hub.Consumer.Phase = "registered" }},
-	{"launch", Warning, "in 1d", func(f *Facts) { f.Hub.Consumer.Phase, f.Hub.Consumer.Spawn = "initialized", now.Add(day) }},
+	{"provider", Skipped, "no endpoint", func(f *Facts) { f.Provider = nil }},
+	{"route", Problem, "impostor", func(f *Facts) { f.Provider.RouteErr = errors.New("an impostor") }},
+	{"route", Problem, "channel-1 is not", func(f *Facts) { f.Subject.Provider.TransferChannel = "channel-1" }},
+	{"consumer", Problem, "no consumer", func(f *Facts) { f.Provider.ConsumerErr = errors.New("no consumer") }},
+	{"consumer", Problem, "for tansy-1", func(f *Facts) { f.Provider.Consumer.Chain = "tansy-1" }},
+	{"consumer", Problem, "is stopped", func(f *Facts) { f.Provider.Consumer.Phase = Stopped }},
+	{"consumer", Problem, "connection-4", func(f *Facts) { f.Provider.Consumer.Connection = "connection-4" }},
+	{"launch", Warning, "no spawn time", func(f *Facts) { f.Provider.Consumer.Phase = "registered" }},
+	{"launch", Warning, "in 1d", func(f *Facts) { f.Provider.Consumer.Phase, f.Provider.Consumer.Spawn = "initialized", now.Add(day) }},
 	{"shed", Warning, "more than the plan's 33", func(f *Facts) { f.ShedPower, f.ShedAllowance = 36, 33 }},
 	{"shed", Sound, "", func(f *Facts) { f.ShedPower, f.ShedAllowance = 33, 33 }},
-	{"newest", Warning, "Nobody has proven", func(f *Facts) { f.Hub.Unproven = &Queue{Bytes: 100, BlocksToEpoch: 412} }},
-	{"newest", Warning, "next epoch, in 412 blocks", func(f *Facts) { f.Hub.Unproven = &Queue{Bytes: 1 << 20, BlocksToEpoch: 412} }},
-	{"hijack", Problem, "consumer 8", func(f *Facts) { f.Hub.HijackedBy = "8" }},
-	{"hijack", Warning, "same connection: 8", func(f *Facts) { drafted(f); f.Hub.Rivals = []string{"8"} }},
-	{"hijack", Sound, "", func(f *Facts) { f.Hub.Rivals = []string{"8"} }},
-	{"opt-ins", Warning, "None has", func(f *Facts) { f.Hub.Consumer.OptedIn = overview.Set{} }},
-	{"opt-ins", Warning, "new0 (33.3%) could stall", func(f *Facts) { f.Hub.Consumer.OptedIn = set("new", ready, ready, ready) }},
-	{"opt-ins", Warning, "hub key: new2", func(f *Facts) { f.Hub.Consumer.SharedKeys = []string{"new2"} }},
-	{"hub-unbonding", Problem, "unbond in 14d", func(f *Facts) { f.Hub.Unbonding, f.Hub.Consumer.Unbonding = 14*day, 14*day }},
-	{"hub-unbonding", Warning, "claims", func(f *Facts) { f.Hub.Unbonding = 20 * day }},
-	{"rewards", Warning, "ulark", func(f *Facts) { f.Hub.Consumer.RewardDenoms = []string{"ulark"} }},
+	{"newest", Warning, "Nobody has proven", func(f *Facts) { f.Provider.Unproven = &Queue{Bytes: 100, BlocksToEpoch: 412} }},
+	{"newest", Warning, "next epoch, in 412 blocks", func(f *Facts) { f.Provider.Unproven = &Queue{Bytes: 1 << 20, BlocksToEpoch: 412} }},
+	{"hijack", Problem, "consumer 8", func(f *Facts) { f.Provider.HijackedBy = "8" }},
+	{"hijack", Warning, "same connection: 8", func(f *Facts) { drafted(f); f.Provider.Rivals = []string{"8"} }},
+	{"hijack", Sound, "", func(f *Facts) { f.Provider.Rivals = []string{"8"} }},
+	{"opt-ins", Warning, "None has", func(f *Facts) { f.Provider.Consumer.OptedIn = overview.Set{} }},
+	{"opt-ins", Warning, "new0 (33.3%) could stall", func(f *Facts) { f.Provider.Consumer.OptedIn = set("new", ready, ready, ready) }},
+	{"opt-ins", Warning, "provider key: new2", func(f *Facts) { f.Provider.Consumer.SharedKeys = []string{"new2"} }},
+	{"provider-unbonding", Problem, "unbond in 14d", func(f *Facts) { f.Provider.Unbonding, f.Provider.Consumer.Unbonding = 14*day, 14*day }},
+	{"provider-unbonding", Warning, "claims", func(f *Facts) { f.Provider.Unbonding = 20 * day }},
+	{"rewards", Warning, "ulark", func(f *Facts) { f.Provider.Consumer.RewardDenoms = []string{"ulark"} }},
 
 	{"clients", Problem, "sorrel-4", func(f *Facts) { f.Links[0].State = overview.Expiring }},
 	{"clients", Problem, "sorrel-4", func(f *Facts) { f.Links[0].State = overview.Frozen }},

@@ -21,7 +21,7 @@ type Facts struct {
 	CommunityPool  sdk.Coins
 	Governance     string // the module's address
 
-	Hub      *Hub             // nil unless the subject names a hub, and its address is known
+	Provider *Provider        // nil unless the subject names a provider, and its address is known
 	Couriers map[string]error // why a courier cannot pay, by chain; nil with no courier's configuration
 	Node     *Node            // nil with no node's home
 }
@@ -34,33 +34,33 @@ type Draft struct {
 	EvidenceWindow time.Duration // that it sets before the plan; zero if none
 }
 
-// Hub is what the hub says of the consumer that a plan names.
-type Hub struct {
-	Route      gather.HubRoute
+// Provider is what the provider says of the consumer that a plan names.
+type Provider struct {
+	Route      gather.ProviderRoute
 	RouteErr   error
 	Unbonding  time.Duration
 	HijackedBy string
-	Unproven   *Queue // nil unless the chain lacks only the proof that it has the hub's newest set
+	Unproven   *Queue // nil unless the chain lacks only the proof that it has the provider's newest set
 
 	Consumer    Consumer
 	ConsumerErr error
 	Rivals      []string // other consumers that are registered on the same connection
 }
 
-// Queue is the updates that the hub has made for a consumer, and sends at its next epoch.
+// Queue is the updates that the provider has made for a consumer, and sends at its next epoch.
 type Queue struct {
 	Bytes         int
 	BlocksToEpoch int64
 }
 
-// Consumer is a chain's registration with the hub.
+// Consumer is a chain's registration with the provider.
 type Consumer struct {
 	Chain, Owner, Connection string
 	Phase                    ConsumerPhase
 	Spawn                    time.Time
 	Unbonding                time.Duration
-	RewardDenoms             []string // that the hub accepts from it
-	// OptedIn are the validators that it has or would have; SharedKeys, those of them that use their hub key.
+	RewardDenoms             []string // that the provider accepts from it
+	// OptedIn are the validators that it has or would have; SharedKeys, those of them that use their provider key.
 	OptedIn    overview.Set
 	SharedKeys []string
 }

@@ -111,7 +111,7 @@ groups:
           description: The courier's /status has the detail, and docs/courier.md the remedy.
 
       - alert: ChangeoverNoCourier
-        expr: absent(changeover_courier_transactions_total) and on () count(changeover_phase{phase=~"planned|linked|armed|committed|switched"} == 1) > 0
+        expr: absent(changeover_courier_transactions_total) and on () count(changeover_phase{phase=~"planned|awaiting_readiness|armed|committed|switched"} == 1) > 0
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -124,7 +124,7 @@ tests:
 
   - interval: 1m
     input_series:
-      - {series: 'changeover_phase{phase="linked"}', values: 1+0x9}
+      - {series: 'changeover_phase{phase="awaiting_readiness"}', values: 1+0x9}
     promql_expr_test:
       - expr: count by (chain_id) (ALERTS{alertname="ChangeoverNoCourier", alertstate="firing"})
         eval_time: 6m
@@ -132,7 +132,7 @@ tests:
 
   - interval: 1m
     input_series:
-      - {series: 'changeover_phase{phase="linked"}', values: 1+0x9}
+      - {series: 'changeover_phase{phase="awaiting_readiness"}', values: 1+0x9}
       - {series: 'changeover_courier_transactions_total', values: 0+0x9}
     promql_expr_test:
       - expr: count by (chain_id) (ALERTS{alertname="ChangeoverNoCourier", alertstate="firing"})

@@ -11,16 +11,16 @@ import (
 
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
-	provider "github.com/cosmos/interchain-security/v7/x/ccv/provider/types"
+	icsprovider "github.com/cosmos/interchain-security/v7/x/ccv/provider/types"
 
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/operator/dashboard/gather"
-	hubtypes "example.org/changeover/x/changeover/hub/types"
+	providertypes "example.org/changeover/x/changeover/provider/types"
 )
 
-// HubChoices are what a chain team may choose of its tie to a hub. Each zero value is worked out
+// ProviderChoices are what a chain team may choose of its tie to a provider. Each zero value is worked out
 // from the chains.
-type HubChoices struct {
+type ProviderChoices struct {
 	Connection   string
 	Channel      string
 	RewardDenoms []string
@@ -28,17 +28,17 @@ type HubChoices struct {
 
 // tie is those choices, made.
 type tie struct {
-	route     gather.HubRoute
+	route     gather.ProviderRoute
 	channel   ibcclient.Channel
 	denoms    []string
 	unbonding time.Duration // the chain's
 }
 
-func (c HubChoices) resolve(ctx context.Context, network gather.Network) (t tie, err error) {
-	if t.route, err = network.RouteToHub(ctx, c.Connection); err != nil {
+func (c ProviderChoices) resolve(ctx context.Context, network gather.Network) (t tie, err error) {
+	if t.route, err = network.RouteToProvider(ctx, c.Connection); err != nil {
 		return t, err
 	}
-	// The first is the oldest, and so the one whose vouchers the hub's users know.
+	// The first is the oldest, and so the one whose vouchers the provider's users know.
 	transfers := slices.SortedFunc(slices.Values(t.route.Transfers), func(a, b ibcclient.Channel) int {
 		return ibcclient.OldestFirst(a.A.ID, b.A.ID)
 	})
@@ -55,31 +55,31 @@ func (c HubChoices) resolve(ctx context.Context, network gather.Network) (t tie,
 	return t, err
 }
 
-// Consumer drafts the file that the hub's `tx provider create-consumer` takes. It names no spawn
+// Consumer drafts the file that the provider's `tx provider create-consumer` takes. It names no spawn
 // time: a launch is best left until the plan has passed.
-func Consumer(ctx context.Context, network gather.Network, choices HubChoices, name, description string) ([]byte, error) {
+func Consumer(ctx context.Context, network gather.Network, choices ProviderChoices, name, description string) ([]byte, error) {
 	t, err := choices.resolve(ctx, network)
 	if err != nil {
 		return nil, err
 	}
-	if _, err := network.Consumers(ctx); err != nil { // it may be no hub at all
+	if _, err := network.Consumers(ctx); err != nil { // it may be no provider at all
 		return nil, err
 	}
-	hub, err := gather.Staking(ctx, network.Hub)
+	provider, err := gather.Staking(ctx, network.Provider)
 	if err != nil {
 		return nil, err
 	}
 	id := network.Chain.ID()
-	start := provider.DefaultConsumerInitializationParameters()
+	start := icsprovider.DefaultConsumerInitializationParameters()
 	start.InitialHeight = clienttypes.NewHeight(clienttypes.ParseChainID(id), 1) // only its revision is looked at
-	start.ConnectionId, start.DistributionTransmissionChannel = t.route.HubConnection, t.channel.A.ID
-	start.UnbondingPeriod = min(t.unbonding, hub.UnbondingTime)
+	start.ConnectionId, start.DistributionTransmissionChannel = t.route.ProviderConnection, t.channel.A.ID
+	start.UnbondingPeriod = min(t.unbonding, provider.UnbondingTime)
 
-	msg := &provider.MsgCreateConsumer{
+	msg := &icsprovider.MsgCreateConsumer{
 		ChainId:                  id,
-		Metadata:                 provider.ConsumerMetadata{Name: cmp.Or(name, id), Description: cmp.Or(description, id+", secured by "+network.Hub.ID()), Metadata: "{}"},
+		Metadata:                 icsprovider.ConsumerMetadata{Name: cmp.Or(name, id), Description: cmp.Or(description, id+", secured by "+network.Provider.ID()), Metadata: "{}"},
 		InitializationParameters: &start,
-		AllowlistedRewardDenoms:  &provider.AllowlistedRewardDenoms{},
+		AllowlistedRewardDenoms:  &icsprovider.AllowlistedRewardDenoms{},
 	}
 	for _, denom := range t.denoms {
 		if err := sdk.ValidateDenom(denom); err != nil {
@@ -88,46 +88,46 @@ func Consumer(ctx context.Context, network gather.Network, choices HubChoices, n
 		msg.AllowlistedRewardDenoms.Denoms = append(msg.AllowlistedRewardDenoms.Denoms, gather.RewardDenom(denom, t.channel))
 	}
 	if err := msg.ValidateBasic(); err != nil {
-		return nil, fmt.Errorf("the hub would refuse this: %w: change the flag that it comes from", err)
+		return nil, fmt.Errorf("the provider would refuse this: %w: change the flag that it comes from", err)
 	}
 	return json.MarshalIndent(msg, "", "  ")
 }
 
-// Launch drafts the file with which the hub's `tx provider update-consumer` sets a consumer's spawn
-// time, some time from now. The hub replaces all the initial parameters at once, so the rest are repeated.
+// Launch drafts the file with which the provider's `tx provider update-consumer` sets a consumer's spawn
+// time, some time from now. The provider replaces all the initial parameters at once, so the rest are repeated.
 func Launch(ctx context.Context, network gather.Network, id string, in time.Duration) ([]byte, error) {
 	consumer, err := ourConsumer(ctx, network, id)
 	if err != nil {
 		return nil, err
 	}
-	if consumer.Phase != provider.CONSUMER_PHASE_REGISTERED.String() && consumer.Phase != provider.CONSUMER_PHASE_INITIALIZED.String() {
+	if consumer.Phase != icsprovider.CONSUMER_PHASE_REGISTERED.String() && consumer.Phase != icsprovider.CONSUMER_PHASE_INITIALIZED.String() {
 		return nil, fmt.Errorf("consumer %s is in %s, and cannot be launched again: see how far it has come with `changeover status`", id, consumer.Phase)
 	}
-	now, err := network.Hub.Latest(ctx)
+	now, err := network.Provider.Latest(ctx)
 	if err != nil {
 		return nil, err
 	}
 	consumer.InitParams.SpawnTime = now.Time.Add(in).Truncate(time.Second)
-	return json.MarshalIndent(&provider.MsgUpdateConsumer{ConsumerId: id, InitializationParameters: consumer.InitParams}, "", "  ")
+	return json.MarshalIndent(&icsprovider.MsgUpdateConsumer{ConsumerId: id, InitializationParameters: consumer.InitParams}, "", "  ")
 }
 
-// HubTerms are a plan's terms for a consumer, and Owner is who controls that consumer.
-func HubTerms(ctx context.Context, network gather.Network, id string, choices HubChoices) (terms *hubtypes.Terms, owner string, err error) {
+// ProviderTerms are a plan's terms for a consumer, and Owner is who controls that consumer.
+func ProviderTerms(ctx context.Context, network gather.Network, id string, choices ProviderChoices) (terms *providertypes.Terms, owner string, err error) {
 	consumer, err := ourConsumer(ctx, network, id)
 	if err != nil {
 		return nil, "", err
 	}
 	choices.Channel = cmp.Or(choices.Channel, consumer.InitParams.DistributionTransmissionChannel)
 	t, err := choices.resolve(ctx, network)
-	return &hubtypes.Terms{ConsumerId: id, ConnectionId: t.route.Connection, TransferChannelId: t.channel.A.ID, RewardDenoms: t.denoms}, consumer.OwnerAddress, err
+	return &providertypes.Terms{ConsumerId: id, ConnectionId: t.route.Connection, TransferChannelId: t.channel.A.ID, RewardDenoms: t.denoms}, consumer.OwnerAddress, err
 }
 
 // ourConsumer never picks a consumer itself, even if there is only one: it may be a stranger's.
-func ourConsumer(ctx context.Context, network gather.Network, id string) (*provider.QueryConsumerChainResponse, error) {
+func ourConsumer(ctx context.Context, network gather.Network, id string) (*icsprovider.QueryConsumerChainResponse, error) {
 	if id != "" {
 		consumer, err := network.Consumer(ctx, id)
 		if err == nil && consumer.ChainId != network.Chain.ID() {
-			err = fmt.Errorf("consumer %s is %q, and not %s: give the id that the hub assigned to this chain", id, consumer.ChainId, network.Chain.ID())
+			err = fmt.Errorf("consumer %s is %q, and not %s: give the id that the provider assigned to this chain", id, consumer.ChainId, network.Chain.ID())
 		}
 		return consumer, err
 	}
@@ -136,7 +136,7 @@ func ourConsumer(ctx context.Context, network gather.Network, id string) (*provi
 		return nil, err
 	}
 	if len(consumers) == 0 {
-		return nil, fmt.Errorf("%s is not registered on %s: start with `changeover propose consumer`", network.Chain.ID(), network.Hub.ID())
+		return nil, fmt.Errorf("%s is not registered on %s: start with `changeover propose consumer`", network.Chain.ID(), network.Provider.ID())
 	}
 	var candidates []string
 	for _, c := range consumers {

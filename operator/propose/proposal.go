@@ -1,5 +1,5 @@
 // Package propose drafts, from the live chains, the files that a changeover needs signed: the
-// hub's consumer registration, its launch, and the chain's governance proposal. They are in the
+// provider's consumer registration, its launch, and the chain's governance proposal. They are in the
 // forms that the chains' own command lines take, so this package never holds a key.
 package propose
 
@@ -21,7 +21,7 @@ import (
 	"example.org/changeover/internal/overview"
 	"example.org/changeover/operator/dashboard/gather"
 	"example.org/changeover/operator/doctor"
-	hubtypes "example.org/changeover/x/changeover/hub/types"
+	providertypes "example.org/changeover/x/changeover/provider/types"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -38,7 +38,7 @@ var messageCodec = sync.OnceValue(func() *codec.ProtoCodec {
 	registry := codectypes.NewInterfaceRegistry()
 	sdk.RegisterInterfaces(registry)
 	types.RegisterInterfaces(registry)
-	hubtypes.RegisterInterfaces(registry)
+	providertypes.RegisterInterfaces(registry)
 	consensustypes.RegisterInterfaces(registry)
 	return codec.NewProtoCodec(registry)
 })

@@ -35,7 +35,7 @@ func TestOldStakeAnswersForOldKeysUntilSettled(t *testing.T) {
 			fleeing, err := h.app.StakingKeeper.GetUnbondingDelegation(h.state(), account("old2"), operator("old2"))
 			require.NoError(t, err)
 			require.Equal(t, stake(25).Amount.MulRaw(95).QuoRaw(100), fleeing.Entries[0].Balance)
-			h.requireSeated(newSet)
+			h.requireActive(newSet)
 		})
 	}
 }
@@ -67,16 +67,16 @@ func TestEvidenceAgainstAValidatorThatStakingHasForgottenFailsNoBlock(t *testing
 
 // With slashing wired to the stock consumer keeper, it is slashed again and again and never jailed.
 func TestDowntimeDuringAPlanIsPunishedOnce(t *testing.T) {
-	h := linked(t, newSet, types.Rules{ShedCap: types.Fraction{Denominator: 1}})
+	h := awaitingReadiness(t, newSet, types.Rules{ShedCap: types.Fraction{Denominator: 1}})
 	h.down["old4"] = true
 	h.blocks(3 * downtimeWindow)
 	require.True(t, h.validator("old4").Jailed)
 	require.Equal(t, 1, h.countEvents("slash"))
-	h.requireSeated(powers{"old1": 30, "old2": 25, "old3": 25})
+	h.requireActive(powers{"old1": 30, "old2": 25, "old3": 25})
 	require.Zero(t, h.reportsSent())
 }
 
-func TestANewValidatorsDowntimeIsReportedToTheHubOnce(t *testing.T) {
+func TestANewValidatorsDowntimeIsReportedToTheProviderOnce(t *testing.T) {
 	h := switched(t, newSet)
 	h.down["new4"] = true
 	h.blocks(3 * downtimeWindow)
@@ -85,8 +85,8 @@ func TestANewValidatorsDowntimeIsReportedToTheHubOnce(t *testing.T) {
 }
 
 func TestAValidatorStillSyncingAtLHasItsGrace(t *testing.T) {
-	late := func(t *testing.T) *hubStore {
-		h := linked(t, newSet, types.Rules{Patience: 1})
+	late := func(t *testing.T) *providerStore {
+		h := awaitingReadiness(t, newSet, types.Rules{Patience: 1})
 		h.down["new4"] = true
 		h.startBeating(powers{"new1": 40, "new2": 30, "new3": 20})
 		h.until(types.PhaseSwitched)

@@ -155,8 +155,8 @@ func (c *chain) block(txs ...[]byte) []*abci.ExecTxResult {
 		c.courier()
 	}
 	for name := range c.beating {
-		if duty := c.duty(name); duty.HeartbeatHeight != 0 {
-			txs = append(txs, c.encode(c.heartbeat(name, duty.HeartbeatHeight)))
+		if validatorStatus := c.validatorStatus(name); validatorStatus.HeartbeatHeight != 0 {
+			txs = append(txs, c.encode(c.heartbeat(name, validatorStatus.HeartbeatHeight)))
 		}
 	}
 	c.height++
@@ -250,9 +250,9 @@ func (c *chain) status() (status types.QueryStatusResponse) {
 	return status
 }
 
-func (c *chain) duty(name string) (duty types.QueryDutyResponse) {
-	c.query("/changeover.v1.Query/Duty", &types.QueryDutyRequest{Address: consAddress(name).String()}, &duty)
-	return duty
+func (c *chain) validatorStatus(name string) (validatorStatus types.QueryValidatorStatusResponse) {
+	c.query("/changeover.v1.Query/ValidatorStatus", &types.QueryValidatorStatusRequest{Address: consAddress(name).String()}, &validatorStatus)
+	return validatorStatus
 }
 
 func (c *chain) phase() types.Phase { return c.status().Changeover.Phase }
@@ -292,8 +292,8 @@ func (c *chain) requireSet(height int64, want powers) {
 	require.Equal(c, want.set().Hash(), c.sets[height].Hash(), "height %d has %v", height, c.sets[height])
 }
 
-// requireSeated checks the set that CometBFT was last given.
-func (c *chain) requireSeated(want powers) {
+// requireActive checks the set that CometBFT was last given.
+func (c *chain) requireActive(want powers) {
 	c.Helper()
 	c.requireSet(c.height+2, want)
 }

@@ -29,8 +29,8 @@ func (AppModule) AutoCLIOptions() *autocliv1.ModuleOptions {
 			{RpcMethod: "Status", Short: "Show the latest changeover, its gate and both sets"},
 			{RpcMethod: "History", Short: "List every changeover"},
 			{
-				RpcMethod:      "Duty",
-				Use:            "duty [consensus-address]",
+				RpcMethod:      "ValidatorStatus",
+				Use:            "validator-status [consensus-address]",
 				Short:          "Show whether a validator owes a heartbeat, and whether it may leave",
 				PositionalArgs: []*autocliv1.PositionalArgDescriptor{{ProtoField: "address"}},
 			},
@@ -45,7 +45,7 @@ func (AppModule) GetTxCmd() *cobra.Command {
 		Use:     "plan PLAN.json",
 		Short:   "Propose that the chain change hands",
 		Long:    "Propose that the chain change hands. The file holds a plan: its source, and optionally rules and a handoff_bonus.",
-		Example: `plan plan.json --title "Join the hub" --summary "..." --deposit 10000000stake --from me`,
+		Example: `plan plan.json --title "Join the provider" --summary "..." --deposit 10000000stake --from me`,
 		Args:    cobra.ExactArgs(1),
 	})
 	cancel := proposalCommand(readCancel, &cobra.Command{

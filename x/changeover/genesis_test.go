@@ -13,9 +13,9 @@ import (
 )
 
 func TestAChainExportedInAnyPhaseGoesOnToChangeHands(t *testing.T) {
-	for _, phase := range []types.Phase{types.PhaseLinked, types.PhaseArmed, types.PhaseCommitted, types.PhaseSwitched} {
+	for _, phase := range []types.Phase{types.PhaseAwaitingReadiness, types.PhaseArmed, types.PhaseCommitted, types.PhaseSwitched} {
 		t.Run(phase.String(), func(t *testing.T) {
-			h := linked(t, newSet, types.Rules{})
+			h := awaitingReadiness(t, newSet, types.Rules{})
 			h.update(powers{"new4": 11})
 			h.block()
 			h.startBeating(newSet)
@@ -25,16 +25,16 @@ func TestAChainExportedInAnyPhaseGoesOnToChangeHands(t *testing.T) {
 			h.startBeating(newSet)
 			h.until(types.PhaseSwitched)
 			h.blocks(3)
-			h.requireSeated(powers{"new1": 40, "new2": 30, "new3": 20, "new4": 11})
+			h.requireActive(powers{"new1": 40, "new2": 30, "new3": 20, "new4": 11})
 			h.update(powers{"new3": 0})
 			h.block()
-			h.requireSeated(powers{"new1": 40, "new2": 30, "new4": 11})
+			h.requireActive(powers{"new1": 40, "new2": 30, "new4": 11})
 		})
 	}
 }
 
 func TestAnExportAtTheSwapStillHasAHandoffBlock(t *testing.T) {
-	h := linked(t, newSet, types.Rules{})
+	h := awaitingReadiness(t, newSet, types.Rules{})
 	h.startBeating(newSet)
 	h.until(types.PhaseCommitted)
 	clear(h.beating)
@@ -53,11 +53,11 @@ func TestAnExportJustAfterAnUpdateStartsOnTheSetThatItsHeaderNames(t *testing.T)
 	h.block()
 	h.restartFromExport()
 	h.requireSet(h.height, newSet)
-	h.requireSeated(powers{"new3": 20, "new4": 10})
+	h.requireActive(powers{"new3": 20, "new4": 10})
 }
 
 // restartFromExport checks that the new chain starts on the set that the last header names, as a light client needs.
-func (h *hubStore) restartFromExport() {
+func (h *providerStore) restartFromExport() {
 	exported, err := larkspur.Export(log.NewNopLogger(), h.db, simtestutil.EmptyAppOptions{}, -1, nil)
 	require.NoError(h, err)
 	var sections map[string]json.RawMessage

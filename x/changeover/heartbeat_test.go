@@ -23,7 +23,7 @@ func (c *chain) offer(tx []byte) *abci.ResponseCheckTx {
 }
 
 func TestABadHeartbeatIsRefusedByMempoolAndBlock(t *testing.T) {
-	h := linked(t, newSet, types.Rules{})
+	h := awaitingReadiness(t, newSet, types.Rules{})
 	h.blocks(30)
 	recent := h.height - 1
 	sign := func(name, chain string, plan uint64, hash []byte) []byte {
@@ -62,7 +62,7 @@ func TestABadHeartbeatIsRefusedByMempoolAndBlock(t *testing.T) {
 }
 
 func TestAHeartbeatIsFreeCountsOnceAndExpires(t *testing.T) {
-	h := linked(t, newSet, types.Rules{})
+	h := awaitingReadiness(t, newSet, types.Rules{})
 	first, second := h.encode(h.heartbeat("new1", h.height-2)), h.encode(h.heartbeat("new1", h.height-1))
 	require.Zero(t, h.offer(first).Code)
 	require.Equal(t, types.ErrEarlyHeartbeat.ABCICode(), h.offer(second).Code)
@@ -81,7 +81,7 @@ func TestAHeartbeatIsFreeCountsOnceAndExpires(t *testing.T) {
 func TestNoHeartbeatIsWantedOnceTheNewSetRuns(t *testing.T) {
 	h := switched(t, newSet)
 	h.blocks(10)
-	require.Zero(t, h.duty("new1").HeartbeatHeight)
+	require.Zero(t, h.validatorStatus("new1").HeartbeatHeight)
 	require.Equal(t, types.ErrForeignHeartbeat.ABCICode(), h.offer(h.encode(h.heartbeat("new1", h.height-1))).Code)
 }
 
@@ -93,7 +93,7 @@ func TestAHeartbeatIsNotAVote(t *testing.T) {
 
 // No bytes may fail a block or panic, and none but a true heartbeat may count as one.
 func FuzzTransaction(f *testing.F) {
-	h := linked(f, newSet, types.Rules{})
+	h := awaitingReadiness(f, newSet, types.Rules{})
 	stale := h.encode(h.heartbeat("new1", h.height-1))
 	h.blocks(30)
 	f.Add(stale)
@@ -116,7 +116,7 @@ func TestRefusingAForgedHeartbeatCostsTheSameForSetsOfAnySize(t *testing.T) {
 			old[fmt.Sprint("old", i)], next[fmt.Sprint("new", i)] = 10, 10
 		}
 		h := shedding(t, old, "old0")
-		h.linkUp("0", next)
+		h.proveSet("0", next)
 		for _, victim := range []string{"nobody", "old0", "new0"} {
 			forged := h.heartbeat(victim, h.height-2)
 			forged.Signature[0]++
@@ -131,10 +131,10 @@ func TestRefusingAForgedHeartbeatCostsTheSameForSetsOfAnySize(t *testing.T) {
 }
 
 func TestADutySaysWhetherTheChainCountsAValidator(t *testing.T) {
-	h := linked(t, newSet, types.Rules{})
+	h := awaitingReadiness(t, newSet, types.Rules{})
 	standing := func(name string) [3]bool {
-		duty := h.duty(name)
-		return [3]bool{duty.Awaited, duty.Counted, duty.Unplanned}
+		validatorStatus := h.validatorStatus(name)
+		return [3]bool{validatorStatus.Awaited, validatorStatus.Counted, validatorStatus.Unplanned}
 	}
 	require.Equal(t, [3]bool{true, false, false}, standing("new1"))
 	require.Equal(t, [3]bool{false, false, true}, standing("nobody"))

@@ -16,7 +16,7 @@ import (
 	"github.com/cosmos/cosmos-sdk/types/module"
 	"github.com/grpc-ecosystem/grpc-gateway/runtime"
 
-	"example.org/changeover/x/changeover/keeper"
+	"example.org/changeover/x/changeover/internal/keeper"
 	"example.org/changeover/x/changeover/types"
 )
 

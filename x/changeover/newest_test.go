@@ -5,82 +5,82 @@ import (
 	"time"
 
 	sdk "github.com/cosmos/cosmos-sdk/types"
-	providertypes "github.com/cosmos/interchain-security/v7/x/ccv/provider/types"
+	icsprovider "github.com/cosmos/interchain-security/v7/x/ccv/provider/types"
 	ccv "github.com/cosmos/interchain-security/v7/x/ccv/types"
 	"github.com/stretchr/testify/require"
 
-	hubtypes "example.org/changeover/x/changeover/hub/types"
+	providertypes "example.org/changeover/x/changeover/provider/types"
 	"example.org/changeover/x/changeover/types"
 )
 
 // unproven is a link that lacks only the proof of the newest set, with every validator of the launch ready.
-func unproven(t *testing.T, launch powers) (h *hubStore, channelID string) {
+func unproven(t *testing.T, launch powers) (h *providerStore, channelID string) {
 	h = planned(t, types.Rules{})
 	h.courier = nil
 	channelID = h.open("0", launch)
-	h.do(&hubtypes.MsgProveChannel{Mapping: h.mapping(channelID, "0")})
+	h.do(&providertypes.MsgProveChannel{Mapping: h.mapping(channelID, "0")})
 	h.startBeating(launch)
 	h.block()
 	return h, channelID
 }
 
-// queue makes the hub hold updates for its next epoch, with the ids that its next packets will have.
-func (h *hubStore) queue(updates ...powers) {
-	var queue providertypes.ValidatorSetChangePackets
+// queue makes the provider hold updates for its next epoch, with the ids that its next packets will have.
+func (h *providerStore) queue(updates ...powers) {
+	var queue icsprovider.ValidatorSetChangePackets
 	for i, changes := range updates {
-		id := 10 * (h.sent[h.link().Link.ChannelId] + uint64(i) + 1)
+		id := 10 * (h.sent[h.record().Record.ChannelId] + uint64(i) + 1)
 		queue.List = append(queue.List, ccv.NewValidatorSetChangePacketData(changes.updates(), id, nil))
 	}
-	h.put(hubtypes.HubStore, hubtypes.QueueKey("0"), h.app.Codec.MustMarshal(&queue))
+	h.put(providertypes.ProviderStore, providertypes.QueueKey("0"), h.app.Codec.MustMarshal(&queue))
 }
 
-func (h *hubStore) requireWaitingForProof(seated powers) {
+func (h *providerStore) requireWaitingForProof(active powers) {
 	h.Helper()
 	h.blocks(15)
-	h.requireSeated(seated)
-	require.Contains(h, h.status().Gate.Reason, "proven to be the hub's newest")
+	h.requireActive(active)
+	require.Contains(h, h.status().Gate.Reason, "proven to be the provider's newest")
 }
 
-func TestAHubWhoseSetNeverChangesIsJoinedOnProofOfThat(t *testing.T) {
+func TestAProviderWhoseSetNeverChangesIsJoinedOnProofOfThat(t *testing.T) {
 	h, _ := unproven(t, newSet)
 	// ICS-23 alone could not prove the queue absent beside this empty value.
-	h.storeNamed(hubtypes.HubStore).Set(providertypes.ConsumerRewardDenomsKey("ulark"), []byte{})
+	h.storeNamed(providertypes.ProviderStore).Set(icsprovider.ConsumerRewardDenomsKey("ulark"), []byte{})
 	h.requireWaitingForProof(oldSet)
 
-	h.do(h.newest(h.link().Link))
+	h.do(h.newest(h.record().Record))
 	h.until(types.PhaseCommitted)
-	h.requireSeated(newSet)
+	h.requireActive(newSet)
 }
 
-func TestUpdatesThatTheHubHasQueuedReplaceTheLaunchSetAtOnceAndOnce(t *testing.T) {
+func TestUpdatesThatTheProviderHasQueuedReplaceTheLaunchSetAtOnceAndOnce(t *testing.T) {
 	h, channelID := unproven(t, powers{"attacker": 1})
 	first, second := powers{"attacker": 0, "new1": 5, "new2": 30}, powers{"new1": 40, "new3": 20, "new4": 10}
 	h.queue(first, second)
-	h.do(h.newest(h.link().Link))
+	h.do(h.newest(h.record().Record))
 	h.blocks(15)
-	h.requireSeated(oldSet)
+	h.requireActive(oldSet)
 
 	h.startBeating(newSet)
 	h.until(types.PhaseSwitched)
 	for _, sent := range []powers{first, second} {
 		h.deliver(h.packet(channelID, sent.updates()))
 		h.blocks(3)
-		h.requireSeated(newSet)
+		h.requireActive(newSet)
 	}
 	h.update(powers{"new4": 0})
 	h.block()
-	h.requireSeated(powers{"new1": 40, "new2": 30, "new3": 20})
+	h.requireActive(powers{"new1": 40, "new2": 30, "new3": 20})
 }
 
-func TestNoSetIsOfferedWhileSomeOfTheHubsPacketsAreOnTheirWay(t *testing.T) {
+func TestNoSetIsOfferedWhileSomeOfTheProvidersPacketsAreOnTheirWay(t *testing.T) {
 	h, channelID := unproven(t, newSet)
 	first, second := h.packet(channelID, powers{"new4": 11}.updates()), h.packet(channelID, powers{"new4": 12}.updates())
 	h.deliver(first)
-	proof := h.newest(h.link().Link)
-	require.ErrorIs(t, h.try(proof), hubtypes.ErrNotNewest)
+	proof := h.newest(h.record().Record)
+	require.ErrorIs(t, h.try(proof), providertypes.ErrNotNewest)
 	h.requireWaitingForProof(oldSet)
 
-	// The hub goes on changing, with a packet always on its way.
+	// The provider goes on changing, with a packet always on its way.
 	h.deliver(second)
 	next := h.packet(channelID, powers{"new4": 13}.updates())
 	h.do(proof)
@@ -94,84 +94,84 @@ func TestNoSetIsOfferedWhileSomeOfTheHubsPacketsAreOnTheirWay(t *testing.T) {
 
 func TestAPlanApprovedAgainNeedsAProofOfItsOwn(t *testing.T) {
 	for name, c := range map[string]struct {
-		seated powers
-		begin  func(*testing.T) *hubStore
+		active powers
+		begin  func(*testing.T) *providerStore
 	}{
-		"after a cancellation": {oldSet, func(t *testing.T) *hubStore {
-			h := linked(t, newSet, types.Rules{})
+		"after a cancellation": {oldSet, func(t *testing.T) *providerStore {
+			h := awaitingReadiness(t, newSet, types.Rules{})
 			h.do(&types.MsgCancel{Authority: governance})
 			return h
 		}},
-		"for the hub in power": {newSet, func(t *testing.T) *hubStore { return switched(t, newSet) }},
+		"for the provider in power": {newSet, func(t *testing.T) *providerStore { return switched(t, newSet) }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := c.begin(t)
 			h.courier = nil
 			h.now = h.now.Add(30 * 24 * time.Hour)
 			h.block()
-			before := h.newest(h.link().Link)
+			before := h.newest(h.record().Record)
 			h.queue(powers{"new1": 0})
 			h.do(plan(t, terms("0"), types.Rules{}))
 			h.startBeating(newSet)
-			h.requireWaitingForProof(c.seated)
-			require.ErrorIs(t, h.try(before), hubtypes.ErrNotNewest)
+			h.requireWaitingForProof(c.active)
+			require.ErrorIs(t, h.try(before), providertypes.ErrNotNewest)
 
-			h.do(h.newest(h.link().Link))
+			h.do(h.newest(h.record().Record))
 			h.until(types.PhaseCommitted)
-			h.requireSeated(powers{"new2": 30, "new3": 20, "new4": 10})
+			h.requireActive(powers{"new2": 30, "new3": 20, "new4": 10})
 		})
 	}
 }
 
 func TestAProofOfTheNewestSetLapses(t *testing.T) {
-	h := linked(t, newSet, types.Rules{})
+	h := awaitingReadiness(t, newSet, types.Rules{})
 	h.now = h.now.Add(25 * time.Hour)
 	h.hear() // headers still come, and packets do not
 	h.startBeating(newSet)
 	h.requireWaitingForProof(oldSet)
 
-	h.do(h.newest(h.link().Link))
+	h.do(h.newest(h.record().Record))
 	h.until(types.PhaseCommitted)
 }
 
 func TestAProofOfTheNewestSetCannotHideAnUpdate(t *testing.T) {
-	for name, forge := range map[string]func(h *hubStore, channelID string) *hubtypes.MsgProveNewest{
-		"the queue is left out": func(h *hubStore, _ string) *hubtypes.MsgProveNewest {
+	for name, forge := range map[string]func(h *providerStore, channelID string) *providertypes.MsgProveNewest{
+		"the queue is left out": func(h *providerStore, _ string) *providertypes.MsgProveNewest {
 			h.queue(powers{"new1": 0})
-			msg := h.newest(h.link().Link)
+			msg := h.newest(h.record().Record)
 			msg.Queue.Value = nil
 			return msg
 		},
-		"the queue is cut short": func(h *hubStore, _ string) *hubtypes.MsgProveNewest {
+		"the queue is cut short": func(h *providerStore, _ string) *providertypes.MsgProveNewest {
 			h.queue(powers{"new1": 1})
-			short := h.newest(h.link().Link).Queue.Value
+			short := h.newest(h.record().Record).Queue.Value
 			h.queue(powers{"new1": 1}, powers{"new1": 0})
-			msg := h.newest(h.link().Link)
+			msg := h.newest(h.record().Record)
 			msg.Queue.Value = short
 			return msg
 		},
-		"the queue alone is shown after an epoch": func(h *hubStore, channelID string) *hubtypes.MsgProveNewest {
-			msg := h.newest(h.link().Link)
+		"the queue alone is shown after an epoch": func(h *providerStore, channelID string) *providertypes.MsgProveNewest {
+			msg := h.newest(h.record().Record)
 			h.packet(channelID, powers{"new1": 0}.updates())
-			msg.Queue = h.newest(h.link().Link).Queue
+			msg.Queue = h.newest(h.record().Record).Queue
 			return msg
 		},
-		"a packet is left uncounted": func(h *hubStore, channelID string) *hubtypes.MsgProveNewest {
+		"a packet is left uncounted": func(h *providerStore, channelID string) *providertypes.MsgProveNewest {
 			h.packet(channelID, powers{"new1": 0}.updates())
-			msg := h.newest(h.link().Link)
+			msg := h.newest(h.record().Record)
 			msg.NextSend.Value = sdk.Uint64ToBigEndian(1)
 			return msg
 		},
-		"the channel alone is shown before an epoch": func(h *hubStore, channelID string) *hubtypes.MsgProveNewest {
-			before := h.newest(h.link().Link)
+		"the channel alone is shown before an epoch": func(h *providerStore, channelID string) *providertypes.MsgProveNewest {
+			before := h.newest(h.record().Record)
 			h.packet(channelID, powers{"new1": 0}.updates())
-			msg := h.newest(h.link().Link)
+			msg := h.newest(h.record().Record)
 			msg.NextSend = before.NextSend
 			return msg
 		},
-		"the hub has stopped making updates": func(h *hubStore, _ string) *hubtypes.MsgProveNewest {
-			h.put(hubtypes.HubStore, hubtypes.PhaseKey("0"), phaseValue(providertypes.CONSUMER_PHASE_STOPPED))
-			return h.newest(h.link().Link)
+		"the provider has stopped making updates": func(h *providerStore, _ string) *providertypes.MsgProveNewest {
+			h.put(providertypes.ProviderStore, providertypes.PhaseKey("0"), phaseValue(icsprovider.CONSUMER_PHASE_STOPPED))
+			return h.newest(h.record().Record)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

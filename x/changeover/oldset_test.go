@@ -13,36 +13,36 @@ import (
 )
 
 func TestDeparturesOneAfterAnotherDoNotAddUpToAStall(t *testing.T) {
-	h := linked(t, newSet, types.Rules{})
+	h := awaitingReadiness(t, newSet, types.Rules{})
 	h.down["old4"] = true
 	h.blocks(14)
 	remaining := powers{"old1": 30, "old2": 25, "old3": 25}
-	h.requireSeated(remaining)
+	h.requireActive(remaining)
 	require.Equal(t, []string{consAddress("old4").String()}, h.status().Shed)
 
 	h.down["old3"] = true // 45 of the 100 are now gone
 	h.blocks(14)
-	h.requireSeated(remaining) // shedding both would pass the cap
+	h.requireActive(remaining) // shedding both would pass the cap
 
 	h.startBeating(powers{"new1": 40, "new2": 30})
 	h.blocks(8)
 	require.Equal(t, types.PhaseCommitted, h.phase(), "the old set is at risk, so patience is over")
-	h.requireSeated(newSet)
+	h.requireActive(newSet)
 	require.Empty(t, h.status().Shed)
 }
 
 func TestAShedValidatorComesBackByHeartbeatAndNotByCancellation(t *testing.T) {
-	h := linked(t, newSet, types.Rules{})
+	h := awaitingReadiness(t, newSet, types.Rules{})
 	h.down["old4"] = true
 	h.blocks(14)
 	h.do(&types.MsgCancel{Authority: governance})
 	h.blocks(5)
-	h.requireSeated(powers{"old1": 30, "old2": 25, "old3": 25})
+	h.requireActive(powers{"old1": 30, "old2": 25, "old3": 25})
 
 	delete(h.down, "old4")
 	h.beating["old4"] = true
 	h.block()
-	h.requireSeated(oldSet)
+	h.requireActive(oldSet)
 	require.Equal(t, 1, h.countEvents("changeover.v1.EventShed"))
 	require.Equal(t, 1, h.countEvents("changeover.v1.EventReinstated"))
 }
@@ -53,12 +53,12 @@ func TestThoseWhoSignTheHandoffShareTheBonus(t *testing.T) {
 		"as far as the pool has": {promised: 1e9, paid: 1600},
 	} {
 		t.Run(name, func(t *testing.T) {
-			h := newChain(t, oldSet).connectHub()
+			h := newChain(t, oldSet).connectProvider()
 			h.do(distrtypes.NewMsgFundCommunityPool(sdk.NewCoins(stake(1600)), account("user").String()))
 			msg := plan(t, terms("0"), types.Rules{})
 			msg.Plan.HandoffBonus = sdk.NewCoins(stake(c.promised))
 			h.do(msg)
-			h.linkUp("0", newSet)
+			h.proveSet("0", newSet)
 			h.startBeating(newSet)
 			h.until(types.PhaseCommitted)
 			h.block() // L
@@ -74,7 +74,7 @@ func TestThoseWhoSignTheHandoffShareTheBonus(t *testing.T) {
 }
 
 func TestOldValidatorsArePaidInFullForL(t *testing.T) {
-	h := linked(t, newSet, types.Rules{})
+	h := awaitingReadiness(t, newSet, types.Rules{})
 	h.startBeating(newSet)
 	h.until(types.PhaseCommitted)
 	earnings := func() float64 {
@@ -88,7 +88,7 @@ func TestOldValidatorsArePaidInFullForL(t *testing.T) {
 
 // Governance ends a block before staking does, so staking still lists the leaver, with no power.
 func TestAValidatorWhoLeavesAsThePlanPassesCannotTurnSheddingOff(t *testing.T) {
-	h := newChain(t, oldSet).connectHub()
+	h := newChain(t, oldSet).connectProvider()
 	h.do(stakingtypes.NewMsgUndelegate(account("old4").String(), operator("old4").String(), stake(20)))
 	h.do(plan(t, terms("0"), types.Rules{}))
 	h.block()

@@ -11,12 +11,12 @@ import (
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 	"github.com/stretchr/testify/require"
 
-	hubtypes "example.org/changeover/x/changeover/hub/types"
+	providertypes "example.org/changeover/x/changeover/provider/types"
 	"example.org/changeover/x/changeover/types"
 )
 
 func TestGovernancePlansAndCancels(t *testing.T) {
-	h := newChain(t, oldSet).connectHub()
+	h := newChain(t, oldSet).connectProvider()
 	require.Equal(t, types.PhaseIdle, h.phase())
 	require.ErrorIs(t, h.try(&types.MsgCancel{Authority: governance}), types.ErrNothingPending)
 
@@ -31,8 +31,8 @@ func TestGovernancePlansAndCancels(t *testing.T) {
 }
 
 func TestABadPlanIsRefused(t *testing.T) {
-	h := newChain(t, oldSet).connectHub()
-	with := func(change func(*hubtypes.Terms)) *types.MsgPlan {
+	h := newChain(t, oldSet).connectProvider()
+	with := func(change func(*providertypes.Terms)) *types.MsgPlan {
 		changed := terms("0")
 		change(changed)
 		return plan(t, changed, types.Rules{})
@@ -46,10 +46,10 @@ func TestABadPlanIsRefused(t *testing.T) {
 		"names no source":              {Authority: governance},
 		"handoff bonus":                negativeBonus,
 		"must be more than 2/3":        plan(t, terms("0"), types.Rules{Margin: types.Fraction{Numerator: 1, Denominator: 2}}),
-		"consumer id":                  with(func(t *hubtypes.Terms) { t.ConsumerId = "first" }),
-		"reward denoms":                with(func(t *hubtypes.Terms) { t.RewardDenoms = []string{"!"} }),
-		"not an open connection":       with(func(t *hubtypes.Terms) { t.ConnectionId = "connection-7" }),
-		"not an open transfer channel": with(func(t *hubtypes.Terms) { t.TransferChannelId = "channel-7" }),
+		"consumer id":                  with(func(t *providertypes.Terms) { t.ConsumerId = "first" }),
+		"reward denoms":                with(func(t *providertypes.Terms) { t.RewardDenoms = []string{"!"} }),
+		"not an open connection":       with(func(t *providertypes.Terms) { t.ConnectionId = "connection-7" }),
+		"not an open transfer channel": with(func(t *providertypes.Terms) { t.TransferChannelId = "channel-7" }),
 	} {
 		require.ErrorContains(t, h.try(msg), complaint)
 	}
@@ -61,21 +61,21 @@ func TestABadPlanIsRefused(t *testing.T) {
 }
 
 func TestAPlanCancelledWhileArmedCanBeMadeAgain(t *testing.T) {
-	h := linked(t, newSet, types.Rules{})
+	h := awaitingReadiness(t, newSet, types.Rules{})
 	h.startBeating(newSet)
 	h.until(types.PhaseArmed)
 	h.do(&types.MsgCancel{Authority: governance})
 	clear(h.beating)
 	h.blocks(8)
 	h.update(powers{"new4": 11})
-	h.requireSeated(oldSet)
+	h.requireActive(oldSet)
 
 	h.do(plan(t, terms("0"), types.Rules{}))
 	h.blocks(3)
 	require.Zero(t, h.status().Gate.ReadyPower, "heartbeats for the first plan do not count")
 	h.startBeating(newSet)
 	h.until(types.PhaseCommitted)
-	h.requireSeated(powers{"new1": 40, "new2": 30, "new3": 20, "new4": 11})
+	h.requireActive(powers{"new1": 40, "new2": 30, "new3": 20, "new4": 11})
 	require.ErrorIs(t, h.try(&types.MsgCancel{Authority: governance}), types.ErrNothingPending)
 }
 
@@ -86,7 +86,7 @@ func TestAProposalMayLowerMaxValidatorsAndPlan(t *testing.T) {
 		require.NoError(t, err)
 		params.MaxValidators = 3
 		c.enact(&stakingtypes.MsgUpdateParams{Authority: governance, Params: params}, plan(t, terms, types.Rules{}))
-		require.Equal(t, types.PhaseLinked, c.phase())
+		require.Equal(t, types.PhaseAwaitingReadiness, c.phase())
 	}
 }
 

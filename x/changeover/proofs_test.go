@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/handoff"
-	hubtypes "example.org/changeover/x/changeover/hub/types"
+	providertypes "example.org/changeover/x/changeover/provider/types"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -23,11 +23,11 @@ func TestAFalseLaunchIsRefused(t *testing.T) {
 	garbled.Genesis.Proof = []byte("proof")
 	anotherConsumers := h.launch(launchOf("1", powers{"thief": 1}.updates()))
 
-	for _, msg := range []*hubtypes.MsgProveLaunch{&forged, &unknownHeight, &garbled, anotherConsumers, {}} {
-		require.ErrorIs(t, h.try(msg), hubtypes.ErrFalseProof)
+	for _, msg := range []*providertypes.MsgProveLaunch{&forged, &unknownHeight, &garbled, anotherConsumers, {}} {
+		require.ErrorIs(t, h.try(msg), providertypes.ErrFalseProof)
 	}
 	h.do(honest)
-	require.ErrorIs(t, h.try(honest), hubtypes.ErrOutOfTurn)
+	require.ErrorIs(t, h.try(honest), providertypes.ErrOutOfTurn)
 }
 
 func foreignKey(power int64) abci.ValidatorUpdate {
@@ -58,7 +58,7 @@ func TestOnlyTheModuleOpensTheProviderChannel(t *testing.T) {
 	h.open("0", newSet)
 	result := h.block(h.tx(channeltypes.NewMsgChannelOpenInit(
 		ccv.ConsumerPortID, ccv.Version, channeltypes.ORDERED, []string{connectionID}, ccv.ProviderPortID, account("user").String())))[0]
-	require.Contains(t, result.Log, hubtypes.ErrNotOurChannel.Error())
+	require.Contains(t, result.Log, providertypes.ErrNotOurChannel.Error())
 }
 
 func TestAHijackedChannelNeverSuppliesTheSet(t *testing.T) {
@@ -70,38 +70,38 @@ func TestAHijackedChannelNeverSuppliesTheSet(t *testing.T) {
 	require.Equal(t, types.PhasePlanned, h.phase())
 
 	mapping := h.mapping(hijacked, "1")
-	require.ErrorIs(t, h.try(&hubtypes.MsgProveChannel{Mapping: mapping}), hubtypes.ErrForeignChannel)
-	require.ErrorIs(t, h.try(&hubtypes.MsgProveChannel{Mapping: h.mapping("channel-77", "0")}), hubtypes.ErrFalseProof)
-	h.do(&hubtypes.MsgReportHijack{Mapping: mapping})
-	require.Equal(t, []hubtypes.Hijack{{ChannelId: hijacked, PlannedConsumerId: "0", ActualConsumerId: "1", Height: h.height}}, h.link().Hijacks)
+	require.ErrorIs(t, h.try(&providertypes.MsgProveChannel{Mapping: mapping}), providertypes.ErrForeignChannel)
+	require.ErrorIs(t, h.try(&providertypes.MsgProveChannel{Mapping: h.mapping("channel-77", "0")}), providertypes.ErrFalseProof)
+	h.do(&providertypes.MsgReportHijack{Mapping: mapping})
+	require.Equal(t, []providertypes.Hijack{{ChannelId: hijacked, PlannedConsumerId: "0", ActualConsumerId: "1", Height: h.height}}, h.record().Hijacks)
 	h.block()
 	require.Contains(t, h.status().Gate.Reason, "to consumer 1")
 
 	h.do(&types.MsgCancel{Authority: governance})
 	require.ErrorContains(t, h.try(plan(t, terms("0"), types.Rules{})), "launch a new one")
 	h.do(plan(t, terms("2"), types.Rules{}))
-	h.linkUp("2", newSet)
+	h.proveSet("2", newSet)
 	h.deliver(h.packet(hijacked, powers{"thief": 2000}.updates()))
 	h.startBeating(newSet)
 	h.until(types.PhaseSwitched)
-	h.requireSeated(newSet)
+	h.requireActive(newSet)
 }
 
 func TestAnHonestChannelCannotBeReportedAsHijacked(t *testing.T) {
 	h := planned(t, types.Rules{})
 	mapping := h.mapping(h.open("0", newSet), "0")
-	require.ErrorIs(t, h.try(&hubtypes.MsgReportHijack{Mapping: mapping}), hubtypes.ErrNoHijack)
+	require.ErrorIs(t, h.try(&providertypes.MsgReportHijack{Mapping: mapping}), providertypes.ErrNoHijack)
 	mapping.Value = []byte("1")
-	require.ErrorIs(t, h.try(&hubtypes.MsgReportHijack{Mapping: mapping}), hubtypes.ErrFalseProof)
+	require.ErrorIs(t, h.try(&providertypes.MsgReportHijack{Mapping: mapping}), providertypes.ErrFalseProof)
 }
 
-func TestTheChainDoesNotJoinAHubThatHasClosedTheChannel(t *testing.T) {
-	h := linked(t, newSet, types.Rules{})
+func TestTheChainDoesNotJoinAProviderThatHasClosedTheChannel(t *testing.T) {
+	h := awaitingReadiness(t, newSet, types.Rules{})
 	h.startBeating(newSet)
 	h.until(types.PhaseArmed)
-	require.NoError(t, h.app.IBCKeeper.ChannelKeeper.ChanCloseInit(h.state(), ccv.ConsumerPortID, h.link().Link.ChannelId))
+	require.NoError(t, h.app.IBCKeeper.ChannelKeeper.ChanCloseInit(h.state(), ccv.ConsumerPortID, h.record().Record.ChannelId))
 	h.blocks(20)
-	h.requireSeated(oldSet)
+	h.requireActive(oldSet)
 }
 
 // Whoever registers a consumer chooses much of its genesis. Whatever of it the
@@ -113,12 +113,12 @@ func FuzzLaunch(f *testing.F) {
 	f.Add([]byte{0x0a, 0})
 	f.Fuzz(func(t *testing.T, genesis []byte) {
 		h := planned(t, types.Rules{})
-		if len(genesis) == 0 || h.try(&hubtypes.MsgProveLaunch{Genesis: h.put(hubtypes.HubStore, hubtypes.LaunchKey("0"), genesis)}) != nil {
+		if len(genesis) == 0 || h.try(&providertypes.MsgProveLaunch{Genesis: h.put(providertypes.ProviderStore, providertypes.LaunchKey("0"), genesis)}) != nil {
 			return
 		}
-		channelID := h.link().Link.ChannelId
+		channelID := h.record().Record.ChannelId
 		h.do(h.answer(channelID))
-		h.do(&hubtypes.MsgProveChannel{Mapping: h.mapping(channelID, "0")})
+		h.do(&providertypes.MsgProveChannel{Mapping: h.mapping(channelID, "0")})
 		h.blocks(3)
 		h.startBeating(newSet)
 		h.blocks(20)

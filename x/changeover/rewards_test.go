@@ -14,14 +14,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/larkspur"
-	"example.org/changeover/x/changeover/hub"
-	hubtypes "example.org/changeover/x/changeover/hub/types"
+	providertypes "example.org/changeover/x/changeover/provider/types"
 	"example.org/changeover/x/changeover/types"
 )
 
-var hubRewards = authtypes.NewModuleAddress(hub.HubRewardsAccount)
+var providerRewards = authtypes.NewModuleAddress(providertypes.ProviderRewardsAccount)
 
-func (h *hubStore) paidToHub() int64 { return h.balance(escrow) + h.balance(hubRewards) }
+func (h *providerStore) paidToProvider() int64 { return h.balance(escrow) + h.balance(providerRewards) }
 
 // pour puts new coins in a module account.
 func (c *chain) pour(into string, coins ...sdk.Coin) {
@@ -36,8 +35,8 @@ func (c *chain) collectFees(coins ...sdk.Coin) {
 	require.NoError(c, err)
 }
 
-func TestTheHubGetsThePlansShareOfFeesAndNoInflation(t *testing.T) {
-	h := newChain(t, oldSet).connectHub()
+func TestTheProviderGetsThePlansShareOfFeesAndNoInflation(t *testing.T) {
+	h := newChain(t, oldSet).connectProvider()
 	tenth := terms("0")
 	tenth.FeeShare = types.Fraction{Numerator: 1, Denominator: 10}
 	h.do(plan(t, tenth, types.Rules{}))
@@ -45,43 +44,43 @@ func TestTheHubGetsThePlansShareOfFeesAndNoInflation(t *testing.T) {
 	greedy := launchOf("0", newSet.updates())
 	greedy.Params.ConsumerRedistributionFraction = "0" // the consumer's owner sets this, after the vote
 	h.do(h.launch(greedy))
-	channelID := h.link().Link.ChannelId
+	channelID := h.record().Record.ChannelId
 	h.do(h.answer(channelID))
-	h.do(&hubtypes.MsgProveChannel{Mapping: h.mapping(channelID, "0")})
+	h.do(&providertypes.MsgProveChannel{Mapping: h.mapping(channelID, "0")})
 	h.complete(newSet)
 	h.blocks(2)
 
-	paid, earned := h.paidToHub(), h.rewards("old1")
+	paid, earned := h.paidToProvider(), h.rewards("old1")
 	h.blocks(20)
-	require.Equal(t, paid, h.paidToHub())
+	require.Equal(t, paid, h.paidToProvider())
 	require.True(t, h.rewards("old1").GT(earned), "the stakers get what is minted")
 
 	h.collectFees(sdk.NewInt64Coin(larkspur.Denom, 1000), sdk.NewInt64Coin("unlisted", 1000))
-	require.Equal(t, paid+100, h.paidToHub())
-	require.True(t, h.app.BankKeeper.GetBalance(h.state(), hubRewards, "unlisted").IsZero(), "it could never be sent")
+	require.Equal(t, paid+100, h.paidToProvider())
+	require.True(t, h.app.BankKeeper.GetBalance(h.state(), providerRewards, "unlisted").IsZero(), "it could never be sent")
 }
 
-func TestWhatTheHubCannotBeSentGoesToTheStakersWhenItLeaves(t *testing.T) {
+func TestWhatTheProviderCannotBeSentGoesToTheStakersWhenItLeaves(t *testing.T) {
 	h := switched(t, newSet)
-	h.pour(hub.HubRewardsAccount, sdk.NewInt64Coin("unlisted", 1000))
+	h.pour(providertypes.ProviderRewardsAccount, sdk.NewInt64Coin("unlisted", 1000))
 	h.handOver(&types.StakingTerms{}, oldSet)
 	h.blocks(2)
 	require.EqualValues(t, 1000, h.app.BankKeeper.GetBalance(h.state(), authtypes.NewModuleAddress("distribution"), "unlisted").Amount.Int64())
 }
 
-func TestALockedCoinDoesNotFreezeTheHubsLastPayment(t *testing.T) {
+func TestALockedCoinDoesNotFreezeTheProvidersLastPayment(t *testing.T) {
 	h := switched(t, newSet)
 	vestingtypes.RegisterInterfaces(h.app.InterfaceRegistry)
-	purse := sdk.AccAddress(address.Module(hubtypes.ModuleName, sdk.Uint64ToBigEndian(h.link().Link.Id)))
+	payoutAccount := sdk.AccAddress(address.Module(providertypes.ModuleName, sdk.Uint64ToBigEndian(h.record().Record.Id)))
 	_, err := vesting.NewMsgServerImpl(h.app.AccountKeeper, h.app.BankKeeper).CreatePermanentLockedAccount(h.state(),
-		vestingtypes.NewMsgCreatePermanentLockedAccount(account("user"), purse, sdk.NewCoins(sdk.NewInt64Coin(larkspur.Denom, 1))))
+		vestingtypes.NewMsgCreatePermanentLockedAccount(account("user"), payoutAccount, sdk.NewCoins(sdk.NewInt64Coin(larkspur.Denom, 1))))
 	require.NoError(t, err)
 	h.handOver(&types.StakingTerms{}, oldSet)
-	require.Equal(t, purse.String(), h.link().Link.Farewell.Purse)
-	require.Zero(t, h.balance(purse))
+	require.Equal(t, payoutAccount.String(), h.record().Record.Offboarding.PayoutAccount)
+	require.Zero(t, h.balance(payoutAccount))
 }
 
-func TestBondingAHubValidatorsKeyHereDoesNotHideItsDowntime(t *testing.T) {
+func TestBondingAProviderValidatorsKeyHereDoesNotHideItsDowntime(t *testing.T) {
 	h := switched(t, newSet)
 	key, err := cryptocodec.FromCmtPubKeyInterface(consensusKey("new4").PubKey())
 	require.NoError(t, err)

@@ -21,7 +21,7 @@ func listOf(validators powers) *types.ListTerms {
 	terms := &types.ListTerms{}
 	for name, power := range validators {
 		key := types.PublicKey{Ed25519: consensusKey(name).PubKey().Bytes()}
-		terms.Validators = append(terms.Validators, types.Listed{PubKey: key, Power: power, Payee: account(name).String()})
+		terms.Validators = append(terms.Validators, types.ListedValidator{PubKey: key, Power: power, Payee: account(name).String()})
 	}
 	return terms
 }
@@ -45,11 +45,11 @@ func (c *chain) handOver(terms types.Terms, next powers) {
 	c.complete(next)
 }
 
-func (h *hubStore) handOverToHub(consumerID string, next powers) {
+func (h *providerStore) handOverToProvider(consumerID string, next powers) {
 	h.Helper()
 	h.do(plan(h, terms(consumerID), types.Rules{}))
 	h.block()
-	h.linkUp(consumerID, next)
+	h.proveSet(consumerID, next)
 	h.complete(next)
 }
 
@@ -58,19 +58,19 @@ func (c *chain) balance(address sdk.AccAddress) int64 {
 }
 
 func TestAnySetHandsOverToAnySet(t *testing.T) {
-	h := newChain(t, oldSet).connectHub()
-	otherList, otherHub := powers{"listed1": 5, "listed5": 7}, powers{"new1": 1, "new5": 2}
+	h := newChain(t, oldSet).connectProvider()
+	otherList, otherProvider := powers{"listed1": 5, "listed5": 7}, powers{"new1": 1, "new5": 2}
 	// Every ordered pair of the three sources, and then a restart from each.
 	for _, step := range []func(){
 		func() { h.handOver(&types.StakingTerms{}, oldSet) },
 		func() { h.handOver(listOf(listedSet), listedSet) },
 		func() { h.handOver(listOf(otherList), otherList) },
-		func() { h.handOverToHub("0", newSet) },
-		func() { h.handOverToHub("1", otherHub) },
-		func() { h.handOver(terms("1"), otherHub) },
+		func() { h.handOverToProvider("0", newSet) },
+		func() { h.handOverToProvider("1", otherProvider) },
+		func() { h.handOver(terms("1"), otherProvider) },
 		func() { h.handOver(listOf(listedSet), listedSet) },
 		func() { h.handOver(&types.StakingTerms{}, oldSet) },
-		func() { h.handOverToHub("2", newSet) },
+		func() { h.handOverToProvider("2", newSet) },
 		func() { h.handOver(&types.StakingTerms{}, oldSet) },
 	} {
 		step()
@@ -85,42 +85,42 @@ func TestAnySetHandsOverToAnySet(t *testing.T) {
 
 func TestTheWayBackWaitsForTheStakersNodes(t *testing.T) {
 	h := switched(t, newSet)
-	require.True(t, h.duty("old1").MayLeave)
+	require.True(t, h.validatorStatus("old1").MayLeave)
 	h.do(plan(t, &types.StakingTerms{}, types.Rules{}))
 	h.do(stakingtypes.NewMsgDelegate(account("user").String(), operator("old4").String(), stake(10)))
 	h.startBeating(powers{"old1": 0, "old4": 0})
 	h.blocks(150)
-	require.Equal(t, types.PhaseLinked, h.phase())
-	require.False(t, h.duty("old1").MayLeave)
+	require.Equal(t, types.PhaseAwaitingReadiness, h.phase())
+	require.False(t, h.validatorStatus("old1").MayLeave)
 
 	h.update(powers{"new4": 11})
 	h.blocks(3)
-	h.requireSeated(powers{"new1": 40, "new2": 30, "new3": 20, "new4": 11})
+	h.requireActive(powers{"new1": 40, "new2": 30, "new3": 20, "new4": 11})
 	h.startBeating(oldSet)
 	h.until(types.PhaseCommitted)
 	h.block()
-	require.False(t, h.duty("new1").MayLeave, "it has signed L, and nobody has signed L+1")
+	require.False(t, h.validatorStatus("new1").MayLeave, "it has signed L, and nobody has signed L+1")
 	h.block()
-	require.True(t, h.duty("new1").MayLeave)
+	require.True(t, h.validatorStatus("new1").MayLeave)
 
 	h.do(stakingtypes.NewMsgDelegate(account("user").String(), operator("old4").String(), stake(1)))
 	h.blocks(3)
-	h.requireSeated(powers{"old1": 30, "old2": 25, "old3": 25, "old4": 31})
+	h.requireActive(powers{"old1": 30, "old2": 25, "old3": 25, "old4": 31})
 	h.accuse(abci.MisbehaviorType_DUPLICATE_VOTE, "old2", 25, h.height, h.now)
 	h.block()
-	h.requireSeated(powers{"old1": 30, "old3": 25, "old4": 31})
+	h.requireActive(powers{"old1": 30, "old3": 25, "old4": 31})
 }
 
 func TestADutyNamesTheSetThatWillSignFromArmingOn(t *testing.T) {
-	h := linked(t, newSet, types.Rules{})
-	requireSets := func(seated, armed powers) {
+	h := awaitingReadiness(t, newSet, types.Rules{})
+	requireSets := func(active, armed powers) {
 		t.Helper()
-		duty := h.duty("old1")
-		require.ElementsMatch(t, seated.updates(), types.UpdatesOf(types.SetOf(duty.Seated)), h.phase())
-		require.ElementsMatch(t, armed.updates(), types.UpdatesOf(types.SetOf(duty.Armed)), h.phase())
+		validatorStatus := h.validatorStatus("old1")
+		require.ElementsMatch(t, active.updates(), types.UpdatesOf(types.SetOf(validatorStatus.Active)), h.phase())
+		require.ElementsMatch(t, armed.updates(), types.UpdatesOf(types.SetOf(validatorStatus.Armed)), h.phase())
 	}
 	handOver := func(from, to powers) {
-		h.until(types.PhaseLinked)
+		h.until(types.PhaseAwaitingReadiness)
 		requireSets(from, nil)
 		h.startBeating(to)
 		h.until(types.PhaseArmed)
@@ -137,15 +137,15 @@ func TestADutyNamesTheSetThatWillSignFromArmingOn(t *testing.T) {
 }
 
 func TestNobodyMayLeaveWhileAPlansSetIsUnknown(t *testing.T) {
-	h := newChain(t, oldSet).connectHub()
+	h := newChain(t, oldSet).connectProvider()
 	h.handOver(listOf(listedSet), listedSet)
 	h.do(plan(t, terms("0"), types.Rules{}))
 	h.block()
-	require.False(t, h.duty("new1").MayLeave)
+	require.False(t, h.validatorStatus("new1").MayLeave)
 }
 
 func TestAPlanForAnotherSourceFollowsACancelledOne(t *testing.T) {
-	h := linked(t, newSet, types.Rules{})
+	h := awaitingReadiness(t, newSet, types.Rules{})
 	h.startBeating(newSet)
 	h.until(types.PhaseArmed)
 	h.do(&types.MsgCancel{Authority: governance})
@@ -163,7 +163,7 @@ func TestASignerWhoseStakeIsGoneFailsNoBlock(t *testing.T) {
 	c.blocks(3)
 	c.now = c.now.Add(unbonding)
 	c.blocks(3)
-	c.requireSeated(oldSet)
+	c.requireActive(oldSet)
 }
 
 func TestABadListIsRefused(t *testing.T) {
@@ -217,7 +217,7 @@ func TestAListedKeyThatSignsTwiceIsStruckOff(t *testing.T) {
 	handoff := c.status().Changeover.HandoffHeight
 	c.accuse(abci.MisbehaviorType_DUPLICATE_VOTE, "old4", 1, handoff+1, c.now)
 	c.blocks(2)
-	c.requireSeated(powers{"listed1": 1, "listed2": 1, "listed3": 1})
+	c.requireActive(powers{"listed1": 1, "listed2": 1, "listed3": 1})
 	c.handOver(listOf(list), powers{"listed1": 1, "listed2": 1, "listed3": 1})
 
 	require.False(t, c.validator("old4").Jailed)

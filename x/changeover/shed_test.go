@@ -10,8 +10,8 @@ import (
 )
 
 // shedding is a chain with a pending plan that has shed one validator.
-func shedding(t *testing.T, old powers, dead string) *hubStore {
-	h := newChain(t, old).connectHub()
+func shedding(t *testing.T, old powers, dead string) *providerStore {
+	h := newChain(t, old).connectProvider()
 	slashing, err := h.app.SlashingKeeper.GetParams(h.state())
 	require.NoError(t, err)
 	slashing.SignedBlocksWindow = 10_000 // as on real chains, so that jail does not come to the rescue
@@ -24,7 +24,7 @@ func shedding(t *testing.T, old powers, dead string) *hubStore {
 	return h
 }
 
-func (c *chain) delegate(to string, power int64) {
+func (c *chain) grantee(to string, power int64) {
 	c.send(stakingtypes.NewMsgDelegate(account("user").String(), operator(to).String(), stake(power)))
 }
 
@@ -33,28 +33,28 @@ func (c *chain) replan() {
 	c.do(plan(c, terms("0"), types.Rules{}))
 }
 
-func (c *chain) isSeated(name string) bool {
+func (c *chain) isActive(name string) bool {
 	return c.sets[c.height+2].HasAddress(consAddress(name))
 }
 
 func TestOnlyAHeartbeatSeatsAShedValidatorAgain(t *testing.T) {
-	for name, disturb := range map[string]func(*hubStore){
-		"a plan made again": func(h *hubStore) { h.replan() },
-		"a plan that sheds nobody": func(h *hubStore) {
+	for name, disturb := range map[string]func(*providerStore){
+		"a plan made again": func(h *providerStore) { h.replan() },
+		"a plan that sheds nobody": func(h *providerStore) {
 			h.do(&types.MsgCancel{Authority: governance})
 			h.do(plan(h, terms("0"), types.Rules{ShedCap: types.Fraction{Denominator: 1}}))
 		},
-		"a delegation": func(h *hubStore) { h.delegate("old1", 4) },
-		"a delegation after a cancellation": func(h *hubStore) {
+		"a delegation": func(h *providerStore) { h.grantee("old1", 4) },
+		"a delegation after a cancellation": func(h *providerStore) {
 			h.do(&types.MsgCancel{Authority: governance})
-			h.delegate("old1", 600)
+			h.grantee("old1", 600)
 		},
-		"a time out of the staking set": func(h *hubStore) {
+		"a time out of the staking set": func(h *providerStore) {
 			require.NoError(h, h.app.StakingKeeper.Jail(h.state(), consAddress("old1")))
 			h.blocks(3)
 			require.NoError(h, h.app.StakingKeeper.Unjail(h.state(), consAddress("old1")))
 		},
-		"an export": func(h *hubStore) { h.restartFromExport() },
+		"an export": func(h *providerStore) { h.restartFromExport() },
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := shedding(t, oldSet, "old1")
@@ -62,14 +62,14 @@ func TestOnlyAHeartbeatSeatsAShedValidatorAgain(t *testing.T) {
 			disturb(h)
 			h.blocks(5)
 			for height, set := range h.sets {
-				require.False(t, height >= shedFrom && set.HasAddress(consAddress("old1")), "seated at %d", height)
+				require.False(t, height >= shedFrom && set.HasAddress(consAddress("old1")), "active at %d", height)
 			}
 			require.Equal(t, []string{consAddress("old1").String()}, h.status().Shed)
 
 			delete(h.down, "old1")
 			h.beating["old1"] = true
 			h.block()
-			require.True(t, h.isSeated("old1"))
+			require.True(t, h.isActive("old1"))
 			require.Empty(t, h.status().Shed)
 		})
 	}
@@ -78,10 +78,10 @@ func TestOnlyAHeartbeatSeatsAShedValidatorAgain(t *testing.T) {
 // A swap seats the source's exact set, so it is the gate that keeps the dead from stalling it.
 func TestASwapCountsAShedMemberOfTheNewSetAsAbsent(t *testing.T) {
 	grown := powers{"old1": 36, "old2": 25, "old3": 25, "old4": 20}
-	for name, prepare := range map[string]func(*hubStore) types.Terms{
-		"staking": func(h *hubStore) types.Terms { h.delegate("old1", 6); return &types.StakingTerms{} },
-		"list":    func(*hubStore) types.Terms { return listOf(grown) },
-		"hub":     func(h *hubStore) types.Terms { h.linkUp("0", grown); return terms("0") },
+	for name, prepare := range map[string]func(*providerStore) types.Terms{
+		"staking":  func(h *providerStore) types.Terms { h.grantee("old1", 6); return &types.StakingTerms{} },
+		"list":     func(*providerStore) types.Terms { return listOf(grown) },
+		"provider": func(h *providerStore) types.Terms { h.proveSet("0", grown); return terms("0") },
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := shedding(t, oldSet, "old1")
@@ -90,18 +90,18 @@ func TestASwapCountsAShedMemberOfTheNewSetAsAbsent(t *testing.T) {
 			h.do(plan(t, next, types.Rules{Patience: 1}))
 			h.startBeating(powers{"old2": 25, "old3": 25, "old4": 20})
 			h.blocks(30)
-			require.Equal(t, types.PhaseLinked, h.phase())
-			require.False(t, h.isSeated("old1"))
+			require.Equal(t, types.PhaseAwaitingReadiness, h.phase())
+			require.False(t, h.isActive("old1"))
 
 			delete(h.down, "old1")
 			h.beating["old1"] = true
 			h.until(types.PhaseSwitched)
-			h.requireSeated(grown)
+			h.requireActive(grown)
 		})
 	}
 }
 
-func TestAHubValidatorThatIsShedStaysOutThroughTheHubsUpdates(t *testing.T) {
+func TestAProviderValidatorThatIsShedStaysOutThroughTheProvidersUpdates(t *testing.T) {
 	h := switched(t, newSet)
 	clear(h.beating)
 	h.do(plan(t, &types.StakingTerms{}, types.Rules{}))
@@ -110,7 +110,7 @@ func TestAHubValidatorThatIsShedStaysOutThroughTheHubsUpdates(t *testing.T) {
 	for _, power := range []int64{31, 0, 90} {
 		h.update(powers{"new2": power})
 		h.blocks(3)
-		h.requireSeated(powers{"new1": 40, "new3": 20, "new4": 10})
+		h.requireActive(powers{"new1": 40, "new3": 20, "new4": 10})
 	}
 	require.EqualValues(t, 90, h.status().ShedPower)
 }
@@ -122,7 +122,7 @@ func TestPlanningAgainDoesNotAddToWhatMayBeShed(t *testing.T) {
 		h.replan()
 		h.blocks(14)
 		require.EqualValues(t, 100/3, h.status().Changeover.ShedAllowance)
-		h.requireSeated(powers{"old2": 25, "old3": 25, "old4": 20})
+		h.requireActive(powers{"old2": 25, "old3": 25, "old4": 20})
 	}
 }
 
@@ -132,11 +132,11 @@ func TestADelegationToASilentValidatorIsHeldWhileOthersAreShed(t *testing.T) {
 	h.do(&types.MsgCancel{Authority: governance})
 	h.down["old4"] = true
 	h.blocks(3)
-	h.delegate("old4", 5)
+	h.grantee("old4", 5)
 	h.blocks(5)
-	h.requireSeated(powers{"old2": 25, "old3": 25, "old4": 20})
+	h.requireActive(powers{"old2": 25, "old3": 25, "old4": 20})
 
 	delete(h.down, "old4")
 	h.blocks(2)
-	h.requireSeated(powers{"old2": 25, "old3": 25, "old4": 25})
+	h.requireActive(powers{"old2": 25, "old3": 25, "old4": 25})
 }

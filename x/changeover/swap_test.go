@@ -10,7 +10,7 @@ import (
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/x/changeover/hub"
+	providertypes "example.org/changeover/x/changeover/provider/types"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -21,19 +21,19 @@ func TestTheSwap(t *testing.T) {
 		"the same set": oldSet,
 	} {
 		t.Run(name, func(t *testing.T) {
-			h := linked(t, next, types.Rules{})
+			h := awaitingReadiness(t, next, types.Rules{})
 			h.startBeating(next)
 			h.until(types.PhaseArmed)
 			handoff := h.status().Changeover.HandoffHeight
 			for h.height < handoff+5 {
 				_, stays := next["old1"]
-				require.Equal(t, h.height > handoff && !stays, h.duty("old1").MayLeave, "at height %d", h.height)
+				require.Equal(t, h.height > handoff && !stays, h.validatorStatus("old1").MayLeave, "at height %d", h.height)
 				h.send(payment(account("old1")))
 			}
 
 			h.requireSet(handoff, oldSet)
 			h.requireSet(handoff+1, next)
-			h.requireSeated(next)
+			h.requireActive(next)
 			changeover := h.status().Changeover
 			require.Equal(t, types.PhaseSwitched, changeover.Phase)
 			require.Equal(t, handoff, changeover.HandoffHeight)
@@ -47,17 +47,17 @@ func TestTheSwap(t *testing.T) {
 }
 
 func TestWithoutAQuorumTheOldSetCarriesOn(t *testing.T) {
-	h := linked(t, powers{"new1": 1, "new2": 1, "new3": 1}, types.Rules{Patience: 1})
+	h := awaitingReadiness(t, powers{"new1": 1, "new2": 1, "new3": 1}, types.Rules{Patience: 1})
 	h.startBeating(powers{"new1": 1, "new2": 1})
 	h.blocks(50)
-	require.Equal(t, types.PhaseLinked, h.phase())
+	require.Equal(t, types.PhaseAwaitingReadiness, h.phase())
 	require.Equal(t, &types.Gate{Reason: "no more than two-thirds of the new power is ready", ReadyPower: 2, QuorumPower: 3, TotalPower: 3}, h.status().Gate)
-	h.requireSeated(oldSet)
+	h.requireActive(oldSet)
 }
 
 // The stock consumer halts every node on this.
 func TestStakingChangesItsSetInBlockH(t *testing.T) {
-	h := linked(t, newSet, types.Rules{})
+	h := awaitingReadiness(t, newSet, types.Rules{})
 	h.startBeating(newSet)
 	h.until(types.PhaseArmed)
 	h.blocks(int(h.status().Changeover.HandoffHeight - 2 - h.height))
@@ -65,12 +65,12 @@ func TestStakingChangesItsSetInBlockH(t *testing.T) {
 	h.send(createValidator(t, "user", 5))
 	require.Equal(t, types.PhaseCommitted, h.phase())
 	h.blocks(5)
-	h.requireSeated(newSet)
+	h.requireActive(newSet)
 }
 
-func TestAPaymentToTheHubsRewardAccountBeforeTheSwitchHaltsNothing(t *testing.T) {
-	h := linked(t, newSet, types.Rules{})
-	h.send(payment(authtypes.NewModuleAddress(hub.HubRewardsAccount)))
+func TestAPaymentToTheProvidersRewardAccountBeforeTheSwitchHaltsNothing(t *testing.T) {
+	h := awaitingReadiness(t, newSet, types.Rules{})
+	h.send(payment(authtypes.NewModuleAddress(providertypes.ProviderRewardsAccount)))
 	h.startBeating(newSet)
 	h.until(types.PhaseSwitched)
 	h.blocks(3)
@@ -85,10 +85,10 @@ func TestAfterTheSwitchTheChainsOwnStakeStillGovernsAndEarns(t *testing.T) {
 	h.blocks(10)
 	require.True(t, h.rewards("old1").GT(earned))
 	h.send(distrtypes.NewMsgWithdrawDelegatorReward(user, operator("old1").String()))
-	h.requireSeated(newSet)
+	h.requireActive(newSet)
 
 	transfers, _ := h.app.IBCKeeper.ChannelKeeper.GetNextSequenceSend(h.state(), "transfer", "channel-0")
-	require.Greater(t, transfers, uint64(1), "the hub's share was sent")
+	require.Greater(t, transfers, uint64(1), "the provider's share was sent")
 
 	params := stakingtypes.DefaultParams()
 	params.BondDenom, params.MaxEntries = stake(0).Denom, 99

@@ -10,11 +10,11 @@ import (
 	ccv "github.com/cosmos/interchain-security/v7/x/ccv/types"
 	"github.com/stretchr/testify/require"
 
-	hubtypes "example.org/changeover/x/changeover/hub/types"
+	providertypes "example.org/changeover/x/changeover/provider/types"
 	"example.org/changeover/x/changeover/types"
 )
 
-func TestUpdatesBeforeTheSwapAreFoldedInTheHubsOrderOnce(t *testing.T) {
+func TestUpdatesBeforeTheSwapAreFoldedInTheProvidersOrderOnce(t *testing.T) {
 	h := planned(t, types.Rules{})
 	channelID := h.open("0", newSet)
 	first := h.packet(channelID, powers{"new1": 0, "new5": 7, "new6": 1}.updates())
@@ -22,37 +22,37 @@ func TestUpdatesBeforeTheSwapAreFoldedInTheHubsOrderOnce(t *testing.T) {
 
 	require.ErrorContains(t, h.try(second), "out of order")
 	h.deliver(first) // before the channel is proven
-	h.do(&hubtypes.MsgProveChannel{Mapping: h.mapping(channelID, "0")})
+	h.do(&providertypes.MsgProveChannel{Mapping: h.mapping(channelID, "0")})
 	h.deliver(second)
 	h.deliver(first)
 	h.deliver(h.packet(channelID, nil))
 
 	folded := powers{"new2": 30, "new3": 20, "new4": 10, "new5": 9}
 	h.blocks(3)
-	h.requireSeated(oldSet)
+	h.requireActive(oldSet)
 	h.startBeating(folded)
 	h.until(types.PhaseCommitted)
-	h.requireSeated(folded)
+	h.requireActive(folded)
 }
 
 func TestAnUpdateDuringTheSwapWaitsForTheNewSetToRun(t *testing.T) {
-	h := linked(t, newSet, types.Rules{})
+	h := awaitingReadiness(t, newSet, types.Rules{})
 	h.startBeating(newSet)
 	h.until(types.PhaseCommitted)
 	h.update(powers{"new4": 11})
 	h.blocks(2) // L and L+1
-	h.requireSeated(newSet)
+	h.requireActive(newSet)
 	h.block()
-	h.requireSeated(powers{"new1": 40, "new2": 30, "new3": 20, "new4": 11})
+	h.requireActive(powers{"new1": 40, "new2": 30, "new3": 20, "new4": 11})
 }
 
 func TestAnUpdateWithoutALiveQuorumIsHeld(t *testing.T) {
 	grown := powers{"new1": 40, "new2": 30, "new3": 20, "new4": 10, "whale": 50}
-	hold := func(t *testing.T) *hubStore {
+	hold := func(t *testing.T) *providerStore {
 		h := switched(t, newSet)
 		h.update(powers{"whale": 50})
 		h.blocks(30)
-		h.requireSeated(newSet)
+		h.requireActive(newSet)
 		require.Len(t, h.status().Next, 5)
 		require.Equal(t, 1, h.countEvents("changeover.v1.EventUpdateHeld"))
 		return h
@@ -62,20 +62,20 @@ func TestAnUpdateWithoutALiveQuorumIsHeld(t *testing.T) {
 		h := hold(t)
 		h.beating["whale"] = true
 		h.block()
-		h.requireSeated(grown)
+		h.requireActive(grown)
 		require.Nil(t, h.status().HeldSince)
 	})
 	t.Run("until a later one has a quorum", func(t *testing.T) {
 		h := hold(t)
 		h.update(powers{"whale": 5, "new4": 0})
 		h.block()
-		h.requireSeated(powers{"new1": 40, "new2": 30, "new3": 20, "whale": 5})
+		h.requireActive(powers{"new1": 40, "new2": 30, "new3": 20, "whale": 5})
 	})
 	t.Run("for a bounded time", func(t *testing.T) {
 		h := hold(t)
 		h.now = h.now.Add(time.Hour)
 		h.block()
-		h.requireSeated(grown)
+		h.requireActive(grown)
 	})
 	t.Run("which churn does not lengthen", func(t *testing.T) {
 		h := hold(t)
@@ -86,7 +86,7 @@ func TestAnUpdateWithoutALiveQuorumIsHeld(t *testing.T) {
 		require.Equal(t, until, *h.status().HeldUntil)
 		h.now = until
 		h.block()
-		require.True(t, h.isSeated("whale"))
+		require.True(t, h.isActive("whale"))
 	})
 }
 
@@ -102,7 +102,7 @@ func TestAnUpdateDoesNotInheritTheTimeOfAnEarlierHold(t *testing.T) {
 			h.now = h.now.Add(2 * time.Hour)
 			h.update(powers{"ghost": 1000})
 			h.blocks(3)
-			h.requireSeated(newSet)
+			h.requireActive(newSet)
 			require.WithinDuration(t, h.now.Add(time.Hour), *h.status().HeldUntil, 3*time.Second)
 		})
 	}
@@ -116,7 +116,7 @@ func TestAbsenteesCannotBeSeatedALittleAtATime(t *testing.T) {
 		h.block()
 	}
 	h.blocks(10)
-	h.requireSeated(powers{"new1": 40, "new2": 30, "new3": 20, "new4": 10, "ghost1": 40})
+	h.requireActive(powers{"new1": 40, "new2": 30, "new3": 20, "new4": 10, "ghost1": 40})
 }
 
 func TestAnUpdateThatWouldHaltConsensusIsAcknowledgedAndNeverSeated(t *testing.T) {
@@ -127,16 +127,16 @@ func TestAnUpdateThatWouldHaltConsensusIsAcknowledgedAndNeverSeated(t *testing.T
 		"foreign key": {[]abci.ValidatorUpdate{foreignKey(1)}, []abci.ValidatorUpdate{foreignKey(0)}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			h := linked(t, newSet, types.Rules{MaxHold: 1})
+			h := awaitingReadiness(t, newSet, types.Rules{MaxHold: 1})
 			h.startBeating(newSet)
-			for _, seated := range []powers{oldSet, newSet} {
-				h.deliver(h.packet(h.link().Link.ChannelId, c.bad))
+			for _, active := range []powers{oldSet, newSet} {
+				h.deliver(h.packet(h.record().Record.ChannelId, c.bad))
 				h.blocks(20)
-				h.requireSeated(seated)
+				h.requireActive(active)
 
-				h.deliver(h.packet(h.link().Link.ChannelId, c.mend))
+				h.deliver(h.packet(h.record().Record.ChannelId, c.mend))
 				h.blocks(20)
-				h.requireSeated(newSet)
+				h.requireActive(newSet)
 				require.Nil(t, h.status().HeldSince)
 			}
 		})
@@ -151,8 +151,8 @@ func FuzzUpdate(f *testing.F) {
 	f.Add([]byte(`{`))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		h.TB = t
-		packet := channeltypes.Packet{DestinationChannel: h.link().Link.ChannelId, Data: data}
-		h.app.Hub.Keeper.Channel().OnRecvPacket(h.state(), ccv.Version, packet, nil)
+		packet := channeltypes.Packet{DestinationChannel: h.record().Record.ChannelId, Data: data}
+		h.app.Provider.Keeper.Channel().OnRecvPacket(h.state(), ccv.Version, packet, nil)
 		h.block()
 	})
 }

@@ -9,13 +9,13 @@ import (
 
 	"example.org/changeover/node"
 	"example.org/changeover/x/changeover/wiring"
-	"example.org/changeover/x/changeover/wiring/withhub"
+	"example.org/changeover/x/changeover/wiring/withprovider"
 )
 
 func main() { app.Release{Open: open, AddServerCommands: addServerCommands}.Main() }
 
 func open(env app.Environment) (*app.App, error) {
-	a := app.New(env, withhub.Accounts(app.ModuleAccounts))
+	a := app.New(env, withprovider.Accounts(app.ModuleAccounts))
 	changeover, err := wiring.Install(parts(a))
 	if err != nil {
 		return nil, err
@@ -31,8 +31,8 @@ func parts(a *app.App) wiring.Config {
 		Staking: a.Staking, Distribution: &a.Distribution, Slashing: &a.Slashing,
 		Evidence: a.Evidence, Consensus: &a.Consensus, Accounts: &a.Accounts, Bank: a.Bank,
 
-		Hub:     &withhub.Hub{IBC: a.IBC, Transfer: &a.Transfer},
-		Upgrade: &wiring.Upgrade{Name: "changeover", Keeper: a.Upgrade},
+		Provider: &withprovider.Provider{IBC: a.IBC, Transfer: &a.Transfer},
+		Upgrade:  &wiring.Upgrade{Name: "changeover", Keeper: a.Upgrade},
 	}
 }
 

@@ -18,7 +18,7 @@ import (
 	"adopter/app"
 
 	"example.org/changeover/x/changeover/wiring"
-	"example.org/changeover/x/changeover/wiring/withhub"
+	"example.org/changeover/x/changeover/wiring/withprovider"
 )
 
 func environment(t *testing.T) app.Environment {
@@ -45,17 +45,17 @@ func TestInstallSaysWhatToMend(t *testing.T) {
 		"register the SDK's staking.":     func(c *wiring.Config) { c.Modules.Modules["staking"] = ownStaking{} },
 		"register the SDK's evidence.":    func(c *wiring.Config) { delete(c.Modules.Modules, "evidence") },
 		"keep it in SetOrder":             func(c *wiring.Config) { c.Modules.OrderEndBlockers = []string{"gov"} },
-		"leave Hub out":                   func(c *wiring.Config) { c.Hub.(*withhub.Hub).Transfer = nil },
-		"after the IBC keeper's SetRoute": func(c *wiring.Config) { c.Hub.(*withhub.Hub).IBC.PortKeeper.Router = nil },
+		"leave Provider out":              func(c *wiring.Config) { c.Provider.(*withprovider.Provider).Transfer = nil },
+		"after the IBC keeper's SetRoute": func(c *wiring.Config) { c.Provider.(*withprovider.Provider).IBC.PortKeeper.Router = nil },
 		"remove its module and its IBC": func(c *wiring.Config) {
-			c.Hub.(*withhub.Hub).IBC.PortKeeper.Router = porttypes.NewRouter().AddRoute("consumer", nil)
+			c.Provider.(*withprovider.Provider).IBC.PortKeeper.Router = porttypes.NewRouter().AddRoute("consumer", nil)
 		},
-		"withhub.Accounts":          func(c *wiring.Config) { c.Accounts = &stock.Accounts },
+		"withprovider.Accounts":     func(c *wiring.Config) { c.Accounts = &stock.Accounts },
 		"off the blocked addresses": func(c *wiring.Config) { c.Bank = blocksEverything{c.Bank} },
 		"leave Upgrade out":         func(c *wiring.Config) { c.Upgrade.Name = "" },
 		"in your own store upgrade": func(c *wiring.Config) { c.Upgrade.Keeper.SetUpgradeHandler(c.Upgrade.Name, ownHandler) },
 	} {
-		config := parts(app.New(environment(t), withhub.Accounts(app.ModuleAccounts)))
+		config := parts(app.New(environment(t), withprovider.Accounts(app.ModuleAccounts)))
 		mistake(&config)
 		_, err := wiring.Install(config)
 		require.ErrorContains(t, err, advice)
@@ -74,7 +74,7 @@ func TestLoadRefusesWhatUndoesInstall(t *testing.T) {
 		{order, func(a *app.App) { a.Modules.OrderInitGenesis = stock.Modules.OrderInitGenesis }},
 		{ante, func(a *app.App) { a.SetAnteHandler(stock.AnteHandler()) }},
 	} {
-		a := app.New(environment(t), withhub.Accounts(app.ModuleAccounts))
+		a := app.New(environment(t), withprovider.Accounts(app.ModuleAccounts))
 		changeover, err := wiring.Install(parts(a))
 		require.NoError(t, err)
 		c.mistake(a)
@@ -91,17 +91,17 @@ func TestLoadRefusesStateFromBeforeTheUpgrade(t *testing.T) {
 	_, err := open(env)
 	require.ErrorContains(t, err, `run the earlier binary until it stops for the upgrade "changeover"`)
 
-	config := parts(app.New(env, withhub.Accounts(app.ModuleAccounts)))
+	config := parts(app.New(env, withprovider.Accounts(app.ModuleAccounts)))
 	config.Upgrade = nil
 	changeover, err := wiring.Install(config)
 	require.NoError(t, err)
 	require.ErrorContains(t, changeover.Load(), "set Config.Upgrade")
 }
 
-func TestTheHubIsOptional(t *testing.T) {
+func TestTheProviderIsOptional(t *testing.T) {
 	a := app.New(environment(t), app.ModuleAccounts)
 	config := parts(a)
-	config.Hub = nil
+	config.Provider = nil
 	changeover, err := wiring.Install(config)
 	require.NoError(t, err)
 	require.NoError(t, changeover.Load())

@@ -90,6 +90,6 @@ func (p Population) Record(id uint64, addresses []string, denom string) types.Re
 }
 
 func (p Population) derive(purpose string, i uint64) [32]byte {
-	input := binary.BigEndian.AppendUint64([]byte("internal/larkspur/"+purpose), p.Seed)
+	input := binary.BigEndian.AppendUint64([]byte("larkspur/"+purpose), p.Seed)
 	return sha256.Sum256(binary.BigEndian.AppendUint64(input, i))
 }

@@ -39,9 +39,9 @@ type decoder interface{ Unmarshal([]byte) error }
 
 var messageTypes = map[string]func() decoder{
 	"/changeover.v1.MsgHeartbeat":                                   func() decoder { return &Heartbeat{} },
-	"/changeover.hub.v1.MsgProveLaunch":                             func() decoder { return &hubProof{} },
-	"/changeover.hub.v1.MsgProveChannel":                            func() decoder { return &hubProof{} },
-	"/changeover.hub.v1.MsgProveNewest":                             func() decoder { return &queueProof{} },
+	"/changeover.provider.v1.MsgProveLaunch":                        func() decoder { return &hubProof{} },
+	"/changeover.provider.v1.MsgProveChannel":                       func() decoder { return &hubProof{} },
+	"/changeover.provider.v1.MsgProveNewest":                        func() decoder { return &queueProof{} },
 	"/ibc.core.client.v1.MsgCreateClient":                           func() decoder { return &clienttypes.MsgCreateClient{} },
 	"/ibc.core.client.v1.MsgUpdateClient":                           func() decoder { return &clientUpdate{} },
 	"/ibc.core.channel.v1.MsgRecvPacket":                            func() decoder { return &channeltypes.MsgRecvPacket{} },

@@ -16,7 +16,7 @@ import (
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 	govtypes "github.com/cosmos/cosmos-sdk/x/gov/types"
 	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
-	provider "github.com/cosmos/interchain-security/v7/x/ccv/provider/types"
+	icsprovider "github.com/cosmos/interchain-security/v7/x/ccv/provider/types"
 	ccv "github.com/cosmos/interchain-security/v7/x/ccv/types"
 	"github.com/pelletier/go-toml/v2"
 	"golang.org/x/sync/errgroup"
@@ -56,7 +56,7 @@ type script struct {
 
 // Proposal fetches the consumer's genesis, has every operator paste it, and picks the height.
 func (s *script) Proposal(ctx context.Context, consumer string) ([]sdk.Msg, error) {
-	launch, err := provider.NewQueryClient(s.Hub).QueryConsumerGenesis(ctx, &provider.QueryConsumerGenesisRequest{ConsumerId: consumer})
+	launch, err := icsprovider.NewQueryClient(s.Hub).QueryConsumerGenesis(ctx, &icsprovider.QueryConsumerGenesisRequest{ConsumerId: consumer})
 	if err != nil {
 		return nil, err
 	}

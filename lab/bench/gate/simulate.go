@@ -71,6 +71,6 @@ func slowestWait(c cast, handoffAt int) (slowest int) {
 	return slowest
 }
 
-func moment(second int) handoff.Moment {
-	return handoff.Moment{Height: int64(second), Time: time.Unix(int64(second), 0)}
+func moment(second int) handoff.BlockInfo {
+	return handoff.BlockInfo{Height: int64(second), Time: time.Unix(int64(second), 0)}
 }

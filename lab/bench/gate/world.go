@@ -46,8 +46,8 @@ type cast struct {
 	validators map[handoff.Address]validator
 }
 
-func (c cast) signing(second int) handoff.Roll {
-	roll := handoff.Roll{}
+func (c cast) signing(second int) handoff.AddressSet {
+	roll := handoff.AddressSet{}
 	for address, v := range c.validators {
 		roll[address] = v.signs(second)
 	}
@@ -95,8 +95,8 @@ func (w world) draw(set handoff.Set, seed int) cast {
 }
 
 // pick takes validators in order, as near to a share of the power as it can without going over.
-func pick(set handoff.Set, order []handoff.Address, share float64) handoff.Roll {
-	picked, left := handoff.Roll{}, int64(share*float64(set.Total()))
+func pick(set handoff.Set, order []handoff.Address, share float64) handoff.AddressSet {
+	picked, left := handoff.AddressSet{}, int64(share*float64(set.Total()))
 	for _, address := range order {
 		if m, _ := set.Find(address); !picked[address] && m.Power <= left {
 			picked[address], left = true, left-m.Power

@@ -12,7 +12,7 @@ import (
 
 // The gate opens for L=20, closes, opens for L=30, and a second changeover follows. Each block takes a second.
 func statusAt(height int64) *changeovertypes.QueryStatusResponse {
-	c := changeovertypes.Changeover{Planned: changeovertypes.Moment{Height: 5}, Phase: changeovertypes.PhaseLinked}
+	c := changeovertypes.Changeover{Planned: changeovertypes.BlockInfo{Height: 5}, Phase: changeovertypes.PhaseAwaitingReadiness}
 	switch {
 	case height < 5:
 		c = changeovertypes.Changeover{}

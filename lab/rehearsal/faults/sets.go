@@ -51,7 +51,7 @@ func (l *lookout) sawSets(status *changeovertypes.QueryStatusResponse) {
 		}
 		l.sets[reign] = s
 	}
-	keep(int(status.Handoffs), status.Seated)
+	keep(int(status.Handoffs), status.Active)
 	if status.Changeover.Phase.Pending() {
 		keep(int(status.Handoffs)+1, status.Next)
 	}

@@ -30,6 +30,6 @@ func AccountKey(seed int64, name string) *secp256k1.PrivKey {
 // Secret derives 32 bytes for one purpose. Anyone who knows the seed knows
 // them too: a rehearsal's keys must never hold anything of value.
 func Secret(seed int64, purpose string) []byte {
-	sum := sha256.Sum256(fmt.Appendf(nil, "changeover lab/rehearsal/%d/%s", seed, purpose))
+	sum := sha256.Sum256(fmt.Appendf(nil, "changeover rehearsal/%d/%s", seed, purpose))
 	return sum[:]
 }

@@ -16,9 +16,9 @@ func TestProbesRunFromArmingToTheEndOfEachSwitchWindow(t *testing.T) {
 		phase                   types.Phase
 		want                    bool
 	}{
-		{1, 1, 0, types.PhaseLinked, false},
+		{1, 1, 0, types.PhaseAwaitingReadiness, false},
 		{2, 2, 8, types.PhaseArmed, true},
-		{3, 3, 0, types.PhaseLinked, false}, // the gate closed again
+		{3, 3, 0, types.PhaseAwaitingReadiness, false}, // the gate closed again
 		{9, 9, 10, types.PhaseCommitted, true},
 		{100, 10, 10, types.PhaseCommitted, true}, // L took its time
 		{159, 69, 10, types.PhaseSwitched, true},

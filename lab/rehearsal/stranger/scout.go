@@ -33,7 +33,7 @@ type intelligence struct {
 
 // validators lists the keys of the next set, and of the seated one.
 func (i *intelligence) validators() (keys [][]byte) {
-	for _, member := range slices.Concat(i.status.Next, i.status.Seated) {
+	for _, member := range slices.Concat(i.status.Next, i.status.Active) {
 		if key := member.PubKey.Ed25519; len(key) == ed25519.PubKeySize {
 			keys = append(keys, key)
 		}

@@ -37,18 +37,18 @@ import (
 
 const joinHelp = `Takes a node from an empty folder to ready, and goes on running it as start would.
 
-It trusts one thing: either the light client of the chain that a hub keeps, read from a node of
-the hub that you trust, or a height and its block's hash. The chain's RPC servers and peers need
+It trusts one thing: either the light client of the chain that a provider keeps, read from a node of
+the provider that you trust, or a height and its block's hash. The chain's RPC servers and peers need
 not be honest. Keys, a genesis file and settings that the home already has are kept, and the rest
 are made. It can be run again at any time, and goes on from where it was.`
 
 // joinFlags are those that join has besides start's.
 type joinFlags struct {
-	rpc, peers     []string
-	hub, hubClient string
-	trustHeight    int64
-	trustHash      string
-	wait           time.Duration
+	rpc, peers               []string
+	provider, providerClient string
+	trustHeight              int64
+	trustHash                string
+	wait                     time.Duration
 }
 
 // Join returns the command join, which prepares a home and then calls start.
@@ -70,12 +70,12 @@ func Join(defaultHome string, newApp servertypes.AppCreator, start func(*server.
 		},
 	})
 	cmd.Use, cmd.Short, cmd.Long, cmd.Args = "join", "Take a new node from an empty folder to ready", joinHelp, cobra.NoArgs
-	cmd.Example = "join --chain-rpc https://rpc.example.org --hub-rpc http://localhost:36657 --hub-client 07-tendermint-7"
+	cmd.Example = "join --chain-rpc https://rpc.example.org --provider-rpc http://localhost:36657 --provider-client 07-tendermint-7"
 	set := cmd.Flags()
 	set.StringSliceVar(&flags.rpc, "chain-rpc", nil, "the chain's RPC servers; by default, rpc_servers in config.toml")
 	set.StringSliceVar(&flags.peers, "peers", nil, "peers as id@host:port; by default those in config.toml, or else the RPC server and its peers")
-	set.StringVar(&flags.hub, "hub-rpc", "", "a node of the hub that you trust")
-	set.StringVar(&flags.hubClient, "hub-client", "", "the hub's light client of the chain")
+	set.StringVar(&flags.provider, "provider-rpc", "", "a node of the provider that you trust")
+	set.StringVar(&flags.providerClient, "provider-client", "", "the provider's light client of the chain")
 	set.Int64Var(&flags.trustHeight, "trust-height", 0, "a recent height of the chain")
 	set.StringVar(&flags.trustHash, "trust-hash", "", "the hash of the block at that height")
 	set.DurationVar(&flags.wait, "wait", 20*time.Second, "how long to keep asking the RPC servers before giving up; 0 is for ever")
@@ -83,12 +83,12 @@ func Join(defaultHome string, newApp servertypes.AppCreator, start func(*server.
 }
 
 func (j joinFlags) check() error {
-	byHub, byHash := j.hub != "" || j.hubClient != "", j.trustHeight != 0 || j.trustHash != ""
+	byProvider, byHash := j.provider != "" || j.providerClient != "", j.trustHeight != 0 || j.trustHash != ""
 	switch hash, err := hex.DecodeString(j.trustHash); {
-	case byHub == byHash:
-		return errors.New("name one thing to trust: either --hub-rpc with --hub-client, or --trust-height with --trust-hash")
-	case byHub && (j.hub == "" || !clienttypes.IsValidClientID(j.hubClient)):
-		return errors.New("give both --hub-rpc, a node of the hub, and --hub-client, an id such as 07-tendermint-7")
+	case byProvider == byHash:
+		return errors.New("name one thing to trust: either --provider-rpc with --provider-client, or --trust-height with --trust-hash")
+	case byProvider && (j.provider == "" || !clienttypes.IsValidClientID(j.providerClient)):
+		return errors.New("give both --provider-rpc, a node of the provider, and --provider-client, an id such as 07-tendermint-7")
 	case byHash && (j.trustHeight <= 0 || err != nil || len(hash) != tmhash.Size):
 		return errors.New("give both --trust-height, a recent height, and --trust-hash, the 64 hexadecimal digits of that block's hash")
 	}
@@ -199,18 +199,18 @@ func (j joinFlags) findTrust(ctx context.Context, config *cmtconfig.Config, chai
 		sync.TrustHeight, sync.TrustHash = own.Height, own.Hash.String()
 	}
 	switch {
-	case followed && (j.hub == "" || file.IsFresh()):
-	case j.hub == "":
+	case followed && (j.provider == "" || file.IsFresh()):
+	case j.provider == "":
 		hash, _ := hex.DecodeString(j.trustHash) // checked with the flags
 		if err := join.CheckTrust(ctx, light.TrustOptions{Period: sync.TrustPeriod, Height: j.trustHeight, Hash: hash}, chainID, sync.RPCServers); err != nil {
 			return fmt.Errorf("%w: give --trust-height and --trust-hash of a recent block, and a --chain-rpc of the same chain", err)
 		}
 	default:
-		trust, err := join.TrustHub(ctx, j.hub, j.hubClient, chainID, sync.RPCServers)
+		trust, err := join.TrustProvider(ctx, j.provider, j.providerClient, chainID, sync.RPCServers)
 		if err == nil {
 			sync.TrustHeight, sync.TrustHash, sync.TrustPeriod = trust.Height, fmt.Sprintf("%X", trust.Hash), trust.Period
 		} else if !followed || errors.Is(err, join.ErrUntrustworthy) {
-			return fmt.Errorf("the hub's light client: %w: see that --hub-rpc is a node of the hub, and --hub-client its client of the chain at --chain-rpc", err)
+			return fmt.Errorf("the provider's light client: %w: see that --provider-rpc is a node of the provider, and --provider-client its client of the chain at --chain-rpc", err)
 		}
 	}
 	return nil

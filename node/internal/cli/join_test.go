@@ -15,7 +15,7 @@ import (
 
 func TestANodeThatHasFollowedTheChainStartsThoughNobodyAnswers(t *testing.T) {
 	const nobody = "http://127.0.0.1:1"
-	flags := joinFlags{rpc: []string{nobody}, hub: nobody, hubClient: "07-tendermint-0", wait: time.Nanosecond}
+	flags := joinFlags{rpc: []string{nobody}, provider: nobody, providerClient: "07-tendermint-0", wait: time.Nanosecond}
 	for _, age := range []time.Duration{0, 365 * 24 * time.Hour} {
 		home := server.NewDefaultContext()
 		config := home.Config.SetRoot(t.TempDir())

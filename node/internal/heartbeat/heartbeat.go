@@ -15,16 +15,16 @@ import (
 	"example.org/changeover/x/changeover/types"
 )
 
-const dutyQuery = "/changeover.v1.Query/Duty"
+const statusQuery = "/changeover.v1.Query/ValidatorStatus"
 
 // Validator is a consensus key and the node that it runs on.
 type Validator struct {
 	ChainID string
 	Address crypto.Address
-	// Key signs the heartbeats. It is the consensus key, unless Delegate is set.
+	// Key signs the heartbeats. It is the consensus key, unless Grant is set.
 	Key crypto.PrivKey
-	// Delegate returns the consensus key's leave for Key to sign, or nil if there is none yet.
-	Delegate func(crypto.PubKey) (*types.Delegation, error)
+	// Grant returns the consensus key's leave for Key to sign, or nil if there is none yet.
+	Grant func(crypto.PubKey) (*types.HeartbeatKeyGrant, error)
 	// Query asks the node's own application.
 	Query func(context.Context, *abci.RequestQuery) (*abci.ResponseQuery, error)
 	// AppHash returns what the node computed by executing a height, or nil if it did not.
@@ -33,26 +33,26 @@ type Validator struct {
 	Submit func(tx []byte) error
 }
 
-// Duty returns what the chain wants of the validator, as of the node's last block.
-func (v Validator) Duty(ctx context.Context) (types.QueryDutyResponse, error) {
-	var duty types.QueryDutyResponse
-	request, err := (&types.QueryDutyRequest{Address: v.Address.String()}).Marshal()
+// Status returns what the chain wants of the validator, as of the node's last block.
+func (v Validator) Status(ctx context.Context) (types.QueryValidatorStatusResponse, error) {
+	var duty types.QueryValidatorStatusResponse
+	request, err := (&types.QueryValidatorStatusRequest{Address: v.Address.String()}).Marshal()
 	if err != nil {
 		return duty, err
 	}
-	response, err := v.Query(ctx, &abci.RequestQuery{Path: dutyQuery, Data: request})
+	response, err := v.Query(ctx, &abci.RequestQuery{Path: statusQuery, Data: request})
 	if err != nil {
 		return duty, err
 	}
 	if response.IsErr() {
-		return duty, fmt.Errorf("query %s: %s", dutyQuery, response.Log)
+		return duty, fmt.Errorf("query %s: %s", statusQuery, response.Log)
 	}
 	err = duty.Unmarshal(response.Value)
 	return duty, err
 }
 
 // Answer sends a heartbeat if one is due, and if the node executed the height that it must name.
-func (v Validator) Answer(duty types.QueryDutyResponse) error {
+func (v Validator) Answer(duty types.QueryValidatorStatusResponse) error {
 	if duty.HeartbeatHeight == 0 {
 		return nil
 	}
@@ -63,9 +63,9 @@ func (v Validator) Answer(duty types.QueryDutyResponse) error {
 	heartbeat := &types.MsgHeartbeat{
 		Validator: sdk.AccAddress(v.Address).String(), PlanId: duty.PlanId, Height: duty.HeartbeatHeight, AppHash: appHash,
 	}
-	if v.Delegate != nil {
+	if v.Grant != nil {
 		var err error
-		if heartbeat.Delegation, err = v.Delegate(v.Key.PubKey()); heartbeat.Delegation == nil {
+		if heartbeat.Grant, err = v.Grant(v.Key.PubKey()); heartbeat.Grant == nil {
 			return err
 		}
 	}

@@ -24,11 +24,11 @@ func TestAnswer(t *testing.T) {
 		Submit:  func(tx []byte) error { sent = append(sent, tx); return nil },
 	}
 
-	require.NoError(t, validator.Answer(types.QueryDutyResponse{PlanId: 2}))
-	require.NoError(t, validator.Answer(types.QueryDutyResponse{PlanId: 2, HeartbeatHeight: 6}))
+	require.NoError(t, validator.Answer(types.QueryValidatorStatusResponse{PlanId: 2}))
+	require.NoError(t, validator.Answer(types.QueryValidatorStatusResponse{PlanId: 2, HeartbeatHeight: 6}))
 	require.Empty(t, sent, "none was due, and then one for a height that the node did not execute")
 
-	due := types.QueryDutyResponse{PlanId: 2, HeartbeatHeight: 7}
+	due := types.QueryValidatorStatusResponse{PlanId: 2, HeartbeatHeight: 7}
 	require.NoError(t, validator.Answer(due))
 	var tx txtypes.Tx
 	var heartbeat types.MsgHeartbeat
@@ -39,9 +39,9 @@ func TestAnswer(t *testing.T) {
 	require.True(t, key.PubKey().VerifySignature(heartbeat.SignBytes("larkspur-1"), heartbeat.Signature))
 
 	var refusal error
-	validator.Delegate = func(crypto.PubKey) (*types.Delegation, error) { return nil, refusal }
+	validator.Grant = func(crypto.PubKey) (*types.HeartbeatKeyGrant, error) { return nil, refusal }
 	require.NoError(t, validator.Answer(due))
 	refusal = errors.New("the signer is down")
 	require.ErrorIs(t, validator.Answer(due), refusal)
-	require.Len(t, sent, 1, "without a delegation there is no heartbeat")
+	require.Len(t, sent, 1, "without a grant there is no heartbeat")
 }

@@ -63,7 +63,7 @@ func (w *Watch) Executed(txs [][]byte, results []*abci.ExecTxResult) {
 }
 
 // Note takes what the chain says after a block, and whatever kept the node from answering it.
-func (w *Watch) Note(height int64, duty types.QueryDutyResponse, obstacle error) Verdict {
+func (w *Watch) Note(height int64, duty types.QueryValidatorStatusResponse, obstacle error) Verdict {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	missing := duty.Awaited && !duty.Counted

@@ -12,9 +12,9 @@ import (
 
 func TestAWatchSaysWhyTheChainDoesNotCountAValidator(t *testing.T) {
 	var w Watch
-	awaited, ours := types.QueryDutyResponse{Awaited: true}, []byte("heartbeat")
-	require.Zero(t, w.Note(1, types.QueryDutyResponse{}, nil), "the chain is counting nobody")
-	require.Equal(t, Verdict{Why: "its key is not in the planned set"}, w.Note(2, types.QueryDutyResponse{Unplanned: true}, nil))
+	awaited, ours := types.QueryValidatorStatusResponse{Awaited: true}, []byte("heartbeat")
+	require.Zero(t, w.Note(1, types.QueryValidatorStatusResponse{}, nil), "the chain is counting nobody")
+	require.Equal(t, Verdict{Why: "its key is not in the planned set"}, w.Note(2, types.QueryValidatorStatusResponse{Unplanned: true}, nil))
 
 	require.Equal(t, Verdict{Missing: true, Why: "it sends no heartbeat: the signer is down"}, w.Note(3, awaited, errors.New("the signer is down")))
 	w.Sent(ours)
@@ -27,5 +27,5 @@ func TestAWatchSaysWhyTheChainDoesNotCountAValidator(t *testing.T) {
 	require.True(t, failed.Overdue)
 	require.Contains(t, failed.Why, "code 13: insufficient fee")
 
-	require.Zero(t, w.Note(62, types.QueryDutyResponse{Awaited: true, Counted: true}, nil))
+	require.Zero(t, w.Note(62, types.QueryValidatorStatusResponse{Awaited: true, Counted: true}, nil))
 }

@@ -45,7 +45,7 @@ type member struct {
 	key     ed25519.PrivKey
 	address string
 	stock   bool // it runs none of our code
-	remote  bool // its receipts are signed by a delegate
+	remote  bool // its receipts are signed by a grantee
 	mute    bool // it signs no votes
 }
 
@@ -105,8 +105,8 @@ func (m *member) signer() Signer {
 	if !m.remote {
 		return Signer{Address: m.key.PubKey().Address(), Key: m.key}
 	}
-	return Signer{Address: m.key.PubKey().Address(), Key: ed25519.GenPrivKey(), Delegate: func(to crypto.PubKey, decided int64) (d *types.Delegation, err error) {
-		d = &types.Delegation{Key: to.Bytes(), Height: decided, Time: time.Now().UTC()}
+	return Signer{Address: m.key.PubKey().Address(), Key: ed25519.GenPrivKey(), Grant: func(to crypto.PubKey, decided int64) (d *types.HeartbeatKeyGrant, err error) {
+		d = &types.HeartbeatKeyGrant{Key: to.Bytes(), Height: decided, Time: time.Now().UTC()}
 		d.Signature, err = m.key.Sign(cmttypes.ProposalSignBytes("chain", d.Proposal()))
 		return d, err
 	}}

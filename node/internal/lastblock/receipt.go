@@ -13,14 +13,14 @@ import (
 // Signer signs a validator's receipts, with the key that signs its heartbeats.
 type Signer struct {
 	Address crypto.Address
-	// Key is the consensus key, unless Delegate is set.
+	// Key is the consensus key, unless Grant is set.
 	Key crypto.PrivKey
-	// Delegate returns the consensus key's leave for Key to sign, or nil if there is none yet.
-	Delegate func(to crypto.PubKey, decided int64) (*types.Delegation, error)
+	// Grant returns the consensus key's leave for Key to sign, or nil if there is none yet.
+	Grant func(to crypto.PubKey, decided int64) (*types.HeartbeatKeyGrant, error)
 }
 
 var (
-	errNoDelegation  = errors.New("the remote signer has not delegated yet")
+	errNoGrant       = errors.New("the remote signer has granted no heartbeat key yet")
 	errForgedReceipt = errors.New("no validator of the next set signed the receipt")
 )
 
@@ -31,15 +31,15 @@ func (r *Receipt) signBytes(chainID string) []byte {
 
 func (s Signer) receipt(chainID string, height int64, next *cmttypes.ValidatorSet) (receipt *Receipt, err error) {
 	receipt = &Receipt{Height: height, Validator: s.Address}
-	if s.Delegate != nil {
-		if receipt.Delegation, err = s.Delegate(s.Key.PubKey(), height); receipt.Delegation == nil {
-			return nil, errors.Join(errNoDelegation, err)
+	if s.Grant != nil {
+		if receipt.Grant, err = s.Grant(s.Key.PubKey(), height); receipt.Grant == nil {
+			return nil, errors.Join(errNoGrant, err)
 		}
 	}
 	if receipt.Signature, err = s.Key.Sign(receipt.signBytes(chainID)); err != nil {
 		return nil, err
 	}
-	return receipt, receipt.verify(chainID, next) // a delegation may be out of date, and peers drop whoever sends a bad receipt
+	return receipt, receipt.verify(chainID, next) // a grant may be out of date, and peers drop whoever sends a bad receipt
 }
 
 func (r *Receipt) verify(chainID string, next *cmttypes.ValidatorSet) (err error) {
@@ -48,8 +48,8 @@ func (r *Receipt) verify(chainID string, next *cmttypes.ValidatorSet) (err error
 		return errForgedReceipt
 	}
 	key := validator.PubKey
-	if r.Delegation != nil {
-		if key, err = r.Delegation.Delegate(key, chainID, r.Height); err != nil {
+	if r.Grant != nil {
+		if key, err = r.Grant.Grantee(key, chainID, r.Height); err != nil {
 			return err
 		}
 	}

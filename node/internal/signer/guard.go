@@ -51,8 +51,8 @@ type Guard struct {
 	// need it. So the latest of each step is kept, to be cast when it is safe.
 	heldPrevote, heldPrecommit *cmtproto.Vote
 
-	delegate   crypto.PubKey          // waits for a delegation
-	delegation *changeover.Delegation // the last that was signed
+	grantee crypto.PubKey                 // waits for a grant
+	grant   *changeover.HeartbeatKeyGrant // the last that was signed
 
 	warrantFile     string
 	warrantsRefused int

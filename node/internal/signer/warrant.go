@@ -17,7 +17,7 @@ import (
 )
 
 // A warrant lets a node's p2p key answer roll calls for a remote signer, which signs only votes and
-// proposals. It is a delegation, as for heartbeats. It is kept on disk, because a signer that has
+// proposals. It is a grant, as for heartbeats. It is kept on disk, because a signer that has
 // voted at the undecided height can't give another, and that is when it is needed.
 type warrant struct {
 	Key       []byte `json:"key"`
@@ -28,7 +28,7 @@ type warrant struct {
 
 // holder returns the key that a validator gave the warrant to.
 func (w *warrant) holder(chainID string, validator crypto.PubKey) (crypto.PubKey, error) {
-	signed := changeover.Delegation{Key: w.Key, Height: w.Height, Time: time.Unix(0, w.Time).UTC()}
+	signed := changeover.HeartbeatKeyGrant{Key: w.Key, Height: w.Height, Time: time.Unix(0, w.Time).UTC()}
 	if len(w.Key) != ed25519.PubKeySize || !validator.VerifySignature(types.ProposalSignBytes(chainID, signed.Proposal()), w.Signature) {
 		return nil, errors.New("the validator did not give that warrant")
 	}
@@ -54,7 +54,7 @@ func (g *Guard) seekWarrant(decided int64) {
 	if !voice.mute() || voice.key == nil || g.warrantsRefused >= warrantAttempts {
 		return
 	}
-	given, err := g.delegateTo(voice.key.PubKey(), decided)
+	given, err := g.grantTo(voice.key.PubKey(), decided)
 	if err != nil && !errors.Is(err, errWithheld) {
 		g.warrantsRefused++
 	}

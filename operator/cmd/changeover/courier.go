@@ -17,8 +17,8 @@ func courierCommand() *cobra.Command {
 	)
 	cmd := &cobra.Command{
 		Use:   "courier --config FILE",
-		Short: "Keep a chain's links, and its hub, connected through a changeover",
-		Long: `Keeps every light client of the chain able to skip to the tip, and carries the hub's proofs,
+		Short: "Keep a chain's links, and its provider, connected through a changeover",
+		Long: `Keeps every light client of the chain able to skip to the tip, and carries the provider's proofs,
 handshake, updates and evidence. A courier needs funds but no trust, keeps nothing on disk,
 and any number may run. docs/courier.toml is a commented configuration.`,
 		Example: `  changeover doctor --config courier.toml    # can it reach, and pay on, every chain?

@@ -21,7 +21,7 @@ func doctorCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "doctor",
 		Short: "Check what would go wrong, and say how to mend it",
-		Long: `Check the chain, its plan, the hub and every link for what would go wrong, and say how to mend each.
+		Long: `Check the chain, its plan, the provider and every link for what would go wrong, and say how to mend each.
 With --config it also checks the courier's funds. With --home it also checks a node, old or new: its
 settings, disk, peers and key. It changes nothing.
 

@@ -23,7 +23,7 @@ func TestAMistakeIsNamedWithItsRemedy(t *testing.T) {
 	const nowhere = "http://127.0.0.1:1"
 	t.Chdir(t.TempDir())
 	courier := func(top string) string {
-		return fmt.Sprintf("%s\n[chain]\nid='a-1'\nrpc=[%[2]q]\ngas_price='1aaa'\n[hub]\nid='b-1'\nrpc=[%[2]q]\ngas_price='1bbb'", top, nowhere)
+		return fmt.Sprintf("%s\n[chain]\nid='a-1'\nrpc=[%[2]q]\ngas_price='1aaa'\n[provider]\nid='b-1'\nrpc=[%[2]q]\ngas_price='1bbb'", top, nowhere)
 	}
 	for name, text := range map[string]string{
 		"garbage":                "}{",
@@ -53,7 +53,7 @@ func TestAMistakeIsNamedWithItsRemedy(t *testing.T) {
 		{"doctor --config down.toml", "cannot read a-1", "name a node of it that is up"},
 		{"doctor --home absent", "absent/config/config.toml", "name the folder"},
 		{"doctor --home bad", "bad/config/config.toml", "mend the file"},
-		{"propose plan --to moon", `"moon" is no source`, "give one of hub"},
+		{"propose plan --to moon", `"moon" is no source`, "give one of list, provider"},
 		{"propose plan --to list", "different sources", "--list FILE"},
 		{"propose plan --margin 95%", "--margin", "write a fraction"},
 		{"propose plan --margin 2/3", "margin is 2/3", "must be more than 2/3"},
@@ -79,7 +79,7 @@ func TestAMistakeIsNamedWithItsRemedy(t *testing.T) {
 			mistake{command + " --node ://", `"://" is not an address`, "write one such as"},
 			mistake{command + " --config absent", "open absent", "docs/courier.toml"},
 			mistake{command + " --config mistyped.toml", "line 1: unknown key keyfile", "docs/courier.toml"},
-			mistake{command + " --config down.toml --hub " + nowhere, "named twice", "give only one"},
+			mistake{command + " --config down.toml --provider " + nowhere, "named twice", "give only one"},
 			mistake{command + " --rehearsal absent", "absent/endpoints.json", "name the --out"},
 			mistake{command + " --rehearsal bad", "lacks the chain", "name the --out"},
 		)
@@ -92,7 +92,7 @@ func TestEveryCommandHasExamplesThatParse(t *testing.T) {
 }
 
 func TestTheShellIsToldWhatMayComeNext(t *testing.T) {
-	for line, offered := range map[string]string{"doc": "doctor", "propose plan --to h": "hub", "status --wat": "--watch"} {
+	for line, offered := range map[string]string{"doc": "doctor", "propose plan --to h": "provider", "status --wat": "--watch"} {
 		var stdout, stderr strings.Builder
 		require.Zero(t, cmdline.Run(t.Context(), rootCommand(), append([]string{cobra.ShellCompRequestCmd}, strings.Fields(line)...), &stdout, &stderr))
 		require.Contains(t, stdout.String(), offered)

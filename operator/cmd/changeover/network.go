@@ -18,19 +18,19 @@ import (
 
 // networkFlags say where the chains are, in the same way for every command that reads them.
 type networkFlags struct {
-	chain, hub, links []string
-	config, rehearsal string
+	chain, provider, links []string
+	config, rehearsal      string
 
 	courier *courier.Config // once read
 }
 
-const networkHelp = `Say where the chains are in one of three ways: with --node, --hub and --link; with a
+const networkHelp = `Say where the chains are in one of three ways: with --node, --provider and --link; with a
 courier's --config; or with the folder of a running --rehearsal. The default is a node on this machine.`
 
 func (f *networkFlags) addTo(cmd *cobra.Command) {
 	flags := cmd.PersistentFlags()
 	flags.StringSliceVar(&f.chain, "node", nil, "the `RPC` address of a node of the chain that changes hands; more are tried in turn")
-	flags.StringSliceVar(&f.hub, "hub", nil, "the `RPC` address of a node of the hub")
+	flags.StringSliceVar(&f.provider, "provider", nil, "the `RPC` address of a node of the provider")
 	flags.StringSliceVar(&f.links, "link", nil, "the `RPC` address of a linked chain; repeat it for each")
 	flags.StringVar(&f.config, "config", "", "a courier's TOML `FILE`, which names them all")
 	flags.StringVar(&f.rehearsal, "rehearsal", "", "the `DIR` that a running rehearsal was given as --out")
@@ -40,9 +40,9 @@ func (f *networkFlags) addTo(cmd *cobra.Command) {
 
 // dial finds the chains. With none named, the chain is sought at the fallback's endpoints, or else on this machine.
 func (f *networkFlags) dial(ctx context.Context, fallback ...string) (network gather.Network, err error) {
-	switch byAddress := len(f.chain)+len(f.hub)+len(f.links) > 0; {
+	switch byAddress := len(f.chain)+len(f.provider)+len(f.links) > 0; {
 	case f.config != "" && f.rehearsal != "", byAddress && f.config+f.rehearsal != "":
-		err = errors.New("the chains are named twice: give only one of --config, --rehearsal, and --node with --hub and --link")
+		err = errors.New("the chains are named twice: give only one of --config, --rehearsal, and --node with --provider and --link")
 	case f.config != "":
 		network, err = f.fromCourier()
 	case f.rehearsal != "":
@@ -64,12 +64,12 @@ func (f *networkFlags) fromAddresses(ctx context.Context, chain []string) (netwo
 	if network.Chain, err = gather.Dial(ctx, chain...); err != nil {
 		return network, fmt.Errorf("--node: %w", err)
 	}
-	if len(f.hub) > 0 {
-		if network.Hub, err = gather.Dial(ctx, f.hub...); err != nil {
-			return network, fmt.Errorf("--hub: %w", err)
+	if len(f.provider) > 0 {
+		if network.Provider, err = gather.Dial(ctx, f.provider...); err != nil {
+			return network, fmt.Errorf("--provider: %w", err)
 		}
-		if network.Hub.ID() == network.Chain.ID() {
-			return network, fmt.Errorf("--hub: that is %s itself: name a node of the hub", network.Chain.ID())
+		if network.Provider.ID() == network.Chain.ID() {
+			return network, fmt.Errorf("--provider: that is %s itself: name a node of the provider", network.Chain.ID())
 		}
 	}
 	for _, address := range f.links {
@@ -88,19 +88,19 @@ func (f *networkFlags) fromCourier() (gather.Network, error) {
 		return gather.Network{}, err
 	}
 	f.courier = &config
-	return dialAll(append([]courier.ChainConfig{config.Chain, config.Hub}, config.Links...))
+	return dialAll(append([]courier.ChainConfig{config.Chain, config.Provider}, config.Links...))
 }
 
 func (f *networkFlags) fromRehearsal() (gather.Network, error) {
 	var endpoints struct {
-		Chains []struct{ ID, RPC string } // the chain, the hub, and then the linked chains
+		Chains []struct{ ID, RPC string } // the chain, the provider, and then the linked chains
 	}
 	text, err := os.ReadFile(filepath.Join(f.rehearsal, "endpoints.json"))
 	if err == nil {
 		err = json.Unmarshal(text, &endpoints)
 	}
 	if err == nil && len(endpoints.Chains) < 2 {
-		err = errors.New("its endpoints.json lacks the chain or the hub")
+		err = errors.New("its endpoints.json lacks the chain or the provider")
 	}
 	if err != nil {
 		return gather.Network{}, fmt.Errorf("--rehearsal: %w: name the --out of a rehearsal, once its network is up", err)
@@ -112,7 +112,7 @@ func (f *networkFlags) fromRehearsal() (gather.Network, error) {
 	return dialAll(chains)
 }
 
-// dialAll takes the chain, the hub, which may be blank, and then the linked chains.
+// dialAll takes the chain, the provider, which may be blank, and then the linked chains.
 func dialAll(configs []courier.ChainConfig) (_ gather.Network, err error) {
 	chains := make([]*ibcclient.Chain, len(configs))
 	for i, config := range configs {
@@ -123,7 +123,7 @@ func dialAll(configs []courier.ChainConfig) (_ gather.Network, err error) {
 			return gather.Network{}, err
 		}
 	}
-	return gather.Network{Chain: chains[0], Hub: chains[1], Links: chains[2:]}, nil
+	return gather.Network{Chain: chains[0], Provider: chains[1], Links: chains[2:]}, nil
 }
 
 // addFollowFlag adds the flag that names nodes to follow one by one, and returns what reads it.

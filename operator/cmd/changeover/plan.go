@@ -16,7 +16,7 @@ import (
 	"example.org/changeover/operator/dashboard/gather"
 	"example.org/changeover/operator/doctor"
 	"example.org/changeover/operator/propose"
-	hubtypes "example.org/changeover/x/changeover/hub/types"
+	providertypes "example.org/changeover/x/changeover/provider/types"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -24,17 +24,17 @@ import (
 type planFlags struct {
 	propose.Choices
 	source, consumer, list string
-	hub                    propose.HubChoices
+	provider               propose.ProviderChoices
 	feeShare               types.Fraction
 }
 
 // sources fill in a plan's terms, and say who gets the chain, for each value of --to.
 var sources = map[string]func(context.Context, gather.Network, *planFlags) error{
-	"hub": func(ctx context.Context, network gather.Network, f *planFlags) error {
-		terms, owner, err := propose.HubTerms(ctx, network, f.consumer, f.hub)
+	"provider": func(ctx context.Context, network gather.Network, f *planFlags) error {
+		terms, owner, err := propose.ProviderTerms(ctx, network, f.consumer, f.provider)
 		if err == nil {
 			f.Terms, terms.FeeShare = terms, f.feeShare
-			f.To = fmt.Sprintf("the validators of %s, for %s of the fees, as its consumer %s, which %s owns", network.Hub.ID(), terms.Share(), f.consumer, owner)
+			f.To = fmt.Sprintf("the validators of %s, for %s of the fees, as its consumer %s, which %s owns", network.Provider.ID(), terms.Share(), f.consumer, owner)
 		}
 		return err
 	},
@@ -76,7 +76,7 @@ A list is a file such as ` + listExample,
 			if sources[f.source] == nil {
 				return cmdline.BadInput(fmt.Errorf("--to: %q is no source of validators: give one of %s", f.source, strings.Join(names, ", ")))
 			}
-			if f.consumer != "" && f.source != "hub" || (f.list != "") != (f.source == "list") {
+			if f.consumer != "" && f.source != "provider" || (f.list != "") != (f.source == "list") {
 				return cmdline.BadInput(errors.New("the flags name different sources: give --consumer ID, --to staking, or --to list with --list FILE"))
 			}
 			if err := f.Rules.Handoff().Validate(); err != nil {
@@ -102,12 +102,12 @@ A list is a file such as ` + listExample,
 
 	f.Rules = f.Rules.WithDefaults()
 	flags := cmd.Flags()
-	flags.StringVar(&f.source, "to", "hub", "the `SOURCE` of the new set: "+strings.Join(names, ", "))
-	flags.StringVar(&f.consumer, "consumer", "", "the `ID` that the hub assigned")
+	flags.StringVar(&f.source, "to", "provider", "the `SOURCE` of the new set: "+strings.Join(names, ", "))
+	flags.StringVar(&f.consumer, "consumer", "", "the `ID` that the provider assigned")
 	flags.StringVar(&f.list, "list", "", "the JSON `FILE` of validators, with --to list")
-	addHubFlags(cmd, &f.hub)
-	f.feeShare = types.Fraction(hubtypes.Terms{}.Share())
-	flags.Var((*fraction)(&f.feeShare), "fee-share", "the hub's share of the fees in the reward denominations")
+	addProviderFlags(cmd, &f.provider)
+	f.feeShare = types.Fraction(providertypes.Terms{}.Share())
+	flags.Var((*fraction)(&f.feeShare), "fee-share", "the provider's share of the fees in the reward denominations")
 	flags.Var((*fraction)(&f.Rules.Margin), "margin", "the ready share at which the gate opens without waiting")
 	flags.DurationVar(&f.Rules.Patience, "patience", f.Rules.Patience, "below the margin, how long ready power must reach no new high")
 	flags.Var((*fraction)(&f.Rules.ShedCap), "shed-cap", "the most power that may be shed for silence; 0/1 sheds nobody")

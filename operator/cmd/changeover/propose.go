@@ -19,18 +19,18 @@ func proposeCommand() *cobra.Command {
 	var where networkFlags
 	cmd := &cobra.Command{
 		Use:   "propose",
-		Short: "Draft and check the proposal, and the hub's registration, from the live chains",
+		Short: "Draft and check the proposal, and the provider's registration, from the live chains",
 		Long: `Draft the files that a changeover needs signed. Each goes to standard output, in the form that the
 chain's own command line takes. Nothing is signed or sent.
 
 ` + networkHelp,
-		Example: `  # To a hub, in the order that leaves a stranger the least time to take the provider channel:
+		Example: `  # To a provider, in the order that leaves a stranger the least time to take the provider channel:
   changeover propose consumer --config courier.toml > consumer.json
-  hubd tx provider create-consumer consumer.json --from owner     # the hub assigns an id; validators opt in
+  providerd tx provider create-consumer consumer.json --from owner     # the provider assigns an id; validators opt in
   changeover propose plan --config courier.toml --consumer 7 > plan.json
   larkspurd tx gov submit-proposal plan.json --from proposer      # vote, and start the couriers
   changeover propose launch --config courier.toml --consumer 7 > launch.json
-  hubd tx provider update-consumer launch.json --from owner`,
+  providerd tx provider update-consumer launch.json --from owner`,
 	}
 	where.addTo(cmd)
 	cmd.AddCommand(consumerCommand(&where), planCommand(&where), launchCommand(&where), cancelCommand(&where), checkCommand(&where))
@@ -38,7 +38,7 @@ chain's own command line takes. Nothing is signed or sent.
 }
 
 // drafting makes a command that prints a draft, and says what to do with it. One that
-// fails its checks is printed too: a chain whose hub has gone must be able to plan its way out.
+// fails its checks is printed too: a chain whose provider has gone must be able to plan its way out.
 func drafting(where *networkFlags, next string, draft func(context.Context, gather.Network) ([]byte, error)) func(*cobra.Command, []string) error {
 	return func(cmd *cobra.Command, _ []string) error {
 		network, err := where.dial(cmd.Context())
@@ -57,29 +57,29 @@ func drafting(where *networkFlags, next string, draft func(context.Context, gath
 	}
 }
 
-func addHubFlags(cmd *cobra.Command, choices *propose.HubChoices) {
-	cmd.Flags().StringVar(&choices.Connection, "connection", "", "the `ID` of the chain's end of its connection to the hub (default: the only one)")
+func addProviderFlags(cmd *cobra.Command, choices *propose.ProviderChoices) {
+	cmd.Flags().StringVar(&choices.Connection, "connection", "", "the `ID` of the chain's end of its connection to the provider (default: the only one)")
 	cmd.Flags().StringVar(&choices.Channel, "channel", "", "the `ID` of the chain's end of the transfer channel for rewards (default: the oldest)")
-	cmd.Flags().StringSliceVar(&choices.RewardDenoms, "reward-denom", nil, "a `DENOM` of which the hub gets a share (default: the staking coin)")
+	cmd.Flags().StringSliceVar(&choices.RewardDenoms, "reward-denom", nil, "a `DENOM` of which the provider gets a share (default: the staking coin)")
 }
 
 func consumerCommand(where *networkFlags) *cobra.Command {
-	var choices propose.HubChoices
+	var choices propose.ProviderChoices
 	var name, description string
 	cmd := &cobra.Command{
 		Use:   "consumer",
-		Short: "Draft the chain's registration with the hub",
-		Long: `Draft the chain's registration with the hub, on the connection that they already have. It names no spawn time.
+		Short: "Draft the chain's registration with the provider",
+		Long: `Draft the chain's registration with the provider, on the connection that they already have. It names no spawn time.
 Whoever sends it owns the consumer, and can change who validates: use an account that the chain controls.`,
 		Example: `  changeover propose consumer --config courier.toml --name Larkspur > consumer.json`,
 		Args:    cobra.NoArgs,
-		RunE: drafting(where, "on the hub, `tx provider create-consumer FILE`. Then ask its validators to opt in, and run `changeover propose plan`.",
+		RunE: drafting(where, "on the provider, `tx provider create-consumer FILE`. Then ask its validators to opt in, and run `changeover propose plan`.",
 			func(ctx context.Context, network gather.Network) ([]byte, error) {
 				return cmdline.OrBadInput(propose.Consumer(ctx, network, choices, name, description))
 			}),
 	}
-	addHubFlags(cmd, &choices)
-	cmd.Flags().StringVar(&name, "name", "", "the chain's name, for the hub's explorers (default: its id)")
+	addProviderFlags(cmd, &choices)
+	cmd.Flags().StringVar(&name, "name", "", "the chain's name, for the provider's explorers (default: its id)")
 	cmd.Flags().StringVar(&description, "description", "", "a line about it")
 	return cmd
 }
@@ -94,19 +94,19 @@ func launchCommand(where *networkFlags) *cobra.Command {
 		Example: `  changeover propose launch --config courier.toml --consumer 7 > launch.json`,
 		Args:    cobra.NoArgs,
 	}
-	cmd.RunE = drafting(where, "on the hub, as the consumer's owner, `tx provider update-consumer FILE`. Then `changeover status --watch`.",
+	cmd.RunE = drafting(where, "on the provider, as the consumer's owner, `tx provider update-consumer FILE`. Then `changeover status --watch`.",
 		func(ctx context.Context, network gather.Network) ([]byte, error) {
 			text, err := cmdline.OrBadInput(propose.Launch(ctx, network, consumer, in))
 			if err != nil {
 				return nil, err
 			}
 			p, err := gather.New(network).Glance(ctx)
-			if err == nil && (!p.Phase.Pending() || p.Plan.Hub == nil || p.Plan.Hub.Consumer != consumer) {
+			if err == nil && (!p.Phase.Pending() || p.Plan.Provider == nil || p.Plan.Provider.Consumer != consumer) {
 				fmt.Fprintf(cmd.ErrOrStderr(), "Warning: no plan for consumer %s has passed yet. Launch after it has, or a stranger has until then to take the channel.\n", consumer)
 			}
 			return text, err
 		})
-	cmd.Flags().StringVar(&consumer, "consumer", "", "the `ID` that the hub assigned")
+	cmd.Flags().StringVar(&consumer, "consumer", "", "the `ID` that the provider assigned")
 	cmd.Flags().DurationVar(&in, "in", 0, "how long from now (default: as soon as it is sent)")
 	return cmd
 }

@@ -29,10 +29,10 @@ func statusCommand() *cobra.Command {
 		Long: `Show the phase, the ready power against what is needed, what holds the gate, who is missing,
 how much of the signing set can still go, and each link's state.
 
-The hub gives new validators their names. A link's far end is shown if its chain is named.
+The provider gives new validators their names. A link's far end is shown if its chain is named.
 
 ` + networkHelp,
-		Example: `  changeover status --node https://rpc.larkspur.example --hub https://rpc.meridian.example
+		Example: `  changeover status --node https://rpc.larkspur.example --provider https://rpc.meridian.example
   changeover status --config courier.toml --watch
   changeover status --json | jq -r '.new.validators[] | select(.state == "missing") | .name'`,
 		Args: cobra.NoArgs,

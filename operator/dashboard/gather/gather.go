@@ -39,7 +39,7 @@ type Gatherer struct {
 	retiredAt int64 // the L that they signed
 
 	handoffs   []int64
-	consumer   string           // of the latest plan that named a hub
+	consumer   string           // of the latest plan that named a provider
 	handoffsAt types.Changeover // the latest changeover when they were read
 
 	routes   []route
@@ -79,7 +79,7 @@ func (g *Gatherer) Glance(ctx context.Context) (*overview.Picture, error) {
 
 	p := overview.Draw(status, g.retired, g.names)
 	if p.Plan != nil {
-		p.Plan.Hub = hubTerms(status.Changeover.Plan)
+		p.Plan.Provider = providerTerms(status.Changeover.Plan)
 	}
 	p.Chain, p.BlockTime, p.Taken = g.Chain.ID(), tip.Time, time.Now().UTC()
 	p.Handoffs, p.Unread = append(p.Handoffs, g.handoffs...), append(p.Unread, g.unnamed...)
@@ -110,8 +110,8 @@ func (g *Gatherer) readHandoffs(ctx context.Context, latest types.Changeover) er
 		if past.Phase.Swapped() {
 			g.handoffs = append(g.handoffs, past.HandoffHeight)
 		}
-		if hub := PlanOf(past.Plan).Hub; hub != nil {
-			g.consumer = hub.Consumer
+		if provider := PlanOf(past.Plan).Provider; provider != nil {
+			g.consumer = provider.Consumer
 		}
 	}
 	return nil

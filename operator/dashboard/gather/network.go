@@ -14,18 +14,18 @@ import (
 
 // Network is where to ask. Only Chain is needed.
 type Network struct {
-	Chain *ibcclient.Chain
-	Hub   *ibcclient.Chain
-	Links []*ibcclient.Chain
-	Nodes []Node // whose progress is of interest
+	Chain    *ibcclient.Chain
+	Provider *ibcclient.Chain
+	Links    []*ibcclient.Chain
+	Nodes    []Node // whose progress is of interest
 }
 
 // Node is a node's name, and the address of its RPC.
 type Node struct{ Name, RPC string }
 
-// Peer is the hub or the linked chain with that id, or nil.
+// Peer is the provider or the linked chain with that id, or nil.
 func (n Network) Peer(id string) *ibcclient.Chain {
-	for _, chain := range append([]*ibcclient.Chain{n.Hub}, n.Links...) {
+	for _, chain := range append([]*ibcclient.Chain{n.Provider}, n.Links...) {
 		if chain != nil && chain.ID() == id {
 			return chain
 		}

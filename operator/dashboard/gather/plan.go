@@ -2,23 +2,23 @@ package gather
 
 import (
 	"example.org/changeover/internal/overview"
-	hubtypes "example.org/changeover/x/changeover/hub/types"
+	providertypes "example.org/changeover/x/changeover/provider/types"
 	"example.org/changeover/x/changeover/types"
 )
 
-// PlanOf describes a plan, with its terms if it names a hub.
+// PlanOf describes a plan, with its terms if it names a provider.
 func PlanOf(plan types.Plan) *overview.Plan {
 	described := overview.PlanOf(plan)
-	described.Hub = hubTerms(plan)
+	described.Provider = providerTerms(plan)
 	return described
 }
 
-func hubTerms(plan types.Plan) *overview.HubTerms {
-	terms, namesHub := hubtypes.TermsOf(plan)
-	if !namesHub {
+func providerTerms(plan types.Plan) *overview.ProviderTerms {
+	terms, namesProvider := providertypes.TermsOf(plan)
+	if !namesProvider {
 		return nil
 	}
-	return &overview.HubTerms{
+	return &overview.ProviderTerms{
 		Consumer: terms.ConsumerId, Connection: terms.ConnectionId, TransferChannel: terms.TransferChannelId, RewardDenoms: terms.RewardDenoms,
 	}
 }

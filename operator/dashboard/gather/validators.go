@@ -12,7 +12,7 @@ import (
 	"github.com/cosmos/cosmos-sdk/types/bech32"
 	"github.com/cosmos/cosmos-sdk/types/query"
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
-	provider "github.com/cosmos/interchain-security/v7/x/ccv/provider/types"
+	icsprovider "github.com/cosmos/interchain-security/v7/x/ccv/provider/types"
 
 	"example.org/changeover/internal/overview"
 	"example.org/changeover/x/changeover/types"
@@ -39,9 +39,9 @@ func (g *Gatherer) readRetired(ctx context.Context, status *types.QueryStatusRes
 	return nil
 }
 
-// readNames looks for validators' names in the chain's staking module, and on the hub.
+// readNames looks for validators' names in the chain's staking module, and on the provider.
 func (g *Gatherer) readNames(ctx context.Context, status *types.QueryStatusResponse) {
-	if g.names.Cover(status.Seated, status.Next, g.retired) || time.Since(g.namedAt) < renameEvery && g.namedFor == len(status.Next) {
+	if g.names.Cover(status.Active, status.Next, g.retired) || time.Since(g.namedAt) < renameEvery && g.namedFor == len(status.Next) {
 		return
 	}
 	g.namedAt, g.namedFor, g.unnamed = time.Now(), len(status.Next), nil
@@ -53,8 +53,8 @@ func (g *Gatherer) readNames(ctx context.Context, status *types.QueryStatusRespo
 	if err := g.eachOwnValidator(ctx, name); err != nil {
 		g.unnamed = append(g.unnamed, "validators' names: "+Brief(err))
 	}
-	if err := g.eachHubValidator(ctx, name); err != nil {
-		g.unnamed = append(g.unnamed, "the hub's validators' names: "+Brief(err))
+	if err := g.eachProviderValidator(ctx, name); err != nil {
+		g.unnamed = append(g.unnamed, "the provider's validators' names: "+Brief(err))
 	}
 }
 
@@ -77,11 +77,11 @@ func (g *Gatherer) eachOwnValidator(ctx context.Context, visit func(cmtcrypto.Pu
 	return nil
 }
 
-func (g *Gatherer) eachHubValidator(ctx context.Context, visit func(cmtcrypto.PublicKey, string)) error {
-	if g.Hub == nil || g.consumer == "" {
+func (g *Gatherer) eachProviderValidator(ctx context.Context, visit func(cmtcrypto.PublicKey, string)) error {
+	if g.Provider == nil || g.consumer == "" {
 		return nil
 	}
-	response, err := provider.NewQueryClient(g.Hub).QueryConsumerValidators(ctx, &provider.QueryConsumerValidatorsRequest{ConsumerId: g.consumer})
+	response, err := icsprovider.NewQueryClient(g.Provider).QueryConsumerValidators(ctx, &icsprovider.QueryConsumerValidatorsRequest{ConsumerId: g.consumer})
 	for _, v := range response.GetValidators() {
 		if v.ConsumerKey != nil {
 			visit(*v.ConsumerKey, v.Description.Moniker)
@@ -92,10 +92,10 @@ func (g *Gatherer) eachHubValidator(ctx context.Context, visit func(cmtcrypto.Pu
 
 // addressLike writes a consensus address with the prefix that the chain gives its own.
 func addressLike(status *types.QueryStatusResponse, raw []byte) string {
-	if len(status.Seated) == 0 {
+	if len(status.Active) == 0 {
 		return ""
 	}
-	return Readdress(status.Seated[0].Address, raw)
+	return Readdress(status.Active[0].Address, raw)
 }
 
 // Readdress writes an address in bech32, with the prefix of another.

@@ -49,7 +49,7 @@ func TroubleFirst(chips []Chip) {
 }
 
 func steps(now overview.Phase) (steps []Step) {
-	way := []overview.Phase{overview.Planned, overview.Linked, overview.Armed, overview.Committed, overview.Switched, overview.Settled}
+	way := []overview.Phase{overview.Planned, overview.AwaitingReadiness, overview.Armed, overview.Committed, overview.Switched, overview.Settled}
 	for i, phase := range way {
 		steps = append(steps, Step{Name: string(phase), Reached: i <= slices.Index(way, now), Current: phase == now})
 	}

@@ -21,13 +21,13 @@ func (c Changeover) Rules() handoff.Rules { return c.Plan.Rules.Handoff() }
 // Progress is the part of a changeover that package handoff advances.
 func (c Changeover) Progress() handoff.Progress {
 	return handoff.Progress{
-		Phase:           handoff.Phase(c.Phase),
-		Handoff:         c.HandoffHeight,
-		ArmedHeight:     c.ArmedHeight,
-		MissedRollCalls: c.MissedRollCalls,
-		Peak:            RollOf(c.Peak),
-		PeakTime:        c.PeakTime,
-		SwitchTime:      c.SwitchTime,
+		Phase:               handoff.Phase(c.Phase),
+		Handoff:             c.HandoffHeight,
+		ArmedHeight:         c.ArmedHeight,
+		MissedConfirmations: c.MissedConfirmations,
+		Peak:                AddressSetOf(c.PeakReady),
+		PeakTime:            c.PeakTime,
+		SwitchTime:          c.SwitchTime,
 	}
 }
 
@@ -36,8 +36,8 @@ func (c Changeover) WithProgress(p handoff.Progress) Changeover {
 	c.Phase = Phase(p.Phase)
 	c.HandoffHeight = p.Handoff
 	c.ArmedHeight = p.ArmedHeight
-	c.MissedRollCalls = p.MissedRollCalls
-	c.Peak = AddressesOf(p.Peak)
+	c.MissedConfirmations = p.MissedConfirmations
+	c.PeakReady = AddressesOf(p.Peak)
 	c.PeakTime = p.PeakTime
 	c.SwitchTime = p.SwitchTime
 	return c

@@ -7,11 +7,11 @@ func (g GenesisState) Validate() error {
 	if err := History(g.Changeovers).Validate(); err != nil {
 		return err
 	}
-	if len(g.Changeovers) == 0 && len(g.Seating.Validators) == 0 {
+	if len(g.Changeovers) == 0 && len(g.ActiveSet.Validators) == 0 {
 		return nil
 	}
-	if err := SetOf(g.Seating.Validators).Validate(); err != nil {
-		return ErrUnusableSet.Wrapf("seated validators: %s", err)
+	if err := SetOf(g.ActiveSet.Validators).Validate(); err != nil {
+		return ErrUnusableSet.Wrapf("active validators: %s", err)
 	}
 	return nil
 }

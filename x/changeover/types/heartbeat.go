@@ -29,7 +29,7 @@ func NewHeartbeat(key crypto.PrivKey, chainID string, planID uint64, height int6
 	return heartbeat, heartbeat.Sign(key, chainID)
 }
 
-// Sign signs with the consensus key, or with the key that the delegation names.
+// Sign signs with the consensus key, or with the key that the grant names.
 func (m *MsgHeartbeat) Sign(key crypto.PrivKey, chainID string) (err error) {
 	m.Signature, err = key.Sign(m.SignBytes(chainID))
 	return err
@@ -37,8 +37,8 @@ func (m *MsgHeartbeat) Sign(key crypto.PrivKey, chainID string) (err error) {
 
 // Verify checks the signatures against a validator's consensus key, in a block of the given height.
 func (m *MsgHeartbeat) Verify(key crypto.PubKey, chainID string, height int64) (err error) {
-	if m.Delegation != nil {
-		if key, err = m.Delegation.Delegate(key, chainID, height); err != nil {
+	if m.Grant != nil {
+		if key, err = m.Grant.Grantee(key, chainID, height); err != nil {
 			return err
 		}
 	}
@@ -53,7 +53,7 @@ func (m *MsgHeartbeat) Verify(key crypto.PubKey, chainID string, height int64) (
 // their length, and zero is the length of neither.
 func (m *MsgHeartbeat) SignBytes(chainID string) []byte {
 	return fmt.Appendf(nil, "\x00changeover heartbeat\nchain %q\nplan %d\nheight %d\napp hash %X\ndelegation %X\n",
-		chainID, m.PlanId, m.Height, m.AppHash, m.Delegation.GetSignature())
+		chainID, m.PlanId, m.Height, m.AppHash, m.Grant.GetSignature())
 }
 
 // ValidateBasic bounds every field, since nobody pays for a heartbeat's size.
@@ -68,8 +68,8 @@ func (m *MsgHeartbeat) ValidateBasic() error {
 		return ErrMalformedHeartbeat.Wrapf("an app hash of %d bytes", len(m.AppHash))
 	case len(m.Signature) == 0 || len(m.Signature) > maxSignatureBytes:
 		return ErrMalformedHeartbeat.Wrapf("a signature of %d bytes", len(m.Signature))
-	case m.Delegation != nil && !m.Delegation.wellFormed():
-		return ErrMalformedHeartbeat.Wrap("its delegation has a key or a signature of the wrong size")
+	case m.Grant != nil && !m.Grant.wellFormed():
+		return ErrMalformedHeartbeat.Wrap("its grant has a key or a signature of the wrong size")
 	}
 	return nil
 }

@@ -26,8 +26,8 @@ func (t *ListTerms) Validate() error {
 
 // Set is everyone on the list.
 func (t *ListTerms) Set() handoff.Set {
-	return handoff.NewSet(convert(t.Validators, Listed.Member)...)
+	return handoff.NewSet(convert(t.Validators, ListedValidator.Member)...)
 }
 
 // Member is the validator as a set holds it.
-func (l Listed) Member() handoff.Member { return MemberOf(l.PubKey, l.Power) }
+func (l ListedValidator) Member() handoff.Member { return MemberOf(l.PubKey, l.Power) }

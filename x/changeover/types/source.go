@@ -7,7 +7,7 @@ import (
 	"example.org/changeover/handoff"
 )
 
-// Terms are the part of a plan that only its destination understands.
+// Terms are the part of a plan that only its source kind understands.
 type Terms interface {
 	proto.Message
 	// Validate checks what can be checked without the chain's state.
@@ -16,18 +16,18 @@ type Terms interface {
 
 // Source supplies validator sets on one plan's terms, and answers for the validators in them.
 type Source interface {
-	// Offer is the set that the source wants seated now, or [ErrNoSetYet].
+	// Offer is the set that the source wants active now, or [ErrNoSetYet].
 	// The module checks it before use.
 	Offer(ctx sdk.Context) (handoff.Set, error)
 	// CheckNewest returns [ErrNoSetYet] while the offer may be older than what the
 	// source had decided on when the plan was approved. No swap is made to such a set.
 	CheckNewest(ctx sdk.Context) error
-	// Seated tells the source that CometBFT has been given this set of its.
-	Seated(ctx sdk.Context, set handoff.Set) error
-	// Reckon pays and punishes the signers of the last commit, which its set made.
-	Reckon(ctx sdk.Context) error
-	// Judge deals with the misbehaviour in ctx, which dates from its time in power.
-	Judge(ctx sdk.Context) error
+	// Activated tells the source that CometBFT has been given this set of its.
+	Activated(ctx sdk.Context, set handoff.Set) error
+	// HandleLastCommit pays and punishes the signers of the last commit, which its set made.
+	HandleLastCommit(ctx sdk.Context) error
+	// HandleEvidence deals with the misbehaviour in ctx, which dates from its time in power.
+	HandleEvidence(ctx sdk.Context) error
 	// PayBonus shares an amount that x/distribution's community pool holds,
 	// among those of its validators who signed a handoff. It says what it paid.
 	PayBonus(ctx sdk.Context, amount sdk.Coins, signers handoff.Set) (sdk.DecCoins, error)
@@ -35,9 +35,9 @@ type Source interface {
 	Alarm(ctx sdk.Context) (string, error)
 }
 
-// Destination is a kind of source that a plan can name. Two plans in a row may
+// SourceKind is a kind of source that a plan can name. Two plans in a row may
 // name the same kind, so that one source of it is in power while another waits.
-type Destination interface {
+type SourceKind interface {
 	// Terms is an empty value of the type by which a plan names it.
 	Terms() Terms
 	// Prepare checks a newly approved plan's terms, and sets about getting a set.
@@ -45,6 +45,6 @@ type Destination interface {
 	// Source is the source on terms that Prepare has accepted.
 	Source(terms Terms) Source
 	// EndBlock ends every block, given the terms on which it was signed. They
-	// may be another destination's: duties can outlast a time in power.
+	// may be another source kind's: duties can outlast a time in power.
 	EndBlock(ctx sdk.Context, inPower Terms) error
 }

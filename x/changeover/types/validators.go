@@ -95,22 +95,22 @@ func AddressOf(raw []byte) handoff.Address {
 	return handoff.Address(raw)
 }
 
-// RollOf reads a stored roll.
-func RollOf(addresses [][]byte) handoff.Roll {
-	roll := make(handoff.Roll, len(addresses))
+// AddressSetOf reads a stored roll.
+func AddressSetOf(addresses [][]byte) handoff.AddressSet {
+	addressSet := make(handoff.AddressSet, len(addresses))
 	for _, raw := range addresses {
-		roll[AddressOf(raw)] = true
+		addressSet[AddressOf(raw)] = true
 	}
-	return roll
+	return addressSet
 }
 
 // AddressesOf writes a roll for storing.
-func AddressesOf(roll handoff.Roll) [][]byte {
-	return convert(roll.Sorted(), func(a handoff.Address) []byte { return a[:] })
+func AddressesOf(addressSet handoff.AddressSet) [][]byte {
+	return convert(addressSet.Sorted(), func(a handoff.Address) []byte { return a[:] })
 }
 
 // AbsenteesOf reads stored absentees.
-func AbsenteesOf(stored []Absentee) handoff.Absentees {
+func AbsenteesOf(stored []AbsentValidator) handoff.Absentees {
 	absentees := make(handoff.Absentees, len(stored))
 	for _, absentee := range stored {
 		absentees[AddressOf(absentee.Address)] = absentee.Since
@@ -119,9 +119,9 @@ func AbsenteesOf(stored []Absentee) handoff.Absentees {
 }
 
 // StoredAbsentees writes absentees for storing.
-func StoredAbsentees(absentees handoff.Absentees) []Absentee {
-	return convert(slices.SortedFunc(maps.Keys(absentees), handoff.Address.Compare), func(a handoff.Address) Absentee {
-		return Absentee{Address: a[:], Since: absentees[a]}
+func StoredAbsentees(absentees handoff.Absentees) []AbsentValidator {
+	return convert(slices.SortedFunc(maps.Keys(absentees), handoff.Address.Compare), func(a handoff.Address) AbsentValidator {
+		return AbsentValidator{Address: a[:], Since: absentees[a]}
 	})
 }
 

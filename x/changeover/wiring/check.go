@@ -21,7 +21,7 @@ import (
 // check refuses an application that is not ready for [Install].
 func (cfg Config) check() error {
 	for field, value := range reflect.ValueOf(cfg).Fields() {
-		if value.IsNil() && field.Name != "Hub" && field.Name != "Upgrade" {
+		if value.IsNil() && field.Name != "Provider" && field.Name != "Upgrade" {
 			return fmt.Errorf("the field Config.%s is nil: set it", field.Name)
 		}
 	}
@@ -41,8 +41,8 @@ func (cfg Config) check() error {
 	if err := cfg.community().Check(cfg.Accounts); err != nil {
 		return err
 	}
-	if cfg.Hub != nil {
-		if err := cfg.Hub.Check(cfg); err != nil {
+	if cfg.Provider != nil {
+		if err := cfg.Provider.Check(cfg); err != nil {
 			return err
 		}
 	}
@@ -80,7 +80,7 @@ func (c *Changeover) recheck() error {
 		return slices.Index(order, first) < slices.Index(order, types.ModuleName)
 	}
 	switch {
-	case !slices.Contains(m.OrderBeginBlockers, types.ModuleName) || slices.ContainsFunc(m.OrderBeginBlockers, reckons),
+	case !slices.Contains(m.OrderBeginBlockers, types.ModuleName) || slices.ContainsFunc(m.OrderBeginBlockers, handlesLastCommit),
 		!before(m.OrderEndBlockers, stakingtypes.ModuleName), !before(m.OrderInitGenesis, stakingtypes.ModuleName):
 		return errors.New("the order of modules was set after Install: move the calls of SetOrder before it, and leave its modules out of them")
 	case !c.admitsHeartbeats():

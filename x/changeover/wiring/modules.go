@@ -19,10 +19,10 @@ import (
 	"example.org/changeover/x/changeover/types"
 )
 
-// reckons reports whether a stock module begins each block by paying or
+// handlesLastCommit reports whether a stock module begins each block by paying or
 // punishing signers. Those take every signer to be in staking, and fail the
 // block on one that is not, so x/changeover calls them when that is true.
-func reckons(name string) bool {
+func handlesLastCommit(name string) bool {
 	return name == distrtypes.ModuleName || name == slashingtypes.ModuleName || name == evidencetypes.ModuleName
 }
 
@@ -33,8 +33,8 @@ func takeOver(m *module.Manager) {
 		m.Modules[genutiltypes.ModuleName] = quietGenutil{genutil}
 	}
 	begin := slices.Clone(m.OrderBeginBlockers)
-	begin[slices.IndexFunc(begin, reckons)] = types.ModuleName
-	m.OrderBeginBlockers = slices.DeleteFunc(begin, reckons)
+	begin[slices.IndexFunc(begin, handlesLastCommit)] = types.ModuleName
+	m.OrderBeginBlockers = slices.DeleteFunc(begin, handlesLastCommit)
 	m.OrderEndBlockers = appendTo(m.OrderEndBlockers, types.ModuleName)
 }
 

@@ -22,10 +22,10 @@ import (
 	stakingkeeper "github.com/cosmos/cosmos-sdk/x/staking/keeper"
 
 	"example.org/changeover/x/changeover"
-	"example.org/changeover/x/changeover/community"
-	"example.org/changeover/x/changeover/keeper"
-	"example.org/changeover/x/changeover/list"
-	"example.org/changeover/x/changeover/ownstake"
+	"example.org/changeover/x/changeover/internal/community"
+	"example.org/changeover/x/changeover/internal/keeper"
+	"example.org/changeover/x/changeover/internal/source/list"
+	"example.org/changeover/x/changeover/internal/source/staking"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -49,9 +49,9 @@ type Config struct {
 	Accounts     *authkeeper.AccountKeeper
 	Bank         bankkeeper.Keeper
 
-	// Hub, if set, lets a plan name a hub: see package withhub. The chain's own
+	// Provider, if set, lets a plan name a provider: see package withprovider. The chain's own
 	// staking and a list can always be named.
-	Hub Extension
+	Provider Extension
 	// Upgrade, if set, is how a chain that is already running takes the module in.
 	Upgrade *Upgrade
 }
@@ -59,7 +59,7 @@ type Config struct {
 // Extension is a source of validators that needs stores and modules of its own.
 type Extension interface {
 	Check(cfg Config) error
-	Install(cfg Config, c *Changeover) types.Destination
+	Install(cfg Config, c *Changeover) types.SourceKind
 }
 
 // Upgrade is an ordinary software upgrade, whose handler and store loader Install supplies.
@@ -83,19 +83,19 @@ func Install(cfg Config) (*Changeover, error) {
 		return nil, wrong(err)
 	}
 	c := &Changeover{cfg: cfg}
-	own := &ownstake.Source{Staking: cfg.Staking, Distribution: *cfg.Distribution, Slashing: *cfg.Slashing, Evidence: *cfg.Evidence}
-	destinations := []types.Destination{list.Destination{OwnStake: own, Bank: cfg.Bank}}
-	if cfg.Hub != nil {
-		destinations = append(destinations, cfg.Hub.Install(cfg, c))
+	own := &staking.Source{Staking: cfg.Staking, Distribution: *cfg.Distribution, Slashing: *cfg.Slashing, Evidence: *cfg.Evidence}
+	sourceKinds := []types.SourceKind{list.SourceKind{OwnStaking: own, Bank: cfg.Bank}}
+	if cfg.Provider != nil {
+		sourceKinds = append(sourceKinds, cfg.Provider.Install(cfg, c))
 	}
 	c.Keeper = keeper.New(keeper.Config{
 		Codec:           cfg.Codec,
 		Store:           runtime.NewKVStoreService(c.Mount(types.StoreKey)),
 		Authority:       cfg.Staking.GetAuthority(),
 		ConsensusParams: cfg.Consensus.ParamsStore,
-		OwnStake:        own,
+		OwnStaking:      own,
 		Community:       cfg.community(),
-		Destinations:    destinations,
+		SourceKinds:     sourceKinds,
 	})
 	c.Add(changeover.AppModule{Keeper: c.Keeper})
 	takeOver(cfg.Modules)

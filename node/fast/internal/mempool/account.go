@@ -60,14 +60,14 @@ func (a *account) settle(fate func(ID) (serial uint64, known bool)) {
 
 // receipt returns nil if the peer would learn nothing from one.
 func (a *account) receipt(c *custody) *Receipt {
-	sameRoll := a.told != nil && bytes.Equal(a.told.Roll, c.hash)
+	sameRoll := a.told != nil && bytes.Equal(a.told.AddressesHash, c.hash)
 	if len(a.settled) == 0 || sameRoll && a.closed {
 		return nil
 	}
 	for len(a.settled) > 1 && a.settled[1].needs <= c.safe {
 		a.settled = a.settled[1:]
 	}
-	r := &Receipt{Roll: c.hash, Reached: make([]byte, len(c.held))}
+	r := &Receipt{AddressesHash: c.hash, Reached: make([]byte, len(c.held))}
 	for _, m := range a.settled {
 		r.Marks = append(r.Marks, m.mark)
 		for i, held := range c.held {

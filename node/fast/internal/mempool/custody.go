@@ -31,7 +31,7 @@ func (c *custody) entrust(self handoff.Address, sets []handoff.Set) bool {
 	if slices.EqualFunc(sets, c.sets, func(a, b handoff.Set) bool { return len(a.ChangesTo(b)) == 0 }) {
 		return false
 	}
-	members := handoff.Roll{}
+	members := handoff.AddressSet{}
 	for _, m := range slices.Concat(sets...) {
 		members[m.Address] = true
 	}
@@ -70,7 +70,7 @@ func (c *custody) sync(serial uint64) {
 
 // hear reports whether a peer's receipt had any news. It cannot be for more than the peer was told of.
 func (c *custody) hear(r *Receipt, marked uint64) (news bool) {
-	if r == nil || len(r.Marks) == 0 || !bytes.Equal(r.Roll, c.hash) || len(r.Reached) != len(c.held) {
+	if r == nil || len(r.Marks) == 0 || !bytes.Equal(r.AddressesHash, c.hash) || len(r.Reached) != len(c.held) {
 		return false
 	}
 	for i, marks := range r.Reached {

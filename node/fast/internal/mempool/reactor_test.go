@@ -377,7 +377,7 @@ func FuzzMessage(f *testing.F) {
 		p := r.InitPeer(connection).Get(peerKey).(*peer)
 		p.pulls, r.peers, r.announced = true, []*peer{p}, 5
 		if message.Receipt != nil {
-			message.Receipt.Roll = r.custody.hash
+			message.Receipt.AddressesHash = r.custody.hash
 		}
 		for range 2 {
 			r.Receive(p2p.Envelope{Src: connection, Message: &message})

@@ -116,7 +116,7 @@ func TestAStrangersReceiptMakesNoYesAndItsDoubtPreventsNone(t *testing.T) {
 		defer entry.mu.Unlock()
 		return entry.peers[0].marked > 0
 	}, patience, time.Millisecond)
-	say(&Message{Receipt: &Receipt{Marks: []uint64{math.MaxUint64}, Roll: entry.custody.hash, Reached: []byte{1}}})
+	say(&Message{Receipt: &Receipt{Marks: []uint64{math.MaxUint64}, AddressesHash: entry.custody.hash, Reached: []byte{1}}})
 	require.False(t, entry.isSafe(tx))
 
 	say(&Message{Doubts: []ID{IDOf(tx)}})

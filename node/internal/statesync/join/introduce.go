@@ -29,14 +29,14 @@ const (
 // ErrUntrustworthy means that what the node was told to trust is of no use, and asking again would not help.
 var ErrUntrustworthy = errors.New("it cannot be trusted")
 
-// TrustHub returns a block of the chain that a hub's light client vouches for. The hub's server is believed, and the chain's are not.
-func TrustHub(ctx context.Context, hubServer, clientID, chainID string, servers []string) (light.TrustOptions, error) {
-	hub, hubErr := ibcclient.Dial("", hubServer)
+// TrustProvider returns a block of the chain that a provider's light client vouches for. The provider's server is believed, and the chain's are not.
+func TrustProvider(ctx context.Context, providerServer, clientID, chainID string, servers []string) (light.TrustOptions, error) {
+	provider, providerErr := ibcclient.Dial("", providerServer)
 	chain, chainErr := ibcclient.Dial(chainID, servers...)
-	if err := errors.Join(hubErr, chainErr); err != nil {
+	if err := errors.Join(providerErr, chainErr); err != nil {
 		return light.TrustOptions{}, fmt.Errorf("%w: %w", ErrUntrustworthy, err)
 	}
-	client, err := hub.Client(ctx, clientID)
+	client, err := provider.Client(ctx, clientID)
 	switch {
 	case err != nil:
 		return light.TrustOptions{}, err
@@ -45,13 +45,13 @@ func TrustHub(ctx context.Context, hubServer, clientID, chainID string, servers 
 	case client.Frozen() || time.Now().After(client.Expiry()):
 		return light.TrustOptions{}, fmt.Errorf("%w: it is frozen, or has expired", ErrUntrustworthy)
 	}
-	// The hub keeps no block's hash. Anyone can make a header with the time and the app hash that it
+	// The provider keeps no block's hash. Anyone can make a header with the time and the app hash that it
 	// does keep, but only the validators that it names can sign one. In a stall there is no next block.
 	var failures error
 	for _, height := range []int64{client.Height() + 1, client.Height()} {
 		block, err := chain.LightBlock(ctx, height) // which checks that the block's own validators signed it
 		if err == nil && !bytes.Equal(block.ValidatorsHash, client.Consensus.NextValidatorsHash) {
-			err = errors.New("its validators are not those that the hub expects")
+			err = errors.New("its validators are not those that the provider expects")
 		}
 		if err == nil {
 			return light.TrustOptions{Period: client.State.TrustingPeriod, Height: block.Height, Hash: block.Hash()}, nil

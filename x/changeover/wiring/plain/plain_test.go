@@ -1,4 +1,4 @@
-// Package plain_test shows that a chain which wants no hub needs nothing of
+// Package plain_test shows that a chain which wants no provider needs nothing of
 // Interchain Security, nor even of IBC. It has a directory of its own so that
 // its binary holds only what it imports.
 package plain_test
@@ -42,7 +42,7 @@ import (
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/x/changeover/community"
+	"example.org/changeover/x/changeover/internal/community"
 	"example.org/changeover/x/changeover/types"
 	"example.org/changeover/x/changeover/wiring"
 )
@@ -60,10 +60,10 @@ func TestNothingOfICSIsImported(t *testing.T) {
 	}
 }
 
-func TestAChainWithNoHubGoesToAListAndBack(t *testing.T) {
+func TestAChainWithNoProviderGoesToAListAndBack(t *testing.T) {
 	staker, listed := ed25519.GenPrivKey(), ed25519.GenPrivKey()
 	c := start(t, staker)
-	c.handOver(&types.ListTerms{Validators: []types.Listed{{PubKey: types.PublicKey{Ed25519: listed.PubKey().Bytes()}, Power: 1}}}, listed)
+	c.handOver(&types.ListTerms{Validators: []types.ListedValidator{{PubKey: types.PublicKey{Ed25519: listed.PubKey().Bytes()}, Power: 1}}}, listed)
 	c.handOver(&types.StakingTerms{}, staker)
 }
 
@@ -75,7 +75,7 @@ func TestTheBonusIsPaidOutOfProtocolPool(t *testing.T) {
 	}
 	require.NoError(t, c.pool.Bank.MintCoins(c.state(), pooltypes.ModuleName, sdk.NewCoins(sdk.NewInt64Coin("coin", 1000))))
 	c.bonus = sdk.NewCoins(sdk.NewInt64Coin("coin", 600))
-	c.handOver(&types.ListTerms{Validators: []types.Listed{{PubKey: types.PublicKey{Ed25519: listed.PubKey().Bytes()}, Power: 1}}}, listed)
+	c.handOver(&types.ListTerms{Validators: []types.ListedValidator{{PubKey: types.PublicKey{Ed25519: listed.PubKey().Bytes()}, Power: 1}}}, listed)
 	require.EqualValues(t, 400, held(pooltypes.ModuleName))
 	require.EqualValues(t, 600, held("distribution"), "as the signer's reward")
 
@@ -188,13 +188,13 @@ func (c *chain) handOver(terms types.Terms, next crypto.PrivKey) {
 	_, err = c.changeover.Keeper.Plan(c.state(), &types.MsgPlan{Authority: authority, Plan: plan})
 	require.NoError(c, err)
 	for range 20 {
-		duty, err := c.changeover.Keeper.Queries().Duty(c.state(), &types.QueryDutyRequest{Address: next.PubKey().Address().String()})
+		validatorStatus, err := c.changeover.Keeper.Queries().ValidatorStatus(c.state(), &types.QueryValidatorStatusRequest{Address: next.PubKey().Address().String()})
 		require.NoError(c, err)
-		if duty.HeartbeatHeight == 0 {
+		if validatorStatus.HeartbeatHeight == 0 {
 			c.block()
 			continue
 		}
-		heartbeat, err := types.NewHeartbeat(next, chainID, duty.PlanId, duty.HeartbeatHeight, c.hashes[duty.HeartbeatHeight])
+		heartbeat, err := types.NewHeartbeat(next, chainID, validatorStatus.PlanId, validatorStatus.HeartbeatHeight, c.hashes[validatorStatus.HeartbeatHeight])
 		require.NoError(c, err)
 		tx, err := types.HeartbeatTx(heartbeat)
 		require.NoError(c, err)

@@ -1,0 +1,63 @@
+package signer
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/cometbft/cometbft/crypto"
+
+	changeover "example.org/changeover/x/changeover/types"
+)
+
+// Grant has the signer let another key send its heartbeats. The height must
+// be decided: the signer will sign nothing more at it.
+//
+// A key that is voting has usually moved on to the next height by now, and a
+// signer takes a request to go back for an attack. Then it is asked between
+// this height and the next, and the last grant is returned, if there is one.
+func (g *Guard) Grant(to crypto.PubKey, decided int64) (*changeover.HeartbeatKeyGrant, error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.grantee = to
+	err := g.grantAt(decided)
+	return g.grant, err
+}
+
+// grantAt meets a request that waits, unless the key has passed that height.
+func (g *Guard) grantAt(decided int64) error {
+	if g.grantee == nil || decided < 1 {
+		return nil
+	}
+	grant, err := g.grantTo(g.grantee, decided)
+	if grant != nil || err != nil {
+		// A signer that no longer signs is not ready, whatever it signed before.
+		g.grantee, g.grant = nil, grant
+	}
+	return err
+}
+
+// grantTo returns nothing if the key has passed the height.
+func (g *Guard) grantTo(to crypto.PubKey, decided int64) (*changeover.HeartbeatKeyGrant, error) {
+	grant := &changeover.HeartbeatKeyGrant{Key: to.Bytes(), Height: decided, Time: time.Now().UTC()}
+	proposal := grant.Proposal()
+	at := proposalPosition(proposal)
+	if !at.after(g.judge.remembered) {
+		return nil, nil
+	}
+	if err := g.judge.permit(at); err != nil {
+		return nil, fmt.Errorf("%w: %w", errWithheld, err)
+	}
+	if err := g.signer.SignProposal(g.chainID, proposal); err != nil {
+		return nil, fmt.Errorf("the signer would not grant a heartbeat key: %w", err)
+	}
+	g.judge.signed(at)
+	grant.Time, grant.Signature = proposal.Timestamp, proposal.Signature
+	return grant, nil
+}
+
+// beforeSigning is the moment between two heights. Consensus signs at one only
+// when the one before is decided, and a failure here must not cost it the vote.
+func (g *Guard) beforeSigning(height int64) {
+	g.seekWarrant(height - 1)
+	_ = g.grantAt(height - 1)
+}

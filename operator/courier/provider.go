@@ -1,0 +1,251 @@
+package courier
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	cmttypes "github.com/cometbft/cometbft/types"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	transfertypes "github.com/cosmos/ibc-go/v10/modules/apps/transfer/types"
+	ccv "github.com/cosmos/interchain-security/v7/x/ccv/types"
+
+	"example.org/changeover/internal/ibcclient"
+	providertypes "example.org/changeover/x/changeover/provider/types"
+)
+
+// providerErrands gives the chain what it waits for from the provider. Each step is worked out from the two
+// chains' state alone, so a step that a rival took first is merely found to be done.
+type providerErrands struct {
+	chain, provider *host
+	feed            *feed
+	channel         *line
+	packets         map[string]*line // by destination
+
+	link       *ibcclient.Link      // of the errand in hand: A is the chain and B the provider
+	relays     map[string]relaying  // by connection
+	watched    map[uint64]time.Time // by link
+	longQueues map[uint64]longQueue // by link
+	surveyed   time.Time
+}
+
+// relaying is the carrying of one connection's packets.
+type relaying struct {
+	link ibcclient.Link
+	stop func()
+}
+
+func newProviderErrands(chain, provider *host, feed *feed, board *board) *providerErrands {
+	return &providerErrands{
+		chain: chain, provider: provider, feed: feed,
+		channel: board.line(provider.chain.ID(), "provider channel"),
+		packets: map[string]*line{
+			provider.chain.ID(): board.line(provider.chain.ID(), "packets from "+chain.chain.ID()),
+			chain.chain.ID():    board.line(chain.chain.ID(), "packets from "+provider.chain.ID()),
+		},
+		relays:     map[string]relaying{},
+		watched:    map[uint64]time.Time{},
+		longQueues: map[uint64]longQueue{},
+	}
+}
+
+func (e *providerErrands) run(ctx context.Context) {
+	var trouble setbacks
+	e.feed.each(ctx, func(view) {
+		for moved := true; moved; {
+			// A step that waits for a stalled chain must not hide that from the operator.
+			step, cancel := context.WithTimeout(ctx, stepTimeout)
+			var err error
+			moved, err = e.advance(step)
+			cancel()
+			if trouble.note(ctx, err) {
+				e.channel.report(riskOf(err))
+			}
+			trouble.backOff(ctx, e.chain, e.provider)
+		}
+	})
+	e.stopRelaysBut()
+}
+
+func (e *providerErrands) stopRelaysBut(records ...providertypes.ConsumerRecord) {
+	for connectionID, running := range e.relays {
+		if !slices.ContainsFunc(records, func(state providertypes.ConsumerRecord) bool { return state.Terms.ConnectionId == connectionID }) {
+			running.stop()
+			delete(e.relays, connectionID)
+		}
+	}
+}
+
+// advance takes the next step, if there is one, and reports whether it did.
+func (e *providerErrands) advance(ctx context.Context) (moved bool, err error) {
+	response, err := providertypes.NewQueryClient(e.chain.chain).ConsumerRecord(ctx, &providertypes.QueryConsumerRecordRequest{})
+	if err != nil {
+		return false, err
+	}
+	if response.Record.Id == 0 {
+		return false, e.carryTransfers(ctx)
+	}
+	// A consumer that the chain has left may still be owed rewards, or have its channel to close.
+	records := append(slices.Clone(response.Earlier), response.Record)
+	e.stopRelaysBut(records...)
+	var failures []error
+	for _, state := range records {
+		ours, err := e.attach(ctx, state)
+		if ours && err == nil {
+			moved, err = e.tend(ctx, state)
+		}
+		failures = append(failures, err)
+	}
+	return moved, errors.Join(failures...)
+}
+
+func (e *providerErrands) tend(ctx context.Context, state providertypes.ConsumerRecord) (moved bool, err error) {
+	switch {
+	case state.HijackedBy != "":
+		return false, knownRisk{Hijacked, fmt.Sprintf("the provider gave %s to consumer %s, not %s: governance must plan again, with a newly launched consumer",
+			state.ChannelId, state.HijackedBy, state.Terms.ConsumerId)}
+	case state.Stage >= providertypes.StageLeaving:
+		return false, nil
+	case state.ChannelProven:
+		return false, e.watch(ctx, state)
+	case state.ChannelId == "":
+		err = e.proveLaunch(ctx, state.Terms.ConsumerId)
+	default:
+		err = e.openChannel(ctx, state)
+	}
+	return err == nil, err
+}
+
+// carryTransfers serves a provider that no plan has named, on the first connection of the chain's first client of it.
+func (e *providerErrands) carryTransfers(ctx context.Context) error {
+	if len(e.relays) > 0 && time.Since(e.surveyed) < surveyEvery {
+		return nil
+	}
+	clients, err := e.chain.clientsOf(ctx, e.provider.chain.ID())
+	if err != nil || len(clients) == 0 {
+		return err
+	}
+	connections, err := e.chain.chain.Connections(ctx, clients[0])
+	if err != nil || len(connections) == 0 {
+		return err
+	}
+	link := providertypes.ConsumerRecord{ClientId: clients[0], Terms: providertypes.Terms{ConnectionId: connections[0]}}
+	e.stopRelaysBut(link)
+	e.surveyed = time.Now()
+	_, err = e.attach(ctx, link)
+	return err
+}
+
+// attach starts to carry the packets of a link's connection, unless that is being done already.
+// It reports false if that leads to another provider than this courier's.
+func (e *providerErrands) attach(ctx context.Context, state providertypes.ConsumerRecord) (ours bool, err error) {
+	connectionID := state.Terms.ConnectionId
+	client, err := e.chain.chain.Client(ctx, state.ClientId)
+	if err != nil || client.State.ChainId != e.provider.chain.ID() {
+		return false, err
+	}
+	link := &ibcclient.Link{A: ibcclient.End{Chain: e.chain.chain, Sender: e.chain.sender}, B: ibcclient.End{Chain: e.provider.chain, Sender: e.provider.sender}}
+	// It is read anew each time, so that one false answer does not stay with us.
+	if err := link.Attach(ctx, connectionID); err != nil {
+		return true, err
+	}
+	e.link = link
+	if running, found := e.relays[connectionID]; found {
+		if running.link == *link {
+			return true, nil
+		}
+		running.stop()
+	}
+	carrying, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	var running sync.WaitGroup
+	running.Go(func() { e.carryPackets(carrying, link) })
+	e.relays[connectionID] = relaying{*link, func() { cancel(); running.Wait() }}
+	return true, nil
+}
+
+// carryPackets relays updates, slash requests and the transfers that bring the provider its rewards.
+func (e *providerErrands) carryPackets(ctx context.Context, link *ibcclient.Link) {
+	trouble := map[string]*setbacks{link.A.Chain.ID(): new(setbacks), link.B.Chain.ID(): new(setbacks)}
+	link.Relay(ctx, ibcclient.Options{
+		Ports: []string{ccv.ConsumerPortID, transfertypes.PortID},
+		Log:   e.channel.board.log,
+		Report: func(direction ibcclient.Direction, err error) {
+			if to := direction.To.Chain.ID(); trouble[to].note(ctx, err) {
+				e.packets[to].report(riskOf(err))
+			}
+		},
+	})
+}
+
+func (e *providerErrands) proveLaunch(ctx context.Context, consumerID string) error {
+	updates, genesis, err := e.prove(ctx, providertypes.LaunchKey(consumerID))
+	if err != nil {
+		return err
+	}
+	if len(genesis.Value) == 0 {
+		return knownRisk{NotLaunched, fmt.Sprintf("the provider has not launched consumer %s", consumerID)}
+	}
+	return e.submit(ctx, "proved the launch", updates, &providertypes.MsgProveLaunch{Signer: e.chain.sender.Address(), Genesis: genesis})
+}
+
+// openChannel makes a move in the handshake that the module began. Once that is over, it shows the
+// chain whom the provider believes the channel to serve.
+func (e *providerErrands) openChannel(ctx context.Context, state providertypes.ConsumerRecord) error {
+	channel, open, err := e.link.StepChannel(ctx, ibcclient.ChannelEnd{Port: ccv.ConsumerPortID, ID: state.ChannelId})
+	if err != nil {
+		return err
+	}
+	if !open {
+		e.channel.paid("moved the handshake on", "channel", state.ChannelId)
+		return nil
+	}
+	updates, mapping, err := e.prove(ctx, providertypes.MappingKey(channel.B.ID))
+	signer := e.chain.sender.Address()
+	switch {
+	case err != nil:
+		return err
+	case len(mapping.Value) == 0:
+		return knownRisk{Refused, fmt.Sprintf("the provider maps its %s to no consumer", channel.B.ID)}
+	case string(mapping.Value) == state.Terms.ConsumerId:
+		return e.submit(ctx, "proved the channel", updates, &providertypes.MsgProveChannel{Signer: signer, Mapping: mapping})
+	default:
+		return e.submit(ctx, "reported a hijack", updates, &providertypes.MsgReportHijack{Signer: signer, Mapping: mapping})
+	}
+}
+
+// prove reads an entry of the provider's store, with the client updates that must come before it.
+// The entry has no value if the provider's newest state has none.
+func (e *providerErrands) prove(ctx context.Context, key []byte) ([]sdk.Msg, providertypes.ProvenValue, error) {
+	newest, err := e.provider.chain.Height(ctx)
+	if err != nil {
+		return nil, providertypes.ProvenValue{}, err
+	}
+	// A header commits to the state before its own block, so a fresh entry needs the next one.
+	for minHeight := newest; ; minHeight++ {
+		at, updates, err := e.link.ToA().Anchor(ctx, minHeight)
+		if err != nil {
+			return nil, providertypes.ProvenValue{}, err
+		}
+		entry, err := e.entry(ctx, at, providertypes.ProviderStore, key)
+		if err != nil || len(entry.Value) > 0 || at.Height > newest {
+			return updates, entry, err
+		}
+	}
+}
+
+// entry reads a key of the provider, with its proof against a header.
+func (e *providerErrands) entry(ctx context.Context, at *cmttypes.LightBlock, store string, key []byte) (providertypes.ProvenValue, error) {
+	proven, err := e.provider.chain.Prove(ctx, at, store, key)
+	return providertypes.ProvenValue{Value: proven.Value, Proof: proven.Proof, ProofHeight: proven.Height.RevisionHeight}, err
+}
+
+func (e *providerErrands) submit(ctx context.Context, what string, updates []sdk.Msg, msgs ...sdk.Msg) error {
+	if _, err := e.chain.sender.Submit(ctx, append(updates, msgs...)...); err != nil {
+		return err
+	}
+	e.channel.paid(what)
+	return nil
+}

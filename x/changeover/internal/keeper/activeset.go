@@ -1,0 +1,151 @@
+package keeper
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	"github.com/cosmos/gogoproto/proto"
+
+	"example.org/changeover/handoff"
+	"example.org/changeover/x/changeover/types"
+)
+
+// Why an update is held, besides its source having no usable set.
+var (
+	errNewSetNotRunning = errors.New("the new set has not been seen to sign yet")
+	errNoLiveQuorum     = errors.New("no more than two-thirds of its power is known to be live")
+)
+
+// decision is which set CometBFT should have after this block.
+type decision struct {
+	source types.Source
+	set    handoff.Set
+	shed   handoff.AddressSet
+	swap   bool
+	// held says why the set is not the one that the source offers, and absentees for whom it waits.
+	held      error
+	absentees handoff.Absentees
+}
+
+// follow decides on a block without a swap: apply what the incumbent source
+// offers, less those who are shed, unless that must be held.
+func (s situation) follow(view handoff.View, signed handoff.AddressSet) decision {
+	stay := decision{source: s.incumbent, set: s.active, shed: types.AddressSetOf(s.activeSet.Shed), held: s.current.lack}
+	if stay.held != nil {
+		return stay
+	}
+	shedding := handoff.Shedding{Offered: s.current.set, Shed: stay.shed, Allowance: s.latest.ShedAllowance}
+	shed := shedding.Next(s.latest.Rules(), handoff.Phase(s.latest.Phase), view)
+	wanted := s.current.set.Without(shed)
+	if stay.absentees, stay.held = s.reasonToHold(wanted, view, signed); stay.held != nil {
+		return stay
+	}
+	return decision{source: s.incumbent, set: wanted, shed: shed}
+}
+
+func (s situation) reasonToHold(wanted handoff.Set, view handoff.View, signed handoff.AddressSet) (handoff.Absentees, error) {
+	if err := wanted.Validate(); err != nil {
+		return nil, err
+	}
+	rules, holds := s.holdRules(view.Now.Height)
+	if !holds || slices.Equal(wanted, s.active) {
+		return nil, nil
+	}
+	// The votes on L+1 reach the application in block L+2.
+	if inPower, changedHands := s.history.InPowerAt(view.Now.Height + updateDelay); changedHands && view.Now.Height < inPower.HandoffHeight+2 {
+		return nil, errNewSetNotRunning
+	}
+	absentees := rules.Hold(wanted, view.Live(signed), types.AbsenteesOf(s.activeSet.Absent), view.Now.Time)
+	if len(absentees) > 0 {
+		return absentees, errNoLiveQuorum
+	}
+	return nil, nil
+}
+
+// holdRules says by which rules updates are held, if they are. A chain that has never changed
+// hands follows its staking module as any other does, unless a plan is pending or someone
+// is shed: then validators are leaving, and a small delegation to a dead one could stall it.
+func (s situation) holdRules(height int64) (_ handoff.Rules, holds bool) {
+	if inPower, changedHands := s.history.InPowerAt(height + updateDelay); changedHands {
+		return inPower.Rules(), true
+	}
+	return s.latest.Rules(), s.latest.Phase.Pending() || s.activeSet.ShedPower > 0
+}
+
+// activate carries a decision out.
+func (k *Keeper) activate(ctx sdk.Context, s situation, d decision) ([]abci.ValidatorUpdate, error) {
+	given := s.active
+	if s.activeSet.Unsent {
+		given = types.SetOf(s.activeSet.Outgoing)
+	}
+	changes := given.ChangesTo(d.set)
+	activeSet := s.activeSetAfter(given, d, now(ctx))
+	// A swap may change nothing for CometBFT, and its source must hear of it all the same.
+	if len(changes) > 0 || d.swap {
+		if err := d.source.Activated(ctx, d.set); err != nil {
+			return nil, err
+		}
+	}
+	if err := announce(ctx, s, d); err != nil {
+		return nil, err
+	}
+	if err := k.listAwaited(ctx, s.awaited(d)); err != nil {
+		return nil, err
+	}
+	var err error
+	if activeSet.Alarm, err = soundAlarm(ctx, d.source, s.activeSet.Alarm); err != nil {
+		return nil, err
+	}
+	// Most blocks change nothing, and need not store the whole set again.
+	if !bytes.Equal(k.codec.MustMarshal(&activeSet), k.codec.MustMarshal(&s.activeSet)) {
+		if err := k.activeSet.Set(ctx, activeSet); err != nil {
+			return nil, err
+		}
+	}
+	return types.UpdatesOf(changes), nil
+}
+
+func (s situation) activeSetAfter(given handoff.Set, d decision, now handoff.BlockInfo) types.ActiveSet {
+	activeSet := types.ActiveSet{
+		Validators: types.ValidatorsOf(d.set),
+		Shed:       types.AddressesOf(d.shed),
+		ShedPower:  s.current.set.Only(d.shed).Total(),
+		Absent:     types.StoredAbsentees(d.absentees),
+	}
+	if !slices.Equal(given, d.set) {
+		activeSet.Outgoing = types.ValidatorsOf(given)
+	}
+	if d.held != nil {
+		if activeSet.HeldSince = s.activeSet.HeldSince; activeSet.HeldSince == nil {
+			activeSet.HeldSince = &now.Time
+		}
+	}
+	for _, departure := range s.activeSet.Departing {
+		if departure.LastHeight >= now.Height {
+			activeSet.Departing = append(activeSet.Departing, departure)
+		}
+	}
+	for _, m := range given.Without(d.set.Addresses()) {
+		activeSet.Departing = append(activeSet.Departing, types.DepartingValidator{Address: m.Address[:], LastHeight: now.Height + updateDelay - 1})
+	}
+	return activeSet
+}
+
+func announce(ctx sdk.Context, s situation, d decision) error {
+	var events []proto.Message
+	wasShed := types.AddressSetOf(s.activeSet.Shed)
+	for _, m := range s.current.set.Only(d.shed).Without(wasShed) {
+		events = append(events, &types.EventShed{Address: consAddress(m.Address)})
+	}
+	for _, m := range d.set.Only(wasShed).Without(d.shed) {
+		events = append(events, &types.EventReinstated{Address: consAddress(m.Address)})
+	}
+	if d.held != nil && s.activeSet.HeldSince == nil {
+		logger(ctx).Info("holding a change of validators", "reason", d.held)
+		events = append(events, &types.EventUpdateHeld{Reason: d.held.Error()})
+	}
+	return ctx.EventManager().EmitTypedEvents(events...)
+}

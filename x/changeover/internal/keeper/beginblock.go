@@ -1,0 +1,138 @@
+package keeper
+
+import (
+	"slices"
+
+	"cosmossdk.io/core/comet"
+	abci "github.com/cometbft/cometbft/abci/types"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+
+	"example.org/changeover/handoff"
+	"example.org/changeover/x/changeover/types"
+)
+
+// BeginBlock hands the last commit and any misbehaviour to the source that
+// answers for it, and notes who was there.
+func (k *Keeper) BeginBlock(ctx sdk.Context) error {
+	history, err := k.History(ctx)
+	if err != nil {
+		return err
+	}
+	if err := k.handleLastCommit(ctx, history); err != nil {
+		return err
+	}
+	if err := k.handleEvidence(ctx, history); err != nil || len(history) == 0 {
+		return err
+	}
+
+	latest := history.Latest()
+	if latest.Phase == types.PhaseCommitted && ctx.BlockHeight() == latest.HandoffHeight+1 {
+		if err := k.payBonus(ctx, history); err != nil {
+			return err
+		}
+	}
+	if err := k.addRecentAppHash(ctx, latest.Rules()); err != nil {
+		return err
+	}
+	if err := k.expireHeartbeats(ctx, latest.Rules()); err != nil {
+		return err
+	}
+	return k.noteSilences(ctx)
+}
+
+// handleLastCommit has the last commit paid and punished. That of L is in block L+1, so
+// old validators are paid to the last.
+func (k *Keeper) handleLastCommit(ctx sdk.Context, history types.History) error {
+	signed := ctx.BlockHeight() - 1
+	source, err := k.sourceAt(history, signed)
+	if err != nil {
+		return err
+	}
+	changeover, _ := history.InPowerAt(signed)
+	excused, err := k.stillInGrace(ctx, changeover)
+	if err != nil {
+		return err
+	}
+	votes := slices.DeleteFunc(slices.Clone(ctx.VoteInfos()), func(vote abci.VoteInfo) bool {
+		return excused[types.AddressOf(vote.Validator.Address)]
+	})
+	return source.HandleLastCommit(ctx.WithVoteInfos(votes))
+}
+
+// stillInGrace lists the late validators whose absence is not yet held against
+// them. Grace ends with a validator's first vote, or when its time is up.
+func (k *Keeper) stillInGrace(ctx sdk.Context, changeover types.Changeover) (handoff.AddressSet, error) {
+	late := types.AddressSetOf(changeover.LateValidators)
+	for _, voter := range votersWhere(ctx, present) {
+		delete(late, voter.Address)
+	}
+	if ctx.BlockTime().Sub(changeover.SwitchTime) >= changeover.Rules().Grace {
+		clear(late)
+	}
+	if len(late) == len(changeover.LateValidators) {
+		return late, nil
+	}
+	changeover.LateValidators = types.AddressesOf(late)
+	return late, k.save(ctx, changeover.Phase, changeover)
+}
+
+// handleEvidence goes by the height of each offence and not by its key, which may be in
+// both sets. So what old keys signed is paid for by the old stake, however late it comes out.
+func (k *Keeper) handleEvidence(ctx sdk.Context, history types.History) error {
+	block := ctx.CometInfo()
+	if block == nil {
+		return nil
+	}
+	for i := range block.GetEvidence().Len() {
+		offence := block.GetEvidence().Get(i)
+		source, err := k.sourceAt(history, offence.Height())
+		if err != nil {
+			return err
+		}
+		// The stock module fails on a validator that staking has forgotten, and
+		// whoever holds its key can cause that. It must not fail the block.
+		trial, keep := ctx.WithCometInfo(soleOffence{block, offence}).CacheContext()
+		if err := source.HandleEvidence(trial); err != nil {
+			logger(ctx).Error("misbehaviour could not be punished",
+				"validator", sdk.ConsAddress(offence.Validator().Address()), "height", offence.Height(), "err", err)
+			continue
+		}
+		keep()
+	}
+	return nil
+}
+
+// soleOffence is a block with one piece of its evidence.
+type soleOffence struct {
+	comet.BlockInfo
+	offence comet.Evidence
+}
+
+func (s soleOffence) GetEvidence() comet.EvidenceList { return s }
+func (soleOffence) Len() int                          { return 1 }
+func (s soleOffence) Get(int) comet.Evidence          { return s.offence }
+
+// payBonus rewards those whose signatures on L are in block L+1. The handoff
+// cannot be called off by now, so a payment that fails must not fail the block.
+func (k *Keeper) payBonus(ctx sdk.Context, history types.History) error {
+	changeover := history.Latest()
+	outgoing, err := k.sourceAt(history, changeover.HandoffHeight)
+	if err != nil || changeover.Plan.HandoffBonus.IsZero() {
+		return err
+	}
+	trial, keep := ctx.CacheContext()
+	var paid sdk.DecCoins
+	bonus, err := k.community.Draw(trial, changeover.Plan.HandoffBonus)
+	if err == nil {
+		paid, err = outgoing.PayBonus(trial, bonus, votersWhere(ctx, signedBlock))
+	}
+	if err != nil {
+		logger(ctx).Error("the handoff bonus could not be paid", "plan", changeover.Id, "err", err)
+		return nil
+	}
+	keep()
+	if paid.IsZero() {
+		return nil
+	}
+	return ctx.EventManager().EmitTypedEvent(&types.EventBonusPaid{PlanId: changeover.Id, Amount: paid.String()})
+}

@@ -1,0 +1,71 @@
+package keeper
+
+import (
+	"reflect"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+
+	"example.org/changeover/handoff"
+	"example.org/changeover/x/changeover/types"
+)
+
+// EndBlock advances the changeover, and returns the chain's validator updates.
+// It must run after governance and staking, which both change what it reads.
+func (k *Keeper) EndBlock(ctx sdk.Context) ([]abci.ValidatorUpdate, error) {
+	s, err := k.situation(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := k.endSources(ctx, s.history); err != nil {
+		return nil, err
+	}
+	if err := k.settle(ctx, s.history); err != nil {
+		return nil, err
+	}
+	view, err := k.view(ctx, s)
+	if err != nil {
+		return nil, err
+	}
+	advanced, err := k.advance(ctx, s.latest, view)
+	if err != nil {
+		return nil, err
+	}
+	if s.latest.Phase.Pending() && advanced.Phase.Swapped() {
+		// The whole set, even a member that the last one had shed: the gate has counted that one as absent.
+		return k.activate(ctx, s, decision{source: s.sourceKind, set: view.New, swap: true})
+	}
+	return k.activate(ctx, s, s.follow(view, votersWhere(ctx, present).Addresses()))
+}
+
+func (k *Keeper) advance(ctx sdk.Context, was types.Changeover, view handoff.View) (types.Changeover, error) {
+	progress := was.Progress().Advance(was.Rules(), view)
+	next := was.WithProgress(progress)
+	switch {
+	case was.Phase.Pending() && next.Phase.Swapped():
+		next.LateValidators = types.AddressesOf(view.New.Without(view.Heartbeats.Ready()).Addresses())
+	case was.Phase == types.PhaseCommitted && view.Now.Height == was.HandoffHeight:
+		next.HandoffHash = ctx.HeaderHash()
+	case reflect.DeepEqual(progress, was.Progress()):
+		return was, nil
+	}
+	return next, k.save(ctx, was.Phase, next)
+}
+
+func (k *Keeper) settle(ctx sdk.Context, history types.History) error {
+	for _, changeover := range history {
+		if changeover.Phase != types.PhaseSwitched {
+			continue
+		}
+		unbonding, err := k.ownStaking.UnbondingTime(ctx)
+		if err != nil {
+			return err
+		}
+		if progress := changeover.Progress().Settle(ctx.BlockTime(), unbonding); progress.Phase == handoff.Settled {
+			if err := k.save(ctx, changeover.Phase, changeover.WithProgress(progress)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,98 @@
+package keeper
+
+import (
+	"errors"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	cmttypes "github.com/cometbft/cometbft/types"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+
+	"example.org/changeover/x/changeover/types"
+)
+
+// InitGenesis restores the module and returns the chain's first validators.
+// It must run after staking and genutil.
+func (k *Keeper) InitGenesis(ctx sdk.Context, genesis types.GenesisState) ([]abci.ValidatorUpdate, error) {
+	if err := genesis.Validate(); err != nil {
+		return nil, err
+	}
+	ctx, err := k.withConsensusParams(ctx)
+	if err != nil {
+		return nil, err
+	}
+	activeSet := genesis.ActiveSet
+	activeSet.Departing, activeSet.Unsent = nil, len(activeSet.Outgoing) > 0
+	for _, changeover := range genesis.Changeovers {
+		if _, err := k.sourceOf(changeover.Plan); err != nil {
+			return nil, err
+		}
+		if changeover.Phase.Swapped() {
+			changeover.HandoffHeight = handoffAfterRestart(changeover, activeSet, max(ctx.BlockHeight(), 1))
+		}
+		if err := k.changeovers.Set(ctx, changeover.Id, changeover); err != nil {
+			return nil, err
+		}
+	}
+
+	if len(activeSet.Validators) == 0 {
+		staked, err := k.ownStaking.Source(k.ownStaking.Terms()).Offer(ctx)
+		if err != nil {
+			return nil, err
+		}
+		activeSet.Validators = types.ValidatorsOf(staked.Without(types.AddressSetOf(activeSet.Shed)))
+	}
+	first := types.SetOf(nextSigners(activeSet))
+	if err := errors.Join(types.CheckSet(ctx, types.SetOf(activeSet.Validators)), types.CheckSet(ctx, first)); err != nil {
+		return nil, err
+	}
+	return types.UpdatesOf(first), k.activeSet.Set(ctx, activeSet)
+}
+
+// nextSigners is the set that the last header names for the block after it. A
+// chain that started from an export on any other could not be followed by a light client.
+func nextSigners(activeSet types.ActiveSet) []types.Validator {
+	if len(activeSet.Outgoing) > 0 {
+		return activeSet.Outgoing
+	}
+	return activeSet.Validators
+}
+
+// handoffAfterRestart is L, for a chain whose first block has the given height.
+func handoffAfterRestart(changeover types.Changeover, activeSet types.ActiveSet, first int64) int64 {
+	// Exported at H: the first block returns the swap again, and the old set signs the one after.
+	if changeover.Phase == types.PhaseCommitted && activeSet.Unsent {
+		return first + 1
+	}
+	// The new set signs from the first block, even if the chain counts its heights from one again.
+	return min(changeover.HandoffHeight, first-1)
+}
+
+// ExportGenesis is the inverse of [Keeper.InitGenesis].
+func (k *Keeper) ExportGenesis(ctx sdk.Context) (types.GenesisState, error) {
+	history, err := k.History(ctx)
+	if err != nil {
+		return types.GenesisState{}, err
+	}
+	activeSet, err := k.activeSet.Get(ctx)
+	activeSet.Departing = nil
+	return types.GenesisState{Changeovers: history, ActiveSet: activeSet}, err
+}
+
+// GenesisValidators is the set that signs next, for an exported genesis file. Staking's
+// own list is not it, once the chain has changed hands.
+func (k *Keeper) GenesisValidators(ctx sdk.Context) ([]cmttypes.GenesisValidator, error) {
+	activeSet, err := k.activeSet.Get(ctx)
+	if err != nil {
+		return nil, err
+	}
+	signers := nextSigners(activeSet)
+	validators := make([]cmttypes.GenesisValidator, len(signers))
+	for i, validator := range signers {
+		key, err := validator.PubKey.Parse()
+		if err != nil {
+			return nil, err
+		}
+		validators[i] = cmttypes.GenesisValidator{Address: key.Address(), PubKey: key, Power: validator.Power}
+	}
+	return validators, nil
+}

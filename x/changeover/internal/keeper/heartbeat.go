@@ -1,0 +1,114 @@
+package keeper
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math"
+
+	"cosmossdk.io/collections"
+	storetypes "cosmossdk.io/store/types"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+
+	"example.org/changeover/handoff"
+	"example.org/changeover/x/changeover/types"
+)
+
+// Ante lets heartbeats in with no account and no fee. Every other transaction
+// goes to the chain's own handler untouched, in every phase.
+func (k *Keeper) Ante(ordinary sdk.AnteHandler) sdk.AnteHandler {
+	return func(ctx sdk.Context, tx sdk.Tx, simulate bool) (sdk.Context, error) {
+		if msgs := tx.GetMsgs(); len(msgs) == 1 {
+			if heartbeat, ok := msgs[0].(*types.MsgHeartbeat); ok {
+				return k.anteHeartbeat(ctx, heartbeat)
+			}
+		}
+		return ordinary(ctx, tx, simulate)
+	}
+}
+
+func (k *Keeper) anteHeartbeat(ctx sdk.Context, heartbeat *types.MsgHeartbeat) (sdk.Context, error) {
+	// A flat charge: by the byte, its cost would grow with the set that it is looked up in.
+	ctx = ctx.WithGasMeter(storetypes.NewGasMeter(types.HeartbeatGas)).
+		WithKVGasConfig(storetypes.GasConfig{}).
+		WithPriority(math.MaxInt64)
+	ctx.GasMeter().ConsumeGas(types.HeartbeatGas, "heartbeat")
+
+	canonical, err := types.HeartbeatTx(heartbeat)
+	if err != nil {
+		return ctx, err
+	}
+	if !bytes.Equal(ctx.TxBytes(), canonical) {
+		return ctx, types.ErrMalformedHeartbeat.Wrap("its transaction carries more than the heartbeat")
+	}
+	if mode := ctx.ExecMode(); mode == sdk.ExecModeFinalize || mode == sdk.ExecModeSimulate {
+		return ctx, nil // the message itself runs next
+	}
+	// Recording it in the mempool's state keeps a second one out of the mempool.
+	_, err = k.Heartbeat(ctx, heartbeat)
+	return ctx, err
+}
+
+// Heartbeat records that a validator holds verified state at a recent height.
+func (k *Keeper) Heartbeat(goCtx context.Context, heartbeat *types.MsgHeartbeat) (*types.MsgHeartbeatResponse, error) {
+	ctx := sdk.UnwrapSDKContext(goCtx)
+	if err := heartbeat.ValidateBasic(); err != nil {
+		return nil, err
+	}
+	address := types.AddressOf(sdk.MustAccAddressFromBech32(heartbeat.Validator))
+	awaited, err := k.awaitedKey(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	history, err := k.History(ctx)
+	if err != nil {
+		return nil, err
+	}
+	latest := history.Latest()
+	if heartbeat.PlanId != latest.Id {
+		return nil, types.ErrForeignHeartbeat.Wrapf("it names plan %d, and the latest is %d", heartbeat.PlanId, latest.Id)
+	}
+	recent, err := k.checkDue(ctx, latest, address, heartbeat.Height)
+	if err != nil {
+		return nil, err
+	}
+	if !bytes.Equal(heartbeat.AppHash, recent.AppHash) {
+		return nil, types.ErrWrongAppHash.Wrapf("%X at height %d, and not %X", heartbeat.AppHash, heartbeat.Height, recent.AppHash)
+	}
+	key, err := awaited.Parse()
+	if err != nil {
+		return nil, types.ErrHeartbeatSignature.Wrap(consAddress(address))
+	}
+	if err := heartbeat.Verify(key, ctx.ChainID(), ctx.BlockHeight()); err != nil {
+		return nil, err
+	}
+	return &types.MsgHeartbeatResponse{}, k.heartbeats.Set(ctx, address[:], recent.Block)
+}
+
+// awaitedKey is the consensus key of a validator from which heartbeats are wanted.
+func (k *Keeper) awaitedKey(ctx sdk.Context, address handoff.Address) (types.PublicKey, error) {
+	key, err := k.awaited.Get(ctx, address[:])
+	if errors.Is(err, collections.ErrNotFound) {
+		err = types.ErrForeignHeartbeat.Wrapf("none is wanted from %s", consAddress(address))
+	}
+	return key, err
+}
+
+// checkDue says why an awaited validator may not send a heartbeat that names a height.
+func (k *Keeper) checkDue(ctx sdk.Context, latest types.Changeover, address handoff.Address, height int64) (types.RecentAppHash, error) {
+	recent, err := k.appHashes.Get(ctx, height)
+	if errors.Is(err, collections.ErrNotFound) {
+		err = types.ErrStaleHeartbeat.Wrapf("it names %d, and the chain is at %d", height, ctx.BlockHeight())
+	}
+	if err != nil {
+		return recent, err
+	}
+	last, err := k.heartbeats.Get(ctx, address[:])
+	if errors.Is(err, collections.ErrNotFound) {
+		return recent, nil
+	}
+	if err == nil && !latest.Rules().HeartbeatDue(handoff.BlockInfo(last), handoff.BlockInfo(recent.Block), latest.ArmedHeight) {
+		err = types.ErrEarlyHeartbeat.Wrapf("it names %d, and the last named %d", height, last.Height)
+	}
+	return recent, err
+}

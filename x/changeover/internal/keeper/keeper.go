@@ -1,0 +1,109 @@
+// Package keeper connects the rules of package handoff to a chain: it keeps
+// their state, shows them each block, and returns their decisions to CometBFT.
+//
+// It is the only module of its chain that returns validator updates. It keeps
+// a copy of the set that CometBFT was last given, and every update is the
+// difference between that copy and the set that should sign.
+package keeper
+
+import (
+	"context"
+	"time"
+
+	"cosmossdk.io/collections"
+	"cosmossdk.io/core/store"
+	"cosmossdk.io/log"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cosmos/cosmos-sdk/codec"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+
+	"example.org/changeover/handoff"
+	"example.org/changeover/x/changeover/internal/community"
+	"example.org/changeover/x/changeover/types"
+)
+
+// OwnStaking is the chain's own validators: the source before any changeover.
+type OwnStaking interface {
+	types.SourceKind
+	// UnbondingTime is how long stake answers for what its keys signed.
+	UnbondingTime(ctx context.Context) (time.Duration, error)
+}
+
+// ConsensusParams reads the chain's consensus parameters.
+type ConsensusParams interface {
+	Get(ctx context.Context) (cmtproto.ConsensusParams, error)
+}
+
+// Config is what the keeper needs from its application.
+type Config struct {
+	Codec codec.BinaryCodec
+	Store store.KVStoreService
+	// Authority is the address that may plan and cancel: that of governance.
+	Authority       string
+	ConsensusParams ConsensusParams
+	OwnStaking      OwnStaking
+	Community       community.Pool
+	// SourceKinds are what else a plan may name.
+	SourceKinds []types.SourceKind
+}
+
+// Keeper holds the module's state.
+type Keeper struct {
+	codec           codec.BinaryCodec
+	authority       string
+	consensusParams ConsensusParams
+	ownStaking      OwnStaking
+	community       community.Pool
+	sourceKinds     []types.SourceKind
+
+	changeovers collections.Map[uint64, types.Changeover]
+	activeSet   collections.Item[types.ActiveSet]
+	appHashes   collections.Map[int64, types.RecentAppHash]
+	heartbeats  collections.Map[[]byte, types.BlockInfo]
+	silences    collections.Map[[]byte, types.BlockInfo]
+	awaited     collections.Map[[]byte, types.PublicKey]
+}
+
+// New makes a keeper.
+func New(cfg Config) *Keeper {
+	schema := collections.NewSchemaBuilder(cfg.Store)
+	blockInfo := codec.CollValue[types.BlockInfo](cfg.Codec)
+	return &Keeper{
+		codec:           cfg.Codec,
+		authority:       cfg.Authority,
+		consensusParams: cfg.ConsensusParams,
+		ownStaking:      cfg.OwnStaking,
+		community:       cfg.Community,
+		sourceKinds:     append([]types.SourceKind{cfg.OwnStaking}, cfg.SourceKinds...),
+
+		changeovers: collections.NewMap(schema, collections.NewPrefix(1), "changeovers",
+			collections.Uint64Key, codec.CollValue[types.Changeover](cfg.Codec)),
+		activeSet: collections.NewItem(schema, collections.NewPrefix(2), "active_set",
+			codec.CollValue[types.ActiveSet](cfg.Codec)),
+		appHashes: collections.NewMap(schema, collections.NewPrefix(3), "recent_app_hashes",
+			collections.Int64Key, codec.CollValue[types.RecentAppHash](cfg.Codec)),
+		heartbeats: collections.NewMap(schema, collections.NewPrefix(4), "heartbeats", collections.BytesKey, blockInfo),
+		silences:   collections.NewMap(schema, collections.NewPrefix(5), "silences", collections.BytesKey, blockInfo),
+		awaited: collections.NewMap(schema, collections.NewPrefix(6), "awaited",
+			collections.BytesKey, codec.CollValue[types.PublicKey](cfg.Codec)),
+	}
+}
+
+// History lists every changeover, oldest first.
+func (k *Keeper) History(ctx context.Context) (types.History, error) {
+	all, err := k.changeovers.Iterate(ctx, nil)
+	if err != nil {
+		return nil, err
+	}
+	return all.Values()
+}
+
+// withConsensusParams fills in what the SDK leaves out of the contexts for queries and genesis.
+func (k *Keeper) withConsensusParams(ctx sdk.Context) (sdk.Context, error) {
+	params, err := k.consensusParams.Get(ctx)
+	return ctx.WithConsensusParams(params), err
+}
+
+func logger(ctx sdk.Context) log.Logger { return ctx.Logger().With("module", "x/"+types.ModuleName) }
+
+func consAddress(address handoff.Address) string { return sdk.ConsAddress(address[:]).String() }

@@ -1,0 +1,128 @@
+package keeper
+
+import (
+	"context"
+
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
+
+	"example.org/changeover/x/changeover/types"
+)
+
+var _ types.MsgServer = (*Keeper)(nil)
+
+// Plan starts a changeover.
+func (k *Keeper) Plan(goCtx context.Context, msg *types.MsgPlan) (*types.MsgPlanResponse, error) {
+	ctx := sdk.UnwrapSDKContext(goCtx)
+	if err := k.checkAuthority(msg.Authority); err != nil {
+		return nil, err
+	}
+	if err := msg.Plan.Validate(); err != nil {
+		return nil, err
+	}
+	history, err := k.History(ctx)
+	if err != nil {
+		return nil, err
+	}
+	activeSet, err := k.activeSet.Get(ctx)
+	if err != nil {
+		return nil, err
+	}
+	latest := history.Latest()
+	if latest.Phase.Pending() || latest.Phase == types.PhaseCommitted {
+		return nil, types.ErrPlanUnderWay.Wrapf("plan %d is in %s", latest.Id, latest.Phase)
+	}
+	if err := k.checkEvidenceWindow(ctx); err != nil {
+		return nil, err
+	}
+	if err := k.prepareSource(ctx, msg.Plan); err != nil {
+		return nil, err
+	}
+
+	// Heartbeats vouch for one plan only.
+	if err := k.heartbeats.Clear(ctx, nil); err != nil {
+		return nil, err
+	}
+	changeover := types.Changeover{
+		Id:       latest.Id + 1,
+		Plan:     msg.Plan,
+		Phase:    types.PhasePlanned,
+		Planned:  types.BlockInfo(now(ctx)),
+		PeakTime: ctx.BlockTime(),
+	}
+	changeover.Plan.Rules = msg.Plan.Rules.WithDefaults()
+	// As the last block left it: in the middle of one, staking may offer no set that is usable.
+	// Those who are shed count on both sides, so planning again neither adds to the allowance nor takes from it.
+	changeover.ShedAllowance = changeover.Rules().ShedCap.Of(types.SetOf(activeSet.Validators).Total() + activeSet.ShedPower)
+	return &types.MsgPlanResponse{Id: changeover.Id}, k.save(ctx, types.PhaseIdle, changeover)
+}
+
+// Cancel withdraws the pending plan.
+func (k *Keeper) Cancel(goCtx context.Context, msg *types.MsgCancel) (*types.MsgCancelResponse, error) {
+	ctx := sdk.UnwrapSDKContext(goCtx)
+	if err := k.checkAuthority(msg.Authority); err != nil {
+		return nil, err
+	}
+	history, err := k.History(ctx)
+	if err != nil {
+		return nil, err
+	}
+	latest := history.Latest()
+	cancelled, ok := latest.Progress().Cancel()
+	if !ok {
+		return nil, types.ErrNothingPending.Wrapf("the chain is in %s", latest.Phase)
+	}
+	return &types.MsgCancelResponse{}, k.save(ctx, latest.Phase, latest.WithProgress(cancelled))
+}
+
+func (k *Keeper) checkAuthority(sender string) error {
+	if sender != k.authority {
+		return sdkerrors.ErrUnauthorized.Wrapf("only %s may plan or cancel a changeover, and not %s", k.authority, sender)
+	}
+	return nil
+}
+
+// checkEvidenceWindow sees that old keys can be punished for as long as they
+// can fool a light client. CometBFT's default window is two days.
+func (k *Keeper) checkEvidenceWindow(ctx sdk.Context) error {
+	unbonding, err := k.ownStaking.UnbondingTime(ctx)
+	if err != nil {
+		return err
+	}
+	// Read from the store, so that the plan's own proposal can mend them.
+	params, err := k.consensusParams.Get(ctx)
+	if err != nil {
+		return err
+	}
+	if window := params.Evidence.GetMaxAgeDuration(); window < unbonding {
+		return types.ErrInvalidPlan.Wrapf(
+			"evidence expires after %s, but the old set must answer for %s: first raise the consensus parameter evidence.max_age_duration",
+			window, unbonding)
+	}
+	return nil
+}
+
+// prepareSource lets a plan name the source in power, too. That changes
+// the terms or the rules, or is a drill of the gate.
+func (k *Keeper) prepareSource(ctx sdk.Context, plan types.Plan) error {
+	terms, err := plan.Terms()
+	if err != nil {
+		return err
+	}
+	sourceKind, err := k.sourceKind(terms)
+	if err != nil {
+		return err
+	}
+	return sourceKind.Prepare(ctx, terms)
+}
+
+// save stores a changeover, and announces it if it has left the phase that it was in.
+func (k *Keeper) save(ctx sdk.Context, was types.Phase, changeover types.Changeover) error {
+	if err := k.changeovers.Set(ctx, changeover.Id, changeover); err != nil || changeover.Phase == was {
+		return err
+	}
+	logger(ctx).Info("changeover", "plan", changeover.Id, "phase", changeover.Phase, "handoff_height", changeover.HandoffHeight)
+	return ctx.EventManager().EmitTypedEvent(&types.EventPhase{
+		PlanId: changeover.Id, Phase: changeover.Phase, HandoffHeight: changeover.HandoffHeight,
+	})
+}

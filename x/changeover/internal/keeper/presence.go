@@ -1,0 +1,121 @@
+package keeper
+
+import (
+	"time"
+
+	"cosmossdk.io/collections"
+	abci "github.com/cometbft/cometbft/abci/types"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+
+	"example.org/changeover/handoff"
+	"example.org/changeover/x/changeover/types"
+)
+
+// addRecentAppHash remembers the app hash that this block's header gives for the
+// height before, and forgets those that a heartbeat may no longer name.
+func (k *Keeper) addRecentAppHash(ctx sdk.Context, rules handoff.Rules) error {
+	var expired []int64
+	err := k.appHashes.Walk(ctx, nil, func(height int64, recent types.RecentAppHash) (stop bool, _ error) {
+		if !rules.Expired(handoff.BlockInfo(recent.Block), now(ctx)) {
+			return true, nil
+		}
+		expired = append(expired, height)
+		return false, nil
+	})
+	if err != nil {
+		return err
+	}
+	for _, height := range expired {
+		if err := k.appHashes.Remove(ctx, height); err != nil {
+			return err
+		}
+	}
+	height := ctx.BlockHeight() - 1
+	return k.appHashes.Set(ctx, height, types.RecentAppHash{
+		Block:   types.BlockInfo{Height: height, Time: ctx.BlockTime()},
+		AppHash: ctx.BlockHeader().AppHash,
+	})
+}
+
+func (k *Keeper) countAppHashesSince(ctx sdk.Context, since time.Time) (count int64, err error) {
+	err = k.appHashes.Walk(ctx, new(collections.Range[int64]).Descending(), func(_ int64, recent types.RecentAppHash) (stop bool, _ error) {
+		if !recent.Block.Time.After(since) {
+			return true, nil
+		}
+		count++
+		return false, nil
+	})
+	return count, err
+}
+
+func (k *Keeper) expireHeartbeats(ctx sdk.Context, rules handoff.Rules) error {
+	return removeBlockInfos(ctx, k.heartbeats, func(_ handoff.Address, named handoff.BlockInfo) bool {
+		return rules.Expired(named, now(ctx))
+	})
+}
+
+// noteSilences stores who is missing from the last commit and not who is in
+// it, so that a healthy set costs no writes.
+func (k *Keeper) noteSilences(ctx sdk.Context) error {
+	missing := votersWhere(ctx, absent).Addresses()
+	err := removeBlockInfos(ctx, k.silences, func(address handoff.Address, _ handoff.BlockInfo) bool {
+		stillMissing := missing[address]
+		delete(missing, address)
+		return !stillMissing
+	})
+	if err != nil {
+		return err
+	}
+	for _, address := range missing.Sorted() {
+		if err := k.silences.Set(ctx, address[:], types.BlockInfo(now(ctx))); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// A vote for no block shows a validator to be present, though it did not sign the block.
+func absent(vote abci.VoteInfo) bool      { return vote.BlockIdFlag == cmtproto.BlockIDFlagAbsent }
+func present(vote abci.VoteInfo) bool     { return !absent(vote) }
+func signedBlock(vote abci.VoteInfo) bool { return vote.BlockIdFlag == cmtproto.BlockIDFlagCommit }
+
+// votersWhere picks from the validators of the last commit.
+func votersWhere(ctx sdk.Context, pick func(abci.VoteInfo) bool) handoff.Set {
+	var picked []handoff.Member
+	for _, vote := range ctx.VoteInfos() {
+		if pick(vote) {
+			picked = append(picked, handoff.Member{Address: types.AddressOf(vote.Validator.Address), Power: vote.Validator.Power})
+		}
+	}
+	return handoff.NewSet(picked...)
+}
+
+type blockInfos = collections.Map[[]byte, types.BlockInfo]
+
+func readBlockInfos(ctx sdk.Context, stored blockInfos) (map[handoff.Address]handoff.BlockInfo, error) {
+	all := map[handoff.Address]handoff.BlockInfo{}
+	return all, stored.Walk(ctx, nil, func(address []byte, blockInfo types.BlockInfo) (stop bool, _ error) {
+		all[types.AddressOf(address)] = handoff.BlockInfo(blockInfo)
+		return false, nil
+	})
+}
+
+func removeBlockInfos(ctx sdk.Context, stored blockInfos, remove func(handoff.Address, handoff.BlockInfo) bool) error {
+	all, err := readBlockInfos(ctx, stored)
+	if err != nil {
+		return err
+	}
+	doomed := handoff.AddressSet{}
+	for address, blockInfo := range all {
+		if remove(address, blockInfo) {
+			doomed[address] = true
+		}
+	}
+	for _, address := range doomed.Sorted() {
+		if err := stored.Remove(ctx, address[:]); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,157 @@
+package keeper
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+
+	"cosmossdk.io/collections"
+	errorsmod "cosmossdk.io/errors"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"example.org/changeover/handoff"
+	"example.org/changeover/x/changeover/types"
+)
+
+// The chain learns a height's app hash one block later. One more block of lag
+// lets a peer that is a block behind accept the heartbeat too.
+const heartbeatLag = 2
+
+// Queries answers the module's queries.
+func (k *Keeper) Queries() types.QueryServer { return queries{k} }
+
+type queries struct{ *Keeper }
+
+func (q queries) Status(goCtx context.Context, _ *types.QueryStatusRequest) (*types.QueryStatusResponse, error) {
+	ctx, s, err := q.read(goCtx)
+	if err != nil {
+		return nil, err
+	}
+	view, err := q.view(ctx, s)
+	if err != nil {
+		return nil, err
+	}
+	answer := &types.QueryStatusResponse{
+		Height:     ctx.BlockHeight(),
+		Changeover: s.latest,
+		Active:     describe(s.active, view),
+		HeldSince:  s.activeSet.HeldSince,
+		Alarm:      s.activeSet.Alarm,
+		ShedPower:  s.activeSet.ShedPower,
+	}
+	for _, changeover := range s.history {
+		if changeover.Phase.Swapped() {
+			answer.Handoffs++
+		}
+	}
+	shed := types.AddressSetOf(s.activeSet.Shed)
+	for _, m := range s.current.set.Only(shed) {
+		answer.Shed = append(answer.Shed, consAddress(m.Address))
+	}
+	if len(s.activeSet.Absent) > 0 && s.current.lack == nil {
+		rules, _ := s.holdRules(view.Now.Height)
+		answer.HeldUntil = new(rules.HeldUntil(s.current.set.Without(shed), types.AbsenteesOf(s.activeSet.Absent)))
+	}
+	switch {
+	case s.latest.Phase.Pending():
+		answer.Gate, answer.Next = gate(s, view), describe(view.New, view)
+	case s.activeSet.HeldSince != nil:
+		answer.Next = describe(s.current.set, view)
+	}
+	return answer, nil
+}
+
+func (q queries) ValidatorStatus(goCtx context.Context, request *types.QueryValidatorStatusRequest) (*types.QueryValidatorStatusResponse, error) {
+	address, err := parseAddress(request.GetAddress())
+	if err != nil {
+		return nil, err
+	}
+	ctx, s, err := q.read(goCtx)
+	if err != nil {
+		return nil, err
+	}
+	validatorStatus := &types.QueryValidatorStatusResponse{PlanId: s.latest.Id, MayLeave: s.mayLeave(address, ctx.BlockHeight())}
+	if validatorStatus.Active = s.activeSet.Validators; s.latest.Phase == types.PhaseArmed {
+		validatorStatus.Armed = types.ValidatorsOf(s.planned.set)
+	}
+	height := ctx.BlockHeight() - heartbeatLag
+	if validatorStatus.Counted, err = q.heartbeats.Has(ctx, address[:]); err != nil {
+		return nil, err
+	}
+	if _, err = q.awaitedKey(ctx, address); err == nil {
+		validatorStatus.Awaited = true
+		_, err = q.checkDue(ctx, s.latest, address, height)
+	}
+	validatorStatus.Unplanned = !validatorStatus.Awaited && s.latest.Phase.Pending() && s.planned.lack == nil
+	switch {
+	case err == nil:
+		validatorStatus.HeartbeatHeight = height
+	case !errorsmod.IsOf(err, types.ErrForeignHeartbeat, types.ErrStaleHeartbeat, types.ErrEarlyHeartbeat):
+		return nil, err
+	}
+	return validatorStatus, nil
+}
+
+func (q queries) History(ctx context.Context, _ *types.QueryHistoryRequest) (*types.QueryHistoryResponse, error) {
+	history, err := q.Keeper.History(ctx)
+	return &types.QueryHistoryResponse{Changeovers: history}, err
+}
+
+// read sees the state as the end of the queried block saw it.
+func (q queries) read(goCtx context.Context) (sdk.Context, situation, error) {
+	ctx, err := q.withConsensusParams(sdk.UnwrapSDKContext(goCtx))
+	if err != nil {
+		return ctx, situation{}, err
+	}
+	// The SDK does not always know that block's time; the entry for the app hash that it recorded does.
+	switch recent, err := q.appHashes.Get(ctx, ctx.BlockHeight()-1); {
+	case err == nil:
+		ctx = ctx.WithBlockTime(recent.Block.Time)
+	case !errors.Is(err, collections.ErrNotFound):
+		return ctx, situation{}, err
+	}
+	s, err := q.situation(ctx)
+	return ctx, s, err
+}
+
+func gate(s situation, view handoff.View) *types.Gate {
+	if s.planned.lack != nil {
+		return &types.Gate{Reason: s.planned.lack.Error()}
+	}
+	verdict := s.latest.Progress().Gate(s.latest.Rules(), view)
+	return &types.Gate{
+		Open:        verdict.Open(),
+		Reason:      string(verdict),
+		ReadyPower:  view.New.Only(view.Heartbeats.Ready()).Total(),
+		QuorumPower: view.New.Quorum(),
+		TotalPower:  view.New.Total(),
+	}
+}
+
+func describe(set handoff.Set, view handoff.View) []types.Member {
+	ready := view.Heartbeats.Ready()
+	members := make([]types.Member, len(set))
+	for i, m := range set {
+		members[i] = types.Member{
+			Address:     consAddress(m.Address),
+			PubKey:      types.KeyOf(m),
+			Power:       m.Power,
+			Ready:       ready[m.Address],
+			SilentSince: view.Silences[m.Address].Height,
+		}
+	}
+	return members
+}
+
+func parseAddress(text string) (handoff.Address, error) {
+	raw, err := hex.DecodeString(text)
+	if err != nil {
+		raw, err = sdk.ConsAddressFromBech32(text)
+	}
+	if err != nil || len(raw) != len(handoff.Address{}) {
+		return handoff.Address{}, status.Errorf(codes.InvalidArgument, "%q is not a consensus address in bech32 or hex: a node's `comet show-address` prints its own", text)
+	}
+	return handoff.Address(raw), nil
+}

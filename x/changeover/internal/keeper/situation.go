@@ -1,0 +1,78 @@
+package keeper
+
+import (
+	sdk "github.com/cosmos/cosmos-sdk/types"
+
+	"example.org/changeover/handoff"
+	"example.org/changeover/x/changeover/types"
+)
+
+// updateDelay is how many blocks after it is returned a set first signs.
+const updateDelay = sdk.ValidatorUpdateDelay + 1
+
+// situation is the module's state and its sources' offers, read once for a decision.
+type situation struct {
+	history   types.History
+	latest    types.Changeover
+	activeSet types.ActiveSet
+	active    handoff.Set
+
+	// incumbent is the source of the active set, and current is what it offers now.
+	incumbent types.Source
+	current   offer
+	// sourceKind is the source of a pending plan, and planned is what it offers.
+	sourceKind types.Source
+	planned    offer
+}
+
+func (k *Keeper) situation(ctx sdk.Context) (s situation, err error) {
+	if s.history, err = k.History(ctx); err != nil {
+		return s, err
+	}
+	if s.activeSet, err = k.activeSet.Get(ctx); err != nil {
+		return s, err
+	}
+	s.latest, s.active = s.history.Latest(), types.SetOf(s.activeSet.Validators)
+
+	if s.incumbent, err = k.sourceAt(s.history, ctx.BlockHeight()+updateDelay); err != nil {
+		return s, err
+	}
+	if s.current, err = offerOf(ctx, s.incumbent); err != nil || !s.latest.Phase.Pending() {
+		return s, err
+	}
+	if s.sourceKind, err = k.sourceOf(s.latest.Plan); err != nil {
+		return s, err
+	}
+	s.planned, err = plannedOfferOf(ctx, s.sourceKind)
+	return s, err
+}
+
+// view adds what the chain has heard from validators, for the rules to decide on.
+func (k *Keeper) view(ctx sdk.Context, s situation) (view handoff.View, err error) {
+	view = handoff.View{Now: now(ctx), Old: s.active, New: s.planned.set}
+	if view.Heartbeats, err = readBlockInfos(ctx, k.heartbeats); err != nil {
+		return view, err
+	}
+	if view.Silences, err = readBlockInfos(ctx, k.silences); err != nil {
+		return view, err
+	}
+	view.RecentBlocks, err = k.countAppHashesSince(ctx, view.Now.Time.Add(-handoff.ConfirmationTime))
+	return view, err
+}
+
+// mayLeave reports whether the chain has changed hands and no longer needs a validator.
+// While a plan's set is unknown, anyone may turn out to be in it.
+func (s situation) mayLeave(address handoff.Address, height int64) bool {
+	for _, departure := range s.activeSet.Departing {
+		if types.AddressOf(departure.Address) == address {
+			return false
+		}
+	}
+	_, changedHands := s.history.InPowerAt(height)
+	return changedHands && s.planned.lack == nil &&
+		!s.active.Has(address) && !s.current.set.Has(address) && !s.planned.set.Has(address)
+}
+
+func now(ctx sdk.Context) handoff.BlockInfo {
+	return handoff.BlockInfo{Height: ctx.BlockHeight(), Time: ctx.BlockTime()}
+}

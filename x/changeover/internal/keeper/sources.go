@@ -1,0 +1,98 @@
+package keeper
+
+import (
+	"errors"
+
+	sdk "github.com/cosmos/cosmos-sdk/types"
+
+	"example.org/changeover/handoff"
+	"example.org/changeover/x/changeover/types"
+)
+
+// sourceKind is the kind of source that terms name.
+func (k *Keeper) sourceKind(terms types.Terms) (types.SourceKind, error) {
+	for _, sourceKind := range k.sourceKinds {
+		if sdk.MsgTypeURL(sourceKind.Terms()) == sdk.MsgTypeURL(terms) {
+			return sourceKind, nil
+		}
+	}
+	return nil, types.ErrInvalidPlan.Wrapf("this chain cannot take validators from %s", sdk.MsgTypeURL(terms))
+}
+
+// sourceOf is the source that a plan names.
+func (k *Keeper) sourceOf(plan types.Plan) (types.Source, error) {
+	terms, err := plan.Terms()
+	if err != nil {
+		return nil, err
+	}
+	return k.sourceOn(terms)
+}
+
+// sourceAt is the source of the set that signs a height.
+func (k *Keeper) sourceAt(history types.History, height int64) (types.Source, error) {
+	terms, err := k.termsAt(history, height)
+	if err != nil {
+		return nil, err
+	}
+	return k.sourceOn(terms)
+}
+
+func (k *Keeper) termsAt(history types.History, height int64) (types.Terms, error) {
+	if changeover, found := history.InPowerAt(height); found {
+		return changeover.Plan.Terms()
+	}
+	return k.ownStaking.Terms(), nil
+}
+
+func (k *Keeper) sourceOn(terms types.Terms) (types.Source, error) {
+	sourceKind, err := k.sourceKind(terms)
+	if err != nil {
+		return nil, err
+	}
+	return sourceKind.Source(terms), nil
+}
+
+func (k *Keeper) endSources(ctx sdk.Context, history types.History) error {
+	inPower, err := k.termsAt(history, ctx.BlockHeight())
+	if err != nil {
+		return err
+	}
+	for _, sourceKind := range k.sourceKinds {
+		if err := sourceKind.EndBlock(ctx, inPower); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// offer is a source's set, if it has one that CometBFT would accept.
+type offer struct {
+	set handoff.Set
+	// lack says why there is no set.
+	lack error
+}
+
+// plannedOfferOf is the set of a plan's source, if that is known to be its newest.
+func plannedOfferOf(ctx sdk.Context, source types.Source) (offer, error) {
+	planned, err := offerOf(ctx, source)
+	if err != nil || planned.lack != nil {
+		return planned, err
+	}
+	if err = source.CheckNewest(ctx); errors.Is(err, types.ErrNoSetYet) {
+		return offer{lack: err}, nil
+	}
+	return planned, err
+}
+
+// offerOf tells a source's lack of a usable set, which must never fail a
+// block, from a failure to read it.
+func offerOf(ctx sdk.Context, source types.Source) (offer, error) {
+	set, err := source.Offer(ctx)
+	if err == nil {
+		err = types.CheckSet(ctx, set)
+	}
+	if errors.Is(err, types.ErrNoSetYet) || errors.Is(err, types.ErrUnusableSet) {
+		return offer{lack: err}, nil
+	}
+	return offer{set: set}, err
+}

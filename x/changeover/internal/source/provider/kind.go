@@ -1,0 +1,107 @@
+package provider
+
+import (
+	"slices"
+
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	transfertypes "github.com/cosmos/ibc-go/v10/modules/apps/transfer/types"
+	connectiontypes "github.com/cosmos/ibc-go/v10/modules/core/03-connection/types"
+	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
+	"github.com/cosmos/ibc-go/v10/modules/core/exported"
+
+	"example.org/changeover/x/changeover/provider/types"
+	changeover "example.org/changeover/x/changeover/types"
+)
+
+var _ changeover.SourceKind = (*Keeper)(nil)
+
+// Terms is how a plan names a provider.
+func (*Keeper) Terms() changeover.Terms { return &types.Terms{} }
+
+// Source is the consumer that the terms name.
+func (k *Keeper) Source(terms changeover.Terms) changeover.Source {
+	return source{k, *terms.(*types.Terms)}
+}
+
+// Prepare starts a consumer to the consumer that the terms name. If an earlier
+// plan named it too, that consumer carries on: the provider gives a consumer one channel, once.
+func (k *Keeper) Prepare(ctx sdk.Context, planned changeover.Terms) error {
+	terms := *planned.(*types.Terms)
+	clientID, err := k.checkConnection(ctx, terms)
+	if err != nil {
+		return err
+	}
+	record, err := k.recordFor(ctx, terms)
+	switch {
+	case err != nil:
+		return err
+	case record.HijackedBy != "":
+		return changeover.ErrInvalidPlan.Wrapf("consumer %s lost its channel to consumer %s: launch a new one on the provider, and name that",
+			terms.ConsumerId, record.HijackedBy)
+	case record.Stage >= types.StageLeaving || record.Stopped:
+		return changeover.ErrInvalidPlan.Wrapf("the chain and consumer %s have parted: launch a new one on the provider, and name that", terms.ConsumerId)
+	}
+
+	latest, err := k.latestRecord(ctx)
+	if err != nil {
+		return err
+	}
+	// A cancelled plan's consumer is given up.
+	if latest.Id != record.Id && latest.Stage == types.StageJoining {
+		if err := k.records.Remove(ctx, latest.Id); err != nil {
+			return err
+		}
+	}
+	if record.Id == 0 {
+		record = types.ConsumerRecord{Id: latest.Id + 1, ClientId: clientID}
+	}
+	// The terms of a consumer that serves change at the swap, and not if the plan is cancelled.
+	if record.Stage != types.StageServing {
+		record.Terms = terms
+	}
+	return k.save(ctx, doubtNewest(ctx, record))
+}
+
+func (k *Keeper) checkConnection(ctx sdk.Context, terms types.Terms) (clientID string, err error) {
+	connection, found := k.ibc.ConnectionKeeper.GetConnection(ctx, terms.ConnectionId)
+	if !found || connection.State != connectiontypes.OPEN {
+		return "", changeover.ErrInvalidPlan.Wrapf("%s is not an open connection", terms.ConnectionId)
+	}
+	if status := k.ibc.ClientKeeper.GetClientStatus(ctx, connection.ClientId); status != exported.Active {
+		return "", changeover.ErrInvalidPlan.Wrapf("the client of the provider, %s, is %s", connection.ClientId, status)
+	}
+	channel, found := k.ibc.ChannelKeeper.GetChannel(ctx, transfertypes.PortID, terms.TransferChannelId)
+	if !found || channel.State != channeltypes.OPEN || !slices.Equal(channel.ConnectionHops, []string{terms.ConnectionId}) {
+		return "", changeover.ErrInvalidPlan.Wrapf("%s is not an open transfer channel on %s", terms.TransferChannelId, terms.ConnectionId)
+	}
+	return connection.ClientId, nil
+}
+
+// EndBlock serves the consumer whose validators signed the block, and winds down any that did before.
+func (k *Keeper) EndBlock(ctx sdk.Context, inPower changeover.Terms) error {
+	records, err := k.allRecords(ctx)
+	if err != nil {
+		return err
+	}
+	terms, providerInPower := inPower.(*types.Terms)
+	// Oldest first, so that one consumer has left the consumer keeper before the next takes it.
+	for _, record := range records {
+		switch {
+		case providerInPower && record.Terms.SameConsumer(*terms):
+			err = k.serve(ctx, record, *terms)
+		case record.Stage == types.StageServing:
+			if !providerInPower {
+				if err := k.listValidators(ctx, nil); err != nil {
+					return err
+				}
+			}
+			err = k.beginLeaving(ctx, record)
+		case record.Stage >= types.StageLeaving:
+			err = k.windDown(ctx, record)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,146 @@
+package provider
+
+import (
+	"slices"
+	"time"
+
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	"github.com/cosmos/cosmos-sdk/types/address"
+	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
+	transfertypes "github.com/cosmos/ibc-go/v10/modules/apps/transfer/types"
+	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
+	ccv "github.com/cosmos/interchain-security/v7/x/ccv/types"
+
+	"example.org/changeover/x/changeover/provider/types"
+)
+
+// longestOffboarding bounds how long the provider channel stays open for a provider that does not answer.
+const longestOffboarding = 24 * time.Hour
+
+// beginLeaving ends the first block that a consumer's validators did not sign. By
+// then the provider's share of every block that they did sign has been set aside.
+func (k *Keeper) beginLeaving(ctx sdk.Context, record types.ConsumerRecord) (err error) {
+	params := k.consumer.GetConsumerParams(ctx)
+	if record.ConsumerParams, err = params.Marshal(); err != nil {
+		return err
+	}
+	record.Validators = nil
+	record.Offboarding = &types.Offboarding{
+		// An account of its own keeps a refund from going to the next provider.
+		PayoutAccount: sdk.AccAddress(address.Module(types.ModuleName, sdk.Uint64ToBigEndian(record.Id))).String(),
+		Denoms:        k.consumer.AllowedRewardDenoms(ctx),
+	}
+	record.Offboarding.Began.Height, record.Offboarding.Began.Time = ctx.BlockHeight(), ctx.BlockTime()
+	k.claimPayoutAccount(ctx, payoutAccount(record))
+	k.payOwed(ctx, record, params)
+	attempt(ctx, record, "return to the stakers what the provider cannot be sent", func(ctx sdk.Context) error {
+		return k.moveAllBut(ctx, record.Offboarding.Denoms, types.ProviderRewardsAccount, authtypes.FeeCollectorName)
+	})
+	return k.enter(ctx, record, types.StageLeaving)
+}
+
+// claimPayoutAccount makes the payout account a plain account. Anyone can work out its address beforehand and put a vesting
+// account there, whose one locked coin would fail every payment of the whole balance.
+func (k *Keeper) claimPayoutAccount(ctx sdk.Context, address sdk.AccAddress) {
+	account := k.accounts.GetAccount(ctx, address)
+	if account == nil {
+		account = k.accounts.NewAccountWithAddress(ctx, address)
+	}
+	k.accounts.SetAccount(ctx, authtypes.NewBaseAccount(address, nil, account.GetAccountNumber(), 0))
+}
+
+// windDown closes the provider channel once the provider has its rewards and reports,
+// on which the provider stops the consumer. A payment that comes back is sent again
+// at the usual interval, however long after.
+func (k *Keeper) windDown(ctx sdk.Context, record types.ConsumerRecord) error {
+	var params ccv.ConsumerParams
+	if err := params.Unmarshal(record.ConsumerParams); err != nil {
+		return err
+	}
+	offboarding := record.Offboarding
+	if (ctx.BlockHeight()-offboarding.Began.Height)%params.BlocksPerDistributionTransmission == 0 {
+		k.payOwed(ctx, record, params)
+		if err := k.save(ctx, record); err != nil {
+			return err
+		}
+	}
+	if record.Stage == types.StageLeft {
+		return nil
+	}
+	k.forgetAcknowledged(ctx, record, params)
+	unfinished := k.sendReports(ctx, record) || len(offboarding.Unacknowledged) > 0 || !k.balance(ctx, payoutAccount(record), offboarding.Denoms).IsZero()
+	if unfinished && ctx.BlockTime().Sub(offboarding.Began.Time) < longestOffboarding {
+		return nil
+	}
+	// IBC refuses to close a channel whose client has expired, and the chain leaves all the same.
+	if !k.consumer.IsChannelClosed(ctx, record.ChannelId) {
+		attempt(ctx, record, "close the provider channel", func(ctx sdk.Context) error { return k.consumer.ChanCloseInit(ctx, Port, record.ChannelId) })
+	}
+	if k.reportsOn(ctx, record.ChannelId) {
+		k.forgetReports(ctx)
+		k.consumer.DeleteProviderChannel(ctx)
+	}
+	return k.enter(ctx, record, types.StageLeft)
+}
+
+// payOwed sends the provider all that is set aside for it, and notes the payments in the consumer's offboarding.
+func (k *Keeper) payOwed(ctx sdk.Context, record types.ConsumerRecord, params ccv.ConsumerParams) {
+	k.forgetAcknowledged(ctx, record, params)
+	// Until another provider's share gathers there, what returns to the common account is this one's.
+	if client, _ := k.consumer.GetProviderClientID(ctx); client == record.ClientId && k.consumer.GetConsumerId(ctx) == params.ConsumerId {
+		attempt(ctx, record, "set aside the provider's rewards", func(ctx sdk.Context) error {
+			owed := k.balance(ctx, authtypes.NewModuleAddress(types.ProviderRewardsAccount), record.Offboarding.Denoms)
+			if owed.IsZero() {
+				return nil
+			}
+			return k.bank.SendCoinsFromModuleToAccount(ctx, types.ProviderRewardsAccount, payoutAccount(record), owed)
+		})
+	}
+	for _, coin := range k.balance(ctx, payoutAccount(record), record.Offboarding.Denoms) {
+		attempt(ctx, record, "pay the provider", func(ctx sdk.Context) error {
+			memo, err := ccv.CreateTransferMemo(params.ConsumerId, ctx.ChainID())
+			if err != nil {
+				return err
+			}
+			deadline := uint64(ctx.BlockTime().Add(params.TransferTimeoutPeriod).UnixNano())
+			payment := transfertypes.NewMsgTransfer(transfertypes.PortID, params.DistributionTransmissionChannel, coin,
+				record.Offboarding.PayoutAccount, params.ProviderFeePoolAddrStr, clienttypes.ZeroHeight(), deadline, memo)
+			if err := payment.ValidateBasic(); err != nil {
+				return err
+			}
+			sent, err := k.transfer.Transfer(ctx, payment)
+			if err != nil {
+				return err
+			}
+			record.Offboarding.Unacknowledged = append(record.Offboarding.Unacknowledged, sent.Sequence)
+			return ctx.EventManager().EmitTypedEvent(&types.EventFinalRewardsSent{ConsumerId: record.Terms.ConsumerId, Amount: coin.String()})
+		})
+	}
+}
+
+func (k *Keeper) forgetAcknowledged(ctx sdk.Context, record types.ConsumerRecord, params ccv.ConsumerParams) {
+	record.Offboarding.Unacknowledged = slices.DeleteFunc(record.Offboarding.Unacknowledged, func(sequence uint64) bool {
+		return !k.ibc.ChannelKeeper.HasPacketCommitment(ctx, transfertypes.PortID, params.DistributionTransmissionChannel, sequence)
+	})
+}
+
+func (k *Keeper) balance(ctx sdk.Context, account sdk.AccAddress, denoms []string) (coins sdk.Coins) {
+	for _, denom := range slices.Compact(slices.Sorted(slices.Values(denoms))) {
+		coins = coins.Add(k.bank.GetBalance(ctx, account, denom))
+	}
+	return coins
+}
+
+func payoutAccount(record types.ConsumerRecord) sdk.AccAddress {
+	return sdk.MustAccAddressFromBech32(record.Offboarding.PayoutAccount)
+}
+
+// attempt is for steps that depend on the provider, which must never be able to fail a block of a chain that has left it.
+func attempt(ctx sdk.Context, record types.ConsumerRecord, what string, step func(sdk.Context) error) {
+	trial, keep := ctx.CacheContext()
+	if err := step(trial); err != nil {
+		ctx.Logger().Error("could not "+what, "module", "x/"+types.ModuleName, "consumer", record.Terms.ConsumerId, "err", err)
+		return
+	}
+	keep()
+}

@@ -1,0 +1,108 @@
+package provider
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
+	"github.com/cosmos/ibc-go/v10/modules/core/exported"
+
+	"example.org/changeover/handoff"
+	"example.org/changeover/x/changeover/provider/types"
+	changeover "example.org/changeover/x/changeover/types"
+)
+
+// source is one consumer on one provider.
+type source struct {
+	*Keeper
+	terms types.Terms
+}
+
+// Offer is the launch set with every update folded in, once both are proven to be this consumer's.
+func (s source) Offer(ctx sdk.Context) (handoff.Set, error) {
+	record, err := s.recordFor(ctx, s.terms)
+	switch {
+	case err != nil:
+		return nil, err
+	case record.ChannelId == "":
+		return nil, changeover.ErrNoSetYet.Wrapf("the launch of consumer %s is not proven", s.terms.ConsumerId)
+	case record.HijackedBy != "":
+		return nil, changeover.ErrNoSetYet.Wrapf("the provider gave %s to consumer %s", record.ChannelId, record.HijackedBy)
+	case !record.ChannelProven:
+		return nil, changeover.ErrNoSetYet.Wrapf("%s is not proven to be consumer %s's", record.ChannelId, s.terms.ConsumerId)
+	}
+	// A chain must not join a provider that it can no longer hear. One that has joined keeps its last set.
+	if record.Stage != types.StageServing {
+		if reason := s.cutOff(ctx, record); reason != "" {
+			return nil, changeover.ErrNoSetYet.Wrap(reason)
+		}
+	}
+	return changeover.SetOf(record.Validators), nil
+}
+
+func (s source) Alarm(ctx sdk.Context) (string, error) {
+	record, err := s.recordFor(ctx, s.terms)
+	if err != nil {
+		return "", err
+	}
+	return s.cutOff(ctx, record), nil
+}
+
+// cutOff says why no update can be expected on a consumer, or is empty. The provider
+// sends none while its set stays the same, so it is its headers that show it to be there.
+func (s source) cutOff(ctx sdk.Context, record types.ConsumerRecord) string {
+	if record.Stopped {
+		return fmt.Sprintf("the provider has stopped consumer %s", s.terms.ConsumerId)
+	}
+	if s.consumer.IsChannelClosed(ctx, record.ChannelId) {
+		return fmt.Sprintf("the provider channel, %s, is closed", record.ChannelId)
+	}
+	clients := s.ibc.ClientKeeper
+	if status := clients.GetClientStatus(ctx, record.ClientId); status != exported.Active {
+		return fmt.Sprintf("the client of the provider, %s, is not active but %s", record.ClientId, status)
+	}
+	nanoseconds, err := clients.GetClientTimestampAtHeight(ctx, record.ClientId, clients.GetClientLatestHeight(ctx, record.ClientId))
+	if heard := time.Unix(0, int64(nanoseconds)).UTC(); err != nil || ctx.BlockTime().Sub(heard) > s.terms.Silence() {
+		return "the provider has been silent since " + heard.Format(time.RFC3339)
+	}
+	return ""
+}
+
+func (s source) Activated(ctx sdk.Context, set handoff.Set) error {
+	if err := s.listValidators(ctx, set); err != nil {
+		return err
+	}
+	record, err := s.recordFor(ctx, s.terms)
+	if err != nil {
+		return err
+	}
+	record.ActiveValsetUpdateId = record.ValsetUpdateId
+	return s.save(ctx, record)
+}
+
+// HandleLastCommit pays the chain's own stakers, who stay on as its representatives, and
+// counts which of the provider's validators missed the last commit.
+func (s source) HandleLastCommit(ctx sdk.Context) error {
+	if err := s.payStakers(ctx); err != nil {
+		return err
+	}
+	return s.countAbsences(ctx)
+}
+
+// HandleEvidence has nothing to do. The provider punishes only on the evidence itself, which
+// the application never sees; a courier takes it there from the block.
+func (source) HandleEvidence(sdk.Context) error { return nil }
+
+// PayBonus adds to the provider's rewards, which it shares by power among all its
+// validators: it has no way to be told who signed.
+func (s source) PayBonus(ctx sdk.Context, amount sdk.Coins, _ handoff.Set) (sdk.DecCoins, error) {
+	var bonus sdk.Coins
+	for _, coin := range amount {
+		if slices.Contains(s.consumer.AllowedRewardDenoms(ctx), coin.Denom) {
+			bonus = bonus.Add(coin)
+		}
+	}
+	return sdk.NewDecCoinsFromCoins(bonus...), s.community.Distribution.DistributeFromFeePool(ctx, bonus, authtypes.NewModuleAddress(types.ProviderRewardsAccount))
+}

@@ -1,0 +1,125 @@
+// Package staking is the source that every chain starts on, and may return to: the validators of
+// its own staking module, paid and punished by the SDK's stock modules.
+package staking
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	evidencekeeper "cosmossdk.io/x/evidence/keeper"
+	abci "github.com/cometbft/cometbft/abci/types"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	distrkeeper "github.com/cosmos/cosmos-sdk/x/distribution/keeper"
+	"github.com/cosmos/cosmos-sdk/x/slashing"
+	slashingkeeper "github.com/cosmos/cosmos-sdk/x/slashing/keeper"
+	stakingkeeper "github.com/cosmos/cosmos-sdk/x/staking/keeper"
+	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
+
+	"example.org/changeover/handoff"
+	"example.org/changeover/x/changeover/types"
+)
+
+// Source is the chain's own staking, and the stock keepers around it.
+type Source struct {
+	Staking      *stakingkeeper.Keeper
+	Distribution distrkeeper.Keeper
+	Slashing     slashingkeeper.Keeper
+	Evidence     evidencekeeper.Keeper
+}
+
+var _ types.SourceKind = (*Source)(nil)
+
+// Terms is how a plan names the chain's own staking.
+func (*Source) Terms() types.Terms { return &types.StakingTerms{} }
+
+// Prepare has nothing to do: staking keeps its set up to date whoever signs.
+func (*Source) Prepare(sdk.Context, types.Terms) error { return nil }
+
+// Source is the same on any terms.
+func (s *Source) Source(types.Terms) types.Source { return s }
+
+// Offer is the set that staking itself would have returned to CometBFT. It does not
+// use GetLastValidators, which panics in a block that has lowered max_validators.
+func (s *Source) Offer(ctx sdk.Context) (handoff.Set, error) {
+	var members []handoff.Member
+	var failure error
+	// Not from tokens, which may have moved since: an upgrade takes this set to be CometBFT's.
+	err := s.Staking.IterateLastValidatorPowers(ctx, func(operator sdk.ValAddress, power int64) (stop bool) {
+		var key types.PublicKey
+		key, failure = s.keyOf(ctx, operator)
+		members = append(members, types.MemberOf(key, power))
+		return failure != nil
+	})
+	return handoff.NewSet(members...), errors.Join(err, failure)
+}
+
+func (s *Source) keyOf(ctx sdk.Context, operator sdk.ValAddress) (types.PublicKey, error) {
+	validator, err := s.Staking.GetValidator(ctx, operator)
+	if err != nil {
+		return types.PublicKey{}, err
+	}
+	key, err := validator.CmtConsPublicKey()
+	return types.KeyFromComet(key), err
+}
+
+// CheckNewest has nothing to check: the set is read where it is made.
+func (*Source) CheckNewest(sdk.Context) error { return nil }
+
+// Seated has nothing to do: staking's hooks have already run.
+func (*Source) Activated(sdk.Context, handoff.Set) error { return nil }
+
+// HandleLastCommit pays the last commit's signers and counts who missed it.
+func (s *Source) HandleLastCommit(ctx sdk.Context) error {
+	votes, err := s.stakedVotes(ctx)
+	if err != nil {
+		return err
+	}
+	ctx = ctx.WithVoteInfos(votes)
+	if err := s.Distribution.BeginBlocker(ctx); err != nil {
+		return err
+	}
+	return slashing.BeginBlocker(ctx, s.Slashing)
+}
+
+// stakedVotes leaves out signers whose stake has gone, on whom the stock modules
+// fail the block. A held update can keep one active for that long.
+func (s *Source) stakedVotes(ctx sdk.Context) (votes []abci.VoteInfo, _ error) {
+	for _, vote := range ctx.VoteInfos() {
+		switch validator, err := s.Staking.GetValidatorByConsAddr(ctx, vote.Validator.Address); {
+		case errors.Is(err, stakingtypes.ErrNoValidatorFound):
+		case err != nil:
+			return nil, err
+		case !validator.IsUnbonded():
+			votes = append(votes, vote)
+		}
+	}
+	return votes, nil
+}
+
+// PayStakers shares the fees by stake, for a block that others signed.
+func (s *Source) PayStakers(ctx sdk.Context) error {
+	bonded, err := s.Offer(ctx)
+	if err != nil {
+		return err
+	}
+	votes := make([]abci.VoteInfo, len(bonded))
+	for i, m := range bonded {
+		votes[i].Validator = abci.Validator{Address: m.Address[:], Power: m.Power}
+	}
+	return s.Distribution.BeginBlocker(ctx.WithVoteInfos(votes))
+}
+
+// HandleEvidence slashes, jails and tombstones.
+func (s *Source) HandleEvidence(ctx sdk.Context) error { return s.Evidence.BeginBlocker(ctx) }
+
+// EndBlock has nothing to do: staking ends every block, whoever signs it.
+func (*Source) EndBlock(sdk.Context, types.Terms) error { return nil }
+
+// Alarm is never raised: a chain cannot lose touch with itself.
+func (*Source) Alarm(sdk.Context) (string, error) { return "", nil }
+
+// UnbondingTime is staking's.
+func (s *Source) UnbondingTime(ctx context.Context) (time.Duration, error) {
+	return s.Staking.UnbondingTime(ctx)
+}
