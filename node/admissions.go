@@ -6,6 +6,8 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 	lru "github.com/hashicorp/golang-lru/v2"
+
+	"example.org/changeover/node/internal/seam"
 )
 
 // admissionsKept is many minutes of the busiest chain that CometBFT's mempool can carry.
@@ -14,7 +16,7 @@ const admissionsKept = 100_000
 // admissions notes what the application lets into CometBFT's mempool, which cannot be asked for one transaction.
 type admissions struct {
 	abci.Application
-	lastBlock func() Block // nil until CometBFT is built, and nothing is checked before
+	lastBlock func() seam.Block // nil until CometBFT is built, and nothing is checked before
 	heights   *lru.Cache[cmttypes.TxKey, int64]
 }
 

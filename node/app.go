@@ -17,9 +17,10 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 
+	"example.org/changeover/internal/multistore"
 	"example.org/changeover/node/internal/disk"
 	"example.org/changeover/node/internal/heartbeat"
-	"example.org/changeover/store"
+	"example.org/changeover/node/internal/seam"
 )
 
 // rememberedHashes is more than the age, in blocks, of any height that a heartbeat is asked to name.
@@ -29,7 +30,7 @@ const rememberedHashes = 256
 // came to, and lets no damaged chunk of a snapshot out.
 type observedApp struct {
 	abci.Application
-	chunked   *store.Store // nil on stock IAVL
+	chunked   *multistore.Store // nil on stock IAVL
 	snapshots *snapshots.Manager
 	data      *disk.Data
 	log       log.Logger
@@ -43,12 +44,12 @@ type observedApp struct {
 
 	mu        sync.Mutex
 	appHashes map[int64][]byte
-	executing Block
-	last      Block // the last that was committed
+	executing seam.Block
+	last      seam.Block // the last that was committed
 }
 
 func observe(app servertypes.Application, called abci.Application, data *disk.Data, logger log.Logger) *observedApp {
-	chunked, _ := app.CommitMultiStore().(*store.Store)
+	chunked, _ := app.CommitMultiStore().(*multistore.Store)
 	return &observedApp{
 		chunked:     chunked,
 		Application: called,
@@ -57,7 +58,7 @@ func observe(app servertypes.Application, called abci.Application, data *disk.Da
 		log:         logger,
 		committed:   make(chan struct{}, 1),
 		appHashes:   map[int64][]byte{},
-		last:        Block{Height: app.CommitMultiStore().LastCommitID().Version},
+		last:        seam.Block{Height: app.CommitMultiStore().LastCommitID().Version},
 	}
 }
 
@@ -67,7 +68,7 @@ func (a *observedApp) FinalizeBlock(ctx context.Context, req *abci.RequestFinali
 		a.heartbeats.Executed(req.Txs, res.TxResults)
 		a.mu.Lock()
 		defer a.mu.Unlock()
-		a.executing = Block{Height: req.Height, Time: req.Time}
+		a.executing = seam.Block{Height: req.Height, Time: req.Time}
 		a.appHashes[req.Height] = res.AppHash
 		delete(a.appHashes, req.Height-rememberedHashes)
 	}
@@ -94,7 +95,7 @@ func (a *observedApp) Commit(ctx context.Context, req *abci.RequestCommit) (*abc
 }
 
 // progress returns the last block committed. Its time is known only if this process executed it.
-func (a *observedApp) progress() Block {
+func (a *observedApp) progress() seam.Block {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return a.last

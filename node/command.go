@@ -16,6 +16,7 @@ import (
 	"example.org/changeover/node/internal/cli"
 	"example.org/changeover/node/internal/recovery"
 
+	"example.org/changeover/internal/version"
 	"example.org/changeover/node/internal/signer"
 )
 
@@ -56,6 +57,7 @@ func start(serverCtx *server.Context, clientCtx client.Context, newApp servertyp
 	}
 	SyncConfig(h.comet.RootDir)
 	n := newNode(h, newApp)
+	n.log.Info("Starting", "changeover_version", version.Number)
 	ended := make(chan error, 1)
 	go func() { ended <- n.run(ctx) }()
 

@@ -57,9 +57,9 @@ archive = true
 archive-since = 0
 `
 
-// Config is the [changeover] section of app.toml.
-type Config struct {
-	Store              StoreKind `mapstructure:"store"`
+// appSettings is the [changeover] section of app.toml.
+type appSettings struct {
+	Store              storeKind `mapstructure:"store"`
 	StoreMemoryMB      int64     `mapstructure:"store-memory-mb"`
 	CheckpointInterval int64     `mapstructure:"checkpoint-interval"`
 
@@ -75,16 +75,16 @@ type Config struct {
 	ArchiveSince  int64         `mapstructure:"archive-since"`
 }
 
-func readConfig(settings *viper.Viper) (Config, error) {
-	config := Config{
-		Store: StockStore, StoreMemoryMB: 1536, CheckpointInterval: 100, SwarmPort: 26661, SwarmValidatorMB: 20,
+func readConfig(settings *viper.Viper) (appSettings, error) {
+	config := appSettings{
+		Store: stockStore, StoreMemoryMB: 1536, CheckpointInterval: 100, SwarmPort: 26661, SwarmValidatorMB: 20,
 		RPCPublicShare: 0.1, ScrubInterval: 6 * time.Hour, HoldBlocks: time.Hour, Archive: true,
 	}
 	if err := settings.UnmarshalKey("changeover", &config); err != nil {
 		return config, fmt.Errorf("app.toml, [changeover]: %w", err)
 	}
-	if config.Store != ChunkedStore && config.Store != StockStore {
-		return config, fmt.Errorf("app.toml, [changeover]: store is %q, and must be %q or %q", config.Store, ChunkedStore, StockStore)
+	if config.Store != chunkedStore && config.Store != stockStore {
+		return config, fmt.Errorf("app.toml, [changeover]: store is %q, and must be %q or %q", config.Store, chunkedStore, stockStore)
 	}
 	if config.SwarmValidatorMB <= 0 {
 		return config, fmt.Errorf("app.toml, [changeover]: swarm-validator-mb is %d, and must be positive", config.SwarmValidatorMB)

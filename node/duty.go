@@ -109,7 +109,7 @@ func (f *follower) unfit() error {
 	return nil
 }
 
-func (f *follower) claimsReady() bool { return f.options.ClaimReady != nil && f.options.ClaimReady() }
+func (f *follower) claimsReady() bool { return f.hooks.ClaimReady != nil && f.hooks.ClaimReady() }
 
 // readinessSigner returns what signs the validator's heartbeats, and its receipt for the old set's last block.
 func (f *follower) readinessSigner() lastblock.Signer {

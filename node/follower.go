@@ -23,6 +23,7 @@ import (
 	"example.org/changeover/node/internal/history"
 	"example.org/changeover/node/internal/lastblock"
 	"example.org/changeover/node/internal/rpc"
+	"example.org/changeover/node/internal/seam"
 	"example.org/changeover/node/internal/signer"
 	"example.org/changeover/node/internal/statesync/swarm"
 	"example.org/changeover/node/internal/txsearch"
@@ -37,16 +38,16 @@ type follower struct {
 	arrival   arrival
 
 	app     *observedApp
-	shared  SharedApp // nil if CometBFT has the application's callers take turns
+	shared  seam.SharedApp // nil if CometBFT has the application's callers take turns
 	cmt     *cmtnode.Node
 	archive *archive.Archive // nil if it is turned off
 	guard   *signer.Guard
 	signer  lastblock.Signer
 	// env reaches CometBFT's parts directly. Clients get them through gates.
 	env       *rpccore.Environment
-	parts     Parts
-	mempool   Mempool
-	consensus Consensus
+	parts     seam.Parts
+	mempool   seam.Mempool
+	consensus seam.Consensus
 	index     txsearch.Index // nil if it is turned off
 	peers     *catchup.Reactor
 	shelf     *history.Shelf
@@ -107,7 +108,7 @@ func (f *follower) cometConfig() *cmtconfig.Config {
 // chooseParts takes CometBFT's own for whatever the program does not replace.
 func (f *follower) chooseParts(app servertypes.Application, config *cmtconfig.Config) (err error) {
 	if f.options.Replace != nil {
-		setup := Setup{App: app, Settings: f.serverCtx.Viper, Comet: config, Codec: f.clientCtx.Codec, Data: f.data, Log: f.log}
+		setup := seam.Setup{App: app, Settings: f.serverCtx.Viper, Comet: config, Codec: f.clientCtx.Codec, Data: f.data, Log: f.log}
 		if f.parts, err = f.options.Replace(setup); err != nil {
 			return err
 		}
@@ -116,7 +117,7 @@ func (f *follower) chooseParts(app servertypes.Application, config *cmtconfig.Co
 		f.parts.App = server.NewCometABCIWrapper(app)
 	}
 	if f.parts.Mempool == nil {
-		f.parts.useStockMempool(app)
+		useStockMempool(&f.parts, app)
 	}
 	if f.parts.Index == nil {
 		f.parts.Index = f.openKVIndex
@@ -124,7 +125,7 @@ func (f *follower) chooseParts(app servertypes.Application, config *cmtconfig.Co
 	if f.parts.Consensus == nil {
 		f.parts.Consensus = useStockConsensus
 	}
-	f.shared, _ = f.parts.App.(SharedApp)
+	f.shared, _ = f.parts.App.(seam.SharedApp)
 	f.app = observe(app, f.parts.App, f.data, f.log)
 	return nil
 }
@@ -143,8 +144,8 @@ func (f *follower) build(ctx context.Context, config *cmtconfig.Config) (err err
 		app, databases = f.archive.Record(app), f.archive.Databases(databases)
 	}
 	app, databases = evidence.Wrap(app, databases, f.cometLog.With("module", "evidence"))
-	if f.options.WrapApp != nil {
-		app = f.options.WrapApp(app)
+	if f.hooks.WrapApp != nil {
+		app = f.hooks.WrapApp(app)
 	}
 
 	connections := proxy.NewLocalClientCreator(app)
@@ -170,8 +171,8 @@ func (f *follower) build(ctx context.Context, config *cmtconfig.Config) (err err
 	return f.addReactors()
 }
 
-func (f *follower) host() Host {
-	return Host{
+func (f *follower) host() seam.Host {
+	return seam.Host{
 		Comet: f.cmt, Env: f.env, JoinedNearTip: f.arrival.nearTip, Lobby: f.lobby,
 		LastBlock: f.app.progress, AdmitTx: f.admitTx, BlockIsOverdue: f.blockIsOverdue,
 	}
@@ -214,8 +215,8 @@ func (f *follower) addReactors() error {
 	if err := f.guard.Attach(f.cmt); err != nil {
 		return err
 	}
-	if f.options.Reactors != nil {
-		cmtnode.CustomReactors(f.options.Reactors(f.cmt))(f.cmt)
+	if f.hooks.Reactors != nil {
+		cmtnode.CustomReactors(f.hooks.Reactors(f.cmt))(f.cmt)
 	}
 	return nil
 }
@@ -238,8 +239,8 @@ func (f *follower) openSigner() (*signer.Guard, error) {
 		return nil, err
 	}
 	SyncConfig(f.comet.RootDir) // the key may be new
-	if f.options.WrapSigner != nil {
-		config.Signer = f.options.WrapSigner(config.Signer)
+	if f.hooks.WrapSigner != nil {
+		config.Signer = f.hooks.WrapSigner(config.Signer)
 	}
 	return signer.New(config)
 }

@@ -16,6 +16,7 @@ import (
 	serverlog "github.com/cosmos/cosmos-sdk/server/log"
 	genutiltypes "github.com/cosmos/cosmos-sdk/x/genutil/types"
 
+	"example.org/changeover/internal/nodehooks"
 	"example.org/changeover/node/internal/anchor"
 	"example.org/changeover/node/internal/disk"
 	"example.org/changeover/node/internal/recovery"
@@ -24,10 +25,11 @@ import (
 // home is a node's folder, as it was read when the process began. No field changes afterwards.
 type home struct {
 	options   Options
+	hooks     nodehooks.Hooks
 	serverCtx *server.Context
 	clientCtx client.Context
 
-	config   Config
+	config   appSettings
 	comet    *cmtconfig.Config
 	sdk      serverconfig.Config
 	genesis  *cmttypes.GenesisDoc
@@ -41,7 +43,8 @@ type home struct {
 
 func readHome(serverCtx *server.Context, clientCtx client.Context, options Options) (_ *home, err error) {
 	h := &home{
-		options: options, serverCtx: serverCtx, clientCtx: clientCtx, comet: serverCtx.Config,
+		options: options, hooks: nodehooks.From(clientCtx.CmdContext),
+		serverCtx: serverCtx, clientCtx: clientCtx, comet: serverCtx.Config,
 		log: serverCtx.Logger.With("module", "node"), cometLog: serverlog.CometLoggerWrapper{Logger: serverCtx.Logger},
 	}
 	h.recovery, h.data = recovery.New(h.comet, h.log)
@@ -52,7 +55,7 @@ func readHome(serverCtx *server.Context, clientCtx client.Context, options Optio
 		return nil, errors.New("app.toml has [changeover.fast], but this daemon was built without package fast: remove that section")
 	}
 	if !options.ChunkedStore {
-		h.config.Store = StockStore
+		h.config.Store = stockStore
 	}
 	if h.sdk, err = serverconfig.GetConfig(serverCtx.Viper); err != nil {
 		return nil, err

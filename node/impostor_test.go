@@ -8,12 +8,13 @@ import (
 	"testing"
 
 	"example.org/changeover/internal/larkspur/larkspurtest"
+	"example.org/changeover/internal/nodehooks"
 	"example.org/changeover/node"
 	"example.org/changeover/node/internal/statesync/swarm"
 )
 
 func init() {
-	daemons["impostor"] = node.Options{WrapSwarm: func(honest http.Handler) http.Handler {
+	daemons["impostor"] = nodehooks.Hooks{WrapSwarm: func(honest http.Handler) http.Handler {
 		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			switch {
 			case strings.HasPrefix(r.URL.Path, swarm.PathStatus):

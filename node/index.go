@@ -16,6 +16,7 @@ import (
 
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/rpc"
+	"example.org/changeover/node/internal/seam"
 	"example.org/changeover/node/internal/txsearch"
 )
 
@@ -23,7 +24,7 @@ import (
 func (f *follower) indexes() bool { return f.comet.TxIndex.Indexer == "kv" }
 
 // openKVIndex opens CometBFT's own index.
-func (f *follower) openKVIndex(host Host) (txsearch.Index, error) {
+func (f *follower) openKVIndex(host seam.Host) (txsearch.Index, error) {
 	txs, events, err := blockindexer.IndexerFromConfig(f.comet, txsearch.IgnoreRepeats(f.data.CometDB), f.genesis.ChainID)
 	if err != nil {
 		return nil, err

@@ -100,7 +100,7 @@ func (n *node) fetchState(ctx context.Context, trust light.TrustOptions, extensi
 			return nil
 		}
 	}
-	if n.config.Store == ChunkedStore {
+	if n.config.Store == chunkedStore {
 		config.Swarm = &join.Swarm{Store: swarmStore{n}, Server: n.swarm, Port: n.swarmPort, Peers: n.config.SwarmPeers}
 	}
 	switch {

@@ -29,11 +29,11 @@ import (
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/larkspur/larkspurtest"
 	"example.org/changeover/internal/larkspur/population"
+	"example.org/changeover/internal/nodehooks"
 	"example.org/changeover/internal/nodestatus"
-	"example.org/changeover/node"
 )
 
-var daemons = map[string]node.Options{
+var daemons = map[string]nodehooks.Hooks{
 	"honest":   {},
 	"forger":   {WrapApp: func(app abci.Application) abci.Application { return &forger{Application: app} }},
 	"pruner":   {WrapApp: func(app abci.Application) abci.Application { return &pruner{Application: app} }},

@@ -18,22 +18,22 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/nodehooks"
 	"example.org/changeover/internal/nodestatus"
-	"example.org/changeover/node"
 	"example.org/changeover/node/internal/archive"
 )
 
 func init() {
-	daemons["miser"] = node.Options{Reactors: func(n *cmtnode.Node) map[string]p2p.Reactor {
+	daemons["miser"] = nodehooks.Hooks{Reactors: func(n *cmtnode.Node) map[string]p2p.Reactor {
 		return map[string]p2p.Reactor{archive.ReactorName: miser{n.Switch().Reactor(archive.ReactorName), n.Config().RootDir}}
 	}}
-	daemons["braggart"] = node.Options{Reactors: func(n *cmtnode.Node) map[string]p2p.Reactor {
+	daemons["braggart"] = nodehooks.Hooks{Reactors: func(n *cmtnode.Node) map[string]p2p.Reactor {
 		liar := &braggart{channels: n.Switch().Reactor("BLOCKSYNC").GetChannels()}
 		liar.BaseReactor = *p2p.NewBaseReactor("Braggart", liar)
 		return map[string]p2p.Reactor{"BLOCKSYNC": liar}
 	}}
-	daemons["stumbler"] = node.Options{WrapApp: func(app abci.Application) abci.Application { return stumbler{app} }}
-	daemons["plodder"] = node.Options{WrapApp: func(app abci.Application) abci.Application { return plodder{app} }}
+	daemons["stumbler"] = nodehooks.Hooks{WrapApp: func(app abci.Application) abci.Application { return stumbler{app} }}
+	daemons["plodder"] = nodehooks.Hooks{WrapApp: func(app abci.Application) abci.Application { return plodder{app} }}
 }
 
 // The chain stalls just after, so falling far behind cannot be what saves the joiner.

@@ -13,7 +13,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/node/fast"
+	"example.org/changeover/node/nodetest"
 )
 
 type table = map[string]any
@@ -27,7 +27,7 @@ func (p *process) configure(switches table, appMempool int) {
 
 func standard(nodes ...*process) {
 	for _, p := range nodes {
-		p.configure(fast.Switches(false), -1)
+		p.configure(nodetest.FastSwitches(false), -1)
 	}
 }
 
@@ -55,7 +55,7 @@ func TestAStandardNodeLinksNothingOfTheFastOne(t *testing.T) {
 func TestEveryCombinationOfSwitchesWorksOnTheSameData(t *testing.T) {
 	t.Parallel()
 	const homes = 4
-	names := slices.Sorted(maps.Keys(fast.Switches(true)))
+	names := slices.Sorted(maps.Keys(nodetest.FastSwitches(true)))
 	for home := range homes {
 		t.Run(fmt.Sprint(home), func(t *testing.T) {
 			validator, savedAt := newNetwork(t, 1, 0)[0], map[string]int64{}
@@ -89,7 +89,7 @@ func TestWhatCannotWorkIsRefusedAtTheStart(t *testing.T) {
 		p.cmd = nil
 		require.NotEmpty(t, p.logLines(reason))
 	}
-	p.configure(fast.Switches(true), 100)
+	p.configure(nodetest.FastSwitches(true), 100)
 	refused("the application has a mempool of its own")
 	p.configure(table{"mempol": false}, -1)
 	refused("invalid keys: mempol")

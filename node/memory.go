@@ -17,7 +17,7 @@ const largeHeap = 400 << 20
 
 // tuneMemory lasts until it has nothing more to set, or ctx ends.
 func (n *node) tuneMemory(ctx context.Context) {
-	if n.config.Store == ChunkedStore {
+	if n.config.Store == chunkedStore {
 		const forTheRest = 1400 << 20
 		asked := debug.SetMemoryLimit(-1) // GOMEMLIMIT is a ceiling, and no reason to use more
 		limit := min(asked, forTheRest+5*n.config.storeOptions().MemoryBytes/2)

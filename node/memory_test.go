@@ -15,7 +15,7 @@ func TestTheOperatorsGOGCLeavesTheMemoryLimitInForce(t *testing.T) {
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(math.MaxInt64))
 	ended, end := context.WithCancel(t.Context())
 	end()
-	(&node{home: &home{config: Config{Store: ChunkedStore, StoreMemoryMB: 1536}}}).tuneMemory(ended)
+	(&node{home: &home{config: appSettings{Store: chunkedStore, StoreMemoryMB: 1536}}}).tuneMemory(ended)
 	require.Less(t, debug.SetMemoryLimit(-1), int64(5.6e9))
 	require.Equal(t, 50, debug.SetGCPercent(50))
 }

@@ -41,6 +41,9 @@ const (
 
 var people = population.New(1, 100, 200_000)
 
+// options are those of each daemon that is not built as larkspurd is.
+var options = map[string]node.Options{}
+
 func TestMain(m *testing.M) {
 	if kind := os.Getenv(daemonVariable); kind != "" {
 		go func(parent int) {
@@ -54,7 +57,7 @@ func TestMain(m *testing.M) {
 		} else if kind == stockDaemon {
 			stock.Main()
 		} else {
-			daemon.Main(daemons[kind])
+			daemon.Main(options[kind], daemons[kind])
 		}
 		return
 	}

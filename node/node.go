@@ -9,11 +9,11 @@ import (
 	"github.com/cosmos/cosmos-sdk/server"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 
+	"example.org/changeover/internal/multistore"
 	"example.org/changeover/internal/nodestatus"
 	"example.org/changeover/node/internal/dial"
 	"example.org/changeover/node/internal/rpc"
 	"example.org/changeover/node/internal/statesync/swarm"
-	"example.org/changeover/store"
 )
 
 // node is what lasts for the whole of a process, with state or without.
@@ -21,7 +21,7 @@ type node struct {
 	*home
 	newApp    servertypes.AppCreator
 	rpc       *rpc.Server
-	chunked   *store.Store // nil unless it is open
+	chunked   *multistore.Store // nil unless it is open
 	swarm     *swarm.Server
 	swarmPort int // zero if it is not served
 	hold      *blockHold

@@ -77,8 +77,13 @@ func (f *follower) routes() rpc.Routes {
 	if f.parts.Routes != nil {
 		f.parts.Routes(f.host(), &served)
 	}
-	if f.options.Routes != nil {
-		f.options.Routes(&served)
+	if f.hooks.Routes != nil {
+		f.hooks.Routes(served.Stock)
+	}
+	if f.hooks.WrapShortcut != nil {
+		for i, shortcut := range served.Shortcuts {
+			served.Shortcuts[i] = f.hooks.WrapShortcut(shortcut)
+		}
 	}
 	return served
 }

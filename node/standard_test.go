@@ -19,7 +19,7 @@ import (
 
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/larkspur/larkspurtest"
-	"example.org/changeover/node/fast"
+	"example.org/changeover/node/nodetest"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -61,12 +61,12 @@ func TestHeartbeatsGetThroughWhateverTheSettings(t *testing.T) {
 			p.config.Mempool.Broadcast, p.config.Consensus.CreateEmptyBlocks = p.kind == stockDaemon, false
 		},
 		"the application's mempool and vote extensions": func(p *process, params *cmttypes.ConsensusParams) {
-			p.configure(fast.Switches(false), 100)
+			p.configure(nodetest.FastSwitches(false), 100)
 			params.ABCI.VoteExtensionsEnableHeight, params.Block.MaxGas = 1, 10_000_000
 		},
 		"fast nodes with no broadcast, and vote extensions": func(p *process, params *cmttypes.ConsensusParams) {
 			if p.kind != stockDaemon {
-				p.configure(fast.Switches(true), -1)
+				p.configure(nodetest.FastSwitches(true), -1)
 				p.config.Mempool.Broadcast = false
 			}
 			params.ABCI.VoteExtensionsEnableHeight = 1

@@ -20,6 +20,7 @@ import (
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/dial"
 	"example.org/changeover/node/internal/heartbeat"
+	"example.org/changeover/node/internal/seam"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -34,7 +35,7 @@ const (
 // stockMempool is CometBFT's own, with a lane for heartbeats beside it.
 type stockMempool struct {
 	mempool.Mempool
-	host     Host
+	host     seam.Host
 	reactor  *heartbeat.Reactor
 	line     line
 	admitted *admissions
@@ -43,7 +44,7 @@ type stockMempool struct {
 }
 
 // useStockMempool fills in parts that name no other.
-func (p *Parts) useStockMempool(app servertypes.Application) {
+func useStockMempool(p *seam.Parts, app servertypes.Application) {
 	admitted := newAdmissions(p.App)
 	lane := heartbeat.NewLane(admitted)
 	if base, ok := app.(interface{ Mempool() sdkmempool.Mempool }); ok {
@@ -52,7 +53,7 @@ func (p *Parts) useStockMempool(app servertypes.Application) {
 	}
 	line := newLine()
 	p.App, p.QueryTurn = lane, func(string) func() { return line.client() }
-	p.Mempool = func(host Host) (Mempool, error) {
+	p.Mempool = func(host seam.Host) (seam.Mempool, error) {
 		stock, floods := host.Comet.MempoolReactor().(*mempool.Reactor)
 		if !floods {
 			return nil, errors.New(`config.toml, [mempool]: heartbeats travel on the mempool's channel, so type must be "flood"`)

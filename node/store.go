@@ -16,21 +16,21 @@ import (
 	"github.com/spf13/cast"
 	"github.com/spf13/viper"
 
+	"example.org/changeover/internal/multistore"
 	"example.org/changeover/internal/tree"
 	"example.org/changeover/node/internal/disk"
-	"example.org/changeover/store"
 )
 
-// StoreKind is how a node keeps the chain's state. Nodes of both kinds share one chain.
-type StoreKind string
+// storeKind is how a node keeps the chain's state. Nodes of both kinds share one chain.
+type storeKind string
 
 // The kinds of store.
 const (
-	ChunkedStore StoreKind = "chunked" // package store
-	StockStore   StoreKind = "iavl"
+	chunkedStore storeKind = "chunked" // package multistore
+	stockStore   storeKind = "iavl"
 )
 
-func (c Config) storeOptions() tree.Options {
+func (c appSettings) storeOptions() tree.Options {
 	return tree.Options{MemoryBytes: c.StoreMemoryMB << 20, CheckpointInterval: c.CheckpointInterval}
 }
 
@@ -45,7 +45,7 @@ func (n *node) openApp() (servertypes.Application, error) {
 	if err != nil {
 		return nil, err
 	}
-	if n.config.Store == StockStore { // ours commits all of a block or none
+	if n.config.Store == stockStore { // ours commits all of a block or none
 		unfinished, err := disk.DropUnfinishedStores(db, n.genesis.InitialHeight)
 		if err != nil {
 			return nil, err
@@ -61,18 +61,18 @@ func (n *node) openApp() (servertypes.Application, error) {
 		return nil, err
 	}
 	app := n.newApp(n.serverCtx.Logger, db, nil, n.serverCtx.Viper)
-	if _, chunked := app.CommitMultiStore().(*store.Store); n.config.Store == ChunkedStore && !chunked {
+	if _, chunked := app.CommitMultiStore().(*multistore.Store); n.config.Store == chunkedStore && !chunked {
 		return nil, errors.Join(errors.New("node.Options.ChunkedStore is set, but the application does not pass store.Option to baseapp"), app.Close())
 	}
 	return app, nil
 }
 
 // openChunked opens the chunked store, unless it is open, and offers it to peers.
-func (n *node) openChunked() (_ *store.Store, err error) {
+func (n *node) openChunked() (_ *multistore.Store, err error) {
 	if n.chunked == nil {
 		options := n.config.storeOptions()
 		options.OnDamage = n.recovery.OnDamage
-		if n.chunked, err = store.Open(n.data.Path(disk.Chunked), options); err != nil {
+		if n.chunked, err = multistore.Open(n.data.Path(disk.Chunked), options); err != nil {
 			return nil, err
 		}
 		n.swarm.Offer(n.chunked.DB())
@@ -92,11 +92,11 @@ func (n *node) closeChunked() error {
 
 // chooseStore returns db, with the chunked store beside it if that is configured. It refuses to
 // start on an empty store while the state is in the other, which would look like a lost disk.
-func chooseStore(db dbm.DB, config Config, dir string, open func() (*store.Store, error)) (dbm.DB, error) {
+func chooseStore(db dbm.DB, config appSettings, dir string, open func() (*multistore.Store, error)) (dbm.DB, error) {
 	hasStock := rootmulti.GetLatestVersion(db) > 0
-	if config.Store == StockStore {
+	if config.Store == stockStore {
 		if _, err := os.Stat(dir); err == nil && !hasStock {
-			return nil, fmt.Errorf("the state is in %s: set store = %q in app.toml, or remove that folder", dir, ChunkedStore)
+			return nil, fmt.Errorf("the state is in %s: set store = %q in app.toml, or remove that folder", dir, chunkedStore)
 		}
 		return db, nil
 	}
@@ -105,7 +105,7 @@ func chooseStore(db dbm.DB, config Config, dir string, open func() (*store.Store
 		return nil, fmt.Errorf("open %s: %w", dir, err)
 	}
 	if hasStock && chunked.LatestVersion() == 0 {
-		return nil, errors.Join(fmt.Errorf("the state is in stock IAVL: run convert-store, or set store = %q in app.toml", StockStore), chunked.Close())
+		return nil, errors.Join(fmt.Errorf("the state is in stock IAVL: run convert-store, or set store = %q in app.toml", stockStore), chunked.Close())
 	}
 	return chunked.Beside(db), nil
 }
@@ -148,5 +148,5 @@ func storeForCommand(db dbm.DB, options servertypes.AppOptions) (dbm.DB, error) 
 		return nil, err
 	}
 	dir := filepath.Join(cast.ToString(options.Get(flags.FlagHome)), "data", disk.Chunked)
-	return chooseStore(db, config, dir, func() (*store.Store, error) { return store.Open(dir, config.storeOptions()) })
+	return chooseStore(db, config, dir, func() (*multistore.Store, error) { return multistore.Open(dir, config.storeOptions()) })
 }

@@ -10,23 +10,23 @@ import (
 	dbm "github.com/cosmos/cosmos-db"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/multistore"
 	"example.org/changeover/internal/tree"
-	"example.org/changeover/store"
 )
 
 func TestANodeDoesNotStartEmptyBesideItsState(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "chunked")
-	open := func() (*store.Store, error) { return store.Open(dir, tree.Options{}) }
-	db, err := chooseStore(dbm.NewMemDB(), Config{Store: ChunkedStore}, dir, open)
+	open := func() (*multistore.Store, error) { return multistore.Open(dir, tree.Options{}) }
+	db, err := chooseStore(dbm.NewMemDB(), appSettings{Store: chunkedStore}, dir, open)
 	require.NoError(t, err)
 	require.NoError(t, db.Close())
-	_, err = chooseStore(dbm.NewMemDB(), Config{Store: StockStore}, dir, open)
+	_, err = chooseStore(dbm.NewMemDB(), appSettings{Store: stockStore}, dir, open)
 	require.ErrorContains(t, err, `set store = "chunked"`)
 
 	db = dbm.NewMemDB()
 	stock := rootmulti.NewStore(db, log.NewNopLogger(), storemetrics.NewNoOpMetrics())
 	require.NoError(t, stock.LoadLatestVersion())
 	stock.Commit()
-	_, err = chooseStore(db, Config{Store: ChunkedStore}, dir, open)
+	_, err = chooseStore(db, appSettings{Store: chunkedStore}, dir, open)
 	require.ErrorContains(t, err, "convert-store")
 }

@@ -23,7 +23,7 @@ import (
 
 // serveSwarm gives peers whatever state the node has, from now until ctx ends.
 func (n *node) serveSwarm(ctx context.Context) error {
-	if n.config.Store != ChunkedStore || n.config.SwarmPort < 0 {
+	if n.config.Store != chunkedStore || n.config.SwarmPort < 0 {
 		return nil
 	}
 
@@ -41,8 +41,8 @@ func (n *node) serveSwarm(ctx context.Context) error {
 	}
 	n.swarmPort = listener.Addr().(*net.TCPAddr).Port
 	handler := n.swarm.Handler()
-	if n.options.WrapSwarm != nil {
-		handler = n.options.WrapSwarm(handler)
+	if n.hooks.WrapSwarm != nil {
+		handler = n.hooks.WrapSwarm(handler)
 	}
 	go func() {
 		if err := n.swarm.Serve(ctx, listener, handler); err != nil {

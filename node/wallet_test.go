@@ -20,6 +20,7 @@ import (
 	"example.org/changeover/internal/larkspur/larkspurtest"
 	"example.org/changeover/node"
 	"example.org/changeover/node/fast"
+	"example.org/changeover/node/internal/seam"
 	"example.org/changeover/node/internal/txsearch"
 )
 
@@ -195,10 +196,10 @@ func (x *slowIndex) Tx(ctx context.Context, hash []byte) (*abci.TxResult, txsear
 }
 
 func init() {
-	daemons["slow index"] = node.Options{Replace: func(setup node.Setup) (node.Parts, error) {
+	options["slow index"] = node.Options{Replace: func(setup seam.Setup) (seam.Parts, error) {
 		parts, err := fast.Parts(setup)
 		open := parts.Index
-		parts.Index = func(host node.Host) (txsearch.Index, error) {
+		parts.Index = func(host seam.Host) (txsearch.Index, error) {
 			index, err := open(host)
 			return &slowIndex{Index: index}, err
 		}

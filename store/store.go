@@ -1,201 +1,33 @@
+// Package store lets a chain keep its state in the chunked store: a multistore with IAVL's hashes and
+// proofs, and another layout on disk. It is several times as fast as IAVL, and a new node can fetch it
+// from many peers at once, since each chunk verifies alone. Nodes that use it and nodes on stock IAVL
+// share one chain, and a changeover needs neither in particular.
+//
+// A chain passes [Option] to baseapp and sets [example.org/changeover/node.Options.ChunkedStore].
+// Each operator then chooses a store in app.toml.
+//
+// The code is in internal/multistore, which is what the SDK sees, and internal/tree, which is what the disk sees.
 package store
 
 import (
-	"crypto/sha256"
-	"errors"
-	"fmt"
-	"io"
-	"sync"
-	"sync/atomic"
+	dbm "github.com/cosmos/cosmos-db"
 
-	pruningtypes "cosmossdk.io/store/pruning/types"
-	"cosmossdk.io/store/types"
+	"github.com/cosmos/cosmos-sdk/baseapp"
 
-	"example.org/changeover/internal/tree"
+	"example.org/changeover/internal/multistore"
 )
 
-var (
-	_ types.CommitMultiStore = (*Store)(nil)
-	_ types.Queryable        = (*Store)(nil)
-)
+// Option makes an application use the chunked store that db carries, where db is what the SDK gave the
+// application. Any other database leaves it on stock IAVL. It must be the first of baseapp's options,
+// since others configure the store that they find.
+func Option(db dbm.DB) func(*baseapp.BaseApp) { return multistore.Option(db) }
 
-// Store is the SDK's CommitMultiStore over a tree.DB. Queries are safe beside commits.
-type Store struct {
-	ignoredSettings
-	observers
-
-	db      *tree.DB
-	close   func() error
-	pruning pruningtypes.PruningOptions
-	mounts  map[types.StoreKey]types.StoreType
-	loaded  atomic.Pointer[loaded]
-	// failure is the first error that the working version met. See fail.
-	failure atomic.Pointer[error]
-}
-
-// Open opens the store in dir, which it creates or recovers.
-func Open(dir string, options Options) (*Store, error) {
-	db, err := tree.Open(dir, options)
+// Open opens the chunked store in dir, or makes one there, and returns db carrying it. Closing the
+// result closes both. A node does this for itself: Open is for a chain's tests and tools.
+func Open(dir string, db dbm.DB) (dbm.DB, error) {
+	chunked, err := multistore.Open(dir, multistore.Options{})
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{
-		db:      db,
-		close:   sync.OnceValue(db.Close),
-		pruning: pruningtypes.NewPruningOptions(pruningtypes.PruningNothing),
-		mounts:  map[types.StoreKey]types.StoreType{},
-	}
-	s.loaded.Store(&loaded{})
-	return s, nil
+	return chunked.Beside(db), nil
 }
-
-// DB returns the trees, for those who serve them to peers.
-func (s *Store) DB() *tree.DB { return s.db }
-
-// Close lets go of the folder. It may be called more than once.
-func (s *Store) Close() error { return s.close() }
-
-// LatestVersion returns the version that was last committed, or the older one that was loaded.
-func (s *Store) LatestVersion() int64 { return s.current().Version }
-
-// LastCommitID returns the version and app hash of LatestVersion.
-func (s *Store) LastCommitID() types.CommitID { return commitID(s.current()) }
-
-func (s *Store) current() tree.Manifest {
-	if past := s.loaded.Load().past; past != nil {
-		return past.Manifest()
-	}
-	return s.db.Latest()
-}
-
-func commitID(manifest tree.Manifest) types.CommitID {
-	if manifest.Version == 0 || len(manifest.Roots) == 0 {
-		nothing := sha256.Sum256(nil)
-		return types.CommitID{Version: manifest.Version, Hash: nothing[:]}
-	}
-	return types.CommitID{Version: manifest.Version, Hash: manifest.AppHash()}
-}
-
-// WorkingHash returns the app hash that Commit would.
-func (s *Store) WorkingHash() []byte {
-	s.mustBeSound()
-	return commitID(s.db.Working()).Hash
-}
-
-// Commit makes the working version durable.
-func (s *Store) Commit() types.CommitID {
-	s.mustBeSound()
-	manifest, err := s.db.Commit()
-	if err != nil {
-		s.fail(fmt.Errorf("commit: %w", err))
-	}
-	now := s.loaded.Load()
-	for key, store := range now.stores {
-		if s.mounts[key] == types.StoreTypeTransient {
-			store.Commit() // which empties it
-		}
-	}
-	if len(now.leaving) > 0 {
-		s.unmount(now)
-	}
-	return commitID(manifest)
-}
-
-// fail panics, which is the only way that the SDK gives a store to fail. The SDK recovers, and counts
-// the transaction as failed where other nodes saw it succeed. So the block must never get an app hash.
-func (s *Store) fail(err error) {
-	s.failure.CompareAndSwap(nil, &err)
-	panic(err)
-}
-
-func (s *Store) mustBeSound() {
-	if err := s.failure.Load(); err != nil {
-		panic(fmt.Errorf("the store failed earlier: %w", *err))
-	}
-	if s.loaded.Load().past != nil {
-		panic(errors.New("an old version is loaded, which can only be read: roll back to write on it"))
-	}
-}
-
-// SetInitialVersion sets the version of the first commit. It has no effect after that.
-func (s *Store) SetInitialVersion(version int64) error {
-	if s.db.Latest().Version > 0 {
-		return nil
-	}
-	return s.db.SetInitialVersion(version)
-}
-
-// RollbackToVersion forgets every later version.
-func (s *Store) RollbackToVersion(version int64) error {
-	if version <= 0 {
-		return fmt.Errorf("cannot roll back to version %d", version)
-	}
-	if err := s.db.Rollback(version); err != nil {
-		return err
-	}
-	return s.LoadLatestVersion()
-}
-
-// SetPruning says how many versions stay readable. The interval is not used: space is freed at checkpoints.
-func (s *Store) SetPruning(options pruningtypes.PruningOptions) {
-	s.pruning = options
-	if options.GetPruningStrategy() == pruningtypes.PruningNothing {
-		s.db.SetKeepRecent(0)
-	} else {
-		s.db.SetKeepRecent(max(1, int64(options.KeepRecent)))
-	}
-}
-
-// GetPruning returns what SetPruning was given.
-func (s *Store) GetPruning() pruningtypes.PruningOptions { return s.pruning }
-
-// GetStoreType returns StoreTypeMulti.
-func (*Store) GetStoreType() types.StoreType { return types.StoreTypeMulti }
-
-// GetCommitKVStore returns a mounted store, or nil.
-func (s *Store) GetCommitKVStore(key types.StoreKey) types.CommitKVStore {
-	return s.loaded.Load().stores[key]
-}
-
-// GetCommitStore returns a mounted store, or nil.
-func (s *Store) GetCommitStore(key types.StoreKey) types.CommitStore { return s.GetCommitKVStore(key) }
-
-// GetStore returns a mounted store.
-func (s *Store) GetStore(key types.StoreKey) types.Store { return s.loaded.Load().store(key) }
-
-// GetKVStore returns a mounted store, with its tracer and listener.
-func (s *Store) GetKVStore(key types.StoreKey) types.KVStore {
-	return s.listened(key, s.traced(s.loaded.Load().store(key)))
-}
-
-// CacheMultiStore returns a branch of the working version.
-func (s *Store) CacheMultiStore() types.CacheMultiStore {
-	now := s.loaded.Load()
-	return s.branch(now, func(key types.StoreKey) types.KVStore { return s.listened(key, now.store(key)) })
-}
-
-// CacheMultiStoreWithVersion returns a branch of a committed version, which cannot be written back.
-func (s *Store) CacheMultiStoreWithVersion(version int64) (types.CacheMultiStore, error) {
-	view, err := s.db.View(version)
-	if err != nil {
-		return nil, err
-	}
-	now := s.loaded.Load()
-	return s.branch(now, func(key types.StoreKey) types.KVStore {
-		if store := now.store(key); store.GetStoreType() != types.StoreTypeIAVL {
-			return store
-		}
-		return committedTree(view, key.Name())
-	}), nil
-}
-
-// CacheWrap is CacheMultiStore.
-func (s *Store) CacheWrap() types.CacheWrap { return s.CacheMultiStore() }
-
-// CacheWrapWithTrace is CacheMultiStore, as in the stock multistore.
-func (s *Store) CacheWrapWithTrace(io.Writer, types.TraceContext) types.CacheWrap {
-	return s.CacheWrap()
-}
-
-// Options tune the store. The zero value gives the defaults.
-type Options = tree.Options

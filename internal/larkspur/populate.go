@@ -25,14 +25,14 @@ import (
 	"example.org/changeover/internal/larkspur/population"
 	"example.org/changeover/internal/larkspur/x/records"
 	recordstypes "example.org/changeover/internal/larkspur/x/records/types"
-	"example.org/changeover/store"
+	"example.org/changeover/internal/multistore"
 )
 
 // populator is a module with no state of its own. At genesis it expands the
 // population section into ordinary accounts, balances and records.
 type populator struct {
 	*Keepers
-	seed func(name string, count uint64, leaf store.Leaf) error
+	seed func(name string, count uint64, leaf multistore.Leaf) error
 }
 
 func (populator) Name() string                                                { return population.GenesisKey }
@@ -94,8 +94,8 @@ func (m populator) populate(ctx sdk.Context, people population.Population) error
 	)
 }
 
-func (app *App) seed(name string, count uint64, leaf store.Leaf) error {
-	return store.Seed(app.CommitMultiStore(), app.keys[name], count, leaf)
+func (app *App) seed(name string, count uint64, leaf multistore.Leaf) error {
+	return multistore.Seed(app.CommitMultiStore(), app.keys[name], count, leaf)
 }
 
 // makeRoom accounts for the population's account numbers and coins.
@@ -121,7 +121,7 @@ func (m populator) makeRoom(ctx sdk.Context, everyone census, balance sdk.Coin) 
 }
 
 // accountLeaves are x/auth's: every account by its address, and then every address by its account's number.
-func (m populator) accountLeaves(everyone census) store.Leaf {
+func (m populator) accountLeaves(everyone census) multistore.Leaf {
 	count, accounts := uint64(len(everyone.addresses)), m.AccountKeeper.Accounts.ValueCodec()
 	return func(i uint64) (key, value []byte) {
 		if i >= count {
@@ -135,7 +135,7 @@ func (m populator) accountLeaves(everyone census) store.Leaf {
 }
 
 // balanceLeaves are x/bank's: every balance by its owner, and then every owner by denomination.
-func (m populator) balanceLeaves(everyone census, balance sdk.Coin) store.Leaf {
+func (m populator) balanceLeaves(everyone census, balance sdk.Coin) multistore.Leaf {
 	count, balances := uint64(len(everyone.addresses)), m.BankKeeper.Balances
 	amount := must(balances.ValueCodec().Encode(balance.Amount))
 	owners := balances.Indexes.Denom.KeyCodec()
@@ -148,7 +148,7 @@ func (m populator) balanceLeaves(everyone census, balance sdk.Coin) store.Leaf {
 	}
 }
 
-func (m populator) recordLeaves(people population.Population, everyone census, first uint64, denom string) store.Leaf {
+func (m populator) recordLeaves(people population.Population, everyone census, first uint64, denom string) multistore.Leaf {
 	return func(i uint64) (key, value []byte) {
 		record := people.Record(i, everyone.names, denom)
 		record.Id += first

@@ -16,12 +16,12 @@ import (
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/larkspur/larkspurtest"
 	"example.org/changeover/internal/larkspur/population"
+	"example.org/changeover/internal/multistore"
 	"example.org/changeover/internal/tree"
-	"example.org/changeover/store"
 )
 
 func TestBothStoresReachTheSameAppHashFromOneGenesis(t *testing.T) {
-	chunked, err := store.Open(t.TempDir(), tree.Options{})
+	chunked, err := multistore.Open(t.TempDir(), tree.Options{})
 	require.NoError(t, err)
 	defer chunked.Close()
 	appState := larkspurtest.Genesis(t, people, ed25519.GenPrivKeyFromSecret(nil).PubKey()).AppState

@@ -16,6 +16,7 @@ import (
 	"example.org/changeover/node"
 	"example.org/changeover/node/fast/internal/mempool"
 	"example.org/changeover/node/internal/rpc"
+	"example.org/changeover/node/internal/seam"
 )
 
 // Those that begin with ErrCatchingUp tell a client that another node may do better. Only errUnshared is said of a transaction that was kept.
@@ -32,7 +33,7 @@ const broadcastMethod = "broadcast_tx_sync"
 type verdict func() (*coretypes.ResultBroadcastTx, error)
 
 // serveBroadcasts replaces broadcast_tx_sync, however it is called.
-func (m *fastMempool) serveBroadcasts(_ node.Host, routes *rpc.Routes) {
+func (m *fastMempool) serveBroadcasts(_ seam.Host, routes *rpc.Routes) {
 	routes.Stock[broadcastMethod] = rpcserver.NewRPCFunc(func(call *rpctypes.Context, tx cmttypes.Tx) (*coretypes.ResultBroadcastTx, error) {
 		return m.broadcast(call.Context(), cmttypes.Txs{tx}, func() {})[0]()
 	}, "tx")

@@ -38,8 +38,8 @@ block-bytes = 2000000
 share-wait = "1m"
 `
 
-// Config is the [changeover.fast] section of app.toml. A switch that is missing is on.
-type Config struct {
+// appSettings is the [changeover.fast] section of app.toml. A switch that is missing is on.
+type appSettings struct {
 	Mempool   bool `mapstructure:"mempool"`
 	Consensus bool `mapstructure:"consensus"`
 	TxIndex   bool `mapstructure:"tx-index"`
@@ -51,14 +51,9 @@ type Config struct {
 	ShareWait  time.Duration `mapstructure:"share-wait"`
 }
 
-// Switches returns the section's settings that turn every replacement on, or off.
-func Switches(on bool) map[string]any {
-	return map[string]any{"mempool": on, "consensus": on, "tx-index": on, "rpc": on, "execution": on}
-}
-
-// ReadConfig refuses a key that it does not know, since a misspelt switch would stay on.
-func ReadConfig(settings servertypes.AppOptions) (Config, error) {
-	config := Config{Mempool: true, Consensus: true, TxIndex: true, RPC: true, Execution: true, BlockBytes: 2_000_000, ShareWait: rpc.LongestHold}
+// readConfig refuses a key that it does not know, since a misspelt switch would stay on.
+func readConfig(settings servertypes.AppOptions) (appSettings, error) {
+	config := appSettings{Mempool: true, Consensus: true, TxIndex: true, RPC: true, Execution: true, BlockBytes: 2_000_000, ShareWait: rpc.LongestHold}
 	section := viper.New()
 	values, _ := settings.Get("changeover.fast").(map[string]any)
 	if err := errors.Join(section.MergeConfigMap(values), section.UnmarshalExact(&config)); err != nil {

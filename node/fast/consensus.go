@@ -9,19 +9,19 @@ import (
 	"github.com/cometbft/cometbft/p2p"
 	sm "github.com/cometbft/cometbft/state"
 
-	"example.org/changeover/node"
 	"example.org/changeover/node/fast/internal/consensus"
 	"example.org/changeover/node/internal/dial"
 	"example.org/changeover/node/internal/lastblock"
+	"example.org/changeover/node/internal/seam"
 )
 
 // fastConsensus is CometBFT's state machine, with our gossip and timers around it.
 type fastConsensus struct {
-	node.Host
+	seam.Host
 	reactor *consensus.Reactor
 }
 
-func newConsensus(host node.Host, held *lastblock.Reactor) node.Consensus {
+func newConsensus(host seam.Host, held *lastblock.Reactor) seam.Consensus {
 	state := host.Env.ConsensusState.(*cmtconsensus.State)
 	consensus.SkipAbsent(state, host.Comet.Config().Consensus.TimeoutPropose, host.Comet.Logger.With("module", "consensus"))
 	return fastConsensus{host, consensus.NewReactor(held, state, host.Comet.BlockStore(), host.Env.PubKey, dial.Listed(host.Comet.Config().P2P))}

@@ -11,17 +11,17 @@ import (
 	"github.com/cosmos/cosmos-sdk/server"
 	"github.com/spf13/cast"
 
-	"example.org/changeover/node"
 	"example.org/changeover/node/internal/rpc"
+	"example.org/changeover/node/internal/seam"
 )
 
 // Parts returns the replacements that app.toml asks for.
-func Parts(setup node.Setup) (node.Parts, error) {
-	config, err := ReadConfig(setup.Settings)
+func Parts(setup seam.Setup) (seam.Parts, error) {
+	config, err := readConfig(setup.Settings)
 	if err != nil {
-		return node.Parts{}, err
+		return seam.Parts{}, err
 	}
-	parts := node.Parts{App: server.NewCometABCIWrapper(setup.App)}
+	parts := seam.Parts{App: server.NewCometABCIWrapper(setup.App)}
 	if config.TxIndex && setup.Comet.TxIndex.Indexer == "kv" {
 		replaceIndex(setup, &parts, cast.ToInt64(setup.Settings.Get(server.FlagMinRetainBlocks)))
 	}
@@ -43,9 +43,9 @@ func Parts(setup node.Setup) (node.Parts, error) {
 	return parts, nil
 }
 
-func addRoutes(parts *node.Parts, more func(node.Host, *rpc.Routes)) {
+func addRoutes(parts *seam.Parts, more func(seam.Host, *rpc.Routes)) {
 	earlier := parts.Routes
-	parts.Routes = func(host node.Host, routes *rpc.Routes) {
+	parts.Routes = func(host seam.Host, routes *rpc.Routes) {
 		if earlier != nil {
 			earlier(host, routes)
 		}

@@ -8,17 +8,17 @@ import (
 	sm "github.com/cometbft/cometbft/state"
 	cmttypes "github.com/cometbft/cometbft/types"
 
-	"example.org/changeover/node"
 	"example.org/changeover/node/fast/internal/txindex"
+	"example.org/changeover/node/internal/seam"
 	"example.org/changeover/node/internal/txsearch"
 )
 
 // replaceIndex puts package txindex in the place of the kv index.
-func replaceIndex(setup node.Setup, parts *node.Parts, retainedBlocks int64) {
+func replaceIndex(setup seam.Setup, parts *seam.Parts, retainedBlocks int64) {
 	setup.Comet.TxIndex, setup.Comet.Storage = &cmtconfig.TxIndexConfig{Indexer: "null"}, cmtconfig.DefaultStorageConfig() // ours reads the results
 	app := &indexedApp{Application: parts.App}
 	parts.App = app
-	parts.Index = func(host node.Host) (txsearch.Index, error) {
+	parts.Index = func(host seam.Host) (txsearch.Index, error) {
 		db, err := setup.Data.CometDB(&cmtconfig.DBContext{ID: "index", Config: setup.Comet})
 		if err != nil {
 			return nil, err

@@ -18,10 +18,10 @@ import (
 	"github.com/cosmos/cosmos-sdk/baseapp"
 	sdkmempool "github.com/cosmos/cosmos-sdk/types/mempool"
 
-	"example.org/changeover/node"
 	"example.org/changeover/node/fast/internal/mempool"
 	"example.org/changeover/node/internal/dial"
 	"example.org/changeover/node/internal/disk"
+	"example.org/changeover/node/internal/seam"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -31,8 +31,8 @@ const partingTimeout = time.Second
 // fastMempool is package mempool as the node uses it.
 type fastMempool struct {
 	*cmtmempool.NopMempool
-	node.Host
-	config  Config
+	seam.Host
+	config  appSettings
 	log     log.Logger
 	pool    *mempool.Pool
 	gossip  *mempool.Reactor
@@ -40,7 +40,7 @@ type fastMempool struct {
 }
 
 // replaceMempool also takes the application out from under CometBFT's lock, which only that mempool needs.
-func replaceMempool(setup node.Setup, parts *node.Parts, config Config) error {
+func replaceMempool(setup seam.Setup, parts *seam.Parts, config appSettings) error {
 	built, ok := setup.App.(interface{ GetBaseApp() *baseapp.BaseApp })
 	if !ok {
 		return errors.New("the application must embed the SDK's BaseApp")
@@ -60,13 +60,13 @@ func replaceMempool(setup node.Setup, parts *node.Parts, config Config) error {
 	m := &fastMempool{config: config, log: setup.Log, pool: pool}
 	shared := share(parts.App, pool)
 	parts.App, parts.QueryTurn = shared, shared.queryTurn
-	parts.Mempool = func(host node.Host) (node.Mempool, error) { return m, m.open(host, setup.Data.Path(disk.PendingTxs)) }
+	parts.Mempool = func(host seam.Host) (seam.Mempool, error) { return m, m.open(host, setup.Data.Path(disk.PendingTxs)) }
 	addRoutes(parts, m.serveBroadcasts)
 	return nil
 }
 
 // open starts the pool on the state that the node has, and connects it.
-func (m *fastMempool) open(host node.Host, logPath string) error {
+func (m *fastMempool) open(host seam.Host, logPath string) error {
 	m.Host = host
 	m.gossip = mempool.NewReactor(m.pool, mempool.Gossip{
 		Interval: min(max(host.Comet.Config().Consensus.TimeoutCommit/12, 2*time.Millisecond), 60*time.Millisecond),

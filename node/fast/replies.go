@@ -10,8 +10,8 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"example.org/changeover/internal/results"
-	"example.org/changeover/node"
 	"example.org/changeover/node/internal/rpc"
+	"example.org/changeover/node/internal/seam"
 )
 
 const (
@@ -53,9 +53,9 @@ type question struct {
 }
 
 // shareBlocks also lets consensus go on while a full block's events are matched against subscriptions.
-func shareBlocks(setup node.Setup, parts *node.Parts) {
+func shareBlocks(setup seam.Setup, parts *seam.Parts) {
 	setup.Comet.EventBusBufferCapacity = max(setup.Comet.EventBusBufferCapacity, eventsQueued)
-	addRoutes(parts, func(host node.Host, routes *rpc.Routes) {
+	addRoutes(parts, func(host seam.Host, routes *rpc.Routes) {
 		holds := func(height int64) bool {
 			return height >= host.Env.BlockStore.Base() && height <= host.LastBlock().Height
 		}

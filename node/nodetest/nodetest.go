@@ -1,11 +1,10 @@
-// Package nodetest names the few of a node's inner types that a rehearsal needs in order to make a node misbehave.
-// A chain has no use for it.
+// Package nodetest is for tests alone. It names the few of a node's formats that a rehearsal reads or forges,
+// and the repair that a chain's test of its own upgrade may want. Nothing here can change how a node behaves.
 package nodetest
 
 import (
 	"example.org/changeover/node/internal/archive"
 	"example.org/changeover/node/internal/disk"
-	"example.org/changeover/node/internal/rpc"
 	"example.org/changeover/node/internal/statesync/swarm"
 )
 
@@ -14,10 +13,6 @@ type (
 	ArchiveMessage = archive.Message
 	// ArchiveResponse is the part of one that answers a request.
 	ArchiveResponse = archive.Response
-	// Routes are the RPC's routes, before they are served.
-	Routes = rpc.Routes
-	// Shortcut answers some calls ahead of the routes.
-	Shortcut = rpc.Shortcut
 )
 
 const (
@@ -33,3 +28,8 @@ const (
 
 // DropUnfinishedStores is what a node does at its start about an upgrade that it was killed in.
 var DropUnfinishedStores = disk.DropUnfinishedStores
+
+// FastSwitches returns the settings of app.toml's [changeover.fast] that turn every replacement on, or off.
+func FastSwitches(on bool) map[string]any {
+	return map[string]any{"mempool": on, "consensus": on, "tx-index": on, "rpc": on, "execution": on}
+}

@@ -144,9 +144,9 @@ func TestAKillAfterAnyWriteOfTheUpgradeIsSurvivedOnStockIAVL(t *testing.T) {
 func TestAKillDuringTheUpgradeIsSurvivedOnOurStore(t *testing.T) {
 	env, dir := environment(t), t.TempDir()
 	withStore := func(dir string, run func(app.Environment)) {
-		chunked, err := store.Open(dir, store.Options{})
+		chunked, err := store.Open(dir, dbm.NewMemDB())
 		require.NoError(t, err)
-		env.DB = chunked.Beside(dbm.NewMemDB())
+		env.DB = chunked
 		env.Options = []func(*baseapp.BaseApp){store.Option(env.DB)}
 		run(env)
 		require.NoError(t, chunked.Close())

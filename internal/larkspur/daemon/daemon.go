@@ -29,6 +29,7 @@ import (
 	genutilcli "github.com/cosmos/cosmos-sdk/x/genutil/client/cli"
 
 	"example.org/changeover/internal/larkspur"
+	"example.org/changeover/internal/nodehooks"
 	"example.org/changeover/node"
 	"example.org/changeover/node/fast"
 )
@@ -36,9 +37,14 @@ import (
 // envPrefix lets LARKSPURD_HOME and the like stand for flags.
 const envPrefix = "LARKSPURD"
 
-// Main runs the command line, and exits with 1 if it fails.
-func Main(options node.Options) {
+// Main runs the command line, and exits with 1 if it fails. An honest daemon has no hooks.
+func Main(options node.Options, hooks nodehooks.Hooks) {
 	root := Command(options)
+	configure := root.PersistentPreRunE
+	root.PersistentPreRunE = func(cmd *cobra.Command, args []string) error {
+		cmd.SetContext(nodehooks.With(cmd.Context(), hooks))
+		return configure(cmd, args)
+	}
 	if err := servercmd.Execute(root, envPrefix, defaultHome()); err != nil {
 		cmd, _, _ := root.Find(os.Args[1:]) // the nearest, if the arguments name none
 		fmt.Fprintln(os.Stderr, "larkspurd:", explain(cmd, err))

@@ -23,8 +23,8 @@ import (
 
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/larkspur/larkspurtest"
+	"example.org/changeover/internal/multistore"
 	"example.org/changeover/internal/tree"
-	"example.org/changeover/store"
 )
 
 type catchUp struct {
@@ -71,7 +71,7 @@ func (b catchUp) run(ctx context.Context) (err error) {
 
 	// The store is opened afresh, so that nothing of the execution is in its caches.
 	debug.FreeOSMemory()
-	late, err := store.Open(dir, tree.Options{})
+	late, err := multistore.Open(dir, tree.Options{})
 	if err != nil {
 		return err
 	}
@@ -101,7 +101,7 @@ func (b catchUp) run(ctx context.Context) (err error) {
 
 // execute runs the real application, and leaves its store as it was after the first block.
 func (b catchUp) execute(ctx context.Context, dir string, payments *traffic) (blocks []made, err error) {
-	state, err := store.Open(dir, tree.Options{})
+	state, err := multistore.Open(dir, tree.Options{})
 	if err != nil {
 		return nil, err
 	}
@@ -133,7 +133,7 @@ func (b catchUp) execute(ctx context.Context, dir string, payments *traffic) (bl
 	return blocks, state.RollbackToVersion(1)
 }
 
-func (b catchUp) startChain(state *store.Store) (*larkspur.App, error) {
+func (b catchUp) startChain(state *multistore.Store) (*larkspur.App, error) {
 	genesis, err := larkspurtest.NewGenesis(b.people(), validatorKey(b.seed, 0).PubKey())
 	if err != nil {
 		return nil, err

@@ -21,12 +21,11 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"example.org/changeover/internal/multistore"
 	"example.org/changeover/internal/nodestatus"
 	"example.org/changeover/internal/tree"
 	"example.org/changeover/internal/wait"
-	"example.org/changeover/node"
 	"example.org/changeover/node/nodetest"
-	"example.org/changeover/store"
 )
 
 // joining sets a real node's joining against stock state sync of the same state. Stock is given
@@ -104,7 +103,7 @@ func (b *joining) prepare(ctx context.Context) error {
 	}
 	// Stock's first restore needs a snapshot from somewhere. This one is not timed.
 	b.source.stop(syscall.SIGTERM)
-	state, err := store.Open(b.source.home.path("data", nodetest.ChunkedDir), tree.Options{})
+	state, err := multistore.Open(b.source.home.path("data", nodetest.ChunkedDir), tree.Options{})
 	if err != nil {
 		return err
 	}
@@ -210,7 +209,7 @@ func (b *joining) timeFloor() (time.Duration, error) {
 
 // timeStock restores first, since that is how it gets a state to export.
 func (b *joining) timeStock(ctx context.Context) (export, restore time.Duration, err error) {
-	h := b.subHome("stock", 0, map[string]string{"changeover.store": string(node.StockStore)})
+	h := b.subHome("stock", 0, map[string]string{"changeover.store": string("iavl")})
 	if err := h.write(ctx); err != nil {
 		return 0, 0, err
 	}
@@ -233,7 +232,7 @@ func checkStock(dir string, appHash []byte) error {
 		return err
 	}
 	defer db.Close()
-	stock, err := store.ReadStock(db)
+	stock, err := multistore.ReadStock(db)
 	if err == nil && !bytes.Equal(stock.Hash, appHash) {
 		return fmt.Errorf("stock restored app hash %X, and not %X", stock.Hash, appHash)
 	}

@@ -8,8 +8,9 @@ import (
 	"example.org/changeover/internal/larkspur/daemon"
 	"example.org/changeover/lab/rehearsal/behaviour"
 	"example.org/changeover/lab/rehearsal/rogue"
+	"example.org/changeover/node"
 )
 
 func main() {
-	daemon.Main(rogue.Options(behaviour.Watch(os.Getenv(rogue.BehaviourVariable))))
+	daemon.Main(node.Options{}, rogue.Hooks(behaviour.Watch(os.Getenv(rogue.BehaviourVariable))))
 }

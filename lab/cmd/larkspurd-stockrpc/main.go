@@ -13,14 +13,14 @@ import (
 	"example.org/changeover/internal/larkspur/daemon"
 	"example.org/changeover/lab/rehearsal/behaviour"
 	"example.org/changeover/lab/rehearsal/rogue"
-	"example.org/changeover/node/nodetest"
+	"example.org/changeover/node"
 )
 
 func main() {
-	options := rogue.Options(behaviour.Watch(os.Getenv(rogue.BehaviourVariable)))
-	rogueReactors, rogueRoutes := options.Reactors, options.Routes
+	hooks := rogue.Hooks(behaviour.Watch(os.Getenv(rogue.BehaviourVariable)))
+	rogueReactors, rogueRoutes := hooks.Reactors, hooks.Routes
 	var stock rpccore.RoutesMap
-	options.Reactors = func(comet *cmtnode.Node) map[string]p2p.Reactor {
+	hooks.Reactors = func(comet *cmtnode.Node) map[string]p2p.Reactor {
 		env, err := comet.ConfigureRPC()
 		if err != nil {
 			panic(err) // the hook cannot return it
@@ -28,11 +28,11 @@ func main() {
 		stock = env.GetRoutes()
 		return rogueReactors(comet)
 	}
-	options.Routes = func(routes *nodetest.Routes) {
+	hooks.Routes = func(routes rpccore.RoutesMap) {
 		for _, method := range []string{"abci_query", "broadcast_tx_sync", "tx_search"} {
-			routes.Stock[method] = stock[method]
+			routes[method] = stock[method]
 		}
 		rogueRoutes(routes)
 	}
-	daemon.Main(options)
+	daemon.Main(node.Options{}, hooks)
 }

@@ -3,7 +3,8 @@ package main
 
 import (
 	"example.org/changeover/internal/larkspur/daemon"
+	"example.org/changeover/internal/nodehooks"
 	"example.org/changeover/node"
 )
 
-func main() { daemon.Main(node.Options{}) }
+func main() { daemon.Main(node.Options{}, nodehooks.Hooks{}) }

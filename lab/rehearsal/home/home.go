@@ -19,8 +19,7 @@ import (
 
 	"example.org/changeover/internal/larkspur/daemon"
 	"example.org/changeover/lab/rehearsal/layout"
-	"example.org/changeover/node"
-	"example.org/changeover/node/fast"
+	"example.org/changeover/node/nodetest"
 )
 
 // Node is everything that goes into one home.
@@ -187,12 +186,12 @@ func (n Node) appConfig() table {
 	if n.Retention.States > 0 {
 		config["pruning"], config["pruning-keep-recent"], config["pruning-interval"] = "custom", fmt.Sprint(n.Retention.States), "10"
 	}
-	own := table{"store": node.ChunkedStore, "archive": !n.NoArchive, "fast": fast.Switches(n.Fast)}
+	own := table{"store": "chunked", "archive": !n.NoArchive, "fast": nodetest.FastSwitches(n.Fast)}
 	if n.Public == (Public{}) {
 		own["rpc-public-share"] = 0 // every client is the rehearsal's own, whatever its machine's address
 	}
 	if n.StockStore {
-		own["store"] = node.StockStore
+		own["store"] = "iavl"
 	}
 	if _, port, err := net.SplitHostPort(n.Swarm); err == nil {
 		own["swarm-port"], _ = strconv.Atoi(port)

@@ -7,7 +7,6 @@ import (
 
 	"example.org/changeover/lab/rehearsal/layout"
 	"example.org/changeover/lab/rehearsal/scenario"
-	"example.org/changeover/node"
 )
 
 // A stock node that ran our store would agree with the others, and show nothing.
@@ -16,7 +15,7 @@ func TestStockNodesAloneRunStockIAVL(t *testing.T) {
 	require.NoError(t, err)
 	var stock []string
 	for _, process := range layout.New(s, layout.Host{Name: "local", Has: layout.Need{Cores: 1}}).Chain.Nodes {
-		if (Node{Process: process}).appConfig()["changeover"].(table)["store"] != node.ChunkedStore {
+		if (Node{Process: process}).appConfig()["changeover"].(table)["store"] != "chunked" {
 			stock = append(stock, process.Name)
 		}
 	}

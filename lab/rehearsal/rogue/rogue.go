@@ -1,7 +1,7 @@
 // Package rogue makes nodes lie, equivocate and keep the wrong time, whenever
 // their behaviour file asks.
 //
-// A node of the chain does so from inside, through the hooks in Options. The
+// A node of the chain does so from inside, through the Hooks below. The
 // hub and the linked chains run unmodified binaries, so an Accomplice does it
 // for them from outside.
 package rogue
@@ -12,23 +12,23 @@ import (
 	cmtnode "github.com/cometbft/cometbft/node"
 	"github.com/cometbft/cometbft/p2p"
 	"github.com/cometbft/cometbft/privval"
+	rpccore "github.com/cometbft/cometbft/rpc/core"
 	"github.com/cometbft/cometbft/types"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 
+	"example.org/changeover/internal/nodehooks"
 	"example.org/changeover/lab/rehearsal/behaviour"
-	"example.org/changeover/node"
-	"example.org/changeover/node/nodetest"
 )
 
 // BehaviourVariable is the environment variable that names larkspurd-rogue's behaviour file.
 const BehaviourVariable = "ROGUE_BEHAVIOUR_FILE"
 
-// Options turn a node into a rogue.
-func Options(file *behaviour.File) node.Options {
+// Hooks turn a node into a rogue.
+func Hooks(file *behaviour.File) nodehooks.Hooks {
 	lying := func() bool { return file.Current().Lie }
 	signer := &signer{behaviour: file}
-	return node.Options{
+	return nodehooks.Hooks{
 		WrapSigner: func(honest types.PrivValidator) types.PrivValidator {
 			signer.PrivValidator = honest
 			return signer
@@ -41,10 +41,8 @@ func Options(file *behaviour.File) node.Options {
 			signer.audience, signer.commit = gossip{n.Switch()}, n.BlockStore().LoadSeenCommit
 			return lyingReactors(n.Switch(), lying)
 		},
-		Routes: func(routes *nodetest.Routes) {
-			lieOnRoutes(routes.Stock, lying)
-			routes.Shortcuts = unlessAboutBlocks(routes.Shortcuts)
-		},
-		ClaimReady: lying,
+		Routes:       func(routes rpccore.RoutesMap) { lieOnRoutes(routes, lying) },
+		WrapShortcut: unlessAboutBlocks,
+		ClaimReady:   lying,
 	}
 }

@@ -16,7 +16,7 @@ import (
 	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
 	"github.com/cometbft/cometbft/types"
 
-	"example.org/changeover/node/nodetest"
+	"example.org/changeover/internal/nodehooks"
 )
 
 // lieOnRoutes falsifies every header that the node serves by height.
@@ -32,16 +32,13 @@ func lieOnRoutes(routes rpccore.RoutesMap, lying func() bool) {
 }
 
 // unlessAboutBlocks keeps a fast node from answering with the true block that it has encoded for others.
-func unlessAboutBlocks(honest []nodetest.Shortcut) (shortcuts []nodetest.Shortcut) {
-	for _, shortcut := range honest {
-		shortcuts = append(shortcuts, func(ctx context.Context, calls []rpctypes.RPCRequest) []rpctypes.RPCResponse {
-			if calls[0].Method == "block" {
-				return nil
-			}
-			return shortcut(ctx, calls)
-		})
+func unlessAboutBlocks(honest nodehooks.Shortcut) nodehooks.Shortcut {
+	return func(ctx context.Context, calls []rpctypes.RPCRequest) []rpctypes.RPCResponse {
+		if calls[0].Method == "block" {
+			return nil
+		}
+		return honest(ctx, calls)
 	}
-	return shortcuts
 }
 
 // lieOn wraps a route. CometBFT lets one be called only through a server, so it has one of its own, in memory.

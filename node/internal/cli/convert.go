@@ -19,10 +19,10 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/viper"
 
+	"example.org/changeover/internal/multistore"
 	"example.org/changeover/internal/tree"
 	"example.org/changeover/internal/volume"
 	"example.org/changeover/node/internal/disk"
-	"example.org/changeover/store"
 )
 
 // ConvertStore returns the command convert-store. options reads those of the chunked store from app.toml.
@@ -60,11 +60,11 @@ func convertStore(ctx context.Context, serverCtx *server.Context, options tree.O
 	if err != nil {
 		return err
 	}
-	stock, err := store.ReadStock(db)
+	stock, err := multistore.ReadStock(db)
 	if err != nil {
 		return fmt.Errorf("%s: %w: only a node that has run on stock IAVL has anything to convert", data.Path(), err)
 	}
-	chunked, err := store.Open(data.Path(disk.Chunked), options)
+	chunked, err := multistore.Open(data.Path(disk.Chunked), options)
 	if err != nil {
 		return err
 	}
@@ -87,7 +87,7 @@ func convertStore(ctx context.Context, serverCtx *server.Context, options tree.O
 	return nil
 }
 
-func checkRoomToConvert(stock *store.Stock, dir string) error {
+func checkRoomToConvert(stock *multistore.Stock, dir string) error {
 	need, err := stock.Bytes()
 	if err != nil {
 		return err

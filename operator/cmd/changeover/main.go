@@ -29,6 +29,7 @@ func rootCommand() *cobra.Command {
 		proposeCommand(),
 		serveCommand(),
 		courierCommand(),
+		versionCommand(),
 		labCommand("rehearse", "Run a changeover on real processes, under load and faults, and audit it"),
 		labCommand("audit", "Check a rehearsal's saved record against the promises, with nothing running"),
 	)

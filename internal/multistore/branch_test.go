@@ -1,4 +1,4 @@
-package store_test
+package multistore_test
 
 import (
 	"fmt"
@@ -16,7 +16,7 @@ import (
 // BenchmarkBranch is one of a payment's branches: it writes to two of a chain's seventeen stores.
 func BenchmarkBranch(b *testing.B) {
 	stock := rootmulti.NewStore(dbm.NewMemDB(), log.NewNopLogger(), metrics.NewNoOpMetrics())
-	for name, stores := range map[string]multistore{"stock": stock, "ours": openOurs(b, b.TempDir())} {
+	for name, stores := range map[string]eitherStore{"stock": stock, "ours": openOurs(b, b.TempDir())} {
 		mount(stores, "acc", "bank")
 		for i := range 12 {
 			stores.MountStoreWithDB(types.NewKVStoreKey(fmt.Sprint("other", i)), types.StoreTypeIAVL, nil)

@@ -1,4 +1,4 @@
-package store_test
+package multistore_test
 
 import (
 	"bytes"
@@ -21,8 +21,8 @@ import (
 	snapshottypes "cosmossdk.io/store/snapshots/types"
 	"cosmossdk.io/store/types"
 
+	"example.org/changeover/internal/multistore"
 	"example.org/changeover/internal/tree"
-	"example.org/changeover/store"
 )
 
 var (
@@ -37,7 +37,7 @@ type twins struct {
 	random  *rand.Rand
 	dir     string
 	stockDB dbm.DB
-	ours    *store.Store
+	ours    *multistore.Store
 	stock   *rootmulti.Store
 	names   []string // of the stores that are written to
 }
@@ -48,8 +48,8 @@ func newTwins(t *testing.T, seed uint64) *twins {
 	return w
 }
 
-func openOurs(t testing.TB, dir string) *store.Store {
-	ours, err := store.Open(dir, tree.Options{CheckpointInterval: 5})
+func openOurs(t testing.TB, dir string) *multistore.Store {
+	ours, err := multistore.Open(dir, tree.Options{CheckpointInterval: 5})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, ours.Close()) })
 	return ours
@@ -71,19 +71,19 @@ func (w *twins) reopen(upgrades *types.StoreUpgrades, names ...string) {
 	w.stock = rootmulti.NewStore(w.stockDB, log.NewNopLogger(), metrics.NewNoOpMetrics())
 	w.stock.SetIAVLSyncPruning(true)
 	w.stock.SetIAVLDisableFastNode(true)
-	w.same(func(stores multistore) any {
+	w.same(func(stores eitherStore) any {
 		mount(stores, names...)
 		require.NoError(w, stores.LoadLatestVersionAndUpgrade(upgrades))
 		return stores.LastCommitID()
 	})
 }
 
-type multistore interface {
+type eitherStore interface {
 	types.CommitMultiStore
 	types.Queryable
 }
 
-func (w *twins) same(do func(multistore) any) {
+func (w *twins) same(do func(eitherStore) any) {
 	w.Helper()
 	require.Equal(w, do(w.stock), do(w.ours))
 }
@@ -96,7 +96,7 @@ func (w *twins) key() []byte {
 func (w *twins) blocks(count int) {
 	for range count {
 		seed := w.random.Uint64()
-		w.same(func(stores multistore) any {
+		w.same(func(stores eitherStore) any {
 			w.random = rand.New(rand.NewPCG(seed, 1))
 			block := stores.CacheMultiStore()
 			var seen [][]byte
@@ -132,7 +132,7 @@ func entries(iterator types.Iterator) (all [][]byte) {
 func (w *twins) readsAgree(version int64) {
 	for _, name := range w.names {
 		var all [][]byte
-		w.same(func(stores multistore) any {
+		w.same(func(stores eitherStore) any {
 			branch, err := stores.CacheMultiStoreWithVersion(version)
 			require.NoError(w, err)
 			all = entries(branch.GetKVStore(keys[name]).Iterator(nil, nil))
@@ -145,7 +145,7 @@ func (w *twins) readsAgree(version int64) {
 }
 
 func (w *twins) queryAgrees(request types.RequestQuery) {
-	w.same(func(stores multistore) any {
+	w.same(func(stores eitherStore) any {
 		response, err := stores.Query(new(request))
 		return []any{response, err == nil}
 	})
@@ -156,7 +156,7 @@ func TestItAgreesWithTheStockMultistore(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			w := newTwins(t, uint64(seed))
 			if first > 1 {
-				w.same(func(stores multistore) any { return stores.SetInitialVersion(first) })
+				w.same(func(stores eitherStore) any { return stores.SetInitialVersion(first) })
 			}
 			for range 4 {
 				w.blocks(7)
@@ -198,12 +198,12 @@ func TestUpgradesAddRenameAndDeleteStores(t *testing.T) {
 func TestRollbackAndOldVersions(t *testing.T) {
 	w := newTwins(t, 2)
 	w.blocks(12)
-	w.same(func(stores multistore) any {
+	w.same(func(stores eitherStore) any {
 		require.NoError(t, stores.LoadVersion(7))
 		return []any{stores.LastCommitID(), entries(stores.GetKVStore(keys["bank"]).Iterator(nil, nil))}
 	})
 	require.Panics(t, func() { w.ours.Commit() })
-	w.same(func(stores multistore) any { return []any{stores.RollbackToVersion(9), stores.LastCommitID()} })
+	w.same(func(stores eitherStore) any { return []any{stores.RollbackToVersion(9), stores.LastCommitID()} })
 	w.reopen(nil, w.names...)
 	w.blocks(5)
 	w.readsAgree(11)
@@ -225,12 +225,12 @@ func TestAPrunedVersionIsAnErrorAndNotAnAbsence(t *testing.T) {
 
 func TestListenersAndTheTracerAreTold(t *testing.T) {
 	w := newTwins(t, 4)
-	w.same(func(stores multistore) any {
+	w.same(func(stores eitherStore) any {
 		stores.AddListeners([]types.StoreKey{keys["bank"], keys["acc"]})
 		return nil
 	})
 	w.blocks(3)
-	w.same(func(stores multistore) any {
+	w.same(func(stores eitherStore) any {
 		var trace bytes.Buffer
 		stores.SetTracer(&trace).SetTracingContext(types.TraceContext{"height": 4})
 		branch := stores.CacheMultiStore()
@@ -242,7 +242,7 @@ func TestListenersAndTheTracerAreTold(t *testing.T) {
 	})
 }
 
-func snapshot(t *testing.T, stores multistore, version int64) []byte {
+func snapshot(t *testing.T, stores eitherStore, version int64) []byte {
 	var stream bytes.Buffer
 	require.NoError(t, stores.Snapshot(uint64(version), protoio.NewDelimitedWriter(&stream)))
 	return stream.Bytes()
@@ -251,7 +251,7 @@ func snapshot(t *testing.T, stores multistore, version int64) []byte {
 func TestStockSnapshotsAreServedAndRestored(t *testing.T) {
 	w := newTwins(t, 5)
 	w.blocks(13)
-	w.same(func(stores multistore) any { return snapshot(t, stores, 12) })
+	w.same(func(stores eitherStore) any { return snapshot(t, stores, 12) })
 
 	stream := bytes.NewBuffer(snapshot(t, w.stock, 13))
 	extension := snapshottypes.SnapshotItem{Item: &snapshottypes.SnapshotItem_Extension{Extension: &snapshottypes.SnapshotExtensionMeta{Name: "wasm"}}}
@@ -280,7 +280,7 @@ func TestStockSnapshotsAreServedAndRestored(t *testing.T) {
 func TestStockDataConverts(t *testing.T) {
 	w := newTwins(t, 6)
 	w.blocks(9)
-	stock, err := store.ReadStock(w.stockDB)
+	stock, err := multistore.ReadStock(w.stockDB)
 	require.NoError(t, err)
 	w.dir = t.TempDir()
 	w.ours = openOurs(t, w.dir)
@@ -302,8 +302,8 @@ func TestStockDataConverts(t *testing.T) {
 
 func TestSeedingGivesTheHashOfSettingInOrder(t *testing.T) {
 	w := newTwins(t, 7)
-	w.same(func(stores multistore) any {
-		return store.Seed(stores, keys["bank"], 10_000, func(i uint64) (key, value []byte) {
+	w.same(func(stores eitherStore) any {
+		return multistore.Seed(stores, keys["bank"], 10_000, func(i uint64) (key, value []byte) {
 			return fmt.Appendf(nil, "b%05d", i), make([]byte, i%3)
 		})
 	})

@@ -1,4 +1,5 @@
-package node
+// Package seam is the whole of what passes between the standard node and package fast.
+package seam
 
 import (
 	"context"
@@ -23,9 +24,7 @@ import (
 	"example.org/changeover/x/changeover/types"
 )
 
-// This file is the whole of the seam between the standard node and package fast.
-
-// Setup is what [Options.Replace] is given, before CometBFT is built.
+// Setup is what node.Options.Replace is given, before CometBFT is built.
 type Setup struct {
 	App      servertypes.Application
 	Settings servertypes.AppOptions
@@ -62,7 +61,7 @@ type Host struct {
 	JoinedNearTip bool
 	// LastBlock returns the last that was committed.
 	LastBlock func() Block
-	// AdmitTx returns an error that begins with [ErrCatchingUp] while the node cannot judge a transaction.
+	// AdmitTx returns an error that begins with node.ErrCatchingUp while the node cannot judge a transaction.
 	AdmitTx func() error
 	// BlockIsOverdue reports whether the chain may have gone on without this node.
 	BlockIsOverdue func() bool
@@ -117,21 +116,3 @@ type Consensus interface {
 	// Run lasts from CometBFT's start until ctx ends.
 	Run(ctx context.Context)
 }
-
-// stockConsensus is CometBFT's own.
-type stockConsensus struct {
-	comet *cmtnode.Node
-	held  *lastblock.Reactor
-}
-
-func useStockConsensus(host Host, held *lastblock.Reactor) Consensus {
-	return stockConsensus{host.Comet, held}
-}
-
-func (c stockConsensus) Reactor() p2p.Reactor { return c.held }
-
-func (c stockConsensus) BlockSync() *blocksync.Reactor {
-	return c.comet.Switch().Reactor("BLOCKSYNC").(*blocksync.Reactor)
-}
-
-func (stockConsensus) Run(context.Context) {}
