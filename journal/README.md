@@ -88,10 +88,10 @@ One entry for each decision: the problem, what was tried, the figures, and what 
 - [Checks that can fail](checks-that-can-fail.md)
 - [Fifty random seeds](random-seeds.md)
 - [A review of the code that holds money](code-review.md)
-- [A review by someone who wrote none of it](independent-review.md)
-- [A second review from outside](independent-review-2.md)
-- [A third review from outside](independent-review-3.md)
-- [A fourth review from outside, on separate machines](independent-review-4.md)
+- [A review by someone who wrote none of it](internal-review-1.md)
+- [A second review from outside](internal-review-2.md)
+- [A third review from outside](internal-review-3.md)
+- [A fourth review from outside, on separate machines](internal-review-4.md)
 - [The old set's last block must outlive it](the-last-block.md)
 
 ## Milestones

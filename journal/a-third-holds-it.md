@@ -2,7 +2,7 @@
 
 *Since changed: see [what a wallet is told](what-a-wallet-is-told.md).*
 
-**Problem.** Yes meant that one peer had a payment, and from arming one new validator. [The third review](independent-review-3.md) (13) cut two old nodes off
+**Problem.** Yes meant that one peer had a payment, and from arming one new validator. [The third review](internal-review-3.md) (13) cut two old nodes off
 together before arming, and lost 23 to 34 accepted payments in each run. We had [called that a limit](accepted-and-fair.md), but promise 4.2 does not allow it.
 
 **The rule.** Yes needs holders with a third of the seated set's power, so that every quorum has one, and of the planned set's too while the gate is armed.

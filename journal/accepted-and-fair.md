@@ -1,6 +1,6 @@
 # What "yes" means, who goes first, and when "not found" is true
 
-[The second review](independent-review-2.md) left three findings open. Each is mended here, with a test that was seen to fail without the fix.
+[The second review](internal-review-2.md) left three findings open. Each is mended here, with a test that was seen to fail without the fix.
 
 ## 6. An accepted payment died with the old set
 

@@ -66,7 +66,7 @@ One more run, at 940ff43 on the first machine, met every limit: 73.25 s, p99 fro
 
 ## What it costs elsewhere
 
-- A node's peak memory went from 5.05 to 5.53 GB here. The limit at 30 GB is 6, and that benchmark has not been run again. [The trial of power cuts has](independent-review-4.md).
+- A node's peak memory went from 5.05 to 5.53 GB here. The limit at 30 GB is 6, and that benchmark has not been run again. [The trial of power cuts has](internal-review-4.md).
 - Joining with 1.5 GB, three rounds at 940ff43: 17.4, 17.7 and 20.7 times as fast as stock to ready, and a state in 8.7 to 9.8 times the floor.
 - `bench-state catch-up --gb 2`, old and new side by side on four cores each of a busy machine, twice: changesets at 12.3 and 12.3 times real time before, 11.3 and 12.3 after.
   Executing went from 2.3 and 2.5 to 2.6 and 2.8. Hurrying a checkpoint that changesets had overtaken gave 12.3 as well, so we left that out.

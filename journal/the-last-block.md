@@ -1,7 +1,7 @@
 # The old set's last block must outlive it
 
 **Problem.** Old validators that die the instant they commit L are to cost only time. Many rehearsals had killed or stopped them about then, and
-it held. Then one run of [the third review](independent-review-3.md) stalled for good. Two old nodes had committed L and said so, and the kill came
+it held. Then one run of [the third review](internal-review-3.md) stalled for good. Two old nodes had committed L and said so, and the kill came
 before their precommits had been gossiped. Every survivor had the block, and none had a quorum for it. A payment in L had been saved on a chain that could not go on.
 The window is some tens of milliseconds. Probably executing L had usually covered it, by accident.
 
@@ -48,7 +48,7 @@ And if they never return, the run stalls without an L, so a fault that waits for
 That last run found another fault. While its archive was incomplete, a node answered `tx_search` with "catching up" even for a packet that it knew to have been sent outside any transaction.
 Relayers then never tried `block_search`, and the hub's rewards stuck. That is fixed, and the run passes. The headers from before the wipe had gone with the old set, and nothing can bring those back.
 
-The [fourth review](independent-review-4.md) found a hole. CometBFT takes votes as soon as block sync ends, and only then replays its log. A node restarted while it waited passed
+The [fourth review](internal-review-4.md) found a hole. CometBFT takes votes as soon as block sync ends, and only then replays its log. A node restarted while it waited passed
 a vote against an empty count, and the log completed the quorum. Votes now wait for the replay.
 
 **What it does not cover.** One new validator is enough to end the wait. With the others cut off, and that one destroyed together with the old set, the chain still ends. To cover that, new validators would

@@ -43,7 +43,7 @@ In `orphans.toml` the old node lost 24 of 1,773 payments of wallets that never r
 An error for a transaction that is kept is the worst answer, so there are now only two moments for one: before it is kept, or after a minute. That is as long as CosmJS
 waits for a block, so a wallet on a stock node would have thrown by then too. A node that cannot hold more connections refuses first.
 
-A sequence that is ahead is called wrong only once a block has come 2 s later. That closes finding 23 of [the fourth review](independent-review-4.md), where the smaller side of a
+A sequence that is ahead is called wrong only once a block has come 2 s later. That closes finding 23 of [the fourth review](internal-review-4.md), where the smaller side of a
 split refused payments whose predecessors the larger side had accepted. At first any such block would do. Another internal review then caught a node counting the old blocks that it fetched as a partition healed.
 
 **The code 32 that took effect was the gateway's, as far as we can tell.** We did not see it again, but no node gives a code to what it keeps. The gateway sent a broadcast to a second node when
@@ -56,7 +56,7 @@ of its own, to tell a stall from a partition. But there is a third answer, which
 
 ## What CosmJS saw
 
-`compare-wallets.sh` on `rough.toml`, with four wallets on each node and on the gateway. [Interop](../docs/interop.md#wallets-that-use-one-node) says what "stock" is. One run each, on the same busy machine.
+`compare-wallets.sh` on `rough.toml`, with four wallets on each node and on the gateway. [Interop](../docs/reference/interop.md#wallets-that-use-one-node) says what "stock" is. One run each, on the same busy machine.
 
 | Nodes | Saved | Threw, and was saved | Threw, and was not | The audit |
 |---|---|---|---|---|

@@ -3,7 +3,7 @@
 //
 // This is the standard node: CometBFT's own consensus, block sync, mempool, RPC handlers and index, with
 // what a changeover needs beside them. Package fast replaces some of those, through [Options.Replace]. Every place
-// where either touches CometBFT is listed in docs/cometbft.md.
+// where either touches CometBFT is listed in docs/reference/cometbft.md.
 //
 // A node's life has three steps, and its RPC says throughout which one it is in:
 //

@@ -15,13 +15,13 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-const hooksPage = "../docs/cometbft.md"
+const hooksPage = "../docs/reference/cometbft.md"
 
 var (
 	recount = flag.Bool("recount", false, "renew the counts in "+hooksPage)
 
 	countedRow = regexp.MustCompile(`(?m)^(\|.*\| )(\d+) \|$`)
-	linkedPath = regexp.MustCompile(`\(\.\./node/([^)]+)\)`)
+	linkedPath = regexp.MustCompile(`\(\.\./\.\./node/([^)]+)\)`)
 	innerPart  = regexp.MustCompile(`cometbft/cometbft(-db|/(consensus|blocksync|mempool|evidence|statesync|state|store|node|proxy|rpc/core|rpc/jsonrpc/server))"`)
 )
 

@@ -22,7 +22,7 @@ type bug struct {
 	scenario     string
 	file         string
 	sound, wrong string
-	caughtBy     string // a check of docs/promises.md
+	caughtBy     string // a check of docs/reference/promises.md
 }
 
 var bugs = []bug{

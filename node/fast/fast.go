@@ -1,6 +1,6 @@
 // Package fast replaces those of CometBFT's parts that cannot carry thousands of transactions a second.
 // A daemon takes it in by setting [node.Options.Replace] to [Parts], and each operator can turn each
-// replacement off in app.toml. With all of them off, the node is a standard one. See docs/throughput.md.
+// replacement off in app.toml. With all of them off, the node is a standard one. See docs/reference/fast-node.md.
 package fast
 
 import (

@@ -14,7 +14,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 )
 
-// Config is a courier's whole configuration. docs/courier.toml is a commented example.
+// Config is a courier's whole configuration. docs/reference/courier.toml is a commented example.
 type Config struct {
 	KeyFile    string `toml:"key_file,omitempty"    comment:"Holds a mnemonic, or a secp256k1 key in hex. It pays on every chain that names no key of its own."`
 	StatusAddr string `toml:"status_addr,omitempty" comment:"host:port on which /status and /metrics are served."`

@@ -33,11 +33,11 @@ func load(t *testing.T, text string, files ...string) (Config, error) {
 }
 
 func TestTheExampleLoads(t *testing.T) {
-	cfg, err := LoadConfig("../../docs/courier.toml")
+	cfg, err := LoadConfig("../../docs/reference/courier.toml")
 	require.NoError(t, err)
-	require.Equal(t, "../../docs/courier.key", cfg.Provider.KeyFile)
+	require.Equal(t, "../../docs/reference/courier.key", cfg.Provider.KeyFile)
 	require.Equal(t, "cosmos", cfg.Provider.Prefix)
-	require.Equal(t, "../../docs/sorrel.key", cfg.Links[0].KeyFile)
+	require.Equal(t, "../../docs/reference/sorrel.key", cfg.Links[0].KeyFile)
 	require.Equal(t, Duration(72*time.Hour), cfg.Links[0].Refresh)
 }
 

@@ -13,7 +13,7 @@ import (
 // Cause is why something is at risk, in a word that an alert can match.
 type Cause string
 
-// The causes. docs/courier.md says what to do about each.
+// The causes. docs/reference/courier.md says what to do about each.
 const (
 	Unreachable   Cause = "unreachable" // no endpoint gives a usable answer
 	NoFunds       Cause = "no_funds"    // the courier's account cannot pay

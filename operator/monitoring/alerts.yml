@@ -1,4 +1,4 @@
-# Prometheus alert rules for a changeover. docs/monitoring.md says where each metric comes from.
+# Prometheus alert rules for a changeover. docs/reference/monitoring.md says where each metric comes from.
 groups:
   # From any node, or from `changeover serve`. Many may report one chain, so each rule takes the one that is furthest on.
   - name: changeover-chain
@@ -89,7 +89,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The signing guard of {{ $labels.instance }} is withholding signatures: {{ $labels.cause }}"
-          description: "Run `changeover doctor --home` on it, and read docs/signing-guard.md."
+          description: "Run `changeover doctor --home` on it, and read docs/reference/signing-guard.md."
 
   - name: changeover-courier
     rules:
@@ -99,7 +99,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.chain }}, {{ $labels.subject }}: {{ $labels.risk }}"
-          description: The courier's /status has the detail, and docs/courier.md the remedy.
+          description: The courier's /status has the detail, and docs/reference/courier.md the remedy.
 
       # Without its label, so that a risk which keeps changing its cause still counts as lasting.
       - alert: ChangeoverCourierAtRisk
@@ -108,7 +108,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.chain }}, {{ $labels.subject }}: at risk"
-          description: The courier's /status has the detail, and docs/courier.md the remedy.
+          description: The courier's /status has the detail, and docs/reference/courier.md the remedy.
 
       - alert: ChangeoverNoCourier
         expr: absent(changeover_courier_transactions_total) and on () count(changeover_phase{phase=~"planned|awaiting_readiness|armed|committed|switched"} == 1) > 0

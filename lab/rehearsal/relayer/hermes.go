@@ -22,7 +22,7 @@ import (
 
 // ErrNoHermes says how to get Hermes.
 var ErrNoHermes = errors.New("the scenario needs Hermes, which is not in .tools/, beside this program or on the PATH: " +
-	"run `make hermes`, which builds it in some minutes with cargo, a C++ compiler and pip, or put your own there (see docs/interop.md)")
+	"run `make hermes`, which builds it in some minutes with cargo, a C++ compiler and pip, or put your own there (see docs/reference/interop.md)")
 
 // FindHermes looks for the binary in the project's .tools, beside this program, and on the PATH.
 func FindHermes() (string, error) {

@@ -14,7 +14,7 @@ func OverrideCommand() *cobra.Command {
 
 Name the position that the node gives as "override", in its log and at /changeover_node. If the key has signed
 anything after that position, it may now sign twice, and be slashed and jailed for good. Read
-docs/signing-guard.md first.
+docs/reference/signing-guard.md first.
 
 The override is used once. It does not outlast a restart, or a signature that the node is shown later.`,
 		Args: cobra.ExactArgs(1),

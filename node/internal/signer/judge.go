@@ -114,7 +114,7 @@ var (
 	errCatchingUp = errors.New("catching up")
 	errNoQuorum   = errors.New("waiting for a new block, or for more than two-thirds of the power to gather at this height")
 	errListening  = errors.New("asking peers what this key has signed")
-	errTooMany    = errors.New("a third or more of the power has lost its sign state at this height; see docs/signing-guard.md")
+	errTooMany    = errors.New("a third or more of the power has lost its sign state at this height; see docs/reference/signing-guard.md")
 	errForgotten  = errors.New("this key may already have signed here")
 )
 

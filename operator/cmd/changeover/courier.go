@@ -20,7 +20,7 @@ func courierCommand() *cobra.Command {
 		Short: "Keep a chain's links, and its provider, connected through a changeover",
 		Long: `Keeps every light client of the chain able to skip to the tip, and carries the provider's proofs,
 handshake, updates and evidence. A courier needs funds but no trust, keeps nothing on disk,
-and any number may run. docs/courier.toml is a commented configuration.`,
+and any number may run. docs/reference/courier.toml is a commented configuration.`,
 		Example: `  changeover doctor --config courier.toml    # can it reach, and pay on, every chain?
   changeover courier --config courier.toml`,
 		Args: cobra.NoArgs,
@@ -51,7 +51,7 @@ and any number may run. docs/courier.toml is a commented configuration.`,
 func loadCourier(path string) (courier.Config, error) {
 	config, err := courier.LoadConfig(path)
 	if err != nil {
-		err = fmt.Errorf("--config: %w: write the file as docs/courier.toml shows", err)
+		err = fmt.Errorf("--config: %w: write the file as docs/reference/courier.toml shows", err)
 	}
 	return config, err
 }

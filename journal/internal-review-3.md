@@ -4,7 +4,7 @@ Of what changed between 63e4570 and c148730, by someone who wrote none of it.
 
 ## Method
 
-The recorder and checker of [the second review](independent-review-2.md), read through first. One hole was closed: in a run with named liars, the checker
+The recorder and checker of [the second review](internal-review-2.md), read through first. One hole was closed: in a run with named liars, the checker
 skipped its test for lost payments. It counts refusals and empty searches by event without failing on them, so those were read by hand. It does not judge
 a payment accepted in a run's last 20 s, nor what the audit judges: that the handoff happened. Each run was made once for each build, on a busy machine.
 

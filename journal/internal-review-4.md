@@ -5,7 +5,7 @@ By someone who wrote none of the code. The earlier reviews used one machine, whe
 ## Method
 
 Four rehearsals ran side by side on 19 virtual machines. One machine held the clients, hubs, links and records, and was never struck. The others really lost
-power, were cut off, or were destroyed, and the rehearsals were not told. Beside each ran the recorder and checker of [the third review](independent-review-3.md). Its wallets
+power, were cut off, or were destroyed, and the rehearsals were not told. Beside each ran the recorder and checker of [the third review](internal-review-3.md). Its wallets
 send straight to any node, and send an accepted payment again only after 20 blocks. Eleven kinds of lie were planted in a record, and the checker caught each.
 
 | Rehearsal | Faults |
@@ -28,7 +28,7 @@ Then the power was cut, on the whole set at once, so that no peer could hide a l
 
 | Promise | From | Checked by |
 |---|---|---|
-| Saved is final; one block a height; no honest double vote; true balances and proofs | [Promises](../docs/promises.md), 1 | The checker and the audit |
+| Saved is final; one block a height; no honest double vote; true balances and proofs | [Promises](../docs/reference/promises.md), 1 | The checker and the audit |
 | Light clients follow; the hub's order is kept | 2 and 5 | The audit alone |
 | A packet settles once, and in time | 3 | Both; only the audit sees that none is left pending |
 | No wait over 60 s; a stall ends by itself; the handoff happens | 4 | Both |
@@ -94,7 +94,7 @@ The same faults on 19 machines, once, by another reviewer who wrote none of the 
 - Finding 12 is not gone. The stalest answer was 9.8 s old on separate machines, and 13.3 s in the one-machine run of a stall and a crash. These were not traced.
 
 23. **A node that lacks an account's earlier payment refuses the next with `account sequence mismatch`, though another node said yes to the earlier one.** 21 such answers came from
-    new nodes within 13 s of the cut of power during their sync, and 23 from the smaller side of the split of two against three. [throughput.md](../docs/throughput.md) allows that answer, and the
+    new nodes within 13 s of the cut of power during their sync, and 23 from the smaller side of the split of two against three. [throughput.md](../docs/reference/fast-node.md) allows that answer, and the
     checker's wallets sent the same bytes again and lost nothing. But a wallet that believes it may sign again, so `catching up` would be the safer answer. Open.
 
 | Test changed | As strict? |
