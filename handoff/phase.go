@@ -100,7 +100,7 @@ func (p Progress) await(rules Rules, view View) Progress {
 	return p
 }
 
-// countDown leaves the peak alone: a latecomer must not close an open gate.
+// countDown leaves the peak alone: a late validator must not close an open gate.
 func (p Progress) countDown(rules Rules, view View) Progress {
 	switch {
 	case !p.Gate(rules, view).Open():

@@ -24,7 +24,7 @@ type Rules struct {
 	ShedCap Fraction
 	// MaxHold is how long an update that lacks a live quorum waits for each absent validator.
 	MaxHold time.Duration
-	// Grace is how long after the switch a latecomer is not reported as down.
+	// Grace is how long after the switch a late validator is not reported as down.
 	Grace time.Duration
 }
 

@@ -22,7 +22,7 @@ type Shedding struct {
 
 // Next says who is left out from now on. More are shed only while a plan is pending.
 //
-// Only a heartbeat brings one back, since seating the dead again could stall the
+// Only a heartbeat brings one back, since putting the dead back could stall the
 // chain: not a change of power or of plan, nor a time out of the source's set.
 func (s Shedding) Next(rules Rules, phase Phase, view View) AddressSet {
 	heard, shed := view.Heartbeats.Ready(), AddressSet{}

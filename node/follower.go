@@ -33,7 +33,7 @@ import (
 type follower struct {
 	*home
 	rpc       *rpc.Server
-	hold      *blockHold
+	hold      *pruningLimit
 	swarmPort int
 	arrival   arrival
 
@@ -52,7 +52,7 @@ type follower struct {
 	peers     *catchup.Reactor
 	shelf     *history.Shelf
 	announcer *swarm.Announcer
-	judge     catchup.Judge
+	tracker   catchup.Tracker
 	reached   int64 // the anchor's height at the start
 	mayLeave  atomic.Bool
 	lobby     *rpc.Lobby
@@ -88,7 +88,7 @@ func (f *follower) run(ctx context.Context, app servertypes.Application, started
 	defer tasks.Wait()
 	defer cancel()
 	for _, task := range []func(context.Context){
-		f.watchPeers, f.keepUp, f.reviveConsensus, f.renewAnchor, f.scrub, f.answerDuty, f.mempool.Run, f.dropFormerData,
+		f.watchPeers, f.keepUp, f.reviveConsensus, f.renewAnchor, f.scrub, f.followValidatorStatus, f.mempool.Run, f.dropFormerData,
 		f.keepIndex, f.consensus.Run,
 	} {
 		tasks.Go(func() { task(ctx) })
@@ -205,7 +205,7 @@ func (q directQuery) Query(ctx context.Context, req *abci.RequestQuery) (*abci.R
 func (f *follower) addReactors() error {
 	f.peers = catchup.NewReactor(f.consensus.BlockSync(), func() int64 { return f.app.progress().Height }, f.env.StateStore, dial.Listed(f.comet.P2P))
 	f.announcer = swarm.NewAnnouncer(f.swarmPort)
-	reactors := map[string]p2p.Reactor{"BLOCKSYNC": f.peers, "STATESYNC": f.holdBlocks(), "MEMPOOL": f.mempool.Reactor(), swarm.ReactorName: f.announcer}
+	reactors := map[string]p2p.Reactor{"BLOCKSYNC": f.peers, "STATESYNC": f.limitPruning(), "MEMPOOL": f.mempool.Reactor(), swarm.ReactorName: f.announcer}
 	reactors[dial.StraysName] = dial.Strays()
 	reactors["CONSENSUS"] = f.consensus.Reactor()
 	if f.archive != nil {
@@ -230,7 +230,7 @@ func (f *follower) openArchive() (*archive.Archive, error) {
 		return f.env.ProxyAppQuery.Query(ctx, req)
 	}
 	config := archive.Config{Since: f.config.ArchiveSince, BlockResults: f.shelf.BlockResults, Listed: dial.Listed(f.comet.P2P)}
-	return archive.Open(db, archive.AppLedger(query), config, f.cometLog.With("module", "archive"))
+	return archive.Open(db, archive.QueriedState(query), config, f.cometLog.With("module", "archive"))
 }
 
 func (f *follower) openSigner() (*signer.Guard, error) {

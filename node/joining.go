@@ -46,7 +46,7 @@ func (n *node) joinIfEmpty(ctx context.Context) error {
 	}
 
 	// Until the last write below, a restart finds the data condemned and comes here again.
-	if err := errors.Join(n.data.Condemn(), n.data.Clear()); err != nil {
+	if err := errors.Join(n.data.MarkUnusable(), n.data.Clear()); err != nil {
 		return err
 	}
 	joined, err := n.fetchState(ctx, trust, extensions)
@@ -60,7 +60,7 @@ func (n *node) joinIfEmpty(ctx context.Context) error {
 		return err
 	}
 	n.arrival.nearTip = joined.NearTip
-	if err := n.data.Acquit(); err != nil || len(extensions) == 0 {
+	if err := n.data.MarkUsable(); err != nil || len(extensions) == 0 {
 		return err
 	}
 	return n.startAfresh(ctx)
@@ -68,12 +68,12 @@ func (n *node) joinIfEmpty(ctx context.Context) error {
 
 func (n *node) startFromGenesis(why error) error {
 	n.log.Info("Starting from genesis", "no_state_because", why)
-	if n.data.Condemned() {
+	if n.data.IsUnusable() {
 		if err := n.setStoreAside(); err != nil {
 			return err
 		}
 	}
-	return n.data.Acquit()
+	return n.data.MarkUsable()
 }
 
 func (n *node) setStoreAside() error { return errors.Join(n.closeChunked(), n.data.SetStoreAside()) }

@@ -42,7 +42,7 @@ func (f *follower) keepUp(ctx context.Context) {
 		case catchup.Refetch:
 			obstacle = f.rejoin(ctx, view)
 		case catchup.Replay:
-			obstacle = f.leap(ctx, view)
+			obstacle = f.skipByChangesets(ctx, view)
 		case catchup.BlockSync:
 			if !f.blocksTheChain() && !f.peers.Starved() {
 				_ = os.Setenv(provenVariable, strconv.FormatInt(view.Proven, 10)) // it only saves asking again
@@ -76,9 +76,9 @@ func (f *follower) rejoin(ctx context.Context, view catchup.View) error {
 	return nil
 }
 
-// leap has a node that is far behind apply changesets in place of blocks. That is only faster, so
+// skipByChangesets has a node that is far behind apply changesets in place of blocks. That is only faster, so
 // a node that keeps history goes on executing. So does one that needs more than changesets carry.
-func (f *follower) leap(ctx context.Context, view catchup.View) error {
+func (f *follower) skipByChangesets(ctx context.Context, view catchup.View) error {
 	keep := f.retention()
 	keepsHistory := keep.Blocks == history.All || keep.Forbids(f.heldBlocks(), f.genesis.InitialHeight, view.Proven) != nil
 	if keepsHistory || f.app.chunked == nil || len(f.announcer.Addresses()) == 0 {

@@ -24,7 +24,7 @@ type node struct {
 	chunked   *multistore.Store // nil unless it is open
 	swarm     *swarm.Server
 	swarmPort int // zero if it is not served
-	hold      *blockHold
+	hold      *pruningLimit
 	fetched   swarm.Progress
 	arrival   arrival
 	following atomic.Pointer[follower] // nil until CometBFT runs
@@ -38,7 +38,7 @@ type arrival struct {
 
 func newNode(h *home, newApp servertypes.AppCreator) *node {
 	n := &node{home: h, newApp: newApp}
-	n.hold = &blockHold{listed: dial.Listed(n.comet.P2P), limit: n.config.HoldBlocks, needs: map[p2p.ID]need{}}
+	n.hold = &pruningLimit{listed: dial.Listed(n.comet.P2P), limit: n.config.HoldBlocks, needs: map[p2p.ID]need{}}
 	n.swarm = swarm.NewServer(n.genesis.ChainID, swarmHost{n}, n.config.HoldBlocks)
 	n.rpc = rpc.NewServer(n.comet.RPC, n.joiningRoutes(), n.cometLog)
 	if n.config.RPCPublicShare > 0 {

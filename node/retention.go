@@ -29,7 +29,7 @@ func (h *home) retention() history.Retention {
 
 // spareOldVersions sets the chunked store aside with the rest if it holds history, which mending it in place would lose.
 func (n *node) spareOldVersions() error {
-	if n.data.Condemned() && n.retention().Versions.Long() && !n.data.HasSetAside(disk.Chunked) {
+	if n.data.IsUnusable() && n.retention().Versions.Long() && !n.data.HasSetAside(disk.Chunked) {
 		return n.data.SetStoreAside()
 	}
 	return nil

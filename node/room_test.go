@@ -37,7 +37,7 @@ func (p *process) moveToSmallDisk() {
 	require.NoError(p.t, os.Symlink(small, p.path("data")))
 }
 
-func (p *process) requireToQuitForRoom() {
+func (p *process) requireToQuitForSpace() {
 	p.t.Helper()
 	select {
 	case err := <-p.exited:
@@ -67,9 +67,9 @@ func TestAFullDiskEndsTheNodeAndLosesNothing(t *testing.T) {
 
 			ballast := validator.path("data", "ballast")
 			require.ErrorIs(t, os.WriteFile(ballast, make([]byte, 48<<20), 0o600), syscall.ENOSPC)
-			validator.requireToQuitForRoom()
+			validator.requireToQuitForSpace()
 			start(validator)
-			validator.requireToQuitForRoom()
+			validator.requireToQuitForSpace()
 
 			require.NoError(t, os.Remove(ballast))
 			start(validator)

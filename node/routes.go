@@ -53,7 +53,7 @@ func (n *node) answerJoining(method string) (any, error) {
 
 // routes are CometBFT's own, but for a catching_up that can be believed.
 func (f *follower) routes() rpc.Routes {
-	env := f.gatedEnvironment()
+	env := f.caughtUpEnvironment()
 	routes := env.GetRoutes()
 	if f.comet.RPC.Unsafe {
 		env.AddUnsafeRoutes(routes)

@@ -39,7 +39,7 @@ func (f *follower) serveSDK(ctx context.Context, clientCtx client.Context, app s
 		return err
 	}
 	servers, ctx := errgroup.WithContext(ctx)
-	grpcServer, clientCtx, err := server.StartGrpcServer(ctx, servers, f.sdk.GRPC, clientCtx, f.serverCtx, gatedServices{app, f})
+	grpcServer, clientCtx, err := server.StartGrpcServer(ctx, servers, f.sdk.GRPC, clientCtx, f.serverCtx, caughtUpServices{app, f})
 	if err != nil {
 		return err
 	}
@@ -55,22 +55,22 @@ func (f *follower) serveSDK(ctx context.Context, clientCtx client.Context, app s
 	return servers.Wait()
 }
 
-// gatedServices puts the gate before each gRPC method of an application.
-type gatedServices struct {
+// caughtUpServices has each gRPC method of an application refuse a call while the node is catching up.
+type caughtUpServices struct {
 	servertypes.Application
 	f *follower
 }
 
-func (g gatedServices) RegisterGRPCServerWithSkipCheckHeader(server gogogrpc.Server, skip bool) {
-	g.Application.RegisterGRPCServerWithSkipCheckHeader(gatedRegistrar{server, g.f}, skip)
+func (g caughtUpServices) RegisterGRPCServerWithSkipCheckHeader(server gogogrpc.Server, skip bool) {
+	g.Application.RegisterGRPCServerWithSkipCheckHeader(caughtUpRegistrar{server, g.f}, skip)
 }
 
-type gatedRegistrar struct {
+type caughtUpRegistrar struct {
 	server gogogrpc.Server
 	f      *follower
 }
 
-func (g gatedRegistrar) RegisterService(service *grpc.ServiceDesc, implementation any) {
+func (g caughtUpRegistrar) RegisterService(service *grpc.ServiceDesc, implementation any) {
 	gated := *service
 	gated.Methods = slices.Clone(service.Methods)
 	for i, method := range service.Methods {

@@ -39,7 +39,7 @@ func (f *follower) stage() nodestatus.Stage {
 // caughtUp is judged afresh for each caller, so that the first request after a
 // pause is not answered on what was true before it.
 func (f *follower) caughtUp() bool {
-	return f.judge.CaughtUp(f.view())
+	return f.tracker.CaughtUp(f.view())
 }
 
 func (f *follower) view() catchup.View {

@@ -9,7 +9,7 @@
 #define TWO_THIRDS      1 /* a block needs more than two-thirds of its set, not half */
 #define SIGNING_GUARD   2 /* a validator that has lost its disk does not sign again at that height */
 #define NO_WAY_BACK     3 /* after the swap, no timer returns power to the old set */
-#define WHOLE_SWAP      4 /* the swap removes whoever is seated and not in the new set */
+#define WHOLE_SWAP      4 /* the swap removes whoever is active and not in the new set */
 #define HANDOFF_AT_H1   5 /* L is one above the block that returns the swap */
 #define GATE            6 /* the swap waits for a quorum of the exact new set to be ready */
 #define ARCHIVE         7 /* light blocks outlive pruning */
@@ -17,7 +17,7 @@
 #define STAY_UNTIL_L1   9 /* old validators leave only once L+1 is committed */
 #define COURIER        10 /* someone lands headers other than the newest */
 #define IN_SEQUENCE    11 /* the provider's updates are received in order, once each */
-#define FOLD           12 /* each update is folded into those before it, seated or not */
+#define FOLD           12 /* each update is folded into those before it, applied or not */
 #define PROVEN_CHANNEL 13 /* updates count only on the channel that is proven to be this chain's */
 
 #ifndef WITHOUT
@@ -55,7 +55,7 @@ short signs[LAST + 3] = OLD;            /* CometBFT's set for each height */
 
 mtype phase = Planned;                  /* handoff.Progress */
 byte  L;                                /* zero until the swap */
-short seated = OLD;                     /* the set last returned to CometBFT */
+short active = OLD;                     /* the set last returned to CometBFT */
 short offered = HUB0;                   /* the launch set, with updates folded in */
 byte  received;                         /* updates so far */
 bool  channelProven;
@@ -98,16 +98,16 @@ inline vote() {
 	od
 }
 
-/* Keeper.seat: CometBFT is given a difference, which takes effect two blocks on. */
-inline seat(set) {
-	signs[tip + 2] = (signs[tip + 1] & ~(RULE(WHOLE_SWAP) -> seated & ~(set) : 0)) | (set);
-	seated = set
+/* Keeper.activate: CometBFT is given a difference, which takes effect two blocks on. */
+inline activate(set) {
+	signs[tip + 2] = (signs[tip + 1] & ~(RULE(WHOLE_SWAP) -> active & ~(set) : 0)) | (set);
+	active = set
 }
 
 /*
  * Progress.Advance, and situation.follow. Margin, patience, absent proposers, expiry of heartbeats
  * and the roll call can only keep the gate closed, so here it may be closed at any time. Likewise
- * an update may be held at any time, and seated without a live quorum once MaxHold has passed.
+ * an update may be held at any time, and applied without a live quorum once MaxHold has passed.
  */
 #define GateMayOpen (!RULE(GATE) || Quorum(offered, Ready))
 
@@ -116,10 +116,10 @@ inline endBlock() {
 	if
 	:: phase == Planned && channelProven          -> phase = AwaitingReadiness
 	:: phase == AwaitingReadiness && GateMayOpen             -> phase = Armed
-	:: phase == Armed && GateMayOpen              -> phase = Committed; L = tip + RULE(HANDOFF_AT_H1); seat(offered)
+	:: phase == Armed && GateMayOpen              -> phase = Committed; L = tip + RULE(HANDOFF_AT_H1); activate(offered)
 	:: phase == Armed                             -> phase = AwaitingReadiness
 	:: phase == Committed && tip > L              -> phase = Switched
-	:: phase == Switched                          -> seat(offered)
+	:: phase == Switched                          -> activate(offered)
 	:: phase != Armed && (phase != Committed || tip <= L)
 	:: !Swapped                                   -> phase = Cancelled
 	fi
@@ -146,7 +146,7 @@ inline makeBlock() {
 
 /* An update is a difference between two of the provider's sets. */
 inline receive(sequence, from, to) {
-	offered = ((RULE(FOLD) || !Swapped -> offered : seated) & ~(from & ~to)) | (to & ~from);
+	offered = ((RULE(FOLD) || !Swapped -> offered : active) & ~(from & ~to)) | (to & ~from);
 	received = sequence
 }
 

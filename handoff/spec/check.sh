@@ -17,9 +17,9 @@ properties=(
   "route clients_cross_all EVERY_HANDOFF"
   "route sets_are_the_sources INCUMBENT_ONLY JUDGE_BY_HEIGHT"
   "route provider_left_in_order CLOSE_AFTER_L NEW_CONSUMER"
-  "seating never_a_replaced_set PROVE_NEWEST PROOF_PER_PLAN ALL_RECEIVED WHOLE_QUEUE FOLD_ONCE"
-  "seating the_swap_is_made PROVE_SILENCE"
-  "seating shed_until_heard CAP_ONLY_NEW SHED_UNOFFERED"
+  "activeset never_a_replaced_set PROVE_NEWEST PROOF_PER_PLAN ALL_RECEIVED WHOLE_QUEUE FOLD_ONCE"
+  "activeset the_swap_is_made PROVE_SILENCE"
+  "activeset shed_until_heard CAP_ONLY_NEW SHED_UNOFFERED"
 )
 
 # Prints "holds" only if the search was whole, and "fails" only if it was the property that did.
@@ -53,7 +53,7 @@ if [ $# -eq 3 ]; then
   exit
 fi
 
-for model in changeover route seating; do
+for model in changeover route activeset; do
   expect "all of $model.pml" holds "in every run"
 done
 for line in "${properties[@]}"; do

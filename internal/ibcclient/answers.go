@@ -14,8 +14,8 @@ import (
 // CometBFT's client reads results and proofs through protobuf's reflection, and again at each level
 // of the answer. For a batch of 250 packets that was most of a relayer's work, so they are read here.
 
-// savedTx is what matters of an answer to /tx.
-type savedTx struct {
+// committedTx is what matters of an answer to /tx.
+type committedTx struct {
 	Height int64      `json:"height,string"`
 	Result results.Tx `json:"tx_result"`
 }
@@ -33,15 +33,15 @@ type plainJSON[T any] struct{ value T }
 
 func (p *plainJSON[T]) UnmarshalJSON(text []byte) error { return json.Unmarshal(text, &p.value) }
 
-func (e *endpoint) tx(ctx context.Context, hash []byte) (savedTx, error) {
-	var answer plainJSON[savedTx]
+func (e *endpoint) tx(ctx context.Context, hash []byte) (committedTx, error) {
+	var answer plainJSON[committedTx]
 	_, err := e.plain.Call(ctx, "tx", map[string]any{"hash": hash, "prove": false}, &answer)
 	return answer.value, err
 }
 
 // searchTxs returns the first transactions that match, oldest first.
-func (e *endpoint) searchTxs(ctx context.Context, query string, most int) ([]savedTx, error) {
-	var answer plainJSON[struct{ Txs []savedTx }]
+func (e *endpoint) searchTxs(ctx context.Context, query string, most int) ([]committedTx, error) {
+	var answer plainJSON[struct{ Txs []committedTx }]
 	params := map[string]any{"query": query, "prove": false, "page": 1, "per_page": most, "order_by": "asc"}
 	_, err := e.plain.Call(ctx, "tx_search", params, &answer)
 	return answer.value.Txs, err
@@ -60,7 +60,7 @@ func (e *endpoint) query(ctx context.Context, path string, data []byte, height i
 	return answer.value.Response, nil
 }
 
-func eventsOf(txs []savedTx) (events []abci.Event) {
+func eventsOf(txs []committedTx) (events []abci.Event) {
 	for _, tx := range txs {
 		events = append(events, tx.Result.Stock().Events...)
 	}

@@ -25,100 +25,100 @@ const (
 	maxExpiryMargin = 30 * time.Second
 )
 
-// parcel is an errand with its message.
-type parcel struct {
-	errand
+// provenMsg is a pending message with its proof.
+type provenMsg struct {
+	pendingMsg
 	msg sdk.Msg
 	err error // why it cannot be sent
 }
 
-// deliver proves the errands and submits them, behind the client updates that they need.
-func (c *carrier) deliver(ctx context.Context, plannedAt int64, errands []errand) (int, error) {
+// deliver proves the pending messages and submits them, behind the client updates that they need.
+func (c *relayer) deliver(ctx context.Context, plannedAt int64, pendingMsgs []pendingMsg) (int, error) {
 	// Planning may have been slow, and a fast chain may have pruned the state that it read. Proofs
 	// come from a fresh tip, all at once; after that they stay good however long they wait.
 	at, updates, err := c.anchorNow(ctx, plannedAt)
 	if err != nil {
 		return 0, err
 	}
-	parcels := make([]parcel, len(errands))
+	provenMsgs := make([]provenMsg, len(pendingMsgs))
 	prover := prover{c.From.Chain, at, c.To.Sender.Address()}
-	inParallel(len(errands), func(i int) {
-		msg, err := prover.message(ctx, errands[i])
-		parcels[i] = parcel{errands[i], msg, err}
+	inParallel(len(pendingMsgs), func(i int) {
+		msg, err := prover.message(ctx, pendingMsgs[i])
+		provenMsgs[i] = provenMsg{pendingMsgs[i], msg, err}
 	})
 
-	if len(updates) > 1 && !slices.ContainsFunc(parcels, func(p parcel) bool { return p.err == nil }) {
+	if len(updates) > 1 && !slices.ContainsFunc(provenMsgs, func(p provenMsg) bool { return p.err == nil }) {
 		// The search for a path may itself have outlasted the tip's state. Keep what it found.
 		if _, err := c.To.Sender.Submit(ctx, updates...); err != nil {
 			return 0, err
 		}
 	}
-	return c.submit(ctx, updates, fitting(updates, parcels, maxTxBytes))
+	return c.submit(ctx, updates, fitting(updates, provenMsgs, maxTxBytes))
 }
 
-// fitting returns the first parcels, as many as fit behind the updates, and at least one.
-func fitting(updates []sdk.Msg, parcels []parcel, room int) []parcel {
+// fitting returns the first messages, as many as fit behind the updates, and at least one.
+func fitting(updates []sdk.Msg, provenMsgs []provenMsg, room int) []provenMsg {
 	for _, update := range updates {
 		room -= proto.Size(update)
 	}
-	for i, p := range parcels {
+	for i, p := range provenMsgs {
 		if p.err != nil {
 			continue
 		}
 		if room -= proto.Size(p.msg); room < 0 {
-			return parcels[:max(i, 1)]
+			return provenMsgs[:max(i, 1)]
 		}
 	}
-	return parcels
+	return provenMsgs
 }
 
-// submit sends as many of the parcels as To will take, in one transaction, and says how many.
-func (c *carrier) submit(ctx context.Context, updates []sdk.Msg, parcels []parcel) (int, error) {
-	parcels = c.likelyInTime(ctx, parcels)
+// submit sends as many of the messages as To will take, in one transaction, and says how many.
+func (c *relayer) submit(ctx context.Context, updates []sdk.Msg, provenMsgs []provenMsg) (int, error) {
+	provenMsgs = c.likelyInTime(ctx, provenMsgs)
 	var failure error
 	for range maxRejects {
 		var rejected error
-		parcels, rejected = c.sendable(parcels)
-		if failure = errors.Join(failure, rejected); len(parcels) == 0 {
+		provenMsgs, rejected = c.sendable(provenMsgs)
+		if failure = errors.Join(failure, rejected); len(provenMsgs) == 0 {
 			break
 		}
 		msgs := slices.Clone(updates)
-		for _, p := range parcels {
+		for _, p := range provenMsgs {
 			msgs = append(msgs, p.msg)
 		}
 		began := time.Now()
 		receipt, err := c.To.Sender.Submit(ctx, msgs...)
 		if c.transit = time.Since(began); err == nil {
-			c.log.Info("relayed", "messages", len(parcels), "headers", len(updates), "height", receipt.Height)
+			c.log.Info("relayed", "messages", len(provenMsgs), "headers", len(updates), "height", receipt.Height)
 			c.toEvents.learn(packetEvents(receipt.Events)) // so the other direction need not search for these acknowledgements
-			return len(parcels), failure
+			return len(provenMsgs), failure
 		}
 		if errors.Is(err, channeltypes.ErrRedundantTx) { // a rival has it all in hand
 			break
 		}
-		if errors.Is(err, channeltypes.ErrTimeoutElapsed) && c.holdBackExpiring(ctx, parcels) {
+		if errors.Is(err, channeltypes.ErrTimeoutElapsed) && c.holdBackExpiring(ctx, provenMsgs) {
 			continue
 		}
 		// One bad message must not sink the rest.
 		culprit := failedMessage(err) - len(updates)
-		if culprit < 0 || culprit >= len(parcels) {
+		if culprit < 0 || culprit >= len(provenMsgs) {
 			return 0, errors.Join(failure, err)
 		}
-		parcels[culprit].err = err
+		provenMsgs[culprit].err = err
 	}
 	return 0, failure
 }
 
 // likelyInTime leaves out, while To is slow, the packets that would expire on the way. One such
 // sinks its whole transaction and every later one of the account, and shows it only after the wait.
-func (c *carrier) likelyInTime(ctx context.Context, parcels []parcel) []parcel {
+func (c *relayer) likelyInTime(ctx context.Context, provenMsgs []provenMsg) []provenMsg {
 	if 2*c.transit <= expiryMargin {
-		return parcels
+		return provenMsgs
 	}
-	cautious := slices.Clone(parcels)
+	cautious := slices.Clone(provenMsgs)
 	c.holdBackExpiring(ctx, cautious)
 	if rest, _ := c.sendable(cautious); len(rest) == 0 {
-		return parcels // there is nothing for them to sink
+		return provenMsgs // there is nothing for them to sink
 	}
 	return cautious
 }
@@ -126,37 +126,37 @@ func (c *carrier) likelyInTime(ctx context.Context, parcels []parcel) []parcel {
 // holdBackExpiring marks the packets that may expire before the next attempt is in a block, and
 // reports whether there were any. Leaving out only the one that did would not do: in a backlog whose
 // deadlines fall steadily, every attempt would carry another.
-func (c *carrier) holdBackExpiring(ctx context.Context, parcels []parcel) (some bool) {
+func (c *relayer) holdBackExpiring(ctx context.Context, provenMsgs []provenMsg) (some bool) {
 	header, err := c.To.Chain.Latest(ctx)
 	if err != nil {
 		return false
 	}
 	soon := c.soonAfter(header.Height, header.Time)
-	for i, p := range parcels {
+	for i, p := range provenMsgs {
 		if p.kind == receive && soon.expired(p.event.Packet) {
-			parcels[i].err, some = errOvertaken, true
+			provenMsgs[i].err, some = errOvertaken, true
 		}
 	}
 	return some
 }
 
 // soonAfter is To's clock by when a transaction made at the given height and time should be in a block.
-func (c *carrier) soonAfter(height int64, now time.Time) clock {
+func (c *relayer) soonAfter(height int64, now time.Time) clock {
 	margin := min(max(expiryMargin, 2*c.transit), maxExpiryMargin)
 	return clock{c.To.Chain.IBCHeight(height + expiryMarginBlocks), now.Add(margin)}
 }
 
-// sendable leaves out the parcels that failed and those that depend on them, and says why the first did.
-func (c *carrier) sendable(parcels []parcel) (kept []parcel, failure error) {
-	var dropped []errand
-	for _, p := range parcels {
+// sendable leaves out the messages that failed and those that depend on them, and says why the first did.
+func (c *relayer) sendable(provenMsgs []provenMsg) (kept []provenMsg, failure error) {
+	var dropped []pendingMsg
+	for _, p := range provenMsgs {
 		if p.err == nil && !slices.ContainsFunc(dropped, p.dependsOn) {
 			kept = append(kept, p)
 			continue
 		}
-		dropped = append(dropped, p.errand)
+		dropped = append(dropped, p.pendingMsg)
 		if p.err != nil && !errors.Is(p.err, errOvertaken) {
-			c.distrustEvent(p.errand)
+			c.distrustEvent(p.pendingMsg)
 			if failure == nil {
 				failure = p.err
 			}
@@ -165,8 +165,8 @@ func (c *carrier) sendable(parcels []parcel) (kept []parcel, failure error) {
 	return kept, failure
 }
 
-// distrustEvent has the event behind a failed errand fetched again, in case an endpoint made it up.
-func (c *carrier) distrustEvent(e errand) {
+// distrustEvent has the event behind a failed pending message fetched again, in case an endpoint made it up.
+func (c *relayer) distrustEvent(e pendingMsg) {
 	switch sequence := e.event.Packet.Sequence; e.kind {
 	case receive:
 		c.fromEvents.forget(sendOf(e.lane.from, sequence))

@@ -40,14 +40,14 @@ type Options struct {
 // connection, until ctx ends. Failures are retried.
 func (l *Link) Relay(ctx context.Context, options Options) {
 	var both sync.WaitGroup
-	for _, c := range l.carriers(options) {
+	for _, c := range l.relayers(options) {
 		both.Go(func() { c.run(ctx) })
 	}
 	both.Wait()
 }
 
-// carrier relays in one direction.
-type carrier struct {
+// relayer relays in one direction.
+type relayer struct {
 	Direction
 	options              Options
 	log                  *slog.Logger
@@ -56,17 +56,17 @@ type carrier struct {
 	transit              time.Duration // how long the last transaction took to get into a block, or to fail
 }
 
-func (l *Link) carriers(options Options) [2]*carrier {
+func (l *Link) relayers(options Options) [2]*relayer {
 	options.MaxBatch = cmp.Or(options.MaxBatch, defaultMaxBatch)
 	log := cmp.Or(options.Log, slog.New(slog.DiscardHandler))
 	a, b := newEventCache(l.A.Chain), newEventCache(l.B.Chain)
-	return [2]*carrier{
+	return [2]*relayer{
 		{Direction: l.ToB(), options: options, fromEvents: a, toEvents: b, log: log.With("from", l.A.Chain.ID(), "to", l.B.Chain.ID())},
 		{Direction: l.ToA(), options: options, fromEvents: b, toEvents: a, log: log.With("from", l.B.Chain.ID(), "to", l.A.Chain.ID())},
 	}
 }
 
-func (c *carrier) run(ctx context.Context) {
+func (c *relayer) run(ctx context.Context) {
 	var complained time.Time
 	for {
 		began := time.Now()
@@ -98,21 +98,21 @@ func (c *carrier) run(ctx context.Context) {
 }
 
 // pass delivers one batch of what From's newest header can prove. It may deliver some and fail others.
-func (c *carrier) pass(ctx context.Context) (height int64, delivered int, err error) {
+func (c *relayer) pass(ctx context.Context) (height int64, delivered int, err error) {
 	header, err := c.From.Chain.Latest(ctx)
 	if err != nil {
 		return 0, 0, err
 	}
-	errands, unplanned := c.errands(ctx, header)
-	if len(errands) == 0 {
+	pendingMsgs, unplanned := c.pendingMsgs(ctx, header)
+	if len(pendingMsgs) == 0 {
 		return header.Height, 0, errors.Join(unplanned, c.refresh(ctx, header))
 	}
-	delivered, err = c.deliver(ctx, header.Height, errands)
+	delivered, err = c.deliver(ctx, header.Height, pendingMsgs)
 	return header.Height, delivered, errors.Join(unplanned, err)
 }
 
-// errands plans a batch. Trouble with one lane is reported, and does not hold up the others.
-func (c *carrier) errands(ctx context.Context, header *cmttypes.Header) ([]errand, error) {
+// pendingMsgs plans a batch. Trouble with one lane is reported, and does not hold up the others.
+func (c *relayer) pendingMsgs(ctx context.Context, header *cmttypes.Header) ([]pendingMsg, error) {
 	provable := c.From.Chain.At(header.Height - 1)
 	onFrom, err := readChannels(ctx, provable, c.From.ConnectionID)
 	if err != nil {
@@ -131,7 +131,7 @@ func (c *carrier) errands(ctx context.Context, header *cmttypes.Header) ([]erran
 
 	began := time.Now()
 	all := lanes(onFrom, onTo, c.options.Ports)
-	perLane, failures := make([][]errand, len(all)), make([]error, len(all))
+	perLane, failures := make([][]pendingMsg, len(all)), make([]error, len(all))
 	inParallel(len(all), func(i int) {
 		b, err := readBacklog(ctx, provable, c.To.Chain, all[i])
 		if err != nil {
@@ -150,7 +150,7 @@ func (c *carrier) errands(ctx context.Context, header *cmttypes.Header) ([]erran
 	return fairBatch(perLane, c.options.MaxBatch, maxBatchBytes), errors.Join(failures...)
 }
 
-func (c *carrier) refresh(ctx context.Context, header *cmttypes.Header) error {
+func (c *relayer) refresh(ctx context.Context, header *cmttypes.Header) error {
 	if c.options.Refresh == 0 || header.Time.Sub(c.refreshed) < c.options.Refresh {
 		return nil
 	}

@@ -10,25 +10,25 @@ import (
 	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
 )
 
-// errandKind is a kind of packet message.
-type errandKind int
+// msgKind is a kind of packet message.
+type msgKind int
 
 const (
-	receive errandKind = iota
+	receive msgKind = iota
 	acknowledge
 	timeOut
 	confirmClose
 )
 
-// errand is a message that To is owed, without its proof.
-type errand struct {
-	kind  errandKind
+// pendingMsg is a message that To is owed, without its proof.
+type pendingMsg struct {
+	kind  msgKind
 	lane  lane
 	event PacketEvent // empty for confirmClose
 }
 
-// dependsOn reports whether e is bound to fail, or to do harm, without the earlier errand.
-func (e errand) dependsOn(earlier errand) bool {
+// dependsOn reports whether e is bound to fail, or to do harm, without the earlier pending message.
+func (e pendingMsg) dependsOn(earlier pendingMsg) bool {
 	if e.lane != earlier.lane {
 		return false
 	}
@@ -51,67 +51,67 @@ type contents struct {
 }
 
 // plan decides, in an order that To will accept, what to tell it about one lane.
-func plan(b backlog, known contents, from, to clock) []errand {
+func plan(b backlog, known contents, from, to clock) []pendingMsg {
 	acks, allAcked := b.pick(acknowledge, b.received, known.acks, func(channeltypes.Packet) bool { return true })
-	errands := acks
+	pendingMsgs := acks
 
 	// A timeout closes an ordered channel, and acknowledgements still owed could then never land.
 	if allAcked || !b.ordered {
 		timeouts, _ := b.pick(timeOut, b.unreceived, known.outbound, func(p channeltypes.Packet) bool {
 			return b.fromClosed || from.expired(p)
 		})
-		errands = append(errands, timeouts...)
+		pendingMsgs = append(pendingMsgs, timeouts...)
 		if len(timeouts) > 0 && b.ordered {
-			return errands
+			return pendingMsgs
 		}
 	}
 	if b.fromClosed && !b.toClosed && allAcked {
-		return append(errands, errand{kind: confirmClose, lane: b.lane})
+		return append(pendingMsgs, pendingMsg{kind: confirmClose, lane: b.lane})
 	}
 	receipts, _ := b.pick(receive, b.inbound, known.inbound, func(p channeltypes.Packet) bool { return !to.expired(p) })
-	return append(receipts, errands...) // first, since only they have a deadline
+	return append(receipts, pendingMsgs...) // first, since only they have a deadline
 }
 
 // urgentFirst sorts the deliveries that lead an unordered lane's plan, nearest deadline first. Those
 // that will have expired by soon go last, or every batch would be filled with them and be refused.
-func urgentFirst(errands []errand, soon clock) {
-	if other := slices.IndexFunc(errands, func(e errand) bool { return e.kind != receive || e.lane.ordered }); other >= 0 {
-		errands = errands[:other]
+func urgentFirst(pendingMsgs []pendingMsg, soon clock) {
+	if other := slices.IndexFunc(pendingMsgs, func(e pendingMsg) bool { return e.kind != receive || e.lane.ordered }); other >= 0 {
+		pendingMsgs = pendingMsgs[:other]
 	}
-	rank := func(e errand) uint64 {
+	rank := func(e pendingMsg) uint64 {
 		if soon.expired(e.event.Packet) {
 			return math.MaxUint64
 		}
 		return cmp.Or(e.event.Packet.TimeoutTimestamp, math.MaxUint64-1)
 	}
-	slices.SortStableFunc(errands, func(a, b errand) int { return cmp.Compare(rank(a), rank(b)) })
+	slices.SortStableFunc(pendingMsgs, func(a, b pendingMsg) int { return cmp.Compare(rank(a), rank(b)) })
 }
 
-// pick makes an errand of each sequence that is known and due. On an ordered lane it stops at the
+// pick makes a pending message of each sequence that is known and due. On an ordered lane it stops at the
 // first that is not.
-func (l lane) pick(kind errandKind, sequences []uint64, known func(uint64) (PacketEvent, bool), due func(channeltypes.Packet) bool) (errands []errand, all bool) {
+func (l lane) pick(kind msgKind, sequences []uint64, known func(uint64) (PacketEvent, bool), due func(channeltypes.Packet) bool) (pendingMsgs []pendingMsg, all bool) {
 	for _, sequence := range sequences {
 		if event, ok := known(sequence); ok && due(event.Packet) {
-			errands = append(errands, errand{kind, l, event})
+			pendingMsgs = append(pendingMsgs, pendingMsg{kind, l, event})
 		} else if l.ordered {
 			break
 		}
 	}
-	return errands, len(errands) == len(sequences)
+	return pendingMsgs, len(pendingMsgs) == len(sequences)
 }
 
-// fairBatch takes errands from each lane in turn, keeping each lane's order, until it is full.
-func fairBatch(perLane [][]errand, maxErrands, maxBytes int) []errand {
-	var batch []errand
+// fairBatch takes pending messages from each lane in turn, keeping each lane's order, until it is full.
+func fairBatch(perLane [][]pendingMsg, maxPendingMsgs, maxBytes int) []pendingMsg {
+	var batch []pendingMsg
 	for turn, size := 0, 0; ; turn++ {
 		before := len(batch)
-		for _, errands := range perLane {
-			if len(batch) == maxErrands || size > maxBytes {
+		for _, pendingMsgs := range perLane {
+			if len(batch) == maxPendingMsgs || size > maxBytes {
 				return batch
 			}
-			if turn < len(errands) {
-				batch = append(batch, errands[turn])
-				size += len(errands[turn].event.Packet.Data) + len(errands[turn].event.Ack)
+			if turn < len(pendingMsgs) {
+				batch = append(batch, pendingMsgs[turn])
+				size += len(pendingMsgs[turn].event.Packet.Data) + len(pendingMsgs[turn].event.Ack)
 			}
 		}
 		if len(batch) == before {

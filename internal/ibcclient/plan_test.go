@@ -12,9 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func describe(errands []errand) string {
+func describe(pendingMsgs []pendingMsg) string {
 	var words []string
-	for _, e := range errands {
+	for _, e := range pendingMsgs {
 		words = append(words, fmt.Sprint([]string{"recv", "ack", "timeout", "close"}[e.kind], e.event.Packet.Sequence))
 	}
 	return strings.Join(words, " ")
@@ -63,13 +63,13 @@ func TestPlan(t *testing.T) {
 
 func TestABacklogGoesNearestDeadlineFirst(t *testing.T) {
 	sorted := func(l lane) string {
-		var errands []errand
+		var pendingMsgs []pendingMsg
 		for i, deadline := range []uint64{5, 0, 90, 20, 60, 15} {
-			errands = append(errands, errand{receive, l, PacketEvent{Packet: channeltypes.Packet{Sequence: uint64(i + 1), TimeoutTimestamp: deadline}}})
+			pendingMsgs = append(pendingMsgs, pendingMsg{receive, l, PacketEvent{Packet: channeltypes.Packet{Sequence: uint64(i + 1), TimeoutTimestamp: deadline}}})
 		}
-		errands[5].kind = acknowledge
-		urgentFirst(errands, clock{time: time.Unix(0, 10)})
-		return describe(errands)
+		pendingMsgs[5].kind = acknowledge
+		urgentFirst(pendingMsgs, clock{time: time.Unix(0, 10)})
+		return describe(pendingMsgs)
 	}
 	require.Equal(t, "recv4 recv5 recv3 recv2 recv1 ack6", sorted(lane{}))
 	require.Equal(t, "recv1 recv2 recv3 recv4 recv5 ack6", sorted(lane{ordered: true}))
@@ -90,21 +90,21 @@ func TestOnlyDenseRunsAreSoughtTogether(t *testing.T) {
 }
 
 func TestABusyLaneDoesNotStarveAQuietOne(t *testing.T) {
-	errands := func(kind errandKind, n uint64) (all []errand) {
+	pendingMsgs := func(kind msgKind, n uint64) (all []pendingMsg) {
 		for i := range n {
-			all = append(all, errand{kind: kind, event: PacketEvent{Packet: channeltypes.Packet{Sequence: i + 1, Data: make([]byte, 10)}}})
+			all = append(all, pendingMsg{kind: kind, event: PacketEvent{Packet: channeltypes.Packet{Sequence: i + 1, Data: make([]byte, 10)}}})
 		}
 		return all
 	}
-	perLane := [][]errand{errands(receive, 100), nil, errands(acknowledge, 1)}
+	perLane := [][]pendingMsg{pendingMsgs(receive, 100), nil, pendingMsgs(acknowledge, 1)}
 	require.Equal(t, "recv1 ack1 recv2 recv3", describe(fairBatch(perLane, 4, 1000)))
 	require.Equal(t, "recv1", describe(fairBatch(perLane, 4, 5)), "an oversized packet goes alone")
 }
 
 func TestABatchIsCutToFitARequest(t *testing.T) {
 	msg := &channeltypes.MsgRecvPacket{ProofCommitment: make([]byte, 1000)}
-	parcels := []parcel{{msg: msg}, {err: errOvertaken}, {msg: msg}, {msg: msg}}
-	require.Len(t, fitting(nil, parcels, 4000), 4)
-	require.Len(t, fitting([]sdk.Msg{msg}, parcels, 4000), 3)
-	require.Len(t, fitting(nil, parcels, 10), 1, "an oversized message goes alone")
+	provenMsgs := []provenMsg{{msg: msg}, {err: errOvertaken}, {msg: msg}, {msg: msg}}
+	require.Len(t, fitting(nil, provenMsgs, 4000), 4)
+	require.Len(t, fitting([]sdk.Msg{msg}, provenMsgs, 4000), 3)
+	require.Len(t, fitting(nil, provenMsgs, 10), 1, "an oversized message goes alone")
 }

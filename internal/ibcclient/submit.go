@@ -117,7 +117,7 @@ func (c *Chain) Await(ctx context.Context, tx []byte) (*Receipt, error) {
 }
 
 func (c *Chain) receipt(ctx context.Context, hash []byte) (*Receipt, error) {
-	tx, err := callEndpoints(ctx, c, func(ctx context.Context, e *endpoint) (savedTx, error) {
+	tx, err := callEndpoints(ctx, c, func(ctx context.Context, e *endpoint) (committedTx, error) {
 		tx, err := e.tx(ctx, hash)
 		if err == nil && tx.Height == 0 {
 			err = errors.New("the answer names no block")

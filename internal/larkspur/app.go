@@ -22,7 +22,6 @@ import (
 
 	"example.org/changeover/store"
 	"example.org/changeover/x/changeover/wiring"
-	"example.org/changeover/x/changeover/wiring/withprovider"
 )
 
 const (
@@ -44,7 +43,6 @@ type App struct {
 	Basics  module.BasicManager
 
 	Changeover *wiring.Changeover
-	Provider   *withprovider.Provider
 
 	keys map[string]*storetypes.KVStoreKey
 }

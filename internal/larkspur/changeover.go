@@ -9,7 +9,6 @@ import (
 
 // installChangeover is all that lets the chain change hands. Everything before it is an ordinary application.
 func (app *App) installChangeover(configurator module.Configurator) (err error) {
-	app.Provider = &withprovider.Provider{IBC: app.IBCKeeper, Transfer: &app.TransferKeeper}
 	app.Changeover, err = wiring.Install(wiring.Config{
 		App: app.BaseApp, Codec: app.Codec, Amino: app.Amino, Keys: app.keys,
 		Modules: app.Modules, Basics: app.Basics, Configurator: configurator,
@@ -17,7 +16,7 @@ func (app *App) installChangeover(configurator module.Configurator) (err error) 
 		Staking: app.StakingKeeper, Distribution: &app.DistrKeeper, Slashing: &app.SlashingKeeper,
 		Evidence: app.EvidenceKeeper, Consensus: &app.ConsensusKeeper, Accounts: &app.AccountKeeper, Bank: app.BankKeeper,
 
-		Provider: app.Provider,
+		Provider: &withprovider.Provider{IBC: app.IBCKeeper, Transfer: &app.TransferKeeper},
 	})
 	return err
 }

@@ -86,6 +86,6 @@ func Export(logger log.Logger, db dbm.DB, options servertypes.AppOptions, height
 	}
 	exported.Height = app.LastBlockHeight() + 1
 	exported.ConsensusParams = app.GetConsensusParams(ctx)
-	exported.Validators, err = app.Changeover.Keeper.GenesisValidators(ctx)
+	exported.Validators, err = app.Changeover.GenesisValidators(ctx)
 	return exported, err
 }

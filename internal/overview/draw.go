@@ -30,14 +30,14 @@ func Draw(status *types.QueryStatusResponse, retired []types.Member, names Names
 		p.Plan.Handoff, p.Plan.Switched = latest.HandoffHeight, latest.SwitchTime
 	}
 
-	seated := names.describe(status.Active, func(m types.Member) Standing {
+	active := names.describe(status.Active, func(m types.Member) Standing {
 		if m.SilentSince > 0 && status.Height-m.SilentSince >= silentAfter {
 			return Silent
 		}
 		return Signing
 	})
 	for _, address := range status.Shed {
-		seated = append(seated, Validator{Name: cmp.Or(names[address], address), Address: address, State: Shed})
+		active = append(active, Validator{Name: cmp.Or(names[address], address), Address: address, State: Shed})
 	}
 	next := NewSet(names.describe(status.Next, waiting))
 
@@ -45,11 +45,11 @@ func Draw(status *types.QueryStatusResponse, retired []types.Member, names Names
 	case Committed: // the old set still has L to sign, and the new one has signed nothing
 		p.Old, p.New = NewSet(names.describe(retired, always(Signing))), NewSet(names.describe(status.Active, waiting))
 	case Switched, Settled:
-		p.Old, p.New = NewSet(names.describe(retired, always(Retired))), NewSet(seated)
+		p.Old, p.New = NewSet(names.describe(retired, always(Retired))), NewSet(active)
 	case Planned, AwaitingReadiness, Armed:
-		p.Old, p.New, p.Gate = NewSet(seated), next, gateOf(status)
+		p.Old, p.New, p.Gate = NewSet(active), next, gateOf(status)
 	default:
-		p.Old, p.New = NewSet(seated), NewSet(nil)
+		p.Old, p.New = NewSet(active), NewSet(nil)
 	}
 	if status.HeldUntil != nil && !p.Phase.Pending() {
 		p.Held = &Held{Set: next, Until: *status.HeldUntil}

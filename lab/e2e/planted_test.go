@@ -29,7 +29,7 @@ var bugs = []bug{
 	{
 		scenario: "no-guard",
 		file:     "node/internal/signer/guard.go",
-		sound:    "g.judge.permit(",
+		sound:    "g.policy.permit(",
 		wrong:    "func(Position) error { return nil }(",
 		caughtBy: "1.10",
 	},

@@ -21,9 +21,9 @@ type Options struct {
 
 // Courier is a set of tasks that share nothing but their view of the chains.
 type Courier struct {
-	board     *board
-	eagerness float64
-	tasks     []func(context.Context)
+	statusBoard *statusBoard
+	eagerness   float64
+	tasks       []func(context.Context)
 }
 
 // New reads the keys and opens the status port. It reaches for no chain, so that one which is
@@ -44,7 +44,7 @@ func New(cfg Config, options Options) (*Courier, error) {
 		hosts = append(hosts, host)
 	}
 
-	c := &Courier{board: &board{log: options.Log}, eagerness: rand.Float64()}
+	c := &Courier{statusBoard: &statusBoard{log: options.Log}, eagerness: rand.Float64()}
 	if err := c.assignTasks(hosts[0], hosts[1:], cfg.hasProvider()); err != nil {
 		return nil, err
 	}
@@ -53,7 +53,7 @@ func New(cfg Config, options Options) (*Courier, error) {
 		if err != nil {
 			return nil, fmt.Errorf("status_addr: %w: give a host:port that is free", err)
 		}
-		c.tasks = append(c.tasks, func(ctx context.Context) { c.board.serve(ctx, listener) })
+		c.tasks = append(c.tasks, func(ctx context.Context) { c.statusBoard.serve(ctx, listener) })
 	}
 	return c, nil
 }
@@ -68,10 +68,10 @@ func (c *Courier) Run(ctx context.Context) {
 }
 
 // Status lists all that the courier looks after.
-func (c *Courier) Status() []Status { return c.board.statuses() }
+func (c *Courier) Status() []Status { return c.statusBoard.statuses() }
 
 func (c *Courier) assignTasks(chain *host, others []*host, firstIsProvider bool) error {
-	tips, err := newFeed(chain.config, c.board)
+	tips, err := newFeed(chain.config, c.statusBoard)
 	if err != nil {
 		return err
 	}
@@ -79,7 +79,7 @@ func (c *Courier) assignTasks(chain *host, others []*host, firstIsProvider bool)
 	c.tasks = append(c.tasks, tips.run)
 	for _, other := range others {
 		// A link is lost if either of its clients expires.
-		otherTips, err := newFeed(other.config, c.board)
+		otherTips, err := newFeed(other.config, c.statusBoard)
 		if err != nil {
 			return err
 		}
@@ -87,11 +87,11 @@ func (c *Courier) assignTasks(chain *host, others []*host, firstIsProvider bool)
 	}
 	if firstIsProvider {
 		provider := others[0]
-		c.tasks = append(c.tasks, newProviderErrands(chain, provider, tips, c.board).run, newWitness(chain, provider, tips, c.board).run)
+		c.tasks = append(c.tasks, newProviderRelayer(chain, provider, tips, c.statusBoard).run, newEvidenceWatcher(chain, provider, tips, c.statusBoard).run)
 	}
 	return nil
 }
 
 func (c *Courier) link(on *host, followed *feed) *link {
-	return &link{host: on, feed: followed, board: c.board, eagerness: c.eagerness}
+	return &link{host: on, feed: followed, statusBoard: c.statusBoard, eagerness: c.eagerness}
 }

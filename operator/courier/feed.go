@@ -41,9 +41,9 @@ type feed struct {
 }
 
 // newFeed makes its own choice among the endpoints, which no trouble with the provider can disturb.
-func newFeed(config ChainConfig, board *board) (*feed, error) {
+func newFeed(config ChainConfig, statusBoard *statusBoard) (*feed, error) {
 	chain, err := ibcclient.Dial(config.ID, config.RPC...)
-	return &feed{chain: chain, line: board.line(config.ID, "headers"), moved: time.Now(), changed: make(chan struct{})}, err
+	return &feed{chain: chain, line: statusBoard.line(config.ID, "headers"), moved: time.Now(), changed: make(chan struct{})}, err
 }
 
 // latest returns the newest view, whose tip is nil at first, and a signal of the next.

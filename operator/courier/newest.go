@@ -19,7 +19,7 @@ import (
 
 // proveNewest shows the chain that the provider has no newer set. It does so once for each approval of a plan,
 // and again whenever half the allowed silence has gone by, which also shows that the provider is running.
-func (e *providerErrands) proveNewest(ctx context.Context, state providertypes.ConsumerRecord) error {
+func (e *providerRelayer) proveNewest(ctx context.Context, state providertypes.ConsumerRecord) error {
 	tip, err := e.provider.chain.Latest(ctx)
 	if err != nil || !tip.Time.After(state.ProveAfter) {
 		return err
@@ -74,7 +74,7 @@ func (q longQueue) risk() error {
 	return knownRisk{AwaitingEpoch, fmt.Sprintf("the provider has queued too many updates to prove, and sends them at its next epoch, at height %d", q.epoch)}
 }
 
-func (e *providerErrands) awaitEpoch(ctx context.Context, state providertypes.ConsumerRecord, height int64) error {
+func (e *providerRelayer) awaitEpoch(ctx context.Context, state providertypes.ConsumerRecord, height int64) error {
 	// The proof was of the state before that height.
 	left, err := icsprovider.NewQueryClient(e.provider.chain.At(height-1)).QueryBlocksUntilNextEpoch(ctx, &icsprovider.QueryBlocksUntilNextEpochRequest{})
 	if err != nil {
@@ -85,7 +85,7 @@ func (e *providerErrands) awaitEpoch(ctx context.Context, state providertypes.Co
 }
 
 // awaitPackets waits until the chain has every update below a sequence.
-func (e *providerErrands) awaitPackets(ctx context.Context, channelID string, below uint64) error {
+func (e *providerRelayer) awaitPackets(ctx context.Context, channelID string, below uint64) error {
 	for {
 		next, err := channeltypes.NewQueryClient(e.chain.chain).NextSequenceReceive(ctx,
 			&channeltypes.QueryNextSequenceReceiveRequest{PortId: ccv.ConsumerPortID, ChannelId: channelID})

@@ -17,15 +17,15 @@ import (
 	providertypes "example.org/changeover/x/changeover/provider/types"
 )
 
-// providerErrands gives the chain what it waits for from the provider. Each step is worked out from the two
+// providerRelayer gives the chain what it waits for from the provider. Each step is worked out from the two
 // chains' state alone, so a step that a rival took first is merely found to be done.
-type providerErrands struct {
+type providerRelayer struct {
 	chain, provider *host
 	feed            *feed
 	channel         *line
 	packets         map[string]*line // by destination
 
-	link       *ibcclient.Link      // of the errand in hand: A is the chain and B the provider
+	link       *ibcclient.Link      // of the task in hand: A is the chain and B the provider
 	relays     map[string]relaying  // by connection
 	watched    map[uint64]time.Time // by link
 	longQueues map[uint64]longQueue // by link
@@ -38,13 +38,13 @@ type relaying struct {
 	stop func()
 }
 
-func newProviderErrands(chain, provider *host, feed *feed, board *board) *providerErrands {
-	return &providerErrands{
+func newProviderRelayer(chain, provider *host, feed *feed, statusBoard *statusBoard) *providerRelayer {
+	return &providerRelayer{
 		chain: chain, provider: provider, feed: feed,
-		channel: board.line(provider.chain.ID(), "provider channel"),
+		channel: statusBoard.line(provider.chain.ID(), "provider channel"),
 		packets: map[string]*line{
-			provider.chain.ID(): board.line(provider.chain.ID(), "packets from "+chain.chain.ID()),
-			chain.chain.ID():    board.line(chain.chain.ID(), "packets from "+provider.chain.ID()),
+			provider.chain.ID(): statusBoard.line(provider.chain.ID(), "packets from "+chain.chain.ID()),
+			chain.chain.ID():    statusBoard.line(chain.chain.ID(), "packets from "+provider.chain.ID()),
 		},
 		relays:     map[string]relaying{},
 		watched:    map[uint64]time.Time{},
@@ -52,8 +52,8 @@ func newProviderErrands(chain, provider *host, feed *feed, board *board) *provid
 	}
 }
 
-func (e *providerErrands) run(ctx context.Context) {
-	var trouble setbacks
+func (e *providerRelayer) run(ctx context.Context) {
+	var trouble backoff
 	e.feed.each(ctx, func(view) {
 		for moved := true; moved; {
 			// A step that waits for a stalled chain must not hide that from the operator.
@@ -70,7 +70,7 @@ func (e *providerErrands) run(ctx context.Context) {
 	e.stopRelaysBut()
 }
 
-func (e *providerErrands) stopRelaysBut(records ...providertypes.ConsumerRecord) {
+func (e *providerRelayer) stopRelaysBut(records ...providertypes.ConsumerRecord) {
 	for connectionID, running := range e.relays {
 		if !slices.ContainsFunc(records, func(state providertypes.ConsumerRecord) bool { return state.Terms.ConnectionId == connectionID }) {
 			running.stop()
@@ -80,7 +80,7 @@ func (e *providerErrands) stopRelaysBut(records ...providertypes.ConsumerRecord)
 }
 
 // advance takes the next step, if there is one, and reports whether it did.
-func (e *providerErrands) advance(ctx context.Context) (moved bool, err error) {
+func (e *providerRelayer) advance(ctx context.Context) (moved bool, err error) {
 	response, err := providertypes.NewQueryClient(e.chain.chain).ConsumerRecord(ctx, &providertypes.QueryConsumerRecordRequest{})
 	if err != nil {
 		return false, err
@@ -102,7 +102,7 @@ func (e *providerErrands) advance(ctx context.Context) (moved bool, err error) {
 	return moved, errors.Join(failures...)
 }
 
-func (e *providerErrands) tend(ctx context.Context, state providertypes.ConsumerRecord) (moved bool, err error) {
+func (e *providerRelayer) tend(ctx context.Context, state providertypes.ConsumerRecord) (moved bool, err error) {
 	switch {
 	case state.HijackedBy != "":
 		return false, knownRisk{Hijacked, fmt.Sprintf("the provider gave %s to consumer %s, not %s: governance must plan again, with a newly launched consumer",
@@ -120,7 +120,7 @@ func (e *providerErrands) tend(ctx context.Context, state providertypes.Consumer
 }
 
 // carryTransfers serves a provider that no plan has named, on the first connection of the chain's first client of it.
-func (e *providerErrands) carryTransfers(ctx context.Context) error {
+func (e *providerRelayer) carryTransfers(ctx context.Context) error {
 	if len(e.relays) > 0 && time.Since(e.surveyed) < surveyEvery {
 		return nil
 	}
@@ -141,7 +141,7 @@ func (e *providerErrands) carryTransfers(ctx context.Context) error {
 
 // attach starts to carry the packets of a link's connection, unless that is being done already.
 // It reports false if that leads to another provider than this courier's.
-func (e *providerErrands) attach(ctx context.Context, state providertypes.ConsumerRecord) (ours bool, err error) {
+func (e *providerRelayer) attach(ctx context.Context, state providertypes.ConsumerRecord) (ours bool, err error) {
 	connectionID := state.Terms.ConnectionId
 	client, err := e.chain.chain.Client(ctx, state.ClientId)
 	if err != nil || client.State.ChainId != e.provider.chain.ID() {
@@ -167,11 +167,11 @@ func (e *providerErrands) attach(ctx context.Context, state providertypes.Consum
 }
 
 // carryPackets relays updates, slash requests and the transfers that bring the provider its rewards.
-func (e *providerErrands) carryPackets(ctx context.Context, link *ibcclient.Link) {
-	trouble := map[string]*setbacks{link.A.Chain.ID(): new(setbacks), link.B.Chain.ID(): new(setbacks)}
+func (e *providerRelayer) carryPackets(ctx context.Context, link *ibcclient.Link) {
+	trouble := map[string]*backoff{link.A.Chain.ID(): new(backoff), link.B.Chain.ID(): new(backoff)}
 	link.Relay(ctx, ibcclient.Options{
 		Ports: []string{ccv.ConsumerPortID, transfertypes.PortID},
-		Log:   e.channel.board.log,
+		Log:   e.channel.statusBoard.log,
 		Report: func(direction ibcclient.Direction, err error) {
 			if to := direction.To.Chain.ID(); trouble[to].note(ctx, err) {
 				e.packets[to].report(riskOf(err))
@@ -180,7 +180,7 @@ func (e *providerErrands) carryPackets(ctx context.Context, link *ibcclient.Link
 	})
 }
 
-func (e *providerErrands) proveLaunch(ctx context.Context, consumerID string) error {
+func (e *providerRelayer) proveLaunch(ctx context.Context, consumerID string) error {
 	updates, genesis, err := e.prove(ctx, providertypes.LaunchKey(consumerID))
 	if err != nil {
 		return err
@@ -193,7 +193,7 @@ func (e *providerErrands) proveLaunch(ctx context.Context, consumerID string) er
 
 // openChannel makes a move in the handshake that the module began. Once that is over, it shows the
 // chain whom the provider believes the channel to serve.
-func (e *providerErrands) openChannel(ctx context.Context, state providertypes.ConsumerRecord) error {
+func (e *providerRelayer) openChannel(ctx context.Context, state providertypes.ConsumerRecord) error {
 	channel, open, err := e.link.StepChannel(ctx, ibcclient.ChannelEnd{Port: ccv.ConsumerPortID, ID: state.ChannelId})
 	if err != nil {
 		return err
@@ -218,7 +218,7 @@ func (e *providerErrands) openChannel(ctx context.Context, state providertypes.C
 
 // prove reads an entry of the provider's store, with the client updates that must come before it.
 // The entry has no value if the provider's newest state has none.
-func (e *providerErrands) prove(ctx context.Context, key []byte) ([]sdk.Msg, providertypes.ProvenValue, error) {
+func (e *providerRelayer) prove(ctx context.Context, key []byte) ([]sdk.Msg, providertypes.ProvenValue, error) {
 	newest, err := e.provider.chain.Height(ctx)
 	if err != nil {
 		return nil, providertypes.ProvenValue{}, err
@@ -237,12 +237,12 @@ func (e *providerErrands) prove(ctx context.Context, key []byte) ([]sdk.Msg, pro
 }
 
 // entry reads a key of the provider, with its proof against a header.
-func (e *providerErrands) entry(ctx context.Context, at *cmttypes.LightBlock, store string, key []byte) (providertypes.ProvenValue, error) {
+func (e *providerRelayer) entry(ctx context.Context, at *cmttypes.LightBlock, store string, key []byte) (providertypes.ProvenValue, error) {
 	proven, err := e.provider.chain.Prove(ctx, at, store, key)
 	return providertypes.ProvenValue{Value: proven.Value, Proof: proven.Proof, ProofHeight: proven.Height.RevisionHeight}, err
 }
 
-func (e *providerErrands) submit(ctx context.Context, what string, updates []sdk.Msg, msgs ...sdk.Msg) error {
+func (e *providerRelayer) submit(ctx context.Context, what string, updates []sdk.Msg, msgs ...sdk.Msg) error {
 	if _, err := e.chain.sender.Submit(ctx, append(updates, msgs...)...); err != nil {
 		return err
 	}

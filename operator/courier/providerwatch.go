@@ -10,9 +10,9 @@ import (
 	providertypes "example.org/changeover/x/changeover/provider/types"
 )
 
-// watch keeps the chain informed about a consumer that is linked: it shows
+// watch keeps the chain informed about a consumer whose set it has: it shows
 // the chain that it has the provider's newest set, or that the provider has stopped the consumer.
-func (e *providerErrands) watch(ctx context.Context, state providertypes.ConsumerRecord) error {
+func (e *providerRelayer) watch(ctx context.Context, state providertypes.ConsumerRecord) error {
 	if state.Stopped {
 		return knownRisk{Stopped, fmt.Sprintf("the provider has stopped consumer %s: governance must plan a changeover", state.Terms.ConsumerId)}
 	}
@@ -25,7 +25,7 @@ func (e *providerErrands) watch(ctx context.Context, state providertypes.Consume
 		return err
 	}
 	if consumer.Phase != icsprovider.CONSUMER_PHASE_LAUNCHED.String() {
-		err = e.reportDrop(ctx, state)
+		err = e.reportStopped(ctx, state)
 	} else {
 		err = e.proveNewest(ctx, state)
 	}
@@ -35,7 +35,7 @@ func (e *providerErrands) watch(ctx context.Context, state providertypes.Consume
 	return err
 }
 
-func (e *providerErrands) reportDrop(ctx context.Context, state providertypes.ConsumerRecord) error {
+func (e *providerRelayer) reportStopped(ctx context.Context, state providertypes.ConsumerRecord) error {
 	updates, phase, err := e.prove(ctx, providertypes.PhaseKey(state.Terms.ConsumerId))
 	if err != nil || !providertypes.IsStopped(phase.Value) { // no header vouches for it yet
 		return err

@@ -27,8 +27,8 @@ type Status struct {
 	Expires time.Time `json:"expires,omitzero"` // of a client
 }
 
-// board gathers what every part of the courier has to say, for the log, /status and /metrics.
-type board struct {
+// statusBoard gathers what every part of the courier has to say, for the log, /status and /metrics.
+type statusBoard struct {
 	log *slog.Logger
 
 	mu    sync.Mutex
@@ -37,28 +37,28 @@ type board struct {
 
 // line is one subject's place on the board.
 type line struct {
-	board  *board
-	log    *slog.Logger
-	status Status
+	statusBoard *statusBoard
+	log         *slog.Logger
+	status      Status
 }
 
-func (b *board) line(chain, subject string) *line {
+func (b *statusBoard) line(chain, subject string) *line {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	l := &line{board: b, log: b.log.With("chain", chain, "subject", subject), status: Status{Chain: chain, Subject: subject, Since: time.Now()}}
+	l := &line{statusBoard: b, log: b.log.With("chain", chain, "subject", subject), status: Status{Chain: chain, Subject: subject, Since: time.Now()}}
 	b.lines = append(b.lines, l)
 	return l
 }
 
 // report logs a risk when it arises, changes its cause or passes, and not while it lasts.
 func (l *line) report(risk Risk) {
-	l.board.mu.Lock()
+	l.statusBoard.mu.Lock()
 	was := l.status.Cause
 	l.status.Risk = risk
 	if risk.Cause != was {
 		l.status.Since = time.Now()
 	}
-	l.board.mu.Unlock()
+	l.statusBoard.mu.Unlock()
 
 	switch risk.Cause {
 	case was:
@@ -71,22 +71,22 @@ func (l *line) report(risk Risk) {
 
 func (l *line) reportClient(client *ibcclient.Client, risk Risk) {
 	if client != nil {
-		l.board.mu.Lock()
+		l.statusBoard.mu.Lock()
 		l.status.Height, l.status.Expires = client.Height(), client.Expiry()
-		l.board.mu.Unlock()
+		l.statusBoard.mu.Unlock()
 	}
 	l.report(risk)
 }
 
 // paid logs a transaction that took effect.
 func (l *line) paid(what string, details ...any) {
-	l.board.mu.Lock()
+	l.statusBoard.mu.Lock()
 	l.status.Paid++
-	l.board.mu.Unlock()
+	l.statusBoard.mu.Unlock()
 	l.log.Info(what, details...)
 }
 
-func (b *board) statuses() []Status {
+func (b *statusBoard) statuses() []Status {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	statuses := make([]Status, len(b.lines))
@@ -105,10 +105,10 @@ var (
 )
 
 // Describe implements [prometheus.Collector]. It describes nothing, since subjects are discovered.
-func (b *board) Describe(chan<- *prometheus.Desc) {}
+func (b *statusBoard) Describe(chan<- *prometheus.Desc) {}
 
 // Collect implements [prometheus.Collector].
-func (b *board) Collect(metrics chan<- prometheus.Metric) {
+func (b *statusBoard) Collect(metrics chan<- prometheus.Metric) {
 	for _, s := range b.statuses() {
 		emit := func(desc *prometheus.Desc, kind prometheus.ValueType, value float64, labels ...string) {
 			// A subject can hold an endpoint's word for a client's id, which need not be a valid label.
@@ -129,7 +129,7 @@ func (b *board) Collect(metrics chan<- prometheus.Metric) {
 	}
 }
 
-func (b *board) handler() http.Handler {
+func (b *statusBoard) handler() http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(b)
 	mux := http.NewServeMux()
@@ -143,7 +143,7 @@ func (b *board) handler() http.Handler {
 	return mux
 }
 
-func (b *board) serve(ctx context.Context, listener net.Listener) {
+func (b *statusBoard) serve(ctx context.Context, listener net.Listener) {
 	server := &http.Server{Handler: b.handler(), ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Second}
 	defer context.AfterFunc(ctx, func() { server.Close() })()
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {

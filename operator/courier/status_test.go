@@ -12,7 +12,7 @@ import (
 
 func TestBoardSaysWhatIsAtRisk(t *testing.T) {
 	var log strings.Builder
-	b := &board{log: slog.New(slog.NewTextHandler(&log, nil))}
+	b := &statusBoard{log: slog.New(slog.NewTextHandler(&log, nil))}
 	get := func(path string) string {
 		response := httptest.NewRecorder()
 		b.handler().ServeHTTP(response, httptest.NewRequest(http.MethodGet, path, nil))

@@ -51,7 +51,7 @@ func FuzzEvidence(f *testing.F) {
 			return
 		}
 		for _, evidence := range list {
-			_ = charge{evidence: evidence}.key()
+			_ = infraction{evidence: evidence}.key()
 			if attack, ok := evidence.(*cmttypes.LightClientAttackEvidence); ok {
 				_, _ = ibcclient.Hop{From: members{"a": 1}.trustedAt(1, oneThird).trust, To: attack.ConflictingBlock}.Header()
 			}

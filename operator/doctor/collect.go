@@ -22,8 +22,8 @@ import (
 	providertypes "example.org/changeover/x/changeover/provider/types"
 )
 
-// Patient is what to examine. Only the network is needed.
-type Patient struct {
+// Target is what to examine. Only the network is needed.
+type Target struct {
 	gather.Network
 	Draft   *Draft
 	Courier *courier.Config
@@ -31,7 +31,7 @@ type Patient struct {
 }
 
 // Collect reads the facts.
-func Collect(ctx context.Context, p Patient) (*Facts, error) {
+func Collect(ctx context.Context, p Target) (*Facts, error) {
 	picture, err := gather.New(p.Network).Take(ctx)
 	if err != nil {
 		return nil, err

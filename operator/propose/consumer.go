@@ -26,15 +26,15 @@ type ProviderChoices struct {
 	RewardDenoms []string
 }
 
-// tie is those choices, made.
-type tie struct {
+// resolvedChoices is those choices, made.
+type resolvedChoices struct {
 	route     gather.ProviderRoute
 	channel   ibcclient.Channel
 	denoms    []string
 	unbonding time.Duration // the chain's
 }
 
-func (c ProviderChoices) resolve(ctx context.Context, network gather.Network) (t tie, err error) {
+func (c ProviderChoices) resolve(ctx context.Context, network gather.Network) (t resolvedChoices, err error) {
 	if t.route, err = network.RouteToProvider(ctx, c.Connection); err != nil {
 		return t, err
 	}

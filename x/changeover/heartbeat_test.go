@@ -13,6 +13,7 @@ import (
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/x/changeover"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -121,7 +122,7 @@ func TestRefusingAForgedHeartbeatCostsTheSameForSetsOfAnySize(t *testing.T) {
 			forged := h.heartbeat(victim, h.height-2)
 			forged.Signature[0]++
 			ctx := h.state().WithGasMeter(storetypes.NewInfiniteGasMeter())
-			_, err := h.app.Changeover.Keeper.Heartbeat(ctx, forged)
+			_, err := h.app.Modules.Modules[types.ModuleName].(changeover.AppModule).Keeper.Heartbeat(ctx, forged)
 			require.Error(t, err)
 			gas = append(gas, ctx.GasMeter().GasConsumed())
 		}

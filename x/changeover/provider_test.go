@@ -23,6 +23,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/larkspur"
+	"example.org/changeover/x/changeover/internal/source/provider"
 	providertypes "example.org/changeover/x/changeover/provider/types"
 	"example.org/changeover/x/changeover/types"
 )
@@ -171,8 +172,12 @@ func (h *providerStore) proveNewestIfDue() {
 	}
 }
 
+func (h *providerStore) keeper() *provider.Keeper {
+	return h.app.Modules.Modules[providertypes.ModuleName].(provider.AppModule).Keeper
+}
+
 func (h *providerStore) record() (state providertypes.QueryConsumerRecordResponse) {
-	answer, err := h.app.Provider.Keeper.ConsumerRecord(h.state(), nil)
+	answer, err := h.keeper().ConsumerRecord(h.state(), nil)
 	require.NoError(h, err)
 	return *answer
 }

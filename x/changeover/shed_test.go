@@ -75,7 +75,7 @@ func TestOnlyAHeartbeatSeatsAShedValidatorAgain(t *testing.T) {
 	}
 }
 
-// A swap seats the source's exact set, so it is the gate that keeps the dead from stalling it.
+// A swap applies the source's exact set, so it is the gate that keeps the dead from stalling it.
 func TestASwapCountsAShedMemberOfTheNewSetAsAbsent(t *testing.T) {
 	grown := powers{"old1": 36, "old2": 25, "old3": 25, "old4": 20}
 	for name, prepare := range map[string]func(*providerStore) types.Terms{

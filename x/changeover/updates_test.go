@@ -152,7 +152,7 @@ func FuzzUpdate(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		h.TB = t
 		packet := channeltypes.Packet{DestinationChannel: h.record().Record.ChannelId, Data: data}
-		h.app.Provider.Keeper.Channel().OnRecvPacket(h.state(), ccv.Version, packet, nil)
+		h.keeper().Channel().OnRecvPacket(h.state(), ccv.Version, packet, nil)
 		h.block()
 	})
 }

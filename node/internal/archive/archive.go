@@ -34,7 +34,7 @@ type Config struct {
 type Archive struct {
 	config Config
 	store  *store
-	ledger Ledger
+	ledger AppState
 	logger log.Logger
 
 	comet   cometStores
@@ -44,7 +44,7 @@ type Archive struct {
 }
 
 // Open opens the archive that db holds. The caller closes db, once the node has stopped.
-func Open(db dbm.DB, ledger Ledger, config Config, logger log.Logger) (*Archive, error) {
+func Open(db dbm.DB, ledger AppState, config Config, logger log.Logger) (*Archive, error) {
 	store, err := openStore(db)
 	if err != nil {
 		return nil, fmt.Errorf("opening the archive: %w", err)

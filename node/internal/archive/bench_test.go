@@ -48,7 +48,7 @@ func BenchmarkLayout(b *testing.B) {
 	setsOnce := func(encode func(*lightBlock) []byte) func(*change, *lightBlock) {
 		return func(c *change, block *lightBlock) {
 			c.set(blockTable.key(encodeHeight(block.header.Height)), encode(block))
-			c.putRoster(block.signers, block.header.Height)
+			c.putSet(block.signers, block.header.Height)
 		}
 	}
 	packed := func(block *lightBlock) []byte { return must(block.pack().Marshal()) }
@@ -98,7 +98,7 @@ func BenchmarkVerify(b *testing.B) {
 	block, child := h.next(), h.next().header
 	packed := block.pack()
 	unpack := func() *lightBlock {
-		return must(packed.unpack(func([]byte) (*roster, error) { return block.signers, nil }))
+		return must(packed.unpack(func([]byte) (*storedSet, error) { return block.signers, nil }))
 	}
 	b.Run("by the child's hashes", func(b *testing.B) {
 		for b.Loop() {

@@ -46,7 +46,7 @@ func (c cometStores) lightBlock(height int64, state sm.State) (*lightBlock, erro
 	for _, validator := range signers.Validators {
 		block.priorities = append(block.priorities, validator.ProposerPriority)
 	}
-	if block.signers, err = rosterOf(signers); err != nil {
+	if block.signers, err = storedSetOf(signers); err != nil {
 		return nil, err
 	}
 	if block.successors = block.signers; bytes.Equal(meta.Header.NextValidatorsHash, meta.Header.ValidatorsHash) {
@@ -56,7 +56,7 @@ func (c cometStores) lightBlock(height int64, state sm.State) (*lightBlock, erro
 	if err != nil {
 		return nil, err
 	}
-	block.successors, err = rosterOf(successors)
+	block.successors, err = storedSetOf(successors)
 	return block, err
 }
 

@@ -22,7 +22,7 @@ const (
 
 // anchor begins a new run of light blocks at a state that the archive did not see executed. It does
 // not wait for the next block, which may carry evidence that only the archive can vouch for.
-func (k *keeper) anchor(ctx context.Context, stale Extent, state sm.State) (anchored bool, err error) {
+func (k *filler) anchor(ctx context.Context, stale Extent, state sm.State) (anchored bool, err error) {
 	height := state.LastBlockHeight
 	var fetched *lightBlock
 	if k.comet.blocks.LoadBlockMeta(height) == nil {
@@ -42,7 +42,7 @@ func (k *keeper) anchor(ctx context.Context, stale Extent, state sm.State) (anch
 }
 
 // fillBlocks extends the run of light blocks downwards, by one round of requests.
-func (k *keeper) fillBlocks(ctx context.Context, extent Extent, state sm.State) (advanced bool, err error) {
+func (k *filler) fillBlocks(ctx context.Context, extent Extent, state sm.State) (advanced bool, err error) {
 	lowest, err := k.Header(extent.Lowest)
 	if err != nil {
 		return false, err
@@ -80,7 +80,7 @@ func (k *keeper) fillBlocks(ctx context.Context, extent Extent, state sm.State) 
 
 // localAncestors finds blocks that this node has already: from before it jumped ahead, or from
 // before it kept an archive.
-func (k *keeper) localAncestors(child *cmt.Header, floor int64, state sm.State) []*lightBlock {
+func (k *filler) localAncestors(child *cmt.Header, floor int64, state sm.State) []*lightBlock {
 	var blocks []*lightBlock
 	for len(blocks) < maxBlocks && child.Height > floor {
 		block, err := k.store.lightBlock(child.Height - 1)
@@ -102,7 +102,7 @@ type stretch struct {
 }
 
 // fetchAncestors asks several peers for a stretch each, and keeps those that join up below child.
-func (k *keeper) fetchAncestors(ctx context.Context, child *cmt.Header, floor int64) []*lightBlock {
+func (k *filler) fetchAncestors(ctx context.Context, child *cmt.Header, floor int64) []*lightBlock {
 	peers, rested := k.peers.reliable()
 	if rested == 0 {
 		k.tryStrangers(ctx, child)
@@ -158,7 +158,7 @@ func fetchStretch(ctx context.Context, peer *peer, top, count int64) stretch {
 
 // finishBlocks fetches the handoff headers that are older than the window. No run of headers leads
 // to them, so the chain's state vouches for their hashes.
-func (k *keeper) finishBlocks(ctx context.Context, extent Extent, floor int64) (finished bool, err error) {
+func (k *filler) finishBlocks(ctx context.Context, extent Extent, floor int64) (finished bool, err error) {
 	handoffs, err := k.ledger.Handoffs(ctx)
 	if err != nil {
 		return false, err
@@ -181,7 +181,7 @@ func (k *keeper) finishBlocks(ctx context.Context, extent Extent, floor int64) (
 	return true, k.advance(extent, func(c *change) { c.extent.BlocksComplete = true })
 }
 
-func (k *keeper) fetchAlone(ctx context.Context, height int64, trustedHash []byte) *lightBlock {
+func (k *filler) fetchAlone(ctx context.Context, height int64, trustedHash []byte) *lightBlock {
 	verify := func(b *lightBlock) error { return b.verifyAlone(trustedHash) }
 	reliable, _ := k.peers.reliable()
 	if block := k.canvass(ctx, reliable, requestTimeout, height, verify); block != nil {
@@ -191,7 +191,7 @@ func (k *keeper) fetchAlone(ctx context.Context, height int64, trustedHash []byt
 }
 
 // tryStrangers finds out which of them can serve the parent of a block. One that has just failed is tried again only if there is nobody else.
-func (k *keeper) tryStrangers(ctx context.Context, child *cmt.Header) {
+func (k *filler) tryStrangers(ctx context.Context, child *cmt.Header) {
 	untried := k.peers.untried()
 	if reliable, _ := k.peers.reliable(); len(reliable) > 0 {
 		untried = slices.DeleteFunc(untried, func(p *peer) bool { return time.Now().Before(p.restUntil) })
@@ -200,7 +200,7 @@ func (k *keeper) tryStrangers(ctx context.Context, child *cmt.Header) {
 }
 
 // canvass asks peers for one block all at once, so that any number who stay silent cost one wait. Those who serve it are proven.
-func (k *keeper) canvass(ctx context.Context, peers []*peer, limit time.Duration, height int64, verify func(*lightBlock) error) *lightBlock {
+func (k *filler) canvass(ctx context.Context, peers []*peer, limit time.Duration, height int64, verify func(*lightBlock) error) *lightBlock {
 	const forRunnersUp = 200 * time.Millisecond
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()

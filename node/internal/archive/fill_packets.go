@@ -19,7 +19,7 @@ type tally struct {
 //
 // Some may be had from nobody: state keeps an acknowledgement's commitment for ever, and a send may
 // be older than the chain's archives. Those must not keep a node from ever being ready.
-func (k *keeper) fillPackets(ctx context.Context, extent Extent) (advanced bool, err error) {
+func (k *filler) fillPackets(ctx context.Context, extent Extent) (advanced bool, err error) {
 	channels, err := k.ledger.Channels(ctx)
 	if err != nil {
 		return false, err
@@ -52,7 +52,7 @@ func (k *keeper) fillPackets(ctx context.Context, extent Extent) (advanced bool,
 }
 
 // fillPage asks one peer after another for what is missing among some commitments of one channel.
-func (k *keeper) fillPage(ctx context.Context, route Route, wanted map[PacketID][]byte, pass *tally) error {
+func (k *filler) fillPage(ctx context.Context, route Route, wanted map[PacketID][]byte, pass *tally) error {
 	for id := range wanted {
 		if held, err := k.store.holdsPacket(id); err != nil {
 			return err
@@ -95,7 +95,7 @@ func inOrder(packets map[PacketID][]byte) []PacketID {
 }
 
 // acceptPackets stores what a peer has proven, and takes it off wanted.
-func (k *keeper) acceptPackets(from *peer, untrusted []Emission, route Route, wanted map[PacketID][]byte) error {
+func (k *filler) acceptPackets(from *peer, untrusted []Emission, route Route, wanted map[PacketID][]byte) error {
 	var proven []Emission
 	for _, emission := range untrusted {
 		provenTx, lie, err := k.verifyPlace(&emission)
@@ -128,7 +128,7 @@ func (k *keeper) acceptPackets(from *peer, untrusted []Emission, route Route, wa
 
 // findable reports whether a relayer would find packets where a peer says that they were emitted.
 // Outside transactions that takes the block's header, and results that do not say otherwise.
-func (k *keeper) findable(emission Emission) bool {
+func (k *filler) findable(emission Emission) bool {
 	if emission.place().index != outsideTxs {
 		return true
 	}
@@ -140,7 +140,7 @@ func (k *keeper) findable(emission Emission) bool {
 
 // verifyPlace returns the emission's transaction if headers prove it. One that is older than every
 // header cannot be judged, and is only the wrapping in which relayers expect a send.
-func (k *keeper) verifyPlace(emission *Emission) (provenTx *ProvenTx, lie, err error) {
+func (k *filler) verifyPlace(emission *Emission) (provenTx *ProvenTx, lie, err error) {
 	extent := k.Extent()
 	if emission.Height < 1 || emission.Height >= extent.Executed {
 		return nil, fmt.Errorf("nothing is missing at height %d", emission.Height), nil

@@ -19,7 +19,7 @@ func TestAPeerCannotFileASendWhereNoRelayerFindsIt(t *testing.T) {
 	taken := func(emission Emission) bool {
 		wanted := map[PacketID][]byte{send.ID: send.commitment()}
 		emission.Packets = []Packet{send}
-		require.NoError(t, (&keeper{Archive: node.archive}).acceptPackets(nil, []Emission{emission}, testRoute, wanted))
+		require.NoError(t, (&filler{Archive: node.archive}).acceptPackets(nil, []Emission{emission}, testRoute, wanted))
 		return len(wanted) == 0
 	}
 

@@ -18,7 +18,7 @@ import (
 type history struct {
 	keys       map[string]crypto.PrivKey
 	set        *cmt.ValidatorSet
-	roster     *roster
+	storedSet  *storedSet
 	last       *lightBlock
 	random     *rand.ChaCha8
 	churnEvery int64
@@ -35,7 +35,7 @@ func newHistory(validators int) *history {
 		members = append(members, cmt.NewValidator(key.PubKey(), int64(1e7/math.Pow(float64(rank+1), 0.9))))
 	}
 	h.set = cmt.NewValidatorSet(members)
-	h.roster = must(rosterOf(h.set))
+	h.storedSet = must(storedSetOf(h.set))
 	return h
 }
 
@@ -56,7 +56,7 @@ func (h *history) next() *lightBlock {
 		header.Height, header.Time = h.last.header.Height+1, h.last.header.Time.Add(time.Second)
 		header.LastBlockID, header.LastCommitHash = h.last.commit.BlockID, h.last.commit.Hash()
 	}
-	block := &lightBlock{header: header, signers: h.roster}
+	block := &lightBlock{header: header, signers: h.storedSet}
 	for _, validator := range h.set.Validators {
 		block.priorities = append(block.priorities, validator.ProposerPriority)
 	}
@@ -66,10 +66,10 @@ func (h *history) next() *lightBlock {
 		if err := h.set.UpdateWithChangeSet([]*cmt.Validator{changed}); err != nil {
 			panic(err)
 		}
-		h.roster = must(rosterOf(h.set))
+		h.storedSet = must(storedSetOf(h.set))
 	}
 	h.set.IncrementProposerPriority(1)
-	block.successors, header.ValidatorsHash, header.NextValidatorsHash = h.roster, block.signers.hash, h.roster.hash
+	block.successors, header.ValidatorsHash, header.NextValidatorsHash = h.storedSet, block.signers.hash, h.storedSet.hash
 	h.sign(block)
 	h.last = block
 	return block

@@ -27,7 +27,7 @@ func TestEventsAndCommitmentsAreThoseOfIBC(t *testing.T) {
 	received := must(path.EndpointB.RecvPacketWithResult(must(ibctesting.ParseV1PacketFromEvents(sent.Events))))
 
 	for chain, events := range map[*ibctesting.TestChain][]abci.Event{source: sent.Events, destination: received.Events} {
-		ledger, packets := AppLedger(chain.App.Query), packetsIn(events)
+		ledger, packets := QueriedState(chain.App.Query), packetsIn(events)
 		require.NotEmpty(t, packets)
 		commitments := map[PacketID][]byte{}
 		require.NoError(t, ledger.Commitments(t.Context(), packets[0].ID, func(page map[PacketID][]byte) error {

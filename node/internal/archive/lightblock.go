@@ -15,12 +15,12 @@ type lightBlock struct {
 	commit     *cmt.Commit
 	evidence   cmtproto.EvidenceList // left encoded until it has been verified
 	priorities []int64
-	signers    *roster
-	successors *roster
+	signers    *storedSet
+	successors *storedSet
 }
 
-// findRoster looks a validator set up by its hash.
-type findRoster func(hash []byte) (*roster, error)
+// findSet looks a validator set up by its hash.
+type findSet func(hash []byte) (*storedSet, error)
 
 var errMalformedCommit = errors.New("the packed commit is malformed")
 
@@ -42,7 +42,7 @@ func (b *lightBlock) pack() *Block {
 }
 
 // unpack checks that the block is well formed. It does not check that it is the chain's.
-func (b *Block) unpack(find findRoster) (*lightBlock, error) {
+func (b *Block) unpack(find findSet) (*lightBlock, error) {
 	header, err := cmt.HeaderFromProto(&b.Header)
 	if err != nil {
 		return nil, err
@@ -63,7 +63,7 @@ func (b *Block) unpack(find findRoster) (*lightBlock, error) {
 	return block, nil
 }
 
-func (c *PackedCommit) unpack(header *cmt.Header, signers *roster) (*cmt.Commit, error) {
+func (c *PackedCommit) unpack(header *cmt.Header, signers *storedSet) (*cmt.Commit, error) {
 	votes := len(c.Signatures)
 	if len(c.Flags) != len(signers.validators) || len(c.Seconds) != votes || len(c.Nanos) != votes {
 		return nil, errMalformedCommit

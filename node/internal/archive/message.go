@@ -114,7 +114,7 @@ func (s *store) addBlocks(response *Response, top, count int64) error {
 			if sent[string(hash)] {
 				continue
 			}
-			set, err := s.roster(hash)
+			set, err := s.storedSet(hash)
 			if err != nil {
 				return err
 			}

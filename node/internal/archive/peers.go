@@ -37,7 +37,7 @@ type peer struct {
 	awaited   atomic.Uint64 // the id of our latest request
 	listed    bool          // by the operator
 
-	// These are the keeper's alone.
+	// These are the filler's alone.
 	restUntil time.Time
 	proven    bool // a stranger that has served a true block, and has not been slow since
 }

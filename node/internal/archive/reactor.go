@@ -52,8 +52,8 @@ func (r *reactor) GetChannels() []*p2p.ChannelDescriptor {
 func (r *reactor) OnStart() error {
 	ctx, stop := context.WithCancel(context.Background())
 	r.stop = stop
-	keeper := &keeper{Archive: r.archive, peers: r.peers, disconnect: r.Switch.StopPeerForError}
-	r.running.Go(func() { keeper.run(ctx) })
+	filler := &filler{Archive: r.archive, peers: r.peers, disconnect: r.Switch.StopPeerForError}
+	r.running.Go(func() { filler.run(ctx) })
 	return nil
 }
 

@@ -41,20 +41,20 @@ var errNotHeld = errors.New("not in the archive")
 
 // store is the archive on disk. Only what has been verified is written to it.
 type store struct {
-	db      dbm.DB
-	rosters *lru.Cache[string, *roster]
-	scans   *semaphore.Weighted
+	db         dbm.DB
+	storedSets *lru.Cache[string, *storedSet]
+	scans      *semaphore.Weighted
 
 	mutex  sync.RWMutex // held for the whole of a change
 	extent Extent
 }
 
 func openStore(db dbm.DB) (*store, error) {
-	rosters, err := lru.New[string, *roster](16)
+	storedSets, err := lru.New[string, *storedSet](16)
 	if err != nil {
 		return nil, err
 	}
-	s := &store{db: db, rosters: rosters, scans: semaphore.NewWeighted(maxScans)}
+	s := &store{db: db, storedSets: storedSets, scans: semaphore.NewWeighted(maxScans)}
 	if err := s.read(extentTable.key(), &s.extent); err != nil && !errors.Is(err, errNotHeld) {
 		return nil, err
 	}

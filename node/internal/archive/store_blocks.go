@@ -16,20 +16,20 @@ func (s *store) lightBlock(height int64) (*lightBlock, error) {
 	if err != nil {
 		return nil, err
 	}
-	return block.unpack(s.roster)
+	return block.unpack(s.storedSet)
 }
 
-func (s *store) roster(hash []byte) (*roster, error) {
-	if set, ok := s.rosters.Get(string(hash)); ok {
+func (s *store) storedSet(hash []byte) (*storedSet, error) {
+	if set, ok := s.storedSets.Get(string(hash)); ok {
 		return set, nil
 	}
 	var members Members
 	if err := s.read(setTable.key(hash), &members); err != nil {
 		return nil, err
 	}
-	set, err := newRoster(members)
+	set, err := newStoredSet(members)
 	if err == nil {
-		s.rosters.Add(string(hash), set)
+		s.storedSets.Add(string(hash), set)
 	}
 	return set, err
 }
@@ -62,8 +62,8 @@ func (s *store) evidenceCommittedAt(offence int64, hash []byte) (int64, error) {
 func (c *change) putBlock(block *lightBlock) {
 	height := block.header.Height
 	c.write(blockTable.key(encodeHeight(height)), block.pack())
-	c.putRoster(block.signers, height)
-	c.putRoster(block.successors, height)
+	c.putSet(block.signers, height)
+	c.putSet(block.successors, height)
 	var carried cmt.EvidenceData
 	c.fail(carried.FromProto(&block.evidence))
 	for _, evidence := range carried.Evidence {
@@ -71,7 +71,7 @@ func (c *change) putBlock(block *lightBlock) {
 	}
 }
 
-func (c *change) putRoster(set *roster, usedAt int64) {
+func (c *change) putSet(set *storedSet, usedAt int64) {
 	lastUse, known := c.lastUse[string(set.hash)]
 	if !known {
 		switch stored, err := c.store.get(lastUseTable.key(set.hash)); {

@@ -79,16 +79,16 @@ func (b *lightBlock) verifyEvidence() error {
 
 // lightBlocks unpacks a peer's blocks against the sets that came with them.
 func (r *Response) lightBlocks() ([]*lightBlock, error) {
-	rosters := map[string]*roster{}
+	storedSets := map[string]*storedSet{}
 	for _, members := range r.Sets {
-		set, err := newRoster(members)
+		set, err := newStoredSet(members)
 		if err != nil {
 			return nil, err
 		}
-		rosters[string(set.hash)] = set
+		storedSets[string(set.hash)] = set
 	}
-	find := func(hash []byte) (*roster, error) {
-		if set, ok := rosters[string(hash)]; ok {
+	find := func(hash []byte) (*storedSet, error) {
+		if set, ok := storedSets[string(hash)]; ok {
 			return set, nil
 		}
 		return nil, errors.New("a block came without its validator set")

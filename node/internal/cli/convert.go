@@ -72,7 +72,7 @@ func convertStore(ctx context.Context, serverCtx *server.Context, options tree.O
 
 	// They are the same if an earlier run ended just before it changed app.toml.
 	if !bytes.Equal(chunked.LastCommitID().Hash, stock.Hash) {
-		if err := checkRoomToConvert(stock, data.Path()); err != nil {
+		if err := checkSpaceToConvert(stock, data.Path()); err != nil {
 			return err
 		}
 		if err := chunked.Convert(ctx, stock, reportLeaves(out, stock.Leaves())); err != nil {
@@ -87,7 +87,7 @@ func convertStore(ctx context.Context, serverCtx *server.Context, options tree.O
 	return nil
 }
 
-func checkRoomToConvert(stock *multistore.Stock, dir string) error {
+func checkSpaceToConvert(stock *multistore.Stock, dir string) error {
 	need, err := stock.Bytes()
 	if err != nil {
 		return err

@@ -84,20 +84,20 @@ func (d *Data) Close() {
 	}
 }
 
-// Condemn marks the chain's data as not to be used. From then until Acquit,
+// MarkUnusable marks the chain's data as not to be used. From then until MarkUsable,
 // Repair sets all of it aside, however often the node crashes in between.
-func (d *Data) Condemn() error {
+func (d *Data) MarkUnusable() error {
 	if err := tempfile.WriteFileAtomic(d.Path(condemned), nil, 0o600); err != nil {
 		return err
 	}
 	return Sync(d.dir)
 }
 
-// Condemned reports whether the data is marked.
-func (d *Data) Condemned() bool { return d.Has(condemned) }
+// IsUnusable reports whether the data is marked.
+func (d *Data) IsUnusable() bool { return d.Has(condemned) }
 
-// Acquit marks the data as fit to use.
-func (d *Data) Acquit() error {
+// MarkUsable marks the data as fit to use.
+func (d *Data) MarkUsable() error {
 	if err := os.RemoveAll(d.Path(condemned)); err != nil {
 		return err
 	}

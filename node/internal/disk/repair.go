@@ -88,7 +88,7 @@ func (d *Data) Repair(levelDB bool) (findings []Finding, err error) {
 			return findings, err
 		}
 	}
-	if !d.Condemned() {
+	if !d.IsUnusable() {
 		return findings, nil
 	}
 	return findings, d.Clear()

@@ -123,7 +123,7 @@ func TestCondemnedDataIsKeptAndSignStateUntouched(t *testing.T) {
 	signState := filepath.Join(dir, "priv_validator_state.json")
 	require.NoError(t, os.WriteFile(signState, []byte("signed"), 0o600))
 	data := New(dir, nil)
-	require.NoError(t, data.Condemn())
+	require.NoError(t, data.MarkUnusable())
 
 	for range 2 { // the second time, after a crash half way through fetching a replacement
 		_, err := data.Repair(true)
@@ -205,7 +205,7 @@ func FuzzLogs(f *testing.F) {
 func TestTheArchiveIsSetAsideOnlyForItsOwnDamage(t *testing.T) {
 	data := New(sample(t), func(error) {})
 	require.NoError(t, os.Mkdir(data.Path(Archive), 0o700))
-	require.NoError(t, data.Condemn())
+	require.NoError(t, data.MarkUnusable())
 	_, err := data.Repair(true)
 	require.NoError(t, err)
 	require.NoDirExists(t, data.Path(applicationDB+".db"))

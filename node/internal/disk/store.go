@@ -24,7 +24,7 @@ func (d *Data) Damaged() error {
 			return err
 		}
 	}
-	return d.Condemn()
+	return d.MarkUnusable()
 }
 
 // StoreIsSuspect reports whether damage was found since the store was last verified.
@@ -51,9 +51,9 @@ func (d *Data) Has(entry string) bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
-// RoomFor returns how large an entry could be: what it takes now, and what is free.
-func (d *Data) RoomFor(entry string) (int64, error) {
-	room, err := volume.Free(d.dir)
+// SpaceFor returns how large an entry could be: what it takes now, and what is free.
+func (d *Data) SpaceFor(entry string) (int64, error) {
+	space, err := volume.Free(d.dir)
 	if err != nil {
 		return 0, err
 	}
@@ -61,8 +61,8 @@ func (d *Data) RoomFor(entry string) (int64, error) {
 	for _, file := range files {
 		var stat syscall.Stat_t
 		if syscall.Stat(file, &stat) == nil {
-			room += stat.Blocks * 512
+			space += stat.Blocks * 512
 		}
 	}
-	return room, nil
+	return space, nil
 }

@@ -35,33 +35,33 @@ type Validator struct {
 
 // Status returns what the chain wants of the validator, as of the node's last block.
 func (v Validator) Status(ctx context.Context) (types.QueryValidatorStatusResponse, error) {
-	var duty types.QueryValidatorStatusResponse
+	var status types.QueryValidatorStatusResponse
 	request, err := (&types.QueryValidatorStatusRequest{Address: v.Address.String()}).Marshal()
 	if err != nil {
-		return duty, err
+		return status, err
 	}
 	response, err := v.Query(ctx, &abci.RequestQuery{Path: statusQuery, Data: request})
 	if err != nil {
-		return duty, err
+		return status, err
 	}
 	if response.IsErr() {
-		return duty, fmt.Errorf("query %s: %s", statusQuery, response.Log)
+		return status, fmt.Errorf("query %s: %s", statusQuery, response.Log)
 	}
-	err = duty.Unmarshal(response.Value)
-	return duty, err
+	err = status.Unmarshal(response.Value)
+	return status, err
 }
 
 // Answer sends a heartbeat if one is due, and if the node executed the height that it must name.
-func (v Validator) Answer(duty types.QueryValidatorStatusResponse) error {
-	if duty.HeartbeatHeight == 0 {
+func (v Validator) Answer(status types.QueryValidatorStatusResponse) error {
+	if status.HeartbeatHeight == 0 {
 		return nil
 	}
-	appHash := v.AppHash(duty.HeartbeatHeight)
+	appHash := v.AppHash(status.HeartbeatHeight)
 	if appHash == nil {
 		return nil
 	}
 	heartbeat := &types.MsgHeartbeat{
-		Validator: sdk.AccAddress(v.Address).String(), PlanId: duty.PlanId, Height: duty.HeartbeatHeight, AppHash: appHash,
+		Validator: sdk.AccAddress(v.Address).String(), PlanId: status.PlanId, Height: status.HeartbeatHeight, AppHash: appHash,
 	}
 	if v.Grant != nil {
 		var err error

@@ -28,11 +28,11 @@ func (l *Lane) PrepareProposal(ctx context.Context, req *abci.RequestPrepareProp
 	offer := *req
 	offer.Txs = slices.DeleteFunc(slices.Clone(req.Txs), types.IsHeartbeatTx) // those are in the lane too
 	if !l.Appends {
-		offer.Txs = (&room{req.MaxTxBytes, math.MaxInt64}).take(append(heartbeats, offer.Txs...))
+		offer.Txs = (&blockSpace{req.MaxTxBytes, math.MaxInt64}).take(append(heartbeats, offer.Txs...))
 	}
 	res, err := l.Application.PrepareProposal(ctx, &offer)
 	if err == nil && l.Appends && l.debated < req.Height && l.maxGas != 0 {
-		left := room{req.MaxTxBytes, l.maxGas}
+		left := blockSpace{req.MaxTxBytes, l.maxGas}
 		heartbeats = left.take(heartbeats)
 		res.Txs = slices.Concat(left.take(res.Txs), heartbeats)
 	}
@@ -56,13 +56,13 @@ func (l *Lane) FinalizeBlock(ctx context.Context, req *abci.RequestFinalizeBlock
 	return res, err
 }
 
-// room is what is left of a block.
-type room struct{ bytes, gas int64 }
+// blockSpace is what is left of a block.
+type blockSpace struct{ bytes, gas int64 }
 
 // take returns the first so many transactions as fit.
-func (r *room) take(txs [][]byte) [][]byte {
+func (r *blockSpace) take(txs [][]byte) [][]byte {
 	for i, tx := range txs {
-		left := room{r.bytes - cmttypes.ComputeProtoSizeForTxs(cmttypes.Txs{tx}), r.gas}
+		left := blockSpace{r.bytes - cmttypes.ComputeProtoSizeForTxs(cmttypes.Txs{tx}), r.gas}
 		if r.gas < math.MaxInt64 {
 			left.gas -= gasOf(tx)
 		}

@@ -63,19 +63,19 @@ func (w *Watch) Executed(txs [][]byte, results []*abci.ExecTxResult) {
 }
 
 // Note takes what the chain says after a block, and whatever kept the node from answering it.
-func (w *Watch) Note(height int64, duty types.QueryValidatorStatusResponse, obstacle error) Verdict {
+func (w *Watch) Note(height int64, status types.QueryValidatorStatusResponse, obstacle error) Verdict {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	missing := duty.Awaited && !duty.Counted
+	missing := status.Awaited && !status.Counted
 	if w.height = height; !missing || !w.verdict.Missing || (obstacle != nil) != w.obstructed {
 		w.since, w.obstructed = height, obstacle != nil
 	}
-	if !duty.Awaited {
+	if !status.Awaited {
 		w.sent, w.failure = nil, ""
 	}
 	v := Verdict{Missing: missing, Overdue: height >= w.since+overdueBlocks}
 	switch {
-	case duty.Unplanned:
+	case status.Unplanned:
 		v.Why = "its key is not in the planned set"
 	case !missing:
 	case obstacle != nil:

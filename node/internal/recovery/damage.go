@@ -42,7 +42,7 @@ func (r *Recovery) OnDamage(err error) {
 
 // Refetch starts the node again as one that has yet to join.
 func (r *Recovery) Refetch(reason string) {
-	if err := r.data.Condemn(); err != nil {
+	if err := r.data.MarkUnusable(); err != nil {
 		r.log.Error("Cannot mark the data to be set aside", "err", err)
 	}
 	r.Restart(reason)

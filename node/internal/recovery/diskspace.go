@@ -12,8 +12,8 @@ import (
 	"example.org/changeover/internal/wait"
 )
 
-// leastRoom is a few full blocks' worth. With less, a write is about to fail.
-const leastRoom = 16 << 20
+// leastFreeSpace is a few full blocks' worth. With less, a write is about to fail.
+const leastFreeSpace = 16 << 20
 
 // ErrDiskFull begins the last words of a node that has run out of room.
 var ErrDiskFull = errors.New("the disk is full")
@@ -24,8 +24,8 @@ func (r *Recovery) diskFull(sign string) error {
 
 // CheckDiskSpace fails if the disk is as good as full. One that cannot be measured gets the benefit of the doubt.
 func (r *Recovery) CheckDiskSpace() error {
-	if free, err := volume.Free(r.data.Path()); err == nil && free < leastRoom {
-		return r.diskFull(fmt.Sprintf("%d MB are free, and the node needs %d", free>>20, leastRoom>>20))
+	if free, err := volume.Free(r.data.Path()); err == nil && free < leastFreeSpace {
+		return r.diskFull(fmt.Sprintf("%d MB are free, and the node needs %d", free>>20, leastFreeSpace>>20))
 	}
 	return nil
 }
@@ -53,6 +53,6 @@ func tryWriting(dir string) error {
 		return err
 	}
 	_ = os.Remove(file.Name()) // its space is taken until it is closed
-	_, err = file.Write(make([]byte, leastRoom))
+	_, err = file.Write(make([]byte, leastFreeSpace))
 	return errors.Join(err, file.Sync(), file.Close())
 }

@@ -12,10 +12,10 @@ import (
 // BenchmarkATickAsASetRestarts is a sentry with 50 peers, while each of 180 validators asks and renews its call.
 func BenchmarkATickAsASetRestarts(b *testing.B) {
 	const validators, peers = 180, 50
-	sentry, v := judgeOf(b, ed25519.GenPrivKey(), Position{}), view{Height: 10, Following: true}
+	sentry, v := policyOf(b, ed25519.GenPrivKey(), Position{}), view{Height: 10, Following: true}
 	for i := range validators {
 		v.Validators = append(v.Validators, types.NewValidator(keyNumber(i).PubKey(), 1))
-		sentry.witness.ledger.note(keyNumber(i).PubKey().Address(), signedProof(b, keyNumber(i), simChain, prevote))
+		sentry.witness.seenSignatures.note(keyNumber(i).PubKey().Address(), signedProof(b, keyNumber(i), simChain, prevote))
 	}
 	sent, echo := 0, bulletin{Following: true}
 	for tick := 0; b.Loop(); tick++ {

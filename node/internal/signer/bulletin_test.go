@@ -58,13 +58,13 @@ func FuzzBulletin(f *testing.F) {
 		if err != nil {
 			return
 		}
-		j := judgeOf(t, signer, Position{})
+		j := policyOf(t, signer, Position{})
 		v := view{Now: timeAt(2), Height: 7, Following: true, Validators: []*types.Validator{types.NewValidator(signer.PubKey(), 1), types.NewValidator(other.PubKey(), 1)}}
 		told, _ := j.tick(v, map[string]bulletin{"peer": b})
 		require.Contains(t, []Position{{}, genuine.At}, j.forgotten)
 		ours, err := decodeBulletin(told["peer"].encode())
 		require.NoError(t, err)
-		_, liars := judgeOf(t, keyNumber(2), Position{}).tick(v, map[string]bulletin{"us": ours})
+		_, liars := policyOf(t, keyNumber(2), Position{}).tick(v, map[string]bulletin{"us": ours})
 		require.Empty(t, liars)
 	})
 }

@@ -22,7 +22,7 @@ type chain struct {
 	blocks    *store.BlockStore
 	started   time.Time
 
-	recalled int64 // the last height whose commit went into the ledger
+	recalled int64 // the last height whose commit went into the record of signatures
 }
 
 func (c *chain) view() view {
@@ -54,7 +54,7 @@ func (c *chain) votersAt(height int64) map[address]bool {
 // signatures collects what the node has seen signed since the last call, and
 // what was signed just above the heights at which stragglers stand: they may be
 // validators that left the set before this node started.
-func (c *chain) signatures(stragglers []int64) func(*ledger) {
+func (c *chain) signatures(stragglers []int64) func(*seenSignatures) {
 	var commits []*types.Commit
 	tip := c.blocks.Height()
 	// The last tip is read again, because its commit gains the late votes with the next block.
@@ -68,7 +68,7 @@ func (c *chain) signatures(stragglers []int64) func(*ledger) {
 		}
 	}
 	round := c.consensus.GetRoundState()
-	return func(l *ledger) {
+	return func(l *seenSignatures) {
 		for _, commit := range commits {
 			l.noteCommit(commit)
 		}
@@ -104,7 +104,7 @@ func votesOf(state *cstypes.RoundState) iter.Seq[*types.Vote] {
 	}
 }
 
-func noteRound(l *ledger, state *cstypes.RoundState) {
+func noteRound(l *seenSignatures, state *cstypes.RoundState) {
 	for vote := range votesOf(state) {
 		l.noteVote(vote.ToProto())
 	}

@@ -15,7 +15,7 @@
 //
 // A node that is shown such a signature has forgotten. It never signs at or
 // below that position, and signs at the undecided height only if less than a
-// third of the power has forgotten with it. One whose keepsake shows all that
+// third of the power has forgotten with it. One whose sign state backup shows all that
 // it signed, and no precommit at that height, is not counted among them.
 //
 // Calls and signatures are kept and passed on only if a known validator signed
@@ -24,6 +24,6 @@
 // goes by the heights of the peers that it chose. The arguments and their limits
 // are in journal/signing-guard.md and journal/signed-roll-call.md.
 //
-// The judge, the roll, the witness and the ledger are pure. Guard, the reactor,
+// The policy, the roll call table, the witness and the record of signatures are pure. Guard, the reactor,
 // its links and chain.go connect them to CometBFT.
 package signer

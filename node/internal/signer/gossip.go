@@ -9,18 +9,18 @@ import (
 )
 
 // listen takes in what the peers' bulletins hold that is signed and new. It returns the peers who sent a forgery.
-func (j *judge) listen(v view, heard map[string]bulletin) map[string]error {
+func (j *policy) listen(v view, heard map[string]bulletin) map[string]error {
 	liars := map[string]error{}
 	seated := map[address]bool{}
 	for _, validator := range slices.Concat(v.Validators, v.Next) {
 		seated[address(validator.Address)] = true
 	}
-	// The ledger also has those that have left the set, and may not know it.
-	known := func(a address) bool { return a != j.address && (seated[a] || j.witness.ledger.has(a)) }
-	j.roll.hear(j.voice.chainID, heard, known, v.Now, j.age, liars)
+	// The seenSignatures also has those that have left the set, and may not know it.
+	known := func(a address) bool { return a != j.address && (seated[a] || j.witness.seenSignatures.has(a)) }
+	j.rollCallTable.hear(j.voice.chainID, heard, known, v.Now, j.age, liars)
 
 	wanted := map[key]crypto.PubKey{j.voice.self: j.voice.pub}
-	for _, c := range j.roll.who(asking, time.Time{}, j.age) {
+	for _, c := range j.rollCallTable.who(asking, time.Time{}, j.age) {
 		wanted[c.Key], _ = c.Key.decode() // it verified
 	}
 	j.witness.hear(heard, wanted, j.age, liars)
@@ -29,7 +29,7 @@ func (j *judge) listen(v view, heard map[string]bulletin) map[string]error {
 
 // tell completes a bulletin for each peer. A peer that has just spoken for the first time gets
 // the whole roll, the others what is new in it, and one that has yet to speak nothing of it.
-func (j *judge) tell(own bulletin, heard map[string]bulletin) map[string]bulletin {
+func (j *policy) tell(own bulletin, heard map[string]bulletin) map[string]bulletin {
 	news, whole := j.digest(own, newsTicks), j.digest(own, callTicks)
 	maps.DeleteFunc(j.met, func(peer string, _ int) bool { _, connected := heard[peer]; return !connected })
 	told := make(map[string]bulletin, len(heard))
@@ -52,9 +52,9 @@ func (j *judge) tell(own bulletin, heard map[string]bulletin) map[string]bulleti
 func (b bulletin) spoken() bool { return b.Following || b.Asks != "" }
 
 // digest adds the calls of the last so many ticks, and for those that ask, the answers.
-func (j *judge) digest(b bulletin, ticks int) bulletin {
-	for _, from := range slices.Sorted(maps.Keys(j.roll)) {
-		e := j.roll[from]
+func (j *policy) digest(b bulletin, ticks int) bulletin {
+	for _, from := range slices.Sorted(maps.Keys(j.rollCallTable)) {
+		e := j.rollCallTable[from]
 		recent := j.age < e.heardAt+ticks
 		if recent && len(b.Calls) < maxListed {
 			b.Calls = append(b.Calls, e.call)
@@ -69,7 +69,7 @@ func (j *judge) digest(b bulletin, ticks int) bulletin {
 }
 
 // answer meets a peer's own question. That is unsigned, so it is not passed on.
-func (j *judge) answer(b bulletin, asked key) bulletin {
+func (j *policy) answer(b bulletin, asked key) bulletin {
 	pub, err := asked.decode()
 	if err != nil {
 		b.Unguarded = 0 // it changes with every block, and only one who asks has a use for it

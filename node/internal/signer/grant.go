@@ -41,16 +41,16 @@ func (g *Guard) grantTo(to crypto.PubKey, decided int64) (*changeover.HeartbeatK
 	grant := &changeover.HeartbeatKeyGrant{Key: to.Bytes(), Height: decided, Time: time.Now().UTC()}
 	proposal := grant.Proposal()
 	at := proposalPosition(proposal)
-	if !at.after(g.judge.remembered) {
+	if !at.after(g.policy.remembered) {
 		return nil, nil
 	}
-	if err := g.judge.permit(at); err != nil {
+	if err := g.policy.permit(at); err != nil {
 		return nil, fmt.Errorf("%w: %w", errWithheld, err)
 	}
 	if err := g.signer.SignProposal(g.chainID, proposal); err != nil {
 		return nil, fmt.Errorf("the signer would not grant a heartbeat key: %w", err)
 	}
-	g.judge.signed(at)
+	g.policy.signed(at)
 	grant.Time, grant.Signature = proposal.Timestamp, proposal.Signature
 	return grant, nil
 }

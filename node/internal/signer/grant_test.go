@@ -33,7 +33,7 @@ func TestAGrantCostsNoVote(t *testing.T) {
 
 	_, err = g.Grant(grantee, 5)
 	require.ErrorIs(t, err, errCatchingUp)
-	g.judge.standing = sure
+	g.policy.standing = sure
 
 	vote(6, cmtproto.PrevoteType)
 	require.Zero(t, grantedAt(5), "the key has moved on")

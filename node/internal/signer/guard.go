@@ -24,9 +24,9 @@ type Config struct {
 	Adopting bool
 	// Neighbours are the ids of the persistent peers. Waiting is shorter when all have answered.
 	Neighbours []string
-	// Keepsake, if set, is a file for a second copy of the last signatures.
+	// BackupFile, if set, is a file for a second copy of the last signatures.
 	// It should be somewhere that isn't wiped or restored with the data.
-	Keepsake string
+	BackupFile string
 	// CallKey signs this validator's part in a roll call. If it is not the consensus
 	// key, it needs the signer's warrant, which is kept in WarrantFile.
 	CallKey     crypto.PrivKey
@@ -39,12 +39,12 @@ type Guard struct {
 	chainID string
 	signer  types.PrivValidator
 
-	mu          sync.Mutex
-	judge       *judge
-	view        view // as of the last tick
-	keepsake    keepsake
-	keepsakeErr error
-	// lostVotes are those in the keepsake that the sign state doesn't know.
+	mu              sync.Mutex
+	policy          *policy
+	view            view // as of the last tick
+	signStateBackup signStateBackup
+	backupErr       error
+	// lostVotes are those in the sign state backup that the sign state doesn't know.
 	// They may never have left this machine, and can't be signed again.
 	lostVotes []*cmtproto.Vote
 	// Consensus asks for each vote once, and then waits for a quorum that may
@@ -68,18 +68,18 @@ func New(cfg Config) (*Guard, error) {
 	if err != nil {
 		return nil, fmt.Errorf("ask the signer for its key: %w", err)
 	}
-	j, err := newJudge(cfg, pub)
+	j, err := newPolicy(cfg, pub)
 	if err != nil {
 		return nil, fmt.Errorf("the signer's key: %w", err)
 	}
-	g := &Guard{chainID: cfg.ChainID, signer: cfg.Signer, judge: j, keepsake: readKeepsake(cfg.Keepsake, cfg.ChainID, pub)}
+	g := &Guard{chainID: cfg.ChainID, signer: cfg.Signer, policy: j, signStateBackup: readBackup(cfg.BackupFile, cfg.ChainID, pub)}
 	g.warrantFile, j.voice.warrant = cfg.WarrantFile, readWarrant(cfg.WarrantFile, &j.voice)
-	j.keptPrecommit = g.keepsake.last[stepPrecommit-1].At
-	for _, p := range g.keepsake.last {
+	j.keptPrecommit = g.signStateBackup.last[stepPrecommit-1].At
+	for _, p := range g.signStateBackup.last {
 		if p.At.after(j.kept) {
 			j.kept = p.At
 		}
-		j.witness.ledger.note(pub.Address(), p)
+		j.witness.seenSignatures.note(pub.Address(), p)
 		if vote := p.vote(pub.Address()); vote != nil && p.At.after(cfg.LastSigned) {
 			g.lostVotes = append(g.lostVotes, vote)
 		}
@@ -94,7 +94,7 @@ func (g *Guard) GetPubKey() (crypto.PubKey, error) { return g.signer.GetPubKey()
 func (g *Guard) SignVote(chainID string, vote *cmtproto.Vote) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if err := g.judge.permit(votePosition(vote)); err != nil {
+	if err := g.policy.permit(votePosition(vote)); err != nil {
 		g.hold(*vote)
 		return fmt.Errorf("%w: %w", errWithheld, err)
 	}
@@ -106,7 +106,7 @@ func (g *Guard) SignVote(chainID string, vote *cmtproto.Vote) error {
 func (g *Guard) SignProposal(chainID string, proposal *cmtproto.Proposal) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if err := g.judge.permit(proposalPosition(proposal)); err != nil {
+	if err := g.policy.permit(proposalPosition(proposal)); err != nil {
 		return fmt.Errorf("%w: %w", errWithheld, err)
 	}
 	g.beforeSigning(proposal.Height)
@@ -121,8 +121,8 @@ func (g *Guard) SignProposal(chainID string, proposal *cmtproto.Proposal) error 
 func (g *Guard) Doubt() error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.judge.standing == doubting {
-		return g.judge.why
+	if g.policy.standing == doubting {
+		return g.policy.why
 	}
 	return nil
 }
@@ -132,18 +132,18 @@ func (g *Guard) signVote(chainID string, vote *cmtproto.Vote) error {
 		return err
 	}
 	g.remember(voteProof(chainID, vote))
-	// A keepsake without this precommit would later be taken to show that the key holds no lock.
-	if vote.Type == cmtproto.PrecommitType && errors.Is(g.keepsakeErr, errStaleKeepsake) {
+	// A sign state backup without this precommit would later be taken to show that the key holds no lock.
+	if vote.Type == cmtproto.PrecommitType && errors.Is(g.backupErr, errStaleBackup) {
 		vote.Signature, vote.ExtensionSignature = nil, nil
-		return fmt.Errorf("%w: %w", errWithheld, g.keepsakeErr)
+		return fmt.Errorf("%w: %w", errWithheld, g.backupErr)
 	}
 	return nil
 }
 
-// remember comes after the signer has saved its state, so that a crash never leaves the keepsake ahead of it.
+// remember comes after the signer has saved its state, so that a crash never leaves the sign state backup ahead of it.
 func (g *Guard) remember(p proof) {
-	g.judge.signed(p.At)
-	g.keepsakeErr = g.keepsake.keep(p)
+	g.policy.signed(p.At)
+	g.backupErr = g.signStateBackup.keep(p)
 }
 
 func (g *Guard) hold(vote cmtproto.Vote) {
@@ -159,20 +159,20 @@ type outcome struct {
 	told    map[string]bulletin // by peer
 	liars   map[string]error
 	votes   []*cmtproto.Vote // signed at last, and to be given to consensus
-	trouble error            // with the keepsake
+	trouble error            // with the sign state backup
 }
 
-// tick lets the judge weigh what the node sees and hears. note feeds the
+// tick lets the policy weigh what the node sees and hears. note feeds the
 // ledger; it must not call into consensus, which may be waiting for our lock.
-func (g *Guard) tick(v view, heard map[string]bulletin, note func(*ledger)) outcome {
+func (g *Guard) tick(v view, heard map[string]bulletin, note func(*seenSignatures)) outcome {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	note(g.judge.witness.ledger)
+	note(g.policy.witness.seenSignatures)
 	g.view = v
-	o := outcome{trouble: g.keepsakeErr}
-	o.told, o.liars = g.judge.tick(v, heard)
-	if g.judge.standing != doubting {
-		if g.judge.votes(v) {
+	o := outcome{trouble: g.backupErr}
+	o.told, o.liars = g.policy.tick(v, heard)
+	if g.policy.standing != doubting {
+		if g.policy.votes(v) {
 			g.seekWarrant(v.Height - 1)
 		}
 		o.votes, g.lostVotes = slices.Concat(g.lostVotes, g.release(v.Height)), nil
@@ -188,7 +188,7 @@ func (g *Guard) release(height int64) (signed []*cmtproto.Vote) {
 		held[0], held[1] = held[1], held[0]
 	}
 	for _, vote := range held {
-		if vote == nil || vote.Height < height || g.judge.permit(votePosition(vote)) != nil {
+		if vote == nil || vote.Height < height || g.policy.permit(votePosition(vote)) != nil {
 			continue
 		}
 		// The signer refuses a vote that consensus asked for while replaying

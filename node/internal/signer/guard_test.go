@@ -17,7 +17,7 @@ import (
 
 func TestAFreshChainStartsAndResumesAfterEveryNodeHasStopped(t *testing.T) {
 	n := newNetwork(t, true, 1, 1, 1, 1)
-	n.keepsakes = true
+	n.backups = true
 	start(n.nodes...)
 	n.nodes[0].advance(5)
 	stop(n.nodes...)
@@ -92,7 +92,7 @@ func TestRestoredValidatorsCatchUpAndStallRatherThanSignTwice(t *testing.T) {
 
 func TestRestoredValidatorsWithNobodyToAskAreStoppedByTheirKeepsakes(t *testing.T) {
 	n := newNetwork(t, true, 1, 1, 0)
-	n.keepsakes = true
+	n.backups = true
 	validators := rollBackEveryValidator(n)
 	stop(n.nodes[2])
 	start(validators...)
@@ -105,7 +105,7 @@ func TestRestoredValidatorsWithNobodyToAskAreStoppedByTheirKeepsakes(t *testing.
 // The chain stalls, and the only other node that saw the last vote of the one to be wiped stops for good.
 func TestAVoteThatOnlyTheKeepsakeKnowsIsCastAgainAndNotSignedAgain(t *testing.T) {
 	n := newNetwork(t, true, 3, 3, 2, 2)
-	n.keepsakes = true
+	n.backups = true
 	start(n.nodes...)
 	wiped, witness := n.nodes[2], n.nodes[3]
 	wiped.advance(5)

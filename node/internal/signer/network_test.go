@@ -37,8 +37,8 @@ type network struct {
 	genesis *types.GenesisDoc
 	nodes   []*node
 	guarded bool
-	// keepsakes is false where a test is of what peers alone can tell, as if the whole machine were lost.
-	keepsakes bool
+	// backups is false where a test is of what peers alone can tell, as if the whole machine were lost.
+	backups bool
 
 	mu      sync.Mutex
 	signed  map[string]string // signatures, by signer and position
@@ -112,8 +112,8 @@ func (n *node) start() {
 	cfg, logger := n.config(), log.NewNopLogger()
 	protected, err := signer.Open(cfg, chainID, logger)
 	require.NoError(n.t, err)
-	if !n.keepsakes {
-		protected.Keepsake = ""
+	if !n.backups {
+		protected.BackupFile = ""
 	}
 	protected.Signer = tapped{protected.Signer, n}
 	n.guard, err = signer.New(protected)

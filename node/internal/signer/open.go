@@ -43,7 +43,7 @@ func Open(cfg *cmtcfg.Config, chainID string, logger log.Logger) (Config, error)
 	return Config{
 		ChainID: chainID, Signer: signer, LastSigned: last, Adopting: adopting, CallKey: callKey,
 		Neighbours: peerIDs(cfg.P2P.PersistentPeers),
-		Keepsake:   filepath.Join(beside, "last_signatures.json"), WarrantFile: filepath.Join(beside, "roll_call_warrant.json"),
+		BackupFile: filepath.Join(beside, "last_signatures.json"), WarrantFile: filepath.Join(beside, "roll_call_warrant.json"),
 	}, nil
 }
 

@@ -68,7 +68,7 @@ func (g *Guard) takeOrder(path string) (after string, err error) {
 	var o order
 	if err = errors.Join(os.Remove(path), json.Unmarshal(encoded, &o)); err == nil {
 		g.mu.Lock()
-		err = g.judge.override(g.view, o)
+		err = g.policy.override(g.view, o)
 		g.mu.Unlock()
 	}
 	var refusal []byte
@@ -79,7 +79,7 @@ func (g *Guard) takeOrder(path string) (after string, err error) {
 	return o.After, err
 }
 
-func (j *judge) override(v view, o order) error {
+func (j *policy) override(v view, o order) error {
 	if o.Written.Before(v.Started) || v.Now.Sub(o.Written).Abs() > orderLife {
 		return errors.New("the override was not written just now, for this process")
 	}
@@ -96,7 +96,7 @@ func (j *judge) override(v view, o order) error {
 
 // overridable returns the position after which the key would sign: the start of the
 // undecided height, or the last signature there that it is known to have made.
-func (j *judge) overridable(v view) (Position, error) {
+func (j *policy) overridable(v view) (Position, error) {
 	switch {
 	case j.standing != doubting:
 		return Position{}, errors.New("the guard is not withholding signatures")

@@ -72,14 +72,14 @@ func (*reactor) GetChannels() []*p2p.ChannelDescriptor {
 }
 
 func (r *reactor) InitPeer(peer p2p.Peer) p2p.Peer {
-	peer.Set(linkKey, newLink(peer))
+	peer.Set(linkKey, newPeerState(peer))
 	return peer
 }
 
 // Receive decodes on the peer's own goroutine, so that one peer's bulletins don't hold up the reading of another's.
 func (r *reactor) Receive(e p2p.Envelope) {
 	if message, ok := e.Message.(*gogotypes.BytesValue); ok {
-		if err := linkOf(e.Src).receive(message.Value); err != nil {
+		if err := peerStateOf(e.Src).receive(message.Value); err != nil {
 			r.Switch.StopPeerForError(e.Src, err)
 		}
 	}
@@ -113,7 +113,7 @@ func (r *reactor) tick() {
 	heard := make(map[string]bulletin, len(peers))
 	var stragglers []int64
 	for _, peer := range peers {
-		if l := linkOf(peer); l.guarded {
+		if l := peerStateOf(peer); l.guarded {
 			b := l.read()
 			heard[string(peer.ID())] = b
 			if b.Height > 0 && l.lookups.Allow() {
@@ -132,7 +132,7 @@ func (r *reactor) tick() {
 	for _, peer := range peers {
 		if lie := o.liars[string(peer.ID())]; lie != nil {
 			r.Switch.StopPeerForError(peer, lie)
-		} else if l := linkOf(peer); l.guarded {
+		} else if l := peerStateOf(peer); l.guarded {
 			l.send(o.told[string(peer.ID())])
 		}
 	}
@@ -149,13 +149,13 @@ func (r *reactor) placePeers(v *view, peers []p2p.Peer) {
 	v.Heights = map[string]int64{}
 	for _, peer := range peers {
 		state, ok := peer.Get(types.PeerStateKey).(*consensus.PeerState)
-		listed := slices.Contains(r.guard.judge.neighbours, string(peer.ID()))
+		listed := slices.Contains(r.guard.policy.neighbours, string(peer.ID()))
 		if !ok || !listed && !peer.IsOutbound() {
 			continue
 		}
 		height := state.GetHeight()
 		v.Heights[string(peer.ID())] = height
-		v.Unguarded = v.Unguarded || height == v.Height && !linkOf(peer).guarded
+		v.Unguarded = v.Unguarded || height == v.Height && !peerStateOf(peer).guarded
 	}
 }
 

@@ -80,7 +80,7 @@ func TestASetBehindSentriesResumesAmongStrangers(t *testing.T) {
 
 func TestASetBehindStockSentriesAdoptsTheGuardAndResumes(t *testing.T) {
 	n, validators, sentries := sentried(t)
-	n.keepsakes = true
+	n.backups = true
 	for _, node := range n.nodes {
 		node.stock = true
 	}
@@ -95,7 +95,7 @@ func TestASetBehindStockSentriesAdoptsTheGuardAndResumes(t *testing.T) {
 	require.Empty(t, n.doubleSigns())
 }
 
-// They have lost their keepsakes too, so only what consensus brings from the sentries can stop them.
+// They have lost their sign state backups too, so only what consensus brings from the sentries can stop them.
 func TestASetRestoredBehindStockSentriesDoesNotSignTwice(t *testing.T) {
 	n, validators, sentries := sentried(t)
 	sentries[0].stock, sentries[1].stock = true, true

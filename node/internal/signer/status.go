@@ -26,7 +26,7 @@ func Causes() (names []string) {
 func (g *Guard) Status() nodestatus.Signing {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	j, v := g.judge, g.view
+	j, v := g.policy, g.view
 	if j.standing != doubting {
 		return nodestatus.Signing{}
 	}

@@ -22,9 +22,9 @@ func invented(t *testing.T) (b bulletin) {
 
 func TestInventedKeysAreNeitherKeptNorPassedOnAndHideNoEvidence(t *testing.T) {
 	restored := newHearing(t, Position{9, 0, stepPrecommit})
-	sentry := judgeOf(t, ed25519.GenPrivKey(), Position{})
-	witness := judgeOf(t, ed25519.GenPrivKey(), Position{})
-	witness.witness.ledger.note(keyNumber(0).PubKey().Address(), signedProof(t, keyNumber(0), simChain, Position{900, 0, stepPrecommit}))
+	sentry := policyOf(t, ed25519.GenPrivKey(), Position{})
+	witness := policyOf(t, ed25519.GenPrivKey(), Position{})
+	witness.witness.seenSignatures.note(keyNumber(0).PubKey().Address(), signedProof(t, keyNumber(0), simChain, Position{900, 0, stepPrecommit}))
 	junk := []bulletin{invented(t), invented(t), invented(t)}
 	with := func(heard map[string]bulletin) map[string]bulletin {
 		for i, b := range junk {
@@ -46,8 +46,8 @@ func TestInventedKeysAreNeitherKeptNorPassedOnAndHideNoEvidence(t *testing.T) {
 		}
 	}
 	require.Equal(t, Position{900, 0, stepPrecommit}, restored.forgotten)
-	for _, j := range []*judge{sentry, witness} {
-		require.LessOrEqual(t, len(j.roll), 2, "its own call and the validator's")
+	for _, j := range []*policy{sentry, witness} {
+		require.LessOrEqual(t, len(j.rollCallTable), 2, "its own call and the validator's")
 		require.Len(t, j.witness.proven, 1)
 	}
 }

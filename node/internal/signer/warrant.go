@@ -50,7 +50,7 @@ func readWarrant(path string, v *voice) *warrant {
 
 // seekWarrant asks a remote signer for one, if there is none and the key has not passed the decided height.
 func (g *Guard) seekWarrant(decided int64) {
-	voice := &g.judge.voice
+	voice := &g.policy.voice
 	if !voice.mute() || voice.key == nil || g.warrantsRefused >= warrantAttempts {
 		return
 	}

@@ -6,8 +6,8 @@ import "github.com/cometbft/cometbft/crypto"
 // own ledger, or second-hand. So one up-to-date node is enough to warn all those
 // that it is connected to, by however many stale ones.
 type witness struct {
-	ledger *ledger
-	// proven has a place only for our own key, those in the roll and those in the ledger, and forgets none.
+	seenSignatures *seenSignatures
+	// proven has a place only for our own key, those in the roll call table and those in the record of signatures, and forgets none.
 	proven map[address]testimony
 }
 
@@ -33,21 +33,21 @@ func (w *witness) hear(heard map[string]bulletin, wanted map[key]crypto.PubKey, 
 	}
 	for k, offered := range offers {
 		highest := func(a, b proof) int { return b.At.compare(a.At) }
-		if p, found := bestTrue(offered, highest, func(p proof) error { return p.verify(w.ledger.chainID, wanted[k]) }, liars); found {
+		if p, found := bestTrue(offered, highest, func(p proof) error { return p.verify(w.seenSignatures.chainID, wanted[k]) }, liars); found {
 			w.proven[addressOf(wanted[k])] = testimony{p, tick}
 		}
 	}
 }
 
-// latest checks the ledger's entry too: a commit that came by block sync was
+// latest checks the entry in the record of signatures too: a commit that came by block sync was
 // verified only as far as two-thirds, and a disk can be damaged.
 func (w *witness) latest(pub crypto.PubKey, tick int) testimony {
 	of := addressOf(pub)
-	if seen := w.ledger.latest[of]; seen.At.after(w.proven[of].At) {
-		if seen.verify(w.ledger.chainID, pub) == nil {
+	if seen := w.seenSignatures.latest[of]; seen.At.after(w.proven[of].At) {
+		if seen.verify(w.seenSignatures.chainID, pub) == nil {
 			w.proven[of] = testimony{seen, tick}
 		} else {
-			delete(w.ledger.latest, of)
+			delete(w.seenSignatures.latest, of)
 		}
 	}
 	return w.proven[of]

@@ -121,7 +121,7 @@ func (m *machine) start() {
 	m.guard, _ = New(Config{ChainID: simChain, Signer: simSigner{types.NewMockPVWithParams(m.key, false, false), m}, LastSigned: votePosition(m.disk.last), Neighbours: neighbours, CallKey: m.key})
 	m.started, m.asked, m.said = m.now, Position{}, nil
 	for _, vote := range m.disk.votes {
-		m.guard.judge.witness.ledger.noteVote(vote)
+		m.guard.policy.witness.seenSignatures.noteVote(vote)
 	}
 }
 
@@ -149,7 +149,7 @@ func (m *machine) tick() {
 		heard["liar"] = m.lies()
 	}
 	m.decide()
-	o := m.guard.tick(m.view(), heard, func(*ledger) {})
+	o := m.guard.tick(m.view(), heard, func(*seenSignatures) {})
 	m.said = o.told
 	m.record(o.told)
 	for _, vote := range o.votes {
@@ -215,7 +215,7 @@ func (m *machine) gossipFrom(peer *machine) {
 func (m *machine) receive(b ballot, vote *cmtproto.Vote) {
 	if m.disk.votes[b] == nil {
 		m.disk.votes[b] = vote
-		m.guard.judge.witness.ledger.noteVote(vote)
+		m.guard.policy.witness.seenSignatures.noteVote(vote)
 	}
 }
 

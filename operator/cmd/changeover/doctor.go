@@ -35,19 +35,19 @@ Exit 2: bad input, or the chain could not be read.`,
   changeover doctor --home ~/.larkspur       # a validator, old or new`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			var patient doctor.Patient
+			var target doctor.Target
 			var known []string
 			if home != "" {
-				if patient.Home, err = doctor.ReadHome(home); err != nil {
+				if target.Home, err = doctor.ReadHome(home); err != nil {
 					return cmdline.BadInput(fmt.Errorf("--home: %w", err))
 				}
-				known = patient.Home.Endpoints()
+				known = target.Home.Endpoints()
 			}
-			if patient.Network, err = where.dial(cmd.Context(), known...); err != nil {
+			if target.Network, err = where.dial(cmd.Context(), known...); err != nil {
 				return err
 			}
-			patient.Courier = where.courier
-			return examine(cmd.Context(), patient, cmd.OutOrStdout(), asJSON)
+			target.Courier = where.courier
+			return examine(cmd.Context(), target, cmd.OutOrStdout(), asJSON)
 		},
 	}
 	where.addTo(cmd)
@@ -57,8 +57,8 @@ Exit 2: bad input, or the chain could not be read.`,
 	return cmd
 }
 
-func examine(ctx context.Context, patient doctor.Patient, out io.Writer, asJSON bool) error {
-	facts, err := doctor.Collect(ctx, patient)
+func examine(ctx context.Context, target doctor.Target, out io.Writer, asJSON bool) error {
+	facts, err := doctor.Collect(ctx, target)
 	if err != nil {
 		return cmdline.BadInput(err)
 	}

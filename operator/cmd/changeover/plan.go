@@ -97,7 +97,7 @@ A list is a file such as ` + listExample,
 		if err != nil {
 			return nil, err
 		}
-		return text, examine(ctx, doctor.Patient{Network: network, Draft: draft}, cmd.ErrOrStderr(), false)
+		return text, examine(ctx, doctor.Target{Network: network, Draft: draft}, cmd.ErrOrStderr(), false)
 	})
 
 	f.Rules = f.Rules.WithDefaults()

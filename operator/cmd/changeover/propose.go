@@ -144,7 +144,7 @@ func checkCommand(where *networkFlags) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return examine(cmd.Context(), doctor.Patient{Network: network, Draft: draft}, cmd.OutOrStdout(), asJSON)
+			return examine(cmd.Context(), doctor.Target{Network: network, Draft: draft}, cmd.OutOrStdout(), asJSON)
 		},
 	}
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")

@@ -9,7 +9,7 @@ type probe struct {
 }
 
 func (c *Changeover) admitHeartbeats(ordinary sdk.AnteHandler) sdk.AnteHandler {
-	handler := c.Keeper.Ante(ordinary)
+	handler := c.keeper.Ante(ordinary)
 	return func(ctx sdk.Context, tx sdk.Tx, simulate bool) (sdk.Context, error) {
 		if p, probing := tx.(probe); probing {
 			*p.seen = true

@@ -10,9 +10,11 @@ import (
 	storetypes "cosmossdk.io/store/types"
 	evidencekeeper "cosmossdk.io/x/evidence/keeper"
 	upgradekeeper "cosmossdk.io/x/upgrade/keeper"
+	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/cosmos/cosmos-sdk/baseapp"
 	"github.com/cosmos/cosmos-sdk/codec"
 	"github.com/cosmos/cosmos-sdk/runtime"
+	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/cosmos/cosmos-sdk/types/module"
 	authkeeper "github.com/cosmos/cosmos-sdk/x/auth/keeper"
 	bankkeeper "github.com/cosmos/cosmos-sdk/x/bank/keeper"
@@ -70,11 +72,11 @@ type Upgrade struct {
 
 // Changeover is what Install has added to an application.
 type Changeover struct {
-	Keeper *keeper.Keeper
 	// Stores names the new stores, for a chain that writes its own store upgrade.
 	Stores []string
 
-	cfg Config
+	cfg    Config
+	keeper *keeper.Keeper
 }
 
 // Install adds the module and its sources of validators to the application.
@@ -88,7 +90,7 @@ func Install(cfg Config) (*Changeover, error) {
 	if cfg.Provider != nil {
 		sourceKinds = append(sourceKinds, cfg.Provider.Install(cfg, c))
 	}
-	c.Keeper = keeper.New(keeper.Config{
+	c.keeper = keeper.New(keeper.Config{
 		Codec:           cfg.Codec,
 		Store:           runtime.NewKVStoreService(c.Mount(types.StoreKey)),
 		Authority:       cfg.Staking.GetAuthority(),
@@ -97,7 +99,7 @@ func Install(cfg Config) (*Changeover, error) {
 		Community:       cfg.community(),
 		SourceKinds:     sourceKinds,
 	})
-	c.Add(changeover.AppModule{Keeper: c.Keeper})
+	c.Add(changeover.AppModule{Keeper: c.keeper})
 	takeOver(cfg.Modules)
 	cfg.App.SetAnteHandler(c.admitHeartbeats(cfg.App.AnteHandler()))
 	if cfg.Upgrade != nil {
@@ -108,6 +110,12 @@ func Install(cfg Config) (*Changeover, error) {
 
 func (cfg Config) community() community.Pool {
 	return community.Pool{Distribution: *cfg.Distribution, Bank: cfg.Bank}
+}
+
+// GenesisValidators is the set that signs next, for an exported genesis file. Staking's
+// own list is not it, once the chain has changed hands.
+func (c *Changeover) GenesisValidators(ctx sdk.Context) ([]cmttypes.GenesisValidator, error) {
+	return c.keeper.GenesisValidators(ctx)
 }
 
 // Mount adds a store, for an [Extension].

@@ -148,7 +148,7 @@ func (j *joiner) persist(ctx context.Context) (Result, error) {
 		switch {
 		case err == nil:
 			return result, nil
-		case errors.Is(err, swarm.ErrNoRoom) && j.Patience == 0 && j.Progress.Read().Received == 0:
+		case errors.Is(err, swarm.ErrNoSpace) && j.Patience == 0 && j.Progress.Read().Received == 0:
 			return Result{}, err // Nothing is lost by stopping, and somebody is likely to be watching.
 		case j.Patience > 0 && time.Since(barrenSince) > j.Patience:
 			return Result{}, ErrNothingOffered

@@ -22,8 +22,8 @@ var (
 	ErrNothingOffered = errors.New("no peer offers a checkpoint")
 	// ErrEmptyOffer means that only strangers offered a checkpoint, and that none of it came.
 	ErrEmptyOffer = errors.New("only strangers offer a checkpoint")
-	// ErrNoRoom means that the disk cannot take the state.
-	ErrNoRoom = errors.New("there is no room for the state")
+	// ErrNoSpace means that the disk cannot take the state.
+	ErrNoSpace = errors.New("there is no room for the state")
 )
 
 // Store is the folder that a client fills. It may hold an old state, a damaged one, or an unfinished import.
@@ -32,8 +32,8 @@ type Store interface {
 	Open() (*tree.DB, error)
 	// Import gives that state up, and keeps those of its chunks that are sound.
 	Import() (*tree.Importer, error)
-	// Room returns ErrNoRoom unless the disk can take a state of this size in place of what is in the folder.
-	Room(bytes int64) error
+	// CheckSpace returns ErrNoSpace unless the disk can take a state of this size in place of what is in the folder.
+	CheckSpace(bytes int64) error
 }
 
 // Config says where a client finds state, whom it trusts, and where the state goes.
@@ -217,11 +217,11 @@ func (c *Client) chooseManifest(ctx context.Context, above int64) (tree.Manifest
 	if err != nil {
 		return tree.Manifest{}, err
 	}
-	return manifest, c.checkRoom(ctx, height)
+	return manifest, c.checkSpace(ctx, height)
 }
 
-// checkRoom goes by the peers' word for the size. It returns ErrNoRoom only if that is more than strangers, or one liar, could bring about.
-func (c *Client) checkRoom(ctx context.Context, checkpoint int64) error {
+// checkSpace goes by the peers' word for the size. It returns ErrNoSpace only if that is more than strangers, or one liar, could bring about.
+func (c *Client) checkSpace(ctx context.Context, checkpoint int64) error {
 	var peers, holders, sized []peer
 	for began := time.Now(); ; {
 		peers = c.peers.council()
@@ -235,13 +235,13 @@ func (c *Client) checkRoom(ctx context.Context, checkpoint int64) error {
 		}
 	}
 	size := claimedSize(sized, checkpoint)
-	err := c.config.Store.Room(size)
+	err := c.config.Store.CheckSpace(size)
 	if err == nil {
 		c.progress.Report(0, size, len(peers))
 	}
 	claimants := slices.DeleteFunc(sized, func(p peer) bool { return p.Bytes < size })
 	alone := len(claimants) == 1 && (len(c.peers.usable()) > 1 || time.Since(c.started) < pollTimeout)
-	if !errors.Is(err, ErrNoRoom) || !alone && slices.ContainsFunc(claimants, func(p peer) bool { return p.listed }) {
+	if !errors.Is(err, ErrNoSpace) || !alone && slices.ContainsFunc(claimants, func(p peer) bool { return p.listed }) {
 		return err
 	}
 	for _, p := range claimants {

@@ -199,7 +199,7 @@ func TestNothingIsFetchedOrGivenUpWithoutRoom(t *testing.T) {
 	source, joiner := c.validator(nil), c.member(false)
 	joiner.room = 1000
 	_, err := joiner.join(t.Context(), source, c.validator(nil))
-	require.ErrorIs(t, err, ErrNoRoom)
+	require.ErrorIs(t, err, ErrNoSpace)
 	require.Zero(t, source.Served())
 }
 

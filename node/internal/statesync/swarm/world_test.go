@@ -166,9 +166,9 @@ func (m *member) Import() (*tree.Importer, error) {
 	return tree.OpenImporter(m.dir)
 }
 
-func (m *member) Room(bytes int64) error {
+func (m *member) CheckSpace(bytes int64) error {
 	if bytes > m.room {
-		return ErrNoRoom
+		return ErrNoSpace
 	}
 	return nil
 }
@@ -215,7 +215,7 @@ func (m *member) join(ctx context.Context, peers ...*member) (*Client, error) {
 		continue
 	}
 	for ; ctx.Err() == nil; wait.Sleep(ctx, 20*time.Millisecond) {
-		if _, err = client.Sync(ctx); err == nil || err == ErrNoRoom { //nolint:errorlint // it is our own
+		if _, err = client.Sync(ctx); err == nil || err == ErrNoSpace { //nolint:errorlint // it is our own
 			return client, err
 		}
 	}

@@ -42,6 +42,7 @@ import (
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/x/changeover"
 	"example.org/changeover/x/changeover/internal/community"
 	"example.org/changeover/x/changeover/types"
 	"example.org/changeover/x/changeover/wiring"
@@ -88,12 +89,12 @@ func TestTheBonusIsPaidOutOfProtocolPool(t *testing.T) {
 
 type chain struct {
 	*testing.T
-	app        *baseapp.BaseApp
-	changeover *wiring.Changeover
-	sets       map[int64]*cmttypes.ValidatorSet
-	hashes     map[int64][]byte
-	pool       community.Pool
-	bonus      sdk.Coins
+	app    *baseapp.BaseApp
+	module changeover.AppModule
+	sets   map[int64]*cmttypes.ValidatorSet
+	hashes map[int64][]byte
+	pool   community.Pool
+	bonus  sdk.Coins
 }
 
 func start(t *testing.T, staker crypto.PrivKey) *chain {
@@ -154,7 +155,8 @@ func start(t *testing.T, staker crypto.PrivKey) *chain {
 	validators, err := cmttypes.PB2TM.ValidatorUpdates(started.Validators)
 	require.NoError(t, err)
 	first := cmttypes.NewValidatorSet(validators)
-	c := &chain{t, app, installed, map[int64]*cmttypes.ValidatorSet{0: {}, 1: first, 2: first}, map[int64][]byte{}, community.Pool{Distribution: rewards, Bank: banking}, nil}
+	added := modules.Modules[types.ModuleName].(changeover.AppModule)
+	c := &chain{t, app, added, map[int64]*cmttypes.ValidatorSet{0: {}, 1: first, 2: first}, map[int64][]byte{}, community.Pool{Distribution: rewards, Bank: banking}, nil}
 	c.block()
 	return c
 }
@@ -185,10 +187,10 @@ func (c *chain) handOver(terms types.Terms, next crypto.PrivKey) {
 	plan, err := types.NewPlan(terms, types.Rules{})
 	require.NoError(c, err)
 	plan.HandoffBonus = c.bonus
-	_, err = c.changeover.Keeper.Plan(c.state(), &types.MsgPlan{Authority: authority, Plan: plan})
+	_, err = c.module.Keeper.Plan(c.state(), &types.MsgPlan{Authority: authority, Plan: plan})
 	require.NoError(c, err)
 	for range 20 {
-		validatorStatus, err := c.changeover.Keeper.Queries().ValidatorStatus(c.state(), &types.QueryValidatorStatusRequest{Address: next.PubKey().Address().String()})
+		validatorStatus, err := c.module.Keeper.Queries().ValidatorStatus(c.state(), &types.QueryValidatorStatusRequest{Address: next.PubKey().Address().String()})
 		require.NoError(c, err)
 		if validatorStatus.HeartbeatHeight == 0 {
 			c.block()

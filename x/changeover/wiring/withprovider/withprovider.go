@@ -25,9 +25,6 @@ import (
 type Provider struct {
 	IBC      *ibckeeper.Keeper
 	Transfer *transferkeeper.Keeper
-
-	// Keeper is set by [wiring.Install].
-	Keeper *provider.Keeper
 }
 
 // Accounts returns the account keeper's permissions, and the two module accounts that a [Provider] needs.
@@ -38,13 +35,13 @@ func Accounts(permissions map[string][]string) map[string][]string {
 }
 
 // Check refuses an application that is not ready for a provider.
-func (h *Provider) Check(cfg wiring.Config) error {
+func (p *Provider) Check(cfg wiring.Config) error {
 	switch {
-	case h.IBC == nil || h.Transfer == nil:
+	case p.IBC == nil || p.Transfer == nil:
 		return errors.New("Config.Provider lacks IBC or Transfer: set both, or leave Provider out")
-	case h.IBC.PortKeeper.Router == nil:
+	case p.IBC.PortKeeper.Router == nil:
 		return errors.New("IBC has no router yet: call Install after the IBC keeper's SetRouter")
-	case h.IBC.PortKeeper.Router.HasRoute(provider.Port) || cfg.Modules.Modules[provider.ConsumerModuleName] != nil:
+	case p.IBC.PortKeeper.Router.HasRoute(provider.Port) || cfg.Modules.Modules[provider.ConsumerModuleName] != nil:
 		return errors.New("the application has Interchain Security's consumer already: remove its module and its IBC route, which Install supplies")
 	case slices.Index(cfg.Modules.OrderBeginBlockers, minttypes.ModuleName) > slices.Index(cfg.Modules.OrderBeginBlockers, distrtypes.ModuleName):
 		return errors.New("x/mint begins a block after x/distribution, so a provider would take its share of inflation for fees: put it first in SetOrderBeginBlockers")
@@ -62,10 +59,10 @@ func (h *Provider) Check(cfg wiring.Config) error {
 }
 
 // Install adds the source's stores, modules and IBC route.
-func (h *Provider) Install(cfg wiring.Config, c *wiring.Changeover) types.SourceKind {
+func (p *Provider) Install(cfg wiring.Config, c *wiring.Changeover) types.SourceKind {
 	c.Mount(providertypes.StoreKey)
 	c.Mount(provider.ConsumerModuleName)
-	h.Keeper = provider.New(provider.Config{
+	keeper := provider.New(provider.Config{
 		Codec:        cfg.Codec,
 		Keys:         cfg.Keys,
 		Authority:    cfg.Staking.GetAuthority(),
@@ -73,20 +70,20 @@ func (h *Provider) Install(cfg wiring.Config, c *wiring.Changeover) types.Source
 		Bank:         cfg.Bank,
 		Staking:      cfg.Staking,
 		Distribution: *cfg.Distribution,
-		IBC:          h.IBC,
-		Transfer:     h.Transfer,
+		IBC:          p.IBC,
+		Transfer:     p.Transfer,
 	})
-	c.Add(h.Keeper.ConsumerModule())
-	c.Add(provider.AppModule{Keeper: h.Keeper})
+	c.Add(keeper.ConsumerModule())
+	c.Add(provider.AppModule{Keeper: keeper})
 
 	// The application's router is sealed by now, so a copy takes its place.
-	ports := h.IBC.PortKeeper
-	router := porttypes.NewRouter().AddRoute(provider.Port, h.Keeper.Channel())
+	ports := p.IBC.PortKeeper
+	router := porttypes.NewRouter().AddRoute(provider.Port, keeper.Channel())
 	for _, port := range ports.Router.Keys() {
 		route, _ := ports.Router.Route(port)
 		router.AddRoute(port, route)
 	}
 	router.Seal()
 	ports.Router = router
-	return h.Keeper
+	return keeper
 }

@@ -24,10 +24,10 @@ const (
 // link looks after the clients that one host has of one chain. Every link, and every client of
 // it, has a goroutine of its own, so that none waits for another.
 type link struct {
-	host      *host
-	feed      *feed
-	board     *board
-	eagerness float64
+	host        *host
+	feed        *feed
+	statusBoard *statusBoard
+	eagerness   float64
 
 	// clock is the host's block time less our own: expiry goes by the host's clock alone.
 	clock atomic.Int64
@@ -35,11 +35,11 @@ type link struct {
 
 func (l *link) now() time.Time { return time.Now().Add(time.Duration(l.clock.Load())) }
 
-// run surveys the host now and then, and starts a keeper for each client that it has not seen before.
+// run surveys the host now and then, and starts an updater for each client that it has not seen before.
 func (l *link) run(ctx context.Context) {
-	var keepers sync.WaitGroup
-	defer keepers.Wait()
-	line := l.board.line(l.host.chain.ID(), "link to "+l.feed.chain.ID())
+	var updaters sync.WaitGroup
+	defer updaters.Wait()
+	line := l.statusBoard.line(l.host.chain.ID(), "link to "+l.feed.chain.ID())
 	kept := make(map[string]bool)
 
 	for pause := time.Duration(0); wait.Sleep(ctx, pause); {
@@ -47,8 +47,8 @@ func (l *link) run(ctx context.Context) {
 		for _, id := range ids {
 			if !kept[id] && len(kept) < maxClients {
 				kept[id] = true
-				keeper := &keeper{link: l, id: id, line: l.board.line(l.host.chain.ID(), "client "+id)}
-				keepers.Go(func() { l.feed.each(ctx, func(v view) { keeper.visit(ctx, v) }) })
+				clientUpdater := &clientUpdater{link: l, id: id, line: l.statusBoard.line(l.host.chain.ID(), "client "+id)}
+				updaters.Go(func() { l.feed.each(ctx, func(v view) { clientUpdater.visit(ctx, v) }) })
 			}
 		}
 		if ctx.Err() == nil {
@@ -82,8 +82,8 @@ func (l *link) survey(ctx context.Context) ([]string, Risk) {
 	return ids, riskOf(l.host.checkFunds(ctx))
 }
 
-// keeper keeps one client able to skip to the tip.
-type keeper struct {
+// clientUpdater keeps one client able to skip to the tip.
+type clientUpdater struct {
 	*link
 	id   string
 	line *line
@@ -91,10 +91,10 @@ type keeper struct {
 	standing standing
 	read     time.Time // when standing was; zero if it must be read again
 	readSet  []byte    // the hash of the tip's validators then
-	trouble  setbacks
+	trouble  backoff
 }
 
-func (k *keeper) visit(ctx context.Context, v view) {
+func (k *clientUpdater) visit(ctx context.Context, v view) {
 	err := k.tend(ctx, v)
 	if k.trouble.note(ctx, err) {
 		k.line.reportClient(k.standing.client, clientRisk(k.standing.client, k.now(), err))
@@ -104,7 +104,7 @@ func (k *keeper) visit(ctx context.Context, v view) {
 
 // tend costs the host nothing for most views: what was last read of the client is enough to show
 // that all is well. Money is spent only on a fresh reading.
-func (k *keeper) tend(ctx context.Context, v view) error {
+func (k *clientUpdater) tend(ctx context.Context, v view) error {
 	if time.Since(k.read) < rereadEvery && bytes.Equal(k.readSet, v.tip.ValidatorsHash) {
 		if need, _ := k.decide(v); need == needNothing && !k.standing.contradicts(v.tip) {
 			return nil
@@ -125,12 +125,12 @@ func (k *keeper) tend(ctx context.Context, v view) error {
 	return k.update(ctx, v, need, target)
 }
 
-func (k *keeper) decide(v view) (need, *cmttypes.LightBlock) {
+func (k *clientUpdater) decide(v view) (need, *cmttypes.LightBlock) {
 	maxAge := refreshAge(k.standing.client.State.TrustingPeriod, time.Duration(k.host.config.Refresh), k.eagerness)
 	return decide(k.standing, v, k.now(), maxAge)
 }
 
-func (k *keeper) reread(ctx context.Context, v view) error {
+func (k *clientUpdater) reread(ctx context.Context, v view) error {
 	k.read = time.Time{}
 	client, err := k.host.chain.Client(ctx, k.id)
 	if err != nil {
@@ -146,7 +146,7 @@ func (k *keeper) reread(ctx context.Context, v view) error {
 	return nil
 }
 
-func (k *keeper) update(ctx context.Context, v view, need need, target *cmttypes.LightBlock) error {
+func (k *clientUpdater) update(ctx context.Context, v view, need need, target *cmttypes.LightBlock) error {
 	path, err := ibcclient.FindPath(ctx, k.feed.chain, k.standing.trust, target, ibcclient.Bisect)
 	if err != nil {
 		k.feed.doubt(v)

@@ -16,11 +16,11 @@ const (
 	mostRaces = 6
 )
 
-// setbacks counts a task's failures in a row.
-type setbacks int
+// backoff counts a task's failures in a row.
+type backoff int
 
 // note counts the outcome of an attempt, and says whether it is worth reporting.
-func (s *setbacks) note(ctx context.Context, err error) bool {
+func (s *backoff) note(ctx context.Context, err error) bool {
 	if err == nil {
 		*s = 0
 		return ctx.Err() == nil
@@ -34,7 +34,7 @@ func (s *setbacks) note(ctx context.Context, err error) bool {
 
 // backOff does nothing after a success. After a failure it waits, longer each time, and after
 // more than one it has other endpoints tried.
-func (s setbacks) backOff(ctx context.Context, suspects ...*host) {
+func (s backoff) backOff(ctx context.Context, suspects ...*host) {
 	if s == 0 {
 		return
 	}

@@ -10,12 +10,12 @@ import (
 	"example.org/changeover/internal/wait"
 )
 
-// idlePause is the keeper's wait after a step that got nowhere.
+// idlePause is the filler's wait after a step that got nowhere.
 const idlePause = 200 * time.Millisecond
 
-// The keeper is the one goroutine that fills the archive in and tidies it. All that it has achieved
+// The filler is the one goroutine that fills the archive in and tidies it. All that it has achieved
 // is in the stored extent, so after a restart it carries on where it was.
-type keeper struct {
+type filler struct {
 	*Archive
 	peers      *peers
 	disconnect func(p2p.Peer, any)
@@ -26,7 +26,7 @@ type keeper struct {
 	lackingSince time.Time // when peers began to answer with none of the packets still missing
 }
 
-func (k *keeper) run(ctx context.Context) {
+func (k *filler) run(ctx context.Context) {
 	for ctx.Err() == nil {
 		advanced, err := k.step(ctx)
 		pause := idlePause
@@ -42,7 +42,7 @@ func (k *keeper) run(ctx context.Context) {
 }
 
 // complain says once a minute that there is nobody to ask.
-func (k *keeper) complain() {
+func (k *filler) complain() {
 	if !errors.Is(k.Lack(), errNoSource) || k.aloneSince.IsZero() {
 		k.aloneSince = time.Now()
 	} else if time.Since(k.aloneSince) > time.Minute {
@@ -51,7 +51,7 @@ func (k *keeper) complain() {
 	}
 }
 
-func (k *keeper) step(ctx context.Context) (advanced bool, err error) {
+func (k *filler) step(ctx context.Context) (advanced bool, err error) {
 	state, err := k.comet.states.Load()
 	if err != nil {
 		return false, err
@@ -59,7 +59,7 @@ func (k *keeper) step(ctx context.Context) (advanced bool, err error) {
 	// Read after the state, the extent is behind it only if the node has jumped.
 	switch extent := k.Extent(); {
 	case state.LastBlockHeight == 0 || state.LastBlockHeight < extent.Executed-1:
-		return false, nil // The node is fetching its state anew, so the ledger cannot be asked.
+		return false, nil // The node is fetching its state anew, so the application's state cannot be asked.
 	case state.LastBlockHeight > extent.Executed:
 		return k.anchor(ctx, extent, state)
 	case time.Since(k.tidied) >= k.config.TidyEvery:
@@ -75,7 +75,7 @@ func (k *keeper) step(ctx context.Context) (advanced bool, err error) {
 }
 
 // advance applies what was fetched for the given extent, unless the node has jumped meanwhile.
-func (k *keeper) advance(from Extent, edit func(*change)) error {
+func (k *filler) advance(from Extent, edit func(*change)) error {
 	return k.store.apply(func(c *change) {
 		if c.extent.Lowest == from.Lowest {
 			edit(c)
@@ -83,7 +83,7 @@ func (k *keeper) advance(from Extent, edit func(*change)) error {
 	})
 }
 
-func (k *keeper) dropLiar(liar *peer, lie error) {
+func (k *filler) dropLiar(liar *peer, lie error) {
 	k.logger.Error("Dropping a peer that served a false archive", "peer", liar.ID(), "err", lie)
 	k.peers.ban(liar)
 	k.disconnect(liar.Peer, lie)

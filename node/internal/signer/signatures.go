@@ -5,35 +5,35 @@ import (
 	"github.com/cometbft/cometbft/types"
 )
 
-// A ledger holds the last signature that this node has seen from each
+// A seenSignatures holds the last signature that this node has seen from each
 // validator. It is fed only from consensus and the block store, so it grows
 // with the chain's validators and no faster.
-type ledger struct {
+type seenSignatures struct {
 	chainID string
 	latest  map[address]proof
 }
 
-func newLedger(chainID string) *ledger {
-	return &ledger{chainID: chainID, latest: map[address]proof{}}
+func newSeenSignatures(chainID string) *seenSignatures {
+	return &seenSignatures{chainID: chainID, latest: map[address]proof{}}
 }
 
-func (l *ledger) of(validator types.Address) proof { return l.latest[address(validator)] }
+func (l *seenSignatures) of(validator types.Address) proof { return l.latest[address(validator)] }
 
-func (l *ledger) has(validator address) bool { return l.latest[validator].At != Position{} }
+func (l *seenSignatures) has(validator address) bool { return l.latest[validator].At != Position{} }
 
-func (l *ledger) note(validator types.Address, p proof) {
+func (l *seenSignatures) note(validator types.Address, p proof) {
 	if p.At.after(l.of(validator).At) {
 		l.latest[address(validator)] = p
 	}
 }
 
-func (l *ledger) noteVote(vote *cmtproto.Vote) {
+func (l *seenSignatures) noteVote(vote *cmtproto.Vote) {
 	if votePosition(vote).after(l.of(vote.ValidatorAddress).At) { // most are seen many times, so don't encode them
 		l.note(vote.ValidatorAddress, voteProof(l.chainID, vote))
 	}
 }
 
-func (l *ledger) noteCommit(commit *types.Commit) {
+func (l *seenSignatures) noteCommit(commit *types.Commit) {
 	if commit == nil {
 		return
 	}

@@ -17,14 +17,14 @@ var (
 	errFalseEvent = errors.New("an endpoint's event does not match the chain's commitment")
 )
 
-// prover turns errands into messages, with proofs from one header of one chain.
+// prover completes pending messages with proofs from one header of one chain.
 type prover struct {
 	chain  *Chain
 	at     *cmttypes.LightBlock
 	signer string
 }
 
-func (p prover) message(ctx context.Context, e errand) (sdk.Msg, error) {
+func (p prover) message(ctx context.Context, e pendingMsg) (sdk.Msg, error) {
 	packet, end := e.event.Packet, e.lane.from
 	switch e.kind {
 	case receive:

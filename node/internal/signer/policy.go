@@ -51,19 +51,19 @@ const (
 	sure
 )
 
-// A judge decides when signing is safe. It is pure: it has no clock, disk or network.
-type judge struct {
-	address    address
-	neighbours []string // the peers that the node is configured to dial
-	voice      voice
-	roll       roll
-	witness    witness
-	met        map[string]int // the tick at which each peer first spoke
+// A policy decides when signing is safe. It is pure: it has no clock, disk or network.
+type policy struct {
+	address       address
+	neighbours    []string // the peers that the node is configured to dial
+	voice         voice
+	rollCallTable rollCallTable
+	witness       witness
+	met           map[string]int // the tick at which each peer first spoke
 
 	adopting   bool     // see Config
 	remembered Position // the last thing that we know we signed
 	forgotten  Position // the last that we have been shown and did not know of
-	// kept is what the keepsake held at the start: the last signature, and the last precommit.
+	// kept is what the sign state backup held at the start: the last signature, and the last precommit.
 	kept, keptPrecommit Position
 
 	standing  standing
@@ -71,20 +71,20 @@ type judge struct {
 	why       error // why we are still doubting
 
 	age, following       int // ticks
-	rollCall, noRollCall vigil
+	rollCall, noRollCall tickCount
 }
 
-// A vigil counts the ticks for which an argument for signing at a height has held.
-type vigil struct {
+// A tickCount counts the ticks for which an argument for signing at a height has held.
+type tickCount struct {
 	height int64
 	ticks  int
 	// Counted apart, so that the last neighbour to connect has time to answer.
 	withAllHere int
 }
 
-func (w *vigil) keep(height int64, holds, allHere bool) {
+func (w *tickCount) keep(height int64, holds, allHere bool) {
 	if !holds || w.height != height {
-		*w = vigil{height: height}
+		*w = tickCount{height: height}
 	}
 	if !holds {
 		return
@@ -95,17 +95,17 @@ func (w *vigil) keep(height int64, holds, allHere bool) {
 	}
 }
 
-func (w *vigil) lasted(withAllHere, otherwise int) bool {
+func (w *tickCount) lasted(withAllHere, otherwise int) bool {
 	return w.withAllHere >= withAllHere || w.ticks >= otherwise
 }
 
-func newJudge(cfg Config, pub crypto.PubKey) (*judge, error) {
+func newPolicy(cfg Config, pub crypto.PubKey) (*policy, error) {
 	self, err := keyOf(pub)
-	return &judge{
+	return &policy{
 		address: addressOf(pub), neighbours: cfg.Neighbours, remembered: cfg.LastSigned, adopting: cfg.Adopting,
-		voice: voice{chainID: cfg.ChainID, self: self, pub: pub, key: cfg.CallKey},
-		roll:  roll{}, met: map[string]int{},
-		witness: witness{ledger: newLedger(cfg.ChainID), proven: map[address]testimony{}},
+		voice:         voice{chainID: cfg.ChainID, self: self, pub: pub, key: cfg.CallKey},
+		rollCallTable: rollCallTable{}, met: map[string]int{},
+		witness: witness{seenSignatures: newSeenSignatures(cfg.ChainID), proven: map[address]testimony{}},
 		why:     errCatchingUp,
 	}, err
 }
@@ -120,7 +120,7 @@ var (
 
 // permit says why the key must not sign at a position, or nil if it may. Within
 // one life the wrapped signer keeps it from signing twice.
-func (j *judge) permit(at Position) error {
+func (j *policy) permit(at Position) error {
 	switch {
 	case !at.after(j.forgotten):
 		return errForgotten
@@ -133,14 +133,14 @@ func (j *judge) permit(at Position) error {
 	return nil
 }
 
-func (j *judge) signed(at Position) {
+func (j *policy) signed(at Position) {
 	if at.after(j.remembered) {
 		j.remembered = at
 	}
 }
 
 // tick weighs the peers' bulletins, by name. It returns ours for each, and the peers who lied.
-func (j *judge) tick(v view, heard map[string]bulletin) (map[string]bulletin, map[string]error) {
+func (j *policy) tick(v view, heard map[string]bulletin) (map[string]bulletin, map[string]error) {
 	j.age++
 	if v.Following {
 		j.following++
@@ -149,8 +149,8 @@ func (j *judge) tick(v view, heard map[string]bulletin) (map[string]bulletin, ma
 	j.recall(v)
 
 	says, own := j.statement(v, heard)
-	if c, said := j.voice.say(says, v, j.roll.lastQuestion(j.age), j.age); said {
-		j.roll[j.address] = entry{c, j.age}
+	if c, said := j.voice.say(says, v, j.rollCallTable.lastQuestion(j.age), j.age); said {
+		j.rollCallTable[j.address] = entry{c, j.age}
 	}
 	j.weigh(v, says, heard)
 	return j.tell(own, heard), liars
@@ -158,19 +158,19 @@ func (j *judge) tick(v view, heard map[string]bulletin) (map[string]bulletin, ma
 
 // recall compares what the key is known to have signed with what we remember. This also
 // silences a node that finds a twin at work with its key.
-func (j *judge) recall(v view) {
+func (j *policy) recall(v view) {
 	seen := j.witness.latest(j.voice.pub, j.age).At
 	if j.adopting && j.standing == doubting && j.kept == (Position{}) && seen.Height <= v.Height {
 		j.signed(seen)
 	}
 	if seen.after(j.remembered) && seen.after(j.forgotten) {
 		j.forgotten, j.standing, j.why = seen, doubting, errForgotten
-		j.rollCall, j.noRollCall = vigil{}, vigil{}
+		j.rollCall, j.noRollCall = tickCount{}, tickCount{}
 	}
 }
 
 // statement is what we have to say to all validators, and the bulletin what we have to say to our peers alone.
-func (j *judge) statement(v view, heard map[string]bulletin) (says statement, b bulletin) {
+func (j *policy) statement(v view, heard map[string]bulletin) (says statement, b bulletin) {
 	say := func(s statement, when bool) {
 		if when {
 			says |= s
@@ -193,13 +193,13 @@ func (j *judge) statement(v view, heard map[string]bulletin) (says statement, b 
 	return says, b
 }
 
-func (j *judge) votes(v view) bool {
+func (j *policy) votes(v view) bool {
 	return v.Following && powerOf(v, func(a address) bool { return a == j.address }) > 0
 }
 
 // wantedAt reports whether a validator at a height is waiting to learn who else is.
-func (j *judge) wantedAt(height int64) bool {
-	for from, c := range j.roll.who(asking|present, time.Time{}, j.age) {
+func (j *policy) wantedAt(height int64) bool {
+	for from, c := range j.rollCallTable.who(asking|present, time.Time{}, j.age) {
 		if from != j.address && c.Height == height {
 			return true
 		}
@@ -207,7 +207,7 @@ func (j *judge) wantedAt(height int64) bool {
 	return false
 }
 
-func (j *judge) weigh(v view, says statement, heard map[string]bulletin) {
+func (j *policy) weigh(v view, says statement, heard map[string]bulletin) {
 	movedOn := v.Moved && j.following >= settleTicks && v.Height > j.forgotten.Height+1
 	switch {
 	case j.standing == sure:
@@ -221,12 +221,12 @@ func (j *judge) weigh(v view, says statement, heard map[string]bulletin) {
 }
 
 // waitedFor decides whether to sign on a chain that isn't moving without us.
-func (j *judge) waitedFor(v view, says statement, heard map[string]bulletin) error {
+func (j *policy) waitedFor(v view, says statement, heard map[string]bulletin) error {
 	if len(j.neighbours) == 0 && len(v.Validators) == 1 && says&present != 0 && j.forgotten == (Position{}) {
 		return nil // there is nobody to ask
 	}
 	objection := j.objection(v, says)
-	j.rollCall.keep(v.Height, objection == nil, says&missing == 0 && len(j.roll.who(missing, v.Started, j.age)) == 0)
+	j.rollCall.keep(v.Height, objection == nil, says&missing == 0 && len(j.rollCallTable.who(missing, v.Started, j.age)) == 0)
 	unheard := errors.Is(objection, errNoQuorum) && j.beyondRollCall(v, heard) && !j.forgotLately(v.Height)
 	level, allLevel := j.levelWithNeighbours(v)
 	j.noRollCall.keep(v.Height, unheard && level, allLevel)
@@ -244,7 +244,7 @@ func (j *judge) waitedFor(v view, says statement, heard map[string]bulletin) err
 	return objection
 }
 
-func (j *judge) objection(v view, says statement) error {
+func (j *policy) objection(v view, says statement) error {
 	switch {
 	case j.forgotten.Height > v.Height:
 		return fmt.Errorf("%w: this key signed at %s", errCatchingUp, j.forgotten)
@@ -261,26 +261,26 @@ func (j *judge) objection(v view, says statement) error {
 }
 
 // presentPower counts only what was signed after our start: a call or a vote from before it may be a recording of the past.
-func (j *judge) presentPower(v view) int64 {
-	callers := j.roll.who(present, v.Started, j.age)
+func (j *policy) presentPower(v view) int64 {
+	callers := j.rollCallTable.who(present, v.Started, j.age)
 	return powerOf(v, func(a address) bool { return a == j.address || v.Voted[a] || callers[a].Height == v.Height })
 }
 
 // forgetfulPower includes our own.
-func (j *judge) forgetfulPower(v view) int64 {
-	callers := j.roll.who(forgot, v.Started, j.age)
+func (j *policy) forgetfulPower(v view) int64 {
+	callers := j.rollCallTable.who(forgot, v.Started, j.age)
 	return powerOf(v, func(a address) bool { return a == j.address || callers[a].Says != 0 })
 }
 
 // beyondRollCall reports whether a quorum could be waiting for us without our hearing it:
 // calls don't pass through nodes that run no guard, and nobody answers a node that can't make one.
-func (j *judge) beyondRollCall(v view, heard map[string]bulletin) bool {
+func (j *policy) beyondRollCall(v view, heard map[string]bulletin) bool {
 	return v.Unguarded || j.voice.mute() || j.anyNeighbour(heard, func(b bulletin) bool { return b.Unguarded == v.Height })
 }
 
 // levelWithNeighbours reports whether a neighbour is at our height and none is above it, and whether all
 // are at it. Consensus then brings us any block, and any vote of ours at this height, that they have.
-func (j *judge) levelWithNeighbours(v view) (some, all bool) {
+func (j *policy) levelWithNeighbours(v view) (some, all bool) {
 	if len(j.neighbours) == 0 {
 		return true, false
 	}
@@ -297,24 +297,24 @@ func (j *judge) levelWithNeighbours(v view) (some, all bool) {
 }
 
 // forgotLately reports whether the key may hold a lock at the undecided height
-// that we don't know of. It doesn't if the keepsake, which has outlived the sign
+// that we don't know of. It doesn't if the sign state backup, which has outlived the sign
 // state and which nobody can better, shows no precommit there.
-func (j *judge) forgotLately(height int64) bool {
+func (j *policy) forgotLately(height int64) bool {
 	accountedFor := j.forgotten == j.kept && j.keptPrecommit.Height < height
 	return j.shownLately(height) && !accountedFor
 }
 
-func (j *judge) shownLately(height int64) bool {
+func (j *policy) shownLately(height int64) bool {
 	return j.forgotten != Position{} && j.forgotten.Height >= height-recentHeights
 }
 
 // allHere is false for a node with no configured neighbours: it can't know who may yet call.
-func (j *judge) allHere(heard map[string]bulletin, asked bool) bool {
+func (j *policy) allHere(heard map[string]bulletin, asked bool) bool {
 	silent := func(b bulletin) bool { return !b.Following || asked && b.Answers != j.voice.self }
 	return len(j.neighbours) > 0 && !j.anyNeighbour(heard, silent)
 }
 
-func (j *judge) anyNeighbour(heard map[string]bulletin, says func(bulletin) bool) bool {
+func (j *policy) anyNeighbour(heard map[string]bulletin, says func(bulletin) bool) bool {
 	return slices.ContainsFunc(j.neighbours, func(name string) bool { return says(heard[name]) })
 }
 

@@ -5,9 +5,9 @@ import (
 	"time"
 )
 
-// A Ledger is the chain's latest committed state, which says what the archive must hold and vouches
+// A AppState is the chain's latest committed state, which says what the archive must hold and vouches
 // for what peers send.
-type Ledger interface {
+type AppState interface {
 	// UnbondingPeriod bounds the trusting period of every light client of the chain.
 	UnbondingPeriod(ctx context.Context) (time.Duration, error)
 	// Handoffs lists every handoff block so far.
@@ -19,7 +19,7 @@ type Ledger interface {
 	Commitments(ctx context.Context, like PacketID, visit func(page map[PacketID][]byte) error) error
 }
 
-// PageSize is the most commitments that a [Ledger] may hand over at once.
+// PageSize is the most commitments that a [AppState] may hand over at once.
 const PageSize = maxPackets
 
 // A Handoff is the last block that an outgoing validator set signed.

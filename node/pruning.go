@@ -15,12 +15,12 @@ import (
 // needLife lets a peer be out of touch while it starts, or starts again.
 const needLife = 15 * time.Second
 
-// blockHold keeps blocks from being pruned while a peer still needs them.
+// pruningLimit keeps blocks from being pruned while a peer still needs them.
 // Otherwise a node that takes longer to import a snapshot than its peers keep
 // the blocks after it would fetch one snapshot after another, and never arrive.
 //
 // It does so only for peers that the operator has listed, since anyone else could fill the disk just by asking.
-type blockHold struct {
+type pruningLimit struct {
 	listed func(p2p.ID) bool
 	// limit is how long pruning may be held up without a break, since a need is only a peer's word.
 	limit time.Duration
@@ -38,7 +38,7 @@ type need struct {
 
 // retain returns the lowest block to keep, given that the application asks for
 // wanted, that the node has base, and what its peers report.
-func (h *blockHold) retain(wanted, base int64, peers []catchup.Report, now time.Time) int64 {
+func (h *pruningLimit) retain(wanted, base int64, peers []catchup.Report, now time.Time) int64 {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, report := range peers {
@@ -66,7 +66,7 @@ func (h *blockHold) retain(wanted, base int64, peers []catchup.Report, now time.
 
 // hear notes a message of state sync. A peer that has asked for a chunk is taken
 // to be busy with that snapshot for as long as it goes on asking what there is.
-func (h *blockHold) hear(peer p2p.ID, message any, now time.Time) {
+func (h *pruningLimit) hear(peer p2p.ID, message any, now time.Time) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if request, ok := message.(*syncproto.ChunkRequest); ok && request.Height < math.MaxInt64 {
@@ -77,13 +77,13 @@ func (h *blockHold) hear(peer p2p.ID, message any, now time.Time) {
 }
 
 // ask notes that a peer will need the blocks from a height on.
-func (h *blockHold) ask(peer p2p.ID, from int64, now time.Time) {
+func (h *pruningLimit) ask(peer p2p.ID, from int64, now time.Time) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.note(peer, need{from, now})
 }
 
-func (h *blockHold) note(peer p2p.ID, latest need) {
+func (h *pruningLimit) note(peer p2p.ID, latest need) {
 	if h.listed(peer) {
 		h.needs[peer] = latest
 	}
@@ -92,7 +92,7 @@ func (h *blockHold) note(peer p2p.ID, latest need) {
 // snapshotServer is CometBFT's state sync reactor, overheard.
 type snapshotServer struct {
 	*statesync.Reactor
-	hold *blockHold
+	hold *pruningLimit
 }
 
 func (s snapshotServer) Receive(e p2p.Envelope) {
@@ -100,8 +100,8 @@ func (s snapshotServer) Receive(e p2p.Envelope) {
 	s.Reactor.Receive(e)
 }
 
-// holdBlocks has the node keep what its peers need, and returns the reactor that learns what that is.
-func (f *follower) holdBlocks() p2p.Reactor {
+// limitPruning has the node keep what its peers need, and returns the reactor that learns what that is.
+func (f *follower) limitPruning() p2p.Reactor {
 	f.app.retain = func(wanted int64) int64 {
 		return f.hold.retain(wanted, f.cmt.BlockStore().Base(), f.view().Peers, time.Now())
 	}

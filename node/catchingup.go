@@ -30,14 +30,14 @@ func (f *follower) admitTx() error {
 	return f.admit()
 }
 
-// gatedEnvironment is what the RPC's routes are built on. The gates stand
+// caughtUpEnvironment is what the RPC's routes are built on. The gates stand
 // before the parts that routes use, so no route can forget one. Blocks and
 // queries at a given height have none: what is true of a height stays true.
-func (f *follower) gatedEnvironment() *rpccore.Environment {
+func (f *follower) caughtUpEnvironment() *rpccore.Environment {
 	env := *f.env
 	env.Mempool = f.mempool // it has its own gate
-	env.ProxyAppMempool = gatedCheck{env.ProxyAppMempool, f}
-	env.ProxyAppQuery = gatedQuery{env.ProxyAppQuery, f}
+	env.ProxyAppMempool = caughtUpCheck{env.ProxyAppMempool, f}
+	env.ProxyAppQuery = caughtUpQuery{env.ProxyAppQuery, f}
 	if env.Config.MaxSubscriptionClients > 0 {
 		env.Config.MaxSubscriptionClients = math.MaxInt // the server shares that many websockets out, and first come would be first served here
 	}
@@ -47,24 +47,24 @@ func (f *follower) gatedEnvironment() *rpccore.Environment {
 	return &env
 }
 
-type gatedCheck struct {
+type caughtUpCheck struct {
 	proxy.AppConnMempool
 	f *follower
 }
 
-func (g gatedCheck) CheckTx(ctx context.Context, req *abci.RequestCheckTx) (*abci.ResponseCheckTx, error) {
+func (g caughtUpCheck) CheckTx(ctx context.Context, req *abci.RequestCheckTx) (*abci.ResponseCheckTx, error) {
 	if err := g.f.admitTx(); err != nil {
 		return nil, err
 	}
 	return g.AppConnMempool.CheckTx(ctx, req)
 }
 
-type gatedQuery struct {
+type caughtUpQuery struct {
 	proxy.AppConnQuery
 	f *follower
 }
 
-func (g gatedQuery) Query(ctx context.Context, req *abci.RequestQuery) (*abci.ResponseQuery, error) {
+func (g caughtUpQuery) Query(ctx context.Context, req *abci.RequestQuery) (*abci.ResponseQuery, error) {
 	if req.Height <= 0 || req.Height > g.f.app.progress().Height {
 		if err := g.f.admit(); err != nil {
 			return nil, err

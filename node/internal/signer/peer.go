@@ -16,8 +16,8 @@ const (
 	linkBytes = 2 * maxBulletinBytes
 )
 
-// A link is what has passed over one connection. It is all that a peer's word can fill.
-type link struct {
+// A peerState is what has passed over one connection. It is all that a peer's word can fill.
+type peerState struct {
 	peer    p2p.Peer
 	guarded bool          // the peer has our channel
 	bytes   *rate.Limiter // of bulletins to decode
@@ -28,17 +28,17 @@ type link struct {
 	latest bulletin
 }
 
-func newLink(peer p2p.Peer) *link {
+func newPeerState(peer p2p.Peer) *peerState {
 	info, _ := peer.NodeInfo().(p2p.DefaultNodeInfo)
-	return &link{
+	return &peerState{
 		peer: peer, guarded: info.HasChannel(Channel),
 		bytes: rate.NewLimiter(linkBytes, 2*linkBytes), lookups: rate.NewLimiter(rate.Every(time.Second/2), 1),
 	}
 }
 
-func linkOf(peer p2p.Peer) *link { return peer.Get(linkKey).(*link) }
+func peerStateOf(peer p2p.Peer) *peerState { return peer.Get(linkKey).(*peerState) }
 
-func (l *link) receive(encoded []byte) error {
+func (l *peerState) receive(encoded []byte) error {
 	const leastCost = 4 << 10
 	if !l.bytes.AllowN(time.Now(), max(len(encoded), leastCost)) {
 		return nil
@@ -51,7 +51,7 @@ func (l *link) receive(encoded []byte) error {
 }
 
 // read returns the peer's latest bulletin. What is signed in it is returned only once.
-func (l *link) read() bulletin {
+func (l *peerState) read() bulletin {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	b := l.latest
@@ -59,7 +59,7 @@ func (l *link) read() bulletin {
 	return b
 }
 
-func (l *link) send(b bulletin) {
+func (l *peerState) send(b bulletin) {
 	encoded := b.encode()
 	if !bytes.Equal(l.sent, encoded) && l.peer.TrySend(p2p.Envelope{ChannelID: Channel, Message: &gogotypes.BytesValue{Value: encoded}}) {
 		l.sent = encoded

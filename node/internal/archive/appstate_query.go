@@ -14,12 +14,12 @@ import (
 	"example.org/changeover/x/changeover/types"
 )
 
-// AppLedger is the [Ledger] of a Cosmos SDK application, read through its ordinary queries.
-type AppLedger func(context.Context, *abci.RequestQuery) (*abci.ResponseQuery, error)
+// QueriedState is the [AppState] of a Cosmos SDK application, read through its ordinary queries.
+type QueriedState func(context.Context, *abci.RequestQuery) (*abci.ResponseQuery, error)
 
 const channelService = "/ibc.core.channel.v1.Query/"
 
-func (app AppLedger) query(ctx context.Context, path string, request proto.Marshaler, response proto.Unmarshaler) error {
+func (app QueriedState) query(ctx context.Context, path string, request proto.Marshaler, response proto.Unmarshaler) error {
 	data, err := request.Marshal()
 	if err != nil {
 		return err
@@ -34,15 +34,15 @@ func (app AppLedger) query(ctx context.Context, path string, request proto.Marsh
 	return response.Unmarshal(result.Value)
 }
 
-// UnbondingPeriod implements [Ledger].
-func (app AppLedger) UnbondingPeriod(ctx context.Context) (time.Duration, error) {
+// UnbondingPeriod implements [AppState].
+func (app QueriedState) UnbondingPeriod(ctx context.Context) (time.Duration, error) {
 	var response stakingtypes.QueryParamsResponse
 	err := app.query(ctx, "/cosmos.staking.v1beta1.Query/Params", &stakingtypes.QueryParamsRequest{}, &response)
 	return response.Params.UnbondingTime, err
 }
 
-// Handoffs implements [Ledger].
-func (app AppLedger) Handoffs(ctx context.Context) ([]Handoff, error) {
+// Handoffs implements [AppState].
+func (app QueriedState) Handoffs(ctx context.Context) ([]Handoff, error) {
 	var response types.QueryHistoryResponse
 	err := app.query(ctx, "/changeover.v1.Query/History", &types.QueryHistoryRequest{}, &response)
 	var handoffs []Handoff
@@ -54,8 +54,8 @@ func (app AppLedger) Handoffs(ctx context.Context) ([]Handoff, error) {
 	return handoffs, err
 }
 
-// Channels implements [Ledger].
-func (app AppLedger) Channels(ctx context.Context) ([]ChannelEnd, error) {
+// Channels implements [AppState].
+func (app QueriedState) Channels(ctx context.Context) ([]ChannelEnd, error) {
 	var ends []ChannelEnd
 	err := eachPage(func(page *query.PageRequest) (*query.PageResponse, error) {
 		var response channeltypes.QueryChannelsResponse
@@ -73,8 +73,8 @@ func (app AppLedger) Channels(ctx context.Context) ([]ChannelEnd, error) {
 	return ends, err
 }
 
-// Commitments implements [Ledger].
-func (app AppLedger) Commitments(ctx context.Context, like PacketID, visit func(map[PacketID][]byte) error) error {
+// Commitments implements [AppState].
+func (app QueriedState) Commitments(ctx context.Context, like PacketID, visit func(map[PacketID][]byte) error) error {
 	list := app.sends
 	if like.Acknowledged {
 		list = app.acknowledgements
@@ -92,14 +92,14 @@ func (app AppLedger) Commitments(ctx context.Context, like PacketID, visit func(
 	})
 }
 
-func (app AppLedger) sends(ctx context.Context, like PacketID, page *query.PageRequest) ([]*channeltypes.PacketState, *query.PageResponse, error) {
+func (app QueriedState) sends(ctx context.Context, like PacketID, page *query.PageRequest) ([]*channeltypes.PacketState, *query.PageResponse, error) {
 	var response channeltypes.QueryPacketCommitmentsResponse
 	request := channeltypes.QueryPacketCommitmentsRequest{PortId: like.Port, ChannelId: like.Channel, Pagination: page}
 	err := app.query(ctx, channelService+"PacketCommitments", &request, &response)
 	return response.Commitments, response.Pagination, err
 }
 
-func (app AppLedger) acknowledgements(ctx context.Context, like PacketID, page *query.PageRequest) ([]*channeltypes.PacketState, *query.PageResponse, error) {
+func (app QueriedState) acknowledgements(ctx context.Context, like PacketID, page *query.PageRequest) ([]*channeltypes.PacketState, *query.PageResponse, error) {
 	var response channeltypes.QueryPacketAcknowledgementsResponse
 	request := channeltypes.QueryPacketAcknowledgementsRequest{PortId: like.Port, ChannelId: like.Channel, Pagination: page}
 	err := app.query(ctx, channelService+"PacketAcknowledgements", &request, &response)

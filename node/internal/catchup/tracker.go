@@ -99,13 +99,13 @@ func median(sorted []Report) int64 {
 	return sorted[(len(sorted)-1)/2].Height
 }
 
-// Judge decides whether a node is caught up. It asks more of a node that was
+// Tracker decides whether a node is caught up. It asks more of a node that was
 // behind than of one that was not, so that the verdict does not flap with each
 // block. The zero value has a node behind. It is safe for concurrent use.
-type Judge struct{ caughtUp atomic.Bool }
+type Tracker struct{ caughtUp atomic.Bool }
 
 // CaughtUp gives the verdict for a view.
-func (j *Judge) CaughtUp(v View) bool {
+func (j *Tracker) CaughtUp(v View) bool {
 	verdict := caughtUp(v, j.caughtUp.Load())
 	j.caughtUp.Store(verdict)
 	return verdict

@@ -17,8 +17,8 @@ import (
 	"example.org/changeover/x/changeover/types"
 )
 
-// answerDuty asks the chain, after every block, what it wants of this validator.
-func (f *follower) answerDuty(ctx context.Context) {
+// followValidatorStatus asks the chain, after every block, what it wants of this validator.
+func (f *follower) followValidatorStatus(ctx context.Context) {
 	validator := heartbeat.Validator{
 		ChainID: f.genesis.ChainID,
 		Address: f.env.PubKey.Address(),
@@ -37,7 +37,7 @@ func (f *follower) answerDuty(ctx context.Context) {
 	}
 	var lastFailure string
 	for {
-		err := f.doDuty(ctx, validator)
+		err := f.actOnValidatorStatus(ctx, validator)
 		if failure := fmt.Sprint(err); failure != lastFailure {
 			if lastFailure = failure; err != nil {
 				f.log.Error("Cannot answer the chain's call for a heartbeat", "err", err)
@@ -51,25 +51,25 @@ func (f *follower) answerDuty(ctx context.Context) {
 	}
 }
 
-func (f *follower) doDuty(ctx context.Context, validator heartbeat.Validator) error {
+func (f *follower) actOnValidatorStatus(ctx context.Context, validator heartbeat.Validator) error {
 	if f.app.progress().Height == 0 {
 		return nil
 	}
-	duty, err := validator.Status(ctx)
+	validatorStatus, err := validator.Status(ctx)
 	if err != nil {
 		return err
 	}
 	// Even a node that is behind: it may find itself at the tip with no further block, in a stall.
-	f.mempool.Follow(duty)
+	f.mempool.Follow(validatorStatus)
 	if f.caughtUp() || f.claimsReady() {
-		f.noteRelease(duty.MayLeave)
+		f.noteRelease(validatorStatus.MayLeave)
 	}
 	obstacle := f.unfit()
 	if obstacle == nil || f.claimsReady() {
-		err = validator.Answer(duty)
+		err = validator.Answer(validatorStatus)
 		obstacle = err
 	}
-	f.noteCount(duty, obstacle)
+	f.noteCount(validatorStatus, obstacle)
 	return err
 }
 
@@ -82,15 +82,15 @@ func (f *follower) noteRelease(released bool) {
 }
 
 // noteCount logs each change in whether the chain counts this validator, and why not.
-func (f *follower) noteCount(duty types.QueryValidatorStatusResponse, obstacle error) {
+func (f *follower) noteCount(validatorStatus types.QueryValidatorStatusResponse, obstacle error) {
 	before := f.app.heartbeats.Verdict()
-	switch now := f.app.heartbeats.Note(f.app.progress().Height, duty, obstacle); {
+	switch now := f.app.heartbeats.Note(f.app.progress().Height, validatorStatus, obstacle); {
 	case now == before || errors.Is(obstacle, ErrCatchingUp):
 	case now.Overdue:
 		f.log.Error("The chain does not count this validator as ready", "reason", now.Why)
-	case duty.Unplanned:
+	case validatorStatus.Unplanned:
 		f.log.Info("The chain does not count this node as a new validator", "reason", now.Why, "address", f.env.PubKey.Address())
-	case duty.Counted:
+	case validatorStatus.Counted:
 		f.log.Info("The chain counts this validator as ready")
 	}
 }

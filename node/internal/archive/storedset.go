@@ -9,16 +9,16 @@ import (
 	cmt "github.com/cometbft/cometbft/types"
 )
 
-// A roster is a validator set as its hash defines it: keys and powers, in order. Unlike CometBFT's
+// A storedSet is a validator set as its hash defines it: keys and powers, in order. Unlike CometBFT's
 // type it does not change from one height to the next, so it is stored once and never modified.
-type roster struct {
+type storedSet struct {
 	hash       []byte
 	members    Members
 	validators []*cmt.Validator
 }
 
-func newRoster(members Members) (*roster, error) {
-	r := &roster{members: members}
+func newStoredSet(members Members) (*storedSet, error) {
+	r := &storedSet{members: members}
 	leaves := make([][]byte, len(members.Validators))
 	for i, member := range members.Validators {
 		if member.PubKey == nil {
@@ -35,7 +35,7 @@ func newRoster(members Members) (*roster, error) {
 	return r, nil
 }
 
-func rosterOf(set *cmt.ValidatorSet) (*roster, error) {
+func storedSetOf(set *cmt.ValidatorSet) (*storedSet, error) {
 	var members Members
 	for _, validator := range set.Validators {
 		key, err := cryptoenc.PubKeyToProto(validator.PubKey)
@@ -44,12 +44,12 @@ func rosterOf(set *cmt.ValidatorSet) (*roster, error) {
 		}
 		members.Validators = append(members.Validators, cmtproto.SimpleValidator{PubKey: &key, VotingPower: validator.VotingPower})
 	}
-	return newRoster(members)
+	return newStoredSet(members)
 }
 
 // validatorSet returns a fresh set for one height. IBC refuses a set that names no proposer, so
 // the first member stands in when the proposer is not known. Priorities may be nil.
-func (r *roster) validatorSet(proposer cmt.Address, priorities []int64) *cmt.ValidatorSet {
+func (r *storedSet) validatorSet(proposer cmt.Address, priorities []int64) *cmt.ValidatorSet {
 	set := &cmt.ValidatorSet{Validators: make([]*cmt.Validator, len(r.validators))}
 	for i, validator := range r.validators {
 		set.Validators[i] = validator.Copy()

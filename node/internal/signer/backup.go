@@ -12,21 +12,21 @@ import (
 	"github.com/cometbft/cometbft/crypto"
 )
 
-// A keepsake is a copy of the key's last signature at each step, kept away from
+// A signStateBackup is a copy of the key's last signature at each step, kept away from
 // the data. Where it outlives a wipe or a restore it is a witness that can
 // always be reached. It may itself be lost or old, so peers are asked all the
 // same. One that can't be written is removed, and signing goes on without it.
-type keepsake struct {
+type signStateBackup struct {
 	path string // empty for none
 	last [stepPrecommit]proof
 }
 
-// keepsakeBytes is the size of the file, which is overwritten in place, in one write.
-const keepsakeBytes = 2048
+// backupBytes is the size of the file, which is overwritten in place, in one write.
+const backupBytes = 2048
 
-// readKeepsake takes only what verifies.
-func readKeepsake(path, chainID string, pub crypto.PubKey) keepsake {
-	k := keepsake{path: path}
+// readBackup takes only what verifies.
+func readBackup(path, chainID string, pub crypto.PubKey) signStateBackup {
+	k := signStateBackup{path: path}
 	var found []proof
 	if encoded, err := os.ReadFile(filepath.Clean(path)); err != nil || json.Unmarshal(encoded, &found) != nil {
 		return k
@@ -39,10 +39,10 @@ func readKeepsake(path, chainID string, pub crypto.PubKey) keepsake {
 	return k
 }
 
-// errStaleKeepsake means that the file stays, and lacks a signature that it should have.
-var errStaleKeepsake = errors.New("the copy of the last signatures can be neither written nor removed")
+// errStaleBackup means that the file stays, and lacks a signature that it should have.
+var errStaleBackup = errors.New("the copy of the last signatures can be neither written nor removed")
 
-func (k *keepsake) keep(p proof) error {
+func (k *signStateBackup) keep(p proof) error {
 	if k.path == "" || p.At.Step == 0 {
 		return nil
 	}
@@ -52,12 +52,12 @@ func (k *keepsake) keep(p proof) error {
 	}
 	_ = os.Remove(k.path)
 	if _, gone := os.Lstat(k.path); !errors.Is(gone, fs.ErrNotExist) {
-		return fmt.Errorf("%w: %w", errStaleKeepsake, err)
+		return fmt.Errorf("%w: %w", errStaleBackup, err)
 	}
 	return err
 }
 
-func (k *keepsake) write(p proof) error {
+func (k *signStateBackup) write(p proof) error {
 	k.last[p.At.Step-1] = p
 	encoded, err := json.Marshal(k.last)
 	if err != nil {
@@ -68,9 +68,9 @@ func (k *keepsake) write(p proof) error {
 		return err
 	}
 	defer file.Close()
-	_, err = file.Write(append(encoded, bytes.Repeat([]byte{' '}, max(0, keepsakeBytes-len(encoded)))...))
+	_, err = file.Write(append(encoded, bytes.Repeat([]byte{' '}, max(0, backupBytes-len(encoded)))...))
 	if err != nil || p.At.Step != stepPrecommit {
 		return err
 	}
-	return file.Sync() // the judge takes the lack of a precommit here to mean the lack of a lock
+	return file.Sync() // the policy takes the lack of a precommit here to mean the lack of a lock
 }

@@ -136,18 +136,18 @@ func (s swarmStore) Import() (*tree.Importer, error) {
 	return importer, nil
 }
 
-// Room asks for a tenth more than the state, for the blocks and the changesets that follow.
+// CheckSpace asks for a tenth more than the state, for the blocks and the changesets that follow.
 // What was set aside goes first, if that is what it takes, unless it is history.
-func (s swarmStore) Room(bytes int64) error {
+func (s swarmStore) CheckSpace(bytes int64) error {
 	need := bytes + bytes/10
-	room, err := s.data.RoomFor(disk.Chunked)
-	if err == nil && room < need {
+	space, err := s.data.SpaceFor(disk.Chunked)
+	if err == nil && space < need {
 		if err = s.data.DropSetAside(s.retention().Entries()...); err == nil {
-			room, err = s.data.RoomFor(disk.Chunked)
+			space, err = s.data.SpaceFor(disk.Chunked)
 		}
 	}
-	if err == nil && room < need {
-		return fmt.Errorf("%w: it needs %s, and %s has %s", swarm.ErrNoRoom, humanize.Bytes(uint64(need)), s.data.Path(), humanize.Bytes(uint64(room)))
+	if err == nil && space < need {
+		return fmt.Errorf("%w: it needs %s, and %s has %s", swarm.ErrNoSpace, humanize.Bytes(uint64(need)), s.data.Path(), humanize.Bytes(uint64(space)))
 	}
 	return err
 }

@@ -13,7 +13,7 @@ import (
 
 func TestBlocksAreHeldForPeersButNotForEver(t *testing.T) {
 	const base, wanted = 10, 100
-	hold := &blockHold{listed: func(peer p2p.ID) bool { return peer != "stranger" }, limit: time.Hour, needs: map[p2p.ID]need{}}
+	hold := &pruningLimit{listed: func(peer p2p.ID) bool { return peer != "stranger" }, limit: time.Hour, needs: map[p2p.ID]need{}}
 	now := time.Unix(1_000_000, 0)
 	retain := func(peerHeights ...int64) int64 {
 		var peers []catchup.Report

@@ -1,5 +1,5 @@
 /*
- * Who is seated: a provider that queues its updates until an epoch, a plan that is cancelled and approved
+ * Who is in the active set: a provider that queues its updates until an epoch, a plan that is cancelled and approved
  * again, and validators that are shed. It leaves out heights and votes, which changeover.pml has.
  * Rules are removed as there, with -DWITHOUT=NAME.
  */
@@ -43,24 +43,24 @@ bool  proven;
 #define Power(set) (((set) & 1) * stake + (((set) >> 1) & 1) + (((set) >> 2) & 1))
 
 byte  stake = 1;                        /* the first one's power, which a delegation raises */
-byte  offered = ALL, seated = ALL, shed, allowance;
+byte  offered = ALL, active = ALL, shed, allowance;
 
 /* What the properties watch. */
 byte  atApproval, atSwap;               /* the provider's set at the last approval, and the set swapped in */
 byte  unheard;                          /* shed, and with no heartbeat since */
 bool  atRest;
 
-/* Shedding.Next, and Keeper.seat */
-inline seat() {
+/* Shedding.Next, and Keeper.activate */
+inline activate() {
 	shed = (RULE(SHED_UNOFFERED) -> shed : shed & offered);
 	shed = (RULE(CAP_ONLY_NEW) || Power(shed & offered) <= allowance -> shed : shed & (shed - 1));
-	seated = offered & ~shed
+	active = offered & ~shed
 }
 
 #define Validator(v) \
-	:: atomic { phase == Pending && (seated & v) && Power((shed | v) & offered) <= allowance && !(silenced & v) -> \
-		silenced = silenced | v; shed = shed | v; unheard = unheard | v; seat() } \
-	:: atomic { (shed & offered & v) -> shed = shed & ~v; unheard = unheard & ~v; seat() } /* a heartbeat */
+	:: atomic { phase == Pending && (active & v) && Power((shed | v) & offered) <= allowance && !(silenced & v) -> \
+		silenced = silenced | v; shed = shed | v; unheard = unheard | v; activate() } \
+	:: atomic { (shed & offered & v) -> shed = shed & ~v; unheard = unheard & ~v; activate() } /* a heartbeat */
 
 #define MayProve (carried && (!RULE(PROOF_PER_PLAN) || carriedPlan == plans) && \
 	(!RULE(ALL_RECEIVED) || received >= carriedSent) && (RULE(PROVE_SILENCE) || carriedDecided > 0))
@@ -77,7 +77,7 @@ active proctype world() {
 		:: allowance = (4 + Power(offered)) / 3
 		:: allowance = 0
 		fi;
-		plans++; phase = Pending; atApproval = decided; proven = proven && !RULE(PROOF_PER_PLAN); seat() }
+		plans++; phase = Pending; atApproval = decided; proven = proven && !RULE(PROOF_PER_PLAN); activate() }
 	:: atomic { phase == Pending && plans < PLANS -> phase = Cancelled }
 	:: atomic { phase == Pending && !channelOpen -> channelOpen = true }
 
@@ -99,14 +99,14 @@ active proctype world() {
 		proven = true;
 		version = (RULE(WHOLE_QUEUE) && carriedDecided > carriedSent && carriedDecided > version -> carriedDecided : version) }
 
-	/* A swap seats the whole set. The gate, which is in changeover.pml, has counted the shed as absent. */
+	/* A swap applies the whole set. The gate, which is in changeover.pml, has counted the shed as absent. */
 	:: atomic { phase == Pending && channelOpen && (proven || !RULE(PROVE_NEWEST)) ->
-		phase = Swapped; atSwap = version; shed = 0; unheard = 0; seat() }
+		phase = Swapped; atSwap = version; shed = 0; unheard = 0; activate() }
 
 	Validator(1) Validator(2) Validator(4)
-	:: atomic { stake < 3 -> stake++; seat() }
-	:: atomic { !jailed -> jailed = true; offered = ALL & ~1; seat() }
-	:: atomic { offered != ALL -> offered = ALL; seat() }
+	:: atomic { stake < 3 -> stake++; activate() }
+	:: atomic { !jailed -> jailed = true; offered = ALL & ~1; activate() }
+	:: atomic { offered != ALL -> offered = ALL; activate() }
 
 	:: timeout -> atRest = true; break
 	od
@@ -116,7 +116,7 @@ active proctype world() {
 
 #define never_a_replaced_set (phase != Swapped || atSwap >= atApproval && version >= atSwap)
 #define the_swap_is_made     (!atRest || phase == Swapped)
-#define shed_until_heard     ((seated & unheard) == 0)
+#define shed_until_heard     ((active & unheard) == 0)
 
 #ifndef PROPERTY
 #define PROPERTY (never_a_replaced_set && the_swap_is_made && shed_until_heard)

@@ -17,13 +17,13 @@ import (
 	"example.org/changeover/x/changeover/types"
 )
 
-// charge is evidence from a time when the provider's validators ran the chain as the given consumer.
-type charge struct {
+// infraction is evidence from a time when the provider's validators ran the chain as the given consumer.
+type infraction struct {
 	evidence   cmttypes.Evidence
 	consumerID string
 }
 
-// A charge is spent if the provider can no longer hear it, or never could.
+// An infraction is spent if the provider can no longer hear it, or never could.
 var (
 	errDeleted       = errors.New("the provider has deleted the consumer")
 	errOtherProvider = errors.New("the consumer was another provider's")
@@ -43,18 +43,18 @@ func consumerAt(history []types.Changeover, height int64) (id string, ok bool) {
 	return id, ok
 }
 
-// key is the same for charges of which the provider needs only one.
-func (c charge) key() string {
-	if votes, ok := c.evidence.(*cmttypes.DuplicateVoteEvidence); ok {
-		return "double vote by " + votes.VoteA.ValidatorAddress.String() + " for consumer " + c.consumerID
+// key is the same for infractions of which the provider needs only one.
+func (i infraction) key() string {
+	if votes, ok := i.evidence.(*cmttypes.DuplicateVoteEvidence); ok {
+		return "double vote by " + votes.VoteA.ValidatorAddress.String() + " for consumer " + i.consumerID
 	}
-	return fmt.Sprintf("light-client attack %X", c.evidence.Hash())
+	return fmt.Sprintf("light-client attack %X", i.evidence.Hash())
 }
 
-// press submits the charge to the provider.
-func (c charge) press(ctx context.Context, chain, provider *host) error {
+// submit brings the infraction to the provider.
+func (i infraction) submit(ctx context.Context, chain, provider *host) error {
 	consumer, err := icsprovider.NewQueryClient(provider.chain).QueryConsumerChain(ctx,
-		&icsprovider.QueryConsumerChainRequest{ConsumerId: c.consumerID})
+		&icsprovider.QueryConsumerChainRequest{ConsumerId: i.consumerID})
 	if err != nil {
 		return err
 	}
@@ -69,11 +69,11 @@ func (c charge) press(ctx context.Context, chain, provider *host) error {
 		return knownRisk{Refused, "this consumer's offenders are not tombstoned, so evidence must be submitted by hand, once"}
 	}
 	var msgs []sdk.Msg
-	switch evidence := c.evidence.(type) {
+	switch evidence := i.evidence.(type) {
 	case *cmttypes.DuplicateVoteEvidence:
-		msgs, err = c.doubleVote(ctx, chain, provider, evidence)
+		msgs, err = i.doubleVote(ctx, chain, provider, evidence)
 	case *cmttypes.LightClientAttackEvidence:
-		msgs, err = c.attack(ctx, chain, provider, consumer.ClientId, evidence)
+		msgs, err = i.attack(ctx, chain, provider, consumer.ClientId, evidence)
 	default:
 		err = fmt.Errorf("the provider takes no %T", evidence)
 	}
@@ -83,7 +83,7 @@ func (c charge) press(ctx context.Context, chain, provider *host) error {
 	return err
 }
 
-func (c charge) doubleVote(ctx context.Context, chain, provider *host, evidence *cmttypes.DuplicateVoteEvidence) ([]sdk.Msg, error) {
+func (i infraction) doubleVote(ctx context.Context, chain, provider *host, evidence *cmttypes.DuplicateVoteEvidence) ([]sdk.Msg, error) {
 	// The provider wants the header only to look the offender's key up in its set.
 	block, err := chain.chain.LightBlock(ctx, evidence.Height())
 	if err != nil {
@@ -95,7 +95,7 @@ func (c charge) doubleVote(ctx context.Context, chain, provider *host, evidence 
 	}
 	return []sdk.Msg{&icsprovider.MsgSubmitConsumerDoubleVoting{
 		Submitter:             provider.sender.Address(),
-		ConsumerId:            c.consumerID,
+		ConsumerId:            i.consumerID,
 		DuplicateVoteEvidence: evidence.ToProto(),
 		InfractionBlockHeader: &ibctm.Header{SignedHeader: block.SignedHeader.ToProto(), ValidatorSet: set},
 	}}, nil
@@ -104,7 +104,7 @@ func (c charge) doubleVote(ctx context.Context, chain, provider *host, evidence 
 // attack shows the provider the forged header beside the real one. The provider checks both against a state
 // of its own client, which must trust the validators that CometBFT held responsible: those of the
 // evidence's common height. So the header before that height is put into the client first.
-func (c charge) attack(ctx context.Context, chain, provider *host, clientID string, evidence *cmttypes.LightClientAttackEvidence) ([]sdk.Msg, error) {
+func (i infraction) attack(ctx context.Context, chain, provider *host, clientID string, evidence *cmttypes.LightClientAttackEvidence) ([]sdk.Msg, error) {
 	genuine, err := chain.chain.LightBlock(ctx, evidence.ConflictingBlock.Height)
 	if err != nil {
 		return nil, err
@@ -130,12 +130,12 @@ func (c charge) attack(ctx context.Context, chain, provider *host, clientID stri
 	second, noSecond := ibcclient.Hop{From: trust, To: genuine}.Header()
 	return append(updates, &icsprovider.MsgSubmitConsumerMisbehaviour{
 		Submitter:    provider.sender.Address(),
-		ConsumerId:   c.consumerID,
+		ConsumerId:   i.consumerID,
 		Misbehaviour: ibctm.NewMisbehaviour(clientID, first, second),
 	}), errors.Join(noFirst, noSecond)
 }
 
-// nobodyLeftToPunish recognises the provider's word that a charge is spent. Most of these refusals have
+// nobodyLeftToPunish recognises the provider's word that an infraction is spent. Most of these refusals have
 // no error code of their own.
 func nobodyLeftToPunish(err error) bool {
 	refusal, ok := errors.AsType[*ibcclient.Refusal](err)

@@ -12,7 +12,7 @@ import (
 
 // A hearing is one judge, the first of six equal validators, stalled at height 10 with one neighbour.
 type hearing struct {
-	*judge
+	*policy
 	t    *testing.T
 	view view
 	peer bulletin
@@ -26,9 +26,9 @@ type hearing struct {
 
 func keyNumber(i int) ed25519.PrivKey { return ed25519.GenPrivKeyFromSecret([]byte{byte(i)}) }
 
-func judgeOf(t testing.TB, signer ed25519.PrivKey, remembered Position, neighbours ...string) *judge {
+func policyOf(t testing.TB, signer ed25519.PrivKey, remembered Position, neighbours ...string) *policy {
 	t.Helper()
-	j, err := newJudge(Config{ChainID: simChain, LastSigned: remembered, Neighbours: neighbours, CallKey: signer}, signer.PubKey())
+	j, err := newPolicy(Config{ChainID: simChain, LastSigned: remembered, Neighbours: neighbours, CallKey: signer}, signer.PubKey())
 	require.NoError(t, err)
 	return j
 }
@@ -41,7 +41,7 @@ func callOf(signer ed25519.PrivKey, says statement, height int64, at time.Time) 
 
 func newHearing(t *testing.T, remembered Position) *hearing {
 	t.Helper()
-	h := &hearing{judge: judgeOf(t, keyNumber(0), remembered, "peer"), t: t, says: map[int]statement{}, height: 10}
+	h := &hearing{policy: policyOf(t, keyNumber(0), remembered, "peer"), t: t, says: map[int]statement{}, height: 10}
 	h.view = view{Now: timeAt(0), Started: timeAt(0), Height: 10, Following: true}
 	h.peer = bulletin{Following: true, Answers: h.voice.self}
 	for i := range 6 {
@@ -224,7 +224,7 @@ func TestBehindSentriesWithNoGuardANodeGoesByWhereTheyAre(t *testing.T) {
 			h.neighbours, h.peer = []string{"peer", "other"}, bulletin{}
 			h.view.Unguarded, h.view.Heights = true, c.heights
 			if c.shown != (Position{}) {
-				h.witness.ledger.note(h.voice.pub.Address(), signedProof(t, keyNumber(0), simChain, c.shown))
+				h.witness.seenSignatures.note(h.voice.pub.Address(), signedProof(t, keyNumber(0), simChain, c.shown))
 			}
 			h.pass(cmp.Or(c.ticks, 2*unguardedTicks) - 1)
 			require.Error(t, h.permit(precommit))
@@ -263,7 +263,7 @@ func TestAnOverrideNamesThePositionAndLiftsOneDoubt(t *testing.T) {
 func TestAnAnswerToOurCallIsFreshWhateverTheClocksSay(t *testing.T) {
 	h := newHearing(t, Position{})
 	h.say(present, 1, 2, 3)
-	slow := judgeOf(t, keyNumber(4), Position{})
+	slow := policyOf(t, keyNumber(4), Position{})
 	slow.standing = sure
 	var ours, theirs map[string]bulletin
 	for range 2 * settleTicks {

@@ -18,8 +18,8 @@ const (
 	maxSkew = 10 * time.Minute
 )
 
-// A roll holds the latest call of each known validator, verified. Nothing else gets a place in it, so nothing can be crowded out.
-type roll map[address]entry
+// A rollCallTable holds the latest call of each known validator, verified. Nothing else gets a place in it, so nothing can be crowded out.
+type rollCallTable map[address]entry
 
 type entry struct {
 	call
@@ -29,7 +29,7 @@ type entry struct {
 func (e entry) lapsed(tick int) bool { return tick >= e.heardAt+callTicks }
 
 // hear takes the calls that are new, of the validators that it may.
-func (r roll) hear(chainID string, heard map[string]bulletin, wanted func(address) bool, now time.Time, tick int, liars map[string]error) {
+func (r rollCallTable) hear(chainID string, heard map[string]bulletin, wanted func(address) bool, now time.Time, tick int, liars map[string]error) {
 	offers := map[address][]offer[call]{}
 	earliest, latest := now.Add(-maxSkew).UnixNano(), now.Add(maxSkew).UnixNano()
 	for peer, b := range heard {
@@ -48,7 +48,7 @@ func (r roll) hear(chainID string, heard map[string]bulletin, wanted func(addres
 }
 
 // who lists the validators whose call has not lapsed, makes a statement, and was signed after a time.
-func (r roll) who(says statement, since time.Time, tick int) map[address]call {
+func (r rollCallTable) who(says statement, since time.Time, tick int) map[address]call {
 	callers := map[address]call{}
 	for from, e := range r {
 		if e.Says&says == says && !e.lapsed(tick) && time.Unix(0, max(e.Time, e.Heard)).After(since) {
@@ -58,7 +58,7 @@ func (r roll) who(says statement, since time.Time, tick int) map[address]call {
 	return callers
 }
 
-func (r roll) lastQuestion(tick int) (asked int64) {
+func (r rollCallTable) lastQuestion(tick int) (asked int64) {
 	for _, c := range r.who(asking, time.Time{}, tick) {
 		asked = max(asked, c.Time)
 	}

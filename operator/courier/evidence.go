@@ -26,25 +26,25 @@ const (
 
 var noEvidence = cmttypes.EvidenceList{}.Hash()
 
-// witness brings the provider the evidence that the chain's blocks hold against the provider's validators.
+// evidenceWatcher brings the provider the evidence that the chain's blocks hold against the provider's validators.
 // The chain cannot punish them, and the provider does so only when someone shows it the signatures.
-type witness struct {
+type evidenceWatcher struct {
 	chain, provider *host
 	feed            *feed
 	line            *line
 
-	scanned int64             // every block up to here has been searched
-	charges map[string]charge // not yet settled by the provider
+	scanned     int64                 // every block up to here has been searched
+	infractions map[string]infraction // not yet settled by the provider
 }
 
-func newWitness(chain, provider *host, feed *feed, board *board) *witness {
-	return &witness{chain: chain, provider: provider, feed: feed, line: board.line(provider.chain.ID(), "evidence"), charges: make(map[string]charge)}
+func newEvidenceWatcher(chain, provider *host, feed *feed, statusBoard *statusBoard) *evidenceWatcher {
+	return &evidenceWatcher{chain: chain, provider: provider, feed: feed, line: statusBoard.line(provider.chain.ID(), "evidence"), infractions: make(map[string]infraction)}
 }
 
-func (w *witness) run(ctx context.Context) {
-	var trouble setbacks
+func (w *evidenceWatcher) run(ctx context.Context) {
+	var trouble backoff
 	w.feed.each(ctx, func(v view) {
-		err := errors.Join(w.scan(ctx, v), w.press(ctx))
+		err := errors.Join(w.scan(ctx, v), w.submit(ctx))
 		if trouble.note(ctx, err) {
 			w.line.report(riskOf(err))
 		}
@@ -54,7 +54,7 @@ func (w *witness) run(ctx context.Context) {
 }
 
 // scan searches the blocks that are new since the last scan.
-func (w *witness) scan(ctx context.Context, v view) error {
+func (w *evidenceWatcher) scan(ctx context.Context, v view) error {
 	if len(v.handoffs) == 0 || w.scanned == v.tip.Height {
 		return nil
 	}
@@ -75,7 +75,7 @@ func (w *witness) scan(ctx context.Context, v view) error {
 	// The tip may be false, so only a search that succeeds moves the mark up, and a lower tip moves it back.
 	w.scanned = min(w.scanned, v.tip.Height)
 	first := max(w.scanned, v.handoffs[0].Height, oldest-1, v.tip.Height-lookBack) + 1
-	for ; first <= v.tip.Height && len(w.charges) < maxCharges; first += headersAtOnce {
+	for ; first <= v.tip.Height && len(w.infractions) < maxCharges; first += headersAtOnce {
 		last := min(first+headersAtOnce-1, v.tip.Height)
 		found, err := w.evidenceIn(ctx, first, last)
 		if err != nil {
@@ -83,8 +83,8 @@ func (w *witness) scan(ctx context.Context, v view) error {
 		}
 		for _, evidence := range found {
 			if consumerID, ok := consumerAt(changeovers, evidence.Height()); ok {
-				c := charge{evidence, consumerID}
-				w.charges[c.key()] = c
+				c := infraction{evidence, consumerID}
+				w.infractions[c.key()] = c
 			}
 		}
 		w.scanned = last
@@ -93,7 +93,7 @@ func (w *witness) scan(ctx context.Context, v view) error {
 }
 
 // evidenceIn fetches only those blocks whose headers say that they hold evidence.
-func (w *witness) evidenceIn(ctx context.Context, first, last int64) ([]cmttypes.Evidence, error) {
+func (w *evidenceWatcher) evidenceIn(ctx context.Context, first, last int64) ([]cmttypes.Evidence, error) {
 	return ibcclient.Call(ctx, w.chain.chain, func(ctx context.Context, rpc *rpchttp.HTTP) ([]cmttypes.Evidence, error) {
 		result, err := rpc.BlockchainInfo(ctx, first, last)
 		if err != nil {
@@ -139,16 +139,16 @@ func checkEvidence(block *cmttypes.Block, hash []byte) (err error) {
 	return nil
 }
 
-// press puts each open charge to the provider.
-func (w *witness) press(ctx context.Context) error {
+// submit puts each open charge to the provider.
+func (w *evidenceWatcher) submit(ctx context.Context) error {
 	var failures []error
-	for _, key := range slices.Sorted(maps.Keys(w.charges)) {
-		switch err := w.charges[key].press(ctx, w.chain, w.provider); {
+	for _, key := range slices.Sorted(maps.Keys(w.infractions)) {
+		switch err := w.infractions[key].submit(ctx, w.chain, w.provider); {
 		case err == nil:
 			w.line.paid("the provider punished", "offence", key)
-			delete(w.charges, key)
+			delete(w.infractions, key)
 		case nobodyLeftToPunish(err):
-			delete(w.charges, key)
+			delete(w.infractions, key)
 		default:
 			failures = append(failures, fmt.Errorf("%s: %w", key, err))
 		}
