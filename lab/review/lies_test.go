@@ -95,7 +95,7 @@ func (f *forgery) drop(is func(exchange) bool) { f.record = slices.DeleteFunc(f.
 // rewrite changes a block wherever it was served.
 func (f *forgery) rewrite(height int64, change func(*cmttypes.Block)) {
 	for i, x := range f.record {
-		if x.Method == "block" && x.Params["height"] == fmt.Sprint(height) {
+		if x.Method == "block" && x.Params["height"] == fmt.Sprint(height) && x.Result != nil {
 			edit(&f.record[i], func(r *coretypes.ResultBlock) { change(r.Block) })
 		}
 	}
