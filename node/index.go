@@ -108,7 +108,8 @@ func (f *follower) lookUpSurely(ctx context.Context, hash []byte) lookup {
 	var result lookup
 	for began, searchedAt := time.Now(), int64(-1); ; {
 		// A crowd may be waiting, so each does next to nothing until there is news.
-		sure := f.sinceBlockWasDue() < lateAfter && f.caughtUp() && f.mempool.Restored()
+		// A block that has only just come may be an old one, from a neighbour that is cut off too.
+		sure := f.sinceBlockWasDue() < lateAfter && !f.view().Slow() && f.caughtUp() && f.mempool.Restored()
 		if height := f.app.progress().Height; sure || height != searchedAt {
 			result, searchedAt = f.lookUp(ctx, hash), height
 		}

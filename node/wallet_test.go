@@ -100,6 +100,24 @@ func TestANodeThatFallsBehindWhileAPaymentWaitsForItsTurnGivesNoCode(t *testing.
 	require.Zero(t, code())
 }
 
+func TestOldBlocksFromANeighbourDoNotEndTheHoldOnASearch(t *testing.T) {
+	nodes := newNetwork(t, 1, 2)
+	validator, neighbour, entry := nodes[0], nodes[1], nodes[2]
+	start(nodes...)
+	entry.awaitReady(3)
+	entry.signal(syscall.SIGSTOP)
+	neighbour.awaitReady(validator.status().Height + 3)
+	validator.signal(syscall.SIGSTOP) // for all that the other two can tell, it goes on without them
+	time.Sleep(5 * time.Second)
+	entry.signal(syscall.SIGCONT)
+
+	searched, found := asking(t, func() (*coretypes.ResultTxSearch, error) { return entry.search(t.Context(), payment(t, 1)) })
+	entry.await("draw level", func() bool { return entry.status().Height == neighbour.status().Height })
+	require.Never(t, searched, 2*time.Second, 50*time.Millisecond)
+	validator.signal(syscall.SIGCONT)
+	require.Empty(t, found().Txs)
+}
+
 func TestASearchInAStallIsAnsweredWhenBlocksComeAgain(t *testing.T) {
 	nodes := newNetwork(t, 2, 1)
 	entry, saved, tx := nodes[2], payment(t, 1), payment(t, 2)
