@@ -1,9 +1,64 @@
 # Journal
 
-One entry for each decision: the problem, what was tried, the figures, and what failed. An entry tells of its own day;
-[the documents](../docs/README.md) say what is true now.
+The journal has one entry for each decision: the problem, what was tried, the figures, and what failed. An entry tells of its own day, in that day's words and paths, and
+is not rewritten. In older entries a "hub" is a provider chain, a "link" is an IBC counterparty, a "payment" is a transaction, and "saved" is committed.
+[The documents](../docs/README.md) say what is true now. The reviews here were internal, by reviewers who had not written the code.
 
-## The handoff
+## Start with these
+
+1. [The gate](gate.md) compares the rules for when to let the old validator set go.
+2. [The old set's last block must outlive it](the-last-block.md) tells how a chain could end at its handoff, and what now prevents that.
+3. [One module returns the set](one-module-returns-the-set.md) is why the module takes over from staking.
+4. [Who may supply the provider's updates](hijacked-channels.md) shows how a stranger could have chosen the validators.
+5. [The provider's newest set](the-hubs-newest-set.md) is a bug that convenient test settings hid.
+6. [Shed until heard from](shed-until-heard.md) weighs a stall against safety, when old validators leave early.
+7. [The signing guard](signing-guard.md) is how a node that has lost its disk avoids double-signing.
+8. [The swarm](swarm.md) is how 180 validators sync 30 GB from each other.
+9. [Two kinds of node](two-kinds-of-node.md) separates what every chain needs from what only a busy one does.
+10. [Checks that can fail](checks-that-can-fail.md) is what the audit was missing while it passed.
+11. [The baseline](baseline.md) measures this against Interchain Security's own changeover.
+12. [Larkspur at full size](full-size.md) is the largest run, with every attempt.
+
+## Known and still open
+
+**Other people's chains.** [Adopting](../docs/adopting.md#what-is-not-supported) has the details of the first five.
+
+- A post handler that expects a fee, as on Gaia, fails every heartbeat. The chain then never changes hands.
+- An application built with depinject passes the wiring's checks, and then runs no begin or end blockers.
+- A wrapped staking module is refused. Vote extensions that carry data, and proposals by lanes, are untested.
+- The code needs Cosmos SDK 0.53, and does not compile against 0.54. `start` takes no flags of the chain's own, a chain without IBC was never seen to become ready, and `withprovider` clashes with Gaia's leftover types.
+- A CosmWasm chain cannot use the swarm, and must trust a peer for its snapshot. That path [has not been run against wasmd](keeping-history.md#snapshot-extensions).
+- A rehearsal runs only the example chain, so no team can rehearse its own daemon.
+- Horcrux and hardware signers are untested, and so are [versions of Hermes after 1.11](installing-hermes.md), and a passage between two different providers.
+
+**Speed and links.** [The figures](../docs/research/figures.md#where-it-fails) has the runs.
+
+- **At peak traffic, above all across a wide-area network, the promise of 60 s is broken.** The slowest transaction waited 143 s. The gate does not look at the backlog before it opens.
+- In that run some joining nodes' peers had dropped the changesets that they needed, and they were ready after 11 minutes, not 5.
+- `rough.toml` fails on one 8-core machine, which it saturates. It passed on four of them with fast nodes, and [has not passed with standard ones](two-kinds-of-node.md#rehearsals).
+- A relayer that wakes to a backlog of over 20,000 packets does not clear it within the audit's limit.
+- Where relayers sleep or misbehave, up to half of all packets are refunded and ordered channels close. Couriers do not carry packets.
+- While new nodes fetch 30 GB on one machine, the slowest 1% of transactions [sometimes wait 1.9 times as long](last-seconds-of-joining.md), where the aim is 1.5.
+- The full-size run was made once, with fast nodes, on an earlier version. [The signed roll call](signed-roll-call.md#limits) has run on real nodes only with a handful of validators.
+
+**Safety, at the edges.** [What you are trusting](../docs/trust.md#what-nobody-can-promise) has what no design could mend.
+
+- If just one new validator has the old set's last block, and is destroyed together with the whole old set, [the chain ends](internal-review-4.md).
+- Behind stock sentries [the signing guard is weaker](signed-roll-call.md#limits), and a stall may need an operator. A remote signer's leave to answer roll calls never expires.
+- Proposer priorities are under no hash, so an RPC server [can mislead a joining node](evidence-pool.md#what-else-lies-beside-the-state) about them, as in CometBFT's own state sync.
+- A node that is cut off [goes on answering queries](../docs/reference/node.md#how-it-knows-that-it-is-behind) for as long as it has peers that are cut off with it. One that can get [no proof of a later height](proven-heights.md#what-is-left) takes the silence for a stall.
+
+**Wallets and anonymous peers.**
+
+- On a fast node, [a listed peer that lies](a-third-holds-it.md) can bring about a false yes to a broadcast, and one with a higher gas price [makes cheaper transactions wait for their block](what-a-wallet-is-told.md#what-is-left). Fees buy no priority there.
+- A standard node, like a stock one, loses an accepted transaction if every node that holds it stops.
+- A search for a hash that a pruning node has never seen is an error, where a stock node finds nothing.
+- `strangers.toml`, in which anonymous peers attack every public node, has not passed with all its nodes on one 8-core machine: blocks slow down or stop.
+- Anonymous peers can still slow a node that lists no peers, in [the swarm](swarm-among-strangers.md#limits) and in [the mempool](mempool-among-strangers.md#what-is-left). Floods by volume, gRPC and REST [are not tested](../docs/reference/attacks.md#what-this-does-not-show).
+
+## Every entry
+
+### The handoff
 
 - [The gate: when to let the old set go](gate.md)
 - [Keeping the model small](model.md)
@@ -20,14 +75,14 @@ One entry for each decision: the problem, what was tried, the figures, and what 
 - [Ready means counted](ready-means-counted.md)
 - [Two nodes that dial each other at once](dialling-at-once.md)
 
-## Links
+### Links
 
 - [The courier: when to pay, and whom to believe](courier.md)
 - [What a block of the archive costs, and how long 14 days take to fill in](archive-layout.md)
 - [Evidence and packets from before a node joined](archive-trust.md)
 - [A relayer that remembers nothing](relaying-from-state.md)
 
-## State
+### State
 
 - [What a chunk is](store-chunks.md)
 - [Checkpoints beside blocks](store-checkpoints.md)
@@ -43,7 +98,7 @@ One entry for each decision: the problem, what was tried, the figures, and what 
 - [A height counts once it is proven](proven-heights.md)
 - [One evidence pool on every node](evidence-pool.md)
 
-## Throughput
+### Throughput
 
 - [Executing a payment](execution.md)
 - [The pool](pool.md)
@@ -57,14 +112,14 @@ One entry for each decision: the problem, what was tried, the figures, and what 
 - [Overload](overload.md)
 - [An index that can be pruned](index.md)
 
-## Using it
+### Using it
 
 - [Adoption by another chain](adoption.md)
 - [Two kinds of node](two-kinds-of-node.md)
 - [One picture, for status, doctor, the page and the metrics](one-picture.md)
 - [A changeover by hand](by-hand.md)
 
-## Rehearsals
+### Rehearsals
 
 - [Building a rehearsal's network](rehearsal-network.md)
 - [Crashing a node in its commit](crashing-in-a-commit.md)
@@ -79,7 +134,7 @@ One entry for each decision: the problem, what was tried, the figures, and what 
 - [Installing Hermes](installing-hermes.md)
 - [Hermes overlooks a channel](hermes-overlooks-a-channel.md)
 
-## Is it right?
+### Is it right?
 
 - [What the audit may believe](audit-evidence.md)
 - [When a live check is excused](audit-excuses.md)
@@ -88,13 +143,13 @@ One entry for each decision: the problem, what was tried, the figures, and what 
 - [Checks that can fail](checks-that-can-fail.md)
 - [Fifty random seeds](random-seeds.md)
 - [A review of the code that holds money](code-review.md)
-- [A review by someone who wrote none of it](internal-review-1.md)
-- [A second review from outside](internal-review-2.md)
-- [A third review from outside](internal-review-3.md)
-- [A fourth review from outside, on separate machines](internal-review-4.md)
+- [The first internal review](internal-review-1.md)
+- [The second internal review](internal-review-2.md)
+- [The third internal review](internal-review-3.md)
+- [The fourth internal review, on separate machines](internal-review-4.md)
 - [The old set's last block must outlive it](the-last-block.md)
 
-## Milestones
+### Milestones
 
 - [The first working version](first-working-version.md)
 - [What stood between `rough.toml` and a pass](rough-rehearsal.md)

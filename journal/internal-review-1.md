@@ -1,4 +1,6 @@
-# A review by someone who wrote none of it
+# The first internal review
+
+This review was internal, by a reviewer who had not written the code.
 
 The audit was written alongside the code that it checks, so the two can share a blind spot. This review used a
 recorder and a checker of its own, kept outside the repository and importing nothing from it, and scenarios that

@@ -1,7 +1,7 @@
-# A second review from outside
+# The second internal review
 
 The store, the swarm, the pool, the index, block gossip, `quick` and routes all came after [the first review](internal-review-1.md).
-This one is by someone who wrote none of them, with a new recorder and checker that import nothing from this repository.
+This one was internal, by a reviewer who had not written them, with a new recorder and checker that import nothing from this repository.
 
 ## Method
 

@@ -1,6 +1,6 @@
-# A third review from outside
+# The third internal review
 
-Of what changed between 63e4570 and c148730, by someone who wrote none of it.
+Of what changed between 63e4570 and c148730. This review was internal, by a reviewer who had not written the code.
 
 ## Method
 

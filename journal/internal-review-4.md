@@ -1,6 +1,6 @@
-# A fourth review from outside, on separate machines
+# The fourth internal review, on separate machines
 
-By someone who wrote none of the code. The earlier reviews used one machine, where a kill loses no unsynced write.
+This review was internal, by a reviewer who had not written the code. The earlier reviews used one machine, where a kill loses no unsynced write.
 
 ## Method
 

@@ -44,7 +44,7 @@ func (n *node) serveMetrics() (stop func(), err error) {
 	return func() { server.Close() }, nil
 }
 
-// metrics are worked out when they are asked for. docs/reference/monitoring.md lists them.
+// metrics are worked out when they are asked for. docs/reference/tools.md lists them.
 type metrics struct{ *node }
 
 // Describe implements [prometheus.Collector].

@@ -37,7 +37,7 @@ func TestTheGuidesLeadThroughAChangeover(t *testing.T) {
 	olds, news := []string{"old1", "old2", "old3"}, []string{"new1", "new2", "new3"}
 
 	p.do(guides.take("chain-team.md", "1. Check"), "team")
-	p.announce("CONSUMER", p.do(guides.take("chain-team.md", "2. Register with the hub"), "team"))
+	p.announce("CONSUMER", p.do(guides.take("chain-team.md", "2. Register with the provider"), "team"))
 	p.do(guides.take("new-validator.md", "1. Make a key, and opt in"), news...)
 	p.do(guides.take("courier.md", "1. Configure"), "courier")
 	p.leaveRunning(guides.take("courier.md", "2. Run"), "courier")
