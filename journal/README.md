@@ -45,6 +45,7 @@ is not rewritten. In older entries a "hub" is a provider chain, a "link" is an I
 
 - If just one new validator has the old set's last block, and is destroyed together with the whole old set, [the chain ends](internal-review-4.md).
 - Behind stock sentries [the signing guard is weaker](signed-roll-call.md#limits), and a stall may need an operator. A remote signer's leave to answer roll calls never expires.
+- Without `--peers`, `join` lists the RPC server and ten of its peers, and [then trusts them as listed](../docs/reference/joining.md#what-it-trusts), even for a snapshot extension.
 - Proposer priorities are under no hash, so an RPC server [can mislead a joining node](evidence-pool.md#what-else-lies-beside-the-state) about them, as in CometBFT's own state sync.
 - A node that is cut off [goes on answering queries](../docs/reference/node.md#how-it-knows-that-it-is-behind) for as long as it has peers that are cut off with it. One that can get [no proof of a later height](proven-heights.md#what-is-left) takes the silence for a stall.
 
