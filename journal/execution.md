@@ -1,7 +1,7 @@
 # Executing a payment
 
 **Problem.** One thread executes a block, and may spend 667 µs on a payment if it does nothing else, on machines
-that may be half as fast as this one. `bench/execute` (stock IAVL in memory, four threads, a busy machine) gave 449 µs, and
+that may be half as fast as this one. `bench/execute` (in commit 52c7aee; stock IAVL in memory, four threads, a busy machine) gave 449 µs, and
 its profile put nearly half in the signature, which had been checked once already.
 
 | Change | On the executing thread |

@@ -8,7 +8,7 @@ round r, so eight in a row break the 60 s promise. Waiting, on the other hand, c
 
 ## How the policies were compared
 
-`go run ./bench/gate -seeds 200` drives the real `handoff` package, a block a second, with 180 new validators whose
+`go run ./bench/gate -seeds 200`, in commit 52c7aee, drives the real `handoff` package, a block a second, with 180 new validators whose
 sync times are log-normal around 90 s. It then plays one turn of every proposer at CometBFT's default timeouts. The
 proposer order is `Set.Proposers`, which a property test holds equal to CometBFT's own. **Wait** is the longest gap
 between blocks in a run. **After** is from the plan to L. A run gives up after 900 s. These are simulated seconds.

@@ -18,7 +18,7 @@ may depend on it, and stays until that one is covered. `TestCheckpointsThatLagBe
 
 ## Memory and CPU
 
-`bench/layout -gb 2`, 499 blocks back to back, 4 cores of a busy machine, one run each:
+`bench/layout -gb 2` (the program is in commit 52c7aee), 499 blocks back to back, 4 cores of a busy machine, one run each:
 
 | | Cache misses | Median block | Catching up | Restart |
 |---|---|---|---|---|

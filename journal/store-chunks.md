@@ -7,7 +7,7 @@ are fixed. Everything else about the layout is ours.
 
 ## Size, and whether to store hashes
 
-`bench/layout -gb 1 -blocks 249 -follow=false`: 2 million accounts, 1,500 Zipf payments a block, blocks back to back, 4 cores.
+`bench/layout -gb 1 -blocks 249 -follow=false` (the program is in commit 52c7aee): 2 million accounts, 1,500 Zipf payments a block, blocks back to back, 4 cores.
 Three rounds, alternating, a new seed each. The machine was busy (load 20 to 65 on 32 threads), so trust CPU more than latency.
 
 | Data chunk | Disk, MB | Median block, ms | CPU, s | Chunks written, MB | Peak resident, GB |

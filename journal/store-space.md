@@ -6,7 +6,7 @@ for each one freed, and moving a chunk means rewriting its parents in every chec
 
 So chunks never move. A sweep of the index finds the gaps, and no free list is saved that a crash could spoil. What remained was how to use the gaps.
 
-`bench/layout -gb 0.3 -accounts 20000 -payments 150 -interval 10 -keep 20 -blocks 6000 -memory 50000000`, on one core, three seeds. That rewrites
+`bench/layout -gb 0.3 -accounts 20000 -payments 150 -interval 10 -keep 20 -blocks 6000 -memory 50000000` (the program is in commit 52c7aee), on one core, three seeds. That rewrites
 each cold chunk about twice. The state is 159 MB at the start. The first two alternated; the third ran afterwards.
 
 | | Most disk used, MB |

@@ -5,7 +5,7 @@
 ## Transport
 
 CometBFT's connections were the obvious carrier: they exist, and the rehearsal's faults already apply to them.
-`go test ./bench/transport -bench .` sends 2 MB messages over loopback. Three runs in turn, four threads, a busy machine:
+`go test ./bench/transport -bench .`, in commit 52c7aee, sends 2 MB messages over loopback. Three runs in turn, four threads, a busy machine:
 
 | | One stream | CPU, both ends |
 |---|---|---|
