@@ -32,7 +32,7 @@ messages would have let it out.
 | Search the log for CometBFT's complaint | Says that it happened, with nothing that the audit can verify. |
 | Poll the sign-state file | Misses steps. |
 | Wrap the signer | The node under test would no longer be the one that users run. |
-| Read the consensus log, where a node writes its own votes before acting on them | Chosen: `rehearsal/signed.go`. |
+| Read the consensus log, where a node writes its own votes before acting on them | Chosen: `rehearsal/fleet/signed.go`. |
 
 It is read when a node that may lose its disk is killed, and at the end. Votes in a log that the node itself has set aside
 as damaged are still missed.

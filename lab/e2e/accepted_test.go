@@ -64,7 +64,7 @@ func TestNoFaultOfTheOldSetLosesAnAcceptedPayment(t *testing.T) {
 	require.NoError(t, err)
 
 	var accepted uint64
-	for fee := sdk.NewCoins(sdk.NewInt64Coin(n.Layout.Chain.Denom, 100_000)); n.Running(old) && wait.Sleep(ctx, 100*time.Millisecond); {
+	for fee := sdk.NewCoins(sdk.NewInt64Coin(n.Layout.Chain.Denom, 100_000)); n.Fleet.Running(old) && wait.Sleep(ctx, 100*time.Millisecond); {
 		if accepts(ctx, node, larkspurtest.SignedTx(t, key, number, accepted, fee, banktypes.NewMsgSend(self, self, fee))) {
 			accepted++
 		}

@@ -37,7 +37,7 @@ func (s *adoptionStory) proposal(verb string, args ...string) []string {
 	return append([]string{
 		"tx", "changeover", verb, "--title", "A title", "--summary", "A summary", "--deposit", "10000000" + layout.ChainDenom,
 		"--from", "proposer", "--keyring-backend", "test", "--yes", "--gas-prices", s.Layout.Chain.GasPrice(),
-		"--chain-id", s.Chain.ID(), "--node", "tcp://" + s.Layout.Chain.Nodes[0].RPC,
+		"--chain-id", s.Chains.Chain.ID(), "--node", "tcp://" + s.Layout.Chain.Nodes[0].RPC,
 	}, args...)
 }
 
@@ -45,7 +45,7 @@ func (s *adoptionStory) planFile(t *testing.T, connection, rules string) string 
 	path := filepath.Join(s.TempDir(), "plan.json")
 	require.NoError(t, os.WriteFile(path, fmt.Appendf(nil, `{"source": {"@type": "/changeover.provider.v1.Terms",
 		"consumer_id": "0", "connection_id": %q, "transfer_channel_id": %q}, "rules": %s}`,
-		connection, s.HubLink.Transfer.A.ID, rules), 0o600))
+		connection, s.Chains.HubLink.Transfer.A.ID, rules), 0o600))
 	return path
 }
 
@@ -54,7 +54,7 @@ func (s *adoptionStory) wrongCommandsFail(t *testing.T) {
 	require.NoError(t, err)
 	output, err := s.daemon("keys", "import-hex", "proposer", hex.EncodeToString(guest.Bytes()), "--keyring-backend", "test")
 	require.NoError(t, err, output)
-	connection := s.HubLink.A.ConnectionID
+	connection := s.Chains.HubLink.A.ConnectionID
 	s.planned = s.planFile(t, connection, `{"patience": "1s"}`)
 
 	for complaint, args := range map[string][]string{
@@ -84,13 +84,13 @@ func (s *adoptionStory) pass(t *testing.T, reaching func(types.Phase) bool, verb
 	require.NoError(t, err, output)
 	var waiting *gov.Proposal
 	s.await(t, "the proposal is in", func() (bool, error) {
-		answer, err := gov.NewQueryClient(s.Chain).Proposals(s.ctx, &gov.QueryProposalsRequest{ProposalStatus: gov.StatusDepositPeriod})
+		answer, err := gov.NewQueryClient(s.Chains.Chain).Proposals(s.ctx, &gov.QueryProposalsRequest{ProposalStatus: gov.StatusDepositPeriod})
 		if len(answer.GetProposals()) > 0 {
 			waiting = answer.Proposals[0]
 		}
 		return waiting != nil, err
 	})
-	holder, err := s.Account(s.Chain, s.Layout.HolderKey())
+	holder, err := s.Chains.Account(s.Chains.Chain, s.Layout.HolderKey())
 	require.NoError(t, err)
 	_, err = holder.Submit(s.ctx,
 		&gov.MsgDeposit{ProposalId: waiting.Id, Depositor: holder.Address(), Amount: waiting.TotalDeposit},

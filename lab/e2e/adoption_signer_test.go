@@ -28,19 +28,19 @@ import (
 
 func (s *adoptionStory) remoteSignersBecomeReady(t *testing.T) {
 	// The second validator launches with a key that it will turn out to have lost.
-	set := s.NewSet()
+	set := s.Governance.NewSet()
 	set[1].Key = ed25519.GenPrivKey().PubKey()
 	var err error
-	s.consumer, err = s.LaunchConsumer(s.ctx, set)
+	s.consumer, err = s.Governance.LaunchConsumer(s.ctx, set)
 	require.NoError(t, err)
-	require.NoError(t, s.ApprovePlan(s.ctx, 0, s.consumer)) // which starts the new nodes
+	require.NoError(t, s.Governance.ApprovePlan(s.ctx, 0, s.consumer)) // which starts the new nodes
 
 	nodes := s.Layout.Role(layout.NewNode)
-	s.KillProcess(nodes[0])
+	s.Fleet.Kill(nodes[0])
 	s.moveKeyToRemoteSigner(t, nodes[0])
 	s.rest = testport.Reserve(s.T)
 	s.configure(t, nodes[0], "app.toml", "api", map[string]any{"enable": true, "address": "tcp://" + s.rest, "max-open-connections": 100})
-	require.NoError(t, s.StartProcess(nodes[0]))
+	require.NoError(t, s.Fleet.Start(nodes[0]))
 
 	// One has never signed, and the other is voting all the while.
 	for _, node := range []*layout.Process{nodes[0], nodes[2]} {
@@ -48,14 +48,14 @@ func (s *adoptionStory) remoteSignersBecomeReady(t *testing.T) {
 		s.awaitStatus(t, node.Name+" is ready", func(status *types.QueryStatusResponse) bool {
 			return slices.ContainsFunc(status.Next, func(m types.Member) bool { return m.Address == address && m.Ready })
 		})
-		require.NoFileExists(t, filepath.Join(s.Home(node), "config", "priv_validator_key.json"))
+		require.NoFileExists(t, filepath.Join(s.Fleet.Home(node), "config", "priv_validator_key.json"))
 	}
 	require.False(t, s.status(t).Gate.Open)
 }
 
 func (s *adoptionStory) assignedKeyOpensTheGate(t *testing.T) {
-	offer := s.NewSet()[1]
-	operator, err := s.Account(s.Hub, offer.Validator.AccountKey())
+	offer := s.Governance.NewSet()[1]
+	operator, err := s.Chains.Account(s.Chains.Hub, offer.Validator.AccountKey())
 	require.NoError(t, err)
 	_, err = operator.Submit(s.ctx, &icsprovider.MsgAssignConsumerKey{
 		ConsumerId: s.consumer, ProviderAddr: offer.Validator.Operator().String(), Signer: operator.Address(),
@@ -71,7 +71,7 @@ func (s *adoptionStory) assignedKeyOpensTheGate(t *testing.T) {
 func (s *adoptionStory) awaitStatus(t *testing.T, what string, holds func(*types.QueryStatusResponse) bool) {
 	t.Helper()
 	s.await(t, what, func() (bool, error) {
-		status, err := s.Status(s.ctx)
+		status, err := s.Chains.Status(s.ctx)
 		return err == nil && holds(status), err
 	})
 }
@@ -80,7 +80,7 @@ func (s *adoptionStory) awaitStatus(t *testing.T, what string, holds func(*types
 // CometBFT's own, or the tmkms that $TMKMS names, built with softsign.
 func (s *adoptionStory) moveKeyToRemoteSigner(t *testing.T, node *layout.Process) {
 	address, dir, key := testport.Reserve(s.T), s.TempDir(), node.ConsensusKey()
-	require.NoError(t, os.Remove(filepath.Join(s.Home(node), "config", "priv_validator_key.json")))
+	require.NoError(t, os.Remove(filepath.Join(s.Fleet.Home(node), "config", "priv_validator_key.json")))
 	s.configure(t, node, "config.toml", "priv_validator_laddr", "tcp://"+address)
 	if tmkms := os.Getenv("TMKMS"); tmkms != "" {
 		s.startTmkms(t, tmkms, dir, address, key)
@@ -88,7 +88,7 @@ func (s *adoptionStory) moveKeyToRemoteSigner(t *testing.T, node *layout.Process
 	}
 	dialer := privval.NewSignerDialerEndpoint(cmtlog.NewNopLogger(), privval.DialTCPFn(address, time.Minute, ed25519.GenPrivKey()),
 		privval.SignerDialerEndpointConnRetries(10_000), privval.SignerDialerEndpointTimeoutReadWrite(time.Minute))
-	server := privval.NewSignerServer(dialer, s.Chain.ID(), privval.NewFilePV(key, "", filepath.Join(dir, "state.json")))
+	server := privval.NewSignerServer(dialer, s.Chains.Chain.ID(), privval.NewFilePV(key, "", filepath.Join(dir, "state.json")))
 	require.NoError(t, server.Start())
 	s.Cleanup(func() { _ = server.Stop() })
 }
@@ -100,7 +100,7 @@ func (s *adoptionStory) startTmkms(t *testing.T, binary, dir, address string, ke
 		"tmkms.toml": fmt.Sprintf(`
 			chain = [{ id = %[1]q, key_format = { type = "hex" }, state_file = "state.json" }]
 			validator = [{ chain_id = %[1]q, addr = "tcp://%[2]s", secret_key = "identity.key", protocol_version = "v0.38" }]
-			providers.softsign = [{ chain_ids = [%[1]q], key_type = "consensus", path = "consensus.key" }]`, s.Chain.ID(), address),
+			providers.softsign = [{ chain_ids = [%[1]q], key_type = "consensus", path = "consensus.key" }]`, s.Chains.Chain.ID(), address),
 	} {
 		require.NoError(t, os.WriteFile(filepath.Join(dir, name), []byte(content), 0o600))
 	}
@@ -112,7 +112,7 @@ func (s *adoptionStory) startTmkms(t *testing.T, binary, dir, address string, ke
 
 // configure sets one key at the top of one of a node's files.
 func (s *adoptionStory) configure(t *testing.T, node *layout.Process, file, key string, value any) {
-	path := filepath.Join(s.Home(node), "config", file)
+	path := filepath.Join(s.Fleet.Home(node), "config", file)
 	text, err := os.ReadFile(path)
 	require.NoError(t, err)
 	var settings map[string]any

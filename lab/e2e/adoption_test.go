@@ -99,7 +99,7 @@ func (s *adoptionStory) install(t *testing.T, release string) {
 }
 
 func (s *adoptionStory) linkCarriesPackets(t *testing.T) {
-	link := s.Links[0]
+	link := s.Chains.Links[0]
 	arrived := func(at ibcclient.End, voucher string) (int64, error) {
 		answer, err := banktypes.NewQueryClient(at.Chain).SupplyOf(s.ctx, &banktypes.QuerySupplyOfRequest{Denom: voucher})
 		if err != nil {
@@ -124,7 +124,7 @@ func (s *adoptionStory) linkCarriesPackets(t *testing.T) {
 
 func (s *adoptionStory) upgrade(t *testing.T) {
 	// This puts an ordinary account where the upgrade must make a module's.
-	squatter := s.HubLink.A.Sender
+	squatter := s.Chains.HubLink.A.Sender
 	_, err := squatter.Submit(s.ctx, &banktypes.MsgSend{
 		FromAddress: squatter.Address(), ToAddress: authtypes.NewModuleAddress(providertypes.LocalRewardsAccount).String(),
 		Amount: sdk.NewCoins(sdk.NewInt64Coin(layout.ChainDenom, 1)),
@@ -133,13 +133,13 @@ func (s *adoptionStory) upgrade(t *testing.T) {
 
 	before := s.tip(t)
 	height := before.Height + 30
-	require.NoError(t, s.Pass(s.ctx, "Adopt changeover",
-		&upgradetypes.MsgSoftwareUpgrade{Authority: governance, Plan: upgradetypes.Plan{Name: "changeover", Height: height}}))
+	require.NoError(t, s.Governance.Pass(s.ctx, "Adopt changeover",
+		&upgradetypes.MsgSoftwareUpgrade{Authority: authority, Plan: upgradetypes.Plan{Name: "changeover", Height: height}}))
 	s.install(t, "after")
 	old := s.Layout.Chain.Founders()
 	s.restartForUpgrade(t, old)
 	s.await(t, "the chain has passed the upgrade", func() (bool, error) {
-		tip, err := s.Chain.Tip(s.ctx)
+		tip, err := s.Chains.Chain.Tip(s.ctx)
 		return err == nil && tip.Height > height+2, err
 	})
 	// A block's time is that of the votes on the one before.
@@ -160,25 +160,25 @@ func (s *adoptionStory) upgrade(t *testing.T) {
 func (s *adoptionStory) restartForUpgrade(t *testing.T, nodes []*layout.Process) {
 	for _, node := range nodes {
 		s.await(t, node.Name+" has stopped for the upgrade", func() (bool, error) {
-			_, err := os.Stat(filepath.Join(s.Home(node), "data", upgradetypes.UpgradeInfoFilename))
+			_, err := os.Stat(filepath.Join(s.Fleet.Home(node), "data", upgradetypes.UpgradeInfoFilename))
 			return true, err
 		})
 	}
 	var stopping sync.WaitGroup
 	for _, node := range nodes {
-		stopping.Go(func() { s.KillProcess(node) })
+		stopping.Go(func() { s.Fleet.Kill(node) })
 	}
 	stopping.Wait()
 	s.moveKeyToRemoteSigner(t, s.Layout.Role(layout.NewNode)[2])
 	for _, node := range nodes {
 		// The new binary cannot start from a snapshot of before the upgrade.
-		require.NoError(t, os.RemoveAll(filepath.Join(s.Home(node), "data", "snapshots")))
-		require.NoError(t, s.StartProcess(node))
+		require.NoError(t, os.RemoveAll(filepath.Join(s.Fleet.Home(node), "data", "snapshots")))
+		require.NoError(t, s.Fleet.Start(node))
 	}
 }
 
 func (s *adoptionStory) blockAt(t *testing.T, height int64) *cmttypes.LightBlock {
-	block, err := s.Chain.LightBlock(s.ctx, height)
+	block, err := s.Chains.Chain.LightBlock(s.ctx, height)
 	require.NoError(t, err)
 	return block
 }

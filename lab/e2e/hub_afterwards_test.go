@@ -24,14 +24,14 @@ import (
 	"example.org/changeover/operator/courier"
 )
 
-var governance = authtypes.NewModuleAddress(govtypes.ModuleName).String()
+var authority = authtypes.NewModuleAddress(govtypes.ModuleName).String()
 
 func voucherOf(denom string, arrivedOn ibcclient.ChannelEnd) string {
 	return transfertypes.NewDenom(denom, transfertypes.NewHop(arrivedOn.Port, arrivedOn.ID)).IBCDenom()
 }
 
 func (s *hubStory) skipLinkNeedsACourier(t *testing.T) {
-	link := s.Links[0]
+	link := s.Chains.Links[0]
 	delivered := func() (bool, error) {
 		answer, err := banktypes.NewQueryClient(link.B.Chain).SupplyOf(s.ctx,
 			&banktypes.QuerySupplyOfRequest{Denom: voucherOf(layout.ChainDenom, link.Transfer.B)})
@@ -50,7 +50,7 @@ func (s *hubStory) skipLinkNeedsACourier(t *testing.T) {
 	client, err := link.B.Chain.Client(s.ctx, link.B.ClientID)
 	require.NoError(t, err)
 	require.Less(t, client.Height(), s.handoff)
-	trust, err := client.Trust(s.ctx, s.Chain)
+	trust, err := client.Trust(s.ctx, s.Chains.Chain)
 	require.NoError(t, err)
 	skip, err := ibcclient.Hop{From: trust, To: s.tip(t)}.Update(client.ID, link.B.Sender.Address())
 	require.NoError(t, err)
@@ -72,9 +72,9 @@ func (s *hubStory) skipLinkNeedsACourier(t *testing.T) {
 }
 
 func (s *hubStory) lifeGoesOn(t *testing.T) {
-	user, representative := s.HubLink.A.Sender, s.Layout.Role(layout.OldNode)[0].Operator().String()
+	user, representative := s.Chains.HubLink.A.Sender, s.Layout.Role(layout.OldNode)[0].Operator().String()
 	stake := sdk.NewInt64Coin(layout.ChainDenom, 1_000_000_000_000)
-	queries := staking.NewQueryClient(s.Chain)
+	queries := staking.NewQueryClient(s.Chains.Chain)
 
 	t.Run("relayers' queries", func(t *testing.T) {
 		params, err := queries.Params(s.ctx, &staking.QueryParamsRequest{})
@@ -91,7 +91,7 @@ func (s *hubStory) lifeGoesOn(t *testing.T) {
 		params, err := queries.Params(s.ctx, &staking.QueryParamsRequest{})
 		require.NoError(t, err)
 		params.Params.MaxEntries = 42
-		require.NoError(t, s.Pass(s.ctx, "Allow more entries", &staking.MsgUpdateParams{Authority: governance, Params: params.Params}))
+		require.NoError(t, s.Governance.Pass(s.ctx, "Allow more entries", &staking.MsgUpdateParams{Authority: authority, Params: params.Params}))
 		params, err = queries.Params(s.ctx, &staking.QueryParamsRequest{})
 		require.NoError(t, err)
 		require.EqualValues(t, 42, params.Params.MaxEntries)
@@ -119,9 +119,9 @@ func (s *hubStory) lifeGoesOn(t *testing.T) {
 
 	// By now the hub takes the connection to be the attacker's, whose consumers this validator is not in.
 	t.Run("the hub's validators get their share", func(t *testing.T) {
-		voucher, validator := voucherOf(layout.ChainDenom, s.HubLink.Transfer.B), s.Layout.Hub.Nodes[1].Operator().String()
+		voucher, validator := voucherOf(layout.ChainDenom, s.Chains.HubLink.Transfer.B), s.Layout.Hub.Nodes[1].Operator().String()
 		s.await(t, "the hub has shared out a reward", func() (bool, error) {
-			answer, err := distribution.NewQueryClient(s.Hub).ValidatorOutstandingRewards(s.ctx,
+			answer, err := distribution.NewQueryClient(s.Chains.Hub).ValidatorOutstandingRewards(s.ctx,
 				&distribution.QueryValidatorOutstandingRewardsRequest{ValidatorAddress: validator})
 			return err == nil && answer.Rewards.Rewards.AmountOf(voucher).IsPositive(), err
 		})

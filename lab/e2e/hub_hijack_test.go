@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/ibcclient"
-	"example.org/changeover/lab/rehearsal"
+	"example.org/changeover/lab/rehearsal/governance"
 	"example.org/changeover/lab/rehearsal/layout"
 	"example.org/changeover/operator/courier"
 	providertypes "example.org/changeover/x/changeover/provider/types"
@@ -25,7 +25,7 @@ var attackersKey = ed25519.GenPrivKeyFromSecret([]byte("attacker")).PubKey()
 
 // launchAttacker is open to anyone who has one validator on the hub.
 func (s *hubStory) launchAttacker(t *testing.T) string {
-	id, err := s.LaunchConsumer(s.ctx, []rehearsal.OptIn{{Validator: s.Layout.Hub.Nodes[0], Key: attackersKey}})
+	id, err := s.Governance.LaunchConsumer(s.ctx, []governance.OptIn{{Validator: s.Layout.Hub.Nodes[0], Key: attackersKey}})
 	require.NoError(t, err)
 	return id
 }
@@ -33,9 +33,9 @@ func (s *hubStory) launchAttacker(t *testing.T) string {
 // plan approves a plan and only then launches its consumer, whose id must be the hub's next.
 func (s *hubStory) plan(t *testing.T, consumer string) {
 	s.consumer = consumer
-	require.NoError(t, s.ApprovePlan(s.ctx, 0, consumer))
+	require.NoError(t, s.Governance.ApprovePlan(s.ctx, 0, consumer))
 	s.awaitRisk(t, courier.NotLaunched)
-	launched, err := s.LaunchConsumer(s.ctx, s.NewSet())
+	launched, err := s.Governance.LaunchConsumer(s.ctx, s.Governance.NewSet())
 	require.NoError(t, err)
 	require.Equal(t, consumer, launched)
 }
@@ -48,7 +48,7 @@ func (s *hubStory) awaitRisk(t *testing.T, cause courier.Cause) {
 
 // stirHub changes the power of the attacker's validator, so that every consumer gets an update.
 func (s *hubStory) stirHub(t *testing.T) {
-	require.NoError(t, s.Churn(s.ctx, 1, s.Layout.Hub.Nodes[:1]))
+	require.NoError(t, s.Stake.Churn(s.ctx, 1, s.Layout.Hub.Nodes[:1]))
 }
 
 func (s *hubStory) hijackBetweenAckAndConfirm(t *testing.T) {
@@ -78,7 +78,7 @@ func (s *hubStory) hijackBetweenAckAndConfirm(t *testing.T) {
 	}, state.Hijacks[0])
 	require.Contains(t, s.status(t).Gate.GetReason(), "to consumer "+attacker)
 	s.awaitRisk(t, courier.Hijacked)
-	require.ErrorContains(t, s.ApprovePlan(s.ctx, 0, s.consumer), "launch a new one")
+	require.ErrorContains(t, s.Governance.ApprovePlan(s.ctx, 0, s.consumer), "launch a new one")
 }
 
 func (s *hubStory) hijackBySecondChannel(t *testing.T) {
@@ -87,8 +87,8 @@ func (s *hubStory) hijackBySecondChannel(t *testing.T) {
 	s.await(t, "the honest handshake is over", func() (bool, error) { return proof.due.Load(), nil })
 	s.launchAttacker(t)
 
-	here, there := s.HubLink.A, s.HubLink.B
-	_, err := s.HubLink.OpenChannel(s.ctx, here.Sender, channeltypes.NewMsgChannelOpenInit(ccv.ConsumerPortID, ccv.Version,
+	here, there := s.Chains.HubLink.A, s.Chains.HubLink.B
+	_, err := s.Chains.HubLink.OpenChannel(s.ctx, here.Sender, channeltypes.NewMsgChannelOpenInit(ccv.ConsumerPortID, ccv.Version,
 		channeltypes.ORDERED, []string{here.ConnectionID}, ccv.ProviderPortID, here.Sender.Address()))
 	require.ErrorContains(t, err, providertypes.ErrNotOurChannel.Error())
 	_, err = there.Sender.Submit(s.ctx, channeltypes.NewMsgChannelOpenInit(ccv.ProviderPortID, ccv.Version,
@@ -104,7 +104,7 @@ func (s *hubStory) hijackBySecondChannel(t *testing.T) {
 }
 
 func (s *hubStory) nextReceive(t *testing.T, channel string) uint64 {
-	answer, err := channeltypes.NewQueryClient(s.Chain).NextSequenceReceive(s.ctx,
+	answer, err := channeltypes.NewQueryClient(s.Chains.Chain).NextSequenceReceive(s.ctx,
 		&channeltypes.QueryNextSequenceReceiveRequest{PortId: ccv.ConsumerPortID, ChannelId: channel})
 	require.NoError(t, err)
 	return answer.NextSequenceReceive
@@ -112,18 +112,18 @@ func (s *hubStory) nextReceive(t *testing.T, channel string) uint64 {
 
 func (s *hubStory) completeWithoutTheAttacker(t *testing.T) {
 	// From here on two couriers race.
-	require.NoError(t, s.StartProcess(s.Layout.Process("courier0")))
-	status, err := s.Await(s.ctx, func(status *types.QueryStatusResponse) bool { return status.Changeover.Phase == types.PhaseSwitched })
+	require.NoError(t, s.Fleet.Start(s.Layout.Process("courier0")))
+	status, err := s.Chains.Await(s.ctx, func(status *types.QueryStatusResponse) bool { return status.Changeover.Phase == types.PhaseSwitched })
 	require.NoError(t, err)
 	s.handoff = status.Changeover.HandoffHeight
 	s.awaitHubsSet(t, func(set *cmttypes.ValidatorSet) bool { return set.Size() == len(s.Layout.Role(layout.NewNode)) })
 
 	for height := s.tip(t).Height; height > 0; height-- {
-		block, err := s.Chain.LightBlock(s.ctx, height)
+		block, err := s.Chains.Chain.LightBlock(s.ctx, height)
 		require.NoError(t, err)
 		require.False(t, block.ValidatorSet.HasAddress(attackersKey.Address()), "at height %d", height)
 	}
-	s.await(t, "the hub's client has the handoff header", func() (bool, error) { return s.holdsHandoff(s.HubLink.B) })
+	s.await(t, "the hub's client has the handoff header", func() (bool, error) { return s.holdsHandoff(s.Chains.HubLink.B) })
 }
 
 func (s *hubStory) holdsHandoff(host ibcclient.End) (bool, error) {

@@ -43,7 +43,7 @@ func TestLeavingTheRealHub(t *testing.T) {
 	s.courier = s.startCourier(t, n.Layout.Process("courier0"), courier.Config{Chain: s.reach(n.Layout.Chain), Provider: s.reach(n.Layout.Hub)})
 	founders := s.tip(t).ValidatorsHash
 	s.launch(t)
-	require.NoError(t, s.ApprovePlan(ctx, 0, s.consumer))
+	require.NoError(t, s.Governance.ApprovePlan(ctx, 0, s.consumer))
 	s.awaitHandoffs(t, 1)
 	underTheHub := s.tip(t)
 
@@ -58,7 +58,7 @@ func TestLeavingTheRealHub(t *testing.T) {
 		{"so does one that drops the chain", s.hubDropsTheChain},
 		{"the chain hands over with the hub gone", func(t *testing.T) {
 			for _, node := range s.Layout.Hub.Nodes {
-				s.KillProcess(node)
+				s.Fleet.Kill(node)
 			}
 			s.approve(t, &types.StakingTerms{})
 			require.Empty(t, s.awaitHandoffs(t, 4).Alarm)
@@ -73,20 +73,20 @@ func TestLeavingTheRealHub(t *testing.T) {
 
 func (s *hubStory) launch(t *testing.T) {
 	var err error
-	s.consumer, err = s.LaunchConsumer(s.ctx, s.NewSet())
+	s.consumer, err = s.Governance.LaunchConsumer(s.ctx, s.Governance.NewSet())
 	require.NoError(t, err)
 }
 
 func (s *hubStory) approve(t *testing.T, terms types.Terms) {
 	plan, err := types.NewPlan(terms, types.Rules{})
 	require.NoError(t, err)
-	require.NoError(t, s.Pass(s.ctx, "Hand the chain over", &types.MsgPlan{Authority: governance, Plan: plan}))
+	require.NoError(t, s.Governance.Pass(s.ctx, "Hand the chain over", &types.MsgPlan{Authority: authority, Plan: plan}))
 }
 
 func (s *hubStory) awaitStatus(t *testing.T, what string, holds func(*types.QueryStatusResponse) bool) (status *types.QueryStatusResponse) {
 	t.Helper()
 	s.await(t, what, func() (_ bool, err error) {
-		status, err = s.Status(s.ctx)
+		status, err = s.Chains.Status(s.ctx)
 		return err == nil && holds(status), err
 	})
 	return status
@@ -103,7 +103,7 @@ func (s *hubStory) awaitAlarm(t *testing.T, saying string) {
 }
 
 func (s *hubStory) balance(t *testing.T, address string) math.Int {
-	answer, err := banktypes.NewQueryClient(s.Chain).Balance(s.ctx, &banktypes.QueryBalanceRequest{Address: address, Denom: layout.ChainDenom})
+	answer, err := banktypes.NewQueryClient(s.Chains.Chain).Balance(s.ctx, &banktypes.QueryBalanceRequest{Address: address, Denom: layout.ChainDenom})
 	require.NoError(t, err)
 	return answer.Balance.Amount
 }
@@ -111,21 +111,21 @@ func (s *hubStory) balance(t *testing.T, address string) math.Int {
 func (s *hubStory) leaveCleanly(t *testing.T) {
 	s.approve(t, &types.StakingTerms{}) // the hub is owed a share of this proposal's fee, at the least
 	link := s.awaitRecord(t, "the chain has left", func(l providertypes.ConsumerRecord) bool { return l.Stage == providertypes.StageLeft }).Record
-	own, err := s.Chain.Channel(s.ctx, ibcclient.ChannelEnd{Port: ccv.ConsumerPortID, ID: link.ChannelId})
+	own, err := s.Chains.Chain.Channel(s.ctx, ibcclient.ChannelEnd{Port: ccv.ConsumerPortID, ID: link.ChannelId})
 	require.NoError(t, err)
 	require.Equal(t, channeltypes.CLOSED, own.State)
 	s.await(t, "the hub has closed its end", func() (bool, error) {
-		end, err := s.Hub.Channel(s.ctx, ibcclient.ChannelEnd{Port: ccv.ProviderPortID, ID: own.Counterparty.ChannelId})
+		end, err := s.Chains.Hub.Channel(s.ctx, ibcclient.ChannelEnd{Port: ccv.ProviderPortID, ID: own.Counterparty.ChannelId})
 		return err == nil && end.State == channeltypes.CLOSED, err
 	})
 
 	require.True(t, s.balance(t, authtypes.NewModuleAddress(providertypes.ProviderRewardsAccount).String()).IsZero())
 	require.True(t, s.balance(t, link.Offboarding.PayoutAccount).IsZero())
-	sent := s.balance(t, transfertypes.GetEscrowAddress(s.HubLink.Transfer.A.Port, s.HubLink.Transfer.A.ID).String())
+	sent := s.balance(t, transfertypes.GetEscrowAddress(s.Chains.HubLink.Transfer.A.Port, s.Chains.HubLink.Transfer.A.ID).String())
 	require.True(t, sent.IsPositive())
-	voucher := voucherOf(layout.ChainDenom, s.HubLink.Transfer.B)
+	voucher := voucherOf(layout.ChainDenom, s.Chains.HubLink.Transfer.B)
 	s.await(t, "the hub's largest validator has its half, less tax", func() (bool, error) {
-		answer, err := distribution.NewQueryClient(s.Hub).ValidatorOutstandingRewards(s.ctx,
+		answer, err := distribution.NewQueryClient(s.Chains.Hub).ValidatorOutstandingRewards(s.ctx,
 			&distribution.QueryValidatorOutstandingRewardsRequest{ValidatorAddress: s.Layout.Hub.Nodes[0].Operator().String()})
 		return err == nil && answer.Rewards.Rewards.AmountOf(voucher).TruncateInt().GTE(sent.MulRaw(48).QuoRaw(100)), err
 	})
@@ -134,7 +134,7 @@ func (s *hubStory) leaveCleanly(t *testing.T) {
 func (s *hubStory) punishAfterLeaving(t *testing.T, underTheHub *cmttypes.LightBlock) {
 	s.stirHub(t) // the hub finds the channel closed when it next has an update to send
 	s.await(t, "the hub has stopped the consumer", func() (bool, error) {
-		consumer, err := icsprovider.NewQueryClient(s.Hub).QueryConsumerChain(s.ctx, &icsprovider.QueryConsumerChainRequest{ConsumerId: s.consumer})
+		consumer, err := icsprovider.NewQueryClient(s.Chains.Hub).QueryConsumerChain(s.ctx, &icsprovider.QueryConsumerChainRequest{ConsumerId: s.consumer})
 		return consumer.GetPhase() == icsprovider.CONSUMER_PHASE_STOPPED.String(), err
 	})
 	offender := s.Layout.Role(layout.NewNode)[2]
@@ -150,7 +150,7 @@ const maxSilence = 10 * time.Second
 func (s *hubStory) joinAgain(t *testing.T) {
 	s.launch(t)
 	s.approve(t, &providertypes.Terms{
-		ConsumerId: s.consumer, ConnectionId: s.HubLink.A.ConnectionID, TransferChannelId: s.HubLink.Transfer.A.ID,
+		ConsumerId: s.consumer, ConnectionId: s.Chains.HubLink.A.ConnectionID, TransferChannelId: s.Chains.HubLink.Transfer.A.ID,
 		RewardDenoms: []string{layout.ChainDenom}, MaxSilence: maxSilence,
 	})
 	s.awaitHandoffs(t, 3)
@@ -159,16 +159,16 @@ func (s *hubStory) joinAgain(t *testing.T) {
 
 func (s *hubStory) hubFallsSilent(t *testing.T) {
 	before := s.tip(t).ValidatorsHash
-	s.PauseProcess(s.Layout.Hub.Nodes[0])
+	s.Fleet.Pause(s.Layout.Hub.Nodes[0])
 	s.awaitAlarm(t, "silent")
 	s.waitBlocks(t, 3)
 	require.Equal(t, before, s.tip(t).NextValidatorsHash)
-	s.ResumeProcess(s.Layout.Hub.Nodes[0])
+	s.Fleet.Resume(s.Layout.Hub.Nodes[0])
 	s.awaitStatus(t, "the alarm is over", func(status *types.QueryStatusResponse) bool { return status.Alarm == "" })
 }
 
 func (s *hubStory) hubDropsTheChain(t *testing.T) {
-	before, owner := s.tip(t).ValidatorsHash, s.HubLink.B.Sender
+	before, owner := s.tip(t).ValidatorsHash, s.Chains.HubLink.B.Sender
 	_, err := owner.Submit(s.ctx, &icsprovider.MsgRemoveConsumer{Owner: owner.Address(), ConsumerId: s.consumer})
 	require.NoError(t, err)
 	s.awaitAlarm(t, "has stopped consumer "+s.consumer)

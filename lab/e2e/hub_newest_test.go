@@ -39,12 +39,12 @@ relayers = [{ count = 1, style = "skip", links = 1 }]
 	s := &hubStory{Network: n, ctx: ctx}
 	s.courier = s.startCourier(t, n.Layout.Process("courier1"), courier.Config{Chain: s.reach(n.Layout.Chain), Provider: s.reach(n.Layout.Hub)})
 
-	offers := s.NewSet()
+	offers := s.Governance.NewSet()
 	honest, attacker := offers[:3], offers[3]
-	id, err := s.LaunchConsumer(ctx, offers[3:])
+	id, err := s.Governance.LaunchConsumer(ctx, offers[3:])
 	require.NoError(t, err)
 	for _, offer := range offers {
-		operator, err := n.Account(n.Hub, offer.Validator.AccountKey())
+		operator, err := n.Chains.Account(n.Chains.Hub, offer.Validator.AccountKey())
 		require.NoError(t, err)
 		if offer.Key.Equals(attacker.Key) {
 			_, err = operator.Submit(ctx, &icsprovider.MsgOptOut{ConsumerId: id, ProviderAddr: offer.Validator.Operator().String(), Signer: operator.Address()})
@@ -57,14 +57,14 @@ relayers = [{ count = 1, style = "skip", links = 1 }]
 		require.NoError(t, err)
 	}
 	s.await(t, "the hub's set is the other three", func() (bool, error) {
-		answer, err := icsprovider.NewQueryClient(s.Hub).QueryConsumerValidators(ctx, &icsprovider.QueryConsumerValidatorsRequest{ConsumerId: id})
+		answer, err := icsprovider.NewQueryClient(s.Chains.Hub).QueryConsumerValidators(ctx, &icsprovider.QueryConsumerValidatorsRequest{ConsumerId: id})
 		return len(answer.GetValidators()) == len(honest), err
 	})
 
-	require.NoError(t, s.ApprovePlan(ctx, 0, id))
-	status, err := s.Await(ctx, func(status *types.QueryStatusResponse) bool { return status.Changeover.Phase == types.PhaseSwitched })
+	require.NoError(t, s.Governance.ApprovePlan(ctx, 0, id))
+	status, err := s.Chains.Await(ctx, func(status *types.QueryStatusResponse) bool { return status.Changeover.Phase == types.PhaseSwitched })
 	require.NoError(t, err)
-	first, err := s.Chain.LightBlock(ctx, status.Changeover.HandoffHeight+1)
+	first, err := s.Chains.Chain.LightBlock(ctx, status.Changeover.HandoffHeight+1)
 	require.NoError(t, err)
 	require.Len(t, first.ValidatorSet.Validators, len(honest))
 	require.False(t, first.ValidatorSet.HasAddress(attacker.Key.Address()))

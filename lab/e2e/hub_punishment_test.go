@@ -22,13 +22,13 @@ import (
 )
 
 func (s *hubStory) downtimeIsPunished(t *testing.T) {
-	params, err := slashing.NewQueryClient(s.Chain).Params(s.ctx, &slashing.QueryParamsRequest{})
+	params, err := slashing.NewQueryClient(s.Chains.Chain).Params(s.ctx, &slashing.QueryParamsRequest{})
 	require.NoError(t, err)
 	params.Params.SignedBlocksWindow = 40
-	require.NoError(t, s.Pass(s.ctx, "Notice downtime sooner", &slashing.MsgUpdateParams{Authority: governance, Params: params.Params}))
+	require.NoError(t, s.Governance.Pass(s.ctx, "Notice downtime sooner", &slashing.MsgUpdateParams{Authority: authority, Params: params.Params}))
 
 	sleeper := s.Layout.Role(layout.NewNode)[3]
-	s.KillProcess(sleeper)
+	s.Fleet.Kill(sleeper)
 	s.awaitJailed(t, sleeper)
 	require.False(t, s.tombstoned(t, sleeper))
 }
@@ -46,10 +46,10 @@ func (s *hubStory) lightClientAttackIsPunished(t *testing.T) {
 
 	// The hub's client is then past the attack, as it will be whenever evidence comes late.
 	s.waitBlocks(t, 2)
-	require.NoError(t, s.HubLink.ToB().UpdateClient(s.ctx))
+	require.NoError(t, s.Chains.HubLink.ToB().UpdateClient(s.ctx))
 	s.requirePunishedFor(t, offender, evidence)
 
-	client, err := s.Hub.Client(s.ctx, s.HubLink.B.ClientID)
+	client, err := s.Chains.Hub.Client(s.ctx, s.Chains.HubLink.B.ClientID)
 	require.NoError(t, err)
 	require.False(t, client.Frozen(), "an attack that did not fool the hub must not cut it off")
 }
@@ -58,16 +58,16 @@ func (s *hubStory) lightClientAttackIsPunished(t *testing.T) {
 func (s *hubStory) oldKeysArePunished(t *testing.T) {
 	old := s.Layout.Role(layout.OldNode)
 	for _, node := range old {
-		s.KillProcess(node)
+		s.Fleet.Kill(node)
 	}
 	s.waitBlocks(t, 2)
-	early, err := s.Chain.LightBlock(s.ctx, 3)
+	early, err := s.Chains.Chain.LightBlock(s.ctx, 3)
 	require.NoError(t, err)
 
 	for i, evidence := range []cmttypes.Evidence{doubleVote(t, old[0], early), lightClientAttack(t, old[1], early, s.tip(t))} {
 		before := s.liableStake(t, old[i])
 		s.report(t, evidence)
-		s.await(t, "the chain has jailed "+old[i].Name, func() (bool, error) { return stakeOf(s.ctx, t, s.Chain, old[i]).Jailed, nil })
+		s.await(t, "the chain has jailed "+old[i].Name, func() (bool, error) { return stakeOf(s.ctx, t, s.Chains.Chain, old[i]).Jailed, nil })
 		require.True(t, s.liableStake(t, old[i]).LT(before))
 	}
 	s.waitBlocks(t, 2)
@@ -75,10 +75,10 @@ func (s *hubStory) oldKeysArePunished(t *testing.T) {
 
 // liableStake includes stake that is on its way out, which is slashed first.
 func (s *hubStory) liableStake(t *testing.T, old *layout.Process) math.Int {
-	leaving, err := staking.NewQueryClient(s.Chain).ValidatorUnbondingDelegations(s.ctx,
+	leaving, err := staking.NewQueryClient(s.Chains.Chain).ValidatorUnbondingDelegations(s.ctx,
 		&staking.QueryValidatorUnbondingDelegationsRequest{ValidatorAddr: old.Operator().String()})
 	require.NoError(t, err)
-	stake := stakeOf(s.ctx, t, s.Chain, old).Tokens
+	stake := stakeOf(s.ctx, t, s.Chains.Chain, old).Tokens
 	for _, delegation := range leaving.UnbondingResponses {
 		for _, entry := range delegation.Entries {
 			stake = stake.Add(entry.Balance)
@@ -134,7 +134,7 @@ func (s *hubStory) requirePunishedFor(t *testing.T, offender *layout.Process, ev
 	require.True(t, s.tombstoned(t, offender))
 
 	// Once, though two couriers saw it. The slash is worked out from whole units of power.
-	params, err := slashing.NewQueryClient(s.Hub).Params(s.ctx, &slashing.QueryParamsRequest{})
+	params, err := slashing.NewQueryClient(s.Chains.Hub).Params(s.ctx, &slashing.QueryParamsRequest{})
 	require.NoError(t, err)
 	due := params.Params.SlashFractionDoubleSign.MulInt(before)
 	slashed := math.LegacyNewDecFromInt(before.Sub(s.onHub(t, offender).Tokens))
@@ -142,7 +142,7 @@ func (s *hubStory) requirePunishedFor(t *testing.T, offender *layout.Process, ev
 }
 
 func (s *hubStory) report(t *testing.T, evidence cmttypes.Evidence) {
-	node, err := ibcclient.Dial(s.Chain.ID(), s.Layout.Role(layout.NewNode)[0].RPC)
+	node, err := ibcclient.Dial(s.Chains.Chain.ID(), s.Layout.Role(layout.NewNode)[0].RPC)
 	require.NoError(t, err)
 	s.await(t, "a node has taken the evidence", func() (bool, error) {
 		_, err := ibcclient.Call(s.ctx, node, func(ctx context.Context, rpc *rpchttp.HTTP) (*coretypes.ResultBroadcastEvidence, error) {
@@ -159,7 +159,7 @@ func (s *hubStory) awaitJailed(t *testing.T, node *layout.Process) {
 }
 
 func (s *hubStory) onHub(t *testing.T, node *layout.Process) staking.Validator {
-	return stakeOf(s.ctx, t, s.Hub, s.Layout.Hub.Nodes[node.Index])
+	return stakeOf(s.ctx, t, s.Chains.Hub, s.Layout.Hub.Nodes[node.Index])
 }
 
 func stakeOf(ctx context.Context, t *testing.T, chain *ibcclient.Chain, node *layout.Process) staking.Validator {
@@ -170,7 +170,7 @@ func stakeOf(ctx context.Context, t *testing.T, chain *ibcclient.Chain, node *la
 
 func (s *hubStory) tombstoned(t *testing.T, node *layout.Process) bool {
 	address := sdk.ConsAddress(s.Layout.Hub.Nodes[node.Index].ConsensusKey().PubKey().Address())
-	answer, err := slashing.NewQueryClient(s.Hub).SigningInfo(s.ctx, &slashing.QuerySigningInfoRequest{ConsAddress: address.String()})
+	answer, err := slashing.NewQueryClient(s.Chains.Hub).SigningInfo(s.ctx, &slashing.QuerySigningInfoRequest{ConsAddress: address.String()})
 	require.NoError(t, err)
 	return answer.ValSigningInfo.Tombstoned
 }

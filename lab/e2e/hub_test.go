@@ -49,7 +49,7 @@ func TestAgainstTheRealHub(t *testing.T) {
 	s.courier = s.startCourier(t, n.Layout.Process("courier1"), courier.Config{
 		Chain: s.reach(n.Layout.Chain), Provider: s.reach(n.Layout.Hub),
 	})
-	require.NoError(t, n.StartProcess(n.Layout.Process("relayer0")))
+	require.NoError(t, n.Fleet.Start(n.Layout.Process("relayer0")))
 
 	for _, chapter := range []struct {
 		name string
@@ -153,26 +153,26 @@ func (s *hubStory) await(t *testing.T, what string, holds func() (bool, error)) 
 func (s *hubStory) awaitRecord(t *testing.T, what string, holds func(providertypes.ConsumerRecord) bool) (state *providertypes.QueryConsumerRecordResponse) {
 	t.Helper()
 	s.await(t, what, func() (_ bool, err error) {
-		state, err = providertypes.NewQueryClient(s.Chain).ConsumerRecord(s.ctx, &providertypes.QueryConsumerRecordRequest{})
+		state, err = providertypes.NewQueryClient(s.Chains.Chain).ConsumerRecord(s.ctx, &providertypes.QueryConsumerRecordRequest{})
 		return err == nil && holds(state.Record), err
 	})
 	return state
 }
 
 func (s *hubStory) status(t *testing.T) *types.QueryStatusResponse {
-	status, err := s.Status(s.ctx)
+	status, err := s.Chains.Status(s.ctx)
 	require.NoError(t, err)
 	return status
 }
 
 func (s *hubStory) tip(t *testing.T) *cmttypes.LightBlock {
-	tip, err := s.Chain.Tip(s.ctx)
+	tip, err := s.Chains.Chain.Tip(s.ctx)
 	require.NoError(t, err)
 	return tip
 }
 
 func (s *hubStory) waitBlocks(t *testing.T, blocks int64) {
-	_, err := s.Chain.WaitFor(s.ctx, s.tip(t).Height+blocks)
+	_, err := s.Chains.Chain.WaitFor(s.ctx, s.tip(t).Height+blocks)
 	require.NoError(t, err)
 }
 
@@ -180,11 +180,11 @@ func (s *hubStory) waitBlocks(t *testing.T, blocks int64) {
 func (s *hubStory) awaitHubsSet(t *testing.T, wanted func(*cmttypes.ValidatorSet) bool) {
 	t.Helper()
 	s.await(t, "the chain has the hub's set", func() (bool, error) {
-		answer, err := icsprovider.NewQueryClient(s.Hub).QueryConsumerValidators(s.ctx, &icsprovider.QueryConsumerValidatorsRequest{ConsumerId: s.consumer})
+		answer, err := icsprovider.NewQueryClient(s.Chains.Hub).QueryConsumerValidators(s.ctx, &icsprovider.QueryConsumerValidatorsRequest{ConsumerId: s.consumer})
 		if err != nil {
 			return false, err
 		}
-		tip, err := s.Chain.Tip(s.ctx)
+		tip, err := s.Chains.Chain.Tip(s.ctx)
 		if err != nil || tip.ValidatorSet.Size() != len(answer.Validators) {
 			return false, err
 		}

@@ -18,7 +18,7 @@ import (
 	"example.org/changeover/lab/audit/history"
 	"example.org/changeover/lab/audit/record"
 
-	"example.org/changeover/lab/rehearsal"
+	"example.org/changeover/lab/rehearsal/chains"
 )
 
 func TestBadInputIsRefusedBeforeAnythingStarts(t *testing.T) {
@@ -42,7 +42,7 @@ func TestKillingARehearsalLeavesNothingRunning(t *testing.T) {
 	out := outDir(t)
 	run := tool(t, "rehearse", scenarioFile(t, "chain = { validators = 1, state = '1MB' }\nhub.validators = 1\nlinks.chains = 0"), "--out", out)
 	require.NoError(t, run.Start())
-	var endpoints rehearsal.Endpoints
+	var endpoints chains.Endpoints
 	require.Eventually(t, func() bool {
 		text, err := os.ReadFile(filepath.Join(out, "endpoints.json"))
 		return err == nil && json.Unmarshal(text, &endpoints) == nil
@@ -115,9 +115,9 @@ func requireTheReplayBites(t *testing.T, out string) {
 func TestAProcessThatDiesEndsTheRunWithItsLog(t *testing.T) {
 	ctx, n := startNetwork(t, "chain = { validators = 1, state = '1MB' }\nhub.validators = 1\nlinks.chains = 0")
 	node := n.Layout.Process("hub0")
-	n.KillProcess(node)
-	require.NoError(t, os.WriteFile(filepath.Join(n.Home(node), "config", "genesis.json"), []byte("{"), 0o600))
-	require.NoError(t, n.StartProcess(node))
+	n.Fleet.Kill(node)
+	require.NoError(t, os.WriteFile(filepath.Join(n.Fleet.Home(node), "config", "genesis.json"), []byte("{"), 0o600))
+	require.NoError(t, n.Fleet.Start(node))
 
 	<-ctx.Done()
 	require.ErrorContains(t, context.Cause(ctx), "hub0 died")

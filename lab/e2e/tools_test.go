@@ -63,7 +63,7 @@ count = 1`)
 	consumer := team.draft("consumer.json", "consumer")
 	team.onHub(n.Layout.Hub.Nodes[0], "create-consumer", consumer)
 	team.refused("say with --consumer which is yours, of 0 (owned by cosmos1", "propose", "plan", "--config", "funded.toml")
-	for _, offer := range n.NewSet() {
+	for _, offer := range n.Governance.NewSet() {
 		key, err := json.Marshal(map[string]any{"@type": "/cosmos.crypto.ed25519.PubKey", "key": offer.Key.Bytes()})
 		require.NoError(t, err)
 		team.onHub(offer.Validator, "opt-in", "0", string(key))
@@ -82,12 +82,12 @@ count = 1`)
 	require.Equal(t, []string{"old0", "old1"}, names(waiting.Old.Validators))
 	require.Contains(t, team.run(0, "status", "--config", "funded.toml"), "Not ready (2)")
 	team.requireMetrics(nodeMetrics)
-	oldHome, newHome := n.Home(n.Layout.Process("old0")), n.Home(n.Layout.Process("new0"))
+	oldHome, newHome := n.Fleet.Home(n.Layout.Process("old0")), n.Fleet.Home(n.Layout.Process("new0"))
 	require.Equal(t, doctor.Warning, team.doctor(0, "--home", oldHome)["leave"])
 
 	team.pass(team.draft("cancel.json", "cancel"))
 	require.Equal(t, overview.Cancelled, team.status().Phase)
-	require.NoError(t, n.ApprovePlan(ctx, 0, "0")) // which starts the new nodes
+	require.NoError(t, n.Governance.ApprovePlan(ctx, 0, "0")) // which starts the new nodes
 	after := team.await(func(p *overview.Picture) bool {
 		return p.Phase == overview.Switched && len(p.Links) == 2 && p.Links[0].State == overview.Following && p.Links[1].State == overview.Following
 	})
@@ -110,7 +110,7 @@ count = 1`)
 	require.Equal(t, []string{"hub0", "hub1"}, names(back.Old.Validators))
 	require.Equal(t, []string{"old0", "old1"}, names(back.New.Validators))
 
-	n.KillProcess(n.Layout.Process("new0"))
+	n.Fleet.Kill(n.Layout.Process("new0"))
 	require.Equal(t, doctor.Problem, team.doctor(1, "--home", newHome)["node"])
 }
 
@@ -124,11 +124,11 @@ func (c chainTeam) makeMistakes() {
 		"name a node of the provider":                   {"doctor", "--node", chain.RPC, "--provider", chain.RPC},
 		"name a provider that runs Interchain Security": {"propose", "consumer", "--node", chain.RPC, "--provider", link.RPC},
 		"give --provider":                               {"propose", "consumer", "--node", chain.RPC},
-		"name the home of a node of that chain":         {"doctor", "--node", chain.RPC, "--home", c.n.Home(c.n.Layout.Hub.Nodes[0])},
+		"name the home of a node of that chain":         {"doctor", "--node", chain.RPC, "--home", c.n.Fleet.Home(c.n.Layout.Hub.Nodes[0])},
 		"start with `changeover propose consumer`":      propose("plan"),
 		`has no consumer "9": give the id`:              propose("launch", "--consumer", "9"),
 		"connection-9 is not an open connection":        propose("consumer", "--connection", "connection-9"),
-		"does not lead to meridian-1":                   propose("consumer", "--connection", c.n.Links[0].A.ConnectionID),
+		"does not lead to meridian-1":                   propose("consumer", "--connection", c.n.Chains.Links[0].A.ConnectionID),
 		"no open transfer channel channel-9: name one":  propose("consumer", "--channel", "channel-9"),
 		"--list: open absent":                           propose("plan", "--to", "list", "--list", "absent"),
 		"there is nothing to cancel":                    propose("cancel"),
@@ -227,13 +227,13 @@ func (c chainTeam) onHub(operator *layout.Process, args ...string) {
 	const providerd = "interchain-security-pd"
 	keyring := []string{"--keyring-backend", "test", "--home", c.t.TempDir()}
 	c.exec(0, providerd, append([]string{"keys", "import-hex", "operator", hex.EncodeToString(operator.AccountKey().Key)}, keyring...)...)
-	args = append(append([]string{"tx", "provider"}, args...), "--from", "operator", "--chain-id", c.n.Hub.ID(), "--node", "http://"+c.n.Layout.Hub.Gateway.RPC)
+	args = append(append([]string{"tx", "provider"}, args...), "--from", "operator", "--chain-id", c.n.Chains.Hub.ID(), "--node", "http://"+c.n.Layout.Hub.Gateway.RPC)
 	unsigned, _ := c.exec(0, providerd, append(append(args, keyring...), "--generate-only")...)
-	account, err := c.n.Account(c.n.Hub, operator.AccountKey())
+	account, err := c.n.Chains.Account(c.n.Chains.Hub, operator.AccountKey())
 	require.NoError(c.t, err)
 	receipt, err := account.Submit(c.ctx, c.messagesOf(unsigned)...)
 	require.NoError(c.t, err)
-	_, err = c.n.Hub.WaitFor(c.ctx, receipt.Height+2) // so that every node of the provider has executed it
+	_, err = c.n.Chains.Hub.WaitFor(c.ctx, receipt.Height+2) // so that every node of the provider has executed it
 	require.NoError(c.t, err)
 }
 
@@ -241,19 +241,19 @@ func (c chainTeam) onHub(operator *layout.Process, args ...string) {
 func (c chainTeam) pass(file string) {
 	c.t.Helper()
 	unsigned, _ := c.exec(0, "larkspurd", "tx", "gov", "submit-proposal", file, "--generate-only",
-		"--from", layout.Address(c.n.Layout.HolderKey()).String(), "--chain-id", c.n.Chain.ID(), "--keyring-backend", "test")
+		"--from", layout.Address(c.n.Layout.HolderKey()).String(), "--chain-id", c.n.Chains.Chain.ID(), "--keyring-backend", "test")
 	proposal := c.messagesOf(unsigned)[0].(*gov.MsgSubmitProposal)
 	msgs, err := proposal.GetMsgs()
 	require.NoError(c.t, err)
-	require.NoError(c.t, c.n.Pass(c.ctx, proposal.Title, msgs...))
+	require.NoError(c.t, c.n.Governance.Pass(c.ctx, proposal.Title, msgs...))
 	c.awaitNextBlock()
 }
 
 // awaitNextBlock lets every node behind the public endpoint see what has just happened.
 func (c chainTeam) awaitNextBlock() {
-	now, err := c.n.Await(c.ctx, func(*types.QueryStatusResponse) bool { return true })
+	now, err := c.n.Chains.Await(c.ctx, func(*types.QueryStatusResponse) bool { return true })
 	require.NoError(c.t, err)
-	_, err = c.n.Await(c.ctx, func(s *types.QueryStatusResponse) bool { return s.Height > now.Height+1 })
+	_, err = c.n.Chains.Await(c.ctx, func(s *types.QueryStatusResponse) bool { return s.Height > now.Height+1 })
 	require.NoError(c.t, err)
 }
 
@@ -273,12 +273,12 @@ func (c chainTeam) messagesOf(unsigned string) []sdk.Msg {
 
 // shortenEvidenceWindow gives the chain CometBFT's default, as most chains have.
 func (c chainTeam) shortenEvidenceWindow() {
-	now, err := consensustypes.NewQueryClient(c.n.Chain).Params(c.ctx, &consensustypes.QueryParamsRequest{})
+	now, err := consensustypes.NewQueryClient(c.n.Chains.Chain).Params(c.ctx, &consensustypes.QueryParamsRequest{})
 	require.NoError(c.t, err)
-	authority, err := gather.Network{Chain: c.n.Chain}.Governance(c.ctx)
+	authority, err := gather.Network{Chain: c.n.Chains.Chain}.Governance(c.ctx)
 	require.NoError(c.t, err)
 	now.Params.Evidence.MaxAgeDuration = 48 * time.Hour
-	require.NoError(c.t, c.n.Pass(c.ctx, "Shorten the evidence window", &consensustypes.MsgUpdateParams{
+	require.NoError(c.t, c.n.Governance.Pass(c.ctx, "Shorten the evidence window", &consensustypes.MsgUpdateParams{
 		Authority: authority, Block: now.Params.Block, Evidence: now.Params.Evidence, Validator: now.Params.Validator,
 	}))
 	c.awaitNextBlock()
@@ -296,7 +296,7 @@ func (c chainTeam) writeCourierConfig(file string, key []byte) {
 
 // turnMetricsOn restarts a node as an operator would have set it up, and returns where its metrics are.
 func (c chainTeam) turnMetricsOn(node *layout.Process) string {
-	address, path := testport.Reserve(c.t), filepath.Join(c.n.Home(node), "config", "config.toml")
+	address, path := testport.Reserve(c.t), filepath.Join(c.n.Fleet.Home(node), "config", "config.toml")
 	config := map[string]any{}
 	text, err := os.ReadFile(path)
 	require.NoError(c.t, err)
@@ -305,8 +305,8 @@ func (c chainTeam) turnMetricsOn(node *layout.Process) string {
 	text, err = toml.Marshal(config)
 	require.NoError(c.t, err)
 	require.NoError(c.t, os.WriteFile(path, text, 0o600))
-	c.n.StopProcess(node)
-	require.NoError(c.t, c.n.StartProcess(node))
+	c.n.Fleet.Stop(node)
+	require.NoError(c.t, c.n.Fleet.Start(node))
 	c.awaitNextBlock()
 	return address
 }

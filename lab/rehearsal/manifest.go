@@ -2,6 +2,7 @@ package rehearsal
 
 import (
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -9,28 +10,36 @@ import (
 	"example.org/changeover/lab/audit/record"
 	"example.org/changeover/lab/rehearsal/genesis"
 	"example.org/changeover/lab/rehearsal/home"
+	"example.org/changeover/lab/rehearsal/internal/site"
 	"example.org/changeover/lab/rehearsal/layout"
 	"example.org/changeover/lab/rehearsal/scenario"
 )
 
+// A manifest is written afresh whenever more of it is known.
+type manifest struct {
+	*site.Site
+	consumers func() []string // that the plans have named so far
+	mu        sync.Mutex
+}
+
 // heldFor is the 15 s for which a node keeps blocks for a peer that has gone quiet, and as much for the peer to have been behind.
 const heldFor = 30 * time.Second
 
-// writeManifest tells the audit what was set up.
-func (n *Network) writeManifest() error {
-	s, l, people := n.Scenario, n.Layout, genesis.Population(n.Scenario)
+// write tells the audit what was set up.
+func (w *manifest) write() error {
+	s, l, people := w.Scenario, w.Layout, genesis.Population(w.Scenario)
 	retention := home.RetentionFor(s.Chain)
-	n.mu.Lock()
-	defer n.mu.Unlock()
+	w.mu.Lock()
+	defer w.mu.Unlock()
 	m := &record.Manifest{
 		Name:           s.Name,
 		Seed:           s.Seed,
 		Expect:         string(s.Expect),
 		Chain:          manifestChain(l.Chain),
 		Hub:            manifestChain(l.Hub),
-		Route:          n.manifestRoute(),
+		Route:          w.route(),
 		BlockTime:      s.Chain.BlockTime,
-		HubEpoch:       n.hubEpoch(),
+		HubEpoch:       w.HubEpoch(),
 		NoLoad:         s.Load.Rate == 0,
 		WatcherTrust:   s.Links.TrustingPeriod,
 		Patience:       s.Plan.Patience,
@@ -39,8 +48,8 @@ func (n *Network) writeManifest() error {
 		HeldBlocks:     int64(heldFor / s.Chain.BlockTime),
 		StateBytes:     s.Chain.StateBytes,
 		StateLeaves:    int64(people.Leaves()),
-		Machines:       len(n.hosts),
-		FirstMachine:   n.hosts[0].Name,
+		Machines:       len(w.Hosts),
+		FirstMachine:   w.Hosts[0].Name,
 		Processes:      len(l.Processes),
 	}
 	for _, link := range l.Links {
@@ -64,21 +73,18 @@ func (n *Network) writeManifest() error {
 	for _, f := range s.Faults {
 		m.Faults = append(m.Faults, record.PlannedFault{At: f.At.String(), Leg: f.Leg, Do: string(f.Do), Who: f.Who.String(), For: f.For, Amount: amount(f)})
 	}
-	return record.WriteManifest(record.Dir(n.out), m)
+	return record.WriteManifest(w.RecordDir(), m)
 }
 
-func (n *Network) hubEpoch() time.Duration {
-	return time.Duration(n.Scenario.Hub.Epoch) * genesis.StockBlockTime
-}
-
-func (n *Network) manifestRoute() (route []record.Leg) {
-	for i, source := range n.Scenario.Plan.Route {
+func (w *manifest) route() (route []record.Leg) {
+	consumers := w.consumers()
+	for i, source := range w.Scenario.Plan.Route {
 		leg := record.Leg{Source: string(source)}
-		if i < len(n.approved) {
-			leg.ConsumerID = n.approved[i]
+		if i < len(consumers) {
+			leg.ConsumerID = consumers[i]
 		}
 		if source == scenario.FromList {
-			for _, node := range n.Layout.Crew(i + 1) {
+			for _, node := range w.Layout.Crew(i + 1) {
 				leg.List = append(leg.List, record.Validator{PubKey: node.ConsensusKey().PubKey().Bytes(), Power: node.Power})
 			}
 		}

@@ -1,45 +1,38 @@
 // Package rehearsal runs a changeover on real processes, sockets and disks.
 //
-// [Network.Run] plays a scenario from start to verdict. A test that needs to step in
-// makes the same calls on a [Network] itself: Prepare, Start, StartCarriers,
-// LaunchConsumer, ApprovePlan and Close.
+// [Network.Run] plays a scenario from start to verdict. A test that needs to step in calls Prepare,
+// Start, StartCarriers and Close itself, and between them uses the network's parts: its fleet of
+// processes, its chains, their governance and their stake.
 //
-// On many machines each has a Network, and runs its own share of the processes.
-// The first also conducts: it makes those calls, and states each stage that they
-// reach (stages.go). One machine is simply the first and only one.
+// On many machines each has a Network, and runs its own share of the processes (share.go).
+// The first also conducts (conductor.go): it states each stage that the run reaches (stages.go).
+// One machine is simply the first and only one.
 package rehearsal
 
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
-	"os"
-	"path/filepath"
-	"sync"
-	"sync/atomic"
+	"time"
 
-	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/lab/audit/record"
-	"example.org/changeover/lab/rehearsal/crash"
-	"example.org/changeover/lab/rehearsal/exchange"
-	"example.org/changeover/lab/rehearsal/faults"
+	"example.org/changeover/lab/rehearsal/chains"
+	"example.org/changeover/lab/rehearsal/cluster"
+	"example.org/changeover/lab/rehearsal/fleet"
+	"example.org/changeover/lab/rehearsal/governance"
+	"example.org/changeover/lab/rehearsal/internal/site"
 	"example.org/changeover/lab/rehearsal/layout"
-	"example.org/changeover/lab/rehearsal/machine"
-	"example.org/changeover/lab/rehearsal/process"
 	"example.org/changeover/lab/rehearsal/scenario"
-	"example.org/changeover/lab/rehearsal/stranger"
-	"example.org/changeover/lab/rehearsal/votelog"
-	"example.org/changeover/lab/rehearsal/wire"
+	"example.org/changeover/lab/rehearsal/stake"
 )
 
 // Options say where a rehearsal finds and leaves things.
 type Options struct {
-	Out       string    // a folder that no rehearsal has used
-	BinDir    string    // holds what "make build" makes
-	DaemonDir string    // holds the binaries of the nodes, if BinDir's are not to be used
-	Progress  io.Writer // for people to read; may be nil
-	Profile   []string  // the processes of which to keep CPU profiles
+	Out        string    // a folder that no rehearsal has used
+	BinDir     string    // holds what "make build" makes
+	NodeBinDir string    // holds the binaries of the nodes, if BinDir's are not to be used
+	Progress   io.Writer // for people to read; may be nil
+	Profile    []string  // the processes of which to keep CPU profiles
 
 	Rival Rival // nil for our own way of changing hands
 
@@ -49,204 +42,72 @@ type Options struct {
 
 // Network is the chains of a scenario, and the processes around them.
 type Network struct {
-	Scenario scenario.Scenario
-	Layout   *layout.Layout
-	// Chain and Hub are reached through their public endpoints.
-	Chain, Hub *ibcclient.Chain
-	// HubLink and Links are open once Start has returned, on the first host.
-	HubLink *Link
-	Links   []*Link
+	Scenario   scenario.Scenario
+	Layout     *layout.Layout
+	Fleet      *fleet.Fleet
+	Chains     *chains.Chains
+	Governance *governance.Governance
+	Stake      *stake.Stake
 
-	hosts     []layout.Host
-	host      layout.Host
-	returning bool // to a run that it was part of
-	member    *exchange.Member
-	board     *exchange.Board // nil but on the first host
-	gauge     machine.Gauge
-	roll      struct {
-		sync.Mutex
-		closed bool
-	}
-
-	out       string
-	profiled  []string
-	binaries  binaries
-	rival     Rival
-	narrator  *narrator
-	log       *os.File // all that the narrator says
-	ports     *machine.Lease
-	wire      *wire.Network
-	processes *process.Supervisor
-	faults    *faults.Engine
-	record    *record.Writer
-	voteLogs  map[string]*votelog.Reader // of this host's nodes of the chain, by name
-
-	trusted       atomic.Pointer[trustRoot] // from the plan's approval
-	freeMemory    float64                   // before anything started
-	signerSockets map[string]string         // of the stock nodes that have an accomplice, by name
-
-	// The holders pass proposals on the chain, and move stake on the hub.
-	holder, hubHolder *ibcclient.Account
-
-	// Each of these ends with the one before it, if not sooner.
-	contact     context.Context // ends if this host is interrupted, or has lost the first
-	loseContact context.CancelCauseFunc
-	life        context.Context // ends, with a cause, when the run cannot go on
-	end         context.CancelCauseFunc
-	playing     context.Context // ends when the run starts to wind down
-	stopPlaying context.CancelFunc
-
-	jobs  sync.WaitGroup
-	steps sync.Map // of the set-up, under way
-	tip   atomic.Pointer[tip]
-
-	mu       sync.Mutex
-	approved []string     // for each leg so far, the consumer that its plan names, if any
-	opened   []openedLink // to the linked chains
-
-	proposing sync.Mutex
-	routeOver atomic.Bool // no handoff is still to come
-
-	churns struct {
-		sync.Mutex
-		count int
-	}
-}
-
-var errClosed = errors.New("the rehearsal is over")
-
-// Prepare checks that the scenario can run here, claims its folder and ports, and
-// waits for the other hosts. It starts no node. The network lives until ctx ends or Close is called.
-func Prepare(ctx context.Context, s scenario.Scenario, options Options) (_ *Network, err error) {
-	n := &Network{Scenario: s, narrator: newNarrator(options.Progress), wire: wire.New(), profiled: options.Profile, rival: options.Rival}
-	n.contact, n.loseContact = context.WithCancelCause(ctx)
-	n.life, n.end = context.WithCancelCause(n.contact)
-	n.playing, n.stopPlaying = context.WithCancel(n.life)
-	defer func() {
-		if err != nil {
-			n.Close()
-		}
-	}()
-
-	if err := stranger.CheckNames(s.Strangers.Attacks); err != nil {
-		return nil, err
-	}
-	if n.binaries, err = findBinaries(options, s); err != nil {
-		return nil, err
-	}
-	var traps map[string]*crash.Trap
-	if s.Uses(scenario.Crash) {
-		if traps, err = findTraps(n.binaries); err != nil {
-			return nil, err
-		}
-	}
-	if n.out, err = filepath.Abs(options.Out); err != nil {
-		return nil, err
-	}
-	if err := errors.Join(os.MkdirAll(n.out, 0o750), n.layOut(options)); err != nil {
-		return nil, err
-	}
-	if err := n.claimFolder(ctx); err != nil {
-		return nil, err
-	}
-	// A returning machine's share is already on its disk.
-	if need := n.Layout.Need(n.host.Name); !n.returning {
-		if err := machine.CheckRoom(n.out, machine.Need{DiskBytes: need.DiskBytes, MemoryBytes: need.MemoryBytes}); err != nil {
-			return nil, err
-		}
-	}
-	for _, name := range n.profiled {
-		if p := n.Layout.Process(name); p == nil || p.Profiler == "" {
-			return nil, fmt.Errorf("there is no process %q that can be profiled", name)
-		}
-	}
-	if free, known := machine.FreeMemory(); known {
-		n.freeMemory = free
-	} else {
-		n.freeMemory = n.host.Has.MemoryBytes
-	}
-
-	if n.record, err = record.Create(record.Dir(n.out), "run-"+n.host.Name); err != nil {
-		return nil, err
-	}
-	if err := os.WriteFile(filepath.Join(record.Dir(n.out), "scenario.toml"), []byte(s.Source), 0o600); err != nil {
-		return nil, err
-	}
-	if n.processes, err = process.NewSupervisor(n.path("logs"), n.exited); err != nil {
-		return nil, err
-	}
-	if err := errors.Join(os.MkdirAll(n.path("homes"), 0o700), os.MkdirAll(n.path(profilesFolder), 0o750)); err != nil {
-		return nil, err
-	}
-	if n.log, err = os.OpenFile(n.path("logs", "run.log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600); err != nil {
-		return nil, err
-	}
-	n.narrator.log = n.log
-	if err := n.joinExchange(); err != nil {
-		return nil, err
-	}
-	if err := n.callTheRoll(); err != nil {
-		return nil, err
-	}
-	if err := n.dial(); err != nil {
-		return nil, err
-	}
-	if n.faults, err = n.newEngine(traps); err != nil {
-		return nil, err
-	}
-	n.openVoteLogs()
-	n.takePart()
-	return n, nil
+	site      *site.Site
+	cluster   *cluster.Cluster
+	share     *share
+	conductor *conductor
 }
 
 // Context ends when the network does. If a process has died, its cause says
 // which, and shows the end of its log.
-func (n *Network) Context() context.Context { return n.life }
+func (n *Network) Context() context.Context { return n.cluster.Life().Context() }
+
+// Start brings up every chain with its endpoint and the observer, opens the
+// links, and writes endpoints.json. No relayer, courier or new node runs yet.
+func (n *Network) Start(ctx context.Context) error {
+	if err := n.conductor.start(ctx); err != nil {
+		return err
+	}
+	n.share.programs.LearnLinks(n.Chains.OpenedLinks()) // so that a relayer can be started without the other carriers
+	return nil
+}
+
+// StartCarriers starts the relayers, the couriers and the watchers.
+func (n *Network) StartCarriers() error { return n.conductor.startCarriers() }
+
+// Run plays this host's share of the scenario to its end, and stops every
+// process. It leaves the first host a record even when it fails, and the record
+// then says why. That host calls judge, and every host returns the verdict.
+func (n *Network) Run(judge func() error) error {
+	defer n.Close()
+	if !n.site.First() {
+		if err := errors.Join(n.cluster.AwaitEnd(), n.share.windDown()); err != nil {
+			return err
+		}
+		return n.cluster.AwaitVerdict()
+	}
+	narrator := n.site.Narrator
+	err := n.conductor.conduct()
+	if err != nil {
+		narrator.Say("the run has failed: %s", err)
+		n.site.Mark(record.Mark{Kind: record.RunFailed, Note: err.Error()})
+	}
+	if err = errors.Join(err, n.share.windDown()); n.cluster.Interrupted() {
+		return err // nobody is waiting for a verdict
+	}
+	narrator.Say("every process has stopped; auditing")
+	if len(n.site.Hosts) > 1 {
+		narrator.Say("the whole record is here: the other machines are no longer needed")
+	}
+	began := time.Now()
+	err = errors.Join(err, judge())
+	narrator.Note("the audit took %.1fs", time.Since(began).Seconds())
+	n.cluster.ShareVerdict(err)
+	return err
+}
 
 // Close kills every process. It may be called more than once.
 func (n *Network) Close() {
-	n.stopRunning()
-	n.loseContact(errClosed)
-	if n.member != nil {
-		n.member.Close()
+	if n.share != nil {
+		n.share.stopRunning()
 	}
-	if n.board != nil {
-		n.board.Close()
-	}
-	if n.record != nil {
-		_ = n.record.Close() // Run has closed it already, and seen the error
-	}
-	if n.log != nil {
-		_ = n.log.Close()
-	}
-	if n.ports != nil {
-		n.ports.Release()
-	}
-}
-
-func (n *Network) stopRunning() {
-	n.end(errClosed)
-	if n.processes != nil {
-		n.processes.Close()
-	}
-	n.jobs.Wait()
-	n.wire.Close()
-}
-
-func (n *Network) path(parts ...string) string {
-	return filepath.Join(append([]string{n.out}, parts...)...)
-}
-
-func (n *Network) mark(mark record.Mark) {
-	n.record.Write(record.Entry{Chain: n.Layout.Chain.ID, Mark: &mark})
-}
-
-// background runs a job beside the main line. Its failure ends the run,
-// unless ctx had ended first.
-func (n *Network) background(ctx context.Context, job func(context.Context) error) {
-	n.jobs.Go(func() {
-		if err := job(ctx); err != nil && ctx.Err() == nil {
-			n.end(err)
-		}
-	})
+	n.cluster.Close()
+	n.site.Close()
 }

@@ -6,7 +6,6 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
 	"example.org/changeover/lab/rehearsal/layout"
-	"example.org/changeover/lab/rehearsal/process"
 )
 
 // A Rival is another way of handing the chain to the hub, to be put through the same load, faults
@@ -22,22 +21,14 @@ type Rival interface {
 	Excuses(node *layout.Process) bool
 }
 
-func (n *Network) rivalProposal(ctx context.Context, consumer string) ([]sdk.Msg, error) {
-	msgs, err := n.rival.Proposal(ctx, consumer)
+func (sh *share) rivalProposal(ctx context.Context, consumer string) ([]sdk.Msg, error) {
+	msgs, err := sh.rival.Proposal(ctx, consumer)
 	if err == nil {
-		n.background(n.playing, n.rival.Attend)
+		sh.life.Go(sh.playing, sh.rival.Attend)
 	}
 	return msgs, err
 }
 
-// rivalCommand gives a rival's node the same threads and memory as ours.
-func (n *Network) rivalCommand(p *layout.Process) (command process.Command, err error) {
-	command = n.nodeCommand(p, "")
-	command.Path, command.Args, err = n.rival.Command(p)
-	return command, err
-}
-
-func (n *Network) rivalExcuses(name string) bool {
-	p := n.Layout.Process(name)
-	return n.rival != nil && p.IsNode() && p.Chain == n.Layout.Chain.ID && n.rival.Excuses(p)
+func (sh *share) rivalExcuses(p *layout.Process) bool {
+	return sh.rival != nil && p.IsNode() && p.Chain == sh.Layout.Chain.ID && sh.rival.Excuses(p)
 }

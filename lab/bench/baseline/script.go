@@ -26,6 +26,7 @@ import (
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/lab/bench/baseline/stock"
 	"example.org/changeover/lab/rehearsal"
+	"example.org/changeover/lab/rehearsal/chains"
 	"example.org/changeover/lab/rehearsal/home"
 	"example.org/changeover/lab/rehearsal/layout"
 )
@@ -56,7 +57,7 @@ type script struct {
 
 // Proposal fetches the consumer's genesis, has every operator paste it, and picks the height.
 func (s *script) Proposal(ctx context.Context, consumer string) ([]sdk.Msg, error) {
-	launch, err := icsprovider.NewQueryClient(s.Hub).QueryConsumerGenesis(ctx, &icsprovider.QueryConsumerGenesisRequest{ConsumerId: consumer})
+	launch, err := icsprovider.NewQueryClient(s.Chains.Hub).QueryConsumerGenesis(ctx, &icsprovider.QueryConsumerGenesisRequest{ConsumerId: consumer})
 	if err != nil {
 		return nil, err
 	}
@@ -65,12 +66,12 @@ func (s *script) Proposal(ctx context.Context, consumer string) ([]sdk.Msg, erro
 	}
 	s.steps.ahead("fetch the consumer's genesis", 1)
 	for _, node := range s.Layout.Chain.Nodes {
-		if err := paste(s.Home(node), s.genesis); err != nil {
+		if err := paste(s.Fleet.Home(node), s.genesis); err != nil {
 			return nil, err
 		}
 		s.steps.ahead("paste it", 1)
 	}
-	tip, err := s.Chain.Tip(ctx)
+	tip, err := s.Chains.Chain.Tip(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -103,13 +104,13 @@ func (s *script) Command(node *layout.Process) (path string, args []string, err 
 	}
 	keep := home.RetentionFor(snapshots)
 	return path, []string{
-		"start", "--home", s.Home(node), "--log_no_color", fmt.Sprintf("--%s=%t", stock.FlagFilter, s.filter),
+		"start", "--home", s.Fleet.Home(node), "--log_no_color", fmt.Sprintf("--%s=%t", stock.FlagFilter, s.filter),
 		fmt.Sprint("--state-sync.snapshot-interval=", keep.SnapshotInterval), fmt.Sprint("--state-sync.snapshot-keep-recent=", keep.Snapshots),
 	}, err
 }
 
 func (s *script) enableStateSync(node *layout.Process) error {
-	path := filepath.Join(s.Home(node), "config", "config.toml")
+	path := filepath.Join(s.Fleet.Home(node), "config", "config.toml")
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return err
@@ -128,14 +129,14 @@ func (s *script) enableStateSync(node *layout.Process) error {
 }
 
 func (s *script) halted(node *layout.Process) bool {
-	info, err := os.Stat(filepath.Join(s.Home(node), "data", upgradetypes.UpgradeInfoFilename))
+	info, err := os.Stat(filepath.Join(s.Fleet.Home(node), "data", upgradetypes.UpgradeInfoFilename))
 	return err == nil && info.Size() > 0
 }
 
 // Excuses starts a node again that met the upgrade while it was catching up, which ends the process.
 func (s *script) Excuses(node *layout.Process) bool {
 	_, swapped := s.swapped.Load(node)
-	return !swapped && s.halted(node) && s.StartProcess(node) == nil
+	return !swapped && s.halted(node) && s.Fleet.Start(node) == nil
 }
 
 // Attend swaps each binary the moment its node halts, and serves the links from the moment that it can.
@@ -146,7 +147,7 @@ func (s *script) Attend(ctx context.Context) error {
 	}
 	group.Go(func() error { return s.serveHub(ctx) })
 	if s.header {
-		for _, link := range s.Links {
+		for _, link := range s.Chains.Links {
 			group.Go(func() error { return s.carryHeader(ctx, link) })
 		}
 	}
@@ -160,26 +161,26 @@ func (s *script) swapBinary(ctx context.Context, node *layout.Process) error {
 			return err
 		}
 	}
-	if _, swapped := s.swapped.Load(node); swapped || !s.Running(node) {
+	if _, swapped := s.swapped.Load(node); swapped || !s.Fleet.Running(node) {
 		return nil
 	}
-	s.KillProcess(node)
-	return s.StartProcess(node)
+	s.Fleet.Kill(node)
+	return s.Fleet.Start(node)
 }
 
 // serveHub finishes the handshake that the upgrade begins, and relays for the hub throughout.
 func (s *script) serveHub(ctx context.Context) error {
-	link := &s.HubLink.Link
+	link := &s.Chains.HubLink.Link
 	var relaying sync.WaitGroup
 	defer relaying.Wait()
 	relaying.Go(func() { link.Relay(ctx, ibcclient.Options{}) })
 	s.steps.ahead("start the hub's relayer", 1)
-	if _, err := s.Chain.WaitFor(ctx, s.upgrade); err != nil {
+	if _, err := s.Chains.Chain.WaitFor(ctx, s.upgrade); err != nil {
 		return err
 	}
 	s.steps.urgent("open the provider channel", 1)
 	return retry(ctx, func() error {
-		channels, err := s.Chain.Channels(ctx, link.A.ConnectionID)
+		channels, err := s.Chains.Chain.Channels(ctx, link.A.ConnectionID)
 		i := slices.IndexFunc(channels, func(c *channeltypes.IdentifiedChannel) bool { return c.PortId == ccv.ConsumerPortID })
 		if i < 0 {
 			return errors.Join(err, errors.New("the handshake has not begun"))
@@ -190,8 +191,8 @@ func (s *script) serveHub(ctx context.Context) error {
 }
 
 // carryHeader takes a linked chain's client past the handoff, which frees a relayer that cannot search for it.
-func (s *script) carryHeader(ctx context.Context, link *rehearsal.Link) error {
-	if _, err := s.Chain.WaitFor(ctx, s.upgrade+1); err != nil {
+func (s *script) carryHeader(ctx context.Context, link *chains.Link) error {
+	if _, err := s.Chains.Chain.WaitFor(ctx, s.upgrade+1); err != nil {
 		return err
 	}
 	s.steps.urgent("submit the handoff header", 1)

@@ -60,7 +60,7 @@ Exit 2: bad input, or too little disk or memory. Nothing was started.`,
 	}
 	cmd.Flags().StringVar(&options.Out, "out", "", "a folder for the record, the logs and the report")
 	cmd.Flags().StringArrayVar(&settings, "set", nil, "change one of the scenario's keys: `KEY=VALUE`, such as hub.epoch=600 or 'faults[1].for=20s'; may be repeated")
-	cmd.Flags().StringVar(&options.DaemonDir, "binaries", "", "run the nodes from the binaries in this `DIR`, such as another version's bin")
+	cmd.Flags().StringVar(&options.NodeBinDir, "binaries", "", "run the nodes from the binaries in this `DIR`, such as another version's bin")
 	cmd.Flags().StringVar(&hostsFile, "hosts", "", "a `FILE` that lists the machines")
 	cmd.Flags().StringVar(&options.Host, "host", "", "the `NAME` of this machine in that list")
 	cmd.Flags().StringSliceVar(&options.Profile, "profile", nil, "keep CPU profiles of these `PROCESSES`, such as old3,new7,load0")

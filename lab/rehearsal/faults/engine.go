@@ -15,21 +15,22 @@ import (
 	"example.org/changeover/lab/rehearsal/wire"
 )
 
-// Network is the rehearsal that faults act on. Signalling a process that isn't running does nothing.
-type Network interface {
-	StartProcess(*layout.Process) error
-	// KillProcess and StopProcess return when the process is gone.
-	KillProcess(*layout.Process)
-	StopProcess(*layout.Process)
-	PauseProcess(*layout.Process)
-	ResumeProcess(*layout.Process)
+// Fleet is the processes that faults act on. Signalling one that isn't running does nothing.
+type Fleet interface {
+	Start(*layout.Process) error
+	// Kill and Stop return when the process is gone.
+	Kill(*layout.Process)
+	Stop(*layout.Process)
+	Pause(*layout.Process)
+	Resume(*layout.Process)
 
 	Home(*layout.Process) string
 	BehaviourPath(*layout.Process) string
+}
 
-	// Churn moves a percentage of the hub's power between some of its validators.
-	Churn(ctx context.Context, percent float64, among []*layout.Process) error
-	// Cancel has governance cancel the plan.
+// Governance is the chain's.
+type Governance interface {
+	// Cancel has it cancel the plan.
 	Cancel(context.Context) error
 	// Renew has it approve a leg's plan again, and cancel it in the same proposal unless that has been done.
 	Renew(ctx context.Context, leg int, cancelled bool) error
@@ -37,15 +38,18 @@ type Network interface {
 
 // Config is what an engine needs.
 type Config struct {
-	Faults  []scenario.Fault
-	Layout  *layout.Layout
-	Host    string // whose processes the engine acts on
-	First   bool   // that host also carries out the faults that are transactions
-	Network Network
-	Wire    *wire.Network
-	Facts   Facts
+	Faults     []scenario.Fault
+	Layout     *layout.Layout
+	Host       string // whose processes the engine acts on
+	First      bool   // that host also carries out the faults that are transactions
+	Fleet      Fleet
+	Governance Governance
+	Wire       *wire.Network
+	Facts      Facts
 	// Crash makes a process die in its next commit, and returns when it is gone.
 	Crash func(context.Context, *layout.Process) error
+	// Churn moves a percentage of the hub's power between some of its validators.
+	Churn func(ctx context.Context, percent float64, among []*layout.Process) error
 	// Delegate bonds a fault's amount to the validators of some nodes.
 	Delegate func(context.Context, scenario.Fault, []*layout.Process) error
 	// Departed is told, on every host, of the processes that a fault has taken away for good.
@@ -77,7 +81,7 @@ type state struct {
 func New(cfg Config) *Engine {
 	e := &Engine{Config: cfg, made: time.Now(), targets: map[string]*target{}, states: make([]state, len(cfg.Faults))}
 	for _, p := range layout.On(cfg.Host, cfg.Layout.Processes) {
-		e.targets[p.Name] = newTarget(p, cfg.Network)
+		e.targets[p.Name] = newTarget(p, cfg.Fleet)
 	}
 	e.lookout = newLookout(cfg.Layout)
 	return e
@@ -238,13 +242,13 @@ func (e *Engine) impose(ctx context.Context, i int, names []string) (undo func()
 	switch f.Do { // the rest act on each process
 	case scenario.Cancel:
 		if f.For > 0 {
-			undo = func() error { return e.Network.Renew(ctx, f.Leg, true) }
+			undo = func() error { return e.Governance.Renew(ctx, f.Leg, true) }
 		}
-		return undo, e.Network.Cancel(ctx)
+		return undo, e.Governance.Cancel(ctx)
 	case scenario.Replan:
-		return nil, e.Network.Renew(ctx, f.Leg, false)
+		return nil, e.Governance.Renew(ctx, f.Leg, false)
 	case scenario.Churn:
-		return nil, e.Network.Churn(ctx, f.Amount.Percent, e.processes(names))
+		return nil, e.Churn(ctx, f.Amount.Percent, e.processes(names))
 	case scenario.Delegate:
 		return nil, e.Delegate(ctx, f, e.processes(names))
 	case scenario.Crash:

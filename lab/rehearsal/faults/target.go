@@ -14,8 +14,8 @@ import (
 // A target is a process and the faults that hold it.
 type target struct {
 	*layout.Process
-	network Network
-	disk    disk
+	fleet Fleet
+	disk  disk
 
 	mu        sync.Mutex
 	holds     map[int]scenario.Fault
@@ -26,10 +26,10 @@ type target struct {
 	flipped   map[int][]string // by fault: the files that it damaged
 }
 
-func newTarget(p *layout.Process, network Network) *target {
+func newTarget(p *layout.Process, fleet Fleet) *target {
 	return &target{
-		Process: p, network: network,
-		disk:    disk{home: network.Home(p), stock: p.Role == layout.HubNode || p.Role == layout.LinkNode},
+		Process: p, fleet: fleet,
+		disk:    disk{home: fleet.Home(p), stock: p.Role == layout.HubNode || p.Role == layout.LinkNode},
 		holds:   map[int]scenario.Fault{},
 		flipped: map[int][]string{},
 		actual:  condition{down: true},
@@ -55,7 +55,7 @@ func (t *target) hold(index int, f scenario.Fault, random *rand.Rand) error {
 	defer t.mu.Unlock()
 	t.holds[index] = f
 	if f.Do == scenario.Leave && !t.actual.down {
-		t.network.StopProcess(t.Process)
+		t.fleet.Stop(t.Process)
 	}
 	if err := t.reconcile(); err != nil || !t.IsNode() || !t.launched {
 		return err // relayers and couriers keep no data
@@ -92,24 +92,24 @@ func (t *target) reconcile() error {
 	want := conditionUnder(t.holds, t.band)
 	want.down = want.down || !t.launched
 	if want.behaviour != t.actual.behaviour {
-		if err := behaviour.Write(t.network.BehaviourPath(t.Process), want.behaviour); err != nil {
+		if err := behaviour.Write(t.fleet.BehaviourPath(t.Process), want.behaviour); err != nil {
 			return err
 		}
 	}
 	switch {
 	case want.down && !t.actual.down:
-		t.network.KillProcess(t.Process)
+		t.fleet.Kill(t.Process)
 	case !want.down && t.actual.down:
-		if err := t.network.StartProcess(t.Process); err != nil {
+		if err := t.fleet.Start(t.Process); err != nil {
 			return err
 		}
 	}
 	switch {
 	case want.down:
 	case want.paused:
-		t.network.PauseProcess(t.Process)
+		t.fleet.Pause(t.Process)
 	case t.actual.paused:
-		t.network.ResumeProcess(t.Process)
+		t.fleet.Resume(t.Process)
 	}
 	t.actual = want
 	return nil
@@ -121,8 +121,8 @@ func (t *target) backUp() error {
 	defer t.mu.Unlock()
 	if !t.actual.down && !t.actual.paused {
 		const signalDelivery = 10 * time.Millisecond
-		t.network.PauseProcess(t.Process)
-		defer t.network.ResumeProcess(t.Process)
+		t.fleet.Pause(t.Process)
+		defer t.fleet.Resume(t.Process)
 		time.Sleep(signalDelivery)
 	}
 	return t.disk.backUp()

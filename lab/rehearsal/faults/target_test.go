@@ -1,7 +1,6 @@
 package faults
 
 import (
-	"context"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -21,17 +20,13 @@ type diary struct {
 	done []string
 }
 
-func (d *diary) StartProcess(*layout.Process) error   { d.done = append(d.done, "start"); return nil }
-func (d *diary) KillProcess(*layout.Process)          { d.done = append(d.done, "kill") }
-func (d *diary) StopProcess(*layout.Process)          { d.done = append(d.done, "stop") }
-func (d *diary) PauseProcess(*layout.Process)         { d.done = append(d.done, "pause") }
-func (d *diary) ResumeProcess(*layout.Process)        { d.done = append(d.done, "resume") }
+func (d *diary) Start(*layout.Process) error          { d.done = append(d.done, "start"); return nil }
+func (d *diary) Kill(*layout.Process)                 { d.done = append(d.done, "kill") }
+func (d *diary) Stop(*layout.Process)                 { d.done = append(d.done, "stop") }
+func (d *diary) Pause(*layout.Process)                { d.done = append(d.done, "pause") }
+func (d *diary) Resume(*layout.Process)               { d.done = append(d.done, "resume") }
 func (d *diary) Home(*layout.Process) string          { return d.home }
 func (d *diary) BehaviourPath(*layout.Process) string { return filepath.Join(d.home, "behaviour") }
-func (*diary) Cancel(context.Context) error           { return nil }
-func (*diary) Renew(context.Context, int, bool) error { return nil }
-
-func (*diary) Churn(context.Context, float64, []*layout.Process) error { return nil }
 
 type patient struct {
 	*target

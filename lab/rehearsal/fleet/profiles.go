@@ -1,0 +1,59 @@
+package fleet
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.org/changeover/internal/wait"
+	"example.org/changeover/lab/rehearsal/internal/site"
+	"example.org/changeover/lab/rehearsal/layout"
+)
+
+const profileSeconds = 20
+
+// TakeProfiles keeps one CPU profile after another of the chosen processes, each named by when in the load it began.
+func (f *Fleet) TakeProfiles(ctx context.Context, profiled []string) error {
+	began := time.Now()
+	var group errgroup.Group
+	for _, node := range f.Own(f.Layout.Processes) {
+		if !slices.Contains(profiled, node.Name) {
+			continue
+		}
+		group.Go(func() error {
+			for ctx.Err() == nil {
+				name := fmt.Sprintf("%s-%04.0fs.pprof", node.Name, time.Since(began).Seconds())
+				if profile, err := fetchProfile(ctx, node); err != nil {
+					wait.Sleep(ctx, time.Second) // it has not started, or a fault holds it
+				} else if err := os.WriteFile(f.Path(site.ProfilesFolder, name), profile, 0o600); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func fetchProfile(ctx context.Context, node *layout.Process) ([]byte, error) {
+	url := fmt.Sprintf("http://%s/debug/pprof/profile?seconds=%d", node.Profiler, profileSeconds)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := new(http.Transport).RoundTrip(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("profiling %s: %s", node.Name, response.Status)
+	}
+	return io.ReadAll(response.Body)
+}

@@ -1,0 +1,59 @@
+package programs
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"slices"
+
+	"example.org/changeover/lab/rehearsal/relayer"
+	"example.org/changeover/lab/rehearsal/scenario"
+)
+
+// rogueVerbs are those that a node can't suffer, but must commit.
+var rogueVerbs = []scenario.Verb{scenario.Lie, scenario.Equivocate, scenario.Skew}
+
+// Binaries are the paths of the programs that a rehearsal runs.
+type Binaries struct {
+	Hub, Link string
+
+	tool, lab, chain, rogue, stock, hermes string
+}
+
+// FindBinaries looks for what a scenario needs in one folder, and for the nodes' programs in another, if that is named.
+func FindBinaries(s scenario.Scenario, own, nodes string) (_ Binaries, err error) {
+	var missing []error
+	findIn := func(dir, name string) string {
+		path, err := filepath.Abs(filepath.Join(dir, name))
+		if err == nil {
+			path, err = exec.LookPath(path)
+		}
+		if err != nil {
+			missing = append(missing, fmt.Errorf("%s is not in %s: run `make build`", name, dir))
+		}
+		return path
+	}
+	find := func(daemon string) string { return findIn(cmp.Or(nodes, own), daemon) }
+	found := Binaries{
+		tool: findIn(own, "changeover"), lab: findIn(own, "changeover-lab"),
+		chain: find("larkspurd"), Hub: find("interchain-security-pd"), Link: find("linkd"),
+	}
+	if s.Uses(rogueVerbs...) {
+		found.rogue = find("larkspurd-rogue")
+	}
+	if s.Chain.StockSentries {
+		found.stock = find("larkspurd-stock")
+	}
+	if slices.ContainsFunc(s.Relayers, func(g scenario.RelayerGroup) bool { return g.Style == scenario.Hermes }) {
+		found.hermes, err = relayer.FindHermes()
+		missing = append(missing, err)
+	}
+	return found, errors.Join(missing...)
+}
+
+// Daemons lists the programs of the nodes.
+func (b Binaries) Daemons() []string {
+	return slices.DeleteFunc([]string{b.chain, b.rogue, b.stock, b.Hub, b.Link}, func(path string) bool { return path == "" })
+}
