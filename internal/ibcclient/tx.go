@@ -51,3 +51,13 @@ func (t Tx) Sign(key cryptotypes.PrivKey) ([]byte, error) {
 	}
 	return (&txtypes.TxRaw{BodyBytes: body, AuthInfoBytes: auth, Signatures: [][]byte{signature}}).Marshal()
 }
+
+// KeepPublicKey returns a key that derives its public half once, which otherwise adds much to the cost of each signing.
+func KeepPublicKey(key cryptotypes.PrivKey) cryptotypes.PrivKey { return keyPair{key, key.PubKey()} }
+
+type keyPair struct {
+	cryptotypes.PrivKey
+	public cryptotypes.PubKey
+}
+
+func (k keyPair) PubKey() cryptotypes.PubKey { return k.public }

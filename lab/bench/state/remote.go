@@ -1,15 +1,11 @@
 package main
 
 import (
-	"bytes"
 	"context"
-	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -22,6 +18,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/internal/wait"
+	"example.org/changeover/lab/internal/jsonrpc"
 )
 
 // remote is a node's standard RPC.
@@ -38,40 +35,37 @@ func dial(address string) remote {
 
 // broadcast returns the first refusal. CometBFT's client cannot tell one from a payment that the node already has.
 func (r remote) broadcast(ctx context.Context, txs []sentTx) error {
-	calls := make([]string, len(txs))
+	calls := make([]jsonrpc.Params, len(txs))
 	for i, tx := range txs {
-		calls[i] = fmt.Sprintf(`{"jsonrpc":"2.0","id":%d,"method":"broadcast_tx_sync","params":[%q]}`, i, base64.StdEncoding.EncodeToString(tx.Tx))
+		calls[i] = jsonrpc.Params{"tx": []byte(tx.Tx)}
 	}
-	response, err := r.http.Do(must(http.NewRequestWithContext(ctx, http.MethodPost, "http://"+r.address, strings.NewReader("["+strings.Join(calls, ",")+"]"))))
+	replies, err := jsonrpc.Client{HTTP: r.http, Address: r.address}.Batch(ctx, "broadcast_tx_sync", calls...)
 	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	if err != nil {
-		return err
-	}
-	if !bytes.HasPrefix(body, []byte("[")) { // the reply to a batch of one
-		body = slices.Concat([]byte("["), body, []byte("]"))
-	}
-	var replies []struct {
-		Error  *rpctypes.RPCError
-		Result struct {
-			Code uint32
-			Log  string
-		}
-	}
-	if err := json.Unmarshal(body, &replies); err != nil {
 		return err
 	}
 	for _, reply := range replies {
-		if reply.Error != nil && !strings.Contains(reply.Error.Data, mempool.ErrTxInCache.Error()) {
-			return reply.Error
-		} else if reply.Result.Code != 0 {
-			return errors.New(reply.Result.Log)
+		if err := refusal(reply); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+func refusal(reply rpctypes.RPCResponse) error {
+	if reply.Error != nil {
+		if strings.Contains(reply.Error.Data, mempool.ErrTxInCache.Error()) {
+			return nil
+		}
+		return reply.Error
+	}
+	var result struct {
+		Code uint32
+		Log  string
+	}
+	if err := json.Unmarshal(reply.Result, &result); err != nil || result.Code == 0 {
+		return err
+	}
+	return errors.New(result.Log)
 }
 
 // tip returns the node's height, and whether it says that it is caught up.

@@ -4,13 +4,11 @@ import (
 	"math/rand/v2"
 	"strconv"
 
-	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
-	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
-	"github.com/cosmos/cosmos-sdk/types/tx/signing"
 	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
 	"github.com/spf13/pflag"
 
+	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/larkspur/larkspurtest"
 	"example.org/changeover/internal/larkspur/population"
@@ -97,26 +95,17 @@ func (t *traffic) next() order {
 	return o
 }
 
-// sign builds the transaction by hand: the SDK's builder would take CPU from a node on the same machine.
 func (o order) sign(people population.Population) []byte {
-	key := people.Key(o.sender)
-	public := key.PubKey()
-	sender := sdk.AccAddress(public.Address()).String()
+	key := ibcclient.KeepPublicKey(people.Key(o.sender))
+	sender := sdk.AccAddress(key.PubKey().Address()).String()
 	var message sdk.Msg = &records.MsgAmend{Sender: sender, Id: o.record, Note: "note " + strconv.FormatUint(o.sequence, 10)}
 	if o.amount > 0 {
 		message = &banktypes.MsgSend{FromAddress: sender, ToAddress: people.Address(o.recipient).String(), Amount: coins(o.amount)}
 	}
-	direct := &txtypes.ModeInfo{Sum: &txtypes.ModeInfo_Single_{Single: &txtypes.ModeInfo_Single{Mode: signing.SignMode_SIGN_MODE_DIRECT}}}
-	doc := txtypes.SignDoc{
-		ChainId: larkspurtest.ChainID, AccountNumber: population.AccountNumber(o.sender),
-		BodyBytes: must((&txtypes.TxBody{Messages: []*codectypes.Any{must(codectypes.NewAnyWithValue(message))}}).Marshal()),
-		AuthInfoBytes: must((&txtypes.AuthInfo{
-			SignerInfos: []*txtypes.SignerInfo{{PublicKey: must(codectypes.NewAnyWithValue(public)), ModeInfo: direct, Sequence: o.sequence}},
-			Fee:         &txtypes.Fee{Amount: coins(fee), GasLimit: gasLimit},
-		}).Marshal()),
-	}
-	signature := must(key.Sign(must(doc.Marshal())))
-	return must((&txtypes.TxRaw{BodyBytes: doc.BodyBytes, AuthInfoBytes: doc.AuthInfoBytes, Signatures: [][]byte{signature}}).Marshal())
+	return must(ibcclient.Tx{
+		ChainID: larkspurtest.ChainID, AccountNumber: population.AccountNumber(o.sender), Sequence: o.sequence,
+		Msgs: []sdk.Msg{message}, Gas: gasLimit, Fee: coins(fee),
+	}.Sign(key))
 }
 
 func coins(amount int64) sdk.Coins { return sdk.Coins{sdk.NewInt64Coin(larkspur.Denom, amount)} }

@@ -115,7 +115,7 @@ func (c *client) user(i uint64) *wallet {
 	w, known := c.users[i]
 	if !known {
 		w = newWallet(c.home, func(context.Context) (*signer, error) {
-			return newSigner(c.home.Chain, c.population.Key(i), population.AccountNumber(i))
+			return newSigner(c.home.Chain, c.population.Key(i), population.AccountNumber(i)), nil
 		})
 		c.users[i] = w
 	}

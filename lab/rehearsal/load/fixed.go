@@ -13,6 +13,7 @@ import (
 
 	"example.org/changeover/internal/larkspur/population"
 	"example.org/changeover/lab/audit/record"
+	"example.org/changeover/lab/internal/jsonrpc"
 )
 
 const (
@@ -115,16 +116,15 @@ func (f *fixedWallets) settle(w *fixedWallet, p *payment, sequence uint64) {
 	}
 }
 
-func (f *fixedWallets) sign(w *fixedWallet, p *payment) (_ *signing, err error) {
-	if p.signer, err = newSigner(f.chain.Chain, f.population.Key(w.account), population.AccountNumber(w.account)); err != nil {
-		return nil, err
-	}
+func (f *fixedWallets) sign(w *fixedWallet, p *payment) (*signing, error) {
+	p.signer = newSigner(f.chain.Chain, f.population.Key(w.account), population.AccountNumber(w.account))
 	return p.sign()
 }
 
 func (f *fixedWallets) send(ctx context.Context, node *Node, s *signing) (attempt record.Attempt, mayBeSaved bool) {
 	sent := time.Now()
-	reply, err := endpoint{address: node.RPC}.single(ctx, f.client, "broadcast_tx_sync", params{"tx": s.bytes})
+	// As a wallet does: not in a batch, and with no word for a gateway.
+	reply, err := jsonrpc.Client{HTTP: f.client, Address: node.RPC}.Single(ctx, "broadcast_tx_sync", params{"tx": s.bytes})
 	if err != nil {
 		failure, _ := errors.AsType[*net.OpError](err)
 		return record.Attempt{Sent: sent, Reply: record.NoReply, Log: err.Error()}, failure == nil || failure.Op != "dial"

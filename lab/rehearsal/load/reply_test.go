@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/lab/audit/record"
+	"example.org/changeover/lab/internal/jsonrpc"
 )
 
 func TestRepliesAreReadForWhatTheyMean(t *testing.T) {
@@ -20,7 +21,7 @@ func TestRepliesAreReadForWhatTheyMean(t *testing.T) {
 		`{"id":0,"error":{"code":-32603,"data":"catching up: this node is at height 3"}}`:                           record.NoReply,
 		`{"id":0}`: record.NoReply,
 	} {
-		replies, err := parseReplies([]byte(body), 1)
+		replies, err := jsonrpc.ParseReplies([]byte(body), 1)
 		require.NoError(t, err)
 		require.Equal(t, want, readReply(replies[0]).Reply, body)
 	}
@@ -29,7 +30,7 @@ func TestRepliesAreReadForWhatTheyMean(t *testing.T) {
 func FuzzReplies(f *testing.F) {
 	f.Add([]byte(`[{"id":0,"result":{"code":0}},{"id":1,"error":{"data":"no"}}]`), uint8(2))
 	f.Fuzz(func(t *testing.T, body []byte, calls uint8) {
-		replies, err := parseReplies(body, int(calls))
+		replies, err := jsonrpc.ParseReplies(body, int(calls))
 		if err == nil {
 			require.Len(t, replies, int(calls))
 		}

@@ -6,13 +6,12 @@ import (
 	"math"
 	"time"
 
-	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
 	"github.com/cosmos/cosmos-sdk/crypto/keys/secp256k1"
+	cryptotypes "github.com/cosmos/cosmos-sdk/crypto/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
-	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
-	signingtypes "github.com/cosmos/cosmos-sdk/types/tx/signing"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 
+	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/lab/audit/record"
 )
 
@@ -34,24 +33,19 @@ type intent struct {
 // signer signs one account's transactions with consecutive sequence numbers.
 type signer struct {
 	chain            Chain
-	key              *secp256k1.PrivKey
-	publicKey        *codectypes.Any
+	key              cryptotypes.PrivKey
 	address          string
 	number, sequence uint64
 }
 
-func newSigner(chain Chain, key *secp256k1.PrivKey, number uint64) (*signer, error) {
-	public := key.PubKey()
-	packed, err := codectypes.NewAnyWithValue(public)
-	return &signer{chain: chain, key: key, publicKey: packed, address: sdk.AccAddress(public.Address()).String(), number: number}, err
+func newSigner(chain Chain, secret *secp256k1.PrivKey, number uint64) *signer {
+	key := ibcclient.KeepPublicKey(secret)
+	return &signer{chain: chain, key: key, address: sdk.AccAddress(key.PubKey().Address()).String(), number: number}
 }
 
 // lookUpSigner asks the chain for the account's number and sequence.
 func lookUpSigner(ctx context.Context, c *chain, key *secp256k1.PrivKey) (*signer, error) {
-	s, err := newSigner(c.Chain, key, 0)
-	if err != nil {
-		return nil, err
-	}
+	s := newSigner(c.Chain, key, 0)
 	var account authtypes.QueryAccountInfoResponse
 	if err := c.endpoint.query(ctx, "/cosmos.auth.v1beta1.Query/AccountInfo", &authtypes.QueryAccountInfoRequest{Address: s.address}, &account); err != nil {
 		return nil, err
@@ -73,39 +67,13 @@ func (s *signer) next(i intent) (*signing, error) {
 }
 
 func (s *signer) sign(i intent, sequence uint64, memo string) ([]byte, error) {
-	doc, err := s.signDoc(i, sequence, memo)
-	if err != nil {
-		return nil, err
-	}
-	signBytes, err := doc.Marshal()
-	if err != nil {
-		return nil, err
-	}
-	signature, err := s.key.Sign(signBytes)
-	if err != nil {
-		return nil, err
-	}
-	return (&txtypes.TxRaw{BodyBytes: doc.BodyBytes, AuthInfoBytes: doc.AuthInfoBytes, Signatures: [][]byte{signature}}).Marshal()
-}
-
-func (s *signer) signDoc(i intent, sequence uint64, memo string) (*txtypes.SignDoc, error) {
 	message, err := i.message(s.address)
 	if err != nil {
 		return nil, err
 	}
-	packed, err := codectypes.NewAnyWithValue(message)
-	if err != nil {
-		return nil, err
-	}
-	body, err := (&txtypes.TxBody{Messages: []*codectypes.Any{packed}, Memo: memo}).Marshal()
-	if err != nil {
-		return nil, err
-	}
-	direct := &txtypes.ModeInfo{Sum: &txtypes.ModeInfo_Single_{Single: &txtypes.ModeInfo_Single{Mode: signingtypes.SignMode_SIGN_MODE_DIRECT}}}
 	fee := sdk.NewInt64Coin(s.chain.Denom, int64(math.Ceil(gasLimit*s.chain.GasPrice)))
-	authInfo, err := (&txtypes.AuthInfo{
-		SignerInfos: []*txtypes.SignerInfo{{PublicKey: s.publicKey, ModeInfo: direct, Sequence: sequence}},
-		Fee:         &txtypes.Fee{Amount: sdk.NewCoins(fee), GasLimit: gasLimit},
-	}).Marshal()
-	return &txtypes.SignDoc{BodyBytes: body, AuthInfoBytes: authInfo, ChainId: s.chain.ID, AccountNumber: s.number}, err
+	return ibcclient.Tx{
+		ChainID: s.chain.ID, AccountNumber: s.number, Sequence: sequence,
+		Msgs: []sdk.Msg{message}, Memo: memo, Gas: gasLimit, Fee: sdk.NewCoins(fee),
+	}.Sign(s.key)
 }
