@@ -143,6 +143,7 @@ is not rewritten. In older entries a "hub" is a provider chain, a "link" is an I
 - [Would a rehearsal notice?](planted-bugs.md)
 - [Checks that can fail](checks-that-can-fail.md)
 - [Fifty random seeds](random-seeds.md)
+- [The shape of the laboratory](laboratory.md)
 - [A review of the code that holds money](code-review.md)
 - [The first internal review](internal-review-1.md)
 - [The second internal review](internal-review-2.md)
