@@ -1,6 +1,11 @@
 package handoff
 
-import "time"
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+)
 
 // Phase is how far a changeover has come.
 type Phase int32
@@ -21,6 +26,29 @@ const (
 	Settled
 	Cancelled
 )
+
+var phaseNames = []string{"idle", "planned", "awaiting_readiness", "armed", "committed", "switched", "settled", "cancelled"}
+
+// String is the phase's name in the tools' text, JSON and metrics.
+func (p Phase) String() string {
+	if p < 0 || int(p) >= len(phaseNames) {
+		return strconv.Itoa(int(p))
+	}
+	return phaseNames[p]
+}
+
+// MarshalText writes the phase's name.
+func (p Phase) MarshalText() ([]byte, error) { return []byte(p.String()), nil }
+
+// UnmarshalText reads a phase's name.
+func (p *Phase) UnmarshalText(name []byte) error {
+	i := slices.Index(phaseNames, string(name))
+	if i < 0 {
+		return fmt.Errorf("%q is no phase", name)
+	}
+	*p = Phase(i)
+	return nil
+}
 
 // Pending reports whether there is a plan whose swap is still to come. Only
 // such a plan can be cancelled.

@@ -20,11 +20,11 @@ type Names map[string]string
 func Draw(status *types.QueryStatusResponse, retired []types.Member, names Names) *Picture {
 	latest := status.Changeover
 	p := &Picture{
-		Height: status.Height, Phase: PhaseOf(latest.Phase), Alarm: status.Alarm,
+		Height: status.Height, Phase: handoff.Phase(latest.Phase), Alarm: status.Alarm,
 		ShedPower: status.ShedPower, ShedAllowance: latest.ShedAllowance,
 		Handoffs: []int64{}, Links: []Link{}, Nodes: []Node{}, Unread: []string{},
 	}
-	if p.Phase != Idle {
+	if p.Phase != handoff.Idle {
 		p.Plan = PlanOf(latest.Plan)
 		p.Plan.ID, p.Plan.Approved = latest.Id, latest.Planned.Time
 		p.Plan.Handoff, p.Plan.Switched = latest.HandoffHeight, latest.SwitchTime
@@ -42,11 +42,11 @@ func Draw(status *types.QueryStatusResponse, retired []types.Member, names Names
 	next := NewSet(names.describe(status.Next, waiting))
 
 	switch p.Phase {
-	case Committed: // the old set still has L to sign, and the new one has signed nothing
+	case handoff.Committed: // the old set still has L to sign, and the new one has signed nothing
 		p.Old, p.New = NewSet(names.describe(retired, always(Signing))), NewSet(names.describe(status.Active, waiting))
-	case Switched, Settled:
+	case handoff.Switched, handoff.Settled:
 		p.Old, p.New = NewSet(names.describe(retired, always(Retired))), NewSet(active)
-	case Planned, AwaitingReadiness, Armed:
+	case handoff.Planned, handoff.AwaitingReadiness, handoff.Armed:
 		p.Old, p.New, p.Gate = NewSet(active), next, gateOf(status)
 	default:
 		p.Old, p.New = NewSet(active), NewSet(nil)

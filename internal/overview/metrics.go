@@ -1,6 +1,10 @@
 package overview
 
-import "github.com/prometheus/client_golang/prometheus"
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"example.org/changeover/handoff"
+)
 
 // Metrics is a Prometheus collector of whatever picture the function gives, which may be none.
 type Metrics func() *Picture
@@ -16,8 +20,8 @@ func (m Metrics) Collect(out chan<- prometheus.Metric) {
 	}
 	g := Gauges{Chain: p.Chain, Out: out}
 	g.Set("block_timestamp_seconds", "The time of the latest block.", float64(p.BlockTime.Unix()))
-	for _, phase := range Phases {
-		g.Flag("phase", "1 for the phase that the latest changeover is in.", p.Phase == phase, "phase", string(phase))
+	for phase := handoff.Idle; phase <= handoff.Cancelled; phase++ {
+		g.Flag("phase", "1 for the phase that the latest changeover is in.", p.Phase == phase, "phase", phase.String())
 	}
 	if p.Plan != nil && p.Plan.Handoff > 0 {
 		g.Set("handoff_height", "L: expected while armed, and certain from then on.", float64(p.Plan.Handoff))

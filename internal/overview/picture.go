@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"example.org/changeover/handoff"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -20,9 +21,9 @@ type Picture struct {
 	BlockTime time.Time `json:"block_time"`
 	Taken     time.Time `json:"taken"`
 
-	Phase Phase `json:"phase"`
-	Plan  *Plan `json:"plan"` // the latest; nil if there has been none
-	Gate  *Gate `json:"gate"` // nil unless a plan waits at it
+	Phase handoff.Phase `json:"phase"`
+	Plan  *Plan         `json:"plan"` // the latest; nil if there has been none
+	Gate  *Gate         `json:"gate"` // nil unless a plan waits at it
 	// Old is the set that the plan replaces or, with no plan, the one that signs.
 	Old Set `json:"old"`
 	// New is the set that waits and, from the swap on, the one that signs.
@@ -41,35 +42,6 @@ type Picture struct {
 	// Unread says what is left out because it could not be had.
 	Unread []string `json:"unread"`
 }
-
-// Phase is how far a changeover has come, in a word.
-type Phase string
-
-// The phases.
-const (
-	Idle              Phase = "idle"
-	Planned           Phase = "planned"
-	AwaitingReadiness Phase = "awaiting_readiness"
-	Armed             Phase = "armed"
-	Committed         Phase = "committed"
-	Switched          Phase = "switched"
-	Settled           Phase = "settled"
-	Cancelled         Phase = "cancelled"
-)
-
-// Phases lists them all.
-var Phases = []Phase{Idle, Planned, AwaitingReadiness, Armed, Committed, Switched, Settled, Cancelled}
-
-// PhaseOf names one of the module's phases.
-func PhaseOf(phase types.Phase) Phase {
-	return Phase(strings.ToLower(strings.TrimPrefix(phase.String(), "PHASE_")))
-}
-
-// Pending reports whether a plan has been approved, and can still be cancelled.
-func (p Phase) Pending() bool { return p == Planned || p == AwaitingReadiness || p == Armed }
-
-// Swapped reports whether the latest plan is past the point of no return.
-func (p Phase) Swapped() bool { return p == Committed || p == Switched || p == Settled }
 
 // A Plan is what governance approved.
 type Plan struct {
@@ -164,7 +136,7 @@ func (p *Picture) Synced() (share float64) {
 
 // Signing is the set that the chain depends on now.
 func (p *Picture) Signing() Set {
-	if p.Phase == Switched || p.Phase == Settled || p.Phase == Committed && p.Height >= p.Plan.Handoff {
+	if p.Phase == handoff.Switched || p.Phase == handoff.Settled || p.Phase == handoff.Committed && p.Height >= p.Plan.Handoff {
 		return p.New
 	}
 	return p.Old

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"text/tabwriter"
+
+	"example.org/changeover/handoff"
 )
 
 // Print writes the picture for a terminal. Each list is cut at most lines.
@@ -56,7 +58,7 @@ func (p *Picture) printSummary(w io.Writer) {
 				bar(set.Share(set.Present)), len(set.Those(Ready)), len(set.Validators), Count(set.Present), Count(set.Total), Count(set.Quorum), Count(gate.Margin))
 		}
 	}
-	if set := p.Signing(); set.Total > 0 && p.Phase != Committed {
+	if set := p.Signing(); set.Total > 0 && p.Phase != handoff.Committed {
 		label := "Old set"
 		if p.Phase.Swapped() {
 			label = "New set"

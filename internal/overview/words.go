@@ -8,29 +8,31 @@ import (
 	"unicode"
 
 	"github.com/dustin/go-humanize"
+
+	"example.org/changeover/handoff"
 )
 
 // Headline says in a sentence or two what is happening, and what it waits for.
 func (p *Picture) Headline() string {
-	if stalled := p.Stalled(); stalled > 0 && p.Phase == Committed && p.Height < p.Plan.Handoff {
+	if stalled := p.Stalled(); stalled > 0 && p.Phase == handoff.Committed && p.Height < p.Plan.Handoff {
 		return fmt.Sprintf("There has been no block for %s. The last old block needs more than two-thirds of the old set, and a validator of the new set to hand it to.", Span(stalled))
 	} else if stalled > 0 {
 		return fmt.Sprintf("There has been no block for %s. The chain resumes when more than two-thirds of the signing set is back.", Span(stalled))
 	}
 	switch p.Phase {
-	case Planned:
+	case handoff.Planned:
 		return "The plan is approved, and waits for its new set."
-	case AwaitingReadiness:
+	case handoff.AwaitingReadiness:
 		return p.awaited()
-	case Armed:
+	case handoff.Armed:
 		return fmt.Sprintf("The gate is open. The handoff is expected at block %s.", Count(p.Plan.Handoff))
-	case Committed:
+	case handoff.Committed:
 		return fmt.Sprintf("The swap is committed. The old set signs its last block, %s.", Count(p.Plan.Handoff))
-	case Switched:
+	case handoff.Switched:
 		return fmt.Sprintf("The chain changed hands at block %s. The old validators may leave.", Count(p.Plan.Handoff))
-	case Settled:
+	case handoff.Settled:
 		return fmt.Sprintf("The chain changed hands at block %s, and the old stake no longer answers for it.", Count(p.Plan.Handoff))
-	case Cancelled:
+	case handoff.Cancelled:
 		return "The plan was cancelled. The same validators carry on."
 	default:
 		return "No changeover is planned."

@@ -26,6 +26,7 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/handoff"
 	"example.org/changeover/internal/overview"
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/operator/dashboard/web"
@@ -89,7 +90,7 @@ func TestABrowserShows180Validators(t *testing.T) {
 	}
 	now := time.Now()
 	p := &overview.Picture{
-		Chain: "larkspur-1", Height: 4_616_678, BlockTime: now, Taken: now, Phase: overview.AwaitingReadiness, Plan: &overview.Plan{ID: 1, Source: "provider"},
+		Chain: "larkspur-1", Height: 4_616_678, BlockTime: now, Taken: now, Phase: handoff.AwaitingReadiness, Plan: &overview.Plan{ID: 1, Source: "provider"},
 		Old: zipf(80, "old", func(rank int) overview.Standing { return pick(rank%11 == 0, overview.Silent, overview.Signing) }),
 		New: zipf(180, "hub", func(rank int) overview.Standing { return pick(rank%5 == 0, overview.Missing, overview.Ready) }),
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"example.org/changeover/handoff"
 	"example.org/changeover/internal/overview"
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/lab/rehearsal/machine"
@@ -44,13 +45,13 @@ func TestTheGuidesLeadThroughAChangeover(t *testing.T) {
 	p.announce("PROPOSAL", p.do(guides.take("chain-team.md", "3. Propose"), "team"))
 	p.do(guides.take("old-validator.md", "1. Read, and vote"), olds...)
 	p.makeMistakes() // while the vote lasts
-	p.await("the plan", func(s *overview.Picture) bool { return s.Phase == overview.Planned })
+	p.await("the plan", func(s *overview.Picture) bool { return s.Phase == handoff.Planned })
 	p.do(guides.take("chain-team.md", "4. Launch"), "team")
 
 	join := guides.take("new-validator.md", "2. Join")
 	p.leaveRunning(join, "new1", "new2")
 	p.await("two of three to be ready", func(s *overview.Picture) bool {
-		return s.Phase == overview.AwaitingReadiness && slices.Equal(names(s.New.Those(overview.Missing)), []string{"new3"})
+		return s.Phase == handoff.AwaitingReadiness && slices.Equal(names(s.New.Those(overview.Missing)), []string{"new3"})
 	})
 	p.do(`grep -q MsgCreateValidator .larkspur/config/genesis.json`, "new1") // the chain's file, and not init's
 	p.do(guides.take("new-validator.md", "3. See that the chain hears from you"), "new1", "new2")
@@ -63,7 +64,7 @@ func TestTheGuidesLeadThroughAChangeover(t *testing.T) {
 	left := p.await("the links to follow", func(s *overview.Picture) bool {
 		return len(s.Links) == 2 && s.Links[0].State == overview.Following && s.Links[1].State == overview.Following
 	})
-	require.Equal(t, overview.Switched, left.Phase)
+	require.Equal(t, handoff.Switched, left.Phase)
 	require.ElementsMatch(t, news, names(left.Signing().Validators))
 
 	p.do(guides.take("practice.md", "Send a packet across"), "relayer2")

@@ -26,6 +26,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/handoff"
 	"example.org/changeover/internal/overview"
 	"example.org/changeover/internal/testport"
 	"example.org/changeover/internal/wait"
@@ -55,7 +56,7 @@ count = 1`)
 	nodeMetrics := team.turnMetricsOn(n.Layout.Process("old1"))
 	team.shortenEvidenceWindow()
 
-	require.Equal(t, overview.Idle, team.status().Phase)
+	require.Equal(t, handoff.Idle, team.status().Phase)
 	require.Equal(t, map[string]doctor.Verdict{"evidence": doctor.Warning}, team.doctor(0, "--config", "funded.toml"))
 	require.Equal(t, doctor.Problem, team.doctor(1, "--config", "penniless.toml")["funds"])
 	team.makeMistakes()
@@ -71,13 +72,13 @@ count = 1`)
 	plan := team.draft("plan.json", "plan", "--consumer", "0", "--patience", "90s")
 	team.run(0, "propose", "check", plan, "--config", "funded.toml")
 	team.pass(plan)
-	require.Equal(t, overview.Planned, team.status().Phase)
+	require.Equal(t, handoff.Planned, team.status().Phase)
 	require.Contains(t, team.run(1, "propose", "check", plan, "--config", "funded.toml"), "Plan 1 is still pending")
 	require.Equal(t, map[string]doctor.Verdict{"gate": doctor.Warning, "launch": doctor.Warning, "opt-ins": doctor.Warning}, team.doctor(0, "--config", "funded.toml"))
 
 	require.NoError(t, n.StartCarriers())
 	team.onHub(n.Layout.Hub.Nodes[0], "update-consumer", team.draft("launch.json", "launch", "--consumer", "0"))
-	waiting := team.await(func(p *overview.Picture) bool { return p.Phase == overview.AwaitingReadiness })
+	waiting := team.await(func(p *overview.Picture) bool { return p.Phase == handoff.AwaitingReadiness })
 	require.Equal(t, []string{"hub0", "hub1"}, names(waiting.New.Those(overview.Missing)))
 	require.Equal(t, []string{"old0", "old1"}, names(waiting.Old.Validators))
 	require.Contains(t, team.run(0, "status", "--config", "funded.toml"), "Not ready (2)")
@@ -86,10 +87,10 @@ count = 1`)
 	require.Equal(t, doctor.Warning, team.doctor(0, "--home", oldHome)["leave"])
 
 	team.pass(team.draft("cancel.json", "cancel"))
-	require.Equal(t, overview.Cancelled, team.status().Phase)
+	require.Equal(t, handoff.Cancelled, team.status().Phase)
 	require.NoError(t, n.Governance.ApprovePlan(ctx, 0, "0")) // which starts the new nodes
 	after := team.await(func(p *overview.Picture) bool {
-		return p.Phase == overview.Switched && len(p.Links) == 2 && p.Links[0].State == overview.Following && p.Links[1].State == overview.Following
+		return p.Phase == handoff.Switched && len(p.Links) == 2 && p.Links[0].State == overview.Following && p.Links[1].State == overview.Following
 	})
 	require.Equal(t, []string{"old0", "old1"}, names(after.Old.Those(overview.Retired)))
 	require.Equal(t, []string{"hub0", "hub1"}, names(after.New.Validators))
@@ -106,7 +107,7 @@ count = 1`)
 	team.pass(team.draft("listed.json", "plan", "--to", "list", "--list", "list.json"))
 	require.Equal(t, "list", team.status().Plan.Source)
 	team.pass(team.draft("back.json", "plan", "--to", "staking", "--replace"))
-	back := team.await(func(p *overview.Picture) bool { return len(p.Handoffs) == 2 && p.Phase == overview.Switched })
+	back := team.await(func(p *overview.Picture) bool { return len(p.Handoffs) == 2 && p.Phase == handoff.Switched })
 	require.Equal(t, []string{"hub0", "hub1"}, names(back.Old.Validators))
 	require.Equal(t, []string{"old0", "old1"}, names(back.New.Validators))
 

@@ -3,6 +3,7 @@ package doctor
 import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
+	"example.org/changeover/handoff"
 	"example.org/changeover/internal/overview"
 )
 
@@ -11,7 +12,7 @@ var chainRules = []rule{
 	{"blocks", "The chain is making blocks", always, blocks},
 	{"margin", "The signing set has power to spare", always, margin},
 	{"shed", "No more power is shed than the plan allows", func(f *Facts) bool { return f.ShedPower > 0 }, shed},
-	{"evidence", "Evidence lasts as long as the old stake answers for it", func(f *Facts) bool { return f.Phase != overview.Settled || f.Draft != nil }, evidence},
+	{"evidence", "Evidence lasts as long as the old stake answers for it", func(f *Facts) bool { return f.Phase != handoff.Settled || f.Draft != nil }, evidence},
 	{"proposal", "Governance can carry the proposal out", func(f *Facts) bool { return f.Draft != nil }, proposal},
 	{"bonus", "The community pool can pay the handoff bonus", func(f *Facts) bool { return f.ahead() && f.Subject.Bonus != "" }, bonus},
 	{"gate", "The new set is ready", func(f *Facts) bool { return f.Gate != nil && f.Draft == nil }, gate},
@@ -71,7 +72,7 @@ func proposal(f *Facts, found *findings) {
 	case !f.Phase.Pending() && f.Draft.Cancels:
 		found.add(Problem, "It cancels a plan, but none is pending.").
 			mend("Leave the cancellation out.")
-	case f.Phase == overview.Committed:
+	case f.Phase == handoff.Committed:
 		found.add(Problem, "A swap is under way.").
 			mend("Wait until the new set has made a block.")
 	}

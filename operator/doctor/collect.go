@@ -16,6 +16,7 @@ import (
 	"github.com/cosmos/gogoproto/grpc"
 	icsprovider "github.com/cosmos/interchain-security/v7/x/ccv/provider/types"
 
+	"example.org/changeover/handoff"
 	"example.org/changeover/internal/overview"
 	"example.org/changeover/operator/courier"
 	"example.org/changeover/operator/dashboard/gather"
@@ -40,7 +41,7 @@ func Collect(ctx context.Context, p Target) (*Facts, error) {
 	if err := f.readChain(ctx, p.Network); err != nil {
 		return nil, fmt.Errorf("cannot read the parameters of %s (%s): try again, or name another node", f.Chain, gather.Brief(err))
 	}
-	if f.Phase != overview.Cancelled {
+	if f.Phase != handoff.Cancelled {
 		f.Subject = f.Plan
 	}
 	if p.Draft != nil {

@@ -11,6 +11,7 @@ import (
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/handoff"
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/overview"
 	"example.org/changeover/operator/dashboard/gather"
@@ -43,7 +44,7 @@ func armed() *Facts {
 	newSet := set("new", ready, ready, ready, ready)
 	return &Facts{
 		Picture: &overview.Picture{
-			Chain: "larkspur-1", Height: 100, BlockTime: now, Taken: now, Phase: overview.Armed, Plan: plan,
+			Chain: "larkspur-1", Height: 100, BlockTime: now, Taken: now, Phase: handoff.Armed, Plan: plan,
 			Gate: &overview.Gate{Open: true}, Old: set("old", signing, signing, signing, signing), New: newSet,
 			Links: []overview.Link{{Chain: "sorrel-4", State: overview.Following, Watched: true, Theirs: &overview.Client{TrustingPeriod: 14 * day}}},
 		},
@@ -60,12 +61,12 @@ func armed() *Facts {
 }
 
 func switched(f *Facts) {
-	f.Phase, f.Gate, f.Handoffs = overview.Switched, nil, []int64{90}
+	f.Phase, f.Gate, f.Handoffs = handoff.Switched, nil, []int64{90}
 	f.Old, f.New = set("old", overview.Retired), set("new", signing, signing, signing, signing)
 }
 
 func drafted(f *Facts) {
-	f.Phase, f.Gate, f.Plan, f.New, f.Node = overview.Idle, nil, nil, overview.Set{}, nil
+	f.Phase, f.Gate, f.Plan, f.New, f.Node = handoff.Idle, nil, nil, overview.Set{}, nil
 	f.Draft, f.Provider.Consumer.Phase = &Draft{Plan: f.Subject, Authority: "gov"}, "registered"
 }
 
@@ -91,7 +92,7 @@ var cases = []struct {
 	{"proposal", Sound, "", func(f *Facts) { f.Draft = &Draft{Authority: "gov", Cancels: true} }},
 	{"bonus", Warning, "101ulark", func(f *Facts) { f.Subject.Bonus = "101ulark" }},
 	{"gate", Warning, "new2 (25%), new3 (25%)", func(f *Facts) {
-		f.Phase, f.Gate.Open, f.New = overview.AwaitingReadiness, false, set("new", ready, ready, missing, missing)
+		f.Phase, f.Gate.Open, f.New = handoff.AwaitingReadiness, false, set("new", ready, ready, missing, missing)
 	}},
 	{"gate", Warning, "not proven", func(f *Facts) { f.Gate, f.New, f.Node = &overview.Gate{Reason: "not proven"}, overview.Set{}, nil }},
 	{"source", Problem, "dropped", func(f *Facts) { switched(f); f.Alarm = "dropped" }},

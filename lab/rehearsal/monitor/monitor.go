@@ -11,7 +11,7 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
-	"example.org/changeover/internal/overview"
+	"example.org/changeover/handoff"
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/lab/rehearsal/chains"
 	"example.org/changeover/lab/rehearsal/cluster"
@@ -93,7 +93,7 @@ func (m *Monitor) LastTip() Tip {
 
 func describe(t Tip, payments load.Progress) string {
 	s := t.Status
-	phase := overview.PhaseOf(s.Changeover.Phase)
+	phase := handoff.Phase(s.Changeover.Phase)
 	line := fmt.Sprintf("  height %-5d %-9s  saved %d of %d, slowest %.1fs", s.Height, phase, payments.Saved, payments.Offered, payments.SlowestWait.Seconds())
 	if payments.Refused > 0 {
 		line += fmt.Sprintf("; %d REFUSED", payments.Refused)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"example.org/changeover/handoff"
 	"example.org/changeover/internal/overview"
 )
 
@@ -48,10 +49,10 @@ func TroubleFirst(chips []Chip) {
 	slices.SortStableFunc(chips, func(a, b Chip) int { return cmp.Compare(rank[a.Tone], rank[b.Tone]) })
 }
 
-func steps(now overview.Phase) (steps []Step) {
-	way := []overview.Phase{overview.Planned, overview.AwaitingReadiness, overview.Armed, overview.Committed, overview.Switched, overview.Settled}
+func steps(now handoff.Phase) (steps []Step) {
+	way := []handoff.Phase{handoff.Planned, handoff.AwaitingReadiness, handoff.Armed, handoff.Committed, handoff.Switched, handoff.Settled}
 	for i, phase := range way {
-		steps = append(steps, Step{Name: string(phase), Reached: i <= slices.Index(way, now), Current: phase == now})
+		steps = append(steps, Step{Name: phase.String(), Reached: i <= slices.Index(way, now), Current: phase == now})
 	}
 	return steps
 }
