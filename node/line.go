@@ -14,15 +14,16 @@ import (
 type line struct {
 	// Channels, unlike mutexes, serve those who wait in order.
 	all chan struct{}
-	// clients wait here first, so that a crowd of them does not hold up the peers.
-	clients chan struct{}
+	// Clients wait in one of these first, so that a crowd of them does not hold up the peers. A crowd of
+	// wallets must not hold up queries either: a handoff depends on those of the couriers.
+	broadcasts, queries chan struct{}
 	// strangers, the peers that the operator has not listed, likewise have one place in the line between them.
 	strangers *fair.Turns
 }
 
 func newLine() line {
 	const never = time.Hour // a turn that is stuck holds the application's lock, and so the next could not begin anyway
-	return line{make(chan struct{}, 1), make(chan struct{}, 1), fair.NewTurns(1, never)}
+	return line{make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{}, 1), fair.NewTurns(1, never)}
 }
 
 func (l line) peer() (done func()) {
@@ -44,12 +45,16 @@ func (l line) stranger(at fair.Client, check func() (admitted bool)) {
 	}
 }
 
-// client is for queries too. Otherwise each transaction would wait for all of them at the application's lock.
-func (l line) client() (done func()) {
-	l.clients <- struct{}{}
+func (l line) broadcast() (done func()) { return l.through(l.broadcasts) }
+
+// query takes a turn too. Otherwise each transaction would wait for all of them at the application's lock.
+func (l line) query() (done func()) { return l.through(l.queries) }
+
+func (l line) through(room chan struct{}) (done func()) {
+	room <- struct{}{}
 	l.all <- struct{}{}
 	return func() {
 		<-l.all
-		<-l.clients
+		<-room
 	}
 }

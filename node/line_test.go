@@ -3,6 +3,7 @@ package node
 import (
 	"bytes"
 	"fmt"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -20,7 +21,7 @@ func TestACrowdOfStrangersHasOnePlaceInTheLine(t *testing.T) {
 			go l.stranger(fair.ClientAt(fmt.Sprintf("10.0.0.%d:1", i)), func() bool { time.Sleep(check); return true })
 		}
 		synctest.Wait()
-		for _, enter := range []func() func(){l.peer, l.client} {
+		for _, enter := range []func() func(){l.peer, l.broadcast, l.query} {
 			came := time.Now()
 			enter()()
 			require.LessOrEqual(t, time.Since(came), check)
@@ -57,5 +58,25 @@ func TestAPeerIsHeardWhileItsTransactionsWaitUntilItHasSentTooMuch(t *testing.T)
 		close(locked)
 		synctest.Wait()
 		require.Equal(t, []byte{0, 1, 2, 3, 4}, checked)
+	})
+}
+
+func TestAQueryDoesNotWaitForACrowdOfWallets(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const check = time.Millisecond
+		l := newLine()
+		var wallets sync.WaitGroup
+		for range 1000 {
+			wallets.Go(func() {
+				defer l.broadcast()()
+				time.Sleep(check)
+			})
+		}
+		synctest.Wait()
+		began := time.Now()
+		l.query()()
+		waited := time.Since(began)
+		wallets.Wait()
+		require.LessOrEqual(t, waited, check)
 	})
 }

@@ -52,7 +52,7 @@ func useStockMempool(p *seam.Parts, app servertypes.Application) {
 		lane.Appends = !takesOffers
 	}
 	line := newLine()
-	p.App, p.QueryTurn = lane, func(string) func() { return line.client() }
+	p.App, p.QueryTurn = lane, func(string) func() { return line.query() }
 	p.Mempool = func(host seam.Host) (seam.Mempool, error) {
 		stock, floods := host.Comet.MempoolReactor().(*mempool.Reactor)
 		if !floods {
@@ -77,7 +77,7 @@ func (m *stockMempool) CheckTx(tx cmttypes.Tx, callback func(*abci.ResponseCheck
 	if behind := m.behind(); behind != nil && !m.arrived.Load() {
 		return behind
 	}
-	defer m.line.client()()
+	defer m.line.broadcast()()
 	var verdict *abci.ResponseCheckTx // an application in the same process gives it at once
 	if err := m.Mempool.CheckTx(tx, func(res *abci.ResponseCheckTx) { verdict = res }, info); err != nil {
 		return err
