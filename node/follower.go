@@ -15,6 +15,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/cosmos/cosmos-sdk/server"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
+	"github.com/cosmos/cosmos-sdk/telemetry"
 
 	"example.org/changeover/node/internal/archive"
 	"example.org/changeover/node/internal/catchup"
@@ -61,6 +62,10 @@ type follower struct {
 // run builds CometBFT around the application, and runs it, the servers and the node's own tasks until ctx ends.
 // Once CometBFT has started, it calls started with the routes to serve.
 func (f *follower) run(ctx context.Context, app servertypes.Application, started func(rpc.Routes)) error {
+	metrics, err := telemetry.New(f.sdk.Telemetry) // it sets globals, which every block and query reads
+	if err != nil {
+		return err
+	}
 	config := f.cometConfig()
 	if err := f.chooseParts(app, config); err != nil {
 		return err
@@ -93,7 +98,7 @@ func (f *follower) run(ctx context.Context, app servertypes.Application, started
 	} {
 		tasks.Go(func() { task(ctx) })
 	}
-	return f.serveSDK(ctx, clientCtx, app)
+	return f.serveSDK(ctx, clientCtx, app, metrics)
 }
 
 // cometConfig is a copy of config.toml, but that CometBFT does not fetch state: the node has done so.

@@ -33,11 +33,7 @@ func (f *follower) registerServices(app servertypes.Application) (client.Context
 }
 
 // serveSDK serves gRPC and REST, as far as app.toml enables them, until ctx ends.
-func (f *follower) serveSDK(ctx context.Context, clientCtx client.Context, app servertypes.Application) error {
-	metrics, err := telemetry.New(f.sdk.Telemetry)
-	if err != nil {
-		return err
-	}
+func (f *follower) serveSDK(ctx context.Context, clientCtx client.Context, app servertypes.Application, metrics *telemetry.Metrics) error {
 	servers, ctx := errgroup.WithContext(ctx)
 	grpcServer, clientCtx, err := server.StartGrpcServer(ctx, servers, f.sdk.GRPC, clientCtx, f.serverCtx, caughtUpServices{app, f})
 	if err != nil {

@@ -58,7 +58,7 @@ func replaceMempool(setup seam.Setup, parts *seam.Parts, config appSettings) err
 		return err
 	}
 	m := &fastMempool{config: config, log: setup.Log, pool: pool}
-	shared := share(parts.App, pool)
+	shared := share(parts.App, built.GetBaseApp(), pool)
 	parts.App, parts.QueryTurn = shared, shared.queryTurn
 	parts.Mempool = func(host seam.Host) (seam.Mempool, error) { return m, m.open(host, setup.Data.Path(disk.PendingTxs)) }
 	addRoutes(parts, m.serveBroadcasts)

@@ -1,6 +1,7 @@
 package fast
 
 import (
+	"bytes"
 	"context"
 	"runtime"
 	"strings"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cosmos/cosmos-sdk/baseapp"
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 
 	"example.org/changeover/node/fast/internal/mempool"
@@ -27,25 +29,29 @@ const (
 // and a block all the clients. Here each waits only for what would change the data under it.
 type sharedApp struct {
 	abci.Application
+	base *baseapp.BaseApp
 	pool *mempool.Pool
 
 	// working guards the state that blocks are written to, which only simulations read besides.
 	working sync.RWMutex
 	// committed guards the list of versions, in which proofs are looked up.
 	committed sync.RWMutex
+	// replacing guards which states BaseApp has in hand, which a query looks at as it begins.
+	replacing sync.RWMutex
 	// queries and simulations hold a token for each that is running, to leave blocks a core.
 	queries, simulations chan struct{}
 
+	accepted []byte // the hash of the last proposal, if BaseApp has readied a state for it
 	block    *abci.RequestFinalizeBlock
 	results  *abci.ResponseFinalizeBlock
 	executed time.Time
 	took     time.Duration
 }
 
-func share(app abci.Application, pool *mempool.Pool) *sharedApp {
+func share(app abci.Application, base *baseapp.BaseApp, pool *mempool.Pool) *sharedApp {
 	cores := runtime.GOMAXPROCS(0)
 	return &sharedApp{
-		Application: app, pool: pool,
+		Application: app, base: base, pool: pool,
 		queries: make(chan struct{}, max(2, cores-1)), simulations: make(chan struct{}, max(1, cores/2)),
 	}
 }
@@ -64,9 +70,23 @@ func (a *sharedApp) PrepareProposal(ctx context.Context, req *abci.RequestPrepar
 	return a.Application.PrepareProposal(ctx, &offer)
 }
 
+func (a *sharedApp) ProcessProposal(ctx context.Context, req *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
+	a.replacing.Lock()
+	defer a.replacing.Unlock()
+	res, err := a.Application.ProcessProposal(ctx, req)
+	if a.accepted = nil; err == nil && res.IsAccepted() {
+		a.accepted = req.Hash
+	}
+	return res, err
+}
+
 func (a *sharedApp) FinalizeBlock(ctx context.Context, req *abci.RequestFinalizeBlock) (_ *abci.ResponseFinalizeBlock, err error) {
 	a.working.Lock()
 	defer a.working.Unlock()
+	if !bytes.Equal(req.Hash, a.accepted) {
+		a.replacing.Lock()
+		defer a.replacing.Unlock()
+	}
 	a.block = req
 	began := time.Now()
 	a.results, err = a.Application.FinalizeBlock(ctx, req)
@@ -79,7 +99,9 @@ func (a *sharedApp) Commit(ctx context.Context, req *abci.RequestCommit) (*abci.
 	defer a.working.Unlock()
 	a.committed.Lock()
 	defer a.committed.Unlock()
+	a.replacing.Lock()
 	res, err := a.Application.Commit(ctx, req)
+	a.replacing.Unlock()
 	if err != nil {
 		return nil, err
 	}
@@ -103,6 +125,9 @@ func (a *sharedApp) Query(ctx context.Context, req *abci.RequestQuery) (*abci.Re
 	case strings.HasPrefix(path, "/store"):
 		a.committed.RLock()
 		defer a.committed.RUnlock()
+	}
+	if service := a.base.GRPCQueryRouter().Route(req.Path); service != nil && req.Path != baseapp.QueryPathBroadcastTx {
+		return a.queryService(service, req), nil
 	}
 	return a.Application.Query(ctx, req)
 }
