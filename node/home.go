@@ -1,7 +1,7 @@
 package node
 
 import (
-	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 
@@ -51,8 +51,10 @@ func readHome(serverCtx *server.Context, clientCtx client.Context, options Optio
 	if h.config, err = readConfig(serverCtx.Viper); err != nil {
 		return nil, err
 	}
-	if options.Replace == nil && serverCtx.Viper.IsSet("changeover.fast") {
-		return nil, errors.New("app.toml has [changeover.fast], but this daemon was built without package fast: remove that section")
+	for part, on := range serverCtx.Viper.GetStringMap("changeover.fast") {
+		if on == true && options.Replace == nil {
+			return nil, fmt.Errorf("app.toml turns on %s under [changeover.fast], but this daemon was built without package fast: remove that section", part)
+		}
 	}
 	if !options.ChunkedStore {
 		h.config.Store = stockStore

@@ -31,7 +31,7 @@ import (
 const adoptionScenario = `
 name = "adoption"
 limit = "15m"
-chain = { validators = 2, power = [500, 400], accounts = 100, state = "1MB", block_time = "250ms", keep_blocks = 0, snapshots = true }
+chain = { node = "standard", validators = 2, power = [500, 400], accounts = 100, state = "1MB", block_time = "250ms", keep_blocks = 0, snapshots = true }
 hub = { validators = 3, power = [500, 400, 100], shared = 1, churn = "0s" }
 links = { chains = 1, ordered = 0 }
 couriers = { count = 1, links = true }
