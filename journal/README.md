@@ -149,6 +149,7 @@ is not rewritten. In older entries a "hub" is a provider chain, a "link" is an I
 - [The second internal review](internal-review-2.md)
 - [The third internal review](internal-review-3.md)
 - [The fourth internal review, on separate machines](internal-review-4.md)
+- [The fifth internal review: what a client is told, by both kinds of node](internal-review-5.md)
 - [The old set's last block must outlive it](the-last-block.md)
 
 ### Milestones
