@@ -6,8 +6,67 @@ run:
 
 linters:
   default: standard
-  enable: [bodyclose, copyloopvar, durationcheck, errorlint, gocritic, misspell, nilerr, nolintlint, revive, unconvert, unparam, usestdlibvars]
+  enable: [bodyclose, copyloopvar, depguard, durationcheck, errorlint, gocritic, misspell, nilerr, nolintlint, revive, unconvert, unparam, usestdlibvars]
   settings:
+    # Imports run one way: lab -> operator and node; node -> store -> internal -> x -> handoff.
+    depguard:
+      rules:
+        # The rules are pure: no SDK, no I/O, and nothing else of ours. Of package time they use only the types.
+        handoff:
+          files: ["${config-path}/handoff/**", "!$test"]
+          list-mode: strict
+          allow: [bytes$, cmp$, errors$, fmt$, maps$, math$, math/big$, slices$, time$]
+        # Of internal/, the module uses only the check of a proof of absence.
+        x:
+          files: ["${config-path}/x/**", "!$test"]
+          list-mode: lax
+          allow: [example.org/changeover/handoff, example.org/changeover/x, example.org/changeover/internal/absence]
+          deny:
+            - {pkg: example.org/changeover, desc: imports run one way}
+        # Larkspur is the exception: a whole chain, which the tests of every part run.
+        internal:
+          files: ["${config-path}/internal/**", "!${config-path}/internal/larkspur/**", "!$test"]
+          deny:
+            - {pkg: example.org/changeover/node/, desc: imports run one way}
+            - {pkg: example.org/changeover/node$, desc: imports run one way}
+            - {pkg: example.org/changeover/store, desc: imports run one way}
+        # The store is of use to any chain.
+        store:
+          files: ["${config-path}/store/**", "${config-path}/internal/multistore/**", "${config-path}/internal/tree/**", "!$test"]
+          list-mode: lax
+          allow: [example.org/changeover/internal/multistore, example.org/changeover/internal/tree, example.org/changeover/internal/priority]
+          deny:
+            - {pkg: example.org/changeover, desc: the store knows nothing of changeovers}
+        # A daemon that does not ask for the fast node must not link it.
+        standard-node:
+          files: ["${config-path}/node/**", "!${config-path}/node/fast/**", "!$test"]
+          deny:
+            - {pkg: example.org/changeover/node/fast, desc: the fast node plugs in through node/internal/seam}
+        # Go refuses these as well, for as long as the library does not require those modules.
+        library:
+          files: ["$all", "!${config-path}/lab/**", "!${config-path}/operator/**"]
+          deny:
+            - {pkg: example.org/changeover/operator, desc: imports run one way}
+            - {pkg: example.org/changeover/lab, desc: imports run one way}
+        # The program that holds a courier's keys is no node, and injects no faults.
+        operator:
+          files: ["${config-path}/operator/**"]
+          deny:
+            - {pkg: example.org/changeover/node, desc: ask a node by its RPC}
+            - {pkg: example.org/changeover/lab, desc: imports run one way}
+        # What checks the product shares no code with it.
+        checkers:
+          files: ["${config-path}/lab/audit/**", "${config-path}/lab/review/**"]
+          list-mode: lax
+          allow: [example.org/changeover/lab/audit, example.org/changeover/lab/review]
+          deny:
+            - {pkg: example.org/changeover, desc: a check must not share a mistake with what it checks}
+        # Nothing that a user runs holds the test chain.
+        test-only:
+          files: ["$all", "!$test", "!${config-path}/lab/**", "!${config-path}/internal/larkspur/**"]
+          deny:
+            - {pkg: example.org/changeover/internal/larkspur, desc: only for tests and lab/}
+            - {pkg: example.org/changeover/node/nodetest, desc: only for tests and lab/}
     misspell:
       ignore-rules: [cosmos]
     nolintlint:

@@ -9,7 +9,7 @@ MODULES := . operator lab examples/adopter
 each = failed=; for module in $(MODULES); do (cd $$module && $(1)) || failed="$$failed $$module"; done; \
 	[ -z "$$failed" ] || { echo "Failed in:$$failed"; exit 1; }
 
-.PHONY: build bench baseline demo test unit adopter e2e faults review planted browser alerts interop guides hermes spec lint tidy proto clean
+.PHONY: build bench baseline demo test unit adopter adoption e2e faults review planted browser alerts interop guides hermes spec lint tidy proto release clean
 
 # Go decides for itself which of our own binaries are stale.
 build: bin/interchain-security-pd
@@ -49,6 +49,10 @@ E2E := go test -C lab -count=1 -parallel $(NETWORKS) -timeout 60m
 adopter:
 	go build -C examples/adopter -o ../../bin/adopter/ ./before ./after
 
+# A chain outside the tree depends on the library by the commands in docs/adopting.md.
+adoption:
+	go test -C examples/adopter -count=1 -tags slow .
+
 e2e: build adopter
 	$(E2E) -tags e2e ./e2e
 
@@ -82,10 +86,12 @@ alerts:
 
 # Clients that nobody here wrote, each across a handoff of its own. Needs Node.js 20.19 or later.
 interop: build hermes lab/interop/node_modules
+	.ci/need.sh nodejs node
 	go test -C lab -count=1 -tags slow -run Hermes ./rehearsal/relayer
 	cd lab/interop && node --test --test-concurrency=1 *.test.js
 
 lab/interop/node_modules: lab/interop/package-lock.json
+	.ci/need.sh npm npm
 	cd lab/interop && npm ci
 	@touch $@
 
@@ -98,6 +104,9 @@ guides: build hermes
 hermes: .tools/hermes
 
 .tools/hermes:
+	.ci/need.sh cargo cargo
+	.ci/need.sh g++ c++
+	.ci/need.sh python3-pip pip3
 	lab/interop/install-hermes.sh .tools
 
 # Checks the protocol's model over every run, and that each property fails without its rules. Needs a C compiler.
@@ -119,5 +128,11 @@ tidy:
 proto:
 	proto/generate.sh
 
+# The operator's tool, with its checksums. A chain builds its own daemon.
+PLATFORMS ?= linux/amd64 linux/arm64
+release:
+	rm -rf dist
+	.ci/release.sh dist $(PLATFORMS)
+
 clean:
-	rm -rf bin out
+	rm -rf bin dist out
