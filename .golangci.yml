@@ -9,9 +9,10 @@ linters:
   enable: [bodyclose, copyloopvar, depguard, durationcheck, errorlint, gocritic, misspell, nilerr, nolintlint, revive, unconvert, unparam, usestdlibvars]
   settings:
     # Imports run one way: lab -> operator and node; node -> store -> internal -> x -> handoff.
+    # Go itself keeps the library from importing operator or lab, and operator from importing lab: they are not in go.mod.
     depguard:
       rules:
-        # The rules are pure: no SDK, no I/O, and nothing else of ours. Of package time they use only the types.
+        # The rules are pure: no SDK, no I/O, and nothing else of ours.
         handoff:
           files: ["${config-path}/handoff/**", "!$test"]
           list-mode: strict
@@ -42,18 +43,11 @@ linters:
           files: ["${config-path}/node/**", "!${config-path}/node/fast/**", "!$test"]
           deny:
             - {pkg: example.org/changeover/node/fast, desc: the fast node plugs in through node/internal/seam}
-        # Go refuses these as well, for as long as the library does not require those modules.
-        library:
-          files: ["$all", "!${config-path}/lab/**", "!${config-path}/operator/**"]
-          deny:
-            - {pkg: example.org/changeover/operator, desc: imports run one way}
-            - {pkg: example.org/changeover/lab, desc: imports run one way}
         # The program that holds a courier's keys is no node, and injects no faults.
         operator:
           files: ["${config-path}/operator/**"]
           deny:
             - {pkg: example.org/changeover/node, desc: ask a node by its RPC}
-            - {pkg: example.org/changeover/lab, desc: imports run one way}
         # What checks the product shares no code with it.
         checkers:
           files: ["${config-path}/lab/audit/**", "${config-path}/lab/review/**"]

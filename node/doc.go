@@ -8,7 +8,7 @@
 // A node's life has three steps, and its RPC says throughout which one it is in:
 //
 //  1. It checks its data, and sets aside what is damaged (packages disk and recovery).
-//  2. If it has no state, it fetches one and verifies it (packages join and swarm).
+//  2. If it has no state, it fetches one and verifies it (packages statesync/join and statesync/swarm).
 //  3. It runs CometBFT. It answers only while it is caught up (package catchup),
 //     and tells the chain when it is ready to validate (package heartbeat).
 //

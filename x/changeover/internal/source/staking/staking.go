@@ -66,7 +66,7 @@ func (s *Source) keyOf(ctx sdk.Context, operator sdk.ValAddress) (types.PublicKe
 // CheckNewest has nothing to check: the set is read where it is made.
 func (*Source) CheckNewest(sdk.Context) error { return nil }
 
-// Seated has nothing to do: staking's hooks have already run.
+// Activated has nothing to do: staking's hooks have already run.
 func (*Source) Activated(sdk.Context, handoff.Set) error { return nil }
 
 // HandleLastCommit pays the last commit's signers and counts who missed it.

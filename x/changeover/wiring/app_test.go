@@ -1,0 +1,76 @@
+package wiring_test
+
+import (
+	"cosmossdk.io/core/store"
+	"cosmossdk.io/log"
+	storetypes "cosmossdk.io/store/types"
+	"cosmossdk.io/x/evidence"
+	evidencekeeper "cosmossdk.io/x/evidence/keeper"
+	dbm "github.com/cosmos/cosmos-db"
+	"github.com/cosmos/cosmos-sdk/baseapp"
+	"github.com/cosmos/cosmos-sdk/codec/address"
+	"github.com/cosmos/cosmos-sdk/runtime"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	"github.com/cosmos/cosmos-sdk/types/module"
+	"github.com/cosmos/cosmos-sdk/types/module/testutil"
+	"github.com/cosmos/cosmos-sdk/x/auth/ante"
+	authkeeper "github.com/cosmos/cosmos-sdk/x/auth/keeper"
+	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
+	bankkeeper "github.com/cosmos/cosmos-sdk/x/bank/keeper"
+	consensuskeeper "github.com/cosmos/cosmos-sdk/x/consensus/keeper"
+	"github.com/cosmos/cosmos-sdk/x/distribution"
+	distrkeeper "github.com/cosmos/cosmos-sdk/x/distribution/keeper"
+	"github.com/cosmos/cosmos-sdk/x/slashing"
+	slashingkeeper "github.com/cosmos/cosmos-sdk/x/slashing/keeper"
+	"github.com/cosmos/cosmos-sdk/x/staking"
+	stakingkeeper "github.com/cosmos/cosmos-sdk/x/staking/keeper"
+	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
+)
+
+// application is the least that Install accepts.
+type application struct {
+	*baseapp.BaseApp
+	testutil.TestEncodingConfig
+	Keys         map[string]*storetypes.KVStoreKey
+	Modules      *module.Manager
+	Basics       module.BasicManager
+	Configurator module.Configurator
+
+	Accounts     authkeeper.AccountKeeper
+	Bank         bankkeeper.BaseKeeper
+	Staking      *stakingkeeper.Keeper
+	Distribution distrkeeper.Keeper
+	Slashing     slashingkeeper.Keeper
+	Evidence     *evidencekeeper.Keeper
+	Consensus    consensuskeeper.Keeper
+}
+
+func newApp() *application {
+	a := &application{TestEncodingConfig: testutil.MakeTestEncodingConfig()}
+	a.BaseApp = baseapp.NewBaseApp("example", log.NewNopLogger(), dbm.NewMemDB(), a.TxConfig.TxDecoder())
+	a.SetInterfaceRegistry(a.InterfaceRegistry)
+	a.Keys = storetypes.NewKVStoreKeys("acc", "bank", "staking", "distribution", "slashing", "evidence", "consensus")
+	a.MountKVStores(a.Keys)
+
+	kv := func(name string) store.KVStoreService { return runtime.NewKVStoreService(a.Keys[name]) }
+	gov, addresses := authtypes.NewModuleAddress("gov").String(), address.NewBech32Codec(sdk.Bech32PrefixAccAddr)
+	accounts := map[string][]string{"distribution": nil, stakingtypes.BondedPoolName: nil, stakingtypes.NotBondedPoolName: nil}
+	a.Consensus = consensuskeeper.NewKeeper(a.Codec, kv("consensus"), gov, runtime.EventService{})
+	a.Accounts = authkeeper.NewAccountKeeper(a.Codec, kv("acc"), authtypes.ProtoBaseAccount, accounts, addresses, sdk.Bech32PrefixAccAddr, gov)
+	a.Bank = bankkeeper.NewBaseKeeper(a.Codec, kv("bank"), a.Accounts, nil, gov, a.Logger())
+	a.Staking = stakingkeeper.NewKeeper(a.Codec, kv("staking"), a.Accounts, a.Bank, gov,
+		address.NewBech32Codec(sdk.Bech32PrefixValAddr), address.NewBech32Codec(sdk.Bech32PrefixConsAddr))
+	a.Distribution = distrkeeper.NewKeeper(a.Codec, kv("distribution"), a.Accounts, a.Bank, a.Staking, authtypes.FeeCollectorName, gov)
+	a.Slashing = slashingkeeper.NewKeeper(a.Codec, a.Amino, kv("slashing"), a.Staking, gov)
+	a.Evidence = evidencekeeper.NewKeeper(a.Codec, kv("evidence"), a.Staking, a.Slashing, addresses, runtime.ProvideCometInfoService())
+
+	a.Modules = module.NewManager(
+		distribution.NewAppModule(a.Codec, a.Distribution, a.Accounts, a.Bank, a.Staking, nil),
+		staking.NewAppModule(a.Codec, a.Staking, a.Accounts, a.Bank, nil),
+		slashing.NewAppModule(a.Codec, a.Slashing, a.Accounts, a.Bank, a.Staking, nil, a.InterfaceRegistry),
+		evidence.NewAppModule(*a.Evidence))
+	a.Basics = module.NewBasicManagerFromManager(a.Modules, nil)
+	a.Configurator = module.NewConfigurator(a.Codec, a.MsgServiceRouter(), a.GRPCQueryRouter())
+	a.SetAnteHandler(sdk.ChainAnteDecorators(ante.NewValidateBasicDecorator()))
+	return a
+}
