@@ -48,7 +48,10 @@ func (s *stranger) follow(ctx context.Context, orders *behaviour.File) {
 			visits.Go(func() { s.behave(ctx, node) })
 		}
 	}
-	for wait.Sleep(ctx, 100*time.Millisecond) && orders.Current().Attack == band {
+	for wait.Sleep(ctx, 100*time.Millisecond) {
+		if orders.Current().Attack != band {
+			break
+		}
 	}
 	stop()
 	visits.Wait()

@@ -30,5 +30,5 @@ func ExampleInstall() {
 func ExampleInstall_mistake() {
 	_, err := wiring.Install(wiring.Config{})
 	fmt.Println(err)
-	// Output: the wiring of x/changeover is wrong: Config.App is nil: set it
+	// Output: the wiring of x/changeover is wrong: the field Config.App is nil: set it
 }
