@@ -115,6 +115,7 @@ is not rewritten. In older entries a "hub" is a provider chain, a "link" is an I
 
 ### Using it
 
+- [The ecosystem's names, with a table of the old ones](names.md)
 - [Adoption by another chain](adoption.md)
 - [Two kinds of node](two-kinds-of-node.md)
 - [One picture, for status, doctor, the page and the metrics](one-picture.md)
