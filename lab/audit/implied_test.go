@@ -36,6 +36,7 @@ var impliedDoctorings = []doctoring{
 		change := ccv.ValidatorSetChangePacketData{ValidatorUpdates: []abci.ValidatorUpdate{abci.Ed25519ValidatorUpdate(leg.NewSet().Members[0].PubKey, 1)}, ValsetUpdateId: 999}
 		s.extend(s.truth.Hub, forgery{events: []abci.Event{nextSend(leg.Channel, change.GetBytes(), len(leg.Channel.Sends)+1)}})
 		s.mark(record.LoadEnded).At = s.truth.Last.Add(time.Millisecond)
+		s.mark(record.DrainEnded).At = s.truth.Last.Add(2 * time.Millisecond)
 	}},
 	{"only old nodes keep the way across", "5.4", "no node of the new set", nil, func(s *specimen) {
 		newcomers := s.nodesOf(s.handoff().NextSet)
