@@ -56,7 +56,7 @@ type follower struct {
 	tracker   catchup.Tracker
 	reached   int64 // the anchor's height at the start
 	mayLeave  atomic.Bool
-	lobby     *rpc.Lobby
+	waiters   *rpc.Waiters
 }
 
 // run builds CometBFT around the application, and runs it, the servers and the node's own tasks until ctx ends.
@@ -178,7 +178,7 @@ func (f *follower) build(ctx context.Context, config *cmtconfig.Config) (err err
 
 func (f *follower) host() seam.Host {
 	return seam.Host{
-		Comet: f.cmt, Env: f.env, JoinedNearTip: f.arrival.nearTip, Lobby: f.lobby,
+		Comet: f.cmt, Env: f.env, JoinedNearTip: f.arrival.nearTip, Waiters: f.waiters,
 		LastBlock: f.app.progress, AdmitTx: f.admitTx, BlockIsOverdue: f.blockIsOverdue,
 	}
 }

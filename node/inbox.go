@@ -21,23 +21,23 @@ const (
 	itemBytes  = 128 // what a transaction costs there besides its own bytes
 )
 
-// linedReactor is CometBFT's mempool reactor, fed from an inbox for each peer. CometBFT checks a transaction on the
+// inboxReactor is CometBFT's mempool reactor, fed from an inbox for each peer. CometBFT checks a transaction on the
 // goroutine that reads the connection, so the peer's votes would wait behind it for as long as others kept the application busy.
-type linedReactor struct {
+type inboxReactor struct {
 	*mempool.Reactor
-	line     line
-	listed   func(p2p.ID) bool
-	admitted func(cmttypes.TxKey) bool
+	admissionQueue admissionQueue
+	listed         func(p2p.ID) bool
+	admitted       func(cmttypes.TxKey) bool
 	// open is false until the first commit. What peers send is kept till then, since a stock one never sends it again.
 	open func() bool
 }
 
-func (r linedReactor) InitPeer(peer p2p.Peer) p2p.Peer {
+func (r inboxReactor) InitPeer(peer p2p.Peer) p2p.Peer {
 	peer.Set(inboxKey, newInbox(func(tx []byte) { r.check(peer, tx) }))
 	return r.Reactor.InitPeer(peer)
 }
 
-func (r linedReactor) Receive(e p2p.Envelope) {
+func (r inboxReactor) Receive(e p2p.Envelope) {
 	message, isTxs := e.Message.(*mempoolproto.Txs)
 	if !isTxs || len(message.Txs) == 0 {
 		r.Reactor.Receive(e) // which says what is amiss
@@ -53,7 +53,7 @@ func (r linedReactor) Receive(e p2p.Envelope) {
 }
 
 // check goes on with what a listed peer sent before it left: that may be all that an old validator held.
-func (r linedReactor) check(from p2p.Peer, tx []byte) {
+func (r inboxReactor) check(from p2p.Peer, tx []byte) {
 	for !r.open() {
 		if !from.IsRunning() { // it will send all that it has on its next connection
 			return
@@ -70,11 +70,11 @@ func (r linedReactor) check(from p2p.Peer, tx []byte) {
 	case r.admitted(cmttypes.Tx(tx).Key()): // which spares the line most: each comes from every peer, and only the first is checked
 		receive()
 	case r.listed(from.ID()):
-		defer r.line.peer()()
+		defer r.admissionQueue.peer()()
 		receive()
 	case !from.IsRunning(): // or a stranger could come and go, and leave one full inbox after another
 	default:
-		r.line.stranger(fair.ClientAt(from.RemoteAddr().String()), receive)
+		r.admissionQueue.stranger(fair.ClientAt(from.RemoteAddr().String()), receive)
 	}
 }
 

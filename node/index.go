@@ -100,10 +100,10 @@ func (f *follower) blockIsOverdue() bool { return f.sinceBlockWasDue() > overdue
 // lookUpSurely is for wallets, which take an error for the payment's failure, and an empty search for its not being
 // saved yet. A node that is behind, or whose next block is late, can give neither answer. So it waits until it can.
 func (f *follower) lookUpSurely(ctx context.Context, hash []byte) lookup {
-	if f.lobby.Crowded(ctx) || rpc.InProcess(ctx) {
+	if f.waiters.Crowded(ctx) || rpc.InProcess(ctx) {
 		return f.lookUp(ctx, hash)
 	}
-	defer f.lobby.Enter(ctx)()
+	defer f.waiters.Enter(ctx)()
 	rpc.EndTurn(ctx)
 	var result lookup
 	for began, searchedAt := time.Now(), int64(-1); ; {

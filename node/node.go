@@ -103,7 +103,7 @@ func (n *node) follow(ctx context.Context) error {
 	}
 	f := &follower{
 		home: n.home, rpc: n.rpc, hold: n.hold, swarmPort: n.swarmPort, arrival: n.arrival,
-		reached: n.anchor.Read().Height, lobby: rpc.NewLobby(n.comet.RPC.MaxOpenConnections),
+		reached: n.anchor.Read().Height, waiters: rpc.NewWaiters(n.comet.RPC.MaxOpenConnections),
 	}
 	return f.run(ctx, app, func(routes rpc.Routes) {
 		n.following.Store(f)

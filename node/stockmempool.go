@@ -35,12 +35,12 @@ const (
 // stockMempool is CometBFT's own, with a lane for heartbeats beside it.
 type stockMempool struct {
 	mempool.Mempool
-	host     seam.Host
-	reactor  *heartbeat.Reactor
-	line     line
-	admitted *admissions
-	arrived  atomic.Bool             // at the tip, at some time since the start
-	owed     map[cmttypes.TxKey]bool // nil until the chain releases this validator
+	host           seam.Host
+	reactor        *heartbeat.Reactor
+	admissionQueue admissionQueue
+	admitted       *admissions
+	arrived        atomic.Bool             // at the tip, at some time since the start
+	owed           map[cmttypes.TxKey]bool // nil until the chain releases this validator
 }
 
 // useStockMempool fills in parts that name no other.
@@ -51,16 +51,16 @@ func useStockMempool(p *seam.Parts, app servertypes.Application) {
 		_, takesOffers := base.Mempool().(sdkmempool.NoOpMempool)
 		lane.Appends = !takesOffers
 	}
-	line := newLine()
-	p.App, p.QueryTurn = lane, func(string) func() { return line.query() }
+	admissionQueue := newAdmissionQueue()
+	p.App, p.QueryTurn = lane, func(string) func() { return admissionQueue.query() }
 	p.Mempool = func(host seam.Host) (seam.Mempool, error) {
 		stock, floods := host.Comet.MempoolReactor().(*mempool.Reactor)
 		if !floods {
 			return nil, errors.New(`config.toml, [mempool]: heartbeats travel on the mempool's channel, so type must be "flood"`)
 		}
 		admitted.lastBlock = host.LastBlock
-		m := &stockMempool{Mempool: host.Comet.Mempool(), host: host, line: line, admitted: admitted}
-		lined := linedReactor{stock, line, dial.Listed(host.Comet.Config().P2P), admitted.has, m.Open}
+		m := &stockMempool{Mempool: host.Comet.Mempool(), host: host, admissionQueue: admissionQueue, admitted: admitted}
+		lined := inboxReactor{stock, admissionQueue, dial.Listed(host.Comet.Config().P2P), admitted.has, m.Open}
 		m.reactor = heartbeat.NewReactor(lined, lane, host.Env.ProxyAppMempool)
 		return m, nil
 	}
@@ -77,7 +77,7 @@ func (m *stockMempool) CheckTx(tx cmttypes.Tx, callback func(*abci.ResponseCheck
 	if behind := m.behind(); behind != nil && !m.arrived.Load() {
 		return behind
 	}
-	defer m.line.broadcast()()
+	defer m.admissionQueue.broadcast()()
 	var verdict *abci.ResponseCheckTx // an application in the same process gives it at once
 	if err := m.Mempool.CheckTx(tx, func(res *abci.ResponseCheckTx) { verdict = res }, info); err != nil {
 		return err

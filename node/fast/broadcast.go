@@ -23,8 +23,8 @@ import (
 var (
 	errUnshared = fmt.Errorf("%w, or cut off: too few validators are known to hold the transaction. "+
 		"It is kept here and may still take effect; send the same bytes to another node too", node.ErrCatchingUp)
-	errAdrift  = fmt.Errorf("%w, or cut off: its state may be old, so this node cannot judge the transaction, and has not kept it", node.ErrCatchingUp)
-	errCrowded = fmt.Errorf("%w, or cut off: too many clients are waiting for an answer, so this node has not kept the transaction", node.ErrCatchingUp)
+	errAdrift         = fmt.Errorf("%w, or cut off: its state may be old, so this node cannot judge the transaction, and has not kept it", node.ErrCatchingUp)
+	errTooManyWaiters = fmt.Errorf("%w, or cut off: too many clients are waiting for an answer, so this node has not kept the transaction", node.ErrCatchingUp)
 )
 
 const broadcastMethod = "broadcast_tx_sync"
@@ -37,7 +37,7 @@ func (m *fastMempool) serveBroadcasts(_ seam.Host, routes *rpc.Routes) {
 	routes.Stock[broadcastMethod] = rpcserver.NewRPCFunc(func(call *rpctypes.Context, tx cmttypes.Tx) (*coretypes.ResultBroadcastTx, error) {
 		return m.broadcast(call.Context(), cmttypes.Txs{tx}, func() {})[0]()
 	}, "tx")
-	routes.Shortcuts = append(routes.Shortcuts, inBatches(m.broadcast))
+	routes.Shortcuts = append(routes.Shortcuts, limitBroadcasts(m.broadcast))
 }
 
 // broadcast does not say yes until a third of the power has a transaction on its disks, or a block has it,
@@ -67,15 +67,15 @@ func (m *fastMempool) judgeTx(ctx context.Context, tx cmttypes.Tx, asked time.Ti
 	if err := m.AdmitTx(); err != nil {
 		return nil, err
 	}
-	if m.Lobby.Full(ctx) {
-		return nil, errCrowded
+	if m.Waiters.Full(ctx) {
+		return nil, errTooManyWaiters
 	}
 	ctx, giveUp := context.WithCancel(ctx)
 	defer giveUp()
-	if !patient || m.Lobby.Crowded(ctx) {
+	if !patient || m.Waiters.Crowded(ctx) {
 		giveUp()
 	}
-	defer m.Lobby.Enter(ctx)()
+	defer m.Waiters.Enter(ctx)()
 	verdict, err := verdictOf(m.pool.SubmitSince(ctx, tx, asked, beforeWaiting))
 	switch {
 	case errors.Is(err, cmtmempool.ErrTxInCache):
@@ -92,7 +92,7 @@ func (m *fastMempool) awaitShared(ctx context.Context, id mempool.ID, asked time
 	if m.config.ShareWait == 0 {
 		return nil
 	}
-	defer m.Lobby.Enter(ctx)()
+	defer m.Waiters.Enter(ctx)()
 	ctx, cancel := context.WithDeadline(ctx, asked.Add(m.config.ShareWait))
 	defer cancel()
 	err := m.gossip.AwaitSafe(ctx, id)

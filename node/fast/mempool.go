@@ -36,7 +36,7 @@ type fastMempool struct {
 	log     log.Logger
 	pool    *mempool.Pool
 	gossip  *mempool.Reactor
-	leaving mempool.Departure
+	leaving mempool.Drain
 }
 
 // replaceMempool also takes the application out from under CometBFT's lock, which only that mempool needs.
@@ -122,8 +122,8 @@ func (m *fastMempool) SubmitHeartbeat(tx []byte) error {
 	return nil
 }
 
-func (m *fastMempool) Follow(duty types.QueryValidatorStatusResponse) {
-	m.gossip.Entrust(types.AddressOf(m.Env.PubKey.Address()), types.SetOf(duty.Active), types.SetOf(duty.Armed))
+func (m *fastMempool) Follow(validatorStatus types.QueryValidatorStatusResponse) {
+	m.gossip.Entrust(types.AddressOf(m.Env.PubKey.Address()), types.SetOf(validatorStatus.Active), types.SetOf(validatorStatus.Armed))
 }
 
 func (m *fastMempool) Drained(released bool) bool { return m.leaving.Update(released, m.pool) }

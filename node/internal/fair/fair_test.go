@@ -21,37 +21,37 @@ func TestAClientIsAnAddressOrASubscribersBlock(t *testing.T) {
 	require.Equal(t, ClientAt("@"), ClientAt(""))
 }
 
-// crowd fills a room, and counts each client's evictions.
+// crowd fills a pool, and counts each client's evictions.
 type crowd struct {
-	*Room
+	*Pool
 	evicted map[int]int
 }
 
-func (c crowd) take(who, seats int) (taken []*Seat) {
-	for range seats {
-		if seat := c.Take(client(who), 1, func() { c.evicted[who]++ }); seat != nil {
-			taken = append(taken, seat)
+func (c crowd) take(who, leases int) (taken []*Lease) {
+	for range leases {
+		if lease := c.Take(client(who), 1, func() { c.evicted[who]++ }); lease != nil {
+			taken = append(taken, lease)
 		}
 	}
 	return taken
 }
 
 func TestALoneClientHasTheWholeRoomUntilAnotherWantsItsShare(t *testing.T) {
-	c := crowd{NewRoom(10), map[int]int{}}
+	c := crowd{NewPool(10), map[int]int{}}
 	require.Len(t, c.take(1, 12), 10)
 	require.Len(t, c.take(2, 12), 5)
 	require.Equal(t, map[int]int{1: 5}, c.evicted)
 	require.Empty(t, c.take(1, 1), "it cannot win them back")
 
-	seats := c.take(3, 1)
-	seats[0].Leave()
-	seats[0].Leave()
+	leases := c.take(3, 1)
+	leases[0].Leave()
+	leases[0].Leave()
 	require.Len(t, c.take(1, 2), 1, "a seat is freed once")
 }
 
 func TestThoseWhoKeepTheServerWaitingGoFirstHoweverFewSeatsEachHas(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := crowd{NewRoom(10), map[int]int{}}
+		c := crowd{NewPool(10), map[int]int{}}
 		for who := 1; who <= 5; who++ {
 			c.take(who, 1)[0].AwaitClient()
 		}
@@ -64,14 +64,14 @@ func TestThoseWhoKeepTheServerWaitingGoFirstHoweverFewSeatsEachHas(t *testing.T)
 
 func TestABusyClientKeepsItsIdleConnectionsWhileOthersHaveSeveralStuck(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := crowd{NewRoom(20), map[int]int{}}
-		for _, seat := range c.take(0, 9) {
-			seat.Idle()
+		c := crowd{NewPool(20), map[int]int{}}
+		for _, lease := range c.take(0, 9) {
+			lease.Idle()
 		}
 		c.take(0, 1)[0].AwaitClient()
 		time.Sleep(time.Minute)
-		for _, seat := range append(c.take(1, 5), c.take(2, 5)...) {
-			seat.AwaitClient()
+		for _, lease := range append(c.take(1, 5), c.take(2, 5)...) {
+			lease.AwaitClient()
 		}
 		time.Sleep(time.Second / 2)
 		require.Len(t, c.take(0, 6), 6)

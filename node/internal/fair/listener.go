@@ -13,12 +13,12 @@ func Listen(inner net.Listener, connections int) net.Listener {
 	if connections <= 0 {
 		connections = math.MaxInt32
 	}
-	return &listener{inner, NewRoom(int64(connections))}
+	return &listener{inner, NewPool(int64(connections))}
 }
 
 type listener struct {
 	net.Listener
-	room *Room
+	pool *Pool
 }
 
 func (l *listener) Accept() (net.Conn, error) {
@@ -28,21 +28,21 @@ func (l *listener) Accept() (net.Conn, error) {
 			return nil, err
 		}
 		hangUp := func() { _ = socket.Close() }
-		if seat := l.room.Take(ClientAt(socket.RemoteAddr().String()), 1, hangUp); seat != nil {
-			seat.AwaitClient()
-			return &Conn{socket, seat}, nil
+		if lease := l.pool.Take(ClientAt(socket.RemoteAddr().String()), 1, hangUp); lease != nil {
+			lease.AwaitClient()
+			return &Conn{socket, lease}, nil
 		}
 		hangUp()
 	}
 }
 
-// A Conn is a connection and its seat. The seat awaits the client until the server says otherwise.
+// A Conn is a connection and its lease. The lease awaits the client until the server says otherwise.
 type Conn struct {
 	net.Conn
-	*Seat
+	*Lease
 }
 
-// Close also leaves the seat.
+// Close also ends the lease.
 func (c *Conn) Close() error {
 	c.Leave()
 	return c.Conn.Close()

@@ -35,8 +35,8 @@ var lightMethods = []string{"health", "status", "abci_info", "changeover_node", 
 
 // shares are what clients compete for, besides connections.
 type shares struct {
-	websockets *fair.Room
-	buffers    *fair.Room
+	websockets *fair.Pool
+	buffers    *fair.Pool
 	// Turns leave consensus half of the cores: Go shares them equally among goroutines, however many clients start.
 	// Calls to the application have their own, since they also wait for it to finish a block.
 	reads, queries *fair.Turns
@@ -47,8 +47,8 @@ type shares struct {
 
 func newShares(config *cmtconfig.RPCConfig) *shares {
 	return &shares{
-		websockets: fair.NewRoom(int64(max(1, config.MaxSubscriptionClients))),
-		buffers:    fair.NewRoom(max(bufferedBytes, config.MaxBodyBytes)),
+		websockets: fair.NewPool(int64(max(1, config.MaxSubscriptionClients))),
+		buffers:    fair.NewPool(max(bufferedBytes, config.MaxBodyBytes)),
 		reads:      fair.NewTurns(max(1, runtime.GOMAXPROCS(0)/2), longestTurn),
 		queries:    fair.NewTurns(max(2, runtime.GOMAXPROCS(0)/2), longestTurn),
 	}
@@ -87,7 +87,7 @@ type visit struct {
 	http.ResponseWriter
 	shares  *shares
 	conn    *fair.Conn
-	seats   []*fair.Seat
+	leases  []*fair.Lease
 	endTurn func()
 }
 
@@ -99,18 +99,18 @@ func visitOf(request context.Context) *visit {
 	return v
 }
 
-func (v *visit) take(room *fair.Room, size int64) bool {
-	seat := room.Take(v.conn.Client(), size, v.hangUp)
-	if seat != nil {
-		v.seats = append(v.seats, seat)
+func (v *visit) take(room *fair.Pool, size int64) bool {
+	lease := room.Take(v.conn.Client(), size, v.hangUp)
+	if lease != nil {
+		v.leases = append(v.leases, lease)
 	}
-	return seat != nil
+	return lease != nil
 }
 
 // awaitClient is for while the request is still coming in, and while the answer is going out.
 func (v *visit) awaitClient() {
-	for _, seat := range append(v.seats, v.conn.Seat) {
-		seat.AwaitClient()
+	for _, lease := range append(v.leases, v.conn.Lease) {
+		lease.AwaitClient()
 	}
 }
 
@@ -119,8 +119,8 @@ func (v *visit) work(ctx context.Context, on cost) bool {
 	if v == nil {
 		return true
 	}
-	for _, seat := range append(v.seats, v.conn.Seat) {
-		seat.Serve()
+	for _, lease := range append(v.leases, v.conn.Lease) {
+		lease.Serve()
 	}
 	if v.endTurn(); on == light {
 		return true
@@ -146,9 +146,9 @@ func (v *visit) Write(answer []byte) (int, error) {
 	if len(answer) < largeBytes {
 		return v.ResponseWriter.Write(answer)
 	}
-	if seat := v.shares.buffers.Take(v.conn.Client(), int64(len(answer)), v.hangUp); seat != nil {
-		seat.AwaitClient()
-		defer seat.Leave()
+	if lease := v.shares.buffers.Take(v.conn.Client(), int64(len(answer)), v.hangUp); lease != nil {
+		lease.AwaitClient()
+		defer lease.Leave()
 	} else {
 		defer time.AfterFunc(hurriedRead, v.hangUp).Stop()
 	}
@@ -159,8 +159,8 @@ func (v *visit) hangUp() { _ = v.conn.Close() }
 
 func (v *visit) end() {
 	v.endTurn()
-	for _, seat := range v.seats {
-		seat.Leave()
+	for _, lease := range v.leases {
+		lease.Leave()
 	}
 }
 

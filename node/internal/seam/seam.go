@@ -65,8 +65,8 @@ type Host struct {
 	AdmitTx func() error
 	// BlockIsOverdue reports whether the chain may have gone on without this node.
 	BlockIsOverdue func() bool
-	// Lobby bounds the clients whose answers are held back.
-	Lobby *rpc.Lobby
+	// Waiters bounds the clients whose answers are held back.
+	Waiters *rpc.Waiters
 }
 
 // Block is one that the node has committed. Its times are known only if this process executed it.

@@ -53,9 +53,9 @@ func (t ticker[T]) ScheduleTimeout(wanted T) {
 
 // attendance is the votes of this height, and of the last two. The last commit alone would not do:
 // a busy node has only its first two-thirds, and would take the other third for absent.
-type attendance [3]roll
+type attendance [3]voters
 
-type roll struct {
+type voters struct {
 	validators *cmttypes.ValidatorSet
 	votes      *cstypes.HeightVoteSet
 }

@@ -60,8 +60,8 @@ func (a *account) settle(fate func(ID) (serial uint64, known bool)) {
 
 // receipt returns nil if the peer would learn nothing from one.
 func (a *account) receipt(c *custody) *Receipt {
-	sameRoll := a.told != nil && bytes.Equal(a.told.AddressesHash, c.hash)
-	if len(a.settled) == 0 || sameRoll && a.closed {
+	sameAddresses := a.told != nil && bytes.Equal(a.told.AddressesHash, c.hash)
+	if len(a.settled) == 0 || sameAddresses && a.closed {
 		return nil
 	}
 	for len(a.settled) > 1 && a.settled[1].needs <= c.safe {
@@ -77,7 +77,7 @@ func (a *account) receipt(c *custody) *Receipt {
 		}
 	}
 	a.closed = a.settled[len(a.settled)-1].needs <= c.safe
-	if sameRoll && slices.Equal(r.Marks, a.told.Marks) && bytes.Equal(r.Reached, a.told.Reached) {
+	if sameAddresses && slices.Equal(r.Marks, a.told.Marks) && bytes.Equal(r.Reached, a.told.Reached) {
 		return nil
 	}
 	a.told = r

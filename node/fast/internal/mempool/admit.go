@@ -101,15 +101,15 @@ func (v *view) wellAfter(asked time.Time) bool {
 // refused comes straight back.
 func (p *Pool) refuseUnread(tx []byte) error {
 	p.mu.Lock()
-	err := p.checkRoom(&entry{class: payments, tx: tx}, true)
+	err := p.checkCapacity(&entry{class: payments, tx: tx}, true)
 	p.mu.Unlock()
-	if err == nil || p.Knows(IDOf(tx)) || slices.ContainsFunc(dutyURLs, func(url string) bool { return bytes.Contains(tx, []byte(url)) }) {
+	if err == nil || p.Knows(IDOf(tx)) || slices.ContainsFunc(protocolURLs, func(url string) bool { return bytes.Contains(tx, []byte(url)) }) {
 		return nil
 	}
 	return err
 }
 
-// admitInTurn lets only a few clients' payments line up at the desks, or the peers' would never get there.
+// admitInTurn lets only a few clients' payments line up at the check slots, or the peers' would never get there.
 func (p *Pool) admitInTurn(e *entry, tx sdk.Tx) error {
 	if e.class == payments {
 		p.clients <- struct{}{}
@@ -179,7 +179,7 @@ func (p *Pool) read(tx []byte) (*entry, sdk.Tx, error) {
 	if v == nil {
 		return nil, nil, ErrClosed
 	}
-	if block := v.room().bytes; block > 0 {
+	if block := v.blockLimits().bytes; block > 0 {
 		largest = min(largest, int(block-block/8)) // a block has a header and a commit too
 	}
 	if len(tx) > largest {
@@ -196,7 +196,7 @@ func (p *Pool) read(tx []byte) (*entry, sdk.Tx, error) {
 }
 
 func (p *Pool) admit(e *entry, tx sdk.Tx, from origin, how depth) error {
-	d := p.deskOf(e)
+	d := p.checkSlotOf(e)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	p.refresh(d, e.class)
@@ -225,11 +225,11 @@ func (p *Pool) admit(e *entry, tx sdk.Tx, from origin, how depth) error {
 	return nil
 }
 
-func (p *Pool) deskOf(e *entry) *desk {
+func (p *Pool) checkSlotOf(e *entry) *checkSlot {
 	if e.class != payments {
-		return &p.desks[e.class]
+		return &p.checkSlots[e.class]
 	}
-	spread := p.desks[payments:]
+	spread := p.checkSlots[payments:]
 	return &spread[maphash.String(p.seed, e.claims[0].account)%uint64(len(spread))]
 }
 
@@ -237,7 +237,7 @@ func (p *Pool) deskOf(e *entry) *desk {
 func (p *Pool) place(e *entry, v *view, bases []uint64, from origin, take bool) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.queue.byID[e.id] != nil || p.saved.Has(e.id) {
+	if p.queue.byID[e.id] != nil || p.included.Has(e.id) {
 		return mempool.ErrTxInCache
 	}
 	if latest := p.view.Load(); latest != v {
@@ -249,7 +249,7 @@ func (p *Pool) place(e *entry, v *view, bases []uint64, from origin, take bool) 
 			return err
 		}
 	}
-	if err := p.checkRoom(e, from != fromPeer); err != nil {
+	if err := p.checkCapacity(e, from != fromPeer); err != nil {
 		return err
 	}
 	if take {
@@ -271,10 +271,10 @@ func checkSequence(e *entry, c claim, next uint64) error {
 	return mismatch
 }
 
-// checkRoom turns clients away a little early, so that what they were promised finds room on other nodes.
+// checkCapacity turns clients away a little early, so that what they were promised finds room on other nodes.
 // Nothing is dropped to make room, so a flood is stopped while there still is some: bulky payments
 // at half, and an account once it holds more than is left for all the others.
-func (p *Pool) checkRoom(e *entry, early bool) error {
+func (p *Pool) checkCapacity(e *entry, early bool) error {
 	held, most := p.queue.held[e.class], amount{p.limits.Txs, p.limits.Bytes}
 	if e.class != payments {
 		most = amount{max(most.count/sideShare, 1000), max(min(most.bytes/sideShare, sideBytes), 2*p.limits.TxBytes)}

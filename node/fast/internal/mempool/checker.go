@@ -19,8 +19,8 @@ const (
 )
 
 // deliver puts what a peer has sent in its inbox, whether or not it was asked for.
-func (r *Reactor) deliver(p *peer, letters []letter) {
-	for _, l := range letters {
+func (r *Reactor) deliver(p *peer, inboxTxs []inboxTx) {
+	for _, l := range inboxTxs {
 		if at, asked := p.asked[l.id]; asked && at.IsZero() {
 			continue // it is there already
 		}
@@ -111,7 +111,7 @@ func (r *Reactor) hear(p *peer, tx []byte) (took time.Duration, err error) {
 }
 
 // file deals with a transaction that has had its check.
-func (r *Reactor) file(p *peer, l letter, verdict error) {
+func (r *Reactor) file(p *peer, l inboxTx, verdict error) {
 	if r.release(l.id, p); len(p.offered) > 0 && len(p.asked) == maxAsked/2 {
 		p.hurry()
 	}

@@ -15,9 +15,9 @@ import (
 // A node numbers its transactions as it takes them in, and announces them in that order. So one
 // number for each validator says how many of them it holds, however many hops away it is.
 type custody struct {
-	sets []handoff.Set
-	roll []handoff.Address // their members, in order
-	hash []byte            // of the roll
+	sets      []handoff.Set
+	addresses []handoff.Address // their members, in order
+	hash      []byte            // of the roll
 
 	self   handoff.Address
 	synced uint64   // to this node's own disk
@@ -35,15 +35,15 @@ func (c *custody) entrust(self handoff.Address, sets []handoff.Set) bool {
 	for _, m := range slices.Concat(sets...) {
 		members[m.Address] = true
 	}
-	roll, hash := members.Sorted(), sha256.New()
-	held := make([]uint64, len(roll))
-	for i, address := range roll {
+	addresses, hash := members.Sorted(), sha256.New()
+	held := make([]uint64, len(addresses))
+	for i, address := range addresses {
 		hash.Write(address[:])
 		if held[i] = c.heldBy(address); address == self {
 			held[i] = c.synced
 		}
 	}
-	c.self, c.sets, c.roll, c.hash, c.held = self, sets, roll, hash.Sum(nil), held
+	c.self, c.sets, c.addresses, c.hash, c.held = self, sets, addresses, hash.Sum(nil), held
 	c.count()
 	return true
 }
@@ -56,7 +56,7 @@ func (c *custody) heldBy(address handoff.Address) uint64 {
 }
 
 func (c *custody) find(address handoff.Address) (int, bool) {
-	return slices.BinarySearchFunc(c.roll, address, handoff.Address.Compare)
+	return slices.BinarySearchFunc(c.addresses, address, handoff.Address.Compare)
 }
 
 // sync notes how many this node has on its own disk.
@@ -85,7 +85,7 @@ func (c *custody) hear(r *Receipt, marked uint64) (news bool) {
 }
 
 func (c *custody) count() {
-	if c.safe = math.MaxUint64; len(c.roll) == 0 {
+	if c.safe = math.MaxUint64; len(c.addresses) == 0 {
 		c.safe = 0
 	}
 	for _, set := range c.sets {
@@ -101,7 +101,7 @@ func (c *custody) heldByAThird(set handoff.Set) uint64 {
 	}
 	holders, i := make([]holder, 0, len(set)), 0
 	for _, m := range set {
-		for c.roll[i] != m.Address { // both are in order
+		for c.addresses[i] != m.Address { // both are in order
 			i++
 		}
 		holders = append(holders, holder{c.held[i], m.Power})

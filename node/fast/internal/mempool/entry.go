@@ -25,8 +25,8 @@ type class int
 
 const (
 	heartbeats class = iota
-	// duties keep the chain and its links running: relaying, governance and evidence.
-	duties
+	// protocolTxs keep the chain and its links running: relaying, governance and evidence.
+	protocolTxs
 	// unordered transactions have no sequence numbers.
 	unordered
 	// payments are all the rest. Only they are independent of each other's checks.
@@ -39,7 +39,7 @@ const (
 	recvPacketURL = "MsgRecvPacket"
 )
 
-var dutyURLs = []string{"/ibc.core.", "/cosmos.gov.", "/cosmos.evidence.", "/changeover.", "/interchain_security."}
+var protocolURLs = []string{"/ibc.core.", "/cosmos.gov.", "/cosmos.evidence.", "/changeover.", "/interchain_security."}
 
 // isBulky is true of a transaction that is several times as large as a payment needs to be.
 func isBulky(tx []byte) bool { return len(tx) > 1<<10 }
@@ -77,7 +77,7 @@ type entry struct {
 }
 
 func describe(bytes []byte, tx sdk.Tx) (*entry, error) {
-	e := &entry{id: IDOf(bytes), tx: bytes, class: duties}
+	e := &entry{id: IDOf(bytes), tx: bytes, class: protocolTxs}
 	if fee, ok := tx.(sdk.FeeTx); ok {
 		e.gas = fee.GetGas()
 	}
@@ -89,7 +89,7 @@ func describe(bytes []byte, tx sdk.Tx) (*entry, error) {
 	for _, message := range messages {
 		url := sdk.MsgTypeURL(message)
 		e.delivers = e.delivers || strings.HasSuffix(url, recvPacketURL)
-		if !slices.ContainsFunc(dutyURLs, func(prefix string) bool { return strings.HasPrefix(url, prefix) }) {
+		if !slices.ContainsFunc(protocolURLs, func(prefix string) bool { return strings.HasPrefix(url, prefix) }) {
 			e.class = payments
 		}
 	}

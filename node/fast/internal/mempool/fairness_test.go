@@ -22,15 +22,15 @@ const paymentBytes, blockBytes = 330, 2_000_000
 type backlog struct {
 	blockGas int64
 	*queue
-	sent, saved map[string]uint64
-	entries     map[*byte]*entry
-	height      int64
-	zipf        *rand.Zipf
+	sent, included map[string]uint64
+	entries        map[*byte]*entry
+	height         int64
+	zipf           *rand.Zipf
 }
 
 func newBacklog() *backlog {
 	return &backlog{
-		blockGas: -1, queue: newQueue(), sent: map[string]uint64{}, saved: map[string]uint64{}, entries: map[*byte]*entry{},
+		blockGas: -1, queue: newQueue(), sent: map[string]uint64{}, included: map[string]uint64{}, entries: map[*byte]*entry{},
 		zipf: rand.NewZipf(rand.New(rand.NewPCG(1, 2)), 1.1, 1, 2_000_000),
 	}
 }
@@ -49,7 +49,7 @@ func (b *backlog) sendHonest(count int) {
 }
 
 func (b *backlog) block() [][]byte {
-	return b.propose(room{bytes: 20 << 20, gas: b.blockGas, enough: blockBytes}, func(account string) uint64 { return b.saved[account] })
+	return b.propose(blockLimits{bytes: 20 << 20, gas: b.blockGas, enough: blockBytes}, func(account string) uint64 { return b.included[account] })
 }
 
 // run adds 1,500 honest payments for each block. It returns the most blocks that one has waited, saved or not.
@@ -64,8 +64,8 @@ func (b *backlog) run(t *testing.T, blocks int) (slowest int64) {
 		}
 		for _, tx := range b.block() {
 			c := b.entries[&tx[0]].claims[0]
-			require.Equal(t, b.saved[c.account], c.sequence)
-			b.saved[c.account]++
+			require.Equal(t, b.included[c.account], c.sequence)
+			b.included[c.account]++
 			b.advance([]claim{c}, []uint64{c.sequence + 1})
 		}
 		b.tidy()
@@ -86,7 +86,7 @@ func TestAFloodHoldsUpOnlyItself(t *testing.T) {
 				b.send(fmt.Sprint("flood", i%flood.accounts), flood.size)
 			}
 			require.LessOrEqual(t, b.run(t, 5), int64(1))
-			require.Positive(t, b.saved["flood0"], "nor is it starved")
+			require.Positive(t, b.included["flood0"], "nor is it starved")
 		})
 	}
 }

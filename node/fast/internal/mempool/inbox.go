@@ -15,53 +15,53 @@ const (
 //
 // Nothing here is passed on, or takes any room but its sender's own.
 type inbox struct {
-	room int
+	capacity int
 
 	// due are checked before unread. They were set aside, and their time has come.
-	due, unread []letter
+	due, unread []inboxTx
 	bytes       int
 
 	// early are ahead of their turn, and failed have a second try after the next block, since the peer may be one ahead.
-	early      map[claim]letter
-	failed     []letter
+	early      map[claim]inboxTx
+	failed     []inboxTx
 	asideBytes int
 	// hopes says until when each early payment is still expected to have its turn.
 	hopes map[ID]time.Time
 }
 
-// letter is a transaction in an inbox.
-type letter struct {
+// inboxTx is a transaction in an inbox.
+type inboxTx struct {
 	id        ID
 	tx        []byte
 	setAside  time.Time // for the first time
 	hasFailed bool
 }
 
-func (l letter) size() int { return len(l.tx) + letterBytes }
+func (l inboxTx) size() int { return len(l.tx) + letterBytes }
 
 func newInbox(listed bool) inbox {
-	in := inbox{room: strangerInboxBytes, early: map[claim]letter{}, hopes: map[ID]time.Time{}}
+	in := inbox{capacity: strangerInboxBytes, early: map[claim]inboxTx{}, hopes: map[ID]time.Time{}}
 	if listed {
-		in.room = listedInboxBytes
+		in.capacity = listedInboxBytes
 	}
 	return in
 }
 
-func (in *inbox) isHalfEmpty() bool { return in.bytes < in.room/2 }
+func (in *inbox) isHalfEmpty() bool { return in.bytes < in.capacity/2 }
 
 // add reports whether there was room.
-func (in *inbox) add(l letter) bool {
-	if in.bytes > in.room || isBulky(l.tx) && in.bytes > in.room/4*3 {
+func (in *inbox) add(l inboxTx) bool {
+	if in.bytes > in.capacity || isBulky(l.tx) && in.bytes > in.capacity/4*3 {
 		return false
 	}
 	in.unread, in.bytes = append(in.unread, l), in.bytes+l.size()
 	return true
 }
 
-func (in *inbox) next() (l letter, ok bool) {
-	for _, list := range []*[]letter{&in.due, &in.unread} {
+func (in *inbox) next() (l inboxTx, ok bool) {
+	for _, list := range []*[]inboxTx{&in.due, &in.unread} {
 		if len(*list) > 0 {
-			l, (*list)[0], *list = (*list)[0], letter{}, (*list)[1:]
+			l, (*list)[0], *list = (*list)[0], inboxTx{}, (*list)[1:]
 			in.bytes -= l.size()
 			return l, true
 		}
@@ -70,8 +70,8 @@ func (in *inbox) next() (l letter, ok bool) {
 }
 
 // makeRoomAside forgets all that is set aside once that is too much. Of an honest peer it is next to nothing.
-func (in *inbox) makeRoomAside(l letter) {
-	if in.asideBytes > in.room {
+func (in *inbox) makeRoomAside(l inboxTx) {
+	if in.asideBytes > in.capacity {
 		clear(in.early)
 		clear(in.hopes)
 		in.failed, in.asideBytes = nil, 0
@@ -80,7 +80,7 @@ func (in *inbox) makeRoomAside(l letter) {
 }
 
 // holdForTurn sets aside a transaction whose predecessor is missing. That is usually on its way from another peer.
-func (in *inbox) holdForTurn(l letter, g gap, now time.Time) {
+func (in *inbox) holdForTurn(l inboxTx, g gap, now time.Time) {
 	if l.setAside.IsZero() {
 		l.setAside = now
 	}
@@ -91,7 +91,7 @@ func (in *inbox) holdForTurn(l letter, g gap, now time.Time) {
 	}
 }
 
-func (in *inbox) holdForBlock(l letter) {
+func (in *inbox) holdForBlock(l inboxTx) {
 	if !l.hasFailed {
 		l.hasFailed = true
 		in.makeRoomAside(l)
@@ -99,7 +99,7 @@ func (in *inbox) holdForBlock(l letter) {
 	}
 }
 
-func (in *inbox) takeEarly(c claim) (letter, bool) {
+func (in *inbox) takeEarly(c claim) (inboxTx, bool) {
 	l, ok := in.early[c]
 	if ok {
 		delete(in.early, c)
@@ -110,7 +110,7 @@ func (in *inbox) takeEarly(c claim) (letter, bool) {
 }
 
 // wake has the transaction that makes a claim checked next, if there is one.
-func (in *inbox) wake(c claim) (woken letter, ok bool) {
+func (in *inbox) wake(c claim) (woken inboxTx, ok bool) {
 	if woken, ok = in.takeEarly(c); ok {
 		in.due, in.bytes = append(in.due, woken), in.bytes+woken.size()
 	}

@@ -60,12 +60,12 @@ func (v *view) height() int64 { return v.ctx.BlockHeight() }
 
 func (v *view) branch() storetypes.CacheMultiStore { return v.ctx.MultiStore().CacheMultiStore() }
 
-// room returns the chain's limits on a block.
-func (v *view) room() room {
+// blockLimits returns the chain's limits on a block.
+func (v *view) blockLimits() blockLimits {
 	if block := v.ctx.ConsensusParams().Block; block != nil {
-		return room{bytes: block.MaxBytes, gas: block.MaxGas}
+		return blockLimits{bytes: block.MaxBytes, gas: block.MaxGas}
 	}
-	return room{bytes: -1, gas: -1}
+	return blockLimits{bytes: -1, gas: -1}
 }
 
 func accountKey(address string) []byte {

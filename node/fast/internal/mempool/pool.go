@@ -15,8 +15,8 @@ import (
 	"example.org/changeover/internal/recent"
 )
 
-// savedKept is over a minute of a very busy chain.
-const savedKept = 150_000
+// includedKept is over a minute of a very busy chain.
+const includedKept = 150_000
 
 // Limits bound a pool's memory, and its blocks.
 type Limits struct {
@@ -33,14 +33,14 @@ type Pool struct {
 	limits Limits
 	view   atomic.Pointer[view] // nil until there is a committed state
 
-	// Payments are spread over the desks by account. Every other class has one desk.
-	desks     []desk
-	clients   chan struct{} // holds a token for each client's payment that is at a desk, or next
-	seed      maphash.Seed
-	committed chan struct{}   // holds a token if a block was committed since it was last read
-	saved     *recent.Set[ID] // by recent blocks
-	log       *txLog          // nil unless it was opened
-	peers     network
+	// Payments are spread over the check slots by account. Every other class has one check slot.
+	checkSlots []checkSlot
+	clients    chan struct{} // holds a token for each client's payment that is at a check slot, or next
+	seed       maphash.Seed
+	committed  chan struct{}   // holds a token if a block was committed since it was last read
+	included   *recent.Set[ID] // by recent blocks
+	log        *txLog          // nil unless it was opened
+	peers      network
 
 	mu      sync.Mutex
 	queue   *queue
@@ -63,8 +63,8 @@ func (noNetwork) spread(...*entry) {}
 func (noNetwork) retry()           {}
 func (noNetwork) backlogged() bool { return false }
 
-// desk checks one transaction at a time, each on the effects of those before it since the last block.
-type desk struct {
+// checkSlot checks one transaction at a time, each on the effects of those before it since the last block.
+type checkSlot struct {
 	mu     sync.Mutex
 	view   *view
 	branch storetypes.CacheMultiStore
@@ -76,14 +76,14 @@ func New(app *baseapp.BaseApp, cdc codec.Codec, limits Limits) (*Pool, error) {
 	return &Pool{
 		ledger: ledger, limits: limits,
 		// One core is left for blocks.
-		desks:     make([]desk, int(payments)+max(1, runtime.GOMAXPROCS(0)-1)),
-		clients:   make(chan struct{}, 2*runtime.GOMAXPROCS(0)),
-		seed:      maphash.MakeSeed(),
-		committed: make(chan struct{}, 1),
-		saved:     recent.New[ID](savedKept),
-		peers:     noNetwork{},
-		queue:     newQueue(),
-		refused:   map[ID]bool{},
+		checkSlots: make([]checkSlot, int(payments)+max(1, runtime.GOMAXPROCS(0)-1)),
+		clients:    make(chan struct{}, 2*runtime.GOMAXPROCS(0)),
+		seed:       maphash.MakeSeed(),
+		committed:  make(chan struct{}, 1),
+		included:   recent.New[ID](includedKept),
+		peers:      noNetwork{},
+		queue:      newQueue(),
+		refused:    map[ID]bool{},
 	}, err
 }
 
@@ -98,7 +98,7 @@ func (p *Pool) Propose(maxBytes int64, double bool) [][]byte {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	r := room{bytes: maxBytes, gas: v.room().gas, enough: p.limits.BlockBytes}
+	r := blockLimits{bytes: maxBytes, gas: v.blockLimits().gas, enough: p.limits.BlockBytes}
 	if double {
 		r.enough *= 2
 	}
@@ -106,7 +106,7 @@ func (p *Pool) Propose(maxBytes int64, double bool) [][]byte {
 }
 
 // Knows reports whether a transaction waits here, or was in a recent block.
-func (p *Pool) Knows(id ID) bool { return p.get(id) != nil || p.saved.Has(id) }
+func (p *Pool) Knows(id ID) bool { return p.get(id) != nil || p.included.Has(id) }
 
 // Holds reports whether a transaction waits here.
 func (p *Pool) Holds(id ID) bool { return p.get(id) != nil }

@@ -116,7 +116,7 @@ func TestAProposerCannotLoseAPaymentByPuttingItOutOfOrder(t *testing.T) {
 	require.Equal(t, txs[1:], c.proposal())
 }
 
-func TestOverloadIsRefusedAndStarvesNoDuty(t *testing.T) {
+func TestOverloadIsRefusedAndStarvesNoProtocolTx(t *testing.T) {
 	size := len(pay(t, 1, 1))
 	c := newChain(t, Limits{Txs: 100, Bytes: 1 << 20, TxBytes: 10_000, BlockBytes: 20 * size})
 	flood := stream(t, 101)
@@ -137,11 +137,11 @@ func TestOverloadIsRefusedAndStarvesNoDuty(t *testing.T) {
 		c.submit(vote(t, 3, sequence))
 	}
 	block = c.proposal()
-	require.Subset(t, block, flood[:9], "nor do duties starve payments")
+	require.Subset(t, block, flood[:9], "nor do protocol transactions starve payments")
 	require.LessOrEqual(t, len(slices.Concat(block...)), 21*size)
 }
 
-func TestADutyBringsItsAccountsPaymentsForward(t *testing.T) {
+func TestAProtocolTxBringsItsAccountsPaymentsForward(t *testing.T) {
 	c := newChain(t, testLimits)
 	c.submit(pay(t, 1, 0), pay(t, 2, 0), vote(t, 2, 1))
 	require.Equal(t, [][]byte{pay(t, 2, 0), vote(t, 2, 1), pay(t, 1, 0)}, c.proposal())
@@ -164,7 +164,7 @@ func TestASimulationFollowsWhatWaits(t *testing.T) {
 
 func TestAValidatorMayLeaveOnceWhatItHeldIsGone(t *testing.T) {
 	c, txs := newChain(t, testLimits), stream(t, 2)
-	var leaving Departure
+	var leaving Drain
 	require.False(t, leaving.Update(false, c.Pool))
 
 	c.submit(txs[0])

@@ -10,8 +10,8 @@ import (
 // maxMisfits ends the search of a long queue for something that the chain's limits still let in.
 const maxMisfits = 100
 
-// room is what a block may hold.
-type room struct {
+// blockLimits is what a block may hold.
+type blockLimits struct {
 	// bytes and gas are the chain's limits. Gas is unlimited if it is negative.
 	bytes, gas int64
 	// enough is the size at which no more is added. The last transaction may take a block past it.
@@ -20,8 +20,8 @@ type room struct {
 
 // proposal is a block being filled.
 type proposal struct {
-	queue *queue
-	room  room
+	queue       *queue
+	blockLimits blockLimits
 	// sequence returns an account's in the state. The queue's own idea of it may be out of date.
 	sequence   func(account string) uint64
 	next       map[string]uint64
@@ -42,24 +42,24 @@ type turn struct {
 }
 
 // propose fills a block, with each account's transactions in order. Classes take turns, each until the
-// block is so full. Anyone can send a duty, so they cannot have it all while payments wait.
-func (q *queue) propose(r room, sequence func(account string) uint64) [][]byte {
-	p := &proposal{queue: q, room: r, sequence: sequence, next: map[string]uint64{}, unnumbered: map[*entry]bool{}}
+// block is so full. Anyone can send a protocol transaction, so they cannot have it all while payments wait.
+func (q *queue) propose(r blockLimits, sequence func(account string) uint64) [][]byte {
+	p := &proposal{queue: q, blockLimits: r, sequence: sequence, next: map[string]uint64{}, unnumbered: map[*entry]bool{}}
 	if r.gas > 0 {
 		p.perGas = float64(min(int64(r.enough), r.bytes)) / float64(r.gas)
 	}
 	p.oldestFirst(heartbeats, r.enough, false)
-	p.oldestFirst(duties, r.enough/2, false)
+	p.oldestFirst(protocolTxs, r.enough/2, false)
 	p.oldestFirst(unordered, r.enough/4*3, false)
 	p.sharePayments(max(r.enough-p.size, r.enough/4))
-	p.oldestFirst(duties, r.enough, false)
+	p.oldestFirst(protocolTxs, r.enough, false)
 	p.oldestFirst(unordered, r.enough, false)
 	return p.txs
 }
 
 // weight is a transaction's bytes or, if that is more, its gas as the same share of a block.
 func (p *proposal) weight(e *entry) int {
-	return max(len(e.tx), int(min(p.perGas*float64(e.gas), float64(p.room.enough))))
+	return max(len(e.tx), int(min(p.perGas*float64(e.gas), float64(p.blockLimits.enough))))
 }
 
 // paymentsExceed reports whether those that wait weigh more than so much.
@@ -79,7 +79,7 @@ func (p *proposal) paymentsExceed(weight int) bool {
 // that a flood holds up only itself. The rest go by age, so that a busy account is not left to the
 // end of a backlog; and a quarter go by age alone, so that nothing waits for ever.
 func (p *proposal) sharePayments(weight int) {
-	start, fit := p.size, int(min(int64(weight), p.room.bytes))
+	start, fit := p.size, int(min(int64(weight), p.blockLimits.bytes))
 	if p.paymentsExceed(fit) {
 		p.lightestFirst(start + fit/2)
 		p.oldestFirst(payments, start+fit/4*3, true)
@@ -156,12 +156,12 @@ func (t *turn) add(e *entry) bool {
 		return false
 	}
 	size := cmttypes.ComputeProtoSizeForTxs([]cmttypes.Tx{e.tx})
-	if size > t.room.bytes || t.room.gas >= 0 && e.gas > uint64(t.room.gas) {
+	if size > t.blockLimits.bytes || t.blockLimits.gas >= 0 && e.gas > uint64(t.blockLimits.gas) {
 		t.misfits++
 		return false
 	}
-	if t.room.bytes -= size; t.room.gas >= 0 {
-		t.room.gas -= int64(e.gas)
+	if t.blockLimits.bytes -= size; t.blockLimits.gas >= 0 {
+		t.blockLimits.gas -= int64(e.gas)
 	}
 	for _, c := range e.claims {
 		t.next[c.account]++

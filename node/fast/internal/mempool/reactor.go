@@ -163,13 +163,13 @@ func (r *Reactor) Receive(e p2p.Envelope) {
 	if message == nil || !p.isHeard(message) { // CometBFT delivers even what comes by a channel that the peer never named
 		return
 	}
-	letters := make([]letter, len(message.Txs))
+	inboxTxs := make([]inboxTx, len(message.Txs))
 	for i, tx := range message.Txs {
-		letters[i] = letter{id: IDOf(tx), tx: tx}
+		inboxTxs[i] = inboxTx{id: IDOf(tx), tx: tx}
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.deliver(p, letters); !ours || p.hasLeft() {
+	if r.deliver(p, inboxTxs); !ours || p.hasLeft() {
 		return
 	}
 	for _, id := range message.Lack {

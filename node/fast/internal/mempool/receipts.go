@@ -64,7 +64,7 @@ func (r *Reactor) AwaitSafe(ctx context.Context, id ID) error {
 func (p *Pool) whyGone(id ID, e *entry) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if e != nil && e.inBlock || p.saved.Has(id) {
+	if e != nil && e.inBlock || p.included.Has(id) {
 		return nil
 	}
 	return ErrDropped
@@ -146,7 +146,7 @@ func (r *Reactor) settle(p *peer) {
 			}
 			return e.serial, e.serial > 0
 		}
-		if r.pool.saved.Has(id) {
+		if r.pool.included.Has(id) {
 			return 0, true
 		}
 		if !r.pool.refused[id] && r.isComing(p, id, now) {

@@ -23,7 +23,7 @@ func (p *Pool) Prime(tx []byte) {
 	}
 }
 
-// leadingUpTo returns an account's next sequence, and those of its waiting duties that the application has yet to see.
+// leadingUpTo returns an account's next sequence, and those of its waiting protocol transactions that the application has yet to see.
 func (p *Pool) leadingUpTo(v *view, account string) (next uint64, unseen []*entry) {
 	base := v.sequence(account)
 	p.mu.Lock()
@@ -31,7 +31,7 @@ func (p *Pool) leadingUpTo(v *view, account string) (next uint64, unseen []*entr
 	p.queue.advance([]claim{{account: account}}, []uint64{base})
 	l := p.queue.lane(account, base)
 	for sequence := l.base; sequence < l.next; sequence++ {
-		if e := l.entries[sequence]; e.class == duties && e.primed != v.height() {
+		if e := l.entries[sequence]; e.class == protocolTxs && e.primed != v.height() {
 			e.primed, unseen = v.height(), append(unseen, e)
 		}
 	}

@@ -42,7 +42,7 @@ func (p *Pool) Committed(height int64, blockTime time.Time, txs [][]byte, result
 // settle deals with a transaction that was in a block. One that failed there may not have used its sequence.
 func (p *Pool) settle(v *view, id ID, result *abci.ExecTxResult) {
 	if result.IsOK() {
-		p.saved.Add(id)
+		p.included.Add(id)
 	}
 	e := p.queue.byID[id]
 	if e == nil {
@@ -57,7 +57,7 @@ func (p *Pool) settle(v *view, id ID, result *abci.ExecTxResult) {
 	p.queue.advance(e.claims, bases)
 	outOfOrder := result.Codespace == sdkerrors.ErrWrongSequence.Codespace() && result.Code == sdkerrors.ErrWrongSequence.ABCICode()
 	if e.gone {
-		p.saved.Add(id)
+		p.included.Add(id)
 	}
 	if !outOfOrder { // which is the proposer's fault, and the next may do better
 		e.inBlock = true
@@ -79,7 +79,7 @@ func (p *Pool) Tend(ctx context.Context) {
 
 func (p *Pool) tend() {
 	for c := range payments {
-		d := &p.desks[c]
+		d := &p.checkSlots[c]
 		d.mu.Lock()
 		p.refresh(d, c)
 		d.mu.Unlock()
@@ -92,9 +92,9 @@ func (p *Pool) tend() {
 	p.sweep(p.view.Load())
 }
 
-// refresh moves a desk, which is locked, on to the latest block. Relays and heartbeats make each
+// refresh moves a check slot, which is locked, on to the latest block. Relays and heartbeats make each
 // other redundant, and expire, so those that still wait are checked again, in order. Payments are not.
-func (p *Pool) refresh(d *desk, c class) {
+func (p *Pool) refresh(d *checkSlot, c class) {
 	v := p.view.Load()
 	if d.view == v {
 		return

@@ -20,7 +20,7 @@ const (
 
 // strangers is what they share. They take turns, so that however many they are, they count as one beside each friend's download.
 type strangers struct {
-	uploads *fair.Room
+	uploads *fair.Pool
 	turn    sync.Mutex
 	limiter *rate.Limiter
 }
@@ -33,15 +33,15 @@ type caller struct {
 	ip       netip.Addr
 	friend   bool
 
-	conn   *fair.Conn // nil unless the request came through Serve
-	upload *fair.Seat // nil until it has one
+	conn   *fair.Conn  // nil unless the request came through Serve
+	upload *fair.Lease // nil until it has one
 }
 
 func (s *Server) receive(w http.ResponseWriter, r *http.Request) *caller {
 	from, _ := netip.ParseAddrPort(r.RemoteAddr) // if not, it is a stranger
 	c := &caller{server: s, request: r, response: w, ip: from.Addr().Unmap(), conn: fair.ConnOf(r.Context())}
 	c.friend = s.host.Friend(c.ip)
-	c.mark((*fair.Seat).Serve)
+	c.mark((*fair.Lease).Serve)
 	return c
 }
 
@@ -59,15 +59,15 @@ func (c *caller) beginUpload() bool {
 }
 
 func (c *caller) leave() {
-	if c.mark((*fair.Seat).AwaitClient); c.upload != nil {
+	if c.mark((*fair.Lease).AwaitClient); c.upload != nil {
 		c.upload.Leave()
 	}
 }
 
 // mark says of the caller's seats who is waiting for whom.
-func (c *caller) mark(state func(*fair.Seat)) {
+func (c *caller) mark(state func(*fair.Lease)) {
 	if c.conn != nil {
-		state(c.conn.Seat)
+		state(c.conn.Lease)
 	}
 	if c.upload != nil {
 		state(c.upload)
@@ -102,10 +102,10 @@ func (c *caller) Write(content []byte) (written int, err error) {
 			return written, err
 		}
 		_ = http.NewResponseController(c.response).SetWriteDeadline(time.Now().Add(c.server.silence))
-		c.mark((*fair.Seat).AwaitClient)
+		c.mark((*fair.Lease).AwaitClient)
 		var n int
 		n, err = c.response.Write(segment)
-		c.mark((*fair.Seat).Serve)
+		c.mark((*fair.Lease).Serve)
 		written += n
 	}
 	return written, err

@@ -46,7 +46,7 @@ type Server struct {
 	host       Host
 	silence    time.Duration // silenceLimit
 	shelf      shelf
-	uploads    *fair.Room // friends'
+	uploads    *fair.Pool // friends'
 	limiter    *rate.Limiter
 	strangers  strangers
 	validating atomic.Bool
@@ -60,8 +60,8 @@ func NewServer(chain string, host Host, holdLimit time.Duration) *Server {
 		silence:   silenceLimit,
 		host:      host,
 		shelf:     shelf{holdLimit: holdLimit, leases: map[int64]*lease{}},
-		uploads:   fair.NewRoom(maxUploads),
-		strangers: strangers{uploads: fair.NewRoom(maxUploads), limiter: rate.NewLimiter(strangersBytes, 4*segmentBytes)},
+		uploads:   fair.NewPool(maxUploads),
+		strangers: strangers{uploads: fair.NewPool(maxUploads), limiter: rate.NewLimiter(strangersBytes, 4*segmentBytes)},
 		limiter:   rate.NewLimiter(rate.Inf, segmentBytes),
 	}
 }

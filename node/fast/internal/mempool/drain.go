@@ -2,15 +2,15 @@ package mempool
 
 import "slices"
 
-// Departure holds an old validator back until the transactions that it had
+// Drain holds an old validator back until the transactions that it had
 // when the chain released it have left its pool, saved or found invalid.
-type Departure struct {
+type Drain struct {
 	released bool
 	owed     []*entry
 }
 
 // Update is to be called after each block, with whether the chain has released the validator.
-func (d *Departure) Update(released bool, p *Pool) (mayLeave bool) {
+func (d *Drain) Update(released bool, p *Pool) (mayLeave bool) {
 	switch {
 	case !released:
 		d.owed = nil

@@ -17,7 +17,7 @@ import (
 )
 
 func TestAWaitThatFailsReplacesOnlyItsOwnAnswer(t *testing.T) {
-	batches := inBatches(func(_ context.Context, txs cmttypes.Txs, _ func()) (verdicts []verdict) {
+	batches := limitBroadcasts(func(_ context.Context, txs cmttypes.Txs, _ func()) (verdicts []verdict) {
 		for _, tx := range txs {
 			verdicts = append(verdicts, func() (*coretypes.ResultBroadcastTx, error) {
 				return &coretypes.ResultBroadcastTx{}, map[string]error{"lost": errUnshared}[string(tx)]

@@ -16,7 +16,7 @@ import (
 func TestACrowdOfStrangersHasOnePlaceInTheLine(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const check, crowd = time.Millisecond, 50
-		l := newLine()
+		l := newAdmissionQueue()
 		for i := range crowd {
 			go l.stranger(fair.ClientAt(fmt.Sprintf("10.0.0.%d:1", i)), func() bool { time.Sleep(check); return true })
 		}
@@ -33,7 +33,7 @@ func TestACrowdOfStrangersHasOnePlaceInTheLine(t *testing.T) {
 func TestStrangersWasteAQuarterOfTheLinesTimeAtMost(t *testing.T) {
 	for admitted, lasts := range map[bool]time.Duration{true: 10 * time.Millisecond, false: 40 * time.Millisecond} {
 		synctest.Test(t, func(t *testing.T) {
-			l, began := newLine(), time.Now()
+			l, began := newAdmissionQueue(), time.Now()
 			for range 10 {
 				l.stranger(fair.Client{}, func() bool { time.Sleep(time.Millisecond); return admitted })
 			}
@@ -64,7 +64,7 @@ func TestAPeerIsHeardWhileItsTransactionsWaitUntilItHasSentTooMuch(t *testing.T)
 func TestAQueryDoesNotWaitForACrowdOfWallets(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const check = time.Millisecond
-		l := newLine()
+		l := newAdmissionQueue()
 		var wallets sync.WaitGroup
 		for range 1000 {
 			wallets.Go(func() {

@@ -15,10 +15,10 @@ import (
 // longestTurn keeps a request that is stuck from holding up the others.
 const longestTurn = 250 * time.Millisecond
 
-// inBatches answers requests that are all broadcasts, and works on only a few of them at once. Go shares
+// limitBroadcasts answers requests that are all broadcasts, and works on only a few of them at once. Go shares
 // the cores equally among goroutines and one goroutine executes the blocks, so a crowd of clients would
 // leave it next to nothing, just when it has the most to do.
-func inBatches(broadcast func(ctx context.Context, txs cmttypes.Txs, beforeWaiting func()) []verdict) rpc.Shortcut {
+func limitBroadcasts(broadcast func(ctx context.Context, txs cmttypes.Txs, beforeWaiting func()) []verdict) rpc.Shortcut {
 	turns := make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/2))
 	return func(ctx context.Context, calls []rpctypes.RPCRequest) []rpctypes.RPCResponse {
 		txs := broadcastsOf(calls)
