@@ -16,7 +16,7 @@ linters:
         handoff:
           files: ["${config-path}/handoff/**", "!$test"]
           list-mode: strict
-          allow: [bytes$, cmp$, errors$, fmt$, maps$, math$, math/big$, slices$, time$]
+          allow: [bytes$, cmp$, errors$, fmt$, maps$, math$, math/big$, slices$, strconv$, time$]
         # Of internal/, the module uses only the check of a proof of absence.
         x:
           files: ["${config-path}/x/**", "!$test"]

@@ -145,6 +145,7 @@ is not rewritten. In older entries a "hub" is a provider chain, a "link" is an I
 - [Checks that can fail](checks-that-can-fail.md)
 - [Fifty random seeds](random-seeds.md)
 - [The shape of the laboratory](laboratory.md)
+- [Three modules, and what a chain may import](three-modules.md)
 - [A review of the code that holds money](code-review.md)
 - [The first internal review](internal-review-1.md)
 - [The second internal review](internal-review-2.md)
