@@ -16,10 +16,11 @@ func takeAllSubscriptions(r *portRaid) {
 	defer all.Wait()
 	for i := range r.share(120, 14) {
 		queries := []string{"tm.event = 'Tx' AND transfer.amount CONTAINS 'never'"}
-		if i == 0 {
+		greedy := i == 0 && r.echoes()
+		if greedy {
 			queries = []string{"tm.event = 'Tx'", "tm.event = 'NewBlock'"}
 		}
-		all.Go(func() { r.every(time.Second, func() { r.subscribe(queries, i > 0) }) })
+		all.Go(func() { r.every(time.Second, func() { r.subscribe(queries, !greedy) }) })
 	}
 }
 

@@ -81,11 +81,15 @@ func (c *campaign) awaitListener(ctx context.Context, address string) bool {
 	return false
 }
 
+const atFullRate = 8 // strangers
+
 // spaced stretches a pause in a large band, so that more strangers are more identities and addresses, and no more volume.
 func (c *campaign) spaced(pause time.Duration) time.Duration {
-	const atFullRate = 8
 	return pause * time.Duration(max(atFullRate, c.band.Size)) / atFullRate
 }
+
+// echoes does the same for what a node's own messages set off: only the first of a large band answer them all.
+func (c *campaign) echoes() bool { return c.band.Rank < atFullRate }
 
 // repeat acts at once, and then after each pause, but floods a node only in its turn.
 func (c *campaign) repeat(ctx context.Context, a *attack, on Node, pause time.Duration, act func()) {

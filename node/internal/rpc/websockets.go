@@ -16,7 +16,7 @@ import (
 
 const (
 	// eventBytesPerCore is about how fast CometBFT encodes events, which it does afresh for each subscriber.
-	eventBytesPerCore = 20e6
+	eventBytesPerCore = 5e6
 	segmentBytes      = 16 << 10
 )
 
