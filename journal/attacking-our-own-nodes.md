@@ -28,7 +28,7 @@ With all eight cured, the chain still stopped. Each row was found from a profile
 | Batches of 100 blocks took 77% of a sentry's time and 1.8 GB; 6 to 7 GB on a `fast` node. A slower chain has larger blocks, so it fed itself. | A batch is answered call by call, no faster than it is read |
 | Two strangers' forgeries took 0.47 of a core in the fast mempool, since each had a penalty of its own | They serve their penalties one after another: a tenth of a core for any number |
 | 400 held searches looked again every 50 ms: 11% | They look when there is a new block |
-| CometBFT encodes each event afresh for each subscriber, and logs the whole of one that it cannot send: 45% and 14% of a sentry | The public's websockets are paced, and not logged |
+| CometBFT encodes each event afresh for each subscriber, and logs the whole of one that it cannot send: 45% and 14% of a sentry | The public's events are encoded within its budget, and its websockets are not logged. Pacing their bytes was tried first (9f62525), and left 41%: an event is encoded before it is sent. |
 
 ## Wrong guesses
 

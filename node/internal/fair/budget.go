@@ -7,7 +7,7 @@ import (
 )
 
 // longestRest bounds what one piece of work makes the next wait.
-const longestRest = 2 * time.Second
+const longestRest = 5 * time.Second
 
 // A Budget holds many clients together to a part of one core. Their work runs one piece at a time, the least served
 // first, with a rest after each. It goes by the clock, so it shrinks when the machine is busy and work is slow.

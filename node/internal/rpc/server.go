@@ -18,7 +18,6 @@ import (
 	rpcserver "github.com/cometbft/cometbft/rpc/jsonrpc/server"
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/rs/cors"
-	"golang.org/x/time/rate"
 
 	"example.org/changeover/internal/commas"
 	"example.org/changeover/node/internal/fair"
@@ -61,10 +60,8 @@ func NewServer(config *cmtconfig.RPCConfig, routes Routes, logger cmtlog.Logger)
 	return s
 }
 
-// LimitPublic gives the costly calls of all public addresses together so much of one core, and their events as much again. Call it before Listen.
-func (s *Server) LimitPublic(part float64) {
-	s.shares.public, s.shares.publicEvents = fair.NewBudget(part), rate.NewLimiter(rate.Limit(part*eventBytesPerCore), segmentBytes)
-}
+// LimitPublic gives the costly calls of all public addresses together so much of one core, their events included. Call it before Listen.
+func (s *Server) LimitPublic(part float64) { s.shares.public = fair.NewBudget(part) }
 
 // Listen takes the addresses that config.toml names.
 func (s *Server) Listen() error {

@@ -10,7 +10,6 @@ import (
 
 	cmtconfig "github.com/cometbft/cometbft/config"
 	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
-	"golang.org/x/time/rate"
 
 	"example.org/changeover/node/internal/fair"
 )
@@ -41,8 +40,7 @@ type shares struct {
 	// Calls to the application have their own, since they also wait for it to finish a block.
 	reads, queries *fair.Turns
 	// public is for the calls of all public addresses together, in place of turns. It may be nil.
-	public       *fair.Budget
-	publicEvents *rate.Limiter
+	public *fair.Budget
 }
 
 func newShares(config *cmtconfig.RPCConfig) *shares {

@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	abci "github.com/cometbft/cometbft/abci/types"
 	cmtconfig "github.com/cometbft/cometbft/config"
 	cmtlog "github.com/cometbft/cometbft/libs/log"
 	rpccore "github.com/cometbft/cometbft/rpc/core"
@@ -33,6 +34,7 @@ const wallet, stranger = "127.0.0.1", "127.1.0.1"
 type site struct {
 	t       *testing.T
 	server  *Server
+	events  *cmttypes.EventBus
 	address string
 }
 
@@ -59,7 +61,7 @@ func newSite(t *testing.T, costly func() string, prepare ...func(*Server)) site 
 	}
 	require.NoError(t, server.Listen())
 	t.Cleanup(server.Close)
-	return site{t, server, server.listeners[1].Addr().String()}
+	return site{t, server, events, server.listeners[1].Addr().String()}
 }
 
 func (s site) dialer(from string) func(context.Context, string, string) (net.Conn, error) {
@@ -184,4 +186,28 @@ func TestThePublicWorksOneCallAtATimeOverWebsocketsToo(t *testing.T) {
 	}
 	all.Wait()
 	require.EqualValues(t, 1, most.Load())
+}
+
+func TestAPublicSubscriberGetsItsEventsOnlyAsTheBudgetAllows(t *testing.T) {
+	s := newSite(t, nil, func(server *Server) { server.LimitPublic(0.5) })
+	socket, response, err := (&websocket.Dialer{NetDialContext: s.dialer(stranger)}).Dial("ws://"+s.address+websocketPath, nil)
+	require.NoError(t, errors.Join(err, response.Body.Close()))
+	defer socket.Close()
+	require.NoError(t, socket.WriteMessage(websocket.TextMessage, []byte(`{"jsonrpc":"2.0","id":7,"method":"subscribe","params":["tm.event='Tx'"]}`)))
+	heard := make(chan rpctypes.RPCResponse, 2)
+	go func() {
+		for answer := (rpctypes.RPCResponse{}); socket.ReadJSON(&answer) == nil; answer = (rpctypes.RPCResponse{}) {
+			heard <- answer
+		}
+	}()
+	require.Nil(t, (<-heard).Error)
+
+	end, err := s.server.shares.public.Await(t.Context(), fair.Client{})
+	require.NoError(t, err)
+	require.NoError(t, s.events.PublishEventTx(cmttypes.EventDataTx{TxResult: abci.TxResult{Height: 42, Tx: []byte("paid")}}))
+	require.Never(t, func() bool { return len(heard) > 0 }, 100*time.Millisecond, 10*time.Millisecond)
+	end()
+	event := <-heard
+	require.Equal(t, rpctypes.JSONRPCIntID(7), event.ID)
+	require.Contains(t, string(event.Result), `"height":"42"`)
 }

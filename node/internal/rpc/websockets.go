@@ -3,28 +3,23 @@ package rpc
 import (
 	"bufio"
 	"context"
+	"maps"
 	"net"
 	"net/http"
 	"sync/atomic"
 
 	cmtlog "github.com/cometbft/cometbft/libs/log"
+	rpccore "github.com/cometbft/cometbft/rpc/core"
 	rpcserver "github.com/cometbft/cometbft/rpc/jsonrpc/server"
-	"golang.org/x/time/rate"
 
 	"example.org/changeover/node/internal/fair"
 )
 
-const (
-	// eventBytesPerCore is about how fast CometBFT encodes events, which it does afresh for each subscriber.
-	eventBytesPerCore = 5e6
-	segmentBytes      = 16 << 10
-)
-
-// websockets are CometBFT's own. Those of public addresses are held to the public's budget: their calls directly, and their events
-// by how fast they are sent. Nothing is encoded ahead for them, nor logged: CometBFT logs the whole of an event that it could not send.
+// websockets are CometBFT's own. Those of public addresses are held to the public's budget, both their calls and their events.
+// Nothing is encoded ahead for them, nor logged: CometBFT logs the whole of an event that it could not send.
 func (s *Server) websockets(routes Routes) http.HandlerFunc {
-	manager := func(queued int, log cmtlog.Logger) *rpcserver.WebsocketManager {
-		sockets := rpcserver.NewWebsocketManager(routes.Stock,
+	manager := func(calls rpccore.RoutesMap, queued int, log cmtlog.Logger) *rpcserver.WebsocketManager {
+		sockets := rpcserver.NewWebsocketManager(calls,
 			rpcserver.ReadLimit(s.config.MaxBodyBytes),
 			rpcserver.WriteChanCapacity(queued),
 			rpcserver.OnDisconnect(func(remote string) {
@@ -33,18 +28,18 @@ func (s *Server) websockets(routes Routes) http.HandlerFunc {
 		sockets.SetLogger(log)
 		return sockets
 	}
-	own, public := manager(s.config.WebSocketWriteBufferSize, s.log.With("protocol", "websocket")), manager(1, cmtlog.NewNopLogger())
+	publicCalls := maps.Clone(routes.Stock)
+	publicCalls["subscribe"] = rpcserver.NewWSRPCFunc(publicEvents{s, routes.Events}.subscribe, "query")
+	own := manager(routes.Stock, s.config.WebSocketWriteBufferSize, s.log.With("protocol", "websocket"))
+	public := manager(publicCalls, 1, cmtlog.NewNopLogger())
 	return func(w http.ResponseWriter, r *http.Request) {
 		conn := fair.ConnOf(r.Context())
 		if conn == nil || s.shares.public == nil || !conn.Client().Public() {
 			own.WebsocketHandler(w, r)
 			return
 		}
-		socket := &meteredSocket{budget: s.shares.public, events: s.shares.publicEvents, client: conn.Client()}
-		var end context.CancelFunc
-		socket.open, end = context.WithCancel(context.Background())
+		socket := &meteredSocket{open: r.Context(), client: conn.Client(), budget: s.shares.public}
 		defer socket.endTurn()
-		defer end()
 		public.WebsocketHandler(metered{w, socket}, r)
 	}
 }
@@ -66,7 +61,6 @@ type meteredSocket struct {
 	open   context.Context
 	client fair.Client
 	budget *fair.Budget
-	events *rate.Limiter
 	turn   atomic.Pointer[func()]
 }
 
@@ -87,15 +81,4 @@ func (s *meteredSocket) endTurn() {
 	if end := s.turn.Swap(nil); end != nil {
 		(*end)()
 	}
-}
-
-func (s *meteredSocket) Write(content []byte) (written int, err error) {
-	for written < len(content) && err == nil {
-		segment, size := content[written:min(len(content), written+segmentBytes)], 0
-		if err = s.events.WaitN(s.open, len(segment)); err == nil {
-			size, err = s.Conn.Write(segment)
-		}
-		written += size
-	}
-	return written, err
 }
