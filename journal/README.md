@@ -107,6 +107,7 @@ is not rewritten. In older entries a "hub" is a provider chain, a "link" is an I
 - [Yes, once a third of the power holds it](a-third-holds-it.md)
 - [What a wallet is told](what-a-wallet-is-told.md)
 - [A mempool among strangers](mempool-among-strangers.md)
+- [Attacking our own nodes](attacking-our-own-nodes.md)
 - [Rounds: block parts, and absent proposers](rounds.md)
 - [Three ways in which a stock node loses a good transaction](node-mempool.md)
 - [Keeping a busy account's payments in order](busy-accounts.md)

@@ -15,7 +15,13 @@ ways in which one anonymous peer could stop a chain. Tests of each cure would sh
 Against the nodes as they were, 24 strangers making every attack stopped the chain within one block, and it made none in the 69 s that we watched. One attack at a time, on
 four validators behind a sentry each:
 
-OLDTABLE
+| Attack | Strangers | What happened |
+|---|---|---|
+| `empty-offers` | 24 | 4 blocks in about 40 s, and a payment waited 22.7 s |
+| `invented-keys`, and every validator killed for 3 s | 3 | No block in the 46 s that were left |
+| `parked-heartbeats` | 1 | **Nothing: the chain changed hands.** The review's own program, which asks for news twice as often, had kept the gate shut. |
+
+The others were not tried alone.
 
 ## What they found that the review had not
 
@@ -47,13 +53,17 @@ The first version asked more than a core of each of eight nodes. On one machine 
 - More than eight strangers send the volume of eight, and one stranger, not two, keeps a mempool's queue full, with 500 forgeries a second and not 800.
 - Behind a fault's proxy, a stranger holds a twentieth of the connections. The rehearsal itself had run out of descriptors.
 
-The first two are weaker tests than the first version, which was never run against the finished node. The node's bounds do not depend on them: each has a test of its own.
+An internal review ruled that this is not as strict as the test that had failed, and it is not: a pass at the default volume does not show that the first is survived.
+So the first is kept, as `full_volume = true` in `strangers-full-volume.toml`, and is one of the fault tests.
 
 ## Where it stands
 
 `strangers.toml` on eight cores that other work shared, one run each:
 
-NEWTABLE
+| Nodes | Volume | Between blocks, before the attack and under it | Verdict |
+|---|---|---|---|
+| `standard` | Default | 1.13 s, 1.31 s | Passed; the slowest payment waited 18.5 s. This was before subscriptions had a budget. |
+| `fast` | Default | Up to 40 s | **Failed**, likewise before that, and while the machine's load rose to 217 |
 
 ## Sentries that are not ours, and seeds
 

@@ -32,6 +32,7 @@ func TestThePromisesHoldUnderFaults(t *testing.T) {
 		"stale-set":              nil,
 		"orphans":                nil,
 		"strangers":              {"Stopping peer for error"},
+		"strangers-full-volume":  {"Stopping peer for error"},
 		"stock-sentries":         {"Imported a verified snapshot"},
 		"seeds":                  {"Falling back to seeds"},
 		"misbehaviour":           {"verified new evidence of byzantine behavior"},

@@ -16,7 +16,7 @@ func (pr *Programs) strangerConfig(p *layout.Process) stranger.Config {
 	chain := pr.Layout.Chain
 	config := stranger.Config{
 		Name: p.Name, RecordDir: pr.RecordDir(), BehaviourFile: pr.BehaviourPath(p),
-		Only:    pr.Scenario.Strangers.Attacks,
+		Only: pr.Scenario.Strangers.Attacks, FullVolume: pr.Scenario.Strangers.FullVolume,
 		Address: p.OwnAddress(), Keys: [2][]byte{p.AccountKey().Key, p.SpareAccountKey().Key},
 		ChainID: chain.ID, Denom: chain.Denom, GasPrice: layout.GasPrice,
 	}

@@ -121,7 +121,11 @@ func readCouriers(t *table) Couriers {
 }
 
 func readStrangers(t *table) Crowd {
-	return Crowd{Count: get(t, "count", 0, asCount), Attacks: get(t, "attacks", nil, listOf(asString))}
+	return Crowd{
+		Count:      get(t, "count", 0, asCount),
+		Attacks:    get(t, "attacks", nil, listOf(asString)),
+		FullVolume: get(t, "full_volume", false, asBool),
+	}
 }
 
 func readRelayers(file *table) []RelayerGroup {

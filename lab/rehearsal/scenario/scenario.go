@@ -109,6 +109,8 @@ type Couriers struct {
 type Crowd struct {
 	Count   int
 	Attacks []string // by name, those that an attack is made of; none means all
+	// FullVolume lifts the limits that fit an attack onto a small machine.
+	FullVolume bool
 }
 
 // RelayerGroup is a number of like relayers.

@@ -14,7 +14,7 @@ import (
 func forgeVotes(r *peerRaid) {
 	r.listen(voteChannel, func(bytes []byte) {
 		var message consensusproto.Message
-		if r.campaign.echoes() && message.Unmarshal(bytes) == nil && message.GetVote().GetVote() != nil && rand.IntN(2) == 0 {
+		if r.campaign.volume.echoes && message.Unmarshal(bytes) == nil && message.GetVote().GetVote() != nil && rand.IntN(2) == 0 {
 			vote := message.GetVote().Vote
 			vote.BlockID, vote.Height = inventedBlock(), vote.Height+rand.Int64N(2)
 			r.send(voteChannel, encode(&message))

@@ -3,7 +3,6 @@ package stranger
 import (
 	"bytes"
 	"slices"
-	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 )
@@ -37,8 +36,8 @@ func parkHeartbeats(r *peerRaid) {
 	})
 	model := r.campaign.scout.wallets[0].payment(0, 7, "")
 	backlog := 110
-	r.every(20*time.Millisecond, func() {
-		count := 10
+	r.every(r.campaign.volume.parkedPause, func() {
+		count := 4
 		if backlog--; backlog >= 0 {
 			count = 100
 		}

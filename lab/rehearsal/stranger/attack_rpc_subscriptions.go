@@ -16,7 +16,7 @@ func takeAllSubscriptions(r *portRaid) {
 	defer all.Wait()
 	for i := range r.share(120, 14) {
 		queries := []string{"tm.event = 'Tx' AND transfer.amount CONTAINS 'never'"}
-		greedy := i == 0 && r.echoes()
+		greedy := i == 0 && r.volume.echoes
 		if greedy {
 			queries = []string{"tm.event = 'Tx'", "tm.event = 'NewBlock'"}
 		}

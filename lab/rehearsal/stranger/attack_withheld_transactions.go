@@ -14,7 +14,7 @@ func withholdTransactions(r *peerRaid) {
 	const marks, roll, reached = 1, 2, 3
 	r.listen(poolChannel, func(bytes []byte) {
 		fields(bytes).each(func(field protowire.Number, value []byte) {
-			if field == poolHave && r.campaign.echoes() {
+			if field == poolHave && r.campaign.volume.echoes {
 				if news := r.newsAmong(value); len(news) > 0 {
 					r.sendToAll(poolChannel, fields{}.bytes(poolHave, news))
 				}

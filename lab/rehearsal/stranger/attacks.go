@@ -9,7 +9,7 @@ import (
 // An attack has exactly one of the four functions, which runs for as long as its raid does.
 type attack struct {
 	name string
-	// A heavy attack takes much of a stranger's time, and needs few identities. Only the first of a band makes it.
+	// A heavy attack takes much of a stranger's time, and needs few identities. Only the first one or two of a band make it.
 	heavy bool
 	// A flood costs the node in proportion to its rate, and so keeps to the node's turn.
 	flood bool
@@ -19,8 +19,6 @@ type attack struct {
 	asPeer                func(*peerRaid)
 	onP2P, onSwarm, onRPC func(*portRaid)
 }
-
-const heavyAttackers = 1
 
 // attacks are all that have ever been found. None is to be removed.
 var attacks = []*attack{

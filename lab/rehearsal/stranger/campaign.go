@@ -14,16 +14,17 @@ import (
 // A campaign is one stranger's part in an `attack`.
 type campaign struct {
 	*stranger
-	band  behaviour.Band
-	scout *scout
-	heard *recent.Set[string]
+	band   behaviour.Band
+	volume volume
+	scout  *scout
+	heard  *recent.Set[string]
 
 	mu    sync.Mutex
 	raids map[*peerRaid]bool // under way
 }
 
 func newCampaign(s *stranger, band behaviour.Band) *campaign {
-	return &campaign{stranger: s, band: band, scout: newScout(s), heard: recent.New[string](1 << 14), raids: map[*peerRaid]bool{}}
+	return &campaign{stranger: s, band: band, volume: volumeOf(s.FullVolume, band), scout: newScout(s), heard: recent.New[string](1 << 14), raids: map[*peerRaid]bool{}}
 }
 
 func (c *campaign) wage(ctx context.Context) {
@@ -68,7 +69,7 @@ func (c *campaign) besiege(ctx context.Context, node Node) {
 
 func (c *campaign) makes(a *attack, on Node) bool {
 	chosen := len(c.Only) == 0 || slices.Contains(c.Only, a.name)
-	return chosen && (!a.heavy || c.band.Rank < heavyAttackers) && (a.onSwarm == nil || on.Swarm != "")
+	return chosen && (!a.heavy || c.band.Rank < c.volume.heavyAttackers) && (a.onSwarm == nil || on.Swarm != "")
 }
 
 func (c *campaign) awaitListener(ctx context.Context, address string) bool {
@@ -79,30 +80,6 @@ func (c *campaign) awaitListener(ctx context.Context, address string) bool {
 		}
 	}
 	return false
-}
-
-const atFullRate = 8 // strangers
-
-// spaced stretches a pause in a large band, so that more strangers are more identities and addresses, and no more volume.
-func (c *campaign) spaced(pause time.Duration) time.Duration {
-	return pause * time.Duration(max(atFullRate, c.band.Size)) / atFullRate
-}
-
-// echoes does the same for what a node's own messages set off: only the first of a large band answer them all.
-func (c *campaign) echoes() bool { return c.band.Rank < atFullRate }
-
-// repeat acts at once, and then after each pause, but floods a node only in its turn.
-func (c *campaign) repeat(ctx context.Context, a *attack, on Node, pause time.Duration, act func()) {
-	if !a.heavy {
-		pause = c.spaced(pause)
-	}
-	first := c.band.Rank == 0 // so that even a short attack tries each flood on every node
-	every(ctx, pause, func() {
-		if first || !a.flood || on.flooded(time.Now()) {
-			act()
-		}
-		first = false
-	})
 }
 
 // every acts at once, and then after each pause, until ctx ends.

@@ -11,6 +11,9 @@ type Config struct {
 	// Only has the names of the attacks to make, unless that is all of them.
 	Only []string
 
+	// FullVolume has every stranger attack every node at its full rate, whatever the size of the band and of the machine.
+	FullVolume bool
+
 	// Address is where it connects from, to nodes that it reaches over loopback.
 	Address string
 	// Keys are those of its two funded accounts.

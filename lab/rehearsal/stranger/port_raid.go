@@ -49,7 +49,7 @@ func (r *portRaid) hold(connections int, opening func() string, drip string) {
 	defer all.Wait()
 	for range connections {
 		all.Go(func() {
-			r.every(time.Second, func() {
+			r.every(r.volume.redialPause, func() {
 				socket, err := r.dial(r.ctx, r.address, true)
 				if err != nil {
 					wait.Sleep(r.ctx, dripPause)

@@ -15,8 +15,6 @@ const (
 	trial = 150 * time.Millisecond
 	// briefLife is how long a brief connection lasts if the node puts up with it.
 	briefLife = time.Second
-	// briefPause spares the strangers' machine: a handshake costs them as much as it does the node.
-	briefPause = 700 * time.Millisecond
 )
 
 // A siege is a stranger's attacks on one node as its peer. Some bite only if they last, and others make the node hang
@@ -46,7 +44,7 @@ func (s *siege) run(ctx context.Context) {
 				wait.Sleep(ctx, redialPause)
 			}
 		}
-		pause = s.spaced(briefPause)
+		pause = s.volume.spaced(s.volume.briefPause)
 	})
 	both.Wait()
 }
