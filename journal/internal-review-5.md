@@ -42,6 +42,10 @@ Every run is listed. **The audit passed all of them**, those with findings too.
 | `brief-cuts` | standard | 17456a7 | 2,787 (15) | 8.2 s | 19.9 s | 12.6 s | **`catches-up` (26), `not-found` (25)** |
 | `minorities` | fast | 17456a7 | 1,882 (0) | 15.7 s | 15 s | 5.4 s | **`not-found` (25)** |
 | `whole-sets` | mixed | 17456a7 | 1,247 (1) | 11.8 s | 1 s | 1.5 s | Kept |
+| `behind-sentries` | fast | 17456a7 | 2,072 (0) | 7.7 s | 3.7 s | 0.1 s | Kept |
+| `brief-cuts` | mixed | 74809bc | 2,307 (0) | 20.1 s | 19.8 s | 1.8 s | **`catches-up` (26)** |
+| `minorities` | fast | 74809bc | 1,850 (0) | 15.6 s | 14.4 s | 0.8 s | Kept |
+| `minorities` | mixed | 74809bc | 1,849 (0) | 15.4 s | 13.4 s | 0.3 s | Kept |
 
 No run showed a fork, a false commit, a wrong balance, a refusal that took effect, a yes lost by fast nodes, or an error for a wallet that polled.
 Every answer over 5 s old came from one of two nodes that were cut off together, and named its height. Waits are those of payments that a node took: the wallets do not resend.
