@@ -35,7 +35,7 @@ func TestATrueRecordOfARoutePasses(t *testing.T) {
 	require.Empty(t, Outstanding(s.truth))
 	require.Equal(t, "switched", s.truth.Outcome())
 	// As the run printed them.
-	require.Equal(t, []int64{60, 79, 111}, []int64{s.handoffOf(toHub).Height, s.handoffOf(toStaking).Height, s.handoffOf(toList).Height})
+	require.Equal(t, []int64{61, 80, 113}, []int64{s.handoffOf(toHub).Height, s.handoffOf(toStaking).Height, s.handoffOf(toList).Height})
 }
 
 func TestARouteCutShortIsNotSwitched(t *testing.T) {
@@ -47,10 +47,10 @@ func TestARouteCutShortIsNotSwitched(t *testing.T) {
 func TestADoctoredRouteFails(t *testing.T) { requireEachToFail(t, originalRoute, routeDoctorings) }
 
 var routeDoctorings = []doctoring{
-	{"the hub's set goes on after handing back", "1.3", "above L = 79, is signed by a quorum of the old set", []string{"1.2", "1.4", "1.6", "4.5"}, func(s *specimen) {
+	{"the hub's set goes on after handing back", "1.3", "above L = 80, is signed by a quorum of the old set", []string{"1.2", "1.4", "1.6", "4.5"}, func(s *specimen) {
 		s.serve("new0", s.rival(s.handoffOf(toStaking).Height+1, s.handoffOf(toStaking).Set.Members))
 	}},
-	{"the staking set goes on after handing over again", "1.6", "took the old set's word for height 112", []string{"1.2", "1.3", "1.4", "4.5"}, func(s *specimen) {
+	{"the staking set goes on after handing over again", "1.6", "took the old set's word for height 114", []string{"1.2", "1.3", "1.4", "4.5"}, func(s *specimen) {
 		s.serve("old0", s.rival(s.handoffOf(toList).Height+1, s.main().Genesis.Members))
 	}},
 	{"another list than was approved", "1.5", "the list never committed", nil, func(s *specimen) {
@@ -61,7 +61,7 @@ var routeDoctorings = []doctoring{
 	{"staking's set never asked for", "1.5", "the sets of the staking are unknown", anything, func(s *specimen) {
 		s.drop(func(e record.Entry) bool { return e.Query != nil && e.Query.Path == history.StakingPath })
 	}},
-	{"a skip over the last L", "2.6", "without L = 111", []string{"2.5"}, func(s *specimen) {
+	{"a skip over the last L", "2.6", "without L = 113", []string{"2.5"}, func(s *specimen) {
 		s.accept(s.ibcHeader(s.trueHeader(s.handoffOf(toList).Height+2), s.handoffOf(toStaking).Height), nil)
 	}},
 	{"a middle L that nobody serves", "2.7", "lacks any honest node serving", []string{"5.4"}, func(s *specimen) {
@@ -70,7 +70,7 @@ var routeDoctorings = []doctoring{
 		})
 	}},
 	{"a long stall on the way back", "4.3", "was not over", anything, func(s *specimen) { stallUnderLoad(s, s.handoffOf(toStaking).Height+1, 70*time.Second) }},
-	{"a list that was not ready", "4.5", "at L = 111, though only 0", nil, func(s *specimen) {
+	{"a list that was not ready", "4.5", "at L = 113, though only 0", nil, func(s *specimen) {
 		approval := s.find(func(e record.Entry) bool {
 			return e.Mark != nil && e.Mark.Height == s.truth.Legs[toList].ApprovedHeight
 		})
