@@ -53,3 +53,6 @@ The audit's specimens hold type URLs under signatures, so all five were recorded
 - The test that the audit shares no code with the product still looked for the old module path, and so could not fail.
 - The planted bug that applies an update twice named a line that was no longer there.
 - One doctoring worked only if nothing had been recorded after the end of the drain.
+
+The only panics in the old specimens had been CometBFT dropping a peer, which the report no longer counts. Rather than excuse that field,
+the `broken` scenario now damages five stock nodes, two of which panicked. A first try that damaged the whole hub only stalled it.

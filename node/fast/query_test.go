@@ -27,7 +27,9 @@ func TestAQueryIsAnsweredAsBaseAppWouldAnswerIt(t *testing.T) {
 	require.NoError(t, err)
 
 	shared := share(server.NewCometABCIWrapper(app), app.BaseApp, nil)
-	account := func(address string) []byte { return app.Codec.MustMarshal(&authtypes.QueryAccountRequest{Address: address}) }
+	account := func(address string) []byte {
+		return app.Codec.MustMarshal(&authtypes.QueryAccountRequest{Address: address})
+	}
 	const accounts = "/cosmos.auth.v1beta1.Query/Account"
 	for name, request := range map[string]abci.RequestQuery{
 		"found":         {Path: accounts, Data: account(authtypes.NewModuleAddress("distribution").String())},
