@@ -145,6 +145,7 @@ is not rewritten. In older entries a "hub" is a provider chain, a "link" is an I
 - [Would a rehearsal notice?](planted-bugs.md)
 - [Checks that can fail](checks-that-can-fail.md)
 - [Fifty random seeds](random-seeds.md)
+- [Five failures, and whose they were](failed-rehearsals.md)
 - [The shape of the laboratory](laboratory.md)
 - [Three modules, and what a chain may import](three-modules.md)
 - [A review of the code that holds money](code-review.md)

@@ -49,7 +49,7 @@ proposer went on making such blocks the chain would halt, so a node adds them on
 Each is a single run of about 150 s of load, stopped by hand, on a 32-core machine with a load average of 240 to 380. Neither kept up: blocks took 10 s and more.
 Many of the refusals were the load's own doing: it sent an account's payments in overlapping requests, which only a fast node allows (mended in d59bdf7).
 So the runs show what the line does to order, and nothing about speed. A test with eight clients on one account fails without the line.
-Clients' queries wait in it too, for the reason that the earlier entry gives.
+Clients' queries wait in it too, for the reason that the earlier entry gives, but [not behind their broadcasts](failed-rehearsals.md#queries-starved-on-a-standard-node).
 
 **Sent once.** When two blocks have passed over the oldest transaction, the front of the mempool is sent again, and then ever less often.
 
