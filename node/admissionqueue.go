@@ -33,9 +33,12 @@ func (q admissionQueue) peer() (done func()) {
 
 // stranger has a transaction checked. If that was in vain, all strangers stand back for three times as long
 // as it took. So what they waste is a quarter of the time at most, and a good transaction costs them nothing.
-func (q admissionQueue) stranger(at fair.Client, check func() (admitted bool)) {
+func (q admissionQueue) stranger(connected context.Context, at fair.Client, check func() (admitted bool)) {
 	const penalty, longestPenalty = 3, 200 * time.Millisecond
-	endTurn, _ := q.strangers.Await(context.Background(), at) // which cannot end
+	endTurn, err := q.strangers.Await(connected, at)
+	if err != nil {
+		return
+	}
 	defer endTurn()
 	leave := q.peer()
 	began := time.Now()

@@ -18,7 +18,7 @@ func TestACrowdOfStrangersHasOnePlaceInTheLine(t *testing.T) {
 		const check, crowd = time.Millisecond, 50
 		l := newAdmissionQueue()
 		for i := range crowd {
-			go l.stranger(fair.ClientAt(fmt.Sprintf("10.0.0.%d:1", i)), func() bool { time.Sleep(check); return true })
+			go l.stranger(t.Context(), fair.ClientAt(fmt.Sprintf("10.0.0.%d:1", i)), func() bool { time.Sleep(check); return true })
 		}
 		synctest.Wait()
 		for _, enter := range []func() func(){l.peer, l.broadcast, l.query} {
@@ -35,7 +35,7 @@ func TestStrangersWasteAQuarterOfTheLinesTimeAtMost(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			l, began := newAdmissionQueue(), time.Now()
 			for range 10 {
-				l.stranger(fair.Client{}, func() bool { time.Sleep(time.Millisecond); return admitted })
+				l.stranger(t.Context(), fair.Client{}, func() bool { time.Sleep(time.Millisecond); return admitted })
 			}
 			require.Equal(t, lasts, time.Since(began))
 		})

@@ -17,25 +17,45 @@ const admissionsKept = 100_000
 type admissions struct {
 	abci.Application
 	lastBlock func() seam.Block // nil until CometBFT is built, and nothing is checked before
-	heights   *lru.Cache[cmttypes.TxKey, int64]
+	recent    *lru.Cache[cmttypes.TxKey, admission]
+}
+
+type admission struct {
+	height int64
+	// lapsed is set once the transaction has failed a later check. CometBFT then checks every copy anew.
+	lapsed bool
 }
 
 func newAdmissions(app abci.Application) *admissions {
-	heights, _ := lru.New[cmttypes.TxKey, int64](admissionsKept) // fails only for a size of 0
-	return &admissions{Application: app, heights: heights}
+	recent, _ := lru.New[cmttypes.TxKey, admission](admissionsKept) // fails only for a size of 0
+	return &admissions{Application: app, recent: recent}
 }
 
 func (a *admissions) CheckTx(ctx context.Context, req *abci.RequestCheckTx) (*abci.ResponseCheckTx, error) {
 	res, err := a.Application.CheckTx(ctx, req)
-	if err == nil && res.IsOK() && req.Type == abci.CheckTxType_New {
-		a.heights.Add(cmttypes.Tx(req.Tx).Key(), a.lastBlock().Height)
+	switch {
+	case err != nil:
+	case res.IsErr():
+		a.lapse(cmttypes.Tx(req.Tx).Key())
+	case req.Type == abci.CheckTxType_New:
+		a.recent.Add(cmttypes.Tx(req.Tx).Key(), admission{height: a.lastBlock().Height})
 	}
 	return res, err
 }
 
-func (a *admissions) validAt(key cmttypes.TxKey) int64 {
-	height, _ := a.heights.Peek(key)
-	return height
+func (a *admissions) lapse(key cmttypes.TxKey) {
+	if known, ok := a.recent.Peek(key); ok && !known.lapsed {
+		a.recent.Add(key, admission{known.height, true})
+	}
 }
 
-func (a *admissions) has(key cmttypes.TxKey) bool { return a.heights.Contains(key) }
+func (a *admissions) validAt(key cmttypes.TxKey) int64 {
+	known, _ := a.recent.Peek(key)
+	return known.height
+}
+
+// has reports whether a transaction was admitted, and has failed no check since.
+func (a *admissions) has(key cmttypes.TxKey) bool {
+	known, ok := a.recent.Peek(key)
+	return ok && !known.lapsed
+}

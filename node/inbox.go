@@ -12,19 +12,21 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"example.org/changeover/node/internal/fair"
+	"example.org/changeover/node/internal/heartbeat"
+	"example.org/changeover/x/changeover/types"
 )
 
 const (
-	inboxKey = "mempool.inbox"
-	// inboxBytes is some seconds of the busiest chain that CometBFT's mempool can carry. A peer that sends more waits.
+	senderKey = "mempool.sender"
+	// inboxBytes is some seconds of the busiest chain that CometBFT's mempool can carry.
 	inboxBytes = 2 << 20
 	itemBytes  = 128 // what a transaction costs there besides its own bytes
 )
 
-// inboxReactor is CometBFT's mempool reactor, fed from an inbox for each peer. CometBFT checks a transaction on the
-// goroutine that reads the connection, so the peer's votes would wait behind it for as long as others kept the application busy.
+// inboxReactor is the mempool's reactor, fed from inboxes. CometBFT checks a transaction on the goroutine that
+// reads the connection, so the peer's votes would wait behind it for as long as others kept the application busy.
 type inboxReactor struct {
-	*mempool.Reactor
+	*heartbeat.Reactor
 	admissionQueue admissionQueue
 	listed         func(p2p.ID) bool
 	admitted       func(cmttypes.TxKey) bool
@@ -32,28 +34,50 @@ type inboxReactor struct {
 	open func() bool
 }
 
+// sender is what one peer has sent. Its heartbeats do not wait behind its other transactions.
+type sender struct {
+	heartbeats, others *inbox
+	leave              context.CancelFunc
+}
+
 func (r inboxReactor) InitPeer(peer p2p.Peer) p2p.Peer {
-	peer.Set(inboxKey, newInbox(func(tx []byte) { r.check(peer, tx) }))
+	connected, leave := context.WithCancel(context.Background())
+	check := func(tx []byte) { r.check(connected, peer, tx) }
+	peer.Set(senderKey, sender{newInbox(check), newInbox(check), leave})
 	return r.Reactor.InitPeer(peer)
 }
 
+func (r inboxReactor) RemovePeer(peer p2p.Peer, reason any) {
+	if from, ok := peer.Get(senderKey).(sender); ok {
+		from.leave()
+	}
+	r.Reactor.RemovePeer(peer, reason)
+}
+
+// Receive makes only a listed peer wait for room. Any other's inbox empties as slowly as
+// strangers like, and before the first commit none does. To wait would then hold up its votes.
 func (r inboxReactor) Receive(e p2p.Envelope) {
 	message, isTxs := e.Message.(*mempoolproto.Txs)
 	if !isTxs || len(message.Txs) == 0 {
 		r.Reactor.Receive(e) // which says what is amiss
 		return
 	}
+	from := e.Src.Get(senderKey).(sender)
 	for _, tx := range message.Txs {
-		if in := e.Src.Get(inboxKey).(*inbox); r.open() {
-			in.add(tx)
-		} else {
-			in.addIfRoom(tx) // to wait would hold up the votes for that commit
+		switch {
+		case types.IsHeartbeatTx(tx):
+			from.heartbeats.addIfRoom(tx)
+		case r.open() && r.listed(e.Src.ID()):
+			from.others.add(tx)
+		default:
+			from.others.addIfRoom(tx)
 		}
 	}
 }
 
 // check goes on with what a listed peer sent before it left: that may be all that an old validator held.
-func (r inboxReactor) check(from p2p.Peer, tx []byte) {
+// Not so for a stranger, who could come and go, and leave one full inbox after another.
+func (r inboxReactor) check(connected context.Context, from p2p.Peer, tx []byte) {
 	for !r.open() {
 		if !from.IsRunning() { // it will send all that it has on its next connection
 			return
@@ -72,9 +96,8 @@ func (r inboxReactor) check(from p2p.Peer, tx []byte) {
 	case r.listed(from.ID()):
 		defer r.admissionQueue.peer()()
 		receive()
-	case !from.IsRunning(): // or a stranger could come and go, and leave one full inbox after another
-	default:
-		r.admissionQueue.stranger(fair.ClientAt(from.RemoteAddr().String()), receive)
+	case from.IsRunning():
+		r.admissionQueue.stranger(connected, fair.ClientAt(from.RemoteAddr().String()), receive)
 	}
 }
 

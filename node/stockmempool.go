@@ -13,6 +13,7 @@ import (
 	"github.com/cometbft/cometbft/mempool"
 	"github.com/cometbft/cometbft/p2p"
 	mempoolproto "github.com/cometbft/cometbft/proto/tendermint/mempool"
+	"github.com/cometbft/cometbft/proxy"
 	cmttypes "github.com/cometbft/cometbft/types"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 	sdkmempool "github.com/cosmos/cosmos-sdk/types/mempool"
@@ -36,7 +37,7 @@ const (
 type stockMempool struct {
 	mempool.Mempool
 	host           seam.Host
-	reactor        *heartbeat.Reactor
+	reactor        inboxReactor
 	admissionQueue admissionQueue
 	admitted       *admissions
 	arrived        atomic.Bool             // at the tip, at some time since the start
@@ -60,10 +61,13 @@ func useStockMempool(p *seam.Parts, app servertypes.Application) {
 		}
 		admitted.lastBlock = host.LastBlock
 		m := &stockMempool{Mempool: host.Comet.Mempool(), host: host, admissionQueue: admissionQueue, admitted: admitted}
-		lined := inboxReactor{stock, admissionQueue, dial.Listed(host.Comet.Config().P2P), admitted.has, m.Open}
-		m.reactor = heartbeat.NewReactor(lined, lane, host.Env.ProxyAppMempool)
+		m.connect(stock, lane, host.Env.ProxyAppMempool, dial.Listed(host.Comet.Config().P2P))
 		return m, nil
 	}
+}
+
+func (m *stockMempool) connect(stock *mempool.Reactor, lane *heartbeat.Lane, app proxy.AppConnMempool, listed func(p2p.ID) bool) {
+	m.reactor = inboxReactor{heartbeat.NewReactor(stock, lane, app), m.admissionQueue, listed, m.admitted.has, m.Open}
 }
 
 func (m *stockMempool) Reactor() p2p.Reactor { return m.reactor }

@@ -1,0 +1,132 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"net"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	abcicli "github.com/cometbft/cometbft/abci/client"
+	abci "github.com/cometbft/cometbft/abci/types"
+	cmtconfig "github.com/cometbft/cometbft/config"
+	"github.com/cometbft/cometbft/mempool"
+	"github.com/cometbft/cometbft/p2p"
+	"github.com/cometbft/cometbft/p2p/mock"
+	mempoolproto "github.com/cometbft/cometbft/proto/tendermint/mempool"
+	"github.com/cometbft/cometbft/proxy"
+	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/node/internal/heartbeat"
+	"example.org/changeover/node/internal/seam"
+	"example.org/changeover/x/changeover/types"
+)
+
+// countingApp admits everything or nothing.
+type countingApp struct {
+	abci.BaseApplication
+	checks  atomic.Int64
+	refuses atomic.Bool
+}
+
+func (a *countingApp) CheckTx(context.Context, *abci.RequestCheckTx) (*abci.ResponseCheckTx, error) {
+	if a.checks.Add(1); a.refuses.Load() {
+		return &abci.ResponseCheckTx{Code: 1}, nil
+	}
+	return &abci.ResponseCheckTx{}, nil
+}
+
+// besieged is a standard node's mempool that lists no peer.
+type besieged struct {
+	*stockMempool
+	app countingApp
+}
+
+func newBesieged(t *testing.T) *besieged {
+	b, config := &besieged{}, cmtconfig.TestMempoolConfig()
+	lastBlock := func() seam.Block { return seam.Block{Height: 1, Committed: time.Now()} }
+	admitted := newAdmissions(&b.app)
+	admitted.lastBlock = lastBlock
+	lane := heartbeat.NewLane(admitted)
+	app := proxy.NewAppConnMempool(abcicli.NewLocalClient(nil, lane), proxy.NopMetrics())
+	stock := mempool.NewCListMempool(config, app, 0)
+	b.stockMempool = &stockMempool{Mempool: stock, host: seam.Host{LastBlock: lastBlock}, admissionQueue: newAdmissionQueue(), admitted: admitted}
+	b.connect(mempool.NewReactor(config, stock), lane, app, func(p2p.ID) bool { return false })
+	require.NoError(t, b.Reactor().Start())
+	return b
+}
+
+func (b *besieged) meet() p2p.Peer { return b.Reactor().InitPeer(mock.NewPeer(net.IPv4(192, 0, 2, 1))) }
+
+// hear returns once the node has done all that it can without time passing.
+func (b *besieged) hear(from p2p.Peer, tx []byte) {
+	b.Reactor().Receive(p2p.Envelope{Src: from, ChannelID: mempool.MempoolChannel, Message: &mempoolproto.Txs{Txs: [][]byte{tx}}})
+	synctest.Wait()
+}
+
+func (b *besieged) requireWaitsItsTurn(t *testing.T, tx []byte) {
+	leave, before := b.admissionQueue.peer(), b.app.checks.Load()
+	b.hear(b.meet(), tx)
+	require.Equal(t, before, b.app.checks.Load(), "it went past the queue")
+	leave()
+	synctest.Wait()
+	require.Equal(t, before+1, b.app.checks.Load())
+}
+
+func forgedHeartbeat(t *testing.T) []byte {
+	tx, err := types.HeartbeatTx(&types.MsgHeartbeat{Height: 1})
+	require.NoError(t, err)
+	return tx
+}
+
+func TestAStrangersHeartbeatWaitsItsTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBesieged(t)
+		b.app.refuses.Store(true)
+		b.requireWaitsItsTurn(t, forgedHeartbeat(t))
+	})
+}
+
+func TestAReplayWaitsItsTurnOnceItHasFailed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, tx := newBesieged(t), []byte("good once")
+		b.hear(b.meet(), tx)
+		b.Flush() // CometBFT forgets it, as after a failed recheck or some thousands of others
+		b.app.refuses.Store(true)
+		b.hear(b.meet(), tx)
+		b.requireWaitsItsTurn(t, tx)
+	})
+}
+
+func TestAnUnlistedPeersVotesAndHeartbeatsDoNotWaitForItsTransactions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBesieged(t)
+		leave, honest := b.admissionQueue.peer(), b.meet()
+		for i := range byte(8) {
+			b.hear(honest, bytes.Repeat([]byte{i}, inboxBytes/4)) // it would be a deadlock if this waited
+		}
+		b.hear(honest, forgedHeartbeat(t))
+		leave()
+		synctest.Wait()
+		require.EqualValues(t, 3+1, b.app.checks.Load(), "as many as there was room for, and the heartbeat")
+	})
+}
+
+func TestAStrangerThatLeavesTakesItsInboxAlong(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBesieged(t)
+		leave := b.admissionQueue.peer()
+		for i := range byte(100) {
+			stranger := b.meet()
+			b.hear(stranger, []byte{i})
+			require.NoError(t, stranger.Stop())
+			b.Reactor().RemovePeer(stranger, nil)
+		}
+		synctest.Wait()
+		leave()
+		synctest.Wait()
+		require.EqualValues(t, 1, b.app.checks.Load(), "only the one whose turn had begun")
+	})
+}
