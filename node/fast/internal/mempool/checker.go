@@ -85,12 +85,20 @@ func (r *Reactor) checkNext(p *peer) bool {
 
 // punish has strangers serve their penalties one after another, so that however many they are, their invalid
 // transactions take a tenth of one core. A stranger that sends only valid ones never waits here.
+// One that leaves instead loses its inbox, or it could leave one full one after another in that line.
 func (r *Reactor) punish(p *peer, took time.Duration) {
 	if p.listed {
 		time.Sleep(min(penalty*took, longestPenalty))
 		return
 	}
-	r.penance <- struct{}{}
+	select {
+	case r.penance <- struct{}{}:
+	case <-p.left:
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		p.inbox = newInbox(p.listed)
+		return
+	}
 	time.Sleep(min(strangersPenalty*took, longestPenalty))
 	<-r.penance
 }

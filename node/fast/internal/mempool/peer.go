@@ -14,6 +14,8 @@ const (
 	// A message is closed once it has this many bytes of transactions, or any of its lists this many items.
 	messageBytes = 256 << 10
 	messageItems = 4096
+	// stockTxBytes is CometBFT's default max_tx_bytes. Its mempool hangs up on a peer that sends it more, and does not say its limit.
+	stockTxBytes = 1 << 20
 	// A stranger's messages may list this many items a second, and each counts as messageCost more. The rest are dropped.
 	strangerRate, messageCost = 30_000, 4
 )
@@ -188,7 +190,7 @@ func (r *Reactor) pay(p *peer) *Message {
 		for ; len(*list) > 0 && size < messageBytes && len(message.Txs)+len(message.Lack) < messageItems; *list = (*list)[1:] {
 			id := (*list)[0]
 			switch e := r.pool.get(id); {
-			case e == nil || len(e.tx) > p.credit:
+			case e == nil || len(e.tx) > p.credit || p.floods && len(e.tx) > stockTxBytes:
 				message.Lack = append(message.Lack, id)
 			case list == &p.owed && p.pulls && e.class == payments && isBulky(e.tx):
 				p.owedBulky = appendUpTo(p.owedBulky, r.pool.limits.Txs, id)

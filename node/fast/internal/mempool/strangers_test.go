@@ -3,15 +3,26 @@ package mempool
 import (
 	"math"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	abcicli "github.com/cometbft/cometbft/abci/client"
+	abci "github.com/cometbft/cometbft/abci/types"
+	cmtconfig "github.com/cometbft/cometbft/config"
+	"github.com/cometbft/cometbft/mempool"
 	"github.com/cometbft/cometbft/p2p"
+	"github.com/cometbft/cometbft/p2p/mock"
+	"github.com/cometbft/cometbft/proxy"
+	sdk "github.com/cosmos/cosmos-sdk/types"
 	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
+	govtypes "github.com/cosmos/cosmos-sdk/x/gov/types/v1"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/larkspur/larkspurtest"
 	"example.org/changeover/internal/larkspur/population"
 )
@@ -135,4 +146,36 @@ func TestMoreStrangersCanWasteNoMoreTime(t *testing.T) {
 		all.Wait()
 		require.GreaterOrEqual(t, time.Since(began), 10*crowd*check)
 	})
+}
+
+func TestAStrangerThatLeavesDoesNotWaitForItsPenalty(t *testing.T) {
+	m := newMembers(t, 1)[0]
+	m.penance <- struct{}{} // as behind a long line of others
+	defer func() { <-m.penance }()
+	stranger := newPeer(mock.NewPeer(nil), false, testLimits)
+	for _, tx := range forgeries(t, 100) {
+		stranger.inbox.add(inboxTx{id: IDOf(tx), tx: tx})
+	}
+	stranger.leave()
+	var done atomic.Bool
+	go func() { m.check(stranger); done.Store(true) }()
+	require.Eventually(t, done.Load, patience/4, time.Millisecond, "its inbox is kept for as long as this lasts")
+	require.Empty(t, stranger.inbox.failed, "the rest were checked, with no penalty")
+}
+
+func TestAStrangersLargeTransactionDoesNotPartANodeFromAStockPeer(t *testing.T) {
+	config, limits := cmtconfig.DefaultMempoolConfig(), testLimits
+	limits.TxBytes = 4 * config.MaxTxBytes
+	ours := &member{chain: newChain(t, limits)}
+	ours.Reactor = NewReactor(ours.Pool, Gossip{Interval: 5 * time.Millisecond, Ready: func() bool { return true }, Listed: ours.lists})
+	app := proxy.NewAppConnMempool(abcicli.NewLocalClient(nil, abci.NewBaseApplication()), proxy.NopMetrics())
+	stock := mempool.NewCListMempool(config, app, 0)
+	connect(start(t, ours), start(t, atTheTip{mempool.NewReactor(config, stock)}))
+
+	padded := govtypes.NewMsgVote(people.Address(2), 1, govtypes.OptionYes, strings.Repeat("x", config.MaxTxBytes))
+	large, err := ibcclient.Tx{ChainID: larkspurtest.ChainID, AccountNumber: population.AccountNumber(2), Gas: 20_000_000, Msgs: []sdk.Msg{padded}}.Sign(people.Key(2))
+	require.NoError(t, err)
+	ours.submit(large, pay(t, 1, 0))
+	require.Eventually(t, func() bool { return stock.Size() > 0 || ours.Switch.Peers().Size() == 0 }, patience, time.Millisecond)
+	require.Equal(t, 1, stock.Size(), "the stock node hung up")
 }
