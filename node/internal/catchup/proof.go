@@ -141,9 +141,13 @@ func (r *Reactor) askForProof(v View) {
 	})
 	untried := untriedAtOnce
 	for _, peer := range queue {
-		switch state := r.peers[peer]; {
-		case state.delivered && v.Now.Sub(r.lastProbe) >= probeInterval:
-			r.lastProbe = v.Now
+		state, last := r.peers[peer], &r.lastStrangerProbe
+		if state.report.Listed {
+			last = &r.lastListedProbe
+		}
+		switch {
+		case state.delivered && v.Now.Sub(*last) >= probeInterval:
+			*last = v.Now
 			state.send(v, peer)
 		case !state.delivered && untried > 0:
 			untried--

@@ -2,9 +2,11 @@ package catchup
 
 import (
 	"testing"
+	"time"
 
 	dbm "github.com/cometbft/cometbft-db"
 	"github.com/cometbft/cometbft/crypto/tmhash"
+	"github.com/cometbft/cometbft/p2p/mock"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	sm "github.com/cometbft/cometbft/state"
 	cmttypes "github.com/cometbft/cometbft/types"
@@ -77,4 +79,24 @@ func TestAProofLapsesWhenItsSignersHaveLeft(t *testing.T) {
 	require.True(t, r.Consider(old.commit(t, 1e6, 2)))
 	require.EqualValues(t, 1e6-1, provenAt(150, old))
 	require.Zero(t, provenAt(200, incoming))
+}
+
+func TestStrangersWhoHaveOnceDeliveredDoNotKeepAListedPeerFromBeingAsked(t *testing.T) {
+	r := NewReactor(nil, nil, nil, nil)
+	add := func(listed bool, lastAsked time.Duration) *peerState {
+		state := &peerState{
+			report: Report{Base: 1, Height: 500, Listed: listed, Asked: now},
+			probe:  probe{sent: now.Add(-lastAsked), reach: farthest, tried: true, delivered: true},
+		}
+		r.peers[mock.NewPeer(nil)] = state
+		return state
+	}
+	for range 24 {
+		add(false, time.Minute)
+	}
+	listed, v := add(true, time.Second), at(time.Minute)
+	for ; v.awaitsProof(); v.Now = v.Now.Add(round) {
+		r.askForProof(v)
+	}
+	require.NotZero(t, listed.open, "the node has now taken itself to be at the tip")
 }

@@ -33,9 +33,10 @@ type Reactor struct {
 	askingSince time.Time
 	proven      int64
 	proof       *cmttypes.Commit // of that height
-	lastProbe   time.Time        // of a peer that had delivered before
 	sync        syncState
 	answers     answers
+	// These are of peers that had delivered before. Anyone can deliver once, so strangers take their turns apart.
+	lastListedProbe, lastStrangerProbe time.Time
 }
 
 type peerState struct {
