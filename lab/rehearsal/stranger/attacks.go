@@ -45,6 +45,8 @@ var attacks = []*attack{
 	{name: "forged-heartbeats", asPeer: forgeHeartbeats, flood: true},
 	{name: "forged-payments", asPeer: forgePayments, flood: true},
 	{name: "rival-payments", asPeer: spendTwice},
+	{name: "replayed-payments", asPeer: replayPayments, heavy: true, flood: true},
+	{name: "abandoned-inboxes", asPeer: abandonInbox, heavy: true, brief: true},
 	{name: "withheld-transactions", asPeer: withholdTransactions},
 
 	{name: "garbage", asPeer: sendGarbage, brief: true},
