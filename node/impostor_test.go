@@ -4,8 +4,12 @@ import (
 	"encoding/binary"
 	"fmt"
 	"net/http"
+	"os"
 	"strings"
 	"testing"
+
+	"github.com/pelletier/go-toml/v2"
+	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/larkspur/larkspurtest"
 	"example.org/changeover/internal/nodehooks"
@@ -40,4 +44,26 @@ func TestAStrangersEmptyOfferDoesNotKeepANodeFromASnapshot(t *testing.T) {
 	start(joiner)
 	joiner.awaitLog("no peer gave the manifest")
 	joiner.awaitReady(validator.status().Height)
+}
+
+func TestJoinDoesNotListWhoeverIsConnectedToTheRPCServer(t *testing.T) {
+	nodes := newNetwork(t, 1, 2)
+	server, stranger, joiner := nodes[0], nodes[1], nodes[2]
+	start(server, stranger)
+	stranger.awaitReady(2)
+	joiner.joinFromNothing(server)
+	joiner.await("start", func() bool { return joiner.status().Stage != "" })
+
+	var written struct {
+		P2P struct {
+			Seeds  string `toml:"seeds"`
+			Listed string `toml:"persistent_peers"`
+		}
+	}
+	text, err := os.ReadFile(joiner.path("config", "config.toml"))
+	require.NoError(t, err)
+	require.NoError(t, toml.Unmarshal(text, &written))
+	require.NotContains(t, written.P2P.Listed, string(stranger.id))
+	require.Contains(t, written.P2P.Listed, string(server.id))
+	require.Contains(t, written.P2P.Seeds, string(stranger.id))
 }

@@ -73,7 +73,7 @@ func Join(defaultHome string, newApp servertypes.AppCreator, start func(*server.
 	cmd.Example = "join --chain-rpc https://rpc.example.org --provider-rpc http://localhost:36657 --provider-client 07-tendermint-7"
 	set := cmd.Flags()
 	set.StringSliceVar(&flags.rpc, "chain-rpc", nil, "the chain's RPC servers; by default, rpc_servers in config.toml")
-	set.StringSliceVar(&flags.peers, "peers", nil, "peers as id@host:port; by default those in config.toml, or else the RPC server and its peers")
+	set.StringSliceVar(&flags.peers, "peers", nil, "peers as id@host:port; by default those in config.toml, or else the RPC server, with its peers as seeds")
 	set.StringVar(&flags.provider, "provider-rpc", "", "a node of the provider that you trust")
 	set.StringVar(&flags.providerClient, "provider-client", "", "the provider's light client of the chain")
 	set.Int64Var(&flags.trustHeight, "trust-height", 0, "a recent height of the chain")
@@ -179,11 +179,12 @@ func (j joinFlags) ask(ctx context.Context, config *cmtconfig.Config) error {
 		}
 	}
 	if config.P2P.PersistentPeers == "" && config.P2P.Seeds == "" {
-		peers, err := join.FindPeers(ctx, sync.RPCServers)
+		own, peers, err := join.FindPeers(ctx, sync.RPCServers)
 		if err != nil {
 			return fmt.Errorf("finding peers: %w: name some with --peers", err)
 		}
-		config.P2P.PersistentPeers = strings.Join(peers, ",")
+		// A persistent peer is believed in things that nothing proves, and the operator has chosen only the server.
+		config.P2P.PersistentPeers, config.P2P.Seeds = strings.Join(own, ","), strings.Join(peers, ",")
 	}
 	return nil
 }

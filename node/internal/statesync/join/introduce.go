@@ -104,25 +104,25 @@ func FetchGenesis(ctx context.Context, servers []string) (chainID string, text [
 	return chainID, text, err
 }
 
-// FindPeers returns a server's own node, and some of its peers.
-func FindPeers(ctx context.Context, servers []string) (peers []string, err error) {
+// FindPeers returns a server's own node, and some of its peers, who may be anybody.
+func FindPeers(ctx context.Context, servers []string) (own, peers []string, err error) {
 	err = firstToAnswer(servers, func(rpc *rpchttp.HTTP, host string) error {
 		status, err := rpc.Status(ctx)
 		if err != nil {
 			return err
 		}
-		peers = appendPeer(nil, status.NodeInfo, host)
+		own = appendPeer(nil, status.NodeInfo, host)
 		if network, err := rpc.NetInfo(ctx); err == nil {
 			for _, i := range rand.Perm(len(network.Peers))[:min(len(network.Peers), introductions)] {
 				peers = appendPeer(peers, network.Peers[i].NodeInfo, network.Peers[i].RemoteIP)
 			}
 		}
-		if len(peers) == 0 {
+		if len(own)+len(peers) == 0 {
 			return errors.New("it names no peer")
 		}
 		return nil
 	})
-	return peers, err
+	return own, peers, err
 }
 
 // appendPeer goes by the host at which a node was seen, unless the node names one.
