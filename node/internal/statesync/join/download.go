@@ -25,6 +25,7 @@ const (
 var (
 	errNoHolder = errors.New("no peer has it any more")
 	errStuck    = errors.New("its peers have stopped sending")
+	errTurnOver = errors.New("only strangers have it, and it is now the turn of a listed peer's")
 )
 
 // download fetches the chunks of one snapshot, one at a time from each of several peers.
@@ -59,7 +60,8 @@ func (d *download) run(ctx context.Context) error {
 	tick := time.NewTicker(100 * time.Millisecond)
 	defer tick.Stop()
 	timeout := d.config.Comet.StateSync.ChunkRequestTimeout
-	for held, advanced := time.Now(), time.Now(); len(d.missing) > 0; {
+	began := time.Now()
+	for held, advanced := began, began; len(d.missing) > 0; {
 		holders := slices.DeleteFunc(d.peers.offers.holders(d.offer.id), func(peer p2p.ID) bool { return d.useless[peer] })
 		if len(holders) > 0 {
 			held = time.Now()
@@ -69,6 +71,8 @@ func (d *download) run(ctx context.Context) error {
 			return errNoHolder
 		case time.Since(advanced) > stuckRequests*timeout:
 			return errStuck
+		case !slices.ContainsFunc(holders, d.peers.offers.listed) && d.peers.offers.strangersTurnIsOver(began, time.Now(), stuckRequests*timeout):
+			return errTurnOver
 		}
 		d.ask(holders, timeout)
 

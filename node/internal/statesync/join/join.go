@@ -113,6 +113,7 @@ func Run(ctx context.Context, config Config) (_ Result, err error) {
 			return Result{}, err
 		}
 		defer func() { err = errors.Join(err, j.swarm.Close()) }()
+		j.snapshots.offers.inSwarm = j.swarm.ListedPeerOffers
 	}
 	config.Log.Info("Looking for state", "trusted_height", config.Trust.Height)
 	return j.persist(ctx)

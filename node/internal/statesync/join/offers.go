@@ -62,6 +62,8 @@ type offers struct {
 	listed func(p2p.ID) bool
 	// listedOnly ignores what anyone else offers. They may still send the chunks, whose hashes are in the offer.
 	listedOnly bool
+	// inSwarm, if set, reports whether a listed peer offers its state that way.
+	inSwarm func() bool
 
 	mu       sync.Mutex
 	byPeer   map[p2p.ID][]listing
@@ -105,6 +107,15 @@ func (o *offers) best(now time.Time) (offer, bool) {
 		return best, found
 	}
 	return o.bestOf(func(p2p.ID) bool { return true }, now)
+}
+
+// strangersTurnIsOver bounds a download from strangers while a listed peer offers another: a false snapshot shows only at its
+// end, and may be any length. Each of their turns is twice as long as the last, in case the listed peer's is the one that fails.
+func (o *offers) strangersTurnIsOver(began, now time.Time, firstTurn time.Duration) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	_, waiting := o.bestOf(o.listed, now)
+	return now.Sub(began) > firstTurn<<min(o.attempts/2, 10) && (waiting || o.inSwarm != nil && o.inSwarm())
 }
 
 func (o *offers) bestOf(counts func(p2p.ID) bool, now time.Time) (best offer, found bool) {

@@ -12,7 +12,11 @@ import (
 	"example.org/changeover/node/internal/dial"
 )
 
-const askInterval = time.Second
+const (
+	askInterval = time.Second
+	// askedKey holds the request that a peer has yet to answer.
+	askedKey = "join.asked"
+)
 
 // reactor is the asking side of CometBFT's state sync protocol.
 type reactor struct {
@@ -60,6 +64,10 @@ func (r *reactor) Receive(e p2p.Envelope) {
 			r.offers.add(e.Src.ID(), offer, time.Now())
 		}
 	case *syncproto.ChunkResponse:
+		if e.Src.Get(askedKey) != (syncproto.ChunkRequest{Height: message.Height, Format: message.Format, Index: message.Index}) {
+			return
+		}
+		e.Src.Set(askedKey, nil)
 		select {
 		case r.arrivals <- arrival{e.Src.ID(), message}:
 		default:
@@ -82,8 +90,10 @@ func askForOffers(peer p2p.Peer) {
 // askForChunk reports whether the request went out.
 func (r *reactor) askForChunk(id p2p.ID, offer offer, index uint32) bool {
 	peer := r.Switch.Peers().Get(id)
-	return peer != nil && peer.TrySend(p2p.Envelope{
-		ChannelID: statesync.ChunkChannel,
-		Message:   &syncproto.ChunkRequest{Height: offer.Height, Format: offer.Format, Index: index},
-	})
+	if peer == nil {
+		return false
+	}
+	request := syncproto.ChunkRequest{Height: offer.Height, Format: offer.Format, Index: index}
+	peer.Set(askedKey, request)
+	return peer.TrySend(p2p.Envelope{ChannelID: statesync.ChunkChannel, Message: &request})
 }

@@ -115,11 +115,18 @@ func (c *Client) Sync(ctx context.Context) (tree.Manifest, error) {
 		return tree.Manifest{}, ErrNothingOffered
 	}
 	reached, err := c.syncFrom(ctx, peers)
-	if err != nil && c.progress.received.Load() == received && !slices.ContainsFunc(peers, func(p peer) bool { return p.listed && p.offers() }) {
+	if err != nil && c.progress.received.Load() == received && !slices.ContainsFunc(peers, isListedAndOffers) {
 		err = fmt.Errorf("%w: %w", ErrEmptyOffer, err)
 	}
 	return reached, err
 }
+
+// ListedPeerOffers reports whether a peer that the operator has named has a checkpoint to give.
+func (c *Client) ListedPeerOffers() bool {
+	return slices.ContainsFunc(c.peers.usable(), isListedAndOffers)
+}
+
+func isListedAndOffers(p peer) bool { return p.listed && p.offers() }
 
 func (c *Client) syncFrom(ctx context.Context, peers []peer) (tree.Manifest, error) {
 	above := int64(0)
