@@ -55,6 +55,8 @@ func (f *fetcher) offered(notice *Notice, from *peer) {
 		from.request(id)
 	case line == nil:
 		f.await(id, []*peer{from})
+	case line[0] == from: // consensus dropped the first copy, which came before it knew of the block
+		from.request(id)
 	case !slices.Contains(line, from):
 		f.awaited[id] = append(line, from)
 	}

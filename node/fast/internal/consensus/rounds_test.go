@@ -117,6 +117,18 @@ func TestAPartIsAskedOfOneListedPeerAtATimeUntilConsensusHasIt(t *testing.T) {
 	})
 }
 
+// Consensus drops a part that comes before the commit or proposal that names it, and then has the peer offer it anew.
+func TestAPartThatCameTooEarlyIsAskedForAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, _, _, _, offer := offering(t)
+		sentry, w := newPeer(true)
+		f.offered(offer, sentry)
+		f.offered(offer, sentry)
+		time.Sleep(3 * answerTime)
+		require.Len(t, w.sent, 2)
+	})
+}
+
 func TestNobodyWaitsForAStrangersOffer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, _, _, _, offer := offering(t)
