@@ -52,7 +52,7 @@ func TroubleFirst(chips []Chip) {
 func steps(now handoff.Phase) (steps []Step) {
 	way := []handoff.Phase{handoff.Planned, handoff.AwaitingReadiness, handoff.Armed, handoff.Committed, handoff.Switched, handoff.Settled}
 	for i, phase := range way {
-		steps = append(steps, Step{Name: phase.String(), Reached: i <= slices.Index(way, now), Current: phase == now})
+		steps = append(steps, Step{Name: strings.ReplaceAll(phase.String(), "_", " "), Reached: i <= slices.Index(way, now), Current: phase == now})
 	}
 	return steps
 }
