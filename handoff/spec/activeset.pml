@@ -43,7 +43,7 @@ bool  proven;
 #define Power(set) (((set) & 1) * stake + (((set) >> 1) & 1) + (((set) >> 2) & 1))
 
 byte  stake = 1;                        /* the first one's power, which a delegation raises */
-byte  offered = ALL, active = ALL, shed, allowance;
+byte  offered = ALL, activeSet = ALL, shed, allowance;
 
 /* What the properties watch. */
 byte  atApproval, atSwap;               /* the provider's set at the last approval, and the set swapped in */
@@ -54,11 +54,11 @@ bool  atRest;
 inline activate() {
 	shed = (RULE(SHED_UNOFFERED) -> shed : shed & offered);
 	shed = (RULE(CAP_ONLY_NEW) || Power(shed & offered) <= allowance -> shed : shed & (shed - 1));
-	active = offered & ~shed
+	activeSet = offered & ~shed
 }
 
 #define Validator(v) \
-	:: atomic { phase == Pending && (active & v) && Power((shed | v) & offered) <= allowance && !(silenced & v) -> \
+	:: atomic { phase == Pending && (activeSet & v) && Power((shed | v) & offered) <= allowance && !(silenced & v) -> \
 		silenced = silenced | v; shed = shed | v; unheard = unheard | v; activate() } \
 	:: atomic { (shed & offered & v) -> shed = shed & ~v; unheard = unheard & ~v; activate() } /* a heartbeat */
 
@@ -116,7 +116,7 @@ active proctype world() {
 
 #define never_a_replaced_set (phase != Swapped || atSwap >= atApproval && version >= atSwap)
 #define the_swap_is_made     (!atRest || phase == Swapped)
-#define shed_until_heard     ((active & unheard) == 0)
+#define shed_until_heard     ((activeSet & unheard) == 0)
 
 #ifndef PROPERTY
 #define PROPERTY (never_a_replaced_set && the_swap_is_made && shed_until_heard)

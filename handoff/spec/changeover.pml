@@ -55,7 +55,7 @@ short signs[LAST + 3] = OLD;            /* CometBFT's set for each height */
 
 mtype phase = Planned;                  /* handoff.Progress */
 byte  L;                                /* zero until the swap */
-short active = OLD;                     /* the set last returned to CometBFT */
+short activeSet = OLD;                  /* the set last returned to CometBFT */
 short offered = HUB0;                   /* the launch set, with updates folded in */
 byte  received;                         /* updates so far */
 bool  channelProven;
@@ -100,8 +100,8 @@ inline vote() {
 
 /* Keeper.activate: CometBFT is given a difference, which takes effect two blocks on. */
 inline activate(set) {
-	signs[tip + 2] = (signs[tip + 1] & ~(RULE(WHOLE_SWAP) -> active & ~(set) : 0)) | (set);
-	active = set
+	signs[tip + 2] = (signs[tip + 1] & ~(RULE(WHOLE_SWAP) -> activeSet & ~(set) : 0)) | (set);
+	activeSet = set
 }
 
 /*
@@ -146,7 +146,7 @@ inline makeBlock() {
 
 /* An update is a difference between two of the provider's sets. */
 inline receive(sequence, from, to) {
-	offered = ((RULE(FOLD) || !Swapped -> offered : active) & ~(from & ~to)) | (to & ~from);
+	offered = ((RULE(FOLD) || !Swapped -> offered : activeSet) & ~(from & ~to)) | (to & ~from);
 	received = sequence
 }
 
