@@ -101,12 +101,12 @@ func (f *follower) run(ctx context.Context, app servertypes.Application, started
 	return f.serveSDK(ctx, clientCtx, app, metrics)
 }
 
-// cometConfig is a copy of config.toml, but that CometBFT does not fetch state: the node has done so.
+// cometConfig is a copy of config.toml, but that CometBFT neither fetches state nor listens for a remote signer: the node does both.
 func (f *follower) cometConfig() *cmtconfig.Config {
 	config := *f.comet
 	config.StateSync, config.RPC = new(*config.StateSync), new(*config.RPC)
 	config.Mempool, config.Consensus = new(*config.Mempool), new(*config.Consensus)
-	config.StateSync.Enable = false
+	config.StateSync.Enable, config.PrivValidatorListenAddr = false, ""
 	return &config
 }
 
