@@ -17,6 +17,7 @@ import (
 	"google.golang.org/protobuf/types/known/anypb"
 
 	"example.org/changeover/internal/recent"
+	"example.org/changeover/node/fast/internal/precheck"
 )
 
 // signaturesKept outlasts a full pool of waiting transactions.
@@ -46,12 +47,6 @@ type signer struct {
 	key     *secp256k1.PubKey
 }
 
-type signaturesOnly struct{}
-
-// SignaturesOnly lets a check end as soon as it has found the signatures good. It has no effect in
-// a block, or on an application without this package.
-func SignaturesOnly(ctx sdk.Context) sdk.Context { return ctx.WithValue(signaturesOnly{}, true) }
-
 // spare tells an ante handler not to check signatures that are known to be good. It charges for them all the same.
 func (s *signatures) spare(ante sdk.AnteHandler) sdk.AnteHandler {
 	return func(ctx sdk.Context, tx sdk.Tx, simulate bool) (sdk.Context, error) {
@@ -59,7 +54,7 @@ func (s *signatures) spare(ante sdk.AnteHandler) sdk.AnteHandler {
 		if simulate || ctx.IsReCheckTx() || !ctx.IsSigverifyTx() || ctx.BlockHeight() == 0 || !s.vouch(ctx, tx) {
 			return ante(ctx, tx, simulate)
 		}
-		if ctx.IsCheckTx() && ctx.Value(signaturesOnly{}) != nil {
+		if ctx.IsCheckTx() && precheck.IsSignaturesOnly(ctx) {
 			return ctx, nil
 		}
 		ctx, err := ante(ctx.WithIsSigverifyTx(false), tx, simulate)

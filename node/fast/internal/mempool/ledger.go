@@ -14,6 +14,7 @@ import (
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 
 	"example.org/changeover/node/fast/fastexec"
+	"example.org/changeover/node/fast/internal/precheck"
 )
 
 // ledger is all that the pool knows of the SDK.
@@ -155,7 +156,7 @@ func (v *view) check(branch storetypes.MultiStore, e *entry, tx sdk.Tx, d depth)
 	if d == again && !e.delivers {
 		ctx = ctx.WithIsReCheckTx(true)
 	} else if d == signatures && e.class == payments {
-		ctx = fastexec.SignaturesOnly(ctx)
+		ctx = precheck.SignaturesOnly(ctx)
 	}
 	if ante := v.app.AnteHandler(); ante != nil {
 		_, err = ante(ctx, tx, false)
