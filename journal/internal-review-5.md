@@ -28,7 +28,7 @@ The checker's test plants 29 lies in a real record, and the right rule catches e
 ## Runs
 
 Four validators hand over to four, under 20 payments a second from the rehearsal and about as many from the recorder. The machine had 32 cores and a load of 130 to 200.
-Every run that finished is listed; one more, of `vanishing-kill.toml`, was stopped for lack of time. **The audit passed all of them**, those with findings too.
+Every run that finished is listed; one more, of `vanishing-kill.toml`, was stopped for lack of time. Its part of a record breaks only `waits`, by a planned 90 s without a quorum, which this checker cannot excuse. **The audit passed all of them**, those with findings too.
 
 | Scenario | Nodes | Code | Yeses (lost) | Slowest wait | Stalest query | Stalest empty search | Checker |
 |---|---|---|---|---|---|---|---|
