@@ -3,7 +3,6 @@ package handoff
 import (
 	"fmt"
 	"slices"
-	"strconv"
 	"time"
 )
 
@@ -32,7 +31,7 @@ var phaseNames = []string{"idle", "planned", "awaiting_readiness", "armed", "com
 // String is the phase's name in the tools' text, JSON and metrics.
 func (p Phase) String() string {
 	if p < 0 || int(p) >= len(phaseNames) {
-		return strconv.Itoa(int(p))
+		return fmt.Sprint(int32(p))
 	}
 	return phaseNames[p]
 }
