@@ -45,7 +45,7 @@ is not rewritten. In older entries a "hub" is a provider chain, a "link" is an I
 
 - If just one new validator has the old set's last block, and is destroyed together with the whole old set, [the chain ends](internal-review-4.md).
 - Behind stock sentries [the signing guard is weaker](signed-roll-call.md#limits), and a stall may need an operator. A remote signer's leave to answer roll calls never expires.
-- Without `--peers`, `join` lists the RPC server and ten of its peers, and [then trusts them as listed](../docs/reference/joining.md#what-it-trusts), even for a snapshot extension.
+- Without `--peers`, `join` lists the RPC server's own node, and [then trusts it as listed](../docs/reference/joining.md#what-it-trusts), even for a snapshot extension.
 - Proposer priorities are under no hash, so an RPC server [can mislead a joining node](evidence-pool.md#what-else-lies-beside-the-state) about them, as in CometBFT's own state sync.
 - A node that is cut off [goes on answering queries](../docs/reference/node.md#how-it-knows-that-it-is-behind) for as long as it has peers that are cut off with it. That holds even if it was restarted or rolled back meanwhile: its answers name their height, but were up to 20 s old, and [`brief-cuts.toml`](../lab/review/scenarios/brief-cuts.toml) fails on that. One that can get [no proof of a later height](proven-heights.md#what-is-left) takes the silence for a stall.
 
@@ -55,6 +55,7 @@ is not rewritten. In older entries a "hub" is a provider chain, a "link" is an I
 - A standard node, like a stock one, loses an accepted transaction if every node that holds it stops.
 - A search for a hash that a pruning node has never seen is an error, where a stock node finds nothing.
 - `strangers.toml`, in which anonymous peers attack every public node, has not passed with all its nodes on one 8-core machine: blocks slow down or stop. The attackers' volume was cut after its first failures (0008d6e), so only [`strangers-full-volume.toml`](../lab/scenarios/strangers-full-volume.toml) can show that the earlier load is survived.
+- A flood of forged votes fills a sentry's log, as on a stock node, and a joiner to which no listed peer offers state [can be held by a false snapshot](internal-review-6.md#what-is-left).
 - Anonymous peers can still slow a node that lists no peers, in [the swarm](swarm-among-strangers.md#limits) and in [the mempool](mempool-among-strangers.md#what-is-left). Floods by volume, gRPC and REST [are not tested](../docs/reference/attacks.md#what-this-does-not-show).
 
 ## Every entry
@@ -154,6 +155,7 @@ is not rewritten. In older entries a "hub" is a provider chain, a "link" is an I
 - [The third internal review](internal-review-3.md)
 - [The fourth internal review, on separate machines](internal-review-4.md)
 - [The fifth internal review: what a client is told, by both kinds of node](internal-review-5.md)
+- [The sixth internal review: both kinds of node, attacked as a stranger](internal-review-6.md)
 - [The old set's last block must outlive it](the-last-block.md)
 
 ### Milestones
