@@ -47,7 +47,7 @@ is not rewritten. In older entries a "hub" is a provider chain, a "link" is an I
 - Behind stock sentries [the signing guard is weaker](signed-roll-call.md#limits), and a stall may need an operator. A remote signer's leave to answer roll calls never expires.
 - Without `--peers`, `join` lists the RPC server's own node, and [then trusts it as listed](../docs/reference/joining.md#what-it-trusts), even for a snapshot extension.
 - Proposer priorities are under no hash, so an RPC server [can mislead a joining node](evidence-pool.md#what-else-lies-beside-the-state) about them, as in CometBFT's own state sync.
-- A node that is cut off [goes on answering queries](../docs/reference/node.md#how-it-knows-that-it-is-behind) for as long as it has peers that are cut off with it. That holds even if it was restarted or rolled back meanwhile: its answers name their height, but were up to 20 s old, and [`brief-cuts.toml`](../lab/review/scenarios/brief-cuts.toml) fails on that. One that can get [no proof of a later height](proven-heights.md#what-is-left) takes the silence for a stall.
+- A node that is cut off [goes on answering queries](../docs/reference/node.md#how-it-knows-that-it-is-behind) for as long as it has peers that are cut off with it. One that was restarted meanwhile refuses for a minute, and then does the same. One that can get [no proof of a later height](proven-heights.md#what-is-left) takes the silence for a stall.
 
 **Wallets and anonymous peers.**
 

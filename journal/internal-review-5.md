@@ -61,7 +61,7 @@ Not checked: the full rate, loss of power, strangers, liars, stock nodes, slow b
     news, however old it was. Mended (de261ec). The price: where a node's clock is over 3 s ahead of the validators', a search for what is in no block waits the whole minute.
 26. **A node that is restarted, or rolled back, while it is cut off with a neighbour answers queries from the neighbour's height**, which was up to 20 s old. The node's page allows it: from
     inside, that is a stall. But the promises say that a node with an old disk catches up before it answers. To refuse would also silence every node that restarts in a real stall,
-    when operators most need it. **Open.** The rule was left as it was written, so `brief-cuts.toml` fails `catches-up`.
+    when operators most need it. Mended as far as the two can be told apart: for a minute after a start, a node needs a recent block or a quorum's signed roll call. A cut that outlasts that minute is still taken for a stall.
 
 Standard nodes lost 22 payments that had a yes when whole sets were killed, and 15 when nodes were killed while cut off. Their page says that they may.
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	cmtconfig "github.com/cometbft/cometbft/config"
@@ -54,6 +55,7 @@ type follower struct {
 	shelf     *history.Shelf
 	announcer *swarm.Announcer
 	tracker   catchup.Tracker
+	started   time.Time
 	reached   int64 // the anchor's height at the start
 	mayLeave  atomic.Bool
 	waiters   *rpc.Waiters

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"github.com/cometbft/cometbft/p2p"
 	"github.com/cosmos/cosmos-sdk/server"
@@ -103,7 +104,7 @@ func (n *node) follow(ctx context.Context) error {
 	}
 	f := &follower{
 		home: n.home, rpc: n.rpc, hold: n.hold, swarmPort: n.swarmPort, arrival: n.arrival,
-		reached: n.anchor.Read().Height, waiters: rpc.NewWaiters(n.comet.RPC.MaxOpenConnections),
+		started: time.Now(), reached: n.anchor.Read().Height, waiters: rpc.NewWaiters(n.comet.RPC.MaxOpenConnections),
 	}
 	return f.run(ctx, app, func(routes rpc.Routes) {
 		n.following.Store(f)

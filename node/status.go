@@ -7,6 +7,10 @@ import (
 	"example.org/changeover/node/internal/catchup"
 )
 
+// stallPatience is how long a node that starts on an old block, among peers that have no newer one, takes itself
+// for cut off. After that it takes the chain for stalled, since a stalled chain's nodes must answer too.
+const stallPatience = time.Minute
+
 func (n *node) status() nodestatus.Status {
 	fetched := n.fetched.Read()
 	status := nodestatus.Status{Stage: nodestatus.Joining, StateBytesFetched: fetched.Held, StateBytesTotal: fetched.Total, StateBytesServed: n.swarm.Served()}
@@ -52,5 +56,6 @@ func (f *follower) view() catchup.View {
 		BlockInterval: f.comet.Consensus.TimeoutCommit,
 		BlockSyncing:  f.cmt.ConsensusReactor().WaitSync(),
 		Executing:     f.cmt.BlockStore().Height() > last.Height,
+		JustStarted:   time.Since(f.started) < stallPatience && f.guard.Doubt() != nil,
 	})
 }

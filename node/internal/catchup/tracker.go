@@ -53,6 +53,8 @@ type View struct {
 	BlockSyncing  bool
 	// Executing is set while the node has a block that it has not finished with.
 	Executing bool
+	// JustStarted is set while a node has been up only briefly, and validators have signed nothing since to show where the chain is.
+	JustStarted bool
 
 	// The rest is what [Reactor.Complete] adds.
 	Peers []Report
@@ -124,7 +126,7 @@ func caughtUp(v View, was bool) bool {
 		height++ // the next block is on its way
 	}
 	switch {
-	case height < v.Proven, !recent && len(peers) == 0:
+	case height < v.Proven, !recent && (len(peers) == 0 || v.JustStarted):
 		return false
 	case !v.awaitsProof():
 		return true

@@ -29,6 +29,8 @@ func TestCaughtUp(t *testing.T) {
 	syncing, woken, restarted := at(recent, 100), at(old, 100, 100), at(0, 100)
 	restored := at(old, 100)
 	restored.Reached = 130
+	returned, hurried := later(at(old, 100), 0), at(recent, 100)
+	returned.JustStarted, hurried.JustStarted = true, true
 	syncing.BlockSyncing = true
 	woken.Now = now.Add(time.Minute)
 	restarted.BlockTime = time.Time{}
@@ -47,6 +49,8 @@ func TestCaughtUp(t *testing.T) {
 		"the stall has just ended":          {at(old, 100, 101), false, true},
 		"an old disk among other old disks": {at(old, 100, 100, 100, 500), false, false},
 		"two old disks, cut off together":   {restored, false, false},
+		"restarted beside a cut-off peer":   {returned, false, false},
+		"restarted while blocks come":       {hurried, true, true},
 		"all boast in a stall":              {later(at(old, 9999, 9999), 0), true, true},
 		"all boast while blocks come":       {later(at(recent, 9999, 9999), 0), true, true},
 		"proven to be behind":               {later(at(old, 100, 100, 500), 102), false, false},
