@@ -17,6 +17,12 @@ one before it and the one after, and the one after had left.
 
 A fault that makes nearly all of the set in charge leave could still strand a retired node, which has only a few peers in it.
 
+**Still open.** Seed 1000301 was then run twice more, on a very busy machine. No node was stranded in either, but the first failed the check on pruning.
+A standard node that was joining stood still in block sync for 30 s, which is how long CometBFT waits before it asks for a block again. It then applied
+two blocks a second on 0.6 of a core, while the chain made five, and never reached the tip. So its peers rightly kept blocks for it.
+It had been told to lie by the time that it crawled, but not when it stopped. The second run, made to profile it, passed, so we do not know the cause.
+We suspect a request that is lost between CometBFT's block sync and [`catchup`](../node/internal/catchup), which admits and dismisses its peers.
+
 ## Standard nodes refused good payments
 
 `rough.toml` counted 3,132. A smaller run's record shows code 32, "expected 82, got 83", with payment 82 accepted by the same node a few
@@ -35,6 +41,8 @@ Queries waited for their turn at the application in one room with all broadcasts
 so two were answered each time that the whole crowd of wallets had been served. A stock node does better: there they all wait at once.
 Queries now have a room of their own (801292b). Behind 1,000 broadcasts, a query waited for 1,000 checks, and now waits for one.
 
+That is all that we have shown. With `demo.toml` at 250 payments a second on four shared cores, the handoff happened both before and after,
+and the slowest payment waited 60 s and 52 s: one run each, which tells them apart no better than noise would.
 Eighteen standard nodes at 200 payments a second still want more than those eight cores: the one that we profiled used 0.75 of a core before the new set had started.
 
 ## What an equivocator costs
