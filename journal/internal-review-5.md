@@ -62,6 +62,8 @@ Not checked: the full rate, loss of power, strangers, liars, stock nodes, slow b
 26. **A node that is restarted, or rolled back, while it is cut off with a neighbour answers queries from the neighbour's height**, which was up to 20 s old. The node's page allows it: from
     inside, that is a stall. But the promises say that a node with an old disk catches up before it answers. To refuse would also silence every node that restarts in a real stall,
     when operators most need it. Mended as far as the two can be told apart: for a minute after a start, a node needs a recent block or a quorum's signed roll call. A cut that outlasts that minute is still taken for a stall.
+27. **A node that woke from a pause believed the first peer to answer**, which had been paused with it, and gave one answer from a height 6.6 s old. The run that checked the mend of 26 found it.
+    A node with an old block now waits for every peer's answer, for at most 3 s.
 
 Standard nodes lost 22 payments that had a yes when whole sets were killed, and 15 when nodes were killed while cut off. Their page says that they may.
 

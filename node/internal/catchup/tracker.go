@@ -132,7 +132,7 @@ func caughtUp(v View, was bool) bool {
 		return true
 	case recent:
 		return height >= median(peers)
-	default: // The last block is old. Unless the chain has stalled, some peer has a newer one.
-		return height >= peers[len(peers)-1].Height
+	default: // The last block is old. Unless the chain has stalled, some peer has a newer one, and it may be the slowest to say so.
+		return len(peers) == len(v.Peers) && height >= peers[len(peers)-1].Height
 	}
 }

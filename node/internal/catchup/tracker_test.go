@@ -31,6 +31,8 @@ func TestCaughtUp(t *testing.T) {
 	restored.Reached = 130
 	returned, hurried := later(at(old, 100), 0), at(recent, 100)
 	returned.JustStarted, hurried.JustStarted = true, true
+	halfHeard := at(old, 100, 100)
+	halfHeard.Peers[1].Asked = now.Add(-time.Minute)
 	syncing.BlockSyncing = true
 	woken.Now = now.Add(time.Minute)
 	restarted.BlockTime = time.Time{}
@@ -39,25 +41,27 @@ func TestCaughtUp(t *testing.T) {
 		view           View
 		becomes, stays bool
 	}{
-		"at the tip":                        {at(recent, 100, 100, 99), true, true},
-		"making blocks alone":               {at(recent), true, true},
-		"a few recent blocks behind":        {at(recent, 103, 103, 103), false, true},
-		"one peer boasts":                   {at(recent, 100, 100, 9999), true, true},
-		"still in block sync":               {syncing, false, false},
-		"the chain has stalled":             {at(old, 100, 100, 40), true, true},
-		"restarted during a stall":          {restarted, true, true},
-		"the stall has just ended":          {at(old, 100, 101), false, true},
-		"an old disk among other old disks": {at(old, 100, 100, 100, 500), false, false},
-		"two old disks, cut off together":   {restored, false, false},
-		"restarted beside a cut-off peer":   {returned, false, false},
-		"restarted while blocks come":       {hurried, true, true},
-		"all boast in a stall":              {later(at(old, 9999, 9999), 0), true, true},
-		"all boast while blocks come":       {later(at(recent, 9999, 9999), 0), true, true},
-		"proven to be behind":               {later(at(old, 100, 100, 500), 102), false, false},
-		"the next block is proven":          {later(at(old, 101), 101), false, true},
-		"cut off for long":                  {later(at(old), 0), false, false},
-		"cut off":                           {at(old), false, false},
-		"woken with reports from before":    {woken, false, false},
+		"at the tip":                           {at(recent, 100, 100, 99), true, true},
+		"making blocks alone":                  {at(recent), true, true},
+		"a few recent blocks behind":           {at(recent, 103, 103, 103), false, true},
+		"one peer boasts":                      {at(recent, 100, 100, 9999), true, true},
+		"still in block sync":                  {syncing, false, false},
+		"the chain has stalled":                {at(old, 100, 100, 40), true, true},
+		"restarted during a stall":             {restarted, true, true},
+		"the stall has just ended":             {at(old, 100, 101), false, true},
+		"an old disk among other old disks":    {at(old, 100, 100, 100, 500), false, false},
+		"two old disks, cut off together":      {restored, false, false},
+		"restarted beside a cut-off peer":      {returned, false, false},
+		"restarted while blocks come":          {hurried, true, true},
+		"woken, and one peer is yet to answer": {halfHeard, false, false},
+		"one peer never answers":               {later(halfHeard, 0), true, true},
+		"all boast in a stall":                 {later(at(old, 9999, 9999), 0), true, true},
+		"all boast while blocks come":          {later(at(recent, 9999, 9999), 0), true, true},
+		"proven to be behind":                  {later(at(old, 100, 100, 500), 102), false, false},
+		"the next block is proven":             {later(at(old, 101), 101), false, true},
+		"cut off for long":                     {later(at(old), 0), false, false},
+		"cut off":                              {at(old), false, false},
+		"woken with reports from before":       {woken, false, false},
 	} {
 		require.Equal(t, test.becomes, caughtUp(test.view, false), "%s: becomes", name)
 		require.Equal(t, test.stays, caughtUp(test.view, true), "%s: stays", name)
