@@ -54,7 +54,8 @@ is not rewritten. In older entries a "hub" is a provider chain, a "link" is an I
 - On a fast node, [a listed peer that lies](a-third-holds-it.md) can bring about a false yes to a broadcast, and one with a higher gas price [makes cheaper transactions wait for their block](what-a-wallet-is-told.md#what-is-left). Fees buy no priority there.
 - A standard node, like a stock one, loses an accepted transaction if every node that holds it stops.
 - A search for a hash that a pruning node has never seen is an error, where a stock node finds nothing.
-- `strangers.toml`, in which anonymous peers attack every public node, has not passed with all its nodes on one 8-core machine: blocks slow down or stop. The attackers' volume was cut after its first failures (0008d6e), so only [`strangers-full-volume.toml`](../lab/scenarios/strangers-full-volume.toml) can show that the earlier load is survived.
+- `strangers.toml`, in which anonymous peers attack every public node, passes on one 8-core machine with standard nodes and with fast ones, but saturated it with a mix. The attackers' volume was cut after its first failures (0008d6e). At [the earlier volume](../lab/scenarios/strangers-full-volume.toml) it has passed on 32 cores, and [collapses on 8](attacking-our-own-nodes.md#where-it-stands).
+- If all the old set's public nodes run stock CometBFT, new nodes [cannot fill their archive](attacking-our-own-nodes.md#sentries-that-are-not-ours-and-seeds), and the chain never changes hands.
 - A flood of forged votes fills a sentry's log, as on a stock node, and a joiner to which no listed peer offers state [can be held by a false snapshot](internal-review-6.md#what-is-left).
 - Anonymous peers can still slow a node that lists no peers, in [the swarm](swarm-among-strangers.md#limits) and in [the mempool](mempool-among-strangers.md#what-is-left). Floods by volume, gRPC and REST [are not tested](../docs/reference/attacks.md#what-this-does-not-show).
 

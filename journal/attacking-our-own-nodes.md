@@ -19,7 +19,8 @@ four validators behind a sentry each:
 |---|---|---|
 | `empty-offers` | 24 | 4 blocks in about 40 s, and a payment waited 22.7 s |
 | `invented-keys`, and every validator killed for 3 s | 3 | No block in the 46 s that were left |
-| `parked-heartbeats` | 1 | **Nothing: the chain changed hands.** The review's own program, which asks for news twice as often, had kept the gate shut. |
+| `false-height` | 6 | No block in the 41 s that were left |
+| `parked-heartbeats` | 1 | **Nothing: the chain changed hands.** The review's own program, which asks for news twice as often, had kept the gate shut. Ours now asks as often at full volume, and has not been tried again. |
 
 The others were not tried alone.
 
@@ -58,12 +59,22 @@ So the first is kept, as `full_volume = true` in `strangers-full-volume.toml`, a
 
 ## Where it stands
 
-`strangers.toml` on eight cores that other work shared, one run each:
+One run each, all 56 processes on one machine. The aim is that blocks under attack are within 1.5 times as far apart as before it.
 
-| Nodes | Volume | Between blocks, before the attack and under it | Verdict |
-|---|---|---|---|
-| `standard` | Default | 1.13 s, 1.31 s | Passed; the slowest payment waited 18.5 s. This was before subscriptions had a budget. |
-| `fast` | Default | Up to 40 s | **Failed**, likewise before that, and while the machine's load rose to 217 |
+| Machine | Nodes | Volume | Median between blocks: before, under attack | Verdict |
+|---|---|---|---|---|
+| 8 cores, alone | `standard` | Default | 1.13 s, 1.17 s | Passed |
+| | `fast` | Default | 1.15 s, 1.36 s | Passed |
+| | `mixed` | Default | | **It saturated the machine.** A payment had waited 37 s, and the run was not seen to its end. |
+| | `fast` | Full | | **Collapsed** |
+| 32 cores, shared with other work | `fast` | Default | 1.22 s, 1.37 s | Passed; the slowest payment waited 11 s |
+| | `mixed` | Default | 1.12 s, 1.20 s | Passed; 26 s |
+| | `mixed` | Full | 1.12 s, 1.47 s | Passed; 26 s |
+| | `standard` | Full | 1.22 s, 1.27 s | Passed; 18 s from the switch on |
+| 8 of those 32, while the rest were overloaded | `fast` | Default | | **Failed twice**, with waits of 82 s and 95 s. The first was before events had a budget. In the second, the run got only 4.2 cores when we looked. |
+
+A sentry under attack takes 0.4 to 0.7 of a core, where a validator behind it takes 0.17. The aim was 0.25, and **it is missed.** Its profile is now flat: the
+largest parts are answering on the swarm's port, 13%, and events, 9%. A stranger takes about 0.05. Random seeds that draw an attack and blocks of 200 to 500 ms saturate four cores.
 
 ## Sentries that are not ours, and seeds
 
