@@ -59,13 +59,13 @@ func TestTheJSONHasEveryFieldOfTheContract(t *testing.T) {
 	}
 }
 
-// The height and the count of payments are what the run itself printed as it went.
+// The figures are the specimen's, and change when it is recorded again.
 func TestTheFiguresAreThoseOfTheRun(t *testing.T) {
 	r, _ := conclude(t)
 	require.Equal(t, record.Switched, r.Outcome)
-	require.EqualValues(t, 63, *r.HandoffHeight)
-	require.Equal(t, []int{121, 121, 0, 0}, []int{r.Payments.Offered, r.Payments.Saved, r.Payments.Refused, r.Payments.Lost})
-	require.InDelta(t, 1.03, r.Payments.Wait.Switch.Max, 0.05)
+	require.EqualValues(t, 62, *r.HandoffHeight)
+	require.Equal(t, []int{120, 120, 0, 0}, []int{r.Payments.Offered, r.Payments.Saved, r.Payments.Refused, r.Payments.Lost})
+	require.InDelta(t, 1.56, r.Payments.Wait.Switch.Max, 0.05)
 	require.Nil(t, r.Payments.Wait.After)
 	require.InDelta(t, 0.5, *r.BlockGap.Handoff, 0.1)
 	require.Equal(t, r.Packets.Sent, r.Packets.Received+r.Packets.Refunded)
@@ -97,7 +97,7 @@ func TestFixedWalletsAndAttacksHaveTheirOwnFigures(t *testing.T) {
 	}
 	require.Positive(t, want.AcceptedButLost, "its nodes are standard ones, and were all killed")
 	require.Equal(t, want, r.Payments.Fixed)
-	require.Equal(t, []int{423, 423, 0, 6}, []int{r.Payments.Offered, r.Payments.Saved, r.Payments.Lost, r.Payments.Resent})
+	require.Equal(t, []int{418, 418, 0, 11}, []int{r.Payments.Offered, r.Payments.Saved, r.Payments.Lost, r.Payments.Resent})
 	// The attack fell into the wait for the killed nodes.
 	require.Equal(t, r.BlockGap.Max, r.BlockGap.UnderAttack)
 	require.InDelta(t, 1, *r.BlockGap.BeforeAttack, 0.1)
@@ -134,7 +134,7 @@ func TestAViolationShowsInEveryForm(t *testing.T) {
 	var text strings.Builder
 	r.Print(&text)
 	require.Contains(t, text.String(), "no <application>")
-	require.Contains(t, text.String(), "FAILED specimen: The chain changed hands at height 63, but the audit failed.")
+	require.Contains(t, text.String(), "FAILED specimen: The chain changed hands at height 62, but the audit failed.")
 
 	page, err := os.ReadFile(filepath.Join(out, "report.html"))
 	require.NoError(t, err)
