@@ -29,7 +29,7 @@ wrong name for an attribute of the refund event.
 | What was saved is never denied, and takes effect once (1.7, 1.8) | promises.md, node.md | Lookups of each node, and resends |
 | Answers are true (1.9 and 3.3, in part; 5.1) | promises.md | Our accounts' balances, worked out from the blocks for the height that each answer names |
 | No honest key signs twice (1.10) | promises.md, signing-guard.md | All votes heard and all commits |
-| A node with an old or empty disk catches up before it answers | design.md, node.md | Its answers after a restart, against the heights then known |
+| A node with an old or empty disk catches up before it answers | The design, node.md | Its answers after a restart, against the heights then known |
 | Clients follow, unchanged, and accept only true headers (2.1 to 2.4) | promises.md | Their states on the hub and the link |
 | A ready node serves every old header (2.7) | promises.md, archive.md | Random heights, L and L+1, after pruning |
 | Packets settle once, in time and in order (3.1, 3.2, 3.4, 3.6) | promises.md | The events of both chains |
