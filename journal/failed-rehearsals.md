@@ -21,7 +21,15 @@ A fault that makes nearly all of the set in charge leave could still strand a re
 A standard node that was joining stood still in block sync for 30 s, which is how long CometBFT waits before it asks for a block again. It then applied
 two blocks a second on 0.6 of a core, while the chain made five, and never reached the tip. So its peers rightly kept blocks for it.
 It had been told to lie by the time that it crawled, but not when it stopped. The second run, made to profile it, passed, so we do not know the cause.
-We suspect a request that is lost between CometBFT's block sync and [`catchup`](../node/internal/catchup), which admits and dismisses its peers.
+
+Reading [`catchup`](../node/internal/catchup), which admits and dismisses block sync's peers, then showed two ways to lose a request for just those 30 s.
+Each has a test that failed, and is mended. The log cannot tell which of them it was, if either, and neither explains the crawl.
+
+- Block sync asks two peers for a block, and while it is busy it hears of only one that goes. If both were dismissed at once, it went on waiting for one whose answer
+  `catchup` would drop. It is now told again in each round.
+- `catchup` notes whose copy came first, so as to ask again if that peer goes. Two copies that came together could reach block sync in the other order. They now take turns.
+
+A third way was read and not tried: a late block from a peer that was dismissed and then admitted again is taken for one that nobody asked for, which costs that connection.
 
 ## Standard nodes refused good payments
 

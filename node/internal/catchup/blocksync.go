@@ -69,6 +69,10 @@ func (r *Reactor) steerBlockSync(v View) {
 	}
 	var anyone p2p.Peer
 	for peer, state := range r.peers {
+		if state.dismissed && state.told == (Report{}) {
+			// Block sync may have missed the news, if the other peer that it had asked for a block went at the same time.
+			r.Reactor.RemovePeer(peer, nil)
+		}
 		if state.delivered && (state.report.Listed || !r.sync.listedServe) && v.mayTell(state.report, needed) {
 			r.admit(peer, state)
 		} else {

@@ -27,6 +27,9 @@ type Reactor struct {
 	states sm.Store
 	listed func(p2p.ID) bool
 
+	// answering has block sync take the copies of a block in the order in which answers notes them. It is taken before mu.
+	answering sync.Mutex
+
 	mu          sync.Mutex
 	peers       map[p2p.Peer]*peerState
 	lastReport  time.Time
@@ -109,6 +112,8 @@ func (r *Reactor) Receive(e p2p.Envelope) {
 			r.judgeProbe(e.Src, height, message.Block.LastCommit)
 			return
 		}
+		r.answering.Lock()
+		defer r.answering.Unlock()
 		if !r.noteAnswer(e.Src, height) {
 			return
 		}
