@@ -99,3 +99,15 @@ Every line that was removed from a test since 52c7aee was read. No scenario that
 | The fraction in `proofs_test.go` | The chain no longer takes it from the hub, and `rewards_test.go` shows that. |
 | The load tests' `finish` | Yes. It follows a payment that is signed anew, and those that expect no refusal now expect neither kind. |
 | The refusal of an application's mempool | Moved, and now starts a real node. |
+
+Tests that were replaced later were checked by a second internal reviewer, who had written none of them. No rehearsal was run for this.
+
+| Replaced later | As strict? |
+|---|---|
+| The planted bug `update-twice` | Yes. It still applies the previous update again after each new one. All five planted bugs find their line and compile under the overlay. Whether each is still caught is for the slow test to show. |
+| The doctoring for 5.3 | Yes. It now moves the end of the drain along with that of the load, and demands the same evidence. |
+| The route's doctorings | Yes. Only heights changed, and the raw headers change sets at 61, 80 and 113. |
+| `broken.toml` | Yes. It fails for the same cause, and has a real panic, so that no field is excused. |
+| The figures in `report_test.go` | **No: they were copied from the report's own output. Restored.** The tests now count them from the wallets' entries and the raw headers. Every figure was right. |
+| `strangers-full-volume.toml` | Yes. It has the first scenario's seed, load and faults, and undoes each reduction of rate. Parked heartbeats come as 4 every 5 ms and not 8 every 10 ms, and brief connections come more often. The later cap on held connections is above what it asks for. **The nodes do not pass it:** [fast ones collapsed](attacking-our-own-nodes.md#where-it-stands) on eight cores. |
+| The adoption test names `node = "standard"` | Its assertions are the same, and that is the node which the guide builds. **But it covers less:** before the split it ran what are now the fast parts, and it no longer takes a stock chain to those. Not restored. |

@@ -4,6 +4,7 @@ import (
 	"archive/zip"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -59,13 +60,21 @@ func TestTheJSONHasEveryFieldOfTheContract(t *testing.T) {
 	}
 }
 
-// The figures are the specimen's, and change when it is recorded again.
+// The specimen's own validators never change, so its first change of set is the handoff.
 func TestTheFiguresAreThoseOfTheRun(t *testing.T) {
-	r, _ := conclude(t)
+	r, out := conclude(t)
 	require.Equal(t, record.Switched, r.Outcome)
-	require.EqualValues(t, 62, *r.HandoffHeight)
-	require.Equal(t, []int{120, 120, 0, 0}, []int{r.Payments.Offered, r.Payments.Saved, r.Payments.Refused, r.Payments.Lost})
-	require.InDelta(t, 1.56, r.Payments.Wait.Switch.Max, 0.05)
+	handoff, lives := firstSetChange(t, out, "larkspur-1"), livesIn(t, out)
+	require.Equal(t, handoff.height, *r.HandoffHeight)
+	counted := requireRecount(t, r.Payments, lives)
+	require.Zero(t, counted.Refused+counted.Lost)
+	var slowest time.Duration
+	for _, l := range lives {
+		if l.due.After(handoff.seen.Add(-30 * time.Second)) {
+			slowest = max(slowest, l.saved.Sub(l.due))
+		}
+	}
+	require.InDelta(t, slowest.Seconds(), r.Payments.Wait.Switch.Max, 0.01)
 	require.Nil(t, r.Payments.Wait.After)
 	require.InDelta(t, 0.5, *r.BlockGap.Handoff, 0.1)
 	require.Equal(t, r.Packets.Sent, r.Packets.Received+r.Packets.Refunded)
@@ -97,7 +106,9 @@ func TestFixedWalletsAndAttacksHaveTheirOwnFigures(t *testing.T) {
 	}
 	require.Positive(t, want.AcceptedButLost, "its nodes are standard ones, and were all killed")
 	require.Equal(t, want, r.Payments.Fixed)
-	require.Equal(t, []int{418, 418, 0, 11}, []int{r.Payments.Offered, r.Payments.Saved, r.Payments.Lost, r.Payments.Resent})
+	counted := requireRecount(t, r.Payments, livesIn(t, out))
+	require.Zero(t, counted.Lost)
+	require.Positive(t, counted.Resent)
 	// The attack fell into the wait for the killed nodes.
 	require.Equal(t, r.BlockGap.Max, r.BlockGap.UnderAttack)
 	require.InDelta(t, 1, *r.BlockGap.BeforeAttack, 0.1)
@@ -134,7 +145,7 @@ func TestAViolationShowsInEveryForm(t *testing.T) {
 	var text strings.Builder
 	r.Print(&text)
 	require.Contains(t, text.String(), "no <application>")
-	require.Contains(t, text.String(), "FAILED specimen: The chain changed hands at height 62, but the audit failed.")
+	require.Contains(t, text.String(), fmt.Sprintf("FAILED specimen: The chain changed hands at height %d, but the audit failed.", *r.HandoffHeight))
 
 	page, err := os.ReadFile(filepath.Join(out, "report.html"))
 	require.NoError(t, err)
