@@ -35,7 +35,9 @@ is not rewritten. In older entries a "hub" is a provider chain, a "link" is an I
 
 - **At peak traffic, above all across a wide-area network, the promise of 60 s is broken.** The slowest transaction waited 143 s. The gate does not look at the backlog before it opens.
 - In that run some joining nodes' peers had dropped the changesets that they needed, and they were ready after 11 minutes, not 5.
-- `rough.toml` fails on one 8-core machine, which it saturates. It passed on four of them with fast nodes, and [has not passed with standard ones](two-kinds-of-node.md#rehearsals).
+- `rough.toml` fails on one 8-core machine, which it saturates. It [passes on 32 cores](both-kinds-checked.md) with either kind of node. One random seed in 151 failed likewise on 4 cores, and seeds with strangers need 8.
+- Standard nodes carried 1,200 transactions a second across a handoff, [and not 1,600](both-kinds-checked.md#the-highest-rate-on-standard-nodes), with only two validators a side. A whole set that is down for 2 s costs a gap of about 10 s.
+- A standard node once stalled for 30 s in block sync, and then caught up too slowly. Two possible causes of the stall are mended, and the slowness is unexplained.
 - A relayer that wakes to a backlog of over 20,000 packets does not clear it within the audit's limit.
 - Where relayers sleep or misbehave, up to half of all packets are refunded and ordered channels close. Couriers do not carry packets.
 - While new nodes fetch 30 GB on one machine, the slowest 1% of transactions [sometimes wait 1.9 times as long](last-seconds-of-joining.md), where the aim is 1.5.
@@ -44,7 +46,7 @@ is not rewritten. In older entries a "hub" is a provider chain, a "link" is an I
 **Safety, at the edges.** [What you are trusting](../docs/trust.md#what-nobody-can-promise) has what no design could mend.
 
 - If just one new validator has the old set's last block, and is destroyed together with the whole old set, [the chain ends](internal-review-4.md).
-- Behind stock sentries [the signing guard is weaker](signed-roll-call.md#limits), and a stall may need an operator. A remote signer's leave to answer roll calls never expires.
+- Behind stock sentries [the signing guard is weaker](signed-roll-call.md#limits), and a stall may need an operator. A remote signer's warrant to answer roll calls never expires. For a minute after a start, a slow remote signer also delays the node's answers.
 - Without `--peers`, `join` lists the RPC server's own node, and [then trusts it as listed](../docs/reference/joining.md#what-it-trusts), even for a snapshot extension.
 - Proposer priorities are under no hash, so an RPC server [can mislead a joining node](evidence-pool.md#what-else-lies-beside-the-state) about them, as in CometBFT's own state sync.
 - A node that is cut off [goes on answering queries](../docs/reference/node.md#how-it-knows-that-it-is-behind) for as long as it has peers that are cut off with it. One that was restarted meanwhile refuses for a minute, and then does the same. One that can get [no proof of a later height](proven-heights.md#what-is-left) takes the silence for a stall.
@@ -53,11 +55,19 @@ is not rewritten. In older entries a "hub" is a provider chain, a "link" is an I
 
 - On a fast node, [a listed peer that lies](a-third-holds-it.md) can bring about a false yes to a broadcast, and one with a higher gas price [makes cheaper transactions wait for their block](what-a-wallet-is-told.md#what-is-left). Fees buy no priority there.
 - A standard node, like a stock one, loses an accepted transaction if every node that holds it stops.
+- Wallets get [three or four times as many errors](both-kinds-checked.md#wallets) as from a stock node, on transactions that are then never committed.
 - A search for a hash that a pruning node has never seen is an error, where a stock node finds nothing.
-- `strangers.toml`, in which anonymous peers attack every public node, passes on one 8-core machine with standard nodes and with fast ones, but saturated it with a mix. The attackers' volume was cut after its first failures (0008d6e). At [the earlier volume](../lab/scenarios/strangers-full-volume.toml) it has passed on 32 cores, and [collapses on 8](attacking-our-own-nodes.md#where-it-stands).
+- `strangers.toml`, in which anonymous peers attack every public node, passes on 32 cores with each kind of node. On one 8-core machine it passed with standard nodes and with fast ones, but saturated it with a mix. The attackers' volume was cut after its first failures (0008d6e). At [the earlier volume](../lab/scenarios/strangers-full-volume.toml) it has passed on 32 cores, and [collapses on 8](attacking-our-own-nodes.md#where-it-stands).
 - If all the old set's public nodes run stock CometBFT, new nodes [cannot fill their archive](attacking-our-own-nodes.md#sentries-that-are-not-ours-and-seeds), and the chain never changes hands.
 - A flood of forged votes fills a sentry's log, as on a stock node, and a joiner to which no listed peer offers state [can be held by a false snapshot](internal-review-6.md#what-is-left).
 - Anonymous peers can still slow a node that lists no peers, in [the swarm](swarm-among-strangers.md#limits) and in [the mempool](mempool-among-strangers.md#what-is-left). Floods by volume, gRPC and REST [are not tested](../docs/reference/attacks.md#what-this-does-not-show).
+
+**Tests and names.**
+
+- The race detector still reports [one harmless write inside stock IAVL](both-kinds-checked.md#the-race-detector).
+- The adoption test ends on standard nodes, so no test takes a stock chain to the fast parts. No scenario brings about a gateway's refusal that then takes effect; a unit test and a planted bug do.
+- No rehearsal with strangers has been run on several machines, and losses of power have not been tested since the mempool's log changed.
+- "Hold" and "receipt" each still have more than one meaning, and "payment" survives in the fast mempool.
 
 ## Every entry
 
@@ -167,5 +177,6 @@ is not rewritten. In older entries a "hub" is a provider chain, a "link" is an I
 - [1,500 payments a second, from 7 validators to 180](scale.md)
 - [Before the full size: what could be tried on one machine](before-full-size.md)
 - [Larkspur at full size](full-size.md)
+- [Both kinds of node, checked after the fixes](both-kinds-checked.md)
 - [Ten times the state, the rate and the links, on paper](ten-times.md)
 - [Fitting on one machine](fitting-on-one-machine.md)

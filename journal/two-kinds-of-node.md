@@ -80,7 +80,7 @@ up to a minute: anyone could have stopped a standard node with one call, while a
 
 On standard nodes, single runs of `demo`, `attrition`, `never-ready`, `vanishing` and `there-and-back` passed, as did `demo` on mixed ones, and CosmJS's two tests.
 In `there-and-back` the slowest payment waited 0.97 s across each of three handoffs. `rough.toml` has not passed on standard or mixed nodes as this is written. On one
-machine with 8 cores it failed on all three kinds, before the load was mended.
+machine with 8 cores it failed on all three kinds, before the load was mended. [The later runs](both-kinds-checked.md) passed it, and give the highest rate.
 
 ## Tidying
 
