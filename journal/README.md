@@ -60,6 +60,7 @@ is not rewritten. In older entries a "hub" is a provider chain, a "link" is an I
 - `strangers.toml`, in which anonymous peers attack every public node, passes on 32 cores with each kind of node. On one 8-core machine it passed with standard nodes and with fast ones, but saturated it with a mix. The attackers' volume was cut after its first failures (0008d6e). At [the earlier volume](../lab/scenarios/strangers-full-volume.toml) it has passed on 32 cores, and [collapses on 8](attacking-our-own-nodes.md#where-it-stands).
 - If all the old set's public nodes run stock CometBFT, new nodes [cannot fill their archive](attacking-our-own-nodes.md#sentries-that-are-not-ours-and-seeds), and the chain never changes hands.
 - A flood of forged votes fills a sentry's log, as on a stock node, and a joiner to which no listed peer offers state [can be held by a false snapshot](internal-review-6.md#what-is-left).
+- [The same review](internal-review-6.md#what-is-left) saw four more weaknesses by reading, and did not try them. The worst is that a node in block sync can be given the old set's last block past the hold.
 - Anonymous peers can still slow a node that lists no peers, in [the swarm](swarm-among-strangers.md#limits) and in [the mempool](mempool-among-strangers.md#what-is-left). Floods by volume, gRPC and REST [are not tested](../docs/reference/attacks.md#what-this-does-not-show).
 
 **Tests and names.**

@@ -25,9 +25,11 @@ Seeds that failed on the way:
 | 1000008, 1000206, 1000208, 1000209, 1000304 | The rehearsal ran out of file descriptors under attack | Strangers now keep within them. 1000208 and 1000209 then stalled on 4 cores, which they saturate, and passed on 8. |
 | 1000101 | It stalled and ran out of memory under attack | [The RPC's budgets](attacking-our-own-nodes.md) |
 | 1000007 | One attack never reached a node | Strangers wait for a busy node to read it |
-| 1000301 | Retired nodes were left with no peers. In a later run a joiner stalled for 30 s in block sync. | [The layout](failed-rehearsals.md); [two ways to lose a request](internal-review-5.md), though the log cannot show that either was the cause |
+| 1000301 | Retired nodes were left with no peers. In a later run a joiner stalled for 30 s in block sync. | [The layout](failed-rehearsals.md); the same entry has two ways to lose a request, though the log cannot show that either was the cause |
 
-Of these, 1000008 has not been run to its end since.
+Each of these has passed since.
+
+The interop tests passed on fast nodes and on standard ones, at c4b6d59.
 
 ## Strangers
 
@@ -81,5 +83,7 @@ The end-to-end tests were run with the tool, the laboratory and the chain's daem
 | A fast node began a query while a block replaced BaseApp's states | A lock covers that moment alone (`node/fast/query.go`). One for the whole query would have let any client hold up a block. |
 | On stock IAVL, a block writes nil over a node's nil pointers while the fast mempool reads them | Nothing. It is inside IAVL, changes no value, and meets any gRPC query on a stock node too. |
 
-The run also failed the adoption test, for two reasons that had nothing to do with races. A daemon without the fast parts refused an `app.toml` that turned them all off. And since the split, **no node with a remote signer could start**,
+With those mends, the handoff tests on each kind of node and the adoption test were run again under `-race`. They passed, and only the third race was reported.
+
+The first run also failed the adoption test, for two reasons that had nothing to do with races. A daemon without the fast parts refused an `app.toml` that turned them all off. And since the split, **no node with a remote signer could start**,
 because CometBFT was given the signer's address too. No unit test had started a whole node with one.
