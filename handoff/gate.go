@@ -11,6 +11,8 @@ type View struct {
 	// because the source offers none that is.
 	New        Set
 	Heartbeats Heartbeats
+	// Backlogged lists those whose latest heartbeat says that more transactions are waiting than the next few blocks will take.
+	Backlogged AddressSet
 	Silences   Silences
 	// RecentBlocks counts the blocks made in the last [ConfirmationTime].
 	RecentBlocks int64
@@ -25,6 +27,7 @@ const (
 	NoQuorum        Verdict = "no more than two-thirds of the new power is ready"
 	AbsentProposers Verdict = "too many proposers in a row are not ready"
 	StillArriving   Verdict = "ready power is below the margin, and may still rise"
+	Backlog         Verdict = "transactions are queueing, and the switch would add to their wait"
 )
 
 // The gate is open.
@@ -38,9 +41,10 @@ const (
 func (v Verdict) Open() bool { return v == AtMargin || v == PatienceOver || v == OldSetAtRisk }
 
 // Gate decides whether the swap may go ahead. The conditions of safety come
-// first; time and the old set's plight only ever cut short the wait for a margin.
+// first; time and the old set's plight only ever cut short the wait for a margin, or for a backlog to clear.
 func (p Progress) Gate(rules Rules, view View) Verdict {
 	ready := view.Heartbeats.Ready()
+	atMargin := view.reaches(rules.Margin, ready)
 	switch {
 	case view.New == nil:
 		return NoSet
@@ -48,16 +52,25 @@ func (p Progress) Gate(rules Rules, view View) Verdict {
 		return NoQuorum
 	case view.New.LongestAbsence(ready) > rules.MaxAbsentProposers:
 		return AbsentProposers
-	case view.New.Share(ready).Compare(rules.Margin) >= 0:
+	case atMargin && (p.Phase == Armed || !view.backlogged()):
 		return AtMargin
 	case view.Now.Time.Sub(p.PeakTime) >= rules.Patience:
 		return PatienceOver
 	case view.oldSetAtRisk():
 		return OldSetAtRisk
+	case atMargin:
+		return Backlog
 	default:
 		return StillArriving
 	}
 }
+
+func (v View) reaches(margin Fraction, ready AddressSet) bool {
+	return v.New != nil && v.New.Share(ready).Compare(margin) >= 0
+}
+
+// backlogged takes more than a third of the new power, which includes someone honest.
+func (v View) backlogged() bool { return v.New.Share(v.Backlogged).Compare(Fraction{1, 3}) > 0 }
 
 // oldSetAtRisk reports whether a quarter of the old power has gone quiet. At a
 // third the chain stalls, and can then no longer hand over.

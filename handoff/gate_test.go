@@ -18,29 +18,53 @@ func TestGate(t *testing.T) {
 		ready     []int
 		sincePeak int64
 		oldSilent []int
+		backlog   []int
 		want      handoff.Verdict
 	}{
-		"no set":                         {next: nil, sincePeak: 999, want: handoff.NoSet},
-		"everyone":                       {next: thirty, ready: span(0, 30), want: handoff.AtMargin},
-		"exactly the margin":             {next: set(95, 5), ready: []int{0}, want: handoff.AtMargin},
-		"just under the margin":          {next: set(949, 51), ready: []int{0}, want: handoff.StillArriving},
-		"patience nearly over":           {next: thirty, ready: spread, sincePeak: 119, want: handoff.StillArriving},
-		"patience over":                  {next: thirty, ready: spread, sincePeak: 120, want: handoff.PatienceOver},
-		"exactly two-thirds":             {next: set(2, 1), ready: []int{0}, sincePeak: 999, oldSilent: []int{0}, want: handoff.NoQuorum},
-		"a quarter of the old set gone":  {next: thirty, ready: spread, oldSilent: []int{0}, want: handoff.OldSetAtRisk},
-		"less than a quarter gone":       {next: thirty, ready: spread, oldSilent: []int{1}, want: handoff.StillArriving},
-		"six absent proposers in a row":  {next: thirty, ready: span(6, 30), sincePeak: 999, want: handoff.PatienceOver},
-		"seven absent proposers at once": {next: thirty, ready: span(7, 30), sincePeak: 999, want: handoff.AbsentProposers},
-		"seven absent proposers later":   {next: thirty, ready: span(0, 23), sincePeak: 999, want: handoff.AbsentProposers},
+		"no set":                           {next: nil, sincePeak: 999, want: handoff.NoSet},
+		"everyone":                         {next: thirty, ready: span(0, 30), want: handoff.AtMargin},
+		"a backlog":                        {next: thirty, ready: span(0, 30), backlog: span(0, 11), sincePeak: 119, want: handoff.Backlog},
+		"only a third sees a backlog":      {next: thirty, ready: span(0, 30), backlog: span(0, 10), want: handoff.AtMargin},
+		"outsiders see a backlog":          {next: thirty, ready: span(0, 30), backlog: span(30, 90), want: handoff.AtMargin},
+		"a backlog outlasts patience":      {next: thirty, ready: span(0, 30), backlog: span(0, 30), sincePeak: 120, want: handoff.PatienceOver},
+		"a backlog, and the old set going": {next: thirty, ready: span(0, 30), backlog: span(0, 30), oldSilent: []int{0}, want: handoff.OldSetAtRisk},
+		"exactly the margin":               {next: set(95, 5), ready: []int{0}, want: handoff.AtMargin},
+		"just under the margin":            {next: set(949, 51), ready: []int{0}, want: handoff.StillArriving},
+		"patience nearly over":             {next: thirty, ready: spread, sincePeak: 119, want: handoff.StillArriving},
+		"patience over":                    {next: thirty, ready: spread, sincePeak: 120, want: handoff.PatienceOver},
+		"exactly two-thirds":               {next: set(2, 1), ready: []int{0}, sincePeak: 999, oldSilent: []int{0}, want: handoff.NoQuorum},
+		"a quarter of the old set gone":    {next: thirty, ready: spread, oldSilent: []int{0}, want: handoff.OldSetAtRisk},
+		"less than a quarter gone":         {next: thirty, ready: spread, oldSilent: []int{1}, want: handoff.StillArriving},
+		"six absent proposers in a row":    {next: thirty, ready: span(6, 30), sincePeak: 999, want: handoff.PatienceOver},
+		"seven absent proposers at once":   {next: thirty, ready: span(7, 30), sincePeak: 999, want: handoff.AbsentProposers},
+		"seven absent proposers later":     {next: thirty, ready: span(0, 23), sincePeak: 999, want: handoff.AbsentProposers},
 	} {
 		t.Run(name, func(t *testing.T) {
 			progress := handoff.Progress{Phase: handoff.AwaitingReadiness, PeakTime: at(1000 - c.sincePeak).Time}
 			require.Equal(t, c.want, progress.Gate(defaults, handoff.View{
 				Now: at(1000), Old: set(25, 24, 51), New: c.next,
-				Heartbeats: each(at(998), c.ready...), Silences: each(at(990), c.oldSilent...),
+				Heartbeats: each(at(998), c.ready...), Silences: each(at(990), c.oldSilent...), Backlogged: addresses(c.backlog...),
 			}))
 		})
 	}
+}
+
+// Small validators arrive one by one, each just before patience would end.
+func TestNobodyProlongsTheWaitForABacklog(t *testing.T) {
+	progress := handoff.Progress{Phase: handoff.Planned}
+	view := handoff.View{Old: set(1), New: set(960, 10, 10, 10, 10), Backlogged: addresses(0)}
+	for view.Now = at(1); progress.Phase != handoff.Armed; view.Now = at(view.Now.Height + 1) {
+		view.Heartbeats = each(view.Now, span(0, 1+int(view.Now.Height)/100)...)
+		progress = progress.Advance(defaults, view)
+	}
+	require.EqualValues(t, 121, progress.ArmedHeight)
+}
+
+func TestABacklogDoesNotCloseAnOpenGate(t *testing.T) {
+	view := handoff.View{Now: at(1), Old: set(1), New: set(1), Heartbeats: each(at(1), 0)}
+	progress := handoff.Progress{Phase: handoff.Planned}.Advance(defaults, view)
+	view.Now, view.Backlogged = at(2), addresses(0)
+	require.Equal(t, handoff.Armed, progress.Advance(defaults, view).Phase)
 }
 
 // Whatever the rules, the clock, the claims and the churn.

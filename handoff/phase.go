@@ -117,7 +117,8 @@ func (p Progress) await(rules Rules, view View) Progress {
 	}
 	p.Phase = AwaitingReadiness
 	ready := view.Heartbeats.Ready()
-	if view.New.Only(ready).Total() > view.New.Only(p.Peak).Total() {
+	// Beyond the margin a new high is no news, or latecomers could prolong the wait for a backlog.
+	if !view.reaches(rules.Margin, p.Peak) && view.New.Only(ready).Total() > view.New.Only(p.Peak).Total() {
 		p.Peak, p.PeakTime = ready, view.Now.Time
 	}
 	if p.Gate(rules, view).Open() {

@@ -10,7 +10,7 @@ import (
 type Rules struct {
 	// Margin is the ready share at which the gate opens without waiting.
 	Margin Fraction
-	// Patience is how long, below the margin, ready power must reach no new high.
+	// Patience is how long, below the margin, ready power must reach no new high. It also bounds the wait for a backlog to clear.
 	Patience time.Duration
 	// ArmingBlocks is the fewest blocks for which the gate must stay open.
 	ArmingBlocks int64

@@ -2,7 +2,9 @@ package node
 
 import (
 	"context"
+	"sync"
 
+	errorsmod "cosmossdk.io/errors"
 	abci "github.com/cometbft/cometbft/abci/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -18,6 +20,7 @@ type admissions struct {
 	abci.Application
 	lastBlock func() seam.Block // nil until CometBFT is built, and nothing is checked before
 	recent    *lru.Cache[cmttypes.TxKey, admission]
+	doubted   sync.Map // of the keys whose next recheck is to be in full
 }
 
 type admission struct {
@@ -32,13 +35,39 @@ func newAdmissions(app abci.Application) *admissions {
 }
 
 func (a *admissions) CheckTx(ctx context.Context, req *abci.RequestCheckTx) (*abci.ResponseCheckTx, error) {
-	res, err := a.Application.CheckTx(ctx, req)
+	res, err := a.check(ctx, req)
 	switch {
 	case err != nil:
 	case res.IsErr():
 		a.lapse(cmttypes.Tx(req.Tx).Key())
 	case req.Type == abci.CheckTxType_New:
 		a.recent.Add(cmttypes.Tx(req.Tx).Key(), admission{height: a.lastBlock().Height})
+	}
+	return res, err
+}
+
+// doubt has each of the transactions checked after the next block as if it were new, which is how a peer that lacks it checks it.
+//
+// A recheck may leave out what can change. ibc-go's ignores a packet's deadline, so a node that proposes no blocks would hold a relay
+// that has expired for good. All later transactions of that account would wait behind it, and other relayers' would seem redundant.
+func (a *admissions) doubt(txs cmttypes.Txs) {
+	a.doubted.Clear()
+	for _, tx := range txs {
+		a.doubted.Store(tx.Key(), nil)
+	}
+}
+
+func (a *admissions) check(ctx context.Context, req *abci.RequestCheckTx) (*abci.ResponseCheckTx, error) {
+	if req.Type != abci.CheckTxType_Recheck {
+		return a.Application.CheckTx(ctx, req)
+	}
+	if _, doubted := a.doubted.LoadAndDelete(cmttypes.Tx(req.Tx).Key()); !doubted {
+		return a.Application.CheckTx(ctx, req)
+	}
+	res, err := a.Application.CheckTx(ctx, &abci.RequestCheckTx{Tx: req.Tx, Type: abci.CheckTxType_New})
+	if err == nil && res.Codespace == errorsmod.UndefinedCodespace {
+		// So the SDK's mempools refuse to take it again, if they are full or allow no replacement. That is no fault of the transaction's.
+		return &abci.ResponseCheckTx{GasWanted: res.GasWanted}, nil
 	}
 	return res, err
 }

@@ -14,10 +14,12 @@ import (
 	"cosmossdk.io/log"
 	"cosmossdk.io/store/snapshots"
 	snapshottypes "cosmossdk.io/store/snapshots/types"
+	storetypes "cosmossdk.io/store/types"
 	abci "github.com/cometbft/cometbft/abci/types"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 
 	"example.org/changeover/internal/multistore"
+	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/disk"
 	"example.org/changeover/node/internal/heartbeat"
 	"example.org/changeover/node/internal/seam"
@@ -31,6 +33,7 @@ const rememberedHashes = 256
 type observedApp struct {
 	abci.Application
 	chunked   *multistore.Store // nil on stock IAVL
+	store     storetypes.MultiStore
 	snapshots *snapshots.Manager
 	data      *disk.Data
 	log       log.Logger
@@ -53,6 +56,7 @@ func observe(app servertypes.Application, called abci.Application, data *disk.Da
 	return &observedApp{
 		chunked:     chunked,
 		Application: called,
+		store:       app.CommitMultiStore(),
 		snapshots:   app.SnapshotManager(),
 		data:        data,
 		log:         logger,
@@ -87,10 +91,7 @@ func (a *observedApp) Commit(ctx context.Context, req *abci.RequestCommit) (*abc
 	a.last = a.executing
 	a.last.Committed = time.Now()
 	a.mu.Unlock()
-	select {
-	case a.committed <- struct{}{}:
-	default:
-	}
+	wait.Ring(a.committed)
 	return res, nil
 }
 

@@ -14,8 +14,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.org/changeover/node/internal/cli"
+	"example.org/changeover/node/internal/errand"
 	"example.org/changeover/node/internal/recovery"
 
+	"example.org/changeover/internal/rehearsable"
 	"example.org/changeover/internal/version"
 	"example.org/changeover/node/internal/signer"
 )
@@ -28,13 +30,21 @@ func AddCommands(root *cobra.Command, defaultHome string, newApp servertypes.App
 	startNode := func(serverCtx *server.Context, clientCtx client.Context) error {
 		return start(serverCtx, clientCtx, newApp, options)
 	}
-	root.AddCommand(cli.Join(defaultHome, newApp, startNode), signer.OverrideCommand())
+	root.AddCommand(cli.Join(defaultHome, newApp, options.AddFlags, startNode), cli.Listing(), signer.OverrideCommand())
 	newAppOffline := newApp // the node opens its own store, to hear of damage
 	if options.ChunkedStore {
 		root.AddCommand(cli.ConvertStore(readStoreOptions))
 		newAppOffline, export = WithStore(newApp), exportWithStore(export)
 	}
+	root.AddCommand(cli.Rehearsal(newAppOffline, options.AddFlags, rehearsable.Description{ChunkedStore: options.ChunkedStore, Fast: options.Replace != nil}))
 	server.AddCommandsWithStartCmdOptions(root, defaultHome, newAppOffline, export, server.StartCmdOptions{
+		AddFlags: func(start *cobra.Command) {
+			start.SilenceUsage = true // it would bury the reason why a node has stopped
+			start.Flags().Bool(checkFlag, false, "only check that the node would start with these settings; safe while another is running in the home")
+			if options.AddFlags != nil {
+				options.AddFlags(start)
+			}
+		},
 		StartCommandHandler: func(serverCtx *server.Context, clientCtx client.Context, _ servertypes.AppCreator, withComet bool, _ server.StartCmdOptions) error {
 			if !withComet || serverCtx.Viper.GetBool("grpc-only") {
 				return errors.New("this node always runs CometBFT: --with-comet=false and --grpc-only are not supported")
@@ -55,8 +65,14 @@ func start(serverCtx *server.Context, clientCtx client.Context, newApp servertyp
 	if err != nil {
 		return err
 	}
-	SyncConfig(h.comet.RootDir)
+	if serverCtx.Viper.GetBool(checkFlag) {
+		return h.check(newApp, os.Stdout)
+	}
 	n := newNode(h, newApp)
+	if errand.Asked() {
+		return n.runErrand()
+	}
+	SyncConfig(h.comet.RootDir)
 	n.log.Info("Starting", "changeover_version", version.Number)
 	ended := make(chan error, 1)
 	go func() { ended <- n.run(ctx) }()

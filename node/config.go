@@ -25,6 +25,13 @@ store = "chunked"
 store-memory-mb = 1536
 checkpoint-interval = 100
 
+# What each block changed is kept this long, up to 2 GB, for peers that are joining or catching up.
+keep-changesets = "30m"
+
+# A node that starts so many transactions behind the chain fetches those changes in place of the blocks, and gives up the
+# blocks that it had. It never does if min-retain-blocks or pruning asks it to keep history. 0 turns this off.
+skip-after-txs = 20000
+
 # The chunked store is served to peers on this port, at the address of p2p.laddr. Open it wherever that one is open.
 # The node tells its peers the port. 0 takes any that is free, and -1 serves nothing.
 swarm-port = 26661
@@ -43,6 +50,10 @@ rpc-public-share = 0.1
 # The node reads all its data to look for damage: when it starts, and then this often.
 scrub-interval = "6h"
 
+# It also has each of the application's snapshot extensions, such as CosmWasm's, find all that the state names, and does not
+# vote or answer until they have. Turn this off only for an extension that cannot be written out at every height.
+check-extensions = true
+
 # Blocks and checkpoints that a peer still needs are kept past their time, for at most this long.
 # Blocks are kept only for a peer that config.toml names.
 hold-blocks = "1h"
@@ -55,13 +66,18 @@ archive = true
 # If the chain's nodes had pruned blocks before they began to archive: the first height
 # that they still have. Otherwise no node is ready until that height is an unbonding period old.
 archive-since = 0
+
+# How long every peer must have lacked a packet's event before a joining node is ready without it.
+archive-patience = "5m"
 `
 
 // appSettings is the [changeover] section of app.toml.
 type appSettings struct {
-	Store              storeKind `mapstructure:"store"`
-	StoreMemoryMB      int64     `mapstructure:"store-memory-mb"`
-	CheckpointInterval int64     `mapstructure:"checkpoint-interval"`
+	Store              storeKind     `mapstructure:"store"`
+	StoreMemoryMB      int64         `mapstructure:"store-memory-mb"`
+	CheckpointInterval int64         `mapstructure:"checkpoint-interval"`
+	KeepChangesets     time.Duration `mapstructure:"keep-changesets"`
+	SkipAfterTxs       int64         `mapstructure:"skip-after-txs"`
 
 	SwarmPort        int      `mapstructure:"swarm-port"`
 	SwarmPeers       []string `mapstructure:"swarm-peers"`
@@ -69,16 +85,19 @@ type appSettings struct {
 
 	RPCPublicShare float64 `mapstructure:"rpc-public-share"`
 
-	ScrubInterval time.Duration `mapstructure:"scrub-interval"`
-	HoldBlocks    time.Duration `mapstructure:"hold-blocks"`
-	Archive       bool          `mapstructure:"archive"`
-	ArchiveSince  int64         `mapstructure:"archive-since"`
+	ScrubInterval   time.Duration `mapstructure:"scrub-interval"`
+	HoldBlocks      time.Duration `mapstructure:"hold-blocks"`
+	CheckExtensions bool          `mapstructure:"check-extensions"`
+	Archive         bool          `mapstructure:"archive"`
+	ArchiveSince    int64         `mapstructure:"archive-since"`
+	ArchivePatience time.Duration `mapstructure:"archive-patience"`
 }
 
 func readConfig(settings *viper.Viper) (appSettings, error) {
 	config := appSettings{
 		Store: stockStore, StoreMemoryMB: 1536, CheckpointInterval: 100, SwarmPort: 26661, SwarmValidatorMB: 20,
-		RPCPublicShare: 0.1, ScrubInterval: 6 * time.Hour, HoldBlocks: time.Hour, Archive: true,
+		KeepChangesets: 30 * time.Minute, SkipAfterTxs: 20_000,
+		RPCPublicShare: 0.1, ScrubInterval: 6 * time.Hour, HoldBlocks: time.Hour, Archive: true, CheckExtensions: true,
 	}
 	if err := settings.UnmarshalKey("changeover", &config); err != nil {
 		return config, fmt.Errorf("app.toml, [changeover]: %w", err)

@@ -2,37 +2,134 @@ package node
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
 	"os"
-	"strings"
+	"time"
 
-	dbm "github.com/cosmos/cosmos-db"
+	upgradetypes "cosmossdk.io/x/upgrade/types"
+	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 
+	"example.org/changeover/internal/wait"
+	"example.org/changeover/node/internal/disk"
+	"example.org/changeover/node/internal/statesync/extension"
 	"example.org/changeover/node/internal/statesync/join"
+	"example.org/changeover/node/internal/statesync/swarm"
 )
 
-// extensionsVariable carries the names of the application's snapshot extensions across the node's own restarts.
-const extensionsVariable = "CHANGEOVER_SNAPSHOT_EXTENSIONS"
-
-// snapshotExtensions finds out what the application keeps outside the multistore, by building it on an empty database.
-func (n *node) snapshotExtensions(ctx context.Context) ([]string, error) {
-	if known := os.Getenv(extensionsVariable); known != "" {
-		return strings.Split(known, "\n"), nil
+// openWholeApp returns the application only if it has all that its state names. A node that lacks any of it fetches the state again.
+func (n *node) openWholeApp(ctx context.Context) (servertypes.Application, error) {
+	if n.data.Has(disk.Building) { // so the last process ended there, perhaps for want of a file
+		if err := n.closeChunked(); err != nil {
+			return nil, err
+		}
+		if lack, _ := findLack.Send(ctx, nothing{}); lack != "" { // any other failure is about to show itself
+			return nil, n.healExtensions(ctx, errors.New(lack))
+		}
 	}
-	app := n.newApp(n.serverCtx.Logger, dbm.NewMemDB(), nil, n.serverCtx.Viper)
-	extensions := join.Extensions(app.SnapshotManager())
-	if err := app.Close(); err != nil || len(extensions) == 0 {
-		return nil, err
+	app, err := n.openAppOrRestart()
+	if err != nil || n.arrival.extensionsChecked {
+		return app, err
 	}
-	if err := os.Setenv(extensionsVariable, strings.Join(extensions, "\n")); err != nil {
-		return nil, err
+	if lack := n.checkExtensions(app); lack != nil {
+		return nil, errors.Join(n.healExtensions(ctx, lack), n.closeChunked(), app.Close())
 	}
-	return nil, n.startAfresh(ctx)
+	return app, nil
 }
 
-// startAfresh comes after each use of an application that has extensions. It may hold their
-// files for as long as the process lasts, as wasmvm does, and so cannot be built twice in one.
-func (n *node) startAfresh(ctx context.Context) error {
-	n.recovery.Restart("an application with snapshot extensions is built only once in a process")
-	<-ctx.Done()
+// openAppOrRestart leaves a mark for the next process if the application panics or exits as it is built. Only a second panic ends the node.
+func (n *node) openAppOrRestart() (servertypes.Application, error) {
+	if !n.data.Has(disk.Building) {
+		if err := os.WriteFile(n.data.Path(disk.Building), nil, 0o600); err != nil {
+			return nil, err
+		}
+		defer func() {
+			if cause := recover(); cause != nil {
+				n.recovery.Restart(fmt.Sprint("the application cannot be built: ", cause))
+				select {}
+			}
+		}()
+	}
+	app, err := n.openApp()
+	return app, errors.Join(err, os.Remove(n.data.Path(disk.Building)))
+}
+
+// healExtensions gives up the node's data only once an RPC server answers, and so has passed the same
+// check. Otherwise a fault in an extension's own code would have every node of a chain give up its data at once.
+func (n *node) healExtensions(ctx context.Context, lack error) error {
+	n.log.Error("The node's data is damaged", "where", "outside the multistore", "why", lack, "remedy", disk.RemedyRefetch)
+	trust, err := n.anchor.RootOfTrust()
+	if err != nil {
+		return fmt.Errorf("%w: copy its files from another node, since this one cannot fetch them: %w", lack, err)
+	}
+	for pause := time.Duration(0); wait.Sleep(ctx, pause); pause = rpcTimeout {
+		asking, cancel := context.WithTimeout(ctx, 2*rpcTimeout)
+		err := join.CheckServers(asking, n.genesis.ChainID, trust.Height, n.comet.StateSync.RPCServers)
+		if cancel(); err == nil {
+			n.recovery.Refetch("a snapshot extension lacks what the state names")
+			<-ctx.Done()
+		} else {
+			n.log.Error("Waiting for one of the rpc_servers to show that the chain has sound nodes", "err", err)
+		}
+	}
 	return ctx.Err()
+}
+
+// checkExtensions fails if an extension cannot find what the application's latest state names.
+func (h *home) checkExtensions(app servertypes.Application) error {
+	height := app.CommitMultiStore().LastCommitID().Version
+	if !h.canCheckExtensions(height) {
+		return nil
+	}
+	return extension.Of(app.SnapshotManager()).Check(height)
+}
+
+// canCheckExtensions is false just before an upgrade, since a new binary's extensions may read only the state that it has migrated.
+func (h *home) canCheckExtensions(height int64) bool {
+	var upgrade struct{ Height int64 }
+	if text, err := os.ReadFile(h.data.Path(upgradetypes.UpgradeInfoFilename)); err == nil {
+		_ = json.Unmarshal(text, &upgrade) // x/upgrade has refused it already if it is malformed
+	}
+	return h.config.CheckExtensions && height > 0 && upgrade.Height != height+1
+}
+
+func (n *node) restoreExtensions(ctx context.Context, inventory extension.Inventory, from extension.Folder) error {
+	if err := n.closeChunked(); err != nil {
+		return err
+	}
+	_, err := restoreInventory.Send(ctx, payloadFiles{inventory, from})
+	return err
+}
+
+// watchExtensions looks for files that are lost while the node runs. It leaves the verdict to the next start.
+func (f *follower) watchExtensions(ctx context.Context) {
+	extensions, pause := extension.Of(f.app.snapshots), f.config.ScrubInterval
+	if !f.canCheckExtensions(f.app.progress().Height) {
+		pause = time.Second // to make up for the check at the start
+	}
+	for len(extensions) > 0 && f.config.CheckExtensions && wait.Sleep(ctx, pause) {
+		height := f.app.progress().Height
+		if !f.canCheckExtensions(height) {
+			continue
+		}
+		pause = f.config.ScrubInterval
+		if lack := extensions.Check(height); lack != nil {
+			if _, pruned := f.app.store.CacheMultiStoreWithVersion(height); pruned == nil {
+				f.recovery.Restart(lack.Error())
+			}
+		}
+	}
+}
+
+// supplyExtensions serves them in the swarm.
+func (f *follower) supplyExtensions(ctx context.Context) {
+	extensions := extension.Of(f.app.snapshots)
+	if len(extensions) == 0 || f.swarmPort == 0 {
+		return
+	}
+	height := func() int64 { return swarm.InventoryHeight(f.app.progress().Height) }
+	supplier := extension.NewSupplier(extensions, extension.Folder(f.data.Path(disk.Outgoing)), height, f.log)
+	f.swarm.OfferExtensions(supplier)
+	supplier.Run(ctx)
 }

@@ -1,107 +1,180 @@
 package node_test
 
 import (
-	"errors"
-	"io"
+	"encoding/hex"
 	"os"
-	"path/filepath"
-	"sync/atomic"
 	"testing"
 
-	"cosmossdk.io/log"
-	snapshottypes "cosmossdk.io/store/snapshots/types"
-	dbm "github.com/cosmos/cosmos-db"
-	"github.com/cosmos/cosmos-sdk/client/flags"
-	"github.com/cosmos/cosmos-sdk/server"
-	servercmd "github.com/cosmos/cosmos-sdk/server/cmd"
-	servertypes "github.com/cosmos/cosmos-sdk/server/types"
-	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/larkspur"
-	"example.org/changeover/internal/larkspur/daemon"
 	"example.org/changeover/internal/nodestatus"
 	"example.org/changeover/node"
-	"example.org/changeover/node/fast"
 )
 
-func init() {
-	programs["stock"] = func(root *cobra.Command) { root.AddCommand(server.StartCmd(newLarkspur, "")) }
-	programs["contracts"] = func(root *cobra.Command) {
-		node.AddCommands(root, "", newAppWithContracts, nil, node.Options{ChunkedStore: true, Replace: fast.Parts})
+// newContractNetwork starts the first node, which is the only validator, and gives it two contracts.
+func newContractNetwork(t *testing.T, others int, store node.StoreKind) []*process {
+	nodes := newNetwork(t, 1, others)
+	for _, p := range nodes {
+		p.kind = withContracts
+		p.useStore(store)
+	}
+	start(nodes[0])
+	nodes[0].upload(1)
+	nodes[0].awaitReady(nodes[0].upload(2) + snapshotEvery + 2)
+	return nodes
+}
+
+// upload returns the height at which an account's contract is saved.
+func (p *process) upload(account uint64) int64 {
+	p.t.Helper()
+	p.submit(payment(p.t, account))
+	return p.awaitSaved(payment(p.t, account))
+}
+
+func (p *process) contractFile(account uint64) string {
+	return p.path(withContracts, hex.EncodeToString(payment(p.t, account).Hash()))
+}
+
+// requireContractsWork has the node execute a transaction that reads them all, and come to the validator's app hash.
+func (p *process) requireContractsWork(validator *process, account uint64) {
+	p.t.Helper()
+	p.awaitReady(validator.status().Height)
+	p.awaitReady(p.upload(account) + 2)
+	require.Empty(p.t, p.logLines("built twice", "wrong Block.Header", "Starting from genesis"))
+}
+
+func onBothStores(t *testing.T, test func(*testing.T, node.StoreKind)) {
+	t.Parallel()
+	for _, store := range []node.StoreKind{node.ChunkedStore, node.StockStore} {
+		t.Run(string(store), func(t *testing.T) { test(t, store) })
 	}
 }
 
-// programs are daemons that differ from larkspurd by more than their options. Each adds its own start command.
-var programs = map[string]func(root *cobra.Command){}
+// A node that joins by the swarm starts from a checkpoint that is older than either contract.
+func TestAJoinerIsNotReadyUntilItsExtensionsMatchTheState(t *testing.T) {
+	onBothStores(t, func(t *testing.T, store node.StoreKind) {
+		nodes := newContractNetwork(t, 1, store)
+		validator, joiner := nodes[0], nodes[1]
+		require.NoError(t, os.WriteFile(validator.path(lieFile), []byte(map[node.StoreKind]string{node.ChunkedStore: "omit", node.StockStore: "swap"}[store]), 0o600))
+		validator.awaitReady(validator.status().Height + 4*snapshotEvery)
 
-func runProgram(addCommands func(*cobra.Command)) {
-	root := daemon.Command(node.Options{})
-	root.RemoveCommand(root.Commands()...)
-	addCommands(root)
-	if err := servercmd.Execute(root, "LARKSPURD", ""); err != nil {
-		panic(err)
-	}
+		joiner.trust(validator)
+		start(joiner)
+		joiner.awaitLog(joiner.contractFile(2) + ": no such file")
+		require.Equal(t, nodestatus.Joining, joiner.status().Stage)
+
+		validator.upload(3)
+		require.NoError(t, os.Remove(validator.path(lieFile)))
+		joiner.requireContractsWork(validator, 4)
+		require.Empty(t, joiner.logLines("Restarting"))
+	})
 }
 
-func newLarkspur(logger log.Logger, db dbm.DB, _ io.Writer, options servertypes.AppOptions) servertypes.Application {
-	app, err := larkspur.New(logger, db, options, server.DefaultBaseappOptions(options)...)
-	if err != nil {
-		panic(err)
-	}
-	return app
+func TestAJoinerTakesNoExtensionFromAStranger(t *testing.T) {
+	nodes := newContractNetwork(t, 1, node.ChunkedStore)
+	validator, joiner := nodes[0], nodes[1]
+	listed := joiner.config.P2P.PersistentPeers
+	joiner.config.P2P.PersistentPeers = "" // the validator dials it
+	joiner.trust(validator)
+	start(joiner)
+	joiner.awaitLog("never taken from a stranger")
+	require.NotEmpty(t, joiner.logLines("Replayed changesets"))
+	require.NoFileExists(t, joiner.contractFile(1))
+	require.Equal(t, nodestatus.Joining, joiner.status().Stage)
+
+	joiner.kill()
+	joiner.config.P2P.PersistentPeers = listed
+	start(joiner)
+	joiner.requireContractsWork(validator, 3)
+	require.NotEmpty(t, joiner.logLines("Fetched the snapshot extensions"))
 }
 
-var builtWithContracts atomic.Bool
-
-// newAppWithContracts keeps a file outside the multistore and, like an application with wasmvm, can be built only once.
-func newAppWithContracts(logger log.Logger, db dbm.DB, _ io.Writer, options servertypes.AppOptions) servertypes.Application {
-	if builtWithContracts.Swap(true) {
-		panic("the application was built twice")
-	}
-	app := newLarkspur(logger, db, nil, options)
-	if err := app.SnapshotManager().RegisterExtensions(contractFile(filepath.Join(options.Get(flags.FlagHome).(string), "contract"))); err != nil {
-		panic(err)
-	}
-	return app
-}
-
-type contractFile string
-
-func (contractFile) SnapshotName() string       { return "contracts" }
-func (contractFile) SnapshotFormat() uint32     { return 1 }
-func (contractFile) SupportedFormats() []uint32 { return []uint32{1} }
-
-func (c contractFile) SnapshotExtension(_ uint64, write snapshottypes.ExtensionPayloadWriter) error {
-	code, err := os.ReadFile(string(c))
-	return errors.Join(err, write(code))
-}
-
-func (c contractFile) RestoreExtension(_ uint64, _ uint32, read snapshottypes.ExtensionPayloadReader) error {
-	code, err := read()
-	if _, end := read(); err != nil || !errors.Is(end, io.EOF) {
-		return errors.Join(err, end)
-	}
-	return os.WriteFile(string(c), code, 0o600)
+func TestAJoinerTakesNoSnapshotThatLacksAnExtension(t *testing.T) {
+	nodes := newNetwork(t, 1, 1)
+	lacking, joiner := nodes[0], nodes[1]
+	joiner.kind = withContracts
+	joiner.useStore(node.StockStore)
+	start(lacking)
+	lacking.awaitReady(snapshotEvery + 2)
+	joiner.trust(lacking)
+	start(joiner)
+	joiner.awaitLog("it lacks the extension")
+	require.Equal(t, nodestatus.Joining, joiner.status().Stage)
 }
 
 func TestAJoinerTakesNoStateThatLacksAnExtension(t *testing.T) {
-	nodes := newNetwork(t, 1, 2)
-	lacking, whole, joiner := nodes[0], nodes[1], nodes[2]
-	whole.kind, joiner.kind = "contracts", "contracts"
-	require.NoError(t, os.WriteFile(whole.path("contract"), []byte("code"), 0o600))
-	start(lacking)
-	lacking.awaitReady(snapshotEvery + 2)
+	onBothStores(t, func(t *testing.T, store node.StoreKind) {
+		nodes := newContractNetwork(t, 1, store)
+		validator, joiner := nodes[0], nodes[1]
+		validator.kill()
+		require.NoError(t, os.WriteFile(validator.path(bareFile), nil, 0o600))
+		start(validator)
+		validator.awaitReady(validator.upload(3) + 4*snapshotEvery)
 
-	joiner.trust(lacking)
-	start(joiner)
-	joiner.awaitLog("which the swarm does not carry")
-	joiner.awaitLog("it lacks the extension")
-	require.Equal(t, nodestatus.Joining, joiner.status().Stage)
+		joiner.trust(validator)
+		start(joiner)
+		joiner.awaitLog("it lacks the extension")
+		require.Equal(t, nodestatus.Joining, joiner.status().Stage)
 
-	start(whole)
-	joiner.awaitReady(lacking.status().Height)
-	code, err := os.ReadFile(joiner.path("contract"))
-	require.NoError(t, err)
-	require.Equal(t, "code", string(code))
+		validator.kill()
+		require.NoError(t, os.Remove(validator.path(bareFile)))
+		start(validator)
+		validator.awaitReady(1)
+		joiner.requireContractsWork(validator, 4)
+	})
+}
+
+func TestANodeThatHasLostAFileFetchesItBeforeItGoesOn(t *testing.T) {
+	onBothStores(t, func(t *testing.T, store node.StoreKind) {
+		nodes := newContractNetwork(t, 1, store)
+		validator, victim := nodes[0], nodes[1]
+		victim.trust(validator)
+		start(victim)
+		victim.awaitReady(validator.status().Height)
+		for lost := uint64(1); lost <= 2; lost++ { // the pinned one, and another
+			victim.kill()
+			require.NoError(t, os.Remove(victim.contractFile(lost)))
+			validator.upload(10 + lost)
+			start(victim)
+			victim.requireContractsWork(validator, 20+lost)
+		}
+	})
+}
+
+func TestANodeThatHasLostAFileKeepsItsDataUntilAnotherIsSound(t *testing.T) {
+	validator := newContractNetwork(t, 0, node.ChunkedStore)[0]
+	validator.trust(validator)
+	validator.kill()
+	require.NoError(t, os.Rename(validator.contractFile(2), validator.path("copy")))
+	start(validator)
+	validator.awaitLog("to show that the chain has sound nodes")
+	require.Equal(t, nodestatus.Joining, validator.status().Stage)
+
+	validator.kill()
+	require.NoError(t, os.Rename(validator.path("copy"), validator.contractFile(2)))
+	start(validator)
+	validator.upload(3)
+}
+
+func TestCatchingUpByChangesetsBringsWhatWasUploadedMeanwhile(t *testing.T) {
+	nodes := newContractNetwork(t, 1, node.ChunkedStore)
+	validator, sleeper := nodes[0], nodes[1]
+	sleeper.trust(validator)
+	start(sleeper)
+	sleeper.awaitReady(validator.status().Height)
+	sleeper.kill()
+
+	validator.kill()
+	validator.keepBlocks = 1
+	start(validator)
+	missed := validator.upload(3)
+	validator.await("prune what the sleeper needs", func() bool {
+		status, err := validator.Status(t.Context())
+		return err == nil && status.SyncInfo.EarliestBlockHeight > missed
+	})
+	require.NoError(t, os.Remove(sleeper.path("log")))
+	start(sleeper)
+	sleeper.requireContractsWork(validator, 4)
+	require.NotEmpty(t, sleeper.logLines("Fetched the snapshot extensions"))
+	require.Empty(t, sleeper.logLines("Fetching a checkpoint", "Fetching a snapshot"))
 }

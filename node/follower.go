@@ -36,6 +36,7 @@ type follower struct {
 	*home
 	rpc       *rpc.Server
 	hold      *pruningLimit
+	swarm     *swarm.Server
 	swarmPort int
 	arrival   arrival
 
@@ -49,12 +50,15 @@ type follower struct {
 	env       *rpccore.Environment
 	parts     seam.Parts
 	mempool   seam.Mempool
+	custodian seam.Custodian // the mempool, or nil if it is none
 	consensus seam.Consensus
-	index     txsearch.Index // nil if it is turned off
+	held      *lastblock.Reactor // within it
+	index     txsearch.Index     // nil if it is turned off
 	peers     *catchup.Reactor
 	shelf     *history.Shelf
 	announcer *swarm.Announcer
 	tracker   catchup.Tracker
+	lateness  catchup.Arrivals
 	started   time.Time
 	reached   int64 // the anchor's height at the start
 	mayLeave  atomic.Bool
@@ -79,6 +83,9 @@ func (f *follower) run(ctx context.Context, app servertypes.Application, started
 	if err := f.build(ctx, config); err != nil {
 		return err
 	}
+	if err := f.dateCheckState(app); err != nil {
+		return err
+	}
 	// The SDK's services are queries too, so they must exist before the node makes or lets in any.
 	clientCtx, err := f.registerServices(app)
 	if err != nil {
@@ -96,7 +103,7 @@ func (f *follower) run(ctx context.Context, app servertypes.Application, started
 	defer cancel()
 	for _, task := range []func(context.Context){
 		f.watchPeers, f.keepUp, f.reviveConsensus, f.renewAnchor, f.scrub, f.followValidatorStatus, f.mempool.Run, f.dropFormerData,
-		f.keepIndex, f.consensus.Run,
+		f.keepIndex, f.supplyExtensions, f.watchExtensions, f.consensus.Run,
 	} {
 		tasks.Go(func() { task(ctx) })
 	}
@@ -124,7 +131,9 @@ func (f *follower) chooseParts(app servertypes.Application, config *cmtconfig.Co
 		f.parts.App = server.NewCometABCIWrapper(app)
 	}
 	if f.parts.Mempool == nil {
-		useStockMempool(&f.parts, app)
+		if err := useStockMempool(&f.parts, config.Mempool); err != nil {
+			return err
+		}
 	}
 	if f.parts.Index == nil {
 		f.parts.Index = f.openKVIndex
@@ -180,7 +189,7 @@ func (f *follower) build(ctx context.Context, config *cmtconfig.Config) (err err
 
 func (f *follower) host() seam.Host {
 	return seam.Host{
-		Comet: f.cmt, Env: f.env, JoinedNearTip: f.arrival.nearTip, Waiters: f.waiters,
+		Comet: f.cmt, Env: f.env, JoinedNearTip: f.arrival.nearTip, Waiters: f.waiters, Listed: f.listed,
 		LastBlock: f.app.progress, AdmitTx: f.admitTx, BlockIsOverdue: f.blockIsOverdue,
 	}
 }
@@ -189,9 +198,10 @@ func (f *follower) openParts() (err error) {
 	if f.mempool, err = f.parts.Mempool(f.host()); err != nil {
 		return err
 	}
+	f.custodian, _ = f.mempool.(seam.Custodian)
 	f.signer = f.readinessSigner()
-	held := lastblock.NewReactor(f.cmt.ConsensusReactor(), f.env.ConsensusState.(*consensus.State), f.cmt.BlockStore(), f.signer)
-	f.consensus = f.parts.Consensus(f.host(), held)
+	f.held = lastblock.NewReactor(f.cmt.ConsensusReactor(), f.env.ConsensusState.(*consensus.State), f.cmt.BlockStore(), f.cmt.ProxyApp().Consensus(), f.signer, f.listed)
+	f.consensus = f.parts.Consensus(f.host(), f.held)
 	if f.indexes() {
 		f.index, err = f.parts.Index(f.host())
 	}
@@ -210,7 +220,7 @@ func (q directQuery) Query(ctx context.Context, req *abci.RequestQuery) (*abci.R
 
 // addReactors adds our own reactors, and wraps those of CometBFT that we listen in on.
 func (f *follower) addReactors() error {
-	f.peers = catchup.NewReactor(f.consensus.BlockSync(), func() int64 { return f.app.progress().Height }, f.env.StateStore, dial.Listed(f.comet.P2P))
+	f.peers = catchup.NewReactor(f.consensus.BlockSync(), func() int64 { return f.app.progress().Height }, f.env.StateStore, f.listed)
 	f.announcer = swarm.NewAnnouncer(f.swarmPort)
 	reactors := map[string]p2p.Reactor{"BLOCKSYNC": f.peers, "STATESYNC": f.limitPruning(), "MEMPOOL": f.mempool.Reactor(), swarm.ReactorName: f.announcer}
 	reactors[dial.StraysName] = dial.Strays()
@@ -219,6 +229,9 @@ func (f *follower) addReactors() error {
 		reactors[archive.ReactorName] = f.archive.Reactor()
 	}
 	cmtnode.CustomReactors(reactors)(f.cmt)
+	if !f.comet.FilterPeers { // or else the application's filter would be lost
+		dial.Pace(f.cmt.Switch())
+	}
 	if err := f.guard.Attach(f.cmt); err != nil {
 		return err
 	}
@@ -236,7 +249,7 @@ func (f *follower) openArchive() (*archive.Archive, error) {
 	query := func(ctx context.Context, req *abci.RequestQuery) (*abci.ResponseQuery, error) {
 		return f.env.ProxyAppQuery.Query(ctx, req)
 	}
-	config := archive.Config{Since: f.config.ArchiveSince, BlockResults: f.shelf.BlockResults, Listed: dial.Listed(f.comet.P2P)}
+	config := archive.Config{Since: f.config.ArchiveSince, Patience: f.config.ArchivePatience, BlockResults: f.shelf.BlockResults, Listed: f.listed}
 	return archive.Open(db, archive.QueriedState(query), config, f.cometLog.With("module", "archive"))
 }
 
@@ -255,7 +268,9 @@ func (f *follower) openSigner() (*signer.Guard, error) {
 // stopComet takes no more transactions, hands on those that it has, and stops.
 func (f *follower) stopComet() {
 	f.rpc.Close()
-	f.mempool.HandOn()
+	if f.custodian != nil {
+		f.custodian.HandOn()
+	}
 	if err := f.cmt.Stop(); err != nil {
 		f.log.Error("Cannot stop CometBFT", "err", err)
 	}

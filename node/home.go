@@ -18,6 +18,7 @@ import (
 
 	"example.org/changeover/internal/nodehooks"
 	"example.org/changeover/node/internal/anchor"
+	"example.org/changeover/node/internal/dial"
 	"example.org/changeover/node/internal/disk"
 	"example.org/changeover/node/internal/recovery"
 )
@@ -34,6 +35,7 @@ type home struct {
 	sdk      serverconfig.Config
 	genesis  *cmttypes.GenesisDoc
 	key      *p2p.NodeKey
+	listed   func(p2p.ID) bool
 	anchor   anchor.File
 	log      log.Logger
 	cometLog cmtlog.Logger
@@ -44,7 +46,7 @@ type home struct {
 func readHome(serverCtx *server.Context, clientCtx client.Context, options Options) (_ *home, err error) {
 	h := &home{
 		options: options, hooks: nodehooks.From(clientCtx.CmdContext),
-		serverCtx: serverCtx, clientCtx: clientCtx, comet: serverCtx.Config,
+		serverCtx: serverCtx, clientCtx: clientCtx, comet: serverCtx.Config, listed: dial.Listed(serverCtx.Config.P2P),
 		log: serverCtx.Logger.With("module", "node"), cometLog: serverlog.CometLoggerWrapper{Logger: serverCtx.Logger},
 	}
 	h.recovery, h.data = recovery.New(h.comet, h.log)

@@ -70,7 +70,7 @@ func (f *follower) lookUp(ctx context.Context, hash []byte) lookup {
 	found, searched, err := f.index.Tx(ctx, hash)
 	result := lookup{found: found, certain: behind == nil && err == nil && searched.First <= absentUpTo+1}
 	switch {
-	case found != nil && txsearch.ChangedNothing(found) && searched.First > f.genesis.InitialHeight && f.mempool.MayHaveRun(found.Tx):
+	case found != nil && txsearch.ChangedNothing(found) && searched.First > f.genesis.InitialHeight && (f.custodian == nil || f.custodian.MayHaveRun(found.Tx)):
 		// Any proposer can repeat a saved transaction. To call it failed could make its sender pay twice.
 		return lookup{missing: fmt.Errorf("tx (%X) changed nothing in block %d, its sequence having been used; it may have been saved before %d, and those blocks are pruned",
 			hash, found.Height, searched.First)}
@@ -109,7 +109,7 @@ func (f *follower) lookUpSurely(ctx context.Context, hash []byte) lookup {
 	for began, searchedAt := time.Now(), int64(-1); ; {
 		// A crowd may be waiting, so each does next to nothing until there is news.
 		// A block that has only just come may be an old one, from a neighbour that is cut off too.
-		sure := f.sinceBlockWasDue() < lateAfter && !f.view().Slow() && f.caughtUp() && f.mempool.Restored()
+		sure := f.sinceBlockWasDue() < lateAfter && !f.view().Slow() && f.caughtUp() && (f.custodian == nil || f.custodian.Restored())
 		if height := f.app.progress().Height; sure || height != searchedAt {
 			result, searchedAt = f.lookUp(ctx, hash), height
 		}

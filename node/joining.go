@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	snapshottypes "cosmossdk.io/store/snapshots/types"
@@ -40,7 +39,7 @@ func (n *node) joinIfEmpty(ctx context.Context) error {
 		return n.startFromGenesis(err)
 	}
 
-	extensions, err := n.snapshotExtensions(ctx)
+	extensions, err := nameExtensions.Send(ctx, nothing{})
 	if err != nil {
 		return err
 	}
@@ -56,14 +55,7 @@ func (n *node) joinIfEmpty(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := n.bootstrap(joined); err != nil {
-		return err
-	}
-	n.arrival.nearTip = joined.NearTip
-	if err := n.data.MarkUsable(); err != nil || len(extensions) == 0 {
-		return err
-	}
-	return n.startAfresh(ctx)
+	return n.bootstrap(joined)
 }
 
 func (n *node) startFromGenesis(why error) error {
@@ -78,79 +70,57 @@ func (n *node) startFromGenesis(why error) error {
 
 func (n *node) setStoreAside() error { return errors.Join(n.closeChunked(), n.data.SetStoreAside()) }
 
-func (n *node) fetchState(ctx context.Context, trust light.TrustOptions, extensions []string) (join.Result, error) {
+func (n *node) joinConfig(trust light.TrustOptions) join.Config {
 	config := join.Config{
-		Comet:      n.comet,
-		Genesis:    n.genesis,
-		NodeKey:    n.key,
-		Trust:      trust,
-		Dir:        n.data.Path("incoming"),
-		KeepPeers:  func(ctx context.Context, sw *p2p.Switch) { dial.Keep(ctx, sw, n.comet.P2P.PersistentPeers) },
-		Import:     n.importSnapshot,
-		Extensions: extensions,
-		Progress:   &n.fetched,
-		Log:        n.cometLog.With("module", "join"),
-	}
-	if len(extensions) > 0 {
-		config.Import = func(snapshot snapshottypes.Snapshot, chunk func(uint32) ([]byte, error)) error {
-			if err := n.importSnapshot(snapshot, chunk); err != nil {
-				n.log.Error("Cannot import the snapshot", "height", snapshot.Height, "err", err)
-				return n.startAfresh(ctx)
-			}
-			return nil
-		}
+		Comet:     n.comet,
+		Genesis:   n.genesis,
+		NodeKey:   n.key,
+		Trust:     trust,
+		Listed:    n.listed,
+		Dir:       n.data.Path("incoming"),
+		KeepPeers: func(ctx context.Context, sw *p2p.Switch) { dial.Keep(ctx, sw, n.comet.P2P.PersistentPeers) },
+		Import:    n.importSnapshot,
+		Progress:  &n.fetched,
+		Log:       n.cometLog.With("module", "join"),
 	}
 	if n.config.Store == chunkedStore {
-		config.Swarm = &join.Swarm{Store: swarmStore{n}, Server: n.swarm, Port: n.swarmPort, Peers: n.config.SwarmPeers}
+		config.Swarm = &join.Swarm{Store: swarmStore{n}, Server: n.swarm, Port: n.swarmPort, Peers: n.config.SwarmPeers, Restore: n.restoreExtensions}
 	}
+	return config
+}
+
+func (n *node) fetchState(ctx context.Context, trust light.TrustOptions, extensions []string) (join.Result, error) {
+	config := n.joinConfig(trust)
+	config.Extensions = extensions
 	switch {
-	case n.comet.StateSync.Enable:
+	case n.comet.StateSync.Enable, n.genesisLacksState():
 	case n.data.Has(disk.Chunked):
 		config.Patience, config.WaitsAlone = storePatience, true
 	default:
 		config.Patience = genesisPatience
 	}
+	return n.runJoin(ctx, config)
+}
+
+func (n *node) runJoin(ctx context.Context, config join.Config) (join.Result, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go n.narrateJoining(ctx)
 	return join.Run(ctx, config)
 }
 
-// importSnapshot loads a verified snapshot into the application, which also
-// keeps it to serve to others. If that fails, it leaves nothing behind.
-func (n *node) importSnapshot(snapshot snapshottypes.Snapshot, chunk func(index uint32) ([]byte, error)) (err error) {
+// importSnapshot loads a verified snapshot into the application. If that fails, it leaves nothing behind.
+func (n *node) importSnapshot(ctx context.Context, snapshot snapshottypes.Snapshot, chunks []string) error {
 	if err := n.setStoreAside(); err != nil {
 		return err
 	}
-	app, err := n.openApp()
-	if err != nil {
-		return err
-	}
-	defer func() {
-		if err = errors.Join(err, n.closeChunked(), app.Close()); err != nil {
-			err = errors.Join(err, n.data.Clear(), n.data.SetStoreAside())
-		}
-	}()
-	manager := app.SnapshotManager()
-	if manager == nil {
-		return errors.New("the application has no snapshot store")
-	}
-	if err := manager.Restore(snapshot); err != nil {
-		return err
-	}
-	for index := range snapshot.Chunks {
-		content, err := chunk(index)
-		if err != nil {
-			return err
-		}
-		if _, err := manager.RestoreChunk(content); err != nil {
-			return fmt.Errorf("chunk %d: %w", index, err)
-		}
+	if _, err := restoreSnapshot.Send(ctx, snapshotFiles{snapshot, chunks}); err != nil {
+		return errors.Join(err, n.data.Clear(), n.data.SetStoreAside())
 	}
 	return nil
 }
 
-// bootstrap tells CometBFT where the imported state stands in the chain.
+// bootstrap tells CometBFT where the imported state stands in the chain, which makes the data usable.
 func (n *node) bootstrap(joined join.Result) error {
 	states, blocks, err := n.recovery.CometStores()
 	if err != nil {
@@ -159,5 +129,9 @@ func (n *node) bootstrap(joined join.Result) error {
 	if err := states.Bootstrap(joined.State); err != nil {
 		return err
 	}
-	return blocks.SaveSeenCommit(joined.State.LastBlockHeight, joined.Commit)
+	if err := blocks.SaveSeenCommit(joined.State.LastBlockHeight, joined.Commit); err != nil {
+		return err
+	}
+	n.arrival.nearTip, n.arrival.extensionsChecked = joined.NearTip, true
+	return n.data.MarkUsable()
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"strconv"
@@ -12,8 +13,7 @@ import (
 	"example.org/changeover/internal/nodestatus"
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/catchup"
-	"example.org/changeover/node/internal/history"
-	"example.org/changeover/node/internal/statesync/join"
+	"example.org/changeover/node/internal/statesync/extension"
 )
 
 const (
@@ -35,7 +35,7 @@ func (f *follower) keepUp(ctx context.Context) {
 		view := f.view()
 		if now := f.stage(); now != stage {
 			stage = now
-			f.log.Info("The node's stage has changed", "stage", stage, "height", view.Height)
+			f.log.Info("The node's stage has changed", "stage", stage, "height", view.Height, "following_for", time.Since(f.started).Round(time.Millisecond).String())
 		}
 		var obstacle error
 		switch pace.Advise(view, f.genesis.InitialHeight) {
@@ -77,22 +77,25 @@ func (f *follower) rejoin(ctx context.Context, view catchup.View) error {
 }
 
 // skipByChangesets has a node that is far behind apply changesets in place of blocks. That is only faster, so
-// a node that keeps history goes on executing. So does one that needs more than changesets carry.
+// a node that keeps history goes on executing.
 func (f *follower) skipByChangesets(ctx context.Context, view catchup.View) error {
-	keep := f.retention()
-	keepsHistory := keep.Blocks == history.All || keep.Forbids(f.heldBlocks(), f.genesis.InitialHeight, view.Proven) != nil
-	if keepsHistory || f.app.chunked == nil || len(f.announcer.Addresses()) == 0 {
+	if !f.maySkip(f.heldBlocks(), view.Proven) || f.app.chunked == nil || len(f.announcer.Addresses()) == 0 {
 		return nil
 	}
-	if extensions := join.Extensions(f.app.snapshots); len(extensions) > 0 {
-		return fmt.Errorf("the node is far behind, and will go on executing blocks: changesets would leave out the snapshot extensions %q. "+
-			"To be quicker, give it an empty data folder and a listed peer that takes snapshots", extensions)
+	if f.arrival.skipFailed && time.Since(f.started) < skipRetry {
+		return nil
+	}
+	if len(extension.Of(f.app.snapshots)) > 0 && len(f.announcer.AddressesOf(f.listed)) == 0 {
+		return errors.New("the node is far behind, and will go on executing blocks: with changesets it would need the " +
+			"application's snapshot extensions too, and no peer in persistent_peers is on the chunked store")
 	}
 	if err := f.anchorAhead(ctx); err != nil {
 		return fmt.Errorf("the node is far behind, and cannot yet fetch changesets: %w", err)
 	}
-	f.log.Error("The node is far behind: fetching the changes since its state", "height", view.Height)
-	f.recovery.Refetch("far behind")
+	if err := errors.Join(os.Setenv(skipVariable, "1"), os.Setenv(provenVariable, strconv.FormatInt(view.Proven, 10))); err != nil {
+		return err
+	}
+	f.recovery.Restart("far behind, and only a node that is starting can apply changesets")
 	return nil
 }
 

@@ -97,3 +97,33 @@ func TestWhatCannotWorkIsRefusedAtTheStart(t *testing.T) {
 	p.config.Mempool.Type = "nop"
 	refused(`type must be "flood"`)
 }
+
+// An operator checks a release while the one before it runs, so that no setting is first refused at the upgrade's height.
+func TestSettingsCanBeCheckedBesideARunningNode(t *testing.T) {
+	p := newNetwork(t, 1, 0)[0]
+	p.kind = stockDaemon
+	start(p)
+	p.submit(payment(t, 1))
+	check := func(flags ...string) (string, error) {
+		cmd := exec.CommandContext(t.Context(), os.Args[0], append([]string{"start", "--check", "--minimum-gas-prices=0ulark", "--home", p.config.RootDir}, flags...)...)
+		cmd.Env = append(os.Environ(), daemonVariable+"=honest")
+		said, err := cmd.CombinedOutput()
+		return string(said), err
+	}
+	said, err := check()
+	require.NoError(t, err, said)
+	require.Contains(t, said, "accepts these settings")
+
+	said, err = check("--mempool.max-txs=5000")
+	require.Error(t, err)
+	require.Contains(t, said, "the application has a mempool of its own")
+
+	standard(p)
+	p.config.Mempool.Type = "nop"
+	p.writeConfig()
+	said, err = check()
+	require.Error(t, err)
+	require.Contains(t, said, `type must be "flood"`)
+	p.submit(payment(t, 2))
+	p.awaitSaved(payment(t, 2))
+}

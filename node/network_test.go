@@ -16,6 +16,7 @@ import (
 	"github.com/cometbft/cometbft/p2p"
 	"github.com/cometbft/cometbft/privval"
 	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
+	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/stretchr/testify/require"
@@ -55,7 +56,7 @@ func TestMain(m *testing.M) {
 		if program := programs[kind]; program != nil {
 			runProgram(program)
 		} else if kind == stockDaemon {
-			stock.Main()
+			stock.Main(larkspur.Plain)
 		} else {
 			daemon.Main(options[kind], daemons[kind])
 		}
@@ -266,15 +267,19 @@ func (p *process) submit(tx cmttypes.Tx) {
 // awaitSaved returns the height at which the node says that tx succeeded.
 func (p *process) awaitSaved(tx cmttypes.Tx) (height int64) {
 	p.t.Helper()
+	res := p.awaitResult(tx)
+	require.Zero(p.t, res.TxResult.Code, res.TxResult.Log)
+	return res.Height
+}
+
+func (p *process) awaitResult(tx cmttypes.Tx) (res *coretypes.ResultTx) {
+	p.t.Helper()
 	p.await("save a payment", func() bool {
-		res, err := p.Tx(p.t.Context(), tx.Hash(), false)
-		if err == nil {
-			require.Zero(p.t, res.TxResult.Code, res.TxResult.Log)
-			height = res.Height
-		}
+		var err error
+		res, err = p.Tx(p.t.Context(), tx.Hash(), false)
 		return err == nil
 	})
-	return height
+	return res
 }
 
 // awaitSignature waits until a block made from now on carries the node's vote.

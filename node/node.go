@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"sync/atomic"
@@ -12,7 +13,6 @@ import (
 
 	"example.org/changeover/internal/multistore"
 	"example.org/changeover/internal/nodestatus"
-	"example.org/changeover/node/internal/dial"
 	"example.org/changeover/node/internal/rpc"
 	"example.org/changeover/node/internal/statesync/swarm"
 )
@@ -31,15 +31,18 @@ type node struct {
 	following atomic.Pointer[follower] // nil until CometBFT runs
 }
 
-// arrival is how this process came by its state. It is zero if the state was on the disk.
+// arrival is how this process came by its state. It is zero if it simply opened what was on the disk.
 type arrival struct {
 	verified bool // every chunk of it
 	nearTip  bool
+
+	extensionsChecked bool
+	skipFailed        bool
 }
 
 func newNode(h *home, newApp servertypes.AppCreator) *node {
 	n := &node{home: h, newApp: newApp}
-	n.hold = &pruningLimit{listed: dial.Listed(n.comet.P2P), limit: n.config.HoldBlocks, needs: map[p2p.ID]need{}}
+	n.hold = &pruningLimit{listed: n.listed, limit: n.config.HoldBlocks, needs: map[p2p.ID]need{}}
 	n.swarm = swarm.NewServer(n.genesis.ChainID, swarmHost{n}, n.config.HoldBlocks)
 	n.rpc = rpc.NewServer(n.comet.RPC, n.joiningRoutes(), n.cometLog)
 	if n.config.RPCPublicShare > 0 {
@@ -74,6 +77,9 @@ func (n *node) run(ctx context.Context) error {
 	if err := n.serveSwarm(ctx); err != nil {
 		return err
 	}
+	if err := n.skipIfFarBehind(ctx); err != nil {
+		return fmt.Errorf("catch up: %w", err)
+	}
 	if err := n.joinIfEmpty(ctx); err != nil {
 		return fmt.Errorf("fetch the state: %w", err)
 	}
@@ -90,7 +96,7 @@ func (n *node) checkData() error {
 
 // follow opens the application, and follows the chain until ctx ends.
 func (n *node) follow(ctx context.Context) error {
-	app, err := n.openApp()
+	app, err := n.openWholeApp(ctx)
 	if err != nil {
 		return err
 	}
@@ -99,11 +105,11 @@ func (n *node) follow(ctx context.Context) error {
 	if err := checkWiring(app); err != nil {
 		return err
 	}
-	if err := n.recovery.Reconcile(n.genesis.InitialHeight, app.CommitMultiStore().LastCommitID().Version); err != nil {
+	if err := n.recovery.Reconcile(n.genesis.InitialHeight, n.executedHeight(app)); err != nil {
 		return err
 	}
 	f := &follower{
-		home: n.home, rpc: n.rpc, hold: n.hold, swarmPort: n.swarmPort, arrival: n.arrival,
+		home: n.home, rpc: n.rpc, hold: n.hold, swarm: n.swarm, swarmPort: n.swarmPort, arrival: n.arrival,
 		started: time.Now(), reached: n.anchor.Read().Height, waiters: rpc.NewWaiters(n.comet.RPC.MaxOpenConnections),
 	}
 	return f.run(ctx, app, func(routes rpc.Routes) {
@@ -111,4 +117,19 @@ func (n *node) follow(ctx context.Context) error {
 		routes.Stock[nodestatus.Route] = n.statusRoute()
 		n.rpc.Serve(routes)
 	})
+}
+
+// genesisLacksState reports whether the genesis file only names a finished state, by its app hash, as that of a
+// shadow fork does. A node that has lost that state cannot start from genesis.
+func (n *node) genesisLacksState() bool {
+	return len(n.genesis.AppHash) > 0 && string(n.genesis.AppState) == "{}"
+}
+
+// executedHeight is the last block that the application has executed: none, if it holds the state that the genesis file names.
+func (n *node) executedHeight(app servertypes.Application) int64 {
+	last := app.CommitMultiStore().LastCommitID()
+	if n.genesisLacksState() && last.Version == n.genesis.InitialHeight-1 && bytes.Equal(last.Hash, n.genesis.AppHash) {
+		return 0
+	}
+	return last.Version
 }

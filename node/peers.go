@@ -29,6 +29,7 @@ func (f *follower) watchPeers(ctx context.Context) {
 	var helpers sync.WaitGroup
 	defer helpers.Wait()
 	helpers.Go(func() { f.peers.Run(ctx, f.view) })
+	helpers.Go(func() { f.peers.Feed(ctx, f.view, f.held.Receive) })
 	helpers.Go(func() { f.askServersForProof(ctx) })
 	go f.dropSilentPeers(ctx)
 	// Block sync looks once a second whether it has caught up. If it always looked

@@ -25,6 +25,7 @@ func (f *follower) followValidatorStatus(ctx context.Context) {
 		Key:     f.signer.Key,
 		Query:   f.env.ProxyAppQuery.Query,
 		AppHash: f.app.appHash,
+		Backlog: func() bool { return recentTraffic(f.cmt.BlockStore()).fallsShortOf(f.mempool.Size()) },
 		Submit: func(tx []byte) error {
 			f.app.heartbeats.Sent(tx)
 			return f.mempool.SubmitHeartbeat(tx)
@@ -60,7 +61,9 @@ func (f *follower) actOnValidatorStatus(ctx context.Context, validator heartbeat
 		return err
 	}
 	// Even a node that is behind: it may find itself at the tip with no further block, in a stall.
-	f.mempool.Follow(validatorStatus)
+	if f.custodian != nil {
+		f.custodian.Follow(validatorStatus)
+	}
 	if f.caughtUp() || f.claimsReady() {
 		f.noteRelease(validatorStatus.MayLeave)
 	}

@@ -59,8 +59,9 @@ func (f *follower) routes() rpc.Routes {
 		env.AddUnsafeRoutes(routes)
 	}
 	f.shelf.Serve(routes, env)
+	lookups := rpc.Lookups{ABCIQuery: env.ABCIQuery, Tx: env.Tx, TxSearch: env.TxSearch}
 	if f.archive != nil {
-		f.archive.Serve(routes, env)
+		lookups.TxSearch = f.archive.Serve(routes, env).TxSearch
 	}
 	routes["status"] = rpcserver.NewRPCFunc(func(ctx *rpctypes.Context) (*coretypes.ResultStatus, error) {
 		catchingUp := !f.caughtUp() // judged first, so that the height is no older than the judgement
@@ -73,7 +74,7 @@ func (f *follower) routes() rpc.Routes {
 		}
 		return status, err
 	}, "")
-	served := rpc.Routes{Stock: routes, Events: f.cmt.EventBus()}
+	served := rpc.Routes{Stock: routes, Shortcuts: []rpc.Shortcut{lookups.Answer}, Events: f.cmt.EventBus()}
 	if f.parts.Routes != nil {
 		f.parts.Routes(f.host(), &served)
 	}

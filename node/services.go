@@ -47,6 +47,9 @@ func (f *follower) serveSDK(ctx context.Context, clientCtx client.Context, app s
 		}
 		servers.Go(func() error { return rest.Start(ctx, f.sdk) })
 	}
+	if f.options.PostSetup != nil {
+		servers.Go(func() error { return f.options.PostSetup(f.serverCtx, clientCtx, ctx, servers) })
+	}
 	<-ctx.Done()
 	return servers.Wait()
 }

@@ -48,7 +48,7 @@ func (f *follower) caughtUp() bool {
 
 func (f *follower) view() catchup.View {
 	last := f.app.progress()
-	return f.peers.Complete(catchup.View{
+	view := catchup.View{
 		Now:           time.Now(),
 		Height:        last.Height,
 		Reached:       f.reached,
@@ -57,5 +57,7 @@ func (f *follower) view() catchup.View {
 		BlockSyncing:  f.cmt.ConsensusReactor().WaitSync(),
 		Executing:     f.cmt.BlockStore().Height() > last.Height,
 		JustStarted:   time.Since(f.started) < stallPatience && f.guard.Doubt() != nil,
-	})
+	}
+	view.LastLate = f.lateness.LastLate(view, f.cmt.BlockStore())
+	return f.peers.Complete(view)
 }

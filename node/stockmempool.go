@@ -6,31 +6,35 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
+	cmtconfig "github.com/cometbft/cometbft/config"
 	"github.com/cometbft/cometbft/mempool"
 	"github.com/cometbft/cometbft/p2p"
 	mempoolproto "github.com/cometbft/cometbft/proto/tendermint/mempool"
 	"github.com/cometbft/cometbft/proxy"
 	cmttypes "github.com/cometbft/cometbft/types"
-	servertypes "github.com/cosmos/cosmos-sdk/server/types"
-	sdkmempool "github.com/cosmos/cosmos-sdk/types/mempool"
 
 	"example.org/changeover/internal/wait"
-	"example.org/changeover/node/internal/dial"
 	"example.org/changeover/node/internal/heartbeat"
 	"example.org/changeover/node/internal/seam"
-	"example.org/changeover/x/changeover/types"
 )
 
 const (
 	// passedOver is how many blocks may leave out the oldest transaction before peers are taken to lack it.
 	passedOver = 2
-	lookEvery  = 250 * time.Millisecond
+	// longestNeglect is the most blocks that go by before that is seen to again.
+	longestNeglect = 16
+	lookEvery      = 250 * time.Millisecond
+	// doubtedTxs is how many of the oldest are then checked in full.
+	doubtedTxs = 16
 	// resentBytes bounds what each peer is then sent.
 	resentBytes = 1 << 20
+	// resentStrangers bounds how many are sent it of the peers that came unasked. They may be the only way to a proposer.
+	resentStrangers = 2
 )
 
 // stockMempool is CometBFT's own, with a lane for heartbeats beside it.
@@ -45,25 +49,22 @@ type stockMempool struct {
 }
 
 // useStockMempool fills in parts that name no other.
-func useStockMempool(p *seam.Parts, app servertypes.Application) {
+func useStockMempool(p *seam.Parts, config *cmtconfig.MempoolConfig) error {
+	if config.Type == cmtconfig.MempoolTypeNop {
+		return errors.New(`config.toml, [mempool]: heartbeats travel on the mempool's channel, so type must be "flood"`)
+	}
 	admitted := newAdmissions(p.App)
 	lane := heartbeat.NewLane(admitted)
-	if base, ok := app.(interface{ Mempool() sdkmempool.Mempool }); ok {
-		_, takesOffers := base.Mempool().(sdkmempool.NoOpMempool)
-		lane.Appends = !takesOffers
-	}
 	admissionQueue := newAdmissionQueue()
 	p.App, p.QueryTurn = lane, func(string) func() { return admissionQueue.query() }
 	p.Mempool = func(host seam.Host) (seam.Mempool, error) {
-		stock, floods := host.Comet.MempoolReactor().(*mempool.Reactor)
-		if !floods {
-			return nil, errors.New(`config.toml, [mempool]: heartbeats travel on the mempool's channel, so type must be "flood"`)
-		}
+		stock := host.Comet.MempoolReactor().(*mempool.Reactor)
 		admitted.lastBlock = host.LastBlock
 		m := &stockMempool{Mempool: host.Comet.Mempool(), host: host, admissionQueue: admissionQueue, admitted: admitted}
-		m.connect(stock, lane, host.Env.ProxyAppMempool, dial.Listed(host.Comet.Config().P2P))
+		m.connect(stock, lane, host.Env.ProxyAppMempool, host.Listed)
 		return m, nil
 	}
+	return nil
 }
 
 func (m *stockMempool) connect(stock *mempool.Reactor, lane *heartbeat.Lane, app proxy.AppConnMempool, listed func(p2p.ID) bool) {
@@ -72,7 +73,7 @@ func (m *stockMempool) connect(stock *mempool.Reactor, lane *heartbeat.Lane, app
 
 func (m *stockMempool) Reactor() p2p.Reactor { return m.reactor }
 
-// Open is false until a block is committed: till then the SDK checks as at height 0, and calls every signature false.
+// Open is false until a block is committed: till then the SDK has no more of a header than a height and a time.
 func (m *stockMempool) Open() bool { return !m.host.LastBlock().Committed.IsZero() }
 
 // CheckTx takes a client's transaction as a stock node does, even while it is cut off. But it gives no refusal
@@ -107,12 +108,10 @@ func (m *stockMempool) SubmitHeartbeat(tx []byte) error { return m.reactor.Submi
 
 // Run sends the oldest transactions again when blocks pass them over. CometBFT sends each once, and a peer that
 // was catching up drops it. After a handoff only old validators might then hold it, and they propose no more.
+// The peers may also have refused them, so the node checks them again as the peers did.
 func (m *stockMempool) Run(ctx context.Context) {
 	for m.behind() != nil && wait.Sleep(ctx, lookEvery) {
 		continue
-	}
-	if !m.host.Comet.Config().Mempool.Broadcast {
-		return
 	}
 	var oldest cmttypes.Tx
 	var since, due int64
@@ -124,14 +123,19 @@ func (m *stockMempool) Run(ctx context.Context) {
 		case !bytes.Equal(front[0], oldest):
 			oldest, since, due = front[0], height, height+passedOver
 		case height >= due:
-			due += height - since // ever less often, since proposers may have it and prefer others
-			m.resend(m.ReapMaxBytesMaxGas(resentBytes+cmttypes.ComputeProtoSizeForTxs(front[:1]), -1))
+			due = height + min(height-since, longestNeglect) // ever less often, since proposers may have it and prefer others
+			txs := m.ReapMaxBytesMaxGas(resentBytes+cmttypes.ComputeProtoSizeForTxs(front[:1]), -1)
+			m.admitted.doubt(txs[:min(len(txs), doubtedTxs)])
+			m.resend(txs)
 		}
 	}
 }
 
 func (m *stockMempool) resend(txs cmttypes.Txs) {
-	for _, peer := range m.host.Comet.Switch().Peers().List() {
+	if !m.host.Comet.Config().Mempool.Broadcast {
+		return
+	}
+	for _, peer := range worthResending(m.host.Comet.Switch().Peers().List(), m.host.Listed) {
 		go func() {
 			for _, tx := range txs {
 				if !peer.Send(p2p.Envelope{ChannelID: mempool.MempoolChannel, Message: &mempoolproto.Txs{Txs: [][]byte{tx}}}) {
@@ -140,6 +144,19 @@ func (m *stockMempool) resend(txs cmttypes.Txs) {
 			}
 		}()
 	}
+}
+
+// worthResending returns the peers that the node lists or has dialled, and a few others by lot.
+func worthResending(peers []p2p.Peer, listed func(p2p.ID) bool) (chosen []p2p.Peer) {
+	strangers := 0
+	for _, i := range rand.Perm(len(peers)) {
+		if peer := peers[i]; listed(peer.ID()) || peer.IsOutbound() {
+			chosen = append(chosen, peer)
+		} else if strangers++; strangers <= resentStrangers {
+			chosen = append(chosen, peer)
+		}
+	}
+	return chosen
 }
 
 func (m *stockMempool) Drained(released bool) bool {
@@ -164,12 +181,3 @@ func (m *stockMempool) keys() map[cmttypes.TxKey]bool {
 }
 
 func (m *stockMempool) ValidAt(key cmttypes.TxKey) int64 { return m.admitted.validAt(key) }
-
-// Restored is true from the start, since CometBFT's mempool keeps nothing on disk.
-func (*stockMempool) Restored() bool { return true }
-
-// MayHaveRun is more than CometBFT's mempool can tell.
-func (*stockMempool) MayHaveRun([]byte) bool { return true }
-
-func (*stockMempool) Follow(types.QueryValidatorStatusResponse) {}
-func (*stockMempool) HandOn()                                   {}

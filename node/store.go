@@ -31,7 +31,7 @@ const (
 )
 
 func (c appSettings) storeOptions() tree.Options {
-	return tree.Options{MemoryBytes: c.StoreMemoryMB << 20, CheckpointInterval: c.CheckpointInterval}
+	return tree.Options{MemoryBytes: c.StoreMemoryMB << 20, CheckpointInterval: c.CheckpointInterval, KeepChangesets: c.KeepChangesets}
 }
 
 func readStoreOptions(settings *viper.Viper) (tree.Options, error) {
@@ -60,6 +60,10 @@ func (n *node) openApp() (servertypes.Application, error) {
 	} else if err != nil {
 		return nil, err
 	}
+	return n.buildApp(db)
+}
+
+func (n *node) buildApp(db dbm.DB) (servertypes.Application, error) {
 	app := n.newApp(n.serverCtx.Logger, db, nil, n.serverCtx.Viper)
 	if _, chunked := app.CommitMultiStore().(*multistore.Store); n.config.Store == chunkedStore && !chunked {
 		return nil, errors.Join(errors.New("node.Options.ChunkedStore is set, but the application does not pass store.Option to baseapp"), app.Close())

@@ -16,7 +16,6 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"example.org/changeover/internal/tree"
-	"example.org/changeover/node/internal/dial"
 	"example.org/changeover/node/internal/disk"
 	"example.org/changeover/node/internal/statesync/swarm"
 )
@@ -84,6 +83,14 @@ func (h swarmHost) Validating() (validating bool, spare float64) {
 	return true, spare
 }
 
+func (h swarmHost) LastBlock() (height int64, committed time.Time) {
+	if f := h.following.Load(); f != nil {
+		last := f.app.progress()
+		return last.Height, last.Committed
+	}
+	return 0, time.Time{}
+}
+
 // Hold goes by the peer's own name, so that the need ends as soon as the peer reports a height.
 // A name counts only from the address at which that peer is connected, or anyone could speak for it.
 func (h swarmHost) Hold(name string, at netip.Addr, from int64) {
@@ -100,9 +107,9 @@ func (h swarmHost) Friend(at netip.Addr) bool {
 	if strings.Contains(h.comet.P2P.PersistentPeers, "@"+net.JoinHostPort(at.String(), "")) {
 		return true
 	}
-	f, listed := h.following.Load(), dial.Listed(h.comet.P2P)
+	f := h.following.Load()
 	return f != nil && slices.ContainsFunc(f.cmt.Switch().Peers().List(), func(peer p2p.Peer) bool {
-		return listed(peer.ID()) && peer.RemoteIP().Equal(at.AsSlice())
+		return h.listed(peer.ID()) && peer.RemoteIP().Equal(at.AsSlice())
 	})
 }
 

@@ -4,7 +4,7 @@
 set -euo pipefail
 
 usage() {
-	echo "usage: $0 up DIR | down DIR [MACHINE...]" >&2
+	echo "usage: $0 up DIR provider|linked|alone | down DIR [MACHINE...]" >&2
 	exit 2
 }
 fail() {
@@ -20,7 +20,7 @@ net=${PRACTICE_NET:-127.0.77}
 # Each machine has a folder for its home, and an address, so that all can use the usual ports.
 olds=(old1 old2 old3)
 news=(new1 new2 new3)
-machines=("${olds[@]}" "${news[@]}" rpc team courier link relayer1 relayer2)
+machines=("${olds[@]}" "${news[@]}" rpc team courier link relayer1 relayer2 new4 new5 rpc2)
 
 address() {
 	for i in "${!machines[@]}"; do
@@ -48,7 +48,7 @@ spawn() (
 make_machine() {
 	local name=$1 ip provider=new1
 	ip=$(address "$name")
-	if [[ $name == new* ]]; then provider=$name; fi
+	if [[ $name == new[123] ]]; then provider=$name; fi
 	mkdir "$dir/$name"
 	cat >"$dir/$name/env" <<-END
 		export HOME="$dir/$name" PATH="$dir/bin:\$PATH" PS1='$name\$ '
@@ -56,15 +56,25 @@ make_machine() {
 		# What the guides call for.
 		export NAME=$name MY_RPC=http://$ip:26657 CHAIN_RPC=http://$(address rpc):26657
 		export PROVIDER_RPC=http://$(provider_address $provider):26657 LINK_RPC=http://$(address link):26657
+		export MY_HOST=$ip OTHER_RPC=http://$(address rpc2):26657 LINKS="--link \$LINK_RPC"
+		export PUBLIC="$dir/public" LISTINGS="\${PRACTICE_SITE:-$dir/public}"
+		export ROSTER="\$LISTINGS/roster.txt"
 		# What client.toml would say.
 		export LARKSPURD_CHAIN_ID=larkspur-1 LARKSPURD_NODE=tcp://$(address rpc):26657 LARKSPURD_KEYRING_BACKEND=test
 		# What a machine of its own would not need.
 		export LARKSPURD_P2P_LADDR=tcp://$ip:26656 LARKSPURD_RPC_LADDR=tcp://$ip:26657 LARKSPURD_GRPC_ADDRESS=$ip:9090
 		export LARKSPURD_P2P_ALLOW_DUPLICATE_IP=true LARKSPURD_P2P_ADDR_BOOK_STRICT=false
-		# Quick blocks make for quick handshakes.
-		export LARKSPURD_CONSENSUS_TIMEOUT_COMMIT=400ms
 	END
-	if [[ $name == new* || $name == team ]]; then
+	if [ "$kind" = alone ]; then
+		# This daemon has another name for its home, and keeps its state in IAVL, which new nodes fetch as snapshots.
+		ln -s .larkspur "$dir/$name/.pricefeed"
+		mkdir "$dir/$name/.larkspur"
+		echo "export LINKS= LARKSPURD_STATE_SYNC_SNAPSHOT_INTERVAL=3 LARKSPURD_CONSENSUS_TIMEOUT_COMMIT=4s" >>"$dir/$name/env"
+	else
+		# Quick blocks make for quick handshakes.
+		echo "export LARKSPURD_CONSENSUS_TIMEOUT_COMMIT=400ms" >>"$dir/$name/env"
+	fi
+	if [[ $kind == provider && ($name == new[123] || $name == team) ]]; then
 		on "$name" providerd config set client chain-id meridian-1
 		on "$name" providerd config set client keyring-backend test
 		on "$name" providerd config set client node "tcp://$(provider_address $provider):26657"
@@ -97,15 +107,21 @@ found() {
 }
 
 start_chain() {
-	local name peers=()
-	found larkspurd .larkspur larkspur-1 ulark \
-		'.app_state.gov.params += {voting_period: "20s", expedited_voting_period: "10s"}' "$1" "${olds[@]}"
-	on rpc larkspurd init rpc
-	cp "$dir/old1/.larkspur/config/genesis.json" "$dir/rpc/.larkspur/config/"
-	for name in "${olds[@]}" rpc; do peers+=("$(on "$name" larkspurd comet show-node-id)@$(address "$name"):26656"); done
-	for name in "${olds[@]}" rpc; do
+	local name peers=() nodes=("${olds[@]}" rpc rpc2) edit
+	local -A vote=([provider]=20s [linked]=15s [alone]=20s)
+	edit=".app_state.gov.params += {voting_period: \"${vote[$kind]}\", expedited_voting_period: \"10s\"}"
+	[ "$kind" != alone ] || edit+=' | .consensus.params.abci.vote_extensions_enable_height = "1"'
+	found larkspurd .larkspur larkspur-1 ulark "$edit" "$1" "${olds[@]}"
+	for name in rpc rpc2; do
+		on "$name" larkspurd init "$name"
+		cp "$dir/old1/.larkspur/config/genesis.json" "$dir/$name/.larkspur/config/"
+	done
+	for name in "${nodes[@]}"; do peers+=("$(on "$name" larkspurd comet show-node-id)@$(address "$name"):26656"); done
+	for name in "${nodes[@]}"; do
 		spawn "$name" larkspurd start --p2p.persistent_peers "$(IFS=, && echo "${peers[*]}")"
 	done
+	for name in "${machines[@]}"; do echo "export CHAIN_PEERS=${peers[-2]},${peers[-1]}" >>"$dir/$name/env"; done
+	for name in rpc rpc2; do await_blocks "$(address "$name")"; done
 }
 
 # start_stock MACHINE DAEMON FOLDER ADDRESS PEERS
@@ -173,16 +189,15 @@ start_relayer() {
 		hermes_chain "${@:2}"
 	} >"$dir/$1/.hermes/config.toml"
 	for chain in larkspur-1 "$2"; do on "$1" hermes keys add --chain "$chain" --key-file relayer.json; done
-	await_blocks "$(address rpc)"
 	await_blocks "$3"
 	on "$1" hermes create channel --a-chain larkspur-1 --b-chain "$2" --a-port transfer --b-port transfer --new-client-connection --yes
 	spawn "$1" hermes start
 }
 
-# together runs each line of its input, all at once.
+# together runs each of its arguments, all at once.
 together() {
 	local line job jobs=() status=0
-	while read -r line; do
+	for line; do
 		eval "$line" </dev/null &
 		jobs+=($!)
 	done
@@ -190,34 +205,51 @@ together() {
 	return $status
 }
 
-up() {
-	local tool name
+# install_tools gives each program the name by which the guides know it.
+install_tools() {
+	local tool tools=(bin/{changeover,larkspurd,linkd,interchain-security-pd} .tools/hermes) targets="build hermes"
+	[ "$kind" != alone ] || tools=(bin/{changeover,pricefeed}) targets="build pricefeed"
 	for tool in jq curl; do command -v $tool >/dev/null || fail "$tool is missing: install it"; done
-	for tool in bin/{changeover,larkspurd,linkd,interchain-security-pd} .tools/hermes; do
-		[ -x "$root/$tool" ] || fail "$tool is missing: run make build hermes"
-	done
+	for tool in "${tools[@]}"; do [ -x "$root/$tool" ] || fail "$tool is missing: run make $targets"; done
+	mkdir -p "$dir/bin"
+	ln -s "$root/bin/changeover" "$dir/bin/"
+	if [ "$kind" = alone ]; then
+		cp "$root/bin/pricefeed" "$dir/bin/larkspurd" # the SDK names its variables after the file, and would follow a link
+	else
+		ln -s "$root"/bin/{larkspurd,linkd} "$root/.tools/hermes" "$dir/bin/"
+		ln -s "$root/bin/interchain-security-pd" "$dir/bin/providerd"
+	fi
+}
+
+up() {
+	local name holders incoming="" chains relayers=()
+	[[ $kind =~ ^(provider|linked|alone)$ ]] || usage
 	[ ! -e "$dir" ] || fail "$dir exists: run $0 down $dir, and remove it"
 	! curl -s "http://$(address rpc):26657" >/dev/null || fail "a network is up at $net.x: take it down, or set PRACTICE_NET=127.0.78"
-	mkdir -p "$dir/bin"
-	ln -s "$root"/bin/{changeover,larkspurd,linkd} "$root/.tools/hermes" "$dir/bin/"
-	ln -s "$root/bin/interchain-security-pd" "$dir/bin/providerd"
+	install_tools
+	mkdir "$dir/public"
 
-	echo "Starting three chains and linking them, which takes about a minute."
+	echo "Starting the network, which takes up to a minute."
 	exec 3>&1 >"$dir/up.log" 2>&1
 	trap 'down; { grep -i -m 5 error "$dir/up.log" || true; echo "That failed: see the logs in $dir"; } >&3' EXIT
 	for name in "${machines[@]}"; do make_machine "$name"; done
-	# Every chain here spells an address in the same way, so one key serves on all three.
+	# Every chain here spells an address in the same way, so one key serves on all.
 	holders="$(new_key relayer1 larkspurd relayer) $(new_key relayer2 larkspurd relayer) $(new_key courier larkspurd courier)"
 	jq -r .mnemonic "$dir/courier/courier.json" >"$dir/courier/courier.key"
-	together <<-'END'
-		start_chain "$holders $(new_key team larkspurd proposer)"
-		start_provider "$holders $(new_key team providerd owner)"
-		start_link "$holders"
-	END
-	together <<-'END'
-		start_relayer relayer1 meridian-1 "$(provider_address new1)" umer
-		start_relayer relayer2 sorrel-1 "$(address link)" usor
-	END
+	if [ "$kind" != provider ]; then
+		for name in new{1..5}; do incoming+=" $(new_key "$name" larkspurd operator)"; done
+	fi
+	chains=("start_chain '$holders $incoming $(new_key team larkspurd proposer)'")
+	if [ "$kind" != alone ]; then
+		chains+=("start_link '$holders'")
+		relayers+=("start_relayer relayer2 sorrel-1 $(address link) usor")
+	fi
+	if [ "$kind" = provider ]; then
+		chains+=("start_provider '$holders $(new_key team providerd owner)'")
+		relayers+=("start_relayer relayer1 meridian-1 $(provider_address new1) umer")
+	fi
+	together "${chains[@]}"
+	together "${relayers[@]}"
 	trap - EXIT
 	echo "It is up. To be one of its machines, in a new terminal: source $dir/team/env" >&3
 }
@@ -244,7 +276,7 @@ down() {
 }
 
 case $1 in
-up) up ;;
+up) kind=${3:-} up ;;
 down) down "${@:3}" ;;
 *) usage ;;
 esac

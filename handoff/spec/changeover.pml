@@ -105,7 +105,7 @@ inline activate(set) {
 }
 
 /*
- * Progress.Advance, and situation.follow. Margin, patience, absent proposers, expiry of heartbeats
+ * Progress.Advance, and situation.follow. Margin, patience, a backlog, absent proposers, expiry of heartbeats
  * and the roll call can only keep the gate closed, so here it may be closed at any time. Likewise
  * an update may be held at any time, and applied without a live quorum once MaxHold has passed.
  */

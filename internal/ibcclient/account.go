@@ -3,7 +3,6 @@ package ibcclient
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"regexp"
@@ -23,10 +22,7 @@ import (
 
 const (
 	sequenceAttempts = 8
-	// A simulation sees the mempool's effects, so work that a rival has pending looks free in it.
-	// If ours gets into a block first, it pays for that work after all.
-	spareGasPerMsg = 150_000
-	defaultMaxGas  = 100_000_000
+	defaultMaxGas    = 100_000_000
 )
 
 // AccountOptions say how an account pays and is named. Each zero value means its default.
@@ -140,38 +136,24 @@ func (a *Account) load(ctx context.Context) error {
 func (a *Account) sign(ctx context.Context, tx Tx) ([]byte, error) {
 	tx.AccountNumber, tx.Sequence = a.number, a.sequence
 	if tx.Gas == 0 {
-		trial, err := tx.Sign(a.key)
+		draft, err := tx.Sign(a.key)
 		if err != nil {
 			return nil, err
 		}
-		used, err := a.chain.simulate(ctx, trial)
+		simulated, err := a.chain.simulate(ctx, draft)
 		if err != nil {
 			return nil, err
 		}
-		used = min(used, a.options.MaxGas)
-		tx.Gas = min(used+used/3+spareGasPerMsg*uint64(len(tx.Msgs)), a.options.MaxGas)
+		trial := simulated.trialOf(tx, a.options.MaxGas)
+		if err := trial.review(ctx); err != nil {
+			return nil, err
+		}
+		tx.Gas = trial.GasLimit
 	}
 	if price := a.options.GasPrice; price.Denom != "" {
 		tx.Fee = sdk.NewCoins(sdk.NewCoin(price.Denom, price.Amount.MulInt64(int64(tx.Gas)).Ceil().TruncateInt()))
 	}
 	return tx.Sign(a.key)
-}
-
-// simulate returns the gas that tx uses. Unlike the Simulate service, this path needs no gRPC server.
-func (c *Chain) simulate(ctx context.Context, tx []byte) (uint64, error) {
-	return callEndpoints(ctx, c, func(ctx context.Context, e *endpoint) (uint64, error) {
-		response, err := e.query(ctx, "/app/simulate", tx, 0, false)
-		if err != nil {
-			return 0, err
-		}
-		var result struct {
-			Gas struct {
-				Used uint64 `json:"gas_used,string"`
-			} `json:"gas_info"`
-		}
-		err = json.Unmarshal(response.Value, &result)
-		return result.Gas.Used, err
-	})
 }
 
 var sequenceMismatch = regexp.MustCompile(`account sequence mismatch, expected (\d+)`)

@@ -39,14 +39,6 @@ func (e *endpoint) tx(ctx context.Context, hash []byte) (committedTx, error) {
 	return answer.value, err
 }
 
-// searchTxs returns the first transactions that match, oldest first.
-func (e *endpoint) searchTxs(ctx context.Context, query string, most int) ([]committedTx, error) {
-	var answer plainJSON[struct{ Txs []committedTx }]
-	params := map[string]any{"query": query, "prove": false, "page": 1, "per_page": most, "order_by": "asc"}
-	_, err := e.plain.Call(ctx, "tx_search", params, &answer)
-	return answer.value.Txs, err
-}
-
 // query asks about the state that the block at height left, or about the newest if that is zero.
 func (e *endpoint) query(ctx context.Context, path string, data []byte, height int64, prove bool) (queryAnswer, error) {
 	var answer plainJSON[struct{ Response queryAnswer }]
@@ -58,11 +50,4 @@ func (e *endpoint) query(ctx context.Context, path string, data []byte, height i
 		return queryAnswer{}, &Refusal{r.Codespace, r.Code, r.Log}
 	}
 	return answer.value.Response, nil
-}
-
-func eventsOf(txs []committedTx) (events []abci.Event) {
-	for _, tx := range txs {
-		events = append(events, tx.Result.Stock().Events...)
-	}
-	return events
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path"
 	"slices"
 	"strings"
 
@@ -20,13 +21,13 @@ import (
 // ErrChannelClosed means that a channel was closed before its handshake was over.
 var ErrChannelClosed = errors.New("the channel is closed")
 
-// ChannelEnd names a channel on one chain.
+// ChannelEnd names a channel on one chain or, with no port, a client that carries IBC v2 packets.
 type ChannelEnd struct {
 	Port string `json:"port"`
 	ID   string `json:"id"`
 }
 
-func (e ChannelEnd) String() string { return e.Port + "/" + e.ID }
+func (e ChannelEnd) String() string { return path.Join(e.Port, e.ID) }
 
 // Channel names both ends of a channel of a [Link].
 type Channel struct{ A, B ChannelEnd }
@@ -57,11 +58,12 @@ func readChannel(ctx context.Context, state gogogrpc.ClientConn, end ChannelEnd)
 
 // Channels lists the channels, in any state, of a connection.
 func (c *Chain) Channels(ctx context.Context, connectionID string) ([]*channeltypes.IdentifiedChannel, error) {
-	return readChannels(ctx, c, connectionID)
+	return ReadChannels(ctx, c, connectionID)
 }
 
-func readChannels(ctx context.Context, state gogogrpc.ClientConn, connectionID string) ([]*channeltypes.IdentifiedChannel, error) {
-	return allPages(func(page *query.PageRequest) ([]*channeltypes.IdentifiedChannel, *query.PageResponse, error) {
+// ReadChannels is [Chain.Channels] for any state, such as one from [Chain.At].
+func ReadChannels(ctx context.Context, state gogogrpc.ClientConn, connectionID string) ([]*channeltypes.IdentifiedChannel, error) {
+	return AllPages(func(page *query.PageRequest) ([]*channeltypes.IdentifiedChannel, *query.PageResponse, error) {
 		response, err := channeltypes.NewQueryClient(state).ConnectionChannels(ctx,
 			&channeltypes.QueryConnectionChannelsRequest{Connection: connectionID, Pagination: page})
 		return response.GetChannels(), response.GetPagination(), err

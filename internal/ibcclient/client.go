@@ -55,7 +55,7 @@ func (c *Chain) ClientAsOf(ctx context.Context, id string, height int64) (*Clien
 	if err != nil || client.Height() <= height {
 		return client, err
 	}
-	held, err := allPages(func(page *query.PageRequest) ([]clienttypes.Height, *query.PageResponse, error) {
+	held, err := AllPages(func(page *query.PageRequest) ([]clienttypes.Height, *query.PageResponse, error) {
 		response, err := clienttypes.NewQueryClient(c).ConsensusStateHeights(ctx,
 			&clienttypes.QueryConsensusStateHeightsRequest{ClientId: id, Pagination: page})
 		return response.GetConsensusStateHeights(), response.GetPagination(), err
@@ -93,7 +93,7 @@ func (c *Chain) withConsensus(ctx context.Context, client *Client) (*Client, err
 
 // ClientsOf lists the clients on this chain that claim to follow chainID. Anyone can make that claim.
 func (c *Chain) ClientsOf(ctx context.Context, chainID string) ([]string, error) {
-	return allPages(func(page *query.PageRequest) ([]string, *query.PageResponse, error) {
+	return AllPages(func(page *query.PageRequest) ([]string, *query.PageResponse, error) {
 		response, err := clienttypes.NewQueryClient(c).ClientStates(ctx, &clienttypes.QueryClientStatesRequest{Pagination: page})
 		if err != nil {
 			return nil, nil, err

@@ -40,7 +40,7 @@ func (c *Chain) Connections(ctx context.Context, clientID string) ([]string, err
 
 // OpenConnections lists all the chain's open connections to other chains.
 func (c *Chain) OpenConnections(ctx context.Context) ([]*connectiontypes.IdentifiedConnection, error) {
-	all, err := allPages(func(page *query.PageRequest) ([]*connectiontypes.IdentifiedConnection, *query.PageResponse, error) {
+	all, err := AllPages(func(page *query.PageRequest) ([]*connectiontypes.IdentifiedConnection, *query.PageResponse, error) {
 		response, err := connectiontypes.NewQueryClient(c).Connections(ctx, &connectiontypes.QueryConnectionsRequest{Pagination: page})
 		return response.GetConnections(), response.GetPagination(), err
 	})
@@ -52,16 +52,7 @@ func (c *Chain) OpenConnections(ctx context.Context) ([]*connectiontypes.Identif
 // Connect opens a connection and fills in the link's identifiers. It creates only what they don't
 // name yet, so it may be called again after a failure.
 func (l *Link) Connect(ctx context.Context, options ClientOptions) error {
-	var clients errgroup.Group
-	for _, ends := range [][2]*End{{&l.A, &l.B}, {&l.B, &l.A}} {
-		if end, other := ends[0], ends[1]; end.ClientID == "" {
-			clients.Go(func() (err error) {
-				end.ClientID, err = CreateClient(ctx, end.Sender, other.Chain, options)
-				return err
-			})
-		}
-	}
-	if err := clients.Wait(); err != nil {
+	if err := l.createClients(ctx, options); err != nil {
 		return err
 	}
 	if l.A.ConnectionID == "" {
@@ -76,6 +67,19 @@ func (l *Link) Connect(ctx context.Context, options ClientOptions) error {
 		}
 	}
 	return untilDone(ctx, func() (bool, error) { return l.stepConnection(ctx) })
+}
+
+func (l *Link) createClients(ctx context.Context, options ClientOptions) error {
+	var clients errgroup.Group
+	for _, ends := range [][2]*End{{&l.A, &l.B}, {&l.B, &l.A}} {
+		if end, other := ends[0], ends[1]; end.ClientID == "" {
+			clients.Go(func() (err error) {
+				end.ClientID, err = CreateClient(ctx, end.Sender, other.Chain, options)
+				return err
+			})
+		}
+	}
+	return clients.Wait()
 }
 
 func (l *Link) stepConnection(ctx context.Context) (open bool, err error) {

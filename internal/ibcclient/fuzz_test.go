@@ -22,9 +22,9 @@ func FuzzParsePacketEvent(f *testing.F) {
 		} {
 			event.Attributes = append(event.Attributes, abci.EventAttribute{Key: key, Value: value})
 		}
-		for key, parsed := range packetEvents([]abci.Event{event}) {
+		if parsed, err := ParsePacketEvent(event); err == nil {
 			require.NoError(t, parsed.Packet.ValidateBasic())
-			require.Equal(t, sendOf(ChannelEnd{ID: channel}, parsed.Packet.Sequence), key)
+			require.Equal(t, channel, parsed.Packet.SourceChannel)
 			require.Len(t, hex.EncodeToString(parsed.Packet.Data), len(data))
 		}
 	})

@@ -22,8 +22,8 @@ type End struct {
 	ConnectionID string
 }
 
-// Link is a connection between two chains. Set the identifiers by hand, or with [Link.Connect] or
-// [Link.Attach]; after that it is safe for concurrent use.
+// Link is a connection between two chains or, for IBC v2, a pair of clients with none. Set the identifiers by hand,
+// or with [Link.Connect], [Link.Attach], [Link.Pair] or [Link.AttachPair]; after that it is safe for concurrent use.
 type Link struct {
 	A, B  End
 	Style Style
@@ -65,10 +65,11 @@ func (d Direction) Anchor(ctx context.Context, minHeight int64) (*cmttypes.Light
 	if _, err := d.From.Chain.WaitFor(ctx, minHeight); err != nil {
 		return nil, nil, err
 	}
-	return d.anchorNow(ctx, minHeight)
+	return d.AnchorNow(ctx, minHeight)
 }
 
-func (d Direction) anchorNow(ctx context.Context, minHeight int64) (*cmttypes.LightBlock, []sdk.Msg, error) {
+// AnchorNow is [Direction.Anchor] without the wait: it fails if the endpoint is below minHeight.
+func (d Direction) AnchorNow(ctx context.Context, minHeight int64) (*cmttypes.LightBlock, []sdk.Msg, error) {
 	for {
 		// The client is read first, so that a rival's update cannot put it ahead of our tip.
 		client, err := d.To.Chain.Client(ctx, d.To.ClientID)

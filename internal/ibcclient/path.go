@@ -20,7 +20,8 @@ const (
 	Skip
 )
 
-// maxHops bounds the search. Each hop replaces a third of the stake or more.
+// maxHops bounds the search, and what a client can cost. At a trust level of two-thirds or less, each hop replaces
+// much of the stake. A client that asks for more may skip no header, and is given up once it is this far behind.
 const maxHops = 256
 
 // ErrNoPath means that the client would refuse the header, and that the style found no way round.
@@ -62,8 +63,11 @@ type Hop struct {
 func FindPath(ctx context.Context, source Source, from Trust, target *cmttypes.LightBlock, style Style) ([]Hop, error) {
 	var path []Hop
 	for !from.Reaches(target) {
-		if style == Skip || len(path) == maxHops {
+		if style == Skip {
 			return nil, fmt.Errorf("%w: from height %d to %d", ErrNoPath, from.Height, target.Height)
+		}
+		if len(path) == maxHops {
+			return nil, fmt.Errorf("%w: %d headers would take it only to height %d of %d", ErrNoPath, maxHops, from.Height, target.Height)
 		}
 		pivot, err := farthest(ctx, source, from, target.Height)
 		if err != nil {

@@ -77,8 +77,8 @@ func (p pastState) Invoke(ctx context.Context, method string, request, reply any
 	return err
 }
 
-// allPages gathers every page of a paginated query.
-func allPages[T any](fetch func(*query.PageRequest) ([]T, *query.PageResponse, error)) ([]T, error) {
+// AllPages gathers every page of a paginated query.
+func AllPages[T any](fetch func(*query.PageRequest) ([]T, *query.PageResponse, error)) ([]T, error) {
 	var all []T
 	page := &query.PageRequest{Limit: pageSize}
 	for range maxPages {

@@ -44,14 +44,15 @@ func (r *Receipt) Attribute(eventType, key string) (string, error) {
 		if event.Type != eventType {
 			continue
 		}
-		if value, ok := attributes(event)[key]; ok {
+		if value, ok := Attributes(event)[key]; ok {
 			return value, nil
 		}
 	}
 	return "", fmt.Errorf("transaction %X has no %s.%s", r.Hash, eventType, key)
 }
 
-func attributes(event abci.Event) map[string]string {
+// Attributes are an event's values, by key.
+func Attributes(event abci.Event) map[string]string {
 	values := make(map[string]string, len(event.Attributes))
 	for _, attribute := range event.Attributes {
 		values[attribute.Key] = attribute.Value

@@ -7,7 +7,7 @@ import (
 	"github.com/cosmos/cosmos-sdk/x/auth/ante"
 )
 
-// anteHandler is the SDK's own, followed by IBC's check that keeps wholly
+// anteHandler is the SDK's own, followed by the checks that keep
 // redundant relays out of the mempool.
 func (app *App) anteHandler() (sdk.AnteHandler, error) {
 	stock, err := ante.NewAnteHandler(ante.HandlerOptions{
@@ -19,7 +19,7 @@ func (app *App) anteHandler() (sdk.AnteHandler, error) {
 	if err != nil {
 		return nil, err
 	}
-	relays := sdk.ChainAnteDecorators(ibcante.NewRedundantRelayDecorator(app.IBCKeeper))
+	relays := sdk.ChainAnteDecorators(app.RelayChecks()...)
 	return func(ctx sdk.Context, tx sdk.Tx, simulate bool) (sdk.Context, error) {
 		ctx, err := stock(ctx, tx, simulate)
 		if err != nil {
@@ -27,4 +27,9 @@ func (app *App) anteHandler() (sdk.AnteHandler, error) {
 		}
 		return relays(ctx, tx, simulate)
 	}, nil
+}
+
+// RelayChecks end the ante handler, of a variant too.
+func (app *App) RelayChecks() []sdk.AnteDecorator {
+	return []sdk.AnteDecorator{mostlyRedundantRelays{app.IBCKeeper}, ibcante.NewRedundantRelayDecorator(app.IBCKeeper)}
 }

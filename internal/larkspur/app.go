@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	dbm "github.com/cosmos/cosmos-db"
+	transfertypes "github.com/cosmos/ibc-go/v10/modules/apps/transfer/types"
 
 	"cosmossdk.io/log"
 	storetypes "cosmossdk.io/store/types"
@@ -13,11 +14,14 @@ import (
 	"github.com/cosmos/cosmos-sdk/baseapp"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
+	"github.com/cosmos/cosmos-sdk/types/mempool"
 	"github.com/cosmos/cosmos-sdk/types/module"
 	"github.com/cosmos/cosmos-sdk/version"
+	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 
+	recordstypes "example.org/changeover/internal/larkspur/x/records/types"
 	"example.org/changeover/node/fast/fastexec"
 
 	"example.org/changeover/store"
@@ -44,34 +48,48 @@ type App struct {
 
 	Changeover *wiring.Changeover
 
-	keys map[string]*storetypes.KVStoreKey
+	keys     map[string]*storetypes.KVStoreKey
+	ordinary *fastexec.Ordinary // nil if the application takes no shortcuts
+	added    Additions
 }
 
 // New wires the application to a database, and loads its latest state.
 func New(logger log.Logger, db dbm.DB, options servertypes.AppOptions, baseOptions ...func(*baseapp.BaseApp)) (*App, error) {
-	app, err := wire(logger, db, options, baseOptions...)
+	return Plain.New(logger, db, options, baseOptions...)
+}
+
+// New wires the application to a database, and loads its latest state.
+func (v *Variant) New(logger log.Logger, db dbm.DB, options servertypes.AppOptions, baseOptions ...func(*baseapp.BaseApp)) (*App, error) {
+	app, err := v.wire(logger, db, options, baseOptions...)
 	if err != nil {
 		return nil, err
 	}
 	if err := app.Changeover.Load(); err != nil {
 		return nil, fmt.Errorf("load the latest state: %w", err)
 	}
-	return app, nil
+	if app.added.Loaded != nil {
+		err = app.added.Loaded()
+	}
+	return app, err
 }
 
 // NewInMemory returns an empty application that touches no disk, on stock IAVL and without package fastexec.
-func NewInMemory(chainID string) (*App, error) {
-	return New(log.NewNopLogger(), dbm.NewMemDB(), plainOptions{}, baseapp.SetChainID(chainID))
+func NewInMemory(chainID string) (*App, error) { return Plain.NewInMemory(chainID, "") }
+
+// NewInMemory returns an empty application on stock IAVL and without package fastexec.
+// Only what it keeps outside the multistore goes to disk, in home.
+func (v *Variant) NewInMemory(chainID, home string) (*App, error) {
+	return v.New(log.NewNopLogger(), dbm.NewMemDB(), plainOptions{home}, baseapp.SetChainID(chainID))
 }
 
 // Ordinary wires Larkspur as a chain that cannot change hands: stock modules on the SDK's own store.
 // The caller may add modules through the configurator, and must then load the state.
 func Ordinary(logger log.Logger, db dbm.DB, home string, baseOptions ...func(*baseapp.BaseApp)) (*App, module.Configurator, error) {
-	return wireOrdinary(logger, db, plainOptions{home}, baseOptions...)
+	return Plain.wireOrdinary(logger, db, plainOptions{home}, baseOptions...)
 }
 
-func wire(logger log.Logger, db dbm.DB, options servertypes.AppOptions, baseOptions ...func(*baseapp.BaseApp)) (*App, error) {
-	app, configurator, err := wireOrdinary(logger, db, options, store.Option(db), snapshotApart(db, baseOptions))
+func (v *Variant) wire(logger log.Logger, db dbm.DB, options servertypes.AppOptions, baseOptions ...func(*baseapp.BaseApp)) (*App, error) {
+	app, configurator, err := v.wireOrdinary(logger, db, options, store.Option(db), snapshotApart(db, baseOptions))
 	if err != nil {
 		return nil, err
 	}
@@ -79,12 +97,21 @@ func wire(logger log.Logger, db dbm.DB, options servertypes.AppOptions, baseOpti
 		return nil, err
 	}
 	if takesShortcuts(options) {
-		fastexec.Install(app.BaseApp, app.TxConfig, app.AccountKeeper)
+		if v == Plain {
+			app.ordinary.Install(app.BaseApp, app.TxConfig, app.AccountKeeper, options,
+				&recordstypes.MsgPay{}, &recordstypes.MsgAmend{}, &banktypes.MsgSend{}, &transfertypes.MsgTransfer{})
+		} else { // a variant may have an ante handler of its own
+			fastexec.Install(app.BaseApp, app.TxConfig, app.AccountKeeper)
+		}
+		if _, none := app.Mempool().(mempool.NoOpMempool); none {
+			// The SDK's own would decode every transaction, only to apply limits that either kind of node has applied already.
+			app.SetPrepareProposal(baseapp.NoOpPrepareProposal())
+		}
 	}
 	return app, nil
 }
 
-func wireOrdinary(logger log.Logger, db dbm.DB, options servertypes.AppOptions, baseOptions ...func(*baseapp.BaseApp)) (*App, module.Configurator, error) {
+func (v *Variant) wireOrdinary(logger log.Logger, db dbm.DB, options servertypes.AppOptions, baseOptions ...func(*baseapp.BaseApp)) (*App, module.Configurator, error) {
 	encoding, err := newEncodingConfig()
 	if err != nil {
 		return nil, nil, err
@@ -92,23 +119,27 @@ func wireOrdinary(logger log.Logger, db dbm.DB, options servertypes.AppOptions, 
 	app := &App{
 		BaseApp:        baseapp.NewBaseApp(Name, logger, db, encoding.TxConfig.TxDecoder(), baseOptions...),
 		EncodingConfig: encoding,
-		keys:           storetypes.NewKVStoreKeys(storeNames...),
+		keys:           storetypes.NewKVStoreKeys(v.storeNames()...),
 	}
 	app.SetVersion(version.Version)
 	app.SetInterfaceRegistry(encoding.InterfaceRegistry)
 	app.SetTxEncoder(encoding.TxConfig.TxEncoder())
 	app.MountKVStores(app.keys)
 
-	app.wireKeepers(options)
-	configurator := module.NewConfigurator(app.Codec, app.MsgServiceRouter(), app.GRPCQueryRouter())
-	if err := app.wireModules(app.wireIBC(), configurator); err != nil {
-		return nil, nil, err
-	}
+	app.wireKeepers(options, v.moduleAccounts())
+	ibcModules := app.wireIBC()
 	anteHandler, err := app.anteHandler()
 	if err != nil {
 		return nil, nil, err
 	}
 	app.SetAnteHandler(anteHandler)
+	if app.added, err = v.Add(app, options); err != nil {
+		return nil, nil, err
+	}
+	configurator := module.NewConfigurator(app.Codec, app.MsgServiceRouter(), app.GRPCQueryRouter())
+	if err := app.wireModules(ibcModules, configurator); err != nil {
+		return nil, nil, err
+	}
 	app.SetInitChainer(app.initChain)
 	app.SetPreBlocker(func(ctx sdk.Context, _ *abci.RequestFinalizeBlock) (*sdk.ResponsePreBlock, error) {
 		return app.Modules.PreBlock(ctx)

@@ -170,7 +170,7 @@ func TestOneGenesisGivesOneAppHash(t *testing.T) {
 func TestAnExportedChainCarriesOn(t *testing.T) {
 	before := newChain(t)
 	before.block(larkspurtest.Tx(t, people, 0, 0, pay(people.Address(1), 25)))
-	exported, err := larkspur.Export(log.NewNopLogger(), before.db, viper.New(), -1, nil)
+	exported, err := larkspur.Plain.Export(log.NewNopLogger(), before.db, viper.New(), -1, nil)
 	require.NoError(t, err)
 	require.Len(t, exported.Validators, 1)
 

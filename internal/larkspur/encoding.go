@@ -1,12 +1,8 @@
 package larkspur
 
 import (
-	"sync"
-
-	dbm "github.com/cosmos/cosmos-db"
 	"github.com/cosmos/gogoproto/proto"
 
-	"cosmossdk.io/log"
 	"cosmossdk.io/x/tx/signing"
 
 	"github.com/cosmos/cosmos-sdk/client"
@@ -34,17 +30,10 @@ type EncodingConfig struct {
 }
 
 // Encoding returns codecs that know every module of Larkspur. They are shared.
-func Encoding() EncodingConfig { return blueprint().EncodingConfig }
+func Encoding() EncodingConfig { return Plain.Encoding() }
 
-// blueprint is an application with no state, for those who only need to know
-// what its modules are. With it, the modules are listed in one place alone.
-var blueprint = sync.OnceValue(func() *App {
-	app, err := wire(log.NewNopLogger(), dbm.NewMemDB(), plainOptions{})
-	if err != nil {
-		panic(err) // a mistake in the wiring, whatever the input
-	}
-	return app
-})
+// Encoding returns codecs that know every module of the variant. They are shared.
+func (v *Variant) Encoding() EncodingConfig { return v.blueprint().EncodingConfig }
 
 // plainOptions say nothing but where the application's home is, if it has one.
 type plainOptions struct{ home string }

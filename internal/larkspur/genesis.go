@@ -25,12 +25,12 @@ import (
 
 // DefaultGenesis returns every module's default section of app_state, in ulark.
 func DefaultGenesis() map[string]json.RawMessage {
-	return Basics().DefaultGenesis(Encoding().Codec)
+	return Plain.Basics().DefaultGenesis(Encoding().Codec)
 }
 
 // Basics returns the modules' stateless halves, whose default genesis is in ulark.
-func Basics() module.BasicManager {
-	basics := maps.Clone(blueprint().Basics)
+func (v *Variant) Basics() module.BasicManager {
+	basics := maps.Clone(v.blueprint().Basics)
 	for _, name := range []string{stakingtypes.ModuleName, minttypes.ModuleName, govtypes.ModuleName} {
 		basics[name] = inUlark{basics[name], basics[name].(module.HasGenesisBasics)}
 	}
@@ -62,16 +62,16 @@ func (app *App) initChain(ctx sdk.Context, req *abci.RequestInitChain) (*abci.Re
 
 // Export returns the state at a height (-1 for the latest) as the genesis of a
 // chain that starts at the next one. With no modules named, all are exported.
-func Export(logger log.Logger, db dbm.DB, options servertypes.AppOptions, height int64, modules []string) (servertypes.ExportedApp, error) {
+func (v *Variant) Export(logger log.Logger, db dbm.DB, options servertypes.AppOptions, height int64, modules []string) (servertypes.ExportedApp, error) {
 	var exported servertypes.ExportedApp
-	app, err := wire(logger, db, options)
+	app, err := v.wire(logger, db, options)
 	if err != nil {
 		return exported, err
 	}
 	if height == -1 {
-		err = app.LoadLatestVersion()
+		err = app.Changeover.Load()
 	} else {
-		err = app.LoadVersion(height)
+		err = app.Changeover.LoadHeight(height)
 	}
 	if err != nil {
 		return exported, err

@@ -92,7 +92,7 @@ type Keepers struct {
 	RecordsKeeper records.Keeper
 }
 
-func (app *App) wireKeepers(options servertypes.AppOptions) {
+func (app *App) wireKeepers(options servertypes.AppOptions, accounts map[string][]string) {
 	app.ConsensusKeeper = consensuskeeper.NewKeeper(app.Codec, app.Store(consensustypes.StoreKey), authority, runtime.EventService{})
 	app.SetParamStore(app.ConsensusKeeper.ParamsStore)
 	app.UpgradeKeeper = upgradekeeper.NewKeeper(skippedUpgrades(options), app.Store(upgradetypes.StoreKey),
@@ -103,10 +103,15 @@ func (app *App) wireKeepers(options servertypes.AppOptions) {
 		accountCodec = fastexec.AccountCodec(app.Codec)
 	}
 	app.AccountKeeper = authkeeper.NewAccountKeeper(accountCodec, app.Store(authtypes.StoreKey),
-		authtypes.ProtoBaseAccount, withprovider.Accounts(moduleAccounts), accountAddresses, sdk.Bech32PrefixAccAddr, authority)
+		authtypes.ProtoBaseAccount, withprovider.Accounts(accounts), accountAddresses, sdk.Bech32PrefixAccAddr, authority)
 	app.BankKeeper = bankkeeper.NewBaseKeeper(app.Codec, app.Store(banktypes.StoreKey),
-		app.AccountKeeper, blockedAddresses(), authority, app.Logger())
-	app.RecordsKeeper = records.NewKeeper(app.Codec, app.Store(recordstypes.ModuleName), app.BankKeeper)
+		app.AccountKeeper, blockedAddresses(accounts), authority, app.Logger())
+	var payments bankkeeper.Keeper = app.BankKeeper
+	if takesShortcuts(options) {
+		app.ordinary = fastexec.NewOrdinary(app.Codec, app.keys[authtypes.StoreKey], app.keys[banktypes.StoreKey])
+		payments = app.ordinary.Bank(payments)
+	}
+	app.RecordsKeeper = records.NewKeeper(app.Codec, app.Store(recordstypes.ModuleName), payments)
 
 	app.StakingKeeper = stakingkeeper.NewKeeper(app.Codec, app.Store(stakingtypes.StoreKey),
 		app.AccountKeeper, app.BankKeeper, authority, operatorAddresses, consensusAddresses)
@@ -131,9 +136,9 @@ func (app *App) Store(name string) store.KVStoreService {
 }
 
 // blockedAddresses are the module accounts whose books a stray payment would upset.
-func blockedAddresses() map[string]bool {
-	blocked := make(map[string]bool, len(moduleAccounts))
-	for name := range moduleAccounts {
+func blockedAddresses(accounts map[string][]string) map[string]bool {
+	blocked := make(map[string]bool, len(accounts))
+	for name := range accounts {
 		blocked[authtypes.NewModuleAddress(name).String()] = true
 	}
 	delete(blocked, authority)

@@ -1,6 +1,8 @@
 package larkspur
 
 import (
+	"slices"
+
 	icatypes "github.com/cosmos/ibc-go/v10/modules/apps/27-interchain-accounts/types"
 	transfertypes "github.com/cosmos/ibc-go/v10/modules/apps/transfer/types"
 	ibcexported "github.com/cosmos/ibc-go/v10/modules/core/exported"
@@ -52,7 +54,11 @@ var (
 )
 
 func (app *App) wireModules(ibcModules []appModule, configurator module.Configurator) error {
-	app.Modules = module.NewManager(append(ibcModules,
+	var added []string
+	for _, module := range app.added.Modules {
+		added = append(added, module.Name())
+	}
+	app.Modules = module.NewManager(append(slices.Concat(ibcModules, app.added.Modules),
 		genutil.NewAppModule(app.AccountKeeper, app.StakingKeeper, app, app.TxConfig),
 		auth.NewAppModule(app.Codec, app.AccountKeeper, nil, nil),
 		bank.NewAppModule(app.Codec, app.BankKeeper, app.AccountKeeper, nil),
@@ -69,9 +75,9 @@ func (app *App) wireModules(ibcModules []appModule, configurator module.Configur
 	)...)
 	app.Modules.SetOrderPreBlockers(preBlockOrder...)
 	app.Modules.SetOrderBeginBlockers(beginBlockOrder...)
-	app.Modules.SetOrderEndBlockers(endBlockOrder...)
-	app.Modules.SetOrderInitGenesis(genesisOrder...)
-	app.Modules.SetOrderExportGenesis(genesisOrder...)
+	app.Modules.SetOrderEndBlockers(slices.Concat(endBlockOrder, added)...)
+	app.Modules.SetOrderInitGenesis(slices.Concat(genesisOrder, added)...)
+	app.Modules.SetOrderExportGenesis(slices.Concat(genesisOrder, added)...)
 
 	app.Basics = module.NewBasicManagerFromManager(app.Modules, map[string]module.AppModuleBasic{
 		genutiltypes.ModuleName: genutil.NewAppModuleBasic(genutiltypes.DefaultMessageValidator),

@@ -38,8 +38,8 @@ func (app *App) RegisterNodeService(ctx client.Context, cfg config.Config) {
 }
 
 // AutoCLI describes the modules' tx and query commands.
-func AutoCLI(ctx client.Context) autocli.AppOptions {
-	all := blueprint().Modules.Modules
+func (v *Variant) AutoCLI(ctx client.Context) autocli.AppOptions {
+	all := v.blueprint().Modules.Modules
 	modules := map[string]appmodule.AppModule{}
 	for name, module := range all {
 		if module, ok := module.(appmodule.AppModule); ok {

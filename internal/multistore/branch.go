@@ -16,8 +16,8 @@ import (
 // builds a cache for each of the chain's stores, where a payment touches two. This one builds them on first use.
 type branch struct {
 	parent func(types.StoreKey) types.KVStore
-	// ofTrees is set if the parent is the store itself. Writing to that takes long, and each tree stands alone.
-	ofTrees bool
+	// trees is set if the parent is the store itself. Writing to that takes long, and each tree stands alone.
+	trees *Store
 
 	mu     sync.Mutex // simulations branch off the mempool's state while it is in use
 	caches []cache
@@ -25,12 +25,12 @@ type branch struct {
 
 type cache struct {
 	key   types.StoreKey
-	store *cachekv.Store
+	store types.CacheKVStore
 }
 
 func (s *Store) branch(now *loaded, parent func(types.StoreKey) types.KVStore) types.CacheMultiStore {
 	if !s.TracingEnabled() {
-		return &branch{parent: parent, ofTrees: true}
+		return &branch{parent: parent, trees: s}
 	}
 	// Tracing is slow in any case, and the SDK's own branch knows how.
 	stores := map[types.StoreKey]types.CacheWrapper{}
@@ -48,7 +48,12 @@ func (b *branch) GetKVStore(key types.StoreKey) types.KVStore {
 			return cache.store
 		}
 	}
-	store := cachekv.NewStore(b.parent(key))
+	var store types.CacheKVStore
+	if b.trees != nil {
+		store = &warming{CacheKVStore: cachekv.NewStore(b.parent(key)), warm: func(keys [][]byte) { b.trees.warm(key.Name(), keys) }}
+	} else {
+		store = newOverlay(b.parent(key))
+	}
 	b.caches = append(b.caches, cache{key, store})
 	return store
 }
@@ -57,7 +62,7 @@ func (b *branch) Write() {
 	b.mu.Lock()
 	caches := b.caches
 	b.mu.Unlock()
-	if b.ofTrees {
+	if b.trees != nil {
 		writeSideBySide(caches)
 		return
 	}

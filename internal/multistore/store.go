@@ -49,6 +49,17 @@ func Open(dir string, options Options) (*Store, error) {
 	return s, nil
 }
 
+// Reopen swaps the folder under a store that is not in use, and loads the new one's latest version.
+func (s *Store) Reopen(dir string, options Options) error {
+	db, err := tree.Open(dir, options)
+	if err != nil {
+		return err
+	}
+	closed := s.close()
+	s.db, s.close = db, sync.OnceValue(db.Close)
+	return errors.Join(closed, s.LoadLatestVersion())
+}
+
 // DB returns the trees, for those who serve them to peers.
 func (s *Store) DB() *tree.DB { return s.db }
 

@@ -63,7 +63,7 @@ func gateOf(status *types.QueryStatusResponse) *Gate {
 	if margin := rules.Margin; margin.IsShare() { // rounded up, as the gate compares exactly
 		gate.Margin = total - handoff.Fraction{Numerator: margin.Denominator - margin.Numerator, Denominator: margin.Denominator}.Of(total)
 	}
-	if gate.Reason == string(handoff.StillArriving) {
+	if gate.Backlog = gate.Reason == string(handoff.Backlog); gate.Backlog || gate.Reason == string(handoff.StillArriving) {
 		gate.PatienceEnds = status.Changeover.PeakTime.Add(rules.Patience)
 	}
 	return gate

@@ -1,16 +1,43 @@
 package overview
 
-import "time"
+import (
+	"cmp"
+	"strings"
+	"time"
+)
 
-// A Link is a pair of light clients with an open connection between them.
+// A Link is a pair of light clients with an open connection between them, or which carry IBC v2 packets with none.
 type Link struct {
 	Chain      string    `json:"chain"`
-	Connection string    `json:"connection"` // our end
+	Connection string    `json:"connection"` // our end; empty for IBC v2
 	State      LinkState `json:"state"`
 	Detail     string    `json:"detail,omitempty"`
-	Ours       Client    `json:"our_client"`   // of that chain
-	Theirs     *Client   `json:"their_client"` // of ours; nil if it was not read
-	Watched    bool      `json:"watched"`      // an endpoint of that chain is known
+	Ours       Client    `json:"our_client"`      // of that chain
+	TheirID    string    `json:"their_client_id"` // as our chain records it
+	Theirs     *Client   `json:"their_client"`    // of ours; nil if it was not read
+	Watched    bool      `json:"watched"`         // an endpoint of that chain is known
+}
+
+// IsV2 reports whether the link carries IBC v2 alone.
+func (l Link) IsV2() bool { return l.Connection == "" }
+
+// Route names the link among those to its chain: by its connection or, for IBC v2, by our client.
+func (l Link) Route() string { return cmp.Or(l.Connection, l.Ours.ID+" (v2)") }
+
+// IsTendermint reports whether a client is of the one type that can be read and updated here. Its id begins with its type.
+func IsTendermint(clientID string) bool { return strings.HasPrefix(clientID, "07-tendermint-") }
+
+// IsForeign reports whether a client at either end is of another type.
+func (l Link) IsForeign() bool { return !IsTendermint(l.Ours.ID) || !IsTendermint(l.TheirID) }
+
+// Lacks gives the first handoff header that their client was seen to be below.
+func (l Link) Lacks(p *Picture) (height int64, found bool) {
+	for _, handoff := range p.Handoffs {
+		if l.Theirs != nil && l.Theirs.Height < handoff && handoff <= p.Height {
+			return handoff, true
+		}
+	}
+	return 0, false
 }
 
 // A Client is one chain's light client of another.
@@ -20,6 +47,9 @@ type Client struct {
 	Expires        time.Time     `json:"expires"`
 	TrustingPeriod time.Duration `json:"trusting_period_ns"`
 	Frozen         bool          `json:"frozen"`
+	// Relayers, if there are any, are the only signers that may update it, and if it is Barred none may. They are read only of their client.
+	Relayers []string `json:"allowed_relayers,omitempty"`
+	Barred   bool     `json:"barred,omitempty"`
 }
 
 // LinkState is the gravest thing to say of a link, in a word.
@@ -34,6 +64,7 @@ const (
 	Frozen      LinkState = "frozen"      // a client has been shown conflicting headers
 	Unreachable LinkState = "unreachable" // the other chain's endpoints do not answer
 	Unwatched   LinkState = "unwatched"   // none of them is known
+	Foreign     LinkState = "foreign"     // a client is not a Tendermint client, and cannot be read
 )
 
 // Judged gives the link its state, as of the picture.
@@ -43,6 +74,9 @@ func (l Link) Judged(p *Picture) Link {
 }
 
 func (l Link) judge(p *Picture) (LinkState, string) {
+	if !IsTendermint(l.Ours.ID) {
+		return Foreign, "our client, " + l.Ours.ID + ", is not a Tendermint client"
+	}
 	state, detail := l.Ours.trouble("our", p.Taken)
 	if l.Theirs != nil && (state == "" || state == Expiring) {
 		if theirs, why := l.Theirs.trouble("their", p.Taken); theirs != "" {
@@ -52,15 +86,15 @@ func (l Link) judge(p *Picture) (LinkState, string) {
 	switch {
 	case state != "":
 		return state, detail
+	case l.IsForeign():
+		return Foreign, "their client, " + l.TheirID + ", is not a Tendermint client"
 	case !l.Watched:
 		return Unwatched, "no endpoint of it was given"
 	case l.Theirs == nil:
 		return Unreachable, l.Detail
 	}
-	for _, handoff := range p.Handoffs {
-		if l.Theirs.Height < handoff && handoff <= p.Height {
-			return Behind, "their client needs the handoff header, " + Count(handoff)
-		}
+	if handoff, lacks := l.Lacks(p); lacks {
+		return Behind, "their client needs the handoff header, " + Count(handoff)
 	}
 	return Following, ""
 }

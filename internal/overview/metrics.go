@@ -35,7 +35,7 @@ func (m Metrics) Collect(out chan<- prometheus.Metric) {
 	g.Flag("update_held", "1 if an update of the set is held for lack of a live quorum.", p.Held != nil)
 	g.Flag("source_alarm", "1 if the source in power is lost or silent.", p.Alarm != "")
 	for _, link := range p.Links {
-		g.Set("link_state", "1 for the state that a link is in.", 1, "link", link.Chain, "connection", link.Connection, "state", string(link.State))
+		g.Set("link_state", "1 for the state that a link is in.", 1, "link", link.Chain, "connection", link.Route(), "state", string(link.State))
 	}
 }
 

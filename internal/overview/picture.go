@@ -34,6 +34,8 @@ type Picture struct {
 	ShedAllowance int64 `json:"shed_allowance"`
 	// Alarm says why the source in power can no longer be relied on to keep the set current, if so.
 	Alarm string `json:"alarm,omitempty"`
+	// InPower is the source of the set that CometBFT was last given.
+	InPower string `json:"source_in_power"`
 	// Handoffs is L of each swap there has been, oldest first.
 	Handoffs []int64 `json:"handoffs"`
 
@@ -45,11 +47,12 @@ type Picture struct {
 
 // A Plan is what governance approved.
 type Plan struct {
-	ID       uint64         `json:"id"`
-	Source   string         `json:"source"` // of the new set, such as "provider"
-	Provider *ProviderTerms `json:"provider,omitempty"`
-	Bonus    string         `json:"bonus"`
-	Approved time.Time      `json:"approved"`
+	ID       uint64           `json:"id"`
+	Source   string           `json:"source"` // of the new set, such as "provider"
+	Provider *ProviderTerms   `json:"provider,omitempty"`
+	List     *types.ListTerms `json:"list,omitempty"`
+	Bonus    string           `json:"bonus"`
+	Approved time.Time        `json:"approved"`
 	// Handoff is L: expected while armed, and certain from then on.
 	Handoff  int64     `json:"handoff_height,omitempty"`
 	Switched time.Time `json:"switched,omitzero"`
@@ -64,12 +67,19 @@ type ProviderTerms struct {
 	RewardDenoms    []string `json:"reward_denoms"`
 }
 
+// The sources that are on the chain itself.
+const (
+	Staking = "staking"
+	List    = "list"
+)
+
 // sourceName finds the word in changeover.provider.v1.Terms, and in changeover.v1.StakingTerms.
 var sourceName = regexp.MustCompile(`(\w+)\.v\d+\.Terms$|(\w+)Terms$`)
 
-// PlanOf describes what every plan has. Package gather adds a provider's terms.
+// PlanOf describes a plan. Package gather adds a provider's terms.
 func PlanOf(plan types.Plan) *Plan {
 	described := &Plan{Bonus: plan.HandoffBonus.String()}
+	described.List, _ = types.ListOf(plan)
 	if name := sourceName.FindStringSubmatch(plan.Source.GetTypeUrl()); name != nil {
 		described.Source = strings.ToLower(name[1] + name[2])
 	}
@@ -82,6 +92,8 @@ type Gate struct {
 	Reason string `json:"reason"`
 	// Margin is the ready power at which it opens without waiting.
 	Margin int64 `json:"margin_power"`
+	// Backlog is set if it waits only for queued transactions to clear.
+	Backlog bool `json:"backlog,omitempty"`
 	// PatienceEnds is when it will open if no more power arrives. It is set only if nothing else holds the gate.
 	PatienceEnds time.Time `json:"patience_ends,omitzero"`
 }

@@ -1,6 +1,7 @@
 package overview
 
 import (
+	"cmp"
 	"strings"
 	"testing"
 	"time"
@@ -43,6 +44,17 @@ func TestAPictureSaysWhatHoldsTheGateAndWhoIsMissing(t *testing.T) {
 	require.Contains(t, p.Headline(), "no block for 1m.")
 }
 
+func TestAPictureSaysHowLongABacklogMayHoldTheGate(t *testing.T) {
+	now := time.Now()
+	p := Draw(&types.QueryStatusResponse{
+		Changeover: types.Changeover{Id: 1, Phase: types.PhaseAwaitingReadiness, PeakTime: now.Add(-30 * time.Second)},
+		Gate:       &types.Gate{Reason: string(handoff.Backlog), TotalPower: 1},
+		Next:       []types.Member{{Address: "d", Power: 1, Ready: true}},
+	}, nil, nil)
+	p.BlockTime, p.Taken = now, now
+	require.Equal(t, "100% of the new power is ready. Transactions are queueing. The gate opens when they have cleared, or in 1m 30s.", p.Headline())
+}
+
 func TestAfterTheSwapTheSeatedSetIsTheNewOne(t *testing.T) {
 	p := Draw(&types.QueryStatusResponse{
 		Changeover: types.Changeover{Phase: types.PhaseSwitched},
@@ -64,7 +76,7 @@ func TestASourceIsNamedAfterItsTerms(t *testing.T) {
 
 func TestALinkIsJudgedByItsGravestTrouble(t *testing.T) {
 	client := func(height int64, left time.Duration) *Client {
-		return &Client{Height: height, Expires: now.Add(left), TrustingPeriod: 4 * time.Hour}
+		return &Client{ID: "07-tendermint-0", Height: height, Expires: now.Add(left), TrustingPeriod: 4 * time.Hour}
 	}
 	well, p := *client(1, time.Hour), &Picture{Height: 100, Taken: now, Handoffs: []int64{10, 50, 101}}
 	for want, link := range map[LinkState]Link{
@@ -72,10 +84,12 @@ func TestALinkIsJudgedByItsGravestTrouble(t *testing.T) {
 		Behind:      {Ours: well, Theirs: client(49, time.Hour), Watched: true},
 		Expiring:    {Ours: well, Theirs: client(49, time.Hour-1), Watched: true},
 		Expired:     {Ours: *client(1, time.Minute), Theirs: client(50, 0), Watched: true},
-		Frozen:      {Ours: Client{Frozen: true}, Theirs: client(50, time.Minute), Watched: true},
+		Frozen:      {Ours: Client{ID: well.ID, Frozen: true}, Theirs: client(50, time.Minute), Watched: true},
 		Unreachable: {Ours: well, Watched: true},
 		Unwatched:   {Ours: well},
+		Foreign:     {Ours: well, TheirID: "08-wasm-0"},
 	} {
+		link.TheirID = cmp.Or(link.TheirID, well.ID)
 		require.Equal(t, want, link.Judged(p).State)
 	}
 }

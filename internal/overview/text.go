@@ -41,11 +41,7 @@ func (p *Picture) printSummary(w io.Writer) {
 		line("ALARM", "%s", p.Alarm)
 	}
 	if plan := p.Plan; plan != nil {
-		source := plan.Source
-		if plan.Provider != nil {
-			source += ", as consumer " + plan.Provider.Consumer
-		}
-		line("Plan", "%d, approved %s ago; source: %s", plan.ID, Span(max(0, p.Taken.Sub(plan.Approved))), source)
+		line("Plan", "%d, approved %s ago; source: %s", plan.ID, Span(max(0, p.Taken.Sub(plan.Approved))), plan.Terms())
 	}
 	if gate := p.Gate; gate != nil {
 		state := "closed"
@@ -89,7 +85,7 @@ func (p *Picture) linkRow(l Link) []string {
 	if l.State == Following {
 		detail = fmt.Sprintf("their client, %s, is at %s and good for %s", l.Theirs.ID, Count(l.Theirs.Height), Span(l.Theirs.Expires.Sub(p.Taken)))
 	}
-	return []string{l.Chain, l.Connection, string(l.State), detail}
+	return []string{l.Chain, l.Route(), string(l.State), detail}
 }
 
 func troubleFirst[T any](items []T, well func(T) bool) []T {

@@ -39,11 +39,28 @@ func (p *Picture) Headline() string {
 	}
 }
 
+// Terms names the plan's source, with what matters most of its terms.
+func (p *Plan) Terms() string {
+	switch {
+	case p.Provider != nil:
+		return p.Source + ", as consumer " + p.Provider.Consumer
+	case p.List != nil && p.List.Pay.Numerator > 0:
+		return fmt.Sprintf("list of %d, paid %s of the fees and inflation", len(p.List.Validators), handoff.Fraction(p.List.Pay))
+	case p.List != nil:
+		return fmt.Sprintf("list of %d, unpaid", len(p.List.Validators))
+	default:
+		return p.Source
+	}
+}
+
 func (p *Picture) awaited() string {
 	ready := Percent(p.New.Share(p.New.Present)) + " of the new power is ready. "
 	switch {
 	case p.New.Spare() < 0:
 		return ready + "The gate needs more than two-thirds."
+	case p.Gate.Backlog:
+		return ready + fmt.Sprintf("Transactions are queueing. The gate opens when they have cleared, or in %s.",
+			Span(max(0, p.Gate.PatienceEnds.Sub(p.BlockTime))))
 	case !p.Gate.PatienceEnds.IsZero():
 		return ready + fmt.Sprintf("The gate opens at %s, or in %s if no more arrives.",
 			Percent(p.New.Share(p.Gate.Margin)), Span(max(0, p.Gate.PatienceEnds.Sub(p.BlockTime))))

@@ -10,9 +10,11 @@ import (
 func Lower() {
 	const nice = 10
 	runtime.LockOSThread()
-	if syscall.Gettid() == syscall.Getpid() {
+	if onFirstThread() {
 		runtime.UnlockOSThread() // the first thread cannot end, and stands for the process
 		return
 	}
 	_ = syscall.Setpriority(syscall.PRIO_PROCESS, syscall.Gettid(), nice) // it may be lower already
 }
+
+func onFirstThread() bool { return syscall.Gettid() == syscall.Getpid() }

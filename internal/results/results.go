@@ -1,4 +1,4 @@
-// Package results spells the answers to /block_results and /tx_search exactly as CometBFT does,
+// Package results spells the answers to /block_results, /tx, /tx_search and /abci_query exactly as CometBFT does,
 // at a small part of the cost. CometBFT takes each transaction's result through
 // protobuf's reflection: half a second for a block of 1,500 payments, for every
 // client that asks, and longer still to read.
@@ -7,7 +7,6 @@ package results
 import (
 	"bytes"
 	"encoding/json"
-	"slices"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	cmtjson "github.com/cometbft/cometbft/libs/json"
@@ -39,9 +38,10 @@ func Encode(r *coretypes.ResultBlockResults) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	list, err := txs(r.TxsResults).MarshalJSON()
+	const perPayment = 3 << 10
 	before, after, _ := bytes.Cut(around, []byte(field+"null"))
-	return slices.Concat(before, []byte(field), list, after), err
+	text := append(append(make([]byte, 0, len(around)+perPayment*len(r.TxsResults)), before...), field...)
+	return append(txs(r.TxsResults).spell(text), after...), nil
 }
 
 // Stock undoes Of.
@@ -54,7 +54,7 @@ func (b *Block) Stock() *coretypes.ResultBlockResults {
 
 type txs []*abci.ExecTxResult
 
-// Tx is a transaction's result, for the standard encoder and decoder.
+// Tx is a transaction's result, for the standard decoder.
 type Tx struct {
 	Code      uint32  `json:"code"`
 	Data      []byte  `json:"data"`
@@ -77,12 +77,7 @@ type attribute struct {
 	Index bool   `json:"index"`
 }
 
-func (t txs) MarshalJSON() ([]byte, error) {
-	if t == nil {
-		return []byte("null"), nil
-	}
-	return json.Marshal(each(t, plainTx))
-}
+func (t txs) MarshalJSON() ([]byte, error) { return t.spell(nil), nil }
 
 func (t *txs) UnmarshalJSON(text []byte) error {
 	var plain []Tx
@@ -97,14 +92,6 @@ func (r Tx) Stock() *abci.ExecTxResult {
 		Code: r.Code, Data: r.Data, Log: r.Log, Info: r.Info, GasWanted: r.GasWanted, GasUsed: r.GasUsed,
 		Events: each(r.Events, stockEvent), Codespace: r.Codespace,
 	}
-}
-
-func plainTx(r *abci.ExecTxResult) Tx {
-	return Tx{r.GetCode(), r.GetData(), r.GetLog(), r.GetInfo(), r.GetGasWanted(), r.GetGasUsed(), each(r.GetEvents(), plainEvent), r.GetCodespace()}
-}
-
-func plainEvent(e abci.Event) event {
-	return event{e.Type, each(e.Attributes, func(a abci.EventAttribute) attribute { return attribute(a) })}
 }
 
 func stockEvent(e event) abci.Event {

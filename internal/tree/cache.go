@@ -4,6 +4,7 @@ import (
 	"iter"
 	"math"
 	"sync"
+	"sync/atomic"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 )
@@ -12,7 +13,7 @@ const cacheShards = 16
 
 // cache keeps the pages used most recently, within a bound in bytes.
 type cache struct {
-	shardLimit int64
+	shardLimit atomic.Int64
 	shards     [cacheShards]cacheShard
 }
 
@@ -24,12 +25,32 @@ type cacheShard struct {
 }
 
 func newCache(limitBytes int64) *cache {
-	c := &cache{shardLimit: limitBytes / cacheShards}
+	c := &cache{}
+	c.setLimit(limitBytes)
 	for i := range c.shards {
 		s := &c.shards[i]
 		s.pages = must(simplelru.NewLRU(math.MaxInt, func(_ int64, p *page) { s.bytes -= p.memoryBytes() }))
 	}
 	return c
+}
+
+func (c *cache) setLimit(bytes int64) {
+	limit := max(0, bytes) / cacheShards
+	if c.shardLimit.Swap(limit) <= limit {
+		return
+	}
+	for i := range c.shards {
+		s := &c.shards[i]
+		s.Lock()
+		s.trim(limit)
+		s.Unlock()
+	}
+}
+
+func (s *cacheShard) trim(limit int64) {
+	for s.bytes > limit {
+		s.pages.RemoveOldest()
+	}
 }
 
 func (c *cache) lock(at address) *cacheShard {
@@ -55,9 +76,8 @@ func (c *cache) add(p *page) {
 	defer s.Unlock()
 	s.pages.Remove(p.address.offset)
 	s.pages.Add(p.address.offset, p)
-	for s.bytes += p.memoryBytes(); s.bytes > c.shardLimit; {
-		s.pages.RemoveOldest()
-	}
+	s.bytes += p.memoryBytes()
+	s.trim(c.shardLimit.Load())
 }
 
 func (c *cache) remove(at address) {
@@ -95,7 +115,7 @@ func (c *cache) all() iter.Seq[*page] {
 func (c *cache) hasRoom() bool {
 	s := c.lock(address{})
 	defer s.Unlock()
-	return s.bytes < c.shardLimit*63/64
+	return s.bytes < c.shardLimit.Load()*63/64
 }
 
 func (c *cache) usage() (bytes, hits, misses int64) {

@@ -23,18 +23,16 @@ func (db *DB) beginCheckpointWork() {
 	}
 }
 
-// Settle saves what changesets have piled up, if that is much, and waits for it. A node does so before it turns to
-// executing blocks: until then a second's delay costs it a tenth of a second more, and from then on several seconds.
-func (db *DB) Settle() error {
-	much := func() bool { return db.checkpointer.unsaved() > db.options.unsavedBytes()/4 }
+// Settle begins to save what changesets have piled up, if that is much. It does not wait: a node spends its next seconds on
+// round trips, and the checkpoint has the cores until the first block is committed. What is left then is done at leisure.
+func (db *DB) Settle() {
 	db.mu.Lock()
-	if much() {
-		db.awaitCheckpointer()
+	defer db.mu.Unlock()
+	c := &db.checkpointer
+	if c.unsaved() <= db.options.unsavedBytes()/4 {
+		return
 	}
-	stillMuch := much()
-	db.mu.Unlock()
-	if !stillMuch {
-		return nil
+	if c.hasty = true; !c.running {
+		db.requestCheckpoint()
 	}
-	return db.Checkpoint()
 }

@@ -8,15 +8,16 @@ import (
 
 // checkpointer is the state of the background work, guarded by DB.mu. Its goroutine lives only while there is work.
 type checkpointer struct {
-	due       *View // a later request replaces one that has not been started
-	saving    *View
-	running   bool
-	requested int64 // the version of the last request
-	awaited   int   // by so many callers
-	hasty     bool  // the latest version came from a heavy changeset
+	due     *View // a later request replaces one that has not been started
+	saving  *View
+	running bool
+	awaited int  // by so many callers
+	hasty   bool // the store is catching up with a busy chain
 
 	// Running totals of memoryCost.grown: now, as of the last request, and as of the last checkpoint.
 	grown, grownAtRequest, grownAtSave int64
+	// carried is the part of the checkpoint under way that later versions have built on, and that it therefore cannot free.
+	carried int64
 
 	swept          bool
 	writtenAtSweep int64
@@ -30,19 +31,37 @@ func (db *DB) wantsCheckpoint(d draft) bool {
 		return db.wantsCheckpointInHaste(d.version)
 	}
 	skips := d.applied && db.checkpointer.running
-	return d.version%db.options.CheckpointInterval == 0 && !skips || db.wantsExtraCheckpoint(d.version)
+	return d.version%db.options.CheckpointInterval == 0 && !skips || db.wantsExtraCheckpoint(d.version, d.cost.grown)
 }
 
 // wantsExtraCheckpoint asks for one out of turn at half the limit, so that it can finish before commits have to wait.
-// Not so if, at the present rate, the next in turn comes soon enough: it would write most of the same chunks again. db.mu is held.
-func (db *DB) wantsExtraCheckpoint(version int64) bool {
+// Not so if, at the last version's rate of growth, there is time yet, or the next in turn comes soon enough: it would write
+// most of the same chunks again. db.mu is held.
+func (db *DB) wantsExtraCheckpoint(version, rate int64) bool {
+	const lookAhead = 20
 	c, limit, interval := &db.checkpointer, db.options.unsavedBytes(), db.options.CheckpointInterval
-	grown := c.grown - c.grownAtRequest
-	if c.due != nil || grown <= limit/2 {
-		return false
+	waiting := c.unsaved()
+	if c.running {
+		waiting = c.grown - c.grownAtRequest
 	}
-	past := max(1, version-max(c.requested, db.checkpoints[len(db.checkpoints)-1].version))
-	return grown/past*(past+interval-version%interval) > limit*3/4
+	return c.due == nil && waiting > limit/2 && waiting+rate*min(lookAhead, interval-version%interval) > limit*7/8
+}
+
+// fitCache is called when what is unsaved has changed. db.mu is held.
+func (db *DB) fitCache() { db.chunks.cache.setLimit(db.options.cacheBytes(db.checkpointer.unsaved())) }
+
+// release hands a page that has been saved back to the cache, unless a later version has built on it.
+func (db *DB) release(p *page, at place) {
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	if p.superseded.Load() {
+		db.checkpointer.carried += p.memoryBytes()
+		return
+	}
+	db.checkpointer.grownAtSave += p.memoryBytes()
+	if db.fitCache(); at.slot == 0 {
+		db.chunks.cache.add(p.savedAt(at.chunk))
+	}
 }
 
 // hurry keeps the checkpointer from resting until done is called.
@@ -66,7 +85,7 @@ func (db *DB) requestCheckpoint() {
 	if c.busyWith(latest.version) || db.checkpoints[len(db.checkpoints)-1].version == latest.version {
 		return
 	}
-	c.due, c.requested, c.grownAtRequest = latest, latest.version, c.grown
+	c.due, c.grownAtRequest = latest, c.grown
 	if !c.running {
 		c.running = true
 		go db.runCheckpointer()
@@ -78,14 +97,17 @@ func (db *DB) runCheckpointer() {
 	defer db.mu.Unlock()
 	c := &db.checkpointer
 	for c.due != nil && db.failure == nil {
-		view, grown := c.due, c.grownAtRequest
+		view, grown, saved := c.due, c.grownAtRequest, c.grownAtSave
 		c.due, c.saving = nil, view
 		db.mu.Unlock()
 		if err := db.checkpointAndPrune(view); err != nil {
 			_ = db.fail(err) // The next commit returns it.
 		}
 		db.mu.Lock()
-		c.saving, c.grownAtSave = nil, grown
+		c.saving, c.grownAtSave, c.carried = nil, grown-c.carried, 0
+		db.history.charge(view.version, max(0, c.grownAtSave-saved))
+		db.history.trim(db.options.historyBytes())
+		db.fitCache()
 		db.changed.Broadcast()
 	}
 	c.due, c.running = nil, false
@@ -148,11 +170,11 @@ func (db *DB) CheckpointVersions() []int64 {
 	return versions
 }
 
-// checkpointWorkers leaves most cores to the blocks, since all validators checkpoint at once; unless it is pressed.
+// checkpointWorkers leaves most cores to the blocks, since all validators checkpoint at once; unless it is pressed, or there are no blocks yet.
 func (db *DB) checkpointWorkers() int {
 	db.mu.Lock()
 	defer db.mu.Unlock()
-	if db.checkpointer.pressed(db.options.unsavedBytes()) {
+	if db.checkpointer.hasty || db.checkpointer.pressed(db.options.unsavedBytes()) {
 		return runtime.GOMAXPROCS(0)
 	}
 	return max(1, runtime.GOMAXPROCS(0)/4)
@@ -177,7 +199,7 @@ func (db *DB) checkpointAndPrune(view *View) error {
 			return err
 		}
 	}
-	s := saver{chunks: db.chunks, workers: db.checkpointWorkers, begin: db.beginCheckpointWork, rest: db.restCheckpointer, warm: true, stop: db.closing}
+	s := saver{chunks: db.chunks, workers: db.checkpointWorkers, begin: db.beginCheckpointWork, rest: db.restCheckpointer, release: db.release, stop: db.closing}
 	if err := db.saveCheckpoint(view, s); err != nil {
 		return err
 	}
@@ -257,7 +279,7 @@ func (db *DB) prune() (bool, error) {
 			return false, err
 		}
 	}
-	return len(dropped) > 0, db.log.dropThrough(oldest)
+	return len(dropped) > 0, db.log.dropThrough(min(oldest, db.log.staleThrough(time.Now().Add(-db.options.KeepChangesets))))
 }
 
 // sweep frees every chunk that no checkpoint holds.

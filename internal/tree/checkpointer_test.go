@@ -11,10 +11,10 @@ func TestAnExtraCheckpointIsMadeOnlyIfTheNextWouldComeTooLate(t *testing.T) {
 	db := &DB{options: Options{MemoryBytes: 8 << 20, CheckpointInterval: 100}, checkpoints: []*checkpoint{{version: 200}}}
 	limit := db.options.unsavedBytes()
 	for _, c := range []struct {
-		version, percent int64
-		wanted           bool
-	}{{210, 49, false}, {210, 51, true}, {260, 51, true}, {280, 51, false}, {290, 65, false}, {290, 70, true}, {299, 76, true}} {
+		version, percent, rate int64
+		wanted                 bool
+	}{{210, 49, 5, false}, {210, 51, 5, true}, {260, 66, 1, false}, {260, 69, 1, true}, {295, 80, 1, false}, {295, 80, 2, true}, {299, 88, 0, true}} {
 		db.checkpointer.grown = limit * c.percent / 100
-		require.Equal(t, c.wanted, db.wantsExtraCheckpoint(c.version), "%+v", c)
+		require.Equal(t, c.wanted, db.wantsExtraCheckpoint(c.version, limit*c.rate/100), "%+v", c)
 	}
 }

@@ -132,13 +132,13 @@ func decodeData(room, chunk []byte) (*page, error) {
 	if header.failed || leaves == 0 {
 		return nil, errMalformed
 	}
-	body, err := decompressInto(room, header.rest)
+	unpacked, err := decompressInto(room, header.rest)
 	if err != nil {
 		return nil, err
 	}
-	p := &page{slots: make([]slot, 0, 2*leaves-1)}
+	p := &page{body: &body{slots: make([]slot, 0, 2*leaves-1)}}
 	p.keys.ends, p.values.ends = make([]uint32, 0, leaves), make([]uint32, 0, leaves)
-	d := decoder{rest: body}
+	d := decoder{rest: unpacked}
 	var keyBytes, valueBytes int64
 	var read func(room int8)
 	read = func(room int8) {
@@ -165,7 +165,7 @@ func decodeData(room, chunk []byte) (*page, error) {
 }
 
 func decodeIndex(d *decoder) *page {
-	p := &page{slots: make([]slot, 0, 2*maxTips-1), sizes: make([]int64, 2*maxTips-1), below: make([]chunkRoot, 0, maxTips)}
+	p := &page{body: &body{slots: make([]slot, 0, 2*maxTips-1), sizes: make([]int64, 2*maxTips-1), below: make([]chunkRoot, 0, maxTips)}}
 	var read func(parentHeight int8)
 	read = func(parentHeight int8) {
 		i, first := len(p.slots), uint16(len(p.below))

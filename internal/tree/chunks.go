@@ -94,6 +94,16 @@ func (c *chunks) load(at address) (*page, error) {
 	return p, err
 }
 
+// page returns the one that has the place.
+func (c *chunks) page(at place) (*page, error) { return at.page(c.load) }
+
+func (at place) page(load func(address) (*page, error)) (*page, error) {
+	if at.unsaved != nil {
+		return at.unsaved, nil
+	}
+	return load(*at.chunk)
+}
+
 // write stores a chunk. It is durable after the next sync.
 func (c *chunks) write(chunk []byte) (extent, error) {
 	length := int64(len(chunk))

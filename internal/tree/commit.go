@@ -198,10 +198,14 @@ func (db *DB) commit(d draft, changeset []byte) error {
 // publish makes a durable version the latest.
 func (db *DB) publish(d draft) {
 	view := d.forest.view(d.version, db.tenure(d.version))
+	for _, at := range d.cost.taken {
+		db.chunks.cache.remove(*at)
+	}
 	db.mu.Lock()
-	db.history.add(view, d.cost.total(), db.options.historyBytes())
+	db.history.add(view, d.cost.replaced, db.options.historyBytes())
 	db.history.dropBefore(db.earliest())
 	db.checkpointer.grown += d.cost.grown
+	db.fitCache()
 	if db.checkpointer.hasty = d.heavy; db.wantsCheckpoint(d) {
 		db.requestCheckpoint()
 	}
@@ -219,6 +223,9 @@ func (db *DB) Changeset(version int64) ([]byte, error) {
 	return encoded, db.report(err)
 }
 
+// ChangesetsAfter is the oldest version from which Changeset leads to the latest.
+func (db *DB) ChangesetsAfter() int64 { return db.log.after(db.latest().version) }
+
 // Apply commits the next version from a peer's changeset, in place of the working version, if it leads to the trusted app
 // hash. If not, it returns ErrForged and has changed nothing.
 func (db *DB) Apply(encoded, trustedAppHash []byte) error {
@@ -233,11 +240,11 @@ func (db *DB) Apply(encoded, trustedAppHash []byte) error {
 	if err != nil || c.version != d.version || !bytes.Equal(c.appHash, trustedAppHash) {
 		return forged("not the changeset of version %d", d.version)
 	}
-	begin := func() {}
+	run := directly
 	if d.heavy {
-		begin = priority.Lower
+		run = priority.Run
 	}
-	if d.cost, err = d.forest.apply(db.chunks, c, begin); errors.Is(err, errMalformed) {
+	if d.cost, err = d.forest.apply(db.chunks, c, run); errors.Is(err, errMalformed) {
 		return forged("the changeset of version %d: %w", d.version, err)
 	} else if err != nil {
 		return db.report(err)

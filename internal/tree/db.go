@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // Options may all be left zero.
@@ -19,6 +20,8 @@ type Options struct {
 	CheckpointInterval int64
 	// KeepRecent is how many versions before the latest stay readable. Zero keeps all.
 	KeepRecent int64
+	// KeepChangesets is how long they stay for peers after the store has no more use for them, within keptLogBytes.
+	KeepChangesets time.Duration
 	// OnDamage is told of any damage that is found, in the background too. It must not wait for the store.
 	OnDamage func(error)
 }
@@ -29,9 +32,13 @@ func (o Options) withDefaults() Options {
 	return o
 }
 
-func (o Options) cacheBytes() int64   { return o.MemoryBytes / 2 }
-func (o Options) unsavedBytes() int64 { return o.MemoryBytes * 3 / 8 }
+func (o Options) unsavedBytes() int64 { return o.MemoryBytes * 3 / 4 }
 func (o Options) historyBytes() int64 { return o.MemoryBytes / 8 }
+
+// cacheBytes gives way to unsaved changes, which take their pages out of the cache.
+func (o Options) cacheBytes(unsaved int64) int64 {
+	return min(o.MemoryBytes/2, o.MemoryBytes-o.historyBytes()-min(unsaved, o.unsavedBytes()))
+}
 
 // report passes an error on, and tells OnDamage if it is damage.
 func (o Options) report(err error) error {
@@ -99,7 +106,7 @@ func (db *DB) recover() error {
 	if slices.Contains(names, receiptsName) {
 		return ErrImporting
 	}
-	if db.chunks, err = openChunks(db.dir, db.options.cacheBytes()); err != nil {
+	if db.chunks, err = openChunks(db.dir, db.options.cacheBytes(0)); err != nil {
 		return err
 	}
 	if err := db.dir.sync(); err != nil {

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	ics23 "github.com/cosmos/ics23/go"
 	"github.com/stretchr/testify/require"
@@ -154,6 +155,35 @@ func TestDiskAndMemoryStayBounded(t *testing.T) {
 	require.ErrorIs(t, err, ErrNoVersion)
 	_, err = db.Changeset(2)
 	require.ErrorIs(t, err, ErrNoVersion)
+}
+
+func TestChangesetsOutliveTheirCheckpointForATime(t *testing.T) {
+	t.Parallel()
+	dir, options := newMemoryFolder(), Options{CheckpointInterval: 5, KeepRecent: 2, KeepChangesets: time.Hour}
+	db := openInMemory(t, dir, options)
+	advance := func() {
+		for seed := range uint64(30) {
+			if commitBlock(t, db, seed, 100, 5).Version%options.CheckpointInterval == 0 {
+				require.NoError(t, db.Checkpoint()) // which waits for the pruning too
+			}
+		}
+	}
+	advance()
+	require.NoError(t, db.Close())
+	db = openInMemory(t, dir, options)
+	advance()
+	require.Greater(t, db.CheckpointVersions()[0], int64(30))
+	require.EqualValues(t, 1, db.ChangesetsAfter())
+	require.NotEmpty(t, must(db.Changeset(2)))
+
+	for _, s := range db.log.segments[:3] {
+		s.written = s.written.Add(-time.Hour)
+	}
+	advance()
+	require.EqualValues(t, 15, db.ChangesetsAfter(), "those that are too old go")
+	db.log.segments[0].bytes = keptLogBytes
+	advance()
+	require.EqualValues(t, 20, db.ChangesetsAfter(), "and so do those that are too many")
 }
 
 func TestForgedChangesetsAreRefusedWithNothingKept(t *testing.T) {

@@ -14,13 +14,15 @@ type editor struct {
 type memoryCost struct {
 	grown    int64 // held until a checkpoint has saved it
 	replaced int64 // held as long as the version before is
+	// taken are the chunks whose pages are now counted in grown, and so should leave the cache.
+	taken []*address
 }
 
 // edit sets a key, or removes it if the value is nil, and returns the new root. After an error, the nodes that were not
 // sealed may be half changed.
 func (e *editor) edit(root *node, key, value []byte) (_ *node, changed bool, err error) {
 	if value != nil {
-		root, err = e.set(root, newLeaf(key, value, e.version))
+		root, err = e.set(root, key, value)
 		return root, true, err
 	}
 	r, err := e.remove(root, key)
@@ -30,23 +32,64 @@ func (e *editor) edit(root *node, key, value []byte) (_ *node, changed bool, err
 	return r.rest, true, err
 }
 
-func (e *editor) set(n, leaf *node) (*node, error) {
+func (e *editor) set(n *node, key, value []byte) (*node, error) {
 	if n == nil || n.height == 0 {
-		return e.setAtLeaf(n, leaf), nil
+		return e.setAtLeaf(n, newLeaf(key, value, e.version)), nil
+	}
+	if revised := e.revise(n, key, value); revised != nil {
+		return revised, nil
 	}
 	left, right, err := e.children(n)
 	if err != nil {
 		return nil, err
 	}
-	if bytes.Compare(leaf.key(), n.key()) < 0 {
-		left, err = e.set(left, leaf)
+	if bytes.Compare(key, n.key()) < 0 {
+		left, err = e.set(left, key, value)
 	} else {
-		right, err = e.set(right, leaf)
+		right, err = e.set(right, key, value)
 	}
 	if err != nil {
 		return nil, err
 	}
 	return e.balance(n, left, right)
+}
+
+// revise is set without new nodes, if n is a stub for a whole data page that has the key. Otherwise it returns nil, and
+// leaves any error for the ordinary way to meet.
+func (e *editor) revise(n *node, key, value []byte) *node {
+	if n.height > span || n.left.Load() != nil {
+		return nil
+	}
+	at := n.place.Load()
+	if at.slot != 0 {
+		return nil
+	}
+	p, err := e.chunks.page(*at)
+	if err != nil || p.verify() != nil || p.memoryBytes()+int64(len(value)) > largestRevisedBytes {
+		return nil
+	}
+	leaf, found := p.find(0, key)
+	if !found {
+		return nil
+	}
+	next := p.revise(leaf, value, e.version)
+	p.superseded.Store(true)
+	e.cost.replace(p, next)
+	return newStub(next.hash(0), n.height, n.size, place{unsaved: next})
+}
+
+func (c *memoryCost) replace(old, next *page) {
+	if c.grown += next.memoryBytes(); old.address == nil {
+		c.grown -= old.memoryBytes()
+	} else {
+		c.taken = append(c.taken, old.address)
+	}
+	if old.version(0) != next.version(0) { // or else no version has the old page
+		c.replaced += nodeBytes + placeBytes + old.ownBytes()
+	}
+	if next.body != old.body {
+		c.replaced += old.memoryBytes()
+	}
 }
 
 func (e *editor) setAtLeaf(old, leaf *node) *node {
@@ -166,15 +209,14 @@ func (e *editor) children(n *node) (left, right *node, err error) {
 
 // expand links a stub to its children, unless a checkpoint has meanwhile given it another place.
 func (e *editor) expand(n *node, at *place) error {
-	p, err := e.chunks.load(*at.chunk)
+	p, err := e.chunks.page(*at)
 	if err != nil {
 		return err
 	}
 	if err := p.verify(); err != nil {
 		return err
 	}
-	s := p.slots[at.slot]
-	left, right := p.node(at.slot+1), p.node(s.right)
+	left, right := p.node(at.slot+1), p.node(p.slots[at.slot].right)
 	e.cost.grown += 2*(nodeBytes+placeBytes) + int64(len(left.data)+len(right.data)+len(p.separator(at.slot)))
 	if at.slot == 0 {
 		e.cost.grown += 2 * addressBytes
@@ -187,7 +229,7 @@ func (e *editor) expand(n *node, at *place) error {
 	}
 	if n.data == nil {
 		n.setKey(bytes.Clone(p.separator(at.slot)))
-		n.version = s.version
+		n.version = p.version(at.slot)
 	}
 	n.left.Store(left)
 	n.right.Store(right)

@@ -22,7 +22,7 @@ const (
 func (c memoryCost) total() int64 { return c.grown + c.replaced }
 
 func (c *memoryCost) add(other memoryCost) {
-	c.grown, c.replaced = c.grown+other.grown, c.replaced+other.replaced
+	c.grown, c.replaced, c.taken = c.grown+other.grown, c.replaced+other.replaced, append(c.taken, other.taken...)
 }
 
 // seal hashes all trees, side by side if that much has changed.
@@ -38,6 +38,10 @@ func (f forest) seal(changed memoryCost) {
 		}
 	}
 	trees.Wait()
+}
+
+func (f forest) isSealed() bool {
+	return !slices.ContainsFunc(slices.Collect(maps.Values(f)), func(root *node) bool { return root != nil && !root.hashed })
 }
 
 func (f forest) names() []string { return slices.Sorted(maps.Keys(f)) }
@@ -62,26 +66,34 @@ func (v *View) forest() forest {
 }
 
 // apply makes the changes, each tree on its own goroutine, and does not hash. Nodes that were sealed are left as they were.
-// Each goroutine that it starts calls begin first.
-func (f forest) apply(store *chunks, c changeset, begin func()) (cost memoryCost, err error) {
+// The goroutines that it starts have run do their work.
+func (f forest) apply(store *chunks, c changeset, run func(work func())) (cost memoryCost, err error) {
 	for _, change := range c.trees {
 		if _, ok := f[change.name]; !ok && change.fate != planted {
 			return cost, errMalformed
 		}
 	}
-	f.prefetch(store, c, begin)
+	var prefetching sync.WaitGroup
+	defer prefetching.Wait()
+	if before := maps.Clone(f); before.isSealed() { // so the edits change nothing that it reads
+		prefetching.Go(func() { before.prefetch(store, c, run) })
+	} else {
+		f.prefetch(store, c, run)
+	}
 	roots, editors := make([]*node, len(c.trees)), make([]editor, len(c.trees))
 	var group errgroup.Group
 	for i, change := range c.trees {
 		if editors[i] = (editor{chunks: store, version: c.version}); change.fate == edited {
 			roots[i] = f[change.name]
 		}
-		group.Go(func() error {
-			begin()
-			return eachEdit(change.edits, func(key, value []byte) (err error) {
-				roots[i], _, err = editors[i].edit(roots[i], key, value)
-				return err
+		group.Go(func() (err error) {
+			run(func() {
+				err = eachEdit(change.edits, func(key, value []byte) (err error) {
+					roots[i], _, err = editors[i].edit(roots[i], key, value)
+					return err
+				})
 			})
+			return err
 		})
 	}
 	if err := group.Wait(); err != nil {
@@ -96,9 +108,11 @@ func (f forest) apply(store *chunks, c changeset, begin func()) (cost memoryCost
 	return cost, nil
 }
 
+func directly(work func()) { work() }
+
 // prefetch reads and hashes, many at once, the chunks that a changeset will touch. Edits must go one at a time, and after a
 // restart each would wait for the disk. Errors are left for the edits to meet.
-func (f forest) prefetch(store *chunks, c changeset, begin func()) {
+func (f forest) prefetch(store *chunks, c changeset, run func(work func())) {
 	const readers, keysPerReader = 32, 32
 	type write struct {
 		root *node
@@ -116,10 +130,11 @@ func (f forest) prefetch(store *chunks, c changeset, begin func()) {
 	var group sync.WaitGroup
 	for share := range slices.Chunk(writes, max(keysPerReader, len(writes)/readers+1)) {
 		group.Go(func() {
-			begin()
-			for _, w := range share {
-				store.warm(w.root, w.key)
-			}
+			run(func() {
+				for _, w := range share {
+					store.warm(w.root, w.key)
+				}
+			})
 		})
 	}
 	group.Wait()
@@ -134,7 +149,7 @@ func (f forest) replay(db *DB, version int64, seal bool) (memoryCost, error) {
 	var cost memoryCost
 	c, err := decodeChangeset(encoded)
 	if err == nil {
-		cost, err = f.apply(db.chunks, c, func() {})
+		cost, err = f.apply(db.chunks, c, directly)
 	}
 	if errors.Is(err, errMalformed) {
 		return cost, damaged("the changeset of version %d: %w", version, err)

@@ -8,7 +8,7 @@ const smallLeafBytes = 200
 
 // KeepPages has the importer fill a cache for the store that will be opened with these options. Call it before any Add.
 func (im *Importer) KeepPages(options Options) {
-	im.chunks.cache = newCache(options.withDefaults().cacheBytes())
+	im.chunks.cache = newCache(options.withDefaults().cacheBytes(0))
 }
 
 // keeps reports whether a chunk, which is not verified yet, claims to be of small leaves, and would find room.

@@ -21,11 +21,28 @@ func (h *history) latest() *View {
 
 // add always keeps the version before too: a proof is asked for at the height before its header.
 func (h *history) add(view *View, cost, limitBytes int64) {
-	const perTree, most = 128, 1000
+	const perTree = 128
 	cost += int64(len(view.trees)) * perTree
 	h.views, h.costs, h.bytes = append(h.views, view), append(h.costs, cost), h.bytes+cost
+	h.trim(limitBytes)
+}
+
+func (h *history) trim(limitBytes int64) {
+	const most = 1000
 	for len(h.views) > most || len(h.views) > 2 && h.bytes > limitBytes {
 		h.dropBefore(h.views[1].version)
+	}
+}
+
+// charge counts what a checkpoint has freed against the versions before it, which may hold all of that still. It spares the
+// last few: relayers ask for those, and on a busy chain it takes many seconds to replay one.
+func (h *history) charge(checkpoint, freedBytes int64) {
+	const spared = 8
+	for i := len(h.views) - 1 - spared; i >= 0; i-- {
+		if h.views[i].version < checkpoint {
+			h.costs[i], h.bytes = h.costs[i]+freedBytes, h.bytes+freedBytes
+			return
+		}
 	}
 }
 

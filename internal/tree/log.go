@@ -5,7 +5,11 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"time"
 )
+
+// keptLogBytes bounds the changesets that are kept only for peers. It is over half an hour of a very busy chain.
+const keptLogBytes = 2 << 30
 
 // changeLog holds a changeset for each version, in a file for each checkpoint interval. It has one writer and any readers.
 type changeLog struct {
@@ -21,6 +25,9 @@ type segment struct {
 	first int64
 	// offsets has the start of each record, and the end of the last. It is nil until the segment is first read.
 	offsets []int64
+	// These are as of its last record. One that an earlier process wrote counts as written when the log was opened.
+	written time.Time
+	bytes   int64
 }
 
 func (s *segment) name() string { return versionedName(logPrefix, s.first) }
@@ -30,7 +37,16 @@ func (s *segment) end() int64   { return s.offsets[len(s.offsets)-1] }
 func openLog(dir folder, names []string, interval int64) (*changeLog, error) {
 	l := &changeLog{dir: dir, interval: interval}
 	for _, first := range versionsNamed(logPrefix, names) {
-		l.segments = append(l.segments, &segment{first: first})
+		s := &segment{first: first, written: time.Now()}
+		f, err := dir.open(s.name(), false)
+		if err != nil {
+			return nil, err
+		}
+		s.bytes, err = f.Size()
+		if err = errors.Join(err, f.Close()); err != nil {
+			return nil, err
+		}
+		l.segments = append(l.segments, s)
 	}
 	if err := l.openTail(maxVersion); err != nil {
 		return nil, errors.Join(err, l.close())
@@ -95,6 +111,7 @@ func (l *changeLog) append(version int64, changeset []byte) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	s.offsets = append(s.offsets, s.end()+int64(len(record)))
+	s.written, s.bytes = time.Now(), s.end()
 	return nil
 }
 
@@ -188,6 +205,30 @@ func recordOffsets(f file) ([]int64, error) {
 		offsets = append(offsets, at)
 	}
 	return offsets, nil
+}
+
+// after returns the version before the log's first, or the latest if it is empty.
+func (l *changeLog) after(latest int64) int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.segments) == 0 {
+		return latest
+	}
+	return l.segments[0].first - 1
+}
+
+// staleThrough returns the last version of the segments that were written before a time, or are too many to keep.
+func (l *changeLog) staleThrough(since time.Time) int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	through, kept := int64(maxVersion), int64(0)
+	for _, s := range slices.Backward(l.segments) {
+		if kept += s.bytes; kept > keptLogBytes || !s.written.After(since) {
+			break
+		}
+		through = s.first - 1
+	}
+	return through
 }
 
 // dropThrough removes the segments that hold nothing after this version, except the last.

@@ -11,7 +11,7 @@ import (
 // forms, under the eyes of readers: linked to its children, or a stub that only knows its place in a chunk.
 type node struct {
 	left, right atomic.Pointer[node]  // nil in a leaf and in a stub
-	place       atomic.Pointer[place] // nil until a checkpoint holds the node
+	place       atomic.Pointer[place] // nil until a chunk or a page holds the node
 	data        []byte                // a leaf's key and value, or the first key on the right; unset in a stub never yet linked
 	version     int64                 // unset with data
 	size        int64
@@ -21,15 +21,16 @@ type node struct {
 	hashed      bool
 }
 
-// A place is where a node lies on disk. All the places in a chunk share its address, which is four times their size.
+// A place is a slot of a chunk on disk, or of a page that no checkpoint has yet. All the places in a chunk share its address.
 type place struct {
-	chunk *address
-	slot  uint16
+	chunk   *address
+	unsaved *page
+	slot    uint16
 }
 
 // kept returns a place that holds on to nothing more: a chunk's address may be part of its parent's page.
 func (at place) kept() place {
-	if at.slot == 0 {
+	if at.slot == 0 && at.chunk != nil {
 		at.chunk = new(*at.chunk)
 	}
 	return at
@@ -38,7 +39,8 @@ func (at place) kept() place {
 // What the allocator spends on each.
 const (
 	nodeBytes    = 112
-	placeBytes   = 16
+	placeBytes   = 24
+	pageBytes    = 96
 	addressBytes = 64
 )
 

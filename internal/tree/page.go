@@ -4,18 +4,26 @@ import (
 	"bytes"
 	"sort"
 	"sync"
+	"sync/atomic"
 )
 
 // A page is a chunk decoded. It holds next to no pointers, so a large cache of pages costs the garbage collector little.
 //
 // The tips of a page are its leaves or, in an index page, the chunks below it.
 type page struct {
-	address *address // apart, so that places can outlive the page
-	slots   []slot   // the nodes, each followed by its left subtree and then its right
-	keys    column   // for each tip, its first key; an index page lacks that of its first tip
-	values  column
-	below   []chunkRoot // only in an index page
-	sizes   []int64     // by slot, only in an index page
+	*body
+	revisions
+	address    *address    // nil if no checkpoint has it yet; apart, so that places can outlive the page
+	superseded atomic.Bool // by a write, which has made a page from this one
+}
+
+// A body is what a page shares with those that are made from it by writes.
+type body struct {
+	slots  []slot // the nodes, each followed by its left subtree and then its right
+	keys   column // for each tip, its first key; an index page lacks that of its first tip
+	values column
+	below  []chunkRoot // only in an index page
+	sizes  []int64     // by slot, only in an index page
 
 	hashing sync.Once
 	hashes  []Hash // of the inner nodes in order, derived on first need: reads need none
@@ -67,6 +75,37 @@ func (p *page) search(i uint16, key []byte) uint16 {
 	}))
 }
 
+// find returns the slot of the key's leaf under slot i of a data page.
+func (p *page) find(i uint16, key []byte) (leaf uint16, found bool) {
+	tip := p.search(i, key)
+	for p.slots[i].right != 0 {
+		if right := p.slots[i].right; tip < p.slots[right].first {
+			i++
+		} else {
+			i = right
+		}
+	}
+	return i, bytes.Equal(key, p.keys.at(tip))
+}
+
+func (p *page) version(i uint16) int64 {
+	if r := p.revision(i); r != nil {
+		return r.version
+	}
+	return p.slots[i].version
+}
+
+func (p *page) leaf(i uint16) (key, value []byte, version int64) {
+	return p.keys.at(p.slots[i].first), p.value(i), p.version(i)
+}
+
+func (p *page) value(leaf uint16) []byte {
+	if r := p.revision(leaf); r != nil {
+		return p.data[r.start:r.end:r.end]
+	}
+	return p.values.at(p.slots[leaf].first)
+}
+
 func (p *page) size(i uint16) int64 {
 	if p.isIndex() {
 		return p.sizes[i]
@@ -76,14 +115,27 @@ func (p *page) size(i uint16) int64 {
 
 // hash is for a page that has been verified. Leaves' hashes are cheaper to derive again than to keep.
 func (p *page) hash(i uint16) Hash {
-	switch s := p.slots[i]; {
+	switch s, r := p.slots[i], p.revision(i); {
+	case r != nil:
+		return r.hash
 	case s.right != 0:
 		return p.hashes[i-s.first]
 	case p.isIndex():
 		return p.below[s.first].hash
 	default:
-		return leafHash(s.version, p.keys.at(s.first), p.values.at(s.first))
+		return p.deriveHash(i)
 	}
+}
+
+// deriveHash is for a leaf, or for an inner node whose children's hashes are known.
+func (p *page) deriveHash(i uint16) Hash {
+	s := p.slots[i]
+	if s.right == 0 {
+		key, value, version := p.leaf(i)
+		return leafHash(version, key, value)
+	}
+	left, right := p.hash(i+1), p.hash(s.right)
+	return innerHash(s.height, p.size(i), p.version(i), &left, &right)
 }
 
 func (p *page) rootHash() Hash {
@@ -91,17 +143,16 @@ func (p *page) rootHash() Hash {
 		p.hashes = make([]Hash, len(p.slots)/2)
 		for i := uint16(len(p.slots)); i > 0; {
 			if i--; p.slots[i].right != 0 {
-				s := p.slots[i]
-				left, right := p.hash(i+1), p.hash(s.right)
-				p.hashes[i-s.first] = innerHash(s.height, p.size(i), s.version, &left, &right)
+				p.hashes[i-p.slots[i].first] = p.deriveHash(i)
 			}
 		}
 	})
 	return p.hash(0)
 }
 
+// verify passes a page that has no address, since it was made from a verified one.
 func (p *page) verify() error {
-	if p.rootHash() != p.address.hash {
+	if p.address != nil && p.rootHash() != p.address.hash {
 		return damaged("chunk %X has the wrong hash", p.address.hash)
 	}
 	return nil
@@ -111,7 +162,15 @@ func (p *page) place(i uint16) place {
 	if s := p.slots[i]; s.right == 0 && p.isIndex() {
 		return place{chunk: &p.below[s.first].address}
 	}
+	if p.address == nil {
+		return place{unsaved: p, slot: i}
+	}
 	return place{chunk: p.address, slot: i}
+}
+
+// savedAt returns the same page, as the cache keeps it.
+func (p *page) savedAt(at *address) *page {
+	return &page{body: p.body, revisions: p.revisions, address: at}
 }
 
 // node copies a slot out of a verified page, so that the page can leave the cache.
@@ -120,13 +179,16 @@ func (p *page) node(i uint16) *node {
 	if s.height > 0 {
 		return newStub(p.hash(i), s.height, p.size(i), p.place(i).kept())
 	}
-	leaf := newLeaf(p.keys.at(s.first), p.values.at(s.first), s.version)
+	leaf := newLeaf(p.leaf(i))
 	leaf.hash, leaf.hashed = p.hash(i), true
 	return leaf
 }
 
 // memoryBytes counts the hashes whether or not they have been derived yet.
 func (p *page) memoryBytes() int64 {
-	const fixed, perSlot, perChunk = 512, 16 + 16 + 4, 80 + 16
-	return int64(fixed + len(p.keys.data) + len(p.values.data) + cap(p.slots)*perSlot + cap(p.below)*perChunk)
+	const fixed, perSlot, perChunk = 400, 16 + 16 + 4, 80 + 16
+	return p.ownBytes() + int64(fixed+len(p.keys.data)+len(p.values.data)+len(p.slots)*perSlot+cap(p.below)*perChunk)
 }
+
+// ownBytes leaves out the body.
+func (p *page) ownBytes() int64 { return int64(pageBytes + len(p.list)*revisionBytes + len(p.data)) }

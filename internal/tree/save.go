@@ -17,8 +17,9 @@ type saver struct {
 	begin func()
 	// rest, if set, is called after each few milliseconds of work, with when they began.
 	rest func(began time.Time)
-	// warm puts each new chunk in the cache, hashed, so that the next block finds it ready. That also checks it.
-	warm bool
+	// release, if set, is given each unsaved page that is let go, and its new place. Other new chunks are then put in the
+	// cache at once, so that the next block finds them ready, and every new chunk is checked against its hash.
+	release func(*page, place)
 	// stop, when closed, makes the saver give up.
 	stop <-chan struct{}
 }
@@ -29,7 +30,7 @@ var dataEncoders = sync.Pool{New: func() any { return new(dataEncoder) }}
 func stored(t subtree) (chunkRoot, bool) {
 	at, ok := t.place()
 	root := chunkRoot{height: t.height(), size: t.size()}
-	if ok = ok && at.slot == 0; ok {
+	if ok = ok && at.slot == 0 && at.chunk != nil; ok {
 		root.address = *at.chunk
 	}
 	return root, ok
@@ -57,8 +58,11 @@ func (s saver) save(t subtree) (chunkRoot, error) {
 	if root.hash, err = t.hash(); err != nil {
 		return root, err
 	}
-	if root.extent, err = s.chunks.write(chunk); err != nil || !s.warm {
+	if root.extent, err = s.chunks.write(chunk); err != nil || s.release == nil {
 		return root, err
+	}
+	if at, _ := t.place(); at.unsaved != nil && at.slot == 0 {
+		return root, checkEncoding(root.address, chunk)
 	}
 	p, err := pageAt(root.address, chunk)
 	if err != nil {
@@ -66,6 +70,18 @@ func (s saver) save(t subtree) (chunkRoot, error) {
 	}
 	s.chunks.cache.add(p)
 	return root, p.verify()
+}
+
+// checkEncoding is for a chunk whose page is in memory already.
+func checkEncoding(at address, chunk []byte) error {
+	room := unpackingRooms.Get().(*[128 << 10]byte)
+	defer unpackingRooms.Put(room)
+	p, err := decodeData(room[:], chunk)
+	if err != nil {
+		return damaged("the chunk at byte %d: %w", at.offset, err)
+	}
+	p.address = &at
+	return p.verify()
 }
 
 func (s saver) encodeData(root subtree) ([]byte, error) {
@@ -96,7 +112,7 @@ func (s saver) addData(e *dataEncoder, t subtree, sources *[]*page) error {
 	if err := s.addData(e, f.left, sources); err != nil {
 		return err
 	}
-	if old := f.left.page; old != nil && t.page == nil && !slices.Contains(*sources, old) {
+	if old := f.left.page; old != nil && old.address != nil && t.page == nil && !slices.Contains(*sources, old) {
 		*sources = append(*sources, old)
 	}
 	return s.addData(e, f.right, sources)
@@ -213,12 +229,15 @@ func (s saver) forwardData(n *node, at place) {
 		return
 	}
 	if left, right := s.unlink(n, at); left != nil {
-		s.forwardData(left, place{at.chunk, at.slot + 1})
-		s.forwardData(right, place{at.chunk, at.slot + 2*uint16(left.size)})
+		s.forwardData(left, place{chunk: at.chunk, slot: at.slot + 1})
+		s.forwardData(right, place{chunk: at.chunk, slot: at.slot + 2*uint16(left.size)})
 	}
 }
 
 func (s saver) unlink(n *node, at place) (left, right *node) {
+	if old := n.place.Load(); s.release != nil && old != nil && old.unsaved != nil && old.slot == 0 {
+		s.release(old.unsaved, at)
+	}
 	s.chunks.relinking.Lock()
 	defer s.chunks.relinking.Unlock()
 	return n.unlink(at)

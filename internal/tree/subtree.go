@@ -43,11 +43,10 @@ func (t subtree) leaf() (key, value []byte, version int64) {
 	if t.node != nil {
 		return t.node.key(), t.node.value(), t.node.version
 	}
-	s := t.page.slots[t.slot]
-	return t.page.keys.at(s.first), t.page.values.at(s.first), s.version
+	return t.page.leaf(t.slot)
 }
 
-// place says where the subtree lies on disk, if it does.
+// place says where the subtree lies in a chunk or a page, if it does.
 func (t subtree) place() (place, bool) {
 	if t.node == nil {
 		return t.page.place(t.slot), true
@@ -74,13 +73,13 @@ func (t subtree) open(load func(address) (*page, error)) (fork, error) {
 	if t.node != nil || p.slots[i].right == 0 {
 		at, _ := t.place()
 		var err error
-		if p, err = load(*at.chunk); err != nil {
+		if p, err = at.page(load); err != nil {
 			return fork{}, err
 		}
 		i = at.slot
 	}
 	s := p.slots[i]
-	return fork{subtree{page: p, slot: i + 1}, subtree{page: p, slot: s.right}, p.separator(i), s.version}, nil
+	return fork{subtree{page: p, slot: i + 1}, subtree{page: p, slot: s.right}, p.separator(i), p.version(i)}, nil
 }
 
 // get returns the key's value under n, or nil.
@@ -99,16 +98,15 @@ func (c *chunks) get(n *node, key []byte) ([]byte, error) {
 
 func (c *chunks) getStored(at place, key []byte) ([]byte, error) {
 	for {
-		p, err := c.load(*at.chunk)
+		p, err := c.page(at)
 		if err != nil {
 			return nil, err
 		}
-		switch tip := p.search(at.slot, key); {
-		case p.isIndex():
-			at = place{chunk: &p.below[tip].address}
-		case bytes.Equal(key, p.keys.at(tip)):
-			return p.values.at(tip), nil
-		default:
+		if p.isIndex() {
+			at = place{chunk: &p.below[p.search(at.slot, key)].address}
+		} else if leaf, found := p.find(at.slot, key); found {
+			return p.value(leaf), nil
+		} else {
 			return nil, nil
 		}
 	}
@@ -119,7 +117,7 @@ func (c *chunks) warm(n *node, key []byte) {
 	if n = n.toward(key); n.height == 0 {
 		return
 	}
-	for at := *n.place.Load(); ; {
+	for at := *n.place.Load(); at.unsaved == nil; {
 		p, err := c.load(*at.chunk)
 		if err != nil || p.verify() != nil || !p.isIndex() {
 			return

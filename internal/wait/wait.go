@@ -1,4 +1,4 @@
-// Package wait lets time pass, for as long as a context lasts.
+// Package wait lets time pass, for as long as a context lasts, and wakes those who wait for news.
 package wait
 
 import (
@@ -19,3 +19,11 @@ func For(ctx context.Context, d time.Duration) error {
 
 // Sleep is [For] for a loop that only asks whether to go on.
 func Sleep(ctx context.Context, d time.Duration) bool { return For(ctx, d) == nil }
+
+// Ring wakes whoever waits on a channel with room for one token, now or when it next looks. It never blocks.
+func Ring(bell chan<- struct{}) {
+	select {
+	case bell <- struct{}{}:
+	default:
+	}
+}

@@ -62,7 +62,7 @@ func (m *fastMempool) broadcast(ctx context.Context, txs cmttypes.Txs, beforeWai
 	return verdicts
 }
 
-// judgeTx keeps a transaction if its verdict is good, and otherwise has shown it to nobody. If patient, it waits for a missing predecessor.
+// judgeTx keeps a transaction if its verdict is good, and otherwise has shown it to nobody. If patient, it waits for room, and for a missing predecessor.
 func (m *fastMempool) judgeTx(ctx context.Context, tx cmttypes.Tx, asked time.Time, patient bool, beforeWaiting func()) (*abci.ResponseCheckTx, error) {
 	if err := m.AdmitTx(); err != nil {
 		return nil, err
@@ -76,7 +76,7 @@ func (m *fastMempool) judgeTx(ctx context.Context, tx cmttypes.Tx, asked time.Ti
 		giveUp()
 	}
 	defer m.Waiters.Enter(ctx)()
-	verdict, err := verdictOf(m.pool.SubmitSince(ctx, tx, asked, beforeWaiting))
+	verdict, err := verdictOf(m.pool.SubmitInLine(ctx, tx, asked, beforeWaiting))
 	switch {
 	case errors.Is(err, cmtmempool.ErrTxInCache):
 		return &abci.ResponseCheckTx{}, nil

@@ -19,7 +19,7 @@ const ConfigTemplate = `
 
 # A mempool that fetches and checks each transaction once, while blocks execute.
 mempool = true
-# Each block is fetched once, and an absent proposer is waited for less.
+# Votes and blocks are relayed among listed peers, an absent proposer is waited for less, and a busy chain pauses less between blocks.
 consensus = true
 # An index that takes a twentieth of the disk, and is pruned with the blocks. It applies if indexer = "kv".
 tx-index = true
@@ -30,7 +30,7 @@ execution = true
 
 # With the mempool above, a block that this node proposes is full at this size, whatever the chain would allow, so that
 # an overloaded chain goes on making blocks. It should take the slowest validators about two seconds to execute.
-block-bytes = 2000000
+block-bytes = 3000000
 
 # With the mempool above, broadcast_tx_sync says yes once validators with a third of the power have the transaction on
 # their disks, or a block has it. Word of the first is believed only from peers that config.toml names. If neither comes
@@ -53,7 +53,7 @@ type appSettings struct {
 
 // readConfig refuses a key that it does not know, since a misspelt switch would stay on.
 func readConfig(settings servertypes.AppOptions) (appSettings, error) {
-	config := appSettings{Mempool: true, Consensus: true, TxIndex: true, RPC: true, Execution: true, BlockBytes: 2_000_000, ShareWait: rpc.LongestHold}
+	config := appSettings{Mempool: true, Consensus: true, TxIndex: true, RPC: true, Execution: true, BlockBytes: 3_000_000, ShareWait: rpc.LongestHold}
 	section := viper.New()
 	values, _ := settings.Get("changeover.fast").(map[string]any)
 	if err := errors.Join(section.MergeConfigMap(values), section.UnmarshalExact(&config)); err != nil {

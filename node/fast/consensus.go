@@ -10,7 +10,6 @@ import (
 	sm "github.com/cometbft/cometbft/state"
 
 	"example.org/changeover/node/fast/internal/consensus"
-	"example.org/changeover/node/internal/dial"
 	"example.org/changeover/node/internal/lastblock"
 	"example.org/changeover/node/internal/seam"
 )
@@ -21,10 +20,16 @@ type fastConsensus struct {
 	reactor *consensus.Reactor
 }
 
-func newConsensus(host seam.Host, held *lastblock.Reactor) seam.Consensus {
-	state := host.Env.ConsensusState.(*cmtconsensus.State)
-	consensus.SkipAbsent(state, host.Comet.Config().Consensus.TimeoutPropose, host.Comet.Logger.With("module", "consensus"))
-	return fastConsensus{host, consensus.NewReactor(held, state, host.Comet.BlockStore(), host.Env.PubKey, dial.Listed(host.Comet.Config().P2P))}
+func replaceConsensus(parts *seam.Parts, demand func() float64) {
+	heard := &listeners{others: map[string]int{}}
+	addRoutes(parts, heard.watch)
+	parts.Consensus = func(host seam.Host, held *lastblock.Reactor) seam.Consensus {
+		state, timers := host.Env.ConsensusState.(*cmtconsensus.State), host.Comet.Config().Consensus
+		heard.bus = host.Comet.EventBus()
+		publishLate(state, heard)
+		pace := consensus.Pace{Propose: timers.TimeoutPropose, Commit: timers.TimeoutCommit, Demand: demand}
+		return fastConsensus{host, consensus.NewReactor(held, state, host.Comet.BlockStore(), host.Env.PubKey, host.Listed, pace)}
+	}
 }
 
 func (c fastConsensus) Reactor() p2p.Reactor { return c.reactor }

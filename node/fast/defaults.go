@@ -17,7 +17,7 @@ func CometConfig() *cmtconfig.Config {
 	timers.PeerGossipSleepDuration = 25 * time.Millisecond
 
 	network := config.P2P
-	network.FlushThrottleTimeout = 10 * time.Millisecond
+	network.FlushThrottleTimeout = 4 * time.Millisecond
 	network.SendRate, network.RecvRate = 100<<20, 100<<20
 	network.MaxNumOutboundPeers = 4 // and so eight peers on average: the votes that a node sends grow with them
 

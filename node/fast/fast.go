@@ -25,16 +25,19 @@ func Parts(setup seam.Setup) (seam.Parts, error) {
 	if config.TxIndex && setup.Comet.TxIndex.Indexer == "kv" {
 		replaceIndex(setup, &parts, cast.ToInt64(setup.Settings.Get(server.FlagMinRetainBlocks)))
 	}
-	if config.Mempool {
-		if err := replaceMempool(setup, &parts, config); err != nil {
-			return parts, fmt.Errorf("app.toml, [changeover.fast]: mempool: %w", err)
-		}
-	}
-	if config.Consensus {
-		parts.Consensus = newConsensus
-	}
 	if config.RPC {
 		shareBlocks(setup, &parts)
+	}
+	demand := func() float64 { return 0 }
+	if config.Mempool {
+		pool, err := replaceMempool(setup, &parts, config)
+		if err != nil {
+			return parts, fmt.Errorf("app.toml, [changeover.fast]: mempool: %w", err)
+		}
+		demand = pool.Demand
+	}
+	if config.Consensus {
+		replaceConsensus(&parts, demand)
 	}
 	if config.Execution {
 		outermost := parts.App

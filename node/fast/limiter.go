@@ -48,11 +48,8 @@ func limitBroadcasts(broadcast func(ctx context.Context, txs cmttypes.Txs, befor
 // broadcastsOf returns nil unless every call is a well-formed broadcast.
 func broadcastsOf(calls []rpctypes.RPCRequest) (txs cmttypes.Txs) {
 	for _, call := range calls {
-		if call.Method != broadcastMethod {
-			return nil
-		}
-		tx, ok := rpc.Param[cmttypes.Tx](call, "tx")
-		if !ok {
+		var tx cmttypes.Tx
+		if call.Method != broadcastMethod || !rpc.Params(call, "tx", &tx) {
 			return nil
 		}
 		txs = append(txs, tx)

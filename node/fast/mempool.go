@@ -19,7 +19,6 @@ import (
 	sdkmempool "github.com/cosmos/cosmos-sdk/types/mempool"
 
 	"example.org/changeover/node/fast/internal/mempool"
-	"example.org/changeover/node/internal/dial"
 	"example.org/changeover/node/internal/disk"
 	"example.org/changeover/node/internal/seam"
 	"example.org/changeover/x/changeover/types"
@@ -39,14 +38,16 @@ type fastMempool struct {
 	leaving mempool.Drain
 }
 
+var _ seam.Custodian = (*fastMempool)(nil)
+
 // replaceMempool also takes the application out from under CometBFT's lock, which only that mempool needs.
-func replaceMempool(setup seam.Setup, parts *seam.Parts, config appSettings) error {
+func replaceMempool(setup seam.Setup, parts *seam.Parts, config appSettings) (*mempool.Pool, error) {
 	built, ok := setup.App.(interface{ GetBaseApp() *baseapp.BaseApp })
 	if !ok {
-		return errors.New("the application must embed the SDK's BaseApp")
+		return nil, errors.New("the application must embed the SDK's BaseApp")
 	}
 	if _, none := built.GetBaseApp().Mempool().(sdkmempool.NoOpMempool); !none {
-		return errors.New("the application has a mempool of its own, which would be left empty: " +
+		return nil, errors.New("the application has a mempool of its own, which would be left empty: " +
 			"turn this off, or set max-txs = -1 under [mempool] and do not call SetMempool")
 	}
 	limits, timers := setup.Comet.Mempool, setup.Comet.Consensus
@@ -55,24 +56,25 @@ func replaceMempool(setup seam.Setup, parts *seam.Parts, config appSettings) err
 	pool, err := mempool.New(built.GetBaseApp(), setup.Codec,
 		mempool.Limits{Txs: limits.Size, Bytes: int(limits.MaxTxsBytes), TxBytes: limits.MaxTxBytes, BlockBytes: config.BlockBytes})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	m := &fastMempool{config: config, log: setup.Log, pool: pool}
 	shared := share(parts.App, built.GetBaseApp(), pool)
+	pool.GuardReads(shared.iavl.guard)
 	parts.App, parts.QueryTurn = shared, shared.queryTurn
 	parts.Mempool = func(host seam.Host) (seam.Mempool, error) { return m, m.open(host, setup.Data.Path(disk.PendingTxs)) }
 	addRoutes(parts, m.serveBroadcasts)
-	return nil
+	return pool, nil
 }
 
 // open starts the pool on the state that the node has, and connects it.
 func (m *fastMempool) open(host seam.Host, logPath string) error {
 	m.Host = host
 	m.gossip = mempool.NewReactor(m.pool, mempool.Gossip{
-		Interval: min(max(host.Comet.Config().Consensus.TimeoutCommit/12, 2*time.Millisecond), 60*time.Millisecond),
+		Interval: min(max(host.Comet.Config().Consensus.TimeoutCommit/12, 2*time.Millisecond), 40*time.Millisecond),
 		Silent:   !host.Comet.Config().Mempool.Broadcast,
 		Ready:    func() bool { return host.AdmitTx() == nil },
-		Listed:   dial.Listed(host.Comet.Config().P2P),
+		Listed:   host.Listed,
 	})
 	m.pool.OpenLog(logPath)
 	state, err := m.Env.StateStore.Load()
@@ -124,6 +126,7 @@ func (m *fastMempool) SubmitHeartbeat(tx []byte) error {
 
 func (m *fastMempool) Follow(validatorStatus types.QueryValidatorStatusResponse) {
 	m.gossip.Entrust(types.AddressOf(m.Env.PubKey.Address()), types.SetOf(validatorStatus.Active), types.SetOf(validatorStatus.Armed))
+	m.gossip.StandBy(validatorStatus.Awaited)
 }
 
 func (m *fastMempool) Drained(released bool) bool { return m.leaving.Update(released, m.pool) }

@@ -37,7 +37,11 @@ func (a *sharedApp) beginQuery(req *abci.RequestQuery) (sdk.Context, error) {
 	if req.Height == 0 {
 		req.Height = a.base.LastBlockHeight()
 	}
-	return a.base.CreateQueryContext(req.Height, req.Prove)
+	ctx, err := a.base.CreateQueryContext(req.Height, req.Prove)
+	if err != nil {
+		return ctx, err
+	}
+	return ctx.WithMultiStore(a.iavl.guard(ctx.MultiStore())), nil
 }
 
 // kindOf gives a service's error the code that clients know from stock nodes.

@@ -3,6 +3,7 @@ package fast
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	cmtjson "github.com/cometbft/cometbft/libs/json"
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
@@ -15,15 +16,17 @@ import (
 )
 
 const (
-	repliesKept  = 8
-	eventsQueued = 10_000
+	resultsMethod = "block_results"
+	repliesKept   = 6
+	eventsQueued  = 10_000
 )
 
 // sharedReplies encodes a block, or its results, once for all who ask. Everyone who follows a chain
 // asks for the same at the same moment, and a full block takes a tenth of a second to encode.
 type sharedReplies struct {
 	executedBlocks
-	replies *lru.Cache[question, func() []byte] // each returns the result, or nil
+	replies     *lru.Cache[question, func() []byte] // each returns the result, or nil
+	resultsRead atomic.Int64                        // the height last asked for
 }
 
 // executedBlocks is what replies may be shared about.
@@ -42,8 +45,8 @@ type blockRoutes interface {
 
 func newExecutedBlocks(routes blockRoutes, holds func(height int64) bool) *executedBlocks {
 	return &executedBlocks{holds, map[string]func(int64) ([]byte, error){
-		"block":         encoder(routes.Block, func(block *coretypes.ResultBlock) ([]byte, error) { return cmtjson.Marshal(block) }),
-		"block_results": encoder(routes.BlockResults, results.Encode),
+		"block":       encoder(routes.Block, func(block *coretypes.ResultBlock) ([]byte, error) { return cmtjson.Marshal(block) }),
+		resultsMethod: encoder(routes.BlockResults, results.Encode),
 	}}
 }
 
@@ -55,17 +58,21 @@ type question struct {
 // shareBlocks also lets consensus go on while a full block's events are matched against subscriptions.
 func shareBlocks(setup seam.Setup, parts *seam.Parts) {
 	setup.Comet.EventBusBufferCapacity = max(setup.Comet.EventBusBufferCapacity, eventsQueued)
+	app := &lastResults{Application: parts.App}
+	if !setup.Comet.Storage.DiscardABCIResponses {
+		parts.App = app
+	}
 	addRoutes(parts, func(host seam.Host, routes *rpc.Routes) {
 		holds := func(height int64) bool {
 			return height >= host.Env.BlockStore.Base() && height <= host.LastBlock().Height
 		}
-		routes.Shortcuts = append(routes.Shortcuts, shareReplies(*newExecutedBlocks(host.Env, holds)))
+		routes.Shortcuts = append(routes.Shortcuts, shareReplies(*newExecutedBlocks(routesWithLast{host.Env, app}, holds)))
 	})
 }
 
 func shareReplies(blocks executedBlocks) rpc.Shortcut {
 	replies, _ := lru.New[question, func() []byte](repliesKept) // fails only for a size of 0
-	return (&sharedReplies{blocks, replies}).answer
+	return (&sharedReplies{executedBlocks: blocks, replies: replies}).answer
 }
 
 // answer takes a lone call about a block.
@@ -74,20 +81,30 @@ func (s *sharedReplies) answer(_ context.Context, calls []rpctypes.RPCRequest) [
 	if len(calls) > 1 || s.encoders[call.Method] == nil {
 		return nil
 	}
-	height, ok := rpc.Param[int64](call, "height")
-	if !ok || height <= 0 || !s.holds(height) {
+	var height int64
+	if !rpc.Params(call, "height", &height) || height <= 0 || !s.holds(height) {
 		return nil
 	}
-	q := question{call.Method, height}
+	if call.Method == resultsMethod {
+		s.resultsRead.Store(height)
+	} else if s.resultsRead.CompareAndSwap(height-1, -1) { // whoever read the last block's results is about to ask for these
+		go s.reply(question{resultsMethod, height})
+	}
+	if result := s.reply(question{call.Method, height}); result != nil {
+		return []rpctypes.RPCResponse{{JSONRPC: "2.0", ID: call.ID, Result: result}}
+	}
+	return nil
+}
+
+func (s *sharedReplies) reply(q question) []byte {
 	reply := sync.OnceValue(func() []byte { return s.encode(q) })
 	if earlier, found, _ := s.replies.PeekOrAdd(q, reply); found {
 		reply = earlier
 	}
-	if result := reply(); result != nil {
-		return []rpctypes.RPCResponse{{JSONRPC: "2.0", ID: call.ID, Result: result}}
+	if reply() == nil {
+		s.replies.Remove(q)
 	}
-	s.replies.Remove(q)
-	return nil
+	return reply()
 }
 
 func (s *sharedReplies) encode(q question) []byte {

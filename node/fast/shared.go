@@ -38,10 +38,12 @@ type sharedApp struct {
 	committed sync.RWMutex
 	// replacing guards which states BaseApp has in hand, which a query looks at as it begins.
 	replacing sync.RWMutex
+	iavl      *iavlLock
 	// queries and simulations hold a token for each that is running, to leave blocks a core.
 	queries, simulations chan struct{}
 
 	accepted []byte // the hash of the last proposal, if BaseApp has readied a state for it
+	rejected int64  // the last height at which the application rejected a proposal
 	block    *abci.RequestFinalizeBlock
 	results  *abci.ResponseFinalizeBlock
 	executed time.Time
@@ -51,7 +53,7 @@ type sharedApp struct {
 func share(app abci.Application, base *baseapp.BaseApp, pool *mempool.Pool) *sharedApp {
 	cores := runtime.GOMAXPROCS(0)
 	return &sharedApp{
-		Application: app, base: base, pool: pool,
+		Application: app, base: base, pool: pool, iavl: newIAVLLock(base.CommitMultiStore()),
 		queries: make(chan struct{}, max(2, cores-1)), simulations: make(chan struct{}, max(1, cores/2)),
 	}
 }
@@ -67,6 +69,9 @@ func (a *sharedApp) PrepareProposal(ctx context.Context, req *abci.RequestPrepar
 	// While proposers are absent, blocks are few, and must be larger to keep up. Not so if it is execution that is slow.
 	waited := time.Since(a.executed)
 	offer.Txs = a.pool.Propose(req.MaxTxBytes, waited > stalledAfter && waited > 3*a.took)
+	if a.rejected == req.Height { // perhaps for a payment that every pool holds, and none would look at again before the next block
+		offer.Txs = a.pool.Vet(offer.Txs)
+	}
 	return a.Application.PrepareProposal(ctx, &offer)
 }
 
@@ -76,6 +81,8 @@ func (a *sharedApp) ProcessProposal(ctx context.Context, req *abci.RequestProces
 	res, err := a.Application.ProcessProposal(ctx, req)
 	if a.accepted = nil; err == nil && res.IsAccepted() {
 		a.accepted = req.Hash
+	} else {
+		a.rejected = req.Height
 	}
 	return res, err
 }
@@ -87,6 +94,7 @@ func (a *sharedApp) FinalizeBlock(ctx context.Context, req *abci.RequestFinalize
 		a.replacing.Lock()
 		defer a.replacing.Unlock()
 	}
+	defer a.iavl.write()()
 	a.block = req
 	began := time.Now()
 	a.results, err = a.Application.FinalizeBlock(ctx, req)
@@ -99,13 +107,18 @@ func (a *sharedApp) Commit(ctx context.Context, req *abci.RequestCommit) (*abci.
 	defer a.working.Unlock()
 	a.committed.Lock()
 	defer a.committed.Unlock()
-	a.replacing.Lock()
-	res, err := a.Application.Commit(ctx, req)
-	a.replacing.Unlock()
+	res, err := a.commit(ctx, req)
 	if err != nil {
 		return nil, err
 	}
 	return res, a.pool.Committed(a.block.Height, a.block.Time, a.block.Txs, a.results.TxResults)
+}
+
+func (a *sharedApp) commit(ctx context.Context, req *abci.RequestCommit) (*abci.ResponseCommit, error) {
+	a.replacing.Lock()
+	defer a.replacing.Unlock()
+	defer a.iavl.write()()
+	return a.Application.Commit(ctx, req)
 }
 
 func (a *sharedApp) Info(ctx context.Context, req *abci.RequestInfo) (*abci.ResponseInfo, error) {
@@ -125,6 +138,7 @@ func (a *sharedApp) Query(ctx context.Context, req *abci.RequestQuery) (*abci.Re
 	case strings.HasPrefix(path, "/store"):
 		a.committed.RLock()
 		defer a.committed.RUnlock()
+		defer a.iavl.read()()
 	}
 	if service := a.base.GRPCQueryRouter().Route(req.Path); service != nil && req.Path != baseapp.QueryPathBroadcastTx {
 		return a.queryService(service, req), nil

@@ -58,11 +58,11 @@ func TestAnExportJustAfterAnUpdateStartsOnTheSetThatItsHeaderNames(t *testing.T)
 
 // restartFromExport checks that the new chain starts on the set that the last header names, as a light client needs.
 func (h *providerStore) restartFromExport() {
-	exported, err := larkspur.Export(log.NewNopLogger(), h.db, simtestutil.EmptyAppOptions{}, -1, nil)
+	exported, err := larkspur.Plain.Export(log.NewNopLogger(), h.db, simtestutil.EmptyAppOptions{}, -1, nil)
 	require.NoError(h, err)
 	var sections map[string]json.RawMessage
 	require.NoError(h, json.Unmarshal(exported.AppState, &sections))
-	require.NoError(h, larkspur.Basics().ValidateGenesis(h.app.Codec, h.app.TxConfig, sections))
+	require.NoError(h, larkspur.Plain.Basics().ValidateGenesis(h.app.Codec, h.app.TxConfig, sections))
 
 	promised, courier, down := h.sets[h.height+1], h.courier, h.down
 	require.Len(h, exported.Validators, promised.Size())

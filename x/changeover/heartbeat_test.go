@@ -13,6 +13,7 @@ import (
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/handoff"
 	"example.org/changeover/x/changeover"
 	"example.org/changeover/x/changeover/types"
 )
@@ -60,6 +61,32 @@ func TestABadHeartbeatIsRefusedByMempoolAndBlock(t *testing.T) {
 		require.Equal(t, c.want.ABCICode(), h.block(c.tx)[0].Code, name)
 	}
 	require.Zero(t, h.status().Gate.ReadyPower)
+}
+
+func TestTheGateWaitsForABacklogToClear(t *testing.T) {
+	h := awaitingReadiness(t, newSet, types.Rules{})
+	report := func(name string) *types.MsgHeartbeat {
+		heartbeat := h.heartbeat(name, h.height-1)
+		heartbeat.Backlog = true
+		return heartbeat
+	}
+	require.Equal(t, types.ErrHeartbeatSignature.ABCICode(), h.offer(h.encode(report("new1"))).Code, "nobody else can say so in its name")
+
+	var reports [][]byte
+	for name := range newSet {
+		heartbeat := report(name)
+		require.NoError(t, heartbeat.Sign(consensusKey(name), chainID))
+		reports = append(reports, h.encode(heartbeat))
+	}
+	h.block(reports...)
+	h.blocks(2)
+	require.Equal(t, types.PhaseAwaitingReadiness, h.phase())
+	require.EqualValues(t, handoff.Backlog, h.status().Gate.Reason)
+
+	cleared := h.height
+	h.startBeating(newSet)
+	h.until(types.PhaseArmed)
+	require.Less(t, h.height, cleared+10)
 }
 
 func TestAHeartbeatIsFreeCountsOnceAndExpires(t *testing.T) {

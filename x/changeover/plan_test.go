@@ -1,6 +1,7 @@
 package changeover_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -40,12 +41,15 @@ func TestABadPlanIsRefused(t *testing.T) {
 	stranger, negativeBonus := plan(t, terms("0"), types.Rules{}), plan(t, terms("0"), types.Rules{})
 	stranger.Authority = account("user").String()
 	negativeBonus.Plan.HandoffBonus = sdk.Coins{{Denom: "ulark", Amount: math.NewInt(-1)}}
+	longName := listOf(listedSet)
+	longName.Validators[0].Name = strings.Repeat("a", types.MaxNameBytes+1)
 
 	for complaint, msg := range map[string]*types.MsgPlan{
 		"may plan or cancel":           stranger,
 		"names no source":              {Authority: governance},
 		"handoff bonus":                negativeBonus,
 		"must be more than 2/3":        plan(t, terms("0"), types.Rules{Margin: types.Fraction{Numerator: 1, Denominator: 2}}),
+		"name of validator 1":          plan(t, longName, types.Rules{}),
 		"consumer id":                  with(func(t *providertypes.Terms) { t.ConsumerId = "first" }),
 		"reward denoms":                with(func(t *providertypes.Terms) { t.RewardDenoms = []string{"!"} }),
 		"not an open connection":       with(func(t *providertypes.Terms) { t.ConnectionId = "connection-7" }),

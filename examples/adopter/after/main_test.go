@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"slices"
 	"testing"
 
 	"cosmossdk.io/log"
@@ -11,7 +10,7 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/cosmos/cosmos-sdk/types/module"
 	bankkeeper "github.com/cosmos/cosmos-sdk/x/bank/keeper"
-	"github.com/cosmos/cosmos-sdk/x/staking"
+	"github.com/cosmos/cosmos-sdk/x/slashing"
 	porttypes "github.com/cosmos/ibc-go/v10/modules/core/05-port/types"
 	"github.com/stretchr/testify/require"
 
@@ -30,7 +29,7 @@ type blocksEverything struct{ bankkeeper.Keeper }
 func (blocksEverything) BlockedAddr(sdk.AccAddress) bool { return true }
 
 func TestInstallSaysWhatToMend(t *testing.T) {
-	type ownStaking struct{ staking.AppModule }
+	type ownSlashing struct{ slashing.AppModule }
 	ownHandler := func(context.Context, upgradetypes.Plan, module.VersionMap) (module.VersionMap, error) {
 		return nil, nil
 	}
@@ -39,12 +38,11 @@ func TestInstallSaysWhatToMend(t *testing.T) {
 	for advice, mistake := range map[string]func(*wiring.Config){
 		"Config.Evidence is nil: set it":  func(c *wiring.Config) { c.Evidence = nil },
 		"remove LoadLatestVersion":        func(c *wiring.Config) { require.NoError(t, c.App.LoadLatestVersion()) },
-		"after SetAnteHandler":            func(c *wiring.Config) { c.App.SetAnteHandler(nil) },
 		"call Install once":               func(c *wiring.Config) { _, _ = wiring.Install(*c) },
 		"all the application's keys":      func(c *wiring.Config) { clear(c.Keys) },
-		"register the SDK's staking.":     func(c *wiring.Config) { c.Modules.Modules["staking"] = ownStaking{} },
+		"register the SDK's slashing.":    func(c *wiring.Config) { c.Modules.Modules["slashing"] = ownSlashing{} },
 		"register the SDK's evidence.":    func(c *wiring.Config) { delete(c.Modules.Modules, "evidence") },
-		"keep it in SetOrder":             func(c *wiring.Config) { c.Modules.OrderEndBlockers = []string{"gov"} },
+		"has no x/evidence":               func(c *wiring.Config) { delete(c.Modules.Modules, "evidence"); c.Evidence = nil },
 		"leave Provider out":              func(c *wiring.Config) { c.Provider.(*withprovider.Provider).Transfer = nil },
 		"after the IBC keeper's SetRoute": func(c *wiring.Config) { c.Provider.(*withprovider.Provider).IBC.PortKeeper.Router = nil },
 		"remove its module and its IBC": func(c *wiring.Config) {
@@ -62,24 +60,28 @@ func TestInstallSaysWhatToMend(t *testing.T) {
 	}
 }
 
-func TestLoadRefusesWhatUndoesInstall(t *testing.T) {
-	const order, ante = "move the calls of SetOrder before it", "move SetAnteHandler before it"
-	stock := app.New(environment(t), app.ModuleAccounts)
-	for _, c := range []struct {
-		advice  string
-		mistake func(*app.App)
-	}{
-		{order, func(a *app.App) { a.Modules.OrderBeginBlockers = append(a.Modules.OrderBeginBlockers, "slashing") }},
-		{order, func(a *app.App) { slices.Reverse(a.Modules.OrderEndBlockers) }},
-		{order, func(a *app.App) { a.Modules.OrderInitGenesis = stock.Modules.OrderInitGenesis }},
-		{ante, func(a *app.App) { a.SetAnteHandler(stock.AnteHandler()) }},
+func TestLoadSaysWhatToMend(t *testing.T) {
+	for advice, mistake := range map[string]func(*app.App){
+		"call SetAnteHandler before Load":  func(a *app.App) { a.SetAnteHandler(nil) },
+		"built with depinject":             func(a *app.App) { a.SetEndBlocker(nil) },
+		"the upgrade would never run":      func(a *app.App) { a.SetPreBlocker(nil) },
+		"keep it in SetOrderBeginBlockers": func(a *app.App) { a.Modules.OrderBeginBlockers = []string{"staking"} },
+		"keep it in SetOrderEndBlockers":   func(a *app.App) { a.Modules.OrderEndBlockers = []string{"gov"} },
+		"the module bank can return":       func(a *app.App) { a.Modules.Modules["bank"] = a.Modules.Modules["staking"] },
 	} {
 		a := app.New(environment(t), withprovider.Accounts(app.ModuleAccounts))
 		changeover, err := wiring.Install(parts(a))
 		require.NoError(t, err)
-		c.mistake(a)
-		require.ErrorContains(t, changeover.Load(), c.advice)
+		mistake(a)
+		require.ErrorContains(t, changeover.Load(), advice)
 	}
+}
+
+func TestTheApplicationMayNotLoadItself(t *testing.T) {
+	a := app.New(environment(t), withprovider.Accounts(app.ModuleAccounts))
+	_, err := wiring.Install(parts(a))
+	require.NoError(t, err)
+	require.ErrorContains(t, a.LoadLatestVersion(), "call Changeover.Load instead")
 }
 
 func TestLoadRefusesStateFromBeforeTheUpgrade(t *testing.T) {
@@ -105,6 +107,6 @@ func TestTheProviderIsOptional(t *testing.T) {
 	changeover, err := wiring.Install(config)
 	require.NoError(t, err)
 	require.NoError(t, changeover.Load())
-	require.Equal(t, []string{"changeover"}, changeover.Stores)
+	require.Equal(t, []string{"changeover"}, changeover.Stores())
 	require.Equal(t, []string{"transfer"}, a.IBC.PortKeeper.Router.Keys())
 }

@@ -52,7 +52,7 @@ func (r Release) Main() {
 		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error { return loadConfig(cmd, clientCtx) },
 	}
 	root.AddCommand(keys.Commands())
-	r.AddServerCommands(root, defaultHome, r.newApp, noExport)
+	r.AddServerCommands(root, defaultHome, r.NewApp, noExport)
 	exitOn(a.autoCLI(clientCtx).EnhanceRootCommand(root))
 	exitOn(servercmd.Execute(root, "", defaultHome))
 }
@@ -79,7 +79,8 @@ func loadConfig(cmd *cobra.Command, clientCtx client.Context) error {
 	return server.InterceptConfigsPreRunHandler(cmd, "", nil, cmtconfig.DefaultConfig())
 }
 
-func (r Release) newApp(logger log.Logger, db dbm.DB, _ io.Writer, options servertypes.AppOptions) servertypes.Application {
+// NewApp builds the application for a node.
+func (r Release) NewApp(logger log.Logger, db dbm.DB, _ io.Writer, options servertypes.AppOptions) servertypes.Application {
 	a, err := r.Open(Environment{logger, db, cast.ToString(options.Get(flags.FlagHome)), server.DefaultBaseappOptions(options)})
 	exitOn(err)
 	return a

@@ -11,9 +11,11 @@ import (
 	transfertypes "github.com/cosmos/ibc-go/v10/modules/apps/transfer/types"
 	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
 	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
+	channelv2 "github.com/cosmos/ibc-go/v10/modules/core/04-channel/v2/types"
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/ibcclient"
+	"example.org/changeover/internal/relay"
 )
 
 // Patience is how long a test should wait for something that is bound to happen.
@@ -35,6 +37,15 @@ func StartPair(t testing.TB, options ibcclient.ClientOptions) *Pair {
 	return p
 }
 
+// StartV2Pair starts two chains, and pairs a client on each for IBC v2. They have no connection.
+func StartV2Pair(t testing.TB, options ibcclient.ClientOptions) *Pair {
+	t.Helper()
+	p := &Pair{A: Start(t, "alder-1"), B: Start(t, "birch-2"), t: t}
+	p.Link = p.newLink()
+	require.NoError(t, p.Link.Pair(t.Context(), options))
+	return p
+}
+
 func (p *Pair) newLink() *ibcclient.Link {
 	return &ibcclient.Link{A: ibcclient.End{Chain: p.A.Chain, Sender: p.A.NewAccount()}, B: ibcclient.End{Chain: p.B.Chain, Sender: p.B.NewAccount()}}
 }
@@ -42,18 +53,22 @@ func (p *Pair) newLink() *ibcclient.Link {
 // Rival is another view of the same connection, with accounts of its own.
 func (p *Pair) Rival() *ibcclient.Link {
 	link := p.newLink()
-	require.NoError(p.t, link.Attach(p.t.Context(), p.Link.A.ConnectionID))
+	if p.Link.A.ConnectionID == "" {
+		require.NoError(p.t, link.AttachPair(p.t.Context(), p.Link.A.ClientID))
+	} else {
+		require.NoError(p.t, link.Attach(p.t.Context(), p.Link.A.ConnectionID))
+	}
 	return link
 }
 
 // Relay relays over link until the test ends, or stop is called.
-func (p *Pair) Relay(link *ibcclient.Link, options ibcclient.Options) (stop func()) {
+func (p *Pair) Relay(link *ibcclient.Link, options relay.Options) (stop func()) {
 	ctx, cancel := context.WithCancel(p.t.Context())
 	done := make(chan struct{})
 	options.Log = slog.New(slog.NewTextHandler(p.t.Output(), nil))
 	go func() {
 		defer close(done)
-		link.Relay(ctx, options)
+		relay.Run(ctx, link, options)
 	}()
 	stop = func() {
 		cancel()
@@ -65,13 +80,16 @@ func (p *Pair) Relay(link *ibcclient.Link, options ibcclient.Options) (stop func
 
 // Transfer is a message that sends one coin, with a deadline that far from now.
 func Transfer(channel ibcclient.ChannelEnd, from, to string, timeout time.Duration) *transfertypes.MsgTransfer {
-	return transfertypes.NewMsgTransfer(channel.Port, channel.ID, sdk.NewInt64Coin(Denom, 1), from, to,
-		clienttypes.ZeroHeight(), uint64(time.Now().Add(timeout).UnixNano()), "")
+	deadline := time.Now().Add(timeout).UnixNano()
+	if channel.IsV2() {
+		deadline /= int64(time.Second)
+	}
+	return transfertypes.NewMsgTransfer(transfertypes.PortID, channel.ID, sdk.NewInt64Coin(Denom, 1), from, to, clienttypes.ZeroHeight(), uint64(deadline), "")
 }
 
 // Voucher is what [Denom] is called once it has arrived over channel.
 func Voucher(channel ibcclient.ChannelEnd) string {
-	return transfertypes.NewDenom(Denom, transfertypes.NewHop(channel.Port, channel.ID)).IBCDenom()
+	return transfertypes.NewDenom(Denom, transfertypes.NewHop(transfertypes.PortID, channel.ID)).IBCDenom()
 }
 
 // Balance is how much of denom the address holds.
@@ -83,6 +101,11 @@ func (c *Chain) Balance(address, denom string) int64 {
 
 // Uncleared counts the packets sent on channel that are neither acknowledged nor timed out.
 func (c *Chain) Uncleared(channel ibcclient.ChannelEnd) int {
+	if channel.IsV2() {
+		response, err := channelv2.NewQueryClient(c).PacketCommitments(c.t.Context(), &channelv2.QueryPacketCommitmentsRequest{ClientId: channel.ID})
+		require.NoError(c.t, err)
+		return int(response.Pagination.Total)
+	}
 	response, err := channeltypes.NewQueryClient(c).PacketCommitments(c.t.Context(),
 		&channeltypes.QueryPacketCommitmentsRequest{PortId: channel.Port, ChannelId: channel.ID})
 	require.NoError(c.t, err)

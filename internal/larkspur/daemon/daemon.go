@@ -38,8 +38,10 @@ import (
 const envPrefix = "LARKSPURD"
 
 // Main runs the command line, and exits with 1 if it fails. An honest daemon has no hooks.
-func Main(options node.Options, hooks nodehooks.Hooks) {
-	root := Command(options)
+func Main(options node.Options, hooks nodehooks.Hooks) { Run(Command(options), hooks) }
+
+// Run is Main for any root command.
+func Run(root *cobra.Command, hooks nodehooks.Hooks) {
 	configure := root.PersistentPreRunE
 	root.PersistentPreRunE = func(cmd *cobra.Command, args []string) error {
 		cmd.SetContext(nodehooks.With(cmd.Context(), hooks))
@@ -53,8 +55,11 @@ func Main(options node.Options, hooks nodehooks.Hooks) {
 }
 
 // Command returns the root command, whose start runs a node with these options.
-func Command(options node.Options) *cobra.Command {
-	encoding, home := larkspur.Encoding(), defaultHome()
+func Command(options node.Options) *cobra.Command { return CommandOf(larkspur.Plain, options) }
+
+// CommandOf is Command for a variant of Larkspur.
+func CommandOf(chain *larkspur.Variant, options node.Options) *cobra.Command {
+	encoding, home := chain.Encoding(), defaultHome()
 	clientCtx := client.Context{}.
 		WithCodec(encoding.Codec).
 		WithInterfaceRegistry(encoding.InterfaceRegistry).
@@ -72,14 +77,14 @@ func Command(options node.Options) *cobra.Command {
 		SilenceUsage:      true,
 		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error { return loadConfig(cmd, clientCtx) },
 	}
-	initHome := genutilcli.InitCmd(larkspur.Basics(), home)
+	initHome := genutilcli.InitCmd(chain.Basics(), home)
 	initHome.PostRun = func(cmd *cobra.Command, _ []string) { node.SyncConfig(client.GetClientContextFromCmd(cmd).HomeDir) }
 	root.AddCommand(
 		initHome,
-		genutilcli.Commands(encoding.TxConfig, larkspur.Basics(), home),
+		genutilcli.Commands(encoding.TxConfig, chain.Basics(), home),
 		keys.Commands(),
 		debug.Cmd(),
-		snapshot.Cmd(node.WithStore(newApp)),
+		snapshot.Cmd(node.WithStore(Creator(chain))),
 		server.StatusCommand(),
 		queryCommand(),
 		txCommand(),
@@ -87,8 +92,8 @@ func Command(options node.Options) *cobra.Command {
 	if options.ChunkedStore = true; options.Replace == nil {
 		options.Replace = fast.Parts
 	}
-	node.AddCommands(root, home, newApp, export, options)
-	if err := larkspur.AutoCLI(clientCtx).EnhanceRootCommand(root); err != nil {
+	node.AddCommands(root, home, Creator(chain), exporter(chain), options)
+	if err := chain.AutoCLI(clientCtx).EnhanceRootCommand(root); err != nil {
 		panic(err) // a mistake in the wiring, whatever the input
 	}
 	return root
@@ -123,21 +128,26 @@ func loadConfig(cmd *cobra.Command, clientCtx client.Context) error {
 	return server.InterceptConfigsPreRunHandler(cmd, template, AppConfig(), fast.CometConfig())
 }
 
-func newApp(logger log.Logger, db dbm.DB, _ io.Writer, options servertypes.AppOptions) servertypes.Application {
-	app, err := larkspur.New(logger, db, options, server.DefaultBaseappOptions(options)...)
-	if err != nil {
-		panic(err) // the SDK's AppCreator cannot return it
+// Creator builds a variant's application for the SDK's commands.
+func Creator(chain *larkspur.Variant) servertypes.AppCreator {
+	return func(logger log.Logger, db dbm.DB, _ io.Writer, options servertypes.AppOptions) servertypes.Application {
+		app, err := chain.New(logger, db, options, server.DefaultBaseappOptions(options)...)
+		if err != nil {
+			panic(err) // the SDK's AppCreator cannot return it
+		}
+		return app
 	}
-	return app
 }
 
-func export(logger log.Logger, db dbm.DB, _ io.Writer, height int64, forZeroHeight bool, _ []string,
-	options servertypes.AppOptions, modules []string,
-) (servertypes.ExportedApp, error) {
-	if forZeroHeight {
-		return servertypes.ExportedApp{}, errors.New("--for-zero-height is not supported: starting again from height 0 would break every linked chain's client")
+func exporter(chain *larkspur.Variant) servertypes.AppExporter {
+	return func(logger log.Logger, db dbm.DB, _ io.Writer, height int64, forZeroHeight bool, _ []string,
+		options servertypes.AppOptions, modules []string,
+	) (servertypes.ExportedApp, error) {
+		if forZeroHeight {
+			return servertypes.ExportedApp{}, errors.New("--for-zero-height is not supported: starting again from height 0 would break every linked chain's client")
+		}
+		return chain.Export(logger, db, options, height, modules)
 	}
-	return larkspur.Export(logger, db, options, height, modules)
 }
 
 func queryCommand() *cobra.Command {

@@ -2,6 +2,8 @@ package fastexec
 
 import (
 	"bytes"
+	"hash/maphash"
+	"sync/atomic"
 
 	"github.com/cosmos/cosmos-sdk/codec"
 	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
@@ -11,19 +13,35 @@ import (
 )
 
 const (
-	baseAccountURL = "/cosmos.auth.v1beta1.BaseAccount"
-	plainKeyURL    = "/cosmos.crypto.secp256k1.PubKey"
+	baseAccountURL   = "/cosmos.auth.v1beta1.BaseAccount"
+	moduleAccountURL = "/cosmos.auth.v1beta1.ModuleAccount"
+	plainKeyURL      = "/cosmos.crypto.secp256k1.PubKey"
+
+	// accountsKept need only outlast one transaction on each core.
+	accountsKept = 256
 )
 
-// AccountCodec is for x/auth's keeper. It reads an ordinary account without reflection, which
-// counts because a payment reads its sender's account nine times.
-func AccountCodec(cdc codec.Codec) codec.Codec { return accountCodec{cdc} }
+// AccountCodec is for x/auth's keeper. It reads an ordinary account without reflection, and does not decode
+// the same bytes again straight away. That counts because a payment reads its sender's account nine times.
+func AccountCodec(cdc codec.Codec) codec.Codec {
+	return &accountCodec{Codec: cdc, seed: maphash.MakeSeed()}
+}
 
-type accountCodec struct{ codec.Codec }
+type accountCodec struct {
+	codec.Codec
+	seed   maphash.Seed
+	recent [accountsKept]atomic.Pointer[decoded] // by a hash of the bytes
+}
 
-func (c accountCodec) UnmarshalInterface(encoded []byte, into any) error {
+// decoded is never changed. Each reader gets a copy of the account, which shares only its key.
+type decoded struct {
+	encoded []byte
+	account authtypes.BaseAccount
+}
+
+func (c *accountCodec) UnmarshalInterface(encoded []byte, into any) error {
 	if into, ok := into.(*sdk.AccountI); ok {
-		if account := ordinaryAccount(encoded); account != nil {
+		if account := c.read(encoded); account != nil {
 			*into = account
 			return nil
 		}
@@ -31,23 +49,57 @@ func (c accountCodec) UnmarshalInterface(encoded []byte, into any) error {
 	return c.Codec.UnmarshalInterface(encoded, into)
 }
 
-func ordinaryAccount(encoded []byte) *authtypes.BaseAccount {
+func (c *accountCodec) read(encoded []byte) sdk.AccountI {
+	place := &c.recent[maphash.Bytes(c.seed, encoded)%accountsKept]
+	if known := place.Load(); known != nil && bytes.Equal(known.encoded, encoded) {
+		return new(known.account)
+	}
 	var wrapped codectypes.Any
-	account := &authtypes.BaseAccount{}
-	if wrapped.Unmarshal(encoded) != nil || wrapped.TypeUrl != baseAccountURL || account.Unmarshal(wrapped.Value) != nil {
+	if wrapped.Unmarshal(encoded) != nil {
 		return nil
 	}
+	if wrapped.TypeUrl == moduleAccountURL {
+		return moduleAccount(wrapped.Value)
+	}
+	fresh := &decoded{encoded: bytes.Clone(encoded)}
+	if wrapped.TypeUrl != baseAccountURL || fresh.account.Unmarshal(wrapped.Value) != nil || !unpackKey(&fresh.account) {
+		return nil
+	}
+	place.Store(fresh)
+	return new(fresh.account)
+}
+
+// moduleAccount reads the fee collector's, among others. The SDK unpacks nothing in one that has no key.
+func moduleAccount(encoded []byte) sdk.AccountI {
+	account := &authtypes.ModuleAccount{}
+	if account.Unmarshal(encoded) != nil || account.BaseAccount == nil || account.PubKey != nil {
+		return nil
+	}
+	return account
+}
+
+// unpackKey reports whether the account has no key, or an ordinary one.
+func unpackKey(account *authtypes.BaseAccount) bool {
 	if account.PubKey == nil {
-		return account
+		return true
 	}
 	key := &secp256k1.PubKey{}
 	if account.PubKey.TypeUrl != plainKeyURL || key.Unmarshal(account.PubKey.Value) != nil {
-		return nil
+		return false
 	}
 	packed, err := codectypes.NewAnyWithValue(key)
 	if err != nil || !bytes.Equal(packed.Value, account.PubKey.Value) || len(account.PubKey.XXX_unrecognized) > 0 {
-		return nil
+		return false
 	}
 	account.PubKey = packed
-	return account
+	return true
+}
+
+// encodeAccount does without the reflection by which the SDK names the account's type.
+func encodeAccount(account *authtypes.BaseAccount) ([]byte, error) {
+	encoded, err := account.Marshal()
+	if err != nil {
+		return nil, err
+	}
+	return (&codectypes.Any{TypeUrl: baseAccountURL, Value: encoded}).Marshal()
 }

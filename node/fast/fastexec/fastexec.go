@@ -33,6 +33,10 @@ func Wanted(options servertypes.AppOptions) bool {
 // The ante handler must check signatures as the SDK's does, and the keepers must hold nothing in
 // memory that a block could spoil if it is executed and then not chosen.
 func Install(app *baseapp.BaseApp, config client.TxConfig, accounts Accounts) {
+	install(app, config, accounts)
+}
+
+func install(app *baseapp.BaseApp, config client.TxConfig, accounts Accounts) *readAhead {
 	signatures := newSignatures(accounts, config.SignModeHandler())
 	app.SetAnteHandler(signatures.spare(app.AnteHandler()))
 
@@ -40,11 +44,12 @@ func Install(app *baseapp.BaseApp, config client.TxConfig, accounts Accounts) {
 	app.SetTxDecoder(ahead.take)
 	preBlock := app.PreBlocker()
 	app.SetPreBlocker(func(ctx sdk.Context, block *abci.RequestFinalizeBlock) (*sdk.ResponsePreBlock, error) {
-		ahead.start(ctx, app.CommitMultiStore(), block.Txs)
+		defer ahead.start(ctx, app.CommitMultiStore(), block) // afterwards, since the application's own may decode transactions
 		if preBlock == nil {
 			return &sdk.ResponsePreBlock{}, nil
 		}
 		return preBlock(ctx, block)
 	})
 	baseapp.SetOptimisticExecution()(app)
+	return ahead
 }

@@ -14,6 +14,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 	dbm "github.com/cosmos/cosmos-db"
 	"github.com/cosmos/cosmos-sdk/baseapp"
+	"github.com/cosmos/cosmos-sdk/server"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 	"github.com/decred/dcrd/dcrec/secp256k1/v4"
@@ -24,6 +25,7 @@ import (
 	"example.org/changeover/internal/larkspur/larkspurtest"
 	"example.org/changeover/internal/larkspur/population"
 	records "example.org/changeover/internal/larkspur/x/records/types"
+	"example.org/changeover/store"
 )
 
 var people = population.New(3, 40, 0)
@@ -35,14 +37,51 @@ type twins struct {
 	height       int64
 }
 
-func newTwins(t *testing.T) *twins {
-	stock, err := larkspur.NewInMemory(larkspurtest.ChainID)
-	require.NoError(t, err)
-	quick, err := larkspur.New(log.NewNopLogger(), dbm.NewMemDB(), viper.New(), baseapp.SetChainID(larkspurtest.ChainID))
-	require.NoError(t, err)
+// settings are what the twins may differ in from the usual.
+type settings struct {
+	blockGas int64
+	indexed  []string
+	chunked  bool // the quick one has the chunked store
+}
+
+func newTwins(t *testing.T) *twins { return settings{blockGas: -1}.twins(t) }
+
+func (s settings) twins(t *testing.T) *twins {
+	build := func(shortcuts bool) *larkspur.App {
+		options := viper.New()
+		options.Set("changeover.fast.execution", shortcuts)
+		options.Set(server.FlagIndexEvents, s.indexed)
+		var db dbm.DB = dbm.NewMemDB()
+		if shortcuts && s.chunked {
+			chunked, err := store.Open(t.TempDir(), db)
+			require.NoError(t, err)
+			db = chunked
+		}
+		app, err := larkspur.New(log.NewNopLogger(), db, options, baseapp.SetChainID(larkspurtest.ChainID), baseapp.SetIndexEvents(s.indexed), rejectNonsense)
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, app.Close()) })
+		return app
+	}
+	return s.begin(t, build(false), build(true))
+}
+
+// nonsense is a proposal that the twins reject.
+var nonsense = [][]byte{[]byte("nonsense")}
+
+func rejectNonsense(app *baseapp.BaseApp) {
+	app.SetProcessProposal(func(_ sdk.Context, proposal *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
+		if slices.EqualFunc(proposal.Txs, nonsense, bytes.Equal) {
+			return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_REJECT}, nil
+		}
+		return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_ACCEPT}, nil
+	})
+}
+
+func (s settings) begin(t *testing.T, stock, quick *larkspur.App) *twins {
 	state, params := larkspurtest.Genesis(t, people, ed25519.GenPrivKey().PubKey()).AppState, cmttypes.DefaultConsensusParams().ToProto()
+	params.Block.MaxGas = s.blockGas
 	for _, app := range []*larkspur.App{stock, quick} {
-		_, err = app.InitChain(&abci.RequestInitChain{ChainId: larkspurtest.ChainID, AppStateBytes: state, InitialHeight: 1, ConsensusParams: &params})
+		_, err := app.InitChain(&abci.RequestInitChain{ChainId: larkspurtest.ChainID, AppStateBytes: state, InitialHeight: 1, ConsensusParams: &params})
 		require.NoError(t, err)
 	}
 	w := &twins{t: t, stock: stock, quick: quick}
@@ -51,7 +90,7 @@ func newTwins(t *testing.T) *twins {
 }
 
 func (w *twins) block(txs [][]byte) *abci.RequestFinalizeBlock {
-	hash := sha256.Sum256(fmt.Append(bytes.Join(txs, nil), w.height))
+	hash := sha256.Sum256(fmt.Append(cmttypes.ToTxs(txs).Hash(), w.height))
 	return &abci.RequestFinalizeBlock{Height: w.height + 1, Time: time.Unix(w.height+1, 0), Hash: hash[:], Txs: txs}
 }
 
@@ -70,7 +109,7 @@ func (w *twins) decide(txs [][]byte) (succeeded int) {
 		require.NoError(w.t, err)
 		_, err = app.Commit()
 		require.NoError(w.t, err)
-		results = append(results, result)
+		results = append(results, withoutStacks(result))
 	}
 	w.height++
 	require.Equal(w.t, results[0], results[1])
@@ -132,4 +171,12 @@ func TestAProposalThatIsNotChosenLeavesNoTrace(t *testing.T) {
 	w.propose(payments(t, 0)[3:])
 	require.Equal(t, 10, w.decide(payments(t, 0)[:10]))
 	require.Equal(t, 10, w.decide(payments(t, 0)))
+}
+
+// A block may be decided in one round while a node has gone on to the next, and has rejected another there.
+func TestABlockIsDecidedAfterALaterOneWasRejected(t *testing.T) {
+	w := newTwins(t)
+	w.propose(payments(t, 0))
+	w.propose(nonsense)
+	require.Equal(t, 20, w.decide(payments(t, 0)))
 }

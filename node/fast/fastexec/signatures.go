@@ -2,8 +2,6 @@ package fastexec
 
 import (
 	"bytes"
-	"crypto/sha256"
-	"encoding/binary"
 
 	signingapi "cosmossdk.io/api/cosmos/tx/signing/v1beta1"
 	storetypes "cosmossdk.io/store/types"
@@ -13,15 +11,10 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/cosmos/cosmos-sdk/types/tx/signing"
 	authsigning "github.com/cosmos/cosmos-sdk/x/auth/signing"
-	ethcrypto "github.com/ethereum/go-ethereum/crypto"
 	"google.golang.org/protobuf/types/known/anypb"
 
-	"example.org/changeover/internal/recent"
-	"example.org/changeover/node/fast/internal/precheck"
+	"example.org/changeover/node/fast/internal/signed"
 )
-
-// signaturesKept outlasts a full pool of waiting transactions.
-const signaturesKept = 150_000
 
 // statelessModes are those in which what is signed depends on nothing but the transaction and its signer.
 var statelessModes = map[signing.SignMode]signingapi.SignMode{
@@ -29,18 +22,16 @@ var statelessModes = map[signing.SignMode]signingapi.SignMode{
 	signing.SignMode_SIGN_MODE_LEGACY_AMINO_JSON: signingapi.SignMode_SIGN_MODE_LEGACY_AMINO_JSON,
 }
 
-// signatures checks plain secp256k1 signatures, and remembers the good ones.
+// signatures checks those of a decoded transaction, if they are plain secp256k1 ones.
 type signatures struct {
 	accounts Accounts
 	modes    *txsigning.HandlerMap
-	good     *recent.Set[[sha256.Size]byte]
 }
 
 func newSignatures(accounts Accounts, modes *txsigning.HandlerMap) *signatures {
-	return &signatures{accounts, modes, recent.New[[sha256.Size]byte](signaturesKept)}
+	return &signatures{accounts, modes}
 }
 
-// signer is all that a signature's validity takes from the state.
 type signer struct {
 	address sdk.AccAddress
 	number  uint64
@@ -51,36 +42,33 @@ type signer struct {
 func (s *signatures) spare(ante sdk.AnteHandler) sdk.AnteHandler {
 	return func(ctx sdk.Context, tx sdk.Tx, simulate bool) (sdk.Context, error) {
 		// At height 0 the SDK takes every account's number to be 0.
-		if simulate || ctx.IsReCheckTx() || !ctx.IsSigverifyTx() || ctx.BlockHeight() == 0 || !s.vouch(ctx, tx) {
+		if simulate || ctx.IsReCheckTx() || !ctx.IsSigverifyTx() || ctx.BlockHeight() == 0 || s.vouch(ctx, tx) == nil {
 			return ante(ctx, tx, simulate)
-		}
-		if ctx.IsCheckTx() && precheck.IsSignaturesOnly(ctx) {
-			return ctx, nil
 		}
 		ctx, err := ante(ctx.WithIsSigverifyTx(false), tx, simulate)
 		return ctx.WithIsSigverifyTx(true), err
 	}
 }
 
-// vouch reports whether tx is certainly signed by its signers, as the state in ctx has them.
-func (s *signatures) vouch(ctx sdk.Context, tx sdk.Tx) (good bool) {
+// vouch returns the signers of tx, as the state in ctx has them, if it is certainly signed by them.
+func (s *signatures) vouch(ctx sdk.Context, tx sdk.Tx) []signer {
 	defer func() { _ = recover() }() // the SDK meets the same panic, and says what it comes to
-	signed, ok := tx.(authsigning.Tx)
+	whole, ok := tx.(authsigning.Tx)
 	if !ok {
-		return false
+		return nil
 	}
-	signers := s.signers(ctx.WithGasMeter(storetypes.NewInfiniteGasMeter()), signed)
+	signers := s.signers(ctx.WithGasMeter(storetypes.NewInfiniteGasMeter()), whole)
 	if len(signers) == 0 {
-		return false
+		return nil
 	}
-	claim := claimOf(ctx, signers)
-	if s.good.Has(claim) {
-		return true
+	known := make([]signed.Signer, len(signers))
+	for i, signer := range signers {
+		known[i] = signed.Signer{Number: signer.number, Key: signer.key.Key}
 	}
-	if good = s.verify(ctx, signed, signers); good {
-		s.good.Add(claim)
+	if !signed.Check(ctx.TxBytes(), ctx.ChainID(), known, func() bool { return s.verify(ctx, whole, signers) }) {
+		return nil
 	}
-	return good
+	return signers
 }
 
 // signers returns nil unless each has an account and a secp256k1 key.
@@ -111,16 +99,6 @@ func (s *signatures) signers(ctx sdk.Context, tx authsigning.Tx) (signers []sign
 	return signers
 }
 
-// claimOf names a transaction together with everything else on which its signatures depend.
-func claimOf(ctx sdk.Context, signers []signer) [sha256.Size]byte {
-	txHash := sha256.Sum256(ctx.TxBytes())
-	claim := append(make([]byte, 0, 128), txHash[:]...)
-	for _, signer := range signers {
-		claim = append(binary.BigEndian.AppendUint64(claim, signer.number), signer.key.Key...)
-	}
-	return sha256.Sum256(append(claim, ctx.ChainID()...))
-}
-
 // verify does both things that the SDK leaves out when told that signatures are good: it matches
 // each offered key to its address, and checks each signature.
 func (s *signatures) verify(ctx sdk.Context, tx authsigning.Tx, signers []signer) bool {
@@ -145,8 +123,7 @@ func (s *signatures) verify(ctx sdk.Context, tx authsigning.Tx, signers []signer
 			Address: signer.address.String(), ChainID: ctx.ChainID(), AccountNumber: signer.number,
 			Sequence: signature.Sequence, PubKey: &anypb.Any{TypeUrl: key.TypeUrl, Value: key.Value},
 		}, data)
-		// This is libsecp256k1, which the SDK also offers, at a quarter of the cost of its default.
-		if digest := sha256.Sum256(message); err != nil || !ethcrypto.VerifySignature(signer.key.Key, digest[:], single.Signature) {
+		if err != nil || !signed.Verify(signer.key.Key, message, single.Signature) {
 			return false
 		}
 	}

@@ -12,7 +12,7 @@ type AppState interface {
 	UnbondingPeriod(ctx context.Context) (time.Duration, error)
 	// Handoffs lists every handoff block so far.
 	Handoffs(ctx context.Context) ([]Handoff, error)
-	// Channels lists the chain's ends of IBC channels.
+	// Channels lists the chain's ends of IBC channels, and its clients that carry IBC v2.
 	Channels(ctx context.Context) ([]ChannelEnd, error)
 	// Commitments visits the commitments to the sends or the acknowledgements of one channel, as
 	// named by like, in pages of at most [PageSize]. A page is the visitor's to change.
@@ -28,7 +28,7 @@ type Handoff struct {
 	Hash   []byte
 }
 
-// A ChannelEnd is this chain's end of an IBC channel.
+// A ChannelEnd is this chain's end of an IBC channel or, with no port, a client that carries IBC v2.
 type ChannelEnd struct {
 	Port, ID string
 	Route    Route

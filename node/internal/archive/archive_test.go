@@ -180,7 +180,7 @@ func TestALiarIsDroppedAndAnHonestPeerFinishesTheJob(t *testing.T) {
 			})
 			require.False(t, joiner.archive.Complete())
 
-			require.NoError(t, joiner.Switch().DialPeerWithAddress(must(honest.NodeInfo().NetAddress())))
+			joiner.dial(honest)
 			last := liar.height()
 			require.Equal(t, liar.answers(last), joiner.complete().answers(last))
 			packet := testPacket(true, 1)

@@ -15,6 +15,7 @@ import (
 	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
 	sdktx "github.com/cosmos/cosmos-sdk/types/tx"
 	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
+	channelv2 "github.com/cosmos/ibc-go/v10/modules/core/04-channel/v2/types"
 )
 
 var testRoute = Route{CounterpartyPort: "transfer", CounterpartyChannel: "channel-7", Connection: "connection-0"}
@@ -30,6 +31,15 @@ func testPacket(acknowledged bool, sequence uint64) Packet {
 	return packet
 }
 
+var testV2Route = Route{CounterpartyChannel: "08-wasm-7"}
+
+func testV2Packet(acknowledged bool, sequence uint64) Packet {
+	packet := testPacket(acknowledged, sequence)
+	packet.ID.Port, packet.ID.Channel, packet.Route = "", "07-tendermint-3", testV2Route
+	packet.Envelope = &Envelope{"transfer", "transfer", "ics20-1", "application/json"}
+	return packet
+}
+
 func must[T any](value T, err error) T {
 	if err != nil {
 		panic(err)
@@ -40,6 +50,9 @@ func must[T any](value T, err error) T {
 // deliveryTx is a transaction, in the SDK's format, that delivers a packet.
 func deliveryTx(packet Packet) []byte {
 	message := must(codectypes.NewAnyWithValue(&channeltypes.MsgRecvPacket{Packet: packet.ibc()}))
+	if packet.ID.isV2() {
+		message = must(codectypes.NewAnyWithValue(&channelv2.MsgRecvPacket{Packet: packet.v2()}))
+	}
 	body := must((&sdktx.TxBody{Messages: []*codectypes.Any{message}}).Marshal())
 	return must((&sdktx.TxRaw{BodyBytes: body}).Marshal())
 }
@@ -59,11 +72,13 @@ func (s chainState) hash() []byte {
 
 // chainApp is the least application that has packets, handoffs and pruning. Its transactions are a
 // delivery, "send N", "send-later N" (from the block's own logic), "clear N", and "swap OLD NEW".
+// After N, "v2" asks for a packet of IBC v2.
 type chainApp struct {
 	abci.BaseApplication
-	unbonding  time.Duration
-	retain     atomic.Int64
-	failCommit atomic.Bool
+	unbonding    time.Duration
+	retain       atomic.Int64
+	failCommit   atomic.Bool
+	listingTakes time.Duration // to list the channels
 
 	mutex     sync.Mutex
 	committed []chainState // the last is the latest
@@ -112,13 +127,17 @@ func (s *chainState) execute(tx []byte, block *abci.ResponseFinalizeBlock) *abci
 	verb, rest, _ := strings.Cut(string(tx), " ")
 	var sequence uint64
 	_, _ = fmt.Sscan(rest, &sequence)
+	packetOf := testPacket
+	if strings.HasSuffix(rest, " v2") {
+		packetOf = testV2Packet
+	}
 	switch verb {
 	case "send":
-		emit(&result.Events, testPacket(false, sequence))
+		emit(&result.Events, packetOf(false, sequence))
 	case "send-later":
-		emit(&block.Events, testPacket(false, sequence))
+		emit(&block.Events, packetOf(false, sequence))
 	case "clear":
-		delete(s.commitments, testPacket(false, sequence).ID)
+		delete(s.commitments, packetOf(false, sequence).ID)
 	case "swap":
 		var outgoing, incoming []byte
 		_, _ = fmt.Sscanf(rest, "%x %x", &outgoing, &incoming)
@@ -126,7 +145,10 @@ func (s *chainState) execute(tx []byte, block *abci.ResponseFinalizeBlock) *abci
 		s.swapped = true
 	default:
 		for _, packet := range deliveredBy(tx) {
-			emit(&result.Events, testPacket(true, packet.Sequence))
+			if packet.id.isV2() {
+				packetOf = testV2Packet
+			}
+			emit(&result.Events, packetOf(true, packet.id.Sequence))
 		}
 	}
 	return result
@@ -148,12 +170,24 @@ func (app *chainApp) UnbondingPeriod(context.Context) (time.Duration, error) {
 
 func (app *chainApp) Handoffs(context.Context) ([]Handoff, error) { return app.state().handoffs, nil }
 
-func (*chainApp) Channels(context.Context) ([]ChannelEnd, error) {
-	return []ChannelEnd{{Port: "transfer", ID: "channel-0", Route: testRoute}}, nil
+func (app *chainApp) Channels(context.Context) ([]ChannelEnd, error) {
+	time.Sleep(app.listingTakes)
+	return []ChannelEnd{{Port: "transfer", ID: "channel-0", Route: testRoute}, {ID: testV2Packet(false, 1).ID.Channel, Route: testV2Route}}, nil
 }
 
 func (app *chainApp) Commitments(_ context.Context, like PacketID, visit func(map[PacketID][]byte) error) error {
 	page := maps.Clone(app.state().commitments)
-	maps.DeleteFunc(page, func(id PacketID, _ []byte) bool { return id.Acknowledged != like.Acknowledged })
-	return visit(page)
+	maps.DeleteFunc(page, func(id PacketID, _ []byte) bool {
+		return id.Acknowledged != like.Acknowledged || id.Channel != like.Channel
+	})
+	for ids := range slices.Chunk(inOrder(page), PageSize) {
+		part := map[PacketID][]byte{}
+		for _, id := range ids {
+			part[id] = page[id]
+		}
+		if err := visit(part); err != nil {
+			return err
+		}
+	}
+	return nil
 }

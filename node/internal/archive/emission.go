@@ -15,6 +15,7 @@ import (
 	sdktx "github.com/cosmos/cosmos-sdk/types/tx"
 	"github.com/cosmos/cosmos-sdk/x/authz"
 	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
+	channelv2 "github.com/cosmos/ibc-go/v10/modules/core/04-channel/v2/types"
 )
 
 // emissionsOf collects the packet events of an executed block.
@@ -33,7 +34,7 @@ func emissionsOf(block *abci.RequestFinalizeBlock, results *abci.ResponseFinaliz
 			}
 		}
 		emissions = append(emissions, Emission{Height: block.Height, Packets: packets, Tx: &ProvenTx{
-			Bytes: block.Txs[i], Proof: *txProofs[i].ToProto(),
+			Bytes: block.Txs[i], Proof: *txProofs[i].ToProto(), Landmarks: landmarksOf(i, block.Txs, txProofs),
 			Data: result.Data, GasWanted: result.GasWanted, GasUsed: result.GasUsed, ResultProof: *resultProofs[i].ToProto(),
 		}})
 	}
@@ -61,7 +62,7 @@ func (tx *ProvenTx) result() *abci.ExecTxResult {
 	return &abci.ExecTxResult{Data: tx.Data, GasWanted: tx.GasWanted, GasUsed: tx.GasUsed}
 }
 
-// verify checks that the transaction is in trustedHeader's block, and succeeded there.
+// verify checks that the transaction is at its index in trustedHeader's block, and succeeded there.
 func (tx *ProvenTx) verify(trustedHeader, trustedChild *cmt.Header) error {
 	if tx.Proof.Index != tx.ResultProof.Index || tx.Proof.Total != tx.ResultProof.Total {
 		return errors.New("the result is another transaction's")
@@ -70,10 +71,10 @@ func (tx *ProvenTx) verify(trustedHeader, trustedChild *cmt.Header) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(
-		verifyLeaf(&tx.Proof, trustedHeader.DataHash, cmt.Tx(tx.Bytes).Hash()),
-		verifyLeaf(&tx.ResultProof, trustedChild.LastResultsHash, result),
-	)
+	if err := verifyLeaf(&tx.Proof, trustedHeader.DataHash, cmt.Tx(tx.Bytes).Hash()); err != nil {
+		return err
+	}
+	return errors.Join(tx.verifyIndex(trustedHeader.DataHash), verifyLeaf(&tx.ResultProof, trustedChild.LastResultsHash, result))
 }
 
 func verifyLeaf(untrusted *cmtcrypto.Proof, root, leaf []byte) error {
@@ -90,13 +91,15 @@ func verifyLeaf(untrusted *cmtcrypto.Proof, root, leaf []byte) error {
 // A send's commitment covers the whole packet. An acknowledgement's covers only the reply, so the
 // packet must also be one that provenTx, which may be nil, delivered.
 func provenPackets(untrusted []Packet, provenTx *ProvenTx, route Route, wanted map[PacketID][]byte) ([]Packet, error) {
-	var delivered []channeltypes.Packet
+	var delivered []delivery
 	if provenTx != nil {
 		delivered = deliveredBy(provenTx.Bytes)
 	}
 	var proven []Packet
 	for _, packet := range untrusted {
-		packet.Route = route
+		if packet.Route = route; !packet.ID.isV2() {
+			packet.Envelope = nil // no commitment would cover it
+		}
 		if !bytes.Equal(packet.commitment(), wanted[packet.ID]) {
 			return nil, fmt.Errorf("packet %v does not match a commitment that was asked for", &packet.ID)
 		}
@@ -106,13 +109,11 @@ func provenPackets(untrusted []Packet, provenTx *ProvenTx, route Route, wanted m
 			continue
 		}
 		// An honest peer may hold an acknowledgement that was written later than the delivery.
-		i := slices.IndexFunc(delivered, func(other channeltypes.Packet) bool {
-			return PacketID{true, other.DestinationPort, other.DestinationChannel, other.Sequence} == packet.ID
-		})
+		i := slices.IndexFunc(delivered, func(d delivery) bool { return d.id == packet.ID })
 		if i < 0 {
 			continue
 		}
-		if !bytes.Equal(channeltypes.CommitPacket(delivered[i]), channeltypes.CommitPacket(packet.ibc())) {
+		if !bytes.Equal(delivered[i].sendCommitment, packet.sendCommitment()) {
 			return nil, fmt.Errorf("packet %v is not the one that was delivered", &packet.ID)
 		}
 		proven = append(proven, packet)
@@ -120,8 +121,14 @@ func provenPackets(untrusted []Packet, provenTx *ProvenTx, route Route, wanted m
 	return proven, nil
 }
 
+// A delivery is a packet that a message asks the chain to receive.
+type delivery struct {
+	id             PacketID // of its acknowledgement
+	sendCommitment []byte
+}
+
 // deliveredBy returns the packets that a transaction asks the chain to receive.
-func deliveredBy(tx []byte) []channeltypes.Packet {
+func deliveredBy(tx []byte) []delivery {
 	var raw sdktx.TxRaw
 	var body sdktx.TxBody
 	if raw.Unmarshal(tx) != nil || body.Unmarshal(raw.BodyBytes) != nil {
@@ -130,14 +137,19 @@ func deliveredBy(tx []byte) []channeltypes.Packet {
 	return deliveredIn(body.Messages)
 }
 
-func deliveredIn(messages []*codectypes.Any) []channeltypes.Packet {
-	var packets []channeltypes.Packet
+func deliveredIn(messages []*codectypes.Any) []delivery {
+	var packets []delivery
 	for _, message := range messages {
 		var receive channeltypes.MsgRecvPacket
+		var receiveV2 channelv2.MsgRecvPacket
 		var onBehalf authz.MsgExec
 		switch {
 		case message.TypeUrl == sdk.MsgTypeURL(&receive) && receive.Unmarshal(message.Value) == nil:
-			packets = append(packets, receive.Packet)
+			p := receive.Packet
+			packets = append(packets, delivery{PacketID{true, p.DestinationPort, p.DestinationChannel, p.Sequence}, channeltypes.CommitPacket(p)})
+		case message.TypeUrl == sdk.MsgTypeURL(&receiveV2) && receiveV2.Unmarshal(message.Value) == nil:
+			p := receiveV2.Packet
+			packets = append(packets, delivery{PacketID{true, "", p.DestinationClient, p.Sequence}, channelv2.CommitPacket(p)})
 		case message.TypeUrl == sdk.MsgTypeURL(&onBehalf) && onBehalf.Unmarshal(message.Value) == nil:
 			packets = append(packets, deliveredIn(onBehalf.Msgs)...)
 		}

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	maxParallel = 8 // peers asked for blocks at once
+	maxParallel = 16 // requests that are open at once
 	// A peer that lacks the blocks is most likely filling them in too.
 	restWhenLacking = 2 * time.Second
 	// trialTimeout is how long strangers have to show that they can serve one block.
@@ -101,7 +101,7 @@ type stretch struct {
 	lie    error
 }
 
-// fetchAncestors asks several peers for a stretch each, and keeps those that join up below child.
+// fetchAncestors asks for several stretches at once, and keeps those that join up below child.
 func (k *filler) fetchAncestors(ctx context.Context, child *cmt.Header, floor int64) []*lightBlock {
 	peers, rested := k.peers.reliable()
 	if rested == 0 {
@@ -109,7 +109,11 @@ func (k *filler) fetchAncestors(ctx context.Context, child *cmt.Header, floor in
 		peers, rested = k.peers.reliable()
 	}
 	needed := int((child.Height - floor + maxBlocks - 1) / maxBlocks)
-	peers = peers[:min(len(peers), max(rested, 1), maxParallel, needed)]
+	peers = peers[:min(len(peers), max(rested, 1))]
+	if rested > 0 {
+		peers = asOftenAsAllowed(peers)
+	}
+	peers = peers[:min(len(peers), maxParallel, needed)]
 
 	stretches := make([]stretch, len(peers))
 	var asking sync.WaitGroup
@@ -132,6 +136,18 @@ func (k *filler) fetchAncestors(ctx context.Context, child *cmt.Header, floor in
 		}
 	}
 	return blocks
+}
+
+// asOftenAsAllowed lists each peer once for each request that it may have open, all the first ones first.
+func asOftenAsAllowed(peers []*peer) (turns []*peer) {
+	for open := range maxOpen {
+		for _, p := range peers {
+			if open < cap(p.open) {
+				turns = append(turns, p)
+			}
+		}
+	}
+	return turns
 }
 
 func fetchStretch(ctx context.Context, peer *peer, top, count int64) stretch {
@@ -194,7 +210,7 @@ func (k *filler) fetchAlone(ctx context.Context, height int64, trustedHash []byt
 func (k *filler) tryStrangers(ctx context.Context, child *cmt.Header) {
 	untried := k.peers.untried()
 	if reliable, _ := k.peers.reliable(); len(reliable) > 0 {
-		untried = slices.DeleteFunc(untried, func(p *peer) bool { return time.Now().Before(p.restUntil) })
+		untried = slices.DeleteFunc(untried, func(p *peer) bool { return p.restLeft(time.Now()) > 0 })
 	}
 	k.canvass(ctx, untried, trialTimeout, child.Height-1, func(b *lightBlock) error { return b.verifyParent(child) })
 }
@@ -215,7 +231,7 @@ func (k *filler) canvass(ctx context.Context, peers []*peer, limit time.Duration
 			if s.lie != nil {
 				k.dropLiar(peer, s.lie)
 			} else if len(s.blocks) > 0 {
-				peer.proven = true
+				peer.proven.Store(true)
 				found.Store(s.blocks[0])
 				time.AfterFunc(forRunnersUp, cancel)
 			}

@@ -5,14 +5,18 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // A tally is the outcome of one pass over the commitments in state.
 type tally struct {
-	fetched, missing int
-	answered         bool // by a peer that this node chose, since a stranger's "no" proves nothing
+	fetched, missing atomic.Int64
+	answered         atomic.Bool // by a peer that this node chose, since a stranger's "no" proves nothing
 }
 
 // fillPackets fetches the event of every commitment in state that the archive has none for.
@@ -25,30 +29,44 @@ func (k *filler) fillPackets(ctx context.Context, extent Extent) (advanced bool,
 		return false, err
 	}
 	var pass tally
+	var pages errgroup.Group
+	pages.SetLimit(maxParallel)
+	defer pages.Wait() //nolint:errcheck // only if listing has failed first
 	for _, channel := range channels {
 		for _, acknowledged := range []bool{false, true} {
 			kind := PacketID{Acknowledged: acknowledged, Port: channel.Port, Channel: channel.ID}
 			err := k.ledger.Commitments(ctx, kind, func(page map[PacketID][]byte) error {
-				return k.fillPage(ctx, channel.Route, page, &pass)
+				pages.Go(func() error { return k.fillPage(ctx, channel.Route, page, &pass) })
+				return ctx.Err()
 			})
 			if err != nil {
 				return false, err
 			}
 		}
 	}
+	if err := pages.Wait(); err != nil {
+		return false, err
+	}
 
-	if pass.fetched > 0 || !pass.answered || k.lackingSince.IsZero() {
+	fetched, missing := pass.fetched.Load(), pass.missing.Load()
+	if fetched > 0 || !pass.answered.Load() || k.lackingSince.IsZero() {
 		k.lackingSince = time.Now()
 	}
-	if pass.missing > 0 && time.Since(k.lackingSince) < k.config.Patience {
-		if tip, err := k.Header(extent.Executed - 1); err == nil && pass.fetched == 0 {
-			k.tryStrangers(ctx, tip)
+	if missing > 0 && time.Since(k.lackingSince) < k.config.Patience {
+		if child, err := k.Header(extent.trialHeight()); err == nil && fetched == 0 {
+			k.tryStrangers(ctx, child)
 		}
-		return pass.fetched > 0, nil
+		return fetched > 0, nil
 	}
 	k.lackingSince = time.Time{}
-	k.logger.Info("The archive is complete", "lowest", extent.Lowest, "packet_events_that_no_peer_has", pass.missing)
+	k.logger.Info("The archive is complete", "lowest", extent.Lowest, "packet_events_that_no_peer_has", missing)
 	return true, k.advance(extent, func(c *change) { c.extent.PacketsComplete = true })
+}
+
+// trialHeight picks the block whose parent strangers are tried on. It is any of the run, since one who is
+// a little behind would always lack the newest, and one who prunes a little sooner the oldest.
+func (e Extent) trialHeight() int64 {
+	return e.Executed - 1 - rand.Int64N(max(1, e.Executed-1-e.Lowest))
 }
 
 // fillPage asks one peer after another for what is missing among some commitments of one channel.
@@ -61,20 +79,20 @@ func (k *filler) fillPage(ctx context.Context, route Route, wanted map[PacketID]
 		}
 	}
 	peers, rested := k.peers.reliable()
-	if i := slices.Index(peers[:rested], k.helpful); i > 0 { // when a whole set joins, most peers lack the same
+	if i := slices.Index(peers[:rested], k.helpful.Load()); i > 0 { // when a whole set joins, most peers lack the same
 		peers[0], peers[i] = peers[i], peers[0]
 	}
 	for len(wanted) > 0 && len(peers) > 0 {
 		before := len(wanted)
 		response, err := peers[0].ask(ctx, Request{Packets: inOrder(wanted)})
 		if err == nil {
-			pass.answered = pass.answered || peers[0].listed || peers[0].IsOutbound()
+			pass.answered.CompareAndSwap(false, peers[0].listed || peers[0].IsOutbound())
 			if err := k.acceptPackets(peers[0], response.Emissions, route, wanted); err != nil {
 				return err
 			}
 		}
-		if pass.fetched += before - len(wanted); len(wanted) < before {
-			k.helpful = peers[0]
+		if pass.fetched.Add(int64(before - len(wanted))); len(wanted) < before {
+			k.helpful.Store(peers[0])
 		}
 		// A full response may have been cut short. Resting peers get one turn between them, so that
 		// the silent ones do not cost a timeout for every page.
@@ -84,7 +102,7 @@ func (k *filler) fillPage(ctx context.Context, route Route, wanted map[PacketID]
 			}
 		}
 	}
-	pass.missing += len(wanted)
+	pass.missing.Add(int64(len(wanted)))
 	return ctx.Err()
 }
 

@@ -1,6 +1,8 @@
 package archive
 
 import (
+	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -58,4 +60,43 @@ func TestATransactionIsNotSentAgainForEachOfItsPackets(t *testing.T) {
 		}
 	}
 	require.Less(t, sent, 2*txs, "only the one that fills a response comes twice")
+}
+
+// Its peer answers nothing until it has been asked several things.
+func TestPacketsAreNotFetchedARoundTripAtATime(t *testing.T) {
+	source := newChain(t, time.Hour)
+	var joiner atomic.Pointer[testNode]
+	var mostOpen atomic.Int64
+	source.tamper = func(r *Response) {
+		for ; len(r.Emissions) > 0 && mostOpen.Load() < maxOpen && t.Context().Err() == nil; time.Sleep(time.Millisecond) {
+			if asking := joiner.Load(); asking != nil {
+				mostOpen.Store(max(mostOpen.Load(), asking.openRequests()))
+			}
+		}
+	}
+	source.start()
+	for sequence := range maxOpen * PageSize {
+		must(source.rpc.BroadcastTxAsync(t.Context(), fmt.Appendf(nil, "send %d", 1+sequence)))
+	}
+	eventually(t, "an empty mempool", func() bool { return source.Mempool().Size() == 0 })
+	joiner.Store(source.snapshot().start(source))
+	joiner.Load().complete()
+	require.EqualValues(t, maxOpen, mostOpen.Load())
+}
+
+// openRequests counts the requests that the node has sent, and has neither had answered nor given up on.
+func (n *testNode) openRequests() (open int64) {
+	for _, connection := range n.Switch().Peers().List() {
+		peer := peerOf(connection)
+		open += min(peer.owed.Load(), int64(len(peer.open)))
+	}
+	return open
+}
+
+func TestSlowTidyingLeavesTimeForFilling(t *testing.T) {
+	source := newChain(t, time.Hour).start()
+	source.submit([]byte("send 1"))
+	joiner := source.snapshot()
+	joiner.app.listingTakes = 2 * joiner.config.TidyEvery
+	require.Len(t, joiner.start(source).complete().findTxs(testPacket(false, 1)), 1)
 }

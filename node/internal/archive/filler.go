@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/cometbft/cometbft/p2p"
@@ -20,7 +21,7 @@ type filler struct {
 	peers      *peers
 	disconnect func(p2p.Peer, any)
 
-	helpful      *peer // the last that had any of the packets asked for
+	helpful      atomic.Pointer[peer] // the last that had any of the packets asked for
 	aloneSince   time.Time
 	tidied       time.Time
 	lackingSince time.Time // when peers began to answer with none of the packets still missing
@@ -63,8 +64,9 @@ func (k *filler) step(ctx context.Context) (advanced bool, err error) {
 	case state.LastBlockHeight > extent.Executed:
 		return k.anchor(ctx, extent, state)
 	case time.Since(k.tidied) >= k.config.TidyEvery:
-		k.tidied = time.Now()
-		return true, k.tidy(ctx, state)
+		err := k.tidy(ctx, state)
+		k.tidied = time.Now() // from its end, or a round that outlasted TidyEvery would leave no time for filling
+		return true, err
 	case !extent.BlocksComplete:
 		return k.fillBlocks(ctx, extent, state)
 	case !extent.PacketsComplete && k.comet.blocks.LoadBlockMeta(extent.Executed) != nil:

@@ -8,6 +8,9 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	transfertypes "github.com/cosmos/ibc-go/v10/modules/apps/transfer/types"
+	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
+	channelv2 "github.com/cosmos/ibc-go/v10/modules/core/04-channel/v2/types"
+	hostv2 "github.com/cosmos/ibc-go/v10/modules/core/24-host/v2"
 	ibctesting "github.com/cosmos/ibc-go/v10/testing"
 	"github.com/stretchr/testify/require"
 )
@@ -26,24 +29,49 @@ func TestEventsAndCommitmentsAreThoseOfIBC(t *testing.T) {
 	require.NoError(t, path.EndpointB.UpdateClient())
 	received := must(path.EndpointB.RecvPacketWithResult(must(ibctesting.ParseV1PacketFromEvents(sent.Events))))
 
-	for chain, events := range map[*ibctesting.TestChain][]abci.Event{source: sent.Events, destination: received.Events} {
-		ledger, packets := QueriedState(chain.App.Query), packetsIn(events)
-		require.NotEmpty(t, packets)
-		commitments := map[PacketID][]byte{}
-		require.NoError(t, ledger.Commitments(t.Context(), packets[0].ID, func(page map[PacketID][]byte) error {
-			maps.Copy(commitments, page)
-			return nil
-		}))
-		require.Len(t, commitments, len(packets))
-		for _, packet := range packets {
-			require.Equal(t, commitments[packet.ID], packet.commitment())
-			require.Equal(t, []ChannelEnd{{packet.ID.Port, packet.ID.Channel, packet.Route}}, must(ledger.Channels(t.Context())))
-			rebuilt := packet.event()
-			require.True(t, slices.ContainsFunc(events, func(event abci.Event) bool {
-				attributes := slices.DeleteFunc(slices.Clone(event.Attributes), func(a abci.EventAttribute) bool { return a.Key == "msg_index" })
-				return event.Type == rebuilt.Type && len(attributes) == len(rebuilt.Attributes) &&
-					!slices.ContainsFunc(attributes, func(a abci.EventAttribute) bool { return !slices.Contains(rebuilt.Attributes, a) })
-			}), "ibc-go emitted no %v", rebuilt)
-		}
+	requireToBeThoseOfIBC(t, source, sent.Events)
+	requireToBeThoseOfIBC(t, destination, received.Events)
+}
+
+func TestEventsAndCommitmentsAreThoseOfIBCV2(t *testing.T) {
+	coordinator := ibctesting.NewCoordinator(t, 2)
+	source, destination := coordinator.GetChain(ibctesting.GetChainID(1)), coordinator.GetChain(ibctesting.GetChainID(2))
+	idle := ibctesting.NewPath(source, destination)
+	idle.SetupClients() // which name no counterparty, though a genesis file may give one a sequence all the same
+	source.App.GetIBCKeeper().ChannelKeeperV2.SetNextSequenceSend(source.GetContext(), idle.EndpointA.ClientID, 1)
+	path := ibctesting.NewPath(source, destination)
+	path.SetupV2()
+
+	sender := source.SenderAccount.GetAddress().String()
+	transfer := transfertypes.NewMsgTransfer(transfertypes.PortID, path.EndpointA.ClientID, ibctesting.TestCoin,
+		sender, sender, clienttypes.ZeroHeight(), destination.GetTimeoutTimestampSecs(), "")
+	sent := must(source.SendMsgs(slices.Repeat([]sdk.Msg{transfer}, 3)...))
+	require.NoError(t, path.EndpointB.UpdateClient())
+	packet := packetsIn(sent.Events)[0].v2()
+	proof, height := source.QueryProof(hostv2.PacketCommitmentKey(packet.SourceClient, packet.Sequence))
+	received := must(destination.SendMsgs(channelv2.NewMsgRecvPacket(packet, proof, height, destination.SenderAccount.GetAddress().String())))
+
+	requireToBeThoseOfIBC(t, source, sent.Events)
+	requireToBeThoseOfIBC(t, destination, received.Events)
+}
+
+func requireToBeThoseOfIBC(t *testing.T, chain *ibctesting.TestChain, events []abci.Event) {
+	ledger, packets := QueriedState(chain.App.Query), packetsIn(events)
+	require.NotEmpty(t, packets)
+	commitments := map[PacketID][]byte{}
+	require.NoError(t, ledger.Commitments(t.Context(), packets[0].ID, func(page map[PacketID][]byte) error {
+		maps.Copy(commitments, page)
+		return nil
+	}))
+	require.Len(t, commitments, len(packets))
+	for _, packet := range packets {
+		require.Equal(t, commitments[packet.ID], packet.commitment())
+		require.Equal(t, []ChannelEnd{{packet.ID.Port, packet.ID.Channel, packet.Route}}, must(ledger.Channels(t.Context())))
+		rebuilt := packet.event()
+		require.True(t, slices.ContainsFunc(events, func(event abci.Event) bool {
+			attributes := slices.DeleteFunc(slices.Clone(event.Attributes), func(a abci.EventAttribute) bool { return a.Key == "msg_index" })
+			return event.Type == rebuilt.Type && len(attributes) == len(rebuilt.Attributes) &&
+				!slices.ContainsFunc(attributes, func(a abci.EventAttribute) bool { return !slices.Contains(rebuilt.Attributes, a) })
+		}), "ibc-go emitted no %v", rebuilt)
 	}
 }

@@ -46,6 +46,8 @@ var itemLists = [][]protowire.Number{
 	{2, 2, 3, 1, 2, 3},          // an attack's byzantine validators
 	{2, 4, 2, 2, 4},             // Response.Emissions.Tx.Proof.Aunts
 	{2, 4, 2, 6, 4},             // Response.Emissions.Tx.ResultProof.Aunts
+	{2, 4, 2, 7},                // Response.Emissions.Tx.Landmarks
+	{2, 4, 2, 7, 2},             // Response.Emissions.Tx.Landmarks.Aunts
 }
 
 func checkListLimits(message []byte) error {

@@ -45,6 +45,7 @@ type testNode struct {
 	config  Config
 	off     bool            // keeps no archive
 	tamper  func(*Response) // edits what it serves
+	dropped droppedByBlockSync
 
 	*cmtnode.Node
 	archive *Archive
@@ -102,7 +103,7 @@ func (n *testNode) start(peers ...*testNode) *testNode {
 	}
 	n.archive = must(Open(n.db("archive"), n.app, n.config, logger))
 	databases := cmtcfg.DBProvider(func(c *cmtcfg.DBContext) (dbm.DB, error) { return n.db(c.ID), nil })
-	app, reactors := proxy.NewLocalClientCreator(n.app), map[string]p2p.Reactor{}
+	app, reactors := proxy.NewLocalClientCreator(n.app), map[string]p2p.Reactor{"HANGUPS": watchHangUps(&n.dropped)}
 	if !n.off {
 		databases, app = n.archive.Databases(databases), proxy.NewLocalClientCreator(n.archive.Record(n.app))
 		if reactors[ReactorName] = n.archive.Reactor(); n.tamper != nil {

@@ -8,6 +8,7 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
 	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
+	channelv2 "github.com/cosmos/ibc-go/v10/modules/core/04-channel/v2/types"
 )
 
 // ibc returns the packet as ibc-go knows it: by its source and destination.
@@ -23,44 +24,58 @@ func (p *Packet) ibc() channeltypes.Packet {
 
 // commitment returns what the chain's state holds for this event.
 func (p *Packet) commitment() []byte {
-	if p.ID.Acknowledged {
-		return channeltypes.CommitAcknowledgement(p.Acknowledgement)
+	switch {
+	case !p.ID.Acknowledged:
+		return p.sendCommitment()
+	case p.ID.isV2():
+		return channelv2.CommitAcknowledgement(p.v2Acknowledgement())
+	}
+	return channeltypes.CommitAcknowledgement(p.Acknowledgement)
+}
+
+// sendCommitment returns what the state of the chain that sent the packet holds for it.
+func (p *Packet) sendCommitment() []byte {
+	if p.ID.isV2() {
+		return channelv2.CommitPacket(p.v2())
 	}
 	return channeltypes.CommitPacket(p.ibc())
+}
+
+func addAttribute(event *abci.Event, key, value string) {
+	event.Attributes = append(event.Attributes, abci.EventAttribute{Key: key, Value: value, Index: true})
 }
 
 // event rebuilds the event that ibc-go emitted. Events are not stored as they come, so that a peer
 // has no attribute to fill that goes unchecked.
 func (p *Packet) event() abci.Event {
-	event := abci.Event{Type: channeltypes.EventTypeSendPacket}
-	add := func(key, value string) {
-		event.Attributes = append(event.Attributes, abci.EventAttribute{Key: key, Value: value, Index: true})
+	if p.ID.isV2() {
+		return p.v2Event()
 	}
+	event := abci.Event{Type: channeltypes.EventTypeSendPacket}
 	packet := p.ibc()
-	add(channeltypes.AttributeKeyDataHex, hex.EncodeToString(packet.Data))
-	add(channeltypes.AttributeKeyTimeoutHeight, packet.TimeoutHeight.String())
-	add(channeltypes.AttributeKeyTimeoutTimestamp, strconv.FormatUint(packet.TimeoutTimestamp, 10))
-	add(channeltypes.AttributeKeySequence, strconv.FormatUint(packet.Sequence, 10))
-	add(channeltypes.AttributeKeySrcPort, packet.SourcePort)
-	add(channeltypes.AttributeKeySrcChannel, packet.SourceChannel)
-	add(channeltypes.AttributeKeyDstPort, packet.DestinationPort)
-	add(channeltypes.AttributeKeyDstChannel, packet.DestinationChannel)
+	addAttribute(&event, channeltypes.AttributeKeyDataHex, hex.EncodeToString(packet.Data))
+	addAttribute(&event, channeltypes.AttributeKeyTimeoutHeight, packet.TimeoutHeight.String())
+	addAttribute(&event, channeltypes.AttributeKeyTimeoutTimestamp, strconv.FormatUint(packet.TimeoutTimestamp, 10))
+	addAttribute(&event, channeltypes.AttributeKeySequence, strconv.FormatUint(packet.Sequence, 10))
+	addAttribute(&event, channeltypes.AttributeKeySrcPort, packet.SourcePort)
+	addAttribute(&event, channeltypes.AttributeKeySrcChannel, packet.SourceChannel)
+	addAttribute(&event, channeltypes.AttributeKeyDstPort, packet.DestinationPort)
+	addAttribute(&event, channeltypes.AttributeKeyDstChannel, packet.DestinationChannel)
 	if p.ID.Acknowledged {
 		event.Type = channeltypes.EventTypeWriteAck
-		add(channeltypes.AttributeKeyAckHex, hex.EncodeToString(p.Acknowledgement))
+		addAttribute(&event, channeltypes.AttributeKeyAckHex, hex.EncodeToString(p.Acknowledgement))
 	}
 	ordering := channeltypes.UNORDERED
 	if p.Route.Ordered {
 		ordering = channeltypes.ORDERED
 	}
-	add(channeltypes.AttributeKeyChannelOrdering, ordering.String())
-	add(channeltypes.AttributeKeyConnection, p.Route.Connection)
-	add(channeltypes.AttributeKeyConnectionID, p.Route.Connection)
+	addAttribute(&event, channeltypes.AttributeKeyChannelOrdering, ordering.String())
+	addAttribute(&event, channeltypes.AttributeKeyConnection, p.Route.Connection)
+	addAttribute(&event, channeltypes.AttributeKeyConnectionID, p.Route.Connection)
 	return event
 }
 
-// packetsIn picks out the sends and acknowledgements. IBC v2 emits events of the same names and
-// another shape, which are passed over.
+// packetsIn picks out the sends and acknowledgements.
 func packetsIn(events []abci.Event) []Packet {
 	var packets []Packet
 	for _, event := range events {
@@ -93,13 +108,16 @@ func parsePacket(event abci.Event) (Packet, error) {
 	for _, attribute := range event.Attributes {
 		values[attribute.Key] = attribute.Value
 	}
+	acknowledged := event.Type == channeltypes.EventTypeWriteAck
+	if _, isV2 := values[channelv2.AttributeKeyEncodedPacketHex]; isV2 { // its events have the same names, and another shape
+		return parseV2Packet(acknowledged, values)
+	}
 	data, dataErr := hex.DecodeString(values[channeltypes.AttributeKeyDataHex])
 	ack, ackErr := hex.DecodeString(values[channeltypes.AttributeKeyAckHex])
 	sequence, sequenceErr := strconv.ParseUint(values[channeltypes.AttributeKeySequence], 10, 64)
 	timestamp, timestampErr := strconv.ParseUint(values[channeltypes.AttributeKeyTimeoutTimestamp], 10, 64)
 	height, heightErr := clienttypes.ParseHeight(values[channeltypes.AttributeKeyTimeoutHeight])
 
-	acknowledged := event.Type == channeltypes.EventTypeWriteAck
 	ours, theirs := endKeys(acknowledged), endKeys(!acknowledged)
 	return Packet{
 		ID: PacketID{Acknowledged: acknowledged, Port: values[ours.port], Channel: values[ours.channel], Sequence: sequence},
@@ -117,12 +135,12 @@ func parsePacket(event abci.Event) (Packet, error) {
 	}, errors.Join(dataErr, ackErr, sequenceErr, timestampErr, heightErr)
 }
 
-type attributeKeys struct{ port, channel string }
+type attributeKeys struct{ port, channel, client string }
 
-// endKeys returns the attributes that name one end of a packet's channel.
+// endKeys returns the attributes that name one end of a packet's channel, or its client there.
 func endKeys(destination bool) attributeKeys {
 	if destination {
-		return attributeKeys{channeltypes.AttributeKeyDstPort, channeltypes.AttributeKeyDstChannel}
+		return attributeKeys{channeltypes.AttributeKeyDstPort, channeltypes.AttributeKeyDstChannel, channelv2.AttributeKeyDstClient}
 	}
-	return attributeKeys{channeltypes.AttributeKeySrcPort, channeltypes.AttributeKeySrcChannel}
+	return attributeKeys{channeltypes.AttributeKeySrcPort, channeltypes.AttributeKeySrcChannel, channelv2.AttributeKeySrcClient}
 }

@@ -19,7 +19,9 @@ const (
 	requestTimeout = 10 * time.Second
 	// A peer that takes longer than slowAnswer is passed over for ten times as long as it took.
 	slowAnswer = time.Second
-	maxLiars   = 1024 // remembered
+	// maxOpen is how many requests a listed peer is sent before it has answered the first. A stranger is sent one.
+	maxOpen  = 4
+	maxLiars = 1024 // remembered
 )
 
 var errNoAnswer = errors.New("the peer did not answer")
@@ -32,18 +34,24 @@ type question struct {
 // A peer is the archive's side of one connection.
 type peer struct {
 	p2p.Peer
-	requests  chan question
-	responses chan *Response
-	awaited   atomic.Uint64 // the id of our latest request
-	listed    bool          // by the operator
+	requests chan question
+	listed   bool          // by the operator
+	open     chan struct{} // has a token for each of our requests that is waited for
+	lastID   atomic.Uint64
+	awaited  sync.Map     // where to send a response, by its id
+	owed     atomic.Int64 // how many of our requests it has yet to answer
+	proven   atomic.Bool  // a stranger that has served a true block, and has not been slow since
 
-	// These are the filler's alone.
+	resting   sync.Mutex
 	restUntil time.Time
-	proven    bool // a stranger that has served a true block, and has not been slow since
 }
 
 func newPeer(connection p2p.Peer, listed bool) *peer {
-	return &peer{Peer: connection, listed: listed, requests: make(chan question, 2), responses: make(chan *Response, 2)}
+	atOnce := 1
+	if listed {
+		atOnce = maxOpen
+	}
+	return &peer{Peer: connection, listed: listed, requests: make(chan question, maxOpen), open: make(chan struct{}, atOnce)}
 }
 
 func peerOf(connection p2p.Peer) *peer {
@@ -51,40 +59,73 @@ func peerOf(connection p2p.Peer) *peer {
 	return peer
 }
 
-// ask sends a request and waits for its response. A peer is asked one thing at a time.
+// ask sends a request, once the peer has room for it, and waits for its response.
 func (p *peer) ask(ctx context.Context, request Request) (*Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	began := time.Now()
-	defer func() {
-		if took := time.Since(began); took > slowAnswer {
-			p.rest(10 * took)
-			p.proven = false
-		}
-	}()
-	request.ID = p.awaited.Add(1)
-	if !p.TrySend(p2p.Envelope{ChannelID: Channel, Message: &Message{Request: &request}}) {
+	if !p.awaitRoom(ctx) {
 		return nil, errNoAnswer
 	}
-	for {
-		select {
-		case response := <-p.responses:
-			if response.ID == request.ID {
-				return response, nil
-			}
-		case <-p.Quit():
-			return nil, errNoAnswer
-		case <-ctx.Done():
-			return nil, errNoAnswer
+	began, inLine := time.Now(), time.Duration(len(p.open))
+	defer func() {
+		if took := time.Since(began) / inLine; took > slowAnswer {
+			p.rest(10 * took)
+			p.proven.Store(false)
 		}
+		<-p.open
+	}()
+	request.ID = p.lastID.Add(1)
+	responses := make(chan *Response, 1)
+	p.awaited.Store(request.ID, responses)
+	defer p.awaited.Delete(request.ID)
+	p.owed.Add(1)
+	if !p.TrySend(p2p.Envelope{ChannelID: Channel, Message: &Message{Request: &request}}) {
+		p.owed.Add(-1)
+		return nil, errNoAnswer
+	}
+	select {
+	case response := <-responses:
+		return response, nil
+	case <-p.Quit():
+	case <-ctx.Done():
+	}
+	return nil, errNoAnswer
+}
+
+func (p *peer) awaitRoom(ctx context.Context) bool {
+	select {
+	case p.open <- struct{}{}:
+		return true
+	default:
+	}
+	select {
+	case p.open <- struct{}{}:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// hear drops a response that nobody is waiting for any more.
+func (p *peer) hear(response *Response) {
+	if awaited, ok := p.awaited.Load(response.ID); ok {
+		offer(awaited.(chan *Response), response)
 	}
 }
 
 // rest has the peer passed over for a while, unless there is no other.
 func (p *peer) rest(duration time.Duration) {
+	p.resting.Lock()
+	defer p.resting.Unlock()
 	if until := time.Now().Add(duration); until.After(p.restUntil) {
 		p.restUntil = until
 	}
+}
+
+func (p *peer) restLeft(now time.Time) time.Duration {
+	p.resting.Lock()
+	defer p.resting.Unlock()
+	return max(0, p.restUntil.Sub(now))
 }
 
 // peers is whom the archive may ask.
@@ -120,9 +161,9 @@ func (ps *peers) forget() {
 // reliable returns the peers that are worth waiting for: those that are listed or proven. Those who rest
 // come last, soonest back first, and before them strangers. It also says how many do not rest.
 func (ps *peers) reliable() (reliable []*peer, rested int) {
-	reliable = ps.those(func(p *peer) bool { return p.listed || p.proven })
+	reliable = ps.those(func(p *peer) bool { return p.listed || p.proven.Load() })
 	now := time.Now()
-	wait := func(p *peer) time.Duration { return max(0, p.restUntil.Sub(now)) }
+	wait := func(p *peer) time.Duration { return p.restLeft(now) }
 	rank := map[bool]int{true: 0, false: 1}
 	slices.SortStableFunc(reliable, func(a, b *peer) int { return cmp.Or(cmp.Compare(wait(a), wait(b)), rank[a.listed]-rank[b.listed]) })
 	for rested < len(reliable) && wait(reliable[rested]) == 0 {
@@ -133,7 +174,7 @@ func (ps *peers) reliable() (reliable []*peer, rested int) {
 
 // untried returns the others.
 func (ps *peers) untried() []*peer {
-	return ps.those(func(p *peer) bool { return !p.listed && !p.proven })
+	return ps.those(func(p *peer) bool { return !p.listed && !p.proven.Load() })
 }
 
 // those returns peers in random order.

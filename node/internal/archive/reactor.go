@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cometbft/cometbft/p2p"
+	"google.golang.org/protobuf/encoding/protowire"
 )
 
 // ReactorName is the name under which to give the reactor to CometBFT.
@@ -45,7 +46,7 @@ func (r *reactor) blockSyncing() bool {
 // GetChannels gives the archive the lowest priority, so that it yields to consensus.
 func (r *reactor) GetChannels() []*p2p.ChannelDescriptor {
 	return []*p2p.ChannelDescriptor{{
-		ID: Channel, Priority: 1, SendQueueCapacity: 2, RecvMessageCapacity: maxMessage, MessageType: &Message{},
+		ID: Channel, Priority: 1, SendQueueCapacity: 2 * maxOpen, RecvMessageCapacity: maxMessage, MessageType: &Message{},
 	}}
 }
 
@@ -78,24 +79,23 @@ func (r *reactor) AddPeer(connection p2p.Peer) {
 }
 
 func (r *reactor) FilterMsgBytes(_ byte, from p2p.Peer, message []byte) error {
-	// Only a response can be large.
-	if len(message) > maxRequest && peerOf(from).awaited.Load() == 0 {
+	// Whatever is a response, or as large as only a response can be, uses up one of our requests.
+	responses, _ := countFields(message, []protowire.Number{2}) // checkListLimits finds what is malformed
+	if (responses > 0 || len(message) > maxRequest) && peerOf(from).owed.Add(-1) < 0 {
 		return errors.New("an archive response that nobody asked for")
 	}
 	return checkListLimits(message)
 }
 
 // Receive never blocks, because the peer's votes arrive on the same goroutine. What does not fit in
-// a queue is dropped: an honest peer has one request open at a time.
+// a queue is dropped: an honest peer has at most maxOpen requests open.
 func (r *reactor) Receive(envelope p2p.Envelope) {
 	peer := peerOf(envelope.Src)
 	switch message, _ := envelope.Message.(*Message); {
 	case message != nil && message.Request != nil:
 		offer(peer.requests, question{message.Request, envelope.Src})
 	case message != nil && message.Response != nil:
-		if message.Response.ID == peer.awaited.Load() {
-			offer(peer.responses, message.Response)
-		}
+		peer.hear(message.Response)
 	default:
 		r.Switch.StopPeerForError(envelope.Src, errors.New("empty archive message"))
 	}

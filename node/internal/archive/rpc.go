@@ -15,7 +15,8 @@ import (
 
 // Serve replaces the routes that relayers and light clients use with ones that reach into the
 // archive. The others are left alone: /status and /block still tell the truth about what is pruned.
-func (a *Archive) Serve(routes rpccore.RoutesMap, env *rpccore.Environment) {
+// It returns the environment that those routes use.
+func (a *Archive) Serve(routes rpccore.RoutesMap, env *rpccore.Environment) *rpccore.Environment {
 	// CometBFT's own handlers do the work, on stores that go further back.
 	deep := *env
 	deep.BlockStore = deepBlocks{env.BlockStore, a}
@@ -31,6 +32,7 @@ func (a *Archive) Serve(routes rpccore.RoutesMap, env *rpccore.Environment) {
 	routes["block_results"] = rpcserver.NewRPCFunc(h.quickBlockResults, "height", rpcserver.Cacheable("height"))
 	routes["tx_search"] = rpcserver.NewRPCFunc(h.quickTxSearch, "query,prove,page,per_page,order_by")
 	routes["block_search"] = rpcserver.NewRPCFunc(h.blockSearch, "query,page,per_page,order_by")
+	return &deep
 }
 
 type handlers struct {

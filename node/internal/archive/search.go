@@ -51,7 +51,7 @@ func packetsSought(q *query.Query) (id PacketID, ok bool) {
 		switch value, ours := condition.Arg.Value(), endKeys(acknowledged); key {
 		case ours.port:
 			id.Port = value
-		case ours.channel:
+		case ours.channel, ours.client:
 			id.Channel = value
 		case channeltypes.AttributeKeySequence:
 			id.Sequence, _ = strconv.ParseUint(value, 10, 64)
@@ -60,19 +60,33 @@ func packetsSought(q *query.Query) (id PacketID, ok bool) {
 	return id, ok
 }
 
+// heightSought returns the one height that a query allows, if it does.
+func heightSought(q *query.Query) (int64, bool) {
+	for _, condition := range q.Syntax() {
+		if condition.Op == syntax.TEq && (condition.Tag == cmt.TxHeightKey || condition.Tag == cmt.BlockHeightKey) {
+			height, err := strconv.ParseInt(condition.Arg.Value(), 10, 64)
+			return height, err == nil
+		}
+	}
+	return 0, false
+}
+
 func (id PacketID) namesOne() bool { return id.Channel != "" && id.Sequence != 0 }
 
 // search returns the places of the packet events that match, inside or outside transactions.
 func (s *store) search(ctx context.Context, q *query.Query, like PacketID, inTxs bool) (map[place]bool, error) {
-	// Only a search that names a channel and a sequence goes straight to its packet. Others read many, and take turns.
-	if !like.namesOne() {
+	// Only a search that names a channel and a sequence, or a height, goes straight to its packets. Others read many, and take turns.
+	scan := func(visit func(Packet, place) error) error { return s.scanPackets(like, visit) }
+	if height, named := heightSought(q); named && !like.namesOne() {
+		scan = func(visit func(Packet, place) error) error { return s.scanPlaces(encodeHeight(height), visit) }
+	} else if !like.namesOne() {
 		if err := s.scans.Acquire(ctx, 1); err != nil {
 			return nil, err
 		}
 		defer s.scans.Release(1)
 	}
 	found := map[place]bool{}
-	err := s.scanPackets(like, func(packet Packet, at place) error {
+	err := scan(func(packet Packet, at place) error {
 		if inTxs == (at.index == outsideTxs) {
 			return ctx.Err()
 		}

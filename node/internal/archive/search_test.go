@@ -50,6 +50,7 @@ func TestALateRelayerFindsUnclearedPackets(t *testing.T) {
 	byConnection := "send_packet.packet_connection = 'connection-0'"
 	require.Len(t, joiner.searchTxs(byConnection), 2, "one filled in, and one both indexed and archived")
 	require.Len(t, joiner.searchTxs(fmt.Sprint(byConnection, " AND tx.height > ", sentAt)), 1)
+	require.Equal(t, joiner.findTxs(send), joiner.searchTxs(fmt.Sprint(byConnection, " AND tx.height = ", sentAt)))
 	require.Empty(t, joiner.searchTxs("send_packet.packet_connection = 'connection-1'"))
 
 	require.Empty(t, joiner.findTxs(late))

@@ -1,10 +1,12 @@
 package archive
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"sync"
 
+	storetypes "cosmossdk.io/store/types"
 	dbm "github.com/cometbft/cometbft-db"
 	"github.com/cosmos/gogoproto/proto"
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -33,8 +35,8 @@ func (t table) key(parts ...[]byte) []byte {
 	return key
 }
 
-func encodeHeight(height int64) []byte { return binary.BigEndian.AppendUint64(nil, uint64(height)) }
-func decodeHeight(bytes []byte) int64  { return int64(binary.BigEndian.Uint64(bytes)) }
+func encodeHeight(height int64) []byte  { return binary.BigEndian.AppendUint64(nil, uint64(height)) }
+func decodeHeight(encoded []byte) int64 { return int64(binary.BigEndian.Uint64(encoded)) }
 
 // errNotHeld means that the archive lacks what was asked for, as opposed to failing to read it.
 var errNotHeld = errors.New("not in the archive")
@@ -86,21 +88,49 @@ func (s *store) read(key []byte, into proto.Unmarshaler) error {
 // errStop ends a scan early, and is not reported.
 var errStop = errors.New("stop")
 
-// scan visits the rows whose keys start with prefix, in order.
+// scanPageBytes is about how much a scan reads before it visits what it has read.
+const scanPageBytes = 64 << 10
+
+type row struct{ key, value []byte }
+
+// scan visits the rows whose keys start with prefix, in order. It may or may not see a change made meanwhile.
+//
+// No iterator is open during a visit. That of a database in memory holds a read lock, so a visit that
+// read the database would wait for a block's write, and the write for the iterator, for ever.
 func (s *store) scan(prefix []byte, visit func(key, value []byte) error) error {
-	rows, err := dbm.IteratePrefix(s.db, prefix)
-	if err != nil {
-		return err
-	}
-	defer rows.Close()
-	for ; rows.Valid(); rows.Next() {
-		if err := visit(rows.Key(), rows.Value()); errors.Is(err, errStop) {
-			return nil
-		} else if err != nil {
+	for from, end := prefix, storetypes.PrefixEndBytes(prefix); from != nil; {
+		page, next, err := s.readPage(from, end)
+		if err != nil {
 			return err
 		}
+		for _, row := range page {
+			if err := visit(row.key, row.value); errors.Is(err, errStop) {
+				return nil
+			} else if err != nil {
+				return err
+			}
+		}
+		from = next
 	}
-	return rows.Error()
+	return nil
+}
+
+// readPage returns the first rows of a range, and the key of the next, or nil if there is none.
+func (s *store) readPage(from, end []byte) (page []row, next []byte, err error) {
+	rows, err := s.db.Iterator(from, end)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer rows.Close()
+	for size := 0; rows.Valid(); rows.Next() {
+		key := bytes.Clone(rows.Key())
+		if size >= scanPageBytes {
+			return page, key, nil
+		}
+		value := bytes.Clone(rows.Value())
+		page, size = append(page, row{key, value}), size+len(key)+len(value)
+	}
+	return page, nil, rows.Error()
 }
 
 // A change is a set of writes that reach the disk together or not at all, so the extent never

@@ -21,8 +21,9 @@ const (
 
 // admission is what block sync knows of a peer.
 type admission struct {
-	told      Report // zero unless it is admitted
-	dismissed bool   // blocks that were asked of it may still come
+	told      Report                 // zero unless it is admitted
+	dismissed bool                   // blocks that were asked of it may still come
+	early     map[int64]p2p.Envelope // its blocks that are above the ceiling
 }
 
 type syncState struct {
@@ -94,7 +95,9 @@ func (r *Reactor) steerBlockSync(v View) {
 
 func (r *Reactor) admit(peer p2p.Peer, state *peerState) {
 	if claim := state.report; claim != state.told {
-		state.told = claim
+		if state.told = claim; state.early == nil {
+			state.early = map[int64]p2p.Envelope{}
+		}
 		r.Reactor.Receive(p2p.Envelope{Src: peer, Message: &blocksyncproto.StatusResponse{Base: claim.Base, Height: claim.Height}})
 	}
 }
@@ -105,17 +108,6 @@ func (r *Reactor) dismiss(peer p2p.Peer, state *peerState) {
 		r.Reactor.RemovePeer(peer, nil)
 		go r.askAgain(peer)
 	}
-}
-
-// noteAnswer reports whether a block is one that block sync may have asked for.
-func (r *Reactor) noteAnswer(peer p2p.Peer, height int64) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if state := r.peers[peer]; state == nil || state.told == (Report{}) {
-		return false
-	}
-	r.answers.add(height, peer.ID(), r.height())
-	return true
 }
 
 // measure notices strangers who deliver a proof and then withhold blocks, or send them by drops.

@@ -14,7 +14,7 @@ const (
 	CarryOn Advice = iota
 	// BlockSync: it gets blocks one by one, as a follower of consensus does, and that is too slow.
 	BlockSync
-	// Replay: it is very far behind, and executing blocks brings it too little nearer. Applying changesets would be faster.
+	// Replay: it is very far behind and executing blocks brings it too little nearer, or it is losing ground. Applying changesets would be faster.
 	Replay
 	// Refetch: no peer still has its next block.
 	Refetch
@@ -40,6 +40,7 @@ type Pace struct {
 	gap           int64
 	gapSince      time.Time
 	blockSyncing  bool
+	chase         chase
 }
 
 // Advise judges the progress since earlier views. firstHeight is the chain's first block.
@@ -60,6 +61,9 @@ func (p *Pace) Advise(v View, firstHeight int64) Advice {
 	p.strandedSince = time.Time{}
 
 	gap := v.Proven - next
+	if p.chase.hopeless(v, gap) {
+		return Replay
+	}
 	tolerated, period, advice := int64(wideGap), gapPeriod, BlockSync
 	if v.BlockSyncing {
 		tolerated, period, advice = VastGap, vastPeriod, Replay
@@ -74,6 +78,25 @@ func (p *Pace) Advise(v View, firstHeight int64) Advice {
 		return advice
 	}
 	return CarryOn
+}
+
+// chase is where a node in block sync was when it was last gaining on the chain.
+type chase struct {
+	since       time.Time
+	height, gap int64
+}
+
+// hopeless reports whether block sync has brought many blocks, and yet the gap has only grown for a whole vastPeriod.
+func (c *chase) hopeless(v View, gap int64) bool {
+	const manyBlocks = 10
+	losing := v.BlockSyncing && gap > wideGap && !c.since.IsZero() && gap > c.gap
+	if losing && (v.Now.Sub(c.since) < vastPeriod || v.Height < c.height+manyBlocks) {
+		return false
+	}
+	if *c = (chase{}); v.BlockSyncing && gap > wideGap {
+		*c = chase{v.Now, v.Height, gap}
+	}
+	return losing
 }
 
 // stranded reports whether the next block seems to have been pruned, and for how long it must then fail to come.

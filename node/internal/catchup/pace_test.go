@@ -50,6 +50,14 @@ func TestAdvice(t *testing.T) {
 	far := Report{Base: 1, Height: 3000, Listed: true}
 	require.Equal(t, Replay, advice(true, func(second int64) (int64, []Report) { return 100 + second, []Report{far} }))
 	require.Equal(t, CarryOn, advice(true, func(second int64) (int64, []Report) { return 100 + 50*second, []Report{far} }))
+	chasing := func(own, chain int64) func(int64) (int64, []Report) {
+		return func(second int64) (int64, []Report) {
+			return 100 + own*second, []Report{{Base: 1, Height: 200 + chain*second, Listed: true}}
+		}
+	}
+	require.Equal(t, Replay, advice(true, chasing(2, 5)), "it is not very far behind, but would never arrive")
+	require.Equal(t, CarryOn, advice(true, chasing(2, 1)))
+	require.Equal(t, CarryOn, advice(true, chasing(0, 1)), "one block may take long, as that of an upgrade does")
 
 	require.Equal(t, BlockSync, advice(false, func(second int64) (int64, []Report) { return 100 + second, []Report{whole} }))
 	require.Equal(t, CarryOn, advice(false, func(second int64) (int64, []Report) { return min(100+20*second, 300), []Report{whole} }))

@@ -57,7 +57,7 @@ func (r *Reactor) Consider(commit *cmttypes.Commit) bool {
 	if height > r.proven {
 		r.proven, r.proof = height, commit
 	}
-	if height > state.LastBlockHeight+1 {
+	if height > max(state.LastBlockHeight+1, state.InitialHeight) {
 		r.askingSince = time.Now()
 	}
 	return true
@@ -142,6 +142,9 @@ func (r *Reactor) askForProof(v View) {
 	untried := untriedAtOnce
 	for _, peer := range queue {
 		state, last := r.peers[peer], &r.lastStrangerProbe
+		if r.outlook == (outlook{next: v.Height + 1, last: true}) {
+			state.reach = nearest // block sync waits for this very proof
+		}
 		if state.report.Listed {
 			last = &r.lastListedProbe
 		}
@@ -202,7 +205,7 @@ var errTooManySignatures = errors.New("a block has more signatures than there ca
 func (r *Reactor) FilterMsgBytes(channel byte, peer p2p.Peer, message []byte) error {
 	r.mu.Lock()
 	state := r.peers[peer]
-	expected := state != nil && (state.open != 0 || state.dismissed)
+	expected := state != nil && (state.open != 0 || state.dismissed || state.supplies.Load())
 	r.mu.Unlock()
 	if !expected {
 		return r.Reactor.FilterMsgBytes(channel, peer, message)

@@ -26,7 +26,11 @@ func newTestSet() (s testSet) {
 // commit is signed by the first few of the set.
 func (s testSet) commit(t *testing.T, height int64, signers int) *cmttypes.Commit {
 	hash := tmhash.Sum([]byte("block"))
-	commit := &cmttypes.Commit{Height: height, BlockID: cmttypes.BlockID{Hash: hash, PartSetHeader: cmttypes.PartSetHeader{Total: 1, Hash: hash}}}
+	return s.commitOf(t, cmttypes.BlockID{Hash: hash, PartSetHeader: cmttypes.PartSetHeader{Total: 1, Hash: hash}}, height, signers)
+}
+
+func (s testSet) commitOf(t *testing.T, block cmttypes.BlockID, height int64, signers int) *cmttypes.Commit {
+	commit := &cmttypes.Commit{Height: height, BlockID: block}
 	for i, key := range s.keys {
 		signature := cmttypes.NewCommitSigAbsent()
 		if i < signers {

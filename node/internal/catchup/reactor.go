@@ -3,6 +3,7 @@ package catchup
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cometbft/cometbft/blocksync"
@@ -19,7 +20,7 @@ const round = 100 * time.Millisecond
 
 // Reactor stands between CometBFT's block sync and the peers, and has no messages of its own. It goes on
 // asking peers for their heights after block sync has finished, has them prove those heights (proof.go), and
-// tells block sync only of those who have (blocksync.go). Stock nodes answer too.
+// tells block sync only of those who have (blocksync.go), and keeps it from getting past the hold (ceiling.go). Stock nodes answer too.
 type Reactor struct {
 	*blocksync.Reactor
 
@@ -29,6 +30,8 @@ type Reactor struct {
 
 	// answering has block sync take the copies of a block in the order in which answers notes them. It is taken before mu.
 	answering sync.Mutex
+	cameEarly chan struct{}
+	feeder    feeder
 
 	mu          sync.Mutex
 	peers       map[p2p.Peer]*peerState
@@ -38,6 +41,7 @@ type Reactor struct {
 	proof       *cmttypes.Commit // of that height
 	sync        syncState
 	answers     answers
+	outlook     outlook
 	// These are of peers that had delivered before. Anyone can deliver once, so strangers take their turns apart.
 	lastListedProbe, lastStrangerProbe time.Time
 }
@@ -48,6 +52,8 @@ type peerState struct {
 	asked time.Time
 	// unanswered counts the calls of Silent since the last report.
 	unanswered int
+	// supplies is set once the feeder has asked it for a block. Block sync has ended by then, and does not begin again.
+	supplies atomic.Bool
 
 	probe
 	admission
@@ -56,11 +62,17 @@ type peerState struct {
 // NewReactor wraps a node's block sync reactor. height returns that of its last block, and
 // listed whether the operator has named a peer. Block sync makes no progress without [Reactor.Run].
 func NewReactor(inner *blocksync.Reactor, height func() int64, states sm.Store, listed func(p2p.ID) bool) *Reactor {
-	return &Reactor{Reactor: inner, height: height, states: states, listed: listed, peers: map[p2p.Peer]*peerState{}, answers: answers{}}
+	return &Reactor{
+		Reactor: inner, height: height, states: states, listed: listed,
+		peers: map[p2p.Peer]*peerState{}, answers: answers{}, cameEarly: make(chan struct{}, 1), feeder: feeder{orders: map[int64]*order{}},
+	}
 }
 
 // Run lasts until ctx ends. view returns a view that is complete.
 func (r *Reactor) Run(ctx context.Context, view func() View) {
+	var releasing sync.WaitGroup
+	defer releasing.Wait()
+	releasing.Go(func() { r.releaseEarlyBlocks(ctx) })
 	for rounds := 0; wait.Sleep(ctx, round); rounds++ {
 		v := view()
 		if v.behind() && rounds%int(time.Second/round) == 0 {
@@ -73,6 +85,8 @@ func (r *Reactor) Run(ctx context.Context, view func() View) {
 		r.askForProof(v)
 		if v.BlockSyncing {
 			r.steerBlockSync(v)
+		} else {
+			r.forgetEarlyBlocks()
 		}
 		r.mu.Unlock()
 	}
@@ -107,18 +121,17 @@ func (r *Reactor) Receive(e p2p.Envelope) {
 			return
 		}
 	case *blocksyncproto.BlockResponse:
-		height := message.GetBlock().GetHeader().Height
-		if r.closeProbe(e.Src, height) {
+		switch height := message.GetBlock().GetHeader().Height; {
+		case r.closeProbe(e.Src, height):
 			r.judgeProbe(e.Src, height, message.Block.LastCommit)
-			return
+		case r.supplies(e.Src):
+			r.feeder.take(e.Src, height, message)
+		default:
+			r.takeBlock(e, height)
 		}
-		r.answering.Lock()
-		defer r.answering.Unlock()
-		if !r.noteAnswer(e.Src, height) {
-			return
-		}
+		return
 	case *blocksyncproto.NoBlockResponse:
-		if r.closeProbe(e.Src, message.Height) {
+		if r.closeProbe(e.Src, message.Height) || r.supplies(e.Src) {
 			return
 		}
 	}

@@ -55,6 +55,8 @@ type View struct {
 	Executing bool
 	// JustStarted is set while a node has been up only briefly, and validators have signed nothing since to show where the chain is.
 	JustStarted bool
+	// LastLate is what [Arrivals.LastLate] returns.
+	LastLate time.Time
 
 	// The rest is what [Reactor.Complete] adds.
 	Peers []Report
@@ -127,6 +129,8 @@ func caughtUp(v View, was bool) bool {
 	}
 	switch {
 	case height < v.Proven, !recent && (len(peers) == 0 || v.JustStarted):
+		return false
+	case !recent && v.Now.Sub(v.LastLate) < proofWait: // the chain went on without this node, and the proof is on its way
 		return false
 	case !v.awaitsProof():
 		return true

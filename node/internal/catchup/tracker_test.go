@@ -33,6 +33,8 @@ func TestCaughtUp(t *testing.T) {
 	returned.JustStarted, hurried.JustStarted = true, true
 	halfHeard := at(old, 100, 100)
 	halfHeard.Peers[1].Asked = now.Add(-time.Minute)
+	reconnected, recovered, stalledToo := later(at(old, 100), 0), at(recent, 100), later(at(old, 100), 0)
+	reconnected.LastLate, recovered.LastLate, stalledToo.LastLate = now, now, now.Add(-proofWait)
 	syncing.BlockSyncing = true
 	woken.Now = now.Add(time.Minute)
 	restarted.BlockTime = time.Time{}
@@ -59,6 +61,9 @@ func TestCaughtUp(t *testing.T) {
 		"all boast while blocks come":          {later(at(recent, 9999, 9999), 0), true, true},
 		"proven to be behind":                  {later(at(old, 100, 100, 500), 102), false, false},
 		"the next block is proven":             {later(at(old, 101), 101), false, true},
+		"reconnected, before any proof":        {reconnected, false, false},
+		"reconnected, and at the tip":          {recovered, true, true},
+		"reconnected to a stalled chain":       {stalledToo, true, true},
 		"cut off for long":                     {later(at(old), 0), false, false},
 		"cut off":                              {at(old), false, false},
 		"woken with reports from before":       {woken, false, false},

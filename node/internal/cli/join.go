@@ -32,6 +32,7 @@ import (
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/anchor"
 	"example.org/changeover/node/internal/disk"
+	"example.org/changeover/node/internal/errand"
 	"example.org/changeover/node/internal/statesync/join"
 )
 
@@ -52,10 +53,14 @@ type joinFlags struct {
 }
 
 // Join returns the command join, which prepares a home and then calls start.
-func Join(defaultHome string, newApp servertypes.AppCreator, start func(*server.Context, client.Context) error) *cobra.Command {
+func Join(defaultHome string, newApp servertypes.AppCreator, addFlags func(*cobra.Command), start func(*server.Context, client.Context) error) *cobra.Command {
 	var flags joinFlags
 	cmd := server.StartCmdWithOptions(newApp, defaultHome, server.StartCmdOptions{
+		AddFlags: addFlags,
 		StartCommandHandler: func(serverCtx *server.Context, clientCtx client.Context, _ servertypes.AppCreator, _ bool, _ server.StartCmdOptions) error {
+			if errand.Asked() {
+				return start(serverCtx, clientCtx)
+			}
 			ctx, release := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 			disk.SyncConfig(serverCtx.Config.RootDir)
 			err := flags.prepareHome(ctx, serverCtx)
@@ -70,6 +75,7 @@ func Join(defaultHome string, newApp servertypes.AppCreator, start func(*server.
 		},
 	})
 	cmd.Use, cmd.Short, cmd.Long, cmd.Args = "join", "Take a new node from an empty folder to ready", joinHelp, cobra.NoArgs
+	cmd.SilenceUsage = true
 	cmd.Example = "join --chain-rpc https://rpc.example.org --provider-rpc http://localhost:36657 --provider-client 07-tendermint-7"
 	set := cmd.Flags()
 	set.StringSliceVar(&flags.rpc, "chain-rpc", nil, "the chain's RPC servers; by default, rpc_servers in config.toml")

@@ -32,6 +32,8 @@ const (
 	Chunked     = "chunked.db" // the state, unless it is in stock IAVL
 	Snapshots   = "snapshots"
 	PendingTxs  = "pending-txs"
+	Outgoing    = "outgoing" // snapshot extensions' payloads, for peers
+	Building    = "building" // a file that is there while the application is being built
 
 	consensusLog = "cs.wal"
 	setAside     = "set-aside"

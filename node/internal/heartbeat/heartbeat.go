@@ -29,6 +29,8 @@ type Validator struct {
 	Query func(context.Context, *abci.RequestQuery) (*abci.ResponseQuery, error)
 	// AppHash returns what the node computed by executing a height, or nil if it did not.
 	AppHash func(height int64) []byte
+	// Backlog reports whether more transactions wait than the next few blocks will take.
+	Backlog func() bool
 	// Submit puts a transaction in the node's mempool.
 	Submit func(tx []byte) error
 }
@@ -62,6 +64,7 @@ func (v Validator) Answer(status types.QueryValidatorStatusResponse) error {
 	}
 	heartbeat := &types.MsgHeartbeat{
 		Validator: sdk.AccAddress(v.Address).String(), PlanId: status.PlanId, Height: status.HeartbeatHeight, AppHash: appHash,
+		Backlog: v.Backlog(),
 	}
 	if v.Grant != nil {
 		var err error

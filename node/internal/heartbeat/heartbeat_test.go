@@ -21,6 +21,7 @@ func TestAnswer(t *testing.T) {
 		Address: key.PubKey().Address(),
 		Key:     key,
 		AppHash: func(height int64) []byte { return computed[height] },
+		Backlog: func() bool { return true },
 		Submit:  func(tx []byte) error { sent = append(sent, tx); return nil },
 	}
 
@@ -34,6 +35,7 @@ func TestAnswer(t *testing.T) {
 	var heartbeat types.MsgHeartbeat
 	require.NoError(t, tx.Unmarshal(sent[0]))
 	require.NoError(t, heartbeat.Unmarshal(tx.Body.Messages[0].Value))
+	require.True(t, heartbeat.Backlog)
 	require.Equal(t, computed[7], heartbeat.AppHash)
 	require.EqualValues(t, 2, heartbeat.PlanId)
 	require.True(t, key.PubKey().VerifySignature(heartbeat.SignBytes("larkspur-1"), heartbeat.Signature))

@@ -19,11 +19,6 @@ import (
 // validator that the chain is waiting to hear from, so the lane needs no bound of its own.
 type Lane struct {
 	abci.Application
-	// Appends is for an application with a mempool of its own, which proposes nothing that it is offered.
-	Appends bool
-
-	maxGas  int64 // of a block; 0 until one has been executed
-	debated int64 // the last height at which some proposal was seen
 
 	mu      sync.Mutex
 	waiting []entry // in the order of their serials

@@ -25,7 +25,7 @@ type ballot struct {
 }
 
 func newBallot(chain sm.State, round, self int32) *ballot {
-	height, newVotes := chain.LastBlockHeight+1, cmttypes.NewVoteSet
+	height, newVotes := nextHeight(chain), cmttypes.NewVoteSet
 	if chain.ConsensusParams.ABCI.VoteExtensionsEnabled(height) {
 		newVotes = cmttypes.NewExtendedVoteSet
 	}

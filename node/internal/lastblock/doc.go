@@ -6,5 +6,6 @@
 // has signed a [Receipt] for the block, or a vote at the next height. Nothing else that a peer says ends the hold, and there
 // is no time limit, since without the next set the chain can go no further anyway.
 //
-// This only delays messages, and consensus is safe under any delay. At every other height the package does nothing.
+// This only delays messages, and consensus is safe under any delay. At every other height the package only
+// puts messages through package screen. Package catchup keeps block sync from going round the hold.
 package lastblock

@@ -16,8 +16,8 @@ const (
 	roundsAhead = 4
 )
 
-// isLast reports whether a set cannot commit a block without those whom the next set drops.
-func isLast(set, next *cmttypes.ValidatorSet) bool {
+// IsLast reports whether a set cannot commit a block without those whom the next set drops.
+func IsLast(set, next *cmttypes.ValidatorSet) bool {
 	stays := map[string]bool{}
 	for _, validator := range next.Validators {
 		stays[string(validator.Address)] = true
@@ -45,7 +45,10 @@ func newHold(chain sm.State, self cmttypes.Address) *hold {
 	return &hold{chain: chain, self: index, ballots: map[int32]*ballot{}, ahead: map[int32]int{}}
 }
 
-func (h *hold) height() int64 { return h.chain.LastBlockHeight + 1 }
+func (h *hold) height() int64 { return nextHeight(h.chain) }
+
+// nextHeight allows for a chain whose first block is not 1.
+func nextHeight(chain sm.State) int64 { return max(chain.LastBlockHeight+1, chain.InitialHeight) }
 
 // keeps takes a precommit for a block at the hold's height, and reports whether consensus must not have it now.
 func (h *hold) keeps(vote *cmttypes.Vote, e p2p.Envelope, state *cstypes.RoundState, now time.Time) bool {

@@ -222,6 +222,6 @@ func TestAQuorumFromAFarRoundIsHeldAndOneValidatorOpensFewSuch(t *testing.T) {
 
 func TestABlockIsLastOnlyIfThoseWhoStayCannotCommitIt(t *testing.T) {
 	set := newDeparting(t, 34, 33, 32, 1).chain.Validators
-	require.True(t, isLast(set, cmttypes.NewValidatorSet(set.Validators[1:])))
-	require.False(t, isLast(set, cmttypes.NewValidatorSet(set.Validators[:2])))
+	require.True(t, IsLast(set, cmttypes.NewValidatorSet(set.Validators[1:])))
+	require.False(t, IsLast(set, cmttypes.NewValidatorSet(set.Validators[:2])))
 }

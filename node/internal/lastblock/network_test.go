@@ -1,7 +1,11 @@
 package lastblock
 
 import (
+	"bytes"
+	"cmp"
 	"context"
+	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -15,8 +19,11 @@ import (
 	cmtnode "github.com/cometbft/cometbft/node"
 	"github.com/cometbft/cometbft/p2p"
 	consensusproto "github.com/cometbft/cometbft/proto/tendermint/consensus"
+	cryptoproto "github.com/cometbft/cometbft/proto/tendermint/crypto"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/proxy"
 	cmttypes "github.com/cometbft/cometbft/types"
+	"github.com/cosmos/gogoproto/proto"
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/testport"
@@ -47,6 +54,8 @@ type member struct {
 	stock   bool // it runs none of our code
 	remote  bool // its receipts are signed by a grantee
 	mute    bool // it signs no votes
+	wal     string
+	app     abci.Application // if it is not the network's
 }
 
 // network is two old validators, the sentry that is their only other peer, and the one new validator behind that.
@@ -80,16 +89,17 @@ func (n *network) start(m *member, peers ...*member) {
 	cmtconfig.EnsureRoot(config.RootDir)
 	config.RPC.ListenAddress, config.RPC.GRPCListenAddress, config.P2P.ListenAddress, config.P2P.PexReactor = "", "", m.address, false
 	config.Consensus.SkipTimeoutCommit, config.Consensus.TimeoutCommit, config.Consensus.TimeoutPropose = false, 50*time.Millisecond, time.Second
+	m.wal = config.Consensus.WalFile()
 	voter := cmttypes.NewMockPVWithParams(m.key, m.mute, m.mute)
 	var err error
-	m.Node, err = cmtnode.NewNode(config, voter, &p2p.NodeKey{PrivKey: m.key}, proxy.NewLocalClientCreator(n.app),
+	m.Node, err = cmtnode.NewNode(config, voter, &p2p.NodeKey{PrivKey: m.key}, proxy.NewLocalClientCreator(cmp.Or[abci.Application](m.app, &n.app)),
 		func() (*cmttypes.GenesisDoc, error) { return n.genesis, nil }, cmtconfig.DefaultDBProvider,
 		cmtnode.DefaultMetricsProvider(config.Instrumentation), log.NewNopLogger())
 	require.NoError(n, err)
 	if !m.stock {
 		env, err := m.ConfigureRPC()
 		require.NoError(n, err)
-		held := NewReactor(m.ConsensusReactor(), env.ConsensusState.(*consensus.State), m.BlockStore(), m.signer())
+		held := NewReactor(m.ConsensusReactor(), env.ConsensusState.(*consensus.State), m.BlockStore(), m.ProxyApp().Consensus(), m.signer(), func(p2p.ID) bool { return false })
 		cmtnode.CustomReactors(map[string]p2p.Reactor{"CONSENSUS": held})(m.Node)
 	}
 	require.NoError(n, m.Start())
@@ -184,4 +194,38 @@ func TestANodeThatComesLateToTheLastBlockAmongStockPeersGetsPastIt(t *testing.T)
 	require.NoError(t, late.Switch().Reactor("BLOCKSYNC").Stop()) // so that it catches up by votes, as after a pause
 	go dial.Keep(t.Context(), n.sentry.Switch(), p2p.IDAddressString(p2p.PubKeyToID(late.key.PubKey()), late.address))
 	n.await(lastHeight+3, late)
+}
+
+// Consensus writes to its log each message that it takes from its queue.
+func TestAStrangersForgeriesDoNotReachConsensus(t *testing.T) {
+	n := newNetwork(t)
+	n.reachLastBlock()
+	stranger := newMember(t)
+	n.start(stranger, n.sentry)
+	n.await(lastHeight-1, stranger)
+
+	mark := bytes.Repeat([]byte("forgery!"), 8)
+	block := theBlock.ToProto()
+	forgeries := map[byte][]proto.Message{
+		consensus.VoteChannel: {&consensusproto.Vote{Vote: &cmtproto.Vote{
+			Type: cmtproto.PrevoteType, Height: lastHeight, Round: 1, BlockID: block, ValidatorAddress: n.old[0].key.PubKey().Address(), Signature: mark,
+		}}},
+		consensus.DataChannel: {
+			&consensusproto.Proposal{Proposal: cmtproto.Proposal{Type: cmtproto.ProposalType, Height: lastHeight, PolRound: -1, BlockID: block, Signature: mark}},
+			&consensusproto.BlockPart{Height: lastHeight, Part: cmtproto.Part{Bytes: mark, Proof: cryptoproto.Proof{Total: 1, LeafHash: block.Hash}}},
+		},
+	}
+	connection := stranger.Switch().Peers().List()[0]
+	for channel, messages := range forgeries {
+		for _, message := range slices.Repeat(messages, 100) {
+			require.True(t, connection.Send(p2p.Envelope{ChannelID: channel, Message: message}))
+		}
+	}
+	n.start(n.next, n.sentry)
+	n.await(lastHeight+3, n.sentry, stranger)
+	require.True(t, connection.IsRunning())
+	written, err := os.ReadFile(n.sentry.wal)
+	require.NoError(t, err)
+	require.NotEmpty(t, written)
+	require.Zero(t, bytes.Count(written, mark))
 }

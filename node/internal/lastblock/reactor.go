@@ -11,8 +11,12 @@ import (
 	"github.com/cometbft/cometbft/p2p"
 	consensusproto "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/proxy"
 	sm "github.com/cometbft/cometbft/state"
 	cmttypes "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/internal/wait"
+	"example.org/changeover/node/internal/screen"
 )
 
 const (
@@ -31,12 +35,14 @@ const (
 
 var errAskedAhead = errors.New("the peer takes us to have a block that we lack, and a new connection will tell it otherwise")
 
-// Reactor is CometBFT's consensus reactor, with the hold in front of it.
+// Reactor is CometBFT's consensus reactor, with the hold in front of it, and the screen in front of that.
 type Reactor struct {
 	*consensus.Reactor
 	consensus *consensus.State
 	blocks    sm.BlockStore
+	app       proxy.AppConnConsensus
 	signer    Signer
+	screen    *screen.Screen
 	receipt   atomic.Pointer[Receipt] // the latest that the node has signed or verified
 	news      chan struct{}
 	// starting keeps votes waiting while consensus replays its log, since those in the log are not yet counted.
@@ -48,8 +54,11 @@ type Reactor struct {
 }
 
 // NewReactor wraps the reactor of a consensus that is not running yet.
-func NewReactor(stock *consensus.Reactor, state *consensus.State, blocks sm.BlockStore, signer Signer) *Reactor {
-	return &Reactor{Reactor: stock, consensus: state, blocks: blocks, signer: signer, news: make(chan struct{}, 1)}
+func NewReactor(stock *consensus.Reactor, state *consensus.State, blocks sm.BlockStore, app proxy.AppConnConsensus, signer Signer, listed func(p2p.ID) bool) *Reactor {
+	return &Reactor{
+		Reactor: stock, consensus: state, blocks: blocks, app: app, signer: signer,
+		screen: screen.New(state, stock.WaitSync, listed), news: make(chan struct{}, 1),
+	}
 }
 
 // GetChannels adds our own, as urgent as votes.
@@ -85,13 +94,16 @@ func (r *Reactor) SwitchToConsensus(chain sm.State, skipWAL bool) {
 
 // resume signs for a last block that the node already has as it starts, since others may still be waiting.
 func (r *Reactor) resume(chain sm.State) {
-	if !chain.LastValidators.IsNilOrEmpty() && isLast(chain.LastValidators, chain.Validators) && chain.Validators.HasAddress(r.signer.Address) {
+	if !chain.LastValidators.IsNilOrEmpty() && IsLast(chain.LastValidators, chain.Validators) && chain.Validators.HasAddress(r.signer.Address) {
 		go r.acknowledge(chain.ChainID, chain.LastBlockHeight, chain.Validators)
 	}
 }
 
-// Receive hands CometBFT every message but receipts and the votes that are held.
+// Receive hands CometBFT every message but receipts, those that fail the screen, and the votes that are held.
 func (r *Reactor) Receive(e p2p.Envelope) {
+	if !r.screen.Admits(e) {
+		return
+	}
 	switch message := e.Message.(type) {
 	case *Receipt:
 		if err := r.takeReceipt(message); err != nil {
@@ -145,7 +157,13 @@ func (r *Reactor) keeps(sent *cmtproto.Vote, e p2p.Envelope) bool {
 	if r.hold.endedBy(vote) {
 		r.release()
 	}
-	if r.hold == nil || !decides || vote.Height != r.height || !r.hold.keeps(vote, e, r.consensus.GetRoundState(), time.Now()) {
+	if r.hold == nil || !decides || vote.Height != r.height {
+		return false
+	}
+	if r.hold.refuses(vote, r.app) {
+		return true
+	}
+	if !r.hold.keeps(vote, e, r.consensus.GetRoundState(), time.Now()) {
 		return false
 	}
 	peerOf(e.Src).state.SetHasVote(vote)
@@ -158,9 +176,9 @@ func (r *Reactor) look() {
 		return
 	}
 	chain := r.consensus.GetState()
-	r.height, r.hold = chain.LastBlockHeight+1, nil
+	r.height, r.hold = nextHeight(chain), nil
 	switch {
-	case !isLast(chain.Validators, chain.NextValidators):
+	case !IsLast(chain.Validators, chain.NextValidators):
 	case chain.NextValidators.HasAddress(r.signer.Address):
 		go r.acknowledge(chain.ChainID, r.height, chain.NextValidators)
 	default:
@@ -236,10 +254,7 @@ func (r *Reactor) acknowledge(chainID string, height int64, next *cmttypes.Valid
 
 func (r *Reactor) publish(receipt *Receipt) {
 	r.receipt.Store(receipt)
-	select {
-	case r.news <- struct{}{}:
-	default:
-	}
+	wait.Ring(r.news)
 }
 
 func (r *Reactor) forwardReceipts() {

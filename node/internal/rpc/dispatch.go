@@ -10,13 +10,13 @@ import (
 	"slices"
 	"strings"
 
-	cmtjson "github.com/cometbft/cometbft/libs/json"
 	rpcserver "github.com/cometbft/cometbft/rpc/jsonrpc/server"
 	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
 )
 
 // A Shortcut answers all the calls of one request, in their order, or returns nil to leave them to CometBFT.
 // Unlike a route, it sees a batch of broadcasts whole, and may give a result that is encoded already.
+// It must never change one afterwards.
 type Shortcut func(ctx context.Context, calls []rpctypes.RPCRequest) []rpctypes.RPCResponse
 
 // Answer is the response that CometBFT makes of what a route returns.
@@ -27,24 +27,12 @@ func Answer(call rpctypes.RPCRequest, result any, err error) rpctypes.RPCRespons
 	return rpctypes.NewRPCSuccessResponse(call.ID, result)
 }
 
-// Param decodes the parameter of a method that has only one, whether it was given by name or by position.
-func Param[T any](call rpctypes.RPCRequest, name string) (value T, ok bool) {
-	var byName map[string]json.RawMessage
-	var byPosition []json.RawMessage
-	if json.Unmarshal(call.Params, &byName) == nil {
-		byPosition = append(byPosition, byName[name])
-	} else if json.Unmarshal(call.Params, &byPosition) != nil {
-		return value, false
-	}
-	ok = len(byPosition) == 1 && cmtjson.Unmarshal(byPosition[0], &value) == nil
-	return value, ok
-}
-
 // dispatcher is the one place where the node parses a request. Whatever is amiss with one, CometBFT says.
 type dispatcher struct {
-	shortcuts []Shortcut
-	limits    *rpcserver.Config
-	stock     http.Handler
+	shortcuts  []Shortcut
+	limits     *rpcserver.Config
+	stock      http.Handler
+	compressor compressor
 }
 
 func (d dispatcher) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -62,7 +50,11 @@ func (d dispatcher) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		d.answer(w, r, nil, costOf(method))
 		return
 	}
-	switch calls := d.parse(body); {
+	var calls []rpctypes.RPCRequest
+	if int64(len(body)) <= d.limits.MaxBodyBytes {
+		calls = parse(body, d.limits.MaxRequestBatchSize)
+	}
+	switch {
 	case len(calls) == 0:
 		d.answer(w, r, nil, read)
 	case len(calls) == 1 || goesWhole(calls):
@@ -73,7 +65,7 @@ func (d dispatcher) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func (d dispatcher) answer(w http.ResponseWriter, r *http.Request, calls []rpctypes.RPCRequest, on cost) {
-	if ctx := r.Context(); visitOf(ctx).work(ctx, on) && !d.takeShortcut(ctx, w, calls) {
+	if ctx := r.Context(); visitOf(ctx).work(ctx, on) && !d.takeShortcut(w, r, calls) {
 		d.stock.ServeHTTP(w, r)
 	}
 }
@@ -104,42 +96,21 @@ type element struct {
 func (e element) Header() http.Header { return e.unsent }
 func (element) WriteHeader(int)       {}
 
-func (d dispatcher) takeShortcut(ctx context.Context, w http.ResponseWriter, calls []rpctypes.RPCRequest) (taken bool) {
+func (d dispatcher) takeShortcut(w http.ResponseWriter, r *http.Request, calls []rpctypes.RPCRequest) (taken bool) {
 	if len(calls) == 0 {
 		return false
 	}
 	for _, shortcut := range d.shortcuts {
-		if answers := shortcut(ctx, calls); answers != nil {
-			write(w, answers)
+		if answers := shortcut(r.Context(), calls); answers != nil {
+			d.write(w, r, answers)
 			return true
 		}
 	}
 	return false
 }
 
-// parse returns the calls of a well-formed request.
-func (d dispatcher) parse(body []byte) (calls []rpctypes.RPCRequest) {
-	if int64(len(body)) > d.limits.MaxBodyBytes {
-		return nil
-	}
-	var err error
-	if bytes.HasPrefix(bytes.TrimSpace(body), []byte("[")) {
-		err = json.Unmarshal(body, &calls)
-	} else {
-		calls = make([]rpctypes.RPCRequest, 1)
-		err = json.Unmarshal(body, &calls[0])
-	}
-	tooMany := d.limits.MaxRequestBatchSize > 0 && len(calls) > d.limits.MaxRequestBatchSize
-	if err != nil || tooMany {
-		return nil
-	}
-	return slices.DeleteFunc(calls, isNotification) // as CometBFT does
-}
-
-func isNotification(call rpctypes.RPCRequest) bool { return call.ID == nil }
-
 // write gives the bytes that CometBFT would, without going over results again: they may be megabytes long.
-func write(w http.ResponseWriter, answers []rpctypes.RPCResponse) {
+func (d dispatcher) write(w http.ResponseWriter, r *http.Request, answers []rpctypes.RPCResponse) {
 	var pieces net.Buffers
 	for i, answer := range answers {
 		if i > 0 {
@@ -158,5 +129,9 @@ func write(w http.ResponseWriter, answers []rpctypes.RPCResponse) {
 		pieces = slices.Concat(net.Buffers{[]byte("[")}, pieces, net.Buffers{[]byte("]")})
 	}
 	w.Header().Set("Content-Type", "application/json")
+	if _, inList := w.(element); !inList && len(answers) == 1 && len(answers[0].Result) >= worthCompressing && acceptsGzip(r) {
+		w.Header().Set("Content-Encoding", "gzip")
+		pieces = d.compressor.gzip(slices.Concat(pieces[:2]...), pieces[2], pieces[3])
+	}
 	_, _ = pieces.WriteTo(w) // a client that has gone is nobody's loss
 }

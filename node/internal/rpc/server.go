@@ -106,7 +106,7 @@ func (s *Server) Serve(routes Routes) {
 	if routes.Events != nil {
 		mux.HandleFunc(websocketPath, s.websockets(routes))
 	}
-	var handler http.Handler = dispatcher{routes.Shortcuts, limits, rpcserver.PreChecksHandler(mux, limits)}
+	var handler http.Handler = dispatcher{routes.Shortcuts, limits, rpcserver.PreChecksHandler(mux, limits), newCompressor()}
 	if s.config.IsCorsEnabled() {
 		handler = cors.New(cors.Options{
 			AllowedOrigins: s.config.CORSAllowedOrigins,

@@ -57,6 +57,8 @@ type Host struct {
 	Comet *cmtnode.Node
 	// Env reaches CometBFT's own parts.
 	Env *rpccore.Environment
+	// Listed reports whether the operator has named a peer in config.toml.
+	Listed func(p2p.ID) bool
 	// JoinedNearTip is set if changesets have just brought the node to within a few blocks of the tip.
 	JoinedNearTip bool
 	// LastBlock returns the last that was committed.
@@ -93,18 +95,22 @@ type Mempool interface {
 	Run(ctx context.Context)
 	// Open reports whether it has a state to check transactions against.
 	Open() bool
-	// Restored reports whether it has taken back all that it will of what an earlier process held.
-	Restored() bool
 	// ValidAt returns a height after which it found a transaction valid, so that no block up to there ran it; or 0.
 	ValidAt(cmttypes.TxKey) int64
-	// MayHaveRun reports whether the state leaves it open that some block ran a transaction.
-	MayHaveRun(tx []byte) bool
 	SubmitHeartbeat(tx []byte) error
-	// Follow is told after each block what the chain says of this validator and its set.
-	Follow(types.QueryValidatorStatusResponse)
 	// Drained is told after each block whether the chain has released this validator. It returns true
 	// once the transactions that it held at that moment have gone.
 	Drained(released bool) bool
+}
+
+// Custodian is a [Mempool] that answers for what it has accepted until a block has it, which CometBFT's does not.
+type Custodian interface {
+	// Restored reports whether it has taken back all that it will of what an earlier process held.
+	Restored() bool
+	// MayHaveRun reports whether the state leaves it open that some block ran a transaction.
+	MayHaveRun(tx []byte) bool
+	// Follow is told after each block what the chain says of this validator and its set.
+	Follow(types.QueryValidatorStatusResponse)
 	// HandOn gives peers what they lack, before a clean stop.
 	HandOn()
 }

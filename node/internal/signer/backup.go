@@ -19,18 +19,26 @@ import (
 type signStateBackup struct {
 	path string // empty for none
 	last [stepPrecommit]proof
+	// extension is the last precommit's, without which it could not be cast again on a chain that has them.
+	extension extension
 }
 
-// backupBytes is the size of the file, which is overwritten in place, in one write.
+// An extension follows the signatures in the file. Nothing rests on it: consensus refuses one that is damaged or old.
+type extension struct{ Data, Signature []byte }
+
+// backupBytes is the room for the signatures. The file is overwritten in place, in one write.
 const backupBytes = 2048
 
 // readBackup takes only what verifies.
 func readBackup(path, chainID string, pub crypto.PubKey) signStateBackup {
 	k := signStateBackup{path: path}
 	var found []proof
-	if encoded, err := os.ReadFile(filepath.Clean(path)); err != nil || json.Unmarshal(encoded, &found) != nil {
+	encoded, _ := os.ReadFile(filepath.Clean(path))
+	values := json.NewDecoder(bytes.NewReader(encoded))
+	if values.Decode(&found) != nil {
 		return k
 	}
+	_ = values.Decode(&k.extension)
 	for _, p := range found {
 		if p.verify(chainID, pub) == nil {
 			k.last[p.At.Step-1] = p
@@ -63,12 +71,17 @@ func (k *signStateBackup) write(p proof) error {
 	if err != nil {
 		return err
 	}
+	encoded = append(encoded, bytes.Repeat([]byte{' '}, max(0, backupBytes-len(encoded)))...)
+	if p.At.Step == stepPrecommit {
+		extension, _ := json.Marshal(k.extension) // bytes cannot fail to be encoded
+		encoded = append(encoded, extension...)
+	}
 	file, err := os.OpenFile(k.path, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	_, err = file.Write(append(encoded, bytes.Repeat([]byte{' '}, max(0, backupBytes-len(encoded)))...))
+	_, err = file.Write(encoded)
 	if err != nil || p.At.Step != stepPrecommit {
 		return err
 	}

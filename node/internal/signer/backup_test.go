@@ -28,3 +28,24 @@ func TestAPrecommitIsWithheldWhileAStaleKeepsakeRemains(t *testing.T) {
 	require.NotEmpty(t, precommit.Signature)
 	require.NoFileExists(t, path)
 }
+
+// On a chain with vote extensions, no node counts a precommit that lacks its own.
+func TestAPrecommitThatOnlyTheBackupRemembersKeepsItsExtension(t *testing.T) {
+	config := Config{ChainID: "chain", Signer: types.NewMockPV(), BackupFile: filepath.Join(t.TempDir(), "sign state backup")}
+	g, err := New(config)
+	require.NoError(t, err)
+	block := cmtproto.BlockID{Hash: make([]byte, 32), PartSetHeader: cmtproto.PartSetHeader{Total: 1, Hash: make([]byte, 32)}}
+	longer := &cmtproto.Vote{Type: cmtproto.PrecommitType, Height: 1, BlockID: block, Extension: make([]byte, 3*backupBytes)}
+	precommit := &cmtproto.Vote{Type: cmtproto.PrecommitType, Height: 2, BlockID: block, Extension: make([]byte, 2*backupBytes)}
+	for _, vote := range []*cmtproto.Vote{longer, precommit, {Type: cmtproto.PrevoteType, Height: 2, Round: 1}} {
+		require.NoError(t, g.signVote("chain", vote))
+	}
+
+	g, err = New(config)
+	require.NoError(t, err)
+	require.Len(t, g.lostVotes, 2)
+	require.Empty(t, g.lostVotes[0].ExtensionSignature)
+	require.Equal(t, precommit.Extension, g.lostVotes[1].Extension)
+	require.NotEmpty(t, g.lostVotes[1].ExtensionSignature)
+	require.Equal(t, precommit.ExtensionSignature, g.lostVotes[1].ExtensionSignature)
+}

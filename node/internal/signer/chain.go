@@ -84,6 +84,17 @@ func (c *chain) commit(height int64) *types.Commit {
 	return c.blocks.LoadSeenCommit(height)
 }
 
+// seenCommit has the vote extensions, if the chain has them. It reads only the block store, so it may be called while consensus waits.
+func (c *chain) seenCommit(height int64) *types.ExtendedCommit {
+	if commit := c.blocks.LoadBlockExtendedCommit(height); commit != nil {
+		return commit
+	}
+	if commit := c.blocks.LoadSeenCommit(height); commit != nil {
+		return commit.WrappedExtendedCommit()
+	}
+	return nil
+}
+
 // votesOf yields the votes that consensus holds, for the last height and this one.
 func votesOf(state *cstypes.RoundState) iter.Seq[*types.Vote] {
 	sets := []*types.VoteSet{state.LastCommit}
@@ -113,7 +124,7 @@ func noteRound(l *seenSignatures, state *cstypes.RoundState) {
 	}
 }
 
-// cast gives consensus a vote of its own, unless the height has been decided meanwhile.
+// cast gives consensus a vote that the guard held, unless the height has been decided meanwhile.
 func (c *chain) cast(signed *cmtproto.Vote) error {
 	state := c.consensus.GetState()
 	if signed.Height <= state.LastBlockHeight {
@@ -121,7 +132,7 @@ func (c *chain) cast(signed *cmtproto.Vote) error {
 	}
 	signed.ValidatorIndex, _ = state.Validators.GetByAddress(signed.ValidatorAddress)
 	if !state.ConsensusParams.ABCI.VoteExtensionsEnabled(signed.Height) {
-		signed.ExtensionSignature = nil
+		signed.Extension, signed.ExtensionSignature = nil, nil
 	}
 	vote, err := types.VoteFromProto(signed)
 	if err != nil {

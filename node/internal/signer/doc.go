@@ -12,6 +12,7 @@
 //     key that we don't remember.
 //
 // A copy of the last signatures, kept beside the key, counts as one more node.
+// The commit below them is kept too, since the key can no longer vote there.
 //
 // A node that is shown such a signature has forgotten. It never signs at or
 // below that position, and signs at the undecided height only if less than a

@@ -25,7 +25,7 @@ type Config struct {
 	// Neighbours are the ids of the persistent peers. Waiting is shorter when all have answered.
 	Neighbours []string
 	// BackupFile, if set, is a file for a second copy of the last signatures.
-	// It should be somewhere that isn't wiped or restored with the data.
+	// It should be somewhere that isn't wiped or restored with the data. The last commit is kept beside it.
 	BackupFile string
 	// CallKey signs this validator's part in a roll call. If it is not the consensus
 	// key, it needs the signer's warrant, which is kept in WarrantFile.
@@ -47,6 +47,9 @@ type Guard struct {
 	// lostVotes are those in the sign state backup that the sign state doesn't know.
 	// They may never have left this machine, and can't be signed again.
 	lostVotes []*cmtproto.Vote
+	// lostCommit decided the height below them. It is cast if the node finds itself there.
+	lostCommit   []*cmtproto.Vote
+	commitBackup commitBackup
 	// Consensus asks for each vote once, and then waits for a quorum that may
 	// need it. So the latest of each step is kept, to be cast when it is safe.
 	heldPrevote, heldPrecommit *cmtproto.Vote
@@ -81,9 +84,14 @@ func New(cfg Config) (*Guard, error) {
 		}
 		j.witness.seenSignatures.note(pub.Address(), p)
 		if vote := p.vote(pub.Address()); vote != nil && p.At.after(cfg.LastSigned) {
+			if vote.Type == cmtproto.PrecommitType {
+				vote.Extension, vote.ExtensionSignature = g.signStateBackup.extension.Data, g.signStateBackup.extension.Signature
+			}
 			g.lostVotes = append(g.lostVotes, vote)
 		}
 	}
+	g.commitBackup = commitBackupBeside(cfg.BackupFile)
+	g.lostCommit = g.commitBackup.precommits(j.kept.Height - 1)
 	return g, nil
 }
 
@@ -131,6 +139,9 @@ func (g *Guard) signVote(chainID string, vote *cmtproto.Vote) error {
 	if err := g.signer.SignVote(chainID, vote); err != nil {
 		return err
 	}
+	if vote.Type == cmtproto.PrecommitType {
+		g.signStateBackup.extension = extension{vote.Extension, vote.ExtensionSignature}
+	}
 	g.remember(voteProof(chainID, vote))
 	// A sign state backup without this precommit would later be taken to show that the key holds no lock.
 	if vote.Type == cmtproto.PrecommitType && errors.Is(g.backupErr, errStaleBackup) {
@@ -143,6 +154,7 @@ func (g *Guard) signVote(chainID string, vote *cmtproto.Vote) error {
 // remember comes after the signer has saved its state, so that a crash never leaves the sign state backup ahead of it.
 func (g *Guard) remember(p proof) {
 	g.policy.signed(p.At)
+	g.commitBackup.keep(p.At.Height - 1)
 	g.backupErr = g.signStateBackup.keep(p)
 }
 
@@ -158,7 +170,7 @@ func (g *Guard) hold(vote cmtproto.Vote) {
 type outcome struct {
 	told    map[string]bulletin // by peer
 	liars   map[string]error
-	votes   []*cmtproto.Vote // signed at last, and to be given to consensus
+	votes   []*cmtproto.Vote // signed at last or in an earlier life, and to be given to consensus
 	trouble error            // with the sign state backup
 }
 
@@ -171,11 +183,15 @@ func (g *Guard) tick(v view, heard map[string]bulletin, note func(*seenSignature
 	g.view = v
 	o := outcome{trouble: g.backupErr}
 	o.told, o.liars = g.policy.tick(v, heard)
+	// These are signed already, so no doubt holds them back.
+	if len(g.lostCommit) > 0 && v.Following && v.Height >= g.lostCommit[0].Height {
+		o.votes, g.lostCommit = g.lostCommit, nil
+	}
 	if g.policy.standing != doubting {
 		if g.policy.votes(v) {
 			g.seekWarrant(v.Height - 1)
 		}
-		o.votes, g.lostVotes = slices.Concat(g.lostVotes, g.release(v.Height)), nil
+		o.votes, g.lostVotes = slices.Concat(o.votes, g.lostVotes, g.release(v.Height)), nil
 	}
 	return o
 }

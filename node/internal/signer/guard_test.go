@@ -119,6 +119,32 @@ func TestAVoteThatOnlyTheKeepsakeKnowsIsCastAgainAndNotSignedAgain(t *testing.T)
 	require.Empty(t, n.doubleSigns())
 }
 
+// Only two nodes learn that a block is decided, and they vote at the next height. One is wiped, and the other stops for good.
+func TestACommitThatOnlyTheBackupKnowsIsCastAgain(t *testing.T) {
+	t.Parallel()
+	t.Run("without vote extensions", func(t *testing.T) { loseACommit(t, 0) })
+	t.Run("with them", func(t *testing.T) { loseACommit(t, 1) })
+}
+
+func loseACommit(t *testing.T, extensionsFrom int64) {
+	t.Helper()
+	const decided = 3
+	n := newNetwork(t, true, 3, 3, 2, 2)
+	n.backups, n.genesis.ConsensusParams.ABCI.VoteExtensionsEnableHeight = true, extensionsFrom
+	behind, wiped := n.nodes[1], n.nodes[2]
+	behind.undecided = decided
+	start(n.nodes[1:]...)
+	require.Eventually(t, func() bool { return wiped.lastSigned().Height > decided }, deadline, poll)
+	require.EqualValues(t, decided-1, behind.height())
+	stop(n.nodes...)
+	wiped.wipe()
+
+	behind.undecided = 0
+	start(n.nodes[:3]...)
+	behind.advance(5)
+	require.Empty(t, n.doubleSigns())
+}
+
 func TestAWipedValidatorRejoinsAMovingChain(t *testing.T) {
 	n := newNetwork(t, true, 1, 1, 1, 1)
 	start(n.nodes...)
@@ -150,11 +176,15 @@ func TestAValidatorWipedDuringAStallHelpsToEndIt(t *testing.T) {
 	require.Empty(t, n.doubleSigns())
 }
 
+func (n *node) lastSigned() privval.FilePVLastSignState {
+	return privval.LoadFilePV(n.config().PrivValidatorKeyFile(), n.config().PrivValidatorStateFile()).LastSignState
+}
+
 func (n *node) holdsLastVoteOf(other *node) bool {
 	env, err := n.comet.ConfigureRPC()
 	require.NoError(n.t, err)
 	state := env.ConsensusState.(*consensus.State).GetRoundState()
-	last := privval.LoadFilePV(other.config().PrivValidatorKeyFile(), other.config().PrivValidatorStateFile()).LastSignState
+	last := other.lastSigned()
 	for _, votes := range []*cmttypes.VoteSet{state.Votes.Prevotes(last.Round), state.Votes.Precommits(last.Round)} {
 		if vote := votes.GetByAddress(other.key.PubKey().Address()); vote != nil && bytes.Equal(vote.Signature, last.Signature) {
 			return true

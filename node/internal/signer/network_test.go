@@ -11,11 +11,13 @@ import (
 
 	"github.com/cometbft/cometbft/abci/example/kvstore"
 	cmtcfg "github.com/cometbft/cometbft/config"
+	"github.com/cometbft/cometbft/consensus"
 	"github.com/cometbft/cometbft/crypto/ed25519"
 	"github.com/cometbft/cometbft/libs/log"
 	cmtnode "github.com/cometbft/cometbft/node"
 	"github.com/cometbft/cometbft/p2p"
 	"github.com/cometbft/cometbft/privval"
+	cmtconsensus "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/proxy"
 	"github.com/cometbft/cometbft/types"
@@ -55,6 +57,8 @@ type node struct {
 	remote  string         // the address at which it listens for a remote signer, if it has one
 	stock   bool           // it has no guard, and none of its channels
 	apart   map[*node]bool // those that are not its peers
+	// undecided, if set, is a height at which no precommit for a block reaches it.
+	undecided int64
 
 	comet *cmtnode.Node
 	guard *signer.Guard
@@ -112,6 +116,7 @@ func (n *node) start() {
 	cfg, logger := n.config(), log.NewNopLogger()
 	protected, err := signer.Open(cfg, chainID, logger)
 	require.NoError(n.t, err)
+	cfg.PrivValidatorListenAddr = ""
 	if !n.backups {
 		protected.BackupFile = ""
 	}
@@ -130,7 +135,23 @@ func (n *node) start() {
 	if !n.stock {
 		require.NoError(n.t, n.guard.Attach(n.comet))
 	}
+	if n.undecided > 0 {
+		cmtnode.CustomReactors(map[string]p2p.Reactor{"CONSENSUS": lossy{n.comet.ConsensusReactor(), n.undecided}})(n.comet)
+	}
 	require.NoError(n.t, n.comet.Start())
+}
+
+// lossy loses the precommits for a block at one height.
+type lossy struct {
+	*consensus.Reactor
+	height int64
+}
+
+func (r lossy) Receive(e p2p.Envelope) {
+	m, ok := e.Message.(*cmtconsensus.Vote)
+	if !ok || m.Vote.Height != r.height || m.Vote.Type != cmtproto.PrecommitType || len(m.Vote.BlockID.Hash) == 0 {
+		r.Reactor.Receive(e)
+	}
 }
 
 func stop(nodes ...*node) {
@@ -168,7 +189,19 @@ func (n *node) height() int64 { return n.comet.BlockStore().Height() }
 func (n *node) advance(blocks int64) {
 	n.t.Helper()
 	target := n.height() + blocks
-	require.Eventually(n.t, func() bool { return n.height() >= target }, deadline, poll, "%s is stuck: %v", n.name, n.guard.Doubt())
+	require.Eventually(n.t, func() bool { return n.height() >= target }, deadline, poll, "%s is stuck: %v", n.name, doubts{n.network})
+}
+
+// doubts are read when they are printed, which is after the wait that failed.
+type doubts struct{ *network }
+
+func (d doubts) String() (all string) {
+	for _, n := range d.nodes {
+		if n.comet != nil {
+			all += fmt.Sprintf("\n%s has block %d, and doubts: %v", n.name, n.height(), n.guard.Doubt())
+		}
+	}
+	return all
 }
 
 func (n *network) doubleSigns() []string {

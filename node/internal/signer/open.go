@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 	"time"
 
 	cmtcfg "github.com/cometbft/cometbft/config"
@@ -15,6 +14,8 @@ import (
 	"github.com/cometbft/cometbft/p2p"
 	"github.com/cometbft/cometbft/privval"
 	"github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/node/internal/dial"
 )
 
 // Open opens the signer that a node's configuration names, local or remote,
@@ -22,7 +23,7 @@ import (
 // damaged counts as lost: the node starts, and the guard finds out the rest.
 //
 // CometBFT would put its own client of a remote signer in place of the guard,
-// so Open clears that setting in cfg.
+// so the configuration that CometBFT is given must name none.
 func Open(cfg *cmtcfg.Config, chainID string, logger log.Logger) (Config, error) {
 	open, statePath := openLocal, cfg.PrivValidatorStateFile()
 	if cfg.PrivValidatorListenAddr != "" {
@@ -38,11 +39,10 @@ func Open(cfg *cmtcfg.Config, chainID string, logger log.Logger) (Config, error)
 	}
 	_, noLog := os.Stat(cfg.Consensus.WalFile())
 	adopting := cfg.PrivValidatorListenAddr != "" && last == Position{} && noLog == nil
-	cfg.PrivValidatorListenAddr = ""
 	beside := filepath.Dir(cfg.PrivValidatorKeyFile())
 	return Config{
 		ChainID: chainID, Signer: signer, LastSigned: last, Adopting: adopting, CallKey: callKey,
-		Neighbours: peerIDs(cfg.P2P.PersistentPeers),
+		Neighbours: dial.IDs(cfg.P2P.PersistentPeers),
 		BackupFile: filepath.Join(beside, "last_signatures.json"), WarrantFile: filepath.Join(beside, "roll_call_warrant.json"),
 	}, nil
 }
@@ -102,15 +102,4 @@ func recoverSignState(path, chainID string, signer types.PrivValidator, logger l
 		return last, err
 	}
 	return Position{}, writeSignState(path, proof{})
-}
-
-func peerIDs(addresses string) []string {
-	var ids []string
-	for address := range strings.SplitSeq(addresses, ",") {
-		address = strings.TrimPrefix(strings.TrimSpace(address), "tcp://")
-		if id, _, found := strings.Cut(address, "@"); found {
-			ids = append(ids, id)
-		}
-	}
-	return ids
 }

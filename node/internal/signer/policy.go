@@ -38,7 +38,7 @@ type view struct {
 
 	// Heights are those that the neighbours' consensus reports, by name.
 	Heights map[string]int64
-	// Unguarded is true if a peer that this node chose is at its height, and runs no guard.
+	// Unguarded is true if a neighbour is at the node's height and runs no guard, or a peer that it dialled is there and none runs one.
 	Unguarded bool
 }
 

@@ -54,6 +54,7 @@ func (g *Guard) Attach(n *cmtnode.Node) error {
 		guard: g, persistentPeers: n.Config().P2P.PersistentPeers, orderFile: orderFile(n.Config()),
 		chain: chain{consensus: state, syncing: n.ConsensusReactor().WaitSync, blocks: n.BlockStore(), started: time.Now()},
 	}
+	g.commitBackup.load = r.chain.seenCommit
 	r.BaseReactor = *p2p.NewBaseReactor("Guard", r)
 	r.SetLogger(n.Logger.With("module", "guard"))
 	cmtnode.CustomReactors(map[string]p2p.Reactor{"GUARD": r})(n)
@@ -145,8 +146,10 @@ func (r *reactor) tick() {
 }
 
 // placePeers notes where the peers that this node chose say that they are. One that came unasked has no say.
+// Peer exchange makes it easy to be dialled, so that one has no guard counts only if it is a neighbour, or no peer has one.
 func (r *reactor) placePeers(v *view, peers []p2p.Peer) {
 	v.Heights = map[string]int64{}
+	cutOff := !slices.ContainsFunc(peers, func(peer p2p.Peer) bool { return peerStateOf(peer).guarded })
 	for _, peer := range peers {
 		state, ok := peer.Get(types.PeerStateKey).(*consensus.PeerState)
 		listed := slices.Contains(r.guard.policy.neighbours, string(peer.ID()))
@@ -155,7 +158,7 @@ func (r *reactor) placePeers(v *view, peers []p2p.Peer) {
 		}
 		height := state.GetHeight()
 		v.Heights[string(peer.ID())] = height
-		v.Unguarded = v.Unguarded || height == v.Height && !peerStateOf(peer).guarded
+		v.Unguarded = v.Unguarded || height == v.Height && !peerStateOf(peer).guarded && (listed || cutOff)
 	}
 }
 

@@ -1,11 +1,14 @@
 package wiring_test
 
 import (
+	"errors"
+
 	"cosmossdk.io/core/store"
 	"cosmossdk.io/log"
 	storetypes "cosmossdk.io/store/types"
 	"cosmossdk.io/x/evidence"
 	evidencekeeper "cosmossdk.io/x/evidence/keeper"
+	abci "github.com/cometbft/cometbft/abci/types"
 	dbm "github.com/cosmos/cosmos-db"
 	"github.com/cosmos/cosmos-sdk/baseapp"
 	"github.com/cosmos/cosmos-sdk/codec/address"
@@ -72,5 +75,10 @@ func newApp() *application {
 	a.Basics = module.NewBasicManagerFromManager(a.Modules, nil)
 	a.Configurator = module.NewConfigurator(a.Codec, a.MsgServiceRouter(), a.GRPCQueryRouter())
 	a.SetAnteHandler(sdk.ChainAnteDecorators(ante.NewValidateBasicDecorator()))
+	a.SetInitChainer(func(sdk.Context, *abci.RequestInitChain) (*abci.ResponseInitChain, error) {
+		return nil, errors.ErrUnsupported
+	})
+	a.SetBeginBlocker(a.Modules.BeginBlock)
+	a.SetEndBlocker(a.Modules.EndBlock)
 	return a
 }

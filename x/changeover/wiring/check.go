@@ -8,35 +8,31 @@ import (
 
 	"cosmossdk.io/x/evidence"
 	evidencetypes "cosmossdk.io/x/evidence/types"
+	"github.com/cosmos/cosmos-sdk/types/module"
 	"github.com/cosmos/cosmos-sdk/x/distribution"
 	distrtypes "github.com/cosmos/cosmos-sdk/x/distribution/types"
 	"github.com/cosmos/cosmos-sdk/x/slashing"
 	slashingtypes "github.com/cosmos/cosmos-sdk/x/slashing/types"
-	"github.com/cosmos/cosmos-sdk/x/staking"
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
-
-	"example.org/changeover/x/changeover/types"
 )
 
 // check refuses an application that is not ready for [Install].
 func (cfg Config) check() error {
+	if cfg.Modules != nil { // first, since a chain that lacks a module has no keeper to set
+		if err := cfg.checkModules(); err != nil {
+			return err
+		}
+	}
 	for field, value := range reflect.ValueOf(cfg).Fields() {
-		if value.IsNil() && field.Name != "Provider" && field.Name != "Upgrade" {
+		if value.IsNil() && !slices.Contains([]string{"Provider", "Upgrade", "Muted"}, field.Name) {
 			return fmt.Errorf("the field Config.%s is nil: set it", field.Name)
 		}
 	}
 	switch {
 	case cfg.App.IsSealed():
 		return errors.New("the state is loaded already: remove LoadLatestVersion, and call Load after Install")
-	case cfg.App.AnteHandler() == nil:
-		return errors.New("there is no ante handler yet: call Install after SetAnteHandler")
-	case cfg.Modules.Modules[types.ModuleName] != nil || cfg.Keys[types.StoreKey] != nil:
-		return errors.New("the application has the module or its store already: call Install once, and add neither by hand")
 	case cfg.Keys[slashingtypes.StoreKey] == nil:
 		return errors.New("Config.Keys lacks the store of x/slashing: pass the map of all the application's keys")
-	}
-	if err := cfg.checkModules(); err != nil {
-		return err
 	}
 	if err := cfg.community().Check(cfg.Accounts); err != nil {
 		return err
@@ -49,42 +45,50 @@ func (cfg Config) check() error {
 	return cfg.Upgrade.check()
 }
 
-// checkModules refuses a chain's own version of a module whose work is taken over, since what it adds would be lost.
+// checkModules refuses a chain's own version of a module whose turn is taken over, since what it adds would be lost.
 func (cfg Config) checkModules() error {
-	m := cfg.Modules
-	for _, stock := range []struct {
-		name   string
-		module any
-		order  []string
-	}{
-		{stakingtypes.ModuleName, staking.AppModule{}, m.OrderEndBlockers},
-		{distrtypes.ModuleName, distribution.AppModule{}, m.OrderBeginBlockers},
-		{slashingtypes.ModuleName, slashing.AppModule{}, m.OrderBeginBlockers},
-		{evidencetypes.ModuleName, evidence.AppModule{}, m.OrderBeginBlockers},
+	for name, stock := range map[string]reflect.Type{
+		distrtypes.ModuleName:    reflect.TypeFor[distribution.AppModule](),
+		slashingtypes.ModuleName: reflect.TypeFor[slashing.AppModule](),
+		evidencetypes.ModuleName: reflect.TypeFor[evidence.AppModule](),
 	} {
-		if found := m.Modules[stock.name]; reflect.TypeOf(found) != reflect.TypeOf(stock.module) {
-			return fmt.Errorf("the module %s is %T: register the SDK's %T, and move what yours adds to a module of its own",
-				stock.name, found, stock.module)
-		}
-		if !slices.Contains(stock.order, stock.name) {
-			return fmt.Errorf("the module %s has no turn in a block: keep it in SetOrderBeginBlockers and SetOrderEndBlockers", stock.name)
+		switch found := reflect.TypeOf(cfg.Modules.Modules[name]); found {
+		case stock, reflect.PointerTo(stock):
+		case nil:
+			return fmt.Errorf("the application has no x/%s: register the SDK's %v, with its keeper and its store. A running chain must add that store in its upgrade", name, stock)
+		default:
+			return fmt.Errorf("the module %s is %v: register the SDK's %v, and move what yours adds to a module of its own", name, found, stock)
 		}
 	}
 	return nil
 }
 
-// recheck refuses an application that has undone some of [Install].
-func (c *Changeover) recheck() error {
-	m := c.cfg.Modules
-	before := func(order []string, first string) bool {
-		return slices.Index(order, first) < slices.Index(order, types.ModuleName)
-	}
+// checkBlocks refuses an application that would not run the module, or that has validators from elsewhere.
+func (c *Changeover) checkBlocks(own handlers) error {
+	app, m := c.cfg.App, c.cfg.Modules
 	switch {
-	case !slices.Contains(m.OrderBeginBlockers, types.ModuleName) || slices.ContainsFunc(m.OrderBeginBlockers, handlesLastCommit),
-		!before(m.OrderEndBlockers, stakingtypes.ModuleName), !before(m.OrderInitGenesis, stakingtypes.ModuleName):
-		return errors.New("the order of modules was set after Install: move the calls of SetOrder before it, and leave its modules out of them")
-	case !c.admitsHeartbeats():
-		return errors.New("the ante handler was replaced after Install, and would refuse heartbeats: move SetAnteHandler before it")
+	case app.IsSealed():
+		return errors.New("the state is loaded already: remove LoadLatestVersion, and call Load once")
+	case own.initChain == nil || own.beginBlock == nil || own.endBlock == nil:
+		return errors.New("the application would run no modules: call SetInitChainer, SetBeginBlocker and SetEndBlocker before Load, " +
+			"or, if it is built with depinject, use the module's config in place of Install")
+	case app.AnteHandler() == nil:
+		return errors.New("there is no ante handler: call SetAnteHandler before Load")
+	case own.extendsVotes() && !c.knowsVoters:
+		return errors.New("the application extends votes, and would halt after the switch if it looked their voters up in x/staking: " +
+			"give Changeover.ValidatorStore() to baseapp.ValidateVoteExtensions, in place of the staking keeper")
+	case c.cfg.Upgrade != nil && app.PreBlocker() == nil:
+		return errors.New("the upgrade would never run: call SetPreBlocker before Load, with x/upgrade among the pre-blockers")
+	case !slices.Contains(m.OrderBeginBlockers, distrtypes.ModuleName):
+		return errors.New("x/distribution has no turn in a block: keep it in SetOrderBeginBlockers")
+	case !slices.Contains(m.OrderEndBlockers, stakingtypes.ModuleName) && len(c.cfg.Muted) == 0:
+		return errors.New("x/staking has no turn in a block: keep it in SetOrderEndBlockers, or name the module that stands in for it in Config.Muted")
+	}
+	for _, name := range without(m.OrderEndBlockers, slices.Concat(c.added, c.cfg.Muted, []string{stakingtypes.ModuleName})) {
+		if _, updates := m.Modules[name].(module.HasABCIEndBlock); updates {
+			return fmt.Errorf("the module %s can return validator updates, which would be dropped: name it in Config.Muted if it returns none, "+
+				"or only those of x/staking. A chain that keeps its validators elsewhere cannot change hands", name)
+		}
 	}
 	return nil
 }

@@ -22,7 +22,7 @@ func ExampleInstall() {
 	if err := changeover.Load(); err != nil {
 		panic(err)
 	}
-	fmt.Println("new stores:", changeover.Stores)
+	fmt.Println("new stores:", changeover.Stores())
 	// Output: new stores: [changeover]
 }
 

@@ -9,24 +9,24 @@ import (
 
 	storetypes "cosmossdk.io/store/types"
 	upgradetypes "cosmossdk.io/x/upgrade/types"
+	"github.com/cosmos/cosmos-sdk/baseapp"
 	"github.com/cosmos/cosmos-sdk/types/module"
 )
 
-// Load checks the wiring once more, and loads the application's latest state.
-// At the height of the [Upgrade] it adds the new stores.
+// Load takes heartbeats around the handlers that the application has by now, makes x/changeover the one module that returns
+// validator updates, and loads the latest state. At the height of the [Upgrade] it adds the new stores.
 func (c *Changeover) Load() error {
-	if err := c.recheck(); err != nil {
+	if err := c.wire(); err != nil {
 		return wrong(err)
 	}
 	if err := c.addStoresIfDue(); err != nil {
 		return err
 	}
-	c.spareMempool()
 	err := c.cfg.App.LoadLatestVersion()
 	// The SDK has no typed error for this.
 	lacks := func(store string) bool { return strings.Contains(err.Error(), "version of store "+store+" mismatch") }
 	switch {
-	case err == nil || !slices.ContainsFunc(c.Stores, lacks):
+	case err == nil || !slices.ContainsFunc(c.Stores(), lacks):
 		return err
 	case c.cfg.Upgrade == nil:
 		return wrong(fmt.Errorf("this chain's state has no changeover yet: set Config.Upgrade, and pass that upgrade (%w)", err))
@@ -34,6 +34,49 @@ func (c *Changeover) Load() error {
 		return fmt.Errorf("this chain's state has no changeover yet: run the earlier binary until it stops for the upgrade %q (%w)",
 			c.cfg.Upgrade.Name, err)
 	}
+}
+
+// LoadHeight is [Changeover.Load] for an earlier state, as an export needs.
+func (c *Changeover) LoadHeight(height int64) error {
+	if err := c.wire(); err != nil {
+		return wrong(err)
+	}
+	return c.cfg.App.LoadVersion(height)
+}
+
+func (c *Changeover) wire() error {
+	if c.injected != nil {
+		if err := c.installInjected(); err != nil {
+			return err
+		}
+	}
+	own, err := handlersOf(c.cfg.App)
+	if err != nil {
+		return err
+	}
+	if err := c.checkBlocks(own); err != nil {
+		return err
+	}
+	c.takeTurns()
+	c.muteOthers(own)
+	c.routeHeartbeats(own)
+	c.wired = true
+	return nil
+}
+
+// insistOnLoad has the application's own LoadLatestVersion fail, after which it would run half wired.
+func (c *Changeover) insistOnLoad(app *baseapp.BaseApp) error {
+	own, err := handlersOf(app)
+	if err != nil {
+		return err
+	}
+	app.SetStoreLoader(func(stores storetypes.CommitMultiStore) error {
+		if !c.wired {
+			return wrong(errors.New("the application loads its state itself: call Changeover.Load instead"))
+		}
+		return own.loadStores(stores)
+	})
+	return nil
 }
 
 func (u *Upgrade) check() error {
@@ -62,7 +105,7 @@ func (c *Changeover) addStoresIfDue() error {
 	}
 	due, err := upgrade.Keeper.ReadUpgradeInfoFromDisk()
 	if err == nil && due.Name == upgrade.Name && !upgrade.Keeper.IsSkipHeight(due.Height) {
-		c.cfg.App.SetStoreLoader(upgradetypes.UpgradeStoreLoader(due.Height, &storetypes.StoreUpgrades{Added: c.Stores}))
+		c.cfg.App.SetStoreLoader(upgradetypes.UpgradeStoreLoader(due.Height, &storetypes.StoreUpgrades{Added: c.Stores()}))
 	}
 	return err
 }

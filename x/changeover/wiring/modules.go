@@ -3,6 +3,8 @@ package wiring
 import (
 	"context"
 	"encoding/json"
+	"fmt"
+	"maps"
 	"slices"
 
 	evidencetypes "cosmossdk.io/x/evidence/types"
@@ -11,10 +13,7 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/cosmos/cosmos-sdk/types/module"
 	distrtypes "github.com/cosmos/cosmos-sdk/x/distribution/types"
-	genutiltypes "github.com/cosmos/cosmos-sdk/x/genutil/types"
 	slashingtypes "github.com/cosmos/cosmos-sdk/x/slashing/types"
-	"github.com/cosmos/cosmos-sdk/x/staking"
-	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 
 	"example.org/changeover/x/changeover/types"
 )
@@ -26,38 +25,90 @@ func handlesLastCommit(name string) bool {
 	return name == distrtypes.ModuleName || name == slashingtypes.ModuleName || name == evidencetypes.ModuleName
 }
 
-// takeOver makes x/changeover the one module that speaks to CometBFT of validators.
-func takeOver(m *module.Manager) {
-	m.Modules[stakingtypes.ModuleName] = quietStaking{m.Modules[stakingtypes.ModuleName].(staking.AppModule)}
-	if genutil, found := m.Modules[genutiltypes.ModuleName].(module.GenesisOnlyAppModule); found {
-		m.Modules[genutiltypes.ModuleName] = quietGenutil{genutil}
-	}
-	begin := slices.Clone(m.OrderBeginBlockers)
+// takeTurns puts the added modules where they must be, wherever the application has listed them, or if it has not.
+func (c *Changeover) takeTurns() {
+	m := c.cfg.Modules
+	begin := without(m.OrderBeginBlockers, c.added)
 	begin[slices.IndexFunc(begin, handlesLastCommit)] = types.ModuleName
 	m.OrderBeginBlockers = slices.DeleteFunc(begin, handlesLastCommit)
-	m.OrderEndBlockers = appendTo(m.OrderEndBlockers, types.ModuleName)
+	m.OrderEndBlockers = append(without(m.OrderEndBlockers, c.added), types.ModuleName)
+	c.comeLastInGenesis()
 }
 
-// appendTo copies, since a manager's orders often share one array.
-func appendTo(order []string, name string) []string { return append(slices.Clip(order), name) }
+// comeLastInGenesis is apart from the turns in a block, since an application exports without being loaded.
+func (c *Changeover) comeLastInGenesis() {
+	m := c.cfg.Modules
+	last := append(without(c.added, []string{types.ModuleName}), types.ModuleName)
+	for _, order := range []*[]string{&m.OrderInitGenesis, &m.OrderExportGenesis, &m.OrderMigrations} {
+		if *order != nil {
+			*order = append(without(*order, last), last...)
+		}
+	}
+}
 
-// quietStaking bonds and unbonds as ever, and keeps the outcome to itself.
-type quietStaking struct{ staking.AppModule }
+// without copies, since a manager's orders often share one array.
+func without(order, names []string) []string {
+	return slices.DeleteFunc(slices.Clone(order), func(name string) bool { return slices.Contains(names, name) })
+}
 
-func (m quietStaking) InitGenesis(ctx sdk.Context, cdc codec.JSONCodec, raw json.RawMessage) []abci.ValidatorUpdate {
-	m.AppModule.InitGenesis(ctx, cdc, raw)
+// muteOthers makes x/changeover the one module that speaks to CometBFT of validators. The others bond and unbond as ever.
+func (c *Changeover) muteOthers(own handlers) {
+	manager := c.cfg.Modules
+	c.cfg.App.SetInitChainer(func(ctx sdk.Context, req *abci.RequestInitChain) (*abci.ResponseInitChain, error) {
+		defer standIn(manager, func(m module.HasABCIGenesis) any { return mutedGenesis{m} })()
+		res, err := own.initChain(ctx, req)
+		if err != nil && lacksSection(req.AppStateBytes) { // the SDK skips the module, and then blames the stake
+			err = fmt.Errorf("the genesis file has no section %q, so no module returned validators: "+
+				"copy it from the default genesis, and give init the application's own basic manager (%w)", types.ModuleName, err)
+		}
+		return res, err
+	})
+	c.cfg.App.SetEndBlocker(func(ctx sdk.Context) (sdk.EndBlock, error) {
+		defer standIn(manager, func(m module.HasABCIEndBlock) any { return mutedEndBlock{m} })()
+		return own.endBlock(ctx)
+	})
+}
+
+func lacksSection(appState []byte) bool {
+	var sections map[string]json.RawMessage
+	return json.Unmarshal(appState, &sections) == nil && sections[types.ModuleName] == nil
+}
+
+// standIn replaces the modules of one type until restore is called. It is not for good,
+// because a wrapper would hide whatever else a chain's own module can do.
+func standIn[M any](manager *module.Manager, wrap func(M) any) (restore func()) {
+	modules := manager.Modules
+	manager.Modules = maps.Clone(modules)
+	for name, m := range modules {
+		if m, ok := m.(M); ok && name != types.ModuleName {
+			manager.Modules[name] = wrap(m)
+		}
+	}
+	return func() { manager.Modules = modules }
+}
+
+// versionOf lets a stand-in answer for its module. An InitChainer stores every module's version, for the next upgrade to start from.
+func versionOf(m any) uint64 {
+	if versioned, ok := m.(module.HasConsensusVersion); ok {
+		return versioned.ConsensusVersion()
+	}
+	return 0
+}
+
+type mutedGenesis struct{ module.HasABCIGenesis }
+
+func (m mutedGenesis) ConsensusVersion() uint64 { return versionOf(m.HasABCIGenesis) }
+
+func (m mutedGenesis) InitGenesis(ctx sdk.Context, cdc codec.JSONCodec, raw json.RawMessage) []abci.ValidatorUpdate {
+	m.HasABCIGenesis.InitGenesis(ctx, cdc, raw)
 	return nil
 }
 
-func (m quietStaking) EndBlock(ctx context.Context) ([]abci.ValidatorUpdate, error) {
-	_, err := m.AppModule.EndBlock(ctx)
+type mutedEndBlock struct{ module.HasABCIEndBlock }
+
+func (m mutedEndBlock) ConsensusVersion() uint64 { return versionOf(m.HasABCIEndBlock) }
+
+func (m mutedEndBlock) EndBlock(ctx context.Context) ([]abci.ValidatorUpdate, error) {
+	_, err := m.HasABCIEndBlock.EndBlock(ctx)
 	return nil, err
-}
-
-// quietGenutil does likewise with the validators of the genesis transactions.
-type quietGenutil struct{ module.GenesisOnlyAppModule }
-
-func (m quietGenutil) InitGenesis(ctx sdk.Context, cdc codec.JSONCodec, raw json.RawMessage) []abci.ValidatorUpdate {
-	m.GenesisOnlyAppModule.InitGenesis(ctx, cdc, raw)
-	return nil
 }

@@ -5,6 +5,7 @@
 package wiring
 
 import (
+	"errors"
 	"fmt"
 
 	storetypes "cosmossdk.io/store/types"
@@ -42,7 +43,7 @@ type Config struct {
 	Basics       module.BasicManager
 	Configurator module.Configurator
 
-	// Staking's authority, usually governance, is the one that may plan and cancel.
+	// Staking is the SDK's keeper, or the one within yours. Its authority, usually governance, may plan and cancel.
 	Staking      *stakingkeeper.Keeper
 	Distribution *distrkeeper.Keeper
 	Slashing     *slashingkeeper.Keeper
@@ -56,10 +57,14 @@ type Config struct {
 	Provider Extension
 	// Upgrade, if set, is how a chain that is already running takes the module in.
 	Upgrade *Upgrade
+	// Muted names any modules besides staking whose EndBlock can return validator updates. Theirs are dropped,
+	// as staking's are, so each must return none, or only those that staking has recorded.
+	Muted []string
 }
 
 // Extension is a source of validators that needs stores and modules of its own.
 type Extension interface {
+	Stores() []string
 	Check(cfg Config) error
 	Install(cfg Config, c *Changeover) types.SourceKind
 }
@@ -72,40 +77,62 @@ type Upgrade struct {
 
 // Changeover is what Install has added to an application.
 type Changeover struct {
-	// Stores names the new stores, for a chain that writes its own store upgrade.
-	Stores []string
-
-	cfg    Config
-	keeper *keeper.Keeper
+	cfg         Config
+	keeper      *keeper.Keeper
+	injected    *injected // nil unless the application is built with depinject
+	added       []string  // modules
+	knowsVoters bool      // the application has asked for the ValidatorStore
+	wired       bool
 }
 
 // Install adds the module and its sources of validators to the application.
+// One that is built with depinject has a [ModuleConfig] instead.
 func Install(cfg Config) (*Changeover, error) {
+	if cfg.Modules != nil && cfg.Modules.Modules[types.ModuleName] != nil || cfg.Keys[types.StoreKey] != nil {
+		return nil, wrong(errors.New("the application has the module or its store already: call Install once, and add neither by hand nor by depinject"))
+	}
 	if err := cfg.check(); err != nil {
 		return nil, wrong(err)
 	}
-	c := &Changeover{cfg: cfg}
-	own := &staking.Source{Staking: cfg.Staking, Distribution: *cfg.Distribution, Slashing: *cfg.Slashing, Evidence: *cfg.Evidence}
-	sourceKinds := []types.SourceKind{list.SourceKind{OwnStaking: own, Bank: cfg.Bank}}
-	if cfg.Provider != nil {
-		sourceKinds = append(sourceKinds, cfg.Provider.Install(cfg, c))
+	key := storetypes.NewKVStoreKey(types.StoreKey)
+	c := newChangeover(cfg, key)
+	c.mount(key)
+	c.register(changeover.AppModule{Keeper: c.keeper})
+	if err := errors.Join(c.extend(), c.insistOnLoad(cfg.App)); err != nil {
+		return nil, wrong(err)
 	}
-	c.keeper = keeper.New(keeper.Config{
-		Codec:           cfg.Codec,
-		Store:           runtime.NewKVStoreService(c.Mount(types.StoreKey)),
-		Authority:       cfg.Staking.GetAuthority(),
-		ConsensusParams: cfg.Consensus.ParamsStore,
-		OwnStaking:      own,
-		Community:       cfg.community(),
-		SourceKinds:     sourceKinds,
-	})
-	c.Add(changeover.AppModule{Keeper: c.keeper})
-	takeOver(cfg.Modules)
-	cfg.App.SetAnteHandler(c.admitHeartbeats(cfg.App.AnteHandler()))
-	if cfg.Upgrade != nil {
+	return c, nil
+}
+
+func newChangeover(cfg Config, key *storetypes.KVStoreKey) *Changeover {
+	own := &staking.Source{Staking: cfg.Staking, Distribution: *cfg.Distribution, Slashing: *cfg.Slashing, Evidence: *cfg.Evidence}
+	return &Changeover{
+		cfg: cfg, added: []string{types.ModuleName},
+		keeper: keeper.New(keeper.Config{
+			Codec:           cfg.Codec,
+			Store:           runtime.NewKVStoreService(key),
+			Authority:       cfg.Staking.GetAuthority(),
+			ConsensusParams: cfg.Consensus.ParamsStore,
+			OwnStaking:      own,
+			Community:       cfg.community(),
+			SourceKinds:     []types.SourceKind{list.SourceKind{OwnStaking: own, Bank: cfg.Bank}},
+		}),
+	}
+}
+
+// extend adds what the config leaves optional.
+func (c *Changeover) extend() error {
+	if c.cfg.Provider != nil {
+		for _, name := range c.cfg.Provider.Stores() {
+			c.mount(storetypes.NewKVStoreKey(name))
+		}
+		c.keeper.AddSourceKind(c.cfg.Provider.Install(c.cfg, c))
+	}
+	if c.cfg.Upgrade != nil {
 		c.handleUpgrade()
 	}
-	return c, cfg.Configurator.Error()
+	c.comeLastInGenesis()
+	return c.cfg.Configurator.Error()
 }
 
 func (cfg Config) community() community.Pool {
@@ -118,13 +145,17 @@ func (c *Changeover) GenesisValidators(ctx sdk.Context) ([]cmttypes.GenesisValid
 	return c.keeper.GenesisValidators(ctx)
 }
 
-// Mount adds a store, for an [Extension].
-func (c *Changeover) Mount(name string) *storetypes.KVStoreKey {
-	key := storetypes.NewKVStoreKey(name)
-	c.cfg.Keys[name] = key
+// Stores names the new stores, for a chain that writes its own store upgrade.
+func (c *Changeover) Stores() []string {
+	if c.cfg.Provider == nil {
+		return []string{types.StoreKey}
+	}
+	return append([]string{types.StoreKey}, c.cfg.Provider.Stores()...)
+}
+
+func (c *Changeover) mount(key *storetypes.KVStoreKey) {
+	c.cfg.Keys[key.Name()] = key
 	c.cfg.App.MountStores(key)
-	c.Stores = append(c.Stores, name)
-	return key
 }
 
 // Module is what [Changeover.Add] needs of a module.
@@ -135,13 +166,13 @@ type Module interface {
 
 // Add does for one more module what the application has done for its own.
 func (c *Changeover) Add(m Module) {
-	cfg, name := c.cfg, m.Name()
-	cfg.Modules.Modules[name], cfg.Basics[name] = m, m
-	cfg.Modules.OrderInitGenesis = appendTo(cfg.Modules.OrderInitGenesis, name)
-	cfg.Modules.OrderExportGenesis = appendTo(cfg.Modules.OrderExportGenesis, name)
-	if cfg.Modules.OrderMigrations != nil {
-		cfg.Modules.OrderMigrations = appendTo(cfg.Modules.OrderMigrations, name)
-	}
+	c.register(m)
+	c.added = append(c.added, m.Name())
+}
+
+func (c *Changeover) register(m Module) {
+	cfg := c.cfg
+	cfg.Modules.Modules[m.Name()], cfg.Basics[m.Name()] = m, m
 	m.RegisterInterfaces(cfg.Codec.InterfaceRegistry())
 	m.RegisterLegacyAminoCodec(cfg.Amino)
 	m.RegisterServices(cfg.Configurator)

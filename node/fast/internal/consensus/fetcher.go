@@ -25,6 +25,8 @@ const (
 // so only peers that the operator has listed are waited for. Any other is asked at once, and then forgotten.
 type fetcher struct {
 	state func() *cstypes.RoundState // waits while a block is executed
+	// bringer returns the peer that the relay has asked for the block, if there is one.
+	bringer func(*Notice) *peer
 
 	mu      sync.Mutex
 	awaited map[partID][]*peer // the peer that was asked, then the others that offered the part
@@ -36,8 +38,8 @@ type partID struct {
 	hash   [sha256.Size]byte
 }
 
-func newFetcher(state func() *cstypes.RoundState) *fetcher {
-	return &fetcher{state: state, awaited: map[partID][]*peer{}}
+func newFetcher(state func() *cstypes.RoundState, bringer func(*Notice) *peer) *fetcher {
+	return &fetcher{state: state, bringer: bringer, awaited: map[partID][]*peer{}}
 }
 
 func (f *fetcher) offered(notice *Notice, from *peer) {
@@ -48,12 +50,16 @@ func (f *fetcher) offered(notice *Notice, from *peer) {
 	if !lacks(f.state(), id) {
 		return
 	}
+	bringer := f.bringer(notice)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	switch line := f.awaited[id]; {
 	case !from.listed || line == nil && len(f.awaited) >= maxAwaited:
 		from.request(id)
+	case line == nil && bringer != nil:
+		f.await(id, []*peer{bringer, from})
 	case line == nil:
+		from.request(id)
 		f.await(id, []*peer{from})
 	case line[0] == from: // consensus dropped the first copy, which came before it knew of the block
 		from.request(id)
@@ -62,16 +68,16 @@ func (f *fetcher) offered(notice *Notice, from *peer) {
 	}
 }
 
-// await asks the first peer in a line for a part, and turns to the next if it does not come.
+// await turns to the next peer in a line if a part does not come from the first, which has been asked.
 func (f *fetcher) await(id partID, line []*peer) {
 	f.awaited[id] = line
-	line[0].request(id)
 	time.AfterFunc(answerTime, func() {
 		missing := lacks(f.state(), id)
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		rest := slices.DeleteFunc(f.awaited[id][1:], func(p *peer) bool { return !p.IsRunning() })
 		if delete(f.awaited, id); missing && len(rest) > 0 {
+			rest[0].request(id)
 			f.await(id, rest)
 		}
 	})

@@ -12,6 +12,7 @@ import (
 	consensusproto "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	cmttypes "github.com/cometbft/cometbft/types"
+	"github.com/cosmos/gogoproto/proto"
 	"golang.org/x/sync/semaphore"
 )
 
@@ -25,8 +26,8 @@ const (
 // peer is a connection that offers block parts where it is told to send them.
 type peer struct {
 	p2p.Peer
-	listed   bool                              // by the operator, so no stranger
-	proposed func(*cmtproto.Proposal) bool     // whether this node signed it
+	listed   bool // by the operator, so no stranger
+	sending  func(*peer, proto.Message) (push bool)
 	own      atomic.Pointer[cmtproto.Proposal] // the last of this node's proposals that the peer was sent
 	queue    chan p2p.Envelope
 	room     *semaphore.Weighted // in the queue, in bytes
@@ -35,22 +36,31 @@ type peer struct {
 
 	mu      sync.Mutex
 	offered []*consensusproto.BlockPart // and not asked for yet
+	whole   *Notice                     // its last request for a block that the relay does not send it
 }
 
 func (p *peer) state() *consensus.PeerState {
 	return p.Get(cmttypes.PeerStateKey).(*consensus.PeerState)
 }
 
+// relays reports whether the peer is a fast node too.
+func (p *peer) relays() bool {
+	info, ok := p.NodeInfo().(p2p.DefaultNodeInfo)
+	return ok && info.HasChannel(Channel)
+}
+
 // Send still pushes the parts of a block that this node proposes, since no peer can have them.
 func (p *peer) Send(e p2p.Envelope) bool {
-	if sent, ok := e.Message.(*consensusproto.Proposal); ok && p.proposed(&sent.Proposal) {
-		p.own.Store(&sent.Proposal)
-	}
+	push := p.sending(p, e.Message)
 	part, ok := e.Message.(*consensusproto.BlockPart)
-	if own := p.own.Load(); !ok || len(part.Part.Bytes) < smallPart || own.GetHeight() == part.Height && own.GetRound() == part.Round {
+	if !ok || push || len(part.Part.Bytes) < smallPart {
 		return p.Peer.Send(e)
 	}
 	p.mu.Lock()
+	if covers(p.whole, part) {
+		p.mu.Unlock()
+		return p.Peer.Send(e)
+	}
 	// CometBFT offers everything again when the peer moves on, so older offers are not needed.
 	p.offered = slices.DeleteFunc(append(p.offered, part), func(old *consensusproto.BlockPart) bool { return old.Height != part.Height })
 	p.offered = p.offered[max(0, len(p.offered)-2*int(part.Part.Proof.Total)):]
@@ -75,6 +85,24 @@ func (p *peer) serve(wanted *Notice) {
 		p.insist(p2p.Envelope{ChannelID: consensus.DataChannel, Message: p.offered[i]})
 		p.offered = slices.Delete(p.offered, i, i+1)
 	}
+}
+
+// serveAll takes a request for a whole block as one for every part of it that has been offered, or will be.
+// The peer expects the parts, and would let some time pass before it took up an offer.
+func (p *peer) serveAll(wanted *Notice) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.whole = wanted
+	p.offered = slices.DeleteFunc(p.offered, func(part *consensusproto.BlockPart) bool {
+		if covers(wanted, part) {
+			p.insist(p2p.Envelope{ChannelID: consensus.DataChannel, Message: part})
+		}
+		return covers(wanted, part)
+	})
+}
+
+func covers(whole *Notice, part *consensusproto.BlockPart) bool {
+	return whole != nil && whole.Height == part.Height && whole.Round == part.Round
 }
 
 // insist sends a message that nobody would send again, without waiting.

@@ -12,6 +12,7 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	sm "github.com/cometbft/cometbft/state"
 	cmttypes "github.com/cometbft/cometbft/types"
+	"github.com/cosmos/gogoproto/proto"
 	"golang.org/x/sync/semaphore"
 
 	"example.org/changeover/node/internal/lastblock"
@@ -28,27 +29,70 @@ const (
 	peerKey = "rounds.peer"
 )
 
-// Reactor is the node's consensus reactor with three changes. A block's parts are offered to peers
-// and sent to those who ask, where stock nodes push each to every peer. A peer's other messages are still
+// Reactor is the node's consensus reactor with four changes. Votes and blocks are relayed among listed peers as they come. A block's
+// parts are otherwise offered to peers and sent to those who ask, where stock nodes push each to every peer. A peer's other messages are still
 // read while consensus is busy executing a block, and one that is behind is helped meanwhile.
 type Reactor struct {
 	*lastblock.Reactor
-	fetcher  *fetcher
-	laggards laggards
-	listed   func(p2p.ID) bool
-	proposed func(*cmtproto.Proposal) bool
+	state     *consensus.State
+	relay     *relay
+	fetcher   *fetcher
+	laggards  laggards
+	offenders offenders
+	listed    func(p2p.ID) bool
+	proposed  func(*cmtproto.Proposal) bool
 }
 
 // NewReactor wraps the reactor of a consensus that is not running yet.
 // self is the node's consensus key, and listed tells the peers that its operator chose from strangers.
-func NewReactor(inner *lastblock.Reactor, state *consensus.State, blocks sm.BlockStore, self crypto.PubKey, listed func(p2p.ID) bool) *Reactor {
+func NewReactor(inner *lastblock.Reactor, state *consensus.State, blocks sm.BlockStore, self crypto.PubKey, listed func(p2p.ID) bool, pace Pace) *Reactor {
 	chain := state.GetState()
-	return &Reactor{
-		Reactor: inner, fetcher: newFetcher(state.GetRoundState), laggards: laggards{blocks, chain.InitialHeight}, listed: listed,
+	r := &Reactor{
+		Reactor: inner, state: state, laggards: laggards{blocks, chain.InitialHeight}, offenders: newOffenders(blocks), listed: listed,
 		proposed: func(proposal *cmtproto.Proposal) bool {
 			return self.VerifySignature(cmttypes.ProposalSignBytes(chain.ChainID, proposal), proposal.Signature)
 		},
 	}
+	r.relay = newRelay(chain.ChainID, r.relaying)
+	r.fetcher = newFetcher(state.GetRoundState, r.relay.bringer)
+	r.setTimers(pace, self.Address(), state.Logger)
+	return r
+}
+
+// Start also starts our own work.
+func (r *Reactor) Start() error {
+	err := r.Reactor.Start()
+	if err == nil {
+		go r.feed()
+	}
+	return err
+}
+
+func (r *Reactor) relaying() (peers []*peer) {
+	for _, connection := range r.Switch.Peers().List() {
+		if p := connection.Get(peerKey).(*peer); p.listed && p.relays() {
+			peers = append(peers, p)
+		}
+	}
+	return peers
+}
+
+// sending is shown what CometBFT's gossip sends. It reports whether a part is to be pushed, and not offered.
+func (r *Reactor) sending(to *peer, message proto.Message) (push bool) {
+	switch message := message.(type) {
+	case *consensusproto.Vote:
+		r.relay.vote(message, nil)
+	case *consensusproto.Proposal:
+		own := r.proposed(&message.Proposal)
+		if own {
+			to.own.Store(&message.Proposal)
+		}
+		go r.follow(message.Proposal.Height, message.Proposal.Round, own)
+	case *consensusproto.BlockPart:
+		own := to.own.Load()
+		return own.GetHeight() == message.Height && own.GetRound() == message.Round && !r.relay.sends(message.Height, message.Round, to)
+	}
+	return false
 }
 
 // GetChannels adds our own, as urgent as the parts themselves.
@@ -60,7 +104,7 @@ func (r *Reactor) GetChannels() []*p2p.ChannelDescriptor {
 // InitPeer readies the peer's queue, since it may speak before it is added.
 func (r *Reactor) InitPeer(connection p2p.Peer) p2p.Peer {
 	connection.Set(peerKey, &peer{
-		Peer: connection, listed: r.listed(connection.ID()), proposed: r.proposed,
+		Peer: connection, listed: r.listed(connection.ID()), sending: r.sending,
 		queue: make(chan p2p.Envelope, queuedMessages), room: semaphore.NewWeighted(queuedBytes),
 	})
 	return r.Reactor.InitPeer(connection)
@@ -70,7 +114,7 @@ func (r *Reactor) InitPeer(connection p2p.Peer) p2p.Peer {
 func (r *Reactor) AddPeer(connection p2p.Peer) {
 	p := connection.Get(peerKey).(*peer)
 	go r.deliver(p)
-	if info, ok := connection.NodeInfo().(p2p.DefaultNodeInfo); ok && info.HasChannel(Channel) {
+	if p.relays() {
 		connection = p
 	}
 	r.Reactor.AddPeer(connection)
@@ -80,7 +124,14 @@ func (r *Reactor) AddPeer(connection p2p.Peer) {
 func (r *Reactor) Receive(e p2p.Envelope) {
 	p := e.Src.Get(peerKey).(*peer)
 	if notice, ok := e.Message.(*Notice); ok && notice.Wanted {
-		p.serve(notice)
+		if !notice.Whole {
+			p.serve(notice)
+		} else if !p.listed || !r.relay.subscribe(notice.Height, notice.Round, p) {
+			p.serveAll(notice)
+		}
+		return
+	}
+	if p.listed && r.relayed(e, p) {
 		return
 	}
 	if size := sizeOf(e); !p.room.TryAcquire(size) {

@@ -8,49 +8,83 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cometbft/cometbft/consensus"
 	cstypes "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/p2p"
 	"github.com/cometbft/cometbft/p2p/mock"
 	consensusproto "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	cmttypes "github.com/cometbft/cometbft/types"
+	"github.com/cosmos/gogoproto/proto"
 	"github.com/stretchr/testify/require"
 )
 
 func TestOnlyAProposerThatCouldHaveVotedAndDidNotIsHurried(t *testing.T) {
-	const chainID, usual = "chain", 8 * time.Second
+	const chainID = "chain"
 	set, keys := cmttypes.RandValidatorSet(4, 1)
 	strangers, _ := cmttypes.RandValidatorSet(4, 1)
 	proposer, _ := set.GetByAddress(set.GetProposer().Address)
-	var seen attendance
+	late := false
+	seen := attendance{relayed: func(int64, int32) bool { return late }, offended: func(cmttypes.Address) bool { return false }}
 	var state *cstypes.RoundState
-	wait := func(round int32, step cstypes.RoundStepType) time.Duration {
-		return seen.shortened(timeout{usual, state.Height, round, step}, state, usual)
-	}
-	begin := func(height int64, validators *cmttypes.ValidatorSet) time.Duration {
+	begin := func(height int64, validators *cmttypes.ValidatorSet) presence {
 		state = &cstypes.RoundState{Height: height, Validators: validators, Votes: cstypes.NewHeightVoteSet(chainID, height, validators)}
-		return wait(0, cstypes.RoundStepPropose)
+		return seen.proposer(state)
 	}
-	vote := func(index int32, kind cmtproto.SignedMsgType) {
-		_, err := state.Votes.AddVote(cmttypes.MakeVoteNoError(t, keys[index], chainID, index, state.Height, 0, kind, cmttypes.BlockID{}, time.Now()), "", false)
-		require.NoError(t, err)
+	nextRound := func() presence {
+		state.Round++
+		return seen.proposer(state)
 	}
 
-	require.Equal(t, usual, begin(1, strangers))
-	require.Equal(t, usual, begin(2, set), "a new set has had no chance yet")
-	require.Equal(t, usual/absentShare, wait(1, cstypes.RoundStepPropose))
-	require.Equal(t, usual/absentShare, begin(3, set))
-	vote(proposer, cmtproto.PrevoteType)
-	require.Equal(t, usual, wait(1, cstypes.RoundStepPropose))
-	require.Equal(t, usual, begin(4, set))
-	require.Equal(t, usual, begin(5, set), "one late vote is forgiven")
-	require.Equal(t, usual/absentShare, begin(6, set))
+	require.Equal(t, present, begin(1, strangers))
+	require.Equal(t, doubtful, begin(2, set), "a new set has had no chance yet")
+	require.Equal(t, absent, nextRound())
+	require.Equal(t, absent, begin(3, set))
+	_, err := state.Votes.AddVote(cmttypes.MakeVoteNoError(t, keys[proposer], chainID, proposer, 3, 0, cmtproto.PrevoteType, cmttypes.BlockID{}, time.Now()), "", false)
+	require.NoError(t, err)
+	require.Equal(t, present, nextRound())
+	require.Equal(t, present, begin(4, set))
+	require.Equal(t, doubtful, begin(5, set))
+	require.Equal(t, absent, begin(6, set))
+	late = true
+	require.Equal(t, present, begin(7, set))
+}
 
-	for index := range int32(3) {
-		require.Equal(t, usual, wait(0, cstypes.RoundStepPrecommitWait))
-		vote(index, cmtproto.PrecommitType)
+func TestAWaitEndsOnceAThirdHasVotedForNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		set, keys := cmttypes.RandValidatorSet(6, 1)
+		votes := voters{set, cstypes.NewHeightVoteSet("chain", 1, set)}
+		prevote := func(index int32) {
+			_, err := votes.votes.AddVote(cmttypes.MakeVoteNoError(t, keys[index], "chain", index, 1, 0, cmtproto.PrevoteType, cmttypes.BlockID{}, time.Now()), "", false)
+			require.NoError(t, err)
+			time.Sleep(2 * pointlessPoll)
+		}
+		waits := retime(nil, func(timeout) {}, make(chan timeout, 1), func(timeout) (time.Duration, func() bool) {
+			return time.Minute, func() bool { return votes.haveLost(0) }
+		}, nil, t.Context().Done())
+		waits.ScheduleTimeout(timeout{Height: 1})
+		prevote(0)
+		require.Empty(t, waits.Chan())
+		prevote(1)
+		require.Len(t, waits.Chan(), 1)
+		require.False(t, votes.haveLost(1))
+	})
+}
+
+// CometBFT sets it from another goroutine, which may not read the round's state.
+func TestThePauseThatIsSetAsConsensusStartsIsNotTimed(t *testing.T) {
+	var timed []int64
+	stock := consensus.NewTimeoutTicker()
+	waits := retime(stock, func(timeout) {}, make(chan timeout), func(wait timeout) (time.Duration, func() bool) {
+		timed = append(timed, wait.Height)
+		return 0, func() bool { return false }
+	}, func() int64 { return 5 }, t.Context().Done())
+	require.NoError(t, waits.Start())
+	defer func() { require.NoError(t, waits.Stop()) }()
+	for _, height := range []int64{5, 6, 6, 7} { // the second 6 is as if the log had held the commit of 5
+		waits.ScheduleTimeout(timeout{Height: height, Step: cstypes.RoundStepNewHeight})
 	}
-	require.Zero(t, wait(0, cstypes.RoundStepPrecommitWait))
+	require.Equal(t, []int64{6, 7}, timed)
 }
 
 // wire is a connection that keeps what is sent on it.
@@ -69,9 +103,16 @@ func (w *wire) Send(e p2p.Envelope) bool {
 
 func (w *wire) TrySend(e p2p.Envelope) bool { return w.Send(e) }
 
+// count is for while a timer may still send.
+func (w *wire) count() int {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return len(w.sent)
+}
+
 func newPeer(listed bool) (*peer, *wire) {
 	w := &wire{Peer: mock.NewPeer(nil)}
-	return &peer{Peer: w, listed: listed}, w
+	return &peer{Peer: w, listed: listed, sending: func(*peer, proto.Message) bool { return false }}, w
 }
 
 // offering is a node that lacks the first part of a block, and a peer's offer of it.
@@ -83,7 +124,7 @@ func offering(t *testing.T) (f *fetcher, block *cmttypes.PartSet, part *consensu
 	sender, out := newPeer(true)
 	require.True(t, sender.Send(p2p.Envelope{Message: part}))
 	state := &cstypes.RoundState{Height: 5, ProposalBlockParts: cmttypes.NewPartSetFromHeader(block.Header())}
-	return newFetcher(func() *cstypes.RoundState { return state }), block, part, sender, out.sent[0].(*Notice)
+	return newFetcher(func() *cstypes.RoundState { return state }, func(*Notice) *peer { return nil }), block, part, sender, out.sent[0].(*Notice)
 }
 
 func TestAPartIsAskedOfOneListedPeerAtATimeUntilConsensusHasIt(t *testing.T) {
@@ -99,7 +140,7 @@ func TestAPartIsAskedOfOneListedPeerAtATimeUntilConsensusHasIt(t *testing.T) {
 			time.Sleep(wait)
 			synctest.Wait()
 			for _, w := range wires {
-				counts = append(counts, len(w.sent))
+				counts = append(counts, w.count())
 			}
 			return counts
 		}

@@ -1,10 +1,8 @@
 package mempool
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"hash/maphash"
 	"slices"
 	"time"
@@ -20,16 +18,8 @@ const (
 	// A client's transaction may be ahead of those before it, which are still on their way from other
 	// nodes. Its sequence is called wrong only if they are missing from a block that comes gapWait later.
 	gapWait = 2 * time.Second
-	gapPoll = 10 * time.Millisecond
 	// longestGapWait is less than the 10 s that Hermes gives a node to answer.
 	longestGapWait = 8 * time.Second
-	// longLine is some seconds of the busiest account.
-	longLine = 2000
-
-	// sideShare is the part of the pool's size that each other class may hold.
-	sideShare = 10
-	// sideBytes bounds what is checked again after every block.
-	sideBytes = 16 << 20
 )
 
 var (
@@ -72,7 +62,7 @@ func (p *Pool) Submit(tx []byte) error {
 // It calls idle before it waits for a missing predecessor, which it does at most until ctx ends.
 // After any error but mempool.ErrTxInCache, the transaction has been neither kept nor shown to anyone.
 func (p *Pool) SubmitSince(ctx context.Context, tx []byte, asked time.Time, idle func()) error {
-	if err := p.refuseUnread(tx); err != nil {
+	if err := p.refuseUnread(tx, fromClient); err != nil {
 		return err
 	}
 	e, decoded, err := p.read(tx)
@@ -82,7 +72,7 @@ func (p *Pool) SubmitSince(ctx context.Context, tx []byte, asked time.Time, idle
 	e.local = true
 	for {
 		v, g := p.view.Load(), gap{}
-		if err = p.admitInTurn(e, decoded); !errors.As(err, &g) || v.wellAfter(asked) && !p.peers.backlogged() {
+		if err = p.admitInTurn(e, decoded); !errors.As(err, &g) || v.wellAfter(asked) && !p.mayBeHeldUp(g) {
 			return err
 		}
 		if idle(); !p.awaitChange(ctx, v, g.claimed, asked.Add(longestGapWait)) {
@@ -97,16 +87,9 @@ func (v *view) wellAfter(asked time.Time) bool {
 	return v.since.Sub(asked) > gapWait && v.ctx.BlockTime().After(asked)
 }
 
-// refuseUnread turns a payment away from a full pool without decoding it, since a crowd that is
-// refused comes straight back.
-func (p *Pool) refuseUnread(tx []byte) error {
-	p.mu.Lock()
-	err := p.checkCapacity(&entry{class: payments, tx: tx}, true)
-	p.mu.Unlock()
-	if err == nil || p.Knows(IDOf(tx)) || slices.ContainsFunc(protocolURLs, func(url string) bool { return bytes.Contains(tx, []byte(url)) }) {
-		return nil
-	}
-	return err
+// mayBeHeldUp reports whether overload could explain a missing predecessor: the peers have yet to bring it, or it waits for room.
+func (p *Pool) mayBeHeldUp(g gap) bool {
+	return p.peers.backlogged() || g.class == payments && p.isHalfFull()
 }
 
 // admitInTurn lets only a few clients' payments line up at the check slots, or the peers' would never get there.
@@ -115,17 +98,40 @@ func (p *Pool) admitInTurn(e *entry, tx sdk.Tx) error {
 		p.clients <- struct{}{}
 		defer func() { <-p.clients }()
 	}
-	return p.admit(e, tx, fromClient, inFull)
+	return p.admit(e, tx, fromClient)
 }
 
 // awaitChange reports whether, before a deadline, a block came after a view, or a claim's turn did.
 func (p *Pool) awaitChange(ctx context.Context, v *view, c claim, deadline time.Time) bool {
-	for time.Now().Before(deadline) && wait.Sleep(ctx, gapPoll) {
-		if p.view.Load() != v || p.hasReached(c) {
-			return true
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	bell := make(chan struct{}, 1)
+	p.mu.Lock()
+	p.early[c] = append(p.early[c], bell)
+	p.mu.Unlock()
+	defer p.stopWaiting(c, bell)
+	if p.view.Load() == v && !p.hasReached(c) {
+		select {
+		case <-bell:
+		case <-ctx.Done():
 		}
 	}
-	return false
+	return ctx.Err() == nil
+}
+
+func (p *Pool) stopWaiting(c claim, bell chan struct{}) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.early[c] = slices.DeleteFunc(p.early[c], func(other chan struct{}) bool { return other == bell }); len(p.early[c]) == 0 {
+		delete(p.early, c)
+	}
+}
+
+// wakeClients is called under the lock, for those whose transactions make a claim.
+func (p *Pool) wakeClients(c claim) {
+	for _, bell := range p.early[c] {
+		wait.Ring(bell)
+	}
 }
 
 // hasReached reports whether a claim's predecessor waits here.
@@ -133,7 +139,7 @@ func (p *Pool) hasReached(c claim) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	l := p.queue.lanes[c.account]
-	return l != nil && l.next >= c.sequence
+	return l != nil && l.next() >= c.sequence
 }
 
 // Check says whether Submit would admit a transaction.
@@ -142,19 +148,33 @@ func (p *Pool) Check(tx []byte) error {
 	if err != nil {
 		return err
 	}
-	return p.admit(e, decoded, asQuestion, inFull)
+	return p.admit(e, decoded, asQuestion)
 }
 
 // hear admits a transaction that another node has passed on.
 func (p *Pool) hear(tx []byte, how depth) error {
+	if err := p.screen(tx); err != nil {
+		return err
+	}
+	if p.refusedLately(IDOf(tx)) {
+		return Invalid{errRefusedLately}
+	}
+	if err := p.refuseUnread(tx, fromPeer); err != nil {
+		return err
+	}
+	if how == signatures {
+		if judged, err := p.admitSkimmed(tx); judged {
+			return err
+		}
+	}
 	e, decoded, err := p.read(tx)
 	if err != nil {
 		return err
 	}
-	if p.refusedLately(e.id) {
-		return Invalid{errRefusedLately}
+	if err = p.admit(e, decoded, fromPeer); err != nil && !isFault(err) && p.skimsAsAnother(e) {
+		return Invalid{sdkerrors.ErrInvalidPubKey.Wrap("it is signed by an account that its messages do not name")}
 	}
-	return p.admit(e, decoded, fromPeer, how)
+	return err
 }
 
 var errRefusedLately = errors.New("refused since the last block")
@@ -174,19 +194,27 @@ func (p *Pool) refusedLately(id ID) bool {
 	return p.refused[id]
 }
 
-func (p *Pool) read(tx []byte) (*entry, sdk.Tx, error) {
+// screen turns away what needs no decoding to be turned away.
+func (p *Pool) screen(tx []byte) error {
 	v, largest := p.view.Load(), p.limits.TxBytes
 	if v == nil {
-		return nil, nil, ErrClosed
+		return ErrClosed
 	}
 	if block := v.blockLimits().bytes; block > 0 {
 		largest = min(largest, int(block-block/8)) // a block has a header and a commit too
 	}
 	if len(tx) > largest {
-		return nil, nil, mempool.ErrTxTooLarge{Max: largest, Actual: len(tx)}
+		return mempool.ErrTxTooLarge{Max: largest, Actual: len(tx)}
 	}
 	if p.Knows(IDOf(tx)) {
-		return nil, nil, mempool.ErrTxInCache
+		return mempool.ErrTxInCache
+	}
+	return nil
+}
+
+func (p *Pool) read(tx []byte) (*entry, sdk.Tx, error) {
+	if err := p.screen(tx); err != nil {
+		return nil, nil, err
 	}
 	e, decoded, err := p.ledger.read(tx)
 	if err != nil {
@@ -195,7 +223,7 @@ func (p *Pool) read(tx []byte) (*entry, sdk.Tx, error) {
 	return e, decoded, nil
 }
 
-func (p *Pool) admit(e *entry, tx sdk.Tx, from origin, how depth) error {
+func (p *Pool) admit(e *entry, tx sdk.Tx, from origin) error {
 	d := p.checkSlotOf(e)
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -205,10 +233,10 @@ func (p *Pool) admit(e *entry, tx sdk.Tx, from origin, how depth) error {
 		return err
 	}
 	attempt := d.branch.CacheMultiStore()
-	err := d.view.check(attempt, e, tx, how)
+	err := d.view.check(attempt, e, tx, inFull)
 	if errors.Is(err, sdkerrors.ErrPanic) { // stock IAVL can trip a reader while it is being written to
 		attempt = d.branch.CacheMultiStore()
-		err = d.view.check(attempt, e, tx, how)
+		err = d.view.check(attempt, e, tx, inFull)
 	}
 	if err != nil {
 		return Invalid{err}
@@ -245,7 +273,7 @@ func (p *Pool) place(e *entry, v *view, bases []uint64, from origin, take bool) 
 	}
 	p.queue.advance(e.claims, bases)
 	for i, c := range e.claims {
-		if err := checkSequence(e, c, p.queue.lane(c.account, bases[i]).next); err != nil {
+		if err := checkSequence(e, c, p.queue.lane(c.account, bases[i]).next()); err != nil {
 			return err
 		}
 	}
@@ -255,6 +283,9 @@ func (p *Pool) place(e *entry, v *view, bases []uint64, from origin, take bool) 
 	if take {
 		p.queue.add(e)
 		p.log.note(e)
+		for _, c := range e.claims {
+			p.wakeClients(claim{c.account, c.sequence + 1})
+		}
 	}
 	return nil
 }
@@ -269,25 +300,4 @@ func checkSequence(e *entry, c claim, next uint64) error {
 		return gap{mismatch, c, e.class}
 	}
 	return mismatch
-}
-
-// checkCapacity turns clients away a little early, so that what they were promised finds room on other nodes.
-// Nothing is dropped to make room, so a flood is stopped while there still is some: bulky payments
-// at half, and an account once it holds more than is left for all the others.
-func (p *Pool) checkCapacity(e *entry, early bool) error {
-	held, most := p.queue.held[e.class], amount{p.limits.Txs, p.limits.Bytes}
-	if e.class != payments {
-		most = amount{max(most.count/sideShare, 1000), max(min(most.bytes/sideShare, sideBytes), 2*p.limits.TxBytes)}
-	} else if isBulky(e.tx) {
-		most.bytes = min(most.bytes, max(most.bytes/2, 2*p.limits.TxBytes))
-	}
-	if early {
-		most = amount{most.count - most.count/sideShare, most.bytes - most.bytes/sideShare}
-	}
-	left := amount{most.count - held.count, most.bytes - held.bytes}
-	if left.count > 0 && left.bytes >= len(e.tx) && !p.queue.hogs(e, left) {
-		return nil
-	}
-	full := mempool.ErrMempoolIsFull{NumTxs: held.count, MaxTxs: most.count, TxsBytes: int64(held.bytes), MaxTxsBytes: int64(most.bytes)}
-	return fmt.Errorf("%w; the chain is overloaded, so send it again later", full)
 }

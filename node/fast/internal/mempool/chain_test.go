@@ -33,8 +33,10 @@ type chain struct {
 	app *larkspur.App
 }
 
-func newChain(t *testing.T, limits Limits) *chain {
-	app, err := larkspur.New(log.NewNopLogger(), dbm.NewMemDB(), viper.New(), baseapp.SetChainID(larkspurtest.ChainID))
+func newChain(t *testing.T, limits Limits) *chain { return newChainOf(t, limits, larkspur.Plain) }
+
+func newChainOf(t *testing.T, limits Limits, variant *larkspur.Variant) *chain {
+	app, err := variant.New(log.NewNopLogger(), dbm.NewMemDB(), viper.New(), baseapp.SetChainID(larkspurtest.ChainID))
 	require.NoError(t, err)
 	state := larkspurtest.Genesis(t, people, validator).AppState
 	params := cmttypes.DefaultConsensusParams().ToProto()

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/cometbft/cometbft/mempool"
+
+	"example.org/changeover/internal/wait"
 )
 
 const (
@@ -31,7 +33,7 @@ func (r *Reactor) deliver(p *peer, inboxTxs []inboxTx) {
 		if !p.hasLeft() {
 			r.expect(l.id, p, time.Time{})
 		}
-		ring(p.mail)
+		wait.Ring(p.mail)
 	}
 }
 
@@ -143,7 +145,7 @@ func (r *Reactor) file(p *peer, l inboxTx, verdict error) {
 func (r *Reactor) wake(p *peer, c claim) {
 	if l, ok := p.inbox.wake(c); ok && !p.hasLeft() {
 		r.expect(l.id, p, time.Time{})
-		ring(p.mail)
+		wait.Ring(p.mail)
 	}
 }
 
@@ -163,6 +165,6 @@ func (r *Reactor) retry() {
 		for _, c := range p.inbox.afterBlock(time.Now()) {
 			r.wake(p, c)
 		}
-		ring(p.mail)
+		wait.Ring(p.mail)
 	}
 }

@@ -41,6 +41,10 @@ const (
 
 var protocolURLs = []string{"/ibc.core.", "/cosmos.gov.", "/cosmos.evidence.", "/changeover.", "/interchain_security."}
 
+func isProtocol(messageURL string) bool {
+	return slices.ContainsFunc(protocolURLs, func(prefix string) bool { return strings.HasPrefix(messageURL, prefix) })
+}
+
 // isBulky is true of a transaction that is several times as large as a payment needs to be.
 func isBulky(tx []byte) bool { return len(tx) > 1<<10 }
 
@@ -65,6 +69,7 @@ type entry struct {
 	// When it came: after which block, and as which of the queue's arrivals.
 	height  int64
 	arrival uint64
+	lane    *lane // its first signer's, while it waits
 
 	gone    bool          // from the queue
 	inBlock bool          // which is why, or is about to be
@@ -89,7 +94,7 @@ func describe(bytes []byte, tx sdk.Tx) (*entry, error) {
 	for _, message := range messages {
 		url := sdk.MsgTypeURL(message)
 		e.delivers = e.delivers || strings.HasSuffix(url, recvPacketURL)
-		if !slices.ContainsFunc(protocolURLs, func(prefix string) bool { return strings.HasPrefix(url, prefix) }) {
+		if !isProtocol(url) {
 			e.class = payments
 		}
 	}

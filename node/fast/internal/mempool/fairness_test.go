@@ -49,7 +49,7 @@ func (b *backlog) sendHonest(count int) {
 }
 
 func (b *backlog) block() [][]byte {
-	return b.propose(blockLimits{bytes: 20 << 20, gas: b.blockGas, enough: blockBytes}, func(account string) uint64 { return b.included[account] })
+	return b.propose(blockLimits{bytes: 20 << 20, gas: b.blockGas, enough: blockBytes})
 }
 
 // run adds 1,500 honest payments for each block. It returns the most blocks that one has waited, saved or not.
@@ -161,4 +161,16 @@ func TestAPeerIsSentPaymentsBeforeBulkyTransactions(t *testing.T) {
 	require.Eventually(t, func() bool { return asker.received.Load() == 3 }, patience, time.Millisecond)
 	asker.behind.Store(false)
 	asker.await(slices.Concat(txs[2:], txs[:2]))
+}
+
+func BenchmarkAProposalFromAFullPool(b *testing.B) {
+	q, sent := newQueue(), map[string]uint64{}
+	for id := range ID(90_000) {
+		account := fmt.Sprint("account ", rand.N(100_000))
+		q.add(&entry{id: id, tx: make([]byte, 350), class: payments, claims: []claim{{account, sent[account]}}})
+		sent[account]++
+	}
+	for b.Loop() {
+		q.propose(blockLimits{bytes: 20 << 20, gas: -1, enough: 3_000_000})
+	}
 }

@@ -13,8 +13,8 @@ import (
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 
+	"example.org/changeover/internal/wired"
 	"example.org/changeover/node/fast/fastexec"
-	"example.org/changeover/node/fast/internal/precheck"
 )
 
 // ledger is all that the pool knows of the SDK.
@@ -22,6 +22,8 @@ type ledger struct {
 	app      *baseapp.BaseApp
 	codec    codec.Codec
 	accounts storetypes.StoreKey
+	post     sdk.PostHandler                                   // may be nil
+	guard    func(storetypes.MultiStore) storetypes.MultiStore // see Pool.GuardReads
 }
 
 func newLedger(app *baseapp.BaseApp, cdc codec.Codec) (*ledger, error) {
@@ -31,7 +33,12 @@ func newLedger(app *baseapp.BaseApp, cdc codec.Codec) (*ledger, error) {
 	if !ok || named.StoreKeysByName()[authtypes.StoreKey] == nil {
 		return nil, errors.New("the pool cannot find the store of x/auth")
 	}
-	return &ledger{app, fastexec.AccountCodec(cdc), named.StoreKeysByName()[authtypes.StoreKey]}, nil
+	parts, _ := wired.Of(app)
+	if parts.HandlesCheckTx {
+		return nil, errors.New("the application has a CheckTxHandler, which would never be called: turn this off")
+	}
+	unguarded := func(version storetypes.MultiStore) storetypes.MultiStore { return version }
+	return &ledger{app, fastexec.AccountCodec(cdc), named.StoreKeysByName()[authtypes.StoreKey], parts.Post, unguarded}, nil
 }
 
 // checkState is where the application's own checks leave their effects, until the next block.
@@ -52,8 +59,8 @@ func (l *ledger) viewAt(height int64, blockTime time.Time) (*view, error) {
 	if err != nil {
 		return nil, err
 	}
-	// After a start the SDK's own context is at height 0, where it calls every signature false.
-	ctx := l.app.GetContextForCheckTx(nil).WithMultiStore(store).WithBlockHeight(height).WithBlockTime(blockTime)
+	// After a start the SDK's own context may be at height 0, where it calls every signature false.
+	ctx := l.app.GetContextForCheckTx(nil).WithMultiStore(l.guard(store)).WithBlockHeight(height).WithBlockTime(blockTime)
 	return &view{l, ctx.WithHeaderInfo(header.Info{ChainID: ctx.ChainID(), Height: height, Time: blockTime}), time.Now()}, nil
 }
 
@@ -136,6 +143,18 @@ func (l *ledger) read(bytes []byte) (e *entry, tx sdk.Tx, err error) {
 	return e, tx, err
 }
 
+// claimsIn returns none for what cannot be read.
+func (l *ledger) claimsIn(bytes []byte) (claims []claim) {
+	defer func() { _ = recover() }()
+	if s := skim(bytes); s != nil {
+		return s.claims
+	}
+	if tx, err := l.app.TxDecode(bytes); err == nil {
+		claims, _ = claimsOf(tx)
+	}
+	return claims
+}
+
 // depth is how much of the ante handler a check needs.
 type depth int
 
@@ -143,11 +162,11 @@ const (
 	inFull depth = iota
 	// again leaves out what cannot have changed.
 	again
-	// signatures may leave out all else.
+	// signatures is for a payment that may be skimmed.
 	signatures
 )
 
-// check runs the ante handler on a branch.
+// check runs the ante handler on a branch. As in BaseApp's CheckTx, the post handler may then refuse, but leaves no effects.
 func (v *view) check(branch storetypes.MultiStore, e *entry, tx sdk.Tx, d depth) (err error) {
 	defer recoverInto(&err)
 	v.pretend(branch, e.claims...)
@@ -155,11 +174,15 @@ func (v *view) check(branch storetypes.MultiStore, e *entry, tx sdk.Tx, d depth)
 		WithGasMeter(storetypes.NewInfiniteGasMeter()).WithBlockGasMeter(storetypes.NewInfiniteGasMeter())
 	if d == again && !e.delivers {
 		ctx = ctx.WithIsReCheckTx(true)
-	} else if d == signatures && e.class == payments {
-		ctx = precheck.SignaturesOnly(ctx)
 	}
 	if ante := v.app.AnteHandler(); ante != nil {
-		_, err = ante(ctx, tx, false)
+		var next sdk.Context
+		if next, err = ante(ctx, tx, false); !next.IsZero() {
+			ctx = next
+		}
+	}
+	if err == nil && v.post != nil {
+		_, err = v.post(ctx.WithMultiStore(branch.CacheMultiStore()), tx, false, true)
 	}
 	return err
 }

@@ -59,7 +59,7 @@ func (l *txLog) note(e *entry) {
 
 func (l *txLog) hurry() {
 	if l != nil {
-		ring(l.news)
+		wait.Ring(l.news)
 	}
 }
 

@@ -8,6 +8,8 @@ import (
 	"github.com/cometbft/cometbft/p2p"
 	mempoolproto "github.com/cometbft/cometbft/proto/tendermint/mempool"
 	"golang.org/x/time/rate"
+
+	"example.org/changeover/internal/wait"
 )
 
 const (
@@ -28,6 +30,9 @@ type peer struct {
 	// listed is set if the operator has named it. All other peers are strangers.
 	listed    bool
 	allowance *rate.Limiter // of a stranger
+
+	bystander bool      // by its own word
+	briefed   time.Time // when news was last due
 
 	doubts    []ID // to tell it of
 	news      []ID // to tell it of
@@ -80,14 +85,7 @@ func (p *peer) isHeard(m *Message) bool {
 	return p.hasPool() && (p.listed || p.allowance.AllowN(time.Now(), items))
 }
 
-func ring(bell chan struct{}) {
-	select {
-	case bell <- struct{}{}:
-	default:
-	}
-}
-
-func (p *peer) hurry() { ring(p.now) }
+func (p *peer) hurry() { wait.Ring(p.now) }
 
 // appendUpTo keeps the newest.
 func appendUpTo(list []ID, most int, more ...ID) []ID {
@@ -107,23 +105,24 @@ func (r *Reactor) offer(p *peer, entries []*entry) {
 			p.news = append(p.news, e.id)
 		}
 	}
-	ring(p.soon)
+	wait.Ring(p.soon)
 }
 
 // talk sends the peer what is due, until it leaves. News waits for the interval, and all else goes at once.
 func (r *Reactor) talk(p *peer) {
 	var due <-chan time.Time
 	for {
-		withNews := false
+		withNews, soon := false, p.soon
+		if due != nil {
+			soon = nil // or each transaction would wake a goroutine for each peer
+		}
 		select {
 		case <-p.Quit():
 			return
 		case <-p.left:
 			return
-		case <-p.soon:
-			if due == nil {
-				due = time.After(r.gossip.Interval)
-			}
+		case <-soon:
+			due = time.After(r.gossip.Interval)
 			continue
 		case <-p.now:
 		case <-due:
@@ -146,7 +145,7 @@ func (r *Reactor) send(p *peer, message *Message) {
 		defer r.mu.Unlock()
 		p.news, p.doubts = append(message.Have, p.news...), append(message.Doubts, p.doubts...)
 		p.marked, p.account.told = 0, nil
-		ring(p.soon)
+		wait.Ring(p.soon)
 	}
 }
 
@@ -155,6 +154,7 @@ func (r *Reactor) compose(p *peer, withNews bool) *Message {
 	ready := r.gossip.Ready()
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	withNews = withNews && r.takeTurnForNews(p)
 	message := r.pay(p)
 	if ready {
 		message.Want = r.want(p, withNews)
@@ -162,7 +162,7 @@ func (r *Reactor) compose(p *peer, withNews bool) *Message {
 	if withNews && ready && p.pulls {
 		r.settle(p)
 	}
-	if withNews || message.Size() > 0 { // a frame is paid for whole
+	if withNews || message.Size() > 0 && !r.isLeisurely(p) { // a frame is paid for whole
 		message.Have, message.Doubts = takeSome(&p.news), takeSome(&p.doubts)
 		if len(p.news) == 0 && p.marked < r.announced && !r.gossip.Silent {
 			message.Mark, p.marked = r.announced, r.announced
@@ -175,11 +175,12 @@ func (r *Reactor) compose(p *peer, withNews bool) *Message {
 		p.hurry()
 	}
 	if len(p.news)+len(p.doubts)+len(p.offered)+len(p.spare)+len(p.asked)+len(p.account.open) > 0 {
-		ring(p.soon)
+		wait.Ring(p.soon)
 	}
 	if message.Size() == 0 {
 		return nil
 	}
+	message.Bystander = r.isBystander()
 	return message
 }
 

@@ -36,6 +36,7 @@ type Pool struct {
 	// Payments are spread over the check slots by account. Every other class has one check slot.
 	checkSlots []checkSlot
 	clients    chan struct{} // holds a token for each client's payment that is at a check slot, or next
+	door       chan struct{} // holds a token for the first of the clients that wait for room
 	seed       maphash.Seed
 	committed  chan struct{}   // holds a token if a block was committed since it was last read
 	included   *recent.Set[ID] // by recent blocks
@@ -45,6 +46,11 @@ type Pool struct {
 	mu      sync.Mutex
 	queue   *queue
 	refused map[ID]bool // of the listed peers' transactions, since the last block
+	unmet   [][]byte    // were in blocks, but never here; see catchUp
+	// early has a bell for each client whose transaction is ahead of its turn.
+	early map[claim][]chan struct{}
+
+	catchingUp sync.Mutex // taken before mu
 }
 
 // network is what a pool needs of its reactor.
@@ -78,13 +84,20 @@ func New(app *baseapp.BaseApp, cdc codec.Codec, limits Limits) (*Pool, error) {
 		// One core is left for blocks.
 		checkSlots: make([]checkSlot, int(payments)+max(1, runtime.GOMAXPROCS(0)-1)),
 		clients:    make(chan struct{}, 2*runtime.GOMAXPROCS(0)),
+		door:       make(chan struct{}, 1),
 		seed:       maphash.MakeSeed(),
 		committed:  make(chan struct{}, 1),
 		included:   recent.New[ID](includedKept),
 		peers:      noNetwork{},
 		queue:      newQueue(),
 		refused:    map[ID]bool{},
+		early:      map[claim][]chan struct{}{},
 	}, err
+}
+
+// GuardReads has the pool read each committed version through a wrapper. It must be called before [Pool.Committed].
+func (p *Pool) GuardReads(guard func(storetypes.MultiStore) storetypes.MultiStore) {
+	p.ledger.guard = guard
 }
 
 // Open reports whether the pool has a state to check against.
@@ -96,13 +109,14 @@ func (p *Pool) Propose(maxBytes int64, double bool) [][]byte {
 	if v == nil {
 		return nil
 	}
+	p.catchUp()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	r := blockLimits{bytes: maxBytes, gas: v.blockLimits().gas, enough: p.limits.BlockBytes}
 	if double {
 		r.enough *= 2
 	}
-	return p.queue.propose(r, v.sequence)
+	return p.queue.propose(r)
 }
 
 // Knows reports whether a transaction waits here, or was in a recent block.
@@ -153,6 +167,12 @@ func (p *Pool) Size() (count, bytes int) {
 		count, bytes = count+held.count, bytes+held.bytes
 	}
 	return count, bytes
+}
+
+// Demand is 1 when a thirtieth of a block waits, which is enough to outweigh what any block costs.
+func (p *Pool) Demand() float64 {
+	_, bytes := p.Size()
+	return 30 * float64(bytes) / float64(p.limits.BlockBytes)
 }
 
 // Flush forgets all that waits.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/mempool"
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
@@ -12,6 +13,7 @@ import (
 
 	"example.org/changeover/internal/larkspur/larkspurtest"
 	"example.org/changeover/internal/larkspur/population"
+	"example.org/changeover/internal/wait"
 )
 
 func TestABusyAccountGoesOnAcrossBlocksThatTakeOnlySomeOfIt(t *testing.T) {
@@ -30,7 +32,7 @@ func TestABusyAccountGoesOnAcrossBlocksThatTakeOnlySomeOfIt(t *testing.T) {
 // submitting sends a transaction, and returns once it is waiting for its predecessor.
 func (c *chain) submitting(tx []byte, asked time.Time) <-chan error {
 	answer, idle := make(chan error, 1), make(chan struct{}, 1)
-	go func() { answer <- c.SubmitSince(c.t.Context(), tx, asked, func() { ring(idle) }) }()
+	go func() { answer <- c.SubmitSince(c.t.Context(), tx, asked, func() { wait.Ring(idle) }) }()
 	<-idle
 	return answer
 }
@@ -43,6 +45,7 @@ func TestAClientThatIsAheadOfItsTurnWaitsForItsPredecessor(t *testing.T) {
 	require.NoError(t, c.hear(txs[1], inFull))
 	require.NoError(t, <-answer)
 	require.Equal(t, txs, c.proposal())
+	require.Empty(t, c.early)
 }
 
 func TestASequenceIsCalledWrongOnlyByANodeThatGetsBlocks(t *testing.T) {
@@ -60,7 +63,7 @@ func TestABlockFromBeforeTheCallDoesNotShowThatASequenceIsWrong(t *testing.T) {
 	c, txs, asked := newChain(t, testLimits), stream(t, 2), time.Now().Add(-gapWait)
 	answer := c.submitting(txs[1], asked)
 	c.commitDated(asked.Add(-time.Second)) // the node was cut off for a moment, and gets it only now
-	time.Sleep(10 * gapPoll)
+	time.Sleep(100 * time.Millisecond)
 	c.commit(txs[0])
 	require.NoError(t, <-answer)
 }
@@ -105,6 +108,25 @@ func TestAPaymentThatCanNoLongerPayIsEvictedWithThoseAfterIt(t *testing.T) {
 			require.Equal(t, stream(t, 3)[1:], c.proposal(), "another transaction used the first sequence")
 			blocks(c)
 			require.Empty(t, c.Txs())
+		})
+	}
+}
+
+func TestAPaymentWhoseSequenceWasUsedUnseenIsProposedOnlyOnce(t *testing.T) {
+	for name, findOut := range map[string]func(*chain){
+		"by a block":             func(c *chain) { require.Equal(t, 1, c.commit(c.proposal()[0])) },
+		"by a rejected proposal": func(c *chain) { require.Equal(t, stream(t, 2)[1:], c.Vet(c.proposal())) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newChain(t, testLimits)
+			c.submit(stream(t, 2)...)
+			_, err := c.app.FinalizeBlock(&abci.RequestFinalizeBlock{Height: 2, Time: time.Now(), Txs: [][]byte{vote(t, 1, 0)}})
+			require.NoError(t, err)
+			_, err = c.app.Commit()
+			require.NoError(t, err)
+			require.NoError(t, c.Committed(2, time.Now(), nil, nil)) // as if a module had moved the sequence
+			findOut(c)
+			require.Equal(t, stream(t, 2)[1:], c.proposal())
 		})
 	}
 }
@@ -209,4 +231,26 @@ func TestOnlyATransactionWhoseSequenceIsUsedMayHaveRun(t *testing.T) {
 	require.True(t, c.MayHaveRun(txs[0]))
 	require.False(t, c.MayHaveRun(txs[1]))
 	require.False(t, c.MayHaveRun([]byte("nonsense")))
+}
+
+// A block trusts a signature that skimming has found good, so that must never vouch for one account's key in another's name.
+func TestASkimmedPaymentInAnothersNameSpendsNothingOfTheirs(t *testing.T) {
+	c := newChain(t, testLimits)
+	theft := larkspurtest.Tx(t, people, 1, 0, banktypes.NewMsgSend(people.Address(2), people.Address(1), coins(1)))
+	require.Error(t, c.hear(theft, inFull))
+	require.NoError(t, c.hear(theft, signatures))
+	require.NoError(t, c.Submit(larkspurtest.Payment(t, people, 2, 3, 0)), "the victim's place is still its own")
+
+	results, err := c.app.FinalizeBlock(&abci.RequestFinalizeBlock{Height: c.app.LastBlockHeight() + 1, Txs: [][]byte{theft}})
+	require.NoError(t, err)
+	require.Equal(t, sdkerrors.ErrInvalidPubKey.ABCICode(), results.TxResults[0].Code)
+}
+
+// A wrong sequence is no fault, since honest peers send those. So the sample must find the wrong key before it looks at the sequence.
+func TestATrustedPeerIsCaughtIfItsPaymentsAreInAnothersName(t *testing.T) {
+	c, peer := newChain(t, testLimits), trust(trustedAfter)
+	c.submit(pay(t, 2, 0))
+	junk := larkspurtest.Tx(t, people, 1, 0, banktypes.NewMsgSend(people.Address(2), people.Address(1), coins(1)))
+	peer.learn(inFull, c.hear(junk, inFull))
+	require.Zero(t, peer)
 }

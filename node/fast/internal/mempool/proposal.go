@@ -22,10 +22,8 @@ type blockLimits struct {
 type proposal struct {
 	queue       *queue
 	blockLimits blockLimits
-	// sequence returns an account's in the state. The queue's own idea of it may be out of date.
-	sequence   func(account string) uint64
-	next       map[string]uint64
-	unnumbered map[*entry]bool // those in the block that next cannot show to be
+	taken       map[*lane]uint64 // how many of each lane's entries are in the block
+	unnumbered  map[*entry]bool  // those in the block that taken cannot show to be
 	// size counts each transaction by its weight, and perGas is the weight of a unit of gas.
 	size   int
 	perGas float64
@@ -43,8 +41,9 @@ type turn struct {
 
 // propose fills a block, with each account's transactions in order. Classes take turns, each until the
 // block is so full. Anyone can send a protocol transaction, so they cannot have it all while payments wait.
-func (q *queue) propose(r blockLimits, sequence func(account string) uint64) [][]byte {
-	p := &proposal{queue: q, blockLimits: r, sequence: sequence, next: map[string]uint64{}, unnumbered: map[*entry]bool{}}
+func (q *queue) propose(r blockLimits) [][]byte {
+	q.proposals++
+	p := &proposal{queue: q, blockLimits: r, taken: map[*lane]uint64{}, unnumbered: map[*entry]bool{}}
 	if r.gas > 0 {
 		p.perGas = float64(min(int64(r.enough), r.bytes)) / float64(r.gas)
 	}
@@ -100,18 +99,13 @@ func (p *proposal) oldestFirst(c class, limit int, small bool) {
 // lightestFirst ranks each payment by the weight that its account would have had, to within a factor of two.
 func (p *proposal) lightestFirst(limit int) {
 	var ranks [bits.UintSize][]*entry
-	ranked := map[*lane]bool{}
 	for _, first := range p.queue.arrived[payments] {
-		if first.gone {
+		if first.gone || first.lane.ranked == p.queue.proposals {
 			continue
 		}
-		l := p.queue.lanes[first.claims[0].account]
-		if ranked[l] {
-			continue
-		}
-		ranked[l] = true
-		for sequence, weight := l.base, 0; sequence < l.next; sequence++ {
-			e := l.entries[sequence]
+		first.lane.ranked = p.queue.proposals
+		weight := 0
+		for _, e := range first.lane.entries {
 			if weight += p.weight(e); weight > limit {
 				break
 			}
@@ -142,7 +136,7 @@ func (t *turn) take(e *entry) bool {
 	t.tried[e] = true
 	for _, c := range e.claims {
 		for t.nextOf(c.account) < c.sequence {
-			if !t.take(t.queue.lanes[c.account].entries[t.nextOf(c.account)]) {
+			if !t.take(t.queue.lanes[c.account].at(t.nextOf(c.account))) {
 				return false
 			}
 		}
@@ -164,7 +158,7 @@ func (t *turn) add(e *entry) bool {
 		t.blockLimits.gas -= int64(e.gas)
 	}
 	for _, c := range e.claims {
-		t.next[c.account]++
+		t.taken[t.queue.lanes[c.account]]++
 	}
 	if len(e.claims) == 0 {
 		t.unnumbered[e] = true
@@ -174,10 +168,6 @@ func (t *turn) add(e *entry) bool {
 }
 
 func (p *proposal) nextOf(account string) uint64 {
-	next, known := p.next[account]
-	if !known {
-		next = p.sequence(account)
-		p.next[account] = next
-	}
-	return next
+	l := p.queue.lanes[account]
+	return l.base + p.taken[l]
 }

@@ -1,31 +1,50 @@
 package mempool
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // queue is what the pool holds, by arrival and by account. It has no lock, clock or application.
 //
 // It never has a gap: each entry could go into a block after those that came before it. So all that
 // is passed on to peers can be made to pay its fee, and whoever holds an entry holds its predecessors.
 type queue struct {
-	byID     map[ID]*entry
-	arrived  [classes][]*entry // may still list some that are gone
-	arrivals uint64
-	held     [classes]amount
-	lanes    map[string]*lane
+	byID      map[ID]*entry
+	arrived   [classes][]*entry // may still list some that are gone
+	arrivals  uint64
+	held      [classes]amount
+	lanes     map[string]*lane
+	proposals uint64
 }
 
 type amount struct{ count, bytes int }
 
-// lane is one account's entries, by sequence. It has every one from base up to next, and no other.
+// lane is one account's entries, by sequence from base on.
 type lane struct {
-	entries    map[uint64]*entry
-	base, next uint64
-	bytes      int
+	entries []*entry
+	base    uint64
+	bytes   int
+	ranked  uint64 // by which of the queue's proposals, last
 }
 
-func (l *lane) drop(sequence uint64) {
-	l.bytes -= len(l.entries[sequence].tx)
-	delete(l.entries, sequence)
+func (l *lane) next() uint64 { return l.base + uint64(len(l.entries)) }
+
+// at returns nil if no entry claims the sequence.
+func (l *lane) at(sequence uint64) *entry {
+	if sequence < l.base || sequence >= l.next() {
+		return nil
+	}
+	return l.entries[sequence-l.base]
+}
+
+// take appends to a list some entries that have just been cut from the lane, and lets go of them.
+func (l *lane) take(list, cut []*entry) []*entry {
+	for _, e := range cut {
+		list, l.bytes = append(list, e), l.bytes-len(e.tx)
+	}
+	clear(cut)
+	return list
 }
 
 func newQueue() *queue { return &queue{byID: map[ID]*entry{}, lanes: map[string]*lane{}} }
@@ -35,7 +54,7 @@ func (q *queue) lane(account string, base uint64) *lane {
 	if l := q.lanes[account]; l != nil {
 		return l
 	}
-	return &lane{base: base, next: base}
+	return &lane{base: base}
 }
 
 // add files an entry that is the next of each of its signers.
@@ -47,10 +66,8 @@ func (q *queue) add(e *entry) {
 	q.held[e.class].bytes += len(e.tx)
 	for _, c := range e.claims {
 		l := q.lane(c.account, c.sequence)
-		if l.entries == nil {
-			l.entries, q.lanes[c.account] = map[uint64]*entry{}, l
-		}
-		l.entries[c.sequence], l.next, l.bytes = e, c.sequence+1, l.bytes+len(e.tx)
+		l.entries, l.bytes, q.lanes[c.account] = append(l.entries, e), l.bytes+len(e.tx), l
+		e.lane = cmp.Or(e.lane, l)
 	}
 }
 
@@ -62,11 +79,9 @@ func (q *queue) advance(claims []claim, bases []uint64) {
 		if l == nil || bases[i] <= l.base {
 			continue
 		}
-		for sequence := l.base; sequence < min(bases[i], l.next); sequence++ {
-			spent = append(spent, l.entries[sequence])
-			l.drop(sequence)
-		}
-		l.base, l.next = bases[i], max(l.next, bases[i])
+		used := min(bases[i], l.next()) - l.base
+		spent = l.take(spent, l.entries[:used])
+		l.entries, l.base = l.entries[used:], bases[i]
 	}
 	q.remove(spent...)
 }
@@ -85,11 +100,9 @@ func (q *queue) remove(entries ...*entry) {
 		q.held[e.class].count--
 		q.held[e.class].bytes -= len(e.tx)
 		for _, c := range e.claims {
-			l := q.lanes[c.account]
-			for l != nil && l.entries[c.sequence] == e {
-				l.next--
-				entries = append(entries, l.entries[l.next])
-				l.drop(l.next)
+			if l := q.lanes[c.account]; l != nil && l.at(c.sequence) == e {
+				kept := c.sequence - l.base
+				entries, l.entries = l.take(entries, l.entries[kept:]), l.entries[:kept]
 			}
 		}
 	}

@@ -21,7 +21,7 @@ const (
 	Channel = 0x73
 
 	// keepers is how many peers are sent a client's transaction unasked, so that it spreads sooner.
-	keepers = 3
+	keepers = 6
 	// flushTime is how long a connection is given to send what it has taken.
 	flushTime = 100 * time.Millisecond
 
@@ -58,6 +58,9 @@ type Reactor struct {
 	clients   map[chan struct{}]*entry // each waits for its entry to be safe
 	// fetching holds what has been asked for and not yet checked, and of whom, so that it is seldom fetched twice.
 	fetching map[ID]*peer
+
+	awaited    bool // as a validator
+	lastClient time.Time
 }
 
 // NewReactor connects a pool, which must not be in use yet.
@@ -176,6 +179,7 @@ func (r *Reactor) Receive(e p2p.Envelope) {
 		r.release(id, p)
 	}
 	r.hearCustody(p, message)
+	p.bystander = message.Bystander
 	p.offered = appendUpTo(p.offered, r.pool.limits.Txs, message.Have...)
 	if !r.gossip.Silent {
 		p.owed = appendUpTo(p.owed, r.pool.limits.Txs, message.Want...)
@@ -183,7 +187,7 @@ func (r *Reactor) Receive(e p2p.Envelope) {
 	p.hurry()
 }
 
-// spread tells the peers of entries. A client's new one is sent outright to a few, who change each second.
+// spread tells the peers of entries.
 func (r *Reactor) spread(entries ...*entry) {
 	if len(entries) == 0 {
 		return
@@ -197,20 +201,33 @@ func (r *Reactor) spread(entries ...*entry) {
 			r.announced++
 			e.serial = r.announced
 			r.wakeSuccessors(e)
+			r.noteNew(e)
 			r.pool.log.hurry()
 		}
 	}
 	if r.gossip.Silent {
 		return
 	}
-	turn := int(time.Now().Unix())
-	for i, p := range r.peers {
+	for _, p := range r.peers {
 		r.offer(p, entries)
-		if push && (turn+i)%len(r.peers) < keepers {
-			if p.hurry(); p.pulls {
-				p.owed = appendUpTo(p.owed, r.pool.limits.Txs, first.id)
-			}
+	}
+	if push {
+		r.push(first)
+	}
+}
+
+// push sends a client's new transaction outright to a few peers, who change each second.
+func (r *Reactor) push(e *entry) {
+	turn, pushed := int(time.Now().Unix()), 0
+	for i := 0; i < len(r.peers) && pushed < keepers; i++ {
+		p := r.peers[(turn+i)%len(r.peers)]
+		if p.bystander {
+			continue
 		}
+		if pushed++; p.pulls {
+			p.owed = appendUpTo(p.owed, r.pool.limits.Txs, e.id)
+		}
+		p.hurry()
 	}
 }
 

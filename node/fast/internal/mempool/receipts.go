@@ -8,6 +8,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/handoff"
+	"example.org/changeover/internal/wait"
 )
 
 // largestReceipt has room for two sets of the most validators that CometBFT allows.
@@ -114,7 +115,7 @@ func (r *Reactor) hearCustody(p *peer, message *Message) {
 func (r *Reactor) doubt(p *peer, ids ...ID) {
 	if p.pulls && len(ids) > 0 {
 		p.doubts = appendUpTo(p.doubts, 2*r.pool.limits.Txs, ids...)
-		ring(p.soon)
+		wait.Ring(p.soon)
 	}
 }
 
@@ -128,7 +129,7 @@ func (r *Reactor) passOnCustody() {
 	}
 	for _, p := range r.peers {
 		if !p.account.closed && len(p.account.settled) > 0 {
-			ring(p.soon)
+			wait.Ring(p.soon)
 		}
 	}
 }

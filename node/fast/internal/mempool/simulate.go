@@ -30,10 +30,10 @@ func (p *Pool) leadingUpTo(v *view, account string) (next uint64, unseen []*entr
 	defer p.mu.Unlock()
 	p.queue.advance([]claim{{account: account}}, []uint64{base})
 	l := p.queue.lane(account, base)
-	for sequence := l.base; sequence < l.next; sequence++ {
-		if e := l.entries[sequence]; e.class == protocolTxs && e.primed != v.height() {
+	for _, e := range l.entries {
+		if e.class == protocolTxs && e.primed != v.height() {
 			e.primed, unseen = v.height(), append(unseen, e)
 		}
 	}
-	return l.next, unseen
+	return l.next(), unseen
 }

@@ -8,6 +8,8 @@ import (
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
+
+	"example.org/changeover/internal/wait"
 )
 
 const (
@@ -33,9 +35,15 @@ func (p *Pool) Committed(height int64, blockTime time.Time, txs [][]byte, result
 	defer p.mu.Unlock()
 	p.view.Store(v)
 	for i, id := range ids {
+		if p.queue.byID[id] == nil && len(p.queue.byID) > 0 {
+			p.unmet = append(p.unmet, txs[i])
+		}
 		p.settle(v, id, results[i])
 	}
-	ring(p.committed)
+	for c := range p.early {
+		p.wakeClients(c)
+	}
+	wait.Ring(p.committed)
 	return nil
 }
 
@@ -77,7 +85,37 @@ func (p *Pool) Tend(ctx context.Context) {
 	}
 }
 
+// catchUp drops what has lost its sequence to a transaction that was never here, so that a proposal need not
+// look up each of its thousands of accounts. If a module has moved a sequence, [Pool.settle] or [Pool.Vet] finds out.
+func (p *Pool) catchUp() {
+	p.catchingUp.Lock()
+	defer p.catchingUp.Unlock()
+	p.mu.Lock()
+	unmet, v := p.unmet, p.view.Load()
+	p.unmet = nil
+	p.mu.Unlock()
+	for _, tx := range unmet {
+		if claims := p.ledger.claimsIn(tx); p.hasLane(claims) {
+			p.advance(v, claims)
+		}
+	}
+}
+
+func (p *Pool) hasLane(claims []claim) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.ContainsFunc(claims, func(c claim) bool { return p.queue.lanes[c.account] != nil })
+}
+
+func (p *Pool) advance(v *view, claims []claim) {
+	bases := v.sequences(claims)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.queue.advance(claims, bases)
+}
+
 func (p *Pool) tend() {
+	p.catchUp()
 	for c := range payments {
 		d := &p.checkSlots[c]
 		d.mu.Lock()
@@ -133,6 +171,35 @@ func (p *Pool) sweep(v *view) {
 	p.peers.spread(passed...)
 }
 
+// Vet checks a proposal's payments in full and in order. It drops those that fail, here and from the pool, with all that follows them.
+func (p *Pool) Vet(proposal [][]byte) [][]byte {
+	v := p.view.Load()
+	if v == nil {
+		return proposal
+	}
+	branch := v.branch()
+	return slices.DeleteFunc(proposal, func(tx []byte) bool {
+		e := p.get(IDOf(tx))
+		if e == nil || !p.stillWaits(v, e) { // a check takes the sequence for granted
+			return true
+		}
+		if e.class != payments { // the other classes were checked after the last block
+			return false
+		}
+		_, decoded, err := v.read(tx)
+		attempt := branch.CacheMultiStore()
+		if err == nil {
+			err = v.check(attempt, e, decoded, inFull)
+		}
+		if err != nil {
+			p.evict(e)
+			return true
+		}
+		attempt.Write()
+		return false
+	})
+}
+
 func (p *Pool) oldest(c class, limit int) []*entry {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -141,10 +208,9 @@ func (p *Pool) oldest(c class, limit int) []*entry {
 
 // stillWaits drops an entry if another transaction has used its sequence.
 func (p *Pool) stillWaits(v *view, e *entry) bool {
-	bases := v.sequences(e.claims)
+	p.advance(v, e.claims)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.queue.advance(e.claims, bases)
 	return !e.gone
 }
 
@@ -158,8 +224,12 @@ func (p *Pool) isFirst(e *entry) bool {
 // evictIf takes a panic for no verdict: the state that was read may have been pruned meanwhile.
 func (p *Pool) evictIf(err error, e *entry) {
 	if err != nil && !errors.Is(err, sdkerrors.ErrPanic) {
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		p.queue.remove(e)
+		p.evict(e)
 	}
+}
+
+func (p *Pool) evict(e *entry) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.queue.remove(e)
 }

@@ -12,7 +12,7 @@ import (
 const (
 	// The latest blocks are kept in memory up to these bounds. They are what wallets and relayers
 	// ask about, and a fast chain may prune a block before a wallet has looked.
-	recentBytes  = 48 << 20
+	recentBytes  = 128 << 20
 	recentBlocks = 4096
 	// loadedBlocks lets several relayers work through a backlog, each at its own height.
 	loadedBlocks = 8
@@ -35,7 +35,6 @@ type block struct {
 	// whole is replaced by packed, which is a quarter of the size and has nothing for the collector to follow.
 	whole  atomic.Pointer[abci.ResponseFinalizeBlock]
 	packed [][]byte // each result, and then the block's own events as one more
-	added  bool     // as it was committed, and not read from the disk
 	size   int      // under the lock of blocks
 }
 
@@ -51,6 +50,19 @@ func (b *block) result(i int) *abci.ExecTxResult {
 	default:
 		return &abci.ExecTxResult{Events: whole.Events}
 	}
+}
+
+// pack returns the block's size.
+func (b *block) pack() (size int) {
+	for i := range len(b.txs) + 1 {
+		packed, _ := b.result(i).Marshal() // cannot fail
+		b.packed, size = append(b.packed, packed), size+len(packed)
+	}
+	for _, tx := range b.txs {
+		size += len(tx)
+	}
+	b.whole.Store(nil)
+	return size
 }
 
 // blocks are the chain's, with the latest at hand.
@@ -70,8 +82,8 @@ func newBlocks(chain Chain) *blocks {
 }
 
 func (s *blocks) add(height int64, txs [][]byte, results *abci.ResponseFinalizeBlock) {
-	const perResult = 6000 // roughly, until it is packed
-	b := &block{height: height, txs: txs, added: true}
+	const perResult = 1500 // roughly, once it is packed: or one full block would push out all the others
+	b := &block{height: height, txs: txs}
 	b.whole.Store(results)
 	for _, tx := range txs {
 		b.size += len(tx) + perResult
@@ -90,18 +102,10 @@ func (s *blocks) add(height int64, txs [][]byte, results *abci.ResponseFinalizeB
 
 // pack shrinks a block, if it is among the recent. Only one goroutine may call it.
 func (s *blocks) pack(b *block) {
-	if b.whole.Load() == nil || !b.added {
+	if b.whole.Load() == nil {
 		return
 	}
-	size := 0
-	for i := range len(b.txs) + 1 {
-		packed, _ := b.result(i).Marshal() // cannot fail
-		b.packed, size = append(b.packed, packed), size+len(packed)
-	}
-	for _, tx := range b.txs {
-		size += len(tx)
-	}
-	b.whole.Store(nil)
+	size := b.pack()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if b.height >= s.recent[0].height {
@@ -140,6 +144,7 @@ func (s *blocks) load(height int64) *block {
 	}
 	b := &block{height: height, txs: txs.ToSliceOfBytes()}
 	b.whole.Store(results)
+	b.pack()
 	return b
 }
 

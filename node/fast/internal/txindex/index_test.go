@@ -140,3 +140,23 @@ func TestARepeatedTransactionKeepsThePlaceWhereItTookEffect(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 2, found.Height)
 }
+
+// A database in memory is locked for as long as an iterator has rows left to read.
+func TestTheIndexCanBeWrittenDuringAScan(t *testing.T) {
+	const blocks = 1000 // several pages
+	h := &history{base: 1}
+	x := open(t, dbm.NewMemDB(), h, 0)
+	h.grow(t, x, blocks)
+	var want, got []int64
+	for height := range int64(blocks) {
+		if height%4 > 0 {
+			want = append(want, height)
+		}
+	}
+	require.NoError(t, x.scan(t.Context(), fingerprintOf("a"), Span{First: 1, Last: blocks}, func(height int64, _ []byte) bool {
+		got = append(got, height)
+		h.grow(t, x, h.executed+1)
+		return true
+	}))
+	require.Equal(t, want, got)
+}

@@ -15,6 +15,7 @@ const (
 	postingsPrefix = 'p'
 	// batchKeys is small because LevelDB copies a batch over and over once it passes 3,000 keys.
 	batchKeys = 2500
+	pageKeys  = 128 // that a scan reads at a time
 )
 
 // A fingerprint stands for an attribute's value, or is the start of a transaction's hash.
@@ -89,23 +90,46 @@ func (x *Index) post(b *block) error {
 	return nil
 }
 
+// A posting lists the places in one block at which a value may occur.
+type posting struct {
+	height int64
+	list   []byte
+}
+
 // scan calls visit with each block within a span in which a value may occur, oldest first, until it returns false.
+// No iterator is open during a visit, since a read beside one can deadlock a database in memory.
 func (x *Index) scan(ctx context.Context, value fingerprint, within Span, visit func(height int64, list []byte) bool) error {
 	for generation := x.generation(within.First); generation <= x.generation(within.Last); generation++ {
-		entries, err := x.db.Iterator(postingKey(generation, value, within.First), postingKey(generation, value, within.Last+1))
-		if err != nil {
-			return err
-		}
-		more := true
-		for ; more && entries.Valid() && ctx.Err() == nil; entries.Next() {
-			key := entries.Key()
-			more = visit(int64(binary.BigEndian.Uint64(key[len(key)-8:])), entries.Value())
-		}
-		if err := errors.Join(entries.Error(), entries.Close(), ctx.Err()); err != nil || !more {
-			return err
+		for from := within.First; from <= within.Last; {
+			page, err := x.readPage(postingKey(generation, value, from), postingKey(generation, value, within.Last+1))
+			if err := errors.Join(err, ctx.Err()); err != nil {
+				return err
+			}
+			for _, posting := range page {
+				if !visit(posting.height, posting.list) {
+					return nil
+				}
+				from = posting.height + 1
+			}
+			if len(page) < pageKeys {
+				break
+			}
 		}
 	}
 	return nil
+}
+
+// readPage returns the first postings of a range of keys.
+func (x *Index) readPage(from, limit []byte) (page []posting, err error) {
+	entries, err := x.db.Iterator(from, limit)
+	if err != nil {
+		return nil, err
+	}
+	for ; len(page) < pageKeys && entries.Valid(); entries.Next() {
+		key := entries.Key()
+		page = append(page, posting{int64(binary.BigEndian.Uint64(key[len(key)-8:])), slices.Clone(entries.Value())})
+	}
+	return page, errors.Join(entries.Error(), entries.Close())
 }
 
 func unlist(list []byte) (indexes []int) {

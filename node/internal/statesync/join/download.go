@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/cometbft/cometbft/p2p"
+
+	"example.org/changeover/internal/volume"
 )
 
 const (
@@ -25,7 +27,8 @@ const (
 var (
 	errNoHolder = errors.New("no peer has it any more")
 	errStuck    = errors.New("its peers have stopped sending")
-	errTurnOver = errors.New("only strangers have it, and it is now the turn of a listed peer's")
+	errTurnOver = errors.New("only strangers have it, and it is now another peer's turn")
+	errNoRoom   = errors.New("it has taken half of the disk's free space, which leaves none to import it")
 )
 
 // download fetches the chunks of one snapshot, one at a time from each of several peers.
@@ -71,7 +74,8 @@ func (d *download) run(ctx context.Context) error {
 			return errNoHolder
 		case time.Since(advanced) > stuckRequests*timeout:
 			return errStuck
-		case !slices.ContainsFunc(holders, d.peers.offers.listed) && d.peers.offers.strangersTurnIsOver(began, time.Now(), stuckRequests*timeout):
+		case !slices.ContainsFunc(holders, d.peers.offers.listed) &&
+			d.peers.offers.turnIsOver(d.offer.id, time.Since(began), int(d.offer.Chunks)-len(d.missing), timeout):
 			return errTurnOver
 		}
 		d.ask(holders, timeout)
@@ -139,5 +143,8 @@ func (d *download) receive(chunk arrival) error {
 	d.held, d.total = d.held+int64(len(chunk.Chunk)), d.total+int64(len(chunk.Chunk))-fullChunkBytes
 	d.config.Progress.Receive(len(chunk.Chunk))
 	d.config.Progress.Report(d.held, d.total, len(d.peers.offers.holders(d.offer.id)))
+	if free, err := volume.Free(string(d.spool)); err == nil && d.held > free {
+		return errNoRoom
+	}
 	return d.spool.write(chunk.Index, chunk.Chunk)
 }

@@ -80,6 +80,17 @@ func CheckTrust(ctx context.Context, trust light.TrustOptions, chainID string, s
 	})
 }
 
+// CheckServers sees that one of the chain's servers is running, and has come as far as a height.
+func CheckServers(ctx context.Context, chainID string, height int64, servers []string) error {
+	return firstToAnswer(servers, func(rpc *rpchttp.HTTP, _ string) error {
+		status, err := rpc.Status(ctx)
+		if err == nil && (status.NodeInfo.Network != chainID || status.SyncInfo.LatestBlockHeight < height) {
+			err = fmt.Errorf("it is at height %d of %s", status.SyncInfo.LatestBlockHeight, status.NodeInfo.Network)
+		}
+		return err
+	})
+}
+
 // FetchGenesis returns a server's word for the genesis file. A node that joins takes only
 // the chain's name and first height from it, and the light client would fail on a false name.
 func FetchGenesis(ctx context.Context, servers []string) (chainID string, text []byte, err error) {

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -24,7 +25,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/internal/wait"
-	"example.org/changeover/node/internal/dial"
+	"example.org/changeover/node/internal/statesync/extension"
 	"example.org/changeover/node/internal/statesync/swarm"
 )
 
@@ -46,19 +47,23 @@ type Config struct {
 	Genesis *cmttypes.GenesisDoc
 	NodeKey *p2p.NodeKey
 	Trust   light.TrustOptions
+	// Listed reports whether the operator has named a peer.
+	Listed func(p2p.ID) bool
 	// Patience is how long to go on starting new attempts while the swarm has nothing. Zero means for ever.
 	Patience time.Duration
 	// WaitsAlone keeps patience from running out while the node has no peer at all.
 	WaitsAlone bool
+	// ChangesetsOnly is for a node that could execute blocks instead. It keeps its store, and soon gives up.
+	ChangesetsOnly bool
 	// KeepPeers dials the node's persistent peers until its context ends.
 	KeepPeers func(context.Context, *p2p.Switch)
 	Swarm     *Swarm // nil for a node on stock IAVL
 	// Extensions are the application's snapshot extensions. With any, only a listed peer's snapshot will do.
 	Extensions []string
-	// Dir is for a snapshot's chunks on their way in. It is deleted afterwards.
+	// Dir is for a snapshot's chunks and extensions' payloads on their way in. It is deleted afterwards.
 	Dir string
-	// Import loads a verified snapshot into the application. If it fails, another is tried.
-	Import   func(snapshot snapshottypes.Snapshot, chunk func(index uint32) ([]byte, error)) error
+	// Import loads a verified snapshot into the application, from a file for each chunk. If it fails, another is tried.
+	Import   func(ctx context.Context, snapshot snapshottypes.Snapshot, chunks []string) error
 	Progress *swarm.Progress
 	Log      log.Logger
 }
@@ -70,6 +75,8 @@ type Swarm struct {
 	Port   int
 	// Peers are the servers to use. Without any, those of CometBFT's peers are.
 	Peers []string
+	// Restore is as in swarm.Extensions.
+	Restore func(context.Context, extension.Inventory, extension.Folder) error
 }
 
 // Result is CometBFT's half of the state that was imported.
@@ -85,17 +92,15 @@ type joiner struct {
 	light     *lightClient
 	snapshots *reactor
 	swarm     *swarm.Client // may be nil
+
+	lacksInventory bool // was why the swarm last failed
 }
 
 // Run tries what the peers offer until a state has been verified and imported.
 func Run(ctx context.Context, config Config) (_ Result, err error) {
-	if len(config.Extensions) > 0 {
-		config.Swarm = nil
-		config.Log.Info("Not using the swarm", "why", leftOut(config.Extensions))
-	}
 	j := &joiner{
 		Config:    config,
-		light:     &lightClient{genesis: config.Genesis, servers: config.Comet.StateSync.RPCServers, trust: config.Trust},
+		light:     config.lightClient(),
 		snapshots: newReactor(config),
 	}
 	announcer := swarm.NewAnnouncer(0)
@@ -113,28 +118,40 @@ func Run(ctx context.Context, config Config) (_ Result, err error) {
 			return Result{}, err
 		}
 		defer func() { err = errors.Join(err, j.swarm.Close()) }()
-		j.snapshots.offers.inSwarm = j.swarm.ListedPeerOffers
+		j.snapshots.offers.inSwarm = j.swarm.Offered
 	}
 	config.Log.Info("Looking for state", "trusted_height", config.Trust.Height)
+	if config.ChangesetsOnly {
+		return j.tryChangesets(ctx)
+	}
 	return j.persist(ctx)
 }
 
-func (j *joiner) enterSwarm(announcer *swarm.Announcer) (*swarm.Client, error) {
-	named := dial.Listed(j.Comet.P2P)
-	peers, listed := announcer.Addresses, func() []string { return announcer.AddressesOf(named) }
-	if len(j.Swarm.Peers) > 0 {
-		peers = func() []string { return slices.Clone(j.Swarm.Peers) }
-		listed = peers
+func (c Config) lightClient() *lightClient {
+	return &lightClient{genesis: c.Genesis, servers: c.Comet.StateSync.RPCServers, trust: c.Trust}
+}
+
+func (c Config) swarmPeers(announcer *swarm.Announcer) (all, listed func() []string) {
+	if len(c.Swarm.Peers) > 0 {
+		named := func() []string { return slices.Clone(c.Swarm.Peers) }
+		return named, named
 	}
+	return announcer.Addresses, func() []string { return announcer.AddressesOf(c.Listed) }
+}
+
+func (j *joiner) enterSwarm(announcer *swarm.Announcer) (*swarm.Client, error) {
+	peers, listed := j.swarmPeers(announcer)
 	return swarm.NewClient(swarm.Config{
 		Chain: j.Genesis.ChainID, Self: string(j.NodeKey.ID()), Peers: peers, Listed: listed, Tip: j.light.tip, Header: j.light.header,
-		Store: j.Swarm.Store, Server: j.Swarm.Server, Progress: j.Progress, Log: j.Log,
+		UnverifiedHeaders: j.light.unverifiedHeaders, Store: j.Swarm.Store, Server: j.Swarm.Server, Progress: j.Progress, Log: j.Log,
+		ChangesetsOnly: j.ChangesetsOnly,
+		Extensions:     swarm.Extensions{Names: j.Extensions, Folder: extension.Folder(filepath.Join(j.Dir, "extensions")), Restore: j.Swarm.Restore},
 	})
 }
 
 func (j *joiner) persist(ctx context.Context) (Result, error) {
 	barrenSince, complained, lastFailure := time.Now(), time.Now(), ""
-	for pause := gatherPeers; wait.Sleep(ctx, pause); pause = retryInterval {
+	for pause := gatherPeers - j.light.warmUp(ctx); wait.Sleep(ctx, pause); pause = retryInterval {
 		result, err := j.fromSwarm(ctx)
 		if !errors.Is(err, swarm.ErrNothingOffered) && !errors.Is(err, swarm.ErrEmptyOffer) {
 			barrenSince = time.Now()
@@ -166,9 +183,22 @@ func (j *joiner) persist(ctx context.Context) (Result, error) {
 	return Result{}, ctx.Err()
 }
 
+// tryChangesets makes two attempts. Those do not count that come before the peers have had time to connect.
+func (j *joiner) tryChangesets(ctx context.Context) (Result, error) {
+	began, failed := time.Now(), false
+	for pause := gatherPeers - j.light.warmUp(ctx); wait.Sleep(ctx, pause); pause = retryInterval {
+		result, err := j.fromSwarm(ctx)
+		if err == nil || failed {
+			return result, err
+		}
+		failed = !errors.Is(err, swarm.ErrNothingOffered) || time.Since(began) > swarmPatience
+	}
+	return Result{}, ctx.Err()
+}
+
 func (j *joiner) complainOfNothing() {
 	if peers := j.snapshots.Switch.Peers().Size(); len(j.Extensions) > 0 {
-		j.Log.Error("No listed peer offers a snapshot yet", "peers", peers, "why", leftOut(j.Extensions))
+		j.Log.Error("No listed peer offers state yet", "peers", peers, "why", onlyFromListed(j.Extensions))
 	} else {
 		j.Log.Info("No peer offers state yet", "peers", peers)
 	}
@@ -179,6 +209,11 @@ func (j *joiner) fromSwarm(ctx context.Context) (Result, error) {
 		return Result{}, swarm.ErrNothingOffered
 	}
 	reached, err := j.swarm.Sync(ctx)
+	// The first time, it may follow a long download, and patience is to begin only now.
+	again := j.lacksInventory
+	if j.lacksInventory = errors.Is(err, swarm.ErrNoInventory); j.lacksInventory && again {
+		return Result{}, swarm.ErrNothingOffered
+	}
 	if err != nil {
 		return Result{}, err
 	}
@@ -200,7 +235,8 @@ func (j *joiner) fromSnapshot(ctx context.Context) (Result, error) {
 	}
 	result, err := j.takeSnapshot(ctx, offer)
 	if err != nil {
-		j.snapshots.offers.failed(offer.id, errors.Is(err, errFalse))
+		j.snapshots.offers.failed(offer.id, err)
+		_ = os.RemoveAll(j.Dir) // or else the next attempt does
 		return Result{}, fmt.Errorf("snapshot %d: %w", offer.Height, err)
 	}
 	return result, nil
@@ -230,7 +266,7 @@ func (j *joiner) takeSnapshot(ctx context.Context, offer offer) (Result, error) 
 			return Result{}, err
 		}
 	}
-	if err := j.Import(offer.Snapshot, chunks.read); err != nil {
+	if err := j.Import(ctx, offer.Snapshot, chunks.paths(offer.Chunks)); err != nil {
 		return Result{}, fmt.Errorf("import: %w", err)
 	}
 	j.Log.Info("Imported a verified snapshot", "height", offer.Height, "bytes", j.Progress.Read().Held,

@@ -2,7 +2,6 @@ package join
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -10,20 +9,12 @@ import (
 	dbm "github.com/cometbft/cometbft-db"
 	"github.com/cometbft/cometbft/light"
 	"github.com/cometbft/cometbft/light/provider"
-	lighthttp "github.com/cometbft/cometbft/light/provider/http"
-	lightrpc "github.com/cometbft/cometbft/light/rpc"
 	lightdb "github.com/cometbft/cometbft/light/store/db"
-	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
 	sm "github.com/cometbft/cometbft/state"
 	cmttypes "github.com/cometbft/cometbft/types"
-
-	"example.org/changeover/internal/wait"
 )
 
-const (
-	lightTimeout = 30 * time.Second
-	serverLag    = 3 * time.Second
-)
+const lightTimeout = 30 * time.Second
 
 // lightClient is CometBFT's, kept from one question to the next. It is made
 // anew after a failure, since it drops for good any server that fails it once.
@@ -32,9 +23,9 @@ type lightClient struct {
 	servers []string
 	trust   light.TrustOptions
 
-	client *light.Client
-	rpcOf  map[provider.Provider]*rpchttp.HTTP
-	lead   atomic.Int64 // how far the tip's time was last said to be ahead of our clock
+	client  *light.Client
+	dialled map[string]*server
+	lead    atomic.Int64 // how far the tip's time was last said to be ahead of our clock
 }
 
 // now goes by the chain's clock if that is ahead, or no header near the tip could be verified. A later
@@ -44,6 +35,9 @@ func (l *lightClient) now() time.Time { return time.Now().Add(max(0, time.Durati
 func (l *lightClient) use(ctx context.Context, do func(context.Context) error) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, lightTimeout)
 	defer cancel()
+	for _, s := range l.dialled {
+		s.forget()
+	}
 	if l.client == nil {
 		err = l.connect(ctx)
 	}
@@ -58,35 +52,41 @@ func (l *lightClient) use(ctx context.Context, do func(context.Context) error) (
 
 func (l *lightClient) connect(ctx context.Context) (err error) {
 	var providers []provider.Provider
-	l.rpcOf = map[provider.Provider]*rpchttp.HTTP{}
-	for _, server := range l.servers {
-		rpc, err := DialRPC(server)
-		if err != nil {
-			return err
+	l.dialled = map[string]*server{}
+	for _, address := range l.servers {
+		if l.dialled[address] == nil { // a lone server is named twice
+			s, err := dialServer(l.genesis.ChainID, address, &l.lead)
+			if err != nil {
+				return err
+			}
+			l.dialled[address] = s
 		}
-		p := patientProvider{lighthttp.NewWithClient(l.genesis.ChainID, rpc), &l.lead}
-		providers, l.rpcOf[p] = append(providers, p), rpc
+		providers = append(providers, l.dialled[address])
 	}
+	l.prefetch(ctx, l.trust.Height)
 	l.client, err = light.NewClient(ctx, l.genesis.ChainID, l.trust, providers[0], providers[1:], lightdb.New(dbm.NewMemDB(), ""))
 	return err
 }
 
-// patientProvider waits a moment for a server that is a block behind. The light client would wait half a minute.
-type patientProvider struct {
-	provider.Provider
-	lead *atomic.Int64
-}
-
-func (p patientProvider) LightBlock(ctx context.Context, height int64) (*cmttypes.LightBlock, error) {
-	for began := time.Now(); ; {
-		block, err := p.Provider.LightBlock(ctx, height)
-		if err == nil && height == 0 {
-			p.lead.Store(int64(time.Until(block.Time)))
-		}
-		if !errors.Is(err, provider.ErrHeightTooHigh) || time.Since(began) > serverLag || !wait.Sleep(ctx, serverLag/30) {
-			return block, err
+// prefetch asks every server at once for what the light client would ask of one after another.
+func (l *lightClient) prefetch(ctx context.Context, heights ...int64) {
+	for _, s := range l.dialled {
+		for _, height := range heights {
+			s.fetch(ctx, height)
 		}
 	}
+}
+
+func (l *lightClient) primary() *server { return l.client.Primary().(*server) }
+
+// unverifiedHeaders returns as many as some server will give, from a height downwards.
+func (l *lightClient) unverifiedHeaders(ctx context.Context, top, count int64) []*cmttypes.Header {
+	for _, s := range l.dialled {
+		if headers := s.headers(ctx, top, count); len(headers) > 0 {
+			return headers
+		}
+	}
+	return nil
 }
 
 func (l *lightClient) tip(ctx context.Context) (header *cmttypes.Header, err error) {
@@ -101,6 +101,15 @@ func (l *lightClient) tip(ctx context.Context) (header *cmttypes.Header, err err
 		return err
 	})
 	return header, err
+}
+
+// warmUp gets in touch with the servers while the node waits for peers, and returns how long it took. A failure will be met again.
+func (l *lightClient) warmUp(ctx context.Context) time.Duration {
+	began := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	_ = l.use(ctx, func(context.Context) error { return nil })
+	return time.Since(began)
 }
 
 func (l *lightClient) header(ctx context.Context, height int64) (header *cmttypes.Header, err error) {
@@ -118,18 +127,20 @@ func (l *lightClient) header(ctx context.Context, height int64) (header *cmttype
 // two blocks after it too, so on a stalled chain the newest height will not do.
 func (l *lightClient) vouch(ctx context.Context, height int64) (result Result, err error) {
 	err = l.use(ctx, func(ctx context.Context) (err error) {
+		l.prefetch(ctx, height, height+1)
+		awaitParams := l.primary().consensusParams(ctx, height+1)
 		var blocks [3]*cmttypes.LightBlock
 		for i := range blocks {
 			if blocks[i], err = l.client.VerifyLightBlockAtHeight(ctx, height+int64(i), l.now()); err != nil {
 				return err
 			}
 		}
-		params, err := lightrpc.NewClient(l.rpcOf[l.client.Primary()], l.client).ConsensusParams(ctx, &blocks[1].Height)
+		params, err := awaitParams(blocks[1].Header)
 		if err != nil {
 			return fmt.Errorf("consensus parameters: %w", err)
 		}
 		last := blocks[0]
-		result = Result{State: stateAfter(last, blocks[1], blocks[2], params.ConsensusParams, l.genesis), Commit: last.Commit}
+		result = Result{State: stateAfter(last, blocks[1], blocks[2], params, l.genesis), Commit: last.Commit}
 		// The light client stops at a quorum of signatures. Consensus reads them all, and panics at a bad one.
 		return last.ValidatorSet.VerifyCommit(last.ChainID, blocks[1].LastBlockID, height, last.Commit)
 	})

@@ -56,13 +56,13 @@ func parseOffer(message *syncproto.SnapshotsResponse, maxChunks uint32) (offer, 
 // offers is who has which snapshot, and how far each is to be believed.
 // Nobody is banned: a peer that failed us is only asked after those that have not.
 //
-// Identities are free, so a newcomer begins with a strike for each attempt that has failed so far,
-// and the peers that the operator has listed get at least every other attempt.
+// Identities are free, so a newcomer begins with a strike for each attempt that has failed so far. A peer that
+// fails goes behind all of those, and the peers that the operator has listed get at least every other attempt.
 type offers struct {
 	listed func(p2p.ID) bool
 	// listedOnly ignores what anyone else offers. They may still send the chunks, whose hashes are in the offer.
 	listedOnly bool
-	// inSwarm, if set, reports whether a listed peer offers its state that way.
+	// inSwarm, if set, reports whether a state is on offer that way.
 	inSwarm func() bool
 
 	mu       sync.Mutex
@@ -70,10 +70,12 @@ type offers struct {
 	strikes  map[p2p.ID]int
 	failures map[offerID]int
 	attempts int // that failed
+	turns
 }
 
 type listing struct {
 	offer
+	peer p2p.ID
 	seen time.Time
 }
 
@@ -90,7 +92,7 @@ func (o *offers) add(peer p2p.ID, offer offer, now time.Time) {
 	if len(listings) == maxOffersPerPeer {
 		listings = slices.Delete(listings, 0, 1)
 	}
-	o.byPeer[peer] = append(listings, listing{offer, now})
+	o.byPeer[peer] = append(listings, listing{offer, peer, now})
 }
 
 func (o *offers) withdraw(peer p2p.ID) {
@@ -103,22 +105,15 @@ func (o *offers) withdraw(peer p2p.ID) {
 func (o *offers) best(now time.Time) (offer, bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if best, found := o.bestOf(o.listed, now); o.listedOnly || found && o.attempts%2 == 0 {
-		return best, found
+	best, found := o.bestOf(o.listed, now)
+	if !o.listedOnly && (!found || o.attempts%2 == 1) {
+		best, found = o.bestOf(func(p2p.ID) bool { return true }, now)
 	}
-	return o.bestOf(func(p2p.ID) bool { return true }, now)
+	o.sponsor = best.peer
+	return best.offer, found
 }
 
-// strangersTurnIsOver bounds a download from strangers while a listed peer offers another: a false snapshot shows only at its
-// end, and may be any length. Each of their turns is twice as long as the last, in case the listed peer's is the one that fails.
-func (o *offers) strangersTurnIsOver(began, now time.Time, firstTurn time.Duration) bool {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	_, waiting := o.bestOf(o.listed, now)
-	return now.Sub(began) > firstTurn<<min(o.attempts/2, 10) && (waiting || o.inSwarm != nil && o.inSwarm())
-}
-
-func (o *offers) bestOf(counts func(p2p.ID) bool, now time.Time) (best offer, found bool) {
+func (o *offers) bestOf(counts func(p2p.ID) bool, now time.Time) (best listing, found bool) {
 	fewest := math.MaxInt
 	for peer, listings := range o.byPeer {
 		if !counts(peer) {
@@ -127,7 +122,7 @@ func (o *offers) bestOf(counts func(p2p.ID) bool, now time.Time) (best offer, fo
 		for _, l := range listings {
 			doubt := o.strikes[peer] + o.failures[l.id]
 			if now.Sub(l.seen) <= offerLife && (doubt < fewest || doubt == fewest && l.Height > best.Height) {
-				best, fewest, found = l.offer, doubt, true
+				best, fewest, found = l, doubt, true
 			}
 		}
 	}
@@ -151,23 +146,33 @@ func (o *offers) holders(id offerID) (peers []p2p.ID) {
 }
 
 // failed counts against a snapshot and its holders, so that a liar gains nothing by inventing another.
-func (o *offers) failed(id offerID, lie bool) {
-	strikes := 1
-	if lie {
+func (o *offers) failed(id offerID, why error) {
+	holders, strikes := o.holders(id), 1
+	if errors.Is(why, errFalse) {
 		strikes = lieStrikes
-	}
-	for _, peer := range o.holders(id) {
-		o.strike(peer, strikes)
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.failures, o.attempts = remember(o.failures, id, strikes), o.attempts+1
+	if errors.Is(why, errTurnOver) {
+		o.endTurn()
+	} else {
+		for _, peer := range holders {
+			o.sendBack(peer, strikes)
+		}
+		o.failures = remember(o.failures, id, strikes)
+	}
+	o.attempts++
 }
 
 func (o *offers) strike(peer p2p.ID, strikes int) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.strikes = remember(o.strikes, peer, strikes)
+	o.sendBack(peer, strikes)
+}
+
+// sendBack puts a peer so many strikes behind a newcomer.
+func (o *offers) sendBack(peer p2p.ID, strikes int) {
+	o.strikes = remember(o.strikes, peer, max(0, o.attempts-o.strikes[peer])+strikes)
 }
 
 func remember[K comparable](counts map[K]int, key K, count int) map[K]int {

@@ -40,7 +40,7 @@ func TestAnOlderSnapshotIsTriedWhenTheNewestWillNotDo(t *testing.T) {
 	o.add("peer", older, now)
 	o.add("peer", newest, now)
 	requireBest(t, &o, newest)
-	o.failed(newest.id, false)
+	o.failed(newest.id, errStuck)
 	requireBest(t, &o, older)
 
 	_, found := o.best(now.Add(2 * offerLife))
@@ -52,7 +52,7 @@ func TestALiarGainsNothingByInventingSnapshots(t *testing.T) {
 	honest, forged := offerOf(t, 10, "true"), offerOf(t, 20, "false")
 	o.add("honest", honest, now)
 	o.add("liar", forged, now)
-	o.failed(forged.id, true)
+	o.failed(forged.id, errFalse)
 	for height := range uint64(100) {
 		o.add("liar", offerOf(t, 21+height, "false"), now)
 	}
@@ -68,7 +68,7 @@ func TestFreshIdentitiesDoNotKeepAnHonestOfferWaiting(t *testing.T) {
 		for attempt := range uint64(6) {
 			o.add(p2p.ID(fmt.Sprint("stranger", attempt)), offerOf(t, 100+attempt, "false"), now)
 			best, _ := o.best(now)
-			if o.failed(best.id, false); best.id == honest.id {
+			if o.failed(best.id, errStuck); best.id == honest.id {
 				tries++
 			}
 		}

@@ -9,7 +9,6 @@ import (
 	"github.com/cometbft/cometbft/statesync"
 
 	"example.org/changeover/internal/wait"
-	"example.org/changeover/node/internal/dial"
 )
 
 const (
@@ -35,7 +34,7 @@ type arrival struct {
 func newReactor(config Config) *reactor {
 	r := &reactor{
 		maxChunks: config.Comet.StateSync.MaxSnapshotChunks,
-		offers:    offers{listed: dial.Listed(config.Comet.P2P), listedOnly: len(config.Extensions) > 0},
+		offers:    offers{listed: config.Listed, listedOnly: len(config.Extensions) > 0},
 		arrivals:  make(chan arrival, maxRequests),
 	}
 	r.BaseReactor = *p2p.NewBaseReactor("Join", r)

@@ -26,6 +26,13 @@ func (s spool) path(index uint32) string {
 	return filepath.Join(string(s), strconv.FormatUint(uint64(index), 10))
 }
 
+func (s spool) paths(chunks uint32) (all []string) {
+	for index := range chunks {
+		all = append(all, s.path(index))
+	}
+	return all
+}
+
 func (s spool) write(index uint32, chunk []byte) error {
 	return os.WriteFile(s.path(index), chunk, 0o600)
 }

@@ -14,6 +14,7 @@ import (
 	syncproto "github.com/cometbft/cometbft/proto/tendermint/statesync"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/volume"
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/statesync/swarm"
 )
@@ -38,7 +39,7 @@ func (h *holder) TrySend(e p2p.Envelope) bool {
 func newJoiner(t *testing.T) (config Config, listed, stranger *holder) {
 	listed, stranger = &holder{Peer: mock.NewPeer(nil)}, &holder{Peer: mock.NewPeer(nil)}
 	config = Config{Comet: cmtconfig.DefaultConfig(), Progress: new(swarm.Progress)}
-	config.Comet.P2P.UnconditionalPeerIDs = string(listed.ID())
+	config.Listed = func(peer p2p.ID) bool { return peer == listed.ID() }
 	r := newReactor(config)
 	r.SetSwitch(p2p.NewSwitch(config.Comet.P2P, nil))
 	for _, h := range []*holder{listed, stranger} {
@@ -92,4 +93,74 @@ func TestAStrangerCannotKeepAJoinerFromAListedPeerWithAnEndlessSnapshot(t *testi
 			})
 		})
 	}
+}
+
+// longOffer is an offer of so many chunks.
+func longOffer(t *testing.T, height uint64, chunks int) offer {
+	o, hash := offerOf(t, height, chunk), sha256.Sum256([]byte(chunk))
+	o.Chunks, o.Metadata.ChunkHashes = uint32(chunks), slices.Repeat([][]byte{hash[:]}, chunks)
+	return o
+}
+
+// falseHeight is that of a snapshot which fails once it has been fetched.
+const falseHeight = 5
+
+// fetchAmongStrangers has unlisted peers each offer a snapshot, and send a chunk after each pause.
+// It returns the first snapshot to be fetched whole, and the attempts that came before.
+func fetchAmongStrangers(t *testing.T, dir string, pause time.Duration, snapshots ...offer) (fetched offer, cutShort int) {
+	config, _, stranger := newJoiner(t)
+	r := stranger.to
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Hour)
+	defer time.Sleep(time.Minute) // for the last answer
+	defer cancel()
+	for _, snapshot := range snapshots {
+		peer := &holder{Peer: mock.NewPeer(nil), to: r, pause: pause}
+		require.NoError(t, r.Switch.Peers().(*p2p.PeerSet).Add(peer))
+		go func() {
+			for more := true; more; more = wait.Sleep(ctx, askInterval) {
+				r.offers.add(peer.ID(), snapshot, time.Now())
+			}
+		}()
+	}
+	for synctest.Wait(); ; cutShort++ {
+		best, _ := r.offers.best(time.Now())
+		err := newDownload(config, r, best, spool(dir)).run(ctx)
+		if require.NoError(t, ctx.Err()); err == nil && best.Height != falseHeight {
+			return best, cutShort
+		}
+		r.offers.failed(best.id, err)
+	}
+}
+
+func TestEndlessSnapshotsDoNotKeepAJoinerFromAnUnlistedPeersTrueOne(t *testing.T) {
+	dir := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		// The shortest is false too, and is there to have the true one cut short.
+		fetched, _ := fetchAmongStrangers(t, dir, 5*time.Second, longOffer(t, 20, 10_000), longOffer(t, 21, 10_000), longOffer(t, falseHeight, 1), longOffer(t, 10, 60))
+		require.EqualValues(t, 10, fetched.Height)
+	})
+}
+
+func TestHonestStrangersSnapshotsDoNotCutEachOtherShort(t *testing.T) {
+	dir := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		fetched, cutShort := fetchAmongStrangers(t, dir, 5*time.Second, longOffer(t, 10, 90), longOffer(t, 20, 100))
+		require.EqualValues(t, 20, fetched.Height)
+		require.Zero(t, cutShort)
+	})
+}
+
+func TestASnapshotMayNotFillTheDisk(t *testing.T) {
+	dir := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		config, _, stranger := newJoiner(t)
+		endless := longOffer(t, 20, 1000)
+		stranger.to.offers.add(stranger.ID(), endless, time.Now())
+		d := newDownload(config, stranger.to, endless, spool(dir))
+		free, err := volume.Free(dir)
+		require.NoError(t, err)
+		d.held = 2 * free // as if so much had come, whatever else uses this disk meanwhile
+		require.ErrorIs(t, d.run(t.Context()), errNoRoom)
+		require.Greater(t, len(d.missing), 990)
+	})
 }

@@ -27,11 +27,12 @@ type strangers struct {
 
 // A caller is the other end of a request that has been read. Writing to it goes no faster than it is allowed, and gives up if it does not read.
 type caller struct {
-	server   *Server
-	request  *http.Request
-	response http.ResponseWriter
-	ip       netip.Addr
-	friend   bool
+	server      *Server
+	request     *http.Request
+	response    http.ResponseWriter
+	ip          netip.Addr
+	friend      bool
+	wantsChunks bool
 
 	conn   *fair.Conn  // nil unless the request came through Serve
 	upload *fair.Lease // nil until it has one
@@ -89,6 +90,11 @@ func (c *caller) pace(bytes int) error {
 		all.turn.Lock()
 		defer all.turn.Unlock()
 		if err := all.limiter.WaitN(c.request.Context(), bytes); err != nil {
+			return err
+		}
+	}
+	if c.wantsChunks {
+		if err := c.server.chunkPace.WaitN(c.request.Context(), bytes); err != nil {
 			return err
 		}
 	}

@@ -45,7 +45,14 @@ type Config struct {
 	// Tip and Header return headers that a light client has verified.
 	Tip    func(context.Context) (*cmttypes.Header, error)
 	Header func(ctx context.Context, height int64) (*cmttypes.Header, error)
-	Store  Store
+	// UnverifiedHeaders returns what that light client's servers have of so many headers, from a height downwards.
+	UnverifiedHeaders func(ctx context.Context, top, count int64) []*cmttypes.Header
+
+	Store Store
+	// ChangesetsOnly keeps the client from giving up the store's state for a checkpoint.
+	ChangesetsOnly bool
+	// Extensions has no names if the application has none.
+	Extensions Extensions
 	// Server hands on what the client fetches.
 	Server   *Server
 	Progress *Progress
@@ -118,17 +125,28 @@ func (c *Client) Sync(ctx context.Context) (tree.Manifest, error) {
 	if err != nil && c.progress.received.Load() == received && !slices.ContainsFunc(peers, isListedAndOffers) {
 		err = fmt.Errorf("%w: %w", ErrEmptyOffer, err)
 	}
-	return reached, err
+	if err != nil || len(c.config.Extensions.Names) == 0 {
+		return reached, err
+	}
+	if err := c.fetchExtensions(ctx); err != nil {
+		return tree.Manifest{}, err
+	}
+	return c.db.Latest(), nil
 }
 
-// ListedPeerOffers reports whether a peer that the operator has named has a checkpoint to give.
-func (c *Client) ListedPeerOffers() bool {
-	return slices.ContainsFunc(c.peers.usable(), isListedAndOffers)
-}
+// Offered reports whether [Client.Sync] has a checkpoint to try.
+func (c *Client) Offered() bool { return slices.ContainsFunc(c.peers.council(), peer.offers) }
 
 func isListedAndOffers(p peer) bool { return p.listed && p.offers() }
 
 func (c *Client) syncFrom(ctx context.Context, peers []peer) (tree.Manifest, error) {
+	if c.config.ChangesetsOnly {
+		if c.db == nil {
+			return tree.Manifest{}, errWrongState
+		}
+		err := c.replay(ctx)
+		return c.db.Latest(), err
+	}
 	above := int64(0)
 	if c.db != nil {
 		above = c.db.Latest().Version
@@ -148,9 +166,7 @@ func (c *Client) syncFrom(ctx context.Context, peers []peer) (tree.Manifest, err
 	if err := c.fetchCheckpoint(ctx, above); err != nil {
 		return tree.Manifest{}, err
 	}
-	began, from := time.Now(), c.db.Latest().Version
 	err := c.replay(ctx)
-	c.config.Log.Info("Replayed changesets", "blocks", c.db.Latest().Version-from, "took", time.Since(began).String())
 	return c.db.Latest(), err
 }
 

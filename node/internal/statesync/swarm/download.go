@@ -17,7 +17,8 @@ import (
 const (
 	// indexPiece names every other piece's chunks, so it comes first.
 	indexPiece = 0
-	indexBatch = 128
+	// Only a peer that has the whole index gives any of it, and at first that may be a single validator, far away.
+	indexBatch = maxChunksAsked
 	// A checkpoint is given up if no peer has claimed any of what is missing for orphanLimit, or if nothing has come for stuckLimit.
 	orphanLimit = 5 * time.Second
 	stuckLimit  = 20 * time.Second
@@ -43,6 +44,7 @@ type job struct {
 
 // download fills the importer with the checkpoint that it is set to.
 func (c *Client) download(ctx context.Context, checkpoint int64) error {
+	began := time.Now()
 	for ids := c.importer.Missing(indexPiece); len(ids) > 0; ids = c.importer.Missing(indexPiece) {
 		batches := slices.Collect(slices.Chunk(ids, indexBatch))
 		if err := c.work(ctx, checkpoint, job{
@@ -53,6 +55,7 @@ func (c *Client) download(ctx context.Context, checkpoint int64) error {
 			return err
 		}
 	}
+	c.config.Log.Info("Fetched the checkpoint's index", "pieces", c.importer.Pieces(), "took", time.Since(began).String())
 	return c.work(ctx, checkpoint, job{
 		batches: c.importer.Pieces(),
 		missing: c.importer.Missing,
@@ -62,7 +65,8 @@ func (c *Client) download(ctx context.Context, checkpoint int64) error {
 
 type outcome struct {
 	schedule.Request
-	err error
+	bytes int64
+	err   error
 }
 
 // work is the edge between the schedule and the network.
@@ -88,9 +92,13 @@ func (c *Client) work(ctx context.Context, checkpoint int64, j job) error {
 		for request, ok := plan.Next(time.Now()); ok; request, ok = plan.Next(time.Now()) {
 			requests.Go(func() {
 				priority.Lower()
-				err := c.fetchChunks(ctx, request.Peer, checkpoint, j.missing(request.Piece))
+				var ids []tree.Hash
+				for _, batch := range request.Pieces {
+					ids = append(ids, j.missing(batch)...)
+				}
+				bytes, err := c.fetchChunks(ctx, request.Peer, checkpoint, ids)
 				select {
-				case outcomes <- outcome{request, err}:
+				case outcomes <- outcome{request, bytes, err}:
 				case <-ctx.Done():
 				}
 			})
@@ -101,7 +109,7 @@ func (c *Client) work(ctx context.Context, checkpoint int64, j job) error {
 		case o := <-outcomes:
 			switch {
 			case o.err == nil:
-				plan.Received(o.Request, time.Now())
+				plan.Received(o.Request, o.bytes, time.Now())
 			case errors.As(o.err, &storeError{}):
 				return o.err
 			default:
@@ -169,7 +177,7 @@ func claimedSize(peers []peer, checkpoint int64) int64 {
 }
 
 // fetchChunks succeeds only if the peer gives every one.
-func (c *Client) fetchChunks(ctx context.Context, address string, checkpoint int64, ids []tree.Hash) error {
+func (c *Client) fetchChunks(ctx context.Context, address string, checkpoint int64, ids []tree.Hash) (bytes int64, _ error) {
 	for ids := range slices.Chunk(ids, maxChunksAsked) {
 		err := c.peers.ask(ctx, address, PathChunks, checkpoint, joinHashes(ids), func(chunk []byte) error {
 			if err := c.importer.Add(ids[0], chunk); errors.Is(err, tree.ErrForged) {
@@ -178,17 +186,18 @@ func (c *Client) fetchChunks(ctx context.Context, address string, checkpoint int
 				return storeError{err}
 			}
 			c.progress.Receive(len(chunk))
+			bytes += int64(len(chunk))
 			if ids = ids[1:]; len(ids) == 0 {
 				return errEnough
 			}
 			return nil
 		})
 		if err != nil {
-			return err
+			return bytes, err
 		}
 		if len(ids) > 0 {
-			return errNotHeld
+			return bytes, errNotHeld
 		}
 	}
-	return nil
+	return bytes, nil
 }

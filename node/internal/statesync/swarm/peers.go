@@ -71,7 +71,7 @@ func newPeers(chain, self string, logger log.Logger) *peers {
 		chain: chain, log: logger, known: map[string]*peer{}, interest: interest{Node: self}, largeFrame: make(chan struct{}, 1),
 		http: &http.Client{
 			Transport: &http.Transport{
-				MaxIdleConnsPerHost: 4, IdleConnTimeout: silenceLimit / 2, DisableCompression: true, MaxResponseHeaderBytes: 4 << 10,
+				MaxIdleConnsPerHost: 6, IdleConnTimeout: silenceLimit / 2, DisableCompression: true, MaxResponseHeaderBytes: 4 << 10,
 			},
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		},
@@ -260,7 +260,7 @@ func (p *peers) ask(ctx context.Context, address, path string, height int64, bod
 	}
 
 	most, buffer := maxSmallBytes, 4<<10
-	if path == PathChunks || path == PathChangesets {
+	if isBulky(path) {
 		most, buffer = maxLargeBytes, 64<<10
 	}
 	frames := bufio.NewReaderSize(watchedReader{response.Body, silence}, buffer)

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strconv"
 
 	"example.org/changeover/internal/tree"
 )
@@ -20,15 +21,19 @@ const (
 	PathManifest = "/swarm/v1/manifest/"
 	// PathChunks takes hashes, and gives those chunks of a checkpoint in that order, up to the first that it lacks.
 	PathChunks = "/swarm/v1/chunks/"
-	// PathChangesets gives the changesets from a height upwards.
+	// PathChangesets takes a count, and gives so many changesets from a height upwards.
 	PathChangesets = "/swarm/v1/changesets/"
-	// PathHeaders gives the headers from a height downwards.
+	// PathHeaders takes a count, and gives so many headers from a height downwards.
 	PathHeaders = "/swarm/v1/headers/"
+	// PathInventory gives the inventory of the snapshot extensions, at that height or a later one.
+	PathInventory = "/swarm/v1/inventory/"
+	// PathPayloads takes hashes, and gives those payloads of a recent inventory in that order, up to the first that it lacks.
+	PathPayloads = "/swarm/v1/payloads/"
 )
 
 const (
 	maxChunksAsked = 1024
-	maxChangesets  = 16 // in one answer
+	maxChangesets  = 256 // in one answer
 	maxHeaders     = 256
 	maxCheckpoints = 16 // in a status
 
@@ -36,6 +41,11 @@ const (
 	maxCommonBytes = 4 << 20 // few chunks and changesets are larger
 	maxLargeBytes  = 256 << 20
 )
+
+// isBulky reports whether a path's answers are state, which may be large.
+func isBulky(path string) bool {
+	return path == PathChunks || path == PathChangesets || path == PathInventory || path == PathPayloads
+}
 
 // errLie marks an answer that no honest peer would give.
 var errLie = errors.New("it is false")
@@ -56,6 +66,8 @@ type status struct {
 	Height      int64   `json:"height"`
 	Checkpoints []int64 `json:"checkpoints"`
 	Bytes       int64   `json:"bytes"`
+	// Extensions says that the node can give the application's snapshot extensions.
+	Extensions bool `json:"extensions"`
 	// Fetching is the checkpoint that a node without one is after, and Pieces has a bit for each piece of it that it has.
 	Fetching int64  `json:"fetching"`
 	Pieces   []byte `json:"pieces"`
@@ -80,8 +92,26 @@ func (s status) offers() bool { return len(s.Checkpoints) > 0 || s.Fetching > 0 
 
 func (s status) whole(checkpoint int64) bool { return slices.Contains(s.Checkpoints, checkpoint) }
 
+// changesetsAfter counts those that the node claims to have from a height on.
+func (s status) changesetsAfter(height int64) int64 {
+	if s.Oldest > height {
+		return 0
+	}
+	return max(0, s.Height-height)
+}
+
 func (s status) hasPiece(checkpoint int64, piece int) bool {
 	return s.whole(checkpoint) || s.Fetching == checkpoint && piece/8 < len(s.Pieces) && s.Pieces[piece/8]&(1<<(piece%8)) != 0
+}
+
+// encodeCount asks for no more than is needed, since to hang up on the rest would cost the connection.
+func encodeCount(count int64) []byte { return strconv.AppendInt(nil, count, 10) }
+
+func decodeCount(request []byte, most int64) int64 {
+	if count, err := strconv.ParseInt(string(request), 10, 64); err == nil && count > 0 {
+		return min(count, most)
+	}
+	return most
 }
 
 func joinHashes(hashes []tree.Hash) (joined []byte) {

@@ -2,16 +2,13 @@ package swarm
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"example.org/changeover/internal/tree"
-	"example.org/changeover/internal/wait"
 )
 
 const (
@@ -21,9 +18,6 @@ const (
 	maxReplay = 5000
 	// lastRound is how short a round of replaying must be to leave the rest to consensus.
 	lastRound = time.Second
-	// turnLimit is how long one peer may take before the next is tried. It doubles for a peer whose whole turn brings nothing.
-	turnLimit      = 4 * time.Second
-	firstTurnLimit = 500 * time.Millisecond
 )
 
 var (
@@ -35,6 +29,9 @@ var (
 func (c *Client) replay(ctx context.Context) error {
 	// A short replay ends before the next poll, and the peers would never learn which blocks to keep.
 	defer c.peers.pollNow(ctx)
+	defer func(began time.Time, first int64) {
+		c.config.Log.Info("Replayed changesets", "blocks", c.db.Latest().Version-first, "took", time.Since(began).String())
+	}(time.Now(), c.db.Latest().Version)
 	for before := int64(math.MaxInt64); ; {
 		began := time.Now()
 		tip, err := c.config.Tip(ctx)
@@ -56,9 +53,7 @@ func (c *Client) replay(ctx context.Context) error {
 		if err := c.applyUpTo(ctx, to, hashes); err != nil {
 			return err
 		}
-		if err := c.db.Settle(); err != nil {
-			return storeError{err}
-		}
+		c.db.Settle()
 		if time.Since(began) < lastRound || to-from <= headersAhead || to-from >= before {
 			return nil
 		}
@@ -79,75 +74,29 @@ func (c *Client) stepBack(from, to int64) error {
 	return nil
 }
 
+// applyUpTo takes a long answer as it comes, so the next changesets are on their way while one is applied.
 func (c *Client) applyUpTo(ctx context.Context, last int64, hashes *appHashes) error {
 	height := c.db.Latest().Version
-	return c.inTurn(ctx, func() int64 { return last - height }, func(ctx context.Context, p peer) error {
-		return c.peers.ask(ctx, p.address, PathChangesets, height+1, nil, func(changeset []byte) error {
-			if err := c.db.Apply(changeset, hashes.at(height+1)); errors.Is(err, tree.ErrForged) {
-				return fmt.Errorf("changeset %d: %w: %w", height+1, errLie, err)
-			} else if err != nil {
-				return storeError{err}
-			}
-			height++
-			c.progress.replaying(len(changeset), last-height)
-			if height == last {
-				return errEnough
-			}
-			return nil
-		})
+	return c.inTurn(ctx, errand{
+		left:   func() int64 { return last - height },
+		claims: func(p peer) int64 { return p.changesetsAfter(height) },
+		// In a set that joins together, a node may have no neighbour but those that are waiting for the same changesets.
+		expects: func(p peer) bool { return p.listed && p.Height <= height && p.Fetching <= height },
+		ask: func(t *turn) error {
+			return c.peers.ask(t.ctx, t.address, PathChangesets, height+1, encodeCount(last-height), func(changeset []byte) error {
+				defer t.earn(time.Now())
+				if err := c.db.Apply(changeset, hashes.at(height+1)); errors.Is(err, tree.ErrForged) {
+					return fmt.Errorf("changeset %d: %w: %w", height+1, errLie, err)
+				} else if err != nil {
+					return storeError{err}
+				}
+				height++
+				c.progress.replaying(len(changeset), last-height)
+				if height == last {
+					return errEnough
+				}
+				return nil
+			})
+		},
 	})
-}
-
-// inTurn asks one peer at a time until nothing is left, keeping to one for as long as it serves well.
-// Those that were slow or had nothing come last, before them strangers, and before them validators.
-func (c *Client) inTurn(ctx context.Context, left func() int64, ask func(context.Context, peer) error) error {
-	misses, timeouts := map[string]int{}, map[string]int{}
-	patience := orphanLimit
-	for advanced := time.Now(); left() > 0; {
-		peers := slices.DeleteFunc(c.peers.usable(), func(p peer) bool { return p.Height == 0 })
-		slices.SortStableFunc(peers, func(a, b peer) int {
-			return cmp.Or(cmp.Compare(misses[a.address], misses[b.address]), byRecord(a, b), compareBools(a.Validator, b.Validator))
-		})
-		if len(peers) == 0 || misses[peers[0].address] > 0 {
-			if time.Since(advanced) > patience {
-				return errLacking
-			}
-			if !wait.Sleep(ctx, pollInterval/2) {
-				return ctx.Err()
-			}
-			if len(peers) == 0 {
-				continue
-			}
-		}
-		p, before := peers[0], left()
-		limit := min(p.turn()<<min(timeouts[p.address], 10), requestLimit)
-		turn, cancel := context.WithTimeout(ctx, limit)
-		err := ask(turn, p)
-		cancel()
-		if errors.As(err, &storeError{}) || ctx.Err() != nil {
-			return cmp.Or(ctx.Err(), err)
-		}
-		timedOut := errors.Is(err, context.DeadlineExceeded)
-		if left() < before {
-			advanced = time.Now()
-		} else if timedOut && p.proven() {
-			timeouts[p.address]++
-			patience = max(patience, orphanLimit+min(2*limit, requestLimit)-turnLimit)
-		}
-		if timedOut && !p.listed {
-			c.peers.strike(p.address)
-		}
-		if err != nil || left() == before {
-			misses[p.address]++
-		}
-	}
-	return nil
-}
-
-// turn is short for a stranger's first try, since there may be dozens who never answer. It grows with each that has failed.
-func (p peer) turn() time.Duration {
-	if p.proven() {
-		return turnLimit
-	}
-	return min(turnLimit, firstTurnLimit*time.Duration(1+p.strikes))
 }

@@ -18,6 +18,7 @@ import (
 	"example.org/changeover/internal/tree"
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/fair"
+	"example.org/changeover/node/internal/statesync/extension"
 )
 
 const (
@@ -34,6 +35,8 @@ type Host interface {
 	Header(height int64) *cmttypes.Header
 	// Validating reports whether the node is making blocks, and how many bytes a second it can then spare.
 	Validating() (validating bool, spare float64)
+	// LastBlock returns the node's height, and when it committed that block.
+	LastBlock() (height int64, committed time.Time)
 	// Hold asks for the blocks from a height to be kept for a peer. Its name is only the word of whoever is at that address.
 	Hold(peer string, at netip.Addr, from int64)
 	// Friend reports whether a peer that the operator has listed is at an address. Anyone else is a stranger.
@@ -46,8 +49,10 @@ type Server struct {
 	host       Host
 	silence    time.Duration // silenceLimit
 	shelf      shelf
+	extensions atomic.Pointer[extension.Supplier]
 	uploads    *fair.Pool // friends'
 	limiter    *rate.Limiter
+	chunkPace  *rate.Limiter // within that. Changesets do not yield: they are few, and end a peer's asking.
 	strangers  strangers
 	validating atomic.Bool
 	served     atomic.Int64
@@ -63,27 +68,24 @@ func NewServer(chain string, host Host, holdLimit time.Duration) *Server {
 		uploads:   fair.NewPool(maxUploads),
 		strangers: strangers{uploads: fair.NewPool(maxUploads), limiter: rate.NewLimiter(strangersBytes, 4*segmentBytes)},
 		limiter:   rate.NewLimiter(rate.Inf, segmentBytes),
+		chunkPace: rate.NewLimiter(rate.Inf, segmentBytes),
 	}
 }
 
 // Offer has the server give from db. After Offer(nil), the last db may be closed.
 func (s *Server) Offer(db *tree.DB) { s.shelf.stock(nil, db) }
 
-// Served counts the bytes of chunks and changesets sent.
+// Served counts the bytes of state sent.
 func (s *Server) Served() int64 { return s.served.Load() }
 
 // Serve answers on listener until ctx ends. The handler is the server's own, or one around it.
 func (s *Server) Serve(ctx context.Context, listener net.Listener, handler http.Handler) error {
 	server := &http.Server{Handler: handler, ReadTimeout: s.silence, IdleTimeout: s.silence, MaxHeaderBytes: 4 << 10, ConnContext: fair.WithConn}
 	go func() {
+		var y yield
 		for wait.Sleep(ctx, 200*time.Millisecond) {
 			s.shelf.expire(time.Now())
-			validating, spare := s.host.Validating()
-			if s.validating.Store(validating); validating {
-				s.limiter.SetLimit(rate.Limit(spare))
-			} else {
-				s.limiter.SetLimit(rate.Inf)
-			}
+			s.setPace(&y)
 		}
 		_ = server.Close()
 	}()
@@ -91,6 +93,18 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, handler http.
 		return err
 	}
 	return nil
+}
+
+func (s *Server) setPace(y *yield) {
+	validating, spare := s.host.Validating()
+	height, committed := s.host.LastBlock()
+	share := y.share(height, committed, s.served.Load(), time.Now())
+	all, chunks := rate.Inf, rate.Inf
+	if s.validating.Store(validating); validating {
+		all, chunks = rate.Limit(spare), rate.Limit(spare*share)
+	}
+	s.limiter.SetLimit(all)
+	s.chunkPace.SetLimit(chunks)
 }
 
 // An answer sends frames until it has no more, or fails. Either way the peer sees them end.
@@ -101,6 +115,7 @@ func (s *Server) Handler() http.Handler {
 	mux := http.NewServeMux()
 	for path, answer := range map[string]answer{
 		PathStatus: s.status, PathManifest: s.manifest, PathHeaders: s.headers, PathChunks: s.chunks, PathChangesets: s.changesets,
+		PathInventory: s.inventory, PathPayloads: s.payloads,
 	} {
 		mux.HandleFunc("POST "+path+"{height}", func(w http.ResponseWriter, r *http.Request) { s.respond(w, r, path, answer) })
 	}
@@ -116,6 +131,7 @@ func (s *Server) respond(w http.ResponseWriter, r *http.Request, path string, an
 	}
 	to := s.receive(w, r)
 	defer to.leave()
+	to.wantsChunks = path == PathChunks
 	buffered := bufio.NewWriterSize(to, 4<<10)
 	if path != PathStatus { // which must get through, or leases would lapse just when they are in most demand
 		if !to.beginUpload() {
@@ -125,7 +141,7 @@ func (s *Server) respond(w http.ResponseWriter, r *http.Request, path string, an
 		buffered = bufio.NewWriterSize(to, segmentBytes)
 	}
 	_ = answer(to, int64(height), request, func(content []byte) error {
-		if path == PathChunks || path == PathChangesets {
+		if isBulky(path) && len(content) > 0 {
 			s.served.Add(int64(len(content)))
 		} else if err := to.payForSmallAnswer(); err != nil {
 			return err
@@ -141,7 +157,7 @@ func (s *Server) status(to *caller, checkpoint int64, request []byte, send func(
 		s.host.Hold(asker.Node, to.ip, asker.BlocksFrom)
 	}
 	described := s.shelf.status(checkpoint, time.Now(), to.friend)
-	described.Chain, described.Validator = s.chain, s.validating.Load()
+	described.Chain, described.Validator, described.Extensions = s.chain, s.validating.Load(), s.extensions.Load() != nil
 	text, err := json.Marshal(described)
 	if err != nil {
 		return err
@@ -168,8 +184,8 @@ func (s *Server) chunks(_ *caller, checkpoint int64, request []byte, send func([
 	return err
 }
 
-func (s *Server) changesets(_ *caller, from int64, _ []byte, send func([]byte) error) (err error) {
-	for height := from; height < from+maxChangesets && err == nil; height++ {
+func (s *Server) changesets(_ *caller, from int64, request []byte, send func([]byte) error) (err error) {
+	for height, end := from, from+decodeCount(request, maxChangesets); height < end && err == nil; height++ {
 		var changeset []byte
 		if changeset, err = s.shelf.changeset(height); err == nil {
 			err = send(changeset)
@@ -178,8 +194,8 @@ func (s *Server) changesets(_ *caller, from int64, _ []byte, send func([]byte) e
 	return err
 }
 
-func (s *Server) headers(_ *caller, top int64, _ []byte, send func([]byte) error) (err error) {
-	for height := top; height > max(0, top-maxHeaders) && err == nil; height-- {
+func (s *Server) headers(_ *caller, top int64, request []byte, send func([]byte) error) (err error) {
+	for height, end := top, max(0, top-decodeCount(request, maxHeaders)); height > end && err == nil; height-- {
 		header := s.host.Header(height)
 		if header == nil {
 			return errNotHeld

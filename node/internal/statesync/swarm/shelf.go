@@ -141,10 +141,7 @@ func (s *shelf) status(checkpoint int64, now time.Time, friend bool) status {
 		}
 	}
 	s.leasing.Unlock()
-	described := status{Height: s.db.Latest().Version, Checkpoints: listed}
-	if len(all) > 0 {
-		described.Oldest = min(all[0], slices.Min(listed))
-	}
+	described := status{Oldest: s.db.ChangesetsAfter(), Height: s.db.Latest().Version, Checkpoints: listed}
 	if pin != nil {
 		described.Bytes, _ = pin.Bytes() // the store reports damage by itself
 	}

@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -114,6 +115,44 @@ func TestACheckpointIsKeptWhileTheChainMovesOn(t *testing.T) {
 	joiner := c.member(false)
 	client := joiner.mustJoin(c.validator(on(PathChunks, after(4, func() { c.advance(5 * interval) }))))
 	require.EqualValues(t, 20, client.begun)
+}
+
+// Its only peer has just joined too, and so has no headers, and for a while no changesets.
+func TestANodeWhoseOnlyPeerIsJoiningKeepsToItsCheckpoint(t *testing.T) {
+	t.Parallel()
+	c := newChain(t, 28)
+	c.rpcHasHeaders = true
+	relay, joiner := c.member(false), c.member(false)
+	relay.meddle.Store(new(on(PathHeaders, refuse)))
+	var withheld sync.Once
+	source := c.validator(on(PathChangesets, func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
+		withheld.Do(func() { time.Sleep(turnLimit / 4) })
+		honest.ServeHTTP(w, r)
+	}))
+	var joining sync.WaitGroup
+	joining.Go(func() {
+		_, err := relay.join(t.Context(), source)
+		assert.NoError(t, err)
+	})
+	defer joining.Wait()
+	require.EqualValues(t, 20, joiner.mustJoin(relay).begun)
+}
+
+func TestChangesetsAreNotFetchedARoundTripAtATime(t *testing.T) {
+	t.Parallel()
+	c := newChain(t, 25)
+	var requests atomic.Int64
+	source := c.validator(on(PathChangesets, func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
+		requests.Add(1)
+		honest.ServeHTTP(w, r)
+	}))
+	joiner := c.member(false)
+	joiner.mustJoin(source)
+	source.shelf.status(20, time.Now(), true)
+	c.advance(100)
+	requests.Store(0)
+	joiner.mustJoin(source)
+	require.EqualValues(t, 1, requests.Load())
 }
 
 func TestPeersLearnWhichBlocksToKeepHoweverQuickTheJoin(t *testing.T) {
@@ -270,7 +309,7 @@ func FuzzAnswers(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if hashes := newAppHashes(c.Header(3)); hashes.add(frame) == nil {
+		if hashes := newAppHashes(c.Header(3)); hashes.addEncoded(frame) == nil {
 			require.EqualValues(t, c.Header(2).AppHash, hashes.at(1))
 		}
 		if said, err := parseStatus(frame, testChain); err == nil {

@@ -43,6 +43,8 @@ type chain struct {
 	db      *tree.DB
 	random  *rand.Rand
 	silence time.Duration // if set, how long its servers bear with a client that stalls
+	// rpcHasHeaders is false where a test is of what peers do with them.
+	rpcHasHeaders bool
 
 	mu      sync.Mutex
 	headers []*cmttypes.Header // from height 1
@@ -102,6 +104,13 @@ func (c *chain) tip(context.Context) (*cmttypes.Header, error) {
 	return c.headers[len(c.headers)-1], nil
 }
 
+func (c *chain) unverifiedHeaders(_ context.Context, top, count int64) (headers []*cmttypes.Header) {
+	for i := int64(0); i < count && c.rpcHasHeaders; i++ {
+		headers = append(headers, c.Header(top-i))
+	}
+	return headers
+}
+
 type host struct {
 	*chain
 	validating bool
@@ -109,6 +118,7 @@ type host struct {
 
 func (h host) Validating() (bool, float64)             { return h.validating, 1e9 }
 func (h host) Hold(_ string, _ netip.Addr, from int64) { h.heldFrom.Store(from) }
+func (host) LastBlock() (int64, time.Time)             { return 0, time.Time{} }
 func (host) Friend(netip.Addr) bool                    { return false }
 
 // member is a server on a real port, and the folder of a node that may join.
@@ -122,6 +132,7 @@ type member struct {
 	progress *Progress
 	stranger bool // those who join have not listed it
 	sawLie   atomic.Bool
+	needs    Extensions
 	// meddle, if set, answers in place of the honest handler.
 	meddle atomic.Pointer[meddler]
 }
@@ -203,7 +214,8 @@ func (m *member) join(ctx context.Context, peers ...*member) (*Client, error) {
 	client, err := NewClient(Config{
 		Chain: testChain, Peers: func() []string { return slices.Clone(addresses) }, Listed: func() []string { return listed }, Tip: m.chain.tip,
 		Header: func(_ context.Context, height int64) (*cmttypes.Header, error) { return m.chain.Header(height), nil },
-		Store:  m, Server: m.Server, Progress: m.progress, Log: log.NewTMLogger(m),
+		Store:  m, Server: m.Server, Progress: m.progress, Log: log.NewTMLogger(m), Extensions: m.needs,
+		UnverifiedHeaders: m.chain.unverifiedHeaders,
 	})
 	if err != nil {
 		return nil, err

@@ -129,7 +129,9 @@ func (s situation) activeSetAfter(given handoff.Set, d decision, now handoff.Blo
 		}
 	}
 	for _, m := range given.Without(d.set.Addresses()) {
-		activeSet.Departing = append(activeSet.Departing, types.DepartingValidator{Address: m.Address[:], LastHeight: now.Height + updateDelay - 1})
+		activeSet.Departing = append(activeSet.Departing, types.DepartingValidator{
+			Address: m.Address[:], PubKey: types.KeyOf(m), LastHeight: now.Height + updateDelay - 1,
+		})
 	}
 	return activeSet
 }

@@ -82,7 +82,7 @@ func (k *Keeper) Heartbeat(goCtx context.Context, heartbeat *types.MsgHeartbeat)
 	if err := heartbeat.Verify(key, ctx.ChainID(), ctx.BlockHeight()); err != nil {
 		return nil, err
 	}
-	return &types.MsgHeartbeatResponse{}, k.heartbeats.Set(ctx, address[:], recent.Block)
+	return &types.MsgHeartbeatResponse{}, errors.Join(k.heartbeats.Set(ctx, address[:], recent.Block), k.noteBacklog(ctx, address, heartbeat.Backlog))
 }
 
 // awaitedKey is the consensus key of a validator from which heartbeats are wanted.

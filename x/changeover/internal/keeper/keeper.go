@@ -60,6 +60,7 @@ type Keeper struct {
 	activeSet   collections.Item[types.ActiveSet]
 	appHashes   collections.Map[int64, types.RecentAppHash]
 	heartbeats  collections.Map[[]byte, types.BlockInfo]
+	backlogged  collections.KeySet[[]byte] // among those who have a heartbeat
 	silences    collections.Map[[]byte, types.BlockInfo]
 	awaited     collections.Map[[]byte, types.PublicKey]
 }
@@ -86,6 +87,7 @@ func New(cfg Config) *Keeper {
 		silences:   collections.NewMap(schema, collections.NewPrefix(5), "silences", collections.BytesKey, blockInfo),
 		awaited: collections.NewMap(schema, collections.NewPrefix(6), "awaited",
 			collections.BytesKey, codec.CollValue[types.PublicKey](cfg.Codec)),
+		backlogged: collections.NewKeySet(schema, collections.NewPrefix(7), "backlogged", collections.BytesKey),
 	}
 }
 

@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"errors"
 	"time"
 
 	"cosmossdk.io/collections"
@@ -50,8 +51,36 @@ func (k *Keeper) countAppHashesSince(ctx sdk.Context, since time.Time) (count in
 }
 
 func (k *Keeper) expireHeartbeats(ctx sdk.Context, rules handoff.Rules) error {
-	return removeBlockInfos(ctx, k.heartbeats, func(_ handoff.Address, named handoff.BlockInfo) bool {
-		return rules.Expired(named, now(ctx))
+	expired := handoff.AddressSet{}
+	err := removeBlockInfos(ctx, k.heartbeats, func(address handoff.Address, named handoff.BlockInfo) bool {
+		if rules.Expired(named, now(ctx)) {
+			expired[address] = true
+		}
+		return expired[address]
+	})
+	for _, address := range expired.Sorted() {
+		err = errors.Join(err, k.noteBacklog(ctx, address, false))
+	}
+	return err
+}
+
+// noteBacklog writes only a change, so that a chain with no backlog pays no writes.
+func (k *Keeper) noteBacklog(ctx sdk.Context, address handoff.Address, backlog bool) error {
+	switch noted, err := k.backlogged.Has(ctx, address[:]); {
+	case err != nil || noted == backlog:
+		return err
+	case backlog:
+		return k.backlogged.Set(ctx, address[:])
+	default:
+		return k.backlogged.Remove(ctx, address[:])
+	}
+}
+
+func (k *Keeper) readBacklogged(ctx sdk.Context) (handoff.AddressSet, error) {
+	all := handoff.AddressSet{}
+	return all, k.backlogged.Walk(ctx, nil, func(address []byte) (stop bool, _ error) {
+		all[types.AddressOf(address)] = true
+		return false, nil
 	})
 }
 

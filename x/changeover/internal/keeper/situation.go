@@ -53,6 +53,9 @@ func (k *Keeper) view(ctx sdk.Context, s situation) (view handoff.View, err erro
 	if view.Heartbeats, err = readBlockInfos(ctx, k.heartbeats); err != nil {
 		return view, err
 	}
+	if view.Backlogged, err = k.readBacklogged(ctx); err != nil {
+		return view, err
+	}
 	if view.Silences, err = readBlockInfos(ctx, k.silences); err != nil {
 		return view, err
 	}

@@ -9,6 +9,9 @@ import (
 	"example.org/changeover/x/changeover/types"
 )
 
+// AddSourceKind lets a plan name one more kind of source. It is called while the application is built.
+func (k *Keeper) AddSourceKind(kind types.SourceKind) { k.sourceKinds = append(k.sourceKinds, kind) }
+
 // sourceKind is the kind of source that terms name.
 func (k *Keeper) sourceKind(terms types.Terms) (types.SourceKind, error) {
 	for _, sourceKind := range k.sourceKinds {

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/cosmos/cosmos-sdk/types/module"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 	distrtypes "github.com/cosmos/cosmos-sdk/x/distribution/types"
 	minttypes "github.com/cosmos/cosmos-sdk/x/mint/types"
@@ -34,6 +35,12 @@ func Accounts(permissions map[string][]string) map[string][]string {
 	return all
 }
 
+// Modules are those that a [Provider] adds, without their keepers. They are for a command
+// line that takes its codec and its default genesis from depinject, and builds no application.
+func Modules() []module.AppModuleBasic {
+	return []module.AppModuleBasic{provider.ConsumerModule{}, provider.AppModule{}}
+}
+
 // Check refuses an application that is not ready for a provider.
 func (p *Provider) Check(cfg wiring.Config) error {
 	switch {
@@ -48,7 +55,7 @@ func (p *Provider) Check(cfg wiring.Config) error {
 	}
 	for _, name := range []string{providertypes.LocalRewardsAccount, providertypes.ProviderRewardsAccount} {
 		if cfg.Accounts.GetModuleAddress(name) == nil {
-			return fmt.Errorf("the account keeper has no module account %s: pass its permissions through withprovider.Accounts", name)
+			return fmt.Errorf("the account keeper has no module account %s: pass its permissions through withprovider.Accounts, or add it to the auth module's config", name)
 		}
 	}
 	if cfg.Bank.BlockedAddr(authtypes.NewModuleAddress(providertypes.ProviderRewardsAccount)) {
@@ -58,10 +65,13 @@ func (p *Provider) Check(cfg wiring.Config) error {
 	return nil
 }
 
-// Install adds the source's stores, modules and IBC route.
+// Stores names the source's stores, which are mounted before Install is called.
+func (*Provider) Stores() []string {
+	return []string{providertypes.StoreKey, provider.ConsumerModuleName}
+}
+
+// Install adds the source's modules and IBC route.
 func (p *Provider) Install(cfg wiring.Config, c *wiring.Changeover) types.SourceKind {
-	c.Mount(providertypes.StoreKey)
-	c.Mount(provider.ConsumerModuleName)
 	keeper := provider.New(provider.Config{
 		Codec:        cfg.Codec,
 		Keys:         cfg.Keys,

@@ -14,8 +14,12 @@ import (
 
 const (
 	// window is how many requests may be open and on time. perPeer bounds those to one peer, on time or not.
-	window  = 6
-	perPeer = 2
+	// A request spends much of its life in a round trip and in being verified, so fewer leave the links and the cores idle.
+	window  = 16
+	perPeer = 3
+	// A request is for about requestBytes, to judge by the pieces so far, or a distant peer would spend its time waiting for the next.
+	requestBytes = 4e6
+	mostPieces   = 8
 	// A request is overdue, and its peer slow, once it has taken slowFactor times
 	// as long as the best peer takes, but no sooner than leastPatience.
 	slowFactor    = 8
@@ -38,10 +42,10 @@ type Source struct {
 	OnTrial bool
 }
 
-// Request is for one piece, from one peer.
+// Request is for a few pieces, from one peer.
 type Request struct {
-	Peer  string
-	Piece int
+	Peer   string
+	Pieces []int
 }
 
 // Schedule is the download of one checkpoint. It is not safe for concurrent use.
@@ -52,6 +56,8 @@ type Schedule struct {
 	open    []flight
 	probed  time.Time
 	wanted  Set // scratch
+
+	receivedPieces, receivedBytes int64
 }
 
 type peer struct {
@@ -59,15 +65,15 @@ type peer struct {
 	validator bool
 	onTrial   bool
 	holds     Set           // nil while it is away
-	pace      time.Duration // how long its pieces have lately taken; zero before the first
+	pace      time.Duration // how long its answers have lately taken; zero before the first
 	failures  int
 	restUntil time.Time
 }
 
 type flight struct {
-	peer  *peer
-	piece int
-	sent  time.Time
+	peer   *peer
+	pieces []int
+	sent   time.Time
 }
 
 // New returns the schedule for fetching these pieces.
@@ -111,7 +117,7 @@ func (s *Schedule) Next(now time.Time) (Request, bool) {
 			f.peer.pace = max(f.peer.pace, now.Sub(f.sent))
 			continue // another peer may be asked too
 		}
-		s.wanted.remove(f.piece)
+		s.wanted.remove(f.pieces...)
 		if f.peer.pace <= patience {
 			onTime++
 			if f.peer.validator {
@@ -133,7 +139,7 @@ func (s *Schedule) Next(now time.Time) (Request, bool) {
 
 	relays := 0
 	for _, p := range s.peers {
-		if !p.validator && !p.onTrial && p.holds != nil && p.failures < failuresBorne && p.pace <= patience {
+		if !p.validator && !p.onTrial && p.holds.Len() > 0 && p.failures < failuresBorne && p.pace <= patience {
 			s.wanted.removeAll(p.holds)
 			relays++
 		}
@@ -144,7 +150,7 @@ func (s *Schedule) Next(now time.Time) (Request, bool) {
 	return s.ask(true, patience, now)
 }
 
-// ask draws a wanted piece from the least busy of the validators, or of the relays, that has one.
+// ask draws wanted pieces from the least busy of the validators, or of the relays, that has any.
 func (s *Schedule) ask(validator bool, patience time.Duration, now time.Time) (Request, bool) {
 	s.random.Shuffle(len(s.peers), func(i, j int) { s.peers[i], s.peers[j] = s.peers[j], s.peers[i] })
 	for busy := range perPeer {
@@ -152,17 +158,31 @@ func (s *Schedule) ask(validator bool, patience time.Duration, now time.Time) (R
 			if p.validator != validator || p.holds == nil || now.Before(p.restUntil) || s.openTo(p) != busy || busy > 0 && (p.onTrial || p.pace > patience) {
 				continue
 			}
-			if count := s.wanted.shared(p.holds); count > 0 {
-				piece := s.wanted.nthShared(p.holds, s.random.IntN(count))
-				s.open = append(s.open, flight{p, piece, now})
+			if pieces := s.draw(p); len(pieces) > 0 {
+				s.open = append(s.open, flight{p, pieces, now})
 				if validator && !p.onTrial {
 					s.probed = now
 				}
-				return Request{p.name, piece}, true
+				return Request{p.name, pieces}, true
 			}
 		}
 	}
 	return Request{}, false
+}
+
+// draw takes off the wanted pieces those to ask of a peer.
+func (s *Schedule) draw(p *peer) (pieces []int) {
+	most := int64(1)
+	if !p.onTrial && s.receivedBytes > 0 {
+		share := int64(s.Missing() / window) // so that the last pieces do not all wait for one peer
+		most = max(1, min(mostPieces, share, requestBytes*s.receivedPieces/s.receivedBytes))
+	}
+	for count := s.wanted.shared(p.holds); count > 0 && int64(len(pieces)) < most; count-- {
+		piece := s.wanted.nthShared(p.holds, s.random.IntN(count))
+		s.wanted.remove(piece)
+		pieces = append(pieces, piece)
+	}
+	return pieces
 }
 
 func (s *Schedule) openTo(p *peer) (count int) {
@@ -184,10 +204,11 @@ func (s *Schedule) patience() time.Duration {
 	return max(leastPatience, slowFactor*best)
 }
 
-// Received notes that a piece has come, and is true.
-func (s *Schedule) Received(request Request, now time.Time) {
+// Received notes that the pieces have come, in so many bytes, and are true.
+func (s *Schedule) Received(request Request, bytes int64, now time.Time) {
 	f := s.land(request)
-	s.missing.remove(f.piece)
+	s.missing.remove(f.pieces...)
+	s.receivedPieces, s.receivedBytes = s.receivedPieces+int64(len(f.pieces)), s.receivedBytes+bytes
 	f.peer.failures = 0
 	if took := now.Sub(f.sent); f.peer.pace == 0 {
 		f.peer.pace = took
@@ -204,7 +225,7 @@ func (s *Schedule) Failed(request Request, now time.Time) {
 }
 
 func (s *Schedule) land(request Request) flight {
-	i := slices.IndexFunc(s.open, func(f flight) bool { return f.peer.name == request.Peer && f.piece == request.Piece })
+	i := slices.IndexFunc(s.open, func(f flight) bool { return f.peer.name == request.Peer && slices.Equal(f.pieces, request.Pieces) })
 	f := s.open[i]
 	s.open = slices.Delete(s.open, i, i+1)
 	return f

@@ -19,7 +19,11 @@ func (s Set) Len() (count int) {
 	return count
 }
 
-func (s Set) remove(piece int) { s[piece/64] &^= 1 << (piece % 64) }
+func (s Set) remove(pieces ...int) {
+	for _, piece := range pieces {
+		s[piece/64] &^= 1 << (piece % 64)
+	}
+}
 
 func (s Set) removeAll(other Set) {
 	for i := range s {

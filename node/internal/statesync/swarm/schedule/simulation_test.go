@@ -15,9 +15,8 @@ import (
 var fullSize = flag.Bool("full-size", false, "simulate 16 GB, and not 1")
 
 const (
-	pieceBytes = 2e6
-	step       = 10 * time.Millisecond
-	hearEvery  = 250 * time.Millisecond
+	step      = 10 * time.Millisecond
+	hearEvery = 250 * time.Millisecond
 )
 
 // machine shares its capacity equally among its transfers, each way.
@@ -38,17 +37,21 @@ type machine struct {
 type transfer struct {
 	Request
 	from, to *machine
+	bytes    float64
 	left     float64
+	beginsAt time.Duration
 }
 
 type world struct {
 	old, joiners []*machine
 	pieces       int
+	pieceBytes   float64
+	roundTrip    time.Duration
 }
 
 // newWorld connects machines as a rehearsal does: joiners in a ring with chords, each with three validators.
 func newWorld(old, joiners int, seed uint64) *world {
-	w, random := &world{pieces: 500}, rand.New(rand.NewPCG(seed, 0))
+	w, random := &world{pieces: 500, pieceBytes: 2e6}, rand.New(rand.NewPCG(seed, 0))
 	if *fullSize {
 		w.pieces = 8000
 	}
@@ -80,7 +83,7 @@ func (m *machine) gone(at time.Duration) bool { return m.leavesAt > 0 && at >= m
 // run returns how much longer than at 50 MB/s the last joiner took, and the validators' share of the bytes.
 func (w *world) run(t *testing.T) (slowdown, share float64) {
 	var transfers []*transfer
-	ideal := time.Duration(float64(w.pieces) * pieceBytes / 50e6 * float64(time.Second))
+	ideal := time.Duration(float64(w.pieces) * w.pieceBytes / 50e6 * float64(time.Second))
 	at := time.Duration(0)
 	for ; slices.ContainsFunc(w.joiners, func(m *machine) bool { return m.schedule != nil && m.schedule.Missing() > 0 }); at += step {
 		require.Less(t, at, 10*ideal, "it never ended")
@@ -94,7 +97,8 @@ func (w *world) run(t *testing.T) (slowdown, share float64) {
 			}
 			for request, ok := m.schedule.Next(now); ok; request, ok = m.schedule.Next(now) {
 				from := m.peers[slices.IndexFunc(m.peers, func(p *machine) bool { return p.name == request.Peer })]
-				transfers = append(transfers, &transfer{request, from, m, pieceBytes})
+				bytes := float64(len(request.Pieces)) * w.pieceBytes
+				transfers = append(transfers, &transfer{request, from, m, bytes, bytes, at + w.roundTrip})
 				from.uploads++
 				m.downloads++
 			}
@@ -107,7 +111,7 @@ func (w *world) run(t *testing.T) (slowdown, share float64) {
 			byOld += m.uploaded
 		}
 	}
-	t.Logf("%s; the validators uploaded %.1f%%, or %.1f copies", at, 100*byOld/byAll, byOld/pieceBytes/float64(w.pieces))
+	t.Logf("%s; the validators uploaded %.1f%%, or %.1f copies", at, 100*byOld/byAll, byOld/w.pieceBytes/float64(w.pieces))
 	return float64(at) / float64(ideal), byOld / byAll
 }
 
@@ -126,6 +130,9 @@ func (m *machine) listen(at time.Duration) {
 }
 
 func (tr *transfer) advance(at time.Duration) (over bool) {
+	if at < tr.beginsAt {
+		return false
+	}
 	now := time.Time{}.Add(at + step)
 	moved := min(tr.left, min(tr.from.up/float64(tr.from.uploads), tr.to.down/float64(tr.to.downloads))*step.Seconds())
 	tr.left -= moved
@@ -136,8 +143,10 @@ func (tr *transfer) advance(at time.Duration) (over bool) {
 	case tr.left > 0:
 		return false
 	default:
-		tr.to.holds.Add(tr.Piece)
-		tr.to.schedule.Received(tr.Request, now)
+		for _, piece := range tr.Pieces {
+			tr.to.holds.Add(piece)
+		}
+		tr.to.schedule.Received(tr.Request, int64(tr.bytes), now)
 	}
 	tr.from.uploads--
 	tr.to.downloads--
@@ -155,6 +164,53 @@ func TestTheValidatorsUploadFewCopies(t *testing.T) {
 			require.LessOrEqual(t, share, c.mostShare)
 			require.Less(t, slowdown, 1.5)
 		})
+	}
+}
+
+// The pieces of accounts are small, and so is what is left of any piece when a node turns to a newer checkpoint.
+func TestSmallPiecesAreNotFetchedARoundTripAtATime(t *testing.T) {
+	for _, c := range []struct{ old, joiners int }{{3, 8}, {16, 28}} {
+		w := newWorld(c.old, c.joiners, 3)
+		w.resize(4000, 230e3)
+		w.roundTrip = 100 * time.Millisecond
+		slowdown, _ := w.run(t)
+		require.Less(t, slowdown, 2.0)
+	}
+}
+
+// This is the rehearsal peak.toml: each joiner has one validator and six other joiners, and links that are no bound.
+func TestASparseSwarmFarApartKeepsEnoughRequestsOpen(t *testing.T) {
+	w, random := newWorld(16, 28, 1), rand.New(rand.NewPCG(1, 1))
+	w.resize(1900, 1.15e6)
+	w.roundTrip = 150 * time.Millisecond // with the time to verify
+	for i, m := range w.joiners {
+		m.peers, m.up, m.down = []*machine{w.old[i%len(w.old)]}, 600e6, 300e6
+	}
+	for ring, rings := slices.Clone(w.joiners), 0; rings < 3; rings++ {
+		for i, m := range ring {
+			if next := ring[(i+1)%len(ring)]; !slices.Contains(m.peers, next) {
+				m.peers, next.peers = append(m.peers, next), append(next.peers, m)
+			}
+		}
+		random.Shuffle(len(ring), func(i, j int) { ring[i], ring[j] = ring[j], ring[i] })
+	}
+	for i, m := range w.old {
+		if m.up = 20e6; i >= 10 {
+			m.leavesAt = 11 * time.Second
+		}
+	}
+	slowdown, share := w.run(t)
+	require.Less(t, slowdown, 0.45)
+	require.Less(t, share, 0.1)
+}
+
+func (w *world) resize(pieces int, bytes float64) {
+	w.pieces, w.pieceBytes = pieces, bytes
+	for _, m := range w.old {
+		m.holds = fullSet(pieces)
+	}
+	for _, m := range w.joiners {
+		m.holds, m.schedule = NewSet(pieces), New(fullSet(pieces), m.schedule.random, time.Time{})
 	}
 }
 

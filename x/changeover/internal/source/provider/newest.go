@@ -2,6 +2,7 @@ package provider
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	sdk "github.com/cosmos/cosmos-sdk/types"
@@ -9,7 +10,6 @@ import (
 	host "github.com/cosmos/ibc-go/v10/modules/core/24-host"
 	"github.com/cosmos/ibc-go/v10/modules/core/exported"
 	ibctm "github.com/cosmos/ibc-go/v10/modules/light-clients/07-tendermint"
-	icsprovider "github.com/cosmos/interchain-security/v7/x/ccv/provider/types"
 	ccv "github.com/cosmos/interchain-security/v7/x/ccv/types"
 
 	"example.org/changeover/internal/absence"
@@ -128,9 +128,13 @@ func (k *Keeper) verifyQueue(ctx sdk.Context, record types.ConsumerRecord, heade
 	if err := k.verify(ctx, record, key, entry); err != nil {
 		return nil, err
 	}
-	var queue icsprovider.ValidatorSetChangePackets
+	var queue types.Queue
 	err := queue.Unmarshal(entry.Value)
-	return queue.List, err
+	updates := make([]ccv.ValidatorSetChangePacketData, len(queue.Updates))
+	for i, update := range queue.Updates {
+		err = errors.Join(err, updates[i].Unmarshal(update))
+	}
+	return updates, err
 }
 
 // verifyAbsence does not ask whether the client is active. The proof of the phase has.

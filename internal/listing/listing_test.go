@@ -1,0 +1,109 @@
+package listing
+
+import (
+	"bytes"
+	"encoding/json"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cometbft/cometbft/crypto"
+	"github.com/cometbft/cometbft/crypto/ed25519"
+	"github.com/cometbft/cometbft/crypto/secp256k1"
+	"github.com/cometbft/cometbft/privval"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	chain        = "larkspur-1"
+	payee, thief = "cosmos17xpfvakm2amg962yls6f84z3kell8c5lserqta", "cosmos10d07y265gmmuvt4z0w9aw880jnsr700j6zn9kn"
+)
+
+var id = strings.Repeat("ab", 20)
+
+func alder() Listing {
+	return Listing{Chain: chain, Name: "Alder & Co", Payee: payee, Peer: id + "@alder.example:26656", Contact: "ops@alder.example"}
+}
+
+func published(t *testing.T, l Listing) *bytes.Buffer {
+	text, err := json.Marshal(l)
+	require.NoError(t, err)
+	return bytes.NewBuffer(text)
+}
+
+func TestOnlyWhatTheKeySignedIsRead(t *testing.T) {
+	for _, key := range []crypto.PrivKey{ed25519.GenPrivKey(), secp256k1.GenPrivKey()} {
+		signed := alder()
+		require.NoError(t, signed.Sign(LocalKey{key}, 1, time.Now()))
+		read, err := Read(published(t, signed), chain)
+		require.NoError(t, err)
+		require.Equal(t, signed, *read)
+
+		for name, edit := range map[string]func(*Listing){
+			"chain":   func(l *Listing) { l.Chain = "sorrel-1" },
+			"name":    func(l *Listing) { l.Name = "Birch" },
+			"key":     func(l *Listing) { l.Key.Ed25519, l.Key.Secp256K1 = ed25519.GenPrivKey().PubKey().Bytes(), nil },
+			"payee":   func(l *Listing) { l.Payee = thief },
+			"peer":    func(l *Listing) { l.Peer = id + "@birch.example:26656" },
+			"contact": func(l *Listing) { l.Contact = "" },
+			"proof":   func(l *Listing) { l.Proof.Signature = nil },
+			"time":    func(l *Listing) { l.Proof.Time = time.Date(0, 1, 1, 0, 0, 0, 0, time.UTC) },
+		} {
+			forged := signed
+			edit(&forged)
+			_, err := Read(published(t, forged), forged.Chain)
+			require.ErrorContains(t, err, "did not sign", name)
+		}
+	}
+}
+
+func TestWhatIsNotOneListingForThisChainIsRefused(t *testing.T) {
+	signed := alder()
+	require.NoError(t, signed.Sign(LocalKey{ed25519.GenPrivKey()}, 1, time.Now()))
+	text := published(t, signed).String()
+	_, err := Read(strings.NewReader(text), "sorrel-1")
+	require.ErrorContains(t, err, `for the chain "larkspur-1"`)
+	for said, text := range map[string]string{
+		"unknown field":  `{"website": "birch.example", ` + text[1:],
+		"more than one":  text + text,
+		"not one ed2551": strings.Replace(text, `"pub_key":{`, `"pub_key":{"secp256k1":"AA==",`, 1),
+		"not a listing":  strings.Repeat(" ", maxBytes) + text,
+	} {
+		_, err := Read(strings.NewReader(text), chain)
+		require.ErrorContains(t, err, said)
+	}
+}
+
+func TestNothingThatCouldMisleadATerminalOrAShellIsValid(t *testing.T) {
+	for _, edit := range []func(*Listing){
+		func(l *Listing) { l.Name = "" },
+		func(l *Listing) { l.Name = "Alder " },
+		func(l *Listing) { l.Name = "Alder\npayee " + thief },
+		func(l *Listing) { l.Name = strings.Repeat("a", 71) },
+		func(l *Listing) { l.Contact = "\x1b[2J" },
+		func(l *Listing) { l.Payee = "me" },
+		func(l *Listing) { l.Peer = "alder.example:26656" },
+		func(l *Listing) { l.Peer = id + "@alder.example:70000" },
+		func(l *Listing) { l.Peer = id + "@a:1 --trust-height=1 b:1" },
+	} {
+		l := alder()
+		edit(&l)
+		require.Error(t, l.Validate(), "%+v", l)
+	}
+}
+
+// CometBFT's key file refuses what a remote signer does: a step back, and two proposals in one round.
+func TestASignerCanCorrectItsListingAndThenVote(t *testing.T) {
+	signer := privval.NewFilePV(ed25519.GenPrivKey(), "", filepath.Join(t.TempDir(), "state.json"))
+	l, now := alder(), time.Now()
+	require.NoError(t, l.Sign(signer, 1, now))
+	l.Payee = thief
+	require.NoError(t, l.Sign(signer, 1, now.Add(time.Second)))
+	require.NoError(t, signer.SignVote(chain, &cmtproto.Vote{Type: cmtproto.PrevoteType, Height: 2}))
+
+	require.ErrorContains(t, l.Sign(signer, 1, now.Add(2*time.Second)), "height regression")
+	require.NoError(t, l.Sign(signer, 2, now.Add(2*time.Second)))
+	require.NoError(t, signer.SignVote(chain, &cmtproto.Vote{Type: cmtproto.PrevoteType, Height: 3}))
+}

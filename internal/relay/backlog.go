@@ -1,0 +1,45 @@
+package relay
+
+import (
+	"context"
+	"slices"
+
+	gogogrpc "github.com/cosmos/gogoproto/grpc"
+)
+
+// backlog is what a lane has yet to tell To. Each list of sequences ascends.
+type backlog struct {
+	lane
+	inbound    []uint64 // sent by From, and not received by To
+	received   []uint64 // sent by To and received by From, but not cleared
+	unreceived []uint64 // sent by To, and not received by From
+}
+
+// readBacklog compares both chains' commitments and receipts. State is the only source of what is
+// pending: events merely supply the contents, so a relayer that missed them loses nothing.
+func readBacklog(ctx context.Context, from, to gogogrpc.ClientConn, l lane) (backlog, error) {
+	b := backlog{lane: l}
+	if !l.fromClosed && !l.toClosed {
+		sent, err := l.protocol.committed(ctx, from, l.from)
+		if err != nil {
+			return b, err
+		}
+		if b.inbound, err = l.protocol.unreceived(ctx, to, l.to, sent); err != nil {
+			return b, err
+		}
+	}
+	sent, err := l.protocol.committed(ctx, to, l.to)
+	if err != nil {
+		return b, err
+	}
+	if b.unreceived, err = l.protocol.unreceived(ctx, from, l.from, sent); err != nil {
+		return b, err
+	}
+	if !l.toClosed { // a closed channel takes no acknowledgements
+		b.received = slices.DeleteFunc(sent, func(sequence uint64) bool {
+			_, found := slices.BinarySearch(b.unreceived, sequence)
+			return found
+		})
+	}
+	return b, nil
+}

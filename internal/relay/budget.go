@@ -1,0 +1,90 @@
+package relay
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"example.org/changeover/internal/ibcclient"
+)
+
+// What a relayer with a budget will let a transaction use. A transfer takes about 100,000 gas, and a header of 180 validators 600,000.
+const (
+	gasPerHeader  = 1_000_000
+	gasPerMsg     = 300_000
+	gasForOneMore = 1_500_000 // so that one message may be dear, as a contract's call is
+
+	// shunFor is how long it then carries nothing of a sender whose packet wanted more.
+	shunFor     = time.Hour
+	mostShunned = 10_000
+)
+
+// ErrOverBudget is a [Budget]'s refusal.
+var ErrOverBudget = errors.New("the budget does not cover it")
+
+var errTooDear = errors.New("it takes too much gas")
+
+// Budget limits what a relayer pays on one chain. It must be safe for concurrent use.
+//
+// Each message is charged to its packet's sender, which is the account that sent a transfer, and otherwise the lane.
+type Budget interface {
+	// Allows reports whether a message of this sender's would be paid for.
+	Allows(sender string) bool
+	// Spend charges for a transaction before it is signed, or returns [ErrOverBudget]. It is divided equally among the senders, who may repeat.
+	Spend(trial ibcclient.Trial, senders []string) error
+}
+
+// serves reports whether the relayer would now carry a sender's packets.
+func (c *relayer) serves(sender string) bool {
+	if c.budget == nil {
+		return true
+	}
+	since, shunned := c.shunned.Peek(sender)
+	return (!shunned || time.Since(since) > shunFor) && c.budget.Allows(sender)
+}
+
+func (c *relayer) served(pendingMsgs []pendingMsg) []pendingMsg {
+	return leaveOut(pendingMsgs, func(m pendingMsg) bool { return !c.serves(m.sender()) })
+}
+
+// charge has the budget, if there is one, pay for a transaction of client updates and these messages.
+func (c *relayer) charge(trial ibcclient.Trial, provenMsgs []provenMsg) error {
+	if c.budget == nil {
+		return nil
+	}
+	senders := make([]string, len(provenMsgs))
+	for i, p := range provenMsgs {
+		senders[i] = p.sender()
+	}
+	headers := len(trial.Msgs) - len(senders)
+	if trial.GasUsed > uint64(headers*gasPerHeader+len(senders)*gasPerMsg+gasForOneMore) {
+		return errTooDear
+	}
+	return c.budget.Spend(trial, senders)
+}
+
+// chargeHeaders has the senders of the pending messages share the cost of client updates that must go ahead of them.
+func (c *relayer) chargeHeaders(pendingMsgs []pendingMsg) ibcclient.Review {
+	return func(trial ibcclient.Trial) error {
+		if c.budget == nil {
+			return nil
+		}
+		if trial.GasUsed > uint64(len(trial.Msgs)*gasPerHeader+gasForOneMore) {
+			return errTooDear
+		}
+		senders := map[string]bool{}
+		for _, m := range pendingMsgs {
+			senders[m.sender()] = true
+		}
+		return c.budget.Spend(trial, slices.Sorted(maps.Keys(senders)))
+	}
+}
+
+// shun keeps a sender whose packet wanted too much gas from spoiling further batches.
+func (c *relayer) shun(m pendingMsg, why error) {
+	if c.budget != nil {
+		c.shunned.Add(m.sender(), time.Now())
+		c.log.Warn("leaving a sender's packets to other relayers", "sender", m.sender(), "sequence", m.packet.sequence, "for", shunFor, "why", why)
+	}
+}

@@ -1,0 +1,11 @@
+// Package relay carries packets, acknowledgements and timeouts between the two chains of a link.
+//
+// Each direction repeats one pass. It reads from both chains' state what is owed (a backlog), finds
+// the packets' contents in events, decides what to send (a plan), and proves and submits that.
+// Only a [protocol] knows how a version of IBC writes its keys, events and messages.
+//
+// A relayer of last resort puts a [vigil] between the plan and its submission, and may have a [Budget].
+//
+// Nothing here keeps state that matters, so a relayer may be killed at any moment, start late, or
+// race any number of others.
+package relay

@@ -1,0 +1,160 @@
+package relay
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"golang.org/x/sync/errgroup"
+
+	"example.org/changeover/internal/ibcclient"
+)
+
+const (
+	cachedEvents     = 60_000
+	searchesPerFetch = 200
+	// parallelRequests is for a distant endpoint: each message takes a proof, and each packet a search.
+	parallelRequests = 32
+	firstSearchPause = 250 * time.Millisecond
+	lastSearchPause  = 10 * time.Second
+	longestDisgrace  = time.Minute
+)
+
+// eventCache remembers one chain's packet events, and backs off from those that it cannot find so
+// that they don't crowd out the rest.
+type eventCache struct {
+	chain *ibcclient.Chain
+
+	beginning sync.Mutex
+	walks     map[string]*walk // the last of each lane, by the id of its end
+
+	mu      sync.Mutex
+	entries *simplelru.LRU[eventKey, cachedEvent]
+}
+
+type cachedEvent struct {
+	packet
+	found   bool
+	pause   time.Duration
+	retryAt time.Time
+
+	// A message made from the event has failed. It is left alone for a while, longer each time.
+	disgrace time.Duration
+	usableAt time.Time
+}
+
+func newEventCache(chain *ibcclient.Chain) *eventCache {
+	entries, _ := simplelru.NewLRU[eventKey, cachedEvent](cachedEvents, nil) // fails only on a size below one
+	return &eventCache{chain: chain, entries: entries, walks: map[string]*walk{}}
+}
+
+func (c *eventCache) entry(key eventKey) cachedEvent {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	entry, _ := c.entries.Get(key)
+	return entry
+}
+
+func (c *eventCache) update(key eventKey, change func(*cachedEvent)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	entry, _ := c.entries.Get(key)
+	change(&entry)
+	c.entries.Add(key, entry)
+}
+
+func (c *eventCache) learn(events map[eventKey]packet) {
+	for key, event := range events {
+		c.update(key, func(e *cachedEvent) { e.packet, e.found, e.pause = event, true, 0 })
+	}
+}
+
+// forget drops an event that may be false. It may also be true, of a packet that will always fail.
+func (c *eventCache) forget(key eventKey) {
+	c.update(key, func(e *cachedEvent) {
+		disgrace := min(max(2*e.disgrace, firstSearchPause), longestDisgrace)
+		until := time.Now().Add(disgrace)
+		*e = cachedEvent{disgrace: disgrace, usableAt: until, retryAt: until}
+	})
+}
+
+// fetch searches for the first few events that it lacks among sequences, and returns a way to look
+// them all up. An error means that some are missing; the rest are usable all the same.
+func (c *eventCache) fetch(ctx context.Context, keyOf func(uint64) eventKey, sequences []uint64) (func(uint64) (packet, bool), error) {
+	known := func(sequence uint64) (packet, bool) {
+		entry := c.entry(keyOf(sequence))
+		return entry.packet, entry.found && !time.Now().Before(entry.usableAt)
+	}
+	var missing []eventKey
+	for _, sequence := range sequences[:min(len(sequences), cachedEvents/4)] {
+		if key := keyOf(sequence); c.wants(key) {
+			missing = append(missing, key)
+		}
+	}
+	if c.walking(ctx, missing) {
+		return known, nil
+	}
+
+	var group errgroup.Group
+	group.SetLimit(parallelRequests)
+	var failure error
+	// A node goes on with a search that we have given up on, so more of them would only swamp it.
+	var swamped atomic.Bool
+	search := func(key eventKey) (int, error) {
+		if swamped.Load() {
+			return 0, nil
+		}
+		found, err := c.search(ctx, key)
+		if errors.Is(err, context.DeadlineExceeded) {
+			swamped.Store(true)
+		}
+		return found, err
+	}
+	searches, batched := 0, true
+	for _, key := range missing {
+		if !c.wants(key) {
+			continue
+		}
+		if batched {
+			// One answer may hold the next hundred events, and searches made meanwhile would each fetch it again.
+			var found int
+			found, failure = search(key)
+			batched = found > 1 && failure == nil
+		} else {
+			group.Go(func() error {
+				_, err := search(key)
+				return err
+			})
+		}
+		if searches++; searches == searchesPerFetch {
+			break
+		}
+	}
+	return known, cmp.Or(group.Wait(), failure)
+}
+
+// wants reports whether an event is worth a search now.
+func (c *eventCache) wants(key eventKey) bool {
+	entry := c.entry(key)
+	return !entry.found && !time.Now().Before(entry.retryAt)
+}
+
+// search also says how many events came with the answer.
+func (c *eventCache) search(ctx context.Context, key eventKey) (int, error) {
+	found, err := searchEvent(ctx, c.chain, key)
+	c.learn(found)
+	entry := c.entry(key)
+	if entry.found {
+		return len(found), nil
+	}
+	pause := min(max(2*entry.pause, firstSearchPause), lastSearchPause)
+	c.update(key, func(e *cachedEvent) { e.pause, e.retryAt = pause, time.Now().Add(pause) })
+	if pause == firstSearchPause && !errors.Is(err, context.DeadlineExceeded) {
+		return 0, nil // an index trails its chain by a moment, so one miss is no failure
+	}
+	return 0, err
+}

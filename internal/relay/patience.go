@@ -1,0 +1,183 @@
+package relay
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+const (
+	// patienceSpread is the most, as a share, that is added to a patience so that rivals don't all act at once.
+	patienceSpread = 0.6
+	// overlookedAfter is how many patiences a message may wait while others work on its lane.
+	overlookedAfter = 6
+	// rivalsPace is how many overdue messages a rival must settle in two patiences, to be left the rest.
+	rivalsPace = 100
+)
+
+// vigil is how a relayer of last resort decides what to carry on one lane. It carries a message that
+//
+//   - is abandoned: nobody else has settled anything on the lane for a whole patience, while something waited;
+//   - or is overlooked: others are at work, but have left it for several patiences, or for a third of its life.
+//
+// It goes by To's clock and by what state shows, and so cannot tell a relayer from another of its own kind.
+// So the first of several to act makes the others wait. For those that act together, see [vigil.claim].
+type vigil struct {
+	least, patience time.Duration
+
+	waiting      map[owed]*sighting
+	othersWorked clock // when someone else was last seen to settle a message
+	abandoned    bool
+	led          clock // when it was last seen to settle one itself, unless it has lost one to another since
+	claimed      clock // when it began its claim, likewise
+	heldBack     clock // since when overdue messages have been left to rivals
+	rivalsDid    int   // how many of them those have settled since
+}
+
+// owed names a message on a lane.
+type owed struct {
+	kind     msgKind
+	sequence uint64
+}
+
+type sighting struct {
+	since   clock
+	planned bool   // it could have been sent. Until then a timeout is only a packet on its way.
+	sender  string // known once it is chosen
+	ours    bool
+}
+
+func newVigil(least time.Duration) *vigil {
+	return &vigil{least: least, patience: least + time.Duration(rand.Float64()*patienceSpread*float64(least))}
+}
+
+// observe notes what is new in a lane's backlog, and what has gone from it.
+func (v *vigil) observe(b backlog, now clock) {
+	was := v.waiting
+	v.waiting = make(map[owed]*sighting, len(was))
+	note := func(kind msgKind, sequences ...uint64) {
+		for _, sequence := range sequences {
+			key := owed{kind, sequence}
+			if v.waiting[key] = was[key]; was[key] == nil {
+				v.waiting[key] = &sighting{since: now}
+			}
+		}
+	}
+	note(receive, b.inbound...)
+	note(acknowledge, b.received...)
+	note(timeOut, b.unreceived...)
+	if b.fromClosed && !b.toClosed {
+		note(confirmClose, 0)
+	}
+	lost := false
+	for key, gone := range was {
+		switch {
+		case v.waiting[key] != nil, key.kind == timeOut && !gone.planned:
+		case gone.ours:
+			v.led, v.claimed = now, clock{}
+		default:
+			v.othersWorked, v.abandoned = now, false
+			if gone.sender != "" {
+				lost, v.rivalsDid = true, v.rivalsDid+1
+			}
+		}
+	}
+	if lost {
+		v.led, v.claimed = clock{}, clock{}
+	}
+}
+
+// ripe picks the sequences whose contents are worth a search. While relayers work there are none, so that
+// watching costs the chains little. It passes over those of senders that are not served, who may have sent any number.
+func (v *vigil) ripe(kind msgKind, sequences []uint64, now clock, serves func(sender string) bool) []uint64 {
+	return slices.DeleteFunc(slices.Clone(sequences), func(sequence uint64) bool {
+		s := v.waiting[owed{kind, sequence}]
+		return !v.hadGrace(s, now) || s.sender != "" && !serves(s.sender)
+	})
+}
+
+// hadGrace reports whether relayers have had their chance at a message. They get it even on an abandoned
+// lane, or one that came back would never be noticed.
+func (v *vigil) hadGrace(s *sighting, now clock) bool { return now.waitedSince(s.since) >= v.least/2 }
+
+// choose returns those of a lane's planned messages that are abandoned or overlooked, and those that they depend on.
+func (v *vigil) choose(planned []pendingMsg, now clock) []pendingMsg {
+	for _, m := range planned {
+		s := v.sightingOf(m)
+		if m.kind == timeOut && !s.planned {
+			s.since = now
+		}
+		s.planned = true
+		if min(now.waitedSince(s.since), now.waitedSince(v.othersWorked)) >= v.patience {
+			v.abandoned = true
+		}
+	}
+	var chosen []pendingMsg
+	last := map[msgKind]pendingMsg{} // of each kind that is chosen
+	for _, m := range slices.Backward(planned) {
+		s := v.sightingOf(m)
+		due := v.hadGrace(s, now) && (v.abandoned || v.overlooked(m, s, now))
+		for _, later := range last {
+			due = due || later.dependsOn(m)
+		}
+		if due {
+			chosen, last[m.kind] = append(chosen, m), m
+			s.sender = m.sender()
+		}
+	}
+	slices.Reverse(chosen)
+	return chosen
+}
+
+func (v *vigil) overlooked(m pendingMsg, s *sighting, now clock) bool {
+	if now.waitedSince(s.since) >= overlookedAfter*v.patience {
+		return true
+	}
+	// It has used a third of its life if it would not outlast twice its wait so far. The more patient let it use a little more.
+	times := 2 * float64(v.least) / float64(v.patience)
+	later := clock{now.height, now.time.Add(time.Duration(times * float64(now.time.Sub(s.since.time))))}
+	later.height.RevisionHeight += uint64(times * float64(now.blocksSince(s.since)))
+	return m.kind == receive && later.expired(m.packet)
+}
+
+// claim has a relayer that does not lead on a lane send only the first of its messages, in a transaction of its
+// own. Rivals choose the same one, and a mempool refuses for nothing a transaction that is wholly redundant.
+// The winner then leads and sends the rest, and the others stand back. Batches that merely overlap would both be paid for.
+func (v *vigil) claim(chosen []pendingMsg, now clock) []pendingMsg {
+	if len(chosen) == 0 || now.waitedSince(v.led) < v.least {
+		v.heldBack = clock{}
+		return chosen
+	}
+	if v.heldBack == (clock{}) || v.rivalsDid >= rivalsPace {
+		v.heldBack, v.rivalsDid = now, 0
+	} else if now.waitedSince(v.heldBack) >= 2*v.patience { // whoever wins the claims is too slow, or means to be
+		return chosen
+	}
+	switch waited := now.waitedSince(v.claimed); {
+	case waited >= 2*v.least:
+		v.claimed = now
+	case waited >= v.least: // nobody has got it through, and it must not hold up the rest
+		return chosen
+	}
+	first := chosen[0]
+	first.alone = true
+	return []pendingMsg{first}
+}
+
+// carried notes a message as settled by ourselves.
+func (v *vigil) carried(m pendingMsg) { v.sightingOf(m).ours = true }
+
+func (v *vigil) sightingOf(m pendingMsg) *sighting { return v.waiting[owed{m.kind, m.packet.sequence}] }
+
+// waitedSince counts a block as at most a second. A relayer needs a few blocks, however slow they are.
+func (c clock) waitedSince(earlier clock) time.Duration {
+	if earlier == (clock{}) {
+		return math.MaxInt64
+	}
+	return min(c.time.Sub(earlier.time), time.Duration(c.blocksSince(earlier))*time.Second)
+}
+
+func (c clock) blocksSince(earlier clock) uint64 {
+	return c.height.RevisionHeight - min(c.height.RevisionHeight, earlier.height.RevisionHeight)
+}

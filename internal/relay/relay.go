@@ -1,0 +1,178 @@
+package relay
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	cmttypes "github.com/cometbft/cometbft/types"
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"example.org/changeover/internal/ibcclient"
+	"example.org/changeover/internal/wait"
+)
+
+const (
+	defaultMaxBatch = 250
+	maxBatchBytes   = 128 << 10 // of packet data, so that few proofs are fetched in vain
+	// A pass has up to a window of batches under way at once.
+	firstWindow, maxWindow = 4, 16
+
+	passInterval     = 200 * time.Millisecond // however fast blocks come
+	idleInterval     = 2 * time.Second        // however slowly
+	looksPerPatience = 5                      // passes, for a relayer of last resort
+	retryInterval    = 500 * time.Millisecond
+	quietFailures    = 30 * time.Second // between log lines while a direction keeps failing
+)
+
+// Options tune [Run]. Each zero value means its default.
+type Options struct {
+	// Ports limits relaying to channels with one of these ports at either end. Default: all.
+	Ports []string
+	// MaxBatch is the most packet messages in one transaction. Default: 250.
+	MaxBatch int
+	// Refresh updates a client that trails its chain by this long, packets or no. Default: never.
+	Refresh time.Duration
+	// Patience makes this a relayer of last resort, which carries only what others have left waiting for
+	// about this long. A block of the destination counts as a second at most. Default: it carries all at once.
+	Patience time.Duration
+	// Budgets limit what it pays on each chain, by the chain's id. Default: no limit.
+	Budgets map[string]Budget
+	// Log hears of deliveries and failures. Default: silence.
+	Log *slog.Logger
+	// Report, if set, hears the outcome of every pass, from two goroutines.
+	Report func(direction ibcclient.Direction, delivered int, err error)
+}
+
+// Run carries packets, acknowledgements and timeouts both ways, on every channel of the link's
+// connection or between its pair of clients, until ctx ends. Failures are retried.
+func Run(ctx context.Context, link *ibcclient.Link, options Options) {
+	var both sync.WaitGroup
+	a, b := newEventCache(link.A.Chain), newEventCache(link.B.Chain)
+	both.Go(func() { newRelayer(link.ToB(), options, a, b).run(ctx) })
+	both.Go(func() { newRelayer(link.ToA(), options, b, a).run(ctx) })
+	both.Wait()
+}
+
+// relayer relays in one direction.
+type relayer struct {
+	ibcclient.Direction
+	options              Options
+	log                  *slog.Logger
+	fromEvents, toEvents *eventCache
+
+	refreshed time.Time    // From's block time when the client was last known to be fresh
+	transit   atomic.Int64 // how long the last transaction took to get into a block, or to fail
+	window    int          // how many batches a pass may have under way
+
+	vigils  map[string]*vigil             // by the id of To's end; none without a patience
+	budget  Budget                        // nil for no limit
+	shunned *lru.Cache[string, time.Time] // senders, and since when
+}
+
+func newRelayer(d ibcclient.Direction, options Options, fromEvents, toEvents *eventCache) *relayer {
+	options.MaxBatch = cmp.Or(options.MaxBatch, defaultMaxBatch)
+	shunned, _ := lru.New[string, time.Time](mostShunned) // fails only on a size below one
+	return &relayer{
+		Direction: d, options: options, fromEvents: fromEvents, toEvents: toEvents,
+		log:    cmp.Or(options.Log, slog.New(slog.DiscardHandler)).With("from", d.From.Chain.ID(), "to", d.To.Chain.ID()),
+		window: firstWindow, budget: options.Budgets[d.To.Chain.ID()], shunned: shunned,
+	}
+}
+
+func (c *relayer) run(ctx context.Context) {
+	var complained time.Time
+	for {
+		began := time.Now()
+		height, delivered, err := c.pass(ctx)
+		if ctx.Err() != nil {
+			return
+		}
+		if c.options.Report != nil {
+			c.options.Report(c.Direction, delivered, err)
+		}
+		if err != nil && time.Since(complained) > quietFailures {
+			c.log.Warn("cannot relay everything", "error", err)
+			complained = time.Now()
+		}
+		switch {
+		case delivered > 0:
+			complained = time.Time{}
+		case err != nil:
+			c.From.Chain.Rotate()
+			c.To.Chain.Rotate()
+			_ = wait.For(ctx, retryInterval) // the next pass notices if ctx has ended
+		default:
+			idle, cancel := context.WithTimeout(ctx, idleInterval)
+			_, _ = c.From.Chain.WaitFor(idle, height+1) // a new block or the timeout: either is a reason to look
+			cancel()
+		}
+		_ = wait.For(ctx, max(passInterval, c.options.Patience/looksPerPatience)-time.Since(began))
+	}
+}
+
+// pass delivers what From's newest header can prove, as far as the window allows. It may deliver some and fail others.
+func (c *relayer) pass(ctx context.Context) (height int64, delivered int, err error) {
+	header, err := c.From.Chain.Latest(ctx)
+	if err != nil {
+		return 0, 0, err
+	}
+	pendingMsgs, unplanned := c.pendingMsgs(ctx, header)
+	if len(pendingMsgs) == 0 {
+		return header.Height, 0, errors.Join(unplanned, c.refresh(ctx, header))
+	}
+	o := c.deliver(ctx, header.Height, pendingMsgs)
+	for _, m := range o.delivered {
+		if vigil := c.vigils[m.lane.to.ID]; vigil != nil {
+			vigil.carried(m)
+		}
+	}
+	c.adjustWindow(o)
+	if err = errors.Join(unplanned, o.err); err == nil && o.lost > 0 && len(o.delivered) == 0 { // an error has the caller do so
+		c.To.Chain.Rotate() // the rival's transaction may be in this endpoint's mempool alone, and never reach a block
+	}
+	return header.Height, len(o.delivered), err
+}
+
+// adjustWindow sends more at once while To takes it promptly, and less when it is slow or a rival gets there first.
+func (c *relayer) adjustWindow(o outcome) {
+	if len(o.delivered) > o.lost && c.lastTransit() < expiryMargin {
+		c.window = min(2*c.window, maxWindow)
+	} else {
+		c.window = max(c.window/2, 1)
+	}
+}
+
+func (c *relayer) lastTransit() time.Duration { return time.Duration(c.transit.Load()) }
+
+func (c *relayer) refresh(ctx context.Context, header *cmttypes.Header) error {
+	if c.options.Refresh == 0 || header.Time.Sub(c.refreshed) < c.options.Refresh {
+		return nil
+	}
+	client, err := c.To.Chain.Client(ctx, c.To.ClientID)
+	if err != nil {
+		return err
+	}
+	if c.refreshed = client.Consensus.Timestamp; header.Time.Sub(c.refreshed) < c.options.Refresh {
+		return nil
+	}
+	return c.UpdateClient(ctx)
+}
+
+// inParallel calls work with each number below n, a few at a time.
+func inParallel(n int, work func(i int)) {
+	var group sync.WaitGroup
+	slots := make(chan struct{}, parallelRequests)
+	for i := range n {
+		slots <- struct{}{}
+		group.Go(func() {
+			defer func() { <-slots }()
+			work(i)
+		})
+	}
+	group.Wait()
+}

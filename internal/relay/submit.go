@@ -1,0 +1,210 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"regexp"
+	"slices"
+	"strconv"
+	"time"
+
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
+	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
+	channelv2 "github.com/cosmos/ibc-go/v10/modules/core/04-channel/v2/types"
+
+	"example.org/changeover/internal/ibcclient"
+)
+
+const (
+	// maxRejects is how often a batch may be refused and mended, before only its good beginning is sent.
+	maxRejects = 20
+
+	expiryMargin       = 10 * time.Second
+	expiryMarginBlocks = 10
+	// maxExpiryMargin keeps one slow transaction from costing packets that have a minute to spare.
+	maxExpiryMargin = 30 * time.Second
+)
+
+var errPartlyRedundant = errors.New("a rival has some of it in hand")
+
+// submit sends as many of a batch's messages as To will take, in one transaction if it can.
+func (c *relayer) submit(ctx context.Context, turn turn, updates []sdk.Msg, batch []provenMsg) (o outcome) {
+	batch = c.likelyInTime(ctx, batch)
+	for rejects := 0; rejects <= maxRejects; rejects++ {
+		var rejected error
+		batch, rejected = c.sendable(batch)
+		if o.err = errors.Join(o.err, rejected); len(batch) == 0 {
+			break
+		}
+		err := c.send(ctx, turn, updates, batch)
+		culprit := failedMessage(err) - len(updates)
+		switch {
+		case err == nil:
+			for _, p := range batch {
+				o.delivered = append(o.delivered, p.pendingMsg)
+			}
+			return o
+		case errors.Is(err, channeltypes.ErrRedundantTx): // a rival has it in hand
+			o.lost = len(batch)
+			return o
+		case errors.Is(err, errPartlyRedundant): // the review has marked which
+		case hasExpired(err) && c.holdBackExpiring(ctx, batch):
+		case namesNoCulprit(err) && len(batch) > 1:
+			return o.and(c.submitHalves(ctx, turn, updates, batch))
+		case errors.Is(err, errTooDear), errors.Is(err, sdkerrors.ErrOutOfGas):
+			c.shun(batch[0].pendingMsg, err)
+			batch[0].err = err
+		case errors.Is(err, sdkerrors.ErrPanic):
+			batch[0].err = err
+		case errors.Is(err, ErrOverBudget): // which is the budget's to report
+			return o
+		case culprit < 0 || culprit >= len(batch):
+			return o.and(outcome{err: err})
+		default: // one bad message must not sink the rest
+			if batch[culprit].err = err; rejects == maxRejects-1 {
+				batch = batch[:culprit+1]
+			}
+		}
+	}
+	return o
+}
+
+func hasExpired(err error) bool {
+	return errors.Is(err, channeltypes.ErrTimeoutElapsed) || errors.Is(err, channelv2.ErrTimeoutElapsed)
+}
+
+// namesNoCulprit reports whether part of a refused transaction might do: for To's blocks, for the budget, or without one of its messages.
+func namesNoCulprit(err error) bool {
+	return slices.ContainsFunc([]error{errTooDear, ErrOverBudget, sdkerrors.ErrOutOfGas, sdkerrors.ErrInvalidGasLimit, sdkerrors.ErrPanic},
+		func(limit error) bool { return errors.Is(err, limit) })
+}
+
+// submitHalves also finds, in the end, a single message that takes too much gas, or makes To panic.
+func (c *relayer) submitHalves(ctx context.Context, turn turn, updates []sdk.Msg, batch []provenMsg) outcome {
+	head, tail := batch[:len(batch)/2], batch[len(batch)/2:]
+	o := c.submit(ctx, turn, updates, slices.Clone(head))
+	if len(o.delivered) < len(head) {
+		tail = independent(tail)
+	}
+	return o.and(c.submit(ctx, turn, updates, tail))
+}
+
+func (c *relayer) send(ctx context.Context, turn turn, updates []sdk.Msg, batch []provenMsg) error {
+	msgs := slices.Clone(updates)
+	for _, p := range batch {
+		msgs = append(msgs, p.msg)
+	}
+	review := func(trial ibcclient.Trial) error {
+		err := c.review(trial, batch)
+		if err == nil {
+			turn.end() // it is about to be signed, and the next need not wait for its block
+		}
+		return err
+	}
+	began := time.Now()
+	receipt, err := c.To.Sender.Submit(ibcclient.WithReview(ctx, review), msgs...)
+	c.transit.Store(int64(time.Since(began)))
+	if err == nil {
+		c.log.Info("relayed", "messages", len(batch), "headers", len(updates), "height", receipt.Height)
+		c.toEvents.learn(packetsIn(receipt.Events)) // so the other direction need not search for these acknowledgements
+	}
+	return err
+}
+
+// review pays for nothing that a rival has sent already. A mempool refuses a transaction only if all of it is redundant.
+func (c *relayer) review(trial ibcclient.Trial, batch []provenMsg) error {
+	if len(trial.Redundant) == 0 {
+		return c.charge(trial, batch)
+	}
+	if 2*len(trial.Redundant) >= len(batch) { // and the rival will see to the rest, which is not worth another header
+		return channeltypes.ErrRedundantTx
+	}
+	for i, p := range batch {
+		if slices.Contains(trial.Redundant, p.msg) {
+			batch[i].err = errOvertaken
+		}
+	}
+	return errPartlyRedundant
+}
+
+// likelyInTime leaves out, while To is slow, the packets that would expire on the way. One such
+// sinks its whole transaction and every later one of the account, and shows it only after the wait.
+func (c *relayer) likelyInTime(ctx context.Context, batch []provenMsg) []provenMsg {
+	if 2*c.lastTransit() <= expiryMargin {
+		return batch
+	}
+	cautious := slices.Clone(batch)
+	c.holdBackExpiring(ctx, cautious)
+	if len(leaveOut(cautious, func(p provenMsg) bool { return p.err != nil })) == 0 {
+		return batch // there is nothing for them to sink
+	}
+	return cautious
+}
+
+// holdBackExpiring marks the packets that may expire before the next attempt is in a block, and
+// reports whether there were any. Leaving out only the one that did would not do: in a backlog whose
+// deadlines fall steadily, every attempt would carry another.
+func (c *relayer) holdBackExpiring(ctx context.Context, batch []provenMsg) (some bool) {
+	header, err := c.To.Chain.Latest(ctx)
+	if err != nil {
+		return false
+	}
+	soon := c.soonAfter(header.Height, header.Time)
+	for i, p := range batch {
+		if p.kind == receive && soon.expired(p.packet) {
+			batch[i].err, some = errOvertaken, true
+		}
+	}
+	return some
+}
+
+// soonAfter is To's clock by when a transaction made at the given height and time should be in a block.
+func (c *relayer) soonAfter(height int64, now time.Time) clock {
+	margin := min(max(expiryMargin, 2*c.lastTransit()), maxExpiryMargin)
+	return clock{c.To.Chain.IBCHeight(height + expiryMarginBlocks), now.Add(margin)}
+}
+
+// sendable leaves out the messages that failed or are not to be paid for, and those that depend on them. It says why the first failed.
+func (c *relayer) sendable(batch []provenMsg) (kept []provenMsg, failure error) {
+	for _, p := range batch {
+		if p.err == nil || errors.Is(p.err, errOvertaken) {
+			continue
+		}
+		if failure == nil {
+			failure = p.err
+		}
+		if p.msg != nil {
+			c.distrustEvent(p.pendingMsg)
+		}
+	}
+	return leaveOut(batch, func(p provenMsg) bool { return p.err != nil || !c.serves(p.sender()) }), failure
+}
+
+// distrustEvent has the event behind a failed message fetched again, in case an endpoint made it up.
+func (c *relayer) distrustEvent(m pendingMsg) {
+	switch sequence := m.packet.sequence; m.kind {
+	case receive:
+		c.fromEvents.forget(m.lane.sendOnFrom(sequence))
+	case acknowledge:
+		c.fromEvents.forget(m.lane.ackOnFrom(sequence))
+	case timeOut:
+		c.toEvents.forget(m.lane.sendOnTo(sequence))
+	case confirmClose:
+	}
+}
+
+var messageIndex = regexp.MustCompile(`message index: (\d+)`)
+
+// failedMessage is the index of the message that a refusal blames, or -1.
+func failedMessage(err error) int {
+	if err == nil {
+		return -1
+	}
+	if match := messageIndex.FindStringSubmatch(err.Error()); match != nil {
+		if index, err := strconv.Atoi(match[1]); err == nil {
+			return index
+		}
+	}
+	return -1
+}

@@ -1,0 +1,102 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	cmttypes "github.com/cometbft/cometbft/types"
+	gogogrpc "github.com/cosmos/gogoproto/grpc"
+)
+
+// survey is one reading of both chains.
+type survey struct {
+	provable gogogrpc.ClientConn // From's state, as its newest header commits to it
+	from     clock
+	to       clock // the soonest at which To can take a message
+	began    time.Time
+}
+
+// pendingMsgs lists what to send in this pass. Trouble with one lane is reported, and does not hold up the others.
+func (c *relayer) pendingMsgs(ctx context.Context, header *cmttypes.Header) ([]pendingMsg, error) {
+	provable := c.From.Chain.At(header.Height - 1)
+	lanes, err := c.lanes(ctx, provable)
+	if err != nil {
+		return nil, err
+	}
+	destination, err := c.To.Chain.Latest(ctx)
+	if err != nil {
+		return nil, err
+	}
+	s := survey{
+		provable: provable, began: time.Now(),
+		from: clock{c.From.Chain.IBCHeight(header.Height), header.Time},
+		to:   clock{c.To.Chain.IBCHeight(destination.Height + 1), destination.Time},
+	}
+	c.keepVigils(lanes)
+	perLane, failures := make([][]pendingMsg, len(lanes)), make([]error, len(lanes))
+	inParallel(len(lanes), func(i int) { perLane[i], failures[i] = c.planLane(ctx, s, lanes[i]) })
+	return fairBatch(perLane, c.window*c.options.MaxBatch, c.window*maxBatchBytes), errors.Join(failures...)
+}
+
+// lanes lists the lanes that the options ask for.
+func (c *relayer) lanes(ctx context.Context, provable gogogrpc.ClientConn) ([]lane, error) {
+	var all []lane
+	for _, version := range protocols {
+		lanes, err := version.lanes(ctx, c.Direction, provable)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, lanes...)
+	}
+	ports, listed := c.options.Ports, map[string]int{}
+	return slices.DeleteFunc(all, func(l lane) bool {
+		listed[l.to.ID]++ // an endpoint may name one twice
+		return listed[l.to.ID] > 1 || len(ports) > 0 && !slices.Contains(ports, l.from.Port) && !slices.Contains(ports, l.to.Port)
+	}), nil
+}
+
+// keepVigils has one for each lane, if this is a relayer of last resort.
+func (c *relayer) keepVigils(lanes []lane) {
+	if c.options.Patience == 0 {
+		return
+	}
+	kept := make(map[string]*vigil, len(lanes))
+	for _, l := range lanes {
+		if kept[l.to.ID] = c.vigils[l.to.ID]; kept[l.to.ID] == nil {
+			kept[l.to.ID] = newVigil(c.options.Patience)
+		}
+	}
+	c.vigils = kept
+}
+
+func (c *relayer) planLane(ctx context.Context, s survey, l lane) ([]pendingMsg, error) {
+	b, err := readBacklog(ctx, s.provable, c.To.Chain, l)
+	if err != nil {
+		return nil, err
+	}
+	sought, vigil := b, c.vigils[l.to.ID]
+	if vigil != nil {
+		vigil.observe(b, s.to)
+		sought.inbound = vigil.ripe(receive, b.inbound, s.to, c.serves)
+		sought.received = vigil.ripe(acknowledge, b.received, s.to, c.serves)
+		sought.unreceived = vigil.ripe(timeOut, b.unreceived, s.to, c.serves)
+	}
+	inbound, noInbound := c.fromEvents.fetch(ctx, l.sendOnFrom, sought.inbound)
+	acks, noAck := c.fromEvents.fetch(ctx, l.ackOnFrom, sought.received)
+	outbound, noOutbound := c.toEvents.fetch(ctx, l.sendOnTo, sought.unreceived)
+
+	planned := plan(b, contents{inbound, acks, outbound}, s.from, s.to)
+	if vigil != nil {
+		planned = vigil.claim(c.served(vigil.choose(planned, s.to)), s.to)
+	} else {
+		planned = c.served(planned)
+	}
+	if l.ordered { // a pass's transactions may reach a block in any order, so only one can have its messages
+		planned = planned[:min(len(planned), c.options.MaxBatch)]
+	} else if len(planned) > c.options.MaxBatch {
+		urgentFirst(planned, c.soonAfter(int64(s.to.height.RevisionHeight), s.to.time.Add(time.Since(s.began))))
+	}
+	return planned, errors.Join(noInbound, noAck, noOutbound)
+}

@@ -1,0 +1,114 @@
+package relay
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	"github.com/cosmos/cosmos-sdk/types/query"
+	gogogrpc "github.com/cosmos/gogoproto/grpc"
+	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
+	channelv2 "github.com/cosmos/ibc-go/v10/modules/core/04-channel/v2/types"
+	hostv2 "github.com/cosmos/ibc-go/v10/modules/core/24-host/v2"
+
+	"example.org/changeover/internal/ibcclient"
+)
+
+// sequencesPerQuery keeps a request well within what a stock RPC accepts.
+const sequencesPerQuery = 10_000
+
+// v2 is IBC v2: packets between a pair of clients, with no order, and no closing.
+type v2 struct{}
+
+// lanes finds one on a link that has no connection: see [ibcclient.Link.AttachPair].
+func (v v2) lanes(_ context.Context, d ibcclient.Direction, _ gogogrpc.ClientConn) ([]lane, error) {
+	if d.From.ConnectionID != "" {
+		return nil, nil
+	}
+	return []lane{{protocol: v, from: ibcclient.ChannelEnd{ID: d.From.ClientID}, to: ibcclient.ChannelEnd{ID: d.To.ClientID}}}, nil
+}
+
+func (v2) committed(ctx context.Context, state gogogrpc.ClientConn, end ibcclient.ChannelEnd) ([]uint64, error) {
+	sequences, err := ibcclient.AllPages(func(page *query.PageRequest) (sequences []uint64, _ *query.PageResponse, _ error) {
+		response, err := channelv2.NewQueryClient(state).PacketCommitments(ctx, &channelv2.QueryPacketCommitmentsRequest{ClientId: end.ID, Pagination: page})
+		for _, commitment := range response.GetCommitments() {
+			sequences = append(sequences, commitment.Sequence)
+		}
+		return sequences, response.GetPagination(), err
+	})
+	slices.Sort(sequences) // an honest endpoint has done so
+	return sequences, err
+}
+
+func (v2) unreceived(ctx context.Context, state gogogrpc.ClientConn, end ibcclient.ChannelEnd, sent []uint64) (missing []uint64, _ error) {
+	for some := range slices.Chunk(sent, sequencesPerQuery) {
+		response, err := channelv2.NewQueryClient(state).UnreceivedPackets(ctx, &channelv2.QueryUnreceivedPacketsRequest{ClientId: end.ID, Sequences: some})
+		if err != nil {
+			return nil, err
+		}
+		missing = append(missing, response.Sequences...)
+	}
+	slices.Sort(missing)
+	return missing, nil
+}
+
+func (v2) parse(event abci.Event) (packet, error) {
+	var p channelv2.Packet
+	encoded, badPacket := hexAttribute(event, channelv2.AttributeKeyEncodedPacketHex)
+	ack, badAck := hexAttribute(event, channelv2.AttributeKeyEncodedAckHex)
+	if err := errors.Join(badPacket, badAck, p.Unmarshal(encoded), p.ValidateBasic()); err != nil {
+		return packet{}, fmt.Errorf("%s event: %w", event.Type, err)
+	}
+	const second = uint64(time.Second) // in which it counts its deadline
+	deadline := channeltypes.Timeout{Timestamp: min(p.TimeoutTimestamp, math.MaxUint64/second) * second}
+	payload := p.Payloads[0] // a valid packet has one
+	return packet{
+		source: p.SourceClient, destination: p.DestinationClient, sequence: p.Sequence, deadline: deadline,
+		sender: senderOf(payload.SourcePort, payload.Value, payload.Encoding), encoded: encoded, ack: ack,
+	}, nil
+}
+
+func hexAttribute(event abci.Event, key string) ([]byte, error) {
+	for _, attribute := range event.Attributes {
+		if attribute.Key == key {
+			return hex.DecodeString(attribute.Value)
+		}
+	}
+	return nil, nil
+}
+
+func (v2) endAttribute(eventType string) string {
+	if eventType == channelv2.EventTypeWriteAck {
+		return channelv2.AttributeKeyDstClient
+	}
+	return channelv2.AttributeKeySrcClient
+}
+
+func (v2) message(ctx context.Context, p prover, m pendingMsg) (sdk.Msg, error) {
+	var packet channelv2.Packet
+	var ack channelv2.Acknowledgement
+	if err := errors.Join(packet.Unmarshal(m.packet.encoded), ack.Unmarshal(m.packet.ack)); err != nil {
+		return nil, err
+	}
+	client := m.lane.from.ID
+	switch m.kind {
+	case receive:
+		proven, err := p.commitment(ctx, hostv2.PacketCommitmentKey(client, packet.Sequence), channelv2.CommitPacket(packet))
+		return channelv2.NewMsgRecvPacket(packet, proven.Proof, proven.Height, p.signer), err
+	case acknowledge:
+		proven, err := p.commitment(ctx, hostv2.PacketAcknowledgementKey(client, packet.Sequence), channelv2.CommitAcknowledgement(ack))
+		return channelv2.NewMsgAcknowledgement(packet, ack, proven.Proof, proven.Height, p.signer), err
+	default: // a timeout, since its lanes never close
+		receipt, err := p.prove(ctx, hostv2.PacketReceiptKey(client, packet.Sequence))
+		if err == nil && len(receipt.Value) > 0 {
+			err = errOvertaken
+		}
+		return channelv2.NewMsgTimeout(packet, receipt.Proof, receipt.Height, p.signer), err
+	}
+}

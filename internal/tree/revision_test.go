@@ -1,0 +1,136 @@
+package tree
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func countNodes(n *node) int64 {
+	if left, right, ok := n.linked(); ok {
+		return 1 + countNodes(left) + countNodes(right)
+	}
+	return 1
+}
+
+func builtStore(t *testing.T, keys int64) *DB {
+	db := openInMemory(t, newMemoryFolder(), Options{CheckpointInterval: 1000})
+	require.NoError(t, db.AddTree("a").Build(keys, numberedLeaves))
+	must(db.Commit())
+	return db
+}
+
+func overwriteEvery(t *testing.T, db *DB, step int64) Manifest {
+	tree, value := db.Tree("a"), fmt.Append(nil, "after version ", db.Latest().Version)
+	for i := int64(0); i < tree.Size(); i += step {
+		require.NoError(t, tree.Set(numberedKey(i), value))
+	}
+	return must(db.Commit())
+}
+
+func TestNewValuesMakeNoNodesWithinAChunk(t *testing.T) {
+	t.Parallel()
+	const chunks = 128
+	db := builtStore(t, chunks*maxTips)
+	for _, step := range []int64{61, 7, 1, 13} {
+		require.NoError(t, holds(db, overwriteEvery(t, db, step)))
+		require.EqualValues(t, 2*chunks-1, countNodes(db.Tree("a").root))
+	}
+
+	misses := db.Stats().CacheMisses
+	require.NoError(t, db.Checkpoint())
+	require.Zero(t, db.Stats().UnsavedBytes)
+	require.NoError(t, holds(db, overwriteEvery(t, db, 5)))
+	require.Equal(t, misses, db.Stats().CacheMisses, "the pages went back to the cache")
+}
+
+func TestPagesThatOutliveACheckpointStayCounted(t *testing.T) {
+	t.Parallel()
+	db := builtStore(t, 128*maxTips)
+	overwriteEvery(t, db, 61)
+	due, grown := db.latest(), db.checkpointer.grown
+	overwriteEvery(t, db, 59)
+	unsaved := db.Stats().UnsavedBytes
+
+	db.checkpointer.due, db.checkpointer.grownAtRequest = due, grown
+	db.runCheckpointer()
+	require.InEpsilon(t, unsaved, db.Stats().UnsavedBytes, 0.15, "the later version holds every page still")
+	require.NoError(t, db.Checkpoint())
+	require.Zero(t, db.Stats().UnsavedBytes)
+}
+
+func TestOldVersionsAreChargedWhatACheckpointFrees(t *testing.T) {
+	t.Parallel()
+	db := builtStore(t, 128*maxTips)
+	overwriteEvery(t, db, 61)
+	for range 20 {
+		overwriteEvery(t, db, 64*maxTips)
+	}
+	stats := db.Stats()
+	db.options.MemoryBytes = 8 * (stats.HistoryBytes + stats.UnsavedBytes/2)
+	require.NoError(t, db.Checkpoint())
+	require.Len(t, db.history.views, 8, "the others would keep pages in memory that the cache has let go")
+}
+
+func TestTheCacheGivesWayToUnsavedChanges(t *testing.T) {
+	t.Parallel()
+	const keys = 1024 * maxTips
+	options := Options{MemoryBytes: 8 << 20, CheckpointInterval: 1000}
+	db := openInMemory(t, newMemoryFolder(), options)
+	require.NoError(t, db.AddTree("a").Build(keys, numberedLeaves))
+	m := must(db.Commit())
+	for i := int64(0); i < keys; i += maxTips {
+		must(db.Tree("a").Get(numberedKey(i)))
+	}
+	require.Greater(t, db.Stats().CacheBytes, options.MemoryBytes*7/16)
+
+	db.checkpointer.running = true // but stuck, so that nothing is saved
+	require.NoError(t, db.AddTree("b").Set([]byte("large"), make([]byte, 5<<20)))
+	must(db.Commit())
+	db.checkpointer.running, db.checkpointer.due = false, nil
+	stats := db.Stats()
+	require.LessOrEqual(t, stats.CacheBytes+stats.UnsavedBytes, options.MemoryBytes*7/8)
+	require.NoError(t, holds(db, m))
+}
+
+// The differential fuzzer adds and removes keys so often that few of its pages are written to twice.
+func FuzzNewValuesAgainstStockIAVL(f *testing.F) {
+	for seed := range uint64(20) {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, seed uint64) {
+		t.Parallel()
+		tw := newTwins(t, seed)
+		tw.keys = min(tw.keys, 3000)
+		tw.addTree("a")
+		for i := range tw.keys {
+			tw.set("a", fmt.Appendf(nil, "%x", i), []byte("first"))
+		}
+		tw.commit()
+		for range 40 {
+			for range tw.random.IntN(100) {
+				length := []int{0, 1, 20, 20, 20, 300, largestRevisedBytes / 8}[tw.random.IntN(7)]
+				tw.set("a", tw.key(), bytes.Repeat(randomBytes(tw.random, 1), length))
+			}
+			tw.compareReads(tw.db.Tree("a"), tw.stock["a"].ImmutableTree)
+			tw.edit("a", tw.random.IntN(3))
+			switch tw.commit(); tw.random.IntN(12) {
+			case 0:
+				tw.reopen()
+			case 1:
+				tw.rollBack()
+			case 2:
+				require.NoError(t, tw.db.Checkpoint())
+			case 3:
+				require.NoError(t, tw.db.Tree("a").Set(tw.key(), []byte("never committed")))
+				tw.db.Discard()
+			}
+			view, err := tw.db.View(tw.readableVersion())
+			require.NoError(t, err)
+			tw.compareView(view)
+		}
+		require.NoError(t, tw.db.Scrub(t.Context()))
+	})
+}

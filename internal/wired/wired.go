@@ -1,0 +1,47 @@
+// Package wired lets the library's other parts see into any application that package wiring has loaded.
+package wired
+
+import (
+	"github.com/cosmos/cosmos-sdk/codec"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	"github.com/cosmos/cosmos-sdk/types/module"
+)
+
+// Parts are what the SDK's interface to an application does not show.
+type Parts struct {
+	Codec   codec.Codec
+	Modules *module.Manager
+	Basics  module.BasicManager
+	// Authority may plan a changeover.
+	Authority string
+
+	Post           sdk.PostHandler // as BaseApp runs it; nil if there is none
+	HandlesCheckTx bool            // it has a CheckTxHandler
+}
+
+// probe asks for the parts by way of the ante handler, the one thing that BaseApp both keeps and gives back.
+// No decoder can make one.
+type probe struct {
+	sdk.Tx
+	parts *Parts
+}
+
+// Answer returns an ante handler that also answers [Of].
+func Answer(parts Parts, next sdk.AnteHandler) sdk.AnteHandler {
+	return func(ctx sdk.Context, tx sdk.Tx, simulate bool) (sdk.Context, error) {
+		if p, probing := tx.(probe); probing {
+			*p.parts = parts
+			return ctx, nil
+		}
+		return next(ctx, tx, simulate)
+	}
+}
+
+// Of returns an application's parts, or false if it was not loaded by package wiring.
+func Of(app any) (parts Parts, found bool) {
+	defer func() { _ = recover() }() // another handler may make anything of an empty transaction
+	if base, ok := app.(interface{ AnteHandler() sdk.AnteHandler }); ok {
+		_, _ = base.AnteHandler()(sdk.Context{}, probe{parts: &parts}, false)
+	}
+	return parts, parts.Modules != nil
+}

@@ -1,0 +1,115 @@
+package consensus
+
+import (
+	"sync"
+
+	"github.com/cometbft/cometbft/p2p"
+	sm "github.com/cometbft/cometbft/state"
+	cmttypes "github.com/cometbft/cometbft/types"
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"example.org/changeover/internal/wait"
+)
+
+// relay passes votes and blocks from listed peers on to listed peers as they come, each once its signature or proof is checked.
+//
+// CometBFT passes on only what its state machine has taken in, to peers that are known to be at the same height, when a timer
+// wakes it. So every hop waits for two nodes to finish executing. The relay waits for none of that, and works a height ahead.
+// It promises nothing: CometBFT's own gossip goes on beside it, and brings whatever the relay did not.
+type relay struct {
+	chainID string
+	// peers returns the listed peers that have a relay too.
+	peers func() []*peer
+	// due holds a token if there may be something to hand to consensus.
+	due chan struct{}
+
+	mu      sync.Mutex
+	height  int64 // of consensus
+	heights map[int64]*heard
+	askers  *lru.Cache[string, *[]p2p.ID] // for each proposer, the peers that asked for its last block
+}
+
+// heard is what has come of one height.
+type heard struct {
+	validators *cmttypes.ValidatorSet // with the priorities of the first round
+	params     cmttypes.ConsensusParams
+	// round is the last that consensus began. Nothing is kept of those after the next, since a validator can sign for any.
+	round  int32
+	votes  map[voteID]bool
+	blocks map[int32]*block
+}
+
+func newRelay(chainID string, peers func() []*peer) *relay {
+	askers, _ := lru.New[string, *[]p2p.ID](cmttypes.MaxVotesCount) // fails only for a size of 0
+	return &relay{askers: askers, chainID: chainID, peers: peers, due: make(chan struct{}, 1), heights: map[int64]*heard{}}
+}
+
+// enter is told of each round that consensus begins. The height before is kept for its late precommits.
+func (r *relay) enter(height int64, round int32) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.height = height
+	for old := range r.heights {
+		if old < height-1 {
+			delete(r.heights, old)
+		}
+	}
+	if h := r.heights[height]; h != nil {
+		h.round = round
+		for old := range h.blocks {
+			if old < round {
+				delete(h.blocks, old)
+			}
+		}
+	}
+	wait.Ring(r.due)
+}
+
+// learn is told of the state after each block, which names the validators of the next two.
+func (r *relay) learn(chain sm.State) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for i, validators := range []*cmttypes.ValidatorSet{chain.Validators, chain.NextValidators} {
+		height := max(chain.LastBlockHeight+1, chain.InitialHeight) + int64(i)
+		if r.heights[height] == nil {
+			r.heights[height] = &heard{validators: validators, votes: map[voteID]bool{}, blocks: map[int32]*block{}}
+		}
+		r.heights[height].params = chain.ConsensusParams
+	}
+}
+
+// at returns nil unless a round is one of which things are kept.
+func (r *relay) at(height int64, round int32) *heard {
+	if h := r.heights[height]; h != nil && round <= h.round+1 {
+		return h
+	}
+	return nil
+}
+
+// near returns the peers, other than one, that may have a use for something of a height.
+// What is known of a peer's height is old by one while either node executes a block.
+func (r *relay) near(height int64, except *peer) (near []*peer) {
+	for _, p := range r.peers() {
+		if at := p.state().GetHeight(); p != except && height-2 <= at && at <= height+1 {
+			near = append(near, p)
+		}
+	}
+	return near
+}
+
+// handOver returns, in order, what consensus can now use of a block and has not been given.
+func (r *relay) handOver() (messages []p2p.Envelope) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if h := r.heights[r.height]; h != nil && h.blocks[h.round] != nil {
+		b := h.blocks[h.round]
+		messages, b.kept = b.kept, nil
+	}
+	return messages
+}
+
+func (r *relay) isAt(height int64, round int32) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.height == height && r.heights[height] != nil && r.heights[height].round == round
+}

@@ -1,0 +1,202 @@
+package consensus
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/cometbft/cometbft/consensus"
+	"github.com/cometbft/cometbft/p2p"
+	consensusproto "github.com/cometbft/cometbft/proto/tendermint/consensus"
+	cmttypes "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/internal/wait"
+)
+
+// block is a proposal on its way through the relay.
+//
+// The proposal goes to every peer, and each node asks the first that brought it for the whole block. That one sends each part
+// as it gets it. So a node is sent the block once, and only one round trip is spent however many hops there are. Even that is
+// usually saved: a peer that asked for a proposer's last block is sent its next unasked, since the fastest way seldom changes.
+type block struct {
+	proposal *cmttypes.Proposal
+	came     time.Time
+	parts    *cmttypes.PartSet
+	// source is the peer that was asked for it. It is nil if consensus had the proposal first, and gets the parts by itself.
+	source  *peer
+	readers []*peer        // they are sent each part
+	askers  *[]p2p.ID      // its proposer's
+	kept    []p2p.Envelope // for consensus, once it is in this round
+}
+
+// proposal takes a peer's proposal, if it is the first of its round to have the proposer's signature.
+func (r *relay) proposal(e p2p.Envelope, message *consensusproto.Proposal, from *peer) (taken bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	proposal, err := cmttypes.ProposalFromProto(&message.Proposal)
+	if err != nil {
+		return false
+	}
+	h := r.awaiting(proposal)
+	if h == nil || proposal.ValidateBlockSize(h.params.Block.MaxBytes) != nil ||
+		!h.proposer(proposal.Round).PubKey.VerifySignature(cmttypes.ProposalSignBytes(r.chainID, &message.Proposal), proposal.Signature) {
+		return false
+	}
+	from.insist(p2p.Envelope{ChannelID: Channel, Message: &Notice{Height: proposal.Height, Round: proposal.Round, Wanted: true, Whole: true}})
+	r.begin(h, proposal, from, false).kept = []p2p.Envelope{e}
+	wait.Ring(r.due)
+	return true
+}
+
+// adopt takes a proposal from consensus. A proposer's peers are sent its block unasked, since nobody else can have it.
+func (r *relay) adopt(proposal *cmttypes.Proposal, own bool) (taken bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	h := r.awaiting(proposal)
+	if h == nil {
+		return false
+	}
+	r.begin(h, proposal, nil, own)
+	return true
+}
+
+// awaiting returns nil unless a proposal's round is still to be decided, and has none yet.
+func (r *relay) awaiting(proposal *cmttypes.Proposal) *heard {
+	if h := r.at(proposal.Height, proposal.Round); h != nil && proposal.Height >= r.height && proposal.Round >= h.round && h.blocks[proposal.Round] == nil {
+		return h
+	}
+	return nil
+}
+
+func (h *heard) proposer(round int32) *cmttypes.Validator {
+	if round == 0 {
+		return h.validators.GetProposer()
+	}
+	return h.validators.CopyIncrementProposerPriority(round).GetProposer()
+}
+
+func (r *relay) begin(h *heard, proposal *cmttypes.Proposal, source *peer, own bool) *block {
+	b := &block{proposal: proposal, came: time.Now(), parts: cmttypes.NewPartSetFromHeader(proposal.BlockID.PartSetHeader), source: source}
+	proposer := string(h.proposer(proposal.Round).Address)
+	askedLast, _ := r.askers.Get(proposer)
+	b.askers, h.blocks[proposal.Round] = new([]p2p.ID), b
+	r.askers.Add(proposer, b.askers)
+	for _, p := range r.near(proposal.Height, source) {
+		if !p.TrySend(p2p.Envelope{ChannelID: consensus.DataChannel, Message: &consensusproto.Proposal{Proposal: *proposal.ToProto()}}) {
+			continue
+		}
+		if p.state().SetHasProposal(proposal); own || askedLast != nil && slices.Contains(*askedLast, p.ID()) {
+			b.readers = append(b.readers, p)
+		}
+	}
+	return b
+}
+
+func (r *relay) block(height int64, round int32) *block {
+	if h := r.heights[height]; h != nil {
+		return h.blocks[round]
+	}
+	return nil
+}
+
+// part passes on a part that is new and proven. It reports whether it has kept it for consensus.
+func (r *relay) part(e p2p.Envelope, message *consensusproto.BlockPart) (kept bool) {
+	part, err := cmttypes.PartFromProto(&message.Part)
+	if err != nil {
+		return false
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	b := r.block(message.Height, message.Round)
+	if b == nil || !b.add(part) || b.source == nil {
+		return false
+	}
+	b.kept = append(b.kept, e)
+	wait.Ring(r.due)
+	return true
+}
+
+// adoptPart takes a part from consensus.
+func (r *relay) adoptPart(height int64, round int32, part *cmttypes.Part) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if b := r.block(height, round); b != nil {
+		b.add(part)
+	}
+}
+
+func (b *block) add(part *cmttypes.Part) bool {
+	added, _ := b.parts.AddPart(part) // which checks its proof
+	if added {
+		b.send(part, b.readers...)
+	}
+	return added
+}
+
+func (b *block) send(part *cmttypes.Part, to ...*peer) {
+	encoded, err := part.ToProto()
+	if err != nil {
+		return
+	}
+	for _, p := range to {
+		p.insist(p2p.Envelope{ChannelID: consensus.DataChannel, Message: &consensusproto.BlockPart{Height: b.proposal.Height, Round: b.proposal.Round, Part: *encoded}})
+		p.state().SetHasProposalBlockPart(b.proposal.Height, b.proposal.Round, int(part.Index))
+	}
+}
+
+// subscribe has a peer sent the whole of a block, once. It reports whether the relay has that block.
+func (r *relay) subscribe(height int64, round int32, p *peer) (known bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	b := r.block(height, round)
+	if b != nil && !slices.Contains(*b.askers, p.ID()) {
+		*b.askers = append(*b.askers, p.ID())
+	}
+	if b == nil || b.reaches(p) {
+		return b != nil
+	}
+	b.readers = append(b.readers, p)
+	for index := range int(b.parts.Total()) {
+		if part := b.parts.GetPart(index); part != nil {
+			b.send(part, p)
+		}
+	}
+	return true
+}
+
+// reaches goes by the peer's key, so that a new connection earns no new copy.
+func (b *block) reaches(p *peer) bool {
+	return slices.ContainsFunc(b.readers, func(reader *peer) bool { return reader.ID() == p.ID() })
+}
+
+// sends reports whether a peer is being sent a round's block.
+func (r *relay) sends(height int64, round int32, p *peer) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	b := r.block(height, round)
+	return b != nil && b.reaches(p)
+}
+
+// bringer returns the peer from which an offered part has come or should be coming, or nil.
+func (r *relay) bringer(offer *Notice) *peer {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	b := r.block(offer.Height, offer.Round)
+	if b == nil || offer.Index >= b.parts.Total() {
+		return nil
+	}
+	if part := b.parts.GetPart(int(offer.Index)); part != nil && !bytes.Equal(part.Proof.LeafHash, offer.Hash) {
+		return nil // the proposer made two
+	}
+	return b.source
+}
+
+// proposed returns when the last proposal of a height came, if the relay had it.
+func (r *relay) proposed(height int64) (came time.Time, known bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if h := r.heights[height]; h != nil && h.blocks[h.round] != nil {
+		return h.blocks[h.round].came, true
+	}
+	return came, false
+}

@@ -1,0 +1,67 @@
+package mempool
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// besideABystander returns a validator that has heard what its one peer is. Their leisure lasts until the test ends.
+func besideABystander(t *testing.T) (validator, bystander *member, txs [][]byte) {
+	members, txs := newMembers(t, 2), stream(t, 2)
+	validator, bystander = members[0], members[1]
+	entrust(members, members[:1])
+	bystander.StandBy(true)
+	line(members...)
+	validator.submit(txs[0])
+	bystander.await(txs[:1])
+	require.Eventually(t, validator.hearsABystander, patience, time.Millisecond)
+	for _, m := range members {
+		m.mu.Lock()
+		m.peers[0].briefed = time.Now().Add(time.Hour)
+		m.mu.Unlock()
+	}
+
+	validator.submit(txs[1])
+	require.Never(t, func() bool { return bystander.Holds(IDOf(txs[1])) }, 100*time.Millisecond, time.Millisecond)
+	return validator, bystander, txs
+}
+
+func (m *member) hearsABystander() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.peers[0].bystander
+}
+
+func TestABystanderGetsEveryTransactionInTheEnd(t *testing.T) {
+	validator, bystander, txs := besideABystander(t)
+	validator.mu.Lock()
+	validator.peers[0].briefed = time.Now()
+	validator.mu.Unlock()
+	bystander.await(txs)
+}
+
+func TestABystanderWhoseSetIsArmedIsOneNoLonger(t *testing.T) {
+	validator, bystander, txs := besideABystander(t)
+	entrust([]*member{validator, bystander}, []*member{validator}, []*member{bystander})
+	bystander.await(txs)
+}
+
+func TestABystandersClientWaitsNoLongerForItsYes(t *testing.T) {
+	_, bystander, _ := besideABystander(t)
+	tx := pay(t, 2, 0)
+	bystander.submit(tx)
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	require.NoError(t, bystander.AwaitSafe(ctx, IDOf(tx)))
+}
+
+func TestABystanderTellsOfAHeartbeatAtOnce(t *testing.T) {
+	validator, bystander, _ := besideABystander(t)
+	relayed := pay(t, 2, 0)
+	require.NoError(t, bystander.Pool.hear(relayed, inFull))
+	bystander.spread(&entry{id: 1, class: heartbeats})
+	require.Eventually(t, func() bool { return validator.Holds(IDOf(relayed)) }, patience, time.Millisecond, "with all its other news")
+}

@@ -1,0 +1,86 @@
+package fast
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/cometbft/cometbft/libs/pubsub/query"
+	"github.com/cometbft/cometbft/libs/pubsub/query/syntax"
+	coretypes "github.com/cometbft/cometbft/rpc/core/types"
+	rpcserver "github.com/cometbft/cometbft/rpc/jsonrpc/server"
+	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
+	cmttypes "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/node/internal/rpc"
+	"example.org/changeover/node/internal/seam"
+)
+
+// listeners tells when nobody wants to hear of single transactions, whose events cost a twentieth of a busy node to publish.
+//
+// The bus counts its subscriptions, and does not show them. So this notes those that are for something else,
+// and any that it cannot account for is taken to want transactions.
+type listeners struct {
+	bus *cmttypes.EventBus
+
+	mu sync.Mutex
+	// others counts the subscriptions of each client that has none for transactions.
+	others map[string]int
+}
+
+func (l *listeners) watch(host seam.Host, routes *rpc.Routes) {
+	routes.Stock["subscribe"] = rpcserver.NewWSRPCFunc(func(call *rpctypes.Context, text string) (*coretypes.ResultSubscribe, error) {
+		defer l.subscribing(call.RemoteAddr(), text)()
+		return host.Env.Subscribe(call, text)
+	}, "query")
+	routes.Stock["unsubscribe"] = rpcserver.NewWSRPCFunc(func(call *rpctypes.Context, text string) (*coretypes.ResultUnsubscribe, error) {
+		l.forget(call.RemoteAddr())
+		return host.Env.Unsubscribe(call, text)
+	}, "query")
+	routes.Stock["unsubscribe_all"] = rpcserver.NewWSRPCFunc(func(call *rpctypes.Context) (*coretypes.ResultUnsubscribe, error) {
+		l.forget(call.RemoteAddr())
+		return host.Env.UnsubscribeAll(call)
+	}, "")
+}
+
+// forget keeps a later subscription from passing for one that has ended.
+func (l *listeners) forget(client string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	delete(l.others, client)
+}
+
+// subscribing is called before a client subscribes, and done after, whether or not it could.
+func (l *listeners) subscribing(client, text string) (done func()) {
+	l.mu.Lock()
+	before := l.bus.NumClientSubscriptions(client)
+	return func() {
+		defer l.mu.Unlock()
+		if now := l.bus.NumClientSubscriptions(client); excludesTxs(text) && (before == 0 || before == l.others[client]) && now > 0 {
+			l.others[client] = now
+		} else {
+			delete(l.others, client)
+		}
+	}
+}
+
+func (l *listeners) wantTxs() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	clients, accounted := l.bus.NumClients(), 0 // first, or one that left meanwhile would stand in for another
+	for client, known := range l.others {
+		switch l.bus.NumClientSubscriptions(client) {
+		case 0:
+			delete(l.others, client)
+		case known:
+			accounted++
+		}
+	}
+	return accounted != clients
+}
+
+func excludesTxs(text string) bool {
+	parsed, err := query.New(text)
+	return err == nil && slices.ContainsFunc(parsed.Syntax(), func(c syntax.Condition) bool {
+		return c.Tag == cmttypes.EventTypeKey && c.Op == syntax.TEq && c.Arg.Value() != cmttypes.EventTx
+	})
+}

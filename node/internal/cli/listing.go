@@ -1,0 +1,139 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	cmtconfig "github.com/cometbft/cometbft/config"
+	"github.com/cometbft/cometbft/libs/log"
+	"github.com/cometbft/cometbft/p2p"
+	"github.com/cometbft/cometbft/privval"
+	"github.com/cosmos/cosmos-sdk/client"
+	"github.com/cosmos/cosmos-sdk/server"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	"github.com/spf13/cobra"
+
+	"example.org/changeover/internal/ibcclient"
+	"example.org/changeover/internal/listing"
+)
+
+const listingHelp = `Prints this validator's listing: its consensus key, name, payee and peer address, signed by that key for
+one chain. It holds no secret. Publish it at an address that people know to be yours, and a chain's team
+can put you on a list of validators.
+
+With a key file it needs no network, and the node may be running. With a remote signer (priv_validator_laddr)
+the node must be stopped, since the signer connects to this command in its place.`
+
+// signerPatience is how long a remote signer is given to connect.
+const signerPatience = 30 * time.Second
+
+// Listing returns the command by which a validator offers its key for a list.
+func Listing() *cobra.Command {
+	var entry listing.Listing
+	var trustedRPC string
+	cmd := &cobra.Command{
+		Use: "listing", Short: "Print this validator's signed entry for a list of validators", Long: listingHelp, Args: cobra.NoArgs,
+		Example: "listing --chain-id larkspur-1 --name Alder --payee cosmos1... --peer alder.example.org:26656 > alder.json",
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			config := server.GetServerContextFromCmd(cmd).Config
+			entry.Chain = cmp.Or(entry.Chain, client.GetClientContextFromCmd(cmd).ChainID)
+			if err := complete(&entry, config); err != nil {
+				return err
+			}
+			if err := sign(cmd.Context(), &entry, config, trustedRPC); err != nil {
+				return err
+			}
+			encoder := json.NewEncoder(cmd.OutOrStdout())
+			encoder.SetIndent("", "  ")
+			encoder.SetEscapeHTML(false)
+			return encoder.Encode(entry)
+		},
+	}
+	set := cmd.Flags()
+	set.StringVar(&entry.Chain, "chain-id", "", "the chain whose list it is for; by default, that in client.toml")
+	set.StringVar(&entry.Name, "name", "", "the validator's name; by default, the moniker")
+	set.StringVar(&entry.Payee, "payee", "", "the account that is paid for its work; with none, it goes unpaid")
+	set.StringVar(&entry.Peer, "peer", "", "host:port of this node, or id@host:port of a sentry, for the other validators to dial")
+	set.StringVar(&entry.Contact, "contact", "", "how to reach its operator, such as an email address")
+	set.StringVar(&trustedRPC, "trusted-rpc", "", "a node of the chain that you trust; needed only by a remote signer that has voted on the chain")
+	return cmd
+}
+
+// complete fills in from the home what the flags left out.
+func complete(entry *listing.Listing, config *cmtconfig.Config) error {
+	if entry.Chain == "" {
+		return errors.New("name the chain with --chain-id")
+	}
+	if _, err := sdk.AccAddressFromBech32(entry.Payee); err != nil && entry.Payee != "" {
+		return fmt.Errorf("--payee: %w: give the address of an account on this chain", err)
+	}
+	entry.Name = cmp.Or(entry.Name, config.Moniker)
+	if entry.Peer != "" && !strings.Contains(entry.Peer, "@") {
+		key, err := p2p.LoadNodeKey(config.NodeKeyFile())
+		if err != nil {
+			return fmt.Errorf("%w: run init first, or name the node's --home", err)
+		}
+		entry.Peer = p2p.IDAddressString(key.ID(), entry.Peer)
+	}
+	return entry.Validate()
+}
+
+func sign(ctx context.Context, entry *listing.Listing, config *cmtconfig.Config, trustedRPC string) error {
+	if config.PrivValidatorListenAddr != "" {
+		return signRemotely(ctx, entry, config.PrivValidatorListenAddr, trustedRPC)
+	}
+	if _, err := os.Stat(config.PrivValidatorKeyFile()); err != nil {
+		return fmt.Errorf("%w: run init first, or name the node's --home", err)
+	}
+	key := privval.LoadFilePVEmptyState(config.PrivValidatorKeyFile(), "").Key.PrivKey
+	return entry.Sign(listing.LocalKey{PrivKey: key}, 1, time.Now())
+}
+
+// signRemotely asks at height 1 unless it is told of a node to trust: a signer never goes back, so a
+// height that the chain has not reached would silence it until then.
+func signRemotely(ctx context.Context, entry *listing.Listing, address, trustedRPC string) error {
+	endpoint, err := privval.NewSignerListener(address, log.NewNopLogger())
+	if err != nil {
+		return fmt.Errorf("listening for the remote signer: %w: stop the node first", err)
+	}
+	signer, err := privval.NewSignerClient(endpoint, entry.Chain)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = endpoint.Stop() }()
+	if err := signer.WaitForConnection(signerPatience); err != nil {
+		return fmt.Errorf("no remote signer connected to %s in %s: start it, with %s among its chains", address, signerPatience, entry.Chain)
+	}
+	decided, remedy := int64(1), "if it has voted on that chain, give --trusted-rpc"
+	if trustedRPC != "" {
+		remedy = "read its log, and see that no node is using it"
+		if decided, err = nextDecided(ctx, entry.Chain, trustedRPC); err != nil {
+			return fmt.Errorf("--trusted-rpc: %w: name a node of the chain, which must go on without this validator for two blocks", err)
+		}
+	}
+	if err := entry.Sign(signer, decided, time.Now()); err != nil {
+		return fmt.Errorf("the remote signer would not sign for %s at height %d: %w: %s", entry.Chain, decided, err, remedy)
+	}
+	return nil
+}
+
+// nextDecided waits for a block later than any that a signer can have voted on by now.
+func nextDecided(ctx context.Context, chainID, server string) (int64, error) {
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	chain, err := ibcclient.Dial(chainID, server)
+	if err != nil {
+		return 0, err
+	}
+	height, err := chain.Height(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return chain.WaitFor(ctx, height+2)
+}

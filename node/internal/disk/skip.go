@@ -1,0 +1,38 @@
+package disk
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"strconv"
+
+	"github.com/cometbft/cometbft/libs/tempfile"
+)
+
+// While a node skips ahead, the chunked store moves on and the other databases stay. This file has the version at which they parted.
+const skipping = "skipping-from"
+
+// BeginSkip notes the version to which the chunked store must go back, unless the skip is completed.
+func (d *Data) BeginSkip(version int64) error {
+	if err := tempfile.WriteFileAtomic(d.Path(skipping), strconv.AppendInt(nil, version, 10), 0o600); err != nil {
+		return err
+	}
+	return Sync(d.dir)
+}
+
+// SkippingFrom returns that version, or zero if no skip is unfinished.
+func (d *Data) SkippingFrom() (int64, error) {
+	text, err := os.ReadFile(d.Path(skipping))
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, nil
+	} else if err != nil {
+		return 0, err
+	}
+	version, _ := strconv.ParseInt(string(text), 10, 64) // If it is spoilt, the databases are found to be from different moments.
+	return version, nil
+}
+
+// EndSkip is for when the store has gone back, or the other databases have been condemned.
+func (d *Data) EndSkip() error {
+	return errors.Join(os.RemoveAll(d.Path(skipping)), Sync(d.dir))
+}

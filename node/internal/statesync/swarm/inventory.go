@@ -1,0 +1,102 @@
+package swarm
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.org/changeover/internal/wait"
+	"example.org/changeover/node/internal/statesync/extension"
+)
+
+// No signed hash covers an extension, and the application takes its payloads in before it can check them. So which
+// payloads there are is asked only of listed peers, and of several, so that one that lies is outvoted.
+const (
+	inventoriesAsked = 3
+	// inventoryLimit is how long a peer may say that it is making one.
+	inventoryLimit = 30 * time.Minute
+)
+
+// ErrNoInventory means that the node has the multistore, and no listed peer to give it the rest.
+var ErrNoInventory = errors.New("no listed peer offers the snapshot extensions in the swarm")
+
+// backedInventory is an inventory, and the peers that gave one like it.
+type backedInventory struct {
+	extension.Inventory
+	from []peer
+}
+
+// chooseInventory returns the one that most peers give, for the store's height or a later one.
+func (c *Client) chooseInventory(ctx context.Context) (backedInventory, error) {
+	peers := slices.DeleteFunc(c.peers.usable(), func(p peer) bool { return !p.listed || !p.Extensions })
+	slices.SortStableFunc(peers, func(a, b peer) int {
+		return cmp.Or(cmp.Compare(a.strikes, b.strikes), compareBools(a.Validator, b.Validator))
+	})
+	answers := c.gatherInventories(ctx, peers)
+	if len(answers) == 0 {
+		return backedInventory{}, cmp.Or(ctx.Err(), ErrNoInventory)
+	}
+	return mostBacked(answers), nil
+}
+
+// gatherInventories goes on to another peer for each that has none. Once one has answered, the rest get as long again.
+func (c *Client) gatherInventories(ctx context.Context, peers []peer) (answers []backedInventory) {
+	began, height := time.Now(), c.db.Latest().Version
+	ctx, cancel := context.WithTimeout(ctx, inventoryLimit)
+	defer cancel()
+	results := make(chan backedInventory)
+	for asking := 0; asking > 0 || len(peers) > 0 && len(answers) < inventoriesAsked; {
+		if len(peers) > 0 && asking+len(answers) < inventoriesAsked {
+			go func(p peer) { results <- c.awaitInventory(ctx, p, height) }(peers[0])
+			asking, peers = asking+1, peers[1:]
+			continue
+		}
+		asking--
+		if result := <-results; result.from != nil {
+			answers = append(answers, result)
+			time.AfterFunc(max(turnLimit, time.Since(began)), cancel)
+		}
+	}
+	return answers
+}
+
+// awaitInventory returns one that nobody backs if the peer gives none. A peer that is a little behind has a turn in which to catch up.
+func (c *Client) awaitInventory(ctx context.Context, p peer, atLeast int64) (answer backedInventory) {
+	for heard := time.Now(); time.Since(heard) < turnLimit; {
+		err := c.peers.ask(ctx, p.address, PathInventory, atLeast, nil, func(text []byte) (err error) {
+			if heard = time.Now(); len(text) > 0 {
+				if answer.Inventory, err = extension.ParseInventory(text, c.config.Extensions.Names, atLeast); err != nil {
+					return fmt.Errorf("an inventory: %w: %w", errLie, err)
+				}
+				answer.from = []peer{p}
+			}
+			return errEnough
+		})
+		if answer.from != nil || errors.Is(err, errLie) || !wait.Sleep(ctx, pollInterval/2) {
+			break
+		}
+	}
+	return answer
+}
+
+// mostBacked takes the lowest of the heights at which an inventory was given. It is from those alone who gave
+// that height: they will be blamed if it is refused, and the others have said nothing of that state.
+func mostBacked(answers []backedInventory) backedInventory {
+	slices.SortStableFunc(answers, func(a, b backedInventory) int { return cmp.Compare(a.Height, b.Height) })
+	like := func(a backedInventory) []backedInventory {
+		return slices.DeleteFunc(slices.Clone(answers), func(b backedInventory) bool { return !a.Matches(b.Inventory) })
+	}
+	backers := like(slices.MaxFunc(answers, func(a, b backedInventory) int {
+		return cmp.Or(cmp.Compare(len(like(a)), len(like(b))), cmp.Compare(b.from[0].strikes, a.from[0].strikes))
+	}))
+	chosen := backers[0]
+	for _, answer := range backers[1:] {
+		if answer.Height == chosen.Height {
+			chosen.from = append(chosen.from, answer.from...)
+		}
+	}
+	return chosen
+}

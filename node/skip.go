@@ -1,0 +1,150 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.org/changeover/node/internal/disk"
+	"example.org/changeover/node/internal/history"
+	"example.org/changeover/node/internal/statesync/join"
+)
+
+const (
+	// leastSkipped is more blocks than a node is behind when changesets have done what they can.
+	leastSkipped = 10
+	// skipVariable carries a running node's wish to skip ahead across its restart.
+	skipVariable = "CHANGEOVER_SKIP_AHEAD"
+	// skipRetry is how long a node executes blocks after it has failed to skip.
+	skipRetry = 5 * time.Minute
+)
+
+// skipIfFarBehind has a node that starts far behind a busy chain apply changesets in place of blocks. Executing gains on such a
+// chain only by what is left of each second, and changesets are ten times as fast. It is decided now, to open the store only once.
+func (n *node) skipIfFarBehind(ctx context.Context) error {
+	wished := os.Getenv(skipVariable) != ""
+	if err := errors.Join(os.Unsetenv(skipVariable), n.undoSkip()); err != nil {
+		return err
+	}
+	states, blocks, err := n.recovery.CometStores()
+	if err != nil {
+		return err
+	}
+	state, err := states.Load()
+	if err != nil || n.config.Store != chunkedStore || state.LastBlockHeight == 0 {
+		return err
+	}
+	perSecond := recentTraffic(blocks).perSecond
+	missedMany := func(by time.Time) bool {
+		return n.config.SkipAfterTxs > 0 && perSecond*by.Sub(state.LastBlockTime).Seconds() >= float64(n.config.SkipAfterTxs)
+	}
+	held := history.Span{Base: blocks.Base(), Height: blocks.Height()}
+	if worthTrying := wished || missedMany(time.Now()) && n.maySkip(held, held.Height); !worthTrying {
+		return nil
+	}
+
+	var preparing errgroup.Group
+	preparing.Go(func() error { // which takes seconds, and is needed either way. A failure will be met again.
+		_, err := n.openChunked()
+		return err
+	})
+	if !wished {
+		preparing.Go(func() error { return n.scout(ctx, state.LastBlockHeight, missedMany) })
+	}
+	if err := preparing.Wait(); err != nil {
+		n.log.Info("Not skipping ahead by changesets", "height", state.LastBlockHeight, "why", err)
+		return ctx.Err()
+	}
+	return n.skip(ctx)
+}
+
+// scout fails unless skipping seems worth trying. If it is, the verified tip becomes the anchor.
+func (n *node) scout(ctx context.Context, height int64, missedMany func(by time.Time) bool) error {
+	trust, err := n.anchor.RootOfTrust()
+	if err != nil {
+		return err
+	}
+	tip, err := join.Scout(ctx, n.joinConfig(trust), height, leastSkipped)
+	if err != nil {
+		return err
+	}
+	if !missedMany(tip.Time) {
+		return errors.New("the chain has done little since")
+	}
+	return n.anchor.Save(tip.Height, tip.Hash())
+}
+
+// skip gives up the node's blocks only once its store is near the tip, and the light client has vouched for it.
+func (n *node) skip(ctx context.Context) error {
+	from := n.chunked.DB().Latest().Version
+	n.log.Info("The node is far behind: fetching the changes since its state", "height", from)
+	if err := n.data.BeginSkip(from); err != nil {
+		return err
+	}
+	reached, err := n.fetchChangesets(ctx)
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	if err == nil && reached.State.LastBlockHeight <= from {
+		err = errors.New("the rpc_servers are no further on than this node")
+	}
+	if err != nil {
+		n.log.Error("Cannot skip ahead, and will execute the blocks", "height", from, "why", err)
+		n.arrival.skipFailed = true
+		return n.undoSkip()
+	}
+	for _, step := range []func() error{n.data.MarkUnusable, n.data.EndSkip, n.data.Clear} {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	return n.bootstrap(reached)
+}
+
+func (n *node) fetchChangesets(ctx context.Context) (join.Result, error) {
+	trust, err := n.anchor.RootOfTrust()
+	if err != nil {
+		return join.Result{}, err
+	}
+	config := n.joinConfig(trust)
+	config.ChangesetsOnly = true
+	if config.Extensions, err = nameExtensions.Send(ctx, nothing{}); err != nil {
+		return join.Result{}, err
+	}
+	return n.runJoin(ctx, config)
+}
+
+// undoSkip takes the store back to the node's blocks, if a skip has failed or was interrupted. The
+// store still has that version, since it prunes nothing until the application is opened on it.
+func (n *node) undoSkip() error {
+	from, err := n.data.SkippingFrom()
+	if err != nil || from == 0 {
+		return err
+	}
+	if !n.data.IsUnusable() && n.data.Has(disk.Chunked) {
+		if err := n.rollStoreBack(from); err != nil {
+			return fmt.Errorf("undo skipping ahead: %w", err)
+		}
+	}
+	return n.data.EndSkip()
+}
+
+func (n *node) rollStoreBack(version int64) error {
+	chunked, err := n.openChunked()
+	if err != nil || chunked.DB().Latest().Version <= version {
+		return err
+	}
+	n.swarm.Offer(nil) // peers' leases would keep the later checkpoints
+	defer n.swarm.Offer(chunked.DB())
+	return chunked.DB().Rollback(version)
+}
+
+// maySkip is false of a node that keeps history, since skipping is only faster.
+func (h *home) maySkip(held history.Span, tip int64) bool {
+	keep := h.retention()
+	return keep.Blocks != history.All && keep.Forbids(held, h.genesis.InitialHeight, tip) == nil
+}

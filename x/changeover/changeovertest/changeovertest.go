@@ -1,0 +1,139 @@
+// Package changeovertest is the conformance test: it takes a chain's own application through two changeovers, in memory.
+//
+//	func TestChangeover(t *testing.T) { changeovertest.Run(t, newApp) }
+//
+// The application starts from its default genesis with three staked validators, hands over to a list of three
+// that staking has never heard of, and hands back. Each block is made as CometBFT would make it: the transactions are checked,
+// proposed and processed, every validator extends and signs its vote, and the block is executed and committed.
+// Every block carries a transaction of a user's, which must succeed, and so must every heartbeat.
+package changeovertest
+
+import (
+	"encoding/json"
+	"fmt"
+	"runtime/debug"
+	"testing"
+
+	"github.com/cosmos/cosmos-sdk/codec"
+	servertypes "github.com/cosmos/cosmos-sdk/server/types"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	"github.com/spf13/cobra"
+
+	"example.org/changeover/x/changeover/types"
+)
+
+// An Option suits the test to an application.
+type Option func(*setup)
+
+type setup struct {
+	chainID     string
+	settings    map[string]any
+	addFlags    servertypes.ModuleInitFlags
+	editGenesis func(codec.Codec, map[string]json.RawMessage)
+	messages    func(user sdk.AccAddress) []sdk.Msg
+	fee         sdk.Coins
+}
+
+// ChainID is for an application that wants an id of some form.
+func ChainID(id string) Option { return func(s *setup) { s.chainID = id } }
+
+// Setting is a flag of start, or a key of app.toml such as "mempool.max-txs".
+func Setting(key string, value any) Option { return func(s *setup) { s.settings[key] = value } }
+
+// Flags gives the application the defaults of its own flags. It takes what the daemon gives to node.Options.AddFlags.
+func Flags(add servertypes.ModuleInitFlags) Option { return func(s *setup) { s.addFlags = add } }
+
+// Genesis edits the default genesis, before the validators and the user are added to it.
+func Genesis(edit func(codec.Codec, map[string]json.RawMessage)) Option {
+	return func(s *setup) { s.editGenesis = edit }
+}
+
+// Messages are what the user sends in each block, in place of a payment. Send one that needs the block's proposer, if any does.
+func Messages(of func(user sdk.AccAddress) []sdk.Msg) Option {
+	return func(s *setup) { s.messages = of }
+}
+
+// Fee is what the user pays for each transaction, in place of a large amount of the staking coin. The user is given enough.
+func Fee(fee sdk.Coins) Option { return func(s *setup) { s.fee = fee } }
+
+// Run fails the test unless the application changes hands. newApp is what the daemon gives to node.AddCommands.
+func Run(t testing.TB, newApp servertypes.AppCreator, options ...Option) {
+	t.Helper()
+	if err := Check(t.TempDir(), newApp, options...); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// Check is [Run] outside a test. The application gets home for its own files.
+func Check(home string, newApp servertypes.AppCreator, options ...Option) (err error) {
+	s := setup{chainID: "conformance-1", settings: map[string]any{}, addFlags: func(*cobra.Command) {}}
+	for _, option := range options {
+		option(&s)
+	}
+	c := &chain{setup: s, doing: "building the application, whose settings the options Flags and Setting can change"}
+	defer func() {
+		if thrown := recover(); thrown != nil {
+			err = fmt.Errorf("panic: %v\n%s", thrown, debug.Stack())
+		}
+		if err != nil {
+			err = fmt.Errorf("while %s, in block %d: %w%s", c.doing, c.height+1, err, c.complaints.report())
+		}
+	}()
+	if err := c.open(home, newApp); err != nil {
+		return err
+	}
+	defer c.app.Close()
+	c.doing = "starting"
+	return c.play()
+}
+
+func (c *chain) play() error {
+	staked, listed := c.newValidators("staked"), c.newValidators("listed")
+	if err := c.begin(staked); err != nil {
+		return err
+	}
+	if err := c.settle(); err != nil {
+		return err
+	}
+	if err := c.checkVersions(); err != nil {
+		return err
+	}
+	c.doing = "handing over to a list"
+	if err := c.handOver(listOf(listed), listed); err != nil {
+		return err
+	}
+	c.doing = "handing back to staking"
+	return c.handOver(&types.StakingTerms{}, staked)
+}
+
+// handOver plans a changeover, and makes blocks until the next set has signed several.
+func (c *chain) handOver(terms types.Terms, next []validator) error {
+	const mostBlocks = 60
+	if err := c.plan(terms); err != nil {
+		return err
+	}
+	for range mostBlocks {
+		if c.signedBy(next) {
+			return c.settle()
+		}
+		if err := c.makeBlock(); err != nil {
+			return err
+		}
+	}
+	status, err := c.status()
+	if err != nil {
+		return err
+	}
+	return fmt.Errorf("the chain has not changed hands in %d blocks, and is in %s (%s): see that its BeginBlocker and EndBlocker call the module manager's",
+		mostBlocks, status.Changeover.Phase, status.Gate.GetReason())
+}
+
+// settle makes enough blocks for a set's votes to have been carried, paid and punished, and for any epoch of a few blocks to end.
+func (c *chain) settle() error {
+	for range 12 {
+		if err := c.makeBlock(); err != nil {
+			return err
+		}
+	}
+	return nil
+}

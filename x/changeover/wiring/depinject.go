@@ -1,0 +1,128 @@
+package wiring
+
+import (
+	"errors"
+	"fmt"
+
+	"cosmossdk.io/core/appmodule"
+	"cosmossdk.io/core/genesis"
+	"cosmossdk.io/depinject"
+	"cosmossdk.io/depinject/appconfig"
+	storetypes "cosmossdk.io/store/types"
+	evidencekeeper "cosmossdk.io/x/evidence/keeper"
+	upgradekeeper "cosmossdk.io/x/upgrade/keeper"
+	"github.com/cosmos/cosmos-sdk/baseapp"
+	"github.com/cosmos/cosmos-sdk/codec"
+	"github.com/cosmos/cosmos-sdk/runtime"
+	"github.com/cosmos/cosmos-sdk/types/module"
+	authkeeper "github.com/cosmos/cosmos-sdk/x/auth/keeper"
+	bankkeeper "github.com/cosmos/cosmos-sdk/x/bank/keeper"
+	consensuskeeper "github.com/cosmos/cosmos-sdk/x/consensus/keeper"
+	distrkeeper "github.com/cosmos/cosmos-sdk/x/distribution/keeper"
+	slashingkeeper "github.com/cosmos/cosmos-sdk/x/slashing/keeper"
+	stakingkeeper "github.com/cosmos/cosmos-sdk/x/staking/keeper"
+
+	"example.org/changeover/x/changeover"
+	"example.org/changeover/x/changeover/types"
+)
+
+// ModuleName is the module's name in an application's config, and in its orders of modules.
+const ModuleName = types.ModuleName
+
+func init() { appconfig.RegisterModule(&ModuleConfig{}, appconfig.Provide(ProvideModule)) }
+
+// ModuleInputs are what depinject gives the module.
+type ModuleInputs struct {
+	depinject.In
+
+	Config *ModuleConfig
+	Key    *storetypes.KVStoreKey
+	Codec  codec.Codec
+	Amino  *codec.LegacyAmino
+	Basics module.BasicManager
+	// App is the runtime.App that is being built, which the runtime provides under this type alone.
+	App genesis.TxHandler
+
+	Staking      *stakingkeeper.Keeper
+	Distribution distrkeeper.Keeper
+	Slashing     slashingkeeper.Keeper
+	Evidence     evidencekeeper.Keeper
+	Consensus    consensuskeeper.Keeper
+	Accounts     authkeeper.AccountKeeper
+	Bank         bankkeeper.Keeper
+	Upgrade      *upgradekeeper.Keeper `optional:"true"`
+}
+
+// ModuleOutputs are what the module gives depinject.
+type ModuleOutputs struct {
+	depinject.Out
+
+	Changeover *Changeover
+	Module     appmodule.AppModule
+	Option     runtime.BaseAppOption
+}
+
+// ProvideModule is [Install] for depinject, which calls it. The application asks for
+// the [*Changeover], and calls its Load in place of its own.
+func ProvideModule(in ModuleInputs) (ModuleOutputs, error) {
+	app, ok := in.App.(*runtime.App)
+	if !ok {
+		return ModuleOutputs{}, wrong(errors.New("the application is not built by the SDK's runtime module: call Install instead"))
+	}
+	if in.Key == nil || in.Key.Name() != types.StoreKey {
+		return ModuleOutputs{}, wrong(fmt.Errorf("the module's store has another name: call the module %q in the application's config, and do not override its key", ModuleName))
+	}
+	cfg := Config{
+		Codec: in.Codec, Amino: in.Amino, Basics: in.Basics, Muted: in.Config.Muted,
+		Staking: in.Staking, Distribution: &in.Distribution, Slashing: &in.Slashing,
+		Evidence: &in.Evidence, Consensus: &in.Consensus, Accounts: &in.Accounts, Bank: in.Bank,
+	}
+	if in.Config.Upgrade != "" {
+		cfg.Upgrade = &Upgrade{Name: in.Config.Upgrade, Keeper: in.Upgrade}
+	}
+	c := newChangeover(cfg, in.Key)
+	c.injected = &injected{app, in.Upgrade}
+	insist := func(app *baseapp.BaseApp) { _ = c.insistOnLoad(app) } // Load reports the same error
+	return ModuleOutputs{Changeover: c, Module: changeover.AppModule{Keeper: c.keeper}, Option: insist}, nil
+}
+
+// injected is what the module keeps of an application that has yet to be built.
+type injected struct {
+	app     *runtime.App
+	upgrade *upgradekeeper.Keeper // may be nil
+}
+
+// SetProvider is [Config.Provider] for an application that is built with depinject, which adds IBC by hand. Call it before Stores and Load.
+func (c *Changeover) SetProvider(provider Extension) { c.cfg.Provider = provider }
+
+// installInjected does what [Install] does, to an application that has been built by now.
+func (c *Changeover) installInjected() error {
+	app := c.injected.app
+	if app.BaseApp == nil || app.IsSealed() {
+		return errors.New("the application is not built yet, or is loaded already: call Load once, after Build, in place of the application's own")
+	}
+	// This sets the orders of modules and the handlers that run them, and loads nothing.
+	if err := app.Load(false); err != nil {
+		return err
+	}
+	c.cfg.App, c.cfg.Modules, c.cfg.Configurator = app.BaseApp, app.ModuleManager, app.Configurator()
+	c.cfg.Keys = map[string]*storetypes.KVStoreKey{}
+	for _, key := range app.GetStoreKeys() {
+		if key, ok := key.(*storetypes.KVStoreKey); ok {
+			c.cfg.Keys[key.Name()] = key
+		}
+	}
+	if err := c.cfg.check(); err != nil {
+		return err
+	}
+	if err := c.extend(); err != nil || c.injected.upgrade == nil {
+		return err
+	}
+	// At genesis x/upgrade stores the versions of the modules that depinject knows. The next upgrade would begin any other again.
+	if known := c.injected.upgrade.GetInitVersionMap(); known != nil {
+		for _, name := range c.added {
+			known[name] = versionOf(app.ModuleManager.Modules[name])
+		}
+	}
+	return nil
+}

@@ -1,0 +1,85 @@
+package wiring
+
+import (
+	"context"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
+	"github.com/cosmos/cosmos-sdk/types/mempool"
+
+	"example.org/changeover/internal/wired"
+	"example.org/changeover/x/changeover/types"
+)
+
+// routeHeartbeats takes heartbeats around every handler of the application's own. Those expect a
+// transaction to have a signer and a fee, and a heartbeat has neither.
+func (c *Changeover) routeHeartbeats(own handlers) {
+	app := c.cfg.App
+	parts := wired.Parts{Codec: c.cfg.Codec, Modules: c.cfg.Modules, Basics: c.cfg.Basics, Authority: c.cfg.Staking.GetAuthority(), HandlesCheckTx: own.checkTx != nil}
+	if own.post != nil {
+		parts.Post = aroundPost(own.post)
+		app.SetPostHandler(parts.Post)
+	}
+	app.SetAnteHandler(wired.Answer(parts, c.keeper.Ante(app.AnteHandler())))
+	if own.checkTx != nil {
+		app.SetCheckTxHandler(aroundCheckTx(own.checkTx))
+	}
+	if _, none := app.Mempool().(mempool.NoOpMempool); !none {
+		app.SetMempool(aroundMempool{app.Mempool()})
+	}
+	app.SetPrepareProposal(aroundPrepare(own.prepare))
+	app.SetProcessProposal(forgetOnRejection(app, aroundProcess(own.process)))
+	if preBlock := app.PreBlocker(); preBlock != nil {
+		app.SetPreBlocker(aroundPreBlock(preBlock))
+	}
+}
+
+func isHeartbeat(tx sdk.Tx) bool {
+	messages := tx.GetMsgs()
+	if len(messages) != 1 {
+		return false
+	}
+	_, is := messages[0].(*types.MsgHeartbeat)
+	return is
+}
+
+func aroundPost(own sdk.PostHandler) sdk.PostHandler {
+	return func(ctx sdk.Context, tx sdk.Tx, simulate, success bool) (sdk.Context, error) {
+		if isHeartbeat(tx) {
+			return ctx, nil
+		}
+		return own(ctx, tx, simulate, success)
+	}
+}
+
+func aroundCheckTx(own sdk.CheckTxHandler) sdk.CheckTxHandler {
+	return func(run sdk.RunTx, req *abci.RequestCheckTx) (*abci.ResponseCheckTx, error) {
+		if !types.IsHeartbeatTx(req.Tx) {
+			return own(run, req)
+		}
+		gas, _, _, err := run(req.Tx, nil)
+		if err != nil {
+			return sdkerrors.ResponseCheckTxWithEvents(err, gas.GasWanted, gas.GasUsed, nil, false), nil
+		}
+		return &abci.ResponseCheckTx{GasWanted: types.HeartbeatGas, GasUsed: types.HeartbeatGas}, nil
+	}
+}
+
+// aroundMempool matters even in a block. The SDK's mempools sort by a transaction's first signature, so
+// they would fail a heartbeat there, and split the chain from nodes that have no such mempool.
+type aroundMempool struct{ mempool.Mempool }
+
+func (m aroundMempool) Insert(ctx context.Context, tx sdk.Tx) error {
+	if isHeartbeat(tx) {
+		return nil
+	}
+	return m.Mempool.Insert(ctx, tx)
+}
+
+func (m aroundMempool) Remove(tx sdk.Tx) error {
+	if isHeartbeat(tx) {
+		return nil
+	}
+	return m.Mempool.Remove(tx)
+}

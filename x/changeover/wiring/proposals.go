@@ -1,0 +1,122 @@
+package wiring
+
+import (
+	"math"
+	"slices"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	cmttypes "github.com/cometbft/cometbft/types"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
+
+	"example.org/changeover/x/changeover/types"
+)
+
+// A block is what the application proposed, and then the heartbeats. The application's handlers are shown the first
+// part alone, as a block with that much less room, so whatever they expect at its start or at its end is there.
+// Heartbeats get half of a block at most, since the application may need room for what every block must have.
+
+func aroundPrepare(own sdk.PrepareProposalHandler) sdk.PrepareProposalHandler {
+	return func(ctx sdk.Context, req *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
+		if !slices.ContainsFunc(req.Txs, types.IsHeartbeatTx) {
+			return own(ctx, req)
+		}
+		var heartbeats, others [][]byte
+		for _, tx := range req.Txs {
+			if types.IsHeartbeatTx(tx) {
+				heartbeats = append(heartbeats, tx)
+			} else {
+				others = append(others, tx)
+			}
+		}
+		heartbeats = heartbeats[:min(len(heartbeats), mostHeartbeats(ctx))]
+		heartbeats = fitting(heartbeats, req.MaxTxBytes/2, math.MaxInt64)
+
+		smaller, offer := withRoomFor(ctx, len(heartbeats)), *req
+		offer.MaxTxBytes -= sizeOf(heartbeats...)
+		offer.Txs = fitting(others, offer.MaxTxBytes, gasLimit(smaller))
+		res, err := own(smaller, &offer)
+		if err != nil {
+			return res, err
+		}
+		// A handler may take more than it was given. CometBFT stops on a proposal of too many bytes, and the SDK rejects one of too much gas.
+		block := slices.Concat(res.Txs, heartbeats)
+		return &abci.ResponsePrepareProposal{Txs: block[:max(len(res.Txs), len(fitting(block, req.MaxTxBytes, gasLimit(ctx))))]}, nil
+	}
+}
+
+// aroundProcess does not judge the heartbeats. A bad one fails in the block, and costs what a good one does.
+func aroundProcess(own sdk.ProcessProposalHandler) sdk.ProcessProposalHandler {
+	return func(ctx sdk.Context, req *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
+		proposal := *req
+		proposal.Txs = beforeHeartbeats(ctx, req.Txs)
+		return own(withRoomFor(ctx, len(req.Txs)-len(proposal.Txs)), &proposal)
+	}
+}
+
+func aroundPreBlock(own sdk.PreBlocker) sdk.PreBlocker {
+	return func(ctx sdk.Context, req *abci.RequestFinalizeBlock) (*sdk.ResponsePreBlock, error) {
+		block := *req
+		block.Txs = beforeHeartbeats(ctx, req.Txs)
+		heartbeats := req.Txs[len(block.Txs):]
+		res, err := own(ctx, &block)
+		req.Txs = slices.Concat(block.Txs, heartbeats) // BaseApp executes whatever a pre-blocker leaves there
+		return res, err
+	}
+}
+
+// beforeHeartbeats leaves in any that a proposer has put elsewhere, for the application to make of what it will.
+func beforeHeartbeats(ctx sdk.Context, txs [][]byte) [][]byte {
+	for room := mostHeartbeats(ctx); room > 0 && len(txs) > 0 && types.IsHeartbeatTx(txs[len(txs)-1]); room-- {
+		txs = txs[:len(txs)-1]
+	}
+	return slices.Clip(txs)
+}
+
+func mostHeartbeats(ctx sdk.Context) int {
+	return int(min(gasLimit(ctx)/2/types.HeartbeatGas, math.MaxInt32))
+}
+
+func gasLimit(ctx sdk.Context) int64 {
+	if block := ctx.ConsensusParams().Block; block != nil && block.MaxGas > 0 {
+		return block.MaxGas
+	}
+	return math.MaxInt64
+}
+
+// withRoomFor lowers the block's limit on gas by that of so many heartbeats.
+func withRoomFor(ctx sdk.Context, heartbeats int) sdk.Context {
+	if heartbeats == 0 || gasLimit(ctx) == math.MaxInt64 {
+		return ctx
+	}
+	params := ctx.ConsensusParams()
+	params.Block = new(*params.Block)
+	params.Block.MaxGas -= int64(heartbeats) * types.HeartbeatGas
+	return ctx.WithConsensusParams(params)
+}
+
+// fitting returns the first so many transactions as fit.
+func fitting(txs [][]byte, bytes, gas int64) [][]byte {
+	limited := gas < math.MaxInt64
+	for i, tx := range txs {
+		if bytes -= sizeOf(tx); limited {
+			gas -= gasOf(tx)
+		}
+		if bytes < 0 || gas < 0 {
+			return txs[:i]
+		}
+	}
+	return txs
+}
+
+func sizeOf(txs ...[]byte) int64 { return cmttypes.ComputeProtoSizeForTxs(cmttypes.ToTxs(txs)) }
+
+// gasOf is 0 for what is no transaction of the SDK's.
+func gasOf(tx []byte) int64 {
+	var raw txtypes.TxRaw
+	var auth txtypes.AuthInfo
+	if raw.Unmarshal(tx) != nil || auth.Unmarshal(raw.AuthInfoBytes) != nil {
+		return 0
+	}
+	return int64(min(auth.GetFee().GetGasLimit(), math.MaxInt64))
+}

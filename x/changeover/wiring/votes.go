@@ -1,0 +1,36 @@
+package wiring
+
+import (
+	"context"
+	"reflect"
+	"runtime"
+	"strings"
+
+	cmtcrypto "github.com/cometbft/cometbft/proto/tendermint/crypto"
+	"github.com/cosmos/cosmos-sdk/baseapp"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+)
+
+// ValidatorStore takes the place of the staking keeper in baseapp.ValidateVoteExtensions. Staking does not
+// know the validators of a list or of a provider, so a chain that asked it would halt just after the switch.
+func (c *Changeover) ValidatorStore() baseapp.ValidatorStore {
+	c.knowsVoters = true
+	return voters{c}
+}
+
+type voters struct{ *Changeover }
+
+// GetPubKeyByConsAddr asks staking first, which also answers around the upgrade that adds the module.
+// An address is the hash of its key, so the two cannot disagree.
+func (v voters) GetPubKeyByConsAddr(ctx context.Context, address sdk.ConsAddress) (cmtcrypto.PublicKey, error) {
+	if key, err := v.cfg.Staking.GetPubKeyByConsAddr(ctx, address); err == nil {
+		return key, nil
+	}
+	key, err := v.keeper.VoterKey(ctx, address)
+	return key.Comet(), err
+}
+
+// extendsVotes goes by the function's name, since BaseApp puts its own in where an application sets none.
+func (h handlers) extendsVotes() bool {
+	return h.extendVote != nil && !strings.Contains(runtime.FuncForPC(reflect.ValueOf(h.extendVote).Pointer()).Name(), "NoOpExtendVote")
+}
