@@ -1,6 +1,7 @@
 package courier
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/url"
@@ -19,6 +20,10 @@ type Config struct {
 	KeyFile    string `toml:"key_file,omitempty"    comment:"Holds a mnemonic, or a secp256k1 key in hex. It pays on every chain that names no key of its own."`
 	StatusAddr string `toml:"status_addr,omitempty" comment:"host:port on which /status and /metrics are served."`
 
+	Rescue       *bool    `toml:"rescue,omitempty" comment:"Carry the packets that relayers leave waiting. On by default."`
+	RescueAfter  Duration `toml:"rescue_after,omitempty" comment:"How long to leave them to relayers, counting a block as a second at most. By default, 5s."`
+	SpendingFile string   `toml:"spending_file,omitempty" comment:"Holds the last day's spending. By default it is beside this file."`
+
 	Chain    ChainConfig   `toml:"chain"          comment:"The chain that changes hands."`
 	Provider ChainConfig   `toml:"provider,omitempty"  comment:"The provider. Leave it out if the new set comes from elsewhere."`
 	Links    []ChainConfig `toml:"link,omitempty" comment:"A linked chain. With none, the courier serves the provider alone."`
@@ -31,8 +36,9 @@ type ChainConfig struct {
 	GasPrice string   `toml:"gas_price,omitempty"`
 	Prefix   string   `toml:"prefix,omitempty"    comment:"Of bech32 account addresses."`
 	KeyFile  string   `toml:"key_file,omitempty"`
-	Clients  []string `toml:"clients,omitempty"   comment:"The clients to keep. By default, every one with an open connection."`
+	Clients  []string `toml:"clients,omitempty"   comment:"The clients to keep. By default, every one with an open connection, or paired for IBC v2."`
 	Refresh  Duration `toml:"refresh,omitempty"   comment:"Update a client once it is this old. By default, at half its trusting period."`
+	DailyGas uint64   `toml:"daily_gas,omitempty" comment:"The most gas to buy here for one link's packets in 24 hours. By default, 2,000 million."`
 
 	Registry    string `toml:"registry,omitempty"     comment:"A chain-registry chain.json, which fills in what is not set here."`
 	RegistryIBC string `toml:"registry_ibc,omitempty" comment:"A chain-registry _IBC file, which names the client to keep."`
@@ -66,11 +72,13 @@ func LoadConfig(path string) (Config, error) {
 	if err := toml.NewDecoder(file).DisallowUnknownFields().Decode(&cfg); err != nil {
 		return Config{}, fmt.Errorf("%s: %w", path, explainTOML(err))
 	}
+	cfg.SpendingFile = cmp.Or(cfg.SpendingFile, strings.TrimSuffix(filepath.Base(path), ".toml")+".spending.json")
+	anchorPaths(filepath.Dir(path), &cfg.SpendingFile)
 	for _, chain := range cfg.chains() {
 		if chain.KeyFile == "" {
 			chain.KeyFile = cfg.KeyFile
 		}
-		chain.anchorPaths(filepath.Dir(path))
+		anchorPaths(filepath.Dir(path), &chain.KeyFile, &chain.Registry, &chain.RegistryIBC)
 		if err := chain.readRegistry(); err != nil {
 			return Config{}, fmt.Errorf("%s: %w", path, err)
 		}
@@ -93,6 +101,8 @@ func (c Config) Save(path string) error {
 	return os.WriteFile(path, text, 0o600)
 }
 
+func (c *Config) rescues() bool { return c.Rescue == nil || *c.Rescue }
+
 func (c *Config) hasProvider() bool {
 	return c.Provider.ID != "" || c.Provider.Registry != "" || len(c.Provider.RPC) > 0
 }
@@ -109,6 +119,9 @@ func (c *Config) chains() []*ChainConfig {
 }
 
 func (c *Config) validate() error {
+	if c.RescueAfter != 0 && c.RescueAfter < Duration(time.Second) {
+		return errors.New(`rescue_after must be a second or more, as in "5s"`)
+	}
 	var seen []string
 	for _, chain := range c.chains() {
 		if err := chain.validate(); err != nil {
@@ -135,6 +148,8 @@ func (c *ChainConfig) validate() error {
 		return errors.New("key_file is missing")
 	case c.Refresh != 0 && c.Refresh < Duration(time.Second):
 		return errors.New(`refresh must be a second or more, as in "36h"`)
+	case c.DailyGas != 0 && c.DailyGas < leastDailyGas:
+		return fmt.Errorf("daily_gas must be %d or more; to carry no packets, set rescue = false", leastDailyGas)
 	}
 	for _, address := range c.RPC {
 		if u, err := url.Parse(address); err != nil || u.Host == "" {
@@ -147,8 +162,8 @@ func (c *ChainConfig) validate() error {
 	return nil
 }
 
-func (c *ChainConfig) anchorPaths(dir string) {
-	for _, path := range []*string{&c.KeyFile, &c.Registry, &c.RegistryIBC} {
+func anchorPaths(dir string, paths ...*string) {
+	for _, path := range paths {
 		if *path != "" && !filepath.IsAbs(*path) {
 			*path = filepath.Join(dir, *path)
 		}

@@ -36,6 +36,7 @@ func TestTheExampleLoads(t *testing.T) {
 	cfg, err := LoadConfig("../../docs/reference/courier.toml")
 	require.NoError(t, err)
 	require.Equal(t, "../../docs/reference/courier.key", cfg.Provider.KeyFile)
+	require.Equal(t, "../../docs/reference/courier.spending.json", cfg.SpendingFile)
 	require.Equal(t, "cosmos", cfg.Provider.Prefix)
 	require.Equal(t, "../../docs/reference/sorrel.key", cfg.Links[0].KeyFile)
 	require.Equal(t, Duration(72*time.Hour), cfg.Links[0].Refresh)
@@ -50,12 +51,15 @@ func TestSavedConfigIsReadBack(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, cfg, again)
 	require.False(t, again.hasProvider())
+	require.True(t, again.rescues())
 }
 
 func TestMistakesAreNamed(t *testing.T) {
 	for want, text := range map[string]string{
 		"line 10: unknown key link.gas": minimal + sorrel + "gas = 1",
 		"line 7":                        minimal + "id = ",
+		"daily_gas must be":             minimal + sorrel + "daily_gas = 5",
+		"rescue_after must be":          `rescue_after = "1ms"` + "\n" + minimal + sorrel,
 		"id is missing":                 minimal,
 		"rpc is missing":                minimal + `id = "x"`,
 		"is not a URL":                  minimal + strings.Replace(sorrel, "http://", "", 1),

@@ -1,14 +1,17 @@
 package courier
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net"
 	"sync"
+	"time"
 
 	"example.org/changeover/internal/ibcclient"
+	"example.org/changeover/internal/relay"
 )
 
 // Options are what a program that embeds a courier may change. Each zero value means its default.
@@ -22,6 +25,7 @@ type Options struct {
 // Courier is a set of tasks that share nothing but their view of the chains.
 type Courier struct {
 	statusBoard *statusBoard
+	treasury    *treasury
 	eagerness   float64
 	tasks       []func(context.Context)
 }
@@ -45,7 +49,7 @@ func New(cfg Config, options Options) (*Courier, error) {
 	}
 
 	c := &Courier{statusBoard: &statusBoard{log: options.Log}, eagerness: rand.Float64()}
-	if err := c.assignTasks(hosts[0], hosts[1:], cfg.hasProvider()); err != nil {
+	if err := c.assignTasks(cfg, hosts[0], hosts[1:]); err != nil {
 		return nil, err
 	}
 	if cfg.StatusAddr != "" {
@@ -70,28 +74,34 @@ func (c *Courier) Run(ctx context.Context) {
 // Status lists all that the courier looks after.
 func (c *Courier) Status() []Status { return c.statusBoard.statuses() }
 
-func (c *Courier) assignTasks(chain *host, others []*host, firstIsProvider bool) error {
+func (c *Courier) assignTasks(cfg Config, chain *host, others []*host) error {
 	tips, err := newFeed(chain.config, c.statusBoard)
 	if err != nil {
 		return err
 	}
 	tips.changesHands = true
-	c.tasks = append(c.tasks, tips.run)
-	for _, other := range others {
+	c.treasury = newTreasury(cfg.SpendingFile, tips, c.statusBoard)
+	c.tasks = append(c.tasks, tips.run, c.treasury.run)
+	for i, other := range others {
 		// A link is lost if either of its clients expires.
 		otherTips, err := newFeed(other.config, c.statusBoard)
 		if err != nil {
 			return err
 		}
 		c.tasks = append(c.tasks, c.link(other, tips).run, otherTips.run, c.link(chain, otherTips).run)
-	}
-	if firstIsProvider {
-		provider := others[0]
-		c.tasks = append(c.tasks, newProviderRelayer(chain, provider, tips, c.statusBoard).run, newEvidenceWatcher(chain, provider, tips, c.statusBoard).run)
+
+		budgets := c.treasury.forPackets(chain, other)
+		if cfg.rescues() {
+			options := relay.Options{Patience: cmp.Or(time.Duration(cfg.RescueAfter), defaultRescueAfter), Budgets: budgets}
+			c.tasks = append(c.tasks, newRescuer(chain, other, options, c.statusBoard).run)
+		}
+		if i == 0 && cfg.hasProvider() {
+			c.tasks = append(c.tasks, newProviderRelayer(chain, other, tips, budgets, c.statusBoard).run, newEvidenceWatcher(chain, other, tips, c.statusBoard).run)
+		}
 	}
 	return nil
 }
 
 func (c *Courier) link(on *host, followed *feed) *link {
-	return &link{host: on, feed: followed, statusBoard: c.statusBoard, eagerness: c.eagerness}
+	return &link{host: on, feed: followed, statusBoard: c.statusBoard, eagerness: c.eagerness, refreshes: c.treasury.forRefreshes(on, followed.chain.ID())}
 }

@@ -6,7 +6,10 @@
 // changeover module waits for, the provider channel's handshake and packets, the provider's share
 // of rewards, and evidence against the provider's validators.
 //
+// It is also every link's relayer of last resort: within a daily budget, it rescues the packets,
+// acknowledgements and timeouts that relayers have left waiting.
+//
 // A courier is not trusted, since both ends verify all that it brings. It keeps nothing on
-// disk: each round it reads what the chains still lack. So it may be killed at any moment,
-// and any number may run.
+// disk but what it has spent: each round it reads what the chains still lack. So it may be
+// killed at any moment, and any number may run.
 package courier

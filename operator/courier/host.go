@@ -1,6 +1,7 @@
 package courier
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"strings"
 	"sync"
 
+	sdkmath "cosmossdk.io/math"
 	"github.com/cosmos/cosmos-sdk/crypto/keys/secp256k1"
 	cryptotypes "github.com/cosmos/cosmos-sdk/crypto/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
@@ -34,6 +36,7 @@ type host struct {
 	chain  *ibcclient.Chain
 	sender ibcclient.Submitter
 	price  sdk.DecCoin
+	funds  funds
 }
 
 func dial(config ChainConfig, wrap func(*ibcclient.Account) ibcclient.Submitter) (*host, error) {
@@ -55,6 +58,8 @@ func dial(config ChainConfig, wrap func(*ibcclient.Account) ibcclient.Submitter)
 	}
 	return &host{config: config, chain: chain, sender: wrap(account), price: price}, nil
 }
+
+func (h *host) end() ibcclient.End { return ibcclient.End{Chain: h.chain, Sender: h.sender} }
 
 func readKey(path string) (cryptotypes.PrivKey, error) {
 	text, err := os.ReadFile(path)
@@ -100,6 +105,9 @@ func (h *host) checkFunds(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if balance := response.Balance; balance != nil && !balance.Amount.IsNil() && h.price.Amount.IsPositive() {
+		h.funds.setBalance(gasFor(balance.Amount, h.price.Amount))
+	}
 	// Even where gas is free, an account does not exist until it has been sent something.
 	reserve := h.price.Amount.MulInt64(reserveGas).TruncateInt()
 	if balance := response.Balance; balance == nil || balance.Amount.IsNil() || balance.Amount.LTE(reserve) {
@@ -108,31 +116,40 @@ func (h *host) checkFunds(ctx context.Context) error {
 	return nil
 }
 
-// clientsOf lists the clients of a chain that are worth keeping. Anyone can create a client, but
-// only one that works can open a connection.
-func (h *host) clientsOf(ctx context.Context, chainID string) ([]string, error) {
-	if len(h.config.Clients) > 0 {
-		return h.namedClientsOf(ctx, chainID)
+// gasFor is how much gas an amount buys, up to more than any budget.
+func gasFor(amount sdkmath.Int, price sdkmath.LegacyDec) uint64 {
+	const plenty = 1 << 60
+	if amount.IsNegative() {
+		return 0
 	}
-	candidates, err := h.chain.ClientsOf(ctx, chainID)
+	if amount.GTE(price.MulInt64(plenty).TruncateInt()) {
+		return plenty
+	}
+	return sdkmath.LegacyNewDecFromInt(amount).Quo(price).TruncateInt().Uint64()
+}
+
+// clientsOf lists the clients of a chain that are worth keeping. Anyone can create a client, but
+// only one that works can open a connection, and a client for IBC v2 is of use only if the chain has one that names it.
+func (h *host) clientsOf(ctx context.Context, chain *ibcclient.Chain) ([]string, error) {
+	if len(h.config.Clients) > 0 {
+		return h.namedClientsOf(ctx, chain.ID())
+	}
+	candidates, err := h.chain.ClientsOf(ctx, chain.ID())
 	if err != nil {
 		return nil, err
 	}
 	slices.SortFunc(candidates, ibcclient.OldestFirst) // so that newcomers cannot crowd out the rest
-	var connected []string
+	var kept []string
 	for _, id := range candidates {
-		open, err := h.hasOpenConnection(ctx, id)
-		if err != nil {
-			return nil, err
+		inUse, unread := h.inUse(ctx, id, chain)
+		if err = cmp.Or(err, unread); inUse { // the other chain may be down, which says nothing of the rest
+			kept = append(kept, id)
 		}
-		if open {
-			connected = append(connected, id)
-		}
-		if len(connected) == maxClients {
+		if len(kept) == maxClients {
 			break
 		}
 	}
-	return connected, nil
+	return kept, err
 }
 
 // namedClientsOf picks from the configured clients, since one host may have some of several chains.
@@ -145,6 +162,14 @@ func (h *host) namedClientsOf(ctx context.Context, chainID string) (ids []string
 		err = errors.Join(err, unread)
 	}
 	return ids, err
+}
+
+func (h *host) inUse(ctx context.Context, clientID string, followed *ibcclient.Chain) (bool, error) {
+	if open, err := h.hasOpenConnection(ctx, clientID); open || err != nil {
+		return open, err
+	}
+	paired, err := h.chain.PairedWith(ctx, clientID, followed)
+	return paired != "", err
 }
 
 func (h *host) hasOpenConnection(ctx context.Context, clientID string) (bool, error) {

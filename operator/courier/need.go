@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"time"
 
+	cmtmath "github.com/cometbft/cometbft/libs/math"
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/internal/ibcclient"
@@ -74,6 +75,12 @@ func (n need) worthPaying(path []ibcclient.Hop) []ibcclient.Hop {
 		return path[:len(path)-1]
 	}
 	return path
+}
+
+// canBeContrived reports whether a stranger could make a client that has the need without end. One with a short trusting period is
+// always due for a refresh. And a commit need have no more than two-thirds of the power, so one that wants more may skip no header.
+func (n need) canBeContrived(trustLevel cmtmath.Fraction) bool {
+	return n == needRefresh || float64(trustLevel.Numerator)*3 > float64(trustLevel.Denominator)*2
 }
 
 // refreshAge is how old a client may get: half its trusting period, or less if so configured.

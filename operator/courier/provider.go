@@ -14,6 +14,7 @@ import (
 	ccv "github.com/cosmos/interchain-security/v7/x/ccv/types"
 
 	"example.org/changeover/internal/ibcclient"
+	"example.org/changeover/internal/relay"
 	providertypes "example.org/changeover/x/changeover/provider/types"
 )
 
@@ -22,8 +23,10 @@ import (
 type providerRelayer struct {
 	chain, provider *host
 	feed            *feed
+	budgets         map[string]relay.Budget // for transfers, which anyone can send
 	channel         *line
-	packets         map[string]*line // by destination
+	packets         map[string]*line // of the provider channel, by destination
+	transfers       map[string]*line
 
 	link       *ibcclient.Link      // of the task in hand: A is the chain and B the provider
 	relays     map[string]relaying  // by connection
@@ -38,14 +41,18 @@ type relaying struct {
 	stop func()
 }
 
-func newProviderRelayer(chain, provider *host, feed *feed, statusBoard *statusBoard) *providerRelayer {
+func newProviderRelayer(chain, provider *host, feed *feed, budgets map[string]relay.Budget, statusBoard *statusBoard) *providerRelayer {
+	bothWays := func(what string) map[string]*line {
+		return map[string]*line{
+			provider.chain.ID(): statusBoard.line(provider.chain.ID(), what+" from "+chain.chain.ID()),
+			chain.chain.ID():    statusBoard.line(chain.chain.ID(), what+" from "+provider.chain.ID()),
+		}
+	}
 	return &providerRelayer{
-		chain: chain, provider: provider, feed: feed,
-		channel: statusBoard.line(provider.chain.ID(), "provider channel"),
-		packets: map[string]*line{
-			provider.chain.ID(): statusBoard.line(provider.chain.ID(), "packets from "+chain.chain.ID()),
-			chain.chain.ID():    statusBoard.line(chain.chain.ID(), "packets from "+provider.chain.ID()),
-		},
+		chain: chain, provider: provider, feed: feed, budgets: budgets,
+		channel:    statusBoard.line(provider.chain.ID(), "provider channel"),
+		packets:    bothWays("packets"),
+		transfers:  bothWays("transfers"),
 		relays:     map[string]relaying{},
 		watched:    map[uint64]time.Time{},
 		longQueues: map[uint64]longQueue{},
@@ -124,19 +131,25 @@ func (e *providerRelayer) carryTransfers(ctx context.Context) error {
 	if len(e.relays) > 0 && time.Since(e.surveyed) < surveyEvery {
 		return nil
 	}
-	clients, err := e.chain.clientsOf(ctx, e.provider.chain.ID())
-	if err != nil || len(clients) == 0 {
+	clients, err := e.chain.clientsOf(ctx, e.provider.chain)
+	if err != nil {
 		return err
 	}
-	connections, err := e.chain.chain.Connections(ctx, clients[0])
-	if err != nil || len(connections) == 0 {
+	for _, client := range clients {
+		connections, err := e.chain.chain.Connections(ctx, client)
+		if err != nil {
+			return err
+		}
+		if len(connections) == 0 { // it is for IBC v2
+			continue
+		}
+		link := providertypes.ConsumerRecord{ClientId: client, Terms: providertypes.Terms{ConnectionId: connections[0]}}
+		e.stopRelaysBut(link)
+		e.surveyed = time.Now()
+		_, err = e.attach(ctx, link)
 		return err
 	}
-	link := providertypes.ConsumerRecord{ClientId: clients[0], Terms: providertypes.Terms{ConnectionId: connections[0]}}
-	e.stopRelaysBut(link)
-	e.surveyed = time.Now()
-	_, err = e.attach(ctx, link)
-	return err
+	return nil
 }
 
 // attach starts to carry the packets of a link's connection, unless that is being done already.
@@ -147,7 +160,7 @@ func (e *providerRelayer) attach(ctx context.Context, state providertypes.Consum
 	if err != nil || client.State.ChainId != e.provider.chain.ID() {
 		return false, err
 	}
-	link := &ibcclient.Link{A: ibcclient.End{Chain: e.chain.chain, Sender: e.chain.sender}, B: ibcclient.End{Chain: e.provider.chain, Sender: e.provider.sender}}
+	link := &ibcclient.Link{A: e.chain.end(), B: e.provider.end()}
 	// It is read anew each time, so that one false answer does not stay with us.
 	if err := link.Attach(ctx, connectionID); err != nil {
 		return true, err
@@ -159,25 +172,30 @@ func (e *providerRelayer) attach(ctx context.Context, state providertypes.Consum
 		}
 		running.stop()
 	}
-	carrying, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	var running sync.WaitGroup
-	running.Go(func() { e.carryPackets(carrying, link) })
-	e.relays[connectionID] = relaying{*link, func() { cancel(); running.Wait() }}
+	e.relays[connectionID] = relaying{*link, inBackground(context.WithoutCancel(ctx), func(ctx context.Context) { e.carryPackets(ctx, link) })}
 	return true, nil
 }
 
-// carryPackets relays updates, slash requests and the transfers that bring the provider its rewards.
+// carryPackets relays updates and slash requests whatever they cost. Transfers bring the provider its rewards,
+// but anyone can send them, so they have a budget.
 func (e *providerRelayer) carryPackets(ctx context.Context, link *ibcclient.Link) {
-	trouble := map[string]*backoff{link.A.Chain.ID(): new(backoff), link.B.Chain.ID(): new(backoff)}
-	link.Relay(ctx, ibcclient.Options{
-		Ports: []string{ccv.ConsumerPortID, transfertypes.PortID},
-		Log:   e.channel.statusBoard.log,
-		Report: func(direction ibcclient.Direction, err error) {
-			if to := direction.To.Chain.ID(); trouble[to].note(ctx, err) {
-				e.packets[to].report(riskOf(err))
-			}
-		},
+	var both sync.WaitGroup
+	both.Go(func() { e.carry(ctx, link, relay.Options{Ports: []string{ccv.ConsumerPortID}}, e.packets) })
+	both.Go(func() {
+		e.carry(ctx, link, relay.Options{Ports: []string{transfertypes.PortID}, Budgets: e.budgets}, e.transfers)
 	})
+	both.Wait()
+}
+
+func (e *providerRelayer) carry(ctx context.Context, link *ibcclient.Link, options relay.Options, lines map[string]*line) {
+	trouble := map[string]*backoff{link.A.Chain.ID(): new(backoff), link.B.Chain.ID(): new(backoff)}
+	options.Log = e.channel.statusBoard.log
+	options.Report = func(direction ibcclient.Direction, _ int, err error) {
+		if to := direction.To.Chain.ID(); trouble[to].note(ctx, err) {
+			lines[to].report(riskOf(err))
+		}
+	}
+	relay.Run(ctx, link, options)
 }
 
 func (e *providerRelayer) proveLaunch(ctx context.Context, consumerID string) error {

@@ -8,6 +8,7 @@ import (
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 
 	"example.org/changeover/internal/ibcclient"
+	"example.org/changeover/internal/relay"
 )
 
 // Cause is why something is at risk, in a word that an alert can match.
@@ -27,6 +28,9 @@ const (
 	NotLaunched   Cause = "unlaunched"  // the provider has not launched the plan's consumer
 	AwaitingEpoch Cause = "epoch"       // the provider has more updates queued than can be proven, and sends them at its next epoch
 	Stopped       Cause = "stopped"     // the provider has stopped a consumer that the chain relies on
+	Rationed      Cause = "rationed"    // half of a budget is spent, and some who have had their share of the rest are left waiting
+	Capped        Cause = "capped"      // all of a budget is spent, and something is left waiting
+	Unrecorded    Cause = "unrecorded"  // the spending file cannot be written
 )
 
 // Risk is something that an operator should look at. Its zero value means that all is well.
@@ -54,6 +58,8 @@ func riskOf(err error) Risk {
 	switch {
 	case errors.Is(err, sdkerrors.ErrInsufficientFunds), errors.Is(err, sdkerrors.ErrUnknownAddress):
 		cause = NoFunds
+	case errors.Is(err, relay.ErrOverBudget):
+		cause = Rationed
 	case errors.Is(err, ibcclient.ErrNoPath):
 		cause = NoPath
 	}

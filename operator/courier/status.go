@@ -25,6 +25,10 @@ type Status struct {
 	Paid    int       `json:"paid"`             // transactions that this process has got through, packets aside
 	Height  int64     `json:"height,omitempty"` // of a client
 	Expires time.Time `json:"expires,omitzero"` // of a client
+
+	Rescued  int    `json:"rescued,omitempty"`   // packets, acknowledgements and timeouts that this process has carried
+	GasSpent uint64 `json:"gas_spent,omitempty"` // of a budget, in the last 24 hours
+	GasLimit uint64 `json:"gas_limit,omitempty"` // of a budget, just now
 }
 
 // statusBoard gathers what every part of the courier has to say, for the log, /status and /metrics.
@@ -78,6 +82,19 @@ func (l *line) reportClient(client *ibcclient.Client, risk Risk) {
 	l.report(risk)
 }
 
+func (l *line) reportBudget(spent, limit uint64, risk Risk) {
+	l.statusBoard.mu.Lock()
+	l.status.GasSpent, l.status.GasLimit = spent, limit
+	l.statusBoard.mu.Unlock()
+	l.report(risk)
+}
+
+func (l *line) rescued(messages int) {
+	l.statusBoard.mu.Lock()
+	defer l.statusBoard.mu.Unlock()
+	l.status.Rescued += messages
+}
+
 // paid logs a transaction that took effect.
 func (l *line) paid(what string, details ...any) {
 	l.statusBoard.mu.Lock()
@@ -102,6 +119,9 @@ var (
 	paidMetric    = prometheus.NewDesc("changeover_courier_transactions_total", "Transactions that took effect, packets aside.", subjectLabels, nil)
 	heightMetric  = prometheus.NewDesc("changeover_courier_client_height", "The client's newest height.", subjectLabels, nil)
 	expiryMetric  = prometheus.NewDesc("changeover_courier_client_expiry_timestamp_seconds", "When the client expires.", subjectLabels, nil)
+	rescuedMetric = prometheus.NewDesc("changeover_courier_rescued_total", "Packets, acknowledgements and timeouts that relayers had left waiting.", subjectLabels, nil)
+	spentMetric   = prometheus.NewDesc("changeover_courier_gas_spent", "What a budget was charged in the last 24 hours.", subjectLabels, nil)
+	limitMetric   = prometheus.NewDesc("changeover_courier_gas_limit", "What a budget may now be charged in 24 hours.", subjectLabels, nil)
 )
 
 // Describe implements [prometheus.Collector]. It describes nothing, since subjects are discovered.
@@ -122,6 +142,13 @@ func (b *statusBoard) Collect(metrics chan<- prometheus.Metric) {
 		}
 		emit(riskMetric, prometheus.GaugeValue, atRisk, string(s.Cause))
 		emit(paidMetric, prometheus.CounterValue, float64(s.Paid))
+		if s.Rescued > 0 {
+			emit(rescuedMetric, prometheus.CounterValue, float64(s.Rescued))
+		}
+		if s.GasLimit > 0 {
+			emit(spentMetric, prometheus.GaugeValue, float64(s.GasSpent))
+			emit(limitMetric, prometheus.GaugeValue, float64(s.GasLimit))
+		}
 		if s.Height > 0 {
 			emit(heightMetric, prometheus.GaugeValue, float64(s.Height))
 			emit(expiryMetric, prometheus.GaugeValue, float64(s.Expires.Unix()))

@@ -30,6 +30,11 @@ func TestBoardSaysWhatIsAtRisk(t *testing.T) {
 	require.Contains(t, get("/metrics"), `changeover_courier_at_risk{chain="link0-1",risk="no_funds",subject="client 07-tendermint-0"} 1`)
 	require.Contains(t, get("/metrics"), `changeover_courier_client_height{chain="link0-1",subject="client 07-tendermint-0"} 42`)
 
+	line.rescued(3)
+	require.Contains(t, get("/metrics"), `changeover_courier_rescued_total{chain="link0-1",subject="client 07-tendermint-0"} 3`)
+	line.reportBudget(70, 100, Risk{Rationed, "third"})
+	require.Contains(t, get("/metrics"), `changeover_courier_gas_spent{chain="link0-1",subject="client 07-tendermint-0"} 70`)
+
 	line.report(Risk{})
 	require.Contains(t, log.String(), "no longer at risk")
 	require.NotContains(t, get("/status")+get("/metrics"), "no_funds")

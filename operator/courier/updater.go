@@ -28,6 +28,7 @@ type link struct {
 	feed        *feed
 	statusBoard *statusBoard
 	eagerness   float64
+	refreshes   *budget
 
 	// clock is the host's block time less our own: expiry goes by the host's clock alone.
 	clock atomic.Int64
@@ -72,12 +73,12 @@ func (l *link) survey(ctx context.Context) ([]string, Risk) {
 		return nil, riskOf(err)
 	}
 	l.clock.Store(int64(time.Until(header.Time)))
-	ids, err := l.host.clientsOf(ctx, l.feed.chain.ID())
+	ids, err := l.host.clientsOf(ctx, l.feed.chain)
 	switch {
 	case err != nil:
 		return ids, riskOf(err)
 	case len(ids) == 0:
-		return nil, Risk{NoClient, fmt.Sprintf("no client of %s is named, or has an open connection", l.feed.chain.ID())}
+		return nil, Risk{NoClient, fmt.Sprintf("no client of %s is named, has an open connection, or is paired for IBC v2", l.feed.chain.ID())}
 	}
 	return ids, riskOf(l.host.checkFunds(ctx))
 }
@@ -158,6 +159,9 @@ func (k *clientUpdater) update(ctx context.Context, v view, need need, target *c
 		if msgs[i], err = hop.Update(k.id, k.host.sender.Address()); err != nil {
 			return err
 		}
+	}
+	if need.canBeContrived(k.standing.trust.Level) && len(k.host.config.Clients) == 0 {
+		ctx = ibcclient.WithReview(ctx, func(trial ibcclient.Trial) error { return k.refreshes.Spend(trial, []string{k.id}) })
 	}
 	if _, err := k.host.sender.Submit(ctx, msgs...); err != nil {
 		return err

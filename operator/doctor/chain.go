@@ -65,6 +65,10 @@ func proposal(f *Facts, found *findings) {
 		found.add(Problem, "Its authority is %q, which is not this chain's governance.", f.Draft.Authority).
 			mend("Set it to %s.", f.Governance)
 	}
+	if others := f.Draft.Others; len(others) > 0 {
+		found.add(Warning, "It has other messages, which were not checked and could even replace the plan: %s.", overview.Some(others, listed)).
+			mend("Read them, or put them in a proposal of their own.")
+	}
 	switch {
 	case f.Phase.Pending() && !f.Draft.Cancels:
 		found.add(Problem, "Plan %d is still pending.", f.Plan.ID).
@@ -88,6 +92,9 @@ func bonus(f *Facts, found *findings) {
 func gate(f *Facts, found *findings) {
 	switch {
 	case f.Gate.Open:
+	case f.Gate.Backlog:
+		found.add(Warning, "%s", f.Headline()).
+			mend("Nothing need be done. To spare users a longer wait at the switch, pause any bulk traffic of your own.")
 	case f.New.Total == 0:
 		found.add(Warning, "There is no new set yet: %s.", f.Gate.Reason).
 			mend("See to what the other checks find. If the source is a provider, a courier must be running.")

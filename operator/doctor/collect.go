@@ -20,6 +20,7 @@ import (
 	"example.org/changeover/internal/overview"
 	"example.org/changeover/operator/courier"
 	"example.org/changeover/operator/dashboard/gather"
+	"example.org/changeover/operator/roster"
 	providertypes "example.org/changeover/x/changeover/provider/types"
 )
 
@@ -27,6 +28,7 @@ import (
 type Target struct {
 	gather.Network
 	Draft   *Draft
+	Roster  roster.Roster
 	Courier *courier.Config
 	Home    *Home
 }
@@ -37,7 +39,7 @@ func Collect(ctx context.Context, p Target) (*Facts, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &Facts{Picture: picture, Draft: p.Draft}
+	f := &Facts{Picture: picture, Draft: p.Draft, Published: p.Roster.Validators()}
 	if err := f.readChain(ctx, p.Network); err != nil {
 		return nil, fmt.Errorf("cannot read the parameters of %s (%s): try again, or name another node", f.Chain, gather.Brief(err))
 	}
@@ -52,8 +54,16 @@ func Collect(ctx context.Context, p Target) (*Facts, error) {
 			return nil, fmt.Errorf("cannot read the provider, %s (%s): try again, or name another node of it", p.Provider.ID(), gather.Brief(err))
 		}
 	}
+	if f.Subject != nil && !f.namesProvider() {
+		if err := f.readOwn(ctx, p.Network); err != nil {
+			return nil, fmt.Errorf("cannot read the stake and accounts of %s (%s): try again, or name another node", f.Chain, gather.Brief(err))
+		}
+	}
 	if p.Courier != nil {
 		if f.Couriers, err = p.Courier.CheckFunds(ctx); err != nil {
+			return nil, err
+		}
+		if f.Signers, err = p.Courier.Addresses(); err != nil {
 			return nil, err
 		}
 	}

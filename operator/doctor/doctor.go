@@ -46,7 +46,9 @@ type rule struct {
 	check     func(*Facts, *findings)
 }
 
-func rules() []rule { return slices.Concat(chainRules, providerRules, linkRules, nodeRules) }
+func rules() []rule {
+	return slices.Concat(chainRules, providerRules, listRules, stakingRules, ownRules, linkRules, nodeRules)
+}
 
 func always(*Facts) bool { return true }
 

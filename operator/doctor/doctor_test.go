@@ -3,6 +3,7 @@ package doctor
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -46,7 +47,8 @@ func armed() *Facts {
 		Picture: &overview.Picture{
 			Chain: "larkspur-1", Height: 100, BlockTime: now, Taken: now, Phase: handoff.Armed, Plan: plan,
 			Gate: &overview.Gate{Open: true}, Old: set("old", signing, signing, signing, signing), New: newSet,
-			Links: []overview.Link{{Chain: "sorrel-4", State: overview.Following, Watched: true, Theirs: &overview.Client{TrustingPeriod: 14 * day}}},
+			Links: []overview.Link{{Chain: "sorrel-4", State: overview.Following, Watched: true, Ours: overview.Client{ID: "07-tendermint-1"}, TheirID: "07-tendermint-2",
+				Theirs: &overview.Client{ID: "07-tendermint-2", Height: 95, TrustingPeriod: 14 * day, Expires: now.Add(10 * day)}}},
 		},
 		Subject: plan, Unbonding: 21 * day, EvidenceWindow: 21 * day, Governance: "gov", CommunityPool: sdk.NewCoins(sdk.NewInt64Coin("ulark", 100)),
 		Provider: &Provider{
@@ -70,14 +72,16 @@ func drafted(f *Facts) {
 	f.Draft, f.Provider.Consumer.Phase = &Draft{Plan: f.Subject, Authority: "gov"}, "registered"
 }
 
-// Each case changes the healthy facts, and must trouble its rule and no other. One with no
+// A ruleCase changes the healthy facts, and must trouble its rule and no other. One with no
 // verdict is close to what its rule looks for, and must trouble none.
-var cases = []struct {
+type ruleCase struct {
 	rule    string
 	verdict Verdict
 	says    string
 	change  func(*Facts)
-}{
+}
+
+var cases = []ruleCase{
 	{"read", Warning, "names", func(f *Facts) { f.Unread = []string{"names"} }},
 	{"blocks", Problem, "is 31s old", func(f *Facts) { f.Taken = now.Add(31 * time.Second) }},
 	{"blocks", Sound, "", func(f *Facts) { f.Taken = now.Add(30 * time.Second) }},
@@ -94,6 +98,7 @@ var cases = []struct {
 	{"gate", Warning, "new2 (25%), new3 (25%)", func(f *Facts) {
 		f.Phase, f.Gate.Open, f.New = handoff.AwaitingReadiness, false, set("new", ready, ready, missing, missing)
 	}},
+	{"gate", Warning, "Transactions are queueing", func(f *Facts) { f.Phase, f.Gate = handoff.AwaitingReadiness, &overview.Gate{Backlog: true} }},
 	{"gate", Warning, "not proven", func(f *Facts) { f.Gate, f.New, f.Node = &overview.Gate{Reason: "not proven"}, overview.Set{}, nil }},
 	{"source", Problem, "dropped", func(f *Facts) { switched(f); f.Alarm = "dropped" }},
 	{"source", Warning, "dropped", func(f *Facts) { drafted(f); f.Handoffs, f.Alarm = []int64{1}, "dropped" }},
@@ -128,9 +133,21 @@ var cases = []struct {
 
 	{"clients", Problem, "sorrel-4", func(f *Facts) { f.Links[0].State = overview.Expiring }},
 	{"clients", Problem, "sorrel-4", func(f *Facts) { f.Links[0].State = overview.Frozen }},
-	{"clients", Warning, "sorrel-4", func(f *Facts) { f.Links[0] = overview.Link{Chain: "sorrel-4", State: overview.Expired} }},
+	{"clients", Warning, "sorrel-4", func(f *Facts) { f.Links[0].State, f.Links[0].Watched, f.Links[0].Theirs = overview.Expired, false, nil }},
 	{"trusting", Problem, "unbonds in 14d", func(f *Facts) { f.Unbonding = 14 * day }},
-	{"crossed", Warning, "sorrel-4", func(f *Facts) { switched(f); f.Links[0].State = overview.Behind }},
+	{"crossed", Warning, "sorrel-4", func(f *Facts) { switched(f); f.Links[0].Theirs.Height = 89 }},
+	{"crossed", Sound, "", func(f *Facts) { switched(f); f.Links[0].Theirs.Height = 90 }},
+	{"delivery", Warning, "08-wasm-3, is not", func(f *Facts) { f.Links[0].TheirID, f.Links[0].Theirs = "08-wasm-3", nil }},
+	{"delivery", Warning, "our client of it, 08-wasm-0", func(f *Facts) { f.Links[0].Ours.ID, f.Links[0].Theirs = "08-wasm-0", nil }},
+	{"delivery", Warning, "nobody can", func(f *Facts) { f.Links[0].Theirs.Barred = true }},
+	{"delivery", Warning, "only from alder, birch", func(f *Facts) { f.Links[0].Theirs.Relayers = []string{"alder", "birch"} }},
+	{"delivery", Warning, "only from alder", func(f *Facts) {
+		f.Links[0].Theirs.Relayers, f.Signers = []string{"alder"}, map[string]string{"sorrel-4": "birch", "tansy-1": "alder"}
+	}},
+	{"delivery", Sound, "", func(f *Facts) {
+		f.Links[0].Theirs.Relayers, f.Signers = []string{"alder", "birch"}, map[string]string{"sorrel-4": "birch"}
+	}},
+	{"delivery", Skipped, "not seen: sorrel-4", func(f *Facts) { f.Links[0].Theirs = nil }},
 	{"reach", Warning, "sorrel-4", func(f *Facts) { f.Links[0].State = overview.Unreachable }},
 	{"reach", Warning, "No endpoint", func(f *Facts) { f.Links[0].State = overview.Unwatched }},
 	{"funds", Problem, "On sorrel-4", func(f *Facts) { f.Couriers["sorrel-4"] = sdkerrors.ErrInsufficientFunds }},
@@ -164,7 +181,7 @@ func TestNothingIsAmissWithAHealthyChangeover(t *testing.T) {
 
 func TestEachRuleFindsItsOwnTroubleAndNoOther(t *testing.T) {
 	fired := map[string]bool{}
-	for _, c := range cases {
+	for _, c := range slices.Concat(cases, ownCases) {
 		t.Run(c.rule+" "+c.says, func(t *testing.T) {
 			facts := armed()
 			c.change(facts)

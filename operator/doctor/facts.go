@@ -7,6 +7,7 @@ import (
 
 	"example.org/changeover/internal/overview"
 	"example.org/changeover/operator/dashboard/gather"
+	"example.org/changeover/x/changeover/types"
 )
 
 // Facts are all that the rules look at: the picture, and what is too dull to be in it.
@@ -21,9 +22,12 @@ type Facts struct {
 	CommunityPool  sdk.Coins
 	Governance     string // the module's address
 
-	Provider *Provider        // nil unless the subject names a provider, and its address is known
-	Couriers map[string]error // why a courier cannot pay, by chain; nil with no courier's configuration
-	Node     *Node            // nil with no node's home
+	Provider  *Provider               // nil unless the subject names a provider, and its address is known
+	Own       *Own                    // nil unless the subject names a list, or staking
+	Published []types.ListedValidator // a roster's validators; nil with no roster
+	Couriers  map[string]error        // why a courier cannot pay, by chain; nil with no courier's configuration
+	Signers   map[string]string       // that courier's address, by chain
+	Node      *Node                   // nil with no node's home
 }
 
 // A Draft is a proposal that has not been put to the vote.
@@ -32,6 +36,7 @@ type Draft struct {
 	Authority      string
 	Cancels        bool          // it first cancels the plan that is pending
 	EvidenceWindow time.Duration // that it sets before the plan; zero if none
+	Others         []string      // the types of its messages that are no part of a changeover
 }
 
 // Provider is what the provider says of the consumer that a plan names.

@@ -12,10 +12,11 @@ import (
 )
 
 var linkRules = []rule{
-	{"clients", "No light client is frozen, expired or close to it", (*Facts).hasLinks, clients},
-	{"trusting", "Every trusting period is shorter than unbonding", (*Facts).hasLinks, trusting},
+	{"clients", "No light client that was read is frozen, expired or close to it", (*Facts).hasLinks, clients},
+	{"trusting", "Every trusting period that was read is shorter than unbonding", (*Facts).hasLinks, trusting},
 	{"crossed", "Every linked chain has the handoff header", func(f *Facts) bool { return f.hasLinks() && len(f.Handoffs) > 0 }, crossed},
-	{"reach", "Every linked chain was asked", (*Facts).hasLinks, reach},
+	{"delivery", "A courier may update every linked chain's client", (*Facts).hasLinks, delivery},
+	{"reach", "Every linked chain that can be read was asked", (*Facts).hasLinks, reach},
 	{"funds", "The courier can pay on every chain", (*Facts).hasLinks, funds},
 }
 
@@ -28,10 +29,10 @@ func clients(f *Facts, found *findings) {
 		switch link.State {
 		case overview.Expiring:
 			found.add(verdict, "%s: %s.", link.Chain, link.Detail).
-				mend("Update it now: run a funded courier that has %s as a [[link]].", link.Chain)
+				mend("Update it now: run a funded courier that has %s as a [[link]] or, where no courier may, tell the link's relayers.", link.Chain)
 		case overview.Expired, overview.Frozen:
 			found.add(verdict, "%s: %s.", link.Chain, link.Detail).
-				mend("If %s is still in use, the governance of the client's host must recover it (MsgRecoverClient).", link.Connection)
+				mend("If %s is still in use, the governance of the client's host must recover it (MsgRecoverClient).", link.Route())
 		}
 	}
 }
@@ -47,35 +48,44 @@ func trusting(f *Facts, found *findings) {
 }
 
 func crossed(f *Facts, found *findings) {
-	if behind := f.linksIn(overview.Behind); len(behind) > 0 {
+	behind := f.chainsWhere(func(link overview.Link) bool {
+		_, lacks := link.Lacks(f.Picture)
+		return lacks
+	})
+	if len(behind) > 0 {
 		found.add(Warning, "These lack it, and relayers that only offer the newest header are stuck there: %s.", overview.Some(behind, listed)).
-			mend("Run a funded courier that has each as a [[link]].")
+			mend("Run a funded courier that has each as a [[link]]. The next check says where that is not enough.")
 	}
+	f.skipUnseen(found, "On these, how far the client has come was not seen", func(overview.Link) bool { return true })
 }
 
 func reach(f *Facts, found *findings) {
 	for _, link := range f.Links {
 		if link.State == overview.Unreachable {
-			found.add(Warning, "%s, on %s: %s.", link.Chain, link.Connection, link.Detail).mend("Name an endpoint of it that answers.")
+			found.add(Warning, "%s, on %s: %s.", link.Chain, link.Route(), link.Detail).mend("Name an endpoint of it that answers.")
 		}
 	}
-	if unwatched := f.linksIn(overview.Unwatched); len(unwatched) > 0 {
+	if unwatched := f.chainsWhere(func(link overview.Link) bool { return link.State == overview.Unwatched }); len(unwatched) > 0 {
 		found.add(Warning, "No endpoint is known for %s, so nothing is known of their clients of this chain.", overview.Some(unwatched, listed)).
 			mend("Add each to the courier's configuration as a [[link]], or give --link RPC.")
 	}
 }
 
-func (f *Facts) linksIn(state overview.LinkState) (chains []string) {
+func (f *Facts) chainsWhere(holds func(overview.Link) bool) (chains []string) {
 	for _, link := range f.Links {
-		if link.State == state {
+		if holds(link) {
 			chains = append(chains, link.Chain)
 		}
 	}
-	return chains
+	slices.Sort(chains)
+	return slices.Compact(chains) // a chain may have several links
 }
 
 func funds(f *Facts, found *findings) {
-	if f.Couriers == nil {
+	if f.Couriers == nil && f.hasOwn() && f.ahead() && !f.hasNode() { // with no provider, it is easy to think that none is needed
+		found.add(Warning, "No courier is known, and linked chains cannot skip the handoff. It can follow the vote within a minute.").
+			mend("See that one runs before the vote ends. If it is yours, name the chains with its --config.")
+	} else if f.Couriers == nil {
 		found.add(Skipped, "No courier's configuration was given.").mend("If you run one, add --config courier.toml.")
 	}
 	for _, chain := range slices.Sorted(maps.Keys(f.Couriers)) {

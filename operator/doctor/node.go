@@ -92,7 +92,7 @@ func key(f *Facts, found *findings) {
 	switch {
 	case !isOld && !isNew:
 		found.add(Warning, "Its key, %s, is in neither set.", address).
-			mend("If it is meant to validate, give the new set's source this node's key (`comet show-validator`): on a provider, by opting in with it.")
+			mend("If it is meant to validate, give the new set's source this node's key (`comet show-validator`): by opting in with it on a provider, publishing its listing, or creating a validator with it.")
 	case f.Node.Override != "":
 		found.add(Problem, "Its signing guard is withholding signatures: %s.", f.Node.Withholding).
 			mend("That ends by itself within seconds of a quorum's return. If not, read docs/reference/signing-guard.md. An override would name %s.", f.Node.Override)

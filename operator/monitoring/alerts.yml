@@ -101,6 +101,13 @@ groups:
           summary: "{{ $labels.chain }}, {{ $labels.subject }}: {{ $labels.risk }}"
           description: The courier's /status has the detail, and docs/reference/courier.md the remedy.
 
+      - alert: ChangeoverCourierHeldBack
+        expr: max without (risk) (changeover_courier_at_risk{risk=~"rationed|capped"}) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.chain }}, {{ $labels.subject }}: a budget is leaving some waiting"
+          description: Packets may expire. Start a relayer on that link, or raise daily_gas. See docs/reference/courier.md.
+
       # Without its label, so that a risk which keeps changing its cause still counts as lasting.
       - alert: ChangeoverCourierAtRisk
         expr: max without (risk) (changeover_courier_at_risk{risk!~"unlaunched|epoch"}) == 1

@@ -114,6 +114,15 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'changeover_courier_at_risk{chain_id="ill",risk="rationed"}', values: 1+0x5}
+      - {series: 'changeover_courier_at_risk{chain_id="well",risk="refused"}', values: 1+0x5}
+    promql_expr_test:
+      - expr: count by (chain_id) (ALERTS{alertname="ChangeoverCourierHeldBack", alertstate="firing"})
+        eval_time: 1m
+        exp_samples: [{labels: '{chain_id="ill"}', value: 1}]
+
+  - interval: 1m
+    input_series:
       - {series: 'changeover_courier_at_risk{chain_id="ill",risk="refused"}', values: 1+0x9 stale}
       - {series: 'changeover_courier_at_risk{chain_id="ill",risk="unreachable"}', values: _x10 1+0x10}
       - {series: 'changeover_courier_at_risk{chain_id="well",risk="unlaunched"}', values: 1+0x20}

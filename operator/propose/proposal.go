@@ -7,7 +7,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"sync"
 
@@ -20,7 +19,6 @@ import (
 
 	"example.org/changeover/internal/overview"
 	"example.org/changeover/operator/dashboard/gather"
-	"example.org/changeover/operator/doctor"
 	providertypes "example.org/changeover/x/changeover/provider/types"
 	"example.org/changeover/x/changeover/types"
 )
@@ -93,12 +91,6 @@ func validate(msg *types.MsgPlan) error {
 	return msg.ValidateBasic()
 }
 
-// ReadList reads a list of validators, in the JSON that a plan has for it.
-func ReadList(text []byte) (*types.ListTerms, error) {
-	var list types.ListTerms
-	return &list, messageCodec().UnmarshalJSON(text, &list)
-}
-
 func summarise(chain, to string, plan types.Plan) string {
 	rules := plan.Rules.Handoff()
 	text := fmt.Sprintf("This hands %s over, with no halt, to %s. The swap happens once %s of the new power is ready, or once more than two-thirds is and no more has come for %s. "+
@@ -155,50 +147,4 @@ func write(ctx context.Context, network gather.Network, title, summary string, m
 		file.Messages = append(file.Messages, text)
 	}
 	return json.MarshalIndent(file, "", "  ")
-}
-
-// Read finds the plan in a proposal's file, and what comes before it, for the doctor to examine.
-func Read(text []byte) (*doctor.Draft, error) {
-	const remedy = "draft one with `changeover propose plan`"
-	var file proposal
-	if err := json.Unmarshal(text, &file); err != nil {
-		return nil, fmt.Errorf("it is not a proposal in JSON (%w): %s", err, remedy)
-	}
-	draft := &doctor.Draft{}
-	for i, raw := range file.Messages {
-		msg, err := decode(raw)
-		if err != nil {
-			return nil, fmt.Errorf("message %d: %w: mend it, or %s", i+1, err, remedy)
-		}
-		switch msg := msg.(type) {
-		case *consensustypes.MsgUpdateParams:
-			draft.EvidenceWindow = msg.Evidence.GetMaxAgeDuration()
-		case *types.MsgCancel:
-			draft.Cancels = true
-		case *types.MsgPlan:
-			draft.Plan, draft.Authority = gather.PlanOf(msg.Plan), msg.Authority
-			return draft, nil
-		}
-	}
-	return nil, errors.New("it holds no MsgPlan: " + remedy)
-}
-
-// decode returns nil for a message of another module's.
-func decode(raw json.RawMessage) (msg sdk.Msg, err error) {
-	var head struct {
-		Type string `json:"@type"`
-	}
-	if err := json.Unmarshal(raw, &head); err != nil {
-		return nil, err
-	}
-	if _, unknown := messageCodec().InterfaceRegistry().Resolve(head.Type); unknown != nil {
-		return nil, nil //nolint:nilerr // the chain will judge it
-	}
-	if err := messageCodec().UnmarshalInterfaceJSON(raw, &msg); err != nil {
-		return nil, err
-	}
-	if plan, ok := msg.(*types.MsgPlan); ok {
-		err = validate(plan)
-	}
-	return msg, err
 }

@@ -19,8 +19,9 @@ func courierCommand() *cobra.Command {
 		Use:   "courier --config FILE",
 		Short: "Keep a chain's links, and its provider, connected through a changeover",
 		Long: `Keeps every light client of the chain able to skip to the tip, and carries the provider's proofs,
-handshake, updates and evidence. A courier needs funds but no trust, keeps nothing on disk,
-and any number may run. docs/reference/courier.toml is a commented configuration.`,
+handshake, updates and evidence. Within a daily budget, it also carries the packets that relayers
+leave waiting. A courier needs funds but no trust, and any number may run.
+docs/reference/courier.toml is a commented configuration.`,
 		Example: `  changeover doctor --config courier.toml    # can it reach, and pay on, every chain?
   changeover courier --config courier.toml`,
 		Args: cobra.NoArgs,

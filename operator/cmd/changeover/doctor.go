@@ -14,14 +14,14 @@ import (
 
 func doctorCommand() *cobra.Command {
 	var (
-		where  networkFlags
-		home   string
-		asJSON bool
+		where      networkFlags
+		home, list string
+		asJSON     bool
 	)
 	cmd := &cobra.Command{
 		Use:   "doctor",
 		Short: "Check what would go wrong, and say how to mend it",
-		Long: `Check the chain, its plan, the provider and every link for what would go wrong, and say how to mend each.
+		Long: `Check the chain, its plan, the plan's source and every link for what would go wrong, and say how to mend each.
 With --config it also checks the courier's funds. With --home it also checks a node, old or new: its
 settings, disk, peers and key. It changes nothing.
 
@@ -46,12 +46,16 @@ Exit 2: bad input, or the chain could not be read.`,
 			if target.Network, err = where.dial(cmd.Context(), known...); err != nil {
 				return err
 			}
+			if target.Roster, err = readRoster(cmd.Context(), target.Network, list); err != nil {
+				return err
+			}
 			target.Courier = where.courier
 			return examine(cmd.Context(), target, cmd.OutOrStdout(), asJSON)
 		},
 	}
 	where.addTo(cmd)
 	cmd.Flags().StringVar(&home, "home", "", "the `DIR` of a node to check as well")
+	cmd.Flags().StringVar(&list, "list", "", "the `ROSTER` that the plan's list should match")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	cmdline.Must(cmd.MarkFlagDirname("home"))
 	return cmd
@@ -66,6 +70,7 @@ func examine(ctx context.Context, target doctor.Target, out io.Writer, asJSON bo
 	if asJSON {
 		err = printJSON(out, diagnosis)
 	} else {
+		target.Roster.Print(out)
 		diagnosis.Print(out)
 	}
 	if err == nil && diagnosis.Count(doctor.Problem) > 0 {

@@ -54,7 +54,10 @@ func TestAMistakeIsNamedWithItsRemedy(t *testing.T) {
 		{"doctor --home absent", "absent/config/config.toml", "name the folder"},
 		{"doctor --home bad", "bad/config/config.toml", "mend the file"},
 		{"propose plan --to moon", `"moon" is no source`, "give one of list, provider"},
-		{"propose plan --to list", "different sources", "--list FILE"},
+		{"propose plan --to list", "different sources", "--list ROSTER"},
+		{"propose plan --to staking --pay 1/10", "different sources", "--list ROSTER"},
+		{"propose plan --list roster.txt --consumer 7", "different sources", "--list ROSTER"},
+		{"peers", "0 arguments", "give just one"},
 		{"propose plan --margin 95%", "--margin", "write a fraction"},
 		{"propose plan --margin 2/3", "margin is 2/3", "must be more than 2/3"},
 		{"propose plan --patience soon", "--patience", "plan --help"},
@@ -66,13 +69,14 @@ func TestAMistakeIsNamedWithItsRemedy(t *testing.T) {
 		{"propose check bad-plan.json", "names no source", "mend it"},
 		{"serve --listen " + website.Listener.Addr().String(), "already in use", "that is free"},
 		{"serve --listen localhost:0 --config down.toml", "cannot read a-1", "name a node of it that is up"},
+		{"export --trust-level 1/4", "is no trust level", "write a fraction"},
 		{"courier", `"config" not set`, "courier --help"},
 		{"courier --config absent", "open absent", "docs/reference/courier.toml"},
 		{"courier --config keyless.toml", "absent.key", "put a mnemonic"},
 		{"courier --config bad-key.toml", "neither a mnemonic nor", "put one of them"},
 		{"courier --config taken.toml", "status_addr", "that is free"},
 	}
-	for _, command := range []string{"status", "doctor", "serve --listen localhost:0", "propose consumer", "propose plan", "propose launch", "propose cancel"} {
+	for _, command := range []string{"status", "doctor", "export", "serve --listen localhost:0", "propose consumer", "propose plan", "propose launch", "propose cancel", "propose check 1", "trust", "peers roster.txt"} {
 		mistakes = append(mistakes,
 			mistake{command + " --node " + nowhere, "connection refused", "check that the node is up"},
 			mistake{command + " --node " + website.URL, "no CometBFT RPC answers at " + website.URL, "usually 26657"},

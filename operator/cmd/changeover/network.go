@@ -61,6 +61,7 @@ func (f *networkFlags) dial(ctx context.Context, fallback ...string) (network ga
 }
 
 func (f *networkFlags) fromAddresses(ctx context.Context, chain []string) (network gather.Network, err error) {
+	network.Servers = chain
 	if network.Chain, err = gather.Dial(ctx, chain...); err != nil {
 		return network, fmt.Errorf("--node: %w", err)
 	}
@@ -123,7 +124,7 @@ func dialAll(configs []courier.ChainConfig) (_ gather.Network, err error) {
 			return gather.Network{}, err
 		}
 	}
-	return gather.Network{Chain: chains[0], Provider: chains[1], Links: chains[2:]}, nil
+	return gather.Network{Chain: chains[0], Servers: configs[0].RPC, Provider: chains[1], Links: chains[2:]}, nil
 }
 
 // addFollowFlag adds the flag that names nodes to follow one by one, and returns what reads it.

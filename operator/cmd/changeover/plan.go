@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"os"
 	"slices"
 	"strings"
 
@@ -16,6 +15,7 @@ import (
 	"example.org/changeover/operator/dashboard/gather"
 	"example.org/changeover/operator/doctor"
 	"example.org/changeover/operator/propose"
+	"example.org/changeover/operator/roster"
 	providertypes "example.org/changeover/x/changeover/provider/types"
 	"example.org/changeover/x/changeover/types"
 )
@@ -25,8 +25,39 @@ type planFlags struct {
 	propose.Choices
 	source, consumer, list string
 	provider               propose.ProviderChoices
-	feeShare               types.Fraction
+	feeShare, pay          types.Fraction
+
+	roster roster.Roster // once read
 }
+
+// sourceOn is the source that --to names, or else the one that the other flags are for.
+func (f *planFlags) sourceOn(network gather.Network) (string, error) {
+	switch {
+	case f.source != "":
+		return f.source, nil
+	case network.Provider != nil:
+		return "provider", nil
+	default:
+		return "", errors.New("no source of validators is named: give --list ROSTER, --to staking, or --provider RPC with --consumer ID")
+	}
+}
+
+func (f *planFlags) check() error {
+	switch {
+	case f.source == "" && f.list != "":
+		f.source = "list"
+	case f.source == "" && f.consumer != "":
+		f.source = "provider"
+	case f.source != "" && sources[f.source] == nil:
+		return fmt.Errorf("--to: %q is no source of validators: give one of %s", f.source, strings.Join(sourceNames(), ", "))
+	}
+	if isList := f.source == "list"; f.consumer != "" && f.source != "provider" || (f.list != "") != isList || f.pay.Denominator != 0 && !isList {
+		return errors.New("the flags name different sources: give --consumer ID, --to staking, or --list ROSTER with any --pay")
+	}
+	return f.Rules.Handoff().Validate()
+}
+
+func sourceNames() []string { return slices.Sorted(maps.Keys(sources)) }
 
 // sources fill in a plan's terms, and say who gets the chain, for each value of --to.
 var sources = map[string]func(context.Context, gather.Network, *planFlags) error{
@@ -42,51 +73,39 @@ var sources = map[string]func(context.Context, gather.Network, *planFlags) error
 		f.Terms, f.To = &types.StakingTerms{}, "the validators of its own staking module"
 		return nil
 	},
-	"list": func(_ context.Context, _ gather.Network, f *planFlags) error {
-		var list *types.ListTerms
-		text, err := os.ReadFile(f.list)
-		if err == nil {
-			list, err = propose.ReadList(text)
-		}
-		if err != nil {
-			return fmt.Errorf("--list: %w: name a file such as %s", err, listExample)
-		}
-		f.Terms, f.To = list, fmt.Sprintf("the %d validators that it lists", len(list.Validators))
-		return nil
+	"list": func(ctx context.Context, network gather.Network, f *planFlags) (err error) {
+		f.roster, err = readRoster(ctx, network, f.list)
+		f.Terms, f.To = propose.ListTerms(f.roster, f.pay)
+		return err
 	},
 }
 
-const listExample = `{"validators": [{"pub_key": {"ed25519": "BASE64"}, "power": "10", "payee": "ADDRESS"}]}`
-
 func planCommand(where *networkFlags) *cobra.Command {
 	var f planFlags
-	names := slices.Sorted(maps.Keys(sources))
 	cmd := &cobra.Command{
 		Use:   "plan",
 		Short: "Draft the governance proposal, and check it",
 		Long: `Draft the governance proposal, and check it as "changeover doctor" would. If the evidence window is too short
 for a plan, the same proposal raises it. The checks go to standard error; with a problem, the exit code is 1.
 
-A list is a file such as ` + listExample,
-		Example: `  changeover propose plan --config courier.toml --consumer 7 --bonus 1000000000ulark > plan.json
-  changeover propose plan --to staking > back.json
-  changeover propose plan --to list --list validators.json > plan.json`,
+` + rosterHelp,
+		Example: `  changeover propose plan --list roster.txt --pay 1/10 > plan.json
+  changeover propose plan --to staking > plan.json
+  changeover propose plan --config courier.toml --consumer 7 --bonus 1000000000ulark > plan.json`,
 		Args: cobra.NoArgs,
 		PreRunE: func(*cobra.Command, []string) error {
-			if sources[f.source] == nil {
-				return cmdline.BadInput(fmt.Errorf("--to: %q is no source of validators: give one of %s", f.source, strings.Join(names, ", ")))
-			}
-			if f.consumer != "" && f.source != "provider" || (f.list != "") != (f.source == "list") {
-				return cmdline.BadInput(errors.New("the flags name different sources: give --consumer ID, --to staking, or --to list with --list FILE"))
-			}
-			if err := f.Rules.Handoff().Validate(); err != nil {
+			if err := f.check(); err != nil {
 				return cmdline.BadInput(err)
 			}
 			return nil
 		},
 	}
 	cmd.RunE = drafting(where, "on the chain, `tx gov submit-proposal FILE`.", func(ctx context.Context, network gather.Network) ([]byte, error) {
-		if err := sources[f.source](ctx, network, &f); err != nil {
+		source, err := f.sourceOn(network)
+		if err == nil {
+			err = sources[source](ctx, network, &f)
+		}
+		if err != nil {
 			return nil, cmdline.BadInput(err)
 		}
 		text, err := propose.Plan(ctx, network, f.Choices)
@@ -97,14 +116,15 @@ A list is a file such as ` + listExample,
 		if err != nil {
 			return nil, err
 		}
-		return text, examine(ctx, doctor.Target{Network: network, Draft: draft}, cmd.ErrOrStderr(), false)
+		return text, examine(ctx, doctor.Target{Network: network, Draft: draft, Roster: f.roster, Courier: where.courier}, cmd.ErrOrStderr(), false)
 	})
 
 	f.Rules = f.Rules.WithDefaults()
 	flags := cmd.Flags()
-	flags.StringVar(&f.source, "to", "provider", "the `SOURCE` of the new set: "+strings.Join(names, ", "))
+	flags.StringVar(&f.source, "to", "", "the `SOURCE` of the new set, if no other flag implies it: "+strings.Join(sourceNames(), ", "))
 	flags.StringVar(&f.consumer, "consumer", "", "the `ID` that the provider assigned")
-	flags.StringVar(&f.list, "list", "", "the JSON `FILE` of validators, with --to list")
+	flags.StringVar(&f.list, "list", "", "the `ROSTER` of a list's validators: a file, a URL or a folder")
+	flags.Var((*fraction)(&f.pay), "pay", "a list's share of the fees and inflation (default: none)")
 	addProviderFlags(cmd, &f.provider)
 	f.feeShare = types.Fraction(providertypes.Terms{}.Share())
 	flags.Var((*fraction)(&f.feeShare), "fee-share", "the provider's share of the fees in the reward denominations")
@@ -115,15 +135,21 @@ A list is a file such as ` + listExample,
 	flags.BoolVar(&f.Replace, "replace", false, "cancel the pending plan in the same proposal")
 	flags.StringVar(&f.Title, "title", "", "replaces the title")
 	flags.StringVar(&f.Summary, "summary", "", "replaces the summary")
-	cmdline.Must(cmd.RegisterFlagCompletionFunc("to", cobra.FixedCompletions(names, cobra.ShellCompDirectiveNoFileComp)))
+	cmdline.Must(cmd.RegisterFlagCompletionFunc("to", cobra.FixedCompletions(sourceNames(), cobra.ShellCompDirectiveNoFileComp)))
 	return cmd
 }
 
 // fraction is a flag such as 95/100.
 type fraction types.Fraction
 
-func (*fraction) Type() string     { return "N/D" }
-func (f *fraction) String() string { return fmt.Sprintf("%d/%d", f.Numerator, f.Denominator) }
+func (*fraction) Type() string { return "N/D" }
+
+func (f *fraction) String() string {
+	if f.Denominator == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%d/%d", f.Numerator, f.Denominator)
+}
 
 func (f *fraction) Set(text string) error {
 	if _, err := fmt.Sscanf(text+"\n", "%d/%d\n", &f.Numerator, &f.Denominator); err != nil || f.Denominator <= 0 {

@@ -1,10 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
+	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,12 +21,16 @@ func proposeCommand() *cobra.Command {
 	var where networkFlags
 	cmd := &cobra.Command{
 		Use:   "propose",
-		Short: "Draft and check the proposal, and the provider's registration, from the live chains",
+		Short: "Draft and check the proposal, and any provider's registration, from the live chains",
 		Long: `Draft the files that a changeover needs signed. Each goes to standard output, in the form that the
 chain's own command line takes. Nothing is signed or sent.
 
 ` + networkHelp,
-		Example: `  # To a provider, in the order that leaves a stranger the least time to take the provider channel:
+		Example: `  # To a list of validators, from the listings that they have published:
+  changeover propose plan --list roster.txt --pay 1/10 > plan.json
+  # To the chain's own staking:
+  changeover propose plan --to staking > plan.json
+  # To a provider, in the order that leaves a stranger the least time to take the provider channel:
   changeover propose consumer --config courier.toml > consumer.json
   providerd tx provider create-consumer consumer.json --from owner     # the provider assigns an id; validators opt in
   changeover propose plan --config courier.toml --consumer 7 > plan.json
@@ -124,29 +130,54 @@ func cancelCommand(where *networkFlags) *cobra.Command {
 }
 
 func checkCommand(where *networkFlags) *cobra.Command {
+	var list string
 	var asJSON bool
 	cmd := &cobra.Command{
-		Use:     "check FILE",
-		Short:   "Check a proposal against the live chains",
-		Long:    `Check a proposal that was edited, or written by somebody else, as "changeover doctor" would check its plan.`,
-		Example: `  changeover propose check plan.json --config courier.toml`,
-		Args:    cmdline.Exactly("the proposal's FILE"),
+		Use:   "check FILE|ID",
+		Short: "Check a proposal against the live chains",
+		Long: `Check a proposal, as "changeover doctor" would check its plan. Name its file, or its id once it has been submitted.
+With --list, the plan must have exactly the roster's validators, as each has published itself.`,
+		Example: `  changeover propose check plan.json --config courier.toml
+  changeover propose check 12 --list https://larkspur.example/roster.txt`,
+		Args: cmdline.Exactly("the proposal's FILE or ID"),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			text, err := os.ReadFile(args[0])
+			target, err := findDraft(cmd.Context(), where, args[0])
 			if err != nil {
-				return cmdline.BadInput(fmt.Errorf("%w: name a file that `changeover propose plan` wrote", err))
+				return cmdline.BadInput(err)
 			}
-			draft, err := propose.Read(text)
-			if err != nil {
-				return cmdline.BadInput(fmt.Errorf("%s: %w", args[0], err))
-			}
-			network, err := where.dial(cmd.Context())
-			if err != nil {
+			if target.Roster, err = readRoster(cmd.Context(), target.Network, list); err != nil {
 				return err
 			}
-			return examine(cmd.Context(), doctor.Target{Network: network, Draft: draft}, cmd.OutOrStdout(), asJSON)
+			if !asJSON { // its own summary may say anything
+				fmt.Fprintf(cmd.OutOrStdout(), "The plan's source: %s. Its handoff bonus: %s.\n\n", target.Draft.Plan.Terms(), cmp.Or(target.Draft.Plan.Bonus, "none"))
+			}
+			return examine(cmd.Context(), target, cmd.OutOrStdout(), asJSON)
 		},
 	}
+	cmd.Flags().StringVar(&list, "list", "", "the `ROSTER` that the plan's list should match")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	return cmd
+}
+
+// findDraft reads a file before it dials, so that a mistake in it is found with no chain at hand.
+func findDraft(ctx context.Context, where *networkFlags, fileOrID string) (target doctor.Target, err error) {
+	id, notID := strconv.ParseUint(fileOrID, 10, 64)
+	if notID != nil {
+		text, err := os.ReadFile(fileOrID)
+		if err != nil {
+			return target, fmt.Errorf("%w: name a file that `changeover propose plan` wrote", err)
+		}
+		if target.Draft, err = propose.Read(text); err != nil {
+			return target, fmt.Errorf("%s: %w", fileOrID, err)
+		}
+	}
+	if target.Network, err = where.dial(ctx); err != nil {
+		return target, err
+	}
+	if target.Courier = where.courier; notID == nil {
+		if target.Draft, err = propose.Fetch(ctx, target.Network, id); err != nil {
+			return target, fmt.Errorf("proposal %d: %w", id, err)
+		}
+	}
+	return target, nil
 }

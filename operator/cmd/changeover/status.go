@@ -29,7 +29,7 @@ func statusCommand() *cobra.Command {
 		Long: `Show the phase, the ready power against what is needed, what holds the gate, who is missing,
 how much of the signing set can still go, and each link's state.
 
-The provider gives new validators their names. A link's far end is shown if its chain is named.
+Names come from staking, from a plan's list, and from any provider. A link's far end is shown if its chain is named.
 
 ` + networkHelp,
 		Example: `  changeover status --node https://rpc.larkspur.example --provider https://rpc.meridian.example

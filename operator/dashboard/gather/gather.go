@@ -39,15 +39,19 @@ type Gatherer struct {
 	retiredAt int64 // the L that they signed
 
 	handoffs   []int64
-	consumer   string           // of the latest plan that named a provider
-	handoffsAt types.Changeover // the latest changeover when they were read
+	inPower    string
+	lists      []types.ListedValidator // of every plan, the latest last
+	consumer   string                  // of the latest plan that named a provider
+	handoffsAt types.Changeover        // the latest changeover when they were read
 
 	routes   []route
 	routedAt time.Time
 }
 
 // New prepares to take pictures of a network.
-func New(network Network) *Gatherer { return &Gatherer{Network: network, names: overview.Names{}} }
+func New(network Network) *Gatherer {
+	return &Gatherer{Network: network, names: overview.Names{}, inPower: overview.Staking}
+}
 
 // Take gathers a whole picture. It fails only if the chain itself cannot be read.
 func (g *Gatherer) Take(ctx context.Context) (*overview.Picture, error) {
@@ -81,7 +85,7 @@ func (g *Gatherer) Glance(ctx context.Context) (*overview.Picture, error) {
 	if p.Plan != nil {
 		p.Plan.Provider = providerTerms(status.Changeover.Plan)
 	}
-	p.Chain, p.BlockTime, p.Taken = g.Chain.ID(), tip.Time, time.Now().UTC()
+	p.Chain, p.BlockTime, p.Taken, p.InPower = g.Chain.ID(), tip.Time, time.Now().UTC(), g.inPower
 	p.Handoffs, p.Unread = append(p.Handoffs, g.handoffs...), append(p.Unread, g.unnamed...)
 	if past != nil {
 		p.Unread = append(p.Unread, "past handoffs: "+Brief(past))
@@ -106,13 +110,17 @@ func (g *Gatherer) readHandoffs(ctx context.Context, latest types.Changeover) er
 	}
 	// What was read may be another node's, and a block older: it is then read again next time.
 	g.handoffs, g.handoffsAt = nil, types.History(history.Changeovers).Latest()
+	g.inPower, g.lists = overview.Staking, nil
+	g.names, g.namedAt = overview.Names{}, time.Time{} // a plan may rename anyone
 	for _, past := range history.Changeovers {
+		plan := PlanOf(past.Plan)
 		if past.Phase.Swapped() {
-			g.handoffs = append(g.handoffs, past.HandoffHeight)
+			g.handoffs, g.inPower = append(g.handoffs, past.HandoffHeight), plan.Source
 		}
-		if provider := PlanOf(past.Plan).Provider; provider != nil {
-			g.consumer = provider.Consumer
+		if plan.Provider != nil {
+			g.consumer = plan.Provider.Consumer
 		}
+		g.lists = append(g.lists, plan.List.GetValidators()...)
 	}
 	return nil
 }

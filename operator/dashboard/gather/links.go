@@ -2,7 +2,10 @@ package gather
 
 import (
 	"context"
+	"errors"
 	"time"
+
+	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/overview"
@@ -11,13 +14,16 @@ import (
 // rerouteEvery is how often the chain's connections are listed afresh.
 const rerouteEvery = 30 * time.Second
 
-// A route is a pair of clients, and the first open connection between them.
+// errOneSided is of a client that is no link. Anyone can create one, and have it name any counterparty for IBC v2.
+var errOneSided = errors.New("its counterparty does not name it in return")
+
+// A route is a pair of clients, and the first open connection between them. A pair for IBC v2 needs none.
 type route struct{ connection, ours, theirs string }
 
 // addLinks finds the links on the chain itself, so that one which nobody thought to name is not overlooked.
 func (g *Gatherer) addLinks(ctx context.Context, p *overview.Picture) {
 	if err := g.readRoutes(ctx); err != nil {
-		p.Unread = append(p.Unread, "the chain's connections: "+Brief(err))
+		p.Unread = append(p.Unread, "the chain's links: "+Brief(err))
 	}
 	type outcome struct {
 		link overview.Link
@@ -27,9 +33,11 @@ func (g *Gatherer) addLinks(ctx context.Context, p *overview.Picture) {
 		link, err := g.readLink(ctx, r)
 		return outcome{link, err}
 	}) {
-		if read.err != nil {
-			p.Unread = append(p.Unread, read.link.Connection+": "+Brief(read.err))
-		} else {
+		switch {
+		case errors.Is(read.err, errOneSided):
+		case read.err != nil:
+			p.Unread = append(p.Unread, read.link.Route()+": "+Brief(read.err))
+		default:
 			p.Links = append(p.Links, read.link.Judged(p))
 		}
 	}
@@ -40,7 +48,9 @@ func (g *Gatherer) readRoutes(ctx context.Context) error {
 		return nil
 	}
 	connections, err := g.Chain.OpenConnections(ctx)
-	if err != nil {
+	if errors.Is(err, sdkerrors.ErrUnknownRequest) { // the chain has no IBC
+		return nil
+	} else if err != nil {
 		return err
 	}
 	g.routes, g.routedAt = nil, time.Now()
@@ -51,11 +61,24 @@ func (g *Gatherer) readRoutes(ctx context.Context) error {
 			g.routes = append(g.routes, route{c.Id, pair[0], pair[1]})
 		}
 	}
-	return nil
+	named, err := g.Chain.Counterparties(ctx)
+	for _, pair := range named {
+		if r := (route{ours: pair.A.ID, theirs: pair.B.ID}); !seen[[2]string{r.ours, r.theirs}] {
+			g.routes = append(g.routes, r)
+		}
+	}
+	if err != nil {
+		g.routedAt = time.Time{}
+	}
+	return err
 }
 
 func (g *Gatherer) readLink(ctx context.Context, r route) (overview.Link, error) {
-	link := overview.Link{Connection: r.connection}
+	link := overview.Link{Connection: r.connection, Ours: overview.Client{ID: r.ours}, TheirID: overview.Plain(r.theirs)}
+	if !overview.IsTendermint(r.ours) {
+		link.Chain = "unknown" // only a Tendermint client says which chain it follows
+		return link, nil
+	}
 	ours, err := g.Chain.Client(ctx, r.ours)
 	if err != nil {
 		return link, err
@@ -65,15 +88,35 @@ func (g *Gatherer) readLink(ctx context.Context, r route) (overview.Link, error)
 	if link.Watched = peer != nil; !link.Watched {
 		return link, nil
 	}
-	switch theirs, err := peer.Client(ctx, r.theirs); {
-	case err != nil:
+	if r.connection == "" {
+		if named, err := peer.Counterparty(ctx, r.theirs); err == nil && named != r.ours {
+			return link, errOneSided
+		}
+	}
+	if link.IsForeign() {
+		return link, nil
+	}
+	if link.Theirs, err = g.readTheirs(ctx, peer, r.theirs); err != nil {
 		link.Detail = Brief(err)
-	case theirs.State.ChainId != g.Chain.ID():
-		link.Detail = "its " + r.theirs + " follows another chain, so this connection leads to an impostor"
-	default:
-		link.Theirs = new(describe(theirs))
 	}
 	return link, nil
+}
+
+func (g *Gatherer) readTheirs(ctx context.Context, peer *ibcclient.Chain, id string) (*overview.Client, error) {
+	client, err := peer.Client(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	if client.State.ChainId != g.Chain.ID() {
+		return nil, errors.New("its " + id + " follows another chain, so this link leads to an impostor")
+	}
+	access, err := peer.Access(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	theirs := describe(client)
+	theirs.Relayers, theirs.Barred = access.Relayers, access.Barred
+	return &theirs, nil
 }
 
 func describe(c *ibcclient.Client) overview.Client {

@@ -15,6 +15,7 @@ import (
 // Network is where to ask. Only Chain is needed.
 type Network struct {
 	Chain    *ibcclient.Chain
+	Servers  []string // the chain's endpoints, for what each must be asked alone
 	Provider *ibcclient.Chain
 	Links    []*ibcclient.Chain
 	Nodes    []Node // whose progress is of interest

@@ -4,8 +4,7 @@ import (
 	"context"
 	"time"
 
-	cryptoenc "github.com/cometbft/cometbft/crypto/encoding"
-	cmtcrypto "github.com/cometbft/cometbft/proto/tendermint/crypto"
+	"cosmossdk.io/math"
 	"github.com/cosmos/cosmos-sdk/codec"
 	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
 	cryptocodec "github.com/cosmos/cosmos-sdk/crypto/codec"
@@ -14,6 +13,7 @@ import (
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 	icsprovider "github.com/cosmos/interchain-security/v7/x/ccv/provider/types"
 
+	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/overview"
 	"example.org/changeover/x/changeover/types"
 )
@@ -39,52 +39,68 @@ func (g *Gatherer) readRetired(ctx context.Context, status *types.QueryStatusRes
 	return nil
 }
 
-// readNames looks for validators' names in the chain's staking module, and on the provider.
+// readNames looks for validators' names in the chain's staking module, in its plans' lists, and on the provider.
 func (g *Gatherer) readNames(ctx context.Context, status *types.QueryStatusResponse) {
 	if g.names.Cover(status.Active, status.Next, g.retired) || time.Since(g.namedAt) < renameEvery && g.namedFor == len(status.Next) {
 		return
 	}
 	g.namedAt, g.namedFor, g.unnamed = time.Now(), len(status.Next), nil
-	name := func(key cmtcrypto.PublicKey, moniker string) {
-		if parsed, err := cryptoenc.PubKeyFromProto(key); err == nil {
+	name := func(key types.PublicKey, moniker string) {
+		if parsed, err := key.Parse(); err == nil && moniker != "" {
 			g.names[addressLike(status, parsed.Address())] = overview.Plain(moniker)
 		}
 	}
-	if err := g.eachOwnValidator(ctx, name); err != nil {
+	stakers, err := Stakers(ctx, g.Chain)
+	if err != nil {
 		g.unnamed = append(g.unnamed, "validators' names: "+Brief(err))
+	}
+	for _, v := range stakers {
+		name(v.Key, v.Name)
+	}
+	// These come later, since anyone can register another's key with staking, under any name.
+	for _, v := range g.lists {
+		name(v.PubKey, v.Name)
 	}
 	if err := g.eachProviderValidator(ctx, name); err != nil {
 		g.unnamed = append(g.unnamed, "the provider's validators' names: "+Brief(err))
 	}
 }
 
-func (g *Gatherer) eachOwnValidator(ctx context.Context, visit func(cmtcrypto.PublicKey, string)) error {
-	const most = 5000
-	response, err := stakingtypes.NewQueryClient(g.Chain).Validators(ctx, &stakingtypes.QueryValidatorsRequest{Pagination: &query.PageRequest{Limit: most}})
-	if err != nil {
-		return err
-	}
+// A Staker is a validator of the chain's own staking module.
+type Staker struct {
+	Name     string
+	Operator string
+	Key      types.PublicKey
+	Bonded   math.Int // zero unless it is in staking's set
+}
+
+// Stakers lists them, bonded or not.
+func Stakers(ctx context.Context, chain *ibcclient.Chain) (stakers []Staker, _ error) {
+	all, err := ibcclient.AllPages(func(page *query.PageRequest) ([]stakingtypes.Validator, *query.PageResponse, error) {
+		response, err := stakingtypes.NewQueryClient(chain).Validators(ctx, &stakingtypes.QueryValidatorsRequest{Pagination: page})
+		return response.GetValidators(), response.GetPagination(), err
+	})
 	registry := codectypes.NewInterfaceRegistry()
 	cryptocodec.RegisterInterfaces(registry)
-	for _, v := range response.Validators {
+	for _, v := range all {
 		if v.UnpackInterfaces(codec.NewProtoCodec(registry)) != nil {
 			continue
 		}
 		if key, err := v.CmtConsPublicKey(); err == nil {
-			visit(key, v.GetMoniker())
+			stakers = append(stakers, Staker{Name: overview.Plain(v.GetMoniker()), Operator: v.OperatorAddress, Key: types.KeyFromComet(key), Bonded: v.BondedTokens()})
 		}
 	}
-	return nil
+	return stakers, err
 }
 
-func (g *Gatherer) eachProviderValidator(ctx context.Context, visit func(cmtcrypto.PublicKey, string)) error {
+func (g *Gatherer) eachProviderValidator(ctx context.Context, visit func(types.PublicKey, string)) error {
 	if g.Provider == nil || g.consumer == "" {
 		return nil
 	}
 	response, err := icsprovider.NewQueryClient(g.Provider).QueryConsumerValidators(ctx, &icsprovider.QueryConsumerValidatorsRequest{ConsumerId: g.consumer})
 	for _, v := range response.GetValidators() {
 		if v.ConsumerKey != nil {
-			visit(*v.ConsumerKey, v.Description.Moniker)
+			visit(types.KeyFromComet(*v.ConsumerKey), v.Description.Moniker)
 		}
 	}
 	return err

@@ -17,7 +17,7 @@ func ViewOf(p *overview.Picture) View {
 		Tiles: []Tile{heightTile(p), gateTile(p), marginTile(p), linksTile(p)}, Handovers: []Handover{handover(p)},
 	}
 	if p.Plan != nil {
-		view.Title += fmt.Sprintf(" · plan %d · source: %s", p.Plan.ID, p.Plan.Source)
+		view.Title += fmt.Sprintf(" · plan %d · source: %s", p.Plan.ID, p.Plan.Terms())
 	}
 	if p.Stalled() > 0 {
 		view.Badge, view.Tone = "Stalled", Bad
@@ -124,12 +124,15 @@ func SideOf(title string, set overview.Set) Side {
 
 func linkChip(p *overview.Picture, link overview.Link) Chip {
 	chip := Chip{Name: link.Chain, State: string(link.State), Detail: link.Detail, Tone: Bad}
+	if link.IsV2() {
+		chip.Name += " (v2)"
+	}
 	switch link.State {
 	case overview.Following:
 		chip.Tone, chip.Detail = Good, fmt.Sprintf("at %s, good for %s", overview.Count(link.Theirs.Height), overview.Span(link.Theirs.Expires.Sub(p.Taken)))
 	case overview.Behind, overview.Unreachable:
 		chip.Tone = Busy
-	case overview.Unwatched:
+	case overview.Unwatched, overview.Foreign:
 		chip.Tone = Plain
 	}
 	return chip

@@ -1,0 +1,98 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	cmtmath "github.com/cometbft/cometbft/libs/math"
+	"github.com/cometbft/cometbft/light"
+	"github.com/spf13/cobra"
+
+	"example.org/changeover/internal/cmdline"
+	"example.org/changeover/operator/dashboard/gather"
+	"example.org/changeover/operator/export"
+)
+
+type exportFlags struct {
+	where           networkFlags
+	height, trusted int64
+	level           string
+}
+
+func exportCommand() *cobra.Command {
+	var f exportFlags
+	cmd := &cobra.Command{
+		Use:   "export",
+		Short: "Print a handoff header, for a light client that no courier can update",
+		Long: `Print the last header that the old validators signed, with its commit and both validator sets, as JSON.
+No light client can pass a handoff without it. Every signature is checked, and both sets against the
+header. Any node that keeps the archive has them, whatever it has pruned.
+
+With --trusted-height it also prints the IBC client messages that take a client from there to that header.
+
+` + networkHelp,
+		Example: `  changeover export --node https://rpc.larkspur.example > handoff.json
+  changeover export --config courier.toml --trusted-height 1200 > handoff.json`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			handoff, err := f.fetch(cmd.Context())
+			if err != nil {
+				return cmdline.BadInput(err)
+			}
+			text, err := handoff.JSON()
+			if err == nil {
+				_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s\n", text)
+			}
+			return err
+		},
+	}
+	f.where.addTo(cmd)
+	cmd.Flags().Int64Var(&f.height, "height", 0, "the `HEIGHT` of an earlier handoff; the default is the latest")
+	cmd.Flags().Int64Var(&f.trusted, "trusted-height", 0, "the newest `HEIGHT` that the client has accepted")
+	cmd.Flags().StringVar(&f.level, "trust-level", "2/3", "the client's trust level, a `FRACTION`; what suits one level suits any lower")
+	return cmd
+}
+
+func (f *exportFlags) fetch(ctx context.Context) (*export.Handoff, error) {
+	level, err := cmtmath.ParseFraction(f.level)
+	if err != nil || light.ValidateTrustLevel(level) != nil {
+		return nil, fmt.Errorf("--trust-level: %q is no trust level: write a fraction from 1/3 to 1/1", f.level)
+	}
+	network, err := f.where.dial(ctx)
+	if err != nil {
+		return nil, err
+	}
+	height, err := f.handoffHeight(ctx, network)
+	if err != nil {
+		return nil, err
+	}
+	if f.trusted < 0 || f.trusted >= height {
+		return nil, fmt.Errorf("--trusted-height: a client at %d does not need the handoff at %d: give a height below that", f.trusted, height)
+	}
+	handoff, err := export.Fetch(ctx, network.Chain, height)
+	if err == nil && f.trusted > 0 {
+		err = handoff.AddUpdates(ctx, network.Chain, f.trusted, level)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("cannot export the handoff at %d (%s): name another node, which keeps the archive", height, gather.Brief(err))
+	}
+	return handoff, nil
+}
+
+func (f *exportFlags) handoffHeight(ctx context.Context, network gather.Network) (int64, error) {
+	picture, err := gather.New(network).Glance(ctx)
+	if err != nil {
+		return 0, err
+	}
+	made := slices.DeleteFunc(picture.Handoffs, func(height int64) bool { return height > picture.Height })
+	switch {
+	case len(made) == 0:
+		return 0, fmt.Errorf("%s shows no handoff header yet: wait for one with `changeover status --watch`", picture.Chain)
+	case f.height == 0:
+		return made[len(made)-1], nil
+	case !slices.Contains(made, f.height):
+		return 0, fmt.Errorf("--height: there was no handoff at %d: give one of %v", f.height, made)
+	}
+	return f.height, nil
+}

@@ -1,0 +1,130 @@
+package courier
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"example.org/changeover/internal/ibcclient"
+	"example.org/changeover/internal/relay"
+)
+
+const (
+	defaultDailyGas = 2_000_000_000
+	leastDailyGas   = 100_000_000
+	// refreshGas is for the clients of one chain that nobody has named: far more than honest ones need.
+	refreshGas = 200_000_000
+
+	// Only one part in everydayPart of the gas for packets may go outside a handoff, so that it cannot be used up beforehand.
+	everydayPart = 4
+	afterHandoff = time.Hour
+	// reserveShares is how many senders it takes to use up the second half of a budget.
+	reserveShares = 250
+	// dearestTx is more than one message and its header may take. With less left, nothing is tried.
+	dearestTx = 4_000_000
+	// cappedFor is how long a refusal is reported.
+	cappedFor = 10 * time.Second
+)
+
+// budget is the gas that the courier may buy in any 24 hours, on one chain for one link. It implements [relay.Budget].
+//
+// Its first half goes to whoever comes. The second is a reserve, of which each sender gets one small share.
+// So someone who sends without end uses up half, and others' packets are still carried.
+type budget struct {
+	book  *spendingBook
+	terms func() terms
+	funds *funds // of the account
+	kept  uint64 // the gas that it leaves there
+	line  *line
+
+	mu       sync.Mutex
+	last     ibcclient.Trial // the dearest that was offered with the newest sequence
+	heldBack time.Time
+}
+
+// terms are what a budget goes by just now.
+type terms struct {
+	name  string // in the spending file
+	limit uint64
+}
+
+// covers reports whether a sender is served once so much has been spent in all, and so much of its share.
+func covers(limit, spent, ofShare uint64) bool {
+	return spent+dearestTx <= limit && (spent < limit/2 || ofShare < limit/2/reserveShares)
+}
+
+// Allows implements [relay.Budget].
+func (b *budget) Allows(sender string) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	t := b.terms()
+	allowed := covers(t.limit, b.book.spent(t.name), b.book.share(t.name, sender)) && b.funds.covers(dearestTx, b.kept)
+	if !allowed {
+		b.heldBack = time.Now()
+	}
+	return allowed
+}
+
+// Spend implements [relay.Budget]. It counts what is offered: only an untrusted endpoint could say that a transaction came to nothing.
+func (b *budget) Spend(trial ibcclient.Trial, senders []string) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if trial.Sequence != b.last.Sequence {
+		b.last = ibcclient.Trial{Sequence: trial.Sequence}
+	}
+	t := b.terms()
+	bill, covered := b.billFor(t, trial.GasLimit-min(trial.GasLimit, b.last.GasLimit), senders)
+	if !covered || !b.funds.take(bill.Gas, b.kept) {
+		b.heldBack = time.Now()
+		return relay.ErrOverBudget
+	}
+	b.last.GasLimit = max(b.last.GasLimit, trial.GasLimit)
+	b.book.enter(t.name, bill)
+	return nil
+}
+
+// billFor divides gas equally among messages, and requires of each that it would be allowed in its turn.
+func (b *budget) billFor(t terms, gas uint64, senders []string) (_ spending, covered bool) {
+	limit, spent := t.limit, b.book.spent(t.name)
+	bill := spending{Gas: gas, Shares: map[string]uint64{}}
+	each := gas / uint64(max(len(senders), 1))
+	for i, sender := range senders {
+		soFar := spent + uint64(i)*each
+		if !covers(limit, soFar, b.book.share(t.name, sender)+bill.Shares[sender]) {
+			return bill, false
+		}
+		if soFar >= limit/2 {
+			bill.Shares[sender] += each
+		}
+	}
+	return bill, spent+gas <= limit
+}
+
+func (b *budget) report() {
+	b.mu.Lock()
+	t := b.terms()
+	limit, spent, capped := t.limit, b.book.spent(t.name), time.Since(b.heldBack) < cappedFor
+	b.mu.Unlock()
+
+	var risk Risk
+	switch {
+	case capped && !b.funds.covers(dearestTx, b.kept):
+		risk = Risk{NoFunds, fmt.Sprintf("something is left waiting, so that the account keeps enough for %d gas", b.kept)}
+	case capped && spent+dearestTx > limit:
+		risk = Risk{Capped, fmt.Sprintf("%d of %d gas has gone in 24 hours, so nothing more is paid for", spent, limit)}
+	case capped:
+		risk = Risk{Rationed, fmt.Sprintf("%d of %d gas has gone in 24 hours, and the rest is kept from those who have had their share", spent, limit)}
+	}
+	b.line.reportBudget(spent, limit, risk)
+}
+
+// packetTerms keeps two accounts, which together may take a day's gas. In a single one, what was spent
+// around a handoff would exceed the everyday limit, and nobody would be served for the rest of that day.
+func packetTerms(book *spendingBook, everyday string, daily uint64, v view) terms {
+	handoff := everyday + ", around a handoff"
+	leftBy := func(name string) uint64 { return daily - min(daily, book.spent(name)) }
+	if v.imminent || len(v.handoffs) > 0 && v.tip.Time.Sub(v.handoffs[len(v.handoffs)-1].Time) < afterHandoff {
+		return terms{handoff, leftBy(everyday)}
+	}
+	return terms{everyday, min(daily/everydayPart, leftBy(handoff))}
+}

@@ -1,0 +1,151 @@
+package courier
+
+import (
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	sdkmath "cosmossdk.io/math"
+	cmttypes "github.com/cometbft/cometbft/types"
+	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/ibcclient"
+	"example.org/changeover/internal/relay"
+)
+
+const (
+	testLimit    = 500_000_000
+	gasPerPacket = 200_000
+)
+
+// purse is a budget with the account that it pays from.
+type purse struct {
+	*budget
+	sequence uint64
+}
+
+func openPurse(path string) *purse {
+	board := &statusBoard{log: slog.New(slog.DiscardHandler)}
+	book := openSpendingBook(path, board.line("a", "spending file"))
+	return &purse{budget: &budget{book: book, funds: new(funds), kept: keptGas, terms: func() terms { return terms{"b", testLimit} }, line: board.line("a", "gas")}}
+}
+
+// buy pays for as many of a sender's packets as it may, in batches of the given size, and returns their gas.
+func (p *purse) buy(sender string, batch int) (gas uint64) {
+	for {
+		p.sequence++
+		trial := ibcclient.Trial{GasLimit: uint64(batch) * gasPerPacket, Sequence: p.sequence}
+		if p.Spend(trial, slices.Repeat([]string{sender}, batch)) != nil {
+			return gas
+		}
+		gas += trial.GasLimit
+	}
+}
+
+func (p *purse) risk() Cause {
+	p.report()
+	return p.line.status.Cause
+}
+
+func TestOneSenderGetsHalfAndItTakesHundredsToGetTheRest(t *testing.T) {
+	p := openPurse("")
+	require.Empty(t, p.risk())
+	spent := p.buy("stranger", 250) + p.buy("stranger", 1)
+	require.EqualValues(t, testLimit/2+testLimit/2/reserveShares, spent)
+	require.False(t, p.Allows("stranger"))
+	require.Equal(t, Rationed, p.risk())
+
+	senders := 0
+	for ; p.Allows(fmt.Sprint(senders)); senders++ {
+		spent += p.buy(fmt.Sprint(senders), 250) + p.buy(fmt.Sprint(senders), 1)
+	}
+	require.Greater(t, senders, 240)
+	require.LessOrEqual(t, spent, uint64(testLimit))
+	require.Equal(t, Capped, p.risk())
+}
+
+func TestPacketsLeaveEnoughInTheAccountForAHandoff(t *testing.T) {
+	p := openPurse("")
+	p.funds.setBalance(gasFor(sdkmath.NewInt(750_000), sdkmath.LegacyMustNewDecFromStr("0.025")))
+	require.EqualValues(t, 30_000_000-keptGas, p.buy("stranger", 1))
+	p.funds.setBalance(30_000_000) // none of that is in a block yet
+	require.False(t, p.Allows("another"))
+	require.Equal(t, NoFunds, p.risk())
+}
+
+func TestATransactionThatIsOfferedAgainIsChargedOnce(t *testing.T) {
+	p := openPurse("")
+	for _, gas := range []uint64{100, 300, 200} {
+		require.NoError(t, p.Spend(ibcclient.Trial{GasLimit: gas, Sequence: 7}, nil))
+	}
+	require.EqualValues(t, 300, p.book.spent("b"))
+	require.ErrorIs(t, p.Spend(ibcclient.Trial{GasLimit: testLimit, Sequence: 8}, nil), relay.ErrOverBudget)
+}
+
+func TestSpendingOutlastsARestartButNotADay(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "spending.json")
+	before := openPurse(path)
+	before.buy("stranger", 250)
+	before.buy("stranger", 1)
+
+	p := openPurse(path)
+	require.Zero(t, p.buy("stranger", 1))
+	p.book.now = func() time.Time { return time.Now().Add(23*time.Hour + 59*time.Minute) }
+	require.Zero(t, p.buy("stranger", 1))
+	p.book.now = func() time.Time { return time.Now().Add(25 * time.Hour) }
+	require.NotZero(t, p.buy("stranger", 250))
+}
+
+func TestACourierCarriesOnWithoutItsSpendingFile(t *testing.T) {
+	damaged := filepath.Join(t.TempDir(), "spending.json")
+	require.NoError(t, os.WriteFile(damaged, []byte(`{"b": [{"gas"`), 0o600))
+	for path, want := range map[string]Cause{damaged: "", filepath.Join(damaged, "no folder"): Unrecorded} {
+		p := openPurse(path)
+		require.EqualValues(t, testLimit/2, p.buy("stranger", 250))
+		require.Equal(t, want, p.book.line.status.Cause)
+	}
+}
+
+func TestMostOfTheGasIsKeptForAHandoff(t *testing.T) {
+	at := func(d time.Duration) *cmttypes.LightBlock {
+		return &cmttypes.LightBlock{SignedHeader: &cmttypes.SignedHeader{Header: &cmttypes.Header{Time: time.Unix(0, 0).Add(d)}}}
+	}
+	handoffs := []*cmttypes.LightBlock{at(0)}
+	book := openPurse("").book
+	require.EqualValues(t, 25, packetTerms(book, "b", 100, view{}).limit)
+	require.EqualValues(t, 100, packetTerms(book, "b", 100, view{tip: at(0), imminent: true}).limit)
+	require.EqualValues(t, 100, packetTerms(book, "b", 100, view{tip: at(59 * time.Minute), handoffs: handoffs}).limit)
+	require.EqualValues(t, 25, packetTerms(book, "b", 100, view{tip: at(time.Hour), handoffs: handoffs}).limit)
+}
+
+func TestWhatOneSenderTakesInAHandoffLeavesOthersTheirDay(t *testing.T) {
+	p := openPurse("")
+	var now view
+	p.terms = func() terms { return packetTerms(p.book, "b", testLimit, now) }
+	spent := p.buy("stranger", 1)
+	now.imminent = true
+	spent += p.buy("stranger", 1)
+	now.imminent = false
+	require.True(t, p.Allows("another"))
+
+	for _, now.imminent = range []bool{true, false, true} {
+		for sender := range 500 {
+			spent += p.buy(fmt.Sprint(sender), 1)
+		}
+	}
+	require.InDelta(t, testLimit-dearestTx, spent, dearestTx, "both together stay within the day's gas")
+}
+
+func TestRefreshesLeaveEnoughInTheAccountForAHandoff(t *testing.T) {
+	board := &statusBoard{log: slog.New(slog.DiscardHandler)}
+	chain, err := ibcclient.Dial("a", "127.0.0.1:1")
+	require.NoError(t, err)
+	payer := &host{chain: chain}
+	payer.funds.setBalance(keptGas) // as packets may have left it
+	p := &purse{budget: newTreasury("", &feed{chain: chain}, board).forRefreshes(payer, "b")}
+	require.EqualValues(t, keptGas-reserveGas, p.buy("07-tendermint-9", 1))
+}

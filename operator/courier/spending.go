@@ -1,0 +1,106 @@
+package courier
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cometbft/cometbft/libs/tempfile"
+)
+
+// spending is what one budget was charged within an hour.
+type spending struct {
+	Hour   time.Time         `json:"hour"`
+	Gas    uint64            `json:"gas"`
+	Shares map[string]uint64 `json:"shares,omitempty"` // what each sender had of the reserve
+}
+
+// spendingBook is the last day's spending of every budget. It is all that a courier keeps on disk: without
+// it, each restart would begin a new day. If the file fails, the courier counts in memory, and says so.
+type spendingBook struct {
+	path string // empty to keep no file
+	line *line
+	now  func() time.Time
+
+	mu      sync.Mutex
+	budgets map[string][]spending // oldest first
+}
+
+func openSpendingBook(path string, line *line) *spendingBook {
+	book := &spendingBook{path: path, line: line, now: time.Now}
+	text, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(text, &book.budgets)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		line.log.Warn("counting the day's spending afresh, since the spending file cannot be read", "err", err)
+	}
+	if err != nil || book.budgets == nil {
+		book.budgets = map[string][]spending{}
+	}
+	book.save() // to learn now whether it can be
+	return book
+}
+
+// lastDay includes the whole of the hour that began it.
+func (b *spendingBook) lastDay(budget string) []spending {
+	from := b.now().Add(-25 * time.Hour)
+	b.budgets[budget] = slices.DeleteFunc(b.budgets[budget], func(s spending) bool { return !s.Hour.After(from) })
+	return b.budgets[budget]
+}
+
+func (b *spendingBook) spent(budget string) uint64 {
+	return b.sum(budget, func(s spending) uint64 { return s.Gas })
+}
+
+func (b *spendingBook) share(budget, sender string) uint64 {
+	return b.sum(budget, func(s spending) uint64 { return s.Shares[sender] })
+}
+
+func (b *spendingBook) sum(budget string, part func(spending) uint64) (gas uint64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, s := range b.lastDay(budget) {
+		gas += part(s)
+	}
+	return gas
+}
+
+// enter has a bill on disk before its transaction is signed.
+func (b *spendingBook) enter(budget string, bill spending) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	hours, hour := b.lastDay(budget), b.now().UTC().Truncate(time.Hour)
+	if len(hours) == 0 || hours[len(hours)-1].Hour.Before(hour) {
+		hours = append(hours, spending{Hour: hour})
+	}
+	last := &hours[len(hours)-1]
+	if last.Gas += bill.Gas; last.Shares == nil {
+		last.Shares = map[string]uint64{}
+	}
+	for sender, gas := range bill.Shares {
+		last.Shares[sender] += gas
+	}
+	b.budgets[budget] = hours
+	b.save()
+}
+
+func (b *spendingBook) save() {
+	if b.path == "" {
+		return
+	}
+	text, err := json.MarshalIndent(b.budgets, "", "  ")
+	if err == nil {
+		err = tempfile.WriteFileAtomic(b.path, text, 0o600)
+	}
+	var risk Risk
+	if err != nil {
+		risk = Risk{Unrecorded, fmt.Sprintf("a restart would forget what was spent: %v", err)}
+	}
+	b.line.report(risk)
+}

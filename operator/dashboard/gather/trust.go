@@ -1,0 +1,71 @@
+package gather
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/cometbft/cometbft/p2p"
+	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
+	coretypes "github.com/cometbft/cometbft/rpc/core/types"
+
+	"example.org/changeover/internal/ibcclient"
+)
+
+// ErrDisagree means that one of the chain's servers lies, or that the chain has forked.
+var ErrDisagree = errors.New("the servers disagree")
+
+// An Anchor is a recent block from which a new node can start.
+type Anchor struct {
+	Height int64
+	Hash   []byte
+	// Witnesses counts the nodes that have vouched for it. One node under two addresses counts once.
+	Witnesses int
+}
+
+// Anchor asks every one of the chain's servers for the same block. All must answer, or
+// a liar would need only to silence the rest.
+func (n Network) Anchor(ctx context.Context) (Anchor, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	anchor, witnesses := Anchor{Height: math.MaxInt64}, map[p2p.ID]bool{}
+	for _, server := range n.Servers {
+		status, err := ask(ctx, server, func(ctx context.Context, rpc *rpchttp.HTTP) (*coretypes.ResultStatus, error) { return rpc.Status(ctx) })
+		if err != nil {
+			return Anchor{}, err
+		}
+		if status.NodeInfo.Network != n.Chain.ID() {
+			return Anchor{}, fmt.Errorf("%w: %s is on %q, and not on %s", ErrDisagree, server, status.NodeInfo.Network, n.Chain.ID())
+		}
+		anchor.Height, witnesses[status.NodeInfo.ID()] = min(anchor.Height, status.SyncInfo.LatestBlockHeight), true
+	}
+	for _, server := range n.Servers {
+		answer, err := ask(ctx, server, func(ctx context.Context, rpc *rpchttp.HTTP) (*coretypes.ResultHeader, error) {
+			return rpc.Header(ctx, &anchor.Height)
+		})
+		switch {
+		case err != nil:
+			return Anchor{}, err
+		case answer.Header.Hash() == nil:
+			return Anchor{}, fmt.Errorf("%s has no block %d", server, anchor.Height)
+		case anchor.Hash != nil && !bytes.Equal(anchor.Hash, answer.Header.Hash()):
+			return Anchor{}, fmt.Errorf("%w: %s has another block %d than %s", ErrDisagree, server, anchor.Height, n.Servers[0])
+		}
+		anchor.Hash = answer.Header.Hash()
+	}
+	anchor.Witnesses = len(witnesses)
+	return anchor, nil
+}
+
+func ask[T any](ctx context.Context, server string, question func(context.Context, *rpchttp.HTTP) (T, error)) (answer T, _ error) {
+	alone, err := ibcclient.Dial(server, server)
+	if err == nil {
+		answer, err = ibcclient.Call(ctx, alone, question)
+	}
+	if err != nil {
+		return answer, fmt.Errorf("%s does not answer (%s)", server, Brief(err))
+	}
+	return answer, nil
+}

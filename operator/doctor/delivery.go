@@ -1,0 +1,72 @@
+package doctor
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"example.org/changeover/internal/overview"
+)
+
+// delivery names the links to which somebody other than a courier must bring the handoff header.
+// None is a problem, since anyone can open such a link, and no one here can mend it.
+func delivery(f *Facts, found *findings) {
+	for _, link := range f.Links {
+		subject := link.Chain + ", on " + link.Route()
+		switch theirs := link.Theirs; {
+		case !overview.IsTendermint(link.TheirID):
+			found.add(Warning, "%s: its client of this chain, %s, is not a Tendermint client. A courier can neither update it nor see how far it has come.", subject, link.TheirID).
+				mend("If it verifies this chain's headers, as wasm and proof-based clients do, whoever relays to it must deliver %s", f.errand(link))
+		case !overview.IsTendermint(link.Ours.ID):
+			found.add(Warning, "%s: our client of it, %s, is not a Tendermint client, so there is no telling whether a courier can reach its %s.", subject, link.Ours.ID, link.TheirID).
+				mend("Unless it is a Cosmos SDK chain that a courier has as a [[link]], whoever relays to it must deliver %s", f.errand(link))
+		case theirs == nil || f.courierMayUpdate(link):
+		case theirs.Barred:
+			found.add(Warning, "%s: it no longer allows Tendermint clients, so nobody can update its %s.", subject, theirs.ID).
+				mend("Its governance must put 07-tendermint back in allowed_clients, and then a relayer must deliver %s", f.errand(link))
+		default:
+			found.add(Warning, "%s: its client of this chain, %s, takes updates only from %s.", subject, theirs.ID, strings.Join(theirs.Relayers, ", ")).
+				mend("Have the client's creator or that chain's governance add %s to its allowed relayers (MsgUpdateClientConfig). Otherwise one of those must deliver %s",
+					cmp.Or(f.Signers[link.Chain], "a courier's address"), f.errand(link))
+		}
+	}
+	f.skipUnseen(found, "On these, who may update the client was not seen", func(link overview.Link) bool { return !link.IsForeign() })
+}
+
+// courierMayUpdate reports whether their client was seen to take any courier's updates, or those of the one that was given.
+func (f *Facts) courierMayUpdate(link overview.Link) bool {
+	isCourier := func(relayer string) bool { return strings.EqualFold(relayer, f.Signers[link.Chain]) }
+	theirs := link.Theirs
+	return theirs != nil && !theirs.Barred && (len(theirs.Relayers) == 0 || slices.ContainsFunc(theirs.Relayers, isCourier))
+}
+
+// errand ends a sentence with what is to be delivered, by when, and how to get it.
+func (f *Facts) errand(link overview.Link) string {
+	const meanwhile = "Without it, nothing that this chain sends after the handoff can arrive there."
+	if link.Theirs == nil {
+		return fmt.Sprintf("each handoff header before the client expires. That is one trusting period after its last update: ask them, and expect under %s. %s `changeover export` prints the header.",
+			overview.Span(f.Unbonding), meanwhile)
+	}
+	if !link.Theirs.Expires.After(f.Taken) || link.Theirs.Frozen {
+		return "each handoff header, once the client has been recovered."
+	}
+	expiry := fmt.Sprintf("%s (in %s)", link.Theirs.Expires.UTC().Format(time.RFC3339), overview.Span(link.Theirs.Expires.Sub(f.Taken)))
+	if height, lacks := link.Lacks(f.Picture); lacks {
+		return fmt.Sprintf("the handoff header, %d, by %s, when the client expires. %s `changeover export --height %d --trusted-height %d` prints it.",
+			height, expiry, meanwhile, height, link.Theirs.Height)
+	}
+	return fmt.Sprintf("the next handoff header before the client expires, which with no other update is at %s. %s `changeover export` will print it.", expiry, meanwhile)
+}
+
+// skipUnseen keeps a rule from passing on links whose far end was not read, of those that concern it.
+func (f *Facts) skipUnseen(found *findings, what string, concerns func(overview.Link) bool) {
+	unseen := f.chainsWhere(func(link overview.Link) bool {
+		return link.Theirs == nil && link.State != overview.Expired && link.State != overview.Frozen && concerns(link)
+	})
+	if len(unseen) > 0 {
+		found.add(Skipped, "%s: %s.", what, overview.Some(unseen, listed)).
+			mend("Name an endpoint of each. Where there is no Cosmos SDK chain with a Tendermint client to ask, ask its relayers, who must deliver the header themselves (`changeover export`).")
+	}
+}

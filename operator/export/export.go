@@ -1,0 +1,98 @@
+// Package export packs a handoff header for a light client that no courier can update.
+package export
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+
+	cmtbytes "github.com/cometbft/cometbft/libs/bytes"
+	cmtjson "github.com/cometbft/cometbft/libs/json"
+	cmtmath "github.com/cometbft/cometbft/libs/math"
+	cmttypes "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/internal/ibcclient"
+)
+
+// A Handoff is the last header that an old set signed, with its commit and both sets.
+type Handoff struct {
+	Hash         cmtbytes.HexBytes      `json:"hash"`
+	SignedHeader *cmttypes.SignedHeader `json:"signed_header"`
+	Old          *cmttypes.ValidatorSet `json:"validator_set"`
+	New          *cmttypes.ValidatorSet `json:"next_validator_set"`
+	// Updates take one client to the handoff, in order.
+	Updates []Update `json:"updates,omitempty"`
+}
+
+// An Update is a client message.
+type Update struct {
+	TrustedHeight int64  `json:"trusted_height"`
+	Height        int64  `json:"height"`
+	Header        []byte `json:"header"` // an ibc.lightclients.tendermint.v1.Header, in protobuf
+}
+
+// Fetch reads the handoff at height, and checks that its parts belong together.
+func Fetch(ctx context.Context, source ibcclient.Source, height int64) (*Handoff, error) {
+	block, err := source.LightBlock(ctx, height)
+	if err != nil {
+		return nil, err
+	}
+	if bytes.Equal(block.ValidatorsHash, block.NextValidatorsHash) {
+		return nil, errors.New("the header changes no validator")
+	}
+	next, err := source.Validators(ctx, height+1, block.NextValidatorsHash)
+	if err != nil {
+		return nil, err
+	}
+	return &Handoff{Hash: block.Hash(), SignedHeader: block.SignedHeader, Old: block.ValidatorSet, New: next}, checkEverySignature(block)
+}
+
+// AddUpdates finds the way for a client whose newest height is trusted. One update does, unless
+// the set has changed too much since then.
+func (h *Handoff) AddUpdates(ctx context.Context, source ibcclient.Source, trusted int64, level cmtmath.Fraction) error {
+	start, err := source.LightBlock(ctx, trusted)
+	if err != nil {
+		return err
+	}
+	next, err := source.Validators(ctx, trusted+1, start.NextValidatorsHash)
+	if err != nil {
+		return err
+	}
+	target := &cmttypes.LightBlock{SignedHeader: h.SignedHeader, ValidatorSet: h.Old}
+	path, err := ibcclient.FindPath(ctx, source, ibcclient.Trust{Height: trusted, Next: next, Level: level}, target, ibcclient.Bisect)
+	if err != nil {
+		return err
+	}
+	for _, hop := range path {
+		update, err := updateFor(hop)
+		if err != nil {
+			return err
+		}
+		h.Updates = append(h.Updates, update)
+	}
+	return nil
+}
+
+func updateFor(hop ibcclient.Hop) (Update, error) {
+	if err := checkEverySignature(hop.To); err != nil {
+		return Update{}, err
+	}
+	header, err := hop.Header()
+	if err != nil {
+		return Update{}, err
+	}
+	encoded, err := header.Marshal()
+	return Update{TrustedHeight: hop.From.Height, Height: hop.To.Height, Header: encoded}, err
+}
+
+// checkEverySignature goes beyond the quorum at which a source stops, since another's verifier may not stop there.
+func checkEverySignature(block *cmttypes.LightBlock) error {
+	if err := block.ValidatorSet.VerifyCommit(block.ChainID, block.Commit.BlockID, block.Height, block.Commit); err != nil {
+		return fmt.Errorf("commit at height %d: %w", block.Height, err)
+	}
+	return nil
+}
+
+// JSON writes each part as CometBFT's RPC does, which every light client can already read.
+func (h *Handoff) JSON() ([]byte, error) { return cmtjson.MarshalIndent(h, "", "  ") }

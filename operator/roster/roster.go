@@ -1,0 +1,147 @@
+// Package roster reads the listings that validators have published, with the voting power that a
+// chain's team gives to each.
+package roster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.org/changeover/internal/listing"
+	"example.org/changeover/internal/overview"
+	"example.org/changeover/x/changeover/types"
+)
+
+// A Roster is validators whose listings are true, for one chain, and distinct.
+type Roster []Member
+
+// A Member is a line of a roster, and the listing that it names.
+type Member struct {
+	Power int64
+	From  string // where the listing is published
+	*listing.Listing
+}
+
+// Read takes a folder of listings, which get equal power, or a file or URL with a line for each
+// validator: its power, and its listing's file or URL. It reports every listing that is amiss.
+func Read(ctx context.Context, location, chain string) (Roster, error) {
+	r, err := readLines(ctx, location)
+	if err != nil {
+		return nil, err
+	}
+	if len(r) == 0 {
+		return nil, fmt.Errorf("%s names no listing", location)
+	}
+	failures := make([]error, len(r))
+	var group errgroup.Group
+	group.SetLimit(atOnce)
+	for i := range r {
+		group.Go(func() error {
+			if err := r[i].fetch(ctx, chain); err != nil {
+				failures[i] = fmt.Errorf("%s: %s", overview.Plain(r[i].From), overview.Plain(err.Error()))
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // none fails
+	if err := errors.Join(failures...); err != nil {
+		return nil, err
+	}
+	if err := r.checkDistinct(); err != nil {
+		return nil, err
+	}
+	return r, nil
+}
+
+func readLines(ctx context.Context, location string) (r Roster, _ error) {
+	if files, isFolder := listingsIn(location); isFolder {
+		for _, file := range files {
+			r = append(r, Member{Power: 1, From: file})
+		}
+		return r, nil
+	}
+	text, err := readAll(ctx, location)
+	if err != nil {
+		return nil, err
+	}
+	for i, line := range strings.Split(string(text), "\n") {
+		words := strings.Fields(line)
+		if len(words) == 0 || strings.HasPrefix(words[0], "#") {
+			continue
+		}
+		power, err := strconv.ParseInt(words[0], 10, 64)
+		if len(words) != 2 || err != nil || power <= 0 {
+			return nil, fmt.Errorf("%s, line %d: it is not a positive power followed by a file or URL", location, i+1)
+		}
+		from, err := resolve(location, words[1])
+		if err != nil {
+			return nil, fmt.Errorf("%s, line %d: %w", location, i+1, err)
+		}
+		r = append(r, Member{Power: power, From: from})
+	}
+	return r, nil
+}
+
+func (m *Member) fetch(ctx context.Context, chain string) error {
+	file, err := open(ctx, m.From)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	m.Listing, err = listing.Read(file, chain)
+	return err
+}
+
+// checkDistinct refuses a key that is there twice, which would halt CometBFT, and a name, which would mislead voters.
+func (r Roster) checkDistinct() (twice error) {
+	first := map[string]string{}
+	for _, m := range r {
+		for _, own := range [][2]string{{"key", m.Key.String()}, {"name", strings.ToLower(overview.Plain(m.Name))}} {
+			what, value := own[0], own[0]+own[1]
+			if other, taken := first[value]; taken {
+				twice = errors.Join(twice, fmt.Errorf("%s: it has the same %s as %s", overview.Plain(m.From), what, overview.Plain(other)))
+				break
+			}
+			first[value] = m.From
+		}
+	}
+	return twice
+}
+
+// Validators is the roster as a plan spells it.
+func (r Roster) Validators() (validators []types.ListedValidator) {
+	for _, m := range r {
+		validators = append(validators, types.ListedValidator{Name: m.Name, PubKey: m.Key, Power: m.Power, Payee: m.Payee})
+	}
+	return validators
+}
+
+// Peers are the addresses that the validators have given.
+func (r Roster) Peers() (peers []string) {
+	for _, m := range r {
+		if m.Peer != "" {
+			peers = append(peers, m.Peer)
+		}
+	}
+	return peers
+}
+
+// Print shows where each listing came from, which is all that says whose it is.
+func (r Roster) Print(out io.Writer) {
+	if len(r) == 0 {
+		return
+	}
+	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(w, "Name\tPower\tPayee\tContact\tPublished at")
+	for _, m := range r {
+		fmt.Fprintf(w, "%s\t%d\t%s\t%s\t%s\n", m.Name, m.Power, m.Payee, m.Contact, overview.Plain(m.From))
+	}
+	fmt.Fprintln(w)
+	_ = w.Flush() // as for any other line on a terminal
+}
