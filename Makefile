@@ -3,19 +3,21 @@
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT ?= .tools/golangci-lint
 
-# The library, the operator's tool, the laboratory, and a chain that depends on the library.
-MODULES := . operator lab examples/adopter
+# The library, the operator's tool, the laboratory, its CosmWasm chain, and a chain that depends on the library.
+MODULES := . operator lab lab/wasmchain examples/adopter
 # $(call each,COMMAND) runs a command in every module, and fails at the end if any failed.
 each = failed=; for module in $(MODULES); do (cd $$module && $(1)) || failed="$$failed $$module"; done; \
 	[ -z "$$failed" ] || { echo "Failed in:$$failed"; exit 1; }
 
-.PHONY: build bench baseline demo test unit adopter adoption e2e faults review planted browser alerts interop guides hermes spec lint tidy proto release clean
+.PHONY: build bench baseline demo test unit adopter adoption wasmd wasmd-test e2e faults links review planted browser alerts interop pricefeed guides hermes verifiers spec lint tidy proto release clean
 
 # Go decides for itself which of our own binaries are stale.
 build: bin/interchain-security-pd
 	go build -C operator -o ../bin/ ./cmd/changeover
 	go build -C lab -o ../bin/ ./cmd/changeover-lab ./cmd/larkspurd ./cmd/larkspurd-rogue ./cmd/larkspurd-stock ./cmd/linkd
 	go build -C lab -o ../bin/changeover-review ./review
+	go build -C lab/wasmchain -o ../../bin/ ./cmd/larkspurd-wasm
+	install -C -m 644 "$$(go list -C lab/wasmchain -m -f '{{.Dir}}' github.com/CosmWasm/wasmvm/v3)/internal/api/libwasmvm.$$(uname -m).so" bin/
 
 # The hub is ICS's provider, unmodified and on its own pins.
 bin/interchain-security-pd: lab/provider/go.mod lab/provider/go.sum
@@ -53,12 +55,25 @@ adopter:
 adoption:
 	go test -C examples/adopter -count=1 -tags slow .
 
+# CosmWasm's own daemon, as it was released and with the patch in examples/wasmd.
+wasmd:
+	examples/wasmd/build.sh bin/wasmd
+
+# That chain adopts the module, changes hands, and is rehearsed. Then a node that is far behind catches up on contracts.
+wasmd-test: build wasmd
+	$(E2E) -tags slow ./e2e/wasmd
+	go test -count=1 -tags slow -run FarBehind ./node
+
 e2e: build adopter
 	$(E2E) -tags e2e ./e2e
 
 # Rehearsals that between them use every kind of fault.
 faults: build
 	$(E2E) -tags e2e,slow -run "Fault|ThereAndBack" ./e2e
+
+# Links whose relayers sleep, fail or race: couriers rescue their packets, and a great backlog is cleared in time.
+links: build
+	$(E2E) -tags e2e,slow -run Relayer ./e2e
 
 # An outside client checks the promises beside each scenario, with each kind of node. See lab/review/README.md.
 SCENARIOS ?= $(wildcard lab/review/scenarios/*.toml)
@@ -84,8 +99,11 @@ alerts:
 	.ci/need.sh prometheus promtool
 	promtool test rules operator/monitoring/alerts_test.yml
 
-# Clients that nobody here wrote, each across a handoff of its own. Needs Node.js 20.19 or later.
-interop: build hermes lab/interop/node_modules
+# Clients that nobody here wrote, each across a handoff. Needs Node.js 20.19 or later.
+# The two Rust builds run side by side, but not by make -j2, whose limit cargo would take for its own.
+interop: build lab/interop/node_modules
+	.ci/need.sh cargo cargo
+	$(MAKE) verifiers & $(MAKE) hermes && wait $$!
 	.ci/need.sh nodejs node
 	go test -C lab -count=1 -tags slow -run Hermes ./rehearsal/relayer
 	cd lab/interop && node --test --test-concurrency=1 *.test.js
@@ -95,8 +113,12 @@ lab/interop/node_modules: lab/interop/package-lock.json
 	cd lab/interop && npm ci
 	@touch $@
 
-# A changeover on the practice network, by the commands in docs/guides. Needs curl and jq.
-guides: build hermes
+# A chain with no IBC, built with depinject.
+pricefeed:
+	go build -o bin/ ./examples/pricefeed
+
+# Changeovers to each source on the practice networks, by the commands in docs/guides. Needs curl and jq.
+guides: build hermes pricefeed
 	.ci/need.sh curl curl
 	.ci/need.sh jq jq
 	$(E2E) -tags e2e,slow -run Guides ./e2e
@@ -108,6 +130,14 @@ hermes: .tools/hermes
 	.ci/need.sh g++ c++
 	.ci/need.sh python3-pip pip3
 	lab/interop/install-hermes.sh .tools
+
+# The light clients of tendermint-rs and ibc-rs.
+verifiers: .tools/verifiers
+
+.tools/verifiers: $(wildcard lab/interop/verifiers/Cargo.* lab/interop/verifiers/src/*)
+	.ci/need.sh cargo cargo
+	cargo build --locked --manifest-path lab/interop/verifiers/Cargo.toml --target-dir .tools/cargo
+	cp .tools/cargo/debug/verifiers $@
 
 # Checks the protocol's model over every run, and that each property fails without its rules. Needs a C compiler.
 spec: .tools/spin

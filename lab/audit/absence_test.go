@@ -21,10 +21,15 @@ import (
 type sparseBank struct{ *rootmulti.Store }
 
 func newSparseBank(t *testing.T, more ...string) sparseBank {
+	return newBank(t, append([]string{"b", "d100", "f", "h", "j100", "l"}, more...)...)
+}
+
+// newBank is given each entry as a letter, and then its value.
+func newBank(t *testing.T, entries ...string) sparseBank {
 	state, key := rootmulti.NewStore(dbm.NewMemDB(), log.NewNopLogger(), metrics.NewNoOpMetrics()), storetypes.NewKVStoreKey("bank")
 	state.MountStoreWithDB(key, storetypes.StoreTypeIAVL, nil)
 	require.NoError(t, state.LoadLatestVersion())
-	for _, entry := range append([]string{"b", "d100", "f", "h", "j100", "l"}, more...) { // a letter, and then its value
+	for _, entry := range entries {
 		state.GetKVStore(key).Set([]byte(entry[:1]), []byte(entry[1:]))
 	}
 	state.Commit()
@@ -70,6 +75,13 @@ func TestATrueAbsenceBesideAnEmptyValuePasses(t *testing.T) {
 			require.NotNil(t, must(s.build()).Hub.LastProven(history.Key{Store: "bank", Key: key}))
 		})
 	}
+}
+
+// A chain that has dropped a module often keeps its store.
+func TestAnAbsenceFromAnEmptyStorePasses(t *testing.T) {
+	s, bank := newSpecimen(t), newBank(t)
+	s.claimAbsence(bank, "a", bank.prove("a"))
+	require.Empty(t, s.audit().Violations())
 }
 
 func TestAFalseAbsenceBesideAnEmptyValueFails(t *testing.T) {

@@ -38,6 +38,8 @@ type Check struct {
 	Failures  int
 	Lacks     int      // of those, the ones for want of evidence
 	Evidence  []string // of the first few failures
+	Skipped   bool     // it could not be made at all
+	Caveat    string   // why not, or what it had to leave out
 
 	run  func(*auditor)
 	last bool // it reads the verdicts of the others
@@ -56,7 +58,7 @@ func groups() []Group {
 type auditor struct {
 	*history.Run
 	replay   *Replay
-	links    []*history.Link // the hub's first
+	links    []*history.Link // the hub's first, if the chain has one to it
 	check    *Check
 	verdict  *Verdict
 	replayed int64
@@ -65,7 +67,9 @@ type auditor struct {
 func newAuditor(run *history.Run, replay *Replay) *auditor {
 	a := &auditor{Run: run, replay: replay}
 	for _, peer := range run.Chains[1:] {
-		a.links = append(a.links, run.Link(peer))
+		if d := run.Manifest.Daemon; peer != run.Hub || d == nil || !d.NoHubLink {
+			a.links = append(a.links, run.Link(peer))
+		}
 	}
 	return a
 }
@@ -90,7 +94,9 @@ func (a *auditor) makeChecks(last bool) int64 {
 			checking.Go(func() { // checks only read the run
 				own := *a
 				own.check = &group.Checks[i]
-				own.check.run(&own)
+				if own.check.run(&own); len(a.links) == 0 && own.isAboutLinks() {
+					own.skip("The chain has no links.")
+				}
 				replayed.Add(own.replayed)
 			})
 		}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	clientv2 "github.com/cosmos/ibc-go/v10/modules/core/02-client/v2/types"
 	connectiontypes "github.com/cosmos/ibc-go/v10/modules/core/03-connection/types"
 	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
 	ibctm "github.com/cosmos/ibc-go/v10/modules/light-clients/07-tendermint"
@@ -21,7 +22,7 @@ import (
 func clients() Group {
 	return Group{"Light clients keep following", []Check{
 		{ID: "2.1", Title: "Every client follows past L and the end of load", run: func(a *auditor) { a.clientsFollow(); a.watchersFollow() }},
-		{ID: "2.2", Title: "No client, connection or channel was reset or replaced", run: (*auditor).nothingWasReset},
+		{ID: "2.2", Title: "No client, connection or channel was reset or replaced", run: func(a *auditor) { a.nothingWasReset(); a.inheritanceIsUntouched("ibc") }},
 		{ID: "2.3", Title: "No client is frozen without a fork", run: (*auditor).noClientFrozen},
 		{ID: "2.4", Title: "Every accepted header is the chain's", run: (*auditor).acceptedAreTrue},
 		{ID: "2.5", Title: "Every accepted update was one to trust", run: (*auditor).updatesAreSound},
@@ -66,7 +67,7 @@ func (a *auditor) clientsFollow() {
 
 func (a *auditor) lateClientsFollow() {
 	for _, link := range a.links {
-		if isLate(link) {
+		if isLate(a.LinkWithoutRescue(link.Peer)) {
 			a.clientFollows(link)
 		}
 	}
@@ -144,6 +145,11 @@ func (a *auditor) nothingWasReset() {
 			if reset, ok := message.Body.(*history.Reset); ok {
 				a.failf("%s block %d has a %s", chain.ID, block.Height, reset.Type)
 			}
+			if named, ok := message.Body.(*clientv2.MsgRegisterCounterparty); ok {
+				if channel := chain.Channels[named.ClientId]; channel != nil && channel.RemoteID != named.CounterpartyClientId {
+					a.failf("%s was given another counterparty at height %d", channel, block.Height)
+				}
+			}
 		}
 		for _, client := range chain.Clients {
 			a.clientIsUnchanged(client)
@@ -173,6 +179,10 @@ func (a *auditor) channelIsUnchanged(channel *history.Channel) {
 	if channel.Opened == nil || channel.Opened.Height > a.tipAtEndOfLoad(channel.Chain) {
 		return
 	}
+	if channel.IsV2() {
+		a.counterpartyIsUnchanged(channel)
+		return
+	}
 	var end channeltypes.Channel
 	var connection connectiontypes.ConnectionEnd
 	if answer := a.finalState(channel.Chain, channel.Key(), channel); answer != nil {
@@ -187,6 +197,14 @@ func (a *auditor) channelIsUnchanged(channel *history.Channel) {
 			connection.Counterparty.ConnectionId != channel.Connection.RemoteID {
 			a.failf("the connection under %s is not as its handshake left it", channel)
 		}
+	}
+}
+
+func (a *auditor) counterpartyIsUnchanged(channel *history.Channel) {
+	var named clientv2.CounterpartyInfo
+	answer := a.finalState(channel.Chain, channel.Key(), "the counterparty of "+channel.String())
+	if answer != nil && (named.Unmarshal(answer.Response.Value) != nil || named.ClientId != channel.RemoteID) {
+		a.failf("%s no longer has the counterparty that it first named", channel)
 	}
 }
 

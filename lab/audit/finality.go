@@ -133,7 +133,7 @@ func (a *auditor) signedByRetired(chain *history.Chain, said *history.Height, cl
 
 func (a *auditor) blocksChain() {
 	for _, chain := range a.Chains {
-		if chain.Tip() == 0 {
+		if len(chain.Blocks) == 0 {
 			a.missingf("a first block of %s that its genesis set signed", chain.ID)
 		}
 		for _, block := range chain.Blocks {

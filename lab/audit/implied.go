@@ -51,7 +51,7 @@ func (a *auditor) statusesAreTrue(node record.Node) {
 		a.missingf("any status of %s", node.Name)
 	}
 	for _, e := range statuses {
-		empty := e.Status.Height == 0 && a.Main.TipAt(e.At) > 2 // before that, genesis is the tip
+		empty := e.Status.Height == 0 && a.Main.TipAt(e.At) > a.Main.First+1 // before that, genesis is the tip
 		if e.Status.Stage == record.StageReady && (empty || a.isFalseRoot(e.Status.Height, e.Status.AppHash)) {
 			a.failf("%s called itself ready with a state at height %d that is not the chain's", node.Name, e.Status.Height)
 			return
@@ -113,8 +113,12 @@ func (a *auditor) wasShedBefore(leg *history.Leg, block *history.Block, address 
 }
 
 func (a *auditor) setIsFresh() {
-	leg, hub := a.LastSwitch(), a.links[0]
-	if leg == nil || leg.Source != record.SourceHub || leg.Until <= a.Main.Tip() || !a.live(hub) || len(leg.Versions) == 0 {
+	leg := a.LastSwitch()
+	if leg == nil || leg.Source != record.SourceHub {
+		return
+	}
+	hub := a.links[0]
+	if leg.Until <= a.Main.Tip() || !a.live(hub) || len(leg.Versions) == 0 {
 		return
 	}
 	// Without the channel, the hub's set could move on unseen.

@@ -57,8 +57,8 @@ func (a *auditor) hubsArePaid() {
 	if !served || last.Source == record.SourceHub || !a.live(a.links[0]) {
 		return
 	}
-	answer := a.finalState(a.Main, history.HubShareKey(a.Main.Denom), "the hub's share of the fees")
+	answer := a.finalState(a.Main, history.HubShareKey(a.Main.FeeDenom), "the hub's share of the fees")
 	if answer != nil && answer.Response.Height > last.Handoff.Height && !amountIn(answer).IsZero() {
-		a.failf("%s%s of the hub's share was never sent", amountIn(answer), a.Main.Denom)
+		a.failf("%s%s of the hub's share was never sent", amountIn(answer), a.Main.FeeDenom)
 	}
 }

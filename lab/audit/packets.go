@@ -11,15 +11,12 @@ import (
 
 	sdkmath "cosmossdk.io/math"
 	sdk "github.com/cosmos/cosmos-sdk/types"
-	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
-	minttypes "github.com/cosmos/cosmos-sdk/x/mint/types"
 	icacontroller "github.com/cosmos/ibc-go/v10/modules/apps/27-interchain-accounts/controller/types"
 	transfer "github.com/cosmos/ibc-go/v10/modules/apps/transfer/types"
 	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
 	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
+	channelv2 "github.com/cosmos/ibc-go/v10/modules/core/04-channel/v2/types"
 	host "github.com/cosmos/ibc-go/v10/modules/core/24-host"
-
-	"github.com/cosmos/cosmos-sdk/types/bech32"
 
 	"example.org/changeover/lab/audit/history"
 	"example.org/changeover/lab/audit/record"
@@ -34,7 +31,7 @@ func packets() Group {
 		{ID: "3.4", Title: "No receipt after the deadline", run: (*auditor).receiptsAreInTime},
 		{ID: "3.5", Title: "Each timeout is proven", run: (*auditor).timeoutsAreProven},
 		{ID: "3.6", Title: "Sequences have no gap or repeat", run: (*auditor).sequencesRun},
-		{ID: "3.7", Title: "Escrow, vouchers and supply add up", run: (*auditor).valueIsConserved},
+		{ID: "3.7", Title: "Escrow, vouchers and supply add up", run: func(a *auditor) { a.valueIsConserved(); a.inheritanceIsUntouched("bank") }},
 		{ID: "3.8", Title: "A packet with time to spare is received", run: (*auditor).timelyPacketsArrive},
 	}}
 }
@@ -123,13 +120,13 @@ func (a *auditor) everySendIsKnown() {
 	}
 	for _, chain := range a.Chains {
 		for block, message := range chain.Messages() {
-			msg, isTransfer := message.Body.(*transfer.MsgTransfer)
-			if _, isOrdered := message.Body.(*icacontroller.MsgSendTx); !isTransfer && !isOrdered {
+			matches := sendAskedFor(message.Body)
+			if matches == nil {
 				continue
 			}
-			var response transfer.MsgTransferResponse // both have the same shape
+			var response transfer.MsgTransferResponse // all three have the same shape
 			if response.Unmarshal(message.Response) != nil || !slices.ContainsFunc(sent[message.Tx], func(packet *history.Packet) bool {
-				return packet.Sequence == response.Sequence && (!isTransfer || carries(packet, msg))
+				return packet.Sequence == response.Sequence && matches(packet)
 			}) {
 				a.failf("transaction %X in %s block %d sent no packet that matches it", message.Tx[:6], chain.ID, block.Height)
 			}
@@ -137,34 +134,50 @@ func (a *auditor) everySendIsKnown() {
 	}
 }
 
+// sendAskedFor returns a test for the packet that a message must send, or nil if it sends none.
+func sendAskedFor(message any) func(*history.Packet) bool {
+	switch msg := message.(type) {
+	case *transfer.MsgTransfer:
+		return func(packet *history.Packet) bool { return carries(packet, msg) }
+	case *icacontroller.MsgSendTx:
+		return func(*history.Packet) bool { return true }
+	case *channelv2.MsgSendPacket:
+		return func(packet *history.Packet) bool {
+			asked := channelv2.NewPacket(packet.Sequence, msg.SourceClient, packet.Source().RemoteID, msg.TimeoutTimestamp, msg.Payloads...)
+			return packet.Channel == msg.SourceClient && bytes.Equal(packet.Sent.Commitment, channelv2.CommitPacket(asked))
+		}
+	}
+	return nil
+}
+
 func carries(packet *history.Packet, msg *transfer.MsgTransfer) bool {
+	deadline := msg.TimeoutTimestamp
+	if packet.Sent.IsV2 {
+		deadline = history.Nanoseconds(deadline)
+	}
 	value, ok := packet.Value()
 	return ok && packet.Channel == msg.SourceChannel && value.Sender == msg.Sender && value.Receiver == msg.Receiver &&
-		value.Sent.String() == msg.Token.String() && packet.Sent.Packet.TimeoutTimestamp == msg.TimeoutTimestamp
+		value.Sent.String() == msg.Token.String() && packet.Sent.Packet.TimeoutTimestamp == deadline
 }
 
 func (a *auditor) matchesSend(packet *history.Packet, step *history.Step) error {
-	if step.Packet.String() != packet.Sent.Packet.String() {
+	if step.Packet.String() != packet.Sent.Packet.String() || !bytes.Equal(step.Commitment, packet.Sent.Commitment) {
 		return errors.New("it is not the packet that was sent")
 	}
 	value, isTransfer := packet.Value()
 	account, owed := value.Sender, value.Sent
-	sent := step.Packet
 	var err error
-	switch msg := step.Body.(type) {
-	case *channeltypes.MsgRecvPacket:
+	switch step.Kind {
+	case history.Receipt:
 		account, owed = value.Receiver, value.Received
-		key := host.PacketCommitmentKey(sent.SourcePort, sent.SourceChannel, sent.Sequence)
-		err = a.proves(step, packet.From, msg.ProofHeight, key, msg.ProofCommitment, channeltypes.CommitPacket(sent))
-		if step.Rejected() {
+		if err = a.proves(step, packet.From); step.Rejected {
 			owed = sdk.Coin{}
 		}
-	case *channeltypes.MsgAcknowledgement:
-		key := host.PacketAcknowledgementKey(sent.DestinationPort, sent.DestinationChannel, sent.Sequence)
-		err = a.proves(step, packet.To, msg.ProofHeight, key, msg.ProofAcked, channeltypes.CommitAcknowledgement(msg.Acknowledgement))
-		if !step.Rejected() {
+	case history.Ack:
+		if err = a.proves(step, packet.To); !step.Rejected {
 			owed = sdk.Coin{}
 		}
+	default: // 3.5 judges a timeout's proof
 	}
 	credited, expected := step.Credited(account).String(), ""
 	if owed.Denom != "" {
@@ -185,12 +198,12 @@ func provenValue(chain *history.Chain, at clienttypes.Height, key, proof []byte)
 	return verify.Relayed(header.AppHash, "ibc", key, proof)
 }
 
-func (a *auditor) proves(step *history.Step, chain *history.Chain, at clienttypes.Height, key, proof, wanted []byte) error {
-	if a.restsBeyondTheRecord(step, chain, at) {
+func (a *auditor) proves(step *history.Step, chain *history.Chain) error {
+	if a.restsBeyondTheRecord(step, chain) {
 		return nil
 	}
-	value, err := provenValue(chain, at, key, proof)
-	if err == nil && !bytes.Equal(value, wanted) {
+	value, err := provenValue(chain, step.Proof.Height, step.Proof.Key, step.Proof.Bytes)
+	if err == nil && !bytes.Equal(value, step.Proof.Value) {
 		return errors.New("its proof is of something else")
 	}
 	return err
@@ -198,8 +211,8 @@ func (a *auditor) proves(step *history.Step, chain *history.Chain, at clienttype
 
 // restsBeyondTheRecord reports whether a step came after the drain, on the word of a header later
 // than the last that was fetched.
-func (a *auditor) restsBeyondTheRecord(step *history.Step, chain *history.Chain, at clienttypes.Height) bool {
-	return int64(at.RevisionHeight) > chain.Tip() && step.Block.Seen.After(a.End())
+func (a *auditor) restsBeyondTheRecord(step *history.Step, chain *history.Chain) bool {
+	return int64(step.Proof.Height.RevisionHeight) > chain.Tip() && step.Block.Seen.After(a.End())
 }
 
 // expired reports whether a block of the destination is at or past a packet's deadline.
@@ -230,36 +243,28 @@ func (a *auditor) timeoutsAreProven() {
 }
 
 func (a *auditor) timeoutIsProven(packet *history.Packet, step *history.Step) error {
-	switch msg := step.Body.(type) {
-	case *channeltypes.MsgTimeout:
-		if a.restsBeyondTheRecord(step, packet.To, msg.ProofHeight) {
-			return nil
-		}
-		if header := packet.To.Block(int64(msg.ProofHeight.RevisionHeight)); header != nil && !expired(step.Packet, header) {
-			return fmt.Errorf("its proof is from %s height %d, before the deadline", packet.To.ID, header.Height)
-		}
-		return unreceived(packet, step.Packet, msg.ProofHeight, msg.ProofUnreceived)
-	case *channeltypes.MsgTimeoutOnClose:
-		if a.restsBeyondTheRecord(step, packet.To, msg.ProofHeight) {
-			return nil
-		}
+	at := step.Proof.Height
+	if a.restsBeyondTheRecord(step, packet.To) {
+		return nil
+	}
+	if msg, onClose := step.Body.(*channeltypes.MsgTimeoutOnClose); onClose {
 		var end channeltypes.Channel
-		value, err := provenValue(packet.To, msg.ProofHeight, host.ChannelKey(step.Packet.DestinationPort, step.Packet.DestinationChannel), msg.ProofClose)
+		value, err := provenValue(packet.To, at, host.ChannelKey(step.Packet.DestinationPort, step.Packet.DestinationChannel), msg.ProofClose)
 		if err != nil || end.Unmarshal(value) != nil || end.State != channeltypes.CLOSED {
 			return cmp.Or(err, errors.New("its channel is not proven closed"))
 		}
-		return unreceived(packet, step.Packet, msg.ProofHeight, msg.ProofUnreceived)
+	} else if header := packet.To.Block(int64(at.RevisionHeight)); header != nil && !expired(step.Packet, header) {
+		return fmt.Errorf("its proof is from %s height %d, before the deadline", packet.To.ID, header.Height)
 	}
-	return nil
+	return unreceived(packet, step)
 }
 
-func unreceived(packet *history.Packet, sent channeltypes.Packet, at clienttypes.Height, proof []byte) error {
-	ordered := packet.Source().Ordered
-	key := host.PacketReceiptKey(sent.DestinationPort, sent.DestinationChannel, sent.Sequence)
+func unreceived(packet *history.Packet, timeout *history.Step) error {
+	sent, key, ordered := timeout.Packet, timeout.Proof.Key, packet.Source().Ordered
 	if ordered {
 		key = host.NextSequenceRecvKey(sent.DestinationPort, sent.DestinationChannel)
 	}
-	value, err := provenValue(packet.To, at, key, proof)
+	value, err := provenValue(packet.To, timeout.Proof.Height, key, timeout.Proof.Bytes)
 	if err != nil {
 		return err
 	}
@@ -324,56 +329,10 @@ func (a *auditor) valueIsConserved() {
 		}
 	}
 	for _, chain := range a.Chains {
-		a.supplyIsConserved(chain)
-	}
-}
-
-// supplyIsConserved allows for inflation by the mint module, and for what is burned.
-func (a *auditor) supplyIsConserved(chain *history.Chain) {
-	key := history.SupplyKey(chain.Denom)
-	last := a.finalState(chain, key, "the supply of "+chain.ID)
-	if last == nil {
-		return
-	}
-	first := chain.Proven(key)[0]
-	if first.At.After(a.Marked(record.LoadBegan)) {
-		a.missingf("a proof of the supply of %s from before the load", chain.ID)
-	}
-	supply := amountIn(first)
-	for _, block := range chain.Blocks[first.Response.Height:last.Response.Height] {
-		if block.Body == nil {
-			return // 1.4 says so
-		}
-		before, minted := supply, sdkmath.ZeroInt()
-		for _, change := range block.Body.Supply {
-			if amount := change.Coins.AmountOf(chain.Denom); change.Burned {
-				supply = supply.Sub(amount)
-			} else if _, minter, _ := bech32.DecodeAndConvert(change.By); bytes.Equal(minter, authtypes.NewModuleAddress("mint")) {
-				supply, minted = supply.Add(amount), minted.Add(amount)
-			}
-		}
-		if minted.IsPositive() && !a.mayMint(block, chain, before, minted) {
-			return
+		for _, denom := range chain.Denoms() {
+			a.supplyIsConserved(chain, denom)
 		}
 	}
-	if !supply.Equal(amountIn(last)) {
-		a.failf("the supply of %s is %s at height %d, where inflation and burning leave %s", chain.ID, amountIn(last), last.Response.Height, supply)
-	}
-}
-
-// mayMint holds what a block's events say was minted, which no header covers, to the highest inflation that proven parameters allow.
-func (a *auditor) mayMint(block *history.Block, chain *history.Chain, supply, minted sdkmath.Int) bool {
-	var params minttypes.Params
-	answer := chain.LastProven(history.MintKey())
-	if answer == nil || params.Unmarshal(answer.Response.Value) != nil || params.Validate() != nil {
-		a.missingf("a proof of the inflation of %s", chain.ID)
-		return false
-	}
-	most := params.InflationMax.MulInt(supply).QuoInt(sdkmath.NewIntFromUint64(params.BlocksPerYear)).Ceil().TruncateInt()
-	if minted.GT(most) {
-		a.failf("%s block %d minted %s, where its inflation allows %s", chain.ID, block.Height, minted, most)
-	}
-	return minted.LTE(most)
 }
 
 func (a *auditor) timelyPacketsArrive() {

@@ -116,11 +116,15 @@ func timeOut(s *specimen, packet *history.Packet, ack *history.Step) {
 
 // hangPacket has a client send one more packet, which nobody carries.
 func hangPacket(s *specimen) {
-	channel, tx := s.transfer().Source(), txOf(&channeltypes.MsgChannelOpenInit{})
-	height := lastWhole(s.main()).Height
+	channel := s.transfer().Source()
+	s.hang(nextSend(channel, []byte("{}"), len(channel.Sends)+1))
+}
+
+func (s *specimen) hang(send abci.Event) {
+	tx, height := txOf(&channeltypes.MsgChannelOpenInit{}), lastWhole(s.main()).Height
 	s.add(record.Entry{At: s.truth.Last, Tx: &record.Tx{Bytes: tx, Kind: record.Transfer, Due: s.truth.Last}})
 	s.add(record.Entry{At: s.truth.Last, Saved: &record.Saved{Tx: record.HashOf(tx), Height: height + 1}})
-	s.extend(s.main(), forgery{tx: tx, events: []abci.Event{nextSend(channel, []byte("{}"), len(channel.Sends)+1)}})
+	s.extend(s.main(), forgery{tx: tx, events: []abci.Event{send}})
 }
 
 // editEvents changes an attribute wherever a block has it. No header covers events.

@@ -63,7 +63,7 @@ func (a *auditor) faultsWereCarriedOut() {
 const pruningTime = 2 * time.Second
 
 // PrunedBy is the newest height that every node must have pruned by the end of the drain, or
-// less than 1 if there is none.
+// less than the first if there is none.
 func PrunedBy(run *history.Run) int64 {
 	m := run.Manifest
 	if m.KeepBlocks == 0 {
@@ -88,13 +88,13 @@ func mayNeedBlocks(run *history.Run, node string) bool {
 
 func (a *auditor) blocksWerePruned() {
 	pruned := PrunedBy(a.Run)
-	if pruned < 1 || !a.canBeAsked(a.Main) {
+	if pruned < a.Main.First || !a.canBeAsked(a.Main) {
 		return
 	}
 	if !slices.ContainsFunc(a.Unserved, func(e record.Entry) bool { return e.Chain == a.Main.ID && e.Unserved.Route == "block" }) {
 		a.missingf("any node's word that it has pruned a block")
 	}
-	for _, block := range a.Main.Blocks[:pruned] {
+	for _, block := range a.Main.Between(0, pruned) {
 		for _, body := range a.Main.Heights[block.Height].Claim(block.Hash).Bodies {
 			if body.At.After(a.End()) && a.AtTip(body.Node, a.End()) {
 				a.failf("%s still had block %d, %d below the tip, with keep_blocks = %d", body.Node, block.Height, a.Main.TipAt(a.End())-block.Height, a.Manifest.KeepBlocks)

@@ -19,14 +19,36 @@ import (
 // Replay is what check 1.9 needs besides the entries.
 type Replay struct {
 	Genesis []byte // the chain's genesis.json
-	// NewApp returns the chain's application, empty and on stock IAVL.
+	// NewApp returns the chain's application, empty and on stock IAVL. That of a fork holds the forked state.
 	NewApp func(chainID string) (abci.Application, error)
+	// Earlier takes the place of NewApp, where that would mean running a program which only the record names.
+	Earlier *Findings
+}
+
+// Findings are what came of a replay.
+type Findings struct {
+	Blocks   int64    `json:"blocks"`
+	Failures int      `json:"failures"`
+	Evidence []string `json:"evidence"`
+}
+
+// Findings are those of the audit's own replay.
+func (v *Verdict) Findings() Findings {
+	checks := v.Groups[0].Checks
+	check := checks[slices.IndexFunc(checks, func(check Check) bool { return check.ID == "1.9" })]
+	return Findings{Blocks: v.Replayed, Failures: check.Failures, Evidence: check.Evidence}
 }
 
 // replayAgrees runs every block again, and asks the application all that honest nodes were asked.
 // What nodes said of their roots is held against the same headers by 5.1.
 func (a *auditor) replayAgrees() {
 	if a.Manifest.StateBytes > history.MaxReplayBytes {
+		a.skip("The state is too large to replay.")
+		return
+	}
+	if r := a.replay; r != nil && r.Earlier != nil {
+		a.replayed, a.check.Failures, a.check.Evidence = r.Earlier.Blocks, r.Earlier.Failures, r.Earlier.Evidence
+		a.check.Caveat = "The blocks were not replayed again, and what the last replay found stands. Give audit the --daemon to replay them."
 		return
 	}
 	if err := a.replayBlocks(context.Background()); err != nil {
@@ -64,6 +86,9 @@ func (r *Replay) start(ctx context.Context, chain *history.Chain) (abci.Applicat
 	if r == nil || r.Genesis == nil {
 		return nil, errors.New("the record lacks the genesis file")
 	}
+	if r.NewApp == nil {
+		return nil, errors.New("the record lacks the findings of an earlier one: give audit the --daemon")
+	}
 	genesis, err := genutil.AppGenesisFromReader(bytes.NewReader(r.Genesis))
 	if err != nil {
 		return nil, err
@@ -75,6 +100,18 @@ func (r *Replay) start(ctx context.Context, chain *history.Chain) (abci.Applicat
 	if err != nil {
 		return nil, err
 	}
+	return app, Found(ctx, app, genesis)
+}
+
+// Found brings an application to where its first block can run, as CometBFT does.
+func Found(ctx context.Context, app abci.Application, genesis *genutil.AppGenesis) error {
+	if len(genesis.AppHash) > 0 { // a fork's state is finished already
+		info, err := app.Info(ctx, &abci.RequestInfo{})
+		if err == nil && !bytes.Equal(info.LastBlockAppHash, genesis.AppHash) {
+			err = fmt.Errorf("the application holds the state %X, where the genesis file names %X", info.LastBlockAppHash, genesis.AppHash)
+		}
+		return err
+	}
 	params := genesis.Consensus.Params.ToProto()
 	request := &abci.RequestInitChain{
 		Time: genesis.GenesisTime, ChainId: genesis.ChainID, InitialHeight: genesis.InitialHeight,
@@ -83,8 +120,8 @@ func (r *Replay) start(ctx context.Context, chain *history.Chain) (abci.Applicat
 	for _, validator := range genesis.Consensus.Validators {
 		request.Validators = append(request.Validators, abci.Ed25519ValidatorUpdate(validator.PubKey.Bytes(), validator.Power))
 	}
-	_, err = app.InitChain(ctx, request)
-	return app, err
+	_, err := app.InitChain(ctx, request)
+	return err
 }
 
 func (a *auditor) replayBlock(ctx context.Context, app abci.Application, block *history.Block) error {

@@ -67,7 +67,7 @@ func (a *auditor) lastWordIsTrue(node string) {
 // wasAskedForABlock reports whether, after the drain, a node served a true block up to a height, or had pruned it by then.
 func (a *auditor) wasAskedForABlock(node string, upTo int64) bool {
 	end := a.End()
-	for _, block := range a.Main.Blocks[:min(upTo, a.Main.Tip())] {
+	for _, block := range a.Main.Between(0, upTo) {
 		if slices.ContainsFunc(a.Main.Heights[block.Height].Claim(block.Hash).Bodies, func(body *history.Body) bool { return body.Node == node && body.At.After(end) }) {
 			return true
 		}

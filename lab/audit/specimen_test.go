@@ -35,8 +35,12 @@ var (
 	troubled      = sync.OnceValues(func() (*specimen, error) { return readSpecimen("testdata/troubled.zip") })
 	broken        = sync.OnceValues(func() (*specimen, error) { return readSpecimen("testdata/broken.zip") })
 	refusing      = sync.OnceValues(func() (*specimen, error) { return readSpecimen("testdata/refusing.zip") })
+	withContracts = sync.OnceValues(func() (*specimen, error) { return readSpecimen("testdata/contracts.zip") })
+	withV2        = sync.OnceValues(func() (*specimen, error) { return readSpecimen("testdata/v2.zip") })
+	rescued       = sync.OnceValues(func() (*specimen, error) { return readSpecimen("testdata/rescued.zip") })
+	forked        = sync.OnceValues(func() (*specimen, error) { return readSpecimen("testdata/fork.zip") })
 
-	specimens = []func() (*specimen, error){original, originalRoute, troubled, broken, refusing}
+	specimens = []func() (*specimen, error){original, originalRoute, troubled, broken, refusing, withV2, withContracts, rescued, forked}
 )
 
 func readSpecimen(path string) (*specimen, error) {
@@ -116,6 +120,10 @@ type playback struct {
 	abci.BaseApplication
 	*specimen
 	run *history.Run
+}
+
+func (p *playback) Info(context.Context, *abci.RequestInfo) (*abci.ResponseInfo, error) {
+	return &abci.ResponseInfo{LastBlockAppHash: p.truth.Main.Blocks[0].AppHash}, nil
 }
 
 func (p *playback) FinalizeBlock(_ context.Context, request *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {

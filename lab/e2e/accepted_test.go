@@ -48,7 +48,7 @@ func TestNoFaultOfTheOldSetLosesAnAcceptedPayment(t *testing.T) {
 
 	chain, err := ibcclient.Dial(n.Layout.Chain.ID, n.Layout.Chain.Gateway.RPC)
 	require.NoError(t, err)
-	_, key, err := n.Layout.Guest()
+	_, key, err := n.Layout.Guest(n.Layout.Chain)
 	require.NoError(t, err)
 	self := layout.Address(key)
 	account := func() *authtypes.BaseAccount {

@@ -50,7 +50,7 @@ func (s *adoptionStory) planFile(t *testing.T, connection, rules string) string 
 }
 
 func (s *adoptionStory) wrongCommandsFail(t *testing.T) {
-	_, guest, err := s.Layout.Guest()
+	_, guest, err := s.Layout.Guest(s.Layout.Chain)
 	require.NoError(t, err)
 	output, err := s.daemon("keys", "import-hex", "proposer", hex.EncodeToString(guest.Bytes()), "--keyring-backend", "test")
 	require.NoError(t, err, output)

@@ -100,7 +100,7 @@ func TestABrowserShows180Validators(t *testing.T) {
 	}
 	for i := range 40 {
 		client := overview.Client{Height: p.Height - int64(i), Expires: now.Add(pick(i == 7, time.Hour, 300*time.Hour)), TrustingPeriod: 336 * time.Hour, ID: "07-tendermint-3"}
-		p.Links = append(p.Links, overview.Link{Chain: fmt.Sprintf("link%d-1", i), Ours: client, Theirs: &client, Watched: true}.Judged(p))
+		p.Links = append(p.Links, overview.Link{Chain: fmt.Sprintf("link%d-1", i), Ours: client, Theirs: &client, TheirID: client.ID, Watched: true}.Judged(p))
 	}
 
 	large := openView(t, hostile, web.ViewOf(p))

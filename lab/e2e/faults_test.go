@@ -29,6 +29,7 @@ func TestThePromisesHoldUnderFaults(t *testing.T) {
 		"evidence-twice":         {"verified new evidence of byzantine behavior", "Replay last block using real app"},
 		"second-thoughts":        {"fault ends: replan"},
 		"delegating-to-the-dead": {"fault ends: delegate old:rank:8..10 at planned+55s [old0 old1 old2]"},
+		"queue-at-the-gate":      {"100% ready: transactions are queueing"},
 		"stale-set":              nil,
 		"orphans":                nil,
 		"strangers":              {"Stopping peer for error"},

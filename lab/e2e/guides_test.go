@@ -7,12 +7,15 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -34,13 +37,31 @@ const (
 // The steps are those of docs/guides/practice.md, and every command that changes anything is read from the guides.
 func TestTheGuidesLeadThroughAChangeover(t *testing.T) {
 	t.Parallel()
-	guides, p := readGuides(t), startPractice(t)
+	all := readGuides(t)
+	stories := map[string]func(*testing.T, guides, *practice){"provider": toAProvider, "linked": toAListWithLinks, "alone": toAListAlone}
+	var told atomic.Int32
+	t.Cleanup(func() {
+		if int(told.Load()) == len(stories) {
+			require.Empty(t, all.untaken(), "these were not run")
+		}
+	})
+	for network, story := range stories {
+		t.Run(network, func(t *testing.T) {
+			t.Parallel()
+			story(t, guides{t, all.commands, all.taken}, startPractice(t, network))
+			told.Add(1)
+		})
+	}
+}
+
+func toAProvider(t *testing.T, guides guides, p *practice) {
 	olds, news := []string{"old1", "old2", "old3"}, []string{"new1", "new2", "new3"}
 
 	p.do(guides.take("chain-team.md", "1. Check"), "team")
 	p.announce("CONSUMER", p.do(guides.take("chain-team.md", "2. Register with the provider"), "team"))
 	p.do(guides.take("new-validator.md", "1. Make a key, and opt in"), news...)
 	p.do(guides.take("courier.md", "1. Configure"), "courier")
+	p.do(guides.take("courier.md", "With a provider"), "courier")
 	p.leaveRunning(guides.take("courier.md", "2. Run"), "courier")
 	p.announce("PROPOSAL", p.do(guides.take("chain-team.md", "3. Propose"), "team"))
 	p.do(guides.take("old-validator.md", "1. Read, and vote"), olds...)
@@ -71,7 +92,8 @@ func TestTheGuidesLeadThroughAChangeover(t *testing.T) {
 	require.Contains(t, p.do(guides.take("chain-team.md", "5. Watch"), "team"), "switched")
 	p.do(guides.take("chain-team.md", "6. Afterwards"), "team")
 	p.do(guides.take("courier.md", "3. Check the links"), "courier")
-	require.Empty(t, guides.commands, "these were not run")
+	require.Contains(t, p.do(guides.take("delivering-the-header.md", "Find those links, before the vote"), "courier"), "✓ A courier may update")
+	p.do("TRUSTED=2\n"+guides.take("delivering-the-header.md", "Export the header")+"jq -e '.updates[0].header' handoff.json", "team")
 }
 
 // makeMistakes gives larkspurd's own commands wrong addresses, files, flags and keys.
@@ -124,14 +146,15 @@ func (p *practice) makeMistakes() {
 	p.do(`test -z "$(find tmp.* -name genesis.json)"`, "team") // which the corrected command would trip on
 }
 
-// guides holds the sh blocks that have not been taken yet, by file and heading.
+// guides holds the sh blocks, by file and heading.
 type guides struct {
 	t        *testing.T
 	commands map[[2]string]string
+	taken    *sync.Map
 }
 
 func readGuides(t *testing.T) guides {
-	g := guides{t, map[[2]string]string{}}
+	g := guides{t, map[[2]string]string{}, &sync.Map{}}
 	files, err := os.ReadDir(guidesDir)
 	require.NoError(t, err)
 	for _, file := range files {
@@ -159,8 +182,15 @@ func (g guides) take(file, heading string) string {
 	key := [2]string{file, heading}
 	commands := g.commands[key]
 	require.NotEmpty(g.t, commands, "%s has no commands under %q", file, heading)
-	delete(g.commands, key)
+	g.taken.Store(key, true)
 	return commands
+}
+
+func (g guides) untaken() [][2]string {
+	return slices.DeleteFunc(slices.Collect(maps.Keys(g.commands)), func(key [2]string) bool {
+		_, taken := g.taken.Load(key)
+		return taken
+	})
 }
 
 // practice is the practice network. Its context ends if something that should keep running does not.
@@ -170,21 +200,26 @@ type practice struct {
 	fail context.CancelCauseFunc
 	dir  string
 	env  []string
+	// chains are the flags by which the tools find every chain.
+	chains string
 }
 
-func startPractice(t *testing.T) *practice {
+func startPractice(t *testing.T, network string) *practice {
 	// It uses the usual ports, on loopback addresses of its own. No other test holds this lease, and so these addresses.
 	lease, err := machine.LeasePorts("127.0.0.1", 1)
 	require.NoError(t, err)
 	t.Cleanup(lease.Release)
 
-	p := &practice{t: t, dir: filepath.Join(outDir(t), "practice")}
+	p := &practice{t: t, dir: filepath.Join(outDir(t), "practice"), chains: "--node $CHAIN_RPC $LINKS"}
+	if network == "provider" {
+		p.chains += " --provider $PROVIDER_RPC"
+	}
 	p.env = append(os.Environ(), fmt.Sprint("PRACTICE_NET=127.77.", lease.First/256))
 	limited, release := context.WithTimeout(t.Context(), 10*time.Minute)
 	t.Cleanup(release)
 	p.ctx, p.fail = context.WithCancelCause(limited)
 	t.Cleanup(func() { p.script("down", p.dir) })
-	p.script("up", p.dir)
+	p.script("up", p.dir, network)
 	return p
 }
 
@@ -251,7 +286,7 @@ func (p *practice) await(what string, wanted func(*overview.Picture) bool) *over
 	p.t.Helper()
 	for {
 		var picture overview.Picture
-		text, err := p.shell("changeover status --json --node $CHAIN_RPC --provider $PROVIDER_RPC --link $LINK_RPC", "team").Output()
+		text, err := p.shell("changeover status --json "+p.chains, "team").Output()
 		if err == nil && json.Unmarshal(text, &picture) == nil && wanted(&picture) {
 			return &picture
 		}

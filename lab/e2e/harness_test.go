@@ -97,9 +97,12 @@ type result struct {
 	}
 	Links struct {
 		Total, Following int
-		MaxLagBlocks     int64 `json:"max_lag_blocks"`
+		MaxLagBlocks     int64    `json:"max_lag_blocks"`
+		AllRecovered     *float64 `json:"all_recovered_s"`
+		V2Packets        int      `json:"v2_packets"`
 	}
-	Packets struct{ Sent, Received, Refunded, Pending int }
+	Contracts struct{ Uploaded, Calls, Failed int }
+	Packets   struct{ Sent, Received, Refunded, Pending, Rescued int }
 }
 
 // rehearse runs a scenario file through the command line.

@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -23,6 +24,7 @@ type bug struct {
 	file         string
 	sound, wrong string
 	caughtBy     string // a check of docs/reference/promises.md
+	daemon       string // where the nodes' program is built, if it is not larkspurd
 }
 
 var bugs = []bug{
@@ -70,6 +72,21 @@ var bugs = []bug{
 		judged, err := m.judgeTx(`,
 		caughtBy: "6.6",
 	},
+	{
+		scenario: "late-code",
+		file:     "node/internal/statesync/extension/extension.go",
+		sound:    "SnapshotExtension(uint64(height),",
+		wrong:    "SnapshotExtension(uint64(max(1, height-10)),",
+		caughtBy: "6.4",
+		daemon:   "lab/wasmchain/cmd/larkspurd-wasm",
+	},
+	{
+		scenario: "no-rescue",
+		file:     "internal/relay/patience.go",
+		sound:    "		if due {",
+		wrong:    "		if due && m.kind != acknowledge {",
+		caughtBy: "6.9",
+	},
 }
 
 func TestARehearsalCatchesAPlantedBug(t *testing.T) {
@@ -106,7 +123,7 @@ func (b bug) build(t *testing.T) (bin string) {
 	require.NoError(t, os.WriteFile(overlay, replace, 0o600))
 	require.NoError(t, os.WriteFile(planted, []byte(strings.ReplaceAll(string(source), b.sound, b.wrong)), 0o600))
 
-	for _, program := range []string{"operator/cmd/changeover", "lab/cmd/changeover-lab", "lab/cmd/larkspurd"} {
+	for _, program := range []string{"operator/cmd/changeover", "lab/cmd/changeover-lab", cmp.Or(b.daemon, "lab/cmd/larkspurd")} {
 		build := exec.CommandContext(t.Context(), "go", "build", "-C", filepath.Join(root, program), "-overlay", overlay, "-o", bin+"/")
 		output, err := build.CombinedOutput()
 		require.NoError(t, err, "%s", output)

@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cometbft/cometbft/crypto/ed25519"
 	"github.com/cosmos/cosmos-sdk/codec"
 	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
@@ -27,6 +28,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/handoff"
+	"example.org/changeover/internal/listing"
 	"example.org/changeover/internal/overview"
 	"example.org/changeover/internal/testport"
 	"example.org/changeover/internal/wait"
@@ -98,13 +100,15 @@ count = 1`)
 	require.NotContains(t, team.doctor(0, "--home", newHome), "key")
 	team.run(0, "status", "--config", "funded.toml", "--follow", n.Layout.Process("old0").RPC)
 
-	list, err := json.Marshal(map[string]any{"validators": []any{
-		map[string]any{"pub_key": map[string]any{"ed25519": n.Layout.Process("old1").ConsensusKey().PubKey().Bytes()}, "power": "1"},
-		map[string]any{"pub_key": map[string]any{"ed25519": layout.Secret(1, "absent")}, "power": "1"},
-	}})
-	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(filepath.Join(team.dir, "list.json"), list, 0o600))
-	team.pass(team.draft("listed.json", "plan", "--to", "list", "--list", "list.json"))
+	require.NoError(t, os.Mkdir(filepath.Join(team.dir, "listings"), 0o700))
+	for name, key := range map[string]ed25519.PrivKey{"old1": n.Layout.Process("old1").ConsensusKey(), "absent": ed25519.GenPrivKey()} {
+		entry := listing.Listing{Chain: n.Layout.Chain.ID, Name: name}
+		require.NoError(t, entry.Sign(listing.LocalKey{PrivKey: key}, 1, time.Now()))
+		text, err := json.Marshal(entry)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(filepath.Join(team.dir, "listings", name+".json"), text, 0o600))
+	}
+	team.pass(team.draft("listed.json", "plan", "--list", "listings"))
 	require.Equal(t, "list", team.status().Plan.Source)
 	team.pass(team.draft("back.json", "plan", "--to", "staking", "--replace"))
 	back := team.await(func(p *overview.Picture) bool { return len(p.Handoffs) == 2 && p.Phase == handoff.Switched })
@@ -131,7 +135,7 @@ func (c chainTeam) makeMistakes() {
 		"connection-9 is not an open connection":        propose("consumer", "--connection", "connection-9"),
 		"does not lead to meridian-1":                   propose("consumer", "--connection", c.n.Chains.Links[0].A.ConnectionID),
 		"no open transfer channel channel-9: name one":  propose("consumer", "--channel", "channel-9"),
-		"--list: open absent":                           propose("plan", "--to", "list", "--list", "absent"),
+		"cannot be used:\nopen absent":                  propose("plan", "--to", "list", "--list", "absent"),
 		"there is nothing to cancel":                    propose("cancel"),
 	} {
 		c.refused(said, args...)

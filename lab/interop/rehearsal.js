@@ -9,7 +9,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { DirectSecp256k1HdWallet } from "@cosmjs/proto-signing";
 import { GasPrice, SigningStargateClient } from "@cosmjs/stargate";
 
-const root = join(import.meta.dirname, "..", "..");
+export const root = join(import.meta.dirname, "..", "..");
 
 // "standard", "fast" or "mixed". Without it the scenario decides.
 const kind = process.env.CHANGEOVER_NODE;

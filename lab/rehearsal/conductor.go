@@ -22,6 +22,7 @@ import (
 	"example.org/changeover/lab/rehearsal/programs"
 	"example.org/changeover/lab/rehearsal/scenario"
 	"example.org/changeover/lab/rehearsal/stake"
+	"example.org/changeover/lab/rehearsal/uploads"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -36,6 +37,7 @@ type conductor struct {
 	chains     *chains.Chains
 	governance *governance.Governance
 	stake      *stake.Stake
+	uploads    *uploads.Uploads
 	monitor    *monitor.Monitor
 	faults     *faults.Engine
 	manifest   *manifest
@@ -87,6 +89,12 @@ func (c *conductor) play(ctx context.Context) error {
 		return err
 	}
 
+	if c.Scenario.Chain.App == scenario.Wasm { // so that the load has something to call, however short its time before the plan
+		if err := c.uploads.Once(ctx); err != nil {
+			return err
+		}
+	}
+
 	watching, stop := context.WithCancel(ctx)
 	defer stop()
 	c.life.Go(watching, c.monitor.Follow)
@@ -125,6 +133,9 @@ func (c *conductor) handOverUnderLoad(ctx context.Context, consumer string) erro
 	churning, stop := context.WithCancel(ctx)
 	defer stop()
 	c.life.Go(churning, c.stake.ChurnSteadily)
+	if c.Scenario.Chain.App == scenario.Wasm {
+		c.life.Go(churning, c.uploads.Continually)
+	}
 
 	if err := wait.For(ctx, c.Scenario.Load.Before); err != nil {
 		return err

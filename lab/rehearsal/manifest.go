@@ -38,8 +38,10 @@ func (w *manifest) write() error {
 		Chain:          manifestChain(l.Chain),
 		Hub:            manifestChain(l.Hub),
 		Route:          w.route(),
+		Contracts:      s.Chain.App == scenario.Wasm,
 		BlockTime:      s.Chain.BlockTime,
 		HubEpoch:       w.HubEpoch(),
+		Rescue:         s.Couriers.Rescue,
 		NoLoad:         s.Load.Rate == 0,
 		WatcherTrust:   s.Links.TrustingPeriod,
 		Patience:       s.Plan.Patience,
@@ -52,6 +54,7 @@ func (w *manifest) write() error {
 		FirstMachine:   w.Hosts[0].Name,
 		Processes:      len(l.Processes),
 	}
+	describeDaemon(m, s)
 	for _, link := range l.Links {
 		m.Linked = append(m.Linked, manifestChain(link))
 	}
@@ -60,7 +63,7 @@ func (w *manifest) write() error {
 		switch {
 		case p.IsNode():
 			node := manifestNode(p)
-			node.Fast = p.Fast && !p.StockComet
+			node.Fast = p.Fast && !p.StockComet && s.Daemon.AllowsFastMempool()
 			m.Nodes = append(m.Nodes, node)
 		case p.Role == layout.Relayer || p.Role == layout.Courier:
 			m.Relayers = append(m.Relayers, manifestRelayer(l, p))
@@ -94,7 +97,10 @@ func (w *manifest) route() (route []record.Leg) {
 }
 
 func manifestChain(chain layout.Chain) record.Chain {
-	described := record.Chain{ID: chain.ID, Denom: chain.Denom}
+	described := record.Chain{ID: chain.ID, Denom: chain.Denom, FirstHeight: chain.FirstHeight}
+	if chain.FeeDenom != chain.Denom {
+		described.FeeDenom = chain.FeeDenom
+	}
 	for _, node := range chain.Founders() {
 		described.Validators = append(described.Validators, record.Validator{PubKey: node.ConsensusKey().PubKey().Bytes(), Power: node.GenesisPower})
 	}
@@ -111,6 +117,7 @@ func manifestNode(p *layout.Process) record.Node {
 
 func manifestRelayer(l *layout.Layout, p *layout.Process) record.Relayer {
 	relayer := record.Relayer{Name: p.Name, Courier: p.Role == layout.Courier, Style: string(p.Group.Style), Behind: p.Group.Behind}
+	relayer.Account = layout.Address(p.AccountKey())
 	for _, chain := range l.Served(p)[1:] {
 		relayer.Chains = append(relayer.Chains, chain.ID)
 	}

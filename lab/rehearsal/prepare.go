@@ -21,6 +21,7 @@ import (
 	"example.org/changeover/lab/rehearsal/scenario"
 	"example.org/changeover/lab/rehearsal/stake"
 	"example.org/changeover/lab/rehearsal/stranger"
+	"example.org/changeover/lab/rehearsal/uploads"
 	"example.org/changeover/lab/rehearsal/wire"
 	"example.org/changeover/x/changeover/types"
 )
@@ -31,6 +32,15 @@ func Prepare(ctx context.Context, s scenario.Scenario, options Options) (_ *Netw
 	if err := stranger.CheckNames(s.Strangers.Attacks); err != nil {
 		return nil, err
 	}
+	narrator := site.NewNarrator(options.Progress)
+	if s, err = fitToDaemon(ctx, s, options, narrator); err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err != nil && s.Daemon != nil && s.Daemon.Fork != nil {
+			_ = os.RemoveAll(s.Daemon.Fork.Dir) // it may be large, and is only a copy
+		}
+	}()
 	binaries, err := programs.FindBinaries(s, options.BinDir, options.NodeBinDir)
 	if err != nil {
 		return nil, err
@@ -42,7 +52,7 @@ func Prepare(ctx context.Context, s scenario.Scenario, options Options) (_ *Netw
 		}
 	}
 
-	at := &site.Site{Scenario: s, Narrator: site.NewNarrator(options.Progress)}
+	at := &site.Site{Scenario: s, Narrator: narrator}
 	n := &Network{Scenario: s, site: at, cluster: cluster.New(ctx, at)}
 	defer func() {
 		if err != nil {
@@ -115,6 +125,9 @@ func (n *Network) assemble(options Options, binaries programs.Binaries, traps ma
 		hooks.Instead = sh.rivalProposal
 	}
 	c.governance = governance.New(at, c.chains, c.steps, hooks)
+	if c.uploads, err = uploads.New(c.chains, c.governance); err != nil {
+		return err
+	}
 	c.manifest = &manifest{Site: at, consumers: c.governance.Consumers}
 
 	sh.faults = faults.New(faults.Config{

@@ -182,7 +182,7 @@ func (sh *share) startNodes(ctx context.Context, chain layout.Chain, due func(*l
 		if err := sh.cluster.Exchange.Await(ctx, genesisKey(chain), &settings.Genesis); err != nil {
 			return err
 		}
-		if err := settings.Write(sh.Home(node)); err != nil {
+		if err := errors.Join(sh.giveForkedState(node, settings.Genesis), settings.Write(sh.Home(node))); err != nil {
 			return err
 		}
 		if err := sh.launch(node); err != nil {

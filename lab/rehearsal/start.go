@@ -20,6 +20,11 @@ func (c *conductor) start(ctx context.Context) error {
 	c.Narrator.Say("%s: %d old and %d new validators, %s of state, %d linked chains; %d processes on %s",
 		s.Name, s.Chain.Validators, s.Hub.Validators, humanize.Bytes(uint64(s.Chain.StateBytes)), s.Links.Chains, len(l.Processes),
 		english.Plural(len(c.Hosts), "machine", ""))
+	if s.Daemon != nil {
+		for _, adapted := range s.Daemon.Adapted {
+			c.Narrator.Say("adapted: %s", adapted)
+		}
+	}
 	if err := errors.Join(c.writeGenesis(ctx), c.manifest.write()); err != nil {
 		return err
 	}
@@ -50,9 +55,10 @@ func genesisKey(chain layout.Chain) string { return "genesis/" + chain.ID }
 
 // writeGenesis keeps each chain's in the record, and states it for the hosts that have its nodes.
 func (c *conductor) writeGenesis(ctx context.Context) error {
+	chainDefaults, chainErr := genesis.ChainDefaults(ctx, c.Scenario, c.binaries.Chain)
 	hubDefaults, hubErr := genesis.Defaults(ctx, c.binaries.Hub)
 	linkDefaults, linkErr := genesis.Defaults(ctx, c.binaries.Link)
-	if err := errors.Join(hubErr, linkErr); err != nil {
+	if err := errors.Join(chainErr, hubErr, linkErr); err != nil {
 		return err
 	}
 	builder := genesis.Builder{Scenario: c.Scenario, Layout: c.Layout, Time: time.Now()}
@@ -62,7 +68,7 @@ func (c *conductor) writeGenesis(ctx context.Context) error {
 			errs = append(errs, err, record.WriteGenesis(c.RecordDir(), chain.ID, file), c.cluster.Exchange.State(ctx, genesisKey(chain), file))
 		}
 	}
-	keep(c.Layout.Chain)(builder.Chain())
+	keep(c.Layout.Chain)(builder.Chain(chainDefaults))
 	keep(c.Layout.Hub)(builder.Hub(hubDefaults))
 	for i, link := range c.Layout.Links {
 		keep(link)(builder.Link(i, linkDefaults))

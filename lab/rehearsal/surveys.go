@@ -42,5 +42,5 @@ func (c *conductor) spotCheck(ctx context.Context) error {
 	for _, node := range c.Layout.Chain.Nodes {
 		addresses[node.Name] = node.RPC
 	}
-	return survey.SpotCheck(ctx, c.RecordDir(), addresses)
+	return survey.SpotCheck(ctx, c.RecordDir(), addresses, c.uploads.Contracts)
 }

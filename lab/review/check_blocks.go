@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"maps"
+	"reflect"
 	"slices"
 	"time"
 
@@ -16,6 +17,7 @@ type block struct {
 	*cmttypes.Block
 	set     *cmttypes.ValidatorSet
 	results []*abci.ExecTxResult
+	events  []abci.Event // the block's own
 	signed  bool
 	seen    time.Time // when a client first learnt that it exists
 }
@@ -72,11 +74,21 @@ func (t *trial) learnResults(x exchange, r *coretypes.ResultBlockResults) {
 	if b == nil {
 		return
 	}
-	if len(r.TxsResults) != len(b.Txs) || next != nil && !bytes.Equal(resultsHash(r.TxsResults), next.LastResultsHash) {
+	switch {
+	case len(r.TxsResults) != len(b.Txs) || next != nil && !bytes.Equal(resultsHash(r.TxsResults), next.LastResultsHash):
 		t.breach(sameResults, "%s: its results of block %d are not those that the next header names", x, b.Height)
-	} else {
-		b.results = r.TxsResults
+	case next != nil && !bytes.Equal(r.AppHash, next.AppHash):
+		t.breach(sameResults, "%s: its app hash after block %d is not the one that the next header names", x, b.Height)
+	case b.results == nil && b.events == nil:
+		b.results, b.events = r.TxsResults, r.FinalizeBlockEvents
+	case !slices.EqualFunc(b.results, r.TxsResults, haveSameEvents) || !reflect.DeepEqual(b.events, r.FinalizeBlockEvents):
+		t.breach(sameEvents, "%s: its events of block %d are not those that another node gave", x, b.Height)
 	}
+}
+
+// haveSameEvents compares what no header covers, and relayers and indexers go by.
+func haveSameEvents(a, b *abci.ExecTxResult) bool {
+	return a == b || reflect.DeepEqual(a.Events, b.Events)
 }
 
 // checkCommits verifies every commit that any node served, alone or inside the next block.
@@ -103,7 +115,8 @@ func (t *trial) checkCommits() {
 	for height, b := range t.blocks {
 		verify("the next block", t.blocks[height-1], b.LastCommit)
 	}
-	t.note("blocks %d to %d, with %d commits verified", t.first, t.last, served)
+	pace := t.blocks[t.last].Time.Sub(t.blocks[t.first].Time) / time.Duration(max(t.last-t.first, 1))
+	t.note("blocks %d to %d, one every %s, with %d commits verified", t.first, t.last, pace.Round(10*time.Millisecond), served)
 }
 
 func (t *trial) checkChain() {

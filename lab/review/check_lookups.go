@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"encoding/base64"
 	"fmt"
 	"regexp"
@@ -8,7 +9,9 @@ import (
 	"strings"
 	"time"
 
+	abci "github.com/cometbft/cometbft/abci/types"
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
+	cmttypes "github.com/cometbft/cometbft/types"
 )
 
 // lag is how far a node may trail the first node that has a block, and still say that it finds nothing or answer
@@ -67,11 +70,20 @@ func (t *trial) checkFound(x exchange, p *payment, found *coretypes.ResultTx) {
 		return
 	}
 	b, i := t.blocks[found.Height], int(found.Index)
-	if b == nil || i >= len(b.results) || hashOf(b.Txs[i]) != p.hash || b.results[i].Code != found.TxResult.Code {
+	switch {
+	case b == nil || i >= len(b.results) || hashOf(b.Txs[i]) != p.hash || b.results[i].Code != found.TxResult.Code:
 		t.breach(savedIsTrue, "%s: block %d does not have %s at %d with code %d", x, found.Height, p, i, found.TxResult.Code)
-	} else if p.saved != nil && found.TxResult.IsErr() {
+	case p.saved != nil && found.TxResult.IsErr():
 		t.breach(savedIsTrue, "%s: says that %s failed in block %d, but it took effect in %d", x, p, found.Height, p.saved.Height)
+	case !isAsInBlock(found, b.Txs[i], b.results[i]):
+		t.breach(savedIsTrue, "%s: the bytes, result or events that it gives for %s are not those of block %d", x, p, found.Height)
 	}
+}
+
+// isAsInBlock compares a lookup's answer with those about its block, which a node spells with another encoder.
+func isAsInBlock(found *coretypes.ResultTx, tx cmttypes.Tx, result *abci.ExecTxResult) bool {
+	return bytes.Equal(found.Tx, tx) && bytes.Equal(found.Hash, tx.Hash()) && haveSameEvents(&found.TxResult, result) &&
+		bytes.Equal(resultsHash([]*abci.ExecTxResult{&found.TxResult}), resultsHash([]*abci.ExecTxResult{result}))
 }
 
 // checkDenial holds a node to the blocks that it says it has searched. A bare "not found" speaks of all.

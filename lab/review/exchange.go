@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"compress/gzip"
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -27,6 +28,7 @@ type exchange struct {
 	Asked    time.Time       `json:"asked"`
 	Answered time.Time       `json:"answered"`
 	Result   json.RawMessage `json:"result,omitempty"`
+	SameAs   int             `json:"same_as,omitempty"` // in a file, in place of a long result: the line that first had it, from 1
 	Error    string          `json:"error,omitempty"`   // the node's own words
 	Silence  string          `json:"silence,omitempty"` // why there was no answer
 	Down     bool            `json:"down,omitempty"`    // nothing listened, so nothing was sent
@@ -59,12 +61,18 @@ type recorder struct {
 	http  *http.Client
 	mu    sync.Mutex
 	lines *json.Encoder
+	count int
+	first map[[sha256.Size]byte]int // the line on which each long result is
 	err   error
 }
 
+// longResult is the size from which a result is written only once. Under load, every node gives the same megabyte for each block.
+const longResult = 4096
+
 func newRecorder(w io.Writer) *recorder {
 	// On a connection that is used again, a node that died earlier looks like one that died with our call in hand.
-	return &recorder{began: time.Now(), lines: json.NewEncoder(w), http: &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}}
+	client := &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
+	return &recorder{began: time.Now(), http: client, lines: json.NewEncoder(w), first: map[[sha256.Size]byte]int{}}
 }
 
 // now goes by the steady clock.
@@ -90,13 +98,25 @@ func (l line) call(ctx context.Context, method string, p params) exchange {
 	default:
 		x.Result = reply.Result
 	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	x.Answered = l.now()
-	if l.err == nil {
-		l.err = l.lines.Encode(x)
-	}
+	x.Answered = l.write(x)
 	return x
+}
+
+// write adds an exchange to the record, and returns when it did.
+func (r *recorder) write(x exchange) time.Time {
+	digest := sha256.Sum256(x.Result)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.count++
+	if x.Answered, x.SameAs = r.now(), r.first[digest]; x.SameAs > 0 {
+		x.Result = nil
+	} else if len(x.Result) >= longResult {
+		r.first[digest] = r.count
+	}
+	if r.err == nil {
+		r.err = r.lines.Encode(x)
+	}
+	return x.Answered
 }
 
 func (l line) post(ctx context.Context, method string, p params) (reply rpctypes.RPCResponse, err error) {
@@ -133,10 +153,15 @@ func readRecord(path string) (exchanges []exchange, err error) {
 	}
 	for lines := json.NewDecoder(text); ; {
 		var x exchange
-		if err := lines.Decode(&x); errors.Is(err, io.EOF) {
+		switch err := lines.Decode(&x); {
+		case errors.Is(err, io.EOF):
 			return exchanges, nil
-		} else if err != nil {
+		case err != nil:
 			return nil, fmt.Errorf("%s: %w", path, err)
+		case x.SameAs > len(exchanges):
+			return nil, fmt.Errorf("%s: line %d refers to a later one", path, len(exchanges)+1)
+		case x.SameAs > 0:
+			x.Result = exchanges[x.SameAs-1].Result
 		}
 		exchanges = append(exchanges, x)
 	}

@@ -1,16 +1,22 @@
 package main
 
 import (
+	"bytes"
+	"compress/gzip"
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"go/build"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	abci "github.com/cometbft/cometbft/abci/types"
 	cmtjson "github.com/cometbft/cometbft/libs/json"
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	cmttypes "github.com/cometbft/cometbft/types"
@@ -101,6 +107,31 @@ func (f *forgery) rewrite(height int64, change func(*cmttypes.Block)) {
 	}
 }
 
+// emit adds events to the payment's block, wherever its results were served.
+func (f *forgery) emit(events ...abci.Event) {
+	for i, x := range f.record {
+		if x.Method == "block_results" && x.Params["height"] == fmt.Sprint(f.height) && x.Result != nil {
+			edit(&f.record[i], func(r *coretypes.ResultBlockResults) {
+				r.TxsResults[0].Events = append(r.TxsResults[0].Events, events...)
+			})
+		}
+	}
+}
+
+func classicPacket(kind string, deadline int64) abci.Event {
+	return packetOver("packet_src_channel", kind, deadline)
+}
+
+func v2Packet(kind string, deadline int64) abci.Event {
+	return packetOver("packet_source_client", kind, deadline)
+}
+
+func packetOver(sourceKey, kind string, deadline int64) abci.Event {
+	return abci.Event{Type: kind, Attributes: []abci.EventAttribute{
+		{Key: sourceKey, Value: "elsewhere"}, {Key: "packet_sequence", Value: "1"}, {Key: "packet_timeout_timestamp", Value: fmt.Sprint(deadline)},
+	}}
+}
+
 // neverSaved adds a broadcast like the payment's, of other bytes.
 func (f *forgery) neverSaved() *exchange {
 	x := f.again(f.broadcast(), 0)
@@ -158,11 +189,35 @@ var lies = []struct {
 	{"another result", sameResults, func(f *forgery) {
 		edit(f.again(f.at("block_results", f.height), 0), func(r *coretypes.ResultBlockResults) { r.TxsResults[0].Code++ })
 	}},
+	{"another event", sameEvents, func(f *forgery) {
+		edit(f.again(f.at("block_results", f.height), 0), func(r *coretypes.ResultBlockResults) { r.TxsResults[0].Events[0].Type += "s" })
+	}},
+	{"another app hash", sameResults, func(f *forgery) {
+		edit(f.again(f.at("block_results", f.height), 0), func(r *coretypes.ResultBlockResults) { r.AppHash = f.paid.saved.AppHash })
+	}},
+	{"a block short of an event of its own", sameEvents, func(f *forgery) {
+		edit(f.again(f.at("block_results", f.height), 0), func(r *coretypes.ResultBlockResults) { r.FinalizeBlockEvents = r.FinalizeBlockEvents[1:] })
+	}},
+	{"a packet received twice", packetOnce, func(f *forgery) { f.emit(classicPacket("recv_packet", 0), classicPacket("recv_packet", 0)) }},
+	{"a packet acknowledged and refunded", packetOnce, func(f *forgery) {
+		f.emit(v2Packet("acknowledge_packet", 0), v2Packet("timeout_packet", 0))
+	}},
+	{"a packet received at its deadline", packetInTime, func(f *forgery) { f.emit(classicPacket("recv_packet", f.paid.saved.Time.UnixNano())) }},
+	{"a packet of IBC v2 received at its deadline", packetInTime, func(f *forgery) { f.emit(v2Packet("recv_packet", f.paid.saved.Time.Unix())) }},
 	{"saved in another block", savedIsTrue, func(f *forgery) {
 		edit(f.found(), func(r *coretypes.ResultTxSearch) { r.Txs[0].Height++ })
 	}},
 	{"saved, and said to have failed", savedIsTrue, func(f *forgery) {
 		edit(f.found(), func(r *coretypes.ResultTxSearch) { r.Txs[0].TxResult.Code = 5 })
+	}},
+	{"found with other bytes", savedIsTrue, func(f *forgery) {
+		edit(f.found(), func(r *coretypes.ResultTxSearch) { r.Txs[0].Tx[0]++ })
+	}},
+	{"found with other gas", savedIsTrue, func(f *forgery) {
+		edit(f.found(), func(r *coretypes.ResultTxSearch) { r.Txs[0].TxResult.GasUsed++ })
+	}},
+	{"found short of an event", savedIsTrue, func(f *forgery) {
+		edit(f.found(), func(r *coretypes.ResultTxSearch) { r.Txs[0].TxResult.Events = r.Txs[0].TxResult.Events[1:] })
 	}},
 	{"paid twice", atMostOnce, func(f *forgery) {
 		twice := f.paid.saved.Txs[slices.IndexFunc(f.paid.saved.Txs, func(tx cmttypes.Tx) bool { return hashOf(tx) == f.paid.hash })]
@@ -244,6 +299,25 @@ func TestStandardNodesMayLoseAYesAndRefuseOnlyARoamerOutOfTurn(t *testing.T) {
 		verdict, err := judge(f.record, false)
 		require.NoError(t, err)
 		require.Equal(t, allowed, len(verdict.broken) == 0, verdict)
+	}
+}
+
+func TestALongResultIsWrittenOnceAndReadBackEverywhere(t *testing.T) {
+	path, result := filepath.Join(t.TempDir(), "record.gz"), must(json.Marshal(strings.Repeat("a", longResult)))
+	var plain, packed bytes.Buffer
+	r := newRecorder(&plain)
+	given := []json.RawMessage{json.RawMessage("1"), result, json.RawMessage("1"), result}
+	for _, result := range given {
+		r.write(exchange{Result: result})
+	}
+	require.Less(t, plain.Len(), 2*longResult)
+	text := gzip.NewWriter(&packed)
+	must(plain.WriteTo(text))
+	require.NoError(t, errors.Join(text.Close(), os.WriteFile(path, packed.Bytes(), 0o600)))
+	record, err := readRecord(path)
+	require.NoError(t, err)
+	for i, result := range given {
+		require.Equal(t, result, record[i].Result)
 	}
 }
 

@@ -16,6 +16,7 @@ const (
 	quorum         rule = "quorum"
 	chained        rule = "chained"
 	sameResults    rule = "same-results"
+	sameEvents     rule = "same-events"
 	savedIsTrue    rule = "saved-is-true"
 	atMostOnce     rule = "at-most-once"
 	refusalIsFinal rule = "refusal-is-final"
@@ -26,6 +27,8 @@ const (
 	trueState      rule = "true-state"
 	catchesUp      rule = "catches-up"
 	freshState     rule = "fresh-state"
+	packetOnce     rule = "packet-once"
+	packetInTime   rule = "packet-in-time"
 	waits          rule = "waits"
 	evidence       rule = "evidence"
 )
@@ -79,19 +82,23 @@ func judge(record []exchange, fast bool) (*verdict, error) {
 	}
 	t.learnPayments()
 	t.learnDowns()
-	for _, check := range []func(){t.checkCommits, t.checkChain, t.checkBroadcasts, t.checkWaits, t.checkLookups, t.checkState} {
+	for _, check := range []func(){t.checkCommits, t.checkChain, t.checkBroadcasts, t.checkWaits, t.checkLookups, t.checkState, t.checkPackets} {
 		check()
 	}
 	return &t.verdict, nil
 }
 
-// each visits the calls of one method that got a result.
+// each visits the calls of one method that got a result. Those that share their bytes in the record share what is decoded from them.
 func each[T any](t *trial, method string, visit func(exchange, *T)) {
+	decoded := map[*byte]*T{}
 	for _, x := range t.record {
-		if x.Method != method || x.Result == nil {
+		if x.Method != method || len(x.Result) == 0 {
 			continue
 		}
-		if result := new(T); x.into(result) {
+		if result := decoded[&x.Result[0]]; result != nil {
+			visit(x, result)
+		} else if result := new(T); x.into(result) {
+			decoded[&x.Result[0]] = result
 			visit(x, result)
 		} else {
 			t.breach(evidence, "%s: its answer to %s cannot be read", x, method)

@@ -36,6 +36,8 @@ func (c *Chain) digestAnswer(source Source, query *record.Query) (filing, error)
 	return func() {
 		if answer.Response.IsOK() {
 			c.Answers = append(c.Answers, answer)
+		} else {
+			c.failedAnswers = append(c.failedAnswers, answer)
 		}
 	}, nil
 }

@@ -77,7 +77,7 @@ func (c *Chain) digestBlock(source Source, kept *record.Block) (filing, error) {
 	}
 	claim := newClaim(block.Header)
 	var lastCommit *Commit
-	if block.Height > 1 {
+	if block.Height > c.First {
 		lastCommit = newCommit(raw.LastCommit)
 	}
 	return func() {

@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"sort"
 	"time"
@@ -14,18 +15,22 @@ import (
 
 // A Chain is one chain's verified blocks, and everything else that was said of it.
 type Chain struct {
-	ID, Denom string
-	Genesis   *verify.Set
-	Blocks    []*Block // from height 1, as far as quorums of the right sets can be followed
+	ID, Denom, FeeDenom string
+	First               int64 // its first height: 1, unless it is a fork
+	Genesis             *verify.Set
+	Blocks              []*Block // from the first, as far as quorums of the right sets can be followed
 
 	Heights  map[int64]*Height // all that was said of each height, true or not
 	SetsSeen []SetSeen
 	Answers  []*Answer
-	Garbled  []Garbled
+
+	failedAnswers []*Answer
+	Garbled       []Garbled
 
 	Clients     []*Client
 	Connections map[string]*Connection
 	Channels    map[string]*Channel
+	SentAway    int // packets that a fork's own modules sent on the real chain's channels, which lead nowhere here
 
 	run     *Run
 	holders map[verify.Address][]string
@@ -69,7 +74,8 @@ func newChain(run *Run, spec record.Chain, genesis *verify.Set) *Chain {
 		}
 	}
 	return &Chain{
-		ID: spec.ID, Denom: spec.Denom, Genesis: genesis, run: run, holders: holders,
+		ID: spec.ID, Denom: spec.Denom, FeeDenom: cmp.Or(spec.FeeDenom, spec.Denom), First: max(1, spec.FirstHeight),
+		Genesis: genesis, run: run, holders: holders,
 		Heights:     map[int64]*Height{},
 		Connections: map[string]*Connection{},
 		Channels:    map[string]*Channel{},
@@ -115,7 +121,7 @@ func (c *Chain) followFromGenesis() {
 		set = block.NextSet
 	}
 	seen := c.run.Last
-	for height := c.Tip(); height > 0; height-- {
+	for height := c.Tip(); height >= c.First; height-- {
 		block := c.Block(height)
 		seen = Earliest(seen, block.Seen)
 		block.Seen, block.Body = seen, c.bodyOf(block)
@@ -158,20 +164,29 @@ func (c *Chain) bodyOf(block *Block) *Body {
 	return picked
 }
 
-// Tip is the last verified height.
-func (c *Chain) Tip() int64 { return int64(len(c.Blocks)) }
+// Denoms are those of the chain's stake and of its fees.
+func (c *Chain) Denoms() []string { return slices.Compact([]string{c.Denom, c.FeeDenom}) }
+
+// Tip is the last verified height, or the one before the first.
+func (c *Chain) Tip() int64 { return c.First - 1 + int64(len(c.Blocks)) }
+
+// Between returns the verified blocks after one height, up to another.
+func (c *Chain) Between(after, upTo int64) []*Block {
+	index := func(height int64) int64 { return min(max(height-c.First+1, 0), int64(len(c.Blocks))) }
+	return c.Blocks[index(after):index(max(after, upTo))]
+}
 
 // Block returns the verified block at a height, or nil.
 func (c *Chain) Block(height int64) *Block {
-	if height < 1 || height > c.Tip() {
+	if height < c.First || height > c.Tip() {
 		return nil
 	}
-	return c.Blocks[height-1]
+	return c.Blocks[height-c.First]
 }
 
 // TipAt is the last height that had been seen by t.
 func (c *Chain) TipAt(t time.Time) int64 {
-	return int64(sort.Search(len(c.Blocks), func(i int) bool { return c.Blocks[i].Seen.After(t) }))
+	return c.First - 1 + int64(sort.Search(len(c.Blocks), func(i int) bool { return c.Blocks[i].Seen.After(t) }))
 }
 
 // SeenAt is when a height was first seen, or Never.
@@ -184,7 +199,7 @@ func (c *Chain) SeenAt(height int64) time.Time {
 
 // SetAt returns the set with authority over a height, or nil if no verified block says.
 func (c *Chain) SetAt(height int64) *verify.Set {
-	if height == 1 {
+	if height == c.First {
 		return c.Genesis
 	}
 	if parent := c.Block(height - 1); parent != nil {

@@ -8,6 +8,7 @@ import (
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
+	clientv2 "github.com/cosmos/ibc-go/v10/modules/core/02-client/v2/types"
 )
 
 // A Connection is one chain's end of a connection.
@@ -17,11 +18,12 @@ type Connection struct {
 	Opened       *Block // nil while the handshake is under way
 }
 
-// A Channel is one chain's end of a channel.
+// A Channel is one chain's end of a channel or, for IBC v2, of a pair of clients.
 type Channel struct {
 	Chain              *Chain
 	Port, ID, RemoteID string
-	Connection         *Connection
+	Client             *Client
+	Connection         *Connection // nil for IBC v2, which has no port either
 	Opened, Closed     *Block
 	Ordered            bool      // known once it has sent a packet
 	Sends              []*Packet // in the order of their sending, with any repeats
@@ -30,14 +32,14 @@ type Channel struct {
 func (c *Channel) String() string { return fmt.Sprintf("%s/%s", c.Chain.ID, c.ID) }
 
 // Peer is the chain at the other end.
-func (c *Channel) Peer() *Chain { return c.Connection.Client.Of }
+func (c *Channel) Peer() *Chain { return c.Client.Of }
 
 // ChannelList lists a chain's channels in a fixed order.
 func (c *Chain) ChannelList() []*Channel {
 	return slices.SortedFunc(maps.Values(c.Channels), func(a, b *Channel) int { return cmp.Compare(a.ID, b.ID) })
 }
 
-// ClientsOf lists the chain's clients of another on which a connection was opened.
+// ClientsOf lists the chain's clients of another on which a connection was opened, or which carry IBC v2.
 func (c *Chain) ClientsOf(other *Chain) []*Client {
 	return slices.DeleteFunc(slices.Clone(c.Clients), func(client *Client) bool {
 		for _, connection := range c.Connections {
@@ -45,7 +47,7 @@ func (c *Chain) ClientsOf(other *Chain) []*Client {
 				return client.Of != other
 			}
 		}
-		return true
+		return client.Of != other || c.Channels[client.ID] == nil
 	})
 }
 
@@ -58,6 +60,8 @@ func (c *Chain) traceConnections() {
 			c.createClient(block, body, message.Response)
 		case *clientUpdate:
 			c.updateClient(block, body)
+		case *clientv2.MsgRegisterCounterparty:
+			c.nameCounterparty(block, body)
 		}
 		for _, event := range message.Events {
 			c.traceHandshake(block, event)
@@ -79,7 +83,7 @@ func (c *Chain) traceHandshake(block *Block, event abci.Event) {
 		}
 	case "channel_open_init", "channel_open_try":
 		if connection != nil {
-			c.Channels[channelID] = &Channel{Chain: c, Port: Attribute(event, "port_id"), ID: channelID, Connection: connection}
+			c.Channels[channelID] = &Channel{Chain: c, Port: Attribute(event, "port_id"), ID: channelID, Client: connection.Client, Connection: connection}
 		}
 	case "channel_open_ack", "channel_open_confirm":
 		if channel != nil {

@@ -3,6 +3,7 @@ package history
 import (
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 	transfer "github.com/cosmos/ibc-go/v10/modules/apps/transfer/types"
+	clientv2 "github.com/cosmos/ibc-go/v10/modules/core/02-client/v2/types"
 	host "github.com/cosmos/ibc-go/v10/modules/core/24-host"
 )
 
@@ -19,7 +20,7 @@ func SupplyKey(denom string) Key { return Key{"bank", "\x00" + denom} }
 
 // EscrowKey is where the bank keeps the coins that have left by a channel.
 func EscrowKey(channel *Channel, denom string) Key {
-	return BalanceKey(transfer.GetEscrowAddress(channel.Port, channel.ID), denom)
+	return BalanceKey(transfer.GetEscrowAddress(transfer.PortID, channel.ID), denom)
 }
 
 // LaunchKey is where the hub keeps the genesis, and so the first set, of a consumer.
@@ -34,8 +35,13 @@ func (c *Client) Key() Key { return Key{"ibc", string(host.FullClientStateKey(c.
 // Key is where the connection is kept.
 func (c *Connection) Key() Key { return Key{"ibc", string(host.ConnectionKey(c.ID))} }
 
-// Key is where the channel is kept.
-func (c *Channel) Key() Key { return Key{"ibc", string(host.ChannelKey(c.Port, c.ID))} }
+// Key is where the channel is kept or, for IBC v2, the counterparty that the client has named.
+func (c *Channel) Key() Key {
+	if c.IsV2() {
+		return Key{"ibc", string(host.FullClientKey(c.ID, clientv2.CounterpartyKey()))}
+	}
+	return Key{"ibc", string(host.ChannelKey(c.Port, c.ID))}
+}
 
 // HubShareKey is where the chain's bank keeps the fees that are set aside for a hub, and not yet sent.
 func HubShareKey(denom string) Key {

@@ -187,5 +187,5 @@ func (r *Run) Stalled() bool {
 	if !r.HasQuorum(r.Main, r.End()) {
 		patience = 2 * time.Second
 	}
-	return r.Main.Tip() == 0 || r.End().Sub(r.Main.SeenAt(r.Main.Tip())) > patience+2*r.Manifest.BlockTime
+	return len(r.Main.Blocks) == 0 || r.End().Sub(r.Main.SeenAt(r.Main.Tip())) > patience+2*r.Manifest.BlockTime
 }

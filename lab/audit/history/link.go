@@ -1,10 +1,11 @@
 package history
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
-	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
+	"github.com/cosmos/cosmos-sdk/types/bech32"
 
 	"example.org/changeover/lab/audit/record"
 )
@@ -29,14 +30,19 @@ func (r *Run) Drain() time.Duration { return Drain(r.Manifest.HubEpoch) }
 // A Link is the chain that changes hands and one counterparty, with those who relay between them.
 type Link struct {
 	Peer     *Chain
-	Carriers []record.Relayer // who carry its packets: relayers or, for the hub, couriers
+	Carriers []record.Relayer // who carry its packets: relayers, and couriers if they rescue; for the hub, couriers
 	Couriers []record.Relayer
 	Working  []Span // when it had an honest carrier awake, and both chains a quorum
 	run      *Run
 }
 
 // Link describes the link to a counterparty.
-func (r *Run) Link(peer *Chain) *Link {
+func (r *Run) Link(peer *Chain) *Link { return r.link(peer, r.Manifest.Rescue) }
+
+// LinkWithoutRescue describes it as if couriers had not undertaken to carry its packets.
+func (r *Run) LinkWithoutRescue(peer *Chain) *Link { return r.link(peer, false) }
+
+func (r *Run) link(peer *Chain, rescue bool) *Link {
 	link := &Link{Peer: peer, run: r}
 	for _, relayer := range r.Manifest.Relayers {
 		if !slices.Contains(relayer.Chains, peer.ID) {
@@ -45,7 +51,7 @@ func (r *Run) Link(peer *Chain) *Link {
 		if relayer.Courier {
 			link.Couriers = append(link.Couriers, relayer)
 		}
-		if relayer.Courier == (peer == r.Hub) {
+		if relayer.Courier == (peer == r.Hub) || relayer.Courier && rescue {
 			link.Carriers = append(link.Carriers, relayer)
 		}
 	}
@@ -102,6 +108,17 @@ func (l *Link) DrainStart() time.Time {
 	return start
 }
 
+// Rescued reports whether a courier received, acknowledged or timed out a packet of a linked chain.
+func (r *Run) Rescued(packet *Packet) bool {
+	byCourier := func(step *Step) bool {
+		_, signer, err := bech32.DecodeAndConvert(step.Signer)
+		return err == nil && slices.ContainsFunc(r.Manifest.Relayers, func(relayer record.Relayer) bool {
+			return relayer.Courier && bytes.Equal(relayer.Account, signer)
+		})
+	}
+	return packet.From != r.Hub && packet.To != r.Hub && slices.ContainsFunc(slices.Concat(packet.Receipts, packet.Acks, packet.Timeouts), byCourier)
+}
+
 // Awake reports whether a relayer was awake at t.
 func (r *Run) Awake(relayer string, t time.Time) bool {
 	return !r.Sleep(relayer).Holds(t)
@@ -137,17 +154,25 @@ func (r *Run) Lag(relayer string) (slept, woke int64) {
 }
 
 // FirstCarried is when a packet was first received across a handoff, or Never: from the chain on the
-// word of a header above L, or by it in a block above L.
+// word of a header above L, or by it in a block above L. Where a link also has IBC v2, each protocol must have carried one.
 func (r *Run) FirstCarried(leg *Leg, from, to *Chain) time.Time {
+	first := r.firstCarried(leg, from, to, false)
+	if slices.ContainsFunc(from.ChannelList(), func(c *Channel) bool { return c.IsV2() && c.Peer() == to }) {
+		return Latest(first, r.firstCarried(leg, from, to, true))
+	}
+	return first
+}
+
+func (r *Run) firstCarried(leg *Leg, from, to *Chain, v2 bool) time.Time {
 	first := Never
 	for _, packet := range r.Packets {
-		if packet.From != from || packet.To != to || len(packet.Receipts) == 0 {
+		if packet.From != from || packet.To != to || len(packet.Receipts) == 0 || packet.Receipts[0].IsV2 != v2 {
 			continue
 		}
 		receipt := packet.Receipts[0]
 		height := receipt.Block.Height
-		if msg, ok := receipt.Body.(*channeltypes.MsgRecvPacket); ok && from == r.Main {
-			height = int64(msg.ProofHeight.RevisionHeight)
+		if from == r.Main {
+			height = int64(receipt.Proof.Height.RevisionHeight)
 		}
 		if height > leg.Handoff.Height {
 			first = Earliest(first, receipt.Block.Seen)

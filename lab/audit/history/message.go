@@ -12,7 +12,9 @@ import (
 	icacontroller "github.com/cosmos/ibc-go/v10/modules/apps/27-interchain-accounts/controller/types"
 	transfer "github.com/cosmos/ibc-go/v10/modules/apps/transfer/types"
 	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
+	clientv2 "github.com/cosmos/ibc-go/v10/modules/core/02-client/v2/types"
 	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
+	channelv2 "github.com/cosmos/ibc-go/v10/modules/core/04-channel/v2/types"
 
 	"example.org/changeover/lab/audit/record"
 )
@@ -42,12 +44,19 @@ var messageTypes = map[string]func() decoder{
 	"/changeover.provider.v1.MsgProveLaunch":                        func() decoder { return &hubProof{} },
 	"/changeover.provider.v1.MsgProveChannel":                       func() decoder { return &hubProof{} },
 	"/changeover.provider.v1.MsgProveNewest":                        func() decoder { return &queueProof{} },
+	"/cosmwasm.wasm.v1.MsgStoreAndInstantiateContract":              func() decoder { return &upload{} },
+	"/cosmwasm.wasm.v1.MsgExecuteContract":                          func() decoder { return &execution{} },
 	"/ibc.core.client.v1.MsgCreateClient":                           func() decoder { return &clienttypes.MsgCreateClient{} },
 	"/ibc.core.client.v1.MsgUpdateClient":                           func() decoder { return &clientUpdate{} },
 	"/ibc.core.channel.v1.MsgRecvPacket":                            func() decoder { return &channeltypes.MsgRecvPacket{} },
 	"/ibc.core.channel.v1.MsgAcknowledgement":                       func() decoder { return &channeltypes.MsgAcknowledgement{} },
 	"/ibc.core.channel.v1.MsgTimeout":                               func() decoder { return &channeltypes.MsgTimeout{} },
 	"/ibc.core.channel.v1.MsgTimeoutOnClose":                        func() decoder { return &channeltypes.MsgTimeoutOnClose{} },
+	"/ibc.core.client.v2.MsgRegisterCounterparty":                   func() decoder { return &clientv2.MsgRegisterCounterparty{} },
+	"/ibc.core.channel.v2.MsgSendPacket":                            func() decoder { return &channelv2.MsgSendPacket{} },
+	"/ibc.core.channel.v2.MsgRecvPacket":                            func() decoder { return &channelv2.MsgRecvPacket{} },
+	"/ibc.core.channel.v2.MsgAcknowledgement":                       func() decoder { return &channelv2.MsgAcknowledgement{} },
+	"/ibc.core.channel.v2.MsgTimeout":                               func() decoder { return &channelv2.MsgTimeout{} },
 	"/ibc.applications.transfer.v1.MsgTransfer":                     func() decoder { return &transfer.MsgTransfer{} },
 	"/ibc.applications.interchain_accounts.controller.v1.MsgSendTx": func() decoder { return &icacontroller.MsgSendTx{} },
 }

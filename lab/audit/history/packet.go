@@ -1,14 +1,10 @@
 package history
 
 import (
-	"encoding/hex"
-	"encoding/json"
 	"fmt"
-	"strconv"
 	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
-	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
 	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
 )
 
@@ -29,14 +25,6 @@ type PacketID struct {
 	Sequence uint64
 }
 
-// A Step is a send, a receipt, an acknowledgement or a timeout.
-type Step struct {
-	Message
-	Block  *Block
-	Packet channeltypes.Packet // as this step has it
-	Order  int                 // rises from step to step on one chain
-}
-
 func (id PacketID) String() string {
 	return fmt.Sprintf("packet %d of %s/%s", id.Sequence, id.From.ID, id.Channel)
 }
@@ -44,26 +32,11 @@ func (id PacketID) String() string {
 // Source is the channel that the packet left by, or nil if no handshake opened one.
 func (id PacketID) Source() *Channel { return id.From.Channels[id.Channel] }
 
-// Rejected reports whether the step is, or wrote, an error acknowledgement.
-func (s *Step) Rejected() bool {
-	var ack []byte
-	if msg, ok := s.Body.(*channeltypes.MsgAcknowledgement); ok {
-		ack = msg.Acknowledgement
-	}
-	for _, event := range s.Events {
-		if event.Type == "write_acknowledgement" {
-			ack, _ = hex.DecodeString(Attribute(event, "packet_ack_hex"))
-		}
-	}
-	var outcome struct{ Error *string }
-	return json.Unmarshal(ack, &outcome) == nil && outcome.Error != nil
-}
-
 // Refunds lists the steps that gave the packet's value back: timeouts and error acknowledgements.
 func (p *Packet) Refunds() []*Step {
 	refunds := append([]*Step(nil), p.Timeouts...)
 	for _, ack := range p.Acks {
-		if ack.Rejected() {
+		if ack.Rejected {
 			refunds = append(refunds, ack)
 		}
 	}
@@ -73,7 +46,7 @@ func (p *Packet) Refunds() []*Step {
 // Delivery returns the first receipt that was not rejected, or nil.
 func (p *Packet) Delivery() *Step {
 	for _, receipt := range p.Receipts {
-		if !receipt.Rejected() {
+		if !receipt.Rejected {
 			return receipt
 		}
 	}
@@ -110,8 +83,12 @@ func (r *Run) tracePackets() {
 }
 
 func (t *packetTracer) traceSend(chain *Chain, block *Block, message Message, event abci.Event) {
-	step := &Step{Message: message, Block: block, Packet: sentPacket(event)}
-	packet := t.file(chain, step, false)
+	step := sendIn(event)
+	if forked := chain.First > 1; forked && chain.Channels[step.Packet.SourceChannel] == nil {
+		chain.SentAway++
+		return
+	}
+	packet := t.file(chain, block, message, step)
 	if packet == nil {
 		return
 	}
@@ -123,49 +100,28 @@ func (t *packetTracer) traceSend(chain *Chain, block *Block, message Message, ev
 	channel.Ordered = Attribute(event, "packet_channel_ordering") == channeltypes.ORDERED.String()
 }
 
-// sentPacket reads a send. A field that is malformed stays zero, and then matches no receipt.
-func sentPacket(event abci.Event) channeltypes.Packet {
-	packet := channeltypes.Packet{
-		SourcePort:         Attribute(event, "packet_src_port"),
-		SourceChannel:      Attribute(event, "packet_src_channel"),
-		DestinationPort:    Attribute(event, "packet_dst_port"),
-		DestinationChannel: Attribute(event, "packet_dst_channel"),
-	}
-	packet.Sequence, _ = strconv.ParseUint(Attribute(event, "packet_sequence"), 10, 64)
-	packet.Data, _ = hex.DecodeString(Attribute(event, "packet_data_hex"))
-	packet.TimeoutHeight, _ = clienttypes.ParseHeight(Attribute(event, "packet_timeout_height"))
-	packet.TimeoutTimestamp, _ = strconv.ParseUint(Attribute(event, "packet_timeout_timestamp"), 10, 64)
-	return packet
-}
-
 func (t *packetTracer) traceRelay(chain *Chain, block *Block, message Message) {
-	step := &Step{Message: message, Block: block}
-	var steps func(*Packet) *[]*Step
-	switch body := message.Body.(type) {
-	case *channeltypes.MsgRecvPacket:
-		step.Packet, steps = body.Packet, func(p *Packet) *[]*Step { return &p.Receipts }
-	case *channeltypes.MsgAcknowledgement:
-		step.Packet, steps = body.Packet, func(p *Packet) *[]*Step { return &p.Acks }
-	case *channeltypes.MsgTimeout:
-		step.Packet, steps = body.Packet, func(p *Packet) *[]*Step { return &p.Timeouts }
-	case *channeltypes.MsgTimeoutOnClose:
-		step.Packet, steps = body.Packet, func(p *Packet) *[]*Step { return &p.Timeouts }
-	default:
+	step := relayIn(message)
+	if step == nil {
 		return
 	}
-	var response channeltypes.MsgRecvPacketResponse // all four have the same shape
-	if response.Unmarshal(message.Response) == nil && response.Result == channeltypes.NOOP {
-		steps = func(p *Packet) *[]*Step { return &p.Duplicates }
-	}
-	_, inbound := message.Body.(*channeltypes.MsgRecvPacket)
-	if packet := t.file(chain, step, inbound); packet != nil {
-		*steps(packet) = append(*steps(packet), step)
+	switch packet := t.file(chain, block, message, step); {
+	case packet == nil:
+	case step.Repeat:
+		packet.Duplicates = append(packet.Duplicates, step)
+	case step.Kind == Receipt:
+		packet.Receipts = append(packet.Receipts, step)
+	case step.Kind == Ack:
+		packet.Acks = append(packet.Acks, step)
+	default:
+		packet.Timeouts = append(packet.Timeouts, step)
 	}
 }
 
-// file finds the packet that a step on chain belongs to.
-func (t *packetTracer) file(chain *Chain, step *Step, inbound bool) *Packet {
-	local := step.Packet.SourceChannel
+// file gives a step its place on chain, and finds the packet that it belongs to.
+func (t *packetTracer) file(chain *Chain, block *Block, message Message, step *Step) *Packet {
+	step.Block, step.Message = block, message
+	local, inbound := step.Packet.SourceChannel, step.Kind == Receipt
 	if inbound {
 		local = step.Packet.DestinationChannel
 	}

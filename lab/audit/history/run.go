@@ -21,14 +21,15 @@ type Run struct {
 	Hub      *Chain
 	Chains   []*Chain // those two, then the linked ones
 
-	Payments []*Payment // of ordinary wallets, in the order that they fell due, probes included
-	Fixed    []*Payment // of wallets that use one node and never resend, in that order too
-	Packets  []*Packet
-	Legs     []*Leg   // those whose plan was approved
-	Faults   []*Fault // the Manifest's, and then one for each loss of a machine
-	Outages  []Outage
-	Setbacks map[string]*Setback
-	Attacks  map[string]int // how often strangers delivered each that they tried, by name
+	Payments  []*Payment // of ordinary wallets, in the order that they fell due, probes included
+	Fixed     []*Payment // of wallets that use one node and never resend, in that order too
+	Packets   []*Packet
+	Contracts []*Contract // in the order of their upload
+	Legs      []*Leg      // those whose plan was approved
+	Faults    []*Fault    // the Manifest's, and then one for each loss of a machine
+	Outages   []Outage
+	Setbacks  map[string]*Setback
+	Attacks   map[string]int // how often strangers delivered each that they tried, by name
 
 	// Entries that are kept as they are, each in order of time.
 	Marks, Saved, Lookups, Unserved, Followed, Usage, Strain, Panics []record.Entry
@@ -71,6 +72,7 @@ func Build(manifest *record.Manifest, entries iter.Seq2[record.Entry, error]) (*
 	}
 	r.tracePackets()
 	r.tracePayments()
+	r.traceContracts()
 	r.traceLegs()
 	r.traceOutages()
 	return r, nil

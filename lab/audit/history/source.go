@@ -19,7 +19,7 @@ func (r *Run) traceStakingSets(leg *Leg) error {
 		if answer.Path != StakingPath || !r.Honest(answer.Node) || height < leg.ApprovedHeight {
 			continue
 		}
-		set, err := bondedIn(answer)
+		set, err := r.bondedIn(answer)
 		if err != nil {
 			return err
 		}
@@ -32,14 +32,18 @@ func (r *Run) traceStakingSets(leg *Leg) error {
 func (r *Run) Bonded(height int64) *verify.Set {
 	for _, answer := range r.Main.Answers {
 		if answer.Path == StakingPath && answer.Response.Height == height && r.Honest(answer.Node) {
-			set, _ := bondedIn(answer)
+			set, _ := r.bondedIn(answer)
 			return set
 		}
 	}
 	return nil
 }
 
-func bondedIn(answer *Answer) (*verify.Set, error) {
+func (r *Run) bondedIn(answer *Answer) (*verify.Set, error) {
+	reduction := sdk.DefaultPowerReduction
+	if d := r.Manifest.Daemon; d != nil && !d.PowerReduction.IsNil() && d.PowerReduction.IsPositive() {
+		reduction = d.PowerReduction
+	}
 	var response staking.QueryValidatorsResponse
 	if err := response.Unmarshal(answer.Response.Value); err != nil {
 		return nil, err
@@ -48,7 +52,7 @@ func bondedIn(answer *Answer) (*verify.Set, error) {
 	for _, validator := range response.Validators {
 		var key ed25519.PubKey
 		if validator.IsBonded() && !validator.Jailed && key.Unmarshal(validator.ConsensusPubkey.GetValue()) == nil {
-			members = append(members, record.Validator{PubKey: key.Key, Power: validator.ConsensusPower(sdk.DefaultPowerReduction)})
+			members = append(members, record.Validator{PubKey: key.Key, Power: validator.ConsensusPower(reduction)})
 		}
 	}
 	return verify.NewSet(members)

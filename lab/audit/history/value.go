@@ -1,8 +1,6 @@
 package history
 
 import (
-	"encoding/json"
-
 	sdkmath "cosmossdk.io/math"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	transfer "github.com/cosmos/ibc-go/v10/modules/apps/transfer/types"
@@ -17,15 +15,15 @@ type Value struct {
 
 // Value returns what the packet was sent with, if it is a transfer.
 func (p *Packet) Value() (Value, bool) {
-	var data transfer.FungibleTokenPacketData
-	if p.Sent == nil || p.Sent.Packet.SourcePort != transfer.PortID || json.Unmarshal(p.Sent.Packet.Data, &data) != nil {
+	if p.Sent == nil || p.Sent.Packet.SourcePort != transfer.PortID {
 		return Value{}, false
 	}
-	amount, ok := sdkmath.NewIntFromString(data.Amount)
-	if !ok {
+	data, err := transfer.UnmarshalPacketData(p.Sent.Packet.Data, transfer.V1, p.Sent.Encoding)
+	amount, ok := sdkmath.NewIntFromString(data.Token.Amount)
+	if err != nil || !ok {
 		return Value{}, false
 	}
-	packet, denom := p.Sent.Packet, transfer.ExtractDenomFromPath(data.Denom)
+	packet, denom := p.Sent.Packet, data.Token.Denom
 	value := Value{
 		Sender: data.Sender, Receiver: data.Receiver,
 		Sent:      sdk.Coin{Denom: denom.IBCDenom(), Amount: amount},

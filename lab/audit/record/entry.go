@@ -113,6 +113,7 @@ const (
 	Transfer               // sends a packet on an unordered channel
 	Ordered                // sends a packet on an ordered channel
 	Probe                  // sends a packet that is no part of the offered load
+	Call                   // executes a contract
 )
 
 // A Tx is a valid transaction that a client means to get saved. It is written before it is first sent.

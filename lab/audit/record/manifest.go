@@ -6,6 +6,8 @@ import (
 	"os"
 	"path/filepath"
 	"time"
+
+	"cosmossdk.io/math"
 )
 
 const manifestFile = "manifest.json"
@@ -34,9 +36,12 @@ type Manifest struct {
 	Hub    Chain   `json:"hub"`
 	Linked []Chain `json:"linked"`
 
+	Daemon *Daemon `json:"daemon,omitempty"` // nil unless the chain is a team's own
+
 	Route     []Leg          `json:"route"`
 	Nodes     []Node         `json:"nodes"`
 	Relayers  []Relayer      `json:"relayers"`
+	Rescue    bool           `json:"rescue,omitempty"` // couriers carry the packets that relayers leave waiting
 	Watchers  []string       `json:"watchers"`
 	Strangers []string       `json:"strangers,omitempty"` // anonymous peers; they are not among the Nodes
 	Faults    []PlannedFault `json:"faults"`
@@ -47,6 +52,7 @@ type Manifest struct {
 	SnapshotBlocks int64         `json:"snapshot_blocks"`         // how far back a node's snapshots reach; it keeps the blocks since
 	HeldBlocks     int64         `json:"held_blocks,omitempty"`   // how far back a node may keep blocks for a peer that is behind
 	NoLoad         bool          `json:"no_load,omitempty"`       // the scenario offers no payments
+	Contracts      bool          `json:"contracts,omitempty"`     // the chain is the CosmWasm one, and the run uploads and calls contracts
 	WatcherTrust   time.Duration `json:"watcher_trust,omitempty"` // the watchers' trusting period
 	Patience       time.Duration `json:"patience"`
 	StateBytes     int64         `json:"state_bytes"`
@@ -58,6 +64,38 @@ type Manifest struct {
 	Placement    []Placed `json:"placement,omitempty"`
 }
 
+// A Daemon is a team's own binary, and what had to be done to rehearse it.
+type Daemon struct {
+	Path           string   `json:"path"`
+	SHA256         string   `json:"sha256"`
+	NoHubLink      bool     `json:"no_hub_link,omitempty"`
+	PowerReduction math.Int `json:"power_reduction"` // staked tokens for each unit of voting power
+	Adapted        []string `json:"adapted"`
+	// The keys of the load's users follow from these.
+	KeySeed int64  `json:"key_seed"`
+	Users   uint64 `json:"users"`
+
+	ForkOf     string      `json:"fork_of,omitempty"` // the real chain, if the run started from a copy of its state
+	ForkHeight int64       `json:"fork_height,omitempty"`
+	Inherited  []Inherited `json:"inherited,omitempty"`
+}
+
+// Inherited is an entry of a forked state that nothing in a rehearsal may change.
+type Inherited struct {
+	Name  string `json:"name"`
+	Store string `json:"store"`
+	Key   []byte `json:"key"`
+	Value []byte `json:"value"`
+}
+
+// Inherited lists none unless the chain is a fork.
+func (m *Manifest) Inherited() []Inherited {
+	if m.Daemon == nil {
+		return nil
+	}
+	return m.Daemon.Inherited
+}
+
 // Placed says where a process ran.
 type Placed struct {
 	Name string `json:"name"`
@@ -67,9 +105,11 @@ type Placed struct {
 
 // A Chain is where the audit's trust in a chain starts. Its genesis file is kept by [WriteGenesis].
 type Chain struct {
-	ID         string      `json:"id"`
-	Denom      string      `json:"denom"`
-	Validators []Validator `json:"validators"` // the set of its first block
+	ID          string      `json:"id"`
+	Denom       string      `json:"denom"`
+	FeeDenom    string      `json:"fee_denom,omitempty"`    // if it is another
+	FirstHeight int64       `json:"first_height,omitempty"` // zero means 1
+	Validators  []Validator `json:"validators"`             // the set of its first block
 }
 
 // A Leg is one handoff of the route.
@@ -92,6 +132,7 @@ type Node struct {
 // A Relayer is a relayer or a courier.
 type Relayer struct {
 	Name    string   `json:"name"`
+	Account []byte   `json:"account,omitempty"` // the address that it signs with, on every chain
 	Courier bool     `json:"courier,omitempty"`
 	Style   string   `json:"style,omitempty"`
 	Chains  []string `json:"chains"`           // the counterparties that it serves

@@ -9,4 +9,4 @@ fi
 specimen="$(cd "$(dirname "$0")" && pwd)/$2.zip"
 rm -f "$specimen"
 cd "$1/record"
-zip -q -9 "$specimen" manifest.json ./*.rec genesis/larkspur-1.json
+zip -q -9 "$specimen" manifest.json ./*.rec "genesis/$(grep -m1 -o '"id": "[^"]*' manifest.json | cut -d\" -f4).json"

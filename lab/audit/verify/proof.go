@@ -63,6 +63,9 @@ func absent(storeRoot, key []byte, proof *ics23.NonExistenceProof) bool {
 	if proof == nil {
 		return false
 	}
+	if empty := sha256.Sum256(nil); bytes.Equal(storeRoot, empty[:]) { // it has no leaves to show
+		return true
+	}
 	neighbours := []*ics23.ExistenceProof{proof.Left, proof.Right}
 	for i, neighbour := range neighbours {
 		if neighbour == nil {

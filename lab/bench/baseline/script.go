@@ -23,6 +23,7 @@ import (
 
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/larkspur"
+	"example.org/changeover/internal/relay"
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/lab/bench/baseline/stock"
 	"example.org/changeover/lab/rehearsal"
@@ -173,7 +174,7 @@ func (s *script) serveHub(ctx context.Context) error {
 	link := &s.Chains.HubLink.Link
 	var relaying sync.WaitGroup
 	defer relaying.Wait()
-	relaying.Go(func() { link.Relay(ctx, ibcclient.Options{}) })
+	relaying.Go(func() { relay.Run(ctx, link, relay.Options{}) })
 	s.steps.ahead("start the hub's relayer", 1)
 	if _, err := s.Chains.Chain.WaitFor(ctx, s.upgrade); err != nil {
 		return err

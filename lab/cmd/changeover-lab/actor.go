@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.org/changeover/internal/cmdline"
+	"example.org/changeover/lab/rehearsal/fork"
 	"example.org/changeover/lab/rehearsal/gateway"
 	"example.org/changeover/lab/rehearsal/load"
 	"example.org/changeover/lab/rehearsal/observer"
@@ -25,6 +26,7 @@ import (
 // actors are the parts of a rehearsal that run as processes of their own.
 var actors = map[string]actor{
 	"courier":  actorOf(relayer.RunCourier),
+	"fork":     actorOf(fork.Rewrite),
 	"gateway":  actorOf(gateway.Run),
 	"load":     actorOf(load.Run),
 	"observer": actorOf(observer.Run),

@@ -20,9 +20,13 @@ func rehearseCommand() *cobra.Command {
 	var seed int64
 	var settings []string
 	cmd := &cobra.Command{
-		Use:   "rehearse (SCENARIO.toml | --random SEED) --out DIR [--set KEY=VALUE]... [--hosts HOSTS --host NAME]",
+		Use:   "rehearse (SCENARIO.toml | --random SEED) --out DIR [--daemon PATH [--state HOME]] [--set KEY=VALUE]... [--hosts HOSTS --host NAME]",
 		Short: "Run a changeover on real processes, under load and faults, and audit it",
 		Long: `Run a changeover on real processes, under load and faults, and audit it.
+
+With --daemon the chain is your own, from a fresh genesis. With --state too, it
+starts from a copy of a stopped node's data, under another chain id and with
+fresh keys. HOME is only read. See docs/guides/rehearsing-your-chain.md.
 
 On many machines, give each the same line but for --host. HOSTS has a line for
 each: name, address, cores, GB of memory, GB of disk. The first gets the report.
@@ -32,7 +36,8 @@ Exit 1: it did not, or is not.
 Exit 2: bad input, or too little disk or memory. Nothing was started.`,
 		Example: `  changeover rehearse lab/scenarios/demo.toml --out out/demo
   changeover rehearse --random 7 --out out/random
-  changeover rehearse lab/scenarios/demo.toml --out out/slow --set hub.epoch=600 --set chain.block_time=5s`,
+  changeover rehearse lab/scenarios/demo.toml --out out/slow --set hub.epoch=600 --set chain.block_time=5s
+  changeover rehearse lab/scenarios/demo.toml --out out/mine --daemon build/appd --state ~/.app`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			var s scenario.Scenario
@@ -61,6 +66,8 @@ Exit 2: bad input, or too little disk or memory. Nothing was started.`,
 	cmd.Flags().StringVar(&options.Out, "out", "", "a folder for the record, the logs and the report")
 	cmd.Flags().StringArrayVar(&settings, "set", nil, "change one of the scenario's keys: `KEY=VALUE`, such as hub.epoch=600 or 'faults[1].for=20s'; may be repeated")
 	cmd.Flags().StringVar(&options.NodeBinDir, "binaries", "", "run the nodes from the binaries in this `DIR`, such as another version's bin")
+	cmd.Flags().StringVar(&options.Daemon, "daemon", "", "rehearse your own chain's binary, at this `PATH`")
+	cmd.Flags().StringVar(&options.State, "state", "", "with --daemon, start from a copy of the data in a stopped node's `HOME`")
 	cmd.Flags().StringVar(&hostsFile, "hosts", "", "a `FILE` that lists the machines")
 	cmd.Flags().StringVar(&options.Host, "host", "", "the `NAME` of this machine in that list")
 	cmd.Flags().StringSliceVar(&options.Profile, "profile", nil, "keep CPU profiles of these `PROCESSES`, such as old3,new7,load0")
@@ -97,5 +104,5 @@ func rehearse(cmd *cobra.Command, s scenario.Scenario, options rehearsal.Options
 	if err != nil {
 		return cmdline.BadInput(err)
 	}
-	return network.Run(func() error { return conclude(cmd.OutOrStdout(), options.Out) })
+	return network.Run(func() error { return conclude(cmd, options.Out, options.Daemon) })
 }

@@ -4,13 +4,16 @@
 package main
 
 import (
+	"context"
 	"os"
 
 	cmtnode "github.com/cometbft/cometbft/node"
 	"github.com/cometbft/cometbft/p2p"
 	rpccore "github.com/cometbft/cometbft/rpc/core"
+	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
 
 	"example.org/changeover/internal/larkspur/daemon"
+	"example.org/changeover/internal/nodehooks"
 	"example.org/changeover/lab/rehearsal/behaviour"
 	"example.org/changeover/lab/rehearsal/rogue"
 	"example.org/changeover/node"
@@ -33,6 +36,9 @@ func main() {
 			routes[method] = stock[method]
 		}
 		rogueRoutes(routes)
+	}
+	hooks.WrapShortcut = func(nodehooks.Shortcut) nodehooks.Shortcut { // each would answer ahead of those routes
+		return func(context.Context, []rpctypes.RPCRequest) []rpctypes.RPCResponse { return nil }
 	}
 	daemon.Main(node.Options{}, hooks)
 }

@@ -83,3 +83,6 @@ func read(path string) Behaviour {
 	}
 	return b
 }
+
+// StockVariable is for the environment of larkspurd-wasm, and has it run on stock CometBFT as larkspurd-stock does.
+const StockVariable = "STOCK_COMETBFT"

@@ -5,7 +5,6 @@ package chains
 import (
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	cryptotypes "github.com/cosmos/cosmos-sdk/crypto/types"
@@ -55,23 +54,15 @@ func (c *Chains) Await(ctx context.Context, wanted func(*types.QueryStatusRespon
 
 // Account signs with a key on a chain, and pays what its nodes ask.
 func (c *Chains) Account(chain *ibcclient.Chain, key cryptotypes.PrivKey) (*ibcclient.Account, error) {
-	price, err := sdk.ParseDecCoin(fmt.Sprint(layout.GasPrice, c.denom(chain)))
+	conventions := c.Layout.ChainOf(chain.ID())
+	price, err := sdk.ParseDecCoin(conventions.GasPrice())
 	if err != nil {
 		return nil, err
 	}
-	return ibcclient.NewAccount(chain, key, ibcclient.AccountOptions{GasPrice: price})
+	return ibcclient.NewAccount(chain, key, ibcclient.AccountOptions{GasPrice: price, Prefix: conventions.Prefixes.Account})
 }
 
-func (c *Chains) denom(chain *ibcclient.Chain) string {
-	switch chain.ID() {
-	case layout.ChainID:
-		return layout.ChainDenom
-	case layout.HubID:
-		return layout.HubDenom
-	default:
-		return layout.LinkDenom
-	}
-}
+func (c *Chains) denom(chain *ibcclient.Chain) string { return c.Layout.ChainOf(chain.ID()).Denom }
 
 func (c *Chains) dial() (err error) {
 	l := c.Layout
@@ -102,12 +93,21 @@ func (c *Chains) dial() (err error) {
 	return err
 }
 
-// AllLinks lists the link to the hub, and then the others.
-func (c *Chains) AllLinks() []*Link { return append([]*Link{c.HubLink}, c.Links...) }
+// AllLinks lists the link to the hub, if there is one, and then the others.
+func (c *Chains) AllLinks() []*Link {
+	if !c.Scenario.LinksTheHub() {
+		return c.Links
+	}
+	return append([]*Link{c.HubLink}, c.Links...)
+}
 
 // AwaitBlocks waits for every chain's second block, the first whose header commits to any state.
 func (c *Chains) AwaitBlocks(ctx context.Context) error {
 	limit := c.steps.GenesisLimit() // the first block saves the state
+	further := int64(1)
+	if !c.Scenario.HasLinks() { // the first survey comes at once, and the SDK proves nothing of height 1
+		further = 3
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	for _, chain := range c.Layout.Chains() {
 		group.Go(func() error {
@@ -115,7 +115,7 @@ func (c *Chains) AwaitBlocks(ctx context.Context) error {
 			return c.steps.Do(ctx, "waiting for the first blocks of "+chain.ID, limit, suspects, func(ctx context.Context) error {
 				endpoint, err := ibcclient.Dial(chain.ID, chain.Gateway.RPC)
 				if err == nil {
-					_, err = endpoint.WaitFor(ctx, 2)
+					_, err = endpoint.WaitFor(ctx, chain.FirstHeight+further)
 				}
 				return err
 			})

@@ -22,10 +22,13 @@ type Endpoint struct {
 	RPC      string            `json:"rpc"`
 	GRPC     string            `json:"grpc"`
 	Prefix   string            `json:"prefix"`
+	HDPath   string            `json:"hd_path"`
 	Denom    string            `json:"denom"`
+	FeeDenom string            `json:"fee_denom"`
 	GasPrice float64           `json:"gas_price"`
 	Mnemonic string            `json:"mnemonic"`
 	Channels []EndpointChannel `json:"channels"`
+	V2       []EndpointPair    `json:"v2,omitempty"`
 	Nodes    []EndpointNode    `json:"nodes"`
 }
 
@@ -47,24 +50,34 @@ type EndpointChannel struct {
 	CounterpartyChannel string `json:"counterparty_channel"`
 }
 
+// EndpointPair is a pair of clients that carries IBC v2 packets, seen from one of them.
+type EndpointPair struct {
+	Client             string `json:"client"`
+	CounterpartyChain  string `json:"counterparty_chain"`
+	CounterpartyClient string `json:"counterparty_client"`
+}
+
 // WriteEndpoints writes the EndpointsFile. The links must be open.
 func (c *Chains) WriteEndpoints() error {
-	mnemonic, _, err := c.Layout.Guest()
-	if err != nil {
-		return err
-	}
-	channels := c.channelsByChain()
+	channels, pairs := c.channelsByChain(), c.pairsByChain()
 	var endpoints Endpoints
 	for _, chain := range c.Layout.Chains() {
+		mnemonic, _, err := c.Layout.Guest(chain)
+		if err != nil {
+			return err
+		}
 		endpoints.Chains = append(endpoints.Chains, Endpoint{
 			ID:       chain.ID,
 			RPC:      "http://" + chain.Gateway.RPC,
 			GRPC:     chain.Gateway.GRPC,
-			Prefix:   "cosmos",
+			Prefix:   chain.Prefixes.Account,
+			HDPath:   chain.HDPath,
 			Denom:    chain.Denom,
-			GasPrice: layout.GasPrice,
+			FeeDenom: chain.FeeDenom,
+			GasPrice: chain.Price,
 			Mnemonic: mnemonic,
 			Channels: channels[chain.ID],
+			V2:       pairs[chain.ID],
 			Nodes:    endpointNodes(chain),
 		})
 	}
@@ -102,4 +115,18 @@ func (c *Chains) channelsByChain() map[string][]EndpointChannel {
 		}
 	}
 	return channels
+}
+
+func (c *Chains) pairsByChain() map[string][]EndpointPair {
+	pairs := map[string][]EndpointPair{}
+	add := func(here, there ibcclient.End) {
+		pairs[here.Chain.ID()] = append(pairs[here.Chain.ID()], EndpointPair{here.ClientID, there.Chain.ID(), there.ClientID})
+	}
+	for _, link := range c.Links {
+		if link.V2 != nil {
+			add(link.V2.A, link.V2.B)
+			add(link.V2.B, link.V2.A)
+		}
+	}
+	return pairs
 }

@@ -8,8 +8,6 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
 	icacontroller "github.com/cosmos/ibc-go/v10/modules/apps/27-interchain-accounts/controller/types"
-	transfertypes "github.com/cosmos/ibc-go/v10/modules/apps/transfer/types"
-	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
 	ibctm "github.com/cosmos/ibc-go/v10/modules/light-clients/07-tendermint"
 	"golang.org/x/sync/errgroup"
 
@@ -26,6 +24,23 @@ type Link struct {
 	Counterparty layout.Chain
 	Transfer     ibcclient.Channel
 	Ordered      []ibcclient.Channel // none, or one each way
+	V2           *ibcclient.Link     // a second pair of clients, with no connection; nil if the link has no IBC v2
+}
+
+// V2Clients names the clients that carry IBC v2 packets. It is zero if there are none.
+func (l *Link) V2Clients() ibcclient.Channel {
+	if l.V2 == nil {
+		return ibcclient.Channel{}
+	}
+	return l.V2.Clients()
+}
+
+// Transfers lists the ways by which the link carries transfers: its channel, and any pair of clients.
+func (l *Link) Transfers() []ibcclient.Channel {
+	if l.V2 == nil {
+		return []ibcclient.Channel{l.Transfer}
+	}
+	return []ibcclient.Channel{l.Transfer, l.V2.Clients()}
 }
 
 // OpenLinks opens the connections and channels of every link, side by side.
@@ -39,12 +54,17 @@ func (c *Chains) OpenLinks(ctx context.Context) error {
 			})
 		})
 	}
-	open(c.HubLink, ibcclient.ClientOptions{}, nil)
+	if c.Scenario.LinksTheHub() {
+		open(c.HubLink, ibcclient.ClientOptions{}, nil)
+	}
 	links := c.Scenario.Links
 	for i, link := range c.Links {
 		var owner cryptotypes.PrivKey
 		if i < links.Ordered {
 			owner = load.Owner(uint64(c.Scenario.Seed), i)
+		}
+		if i < links.V2 {
+			link.V2 = &ibcclient.Link{A: link.A, B: link.B, Style: link.Style}
 		}
 		open(link, ibcclient.ClientOptions{TrustLevel: ibctm.Fraction(links.TrustLevel), TrustingPeriod: links.TrustingPeriod}, owner)
 	}
@@ -54,20 +74,20 @@ func (c *Chains) OpenLinks(ctx context.Context) error {
 // An OpenedLink is what the other hosts need to know of a link.
 type OpenedLink struct {
 	Connection, RemoteConnection string
-	Transfer                     ibcclient.Channel
+	Transfer, V2                 ibcclient.Channel // V2 is zero if the link has no IBC v2
 	Ordered                      []ibcclient.Channel
 }
 
-// OpenedLinks describes AllLinks, once they are open.
+// OpenedLinks describes the Links, once they are open.
 func (c *Chains) OpenedLinks() (opened []OpenedLink) {
-	for _, link := range c.AllLinks() {
-		opened = append(opened, OpenedLink{link.A.ConnectionID, link.B.ConnectionID, link.Transfer, link.Ordered})
+	for _, link := range c.Links {
+		opened = append(opened, OpenedLink{link.A.ConnectionID, link.B.ConnectionID, link.Transfer, link.V2Clients(), link.Ordered})
 	}
 	return opened
 }
 
 // openLink opens a connection and then all its channels at once: one for
-// transfers and, given a key to own them, an ordered one each way.
+// transfers and, given a key to own them, an ordered one each way. It pairs any clients for IBC v2 meanwhile.
 func (c *Chains) openLink(ctx context.Context, link *Link, options ibcclient.ClientOptions, owner cryptotypes.PrivKey) error {
 	// After a slow genesis the first blocks are old, and nodes turn requests away until one isn't.
 	if err := waiting.Persist(ctx, func() error { return link.Connect(ctx, options) }); err != nil {
@@ -78,6 +98,9 @@ func (c *Chains) openLink(ctx context.Context, link *Link, options ibcclient.Cli
 		link.Transfer, err = link.OpenTransfer(ctx)
 		return err
 	})
+	if link.V2 != nil {
+		group.Go(func() error { return waiting.Persist(ctx, func() error { return link.V2.Pair(ctx, options) }) })
+	}
 	if owner != nil {
 		link.Ordered = make([]ibcclient.Channel, 2)
 		group.Go(func() (err error) {
@@ -123,16 +146,16 @@ func (c *Chains) openInterchainAccount(ctx context.Context, link ibcclient.Link,
 func (c *Chains) SendLastPackets(ctx context.Context) error {
 	var group errgroup.Group
 	send := func(from, to ibcclient.End, channel ibcclient.ChannelEnd) {
-		deadline := time.Now().Add(c.Scenario.Limit)
-		msg := transfertypes.NewMsgTransfer(channel.Port, channel.ID, sdk.NewInt64Coin(c.denom(from.Chain), 1),
-			from.Sender.Address(), to.Sender.Address(), clienttypes.ZeroHeight(), uint64(deadline.UnixNano()), "")
+		msg := load.Transfer(channel, sdk.NewInt64Coin(c.denom(from.Chain), 1), from.Sender.Address(), to.Sender.Address(), time.Now(), c.Scenario.Limit)
 		group.Go(func() error {
 			return waiting.Persist(ctx, func() error { _, err := from.Sender.Submit(ctx, msg); return err })
 		})
 	}
 	for _, link := range c.AllLinks() {
-		send(link.A, link.B, link.Transfer.A)
-		send(link.B, link.A, link.Transfer.B)
+		for _, channel := range link.Transfers() {
+			send(link.A, link.B, channel.A)
+			send(link.B, link.A, channel.B)
+		}
 	}
 	return group.Wait()
 }

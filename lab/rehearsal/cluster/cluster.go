@@ -140,6 +140,9 @@ func (c *Cluster) joinExchange() (err error) {
 func (c *Cluster) terms() string {
 	sum := sha256.New()
 	fmt.Fprintln(sum, c.Scenario.Source, c.Hosts)
+	if d := c.Scenario.Daemon; d != nil {
+		fmt.Fprintln(sum, d.SHA256, d.ChainID)
+	}
 	for _, p := range c.Layout.Processes {
 		fmt.Fprintln(sum, p.Name, p.Host.Name, p.RPC)
 	}

@@ -118,10 +118,7 @@ func (m *Member) tell(change func()) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	change()
-	select {
-	case m.nudge <- struct{}{}:
-	default:
-	}
+	wait.Ring(m.nudge)
 }
 
 // State offers a value for a fact. If another was stated first, that one stands.

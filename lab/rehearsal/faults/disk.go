@@ -23,8 +23,15 @@ type disk struct {
 func (d disk) data() string   { return filepath.Join(d.home, "data") }
 func (d disk) backup() string { return filepath.Join(d.home, "data.backup") }
 
+// wipe takes every folder but the configuration, since a daemon may keep state beside its data, as wasmd does its contracts.
 func (d disk) wipe() error {
-	if err := os.RemoveAll(d.data()); err != nil {
+	entries, err := os.ReadDir(d.home)
+	for _, entry := range entries {
+		if path := filepath.Join(d.home, entry.Name()); entry.IsDir() && entry.Name() != "config" && path != d.backup() {
+			err = errors.Join(err, os.RemoveAll(path))
+		}
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	if err := os.MkdirAll(d.data(), 0o700); err != nil || !d.stock {

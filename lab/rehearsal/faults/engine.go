@@ -269,7 +269,7 @@ func (e *Engine) impose(ctx context.Context, i int, names []string) (undo func()
 // crash also does its own undoing, since each process dies at a moment of its own, and is down for the fault's time from then.
 func (e *Engine) crash(ctx context.Context, i int, t *target) error {
 	f := e.Faults[i]
-	if t.Chain == layout.ChainID {
+	if t.Chain == e.Layout.Chain.ID {
 		e.lookout.letFinish(ctx, t.Process)
 	}
 	if err := errors.Join(e.Crash(ctx, t.Process), t.hold(i, f, nil)); err != nil || f.For == 0 {

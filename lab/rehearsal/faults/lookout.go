@@ -162,10 +162,7 @@ func (l *lookout) update(change func()) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	change()
-	select {
-	case l.news <- struct{}{}:
-	default:
-	}
+	wait.Ring(l.news)
 }
 
 func (l *lookout) due(leg int, t scenario.Trigger) bool {

@@ -20,9 +20,10 @@ const AvoidHeader = "X-Avoid-Node"
 
 // Config describes the gateway of one chain.
 type Config struct {
-	ChainID    string `json:"chain_id"`
-	ListenRPC  string `json:"listen_rpc"`  // host:port, for HTTP and websockets
-	ListenGRPC string `json:"listen_grpc"` // host:port
+	ChainID     string `json:"chain_id"`
+	FirstHeight int64  `json:"first_height"` // zero means 1
+	ListenRPC   string `json:"listen_rpc"`   // host:port, for HTTP and websockets
+	ListenGRPC  string `json:"listen_grpc"`  // host:port
 	// Nodes are all that will ever serve the chain, started or not. Among nodes that are equally
 	// fit, earlier ones are preferred.
 	Nodes []Node `json:"nodes"`

@@ -48,19 +48,20 @@ type sighting struct {
 
 // roster decides which nodes may answer. It does no I/O and reads no clock.
 type roster struct {
-	health     []health
-	liars      []bool
-	grades     []grade
-	primary    int        // answers clients that have no preference; -1 if none can
-	sightings  []sighting // of a new tip, oldest first
-	turn       int
-	firstBlock time.Time // when any node first had one
+	health      []health
+	liars       []bool
+	grades      []grade
+	primary     int        // answers clients that have no preference; -1 if none can
+	sightings   []sighting // of a new tip, oldest first
+	turn        int
+	firstHeight int64
+	firstBlock  time.Time // when any node first had one
 }
 
 func newRoster(nodes int) *roster {
 	return &roster{
 		health: make([]health, nodes), liars: make([]bool, nodes), grades: make([]grade, nodes),
-		primary: -1, sightings: []sighting{{}},
+		firstHeight: 1, primary: -1, sightings: []sighting{{}},
 	}
 }
 
@@ -73,7 +74,7 @@ func (r *roster) report(node int, h health, now time.Time) {
 	for len(r.sightings) > 1 && now.Sub(r.sightings[1].at) > maxOneBlockLag+maxSilence {
 		r.sightings = r.sightings[1:]
 	}
-	if r.firstBlock.IsZero() && h.height == 1 {
+	if r.firstBlock.IsZero() && h.height == r.firstHeight {
 		r.firstBlock = now
 	}
 	if r.regrade(); now.Sub(r.firstBlock) < startUp && r.primary >= 0 {

@@ -52,6 +52,7 @@ func Serve(ctx context.Context, cfg Config, rpc, grpc net.Listener) error {
 	http1.SetHTTP1(true)
 	http2.SetUnencryptedHTTP2(true)
 	g := &gateway{chainID: cfg.ChainID, pool: newPool(cfg.Nodes), probes: newTransport(&http1, maxProbes)}
+	g.pool.roster.firstHeight = max(1, cfg.FirstHeight)
 	g.rpc = &forwarder{g.pool, newTransport(&http1, maxReads), newTransport(&http1, maxBroadcasts), func(n Node) string { return n.RPC }}
 	g.grpc = &forwarder{g.pool, newTransport(&http2, maxReads), newTransport(&http2, maxBroadcasts), func(n Node) string { return n.GRPC }}
 

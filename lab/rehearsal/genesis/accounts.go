@@ -2,111 +2,66 @@ package genesis
 
 import (
 	"encoding/json"
-	"slices"
 
 	"cosmossdk.io/math"
+	"github.com/cosmos/cosmos-sdk/codec"
+	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
 	"github.com/cosmos/cosmos-sdk/crypto/keys/ed25519"
+	"github.com/cosmos/cosmos-sdk/std"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 	"github.com/cosmos/gogoproto/proto"
-
-	"example.org/changeover/internal/larkspur"
-	"example.org/changeover/lab/rehearsal/layout"
-	"example.org/changeover/lab/rehearsal/load"
 )
 
-// funds is each account's balance: more than any run can spend.
-var funds = math.NewIntWithDecimal(1, 16)
-
-// accountsAndStake lists a chain's accounts, their balances, and its validators.
-func (b Builder) accountsAndStake(chain layout.Chain) (settings, error) {
-	addresses, err := b.funded(chain)
+// accountsAndStake lists a chain's accounts, from a number on, their balances, and its validators.
+func (f Founding) accountsAndStake(firstNumber uint64) (settings, error) {
+	validators, delegations, err := f.stake()
 	if err != nil {
 		return nil, err
 	}
-	holder := layout.Address(b.Layout.HolderKey())
-	validators, delegations, staked, err := stake(chain, holder)
-	if err != nil {
-		return nil, err
+	pool := f.Spell(authtypes.NewModuleAddress(stakingtypes.NotBondedPoolName))
+	balances := []*banktypes.Balance{{Address: pool, Coins: sdk.NewCoins(sdk.NewCoin(f.Denom, f.Staked()))}}
+	var accounts []proto.Message
+	for i, account := range f.Accounts {
+		accounts = append(accounts, &authtypes.BaseAccount{Address: account.Address, AccountNumber: firstNumber + uint64(i)})
+		balances = append(balances, &banktypes.Balance{Address: account.Address, Coins: account.Coins})
 	}
-	balance := func(address sdk.AccAddress, amount math.Int) *banktypes.Balance {
-		return &banktypes.Balance{Address: address.String(), Coins: sdk.NewCoins(sdk.NewCoin(chain.Denom, amount))}
-	}
-
-	// The holder's spare funds are what churn delegates, while what it undelegates stays locked.
-	balances := []*banktypes.Balance{
-		balance(holder, funds.Add(staked.MulRaw(10_000))),
-		balance(authtypes.NewModuleAddress(stakingtypes.NotBondedPoolName), staked),
-	}
-	accounts := []proto.Message{authtypes.NewBaseAccount(holder, nil, 0, 0)}
-	for _, address := range addresses {
-		accounts = append(accounts, authtypes.NewBaseAccount(address, nil, uint64(len(accounts)), 0))
-		balances = append(balances, balance(address, funds))
-	}
-	cdc := larkspur.Encoding().Codec
+	registry := codectypes.NewInterfaceRegistry()
+	std.RegisterInterfaces(registry)
+	authtypes.RegisterInterfaces(registry)
+	cdc := codec.NewProtoCodec(registry)
 	return settings{
-		"auth.accounts":       protoList[proto.Message]{accounts, cdc.MarshalInterfaceJSON},
-		"bank.balances":       protoList[*banktypes.Balance]{balances, cdc.MarshalJSON},
+		"auth.accounts":       also{more: protoList[proto.Message]{accounts, cdc.MarshalInterfaceJSON}},
+		"bank.balances":       also{more: protoList[*banktypes.Balance]{balances, cdc.MarshalJSON}},
+		"bank.supply":         []any{}, // the bank adds it up
 		"staking.validators":  protoList[*stakingtypes.Validator]{validators, cdc.MarshalJSON},
 		"staking.delegations": protoList[*stakingtypes.Delegation]{delegations, cdc.MarshalJSON},
 	}, nil
 }
 
-// funded lists everyone but the holder who signs anything on a chain.
-func (b Builder) funded(chain layout.Chain) ([]sdk.AccAddress, error) {
-	l := b.Layout
-	_, guest, err := l.Guest()
-	if err != nil {
-		return nil, err
-	}
-	addresses := []sdk.AccAddress{layout.Address(guest)}
-	for _, p := range slices.Concat(chain.Founders(), l.Role(layout.Relayer, layout.Courier)) {
-		addresses = append(addresses, layout.Address(p.AccountKey()))
-	}
-	if chain.ID == l.Chain.ID {
-		for _, stranger := range l.Role(layout.Stranger) {
-			addresses = append(addresses, layout.Address(stranger.AccountKey()), layout.Address(stranger.SpareAccountKey()))
-		}
-	}
-	isEnd := func(counterparty layout.Chain) bool { return chain.ID == l.Chain.ID || chain.ID == counterparty.ID }
-	if isEnd(l.Hub) {
-		addresses = append(addresses, layout.Address(l.OpenerKey(l.Hub.ID)))
-	}
-	for i, link := range l.Links {
-		if isEnd(link) {
-			addresses = append(addresses, layout.Address(l.OpenerKey(link.ID)))
-			addresses = append(addresses, load.Wallets(uint64(l.Seed), i)...)
-		}
-	}
-	return addresses, nil
-}
-
-// stake gives each founder its power: a hundredth from its operator, and the
-// rest from the holder. They are listed as not yet bonded, so that the staking
-// module bonds them itself, and tells the other modules.
-func stake(chain layout.Chain, holder sdk.AccAddress) (validators []*stakingtypes.Validator, delegations []*stakingtypes.Delegation, total math.Int, err error) {
-	total = math.ZeroInt()
-	for _, node := range chain.Founders() {
-		operator := node.Operator().String()
-		key := &ed25519.PubKey{Key: node.ConsensusKey().PubKey().Bytes()}
-		validator, err := stakingtypes.NewValidator(operator, key, stakingtypes.Description{Moniker: node.Name})
+// stake lists the validators as not yet bonded, so that the staking module bonds them itself, and tells the other modules.
+func (f Founding) stake() (validators []*stakingtypes.Validator, delegations []*stakingtypes.Delegation, _ error) {
+	for _, v := range f.Validators {
+		validator, err := v.Unstaked()
 		if err != nil {
-			return nil, nil, total, err
+			return nil, nil, err
 		}
-		tokens := sdk.TokensFromConsensusPower(node.GenesisPower, sdk.DefaultPowerReduction)
-		validator.Tokens, validator.DelegatorShares = tokens, tokens.ToLegacyDec()
-		validator.Commission = stakingtypes.NewCommission(math.LegacyNewDecWithPrec(5, 2), math.LegacyOneDec(), math.LegacyOneDec())
-		own := tokens.QuoRaw(100)
-
+		validator.Tokens, validator.DelegatorShares = v.Tokens, v.Tokens.ToLegacyDec()
 		validators = append(validators, &validator)
 		delegations = append(delegations,
-			new(stakingtypes.NewDelegation(sdk.AccAddress(node.Operator()).String(), operator, own.ToLegacyDec())),
-			new(stakingtypes.NewDelegation(holder.String(), operator, tokens.Sub(own).ToLegacyDec())))
-		total = total.Add(tokens)
+			new(stakingtypes.NewDelegation(v.Owner, v.Operator, v.OwnStake().ToLegacyDec())),
+			new(stakingtypes.NewDelegation(f.Holder, v.Operator, v.Tokens.Sub(v.OwnStake()).ToLegacyDec())))
 	}
-	return validators, delegations, total, nil
+	return validators, delegations, nil
+}
+
+// Unstaked is the validator as x/staking keeps it, before any delegation.
+func (v Validator) Unstaked() (stakingtypes.Validator, error) {
+	validator, err := stakingtypes.NewValidator(v.Operator, &ed25519.PubKey{Key: v.Key}, stakingtypes.Description{Moniker: v.Name})
+	validator.Commission = stakingtypes.NewCommission(math.LegacyNewDecWithPrec(5, 2), math.LegacyOneDec(), math.LegacyOneDec())
+	return validator, err
 }
 
 // protoList is a list of messages that encoding/json leaves to the SDK's codec.

@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -37,12 +39,17 @@ func Defaults(ctx context.Context, binary string) ([]byte, error) {
 	return genesis.AppState, nil
 }
 
-// edit puts an app_state into a denomination, and applies the settings in turn.
-func edit(appState []byte, denom string, changes ...settings) ([]byte, error) {
-	appState = bytes.ReplaceAll(appState, []byte(strconv.Quote(sdk.DefaultBondDenom)), []byte(strconv.Quote(denom)))
+// inDenom puts an app_state into a denomination.
+func inDenom(appState []byte, denom string) []byte {
+	return bytes.ReplaceAll(appState, []byte(strconv.Quote(sdk.DefaultBondDenom)), []byte(strconv.Quote(denom)))
+}
+
+// edit applies the settings in turn.
+func edit(appState []byte, changes ...settings) ([]byte, error) {
 	var tree map[string]any
-	if err := json.Unmarshal(appState, &tree); err != nil {
-		return nil, err
+	decoder := json.NewDecoder(bytes.NewReader(appState))
+	if decoder.UseNumber(); decoder.Decode(&tree) != nil {
+		return nil, errors.New("the application's default genesis is not JSON")
 	}
 	for _, change := range changes {
 		for path, value := range change {
@@ -60,8 +67,33 @@ func replace(tree map[string]any, path string, value any) (found bool) {
 		branch, _ := tree[key].(map[string]any)
 		return replace(branch, rest, value)
 	}
-	if _, found = tree[key]; found {
-		tree[key] = value
+	old, found := tree[key]
+	if !found {
+		return false
 	}
-	return found
+	if more, adds := value.(also); adds {
+		more.first, _ = old.([]any)
+		value = more
+	}
+	tree[key] = value
+	return true
+}
+
+// also is a setting that adds to a list, and keeps what the default has.
+type also struct {
+	more  json.Marshaler // a list
+	first []any
+}
+
+func (a also) MarshalJSON() ([]byte, error) {
+	text, err := a.more.MarshalJSON()
+	var more []json.RawMessage
+	if err := errors.Join(err, json.Unmarshal(text, &more)); err != nil {
+		return nil, err
+	}
+	all := slices.Clone(a.first)
+	for _, item := range more {
+		all = append(all, item)
+	}
+	return json.Marshal(all)
 }

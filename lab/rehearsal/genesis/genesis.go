@@ -5,11 +5,13 @@
 package genesis
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"time"
 
 	cmttypes "github.com/cometbft/cometbft/types"
+	sdk "github.com/cosmos/cosmos-sdk/types"
 	genutiltypes "github.com/cosmos/cosmos-sdk/x/genutil/types"
 
 	"example.org/changeover/internal/larkspur"
@@ -35,7 +37,11 @@ type Builder struct {
 
 // Population is the users and payment records that the chain starts with.
 func Population(s scenario.Scenario) population.Population {
-	return population.New(uint64(s.Seed), uint64(s.Chain.Accounts)+s.Load.FixedWallets(), uint64(s.Chain.StateBytes))
+	people := population.New(uint64(s.Seed), uint64(s.Chain.Accounts)+s.Load.FixedWallets(), uint64(s.Chain.StateBytes))
+	if s.Daemon != nil {
+		people.Records = 0
+	}
+	return people
 }
 
 // UnbondingTime is every chain's. A light client must trust for less than that.
@@ -43,29 +49,32 @@ func UnbondingTime(s scenario.Scenario) time.Duration {
 	return max(21*24*time.Hour, s.Links.TrustingPeriod/2*3)
 }
 
-// Chain is the genesis of the chain that changes hands.
-func (b Builder) Chain() ([]byte, error) {
-	defaults, err := json.Marshal(larkspur.DefaultGenesis())
-	if err != nil {
-		return nil, err
+// ChainDefaults is the default app_state of the chain that changes hands. The laboratory has only Larkspur's within it.
+func ChainDefaults(ctx context.Context, s scenario.Scenario, binary string) ([]byte, error) {
+	switch {
+	case s.Daemon != nil:
+		return s.Daemon.AppState, nil
+	case s.Chain.App == scenario.Larkspur:
+		return json.Marshal(larkspur.DefaultGenesis())
 	}
-	blockTime := b.Scenario.Chain.BlockTime
-	inflation := fmt.Sprintf("%.10f", b.Scenario.Chain.Inflation/100)
-	return b.build(b.Layout.Chain, defaults, blockTime, b.Scenario.Chain.KeepBlocks, settings{
-		"mint.minter.inflation":       inflation,
-		"mint.params.inflation_min":   inflation,
-		"mint.params.inflation_max":   inflation,
-		"mint.params.blocks_per_year": fmt.Sprint(max(1, int64(year/blockTime))),
-		population.GenesisKey:         Population(b.Scenario),
-		// The holder votes in the transaction that proposes, so the next block can decide.
-		"gov.params.voting_period":           seconds(blockTime / 4),
-		"gov.params.expedited_voting_period": seconds(blockTime / 8),
-	})
+	return Defaults(ctx, binary)
+}
+
+// Chain is the genesis of the chain that changes hands, given its application's default app_state.
+func (b Builder) Chain(defaults []byte) ([]byte, error) {
+	if b.Scenario.Daemon != nil {
+		return b.daemonsChain(b.Scenario.Daemon, defaults)
+	}
+	own := settings{population.GenesisKey: Population(b.Scenario)}
+	if b.Scenario.Chain.App == scenario.Wasm {
+		own["feemarket.ceiling"] = fmt.Sprint(layout.UsualPrice) // which every wallet offers
+	}
+	return b.build(b.Layout.Chain, defaults, b.inflation(), b.rules(b.Layout.Chain).ofGovernance(), own)
 }
 
 // Hub is the hub's genesis, given its application's default app_state.
 func (b Builder) Hub(defaults []byte) ([]byte, error) {
-	return b.build(b.Layout.Hub, defaults, StockBlockTime, 0, settings{
+	return b.build(b.Layout.Hub, defaults, settings{
 		"provider.params.blocks_per_epoch":                  fmt.Sprint(b.Scenario.Hub.Epoch),
 		"provider.params.max_provider_consensus_validators": fmt.Sprint(max(180, b.Scenario.Hub.Validators)),
 		"staking.params.max_entries":                        1_000_000, // churn unbonds far more often than people do
@@ -76,46 +85,64 @@ func (b Builder) Hub(defaults []byte) ([]byte, error) {
 
 // Link is a linked chain's genesis, given its application's default app_state.
 func (b Builder) Link(link int, defaults []byte) ([]byte, error) {
-	return b.build(b.Layout.Links[link], defaults, StockBlockTime, 0, nil)
+	return b.build(b.Layout.Links[link], defaults)
 }
 
-func (b Builder) build(chain layout.Chain, defaults []byte, blockTime time.Duration, keepBlocks int64, own settings) ([]byte, error) {
-	people, err := b.accountsAndStake(chain)
+func (b Builder) build(chain layout.Chain, defaults []byte, own ...settings) ([]byte, error) {
+	founding, err := b.Founding(chain)
 	if err != nil {
 		return nil, err
 	}
-	appState, err := edit(defaults, chain.Denom, people, b.params(chain, blockTime), own)
+	people, err := founding.accountsAndStake(0)
+	if err != nil {
+		return nil, err
+	}
+	// Only the chain that changes hands may inflate.
+	appState, err := edit(inDenom(defaults, chain.Denom), append([]settings{people, founding.Rules.ofStaking(), inflation(0)}, own...)...)
 	if err != nil {
 		return nil, fmt.Errorf("genesis of %s: %w", chain.ID, err)
 	}
-
-	params := cmttypes.DefaultConsensusParams()
-	params.Evidence.MaxAgeDuration = UnbondingTime(b.Scenario)
-	if keepBlocks > 0 {
-		params.Evidence.MaxAgeNumBlocks = keepBlocks // the SDK prunes nothing younger
-	}
-	return json.MarshalIndent(&genutiltypes.AppGenesis{
-		GenesisTime:   b.Time.UTC(),
-		ChainID:       chain.ID,
-		InitialHeight: 1,
-		AppState:      appState,
-		Consensus:     &genutiltypes.ConsensusGenesis{Params: params},
-	}, "", " ")
+	return json.MarshalIndent(b.file(chain, appState, founding.Rules.Apply(*cmttypes.DefaultConsensusParams())), "", " ")
 }
 
-// params are those that every chain has in common.
-func (b Builder) params(chain layout.Chain, blockTime time.Duration) settings {
-	return settings{
-		"staking.params.unbonding_time": seconds(UnbondingTime(b.Scenario)),
-		"staking.params.max_validators": max(100, 2*len(chain.Nodes)),
-		// A validator is punished for missing more than nine-tenths of the window.
-		"slashing.params.signed_blocks_window":  fmt.Sprint(int64(downtime/blockTime)*10/9 + 1),
-		"slashing.params.min_signed_per_window": "0.1",
-		// Only the chain that changes hands may inflate.
-		"mint.minter.inflation":     "0",
-		"mint.params.inflation_min": "0",
-		"mint.params.inflation_max": "0",
+func (b Builder) file(chain layout.Chain, appState []byte, params cmttypes.ConsensusParams) *genutiltypes.AppGenesis {
+	return &genutiltypes.AppGenesis{
+		GenesisTime:   b.Time.UTC(),
+		ChainID:       chain.ID,
+		InitialHeight: chain.FirstHeight,
+		AppState:      appState,
+		Consensus:     &genutiltypes.ConsensusGenesis{Params: &params},
 	}
+}
+
+func (r Rules) ofStaking() settings {
+	return settings{
+		"staking.params.unbonding_time":         seconds(r.UnbondingTime),
+		"staking.params.max_validators":         r.MaxValidators,
+		"slashing.params.signed_blocks_window":  fmt.Sprint(r.SignedBlocksWindow),
+		"slashing.params.min_signed_per_window": r.MinSignedPerWindow,
+	}
+}
+
+func (r Rules) ofGovernance() settings {
+	return settings{
+		"gov.params.voting_period":           seconds(r.VotingPeriod),
+		"gov.params.expedited_voting_period": seconds(r.VotingPeriod / 2),
+		"gov.params.min_deposit":             sdk.NewCoins(r.Deposit),
+		"gov.params.expedited_min_deposit":   sdk.NewCoins(r.Deposit.Add(r.Deposit)),
+	}
+}
+
+func inflation(percent float64) settings {
+	rate := fmt.Sprintf("%.10f", percent/100)
+	return settings{"mint.minter.inflation": rate, "mint.params.inflation_min": rate, "mint.params.inflation_max": rate}
+}
+
+// inflation is that of the chain that changes hands.
+func (b Builder) inflation() settings {
+	own := inflation(b.Scenario.Chain.Inflation)
+	own["mint.params.blocks_per_year"] = fmt.Sprint(max(1, int64(year/b.Scenario.Chain.BlockTime)))
+	return own
 }
 
 // seconds spells a duration as protobuf's JSON does.

@@ -21,7 +21,9 @@ func initChain(t *testing.T, text string) (*larkspur.App, *layout.Layout, *abci.
 	s, err := scenario.Parse(text)
 	require.NoError(t, err)
 	l := layout.New(s, layout.Host{})
-	file, err := Builder{Scenario: s, Layout: l, Time: founded}.Chain()
+	defaults, err := ChainDefaults(t.Context(), s, "")
+	require.NoError(t, err)
+	file, err := Builder{Scenario: s, Layout: l, Time: founded}.Chain(defaults)
 	require.NoError(t, err)
 	genesis, err := genutiltypes.AppGenesisFromReader(bytes.NewReader(file))
 	require.NoError(t, err)
@@ -60,6 +62,6 @@ func TestABlockMintsItsShareOfAYearsInflation(t *testing.T) {
 }
 
 func TestASettingThatTheApplicationLacksIsAnError(t *testing.T) {
-	_, err := edit([]byte(`{"staking": {"params": {}}}`), "umer", settings{"staking.params.max_entries": 1})
+	_, err := edit([]byte(`{"staking": {"params": {}}}`), settings{"staking.params.max_entries": 1})
 	require.ErrorContains(t, err, "has no staking.params.max_entries")
 }

@@ -60,13 +60,16 @@ func (g *Governance) LaunchConsumer(ctx context.Context, set []OptIn) (id string
 // createConsumer names no spawn time, so that the launch waits for every validator.
 func (g *Governance) createConsumer(ctx context.Context) (string, error) {
 	owner, channel := g.chains.HubLink.B.Sender, g.chains.HubLink.Transfer.B
-	rewards := transfertypes.NewDenom(g.Layout.Chain.Denom, transfertypes.NewHop(channel.Port, channel.ID))
+	var rewards []string
+	for _, denom := range g.Layout.Chain.Denoms() {
+		rewards = append(rewards, transfertypes.NewDenom(denom, transfertypes.NewHop(channel.Port, channel.ID)).IBCDenom())
+	}
 	receipt, err := owner.Submit(ctx, &icsprovider.MsgCreateConsumer{
 		Submitter:                owner.Address(),
 		ChainId:                  g.chains.Chain.ID(),
 		Metadata:                 icsprovider.ConsumerMetadata{Name: "Larkspur", Description: "A payments chain", Metadata: "{}"},
 		InitializationParameters: g.consumerParameters(time.Time{}),
-		AllowlistedRewardDenoms:  &icsprovider.AllowlistedRewardDenoms{Denoms: []string{rewards.IBCDenom()}},
+		AllowlistedRewardDenoms:  &icsprovider.AllowlistedRewardDenoms{Denoms: rewards},
 	})
 	if err != nil {
 		return "", err

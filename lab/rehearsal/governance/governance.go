@@ -9,13 +9,16 @@ import (
 	"sync"
 	"time"
 
+	"cosmossdk.io/collections"
+	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
+	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
-	"github.com/cosmos/cosmos-sdk/types/query"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 	govtypes "github.com/cosmos/cosmos-sdk/x/gov/types"
 	gov "github.com/cosmos/cosmos-sdk/x/gov/types/v1"
 
+	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/lab/rehearsal/chains"
 	"example.org/changeover/lab/rehearsal/internal/site"
 	"example.org/changeover/lab/rehearsal/internal/steps"
@@ -65,7 +68,10 @@ func (g *Governance) Consumers() []string {
 	return slices.Clone(g.approved)
 }
 
-func authority() string { return authtypes.NewModuleAddress(govtypes.ModuleName).String() }
+// Authority is the account in whose name proposals take effect.
+func (g *Governance) Authority() string {
+	return g.Layout.Chain.Spell(authtypes.NewModuleAddress(govtypes.ModuleName))
+}
 
 // Pass puts messages to the chain's governance, votes for them, and returns
 // once they have taken effect. It waits out a chain that cannot be reached.
@@ -98,14 +104,19 @@ func (g *Governance) Pass(ctx context.Context, title string, msgs ...sdk.Msg) er
 	return err
 }
 
-func (g *Governance) nextProposal(ctx context.Context) (uint64, error) {
-	var latest *gov.QueryProposalsResponse
-	err := waiting.Persist(ctx, func() (err error) {
-		latest, err = gov.NewQueryClient(g.chains.Chain).Proposals(ctx, &gov.QueryProposalsRequest{Pagination: &query.PageRequest{Limit: 1, Reverse: true}})
-		return err
+// nextProposal reads the module's counter, since a chain with a past may have dropped its latest proposals.
+func (g *Governance) nextProposal(ctx context.Context) (id uint64, err error) {
+	err = waiting.Persist(ctx, func() error {
+		answer, err := ibcclient.Call(ctx, g.chains.Chain, func(ctx context.Context, node *rpchttp.HTTP) (*coretypes.ResultABCIQuery, error) {
+			return node.ABCIQuery(ctx, "/store/"+govtypes.StoreKey+"/key", govtypes.ProposalIDKey.Bytes())
+		})
+		if err != nil {
+			return err
+		}
+		if id, err = collections.Uint64Value.Decode(answer.Response.Value); err != nil {
+			return fmt.Errorf("the next proposal's id: %w: %s", err, answer.Response.Log)
+		}
+		return nil
 	})
-	if err != nil || len(latest.Proposals) == 0 {
-		return gov.DefaultStartingProposalID, err
-	}
-	return latest.Proposals[0].Id + 1, nil
+	return id, err
 }

@@ -68,14 +68,14 @@ func (g *Governance) proposal(ctx context.Context, status *types.QueryStatusResp
 	plan.HandoffBonus = sdk.NewCoins(sdk.NewInt64Coin(g.Layout.Chain.Denom, 1_000_000))
 	var msgs []sdk.Msg
 	if status.Changeover.Phase.Pending() {
-		msgs = append(msgs, &types.MsgCancel{Authority: authority()})
+		msgs = append(msgs, &types.MsgCancel{Authority: g.Authority()})
 	}
-	return append(msgs, &types.MsgPlan{Authority: authority(), Plan: plan}), nil
+	return append(msgs, &types.MsgPlan{Authority: g.Authority(), Plan: plan}), nil
 }
 
 // Cancel has governance withdraw the plan.
 func (g *Governance) Cancel(ctx context.Context) error {
-	return g.Pass(ctx, "Cancel the changeover", &types.MsgCancel{Authority: authority()})
+	return g.Pass(ctx, "Cancel the changeover", &types.MsgCancel{Authority: g.Authority()})
 }
 
 // Renew has governance approve a leg's plan again, once it has approved it at all. With cancelled, it waits to
@@ -112,7 +112,7 @@ func (g *Governance) planTerms(leg int, consumer string) types.Terms {
 		list := &types.ListTerms{Pay: types.Fraction{Numerator: 1, Denominator: 4}}
 		for _, node := range g.Layout.Crew(leg + 1) {
 			key := types.PublicKey{Ed25519: node.ConsensusKey().PubKey().Bytes()}
-			list.Validators = append(list.Validators, types.ListedValidator{PubKey: key, Power: node.Power, Payee: layout.Address(node.AccountKey()).String()})
+			list.Validators = append(list.Validators, types.ListedValidator{PubKey: key, Power: node.Power, Payee: g.Layout.Chain.Spell(layout.Address(node.AccountKey()))})
 		}
 		return list
 	default:
@@ -120,7 +120,7 @@ func (g *Governance) planTerms(leg int, consumer string) types.Terms {
 			ConsumerId:        consumer,
 			ConnectionId:      g.chains.HubLink.A.ConnectionID,
 			TransferChannelId: g.chains.HubLink.Transfer.A.ID,
-			RewardDenoms:      []string{g.Layout.Chain.Denom},
+			RewardDenoms:      g.Layout.Chain.Denoms(),
 		}
 	}
 }

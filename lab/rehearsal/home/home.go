@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"os"
 	"path/filepath"
@@ -19,6 +20,7 @@ import (
 
 	"example.org/changeover/internal/larkspur/daemon"
 	"example.org/changeover/lab/rehearsal/layout"
+	"example.org/changeover/lab/rehearsal/scenario"
 	"example.org/changeover/node/nodetest"
 )
 
@@ -32,6 +34,7 @@ type Node struct {
 	StateSync StateSync
 	NoArchive bool
 	Public    Public
+	Daemon    *scenario.Daemon // nil unless it runs a team's own
 }
 
 // StateSync says how a node fetches state. The zero value is for one that never does.
@@ -186,7 +189,9 @@ func (n Node) appConfig() table {
 	if n.Retention.States > 0 {
 		config["pruning"], config["pruning-keep-recent"], config["pruning-interval"] = "custom", fmt.Sprint(n.Retention.States), "10"
 	}
-	own := table{"store": "chunked", "archive": !n.NoArchive, "fast": nodetest.FastSwitches(n.Fast)}
+	switches := nodetest.FastSwitches(n.Fast)
+	switches["mempool"] = n.Fast && n.Daemon.AllowsFastMempool()
+	own := table{"store": "chunked", "archive": !n.NoArchive, "fast": switches}
 	if n.Public == (Public{}) {
 		own["rpc-public-share"] = 0 // every client is the rehearsal's own, whatever its machine's address
 	}
@@ -197,8 +202,28 @@ func (n Node) appConfig() table {
 		own["swarm-port"], _ = strconv.Atoi(port)
 		own["swarm-peers"] = n.swarmPeers()
 	}
+	if n.Daemon != nil && n.Daemon.Fork != nil {
+		own["archive-patience"] = ForkPatience.String()
+	}
 	config["changeover"] = own
+	if n.Daemon != nil {
+		return overlay(n.Daemon.AppConfig, config)
+	}
 	return config
+}
+
+// overlay keeps whatever settings of a daemon's own ours do not name.
+func overlay(under, over table) table {
+	merged := table{}
+	maps.Copy(merged, under)
+	for key, value := range over {
+		if section, isSection := value.(table); isSection {
+			below, _ := under[key].(table)
+			value = overlay(below, section)
+		}
+		merged[key] = value
+	}
+	return merged
 }
 
 func write(dir, name string, marshal func(any) ([]byte, error), value any) error {

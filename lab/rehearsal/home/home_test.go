@@ -21,3 +21,14 @@ func TestStockNodesAloneRunStockIAVL(t *testing.T) {
 	}
 	require.Equal(t, []string{"stock0", "stock1"}, stock)
 }
+
+func TestAFastNodeLeavesAnApplicationItsOwnMempool(t *testing.T) {
+	s, err := scenario.Parse("chain.node = 'fast'")
+	require.NoError(t, err)
+	process := layout.New(s, layout.Host{Name: "local", Has: layout.Need{Cores: 1}}).Chain.Nodes[0]
+	for _, own := range []bool{false, true} {
+		switches := Node{Process: process, Daemon: &scenario.Daemon{OwnMempool: own}}.appConfig()["changeover"].(table)["fast"].(table)
+		require.Equal(t, !own, switches["mempool"])
+		require.Equal(t, true, switches["consensus"])
+	}
+}

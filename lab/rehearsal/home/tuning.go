@@ -19,7 +19,7 @@ type Pace struct {
 // round otherwise, and the next block is larger and slower still.
 func PaceFor(blockTime time.Duration) Pace {
 	gossip := clamp(blockTime/20, 2*time.Millisecond, 25*time.Millisecond)
-	flush := clamp(blockTime/50, time.Millisecond, 10*time.Millisecond)
+	flush := clamp(blockTime/50, time.Millisecond, 4*time.Millisecond)
 	round := 3*(gossip/2+flush) + 10*time.Millisecond // the last is for the disk
 	return Pace{
 		Gossip:  gossip,
@@ -29,6 +29,9 @@ func PaceFor(blockTime time.Duration) Pace {
 		Commit:  max(blockTime-round, blockTime/4),
 	}
 }
+
+// ForkPatience is how long a fork's new nodes ask for the events of the real chain's packets, which no node here has.
+const ForkPatience = 10 * time.Second
 
 // Retention is what a node keeps. The zero value keeps everything, and takes no snapshots.
 type Retention struct {

@@ -1,23 +1,18 @@
 package layout
 
 import (
-	"fmt"
-
 	"github.com/cosmos/cosmos-sdk/crypto/hd"
 	"github.com/cosmos/cosmos-sdk/crypto/keys/secp256k1"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/cosmos/go-bip39"
 )
 
-// GasPrice is what a unit of gas costs on every chain, in its own denomination.
-const GasPrice = 0.01
-
-// GasPrice spells the price as settings do.
-func (c Chain) GasPrice() string { return fmt.Sprint(GasPrice, c.Denom) }
-
 // HolderKey stands for all of a chain's delegators. It holds nearly all the
 // stake, so one transaction can pass a proposal or move power.
 func (l *Layout) HolderKey() *secp256k1.PrivKey { return AccountKey(l.Seed, "holder") }
+
+// UploaderKey uploads the contracts of a CosmWasm chain.
+func (l *Layout) UploaderKey() *secp256k1.PrivKey { return AccountKey(l.Seed, "uploader") }
 
 // OpenerKey pays for opening the link to a counterparty, at both its ends.
 // Each link has its own, so that links open side by side.
@@ -25,12 +20,12 @@ func (l *Layout) OpenerKey(counterparty string) *secp256k1.PrivKey {
 	return AccountKey(l.Seed, "opener/"+counterparty)
 }
 
-// Guest is an account, funded on every chain, that the rehearsal itself never uses.
-func (l *Layout) Guest() (mnemonic string, key *secp256k1.PrivKey, err error) {
+// Guest is an account, funded on every chain, that the rehearsal itself never uses. Its key is the one that a chain's wallets derive.
+func (l *Layout) Guest(chain Chain) (mnemonic string, key *secp256k1.PrivKey, err error) {
 	if mnemonic, err = bip39.NewMnemonic(Secret(l.Seed, "guest")); err != nil {
 		return "", nil, err
 	}
-	secret, err := hd.Secp256k1.Derive()(mnemonic, "", sdk.FullFundraiserPath)
+	secret, err := hd.Secp256k1.Derive()(mnemonic, "", chain.HDPath)
 	return mnemonic, &secp256k1.PrivKey{Key: secret}, err
 }
 

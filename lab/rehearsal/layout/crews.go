@@ -14,7 +14,7 @@ import (
 // addChain adds a crew of nodes for each set that the route has. The smallest of the
 // founding crew and of the main one share a node, which counts as new.
 func (l *Layout) addChain(s scenario.Scenario) {
-	l.Chain = Chain{ID: ChainID, Denom: ChainDenom}
+	l.Chain = mainChain(s.Daemon)
 	reigns := s.Plan.Crews()
 	add := func(node *Process, crews ...int) {
 		node.crews, node.reigns = crews, reigns
@@ -48,7 +48,7 @@ func (l *Layout) addChain(s scenario.Scenario) {
 	}
 	l.addSentries(s.Chain)
 	drawKinds(l.Chain.Nodes, s)
-	if l.addSeeds(s.Chain.Seeds); s.Chain.Seeds == 0 {
+	if l.addSeeds(s.Chain.Seeds); s.Chain.Seeds == 0 || s.HasExtensions() {
 		l.connectCrews(reigns)
 	}
 	l.addGateway(&l.Chain)
@@ -76,6 +76,7 @@ func drawKinds(nodes []*Process, s scenario.Scenario) {
 	places := rand.New(rand.NewPCG(uint64(s.Seed), uint64(len(nodes)))).Perm(len(nodes))
 	for i, node := range nodes {
 		node.Fast = s.Chain.Node == scenario.Fast || s.Chain.Node == scenario.Mixed && places[i]%2 == 0
+		node.StockStore = node.StockStore || s.Daemon != nil && !s.Daemon.ChunkedStore
 	}
 }
 

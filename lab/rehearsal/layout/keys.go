@@ -22,6 +22,9 @@ func (p *Process) NodeKey() *p2p.NodeKey {
 // AccountKey signs the transactions of a validator's operator, a relayer or a courier.
 func (p *Process) AccountKey() *secp256k1.PrivKey { return AccountKey(p.seed, p.Name) }
 
+// SpareAccountKey is that of a stranger's second account, or of the relayer that carries IBC v2 beside Hermes.
+func (p *Process) SpareAccountKey() *secp256k1.PrivKey { return AccountKey(p.seed, p.Name+"/spare") }
+
 // AccountKey derives the key of a named account.
 func AccountKey(seed int64, name string) *secp256k1.PrivKey {
 	return secp256k1.GenPrivKeyFromSecret(Secret(seed, name+"/account"))

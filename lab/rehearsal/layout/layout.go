@@ -13,7 +13,7 @@ import (
 	"example.org/changeover/lab/rehearsal/scenario"
 )
 
-// The chains' identifiers and denominations.
+// The chains' identifiers and denominations. A team's own daemon has others for the chain that changes hands.
 const (
 	ChainID    = "larkspur-1"
 	ChainDenom = "ulark"
@@ -35,15 +35,16 @@ type Layout struct {
 	Routes    []Route
 	Exchange  string // host:port, on the first host, at which the machines share what they know
 
-	faults []scenario.Fault
-	shares []*share
-	byHost map[string]*share
+	linksTheHub bool
+	faults      []scenario.Fault
+	shares      []*share
+	byHost      map[string]*share
 }
 
 // Chain is a chain and the processes that serve it.
 type Chain struct {
-	ID       string
-	Denom    string
+	ID string
+	Conventions
 	Nodes    []*Process // by crew, and within each the largest first; then the sentries
 	Gateway  *Process   // the public one, and the first of Gateways
 	Gateways []*Process
@@ -52,7 +53,7 @@ type Chain struct {
 // New lays a scenario out on some hosts, whether or not it [Layout.Fits].
 // There must be at least one.
 func New(s scenario.Scenario, hosts ...Host) *Layout {
-	l := &Layout{Seed: s.Seed, faults: s.Faults, byHost: map[string]*share{}}
+	l := &Layout{Seed: s.Seed, linksTheHub: s.LinksTheHub(), faults: s.Faults, byHost: map[string]*share{}}
 	for _, host := range hosts {
 		l.byHost[host.Name] = &share{Host: host}
 		l.shares = append(l.shares, l.byHost[host.Name])
@@ -80,7 +81,7 @@ func New(s scenario.Scenario, hosts ...Host) *Layout {
 	l.addObservers(s)
 
 	l.place(s)
-	l.assignAddresses()
+	l.assignAddresses(s)
 	l.layRoutes()
 	l.routeStrangers()
 	return l
@@ -90,6 +91,12 @@ const linkPower = 100
 
 // Chains lists the chain that changes hands, the hub, and then the linked chains.
 func (l *Layout) Chains() []Chain { return append([]Chain{l.Chain, l.Hub}, l.Links...) }
+
+// ChainOf finds a chain by its id, which must be that of one of them.
+func (l *Layout) ChainOf(id string) Chain {
+	chains := l.Chains()
+	return chains[slices.IndexFunc(chains, func(chain Chain) bool { return chain.ID == id })]
+}
 
 // Role lists the processes that have any of the roles, in the layout's order.
 func (l *Layout) Role(roles ...Role) []*Process {
@@ -111,7 +118,7 @@ func (l *Layout) Process(name string) *Process {
 }
 
 func (l *Layout) addStockChain(id, denom string, role Role, prefix string, powers []int64) Chain {
-	chain := Chain{ID: id, Denom: denom}
+	chain := Chain{ID: id, Conventions: usualConventions(denom)}
 	for i, power := range powers {
 		l.addNode(&chain, &Process{Name: name(prefix, i), Role: role, Index: i, Power: power, GenesisPower: power})
 	}

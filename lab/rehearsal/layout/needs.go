@@ -92,7 +92,7 @@ func (l *Layout) linkPrimaries() (primaries []*Process) {
 // gatewayCores counts its messages too. Each request is two, and on a virtual network they cost more than the gateway does.
 func (l *Layout) gatewayCores(gateway *Process, perShard float64) float64 {
 	const probing, perRelayer, perWatcher = 0.2, 0.07, 0.001
-	if gateway.Chain != ChainID {
+	if gateway.Chain != l.Chain.ID {
 		return 0.15
 	}
 	cores := probing
@@ -126,7 +126,7 @@ func chainNodeNeed(s scenario.Scenario, node *Process) Need {
 // bound. Garbage takes as much again, since that is the least that a rehearsal lets Go's collector leave.
 func StateHeap(s scenario.Scenario, node *Process) float64 {
 	const withGarbage = 2
-	if node.StockStore {
+	if node.StockStore && s.Daemon == nil { // only Larkspur generates a state, which stock IAVL does in memory
 		return withGarbage * stockMemoryPerState * float64(s.Chain.StateBytes)
 	}
 	return withGarbage * min(float64(s.Chain.StateBytes), 1000*mb)

@@ -100,7 +100,7 @@ func (l *Layout) put(s scenario.Scenario, processes []*Process, preferred func(*
 		})
 		p.Host, p.placed, best.used = best.Host, true, best.used.plus(need)
 		best.validators, best.services = best.validators || p.IsNode(), best.services || p.IsService()
-		if p.IsNode() && p.Chain == ChainID {
+		if p.IsNode() && p.Chain == l.Chain.ID {
 			best.chainNodes++
 		}
 	}

@@ -40,7 +40,7 @@ type Process struct {
 	// Of nodes.
 	P2P          string
 	Swarm        string // of the chain's own, unless it is on the stock store: where it serves state
-	Front        string // of a stock node that may lie: where its accomplice answers for it
+	Front        string // of a node that may lie, and has no rogue build: where its accomplice answers for it
 	Peers        []*Process
 	Power        int64 // at the start, in the set that its role names: for a new node, on the hub
 	GenesisPower int64 // in its own chain's first set: for a new node, zero unless it is shared
@@ -80,7 +80,7 @@ func (p *Process) IsService() bool {
 
 // Endpoint is the gateway through which the process uses a chain.
 func (p *Process) Endpoint(chain Chain) *Process {
-	if chain.ID == ChainID && p.gateway != nil {
+	if p.gateway != nil && p.gateway.Chain == chain.ID {
 		return p.gateway
 	}
 	return chain.Gateway

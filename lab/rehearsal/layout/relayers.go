@@ -25,7 +25,7 @@ func (l *Layout) addCouriers(s scenario.Scenario) {
 // changes hands first.
 func (l *Layout) Served(p *Process) []Chain {
 	chains := []Chain{l.Chain}
-	if p.Role == Courier {
+	if p.Role == Courier && l.linksTheHub {
 		chains = append(chains, l.Hub)
 	}
 	for _, link := range p.Links {

@@ -14,7 +14,7 @@ type Route struct {
 }
 
 // assignAddresses gives ports to processes that have their hosts.
-func (l *Layout) assignAddresses() {
+func (l *Layout) assignAddresses(s scenario.Scenario) {
 	l.Exchange = l.listen(l.shares[0].Host)
 	for _, p := range l.Processes {
 		if p.IsNode() || p.Role == Gateway {
@@ -23,15 +23,22 @@ func (l *Layout) assignAddresses() {
 		if p.IsNode() || p.Role == Seed {
 			p.P2P = l.listen(p.Host)
 		}
-		if own := p.IsNode() && p.Chain == ChainID; own || p.IsService() || p.Role == Relayer || p.Role == Stranger {
+		own := p.IsNode() && p.Chain == l.Chain.ID
+		if own || p.IsService() || p.Role == Relayer || p.Role == Stranger {
 			p.Profiler = l.listen(p.Host.inward())
 			if own && !p.StockStore {
 				p.Swarm = l.listen(p.Host)
 			}
-		} else if p.IsNode() && l.mayStrike(p, scenario.Lie) {
+		}
+		if p.IsNode() && !HasRogueBuild(s, p) && l.mayStrike(p, scenario.Lie) {
 			p.Front = l.listen(p.Host)
 		}
 	}
+}
+
+// HasRogueBuild reports whether a node can misbehave from inside. Any other needs an accomplice.
+func HasRogueBuild(s scenario.Scenario, node *Process) bool {
+	return s.Daemon == nil && node.Role != HubNode && node.Role != LinkNode
 }
 
 // listen takes a host's next port.

@@ -1,6 +1,6 @@
 package layout
 
-// addSeeds has the chain's public nodes find each other through seed nodes. None is given any peer but its own validator.
+// addSeeds has the chain's public nodes find each other through seed nodes.
 func (l *Layout) addSeeds(count int) {
 	for i := range count {
 		seed := l.add(&Process{Name: name("seed", i), Role: Seed, Index: i})

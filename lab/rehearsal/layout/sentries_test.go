@@ -33,3 +33,12 @@ func TestOnlyItsSentriesReachAValidator(t *testing.T) {
 	}
 	require.Equal(t, []string{"old1", "old1-sentry0", "old1-sentry1"}, l.WithSentries([]string{"old1"}))
 }
+
+func TestSeedsDoNotTakeThePlaceOfListedPeersOnACosmWasmChain(t *testing.T) {
+	for app, listsPeers := range map[string]bool{"larkspur": false, "wasm": true} {
+		for _, node := range lay(t, "chain = { seeds = 1, app = '"+app+"' }", local).Chain.Nodes {
+			require.NotEmpty(t, node.Seeds)
+			require.Equal(t, listsPeers, len(node.Peers) > 0, app)
+		}
+	}
+}

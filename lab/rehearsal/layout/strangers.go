@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"net"
 
-	"github.com/cosmos/cosmos-sdk/crypto/keys/secp256k1"
-
 	"example.org/changeover/lab/rehearsal/scenario"
 )
 
@@ -14,9 +12,6 @@ import (
 func (p *Process) OwnAddress() string {
 	return fmt.Sprintf("127.%d.%d.1", 1+p.Index/256%254, p.Index%256)
 }
-
-// SpareAccountKey is that of a stranger's second account.
-func (p *Process) SpareAccountKey() *secp256k1.PrivKey { return AccountKey(p.seed, p.Name+"/spare") }
 
 // routeStrangers leads every stranger to every port of the public nodes. Those on one host share
 // their proxies, unless a fault may have to tell them apart: there would not be ports enough.

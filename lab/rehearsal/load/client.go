@@ -11,6 +11,7 @@ import (
 	"example.org/changeover/internal/larkspur/population"
 	recordstypes "example.org/changeover/internal/larkspur/x/records/types"
 	"example.org/changeover/lab/audit/record"
+	"example.org/changeover/lab/rehearsal/counter"
 )
 
 // client turns one shard's orders into messages, and hands each to its sender's wallet.
@@ -23,6 +24,7 @@ type client struct {
 	inbound    []*direction       // nil for the links of other shards
 	users      map[uint64]*wallet // of the population, made when first used
 	fixed      *fixedWallets
+	contracts  contracts
 	tally      tally
 	wallets    sync.WaitGroup // of those that have payments pending
 }
@@ -72,21 +74,30 @@ func (c *client) offer(ctx context.Context, o order, due time.Time) {
 }
 
 func (c *client) localIntent(o order) intent {
+	if c.cfg.Daemon != nil {
+		return c.cfg.Daemon.intent(o, c.address(c.home.Chain, o.recipient), c.home.Chain)
+	}
+	if o.kind == record.Call {
+		if contract, found := c.contracts.pick(o.contract); found {
+			return intent{kind: o.kind, message: func(sender string) (sdk.Msg, error) { return counter.Call(sender, contract), nil }}
+		}
+		o.kind = record.Payment // the rate is kept up all the same
+	}
 	return intent{kind: o.kind, message: func(sender string) (sdk.Msg, error) {
 		if o.kind == record.Cold {
 			return &recordstypes.MsgAmend{Sender: sender, Id: o.record, Note: fmt.Sprintf("see invoice %d", o.amount)}, nil
 		}
-		return &recordstypes.MsgPay{Sender: sender, Recipient: c.address(o.recipient), Amount: sdk.NewInt64Coin(c.home.Denom, o.amount)}, nil
+		return &recordstypes.MsgPay{Sender: sender, Recipient: c.address(c.home.Chain, o.recipient), Amount: sdk.NewInt64Coin(c.home.Denom, o.amount)}, nil
 	}}
 }
 
 func (c *client) packetIntent(o order, due time.Time) (*wallet, intent) {
-	way := c.outbound[o.link]
+	way, destination := c.outbound[o.link], c.cfg.Links[o.link].Chain
 	if o.inbound {
-		way = c.inbound[o.link]
+		way, destination = c.inbound[o.link], c.home.Chain
 	}
 	transfer := intent{kind: record.Transfer, message: func(sender string) (sdk.Msg, error) {
-		return way.transfer(sender, c.address(o.recipient), o.amount, due.Add(o.timeout)), nil
+		return way.transfer(o, sender, c.address(destination, o.recipient), due), nil
 	}}
 	switch channel := way.ordered; {
 	case o.kind == record.Probe:
@@ -96,9 +107,11 @@ func (c *client) packetIntent(o order, due time.Time) (*wallet, intent) {
 		return channel.owner, transfer
 	case o.kind == record.Ordered:
 		return channel.owner, intent{
-			kind:    record.Ordered,
-			message: func(owner string) (sdk.Msg, error) { return channel.command(owner, c.address(o.recipient), o.timeout) },
-			failed:  func() { channel.closed.Store(true) },
+			kind: record.Ordered,
+			message: func(owner string) (sdk.Msg, error) {
+				return channel.command(owner, c.address(destination, o.recipient), o.timeout)
+			},
+			failed: func() { channel.closed.Store(true) },
 		}
 	case o.inbound:
 		return way.senders[o.sender], transfer
@@ -107,7 +120,7 @@ func (c *client) packetIntent(o order, due time.Time) (*wallet, intent) {
 	}
 }
 
-func (c *client) address(user uint64) string { return c.population.Address(user).String() }
+func (c *client) address(on Chain, user uint64) string { return on.spell(c.population.Address(user)) }
 
 // user returns a wallet that needs no query: the population starts at sequence 0, and only the
 // load spends from it.
@@ -115,7 +128,7 @@ func (c *client) user(i uint64) *wallet {
 	w, known := c.users[i]
 	if !known {
 		w = newWallet(c.home, func(context.Context) (*signer, error) {
-			return newSigner(c.home.Chain, c.population.Key(i), population.AccountNumber(i)), nil
+			return newSigner(c.home.Chain, c.population.Key(i), c.cfg.firstUser()+i), nil
 		})
 		c.users[i] = w
 	}

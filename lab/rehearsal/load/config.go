@@ -28,6 +28,9 @@ type Config struct {
 	Accounts uint64 `json:"accounts"` // in its population
 	Records  uint64 `json:"records"`  // payment records in its genesis
 	Links    []Link `json:"links"`
+	// Uploader, if set, is the account whose contracts are called in place of some payments.
+	Uploader string  `json:"uploader"`
+	Daemon   *Daemon `json:"daemon"` // nil unless the chain is a team's own
 
 	Rate       float64 `json:"rate"` // of all shards together
 	Skew       float64 `json:"skew"`
@@ -58,9 +61,11 @@ type Node struct {
 // Chain is how a wallet reaches and pays a chain.
 type Chain struct {
 	ID       string  `json:"id"`
-	RPC      string  `json:"rpc"` // host:port of its gateway
+	RPC      string  `json:"rpc"`    // host:port of its gateway
+	Prefix   string  `json:"prefix"` // of account addresses
 	Denom    string  `json:"denom"`
-	GasPrice float64 `json:"gas_price"` // in Denom
+	FeeDenom string  `json:"fee_denom"`
+	GasPrice float64 `json:"gas_price"` // in FeeDenom
 	// RefusesInBlocks is for a chain that is known to put transactions in blocks only to turn them away
 	// uncharged, as a stock consumer does. Anywhere else, such a transaction is saved, and has failed.
 	RefusesInBlocks bool `json:"refuses_in_blocks"`
@@ -77,7 +82,12 @@ type Link struct {
 	Channel       string    `json:"channel"`
 	RemoteChannel string    `json:"remote_channel"`
 	Ordered       []Ordered `json:"ordered"`
+	// Client and RemoteClient are the same for the pair of clients that carries IBC v2, or empty.
+	Client       string `json:"client"`
+	RemoteClient string `json:"remote_client"`
 }
+
+func (l Link) hasV2() bool { return l.Client != "" }
 
 // Ordered is an open, ordered interchain-accounts channel. It carries packets one way, from
 // the chain that controls the account. Its owner there is Owner(seed, link).

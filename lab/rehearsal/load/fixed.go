@@ -32,6 +32,7 @@ const (
 type fixedWallets struct {
 	chain      *chain
 	population population.Population
+	firstUser  uint64
 	nodes      *directory
 	client     *http.Client
 
@@ -51,7 +52,7 @@ type fixedWallet struct {
 
 func newFixedWallets(cfg Config, home *chain) *fixedWallets {
 	f := &fixedWallets{
-		chain: home, population: population.Population{Seed: cfg.Seed, Accounts: cfg.Accounts + cfg.Fixed.Wallets}, nodes: newDirectory(cfg.Fixed),
+		chain: home, firstUser: cfg.firstUser(), population: population.Population{Seed: cfg.Seed, Accounts: cfg.Accounts + cfg.Fixed.Wallets}, nodes: newDirectory(cfg.Fixed),
 		// Wallets share no connection, and one that a restarted node has closed must not count as its error.
 		client: &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: fixedReplyLimit},
 		idle:   list.New(), waiting: list.New(),
@@ -117,7 +118,7 @@ func (f *fixedWallets) settle(w *fixedWallet, p *payment, sequence uint64) {
 }
 
 func (f *fixedWallets) sign(w *fixedWallet, p *payment) (*signing, error) {
-	p.signer = newSigner(f.chain.Chain, f.population.Key(w.account), population.AccountNumber(w.account))
+	p.signer = newSigner(f.chain.Chain, f.population.Key(w.account), f.firstUser+w.account)
 	return p.sign()
 }
 

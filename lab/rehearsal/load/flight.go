@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"example.org/changeover/internal/wait"
 	"example.org/changeover/lab/audit/record"
 )
 
@@ -30,7 +31,7 @@ func (s *stream) send(ctx context.Context, running *sync.WaitGroup, batch []*pay
 		replies := s.chain.broadcast(ctx, f.node, batch)
 		f.replies <- replies
 		if close(answered); !allGotThrough(replies) {
-			ring(s.wake)
+			wait.Ring(s.wake)
 		}
 	})
 	s.flights, s.held = append(s.flights, f), s.held+len(batch)

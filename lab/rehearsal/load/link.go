@@ -13,12 +13,15 @@ import (
 	icatypes "github.com/cosmos/ibc-go/v10/modules/apps/27-interchain-accounts/types"
 	transfertypes "github.com/cosmos/ibc-go/v10/modules/apps/transfer/types"
 	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
+
+	"example.org/changeover/internal/ibcclient"
 )
 
 // direction is one way across a link.
 type direction struct {
 	source  *chain
 	channel string // the transfer channel's id there
+	client  string // that of the client that carries IBC v2, if any
 	prober  *wallet
 	senders []*wallet // only inbound: outbound, the population sends
 	ordered *orderedChannel
@@ -33,9 +36,9 @@ type orderedChannel struct {
 }
 
 func newDirection(cfg Config, link int, inbound bool, source *chain) *direction {
-	d := &direction{source: source, channel: cfg.Links[link].Channel, prober: source.wallet(proberKey(cfg.Seed, link))}
+	d := &direction{source: source, channel: cfg.Links[link].Channel, client: cfg.Links[link].Client, prober: source.wallet(proberKey(cfg.Seed, link))}
 	if inbound {
-		d.channel = cfg.Links[link].RemoteChannel
+		d.channel, d.client = cfg.Links[link].RemoteChannel, cfg.Links[link].RemoteClient
 		for i := range uint64(sendersPerLink) {
 			d.senders = append(d.senders, source.wallet(senderKey(cfg.Seed, link, i)))
 		}
@@ -53,9 +56,24 @@ func (c *chain) wallet(key *secp256k1.PrivKey) *wallet {
 	return newWallet(c, func(ctx context.Context) (*signer, error) { return lookUpSigner(ctx, c, key) })
 }
 
-func (d *direction) transfer(sender, recipient string, amount int64, deadline time.Time) sdk.Msg {
-	return transfertypes.NewMsgTransfer(transfertypes.PortID, d.channel, sdk.NewInt64Coin(d.source.Denom, amount),
-		sender, recipient, clienttypes.ZeroHeight(), uint64(deadline.UnixNano()), "")
+func (d *direction) transfer(o order, sender, recipient string, due time.Time) sdk.Msg {
+	from := ibcclient.ChannelEnd{Port: transfertypes.PortID, ID: d.channel}
+	if o.v2 {
+		from = ibcclient.ChannelEnd{ID: d.client}
+	}
+	return Transfer(from, sdk.NewInt64Coin(d.source.Denom, o.amount), sender, recipient, due, o.timeout)
+}
+
+// longestV2Timeout is under the day that IBC v2 allows, since a chain counts from its block's time, which trails ours.
+const longestV2Timeout = 23 * time.Hour
+
+// Transfer is a transfer that times out so long after it is due. IBC v2 counts in whole seconds, so there it may have a little longer.
+func Transfer(from ibcclient.ChannelEnd, coin sdk.Coin, sender, recipient string, due time.Time, timeout time.Duration) sdk.Msg {
+	deadline := due.Add(timeout).UnixNano()
+	if from.IsV2() {
+		deadline = due.Add(min(timeout, longestV2Timeout) + time.Second - 1).Unix()
+	}
+	return transfertypes.NewMsgTransfer(transfertypes.PortID, from.ID, coin, sender, recipient, clienttypes.ZeroHeight(), uint64(deadline), "")
 }
 
 func newOrderedChannel(controller *chain, key *secp256k1.PrivKey, connection string) *orderedChannel {

@@ -61,7 +61,11 @@ func (c *client) probe(offering, sending context.Context) {
 func (c *client) offerProbes(ctx context.Context, due time.Time) {
 	for link := range c.cfg.Links {
 		for _, inbound := range []bool{false, true} {
-			c.offer(ctx, order{kind: record.Probe, link: link, inbound: inbound, amount: 1, timeout: c.cfg.MaxPacketTimeout}, due)
+			probe := order{kind: record.Probe, link: link, inbound: inbound, amount: 1, timeout: c.cfg.MaxPacketTimeout}
+			c.offer(ctx, probe, due)
+			if probe.v2 = c.cfg.Links[link].hasV2(); probe.v2 { // its clients are others, and must cross too
+				c.offer(ctx, probe, due)
+			}
 		}
 	}
 }

@@ -43,6 +43,9 @@ func (c *client) run(ctx context.Context) {
 	}
 	background.Go(func() { c.fixed.nodes.keepListing(sending, c.home) })
 	background.Go(func() { c.reportProgress(sending) })
+	if c.cfg.Uploader != "" {
+		background.Go(func() { c.contracts.keepListing(sending, c.home, c.cfg.Uploader) })
+	}
 
 	offering, stopOffering := context.WithCancel(ctx)
 	var offerers sync.WaitGroup

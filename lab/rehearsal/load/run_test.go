@@ -36,7 +36,7 @@ func startLoad(t *testing.T, network *testnet.Network, changes ...func(*Config))
 		cfg := Config{
 			Name: name, RecordDir: r.dir, StopFile: filepath.Join(r.dir, "stop"), ProgressFile: filepath.Join(r.dir, name),
 			Seed: testnet.Seed, Shard: shard, Shards: 2, Accounts: testnet.Accounts, Records: testnet.Records,
-			Chain: Chain{ID: testnet.ChainID, RPC: network.Gateway, Denom: testnet.Denom, GasPrice: 0.01},
+			Chain: Chain{ID: testnet.ChainID, RPC: network.Gateway, Prefix: "cosmos", Denom: testnet.Denom, FeeDenom: testnet.Denom, GasPrice: 0.01},
 			Rate:  40, Skew: 2, Cold: 0.1,
 		}
 		for _, change := range changes {

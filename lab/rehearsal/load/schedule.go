@@ -12,7 +12,9 @@ import (
 const (
 	// orderedShare of the packets go on an ordered channel, where the link has one their way.
 	orderedShare = 0.25
-	maxAmount    = 1000
+	// callShare of the plain payments give way to calls, on a chain with contracts.
+	callShare = 0.2
+	maxAmount = 1000
 	// scheduleStream sets the schedule's draws apart from others made from the same seed.
 	scheduleStream = 0x6c6f6164
 )
@@ -25,14 +27,20 @@ type order struct {
 	recipient uint64 // in the population
 	amount    int64
 	record    uint64 // to amend
+	contract  uint64 // to call: 0 is the newest
+	number    uint64 // for a template: no two orders have the same
+	template  int    // from 1, among the Daemon's messages; 0 for none
 	fixed     bool   // a fixed wallet sends it, and sender only counts such orders
 
 	link    int
 	inbound bool
+	v2      bool // it goes over IBC v2
 	timeout time.Duration
 }
 
-func (o order) isLocal() bool { return o.kind == record.Payment || o.kind == record.Cold }
+func (o order) isLocal() bool {
+	return o.kind == record.Payment || o.kind == record.Cold || o.kind == record.Call
+}
 
 // shard says which shard sends the order: the one that owns its sender's sequence numbers.
 func (o order) shard(shards int) int {
@@ -47,8 +55,9 @@ type schedule struct {
 	cfg                          Config
 	draws                        *rand.Rand
 	accounts, links, linkSenders zipf
+	contracts                    zipf
 	fixedOwed                    float64 // orders by which the fixed wallets are short of their share
-	fixedOrders                  uint64
+	fixedOrders, numbered        uint64
 	seconds                      float64 // when the next order is due
 }
 
@@ -59,6 +68,7 @@ func newSchedule(cfg Config) *schedule {
 		accounts:    newZipf(cfg.Accounts, cfg.Skew),
 		links:       newZipf(uint64(len(cfg.Links)), cfg.Skew),
 		linkSenders: newZipf(sendersPerLink, cfg.Skew),
+		contracts:   newZipf(contractsInUse, 1),
 	}
 }
 
@@ -76,6 +86,12 @@ func (s *schedule) next() order {
 		s.makePacket(&o)
 	case share >= 1-s.cfg.Cold && s.cfg.Records > 0:
 		o.kind, o.record = record.Cold, s.draws.Uint64N(s.cfg.Records)
+	case s.cfg.Uploader != "" && s.draws.Float64() < callShare:
+		o.kind, o.contract = record.Call, s.contracts.draw(s.draws)
+	}
+	if s.cfg.Daemon != nil && o.kind == record.Payment {
+		s.numbered++
+		o.template, o.number = s.cfg.Daemon.pick(s.draws.Float64()), s.numbered
 	}
 	// This draws nothing, so the same payments fall due whoever sends them.
 	if s.fixedOwed += s.cfg.Fixed.Share; s.fixedOwed >= 1 && o.isLocal() {
@@ -96,6 +112,8 @@ func (s *schedule) makePacket(o *order) {
 	if s.draws.Float64() < orderedShare && slices.ContainsFunc(s.cfg.Links[o.link].Ordered, goesThatWay) {
 		o.kind = record.Ordered
 	}
+	// Half of the transfers, and with no draw, so that the same orders fall due with IBC v2 and without.
+	o.v2 = o.kind == record.Transfer && s.cfg.Links[o.link].hasV2() && o.amount%2 == 0
 }
 
 // factor is what the rate is multiplied by at a time after the start.

@@ -1,9 +1,9 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"math"
 	"time"
 
 	"github.com/cosmos/cosmos-sdk/crypto/keys/secp256k1"
@@ -13,16 +13,18 @@ import (
 
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/lab/audit/record"
+	"example.org/changeover/lab/rehearsal/layout"
 )
 
-// gasLimit is ample for any one message of the load, which saves simulating each.
-const gasLimit = 400_000
+// GasLimit is ample for any one message of the load, which saves simulating each.
+const GasLimit = 400_000
 
 // intent is a payment that has yet to be signed.
 type intent struct {
 	kind    record.TxKind
 	due     time.Time
 	message func(sender string) (sdk.Msg, error)
+	gas     uint64 // zero means GasLimit
 	memo    string
 	failed  func() // if set, is called when the payment is saved but did not succeed
 
@@ -38,9 +40,11 @@ type signer struct {
 	number, sequence uint64
 }
 
+func (c Chain) spell(address []byte) string { return sdk.MustBech32ifyAddressBytes(c.Prefix, address) }
+
 func newSigner(chain Chain, secret *secp256k1.PrivKey, number uint64) *signer {
 	key := ibcclient.KeepPublicKey(secret)
-	return &signer{chain: chain, key: key, address: sdk.AccAddress(key.PubKey().Address()).String(), number: number}
+	return &signer{chain: chain, key: key, address: chain.spell(key.PubKey().Address()), number: number}
 }
 
 // lookUpSigner asks the chain for the account's number and sequence.
@@ -71,9 +75,9 @@ func (s *signer) sign(i intent, sequence uint64, memo string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	fee := sdk.NewInt64Coin(s.chain.Denom, int64(math.Ceil(gasLimit*s.chain.GasPrice)))
+	gas := cmp.Or(i.gas, GasLimit)
 	return ibcclient.Tx{
 		ChainID: s.chain.ID, AccountNumber: s.number, Sequence: sequence,
-		Msgs: []sdk.Msg{message}, Memo: memo, Gas: gasLimit, Fee: sdk.NewCoins(fee),
+		Msgs: []sdk.Msg{message}, Memo: memo, Gas: gas, Fee: sdk.NewCoins(layout.Fee(gas, s.chain.GasPrice, s.chain.FeeDenom)),
 	}.Sign(s.key)
 }

@@ -48,14 +48,7 @@ func (w *wallet) offer(ctx context.Context, running *sync.WaitGroup, i intent) {
 		w.running = true
 		running.Go(func() { w.run(ctx, running) })
 	}
-	ring(w.wake)
-}
-
-func ring(bell chan struct{}) {
-	select {
-	case bell <- struct{}{}:
-	default:
-	}
+	wait.Ring(w.wake)
 }
 
 func (w *wallet) signAll() {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cosmos/cosmos-sdk/types/query"
 	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
+	channelv2 "github.com/cosmos/ibc-go/v10/modules/core/04-channel/v2/types"
 
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/nodestatus"
@@ -116,11 +117,14 @@ func (m *Monitor) askLinks(ctx context.Context, heights []int64) []linkHealth {
 	var asking sync.WaitGroup
 	for i, link := range m.chains.AllLinks() {
 		late := slices.ContainsFunc(m.Layout.Role(layout.Relayer), func(p *layout.Process) bool {
-			return p.Group.Behind > 0 && slices.Contains(p.Links, i-1) // the hub's comes first
+			return p.Group.Behind > 0 && slices.Contains(p.Links, slices.Index(m.chains.Links, link))
 		})
 		asking.Go(func() {
 			height, _ := link.B.Chain.Height(ctx)
-			uncleared := countUncleared(ctx, link.A.Chain, link.Transfer.A) + countUncleared(ctx, link.B.Chain, link.Transfer.B)
+			var uncleared int64
+			for _, channel := range link.Transfers() {
+				uncleared += countUncleared(ctx, link.A.Chain, channel.A) + countUncleared(ctx, link.B.Chain, channel.B)
+			}
 			links[i], heights[i] = linkHealth{link.Counterparty.ID, height <= heights[i], late, uncleared}, height
 		})
 	}
@@ -130,9 +134,12 @@ func (m *Monitor) askLinks(ctx context.Context, heights []int64) []linkHealth {
 
 // countUncleared counts none on a chain that does not answer.
 func countUncleared(ctx context.Context, chain *ibcclient.Chain, end ibcclient.ChannelEnd) int64 {
-	answer, _ := channeltypes.NewQueryClient(chain).PacketCommitments(ctx, &channeltypes.QueryPacketCommitmentsRequest{
-		PortId: end.Port, ChannelId: end.ID, Pagination: &query.PageRequest{Limit: 1, CountTotal: true},
-	})
+	count := &query.PageRequest{Limit: 1, CountTotal: true}
+	if end.IsV2() {
+		answer, _ := channelv2.NewQueryClient(chain).PacketCommitments(ctx, &channelv2.QueryPacketCommitmentsRequest{ClientId: end.ID, Pagination: count})
+		return int64(answer.GetPagination().GetTotal())
+	}
+	answer, _ := channeltypes.NewQueryClient(chain).PacketCommitments(ctx, &channeltypes.QueryPacketCommitmentsRequest{PortId: end.Port, ChannelId: end.ID, Pagination: count})
 	return int64(answer.GetPagination().GetTotal())
 }
 

@@ -22,7 +22,10 @@ func (m *Monitor) ServePage(ctx context.Context) error {
 		}
 		chains = append(chains, dialled)
 	}
-	network := gather.Network{Chain: chains[0], Provider: chains[1], Links: chains[2:]}
+	network := gather.Network{Chain: chains[0], Links: chains[2:]}
+	if m.Scenario.LinksTheHub() {
+		network.Provider = chains[1]
+	}
 	for _, node := range m.Layout.Chain.Nodes {
 		if node.Joins() && node.Shields == nil {
 			network.Nodes = append(network.Nodes, gather.Node{Name: node.Name, RPC: node.RPC})

@@ -33,7 +33,7 @@ type fullBlock struct {
 // further than the tip of that moment.
 func (c *chain) recordBlocks(ctx context.Context, stop <-chan struct{}) {
 	var previous *cmttypes.Header
-	var height int64
+	height := c.FirstHeight - 1
 	for arriving := range c.prefetch(ctx, stop) {
 		height++
 		b := <-arriving
@@ -54,7 +54,7 @@ func (c *chain) prefetch(ctx context.Context, stop <-chan struct{}) <-chan chan 
 	window := make(chan chan *fullBlock, fetchWindow)
 	go func() {
 		defer close(window)
-		for height := int64(1); c.await(height, stop); height++ {
+		for height := c.FirstHeight; c.await(height, stop); height++ {
 			arriving := make(chan *fullBlock, 1)
 			select {
 			case window <- arriving:

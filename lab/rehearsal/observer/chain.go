@@ -51,6 +51,7 @@ type sighting struct {
 }
 
 func newChain(cfg Chain, writer *record.Writer) (*chain, error) {
+	cfg.FirstHeight = max(1, cfg.FirstHeight)
 	c := &chain{
 		Chain: cfg, record: writer, votes: recent.New[string](votesRemembered),
 		sets: map[string]*cmttypes.ValidatorSet{}, grown: make(chan struct{}),

@@ -19,9 +19,10 @@ type Config struct {
 
 // Chain is one chain and all the nodes that will ever serve it, started or not.
 type Chain struct {
-	ID        string        `json:"id"`
-	BlockTime time.Duration `json:"block_time"`
-	Nodes     []Node        `json:"nodes"`
+	ID          string        `json:"id"`
+	FirstHeight int64         `json:"first_height"` // zero means 1
+	BlockTime   time.Duration `json:"block_time"`
+	Nodes       []Node        `json:"nodes"`
 
 	ChangesHands bool `json:"changes_hands"`
 	Blocks       bool `json:"blocks"` // this observer records them

@@ -68,7 +68,7 @@ func (n *node) validators(ctx context.Context, height int64) ([]*cmttypes.Valida
 // recordStaking records the chain's own staking validators at the height that chose a new set,
 // so that the audit can tell whether the set came from there.
 func (c *chain) recordStaking(ctx context.Context, height int64) {
-	request, err := (&stakingtypes.QueryValidatorsRequest{Pagination: &query.PageRequest{Limit: maxSetSize}}).Marshal()
+	request, err := (&stakingtypes.QueryValidatorsRequest{Status: stakingtypes.BondStatusBonded, Pagination: &query.PageRequest{Limit: maxSetSize}}).Marshal()
 	if err != nil {
 		return
 	}

@@ -23,6 +23,19 @@ type Command struct {
 	Path string
 	Args []string
 	Env  []string // on top of the supervisor's own
+	// Dir, if set, shuts the process in: it works there, and has of the supervisor's environment only what [Inherited] lists.
+	Dir string
+}
+
+// Inherited is as much of this process's environment as any program may need in order to run. A daemon takes
+// settings from the rest, and on a validator's machine those may name its real home or its real peers.
+func Inherited() (env []string) {
+	for _, name := range []string{"PATH", "LD_LIBRARY_PATH", "DYLD_LIBRARY_PATH"} {
+		if value, set := os.LookupEnv(name); set {
+			env = append(env, name+"="+value)
+		}
+	}
+	return env
 }
 
 // Supervisor owns a set of named processes. It is safe for concurrent use.
@@ -86,6 +99,9 @@ func (s *Supervisor) Start(c Command) error {
 
 	cmd := exec.Command(c.Path, c.Args...)
 	cmd.Env = append(os.Environ(), c.Env...)
+	if c.Dir != "" {
+		cmd.Dir, cmd.Env = c.Dir, append(Inherited(), c.Env...)
+	}
 	cmd.Stdout, cmd.Stderr = log, log
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: s.reaper.Process.Pid}
 	if err := cmd.Start(); err != nil {

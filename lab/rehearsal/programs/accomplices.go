@@ -26,11 +26,14 @@ func (pr *Programs) stockNodeCommand(p *layout.Process, binary string) process.C
 	return command
 }
 
-// EnlistAccomplices gives one to each of this host's stock nodes that may have to misbehave.
+// EnlistAccomplices gives one to each of this host's nodes that may have to misbehave, and have no rogue build.
 // They are jobs of this process, and end with its life.
 func (pr *Programs) EnlistAccomplices(life *jobs.Group) (err error) {
 	pr.signerSockets = map[string]string{}
-	for _, p := range pr.Own(pr.Layout.Role(layout.HubNode, layout.LinkNode)) {
+	for _, p := range pr.Own(pr.Layout.Processes) {
+		if !p.IsNode() || layout.HasRogueBuild(pr.Scenario, p) {
+			continue
+		}
 		accomplice := rogue.Accomplice{ChainID: p.Chain, RPC: p.RPC, Behaviour: behaviour.Watch(pr.BehaviourPath(p))}
 		if pr.MayStrike(p, scenario.Equivocate, scenario.Skew) {
 			if pr.signerSockets[p.Name], err = pr.signFor(life, p, accomplice); err != nil {

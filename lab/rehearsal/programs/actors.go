@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"example.org/changeover/lab/rehearsal/gateway"
 	"example.org/changeover/lab/rehearsal/genesis"
@@ -40,7 +41,7 @@ func (pr *Programs) actorCommand(p *layout.Process, config any) (process.Command
 const stockLanes = 5
 
 func (pr *Programs) gatewayConfig(p *layout.Process) gateway.Config {
-	config := gateway.Config{ChainID: p.Chain, ListenRPC: p.Host.Bind(p.RPC), ListenGRPC: p.Host.Bind(p.GRPC)}
+	config := gateway.Config{ChainID: p.Chain, FirstHeight: pr.Layout.ChainOf(p.Chain).FirstHeight, ListenRPC: p.Host.Bind(p.RPC), ListenGRPC: p.Host.Bind(p.GRPC)}
 	if p.Chain != pr.Layout.Chain.ID {
 		config.Lanes = stockLanes
 	}
@@ -53,7 +54,7 @@ func (pr *Programs) gatewayConfig(p *layout.Process) gateway.Config {
 func (pr *Programs) observerConfig(p *layout.Process) observer.Config {
 	config := observer.Config{Name: p.Name, RecordDir: pr.RecordDir()}
 	for i, chain := range pr.Layout.Chains() {
-		observed := observer.Chain{ID: chain.ID, BlockTime: pr.BlockTime(chain), ChangesHands: i == 0, Blocks: slices.Contains(p.Duties.Blocks, chain.ID)}
+		observed := observer.Chain{ID: chain.ID, FirstHeight: chain.FirstHeight, BlockTime: pr.BlockTime(chain), ChangesHands: i == 0, Blocks: slices.Contains(p.Duties.Blocks, chain.ID)}
 		for _, node := range chain.Nodes {
 			observed.Nodes = append(observed.Nodes, observer.Node{
 				Name: node.Name, RPC: node.RPC, Status: slices.Contains(p.Duties.Statuses, node), Votes: slices.Contains(p.Duties.Votes, node),
@@ -80,7 +81,7 @@ func (pr *Programs) watcherConfig(p *layout.Process) watcher.Config {
 func (pr *Programs) loadConfig(p *layout.Process) load.Config {
 	s, people := pr.Scenario, genesis.Population(pr.Scenario)
 	reach := func(chain layout.Chain) load.Chain {
-		return load.Chain{ID: chain.ID, RPC: p.Endpoint(chain).RPC, Denom: chain.Denom, GasPrice: layout.GasPrice}
+		return load.Chain{ID: chain.ID, RPC: p.Endpoint(chain).RPC, Prefix: chain.Prefixes.Account, Denom: chain.Denom, FeeDenom: chain.FeeDenom, GasPrice: chain.Price}
 	}
 	config := load.Config{
 		Name:             p.Name,
@@ -102,15 +103,21 @@ func (pr *Programs) loadConfig(p *layout.Process) load.Config {
 		MinPacketTimeout: s.Links.PacketTimeout.Min,
 		MaxPacketTimeout: s.Links.PacketTimeout.Max,
 	}
+	if s.Chain.App == scenario.Wasm {
+		config.Uploader = layout.Address(pr.Layout.UploaderKey()).String()
+	}
+	if d := s.Daemon; d != nil {
+		config.Daemon = &load.Daemon{FirstUser: d.FirstUser, PaymentGas: d.PaymentGas, Messages: d.Messages}
+	}
 	config.Chain.RefusesInBlocks = pr.rival != nil
 	for _, node := range pr.Layout.Chain.Public() {
-		if pr.rival == nil && node.Fast && !node.StockComet {
+		if pr.rival == nil && node.Fast && !node.StockComet && s.Daemon.AllowsFastMempool() {
 			config.Chain.AnyOrder = append(config.Chain.AnyOrder, node.Name)
 		}
 	}
 	for i, counterparty := range pr.Layout.Links {
 		link := pr.link(i)
-		loaded := load.Link{Chain: reach(counterparty), Channel: link.Transfer.A.ID, RemoteChannel: link.Transfer.B.ID}
+		loaded := load.Link{Chain: reach(counterparty), Channel: link.Transfer.A.ID, RemoteChannel: link.Transfer.B.ID, Client: link.V2.A.ID, RemoteClient: link.V2.B.ID}
 		if len(link.Ordered) > 0 {
 			loaded.Ordered = []load.Ordered{{Connection: link.Connection}, {Connection: link.RemoteConnection, Inbound: true}}
 		}
@@ -122,12 +129,13 @@ func (pr *Programs) loadConfig(p *layout.Process) load.Config {
 func (pr *Programs) relayerConfig(p *layout.Process) relayer.Config {
 	reach := func(chain layout.Chain) relayer.Chain {
 		endpoint := p.Endpoint(chain)
-		return relayer.Chain{ID: chain.ID, RPC: p.Via(endpoint.RPC), GRPC: p.Via(endpoint.GRPC), GasPrice: chain.GasPrice(), BlockTime: pr.BlockTime(chain)}
+		return relayer.Chain{ID: chain.ID, RPC: p.Via(endpoint.RPC), GRPC: p.Via(endpoint.GRPC), Prefix: chain.Prefixes.Account, GasPrice: chain.GasPrice(), BlockTime: pr.BlockTime(chain)}
 	}
 	config := relayer.Config{
 		Name:          p.Name,
 		Style:         p.Group.Style,
 		Key:           p.AccountKey().Key,
+		SpareKey:      p.SpareAccountKey().Key,
 		Chain:         reach(pr.Layout.Chain),
 		Behind:        p.Group.Behind,
 		Handoffs:      len(pr.Scenario.Plan.Route),
@@ -138,7 +146,7 @@ func (pr *Programs) relayerConfig(p *layout.Process) relayer.Config {
 		Home:          pr.Home(p),
 	}
 	for _, i := range p.Links {
-		config.Links = append(config.Links, relayer.Link{Chain: reach(pr.Layout.Links[i]), ConnectionID: pr.link(i).Connection})
+		config.Links = append(config.Links, relayer.Link{Chain: reach(pr.Layout.Links[i]), ConnectionID: pr.link(i).Connection, V2Client: pr.link(i).V2.A.ID})
 	}
 	return config
 }
@@ -152,9 +160,15 @@ func (pr *Programs) courierCommand(p *layout.Process) (process.Command, error) {
 			ID:       chain.ID,
 			RPC:      []string{"http://" + p.Via(chain.Gateway.RPC)},
 			GasPrice: chain.GasPrice(),
+			Prefix:   chain.Prefixes.Account,
+			DailyGas: dailyGas(pr.Scenario.Load),
 		})
 	}
-	config := courier.Config{KeyFile: filepath.Join(pr.Home(p), "key"), Chain: chains[0], Provider: chains[1], Links: chains[2:]}
+	config := courier.Config{KeyFile: filepath.Join(pr.Home(p), "key"), Chain: chains[0], Links: chains[1:]}
+	if pr.Scenario.LinksTheHub() {
+		config.Provider, config.Links = chains[1], chains[2:]
+	}
+	config.Rescue = &pr.Scenario.Couriers.Rescue
 	if err := os.WriteFile(config.KeyFile, []byte(hex.EncodeToString(p.AccountKey().Key)), 0o600); err != nil {
 		return process.Command{}, err
 	}
@@ -166,6 +180,12 @@ func (pr *Programs) courierCommand(p *layout.Process) (process.Command, error) {
 		return pr.actorCommand(p, relayer.CourierConfig{ConfigFile: path, BehaviourFile: pr.BehaviourPath(p)})
 	}
 	return process.Command{Path: pr.binaries.tool, Args: []string{"courier", "--config", path}, Env: []string{actorThreads}}, nil
+}
+
+// dailyGas is what an operator who expected this load would allow: enough to carry a day of it.
+func dailyGas(l scenario.Load) uint64 {
+	const gasPerPacket, ownPackets = 300_000, 1 // a second: probes, and those that the chains send themselves
+	return uint64((l.Rate*l.CrossChain + ownPackets) * (24 * time.Hour).Seconds() * gasPerPacket)
 }
 
 // fixedWallets dial their nodes directly, so they still reach one that a fault has cut off from its peers.

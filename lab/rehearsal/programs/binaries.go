@@ -15,11 +15,14 @@ import (
 // rogueVerbs are those that a node can't suffer, but must commit.
 var rogueVerbs = []scenario.Verb{scenario.Lie, scenario.Equivocate, scenario.Skew}
 
+// WasmDaemon is the program of the example CosmWasm chain.
+const WasmDaemon = "larkspurd-wasm"
+
 // Binaries are the paths of the programs that a rehearsal runs.
 type Binaries struct {
-	Hub, Link string
+	Chain, Hub, Link string
 
-	tool, lab, chain, rogue, stock, hermes string
+	tool, lab, rogue, stock, hermes string
 }
 
 // FindBinaries looks for what a scenario needs in one folder, and for the nodes' programs in another, if that is named.
@@ -38,13 +41,22 @@ func FindBinaries(s scenario.Scenario, own, nodes string) (_ Binaries, err error
 	find := func(daemon string) string { return findIn(cmp.Or(nodes, own), daemon) }
 	found := Binaries{
 		tool: findIn(own, "changeover"), lab: findIn(own, "changeover-lab"),
-		chain: find("larkspurd"), Hub: find("interchain-security-pd"), Link: find("linkd"),
+		Hub: find("interchain-security-pd"), Link: find("linkd"),
 	}
+	findNode := find
+	if s.Chain.App == scenario.Wasm { // one program plays every part
+		daemon := find(WasmDaemon)
+		findNode = func(string) string { return daemon }
+	}
+	if s.Daemon != nil {
+		findNode = func(string) string { return s.Daemon.Path }
+	}
+	found.Chain = findNode("larkspurd")
 	if s.Uses(rogueVerbs...) {
-		found.rogue = find("larkspurd-rogue")
+		found.rogue = findNode("larkspurd-rogue")
 	}
 	if s.Chain.StockSentries {
-		found.stock = find("larkspurd-stock")
+		found.stock = findNode("larkspurd-stock")
 	}
 	if slices.ContainsFunc(s.Relayers, func(g scenario.RelayerGroup) bool { return g.Style == scenario.Hermes }) {
 		found.hermes, err = relayer.FindHermes()
@@ -55,5 +67,5 @@ func FindBinaries(s scenario.Scenario, own, nodes string) (_ Binaries, err error
 
 // Daemons lists the programs of the nodes.
 func (b Binaries) Daemons() []string {
-	return slices.DeleteFunc([]string{b.chain, b.rogue, b.stock, b.Hub, b.Link}, func(path string) bool { return path == "" })
+	return slices.DeleteFunc([]string{b.Chain, b.rogue, b.stock, b.Hub, b.Link}, func(path string) bool { return path == "" })
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"example.org/changeover/lab/rehearsal/behaviour"
 	"example.org/changeover/lab/rehearsal/genesis"
 	"example.org/changeover/lab/rehearsal/home"
 	"example.org/changeover/lab/rehearsal/layout"
@@ -15,10 +16,17 @@ import (
 // chainNodeCommand runs the product's own binary wherever the scenario allows.
 func (pr *Programs) chainNodeCommand(p *layout.Process) process.Command {
 	if p.StockComet {
-		return pr.nodeCommand(p, pr.binaries.stock)
+		command := pr.nodeCommand(p, pr.binaries.stock)
+		command.Env = append(command.Env, behaviour.StockVariable+"=1")
+		return command
+	}
+	if pr.Scenario.Daemon != nil {
+		command := pr.stockNodeCommand(p, pr.binaries.Chain)
+		command.Dir = pr.Home(p)
+		return command
 	}
 	if !pr.MayStrike(p, rogueVerbs...) {
-		return pr.nodeCommand(p, pr.binaries.chain)
+		return pr.nodeCommand(p, pr.binaries.Chain)
 	}
 	command := pr.nodeCommand(p, pr.binaries.rogue)
 	command.Env = append(command.Env, rogue.BehaviourVariable+"="+pr.BehaviourPath(p))
@@ -86,7 +94,7 @@ type TrustRoot struct {
 func (pr *Programs) joinArgs(node *layout.Process) []string {
 	trusted, hub := pr.trusted.Load(), pr.Layout.Hub
 	hubIsStruck := slices.ContainsFunc(pr.Scenario.Faults, func(f scenario.Fault) bool { return f.Who.Group == scenario.HubNodes })
-	if hubIsStruck || node.Leg > 0 || !pr.Scenario.Chain.Archive {
+	if hubIsStruck || node.Leg > 0 || !pr.Scenario.Chain.Archive || !pr.Scenario.LinksTheHub() {
 		return []string{"join", "--wait=0", fmt.Sprint("--trust-height=", trusted.Height), fmt.Sprintf("--trust-hash=%X", trusted.Hash)}
 	}
 	return []string{"join", "--wait=0", "--provider-rpc", node.Via(hub.Gateway.RPC), "--provider-client", trusted.HubClient}
@@ -98,6 +106,7 @@ func (pr *Programs) HomeOf(chain layout.Chain, node *layout.Process) home.Node {
 	if chain.ID == pr.Layout.Chain.ID {
 		settings.Retention = home.RetentionFor(pr.Scenario.Chain)
 		settings.Public = home.PublicFor(pr.Scenario)
+		settings.Daemon = pr.Scenario.Daemon
 		settings.NoArchive = !pr.Scenario.Chain.Archive
 		settings.StateSync = home.StateSync{
 			RPC:         node.Via(chain.Gateway.RPC),

@@ -18,7 +18,7 @@ func (pr *Programs) strangerConfig(p *layout.Process) stranger.Config {
 		Name: p.Name, RecordDir: pr.RecordDir(), BehaviourFile: pr.BehaviourPath(p),
 		Only: pr.Scenario.Strangers.Attacks, FullVolume: pr.Scenario.Strangers.FullVolume,
 		Address: p.OwnAddress(), Keys: [2][]byte{p.AccountKey().Key, p.SpareAccountKey().Key},
-		ChainID: chain.ID, Denom: chain.Denom, GasPrice: layout.GasPrice,
+		ChainID: chain.ID, Prefix: chain.Prefixes.Account, Denom: chain.Denom, FeeDenom: chain.FeeDenom, GasPrice: chain.Price,
 	}
 	for _, node := range chain.Public() {
 		turn, turns := floodTurn(chain, node)

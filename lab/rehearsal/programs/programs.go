@@ -39,11 +39,11 @@ func New(at *site.Site, binaries Binaries, rival Rival) *Programs {
 	return &Programs{Site: at, binaries: binaries, rival: rival, freeMemory: free}
 }
 
-// LearnLinks must come before the start of a relayer or a load client. The link to the hub is the first.
+// LearnLinks must come before the start of a relayer or a load client.
 func (pr *Programs) LearnLinks(opened []chains.OpenedLink) { pr.links.Store(&opened) }
 
 // link describes the link to a linked chain.
-func (pr *Programs) link(i int) chains.OpenedLink { return (*pr.links.Load())[1+i] }
+func (pr *Programs) link(i int) chains.OpenedLink { return (*pr.links.Load())[i] }
 
 // Trust must come before the start of a node that joins.
 func (pr *Programs) Trust(root TrustRoot) { pr.trusted.Store(&root) }

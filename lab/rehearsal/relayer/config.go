@@ -16,6 +16,9 @@ type Config struct {
 	Key   []byte // secp256k1, funded on Chain and on each link
 	Chain Chain  // the one that changes hands
 	Links []Link
+	// SpareKey is for the style "hermes", and funded likewise. Hermes has no IBC v2, so one of ours carries that
+	// beside it, and two programs cannot share an account.
+	SpareKey []byte
 
 	// Behind, if positive, is how many blocks after the last handoff the relayer wakes. It falls
 	// asleep when a plan is approved.
@@ -34,6 +37,7 @@ type Config struct {
 type Chain struct {
 	ID       string
 	RPC      string // host:port
+	Prefix   string // of account addresses
 	GasPrice string // such as "0.001ulark" or "0stake"
 
 	// Only Hermes needs these.
@@ -45,4 +49,5 @@ type Chain struct {
 type Link struct {
 	Chain        Chain
 	ConnectionID string // on the chain that changes hands
+	V2Client     string // there too: the client that carries IBC v2, if the link has one
 }

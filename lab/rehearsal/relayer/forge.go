@@ -12,6 +12,7 @@ import (
 	"github.com/cosmos/gogoproto/proto"
 	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
 	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
+	channelv2 "github.com/cosmos/ibc-go/v10/modules/core/04-channel/v2/types"
 	ibctm "github.com/cosmos/ibc-go/v10/modules/light-clients/07-tendermint"
 )
 
@@ -39,6 +40,16 @@ func forge(msg sdk.Msg, falseClaim bool) (sdk.Msg, error) {
 	case *channeltypes.MsgAcknowledgement:
 		if falseClaim { // would refund a packet that was delivered
 			forged.Acknowledgement = channeltypes.NewErrorAcknowledgement(errors.New("forged")).Acknowledgement()
+			return forged, nil
+		}
+	case *channelv2.MsgRecvPacket:
+		if falseClaim {
+			forged.Packet.Payloads[0].Value = append(forged.Packet.Payloads[0].Value, ' ')
+			return forged, nil
+		}
+	case *channelv2.MsgAcknowledgement:
+		if falseClaim {
+			forged.Acknowledgement = channelv2.NewAcknowledgement(channelv2.ErrorAcknowledgement[:])
 			return forged, nil
 		}
 	}

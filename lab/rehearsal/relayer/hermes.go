@@ -1,6 +1,7 @@
 package relayer
 
 import (
+	"cmp"
 	"context"
 	_ "embed"
 	"encoding/hex"
@@ -104,12 +105,13 @@ func writeHermesHome(cfg Config) (string, error) {
 	keys := filepath.Join(cfg.Home, "keys")
 	var chains []chain
 	for _, c := range served {
+		c.Prefix = cmp.Or(c.Prefix, sdk.Bech32MainPrefix)
 		price, err := sdk.ParseDecCoin(c.GasPrice)
 		if err != nil {
 			return "", fmt.Errorf("%s: gas price: %w", c.ID, err)
 		}
 		chains = append(chains, chain{c, price, max(1, int64(hermesClearEvery/max(c.BlockTime, time.Millisecond)))})
-		if err := writeHermesKey(filepath.Join(keys, c.ID, "keyring-test"), &secp256k1.PrivKey{Key: cfg.Key}); err != nil {
+		if err := writeHermesKey(filepath.Join(keys, c.ID, "keyring-test"), c.Prefix, &secp256k1.PrivKey{Key: cfg.Key}); err != nil {
 			return "", err
 		}
 	}
@@ -123,14 +125,14 @@ func writeHermesHome(cfg Config) (string, error) {
 }
 
 // writeHermesKey writes what `hermes keys add` would. That command takes only mnemonics.
-func writeHermesKey(dir string, key *secp256k1.PrivKey) error {
+func writeHermesKey(dir, prefix string, key *secp256k1.PrivKey) error {
 	address := key.PubKey().Address()
 	data, err := json.Marshal(map[string]any{
 		"private_key":  hex.EncodeToString(key.Key),
 		"public_key":   hex.EncodeToString(key.PubKey().Bytes()),
 		"address":      [20]byte(address),
 		"address_type": "Cosmos",
-		"account":      sdk.AccAddress(address).String(),
+		"account":      sdk.MustBech32ifyAddressBytes(prefix, address),
 	})
 	if err != nil {
 		return err

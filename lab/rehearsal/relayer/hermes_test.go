@@ -15,6 +15,7 @@ import (
 
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/ibcclient/ibcclienttest"
+	"example.org/changeover/internal/relay"
 	"example.org/changeover/lab/rehearsal/scenario"
 )
 
@@ -47,7 +48,7 @@ func startHermesLate(t *testing.T, firstIsReceived bool) string {
 	send()
 	if firstIsReceived {
 		pair.Link.A.Sender = unreachable{pair.Link.A.Sender}
-		stop := pair.Relay(pair.Link, ibcclient.Options{})
+		stop := pair.Relay(pair.Link, relay.Options{})
 		require.Eventually(t, func() bool { return arrived() == 1 }, ibcclienttest.Patience, watchEvery)
 		stop()
 	}
@@ -60,7 +61,7 @@ func startHermesLate(t *testing.T, firstIsReceived bool) string {
 	}
 	r, err := newRelayer(Config{
 		Style: scenario.Hermes, Key: ibcclienttest.Key(0).Key, Hermes: "../../../.tools/hermes", Home: t.TempDir(),
-		Chain: reach(pair.A), Links: []Link{{reach(pair.B), pair.Link.A.ConnectionID}},
+		Chain: reach(pair.A), Links: []Link{{Chain: reach(pair.B), ConnectionID: pair.Link.A.ConnectionID}},
 	})
 	require.NoError(t, err)
 	var log bytes.Buffer

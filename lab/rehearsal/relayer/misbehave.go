@@ -11,6 +11,7 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
 	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
+	channelv2 "github.com/cosmos/ibc-go/v10/modules/core/04-channel/v2/types"
 
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/lab/rehearsal/behaviour"
@@ -58,10 +59,12 @@ func (m *misbehaving) Submit(ctx context.Context, msgs ...sdk.Msg) (*ibcclient.R
 // twice sends the transaction again once it has landed. A mempool turns away one that is wholly
 // redundant, so each packet message is also repeated within it, where it does reach a block.
 func (m *misbehaving) twice(ctx context.Context, msgs ...sdk.Msg) (*ibcclient.Receipt, error) {
+	ctx = ibcclient.WithReview(ctx, nil) // which would stop it
 	doubled := slices.Clone(msgs)
 	for _, msg := range msgs {
 		switch msg.(type) {
-		case *channeltypes.MsgRecvPacket, *channeltypes.MsgAcknowledgement, *channeltypes.MsgTimeout, *channeltypes.MsgTimeoutOnClose:
+		case *channeltypes.MsgRecvPacket, *channeltypes.MsgAcknowledgement, *channeltypes.MsgTimeout, *channeltypes.MsgTimeoutOnClose,
+			*channelv2.MsgRecvPacket, *channelv2.MsgAcknowledgement, *channelv2.MsgTimeout:
 			doubled = append(doubled, msg)
 		}
 	}

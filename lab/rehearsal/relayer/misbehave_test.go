@@ -13,6 +13,7 @@ import (
 
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/ibcclient/ibcclienttest"
+	"example.org/changeover/internal/relay"
 	"example.org/changeover/lab/rehearsal/behaviour"
 	"example.org/changeover/lab/rehearsal/scenario"
 )
@@ -61,7 +62,7 @@ func newScene(t *testing.T, b behaviour.Behaviour) scene {
 func (s scene) tap() <-chan []sdk.Msg {
 	tap := wiretap{s.Link.B.Sender, make(chan []sdk.Msg, 100)}
 	s.Link.B.Sender = Misbehave(tap, behaviour.Watch(s.behaviourFile))
-	s.Relay(s.Link, ibcclient.Options{})
+	s.Relay(s.Link, relay.Options{})
 	return tap.sent
 }
 
@@ -101,7 +102,7 @@ func TestForgeriesAreRefused(t *testing.T) {
 	tap := wiretap{dropAll{s.Link.B.Sender}, make(chan []sdk.Msg, 1)}
 	link := *s.Link
 	link.B.Sender = tap
-	stop := s.Relay(&link, ibcclient.Options{})
+	stop := s.Relay(&link, relay.Options{})
 	honest := (<-tap.sent)[:2] // an update and a packet
 	stop()
 
@@ -133,7 +134,7 @@ func TestTheActorDeliversNothingUntilItsFaultEnds(t *testing.T) {
 				done <- Run(ctx, Config{
 					Name: "relayer0", Style: scenario.Skip, Key: ibcclienttest.Key(0).Key, BehaviourFile: s.behaviourFile,
 					Chain: Chain{ID: s.A.ID(), RPC: s.A.RPC, GasPrice: "0stake"},
-					Links: []Link{{Chain{ID: s.B.ID(), RPC: s.B.RPC, GasPrice: "0.01stake"}, s.Link.A.ConnectionID}},
+					Links: []Link{{Chain: Chain{ID: s.B.ID(), RPC: s.B.RPC, GasPrice: "0.01stake"}, ConnectionID: s.Link.A.ConnectionID}},
 				})
 			}()
 			s.B.WaitBlocks(40)
@@ -144,5 +145,33 @@ func TestTheActorDeliversNothingUntilItsFaultEnds(t *testing.T) {
 			stop()
 			require.NoError(t, <-done)
 		})
+	}
+}
+
+func TestEveryForgeryOfIBCV2IsRefused(t *testing.T) {
+	t.Parallel()
+	p := ibcclienttest.StartV2Pair(t, ibcclient.ClientOptions{})
+	payer := p.A.NewAccount()
+	_, err := payer.Submit(t.Context(), ibcclienttest.Transfer(p.Link.Clients().A, payer.Address(), payer.Address(), time.Hour))
+	require.NoError(t, err)
+
+	for _, to := range []*ibcclient.End{&p.Link.B, &p.Link.A} { // the packet, and then its acknowledgement
+		account := to.Sender
+		tap := wiretap{dropAll{account}, make(chan []sdk.Msg, 1)}
+		to.Sender = tap
+		stop := p.Relay(p.Link, relay.Options{})
+		honest := <-tap.sent
+		stop()
+		to.Sender = account
+
+		last := len(honest) - 1
+		for _, falseClaim := range []bool{false, true} {
+			forged, err := forge(honest[last], falseClaim)
+			require.NoError(t, err)
+			_, err = account.Submit(t.Context(), append(honest[:last:last], forged)...)
+			require.ErrorContains(t, err, "verification failed")
+		}
+		_, err := account.Submit(t.Context(), honest...)
+		require.NoError(t, err, "forging left the originals alone")
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
 	"example.org/changeover/internal/ibcclient"
+	"example.org/changeover/internal/relay"
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/lab/audit/record"
 	"example.org/changeover/lab/rehearsal/behaviour"
@@ -45,35 +47,52 @@ type relayer struct {
 	Config
 	chain     *ibcclient.Chain
 	links     []*ibcclient.Link // in the order of Config.Links
+	pairs     []ibcclient.Link  // the same with no identifiers, for IBC v2
 	behaviour *behaviour.File
 	log       *slog.Logger
 }
 
-func newRelayer(cfg Config) (*relayer, error) {
-	if len(cfg.Key) != secp256k1.PrivKeySize {
-		return nil, fmt.Errorf("the key has %d bytes, not %d", len(cfg.Key), secp256k1.PrivKeySize)
-	}
-	r := &relayer{Config: cfg, behaviour: behaviour.Watch(cfg.BehaviourFile), log: slog.Default()}
-	home, err := r.end(cfg.Chain)
-	if err != nil {
+func newRelayer(cfg Config) (r *relayer, err error) {
+	r = &relayer{Config: cfg, behaviour: behaviour.Watch(cfg.BehaviourFile), log: slog.Default()}
+	if r.chain, r.links, err = r.dial(cfg.Key); err != nil {
 		return nil, err
 	}
-	r.chain = home.Chain
-	style := ibcclient.Bisect
-	if cfg.Style == scenario.Skip {
-		style = ibcclient.Skip
-	}
-	for _, link := range cfg.Links {
-		far, err := r.end(link.Chain)
-		if err != nil {
+	v2Links := r.links
+	if cfg.Style == scenario.Hermes && slices.ContainsFunc(cfg.Links, func(l Link) bool { return l.V2Client != "" }) {
+		if _, v2Links, err = r.dial(cfg.SpareKey); err != nil {
 			return nil, err
 		}
-		r.links = append(r.links, &ibcclient.Link{A: home, B: far, Style: style})
+	}
+	for _, link := range v2Links {
+		r.pairs = append(r.pairs, *link)
 	}
 	return r, nil
 }
 
-func (r *relayer) end(c Chain) (ibcclient.End, error) {
+// dial returns the chain that changes hands, and a link to each of the others, all paid for by one key.
+func (r *relayer) dial(key []byte) (chain *ibcclient.Chain, links []*ibcclient.Link, err error) {
+	if len(key) != secp256k1.PrivKeySize {
+		return nil, nil, fmt.Errorf("the key has %d bytes, not %d", len(key), secp256k1.PrivKeySize)
+	}
+	home, err := r.end(r.Chain, key)
+	if err != nil {
+		return nil, nil, err
+	}
+	style := ibcclient.Bisect
+	if r.Style == scenario.Skip {
+		style = ibcclient.Skip
+	}
+	for _, link := range r.Links {
+		far, err := r.end(link.Chain, key)
+		if err != nil {
+			return nil, nil, err
+		}
+		links = append(links, &ibcclient.Link{A: home, B: far, Style: style})
+	}
+	return home.Chain, links, nil
+}
+
+func (r *relayer) end(c Chain, key []byte) (ibcclient.End, error) {
 	chain, err := ibcclient.Dial(c.ID, c.RPC)
 	if err != nil {
 		return ibcclient.End{}, err
@@ -82,7 +101,7 @@ func (r *relayer) end(c Chain) (ibcclient.End, error) {
 	if err != nil {
 		return ibcclient.End{}, fmt.Errorf("%s: gas price: %w", c.ID, err)
 	}
-	account, err := ibcclient.NewAccount(chain, &secp256k1.PrivKey{Key: r.Key}, ibcclient.AccountOptions{GasPrice: price, Memo: r.Name})
+	account, err := ibcclient.NewAccount(chain, &secp256k1.PrivKey{Key: key}, ibcclient.AccountOptions{GasPrice: price, Prefix: c.Prefix, Memo: r.Name})
 	if err != nil {
 		return ibcclient.End{}, err
 	}
@@ -91,6 +110,15 @@ func (r *relayer) end(c Chain) (ibcclient.End, error) {
 
 // work relays, in the configured style, until ctx ends.
 func (r *relayer) work(ctx context.Context) error {
+	ctx, stop := context.WithCancel(ctx)
+	var v2 sync.WaitGroup
+	defer v2.Wait()
+	defer stop()
+	for i, pair := range r.pairs {
+		if client := r.Links[i].V2Client; client != "" {
+			v2.Go(func() { r.relayOn(ctx, &pair, (*ibcclient.Link).AttachPair, client) })
+		}
+	}
 	if r.Style != scenario.Hermes {
 		return r.relay(ctx)
 	}
@@ -116,16 +144,18 @@ func (r *relayer) honest() bool {
 func (r *relayer) relay(ctx context.Context) error {
 	var links sync.WaitGroup
 	for i, link := range r.links {
-		links.Go(func() {
-			attached := waitUntil(ctx, func(ctx context.Context) bool { return link.Attach(ctx, r.Links[i].ConnectionID) == nil })
-			if attached {
-				link.Relay(ctx, ibcclient.Options{Refresh: refreshAfter, Log: r.log})
-			}
-		})
+		links.Go(func() { r.relayOn(ctx, link, (*ibcclient.Link).Attach, r.Links[i].ConnectionID) })
 	}
 	links.Wait()
 	<-ctx.Done() // a relayer that was dealt no link idles
 	return nil
+}
+
+// relayOn attaches a link to a connection or a client, and relays on it until ctx ends.
+func (r *relayer) relayOn(ctx context.Context, link *ibcclient.Link, attach func(*ibcclient.Link, context.Context, string) error, id string) {
+	if waitUntil(ctx, func(ctx context.Context) bool { return attach(link, ctx, id) == nil }) {
+		relay.Run(ctx, link, relay.Options{Refresh: refreshAfter, Log: r.log})
+	}
 }
 
 // waitUntil polls condition, and reports whether it came to hold before ctx ended.

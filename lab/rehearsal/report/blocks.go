@@ -22,7 +22,7 @@ type BlockGap struct {
 func blockGap(run *history.Run) BlockGap {
 	chain, handoffs := run.Main, run.Handoffs()
 	var before, after, all []time.Duration
-	for height := max(1, chain.TipAt(run.Marked(record.LoadBegan))); height < chain.TipAt(run.End()); height++ {
+	for height := max(chain.First, chain.TipAt(run.Marked(record.LoadBegan))); height < chain.TipAt(run.End()); height++ {
 		gap := chain.SeenAt(height + 1).Sub(chain.SeenAt(height))
 		all = append(all, gap)
 		if len(handoffs) == 0 || height < handoffs[0].Handoff.Height {
@@ -31,7 +31,7 @@ func blockGap(run *history.Run) BlockGap {
 			after = append(after, gap)
 		}
 	}
-	if run.Stalled() && chain.Tip() > 0 {
+	if run.Stalled() && len(chain.Blocks) > 0 {
 		all = append(all, run.End().Sub(chain.SeenAt(chain.Tip())))
 	}
 	gap := BlockGap{BeforeMedian: quantile(before, 0.5), AfterMedian: quantile(after, 0.5), Max: quantile(all, 1)}
@@ -50,7 +50,7 @@ func gapsAroundAttacks(run *history.Run) (_, _ *float64) {
 	}
 	var before, under []time.Duration
 	chain, ended := run.Main, history.Earliest(run.Marked(record.LoadEnded), run.End())
-	for height := max(1, chain.TipAt(run.Marked(record.LoadBegan))); len(attacks) > 0 && height <= chain.TipAt(ended); height++ {
+	for height := max(chain.First, chain.TipAt(run.Marked(record.LoadBegan))); len(attacks) > 0 && height <= chain.TipAt(ended); height++ {
 		gap := history.Span{From: chain.SeenAt(height), To: history.Earliest(chain.SeenAt(height+1), run.Last)}
 		if gap.To.Before(first) {
 			before = append(before, gap.Length())

@@ -15,6 +15,7 @@ type Links struct {
 	LastRecovered *float64 `json:"last_recovered_s"` // of those that had a relayer awake at L+1
 	AllRecovered  *float64 `json:"all_recovered_s"`  // of all; null if one never did
 	MaxLagBlocks  int64    `json:"max_lag_blocks"`
+	V2Packets     int      `json:"v2_packets"` // of the packets sent, those that went over IBC v2
 }
 
 // Packets counts those sent by the end of the drain, to and from every counterparty.
@@ -24,7 +25,9 @@ type Packets struct {
 	Refunded      int `json:"refunded"` // after a timeout
 	Pending       int `json:"pending"`
 	OrderedClosed int `json:"ordered_closed"`
-	Rejected      int `json:"rejected"` // of those received: answered with an error acknowledgement
+	Rejected      int `json:"rejected"`           // of those received: answered with an error acknowledgement
+	Rescued       int `json:"rescued"`            // of the linked chains': received, acknowledged or timed out by a courier
+	Redundant     int `json:"redundant_messages"` // that reached a block, were paid for, and changed nothing
 }
 
 func links(run *history.Run) Links {
@@ -37,6 +40,11 @@ func links(run *history.Run) Links {
 	for _, relayer := range run.Manifest.Relayers {
 		slept, woke := run.Lag(relayer.Name)
 		l.MaxLagBlocks = max(l.MaxLagBlocks, woke-slept)
+	}
+	for _, packet := range run.Packets {
+		if packet.Sent != nil && packet.Sent.IsV2 {
+			l.V2Packets++
+		}
 	}
 	return l
 }
@@ -105,6 +113,10 @@ func packets(run *history.Run) Packets {
 		default:
 			p.Pending++
 		}
+		if run.Rescued(packet) {
+			p.Rescued++
+		}
+		p.Redundant += len(packet.Duplicates)
 		p.Sent++
 	}
 	for _, chain := range run.Chains {

@@ -68,7 +68,7 @@ func plotRate(p *web.Plots, run *history.Run, g grid) {
 			saves[payment.Height]++
 		}
 	}
-	first := max(1, chain.TipAt(g.From))
+	first := max(chain.First, chain.TipAt(g.From))
 	since, saved := chain.SeenAt(first), 0
 	for height := first + 1; height <= chain.TipAt(g.To); height++ {
 		saved += saves[height]
@@ -81,10 +81,10 @@ func plotRate(p *web.Plots, run *history.Run, g grid) {
 
 func plotBlocks(p *web.Plots, run *history.Run, g grid) {
 	chain := run.Main
-	for height := max(1, chain.TipAt(g.From)); height < chain.TipAt(g.To); height++ {
+	for height := max(chain.First, chain.TipAt(g.From)); height < chain.TipAt(g.To); height++ {
 		p.Gap.Add(chain.SeenAt(height+1), chain.SeenAt(height+1).Sub(chain.SeenAt(height)).Seconds())
 	}
-	if last := chain.TipAt(g.To); last > 0 && g.To.Sub(chain.SeenAt(last)) > 10*run.Manifest.BlockTime { // a stall outlasted the load
+	if last := chain.TipAt(g.To); last >= chain.First && g.To.Sub(chain.SeenAt(last)) > 10*run.Manifest.BlockTime { // a stall outlasted the load
 		p.Gap.Add(g.To, g.To.Sub(chain.SeenAt(last)).Seconds())
 		p.Rate.Add(g.To, 0)
 	}

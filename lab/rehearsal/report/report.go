@@ -27,6 +27,9 @@ type Report struct {
 	// Legs has the figures of each plan that was approved. Those below are the worst of them.
 	Legs []Leg `json:"legs"`
 
+	// Daemon is there if the chain was a team's own.
+	Daemon *Daemon `json:"daemon,omitempty"`
+
 	Audit    Audit     `json:"audit"`
 	CutShort *CutShort `json:"cut_short"`
 	Payments Payments  `json:"payments"`
@@ -38,6 +41,8 @@ type Report struct {
 	Size     Size      `json:"size"`
 	Faults   []Fault   `json:"faults"`
 	Outages  []Outage  `json:"outages"`
+
+	Contracts *Contracts `json:"contracts,omitempty"` // only of the CosmWasm chain
 
 	Comebacks Comebacks `json:"comebacks"`
 	Panics    Panics    `json:"panics"`
@@ -53,6 +58,8 @@ type Audit struct {
 	Passed     bool              `json:"passed"`
 	Violations []audit.Violation `json:"violations"`
 	Checked    Checked           `json:"checked"`
+	// Unchecked says which checks could not be made, or not in full, and why.
+	Unchecked []string `json:"unchecked,omitempty"`
 }
 
 // Checked counts what the audit verified.
@@ -71,7 +78,7 @@ type Size struct {
 }
 
 // Conclude audits the record of the run whose output is in out, and writes the reports beside it.
-// newApp returns the chain's application, empty and on stock IAVL.
+// newApp returns the chain's application as it was before its first block. If it is nil, what the last replay found stands.
 func Conclude(out string, newApp func(chainID string) (abci.Application, error)) (*Report, error) {
 	dir := record.Dir(out)
 	run, err := history.Load(dir)
@@ -82,7 +89,17 @@ func Conclude(out string, newApp func(chainID string) (abci.Application, error))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) { // the audit has a word to say about a missing one
 		return nil, err
 	}
-	report := New(run, audit.Audit(run, &audit.Replay{Genesis: genesis, NewApp: newApp}))
+	replay := &audit.Replay{Genesis: genesis, NewApp: newApp}
+	if newApp == nil {
+		replay.Earlier = readFindings(dir)
+	}
+	verdict := audit.Audit(run, replay)
+	if newApp != nil && run.Manifest.Daemon != nil {
+		if err := writeFindings(dir, verdict.Findings()); err != nil {
+			return nil, err
+		}
+	}
+	report := New(run, verdict)
 	return report, report.save(out, run)
 }
 
@@ -91,8 +108,8 @@ func New(run *history.Run, verdict *audit.Verdict) *Report {
 	m := run.Manifest
 	cut, verdict := cutShort(run, verdict)
 	r := &Report{
-		Name: m.Name, Seed: m.Seed, Expected: m.Expect, Outcome: run.Outcome(), HandoffHeights: []int64{},
-		Audit:    Audit{Passed: verdict.Passed(), Violations: verdict.Violations(), Checked: checked(run, verdict)},
+		Name: m.Name, Seed: m.Seed, Expected: m.Expect, Outcome: run.Outcome(), HandoffHeights: []int64{}, Daemon: daemon(m),
+		Audit:    Audit{Passed: verdict.Passed(), Violations: verdict.Violations(), Checked: checked(run, verdict), Unchecked: verdict.Unchecked()},
 		CutShort: cut,
 		Payments: payments(run),
 		BlockGap: blockGap(run),
@@ -105,6 +122,7 @@ func New(run *history.Run, verdict *audit.Verdict) *Report {
 		Outages:  outages(run),
 		Verdict:  verdict,
 
+		Contracts: contracts(run),
 		Comebacks: comebacks(run),
 		Panics:    panics(run),
 		Diagnosis: diagnosis(run),
@@ -121,7 +139,7 @@ func New(run *history.Run, verdict *audit.Verdict) *Report {
 func checked(run *history.Run, verdict *audit.Verdict) Checked {
 	c := Checked{Payments: len(run.Payments) + len(run.Fixed), Packets: len(run.Packets), Clients: len(run.Manifest.Watchers), Replayed: verdict.Replayed}
 	for _, chain := range run.Chains {
-		c.Blocks += chain.Tip()
+		c.Blocks += int64(len(chain.Blocks))
 		c.Clients += len(chain.Clients)
 	}
 	return c

@@ -49,7 +49,7 @@ func TestTheJSONHasEveryFieldOfTheContract(t *testing.T) {
 		payments.wait_s.before.p50 payments.wait_s.sync payments.wait_s.switch.p99 payments.wait_s.switch.max payments.wait_s.after
 		block_gap_s.before_median block_gap_s.handoff block_gap_s.after_median block_gap_s.max
 		links.total links.following links.last_recovered_s links.max_lag_blocks
-		packets.sent packets.received packets.refunded packets.pending packets.ordered_closed
+		packets.sent packets.received packets.refunded packets.pending packets.ordered_closed packets.rescued
 		sync.state_bytes sync.leaves sync.stored_bytes_max sync.quorum_ready_s sync.all_ready_s sync.old_upload_share
 		cost.validator_cores_median cost.validator_rss_bytes_max size.machines size.processes`) {
 		value := root

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/dustin/go-humanize/english"
+
 	"example.org/changeover/lab/audit"
 )
 
@@ -57,7 +59,7 @@ func printFacts(w io.Writer, facts []Fact, labelWidth int) {
 func printGroup(w io.Writer, group audit.Group) {
 	failed := group.Failed()
 	if len(failed) == 0 {
-		fmt.Fprintf(w, "  ✓ %s (%d checks)\n", group.Title, len(group.Checks))
+		fmt.Fprintf(w, "  ✓ %s (%s)\n", group.Title, english.Plural(group.Made(), "check", ""))
 		return
 	}
 	fmt.Fprintf(w, "  ✗ %s\n", group.Title)

@@ -58,13 +58,14 @@ func (r *Report) Facts() []Fact {
 			span(gap.BeforeMedian), span(gap.AfterMedian), span(gap.Handoff), span(gap.Max)) + gap.attackInWords()},
 		{"Links", r.linksInWords()},
 		{"Packets", fmt.Sprintf("%s sent, %s received, %s refunded, %s pending", count(r.Packets.Sent), count(r.Packets.Received), count(r.Packets.Refunded), count(r.Packets.Pending)) +
+			ifAny(r.Links.V2Packets, "over IBC v2") + ifAny(r.Packets.Rescued, "rescued by couriers") + ifAny(r.Packets.Redundant, "redundant messages") +
 			ifAny(r.Packets.Rejected, "rejected on receipt") + ifAny(r.Packets.OrderedClosed, "ordered channels closed")},
 		{"State", fmt.Sprintf("%s; a quorum ready after %s, all after %s", size(r.Sync.StateBytes), span(r.Sync.QuorumReady), span(r.Sync.AllReady))},
 		{"Health", r.healthInWords()},
 		{"Cost", fmt.Sprintf("%s cores and at most %s of memory a validator; %d processes", figure("%.2f", r.Cost.CoresMedian), size(r.Cost.RSSBytesMax), r.Size.Processes)},
 		{"Audited", fmt.Sprintf("%s blocks (%s replayed), %s transactions, %s packets, %d clients",
 			count(checked.Blocks), count(checked.Replayed), count(checked.Payments), count(checked.Packets), checked.Clients)},
-	}, r.attacksInWords())
+	}, r.Contracts.inWords(), r.daemonInWords(), r.attacksInWords())
 }
 
 func (f Fixed) inWords() string {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"log"
 	"net"
 	"net/http"
 	"net/http/httputil"
@@ -144,6 +145,7 @@ func (a Accomplice) Front() http.Handler {
 		Rewrite:        func(r *httputil.ProxyRequest) { r.SetURL(&url.URL{Scheme: "http", Host: a.RPC}) },
 		Transport:      &http.Transport{},
 		ModifyResponse: a.falsifyHeaders,
+		ErrorLog:       log.New(io.Discard, "", 0), // or every caller that hangs up is in the run's output
 		// To the caller, the node must look as dead as it is.
 		ErrorHandler: func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) },
 	}

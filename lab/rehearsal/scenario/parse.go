@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/pelletier/go-toml/v2"
 )
 
@@ -70,15 +71,20 @@ func readChain(t *table) Chain {
 		Accounts:      get(t, "accounts", 10_000, intBetween(2, 1<<31-1)),
 		StateBytes:    get(t, "state", 20_000_000, asBytes),
 		BlockTime:     get(t, "block_time", time.Second, positiveDuration),
+		BlockBytes:    get(t, "block_bytes", 0, asBytes),
 		KeepBlocks:    int64(get(t, "keep_blocks", 100, intBetween(0, 1<<31-1))),
 		Inflation:     get(t, "inflation", 0, asShare),
 		Node:          get(t, "node", Fast, oneOf(Standard, Fast, Mixed)),
+		App:           get(t, "app", Larkspur, oneOf(Larkspur, Wasm)),
 		StockNodes:    get(t, "stock_nodes", 0, asCount),
 		Sentries:      get(t, "sentries", 0, asCount),
 		StockSentries: get(t, "stock_sentries", false, asBool),
 		Seeds:         get(t, "seeds", 0, asCount),
 		Snapshots:     get(t, "snapshots", false, asBool),
 		Archive:       get(t, "archive", true, asBool),
+
+		GasPrice:       get(t, "gas_price", sdk.DecCoin{}, text(sdk.ParseDecCoin)),
+		VoteExtensions: get(t, "vote_extensions", false, asBool),
 	}
 }
 
@@ -106,6 +112,7 @@ func readLinks(t *table) Links {
 		Chains:         chains,
 		Validators:     get(t, "validators", 1, intBetween(1, maxCount)),
 		Ordered:        get(t, "ordered", min(1, chains), asCount),
+		V2:             get(t, "v2", 0, asCount),
 		PacketTimeout:  get(t, "packet_timeout", Range{2 * time.Minute, 2 * time.Minute}, text(parseRange)),
 		TrustingPeriod: get(t, "trusting_period", 14*day, positiveDuration),
 		TrustLevel:     get(t, "trust_level", Fraction{1, 3}, text(parseTrustLevel)),
@@ -115,8 +122,9 @@ func readLinks(t *table) Links {
 
 func readCouriers(t *table) Couriers {
 	return Couriers{
-		Count: get(t, "count", 2, asCount),
-		Links: get(t, "links", true, asBool),
+		Count:  get(t, "count", 2, asCount),
+		Links:  get(t, "links", true, asBool),
+		Rescue: get(t, "rescue", false, asBool),
 	}
 }
 
@@ -155,6 +163,9 @@ func readLoad(t *table) Load {
 		Before:     get(t, "before", 15*time.Second, asDuration),
 		After:      get(t, "after", 30*time.Second, asDuration),
 	}
+	for _, message := range t.tables("messages") {
+		load.Messages = append(load.Messages, Message{Share: get(message, "share", 0.1, numberUpTo(1)), JSON: get(message, "json", "", asString)})
+	}
 	if burst := t.table("burst"); t.has("burst") {
 		load.Burst = Burst{
 			Times: get(burst, "times", 2, numberUpTo(1000)),
@@ -177,8 +188,16 @@ func (s Scenario) check() error {
 		"hub.shared: %d is more than the %d validators of the smaller set", s.Hub.Shared, min(s.Chain.Validators, s.Hub.Validators))
 	refuse(s.Links.Ordered > s.Links.Chains,
 		"links.ordered: %d is more than the %d linked chains", s.Links.Ordered, s.Links.Chains)
+	refuse(s.Links.V2 > s.Links.Chains,
+		"links.v2: %d is more than the %d linked chains", s.Links.V2, s.Links.Chains)
 	refuse(s.Load.Burst.For > s.Load.Burst.Every,
 		"load.burst: a burst of %s does not fit into every %s", s.Load.Burst.For, s.Load.Burst.Every)
+	var templated float64
+	for i, message := range s.Load.Messages {
+		templated += message.Share
+		refuse(message.JSON == "", "load.messages[%d].json: is missing", i+1)
+	}
+	refuse(templated > 1+1e-9, "load.messages: their shares add up to %g, which is more than all", templated)
 	refuse(len(s.Plan.Route) == 0, "plan.route: names no handoff")
 	refuse(s.Uses(Attack) && s.Strangers.Count == 0, "strangers.count: an attack needs at least one")
 	refuse(s.Chain.StockSentries && s.Chain.Sentries == 0, "chain.stock_sentries: there are no sentries")

@@ -70,6 +70,7 @@ func TestMistakesAreNamed(t *testing.T) {
 		"plan.route = []":                              "names no handoff",
 		"hub.shared = 5":                               "hub.shared",
 		"links.ordered = 3":                            "links.ordered",
+		"links.v2 = 3":                                 "links.v2",
 		"links.trust_level = '1/4'":                    "links.trust_level",
 		"links.packet_timeout = '2m..1m'":              "rises",
 		"load.cold = nan":                              "load.cold",

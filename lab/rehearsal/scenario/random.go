@@ -34,7 +34,7 @@ func Random(seed int64) string {
 	}
 	d.drawOpenness(seed)
 	d.printf("name = \"random-%d\"\nseed = %d\n", seed, seed)
-	d.network()
+	d.network(seed)
 
 	outcome := Switched
 	if d.IntN(12) == 0 {
@@ -73,13 +73,14 @@ type dice struct {
 	itinerary    *itinerary // nil for one handoff to the hub
 }
 
-func (d *dice) network() {
+func (d *dice) network(seed int64) {
 	powers, links := []string{"equal", "zipf:0.5", "zipf:0.9"}, d.between(1, 2)
 	d.printf("\n[chain]\nvalidators = %d\npower = %q\naccounts = 2_000\nstate = %q\n",
 		d.between(5, 6), among(d, powers...), among(d, "2MB", "10MB"))
 	blockTime := among(d, "200ms", "500ms", "1s")
 	d.printf("block_time = %q\n", blockTime)
 	d.sentryKey(blockTime)
+	d.appKey(seed)
 	d.realKey("inflation", `"0%"`, `"7%"`, `"20%"`)
 	d.printf("\n[hub]\nvalidators = %d\npower = %q\n", d.between(5, 7), among(d, powers...))
 	d.shared = among(d, 0, 0, 0, 1, 2)
@@ -91,6 +92,8 @@ func (d *dice) network() {
 	}
 	d.printf("\n[links]\nchains = %d\nordered = %d\npacket_timeout = %q\ntrust_level = %q\nwatchers = %d\n",
 		links, d.between(0, links), among(d, "15s..90s", "2m", "10m"), among(d, "1/3", "2/3"), d.between(0, 1))
+	d.v2Key(seed, links)
+	d.couriersTable(seed)
 	d.printf("\n[[relayers]]\ncount = 2\nstyle = %q\nlinks = 0\n", among(d, Skip, Bisect))
 	d.printf("\n[load]\nrate = %d\ncross_chain = 0.15\nbefore = \"8s\"\nafter = \"30s\"\n", among(d, 20, 50, 80))
 	d.realKey("fixed", "0.0", "0.1", "0.3")

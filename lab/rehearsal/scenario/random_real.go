@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"time"
 )
 
@@ -11,6 +12,14 @@ import (
 func (d *dice) realKey(key string, choices ...string) {
 	if d.real {
 		d.printf("%s = %s\n", key, among(d, choices...))
+	}
+}
+
+// appKey has dice of its own, so that it disturbs no other draw.
+func (d *dice) appKey(seed int64) {
+	const stream = 0x617070
+	if d.real && rand.New(rand.NewPCG(uint64(seed), stream)).IntN(3) == 0 {
+		d.printf("app = %q\n", Wasm)
 	}
 }
 

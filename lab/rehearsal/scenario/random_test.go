@@ -12,7 +12,7 @@ import (
 
 func TestRandomScenariosAreValidRepeatableAndVaried(t *testing.T) {
 	verbs, events, picks := map[Verb]bool{}, map[Event]bool{}, map[Pick]bool{}
-	groups := map[Group]bool{}
+	groups, apps, rescues := map[Group]bool{}, map[App]bool{}, map[bool]bool{}
 	epochs, inflations, fixed := map[int64]bool{}, map[float64]bool{}, map[float64]bool{}
 	for i := range int64(1000) {
 		seed := i/2 + i%2*(lastPlainSeed+1)
@@ -22,12 +22,16 @@ func TestRandomScenariosAreValidRepeatableAndVaried(t *testing.T) {
 		require.NoError(t, err, text)
 		require.NotEmpty(t, s.Faults, text)
 		epochs[s.Hub.Epoch], inflations[s.Chain.Inflation], fixed[s.Load.Fixed] = true, true, true
+		apps[s.Chain.App] = true
+		rescues[s.Couriers.Rescue] = true
 		for _, f := range s.Faults {
 			verbs[f.Do], events[f.At.Event], picks[f.Who.Pick], groups[f.Who.Group] = true, true, true, true
 		}
 	}
 	require.Equal(t, []int{3, 3, 3}, []int{len(epochs), len(inflations), len(fixed)})
 	require.ElementsMatch(t, Verbs, slices.Collect(maps.Keys(verbs)))
+	require.True(t, apps[Larkspur] && apps[Wasm])
+	require.Len(t, rescues, 2)
 	require.True(t, groups[Sentries] && groups[Strangers])
 	require.ElementsMatch(t, []Event{Start, Planned, Syncing, Ready, Handoff}, slices.Collect(maps.Keys(events)))
 	require.Subset(t, slices.Collect(maps.Keys(picks)), []Pick{All, Drawn, Share, Top, Rank, Proposer})

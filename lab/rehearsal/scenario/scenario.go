@@ -10,6 +10,8 @@ import (
 	"os"
 	"slices"
 	"time"
+
+	sdk "github.com/cosmos/cosmos-sdk/types"
 )
 
 // Scenario is one rehearsal: a network, its load, and what goes wrong.
@@ -28,6 +30,9 @@ type Scenario struct {
 	Faults    []Fault
 	Expect    Outcome
 
+	// Daemon is nil unless the chain is a team's own.
+	Daemon *Daemon
+
 	// Source is the text that the scenario was read from, with any settings written into it.
 	Source string
 }
@@ -39,15 +44,21 @@ type Chain struct {
 	Accounts      int
 	StateBytes    int64
 	BlockTime     time.Duration
+	BlockBytes    int64   // the chain's limit, so that a small load can outrun it; 0 leaves it as it is
 	KeepBlocks    int64   // 0 keeps all
 	Inflation     float64 // percent a year
 	Node          NodeKind
+	App           App
 	StockNodes    int
 	Sentries      int  // full nodes in front of each validator
 	StockSentries bool // the old set's run stock CometBFT
 	Seeds         int  // seed nodes; with any, nodes find each other by peer exchange
 	Snapshots     bool // nodes make stock snapshots even without stock nodes: for a daemon that has only the stock store
 	Archive       bool // false shows what breaks without the archive
+
+	// These are for a team's own chain.
+	GasPrice       sdk.DecCoin // the zero value has it found by trial
+	VoteExtensions bool        // turns them on, even if the trial sees none
 }
 
 // NodeKind is what the chain's nodes run.
@@ -58,6 +69,15 @@ const (
 	Standard NodeKind = "standard" // CometBFT's own parts
 	Fast     NodeKind = "fast"     // every replacement of package fast
 	Mixed    NodeKind = "mixed"    // each node draws one of those two
+)
+
+// App is which of the example chains changes hands.
+type App string
+
+// The example chains.
+const (
+	Larkspur App = "larkspur" // payments
+	Wasm     App = "wasm"     // Larkspur with CosmWasm and a fee market
 )
 
 // Hub is the chain whose validators take over.
@@ -93,6 +113,7 @@ type Links struct {
 	Chains         int
 	Validators     int
 	Ordered        int // the first so many also have an ordered channel
+	V2             int // the first so many also carry transfers over IBC v2
 	PacketTimeout  Range
 	TrustingPeriod time.Duration
 	TrustLevel     Fraction
@@ -101,8 +122,9 @@ type Links struct {
 
 // Couriers describes the couriers.
 type Couriers struct {
-	Count int
-	Links bool // false: they serve the hub alone
+	Count  int
+	Links  bool // false: they serve the hub alone
+	Rescue bool // they also carry the packets that relayers have left waiting
 }
 
 // Crowd describes the strangers: anonymous peers of the chain, with no stake.
@@ -138,6 +160,7 @@ type Load struct {
 	CrossChain float64
 	Cold       float64
 	Fixed      float64 // the share sent by wallets that use one node, and never resend
+	Messages   []Message
 	Burst      Burst
 	Before     time.Duration
 	After      time.Duration
@@ -195,9 +218,22 @@ func (s Scenario) Behind() int64 {
 	return most
 }
 
+// HasExtensions reports whether the chain keeps state outside the multistore, which a node takes only from peers that it lists.
+func (s Scenario) HasExtensions() bool {
+	return s.Chain.App == Wasm || s.Daemon != nil && s.Daemon.HasExtensions
+}
+
 // Uses reports whether any fault has one of the verbs.
 func (s Scenario) Uses(verbs ...Verb) bool {
 	return slices.ContainsFunc(s.Faults, func(f Fault) bool { return slices.Contains(verbs, f.Do) })
+}
+
+// GrowState is for a state whose size the scenario could not know. A limit that was worked out allows for it.
+func (s *Scenario) GrowState(bytes int64) {
+	workedOut := s.Limit == s.defaultLimit()
+	if s.Chain.StateBytes = bytes; workedOut {
+		s.Limit = s.defaultLimit()
+	}
 }
 
 // defaultLimit is generous: it exists to end a run that hangs, and a slow

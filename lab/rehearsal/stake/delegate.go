@@ -28,8 +28,8 @@ func (s *Stake) Delegate(ctx context.Context, f scenario.Fault, nodes []*layout.
 		holder := s.holders[chain.ID]
 		for _, validator := range validators {
 			if validator.Chain == chain.ID {
-				part := math.MaxInt(s.tokens(f).QuoRaw(int64(len(validators))), math.OneInt())
-				msgs = append(msgs, staking.NewMsgDelegate(holder.Address(), validator.Operator().String(), sdk.NewCoin(chain.Denom, part)))
+				part := math.MaxInt(s.tokens(f, chain).QuoRaw(int64(len(validators))), math.OneInt())
+				msgs = append(msgs, staking.NewMsgDelegate(holder.Address(), chain.OperatorAddress(validator), sdk.NewCoin(chain.Denom, part)))
 			}
 		}
 		if len(msgs) > 0 {
@@ -40,13 +40,13 @@ func (s *Stake) Delegate(ctx context.Context, f scenario.Fault, nodes []*layout.
 }
 
 // tokens are the fault's share of the power that the scenario gives the old set.
-func (s *Stake) tokens(f scenario.Fault) math.Int {
+func (s *Stake) tokens(f scenario.Fault, chain layout.Chain) math.Int {
 	var power int64
 	for _, node := range s.Layout.Crew(f.Leg) {
 		power += node.PowerIn(f.Leg)
 	}
 	share := math.LegacyMustNewDecFromStr(fmt.Sprintf("%.18f", f.Amount.Percent)).QuoInt64(100)
-	return share.MulInt(sdk.TokensFromConsensusPower(power, sdk.DefaultPowerReduction)).RoundInt()
+	return share.MulInt(sdk.TokensFromConsensusPower(power, chain.PowerReduction)).RoundInt()
 }
 
 // validatorOf finds where a node's power is staked: for a member of the hub's set, that is on the hub.
@@ -56,7 +56,7 @@ func (s *Stake) validatorOf(node *layout.Process, f scenario.Fault) *layout.Proc
 	if f.Who.Group == scenario.NewNodes {
 		reign++
 	}
-	if node.Chain == layout.ChainID && reign > 0 {
+	if node.Chain == s.Layout.Chain.ID && reign > 0 {
 		source = s.Scenario.Plan.Route[reign-1]
 	}
 	switch {

@@ -38,6 +38,6 @@ func TestADelegationGoesWhereThePowerIsStaked(t *testing.T) {
 		f := scenario.Fault{Leg: c.leg, Who: scenario.Selector{Group: c.group}}
 		require.True(t, l.Process(c.validator) == d.validatorOf(l.Process(c.node), f), "%v", c)
 	}
-	require.EqualValues(t, 10_000, d.tokens(scenario.Fault{Amount: scenario.Amount{Percent: 0.001}}).Int64())
-	require.EqualValues(t, 6_000_000, d.tokens(scenario.Fault{Leg: 1, Amount: scenario.Amount{Percent: 6}}).Int64())
+	require.EqualValues(t, 10_000, d.tokens(scenario.Fault{Amount: scenario.Amount{Percent: 0.001}}, l.Chain).Int64())
+	require.EqualValues(t, 6_000_000, d.tokens(scenario.Fault{Leg: 1, Amount: scenario.Amount{Percent: 6}}, l.Chain).Int64())
 }

@@ -7,7 +7,6 @@ import (
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/lab/rehearsal/chains"
 	"example.org/changeover/lab/rehearsal/internal/site"
-	"example.org/changeover/lab/rehearsal/layout"
 )
 
 // Stake is the holder's, on every chain.
@@ -24,7 +23,7 @@ type Stake struct {
 
 // New does no I/O.
 func New(at *site.Site, c *chains.Chains) (_ *Stake, err error) {
-	holders := map[string]*ibcclient.Account{layout.ChainID: c.Holder, layout.HubID: c.HubHolder}
+	holders := map[string]*ibcclient.Account{at.Layout.Chain.ID: c.Holder, at.Layout.Hub.ID: c.HubHolder}
 	for _, link := range c.Links {
 		if holders[link.Counterparty.ID], err = c.Account(link.B.Chain, at.Layout.HolderKey()); err != nil {
 			return nil, err

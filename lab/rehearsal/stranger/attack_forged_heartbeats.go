@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/cometbft/cometbft/crypto/ed25519"
-	sdk "github.com/cosmos/cosmos-sdk/types"
 
 	changeovertypes "example.org/changeover/x/changeover/types"
 )
@@ -20,7 +19,7 @@ func forgeHeartbeats(r *peerRaid) {
 			validator = ed25519.PubKey(known.anyValidator()).Address()
 		}
 		tx, err := changeovertypes.HeartbeatTx(&changeovertypes.MsgHeartbeat{
-			Validator: sdk.AccAddress(validator).String(), PlanId: known.status.Changeover.Id,
+			Validator: r.campaign.spell(validator), PlanId: known.status.Changeover.Id,
 			Height: known.height, AppHash: known.appHash, Signature: noise(64),
 		})
 		if err == nil {

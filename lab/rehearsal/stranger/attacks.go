@@ -25,6 +25,7 @@ var attacks = []*attack{
 	{name: "empty-offers", asPeer: offerPartsThatNeverCome},
 	{name: "false-step", asPeer: claimAFarStep, brief: true},
 	{name: "forged-votes", asPeer: forgeVotes},
+	{name: "vote-flood", asPeer: floodVotes},
 	{name: "forged-evidence", asPeer: forgeEvidence, brief: true},
 	{name: "false-height", asPeer: claimAFarHeight},
 	{name: "block-requests", asPeer: askForBlocks, flood: true},

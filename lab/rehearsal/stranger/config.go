@@ -20,7 +20,9 @@ type Config struct {
 	Keys [2][]byte
 
 	ChainID  string
+	Prefix   string
 	Denom    string
+	FeeDenom string
 	GasPrice float64
 	Nodes    []Node
 }

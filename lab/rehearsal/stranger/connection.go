@@ -16,6 +16,8 @@ import (
 	"github.com/cometbft/cometbft/p2p"
 	p2pconn "github.com/cometbft/cometbft/p2p/conn"
 	p2pproto "github.com/cometbft/cometbft/proto/tendermint/p2p"
+
+	"example.org/changeover/internal/wait"
 )
 
 const (
@@ -140,10 +142,7 @@ func (c *connection) read(secret *p2pconn.SecretConnection) {
 		case *p2pproto.Packet_PacketPing:
 			c.post(parcel{packet: pong})
 		case *p2pproto.Packet_PacketPong:
-			select {
-			case c.ponged <- struct{}{}:
-			default:
-			}
+			wait.Ring(c.ponged)
 		case *p2pproto.Packet_PacketMsg:
 			channel := byte(sum.PacketMsg.ChannelID)
 			if partial[channel] = append(partial[channel], sum.PacketMsg.Data...); sum.PacketMsg.EOF {

@@ -71,7 +71,7 @@ func attackWith(t *testing.T, node Node, only ...string) (recorded func() map[st
 	dir := t.TempDir()
 	config := Config{
 		Name: "stranger0", RecordDir: filepath.Join(dir, "record"), BehaviourFile: filepath.Join(dir, "behaviour"), Only: only,
-		Address: "127.1.0.1", Keys: [2][]byte{noise(32), noise(32)}, ChainID: "chain", Denom: "coin", Nodes: []Node{node},
+		Address: "127.1.0.1", Keys: [2][]byte{noise(32), noise(32)}, ChainID: "chain", Prefix: "cosmos", Denom: "coin", FeeDenom: "coin", Nodes: []Node{node},
 	}
 	require.NoError(t, os.Mkdir(config.RecordDir, 0o700))
 	require.NoError(t, behaviour.Write(config.BehaviourFile, behaviour.Behaviour{Attack: behaviour.Band{Size: 1}}))

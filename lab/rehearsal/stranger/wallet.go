@@ -1,7 +1,6 @@
 package stranger
 
 import (
-	"math"
 	"slices"
 	"sync/atomic"
 
@@ -13,6 +12,7 @@ import (
 	"github.com/cosmos/gogoproto/proto"
 
 	"example.org/changeover/internal/ibcclient"
+	"example.org/changeover/lab/rehearsal/layout"
 )
 
 // A wallet signs for one of the stranger's accounts.
@@ -25,8 +25,10 @@ type wallet struct {
 
 func newWallet(config Config, secret []byte) *wallet {
 	key := ibcclient.KeepPublicKey(&secp256k1.PrivKey{Key: secret})
-	return &wallet{Config: config, key: key, address: sdk.AccAddress(key.PubKey().Address()).String()}
+	return &wallet{Config: config, key: key, address: config.spell(key.PubKey().Address())}
 }
+
+func (c Config) spell(address []byte) string { return sdk.MustBech32ifyAddressBytes(c.Prefix, address) }
 
 func (w *wallet) refresh(query func(path string, request []byte, answer proto.Message) bool) {
 	var account authtypes.QueryAccountInfoResponse
@@ -44,7 +46,7 @@ func (w *wallet) payment(ahead uint64, payments int, memo string) []byte {
 	tx, _ := ibcclient.Tx{
 		ChainID: w.ChainID, AccountNumber: w.number.Load(), Sequence: w.sequence.Load() + ahead,
 		Msgs: slices.Repeat([]sdk.Msg{send}, payments), Memo: memo,
-		Gas: gas, Fee: sdk.NewCoins(sdk.NewInt64Coin(w.Denom, int64(math.Ceil(float64(gas)*w.GasPrice)))),
+		Gas: gas, Fee: sdk.NewCoins(layout.Fee(gas, w.GasPrice, w.FeeDenom)),
 	}.Sign(w.key) // it fails for no input
 	return tx
 }

@@ -47,6 +47,8 @@ func interview(ctx context.Context, writer *record.Writer, node record.Node, add
 	}
 	askEach(ctx, w, asked.Kept[node.Name], w.askBlock) // first, since the oldest is soon pruned
 	askEach(ctx, w, asked.Keys, w.askKey)
+	askEach(ctx, w, asked.Contracts, w.askCount)
+	askEach(ctx, w, asked.Calls, w.askBlock)
 	askEach(ctx, w, asked.Blocks, w.askBlock)
 	askEach(ctx, w, asked.Headers, w.askValidators)
 	askEach(ctx, w, asked.Headers, w.askCommit)

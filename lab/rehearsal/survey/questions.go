@@ -27,6 +27,9 @@ type Questions struct {
 	Blocks  []int64            // that it should have pruned
 	Kept    map[string][]int64 // by node: blocks that it once had, and must not have pruned
 	Txs     []record.Hash
+
+	Contracts []string // to run
+	Calls     []int64  // blocks whose results include those of calls
 }
 
 // Prepare works out what to ask the nodes of each chain, from a run so far and its record at dir.
@@ -47,15 +50,21 @@ func Prepare(dir string, run *history.Run) (map[string]*Questions, error) {
 	for _, channel := range run.Hub.Channels {
 		hub.Keys = append(hub.Keys, history.ConsumerKey(channel))
 	}
-	balances, err := balanceKeys(dir, run.Manifest.Chain)
-	main.Keys = append(append(main.Keys, balances...), history.HubShareKey(run.Main.Denom))
+	for _, entry := range run.Manifest.Inherited() {
+		main.Keys = append(main.Keys, history.Key{Store: entry.Store, Key: string(entry.Key)})
+	}
+	balances, err := balanceKeys(dir, run.Manifest)
+	main.Keys = append(append(main.Keys, balances...), history.HubShareKey(run.Main.FeeDenom))
 	main.Headers, main.Blocks, main.Txs = crossingHeights(run), prunedHeights(run), savedTxs(run)
-	main.Kept = keptHeights(run)
+	main.Kept, main.Contracts, main.Calls = keptHeights(run), audit.ContractsToRun(run), lastCalls(run)
 	return asked, err
 }
 
 func linkKeys(chain *history.Chain) []history.Key {
-	keys := []history.Key{history.SupplyKey(chain.Denom), history.MintKey()}
+	keys := []history.Key{history.MintKey()}
+	for _, denom := range chain.Denoms() {
+		keys = append(keys, history.SupplyKey(denom))
+	}
 	for _, client := range chain.Clients {
 		keys = append(keys, client.Key())
 	}
@@ -69,24 +78,34 @@ func linkKeys(chain *history.Chain) []history.Key {
 }
 
 // balanceKeys picks accounts from all over the population, and more of those that the load favours.
-func balanceKeys(dir string, chain record.Chain) (keys []history.Key, err error) {
-	file, err := record.ReadGenesis(dir, chain.ID)
+func balanceKeys(dir string, manifest *record.Manifest) (keys []history.Key, err error) {
+	people, err := populationOf(dir, manifest)
 	if err != nil {
 		return nil, err
+	}
+	for i := range min(sampleAccounts/2, people.Accounts) {
+		for _, account := range []uint64{i, (i + 1) * (people.Accounts - 1) / (sampleAccounts / 2)} {
+			keys = append(keys, history.BalanceKey(people.Address(account), manifest.Chain.Denom))
+		}
+	}
+	return keys, nil
+}
+
+func populationOf(dir string, manifest *record.Manifest) (population.Population, error) {
+	if d := manifest.Daemon; d != nil {
+		return population.Population{Seed: uint64(d.KeySeed), Accounts: d.Users}, nil
 	}
 	var genesis struct {
 		AppState struct{ Population population.Population } `json:"app_state"`
 	}
-	if err := json.Unmarshal(file, &genesis); err != nil {
-		return nil, fmt.Errorf("reading the genesis of %s: %w", chain.ID, err)
+	file, err := record.ReadGenesis(dir, manifest.Chain.ID)
+	if err == nil {
+		err = json.Unmarshal(file, &genesis)
 	}
-	people := genesis.AppState.Population
-	for i := range min(sampleAccounts/2, people.Accounts) {
-		for _, account := range []uint64{i, (i + 1) * (people.Accounts - 1) / (sampleAccounts / 2)} {
-			keys = append(keys, history.BalanceKey(people.Address(account), chain.Denom))
-		}
+	if err != nil {
+		err = fmt.Errorf("reading the genesis of %s: %w", manifest.Chain.ID, err)
 	}
-	return keys, nil
+	return genesis.AppState.Population, err
 }
 
 // crossingHeights lists both sides of each handoff and of other changes of the set, and heights in
@@ -113,7 +132,7 @@ func prunedHeights(run *history.Run) (heights []int64) {
 			heights = append(heights, leg.Handoff.Height)
 		}
 	}
-	if newest >= 1 {
+	if newest >= run.Main.First {
 		heights = append(heights, newest)
 	}
 	return heights
@@ -125,6 +144,17 @@ func keptHeights(run *history.Run) map[string][]int64 {
 		heights[node] = spread(run.MustKeep(node, run.End()), min(4, max(1, sampleKept/len(run.Statuses))))
 	}
 	return heights
+}
+
+// lastCalls is the height of the last call, if there was any: of all such blocks, the most nodes have that one.
+func lastCalls(run *history.Run) []int64 {
+	var last int64
+	for _, contract := range run.Contracts {
+		if calls := contract.Calls; len(calls) > 0 {
+			last = max(last, calls[len(calls)-1].Height)
+		}
+	}
+	return slices.DeleteFunc([]int64{last}, func(height int64) bool { return height == 0 })
 }
 
 func savedTxs(run *history.Run) (hashes []record.Hash) {

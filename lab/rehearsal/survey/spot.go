@@ -12,6 +12,7 @@ import (
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/lab/audit/history"
 	"example.org/changeover/lab/audit/record"
+	"example.org/changeover/lab/rehearsal/counter"
 )
 
 const (
@@ -19,18 +20,19 @@ const (
 	// spotsPerSecond bounds the work, and the record, of a large network.
 	spotsPerSecond = 64
 	// recentTxs is how many blocks' transactions are asked about: enough to reach back past a restart.
-	recentTxs = 64
+	recentTxs       = 64
+	recentContracts = 4
 )
 
 // SpotCheck asks each of the chain's nodes, every second until ctx ends, for the newest balance of an
-// account and for a transaction from an earlier block. A node that comes back with an old disk has
-// only moments in which to give a wrong answer, and a survey at the end would miss them.
-func SpotCheck(ctx context.Context, dir string, addresses map[string]string) error {
+// account, for a transaction from an earlier block, and to run some of the contracts so far. A node that comes
+// back with an old disk has only moments in which to give a wrong answer, and a survey at the end would miss them.
+func SpotCheck(ctx context.Context, dir string, addresses map[string]string, contracts func() []string) error {
 	manifest, err := record.ReadManifest(dir)
 	if err != nil {
 		return err
 	}
-	balances, err := balanceKeys(dir, manifest.Chain)
+	balances, err := balanceKeys(dir, manifest)
 	if err != nil || len(balances) == 0 {
 		return err
 	}
@@ -45,7 +47,7 @@ func SpotCheck(ctx context.Context, dir string, addresses map[string]string) err
 		if address, known := addresses[node.Name]; known && err == nil {
 			var w *witness
 			if w, err = newWitness(writer, node, address); err == nil {
-				group.Go(func() { w.keepAsking(ctx, balances[0], &seen, interval) })
+				group.Go(func() { w.keepAsking(ctx, balances[0], contracts, &seen, interval) })
 			}
 		}
 	}
@@ -53,14 +55,20 @@ func SpotCheck(ctx context.Context, dir string, addresses map[string]string) err
 	return errors.Join(err, writer.Close())
 }
 
-func (w *witness) keepAsking(ctx context.Context, balance history.Key, seen *sightings, interval time.Duration) {
+func (w *witness) keepAsking(ctx context.Context, balance history.Key, contracts func() []string, seen *sightings, interval time.Duration) {
 	for wait.Sleep(ctx, interval) {
 		status, err := w.rpc.Status(ctx)
 		if err != nil {
 			continue // it is down
 		}
 		w.latest = status.SyncInfo.LatestBlockHeight
-		w.askNewest(ctx, balance)
+		_ = w.askNewest(ctx, balance.Path(), []byte(balance.Key), true)
+		// A node that joins is likeliest to lack the code that came last.
+		if all := contracts(); len(all) > 0 {
+			recent := all[max(0, len(all)-recentContracts):]
+			_ = w.askCount(ctx, all[rand.IntN(len(all))])
+			_ = w.askCount(ctx, recent[rand.IntN(len(recent))])
+		}
 		if hash, found := seen.pick(); found {
 			_ = w.askTx(ctx, hash) // silence is no answer, and so no wrong one
 		}
@@ -72,16 +80,23 @@ func (w *witness) keepAsking(ctx context.Context, balance history.Key, seen *sig
 	}
 }
 
-func (w *witness) askNewest(ctx context.Context, key history.Key) {
+// askCount has the node run a contract.
+func (w *witness) askCount(ctx context.Context, contract string) error {
+	return w.askNewest(ctx, counter.CountPath, counter.Count(contract).Encoded(), false)
+}
+
+func (w *witness) askNewest(ctx context.Context, path string, data []byte, prove bool) error {
 	asked := time.Now()
-	result, err := w.rpc.ABCIQueryWithOptions(ctx, key.Path(), []byte(key.Key), rpcclient.ABCIQueryOptions{Prove: true})
+	result, err := w.rpc.ABCIQueryWithOptions(ctx, path, data, rpcclient.ABCIQueryOptions{Prove: prove})
 	if err != nil {
-		return
+		return err
 	}
-	if query, err := record.NewQuery(key.Path(), []byte(key.Key), result.Response); err == nil {
+	query, err := record.NewQuery(path, data, result.Response)
+	if err == nil {
 		query.Latest = true
 		w.write(record.Entry{At: asked, Query: query})
 	}
+	return err
 }
 
 // sightings are transactions lately seen in blocks. The audit works out which of them were saved.

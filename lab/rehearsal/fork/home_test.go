@@ -1,0 +1,69 @@
+package fork
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/fstest"
+
+	"github.com/stretchr/testify/require"
+)
+
+func homeWith(t *testing.T, files map[string]string) string {
+	t.Helper()
+	dir, all := t.TempDir(), fstest.MapFS{"config/genesis.json": {Data: []byte(`{"chain_id": "real-4"}`)}}
+	for path, content := range files {
+		all[path] = &fstest.MapFile{Data: []byte(content)}
+	}
+	require.NoError(t, os.CopyFS(dir, all))
+	return dir
+}
+
+func TestACopyHasTheStateAndNoKey(t *testing.T) {
+	const key = `{"priv_key": {"value": "secret"}}`
+	dir := homeWith(t, map[string]string{
+		"data/application.db/1.ldb": key, // anybody can put that in a memo
+		"data/blobs/1":              "state", "wasm/wasm/state/code": "state",
+
+		"config/priv_validator_key.json": key, "keyring-file/me.info": "key", "mnemonic.txt": "key", "secrets/phrase": "key",
+		"wasm/left-here.json": key, "tls/server.pem": "-----BEGIN PRIVATE KEY-----", "data/priv_validator_state.json": "{}",
+		"data/blockstore.db/1.ldb": "the node's", "data/archive.db/1.ldb": "the node's", "data-backup-2026/application.db/1.ldb": "old",
+	})
+	require.NoError(t, os.Symlink(filepath.Join(dir, "config"), filepath.Join(dir, "wasm", "link")))
+	require.NoError(t, os.Symlink(filepath.Join(dir, "config"), filepath.Join(dir, "settings")))
+	home, err := ReadHome(dir)
+	require.NoError(t, err)
+	require.Equal(t, "real-4", home.ChainID)
+
+	copied := filepath.Join(t.TempDir(), "copy")
+	require.NoError(t, home.Copy(t.Context(), copied))
+	var files []string
+	require.NoError(t, fs.WalkDir(os.DirFS(copied), ".", func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			files = append(files, path)
+		}
+		return err
+	}))
+	require.Equal(t, []string{"data/application.db/1.ldb", "data/blobs/1", "wasm/wasm/state/code"}, files)
+}
+
+func TestTheDataOfARunningNodeIsRefused(t *testing.T) {
+	dir := homeWith(t, map[string]string{"data/application.db/1.log": "one block"})
+	home, err := ReadHome(dir)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(dir, "data/application.db/1.log"), []byte("one block, and another"), 0o600))
+	require.ErrorContains(t, home.Copy(t.Context(), filepath.Join(t.TempDir(), "copy")), "stop that node")
+}
+
+func TestARunsFolderMayNotBeInTheHomeByAnyPath(t *testing.T) {
+	dir, elsewhere := homeWith(t, nil), t.TempDir()
+	require.NoError(t, os.Symlink(dir, filepath.Join(elsewhere, "link")))
+	require.Error(t, CheckApart(dir, filepath.Join(dir, "new", "out")))
+	require.Error(t, CheckApart(dir, filepath.Join(elsewhere, "link", "config", "out")))
+	require.NoError(t, CheckApart(dir, filepath.Join(elsewhere, "out")))
+}
+
+func TestANodesHomeIsNeverRewritten(t *testing.T) {
+	require.ErrorContains(t, Rewrite(t.Context(), Order{Dir: homeWith(t, nil)}), "only a copy")
+}

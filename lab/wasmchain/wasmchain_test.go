@@ -1,0 +1,215 @@
+package wasmchain
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"cosmossdk.io/log"
+	wasmkeeper "github.com/CosmWasm/wasmd/x/wasm/keeper"
+	wasmtypes "github.com/CosmWasm/wasmd/x/wasm/types"
+	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cometbft/cometbft/crypto/ed25519"
+	cmttypes "github.com/cometbft/cometbft/types"
+	dbm "github.com/cosmos/cosmos-db"
+	"github.com/cosmos/cosmos-sdk/baseapp"
+	"github.com/cosmos/cosmos-sdk/testutil/sims"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
+	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/ibcclient"
+	"example.org/changeover/internal/larkspur"
+	"example.org/changeover/internal/larkspur/daemon"
+	"example.org/changeover/internal/larkspur/larkspurtest"
+	"example.org/changeover/internal/larkspur/population"
+	"example.org/changeover/lab/rehearsal/counter"
+	"example.org/changeover/lab/wasmchain/feemarket"
+	"example.org/changeover/x/changeover/changeovertest"
+)
+
+const (
+	gasLimit = 1_000_000
+	ampleFee = gasLimit / 100 // at the ceiling
+)
+
+var (
+	people    = population.New(1, 10, 0)
+	user      = people.Address(0).String()
+	validator = ed25519.GenPrivKey().PubKey()
+	founded   = time.Unix(1e9, 0)
+)
+
+// chain is the application, with blocks that the test makes.
+type chain struct {
+	*larkspur.App
+	t    *testing.T
+	home string
+	db   dbm.DB
+}
+
+// newChain takes package fastexec's shortcuts, or none.
+func newChain(t *testing.T, fast bool) chain {
+	home, db := t.TempDir(), dbm.NewMemDB()
+	options := sims.AppOptionsMap{"home": home, "changeover.fast.execution": fast}
+	app, err := Chain.New(log.NewNopLogger(), db, options, baseapp.SetChainID(larkspurtest.ChainID))
+	require.NoError(t, err)
+	state := Chain.Basics().DefaultGenesis(app.Codec)
+	require.NoError(t, json.Unmarshal(larkspurtest.Genesis(t, people, validator).AppState, &state))
+	genesis, err := json.Marshal(state)
+	require.NoError(t, err)
+	_, err = app.InitChain(&abci.RequestInitChain{
+		ChainId: larkspurtest.ChainID, AppStateBytes: genesis, InitialHeight: 1, ConsensusParams: new(cmttypes.DefaultConsensusParams().ToProto()),
+	})
+	require.NoError(t, err)
+	c := chain{app, t, home, db}
+	c.commit()
+	return c
+}
+
+// propose has a fast application begin to execute a block, which need not be the one that is then committed.
+func (c chain) propose(txs ...[]byte) *abci.RequestFinalizeBlock {
+	block := &abci.RequestFinalizeBlock{Height: c.LastBlockHeight() + 1, Time: founded, Txs: txs, Hash: cmttypes.ToTxs(txs).Hash()}
+	verdict, err := c.ProcessProposal(&abci.RequestProcessProposal{Height: block.Height, Time: block.Time, Txs: txs, Hash: block.Hash})
+	require.NoError(c.t, err)
+	require.True(c.t, verdict.IsAccepted())
+	return block
+}
+
+func (c chain) commit(txs ...[]byte) *abci.ResponseFinalizeBlock {
+	results, err := c.FinalizeBlock(c.propose(txs...))
+	require.NoError(c.t, err)
+	_, err = c.Commit()
+	require.NoError(c.t, err)
+	return results
+}
+
+func (c chain) hasCode(edition string) bool {
+	_, err := os.Stat(fmt.Sprintf("%s/data/wasm/state/wasm/%x.wasm", c.home, sha256.Sum256(counter.Code(edition))))
+	return err == nil
+}
+
+func (c chain) balance() int64 {
+	return c.BankKeeper.GetBalance(c.NewContext(true), people.Address(0), larkspur.Denom).Amount.Int64()
+}
+
+func signed(t *testing.T, sequence uint64, fee int64, msg sdk.Msg) []byte {
+	tx, err := ibcclient.Tx{
+		ChainID: larkspurtest.ChainID, AccountNumber: population.AccountNumber(0), Sequence: sequence,
+		Msgs: []sdk.Msg{msg}, Gas: gasLimit, Fee: sdk.NewCoins(sdk.NewInt64Coin(larkspur.Denom, fee)),
+	}.Sign(people.Key(0))
+	require.NoError(t, err)
+	return tx
+}
+
+// contract is the address of the nth upload.
+func contract(n uint64) string { return wasmkeeper.BuildContractAddressClassic(n, n).String() }
+
+func priceAfter(t *testing.T, block *abci.ResponseFinalizeBlock) sdk.DecCoin {
+	for _, event := range block.Events {
+		if event.Type == feemarket.Name {
+			price, err := sdk.ParseDecCoin(event.Attributes[0].Value)
+			require.NoError(t, err)
+			return price
+		}
+	}
+	require.FailNow(t, "the block names no price")
+	return sdk.DecCoin{}
+}
+
+// Heartbeats pay no fee, so this shows that they get past the fee market.
+func TestTheChainConforms(t *testing.T) {
+	changeovertest.Run(t, daemon.Creator(Chain), changeovertest.Fee(sdk.NewCoins(sdk.NewInt64Coin(larkspur.Denom, 1_000_000))))
+}
+
+func TestATransactionPaysThePriceOfTheGasThatItUsed(t *testing.T) {
+	c := newChain(t, false)
+	price, before := priceAfter(t, c.commit()), c.balance()
+	result := c.commit(signed(t, 0, ampleFee, counter.Upload(user, "first"))).TxResults[0]
+	require.True(t, result.IsOK(), result.Log)
+	require.Equal(t, price.Amount.MulInt64(result.GasUsed).Ceil().TruncateInt64(), before-c.balance())
+
+	before = c.balance()
+	require.True(t, c.commit(signed(t, 1, ampleFee, counter.Call(user, contract(2)))).TxResults[0].IsErr())
+	require.EqualValues(t, ampleFee, before-c.balance(), "one that fails gets nothing back")
+
+	cheap := c.commit(signed(t, 2, ampleFee/20, counter.Call(user, contract(1)))).TxResults[0]
+	require.Equal(t, sdkerrors.ErrInsufficientFee.ABCICode(), cheap.Code)
+}
+
+func TestTheCounterCountsAndEachEditionIsOtherCode(t *testing.T) {
+	c := newChain(t, false)
+	txs := [][]byte{signed(t, 0, ampleFee, counter.Upload(user, "first")), signed(t, 1, ampleFee, counter.Upload(user, "second"))}
+	for range 101 {
+		txs = append(txs, signed(t, uint64(len(txs)), ampleFee, counter.Call(user, contract(1))))
+	}
+	idle := priceAfter(t, c.commit())
+	require.True(t, idle.IsLT(priceAfter(t, c.commit(txs...))), "so full a block raises the price")
+
+	ask := func(path string, question []byte, answer interface{ Unmarshal([]byte) error }) {
+		response, err := c.Query(t.Context(), &abci.RequestQuery{Path: path, Data: question})
+		require.NoError(t, err)
+		require.True(t, response.IsOK(), response.Log)
+		require.NoError(t, answer.Unmarshal(response.Value))
+	}
+	for n, want := range map[uint64]int{1: 101, 2: 0} {
+		var count wasmtypes.QuerySmartContractStateResponse
+		ask(counter.CountPath, counter.Count(contract(n)).Encoded(), &count)
+		require.Equal(t, fmt.Sprintf(`"%010d"`, want), string(count.Data))
+	}
+	var newest counter.Message
+	ask(counter.NewestPath, counter.Newest(user, 1).Encoded(), &newest)
+	require.Len(t, newest.Listed(), 1)
+	var codes wasmtypes.QueryCodesResponse
+	ask("/cosmwasm.wasm.v1.Query/Codes", nil, &codes)
+	require.NotEqual(t, codes.CodeInfos[0].DataHash, codes.CodeInfos[1].DataHash)
+}
+
+func TestDamageToCompiledCodeDoesNotOutliveARestart(t *testing.T) {
+	before := newChain(t, false)
+	before.commit(signed(t, 0, ampleFee, counter.Upload(user, "first")))
+	home := t.TempDir() // since the first VM never lets go of its own
+	require.NoError(t, os.CopyFS(home, os.DirFS(before.home)))
+	modules, err := filepath.Glob(filepath.Join(home, "data/wasm/cache/modules/*/*/*.module"))
+	require.NoError(t, err)
+	require.Len(t, modules, 1)
+	compiled, err := os.ReadFile(modules[0])
+	require.NoError(t, err)
+	require.Contains(t, string(compiled), "ABCD")
+	require.NoError(t, os.WriteFile(modules[0], bytes.ReplaceAll(compiled, []byte("ABCD"), []byte("BBCD")), 0o600))
+
+	after, err := Chain.New(log.NewNopLogger(), before.db, sims.AppOptionsMap{"home": home}, baseapp.SetChainID(larkspurtest.ChainID))
+	require.NoError(t, err)
+	call := signed(t, 1, ampleFee, counter.Call(user, contract(1)))
+	var response sdk.TxMsgData
+	require.NoError(t, response.Unmarshal(chain{App: after, t: t}.commit(call).TxResults[0].Data))
+	require.Contains(t, string(response.MsgResponses[0].Value), `"0000000001"`)
+}
+
+// The VM keeps files and caches that no branch of the state takes back.
+func TestABlockThatWasExecutedAndNotChosenLeavesNoTrace(t *testing.T) {
+	plain, fast := newChain(t, false), newChain(t, true)
+	block := func(edition string, first uint64, code uint64) [][]byte {
+		return [][]byte{
+			signed(t, first, ampleFee, counter.Upload(user, edition)),
+			signed(t, first+1, ampleFee, counter.Call(user, contract(code))),
+			signed(t, first+2, ampleFee, counter.Call(user, contract(1))),
+		}
+	}
+	for i := range uint64(3) {
+		// The block that is not chosen brings the code that the next one will.
+		fast.propose(block(fmt.Sprint(i+1), 3*i, i+1)...)
+		require.Eventually(t, func() bool { return fast.hasCode(fmt.Sprint(i + 1)) }, time.Minute, time.Millisecond)
+		chosen := block(fmt.Sprint(i), 3*i, i+1)
+		want := plain.commit(chosen...)
+		require.True(t, want.TxResults[1].IsOK(), want.TxResults[1].Log)
+		got := fast.commit(chosen...)
+		require.Equal(t, want.TxResults, got.TxResults)
+		require.Equal(t, plain.LastCommitID(), fast.LastCommitID())
+	}
+}
