@@ -21,52 +21,68 @@ is not rewritten. In older entries a "hub" is a provider chain, a "link" is an I
 
 ## Known and still open
 
-**Other people's chains.** [Adopting](../docs/adopting.md#what-is-not-supported) has the details of the first five.
+**Other people's chains.** [Adopting](../docs/adopting.md#what-is-not-supported) has the details of the first three.
 
-- A post handler that expects a fee, as on Gaia, fails every heartbeat. The chain then never changes hands.
-- An application built with depinject passes the wiring's checks, and then runs no begin or end blockers.
-- A wrapped staking module is refused. Vote extensions that carry data, and proposals by lanes, are untested.
-- The code needs Cosmos SDK 0.53, and does not compile against 0.54. `start` takes no flags of the chain's own, a chain without IBC was never seen to become ready, and `withprovider` clashes with Gaia's leftover types.
-- A CosmWasm chain cannot use the swarm, and must trust a peer for its snapshot. That path [has not been run against wasmd](keeping-history.md#snapshot-extensions).
-- A rehearsal runs only the example chain, so no team can rehearse its own daemon.
+- No public chain's own application has been run, nor any fork of the SDK, nor Skip's fee market, oracle or lanes.
+- An EVM would fail its transactions after the switch, because it looks the proposer up in staking, and nothing catches that. A wrapped distribution, slashing or evidence module is refused.
+- The code needs Cosmos SDK 0.53, and does not compile against 0.54.
+- [Snapshot extensions](snapshot-extensions.md#what-is-left) come only from listed peers, and are checked only as well as their own code checks them. Every start reads them all, and every catch-up by changesets restores them all.
+- No wasm or proof-based client has been run, only [the crates inside them](clients-beyond-couriers.md#what-is-left). The doctor cannot see how far such a client has come, or when it expires.
+- The conformance test calls no snapshot extension, and passes a chain on which nobody can act for the authority. [The eighth review](internal-review-8.md#what-is-left) has the rest.
 - Horcrux and hardware signers are untested, and so are [versions of Hermes after 1.11](installing-hermes.md), and a passage between two different providers.
+- A listing shows who holds a key, and [not who that is](published-keys.md#what-is-left). The doctor cannot tell whether any node serves the state, or whether a bonded validator that does not sign has a node.
+- wasmvm runs what it has compiled [without checking it for damage](a-cosmwasm-chain.md#what-we-had-not-expected). Only our example chain guards against that, and only at a start. That chain's fee market is our own: Skip's was not tested.
 
 **Speed and links.** [The figures](../docs/research/figures.md#where-it-fails) has the runs.
 
-- **At peak traffic, above all across a wide-area network, the promise of 60 s is broken.** The slowest transaction waited 143 s. The gate does not look at the backlog before it opens.
-- In that run some joining nodes' peers had dropped the changesets that they needed, and they were ready after 11 minutes, not 5.
+- **[At one site, 4,000 transactions a second is missed](across-continents.md#the-last-runs):** the chain commits 3,665. In `peak.toml` the slowest waits 6.6 to 7.1 s, which meets the limit of 8 but not the aim of 5.
+  The old code was run alternately only there and in `state-race.toml`, and was stopped early.
+- Clients now [wait in line](waiting-in-line.md) at a full mempool, but it has not been shown that an overloaded chain commits no less, and some are still told that a sequence is wrong when its predecessor is only late. A relayer's simulation holds back a commit. Standard nodes wait out the whole turn of a proposer that equivocates.
+- A node that keeps history, as it does unless `min-retain-blocks` is set, [must execute every block that it missed](joining-far-apart.md#a-restart), and gains little on a chain at its limit.
 - `rough.toml` fails on one 8-core machine, which it saturates. It [passes on 32 cores](both-kinds-checked.md) with either kind of node. One random seed in 151 failed likewise on 4 cores, and seeds with strangers need 8.
+- [Seed 320 with standard nodes](failed-rehearsals.md#seed-320-on-four-cores) failed on 4 cores, which were too few to clear the backlog of a 20 s outage: a payment waited 65 s. On 32 it waits 33 s. It has not been run on 4 since.
+- [Seed 324 and `no-refunds.toml`](failed-rehearsals.md#four-more-from-small-machines) failed with standard nodes on 4 and 8 slow cores. They pass on as many of another machine's, which they fill, and fail on 3 and 5 of those. A standard node that is short of cores answers too few queries for relayers, well before payments wait 60 s.
+- [Seed 2015](failed-rehearsals.md#seed-2015-likewise) failed in the same way, and was the only one of the last 46 that did.
+- Seed 308 failed once with standard nodes. [A flaw that fits it](failed-rehearsals.md#seed-308-a-relay-that-no-block-would-take) is mended, but the failure was never reproduced. Nor was [a panic in a stock linked chain](failed-rehearsals.md#a-panic-in-a-linked-chains-node).
 - Standard nodes carried 1,200 transactions a second across a handoff, [and not 1,600](both-kinds-checked.md#the-highest-rate-on-standard-nodes), with only two validators a side. A whole set that is down for 2 s costs a gap of about 10 s.
-- A standard node once stalled for 30 s in block sync, and then caught up too slowly. Two possible causes of the stall are mended, and the slowness is unexplained.
-- A relayer that wakes to a backlog of over 20,000 packets does not clear it within the audit's limit.
-- Where relayers sleep or misbehave, up to half of all packets are refunded and ordered channels close. Couriers do not carry packets.
-- While new nodes fetch 30 GB on one machine, the slowest 1% of transactions [sometimes wait 1.9 times as long](last-seconds-of-joining.md), where the aim is 1.5.
+- A standard node once stalled for 30 s in block sync, and then caught up too slowly. Two possible causes of the stall are mended, and the slowness is unexplained. Such a node now [turns to changesets](joining-far-apart.md#a-restart), unless it keeps history.
+- [A great backlog](backlogs.md) clears at 330 to 366 packets a second from waking to the last, and at 280 with standard nodes, on a busy machine. On 8 shared cores it is 236, which passes `backlog.toml` with 4 s to spare. The aim is 400, and [the limit is the stock chain's lock](backlogs.md#the-limit-is-the-stock-chains-lock). An ordered channel's goes one transaction at a time, and its rate has not been measured.
+- A stranger with 250 accounts can use up [a courier's budget](rescue.md#not-done) for a day, [or with 65 that send dear packets](internal-review-9.md#what-a-thief-can-still-do). Rescue has not been rehearsed with blocks slower than a second, with more than six links, or beside Hermes.
+- `hermes-alone` failed once, on 4 cores. At more than five blocks a second [Hermes falls ever further behind](hermes-falls-behind.md), until it asks for proofs from pruned states. Four acknowledgements were left undelivered.
+- The archive does not answer `tx`, so [a relayer that asks by hash](ibc-v2.md#what-is-left), as the one for IBC v2's bridge to Ethereum does, finds no packet from before a node joined. No relayer of IBC v2 but our own has been run.
+- While new nodes fetch state onto the validators' own disk, the slowest 1% of transactions [wait up to 3.4 times as long if that disk slows down](sharing-a-disk.md), where the aim is 1.5. `state-race.toml` met it in two runs of three, with a pacing of the import that did harm and has been taken back.
 - The full-size run was made once, with fast nodes, on an earlier version. [The signed roll call](signed-roll-call.md#limits) has run on real nodes only with a handful of validators.
 
 **Safety, at the edges.** [What you are trusting](../docs/trust.md#what-nobody-can-promise) has what no design could mend.
 
+- `fastexec.Ordinary` passes over the application's whole ante handler, and [nothing checks that it is the SDK's own](internal-review-10.md#what-is-left).
 - If just one new validator has the old set's last block, and is destroyed together with the whole old set, [the chain ends](internal-review-4.md).
+- If the only running node that saw a block decided loses its `config` folder's copy of the commit along with its data, [the chain may wait](signing-guard.md#a-block-that-only-the-wiped-node-knew-to-be-decided) for another that saw it.
 - Behind stock sentries [the signing guard is weaker](signed-roll-call.md#limits), and a stall may need an operator. A remote signer's warrant to answer roll calls never expires. For a minute after a start, a slow remote signer also delays the node's answers.
-- Without `--peers`, `join` lists the RPC server's own node, and [then trusts it as listed](../docs/reference/joining.md#what-it-trusts), even for a snapshot extension.
+- Without `--peers`, `join` lists the RPC server's own node, and [then trusts it as listed](../docs/reference/joining.md#what-it-trusts), even for a snapshot extension that cannot check itself.
 - Proposer priorities are under no hash, so an RPC server [can mislead a joining node](evidence-pool.md#what-else-lies-beside-the-state) about them, as in CometBFT's own state sync.
 - A node that is cut off [goes on answering queries](../docs/reference/node.md#how-it-knows-that-it-is-behind) for as long as it has peers that are cut off with it. One that was restarted meanwhile refuses for a minute, and then does the same. One that can get [no proof of a later height](proven-heights.md#what-is-left) takes the silence for a stall.
+- When such a group is reconnected, it may [answer for a moment](internal-review-11.md#what-the-mend-gets-wrong) from the first old blocks that it gets: after a short cut, at a change of voting power, or if a validator's clock is fast. A stall after the precommits can make nodes refuse needlessly for up to 3 s.
 
 **Wallets and anonymous peers.**
 
 - On a fast node, [a listed peer that lies](a-third-holds-it.md) can bring about a false yes to a broadcast, and one with a higher gas price [makes cheaper transactions wait for their block](what-a-wallet-is-told.md#what-is-left). Fees buy no priority there.
+- With the fast mempool, anyone can [spoil a round](internal-review-7.md#what-is-left) of a chain whose `ProcessProposal` runs the ante handler.
+- A node still gives up its blocks if its listed peers [say that they have pruned its next one](joining-far-apart.md#nothing-is-given-up-on-a-peers-word), and none says that it has it. One that is far behind, and finds blocks but no changesets, executes the blocks however long that takes.
 - A standard node, like a stock one, loses an accepted transaction if every node that holds it stops.
 - Wallets get [three or four times as many errors](both-kinds-checked.md#wallets) as from a stock node, on transactions that are then never committed.
 - A search for a hash that a pruning node has never seen is an error, where a stock node finds nothing.
 - `strangers.toml`, in which anonymous peers attack every public node, passes on 32 cores with each kind of node. On one 8-core machine it passed with standard nodes and with fast ones, but saturated it with a mix. The attackers' volume was cut after its first failures (0008d6e). At [the earlier volume](../lab/scenarios/strangers-full-volume.toml) it has passed on 32 cores, and [collapses on 8](attacking-our-own-nodes.md#where-it-stands).
 - If all the old set's public nodes run stock CometBFT, new nodes [cannot fill their archive](attacking-our-own-nodes.md#sentries-that-are-not-ours-and-seeds), and the chain never changes hands.
-- A flood of forged votes fills a sentry's log, as on a stock node, and a joiner to which no listed peer offers state [can be held by a false snapshot](internal-review-6.md#what-is-left).
-- [The same review](internal-review-6.md#what-is-left) saw four more weaknesses by reading, and did not try them. The worst is that a node in block sync can be given the old set's last block past the hold.
+- Strangers can still delay a joiner to which no listed peer offers a snapshot, by [a turn for each of their connections](closing-the-sixth-review.md#an-endless-snapshot-among-strangers).
+- Guarded nodes that only unlisted stock nodes join [may need an operator](closing-the-sixth-review.md#a-dialled-stranger-without-a-guard) to resume after a stall.
 - Anonymous peers can still slow a node that lists no peers, in [the swarm](swarm-among-strangers.md#limits) and in [the mempool](mempool-among-strangers.md#what-is-left). Floods by volume, gRPC and REST [are not tested](../docs/reference/attacks.md#what-this-does-not-show).
 
 **Tests and names.**
 
-- The race detector still reports [one harmless write inside stock IAVL](both-kinds-checked.md#the-race-detector).
+- On stock IAVL, a query by gRPC [races harmlessly with a block](closing-the-sixth-review.md#the-race-in-stock-iavl), as on a stock node.
 - The adoption test ends on standard nodes, so no test takes a stock chain to the fast parts. No scenario brings about a gateway's refusal that then takes effect; a unit test and a planted bug do.
+- `rehearse --state` has forked only small states, on one machine, and a team's own node cannot be made to lie about chunks. [Its entry](your-own-daemon.md#what-is-left) has the rest.
 - No rehearsal with strangers has been run on several machines, and losses of power have not been tested since the mempool's log changed.
 - "Hold" and "receipt" each still have more than one meaning, and "payment" survives in the fast mempool.
 
@@ -75,6 +91,7 @@ is not rewritten. In older entries a "hub" is a provider chain, a "link" is an I
 ### The handoff
 
 - [The gate: when to let the old set go](gate.md)
+- [The gate and a backlog](gate-and-backlog.md)
 - [Keeping the model small](model.md)
 - [One module returns the set, as a difference from what CometBFT has](one-module-returns-the-set.md)
 - [Any set to any set](any-set-to-any-set.md)
@@ -95,20 +112,28 @@ is not rewritten. In older entries a "hub" is a provider chain, a "link" is an I
 - [What a block of the archive costs, and how long 14 days take to fill in](archive-layout.md)
 - [Evidence and packets from before a node joined](archive-trust.md)
 - [A relayer that remembers nothing](relaying-from-state.md)
+- [Clearing a backlog, and what rivals waste](backlogs.md)
+- [Couriers as relayers of last resort](rescue.md)
+- [IBC v2: a pair of clients in place of a channel](ibc-v2.md)
+- [Clients that no courier can update](clients-beyond-couriers.md)
 
 ### State
 
 - [What a chunk is](store-chunks.md)
 - [Checkpoints beside blocks](store-checkpoints.md)
+- [Writing without nodes](store-revisions.md)
 - [Reclaiming disk without a second copy](store-space.md)
 - [The SDK's side of the store](multistore.md)
 - [The swarm](swarm.md)
 - [The swarm and the archive among strangers](swarm-among-strangers.md)
 - [Eleven nodes on one machine](state-race.md)
 - [The last seconds of joining](last-seconds-of-joining.md)
+- [Joining from far away](joining-far-apart.md)
+- [Joining sooner, and sharing a disk](sharing-a-disk.md)
 - [Joining: stock snapshots, in another order](node-joining.md)
 - [Damage, and knowing when one is behind](node-healing.md)
 - [What healing may not lose](keeping-history.md)
+- [State outside the multistore](snapshot-extensions.md)
 - [A height counts once it is proven](proven-heights.md)
 - [One evidence pool on every node](evidence-pool.md)
 
@@ -126,18 +151,25 @@ is not rewritten. In older entries a "hub" is a provider chain, a "link" is an I
 - [Keeping a busy account's payments in order](busy-accounts.md)
 - [Overload](overload.md)
 - [An index that can be pruned](index.md)
+- [Peak traffic across continents](across-continents.md)
+- [Waiting in line, and joiners that gossip at leisure](waiting-in-line.md)
 
 ### Using it
 
 - [The ecosystem's names, with a table of the old ones](names.md)
 - [Adoption by another chain](adoption.md)
+- [Around an application's own handlers](own-handlers.md)
+- [Vote extensions across a switch](vote-extensions.md)
 - [Two kinds of node](two-kinds-of-node.md)
 - [One picture, for status, doctor, the page and the metrics](one-picture.md)
 - [A changeover by hand](by-hand.md)
+- [A list from keys that their holders publish](published-keys.md)
 
 ### Rehearsals
 
 - [Building a rehearsal's network](rehearsal-network.md)
+- [A CosmWasm chain to rehearse](a-cosmwasm-chain.md)
+- [Rehearsing a daemon that we have never seen](your-own-daemon.md)
 - [Crashing a node in its commit](crashing-in-a-commit.md)
 - [Wallets that never resend, and reports that do not flatter](wallets-that-never-resend.md)
 - [One rehearsal on many machines](many-machines.md)
@@ -149,6 +181,7 @@ is not rewritten. In older entries a "hub" is a provider chain, a "link" is an I
 - [The load client and the audit, at 1,500 payments a second](keeping-up-with-the-load.md)
 - [Installing Hermes](installing-hermes.md)
 - [Hermes overlooks a channel](hermes-overlooks-a-channel.md)
+- [Hermes falls behind a quick chain](hermes-falls-behind.md)
 
 ### Is it right?
 
@@ -168,6 +201,12 @@ is not rewritten. In older entries a "hub" is a provider chain, a "link" is an I
 - [The fourth internal review, on separate machines](internal-review-4.md)
 - [The fifth internal review: what a client is told, by both kinds of node](internal-review-5.md)
 - [The sixth internal review: both kinds of node, attacked as a stranger](internal-review-6.md)
+- [Closing what the sixth review left](closing-the-sixth-review.md)
+- [The seventh internal review: the shortcuts, the relay and joining](internal-review-7.md)
+- [The eighth internal review: other applications, by the guide alone](internal-review-8.md)
+- [The ninth internal review: the promises from outside, and a courier as a thief sees it](internal-review-9.md)
+- [The tenth internal review: executing in BaseApp's place, and the changes around it](internal-review-10.md)
+- [The eleventh internal review: the promises from outside, after the round's last changes](internal-review-11.md)
 - [The old set's last block must outlive it](the-last-block.md)
 
 ### Milestones

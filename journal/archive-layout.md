@@ -77,3 +77,20 @@ The weak point is the last column. LevelDB writes each block ten times, because 
 of keys. That is 170 GB for 14 days, at 180 MB/s, and a small machine's disk may not keep up. Blocks are written
 once and expire in order, so flat files would remove it. We kept LevelDB for now, for its atomic batches and
 because the node already checks it for damage.
+
+## Scanning
+
+A test once hung with consensus stopped. Pruning was scanning one table and reading another for each row, while a block
+waited to write. The iterator of CometBFT's database in memory holds a read lock until it is within 64 rows of its end, and
+a second read lock waits behind a writer, so none of the three could move. LevelDB's iterators hold no such lock. The test had
+tried to step around this by pruning only once an hour, but the first round runs at the start.
+
+A scan now reads 64 KiB, closes its iterator, and only then visits the rows. The price is that it is no longer a snapshot, which
+no caller needs: a row that is there throughout is still visited once. The fast node's index had the same flaw, and has the same cure.
+
+The same reading showed that the pause between rounds of pruning was counted from a round's start, so rounds that outlasted it
+left no time for filling in. It is counted from the end now.
+
+Running the package's tests eight at a time then failed once in 32, for a third reason. A joiner that lacked only packets tried
+strangers on its newest block, so an honest one that was behind it never passed until it had caught up: the logs showed it
+connected and untried for up to 21 s, and the failed run waited two minutes. Strangers are now tried on a block drawn from the whole run.

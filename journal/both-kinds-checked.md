@@ -83,7 +83,7 @@ The end-to-end tests were run with the tool, the laboratory and the chain's daem
 | A fast node began a query while a block replaced BaseApp's states | A lock covers that moment alone (`node/fast/query.go`). One for the whole query would have let any client hold up a block. |
 | On stock IAVL, a block writes nil over a node's nil pointers while the fast mempool reads them | Nothing. It is inside IAVL, changes no value, and meets any gRPC query on a stock node too. |
 
-With those mends, the handoff tests on each kind of node and the adoption test were run again under `-race`. They passed, and only the third race was reported.
+With those mends, the handoff tests on each kind of node and the adoption test were run again under `-race`. They passed, and only the third race was reported. That one [has since been removed](closing-the-sixth-review.md#the-race-in-stock-iavl).
 
 The first run also failed the adoption test, for two reasons that had nothing to do with races. A daemon without the fast parts refused an `app.toml` that turned them all off. And since the split, **no node with a remote signer could start**,
 because CometBFT was given the signer's address too. No unit test had started a whole node with one.

@@ -40,6 +40,8 @@ at 20 transactions a second, on a busy machine. All these runs had fixes 3, 4, 6
 
 ## What is left
 
+All of this but the limit of 1 MB [has since been mended](closing-the-sixth-review.md).
+
 - **A flood of forged votes is withstood no better than by CometBFT,** which queues, logs and verifies each, and drops nobody for it. Four strangers sent 2.4 million in about 80 s (the attack is in 82f6906).
   The slowest block took 2.5 s, and **each old sentry wrote 270 MB of log**. It did not reach the validators behind them. Dropping the forger would only move it on to proposals and block parts, which
   an honest peer can also send in vain. To close it, all three must be verified before CometBFT's queue, and a standard node would no longer run CometBFT's own consensus reactor. That was not built. A sentry's log needs rotating.

@@ -19,10 +19,4 @@ CometBFT's block store cannot have a gap, so the former one is a second store, u
 
 ## Snapshot extensions
 
-On a CosmWasm chain, joiners with no contract files had the right app hash, said `ready`, and then computed wrong results. The swarm carries only the multistore.
-
-A node that is about to join now builds the application once on an empty database, and asks what it has registered. With any extension it uses neither chunks nor changesets.
-The SDK's snapshots do carry extensions, but no hash covers them, so a stranger could leave out one contract. It therefore takes only a listed peer's snapshot, and only one that has each extension.
-
-wasmvm panics if it is built twice in a process, which had broken joining by snapshot too. A node with extensions therefore starts its process again after each use of the application.
-The test's application panics in the same way. None of this has been run against wasmd itself.
+For a while, a node with any snapshot extension refused the swarm and changesets, and took a listed peer's snapshot on trust. [It now brings them, and checks them](snapshot-extensions.md).

@@ -72,6 +72,6 @@ The benchmark at 30 GB was run again: see [its figures](../lab/bench/state/READM
 
 ## Not built
 
-- **Yielding sooner.** A validator cuts its upload only once a block is 3 s late, which is too late for the ratio. It should compare its blocks with those before it began to serve. There are now 10 s or more of readiness to trade for that.
+- **Yielding sooner.** A validator cuts its upload only once a block is 3 s late, which is too late for the ratio. It should compare its blocks with those before it began to serve. There are now 10 s or more of readiness to trade for that. [Built later](joining-far-apart.md#yielding).
 - Profile-guided optimisation, which we did not measure. It compiles every dependency a second time, and `make test` has not the minutes.
 - Copying known hashes into a checkpoint's pages would spare a third of its work, but hashing them again is what checks it.

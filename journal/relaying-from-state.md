@@ -124,3 +124,5 @@ of a busy machine, whose load differed from run to run. Only the last two ran si
 **Every one of those runs still failed 3.2**: clearing that backlog within the drain takes about 95 messages a second. What is left is the linked chain's own work, since
 each of its validators checks and executes every batch.
 With the whole machine to run on, the same scenario passed: 153 messages a second each way, and all cleared 77 s after waking.
+
+The searches by range, and the one transaction at a time, have [since been replaced](backlogs.md).

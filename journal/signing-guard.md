@@ -149,3 +149,27 @@ and not in 238 runs after that. Nothing was logged, so the cause is inferred. Re
   hid this by dialling for itself, and the guard depended on that without saying so. The guard now does the dialling.
 
 A neighbour that takes more than five seconds still counts as out of reach. The keepsake covers that case, and the test has it off.
+
+## A block that only the wiped node knew to be decided
+
+`TestAVoteThatOnlyTheKeepsakeKnowsIsCastAgainAndNotSignedAgain` once stalled for good on a busy machine. Its message, "catching up", was
+no help: it had been formatted before the wait. It now gives every node's height and doubt at the end. The suspects were recent changes
+to block sync and to which peers count, and all were innocent. The test then passed 160 runs. In a copy that stopped the nodes within 0.2 ms of a block
+and not 20 ms, it stalled once in 80, and showed why.
+
+Two nodes had committed a block and prevoted at the next height, while the other two, with 6/10 of the power, were still waiting for precommits.
+Of the first two, one was wiped and one never returned. The wiped node caught up to the others' height. Its key had signed above it, so it would
+neither sign there nor say that it was present, and without a quorum present it did not cast its old precommit either. That breaks promise 4.7:
+8/10 of the power was up, and only 2/10 had forgotten.
+
+| Option | Why not |
+|---|---|
+| Cast the key's old precommit in spite of doubt | Not enough if the commit needed the absent node's precommit. One that has yet to vote must then sign, and it sees no quorum. |
+| Say "present" at a height known to be decided | It invites a restored validator to sign there again, which is what the roll call is for. |
+
+So with its first signature at each height the guard copies the commit of the height below to `config/last_commit.bin`, and casts those precommits if it ever
+finds its node at that height again. Nobody signs anything, and consensus verifies each vote, so the argument for safety is unchanged.
+It costs one read of the block store and one unsynced write in each block, which have not been timed.
+
+`TestACommitThatOnlyTheBackupKnowsIsCastAgain` brings the harder case about on purpose. It stalled in 4 runs of 4 before. Afterwards the package passed 24 runs of 24, and
+the hurried copy of the first test 240 of 240, at a load of about 80 on 32 threads. The stall remains if the file is lost too: it then lasts until a node that has the block returns.

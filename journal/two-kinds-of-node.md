@@ -34,6 +34,7 @@ The same test, run on the fast node, showed that `broadcast = false` silenced it
 own `start`, would have failed heartbeats that the others accepted, and left the chain. `wiring` now keeps heartbeats from that mempool.
 Such an application also ignores what CometBFT offers it, so the node adds heartbeats to its proposal. An application could reject that block. If every
 proposer went on making such blocks the chain would halt, so a node adds them only if it has seen no other proposal at that height.
+[The wiring has since taken that over](own-handlers.md).
 
 ## What CometBFT's mempool loses
 

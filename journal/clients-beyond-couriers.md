@@ -1,0 +1,58 @@
+# Clients that no courier can update
+
+## The problem
+
+Every light client needs L, the old set's last header. A courier delivers it only to a Tendermint client on a Cosmos SDK chain that takes updates from anyone.
+The bridge to Ethereum is not such a client, and its relayer always aims at the newest header, so it would stick. Reading the doctor with such links in mind showed four faults:
+
+- A link whose client on our side is of another type, as a client of Ethereum is, failed to be read and dropped out of the list.
+- One whose far client is of another type was `unreachable` or `unwatched`, and the advice was to name an endpoint, which cannot help.
+- A client with a list of allowed relayers looked healthy until the handoff. The advice was then to run a courier, which cannot help either.
+- "Every linked chain has the handoff header" got a tick for links that had not been read, and for a client that lacked it but was also close to expiry.
+
+And every verifier that had crossed a handoff on chain was ibc-go's. Hermes uses tendermint-rs, but nothing had shown ibc-rs's client to accept our headers.
+
+## What can be known, and from where
+
+Our chain records the id of the far client, in a connection or as an IBC v2 counterparty, and an id begins with its type. So **the type needs no endpoint**.
+Who may update a client is only in its host's state. An id of `07-tendermint-N` proves little by itself, since Namada and Penumbra use it too. So a link passes only if
+the client, its status and its list of relayers were all read, and otherwise the check is skipped for it by name. ibc-go's list came with IBC v2, but binds a client under a connection too.
+
+Findings are warnings, never problems. Anyone can open a link, and a stranger should not be able to fail a chain team's check.
+
+Two more things were considered and not built:
+
+- **Simulating an update** would also catch a host that turns relayers away in its ante handler. It needs a funded account on every chain, and the doctor is mostly run without one.
+- **Decoding wasm clients**, for their height. No chain in the laboratory has 08-wasm, so that code could not have been tested. The trusting period is inside the contract's own data anyway.
+
+## The export
+
+L with its commit and both sets is the same for everybody, but is not quite enough: an IBC update also carries the set that the client trusts, and a client that is far
+behind may need headers before L. So `--trusted-height` adds finished client messages, found by the couriers' own search. The rest is in the RPC's JSON, which tendermint-rs read with no conversion.
+
+Our reader of light blocks stops checking signatures at a quorum. Another's verifier need not stop at the same one, so the export checks them all.
+
+## The verifiers
+
+`ibc-client-tendermint` 0.57 is built on tendermint-rs 0.40, so the light client is 0.40.4 and not the newer 0.41, which would have built the library twice. A first build took 52 s
+(173 s of processor time) on a busy machine, and runs beside Hermes's.
+
+The other rehearsals in `make interop` have no node that joined after L, and with blocks of a second they would take minutes to prune. So this one has its own, with blocks of 200 ms and no
+linked chain. It takes 48 s. In one run the verifiers trusted height 35, L was 122, the wiped node joined again at 160, and the tip was 192.
+
+| | Skip from 35 to 192 | By the export | By its own bisection |
+|---|---|---|---|
+| `tendermint-light-client` | Refused: a trusted power of 0 signed | 122, 192 | 114, 119, 122, 192 |
+| `ibc-client-tendermint` | Refused likewise | 122, 192 | It has none |
+
+Neither needed any change to the node or the export. The one failure on the way was the test's own wrong guess at the words of a refusal.
+
+On real processes, a client for IBC v2 that allowed one other relayer was still below L 60 blocks later, while the courier had taken its neighbour across. The command that the doctor printed,
+run against a new node, gave the message that freed it.
+
+## What is left
+
+- No wasm contract, prover or Namada chain has been run. In tests, the client of another type is a solo machine.
+- The doctor cannot tell when a client of another type has crossed, so its warning stays.
+- If our own client is of another type, the doctor does not know which chain it follows, and reads nothing there.
+- A courier goes on trying a client that refuses it. That costs no fees, since it simulates first.
