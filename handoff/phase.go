@@ -70,7 +70,7 @@ type Progress struct {
 	Handoff             int64
 	ArmedHeight         int64
 	MissedConfirmations int64
-	// Peak is who was ready at the last new high. It is a roll and not a sum
+	// Peak is who was ready at the last new high. It holds addresses and not a sum,
 	// so that power moving about at the source does not pass for a new high.
 	Peak     AddressSet
 	PeakTime time.Time

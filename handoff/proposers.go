@@ -1,6 +1,6 @@
 package handoff
 
-// LongestAbsence is the longest run of proposers who are not on the roll, in
+// LongestAbsence is the longest run of proposers who are not present, in
 // the first turns after a swap to this set: as many turns as it has members.
 //
 // CometBFT gives all newcomers one priority, so their order follows from the

@@ -87,22 +87,22 @@ func (s Set) Total() int64 {
 	return total
 }
 
-// Only keeps the members who are on the roll.
+// Only keeps the members who have one of these addresses.
 func (s Set) Only(addresses AddressSet) Set {
 	return slices.DeleteFunc(slices.Clone(s), func(m Member) bool { return !addresses[m.Address] })
 }
 
-// Without drops the members who are on the roll.
+// Without drops the members who have one of these addresses.
 func (s Set) Without(addresses AddressSet) Set {
 	return slices.DeleteFunc(slices.Clone(s), func(m Member) bool { return addresses[m.Address] })
 }
 
-// Share is the part of the set's power that is on the roll.
+// Share is the part of the set's power that these addresses hold.
 func (s Set) Share(addresses AddressSet) Fraction {
 	return Fraction{s.Only(addresses).Total(), s.Total()}
 }
 
-// HasQuorum reports whether strictly more than two-thirds of the power is on the roll.
+// HasQuorum reports whether these addresses hold strictly more than two-thirds of the power.
 func (s Set) HasQuorum(addresses AddressSet) bool {
 	return s.Only(addresses).Total() >= s.Quorum()
 }
@@ -153,6 +153,6 @@ func (s Set) ChangesTo(next Set) []Member {
 type AddressSet map[Address]bool
 
 // Sorted gives the addresses in an order that every node agrees on.
-func (r AddressSet) Sorted() []Address {
-	return slices.SortedFunc(maps.Keys(r), Address.Compare)
+func (s AddressSet) Sorted() []Address {
+	return slices.SortedFunc(maps.Keys(s), Address.Compare)
 }

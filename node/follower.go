@@ -208,7 +208,7 @@ func (f *follower) openParts() (err error) {
 	return err
 }
 
-// directQuery is CometBFT's connection for queries, without its line.
+// directQuery is CometBFT's connection for queries, except that a query goes straight to the application and waits for no other.
 type directQuery struct {
 	proxy.AppConnQuery
 	app abci.Application

@@ -71,7 +71,7 @@ func (f *follower) lookUp(ctx context.Context, hash []byte) lookup {
 	result := lookup{found: found, certain: behind == nil && err == nil && searched.First <= absentUpTo+1}
 	switch {
 	case found != nil && txsearch.ChangedNothing(found) && searched.First > f.genesis.InitialHeight && (f.custodian == nil || f.custodian.MayHaveRun(found.Tx)):
-		// Any proposer can repeat a saved transaction. To call it failed could make its sender pay twice.
+		// Any proposer can repeat a committed transaction. To call it failed could make its sender pay twice.
 		return lookup{missing: fmt.Errorf("tx (%X) changed nothing in block %d, its sequence having been used; it may have been saved before %d, and those blocks are pruned",
 			hash, found.Height, searched.First)}
 	case found != nil:
@@ -98,7 +98,7 @@ func (f *follower) sinceBlockWasDue() time.Duration {
 func (f *follower) blockIsOverdue() bool { return f.sinceBlockWasDue() > overdueAfter }
 
 // lookUpSurely is for wallets, which take an error for the payment's failure, and an empty search for its not being
-// saved yet. A node that is behind, or whose next block is late, can give neither answer. So it waits until it can.
+// committed yet. A node that is behind, or whose next block is late, can give neither answer. So it waits until it can.
 func (f *follower) lookUpSurely(ctx context.Context, hash []byte) lookup {
 	if f.waiters.Crowded(ctx) || rpc.InProcess(ctx) {
 		return f.lookUp(ctx, hash)
@@ -128,7 +128,7 @@ type txIndex struct {
 	f *follower
 }
 
-// Get returns a transaction that it has at any time, since a saved one is final.
+// Get returns a transaction that it has at any time, since a committed one is final.
 func (x txIndex) Get(hash []byte) (*abci.TxResult, error) {
 	result := x.f.lookUp(context.Background(), hash)
 	return result.found, result.missing

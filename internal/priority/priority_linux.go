@@ -7,6 +7,7 @@ import (
 
 // Lower makes the calling goroutine give way to other programs on the machine, such as the provider's
 // validator. Only root could undo that, so the goroutine keeps its thread, and the two end together.
+// For brief work, use [Run], which keeps such threads to use again.
 func Lower() {
 	const nice = 10
 	runtime.LockOSThread()

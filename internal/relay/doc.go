@@ -4,7 +4,8 @@
 // the packets' contents in events, decides what to send (a plan), and proves and submits that.
 // Only a [protocol] knows how a version of IBC writes its keys, events and messages.
 //
-// A relayer of last resort puts a [vigil] between the plan and its submission, and may have a [Budget].
+// A relayer of last resort, such as a courier, sends only what others have left waiting: a [vigil] stands
+// between the plan and its submission. It may also have a [Budget].
 //
 // Nothing here keeps state that matters, so a relayer may be killed at any moment, start late, or
 // race any number of others.

@@ -33,6 +33,16 @@ func send(t *testing.T, from *ibcclient.Account, channel ibcclient.ChannelEnd, t
 	assert.NoError(t, err)
 }
 
+// openAndSend opens a transfer channel, and leaves so many packets from A waiting on it.
+func openAndSend(t *testing.T, p *ibcclienttest.Pair, count int) ibcclient.Channel {
+	t.Helper()
+	channel, err := p.Link.OpenTransfer(t.Context())
+	require.NoError(t, err)
+	alice := p.A.NewAccount()
+	send(t, alice, channel.A, alice.Address(), count, never)
+	return channel
+}
+
 // waitPast waits until the chain's clock is d ahead of now.
 func waitPast(t *testing.T, chain *ibcclienttest.Chain, d time.Duration) {
 	deadline := time.Now().Add(d)

@@ -55,10 +55,7 @@ func TestARelayerLeavesSuchAnEndpointThoughAMessageFailsAsWell(t *testing.T) {
 // stuckAtFirstEndpoint sends three packets to a chain that has two endpoints.
 func stuckAtFirstEndpoint(t *testing.T) (*ibcclienttest.Pair, ibcclient.Channel) {
 	p := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
-	channel, err := p.Link.OpenTransfer(t.Context())
-	require.NoError(t, err)
-	alice := p.A.NewAccount()
-	send(t, alice, channel.A, alice.Address(), 3, never)
+	channel := openAndSend(t, p, 3)
 	p.A.WaitBlocks(2)
 
 	node := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: p.B.RPC})
@@ -74,6 +71,7 @@ func stuckAtFirstEndpoint(t *testing.T) (*ibcclienttest.Pair, ibcclient.Channel)
 		assert.NoError(t, json.NewEncoder(w).Encode(rpctypes.NewRPCSuccessResponse(call.ID, refusal)))
 	}))
 	t.Cleanup(stuck.Close)
+	var err error
 	p.Link.B.Chain, err = ibcclient.Dial(p.B.ID(), stuck.URL, p.B.RPC)
 	require.NoError(t, err)
 	p.Link.B.Sender, err = ibcclient.NewAccount(p.Link.B.Chain, ibcclienttest.Key(0), ibcclient.AccountOptions{})

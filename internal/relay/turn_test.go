@@ -9,7 +9,6 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/ibcclient/ibcclienttest"
@@ -21,10 +20,7 @@ import (
 func TestBatchesWaitTheirTurnAndGoOnAfterAFailure(t *testing.T) {
 	t.Parallel()
 	p := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
-	channel, err := p.Link.OpenTransfer(t.Context())
-	require.NoError(t, err)
-	alice := p.A.NewAccount()
-	send(t, alice, channel.A, alice.Address(), 4, never)
+	channel := openAndSend(t, p, 4)
 	p.A.WaitBlocks(2)
 
 	account := p.Link.B.Sender

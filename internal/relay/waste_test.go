@@ -36,10 +36,7 @@ func TestWhatARivalHasCarriedIsLeftOut(t *testing.T) {
 			if hasTxService {
 				p.B.ServeGRPC()
 			}
-			channel, err := p.Link.OpenTransfer(t.Context())
-			require.NoError(t, err)
-			alice := p.A.NewAccount()
-			send(t, alice, channel.A, alice.Address(), 10, never)
+			channel := openAndSend(t, p, 10)
 			p.A.WaitBlocks(2)
 
 			account := p.Link.B.Sender
@@ -69,10 +66,7 @@ func TestWhatARivalHasCarriedIsLeftOut(t *testing.T) {
 func TestABatchIsHalvedUntilItsDestinationTakesIt(t *testing.T) {
 	t.Parallel()
 	p := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
-	channel, err := p.Link.OpenTransfer(t.Context())
-	require.NoError(t, err)
-	alice := p.A.NewAccount()
-	send(t, alice, channel.A, alice.Address(), 20, never)
+	channel := openAndSend(t, p, 20)
 
 	account := p.Link.B.Sender
 	p.Link.B.Sender = intercepted{account, func(ctx context.Context, msgs ...sdk.Msg) (*ibcclient.Receipt, error) {

@@ -1,4 +1,4 @@
-// Package results spells the answers to /block_results, /tx, /tx_search and /abci_query exactly as CometBFT does,
+// Package results encodes the answers to /block_results, /tx, /tx_search and /abci_query exactly as CometBFT does,
 // at a small part of the cost. CometBFT takes each transaction's result through
 // protobuf's reflection: half a second for a block of 1,500 payments, for every
 // client that asks, and longer still to read.

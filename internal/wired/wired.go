@@ -1,4 +1,4 @@
-// Package wired lets the library's other parts see into any application that package wiring has loaded.
+// Package wired lets the node and the conformance test see the codec, modules and handlers of any application that package wiring has loaded.
 package wired
 
 import (

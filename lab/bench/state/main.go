@@ -1,4 +1,4 @@
-// Command state measures the store in a real node. Each benchmark prints its figures, checks every
+// Command bench-state measures the store in a real node. Each benchmark prints its figures, checks every
 // answer, and exits with 1 if one is wrong. README.md says how to run them.
 package main
 

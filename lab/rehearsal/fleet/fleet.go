@@ -89,7 +89,7 @@ func (f *Fleet) Pause(p *layout.Process) {
 	}
 }
 
-// Resume undoes PauseProcess.
+// Resume undoes [Fleet.Pause].
 func (f *Fleet) Resume(p *layout.Process) {
 	f.supervisor.Resume(p.Name)
 	if p.Group.Style == scenario.Hermes {

@@ -1,4 +1,4 @@
-// Package screen keeps from CometBFT's consensus what strangers send it in vain.
+// Package screen keeps strangers' forged and useless messages out of CometBFT's consensus.
 //
 // CometBFT puts every peer's votes, proposals and block parts in one queue, writes each to its log, and only then
 // verifies it. It drops nobody for a forgery. So anyone can hold up a node's votes and fill its disk. Here an unlisted

@@ -1,4 +1,4 @@
-// Package seam is the whole of what passes between the standard node and package fast.
+// Package seam holds the interfaces through which package fast replaces parts of the standard node.
 package seam
 
 import (

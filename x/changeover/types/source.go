@@ -22,7 +22,7 @@ type Source interface {
 	// CheckNewest returns [ErrNoSetYet] while the offer may be older than what the
 	// source had decided on when the plan was approved. No swap is made to such a set.
 	CheckNewest(ctx sdk.Context) error
-	// Activated tells the source that CometBFT has been given this set of its.
+	// Activated tells the source that CometBFT has been given this set, which it offered.
 	Activated(ctx sdk.Context, set handoff.Set) error
 	// HandleLastCommit pays and punishes the signers of the last commit, which its set made.
 	HandleLastCommit(ctx sdk.Context) error

@@ -95,7 +95,7 @@ func AddressOf(raw []byte) handoff.Address {
 	return handoff.Address(raw)
 }
 
-// AddressSetOf reads a stored roll.
+// AddressSetOf reads addresses as the state stores them.
 func AddressSetOf(addresses [][]byte) handoff.AddressSet {
 	addressSet := make(handoff.AddressSet, len(addresses))
 	for _, raw := range addresses {
@@ -104,7 +104,7 @@ func AddressSetOf(addresses [][]byte) handoff.AddressSet {
 	return addressSet
 }
 
-// AddressesOf writes a roll for storing.
+// AddressesOf writes addresses as the state stores them, in order.
 func AddressesOf(addressSet handoff.AddressSet) [][]byte {
 	return convert(addressSet.Sorted(), func(a handoff.Address) []byte { return a[:] })
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // offenders are the validators that blocks have shown to sign twice. One stays in the set until its source has heard of that,
-// which for a hub takes up to an epoch. Meanwhile each of its turns would cost the chain a whole timeout, so it is not waited for.
+// which for a provider takes up to an epoch. Meanwhile each of its turns would cost the chain a whole timeout, so it is not waited for.
 //
 // They are taken from blocks, and not from the votes that a node happens to see, so that all nodes give up on a round together.
 type offenders struct {

@@ -17,11 +17,11 @@ import (
 type custody struct {
 	sets      []handoff.Set
 	addresses []handoff.Address // their members, in order
-	hash      []byte            // of the roll
+	hash      []byte            // of those addresses
 
 	self   handoff.Address
 	synced uint64   // to this node's own disk
-	held   []uint64 // by each of the roll
+	held   []uint64 // by each of the addresses
 	// safe is how many are held by a third of the power of each set: no quorum is without a holder.
 	safe uint64
 }

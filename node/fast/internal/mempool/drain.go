@@ -3,7 +3,7 @@ package mempool
 import "slices"
 
 // Drain holds an old validator back until the transactions that it had
-// when the chain released it have left its pool, saved or found invalid.
+// when the chain released it have left its pool, committed or found invalid.
 type Drain struct {
 	released bool
 	owed     []*entry

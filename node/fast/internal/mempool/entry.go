@@ -29,7 +29,7 @@ const (
 	protocolTxs
 	// unordered transactions have no sequence numbers.
 	unordered
-	// payments are all the rest. Only they are independent of each other's checks.
+	// payments are all the rest: any ordinary transaction, whether or not it moves coins. Only they are independent of each other's checks.
 	payments
 	classes
 )

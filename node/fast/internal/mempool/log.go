@@ -112,7 +112,7 @@ func (r *Reactor) syncLog() (awaited bool, err error) {
 
 func (p *Pool) restore() {
 	for _, tx := range p.log.earlier {
-		_ = p.hear(tx, inFull) // many have been saved meanwhile
+		_ = p.hear(tx, inFull) // many have been committed meanwhile
 	}
 	p.log.earlier = nil
 	p.log.restored.Store(true)

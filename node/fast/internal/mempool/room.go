@@ -65,10 +65,7 @@ func (p *Pool) awaitRoom(ctx context.Context, tx []byte, asked time.Time, idle f
 // isRoomy leaves the second half of the pool to the peers, while much that they hold has yet to be taken in. Otherwise
 // each node would fill the same room with its own clients' payments, and have none for the others'.
 func (p *Pool) isRoomy(tx []byte) bool {
-	p.mu.Lock()
-	full := p.checkCapacity(&entry{class: payments, tx: tx}, true) != nil
-	p.mu.Unlock()
-	return !full && (!p.isHalfFull() || !p.peers.backlogged())
+	return p.checkPaymentsRoom(tx, fromClient) == nil && (!p.isHalfFull() || !p.peers.backlogged())
 }
 
 // isHalfFull is true whenever clients may be waiting for room, here or at other nodes.
@@ -86,13 +83,18 @@ func (p *Pool) goesAhead(tx []byte) bool {
 
 // refuseUnread turns a payment away from a full pool without decoding it.
 func (p *Pool) refuseUnread(tx []byte, from origin) error {
-	p.mu.Lock()
-	err := p.checkCapacity(&entry{class: payments, tx: tx}, from != fromPeer)
-	p.mu.Unlock()
+	err := p.checkPaymentsRoom(tx, from)
 	if err == nil || p.goesAhead(tx) {
 		return nil
 	}
 	return err
+}
+
+// checkPaymentsRoom is checkCapacity for bytes that have not been decoded, and are taken for a payment.
+func (p *Pool) checkPaymentsRoom(tx []byte, from origin) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.checkCapacity(&entry{class: payments, tx: tx}, from != fromPeer)
 }
 
 // checkCapacity turns clients away a little early, so that what they were promised finds room on other nodes.
