@@ -24,7 +24,7 @@ bin/interchain-security-pd: lab/provider/go.mod lab/provider/go.sum
 	go build -C lab/provider -o ../../bin/ tool
 	@touch $@
 
-# The benchmarks that run real nodes. The README in each one's folder says how to use it.
+# The benchmarks that run real nodes. lab/bench/README.md lists them.
 bench: build
 	go build -C lab -o ../bin/bench-state ./bench/state
 	go build -C lab -o ../bin/bench-baseline ./bench/baseline

@@ -4,6 +4,12 @@ The journal has one entry for each decision: the problem, what was tried, the fi
 is not rewritten. In older entries a "hub" is a provider chain, a "link" is an IBC counterparty, a "payment" is a transaction, and "saved" is committed.
 [The documents](../docs/README.md) say what is true now. The reviews here were internal, by reviewers who had not written the code.
 
+## Commits that were lost
+
+The separate commits that followed 1fe8df1 were lost. The history has only their result, as the four commits from c1b6cef to b602984. About forty short hashes in
+eleven entries name the lost commits, and each of those entries says so at its top. The hashes still show which runs shared a build, but cannot be checked out. Nor can the designs that were
+tried and dropped in that stretch, so their figures cannot be measured again. The last of those builds, a99be37, has the same code as b602984.
+
 ## Start with these
 
 1. [The gate](gate.md) compares the rules for when to let the old validator set go.
@@ -33,17 +39,17 @@ is not rewritten. In older entries a "hub" is a provider chain, a "link" is an I
 - A listing shows who holds a key, and [not who that is](published-keys.md#what-is-left). The doctor cannot tell whether any node serves the state, or whether a bonded validator that does not sign has a node.
 - wasmvm runs what it has compiled [without checking it for damage](a-cosmwasm-chain.md#what-we-had-not-expected). Only our example chain guards against that, and only at a start. That chain's fee market is our own: Skip's was not tested.
 
-**Speed and links.** [The figures](../docs/research/figures.md#where-it-fails) has the runs.
+**Speed and links.** [The figures](../docs/research/figures.md) has the runs.
 
 - **[At one site, 4,000 transactions a second is missed](across-continents.md#the-last-runs):** the chain commits 3,665. In `peak.toml` the slowest waits 6.6 to 7.1 s, which meets the limit of 8 but not the aim of 5.
-  The old code was run alternately only there and in `state-race.toml`, and was stopped early.
+  The code from before that work was compared, run for run, only in `peak.toml` and `state-race.toml`, and its runs were stopped early.
 - Clients now [wait in line](waiting-in-line.md) at a full mempool, but it has not been shown that an overloaded chain commits no less, and some are still told that a sequence is wrong when its predecessor is only late. A relayer's simulation holds back a commit. Standard nodes wait out the whole turn of a proposer that equivocates.
 - A node that keeps history, as it does unless `min-retain-blocks` is set, [must execute every block that it missed](joining-far-apart.md#a-restart), and gains little on a chain at its limit.
 - `rough.toml` fails on one 8-core machine, which it saturates. It [passes on 32 cores](both-kinds-checked.md) with either kind of node. One random seed in 151 failed likewise on 4 cores, and seeds with strangers need 8.
 - [Seed 320 with standard nodes](failed-rehearsals.md#seed-320-on-four-cores) failed on 4 cores, which were too few to clear the backlog of a 20 s outage: a payment waited 65 s. On 32 it waits 33 s. It has not been run on 4 since.
 - [Seed 324 and `no-refunds.toml`](failed-rehearsals.md#four-more-from-small-machines) failed with standard nodes on 4 and 8 slow cores. They pass on as many of another machine's, which they fill, and fail on 3 and 5 of those. A standard node that is short of cores answers too few queries for relayers, well before payments wait 60 s.
 - [Seed 2015](failed-rehearsals.md#seed-2015-likewise) failed in the same way, and was the only one of the last 46 that did.
-- Seed 308 failed once with standard nodes. [A flaw that fits it](failed-rehearsals.md#seed-308-a-relay-that-no-block-would-take) is mended, but the failure was never reproduced. Nor was [a panic in a stock linked chain](failed-rehearsals.md#a-panic-in-a-linked-chains-node).
+- Seed 308 failed once with standard nodes. [A flaw that fits it](failed-rehearsals.md#seed-308-a-relay-that-no-block-would-take) is mended, but the failure was never reproduced. Nor was [a panic in a stock linked chain](failed-rehearsals.md#a-panic-in-a-linked-chains-node), of which [one run of `peak.toml` has another](last-read.md#what-is-left).
 - Standard nodes carried 1,200 transactions a second across a handoff, [and not 1,600](both-kinds-checked.md#the-highest-rate-on-standard-nodes), with only two validators a side. A whole set that is down for 2 s costs a gap of about 10 s.
 - A standard node once stalled for 30 s in block sync, and then caught up too slowly. Two possible causes of the stall are mended, and the slowness is unexplained. Such a node now [turns to changesets](joining-far-apart.md#a-restart), unless it keeps history.
 - [A great backlog](backlogs.md) clears at 330 to 366 packets a second from waking to the last, and at 280 with standard nodes, on a busy machine. On 8 shared cores it is 236, which passes `backlog.toml` with 4 s to spare. The aim is 400, and [the limit is the stock chain's lock](backlogs.md#the-limit-is-the-stock-chains-lock). An ordered channel's goes one transaction at a time, and its rate has not been measured.
@@ -193,6 +199,7 @@ is not rewritten. In older entries a "hub" is a provider chain, a "link" is an I
 - [Fifty random seeds](random-seeds.md)
 - [Five failures, and whose they were](failed-rehearsals.md)
 - [The shape of the laboratory](laboratory.md)
+- [A last read, as a newcomer](last-read.md)
 - [Three modules, and what a chain may import](three-modules.md)
 - [A review of the code that holds money](code-review.md)
 - [The first internal review](internal-review-1.md)

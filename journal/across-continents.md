@@ -1,5 +1,7 @@
 # Peak traffic across continents
 
+*Commits after 1fe8df1 that this entry names [were lost](README.md#commits-that-were-lost), and cannot be checked out.*
+
 **Problem.** With validators 100 ms apart the chain committed about 1,700 payments a second, and `peak.toml` offers 1,875 on average and 3,000 in
 bursts. The backlog fed itself, and payments waited a minute or more.
 

@@ -1,5 +1,7 @@
 # Clearing a backlog, and what rivals waste
 
+*Commits after 1fe8df1 that this entry names [were lost](README.md#commits-that-were-lost), and cannot be checked out.*
+
 ## The problem
 
 A relayer that woke to over 20,000 packets cleared about 115 a second, and failed check 3.2. `lab/scenarios/backlog.toml` repeats that: about 27,500 transfers wait on one link, half in each direction, and about half have

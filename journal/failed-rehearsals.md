@@ -1,5 +1,7 @@
 # Five failures, and whose they were
 
+*Commits after 1fe8df1 that this entry names [were lost](README.md#commits-that-were-lost), and cannot be checked out.*
+
 Every scenario was run on machines of its own, with each kind of node. This entry follows up what failed or looked wrong.
 Two causes were in the rehearsal, one was in the node, and two suspicions came to nothing.
 

@@ -1,5 +1,7 @@
 # The tenth internal review: executing in BaseApp's place, and the changes around it
 
+*Commits after 1fe8df1 that this entry names [were lost](README.md#commits-that-were-lost), and cannot be checked out.*
+
 One reviewer, who had written none of it, read the shortcut that takes an ordinary transaction past BaseApp, line by line against SDK 0.53.9, and then
 the other changes from a108aaa to e1c2917. Any difference from the SDK forks a chain on which some nodes have `execution = false`.
 

@@ -1,5 +1,7 @@
 # The eleventh internal review: the promises from outside, after the round's last changes
 
+*Commits after 1fe8df1 that this entry names [were lost](README.md#commits-that-were-lost), and cannot be checked out.*
+
 One reviewer, who had written none of it, ran [the outside recorder](../lab/review/README.md) on afa3800. Since a108aaa there had been changes to the fast node's execution, mempool and RPC,
 the store, joining, the standard node's rechecks and the relayer. **Eight runs of ten passed. Two broke `fresh-state`, which the older code breaks too.** The audit passed all ten, and no payment that got a yes was lost.
 

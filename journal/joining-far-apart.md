@@ -1,5 +1,7 @@
 # Joining from far away
 
+*Commits after 1fe8df1 that this entry names [were lost](README.md#commits-that-were-lost), and cannot be checked out.*
+
 **Problem.** With validators 100 ms apart and 1,500 to 3,000 transactions a second, a quorum of 28 new nodes was ready after 130 s, and two that
 were killed for 45 s took 134 s to come back. At 30 GB some nodes were ready after 11 minutes, not 5: they had given up their checkpoint, and fetched
 450 MB of small chunks at 2.3 MB/s. Everything had been tuned on loopback, where a round trip is free.

@@ -1,5 +1,7 @@
 # Couriers as relayers of last resort
 
+*Commits after 1fe8df1 that this entry names [were lost](README.md#commits-that-were-lost), and cannot be checked out.*
+
 ## The problem
 
 At full size 6,045 of 35,324 packets were refunded and 8 ordered channels closed, because some relayers slept. The promises allow that, and users would call it downtime. A courier already has an account

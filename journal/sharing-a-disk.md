@@ -1,5 +1,7 @@
 # Joining sooner, and sharing a disk
 
+*Commits after 1fe8df1 that this entry names [were lost](README.md#commits-that-were-lost), and cannot be checked out.*
+
 **Problem.** In `peak.toml` a quorum was ready after 60.25 to 63 s, and the aim is 60. In `state-race.toml`, on one machine, the slowest 1% of payments
 during sync must stay within 1.5 times what it was before, in three runs of three. **The first has not been run again at full size, and the second is still missed.**
 

@@ -1,5 +1,7 @@
 # State outside the multistore
 
+*Commits after 1fe8df1 that this entry names [were lost](README.md#commits-that-were-lost), and cannot be checked out.*
+
 ## The problem
 
 On a CosmWasm chain, joiners with no contract files had the right app hash, said `ready`, and then computed wrong results. The first remedy was to refuse the swarm and

@@ -1,5 +1,7 @@
 # Writing without nodes
 
+*Commits after 1fe8df1 that this entry names [were lost](README.md#commits-that-were-lost), and cannot be checked out.*
+
 **Problem.** Collecting garbage and writing checkpoints took [a quarter of a saturated node](across-continents.md#what-is-left-to-try). A write to one account
 turned its path through a chunk into a dozen nodes, each with its place and key, and they stayed until the next checkpoint. The collector marked nine
 million objects every few seconds. The chunk stayed in the cache as well, so the same state was held twice, and neither half had room.
