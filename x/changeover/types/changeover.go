@@ -18,6 +18,11 @@ func (p Phase) Swapped() bool { return handoff.Phase(p).Swapped() }
 // Rules are the rules of the changeover's plan.
 func (c Changeover) Rules() handoff.Rules { return c.Plan.Rules.Handoff() }
 
+// HandedOverBefore reports whether the changeover's handoff block is certain, and lower than a height.
+func (c Changeover) HandedOverBefore(height int64) bool {
+	return c.Phase.Swapped() && c.HandoffHeight < height
+}
+
 // Progress is the part of a changeover that package handoff advances.
 func (c Changeover) Progress() handoff.Progress {
 	return handoff.Progress{
@@ -48,7 +53,7 @@ func (c Changeover) UnpackInterfaces(unpacker codectypes.AnyUnpacker) error {
 	return c.Plan.UnpackInterfaces(unpacker)
 }
 
-// History is every changeover, oldest first.
+// History is every changeover, or all from some one on, oldest first.
 type History []Changeover
 
 // Latest is the newest changeover. Its phase is idle if there has been none.
@@ -63,7 +68,7 @@ func (h History) Latest() Changeover {
 // reports false for the time before the first handoff.
 func (h History) InPowerAt(height int64) (Changeover, bool) {
 	for _, c := range slices.Backward(h) {
-		if c.Phase.Swapped() && c.HandoffHeight < height {
+		if c.HandedOverBefore(height) {
 			return c, true
 		}
 	}

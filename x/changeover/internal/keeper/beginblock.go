@@ -14,14 +14,14 @@ import (
 // BeginBlock hands the last commit and any misbehaviour to the source that
 // answers for it, and notes who was there.
 func (k *Keeper) BeginBlock(ctx sdk.Context) error {
-	history, err := k.History(ctx)
+	history, err := k.historySince(ctx, ctx.BlockHeight()-1)
 	if err != nil {
 		return err
 	}
 	if err := k.handleLastCommit(ctx, history); err != nil {
 		return err
 	}
-	if err := k.handleEvidence(ctx, history); err != nil || len(history) == 0 {
+	if err := k.handleEvidence(ctx); err != nil || len(history) == 0 {
 		return err
 	}
 
@@ -78,13 +78,17 @@ func (k *Keeper) stillInGrace(ctx sdk.Context, changeover types.Changeover) (han
 
 // handleEvidence goes by the height of each offence and not by its key, which may be in
 // both sets. So what old keys signed is paid for by the old stake, however late it comes out.
-func (k *Keeper) handleEvidence(ctx sdk.Context, history types.History) error {
+func (k *Keeper) handleEvidence(ctx sdk.Context) error {
 	block := ctx.CometInfo()
 	if block == nil {
 		return nil
 	}
 	for i := range block.GetEvidence().Len() {
 		offence := block.GetEvidence().Get(i)
+		history, err := k.historySince(ctx, offence.Height())
+		if err != nil {
+			return err
+		}
 		source, err := k.sourceAt(history, offence.Height())
 		if err != nil {
 			return err

@@ -20,7 +20,7 @@ func (k *Keeper) EndBlock(ctx sdk.Context) ([]abci.ValidatorUpdate, error) {
 	if err := k.endSources(ctx, s.history); err != nil {
 		return nil, err
 	}
-	if err := k.settle(ctx, s.history); err != nil {
+	if err := k.settle(ctx, s.latest.Id); err != nil {
 		return nil, err
 	}
 	view, err := k.view(ctx, s)
@@ -52,20 +52,21 @@ func (k *Keeper) advance(ctx sdk.Context, was types.Changeover, view handoff.Vie
 	return next, k.save(ctx, was.Phase, next)
 }
 
-func (k *Keeper) settle(ctx sdk.Context, history types.History) error {
-	for _, changeover := range history {
-		if changeover.Phase != types.PhaseSwitched {
-			continue
-		}
-		unbonding, err := k.ownStaking.UnbondingTime(ctx)
-		if err != nil {
-			return err
-		}
-		if progress := changeover.Progress().Settle(ctx.BlockTime(), unbonding); progress.Phase == handoff.Settled {
-			if err := k.save(ctx, changeover.Phase, changeover.WithProgress(progress)); err != nil {
-				return err
-			}
-		}
+// settle looks at one changeover in each block, in turn. After weeks of unbonding, a few blocks more do not matter.
+func (k *Keeper) settle(ctx sdk.Context, changeovers uint64) error {
+	if changeovers == 0 {
+		return nil
+	}
+	changeover, err := k.changeovers.Get(ctx, 1+uint64(ctx.BlockHeight())%changeovers)
+	if err != nil || changeover.Phase != types.PhaseSwitched {
+		return err
+	}
+	unbonding, err := k.ownStaking.UnbondingTime(ctx)
+	if err != nil {
+		return err
+	}
+	if progress := changeover.Progress().Settle(ctx.BlockTime(), unbonding); progress.Phase == handoff.Settled {
+		return k.save(ctx, changeover.Phase, changeover.WithProgress(progress))
 	}
 	return nil
 }

@@ -60,11 +60,10 @@ func (k *Keeper) Heartbeat(goCtx context.Context, heartbeat *types.MsgHeartbeat)
 	if err != nil {
 		return nil, err
 	}
-	history, err := k.History(ctx)
+	latest, err := k.latest(ctx)
 	if err != nil {
 		return nil, err
 	}
-	latest := history.Latest()
 	if heartbeat.PlanId != latest.Id {
 		return nil, types.ErrForeignHeartbeat.Wrapf("it names plan %d, and the latest is %d", heartbeat.PlanId, latest.Id)
 	}

@@ -91,15 +91,6 @@ func New(cfg Config) *Keeper {
 	}
 }
 
-// History lists every changeover, oldest first.
-func (k *Keeper) History(ctx context.Context) (types.History, error) {
-	all, err := k.changeovers.Iterate(ctx, nil)
-	if err != nil {
-		return nil, err
-	}
-	return all.Values()
-}
-
 // withConsensusParams fills in what the SDK leaves out of the contexts for queries and genesis.
 func (k *Keeper) withConsensusParams(ctx sdk.Context) (sdk.Context, error) {
 	params, err := k.consensusParams.Get(ctx)

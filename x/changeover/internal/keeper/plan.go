@@ -20,7 +20,7 @@ func (k *Keeper) Plan(goCtx context.Context, msg *types.MsgPlan) (*types.MsgPlan
 	if err := msg.Plan.Validate(); err != nil {
 		return nil, err
 	}
-	history, err := k.History(ctx)
+	latest, err := k.latest(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -28,7 +28,6 @@ func (k *Keeper) Plan(goCtx context.Context, msg *types.MsgPlan) (*types.MsgPlan
 	if err != nil {
 		return nil, err
 	}
-	latest := history.Latest()
 	if latest.Phase.Pending() || latest.Phase == types.PhaseCommitted {
 		return nil, types.ErrPlanUnderWay.Wrapf("plan %d is in %s", latest.Id, latest.Phase)
 	}
@@ -63,11 +62,10 @@ func (k *Keeper) Cancel(goCtx context.Context, msg *types.MsgCancel) (*types.Msg
 	if err := k.checkAuthority(msg.Authority); err != nil {
 		return nil, err
 	}
-	history, err := k.History(ctx)
+	latest, err := k.latest(ctx)
 	if err != nil {
 		return nil, err
 	}
-	latest := history.Latest()
 	cancelled, ok := latest.Progress().Cancel()
 	if !ok {
 		return nil, types.ErrNothingPending.Wrapf("the chain is in %s", latest.Phase)

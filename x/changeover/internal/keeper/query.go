@@ -41,7 +41,11 @@ func (q queries) Status(goCtx context.Context, _ *types.QueryStatusRequest) (*ty
 		Alarm:      s.activeSet.Alarm,
 		ShedPower:  s.activeSet.ShedPower,
 	}
-	for _, changeover := range s.history {
+	history, err := q.Keeper.History(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, changeover := range history {
 		if changeover.Phase.Swapped() {
 			answer.Handoffs++
 		}

@@ -12,7 +12,7 @@ const updateDelay = sdk.ValidatorUpdateDelay + 1
 
 // situation is the module's state and its sources' offers, read once for a decision.
 type situation struct {
-	history   types.History
+	history   types.History // since whoever signs this block took over
 	latest    types.Changeover
 	activeSet types.ActiveSet
 	active    handoff.Set
@@ -26,7 +26,7 @@ type situation struct {
 }
 
 func (k *Keeper) situation(ctx sdk.Context) (s situation, err error) {
-	if s.history, err = k.History(ctx); err != nil {
+	if s.history, err = k.historySince(ctx, ctx.BlockHeight()); err != nil {
 		return s, err
 	}
 	if s.activeSet, err = k.activeSet.Get(ctx); err != nil {

@@ -79,13 +79,25 @@ func (k *Keeper) checkConnection(ctx sdk.Context, terms types.Terms) (clientID s
 
 // EndBlock serves the consumer whose validators signed the block, and winds down any that did before.
 func (k *Keeper) EndBlock(ctx sdk.Context, inPower changeover.Terms) error {
-	records, err := k.allRecords(ctx)
+	newest, err := k.latestRecord(ctx)
+	if err != nil || newest.Id == 0 {
+		return err
+	}
+	previous, err := k.recordWhere(ctx, func(record types.ConsumerRecord) bool { return record.Id < newest.Id })
 	if err != nil {
+		return err
+	}
+	// Only the newest can be joining, so any that serves is one of these two.
+	recent := []types.ConsumerRecord{newest}
+	if previous.Id != 0 {
+		recent = []types.ConsumerRecord{previous, newest}
+	}
+	if err := k.windDownOneBefore(ctx, recent[0].Id); err != nil {
 		return err
 	}
 	terms, providerInPower := inPower.(*types.Terms)
 	// Oldest first, so that one consumer has left the consumer keeper before the next takes it.
-	for _, record := range records {
+	for _, record := range recent {
 		switch {
 		case providerInPower && record.Terms.SameConsumer(*terms):
 			err = k.serve(ctx, record, *terms)
@@ -97,7 +109,7 @@ func (k *Keeper) EndBlock(ctx sdk.Context, inPower changeover.Terms) error {
 			}
 			err = k.beginLeaving(ctx, record)
 		case record.Stage >= types.StageLeaving:
-			err = k.windDown(ctx, record)
+			err = k.windDown(ctx, record, 1)
 		}
 		if err != nil {
 			return err

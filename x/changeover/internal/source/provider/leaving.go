@@ -1,9 +1,11 @@
 package provider
 
 import (
+	"errors"
 	"slices"
 	"time"
 
+	"cosmossdk.io/collections"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/cosmos/cosmos-sdk/types/address"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
@@ -49,16 +51,32 @@ func (k *Keeper) claimPayoutAccount(ctx sdk.Context, address sdk.AccAddress) {
 	k.accounts.SetAccount(ctx, authtypes.NewBaseAccount(address, nil, account.GetAccountNumber(), 0))
 }
 
+// windDownOneBefore gives the consumers with lower ids a block each, in turn, so that a block's work does not grow with their number.
+func (k *Keeper) windDownOneBefore(ctx sdk.Context, id uint64) error {
+	turns := int64(id - 1)
+	if turns == 0 {
+		return nil
+	}
+	record, err := k.records.Get(ctx, uint64(1+ctx.BlockHeight()%turns))
+	if errors.Is(err, collections.ErrNotFound) { // it was given up with its plan
+		return nil
+	}
+	if err != nil || record.Stage < types.StageLeaving {
+		return err
+	}
+	return k.windDown(ctx, record, turns)
+}
+
 // windDown closes the provider channel once the provider has its rewards and reports,
 // on which the provider stops the consumer. A payment that comes back is sent again
-// at the usual interval, however long after.
-func (k *Keeper) windDown(ctx sdk.Context, record types.ConsumerRecord) error {
+// at the usual interval, however long after. It is called for a consumer once in every so many blocks.
+func (k *Keeper) windDown(ctx sdk.Context, record types.ConsumerRecord, every int64) error {
 	var params ccv.ConsumerParams
 	if err := params.Unmarshal(record.ConsumerParams); err != nil {
 		return err
 	}
 	offboarding := record.Offboarding
-	if (ctx.BlockHeight()-offboarding.Began.Height)%params.BlocksPerDistributionTransmission == 0 {
+	if (ctx.BlockHeight()-offboarding.Began.Height)%params.BlocksPerDistributionTransmission < every {
 		k.payOwed(ctx, record, params)
 		if err := k.save(ctx, record); err != nil {
 			return err

@@ -2,8 +2,8 @@ package provider
 
 import (
 	"context"
-	"slices"
 
+	"cosmossdk.io/collections"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
 	"example.org/changeover/x/changeover/provider/types"
@@ -39,15 +39,21 @@ func (k *Keeper) allRecords(ctx context.Context) ([]types.ConsumerRecord, error)
 	return all.Values()
 }
 
-// recordWhere finds the newest consumer that matches. Its id is zero if none does.
+// recordWhere finds the newest consumer that matches. Its id is zero if none does. It reads
+// no further back than it must, or each consumer that the chain has had would add to the gas of every update.
 func (k *Keeper) recordWhere(ctx context.Context, matches func(types.ConsumerRecord) bool) (types.ConsumerRecord, error) {
-	all, err := k.allRecords(ctx)
-	for _, record := range slices.Backward(all) {
-		if matches(record) {
+	newestFirst, err := k.records.Iterate(ctx, new(collections.Range[uint64]).Descending())
+	if err != nil {
+		return types.ConsumerRecord{}, err
+	}
+	defer newestFirst.Close()
+	for newestFirst.Valid() {
+		record, err := newestFirst.Value()
+		if newestFirst.Next(); err != nil || matches(record) {
 			return record, err
 		}
 	}
-	return types.ConsumerRecord{}, err
+	return types.ConsumerRecord{}, nil
 }
 
 func (k *Keeper) latestRecord(ctx context.Context) (types.ConsumerRecord, error) {
