@@ -69,7 +69,8 @@ type relayer struct {
 	transit   atomic.Int64 // how long the last transaction took to get into a block, or to fail
 	window    int          // how many batches a pass may have under way
 
-	vigils  map[string]*vigil             // by the id of To's end; none without a patience
+	vigils  map[string]*vigil // by the id of To's end; none without a patience
+	spent   spentLanes
 	budget  Budget                        // nil for no limit
 	shunned *lru.Cache[string, time.Time] // senders, and since when
 }

@@ -34,6 +34,7 @@ func (c *relayer) pendingMsgs(ctx context.Context, header *cmttypes.Header) ([]p
 		from: clock{c.From.Chain.IBCHeight(header.Height), header.Time},
 		to:   clock{c.To.Chain.IBCHeight(destination.Height + 1), destination.Time},
 	}
+	lanes = c.spent.leaveOut(lanes, s.began)
 	c.keepVigils(lanes)
 	perLane, failures := make([][]pendingMsg, len(lanes)), make([]error, len(lanes))
 	inParallel(len(lanes), func(i int) { perLane[i], failures[i] = c.planLane(ctx, s, lanes[i]) })
@@ -75,6 +76,9 @@ func (c *relayer) planLane(ctx context.Context, s survey, l lane) ([]pendingMsg,
 	b, err := readBacklog(ctx, s.provable, c.To.Chain, l)
 	if err != nil {
 		return nil, err
+	}
+	if b.spent() {
+		c.spent.add(l, s.began)
 	}
 	sought, vigil := b, c.vigils[l.to.ID]
 	if vigil != nil {

@@ -96,7 +96,7 @@ func (e *providerRelayer) advance(ctx context.Context) (moved bool, err error) {
 		return false, e.carryTransfers(ctx)
 	}
 	// A consumer that the chain has left may still be owed rewards, or have its channel to close.
-	records := append(slices.Clone(response.Earlier), response.Record)
+	records := worthTending(append(slices.Clone(response.Earlier), response.Record))
 	e.stopRelaysBut(records...)
 	var failures []error
 	for _, state := range records {
@@ -107,6 +107,20 @@ func (e *providerRelayer) advance(ctx context.Context) (moved bool, err error) {
 		failures = append(failures, err)
 	}
 	return moved, errors.Join(failures...)
+}
+
+// worthTending leaves out a consumer that the chain has parted from, if a later one has its connection. All that
+// it needs is that connection's relay, and attaching for each would slow every step by the number of past handoffs.
+func worthTending(records []providertypes.ConsumerRecord) (kept []providertypes.ConsumerRecord) {
+	for i, record := range records {
+		sameConnection := func(later providertypes.ConsumerRecord) bool {
+			return later.Terms.ConnectionId == record.Terms.ConnectionId
+		}
+		if record.Stage < providertypes.StageLeaving || !slices.ContainsFunc(records[i+1:], sameConnection) {
+			kept = append(kept, record)
+		}
+	}
+	return kept
 }
 
 func (e *providerRelayer) tend(ctx context.Context, state providertypes.ConsumerRecord) (moved bool, err error) {
