@@ -90,6 +90,8 @@ var unseen = map[string]string{
 	"Loss.Ended":      "the same, and finds it again",
 	"Followed.Error":  "a watcher that wakes while no node answers",
 	"Attempt.Reply=3": "a payment that is refused when it is sent again",
+
+	"Usage.ResidentBytes": "any run: the field is newer than the specimens, and only the report reads it",
 }
 
 // fieldsOf names every field of a type of the record, and of those that it holds.

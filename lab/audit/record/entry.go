@@ -215,10 +215,11 @@ type Attack struct {
 
 // Usage is what the entry's Node has cost since its process started.
 type Usage struct {
-	CPU         time.Duration
-	Uptime      time.Duration
-	RSSBytes    int64 // at its peak
-	StoredBytes int64 // its data on disk; zero if not measured this time
+	CPU           time.Duration
+	Uptime        time.Duration
+	RSSBytes      int64 // at its peak
+	ResidentBytes int64 // just then
+	StoredBytes   int64 // its data on disk; zero if not measured this time
 }
 
 // Strain is how hard the machine that the entry's Node names has lately been working.

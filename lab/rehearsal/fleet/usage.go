@@ -48,10 +48,11 @@ func (f *Fleet) recordUsage(p *layout.Process) { f.writeUsage(p, 0) }
 func (f *Fleet) writeUsage(node *layout.Process, storedBytes int64) {
 	if usage, ok := f.supervisor.Usage(node.Name); ok {
 		f.Record.Write(record.Entry{Chain: node.Chain, Node: node.Name, Usage: &record.Usage{
-			CPU:         usage.CPU,
-			Uptime:      usage.Uptime,
-			RSSBytes:    usage.PeakRSSBytes,
-			StoredBytes: storedBytes,
+			CPU:           usage.CPU,
+			Uptime:        usage.Uptime,
+			RSSBytes:      usage.PeakRSSBytes,
+			ResidentBytes: usage.RSSBytes,
+			StoredBytes:   storedBytes,
 		}})
 	}
 }

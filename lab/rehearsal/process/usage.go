@@ -11,6 +11,7 @@ type Usage struct {
 	CPU          time.Duration
 	Uptime       time.Duration
 	PeakRSSBytes int64
+	RSSBytes     int64
 }
 
 // Usage reports false if the process isn't running, or the system has no /proc.
@@ -29,5 +30,6 @@ func (s *Supervisor) Usage(name string) (Usage, bool) {
 		CPU:          time.Duration(stat.CPUTime() * float64(time.Second)),
 		Uptime:       time.Since(c.started),
 		PeakRSSBytes: int64(status.VmHWM),
+		RSSBytes:     int64(status.VmRSS),
 	}, statErr == nil && statusErr == nil
 }

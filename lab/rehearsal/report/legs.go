@@ -11,6 +11,7 @@ import (
 type Leg struct {
 	Source         string   `json:"source"`
 	HandoffHeight  *int64   `json:"handoff_height"`
+	Took           *float64 `json:"plan_to_handoff_s"`
 	Gap            *float64 `json:"block_gap_s"` // from L to L+1
 	Wait           *Wait    `json:"wait_s"`      // in its switch window, as is the rate
 	Rate           *float64 `json:"rate"`
@@ -20,12 +21,18 @@ type Leg struct {
 	AllReady       *float64 `json:"all_ready_s"`
 	OldUploadShare *float64 `json:"old_upload_share"`
 
+	// Slowest is the longest wait of a payment due from this plan until the next. Switch windows may overlap, and these do not.
+	Slowest *float64 `json:"slowest_s"`
+	// Resident is the memory of each courier and each node of the chain, when it was last measured before L.
+	Resident map[string]int64 `json:"resident_bytes"`
+
 	linkLost bool
 }
 
 func legs(run *history.Run) []Leg {
 	all := []Leg{}
 	timed, load := timedPayments(run)
+	usage := usageOfProduct(run)
 	for _, leg := range run.Legs {
 		l := Leg{
 			Source:         leg.Source,
@@ -33,7 +40,11 @@ func legs(run *history.Run) []Leg {
 			AllReady:       between(leg.Approved, run.ClaimedReadyAt(leg, history.All)),
 			OldUploadShare: oldUploadShare(run, leg),
 		}
+		if wait := waitIn(untilNextPlan(run, leg), timed, run.Last); wait != nil {
+			l.Slowest = &wait.Max
+		}
 		if handoff := leg.Handoff; handoff != nil {
+			l.Took, l.Resident = between(leg.Approved, handoff.Seen), residentAt(usage, handoff.Seen)
 			switching := window{}.with(handoff.Seen.Add(-beforeL), handoff.Seen.Add(afterL))
 			recovered, allDid := lastRecovered(run, leg)
 			l.HandoffHeight, l.Gap = &handoff.Height, between(handoff.Seen, run.Main.SeenAt(handoff.Height+1))
@@ -43,6 +54,13 @@ func legs(run *history.Run) []Leg {
 		all = append(all, l)
 	}
 	return all
+}
+
+func untilNextPlan(run *history.Run, leg *history.Leg) window {
+	if next := run.After(leg); next != nil {
+		return window{{From: leg.Approved, To: next.Approved}}
+	}
+	return window{{From: leg.Approved, To: history.Never}}
 }
 
 // takeTheWorst picks each figure apart, so that two good handoffs cannot hide a bad one. What never came is worst of all.

@@ -1,10 +1,22 @@
 package report
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
+
+func TestEachPaymentCountsTowardsTheSlowestOfOneHandoff(t *testing.T) {
+	r, _ := concludeOn(t, "route")
+	var slowest []float64
+	for _, leg := range r.Legs {
+		slowest = append(slowest, *leg.Slowest)
+		require.Greater(t, *leg.Took, *leg.QuorumReady)
+	}
+	require.Equal(t, max(*r.Payments.SlowestFromSwitch, r.Payments.Wait.Before.Max), max(slices.Max(slowest), r.Payments.Wait.Before.Max))
+	require.Less(t, slices.Min(slowest), slices.Max(slowest), "though their switch windows overlap")
+}
 
 func TestEachFigureIsThatOfTheWorstHandoff(t *testing.T) {
 	leg := func(gap, rate, ready float64, wait Wait) Leg {

@@ -24,7 +24,7 @@ func (r *Report) Headline() string {
 	var story string
 	switch {
 	case r.Outcome == record.Switched && len(r.HandoffHeights) > 1:
-		story = fmt.Sprintf("The chain changed hands %d times, at heights %s", len(r.HandoffHeights), strings.Trim(strings.ReplaceAll(fmt.Sprint(r.HandoffHeights), " ", ", "), "[]"))
+		story = fmt.Sprintf("The chain changed hands %d times, at heights %s", len(r.HandoffHeights), overview.Some(strings.Fields(strings.Trim(fmt.Sprint(r.HandoffHeights), "[]")), 10))
 	case r.Outcome == record.Switched:
 		story = fmt.Sprintf("The chain changed hands at height %d", *r.HandoffHeight)
 	case r.Outcome == record.Stalled && r.HandoffHeight != nil:
@@ -91,10 +91,10 @@ func (r *Report) legsInWords() (facts []Fact) {
 	for i, l := range r.Legs {
 		text := fmt.Sprintf("to %s: a quorum ready after %s", l.Source, span(l.QuorumReady))
 		if l.HandoffHeight != nil {
-			text += fmt.Sprintf("; L = %d, %s to L+1", *l.HandoffHeight, span(l.Gap))
+			text += fmt.Sprintf("; L = %d after %s, %s to L+1", *l.HandoffHeight, span(l.Took), span(l.Gap))
 		}
-		if l.Wait != nil {
-			text += "; the slowest payment " + span(&l.Wait.Max)
+		if l.Slowest != nil {
+			text += "; the slowest payment " + span(l.Slowest)
 		}
 		facts = append(facts, Fact{fmt.Sprint("Handoff ", i+1), text})
 	}

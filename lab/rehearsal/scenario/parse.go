@@ -100,8 +100,10 @@ func readHub(t *table) Hub {
 }
 
 func readPlan(t *table) Plan {
+	lap := get(t, "route", []Source{FromHub}, listOf(oneOf(FromHub, FromStaking, FromList)))
 	return Plan{
-		Route:    get(t, "route", []Source{FromHub}, listOf(oneOf(FromHub, FromStaking, FromList))),
+		Route:    slices.Repeat(lap, get(t, "laps", 1, intBetween(1, maxCount))),
+		Lists:    get(t, "lists", 0, asCount),
 		Patience: get(t, "patience", 2*time.Minute, asDuration),
 	}
 }

@@ -27,6 +27,14 @@ func TestShippedScenariosParse(t *testing.T) {
 	}
 }
 
+func TestARouteIsRepeatedAndItsListsTakeTurns(t *testing.T) {
+	for lists, crews := range map[string][]int{"0": {0, 2, 1, 3, 0, 4, 1, 5, 0}, "3": {0, 2, 1, 3, 0, 4, 1, 2, 0}} {
+		s, err := Parse(`plan = { route = ["list", "hub", "list", "staking"], laps = 2 }`, "plan.lists="+lists)
+		require.NoError(t, err)
+		require.Equal(t, crews, s.Plan.Crews())
+	}
+}
+
 func TestValuesAreTyped(t *testing.T) {
 	s, err := Parse(`
 		chain = { power = [1, 5, 3], state = "1.5GB" }

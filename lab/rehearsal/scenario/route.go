@@ -1,9 +1,12 @@
 package scenario
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // A crew is the nodes that run one source's validators. These two are the same
-// whenever their source is in power; each further list has a crew of its own.
+// whenever their source is in power; each further list has a crew of its own, unless lists take turns.
 const (
 	// FoundingCrew runs the validators of the chain's own staking.
 	FoundingCrew = iota
@@ -13,10 +16,11 @@ const (
 
 // Crews says which crew is in power at the start, and then after each handoff.
 func (p Plan) Crews() []int {
-	crews, nextList := []int{FoundingCrew}, MainCrew
+	crews, firstList := []int{FoundingCrew}, MainCrew
 	if slices.Contains(p.Route, FromHub) {
-		nextList++
+		firstList++
 	}
+	lists, turns := 0, cmp.Or(p.Lists, len(p.Route))
 	for _, source := range p.Route {
 		switch source {
 		case FromStaking:
@@ -24,7 +28,7 @@ func (p Plan) Crews() []int {
 		case FromHub:
 			crews = append(crews, MainCrew)
 		case FromList:
-			crews, nextList = append(crews, nextList), nextList+1
+			crews, lists = append(crews, firstList+lists%turns), lists+1
 		}
 	}
 	return crews

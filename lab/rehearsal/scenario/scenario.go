@@ -94,7 +94,8 @@ const defaultEpoch = 5
 
 // Plan is what governance approves.
 type Plan struct {
-	Route    []Source
+	Route    []Source // with every lap written out
+	Lists    int      // how many crews take turns at being the list; 0 gives each list a fresh one
 	Patience time.Duration
 }
 
