@@ -225,5 +225,6 @@ tried and dropped in that stretch, so their figures cannot be measured again. Th
 - [Before the full size: what could be tried on one machine](before-full-size.md)
 - [Larkspur at full size](full-size.md)
 - [Both kinds of node, checked after the fixes](both-kinds-checked.md)
+- [A hundred handoffs](a-hundred-handoffs.md)
 - [Ten times the state, the rate and the links, on paper](ten-times.md)
 - [Fitting on one machine](fitting-on-one-machine.md)

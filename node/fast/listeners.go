@@ -28,10 +28,7 @@ type listeners struct {
 }
 
 func (l *listeners) watch(host seam.Host, routes *rpc.Routes) {
-	routes.Stock["subscribe"] = rpcserver.NewWSRPCFunc(func(call *rpctypes.Context, text string) (*coretypes.ResultSubscribe, error) {
-		defer l.subscribing(call.RemoteAddr(), text)()
-		return host.Env.Subscribe(call, text)
-	}, "query")
+	routes.Subscribing = l.subscribing
 	routes.Stock["unsubscribe"] = rpcserver.NewWSRPCFunc(func(call *rpctypes.Context, text string) (*coretypes.ResultUnsubscribe, error) {
 		l.forget(call.RemoteAddr())
 		return host.Env.Unsubscribe(call, text)

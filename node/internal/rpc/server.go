@@ -38,6 +38,8 @@ type Routes struct {
 	Shortcuts []Shortcut
 	// Events feeds the websocket. Without it there is none.
 	Events *cmttypes.EventBus
+	// Subscribing, if set, is called before a client that has no budget subscribes, and done afterwards.
+	Subscribing func(client, query string) (done func())
 }
 
 // Server serves routes that can be replaced while it listens.

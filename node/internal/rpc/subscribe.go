@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	cmtconfig "github.com/cometbft/cometbft/config"
 	"github.com/cometbft/cometbft/libs/pubsub"
 	pubsubquery "github.com/cometbft/cometbft/libs/pubsub/query"
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
@@ -21,17 +22,20 @@ const (
 	eventTimeout  = 10 * time.Second
 )
 
-// publicEvents answers "subscribe" for public addresses. CometBFT encodes every event at once, afresh for each
-// subscriber, and a large block takes seconds. Here each waits for its turn in the public's budget.
-type publicEvents struct {
-	server *Server
+// subscriptions answers "subscribe". CometBFT's handler keeps a context for every event that it has sent, until the
+// subscription ends, so a relayer that stays connected would fill the node's memory.
+type subscriptions struct {
+	config *cmtconfig.RPCConfig
 	bus    *cmttypes.EventBus
+	// budget is for public addresses, and nil for the operator's own. CometBFT encodes every event at once, afresh
+	// for each subscriber, and a large block takes seconds. Here each of the public's waits for its turn.
+	budget *fair.Budget
 }
 
-func (p publicEvents) subscribe(call *rpctypes.Context, text string) (*coretypes.ResultSubscribe, error) {
-	config, subscriber := p.server.config, call.RemoteAddr()
+func (s subscriptions) subscribe(call *rpctypes.Context, text string) (*coretypes.ResultSubscribe, error) {
+	config, subscriber := s.config, call.RemoteAddr()
 	switch {
-	case config.MaxSubscriptionClients == 0 || p.bus.NumClientSubscriptions(subscriber) >= config.MaxSubscriptionsPerClient:
+	case config.MaxSubscriptionClients == 0 || s.bus.NumClientSubscriptions(subscriber) >= config.MaxSubscriptionsPerClient:
 		return nil, errors.New("the node takes no more subscriptions on this connection")
 	case len(text) > maxQueryBytes:
 		return nil, fmt.Errorf("the query is longer than %d bytes", maxQueryBytes)
@@ -41,13 +45,13 @@ func (p publicEvents) subscribe(call *rpctypes.Context, text string) (*coretypes
 		return nil, fmt.Errorf("the query cannot be parsed: %w", err)
 	}
 	open := call.Context()
-	subscription, err := p.bus.Subscribe(open, subscriber, wanted, config.SubscriptionBufferSize)
+	subscription, err := s.bus.Subscribe(open, subscriber, wanted, config.SubscriptionBufferSize)
 	if err != nil {
 		return nil, err
 	}
 	go func() {
-		if err := p.forward(open, call, text, subscription); err != nil {
-			_ = p.bus.Unsubscribe(context.Background(), subscriber, wanted) // the bus may have done so
+		if err := s.forward(open, call, text, subscription); err != nil {
+			_ = s.bus.Unsubscribe(context.Background(), subscriber, wanted) // the bus may have done so
 			_ = send(open, call, rpctypes.RPCServerError(call.JSONReq.ID, fmt.Errorf("subscription was canceled (reason: %w)", err)))
 		}
 	}()
@@ -55,7 +59,7 @@ func (p publicEvents) subscribe(call *rpctypes.Context, text string) (*coretypes
 }
 
 // forward returns nil if it was the client that ended the subscription.
-func (p publicEvents) forward(open context.Context, call *rpctypes.Context, text string, subscription cmttypes.Subscription) error {
+func (s subscriptions) forward(open context.Context, call *rpctypes.Context, text string, subscription cmttypes.Subscription) error {
 	for subscription.Err() == nil {
 		select {
 		case <-open.Done():
@@ -65,13 +69,11 @@ func (p publicEvents) forward(open context.Context, call *rpctypes.Context, text
 				return errors.New("the node is stopping")
 			}
 		case event := <-subscription.Out():
-			end, err := p.server.shares.public.Await(open, fair.ClientAt(call.RemoteAddr()))
+			answer, err := s.encode(open, call, &coretypes.ResultEvent{Query: text, Data: event.Data(), Events: event.Events()})
 			if err != nil {
 				return err
 			}
-			answer := rpctypes.NewRPCSuccessResponse(call.JSONReq.ID, &coretypes.ResultEvent{Query: text, Data: event.Data(), Events: event.Events()})
-			end()
-			if err := send(open, call, answer); err != nil {
+			if err := send(open, call, answer); err != nil && s.closesOnSlowClient() {
 				return err
 			}
 		}
@@ -80,6 +82,22 @@ func (p publicEvents) forward(open context.Context, call *rpctypes.Context, text
 		return nil
 	}
 	return subscription.Err()
+}
+
+func (s subscriptions) encode(open context.Context, call *rpctypes.Context, event *coretypes.ResultEvent) (rpctypes.RPCResponse, error) {
+	if s.budget != nil {
+		end, err := s.budget.Await(open, fair.ClientAt(call.RemoteAddr()))
+		if err != nil {
+			return rpctypes.RPCResponse{}, err
+		}
+		defer end()
+	}
+	return rpctypes.NewRPCSuccessResponse(call.JSONReq.ID, event), nil
+}
+
+// closesOnSlowClient is always so for the public. The operator's own may only miss an event, as on a stock node.
+func (s subscriptions) closesOnSlowClient() bool {
+	return s.budget != nil || s.config.CloseOnSlowClient
 }
 
 func send(open context.Context, call *rpctypes.Context, answer rpctypes.RPCResponse) error {

@@ -10,12 +10,14 @@ import (
 
 	cmtlog "github.com/cometbft/cometbft/libs/log"
 	rpccore "github.com/cometbft/cometbft/rpc/core"
+	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	rpcserver "github.com/cometbft/cometbft/rpc/jsonrpc/server"
+	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
 
 	"example.org/changeover/node/internal/fair"
 )
 
-// websockets are CometBFT's own. Those of public addresses are held to the public's budget, both their calls and their events.
+// websockets are CometBFT's own, but for "subscribe". Those of public addresses are held to the public's budget, both their calls and their events.
 // Nothing is encoded ahead for them, nor logged: CometBFT logs the whole of an event that it could not send.
 func (s *Server) websockets(routes Routes) http.HandlerFunc {
 	manager := func(calls rpccore.RoutesMap, queued int, log cmtlog.Logger) *rpcserver.WebsocketManager {
@@ -28,9 +30,17 @@ func (s *Server) websockets(routes Routes) http.HandlerFunc {
 		sockets.SetLogger(log)
 		return sockets
 	}
-	publicCalls := maps.Clone(routes.Stock)
-	publicCalls["subscribe"] = rpcserver.NewWSRPCFunc(publicEvents{s, routes.Events}.subscribe, "query")
-	own := manager(routes.Stock, s.config.WebSocketWriteBufferSize, s.log.With("protocol", "websocket"))
+	ownCalls, publicCalls := maps.Clone(routes.Stock), maps.Clone(routes.Stock)
+	ownCalls["subscribe"] = rpcserver.NewWSRPCFunc(func(call *rpctypes.Context, query string) (*coretypes.ResultSubscribe, error) {
+		if routes.Subscribing != nil {
+			defer routes.Subscribing(call.RemoteAddr(), query)()
+		}
+		return subscriptions{s.config, routes.Events, nil}.subscribe(call, query)
+	}, "query")
+	publicCalls["subscribe"] = rpcserver.NewWSRPCFunc(func(call *rpctypes.Context, query string) (*coretypes.ResultSubscribe, error) {
+		return subscriptions{s.config, routes.Events, s.shares.public}.subscribe(call, query) // the budget is set after the first routes
+	}, "query")
+	own := manager(ownCalls, s.config.WebSocketWriteBufferSize, s.log.With("protocol", "websocket"))
 	public := manager(publicCalls, 1, cmtlog.NewNopLogger())
 	return func(w http.ResponseWriter, r *http.Request) {
 		conn := fair.ConnOf(r.Context())
