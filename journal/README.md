@@ -120,6 +120,7 @@ tried and dropped in that stretch, so their figures cannot be measured again. Th
 - [A relayer that remembers nothing](relaying-from-state.md)
 - [Clearing a backlog, and what rivals waste](backlogs.md)
 - [Couriers as relayers of last resort](rescue.md)
+- [Couriers with forty links](couriers-with-forty-links.md)
 - [IBC v2: a pair of clients in place of a channel](ibc-v2.md)
 - [Clients that no courier can update](clients-beyond-couriers.md)
 

@@ -34,6 +34,7 @@ type Chain struct {
 	endpoints []*endpoint
 	preferred atomic.Uint32
 	sets      *lru.Cache[string, *cmttypes.ValidatorSet] // by hash
+	directory directory
 
 	poll struct { // shared by all who wait for a block
 		sync.Mutex
@@ -51,7 +52,7 @@ func Dial(chainID string, endpoints ...string) (*Chain, error) {
 	if err != nil {
 		return nil, err
 	}
-	chain := &Chain{id: chainID, sets: sets}
+	chain := &Chain{id: chainID, sets: sets, directory: directory{turn: make(chan struct{}, 1)}}
 	client := &http.Client{Transport: boundedTransport{&http.Transport{
 		Proxy:               http.ProxyFromEnvironment,
 		MaxIdleConnsPerHost: 32,

@@ -91,24 +91,6 @@ func (c *Chain) withConsensus(ctx context.Context, client *Client) (*Client, err
 	return client, nil
 }
 
-// ClientsOf lists the clients on this chain that claim to follow chainID. Anyone can make that claim.
-func (c *Chain) ClientsOf(ctx context.Context, chainID string) ([]string, error) {
-	return AllPages(func(page *query.PageRequest) ([]string, *query.PageResponse, error) {
-		response, err := clienttypes.NewQueryClient(c).ClientStates(ctx, &clienttypes.QueryClientStatesRequest{Pagination: page})
-		if err != nil {
-			return nil, nil, err
-		}
-		var ids []string
-		for _, client := range response.ClientStates {
-			var state ibctm.ClientState
-			if unpack(client.ClientState, &state) == nil && state.ChainId == chainID {
-				ids = append(ids, client.ClientId)
-			}
-		}
-		return ids, response.Pagination, nil
-	})
-}
-
 // Trust is what the client believes now. It fails if source's validators are not the ones that the
 // client expects, as when the client follows another chain of the same name.
 func (c *Client) Trust(ctx context.Context, source Source) (Trust, error) {

@@ -107,7 +107,7 @@ func (c *relayer) run(ctx context.Context) {
 			c.From.Chain.Rotate()
 			c.To.Chain.Rotate()
 			_ = wait.For(ctx, retryInterval) // the next pass notices if ctx has ended
-		default:
+		case c.options.Patience == 0: // one of last resort watches many links, and to poll each for blocks would double its requests
 			idle, cancel := context.WithTimeout(ctx, idleInterval)
 			_, _ = c.From.Chain.WaitFor(idle, height+1) // a new block or the timeout: either is a reason to look
 			cancel()

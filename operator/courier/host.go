@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"strings"
 	"sync"
 
@@ -134,11 +133,7 @@ func (h *host) clientsOf(ctx context.Context, chain *ibcclient.Chain) ([]string,
 	if len(h.config.Clients) > 0 {
 		return h.namedClientsOf(ctx, chain.ID())
 	}
-	candidates, err := h.chain.ClientsOf(ctx, chain.ID())
-	if err != nil {
-		return nil, err
-	}
-	slices.SortFunc(candidates, ibcclient.OldestFirst) // so that newcomers cannot crowd out the rest
+	candidates, err := h.chain.ClientsOf(ctx, chain.ID()) // the oldest come first, so newcomers cannot crowd out the rest
 	var kept []string
 	for _, id := range candidates {
 		inUse, unread := h.inUse(ctx, id, chain)

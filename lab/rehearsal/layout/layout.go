@@ -77,6 +77,9 @@ func New(s scenario.Scenario, hosts ...Host) *Layout {
 	}
 	l.shareOut(l.Role(Load), 1)
 	l.shareOut(l.Role(Relayer), relayersPerGateway)
+	if s.Couriers.Rescue && s.Links.Chains > 0 {
+		l.shareOut(l.Role(Courier), max(1, watchedLinksPerGateway/s.Links.Chains))
+	}
 	l.shareOut(l.Role(Watcher), watchersPerGateway)
 	l.addObservers(s)
 

@@ -63,19 +63,28 @@ func (l *Layout) needOf(s scenario.Scenario, p *Process) Need {
 	case Load:
 		need.Cores = 0.05 + 0.8*perShard
 	case Gateway:
-		need.Cores = l.gatewayCores(p, perShard)
+		need.Cores = l.gatewayCores(s, p, perShard)
 	case Observer:
 		need.Cores = p.Duties.cores
 	case Relayer:
 		need.Cores = 0.15
 	case Courier:
-		need.Cores = 0.1 + 0.01*float64(len(p.Links))
+		need.Cores = 0.1 + 0.01*float64(len(p.Links)) + watching(s, p)
 	case Watcher:
 		need.Cores = 0.01
 	case Stranger:
 		need.Cores = 0.005 * float64(len(l.Chain.Public()))
 	}
 	return need
+}
+
+// watching is what it costs a courier, and its gateway, to look at every link each second for packets to rescue.
+func watching(s scenario.Scenario, p *Process) (cores float64) {
+	const perLink = 0.008
+	if p.Role != Courier || !s.Couriers.Rescue {
+		return 0
+	}
+	return perLink * float64(len(p.Links))
 }
 
 // linkPrimaries are the nodes that will answer the linked chains' relayers, and search for their backlogs.
@@ -90,7 +99,7 @@ func (l *Layout) linkPrimaries() (primaries []*Process) {
 }
 
 // gatewayCores counts its messages too. Each request is two, and on a virtual network they cost more than the gateway does.
-func (l *Layout) gatewayCores(gateway *Process, perShard float64) float64 {
+func (l *Layout) gatewayCores(s scenario.Scenario, gateway *Process, perShard float64) float64 {
 	const probing, perRelayer, perWatcher = 0.2, 0.07, 0.001
 	if gateway.Chain != l.Chain.ID {
 		return 0.15
@@ -104,7 +113,7 @@ func (l *Layout) gatewayCores(gateway *Process, perShard float64) float64 {
 		case client.Role == Watcher:
 			cores += perWatcher
 		default:
-			cores += perRelayer
+			cores += perRelayer + watching(s, client)
 		}
 	}
 	return cores

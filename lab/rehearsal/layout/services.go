@@ -13,6 +13,8 @@ const (
 	ratePerLoadClient  = 500
 	relayersPerGateway = 4
 	watchersPerGateway = 50
+	// watchedLinksPerGateway is for couriers that rescue packets, each of which watches every link.
+	watchedLinksPerGateway = 40
 	// backendsPerSet is how many of the old nodes, and of the new, a further gateway knows.
 	backendsPerSet = 24
 )

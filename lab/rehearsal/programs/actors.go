@@ -158,7 +158,7 @@ func (pr *Programs) courierCommand(p *layout.Process) (process.Command, error) {
 	for _, chain := range pr.Layout.Served(p) {
 		chains = append(chains, courier.ChainConfig{
 			ID:       chain.ID,
-			RPC:      []string{"http://" + p.Via(chain.Gateway.RPC)},
+			RPC:      []string{"http://" + p.Via(p.Endpoint(chain).RPC)},
 			GasPrice: chain.GasPrice(),
 			Prefix:   chain.Prefixes.Account,
 			DailyGas: dailyGas(pr.Scenario.Load),

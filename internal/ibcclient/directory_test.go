@@ -1,0 +1,122 @@
+package ibcclient_test
+
+import (
+	"bytes"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/ibcclient"
+	"example.org/changeover/internal/ibcclient/ibcclienttest"
+)
+
+// hostOfClients starts a chain with so many clients of itself.
+func hostOfClients(t *testing.T, count int) (host *ibcclienttest.Chain, ids []string) {
+	host = ibcclienttest.Start(t, "alder-1")
+	account := host.NewAccount()
+	for range count {
+		id, err := ibcclient.CreateClient(t.Context(), account, host.Chain, ibcclient.ClientOptions{})
+		require.NoError(t, err)
+		ids = append(ids, id)
+	}
+	return host, ids
+}
+
+// meddledWith reaches a chain through an endpoint that may answer a request itself.
+func meddledWith(t *testing.T, chain *ibcclienttest.Chain, answers func(w http.ResponseWriter, request []byte) bool) *ibcclient.Chain {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		request, _ := io.ReadAll(r.Body)
+		if answers(w, request) {
+			return
+		}
+		if response, err := http.Post("http://"+chain.RPC, "application/json", bytes.NewReader(request)); assert.NoError(t, err) {
+			defer response.Body.Close()
+			_, _ = io.Copy(w, response.Body)
+		}
+	}))
+	t.Cleanup(server.Close)
+	meddled, err := ibcclient.Dial(chain.ID(), server.URL)
+	require.NoError(t, err)
+	return meddled
+}
+
+func asksFor(request []byte, key string) bool {
+	return bytes.Contains(bytes.ToLower(request), []byte(hex.EncodeToString([]byte(key))))
+}
+
+func TestManyWhoLookForClientsShareOneReadingAndNoneScansTheirHeaders(t *testing.T) {
+	t.Parallel()
+	const clients, askers = 12, 80
+	host, ids := hostOfClients(t, clients)
+	var lookups atomic.Int64
+	chain := meddledWith(t, host, func(_ http.ResponseWriter, request []byte) bool {
+		assert.NotContains(t, string(request), "ClientStates")
+		if asksFor(request, "/clientState") {
+			lookups.Add(1)
+		}
+		return false
+	})
+	began := time.Now()
+	var asking sync.WaitGroup
+	for range askers {
+		asking.Go(func() {
+			found, err := chain.ClientsOf(t.Context(), host.ID())
+			assert.NoError(t, err)
+			assert.Equal(t, ids, found)
+		})
+	}
+	asking.Wait()
+	rereadings := int64(time.Since(began) / (100 * time.Millisecond))
+	require.LessOrEqual(t, lookups.Load(), clients+rereadings)
+
+	newest, err := ibcclient.CreateClient(t.Context(), host.NewAccount(), host.Chain, ibcclient.ClientOptions{})
+	require.NoError(t, err)
+	found, err := chain.ClientsOf(t.Context(), host.ID())
+	require.NoError(t, err)
+	require.Equal(t, append(ids, newest), found)
+}
+
+func TestAClientThatAnEndpointFailedToGiveOrDeniedIsFoundLater(t *testing.T) {
+	t.Parallel()
+	host, ids := hostOfClients(t, 2)
+	var failing, denying atomic.Bool
+	chain := meddledWith(t, host, func(w http.ResponseWriter, request []byte) bool {
+		switch {
+		case !asksFor(request, ids[1]):
+			return false
+		case failing.Load():
+			http.Error(w, "busy", http.StatusTooManyRequests)
+		case denying.Load():
+			var call struct{ ID int }
+			assert.NoError(t, json.Unmarshal(request, &call))
+			_, _ = fmt.Fprintf(w, `{"jsonrpc":"2.0","id":%d,"result":{"response":{"height":"1"}}}`, call.ID)
+		}
+		return failing.Load() || denying.Load()
+	})
+
+	failing.Store(true)
+	_, err := chain.ClientsOf(t.Context(), host.ID())
+	require.ErrorContains(t, err, "not all of the 2 clients")
+
+	denying.Store(true)
+	failing.Store(false)
+	found, err := chain.ClientsOf(t.Context(), host.ID())
+	require.NoError(t, err)
+	require.Equal(t, ids[:1], found)
+
+	denying.Store(false)
+	require.Eventually(t, func() bool {
+		found, err := chain.ClientsOf(t.Context(), host.ID())
+		return err == nil && len(found) == len(ids)
+	}, time.Minute, 20*time.Millisecond)
+}
