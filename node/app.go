@@ -23,6 +23,7 @@ import (
 	"example.org/changeover/node/internal/disk"
 	"example.org/changeover/node/internal/heartbeat"
 	"example.org/changeover/node/internal/seam"
+	"example.org/changeover/node/internal/statesync/extension"
 )
 
 // rememberedHashes is more than the age, in blocks, of any height that a heartbeat is asked to name.
@@ -40,6 +41,8 @@ type observedApp struct {
 
 	// retain may lower the height below which blocks are pruned. It is nil while blocks are replayed at the start.
 	retain func(wanted int64) int64
+
+	extensionFiles *extension.Files // nil if the application has no snapshot extensions
 
 	committed   chan struct{} // holds a token if a block was committed since it was last read
 	bytesServed atomic.Int64
@@ -80,6 +83,11 @@ func (a *observedApp) FinalizeBlock(ctx context.Context, req *abci.RequestFinali
 }
 
 func (a *observedApp) Commit(ctx context.Context, req *abci.RequestCommit) (*abci.ResponseCommit, error) {
+	if a.extensionFiles != nil {
+		if _, err := a.extensionFiles.Sync(); err != nil {
+			return nil, err
+		}
+	}
 	res, err := a.Application.Commit(ctx, req)
 	if err != nil {
 		return nil, err

@@ -54,6 +54,10 @@ scrub-interval = "6h"
 # vote or answer until they have. Turn this off only for an extension that cannot be written out at every height.
 check-extensions = true
 
+# The folders in which those extensions keep their files, as patterns relative to the home. What a block
+# has written there is synced before the block is committed, so that a loss of power cannot take it.
+extension-folders = ["*wasm*", "data/*wasm*"]
+
 # Blocks and checkpoints that a peer still needs are kept past their time, for at most this long.
 # Blocks are kept only for a peer that config.toml names.
 hold-blocks = "1h"
@@ -85,9 +89,11 @@ type appSettings struct {
 
 	RPCPublicShare float64 `mapstructure:"rpc-public-share"`
 
+	CheckExtensions  bool     `mapstructure:"check-extensions"`
+	ExtensionFolders []string `mapstructure:"extension-folders"`
+
 	ScrubInterval   time.Duration `mapstructure:"scrub-interval"`
 	HoldBlocks      time.Duration `mapstructure:"hold-blocks"`
-	CheckExtensions bool          `mapstructure:"check-extensions"`
 	Archive         bool          `mapstructure:"archive"`
 	ArchiveSince    int64         `mapstructure:"archive-since"`
 	ArchivePatience time.Duration `mapstructure:"archive-patience"`
@@ -101,6 +107,9 @@ func readConfig(settings *viper.Viper) (appSettings, error) {
 	}
 	if err := settings.UnmarshalKey("changeover", &config); err != nil {
 		return config, fmt.Errorf("app.toml, [changeover]: %w", err)
+	}
+	if config.ExtensionFolders == nil { // a list is decoded over its default, and not in place of it
+		config.ExtensionFolders = []string{"*wasm*", "data/*wasm*"}
 	}
 	if config.Store != chunkedStore && config.Store != stockStore {
 		return config, fmt.Errorf("app.toml, [changeover]: store is %q, and must be %q or %q", config.Store, chunkedStore, stockStore)

@@ -26,7 +26,7 @@ import (
 
 // withContracts is the kind of daemon whose application treats its files as wasmd does. Each transaction is also a
 // contract: the state has its hash, and a file has its bytes. The first is pinned, so the application cannot be built without it.
-const withContracts = "contracts"
+const withContracts = "pseudowasm"
 
 // Files in a node's home that change how it behaves.
 const (
@@ -34,6 +34,9 @@ const (
 	bareFile = "bare" // has it start without registering the extension
 	slowFile = "slow" // has it dawdle over each block
 )
+
+// syncedFolder, in a node's home, has an empty file in the name of each contract that has been made durable.
+const syncedFolder = "synced"
 
 func init() {
 	chain := &larkspur.Variant{Stores: []string{withContracts}, Add: addContracts}
@@ -49,9 +52,12 @@ type contracts struct {
 
 func addContracts(app *larkspur.App, options servertypes.AppOptions) (larkspur.Additions, error) {
 	c := contracts{app, cast.ToString(options.Get(flags.FlagHome))}
-	if err := os.MkdirAll(c.path(nil), 0o700); err != nil {
+	if err := errors.Join(os.MkdirAll(c.path(nil), 0o700), os.MkdirAll(filepath.Join(c.home, syncedFolder), 0o700)); err != nil {
 		return larkspur.Additions{}, err
 	}
+	node.OnSync(func(path string) error {
+		return os.WriteFile(filepath.Join(c.home, syncedFolder, filepath.Base(path)), nil, 0o600)
+	})
 	lock, err := syscall.Open(c.path(nil), syscall.O_RDONLY|syscall.O_CLOEXEC, 0) // and never closed
 	if err != nil || syscall.Flock(lock, syscall.LOCK_EX|syscall.LOCK_NB) != nil {
 		panic("the application was built twice")

@@ -102,6 +102,27 @@ func (n *node) restoreExtensions(ctx context.Context, inventory extension.Invent
 	return err
 }
 
+// syncFile is replaced by the test that loses power.
+var syncFile = disk.Sync
+
+// syncExtensions makes durable the files that the node has just fetched, or that a killed process left. Each commit then does so for its own.
+func (f *follower) syncExtensions() error {
+	if len(extension.Of(f.app.snapshots)) == 0 {
+		return nil
+	}
+	f.app.extensionFiles = extension.FilesIn(f.comet.RootDir, f.config.ExtensionFolders, syncFile)
+	found, err := f.app.extensionFiles.Sync()
+	if err != nil {
+		return fmt.Errorf("sync the extension-folders of app.toml: %w", err)
+	}
+	if found == 0 && len(f.config.ExtensionFolders) > 0 {
+		f.log.Error("The application has snapshot extensions, and none of the extension-folders of app.toml exists. "+
+			"Name the folders of their files, or a loss of power may take them. If they have no files, give an empty list.",
+			"extension-folders", f.config.ExtensionFolders)
+	}
+	return nil
+}
+
 // watchExtensions looks for files that are lost while the node runs. It leaves the verdict to the next start.
 func (f *follower) watchExtensions(ctx context.Context) {
 	extensions, pause := extension.Of(f.app.snapshots), f.config.ScrubInterval

@@ -156,6 +156,37 @@ func TestANodeThatHasLostAFileKeepsItsDataUntilAnotherIsSound(t *testing.T) {
 	validator.upload(3)
 }
 
+// losePower kills the node, and empties each contract's file that it has not synced.
+func (p *process) losePower() {
+	p.t.Helper()
+	p.kill()
+	files, err := os.ReadDir(p.path(withContracts))
+	require.NoError(p.t, err)
+	for _, file := range files {
+		if _, err := os.Stat(p.path(syncedFolder, file.Name())); err != nil {
+			require.NoError(p.t, os.Truncate(p.path(withContracts, file.Name()), 0))
+		}
+	}
+}
+
+func TestCodeOutlivesALossOfPowerOnEveryNode(t *testing.T) {
+	onBothStores(t, func(t *testing.T, store node.StoreKind) {
+		nodes := newContractNetwork(t, 1, store)
+		validator, joiner := nodes[0], nodes[1]
+		joiner.trust(validator)
+		start(joiner)
+		joiner.awaitReady(validator.upload(3) + 1)
+		for _, p := range nodes {
+			p.losePower()
+			for account := uint64(1); account <= 3; account++ {
+				code, err := os.ReadFile(p.contractFile(account))
+				require.NoError(t, err)
+				require.EqualValues(t, payment(t, account), code, "contract %d", account)
+			}
+		}
+	})
+}
+
 func TestCatchingUpByChangesetsBringsWhatWasUploadedMeanwhile(t *testing.T) {
 	nodes := newContractNetwork(t, 1, node.ChunkedStore)
 	validator, sleeper := nodes[0], nodes[1]

@@ -76,6 +76,9 @@ func (f *follower) run(ctx context.Context, app servertypes.Application, started
 	if err := f.chooseParts(app, config); err != nil {
 		return err
 	}
+	if err := f.syncExtensions(); err != nil {
+		return err
+	}
 	if err := f.openShelf(); err != nil {
 		return err
 	}
