@@ -67,6 +67,21 @@ func damageAValidator(t *testing.T, store node.StoreKind, stateFiles string) {
 	})
 }
 
+func TestANodeWithAStateButNoCommitForItJoinsAgain(t *testing.T) {
+	nodes := newNetwork(t, 1, 1)
+	validator, victim := nodes[0], nodes[1]
+	start(validator)
+	validator.awaitReady(2 * snapshotEvery)
+	victim.trust(validator)
+	start(victim)
+	victim.awaitReady(validator.status().Height)
+
+	victim.stop()
+	require.NoError(t, os.RemoveAll(victim.path("data", "blockstore.db")))
+	start(victim)
+	victim.awaitReady(validator.status().Height)
+}
+
 func TestANodeLeftBehindByPruningRefusesAndThenRejoins(t *testing.T) {
 	nodes := newNetwork(t, 1, 1)
 	validator, sleeper := nodes[0], nodes[1]

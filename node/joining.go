@@ -122,14 +122,7 @@ func (n *node) importSnapshot(ctx context.Context, snapshot snapshottypes.Snapsh
 
 // bootstrap tells CometBFT where the imported state stands in the chain, which makes the data usable.
 func (n *node) bootstrap(joined join.Result) error {
-	states, blocks, err := n.recovery.CometStores()
-	if err != nil {
-		return err
-	}
-	if err := states.Bootstrap(joined.State); err != nil {
-		return err
-	}
-	if err := blocks.SaveSeenCommit(joined.State.LastBlockHeight, joined.Commit); err != nil {
+	if err := n.recovery.Bootstrap(joined.State, joined.Commit); err != nil {
 		return err
 	}
 	n.arrival.nearTip, n.arrival.extensionsChecked = joined.NearTip, true

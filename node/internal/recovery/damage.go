@@ -50,16 +50,20 @@ func (r *Recovery) Refetch(reason string) {
 
 // CometStores opens CometBFT's own stores. The node gets the same databases later.
 func (r *Recovery) CometStores() (sm.Store, *store.BlockStore, error) {
-	stateDB, err := r.data.CometDB(&cmtconfig.DBContext{ID: "state", Config: r.config})
-	if err != nil {
-		return nil, nil, err
-	}
-	blockDB, err := r.data.CometDB(&cmtconfig.DBContext{ID: "blockstore", Config: r.config})
+	stateDB, blockDB, err := r.cometDBs()
 	if err != nil {
 		return nil, nil, err
 	}
 	options := sm.StoreOptions{DiscardABCIResponses: r.config.Storage.DiscardABCIResponses}
 	return sm.NewStore(stateDB, options), store.NewBlockStore(blockDB), nil
+}
+
+func (r *Recovery) cometDBs() (state, blocks dbm.DB, err error) {
+	if state, err = r.data.CometDB(&cmtconfig.DBContext{ID: "state", Config: r.config}); err != nil {
+		return nil, nil, err
+	}
+	blocks, err = r.data.CometDB(&cmtconfig.DBContext{ID: "blockstore", Config: r.config})
+	return state, blocks, err
 }
 
 // Reconcile makes sure that CometBFT can start from what is on the disk.
@@ -81,6 +85,9 @@ func (r *Recovery) Reconcile(firstHeight, appHeight int64) error {
 	}
 	if found.blocks > 0 {
 		return nil
+	}
+	if found.state > 0 && blocks.LoadSeenCommit(found.state) == nil {
+		r.OnDamage(fmt.Errorf("the block store lacks the commit of height %d, where the state is", found.state))
 	}
 	// CometBFT forgets this on its first start, and panics on the next if it has stored no block by then.
 	return states.SetOfflineStateSyncHeight(found.state)
