@@ -2,6 +2,7 @@ package disk
 
 import (
 	"io"
+	"path/filepath"
 
 	cometdb "github.com/cometbft/cometbft-db"
 	cmtconfig "github.com/cometbft/cometbft/config"
@@ -33,12 +34,12 @@ func openCometDB(ctx *cmtconfig.DBContext) (io.Closer, error) {
 		// written again. It is ten times this size. Below it, blocks lie side by side, and just move down.
 		options.CompactionTotalSize = opt.MiB
 	}
-	return cometdb.NewGoLevelDBWithOpts(ctx.ID, ctx.Config.DBDir(), options)
+	return openLevelDB[cometdb.GoLevelDB](filepath.Join(ctx.Config.DBDir(), ctx.ID+".db"), options)
 }
 
 func openAppDB(backend appdb.BackendType, dir string) (io.Closer, error) {
 	if backend != appdb.GoLevelDBBackend {
 		return appdb.NewDB(applicationDB, backend, dir)
 	}
-	return appdb.NewGoLevelDBWithOpts(applicationDB, dir, levelDBOptions(32*opt.MiB))
+	return openLevelDB[appdb.GoLevelDB](filepath.Join(dir, Application), levelDBOptions(32*opt.MiB))
 }

@@ -1,0 +1,54 @@
+package disk
+
+import (
+	"errors"
+	"reflect"
+
+	"github.com/syndtr/goleveldb/leveldb"
+	"github.com/syndtr/goleveldb/leveldb/opt"
+	"github.com/syndtr/goleveldb/leveldb/storage"
+)
+
+// CometBFT and the SDK write a block's parts, its results and a tree's nodes unsynced, and then sync one last write for all of them.
+// But goleveldb syncs only its current journal, and turns to a new one without syncing the last. That stays unsynced until
+// it is flushed to a table, which may be put off until the next turn. So here a journal is synced as it is closed.
+
+// openFolder is replaced by the test that watches what is synced.
+var openFolder = storage.OpenFile
+
+// openLevelDB returns CometBFT's or the SDK's GoLevelDB. Neither can be given a database that is open already, but by its private field.
+func openLevelDB[GoLevelDB any](path string, options *opt.Options) (*GoLevelDB, error) {
+	folder, err := openFolder(path, false)
+	if err != nil {
+		return nil, err
+	}
+	db, err := leveldb.Open(syncingJournals{folder}, options)
+	if err != nil {
+		_ = folder.Close()
+		return nil, err
+	}
+	setPrivate(db, "closer", folder) // as leveldb.OpenFile does
+	wrapped := new(GoLevelDB)
+	setPrivate(wrapped, "db", db)
+	return wrapped, nil
+}
+
+// setPrivate panics, at the first start, on a version that lacks the field.
+func setPrivate(of any, name string, value any) {
+	field := reflect.ValueOf(of).Elem().FieldByName(name)
+	reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Elem().Set(reflect.ValueOf(value))
+}
+
+type syncingJournals struct{ storage.Storage }
+
+func (s syncingJournals) Create(file storage.FileDesc) (storage.Writer, error) {
+	writer, err := s.Storage.Create(file)
+	if err != nil || file.Type != storage.TypeJournal {
+		return writer, err
+	}
+	return syncedOnClose{writer}, nil
+}
+
+type syncedOnClose struct{ storage.Writer }
+
+func (w syncedOnClose) Close() error { return errors.Join(w.Sync(), w.Writer.Close()) }

@@ -1,0 +1,75 @@
+package disk
+
+import (
+	"io"
+	"strconv"
+	"testing"
+
+	cmtconfig "github.com/cometbft/cometbft/config"
+	appdb "github.com/cosmos/cosmos-db"
+	"github.com/stretchr/testify/require"
+	"github.com/syndtr/goleveldb/leveldb/storage"
+)
+
+// watchedFolder counts what a loss of power would take of each journal.
+type watchedFolder struct {
+	storage.Storage
+	journals []*watchedJournal
+}
+
+type watchedJournal struct {
+	storage.Writer
+	unsynced int
+}
+
+func (f *watchedFolder) Create(file storage.FileDesc) (storage.Writer, error) {
+	writer, err := f.Storage.Create(file)
+	if err != nil || file.Type != storage.TypeJournal {
+		return writer, err
+	}
+	journal := &watchedJournal{Writer: writer}
+	f.journals = append(f.journals, journal)
+	return journal, nil
+}
+
+func (j *watchedJournal) Write(bytes []byte) (int, error) {
+	j.unsynced += len(bytes)
+	return j.Writer.Write(bytes)
+}
+
+func (j *watchedJournal) Sync() error {
+	j.unsynced = 0
+	return j.Writer.Sync()
+}
+
+func TestASyncedWriteCoversThoseInAnEarlierJournal(t *testing.T) {
+	var folder *watchedFolder
+	openFolder = func(path string, readOnly bool) (storage.Storage, error) {
+		inner, err := storage.OpenFile(path, readOnly)
+		folder = &watchedFolder{Storage: inner}
+		return folder, err
+	}
+	defer func() { openFolder = storage.OpenFile }()
+
+	config := cmtconfig.DefaultConfig().SetRoot(t.TempDir())
+	for name, open := range map[string]func() (io.Closer, error){
+		"CometBFT's": func() (io.Closer, error) { return openCometDB(&cmtconfig.DBContext{ID: "state", Config: config}) },
+		"the SDK's":  func() (io.Closer, error) { return openAppDB(appdb.GoLevelDBBackend, config.DBDir()) },
+	} {
+		opened, err := open()
+		require.NoError(t, err)
+		db := opened.(keyValues)
+		for part := 0; len(folder.journals) < 2; part++ {
+			require.NoError(t, db.Set([]byte(strconv.Itoa(part)), make([]byte, 64<<10)))
+		}
+		require.NoError(t, db.SetSync([]byte("saved"), []byte("yes")))
+		for _, journal := range folder.journals {
+			require.Zero(t, journal.unsynced, name)
+		}
+
+		require.NoError(t, opened.Close())
+		opened, err = open()
+		require.NoError(t, err, "the folder is still locked")
+		require.NoError(t, opened.Close())
+	}
+}
