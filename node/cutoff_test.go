@@ -38,3 +38,20 @@ func TestACutOffNodeStopsAnsweringWhereAStockNodeGoesOn(t *testing.T) {
 	require.Equal(t, nodestatus.CatchingUp, ours.status().Stage)
 	require.True(t, answers(stock))
 }
+
+// Its one peer is no further on than it is, so nobody claims that it is behind.
+func TestAValidatorCutOffWithItsSentryLearnsThatFromItsRPCServers(t *testing.T) {
+	nodes := newNetwork(t, 4, 2)
+	witness, shielded, sentry, bridge := nodes[0], nodes[3], nodes[4], nodes[5]
+	for p, peer := range map[*process]*process{witness: nodes[1], nodes[1]: nodes[2], nodes[2]: witness, bridge: witness, sentry: bridge, shielded: sentry} {
+		p.config.P2P.PersistentPeers = fmt.Sprintf("%s@%s", peer.id, peer.config.P2P.ListenAddress)
+	}
+	start(nodes...)
+	shielded.awaitReady(3)
+	shielded.await("be free to sign", func() bool { return shielded.status().Signing.Cause == "" })
+
+	bridge.signal(syscall.SIGSTOP)
+	shielded.await("refuse", func() bool { return shielded.status().Stage == nodestatus.CatchingUp })
+	bridge.signal(syscall.SIGCONT)
+	shielded.awaitReady(witness.status().Height)
+}

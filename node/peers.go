@@ -39,7 +39,7 @@ func (f *follower) watchPeers(ctx context.Context) {
 	}
 }
 
-// askServersForProof is for a node whose peers have pruned every commit that it could check, as after
+// askServersForProof is for a node whose peers are cut off with it, or have pruned every commit that it could check, as after
 // a handoff. The servers in config.toml are believed no more than peers are, but they may have an archive.
 func (f *follower) askServersForProof(ctx context.Context) {
 	var servers []*rpchttp.HTTP

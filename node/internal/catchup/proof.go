@@ -23,6 +23,8 @@ const (
 	probeLife     = 30 * time.Second
 	// askAhead is how long before a block is overdue the asking begins, so that the proof is there by then.
 	askAhead = time.Second
+	// askFor is how long it goes on with no peer's claim, since a chain that makes no empty blocks may be silent for good.
+	askFor = 15 * time.Second
 
 	// A probe reaches so many blocks ahead. The nearest carries a commit that the node can always check, even at a handoff.
 	nearest, farthest = 3, math.MaxInt32
@@ -89,9 +91,11 @@ func (r *Reactor) Recall(proven int64) {
 	r.proven = max(r.proven, min(proven, r.height()+wideGap))
 }
 
-// WantsProof reports whether it matters that a peer claims to be ahead, and nothing has shown that yet.
+// WantsProof reports whether the node has cause to think that it is behind, and nothing has shown that yet. Either a peer
+// claims to be ahead, or the blocks have just stopped, as they do if it is cut off together with its peers.
 func (v View) WantsProof() bool {
-	return !v.behind() && v.mayBeBehind() && slices.ContainsFunc(v.fresh(), v.isAhead)
+	justStopped := !v.BlockSyncing && v.blockAge() > -askAhead && v.blockAge() < askFor
+	return !v.behind() && (justStopped || v.mayBeBehind() && slices.ContainsFunc(v.fresh(), v.isAhead))
 }
 
 // mayBeBehind is false of a node whose last block shows by its time that it is at the tip. Such a node asks for nothing.
