@@ -57,6 +57,7 @@ tried and dropped in that stretch, so their figures cannot be measured again. Th
 - `hermes-alone` failed once, on 4 cores. At more than five blocks a second [Hermes falls ever further behind](hermes-falls-behind.md), until it asks for proofs from pruned states. Four acknowledgements were left undelivered.
 - The archive does not answer `tx`, so [a relayer that asks by hash](ibc-v2.md#what-is-left), as the one for IBC v2's bridge to Ethereum does, finds no packet from before a node joined. No relayer of IBC v2 but our own has been run.
 - While new nodes fetch state onto the validators' own disk, the slowest 1% of transactions [wait up to 3.4 times as long if that disk slows down](sharing-a-disk.md), where the aim is 1.5. `state-race.toml` met it in two runs of three, with a pacing of the import that did harm and has been taken back.
+- Over [a hundred handoffs](a-hundred-handoffs.md#what-is-left) a node's memory rises about as it does without them, but no run has been long enough for all its caches to fill. Three queries still read every past changeover or consumer.
 - The full-size run was made once, with fast nodes, on an earlier version. [The signed roll call](signed-roll-call.md#limits) has run on real nodes only with a handful of validators.
 
 **Safety, at the edges.** [What you are trusting](../docs/trust.md#what-nobody-can-promise) has what no design could mend.
