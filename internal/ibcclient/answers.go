@@ -7,6 +7,7 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	cmtbytes "github.com/cometbft/cometbft/libs/bytes"
 	cmtcrypto "github.com/cometbft/cometbft/proto/tendermint/crypto"
+	"github.com/cosmos/ibc-go/v10/modules/core/exported"
 
 	"example.org/changeover/internal/results"
 )
@@ -50,4 +51,10 @@ func (e *endpoint) query(ctx context.Context, path string, data []byte, height i
 		return queryAnswer{}, &Refusal{r.Codespace, r.Code, r.Log}
 	}
 	return answer.value.Response, nil
+}
+
+// readIBC reads a key of IBC's store, on the endpoint's word.
+func (e *endpoint) readIBC(ctx context.Context, key []byte, height int64) ([]byte, error) {
+	answer, err := e.query(ctx, "/store/"+exported.StoreKey+"/key", key, height, false)
+	return answer.Value, err
 }

@@ -101,7 +101,7 @@ func tendermintClient(number int) string {
 // clientCount includes clients of every type, since they share one numbering.
 func (c *Chain) clientCount(ctx context.Context) (int, error) {
 	return callEndpoints(ctx, c, func(ctx context.Context, e *endpoint) (int, error) {
-		stored, err := e.readIBC(ctx, []byte(clienttypes.KeyNextClientSequence))
+		stored, err := e.readIBC(ctx, []byte(clienttypes.KeyNextClientSequence), 0)
 		if err != nil {
 			return 0, err
 		}
@@ -115,7 +115,7 @@ func (c *Chain) clientCount(ctx context.Context) (int, error) {
 // followedBy gives no chain if there is no such client.
 func (c *Chain) followedBy(ctx context.Context, clientID string) (chainID string, _ error) {
 	return callEndpoints(ctx, c, func(ctx context.Context, e *endpoint) (string, error) {
-		stored, err := e.readIBC(ctx, host.FullClientStateKey(clientID))
+		stored, err := e.readIBC(ctx, host.FullClientStateKey(clientID), 0)
 		var packed codectypes.Any
 		var state ibctm.ClientState
 		if err != nil || packed.Unmarshal(stored) != nil || unpack(&packed, &state) != nil {
@@ -123,9 +123,4 @@ func (c *Chain) followedBy(ctx context.Context, clientID string) (chainID string
 		}
 		return state.ChainId, nil
 	})
-}
-
-func (e *endpoint) readIBC(ctx context.Context, key []byte) ([]byte, error) {
-	answer, err := e.query(ctx, "/store/"+exported.StoreKey+"/key", key, 0, false)
-	return answer.Value, err
 }

@@ -75,6 +75,13 @@ func (classic) endAttribute(eventType string) string {
 	return channeltypes.AttributeKeySrcChannel
 }
 
+func (classic) storeKey(eventType string, end ibcclient.ChannelEnd, sequence uint64) []byte {
+	if eventType == channeltypes.EventTypeWriteAck {
+		return host.PacketAcknowledgementKey(end.Port, end.ID, sequence)
+	}
+	return host.PacketCommitmentKey(end.Port, end.ID, sequence)
+}
+
 func (c classic) message(ctx context.Context, p prover, m pendingMsg) (sdk.Msg, error) {
 	var packet channeltypes.Packet
 	if err := packet.Unmarshal(m.packet.encoded); err != nil {

@@ -32,6 +32,9 @@ type eventCache struct {
 	beginning sync.Mutex
 	walks     map[string]*walk // the last of each lane, by the id of its end
 
+	searchingState sync.Mutex
+	searchedState  time.Time
+
 	mu      sync.Mutex
 	entries *simplelru.LRU[eventKey, cachedEvent]
 }
@@ -84,7 +87,7 @@ func (c *eventCache) forget(key eventKey) {
 
 // fetch searches for the first few events that it lacks among sequences, and returns a way to look
 // them all up. An error means that some are missing; the rest are usable all the same.
-func (c *eventCache) fetch(ctx context.Context, keyOf func(uint64) eventKey, sequences []uint64) (func(uint64) (packet, bool), error) {
+func (c *eventCache) fetch(ctx context.Context, end ibcclient.ChannelEnd, keyOf func(uint64) eventKey, sequences []uint64) (func(uint64) (packet, bool), error) {
 	known := func(sequence uint64) (packet, bool) {
 		entry := c.entry(keyOf(sequence))
 		return entry.packet, entry.found && !time.Now().Before(entry.usableAt)
@@ -108,7 +111,7 @@ func (c *eventCache) fetch(ctx context.Context, keyOf func(uint64) eventKey, seq
 		if swamped.Load() {
 			return 0, nil
 		}
-		found, err := c.search(ctx, key)
+		found, err := c.search(ctx, key, end)
 		if errors.Is(err, context.DeadlineExceeded) {
 			swamped.Store(true)
 		}
@@ -144,9 +147,11 @@ func (c *eventCache) wants(key eventKey) bool {
 }
 
 // search also says how many events came with the answer.
-func (c *eventCache) search(ctx context.Context, key eventKey) (int, error) {
+func (c *eventCache) search(ctx context.Context, key eventKey, end ibcclient.ChannelEnd) (int, error) {
 	found, err := searchEvent(ctx, c.chain, key)
-	c.learn(found)
+	if c.learn(found); err != nil && !errors.Is(err, context.DeadlineExceeded) {
+		c.searchState(ctx, key, end)
+	}
 	entry := c.entry(key)
 	if entry.found {
 		return len(found), nil

@@ -28,6 +28,8 @@ type protocol interface {
 	parse(event abci.Event) (packet, error)
 	// endAttribute is the attribute by which such an event names the end that emitted it.
 	endAttribute(eventType string) string
+	// storeKey is what the end that emitted such an event wrote to the state with it.
+	storeKey(eventType string, end ibcclient.ChannelEnd, sequence uint64) []byte
 
 	// message completes a pending message with its proofs.
 	message(ctx context.Context, p prover, m pendingMsg) (sdk.Msg, error)

@@ -87,9 +87,9 @@ func (c *relayer) planLane(ctx context.Context, s survey, l lane) ([]pendingMsg,
 		sought.received = vigil.ripe(acknowledge, b.received, s.to, c.serves)
 		sought.unreceived = vigil.ripe(timeOut, b.unreceived, s.to, c.serves)
 	}
-	inbound, noInbound := c.fromEvents.fetch(ctx, l.sendOnFrom, sought.inbound)
-	acks, noAck := c.fromEvents.fetch(ctx, l.ackOnFrom, sought.received)
-	outbound, noOutbound := c.toEvents.fetch(ctx, l.sendOnTo, sought.unreceived)
+	inbound, noInbound := c.fromEvents.fetch(ctx, l.from, l.sendOnFrom, sought.inbound)
+	acks, noAck := c.fromEvents.fetch(ctx, l.from, l.ackOnFrom, sought.received)
+	outbound, noOutbound := c.toEvents.fetch(ctx, l.to, l.sendOnTo, sought.unreceived)
 
 	planned := plan(b, contents{inbound, acks, outbound}, s.from, s.to)
 	if vigil != nil {

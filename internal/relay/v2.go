@@ -90,6 +90,13 @@ func (v2) endAttribute(eventType string) string {
 	return channelv2.AttributeKeySrcClient
 }
 
+func (v2) storeKey(eventType string, end ibcclient.ChannelEnd, sequence uint64) []byte {
+	if eventType == channelv2.EventTypeWriteAck {
+		return hostv2.PacketAcknowledgementKey(end.ID, sequence)
+	}
+	return hostv2.PacketCommitmentKey(end.ID, sequence)
+}
+
 func (v2) message(ctx context.Context, p prover, m pendingMsg) (sdk.Msg, error) {
 	var packet channelv2.Packet
 	var ack channelv2.Acknowledgement

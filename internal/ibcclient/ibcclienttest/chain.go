@@ -138,6 +138,13 @@ func (c *Chain) WaitBlocks(n int64) int64 {
 	return height
 }
 
+// KeepAllStates stops the pruning, which leaves only a few seconds of them.
+func (c *Chain) KeepAllStates() {
+	c.AtEndBlock(func(sdk.Context) {
+		c.App.CommitMultiStore().SetPruning(pruningtypes.NewPruningOptions(pruningtypes.PruningNothing))
+	})
+}
+
 // AtEndBlock runs do at the end of a block, outside any transaction, as a module would.
 func (c *Chain) AtEndBlock(do func(sdk.Context)) {
 	done := make(chan struct{})

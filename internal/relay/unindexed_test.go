@@ -1,0 +1,57 @@
+package relay_test
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/ibcclient"
+	"example.org/changeover/internal/ibcclient/ibcclienttest"
+	"example.org/changeover/internal/relay"
+)
+
+// unindexed reaches a chain through an endpoint at which no search finds a packet.
+func unindexed(t *testing.T, chain *ibcclienttest.Chain) *ibcclient.Chain {
+	node := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: chain.RPC})
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		r.Body = io.NopCloser(bytes.NewReader(bytes.ReplaceAll(body, []byte(".packet_"), []byte(".pocket_"))))
+		node.ServeHTTP(w, r)
+	}))
+	t.Cleanup(proxy.Close)
+	reached, err := ibcclient.Dial(chain.ID(), proxy.URL)
+	require.NoError(t, err)
+	return reached
+}
+
+func TestPacketsOfABlockThatWasNeverIndexedAreSettled(t *testing.T) {
+	t.Parallel()
+	settle := func(t *testing.T, p *ibcclienttest.Pair, channel ibcclient.Channel) {
+		p.A.KeepAllStates()
+		p.B.KeepAllStates()
+		alice, bob := p.A.NewAccount(), p.B.NewAccount()
+		send(t, alice, channel.A, bob.Address(), 3, never)
+		p.Link.A.Chain, p.Link.B.Chain = unindexed(t, p.A), unindexed(t, p.B)
+		p.Relay(p.Link, relay.Options{})
+		p.A.WaitCleared(channel.A)
+		require.EqualValues(t, 3, p.B.Balance(bob.Address(), ibcclienttest.Voucher(channel.B)))
+	}
+	t.Run("on a channel", func(t *testing.T) {
+		t.Parallel()
+		p := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
+		channel, err := p.Link.OpenTransfer(t.Context())
+		require.NoError(t, err)
+		settle(t, p, channel)
+	})
+	t.Run("by IBC v2", func(t *testing.T) {
+		t.Parallel()
+		p := ibcclienttest.StartV2Pair(t, ibcclient.ClientOptions{})
+		settle(t, p, p.Link.Clients())
+	})
+}
