@@ -106,12 +106,24 @@ func median(sorted []Report) int64 {
 // Tracker decides whether a node is caught up. It asks more of a node that was
 // behind than of one that was not, so that the verdict does not flap with each
 // block. The zero value has a node behind. It is safe for concurrent use.
-type Tracker struct{ caughtUp atomic.Bool }
+type Tracker struct {
+	caughtUp, everCaughtUp atomic.Bool
+	fellBehind             atomic.Pointer[time.Time] // when it was last proven behind, having once been at the tip
+}
 
 // CaughtUp gives the verdict for a view.
 func (j *Tracker) CaughtUp(v View) bool {
+	if v.behind() && j.everCaughtUp.Load() {
+		j.fellBehind.Store(new(v.Now))
+	}
+	// A node that was cut off may reach the height that was proven long after the chain did.
+	if at := j.fellBehind.Load(); at != nil && at.After(v.LastLate) {
+		v.LastLate = *at
+	}
 	verdict := caughtUp(v, j.caughtUp.Load())
-	j.caughtUp.Store(verdict)
+	if j.caughtUp.Store(verdict); verdict {
+		j.everCaughtUp.Store(true)
+	}
 	return verdict
 }
 

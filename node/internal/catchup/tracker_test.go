@@ -78,3 +78,20 @@ func TestQuiet(t *testing.T) {
 	require.True(t, at(11*time.Second).Quiet())
 	require.True(t, View{Now: now}.Quiet())
 }
+
+// The proof that a cut-off node gets from a server is of its next two blocks, however far the chain then goes.
+func TestANodeThatFellBehindDoesNotAnswerFromTheOldBlockThatWasProven(t *testing.T) {
+	reached := later(at(time.Minute, 100), 100)
+	behind, stalled := reached, reached
+	behind.Height = 98
+	stalled.Now = now.Add(proofWait)
+
+	var cutOff, started Tracker
+	require.True(t, cutOff.CaughtUp(at(time.Second, 100)))
+	require.False(t, cutOff.CaughtUp(behind))
+	require.False(t, cutOff.CaughtUp(reached))
+	require.True(t, cutOff.CaughtUp(stalled))
+
+	require.False(t, started.CaughtUp(behind))
+	require.True(t, started.CaughtUp(reached), "a stalled chain may be waiting for it")
+}
