@@ -37,6 +37,7 @@ tried and dropped in that stretch, so their figures cannot be measured again. Th
 - The conformance test calls no snapshot extension, and passes a chain on which nobody can act for the authority. [The eighth review](internal-review-8.md#what-is-left) has the rest.
 - Horcrux and hardware signers are untested, and so are [versions of Hermes after 1.11](installing-hermes.md), and a passage between two different providers.
 - A listing shows who holds a key, and [not who that is](published-keys.md#what-is-left). The doctor cannot tell whether any node serves the state, or whether a bonded validator that does not sign has a node.
+- An extension's files are synced only if `extension-folders` names their folder. Code that is uploaded a second time [may still be lost](internal-review-12.md#what-is-left) if every node loses power before that block's commit.
 - wasmvm runs what it has compiled [without checking it for damage](a-cosmwasm-chain.md#what-we-had-not-expected). Only our example chain guards against that, and only at a start. That chain's fee market is our own: Skip's was not tested.
 
 **Speed and links.** [The figures](../docs/research/figures.md) has the runs.
@@ -68,7 +69,7 @@ tried and dropped in that stretch, so their figures cannot be measured again. Th
 - Behind stock sentries [the signing guard is weaker](signed-roll-call.md#limits), and a stall may need an operator. A remote signer's warrant to answer roll calls never expires. For a minute after a start, a slow remote signer also delays the node's answers.
 - Without `--peers`, `join` lists the RPC server's own node, and [then trusts it as listed](../docs/reference/joining.md#what-it-trusts), even for a snapshot extension that cannot check itself.
 - Proposer priorities are under no hash, so an RPC server [can mislead a joining node](evidence-pool.md#what-else-lies-beside-the-state) about them, as in CometBFT's own state sync.
-- A node that is cut off [goes on answering queries](../docs/reference/node.md#how-it-knows-that-it-is-behind) for as long as it has peers that are cut off with it. One that was restarted meanwhile refuses for a minute, and then does the same. One that can get [no proof of a later height](proven-heights.md#what-is-left) takes the silence for a stall.
+- A node that is cut off [goes on answering queries](../docs/reference/node.md#how-it-knows-that-it-is-behind) for as long as it has peers that are cut off with it, unless it can reach its `rpc_servers`. One that was restarted meanwhile refuses for a minute, and then does the same. One that can get [no proof of a later height](proven-heights.md#what-is-left) takes the silence for a stall.
 - When such a group is reconnected, it may [answer for a moment](internal-review-11.md#what-the-mend-gets-wrong) from the first old blocks that it gets: after a short cut, at a change of voting power, or if a validator's clock is fast. A stall after the precommits can make nodes refuse needlessly for up to 3 s.
 
 **Wallets and anonymous peers.**
@@ -90,7 +91,7 @@ tried and dropped in that stretch, so their figures cannot be measured again. Th
 - On stock IAVL, a query by gRPC [races harmlessly with a block](closing-the-sixth-review.md#the-race-in-stock-iavl), as on a stock node.
 - The adoption test ends on standard nodes, so no test takes a stock chain to the fast parts. No scenario brings about a gateway's refusal that then takes effect; a unit test and a planted bug do.
 - `rehearse --state` has forked only small states, on one machine, and a team's own node cannot be made to lie about chunks. [Its entry](your-own-daemon.md#what-is-left) has the rest.
-- No rehearsal with strangers has been run on several machines, and losses of power have not been tested since the mempool's log changed.
+- Losses of power and strangers have been tried on separate machines [only with four validators a side, at low rates](internal-review-12.md#what-is-left). The last of those runs has no audit, and the recorder failed it once, for an outage that it had not noticed.
 - "Hold" and "receipt" each still have more than one meaning, and "payment" survives in the fast mempool.
 
 ## Every entry
@@ -216,6 +217,7 @@ tried and dropped in that stretch, so their figures cannot be measured again. Th
 - [The ninth internal review: the promises from outside, and a courier as a thief sees it](internal-review-9.md)
 - [The tenth internal review: executing in BaseApp's place, and the changes around it](internal-review-10.md)
 - [The eleventh internal review: the promises from outside, after the round's last changes](internal-review-11.md)
+- [The twelfth internal review: losses of power and strangers, on separate machines](internal-review-12.md)
 - [The old set's last block must outlive it](the-last-block.md)
 
 ### Milestones
