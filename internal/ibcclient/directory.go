@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	cmttypes "github.com/cometbft/cometbft/types"
 	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
@@ -112,13 +113,13 @@ func (c *Chain) clientCount(ctx context.Context) (int, error) {
 	})
 }
 
-// followedBy gives no chain if there is no such client.
+// followedBy gives no chain if there is no such client, or its name is too long for any chain: each is kept in memory.
 func (c *Chain) followedBy(ctx context.Context, clientID string) (chainID string, _ error) {
 	return callEndpoints(ctx, c, func(ctx context.Context, e *endpoint) (string, error) {
 		stored, err := e.readIBC(ctx, host.FullClientStateKey(clientID), 0)
 		var packed codectypes.Any
 		var state ibctm.ClientState
-		if err != nil || packed.Unmarshal(stored) != nil || unpack(&packed, &state) != nil {
+		if err != nil || packed.Unmarshal(stored) != nil || unpack(&packed, &state) != nil || len(state.ChainId) > cmttypes.MaxChainIDLen {
 			return "", err
 		}
 		return state.ChainId, nil

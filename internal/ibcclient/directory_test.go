@@ -2,17 +2,21 @@ package ibcclient_test
 
 import (
 	"bytes"
+	"encoding/base64"
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
+	ibctm "github.com/cosmos/ibc-go/v10/modules/light-clients/07-tendermint"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -48,6 +52,12 @@ func meddledWith(t *testing.T, chain *ibcclienttest.Chain, answers func(w http.R
 	meddled, err := ibcclient.Dial(chain.ID(), server.URL)
 	require.NoError(t, err)
 	return meddled
+}
+
+func answerWith(t *testing.T, w io.Writer, request, value []byte) {
+	var call struct{ ID int }
+	assert.NoError(t, json.Unmarshal(request, &call))
+	_, _ = fmt.Fprintf(w, `{"jsonrpc":"2.0","id":%d,"result":{"response":{"value":%q}}}`, call.ID, base64.StdEncoding.EncodeToString(value))
 }
 
 func asksFor(request []byte, key string) bool {
@@ -97,9 +107,7 @@ func TestAClientThatAnEndpointFailedToGiveOrDeniedIsFoundLater(t *testing.T) {
 		case failing.Load():
 			http.Error(w, "busy", http.StatusTooManyRequests)
 		case denying.Load():
-			var call struct{ ID int }
-			assert.NoError(t, json.Unmarshal(request, &call))
-			_, _ = fmt.Fprintf(w, `{"jsonrpc":"2.0","id":%d,"result":{"response":{"height":"1"}}}`, call.ID)
+			answerWith(t, w, request, nil)
 		}
 		return failing.Load() || denying.Load()
 	})
@@ -119,4 +127,23 @@ func TestAClientThatAnEndpointFailedToGiveOrDeniedIsFoundLater(t *testing.T) {
 		found, err := chain.ClientsOf(t.Context(), host.ID())
 		return err == nil && len(found) == len(ids)
 	}, time.Minute, 20*time.Millisecond)
+}
+
+func TestANameThatNoChainCanHaveIsNotRemembered(t *testing.T) {
+	t.Parallel()
+	host, ids := hostOfClients(t, 1)
+	name := strings.Repeat("a", 1<<20)
+	packed, err := codectypes.NewAnyWithValue(&ibctm.ClientState{ChainId: name})
+	require.NoError(t, err)
+	stored, err := packed.Marshal()
+	require.NoError(t, err)
+	chain := meddledWith(t, host, func(w http.ResponseWriter, request []byte) bool {
+		if asksFor(request, ids[0]) {
+			answerWith(t, w, request, stored)
+		}
+		return asksFor(request, ids[0])
+	})
+	found, err := chain.ClientsOf(t.Context(), name)
+	require.NoError(t, err)
+	require.Empty(t, found)
 }

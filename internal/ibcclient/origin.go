@@ -11,6 +11,8 @@ import (
 // EventsThatCameWith returns those of the block that wrote a key of IBC's store, which must have been there
 // ever since. It needs no index, but only finds a block whose state and results the endpoint has kept.
 func (c *Chain) EventsThatCameWith(ctx context.Context, key []byte) ([]abci.Event, error) {
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout) // the endpoint chooses how many steps there are, and how slow each is
+	defer cancel()
 	tip, err := c.Height(ctx)
 	if err != nil {
 		return nil, err
@@ -43,7 +45,7 @@ func firstOfRun(last int64, holds func(height int64) (bool, error)) (int64, erro
 		return 0, errors.Join(errors.New("it is not in the state"), err)
 	}
 	before, since := int64(0), last
-	for step := int64(1); since-before > 1; step = min(2*step, last) {
+	for step := int64(1); since-before > 1; step += min(step, last-step) {
 		height := max(since-step, before+(since-before)/2)
 		switch held, err := holds(height); {
 		case err != nil:

@@ -3,6 +3,7 @@ package disk
 import (
 	"errors"
 	"reflect"
+	"sync/atomic"
 
 	"github.com/syndtr/goleveldb/leveldb"
 	"github.com/syndtr/goleveldb/leveldb/opt"
@@ -22,7 +23,7 @@ func openLevelDB[GoLevelDB any](path string, options *opt.Options) (*GoLevelDB, 
 	if err != nil {
 		return nil, err
 	}
-	db, err := leveldb.Open(syncingJournals{folder}, options)
+	db, err := leveldb.Open(syncingJournals{folder, new(atomic.Pointer[error])}, options)
 	if err != nil {
 		_ = folder.Close()
 		return nil, err
@@ -39,16 +40,36 @@ func setPrivate(of any, name string, value any) {
 	reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Elem().Set(reflect.ValueOf(value))
 }
 
-type syncingJournals struct{ storage.Storage }
+type syncingJournals struct {
+	storage.Storage
+	failed *atomic.Pointer[error] // why an earlier journal could not be synced
+}
 
 func (s syncingJournals) Create(file storage.FileDesc) (storage.Writer, error) {
 	writer, err := s.Storage.Create(file)
 	if err != nil || file.Type != storage.TypeJournal {
 		return writer, err
 	}
-	return syncedOnClose{writer}, nil
+	return syncedOnClose{writer, s.failed}, nil
 }
 
-type syncedOnClose struct{ storage.Writer }
+type syncedOnClose struct {
+	storage.Writer
+	failed *atomic.Pointer[error]
+}
 
-func (w syncedOnClose) Close() error { return errors.Join(w.Sync(), w.Writer.Close()) }
+func (w syncedOnClose) Sync() error {
+	if earlier := w.failed.Load(); earlier != nil {
+		return *earlier
+	}
+	return w.Writer.Sync()
+}
+
+// Close keeps its error for the next journal's sync, since goleveldb ignores it.
+func (w syncedOnClose) Close() error {
+	err := errors.Join(w.Sync(), w.Writer.Close())
+	if err != nil {
+		w.failed.Store(&err)
+	}
+	return err
+}

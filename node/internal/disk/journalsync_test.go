@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"errors"
 	"io"
 	"strconv"
 	"testing"
@@ -20,6 +21,7 @@ type watchedFolder struct {
 type watchedJournal struct {
 	storage.Writer
 	unsynced int
+	failure  error
 }
 
 func (f *watchedFolder) Create(file storage.FileDesc) (storage.Writer, error) {
@@ -38,19 +40,40 @@ func (j *watchedJournal) Write(bytes []byte) (int, error) {
 }
 
 func (j *watchedJournal) Sync() error {
+	if j.failure != nil {
+		return j.failure
+	}
 	j.unsynced = 0
 	return j.Writer.Sync()
 }
 
-func TestASyncedWriteCoversThoseInAnEarlierJournal(t *testing.T) {
-	var folder *watchedFolder
+// watchFolders watches whichever was opened last.
+func watchFolders(t *testing.T) *watchedFolder {
+	folder := new(watchedFolder)
 	openFolder = func(path string, readOnly bool) (storage.Storage, error) {
 		inner, err := storage.OpenFile(path, readOnly)
-		folder = &watchedFolder{Storage: inner}
+		*folder = watchedFolder{Storage: inner}
 		return folder, err
 	}
-	defer func() { openFolder = storage.OpenFile }()
+	t.Cleanup(func() { openFolder = storage.OpenFile })
+	return folder
+}
 
+func TestNoWriteIsCalledSyncedIfAnEarlierJournalCouldNotBe(t *testing.T) {
+	folder := watchFolders(t)
+	opened, err := openAppDB(appdb.GoLevelDBBackend, t.TempDir())
+	require.NoError(t, err)
+	defer opened.Close()
+	db, failure := opened.(keyValues), errors.New("the disk has failed")
+	folder.journals[0].failure = failure
+	for part := 0; len(folder.journals) < 2; part++ {
+		require.NoError(t, db.Set([]byte(strconv.Itoa(part)), make([]byte, 64<<10)))
+	}
+	require.ErrorIs(t, db.SetSync([]byte("saved"), []byte("yes")), failure)
+}
+
+func TestASyncedWriteCoversThoseInAnEarlierJournal(t *testing.T) {
+	folder := watchFolders(t)
 	config := cmtconfig.DefaultConfig().SetRoot(t.TempDir())
 	for name, open := range map[string]func() (io.Closer, error){
 		"CometBFT's": func() (io.Closer, error) { return openCometDB(&cmtconfig.DBContext{ID: "state", Config: config}) },
