@@ -50,16 +50,18 @@ tried and dropped in that stretch, so their figures cannot be measured again. Th
 - [Seed 320 with standard nodes](failed-rehearsals.md#seed-320-on-four-cores) failed on 4 cores, which were too few to clear the backlog of a 20 s outage: a payment waited 65 s. On 32 it waits 33 s. It has not been run on 4 since.
 - [Seed 324 and `no-refunds.toml`](failed-rehearsals.md#four-more-from-small-machines) failed with standard nodes on 4 and 8 slow cores. They pass on as many of another machine's, which they fill, and fail on 3 and 5 of those. A standard node that is short of cores answers too few queries for relayers, well before payments wait 60 s.
 - [Seed 2015](failed-rehearsals.md#seed-2015-likewise) failed in the same way, and was the only one of the last 46 that did.
-- Seed 308 failed once with standard nodes. [A flaw that fits it](failed-rehearsals.md#seed-308-a-relay-that-no-block-would-take) is mended, but the failure was never reproduced. Nor was [a panic in a stock linked chain](failed-rehearsals.md#a-panic-in-a-linked-chains-node), of which [one run of `peak.toml` has another](last-read.md#what-is-left).
+- Seed 308 failed once with standard nodes. [A flaw that fits it](failed-rehearsals.md#seed-308-a-relay-that-no-block-would-take) is mended, but the failure was never reproduced.
+- [Five more seeds](seeds-on-a-shared-machine.md#five-that-were-short-of-cores), four standard and one mixed, failed on a machine that was given too much to run, and nothing was changed for them. In a mixed network, a late first proposer and an equivocator together once cost 23 s at the switch. Fewer than 500 fresh seeds have been run on this code.
+- A packet in a block that a stock node never indexed is [found by the state](seeds-on-a-shared-machine.md#seed-1006107-a-block-that-was-never-indexed), but not once that state is pruned, and late if thousands of others are past finding.
 - Standard nodes carried 1,200 transactions a second across a handoff, [and not 1,600](both-kinds-checked.md#the-highest-rate-on-standard-nodes), with only two validators a side. A whole set that is down for 2 s costs a gap of about 10 s.
 - A standard node once stalled for 30 s in block sync, and then caught up too slowly. Two possible causes of the stall are mended, and the slowness is unexplained. Such a node now [turns to changesets](joining-far-apart.md#a-restart), unless it keeps history.
 - [A great backlog](backlogs.md) clears at 330 to 366 packets a second from waking to the last, and at 280 with standard nodes, on a busy machine. On 8 shared cores it is 236, which passes `backlog.toml` with 4 s to spare. The aim is 400, and [the limit is the stock chain's lock](backlogs.md#the-limit-is-the-stock-chains-lock). An ordered channel's goes one transaction at a time, and its rate has not been measured.
-- A stranger with 250 accounts can use up [a courier's budget](rescue.md#not-done) for a day, [or with 65 that send dear packets](internal-review-9.md#what-a-thief-can-still-do). Rescue has not been rehearsed with blocks slower than a second, with more than six links, or beside Hermes.
+- A stranger with 250 accounts can use up [a courier's budget](rescue.md#not-done) for a day, [or with 65 that send dear packets](internal-review-9.md#what-a-thief-can-still-do). Rescue has not been rehearsed with blocks slower than a second, or beside Hermes. [With 40 links](couriers-with-forty-links.md) it passed once, and no such run has been finished since the flaw that it showed was mended.
 - `hermes-alone` failed once, on 4 cores. At more than five blocks a second [Hermes falls ever further behind](hermes-falls-behind.md), until it asks for proofs from pruned states. Four acknowledgements were left undelivered.
 - The archive does not answer `tx`, so [a relayer that asks by hash](ibc-v2.md#what-is-left), as the one for IBC v2's bridge to Ethereum does, finds no packet from before a node joined. No relayer of IBC v2 but our own has been run.
 - While new nodes fetch state onto the validators' own disk, the slowest 1% of transactions [wait up to 3.4 times as long if that disk slows down](sharing-a-disk.md), where the aim is 1.5. `state-race.toml` met it in two runs of three, with a pacing of the import that did harm and has been taken back.
 - Over [a hundred handoffs](a-hundred-handoffs.md#what-is-left) a node's memory rises about as it does without them, but no run has been long enough for all its caches to fill. Three queries still read every past changeover or consumer.
-- The full-size run was made once, with fast nodes, on an earlier version. [The signed roll call](signed-roll-call.md#limits) has run on real nodes only with a handful of validators.
+- The full-size run was made once, with fast nodes, on an earlier version, and so was the table against stock. On this code, [a tenth on 2-core nodes failed](full-size.md#two-cores-are-too-few), and none has been tried on larger ones. The most validators that it has had are 30 and 70.
 
 **Safety, at the edges.** [What you are trusting](../docs/trust.md#what-nobody-can-promise) has what no design could mend.
 
@@ -91,7 +93,7 @@ tried and dropped in that stretch, so their figures cannot be measured again. Th
 - On stock IAVL, a query by gRPC [races harmlessly with a block](closing-the-sixth-review.md#the-race-in-stock-iavl), as on a stock node.
 - The adoption test ends on standard nodes, so no test takes a stock chain to the fast parts. No scenario brings about a gateway's refusal that then takes effect; a unit test and a planted bug do.
 - `rehearse --state` has forked only small states, on one machine, and a team's own node cannot be made to lie about chunks. [Its entry](your-own-daemon.md#what-is-left) has the rest.
-- Losses of power and strangers have been tried on separate machines [only with four validators a side, at low rates](internal-review-12.md#what-is-left). The last of those runs has no audit, and the recorder failed it once, for an outage that it had not noticed.
+- Losses of power and strangers have been tried on separate machines [only with four validators a side, at low rates](internal-review-12.md#what-is-left). The last of those runs has no audit, and the recorder failed it once, for an outage that it had not noticed. The one before it, on standard nodes, gave three old answers, and was not repeated after the mend. Its later runs lost a node's data but not its `config` folder.
 - "Hold" and "receipt" each still have more than one meaning, and "payment" survives in the fast mempool.
 
 ## Every entry
@@ -200,6 +202,7 @@ tried and dropped in that stretch, so their figures cannot be measured again. Th
 - [Would a rehearsal notice?](planted-bugs.md)
 - [Checks that can fail](checks-that-can-fail.md)
 - [Fifty random seeds](random-seeds.md)
+- [Fresh seeds on a shared machine](seeds-on-a-shared-machine.md)
 - [Five failures, and whose they were](failed-rehearsals.md)
 - [The shape of the laboratory](laboratory.md)
 - [A last read, as a newcomer](last-read.md)

@@ -33,4 +33,6 @@ give a client another chain. So on a host of 3,000 clients such a change can go 
 ## What the second run showed
 
 No reading of blocks stalled as before, and a dump showed no such query. But the machine was busier still, at a load average of 220, and a stock linked chain of one validator stopped for 10 s. The slowest payment waited 17.6 s,
-and we stopped the run. Its timings say nothing, so the check of this mend is [the run at a tenth](full-size.md), which was given all 40 links.
+and we stopped the run. Its timings say nothing. [The run at a tenth](full-size.md#two-cores-are-too-few) was to be the check, and failed before it could be. **So no run with 40 links has yet been finished with this mend.**
+
+An internal review then found that a lying endpoint could fill a courier's memory with clients of chains whose names were megabytes long. Names longer than CometBFT allows are no longer kept.

@@ -64,6 +64,30 @@ processes of the 399. So what is unmeasured is the rehearsal's own exchange amon
 | A tenth | c4d2c05 | 100 | The machines could not be had, and nothing ran |
 | A tenth | 2316ff0 | 59, the chain's nodes on 3 cores | [Passed](../lab/bench/scale/reports/larkspur-tenth-third.json): all ready in 221 s, 3.56 s across the switch, 6.1% uploaded by the old set. Set-up took 3:12. |
 | The whole | a75ed47 | 664 | Passed |
+| A tenth, with all 40 links and rescue | 2591db3 | 91, the chain's nodes on 2 cores | [Fell behind before the plan](#two-cores-are-too-few), and we stopped it |
 
 **Wrong guesses.** We expected 180 nodes to be slower to fetch than 18. Their quorum was ready sooner, 128 s against 214, though with a fourth core. Probably that is because ten times as many old validators
 seed the swarm. We also feared that [receipts from a third of the power](a-third-holds-it.md) would be dear among 260 nodes. Validators took 1.21 cores, and 1.22 in the run at that size before.
+
+## Two cores are too few
+
+The machines for a second full-size run cost less with smaller nodes, and payments had become cheaper to execute since the first. So we tried [a tenth with all the links](../lab/bench/scale/larkspur-tenth-all-links.toml)
+on nodes of 2 cores and 8 GB. **It failed.** Offered 1,500 payments a second, the eight old validators committed about 750 from the start. After two minutes a payment had waited 83 s and 370 had been refused, and we stopped it. It cost 31 core-hours.
+
+Measured from outside, five or more of those machines were at 97 to 100% of their CPU, and the fullest at 95 to 100% of their memory. From inside, the one that we looked at spent 28% of its time in the kernel and lost 11% to its host.
+In profiles of all eight, the RPC took 30%, checking peers' transactions 13%, executing blocks 9% and saving checkpoints 7%. Nothing stood out.
+
+**The run cannot tell two causes apart.** It had fewer cores than any before, and also eight validators answering all 60 relayers and four couriers, where the full size has 80. Changing both at once was our mistake.
+It therefore does not show that 3 cores still do, and it checked nothing of [the couriers' mend](couriers-with-forty-links.md). One machine of one core, with a courier and a hub node, was at 90 to 97% throughout: a courier with 40 links wants a core to itself.
+
+Two cores would also have saved less than we had thought. Generating 30 GB took 7:10 on the slowest of them, against 2:32 on four, and every other machine is paid for meanwhile.
+
+| For 1,000 machines, of which 739 have one core | Cores | Starting | Sending the programs, and the run | Core-hours |
+|---|---|---|---|---|
+| The chain's nodes on 3 cores | 1,527 | 530 | 460 | About 990 |
+| On 4 | 1,787 | 560 | 510 | About 1,070 |
+
+These are estimates, with no room for a mistake. They take the 2.5 s for each machine that these 91 needed to start, the small ones first in four batches and the large in two, and 17 or 18 minutes afterwards.
+
+At a smaller scale, [30 validators handed over to 70](../lab/bench/scale/many-voters.toml) on one machine at 93ef9cc, with Larkspur's kills and departures, 2 s blocks and 20 payments a second. It passed, and the slowest payment waited 3.2 s.
+That is the most validators that the present consensus relay and signed roll call have had.

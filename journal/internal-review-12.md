@@ -90,7 +90,9 @@ knows of that only from a refused connection, and this outage was too short and 
 
 ## What is left
 
-- The second mend of finding 4 ran on separate machines only in run 13, with fast nodes and no audit. Run 12, which failed, was not repeated. On one machine, `minorities.toml` then passed both checks on fast nodes. The relayer has changed since these runs.
+- The second mend of finding 4 ran on separate machines only in run 13, with fast nodes and no audit. Run 12, which failed, was not repeated. On one machine, `minorities.toml` then passed both checks on fast nodes, and at 137d21c so did `behind-sentries.toml` on standard ones. The relayer has changed since these runs.
+- A second reviewer, who had written none of this, judged that **the wipe from run 8 on is milder than run 3's**. It keeps the `config` folder, with the guard's last signatures and the trust anchor, and the load was shorter: 151 and 145 s against 200.
+  Only run 3 lost a whole disk, and it failed nothing but the check that our own wipe misled. It has not been replaced by a test as strict. That reviewer also found that goleveldb ignores a failed sync of a journal that it closes. The next sync now reports it.
 - The recorder misses an outage in which no connection is refused, and does not ask again for old results, so it missed finding 3.
 - Uploading code that a chain already has makes wasmvm write that file again. If every node loses power between that and the commit, we expect finding 1 again. It was not tried.
 - An extension whose folder is not named is not synced, and the node says so only if it finds no folder at all.
