@@ -32,6 +32,7 @@ tried and dropped in that stretch, so their figures cannot be measured again. Th
 - No public chain's own application has been run, nor any fork of the SDK, nor Skip's fee market, oracle or lanes.
 - An EVM would fail its transactions after the switch, because it looks the proposer up in staking, and nothing catches that. A wrapped distribution, slashing or evidence module is refused.
 - The code needs Cosmos SDK 0.53, and does not compile against 0.54.
+- **`make wasmd-test` failed at 137d21c.** A node's log had a recovered panic, by which CometBFT drops a peer for an "unsolicited BlockResponse", and the test allows none. The cause has not been traced.
 - [Snapshot extensions](snapshot-extensions.md#what-is-left) come only from listed peers, and are checked only as well as their own code checks them. Every start reads them all, and every catch-up by changesets restores them all.
 - No wasm or proof-based client has been run, only [the crates inside them](clients-beyond-couriers.md#what-is-left). The doctor cannot see how far such a client has come, or when it expires.
 - The conformance test calls no snapshot extension, and passes a chain on which nobody can act for the authority. [The eighth review](internal-review-8.md#what-is-left) has the rest.
