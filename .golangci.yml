@@ -52,7 +52,7 @@ linters:
         checkers:
           files: ["${config-path}/lab/audit/**", "${config-path}/lab/review/**"]
           list-mode: lax
-          allow: [example.org/changeover/lab/audit, example.org/changeover/lab/review]
+          allow: [example.org/changeover/lab/audit, example.org/changeover/lab/review, example.org/changeover/internal/knownbug]
           deny:
             - {pkg: example.org/changeover, desc: a check must not share a mistake with what it checks}
         # Nothing that a user runs holds the test chain.
@@ -61,6 +61,7 @@ linters:
           deny:
             - {pkg: example.org/changeover/internal/larkspur, desc: only for tests and lab/}
             - {pkg: example.org/changeover/node/nodetest, desc: only for tests and lab/}
+            - {pkg: example.org/changeover/internal/knownbug, desc: only for tests}
     misspell:
       ignore-rules: [cosmos]
     nolintlint:

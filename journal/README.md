@@ -236,3 +236,8 @@ tried and dropped in that stretch, so their figures cannot be measured again. Th
 - [A hundred handoffs](a-hundred-handoffs.md)
 - [Ten times the state, the rate and the links, on paper](ten-times.md)
 - [Fitting on one machine](fitting-on-one-machine.md)
+
+## Bugs
+
+Each of these tells how a bug showed, its cause, its fix, and what that cost. [The README](../README.md#known-issues) lists those that are still open.
+
