@@ -240,4 +240,3 @@ tried and dropped in that stretch, so their figures cannot be measured again. Th
 ## Bugs
 
 Each of these tells how a bug showed, its cause, its fix, and what that cost. [The README](../README.md#known-issues) lists those that are still open.
-

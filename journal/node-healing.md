@@ -25,9 +25,9 @@ unwind goroutines stuck on a failed read while holding locks. The second puts a 
 the node, which SIGSTOP and SIGKILL then miss. `exec` keeps the process id and is, to the disk, just a crash.
 
 One marker file makes it safe to crash anywhere: while it exists, a start sets all chain data aside. Data is
-deleted only when the node is ready again. (The chunked store is [mended in place](swarm.md).) What to set aside is a list of what we know (`*.db`, snapshots, the
-consensus log), so sign state is safe under any name. A damaged consensus log is dropped alone: fetching state would not
-bring back its lock, and the sign state still prevents a double vote.
+deleted only when the node is ready again. (The chunked store is [mended in place](swarm.md).) What to set aside is a list of what we know (`*.db` and
+snapshots), so sign state is safe under any name. The consensus log is never set aside, and loses only the records that cannot be read:
+it holds the validator's lock.
 
 "Your next block is pruned" is a peer's word, and acting on it discards data. In a stall one liar could empty
 every disk. So the node first needs a signed header above its own height.

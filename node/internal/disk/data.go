@@ -136,12 +136,12 @@ func (d *Data) Clear() error {
 }
 
 // chainData lists what the node got from the chain. It goes by what it knows,
-// so that sign state is safe here whatever its file is called.
+// so that sign state is safe here whatever its file is called. The consensus log is not among it: no peer can supply that.
 func (d *Data) chainData() ([]string, error) {
 	entries, err := os.ReadDir(d.dir)
 	var names []string
 	for _, entry := range entries {
-		if name := entry.Name(); entry.IsDir() && (strings.HasSuffix(name, ".db") || name == Snapshots || name == consensusLog) {
+		if name := entry.Name(); entry.IsDir() && (strings.HasSuffix(name, ".db") || name == Snapshots) {
 			names = append(names, name)
 		}
 	}

@@ -33,7 +33,7 @@ func isDamage(err error) bool {
 
 // disposable reports whether the node can go on without an entry, and make it again from the others or from its peers.
 func disposable(entry string) bool {
-	return slices.Contains([]string{Snapshots, consensusLog, Archive, "evidence.db", "index.db", "tx_index.db"}, entry)
+	return slices.Contains([]string{Snapshots, Archive, "evidence.db", "index.db", "tx_index.db"}, entry)
 }
 
 // Damage is the error of a database that was found damaged while the node ran.
@@ -69,6 +69,9 @@ func (d *Data) Repair(levelDB bool) (findings []Finding, err error) {
 	if err != nil {
 		return nil, err
 	}
+	if findings, err = d.mendConsensusLog(); err != nil {
+		return findings, err
+	}
 	for _, entry := range entries {
 		damage := d.check(entry, levelDB)
 		switch {
@@ -99,8 +102,6 @@ func (d *Data) check(entry string, levelDB bool) error {
 		return fmt.Errorf("%w, as the node found when it last ran", errDamaged)
 	}
 	switch {
-	case entry == consensusLog:
-		return checkConsensusLog(d.Path(entry))
 	case !levelDB, entry == Chunked: // which checks itself as it opens
 		return nil
 	case entry == Snapshots:

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -8,6 +9,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"github.com/cometbft/cometbft/libs/tempfile"
 )
 
 // CometBFT's log of consensus is a run of records: a checksum (4 bytes), a length (4), and that many bytes.
@@ -18,63 +21,89 @@ const (
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// checkConsensusLog checks the file being written. It also cuts off a record that
-// a crash left unfinished, which CometBFT would write after, and so bury.
-// In older files, CometBFT skips damage as it looks for the height to replay.
-func checkConsensusLog(dir string) error {
-	path := filepath.Join(dir, "wal")
+// mendConsensusLog leaves in the file being written every record that can be read, and nothing else. The log is never
+// set aside: it has a validator's votes at the undecided height, and the block that it is locked on, which no peer may have.
+//
+// Left to itself, CometBFT would write after a record that a crash left unfinished, and so bury it, or cut the file at
+// its first bad record, however old. In older files it skips damage as it looks for the height to replay.
+func (d *Data) mendConsensusLog() ([]Finding, error) {
+	path := d.Path(consensusLog, "wal")
 	log, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+		return nil, nil
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
-	sound, err := soundRecords(log)
-	if err != nil || sound == len(log) {
-		return err
+	sound, damage := soundRecords(log)
+	switch {
+	case damage != nil:
+		err = errors.Join(tempfile.WriteFileAtomic(path, sound, 0o600), Sync(filepath.Dir(path)))
+		return []Finding{{consensusLog, damage, RemedyDrop}}, err
+	case len(sound) < len(log):
+		return nil, os.Truncate(path, int64(len(sound)))
 	}
-	return os.Truncate(path, int64(sound))
+	return nil, nil
 }
 
-// soundRecords returns the length of the log without its unfinished end.
-func soundRecords(log []byte) (int, error) {
-	offset := 0
-	for len(log)-offset >= recordHeaderBytes && !allZero(log[offset:]) {
+// soundRecords returns the records that can be read. An unfinished end is not damage.
+func soundRecords(log []byte) (sound []byte, damage error) {
+	for offset := 0; len(log)-offset >= recordHeaderBytes; {
 		rest := log[offset:]
-		size := recordSize(rest)
-		switch {
-		case startsWithRecord(rest):
-			offset += int(size)
-		case size <= maxRecordBytes && size > int64(len(rest)) && !holdsRecord(rest):
-			return offset, nil
-		default:
-			return 0, fmt.Errorf("%w at byte %d", errDamaged, offset)
+		if startsWithRecord(rest) {
+			sound = append(sound, rest[:recordSize(rest)]...)
+			offset += recordSize(rest)
+			continue
+		}
+		record, skipped := withTrueLength(rest), 0
+		if record == nil {
+			if skipped = nextRecord(rest); skipped == len(rest) {
+				break
+			}
+		}
+		damage = fmt.Errorf("a record is %w at byte %d", errDamaged, offset)
+		sound = append(sound, record...)
+		offset += len(record) + skipped
+	}
+	return sound, damage
+}
+
+func recordSize(record []byte) int {
+	return recordHeaderBytes + int(min(binary.BigEndian.Uint32(record[4:]), maxRecordBytes))
+}
+
+func startsWithRecord(log []byte) bool {
+	if len(log) < recordHeaderBytes {
+		return false
+	}
+	size := recordSize(log)
+	return size > recordHeaderBytes && size <= min(len(log), maxRecordBytes) &&
+		binary.BigEndian.Uint32(log) == crc32.Checksum(log[recordHeaderBytes:size], castagnoli)
+}
+
+// withTrueLength returns the first record if only its length is spoilt, which would otherwise pass for an unfinished end.
+func withTrueLength(log []byte) []byte {
+	var sum uint32
+	for end := recordHeaderBytes + 1; end <= min(len(log), maxRecordBytes); end++ {
+		sum = crc32.Update(sum, castagnoli, log[end-1:end])
+		if sum == binary.BigEndian.Uint32(log) && (end == len(log) || startsWithRecord(log[end:])) {
+			record := bytes.Clone(log[:end])
+			binary.BigEndian.PutUint32(record[4:], uint32(end-recordHeaderBytes))
+			return record
 		}
 	}
-	return offset, nil
+	return nil
 }
 
-func recordSize(record []byte) int64 {
-	return recordHeaderBytes + int64(binary.BigEndian.Uint32(record[4:]))
-}
-
-func startsWithRecord(bytes []byte) bool {
-	size := recordSize(bytes)
-	return size <= int64(len(bytes)) && isRecord(bytes[:size])
-}
-
-func isRecord(bytes []byte) bool {
-	body := bytes[recordHeaderBytes:]
-	return len(body) > 0 && binary.BigEndian.Uint32(bytes) == crc32.Checksum(body, castagnoli)
-}
-
-// holdsRecord is to this log what holdsChunk is to a journal.
-func holdsRecord(tail []byte) bool {
-	for offset := recordHeaderBytes; len(tail)-offset >= recordHeaderBytes; offset++ {
-		if startsWithRecord(tail[offset:]) {
-			return true
-		}
+// nextRecord returns where the records go on after a bad one, or else the end. It does not look
+// within the length that the bad one gives: a block's part has strangers' bytes, which can look like records.
+func nextRecord(log []byte) int {
+	offset := recordSize(log)
+	if offset > maxRecordBytes {
+		offset = recordHeaderBytes
 	}
-	return isRecord(tail)
+	for offset < len(log) && !startsWithRecord(log[offset:]) {
+		offset++
+	}
+	return min(offset, len(log))
 }
