@@ -240,3 +240,6 @@ tried and dropped in that stretch, so their figures cannot be measured again. Th
 ## Bugs
 
 Each of these tells how a bug showed, its cause, its fix, and what that cost. [The README](../README.md#known-issues) lists those that are still open.
+
+- [G5. An RPC server could end the node with one answer](bug-G5-a-malformed-commit.md)
+- [J2. One answer from an RPC server ended a running validator](bug-J2-an-answer-that-panics.md)

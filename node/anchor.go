@@ -10,6 +10,7 @@ import (
 	sm "github.com/cometbft/cometbft/state"
 	cmttypes "github.com/cometbft/cometbft/types"
 
+	"example.org/changeover/internal/admit"
 	"example.org/changeover/internal/wait"
 )
 
@@ -57,18 +58,19 @@ func (f *follower) anchorAhead(ctx context.Context) error {
 }
 
 // nextBlock succeeds only if the validators that state names have signed one.
-func nextBlock(ctx context.Context, server string, state sm.State, trustPeriod time.Duration) (*cmttypes.LightBlock, error) {
+func nextBlock(ctx context.Context, server string, state sm.State, trustPeriod time.Duration) (_ *cmttypes.LightBlock, err error) {
+	defer admit.Recover(&err)
 	if time.Since(state.LastBlockTime) > trustPeriod {
 		return nil, errors.New("the node's state is older than trust_period: remove its data, and give it a new trust_hash")
 	}
 	ctx, cancel := context.WithTimeout(ctx, rpcTimeout)
 	defer cancel()
-	provider, err := lighthttp.New(state.ChainID, server)
+	rpc, err := admit.Dial(server)
 	if err != nil {
 		return nil, err
 	}
 	height := max(state.LastBlockHeight+1, state.InitialHeight)
-	block, err := provider.LightBlock(ctx, height)
+	block, err := lighthttp.NewWithClient(state.ChainID, rpc).LightBlock(ctx, height)
 	if err != nil {
 		return nil, err
 	}

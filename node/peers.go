@@ -10,8 +10,8 @@ import (
 
 	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
 
+	"example.org/changeover/internal/admit"
 	"example.org/changeover/internal/wait"
-	"example.org/changeover/node/internal/statesync/join"
 )
 
 const (
@@ -44,7 +44,7 @@ func (f *follower) watchPeers(ctx context.Context) {
 func (f *follower) askServersForProof(ctx context.Context) {
 	var servers []*rpchttp.HTTP
 	for _, address := range slices.Compact(slices.Clone(f.comet.StateSync.RPCServers)) {
-		if server, err := join.DialRPC(address); err == nil {
+		if server, err := admit.Dial(address); err == nil {
 			servers = append(servers, server)
 		}
 	}
@@ -52,7 +52,7 @@ func (f *follower) askServersForProof(ctx context.Context) {
 		if view := f.view(); view.WantsProof() {
 			height := max(view.Height+1, f.genesis.InitialHeight) + 1
 			asking, cancel := context.WithTimeout(ctx, rpcTimeout)
-			if answer, err := servers[turn%len(servers)].Commit(asking, &height); err == nil && answer.Commit != nil {
+			if answer, err := servers[turn%len(servers)].Commit(asking, &height); err == nil {
 				f.peers.Consider(answer.Commit)
 			}
 			cancel()

@@ -5,26 +5,23 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
-	jsonrpc "github.com/cometbft/cometbft/rpc/jsonrpc/client"
 	cmttypes "github.com/cometbft/cometbft/types"
 	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"example.org/changeover/internal/admit"
 	"example.org/changeover/internal/wait"
 )
 
 const (
-	pollInterval     = 100 * time.Millisecond
-	staleAfter       = 5 * time.Second // with no new block for this long, ask another endpoint
-	maxResponseBytes = 128 << 20
-	cachedSets       = 64
+	pollInterval = 100 * time.Millisecond
+	staleAfter   = 5 * time.Second // with no new block for this long, ask another endpoint
+	cachedSets   = 64
 )
 
 // Chain is one chain, reached through any of several untrusted RPC endpoints. It is safe for
@@ -53,17 +50,9 @@ func Dial(chainID string, endpoints ...string) (*Chain, error) {
 		return nil, err
 	}
 	chain := &Chain{id: chainID, sets: sets, directory: directory{turn: make(chan struct{}, 1)}}
-	client := &http.Client{Transport: boundedTransport{&http.Transport{
-		Proxy:               http.ProxyFromEnvironment,
-		MaxIdleConnsPerHost: 32,
-		IdleConnTimeout:     5 * time.Second, // CometBFT hangs up after ten
-	}}}
 	for _, address := range endpoints {
-		if !strings.Contains(address, "://") {
-			address = "http://" + address
-		}
-		rpc, badRPC := rpchttp.NewWithClient(address, "/websocket", client)
-		plain, badPlain := jsonrpc.NewWithHTTPClient(address, client)
+		rpc, badRPC := admit.Dial(address)
+		plain, badPlain := admit.DialPlain(address)
 		if err := cmp.Or(badRPC, badPlain); err != nil {
 			return nil, fmt.Errorf("%s: endpoint %q: %w", chainID, address, err)
 		}
@@ -88,8 +77,6 @@ func (c *Chain) Latest(ctx context.Context) (*cmttypes.Header, error) {
 		switch {
 		case err != nil:
 			return nil, err
-		case result.Header == nil:
-			return nil, errors.New("no block yet")
 		case result.Header.ChainID != c.id:
 			return nil, fmt.Errorf("the endpoint serves %q", result.Header.ChainID)
 		}
@@ -144,15 +131,4 @@ func (c *Chain) polledHeight(ctx context.Context) (int64, error) {
 	}
 	c.poll.height = height
 	return height, nil
-}
-
-// boundedTransport keeps an endpoint from filling our memory with one answer.
-type boundedTransport struct{ inner http.RoundTripper }
-
-func (t boundedTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	response, err := t.inner.RoundTrip(request)
-	if err == nil {
-		response.Body = http.MaxBytesReader(nil, response.Body, maxResponseBytes)
-	}
-	return response, err
 }

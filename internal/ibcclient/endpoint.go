@@ -9,6 +9,8 @@ import (
 
 	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
 	jsonrpc "github.com/cometbft/cometbft/rpc/jsonrpc/client"
+
+	"example.org/changeover/internal/admit"
 )
 
 const (
@@ -44,7 +46,10 @@ func callEndpoints[T any](ctx context.Context, c *Chain, request func(context.Co
 			break // a second opinion is not worth the wait
 		}
 		attempt, cancel := context.WithTimeout(ctx, attemptTimeout)
-		answer, err := request(attempt, e)
+		answer, err := func() (_ T, err error) {
+			defer admit.Recover(&err)
+			return request(attempt, e)
+		}()
 		if attempt.Err() != nil && ctx.Err() == nil {
 			e.timedOut.Store(new(time.Now()))
 		}

@@ -6,10 +6,10 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/cometbft/cometbft/crypto"
-	"github.com/cometbft/cometbft/crypto/encoding"
 	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
 	cmttypes "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/internal/admit"
 )
 
 // Tip is the newest light block.
@@ -82,10 +82,10 @@ func checkedSet(untrusted []*cmttypes.Validator, hash []byte) (*cmttypes.Validat
 	var total int64
 	members := make([]*cmttypes.Validator, len(untrusted))
 	for i, v := range untrusted {
-		if v == nil || !wellFormedKey(v.PubKey) {
-			return nil, errors.New("a validator has no valid key")
+		if err := admit.Validator(v); err != nil {
+			return nil, err
 		}
-		if v.VotingPower <= 0 || v.VotingPower > cmttypes.MaxTotalVotingPower-total {
+		if v.VotingPower > cmttypes.MaxTotalVotingPower-total {
 			return nil, errors.New("voting power out of range")
 		}
 		total += v.VotingPower
@@ -99,16 +99,4 @@ func checkedSet(untrusted []*cmttypes.Validator, hash []byte) (*cmttypes.Validat
 		return nil, fmt.Errorf("the set hashes to %X, not %X", set.Hash(), hash)
 	}
 	return set, nil
-}
-
-// wellFormedKey guards against keys of the wrong length, whose Address method panics.
-func wellFormedKey(key crypto.PubKey) bool {
-	if key == nil {
-		return false
-	}
-	encoded, err := encoding.PubKeyToProto(key)
-	if err == nil {
-		_, err = encoding.PubKeyFromProto(encoded)
-	}
-	return err == nil
 }

@@ -18,6 +18,7 @@ import (
 	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
 	cmttypes "github.com/cometbft/cometbft/types"
 
+	"example.org/changeover/internal/admit"
 	"example.org/changeover/internal/ibcclient"
 )
 
@@ -69,7 +70,7 @@ func CheckTrust(ctx context.Context, trust light.TrustOptions, chainID string, s
 		switch {
 		case err != nil:
 			return err
-		case commit.Header == nil || !bytes.Equal(commit.Hash(), trust.Hash):
+		case !bytes.Equal(commit.Hash(), trust.Hash):
 			return fmt.Errorf("its block %d has another hash", trust.Height)
 		case commit.ChainID != chainID:
 			return fmt.Errorf("it is of %s, and the genesis file is of %s", commit.ChainID, chainID)
@@ -155,7 +156,7 @@ func appendPeer(peers []string, info p2p.DefaultNodeInfo, seenAt string) []strin
 
 func firstToAnswer(servers []string, ask func(rpc *rpchttp.HTTP, host string) error) (failures error) {
 	for _, server := range slices.Compact(slices.Clone(servers)) { // a lone server is named twice
-		rpc, err := DialRPC(server)
+		rpc, err := admit.Dial(server)
 		if err == nil {
 			address, _ := url.Parse(rpc.Remote()) // it has been parsed before
 			if err = ask(rpc, address.Hostname()); err == nil {
@@ -165,12 +166,4 @@ func firstToAnswer(servers []string, ask func(rpc *rpchttp.HTTP, host string) er
 		failures = errors.Join(failures, fmt.Errorf("%s: %w", server, err))
 	}
 	return failures
-}
-
-// DialRPC returns a client of a server as config.toml names it.
-func DialRPC(server string) (*rpchttp.HTTP, error) {
-	if !strings.Contains(server, "://") {
-		server = "http://" + server
-	}
-	return rpchttp.New(server, "/websocket")
 }

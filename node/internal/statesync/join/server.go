@@ -14,6 +14,7 @@ import (
 	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
 	cmttypes "github.com/cometbft/cometbft/types"
 
+	"example.org/changeover/internal/admit"
 	"example.org/changeover/internal/wait"
 )
 
@@ -42,7 +43,7 @@ type fetch struct {
 }
 
 func dialServer(chainID, address string, lead *atomic.Int64) (*server, error) {
-	rpc, err := DialRPC(address)
+	rpc, err := admit.Dial(address)
 	if err != nil {
 		return nil, err
 	}
@@ -77,6 +78,7 @@ func (s *server) fetch(ctx context.Context, height int64) *fetch {
 		s.fetches[height] = f
 		go func() {
 			defer close(f.done)
+			defer admit.Recover(&f.err)
 			f.block, f.err = s.awaitBlock(ctx, height)
 		}()
 	}
@@ -109,7 +111,7 @@ func (s *server) consensusParams(ctx context.Context, height int64) func(trusted
 	go func() {
 		answer, err := s.rpc.ConsensusParams(ctx, &height)
 		if err == nil {
-			params, err = answer.ConsensusParams, answer.ConsensusParams.ValidateBasic()
+			params = answer.ConsensusParams
 		}
 		failure <- err
 	}()
