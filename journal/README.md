@@ -243,3 +243,8 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 
 - [G5. An RPC server could end the node with one answer](bug-G5-a-malformed-commit.md)
 - [J2. One answer from an RPC server ended a running validator](bug-J2-an-answer-that-panics.md)
+- [A1. `rehearse --state` deleted `OUT/fork`, whatever it was](bug-A1-out-fork-deleted.md)
+- [A3. A chain on which every payment failed after the switch passed](bug-A3-failed-payments-passed.md)
+- [U1. A clean restart turned the live checks off](bug-U1-clean-restart-excused.md)
+- [U3. False results from an honest node passed](bug-U3-false-results.md)
+- [U4. A fork that showed only in precommits passed](bug-U4-fork-in-precommits.md)

@@ -36,13 +36,13 @@ var contractDoctorings = []doctoring{
 			return e.Node == "new0" && e.Query != nil && bytes.Contains(e.Query.Data, contract)
 		})
 	}},
-	{"a node with other results for a call", "6.4", "new1 has other results", nil, func(s *specimen) {
+	{"a node with other results for a call", "6.4", "new1 has other results", []string{"1.7"}, func(s *specimen) {
 		height := s.truth.Contracts[0].Calls[0].Height
 		_, results := s.block(s.main(), height)
 		results.TxResults[0].Code = wasmvmFailure
 		s.add(record.Entry{Node: "new1", Block: &record.Block{Block: s.blockEntry(s.main(), height).Block.Block, Results: must(results.Marshal())}})
 	}},
-	{"a call that a quorum failed", "6.4", "with code 29", nil, func(s *specimen) {
+	{"a call that a quorum failed", "6.4", "with code 29", []string{"4.1"}, func(s *specimen) {
 		tx := s.failedCallAtTheTip()
 		s.add(record.Entry{Tx: &record.Tx{Bytes: tx, Kind: record.Call, Due: s.truth.End()}})
 		s.add(record.Entry{At: s.truth.Last, Saved: &record.Saved{Tx: record.HashOf(tx), Height: lastWhole(s.main()).Height + 1, Code: wasmvmFailure}})

@@ -206,8 +206,11 @@ func (s *specimen) block(chain *history.Chain, height int64) (*cmtproto.Block, *
 func (s *specimen) editResults(chain *history.Chain, height int64, edit func(*abci.ResponseFinalizeBlock)) {
 	_, results := s.block(chain, height)
 	edit(results)
-	e := s.blockEntry(chain, height)
-	e.Block = &record.Block{Block: e.Block.Block, Results: must(results.Marshal())}
+	for i, e := range s.entries {
+		if e.Chain == chain.ID && e.Block != nil && heightOf(e) == height {
+			s.entries[i].Block = &record.Block{Block: e.Block.Block, Results: must(results.Marshal())}
+		}
+	}
 }
 
 // A forgery is what a doctored block holds.

@@ -25,7 +25,7 @@ func finality() Group {
 		{ID: "1.4", Title: "The blocks form one chain, with no gaps", run: (*auditor).blocksChain},
 		{ID: "1.5", Title: "Each set is the one its parent named, and at L the source's", run: (*auditor).setsChain},
 		{ID: "1.6", Title: "The old set's authority ends at L", run: (*auditor).authorityEndsAtL},
-		{ID: "1.7", Title: "What was saved stays saved", run: (*auditor).savedStaysSaved},
+		{ID: "1.7", Title: "What was saved stays saved", run: func(a *auditor) { a.savedStaysSaved(); a.resultsStayTheSame() }},
 		{ID: "1.8", Title: "A transaction takes effect at most once", run: (*auditor).effectAtMostOnce},
 		{ID: "1.9", Title: "A replay on stock IAVL agrees", run: (*auditor).replayAgrees},
 		{ID: "1.10", Title: "No honest key signs twice", run: (*auditor).noDoubleSign},
@@ -103,17 +103,44 @@ func (a *auditor) noFork() {
 	}
 }
 
-// forks describes each header that is not the chain's, and yet has a quorum: of its height's set,
+// forks describes each block that is not the chain's, and yet has a quorum: of its height's set,
 // or above a handoff of the set that had handed over.
 func (a *auditor) forks(chain *history.Chain) (forks []string) {
+	for height, said := range heights(chain) {
+		if hashes := decided(said, chain.SetAt(height)); len(hashes) > 1 {
+			forks = append(forks, fmt.Sprintf("%s height %d has two quorum-signed blocks: %.6X and %.6X", chain.ID, height, hashes[0], hashes[1]))
+		}
+	}
 	for said, claim := range strays(chain) {
-		if block := chain.Block(claim.Height); block != nil && said.SignedBy(block.Set, claim) {
-			forks = append(forks, fmt.Sprintf("%s height %d has two quorum-signed blocks: %X and %X", chain.ID, claim.Height, block.Hash[:6], claim.Hash[:6]))
-		} else if leg := a.signedByRetired(chain, said, claim); leg != nil {
+		if leg := a.signedByRetired(chain, said, claim); leg != nil {
 			forks = append(forks, fmt.Sprintf("block %X at height %d, above L = %d, is signed by a quorum of the old set", claim.Hash[:6], claim.Height, leg.Handoff.Height))
 		}
 	}
 	return forks
+}
+
+// decided lists the blocks for which a quorum precommitted in one round, whether or not anyone put those votes together in a commit.
+func decided(said *history.Height, set *verify.Set) (hashes []string) {
+	type choice struct {
+		round int32
+		block string
+	}
+	signers := map[choice]map[verify.Address]bool{}
+	for ballot, block := range ballots(said) {
+		if c := (choice{ballot.round, block}); ballot.step == cmtproto.PrecommitType && block != "" {
+			if signers[c] == nil {
+				signers[c] = map[verify.Address]bool{}
+			}
+			signers[c][ballot.signer] = true
+		}
+	}
+	for c, signed := range signers {
+		if set != nil && set.Quorum(func(address verify.Address) bool { return signed[address] }) {
+			hashes = append(hashes, c.block)
+		}
+	}
+	slices.Sort(hashes)
+	return slices.Compact(hashes)
 }
 
 // signedByRetired returns the handoff, if any, whose old set signed a stray header above its L.
@@ -250,6 +277,21 @@ func (a *auditor) savedStaysSaved() {
 	for _, node := range a.Manifest.Nodes {
 		if node.Chain == a.Main.ID && a.Honest(node.Name) {
 			a.catchesUpBeforeAnswering(node.Name)
+		}
+	}
+}
+
+// resultsStayTheSame holds every honest answer about a block against the one that the chain was followed by.
+func (a *auditor) resultsStayTheSame() {
+	for _, block := range a.Main.Blocks {
+		for _, body := range a.Main.Heights[block.Height].Claim(block.Hash).Bodies {
+			switch node, honest := a.honestServer(body.Source); {
+			case !honest || block.Body == nil: // 1.4 fails a block with no true results
+			case !bytes.Equal(body.ResultsHash, block.Body.ResultsHash):
+				a.failf("%s served other results for block %d than the chain's", node, block.Height)
+			case body.EventsHash != block.Body.EventsHash:
+				a.failf("%s served other events for block %d than %s", node, block.Height, nodeName(block.Body.Node))
+			}
 		}
 	}
 }

@@ -168,3 +168,49 @@ func TestANodeMayHavePrunedATransaction(t *testing.T) {
 	s.add(record.Entry{Node: "new0", Lookup: &record.Lookup{Tx: payment.Hashes[0], Error: "not found; earlier ones are pruned", Earliest: payment.Height + 1, Latest: s.main().Tip()}})
 	require.Empty(t, s.audit().Violations())
 }
+
+// The survey asks each node for old blocks and their results. What it gets must be the chain's.
+func TestAnHonestNodesOwnResultsAreHeldAgainstTheChain(t *testing.T) {
+	for name, edit := range map[string]func(*abci.ResponseFinalizeBlock){
+		"a payment that succeeded is said to have failed": func(r *abci.ResponseFinalizeBlock) { r.TxResults[0].Code = 5 },
+		"the events are gone":                             func(r *abci.ResponseFinalizeBlock) { r.TxResults[0].Events = nil },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSpecimen(t)
+			payment, _ := s.payment()
+			height := payment.Height
+			for _, p := range s.truth.Payments { // the newest, which no node may have pruned
+				if p.Chain == s.main() && p.Code == 0 {
+					height = max(height, p.Height)
+				}
+			}
+			block, results := s.block(s.main(), height)
+			serve := func() {
+				s.add(record.Entry{Node: "new3", Block: &record.Block{Block: must(block.Marshal()), Results: must(results.Marshal())}})
+			}
+			serve()
+			require.Empty(t, s.audit().Violations(), "the true results pass")
+			edit(results)
+			serve()
+			require.False(t, s.audit().Passed(), "new3 served false results for block %d, and the audit passed", height)
+		})
+	}
+}
+
+// This is what a set does when it decides a block, forgets that, and decides another: no key signs twice in a round.
+func TestAQuorumOfPrecommitsForAnotherBlockIsAFork(t *testing.T) {
+	for name, c := range map[string]struct {
+		signers int
+		fork    bool
+	}{"two of three, as a control": {2, false}, "all three": {3, true}} {
+		t.Run(name, func(t *testing.T) {
+			s := newSpecimen(t)
+			block := s.main().Block(5)
+			for _, member := range block.Set.Members[:c.signers] {
+				vote := &cmttypes.Vote{Type: cmtproto.PrecommitType, Height: 5, Round: 7, BlockID: blockID(otherHash), Timestamp: block.Time}
+				s.add(record.Entry{Vote: must(record.NewVote(s.vote(s.main(), member, vote)))})
+			}
+			require.Equal(t, c.fork, s.fails("1.3"), "whether 1.3 fails")
+		})
+	}
+}

@@ -32,7 +32,7 @@ func packets() Group {
 		{ID: "3.5", Title: "Each timeout is proven", run: (*auditor).timeoutsAreProven},
 		{ID: "3.6", Title: "Sequences have no gap or repeat", run: (*auditor).sequencesRun},
 		{ID: "3.7", Title: "Escrow, vouchers and supply add up", run: func(a *auditor) { a.valueIsConserved(); a.inheritanceIsUntouched("bank") }},
-		{ID: "3.8", Title: "A packet with time to spare is received", run: (*auditor).timelyPacketsArrive},
+		{ID: "3.8", Title: "A packet with time to spare is received", run: func(a *auditor) { a.timelyPacketsArrive(); a.transfersAreDelivered() }},
 	}}
 }
 
@@ -348,6 +348,18 @@ func (a *auditor) timelyPacketsArrive() {
 				a.failf("%s was not received, though it had a working relayer for %.0f s", packet, had.Seconds())
 				break
 			}
+		}
+	}
+}
+
+// transfersAreDelivered keeps a chain from passing by turning transfers away. Those of the load give it no reason to.
+func (a *auditor) transfersAreDelivered() {
+	for _, packet := range a.Packets {
+		if packet.Sent == nil || len(packet.Receipts) == 0 || packet.Delivery() != nil || a.Payment(packet.Sent.Tx) == nil {
+			continue
+		}
+		if _, isTransfer := packet.Value(); isTransfer {
+			a.failf("%s is a valid transfer, and %s rejected it at height %d", packet, packet.To.ID, packet.Receipts[0].Block.Height)
 		}
 	}
 }

@@ -42,7 +42,7 @@ func (a *auditor) nothingHeldTheDrain() {
 		}
 	}
 	for _, fault := range a.Faults {
-		if fault.For > 0 && fault.Span().Holds(a.End()) && !slices.Contains([]string{"leave", "churn", "cancel", "replan", "delegate"}, fault.Do) {
+		if fault.For > 0 && fault.Span().Holds(a.End()) && !slices.Contains([]string{"churn", "cancel", "replan", "delegate"}, fault.Do) {
 			a.failf("the drain ended before %s %s was undone", fault.Do, fault.Who)
 		}
 	}

@@ -1,12 +1,20 @@
 package audit
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 )
 
 // skip says that a check had nothing to go by, so that it is not counted as passed.
 func (a *auditor) skip(why string) { a.check.Skipped, a.check.Caveat = a.check.Failures == 0, why }
+
+// caveatf says what a check had to leave out.
+func (a *auditor) caveatf(format string, args ...any) {
+	if caveat := fmt.Sprintf(format, args...); !strings.Contains(a.check.Caveat, caveat) {
+		a.check.Caveat = strings.TrimSpace(a.check.Caveat + " " + caveat)
+	}
+}
 
 // isAboutLinks reports whether the check is of nothing but IBC's clients and packets.
 func (a *auditor) isAboutLinks() bool {

@@ -14,7 +14,7 @@ const quiet = 10 * time.Second
 
 func waits() Group {
 	return Group{"At most 60 seconds, and a stall rather than a fork", []Check{
-		{ID: "4.1", Title: "Every transaction is saved within 60 s", run: (*auditor).savedInTime},
+		{ID: "4.1", Title: "Every transaction is saved within 60 s", run: func(a *auditor) { a.savedInTime(); a.paymentsSucceed() }},
 		{ID: "4.2", Title: "Nothing pending at R is left behind", run: (*auditor).nothingLeftBehind},
 		{ID: "4.3", Title: "All disruption fits one 60 s window", run: (*auditor).disruptionFitsOneWindow},
 		{ID: "4.4", Title: "With both sets ready, the handoff happens", run: (*auditor).handoffHappens},

@@ -80,7 +80,7 @@ func (f *Fault) Span() Span {
 	switch {
 	case f.Began.IsZero():
 		return Span{Never, Never}
-	case f.Ended.IsZero() || f.Do == "leave":
+	case f.Ended.IsZero():
 		return Span{f.Began, Never}
 	default:
 		return Span{f.Began, f.Ended}

@@ -153,7 +153,7 @@ func (r *Run) Lag(relayer string) (slept, woke int64) {
 	return slept, woke
 }
 
-// FirstCarried is when a packet was first received across a handoff, or Never: from the chain on the
+// FirstCarried is when a packet was first delivered across a handoff, or Never: from the chain on the
 // word of a header above L, or by it in a block above L. Where a link also has IBC v2, each protocol must have carried one.
 func (r *Run) FirstCarried(leg *Leg, from, to *Chain) time.Time {
 	first := r.firstCarried(leg, from, to, false)
@@ -166,10 +166,10 @@ func (r *Run) FirstCarried(leg *Leg, from, to *Chain) time.Time {
 func (r *Run) firstCarried(leg *Leg, from, to *Chain, v2 bool) time.Time {
 	first := Never
 	for _, packet := range r.Packets {
-		if packet.From != from || packet.To != to || len(packet.Receipts) == 0 || packet.Receipts[0].IsV2 != v2 {
+		receipt := packet.Delivery()
+		if packet.From != from || packet.To != to || receipt == nil || receipt.IsV2 != v2 {
 			continue
 		}
-		receipt := packet.Receipts[0]
 		height := receipt.Block.Height
 		if from == r.Main {
 			height = int64(receipt.Proof.Height.RevisionHeight)

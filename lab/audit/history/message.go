@@ -61,16 +61,28 @@ var messageTypes = map[string]func() decoder{
 	"/ibc.applications.interchain_accounts.controller.v1.MsgSendTx": func() decoder { return &icacontroller.MsgSendTx{} },
 }
 
-func readMessages(tx []byte, result *abci.ExecTxResult) []Message {
+// packedMessages returns none of a transaction that does not decode.
+func packedMessages(tx []byte) []*codectypes.Any {
 	var raw txtypes.TxRaw
 	var body txtypes.TxBody
 	if raw.Unmarshal(tx) != nil || body.Unmarshal(raw.BodyBytes) != nil {
 		return nil
 	}
+	return body.Messages
+}
+
+func firstMessageType(tx []byte) string {
+	if packed := packedMessages(tx); len(packed) > 0 {
+		return packed[0].GetTypeUrl()
+	}
+	return ""
+}
+
+func readMessages(tx []byte, result *abci.ExecTxResult) []Message {
 	var data sdk.TxMsgData
 	_ = data.Unmarshal(result.Data) // a failed transaction has no responses
 	var messages []Message
-	for i, packed := range body.Messages {
+	for i, packed := range packedMessages(tx) {
 		message := Message{Body: decodeMessage(packed), Events: eventsOf(result, i)}
 		if message.Body == nil && !slices.ContainsFunc(message.Events, concernsIBC) {
 			continue

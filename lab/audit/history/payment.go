@@ -14,7 +14,8 @@ import (
 type Payment struct {
 	Chain      *Chain
 	Kind       record.TxKind
-	Fixed      bool // its wallet sent it once, to one node
+	Message    string // on a team's own chain: the type of its message
+	Fixed      bool   // its wallet sent it once, to one node
 	Hashes     []record.Hash
 	Due        time.Time
 	Saved      time.Time // when a client saw it in a block that really has it, or Never
@@ -41,6 +42,7 @@ type Inclusion struct {
 type sentTx struct {
 	chain    string
 	tx       *record.Tx // without its bytes
+	message  string
 	replies  [record.RefusedFinal + 1]bool
 	deferred bool
 	sendings Sendings
@@ -55,8 +57,9 @@ func (r *Run) sentTx(hash record.Hash) *sentTx {
 	return r.sent[hash]
 }
 
-func (r *Run) addTx(hash record.Hash, e record.Entry) {
+func (r *Run) addTx(hash record.Hash, message string, e record.Entry) {
 	sent := r.sentTx(hash)
+	sent.message = message
 	sent.chain, sent.tx = e.Chain, &record.Tx{Kind: e.Tx.Kind, Due: e.Tx.Due, Replaces: e.Tx.Replaces, Fixed: e.Tx.Fixed}
 }
 
@@ -152,7 +155,7 @@ func (r *Run) joinPayment(hash record.Hash, sent *sentTx) {
 		first = earlier
 	}
 	if first.payment == nil {
-		first.payment = &Payment{Chain: r.Chain(sent.chain), Kind: first.tx.Kind, Fixed: first.tx.Fixed, Due: first.tx.Due, Saved: Never}
+		first.payment = &Payment{Chain: r.Chain(sent.chain), Kind: first.tx.Kind, Message: first.message, Fixed: first.tx.Fixed, Due: first.tx.Due, Saved: Never}
 		if first.tx.Fixed {
 			r.Fixed = append(r.Fixed, first.payment)
 		} else {

@@ -114,8 +114,11 @@ func newRun(manifest *record.Manifest) (*Run, error) {
 // digest only reads the run, and only what newRun set.
 func (r *Run) digest(e record.Entry) filing {
 	if e.Tx != nil {
-		hash := record.HashOf(e.Tx.Bytes)
-		return func() { r.addTx(hash, e) }
+		hash, message := record.HashOf(e.Tx.Bytes), ""
+		if r.Manifest.Daemon != nil {
+			message = firstMessageType(e.Tx.Bytes)
+		}
+		return func() { r.addTx(hash, message, e) }
 	}
 	if e.Header == nil && e.Block == nil && e.Vote == nil && e.Query == nil && e.Validators == nil {
 		return func() { r.add(e) }

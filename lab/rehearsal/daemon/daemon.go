@@ -52,6 +52,9 @@ func Fit(ctx context.Context, s scenario.Scenario, options Options) (_ scenario.
 		if err := fork.CheckApart(options.State, options.Out); err != nil {
 			return s, err
 		}
+		if err := fork.CheckFree(filepath.Join(options.Out, forkFolder)); err != nil {
+			return s, err
+		}
 	}
 	if err := os.MkdirAll(options.Out, 0o750); err != nil {
 		return s, err

@@ -104,9 +104,11 @@ func (f *fitting) finishFork(ctx context.Context) error {
 	if err := f.rewrite(ctx, f.s, forked.Dir); err != nil {
 		return err
 	}
-	err := errors.Join(os.RemoveAll(kept), os.Rename(forked.Dir, kept))
+	if err := fork.Keep(forked.Dir, kept); err != nil {
+		return err
+	}
 	forked.Dir = kept
-	return err
+	return nil
 }
 
 // rewrite puts a scenario's founding into the state at dir, and notes the outcome in its Daemon.

@@ -53,31 +53,6 @@ type file struct {
 	size, modified int64
 }
 
-// CheckApart refuses a run's folder that is inside the home, before anything is made there.
-func CheckApart(home, out string) error {
-	itself, err := os.Stat(home)
-	if err != nil {
-		return fmt.Errorf("--state: %w", err)
-	}
-	data, _ := os.Stat(filepath.Join(home, "data")) // it may be a link to another disk
-	for dir := resolve(out); ; dir = filepath.Dir(dir) {
-		if info, err := os.Stat(dir); err == nil && (os.SameFile(info, itself) || os.SameFile(info, data)) {
-			return fmt.Errorf("--out is inside %s, to which a rehearsal never writes: name a folder elsewhere", home)
-		}
-		if dir == filepath.Dir(dir) {
-			return nil
-		}
-	}
-}
-
-// resolve follows the links in as much of an absolute path as exists.
-func resolve(path string) string {
-	if resolved, err := filepath.EvalSymlinks(path); err == nil || path == filepath.Dir(path) {
-		return resolved
-	}
-	return filepath.Join(resolve(filepath.Dir(path)), filepath.Base(path))
-}
-
 // ReadHome lists what is to be copied.
 func ReadHome(dir string) (*Home, error) {
 	h := &Home{dir: dir}
@@ -185,6 +160,8 @@ func Clone(dir, home string) error {
 		switch extension := filepath.Ext(path); {
 		case err != nil:
 			return err
+		case path == copyMark:
+			return nil
 		case entry.IsDir():
 			return os.MkdirAll(to, 0o700)
 		case (extension == ".ldb" || extension == ".sst") && os.Link(from, to) == nil:

@@ -64,6 +64,27 @@ func TestARunsFolderMayNotBeInTheHomeByAnyPath(t *testing.T) {
 	require.NoError(t, CheckApart(dir, filepath.Join(elsewhere, "out")))
 }
 
+func TestTheHomeMayNotBeInARunsFolderByAnyPath(t *testing.T) {
+	dir, out := homeWith(t, map[string]string{"data/state.db/1.ldb": "the node's"}), t.TempDir()
+	require.Error(t, CheckApart(dir, filepath.Dir(dir)))
+	require.NoError(t, CheckApart(dir, out))
+	require.NoError(t, os.Mkdir(filepath.Join(out, "fork"), 0o700))
+	require.NoError(t, os.Symlink(filepath.Join(out, "fork"), filepath.Join(dir, stockFolder)))
+	require.Error(t, CheckApart(dir, out))
+}
+
+func TestACopyReplacesOnlyAnEarlierCopy(t *testing.T) {
+	state := map[string]string{"data/application.db/1.ldb": "state"}
+	users, place, home := homeWith(t, nil), filepath.Join(t.TempDir(), "fork"), t.TempDir()
+	require.ErrorContains(t, Keep(homeWith(t, state), users), "no rehearsal made it")
+	require.FileExists(t, filepath.Join(users, "config", "genesis.json"))
+
+	require.NoError(t, Keep(homeWith(t, state), place))
+	require.NoError(t, Keep(homeWith(t, state), place))
+	require.NoError(t, Clone(place, home))
+	require.Error(t, CheckFree(home), "a home that was filled from the copy is no copy")
+}
+
 func TestANodesHomeIsNeverRewritten(t *testing.T) {
 	require.ErrorContains(t, Rewrite(t.Context(), Order{Dir: homeWith(t, nil)}), "only a copy")
 }
