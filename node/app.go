@@ -71,7 +71,9 @@ func observe(app servertypes.Application, called abci.Application, data *disk.Da
 
 func (a *observedApp) FinalizeBlock(ctx context.Context, req *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
 	res, err := a.Application.FinalizeBlock(ctx, req)
-	if err == nil {
+	if err != nil {
+		a.callForUpgrade(err)
+	} else {
 		a.heartbeats.Executed(req.Txs, res.TxResults)
 		a.mu.Lock()
 		defer a.mu.Unlock()

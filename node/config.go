@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/viper"
@@ -56,7 +57,7 @@ check-extensions = true
 
 # The folders in which those extensions keep their files, as patterns relative to the home. What a block
 # has written there is synced before the block is committed, so that a loss of power cannot take it.
-extension-folders = ["*wasm*", "data/*wasm*"]
+extension-folders = ["*wasm*", "data/*wasm*", "*/state/wasm", "data/*/state/wasm"]
 
 # Blocks and checkpoints that a peer still needs are kept past their time, for at most this long.
 # Blocks are kept only for a peer that config.toml names.
@@ -108,8 +109,10 @@ func readConfig(settings *viper.Viper) (appSettings, error) {
 	if err := settings.UnmarshalKey("changeover", &config); err != nil {
 		return config, fmt.Errorf("app.toml, [changeover]: %w", err)
 	}
-	if config.ExtensionFolders == nil { // a list is decoded over its default, and not in place of it
-		config.ExtensionFolders = []string{"*wasm*", "data/*wasm*"}
+	// A list is decoded over its default, and not in place of it. The template of version 0.1.0 wrote out the first two.
+	folders := []string{"*wasm*", "data/*wasm*", "*/state/wasm", "data/*/state/wasm"} // the last two are wasmvm's, under any name
+	if config.ExtensionFolders == nil || slices.Equal(config.ExtensionFolders, folders[:2]) {
+		config.ExtensionFolders = folders
 	}
 	if config.Store != chunkedStore && config.Store != stockStore {
 		return config, fmt.Errorf("app.toml, [changeover]: store is %q, and must be %q or %q", config.Store, chunkedStore, stockStore)

@@ -50,6 +50,9 @@ func readHome(serverCtx *server.Context, clientCtx client.Context, options Optio
 		log: serverCtx.Logger.With("module", "node"), cometLog: serverlog.CometLoggerWrapper{Logger: serverCtx.Logger},
 	}
 	h.recovery, h.data = recovery.New(h.comet, h.log)
+	if err := h.data.CheckPlaces(); err != nil {
+		return nil, err
+	}
 	if h.config, err = readConfig(serverCtx.Viper); err != nil {
 		return nil, err
 	}

@@ -50,12 +50,29 @@ func (n *node) joinIfEmpty(ctx context.Context) error {
 	}
 	joined, err := n.fetchState(ctx, trust, extensions)
 	if errors.Is(err, join.ErrNothingOffered) {
-		return n.startFromGenesis(err)
+		return n.doWithout(err)
 	}
 	if err != nil {
 		return err
 	}
 	return n.bootstrap(joined)
+}
+
+// doWithout goes back to the state that the node gave up, if that was sound.
+func (n *node) doWithout(why error) error {
+	if err := n.closeChunked(); err != nil {
+		return err
+	}
+	taken, err := n.data.TakeBack(n.config.Store == chunkedStore)
+	if err != nil {
+		return err
+	}
+	if !taken {
+		return n.startFromGenesis(why)
+	}
+	n.log.Info("Going back to the state that was set aside", "no_state_because", why)
+	n.arrival = arrival{skipFailed: true}
+	return n.undoSkip()
 }
 
 func (n *node) startFromGenesis(why error) error {
@@ -124,6 +141,9 @@ func (n *node) importSnapshot(ctx context.Context, snapshot snapshottypes.Snapsh
 func (n *node) bootstrap(joined join.Result) error {
 	if err := n.recovery.Bootstrap(joined.State, joined.Commit); err != nil {
 		return err
+	}
+	if others := n.data.OtherDatabases(); len(others) > 0 {
+		n.log.Error("The node has fetched a state, and left these as they were. Any that follows the chain is now out of date", "databases", others)
 	}
 	n.arrival.nearTip, n.arrival.extensionsChecked = joined.NearTip, true
 	return n.data.MarkUsable()

@@ -57,7 +57,7 @@ func (f *follower) keepUp(ctx context.Context) {
 	}
 }
 
-// rejoin gives up the node's state for a newer one, since no peer has the next block.
+// rejoin has the node look for a newer state, since no peer has the next block. It keeps its own until it has found one.
 func (f *follower) rejoin(ctx context.Context, view catchup.View) error {
 	if view.Executing {
 		return nil // It has the next block, and meanwhile hears only peers that take no part in consensus.
@@ -66,12 +66,18 @@ func (f *follower) rejoin(ctx context.Context, view catchup.View) error {
 		return fmt.Errorf("no peer has block %d, and the node will wait for one that does: %w. "+
 			"Add an archive node to persistent_peers; or, to skip to the tip, lower that setting and restart", view.Height+1, err)
 	}
+	if f.arrival.skipFailed && time.Since(f.started) < rejoinRetry {
+		return fmt.Errorf("no peer has block %d, and none gave a newer state: the node will look again", view.Height+1)
+	}
 	if err := f.anchorAhead(ctx); err != nil {
 		return fmt.Errorf("no peer has block %d, and the node cannot yet fetch a newer state: %w", view.Height+1, err)
 	}
 	if f.cmt.BlockStore().Height() <= view.Height { // or it came after all
 		f.log.Error("The peers have pruned the next block: fetching the state again", "height", view.Height)
-		f.recovery.Refetch("left behind")
+		if err := os.Setenv(skipVariable, byAnyMeans); err != nil {
+			return err
+		}
+		f.recovery.Restart("left behind")
 	}
 	return nil
 }
@@ -92,7 +98,7 @@ func (f *follower) skipByChangesets(ctx context.Context, view catchup.View) erro
 	if err := f.anchorAhead(ctx); err != nil {
 		return fmt.Errorf("the node is far behind, and cannot yet fetch changesets: %w", err)
 	}
-	if err := errors.Join(os.Setenv(skipVariable, "1"), os.Setenv(provenVariable, strconv.FormatInt(view.Proven, 10))); err != nil {
+	if err := errors.Join(os.Setenv(skipVariable, byChangesets), os.Setenv(provenVariable, strconv.FormatInt(view.Proven, 10))); err != nil {
 		return err
 	}
 	f.recovery.Restart("far behind, and only a node that is starting can apply changesets")

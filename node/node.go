@@ -96,6 +96,9 @@ func (n *node) checkData() error {
 
 // follow opens the application, and follows the chain until ctx ends.
 func (n *node) follow(ctx context.Context) error {
+	if err := n.dropUnfinishedCommit(); err != nil {
+		return err
+	}
 	app, err := n.openWholeApp(ctx)
 	if err != nil {
 		return err

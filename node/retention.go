@@ -7,6 +7,7 @@ import (
 
 	pruningtypes "cosmossdk.io/store/pruning/types"
 	dbm "github.com/cometbft/cometbft-db"
+	"github.com/cosmos/cosmos-sdk/server"
 	"github.com/spf13/cast"
 
 	"example.org/changeover/internal/nodestatus"
@@ -37,7 +38,8 @@ func (n *node) spareOldVersions() error {
 
 func (f *follower) openShelf() (err error) {
 	height := max(f.app.progress().Height, f.reached)
-	f.shelf, err = history.Open(f.data, dbm.BackendType(f.comet.DBBackend), f.retention(), height, f.cometLog.With("module", "history"))
+	f.shelf, err = history.Open(f.data, dbm.BackendType(f.comet.DBBackend), server.GetAppDBBackend(f.serverCtx.Viper),
+		f.retention(), height, f.cometLog.With("module", "history"))
 	return err
 }
 

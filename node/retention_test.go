@@ -2,11 +2,14 @@ package node_test
 
 import (
 	"os"
+	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/nodestatus"
+	"example.org/changeover/node"
 )
 
 // requireServes demands a block and its results.
@@ -86,4 +89,61 @@ func TestDamageCostsNoBlocks(t *testing.T) {
 	})
 	archive.requireServes(2)
 	archive.requireServes(savedAt)
+}
+
+// The state's old versions are history of their own, whatever has become of the blocks.
+func TestAnArchiveOfOldVersionsIsKeptWhenTheBlockStoreIsLost(t *testing.T) {
+	for name, lose := range map[string]func(*process){
+		"damaged": func(p *process) { p.flip("blockstore.db/*.log") },
+		"missing": func(p *process) { require.NoError(p.t, os.RemoveAll(p.path("data", "blockstore.db"))) },
+	} {
+		for store, folder := range map[string]string{"chunked": "chunked.db", "iavl": "application.db"} {
+			t.Run(name+"/"+store, func(t *testing.T) {
+				nodes := newNetwork(t, 1, 1)
+				validator, archive := nodes[0], nodes[1]
+				settings := "pruning = 'nothing'\n[changeover]\nstore = '" + store + "'\nswarm-port = 0\n"
+				require.NoError(t, os.WriteFile(archive.path("config", "app.toml"), []byte(settings), 0o600))
+				start(nodes...)
+				archive.awaitReady(3 * snapshotEvery)
+				archive.awaitAnchor()
+				archive.stop()
+
+				lose(archive)
+				start(archive)
+				archive.awaitLog("fetching it again")
+				archive.awaitReady(validator.status().Height)
+				archive.await("delete what was set aside", func() bool {
+					_, err := os.Stat(archive.path("data", "set-aside"))
+					return os.IsNotExist(err)
+				})
+				time.Sleep(2 * time.Second) // the shelf is pruned just after that
+
+				kept, err := filepath.Glob(archive.path("data", "history", "*", folder))
+				require.NoError(t, err)
+				require.NotEmpty(t, kept, "pruning is \"nothing\", and the former state has been deleted")
+			})
+		}
+	}
+}
+
+// A node that has lost a file fails a transaction that the chain has not, and stops. It may then say that it lacks that block, but not what it got wrong.
+func TestAMendedNodeDoesNotServeTheResultsThatItGotWrong(t *testing.T) {
+	nodes := newContractNetwork(t, 1, node.ChunkedStore)
+	validator, victim := nodes[0], nodes[1]
+	victim.trust(validator)
+	start(victim)
+	victim.awaitReady(validator.status().Height)
+
+	require.NoError(t, os.Remove(victim.contractFile(2)))
+	savedAt := validator.upload(3) // with code 0
+	victim.await("execute that block", func() bool { return victim.status().Height >= savedAt })
+	validator.awaitReady(savedAt + 2*snapshotEvery)
+	victim.kill()
+	start(victim)
+	victim.awaitLog("fetching it again")
+	victim.awaitReady(validator.upload(4) + 2)
+
+	if results, err := victim.BlockResults(t.Context(), &savedAt); err == nil {
+		require.Zero(t, results.TxsResults[0].Code, results.TxsResults[0].Log)
+	}
 }

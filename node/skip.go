@@ -7,8 +7,10 @@ import (
 	"os"
 	"time"
 
+	snapshottypes "cosmossdk.io/store/snapshots/types"
 	"golang.org/x/sync/errgroup"
 
+	"example.org/changeover/internal/multistore"
 	"example.org/changeover/node/internal/disk"
 	"example.org/changeover/node/internal/history"
 	"example.org/changeover/node/internal/statesync/join"
@@ -19,14 +21,18 @@ const (
 	leastSkipped = 10
 	// skipVariable carries a running node's wish to skip ahead across its restart.
 	skipVariable = "CHANGEOVER_SKIP_AHEAD"
+	byChangesets = "1"
+	byAnyMeans   = "any" // of a node whose peers have pruned its next block
 	// skipRetry is how long a node executes blocks after it has failed to skip.
 	skipRetry = 5 * time.Minute
+	// rejoinRetry is how long one that was left behind then waits for a peer with its next block.
+	rejoinRetry = 20 * time.Second
 )
 
 // skipIfFarBehind has a node that starts far behind a busy chain apply changesets in place of blocks. Executing gains on such a
 // chain only by what is left of each second, and changesets are ten times as fast. It is decided now, to open the store only once.
 func (n *node) skipIfFarBehind(ctx context.Context) error {
-	wished := os.Getenv(skipVariable) != ""
+	wish := os.Getenv(skipVariable)
 	if err := errors.Join(os.Unsetenv(skipVariable), n.undoSkip()); err != nil {
 		return err
 	}
@@ -35,9 +41,15 @@ func (n *node) skipIfFarBehind(ctx context.Context) error {
 		return err
 	}
 	state, err := states.Load()
-	if err != nil || n.config.Store != chunkedStore || state.LastBlockHeight == 0 {
+	switch {
+	case err != nil || state.LastBlockHeight == 0:
 		return err
+	case wish == byAnyMeans:
+		return n.skip(ctx, state.LastBlockHeight, wish)
+	case n.config.Store != chunkedStore:
+		return nil
 	}
+	wished := wish != ""
 	perSecond := recentTraffic(blocks).perSecond
 	missedMany := func(by time.Time) bool {
 		return n.config.SkipAfterTxs > 0 && perSecond*by.Sub(state.LastBlockTime).Seconds() >= float64(n.config.SkipAfterTxs)
@@ -59,7 +71,7 @@ func (n *node) skipIfFarBehind(ctx context.Context) error {
 		n.log.Info("Not skipping ahead by changesets", "height", state.LastBlockHeight, "why", err)
 		return ctx.Err()
 	}
-	return n.skip(ctx)
+	return n.skip(ctx, state.LastBlockHeight, byChangesets)
 }
 
 // scout fails unless skipping seems worth trying. If it is, the verified tip becomes the anchor.
@@ -78,40 +90,82 @@ func (n *node) scout(ctx context.Context, height int64, missedMany func(by time.
 	return n.anchor.Save(tip.Height, tip.Hash())
 }
 
-// skip gives up the node's blocks only once its store is near the tip, and the light client has vouched for it.
-func (n *node) skip(ctx context.Context) error {
-	from := n.chunked.DB().Latest().Version
-	n.log.Info("The node is far behind: fetching the changes since its state", "height", from)
-	if err := n.data.BeginSkip(from); err != nil {
-		return err
+// skip gives up the node's blocks only once its store is near the tip, and the light client has vouched for it; or else for a
+// checkpoint or a snapshot that has been verified. Until then a failure, or a crash, leaves the node where it was.
+func (n *node) skip(ctx context.Context, height int64, means string) error {
+	from := height
+	if n.config.Store == chunkedStore {
+		chunked, err := n.openChunked()
+		if err != nil {
+			return nil //nolint:nilerr // it will be met again, where damage is dealt with
+		}
+		from = chunked.DB().Latest().Version
+		if err := n.data.BeginSkip(from); err != nil {
+			return err
+		}
 	}
-	reached, err := n.fetchChangesets(ctx)
+	n.log.Info("The node is far behind: fetching the changes since its state", "height", from)
+	reached, err := n.fetchNewer(ctx, from, means)
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	if err == nil && reached.State.LastBlockHeight <= from {
+	if !n.data.IsUnusable() && err == nil && reached.State.LastBlockHeight <= from {
 		err = errors.New("the rpc_servers are no further on than this node")
 	}
-	if err != nil {
+	if err == nil && means == byChangesets {
+		var chunked *multistore.Store
+		if chunked, err = n.openChunked(); err == nil {
+			err = checkNoUpgradeSince(chunked.DB(), from)
+		}
+	}
+	switch {
+	case errors.Is(err, join.ErrNothingOffered) && n.data.IsUnusable():
+		return n.doWithout(err)
+	case err != nil && n.data.IsUnusable():
+		return err
+	case err != nil:
 		n.log.Error("Cannot skip ahead, and will execute the blocks", "height", from, "why", err)
 		n.arrival.skipFailed = true
 		return n.undoSkip()
+	}
+	if err := n.giveUpData(); err != nil {
+		return err
+	}
+	return n.bootstrap(reached)
+}
+
+// giveUpData sets aside what the node has, unless it has done so already. Until [node.bootstrap], a restart finds it condemned.
+func (n *node) giveUpData() error {
+	if n.data.IsUnusable() {
+		return nil
 	}
 	for _, step := range []func() error{n.data.MarkUnusable, n.data.EndSkip, n.data.Clear} {
 		if err := step(); err != nil {
 			return err
 		}
 	}
-	return n.bootstrap(reached)
+	return nil
 }
 
-func (n *node) fetchChangesets(ctx context.Context) (join.Result, error) {
+func (n *node) fetchNewer(ctx context.Context, from int64, means string) (join.Result, error) {
 	trust, err := n.anchor.RootOfTrust()
 	if err != nil {
 		return join.Result{}, err
 	}
 	config := n.joinConfig(trust)
-	config.ChangesetsOnly = true
+	config.ChangesetsOnly, config.Patience = means == byChangesets, storePatience
+	config.Import = func(ctx context.Context, snapshot snapshottypes.Snapshot, chunks []string) error {
+		if err := errors.Join(n.data.NoteSound(from), n.giveUpData()); err != nil {
+			return err
+		}
+		return n.importSnapshot(ctx, snapshot, chunks)
+	}
+	config.Holds = func() int64 {
+		if n.data.IsUnusable() {
+			return 0
+		}
+		return from
+	}
 	if config.Extensions, err = nameExtensions.Send(ctx, nothing{}); err != nil {
 		return join.Result{}, err
 	}

@@ -39,20 +39,36 @@ func readStoreOptions(settings *viper.Viper) (tree.Options, error) {
 	return config.storeOptions(), err
 }
 
+// dropUnfinishedCommit lets stock IAVL execute a block again. The chunked store commits all of a block or none.
+func (n *node) dropUnfinishedCommit() error {
+	if n.config.Store != stockStore {
+		return nil
+	}
+	_, blocks, err := n.recovery.CometStores()
+	if err != nil {
+		return err
+	}
+	db, err := n.data.AppDB(server.GetAppDBBackend(n.serverCtx.Viper))
+	if err != nil {
+		return err
+	}
+	if blocks.Height() > rootmulti.GetLatestVersion(db) { // a block is stored before it is executed
+		unfinished, err := disk.DropUnfinishedStores(db, n.genesis.InitialHeight)
+		if err != nil {
+			return fmt.Errorf("look for an unfinished commit: %w", err)
+		}
+		if len(unfinished) > 0 {
+			n.log.Info("Dropped what an unfinished commit had written", "stores", unfinished)
+		}
+	}
+	return db.Close() // an errand may need it
+}
+
 // openApp opens the application on the store that app.toml names.
 func (n *node) openApp() (servertypes.Application, error) {
 	db, err := n.data.AppDB(server.GetAppDBBackend(n.serverCtx.Viper))
 	if err != nil {
 		return nil, err
-	}
-	if n.config.Store == stockStore { // ours commits all of a block or none
-		unfinished, err := disk.DropUnfinishedStores(db, n.genesis.InitialHeight)
-		if err != nil {
-			return nil, err
-		}
-		if len(unfinished) > 0 {
-			n.log.Info("Dropped new stores whose first block was never committed", "stores", unfinished)
-		}
 	}
 	db, err = chooseStore(db, n.config, n.data.Path(disk.Chunked), n.openChunked)
 	if errors.Is(err, tree.ErrDamaged) || errors.Is(err, tree.ErrImporting) {

@@ -128,6 +128,9 @@ func (s swarmStore) Open() (*tree.DB, error) {
 }
 
 func (s swarmStore) Import() (*tree.Importer, error) {
+	if err := s.giveUpData(); err != nil {
+		return nil, err
+	}
 	if err := s.closeChunked(); err != nil {
 		s.log.Error("Cannot close the state that is being given up", "err", err)
 	}

@@ -55,12 +55,21 @@ func (k *kvStore) check(err error) {
 	}
 }
 
+// checkRead lets a reader fail alone whose version has been pruned. That is a simulation, which reads
+// the working version beside the blocks and has outlasted it. A block's own version is the latest.
+func (k *kvStore) checkRead(err error) {
+	if errors.Is(err, tree.ErrNoVersion) {
+		panic(err)
+	}
+	k.check(err)
+}
+
 func (k *kvStore) Get(key []byte) []byte {
 	if k.reader == nil {
 		return nil
 	}
 	value, err := k.reader.Get(key)
-	k.check(err)
+	k.checkRead(err)
 	return value
 }
 
@@ -91,7 +100,7 @@ func (k *kvStore) iterator(start, end []byte, ascending bool) types.Iterator {
 		return dbadapter.Store{DB: dbm.NewMemDB()}.Iterator(nil, nil)
 	}
 	entries := k.reader.Iterator(start, end, ascending)
-	k.check(entries.Error())
+	k.checkRead(entries.Error())
 	return checkedIterator{entries, k}
 }
 
@@ -103,7 +112,7 @@ type checkedIterator struct {
 
 func (i checkedIterator) Next() {
 	i.Iterator.Next()
-	i.store.check(i.Error())
+	i.store.checkRead(i.Error())
 }
 
 func (*kvStore) GetStoreType() types.StoreType { return types.StoreTypeIAVL }

@@ -33,7 +33,7 @@ func Option(db dbm.DB) func(*baseapp.BaseApp) {
 }
 
 // ignoredSettings are the SDK's for stock IAVL. The trees have their own caches and figures, and a
-// snapshot holds on to its own version.
+// snapshot holds on to its own version: see [Store.Snapshot].
 type ignoredSettings struct{}
 
 func (ignoredSettings) SetInterBlockCache(types.MultiStorePersistentCache) {}
@@ -42,4 +42,3 @@ func (ignoredSettings) SetIAVLDisableFastNode(bool)                        {}
 func (ignoredSettings) SetIAVLSyncPruning(bool)                            {}
 func (ignoredSettings) SetMetrics(metrics.StoreMetrics)                    {}
 func (ignoredSettings) SetSnapshotInterval(uint64)                         {}
-func (ignoredSettings) PruneSnapshotHeight(int64)                          {}

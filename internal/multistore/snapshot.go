@@ -15,12 +15,13 @@ import (
 )
 
 // Snapshot writes a version exactly as the stock multistore would, so that peers of either kind can serve its chunks.
+// The SDK's extensions read that version next, so it is kept until PruneSnapshotHeight, or else the next snapshot.
 func (s *Store) Snapshot(height uint64, to protoio.Writer) error {
 	pin, err := s.db.Pin(int64(height))
 	if err != nil {
 		return err
 	}
-	defer pin.Release()
+	s.holdForSnapshot(pin)
 	for _, root := range pin.Manifest().Roots {
 		opening := &snapshottypes.SnapshotItem_Store{Store: &snapshottypes.SnapshotStoreItem{Name: root.Name}}
 		if err := to.WriteMsg(&snapshottypes.SnapshotItem{Item: opening}); err != nil {
@@ -35,6 +36,35 @@ func (s *Store) Snapshot(height uint64, to protoio.Writer) error {
 		}
 	}
 	return nil
+}
+
+// PruneSnapshotHeight is how the SDK says that a snapshot has ended, well or badly.
+func (s *Store) PruneSnapshotHeight(height int64) {
+	if pin := s.snapshotPin(height); pin != nil && s.snapshot.CompareAndSwap(pin, nil) {
+		pin.Release()
+	}
+}
+
+// holdForSnapshot lets go of whichever version was held before. pin may be nil.
+func (s *Store) holdForSnapshot(pin *tree.Pin) {
+	if former := s.snapshot.Swap(pin); former != nil {
+		former.Release()
+	}
+}
+
+func (s *Store) snapshotPin(version int64) *tree.Pin {
+	if pin := s.snapshot.Load(); pin != nil && pin.Manifest().Version == version {
+		return pin
+	}
+	return nil
+}
+
+// view prefers a snapshot's, since any other may expire as it is read.
+func (s *Store) view(version int64) (*tree.View, error) {
+	if pin := s.snapshotPin(version); pin != nil {
+		return pin.View, nil
+	}
+	return s.db.View(version)
 }
 
 // Restore fills an empty store from a stock snapshot, and returns the item that follows the last tree.

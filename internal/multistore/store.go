@@ -29,6 +29,8 @@ type Store struct {
 	pruning pruningtypes.PruningOptions
 	mounts  map[types.StoreKey]types.StoreType
 	loaded  atomic.Pointer[loaded]
+	// snapshot holds the version of the snapshot that is being written.
+	snapshot atomic.Pointer[tree.Pin]
 	// failure is the first error that the working version met. See fail.
 	failure atomic.Pointer[error]
 }
@@ -141,6 +143,7 @@ func (s *Store) RollbackToVersion(version int64) error {
 	if version <= 0 {
 		return fmt.Errorf("cannot roll back to version %d", version)
 	}
+	s.holdForSnapshot(nil)
 	if err := s.db.Rollback(version); err != nil {
 		return err
 	}
@@ -187,7 +190,7 @@ func (s *Store) CacheMultiStore() types.CacheMultiStore {
 
 // CacheMultiStoreWithVersion returns a branch of a committed version, which cannot be written back.
 func (s *Store) CacheMultiStoreWithVersion(version int64) (types.CacheMultiStore, error) {
-	view, err := s.db.View(version)
+	view, err := s.view(version)
 	if err != nil {
 		return nil, err
 	}

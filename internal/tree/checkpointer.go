@@ -203,6 +203,9 @@ func (db *DB) checkpointAndPrune(view *View) error {
 	if err := db.saveCheckpoint(view, s); err != nil {
 		return err
 	}
+	if !db.committed.Load() { // A command that only reads may not have been told how much the node keeps.
+		return nil
+	}
 	pruned, err := db.prune()
 	if err != nil || !pruned {
 		return err

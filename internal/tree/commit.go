@@ -191,6 +191,7 @@ func (db *DB) commit(d draft, changeset []byte) error {
 	if err := db.log.append(d.version, changeset); err != nil {
 		return db.fail(err)
 	}
+	db.committed.Store(true)
 	db.publish(d)
 	return nil
 }

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -58,6 +60,7 @@ type DB struct {
 
 	// What a reader needs to tell damage from a chunk that is rightly gone: see tenure.
 	forwardings  atomic.Int64
+	committed    atomic.Bool // by this process
 	rollbacks    atomic.Int64
 	unbrokenFrom atomic.Int64 // no checkpoint from this version on has been pruned
 
@@ -130,6 +133,14 @@ func (db *DB) recover() error {
 		return damaged("there is a log, but no checkpoint")
 	}
 	return db.chunks.keepOnly(nil)
+}
+
+// IsEmpty reports whether dir is known to hold no version, without opening it. An unfinished import is none.
+func IsEmpty(dir string) bool {
+	entries, err := os.ReadDir(dir)
+	return err == nil && !slices.ContainsFunc(entries, func(entry os.DirEntry) bool {
+		return strings.HasPrefix(entry.Name(), checkpointPrefix) || strings.HasPrefix(entry.Name(), logPrefix)
+	})
 }
 
 // viewsAfterRestart is how many of the last versions are hashed as the log is replayed, and so are ready for queries.

@@ -47,9 +47,13 @@ func followed(b []byte, broken int64) bool {
 	if h, ok := decodeRecordHeader(b); ok && h.number == broken {
 		return h.length < int64(len(b)-recordHeaderBytes)
 	}
+	// The header is lost, so this may be searching a payload, in which strangers can put what looks like a
+	// record. Only one counts that is whole and ends the file, which they would have to foresee to its last byte.
 	for i := range b {
-		if h, ok := decodeRecordHeader(b[i:]); ok && h.number > broken && h.number-broken <= int64(len(b)) {
-			return true
+		if h, ok := decodeRecordHeader(b[i:]); ok && h.number > broken && h.length == int64(len(b)-i-recordHeaderBytes) {
+			if _, _, whole := cutRecord(b[i:], h.number); whole {
+				return true
+			}
 		}
 	}
 	return false

@@ -48,7 +48,7 @@ so the command can be interrupted at any point, and run again.`,
 }
 
 func convertStore(ctx context.Context, serverCtx *server.Context, options tree.Options, out io.Writer) (err error) {
-	data := disk.New(serverCtx.Config.DBDir(), func(error) {}) // the read that met the damage fails too
+	data := disk.InHome(serverCtx.Config, func(error) {}) // the read that met the damage fails too
 	if !data.Has("application.db") {
 		return fmt.Errorf("%s has no state in stock IAVL: name the --home of a node that has, and is stopped", data.Path())
 	}

@@ -9,55 +9,107 @@ import (
 	"strings"
 
 	cometdb "github.com/cometbft/cometbft-db"
+	appdb "github.com/cosmos/cosmos-db"
+
+	"example.org/changeover/internal/tree"
 )
+
+// ErrShelfTaken means that another folder must be chosen.
+var ErrShelfTaken = errors.New("that folder of the history is taken")
 
 // setAside keeps the first copy of an entry: a later one is a replacement that was never finished.
 func (d *Data) setAside(entry string) error {
-	if err := os.MkdirAll(d.Path(setAside), 0o700); err != nil {
-		return err
-	}
 	if d.HasSetAside(entry) {
 		return os.RemoveAll(d.Path(entry))
 	}
-	return os.Rename(d.Path(entry), d.Path(setAside, entry))
+	return move(d.Path(entry), d.Path(setAside, entry))
+}
+
+// move makes the folder that it needs, and outlives a loss of power.
+func move(from, to string) error {
+	folder := filepath.Dir(to)
+	if err := os.MkdirAll(folder, 0o700); err != nil {
+		return err
+	}
+	if err := os.Rename(from, to); err != nil {
+		return err
+	}
+	return errors.Join(Sync(folder), Sync(filepath.Dir(folder)), Sync(filepath.Dir(from)))
 }
 
 // HasSetAside reports whether an entry has been set aside.
-func (d *Data) HasSetAside(entry string) bool { return d.Has(filepath.Join(setAside, entry)) }
+func (d *Data) HasSetAside(entry string) bool { return d.Has(setAside, entry) }
 
 // DropSetAside deletes what was set aside, but for the entries named.
-func (d *Data) DropSetAside(except ...string) error {
-	entries, err := os.ReadDir(d.Path(setAside))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	for _, entry := range entries {
-		if !slices.Contains(except, entry.Name()) {
-			err = errors.Join(err, os.RemoveAll(d.Path(setAside, entry.Name())))
+func (d *Data) DropSetAside(except ...string) (err error) {
+	for _, entry := range append([]string{consensusLog}, chainEntries...) { // version 0.1.0 set that aside too
+		if !slices.Contains(except, entry) {
+			err = errors.Join(err, os.RemoveAll(d.Path(setAside, entry)))
 		}
 	}
-	_ = os.Remove(d.Path(setAside)) // if it is empty
+	for _, dir := range d.Dirs() {
+		_ = os.Remove(filepath.Join(dir, setAside)) // if it is empty
+	}
 	return err
 }
 
-// Shelve moves entries that were set aside to a folder of History, where this package deletes nothing.
+// Shelve moves entries that were set aside to a folder of History. It fails with [ErrShelfTaken], and
+// moves nothing, if the folder has one of them already.
 func (d *Data) Shelve(folder string, entries []string) error {
+	entries = slices.DeleteFunc(slices.Clone(entries), func(entry string) bool { return !d.HasSetAside(entry) })
+	if slices.ContainsFunc(entries, func(entry string) bool { return d.Has(History, folder, entry) }) {
+		return ErrShelfTaken
+	}
 	for _, entry := range entries {
-		if !d.HasSetAside(entry) {
-			continue
-		}
 		to := d.Path(History, folder, entry)
-		if d.Has(filepath.Join(History, folder, entry)) {
-			continue // The node has not moved since it shelved that one, so this has nothing more.
-		}
-		if err := os.MkdirAll(filepath.Dir(to), 0o700); err != nil {
-			return err
-		}
-		if err := errors.Join(os.Rename(d.Path(setAside, entry), to), Sync(filepath.Dir(to)), Sync(d.Path(History)), Sync(d.dir)); err != nil {
+		if err := errors.Join(move(d.Path(setAside, entry), to), Sync(filepath.Dir(d.Path(entry)))); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// Shelves lists the folders of History.
+func (d *Data) Shelves() (folders []string, _ error) {
+	for _, dir := range d.Dirs() {
+		entries, err := os.ReadDir(filepath.Join(dir, History))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		for _, entry := range entries {
+			folders = append(folders, entry.Name())
+		}
+	}
+	slices.Sort(folders)
+	return slices.Compact(folders), nil
+}
+
+// DropShelf deletes a folder of History.
+func (d *Data) DropShelf(folder string) (err error) {
+	for _, dir := range d.Dirs() {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(dir, History, folder)))
+	}
+	return err
+}
+
+// ShelfHasState is false only if it is sure that a folder of History has no version of the application's state.
+func (d *Data) ShelfHasState(folder string, backend appdb.BackendType) bool {
+	if d.Has(History, folder, Chunked) && !tree.IsEmpty(d.Path(History, folder, Chunked)) {
+		return true
+	}
+	if !d.Has(History, folder, Application) {
+		return false
+	}
+	if d.Has(History, folder, Application, condemned) {
+		return true
+	}
+	db, err := appdb.NewDB(applicationDB, backend, d.Path(History, folder))
+	if err != nil {
+		return true
+	}
+	defer db.Close()
+	committed, err := db.Has([]byte("s/latest"))
+	return committed || err != nil
 }
 
 // OpenShelved opens one of CometBFT's databases where it lies, unless it was found damaged.

@@ -14,11 +14,13 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
 
+	cmtconfig "github.com/cometbft/cometbft/config"
 	"github.com/cometbft/cometbft/libs/tempfile"
 )
 
@@ -40,11 +42,20 @@ const (
 	condemned    = "condemned"
 )
 
+var (
+	// cometEntries are the databases that db_dir in config.toml moves. The SDK keeps its own in the home's data folder regardless.
+	cometEntries = []string{Archive, Blocks, "evidence.db", "index.db", Results, "tx_index.db"}
+	// chainEntries are all that the node checks, and may replace. Anything else may be the only copy: sign state, the
+	// consensus log, an application's own database, or an operator's backup.
+	chainEntries = append([]string{Application, Chunked, Snapshots}, cometEntries...)
+)
+
 // Data is a node's data directory.
 type Data struct {
 	dir      string
+	cometDir string
 	onDamage func(error)
-	lock     *os.File
+	locks    []*os.File
 	closed   atomic.Bool
 
 	mu   sync.Mutex
@@ -54,24 +65,60 @@ type Data struct {
 // New returns the data in dir. onDamage is called by any goroutine that meets
 // damage in a database, and should not return.
 func New(dir string, onDamage func(error)) *Data {
-	return &Data{dir: dir, onDamage: onDamage, open: map[string]*database{}}
+	return &Data{dir: dir, cometDir: dir, onDamage: onDamage, open: map[string]*database{}}
 }
 
-// Path returns the path of something in the directory.
+// InHome is [New] for a home, whose config.toml may have CometBFT's databases elsewhere.
+func InHome(config *cmtconfig.Config, onDamage func(error)) *Data {
+	d := New(filepath.Join(config.RootDir, cmtconfig.DefaultDataDir), onDamage)
+	d.cometDir = filepath.Clean(config.DBDir())
+	return d
+}
+
+// Path returns the path of something in the directory. One of CometBFT's databases is
+// under db_dir even when it is set aside or shelved, since a rename cannot cross disks.
 func (d *Data) Path(elements ...string) string {
-	return filepath.Join(d.dir, filepath.Join(elements...))
+	dir := d.dir
+	if slices.ContainsFunc(elements, func(element string) bool { return slices.Contains(cometEntries, element) }) {
+		dir = d.cometDir
+	}
+	return filepath.Join(dir, filepath.Join(elements...))
+}
+
+// Dirs returns the directory, and db_dir if that is another.
+func (d *Data) Dirs() []string {
+	own, _ := os.Stat(d.dir)
+	if comet, _ := os.Stat(d.cometDir); d.dir == d.cometDir || os.SameFile(own, comet) {
+		return []string{d.dir}
+	}
+	return []string{d.dir, d.cometDir}
 }
 
 // Lock keeps any other node out of the directory, until Close or the end of the process.
-func (d *Data) Lock() (err error) {
-	if err := os.MkdirAll(d.dir, 0o700); err != nil {
+func (d *Data) Lock() error {
+	if err := errors.Join(os.MkdirAll(d.dir, 0o700), os.MkdirAll(d.cometDir, 0o700)); err != nil {
 		return err
 	}
-	if d.lock, err = os.Open(d.dir); err != nil {
-		return err
+	for _, dir := range d.Dirs() {
+		lock, err := os.Open(dir)
+		if err != nil {
+			return err
+		}
+		d.locks = append(d.locks, lock)
+		if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+			return fmt.Errorf("another node is using %s: %w", dir, err)
+		}
 	}
-	if err := syscall.Flock(int(d.lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
-		return fmt.Errorf("another node is using %s: %w", d.dir, err)
+	return nil
+}
+
+// CheckPlaces refuses a state that is under db_dir, where version 0.1.0 put it. The node would take it for lost.
+func (d *Data) CheckPlaces() error {
+	for _, entry := range []string{Application, Chunked} {
+		if _, err := os.Stat(filepath.Join(d.cometDir, entry)); err == nil && !d.Has(entry) {
+			return fmt.Errorf("%s is in %s, but db_dir is only for %s: move all else from there to %s",
+				entry, d.cometDir, strings.Join(cometEntries, ", "), d.dir)
+		}
 	}
 	return nil
 }
@@ -81,8 +128,8 @@ func (d *Data) Lock() (err error) {
 func (d *Data) Close() {
 	d.closed.Store(true)
 	d.closeDatabases()
-	if d.lock != nil {
-		_ = d.lock.Close()
+	for _, lock := range d.locks {
+		_ = lock.Close()
 	}
 }
 
@@ -100,7 +147,7 @@ func (d *Data) IsUnusable() bool { return d.Has(condemned) }
 
 // MarkUsable marks the data as fit to use.
 func (d *Data) MarkUsable() error {
-	if err := os.RemoveAll(d.Path(condemned)); err != nil {
+	if err := errors.Join(os.RemoveAll(d.Path(condemned)), os.RemoveAll(d.Path(givenUp))); err != nil {
 		return err
 	}
 	return Sync(d.dir)
@@ -120,11 +167,7 @@ func Sync(path string) error {
 // and the chunked store, which the next is built on.
 func (d *Data) Clear() error {
 	d.closeDatabases()
-	entries, err := d.chainData()
-	if err != nil {
-		return err
-	}
-	for _, entry := range entries {
+	for _, entry := range d.chainData() {
 		if entry == Archive || entry == Chunked {
 			continue
 		}
@@ -135,15 +178,21 @@ func (d *Data) Clear() error {
 	return nil
 }
 
-// chainData lists what the node got from the chain. It goes by what it knows,
-// so that sign state is safe here whatever its file is called. The consensus log is not among it: no peer can supply that.
-func (d *Data) chainData() ([]string, error) {
-	entries, err := os.ReadDir(d.dir)
-	var names []string
+// chainData lists what the node has got from the chain. It passes over an entry that is a link, which a rename would undo.
+func (d *Data) chainData() []string {
+	return slices.DeleteFunc(slices.Clone(chainEntries), func(entry string) bool {
+		info, err := os.Lstat(d.Path(entry))
+		return err != nil || !info.IsDir()
+	})
+}
+
+// OtherDatabases lists the folders that look like databases, and are not the node's.
+func (d *Data) OtherDatabases() (names []string) {
+	entries, _ := os.ReadDir(d.dir)
 	for _, entry := range entries {
-		if name := entry.Name(); entry.IsDir() && (strings.HasSuffix(name, ".db") || name == Snapshots) {
+		if name := entry.Name(); entry.IsDir() && strings.HasSuffix(name, ".db") && !slices.Contains(chainEntries, name) {
 			names = append(names, name)
 		}
 	}
-	return names, err
+	return names
 }

@@ -23,7 +23,7 @@ func openLevelDB[GoLevelDB any](path string, options *opt.Options) (*GoLevelDB, 
 	if err != nil {
 		return nil, err
 	}
-	db, err := leveldb.Open(syncingJournals{folder, new(atomic.Pointer[error])}, options)
+	db, err := leveldb.Open(syncingJournals{notingSyncs{folder, path}, new(atomic.Pointer[error])}, options)
 	if err != nil {
 		_ = folder.Close()
 		return nil, err

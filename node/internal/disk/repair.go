@@ -5,9 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"slices"
-	"strings"
 
 	"github.com/syndtr/goleveldb/leveldb"
 	leveldberrors "github.com/syndtr/goleveldb/leveldb/errors"
@@ -65,14 +63,10 @@ type Finding struct {
 // Repair checks what must be checked before any database is opened, and sets
 // aside whatever the node cannot use. Databases are checked only if they are LevelDB's.
 func (d *Data) Repair(levelDB bool) (findings []Finding, err error) {
-	entries, err := d.chainData()
-	if err != nil {
-		return nil, err
-	}
 	if findings, err = d.mendConsensusLog(); err != nil {
 		return findings, err
 	}
-	for _, entry := range entries {
+	for _, entry := range d.chainData() {
 		damage := d.check(entry, levelDB)
 		switch {
 		case damage == nil:
@@ -107,33 +101,13 @@ func (d *Data) check(entry string, levelDB bool) error {
 	case entry == Snapshots:
 		return checkWholeDatabase(d.Path(entry, "metadata.db"))
 	default:
-		return checkJournals(d.Path(entry))
+		return mendJournals(d.Path(entry))
 	}
-}
-
-// checkJournals checks a database's journals, and its manifest, which has the same format.
-func checkJournals(dir string) error {
-	files, err := os.ReadDir(dir)
-	if err != nil {
-		return err
-	}
-	for _, file := range files {
-		if name := file.Name(); strings.HasSuffix(name, ".log") || strings.HasPrefix(name, "MANIFEST-") {
-			content, err := os.ReadFile(filepath.Join(dir, name))
-			if err != nil {
-				return err
-			}
-			if err := checkJournal(content); err != nil {
-				return fmt.Errorf("%s: %w", name, err)
-			}
-		}
-	}
-	return nil
 }
 
 // checkWholeDatabase is for a small database that the SDK opens by itself, without our wrapper.
 func checkWholeDatabase(dir string) error {
-	if err := checkJournals(dir); err != nil {
+	if err := mendJournals(dir); err != nil {
 		if errors.Is(err, fs.ErrNotExist) {
 			return nil
 		}

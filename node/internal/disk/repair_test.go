@@ -11,6 +11,7 @@ import (
 	"strings"
 	"testing"
 
+	cmtconfig "github.com/cometbft/cometbft/config"
 	appdb "github.com/cosmos/cosmos-db"
 	"github.com/stretchr/testify/require"
 	"github.com/syndtr/goleveldb/leveldb/journal"
@@ -222,4 +223,64 @@ func TestMakingRoomSparesHistory(t *testing.T) {
 	require.NoError(t, data.Shelve("7", []string{Blocks, Results}))
 	require.NoError(t, data.DropSetAside())
 	require.DirExists(t, data.Path(History, "7", Blocks))
+}
+
+// No peer can supply an application's own database, or an operator's copy of an old one.
+func TestHealingDeletesOnlyWhatTheNodeFetchesAgain(t *testing.T) {
+	data := New(sample(t), nil)
+	for _, name := range []string{"offchain.db", "application-before-v2.db"} {
+		require.NoError(t, os.Mkdir(data.Path(name), 0o700))
+		require.NoError(t, os.WriteFile(data.Path(name, "precious"), []byte("the only copy"), 0o600))
+	}
+	require.NoError(t, data.MarkUnusable()) // as for damage, for being left behind, and for a first join
+	_, err := data.Repair(true)
+	require.NoError(t, err)
+	require.NoError(t, data.MarkUsable())
+	require.NoError(t, data.DropSetAside())
+	require.FileExists(t, data.Path("offchain.db", "precious"))
+	require.FileExists(t, data.Path("application-before-v2.db", "precious"))
+}
+
+func TestASoundDatabaseOfAnotherKindDoesNotCondemnTheNode(t *testing.T) {
+	data := New(sample(t), nil)
+	db, err := appdb.NewDB("offchain", appdb.PebbleDBBackend, data.Path())
+	require.NoError(t, err)
+	require.NoError(t, db.SetSync([]byte("key"), []byte("value")))
+	require.NoError(t, db.Close())
+
+	findings, err := data.Repair(true)
+	require.NoError(t, err)
+	require.Empty(t, findings)
+}
+
+func TestAShelfIsNeverWrittenOver(t *testing.T) {
+	data := New(t.TempDir(), nil)
+	for _, want := range []error{nil, ErrShelfTaken} {
+		require.NoError(t, os.Mkdir(data.Path(Blocks), 0o700))
+		require.NoError(t, data.Clear())
+		require.Equal(t, want, data.Shelve("7", []string{Blocks, Results}))
+	}
+	require.True(t, data.HasSetAside(Blocks))
+}
+
+func TestCometBFTsDatabasesStayUnderTheirDBDir(t *testing.T) {
+	config := cmtconfig.DefaultConfig().SetRoot(t.TempDir())
+	config.DBPath = t.TempDir()
+	data := InHome(config, nil)
+	require.NoError(t, data.Lock())
+	defer data.Close()
+	require.NoError(t, os.Mkdir(filepath.Join(config.DBPath, Application), 0o700))
+	require.ErrorContains(t, data.CheckPlaces(), "move all else")
+	require.NoError(t, os.Rename(filepath.Join(config.DBPath, Application), filepath.Join(config.RootDir, "data", Application)))
+	require.NoError(t, data.CheckPlaces())
+
+	require.NoError(t, os.Mkdir(filepath.Join(config.DBPath, Blocks), 0o700))
+	require.NoError(t, data.Clear())
+	require.NoError(t, data.Shelve("7", []string{Blocks, Application}))
+	require.DirExists(t, filepath.Join(config.DBPath, History, "7", Blocks))
+	require.DirExists(t, filepath.Join(config.RootDir, "data", History, "7", Application))
+	require.NoError(t, data.DropShelf("7"))
+	shelves, err := data.Shelves()
+	require.NoError(t, err)
+	require.Empty(t, shelves)
 }

@@ -46,8 +46,8 @@ func (d *Data) SetStoreAside() error {
 }
 
 // Has reports whether the directory has an entry.
-func (d *Data) Has(entry string) bool {
-	_, err := os.Stat(d.Path(entry))
+func (d *Data) Has(elements ...string) bool {
+	_, err := os.Stat(d.Path(elements...))
 	return !errors.Is(err, fs.ErrNotExist)
 }
 

@@ -4,29 +4,37 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
+	"strconv"
 
 	"cosmossdk.io/log"
 	"cosmossdk.io/store/metrics"
 	"cosmossdk.io/store/rootmulti"
 	storetypes "cosmossdk.io/store/types"
+	"cosmossdk.io/store/wrapper"
 	appdb "github.com/cosmos/cosmos-db"
+	"github.com/cosmos/iavl"
 )
 
-// The stock multistore keeps a store under "s/k:NAME/". There IAVL keeps an index and notes, which
-// sort before "n"; any nodes of its old format, from "n" on; and its nodes, under "s" and their version.
+// The stock multistore keeps a store under "s/k:NAME/". There IAVL keeps its nodes, under "s", their version and a number, which
+// is 1 for the root. It may keep an index of the latest values under "f", with a note that ends in the version of that index.
 const (
-	storesPrefix   = "s/k:"
-	oldNodesPrefix = "n"
-	nodesPrefix    = "s"
+	storesPrefix = "s/k:"
+	nodesPrefix  = "s"
+	indexPrefix  = "f"
+	indexNote    = "mstorage_version"
 )
 
-// DropUnfinishedStores deletes from stock IAVL the stores whose very first commit was cut short,
-// and returns their names. firstHeight is that of the chain's first block.
+// DropUnfinishedStores deletes from stock IAVL what a commit that was cut short has left half written, so that its block can be
+// executed again. It returns the stores that had any. firstHeight is that of the chain's first block. It may read a whole index.
 //
 // The SDK commits store by store, and notes the height last. After a crash it loads each store at
 // the noted height, but a new one at whatever it holds. The block that made that store, an upgrade
 // or the chain's first, would run again on its own results, and the node could never start.
+//
+// IAVL in turn writes a version in parts: first its index, then its nodes, and last its root. It takes any node
+// for a sign that the whole version is there, and it believes an index that has half of the next version.
 func DropUnfinishedStores(db appdb.DB, firstHeight int64) (dropped []string, err error) {
 	height, committed := rootmulti.GetLatestVersion(db), &storetypes.CommitInfo{}
 	if height > 0 {
@@ -34,18 +42,27 @@ func DropUnfinishedStores(db appdb.DB, firstHeight int64) (dropped []string, err
 			return nil, err
 		}
 	}
+	for _, info := range committed.StoreInfos {
+		if had, err := dropUnfinishedVersion(appdb.NewPrefixDB(db, storePrefix(info.Name)), info.CommitId.Version); err != nil {
+			return nil, fmt.Errorf("store %s: %w", info.Name, err)
+		} else if had {
+			dropped = append(dropped, info.Name)
+		}
+	}
 	names, err := storeNames(db)
 	if err != nil {
 		return nil, err
 	}
 	for _, name := range names {
-		if slices.ContainsFunc(committed.StoreInfos, func(info storetypes.StoreInfo) bool { return info.Name == name }) {
+		// A committed store's name may have a slash, and so begin with this one.
+		if slices.ContainsFunc(committed.StoreInfos, func(info storetypes.StoreInfo) bool {
+			return bytes.HasPrefix(storePrefix(info.Name), storePrefix(name))
+		}) {
 			continue
 		}
 		store := appdb.NewPrefixDB(db, storePrefix(name))
-		// Any other version is history: of a store that was removed, say.
-		history, err := hasOtherVersion(store, max(height+1, firstHeight))
-		if err == nil && !history {
+		unfinished, err := holdsOnlyFirstVersion(store, max(height+1, firstHeight))
+		if unfinished {
 			dropped, err = append(dropped, name), deleteAll(store)
 		}
 		if err != nil {
@@ -57,6 +74,11 @@ func DropUnfinishedStores(db appdb.DB, firstHeight int64) (dropped []string, err
 
 func storePrefix(name string) []byte { return []byte(storesPrefix + name + "/") }
 
+func nodesOf(version int64) []byte {
+	return binary.BigEndian.AppendUint64([]byte(nodesPrefix), uint64(version))
+}
+
+// storeNames returns each name only up to its first slash.
 func storeNames(db appdb.DB) (names []string, err error) {
 	for from := []byte(storesPrefix); ; {
 		key, err := firstKey(db, from, storetypes.PrefixEndBytes([]byte(storesPrefix)))
@@ -68,11 +90,76 @@ func storeNames(db appdb.DB) (names []string, err error) {
 	}
 }
 
-func hasOtherVersion(store appdb.DB, version int64) (bool, error) {
-	nodes := binary.BigEndian.AppendUint64([]byte(nodesPrefix), uint64(version))
-	before, errBefore := firstKey(store, []byte(oldNodesPrefix), nodes)
-	after, errAfter := firstKey(store, storetypes.PrefixEndBytes(nodes), nil)
-	return before != nil || after != nil, errors.Join(errBefore, errAfter)
+// dropUnfinishedVersion leaves a next version that is whole: IAVL finds that the block comes to the same again.
+func dropUnfinishedVersion(store appdb.DB, committed int64) (had bool, _ error) {
+	if committed <= 0 { // it is not IAVL
+		return false, nil
+	}
+	next := appdb.NewPrefixDB(store, nodesOf(committed+1))
+	if whole, err := next.Has([]byte{0, 0, 0, 1}); whole || err != nil {
+		return false, err
+	}
+	node, err := firstKey(next, nil, nil)
+	if err != nil {
+		return false, err
+	}
+	if node == nil {
+		if half, err := indexIsHalfNew(store, committed); !half || err != nil {
+			return false, err
+		}
+	}
+	if err := store.Delete([]byte(indexNote)); err != nil { // so IAVL makes the index again
+		return false, err
+	}
+	return true, deleteAll(next)
+}
+
+// indexIsHalfNew looks for a later value, and counts the keys, since a deletion leaves no other trace.
+func indexIsHalfNew(store appdb.DB, committed int64) (bool, error) {
+	note, err := store.Get([]byte(indexNote))
+	if err != nil || !bytes.HasSuffix(note, strconv.AppendInt([]byte("-"), committed, 10)) {
+		return false, err // IAVL believes no index but that of its latest version
+	}
+	tree, err := iavl.NewMutableTree(wrapper.NewDBWrapper(store), 0, true, log.NewNopLogger()).GetImmutable(committed)
+	if err != nil {
+		return false, err
+	}
+	var keys int64
+	old, err := every(appdb.NewPrefixDB(store, []byte(indexPrefix)), func(_, value []byte) bool {
+		keys++
+		return indexedAt(value) <= committed
+	})
+	return !old || keys != tree.Size(), err
+}
+
+func indexedAt(value []byte) int64 {
+	version, _ := binary.Varint(value)
+	return version
+}
+
+// holdsOnlyFirstVersion is false if there is any key that a first commit would not have written.
+// That may be the history of a store that was removed, or belong to one whose name goes on after a slash.
+func holdsOnlyFirstVersion(store appdb.DB, version int64) (bool, error) {
+	return every(store, func(key, value []byte) bool {
+		if bytes.HasPrefix(key, []byte(indexPrefix)) {
+			return indexedAt(value) == version || indexedAt(value) == 1 // IAVL counts from 1 here, whatever the first version
+		}
+		return string(key) == indexNote || bytes.HasPrefix(key, nodesOf(version))
+	})
+}
+
+func every(db appdb.DB, holds func(key, value []byte) bool) (bool, error) {
+	entries, err := db.Iterator(nil, nil)
+	if err != nil {
+		return false, err
+	}
+	defer entries.Close()
+	for ; entries.Valid(); entries.Next() {
+		if !holds(entries.Key(), entries.Value()) {
+			return false, nil
+		}
+	}
+	return entries.Error() == nil, entries.Error()
 }
 
 func firstKey(db appdb.DB, from, to []byte) ([]byte, error) {

@@ -71,3 +71,26 @@ func TestOnlyAStoreThatWasNeverCommittedIsDropped(t *testing.T) {
 	require.NoError(t, db.Delete([]byte(noteOfHeight)))
 	requireDropped() // a whole history, with the note lost
 }
+
+func TestACommittedStoreIsNeverDroppedWhateverItsName(t *testing.T) {
+	db := appdb.NewMemDB()
+	for range 3 {
+		commitTo(t, db, nil, "bank", "ibc/hooks")
+	}
+	hooks := appdb.NewPrefixDB(db, storePrefix("ibc/hooks"))
+	want := contents(t, hooks)
+	dropped, err := DropUnfinishedStores(db, 1)
+	require.NoError(t, err)
+	require.Empty(t, dropped)
+	require.Equal(t, want, contents(t, hooks))
+}
+
+func TestTheHistoryOfARemovedStoreIsKeptWhateverItsName(t *testing.T) {
+	db := appdb.NewMemDB()
+	commitTo(t, db, nil, "bank", "ibc/fees", "ibc/hooks")
+	commitTo(t, db, nil, "bank")
+	want := contents(t, db)
+	_, err := DropUnfinishedStores(db, 1)
+	require.NoError(t, err)
+	require.Equal(t, want, contents(t, db))
+}

@@ -34,9 +34,20 @@ type reply[Result any] struct {
 // Asked reports whether this process is there only to run an errand.
 func Asked() bool { return os.Getenv(variable) != "" }
 
+// Program returns a path of the very program that is running. The next version may have been installed in its place, ahead of an upgrade.
+func Program() (string, error) {
+	const running = "/proc/self/exe"
+	path, err := os.Executable()
+	self, noProc := os.Stat(running)
+	if installed, _ := os.Stat(path); noProc != nil || os.SameFile(self, installed) {
+		return path, err // which keeps the name of the process
+	}
+	return running, nil
+}
+
 // Send has a new process run the errand, and returns once that has ended.
 func (e Errand[Request, Result]) Send(ctx context.Context, request Request) (result Result, err error) {
-	program, err := os.Executable()
+	program, err := Program()
 	if err != nil {
 		return result, err
 	}

@@ -18,6 +18,8 @@ const (
 	occupy Errand[string, int] = "occupy"
 	// nodeVariable makes the test binary a node, which sends an errand to lock the file that it names.
 	nodeVariable = "ERRAND_TEST_NODE"
+	// replacedVariable makes it one that has another program installed in its place, and then sends an errand.
+	replacedVariable = "ERRAND_TEST_REPLACED"
 )
 
 func TestMain(m *testing.M) {
@@ -27,6 +29,10 @@ func TestMain(m *testing.M) {
 		err = errors.Join(obey.Serve(serveObey), occupy.Serve(serveOccupy))
 	case path != "":
 		_, err = occupy.Send(context.Background(), path)
+	case os.Getenv(replacedVariable) != "":
+		if err = os.Rename(os.Getenv(replacedVariable), os.Args[0]); err == nil {
+			_, err = obey.Send(context.Background(), "succeed")
+		}
 	default:
 		os.Exit(m.Run())
 	}
@@ -80,4 +86,15 @@ func TestAnErrandEndsWithItsNode(t *testing.T) {
 	require.NoError(t, node.Process.Kill())
 	require.Error(t, node.Wait())
 	require.Eventually(t, free, time.Minute, 10*time.Millisecond)
+}
+
+func TestTheRunningProgramIsUsedThoughAnotherHasBeenInstalled(t *testing.T) {
+	self, err := os.ReadFile(os.Args[0])
+	require.NoError(t, err)
+	installed, next := filepath.Join(t.TempDir(), "daemon"), filepath.Join(t.TempDir(), "next")
+	require.NoError(t, errors.Join(os.WriteFile(installed, self, 0o700), os.WriteFile(next, []byte("#!/bin/sh\nexit 9\n"), 0o700)))
+	node := exec.CommandContext(t.Context(), installed)
+	node.Env = append(os.Environ(), replacedVariable+"="+next)
+	said, err := node.CombinedOutput()
+	require.NoError(t, err, "%s", said)
 }

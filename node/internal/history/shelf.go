@@ -3,9 +3,6 @@ package history
 import (
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"sync"
@@ -14,6 +11,7 @@ import (
 	"github.com/cometbft/cometbft/libs/log"
 	sm "github.com/cometbft/cometbft/state"
 	cmtstore "github.com/cometbft/cometbft/store"
+	appdb "github.com/cosmos/cosmos-db"
 
 	"example.org/changeover/node/internal/disk"
 )
@@ -21,6 +19,7 @@ import (
 // Shelf is the databases that a node had before it fetched a newer state. Each such time
 // has a folder, which is named for a height that none of its blocks is above.
 type Shelf struct {
+	data *disk.Data
 	keep Retention
 	log  log.Logger
 
@@ -29,8 +28,9 @@ type Shelf struct {
 }
 
 type folder struct {
-	path   string
+	name   string
 	height int64
+	empty  bool // of blocks and of states, as a node leaves it that joins for the first time
 	dbs    []dbm.DB
 	blocks *cmtstore.BlockStore // nil if it is damaged: the files are kept all the same
 	states sm.Store
@@ -45,41 +45,46 @@ func (r Retention) Entries() []string {
 }
 
 // Open shelves what the node has set aside, and opens the shelf. height is no lower than any that the node has had.
-func Open(data *disk.Data, backend dbm.BackendType, keep Retention, height int64, logger log.Logger) (*Shelf, error) {
-	if err := data.Shelve(strconv.FormatInt(height, 10), keep.Entries()); err != nil {
+func Open(data *disk.Data, backend dbm.BackendType, appBackend appdb.BackendType, keep Retention, height int64, logger log.Logger) (*Shelf, error) {
+	err := disk.ErrShelfTaken // as it is if the node is mended twice below one anchor
+	for ; errors.Is(err, disk.ErrShelfTaken); height++ {
+		err = data.Shelve(strconv.FormatInt(height, 10), keep.Entries())
+	}
+	if err != nil {
 		return nil, err
 	}
-	names, err := os.ReadDir(data.Path(disk.History))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	names, err := data.Shelves()
+	if err != nil {
 		return nil, err
 	}
-	s := &Shelf{keep: keep, log: logger}
+	s := &Shelf{data: data, keep: keep, log: logger}
 	for _, name := range names {
-		f := &folder{path: data.Path(disk.History, name.Name())}
-		if f.height, err = strconv.ParseInt(name.Name(), 10, 64); err != nil {
+		f := &folder{name: name}
+		if f.height, err = strconv.ParseInt(name, 10, 64); err != nil {
 			continue // the operator's own
 		}
-		if err := f.open(backend); err != nil {
-			logger.Error("Keeping former data that cannot all be served", "folder", f.path, "err", err)
+		if err := f.open(data, backend); err != nil {
+			logger.Error("Keeping former data that cannot all be served", "folder", data.Path(disk.History, name), "err", err)
 		}
+		f.empty = f.blocks != nil && f.blocks.Height() == 0 && !data.ShelfHasState(name, appBackend)
 		s.folders = append(s.folders, f)
 	}
 	return s, nil
 }
 
-func (f *folder) open(backend dbm.BackendType) (err error) {
+func (f *folder) open(data *disk.Data, backend dbm.BackendType) (err error) {
 	defer func() {
 		if cause := recover(); cause != nil { // it is how CometBFT's stores report a failed read
 			err = fmt.Errorf("%v", cause)
 		}
 	}()
-	blockDB, err := f.openDB(disk.Blocks, backend)
+	blockDB, err := f.openDB(data.Path(disk.History, f.name, disk.Blocks), backend)
 	if err != nil {
 		return err
 	}
 	f.blocks = cmtstore.NewBlockStore(blockDB)
 	f.height = max(f.height, f.blocks.Height())
-	stateDB, err := f.openDB(disk.Results, backend)
+	stateDB, err := f.openDB(data.Path(disk.History, f.name, disk.Results), backend)
 	if err != nil {
 		stateDB = dbm.NewMemDB() // the blocks are served without their results
 	}
@@ -87,8 +92,8 @@ func (f *folder) open(backend dbm.BackendType) (err error) {
 	return err
 }
 
-func (f *folder) openDB(entry string, backend dbm.BackendType) (dbm.DB, error) {
-	db, err := disk.OpenShelved(filepath.Join(f.path, entry), backend)
+func (f *folder) openDB(path string, backend dbm.BackendType) (dbm.DB, error) {
+	db, err := disk.OpenShelved(path, backend)
 	if err == nil {
 		f.dbs = append(f.dbs, db)
 	}
@@ -116,15 +121,14 @@ func (s *Shelf) Prune(live Span, first int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.folders = slices.DeleteFunc(s.folders, func(f *folder) bool {
-		empty := f.blocks != nil && f.blocks.Height() == 0
 		replayed := live.Base <= first && live.Height >= f.height && live.Height > 0
 		wanted := s.keep.Blocks.covers(f.height, live.Height) || s.keep.Versions.Long() && s.keep.Versions.covers(f.height, live.Height)
-		if wanted && !empty && !replayed {
+		if wanted && !f.empty && !replayed {
 			return false
 		}
 		f.close()
-		if err := os.RemoveAll(f.path); err != nil {
-			s.log.Error("Cannot delete former data", "folder", f.path, "err", err)
+		if err := s.data.DropShelf(f.name); err != nil {
+			s.log.Error("Cannot delete former data", "folder", s.data.Path(disk.History, f.name), "err", err)
 		}
 		return true
 	})

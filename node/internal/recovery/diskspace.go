@@ -18,14 +18,16 @@ const leastFreeSpace = 16 << 20
 // ErrDiskFull begins the last words of a node that has run out of room.
 var ErrDiskFull = errors.New("the disk is full")
 
-func (r *Recovery) diskFull(sign string) error {
-	return fmt.Errorf("%w (%s): make room for %s, and start the node again", ErrDiskFull, sign, r.data.Path())
+func diskFull(dir, sign string) error {
+	return fmt.Errorf("%w (%s): make room for %s, and start the node again", ErrDiskFull, sign, dir)
 }
 
 // CheckDiskSpace fails if the disk is as good as full. One that cannot be measured gets the benefit of the doubt.
 func (r *Recovery) CheckDiskSpace() error {
-	if free, err := volume.Free(r.data.Path()); err == nil && free < leastFreeSpace {
-		return r.diskFull(fmt.Sprintf("%d MB are free, and the node needs %d", free>>20, leastFreeSpace>>20))
+	for _, dir := range r.data.Dirs() {
+		if free, err := volume.Free(dir); err == nil && free < leastFreeSpace {
+			return diskFull(dir, fmt.Sprintf("%d MB are free, and the node needs %d", free>>20, leastFreeSpace>>20))
+		}
 	}
 	return nil
 }
@@ -42,8 +44,10 @@ func (r *Recovery) WatchDiskSpace(ctx context.Context) {
 // ConsensusStopped ends the process if the disk will not take a write: a quota may have been met, which free space
 // does not show. After other failures, such as the halt for an upgrade, the node stays up as a stock one does.
 func (r *Recovery) ConsensusStopped() {
-	if err := tryWriting(r.data.Path()); errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
-		r.quit(r.diskFull(err.Error()))
+	for _, dir := range r.data.Dirs() {
+		if err := tryWriting(dir); errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+			r.quit(diskFull(dir, err.Error()))
+		}
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	cmtconfig "github.com/cometbft/cometbft/config"
 
 	"example.org/changeover/node/internal/disk"
+	"example.org/changeover/node/internal/errand"
 )
 
 // Recovery is safe for concurrent use.
@@ -28,7 +29,7 @@ type Recovery struct {
 // New also returns the node's data, which reports any damage to the Recovery.
 func New(config *cmtconfig.Config, logger log.Logger) (*Recovery, *disk.Data) {
 	r := &Recovery{config: config, log: logger, restarts: make(chan string, 1), quits: make(chan error, 1)}
-	r.data = disk.New(config.DBDir(), r.OnDamage)
+	r.data = disk.InHome(config, r.OnDamage)
 	return r, r.data
 }
 
@@ -56,7 +57,7 @@ func (r *Recovery) Quits() <-chan error { return r.quits }
 // ReplaceProcess runs the same command line again under the same process id,
 // so that whoever supervises the node need not know. It returns only on failure.
 func ReplaceProcess() error {
-	program, err := os.Executable()
+	program, err := errand.Program()
 	if err == nil {
 		err = syscall.Exec(program, os.Args, os.Environ())
 	}

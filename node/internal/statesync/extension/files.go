@@ -41,6 +41,13 @@ func (f *Files) Sync() (int, error) {
 		if f.synced[name] != now {
 			due[name], due[path.Dir(name)] = true, true
 		}
+		_, known := f.synced[name]
+		if _, within := found[path.Dir(name)]; !known && !within { // the folders on the way to it may be new too
+			for above := name; above != "."; {
+				above = path.Dir(above)
+				due[above] = true
+			}
+		}
 	}
 	for name := range due {
 		if err := f.sync(filepath.Join(f.home, name)); !irrelevant(err) {
@@ -72,6 +79,9 @@ func (f *Files) survey() (map[string]stamp, error) {
 		}
 		for _, match := range matches {
 			if info, err := fs.Stat(home, match); err == nil && !info.IsDir() { // such as wasmd.log
+				continue
+			}
+			if _, seen := found[match]; seen {
 				continue
 			}
 			if err := fs.WalkDir(home, match, note); err != nil {

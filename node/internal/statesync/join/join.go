@@ -36,6 +36,9 @@ const (
 	complainInterval = 10 * time.Second
 	// swarmPatience is how long the swarm must have nothing before a snapshot is taken instead.
 	swarmPatience = 5 * time.Second
+	// A node that holds a state goes back to it after both so long and so many attempts, of which a liar may cost a few.
+	holderPatience = 3 * swarmPatience
+	holderAttempts = 8
 )
 
 // ErrNothingOffered means that patience ran out.
@@ -55,6 +58,9 @@ type Config struct {
 	WaitsAlone bool
 	// ChangesetsOnly is for a node that could execute blocks instead. It keeps its store, and soon gives up.
 	ChangesetsOnly bool
+	// Holds is for a node that still has a state. It returns the height of that, or 0 once it has been given up. Until
+	// then only a later snapshot will do, and the node soon goes back to its own if it gets none.
+	Holds func() int64
 	// KeepPeers dials the node's persistent peers until its context ends.
 	KeepPeers func(context.Context, *p2p.Switch)
 	Swarm     *Swarm // nil for a node on stock IAVL
@@ -127,6 +133,13 @@ func Run(ctx context.Context, config Config) (_ Result, err error) {
 	return j.persist(ctx)
 }
 
+func (c Config) held() int64 {
+	if c.Holds == nil {
+		return 0
+	}
+	return c.Holds()
+}
+
 func (c Config) lightClient() *lightClient {
 	return &lightClient{genesis: c.Genesis, servers: c.Comet.StateSync.RPCServers, trust: c.Trust}
 }
@@ -151,6 +164,7 @@ func (j *joiner) enterSwarm(announcer *swarm.Announcer) (*swarm.Client, error) {
 
 func (j *joiner) persist(ctx context.Context) (Result, error) {
 	barrenSince, complained, lastFailure := time.Now(), time.Now(), ""
+	began, attempts := time.Now(), 0
 	for pause := gatherPeers - j.light.warmUp(ctx); wait.Sleep(ctx, pause); pause = retryInterval {
 		result, err := j.fromSwarm(ctx)
 		if !errors.Is(err, swarm.ErrNothingOffered) && !errors.Is(err, swarm.ErrEmptyOffer) {
@@ -163,9 +177,11 @@ func (j *joiner) persist(ctx context.Context) (Result, error) {
 		if j.WaitsAlone && j.snapshots.Switch.Peers().Size() == 0 {
 			barrenSince = time.Now()
 		}
-		switch {
+		switch attempts++; {
 		case err == nil:
 			return result, nil
+		case j.held() > 0 && attempts >= holderAttempts && time.Since(began) > holderPatience:
+			return Result{}, err
 		case errors.Is(err, swarm.ErrNoSpace) && j.Patience == 0 && j.Progress.Read().Received == 0:
 			return Result{}, err // Nothing is lost by stopping, and somebody is likely to be watching.
 		case j.Patience > 0 && time.Since(barrenSince) > j.Patience:

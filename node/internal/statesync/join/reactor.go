@@ -20,6 +20,7 @@ const (
 // reactor is the asking side of CometBFT's state sync protocol.
 type reactor struct {
 	p2p.BaseReactor
+	held      int64 // a snapshot must be later
 	maxChunks uint32
 	offers    offers
 	// arrivals has room for the chunks that a download asks for at once. Any more are dropped.
@@ -34,6 +35,7 @@ type arrival struct {
 func newReactor(config Config) *reactor {
 	r := &reactor{
 		maxChunks: config.Comet.StateSync.MaxSnapshotChunks,
+		held:      config.held(),
 		offers:    offers{listed: config.Listed, listedOnly: len(config.Extensions) > 0},
 		arrivals:  make(chan arrival, maxRequests),
 	}
@@ -59,7 +61,7 @@ func (r *reactor) RemovePeer(peer p2p.Peer, _ any) { r.offers.withdraw(peer.ID()
 func (r *reactor) Receive(e p2p.Envelope) {
 	switch message := e.Message.(type) {
 	case *syncproto.SnapshotsResponse:
-		if offer, err := parseOffer(message, r.maxChunks); err == nil {
+		if offer, err := parseOffer(message, r.maxChunks); err == nil && int64(offer.Height) > r.held {
 			r.offers.add(e.Src.ID(), offer, time.Now())
 		}
 	case *syncproto.ChunkResponse:

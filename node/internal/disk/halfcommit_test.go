@@ -1,0 +1,112 @@
+package disk
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"testing"
+
+	"cosmossdk.io/log"
+	"cosmossdk.io/store/metrics"
+	"cosmossdk.io/store/rootmulti"
+	storetypes "cosmossdk.io/store/types"
+	appdb "github.com/cosmos/cosmos-db"
+	"github.com/stretchr/testify/require"
+)
+
+// imagingDB keeps a copy of a database after each batch, which is what a kill just then would leave.
+type imagingDB struct {
+	appdb.DB
+	after func()
+}
+
+type imagingBatch struct {
+	appdb.Batch
+	after func()
+}
+
+func (d imagingDB) NewBatch() appdb.Batch { return imagingBatch{d.DB.NewBatch(), d.after} }
+func (d imagingDB) NewBatchWithSize(size int) appdb.Batch {
+	return imagingBatch{d.DB.NewBatchWithSize(size), d.after}
+}
+
+func (b imagingBatch) Write() error     { defer b.after(); return b.Batch.Write() }
+func (b imagingBatch) WriteSync() error { defer b.after(); return b.Batch.WriteSync() }
+
+// executeBusyBlock reads the whole of a store, and writes what depends on that to 1,000 keys. It returns the app hash.
+func executeBusyBlock(db appdb.DB, fastNodes bool) (hash []byte, err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("panic: %v", cause)
+		}
+	}()
+	state, key := rootmulti.NewStore(db, log.NewNopLogger(), metrics.NewNoOpMetrics()), storetypes.NewKVStoreKey("bank")
+	state.SetIAVLSyncPruning(true)
+	state.SetIAVLDisableFastNode(!fastNodes)
+	state.MountStoreWithDB(key, storetypes.StoreTypeIAVL, nil)
+	if err := state.LoadLatestVersion(); err != nil {
+		return nil, err
+	}
+	read, all := sha256.New(), state.GetKVStore(key).Iterator(nil, nil)
+	for ; all.Valid(); all.Next() {
+		read.Write(all.Value())
+	}
+	if err := all.Close(); err != nil {
+		return nil, err
+	}
+	for i := range 1000 {
+		state.GetKVStore(key).Set(fmt.Appendf(nil, "account %04d", i), read.Sum(make([]byte, 100)))
+	}
+	return state.Commit().Hash, nil
+}
+
+// IAVL writes a tree's new version in parts of 100 KB: first its index, if it keeps one, and last its root.
+func TestStockIAVLExecutesABlockAgainAfterAKillAnywhereInItsCommit(t *testing.T) {
+	for _, fastNodes := range []bool{false, true} {
+		t.Run(fmt.Sprint("iavl-disable-fastnode=", !fastNodes), func(t *testing.T) {
+			open := func() appdb.DB {
+				db, err := appdb.NewGoLevelDB(applicationDB, t.TempDir(), nil)
+				require.NoError(t, err)
+				t.Cleanup(func() { require.NoError(t, db.Close()) })
+				return db
+			}
+			db := open()
+			_, err := executeBusyBlock(db, fastNodes)
+			require.NoError(t, err)
+			var images []map[string]string
+			want, err := executeBusyBlock(imagingDB{db, func() { images = append(images, contents(t, db)) }}, fastNodes)
+			require.NoError(t, err)
+
+			for i, image := range images[:len(images)-1] { // the last has the whole commit
+				left := open()
+				for key, value := range image {
+					require.NoError(t, left.Set([]byte(key), []byte(value)))
+				}
+				_, err := DropUnfinishedStores(left, 1) // all that a start does to this database
+				require.NoError(t, err)
+				if got, err := executeBusyBlock(left, fastNodes); err != nil {
+					t.Errorf("killed after write %d of %d: %v", i+1, len(images), err)
+				} else if string(got) != string(want) {
+					t.Errorf("killed after write %d of %d: the block gives app hash %X, and not %X", i+1, len(images), got, want)
+				}
+			}
+		})
+	}
+}
+
+func TestOnlyAnIndexThatHasLostKeysIsMadeAgain(t *testing.T) {
+	db := appdb.NewMemDB()
+	for range 2 {
+		_, err := executeBusyBlock(db, true)
+		require.NoError(t, err)
+	}
+	bank := appdb.NewPrefixDB(db, storePrefix("bank"))
+	dropped, err := DropUnfinishedStores(db, 1)
+	require.NoError(t, err)
+	require.Empty(t, dropped)
+	require.Contains(t, contents(t, bank), indexNote)
+
+	require.NoError(t, bank.Delete([]byte(indexPrefix+"account 0007"))) // as the first part of a block that only deletes
+	_, err = DropUnfinishedStores(db, 1)
+	require.NoError(t, err)
+	require.NotContains(t, contents(t, bank), indexNote)
+}

@@ -1,0 +1,66 @@
+package node
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"strings"
+
+	storetypes "cosmossdk.io/store/types"
+	upgradetypes "cosmossdk.io/x/upgrade/types"
+	"github.com/cometbft/cometbft/libs/tempfile"
+
+	"example.org/changeover/internal/tree"
+)
+
+// A supervisor such as cosmovisor changes the binary when x/upgrade writes upgrade-info.json, in the block of an upgrade.
+// A node that fetches a later state never executes that block.
+
+// x/upgrade notes each upgrade that is done under a key with this prefix, then its height (8 bytes), and then its name.
+var doneUpgrades = []byte{upgradetypes.DoneByte}
+
+// lastUpgrade takes those keys, from the last. It returns the zero plan if there are none.
+func lastUpgrade(done interface {
+	Valid() bool
+	Key() []byte
+},
+) upgradetypes.Plan {
+	const nameAt = 1 + 8
+	if !done.Valid() || len(done.Key()) <= nameAt {
+		return upgradetypes.Plan{}
+	}
+	return upgradetypes.Plan{Name: string(done.Key()[nameAt:]), Height: int64(binary.BigEndian.Uint64(done.Key()[1:]))}
+}
+
+// checkNoUpgradeSince is for a node that can execute the blocks instead, and so halt for an upgrade as any other does.
+func checkNoUpgradeSince(db *tree.DB, height int64) error {
+	upgrades := db.Tree(upgradetypes.StoreKey)
+	if upgrades == nil {
+		return nil
+	}
+	done := upgrades.Iterator(doneUpgrades, storetypes.PrefixEndBytes(doneUpgrades), false)
+	defer done.Close()
+	if last := lastUpgrade(done); last.Height > height {
+		return fmt.Errorf("the chain had the upgrade %q at height %d", last.Name, last.Height)
+	}
+	return done.Error()
+}
+
+// callForUpgrade is for one that could not. It writes the file if a block has failed because the binary is older than the state.
+func (a *observedApp) callForUpgrade(failure error) {
+	stores, ok := a.store.(interface {
+		StoreKeysByName() map[string]storetypes.StoreKey
+	})
+	if !ok || !strings.Contains(failure.Error(), "upgrade handler is missing") { // x/upgrade has no value for this error
+		return
+	}
+	done := storetypes.KVStoreReversePrefixIterator(a.store.GetKVStore(stores.StoreKeysByName()[upgradetypes.StoreKey]), doneUpgrades)
+	defer done.Close()
+	text, err := json.Marshal(lastUpgrade(done))
+	if err == nil {
+		err = tempfile.WriteFileAtomic(a.data.Path(upgradetypes.UpgradeInfoFilename), text, 0o600)
+	}
+	if err != nil {
+		a.log.Error("Cannot call for the upgrade that the state has had", "err", err)
+	}
+}

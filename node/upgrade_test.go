@@ -1,0 +1,104 @@
+package node_test
+
+import (
+	"context"
+	"encoding/json"
+	"os"
+	"testing"
+	"time"
+
+	upgradetypes "cosmossdk.io/x/upgrade/types"
+	servertypes "github.com/cosmos/cosmos-sdk/server/types"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	"github.com/cosmos/cosmos-sdk/types/module"
+	"github.com/spf13/cobra"
+	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/larkspur"
+	"example.org/changeover/internal/larkspur/daemon"
+	"example.org/changeover/node"
+	"example.org/changeover/node/fast"
+)
+
+// In both versions, a transaction of account 50 stands for governance: it schedules an upgrade, which only the second has a handler for.
+func init() {
+	for _, version := range []string{"version-1", "version-2"} {
+		chain := &larkspur.Variant{Add: func(app *larkspur.App, _ servertypes.AppOptions) (larkspur.Additions, error) {
+			app.SetPostHandler(func(ctx sdk.Context, tx sdk.Tx, _, _ bool) (sdk.Context, error) {
+				if ctx.ExecMode() != sdk.ExecModeFinalize || !people.Address(50).Equals(sdk.AccAddress(tx.(sdk.FeeTx).FeePayer())) {
+					return ctx, nil
+				}
+				return ctx, app.UpgradeKeeper.ScheduleUpgrade(ctx, upgradetypes.Plan{Name: "v2", Height: ctx.BlockHeight() + 10})
+			})
+			if version == "version-2" {
+				app.UpgradeKeeper.SetUpgradeHandler("v2", func(_ context.Context, _ upgradetypes.Plan, from module.VersionMap) (module.VersionMap, error) {
+					return from, nil
+				})
+			}
+			return larkspur.Additions{}, nil
+		}}
+		programs[version] = func(root *cobra.Command) {
+			node.AddCommands(root, "", daemon.Creator(chain), nil, node.Options{ChunkedStore: true, Replace: fast.Parts})
+		}
+	}
+}
+
+// A supervisor such as cosmovisor changes the binary when the node writes upgrade-info.json, and at no other time.
+func TestANodeThatWasDownThroughAnUpgradeHaltsForIt(t *testing.T) {
+	for name, skipAfter := range map[string]string{"it executes blocks": "0", "it skips ahead": "1"} {
+		t.Run(name, func(t *testing.T) {
+			nodes := newNetwork(t, 1, 1)
+			validator, sleeper := nodes[0], nodes[1]
+			for _, p := range nodes {
+				p.kind = "version-1"
+				p.skipsAfter(skipAfter)
+			}
+			start(nodes...)
+			sleeper.awaitReady(3)
+			sleeper.awaitAnchor()
+			for account := range uint64(5) {
+				validator.submit(payment(t, 1+account))
+			}
+			sleeper.awaitSaved(payment(t, 5))
+			sleeper.kill()
+
+			validator.submit(payment(t, 50))
+			validator.awaitLog(`UPGRADE \"v2\" NEEDED`)
+			halted := validator.status().Height
+			validator.kill()
+			validator.kind = "version-2"
+			start(validator)
+			validator.awaitReady(halted + 40)
+
+			start(sleeper)
+			sleeper.await("stop", func() bool { return sleeper.logLines("NEEDED", "upgrade handler is missing") != "" })
+			require.FileExists(t, sleeper.path("data", upgradetypes.UpgradeInfoFilename), sleeper.logLines("Replayed changesets", "upgrade handler is missing"))
+		})
+	}
+}
+
+func TestANodeThatFetchesAStateFromAfterAnUpgradeCallsForIt(t *testing.T) {
+	nodes := newNetwork(t, 1, 1)
+	validator, joiner := nodes[0], nodes[1]
+	validator.kind, joiner.kind = "version-1", "version-1"
+	start(validator)
+	validator.submit(payment(t, 50))
+	validator.awaitLog(`UPGRADE \"v2\" NEEDED`)
+	halted := validator.status().Height
+	validator.kill()
+	validator.kind = "version-2"
+	start(validator)
+	validator.awaitReady(halted + 2*snapshotEvery)
+
+	joiner.trust(validator)
+	start(joiner)
+	var info []byte
+	require.Eventually(t, func() bool {
+		info, _ = os.ReadFile(joiner.path("data", upgradetypes.UpgradeInfoFilename))
+		return info != nil
+	}, patience, 50*time.Millisecond)
+	var plan upgradetypes.Plan
+	require.NoError(t, json.Unmarshal(info, &plan))
+	require.Equal(t, "v2", plan.Name)
+	require.Equal(t, validator.awaitSaved(payment(t, 50))+10, plan.Height)
+}
