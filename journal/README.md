@@ -38,8 +38,8 @@ tried and dropped in that stretch, so their figures cannot be measured again. Th
 - The conformance test calls no snapshot extension, and passes a chain on which nobody can act for the authority. [The eighth review](internal-review-8.md#what-is-left) has the rest.
 - Horcrux and hardware signers are untested, and so are [versions of Hermes after 1.11](installing-hermes.md), and a passage between two different providers.
 - A listing shows who holds a key, and [not who that is](published-keys.md#what-is-left). The doctor cannot tell whether any node serves the state, or whether a bonded validator that does not sign has a node.
-- An extension's files are synced only if `extension-folders` names their folder. Code that is uploaded a second time [may still be lost](internal-review-12.md#what-is-left) if every node loses power before that block's commit.
-- wasmvm runs what it has compiled [without checking it for damage](a-cosmwasm-chain.md#what-we-had-not-expected). Only our example chain guards against that, and only at a start. That chain's fee market is our own: Skip's was not tested.
+- An extension's files are synced only if `extension-folders` names their folder.
+- wasmvm runs what it has compiled [without checking it for damage](a-cosmwasm-chain.md#what-we-had-not-expected). Our example chain and the patch for wasmd guard against that, but only at a start. The example's fee market is our own: Skip's was not tested.
 
 **Speed and links.** [The figures](../docs/research/figures.md) has the runs.
 
@@ -79,7 +79,7 @@ tried and dropped in that stretch, so their figures cannot be measured again. Th
 
 - On a fast node, [a listed peer that lies](a-third-holds-it.md) can bring about a false yes to a broadcast, and one with a higher gas price [makes cheaper transactions wait for their block](what-a-wallet-is-told.md#what-is-left). Fees buy no priority there.
 - With the fast mempool, anyone can [spoil a round](internal-review-7.md#what-is-left) of a chain whose `ProcessProposal` runs the ante handler.
-- A node still gives up its blocks if its listed peers [say that they have pruned its next one](joining-far-apart.md#nothing-is-given-up-on-a-peers-word), and none says that it has it. One that is far behind, and finds blocks but no changesets, executes the blocks however long that takes.
+- A node still gives up its blocks, for a later state that it has verified, if its listed peers [say that they have pruned its next one](joining-far-apart.md#nothing-is-given-up-on-a-peers-word), and none says that it has it. One that is far behind, and finds blocks but no changesets, executes the blocks however long that takes.
 - A standard node, like a stock one, loses an accepted transaction if every node that holds it stops.
 - Wallets get [three or four times as many errors](both-kinds-checked.md#wallets) as from a stock node, on transactions that are then never committed.
 - A search for a hash that a pruning node has never seen is an error, where a stock node finds nothing.
@@ -242,9 +242,24 @@ tried and dropped in that stretch, so their figures cannot be measured again. Th
 Each of these tells how a bug showed, its cause, its fix, and what that cost. [The README](../README.md#known-issues) lists those that are still open.
 
 - [G5. An RPC server could end the node with one answer](bug-G5-a-malformed-commit.md)
+- [T2. A kill within a commit left stock IAVL unusable](bug-T2-half-a-commit.md)
+- [T3. A torn write was taken for damage](bug-T3-torn-writes.md)
+- [T4. Old states were deleted when the block store was lost](bug-T4-shelved-states.md)
+- [T5. With `db_dir` set, the application's files were sought in the wrong folder](bug-T5-db-dir.md)
+- [T6. A node gave up its state before another was to be had](bug-T6-given-up-too-soon.md)
+- [T7. A mended node served the results that it had got wrong](bug-T7-wrong-results-on-the-shelf.md)
+- [T8. A snapshot's height expired before its extensions were written](bug-T8-snapshot-extensions-height.md)
+- [T9. Healing judged and deleted databases that were not its own](bug-T9-other-databases.md)
+- [T10. wasmvm's files did not survive a kill](bug-T10-wasmvm-files.md)
+- [T11. A slow simulation stopped consensus on the chunked store](bug-T11-slow-simulation.md)
+- [T12. A node skipped past a software upgrade with its old binary](bug-T12-skipped-upgrade.md)
+- [T13. A command that only reads could prune an archive](bug-T13-reading-pruned.md)
+- [T14. A stock store with a slash in its name was deleted](bug-T14-slash-in-a-name.md)
+- [T15. Three small flaws of healing](bug-T15-three-small-ones.md)
 - [J2. One answer from an RPC server ended a running validator](bug-J2-an-answer-that-panics.md)
 - [A1. `rehearse --state` deleted `OUT/fork`, whatever it was](bug-A1-out-fork-deleted.md)
 - [A3. A chain on which every payment failed after the switch passed](bug-A3-failed-payments-passed.md)
+- [A8. The default `extension-folders` missed Gaia's light clients](bug-A8-light-client-folders.md)
 - [U1. A clean restart turned the live checks off](bug-U1-clean-restart-excused.md)
 - [U3. False results from an honest node passed](bug-U3-false-results.md)
 - [U4. A fork that showed only in precommits passed](bug-U4-fork-in-precommits.md)

@@ -213,3 +213,29 @@ func TestABlockThatWasExecutedAndNotChosenLeavesNoTrace(t *testing.T) {
 		require.Equal(t, plain.LastCommitID(), fast.LastCommitID())
 	}
 }
+
+// The VM would open the file with O_TRUNC. From then until the node's next commit, a committed state would name code that no disk is sure to have.
+func TestUploadingCodeAgainLeavesItsDurableFileAlone(t *testing.T) {
+	c := newChain(t, false)
+	c.commit(signed(t, 0, ampleFee, counter.Upload(user, "first")))
+	path := fmt.Sprintf("%s/data/wasm/state/wasm/%x.wasm", c.home, sha256.Sum256(counter.Code("first")))
+	require.NoError(t, os.Chtimes(path, founded, founded))
+	before, err := os.Stat(path)
+	require.NoError(t, err)
+
+	results, err := c.FinalizeBlock(c.propose(signed(t, 1, ampleFee, counter.Upload(user, "first"))))
+	require.NoError(t, err)
+	require.True(t, results.TxResults[0].IsOK(), results.TxResults[0].Log)
+	after, err := os.Stat(path)
+	require.NoError(t, err)
+	require.True(t, after.ModTime().Equal(before.ModTime()), "the file was written again, in place: %t", os.SameFile(before, after))
+}
+
+// Whether a node has the file already is no part of the state.
+func TestUploadingCodeComesToTheSameWhetherTheNodeHasItOrNot(t *testing.T) {
+	has, lacks := newChain(t, false), newChain(t, false)
+	code := counter.Code("first")
+	require.NoError(t, os.WriteFile(fmt.Sprintf("%s/data/wasm/state/wasm/%x.wasm", has.home, sha256.Sum256(code)), code, 0o600))
+	upload := signed(t, 0, ampleFee, counter.Upload(user, "first"))
+	require.Equal(t, lacks.commit(upload), has.commit(upload))
+}
