@@ -1,6 +1,9 @@
 package handoff
 
-import "time"
+import (
+	"maps"
+	"time"
+)
 
 // View is what the chain knows at the end of a block.
 type View struct {
@@ -16,6 +19,10 @@ type View struct {
 	Silences   Silences
 	// RecentBlocks counts the blocks made in the last [ConfirmationTime].
 	RecentBlocks int64
+	// BlockTime is what a block usually takes. It is needed only while the gate is armed.
+	BlockTime time.Duration
+	// Upgrade is the height at which the chain is due to halt for new software, or zero.
+	Upgrade int64
 }
 
 // Verdict says whether the gate is open, and why.
@@ -26,6 +33,7 @@ const (
 	NoSet           Verdict = "the source offers no usable set yet"
 	NoQuorum        Verdict = "no more than two-thirds of the new power is ready"
 	AbsentProposers Verdict = "too many proposers in a row are not ready"
+	UpgradeDue      Verdict = "the chain is about to halt for a software upgrade"
 	StillArriving   Verdict = "ready power is below the margin, and may still rise"
 	Backlog         Verdict = "transactions are queueing, and the switch would add to their wait"
 )
@@ -50,8 +58,10 @@ func (p Progress) Gate(rules Rules, view View) Verdict {
 		return NoSet
 	case !view.New.HasQuorum(ready):
 		return NoQuorum
-	case view.New.LongestAbsence(ready) > rules.MaxAbsentProposers:
+	case view.longestAbsence(ready) > rules.MaxAbsentProposers:
 		return AbsentProposers
+	case view.Upgrade != 0 && view.Upgrade <= p.expectedHandoff(rules, view)+2: // whoever is ready now may not come back from it
+		return UpgradeDue
 	case atMargin && (p.Phase == Armed || !view.backlogged()):
 		return AtMargin
 	case view.Now.Time.Sub(p.PeakTime) >= rules.Patience:
@@ -84,5 +94,12 @@ func (v View) oldSetAtRisk() bool {
 // blocks; the confirmation narrows that to the last few before the swap.
 func (p Progress) confirmed(rules Rules, view View) bool {
 	answered := view.Heartbeats.Since(p.ArmedHeight)
-	return view.New.HasQuorum(answered) && view.New.LongestAbsence(answered) <= rules.MaxAbsentProposers
+	maps.DeleteFunc(answered, func(address Address, _ bool) bool { return view.haltedSince(rules, view.Heartbeats[address]) })
+	return view.New.HasQuorum(answered) && view.longestAbsence(answered) <= rules.MaxAbsentProposers
+}
+
+// haltedSince reports whether a heartbeat's whole life has passed since a block, beyond twice what the blocks after it should have taken.
+func (v View) haltedSince(rules Rules, block BlockInfo) bool {
+	blocks := max(v.Now.Height-block.Height, 1)
+	return (v.Now.Time.Sub(block.Time)-rules.HeartbeatLife)/time.Duration(2*blocks) > v.BlockTime
 }

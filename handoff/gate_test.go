@@ -8,6 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"example.org/changeover/handoff"
+	"example.org/changeover/internal/knownbug"
 )
 
 func TestGate(t *testing.T) {
@@ -92,4 +93,16 @@ func TestNothingCommitsWithoutAQuorumHeardSinceArming(t *testing.T) {
 			require.Equal(t, before.Handoff, progress.Handoff, "L is the one that was published")
 		}
 	})
+}
+
+// Eight neighbours by address, on a list of 180 equal powers, are gone for good.
+func TestTheHandoffHappensThoughEightNeighboursAreGone(t *testing.T) {
+	if knownbug.Open(t, "M12") {
+		return
+	}
+	progress := handoff.Progress{Phase: handoff.AwaitingReadiness, PeakTime: at(0).Time}
+	verdict := progress.Gate(defaults, handoff.View{
+		Now: at(100_000), Old: set(1), New: set(slices.Repeat([]int64{1}, 180)...), Heartbeats: each(at(100_000), span(8, 180)...),
+	})
+	require.True(t, verdict.Open(), verdict)
 }

@@ -63,6 +63,9 @@ const ConfirmationTime = 3 * time.Second
 // Each missed confirmation doubles the time given to the next, this many times at most.
 const maxConfirmationDoublings = 3
 
+// New highs count for this many patiences from when a quorum is first ready. Anyone can make one with a coin.
+const patiencesOfArrivals = 9
+
 // Progress is all that a changeover remembers from block to block.
 type Progress struct {
 	Phase Phase
@@ -74,6 +77,8 @@ type Progress struct {
 	// so that power moving about at the source does not pass for a new high.
 	Peak     AddressSet
 	PeakTime time.Time
+	// QuorumTime is when a quorum was first ready.
+	QuorumTime time.Time
 	// SwitchTime is the time of L+1.
 	SwitchTime time.Time
 }
@@ -117,15 +122,27 @@ func (p Progress) await(rules Rules, view View) Progress {
 	}
 	p.Phase = AwaitingReadiness
 	ready := view.Heartbeats.Ready()
+	if p.QuorumTime.IsZero() && view.New.HasQuorum(ready) {
+		p.QuorumTime = view.Now.Time
+	}
+	tooLate := !p.QuorumTime.IsZero() && view.Now.Time.Sub(p.QuorumTime)/patiencesOfArrivals > rules.Patience
 	// Beyond the margin a new high is no news, or latecomers could prolong the wait for a backlog.
-	if !view.reaches(rules.Margin, p.Peak) && view.New.Only(ready).Total() > view.New.Only(p.Peak).Total() {
+	if !tooLate && !view.reaches(rules.Margin, p.Peak) && view.New.Only(ready).Total() > view.New.Only(p.Peak).Total() {
 		p.Peak, p.PeakTime = ready, view.Now.Time
 	}
 	if p.Gate(rules, view).Open() {
-		blocks := max(rules.ArmingBlocks, view.RecentBlocks) << min(p.MissedConfirmations, maxConfirmationDoublings)
-		p.Phase, p.ArmedHeight, p.Handoff = Armed, view.Now.Height, view.Now.Height+blocks+1
+		p.Phase, p.ArmedHeight, p.Handoff = Armed, view.Now.Height, p.expectedHandoff(rules, view)
 	}
 	return p
+}
+
+// expectedHandoff is L, if the gate is open now and stays so.
+func (p Progress) expectedHandoff(rules Rules, view View) int64 {
+	if p.Phase == Armed {
+		return p.Handoff
+	}
+	blocks := max(rules.ArmingBlocks, view.RecentBlocks) << min(p.MissedConfirmations, maxConfirmationDoublings)
+	return view.Now.Height + blocks + 1
 }
 
 // countDown leaves the peak alone: a late validator must not close an open gate.

@@ -1,14 +1,38 @@
 package handoff
 
-// LongestAbsence is the longest run of proposers who are not present, in
-// the first turns after a swap to this set: as many turns as it has members.
+// headStart is the most by which CometBFT lets one validator's priority exceed another's, in totals of the set's power.
+// Each turn costs a proposer one such total.
+const headStart = 2
+
+// longestAbsence is the longest run of proposers who are not present, in the first turns after the swap.
 //
-// CometBFT gives all newcomers one priority, so their order follows from the
-// powers alone. Members carried over from the old set keep a higher priority
-// and propose sooner than is reckoned here.
+// CometBFT puts newcomers far behind those who stay, however small, and the state does not hold the true priorities.
+// So those who stay and have gone silent are taken to be as far ahead as can be. Once shed, they come back as newcomers.
+// If those who stay and sign are a quorum, there is no such danger: the turns go on much as they did.
+func (v View) longestAbsence(present AddressSet) int64 {
+	signing, gone := AddressSet{}, AddressSet{}
+	for _, m := range v.New.Only(v.Old.Addresses()) {
+		if _, silent := v.Silences[m.Address]; silent && !present[m.Address] {
+			gone[m.Address] = true
+		} else {
+			signing[m.Address] = true
+		}
+	}
+	if v.New.HasQuorum(signing) {
+		clear(gone)
+	}
+	return longestRun(v.New.proposers(len(v.New)+headStart*len(gone), gone), present)
+}
+
+// LongestAbsence is the longest run of proposers who are not present, in the first
+// turns after a swap to this set of newcomers: as many turns as it has members.
 func (s Set) LongestAbsence(present AddressSet) int64 {
+	return longestRun(s.Proposers(len(s)), present)
+}
+
+func longestRun(proposers []Address, present AddressSet) int64 {
 	var run, longest int64
-	for _, proposer := range s.Proposers(len(s)) {
+	for _, proposer := range proposers {
 		if present[proposer] {
 			run = 0
 			continue
@@ -19,10 +43,18 @@ func (s Set) LongestAbsence(present AddressSet) int64 {
 	return longest
 }
 
-// Proposers lists who has the first turns after a swap to this set.
-func (s Set) Proposers(turns int) []Address {
+// Proposers lists who has the first turns after a swap to this set. CometBFT gives
+// all newcomers one priority, so their order follows from the powers alone.
+func (s Set) Proposers(turns int) []Address { return s.proposers(turns, nil) }
+
+func (s Set) proposers(turns int, ahead AddressSet) []Address {
 	total := s.Total()
 	priority := make([]int64, len(s))
+	for i, m := range s {
+		if ahead[m.Address] {
+			priority[i] = headStart * total
+		}
+	}
 	proposers := make([]Address, turns)
 	for turn := range proposers {
 		next := 0

@@ -2,6 +2,7 @@ package handoff
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 )
 
@@ -35,11 +36,32 @@ func (s Shedding) Next(rules Rules, phase Phase, view View) AddressSet {
 		return shed
 	}
 	silent := view.Silences.lasting(window{shedAfterBlocks, rules.ShedAfter}, view.Now)
-	candidates := s.Offered.Only(silent).Without(shed).Without(heard)
-	slices.SortStableFunc(candidates, func(a, b Member) int { return cmp.Compare(b.Power, a.Power) })
+	return shedLargest(s.Offered.Only(silent).Without(shed).Without(heard), s.Allowance-s.Offered.Only(shed).Total(), shed)
+}
 
-	left := s.Allowance - s.Offered.Only(shed).Total()
-	for _, m := range candidates {
+// InsteadOfStalling says who is left out of an update whose hold has run out, so that it has a live quorum. They are
+// those who have a seat already, and are silent in it. The cap is on those seats, and not on what has been delegated
+// to them since, or one coin would pass it. If that is not enough, nobody more is left out.
+func (s Shedding) InsteadOfStalling(rules Rules, view View, live AddressSet) AddressSet {
+	wanted := s.Offered.Without(s.Shed)
+	if wanted.HasQuorum(live) {
+		return s.Shed
+	}
+	silent := view.Silences.lasting(window{shedAfterBlocks, rules.ShedAfter}, view.Now)
+	candidates := view.Old.Only(wanted.Addresses()).Only(silent).Without(view.Heartbeats.Ready()).Without(live)
+	already := s.Offered.Only(s.Shed).Total()
+	shed := shedLargest(candidates, rules.ShedCap.Of(view.Old.Total()+already)-already, s.Shed)
+	if !s.Offered.Without(shed).HasQuorum(live) {
+		return s.Shed
+	}
+	return shed
+}
+
+// shedLargest adds to those who are shed, the largest first, as much power as is left to shed.
+func shedLargest(candidates Set, left int64, already AddressSet) AddressSet {
+	shed := AddressSet{}
+	maps.Copy(shed, already)
+	for _, m := range slices.SortedStableFunc(slices.Values(candidates), func(a, b Member) int { return cmp.Compare(b.Power, a.Power) }) {
 		if m.Power <= left {
 			shed[m.Address] = true
 			left -= m.Power

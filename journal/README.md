@@ -30,12 +30,12 @@ tried and dropped in that stretch, so their figures cannot be measured again. Th
 **Other people's chains.** [Adopting](../docs/adopting.md#what-is-not-supported) has the details of the first three.
 
 - No public chain's own application has been run, nor any fork of the SDK, nor Skip's fee market, oracle or lanes.
-- An EVM would fail its transactions after the switch, because it looks the proposer up in staking, and nothing catches that. A wrapped distribution, slashing or evidence module is refused.
+- An EVM would fail its transactions after the switch, because it looks the proposer up in staking, and the checks catch that only if they are given its transactions to send. A wrapped distribution, slashing or evidence module is refused.
 - The code needs Cosmos SDK 0.53, and does not compile against 0.54.
 - **`make wasmd-test` failed at 137d21c.** A node's log had a recovered panic, by which CometBFT drops a peer for an "unsolicited BlockResponse", and the test allows none. The cause has not been traced.
 - [Snapshot extensions](snapshot-extensions.md#what-is-left) come only from listed peers, and are checked only as well as their own code checks them. Every start reads them all, and every catch-up by changesets restores them all.
 - No wasm or proof-based client has been run, only [the crates inside them](clients-beyond-couriers.md#what-is-left). The doctor cannot see how far such a client has come, or when it expires.
-- The conformance test calls no snapshot extension, and passes a chain on which nobody can act for the authority. [The eighth review](internal-review-8.md#what-is-left) has the rest.
+- The conformance test calls no snapshot extension. [The eighth review](internal-review-8.md#what-is-left) has the rest.
 - Horcrux and hardware signers are untested, and so are [versions of Hermes after 1.11](installing-hermes.md), and a passage between two different providers.
 - A listing shows who holds a key, and [not who that is](published-keys.md#what-is-left). The doctor cannot tell whether any node serves the state, or whether a bonded validator that does not sign has a node.
 - An extension's files are synced only if `extension-folders` names their folder.
@@ -257,9 +257,28 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [T14. A stock store with a slash in its name was deleted](bug-T14-slash-in-a-name.md)
 - [T15. Three small flaws of healing](bug-T15-three-small-ones.md)
 - [J2. One answer from an RPC server ended a running validator](bug-J2-an-answer-that-panics.md)
+- [M1. During a held update a validator could sign twice unslashed](bug-M1-held-stake.md)
+- [M2. Two tiny validators could keep the gate shut for ever](bug-M2-patience.md)
+- [M3. The gate opened into 12 absent proposers in a row](bug-M3-first-proposers.md)
+- [M4. One coin stalled the chain after a return to staking](bug-M4-one-coin.md)
+- [M5. A later release without `Provider` halted the chain](bug-M5-later-release.md)
+- [M6. Governance could free the old stake before the changeover settled](bug-M6-liability.md)
+- [M7. An unusable set froze the validators with no alarm](bug-M7-unusable-set.md)
+- [M8. A chain could not restart without validators that were gone](bug-M8-export.md)
+- [M9. The swap could rest on heartbeats that were a day old](bug-M9-old-heartbeats.md)
+- [M10. A provider channel could become impossible to close](bug-M10-late-close.md)
+- [M11. A late listed validator's pay went to the others](bug-M11-late-pay.md)
+- [M12. Absent neighbours keep the gate shut (open)](bug-M12-neighbours.md)
+- [M13. Four small faults in the module](bug-M13-small-things.md)
 - [A1. `rehearse --state` deleted `OUT/fork`, whatever it was](bug-A1-out-fork-deleted.md)
+- [A2. A wrapped staking module halted the chain at the swap](bug-A2-other-set.md)
 - [A3. A chain on which every payment failed after the switch passed](bug-A3-failed-payments-passed.md)
+- [A4. The conformance test passed applications that fail at the switch](bug-A4-conformance.md)
+- [A6. Adding a provider later stopped the chain at that upgrade](bug-A6-provider-later.md)
+- [A7. The route `consumer` took over other ports](bug-A7-ports.md)
 - [A8. The default `extension-folders` missed Gaia's light clients](bug-A8-light-client-folders.md)
+- [A9. `Load` could move x/distribution ahead of x/mint](bug-A9-turn.md)
 - [U1. A clean restart turned the live checks off](bug-U1-clean-restart-excused.md)
 - [U3. False results from an honest node passed](bug-U3-false-results.md)
 - [U4. A fork that showed only in precommits passed](bug-U4-fork-in-precommits.md)
+- [K11. Full blocks left no room for heartbeats](bug-K11-full-blocks.md)

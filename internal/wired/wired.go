@@ -2,6 +2,7 @@
 package wired
 
 import (
+	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cosmos/cosmos-sdk/codec"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/cosmos/cosmos-sdk/types/module"
@@ -17,6 +18,18 @@ type Parts struct {
 
 	Post           sdk.PostHandler // as BaseApp runs it; nil if there is none
 	HandlesCheckTx bool            // it has a CheckTxHandler
+
+	Dropped *Dropped
+}
+
+// Dropped is shown the validator updates of other modules than x/changeover, if someone has set it.
+type Dropped func([]abci.ValidatorUpdate)
+
+// Show does nothing on a node.
+func (d Dropped) Show(updates []abci.ValidatorUpdate) {
+	if d != nil {
+		d(updates)
+	}
 }
 
 // probe asks for the parts by way of the ante handler, the one thing that BaseApp both keeps and gives back.

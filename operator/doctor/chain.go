@@ -16,8 +16,8 @@ var chainRules = []rule{
 	{"proposal", "Governance can carry the proposal out", func(f *Facts) bool { return f.Draft != nil }, proposal},
 	{"bonus", "The community pool can pay the handoff bonus", func(f *Facts) bool { return f.ahead() && f.Subject.Bonus != "" }, bonus},
 	{"gate", "The new set is ready", func(f *Facts) bool { return f.Gate != nil && f.Draft == nil }, gate},
-	{"source", "The source in power keeps the set current", func(f *Facts) bool { return len(f.Handoffs) > 0 }, source},
-	{"held", "No update of the set is held back", func(f *Facts) bool { return f.Phase.Swapped() || f.Held != nil }, held},
+	{"source", "The source in power keeps the set current", func(f *Facts) bool { return len(f.Handoffs) > 0 || f.Alarm != "" }, source},
+	{"held", "No update of the set is held back", func(f *Facts) bool { return f.Phase.Swapped() && f.Alarm == "" || f.Held != nil }, held},
 }
 
 // ahead reports whether the subject's swap is still to come.

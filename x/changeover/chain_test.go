@@ -163,7 +163,7 @@ func (c *chain) block(txs ...[]byte) []*abci.ExecTxResult {
 	c.now = c.now.Add(time.Second)
 	c.commitOf(c.height) // or there could be no such block
 	result, err := c.app.FinalizeBlock(&abci.RequestFinalizeBlock{
-		Height: c.height, Time: c.now, Hash: blockHash(c.height), Txs: txs,
+		Height: c.height, Time: c.now, Hash: blockHash(c.height), Txs: txs, NextValidatorsHash: c.sets[c.height+1].Hash(),
 		DecidedLastCommit: abci.CommitInfo{Votes: c.votes(c.height - 1)}, Misbehavior: c.evidence,
 	})
 	require.NoError(c, err)

@@ -71,3 +71,41 @@ func (h *providerStore) restartFromExport() {
 	h.courier, h.down = courier, down
 	h.block()
 }
+
+// The SDK's `export --for-zero-height --jail-allowed-addrs` is how an ordinary chain restarts without validators that are
+// gone for good. Its application jails them, has staking apply that, and exports, with no block between.
+func TestAChainThatNeverChangedHandsRestartsOnItsStakingSet(t *testing.T) {
+	c := newChain(t, oldSet)
+	ctx := c.state()
+	for _, gone := range []string{"old1", "old2"} {
+		require.NoError(t, c.app.StakingKeeper.Jail(ctx, consAddress(gone)))
+	}
+	_, err := c.app.StakingKeeper.ApplyAndReturnValidatorSetUpdates(ctx)
+	require.NoError(t, err)
+	sections, err := c.app.Modules.ExportGenesis(ctx, c.app.Codec)
+	require.NoError(t, err)
+	appState, err := json.Marshal(sections)
+	require.NoError(t, err)
+
+	restarted := startChain(t, appState, ctx.ConsensusParams(), c.height+1, c.now)
+	restarted.down["old1"], restarted.down["old2"] = true, true
+	restarted.block()
+	restarted.requireSet(restarted.height, powers{"old3": 25, "old4": 20})
+}
+
+func TestAnExportDuringAHoldTakesStakingsSetOnlyIfTheExportHasChangedIt(t *testing.T) {
+	c, _ := heldThief(t)
+	c.blocks(2)
+	exported := func() int {
+		validators, err := c.app.Changeover.GenesisValidators(c.state())
+		require.NoError(t, err)
+		return len(validators)
+	}
+	require.Equal(t, 4, exported())
+	for _, gone := range []string{"thief", "ghost"} {
+		require.NoError(t, c.app.StakingKeeper.Jail(c.state(), consAddress(gone)))
+	}
+	_, err := c.app.StakingKeeper.ApplyAndReturnValidatorSetUpdates(c.state())
+	require.NoError(t, err)
+	require.Equal(t, 3, exported())
+}

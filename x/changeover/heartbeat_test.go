@@ -171,3 +171,22 @@ func TestADutySaysWhetherTheChainCountsAValidator(t *testing.T) {
 	h.blocks(20)
 	require.Equal(t, [3]bool{true, false, false}, standing("new1"), "its heartbeat has expired")
 }
+
+func TestABacklogIsForgottenWithItsPlan(t *testing.T) {
+	c := newChain(t, oldSet)
+	c.do(plan(t, listOf(listedSet), types.Rules{}))
+	c.blocks(3)
+	heartbeat := c.heartbeat("listed1", c.height-1)
+	heartbeat.Backlog = true
+	require.NoError(t, heartbeat.Sign(consensusKey("listed1"), chainID))
+	require.Zero(t, c.block(c.encode(heartbeat))[0].Code)
+	stored := func() bool {
+		const backlogged = 7
+		key := c.app.CommitMultiStore().(storeKeys).StoreKeysByName()[types.StoreKey]
+		return c.state().KVStore(key).Has(append([]byte{backlogged}, consAddress("listed1")...))
+	}
+	require.True(t, stored())
+	c.do(&types.MsgCancel{Authority: governance})
+	c.do(plan(t, listOf(listedSet), types.Rules{}))
+	require.False(t, stored())
+}

@@ -157,3 +157,17 @@ func TestOnlyAProvenStopIsADrop(t *testing.T) {
 type storeKeys interface {
 	StoreKeysByName() map[string]storetypes.StoreKey
 }
+
+func TestAProviderChannelCanBeClosedOnceItsClientIsRecovered(t *testing.T) {
+	h := switched(t, newSet)
+	h.now = h.now.Add(100 * unbonding) // the client of the provider expires
+	h.handOver(&types.StakingTerms{}, oldSet)
+	h.now = h.now.Add(24 * time.Hour)
+	h.block()
+
+	h.hear() // as governance's MsgRecoverClient would
+	h.blocks(20)
+	record := h.record().Record
+	err := h.try(channeltypes.NewMsgChannelCloseInit(ccv.ConsumerPortID, record.ChannelId, account("user").String()))
+	require.Equal(t, channeltypes.CLOSED.String(), h.providerChannel(record).State.String(), "in %s, closing it by hand gives: %v", record.Stage, err)
+}

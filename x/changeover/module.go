@@ -17,6 +17,7 @@ import (
 	"github.com/grpc-ecosystem/grpc-gateway/runtime"
 
 	"example.org/changeover/x/changeover/internal/keeper"
+	"example.org/changeover/x/changeover/provider/terms"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -41,6 +42,7 @@ func (AppModule) RegisterLegacyAminoCodec(cdc *codec.LegacyAmino) {
 
 func (AppModule) RegisterInterfaces(registry codectypes.InterfaceRegistry) {
 	types.RegisterInterfaces(registry)
+	registry.RegisterImplementations((*types.Terms)(nil), &terms.Terms{}) // a past plan may have named a provider
 }
 
 func (AppModule) RegisterGRPCGatewayRoutes(clientCtx client.Context, mux *runtime.ServeMux) {

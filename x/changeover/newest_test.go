@@ -181,3 +181,15 @@ func TestAProofOfTheNewestSetCannotHideAnUpdate(t *testing.T) {
 		})
 	}
 }
+
+func TestAPlanForTheServingConsumerGoesByItsOwnMaxSilence(t *testing.T) {
+	h := switched(t, newSet)
+	clear(h.beating)
+	stricter := terms("0")
+	stricter.MaxSilence = time.Hour
+	h.do(plan(t, stricter, types.Rules{}))
+	h.until(types.PhaseAwaitingReadiness)
+	h.courier, h.now = nil, h.now.Add(2*time.Hour)
+	h.block()
+	require.Contains(t, h.status().Gate.Reason, "was last proven")
+}

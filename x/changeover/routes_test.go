@@ -225,3 +225,31 @@ func TestAListedKeyThatSignsTwiceIsStruckOff(t *testing.T) {
 	c.block()
 	require.True(t, c.validator("old4").Jailed, "its stake still answers for the time before")
 }
+
+func TestAConsumerThatHasHadItsChannelCannotBePlannedOnceItIsGivenUp(t *testing.T) {
+	h := awaitingReadiness(t, newSet, types.Rules{})
+	h.do(&types.MsgCancel{Authority: governance})
+	h.do(plan(t, terms("1"), types.Rules{}))
+	h.do(&types.MsgCancel{Authority: governance})
+	require.ErrorContains(t, h.try(plan(t, terms("0"), types.Rules{})), "had its one channel")
+}
+
+func TestThePayOfALateListedValidatorGoesToTheStakers(t *testing.T) {
+	for name, grace := range map[string]time.Duration{"control: after its grace": 1, "during its grace": time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			c := newChain(t, oldSet)
+			list := listOf(listedSet)
+			list.Pay = types.Fraction{Numerator: 1, Denominator: 2}
+			c.down["listed4"] = true
+			c.do(plan(t, list, types.Rules{Patience: 1, Grace: grace}))
+			c.startBeating(powers{"listed1": 1, "listed2": 1, "listed3": 1})
+			c.until(types.PhaseSwitched)
+			c.blocks(2)
+
+			paid, supply := c.balance(account("listed1")), c.app.BankKeeper.GetSupply(c.state(), larkspur.Denom)
+			c.block()
+			minted := c.app.BankKeeper.GetSupply(c.state(), larkspur.Denom).Sub(supply).Amount.Int64()
+			require.InDelta(t, minted/8, c.balance(account("listed1"))-paid, 2, "a quarter of half of %d", minted)
+		})
+	}
+}

@@ -2,6 +2,7 @@ package changeover_test
 
 import (
 	"testing"
+	"time"
 
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 	"github.com/stretchr/testify/require"
@@ -139,4 +140,27 @@ func TestADelegationToASilentValidatorIsHeldWhileOthersAreShed(t *testing.T) {
 	delete(h.down, "old4")
 	h.blocks(2)
 	h.requireActive(powers{"old2": 25, "old3": 25, "old4": 25})
+}
+
+// A validator from before the chain left staking is still bonded, and its node is gone. Every rule has its default.
+func TestOneCoinDoesNotStallAChainThatHasJustReturnedToStaking(t *testing.T) {
+	for name, to := range map[string]string{"control: it goes to a live validator": "old1", "it goes to the one that is gone": "gone"} {
+		t.Run(name, func(t *testing.T) {
+			ready := powers{"old1": 23, "old2": 22, "old3": 22}
+			c := newChain(t, powers{"old1": 23, "old2": 22, "old3": 22, "gone": 33})
+			c.handOver(listOf(listedSet), listedSet)
+			c.down["gone"] = true
+			c.do(plan(t, &types.StakingTerms{}, types.Rules{}))
+			c.block()
+			c.startBeating(ready)
+			c.until(types.PhaseSwitched)
+			c.blocks(3)
+
+			c.do(stakingtypes.NewMsgDelegate(account("user").String(), operator(to).String(), stake(1)))
+			c.blocks(3 * downtimeWindow) // the grace keeps it from being jailed, for as long as the update is held
+			c.now = c.now.Add(time.Hour)
+			c.blocks(3 * downtimeWindow)
+			require.False(t, c.isActive("gone"))
+		})
+	}
 }

@@ -156,3 +156,24 @@ func FuzzUpdate(f *testing.F) {
 		h.block()
 	})
 }
+
+func TestAChainThatCannotFollowItsProviderRaisesTheAlarm(t *testing.T) {
+	for name, update := range map[string][]abci.ValidatorUpdate{
+		"every validator has opted out": powers{"new1": 0, "new2": 0, "new3": 0, "new4": 0}.updates(),
+		"one has a key of another type": append(powers{"new1": 0, "new2": 0}.updates(), foreignKey(1)),
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := switched(t, newSet)
+			h.deliver(h.packet(h.record().Record.ChannelId, update))
+			h.block()
+			h.now = h.now.Add(2 * unbonding)
+			h.hear()
+			h.blocks(3)
+
+			status := h.status()
+			if h.isActive("new1") {
+				require.NotEmpty(t, status.Alarm, "new1 left the provider's set two unbonding periods ago, and still signs; held until %v", status.HeldUntil)
+			}
+		})
+	}
+}

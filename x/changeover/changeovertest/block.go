@@ -42,6 +42,7 @@ func (c *chain) makeBlock() error {
 		return err
 	}
 	c.height, c.lastCommit, c.appHashes[block.Height] = block.Height, commit, result.AppHash
+	c.lastVote, c.evidence = cmtproto.BlockIDFlagUnknown, nil
 	return nil
 }
 
@@ -49,7 +50,7 @@ func (c *chain) propose(txs []waiting) (*abci.RequestFinalizeBlock, error) {
 	height := c.height + 1
 	signers := c.sets[height].Validators
 	offer := &abci.RequestPrepareProposal{
-		Height: height, Time: timeOf(height), LocalLastCommit: c.lastCommit, NextValidatorsHash: c.sets[height+1].Hash(),
+		Height: height, Time: timeOf(height), LocalLastCommit: c.lastCommit, Misbehavior: c.evidence, NextValidatorsHash: c.sets[height+1].Hash(),
 		ProposerAddress: signers[int(height)%len(signers)].Address, MaxTxBytes: cmttypes.MaxDataBytesNoEvidence(c.params.Block.MaxBytes, len(signers)),
 	}
 	for _, w := range txs {
@@ -71,7 +72,7 @@ func (c *chain) propose(txs []waiting) (*abci.RequestFinalizeBlock, error) {
 	}
 	block := &abci.RequestFinalizeBlock{
 		Height: height, Time: offer.Time, Txs: proposal.Txs, Hash: cmttypes.Tx(fmt.Append(nil, "block ", height)).Hash(),
-		ProposerAddress: offer.ProposerAddress, NextValidatorsHash: offer.NextValidatorsHash,
+		ProposerAddress: offer.ProposerAddress, NextValidatorsHash: offer.NextValidatorsHash, Misbehavior: c.evidence,
 	}
 	for _, vote := range c.lastCommit.Votes {
 		block.DecidedLastCommit.Votes = append(block.DecidedLastCommit.Votes, abci.VoteInfo{Validator: vote.Validator, BlockIdFlag: vote.BlockIdFlag})
@@ -81,7 +82,7 @@ func (c *chain) propose(txs []waiting) (*abci.RequestFinalizeBlock, error) {
 
 func (c *chain) process(block *abci.RequestFinalizeBlock) error {
 	verdict, err := c.app.ProcessProposal(&abci.RequestProcessProposal{
-		Height: block.Height, Time: block.Time, Txs: block.Txs, Hash: block.Hash,
+		Height: block.Height, Time: block.Time, Txs: block.Txs, Hash: block.Hash, Misbehavior: block.Misbehavior,
 		ProposerAddress: block.ProposerAddress, NextValidatorsHash: block.NextValidatorsHash, ProposedLastCommit: block.DecidedLastCommit,
 	})
 	if err == nil && !verdict.IsAccepted() {
@@ -92,9 +93,14 @@ func (c *chain) process(block *abci.RequestFinalizeBlock) error {
 
 // vote has every validator extend its vote, and has each extension verified.
 func (c *chain) vote(block *abci.RequestFinalizeBlock) (commit abci.ExtendedCommitInfo, _ error) {
-	for _, member := range c.sets[block.Height].Validators {
+	members := c.sets[block.Height].Validators
+	for i, member := range members {
+		if i == len(members)-1 && c.lastVote != cmtproto.BlockIDFlagUnknown {
+			commit.Votes = append(commit.Votes, abci.ExtendedVoteInfo{Validator: cmttypes.TM2PB.Validator(member), BlockIdFlag: c.lastVote})
+			break
+		}
 		extended, err := c.app.ExtendVote(context.Background(), &abci.RequestExtendVote{
-			Height: block.Height, Time: block.Time, Txs: block.Txs, Hash: block.Hash,
+			Height: block.Height, Time: block.Time, Txs: block.Txs, Hash: block.Hash, Misbehavior: block.Misbehavior,
 			ProposerAddress: block.ProposerAddress, NextValidatorsHash: block.NextValidatorsHash, ProposedLastCommit: block.DecidedLastCommit,
 		})
 		if err != nil {

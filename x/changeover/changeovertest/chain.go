@@ -21,9 +21,12 @@ import (
 	"github.com/cosmos/cosmos-sdk/client/flags"
 	"github.com/cosmos/cosmos-sdk/server"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
+	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
+	govtypes "github.com/cosmos/cosmos-sdk/x/gov/types"
 	"github.com/cosmos/gogoproto/proto"
 	"github.com/spf13/viper"
 
+	"example.org/changeover/handoff"
 	"example.org/changeover/internal/wired"
 	"example.org/changeover/x/changeover/types"
 )
@@ -48,6 +51,10 @@ type chain struct {
 	sets       map[int64]*cmttypes.ValidatorSet
 	appHashes  map[int64][]byte
 	lastCommit abci.ExtendedCommitInfo
+	ownSet     handoff.Set
+	// lastVote is how the smallest validator votes on the next block, and evidence is what that block has against it.
+	lastVote cmtproto.BlockIDFlag
+	evidence []abci.Misbehavior
 }
 
 type validator struct{ crypto.PrivKey }
@@ -72,11 +79,15 @@ func (c *chain) open(home string, newApp servertypes.AppCreator) error {
 	if c.parts, isWired = wired.Of(built); !isBaseApp || !isWired {
 		return errors.New("the application lacks x/changeover: where it is built, call wiring.Install, and then Load in place of LoadLatestVersion")
 	}
+	*c.parts.Dropped = c.noteDropped
+	if c.parts.Authority == authtypes.NewModuleAddress(govtypes.ModuleName).String() && c.parts.Modules.Modules[govtypes.ModuleName] == nil {
+		return errors.New("only x/gov's account may plan a changeover, and the application has no x/gov: give the staking keeper an authority that can act")
+	}
 	return nil
 }
 
 func (c *chain) newValidators(kind string) (made []validator) {
-	for i := range 3 {
+	for i := range 4 {
 		made = append(made, validator{ed25519.GenPrivKeyFromSecret(fmt.Append(nil, kind, i))})
 	}
 	c.validators = append(c.validators, made...)

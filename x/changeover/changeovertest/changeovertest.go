@@ -2,18 +2,23 @@
 //
 //	func TestChangeover(t *testing.T) { changeovertest.Run(t, newApp) }
 //
-// The application starts from its default genesis with three staked validators, hands over to a list of three
-// that staking has never heard of, and hands back. Each block is made as CometBFT would make it: the transactions are checked,
+// The application starts from its default genesis with four staked validators, hands over to a list of four that staking
+// has never heard of, of which one misses a vote, votes for no block and signs twice, and hands back.
+// Each block is made as CometBFT would make it: the transactions are checked,
 // proposed and processed, every validator extends and signs its vote, and the block is executed and committed.
 // Every block carries a transaction of a user's, which must succeed, and so must every heartbeat.
 package changeovertest
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"runtime/debug"
 	"testing"
 
+	abci "github.com/cometbft/cometbft/abci/types"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/cosmos/cosmos-sdk/codec"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
@@ -32,6 +37,7 @@ type setup struct {
 	editGenesis func(codec.Codec, map[string]json.RawMessage)
 	messages    func(user sdk.AccAddress) []sdk.Msg
 	fee         sdk.Coins
+	copes       bool
 }
 
 // ChainID is for an application that wants an id of some form.
@@ -55,6 +61,9 @@ func Messages(of func(user sdk.AccAddress) []sdk.Msg) Option {
 
 // Fee is what the user pays for each transaction, in place of a large amount of the staking coin. The user is given enough.
 func Fee(fee sdk.Coins) Option { return func(s *setup) { s.fee = fee } }
+
+// CopesWithoutStake is for an application that asks x/staking for a voter or the proposer, and does all its work if none is found.
+func CopesWithoutStake() Option { return func(s *setup) { s.copes = true } }
 
 // Run fails the test unless the application changes hands. newApp is what the daemon gives to node.AddCommands.
 func Run(t testing.TB, newApp servertypes.AppCreator, options ...Option) {
@@ -95,15 +104,41 @@ func (c *chain) play() error {
 	if err := c.settle(); err != nil {
 		return err
 	}
-	if err := c.checkVersions(); err != nil {
+	if err := errors.Join(c.checkVersions(), c.checkOwnSet()); err != nil {
 		return err
+	}
+	lookups := lookupsOf(listed)
+	if !c.copes {
+		c.app.GetBaseApp().SetCommitMultiStoreTracer(lookups)
 	}
 	c.doing = "handing over to a list"
 	if err := c.handOver(listOf(listed), listed); err != nil {
 		return err
 	}
+	c.doing = "a listed validator misbehaves"
+	if err := c.misbehave(); err != nil {
+		return err
+	}
 	c.doing = "handing back to staking"
-	return c.handOver(&types.StakingTerms{}, staked)
+	if err := c.handOver(&types.StakingTerms{}, staked); err != nil {
+		return err
+	}
+	return errors.Join(lookups.check(), c.checkOwnSet())
+}
+
+// misbehave has the smallest validator miss a vote, vote for no block, and sign twice.
+func (c *chain) misbehave() error {
+	for _, c.lastVote = range []cmtproto.BlockIDFlag{cmtproto.BlockIDFlagAbsent, cmtproto.BlockIDFlagNil} {
+		if err := c.makeBlock(); err != nil {
+			return err
+		}
+	}
+	set := c.sets[c.height]
+	c.evidence = []abci.Misbehavior{{
+		Type: abci.MisbehaviorType_DUPLICATE_VOTE, Validator: cmttypes.TM2PB.Validator(set.Validators[set.Size()-1]),
+		Height: c.height, Time: timeOf(c.height), TotalVotingPower: set.TotalVotingPower(),
+	}}
+	return c.settle()
 }
 
 // handOver plans a changeover, and makes blocks until the next set has signed several.

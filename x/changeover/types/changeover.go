@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
+	sdk "github.com/cosmos/cosmos-sdk/types"
 
 	"example.org/changeover/handoff"
 )
@@ -32,6 +33,7 @@ func (c Changeover) Progress() handoff.Progress {
 		MissedConfirmations: c.MissedConfirmations,
 		Peak:                AddressSetOf(c.PeakReady),
 		PeakTime:            c.PeakTime,
+		QuorumTime:          c.QuorumTime,
 		SwitchTime:          c.SwitchTime,
 	}
 }
@@ -44,6 +46,7 @@ func (c Changeover) WithProgress(p handoff.Progress) Changeover {
 	c.MissedConfirmations = p.MissedConfirmations
 	c.PeakReady = AddressesOf(p.Peak)
 	c.PeakTime = p.PeakTime
+	c.QuorumTime = p.QuorumTime
 	c.SwitchTime = p.SwitchTime
 	return c
 }
@@ -73,6 +76,12 @@ func (h History) InPowerAt(height int64) (Changeover, bool) {
 		}
 	}
 	return Changeover{}, false
+}
+
+// StakedAt reports whether the chain's own staking supplies the set that signs a height.
+func (h History) StakedAt(height int64) bool {
+	changeover, changedHands := h.InPowerAt(height)
+	return !changedHands || changeover.Plan.Source.GetTypeUrl() == sdk.MsgTypeURL(&StakingTerms{})
 }
 
 // Validate checks a history that comes from a genesis file.

@@ -1,6 +1,9 @@
 package types
 
 import (
+	"slices"
+
+	abci "github.com/cometbft/cometbft/abci/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/cosmos/gogoproto/proto"
 
@@ -25,7 +28,7 @@ type Source interface {
 	// Activated tells the source that CometBFT has been given this set, which it offered.
 	Activated(ctx sdk.Context, set handoff.Set) error
 	// HandleLastCommit pays and punishes the signers of the last commit, which its set made.
-	HandleLastCommit(ctx sdk.Context) error
+	HandleLastCommit(ctx sdk.Context, commit LastCommit) error
 	// HandleEvidence deals with the misbehaviour in ctx, which dates from its time in power.
 	HandleEvidence(ctx sdk.Context) error
 	// PayBonus shares an amount that x/distribution's community pool holds,
@@ -33,6 +36,21 @@ type Source interface {
 	PayBonus(ctx sdk.Context, amount sdk.Coins, signers handoff.Set) (sdk.DecCoins, error)
 	// Alarm says why the source can no longer keep its set current, or is empty.
 	Alarm(ctx sdk.Context) (string, error)
+}
+
+// LastCommit is what the module knows of the last commit, besides the votes in a block's context.
+type LastCommit struct {
+	// Excused are the late validators whose absence is not yet held against them.
+	Excused handoff.AddressSet
+	// Held says that its powers are older than the stake, since staking's updates were being held back.
+	Held bool
+}
+
+// Unexcused leaves the excused out of the context's votes.
+func (c LastCommit) Unexcused(ctx sdk.Context) sdk.Context {
+	return ctx.WithVoteInfos(slices.DeleteFunc(slices.Clone(ctx.VoteInfos()), func(vote abci.VoteInfo) bool {
+		return c.Excused[AddressOf(vote.Validator.Address)]
+	}))
 }
 
 // SourceKind is a kind of source that a plan can name. Two plans in a row may

@@ -3,11 +3,13 @@ package types
 import (
 	"maps"
 	"slices"
+	"sort"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/crypto"
 	cryptoenc "github.com/cometbft/cometbft/crypto/encoding"
 	cmtcrypto "github.com/cometbft/cometbft/proto/tendermint/crypto"
+	cmttypes "github.com/cometbft/cometbft/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
 	"example.org/changeover/handoff"
@@ -63,6 +65,20 @@ func CheckSet(ctx sdk.Context, set handoff.Set) error {
 		}
 	}
 	return nil
+}
+
+// HashOf is what a header has for a set. It is nil if a key is of no type that CometBFT knows.
+func HashOf(set handoff.Set) []byte {
+	validators := make([]*cmttypes.Validator, len(set))
+	for i, m := range set {
+		key, err := KeyOf(m).Parse()
+		if err != nil {
+			return nil
+		}
+		validators[i] = cmttypes.NewValidator(key, m.Power)
+	}
+	sort.Sort(cmttypes.ValidatorsByVotingPower(validators))
+	return (&cmttypes.ValidatorSet{Validators: validators}).Hash()
 }
 
 // SetOf reads a stored set.

@@ -75,7 +75,7 @@ func injectedConfig(adopted bool) depinject.Config {
 			{Account: providertypes.LocalRewardsAccount}, {Account: providertypes.ProviderRewardsAccount},
 		}},
 		"bank":    &bankv1.Module{BlockedModuleAccountsOverride: []string{"distribution"}},
-		"staking": &stakingv1.Module{}, "slashing": &slashingv1.Module{}, "distribution": &distributionv1.Module{}, "evidence": &evidencev1.Module{},
+		"staking": &stakingv1.Module{Authority: "council"}, "slashing": &slashingv1.Module{}, "distribution": &distributionv1.Module{}, "evidence": &evidencev1.Module{},
 		"consensus": &consensusv1.Module{}, "upgrade": &upgradev1.Module{}, "tx": &txv1.Config{},
 	}
 	if adopted {

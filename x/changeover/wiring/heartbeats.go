@@ -16,7 +16,10 @@ import (
 // transaction to have a signer and a fee, and a heartbeat has neither.
 func (c *Changeover) routeHeartbeats(own handlers) {
 	app := c.cfg.App
-	parts := wired.Parts{Codec: c.cfg.Codec, Modules: c.cfg.Modules, Basics: c.cfg.Basics, Authority: c.cfg.Staking.GetAuthority(), HandlesCheckTx: own.checkTx != nil}
+	parts := wired.Parts{
+		Codec: c.cfg.Codec, Modules: c.cfg.Modules, Basics: c.cfg.Basics, Authority: c.cfg.Staking.GetAuthority(),
+		HandlesCheckTx: own.checkTx != nil, Dropped: &c.dropped,
+	}
 	if own.post != nil {
 		parts.Post = aroundPost(own.post)
 		app.SetPostHandler(parts.Post)
@@ -28,8 +31,9 @@ func (c *Changeover) routeHeartbeats(own handlers) {
 	if _, none := app.Mempool().(mempool.NoOpMempool); !none {
 		app.SetMempool(aroundMempool{app.Mempool()})
 	}
-	app.SetPrepareProposal(aroundPrepare(own.prepare))
-	app.SetProcessProposal(forgetOnRejection(app, aroundProcess(own.process)))
+	rejected := &rejections{}
+	app.SetPrepareProposal(aroundPrepare(own.prepare, rejected))
+	app.SetProcessProposal(noteRejections(app, aroundProcess(own.process), rejected))
 	if preBlock := app.PreBlocker(); preBlock != nil {
 		app.SetPreBlocker(aroundPreBlock(preBlock))
 	}

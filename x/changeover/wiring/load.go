@@ -9,6 +9,7 @@ import (
 
 	storetypes "cosmossdk.io/store/types"
 	upgradetypes "cosmossdk.io/x/upgrade/types"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cosmos/cosmos-sdk/baseapp"
 	"github.com/cosmos/cosmos-sdk/types/module"
 )
@@ -26,7 +27,9 @@ func (c *Changeover) Load() error {
 	// The SDK has no typed error for this.
 	lacks := func(store string) bool { return strings.Contains(err.Error(), "version of store "+store+" mismatch") }
 	switch {
-	case err == nil || !slices.ContainsFunc(c.Stores(), lacks):
+	case err == nil:
+		return c.checkSources()
+	case !slices.ContainsFunc(c.Stores(), lacks):
 		return err
 	case c.cfg.Upgrade == nil:
 		return wrong(fmt.Errorf("this chain's state has no changeover yet: set Config.Upgrade, and pass that upgrade (%w)", err))
@@ -34,6 +37,18 @@ func (c *Changeover) Load() error {
 		return fmt.Errorf("this chain's state has no changeover yet: run the earlier binary until it stops for the upgrade %q (%w)",
 			c.cfg.Upgrade.Name, err)
 	}
+}
+
+// checkSources refuses a release that has dropped Provider too soon, which would otherwise fail its first block.
+func (c *Changeover) checkSources() error {
+	app := c.cfg.App
+	if c.cfg.Provider != nil || app.LastBlockHeight() == 0 {
+		return nil
+	}
+	if err := c.keeper.CheckSources(app.NewUncachedContext(false, cmtproto.Header{Height: app.LastBlockHeight()})); err != nil {
+		return wrong(fmt.Errorf("keep Config.Provider until the chain has left its provider (%w)", err))
+	}
+	return nil
 }
 
 // LoadHeight is [Changeover.Load] for an earlier state, as an export needs.
@@ -55,6 +70,9 @@ func (c *Changeover) wire() error {
 		return err
 	}
 	if err := c.checkBlocks(own); err != nil {
+		return err
+	}
+	if err := c.guardParameters(); err != nil {
 		return err
 	}
 	c.takeTurns()
@@ -105,7 +123,26 @@ func (c *Changeover) addStoresIfDue() error {
 	}
 	due, err := upgrade.Keeper.ReadUpgradeInfoFromDisk()
 	if err == nil && due.Name == upgrade.Name && !upgrade.Keeper.IsSkipHeight(due.Height) {
-		c.cfg.App.SetStoreLoader(upgradetypes.UpgradeStoreLoader(due.Height, &storetypes.StoreUpgrades{Added: c.Stores()}))
+		c.cfg.App.SetStoreLoader(func(stores storetypes.CommitMultiStore) error {
+			return upgradetypes.UpgradeStoreLoader(due.Height, &storetypes.StoreUpgrades{Added: lacking(stores, c.Stores())})(stores)
+		})
 	}
 	return err
+}
+
+// lacking leaves out the stores that an earlier upgrade added, which stock IAVL cannot add again. The chunked store can.
+func lacking(stores storetypes.CommitMultiStore, names []string) []string {
+	stock, isStock := stores.(interface {
+		GetCommitInfo(version int64) (*storetypes.CommitInfo, error)
+	})
+	if !isStock {
+		return names
+	}
+	last, err := stock.GetCommitInfo(stores.LastCommitID().Version)
+	if err != nil { // there is no state, or loading it will say what is wrong
+		return names
+	}
+	return slices.DeleteFunc(names, func(name string) bool {
+		return slices.ContainsFunc(last.StoreInfos, func(info storetypes.StoreInfo) bool { return info.Name == name })
+	})
 }

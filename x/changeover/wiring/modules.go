@@ -15,6 +15,7 @@ import (
 	distrtypes "github.com/cosmos/cosmos-sdk/x/distribution/types"
 	slashingtypes "github.com/cosmos/cosmos-sdk/x/slashing/types"
 
+	"example.org/changeover/internal/wired"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -29,7 +30,7 @@ func handlesLastCommit(name string) bool {
 func (c *Changeover) takeTurns() {
 	m := c.cfg.Modules
 	begin := without(m.OrderBeginBlockers, c.added)
-	begin[slices.IndexFunc(begin, handlesLastCommit)] = types.ModuleName
+	begin[slices.Index(begin, distrtypes.ModuleName)] = types.ModuleName // what fills the fee collector, or takes its cut, comes before that
 	m.OrderBeginBlockers = slices.DeleteFunc(begin, handlesLastCommit)
 	m.OrderEndBlockers = append(without(m.OrderEndBlockers, c.added), types.ModuleName)
 	c.comeLastInGenesis()
@@ -55,7 +56,7 @@ func without(order, names []string) []string {
 func (c *Changeover) muteOthers(own handlers) {
 	manager := c.cfg.Modules
 	c.cfg.App.SetInitChainer(func(ctx sdk.Context, req *abci.RequestInitChain) (*abci.ResponseInitChain, error) {
-		defer standIn(manager, func(m module.HasABCIGenesis) any { return mutedGenesis{m} })()
+		defer standIn(manager, func(m module.HasABCIGenesis) any { return mutedGenesis{m, &c.dropped} })()
 		res, err := own.initChain(ctx, req)
 		if err != nil && lacksSection(req.AppStateBytes) { // the SDK skips the module, and then blames the stake
 			err = fmt.Errorf("the genesis file has no section %q, so no module returned validators: "+
@@ -64,7 +65,7 @@ func (c *Changeover) muteOthers(own handlers) {
 		return res, err
 	})
 	c.cfg.App.SetEndBlocker(func(ctx sdk.Context) (sdk.EndBlock, error) {
-		defer standIn(manager, func(m module.HasABCIEndBlock) any { return mutedEndBlock{m} })()
+		defer standIn(manager, func(m module.HasABCIEndBlock) any { return mutedEndBlock{m, &c.dropped} })()
 		return own.endBlock(ctx)
 	})
 }
@@ -95,20 +96,27 @@ func versionOf(m any) uint64 {
 	return 0
 }
 
-type mutedGenesis struct{ module.HasABCIGenesis }
+type mutedGenesis struct {
+	module.HasABCIGenesis
+	dropped *wired.Dropped
+}
 
 func (m mutedGenesis) ConsensusVersion() uint64 { return versionOf(m.HasABCIGenesis) }
 
 func (m mutedGenesis) InitGenesis(ctx sdk.Context, cdc codec.JSONCodec, raw json.RawMessage) []abci.ValidatorUpdate {
-	m.HasABCIGenesis.InitGenesis(ctx, cdc, raw)
+	m.dropped.Show(m.HasABCIGenesis.InitGenesis(ctx, cdc, raw))
 	return nil
 }
 
-type mutedEndBlock struct{ module.HasABCIEndBlock }
+type mutedEndBlock struct {
+	module.HasABCIEndBlock
+	dropped *wired.Dropped
+}
 
 func (m mutedEndBlock) ConsensusVersion() uint64 { return versionOf(m.HasABCIEndBlock) }
 
 func (m mutedEndBlock) EndBlock(ctx context.Context) ([]abci.ValidatorUpdate, error) {
-	_, err := m.HasABCIEndBlock.EndBlock(ctx)
+	updates, err := m.HasABCIEndBlock.EndBlock(ctx)
+	m.dropped.Show(updates)
 	return nil, err
 }

@@ -16,7 +16,7 @@ import (
 // part alone, as a block with that much less room, so whatever they expect at its start or at its end is there.
 // Heartbeats get half of a block at most, since the application may need room for what every block must have.
 
-func aroundPrepare(own sdk.PrepareProposalHandler) sdk.PrepareProposalHandler {
+func aroundPrepare(own sdk.PrepareProposalHandler, rejected *rejections) sdk.PrepareProposalHandler {
 	return func(ctx sdk.Context, req *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
 		if !slices.ContainsFunc(req.Txs, types.IsHeartbeatTx) {
 			return own(ctx, req)
@@ -39,10 +39,36 @@ func aroundPrepare(own sdk.PrepareProposalHandler) sdk.PrepareProposalHandler {
 		if err != nil {
 			return res, err
 		}
-		// A handler may take more than it was given. CometBFT stops on a proposal of too many bytes, and the SDK rejects one of too much gas.
-		block := slices.Concat(res.Txs, heartbeats)
-		return &abci.ResponsePrepareProposal{Txs: block[:max(len(res.Txs), len(fitting(block, req.MaxTxBytes, gasLimit(ctx))))]}, nil
+		// A handler may take more than it was given, and if it always did, the chain would never change hands.
+		// But one that insists on its whole block must not stall the chain, so it has its way after one rejection.
+		proposed := res.Txs
+		if !rejected.at(req.Height) {
+			proposed = makingRoom(proposed, offer.MaxTxBytes, gasLimit(smaller))
+		}
+		// CometBFT stops on a proposal of too many bytes, and the SDK rejects one of too much gas.
+		block := slices.Concat(proposed, heartbeats)
+		return &abci.ResponsePrepareProposal{Txs: block[:max(len(proposed), len(fitting(block, req.MaxTxBytes, gasLimit(ctx))))]}, nil
 	}
+}
+
+// makingRoom leaves out the last of users' transactions until the rest fit, as any proposer may. What wants no gas is the application's own, and stays.
+func makingRoom(txs [][]byte, bytes, gas int64) [][]byte {
+	if len(fitting(txs, bytes, gas)) == len(txs) {
+		return txs
+	}
+	own := slices.DeleteFunc(slices.Clone(txs), func(tx []byte) bool { return gasOf(tx) > 0 })
+	users := slices.DeleteFunc(slices.Clone(txs), func(tx []byte) bool { return gasOf(tx) == 0 })
+	room := len(fitting(users, bytes-sizeOf(own...), gas))
+	var kept [][]byte
+	for _, tx := range txs {
+		if gasOf(tx) > 0 {
+			if room--; room < 0 {
+				continue
+			}
+		}
+		kept = append(kept, tx)
+	}
+	return kept
 }
 
 // aroundProcess does not judge the heartbeats. A bad one fails in the block, and costs what a good one does.

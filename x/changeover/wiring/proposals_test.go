@@ -49,7 +49,7 @@ func TestHeartbeatsTakeThePlaceOfAFullBlocksLastTransactions(t *testing.T) {
 		"half the bytes, at most":  {sizeOf(one, two), -1, nil, [][]byte{one}},
 		"half the gas, at most":    {ample, 3 * types.HeartbeatGas, nil, [][]byte{one}},
 		"a mempool of its own":     {ample, -1, [][]byte{second}, [][]byte{second, one, two}},
-		"it takes more than given": {sizeOf(first, second, one), -1, [][]byte{first, second}, [][]byte{first, second, one}},
+		"it takes more than given": {sizeOf(first, second, one), -1, [][]byte{first, second}, [][]byte{first, one, two}},
 	} {
 		ctx := withGas(test.gas)
 		var gasLeft int64
@@ -58,7 +58,7 @@ func TestHeartbeatsTakeThePlaceOfAFullBlocksLastTransactions(t *testing.T) {
 				return &abci.ResponsePrepareProposal{Txs: test.own}, nil
 			}
 			return &abci.ResponsePrepareProposal{Txs: req.Txs}, nil
-		})(ctx, &abci.RequestPrepareProposal{MaxTxBytes: test.bytes, Txs: [][]byte{one, first, two, second}})
+		}, &rejections{})(ctx, &abci.RequestPrepareProposal{MaxTxBytes: test.bytes, Txs: [][]byte{one, first, two, second}})
 		require.NoError(t, err)
 		require.Equal(t, test.want, res.Txs, name)
 		require.Equal(t, test.gas, ctx.ConsensusParams().Block.MaxGas)
@@ -76,6 +76,8 @@ func TestHeartbeatsTakeThePlaceOfAFullBlocksLastTransactions(t *testing.T) {
 func TestAMempoolOfItsOwnIsToldOfTheRoomAndNoBlockIsOverfilled(t *testing.T) {
 	one, two, first, second := heartbeat(t), heartbeat(t), payment(t, "first"), payment(t, "second")
 	const ample = 1 << 20
+	rejected := &rejections{} // after which a handler keeps all that it took
+	rejected.height.Store(7)
 	for name, test := range map[string]struct {
 		bytes, gas int64
 		heedless   bool
@@ -92,9 +94,21 @@ func TestAMempoolOfItsOwnIsToldOfTheRoomAndNoBlockIsOverfilled(t *testing.T) {
 				own = fitting(own, req.MaxTxBytes, gasLimit(ctx))
 			}
 			return &abci.ResponsePrepareProposal{Txs: own}, nil
-		})(withGas(test.gas), &abci.RequestPrepareProposal{MaxTxBytes: test.bytes, Txs: [][]byte{one, two}})
+		}, rejected)(withGas(test.gas), &abci.RequestPrepareProposal{Height: 7, MaxTxBytes: test.bytes, Txs: [][]byte{one, two}})
 		require.NoError(t, err)
 		require.True(t, slices.EqualFunc(test.want, res.Txs, bytes.Equal), "%s: %d transactions", name, len(res.Txs))
+	}
+}
+
+func TestAnApplicationThatAlwaysFillsItsBlocksLeavesRoomForHeartbeats(t *testing.T) {
+	one, first, second, prices := heartbeat(t), payment(t, "first"), payment(t, "second"), []byte("prices")
+	full := [][]byte{prices, first, second, prices}
+	for name, limit := range map[string]struct{ bytes, gas int64 }{"of bytes": {sizeOf(full...), -1}, "of gas": {1 << 20, 200_000}} {
+		res, err := aroundPrepare(func(sdk.Context, *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
+			return &abci.ResponsePrepareProposal{Txs: full}, nil
+		}, &rejections{})(withGas(limit.gas), &abci.RequestPrepareProposal{Height: 7, MaxTxBytes: limit.bytes, Txs: [][]byte{one}})
+		require.NoError(t, err)
+		require.True(t, slices.EqualFunc([][]byte{prices, first, prices, one}, res.Txs, bytes.Equal), "full %s: %d transactions", name, len(res.Txs))
 	}
 }
 

@@ -20,13 +20,15 @@ func (c *Changeover) ValidatorStore() baseapp.ValidatorStore {
 
 type voters struct{ *Changeover }
 
-// GetPubKeyByConsAddr asks staking first, which also answers around the upgrade that adds the module.
+// GetPubKeyByConsAddr falls back on staking, which answers around the upgrade that adds the module.
 // An address is the hash of its key, so the two cannot disagree.
 func (v voters) GetPubKeyByConsAddr(ctx context.Context, address sdk.ConsAddress) (cmtcrypto.PublicKey, error) {
-	if key, err := v.cfg.Staking.GetPubKeyByConsAddr(ctx, address); err == nil {
-		return key, nil
-	}
 	key, err := v.keeper.VoterKey(ctx, address)
+	if err != nil {
+		if staked, err := v.cfg.Staking.GetPubKeyByConsAddr(ctx, address); err == nil {
+			return staked, nil
+		}
+	}
 	return key.Comet(), err
 }
 

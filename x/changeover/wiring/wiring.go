@@ -24,6 +24,7 @@ import (
 	slashingkeeper "github.com/cosmos/cosmos-sdk/x/slashing/keeper"
 	stakingkeeper "github.com/cosmos/cosmos-sdk/x/staking/keeper"
 
+	"example.org/changeover/internal/wired"
 	"example.org/changeover/x/changeover"
 	"example.org/changeover/x/changeover/internal/community"
 	"example.org/changeover/x/changeover/internal/keeper"
@@ -83,6 +84,7 @@ type Changeover struct {
 	added       []string  // modules
 	knowsVoters bool      // the application has asked for the ValidatorStore
 	wired       bool
+	dropped     wired.Dropped
 }
 
 // Install adds the module and its sources of validators to the application.
@@ -106,18 +108,18 @@ func Install(cfg Config) (*Changeover, error) {
 
 func newChangeover(cfg Config, key *storetypes.KVStoreKey) *Changeover {
 	own := &staking.Source{Staking: cfg.Staking, Distribution: *cfg.Distribution, Slashing: *cfg.Slashing, Evidence: *cfg.Evidence}
-	return &Changeover{
-		cfg: cfg, added: []string{types.ModuleName},
-		keeper: keeper.New(keeper.Config{
-			Codec:           cfg.Codec,
-			Store:           runtime.NewKVStoreService(key),
-			Authority:       cfg.Staking.GetAuthority(),
-			ConsensusParams: cfg.Consensus.ParamsStore,
-			OwnStaking:      own,
-			Community:       cfg.community(),
-			SourceKinds:     []types.SourceKind{list.SourceKind{OwnStaking: own, Bank: cfg.Bank}},
-		}),
-	}
+	c := &Changeover{cfg: cfg, added: []string{types.ModuleName}}
+	c.keeper = keeper.New(keeper.Config{
+		Codec:           cfg.Codec,
+		Store:           runtime.NewKVStoreService(key),
+		Authority:       cfg.Staking.GetAuthority(),
+		ConsensusParams: cfg.Consensus.ParamsStore,
+		OwnStaking:      own,
+		Community:       cfg.community(),
+		SourceKinds:     []types.SourceKind{list.SourceKind{OwnStaking: own, Bank: cfg.Bank}},
+		NextUpgrade:     c.nextUpgrade,
+	})
+	return c
 }
 
 // extend adds what the config leaves optional.
@@ -145,7 +147,7 @@ func (c *Changeover) GenesisValidators(ctx sdk.Context) ([]cmttypes.GenesisValid
 	return c.keeper.GenesisValidators(ctx)
 }
 
-// Stores names the new stores, for a chain that writes its own store upgrade.
+// Stores names the new stores, for a chain that writes its own store upgrade. That must leave out any that an earlier one added.
 func (c *Changeover) Stores() []string {
 	if c.cfg.Provider == nil {
 		return []string{types.StoreKey}

@@ -17,6 +17,8 @@ import (
 var (
 	errNewSetNotRunning = errors.New("the new set has not been seen to sign yet")
 	errNoLiveQuorum     = errors.New("no more than two-thirds of its power is known to be live")
+	errOtherSet         = types.ErrUnusableSet.Wrap("CometBFT has another set than x/changeover gave it, so any update could halt the chain: " +
+		"the application must return staking's recorded powers before it adopts the module, and only the module's updates after")
 )
 
 // decision is which set CometBFT should have after this block.
@@ -43,12 +45,34 @@ func (s situation) follow(view handoff.View, signed handoff.AddressSet) decision
 	if stay.absentees, stay.held = s.reasonToHold(wanted, view, signed); stay.held != nil {
 		return stay
 	}
-	return decision{source: s.incumbent, set: wanted, shed: shed}
+	// Nothing jails dead stakers while others sign, or during their grace. Another source's set must be seated as it is.
+	if rules, holds := s.holdRules(view.Now.Height); holds && s.history.StakedAt(view.Now.Height+updateDelay) && !slices.Equal(wanted, s.active) {
+		shed = handoff.Shedding{Offered: s.current.set, Shed: shed}.InsteadOfStalling(rules, view, view.Live(signed))
+	}
+	return decision{source: s.incumbent, set: s.current.set.Without(shed), shed: shed}
+}
+
+// given is the set that CometBFT was last given.
+func (s situation) given() handoff.Set {
+	if s.activeSet.Unsent {
+		return types.SetOf(s.activeSet.Outgoing)
+	}
+	return s.active
+}
+
+// checkGiven holds a set against the header of the block after the one that gave it. CometBFT halts
+// on an update that removes a validator which it lacks, and never removes one that the module lacks.
+func checkGiven(ctx sdk.Context, given handoff.Set) error {
+	// Only tests and tools make blocks without that hash.
+	if named := ctx.BlockHeader().NextValidatorsHash; len(named) > 0 && !bytes.Equal(named, types.HashOf(given)) {
+		return errOtherSet
+	}
+	return nil
 }
 
 func (s situation) reasonToHold(wanted handoff.Set, view handoff.View, signed handoff.AddressSet) (handoff.Absentees, error) {
 	if err := wanted.Validate(); err != nil {
-		return nil, err
+		return nil, types.ErrUnusableSet.Wrapf("without those who are shed, %s", err)
 	}
 	rules, holds := s.holdRules(view.Now.Height)
 	if !holds || slices.Equal(wanted, s.active) {
@@ -77,10 +101,7 @@ func (s situation) holdRules(height int64) (_ handoff.Rules, holds bool) {
 
 // activate carries a decision out.
 func (k *Keeper) activate(ctx sdk.Context, s situation, d decision) ([]abci.ValidatorUpdate, error) {
-	given := s.active
-	if s.activeSet.Unsent {
-		given = types.SetOf(s.activeSet.Outgoing)
-	}
+	given := s.given()
 	changes := given.ChangesTo(d.set)
 	activeSet := s.activeSetAfter(given, d, now(ctx))
 	// A swap may change nothing for CometBFT, and its source must hear of it all the same.
@@ -95,8 +116,13 @@ func (k *Keeper) activate(ctx sdk.Context, s situation, d decision) ([]abci.Vali
 	if err := k.listAwaited(ctx, s.awaited(d)); err != nil {
 		return nil, err
 	}
+	if s.activeSet.HeldSince != nil && d.held == nil && s.history.StakedAt(ctx.BlockHeight()+1) {
+		if err := k.rememberHold(ctx, s.activeSet.HeldFrom); err != nil {
+			return nil, err
+		}
+	}
 	var err error
-	if activeSet.Alarm, err = soundAlarm(ctx, d.source, s.activeSet.Alarm); err != nil {
+	if activeSet.Alarm, err = soundAlarm(ctx, d, s.activeSet.Alarm); err != nil {
 		return nil, err
 	}
 	// Most blocks change nothing, and need not store the whole set again.
@@ -119,9 +145,10 @@ func (s situation) activeSetAfter(given handoff.Set, d decision, now handoff.Blo
 		activeSet.Outgoing = types.ValidatorsOf(given)
 	}
 	if d.held != nil {
-		if activeSet.HeldSince = s.activeSet.HeldSince; activeSet.HeldSince == nil {
-			activeSet.HeldSince = &now.Time
+		if activeSet.HeldSince, activeSet.HeldFrom = s.activeSet.HeldSince, s.activeSet.HeldFrom; activeSet.HeldSince == nil {
+			activeSet.HeldSince, activeSet.HeldFrom = &now.Time, now.Height
 		}
+		activeSet.HeldHash = types.HashOf(s.current.set)
 	}
 	for _, departure := range s.activeSet.Departing {
 		if departure.LastHeight >= now.Height {

@@ -1,10 +1,7 @@
 package keeper
 
 import (
-	"slices"
-
 	"cosmossdk.io/core/comet"
-	abci "github.com/cometbft/cometbft/abci/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
 	"example.org/changeover/handoff"
@@ -53,10 +50,11 @@ func (k *Keeper) handleLastCommit(ctx sdk.Context, history types.History) error 
 	if err != nil {
 		return err
 	}
-	votes := slices.DeleteFunc(slices.Clone(ctx.VoteInfos()), func(vote abci.VoteInfo) bool {
-		return excused[types.AddressOf(vote.Validator.Address)]
-	})
-	return source.HandleLastCommit(ctx.WithVoteInfos(votes))
+	staked, err := k.stakedAs(ctx, history, signed)
+	if err != nil {
+		return err
+	}
+	return source.HandleLastCommit(ctx, types.LastCommit{Excused: excused, Held: staked < signed})
 }
 
 // stillInGrace lists the late validators whose absence is not yet held against
@@ -89,14 +87,18 @@ func (k *Keeper) handleEvidence(ctx sdk.Context) error {
 		if err != nil {
 			return err
 		}
-		source, err := k.sourceAt(history, offence.Height())
+		staked, err := k.stakedAs(ctx, history, offence.Height())
 		if err != nil {
 			return err
 		}
-		// The stock module fails on a validator that staking has forgotten, and
-		// whoever holds its key can cause that. It must not fail the block.
-		trial, keep := ctx.WithCometInfo(soleOffence{block, offence}).CacheContext()
-		if err := source.HandleEvidence(trial); err != nil {
+		// The stock module fails on a validator that staking has forgotten, and whoever holds its key
+		// can cause that. And this release may lack a source that the chain has left. Neither must fail the block.
+		trial, keep := ctx.WithCometInfo(soleOffence{block, redated{offence, staked}}).CacheContext()
+		source, err := k.sourceAt(history, offence.Height())
+		if err == nil {
+			err = source.HandleEvidence(trial)
+		}
+		if err != nil {
 			logger(ctx).Error("misbehaviour could not be punished",
 				"validator", sdk.ConsAddress(offence.Validator().Address()), "height", offence.Height(), "err", err)
 			continue
@@ -115,6 +117,14 @@ type soleOffence struct {
 func (s soleOffence) GetEvidence() comet.EvidenceList { return s }
 func (soleOffence) Len() int                          { return 1 }
 func (s soleOffence) Get(int) comet.Evidence          { return s.offence }
+
+// redated is an offence as of the height whose stake answers for it.
+type redated struct {
+	comet.Evidence
+	height int64
+}
+
+func (r redated) Height() int64 { return r.height }
 
 // payBonus rewards those whose signatures on L are in block L+1. The handoff
 // cannot be called off by now, so a payment that fails must not fail the block.

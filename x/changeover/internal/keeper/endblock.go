@@ -17,6 +17,9 @@ func (k *Keeper) EndBlock(ctx sdk.Context) ([]abci.ValidatorUpdate, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := checkGiven(ctx, s.given()); err != nil {
+		s.current, s.planned = offer{lack: err}, offer{lack: err}
+	}
 	if err := k.endSources(ctx, s.history); err != nil {
 		return nil, err
 	}
@@ -44,6 +47,11 @@ func (k *Keeper) advance(ctx sdk.Context, was types.Changeover, view handoff.Vie
 	switch {
 	case was.Phase.Pending() && next.Phase.Swapped():
 		next.LateValidators = types.AddressesOf(view.New.Without(view.Heartbeats.Ready()).Addresses())
+		unbonding, err := k.ownStaking.UnbondingTime(ctx)
+		if err != nil {
+			return was, err
+		}
+		next.Liability = max(next.Liability, unbonding)
 	case was.Phase == types.PhaseCommitted && view.Now.Height == was.HandoffHeight:
 		next.HandoffHash = ctx.HeaderHash()
 	case reflect.DeepEqual(progress, was.Progress()):
@@ -65,7 +73,7 @@ func (k *Keeper) settle(ctx sdk.Context, changeovers uint64) error {
 	if err != nil {
 		return err
 	}
-	if progress := changeover.Progress().Settle(ctx.BlockTime(), unbonding); progress.Phase == handoff.Settled {
+	if progress := changeover.Progress().Settle(ctx.BlockTime(), max(unbonding, changeover.Liability)); progress.Phase == handoff.Settled {
 		return k.save(ctx, changeover.Phase, changeover.WithProgress(progress))
 	}
 	return nil

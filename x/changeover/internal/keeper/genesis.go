@@ -1,7 +1,10 @@
 package keeper
 
 import (
+	"bytes"
 	"errors"
+	"math"
+	"slices"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	cmttypes "github.com/cometbft/cometbft/types"
@@ -22,16 +25,19 @@ func (k *Keeper) InitGenesis(ctx sdk.Context, genesis types.GenesisState) ([]abc
 	}
 	activeSet := genesis.ActiveSet
 	activeSet.Departing, activeSet.Unsent = nil, len(activeSet.Outgoing) > 0
+	if activeSet.HeldFrom >= max(ctx.BlockHeight(), 1) { // the chain counts its heights from one again, and so does staking
+		activeSet.HeldFrom = 0
+	}
 	for _, changeover := range genesis.Changeovers {
-		if _, err := k.sourceOf(changeover.Plan); err != nil {
-			return nil, err
-		}
 		if changeover.Phase.Swapped() {
 			changeover.HandoffHeight = handoffAfterRestart(changeover, activeSet, max(ctx.BlockHeight(), 1))
 		}
 		if err := k.changeovers.Set(ctx, changeover.Id, changeover); err != nil {
 			return nil, err
 		}
+	}
+	if err := k.CheckSources(ctx); err != nil {
+		return nil, err
 	}
 
 	if len(activeSet.Validators) == 0 {
@@ -44,6 +50,11 @@ func (k *Keeper) InitGenesis(ctx sdk.Context, genesis types.GenesisState) ([]abc
 	first := types.SetOf(nextSigners(activeSet))
 	if err := errors.Join(types.CheckSet(ctx, types.SetOf(activeSet.Validators)), types.CheckSet(ctx, first)); err != nil {
 		return nil, err
+	}
+	if ctx.ExecMode() == sdk.ExecModeFinalize { // an upgrade, in which CometBFT keeps the set that it has
+		if err := checkGiven(ctx, first); err != nil {
+			return nil, err
+		}
 	}
 	return types.UpdatesOf(first), k.activeSet.Set(ctx, activeSet)
 }
@@ -73,15 +84,39 @@ func (k *Keeper) ExportGenesis(ctx sdk.Context) (types.GenesisState, error) {
 	if err != nil {
 		return types.GenesisState{}, err
 	}
-	activeSet, err := k.activeSet.Get(ctx)
-	activeSet.Departing = nil
+	activeSet, err := k.setToExport(ctx)
 	return types.GenesisState{Changeovers: history, ActiveSet: activeSet}, err
+}
+
+// setToExport is the active set, unless staking is in power and the export has changed its validators since the last block.
+// That is how a stalled chain restarts without those who are gone for good, as by --jail-allowed-addrs.
+func (k *Keeper) setToExport(ctx sdk.Context) (types.ActiveSet, error) {
+	activeSet, err := k.activeSet.Get(ctx)
+	if err != nil {
+		return activeSet, err
+	}
+	activeSet.Departing = nil
+	history, err := k.historySince(ctx, math.MaxInt64)
+	if err != nil || !history.StakedAt(math.MaxInt64) {
+		return activeSet, err
+	}
+	staked, err := k.ownStaking.Source(k.ownStaking.Terms()).Offer(ctx)
+	if err != nil {
+		return activeSet, err
+	}
+	shed := types.AddressSetOf(activeSet.Shed)
+	wanted := staked.Without(shed)
+	unchanged := slices.Equal(wanted, types.SetOf(activeSet.Validators)) || activeSet.HeldSince != nil && bytes.Equal(activeSet.HeldHash, types.HashOf(staked))
+	if usable := wanted.Validate() == nil; unchanged || !usable {
+		return activeSet, nil
+	}
+	return types.ActiveSet{Validators: types.ValidatorsOf(wanted), Shed: activeSet.Shed, ShedPower: staked.Only(shed).Total()}, nil
 }
 
 // GenesisValidators is the set that signs next, for an exported genesis file. Staking's
 // own list is not it, once the chain has changed hands.
 func (k *Keeper) GenesisValidators(ctx sdk.Context) ([]cmttypes.GenesisValidator, error) {
-	activeSet, err := k.activeSet.Get(ctx)
+	activeSet, err := k.setToExport(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -13,6 +13,7 @@ import (
 	"cosmossdk.io/collections"
 	"cosmossdk.io/core/store"
 	"cosmossdk.io/log"
+	"cosmossdk.io/math"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cosmos/cosmos-sdk/codec"
 	sdk "github.com/cosmos/cosmos-sdk/types"
@@ -27,6 +28,8 @@ type OwnStaking interface {
 	types.SourceKind
 	// UnbondingTime is how long stake answers for what its keys signed.
 	UnbondingTime(ctx context.Context) (time.Duration, error)
+	// Penalty is the share of that stake which signing twice costs.
+	Penalty(ctx context.Context) (math.LegacyDec, error)
 }
 
 // ConsensusParams reads the chain's consensus parameters.
@@ -45,6 +48,8 @@ type Config struct {
 	Community       community.Pool
 	// SourceKinds are what else a plan may name.
 	SourceKinds []types.SourceKind
+	// NextUpgrade is the height at which the chain is due to halt for new software, or zero.
+	NextUpgrade func(sdk.Context) (int64, error)
 }
 
 // Keeper holds the module's state.
@@ -55,6 +60,7 @@ type Keeper struct {
 	ownStaking      OwnStaking
 	community       community.Pool
 	sourceKinds     []types.SourceKind
+	nextUpgrade     func(sdk.Context) (int64, error)
 
 	changeovers collections.Map[uint64, types.Changeover]
 	activeSet   collections.Item[types.ActiveSet]
@@ -63,6 +69,7 @@ type Keeper struct {
 	backlogged  collections.KeySet[[]byte] // among those who have a heartbeat
 	silences    collections.Map[[]byte, types.BlockInfo]
 	awaited     collections.Map[[]byte, types.PublicKey]
+	pastHolds   collections.Map[int64, types.PastHold] // by their last height
 }
 
 // New makes a keeper.
@@ -76,6 +83,7 @@ func New(cfg Config) *Keeper {
 		ownStaking:      cfg.OwnStaking,
 		community:       cfg.Community,
 		sourceKinds:     append([]types.SourceKind{cfg.OwnStaking}, cfg.SourceKinds...),
+		nextUpgrade:     cfg.NextUpgrade,
 
 		changeovers: collections.NewMap(schema, collections.NewPrefix(1), "changeovers",
 			collections.Uint64Key, codec.CollValue[types.Changeover](cfg.Codec)),
@@ -88,6 +96,8 @@ func New(cfg Config) *Keeper {
 		awaited: collections.NewMap(schema, collections.NewPrefix(6), "awaited",
 			collections.BytesKey, codec.CollValue[types.PublicKey](cfg.Codec)),
 		backlogged: collections.NewKeySet(schema, collections.NewPrefix(7), "backlogged", collections.BytesKey),
+		pastHolds: collections.NewMap(schema, collections.NewPrefix(8), "past_holds",
+			collections.Int64Key, codec.CollValue[types.PastHold](cfg.Codec)),
 	}
 }
 

@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"context"
+	"errors"
 
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
@@ -31,23 +32,29 @@ func (k *Keeper) Plan(goCtx context.Context, msg *types.MsgPlan) (*types.MsgPlan
 	if latest.Phase.Pending() || latest.Phase == types.PhaseCommitted {
 		return nil, types.ErrPlanUnderWay.Wrapf("plan %d is in %s", latest.Id, latest.Phase)
 	}
-	if err := k.checkEvidenceWindow(ctx); err != nil {
+	// Read from the store, so that the plan's own proposal can mend them.
+	liability, err := k.liability(ctx)
+	if err != nil {
 		return nil, err
+	}
+	if err := liability.check(len(activeSet.Validators)); err != nil {
+		return nil, types.ErrInvalidPlan.Wrap(err.Error())
 	}
 	if err := k.prepareSource(ctx, msg.Plan); err != nil {
 		return nil, err
 	}
 
 	// Heartbeats vouch for one plan only.
-	if err := k.heartbeats.Clear(ctx, nil); err != nil {
+	if err := errors.Join(k.heartbeats.Clear(ctx, nil), k.backlogged.Clear(ctx, nil)); err != nil {
 		return nil, err
 	}
 	changeover := types.Changeover{
-		Id:       latest.Id + 1,
-		Plan:     msg.Plan,
-		Phase:    types.PhasePlanned,
-		Planned:  types.BlockInfo(now(ctx)),
-		PeakTime: ctx.BlockTime(),
+		Id:        latest.Id + 1,
+		Plan:      msg.Plan,
+		Phase:     types.PhasePlanned,
+		Planned:   types.BlockInfo(now(ctx)),
+		PeakTime:  ctx.BlockTime(),
+		Liability: liability.unbonding,
 	}
 	changeover.Plan.Rules = msg.Plan.Rules.WithDefaults()
 	// As the last block left it: in the middle of one, staking may offer no set that is usable.
@@ -76,26 +83,6 @@ func (k *Keeper) Cancel(goCtx context.Context, msg *types.MsgCancel) (*types.Msg
 func (k *Keeper) checkAuthority(sender string) error {
 	if sender != k.authority {
 		return sdkerrors.ErrUnauthorized.Wrapf("only %s may plan or cancel a changeover, and not %s", k.authority, sender)
-	}
-	return nil
-}
-
-// checkEvidenceWindow sees that old keys can be punished for as long as they
-// can fool a light client. CometBFT's default window is two days.
-func (k *Keeper) checkEvidenceWindow(ctx sdk.Context) error {
-	unbonding, err := k.ownStaking.UnbondingTime(ctx)
-	if err != nil {
-		return err
-	}
-	// Read from the store, so that the plan's own proposal can mend them.
-	params, err := k.consensusParams.Get(ctx)
-	if err != nil {
-		return err
-	}
-	if window := params.Evidence.GetMaxAgeDuration(); window < unbonding {
-		return types.ErrInvalidPlan.Wrapf(
-			"evidence expires after %s, but the old set must answer for %s: first raise the consensus parameter evidence.max_age_duration",
-			window, unbonding)
 	}
 	return nil
 }

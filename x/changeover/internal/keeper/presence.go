@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"cosmossdk.io/collections"
@@ -48,6 +49,25 @@ func (k *Keeper) countAppHashesSince(ctx sdk.Context, since time.Time) (count in
 		return false, nil
 	})
 	return count, err
+}
+
+// usualBlockTime is the median of the last few, which a halt among them does not move.
+func (k *Keeper) usualBlockTime(ctx sdk.Context) (time.Duration, error) {
+	const blocks = 7
+	var gaps []time.Duration
+	var later time.Time
+	err := k.appHashes.Walk(ctx, new(collections.Range[int64]).Descending(), func(_ int64, recent types.RecentAppHash) (stop bool, _ error) {
+		if !later.IsZero() {
+			gaps = append(gaps, later.Sub(recent.Block.Time))
+		}
+		later = recent.Block.Time
+		return len(gaps) == blocks, nil
+	})
+	if err != nil || len(gaps) == 0 {
+		return 0, err
+	}
+	slices.Sort(gaps)
+	return gaps[len(gaps)/2], nil
 }
 
 func (k *Keeper) expireHeartbeats(ctx sdk.Context, rules handoff.Rules) error {

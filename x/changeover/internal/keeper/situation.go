@@ -59,6 +59,16 @@ func (k *Keeper) view(ctx sdk.Context, s situation) (view handoff.View, err erro
 	if view.Silences, err = readBlockInfos(ctx, k.silences); err != nil {
 		return view, err
 	}
+	if s.latest.Phase.Pending() {
+		if view.Upgrade, err = k.nextUpgrade(ctx); err != nil {
+			return view, err
+		}
+	}
+	if s.latest.Phase == types.PhaseArmed {
+		if view.BlockTime, err = k.usualBlockTime(ctx); err != nil {
+			return view, err
+		}
+	}
 	view.RecentBlocks, err = k.countAppHashesSince(ctx, view.Now.Time.Add(-handoff.ConfirmationTime))
 	return view, err
 }

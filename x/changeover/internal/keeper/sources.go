@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"errors"
+	"fmt"
 
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
@@ -11,6 +12,23 @@ import (
 
 // AddSourceKind lets a plan name one more kind of source. It is called while the application is built.
 func (k *Keeper) AddSourceKind(kind types.SourceKind) { k.sourceKinds = append(k.sourceKinds, kind) }
+
+// CheckSources refuses a state that needs a kind of source which the application lacks: that of the last block's signers, or of a later plan.
+func (k *Keeper) CheckSources(ctx sdk.Context) error {
+	history, err := k.historySince(ctx, max(ctx.BlockHeight(), 1))
+	if err != nil {
+		return err
+	}
+	for _, changeover := range history {
+		if changeover.Phase == types.PhaseCancelled {
+			continue
+		}
+		if _, err := k.sourceOf(changeover.Plan); err != nil {
+			return fmt.Errorf("plan %d is in power or under way: %w", changeover.Id, err)
+		}
+	}
+	return nil
+}
 
 // sourceKind is the kind of source that terms name.
 func (k *Keeper) sourceKind(terms types.Terms) (types.SourceKind, error) {

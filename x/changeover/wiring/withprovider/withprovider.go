@@ -13,6 +13,7 @@ import (
 	distrtypes "github.com/cosmos/cosmos-sdk/x/distribution/types"
 	minttypes "github.com/cosmos/cosmos-sdk/x/mint/types"
 	transferkeeper "github.com/cosmos/ibc-go/v10/modules/apps/transfer/keeper"
+	portkeeper "github.com/cosmos/ibc-go/v10/modules/core/05-port/keeper"
 	porttypes "github.com/cosmos/ibc-go/v10/modules/core/05-port/types"
 	ibckeeper "github.com/cosmos/ibc-go/v10/modules/core/keeper"
 
@@ -88,7 +89,7 @@ func (p *Provider) Install(cfg wiring.Config, c *wiring.Changeover) types.Source
 
 	// The application's router is sealed by now, so a copy takes its place.
 	ports := p.IBC.PortKeeper
-	router := porttypes.NewRouter().AddRoute(provider.Port, keeper.Channel())
+	router := porttypes.NewRouter().AddRoute(provider.Port, onePort{keeper.Channel(), &portkeeper.Keeper{Router: ports.Router}})
 	for _, port := range ports.Router.Keys() {
 		route, _ := ports.Router.Route(port)
 		router.AddRoute(port, route)

@@ -11,8 +11,8 @@ import (
 )
 
 // HandleLastCommit pays those who voted in the last commit their share, and the stakers
-// the rest. Going unpaid is all that absence costs: only governance edits a list.
-func (s source) HandleLastCommit(ctx sdk.Context) error {
+// the rest. Going unpaid is all that absence costs: only governance edits a list. So nobody needs excusing.
+func (s source) HandleLastCommit(ctx sdk.Context, _ types.LastCommit) error {
 	if pay := s.terms.Pay; pay.Numerator > 0 {
 		fees := s.Bank.GetAllBalances(ctx, authtypes.NewModuleAddress(authtypes.FeeCollectorName))
 		voters, total := lastVoters(ctx)

@@ -68,6 +68,8 @@ type Keeper struct {
 
 	records collections.Map[uint64, types.ConsumerRecord]
 	hijacks collections.Map[string, types.Hijack] // by channel
+	// spent has the consumers that were given up after they had had their channel.
+	spent collections.Map[string, types.Terms]
 	// startHeights is when each active validator's absences began to count.
 	startHeights collections.Map[[]byte, int64]
 }
@@ -87,6 +89,7 @@ func New(cfg Config) *Keeper {
 		hijacks: collections.NewMap(schema, collections.NewPrefix(2), "hijacks",
 			collections.StringKey, codec.CollValue[types.Hijack](cfg.Codec)),
 		startHeights: collections.NewMap(schema, collections.NewPrefix(3), "start_heights", collections.BytesKey, collections.Int64Value),
+		spent:        collections.NewMap(schema, collections.NewPrefix(4), "spent", collections.StringKey, codec.CollValue[types.Terms](cfg.Codec)),
 	}
 	k.downtime = slashingkeeper.NewKeeper(cfg.Codec, nil, runtime.NewKVStoreService(cfg.Keys[slashingtypes.StoreKey]),
 		downtimeReporter{&k.consumer, k}, cfg.Authority)

@@ -32,9 +32,14 @@ func (k *Keeper) Prepare(ctx sdk.Context, planned changeover.Terms) error {
 		return err
 	}
 	record, err := k.recordFor(ctx, terms)
-	switch {
+	if err != nil {
+		return err
+	}
+	switch spent, err := k.spent.Has(ctx, consumerKey(terms)); {
 	case err != nil:
 		return err
+	case spent:
+		return changeover.ErrInvalidPlan.Wrapf("consumer %s had its one channel under a plan that was cancelled: launch a new one on the provider, and name that", terms.ConsumerId)
 	case record.HijackedBy != "":
 		return changeover.ErrInvalidPlan.Wrapf("consumer %s lost its channel to consumer %s: launch a new one on the provider, and name that",
 			terms.ConsumerId, record.HijackedBy)
@@ -46,9 +51,8 @@ func (k *Keeper) Prepare(ctx sdk.Context, planned changeover.Terms) error {
 	if err != nil {
 		return err
 	}
-	// A cancelled plan's consumer is given up.
 	if latest.Id != record.Id && latest.Stage == types.StageJoining {
-		if err := k.records.Remove(ctx, latest.Id); err != nil {
+		if err := k.giveUp(ctx, latest); err != nil {
 			return err
 		}
 	}
@@ -61,6 +65,18 @@ func (k *Keeper) Prepare(ctx sdk.Context, planned changeover.Terms) error {
 	}
 	return k.save(ctx, doubtNewest(ctx, record))
 }
+
+// giveUp forgets a cancelled plan's consumer. If the provider has answered its handshake, it can have no other channel.
+func (k *Keeper) giveUp(ctx sdk.Context, record types.ConsumerRecord) error {
+	if record.FeePool != "" || record.ChannelProven {
+		if err := k.spent.Set(ctx, consumerKey(record.Terms), record.Terms); err != nil {
+			return err
+		}
+	}
+	return k.records.Remove(ctx, record.Id)
+}
+
+func consumerKey(terms types.Terms) string { return terms.ConnectionId + "/" + terms.ConsumerId }
 
 func (k *Keeper) checkConnection(ctx sdk.Context, terms types.Terms) (clientID string, err error) {
 	connection, found := k.ibc.ConnectionKeeper.GetConnection(ctx, terms.ConnectionId)

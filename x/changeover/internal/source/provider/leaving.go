@@ -11,6 +11,7 @@ import (
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 	transfertypes "github.com/cosmos/ibc-go/v10/modules/apps/transfer/types"
 	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
+	"github.com/cosmos/ibc-go/v10/modules/core/exported"
 	ccv "github.com/cosmos/interchain-security/v7/x/ccv/types"
 
 	"example.org/changeover/x/changeover/provider/types"
@@ -83,6 +84,7 @@ func (k *Keeper) windDown(ctx sdk.Context, record types.ConsumerRecord, every in
 		}
 	}
 	if record.Stage == types.StageLeft {
+		k.closeChannel(ctx, record)
 		return nil
 	}
 	k.forgetAcknowledged(ctx, record, params)
@@ -90,15 +92,19 @@ func (k *Keeper) windDown(ctx sdk.Context, record types.ConsumerRecord, every in
 	if unfinished && ctx.BlockTime().Sub(offboarding.Began.Time) < longestOffboarding {
 		return nil
 	}
-	// IBC refuses to close a channel whose client has expired, and the chain leaves all the same.
-	if !k.consumer.IsChannelClosed(ctx, record.ChannelId) {
-		attempt(ctx, record, "close the provider channel", func(ctx sdk.Context) error { return k.consumer.ChanCloseInit(ctx, Port, record.ChannelId) })
-	}
+	k.closeChannel(ctx, record)
 	if k.reportsOn(ctx, record.ChannelId) {
 		k.forgetReports(ctx)
 		k.consumer.DeleteProviderChannel(ctx)
 	}
 	return k.enter(ctx, record, types.StageLeft)
+}
+
+// closeChannel waits for an active client, as IBC demands. The chain leaves all the same, and closes the channel if governance recovers the client.
+func (k *Keeper) closeChannel(ctx sdk.Context, record types.ConsumerRecord) {
+	if !k.consumer.IsChannelClosed(ctx, record.ChannelId) && k.ibc.ClientKeeper.GetClientStatus(ctx, record.ClientId) == exported.Active {
+		attempt(ctx, record, "close the provider channel", func(ctx sdk.Context) error { return k.consumer.ChanCloseInit(ctx, Port, record.ChannelId) })
+	}
 }
 
 // payOwed sends the provider all that is set aside for it, and notes the payments in the consumer's offboarding.

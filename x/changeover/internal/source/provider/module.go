@@ -75,6 +75,9 @@ func (m AppModule) InitGenesis(ctx sdk.Context, cdc codec.JSONCodec, raw json.Ra
 	for _, hijack := range genesis.Hijacks {
 		must(m.Keeper.hijacks.Set(ctx, hijack.ChannelId, hijack))
 	}
+	for _, terms := range genesis.Spent {
+		must(m.Keeper.spent.Set(ctx, consumerKey(terms), terms))
+	}
 	// Make the accounts now. A payment to either address would otherwise put an
 	// ordinary account there, and the first block after the switch would panic on it.
 	m.Keeper.claimAccount(ctx, types.LocalRewardsAccount)

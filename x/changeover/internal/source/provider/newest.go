@@ -40,7 +40,7 @@ func (s source) CheckNewest(ctx sdk.Context) error {
 	case record.NewestAt == nil:
 		return changeover.ErrNoSetYet.Wrapf("the set of consumer %s is not proven to be the provider's newest, "+
 			"which takes a courier, and the provider's next epoch if many updates are queued", s.terms.ConsumerId)
-	case ctx.BlockTime().Sub(*record.NewestAt) > record.Terms.Silence():
+	case ctx.BlockTime().Sub(*record.NewestAt) > s.terms.Silence():
 		return changeover.ErrNoSetYet.Wrapf("the set of consumer %s was last proven to be the provider's newest at %s",
 			s.terms.ConsumerId, record.NewestAt.Format(time.RFC3339))
 	}

@@ -27,7 +27,14 @@ func (k *Keeper) export(ctx context.Context) (state types.GenesisState, err erro
 	if err != nil {
 		return state, err
 	}
-	state.Hijacks, err = hijacks.Values()
+	if state.Hijacks, err = hijacks.Values(); err != nil {
+		return state, err
+	}
+	spent, err := k.spent.Iterate(ctx, nil)
+	if err != nil {
+		return state, err
+	}
+	state.Spent, err = spent.Values()
 	return state, err
 }
 

@@ -84,7 +84,8 @@ func (s source) Activated(ctx sdk.Context, set handoff.Set) error {
 
 // HandleLastCommit pays the chain's own stakers, who stay on as its representatives, and
 // counts which of the provider's validators missed the last commit.
-func (s source) HandleLastCommit(ctx sdk.Context) error {
+func (s source) HandleLastCommit(ctx sdk.Context, commit changeover.LastCommit) error {
+	ctx = commit.Unexcused(ctx)
 	if err := s.payStakers(ctx); err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"time"
 
+	"cosmossdk.io/math"
 	evidencekeeper "cosmossdk.io/x/evidence/keeper"
 	abci "github.com/cometbft/cometbft/abci/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
@@ -70,31 +71,27 @@ func (*Source) CheckNewest(sdk.Context) error { return nil }
 func (*Source) Activated(sdk.Context, handoff.Set) error { return nil }
 
 // HandleLastCommit pays the last commit's signers and counts who missed it.
-func (s *Source) HandleLastCommit(ctx sdk.Context) error {
-	votes, err := s.stakedVotes(ctx)
-	if err != nil {
-		return err
-	}
-	ctx = ctx.WithVoteInfos(votes)
-	if err := s.Distribution.BeginBlocker(ctx); err != nil {
-		return err
-	}
-	return slashing.BeginBlocker(ctx, s.Slashing)
-}
-
-// stakedVotes leaves out signers whose stake has gone, on whom the stock modules
-// fail the block. A held update can keep one active for that long.
-func (s *Source) stakedVotes(ctx sdk.Context) (votes []abci.VoteInfo, _ error) {
-	for _, vote := range ctx.VoteInfos() {
-		switch validator, err := s.Staking.GetValidatorByConsAddr(ctx, vote.Validator.Address); {
-		case errors.Is(err, stakingtypes.ErrNoValidatorFound):
-		case err != nil:
-			return nil, err
-		case !validator.IsUnbonded():
-			votes = append(votes, vote)
+func (s *Source) HandleLastCommit(ctx sdk.Context, commit types.LastCommit) error {
+	var paid, counted []abci.VoteInfo
+	for _, vote := range commit.Unexcused(ctx).VoteInfos() {
+		// The stock modules fail the block on a signer whose stake has gone. A held update can keep one active for that long.
+		validator, err := s.Staking.GetValidatorByConsAddr(ctx, vote.Validator.Address)
+		if errors.Is(err, stakingtypes.ErrNoValidatorFound) || err == nil && validator.IsUnbonded() {
+			continue
 		}
+		if err != nil {
+			return err
+		}
+		paid = append(paid, vote)
+		if commit.Held { // x/slashing would take from those who have stayed the share of all who left during the hold
+			vote.Validator.Power = min(vote.Validator.Power, validator.PotentialConsensusPower(s.Staking.PowerReduction(ctx)))
+		}
+		counted = append(counted, vote)
 	}
-	return votes, nil
+	if err := s.Distribution.BeginBlocker(ctx.WithVoteInfos(paid)); err != nil {
+		return err
+	}
+	return slashing.BeginBlocker(ctx.WithVoteInfos(counted), s.Slashing)
 }
 
 // PayStakers shares the fees by stake, for a block that others signed.
@@ -122,4 +119,9 @@ func (*Source) Alarm(sdk.Context) (string, error) { return "", nil }
 // UnbondingTime is staking's.
 func (s *Source) UnbondingTime(ctx context.Context) (time.Duration, error) {
 	return s.Staking.UnbondingTime(ctx)
+}
+
+// Penalty is the share of its stake that a validator loses for signing twice.
+func (s *Source) Penalty(ctx context.Context) (math.LegacyDec, error) {
+	return s.Slashing.SlashFractionDoubleSign(ctx)
 }
