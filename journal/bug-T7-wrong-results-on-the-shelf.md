@@ -4,8 +4,8 @@
 
 **Cause.** The former `state.db` was served whole, though only the next block vouches for a block's results.
 
-**Fix.** A folder's results are served only below its last block.
+**Fix.** A folder's results are served below its last block, and for that one if they match the next header's `LastResultsHash` and app hash. A first fix always refused the last. But a node that mended itself for another reason has promised to keep those too.
 
 **Tests.** `TestAMendedNodeDoesNotServeTheResultsThatItGotWrong`.
 
-**Cost.** One height's results for each repair are refused, even if they were right.
+**Cost.** One height's results for each repair are refused, even if they were right, when the archive is off or no longer has the next header.

@@ -40,6 +40,9 @@ func (f *follower) openShelf() (err error) {
 	height := max(f.app.progress().Height, f.reached)
 	f.shelf, err = history.Open(f.data, dbm.BackendType(f.comet.DBBackend), server.GetAppDBBackend(f.serverCtx.Viper),
 		f.retention(), height, f.cometLog.With("module", "history"))
+	if err == nil {
+		f.shelf.Header = f.header
+	}
 	return err
 }
 

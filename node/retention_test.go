@@ -1,11 +1,14 @@
 package node_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
+	dbm "github.com/cometbft/cometbft-db"
+	sm "github.com/cometbft/cometbft/state"
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/nodestatus"
@@ -146,4 +149,26 @@ func TestAMendedNodeDoesNotServeTheResultsThatItGotWrong(t *testing.T) {
 	if results, err := victim.BlockResults(t.Context(), &savedAt); err == nil {
 		require.Zero(t, results.TxsResults[0].Code, results.TxsResults[0].Log)
 	}
+}
+
+func TestAMendedNodeServesItsLastResultsIfTheyWereRight(t *testing.T) {
+	nodes := newNetwork(t, 1, 1)
+	validator, archive := nodes[0], nodes[1]
+	start(nodes...)
+	archive.awaitReady(2 * snapshotEvery)
+	archive.awaitAnchor()
+	validator.stop()
+	archive.stop()
+	db, err := dbm.NewGoLevelDB("state", archive.path("data"))
+	require.NoError(t, err)
+	state, err := sm.NewStore(db, sm.StoreOptions{}).Load()
+	require.NoError(t, errors.Join(err, db.Close()))
+
+	start(validator)
+	validator.awaitReady(state.LastBlockHeight + snapshotEvery)
+	archive.flip("chunked.db/chunks")
+	start(archive)
+	archive.awaitLog("fetching it again")
+	archive.awaitReady(validator.status().Height)
+	archive.requireServes(state.LastBlockHeight)
 }

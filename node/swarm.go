@@ -59,6 +59,11 @@ func (h swarmHost) Header(height int64) *cmttypes.Header {
 	if f == nil {
 		return nil
 	}
+	return f.header(height)
+}
+
+// header returns one that the node has stored or verified, or nil.
+func (f *follower) header(height int64) *cmttypes.Header {
 	if meta := f.cmt.BlockStore().LoadBlockMeta(height); meta != nil {
 		return &meta.Header
 	}

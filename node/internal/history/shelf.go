@@ -11,6 +11,7 @@ import (
 	"github.com/cometbft/cometbft/libs/log"
 	sm "github.com/cometbft/cometbft/state"
 	cmtstore "github.com/cometbft/cometbft/store"
+	cmttypes "github.com/cometbft/cometbft/types"
 	appdb "github.com/cosmos/cosmos-db"
 
 	"example.org/changeover/node/internal/disk"
@@ -19,6 +20,9 @@ import (
 // Shelf is the databases that a node had before it fetched a newer state. Each such time
 // has a folder, which is named for a height that none of its blocks is above.
 type Shelf struct {
+	// Header gives one that is known to be the chain's, or nil. It must be set before anything is served.
+	Header func(height int64) *cmttypes.Header
+
 	data *disk.Data
 	keep Retention
 	log  log.Logger
