@@ -45,7 +45,7 @@ tried and dropped in that stretch, so their figures cannot be measured again. Th
 
 - **[At one site, 4,000 transactions a second is missed](across-continents.md#the-last-runs):** the chain commits 3,665. In `peak.toml` the slowest waits 6.6 to 7.1 s, which meets the limit of 8 but not the aim of 5.
   The code from before that work was compared, run for run, only in `peak.toml` and `state-race.toml`, and its runs were stopped early.
-- Clients now [wait in line](waiting-in-line.md) at a full mempool, but it has not been shown that an overloaded chain commits no less, and some are still told that a sequence is wrong when its predecessor is only late. A relayer's simulation holds back a commit. Standard nodes wait out the whole turn of a proposer that equivocates.
+- Clients now [wait in line](waiting-in-line.md) at a full mempool, but it has not been shown that an overloaded chain commits no less, and some are still told that a sequence is wrong when its predecessor is only late. Standard nodes wait out the whole turn of a proposer that equivocates.
 - A node that keeps history, as it does unless `min-retain-blocks` is set, [must execute every block that it missed](joining-far-apart.md#a-restart), and gains little on a chain at its limit.
 - `rough.toml` fails on one 8-core machine, which it saturates. It [passes on 32 cores](both-kinds-checked.md) with either kind of node. One random seed in 151 failed likewise on 4 cores, and seeds with strangers need 8.
 - [Seed 320 with standard nodes](failed-rehearsals.md#seed-320-on-four-cores) failed on 4 cores, which were too few to clear the backlog of a 20 s outage: a payment waited 65 s. On 32 it waits 33 s. It has not been run on 4 since.
@@ -78,7 +78,7 @@ tried and dropped in that stretch, so their figures cannot be measured again. Th
 **Wallets and anonymous peers.**
 
 - On a fast node, [a listed peer that lies](a-third-holds-it.md) can bring about a false yes to a broadcast, and one with a higher gas price [makes cheaper transactions wait for their block](what-a-wallet-is-told.md#what-is-left). Fees buy no priority there.
-- With the fast mempool, anyone can [spoil a round](internal-review-7.md#what-is-left) of a chain whose `ProcessProposal` runs the ante handler.
+- With the fast mempool, anyone can [spoil a round](internal-review-7.md#what-is-left) of a chain whose `ProcessProposal` runs the ante handler, once in 100 blocks.
 - A node still gives up its blocks, for a later state that it has verified, if its listed peers [say that they have pruned its next one](joining-far-apart.md#nothing-is-given-up-on-a-peers-word), and none says that it has it. One that is far behind, and finds blocks but no changesets, executes the blocks however long that takes.
 - A standard node, like a stock one, loses an accepted transaction if every node that holds it stops.
 - Wallets get [three or four times as many errors](both-kinds-checked.md#wallets) as from a stock node, on transactions that are then never committed.
@@ -257,6 +257,21 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [T14. A stock store with a slash in its name was deleted](bug-T14-slash-in-a-name.md)
 - [T15. Three small flaws of healing](bug-T15-three-small-ones.md)
 - [J2. One answer from an RPC server ended a running validator](bug-J2-an-answer-that-panics.md)
+- [F1. Two transactions that shared eight bytes of hash filled the mempool](bug-F1-namesakes.md)
+- [F2. Two transactions halted a chain whose `ProcessProposal` runs the ante handler](bug-F2-two-classes.md)
+- [F3. One large transaction made a new home's peers hang up on it](bug-F3-large-transaction.md)
+- [F4. Strangers could keep a new validator's heartbeats out of an old node](bug-F4-heartbeats-among-strangers.md)
+- [F5. A transaction that no block took kept the mempool full](bug-F5-no-block-takes-it.md)
+- [F6. A proposer could erase every accepted transaction, where gas is limited](bug-F6-no-block-gas.md)
+- [F7. Votes could take whole blocks from payments](bug-F7-votes-take-blocks.md)
+- [F8. A restart revived a payment that had failed, and lost an accepted one](bug-F8-stale-log.md)
+- [F9. A receipt covered offers that had been dropped unread](bug-F9-dropped-unread.md)
+- [F10. `Ordinary` passed over an application's own rules](bug-F10-ordinary-rules.md)
+- [F11. One good signature vouched for a forged one](bug-F11-signature-cache.md)
+- [F12. Any client's simulation held up blocks for seconds](bug-F12-simulation.md)
+- [F15. A sequence was called wrong while its predecessor was still in the log](bug-F15-predecessor-in-the-log.md)
+- [F16. The index gave false answers in two cases](bug-F16-index.md)
+- [F17. The service `ABCIQuery` went round the application's locks](bug-F17-abci-query.md)
 - [M1. During a held update a validator could sign twice unslashed](bug-M1-held-stake.md)
 - [M2. Two tiny validators could keep the gate shut for ever](bug-M2-patience.md)
 - [M3. The gate opened into 12 absent proposers in a row](bug-M3-first-proposers.md)
@@ -282,3 +297,4 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [U3. False results from an honest node passed](bug-U3-false-results.md)
 - [U4. A fork that showed only in precommits passed](bug-U4-fork-in-precommits.md)
 - [K11. Full blocks left no room for heartbeats](bug-K11-full-blocks.md)
+- [K12. Nothing checked that `Ordinary.Install` comes last](bug-K12-ordinary-last.md)

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/cosmos/cosmos-sdk/client"
+	"github.com/cosmos/cosmos-sdk/client/grpc/cmtservice"
 	"github.com/cosmos/cosmos-sdk/server"
 	"github.com/cosmos/cosmos-sdk/server/api"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
@@ -88,6 +89,10 @@ func (g caughtUpRegistrar) RegisterService(service *grpc.ServiceDesc, implementa
 				case *txtypes.SimulateRequest:
 					if g.f.shared != nil {
 						done = g.f.shared.Simulation(request.TxBytes)
+					}
+				case *cmtservice.ABCIQueryRequest:
+					if g.f.shared != nil {
+						done = g.f.shared.DirectQuery(request.Path, request.Data)
 					}
 				case *txtypes.GetTxRequest:
 					sought = request.Hash

@@ -16,6 +16,10 @@ type Parts struct {
 	// Authority may plan a changeover.
 	Authority string
 
+	// Ante and PreBlocker are the application's own, before wiring wrapped them.
+	Ante       sdk.AnteHandler
+	PreBlocker sdk.PreBlocker
+
 	Post           sdk.PostHandler // as BaseApp runs it; nil if there is none
 	HandlesCheckTx bool            // it has a CheckTxHandler
 

@@ -2,7 +2,6 @@ package fast
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"sync"
 	"time"
@@ -105,7 +104,7 @@ func (m *fastMempool) Open() bool { return m.pool.Open() }
 func (m *fastMempool) Restored() bool { return m.pool.Restored() }
 
 func (m *fastMempool) ValidAt(key cmttypes.TxKey) int64 {
-	if height := m.LastBlock().Height; m.pool.Holds(binary.BigEndian.Uint64(key[:])) {
+	if height := m.LastBlock().Height; m.pool.Holds(mempool.ID(key)) {
 		return height
 	}
 	return 0

@@ -1,10 +1,15 @@
 package fast
 
 import (
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/crypto/ed25519"
+	"github.com/cosmos/cosmos-sdk/client"
+	"github.com/cosmos/cosmos-sdk/client/grpc/cmtservice"
 	"github.com/cosmos/cosmos-sdk/server"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 	"github.com/stretchr/testify/require"
@@ -46,5 +51,24 @@ func TestAQueryIsAnsweredAsBaseAppWouldAnswerIt(t *testing.T) {
 		got, err := shared.Query(t.Context(), new(request))
 		require.NoError(t, err)
 		require.Equal(t, want, got, name)
+	}
+}
+
+func TestTheServiceABCIQueryWaitsForACommit(t *testing.T) {
+	app, shared := newShared(t, larkspur.Plain)
+	app.RegisterTendermintService(client.Context{})
+	for path, lock := range map[string]*sync.RWMutex{"/store/acc/key": &shared.committed, simulatePath: &shared.working} {
+		request := &abci.RequestQuery{Path: abciQueryMethod, Data: app.Codec.MustMarshal(&cmtservice.ABCIQueryRequest{Path: path, Data: []byte{1}})}
+		var answer atomic.Pointer[abci.ResponseQuery]
+		answered := func() bool { return answer.Load() != nil }
+		lock.Lock()
+		go func() {
+			res, _ := shared.Query(t.Context(), request)
+			answer.Store(res)
+		}()
+		require.Never(t, answered, 200*time.Millisecond, time.Millisecond, path)
+		lock.Unlock()
+		require.Eventually(t, answered, time.Minute, time.Millisecond, path)
+		require.Zero(t, answer.Load().Code, answer.Load().Log)
 	}
 }

@@ -10,17 +10,25 @@ import (
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cosmos/cosmos-sdk/baseapp"
+	"github.com/cosmos/cosmos-sdk/client/grpc/cmtservice"
+	sdk "github.com/cosmos/cosmos-sdk/types"
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 
 	"example.org/changeover/node/fast/internal/mempool"
 )
 
 const (
-	simulateMethod = "/cosmos.tx.v1beta1.Service/Simulate"
-	simulatePath   = "/app/simulate"
+	simulateMethod  = "/cosmos.tx.v1beta1.Service/Simulate"
+	abciQueryMethod = "/cosmos.base.tendermint.v1beta1.Service/ABCIQuery"
+	simulatePath    = "/app/simulate"
 
 	// stalledAfter is a wait for a block that only failed rounds explain.
 	stalledAfter = 3 * time.Second
+
+	// waryBlocks is for how long proposals are checked in full, once the application has rejected one. Not for ever, since any proposer can bring that about.
+	waryBlocks = 100
+	// After mostRejections at one height, the application minds something that no check shows. An empty block lets the chain go on.
+	mostRejections = 4
 )
 
 // sharedApp is the application, shared between blocks, the pool and queries.
@@ -32,8 +40,10 @@ type sharedApp struct {
 	base *baseapp.BaseApp
 	pool *mempool.Pool
 
-	// working guards the state that blocks are written to, which only simulations read besides.
+	// working guards the state that blocks are written to, and BaseApp's check state, from which a simulation begins.
 	working sync.RWMutex
+	// beginning is held by a simulation until it has, and is taken before working.
+	beginning sync.Mutex
 	// committed guards the list of versions, in which proofs are looked up.
 	committed sync.RWMutex
 	// replacing guards which states BaseApp has in hand, which a query looks at as it begins.
@@ -42,12 +52,13 @@ type sharedApp struct {
 	// queries and simulations hold a token for each that is running, to leave blocks a core.
 	queries, simulations chan struct{}
 
-	accepted []byte // the hash of the last proposal, if BaseApp has readied a state for it
-	rejected int64  // the last height at which the application rejected a proposal
-	block    *abci.RequestFinalizeBlock
-	results  *abci.ResponseFinalizeBlock
-	executed time.Time
-	took     time.Duration
+	accepted   []byte // the hash of the last proposal, if BaseApp has readied a state for it
+	rejected   int64  // the last height at which the application rejected a proposal
+	rejections int    // at that height
+	block      *abci.RequestFinalizeBlock
+	results    *abci.ResponseFinalizeBlock
+	executed   time.Time
+	took       time.Duration
 }
 
 func share(app abci.Application, base *baseapp.BaseApp, pool *mempool.Pool) *sharedApp {
@@ -69,7 +80,10 @@ func (a *sharedApp) PrepareProposal(ctx context.Context, req *abci.RequestPrepar
 	// While proposers are absent, blocks are few, and must be larger to keep up. Not so if it is execution that is slow.
 	waited := time.Since(a.executed)
 	offer.Txs = a.pool.Propose(req.MaxTxBytes, waited > stalledAfter && waited > 3*a.took)
-	if a.rejected == req.Height { // perhaps for a payment that every pool holds, and none would look at again before the next block
+	switch {
+	case a.rejected == req.Height && a.rejections >= mostRejections:
+		offer.Txs = nil
+	case a.rejected > 0 && req.Height < a.rejected+waryBlocks: // perhaps for what every pool holds, and none would look at again before the next block
 		offer.Txs = a.pool.Vet(offer.Txs)
 	}
 	return a.Application.PrepareProposal(ctx, &offer)
@@ -82,7 +96,10 @@ func (a *sharedApp) ProcessProposal(ctx context.Context, req *abci.RequestProces
 	if a.accepted = nil; err == nil && res.IsAccepted() {
 		a.accepted = req.Hash
 	} else {
-		a.rejected = req.Height
+		if a.rejected != req.Height {
+			a.rejected, a.rejections = req.Height, 0
+		}
+		a.rejections++
 	}
 	return res, err
 }
@@ -128,32 +145,37 @@ func (a *sharedApp) Info(ctx context.Context, req *abci.RequestInfo) (*abci.Resp
 }
 
 func (a *sharedApp) Query(ctx context.Context, req *abci.RequestQuery) (*abci.ResponseQuery, error) {
-	switch path := "/" + strings.TrimPrefix(req.Path, "/"); {
-	case strings.HasPrefix(path, simulatePath):
-		defer a.Simulation(req.Data)()
-	case path == simulateMethod:
-		var simulate txtypes.SimulateRequest
-		_ = simulate.Unmarshal(req.Data) // the application will say what is wrong
-		defer a.Simulation(simulate.TxBytes)()
-	case strings.HasPrefix(path, "/store"):
-		a.committed.RLock()
-		defer a.committed.RUnlock()
-		defer a.iavl.read()()
+	service := a.base.GRPCQueryRouter().Route(req.Path)
+	if service == nil || req.Path == baseapp.QueryPathBroadcastTx {
+		defer a.DirectQuery(req.Path, req.Data)()
+		return a.Application.Query(ctx, req)
 	}
-	if service := a.base.GRPCQueryRouter().Route(req.Path); service != nil && req.Path != baseapp.QueryPathBroadcastTx {
-		return a.queryService(service, req), nil
-	}
-	return a.Application.Query(ctx, req)
+	return a.queryService(func(ctx sdk.Context, req *abci.RequestQuery) (*abci.ResponseQuery, error) {
+		// These two go back to BaseApp, whatever state they are given. It will say what is wrong with a request.
+		switch req.Path {
+		case simulateMethod:
+			var simulate txtypes.SimulateRequest
+			_ = simulate.Unmarshal(req.Data)
+			defer a.Simulation(simulate.TxBytes)()
+		case abciQueryMethod:
+			var inner cmtservice.ABCIQueryRequest
+			_ = inner.Unmarshal(req.Data)
+			defer a.DirectQuery(inner.Path, inner.Data)()
+		}
+		return service(ctx, req)
+	}, req), nil
 }
 
-// Simulation readies the application to simulate a transaction, and keeps it so until done is called.
-func (a *sharedApp) Simulation(tx []byte) (done func()) {
-	a.simulations <- struct{}{}
-	a.working.RLock()
-	a.pool.Prime(tx)
+// DirectQuery takes the locks for a query that BaseApp answers by itself, and not through one of its services.
+func (a *sharedApp) DirectQuery(path string, data []byte) (done func()) {
+	if strings.HasPrefix("/"+strings.TrimPrefix(path, "/"), simulatePath) {
+		return a.Simulation(data)
+	}
+	a.committed.RLock()
+	read := a.iavl.read()
 	return func() {
-		a.working.RUnlock()
-		<-a.simulations
+		read()
+		a.committed.RUnlock()
 	}
 }
 

@@ -2,7 +2,6 @@ package stranger
 
 import (
 	"bytes"
-	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 )
@@ -15,21 +14,19 @@ const (
 	poolMark    = 8
 	poolReceipt = 10
 
-	poolIDBytes = 8
+	poolIDBytes = 32
 )
 
 // parkHeartbeats keeps its queue at each node full of forgeries. It fetches each heartbeat as early as it can, and puts
 // it at the back of those queues. Nodes once asked no honest peer for it then, and the chain never saw a set as ready.
 func parkHeartbeats(r *peerRaid) {
 	r.listen(poolChannel, func(message []byte) {
+		if news := r.newsIn(message); len(news) > 0 {
+			r.send(poolChannel, fields{}.bytes(poolWant, news...))
+			r.sendToAll(poolChannel, fields{}.bytes(poolHave, news...))
+		}
 		fields(message).each(func(field protowire.Number, value []byte) {
-			switch {
-			case field == poolHave:
-				if news := r.newsAmong(value); len(news) > 0 {
-					r.send(poolChannel, fields{}.bytes(poolWant, news))
-					r.sendToAll(poolChannel, fields{}.bytes(poolHave, news))
-				}
-			case field == poolTxs && bytes.Contains(value, []byte("MsgHeartbeat")):
+			if field == poolTxs && bytes.Contains(value, []byte("MsgHeartbeat")) {
 				r.sendToAll(poolChannel, fields{}.bytes(poolTxs, value))
 			}
 		})
@@ -46,11 +43,12 @@ func parkHeartbeats(r *peerRaid) {
 	})
 }
 
-func (r *peerRaid) newsAmong(ids []byte) (news []byte) {
-	for id := range slices.Chunk(ids, poolIDBytes) {
-		if r.isNews(id) {
-			news = append(news, id...)
+// newsIn returns the hashes that a message is the first to offer.
+func (r *peerRaid) newsIn(message fields) (news [][]byte) {
+	message.each(func(field protowire.Number, id []byte) {
+		if field == poolHave && r.isNews(id) {
+			news = append(news, id)
 		}
-	}
+	})
 	return news
 }

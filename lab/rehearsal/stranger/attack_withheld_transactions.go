@@ -3,6 +3,7 @@ package stranger
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -12,14 +13,13 @@ import (
 // exist. It also gives receipts in which every validator holds everything, for a node to say yes to a wallet on.
 func withholdTransactions(r *peerRaid) {
 	const marks, roll, reached = 1, 2, 3
-	r.listen(poolChannel, func(bytes []byte) {
-		fields(bytes).each(func(field protowire.Number, value []byte) {
-			if field == poolHave && r.campaign.volume.echoes {
-				if news := r.newsAmong(value); len(news) > 0 {
-					r.sendToAll(poolChannel, fields{}.bytes(poolHave, news))
-				}
-			}
-		})
+	r.listen(poolChannel, func(message []byte) {
+		if !r.campaign.volume.echoes {
+			return
+		}
+		if news := r.newsIn(message); len(news) > 0 {
+			r.sendToAll(poolChannel, fields{}.bytes(poolHave, news...))
+		}
 	})
 	r.listen(poolChannel, func(message []byte) {
 		mark := fields(message).numberAt(poolMark)
@@ -42,6 +42,6 @@ func withholdTransactions(r *peerRaid) {
 	mark := int64(0)
 	r.every(time.Second, func() {
 		mark++
-		r.send(poolChannel, fields{}.bytes(poolHave, noise(1000*poolIDBytes)).number(poolMark, mark))
+		r.send(poolChannel, fields{}.bytes(poolHave, slices.Collect(slices.Chunk(noise(1000*poolIDBytes), poolIDBytes))...).number(poolMark, mark))
 	})
 }

@@ -28,10 +28,10 @@ const (
 	guardChannel     = 0x70
 	archiveChannel   = 0x71
 	lastBlockChannel = 0x72
-	poolChannel      = 0x73
 	roundsChannel    = 0x74
 	swarmChannel     = 0x75
 	stallChannel     = 0x76
+	poolChannel      = 0x77
 )
 
 var stockChannels = []byte{

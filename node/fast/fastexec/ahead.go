@@ -90,7 +90,7 @@ func (r *readAhead) prepare(b *block, s *slot, committed sdk.Context) {
 		if err != nil || committed.IsZero() {
 			return
 		}
-		signers := r.signatures.vouch(committed.WithTxBytes(s.bytes), tx)
+		signers := r.signatures.vouch(committed, tx)
 		s.tx = tx
 		if b.express != nil && len(signers) == 1 {
 			s.plain = b.express.prepare(committed, s.bytes, tx, signers[0])

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"math"
+	"reflect"
 	"slices"
+	"sync"
 
 	storetypes "cosmossdk.io/store/types"
 	abci "github.com/cometbft/cometbft/abci/types"
@@ -30,14 +32,33 @@ type express struct {
 	ahead    *readAhead
 	messages []string
 	indexed  map[string]struct{} // the events that app.toml wants indexed; empty for all
+
+	hasPlainFees func() bool // the ante handler and its bank are the SDK's own
+	installed    hooks
+	explained    sync.Once
 }
 
-// mayRun is false if a post handler or a mempool would expect to see each transaction, or if nobody would put the results in their places.
+// hooks are the functions through which a transaction reaches express, or would have passed but for it.
+type hooks struct{ ante, preBlocker, decoder uintptr }
+
+func hooksOf(app *baseapp.BaseApp, ante sdk.AnteHandler, preBlocker sdk.PreBlocker) hooks {
+	return hooks{codeOf(ante), codeOf(preBlocker), reflect.ValueOf(app).Elem().FieldByName("txDecoder").Pointer()}
+}
+
+// mayRun is false if the application has a rule or a handler that would be passed over, or if nobody would put the results in their places.
 func (e *express) mayRun() bool {
 	parts, isWired := wired.Of(e.app)
 	_, noMempool := e.app.Mempool().(mempool.NoOpMempool)
 	listeners := e.app.StreamingManager().ABCIListeners
-	return isWired && parts.Post == nil && noMempool && len(listeners) > 0 && listeners[0] == e
+	if isWired && parts.Post == nil && noMempool && len(listeners) > 0 && listeners[0] == e &&
+		e.hasPlainFees() && hooksOf(e.app, parts.Ante, parts.PreBlocker) == e.installed {
+		return true
+	}
+	e.explained.Do(func() {
+		e.app.Logger().Info("Every transaction is left to BaseApp: fastexec.Ordinary must be installed last, " +
+			"on the handler of fastexec.Ante, with no send restriction, post handler or mempool")
+	})
+	return false
 }
 
 // prepare does all that needs no state of the block's own, and reads what the block will, so that it need not wait for the disk.

@@ -135,7 +135,7 @@ func TestABlockIsChargedNoMoreThanATransactionsLimit(t *testing.T) {
 			keys := app.CommitMultiStore().(*rootmulti.Store).StoreKeysByName()
 			fastexec.NewOrdinary(app.Codec, keys[authtypes.StoreKey], keys[banktypes.StoreKey]).
 				Install(app.BaseApp, app.TxConfig, app.AccountKeeper, viper.New(), &testdata.MsgCreateDog{})
-			app.SetAnteHandler(wired.Answer(wired.Parts{Modules: app.Modules}, app.AnteHandler()))
+			app.SetAnteHandler(wired.Answer(wired.Parts{Modules: app.Modules, Ante: app.AnteHandler(), PreBlocker: app.PreBlocker()}, app.AnteHandler()))
 		}
 		require.NoError(t, app.LoadLatestVersion())
 		return app

@@ -37,7 +37,7 @@ func Install(app *baseapp.BaseApp, config client.TxConfig, accounts Accounts) {
 }
 
 func install(app *baseapp.BaseApp, config client.TxConfig, accounts Accounts) *readAhead {
-	signatures := newSignatures(accounts, config.SignModeHandler())
+	signatures := newSignatures(accounts, config)
 	app.SetAnteHandler(signatures.spare(app.AnteHandler()))
 
 	ahead := &readAhead{decode: config.TxDecoder(), signatures: signatures}

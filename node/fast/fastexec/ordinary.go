@@ -21,8 +21,8 @@ import (
 // and x/bank. The state, the events and the gas come out as the SDK's would, in half the time: it reads once what the SDK reads
 // seven times, and is charged for all seven.
 //
-// It is only for an application whose bank has no send restrictions, and whose ante handler is the SDK's own with the default
-// options. It follows SDK 0.53 step by step, and a test holds it to the version in go.mod. On any doubt it leaves the work to the SDK.
+// It does nothing unless the bank has no send restrictions, and the ante handler is the one that [Ante] returns.
+// It follows SDK 0.53 step by step, and a test holds it to the version in go.mod. On any doubt it leaves the work to the SDK.
 type Ordinary struct {
 	codec            codec.Codec
 	authKey, bankKey storetypes.StoreKey
@@ -41,9 +41,14 @@ func NewOrdinary(cdc codec.Codec, auth, bank storetypes.StoreKey) *Ordinary {
 // that always have a signer and never change the consensus parameters.
 //
 // That is not done in an application that has a post handler or a mempool, since both would expect to see the transaction.
+// Nor is it if the ante handler, the pre-blocker or the decoder is wrapped afterwards, so call this last.
 func (o *Ordinary) Install(app *baseapp.BaseApp, config client.TxConfig, accounts Accounts, options servertypes.AppOptions, messages ...sdk.Msg) {
+	hasPlainFees := plainness(bankBehind(app.AnteHandler()))
 	ahead := install(app, config, accounts)
-	e := &express{Ordinary: o, app: app, ahead: ahead, indexed: map[string]struct{}{}}
+	e := &express{
+		Ordinary: o, app: app, ahead: ahead, indexed: map[string]struct{}{},
+		hasPlainFees: hasPlainFees, installed: hooksOf(app, app.AnteHandler(), app.PreBlocker()),
+	}
 	for _, message := range messages {
 		e.messages = append(e.messages, sdk.MsgTypeURL(message))
 	}
@@ -57,14 +62,20 @@ func (o *Ordinary) Install(app *baseapp.BaseApp, config client.TxConfig, account
 }
 
 // Bank returns a keeper whose SendCoins takes the shortcut.
-func (o *Ordinary) Bank(stock bankkeeper.Keeper) bankkeeper.Keeper { return quickBank{stock, o} }
+func (o *Ordinary) Bank(stock bankkeeper.Keeper) bankkeeper.Keeper {
+	return quickBank{stock, o, plainness(stock)}
+}
 
 type quickBank struct {
 	bankkeeper.Keeper
 	ordinary *Ordinary
+	isPlain  func() bool
 }
 
 func (b quickBank) SendCoins(outer context.Context, from, to sdk.AccAddress, coins sdk.Coins) error {
+	if !b.isPlain() {
+		return b.Keeper.SendCoins(outer, from, to, coins)
+	}
 	ctx := sdk.UnwrapSDKContext(outer)
 	d := b.ordinary.draft(&ctx)
 	_, isPlain := d.account(from, 1).(*authtypes.BaseAccount) // other kinds may have coins locked

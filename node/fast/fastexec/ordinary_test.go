@@ -7,15 +7,19 @@ import (
 	"testing"
 	"time"
 
+	"cosmossdk.io/log"
 	"cosmossdk.io/math"
 	"cosmossdk.io/store/rootmulti"
+	storetypes "cosmossdk.io/store/types"
 	"github.com/cosmos/cosmos-sdk/client"
 	clienttx "github.com/cosmos/cosmos-sdk/client/tx"
+	"github.com/cosmos/cosmos-sdk/runtime"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/cosmos/cosmos-sdk/types/tx/signing"
 	authsigning "github.com/cosmos/cosmos-sdk/x/auth/signing"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 	vesting "github.com/cosmos/cosmos-sdk/x/auth/vesting/types"
+	bankkeeper "github.com/cosmos/cosmos-sdk/x/bank/keeper"
 	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
 	"github.com/stretchr/testify/require"
 
@@ -103,6 +107,8 @@ func TestOrdinaryPaymentsComeOutAsTheSDKs(t *testing.T) {
 func TestAnOrdinaryTransferNeverReachesTheSDKsBank(t *testing.T) {
 	w := newTwins(t)
 	keys := w.quick.CommitMultiStore().(*rootmulti.Store).StoreKeysByName()
-	bank := fastexec.NewOrdinary(w.quick.Codec, keys[authtypes.StoreKey], keys[banktypes.StoreKey]).Bank(nil)
+	broken := bankkeeper.NewBaseKeeper(w.quick.Codec, runtime.NewKVStoreService(storetypes.NewKVStoreKey("never mounted")),
+		w.quick.AccountKeeper, nil, w.quick.BankKeeper.GetAuthority(), log.NewNopLogger())
+	bank := fastexec.NewOrdinary(w.quick.Codec, keys[authtypes.StoreKey], keys[banktypes.StoreKey]).Bank(broken)
 	require.NoError(t, bank.SendCoins(w.quick.NewContext(true), people.Address(1), people.Address(2), coins(1)))
 }

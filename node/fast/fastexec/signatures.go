@@ -6,6 +6,7 @@ import (
 	signingapi "cosmossdk.io/api/cosmos/tx/signing/v1beta1"
 	storetypes "cosmossdk.io/store/types"
 	txsigning "cosmossdk.io/x/tx/signing"
+	"github.com/cosmos/cosmos-sdk/client"
 	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
 	"github.com/cosmos/cosmos-sdk/crypto/keys/secp256k1"
 	sdk "github.com/cosmos/cosmos-sdk/types"
@@ -26,10 +27,11 @@ var statelessModes = map[signing.SignMode]signingapi.SignMode{
 type signatures struct {
 	accounts Accounts
 	modes    *txsigning.HandlerMap
+	encode   sdk.TxEncoder
 }
 
-func newSignatures(accounts Accounts, modes *txsigning.HandlerMap) *signatures {
-	return &signatures{accounts, modes}
+func newSignatures(accounts Accounts, config client.TxConfig) *signatures {
+	return &signatures{accounts, config.SignModeHandler(), config.TxEncoder()}
 }
 
 type signer struct {
@@ -65,7 +67,8 @@ func (s *signatures) vouch(ctx sdk.Context, tx sdk.Tx) []signer {
 	for i, signer := range signers {
 		known[i] = signed.Signer{Number: signer.number, Key: signer.key.Key}
 	}
-	if !signed.Check(ctx.TxBytes(), ctx.ChainID(), known, func() bool { return s.verify(ctx, whole, signers) }) {
+	encoded, err := s.encode(tx) // the caller may have left none in ctx, or another transaction's
+	if err != nil || !signed.Check(encoded, ctx.ChainID(), known, func() bool { return s.verify(ctx, whole, signers) }) {
 		return nil
 	}
 	return signers

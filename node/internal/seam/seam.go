@@ -84,6 +84,8 @@ type SharedApp interface {
 	abci.Application
 	// Simulation is called before each simulation that comes by gRPC, and done after it.
 	Simulation(tx []byte) (done func())
+	// DirectQuery is the same for a call of the service ABCIQuery, which goes straight to BaseApp.
+	DirectQuery(path string, data []byte) (done func())
 }
 
 // Mempool holds the transactions that wait for a block.

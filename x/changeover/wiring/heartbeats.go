@@ -18,7 +18,7 @@ func (c *Changeover) routeHeartbeats(own handlers) {
 	app := c.cfg.App
 	parts := wired.Parts{
 		Codec: c.cfg.Codec, Modules: c.cfg.Modules, Basics: c.cfg.Basics, Authority: c.cfg.Staking.GetAuthority(),
-		HandlesCheckTx: own.checkTx != nil, Dropped: &c.dropped,
+		HandlesCheckTx: own.checkTx != nil, Dropped: &c.dropped, Ante: app.AnteHandler(), PreBlocker: app.PreBlocker(),
 	}
 	if own.post != nil {
 		parts.Post = aroundPost(own.post)

@@ -71,8 +71,8 @@ func (p *Pool) SubmitSince(ctx context.Context, tx []byte, asked time.Time, idle
 	}
 	e.local = true
 	for {
-		v, g := p.view.Load(), gap{}
-		if err = p.admitInTurn(e, decoded); !errors.As(err, &g) || v.wellAfter(asked) && !p.mayBeHeldUp(g) {
+		v, g, whole := p.view.Load(), gap{}, p.Restored() // until then the predecessor may be in the log
+		if err = p.admitInTurn(e, decoded); !errors.As(err, &g) || whole && v.wellAfter(asked) && !p.mayBeHeldUp(g) {
 			return err
 		}
 		if idle(); !p.awaitChange(ctx, v, g.claimed, asked.Add(longestGapWait)) {
@@ -196,20 +196,24 @@ func (p *Pool) refusedLately(id ID) bool {
 
 // screen turns away what needs no decoding to be turned away.
 func (p *Pool) screen(tx []byte) error {
-	v, largest := p.view.Load(), p.limits.TxBytes
+	v := p.view.Load()
 	if v == nil {
 		return ErrClosed
 	}
-	if block := v.blockLimits().bytes; block > 0 {
-		largest = min(largest, int(block-block/8)) // a block has a header and a commit too
-	}
-	if len(tx) > largest {
+	if largest := p.largestTx(v); len(tx) > largest {
 		return mempool.ErrTxTooLarge{Max: largest, Actual: len(tx)}
 	}
 	if p.Knows(IDOf(tx)) {
 		return mempool.ErrTxInCache
 	}
 	return nil
+}
+
+func (p *Pool) largestTx(v *view) int {
+	if block := v.blockLimits().bytes; block > 0 {
+		return min(p.limits.TxBytes, int(block-block/8)) // a block has a header and a commit too
+	}
+	return p.limits.TxBytes
 }
 
 func (p *Pool) read(tx []byte) (*entry, sdk.Tx, error) {

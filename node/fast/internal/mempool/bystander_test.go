@@ -62,6 +62,6 @@ func TestABystanderTellsOfAHeartbeatAtOnce(t *testing.T) {
 	validator, bystander, _ := besideABystander(t)
 	relayed := pay(t, 2, 0)
 	require.NoError(t, bystander.Pool.hear(relayed, inFull))
-	bystander.spread(&entry{id: 1, class: heartbeats})
+	bystander.spread(&entry{id: ID{1}, class: heartbeats})
 	require.Eventually(t, func() bool { return validator.Holds(IDOf(relayed)) }, patience, time.Millisecond, "with all its other news")
 }

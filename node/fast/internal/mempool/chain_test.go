@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -94,5 +95,8 @@ func stream(t *testing.T, count uint64) (txs [][]byte) {
 func vote(t *testing.T, from, sequence uint64) []byte {
 	return larkspurtest.Tx(t, people, from, sequence, govtypes.NewMsgVote(people.Address(from), 1, govtypes.OptionYes, ""))
 }
+
+// idNumbered is for an entry that is made up.
+func idNumbered(number int) ID { return IDOf(fmt.Append(nil, number)) }
 
 func coins(amount int64) sdk.Coins { return sdk.Coins{sdk.NewInt64Coin(larkspur.Denom, amount)} }

@@ -26,14 +26,13 @@ func (r *Reactor) deliver(p *peer, inboxTxs []inboxTx) {
 		if at, asked := p.asked[l.id]; asked && at.IsZero() {
 			continue // it is there already
 		}
-		if r.pool.Knows(l.id) || !p.inbox.add(l) {
+		if r.pool.Knows(l.id) || !p.post(l) {
 			r.release(l.id, p)
 			continue
 		}
 		if !p.hasLeft() {
 			r.expect(l.id, p, time.Time{})
 		}
-		wait.Ring(p.mail)
 	}
 }
 
@@ -51,6 +50,7 @@ func (r *Reactor) check(p *peer) {
 				giveUp = time.Now().Add(lastWords)
 			}
 		}
+		p.turns.yield(r.strangers)
 	}
 }
 
@@ -66,6 +66,7 @@ func (p *peer) hasLeft() bool {
 // checkNext reports whether there may be more to check.
 func (r *Reactor) checkNext(p *peer) bool {
 	if !r.gossip.Ready() {
+		p.turns.yield(r.strangers)
 		time.Sleep(idlePoll)
 		return true
 	}
@@ -77,7 +78,7 @@ func (r *Reactor) checkNext(p *peer) bool {
 	}
 	took, err := r.hear(p, l.tx)
 	r.mu.Lock()
-	r.file(p, l, err)
+	r.file(p, &p.inbox, l, err)
 	r.mu.Unlock()
 	if isFault(err) {
 		r.punish(p, took)
@@ -87,12 +88,18 @@ func (r *Reactor) checkNext(p *peer) bool {
 
 // punish has strangers serve their penalties one after another, so that however many they are, their invalid
 // transactions take a tenth of one core. A stranger that sends only valid ones never waits here.
+// Each serves the same time at its turn, and comes again only once it has earned that much: an honest one's transactions
+// can go bad on the way, and it would otherwise wait out all the others' penalties for each of them.
 // One that leaves instead loses its inbox, or it could leave one full one after another in that line.
 func (r *Reactor) punish(p *peer, took time.Duration) {
 	if p.listed {
 		time.Sleep(min(penalty*took, longestPenalty))
 		return
 	}
+	if p.prepaid -= min(strangersPenalty*took, longestPenalty); p.prepaid >= 0 {
+		return
+	}
+	p.turns.yield(r.strangers)
 	select {
 	case r.penance <- struct{}{}:
 	case <-p.left:
@@ -101,7 +108,8 @@ func (r *Reactor) punish(p *peer, took time.Duration) {
 		p.inbox = newInbox(p.listed)
 		return
 	}
-	time.Sleep(min(strangersPenalty*took, longestPenalty))
+	time.Sleep(longestPenalty)
+	p.prepaid += longestPenalty
 	<-r.penance
 }
 
@@ -111,8 +119,8 @@ func (r *Reactor) hear(p *peer, tx []byte) (took time.Duration, err error) {
 	if p.listed {
 		how = p.trust.depth()
 	} else {
-		r.strangers <- struct{}{}
-		defer func() { <-r.strangers }()
+		p.turns.await(r.strangers)
+		defer func() { p.turns.spend(r.strangers, took) }()
 	}
 	began := time.Now()
 	err = r.pool.hear(tx, how)
@@ -121,7 +129,7 @@ func (r *Reactor) hear(p *peer, tx []byte) (took time.Duration, err error) {
 }
 
 // file deals with a transaction that has had its check.
-func (r *Reactor) file(p *peer, l inboxTx, verdict error) {
+func (r *Reactor) file(p *peer, in *inbox, l inboxTx, verdict error) {
 	if r.release(l.id, p); len(p.offered) > 0 && len(p.asked) == maxAsked/2 {
 		p.hurry()
 	}
@@ -129,7 +137,7 @@ func (r *Reactor) file(p *peer, l inboxTx, verdict error) {
 	switch {
 	case verdict == nil || errors.Is(verdict, mempool.ErrTxInCache):
 	case errors.As(verdict, &g):
-		if p.inbox.holdForTurn(l, g, time.Now()); r.pool.hasReached(g.claimed) { // since the check
+		if in.holdForTurn(l, g, time.Now()); r.pool.hasReached(g.claimed) { // since the check
 			r.wake(p, g.claimed)
 		}
 	default:
@@ -137,7 +145,7 @@ func (r *Reactor) file(p *peer, l inboxTx, verdict error) {
 			r.pool.noteRefusal(l.id)
 		}
 		if errors.As(verdict, &Invalid{}) {
-			p.inbox.holdForBlock(l)
+			in.holdForBlock(l)
 		}
 	}
 }
@@ -165,6 +173,8 @@ func (r *Reactor) retry() {
 		for _, c := range p.inbox.afterBlock(time.Now()) {
 			r.wake(p, c)
 		}
+		p.heartbeats.afterBlock(time.Now())
 		wait.Ring(p.mail)
+		wait.Ring(p.pulse)
 	}
 }

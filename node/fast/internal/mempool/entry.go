@@ -1,8 +1,6 @@
 package mempool
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
 	"slices"
 	"strings"
 
@@ -10,15 +8,6 @@ import (
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 	authsigning "github.com/cosmos/cosmos-sdk/x/auth/signing"
 )
-
-// ID is the first eight bytes of a transaction's hash.
-type ID = uint64
-
-// IDOf names a transaction.
-func IDOf(tx []byte) ID {
-	hash := sha256.Sum256(tx)
-	return binary.BigEndian.Uint64(hash[:])
-}
 
 // A class has room of its own, in the pool and in a block.
 type class int
@@ -72,8 +61,9 @@ type entry struct {
 	lane    *lane // its first signer's, while it waits
 
 	gone    bool          // from the queue
-	inBlock bool          // which is why, or is about to be
-	left    chan struct{} // closed then; nil unless a client has waited
+	spent   bool          // the chain has used its sequence, so it can never be valid again
+	inBlock bool          // a block has had its say on it
+	left    chan struct{} // closed once it is gone; nil unless a client has waited
 	primed  int64         // the last height at which a simulation was shown it
 
 	// Under the reactor's lock.

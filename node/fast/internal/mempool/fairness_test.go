@@ -36,7 +36,7 @@ func newBacklog() *backlog {
 }
 
 func (b *backlog) send(account string, size int) {
-	e := &entry{id: ID(len(b.entries)), tx: make([]byte, size), gas: 100_000, class: payments, claims: []claim{{account, b.sent[account]}}, height: b.height}
+	e := &entry{id: idNumbered(len(b.entries)), tx: make([]byte, size), gas: 100_000, class: payments, claims: []claim{{account, b.sent[account]}}, height: b.height}
 	b.add(e)
 	b.entries[&e.tx[0]] = e
 	b.sent[account]++
@@ -165,9 +165,9 @@ func TestAPeerIsSentPaymentsBeforeBulkyTransactions(t *testing.T) {
 
 func BenchmarkAProposalFromAFullPool(b *testing.B) {
 	q, sent := newQueue(), map[string]uint64{}
-	for id := range ID(90_000) {
+	for id := range 90_000 {
 		account := fmt.Sprint("account ", rand.N(100_000))
-		q.add(&entry{id: id, tx: make([]byte, 350), class: payments, claims: []claim{{account, sent[account]}}})
+		q.add(&entry{id: idNumbered(id), tx: make([]byte, 350), class: payments, claims: []claim{{account, sent[account]}}})
 		sent[account]++
 	}
 	for b.Loop() {

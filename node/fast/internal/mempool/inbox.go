@@ -31,20 +31,24 @@ type inbox struct {
 
 // inboxTx is a transaction in an inbox.
 type inboxTx struct {
-	id        ID
-	tx        []byte
-	setAside  time.Time // for the first time
-	hasFailed bool
+	id          ID
+	tx          []byte
+	setAside    time.Time // for the first time
+	hasFailed   bool
+	isHeartbeat bool
 }
 
 func (l inboxTx) size() int { return len(l.tx) + letterBytes }
 
 func newInbox(listed bool) inbox {
-	in := inbox{capacity: strangerInboxBytes, early: map[claim]inboxTx{}, hopes: map[ID]time.Time{}}
 	if listed {
-		in.capacity = listedInboxBytes
+		return inboxOf(listedInboxBytes)
 	}
-	return in
+	return inboxOf(strangerInboxBytes)
+}
+
+func inboxOf(capacity int) inbox {
+	return inbox{capacity: capacity, early: map[claim]inboxTx{}, hopes: map[ID]time.Time{}}
 }
 
 func (in *inbox) isHalfEmpty() bool { return in.bytes < in.capacity/2 }

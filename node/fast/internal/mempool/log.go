@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"os"
@@ -24,6 +25,9 @@ const (
 	staleBytes = 1 << 20
 )
 
+// tombstone begins a record that has only the ID of a transaction that was dropped. No protobuf message begins so.
+const tombstone = "\x00"
+
 // txLog is a copy of the pool on disk, in order of arrival, since all who hold a transaction may be
 // killed at the same moment. It needs no checksums: each transaction is signed, and is checked again.
 type txLog struct {
@@ -45,11 +49,25 @@ func (p *Pool) OpenLog(path string) {
 	if content, err := os.ReadFile(path); err == nil {
 		_ = left.Unmarshal(content) // what came before any damage is still of use
 	}
-	p.log = &txLog{path: path, earlier: left.Txs, news: make(chan struct{}, 1)}
+	p.log = &txLog{path: path, earlier: survivors(left.Txs), news: make(chan struct{}, 1)}
+}
+
+// survivors returns the transactions that no later record is the tombstone of.
+func survivors(records [][]byte) (txs [][]byte) {
+	dropped := map[ID]bool{}
+	for _, record := range slices.Backward(records) {
+		if id, is := bytes.CutPrefix(record, []byte(tombstone)); is && len(id) == len(ID{}) {
+			dropped[ID(id)] = true
+		} else if !dropped[IDOf(record)] {
+			txs = append(txs, record)
+		}
+	}
+	slices.Reverse(txs)
+	return txs
 }
 
 // Restored reports whether the pool has taken back what it held before the node was started.
-func (p *Pool) Restored() bool { return p.log.restored.Load() }
+func (p *Pool) Restored() bool { return p.log == nil || p.log.restored.Load() }
 
 func (l *txLog) note(e *entry) {
 	if l != nil && e.class != heartbeats {
@@ -60,6 +78,13 @@ func (l *txLog) note(e *entry) {
 func (l *txLog) hurry() {
 	if l != nil {
 		wait.Ring(l.news)
+	}
+}
+
+// hurryTombstones is called under the lock.
+func (p *Pool) hurryTombstones() {
+	if len(p.queue.dropped) > 0 {
+		p.log.hurry()
 	}
 }
 
@@ -112,23 +137,28 @@ func (r *Reactor) syncLog() (awaited bool, err error) {
 
 func (p *Pool) restore() {
 	for _, tx := range p.log.earlier {
-		_ = p.hear(tx, inFull) // many have been committed meanwhile
+		if !p.failed.Has(IDOf(tx)) {
+			_ = p.hear(tx, inFull) // many have been committed meanwhile
+		}
 	}
-	p.log.earlier = nil
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.log.earlier, p.failed = nil, nil
 	p.log.restored.Store(true)
 }
 
-// writeLog puts all that waits on the disk. It drops the rest once that is half of the file.
+// writeLog puts all that waits on the disk, after a tombstone for each that was dropped: a start must not revive it, or give
+// it the sequence of one that has had its yes since. It leaves out all that has gone once that is half of the file.
 func (p *Pool) writeLog() error {
 	l := p.log
 	p.mu.Lock()
-	entries := slices.DeleteFunc(l.unwritten, func(e *entry) bool { return e.gone })
-	l.unwritten = nil
+	entries, dropped := slices.DeleteFunc(l.unwritten, func(e *entry) bool { return e.gone }), p.queue.dropped
+	l.unwritten, p.queue.dropped = nil, nil
 	p.mu.Unlock()
-	if _, bytes := p.Size(); l.file == nil || l.size > 2*bytes+staleBytes {
+	if _, held := p.Size(); l.file == nil || l.size > 2*held+staleBytes {
 		return l.rewrite(p.entries())
 	}
-	return l.append(entries)
+	return l.append(dropped, entries)
 }
 
 func (l *txLog) rewrite(entries []*entry) (err error) {
@@ -136,7 +166,7 @@ func (l *txLog) rewrite(entries []*entry) (err error) {
 	if l.file, err = os.OpenFile(l.path+".new", os.O_CREATE|os.O_WRONLY|os.O_TRUNC, 0o600); err != nil {
 		return err
 	}
-	if err := l.append(entries); err != nil {
+	if err := l.append(nil, entries); err != nil {
 		return err
 	}
 	if err = errors.Join(os.Rename(l.file.Name(), l.path), disk.Sync(filepath.Dir(l.path))); err != nil {
@@ -145,11 +175,14 @@ func (l *txLog) rewrite(entries []*entry) (err error) {
 	return err
 }
 
-func (l *txLog) append(entries []*entry) error {
-	if len(entries) == 0 {
+func (l *txLog) append(dropped []ID, entries []*entry) error {
+	if len(dropped)+len(entries) == 0 {
 		return nil
 	}
 	var records mempoolproto.Txs // several of which, end to end, read as one
+	for _, id := range dropped {
+		records.Txs, l.size = append(records.Txs, append([]byte(tombstone), id[:]...)), l.size+len(id)
+	}
 	for _, e := range entries {
 		records.Txs, l.size = append(records.Txs, e.tx), l.size+len(e.tx)
 	}

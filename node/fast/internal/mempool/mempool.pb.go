@@ -24,19 +24,19 @@ var _ = math.Inf
 // proto package needs to be updated.
 const _ = proto.GoGoProtoPackageIsVersion3 // please upgrade the proto package
 
-// Message is all that one mempool has to say to another. A transaction is named by the first eight bytes of its hash.
+// Message is all that one mempool has to say to another. A transaction is named by its whole hash.
 type Message struct {
 	// The sender holds these, and has checked them.
-	Have []uint64 `protobuf:"fixed64,1,rep,packed,name=have,proto3" json:"have,omitempty"`
-	Want []uint64 `protobuf:"fixed64,2,rep,packed,name=want,proto3" json:"want,omitempty"`
+	Have []ID `protobuf:"bytes,1,rep,name=have,proto3,customtype=ID" json:"have"`
+	Want []ID `protobuf:"bytes,2,rep,name=want,proto3,customtype=ID" json:"want"`
 	// These were wanted, and the sender no longer holds them.
-	Lack []uint64 `protobuf:"fixed64,3,rep,packed,name=lack,proto3" json:"lack,omitempty"`
+	Lack []ID `protobuf:"bytes,3,rep,name=lack,proto3,customtype=ID" json:"lack"`
 	// Transactions that were wanted, or that the sender has just taken from a client.
 	Txs [][]byte `protobuf:"bytes,4,rep,name=txs,proto3" json:"txs,omitempty"`
 	// If not zero: the sender has now announced all of the first so many transactions that it took in, or they have left it.
 	Mark uint64 `protobuf:"varint,8,opt,name=mark,proto3" json:"mark,omitempty"`
 	// These were announced to the sender, and its receipts do not cover them: it, or a node beyond it, did not take them in.
-	Doubts  []uint64 `protobuf:"fixed64,9,rep,packed,name=doubts,proto3" json:"doubts,omitempty"`
+	Doubts  []ID     `protobuf:"bytes,9,rep,name=doubts,proto3,customtype=ID" json:"doubts"`
 	Receipt *Receipt `protobuf:"bytes,10,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	// The sender is not a validator yet, and has no clients. It is to be told of transactions less often, and sent none unasked.
 	Bystander bool `protobuf:"varint,11,opt,name=bystander,proto3" json:"bystander,omitempty"`
@@ -128,30 +128,31 @@ func init() {
 }
 
 var fileDescriptor_e813aee3fb6866b7 = []byte{
-	// 361 bytes of a gzipped FileDescriptorProto
-	0x1f, 0x8b, 0x08, 0x00, 0x00, 0x00, 0x00, 0x00, 0x02, 0xff, 0x6c, 0x91, 0x31, 0xaf, 0xd3, 0x30,
-	0x10, 0xc7, 0xe3, 0x26, 0x4d, 0x52, 0xb7, 0xa0, 0xc8, 0x2a, 0xc8, 0x42, 0xc8, 0x8a, 0x8a, 0x90,
-	0x32, 0x25, 0x2a, 0x2c, 0xcc, 0x4c, 0xa8, 0x12, 0x42, 0xca, 0xc8, 0x02, 0x6e, 0x72, 0x24, 0x55,
-	0x93, 0x38, 0xb2, 0x4d, 0x28, 0xdf, 0x82, 0x8f, 0xd5, 0xb1, 0x23, 0x23, 0xb4, 0xf3, 0xfb, 0x0e,
-	0x4f, 0x4e, 0x9a, 0xd7, 0x37, 0xbc, 0xed, 0x77, 0xff, 0xfb, 0xd9, 0xba, 0xd3, 0xe1, 0x37, 0x59,
-	0xc9, 0x9b, 0x02, 0x44, 0x07, 0x32, 0xa9, 0xa1, 0x6e, 0x85, 0xa8, 0x92, 0x6e, 0x3d, 0x62, 0xdc,
-	0x4a, 0xa1, 0x05, 0x79, 0x71, 0x93, 0xe2, 0xb1, 0xd3, 0xad, 0x5f, 0x2d, 0x0b, 0x51, 0x88, 0xde,
-	0x48, 0x0c, 0x0d, 0xf2, 0xea, 0x0e, 0x61, 0xef, 0x33, 0x28, 0xc5, 0x0b, 0x20, 0x04, 0x3b, 0x25,
-	0xef, 0x80, 0xa2, 0xd0, 0x8e, 0xdc, 0xb4, 0x67, 0x93, 0xfd, 0xe2, 0x8d, 0xa6, 0x93, 0x21, 0x33,
-	0x6c, 0xb2, 0x8a, 0x67, 0x7b, 0x6a, 0x0f, 0x99, 0x61, 0x12, 0x60, 0x5b, 0x1f, 0x14, 0x75, 0x42,
-	0x3b, 0x5a, 0xa4, 0x06, 0x8d, 0x55, 0x73, 0xb9, 0xa7, 0x7e, 0x88, 0x22, 0x27, 0xed, 0x99, 0xbc,
-	0xc4, 0x6e, 0x2e, 0x7e, 0x6e, 0xb5, 0xa2, 0xb3, 0xfe, 0xed, 0xb5, 0x22, 0x1f, 0xb0, 0x27, 0x21,
-	0x83, 0x5d, 0xab, 0x29, 0x0e, 0x51, 0x34, 0x7f, 0xc7, 0xe2, 0x27, 0x97, 0x88, 0xd3, 0xc1, 0x4a,
-	0x47, 0x9d, 0xbc, 0xc6, 0xb3, 0xed, 0x6f, 0xa5, 0x79, 0x93, 0x83, 0xa4, 0xf3, 0x10, 0x45, 0x7e,
-	0x7a, 0x0b, 0x36, 0x8e, 0x3f, 0x0d, 0xdc, 0x8d, 0xe3, 0xbb, 0x81, 0xb7, 0x71, 0x7c, 0x2f, 0xf0,
-	0x57, 0xdf, 0xb1, 0x77, 0xfd, 0x83, 0x2c, 0xf1, 0xd4, 0x0c, 0xa5, 0xae, 0xfb, 0x0e, 0x05, 0x79,
-	0x8b, 0x9f, 0xf3, 0x3c, 0x97, 0xa0, 0x14, 0xa8, 0x6f, 0x25, 0x57, 0x25, 0x9d, 0x84, 0x28, 0x5a,
-	0xa4, 0xcf, 0x1e, 0xd2, 0x4f, 0x5c, 0x95, 0x84, 0x9a, 0x89, 0x79, 0x56, 0x42, 0x4e, 0xed, 0xbe,
-	0x3f, 0x96, 0x1f, 0xbf, 0x1c, 0xff, 0x33, 0xeb, 0x78, 0x66, 0xe8, 0x74, 0x66, 0xe8, 0xdf, 0x99,
-	0xa1, 0x3f, 0x17, 0x66, 0x9d, 0x2e, 0xcc, 0xfa, 0x7b, 0x61, 0xd6, 0xd7, 0x35, 0x1c, 0x78, 0xdd,
-	0x56, 0x10, 0x0b, 0x59, 0x24, 0x8f, 0xae, 0xd9, 0x88, 0x1c, 0x92, 0x1f, 0x5c, 0xe9, 0x64, 0xd7,
-	0x68, 0x90, 0x0d, 0xaf, 0xc6, 0xab, 0x6e, 0xdd, 0xfe, 0x52, 0xef, 0xef, 0x03, 0x00, 0x00, 0xff,
-	0xff, 0x37, 0x46, 0x8b, 0xaa, 0xfd, 0x01, 0x00, 0x00,
+	// 380 bytes of a gzipped FileDescriptorProto
+	0x1f, 0x8b, 0x08, 0x00, 0x00, 0x00, 0x00, 0x00, 0x02, 0xff, 0x6c, 0x92, 0x41, 0x8b, 0xd4, 0x30,
+	0x14, 0xc7, 0x9b, 0xb6, 0xdb, 0x76, 0xb3, 0xab, 0x94, 0xb0, 0x42, 0x10, 0xc9, 0x96, 0x11, 0xa1,
+	0xa7, 0x96, 0xd1, 0x8b, 0xe7, 0xc5, 0x83, 0x0e, 0x88, 0x90, 0xa3, 0x17, 0xcd, 0xb4, 0xcf, 0x76,
+	0xd9, 0xb6, 0x29, 0x49, 0xac, 0xeb, 0xb7, 0xf0, 0x0b, 0xf8, 0x7d, 0xe6, 0x38, 0x47, 0xf1, 0x30,
+	0xe8, 0xcc, 0x17, 0x91, 0x74, 0xa6, 0x8e, 0x30, 0xde, 0xfe, 0xef, 0xff, 0xfb, 0xf3, 0x78, 0xc9,
+	0x7b, 0xf8, 0x69, 0x51, 0x8b, 0xae, 0x02, 0x39, 0x80, 0xca, 0x5b, 0x68, 0x7b, 0x29, 0x9b, 0x7c,
+	0x98, 0x4f, 0x32, 0xeb, 0x95, 0x34, 0x92, 0x3c, 0x3a, 0x86, 0xb2, 0x89, 0x0c, 0xf3, 0xc7, 0x57,
+	0x95, 0xac, 0xe4, 0x98, 0xc8, 0xad, 0xda, 0x87, 0x67, 0xdf, 0x5d, 0x1c, 0xbe, 0x05, 0xad, 0x45,
+	0x05, 0x84, 0x61, 0xbf, 0x16, 0x03, 0x50, 0x94, 0x78, 0xe9, 0xe5, 0x0d, 0x5e, 0x6d, 0xae, 0x9d,
+	0x9f, 0x9b, 0x6b, 0xf7, 0xcd, 0x2b, 0x3e, 0xfa, 0x96, 0x7f, 0x11, 0x9d, 0xa1, 0xee, 0x29, 0xb7,
+	0xbe, 0xe5, 0x8d, 0x28, 0xee, 0xa8, 0x77, 0xca, 0xad, 0x4f, 0x62, 0xec, 0x99, 0x7b, 0x4d, 0x7d,
+	0x8b, 0xb9, 0x95, 0x84, 0x60, 0xbf, 0x15, 0xea, 0x8e, 0x46, 0x09, 0x4a, 0x7d, 0x3e, 0x6a, 0x32,
+	0xc3, 0x41, 0x29, 0x3f, 0x2f, 0x8d, 0xa6, 0xe7, 0x27, 0x7d, 0x0e, 0x84, 0xbc, 0xc4, 0xa1, 0x82,
+	0x02, 0x6e, 0x7b, 0x43, 0x71, 0x82, 0xd2, 0x8b, 0xe7, 0x2c, 0xfb, 0xef, 0xa3, 0x33, 0xbe, 0x4f,
+	0xf1, 0x29, 0x4e, 0x9e, 0xe0, 0xf3, 0xe5, 0x57, 0x6d, 0x44, 0x57, 0x82, 0xa2, 0x17, 0x09, 0x4a,
+	0x23, 0x7e, 0x34, 0x16, 0x7e, 0x74, 0x16, 0x07, 0x0b, 0x3f, 0x0a, 0xe2, 0x70, 0xe1, 0x47, 0x61,
+	0x1c, 0xcd, 0x3e, 0xe2, 0xf0, 0xd0, 0x83, 0x5c, 0xe1, 0x33, 0x3b, 0xa0, 0x1e, 0xff, 0x27, 0xe0,
+	0xfb, 0x82, 0x3c, 0xc3, 0x0f, 0x45, 0x59, 0x2a, 0xd0, 0x1a, 0xf4, 0x87, 0x5a, 0xe8, 0x9a, 0xba,
+	0x09, 0x4a, 0x2f, 0xf9, 0x83, 0xbf, 0xee, 0x6b, 0xa1, 0x6b, 0x42, 0xed, 0xc4, 0xa2, 0xa8, 0xa1,
+	0xa4, 0xde, 0xc8, 0xa7, 0xf2, 0xe6, 0xdd, 0xea, 0x37, 0x73, 0x56, 0x5b, 0x86, 0xd6, 0x5b, 0x86,
+	0x7e, 0x6d, 0x19, 0xfa, 0xb6, 0x63, 0xce, 0x7a, 0xc7, 0x9c, 0x1f, 0x3b, 0xe6, 0xbc, 0x9f, 0xc3,
+	0xbd, 0x68, 0xfb, 0x06, 0x32, 0xa9, 0xaa, 0xfc, 0x9f, 0xed, 0x77, 0xb2, 0x84, 0xfc, 0x93, 0xd0,
+	0x26, 0xbf, 0xed, 0x0c, 0xa8, 0x4e, 0x34, 0xd3, 0x15, 0x2c, 0x83, 0x71, 0xb3, 0x2f, 0xfe, 0x04,
+	0x00, 0x00, 0xff, 0xff, 0xa7, 0x4a, 0x80, 0x11, 0x2d, 0x02, 0x00, 0x00,
 }
 
 func (m *Message) Marshal() (dAtA []byte, err error) {
@@ -198,12 +199,17 @@ func (m *Message) MarshalToSizedBuffer(dAtA []byte) (int, error) {
 	}
 	if len(m.Doubts) > 0 {
 		for iNdEx := len(m.Doubts) - 1; iNdEx >= 0; iNdEx-- {
-			i -= 8
-			encoding_binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Doubts[iNdEx]))
+			{
+				size := m.Doubts[iNdEx].Size()
+				i -= size
+				if _, err := m.Doubts[iNdEx].MarshalTo(dAtA[i:]); err != nil {
+					return 0, err
+				}
+				i = encodeVarintMempool(dAtA, i, uint64(size))
+			}
+			i--
+			dAtA[i] = 0x4a
 		}
-		i = encodeVarintMempool(dAtA, i, uint64(len(m.Doubts)*8))
-		i--
-		dAtA[i] = 0x4a
 	}
 	if m.Mark != 0 {
 		i = encodeVarintMempool(dAtA, i, uint64(m.Mark))
@@ -221,30 +227,45 @@ func (m *Message) MarshalToSizedBuffer(dAtA []byte) (int, error) {
 	}
 	if len(m.Lack) > 0 {
 		for iNdEx := len(m.Lack) - 1; iNdEx >= 0; iNdEx-- {
-			i -= 8
-			encoding_binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Lack[iNdEx]))
+			{
+				size := m.Lack[iNdEx].Size()
+				i -= size
+				if _, err := m.Lack[iNdEx].MarshalTo(dAtA[i:]); err != nil {
+					return 0, err
+				}
+				i = encodeVarintMempool(dAtA, i, uint64(size))
+			}
+			i--
+			dAtA[i] = 0x1a
 		}
-		i = encodeVarintMempool(dAtA, i, uint64(len(m.Lack)*8))
-		i--
-		dAtA[i] = 0x1a
 	}
 	if len(m.Want) > 0 {
 		for iNdEx := len(m.Want) - 1; iNdEx >= 0; iNdEx-- {
-			i -= 8
-			encoding_binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Want[iNdEx]))
+			{
+				size := m.Want[iNdEx].Size()
+				i -= size
+				if _, err := m.Want[iNdEx].MarshalTo(dAtA[i:]); err != nil {
+					return 0, err
+				}
+				i = encodeVarintMempool(dAtA, i, uint64(size))
+			}
+			i--
+			dAtA[i] = 0x12
 		}
-		i = encodeVarintMempool(dAtA, i, uint64(len(m.Want)*8))
-		i--
-		dAtA[i] = 0x12
 	}
 	if len(m.Have) > 0 {
 		for iNdEx := len(m.Have) - 1; iNdEx >= 0; iNdEx-- {
-			i -= 8
-			encoding_binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Have[iNdEx]))
+			{
+				size := m.Have[iNdEx].Size()
+				i -= size
+				if _, err := m.Have[iNdEx].MarshalTo(dAtA[i:]); err != nil {
+					return 0, err
+				}
+				i = encodeVarintMempool(dAtA, i, uint64(size))
+			}
+			i--
+			dAtA[i] = 0xa
 		}
-		i = encodeVarintMempool(dAtA, i, uint64(len(m.Have)*8))
-		i--
-		dAtA[i] = 0xa
 	}
 	return len(dAtA) - i, nil
 }
@@ -313,13 +334,22 @@ func (m *Message) Size() (n int) {
 	var l int
 	_ = l
 	if len(m.Have) > 0 {
-		n += 1 + sovMempool(uint64(len(m.Have)*8)) + len(m.Have)*8
+		for _, e := range m.Have {
+			l = e.Size()
+			n += 1 + l + sovMempool(uint64(l))
+		}
 	}
 	if len(m.Want) > 0 {
-		n += 1 + sovMempool(uint64(len(m.Want)*8)) + len(m.Want)*8
+		for _, e := range m.Want {
+			l = e.Size()
+			n += 1 + l + sovMempool(uint64(l))
+		}
 	}
 	if len(m.Lack) > 0 {
-		n += 1 + sovMempool(uint64(len(m.Lack)*8)) + len(m.Lack)*8
+		for _, e := range m.Lack {
+			l = e.Size()
+			n += 1 + l + sovMempool(uint64(l))
+		}
 	}
 	if len(m.Txs) > 0 {
 		for _, b := range m.Txs {
@@ -331,7 +361,10 @@ func (m *Message) Size() (n int) {
 		n += 1 + sovMempool(uint64(m.Mark))
 	}
 	if len(m.Doubts) > 0 {
-		n += 1 + sovMempool(uint64(len(m.Doubts)*8)) + len(m.Doubts)*8
+		for _, e := range m.Doubts {
+			l = e.Size()
+			n += 1 + l + sovMempool(uint64(l))
+		}
 	}
 	if m.Receipt != nil {
 		l = m.Receipt.Size()
@@ -399,161 +432,110 @@ func (m *Message) Unmarshal(dAtA []byte) error {
 		}
 		switch fieldNum {
 		case 1:
-			if wireType == 1 {
-				var v uint64
-				if (iNdEx + 8) > l {
-					return io.ErrUnexpectedEOF
-				}
-				v = uint64(encoding_binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-				iNdEx += 8
-				m.Have = append(m.Have, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return ErrIntOverflowMempool
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return ErrInvalidLengthMempool
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return ErrInvalidLengthMempool
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.Have) == 0 {
-					m.Have = make([]uint64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					if (iNdEx + 8) > l {
-						return io.ErrUnexpectedEOF
-					}
-					v = uint64(encoding_binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-					iNdEx += 8
-					m.Have = append(m.Have, v)
-				}
-			} else {
+			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Have", wireType)
 			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowMempool
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return ErrInvalidLengthMempool
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return ErrInvalidLengthMempool
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var v ID
+			m.Have = append(m.Have, v)
+			if err := m.Have[len(m.Have)-1].Unmarshal(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 2:
-			if wireType == 1 {
-				var v uint64
-				if (iNdEx + 8) > l {
-					return io.ErrUnexpectedEOF
-				}
-				v = uint64(encoding_binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-				iNdEx += 8
-				m.Want = append(m.Want, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return ErrIntOverflowMempool
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return ErrInvalidLengthMempool
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return ErrInvalidLengthMempool
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.Want) == 0 {
-					m.Want = make([]uint64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					if (iNdEx + 8) > l {
-						return io.ErrUnexpectedEOF
-					}
-					v = uint64(encoding_binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-					iNdEx += 8
-					m.Want = append(m.Want, v)
-				}
-			} else {
+			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Want", wireType)
 			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowMempool
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return ErrInvalidLengthMempool
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return ErrInvalidLengthMempool
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var v ID
+			m.Want = append(m.Want, v)
+			if err := m.Want[len(m.Want)-1].Unmarshal(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 3:
-			if wireType == 1 {
-				var v uint64
-				if (iNdEx + 8) > l {
-					return io.ErrUnexpectedEOF
-				}
-				v = uint64(encoding_binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-				iNdEx += 8
-				m.Lack = append(m.Lack, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return ErrIntOverflowMempool
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return ErrInvalidLengthMempool
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return ErrInvalidLengthMempool
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.Lack) == 0 {
-					m.Lack = make([]uint64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					if (iNdEx + 8) > l {
-						return io.ErrUnexpectedEOF
-					}
-					v = uint64(encoding_binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-					iNdEx += 8
-					m.Lack = append(m.Lack, v)
-				}
-			} else {
+			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Lack", wireType)
 			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowMempool
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return ErrInvalidLengthMempool
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return ErrInvalidLengthMempool
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var v ID
+			m.Lack = append(m.Lack, v)
+			if err := m.Lack[len(m.Lack)-1].Unmarshal(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 4:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Txs", wireType)
@@ -606,57 +588,40 @@ func (m *Message) Unmarshal(dAtA []byte) error {
 				}
 			}
 		case 9:
-			if wireType == 1 {
-				var v uint64
-				if (iNdEx + 8) > l {
-					return io.ErrUnexpectedEOF
-				}
-				v = uint64(encoding_binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-				iNdEx += 8
-				m.Doubts = append(m.Doubts, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return ErrIntOverflowMempool
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return ErrInvalidLengthMempool
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return ErrInvalidLengthMempool
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.Doubts) == 0 {
-					m.Doubts = make([]uint64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					if (iNdEx + 8) > l {
-						return io.ErrUnexpectedEOF
-					}
-					v = uint64(encoding_binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-					iNdEx += 8
-					m.Doubts = append(m.Doubts, v)
-				}
-			} else {
+			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Doubts", wireType)
 			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return ErrIntOverflowMempool
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return ErrInvalidLengthMempool
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return ErrInvalidLengthMempool
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var v ID
+			m.Doubts = append(m.Doubts, v)
+			if err := m.Doubts[len(m.Doubts)-1].Unmarshal(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 10:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Receipt", wireType)

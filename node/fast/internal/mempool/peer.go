@@ -16,6 +16,10 @@ const (
 	// A message is closed once it has this many bytes of transactions, or any of its lists this many items.
 	messageBytes = 256 << 10
 	messageItems = 4096
+	// No transaction of over fastTxBytes is sent to a peer, and every pool can read a message with one, whatever its own max_tx_bytes:
+	// CometBFT hangs up on a message that is too large for its channel, and votes go by the same connection.
+	fastTxBytes    = 4 << 20
+	largestMessage = fastTxBytes + 4*messageBytes
 	// stockTxBytes is CometBFT's default max_tx_bytes. Its mempool hangs up on a peer that sends it more, and does not say its limit.
 	stockTxBytes = 1 << 20
 	// A stranger's messages may list this many items a second, and each counts as messageCost more. The rest are dropped.
@@ -34,10 +38,11 @@ type peer struct {
 	bystander bool      // by its own word
 	briefed   time.Time // when news was last due
 
-	doubts    []ID // to tell it of
-	news      []ID // to tell it of
-	owed      []ID // to send it
-	owedBulky []ID // and after those
+	doubts         []ID // to tell it of
+	news           []ID // to tell it of
+	owedHeartbeats []ID // to send it unasked, since it may be too busy with this node's other offers to ask
+	owed           []ID // to send it next
+	owedBulky      []ID // and after those
 	// credit is how many more bytes it may be sent: twice those that it was offered.
 	credit int
 
@@ -49,21 +54,30 @@ type peer struct {
 	marked  uint64   // the last mark that it was sent
 	account account  // of what it has announced
 	receipt *Receipt // its latest
+	// doubtsLost is set if there was no room for one. Any later receipt would cover that transaction, so it is sent none.
+	doubtsLost bool
 
-	trust trust // only its checker uses this
-	inbox inbox
+	unheard unheard
 
-	// Each holds a token: there is something to say now, or soon, or to check.
-	now, soon, mail chan struct{}
-	left            chan struct{}
-	leave           func()
+	// Only its checker uses these.
+	trust trust
+	turns turns
+	// prepaid is how much more penalty it has served than it has earned.
+	prepaid time.Duration
+
+	inbox, heartbeats inbox
+
+	// Each holds a token: there is something to say now, or soon, or to check in either inbox.
+	now, soon, mail, pulse chan struct{}
+	left                   chan struct{}
+	leave                  func()
 }
 
 func newPeer(connection p2p.Peer, listed bool, limits Limits) *peer {
 	info, _ := connection.NodeInfo().(p2p.DefaultNodeInfo)
 	p := &peer{
 		Peer: connection, pulls: info.HasChannel(Channel), floods: !info.HasChannel(Channel) && info.HasChannel(mempool.MempoolChannel),
-		listed: listed, asked: map[ID]time.Time{}, inbox: newInbox(listed),
+		listed: listed, asked: map[ID]time.Time{}, inbox: newInbox(listed), heartbeats: inboxOf(heartbeatInboxBytes), pulse: make(chan struct{}, 1),
 		allowance: rate.NewLimiter(strangerRate, 3*limits.Txs+8*messageItems), // at first it announces all that it holds
 		now:       make(chan struct{}, 1), soon: make(chan struct{}, 1), mail: make(chan struct{}, 1), left: make(chan struct{}),
 	}
@@ -82,6 +96,7 @@ func (p *peer) isHeard(m *Message) bool {
 			return false
 		}
 	}
+	// CometBFT delivers even what comes by a channel that the peer never named.
 	return p.hasPool() && (p.listed || p.allowance.AllowN(time.Now(), items))
 }
 
@@ -99,10 +114,14 @@ func (r *Reactor) offer(p *peer, entries []*entry) {
 		p.news, entries = nil, r.pool.entries()
 	}
 	for _, e := range entries {
-		if p.credit = min(p.credit+2*len(e.tx), 4*r.pool.limits.Bytes); p.floods {
-			p.owed = appendUpTo(p.owed, r.pool.limits.Txs, e.id)
-		} else {
+		p.credit = min(p.credit+2*len(e.tx), 4*r.pool.limits.Bytes)
+		if p.pulls {
 			p.news = append(p.news, e.id)
+		}
+		if e.class == heartbeats && !p.bystander {
+			p.owedHeartbeats = appendUpTo(p.owedHeartbeats, messageItems, e.id)
+		} else if p.floods {
+			p.owed = appendUpTo(p.owed, r.pool.limits.Txs, e.id)
 		}
 	}
 	wait.Ring(p.soon)
@@ -160,6 +179,7 @@ func (r *Reactor) compose(p *peer, withNews bool) *Message {
 		message.Want = r.want(p, withNews)
 	}
 	if withNews && ready && p.pulls {
+		r.doubtUnheard(p)
 		r.settle(p)
 	}
 	if withNews || message.Size() > 0 && !r.isLeisurely(p) { // a frame is paid for whole
@@ -168,7 +188,7 @@ func (r *Reactor) compose(p *peer, withNews bool) *Message {
 			message.Mark, p.marked = r.announced, r.announced
 		}
 	}
-	if withNews && len(p.doubts) == 0 {
+	if withNews && len(p.doubts) == 0 && !p.doubtsLost {
 		message.Receipt = p.account.receipt(&r.custody)
 	}
 	if p.isOwed() {
@@ -187,11 +207,11 @@ func (r *Reactor) compose(p *peer, withNews bool) *Message {
 // pay starts a message with what a peer is owed. Bulky transactions wait until nothing else does.
 func (r *Reactor) pay(p *peer) *Message {
 	message, size := &Message{}, 0
-	for _, list := range []*[]ID{&p.owed, &p.owedBulky} {
+	for _, list := range []*[]ID{&p.owedHeartbeats, &p.owed, &p.owedBulky} {
 		for ; len(*list) > 0 && size < messageBytes && len(message.Txs)+len(message.Lack) < messageItems; *list = (*list)[1:] {
 			id := (*list)[0]
 			switch e := r.pool.get(id); {
-			case e == nil || len(e.tx) > p.credit || p.floods && len(e.tx) > stockTxBytes:
+			case e == nil || len(e.tx) > p.credit || len(e.tx) > fastTxBytes || p.floods && len(e.tx) > stockTxBytes:
 				message.Lack = append(message.Lack, id)
 			case list == &p.owed && p.pulls && e.class == payments && isBulky(e.tx):
 				p.owedBulky = appendUpTo(p.owedBulky, r.pool.limits.Txs, id)
@@ -203,7 +223,7 @@ func (r *Reactor) pay(p *peer) *Message {
 	return message
 }
 
-func (p *peer) isOwed() bool { return len(p.owed)+len(p.owedBulky) > 0 }
+func (p *peer) isOwed() bool { return len(p.owedHeartbeats)+len(p.owed)+len(p.owedBulky) > 0 }
 
 // takeSome takes from the front of a list as many as go in a message.
 func takeSome(list *[]ID) []ID {

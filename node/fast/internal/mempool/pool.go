@@ -47,6 +47,8 @@ type Pool struct {
 	queue   *queue
 	refused map[ID]bool // of the listed peers' transactions, since the last block
 	unmet   [][]byte    // were in blocks, but never here; see catchUp
+	// failed are what blocks have refused since the start, until the log is restored. The node may have been down for those.
+	failed *recent.Set[ID]
 	// early has a bell for each client whose transaction is ahead of its turn.
 	early map[claim][]chan struct{}
 
@@ -88,6 +90,7 @@ func New(app *baseapp.BaseApp, cdc codec.Codec, limits Limits) (*Pool, error) {
 		seed:       maphash.MakeSeed(),
 		committed:  make(chan struct{}, 1),
 		included:   recent.New[ID](includedKept),
+		failed:     recent.New[ID](includedKept),
 		peers:      noNetwork{},
 		queue:      newQueue(),
 		refused:    map[ID]bool{},
@@ -112,7 +115,7 @@ func (p *Pool) Propose(maxBytes int64, double bool) [][]byte {
 	p.catchUp()
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	r := blockLimits{bytes: maxBytes, gas: v.blockLimits().gas, enough: p.limits.BlockBytes}
+	r := blockLimits{bytes: maxBytes, gas: v.blockLimits().gas, enough: p.limits.BlockBytes, height: v.height()}
 	if double {
 		r.enough *= 2
 	}
@@ -180,4 +183,5 @@ func (p *Pool) Flush() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.queue.remove(p.queue.all()...)
+	p.hurryTombstones()
 }

@@ -70,8 +70,8 @@ func TestABlockFromBeforeTheCallDoesNotShowThatASequenceIsWrong(t *testing.T) {
 
 func TestWhatFollowsARemovedTransactionGoesWithItForEverySigner(t *testing.T) {
 	q := newQueue()
-	shared, unrelated := &entry{id: 1, claims: []claim{{"a", 0}, {"b", 0}}}, &entry{id: 4, claims: []claim{{"d", 0}}}
-	for _, e := range []*entry{shared, {id: 2, claims: []claim{{"b", 1}, {"c", 0}}}, {id: 3, claims: []claim{{"c", 1}}}, unrelated} {
+	shared, unrelated := &entry{id: ID{1}, claims: []claim{{"a", 0}, {"b", 0}}}, &entry{id: ID{4}, claims: []claim{{"d", 0}}}
+	for _, e := range []*entry{shared, {id: ID{2}, claims: []claim{{"b", 1}, {"c", 0}}}, {id: ID{3}, claims: []claim{{"c", 1}}}, unrelated} {
 		q.add(e)
 	}
 	q.advance([]claim{{account: "a"}}, []uint64{1}) // by some other transaction
@@ -174,7 +174,7 @@ func TestASimulationFollowsWhatWaits(t *testing.T) {
 	c.submit(pay(t, 1, 0), vote(t, 1, 1), pay(t, 1, 2))
 	simulate := func(sequence uint64) error {
 		tx := pay(t, 1, sequence)
-		c.Prime(tx)
+		c.Primer(tx)()
 		_, _, err := c.app.Simulate(tx)
 		return err
 	}

@@ -7,8 +7,14 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 )
 
-// maxMisfits ends the search of a long queue for something that the chain's limits still let in.
-const maxMisfits = 100
+const (
+	// maxMisfits ends the search of a long queue for something that the chain's limits still let in.
+	maxMisfits = 100
+	// A heavy transaction weighs more than this part of a block.
+	heavyShare = 16
+	// heavyEvery is how many blocks there are for each that begins with a heavy transaction, if one has waited as many.
+	heavyEvery = 4
+)
 
 // blockLimits is what a block may hold.
 type blockLimits struct {
@@ -16,6 +22,8 @@ type blockLimits struct {
 	bytes, gas int64
 	// enough is the size at which no more is added. The last transaction may take a block past it.
 	enough int
+	// height is that of the last block.
+	height int64
 }
 
 // proposal is a block being filled.
@@ -30,11 +38,21 @@ type proposal struct {
 	txs    [][]byte
 }
 
+// takes says what a turn may add while it is short of its limit.
+type takes int
+
+const (
+	anything takes = iota
+	nothingBulky
+	// whatFits does not go past the limit.
+	whatFits
+)
+
 // turn is one pass over the queue.
 type turn struct {
 	*proposal
-	limit   int  // the block's size at which it is over
-	small   bool // it takes nothing bulky
+	limit   int // the block's size at which it is over
+	takes   takes
 	tried   map[*entry]bool
 	misfits int
 }
@@ -43,17 +61,39 @@ type turn struct {
 // block is so full. Anyone can send a protocol transaction, so they cannot have it all while payments wait.
 func (q *queue) propose(r blockLimits) [][]byte {
 	q.proposals++
+	r.enough = int(min(int64(r.enough), r.bytes))
 	p := &proposal{queue: q, blockLimits: r, taken: map[*lane]uint64{}, unnumbered: map[*entry]bool{}}
 	if r.gas > 0 {
-		p.perGas = float64(min(int64(r.enough), r.bytes)) / float64(r.gas)
+		p.perGas = float64(r.enough) / float64(r.gas)
 	}
-	p.oldestFirst(heartbeats, r.enough, false)
-	p.oldestFirst(protocolTxs, r.enough/2, false)
-	p.oldestFirst(unordered, r.enough/4*3, false)
+	p.heavyFirst()
+	p.oldestFirst(heartbeats, p.size+r.enough, anything)
+	p.oldestFirst(protocolTxs, r.enough/2, whatFits)
+	p.oldestFirst(unordered, r.enough/4*3, whatFits)
 	p.sharePayments(max(r.enough-p.size, r.enough/4))
-	p.oldestFirst(protocolTxs, r.enough, false)
-	p.oldestFirst(unordered, r.enough, false)
+	p.oldestFirst(protocolTxs, r.enough, anything)
+	p.oldestFirst(unordered, r.enough, anything)
 	return p.txs
+}
+
+// heavyFirst now and then begins a block with the heavy transaction that has waited longest, of each class in turn. It may fit
+// no block that has anything else. Then it would never pay, and nor would all that holds room in the pool behind it.
+func (p *proposal) heavyFirst() {
+	const kinds = int64(classes - protocolTxs)
+	height, t := p.blockLimits.height, turn{proposal: p}
+	if height%heavyEvery != 0 {
+		return
+	}
+	for i := range kinds {
+		for _, e := range p.queue.arrived[protocolTxs+class((height/heavyEvery+i)%kinds)] {
+			if height-e.height < heavyEvery {
+				break
+			}
+			if !e.gone && p.weight(e) > p.blockLimits.enough/heavyShare && t.add(e) {
+				return
+			}
+		}
+	}
 }
 
 // weight is a transaction's bytes or, if that is more, its gas as the same share of a block.
@@ -81,13 +121,13 @@ func (p *proposal) sharePayments(weight int) {
 	start, fit := p.size, int(min(int64(weight), p.blockLimits.bytes))
 	if p.paymentsExceed(fit) {
 		p.lightestFirst(start + fit/2)
-		p.oldestFirst(payments, start+fit/4*3, true)
+		p.oldestFirst(payments, start+fit/4*3, nothingBulky)
 	}
-	p.oldestFirst(payments, start+weight, false)
+	p.oldestFirst(payments, start+weight, anything)
 }
 
-func (p *proposal) oldestFirst(c class, limit int, small bool) {
-	t := turn{proposal: p, limit: limit, small: small, tried: map[*entry]bool{}}
+func (p *proposal) oldestFirst(c class, limit int, what takes) {
+	t := turn{proposal: p, limit: limit, takes: what, tried: map[*entry]bool{}}
 	for _, e := range p.queue.arrived[c] {
 		if t.isOver() {
 			return
@@ -130,7 +170,7 @@ func (t *turn) isOver() bool { return t.size >= t.limit || t.misfits > maxMisfit
 
 // take adds an entry, after any of its signers' that must come before it. It reports whether it did.
 func (t *turn) take(e *entry) bool {
-	if e == nil || e.gone || t.tried[e] || t.small && isBulky(e.tx) {
+	if e == nil || e.gone || t.tried[e] || t.takes == nothingBulky && isBulky(e.tx) {
 		return false
 	}
 	t.tried[e] = true
@@ -141,7 +181,7 @@ func (t *turn) take(e *entry) bool {
 			}
 		}
 	}
-	return t.size < t.limit && t.add(e)
+	return t.size < t.limit && (t.takes != whatFits || t.size+t.weight(e) <= t.limit) && t.add(e)
 }
 
 // add puts an entry in the block, if it is each of its signers' next and the chain's limits allow.

@@ -16,6 +16,8 @@ type queue struct {
 	held      [classes]amount
 	lanes     map[string]*lane
 	proposals uint64
+	// dropped have left since the log was written, and could be valid again.
+	dropped []ID
 }
 
 type amount struct{ count, bytes int }
@@ -71,6 +73,11 @@ func (q *queue) add(e *entry) {
 	}
 }
 
+// isFirst reports whether an entry could be the next of each of its signers in a block.
+func (q *queue) isFirst(e *entry) bool {
+	return !e.gone && !slices.ContainsFunc(e.claims, func(c claim) bool { return c.sequence != q.lanes[c.account].base })
+}
+
 // advance notes that the chain has used the sequences below bases, of the accounts of claims, and removes what claimed them.
 func (q *queue) advance(claims []claim, bases []uint64) {
 	var spent []*entry
@@ -82,6 +89,9 @@ func (q *queue) advance(claims []claim, bases []uint64) {
 		used := min(bases[i], l.next()) - l.base
 		spent = l.take(spent, l.entries[:used])
 		l.entries, l.base = l.entries[used:], bases[i]
+	}
+	for _, e := range spent {
+		e.spent = true
 	}
 	q.remove(spent...)
 }
@@ -96,7 +106,9 @@ func (q *queue) remove(entries ...*entry) {
 		if e.gone = true; e.left != nil {
 			close(e.left)
 		}
-		delete(q.byID, e.id)
+		if delete(q.byID, e.id); !e.spent && e.class != heartbeats {
+			q.dropped = append(q.dropped, e.id)
+		}
 		q.held[e.class].count--
 		q.held[e.class].bytes -= len(e.tx)
 		for _, c := range e.claims {

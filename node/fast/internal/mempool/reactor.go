@@ -14,11 +14,12 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"example.org/changeover/internal/wait"
+	"example.org/changeover/x/changeover/types"
 )
 
 const (
-	// Channel is the pool's channel on a peer connection.
-	Channel = 0x73
+	// Channel is the pool's channel on a peer connection. Version 0.1.0 had another, and is spoken to as a stock node is.
+	Channel = 0x77
 
 	// keepers is how many peers are sent a client's transaction unasked, so that it spreads sooner.
 	keepers = 6
@@ -46,10 +47,12 @@ type Reactor struct {
 	pool    *Pool
 	gossip  Gossip
 	running sync.WaitGroup
-	// strangers holds a token for each stranger's transaction that is being checked.
+	// strangers holds a token for each stranger whose turn it is to have its transactions checked.
 	strangers chan struct{}
 	// penance holds a token while one of them waits out a penalty.
 	penance chan struct{}
+	// strangersHeartbeat is held while one is checked.
+	strangersHeartbeat sync.Mutex
 
 	mu        sync.Mutex // of the peers too; taken before the pool's
 	peers     []*peer
@@ -76,14 +79,13 @@ func NewReactor(pool *Pool, gossip Gossip) *Reactor {
 
 // GetChannels puts transactions below every part of consensus.
 func (r *Reactor) GetChannels() []*p2p.ChannelDescriptor {
-	largest := r.pool.limits.TxBytes + 2*messageBytes
 	return []*p2p.ChannelDescriptor{
-		{ID: Channel, Priority: 5, SendQueueCapacity: 2, RecvMessageCapacity: largest, MessageType: &Message{}},
-		{ID: mempool.MempoolChannel, Priority: 5, RecvMessageCapacity: largest, MessageType: &mempoolproto.Message{}},
+		{ID: Channel, Priority: 5, SendQueueCapacity: 2, RecvMessageCapacity: largestMessage, MessageType: &Message{}},
+		{ID: mempool.MempoolChannel, Priority: 5, RecvMessageCapacity: max(largestMessage, r.pool.limits.TxBytes+messageBytes), MessageType: &mempoolproto.Message{}},
 	}
 }
 
-// FilterMsgBytes counts a message's transactions before they are decoded, since an empty one takes
+// FilterMsgBytes counts the items of a message's lists before they are decoded, since an empty transaction takes
 // twelve times the room in memory that it does on the wire.
 func (r *Reactor) FilterMsgBytes(channel byte, _ p2p.Peer, message []byte) error {
 	if channel == mempool.MempoolChannel {
@@ -94,9 +96,14 @@ func (r *Reactor) FilterMsgBytes(channel byte, _ p2p.Peer, message []byte) error
 		}
 		message = inner
 	}
-	for fields := 0; len(message) > 0; fields++ {
-		_, _, size := protowire.ConsumeField(message)
-		if size < 0 || fields > 2*messageItems {
+	var counts [16]int // by the number of the field
+	for len(message) > 0 {
+		field, _, size := protowire.ConsumeField(message)
+		if size < 0 {
+			return errMalformed
+		}
+		count := &counts[min(int(field), len(counts)-1)]
+		if *count++; *count > 2*messageItems {
 			return errMalformed
 		}
 		message = message[size:]
@@ -104,7 +111,7 @@ func (r *Reactor) FilterMsgBytes(channel byte, _ p2p.Peer, message []byte) error
 	return nil
 }
 
-var errMalformed = fmt.Errorf("a malformed message, or one of over %d transactions", 2*messageItems)
+var errMalformed = fmt.Errorf("a malformed message, or one with a list of over %d items", 2*messageItems)
 
 // InitPeer readies the peer's queues, since it may speak before it is added.
 func (r *Reactor) InitPeer(connection p2p.Peer) p2p.Peer {
@@ -129,6 +136,7 @@ func (r *Reactor) AddPeer(connection p2p.Peer) {
 	}
 	p.hurry() // it may have spoken already
 	r.running.Go(func() { r.check(p) })
+	r.running.Go(func() { r.checkHeartbeats(p) })
 	go func() {
 		r.talk(p)
 		r.forget(p)
@@ -163,12 +171,16 @@ func (r *Reactor) Receive(e p2p.Envelope) {
 	if flood, ok := e.Message.(*mempoolproto.Txs); ok {
 		message = &Message{Txs: flood.Txs}
 	}
-	if message == nil || !p.isHeard(message) { // CometBFT delivers even what comes by a channel that the peer never named
+	if message == nil {
+		return
+	}
+	if !p.isHeard(message) {
+		p.unheard.add(message.Have, 2*r.pool.limits.Txs)
 		return
 	}
 	inboxTxs := make([]inboxTx, len(message.Txs))
 	for i, tx := range message.Txs {
-		inboxTxs[i] = inboxTx{id: IDOf(tx), tx: tx}
+		inboxTxs[i] = inboxTx{id: IDOf(tx), tx: tx, isHeartbeat: types.IsHeartbeatTx(tx)}
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -224,7 +236,7 @@ func (r *Reactor) push(e *entry) {
 		if p.bystander {
 			continue
 		}
-		if pushed++; p.pulls {
+		if pushed++; p.pulls && e.class != heartbeats {
 			p.owed = appendUpTo(p.owed, r.pool.limits.Txs, e.id)
 		}
 		p.hurry()

@@ -196,7 +196,7 @@ func TestAPeerCannotFillMemoryWhileTheNodeIsBehind(t *testing.T) {
 	connect(victim.Switch, members[1].Switch)
 	from := victim.Switch.Peers().List()[0]
 	for i := range 500 {
-		ids := slices.Repeat([]ID{ID(i)}, 1000)
+		ids := slices.Repeat([]ID{idNumbered(i)}, 1000)
 		tx := append(make([]byte, 100_000), byte(i), byte(i>>8))
 		victim.Receive(p2p.Envelope{Src: from, Message: &Message{Have: ids, Want: ids, Txs: [][]byte{tx}, Mark: 1}})
 	}
@@ -357,7 +357,7 @@ func TestPeersThatKeepSilentHoldNothingUp(t *testing.T) {
 
 func FuzzMessage(f *testing.F) {
 	for _, m := range []*Message{
-		{Have: []ID{1, 2}, Want: []ID{3}, Lack: []ID{1}, Txs: [][]byte{{1}}, Mark: 2, Doubts: []ID{4}},
+		{Have: []ID{{1}, {2}}, Want: []ID{{3}}, Lack: []ID{{1}}, Txs: [][]byte{{1}}, Mark: 2, Doubts: []ID{{4}}},
 		{Receipt: &Receipt{Marks: []uint64{1, math.MaxUint64}, Reached: []byte{2, 3}}},
 		{Receipt: &Receipt{Reached: []byte{1, 1}}},
 	} {

@@ -3,6 +3,7 @@ package mempool
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	cmttypes "github.com/cometbft/cometbft/types"
@@ -114,9 +115,32 @@ func (r *Reactor) hearCustody(p *peer, message *Message) {
 
 func (r *Reactor) doubt(p *peer, ids ...ID) {
 	if p.pulls && len(ids) > 0 {
+		p.doubtsLost = p.doubtsLost || len(p.doubts)+len(ids) > 2*r.pool.limits.Txs
 		p.doubts = appendUpTo(p.doubts, 2*r.pool.limits.Txs, ids...)
 		wait.Ring(p.soon)
 	}
+}
+
+// unheard is what a stranger has offered in messages that were dropped. It may list this node though it is not listed in turn,
+// and would take the receipt for a later mark to cover them. It has a lock of its own, since the reactor's is what dropping spares.
+type unheard struct {
+	mu  sync.Mutex
+	ids []ID
+}
+
+// add keeps one more than the most that can be doubted, so that the loss shows.
+func (u *unheard) add(ids []ID, most int) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.ids = appendUpTo(u.ids, most+1, ids...)
+}
+
+// doubtUnheard must come before [Reactor.settle], which may pass a later mark.
+func (r *Reactor) doubtUnheard(p *peer) {
+	p.unheard.mu.Lock()
+	defer p.unheard.mu.Unlock()
+	r.doubt(p, p.unheard.ids...)
+	p.unheard.ids = nil
 }
 
 // passOnCustody tells those who wait, clients and peers, what has been learnt.

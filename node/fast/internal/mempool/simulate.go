@@ -2,17 +2,20 @@ package mempool
 
 import abci "github.com/cometbft/cometbft/abci/types"
 
-// Prime readies the application to simulate a transaction that follows others of its signers.
+// Primer returns what readies the application to simulate a transaction that follows others of its signers.
 // The SDK simulates on the state that its own checks have left, and the pool leaves none there.
-// It must not be called while a block is being written or committed.
-func (p *Pool) Prime(tx []byte) {
+// That must not be called while a block is being written or committed, so the decoding is done beforehand.
+func (p *Pool) Primer(tx []byte) (prime func()) {
+	claims := p.ledger.claimsIn(tx)
+	return func() { p.prime(claims) }
+}
+
+func (p *Pool) prime(claims []claim) {
 	defer func() { _ = recover() }() // the simulation will say what is wrong
 	v := p.view.Load()
-	decoded, err := p.ledger.app.TxDecode(tx)
-	if v == nil || err != nil {
+	if v == nil {
 		return
 	}
-	claims, _ := claimsOf(decoded)
 	for _, c := range claims {
 		next, before := p.leadingUpTo(v, c.account)
 		for _, e := range before { // one may update a client that the next relies on

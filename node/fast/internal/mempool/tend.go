@@ -34,43 +34,26 @@ func (p *Pool) Committed(height int64, blockTime time.Time, txs [][]byte, result
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.view.Store(v)
+	var outcomes []outcome
 	for i, id := range ids {
-		if p.queue.byID[id] == nil && len(p.queue.byID) > 0 {
+		if e := p.queue.byID[id]; e != nil {
+			outcomes = append(outcomes, outcome{e, results[i], p.queue.isFirst(e)})
+		} else if len(p.queue.byID) > 0 {
 			p.unmet = append(p.unmet, txs[i])
 		}
-		p.settle(v, id, results[i])
+		if results[i].IsOK() {
+			p.included.Add(id)
+		} else if p.failed != nil && !hadNoGasLeft(results[i]) && !hadWrongSequence(results[i]) {
+			p.failed.Add(id)
+		}
 	}
+	p.settle(v, outcomes)
 	for c := range p.early {
 		p.wakeClients(c)
 	}
+	p.hurryTombstones()
 	wait.Ring(p.committed)
 	return nil
-}
-
-// settle deals with a transaction that was in a block. One that failed there may not have used its sequence.
-func (p *Pool) settle(v *view, id ID, result *abci.ExecTxResult) {
-	if result.IsOK() {
-		p.included.Add(id)
-	}
-	e := p.queue.byID[id]
-	if e == nil {
-		return
-	}
-	bases := make([]uint64, len(e.claims))
-	for i, c := range e.claims {
-		if bases[i] = c.sequence + 1; !result.IsOK() {
-			bases[i] = v.sequence(c.account)
-		}
-	}
-	p.queue.advance(e.claims, bases)
-	outOfOrder := result.Codespace == sdkerrors.ErrWrongSequence.Codespace() && result.Code == sdkerrors.ErrWrongSequence.ABCICode()
-	if e.gone {
-		p.included.Add(id)
-	}
-	if !outOfOrder { // which is the proposer's fault, and the next may do better
-		e.inBlock = true
-		p.queue.remove(e)
-	}
 }
 
 // Tend does what is due after each block, until ctx ends.
@@ -159,6 +142,10 @@ func (p *Pool) sweep(v *view) {
 			if !p.stillWaits(v, e) {
 				continue
 			}
+			if !p.fitsABlock(v, e) {
+				p.evict(e)
+				continue
+			}
 			if c == payments && rechecks < recheckLimit && p.isFirst(e) {
 				rechecks++
 				p.evictIf(v.recheck(v.branch(), e), e)
@@ -171,7 +158,14 @@ func (p *Pool) sweep(v *view) {
 	p.peers.spread(passed...)
 }
 
-// Vet checks a proposal's payments in full and in order. It drops those that fail, here and from the pool, with all that follows them.
+// fitsABlock is false once governance has lowered the chain's limits too far for an entry.
+func (p *Pool) fitsABlock(v *view, e *entry) bool {
+	gas := v.blockLimits().gas
+	return len(e.tx) <= p.largestTx(v) && (gas <= 0 || e.gas <= uint64(gas))
+}
+
+// Vet checks a proposal in full and in order, on one branch, as its check slots have not: each knows nothing of the fees
+// that the others have charged. It drops what fails, here and from the pool, with all that follows it.
 func (p *Pool) Vet(proposal [][]byte) [][]byte {
 	v := p.view.Load()
 	if v == nil {
@@ -182,9 +176,6 @@ func (p *Pool) Vet(proposal [][]byte) [][]byte {
 		e := p.get(IDOf(tx))
 		if e == nil || !p.stillWaits(v, e) { // a check takes the sequence for granted
 			return true
-		}
-		if e.class != payments { // the other classes were checked after the last block
-			return false
 		}
 		_, decoded, err := v.read(tx)
 		attempt := branch.CacheMultiStore()
@@ -214,11 +205,10 @@ func (p *Pool) stillWaits(v *view, e *entry) bool {
 	return !e.gone
 }
 
-// isFirst reports whether an entry could be the next of each of its signers in a block.
 func (p *Pool) isFirst(e *entry) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return !e.gone && !slices.ContainsFunc(e.claims, func(c claim) bool { return c.sequence != p.queue.lanes[c.account].base })
+	return p.queue.isFirst(e)
 }
 
 // evictIf takes a panic for no verdict: the state that was read may have been pruned meanwhile.
@@ -232,4 +222,5 @@ func (p *Pool) evict(e *entry) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.queue.remove(e)
+	p.hurryTombstones()
 }

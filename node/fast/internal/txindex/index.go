@@ -52,6 +52,9 @@ func Open(db dbm.DB, chain Chain, keep int64) (*Index, error) {
 		return x, nil
 	}
 	x.indexed = Span{First: x.blocks.last() + 1, Last: x.blocks.last()}
+	if err := db.DeleteSync(metaKey); err != nil { // first, or a later start could take it for the record of what is no longer there
+		return nil, err
+	}
 	return x, x.deleteBelow([]byte{postingsPrefix + 1})
 }
 

@@ -92,6 +92,9 @@ func (x *Index) search(ctx context.Context, q *query.Query, heightKey string, tr
 	if err := x.checkFilled(indexed, max(first, p.within.First)); err != nil {
 		return err
 	}
+	if held := x.blocks.first(); max(held, p.within.First) <= min(first-1, p.within.Last) {
+		return fmt.Errorf("this node holds blocks below %d, but not all their results, so it cannot search them: add %s>=%[1]d, or ask another node", first, heightKey)
+	}
 	within := Span{First: max(first, p.within.First), Last: min(indexed.Last, p.within.Last)}
 	if len(p.values) == 0 {
 		return x.walk(ctx, within, heightKey == cmttypes.TxHeightKey, func(b *block, i int) { try(b, i, p.matches) })

@@ -1,0 +1,73 @@
+package fastexec
+
+import (
+	"reflect"
+
+	txsigning "cosmossdk.io/x/tx/signing"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	"github.com/cosmos/cosmos-sdk/x/auth/ante"
+	authkeeper "github.com/cosmos/cosmos-sdk/x/auth/keeper"
+	bankkeeper "github.com/cosmos/cosmos-sdk/x/bank/keeper"
+)
+
+// Ante returns the SDK's own ante handler, which is the only one that [Ordinary] stands in for: no probe could tell what
+// another does, since a rule may name one account. feegrants may be nil. The checks follow it in CheckTx and in a simulation, and never in a block.
+func Ante(
+	accounts authkeeper.AccountKeeper, bank bankkeeper.BaseKeeper, feegrants ante.FeegrantKeeper, modes *txsigning.HandlerMap, checks ...sdk.AnteDecorator,
+) (sdk.AnteHandler, error) {
+	stock, err := ante.NewAnteHandler(ante.HandlerOptions{AccountKeeper: accounts, BankKeeper: bank, FeegrantKeeper: feegrants, SignModeHandler: modes})
+	if err != nil {
+		return nil, err
+	}
+	return (&stockAnte{stock, sdk.ChainAnteDecorators(checks...), bank}).handle, nil
+}
+
+type stockAnte struct {
+	stock  sdk.AnteHandler
+	checks sdk.AnteHandler // may be nil
+	bank   bankkeeper.BaseKeeper
+}
+
+// bankProbe asks a stockAnte which bank takes its fees. No decoder can make one.
+type bankProbe struct {
+	sdk.Tx
+	bank bankkeeper.BaseKeeper
+}
+
+func (a *stockAnte) handle(ctx sdk.Context, tx sdk.Tx, simulate bool) (sdk.Context, error) {
+	if probe, probing := tx.(*bankProbe); probing {
+		probe.bank = a.bank
+		return ctx, nil
+	}
+	ctx, err := a.stock(ctx, tx, simulate)
+	if err != nil || a.checks == nil || !ctx.IsCheckTx() {
+		return ctx, err
+	}
+	return a.checks(ctx, tx, simulate)
+}
+
+// bankBehind returns nil unless a handler is one of [Ante]'s, with nothing around it.
+func bankBehind(handler sdk.AnteHandler) bankkeeper.Keeper {
+	if codeOf(handler) != codeOf(new(stockAnte).handle) {
+		return nil
+	}
+	probe := &bankProbe{}
+	_, _ = handler(sdk.Context{}, probe, false)
+	return probe.bank
+}
+
+// codeOf tells a function from any that wraps it.
+func codeOf(function any) uintptr { return reflect.ValueOf(function).Pointer() }
+
+// plainness returns a test of whether a bank is the SDK's own, with no send restriction. One can be added at any
+// time, and the keeper has no way to ask.
+func plainness(bank bankkeeper.Keeper) (isPlain func() bool) {
+	if base, ok := bank.(bankkeeper.BaseKeeper); ok {
+		if holder := reflect.ValueOf(base.BaseSendKeeper).FieldByName("sendRestriction"); holder.Kind() == reflect.Pointer && !holder.IsNil() {
+			if restriction := holder.Elem().FieldByName("fn"); restriction.Kind() == reflect.Func {
+				return restriction.IsNil
+			}
+		}
+	}
+	return func() bool { return false }
+}

@@ -1,0 +1,81 @@
+package mempool
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"testing"
+
+	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"example.org/changeover/internal/knownbug"
+	"example.org/changeover/internal/larkspur"
+)
+
+// restuffed is a payment with a second auth_info_bytes before the true one. The SDK's decoder takes the last, so the signature stays good.
+// That only makes the search below cheaper: a memo would do as well, at a signature for each try.
+func restuffed(t *testing.T, tx []byte, nonce uint64) []byte {
+	field := func(number protowire.Number, content []byte) []byte {
+		return protowire.AppendBytes(protowire.AppendTag(nil, number, protowire.BytesType), content)
+	}
+	var raw txtypes.TxRaw
+	require.NoError(t, raw.Unmarshal(tx))
+	stuffing := binary.BigEndian.AppendUint64(make([]byte, 47), nonce)
+	return slices.Concat(field(1, raw.BodyBytes), field(2, stuffing), field(2, raw.AuthInfoBytes), field(3, raw.Signatures[0]))
+}
+
+// namesakes are good first payments of accounts 1 and 2, whose hashes begin with the same eight bytes.
+// A birthday search found them in 20 minutes of one core.
+func namesakes(t *testing.T) (first, second []byte) {
+	first, second = restuffed(t, pay(t, 1, 0), 0x7c3cd04885cb59f2), restuffed(t, pay(t, 2, 0), 0xf65054d9c96fde08)
+	a, b := sha256.Sum256(first), sha256.Sum256(second)
+	require.Equal(t, a[:8], b[:8], "the payments that the search began from have changed")
+	require.NotEqual(t, a, b)
+	return first, second
+}
+
+func TestABlockWithANamesakeDoesNotLeaveAnAccountsLineStuck(t *testing.T) {
+	first, namesake := namesakes(t)
+	for name, other := range map[string][]byte{"control: the block has another payment": pay(t, 2, 0), "the block has the namesake": namesake} {
+		t.Run(name, func(t *testing.T) {
+			c := newChain(t, Limits{Txs: 100, Bytes: 1 << 20, TxBytes: 10_000, BlockBytes: 1 << 20})
+			c.submit(first, pay(t, 1, 1))
+			require.Zero(t, c.commit(other)) // from a proposer that was sent this one, and not the first
+			for sequence := uint64(2); sequence < 91; sequence++ {
+				_ = c.Submit(pay(t, 1, sequence))
+			}
+			failed := 0
+			for range 60 {
+				failed += c.commit(c.proposal()...)
+			}
+			spent := people.Balance - c.app.BankKeeper.GetBalance(c.app.NewContext(true), people.Address(1), larkspur.Denom).Amount.Int64()
+			require.NoError(t, c.Submit(pay(t, 3, 0)), "60 blocks later, which had %d failures, for which their sender paid %d", failed, spent)
+			require.Zero(t, failed)
+		})
+	}
+}
+
+func TestAPaymentGetsNoYesBecauseItsNamesakeIsInABlock(t *testing.T) {
+	first, namesake := namesakes(t)
+	m := newMembers(t, 1)[0]
+	require.Zero(t, m.commit(namesake))
+	// broadcast_tx_sync takes ErrTxInCache for code 0, and then awaits the same ID.
+	_ = m.Submit(first)
+	if m.isSafe(first) {
+		require.Contains(t, m.Txs(), first, "it got a yes, though no block has it and no node holds it")
+	}
+}
+
+// BaseApp cannot tell a proposer's padded copy from the original, except that it costs more gas.
+func TestAProposerCannotVoidAPaymentByPaddingIt(t *testing.T) {
+	if knownbug.Open(t, "F14") {
+		return
+	}
+	c, accepted := newChain(t, testLimits), pay(t, 1, 0)
+	c.submit(accepted)
+	padded := slices.Concat(protowire.AppendBytes([]byte{0x0a}, make([]byte, 93_000)), accepted)
+	require.Equal(t, 1, c.commit(padded), "it runs out of gas, or is refused")
+	require.True(t, c.Holds(IDOf(accepted)), "its signer's sequence is now %d, and nothing was paid but the fee", c.view.Load().sequence(string(people.Address(1))))
+}

@@ -1,0 +1,26 @@
+// Package checkstate reaches the state on which BaseApp checks and simulates transactions. Queries take their header from it.
+package checkstate
+
+import (
+	"errors"
+	"reflect"
+
+	"github.com/cosmos/cosmos-sdk/baseapp"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+)
+
+// State is replaced at each commit.
+type State interface {
+	Context() sdk.Context
+	SetContext(sdk.Context)
+}
+
+// Of reads BaseApp's own field, since it gives out only copies of that state's context.
+func Of(app *baseapp.BaseApp) (State, error) {
+	if field := reflect.ValueOf(app).Elem().FieldByName("checkState"); field.IsValid() {
+		if state, ok := reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Elem().Interface().(State); ok {
+			return state, nil
+		}
+	}
+	return nil, errors.New("this SDK's BaseApp has no field checkState: use SDK 0.53, or a fork that keeps it")
+}
