@@ -64,9 +64,8 @@ func (n *node) healExtensions(ctx context.Context, lack error) error {
 		return fmt.Errorf("%w: copy its files from another node, since this one cannot fetch them: %w", lack, err)
 	}
 	for pause := time.Duration(0); wait.Sleep(ctx, pause); pause = rpcTimeout {
-		asking, cancel := context.WithTimeout(ctx, 2*rpcTimeout)
-		err := join.CheckServers(asking, n.genesis.ChainID, trust.Height, n.comet.StateSync.RPCServers)
-		if cancel(); err == nil {
+		err := join.CheckServers(ctx, n.genesis.ChainID, trust.Height, n.comet.StateSync.RPCServers)
+		if err == nil {
 			n.recovery.Refetch("a snapshot extension lacks what the state names")
 			<-ctx.Done()
 		} else {

@@ -1,19 +1,27 @@
 package node_test
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/cometbft/cometbft/privval"
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/larkspur/larkspurtest"
+	"example.org/changeover/internal/nodestatus"
 )
 
 // A node asks its rpc_servers for a commit whenever a block is late. The server needs no key.
@@ -78,4 +86,121 @@ func TestAnRPCServerCannotCrashARunningValidator(t *testing.T) {
 			require.Zero(t, len(victim.exited), "it has exited: %.200s", victim.logLines("panic:"))
 		})
 	}
+}
+
+// frontOf starts an RPC server that passes each call on to the node that choose names, and may edit the answer. It returns its address.
+func frontOf(t *testing.T, choose func(method string, height int64) *process, edit func(method string, answer []byte) []byte) string {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		var call struct {
+			Method string
+			Params struct {
+				Height int64 `json:"height,string"`
+			}
+		}
+		_ = json.Unmarshal(body, &call)
+		response, err := http.Post("http://"+choose(call.Method, call.Params.Height).rpc, "application/json", bytes.NewReader(body)) //nolint:noctx // it is on this machine
+		if err != nil {
+			w.WriteHeader(http.StatusBadGateway)
+			return
+		}
+		defer response.Body.Close()
+		answer, _ := io.ReadAll(response.Body)
+		if edit != nil {
+			answer = edit(call.Method, answer)
+		}
+		_, _ = w.Write(answer)
+	}))
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+// joinThrough starts a node that has no genesis file and names no peers, on a true height and hash.
+func (p *process) joinThrough(source *process, height int64, servers ...string) {
+	block, err := source.Header(p.t.Context(), &height)
+	require.NoError(p.t, err)
+	require.NoError(p.t, os.Remove(p.config.GenesisFile()))
+	p.config.P2P.PersistentPeers, p.config.StateSync.RPCServers = "", nil
+	p.joinFlags = []string{"--chain-rpc", strings.Join(servers, ","), fmt.Sprint("--trust-height=", height), "--trust-hash", block.Header.Hash().String()}
+	start(p)
+}
+
+// endsUp waits until a node is ready, or has exited, or has had its time. It reports whether it is ready.
+func (p *process) endsUp(within time.Duration) bool {
+	for began := time.Now(); time.Since(began) < within && len(p.exited) == 0; time.Sleep(50 * time.Millisecond) {
+		if p.status().Stage == nodestatus.Ready {
+			return true
+		}
+	}
+	return false
+}
+
+// The impostor is an ordinary node, of a chain that has the same id and a validator of its own.
+// The servers give the chain's blocks for as long as it takes to have one of the impostor's believed.
+func TestRPCServersCannotLeadAJoinerOntoAnotherChain(t *testing.T) {
+	const trusted = 300
+	nodes := newNetwork(t, 1, 2)
+	validator, impostor, joiner := nodes[0], nodes[1], nodes[2]
+	key := privval.LoadFilePVEmptyState(impostor.config.PrivValidatorKeyFile(), "").Key.PubKey
+	require.NoError(t, larkspurtest.Genesis(t, people, key).SaveAs(impostor.config.GenesisFile()))
+	validator.config.P2P.PersistentPeers, impostor.config.P2P.PersistentPeers = "", ""
+	validator.config.Consensus.TimeoutCommit, impostor.config.Consensus.TimeoutCommit = time.Millisecond, time.Second
+	start(validator, impostor)
+	validator.awaitReady(trusted + 2)
+	impostor.awaitReady(snapshotEvery + 3)
+
+	var forgedAt atomic.Int64
+	var believed atomic.Bool
+	first := frontOf(t, func(method string, height int64) *process {
+		if height >= trusted || height == 0 && method != "status" && method != "net_info" && method != "blockchain" {
+			return validator
+		}
+		forgedAt.CompareAndSwap(0, height)
+		return impostor // which has not come as far as the trusted height, and says so
+	}, nil)
+	second := frontOf(t, func(method string, height int64) *process {
+		if method == "blockchain" || height > 0 && height < trusted && believed.Load() {
+			return impostor
+		}
+		if method == "validators" && height == forgedAt.Load() {
+			believed.Store(true)
+		}
+		return validator
+	}, nil)
+	joiner.joinThrough(validator, trusted, first, second)
+
+	for began := time.Now(); time.Since(began) < 90*time.Second; time.Sleep(100 * time.Millisecond) {
+		if joiner.status().Stage != nodestatus.Ready {
+			continue
+		}
+		its, err := joiner.Header(t.Context(), nil)
+		require.NoError(t, err)
+		chains, err := validator.Header(t.Context(), &its.Header.Height)
+		require.NoError(t, err)
+		require.Equal(t, chains.Header.Hash().String(), its.Header.Hash().String(), "the node is ready, at block %d of another chain", its.Header.Height)
+		return
+	}
+}
+
+// After a handoff, one of the servers that an operator once named may well have been switched off.
+func TestANodeThatIsLeftBehindRejoinsThoughOneOfItsRPCServersIsDown(t *testing.T) {
+	nodes := newNetwork(t, 1, 1)
+	validator, sleeper := nodes[0], nodes[1]
+	validator.keepBlocks, sleeper.keepBlocks = 1, 1
+	start(validator)
+	validator.awaitReady(snapshotEvery + 2)
+	sleeper.trust(validator)
+	start(sleeper)
+	sleeper.awaitReady(validator.status().Height + snapshotEvery)
+	left := sleeper.status().Height
+	sleeper.stop()
+	validator.await("prune what the sleeper needs", func() bool {
+		status, err := validator.Status(t.Context())
+		return err == nil && status.SyncInfo.EarliestBlockHeight > left+3*snapshotEvery
+	})
+
+	sleeper.config.StateSync.RPCServers[1] = "http://127.0.0.1:1"
+	start(sleeper)
+	sleeper.awaitLog("fetching the state again")
+	require.True(t, sleeper.endsUp(time.Minute), "it has given up its data, and says: %.200s", sleeper.logLines("Cannot use what the peers offer"))
 }

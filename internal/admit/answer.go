@@ -23,6 +23,8 @@ const (
 	anyAnswerBytes = 128 << 20
 	// bytesPerValue bounds how many values an answer may have, since each takes far more memory than the text "{},".
 	bytesPerValue = 32
+	// validatorsPerPage is the most that CometBFT's route gives.
+	validatorsPerPage = 100
 )
 
 // rule is what is asked of the answers to one method.
@@ -150,6 +152,9 @@ func block(r *coretypes.ResultBlock) error {
 }
 
 func validators(r *coretypes.ResultValidators) error {
+	if len(r.Validators) > validatorsPerPage {
+		return errors.New("a page has too many validators")
+	}
 	for _, v := range r.Validators {
 		if err := Validator(v); err != nil {
 			return err

@@ -121,7 +121,7 @@ func (j joinFlags) prepareHome(ctx context.Context, serverCtx *server.Context) e
 	if len(sync.RPCServers) == 0 {
 		return errors.New("name an RPC server of the chain with --chain-rpc")
 	} else if len(sync.RPCServers) == 1 {
-		sync.RPCServers = append(sync.RPCServers, sync.RPCServers[0]) // the light client wants a witness
+		sync.RPCServers = append(sync.RPCServers, sync.RPCServers[0]) // CometBFT wants two
 	}
 	network.PersistentPeers = cmp.Or(strings.Join(j.peers, ","), network.PersistentPeers)
 	if j.trustHeight > 0 {
@@ -162,8 +162,6 @@ func (j joinFlags) prepareHome(ctx context.Context, serverCtx *server.Context) e
 
 // ask gets from the network what the home lacks.
 func (j joinFlags) ask(ctx context.Context, config *cmtconfig.Config) error {
-	ctx, cancel := context.WithTimeout(ctx, time.Minute)
-	defer cancel()
 	sync := config.StateSync
 	chainID, err := chainOfHome(config)
 	if err != nil {

@@ -25,6 +25,7 @@ import (
 const (
 	maxGenesisBytes = 2 << 30
 	introductions   = 10
+	genesisTimeout  = time.Minute
 )
 
 // ErrUntrustworthy means that what the node was told to trust is of no use, and asking again would not help.
@@ -65,7 +66,7 @@ func TrustProvider(ctx context.Context, providerServer, clientID, chainID string
 // CheckTrust sees that the chain's servers have the block that the node is told to trust. The light
 // client checks that too, but cannot tell a mistake from a passing failure, and so never stops trying.
 func CheckTrust(ctx context.Context, trust light.TrustOptions, chainID string, servers []string) error {
-	return firstToAnswer(servers, func(rpc *rpchttp.HTTP, _ string) error {
+	return firstToAnswer(ctx, servers, serverTimeout, func(ctx context.Context, rpc *rpchttp.HTTP, _ string) error {
 		commit, err := rpc.Commit(ctx, &trust.Height)
 		switch {
 		case err != nil:
@@ -83,7 +84,7 @@ func CheckTrust(ctx context.Context, trust light.TrustOptions, chainID string, s
 
 // CheckServers sees that one of the chain's servers is running, and has come as far as a height.
 func CheckServers(ctx context.Context, chainID string, height int64, servers []string) error {
-	return firstToAnswer(servers, func(rpc *rpchttp.HTTP, _ string) error {
+	return firstToAnswer(ctx, servers, serverTimeout, func(ctx context.Context, rpc *rpchttp.HTTP, _ string) error {
 		status, err := rpc.Status(ctx)
 		if err == nil && (status.NodeInfo.Network != chainID || status.SyncInfo.LatestBlockHeight < height) {
 			err = fmt.Errorf("it is at height %d of %s", status.SyncInfo.LatestBlockHeight, status.NodeInfo.Network)
@@ -95,7 +96,7 @@ func CheckServers(ctx context.Context, chainID string, height int64, servers []s
 // FetchGenesis returns a server's word for the genesis file. A node that joins takes only
 // the chain's name and first height from it, and the light client would fail on a false name.
 func FetchGenesis(ctx context.Context, servers []string) (chainID string, text []byte, err error) {
-	err = firstToAnswer(servers, func(rpc *rpchttp.HTTP, _ string) error {
+	err = firstToAnswer(ctx, servers, genesisTimeout, func(ctx context.Context, rpc *rpchttp.HTTP, _ string) error {
 		text = nil
 		for part, parts := 0, 1; part < parts; part++ {
 			answer, err := rpc.GenesisChunked(ctx, uint(part))
@@ -118,7 +119,7 @@ func FetchGenesis(ctx context.Context, servers []string) (chainID string, text [
 
 // FindPeers returns a server's own node, and some of its peers, who may be anybody.
 func FindPeers(ctx context.Context, servers []string) (own, peers []string, err error) {
-	err = firstToAnswer(servers, func(rpc *rpchttp.HTTP, host string) error {
+	err = firstToAnswer(ctx, servers, serverTimeout, func(ctx context.Context, rpc *rpchttp.HTTP, host string) error {
 		status, err := rpc.Status(ctx)
 		if err != nil {
 			return err
@@ -154,16 +155,27 @@ func appendPeer(peers []string, info p2p.DefaultNodeInfo, seenAt string) []strin
 	return append(peers, address.String())
 }
 
-func firstToAnswer(servers []string, ask func(rpc *rpchttp.HTTP, host string) error) (failures error) {
-	for _, server := range slices.Compact(slices.Clone(servers)) { // a lone server is named twice
-		rpc, err := admit.Dial(server)
-		if err == nil {
-			address, _ := url.Parse(rpc.Remote()) // it has been parsed before
-			if err = ask(rpc, address.Hostname()); err == nil {
-				return nil
+// firstToAnswer gives each server a limit of its own, so that one that is silent does not use up the time of the rest.
+func firstToAnswer(ctx context.Context, servers []string, limit time.Duration, ask func(ctx context.Context, rpc *rpchttp.HTTP, host string) error) (failures error) {
+	for _, server := range distinct(servers) {
+		err := func() (err error) {
+			defer admit.Recover(&err)
+			rpc, err := admit.Dial(server)
+			if err != nil {
+				return err
 			}
+			ctx, cancel := context.WithTimeout(ctx, limit)
+			defer cancel()
+			address, _ := url.Parse(rpc.Remote()) // it has been parsed before
+			return ask(ctx, rpc, address.Hostname())
+		}()
+		if err == nil {
+			return nil
 		}
 		failures = errors.Join(failures, fmt.Errorf("%s: %w", server, err))
 	}
 	return failures
 }
+
+// distinct is needed since config.toml must name a lone server twice.
+func distinct(servers []string) []string { return slices.Compact(slices.Clone(servers)) }

@@ -1,106 +1,178 @@
 package join
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
-	"sync/atomic"
+	"slices"
 	"time"
 
-	dbm "github.com/cometbft/cometbft-db"
 	"github.com/cometbft/cometbft/light"
-	"github.com/cometbft/cometbft/light/provider"
-	lightdb "github.com/cometbft/cometbft/light/store/db"
-	sm "github.com/cometbft/cometbft/state"
 	cmttypes "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/internal/admit"
 )
 
-const lightTimeout = 30 * time.Second
+const (
+	lightTimeout = 30 * time.Second
+	// Once one server has answered, the others have a grace. One that misses it is not
+	// waited for during benchTime, and then has a longer one, in case it is only far away.
+	firstGrace, longestGrace = 2 * time.Second, 8 * time.Second
+	benchTime                = time.Minute
+)
 
-// lightClient is CometBFT's, kept from one question to the next. It is made
-// anew after a failure, since it drops for good any server that fails it once.
+var errFork = errors.New("two RPC servers show different blocks that the chain's validators have signed")
+
+// lightClient has each server prove its own answer from the trusted block, so one
+// that is down, or lies, is in no other's way. Those that do prove one must agree.
+//
+// CometBFT's light.Client is not used. It needs two servers at once, and below the trusted height it lets one complete another's lie.
 type lightClient struct {
 	genesis *cmttypes.GenesisDoc
 	servers []string
 	trust   light.TrustOptions
 
-	client  *light.Client
-	dialled map[string]*server
-	lead    atomic.Int64 // how far the tip's time was last said to be ahead of our clock
+	dialled []*server
+	turn    int
 }
 
-// now goes by the chain's clock if that is ahead, or no header near the tip could be verified. A later
-// time only makes trust expire sooner, so a server that lies about it can cause a failure and no more.
-func (l *lightClient) now() time.Time { return time.Now().Add(max(0, time.Duration(l.lead.Load()))) }
+func (l *lightClient) dial() error {
+	if l.dialled != nil {
+		return nil
+	}
+	if err := l.trust.ValidateBasic(); err != nil {
+		return err
+	}
+	var dialled []*server
+	for _, address := range distinct(l.servers) {
+		s, err := dialServer(l.genesis.ChainID, address, l.trust)
+		if err != nil {
+			return err
+		}
+		dialled = append(dialled, s)
+	}
+	if l.dialled = dialled; len(dialled) == 0 {
+		return errors.New("config.toml names no rpc_servers")
+	}
+	return nil
+}
 
-func (l *lightClient) use(ctx context.Context, do func(context.Context) error) (err error) {
+// answer is what one server has proven.
+type answer struct {
+	from   *server
+	block  *cmttypes.LightBlock // the highest that it rests on
+	result Result
+	err    error
+}
+
+// ask returns at least one answer, in the order of the servers.
+func (l *lightClient) ask(ctx context.Context, question func(context.Context, *server) answer) (proven []answer, failures error) {
+	if err := l.dial(); err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, lightTimeout)
 	defer cancel()
-	for _, s := range l.dialled {
-		s.forget()
+	for _, a := range l.gather(ctx, question) {
+		if a.err == nil {
+			a.err = l.crossCheck(ctx, a)
+		}
+		if a.err == nil {
+			proven = append(proven, a)
+		} else if failures = errors.Join(failures, fmt.Errorf("%s: %w", a.from.address, a.err)); errors.Is(a.err, errFork) {
+			return nil, failures
+		}
 	}
-	if l.client == nil {
-		err = l.connect(ctx)
+	if len(proven) == 0 {
+		return nil, failures
 	}
-	if err == nil {
-		err = do(ctx)
-	}
-	if err != nil {
-		l.client = nil
-	}
-	return err
+	return proven, nil
 }
 
-func (l *lightClient) connect(ctx context.Context) (err error) {
-	var providers []provider.Provider
-	l.dialled = map[string]*server{}
-	for _, address := range l.servers {
-		if l.dialled[address] == nil { // a lone server is named twice
-			s, err := dialServer(l.genesis.ChainID, address, &l.lead)
-			if err != nil {
-				return err
+// gather asks all the servers at once, and returns when none is at work any more.
+func (l *lightClient) gather(ctx context.Context, question func(context.Context, *server) answer) []answer {
+	answers, done := make([]answer, len(l.dialled)), make([]chan struct{}, len(l.dialled))
+	asking, stop := context.WithCancel(ctx)
+	defer stop()
+	succeeded := make(chan bool, len(l.dialled))
+	for i, s := range l.dialled {
+		done[i] = make(chan struct{})
+		go func() {
+			defer close(done[i])
+			defer func() { answers[i].from = s; succeeded <- answers[i].err == nil }()
+			defer admit.Recover(&answers[i].err)
+			s.forget()
+			answers[i] = question(asking, s)
+		}()
+	}
+	for range l.dialled {
+		if <-succeeded {
+			break
+		}
+	}
+	first := time.Now()
+	for i, s := range l.dialled {
+		if time.Since(s.late) < benchTime {
+			continue
+		}
+		select {
+		case <-done[i]:
+		case <-time.After(time.Until(first.Add(s.grace))):
+			select {
+			case <-done[i]:
+			default:
+				s.late, s.grace = time.Now(), min(2*s.grace, longestGrace)
 			}
-			l.dialled[address] = s
-		}
-		providers = append(providers, l.dialled[address])
-	}
-	l.prefetch(ctx, l.trust.Height)
-	l.client, err = light.NewClient(ctx, l.genesis.ChainID, l.trust, providers[0], providers[1:], lightdb.New(dbm.NewMemDB(), ""))
-	return err
-}
-
-// prefetch asks every server at once for what the light client would ask of one after another.
-func (l *lightClient) prefetch(ctx context.Context, heights ...int64) {
-	for _, s := range l.dialled {
-		for _, height := range heights {
-			s.fetch(ctx, height)
 		}
 	}
+	stop()
+	for i := range done {
+		<-done[i]
+	}
+	return answers
 }
 
-func (l *lightClient) primary() *server { return l.client.Primary().(*server) }
+// crossCheck holds an answer against what the other servers have proven. Validators who have
+// left can still sign a block that follows from the trusted one, but not one that follows from a later.
+func (l *lightClient) crossCheck(ctx context.Context, a answer) (err error) {
+	defer admit.Recover(&err)
+	a.from.forget()
+	for _, other := range l.dialled {
+		switch known := other.verified.atOrBelow(a.block.Height); {
+		case other == a.from || known == nil || known.Height <= l.trust.Height:
+		case known.Height == a.block.Height:
+			if !bytes.Equal(known.Hash(), a.block.Hash()) {
+				return fmt.Errorf("%w, at height %d: the other is %s", errFork, known.Height, other.address)
+			}
+		case !light.HeaderExpired(known.SignedHeader, l.trust.Period, time.Now()):
+			if err := a.from.climb(ctx, known, a.block); err != nil {
+				return fmt.Errorf("its block %d does not follow from block %d of %s: %w", a.block.Height, known.Height, other.address, err)
+			}
+		}
+	}
+	return nil
+}
 
 // unverifiedHeaders returns as many as some server will give, from a height downwards.
 func (l *lightClient) unverifiedHeaders(ctx context.Context, top, count int64) []*cmttypes.Header {
-	for _, s := range l.dialled {
-		if headers := s.headers(ctx, top, count); len(headers) > 0 {
+	l.turn++ // or a server that lies would always have the only word
+	for i := range l.dialled {
+		if headers := l.dialled[(i+l.turn)%len(l.dialled)].headers(ctx, top, count); len(headers) > 0 {
 			return headers
 		}
 	}
 	return nil
 }
 
-func (l *lightClient) tip(ctx context.Context) (header *cmttypes.Header, err error) {
-	err = l.use(ctx, func(ctx context.Context) error {
-		if _, err := l.client.Update(ctx, l.now()); err != nil {
-			return err
-		}
-		block, err := l.client.TrustedLightBlock(0)
-		if err == nil {
-			header = block.Header
-		}
-		return err
+func (l *lightClient) tip(ctx context.Context) (*cmttypes.Header, error) {
+	answers, err := l.ask(ctx, func(ctx context.Context, s *server) (a answer) {
+		a.block, a.err = s.tip(ctx)
+		return a
 	})
-	return header, err
+	if err != nil {
+		return nil, err
+	}
+	return slices.MaxFunc(answers, func(a, b answer) int { return byHeight(a.block, b.block.Height) }).block.Header, nil
 }
 
 // warmUp gets in touch with the servers while the node waits for peers, and returns how long it took. A failure will be met again.
@@ -108,56 +180,37 @@ func (l *lightClient) warmUp(ctx context.Context) time.Duration {
 	began := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	_ = l.use(ctx, func(context.Context) error { return nil })
+	_, _ = l.header(ctx, l.trust.Height)
 	return time.Since(began)
 }
 
-func (l *lightClient) header(ctx context.Context, height int64) (header *cmttypes.Header, err error) {
-	err = l.use(ctx, func(ctx context.Context) error {
-		block, err := l.client.VerifyLightBlockAtHeight(ctx, height, l.now())
-		if err == nil {
-			header = block.Header
-		}
-		return err
+func (l *lightClient) header(ctx context.Context, height int64) (*cmttypes.Header, error) {
+	answers, err := l.ask(ctx, func(ctx context.Context, s *server) (a answer) {
+		a.block, a.err = s.block(ctx, height)
+		return a
 	})
-	return header, err
+	if err != nil {
+		return nil, err
+	}
+	return answers[0].block.Header, nil
 }
 
 // vouch returns what the chain's validators signed about a height. It needs the
 // two blocks after it too, so on a stalled chain the newest height will not do.
-func (l *lightClient) vouch(ctx context.Context, height int64) (result Result, err error) {
-	err = l.use(ctx, func(ctx context.Context) (err error) {
-		l.prefetch(ctx, height, height+1)
-		awaitParams := l.primary().consensusParams(ctx, height+1)
-		var blocks [3]*cmttypes.LightBlock
-		for i := range blocks {
-			if blocks[i], err = l.client.VerifyLightBlockAtHeight(ctx, height+int64(i), l.now()); err != nil {
-				return err
-			}
-		}
-		params, err := awaitParams(blocks[1].Header)
-		if err != nil {
-			return fmt.Errorf("consensus parameters: %w", err)
-		}
-		last := blocks[0]
-		result = Result{State: stateAfter(last, blocks[1], blocks[2], params, l.genesis), Commit: last.Commit}
-		// The light client stops at a quorum of signatures. Consensus reads them all, and panics at a bad one.
-		return last.ValidatorSet.VerifyCommit(last.ChainID, blocks[1].LastBlockID, height, last.Commit)
+func (l *lightClient) vouch(ctx context.Context, height int64) (Result, error) {
+	answers, err := l.ask(ctx, func(ctx context.Context, s *server) (a answer) {
+		a.result, a.block, a.err = s.vouch(ctx, height, l.genesis)
+		return a
 	})
-	return result, err
-}
-
-// stateAfter is CometBFT's state between two blocks. A block's results are in the
-// next one's header, and a change of validators takes effect in the one after that.
-func stateAfter(last, next, afterNext *cmttypes.LightBlock, params cmttypes.ConsensusParams, genesis *cmttypes.GenesisDoc) sm.State {
-	version := sm.InitStateVersion
-	version.Consensus = next.Version
-	return sm.State{
-		Version: version, ChainID: genesis.ChainID, InitialHeight: genesis.InitialHeight,
-		LastBlockHeight: last.Height, LastBlockID: next.LastBlockID, LastBlockTime: last.Time,
-		AppHash: next.AppHash, LastResultsHash: next.LastResultsHash,
-		LastValidators: last.ValidatorSet, Validators: next.ValidatorSet, NextValidators: afterNext.ValidatorSet,
-		LastHeightValidatorsChanged: afterNext.Height,
-		ConsensusParams:             params, LastHeightConsensusParamsChanged: next.Height,
+	if err != nil {
+		return Result{}, err
 	}
+	// No hash covers the order of proposers, so where the servers differ it takes a majority.
+	for _, a := range answers {
+		alike := slices.DeleteFunc(slices.Clone(answers), func(b answer) bool { return !sameProposers(a.result.State, b.result.State) })
+		if 2*len(alike) > len(answers) {
+			return a.result, nil
+		}
+	}
+	return Result{}, errors.New("the RPC servers differ on the order of proposers: name another in rpc_servers")
 }

@@ -1,12 +1,15 @@
 package join
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"os/exec"
+	"slices"
 	"testing"
 	"time"
 
@@ -31,15 +34,27 @@ const servedChainID = "served-1"
 type signedChain []*cmttypes.LightBlock
 
 // newSignedChain has validators of its own, and gives every block the same app hash.
-func newSignedChain(t *testing.T, blocks int, appHash []byte) (chain signedChain) {
+func newSignedChain(t *testing.T, blocks int, appHash []byte) signedChain {
 	set, keys := cmttypes.RandValidatorSet(3, 10)
+	return signedChain(nil).extend(t, blocks, appHash, set, keys, set)
+}
+
+// extend returns the chain with so many more blocks, of which the last hands over to successors.
+func (c signedChain) extend(t *testing.T, blocks int, appHash []byte, set *cmttypes.ValidatorSet, keys []cmttypes.PrivValidator, successors *cmttypes.ValidatorSet) signedChain {
+	chain, last := slices.Clone(c), int64(len(c)+blocks)
 	var parent cmttypes.BlockID
-	for height := int64(1); height <= int64(blocks); height++ {
+	if len(c) > 0 {
+		parent = c[len(c)-1].Commit.BlockID
+	}
+	for height := int64(len(c)) + 1; height <= last; height++ {
 		header := &cmttypes.Header{
 			Version: cmtversion.Consensus{Block: version.BlockProtocol}, ChainID: servedChainID, Height: height,
 			Time: time.Now().Add(-time.Hour + time.Duration(height)*time.Second).UTC(), LastBlockID: parent, AppHash: appHash,
 			ValidatorsHash: set.Hash(), NextValidatorsHash: set.Hash(), ProposerAddress: set.GetProposer().Address,
 			ConsensusHash: cmttypes.DefaultConsensusParams().Hash(),
+		}
+		if height == last {
+			header.NextValidatorsHash = successors.Hash()
 		}
 		parent = cmttypes.BlockID{Hash: header.Hash(), PartSetHeader: cmttypes.PartSetHeader{Total: 1, Hash: tmhash.Sum(nil)}}
 		votes := cmttypes.NewVoteSet(servedChainID, height, 0, cmtproto.PrecommitType, set)
@@ -147,4 +162,139 @@ func TestAnRPCServerCannotCrashTheNodeWithACommitThatHasNoHeader(t *testing.T) {
 	asker.Env = append(os.Environ(), variable+"="+server.URL)
 	said, err := asker.CombinedOutput()
 	require.NoError(t, err, "%.900s", said)
+}
+
+// The first server gives a forged header, and then says that it lacks the ones that lead to it. The second is honest.
+func TestAHeaderBelowTheTrustedHeightIsTheChains(t *testing.T) {
+	const sought, trusted = 5, 10
+	chain, forged := newSignedChain(t, 12, []byte("true")), newSignedChain(t, 12, []byte("false"))
+	liar := serveBlocks(t, func(height int64) (*cmttypes.LightBlock, error) {
+		switch {
+		case height == sought:
+			return forged.at(height)
+		case height > sought && height < trusted:
+			return nil, fmt.Errorf("height %d is not available, lowest height is %d", height, trusted)
+		}
+		return chain.at(height)
+	})
+	header, err := chain.lightClient(trusted, serveBlocks(t, chain.at), serveBlocks(t, chain.at)).header(t.Context(), sought)
+	require.NoError(t, err, "with honest servers")
+	require.Equal(t, "true", string(header.AppHash))
+
+	if header, err := chain.lightClient(trusted, liar, serveBlocks(t, chain.at)).header(t.Context(), sought); err == nil {
+		require.Equal(t, "true", string(header.AppHash), "the light client verified a header that no validator of the chain signed")
+	}
+}
+
+// As above, but the forged header is the chain's own with another app hash. It stays among those that the light client trusts.
+func TestOneLyingServerOfTwoCannotHaveAFalseAppHashVouchedFor(t *testing.T) {
+	const sought, trusted = 5, 10
+	chain := newSignedChain(t, 12, []byte("true"))
+	header, commit := *chain[sought-1].Header, *chain[sought-1].Commit
+	header.AppHash = []byte("false")
+	commit.BlockID.Hash = header.Hash() // none of its signatures holds any more
+	liar := serveBlocks(t, func(height int64) (*cmttypes.LightBlock, error) {
+		switch {
+		case height == sought:
+			return &cmttypes.LightBlock{SignedHeader: &cmttypes.SignedHeader{Header: &header, Commit: &commit}, ValidatorSet: chain[sought-1].ValidatorSet}, nil
+		case height == trusted-1:
+			return nil, fmt.Errorf("height %d is not available, lowest height is %d", height, trusted)
+		}
+		return chain.at(height)
+	})
+	client := chain.lightClient(trusted, liar, serveBlocks(t, chain.at))
+	_, _ = client.header(t.Context(), sought)                           // for a checkpoint that a stranger offers, and never sends
+	if result, err := client.vouch(t.Context(), sought-1); err == nil { // for the snapshot that it offers next
+		require.Equal(t, "true", string(result.State.AppHash), "a snapshot with this app hash would be imported")
+	}
+}
+
+// Each round is one attempt of a joining node, which begins again with the same servers in the same order.
+func TestANodeJoinsThoughOneOfItsRPCServersIsDown(t *testing.T) {
+	chain := newSignedChain(t, 12, []byte("true"))
+	silent := func(t *testing.T) string { // as is a machine that has been switched off, behind a firewall or a proxy
+		server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+			_, _ = io.Copy(io.Discard, r.Body)
+			select {
+			case <-r.Context().Done():
+			case <-t.Context().Done():
+			}
+		}))
+		t.Cleanup(server.Close)
+		return server.URL
+	}
+	refusing := func(*testing.T) string { return "http://127.0.0.1:1" }
+	honest := func(t *testing.T) string { return serveBlocks(t, chain.at) }
+	for name, servers := range map[string][]func(*testing.T) string{
+		"none is":                     {honest, honest},
+		"the first of two refuses":    {refusing, honest},
+		"the second of two refuses":   {honest, refusing},
+		"the last of three is silent": {honest, honest, silent},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var addresses []string
+			for _, start := range servers {
+				addresses = append(addresses, start(t))
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), 3*lightTimeout+5*time.Second)
+			defer cancel()
+			client := chain.lightClient(3, addresses...)
+			var err error
+			for range 3 {
+				if _, err = client.vouch(ctx, 8); err == nil {
+					return
+				}
+			}
+			require.NoError(t, err, "after three attempts")
+		})
+	}
+}
+
+// No hash covers priorities. But a header that was decided in round 0 names the proposer that they must give.
+func TestFalseProposerPrioritiesAreRefusedIfTheHeadersShowIt(t *testing.T) {
+	const height = 8
+	chain := newSignedChain(t, 12, []byte("true"))
+	liar := serveBlocks(t, func(height int64) (*cmttypes.LightBlock, error) {
+		block, err := chain.at(height)
+		if err != nil {
+			return nil, err
+		}
+		set := block.ValidatorSet.Copy()
+		for i, validator := range set.Validators {
+			validator.ProposerPriority = block.ValidatorSet.Validators[(i+1)%set.Size()].ProposerPriority
+		}
+		return &cmttypes.LightBlock{SignedHeader: block.SignedHeader, ValidatorSet: set}, nil
+	})
+	expected := func(server string) (cmttypes.Address, error) {
+		result, err := chain.lightClient(3, server, server).vouch(t.Context(), height)
+		if err != nil {
+			return nil, err
+		}
+		return result.State.NextValidators.CopyIncrementProposerPriority(1).GetProposer().Address, nil
+	}
+	truth := chain[height+2].ProposerAddress
+	proposer, err := expected(serveBlocks(t, chain.at))
+	require.NoError(t, err)
+	require.Equal(t, truth, proposer, "from an honest server")
+	if proposer, err := expected(liar); err == nil {
+		require.Equal(t, truth.String(), proposer.String(), "the node would refuse the true proposer of block %d", height+3)
+	}
+}
+
+// The trusted block is from before a handoff, so the validators who left can sign what follows from it.
+func TestOneHonestServerOfTwoShowsUpAForkByValidatorsWhoHaveLeft(t *testing.T) {
+	old, oldKeys := cmttypes.RandValidatorSet(1, 10)
+	successors, newKeys := cmttypes.RandValidatorSet(1, 10)
+	common := signedChain(nil).extend(t, 5, []byte("true"), old, oldKeys, successors)
+	honest := serveBlocks(t, common.extend(t, 7, []byte("true"), successors, newKeys, successors).at)
+	liar := serveBlocks(t, common.extend(t, 20, []byte("false"), old, oldKeys, old).at)
+
+	result, err := common.lightClient(3, honest, honest).vouch(t.Context(), 9)
+	require.NoError(t, err, "across the handoff")
+	require.Equal(t, "true", string(result.State.AppHash))
+	_, err = common.lightClient(3, liar, honest).vouch(t.Context(), 9)
+	require.ErrorIs(t, err, errFork)
+	_, err = common.lightClient(3, liar, honest).vouch(t.Context(), 20)
+	require.ErrorContains(t, err, "does not follow", "at a height that the chain has not reached")
 }

@@ -6,9 +6,9 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
+	"github.com/cometbft/cometbft/light"
 	"github.com/cometbft/cometbft/light/provider"
 	lighthttp "github.com/cometbft/cometbft/light/provider/http"
 	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
@@ -19,21 +19,27 @@ import (
 )
 
 const (
-	serverLag = 3 * time.Second
+	serverLag     = 3 * time.Second
+	serverTimeout = 10 * time.Second
 	// headersPerPage is the most that CometBFT's route gives.
 	headersPerPage = 20
 	headersTimeout = 5 * time.Second
 )
 
-// server is an RPC server as the light client sees it. Within one question to the light client, a block is
-// asked of it once, and may be asked ahead of need, since each takes two round trips.
+// server is an RPC server, and what it has proven. It is put one question at a time. Within that,
+// a block may be asked of it ahead of need, since each takes two round trips.
 type server struct {
-	provider.Provider
-	rpc  *rpchttp.HTTP
-	lead *atomic.Int64
+	address  string
+	rpc      *rpchttp.HTTP
+	provider provider.Provider
+	trust    light.TrustOptions
 
-	mu      sync.Mutex
-	fetches map[int64]*fetch
+	fetches  map[int64]*fetch
+	verified verified
+	lead     time.Duration // how far it last said that the tip's time is ahead of our clock
+
+	grace time.Duration
+	late  time.Time // when it last missed that
 }
 
 type fetch struct {
@@ -42,36 +48,27 @@ type fetch struct {
 	err   error
 }
 
-func dialServer(chainID, address string, lead *atomic.Int64) (*server, error) {
+func dialServer(chainID, address string, trust light.TrustOptions) (*server, error) {
 	rpc, err := admit.Dial(address)
 	if err != nil {
 		return nil, err
 	}
-	return &server{Provider: lighthttp.NewWithClient(chainID, rpc), rpc: rpc, lead: lead, fetches: map[int64]*fetch{}}, nil
+	return &server{address: address, rpc: rpc, provider: lighthttp.NewWithClient(chainID, rpc), trust: trust, fetches: map[int64]*fetch{}, grace: firstGrace}, nil
 }
 
-// LightBlock takes a height of zero for the latest.
-func (s *server) LightBlock(ctx context.Context, height int64) (*cmttypes.LightBlock, error) {
+// unverified takes a height of zero for the latest. The block is of the right chain and height, and has the validators that it names.
+func (s *server) unverified(ctx context.Context, height int64) (*cmttypes.LightBlock, error) {
 	f := s.fetch(ctx, height)
 	select {
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	case <-f.done:
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if height == 0 || f.err != nil {
-		delete(s.fetches, height)
-	}
-	if f.err == nil {
-		s.fetches[f.block.Height] = f
-	}
+	delete(s.fetches, height)
 	return f.block, f.err
 }
 
 func (s *server) fetch(ctx context.Context, height int64) *fetch {
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	f := s.fetches[height]
 	if f == nil {
 		f = &fetch{done: make(chan struct{})}
@@ -85,19 +82,14 @@ func (s *server) fetch(ctx context.Context, height int64) *fetch {
 	return f
 }
 
-func (s *server) forget() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	clear(s.fetches)
-}
+func (s *server) forget() { clear(s.fetches) }
 
-// awaitBlock waits a moment for a server that is a block behind. The light client would wait half a minute.
+// awaitBlock waits a moment for a server that is a block behind.
 func (s *server) awaitBlock(ctx context.Context, height int64) (*cmttypes.LightBlock, error) {
+	ctx, cancel := context.WithTimeout(ctx, serverTimeout)
+	defer cancel()
 	for began := time.Now(); ; {
-		block, err := s.Provider.LightBlock(ctx, height)
-		if err == nil && height == 0 {
-			s.lead.Store(int64(time.Until(block.Time)))
-		}
+		block, err := s.provider.LightBlock(ctx, height)
 		if !errors.Is(err, provider.ErrHeightTooHigh) || time.Since(began) > serverLag || !wait.Sleep(ctx, serverLag/30) {
 			return block, err
 		}
@@ -109,6 +101,8 @@ func (s *server) consensusParams(ctx context.Context, height int64) func(trusted
 	var params cmttypes.ConsensusParams
 	failure := make(chan error, 1)
 	go func() {
+		ctx, cancel := context.WithTimeout(ctx, serverTimeout)
+		defer cancel()
 		answer, err := s.rpc.ConsensusParams(ctx, &height)
 		if err == nil {
 			params = answer.ConsensusParams

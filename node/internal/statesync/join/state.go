@@ -1,0 +1,76 @@
+package join
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+
+	sm "github.com/cometbft/cometbft/state"
+	cmttypes "github.com/cometbft/cometbft/types"
+)
+
+// vouch returns CometBFT's state after a height, and the highest block that it is read from.
+func (s *server) vouch(ctx context.Context, height int64, genesis *cmttypes.GenesisDoc) (_ Result, _ *cmttypes.LightBlock, err error) {
+	s.fetch(ctx, height)
+	s.fetch(ctx, height+1)
+	awaitParams := s.consensusParams(ctx, height+1)
+	_, _ = s.tip(ctx) // which the others' answers are held against, even if this server lacks the height
+	var blocks [3]*cmttypes.LightBlock
+	for i := len(blocks) - 1; i >= 0; i-- {
+		if blocks[i], err = s.block(ctx, height+int64(i)); err != nil {
+			return Result{}, nil, err
+		}
+	}
+	last, next, afterNext := blocks[0], blocks[1], blocks[2]
+	if !bytes.Equal(next.Hash(), afterNext.LastBlockID.Hash) {
+		return Result{}, nil, fmt.Errorf("its block %d is not the parent of the next", next.Height)
+	}
+	// A light client stops at a quorum of signatures. Consensus reads them all, and panics at a bad one.
+	if err := last.ValidatorSet.VerifyCommit(last.ChainID, next.LastBlockID, height, last.Commit); err != nil {
+		return Result{}, nil, err
+	}
+	params, err := awaitParams(next.Header)
+	if err != nil {
+		return Result{}, nil, fmt.Errorf("consensus parameters: %w", err)
+	}
+	if next, err = inTurnAfter(last, next); err != nil {
+		return Result{}, nil, err
+	}
+	if afterNext, err = inTurnAfter(next, afterNext); err != nil {
+		return Result{}, nil, err
+	}
+	return Result{State: stateAfter(last, next, afterNext, params, genesis), Commit: last.Commit}, afterNext, nil
+}
+
+// inTurnAfter returns a block with the priorities that follow from its parent's, if their validators are the same.
+// No hash covers priorities, but a block that was decided in round 0 names the proposer that they must give.
+func inTurnAfter(parent, block *cmttypes.LightBlock) (*cmttypes.LightBlock, error) {
+	if !bytes.Equal(parent.ValidatorsHash, block.ValidatorsHash) {
+		return block, nil
+	}
+	set := parent.ValidatorSet.CopyIncrementProposerPriority(1)
+	if block.Commit.Round == 0 && !bytes.Equal(set.Proposer.Address, block.ProposerAddress) {
+		return nil, fmt.Errorf("its order of proposers does not give the proposer of block %d", block.Height)
+	}
+	return &cmttypes.LightBlock{SignedHeader: block.SignedHeader, ValidatorSet: set}, nil
+}
+
+func sameProposers(a, b sm.State) bool {
+	return bytes.Equal(a.Validators.ProposerPriorityHash(), b.Validators.ProposerPriorityHash()) &&
+		bytes.Equal(a.NextValidators.ProposerPriorityHash(), b.NextValidators.ProposerPriorityHash())
+}
+
+// stateAfter is CometBFT's state between two blocks. A block's results are in the
+// next one's header, and a change of validators takes effect in the one after that.
+func stateAfter(last, next, afterNext *cmttypes.LightBlock, params cmttypes.ConsensusParams, genesis *cmttypes.GenesisDoc) sm.State {
+	version := sm.InitStateVersion
+	version.Consensus = next.Version
+	return sm.State{
+		Version: version, ChainID: genesis.ChainID, InitialHeight: genesis.InitialHeight,
+		LastBlockHeight: last.Height, LastBlockID: next.LastBlockID, LastBlockTime: last.Time,
+		AppHash: next.AppHash, LastResultsHash: next.LastResultsHash,
+		LastValidators: last.ValidatorSet, Validators: next.ValidatorSet, NextValidators: afterNext.ValidatorSet,
+		LastHeightValidatorsChanged: afterNext.Height,
+		ConsensusParams:             params, LastHeightConsensusParamsChanged: next.Height,
+	}
+}
