@@ -59,7 +59,7 @@ tried and dropped in that stretch, so their figures cannot be measured again. Th
 - [A great backlog](backlogs.md) clears at 330 to 366 packets a second from waking to the last, and at 280 with standard nodes, on a busy machine. On 8 shared cores it is 236, which passes `backlog.toml` with 4 s to spare. The aim is 400, and [the limit is the stock chain's lock](backlogs.md#the-limit-is-the-stock-chains-lock). An ordered channel's goes one transaction at a time, and its rate has not been measured.
 - A stranger with 250 accounts can use up [a courier's budget](rescue.md#not-done) for a day, [or with 65 that send dear packets](internal-review-9.md#what-a-thief-can-still-do). Rescue has not been rehearsed with blocks slower than a second, or beside Hermes. [With 40 links](couriers-with-forty-links.md) it passed once, and no such run has been finished since the flaw that it showed was mended.
 - `hermes-alone` failed once, on 4 cores. At more than five blocks a second [Hermes falls ever further behind](hermes-falls-behind.md), until it asks for proofs from pruned states. Four acknowledgements were left undelivered.
-- The archive does not answer `tx`, so [a relayer that asks by hash](ibc-v2.md#what-is-left), as the one for IBC v2's bridge to Ethereum does, finds no packet from before a node joined. No relayer of IBC v2 but our own has been run.
+- No relayer of IBC v2 but our own has been run.
 - While new nodes fetch state onto the validators' own disk, the slowest 1% of transactions [wait up to 3.4 times as long if that disk slows down](sharing-a-disk.md), where the aim is 1.5. `state-race.toml` met it in two runs of three, with a pacing of the import that did harm and has been taken back.
 - Over [a hundred handoffs](a-hundred-handoffs.md#what-is-left) a node's memory rises about as it does without them, but no run has been long enough for all its caches to fill. Three queries still read every past changeover or consumer.
 - The full-size run was made once, with fast nodes, on an earlier version, and so was the table against stock. On this code, [a tenth on 2-core nodes failed](full-size.md#two-cores-are-too-few), and none has been tried on larger ones. The most validators that it has had are 30 and 70.
@@ -70,8 +70,7 @@ tried and dropped in that stretch, so their figures cannot be measured again. Th
 - If just one new validator has the old set's last block, and is destroyed together with the whole old set, [the chain ends](internal-review-4.md).
 - If the only running node that saw a block decided loses its `config` folder's copy of the commit along with its data, [the chain may wait](signing-guard.md#a-block-that-only-the-wiped-node-knew-to-be-decided) for another that saw it.
 - Behind stock sentries [the signing guard is weaker](signed-roll-call.md#limits), and a stall may need an operator. A remote signer's warrant to answer roll calls never expires. For a minute after a start, a slow remote signer also delays the node's answers.
-- Without `--peers`, `join` lists the RPC server's own node, and [then trusts it as listed](../docs/reference/joining.md#what-it-trusts), even for a snapshot extension that cannot check itself.
-- Proposer priorities are under no hash, so an RPC server [can mislead a joining node](evidence-pool.md#what-else-lies-beside-the-state) about them, as in CometBFT's own state sync.
+- Proposer priorities are under no hash, so RPC servers that all tell the same lie [can mislead a joining node](bug-J18-false-proposer-priorities.md) about them, if two headers do not show it.
 - A node that is cut off [goes on answering queries](../docs/reference/node.md#how-it-knows-that-it-is-behind) for as long as it has peers that are cut off with it, unless it can reach its `rpc_servers`. One that was restarted meanwhile refuses for a minute, and then does the same. One that can get [no proof of a later height](proven-heights.md#what-is-left) takes the silence for a stall.
 - When such a group is reconnected, it may [answer for a moment](internal-review-11.md#what-the-mend-gets-wrong) from the first old blocks that it gets: after a short cut, at a change of voting power, or if a validator's clock is fast. A stall after the precommits can make nodes refuse needlessly for up to 3 s.
 
@@ -84,7 +83,6 @@ tried and dropped in that stretch, so their figures cannot be measured again. Th
 - Wallets get [three or four times as many errors](both-kinds-checked.md#wallets) as from a stock node, on transactions that are then never committed.
 - A search for a hash that a pruning node has never seen is an error, where a stock node finds nothing.
 - `strangers.toml`, in which anonymous peers attack every public node, passes on 32 cores with each kind of node. On one 8-core machine it passed with standard nodes and with fast ones, but saturated it with a mix. The attackers' volume was cut after its first failures (0008d6e). At [the earlier volume](../lab/scenarios/strangers-full-volume.toml) it has passed on 32 cores, and [collapses on 8](attacking-our-own-nodes.md#where-it-stands).
-- If all the old set's public nodes run stock CometBFT, new nodes [cannot fill their archive](attacking-our-own-nodes.md#sentries-that-are-not-ours-and-seeds), and the chain never changes hands.
 - Strangers can still delay a joiner to which no listed peer offers a snapshot, by [a turn for each of their connections](closing-the-sixth-review.md#an-endless-snapshot-among-strangers).
 - Guarded nodes that only unlisted stock nodes join [may need an operator](closing-the-sixth-review.md#a-dialled-stranger-without-a-guard) to resume after a stall.
 - Anonymous peers can still slow a node that lists no peers, in [the swarm](swarm-among-strangers.md#limits) and in [the mempool](mempool-among-strangers.md#what-is-left). Floods by volume, gRPC and REST [are not tested](../docs/reference/attacks.md#what-this-does-not-show).

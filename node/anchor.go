@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	lighthttp "github.com/cometbft/cometbft/light/provider/http"
 	sm "github.com/cometbft/cometbft/state"
 	cmttypes "github.com/cometbft/cometbft/types"
 
@@ -70,7 +69,7 @@ func nextBlock(ctx context.Context, server string, state sm.State, trustPeriod t
 		return nil, err
 	}
 	height := max(state.LastBlockHeight+1, state.InitialHeight)
-	block, err := lighthttp.NewWithClient(state.ChainID, rpc).LightBlock(ctx, height)
+	block, err := admit.LightBlock(ctx, rpc, state.ChainID, height)
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -172,7 +173,7 @@ func (f *follower) build(ctx context.Context, config *cmtconfig.Config) (err err
 		connections = proxy.NewConnSyncLocalClientCreator(app)
 	}
 	f.cmt, err = cmtnode.NewNodeWithContext(ctx, config, f.guard, f.key, connections,
-		func() (*cmttypes.GenesisDoc, error) { return f.genesis, nil },
+		func() (*cmttypes.GenesisDoc, error) { return cmp.Or(f.fetchedGenesis, f.genesis), nil },
 		databases, cmtnode.DefaultMetricsProvider(config.Instrumentation), f.cometLog)
 	if err != nil {
 		return err
@@ -253,6 +254,7 @@ func (f *follower) openArchive() (*archive.Archive, error) {
 		return f.env.ProxyAppQuery.Query(ctx, req)
 	}
 	config := archive.Config{Since: f.config.ArchiveSince, Patience: f.config.ArchivePatience, BlockResults: f.shelf.BlockResults, Listed: f.listed}
+	config.Servers = f.comet.StateSync.RPCServers
 	return archive.Open(db, archive.QueriedState(query), config, f.cometLog.With("module", "archive"))
 }
 

@@ -20,6 +20,7 @@ import (
 	"example.org/changeover/node/internal/anchor"
 	"example.org/changeover/node/internal/dial"
 	"example.org/changeover/node/internal/disk"
+	"example.org/changeover/node/internal/hearsay"
 	"example.org/changeover/node/internal/recovery"
 )
 
@@ -30,17 +31,21 @@ type home struct {
 	serverCtx *server.Context
 	clientCtx client.Context
 
-	config   appSettings
-	comet    *cmtconfig.Config
-	sdk      serverconfig.Config
-	genesis  *cmttypes.GenesisDoc
-	key      *p2p.NodeKey
-	listed   func(p2p.ID) bool
-	anchor   anchor.File
-	log      log.Logger
-	cometLog cmtlog.Logger
-	data     *disk.Data
-	recovery *recovery.Recovery
+	config  appSettings
+	comet   *cmtconfig.Config
+	sdk     serverconfig.Config
+	genesis *cmttypes.GenesisDoc
+	// fetchedGenesis is set if join has had the file from an RPC server. It is handed on as it came, and not believed.
+	fetchedGenesis *cmttypes.GenesisDoc
+	// introducer is that server's own node, if the node is to stay connected to it.
+	introducer string
+	key        *p2p.NodeKey
+	listed     func(p2p.ID) bool
+	anchor     anchor.File
+	log        log.Logger
+	cometLog   cmtlog.Logger
+	data       *disk.Data
+	recovery   *recovery.Recovery
 }
 
 func readHome(serverCtx *server.Context, clientCtx client.Context, options Options) (_ *home, err error) {
@@ -76,8 +81,27 @@ func readHome(serverCtx *server.Context, clientCtx client.Context, options Optio
 	if h.genesis, err = readGenesis(h.comet.GenesisFile()); err != nil {
 		return nil, err
 	}
+	if err := h.doubtHearsay(); err != nil {
+		return nil, err
+	}
 	h.anchor = anchor.File{Config: h.comet, ChainID: h.genesis.ChainID}
 	return h, nil
+}
+
+// doubtHearsay takes the first height of a fetched genesis file to be 1, which can only make the node ask for more history, and claim less.
+func (h *home) doubtHearsay() error {
+	record, err := hearsay.Read(h.comet)
+	if err != nil {
+		return err
+	}
+	h.introducer = record.PeerToKeep(h.comet.P2P)
+	fetched, err := record.HasGenesis(h.comet)
+	if fetched {
+		believed := *h.genesis
+		believed.InitialHeight = 1
+		h.genesis, h.fetchedGenesis = &believed, h.genesis
+	}
+	return err
 }
 
 func readGenesis(path string) (*cmttypes.GenesisDoc, error) {

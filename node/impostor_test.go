@@ -63,7 +63,7 @@ func TestJoinDoesNotListWhoeverIsConnectedToTheRPCServer(t *testing.T) {
 	text, err := os.ReadFile(joiner.path("config", "config.toml"))
 	require.NoError(t, err)
 	require.NoError(t, toml.Unmarshal(text, &written))
-	require.NotContains(t, written.P2P.Listed, string(stranger.id))
-	require.Contains(t, written.P2P.Listed, string(server.id))
+	require.Empty(t, written.P2P.Listed)
+	require.Contains(t, written.P2P.Seeds, string(server.id))
 	require.Contains(t, written.P2P.Seeds, string(stranger.id))
 }

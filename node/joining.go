@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	snapshottypes "cosmossdk.io/store/snapshots/types"
@@ -11,6 +12,7 @@ import (
 
 	"example.org/changeover/node/internal/dial"
 	"example.org/changeover/node/internal/disk"
+	"example.org/changeover/node/internal/hearsay"
 	"example.org/changeover/node/internal/statesync/join"
 )
 
@@ -76,6 +78,9 @@ func (n *node) doWithout(why error) error {
 }
 
 func (n *node) startFromGenesis(why error) error {
+	if n.fetchedGenesis != nil {
+		return fmt.Errorf("%w, and the genesis file is only an RPC server's word: run join, or check the file and remove %s", why, hearsay.Path(n.comet))
+	}
 	n.log.Info("Starting from genesis", "no_state_because", why)
 	if n.data.IsUnusable() {
 		if err := n.setStoreAside(); err != nil {
@@ -89,16 +94,18 @@ func (n *node) setStoreAside() error { return errors.Join(n.closeChunked(), n.da
 
 func (n *node) joinConfig(trust light.TrustOptions) join.Config {
 	config := join.Config{
-		Comet:     n.comet,
-		Genesis:   n.genesis,
-		NodeKey:   n.key,
-		Trust:     trust,
-		Listed:    n.listed,
-		Dir:       n.data.Path("incoming"),
-		KeepPeers: func(ctx context.Context, sw *p2p.Switch) { dial.Keep(ctx, sw, n.comet.P2P.PersistentPeers) },
-		Import:    n.importSnapshot,
-		Progress:  &n.fetched,
-		Log:       n.cometLog.With("module", "join"),
+		Comet:   n.comet,
+		Genesis: n.genesis,
+		NodeKey: n.key,
+		Trust:   trust,
+		Listed:  n.listed,
+		Dir:     n.data.Path("incoming"),
+		KeepPeers: func(ctx context.Context, sw *p2p.Switch) {
+			dial.Keep(ctx, sw, n.comet.P2P.PersistentPeers+","+n.introducer)
+		},
+		Import:   n.importSnapshot,
+		Progress: &n.fetched,
+		Log:      n.cometLog.With("module", "join"),
 	}
 	if n.config.Store == chunkedStore {
 		config.Swarm = &join.Swarm{Store: swarmStore{n}, Server: n.swarm, Port: n.swarmPort, Peers: n.config.SwarmPeers, Restore: n.restoreExtensions}
@@ -110,7 +117,7 @@ func (n *node) fetchState(ctx context.Context, trust light.TrustOptions, extensi
 	config := n.joinConfig(trust)
 	config.Extensions = extensions
 	switch {
-	case n.comet.StateSync.Enable, n.genesisLacksState():
+	case n.comet.StateSync.Enable, n.genesisLacksState(), n.fetchedGenesis != nil:
 	case n.data.Has(disk.Chunked):
 		config.Patience, config.WaitsAlone = storePatience, true
 	default:

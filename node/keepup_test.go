@@ -36,6 +36,17 @@ func init() {
 	daemons["plodder"] = nodehooks.Hooks{WrapApp: func(app abci.Application) abci.Application { return plodder{app} }}
 }
 
+// denyFirstBlocks gives a node an RPC server from which it cannot fill its archive as far as an early offence.
+func (p *process) denyFirstBlocks(source *process) {
+	server := frontOf(p.t, func(_ string, height int64) *process {
+		if 0 < height && height < 5 {
+			return &process{rpc: "127.0.0.1:1"}
+		}
+		return source
+	}, nil)
+	p.config.StateSync.RPCServers = []string{server, server}
+}
+
 // The chain stalls just after, so falling far behind cannot be what saves the joiner.
 func TestAJoinerOutlivesOldEvidenceThatComesBeforeItsArchive(t *testing.T) {
 	nodes := newNetwork(t, 3, 1)
@@ -44,6 +55,7 @@ func TestAJoinerOutlivesOldEvidenceThatComesBeforeItsArchive(t *testing.T) {
 	start(witness, absent, offender)
 	witness.awaitReady(2*snapshotEvery + 2)
 	joiner.trust(witness)
+	joiner.denyFirstBlocks(witness)
 	start(joiner)
 	joiner.await("be at the tip with no archive", func() bool { return joiner.status().Stage == nodestatus.FillingArchive })
 
@@ -73,6 +85,7 @@ func TestAJoinerOutlivesAnOldAttackOnLightClientsThatComesBeforeItsArchive(t *te
 	start(nodes[:4]...)
 	witness.awaitReady(2*snapshotEvery + 2)
 	joiner.trust(witness)
+	joiner.denyFirstBlocks(witness)
 	start(joiner)
 	joiner.await("be at the tip with no archive", func() bool { return joiner.status().Stage == nodestatus.FillingArchive })
 

@@ -2,12 +2,14 @@ package node_test
 
 import (
 	"bytes"
+	"encoding/base64"
 	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -203,4 +205,102 @@ func TestANodeThatIsLeftBehindRejoinsThoughOneOfItsRPCServersIsDown(t *testing.T
 	start(sleeper)
 	sleeper.awaitLog("fetching the state again")
 	require.True(t, sleeper.endsUp(time.Minute), "it has given up its data, and says: %.200s", sleeper.logLines("Cannot use what the peers offer"))
+}
+
+// editGenesis changes one field of the genesis file that a server hands out.
+func editGenesis(field, value string) func(string, []byte) []byte {
+	return func(method string, answer []byte) []byte {
+		if method != "genesis_chunked" {
+			return answer
+		}
+		return regexp.MustCompile(`"data":"[^"]+"`).ReplaceAllFunc(answer, func(data []byte) []byte {
+			text, _ := base64.StdEncoding.DecodeString(string(data[len(`"data":"`) : len(data)-1]))
+			text = regexp.MustCompile(`"`+field+`":"[^"]+"`).ReplaceAll(text, fmt.Appendf(nil, "%q:%q", field, value))
+			return fmt.Appendf(nil, `"data":%q`, base64.StdEncoding.EncodeToString(text))
+		})
+	}
+}
+
+// A node may refuse such a file. If it takes it, it must not count as ready without the chain's history.
+func TestAFalseFirstHeightFromAnRPCServerHidesNoHistory(t *testing.T) {
+	for _, lies := range []bool{false, true} {
+		t.Run(fmt.Sprint("it lies: ", lies), func(t *testing.T) {
+			nodes := newNetwork(t, 1, 1)
+			validator, joiner := nodes[0], nodes[1]
+			standard(nodes...)
+			validator.config.Consensus.TimeoutCommit = 250 * time.Millisecond
+			start(validator)
+			old := payment(t, 1)
+			validator.submit(old)
+			savedAt := validator.awaitSaved(old)
+			validator.awaitReady(savedAt + 2*snapshotEvery)
+
+			tip := validator.status().Height
+			var edit func(string, []byte) []byte
+			if lies {
+				edit = editGenesis("initial_height", fmt.Sprint(tip-2))
+			}
+			validator.awaitReady(tip + 1)
+			joiner.joinThrough(validator, tip, frontOf(t, func(string, int64) *process { return validator }, edit))
+			if !joiner.endsUp(time.Minute) {
+				require.True(t, lies)
+				return
+			}
+			_, err := joiner.Commit(t.Context(), &savedAt)
+			require.NoError(t, err, "the node is ready, and its archive lacks the chain's headers")
+		})
+	}
+}
+
+func TestAFalseGenesisTimeFromAnRPCServerDoesNotStopAJoiner(t *testing.T) {
+	nodes := newNetwork(t, 1, 1)
+	validator, joiner := nodes[0], nodes[1]
+	start(validator)
+	validator.awaitReady(2 * snapshotEvery)
+	joiner.joinThrough(validator, snapshotEvery, frontOf(t, func(string, int64) *process { return validator }, editGenesis("genesis_time", "2200-01-01T00:00:00Z")))
+	if !joiner.endsUp(45 * time.Second) {
+		require.Empty(t, joiner.logLines("Sleeping until then"))
+	}
+}
+
+// The state that the node has verified holds the true parameters, in x/consensus.
+func TestFalseConsensusParametersFromAnRPCServerDoNotRuinAHome(t *testing.T) {
+	nodes := newNetwork(t, 1, 1)
+	validator, joiner := nodes[0], nodes[1]
+	start(validator)
+	validator.awaitReady(2 * snapshotEvery)
+	var lied atomic.Bool
+	joiner.joinThrough(validator, snapshotEvery, frontOf(t, func(string, int64) *process { return validator }, func(method string, answer []byte) []byte {
+		if method != "consensus_params" || lied.Swap(true) {
+			return answer
+		}
+		return bytes.Replace(answer, []byte(`"vote_extensions_enable_height":"0"`), []byte(`"vote_extensions_enable_height":"1"`), 1)
+	}))
+	for range 3 { // the server tells the truth from now on
+		if joiner.endsUp(20 * time.Second) {
+			return
+		}
+		joiner.kill()
+		start(joiner)
+	}
+	t.Fatalf("the node is not ready after three starts: %.300s", joiner.logLines("panic", "FAILURE", "larkspurd:", "extension"))
+}
+
+// The validator and its RPC server are stock, and have every block.
+func TestANodeBecomesReadyBehindStockPeers(t *testing.T) {
+	nodes := newNetwork(t, 1, 1)
+	validator, joiner := nodes[0], nodes[1]
+	validator.kind = stockDaemon
+	start(validator)
+	validator.await("make snapshots", func() bool {
+		status, err := validator.Status(t.Context())
+		return err == nil && status.SyncInfo.LatestBlockHeight > 2*snapshotEvery
+	})
+	joiner.trust(validator)
+	start(joiner)
+	joiner.await("follow the chain", func() bool {
+		stage := joiner.status().Stage
+		return stage == nodestatus.FillingArchive || stage == nodestatus.Ready
+	})
+	require.True(t, joiner.endsUp(45*time.Second), "it stays at %+v", joiner.status())
 }

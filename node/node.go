@@ -111,6 +111,9 @@ func (n *node) follow(ctx context.Context) error {
 	if err := n.recovery.Reconcile(n.genesis.InitialHeight, n.executedHeight(app)); err != nil {
 		return err
 	}
+	if err := n.takeParamsFromState(app); err != nil {
+		return err
+	}
 	f := &follower{
 		home: n.home, rpc: n.rpc, hold: n.hold, swarm: n.swarm, swarmPort: n.swarmPort, arrival: n.arrival,
 		started: time.Now(), reached: n.anchor.Read().Height, waiters: rpc.NewWaiters(n.comet.RPC.MaxOpenConnections),

@@ -12,6 +12,7 @@ import (
 
 	"example.org/changeover/internal/admit"
 	"example.org/changeover/internal/wait"
+	"example.org/changeover/node/internal/dial"
 )
 
 const (
@@ -24,7 +25,7 @@ const (
 
 var errSilent = errors.New("the peer has sent nothing for too long")
 
-// watchPeers drops dead connections, and keeps the peers' heights fresh and proven. The guard does the dialling.
+// watchPeers drops dead connections, and keeps the peers' heights fresh and proven. The guard dials the listed peers.
 func (f *follower) watchPeers(ctx context.Context) {
 	var helpers sync.WaitGroup
 	defer helpers.Wait()
@@ -32,6 +33,7 @@ func (f *follower) watchPeers(ctx context.Context) {
 	helpers.Go(func() { f.peers.Feed(ctx, f.view, f.held.Receive) })
 	helpers.Go(func() { f.askServersForProof(ctx) })
 	go f.dropSilentPeers(ctx)
+	go dial.Keep(ctx, f.cmt.Switch(), f.introducer)
 	// Block sync looks once a second whether it has caught up. If it always looked
 	// just after the reports came in, on a fast chain it would never think so.
 	for wait.Sleep(ctx, pollInterval/2+rand.N(pollInterval)) {

@@ -40,6 +40,18 @@ func decodeChangeset(b []byte) (changeset, error) {
 	return c, d.end()
 }
 
+// CountEdits returns how many edits a peer's changeset has, as far as it is well formed. Each may take some hundred bytes to apply.
+func CountEdits(encoded []byte) (count int) {
+	c, _ := decodeChangeset(encoded)
+	for _, t := range c.trees {
+		_ = eachEdit(t.edits, func(_, _ []byte) error {
+			count++
+			return nil
+		})
+	}
+	return count
+}
+
 // maxTrees bounds the work that a few bytes from a peer can cause. Chains have a few dozen.
 const maxTrees = 1 << 12
 

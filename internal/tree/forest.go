@@ -3,9 +3,11 @@ package tree
 import (
 	"bytes"
 	"errors"
+	"io"
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -75,10 +77,12 @@ func (f forest) apply(store *chunks, c changeset, run func(work func())) (cost m
 	}
 	var prefetching sync.WaitGroup
 	defer prefetching.Wait()
+	var ended atomic.Bool
+	defer ended.Store(true)
 	if before := maps.Clone(f); before.isSealed() { // so the edits change nothing that it reads
-		prefetching.Go(func() { before.prefetch(store, c, run) })
+		prefetching.Go(func() { before.prefetch(store, c, run, &ended) })
 	} else {
-		f.prefetch(store, c, run)
+		f.prefetch(store, c, run, &ended)
 	}
 	roots, editors := make([]*node, len(c.trees)), make([]editor, len(c.trees))
 	var group errgroup.Group
@@ -89,7 +93,10 @@ func (f forest) apply(store *chunks, c changeset, run func(work func())) (cost m
 		group.Go(func() (err error) {
 			run(func() {
 				err = eachEdit(change.edits, func(key, value []byte) (err error) {
-					roots[i], _, err = editors[i].edit(roots[i], key, value)
+					var changed bool
+					if roots[i], changed, err = editors[i].edit(roots[i], key, value); err == nil && !changed {
+						return errMalformed // No such edit is logged, so it is a peer's padding.
+					}
 					return err
 				})
 			})
@@ -112,32 +119,42 @@ func directly(work func()) { work() }
 
 // prefetch reads and hashes, many at once, the chunks that a changeset will touch. Edits must go one at a time, and after a
 // restart each would wait for the disk. Errors are left for the edits to meet.
-func (f forest) prefetch(store *chunks, c changeset, run func(work func())) {
-	const readers, keysPerReader = 32, 32
+func (f forest) prefetch(store *chunks, c changeset, run func(work func()), ended *atomic.Bool) {
+	// A write takes far more memory here than in the changeset, which may be a stranger's.
+	const readers, keysPerReader, batchSize = 32, 32, 1 << 16
 	type write struct {
 		root *node
 		key  []byte
 	}
 	var writes []write
+	warm := func() {
+		var group sync.WaitGroup
+		for share := range slices.Chunk(writes, max(keysPerReader, len(writes)/readers+1)) {
+			group.Go(func() {
+				run(func() {
+					for _, w := range share {
+						store.warm(w.root, w.key)
+					}
+				})
+			})
+		}
+		group.Wait()
+		writes = writes[:0]
+	}
 	for _, change := range c.trees {
 		if root := f[change.name]; change.fate == edited && root != nil {
 			_ = eachEdit(change.edits, func(key, _ []byte) error {
-				writes = append(writes, write{root, key})
+				if ended.Load() {
+					return io.EOF
+				}
+				if writes = append(writes, write{root, key}); len(writes) == batchSize {
+					warm()
+				}
 				return nil
 			})
 		}
 	}
-	var group sync.WaitGroup
-	for share := range slices.Chunk(writes, max(keysPerReader, len(writes)/readers+1)) {
-		group.Go(func() {
-			run(func() {
-				for _, w := range share {
-					store.warm(w.root, w.key)
-				}
-			})
-		})
-	}
-	group.Wait()
+	warm()
 }
 
 // replay applies a version from our own log. Hashing is most of the work, and is needed only where a version will be used.

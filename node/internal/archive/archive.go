@@ -26,6 +26,8 @@ type Config struct {
 	// BlockResults is asked for a block's whole results, before the archive offers its packet events alone.
 	// The default is CometBFT's route.
 	BlockResults func(env *rpccore.Environment, height *int64) (*coretypes.ResultBlockResults, error)
+	// Servers are the node's RPC servers, which are asked for what its peers do not give.
+	Servers []string
 	// Listed reports whether the operator has named a peer. Any other, unless it is persistent, is a stranger.
 	Listed func(p2p.ID) bool
 }
@@ -72,8 +74,11 @@ func (a *Archive) Lack() error {
 	switch {
 	case a.Complete():
 		return nil
-	case len(a.reactor.peers.those(func(*peer) bool { return true })) == 0:
+	case len(a.reactor.peers.those(func(*peer) bool { return true })) > 0:
+	case len(a.config.Servers) == 0:
 		return errNoSource
+	default:
+		return errors.New("its archive is being filled in from its rpc_servers, since none of its peers keeps one: see that they have the old blocks")
 	}
 	return errors.New("its archive is still being filled in")
 }

@@ -13,6 +13,7 @@ import (
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
+	sdk "github.com/cosmos/cosmos-sdk/types"
 	sdktx "github.com/cosmos/cosmos-sdk/types/tx"
 	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
 	channelv2 "github.com/cosmos/ibc-go/v10/modules/core/04-channel/v2/types"
@@ -46,6 +47,11 @@ func must[T any](value T, err error) T {
 	}
 	return value
 }
+
+// receivedData is the data in the result of a delivery that took effect. Both versions of IBC write it alike.
+var receivedData = must((&sdk.TxMsgData{MsgResponses: []*codectypes.Any{
+	must(codectypes.NewAnyWithValue(&channelv2.MsgRecvPacketResponse{Result: channelv2.SUCCESS})),
+}}).Marshal())
 
 // deliveryTx is a transaction, in the SDK's format, that delivers a packet.
 func deliveryTx(packet Packet) []byte {
@@ -144,7 +150,8 @@ func (s *chainState) execute(tx []byte, block *abci.ResponseFinalizeBlock) *abci
 		block.ValidatorUpdates = []abci.ValidatorUpdate{abci.Ed25519ValidatorUpdate(outgoing, 0), abci.Ed25519ValidatorUpdate(incoming, 100)}
 		s.swapped = true
 	default:
-		for _, packet := range deliveredBy(tx) {
+		for _, packet := range deliveredBy(tx, receivedData) {
+			result.Data = receivedData
 			if packet.id.isV2() {
 				packetOf = testV2Packet
 			}

@@ -10,12 +10,6 @@ import (
 	"github.com/cometbft/cometbft/crypto/merkle"
 	cmtcrypto "github.com/cometbft/cometbft/proto/tendermint/crypto"
 	cmt "github.com/cometbft/cometbft/types"
-	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
-	sdk "github.com/cosmos/cosmos-sdk/types"
-	sdktx "github.com/cosmos/cosmos-sdk/types/tx"
-	"github.com/cosmos/cosmos-sdk/x/authz"
-	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
-	channelv2 "github.com/cosmos/ibc-go/v10/modules/core/04-channel/v2/types"
 )
 
 // emissionsOf collects the packet events of an executed block.
@@ -57,6 +51,19 @@ func proveAll(txs [][]byte, results []*abci.ExecTxResult) (txProofs, resultProof
 	return txProofs, resultProofs, nil
 }
 
+// maxWrappingBytes is the most that is kept of a transaction that nothing proves.
+const maxWrappingBytes = 32 << 10
+
+// wrapping is what is kept of a send's transaction if no header can prove it: no more than a relayer expects around the event.
+func wrapping(tx []byte, index uint32) *ProvenTx {
+	if len(tx) > maxWrappingBytes {
+		tx = nil
+	}
+	return &ProvenTx{Bytes: tx, Proof: cmtcrypto.Proof{Index: int64(min(index, unknownTx))}}
+}
+
+func (tx *ProvenTx) isWrapping() bool { return tx.Proof.Total == 0 }
+
 // result returns the part of the transaction's result that the next header commits to.
 func (tx *ProvenTx) result() *abci.ExecTxResult {
 	return &abci.ExecTxResult{Data: tx.Data, GasWanted: tx.GasWanted, GasUsed: tx.GasUsed}
@@ -93,7 +100,7 @@ func verifyLeaf(untrusted *cmtcrypto.Proof, root, leaf []byte) error {
 func provenPackets(untrusted []Packet, provenTx *ProvenTx, route Route, wanted map[PacketID][]byte) ([]Packet, error) {
 	var delivered []delivery
 	if provenTx != nil {
-		delivered = deliveredBy(provenTx.Bytes)
+		delivered = deliveredBy(provenTx.Bytes, provenTx.Data)
 	}
 	var proven []Packet
 	for _, packet := range untrusted {
@@ -119,40 +126,4 @@ func provenPackets(untrusted []Packet, provenTx *ProvenTx, route Route, wanted m
 		proven = append(proven, packet)
 	}
 	return proven, nil
-}
-
-// A delivery is a packet that a message asks the chain to receive.
-type delivery struct {
-	id             PacketID // of its acknowledgement
-	sendCommitment []byte
-}
-
-// deliveredBy returns the packets that a transaction asks the chain to receive.
-func deliveredBy(tx []byte) []delivery {
-	var raw sdktx.TxRaw
-	var body sdktx.TxBody
-	if raw.Unmarshal(tx) != nil || body.Unmarshal(raw.BodyBytes) != nil {
-		return nil
-	}
-	return deliveredIn(body.Messages)
-}
-
-func deliveredIn(messages []*codectypes.Any) []delivery {
-	var packets []delivery
-	for _, message := range messages {
-		var receive channeltypes.MsgRecvPacket
-		var receiveV2 channelv2.MsgRecvPacket
-		var onBehalf authz.MsgExec
-		switch {
-		case message.TypeUrl == sdk.MsgTypeURL(&receive) && receive.Unmarshal(message.Value) == nil:
-			p := receive.Packet
-			packets = append(packets, delivery{PacketID{true, p.DestinationPort, p.DestinationChannel, p.Sequence}, channeltypes.CommitPacket(p)})
-		case message.TypeUrl == sdk.MsgTypeURL(&receiveV2) && receiveV2.Unmarshal(message.Value) == nil:
-			p := receiveV2.Packet
-			packets = append(packets, delivery{PacketID{true, "", p.DestinationClient, p.Sequence}, channelv2.CommitPacket(p)})
-		case message.TypeUrl == sdk.MsgTypeURL(&onBehalf) && onBehalf.Unmarshal(message.Value) == nil:
-			packets = append(packets, deliveredIn(onBehalf.Msgs)...)
-		}
-	}
-	return packets
 }

@@ -52,13 +52,20 @@ func (k *filler) fillBlocks(ctx context.Context, extent Extent, state sm.State) 
 		return false, err
 	}
 	floor := max(state.InitialHeight, k.config.Since)
+	if lowest.LastBlockID.IsZero() { // the chain's first block, whatever the node has been told
+		floor = lowest.Height
+	}
 	if lowest.Height <= floor || window.excludes(lowest) {
 		return k.finishBlocks(ctx, extent, floor)
 	}
 
 	blocks := k.localAncestors(lowest, floor, state)
 	if len(blocks) == 0 {
-		blocks = k.fetchAncestors(ctx, lowest, floor)
+		if blocks = k.fetchAncestors(ctx, lowest, floor); len(blocks) > 0 {
+			k.peersHelped = time.Now()
+		} else {
+			blocks = k.ancestorsFromServers(ctx, lowest, floor)
+		}
 	}
 	if len(blocks) == 0 {
 		return false, nil
@@ -203,7 +210,10 @@ func (k *filler) fetchAlone(ctx context.Context, height int64, trustedHash []byt
 	if block := k.canvass(ctx, reliable, requestTimeout, height, verify); block != nil {
 		return block
 	}
-	return k.canvass(ctx, k.peers.untried(), trialTimeout, height, verify)
+	if block := k.canvass(ctx, k.peers.untried(), trialTimeout, height, verify); block != nil {
+		return block
+	}
+	return k.aloneFromServers(ctx, height, trustedHash)
 }
 
 // tryStrangers finds out which of them can serve the parent of a block. One that has just failed is tried again only if there is nobody else.

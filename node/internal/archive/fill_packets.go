@@ -16,7 +16,8 @@ import (
 // A tally is the outcome of one pass over the commitments in state.
 type tally struct {
 	fetched, missing atomic.Int64
-	answered         atomic.Bool // by a peer that this node chose, since a stranger's "no" proves nothing
+	servers          []server    // to ask for what peers lack
+	answered         atomic.Bool // by a peer that this node chose, or by all its servers, since a stranger's "no" proves nothing
 }
 
 // fillPackets fetches the event of every commitment in state that the archive has none for.
@@ -28,7 +29,7 @@ func (k *filler) fillPackets(ctx context.Context, extent Extent) (advanced bool,
 	if err != nil {
 		return false, err
 	}
-	var pass tally
+	pass := tally{servers: k.serversToAsk()}
 	var pages errgroup.Group
 	pages.SetLimit(maxParallel)
 	defer pages.Wait() //nolint:errcheck // only if listing has failed first
@@ -49,7 +50,14 @@ func (k *filler) fillPackets(ctx context.Context, extent Extent) (advanced bool,
 	}
 
 	fetched, missing := pass.fetched.Load(), pass.missing.Load()
-	if fetched > 0 || !pass.answered.Load() || k.lackingSince.IsZero() {
+	// A pass that spares the servers must not undo their answer, if they are all that the node has.
+	if len(pass.servers) > 0 {
+		k.serversAnswered = pass.answered.Load()
+		if fetched == 0 {
+			k.serversRestUntil = time.Now().Add(max(serversRest, k.config.Patience/5))
+		}
+	}
+	if fetched > 0 || !pass.answered.Load() && !k.serversAnswered || k.lackingSince.IsZero() {
 		k.lackingSince = time.Now()
 	}
 	if missing > 0 && time.Since(k.lackingSince) < k.config.Patience {
@@ -102,6 +110,14 @@ func (k *filler) fillPage(ctx context.Context, route Route, wanted map[PacketID]
 			}
 		}
 	}
+	if before := len(wanted); before > 0 {
+		answered, err := k.packetsFromServers(ctx, pass.servers, route, wanted)
+		if err != nil {
+			return err
+		}
+		pass.answered.CompareAndSwap(false, answered)
+		pass.fetched.Add(int64(before - len(wanted)))
+	}
 	pass.missing.Add(int64(len(wanted)))
 	return ctx.Err()
 }
@@ -114,65 +130,83 @@ func inOrder(packets map[PacketID][]byte) []PacketID {
 
 // acceptPackets stores what a peer has proven, and takes it off wanted.
 func (k *filler) acceptPackets(from *peer, untrusted []Emission, route Route, wanted map[PacketID][]byte) error {
-	var proven []Emission
+	lie, err := k.storePackets(untrusted, route, wanted)
+	if lie != nil {
+		k.dropLiar(from, lie)
+	}
+	return err
+}
+
+// storePackets keeps what comes before the first lie.
+func (k *filler) storePackets(untrusted []Emission, route Route, wanted map[PacketID][]byte) (lie, err error) {
+	var wrapped, proven []Emission
 	for _, emission := range untrusted {
-		provenTx, lie, err := k.verifyPlace(&emission)
-		if err != nil {
-			return err
+		if len(emission.Packets) == 0 {
+			continue
+		}
+		var provenTx *ProvenTx
+		var findable bool
+		if provenTx, findable, lie, err = k.verifyPlace(&emission); err != nil {
+			return nil, err
 		}
 		if lie == nil {
 			emission.Packets, lie = provenPackets(emission.Packets, provenTx, route, wanted)
 		}
 		if lie != nil {
-			k.dropLiar(from, lie)
 			break
 		}
-		if !k.findable(emission) {
+		if !findable || len(emission.Packets) == 0 {
 			continue
 		}
 		for _, packet := range emission.Packets {
 			delete(wanted, packet.ID)
 		}
-		if len(emission.Packets) > 0 {
+		if provenTx == nil {
+			wrapped = append(wrapped, emission)
+		} else {
 			proven = append(proven, emission)
 		}
 	}
-	return k.store.apply(func(c *change) {
-		for _, emission := range proven {
+	return lie, k.store.apply(func(c *change) {
+		for _, emission := range append(wrapped, proven...) { // so a proven transaction has the last word at its place
 			c.putEmission(emission)
 		}
 	})
 }
 
-// findable reports whether a relayer would find packets where a peer says that they were emitted.
-// Outside transactions that takes the block's header, and results that do not say otherwise.
-func (k *filler) findable(emission Emission) bool {
-	if emission.place().index != outsideTxs {
-		return true
-	}
-	if results, err := k.comet.states.LoadFinalizeBlockResponse(emission.Height); err == nil {
-		return emitted(emission.Packets, results.Events)
-	}
-	return emission.Height >= k.Extent().Lowest
-}
-
-// verifyPlace returns the emission's transaction if headers prove it. One that is older than every
-// header cannot be judged, and is only the wrapping in which relayers expect a send.
-func (k *filler) verifyPlace(emission *Emission) (provenTx *ProvenTx, lie, err error) {
-	extent := k.Extent()
+// verifyPlace returns the emission's transaction if headers prove it, and whether a relayer would find packets there.
+// One that is older than every header cannot be judged, and is cut down to its [wrapping].
+func (k *filler) verifyPlace(emission *Emission) (provenTx *ProvenTx, findable bool, lie, err error) {
+	extent, tx := k.Extent(), emission.Tx
 	if emission.Height < 1 || emission.Height >= extent.Executed {
-		return nil, fmt.Errorf("nothing is missing at height %d", emission.Height), nil
+		return nil, false, fmt.Errorf("nothing is missing at height %d", emission.Height), nil
 	}
-	if emission.Tx == nil || emission.Height < extent.Lowest {
-		return nil, nil, nil
+	lowest, err := k.Header(extent.Lowest)
+	if err != nil {
+		return nil, false, nil, err
+	}
+	older := emission.Height < extent.Lowest
+	switch holdsFirst := lowest.LastBlockID.IsZero(); {
+	case tx == nil:
+		if results, err := k.comet.states.LoadFinalizeBlockResponse(emission.Height); err == nil && !emitted(emission.Packets, results.Events) {
+			return nil, false, nil, nil
+		}
+		if older { // block_search would need the header
+			emission.Tx = wrapping(nil, unknownTx)
+		}
+		return nil, !older || !holdsFirst, nil, nil
+	case older || tx.isWrapping():
+		// An honest peer's headers may end a stretch above this node's, and it has then kept no proof.
+		emission.Tx = wrapping(tx.Bytes, uint32(tx.Proof.Index))
+		return nil, !holdsFirst && emission.Height < extent.Lowest+maxBlocks, nil, nil
 	}
 	header, err := k.Header(emission.Height)
 	if err != nil {
-		return nil, nil, err
+		return nil, false, nil, err
 	}
 	child, err := k.Header(emission.Height + 1)
 	if err != nil {
-		return nil, nil, err
+		return nil, false, nil, err
 	}
-	return emission.Tx, emission.Tx.verify(header, child), nil
+	return tx, true, tx.verify(header, child), nil
 }

@@ -1,12 +1,15 @@
 package archive
 
 import (
+	"bytes"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
+	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	"github.com/stretchr/testify/require"
 )
 
@@ -35,7 +38,10 @@ func TestAPeerCannotFileASendWhereNoRelayerFindsIt(t *testing.T) {
 	require.False(t, taken(Emission{Height: other.height}), "in a block whose results the node has")
 	require.NoError(t, node.archive.dropHistory([]int64{1}, map[string]bool{string(node.lightBlock(2).ValidatorsHash): true}))
 	require.NoError(t, node.archive.comet.states.PruneStates(1, 2, 2))
-	require.False(t, taken(Emission{Height: 1}), "in a block that has no header")
+	require.True(t, taken(Emission{Height: 1}), "in a block that has no header")
+	require.True(t, slices.ContainsFunc(node.findTxs(send), func(tx *coretypes.ResultTx) bool {
+		return tx.Height == 1 && emitted([]Packet{send}, tx.TxResult.Events)
+	}))
 }
 
 func TestATransactionIsNotSentAgainForEachOfItsPackets(t *testing.T) {
@@ -99,4 +105,56 @@ func TestSlowTidyingLeavesTimeForFilling(t *testing.T) {
 	joiner := source.snapshot()
 	joiner.app.listingTakes = 2 * joiner.config.TidyEvery
 	require.Len(t, joiner.start(source).complete().findTxs(testPacket(false, 1)), 1)
+}
+
+// A transaction that is older than every header is not judged, but it is stored, and later sent on.
+func TestAPeerCannotMakeAnHonestNodeLookLikeALiar(t *testing.T) {
+	for name, edit := range map[string]func(*Response){
+		"it is honest": func(*Response) {},
+		"it adds empty hashes": func(r *Response) {
+			r.Emissions[0].Tx.Proof.Aunts = make([][]byte, 1000)
+			r.Emissions = append(r.Emissions, Emission{Height: 1, Tx: &ProvenTx{Bytes: bytes.Repeat([]byte{1}, 1000*minItemBytes)}}) // to be let in
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			source := newChain(t, 500*time.Millisecond)
+			source.tamper = func(r *Response) {
+				if len(r.Emissions) > 0 {
+					edit(r)
+				}
+			}
+			sentAt := source.start().submit([]byte("send 1"))
+			eventually(t, "expiry", func() bool { return source.archive.Extent().Lowest > sentAt+10 })
+			honest := source.snapshot().start(source).complete()
+			require.Len(t, honest.findTxs(testPacket(false, 1)), 1)
+
+			answer := must((&Message{Response: must(honest.archive.store.answer(&Request{Packets: []PacketID{testPacket(false, 1).ID}}))}).Marshal())
+			joiner := honest.snapshot()
+			joiner.config.Patience = time.Second
+			joiner.start(honest)
+			require.Eventually(t, joiner.archive.Complete, 30*time.Second, 10*time.Millisecond,
+				fmt.Sprint("it hangs up on the honest node, whose answer has: ", checkListLimits(answer)))
+		})
+	}
+}
+
+// The peer leaves out the transaction, so the send counts as one that its block made. That is found only as long as the header is kept.
+func TestAPeerCannotMakeAnUnclearedSendExpire(t *testing.T) {
+	for _, lies := range []bool{false, true} {
+		t.Run(fmt.Sprint("it lies: ", lies), func(t *testing.T) {
+			source, send := newChain(t, 8*time.Second), testPacket(false, 1)
+			source.tamper = func(r *Response) {
+				for i := range r.Emissions {
+					if lies {
+						r.Emissions[i].Tx = nil
+					}
+				}
+			}
+			sentAt := source.start().submit([]byte("send 1"))
+			joiner := source.snapshot().start(source).complete()
+			eventually(t, "expiry", func() bool { return joiner.archive.Extent().Lowest > sentAt+2 })
+			blocks := must(joiner.rpc.BlockSearch(t.Context(), hermesQuery(send), new(1), new(10), "desc")).Blocks
+			require.Equal(t, 1, len(joiner.findTxs(send))+len(blocks), "the state still commits to the packet, and the archive counts as complete")
+		})
+	}
 }

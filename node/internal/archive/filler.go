@@ -25,9 +25,14 @@ type filler struct {
 	aloneSince   time.Time
 	tidied       time.Time
 	lackingSince time.Time // when peers began to answer with none of the packets still missing
+
+	began, peersHelped time.Time // the latter with blocks
+	serversRestUntil   time.Time
+	serversAnswered    bool // when they were last asked for packets
 }
 
 func (k *filler) run(ctx context.Context) {
+	k.began = time.Now()
 	for ctx.Err() == nil {
 		advanced, err := k.step(ctx)
 		pause := idlePause

@@ -75,3 +75,34 @@ func requireToBeThoseOfIBC(t *testing.T, chain *ibctesting.TestChain, events []a
 		}), "ibc-go emitted no %v", rebuilt)
 	}
 }
+
+// IBC v2 looks for a receipt before it looks at the proof. So anyone can deliver any packet under a
+// sequence that has been received, with no proof at all, in a transaction that succeeds.
+func TestADeliveryThatChangedNothingProvesNoV2Acknowledgement(t *testing.T) {
+	coordinator := ibctesting.NewCoordinator(t, 2)
+	source, destination := coordinator.GetChain(ibctesting.GetChainID(1)), coordinator.GetChain(ibctesting.GetChainID(2))
+	path := ibctesting.NewPath(source, destination)
+	path.SetupV2()
+	sender, relayer := source.SenderAccount.GetAddress().String(), destination.SenderAccount.GetAddress().String()
+	sent := must(source.SendMsgs(transfertypes.NewMsgTransfer(transfertypes.PortID, path.EndpointA.ClientID, ibctesting.TestCoin,
+		sender, sender, clienttypes.ZeroHeight(), destination.GetTimeoutTimestampSecs(), "")))
+	require.NoError(t, path.EndpointB.UpdateClient())
+	packet := packetsIn(sent.Events)[0].v2()
+	proof, height := source.QueryProof(hostv2.PacketCommitmentKey(packet.SourceClient, packet.Sequence))
+	received := must(destination.SendMsgs(channelv2.NewMsgRecvPacket(packet, proof, height, relayer)))
+
+	truth := packetsIn(received.Events)[0]
+	forged := truth
+	forged.Data = []byte("forged")
+	repeated, err := destination.SendMsgs(channelv2.NewMsgRecvPacket(forged.v2(), []byte("no proof"), height, relayer))
+	require.NoError(t, err)
+	require.Zero(t, repeated.Code, "so both of its Merkle proofs hold")
+
+	accepted := func(packet Packet, result []byte) []Packet {
+		tx, wanted := &ProvenTx{Bytes: deliveryTx(packet), Data: result}, map[PacketID][]byte{truth.ID: truth.commitment()}
+		packets, _ := provenPackets([]Packet{packet}, tx, truth.Route, wanted)
+		return packets
+	}
+	require.Len(t, accepted(truth, received.Data), 1)
+	require.Zero(t, len(accepted(forged, repeated.Data)), "the archive took an acknowledgement whose packet was never sent")
+}

@@ -49,7 +49,7 @@ func TestNoLieAboutAV2PacketIsAccepted(t *testing.T) {
 		accepted := func(lie func(*Packet)) []Packet {
 			packet := testV2Packet(acknowledged, 1)
 			lie(&packet)
-			packets, _ := provenPackets([]Packet{packet}, &ProvenTx{Bytes: deliveryTx(truth)}, testV2Route, map[PacketID][]byte{truth.ID: truth.commitment()})
+			packets, _ := provenPackets([]Packet{packet}, &ProvenTx{Bytes: deliveryTx(truth), Data: receivedData}, testV2Route, map[PacketID][]byte{truth.ID: truth.commitment()})
 			return packets
 		}
 		require.Equal(t, []Packet{truth}, accepted(func(p *Packet) { p.Route.CounterpartyChannel = "08-wasm-8" }))

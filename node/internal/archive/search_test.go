@@ -61,3 +61,14 @@ func TestALateRelayerFindsUnclearedPackets(t *testing.T) {
 	_, err := joiner.rpc.BlockResults(t.Context(), &sentAt)
 	require.ErrorContains(t, err, "not available")
 }
+
+func TestTheTransactionOfAnArchivedPacketIsFoundByItsHash(t *testing.T) {
+	old := newChain(t, time.Hour).start()
+	old.submit([]byte("send 1"))
+	joiner := old.snapshot().start(old).complete()
+	found := joiner.findTxs(testPacket(false, 1))
+	require.Len(t, found, 1)
+	require.EqualValues(t, cmt.Tx("send 1").Hash(), found[0].Hash)
+	_, err := joiner.rpc.Tx(t.Context(), found[0].Hash, false)
+	require.NoError(t, err, "tx_search has just named it")
+}

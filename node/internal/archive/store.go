@@ -20,6 +20,7 @@ const (
 	extentTable   table = 'a' // → Extent
 	blockTable    table = 'b' // height → Block
 	packetTable   table = 'e' // place, packet id → Packet
+	hashTable     table = 'h' // a proven transaction's hash → place
 	placeTable    table = 'p' // packet id → place
 	setTable      table = 's' // hash → Members
 	txTable       table = 't' // place → ProvenTx
@@ -41,7 +42,7 @@ func decodeHeight(encoded []byte) int64 { return int64(binary.BigEndian.Uint64(e
 // errNotHeld means that the archive lacks what was asked for, as opposed to failing to read it.
 var errNotHeld = errors.New("not in the archive")
 
-// store is the archive on disk. Only what has been verified is written to it.
+// store is the archive on disk. Only what has been verified is written to it, and the [wrapping] of old sends.
 type store struct {
 	db         dbm.DB
 	storedSets *lru.Cache[string, *storedSet]

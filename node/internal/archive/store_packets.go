@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+
+	cmt "github.com/cometbft/cometbft/types"
 )
 
 // A place is where in the chain an event was emitted.
@@ -12,7 +14,11 @@ type place struct {
 	index  uint32 // of the transaction, or outsideTxs
 }
 
-const outsideTxs = math.MaxUint32
+const (
+	outsideTxs = math.MaxUint32
+	// unknownTx is for a send that is said to have had no transaction, in a block whose header has expired.
+	unknownTx = outsideTxs - 1
+)
 
 func (e *Emission) place() place {
 	if e.Tx == nil {
@@ -103,12 +109,31 @@ func (s *store) tx(at place) (*ProvenTx, error) {
 func (c *change) putEmission(emission Emission) {
 	at := emission.place().encode()
 	if emission.Tx != nil {
-		c.write(txTable.key(at), emission.Tx)
+		c.putTx(at, emission.Tx)
 	}
 	for _, packet := range emission.Packets {
 		c.set(placeTable.key(packet.ID.prefix()), at)
 		c.write(packetTable.key(at, packet.ID.prefix()), &packet)
 	}
+}
+
+// putTx never lets a transaction that nothing proves take another's place, or be found by its hash.
+func (c *change) putTx(at []byte, tx *ProvenTx) {
+	if !tx.isWrapping() {
+		c.set(hashTable.key(cmt.Tx(tx.Bytes).Hash()), at)
+	} else if taken, err := c.store.db.Has(txTable.key(at)); taken || err != nil {
+		c.fail(err)
+		return
+	}
+	c.write(txTable.key(at), tx)
+}
+
+func (c *change) dropTx(at place) {
+	tx, err := c.store.tx(at)
+	if c.fail(unlessNotHeld(err)); err == nil && tx != nil && !tx.isWrapping() {
+		c.delete(hashTable.key(cmt.Tx(tx.Bytes).Hash()))
+	}
+	c.delete(txTable.key(at.encode()))
 }
 
 // dropPackets removes packets, and each transaction that is left with none.
@@ -121,7 +146,7 @@ func (c *change) dropPackets(doomed map[place][]PacketID) {
 		held, err := c.store.packetsAt(at)
 		c.fail(err)
 		if len(held) == len(ids) {
-			c.delete(txTable.key(at.encode()))
+			c.dropTx(at)
 		}
 	}
 }

@@ -23,14 +23,14 @@ func (a *Archive) tidy(ctx context.Context, state sm.State) error {
 		return err
 	}
 	for ctx.Err() == nil {
-		expired, handoffSets, err := a.expiredBlocks(window.withSlack(), handoffs)
+		expired, keptSets, err := a.expiredBlocks(window.withSlack(), handoffs)
 		if err != nil {
 			return err
 		}
 		if len(expired) == 0 {
 			break
 		}
-		if err := a.dropHistory(expired, handoffSets); err != nil {
+		if err := a.dropHistory(expired, keptSets); err != nil {
 			return err
 		}
 	}
@@ -43,29 +43,40 @@ func (a *Archive) tidy(ctx context.Context, state sm.State) error {
 	return a.dropClearedSends(ctx, state.LastBlockHeight)
 }
 
-// expiredBlocks lists the oldest blocks outside the window, and the sets of the handoffs among them.
-func (a *Archive) expiredBlocks(kept window, handoffs []Handoff) (heights []int64, handoffSets map[string]bool, err error) {
-	handoffSets = map[string]bool{}
+// expiredBlocks lists the oldest blocks outside the window, and the sets of those among them that are kept all the same.
+func (a *Archive) expiredBlocks(kept window, handoffs []Handoff) (heights []int64, keptSets map[string]bool, err error) {
+	keptSets = map[string]bool{}
 	err = a.store.scan(blockTable.key(), func(_, value []byte) error {
 		var block Block
 		if err := block.Unmarshal(value); err != nil {
 			return err
 		}
 		header, err := cmt.HeaderFromProto(&block.Header)
-		switch {
+		if err != nil {
+			return err
+		}
+		if len(heights) == tidyBatch || !kept.excludes(&header) {
+			return errStop
+		}
+		switch needed, err := a.store.showsSend(header.Height); {
 		case err != nil:
 			return err
-		case len(heights) == tidyBatch || !kept.excludes(&header):
-			return errStop
-		case slices.ContainsFunc(handoffs, func(h Handoff) bool { return h.Height == header.Height }):
-			handoffSets[string(header.ValidatorsHash)] = true
-			handoffSets[string(header.NextValidatorsHash)] = true
+		case needed, slices.ContainsFunc(handoffs, func(h Handoff) bool { return h.Height == header.Height }):
+			keptSets[string(header.ValidatorsHash)] = true
+			keptSets[string(header.NextValidatorsHash)] = true
 		default:
 			heights = append(heights, header.Height)
 		}
 		return nil
 	})
-	return heights, handoffSets, err
+	return heights, keptSets, err
+}
+
+// showsSend reports whether an uncleared send needs a header. One outside transactions is found by its block's, and its results name the next.
+func (s *store) showsSend(height int64) (bool, error) {
+	own, err := s.packetsAt(place{height, outsideTxs})
+	parents, parentErr := s.packetsAt(place{height - 1, outsideTxs})
+	return slices.ContainsFunc(append(own, parents...), func(p Packet) bool { return !p.ID.Acknowledged }), errors.Join(err, parentErr)
 }
 
 // dropHistory removes blocks, with their sets and acknowledgements. Only the other chain knows when

@@ -33,6 +33,7 @@ import (
 	"example.org/changeover/node/internal/anchor"
 	"example.org/changeover/node/internal/disk"
 	"example.org/changeover/node/internal/errand"
+	"example.org/changeover/node/internal/hearsay"
 	"example.org/changeover/node/internal/statesync/join"
 )
 
@@ -79,7 +80,7 @@ func Join(defaultHome string, newApp servertypes.AppCreator, addFlags func(*cobr
 	cmd.Example = "join --chain-rpc https://rpc.example.org --provider-rpc http://localhost:36657 --provider-client 07-tendermint-7"
 	set := cmd.Flags()
 	set.StringSliceVar(&flags.rpc, "chain-rpc", nil, "the chain's RPC servers; by default, rpc_servers in config.toml")
-	set.StringSliceVar(&flags.peers, "peers", nil, "peers as id@host:port; by default those in config.toml, or else the RPC server, with its peers as seeds")
+	set.StringSliceVar(&flags.peers, "peers", nil, "peers as id@host:port; by default those in config.toml, or else, as strangers, the RPC server and its peers")
 	set.StringVar(&flags.provider, "provider-rpc", "", "a node of the provider that you trust")
 	set.StringVar(&flags.providerClient, "provider-client", "", "the provider's light client of the chain")
 	set.Int64Var(&flags.trustHeight, "trust-height", 0, "a recent height of the chain")
@@ -178,7 +179,7 @@ func (j joinFlags) ask(ctx context.Context, config *cmtconfig.Config) error {
 	}
 	// Not before, or a mistaken --chain-rpc would leave another chain's file in the home.
 	if fetched != nil {
-		if err := tempfile.WriteFileAtomic(config.GenesisFile(), fetched, 0o600); err != nil {
+		if err := hearsay.SaveGenesis(config, fetched); err != nil {
 			return err
 		}
 	}
@@ -187,8 +188,9 @@ func (j joinFlags) ask(ctx context.Context, config *cmtconfig.Config) error {
 		if err != nil {
 			return fmt.Errorf("finding peers: %w: name some with --peers", err)
 		}
-		// A persistent peer is believed in things that nothing proves, and the operator has chosen only the server.
-		config.P2P.PersistentPeers, config.P2P.Seeds = strings.Join(own, ","), strings.Join(peers, ",")
+		// Not as persistent peers, who are believed in things that nothing proves.
+		config.P2P.Seeds = strings.Join(append(own, peers...), ",")
+		return hearsay.SavePeer(config, strings.Join(own, ","))
 	}
 	return nil
 }

@@ -94,7 +94,7 @@ func CheckServers(ctx context.Context, chainID string, height int64, servers []s
 }
 
 // FetchGenesis returns a server's word for the genesis file. A node that joins takes only
-// the chain's name and first height from it, and the light client would fail on a false name.
+// the chain's name from it, and the light client would fail on a false name.
 func FetchGenesis(ctx context.Context, servers []string) (chainID string, text []byte, err error) {
 	err = firstToAnswer(ctx, servers, genesisTimeout, func(ctx context.Context, rpc *rpchttp.HTTP, _ string) error {
 		text = nil
@@ -109,10 +109,14 @@ func FetchGenesis(ctx context.Context, servers []string) (chainID string, text [
 			parts = answer.TotalChunks
 		}
 		genesis, err := cmttypes.GenesisDocFromJSON(text)
-		if err == nil {
-			chainID = genesis.ChainID
+		if err != nil {
+			return err
 		}
-		return err
+		if time.Until(genesis.GenesisTime) > maxClockDrift { // CometBFT would sleep until then
+			return fmt.Errorf("it says that the chain begins only at %s", genesis.GenesisTime)
+		}
+		chainID = genesis.ChainID
+		return nil
 	})
 	return chainID, text, err
 }

@@ -273,7 +273,14 @@ func (j *joiner) takeSnapshot(ctx context.Context, offer offer) (Result, error) 
 		return Result{}, err
 	}
 	fetched := time.Now()
-	if err := chunks.verify(offer.Snapshot, result.State.AppHash, j.Extensions); err != nil {
+	fromListed := slices.ContainsFunc(j.snapshots.offers.holders(offer.id), j.snapshots.offers.listed)
+	mayGoOn := func() error {
+		if !fromListed && j.snapshots.offers.turnIsOver(offer.id, time.Since(began), 0, j.Comet.StateSync.ChunkRequestTimeout) {
+			return errTurnOver
+		}
+		return ctx.Err()
+	}
+	if err := chunks.verify(offer.Snapshot, result.State.AppHash, j.Extensions, mayGoOn); err != nil {
 		return Result{}, err
 	}
 	verified := time.Now()

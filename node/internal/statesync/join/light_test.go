@@ -26,6 +26,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/ibcclient"
+	"example.org/changeover/internal/knownbug"
 )
 
 const servedChainID = "served-1"
@@ -33,10 +34,10 @@ const servedChainID = "served-1"
 // signedChain is a run of light blocks from height 1.
 type signedChain []*cmttypes.LightBlock
 
-// newSignedChain has validators of its own, and gives every block the same app hash.
-func newSignedChain(t *testing.T, blocks int, appHash []byte) signedChain {
+// newSignedChain has validators of its own, and gives its twelve blocks the same app hash.
+func newSignedChain(t *testing.T, appHash []byte) signedChain {
 	set, keys := cmttypes.RandValidatorSet(3, 10)
-	return signedChain(nil).extend(t, blocks, appHash, set, keys, set)
+	return signedChain(nil).extend(t, 12, appHash, set, keys, set)
 }
 
 // extend returns the chain with so many more blocks, of which the last hands over to successors.
@@ -120,7 +121,7 @@ func (c signedChain) lightClient(trusted int64, servers ...string) *lightClient 
 
 // CometBFT checks a block id as it reads it from protobuf, but not as it reads it from JSON. It panics when it comes to a signature.
 func TestACommitWithAMalformedBlockIDIsAnErrorAndNoPanic(t *testing.T) {
-	chain := newSignedChain(t, 12, []byte("true"))
+	chain := newSignedChain(t, []byte("true"))
 	liar := serveBlocks(t, func(height int64) (*cmttypes.LightBlock, error) {
 		block, err := chain.at(height)
 		if err != nil {
@@ -167,7 +168,7 @@ func TestAnRPCServerCannotCrashTheNodeWithACommitThatHasNoHeader(t *testing.T) {
 // The first server gives a forged header, and then says that it lacks the ones that lead to it. The second is honest.
 func TestAHeaderBelowTheTrustedHeightIsTheChains(t *testing.T) {
 	const sought, trusted = 5, 10
-	chain, forged := newSignedChain(t, 12, []byte("true")), newSignedChain(t, 12, []byte("false"))
+	chain, forged := newSignedChain(t, []byte("true")), newSignedChain(t, []byte("false"))
 	liar := serveBlocks(t, func(height int64) (*cmttypes.LightBlock, error) {
 		switch {
 		case height == sought:
@@ -189,15 +190,15 @@ func TestAHeaderBelowTheTrustedHeightIsTheChains(t *testing.T) {
 // As above, but the forged header is the chain's own with another app hash. It stays among those that the light client trusts.
 func TestOneLyingServerOfTwoCannotHaveAFalseAppHashVouchedFor(t *testing.T) {
 	const sought, trusted = 5, 10
-	chain := newSignedChain(t, 12, []byte("true"))
+	chain := newSignedChain(t, []byte("true"))
 	header, commit := *chain[sought-1].Header, *chain[sought-1].Commit
 	header.AppHash = []byte("false")
 	commit.BlockID.Hash = header.Hash() // none of its signatures holds any more
 	liar := serveBlocks(t, func(height int64) (*cmttypes.LightBlock, error) {
-		switch {
-		case height == sought:
+		switch height {
+		case sought:
 			return &cmttypes.LightBlock{SignedHeader: &cmttypes.SignedHeader{Header: &header, Commit: &commit}, ValidatorSet: chain[sought-1].ValidatorSet}, nil
-		case height == trusted-1:
+		case trusted - 1:
 			return nil, fmt.Errorf("height %d is not available, lowest height is %d", height, trusted)
 		}
 		return chain.at(height)
@@ -211,7 +212,7 @@ func TestOneLyingServerOfTwoCannotHaveAFalseAppHashVouchedFor(t *testing.T) {
 
 // Each round is one attempt of a joining node, which begins again with the same servers in the same order.
 func TestANodeJoinsThoughOneOfItsRPCServersIsDown(t *testing.T) {
-	chain := newSignedChain(t, 12, []byte("true"))
+	chain := newSignedChain(t, []byte("true"))
 	silent := func(t *testing.T) string { // as is a machine that has been switched off, behind a firewall or a proxy
 		server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 			_, _ = io.Copy(io.Discard, r.Body)
@@ -254,7 +255,7 @@ func TestANodeJoinsThoughOneOfItsRPCServersIsDown(t *testing.T) {
 // No hash covers priorities. But a header that was decided in round 0 names the proposer that they must give.
 func TestFalseProposerPrioritiesAreRefusedIfTheHeadersShowIt(t *testing.T) {
 	const height = 8
-	chain := newSignedChain(t, 12, []byte("true"))
+	chain := newSignedChain(t, []byte("true"))
 	liar := serveBlocks(t, func(height int64) (*cmttypes.LightBlock, error) {
 		block, err := chain.at(height)
 		if err != nil {
@@ -297,4 +298,27 @@ func TestOneHonestServerOfTwoShowsUpAForkByValidatorsWhoHaveLeft(t *testing.T) {
 	require.ErrorIs(t, err, errFork)
 	_, err = common.lightClient(3, liar, honest).vouch(t.Context(), 20)
 	require.ErrorContains(t, err, "does not follow", "at a height that the chain has not reached")
+}
+
+// The lie is about the validator whose turn comes after the two that are checked.
+func TestALieAboutPrioritiesThatShowsOnlyLaterIsRefused(t *testing.T) {
+	if knownbug.Open(t, "J18") {
+		return
+	}
+	const height = 8
+	chain := newSignedChain(t, []byte("true"))
+	truth := chain[height+2].ProposerAddress
+	liar := serveBlocks(t, func(height int64) (*cmttypes.LightBlock, error) {
+		block, err := chain.at(height)
+		if err != nil {
+			return nil, err
+		}
+		set := block.ValidatorSet.Copy()
+		i, _ := set.GetByAddress(truth)
+		set.Validators[i].ProposerPriority -= set.TotalVotingPower()
+		return &cmttypes.LightBlock{SignedHeader: block.SignedHeader, ValidatorSet: set}, nil
+	})
+	if result, err := chain.lightClient(3, liar, liar).vouch(t.Context(), height); err == nil {
+		require.Equal(t, truth, result.State.NextValidators.CopyIncrementProposerPriority(1).GetProposer().Address)
+	}
 }

@@ -10,7 +10,6 @@ import (
 
 	"github.com/cometbft/cometbft/light"
 	"github.com/cometbft/cometbft/light/provider"
-	lighthttp "github.com/cometbft/cometbft/light/provider/http"
 	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
 	cmttypes "github.com/cometbft/cometbft/types"
 
@@ -29,10 +28,10 @@ const (
 // server is an RPC server, and what it has proven. It is put one question at a time. Within that,
 // a block may be asked of it ahead of need, since each takes two round trips.
 type server struct {
-	address  string
-	rpc      *rpchttp.HTTP
-	provider provider.Provider
-	trust    light.TrustOptions
+	address string
+	rpc     *rpchttp.HTTP
+	chainID string
+	trust   light.TrustOptions
 
 	fetches  map[int64]*fetch
 	verified verified
@@ -53,7 +52,7 @@ func dialServer(chainID, address string, trust light.TrustOptions) (*server, err
 	if err != nil {
 		return nil, err
 	}
-	return &server{address: address, rpc: rpc, provider: lighthttp.NewWithClient(chainID, rpc), trust: trust, fetches: map[int64]*fetch{}, grace: firstGrace}, nil
+	return &server{address: address, rpc: rpc, chainID: chainID, trust: trust, fetches: map[int64]*fetch{}, grace: firstGrace}, nil
 }
 
 // unverified takes a height of zero for the latest. The block is of the right chain and height, and has the validators that it names.
@@ -75,7 +74,6 @@ func (s *server) fetch(ctx context.Context, height int64) *fetch {
 		s.fetches[height] = f
 		go func() {
 			defer close(f.done)
-			defer admit.Recover(&f.err)
 			f.block, f.err = s.awaitBlock(ctx, height)
 		}()
 	}
@@ -89,7 +87,7 @@ func (s *server) awaitBlock(ctx context.Context, height int64) (*cmttypes.LightB
 	ctx, cancel := context.WithTimeout(ctx, serverTimeout)
 	defer cancel()
 	for began := time.Now(); ; {
-		block, err := s.provider.LightBlock(ctx, height)
+		block, err := admit.LightBlock(ctx, s.rpc, s.chainID, height)
 		if !errors.Is(err, provider.ErrHeightTooHigh) || time.Since(began) > serverLag || !wait.Sleep(ctx, serverLag/30) {
 			return block, err
 		}

@@ -2,14 +2,18 @@ package join
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 	"strconv"
+	"time"
 
 	"cosmossdk.io/store/snapshots"
 	snapshottypes "cosmossdk.io/store/snapshots/types"
+	protoio "github.com/cosmos/gogoproto/io"
+	"github.com/cosmos/gogoproto/proto"
 )
 
 // spool is a directory that holds one snapshot's chunks until they are imported.
@@ -39,7 +43,8 @@ func (s spool) write(index uint32, chunk []byte) error {
 func (s spool) read(index uint32) ([]byte, error) { return os.ReadFile(s.path(index)) }
 
 // verify checks that the chunks are the state that has this app hash, and that they have each of the extensions.
-func (s spool) verify(snapshot snapshottypes.Snapshot, trustedAppHash []byte, extensions []string) error {
+// A chunk may unpack to a thousand times its size, so it gives up as soon as mayGoOn fails.
+func (s spool) verify(snapshot snapshottypes.Snapshot, trustedAppHash []byte, extensions []string, mayGoOn func() error) error {
 	chunks, done := make(chan io.ReadCloser), make(chan struct{})
 	go func() {
 		defer close(chunks)
@@ -61,13 +66,34 @@ func (s spool) verify(snapshot snapshottypes.Snapshot, trustedAppHash []byte, ex
 	if err != nil {
 		return fmt.Errorf("%w: %w", errFalse, err)
 	}
-	items := &extensionSpotter{Reader: stream}
+	watched := &watchedItems{Reader: stream, mayGoOn: mayGoOn}
+	items := &extensionSpotter{Reader: watched}
 	appHash, err := hashState(items)
-	if err != nil {
+	if err == nil && bytes.Equal(appHash, trustedAppHash) {
+		err = items.require(extensions)
+		return cmp.Or(watched.stopped, err)
+	}
+	if watched.stopped != nil {
+		return watched.stopped
+	} else if err != nil {
 		return fmt.Errorf("%w: %w", errFalse, err)
 	}
-	if !bytes.Equal(appHash, trustedAppHash) {
-		return fmt.Errorf("%w: its app hash is %X, and the chain's is %X", errFalse, appHash, trustedAppHash)
+	return fmt.Errorf("%w: its app hash is %X, and the chain's is %X", errFalse, appHash, trustedAppHash)
+}
+
+// watchedItems asks now and then whether to go on.
+type watchedItems struct {
+	protoio.Reader
+	mayGoOn func() error
+	asked   time.Time
+	stopped error
+}
+
+func (w *watchedItems) ReadMsg(message proto.Message) error {
+	if time.Since(w.asked) > 100*time.Millisecond {
+		if w.asked, w.stopped = time.Now(), w.mayGoOn(); w.stopped != nil {
+			return w.stopped
+		}
 	}
-	return items.require(extensions)
+	return w.Reader.ReadMsg(message)
 }

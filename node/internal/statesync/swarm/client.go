@@ -234,6 +234,7 @@ func (c *Client) chooseManifest(ctx context.Context, above int64) (tree.Manifest
 	c.peers.wantBlocks(0)
 	appHash, err := c.appHash(ctx, height, tip)
 	if err != nil {
+		c.blameForUnprovable(ctx, height)
 		return tree.Manifest{}, fmt.Errorf("the light client: %w", err)
 	}
 	manifest, err := c.fetchManifest(ctx, height, appHash)
@@ -241,6 +242,20 @@ func (c *Client) chooseManifest(ctx context.Context, above int64) (tree.Manifest
 		return tree.Manifest{}, err
 	}
 	return manifest, c.checkSpace(ctx, height)
+}
+
+// blameForUnprovable strikes those who offer a checkpoint whose app hash cannot be had, or it would be chosen for ever.
+// If the light client has no tip either, the failure is its servers'.
+func (c *Client) blameForUnprovable(ctx context.Context, checkpoint int64) {
+	if _, err := c.config.Tip(ctx); err != nil {
+		return
+	}
+	c.begun = 0
+	for _, p := range c.peers.usable() {
+		if p.whole(checkpoint) || p.Fetching == checkpoint {
+			c.peers.strike(p.address)
+		}
+	}
 }
 
 // checkSpace goes by the peers' word for the size. It returns ErrNoSpace only if that is more than strangers, or one liar, could bring about.

@@ -8,11 +8,13 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"time"
 
 	"cosmossdk.io/log"
 	snapshottypes "cosmossdk.io/store/snapshots/types"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/statesync/extension"
 )
 
@@ -145,4 +147,34 @@ func TestManyWhoAskShareOneInventory(t *testing.T) {
 		}
 	}
 	require.Len(t, made, 1)
+}
+
+// An honest peer has to read every contract in order to make an inventory. A liar has nothing to read.
+func TestTwoListedPeersOutvoteAThirdThatAnswersSooner(t *testing.T) {
+	for _, takes := range []time.Duration{time.Second, turnLimit + 2*time.Second} {
+		t.Run(fmt.Sprint("theirs take ", takes), func(t *testing.T) {
+			t.Parallel()
+			c := newChain(t, 25)
+			slowly := func(uint64) string { time.Sleep(takes); return "true" }
+			require.Equal(t, "true", c.joinWithNotes(c.validator(nil).supply(always("false")), c.validator(nil).supply(slowly), c.validator(nil).supply(slowly)))
+		})
+	}
+}
+
+func TestALiarDoesNotWinBecauseHonestPeersDifferByAnUpload(t *testing.T) {
+	t.Parallel()
+	c := newChain(t, 25)
+	uploads := func(height uint64) string { return fmt.Sprint("uploaded: ", height > 23) }
+	liar, early := c.validator(nil).supply(always("false")), c.validator(nil).supply(uploads)
+	made := func(m *member) bool {
+		_, err := m.extensions.Load().Inventory(0)
+		return err == nil
+	}
+	late := c.validator(on(PathInventory, after(0, func() {
+		for (!made(liar) || !made(early)) && wait.Sleep(t.Context(), 10*time.Millisecond) {
+			continue
+		}
+		c.advance(3)
+	}))).supply(uploads)
+	require.Equal(t, "uploaded: true", c.joinWithNotes(liar, early, late))
 }

@@ -35,16 +35,37 @@ func (c *Client) chooseInventory(ctx context.Context) (backedInventory, error) {
 	slices.SortStableFunc(peers, func(a, b peer) int {
 		return cmp.Or(cmp.Compare(a.strikes, b.strikes), compareBools(a.Validator, b.Validator))
 	})
-	answers := c.gatherInventories(ctx, peers)
+	answers := c.gatherInventories(ctx, peers, c.db.Latest().Version)
 	if len(answers) == 0 {
 		return backedInventory{}, cmp.Or(ctx.Err(), ErrNoInventory)
 	}
-	return mostBacked(answers), nil
+	if len(answers) < inventoriesAsked || twoAgree(answers) {
+		return mostBacked(answers), nil
+	}
+	// Honest peers differ if something was uploaded between their heights. The middle height is not one liar's to choose.
+	heights := []int64{answers[0].Height, answers[1].Height, answers[2].Height}
+	slices.Sort(heights)
+	for _, atLeast := range []int64{heights[1], heights[1] + 1} {
+		if answers = c.gatherInventories(ctx, peers, atLeast); twoAgree(answers) {
+			return mostBacked(answers), nil
+		}
+	}
+	return backedInventory{}, cmp.Or(ctx.Err(), errors.New("no two listed peers agree on the snapshot extensions"))
 }
 
-// gatherInventories goes on to another peer for each that has none. Once one has answered, the rest get as long again.
-func (c *Client) gatherInventories(ctx context.Context, peers []peer) (answers []backedInventory) {
-	began, height := time.Now(), c.db.Latest().Version
+func twoAgree(answers []backedInventory) bool {
+	for i, a := range answers {
+		if slices.ContainsFunc(answers[:i], func(b backedInventory) bool { return a.Matches(b.Inventory) }) {
+			return true
+		}
+	}
+	return false
+}
+
+// gatherInventories goes on to another peer for each that has none. A liar has nothing to read, and so is the first to answer.
+// So peers that are making one are waited for as long as they could outvote what has come, and then as long again as it has taken.
+func (c *Client) gatherInventories(ctx context.Context, peers []peer, height int64) (answers []backedInventory) {
+	began := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, inventoryLimit)
 	defer cancel()
 	results := make(chan backedInventory)
@@ -54,10 +75,12 @@ func (c *Client) gatherInventories(ctx context.Context, peers []peer) (answers [
 			asking, peers = asking+1, peers[1:]
 			continue
 		}
+		if len(answers) > 0 && (twoAgree(answers) || asking+len(answers) < inventoriesAsked) {
+			time.AfterFunc(max(turnLimit, time.Since(began)), cancel)
+		}
 		asking--
 		if result := <-results; result.from != nil {
 			answers = append(answers, result)
-			time.AfterFunc(max(turnLimit, time.Since(began)), cancel)
 		}
 	}
 	return answers

@@ -266,7 +266,7 @@ func (p *peers) ask(ctx context.Context, address, path string, height int64, bod
 	frames := bufio.NewReaderSize(watchedReader{response.Body, silence}, buffer)
 	for credited := path == PathStatus; err == nil; {
 		var frame []byte
-		if frame, err = p.nextFrame(ctx, address, frames, most); errors.Is(err, io.EOF) {
+		if frame, err = p.nextFrame(ctx, address, path, frames, most); errors.Is(err, io.EOF) {
 			return nil
 		} else if err == nil {
 			silence.Stop() // the time that take needs is not the peer's
@@ -288,8 +288,11 @@ func (p *peers) ask(ctx context.Context, address, path string, height int64, bod
 }
 
 // nextFrame reads only one large frame at a time from strangers, who could otherwise fill the memory with what will not verify.
-func (p *peers) nextFrame(ctx context.Context, address string, frames *bufio.Reader, most int) ([]byte, error) {
+func (p *peers) nextFrame(ctx context.Context, address, path string, frames *bufio.Reader, most int) ([]byte, error) {
 	if prefix, err := frames.Peek(4); err == nil && binary.BigEndian.Uint32(prefix) > maxCommonBytes && !p.isListed(address) {
+		if path == PathChangesets && binary.BigEndian.Uint32(prefix) > maxStrangersChangesetBytes {
+			return nil, errTooLarge
+		}
 		select {
 		case p.largeFrame <- struct{}{}:
 			defer func() { <-p.largeFrame }()

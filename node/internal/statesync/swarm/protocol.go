@@ -40,6 +40,10 @@ const (
 	maxSmallBytes  = 1 << 20 // a request, a status, a manifest or a header
 	maxCommonBytes = 4 << 20 // few chunks and changesets are larger
 	maxLargeBytes  = 256 << 20
+
+	// A changeset shows itself false only once it has been applied, and a true one can be padded. So a larger one is not taken from a stranger.
+	maxStrangersChangesetBytes = 16 << 20
+	maxStrangersEdits          = 1 << 18
 )
 
 // isBulky reports whether a path's answers are state, which may be large.
@@ -49,6 +53,8 @@ func isBulky(path string) bool {
 
 // errLie marks an answer that no honest peer would give.
 var errLie = errors.New("it is false")
+
+var errTooLarge = errors.New("a changeset so large is taken only from a listed peer")
 
 // interest is what a joining node wants kept for it. The height in the path is its checkpoint.
 type interest struct {

@@ -84,6 +84,9 @@ func (c *Client) applyUpTo(ctx context.Context, last int64, hashes *appHashes) e
 		expects: func(p peer) bool { return p.listed && p.Height <= height && p.Fetching <= height },
 		ask: func(t *turn) error {
 			return c.peers.ask(t.ctx, t.address, PathChangesets, height+1, encodeCount(last-height), func(changeset []byte) error {
+				if !c.peers.isListed(t.address) && tree.CountEdits(changeset) > maxStrangersEdits {
+					return errTooLarge
+				}
 				defer t.earn(time.Now())
 				if err := c.db.Apply(changeset, hashes.at(height+1)); errors.Is(err, tree.ErrForged) {
 					return fmt.Errorf("changeset %d: %w: %w", height+1, errLie, err)

@@ -1,15 +1,22 @@
 package swarm
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/cometbft/cometbft/libs/log"
+	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/wait"
 )
 
 // occupy opens connections that each say something and then neither write nor read.
@@ -112,4 +119,77 @@ func TestStrangersLeasesDoNotCrowdOutAFriends(t *testing.T) {
 	}
 	c.advance(3 * interval)
 	require.Contains(t, c.db.CheckpointVersions(), int64((2*maxLeases+1)*interval))
+}
+
+// The stranger names a checkpoint whose header nobody has any more, and says that it is fetching it too.
+func TestAStrangerCannotStopAJoinerWithACheckpointThatCannotBeChecked(t *testing.T) {
+	const oldestHeader = 15
+	for _, claimed := range []int64{oldestHeader + 1, 1} {
+		t.Run(fmt.Sprint("checkpoint ", claimed), func(t *testing.T) {
+			t.Parallel()
+			c := newChain(t, 25)
+			c.mu.Lock()
+			clear(c.headers[:oldestHeader-1])
+			c.mu.Unlock()
+			honest, joiner := c.validator(nil), c.member(false)
+			stranger := c.validator(func(w http.ResponseWriter, r *http.Request, _ http.Handler) {
+				if strings.HasPrefix(r.URL.Path, PathStatus) {
+					_ = writeFrame(w, fmt.Appendf(nil, `{"chain":"test","checkpoints":[%d],"fetching":%[1]d}`, claimed))
+				}
+			})
+			addresses := []string{honest.address, stranger.address}
+			client, err := NewClient(Config{
+				Chain: testChain, Peers: func() []string { return slices.Clone(addresses) }, Listed: func() []string { return nil }, Tip: c.tip,
+				Header: func(_ context.Context, height int64) (*cmttypes.Header, error) {
+					if header := c.Header(height); header != nil {
+						return header, nil
+					}
+					return nil, errors.New("light block not found")
+				},
+				Store: joiner, Server: joiner.Server, Progress: joiner.progress, Log: log.NewNopLogger(), UnverifiedHeaders: c.unverifiedHeaders,
+			})
+			require.NoError(t, err)
+			defer client.Close()
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			for len(client.peers.usable()) < len(addresses) && wait.Sleep(ctx, 5*time.Millisecond) {
+				continue
+			}
+			var last error
+			attempts := 0
+			for ; wait.Sleep(ctx, 20*time.Millisecond); attempts++ {
+				if _, err := client.Sync(ctx); err == nil {
+					return
+				} else if ctx.Err() == nil {
+					last = err
+				}
+			}
+			t.Fatalf("after %d attempts it still chooses checkpoint %d, and the worst peer has %d strikes: %v", attempts, client.begun, client.peers.worst, last)
+		})
+	}
+}
+
+// The block is honest, and sets one key again and again, which is just what padding looks like.
+func TestAStrangersChangesetIsBounded(t *testing.T) {
+	for name, writes := range map[string]struct{ count, bytes int }{"in writes": {maxStrangersEdits + 1, 1}, "in bytes": {17, 1 << 20}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newChain(t, 22)
+			records, value := c.db.Tree("records"), make([]byte, writes.bytes)
+			for range writes.count {
+				require.NoError(t, records.Set(key(1), value))
+			}
+			c.advance(3)
+			source, joiner := c.validator(nil), c.member(false)
+			source.stranger = true
+			ctx, cancel := context.WithTimeout(t.Context(), 2*turnLimit)
+			defer cancel()
+			_, err := joiner.join(ctx, source)
+			require.Error(t, err)
+			require.False(t, joiner.sawLie.Load())
+
+			source.stranger = false
+			joiner.mustJoin(source)
+		})
+	}
 }

@@ -1,0 +1,11 @@
+# J16. Behind stock peers a node was never ready
+
+**How it showed.** A node whose peers all ran stock CometBFT stayed in `filling_archive`.
+
+**Cause.** The archive could be filled only from a peer that kept one.
+
+**Fix.** When peers have brought nothing for ten seconds, the `rpc_servers` are asked: for commits, validators and evidence, and by their index for the blocks that hold packets. All of it passes the same checks as a peer's answer.
+
+**Tests.** `TestANodeBecomesReadyBehindStockPeers`, `TestAnArchiveIsFilledFromTheRPCOfAStockNode`. Two tests of a joiner with no archive now also deny it the first blocks by RPC.
+
+**Cost.** Two requests for each block, eight blocks at a time, to each server. No long history was tried. If every server says that it lacks a packet, that counts towards `archive-patience`, as a dialled peer's word does.

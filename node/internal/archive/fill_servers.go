@@ -1,0 +1,251 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
+	cmt "github.com/cometbft/cometbft/types"
+	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
+
+	"example.org/changeover/internal/admit"
+)
+
+// A stock node keeps no archive, but its RPC gives all that goes into one, for as long as it has the blocks.
+// So when peers have brought nothing for a while, the node's RPC servers are asked. What they give is verified as a peer's is.
+const (
+	serversAfter = 10 * time.Second
+	// serverTimeout is for one block, or one search.
+	serverTimeout = 10 * time.Second
+	// serversRest follows a round in which they gave nothing either.
+	serversRest = 5 * time.Second
+	searchPage  = 100
+)
+
+type server struct{ *rpchttp.HTTP }
+
+// serversToAsk returns none until the peers have had their time.
+func (k *filler) serversToAsk() (servers []server) {
+	if time.Since(k.began) < serversAfter || time.Since(k.peersHelped) < serversAfter || time.Now().Before(k.serversRestUntil) {
+		return nil
+	}
+	for _, address := range slices.Compact(slices.Clone(k.config.Servers)) { // a lone server is named twice
+		if rpc, err := admit.Dial(address); err == nil {
+			servers = append(servers, server{rpc})
+		}
+	}
+	return servers
+}
+
+// ancestorsFromServers takes the longest run that any gives, so one that is slow or lies holds nothing up for longer than a request.
+func (k *filler) ancestorsFromServers(ctx context.Context, child *cmt.Header, floor int64) (longest []*lightBlock) {
+	servers, count := k.serversToAsk(), int(min(maxBlocks, child.Height-floor))
+	ctx, cancel := context.WithTimeout(ctx, serverTimeout)
+	defer cancel()
+	runs := make(chan []*lightBlock, len(servers))
+	for _, s := range servers {
+		go func() { runs <- s.ancestors(ctx, child, count) }()
+	}
+	for range servers {
+		if run := <-runs; len(run) == count {
+			return run
+		} else if len(run) > len(longest) {
+			longest = run
+		}
+	}
+	if len(servers) > 0 && len(longest) == 0 {
+		k.serversRestUntil = time.Now().Add(serversRest)
+	}
+	return longest
+}
+
+func (s server) ancestors(ctx context.Context, child *cmt.Header, count int) []*lightBlock {
+	const atOnce = 8
+	var run []*lightBlock
+	for len(run) < count {
+		blocks := make([]*lightBlock, min(atOnce, count-len(run)))
+		var asking sync.WaitGroup
+		for i := range blocks {
+			asking.Go(func() { blocks[i], _ = s.lightBlock(ctx, child.ChainID, child.Height-1-int64(i)) })
+		}
+		asking.Wait()
+		for _, block := range blocks {
+			if block == nil || block.verifyParent(child) != nil {
+				return run
+			}
+			run, child = append(run, block), block.header
+		}
+	}
+	return run
+}
+
+func (k *filler) aloneFromServers(ctx context.Context, height int64, trustedHash []byte) *lightBlock {
+	state, err := k.comet.states.Load()
+	servers := k.serversToAsk()
+	if err != nil || len(servers) == 0 {
+		return nil
+	}
+	for _, s := range servers {
+		if block, err := s.lightBlock(ctx, state.ChainID, height); err == nil && block.verifyAlone(trustedHash) == nil {
+			return block
+		}
+	}
+	k.serversRestUntil = time.Now().Add(serversRest)
+	return nil
+}
+
+// lightBlock returns one that is well formed, as a peer's is once it is unpacked.
+func (s server) lightBlock(ctx context.Context, chainID string, height int64) (_ *lightBlock, err error) {
+	defer admit.Recover(&err)
+	ctx, cancel := context.WithTimeout(ctx, serverTimeout)
+	defer cancel()
+	given, err := admit.LightBlock(ctx, s.HTTP, chainID, height)
+	if err != nil {
+		return nil, err
+	}
+	block, sets := &lightBlock{header: given.Header, commit: given.Commit}, []*cmt.ValidatorSet{given.ValidatorSet}
+	for _, validator := range given.ValidatorSet.Validators {
+		block.priorities = append(block.priorities, validator.ProposerPriority)
+	}
+	if !bytes.Equal(given.NextValidatorsHash, given.ValidatorsHash) {
+		next, err := admit.LightBlock(ctx, s.HTTP, chainID, height+1)
+		if err != nil {
+			return nil, err
+		}
+		sets = append(sets, next.ValidatorSet)
+	}
+	if block.verifyEvidence() != nil { // so it carried some
+		whole, err := s.Block(ctx, &height)
+		if err != nil {
+			return nil, err
+		}
+		evidence, err := whole.Block.Evidence.ToProto()
+		if err != nil {
+			return nil, err
+		}
+		block.evidence = *evidence
+	}
+	return block.pack().unpack(func(hash []byte) (*storedSet, error) {
+		if i := slices.IndexFunc(sets, func(set *cmt.ValidatorSet) bool { return bytes.Equal(set.Hash(), hash) }); i >= 0 {
+			return storedSetOf(sets[i])
+		}
+		return nil, errors.New("a block came without its validator set")
+	})
+}
+
+// packetsFromServers takes off wanted what the servers prove. It reports whether they have all answered.
+func (k *filler) packetsFromServers(ctx context.Context, servers []server, route Route, wanted map[PacketID][]byte) (answered bool, _ error) {
+	// State commits for ever to acknowledgements that have long expired. If peers have an archive, servers are spared the search for those.
+	if inOrder(wanted)[0].Acknowledged && !k.peersHelped.IsZero() {
+		return false, nil
+	}
+	answered = len(servers) > 0
+	for _, s := range servers {
+		if len(wanted) == 0 {
+			break
+		}
+		found, err := s.search(ctx, wanted, k.Extent().Lowest)
+		answered = answered && err == nil
+		for _, height := range slices.Sorted(maps.Keys(found)) {
+			emissions, err := s.emissions(ctx, height)
+			if errors.Is(err, context.DeadlineExceeded) {
+				answered = false
+				break
+			} else if err != nil { // the block is pruned, and the index is not
+				emissions = found[height]
+			}
+			for i := range emissions {
+				emissions[i].Packets = slices.DeleteFunc(emissions[i].Packets, func(p Packet) bool { return wanted[p.ID] == nil })
+			}
+			if lie, err := k.storePackets(emissions, route, wanted); err != nil {
+				return false, err
+			} else if lie != nil {
+				k.logger.Error("An RPC server has served a false packet", "server", s.Remote(), "err", lie)
+				break
+			}
+		}
+	}
+	return answered, nil
+}
+
+// search returns the heights at which the server says that some packets of one kind and channel were emitted, with what its index has of them.
+func (s server) search(ctx context.Context, wanted map[PacketID][]byte, lowest int64) (found map[int64][]Emission, err error) {
+	defer admit.Recover(&err)
+	ids, found := inOrder(wanted), map[int64][]Emission{}
+	first, last := ids[0], ids[len(ids)-1]
+	event, end := channeltypes.EventTypeSendPacket, endKeys(first.Acknowledged).channel
+	if first.Acknowledged {
+		event = channeltypes.EventTypeWriteAck
+	}
+	if first.isV2() {
+		end = endKeys(first.Acknowledged).client
+	}
+	query := fmt.Sprintf("%[1]s.%[2]s='%[3]s' AND %[1]s.%[4]s>=%[5]d AND %[1]s.%[4]s<=%[6]d", event, end, first.Channel, channeltypes.AttributeKeySequence, first.Sequence, last.Sequence)
+	ctx, cancel := context.WithTimeout(ctx, 6*serverTimeout)
+	defer cancel()
+	provable := ""
+	if first.Acknowledged {
+		provable = fmt.Sprintf(" AND %s>=%d", cmt.TxHeightKey, lowest)
+	}
+	unfound := maps.Clone(wanted)
+	for page := 1; len(unfound) > 0; page++ {
+		answer, err := s.TxSearch(ctx, query+provable, false, &page, new(searchPage), "asc")
+		if err != nil {
+			return found, err
+		}
+		for _, tx := range answer.Txs {
+			packets := slices.DeleteFunc(packetsIn(tx.TxResult.Events), func(p Packet) bool { return unfound[p.ID] == nil })
+			for _, packet := range packets {
+				delete(unfound, packet.ID)
+			}
+			if len(packets) > 0 {
+				found[tx.Height] = append(found[tx.Height], Emission{Height: tx.Height, Packets: packets, Tx: wrapping(tx.Tx, tx.Index)})
+			}
+		}
+		if len(answer.Txs) == 0 || page*searchPage >= answer.TotalCount {
+			break
+		}
+	}
+	for page := 1; !first.Acknowledged && len(unfound) > 0 && len(found) < 2*len(wanted); page++ {
+		answer, err := s.BlockSearch(ctx, query, &page, new(searchPage), "asc")
+		if err != nil {
+			return found, err
+		}
+		for _, block := range answer.Blocks[:min(len(answer.Blocks), searchPage)] {
+			if height := block.Block.Height; found[height] == nil {
+				found[height] = []Emission{}
+			}
+		}
+		if len(answer.Blocks) == 0 || page*searchPage >= answer.TotalCount {
+			break
+		}
+	}
+	return found, nil
+}
+
+// emissions proves a block's packet events as a node that had executed it would.
+func (s server) emissions(ctx context.Context, height int64) (_ []Emission, err error) {
+	defer admit.Recover(&err)
+	ctx, cancel := context.WithTimeout(ctx, serverTimeout)
+	defer cancel()
+	block, err := s.Block(ctx, &height)
+	if err != nil {
+		return nil, err
+	}
+	results, err := s.BlockResults(ctx, &height)
+	if err != nil {
+		return nil, err
+	}
+	if len(results.TxsResults) != len(block.Block.Txs) {
+		return nil, errors.New("the results are not the block's")
+	}
+	return emissionsOf(&abci.RequestFinalizeBlock{Height: height, Txs: block.Block.Txs.ToSliceOfBytes()},
+		&abci.ResponseFinalizeBlock{TxResults: results.TxsResults, Events: results.FinalizeBlockEvents})
+}
