@@ -254,7 +254,22 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [T13. A command that only reads could prune an archive](bug-T13-reading-pruned.md)
 - [T14. A stock store with a slash in its name was deleted](bug-T14-slash-in-a-name.md)
 - [T15. Three small flaws of healing](bug-T15-three-small-ones.md)
+- [J1. RPC servers could put a joining node on a false chain](bug-J1-a-false-chain.md)
 - [J2. One answer from an RPC server ended a running validator](bug-J2-an-answer-that-panics.md)
+- [J3. One RPC server that was down kept a node from joining or mending](bug-J3-a-server-that-is-down.md)
+- [J5. `join` believed the RPC server's genesis file](bug-J5-a-false-genesis-file.md)
+- [J6. A stranger's changeset took sixty times its size in memory, and padding was kept](bug-J6-a-padded-changeset.md)
+- [J7. A lying peer could make honest archives look like liars](bug-J7-an-unproven-transaction.md)
+- [J8. One stranger stopped a joiner with a checkpoint that could not be checked](bug-J8-a-checkpoint-with-no-header.md)
+- [J9. An IBC v2 acknowledgement was accepted with a forged packet](bug-J9-a-forged-v2-packet.md)
+- [J10. One lie about consensus parameters ruined a home for good](bug-J10-false-consensus-parameters.md)
+- [J11. A listed liar was not outvoted if it answered first](bug-J11-a-liar-that-answers-first.md)
+- [J12. A stranger's one chunk took minutes to verify](bug-J12-a-chunk-that-unpacks-for-minutes.md)
+- [J13. A lying peer could make an uncleared send vanish](bug-J13-a-send-that-vanishes.md)
+- [J16. Behind stock peers a node was never ready](bug-J16-behind-stock-peers.md)
+- [J17. Without `--peers`, the RPC server chose a listed peer](bug-J17-the-server-chose-a-listed-peer.md)
+- [J18. An RPC server could give false proposer priorities](bug-J18-false-proposer-priorities.md)
+- [J19. The archive did not answer `tx`](bug-J19-tx-by-hash.md)
 - [F1. Two transactions that shared eight bytes of hash filled the mempool](bug-F1-namesakes.md)
 - [F2. Two transactions halted a chain whose `ProcessProposal` runs the ante handler](bug-F2-two-classes.md)
 - [F3. One large transaction made a new home's peers hang up on it](bug-F3-large-transaction.md)
