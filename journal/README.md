@@ -53,11 +53,11 @@ tried and dropped in that stretch, so their figures cannot be measured again. Th
 - [Seed 2015](failed-rehearsals.md#seed-2015-likewise) failed in the same way, and was the only one of the last 46 that did.
 - Seed 308 failed once with standard nodes. [A flaw that fits it](failed-rehearsals.md#seed-308-a-relay-that-no-block-would-take) is mended, but the failure was never reproduced.
 - [Five more seeds](seeds-on-a-shared-machine.md#five-that-were-short-of-cores), four standard and one mixed, failed on a machine that was given too much to run, and nothing was changed for them. In a mixed network, a late first proposer and an equivocator together once cost 23 s at the switch. Fewer than 500 fresh seeds have been run on this code.
-- A packet in a block that a stock node never indexed is [found by the state](seeds-on-a-shared-machine.md#seed-1006107-a-block-that-was-never-indexed), but not once that state is pruned, and late if thousands of others are past finding.
+- A packet in a block that a stock node never indexed is [found by the state](seeds-on-a-shared-machine.md#seed-1006107-a-block-that-was-never-indexed), and once that is pruned [by the blocks' results](bug-K2-unindexed-and-pruned.md), while any endpoint has them. It is found late if thousands of others are past finding.
 - Standard nodes carried 1,200 transactions a second across a handoff, [and not 1,600](both-kinds-checked.md#the-highest-rate-on-standard-nodes), with only two validators a side. A whole set that is down for 2 s costs a gap of about 10 s.
 - A standard node once stalled for 30 s in block sync, and then caught up too slowly. Two possible causes of the stall are mended, and the slowness is unexplained. Such a node now [turns to changesets](joining-far-apart.md#a-restart), unless it keeps history.
 - [A great backlog](backlogs.md) clears at 330 to 366 packets a second from waking to the last, and at 280 with standard nodes, on a busy machine. On 8 shared cores it is 236, which passes `backlog.toml` with 4 s to spare. The aim is 400, and [the limit is the stock chain's lock](backlogs.md#the-limit-is-the-stock-chains-lock). An ordered channel's goes one transaction at a time, and its rate has not been measured.
-- A stranger with 250 accounts can use up [a courier's budget](rescue.md#not-done) for a day, [or with 65 that send dear packets](internal-review-9.md#what-a-thief-can-still-do). Rescue has not been rehearsed with blocks slower than a second, or beside Hermes. [With 40 links](couriers-with-forty-links.md) it passed once, and no such run has been finished since the flaw that it showed was mended.
+- A stranger with 250 accounts can use up [a courier's budget](rescue.md#not-done) for a day, [or with about 100 that send dear packets](bug-K1-many-accounts.md). Rescue has not been rehearsed with blocks slower than a second, or beside Hermes. [With 40 links](couriers-with-forty-links.md) it passed once, and no such run has been finished since the flaw that it showed was mended.
 - `hermes-alone` failed once, on 4 cores. At more than five blocks a second [Hermes falls ever further behind](hermes-falls-behind.md), until it asks for proofs from pruned states. Four acknowledgements were left undelivered.
 - No relayer of IBC v2 but our own has been run.
 - While new nodes fetch state onto the validators' own disk, the slowest 1% of transactions [wait up to 3.4 times as long if that disk slows down](sharing-a-disk.md), where the aim is 1.5. `state-race.toml` met it in two runs of three, with a pacing of the import that did harm and has been taken back.
@@ -270,6 +270,8 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [J17. Without `--peers`, the RPC server chose a listed peer](bug-J17-the-server-chose-a-listed-peer.md)
 - [J18. An RPC server could give false proposer priorities](bug-J18-false-proposer-priorities.md)
 - [J19. The archive did not answer `tx`](bug-J19-tx-by-hash.md)
+- [V1. A backlog larger than a block stopped a courier for good](bug-V1-backlog-larger-than-a-block.md)
+- [V2. A courier's own gas estimate made it shun an innocent sender](bug-V2-own-gas-estimate.md)
 - [F1. Two transactions that shared eight bytes of hash filled the mempool](bug-F1-namesakes.md)
 - [F2. Two transactions halted a chain whose `ProcessProposal` runs the ante handler](bug-F2-two-classes.md)
 - [F3. One large transaction made a new home's peers hang up on it](bug-F3-large-transaction.md)
@@ -306,8 +308,31 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [A7. The route `consumer` took over other ports](bug-A7-ports.md)
 - [A8. The default `extension-folders` missed Gaia's light clients](bug-A8-light-client-folders.md)
 - [A9. `Load` could move x/distribution ahead of x/mint](bug-A9-turn.md)
+- [A11. Couriers served a dead client that bore the provider's name](bug-A11-a-dead-client-of-the-provider.md)
+- [C1. One answer from an endpoint crashed the courier](bug-C1-panics-from-an-endpoint.md)
+- [C2. A stranger's client whose trust level overflows emptied the account](bug-C2-overflowing-trust-level.md)
+- [C3. A lying endpoint emptied the account in seconds](bug-C3-a-liar-empties-the-account.md)
+- [C4. One large acknowledgement stopped rescue on a whole connection](bug-C4-one-large-acknowledgement.md)
+- [C5. One spoiled copy of header L was kept until a restart](bug-C5-a-spoiled-copy-of-l.md)
+- [C6. The 33rd client was never kept, and expired ones counted](bug-C6-the-33rd-client.md)
+- [C7. One endpoint that had stopped turned rescue off](bug-C7-a-stopped-endpoint.md)
+- [C8. `propose check` passed a proposal that halts the chain](bug-C8-a-proposal-that-halts.md)
+- [C9. A client that needed more headers than fit a request never crossed](bug-C9-a-long-path.md)
+- [C10. `propose` took a stranger's connection for the only one](bug-C10-the-only-connection.md)
+- [C11. Strangers' clients could use up the whole budget for refreshes](bug-C11-the-reserve-for-refreshes.md)
+- [C12. The doctor gave a tick for a courier that would not do the work](bug-C12-a-tick-for-an-idle-courier.md)
+- [C13. A lying endpoint could fill a courier's memory with events](bug-C13-events-fill-the-memory.md)
+- [C14. Packets behind an unwritten acknowledgement were never refunded](bug-C14-an-unwritten-acknowledgement.md)
+- [C15. An endpoint that hangs cost 10 s for every transaction](bug-C15-a-hanging-endpoint.md)
+- [C16. One transaction broke `status --json` for good](bug-C16-the-year-10000.md)
+- [C17. The headline sent away validators of the new set](bug-C17-who-may-leave.md)
+- [C18. `propose plan --patience 0s` wrote two minutes](bug-C18-a-patience-of-zero.md)
 - [U1. A clean restart turned the live checks off](bug-U1-clean-restart-excused.md)
 - [U3. False results from an honest node passed](bug-U3-false-results.md)
 - [U4. A fork that showed only in precommits passed](bug-U4-fork-in-precommits.md)
+- [K1. Many accounts use up the budget for packets](bug-K1-many-accounts.md)
+- [K2. A block that was never indexed was lost once its state was pruned](bug-K2-unindexed-and-pruned.md)
+- [K3. Nothing was carried over a connection with a delay](bug-K3-a-connection-with-a-delay.md)
+- [K4. The doctor passed a gas price that a link would refuse](bug-K4-the-doctors-blind-spots.md)
 - [K11. Full blocks left no room for heartbeats](bug-K11-full-blocks.md)
 - [K12. Nothing checked that `Ordinary.Install` comes last](bug-K12-ordinary-last.md)

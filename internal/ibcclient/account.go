@@ -136,6 +136,7 @@ func (a *Account) load(ctx context.Context) error {
 func (a *Account) sign(ctx context.Context, tx Tx) ([]byte, error) {
 	tx.AccountNumber, tx.Sequence = a.number, a.sequence
 	if tx.Gas == 0 {
+		tx.Fee = a.feeFor(1) // paying a fee takes gas too, however small it is
 		draft, err := tx.Sign(a.key)
 		if err != nil {
 			return nil, err
@@ -145,15 +146,22 @@ func (a *Account) sign(ctx context.Context, tx Tx) ([]byte, error) {
 			return nil, err
 		}
 		trial := simulated.trialOf(tx, a.options.MaxGas)
+		trial.GasLimit = min(max(trial.GasLimit, leastGas(ctx)), a.options.MaxGas)
 		if err := trial.review(ctx); err != nil {
 			return nil, err
 		}
 		tx.Gas = trial.GasLimit
 	}
-	if price := a.options.GasPrice; price.Denom != "" {
-		tx.Fee = sdk.NewCoins(sdk.NewCoin(price.Denom, price.Amount.MulInt64(int64(tx.Gas)).Ceil().TruncateInt()))
-	}
+	tx.Fee = a.feeFor(tx.Gas)
 	return tx.Sign(a.key)
+}
+
+func (a *Account) feeFor(gas uint64) sdk.Coins {
+	price := a.options.GasPrice
+	if price.Denom == "" {
+		return nil
+	}
+	return sdk.NewCoins(sdk.NewCoin(price.Denom, price.Amount.MulInt64(int64(gas)).Ceil().TruncateInt()))
 }
 
 var sequenceMismatch = regexp.MustCompile(`account sequence mismatch, expected (\d+)`)

@@ -15,6 +15,8 @@ import (
 	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
 	commitmenttypes "github.com/cosmos/ibc-go/v10/modules/core/23-commitment/types"
 	ibctm "github.com/cosmos/ibc-go/v10/modules/light-clients/07-tendermint"
+
+	"example.org/changeover/internal/admit"
 )
 
 // Client is a Tendermint light client on some host chain, as it was when it was read.
@@ -31,7 +33,15 @@ func (c *Client) Height() int64 { return int64(c.State.LatestHeight.RevisionHeig
 func (c *Client) Frozen() bool { return !c.State.FrozenHeight.IsZero() }
 
 // Expiry is when, by its host's block time, the client stops accepting headers.
-func (c *Client) Expiry() time.Time { return c.Consensus.Timestamp.Add(c.State.TrustingPeriod) }
+func (c *Client) Expiry() time.Time {
+	if expiry := c.Consensus.Timestamp.Add(c.State.TrustingPeriod); expiry.Before(latestExpiry) {
+		return expiry
+	}
+	return latestExpiry
+}
+
+// latestExpiry is within what JSON can say, in any time zone. A client's creator may date it as it likes.
+var latestExpiry = time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC)
 
 // Client reads one of the light clients that this chain hosts.
 func (c *Chain) Client(ctx context.Context, id string) (*Client, error) {
@@ -124,7 +134,8 @@ func (c *Client) Updates(ctx context.Context, source Source, target *cmttypes.Li
 }
 
 // Header is the hop as an IBC header.
-func (h Hop) Header() (*ibctm.Header, error) {
+func (h Hop) Header() (_ *ibctm.Header, err error) {
+	defer admit.Recover(&err) // ibc-go panics on a chain's id whose revision is too large
 	signers, err := h.To.ValidatorSet.ToProto()
 	if err != nil {
 		return nil, err

@@ -99,17 +99,17 @@ func tendermintClient(number int) string {
 	return clienttypes.FormatClientIdentifier(exported.Tendermint, uint64(number))
 }
 
-// clientCount includes clients of every type, since they share one numbering.
+// clientCount includes clients of every type, since they share one numbering. Anyone can add more, so only the oldest are counted.
 func (c *Chain) clientCount(ctx context.Context) (int, error) {
 	return callEndpoints(ctx, c, func(ctx context.Context, e *endpoint) (int, error) {
 		stored, err := e.readIBC(ctx, []byte(clienttypes.KeyNextClientSequence), 0)
 		if err != nil {
 			return 0, err
 		}
-		if len(stored) != 8 || sdk.BigEndianToUint64(stored) > mostClients {
-			return 0, fmt.Errorf("the count of its clients, %.8x, is missing or over %d", stored, mostClients)
+		if len(stored) != 8 {
+			return 0, fmt.Errorf("the count of its clients, %.8x, is missing or malformed", stored)
 		}
-		return int(sdk.BigEndianToUint64(stored)), nil
+		return int(min(sdk.BigEndianToUint64(stored), mostClients)), nil
 	})
 }
 

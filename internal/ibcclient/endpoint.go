@@ -41,8 +41,12 @@ func Call[T any](ctx context.Context, c *Chain, request func(context.Context, *r
 func callEndpoints[T any](ctx context.Context, c *Chain, request func(context.Context, *endpoint) (T, error)) (T, error) {
 	var failures error
 	first := c.Preferred()
-	for _, e := range c.inOrder(first) {
-		if e.benched() && isRefusal(failures) {
+	endpoints := c.inOrder(first)
+	if only, chosen := ctx.Value(onlyKey{c}).(int); chosen {
+		endpoints = c.endpoints[only : only+1]
+	}
+	for _, e := range endpoints {
+		if e.benched() && (isRefusal(failures) || errors.Is(failures, ErrNotIndexed)) {
 			break // a second opinion is not worth the wait
 		}
 		attempt, cancel := context.WithTimeout(ctx, attemptTimeout)
@@ -78,6 +82,14 @@ func (c *Chain) inOrder(first uint32) []*endpoint {
 		}
 	}
 	return append(fit, benched...)
+}
+
+type onlyKey struct{ chain *Chain }
+
+// Only has every request to this chain under the context go to one endpoint, by its place among those dialled.
+// Whatever comes of them is then on that one's word.
+func (c *Chain) Only(ctx context.Context, endpoint int) context.Context {
+	return context.WithValue(ctx, onlyKey{c}, endpoint)
 }
 
 // Preferred names the endpoint that is asked first, which is normally the last to have answered.

@@ -2,9 +2,13 @@ package ibcclient
 
 import (
 	"context"
+	"errors"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 )
+
+// ErrNotIndexed is an endpoint's answer that its index lacks something, as it does until a block has it.
+var ErrNotIndexed = errors.New("not in the index")
 
 // Index is one endpoint's index of events.
 type Index struct{ endpoint *endpoint }

@@ -3,11 +3,13 @@ package ibcclient
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	cmttypes "github.com/cometbft/cometbft/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
+	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 	connectiontypes "github.com/cosmos/ibc-go/v10/modules/core/03-connection/types"
 	"github.com/cosmos/ibc-go/v10/modules/core/exported"
 
@@ -58,6 +60,25 @@ type Direction struct {
 // maxHeadersPerTx keeps a transaction within an RPC request: at 180 validators a header is some 44 KB.
 const maxHeadersPerTx = 4
 
+// ErrSendFewer is how a [Review] tells [SubmitUpdates] that it might pass a smaller transaction.
+var ErrSendFewer = errors.New("too many headers at once")
+
+// SubmitUpdates sends a client's updates in order, in as many transactions as the chain needs them to be.
+func SubmitUpdates(ctx context.Context, sender Submitter, updates []sdk.Msg) error {
+	for most := maxHeadersPerTx; len(updates) > 0; {
+		some := updates[:min(most, len(updates))]
+		switch _, err := sender.Submit(ctx, some...); {
+		case err == nil:
+			updates = updates[len(some):]
+		case len(some) > 1 && (IsTooLarge(err) || errors.Is(err, ErrSendFewer) || errors.Is(err, sdkerrors.ErrInvalidGasLimit)):
+			most = len(some) / 2
+		default:
+			return err
+		}
+	}
+	return nil
+}
+
 // Anchor returns a recent header of From to prove against, at minHeight or above, and the updates
 // that must precede such proofs on To. State written in block h needs a minHeight of h+1. If the
 // updates would not fit one transaction, it submits the earlier ones itself.
@@ -87,7 +108,7 @@ func (d Direction) AnchorNow(ctx context.Context, minHeight int64) (*cmttypes.Li
 		if err != nil || len(updates) <= maxHeadersPerTx {
 			return tip, updates, err
 		}
-		if _, err := d.To.Sender.Submit(ctx, updates[:maxHeadersPerTx]...); err != nil {
+		if err := SubmitUpdates(ctx, d.To.Sender, updates[:maxHeadersPerTx]); err != nil {
 			return nil, nil, err
 		}
 	}
@@ -96,11 +117,10 @@ func (d Direction) AnchorNow(ctx context.Context, minHeight int64) (*cmttypes.Li
 // UpdateClient brings To's client up to From's tip.
 func (d Direction) UpdateClient(ctx context.Context) error {
 	_, updates, err := d.Anchor(ctx, 0)
-	if err != nil || len(updates) == 0 {
+	if err != nil {
 		return err
 	}
-	_, err = d.To.Sender.Submit(ctx, updates...)
-	return err
+	return SubmitUpdates(ctx, d.To.Sender, updates)
 }
 
 // step is one move of a handshake: a message for To that proves the value of a key on From.

@@ -9,13 +9,13 @@ import (
 )
 
 // EventsThatCameWith returns those of the block that wrote a key of IBC's store, which must have been there
-// ever since. It needs no index, but only finds a block whose state and results the endpoint has kept.
-func (c *Chain) EventsThatCameWith(ctx context.Context, key []byte) ([]abci.Event, error) {
+// ever since, and its height. It needs no index. If that block's state is pruned, it gives the oldest block whose state is not.
+func (c *Chain) EventsThatCameWith(ctx context.Context, key []byte) ([]abci.Event, int64, error) {
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout) // the endpoint chooses how many steps there are, and how slow each is
 	defer cancel()
 	tip, err := c.Height(ctx)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	height, err := firstOfRun(tip-1, func(height int64) (bool, error) { // the newest block may not have been executed yet
 		value, err := callEndpoints(ctx, c, func(ctx context.Context, e *endpoint) ([]byte, error) { return e.readIBC(ctx, key, height) })
@@ -25,8 +25,14 @@ func (c *Chain) EventsThatCameWith(ctx context.Context, key []byte) ([]abci.Even
 		return len(value) > 0, err
 	})
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
+	events, err := c.EventsAt(ctx, height)
+	return events, height, err
+}
+
+// EventsAt returns all the events of one block, its transactions' included.
+func (c *Chain) EventsAt(ctx context.Context, height int64) ([]abci.Event, error) {
 	return Call(ctx, c, func(ctx context.Context, rpc *rpchttp.HTTP) (events []abci.Event, _ error) {
 		results, err := rpc.BlockResults(ctx, &height)
 		if err != nil {

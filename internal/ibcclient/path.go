@@ -20,12 +20,15 @@ const (
 	Skip
 )
 
-// maxHops bounds the search, and what a client can cost. At a trust level of two-thirds or less, each hop replaces
-// much of the stake. A client that asks for more may skip no header, and is given up once it is this far behind.
+// maxHops bounds one search. At a trust level of two-thirds or less, each hop replaces
+// much of the stake. A client that asks for more may skip no header.
 const maxHops = 256
 
 // ErrNoPath means that the client would refuse the header, and that the style found no way round.
 var ErrNoPath = errors.New("the client cannot trust the header")
+
+// ErrLongPath is an [ErrNoPath] that comes with the first hops of a path. A search from their end will get further.
+var ErrLongPath = fmt.Errorf("%w yet", ErrNoPath)
 
 // Source serves one chain's light blocks. [Chain] is one.
 type Source interface {
@@ -67,7 +70,7 @@ func FindPath(ctx context.Context, source Source, from Trust, target *cmttypes.L
 			return nil, fmt.Errorf("%w: from height %d to %d", ErrNoPath, from.Height, target.Height)
 		}
 		if len(path) == maxHops {
-			return nil, fmt.Errorf("%w: %d headers would take it only to height %d of %d", ErrNoPath, maxHops, from.Height, target.Height)
+			return path, fmt.Errorf("%w: %d headers would take it only to height %d of %d", ErrLongPath, maxHops, from.Height, target.Height)
 		}
 		pivot, err := farthest(ctx, source, from, target.Height)
 		if err != nil {

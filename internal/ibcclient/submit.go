@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
 	"strings"
 	"time"
 
@@ -120,8 +121,11 @@ func (c *Chain) Await(ctx context.Context, tx []byte) (*Receipt, error) {
 func (c *Chain) receipt(ctx context.Context, hash []byte) (*Receipt, error) {
 	tx, err := callEndpoints(ctx, c, func(ctx context.Context, e *endpoint) (committedTx, error) {
 		tx, err := e.tx(ctx, hash)
-		if err == nil && tx.Height == 0 {
+		switch {
+		case err == nil && tx.Height == 0:
 			err = errors.New("the answer names no block")
+		case err != nil && strings.Contains(err.Error(), "not found"):
+			err = fmt.Errorf("%w: %w", ErrNotIndexed, err)
 		}
 		return tx, err
 	})
@@ -133,6 +137,12 @@ func (c *Chain) receipt(ctx context.Context, hash []byte) (*Receipt, error) {
 	}
 	return &Receipt{Hash: hash, Height: tx.Height, Events: tx.Result.Stock().Events}, nil
 }
+
+// tooLarge is in the words of a block's limit, a mempool's, the RPC server's and a proxy's. None of them has a code.
+var tooLarge = regexp.MustCompile(`(?i)tx size is too big|tx too large|request body too large|status: 413`)
+
+// IsTooLarge reports whether a transaction was turned away for its size in bytes.
+func IsTooLarge(err error) bool { return err != nil && tooLarge.MatchString(err.Error()) }
 
 func isRefusal(err error) bool {
 	var refusal *Refusal

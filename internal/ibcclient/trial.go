@@ -37,11 +37,33 @@ func WithReview(ctx context.Context, review Review) context.Context {
 	return context.WithValue(ctx, reviewKey{}, review)
 }
 
+// WithFurtherReview is [WithReview] that keeps the context's own review, which has the first word.
+func WithFurtherReview(ctx context.Context, review Review) context.Context {
+	return WithReview(ctx, func(t Trial) error {
+		if err := t.review(ctx); err != nil {
+			return err
+		}
+		return review(t)
+	})
+}
+
 func (t Trial) review(ctx context.Context) error {
 	if review, _ := ctx.Value(reviewKey{}).(Review); review != nil {
 		return review(t)
 	}
 	return nil
+}
+
+type leastGasKey struct{}
+
+// WithLeastGas has an [Account] buy at least so much gas for each transaction under the context, whatever its simulation shows.
+func WithLeastGas(ctx context.Context, gas uint64) context.Context {
+	return context.WithValue(ctx, leastGasKey{}, gas)
+}
+
+func leastGas(ctx context.Context) uint64 {
+	gas, _ := ctx.Value(leastGasKey{}).(uint64)
+	return gas
 }
 
 // simulation is what matters of a node's answer.

@@ -29,7 +29,7 @@ func (p *Picture) Headline() string {
 	case handoff.Committed:
 		return fmt.Sprintf("The swap is committed. The old set signs its last block, %s.", Count(p.Plan.Handoff))
 	case handoff.Switched:
-		return fmt.Sprintf("The chain changed hands at block %s. The old validators may leave.", Count(p.Plan.Handoff))
+		return fmt.Sprintf("The chain changed hands at block %s. Old validators who are not in the new set may leave.", Count(p.Plan.Handoff))
 	case handoff.Settled:
 		return fmt.Sprintf("The chain changed hands at block %s, and the old stake no longer answers for it.", Count(p.Plan.Handoff))
 	case handoff.Cancelled:

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	gogogrpc "github.com/cosmos/gogoproto/grpc"
+	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
 )
 
 // backlog is what a lane has yet to tell To. Each list of sequences ascends.
@@ -13,6 +14,7 @@ type backlog struct {
 	inbound    []uint64 // sent by From, and not received by To
 	received   []uint64 // sent by To and received by From, but not cleared
 	unreceived []uint64 // sent by To, and not received by From
+	unwritten  []uint64 // received by From, which closed before it acknowledged them, and so never will
 }
 
 // readBacklog compares both chains' commitments and receipts. State is the only source of what is
@@ -41,5 +43,33 @@ func readBacklog(ctx context.Context, from, to gogogrpc.ClientConn, l lane) (bac
 			return found
 		})
 	}
-	return b, nil
+	if l.fromClosed {
+		err = b.setAsideUnwritten(ctx, from)
+	}
+	return b, err
+}
+
+// setAsideUnwritten leaves in received only what can still be acknowledged. Only channels close, so it asks about one.
+func (b *backlog) setAsideUnwritten(ctx context.Context, from gogogrpc.ClientConn) error {
+	written := map[uint64]bool{}
+	for some := range slices.Chunk(b.received, sequencesPerQuery) {
+		response, err := channeltypes.NewQueryClient(from).PacketAcknowledgements(ctx,
+			&channeltypes.QueryPacketAcknowledgementsRequest{PortId: b.from.Port, ChannelId: b.from.ID, PacketCommitmentSequences: some})
+		if err != nil {
+			return err
+		}
+		for _, ack := range response.Acknowledgements {
+			written[ack.Sequence] = true
+		}
+	}
+	received := b.received
+	b.received = nil
+	for _, sequence := range received {
+		if written[sequence] {
+			b.received = append(b.received, sequence)
+		} else if b.unwritten = append(b.unwritten, sequence); b.ordered { // none behind it can be taken either
+			break
+		}
+	}
+	return nil
 }

@@ -20,6 +20,11 @@ const (
 	mostShunned = 10_000
 )
 
+// allowance is the most gas that a transaction of so many client updates and packet messages may use.
+func allowance(headers, msgs int) uint64 {
+	return uint64(headers*gasPerHeader + msgs*gasPerMsg + gasForOneMore)
+}
+
 // ErrOverBudget is a [Budget]'s refusal.
 var ErrOverBudget = errors.New("the budget does not cover it")
 
@@ -57,8 +62,7 @@ func (c *relayer) charge(trial ibcclient.Trial, provenMsgs []provenMsg) error {
 	for i, p := range provenMsgs {
 		senders[i] = p.sender()
 	}
-	headers := len(trial.Msgs) - len(senders)
-	if trial.GasUsed > uint64(headers*gasPerHeader+len(senders)*gasPerMsg+gasForOneMore) {
+	if trial.GasUsed > allowance(len(trial.Msgs)-len(senders), len(senders)) {
 		return errTooDear
 	}
 	return c.budget.Spend(trial, senders)
@@ -70,7 +74,7 @@ func (c *relayer) chargeHeaders(pendingMsgs []pendingMsg) ibcclient.Review {
 		if c.budget == nil {
 			return nil
 		}
-		if trial.GasUsed > uint64(len(trial.Msgs)*gasPerHeader+gasForOneMore) {
+		if trial.GasUsed > allowance(len(trial.Msgs), 0) {
 			return errTooDear
 		}
 		senders := map[string]bool{}
@@ -81,7 +85,7 @@ func (c *relayer) chargeHeaders(pendingMsgs []pendingMsg) ibcclient.Review {
 	}
 }
 
-// shun keeps a sender whose packet wanted too much gas from spoiling further batches.
+// shun keeps a sender whose packet wanted too much gas, or room, from spoiling further batches.
 func (c *relayer) shun(m pendingMsg, why error) {
 	if c.budget != nil {
 		c.shunned.Add(m.sender(), time.Now())

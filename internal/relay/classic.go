@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 
 	abci "github.com/cometbft/cometbft/abci/types"
@@ -88,6 +89,11 @@ func (c classic) message(ctx context.Context, p prover, m pendingMsg) (sdk.Msg, 
 		return nil, err
 	}
 	end := m.lane.from
+	for _, sequence := range m.unwritten { // against the header of the message's own proof, so To refuses a forged one
+		if ack, err := p.prove(ctx, host.PacketAcknowledgementKey(end.Port, end.ID, sequence)); err != nil || len(ack.Value) > 0 {
+			return nil, cmp.Or(err, errHiddenAck)
+		}
+	}
 	switch m.kind {
 	case receive:
 		proven, err := p.commitment(ctx, host.PacketCommitmentKey(end.Port, end.ID, packet.Sequence), channeltypes.CommitPacket(packet))

@@ -15,8 +15,6 @@ import (
 )
 
 const (
-	// maxTxBytes lets a simulation, which travels in hex, fit the megabyte that a stock RPC accepts.
-	maxTxBytes = 450_000
 	// afterFailure is how long a pass waits for each further delivery once a transaction has failed. If that one left
 	// a gap in the account's sequence, the others cannot get into a block until a later pass has filled it.
 	afterFailure = 10 * time.Second
@@ -58,7 +56,7 @@ func (c *relayer) deliver(ctx context.Context, plannedAt int64, pendingMsgs []pe
 	for batch := range c.batches(ctx, prover{c.From.Chain, at, c.To.Sender.Address()}, updates, pendingMsgs) {
 		if len(updates) > 1 && !slices.ContainsFunc(batch, func(p provenMsg) bool { return p.err == nil }) {
 			// The search for a path may itself have outlasted the tip's state. Keep what it found.
-			_, err = c.To.Sender.Submit(ctx, updates...)
+			err = ibcclient.SubmitUpdates(ctx, c.To.Sender, updates)
 			_, unproven := c.sendable(batch)
 			err = errors.Join(err, unproven)
 			break
@@ -99,7 +97,7 @@ func (c *relayer) batches(ctx context.Context, prover prover, updates []sdk.Msg,
 		for len(unproven)+len(ready) > 0 && ctx.Err() == nil {
 			more := min(len(unproven), c.options.MaxBatch-len(ready))
 			ready = slices.Concat(ready, prover.complete(ctx, unproven[:more]))
-			batch := fitting(updates, ready, maxTxBytes)
+			batch := fitting(updates, ready, c.room.bytes())
 			ready, unproven = independent(ready[len(batch):]), independent(unproven[more:])
 			if !yield(batch) {
 				return

@@ -15,7 +15,10 @@ import (
 )
 
 const (
-	cachedEvents     = 60_000
+	cachedEvents = 60_000
+	cachedBytes  = 96 << 20
+	// largestEvent is a stock mempool's limit on a transaction. A larger packet is not kept.
+	largestEvent     = 1 << 20
 	searchesPerFetch = 200
 	// parallelRequests is for a distant endpoint: each message takes a proof, and each packet a search.
 	parallelRequests = 32
@@ -34,9 +37,11 @@ type eventCache struct {
 
 	searchingState sync.Mutex
 	searchedState  time.Time
+	sweep          sweep
 
 	mu      sync.Mutex
 	entries *simplelru.LRU[eventKey, cachedEvent]
+	bytes   int // of their packets
 }
 
 type cachedEvent struct {
@@ -51,8 +56,9 @@ type cachedEvent struct {
 }
 
 func newEventCache(chain *ibcclient.Chain) *eventCache {
-	entries, _ := simplelru.NewLRU[eventKey, cachedEvent](cachedEvents, nil) // fails only on a size below one
-	return &eventCache{chain: chain, entries: entries, walks: map[string]*walk{}}
+	c := &eventCache{chain: chain, walks: map[string]*walk{}}
+	c.entries, _ = simplelru.NewLRU(cachedEvents, func(_ eventKey, e cachedEvent) { c.bytes -= e.size() }) // fails only on a size below one
+	return c
 }
 
 func (c *eventCache) entry(key eventKey) cachedEvent {
@@ -66,12 +72,20 @@ func (c *eventCache) update(key eventKey, change func(*cachedEvent)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	entry, _ := c.entries.Get(key)
+	c.bytes -= entry.size()
 	change(&entry)
+	c.bytes += entry.size()
 	c.entries.Add(key, entry)
+	for c.bytes > cachedBytes {
+		c.entries.RemoveOldest()
+	}
 }
 
 func (c *eventCache) learn(events map[eventKey]packet) {
 	for key, event := range events {
+		if event.size() > largestEvent {
+			continue
+		}
 		c.update(key, func(e *cachedEvent) { e.packet, e.found, e.pause = event, true, 0 })
 	}
 }

@@ -82,6 +82,6 @@ func searchEvent(ctx context.Context, chain *ibcclient.Chain, key eventKey) (map
 				return found, nil
 			}
 		}
-		return nil, fmt.Errorf("no event matches %s", key.query())
+		return nil, fmt.Errorf("%w: no event matches %s", ibcclient.ErrNotIndexed, key.query())
 	})
 }

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 )
 
 const (
@@ -14,6 +16,8 @@ const (
 	overlookedAfter = 6
 	// rivalsPace is how many overdue messages a rival must settle in two patiences, to be left the rest.
 	rivalsPace = 100
+	// mostVanished is how many messages that seem settled are remembered on a lane.
+	mostVanished = 10_000
 )
 
 // vigil is how a relayer of last resort decides what to carry on one lane. It carries a message that
@@ -26,7 +30,11 @@ const (
 type vigil struct {
 	least, patience time.Duration
 
-	waiting      map[owed]*sighting
+	waiting map[owed]*sighting
+	// vanished have left the backlog, perhaps only on the word of an endpoint that has stopped, or lies. One that returns has waited all along.
+	vanished *simplelru.LRU[owed, *sighting]
+	listed   time.Time // when the lane last was
+
 	othersWorked clock // when someone else was last seen to settle a message
 	abandoned    bool
 	led          clock // when it was last seen to settle one itself, unless it has lost one to another since
@@ -46,10 +54,12 @@ type sighting struct {
 	planned bool   // it could have been sent. Until then a timeout is only a packet on its way.
 	sender  string // known once it is chosen
 	ours    bool
+	left    clock // when it last vanished
 }
 
 func newVigil(least time.Duration) *vigil {
-	return &vigil{least: least, patience: least + time.Duration(rand.Float64()*patienceSpread*float64(least))}
+	vanished, _ := simplelru.NewLRU[owed, *sighting](mostVanished, nil) // fails only on a size below one
+	return &vigil{vanished: vanished, least: least, patience: least + time.Duration(rand.Float64()*patienceSpread*float64(least))}
 }
 
 // observe notes what is new in a lane's backlog, and what has gone from it.
@@ -59,9 +69,11 @@ func (v *vigil) observe(b backlog, now clock) {
 	note := func(kind msgKind, sequences ...uint64) {
 		for _, sequence := range sequences {
 			key := owed{kind, sequence}
-			if v.waiting[key] = was[key]; was[key] == nil {
-				v.waiting[key] = &sighting{since: now}
+			s := was[key]
+			if s == nil {
+				s = v.sight(key, now)
 			}
+			s.since, v.waiting[key] = s.since.atMost(now), s
 		}
 	}
 	note(receive, b.inbound...)
@@ -70,6 +82,7 @@ func (v *vigil) observe(b backlog, now clock) {
 	if b.fromClosed && !b.toClosed {
 		note(confirmClose, 0)
 	}
+	v.othersWorked = v.othersWorked.atMost(now)
 	lost := false
 	for key, gone := range was {
 		switch {
@@ -77,7 +90,8 @@ func (v *vigil) observe(b backlog, now clock) {
 		case gone.ours:
 			v.led, v.claimed = now, clock{}
 		default:
-			v.othersWorked, v.abandoned = now, false
+			v.othersWorked, v.abandoned, gone.left = now, false, now
+			v.vanished.Add(key, gone)
 			if gone.sender != "" {
 				lost, v.rivalsDid = true, v.rivalsDid+1
 			}
@@ -86,6 +100,19 @@ func (v *vigil) observe(b backlog, now clock) {
 	if lost {
 		v.led, v.claimed = clock{}, clock{}
 	}
+}
+
+// sight is for a message that the last backlog lacked.
+func (v *vigil) sight(key owed, now clock) *sighting {
+	s, returned := v.vanished.Peek(key)
+	if !returned {
+		return &sighting{since: now}
+	}
+	v.vanished.Remove(key)
+	if s.left.blocksSince(now) == 0 { // this is no older reading, so nobody had settled it after all
+		v.othersWorked = clock{}
+	}
+	return s
 }
 
 // ripe picks the sequences whose contents are worth a search. While relayers work there are none, so that
@@ -176,6 +203,14 @@ func (c clock) waitedSince(earlier clock) time.Duration {
 		return math.MaxInt64
 	}
 	return min(c.time.Sub(earlier.time), time.Duration(c.blocksSince(earlier))*time.Second)
+}
+
+// atMost keeps one false header from putting a moment in the future, where no wait would ever begin.
+func (c clock) atMost(now clock) clock {
+	if c.blocksSince(now) > 0 || c.time.After(now.time) {
+		return now
+	}
+	return c
 }
 
 func (c clock) blocksSince(earlier clock) uint64 {

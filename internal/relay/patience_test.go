@@ -171,3 +171,15 @@ func TestATrickleCannotHoldBackWhatIsOverdue(t *testing.T) {
 		require.Equal(t, takesOver, tookOver, "with %d relayed in each block", perBlock)
 	}
 }
+
+func TestAWaitOutlastsAnEndpointThatHidesThePacket(t *testing.T) {
+	w := newWatched(lane{})
+	requireCarried(t, w, func() { w.inbound = []uint64{1}[:w.height%2] }, 7, "recv1")
+}
+
+func TestOneHeaderFromTheFutureDoesNotPutOffRescue(t *testing.T) {
+	w := newWatched(lane{})
+	w.inbound = []uint64{1}
+	w.observe(w.backlog, w.at(1_000_000))
+	requireCarried(t, w, idle, 5, "recv1")
+}

@@ -25,6 +25,8 @@ type pendingMsg struct {
 	lane   lane
 	packet packet // empty for confirmClose
 	alone  bool   // it is to have a transaction to itself
+	// unwritten are acknowledgements that must be proven absent first, since this message closes the channel to them.
+	unwritten []uint64
 }
 
 // dependsOn reports whether e is bound to fail, or to do harm, without the earlier pending message.
@@ -82,13 +84,18 @@ func plan(b backlog, known contents, from, to clock) []pendingMsg {
 		timeouts, _ := b.pick(timeOut, b.unreceived, known.outbound, func(p packet) bool {
 			return b.fromClosed || from.expired(p)
 		})
+		if b.ordered {
+			for i := range timeouts {
+				timeouts[i].unwritten = b.unwritten
+			}
+		}
 		pendingMsgs = append(pendingMsgs, timeouts...)
 		if len(timeouts) > 0 && b.ordered {
 			return pendingMsgs
 		}
 	}
 	if b.fromClosed && !b.toClosed && allAcked {
-		return append(pendingMsgs, pendingMsg{kind: confirmClose, lane: b.lane})
+		return append(pendingMsgs, pendingMsg{kind: confirmClose, lane: b.lane, unwritten: b.unwritten})
 	}
 	receipts, _ := b.pick(receive, b.inbound, known.inbound, func(p packet) bool { return !to.expired(p) })
 	return append(receipts, pendingMsgs...) // first, since only they have a deadline
@@ -123,17 +130,18 @@ func (l lane) pick(kind msgKind, sequences []uint64, known func(uint64) (packet,
 }
 
 // fairBatch takes pending messages from each lane in turn, keeping each lane's order, until it is full.
+// Every lane has its first turn however large the others' messages are.
 func fairBatch(perLane [][]pendingMsg, maxPendingMsgs, maxBytes int) []pendingMsg {
 	var batch []pendingMsg
 	for turn, size := 0, 0; ; turn++ {
 		before := len(batch)
 		for _, pendingMsgs := range perLane {
-			if len(batch) == maxPendingMsgs || size > maxBytes {
+			if len(batch) == maxPendingMsgs || turn > 0 && size > maxBytes {
 				return batch
 			}
 			if turn < len(pendingMsgs) {
 				batch = append(batch, pendingMsgs[turn])
-				size += len(pendingMsgs[turn].packet.encoded) + len(pendingMsgs[turn].packet.ack)
+				size += pendingMsgs[turn].packet.size()
 			}
 		}
 		if len(batch) == before {

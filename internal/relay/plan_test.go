@@ -29,23 +29,23 @@ func TestPlan(t *testing.T) {
 		want             string
 	}{
 		"unordered goes round what it cannot do": {
-			backlog{lane{}, list{1, 2, 3, 4}, list{5, 6}, list{7, 8}}, list{2, 8}, list{3, 5}, "recv1 recv4 ack6 timeout8"},
+			backlog{lane{}, list{1, 2, 3, 4}, list{5, 6}, list{7, 8}, nil}, list{2, 8}, list{3, 5}, "recv1 recv4 ack6 timeout8"},
 		"ordered stops at an expired packet": {
-			backlog{ordered, list{1, 2, 3}, nil, nil}, list{2}, nil, "recv1"},
+			backlog{ordered, list{1, 2, 3}, nil, nil, nil}, list{2}, nil, "recv1"},
 		"ordered stops at an unknown packet": {
-			backlog{ordered, list{1, 2, 3}, nil, nil}, nil, list{2}, "recv1"},
+			backlog{ordered, list{1, 2, 3}, nil, nil, nil}, nil, list{2}, "recv1"},
 		"ordered acknowledges before it closes": {
-			backlog{ordered, nil, list{1, 2}, list{3, 4, 5}}, list{3, 5}, nil, "ack1 ack2 timeout3"},
+			backlog{ordered, nil, list{1, 2}, list{3, 4, 5}, nil}, list{3, 5}, nil, "ack1 ack2 timeout3"},
 		"ordered does not close on a missing acknowledgement": {
-			backlog{ordered, nil, list{1, 2}, list{3}}, list{3}, list{2}, "ack1"},
+			backlog{ordered, nil, list{1, 2}, list{3}, nil}, list{3}, list{2}, "ack1"},
 		"ordered does not close on a packet that can still arrive": {
-			backlog{ordered, nil, nil, list{3, 4}}, list{4}, nil, ""},
+			backlog{ordered, nil, nil, list{3, 4}, nil}, list{4}, nil, ""},
 		"a closed far end refunds what has not expired": {
-			backlog{lane{ordered: true, fromClosed: true, toClosed: true}, nil, nil, list{3, 4}}, nil, nil, "timeout3 timeout4"},
+			backlog{lane{ordered: true, fromClosed: true, toClosed: true}, nil, nil, list{3, 4}, nil}, nil, nil, "timeout3 timeout4"},
 		"a closing is confirmed last": {
-			backlog{lane{fromClosed: true}, nil, list{1}, list{2}}, nil, nil, "ack1 timeout2 close0"},
+			backlog{lane{fromClosed: true}, nil, list{1}, list{2}, nil}, nil, nil, "ack1 timeout2 close0"},
 		"a closing waits for acknowledgements": {
-			backlog{lane{fromClosed: true}, nil, list{1}, nil}, nil, list{1}, ""},
+			backlog{lane{fromClosed: true}, nil, list{1}, nil, nil}, nil, list{1}, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			now := clock{time: time.Unix(100, 0)}
@@ -84,7 +84,7 @@ func TestABusyLaneDoesNotStarveAQuietOne(t *testing.T) {
 	}
 	perLane := [][]pendingMsg{pendingMsgs(receive, 100), nil, pendingMsgs(acknowledge, 1)}
 	require.Equal(t, "recv1 ack1 recv2 recv3", describe(fairBatch(perLane, 4, 1000)))
-	require.Equal(t, "recv1", describe(fairBatch(perLane, 4, 5)), "an oversized packet goes alone")
+	require.Equal(t, "recv1 ack1", describe(fairBatch(perLane, 4, 5)), "an oversized packet leaves each other lane one turn")
 }
 
 func TestABatchIsCutToFitARequest(t *testing.T) {

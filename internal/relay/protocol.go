@@ -53,6 +53,10 @@ type packet struct {
 	ack                 []byte               // in a write_acknowledgement event
 }
 
+func (p packet) size() int {
+	return len(p.source) + len(p.destination) + len(p.sender) + len(p.encoded) + len(p.ack)
+}
+
 // senderOf names the account that sent a transfer. On any other port, the data may say whatever a stranger likes.
 func senderOf(sourcePort string, data []byte, encoding string) string {
 	if sourcePort != transfertypes.PortID {

@@ -14,6 +14,7 @@ import (
 var (
 	errOvertaken  = errors.New("the packet has moved on")
 	errFalseEvent = errors.New("an endpoint's event does not match the chain's commitment")
+	errHiddenAck  = errors.New("an endpoint denied an acknowledgement that the chain has")
 )
 
 // prover fetches proofs from one header of one chain.

@@ -68,6 +68,7 @@ type relayer struct {
 	refreshed time.Time    // From's block time when the client was last known to be fresh
 	transit   atomic.Int64 // how long the last transaction took to get into a block, or to fail
 	window    int          // how many batches a pass may have under way
+	room      room
 
 	vigils  map[string]*vigil // by the id of To's end; none without a patience
 	spent   spentLanes

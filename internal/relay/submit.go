@@ -12,6 +12,7 @@ import (
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
 	channelv2 "github.com/cosmos/ibc-go/v10/modules/core/04-channel/v2/types"
+	ibctm "github.com/cosmos/ibc-go/v10/modules/light-clients/07-tendermint"
 
 	"example.org/changeover/internal/ibcclient"
 )
@@ -31,13 +32,15 @@ var errPartlyRedundant = errors.New("a rival has some of it in hand")
 // submit sends as many of a batch's messages as To will take, in one transaction if it can.
 func (c *relayer) submit(ctx context.Context, turn turn, updates []sdk.Msg, batch []provenMsg) (o outcome) {
 	batch = c.likelyInTime(ctx, batch)
+	var leastGas uint64
+	var delayedSince time.Time
 	for rejects := 0; rejects <= maxRejects; rejects++ {
 		var rejected error
 		batch, rejected = c.sendable(batch)
 		if o.err = errors.Join(o.err, rejected); len(batch) == 0 {
 			break
 		}
-		err := c.send(ctx, turn, updates, batch)
+		err := c.send(ibcclient.WithLeastGas(ctx, leastGas), turn, updates, batch)
 		culprit := failedMessage(err) - len(updates)
 		switch {
 		case err == nil:
@@ -52,10 +55,22 @@ func (c *relayer) submit(ctx context.Context, turn turn, updates []sdk.Msg, batc
 		case hasExpired(err) && c.holdBackExpiring(ctx, batch):
 		case namesNoCulprit(err) && len(batch) > 1:
 			return o.and(c.submitHalves(ctx, turn, updates, batch))
-		case errors.Is(err, errTooDear), errors.Is(err, sdkerrors.ErrOutOfGas):
+		case errors.Is(err, ibctm.ErrDelayPeriodNotPassed):
+			if err := c.outwaitDelay(ctx, updates, &delayedSince); err != nil {
+				return o.and(outcome{err: err})
+			}
+			updates = nil
+		case ibcclient.IsTooLarge(err) && len(updates) > 0: // it may fit without them
+			if err := ibcclient.SubmitUpdates(ctx, c.To.Sender, updates); err != nil {
+				return o.and(outcome{err: err})
+			}
+			updates = nil
+		case errors.Is(err, sdkerrors.ErrOutOfGas) && leastGas == 0: // the estimate may be to blame, and not the sender
+			leastGas = allowance(len(updates), 1)
+		case errors.Is(err, errTooDear), errors.Is(err, sdkerrors.ErrOutOfGas), ibcclient.IsTooLarge(err):
 			c.shun(batch[0].pendingMsg, err)
 			batch[0].err = err
-		case errors.Is(err, sdkerrors.ErrPanic):
+		case errors.Is(err, sdkerrors.ErrPanic), isMalformed(err):
 			batch[0].err = err
 		case errors.Is(err, ErrOverBudget): // which is the budget's to report
 			return o
@@ -76,11 +91,16 @@ func hasExpired(err error) bool {
 
 // namesNoCulprit reports whether part of a refused transaction might do: for To's blocks, for the budget, or without one of its messages.
 func namesNoCulprit(err error) bool {
-	return slices.ContainsFunc([]error{errTooDear, ErrOverBudget, sdkerrors.ErrOutOfGas, sdkerrors.ErrInvalidGasLimit, sdkerrors.ErrPanic},
+	return ibcclient.IsTooLarge(err) || isMalformed(err) || slices.ContainsFunc([]error{errTooDear, ErrOverBudget, sdkerrors.ErrOutOfGas, sdkerrors.ErrInvalidGasLimit, sdkerrors.ErrPanic},
 		func(limit error) bool { return errors.Is(err, limit) })
 }
 
-// submitHalves also finds, in the end, a single message that takes too much gas, or makes To panic.
+// isMalformed reports whether To refused a packet before it ran anything, as it does one that is larger than its version of IBC allows.
+func isMalformed(err error) bool {
+	return failedMessage(err) < 0 && (errors.Is(err, channeltypes.ErrInvalidPacket) || errors.Is(err, channelv2.ErrInvalidPacket))
+}
+
+// submitHalves also finds, in the end, a single message that is too large, takes too much gas, or makes To panic.
 func (c *relayer) submitHalves(ctx context.Context, turn turn, updates []sdk.Msg, batch []provenMsg) outcome {
 	head, tail := batch[:len(batch)/2], batch[len(batch)/2:]
 	o := c.submit(ctx, turn, updates, slices.Clone(head))
@@ -105,6 +125,9 @@ func (c *relayer) send(ctx context.Context, turn turn, updates []sdk.Msg, batch 
 	began := time.Now()
 	receipt, err := c.To.Sender.Submit(ibcclient.WithReview(ctx, review), msgs...)
 	c.transit.Store(int64(time.Since(began)))
+	if ibcclient.IsTooLarge(err) && len(batch) > 1 {
+		c.room.refused(msgs)
+	}
 	if err == nil {
 		c.log.Info("relayed", "messages", len(batch), "headers", len(updates), "height", receipt.Height)
 		c.toEvents.learn(packetsIn(receipt.Events)) // so the other direction need not search for these acknowledgements

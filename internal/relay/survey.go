@@ -10,6 +10,12 @@ import (
 	gogogrpc "github.com/cosmos/gogoproto/grpc"
 )
 
+// An endpoint that stopped before a lane was opened does not list it. So its vigil is kept for a while, among so many.
+const (
+	unlistedFor  = 10 * time.Minute
+	mostUnlisted = 1000
+)
+
 // survey is one reading of both chains.
 type survey struct {
 	provable gogogrpc.ClientConn // From's state, as its newest header commits to it
@@ -67,6 +73,12 @@ func (c *relayer) keepVigils(lanes []lane) {
 	for _, l := range lanes {
 		if kept[l.to.ID] = c.vigils[l.to.ID]; kept[l.to.ID] == nil {
 			kept[l.to.ID] = newVigil(c.options.Patience)
+		}
+		kept[l.to.ID].listed = time.Now()
+	}
+	for id, v := range c.vigils {
+		if len(v.waiting) > 0 && time.Since(v.listed) < unlistedFor && len(kept) < len(lanes)+mostUnlisted {
+			kept[id] = v
 		}
 	}
 	c.vigils = kept

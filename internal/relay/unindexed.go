@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"maps"
 	"time"
 
 	"example.org/changeover/internal/ibcclient"
@@ -12,6 +13,10 @@ const (
 	indexLag = 2 * time.Second
 	// stateSearchPace bounds what is spent on packets whose blocks are gone, of which a chain may have thousands.
 	stateSearchPace = time.Second
+
+	sweepStep       = 200 // blocks
+	sweepFailures   = 5   // at one height show that no endpoint has older results
+	sweepAgainAfter = 10 * time.Minute
 )
 
 // searchState is for an event that the index lacks. A stock node indexes a block after it has committed
@@ -24,7 +29,37 @@ func (c *eventCache) searchState(ctx context.Context, key eventKey, end ibcclien
 	if time.Since(c.searchedState) < stateSearchPace {
 		return
 	}
-	events, _ := c.chain.EventsThatCameWith(ctx, key.protocol.storeKey(key.kind, end, key.sequence)) // the index's failure is the one to report
-	c.learn(packetsIn(events))
+	events, height, _ := c.chain.EventsThatCameWith(ctx, key.protocol.storeKey(key.kind, end, key.sequence)) // the index's failure is the one to report
+	found := packetsIn(events)
+	c.learn(found)
+	if _, ok := found[key]; !ok && height > 0 {
+		c.sweepBelow(ctx, height)
+	}
 	c.searchedState = time.Now()
+}
+
+// sweep is a reading of blocks' results, from the oldest state backwards. One serves all the events that are missing.
+type sweep struct {
+	next     int64 // the height to read
+	moved    time.Time
+	failures int // in a row
+}
+
+// sweepBelow takes the sweep a little further. Once it has stood still for long, at the oldest block or for want of need, it begins again.
+func (c *eventCache) sweepBelow(ctx context.Context, oldestState int64) {
+	s := &c.sweep
+	if time.Since(s.moved) > sweepAgainAfter {
+		*s = sweep{next: oldestState - 1, moved: time.Now()}
+	}
+	for began, last := time.Now(), max(s.next-sweepStep, 0); s.next > last && s.failures < sweepFailures && time.Since(began) < stateSearchPace; s.next-- {
+		events, err := c.chain.EventsAt(ctx, s.next)
+		if err != nil {
+			s.failures++
+			return
+		}
+		s.moved, s.failures = time.Now(), 0
+		found := packetsIn(events)
+		maps.DeleteFunc(found, func(key eventKey, _ packet) bool { return c.entry(key).pause == 0 }) // the rest were settled long ago
+		c.learn(found)
+	}
 }

@@ -12,7 +12,7 @@ import (
 const (
 	defaultDailyGas = 2_000_000_000
 	leastDailyGas   = 100_000_000
-	// refreshGas is for the clients of one chain that nobody has named: far more than honest ones need.
+	// refreshGas is for the clients of one chain: far more than honest ones need.
 	refreshGas = 200_000_000
 
 	// Only one part in everydayPart of the gas for packets may go outside a handoff, so that it cannot be used up beforehand.
@@ -22,6 +22,9 @@ const (
 	reserveShares = 250
 	// dearestTx is more than one message and its header may take. With less left, nothing is tried.
 	dearestTx = 4_000_000
+	// dearestShared is the most that one message may take of a reserve. A share is looked at before
+	// a transaction, so with no such limit a few senders could take all. This lets maxClients and one more have theirs.
+	dearestShared = 2_500_000
 	// cappedFor is how long a refusal is reported.
 	cappedFor = 10 * time.Second
 )
@@ -90,7 +93,7 @@ func (b *budget) billFor(t terms, gas uint64, senders []string) (_ spending, cov
 	each := gas / uint64(max(len(senders), 1))
 	for i, sender := range senders {
 		soFar := spent + uint64(i)*each
-		if !covers(limit, soFar, b.book.share(t.name, sender)+bill.Shares[sender]) {
+		if !covers(limit, soFar, b.book.share(t.name, sender)+bill.Shares[sender]) || soFar+each > limit/2 && each > dearestShared {
 			return bill, false
 		}
 		if soFar >= limit/2 {

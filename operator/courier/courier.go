@@ -39,13 +39,9 @@ func New(cfg Config, options Options) (*Courier, error) {
 	if options.Wrap == nil {
 		options.Wrap = func(account *ibcclient.Account) ibcclient.Submitter { return account }
 	}
-	var hosts []*host
-	for _, config := range cfg.chains() {
-		host, err := dial(*config, options.Wrap)
-		if err != nil {
-			return nil, fmt.Errorf("chain %q: %w", config.ID, err)
-		}
-		hosts = append(hosts, host)
+	hosts, err := dialAll(cfg, options.Wrap)
+	if err != nil {
+		return nil, err
 	}
 
 	c := &Courier{statusBoard: &statusBoard{log: options.Log}, eagerness: rand.Float64()}
@@ -96,6 +92,7 @@ func (c *Courier) assignTasks(cfg Config, chain *host, others []*host) error {
 			c.tasks = append(c.tasks, newRescuer(chain, other, options, c.statusBoard).run)
 		}
 		if i == 0 && cfg.hasProvider() {
+			chain.forDuties, other.forDuties = c.treasury.forDuties(chain), c.treasury.forDuties(other)
 			c.tasks = append(c.tasks, newProviderRelayer(chain, other, tips, budgets, c.statusBoard).run, newEvidenceWatcher(chain, other, tips, c.statusBoard).run)
 		}
 	}
@@ -103,5 +100,8 @@ func (c *Courier) assignTasks(cfg Config, chain *host, others []*host) error {
 }
 
 func (c *Courier) link(on *host, followed *feed) *link {
-	return &link{host: on, feed: followed, statusBoard: c.statusBoard, eagerness: c.eagerness, refreshes: c.treasury.forRefreshes(on, followed.chain.ID())}
+	return &link{
+		host: on, feed: followed, statusBoard: c.statusBoard, eagerness: c.eagerness,
+		common: c.treasury.forRefreshes(on, followed.chain.ID()), lastResort: c.treasury.forLastResort(on, "clients of "+followed.chain.ID(), refreshGas),
+	}
 }

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"os"
 	"strings"
-	"sync"
 
 	sdkmath "cosmossdk.io/math"
 	"github.com/cosmos/cosmos-sdk/crypto/keys/secp256k1"
@@ -25,17 +24,35 @@ import (
 const (
 	// reserveGas is what an account should be able to buy: a few updates for a large set.
 	reserveGas = 5_000_000
-	// maxClients bounds what strangers can make a courier keep on one chain.
+	// maxClients is how many of a link's live clients, the oldest, have each a share of its budgets. The later have one between them.
 	maxClients = 32
+	// mostKept bounds the work that strangers can make for a courier on one chain.
+	mostKept = 256
 )
+
+var errCrowded = knownRisk{Crowded, fmt.Sprintf("over %d live clients are in use, and the newer are not kept: name those that matter in `clients`", mostKept)}
 
 // host is a chain that the courier reads, and pays on.
 type host struct {
 	config ChainConfig
 	chain  *ibcclient.Chain
 	sender ibcclient.Submitter
-	price  sdk.DecCoin
-	funds  funds
+	// forDuties is sender within a budget, for what passes between the chain and its provider. Only those two have it.
+	forDuties ibcclient.Submitter
+	price     sdk.DecCoin
+	funds     funds
+}
+
+// dialAll lists the chain that changes hands first.
+func dialAll(cfg Config, wrap func(*ibcclient.Account) ibcclient.Submitter) (hosts []*host, _ error) {
+	for _, config := range cfg.chains() {
+		h, err := dial(*config, wrap)
+		if err != nil {
+			return nil, fmt.Errorf("chain %q: %w", config.ID, err)
+		}
+		hosts = append(hosts, h)
+	}
+	return hosts, nil
 }
 
 func dial(config ChainConfig, wrap func(*ibcclient.Account) ibcclient.Submitter) (*host, error) {
@@ -75,28 +92,6 @@ func readKey(path string) (cryptotypes.PrivKey, error) {
 	return ibcclient.KeyFromMnemonic(secret)
 }
 
-// CheckFunds reads a courier's keys, and says for each chain's id why it could not pay there, or nil.
-// For too low a balance that is [sdkerrors.ErrInsufficientFunds].
-func (c Config) CheckFunds(ctx context.Context) (map[string]error, error) {
-	var mu sync.Mutex
-	var asking sync.WaitGroup
-	defer asking.Wait()
-	verdicts := map[string]error{}
-	for _, config := range c.chains() {
-		h, err := dial(*config, func(account *ibcclient.Account) ibcclient.Submitter { return account })
-		if err != nil {
-			return nil, fmt.Errorf("chain %q: %w", config.ID, err)
-		}
-		asking.Go(func() {
-			err := h.checkFunds(ctx)
-			mu.Lock()
-			defer mu.Unlock()
-			verdicts[config.ID] = err
-		})
-	}
-	return verdicts, nil
-}
-
 // checkFunds warns of an empty account before it is needed, which may be only once.
 func (h *host) checkFunds(ctx context.Context) error {
 	response, err := banktypes.NewQueryClient(h.chain).Balance(ctx,
@@ -129,22 +124,33 @@ func gasFor(amount sdkmath.Int, price sdkmath.LegacyDec) uint64 {
 
 // clientsOf lists the clients of a chain that are worth keeping. Anyone can create a client, but
 // only one that works can open a connection, and a client for IBC v2 is of use only if the chain has one that names it.
+// A connection stays open when its client has died, so a few of those come last, to be reported.
 func (h *host) clientsOf(ctx context.Context, chain *ibcclient.Chain) ([]string, error) {
 	if len(h.config.Clients) > 0 {
 		return h.namedClientsOf(ctx, chain.ID())
 	}
+	header, err := h.chain.Latest(ctx)
+	if err != nil {
+		return nil, err
+	}
 	candidates, err := h.chain.ClientsOf(ctx, chain.ID()) // the oldest come first, so newcomers cannot crowd out the rest
-	var kept []string
+	var live, dead []string
 	for _, id := range candidates {
 		inUse, unread := h.inUse(ctx, id, chain)
-		if err = cmp.Or(err, unread); inUse { // the other chain may be down, which says nothing of the rest
-			kept = append(kept, id)
+		if err = cmp.Or(err, unread); !inUse { // the other chain may be down, which says nothing of the rest
+			continue
 		}
-		if len(kept) == maxClients {
-			break
+		client, unread := h.chain.Client(ctx, id)
+		switch err = cmp.Or(err, unread); {
+		case unread == nil && beyondHelp(client, header.Time):
+			dead = append(dead, id)
+		case len(live) == mostKept:
+			return live, cmp.Or(err, error(errCrowded))
+		default:
+			live = append(live, id)
 		}
 	}
-	return kept, err
+	return append(live, dead[:min(len(dead), maxClients)]...), err
 }
 
 // namedClientsOf picks from the configured clients, since one host may have some of several chains.

@@ -27,6 +27,7 @@ type infraction struct {
 var (
 	errDeleted       = errors.New("the provider has deleted the consumer")
 	errOtherProvider = errors.New("the consumer was another provider's")
+	errOtherChain    = errors.New("the forged header is of another chain")
 )
 
 // consumerAt names the provider's consumer whose validators signed at a height, if the provider's did.
@@ -78,7 +79,7 @@ func (i infraction) submit(ctx context.Context, chain, provider *host) error {
 		err = fmt.Errorf("the provider takes no %T", evidence)
 	}
 	if err == nil {
-		_, err = provider.sender.Submit(ctx, msgs...)
+		_, err = provider.forDuties.Submit(ctx, msgs...)
 	}
 	return err
 }
@@ -105,6 +106,9 @@ func (i infraction) doubleVote(ctx context.Context, chain, provider *host, evide
 // of its own client, which must trust the validators that CometBFT held responsible: those of the
 // evidence's common height. So the header before that height is put into the client first.
 func (i infraction) attack(ctx context.Context, chain, provider *host, clientID string, evidence *cmttypes.LightClientAttackEvidence) ([]sdk.Msg, error) {
+	if evidence.ConflictingBlock.ChainID != chain.chain.ID() { // so an endpoint made the evidence up
+		return nil, errOtherChain
+	}
 	genuine, err := chain.chain.LightBlock(ctx, evidence.ConflictingBlock.Height)
 	if err != nil {
 		return nil, err
@@ -140,7 +144,7 @@ func (i infraction) attack(ctx context.Context, chain, provider *host, clientID 
 func nobodyLeftToPunish(err error) bool {
 	refusal, ok := errors.AsType[*ibcclient.Refusal](err)
 	if !ok {
-		return errors.Is(err, errDeleted) || errors.Is(err, errOtherProvider)
+		return errors.Is(err, errDeleted) || errors.Is(err, errOtherProvider) || errors.Is(err, errOtherChain)
 	}
 	for _, words := range []string{
 		"validator is tombstoned",

@@ -2,9 +2,9 @@ package courier
 
 import (
 	"bytes"
+	"math"
 	"time"
 
-	cmtmath "github.com/cometbft/cometbft/libs/math"
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/internal/ibcclient"
@@ -43,6 +43,11 @@ func (s standing) contradicts(tip *cmttypes.LightBlock) bool {
 	return tip.Height <= s.trust.Height && tip.Time.After(s.client.Consensus.Timestamp)
 }
 
+// canSkipTo includes a client that trusts the tip's own set, which can be taught nothing, whatever its trust level.
+func (s standing) canSkipTo(tip *cmttypes.LightBlock) bool {
+	return bytes.Equal(s.client.Consensus.NextValidatorsHash, tip.ValidatorsHash) || s.trust.Reaches(tip)
+}
+
 // decide says whether a client needs an update, and towards which block. now is the time on the
 // client's host, and maxAge the age at which a client is refreshed.
 func decide(s standing, v view, now time.Time, maxAge time.Duration) (need, *cmttypes.LightBlock) {
@@ -61,8 +66,7 @@ func decide(s standing, v view, now time.Time, maxAge time.Duration) (need, *cmt
 	// While the chain is stalled its tip ages too, and may no longer be worth buying.
 	case now.Sub(trusted) >= maxAge && v.tip.Time.Sub(trusted) >= maxAge/10:
 		return needRefresh, v.tip
-	// A client that trusts the tip's own set can be taught nothing, whatever its trust level.
-	case bytes.Equal(s.client.Consensus.NextValidatorsHash, v.tip.ValidatorsHash), s.trust.Reaches(v.tip):
+	case s.canSkipTo(v.tip):
 		return needNothing, nil
 	}
 	return needBridge, v.tip
@@ -79,8 +83,11 @@ func (n need) worthPaying(path []ibcclient.Hop) []ibcclient.Hop {
 
 // canBeContrived reports whether a stranger could make a client that has the need without end. One with a short trusting period is
 // always due for a refresh. And a commit need have no more than two-thirds of the power, so one that wants more may skip no header.
-func (n need) canBeContrived(trustLevel cmtmath.Fraction) bool {
-	return n == needRefresh || float64(trustLevel.Numerator)*3 > float64(trustLevel.Denominator)*2
+// Nor may one whose level is written in numbers so large that CometBFT's arithmetic overflows.
+func (n need) canBeContrived(trust ibcclient.Trust) bool {
+	level := trust.Level
+	overflows := level.Denominator > math.MaxInt64 || level.Numerator > uint64(math.MaxInt64/trust.Next.TotalVotingPower())
+	return n == needRefresh || overflows || float64(level.Numerator)*3 > float64(level.Denominator)*2
 }
 
 // refreshAge is how old a client may get: half its trusting period, or less if so configured.
@@ -91,6 +98,11 @@ func refreshAge(trustingPeriod, configured time.Duration, eagerness float64) tim
 		age = min(age, configured)
 	}
 	return age - time.Duration(eagerness*float64(age/5))
+}
+
+// expiring reports whether under a quarter of the client's trusting period is left.
+func expiring(client *ibcclient.Client, now time.Time) bool {
+	return client.Expiry().Sub(now) < client.State.TrustingPeriod/4
 }
 
 // beyondHelp reports whether the host would refuse any header for the client.

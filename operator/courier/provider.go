@@ -11,6 +11,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	transfertypes "github.com/cosmos/ibc-go/v10/modules/apps/transfer/types"
+	connectiontypes "github.com/cosmos/ibc-go/v10/modules/core/03-connection/types"
 	ccv "github.com/cosmos/interchain-security/v7/x/ccv/types"
 
 	"example.org/changeover/internal/ibcclient"
@@ -140,30 +141,48 @@ func (e *providerRelayer) tend(ctx context.Context, state providertypes.Consumer
 	return err == nil, err
 }
 
-// carryTransfers serves a provider that no plan has named, on the first connection of the chain's first client of it.
+// carryTransfers serves a provider that no plan has named, on the chain's first connection to it.
 func (e *providerRelayer) carryTransfers(ctx context.Context) error {
 	if len(e.relays) > 0 && time.Since(e.surveyed) < surveyEvery {
 		return nil
 	}
-	clients, err := e.chain.clientsOf(ctx, e.provider.chain)
-	if err != nil {
+	link, found, err := e.firstConnection(ctx)
+	if !found {
 		return err
 	}
+	e.stopRelaysBut(link)
+	e.surveyed = time.Now()
+	_, err = e.attach(ctx, link)
+	return err
+}
+
+// firstConnection passes over one that the provider does not know, as when its client follows another chain of the same name.
+func (e *providerRelayer) firstConnection(ctx context.Context) (_ providertypes.ConsumerRecord, found bool, _ error) {
+	clients, unlisted := e.chain.clientsOf(ctx, e.provider.chain)
 	for _, client := range clients {
 		connections, err := e.chain.chain.Connections(ctx, client)
 		if err != nil {
-			return err
+			return providertypes.ConsumerRecord{}, false, err
 		}
-		if len(connections) == 0 { // it is for IBC v2
-			continue
+		for _, id := range connections[:min(len(connections), connectionsRead)] {
+			if known, err := e.providerKnows(ctx, client, id); known || err != nil {
+				return providertypes.ConsumerRecord{ClientId: client, Terms: providertypes.Terms{ConnectionId: id}}, known, err
+			}
 		}
-		link := providertypes.ConsumerRecord{ClientId: client, Terms: providertypes.Terms{ConnectionId: connections[0]}}
-		e.stopRelaysBut(link)
-		e.surveyed = time.Now()
-		_, err = e.attach(ctx, link)
-		return err
 	}
-	return nil
+	return providertypes.ConsumerRecord{}, false, unlisted
+}
+
+func (e *providerRelayer) providerKnows(ctx context.Context, clientID, connectionID string) (bool, error) {
+	ours, err := e.chain.chain.Connection(ctx, connectionID)
+	if err != nil || ours.State != connectiontypes.OPEN {
+		return false, err
+	}
+	theirs, err := e.provider.chain.Connection(ctx, ours.Counterparty.ConnectionId)
+	if ibcclient.IsNotFound(err) {
+		return false, nil
+	}
+	return err == nil && theirs.Counterparty.ClientId == clientID && theirs.Counterparty.ConnectionId == connectionID, err
 }
 
 // attach starts to carry the packets of a link's connection, unless that is being done already.
@@ -175,6 +194,7 @@ func (e *providerRelayer) attach(ctx context.Context, state providertypes.Consum
 		return false, err
 	}
 	link := &ibcclient.Link{A: e.chain.end(), B: e.provider.end()}
+	link.A.Sender, link.B.Sender = e.chain.forDuties, e.provider.forDuties
 	// It is read anew each time, so that one false answer does not stay with us.
 	if err := link.Attach(ctx, connectionID); err != nil {
 		return true, err
@@ -190,13 +210,15 @@ func (e *providerRelayer) attach(ctx context.Context, state providertypes.Consum
 	return true, nil
 }
 
-// carryPackets relays updates and slash requests whatever they cost. Transfers bring the provider its rewards,
-// but anyone can send them, so they have a budget.
+// carryPackets relays updates and slash requests as a duty. Transfers bring the provider its rewards,
+// but anyone can send them, so they come out of the budget for packets.
 func (e *providerRelayer) carryPackets(ctx context.Context, link *ibcclient.Link) {
 	var both sync.WaitGroup
 	both.Go(func() { e.carry(ctx, link, relay.Options{Ports: []string{ccv.ConsumerPortID}}, e.packets) })
 	both.Go(func() {
-		e.carry(ctx, link, relay.Options{Ports: []string{transfertypes.PortID}, Budgets: e.budgets}, e.transfers)
+		plain := *link
+		plain.A.Sender, plain.B.Sender = e.chain.sender, e.provider.sender
+		e.carry(ctx, &plain, relay.Options{Ports: []string{transfertypes.PortID}, Budgets: e.budgets}, e.transfers)
 	})
 	both.Wait()
 }
@@ -275,7 +297,7 @@ func (e *providerRelayer) entry(ctx context.Context, at *cmttypes.LightBlock, st
 }
 
 func (e *providerRelayer) submit(ctx context.Context, what string, updates []sdk.Msg, msgs ...sdk.Msg) error {
-	if _, err := e.chain.sender.Submit(ctx, append(updates, msgs...)...); err != nil {
+	if _, err := e.chain.forDuties.Submit(ctx, append(updates, msgs...)...); err != nil {
 		return err
 	}
 	e.channel.paid(what)

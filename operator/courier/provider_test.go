@@ -5,6 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/ibcclient"
+	"example.org/changeover/internal/ibcclient/ibcclienttest"
 	providertypes "example.org/changeover/x/changeover/provider/types"
 )
 
@@ -20,4 +22,19 @@ func TestFormerConsumersAreTendedOnceForEachConnection(t *testing.T) {
 		on("connection-1", providertypes.StageJoining, 5),
 	}
 	require.Equal(t, records[2:], worthTending(records))
+}
+
+// A copy of a chain's state may hold a connection to an earlier chain of the provider's name.
+func TestTransfersGoOverAConnectionThatTheProviderKnows(t *testing.T) {
+	t.Parallel()
+	p := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
+	provider := ibcclienttest.Start(t, p.B.ID())
+	live := ibcclient.Link{A: ibcclient.End{Chain: p.A.Chain, Sender: p.Link.A.Sender}, B: ibcclient.End{Chain: provider.Chain, Sender: provider.NewAccount()}}
+	require.NoError(t, live.Connect(t.Context(), ibcclient.ClientOptions{}))
+
+	e := &providerRelayer{chain: &host{chain: p.A.Chain}, provider: &host{chain: provider.Chain}}
+	link, found, err := e.firstConnection(t.Context())
+	require.NoError(t, err)
+	require.True(t, found)
+	require.Equal(t, live.A.ConnectionID, link.Terms.ConnectionId)
 }

@@ -30,8 +30,6 @@ type rescuer struct {
 	options      relay.Options
 	line         *line
 
-	watched map[ibcclient.Link]func() // and how to stop
-
 	mu    sync.Mutex
 	risks map[ibcclient.Direction]Risk
 }
@@ -41,41 +39,31 @@ func newRescuer(chain, other *host, options relay.Options, statusBoard *statusBo
 	options.Log = line.log
 	return &rescuer{
 		chain: chain, other: other, options: options, line: line,
-		watched: map[ibcclient.Link]func(){}, risks: map[ibcclient.Direction]Risk{},
+		risks: map[ibcclient.Direction]Risk{},
 	}
 }
 
 // run reports no trouble with finding routes, since those who keep the clients ask the same and do.
 func (r *rescuer) run(ctx context.Context) {
-	defer r.stopAllBut(nil)
+	watchers := newCrew(2*maxRoutes, r.watch)
+	defer watchers.dismiss()
 	for pause := time.Duration(0); wait.Sleep(ctx, pause); {
 		routes, err := r.routes(ctx)
 		if pause = troubledPace; err == nil && len(routes) > 0 {
 			pause = surveyEvery
-			r.stopAllBut(routes)
 		}
-		for _, route := range routes {
-			if r.watched[route] == nil && len(r.watched) < maxRoutes {
-				r.watched[route] = inBackground(ctx, func(ctx context.Context) { r.watch(ctx, route) })
-			}
-		}
+		watchers.muster(ctx, routes, err == nil)
 	}
 }
 
-func (r *rescuer) stopAllBut(routes []ibcclient.Link) {
-	for route, stop := range r.watched {
-		if !slices.Contains(routes, route) {
-			stop()
-			delete(r.watched, route)
-		}
-	}
-}
-
-// routes lists those of the oldest clients first.
+// routes lists those of the oldest live clients first.
 func (r *rescuer) routes(ctx context.Context) ([]ibcclient.Link, error) {
 	clients, err := r.chain.clientsOf(ctx, r.other.chain)
+	if errors.Is(err, errCrowded) {
+		err = nil
+	}
 	var routes []ibcclient.Link
-	for _, client := range clients {
+	for _, client := range clients[:min(len(clients), maxClients)] {
 		found, unread := r.routesOf(ctx, client)
 		routes, err = append(routes, found...), errors.Join(err, unread)
 	}
@@ -138,15 +126,4 @@ func (r *rescuer) report(direction ibcclient.Direction, risk Risk) {
 		}
 	}
 	r.line.report(shown)
-}
-
-// inBackground runs a task until ctx ends or stop is called, which waits for it.
-func inBackground(ctx context.Context, task func(context.Context)) (stop func()) {
-	ctx, cancel := context.WithCancel(ctx)
-	var running sync.WaitGroup
-	running.Go(func() { task(ctx) })
-	return func() {
-		cancel()
-		running.Wait()
-	}
 }

@@ -19,6 +19,7 @@ const (
 	Unreachable   Cause = "unreachable" // no endpoint gives a usable answer
 	NoFunds       Cause = "no_funds"    // the courier's account cannot pay
 	NoClient      Cause = "no_client"   // the chain has no client to keep
+	Crowded       Cause = "crowded"     // the chain has more live clients than a courier keeps
 	NoPath        Cause = "no_path"     // the headers that the client needs cannot be had
 	Refused       Cause = "refused"     // the chain turned a message or a query down
 	Expiring      Cause = "expiring"    // under a quarter of the trusting period is left
@@ -73,14 +74,14 @@ func clientRisk(client *ibcclient.Client, now time.Time, err error) Risk {
 		return riskOf(err)
 	}
 	expiry := client.Expiry().UTC().Format(time.RFC3339)
-	switch left := client.Expiry().Sub(now); {
+	switch {
 	case client.Frozen():
 		return Risk{Frozen, "it has been shown conflicting headers"}
-	case left <= 0:
+	case !now.Before(client.Expiry()):
 		return Risk{Expired, "it expired at " + expiry}
-	case left < client.State.TrustingPeriod/4 && err != nil:
+	case expiring(client, now) && err != nil:
 		return Risk{Expiring, fmt.Sprintf("it expires at %s, and the last update failed: %v", expiry, err)}
-	case left < client.State.TrustingPeriod/4:
+	case expiring(client, now):
 		return Risk{Expiring, "it expires at " + expiry}
 	}
 	return riskOf(err)

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -52,6 +53,14 @@ func (b *statusBoard) line(chain, subject string) *line {
 	l := &line{statusBoard: b, log: b.log.With("chain", chain, "subject", subject), status: Status{Chain: chain, Subject: subject, Since: time.Now()}}
 	b.lines = append(b.lines, l)
 	return l
+}
+
+// remove takes the subject off the board.
+func (l *line) remove() {
+	b := l.statusBoard
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.lines = slices.DeleteFunc(b.lines, func(other *line) bool { return other == l })
 }
 
 // report logs a risk when it arises, changes its cause or passes, and not while it lasts.

@@ -2,7 +2,9 @@ package courier
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -12,6 +14,7 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
 	"example.org/changeover/internal/ibcclient"
+	"example.org/changeover/internal/relay"
 	"example.org/changeover/internal/wait"
 )
 
@@ -19,6 +22,7 @@ const (
 	surveyEvery  = 30 * time.Second
 	troubledPace = 2 * time.Second // of surveys, while something is wrong
 	rereadEvery  = 30 * time.Second
+	doubtAfter   = 5 // refusals in a row
 )
 
 // link looks after the clients that one host has of one chain. Every link, and every client of
@@ -28,7 +32,10 @@ type link struct {
 	feed        *feed
 	statusBoard *statusBoard
 	eagerness   float64
-	refreshes   *budget
+	common      *budget
+	lastResort  *lastResort
+
+	places sync.Map // of each client that is kept, by its id: how many came before it in the last survey that listed it
 
 	// clock is the host's block time less our own: expiry goes by the host's clock alone.
 	clock atomic.Int64
@@ -38,28 +45,31 @@ func (l *link) now() time.Time { return time.Now().Add(time.Duration(l.clock.Loa
 
 // run surveys the host now and then, and starts an updater for each client that it has not seen before.
 func (l *link) run(ctx context.Context) {
-	var updaters sync.WaitGroup
-	defer updaters.Wait()
+	updaters := newCrew(2*(mostKept+maxClients), l.keep)
+	defer updaters.dismiss()
 	line := l.statusBoard.line(l.host.chain.ID(), "link to "+l.feed.chain.ID())
-	kept := make(map[string]bool)
 
 	for pause := time.Duration(0); wait.Sleep(ctx, pause); {
 		ids, risk := l.survey(ctx)
-		for _, id := range ids {
-			if !kept[id] && len(kept) < maxClients {
-				kept[id] = true
-				clientUpdater := &clientUpdater{link: l, id: id, line: l.statusBoard.line(l.host.chain.ID(), "client "+id)}
-				updaters.Go(func() { l.feed.each(ctx, func(v view) { clientUpdater.visit(ctx, v) }) })
-			}
+		for place, id := range ids {
+			l.places.Store(id, place)
 		}
+		updaters.muster(ctx, ids, risk.Cause != Unreachable && risk.Cause != Refused)
 		if ctx.Err() == nil {
 			line.report(risk)
 		}
 		pause = surveyEvery
-		if risk.Cause != "" {
+		if risk.Cause != "" && risk.Cause != Crowded {
 			pause = troubledPace
 		}
 	}
+}
+
+func (l *link) keep(ctx context.Context, id string) {
+	k := &clientUpdater{link: l, id: id, line: l.statusBoard.line(l.host.chain.ID(), "client "+id)}
+	l.feed.each(ctx, func(v view) { k.visit(ctx, v) })
+	k.line.remove()
+	l.places.Delete(id)
 }
 
 func (l *link) survey(ctx context.Context) ([]string, Risk) {
@@ -75,6 +85,8 @@ func (l *link) survey(ctx context.Context) ([]string, Risk) {
 	l.clock.Store(int64(time.Until(header.Time)))
 	ids, err := l.host.clientsOf(ctx, l.feed.chain)
 	switch {
+	case errors.Is(err, errCrowded):
+		return ids, riskOf(cmp.Or(l.host.checkFunds(ctx), err))
 	case err != nil:
 		return ids, riskOf(err)
 	case len(ids) == 0:
@@ -93,6 +105,8 @@ type clientUpdater struct {
 	read     time.Time // when standing was; zero if it must be read again
 	readSet  []byte    // the hash of the tip's validators then
 	trouble  backoff
+	paidTo   int64  // the height to which the last update took it, until it is next read
+	turns    uint32 // taken at the last resort
 }
 
 func (k *clientUpdater) visit(ctx context.Context, v view) {
@@ -100,13 +114,16 @@ func (k *clientUpdater) visit(ctx context.Context, v view) {
 	if k.trouble.note(ctx, err) {
 		k.line.reportClient(k.standing.client, clientRisk(k.standing.client, k.now(), err))
 	}
+	if k.trouble%doubtAfter == 0 && riskOf(err).Cause == Refused { // our copy of a header may be spoiled where we do not look
+		k.feed.doubt(v)
+	}
 	k.trouble.backOff(ctx, k.host)
 }
 
 // tend costs the host nothing for most views: what was last read of the client is enough to show
 // that all is well. Money is spent only on a fresh reading.
 func (k *clientUpdater) tend(ctx context.Context, v view) error {
-	if time.Since(k.read) < rereadEvery && bytes.Equal(k.readSet, v.tip.ValidatorsHash) {
+	if time.Since(k.read) < rereadEvery && (bytes.Equal(k.readSet, v.tip.ValidatorsHash) || k.place() == maxClients) {
 		if need, _ := k.decide(v); need == needNothing && !k.standing.contradicts(v.tip) {
 			return nil
 		}
@@ -118,12 +135,22 @@ func (k *clientUpdater) tend(ctx context.Context, v view) error {
 		k.feed.doubt(v)
 		return fmt.Errorf("%w: it is at height %d, yet older than the tip at %d", ibcclient.ErrNoPath, k.standing.trust.Height, v.tip.Height)
 	}
+	paidTo := k.paidTo
+	k.paidTo = 0
 	need, target := k.decide(v)
 	if need == needNothing {
 		return nil
 	}
 	k.read = time.Time{} // whatever comes of it, the client may have moved
-	return k.update(ctx, v, need, target)
+	if k.standing.trust.Height < paidTo {
+		k.host.chain.Rotate() // before paying again
+		return fmt.Errorf("it was updated to height %d, yet is said to be at %d", paidTo, k.standing.trust.Height)
+	}
+	err := k.update(ctx, v, need, target, k.chargeCommon)
+	if errors.Is(err, relay.ErrOverBudget) || errors.Is(err, errTooDear) {
+		return k.resort(ctx, v, err)
+	}
+	return err
 }
 
 func (k *clientUpdater) decide(v view) (need, *cmttypes.LightBlock) {
@@ -147,25 +174,33 @@ func (k *clientUpdater) reread(ctx context.Context, v view) error {
 	return nil
 }
 
-func (k *clientUpdater) update(ctx context.Context, v view, need need, target *cmttypes.LightBlock) error {
+func (k *clientUpdater) update(ctx context.Context, v view, need need, target *cmttypes.LightBlock, charge ibcclient.Review) error {
 	path, err := ibcclient.FindPath(ctx, k.feed.chain, k.standing.trust, target, ibcclient.Bisect)
-	if err != nil {
+	switch {
+	case err == nil:
+		path = need.worthPaying(path)
+	case !errors.Is(err, ibcclient.ErrLongPath): // whose rest is for the next visit
 		k.feed.doubt(v)
 		return err
 	}
-	path = need.worthPaying(path)
 	msgs := make([]sdk.Msg, len(path))
 	for i, hop := range path {
 		if msgs[i], err = hop.Update(k.id, k.host.sender.Address()); err != nil {
+			k.feed.doubt(v)
 			return err
 		}
 	}
-	if need.canBeContrived(k.standing.trust.Level) && len(k.host.config.Clients) == 0 {
-		ctx = ibcclient.WithReview(ctx, func(trial ibcclient.Trial) error { return k.refreshes.Spend(trial, []string{k.id}) })
-	}
-	if _, err := k.host.sender.Submit(ctx, msgs...); err != nil {
+	review := func(trial ibcclient.Trial) error {
+		err := charge(trial)
+		if err != nil && len(trial.Msgs) > 1 {
+			return fmt.Errorf("%w: %w", ibcclient.ErrSendFewer, err)
+		}
 		return err
 	}
-	k.line.paid("updated the client", "need", need, "from", k.standing.trust.Height, "to", path[len(path)-1].To.Height, "headers", len(path))
+	if err := ibcclient.SubmitUpdates(ibcclient.WithReview(ctx, review), k.host.sender, msgs); err != nil {
+		return err
+	}
+	k.paidTo = path[len(path)-1].To.Height
+	k.line.paid("updated the client", "need", need, "from", k.standing.trust.Height, "to", k.paidTo, "headers", len(path))
 	return nil
 }

@@ -1,6 +1,12 @@
 package doctor
 
 import (
+	"fmt"
+	"strings"
+
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	consensustypes "github.com/cosmos/cosmos-sdk/x/consensus/types"
+
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
 	"example.org/changeover/handoff"
@@ -65,6 +71,12 @@ func proposal(f *Facts, found *findings) {
 		found.add(Problem, "Its authority is %q, which is not this chain's governance.", f.Draft.Authority).
 			mend("Set it to %s.", f.Governance)
 	}
+	for _, params := range f.Draft.Params {
+		if changes := consensusChanges(f.Consensus, params); len(changes) > 0 {
+			found.add(Problem, "It also changes consensus parameters that a changeover has no need to: %s.", strings.Join(changes, "; ")).
+				mend("Draft it again with `changeover propose plan`, and put any such change in a proposal of its own.")
+		}
+	}
 	if others := f.Draft.Others; len(others) > 0 {
 		found.add(Warning, "It has other messages, which were not checked and could even replace the plan: %s.", overview.Some(others, listed)).
 			mend("Read them, or put them in a proposal of their own.")
@@ -80,6 +92,25 @@ func proposal(f *Facts, found *findings) {
 		found.add(Problem, "A swap is under way.").
 			mend("Wait until the new set has made a block.")
 	}
+}
+
+// consensusChanges describes all that a message would change, but for a longer evidence window.
+func consensusChanges(now cmtproto.ConsensusParams, msg *consensustypes.MsgUpdateParams) (changes []string) {
+	compare := func(name string, was, set any) {
+		if before, after := fmt.Sprint(was), fmt.Sprint(set); before != after {
+			changes = append(changes, fmt.Sprintf("%s from %s to %s", name, before, overview.Plain(after)))
+		}
+	}
+	compare("block.max_bytes", now.Block.GetMaxBytes(), msg.Block.GetMaxBytes())
+	compare("block.max_gas", now.Block.GetMaxGas(), msg.Block.GetMaxGas())
+	compare("evidence.max_age_num_blocks", now.Evidence.GetMaxAgeNumBlocks(), msg.Evidence.GetMaxAgeNumBlocks())
+	compare("evidence.max_age_duration", now.Evidence.GetMaxAgeDuration(), min(now.Evidence.GetMaxAgeDuration(), msg.Evidence.GetMaxAgeDuration()))
+	compare("evidence.max_bytes", now.Evidence.GetMaxBytes(), msg.Evidence.GetMaxBytes())
+	compare("validator.pub_key_types", fmt.Sprintf("%q", now.Validator.GetPubKeyTypes()), fmt.Sprintf("%q", msg.Validator.GetPubKeyTypes()))
+	if msg.Abci != nil { // which otherwise stays as it is
+		compare("abci.vote_extensions_enable_height", now.Abci.GetVoteExtensionsEnableHeight(), msg.Abci.VoteExtensionsEnableHeight)
+	}
+	return changes
 }
 
 func bonus(f *Facts, found *findings) {

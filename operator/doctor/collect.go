@@ -63,6 +63,9 @@ func Collect(ctx context.Context, p Target) (*Facts, error) {
 		if f.Couriers, err = p.Courier.CheckFunds(ctx); err != nil {
 			return nil, err
 		}
+		if f.Kept, err = p.Courier.KeptClients(ctx); err != nil {
+			return nil, err
+		}
 		if f.Signers, err = p.Courier.Addresses(); err != nil {
 			return nil, err
 		}
@@ -86,6 +89,9 @@ func (f *Facts) readChain(ctx context.Context, network gather.Network) error {
 		return err
 	}
 	f.Unbonding, f.EvidenceWindow = staking.UnbondingTime, consensus.Params.GetEvidence().GetMaxAgeDuration()
+	if consensus.Params != nil {
+		f.Consensus = *consensus.Params
+	}
 	f.Governance, err = network.Governance(ctx)
 	return err
 }

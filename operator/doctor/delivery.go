@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.org/changeover/internal/overview"
+	"example.org/changeover/operator/dashboard/gather"
 )
 
 // delivery names the links to which somebody other than a courier must bring the handoff header.
@@ -22,7 +23,9 @@ func delivery(f *Facts, found *findings) {
 		case !overview.IsTendermint(link.Ours.ID):
 			found.add(Warning, "%s: our client of it, %s, is not a Tendermint client, so there is no telling whether a courier can reach its %s.", subject, link.Ours.ID, link.TheirID).
 				mend("Unless it is a Cosmos SDK chain that a courier has as a [[link]], whoever relays to it must deliver %s", f.errand(link))
-		case theirs == nil || f.courierMayUpdate(link):
+		case theirs == nil:
+		case f.courierMayUpdate(link):
+			f.noteUnkept(found, subject, link)
 		case theirs.Barred:
 			found.add(Warning, "%s: it no longer allows Tendermint clients, so nobody can update its %s.", subject, theirs.ID).
 				mend("Its governance must put 07-tendermint back in allowed_clients, and then a relayer must deliver %s", f.errand(link))
@@ -33,6 +36,23 @@ func delivery(f *Facts, found *findings) {
 		}
 	}
 	f.skipUnseen(found, "On these, who may update the client was not seen", func(link overview.Link) bool { return !link.IsForeign() })
+}
+
+// noteUnkept names a live client that the courier which was given may update, but would not.
+func (f *Facts) noteUnkept(found *findings, subject string, link overview.Link) {
+	kept, served := f.Kept[link.Chain]
+	switch theirs := link.Theirs; {
+	case f.Kept == nil || slices.Contains(kept.Clients, theirs.ID) || theirs.Frozen || !theirs.Expires.After(f.Taken):
+	case !served:
+		found.add(Warning, "%s: this courier does not serve that chain.", subject).
+			mend("Add it as a [[link]]. Otherwise someone else must deliver %s", f.errand(link))
+	case kept.Err != nil:
+		found.add(Warning, "%s: there is no telling whether this courier would keep its %s: %s.", subject, theirs.ID, gather.Brief(kept.Err)).
+			mend("Try again, or name it in that link's `clients`.")
+	default:
+		found.add(Warning, "%s: this courier would not keep its %s.", subject, theirs.ID).
+			mend("Name it in that link's `clients`. Otherwise someone else must deliver %s", f.errand(link))
+	}
 }
 
 // courierMayUpdate reports whether their client was seen to take any courier's updates, or those of the one that was given.

@@ -3,9 +3,12 @@ package doctor
 import (
 	"time"
 
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
+	consensustypes "github.com/cosmos/cosmos-sdk/x/consensus/types"
 
 	"example.org/changeover/internal/overview"
+	"example.org/changeover/operator/courier"
 	"example.org/changeover/operator/dashboard/gather"
 	"example.org/changeover/x/changeover/types"
 )
@@ -18,7 +21,8 @@ type Facts struct {
 	Draft   *Draft
 
 	Unbonding      time.Duration
-	EvidenceWindow time.Duration // as it will be, if the draft changes it
+	EvidenceWindow time.Duration            // as it will be, if the draft changes it
+	Consensus      cmtproto.ConsensusParams // as they are now
 	CommunityPool  sdk.Coins
 	Governance     string // the module's address
 
@@ -27,6 +31,7 @@ type Facts struct {
 	Published []types.ListedValidator // a roster's validators; nil with no roster
 	Couriers  map[string]error        // why a courier cannot pay, by chain; nil with no courier's configuration
 	Signers   map[string]string       // that courier's address, by chain
+	Kept      map[string]courier.Kept // the clients that it would keep, by each chain that it serves
 	Node      *Node                   // nil with no node's home
 }
 
@@ -34,9 +39,10 @@ type Facts struct {
 type Draft struct {
 	Plan           *overview.Plan
 	Authority      string
-	Cancels        bool          // it first cancels the plan that is pending
-	EvidenceWindow time.Duration // that it sets before the plan; zero if none
-	Others         []string      // the types of its messages that are no part of a changeover
+	Cancels        bool                              // it first cancels the plan that is pending
+	EvidenceWindow time.Duration                     // that it sets before the plan; zero if none
+	Params         []*consensustypes.MsgUpdateParams // that come before the plan
+	Others         []string                          // the types of its messages that are no part of a changeover
 }
 
 // Provider is what the provider says of the consumer that a plan names.

@@ -8,6 +8,7 @@ import (
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 
 	"example.org/changeover/internal/overview"
+	"example.org/changeover/operator/courier"
 	"example.org/changeover/operator/dashboard/gather"
 )
 
@@ -92,6 +93,10 @@ func funds(f *Facts, found *findings) {
 		switch err := f.Couriers[chain]; {
 		case errors.Is(err, sdkerrors.ErrInsufficientFunds):
 			found.add(Problem, "On %s, %s.", chain, err).mend("Send that address funds, enough for a few updates of a client.")
+		case errors.Is(err, courier.ErrLowGasPrice):
+			found.add(Problem, "On %s, %s.", chain, gather.Brief(err)).mend("Raise it in the courier's configuration.")
+		case errors.Is(err, courier.ErrTooPoorToRescue):
+			found.add(Warning, "On %s, %s.", chain, err).mend("Send that address funds, or set rescue = false.")
 		case err != nil:
 			found.add(Warning, "Its balance on %s could not be read: %s.", chain, gather.Brief(err)).mend("Name an endpoint of it that answers.")
 		}

@@ -101,6 +101,7 @@ func note(draft *doctor.Draft, packed *codectypes.Any) error {
 		draft.Cancels = true
 	case setsParams && !planned:
 		draft.EvidenceWindow = params.Evidence.GetMaxAgeDuration()
+		draft.Params = append(draft.Params, params)
 	default:
 		draft.Others = append(draft.Others, packed.TypeUrl)
 	}

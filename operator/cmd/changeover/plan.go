@@ -54,6 +54,9 @@ func (f *planFlags) check() error {
 	if isList := f.source == "list"; f.consumer != "" && f.source != "provider" || (f.list != "") != isList || f.pay.Denominator != 0 && !isList {
 		return errors.New("the flags name different sources: give --consumer ID, --to staking, or --list ROSTER with any --pay")
 	}
+	if f.Rules.Patience == 0 {
+		return errors.New("--patience: in a plan, zero stands for the default: give at least 1s")
+	}
 	return f.Rules.Handoff().Validate()
 }
 

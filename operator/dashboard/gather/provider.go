@@ -13,6 +13,7 @@ import (
 	icsprovider "github.com/cosmos/interchain-security/v7/x/ccv/provider/types"
 
 	"example.org/changeover/internal/ibcclient"
+	"example.org/changeover/internal/overview"
 )
 
 // ErrNoProvider means that no endpoint of the provider was given.
@@ -40,6 +41,13 @@ func (n Network) RouteToProvider(ctx context.Context, connection string) (route 
 	}
 	if err := n.checkEnds(ctx, link); err != nil {
 		return route, fmt.Errorf("%s does not lead to %s (%s): name a connection that does", connection, n.Provider.ID(), Brief(err))
+	}
+	end, err := n.Chain.Connection(ctx, connection)
+	if err != nil {
+		return route, err
+	}
+	if end.DelayPeriod > 0 {
+		return route, fmt.Errorf("%s has a delay, which would hold back every update of the set: name a connection that has none", connection)
 	}
 	channels, err := n.Chain.Channels(ctx, connection)
 	route = ProviderRoute{Connection: connection, ProviderConnection: link.B.ConnectionID}
@@ -75,14 +83,21 @@ func (n Network) checkEnds(ctx context.Context, link ibcclient.Link) error {
 }
 
 func (n Network) onlyConnectionToProvider(ctx context.Context) (string, error) {
-	g := New(Network{Chain: n.Chain})
-	if err := g.readRoutes(ctx); err != nil {
+	connections, err := n.Chain.OpenConnections(ctx) // each of them, since anyone can open another on the same clients
+	if err != nil {
 		return "", err
 	}
 	var found []string
-	for _, r := range g.routes {
-		if client, err := n.Chain.Client(ctx, r.ours); err == nil && client.State.ChainId == n.Provider.ID() {
-			found = append(found, r.connection)
+	for _, c := range connections {
+		if !overview.IsTendermint(c.ClientId) {
+			continue
+		}
+		client, err := n.Chain.Client(ctx, c.ClientId)
+		if err != nil {
+			return "", fmt.Errorf("there is no telling where %s leads (%s): try again, or name one with --connection", c.Id, Brief(err))
+		}
+		if client.State.ChainId == n.Provider.ID() {
+			found = append(found, c.Id)
 		}
 	}
 	switch len(found) {

@@ -1,0 +1,95 @@
+package relay_test
+
+import (
+	"context"
+	"reflect"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"cosmossdk.io/math"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
+	"github.com/cosmos/cosmos-sdk/x/auth/ante"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/ibcclient"
+	"example.org/changeover/internal/ibcclient/ibcclienttest"
+	"example.org/changeover/internal/relay"
+)
+
+// openHanded is a budget that pays for everything.
+type openHanded struct{}
+
+func (openHanded) Allows(string) bool                    { return true }
+func (openHanded) Spend(ibcclient.Trial, []string) error { return nil }
+
+// takeFees has a chain deduct fees with the SDK's own decorator, as every real one does. ibc-go's test application takes none.
+func takeFees(chain *ibcclienttest.Chain) {
+	chain.AtEndBlock(func(sdk.Context) {
+		stock := chain.App.AnteHandler()
+		deduct := ante.NewDeductFeeDecorator(chain.App.AccountKeeper, chain.App.BankKeeper, nil, nil)
+		field := reflect.ValueOf(chain.App.BaseApp).Elem().FieldByName("anteHandler") // the application is sealed
+		*(*sdk.AnteHandler)(field.Addr().UnsafePointer()) = func(ctx sdk.Context, tx sdk.Tx, simulate bool) (sdk.Context, error) {
+			ctx, err := stock(ctx, tx, simulate)
+			if err != nil {
+				return ctx, err
+			}
+			return deduct.AnteHandle(ctx, tx, simulate, func(ctx sdk.Context, _ sdk.Tx, _ bool) (sdk.Context, error) { return ctx, nil })
+		}
+	})
+}
+
+// Where two couriers serve a link, one often finds that the other has brought the header, and sends an acknowledgement alone.
+func TestAnAcknowledgementThatNeedsNoHeaderCostsItsSenderNothing(t *testing.T) {
+	for name, price := range map[string]sdk.DecCoin{"gas is free": {}, "gas has a price": sdk.NewDecCoinFromDec(ibcclienttest.Denom, math.LegacyNewDecWithPrec(1, 2))} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
+			takeFees(p.A)
+			channel, err := p.Link.OpenTransfer(t.Context())
+			require.NoError(t, err)
+			alice := p.A.NewAccount()
+			send(t, alice, channel.A, alice.Address(), 1, never)
+
+			courier, err := ibcclient.NewAccount(p.A.Chain, ibcclienttest.Key(30), ibcclient.AccountOptions{GasPrice: price})
+			require.NoError(t, err)
+			p.Link.A.Sender = intercepted{courier, func(ctx context.Context, msgs ...sdk.Msg) (*ibcclient.Receipt, error) {
+				if headers := msgs[:len(msgs)-1]; len(headers) > 0 {
+					if _, err := courier.Submit(t.Context(), headers...); err != nil {
+						return nil, err
+					}
+				}
+				return courier.Submit(ctx, msgs[len(msgs)-1])
+			}}
+			p.Relay(p.Link, relay.Options{Budgets: map[string]relay.Budget{p.A.ID(): openHanded{}}})
+			cleared := func() bool {
+				for began := time.Now(); p.A.Uncleared(channel.A) > 0 && time.Since(began) < 20*time.Second; {
+					p.A.WaitBlocks(1)
+				}
+				return p.A.Uncleared(channel.A) == 0
+			}
+			assert.True(t, cleared(), "an ordinary transfer was never acknowledged")
+
+			send(t, alice, channel.A, alice.Address(), 1, never)
+			assert.True(t, cleared(), "the same sender's next transfer was not settled")
+		})
+	}
+}
+
+func TestOneEstimateThatFallsShortCostsASenderNothing(t *testing.T) {
+	t.Parallel()
+	p := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
+	channel := openAndSend(t, p, 1)
+	payer := p.Link.B.Sender
+	var fellShort atomic.Bool
+	p.Link.B.Sender = intercepted{payer, func(ctx context.Context, msgs ...sdk.Msg) (*ibcclient.Receipt, error) {
+		if !fellShort.Swap(true) {
+			return nil, sdkerrors.ErrOutOfGas
+		}
+		return payer.Submit(ctx, msgs...)
+	}}
+	p.Relay(p.Link, relay.Options{Budgets: map[string]relay.Budget{p.B.ID(): openHanded{}}})
+	p.A.WaitCleared(channel.A)
+}

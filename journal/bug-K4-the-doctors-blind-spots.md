@@ -1,0 +1,5 @@
+# K4. The doctor passed a gas price that a link would refuse
+
+A `gas_price` under a node's minimum first showed when L was refused. The doctor now asks an endpoint of each chain for its minimum, and reports a lower price, or another denomination, as a problem. `TestAGasPriceBelowAnEndpointsLeastIsFoundBeforehand` shows it.
+
+It does not see a fee market's price, or the minimum of a node that does not serve that query. How far a wasm client has come is still not read, and the doctor says that it is not. Whether a node serves the state, or a silent key has a node, cannot be known by RPC.

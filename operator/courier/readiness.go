@@ -1,0 +1,87 @@
+package courier
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/cosmos/cosmos-sdk/client/grpc/node"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+
+	"example.org/changeover/internal/ibcclient"
+)
+
+// What [Config.CheckFunds] may find besides an account that is empty.
+var (
+	ErrTooPoorToRescue = errors.New("it has too little to rescue any packet")
+	ErrLowGasPrice     = errors.New("gas_price is too low")
+)
+
+// CheckFunds reads a courier's keys, and says for each chain's id why it could not pay there, or nil.
+// For too low a balance that is the SDK's ErrInsufficientFunds.
+func (c Config) CheckFunds(ctx context.Context) (map[string]error, error) {
+	return askEach(c, func(h, _ *host) error {
+		if err := h.checkFunds(ctx); err != nil {
+			return err
+		}
+		if err := h.checkPrice(ctx); err != nil {
+			return err
+		}
+		if c.rescues() && !h.funds.covers(dearestTx, keptGas) {
+			return fmt.Errorf("%s needs %s%s, or %w", h.sender.Address(), h.price.Amount.MulInt64(keptGas+dearestTx).Ceil().TruncateInt(), h.price.Denom, ErrTooPoorToRescue)
+		}
+		return nil
+	})
+}
+
+// Kept is the clients of the chain that a courier would keep on one other.
+type Kept struct {
+	Clients []string
+	Err     error // why there may be more
+}
+
+// KeptClients says, by the id of each chain that the courier serves, which clients it would keep there.
+func (c Config) KeptClients(ctx context.Context) (map[string]Kept, error) {
+	return askEach(c, func(h, followed *host) Kept {
+		if h == followed {
+			return Kept{}
+		}
+		clients, err := h.clientsOf(ctx, followed.chain)
+		if errors.Is(err, errCrowded) {
+			err = nil
+		}
+		return Kept{clients, err}
+	})
+}
+
+// askEach asks about all the configured chains at once. The second host is the chain that changes hands.
+func askEach[T any](c Config, ask func(h, followed *host) T) (map[string]T, error) {
+	hosts, err := dialAll(c, func(account *ibcclient.Account) ibcclient.Submitter { return account })
+	if err != nil {
+		return nil, err
+	}
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	answers := map[string]T{}
+	for _, h := range hosts {
+		asking.Go(func() {
+			answer := ask(h, hosts[0])
+			mu.Lock()
+			defer mu.Unlock()
+			answers[h.config.ID] = answer
+		})
+	}
+	asking.Wait()
+	return answers, nil
+}
+
+// checkPrice compares the price with the least that an endpoint takes, if it says. A fee market may want more.
+func (h *host) checkPrice(ctx context.Context) error {
+	config, _ := node.NewServiceClient(h.chain).Config(ctx, &node.ConfigRequest{}) // not every node has the service
+	least, _ := sdk.ParseDecCoins(config.GetMinimumGasPrice())
+	if wanted := least.AmountOf(h.price.Denom); !least.IsZero() && (wanted.IsZero() || h.price.Amount.LT(wanted)) {
+		return fmt.Errorf("%w: its endpoint takes no less than %s", ErrLowGasPrice, least)
+	}
+	return nil
+}

@@ -1,0 +1,199 @@
+package courier
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	cmttypes "github.com/cometbft/cometbft/types"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
+	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
+	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
+	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/ibcclient"
+	"example.org/changeover/internal/ibcclient/ibcclienttest"
+	"example.org/changeover/x/changeover/types"
+)
+
+// question is a JSON-RPC request, as an endpoint that stands in front of a node sees it.
+type question struct {
+	Version string          `json:"jsonrpc"`
+	ID      json.RawMessage `json:"id"`
+	Method  string          `json:"method"`
+	Params  map[string]any  `json:"params"`
+}
+
+// inFrontOf is an endpoint that may change a question before a node gets it, or give a result of its own.
+func inFrontOf(t *testing.T, node string, tamper func(*question) (result any)) string {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var q question
+		if json.NewDecoder(r.Body).Decode(&q) != nil {
+			return
+		}
+		if result := tamper(&q); result != nil {
+			_ = json.NewEncoder(w).Encode(map[string]any{"jsonrpc": "2.0", "id": q.ID, "result": result})
+			return
+		}
+		body, _ := json.Marshal(q)
+		if response, err := http.Post("http://"+node, "application/json", bytes.NewReader(body)); err == nil {
+			defer response.Body.Close()
+			_, _ = io.Copy(w, response.Body)
+		}
+	}))
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+func queryResult(value []byte) any { return map[string]any{"response": map[string]any{"value": value}} }
+
+// The endpoint goes on saying that the client lacks the handoff header, and that sending it takes all the gas there is.
+// The header is true, so every copy gets into a block and is charged for.
+func TestALyingEndpointOfALinkCannotSpendMoreThanABudget(t *testing.T) {
+	t.Parallel()
+	p := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
+	p.B.KeepAllStates()
+	before := strconv.FormatInt(p.B.WaitBlocks(2)-1, 10)
+	dear, err := (&txtypes.SimulateResponse{GasInfo: &sdk.GasInfo{GasUsed: 1 << 40}, Result: &sdk.Result{}}).Marshal()
+	require.NoError(t, err)
+	liar := inFrontOf(t, p.B.RPC, func(q *question) any {
+		switch q.Params["path"] {
+		case "/ibc.core.client.v1.Query/ClientState":
+			q.Params["height"] = before
+		case "/cosmos.tx.v1beta1.Service/Simulate":
+			return queryResult(dear)
+		}
+		return nil
+	})
+	p.A.SwapValidators()
+
+	cfg := rescueConfig(t, p, fundedKey)
+	cfg.Links[0].RPC = []string{liar, liar, p.B.RPC} // a survey may or may not have moved on from the first
+	_, stop := start(t, cfg)
+	time.Sleep(8 * time.Second)
+	stop()
+	p.B.WaitBlocks(5)
+	gas, _ := paidBy(t, p.B, fundedKey)
+	require.LessOrEqual(t, gas, int64(refreshGas), "gas bought in 8 s, to deliver one header")
+}
+
+// The first endpoint shows a whole other chain of the link's name, on which 32 clients are in use. The true one is not among them.
+func TestClientsThatALyingEndpointMadeUpDoNotKeepOutTheTrueOne(t *testing.T) {
+	t.Parallel()
+	p := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
+	falseHost := ibcclienttest.Start(t, p.B.ID())
+	_, err := ibcclient.CreateClient(t.Context(), falseHost.NewAccount(), p.B.Chain, ibcclient.ClientOptions{}) // takes the true one's id
+	require.NoError(t, err)
+	pairMany(t, p.A, falseHost, maxClients)
+
+	var lying sync.RWMutex
+	lies := true
+	liar := inFrontOf(t, falseHost.RPC, func(*question) any {
+		lying.RLock()
+		defer lying.RUnlock()
+		if lies {
+			return nil
+		}
+		return "gone"
+	})
+	cfg := plainConfig(t, p, fundedKey)
+	cfg.Rescue, cfg.Links[0].RPC = new(false), []string{liar, liar, p.B.RPC}
+	c, _ := start(t, cfg)
+	awaitStatus(t, c, p.B.ID(), func(s Status) bool { return s.Subject == fmt.Sprint("client 07-tendermint-", maxClients) })
+	lying.Lock()
+	lies = false // from here on only the honest endpoint answers
+	lying.Unlock()
+
+	handoff := p.A.SwapValidators()
+	require.Eventually(t, func() bool { return clientHeight(t, p.B, p.Link.B.ClientID) >= handoff }, 2*surveyEvery+15*time.Second, tick,
+		"the true client never got the handoff header")
+}
+
+// With blocks of 6 s the default patience is 30 to 48 s. These chains are quicker, so the test asks for that patience outright.
+func TestAnEndpointThatHasStoppedAtAHeightDoesNotPreventRescue(t *testing.T) {
+	t.Parallel()
+	for name, stopped := range map[string]bool{"both endpoints follow the chain": false, "one has stopped": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
+			channel, err := p.Link.OpenTransfer(t.Context())
+			require.NoError(t, err)
+			p.B.KeepAllStates()
+			stoppedAt := strconv.FormatInt(p.B.WaitBlocks(4)-1, 10)
+			second := inFrontOf(t, p.B.RPC, func(q *question) any {
+				asksForNewest := q.Params["height"] == nil || q.Params["height"] == "0"
+				if stopped && asksForNewest && (q.Method == "header" || q.Method == "commit" || q.Method == "abci_query") {
+					q.Params["height"] = stoppedAt
+				}
+				return nil
+			})
+			bob := p.B.NewAccount()
+			transfer(t, bob, channel.B, 1, time.Hour)
+
+			cfg := rescueConfig(t, p, fundedKey)
+			cfg.RescueAfter, cfg.Links[0].RPC = Duration(32*time.Second), []string{p.B.RPC, second}
+			start(t, cfg)
+			require.Eventually(t, func() bool { return p.A.Balance(bob.Address(), ibcclienttest.Voucher(channel.A)) == 1 }, 200*time.Second, time.Second,
+				"the packet was never carried")
+		})
+	}
+}
+
+// On a chain with staking, most blocks change some validator's power. The endpoint serves true headers, and calls each a handoff.
+func TestALyingEndpointOfTheChainCannotHaveEveryChangeOfPowerPaidFor(t *testing.T) {
+	t.Parallel()
+	p := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
+	delegator := p.A.NewAccount()
+	validators, err := stakingtypes.NewQueryClient(p.A).Validators(t.Context(), &stakingtypes.QueryValidatorsRequest{})
+	require.NoError(t, err)
+	var history types.QueryHistoryResponse
+	for range 20 {
+		receipt, err := delegator.Submit(t.Context(), stakingtypes.NewMsgDelegate(delegator.Address(), validators.Validators[0].OperatorAddress,
+			sdk.NewCoin(ibcclienttest.Denom, sdk.DefaultPowerReduction)))
+		require.NoError(t, err)
+		history.Changeovers = append(history.Changeovers, types.Changeover{Phase: types.PhaseSwitched, HandoffHeight: receipt.Height + 1})
+	}
+	p.A.WaitBlocks(3)
+	madeUp, err := history.Marshal()
+	require.NoError(t, err)
+	liar := inFrontOf(t, p.A.RPC, func(q *question) any {
+		if q.Params["path"] == "/changeover.v1.Query/History" {
+			return queryResult(madeUp)
+		}
+		return nil
+	})
+
+	cfg := rescueConfig(t, p, fundedKey)
+	cfg.Chain.RPC = []string{liar, p.A.RPC}
+	earlier, err := New(cfg, Options{})
+	require.NoError(t, err)
+	earlier.treasury.book.enter(fmt.Sprintf("%s: gas for clients of %s", p.B.ID(), p.A.ID()), spending{Gas: refreshGas})
+	_, stop := start(t, cfg)
+	time.Sleep(12 * time.Second)
+	stop()
+	p.B.WaitBlocks(5)
+	account, err := authtypes.NewQueryClient(p.B).AccountInfo(t.Context(), &authtypes.QueryAccountInfoRequest{Address: addressOf(fundedKey)})
+	require.NoError(t, err)
+	require.Less(t, int(account.Info.Sequence), 5, "updates paid for, with no budget left, on a chain that never changed hands")
+}
+
+// An endpoint chooses both the evidence and the hash that it is checked against. ibc-go panics on a revision over 64 bits.
+func TestEvidenceThatNamesAnImpossibleChainCausesNoPanic(t *testing.T) {
+	set := members{"a": 1, "b": 1}
+	forged := set.block(7, set)
+	forged.ChainID = "larkspur-99999999999999999999"
+	forged.Commit.BlockID = blockID(forged.Hash())
+	evidence := cmttypes.EvidenceList{&cmttypes.LightClientAttackEvidence{ConflictingBlock: forged, CommonHeight: 5, TotalVotingPower: 2, Timestamp: timeOf(5)}}
+	if checkEvidence(blockWith(evidence...), evidence.Hash()) != nil {
+		return
+	}
+	require.NotPanics(t, func() { _, _ = ibcclient.Hop{From: set.trustedAt(4, oneThird).trust, To: forged}.Header() }) // as infraction.attack does
+}
