@@ -67,9 +67,9 @@ tried and dropped in that stretch, so their figures cannot be measured again. Th
 **Safety, at the edges.** [What you are trusting](../docs/trust.md#what-nobody-can-promise) has what no design could mend.
 
 - `fastexec.Ordinary` passes over the application's whole ante handler, and [nothing checks that it is the SDK's own](internal-review-10.md#what-is-left).
-- If just one new validator has the old set's last block, and is destroyed together with the whole old set, [the chain ends](internal-review-4.md).
+- A new validator tells its own clients of the old set's last block [before any other has it](bug-K6-one-new-validator.md).
 - If the only running node that saw a block decided loses its `config` folder's copy of the commit along with its data, [the chain may wait](signing-guard.md#a-block-that-only-the-wiped-node-knew-to-be-decided) for another that saw it.
-- Behind stock sentries [the signing guard is weaker](signed-roll-call.md#limits), and a stall may need an operator. A remote signer's warrant to answer roll calls never expires. For a minute after a start, a slow remote signer also delays the node's answers.
+- Behind stock sentries [the signing guard is weaker](signed-roll-call.md#limits), and a stall may need an operator. For a minute after a start, a slow remote signer also delays the node's answers.
 - Proposer priorities are under no hash, so RPC servers that all tell the same lie [can mislead a joining node](bug-J18-false-proposer-priorities.md) about them, if two headers do not show it.
 - A node that is cut off [goes on answering queries](../docs/reference/node.md#how-it-knows-that-it-is-behind) for as long as it has peers that are cut off with it, unless it can reach its `rpc_servers`. One that was restarted meanwhile refuses for a minute, and then does the same. One that can get [no proof of a later height](proven-heights.md#what-is-left) takes the silence for a stall.
 - When such a group is reconnected, it may [answer for a moment](internal-review-11.md#what-the-mend-gets-wrong) from the first old blocks that it gets: after a short cut, at a change of voting power, or if a validator's clock is fast. A stall after the precommits can make nodes refuse needlessly for up to 3 s.
@@ -239,7 +239,19 @@ tried and dropped in that stretch, so their figures cannot be measured again. Th
 
 Each of these tells how a bug showed, its cause, its fix, and what that cost. [The README](../README.md#known-issues) lists those that are still open.
 
+- [G1. A node that mended its data lost its lock, and the chain forked](bug-G1-lost-lock.md)
+- [G2. A validator that had lost its lock stopped being counted after a restart](bug-G2-forgetting-forgotten.md)
+- [G3. One wiped validator stalled a quorum, if its last signature was a prevote](bug-G3-stuck-after-prevote.md)
+- [G4. One torn consensus log stalled a quorum](bug-G4-vote-never-cast.md)
 - [G5. An RPC server could end the node with one answer](bug-G5-a-malformed-commit.md)
+- [G7. New validators with remote signers had no warrant at L+1](bug-G7-no-warrant-at-handoff.md)
+- [G8. Adoption stalled if remote signers had an old sign-state file](bug-G8-old-sign-state.md)
+- [G9. A vote that the signer failed to give was never asked for again](bug-G9-signer-failed.md)
+- [G10. A set's only validator signed at once from an empty disk](bug-G10-only-validator.md)
+- [G11. A new validator signed a receipt for L without having L](bug-G11-receipt-without-block.md)
+- [G12. One old validator could get L past the hold](bug-G12-signed-again.md)
+- [G16. A replaced warrant still spoke for its validator](bug-G16-replaced-warrant.md)
+- [T1. Healing threw away a validator's lock](bug-T1-lost-lock.md)
 - [T2. A kill within a commit left stock IAVL unusable](bug-T2-half-a-commit.md)
 - [T3. A torn write was taken for damage](bug-T3-torn-writes.md)
 - [T4. Old states were deleted when the block store was lost](bug-T4-shelved-states.md)
@@ -334,5 +346,9 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [K2. A block that was never indexed was lost once its state was pruned](bug-K2-unindexed-and-pruned.md)
 - [K3. Nothing was carried over a connection with a delay](bug-K3-a-connection-with-a-delay.md)
 - [K4. The doctor passed a gas price that a link would refuse](bug-K4-the-doctors-blind-spots.md)
+- [K6. The old set committed L once a single new validator had it](bug-K6-one-new-validator.md)
+- [K7. A set that was restored whole, and cut off, forked](bug-K7-restored-whole.md)
+- [K8. Behind stock nodes, a stall can need an operator](bug-K8-stock-sentries.md)
+- [K9. The copy of the last commit was not synced](bug-K9-last-commit.md)
 - [K11. Full blocks left no room for heartbeats](bug-K11-full-blocks.md)
 - [K12. Nothing checked that `Ordinary.Install` comes last](bug-K12-ordinary-last.md)

@@ -134,8 +134,7 @@ restored, from a later backup than the data and within two heights of the tip, i
 - If over two-thirds are restored, copies and all, and can reach no up-to-date node within 5 s, they are a set that crashed, for all
   anyone can tell.
 - A validator that doesn't run the guard never answers the roll call. With a third of them, a stall doesn't end.
-- A node that keeps its sign state but loses its consensus log, as one that heals from damage does, can't sign twice
-  but has lost its lock. The guard doesn't count it among those who forgot.
+- A node that lost its consensus log once lost its lock too. The guard [now keeps it](bug-G1-lost-lock.md).
 - A remote signer's state is out of sight, so the guard keeps its own copy: one more synced write for each signature.
 
 ## A neighbour that could be reached, and went unheard

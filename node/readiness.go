@@ -117,10 +117,10 @@ func (f *follower) claimsReady() bool { return f.hooks.ClaimReady != nil && f.ho
 // readinessSigner returns what signs the validator's heartbeats, and its receipt for the old set's last block.
 func (f *follower) readinessSigner() lastblock.Signer {
 	if key := f.consensusKey(); key != nil {
-		return lastblock.Signer{Address: f.env.PubKey.Address(), Key: key}
+		return lastblock.Signer{Address: f.env.PubKey.Address(), Key: key, SignedAt: f.guard.SignedAt}
 	}
 	// The grantee lives as long as this process, so there is no secret to keep.
-	return lastblock.Signer{Address: f.env.PubKey.Address(), Key: ed25519.GenPrivKey(), Grant: f.guard.Grant}
+	return lastblock.Signer{Address: f.env.PubKey.Address(), Key: ed25519.GenPrivKey(), Grant: f.guard.Grant, SignedAt: f.guard.SignedAt}
 }
 
 // consensusKey returns nil if the key is with a remote signer.

@@ -116,6 +116,15 @@ func TestTheOldSetIsExcusedFromItsLastBlockOnlyWithNobodyToHandTo(t *testing.T) 
 	}
 }
 
+func TestTheOldSetIsExcusedFromItsLastBlockWhileLessThanAThirdOfTheNewIsUp(t *testing.T) {
+	s := newSpecimen(t)
+	began := stallUnderLoad(s, s.handoff().Height, 80*time.Second)
+	nodes := s.nodesOf(s.handoff().NextSet)
+	s.inject("kill", nodes[:len(nodes)-1], began, 75*time.Second)
+	require.False(t, s.fails("4.1"))
+	require.False(t, s.fails("4.7"))
+}
+
 func TestAFaultsDisruptionHasItsOwnWindow(t *testing.T) {
 	s := newSpecimen(t)
 	second := stallUnderLoad(s, s.handoff().Height+15, 30*time.Second)

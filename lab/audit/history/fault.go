@@ -150,14 +150,14 @@ func (r *Run) HasQuorum(chain *Chain, t time.Time) bool {
 	return set == nil || r.SetAtWork(chain, set, t) && !r.forgotVotes(chain, tip, t) && !r.noneToHandTo(chain, tip, t)
 }
 
-// noneToHandTo reports whether the height after tip is an L, and faults left at t not one validator of
+// noneToHandTo reports whether the height after tip is an L, and faults left at t less than a third of
 // the new set. The stall that must then come begins before L and not after it, so that L cannot be lost.
 func (r *Run) noneToHandTo(chain *Chain, tip int64, t time.Time) bool {
 	if block := chain.Block(tip); chain != r.Main || block == nil || block.Body == nil || !block.Body.Swaps {
 		return false
 	}
 	i := slices.IndexFunc(r.Legs, func(leg *Leg) bool { return leg.Handoff == nil || leg.Handoff.Height > tip })
-	return i >= 0 && r.Legs[i].NewSet() != nil && r.Legs[i].NewSet().PowerOf(r.keysAtWork(chain, t)) == 0
+	return i >= 0 && r.Legs[i].NewSet() != nil && 3*r.Legs[i].NewSet().PowerOf(r.keysAtWork(chain, t)) < r.Legs[i].NewSet().Total
 }
 
 // forgotVotes reports whether, by t, a third or more of the set had voted at the height after tip and

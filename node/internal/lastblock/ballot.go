@@ -1,6 +1,7 @@
 package lastblock
 
 import (
+	"errors"
 	"time"
 
 	cstypes "github.com/cometbft/cometbft/consensus/types"
@@ -21,7 +22,14 @@ type ballot struct {
 	votes      *cmttypes.VoteSet // all that peers have sent
 	passed     map[int32]bool    // to consensus, which may not have counted them yet
 	held       map[int32]p2p.Envelope
-	ownDue     time.Time // when the node was first seen to be past its own turn to precommit
+	rivals     map[int32]sentVote // validators' votes for a second block
+	ownDue     time.Time          // when the node was first seen to be past its own turn to precommit
+}
+
+// A sentVote is a vote that has been verified, and the message that it came in.
+type sentVote struct {
+	*cmttypes.Vote
+	sent p2p.Envelope
 }
 
 func newBallot(chain sm.State, round, self int32) *ballot {
@@ -30,7 +38,8 @@ func newBallot(chain sm.State, round, self int32) *ballot {
 		newVotes = cmttypes.NewExtendedVoteSet
 	}
 	return &ballot{
-		round: round, validators: chain.Validators, self: self, passed: map[int32]bool{}, held: map[int32]p2p.Envelope{},
+		round: round, validators: chain.Validators, self: self, passed: map[int32]bool{},
+		held: map[int32]p2p.Envelope{}, rivals: map[int32]sentVote{},
 		votes: newVotes(chain.ChainID, height, round, cmtproto.PrecommitType, chain.Validators),
 	}
 }
@@ -39,10 +48,14 @@ func newBallot(chain sm.State, round, self int32) *ballot {
 // What is wrong with a vote is for consensus to find, and to punish.
 func (b *ballot) holds(vote *cmttypes.Vote, e p2p.Envelope, state *cstypes.RoundState, now time.Time) bool {
 	added, err := b.votes.AddVote(vote)
-	if err != nil || b.passed[vote.ValidatorIndex] {
+	switch conflict := new(cmttypes.ErrVoteConflictingVotes); {
+	case errors.As(err, &conflict):
+		// Consensus would count it if it lacked the first, or if any peer claimed a quorum. It gets both at the end, as evidence.
+		b.rivals[vote.ValidatorIndex] = sentVote{vote, e}
+		return true
+	case err != nil && !errors.Is(err, cmttypes.ErrVoteNonDeterministicSignature), b.passed[vote.ValidatorIndex]:
 		return false
-	}
-	if !added { // it was matched by its signature alone, so it must not take the place of the one that was verified
+	case !added: // a held vote again, or signed again. It is not verified, so it must not take the place of the one that was.
 		return true
 	}
 	b.held[vote.ValidatorIndex] = e
@@ -103,4 +116,19 @@ func (b *ballot) known(state *cstypes.RoundState) (votes []*cmttypes.Vote) {
 		}
 	}
 	return votes
+}
+
+// decided returns the block that has a quorum, if one has.
+func (b *ballot) decided(state *cstypes.RoundState) (cmttypes.BlockID, bool) {
+	power, votes := map[string]int64{}, b.known(state)
+	for _, rival := range b.rivals {
+		votes = append(votes, rival.Vote)
+	}
+	for _, vote := range votes {
+		block := vote.BlockID.Key()
+		if power[block] += b.validators.Validators[vote.ValidatorIndex].VotingPower; 3*power[block] > 2*b.validators.TotalVotingPower() {
+			return vote.BlockID, true
+		}
+	}
+	return cmttypes.BlockID{}, false
 }

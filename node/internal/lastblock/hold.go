@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// receiptTime is how long a receipt is waited for, before peers are asked for votes instead.
+	// receiptTime is how long receipts are waited for, before peers are asked for votes instead.
 	receiptTime = 2 * time.Second
 	// roundsAhead bounds the rounds beyond the node's own that one validator's votes can make it keep count of.
 	roundsAhead = 4
@@ -38,6 +38,9 @@ type hold struct {
 	ballots map[int32]*ballot
 	ahead   map[int32]int // rounds that each validator has opened early
 	since   time.Time     // when the first vote was held
+
+	parts      *cmttypes.PartSet // of the block, once it has a quorum
+	partsAsked time.Time
 }
 
 func newHold(chain sm.State, self cmttypes.Address) *hold {
@@ -53,7 +56,7 @@ func nextHeight(chain sm.State) int64 { return max(chain.LastBlockHeight+1, chai
 // keeps takes a precommit for a block at the hold's height, and reports whether consensus must not have it now.
 func (h *hold) keeps(vote *cmttypes.Vote, e p2p.Envelope, state *cstypes.RoundState, now time.Time) bool {
 	if h.ballots[vote.Round] == nil {
-		if !h.signed(vote, h.chain.Validators) {
+		if !isSigned(vote, h.chain.ChainID, h.chain.Validators) {
 			return false // for consensus to refuse
 		}
 		if vote.Round > state.Round+1 {
@@ -66,20 +69,10 @@ func (h *hold) keeps(vote *cmttypes.Vote, e p2p.Envelope, state *cstypes.RoundSt
 	return h.ballots[vote.Round].holds(vote, e, state, now)
 }
 
-// endedBy reports whether a vote shows that a next validator has the block.
-func (h *hold) endedBy(vote *cmttypes.Vote) bool {
-	return vote.Height == h.height()+1 && h.signed(vote, h.chain.NextValidators)
-}
-
-func (h *hold) signed(vote *cmttypes.Vote, set *cmttypes.ValidatorSet) bool {
-	_, validator := set.GetByIndex(vote.ValidatorIndex)
-	return validator != nil && vote.Verify(h.chain.ChainID, validator.PubKey) == nil
-}
-
 // tend passes on what is held, and returns the votes that turn out to make no quorum.
 func (h *hold) tend(state *cstypes.RoundState, peers []*peer, now time.Time) (spared []p2p.Envelope) {
 	for _, b := range h.ballots {
-		if spared = append(spared, b.spare(state, now)...); len(b.held) == 0 {
+		if spared = append(spared, b.spare(state, now)...); len(b.held)+len(b.rivals) == 0 {
 			continue
 		}
 		if h.since.IsZero() {
@@ -87,9 +80,22 @@ func (h *hold) tend(state *cstypes.RoundState, peers []*peer, now time.Time) (sp
 		}
 		votes := b.known(state)
 		for _, p := range peers {
-			if p.relay(votes); h.waited(now) > receiptTime {
-				p.askForVotes(h.height() + 1)
-			}
+			p.relay(votes)
+		}
+	}
+	if h.gather(state); h.parts == nil || h.waited(now) < partsTime {
+		return spared
+	}
+	whole, asks := h.hasBlock(), now.Sub(h.partsAsked) >= partsTime
+	if asks {
+		h.partsAsked = now
+	}
+	for _, p := range peers {
+		switch p.sendParts(h.height(), h.parts); {
+		case !whole && asks:
+			p.askForParts(state, h.parts)
+		case whole && h.waited(now) > receiptTime: // not before: a peer that is asked for votes sends no more parts
+			p.askForVotes(h.height() + 1)
 		}
 	}
 	return spared
@@ -108,6 +114,9 @@ func (h *hold) end(state *cstypes.RoundState) (held []p2p.Envelope, hasBlock boo
 		for index, e := range b.held {
 			block := b.votes.GetByIndex(index).BlockID.Hash
 			held, hasBlock = append(held, e), hasBlock || state.ProposalBlock.HashesTo(block) || state.LockedBlock.HashesTo(block)
+		}
+		for _, rival := range b.rivals {
+			held = append(held, rival.sent)
 		}
 	}
 	return held, hasBlock

@@ -225,3 +225,28 @@ func TestABlockIsLastOnlyIfThoseWhoStayCannotCommitIt(t *testing.T) {
 	require.True(t, IsLast(set, cmttypes.NewValidatorSet(set.Validators[1:])))
 	require.False(t, IsLast(set, cmttypes.NewValidatorSet(set.Validators[:2])))
 }
+
+// One old validator of four signs its precommit for the last block a second time, a millisecond later. That is no evidence against it.
+func TestAHeldPrecommitThatIsSignedAgainIsStillHeld(t *testing.T) {
+	d := newDeparting(t, 1, 1, 1, 1)
+	for index := range 3 {
+		d.precommit(index, theBlock)
+	}
+	require.False(t, d.commits(), "the third is held")
+	d.now = d.now.Add(time.Millisecond)
+	d.precommit(2, theBlock)
+	require.False(t, d.commits(), "the last block is committed, and no next validator has it")
+}
+
+func TestAVoteForASecondBlockIsHeldAndThenShownAsEvidence(t *testing.T) {
+	other := cmttypes.BlockID{Hash: theBlock.PartSetHeader.Hash, PartSetHeader: theBlock.PartSetHeader}
+	d := newDeparting(t, 1, 1, 1, 1)
+	require.NoError(t, d.round.Votes.SetPeerMaj23(0, cmtproto.PrecommitType, "a stranger", theBlock))
+	d.precommit(0, theBlock)
+	d.precommit(1, theBlock)
+	d.precommit(2, other)
+	d.precommit(2, theBlock)
+	require.False(t, d.commits())
+	held, _ := d.end(&d.round)
+	require.Len(t, held, 1)
+}

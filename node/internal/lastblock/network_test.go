@@ -13,6 +13,7 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	cmtconfig "github.com/cometbft/cometbft/config"
 	"github.com/cometbft/cometbft/consensus"
+	cstypes "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/crypto"
 	"github.com/cometbft/cometbft/crypto/ed25519"
 	"github.com/cometbft/cometbft/libs/log"
@@ -26,6 +27,7 @@ import (
 	"github.com/cosmos/gogoproto/proto"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/testport"
 	"example.org/changeover/node/internal/dial"
 	"example.org/changeover/x/changeover/types"
@@ -49,13 +51,14 @@ func (s swap) FinalizeBlock(_ context.Context, block *abci.RequestFinalizeBlock)
 // member is a real CometBFT node.
 type member struct {
 	*cmtnode.Node
-	key     ed25519.PrivKey
-	address string
-	stock   bool // it runs none of our code
-	remote  bool // its receipts are signed by a grantee
-	mute    bool // it signs no votes
-	wal     string
-	app     abci.Application // if it is not the network's
+	key      ed25519.PrivKey
+	address  string
+	stock    bool // it runs none of our code
+	remote   bool // its receipts are signed by a grantee
+	mute     bool // it signs no votes
+	partless bool // no part of the last block reaches it
+	wal      string
+	app      abci.Application // if it is not the network's
 }
 
 // network is two old validators, the sentry that is their only other peer, and the one new validator behind that.
@@ -100,7 +103,11 @@ func (n *network) start(m *member, peers ...*member) {
 		env, err := m.ConfigureRPC()
 		require.NoError(n, err)
 		held := NewReactor(m.ConsensusReactor(), env.ConsensusState.(*consensus.State), m.BlockStore(), m.ProxyApp().Consensus(), m.signer(), func(p2p.ID) bool { return false })
-		cmtnode.CustomReactors(map[string]p2p.Reactor{"CONSENSUS": held})(m.Node)
+		var reactor p2p.Reactor = held
+		if m.partless {
+			reactor = partless{held}
+		}
+		cmtnode.CustomReactors(map[string]p2p.Reactor{"CONSENSUS": reactor})(m.Node)
 	}
 	require.NoError(n, m.Start())
 	n.Cleanup(func() { _ = m.Stop() })
@@ -228,4 +235,123 @@ func TestAStrangersForgeriesDoNotReachConsensus(t *testing.T) {
 	require.NoError(t, err)
 	require.NotEmpty(t, written)
 	require.Zero(t, bytes.Count(written, mark))
+}
+
+// partless gets every message but the parts of the last block, as over a link that is too slow for them.
+type partless struct{ *Reactor }
+
+func (r partless) Receive(e p2p.Envelope) {
+	if part, ok := e.Message.(*consensusproto.BlockPart); !ok || e.ChannelID != consensus.DataChannel || part.Height != lastHeight {
+		r.Reactor.Receive(e)
+	}
+}
+
+func TestNoOldNodeCommitsTheLastBlockWhileNoNextValidatorHasIt(t *testing.T) {
+	n := newNetwork(t)
+	n.reachLastBlock()
+	n.next.partless = true
+	n.start(n.next)
+	go dial.Keep(t.Context(), n.next.Switch(), p2p.IDAddressString(p2p.PubKeyToID(n.sentry.key.PubKey()), n.sentry.address))
+	n.await(lastHeight-1, n.next)
+	require.Never(t, func() bool { return n.old[0].BlockStore().Height() > n.next.BlockStore().Height() }, 40*time.Second, 100*time.Millisecond,
+		"an old validator has committed the last block, and the only next validator does not have it")
+}
+
+// fourNext replaces the one new validator with four.
+func (n *network) fourNext() (next []*member) {
+	n.app.updates = n.app.updates[1:]
+	for range 4 {
+		m := newMember(n.T)
+		next, n.app.updates = append(next, m), append(n.app.updates, abci.Ed25519ValidatorUpdate(m.key.PubKey().Bytes(), 1))
+	}
+	return next
+}
+
+// The second is reached only through the first, and signs no vote.
+func TestNoOldNodeCommitsTheLastBlockBeforeAThirdOfTheNextSetHasIt(t *testing.T) {
+	n := newNetwork(t)
+	next := n.fourNext()
+	n.reachLastBlock()
+	n.start(next[0], n.sentry)
+	n.await(lastHeight, next[0])
+	n.requireHeld(3*receiptTime, n.old[0], n.old[1], n.sentry)
+
+	next[1].mute = true
+	n.start(next[1], next[0])
+	n.await(lastHeight, n.old[0], n.old[1], n.sentry)
+}
+
+func TestNoNextValidatorCommitsTheLastBlockAlone(t *testing.T) {
+	if knownbug.Open(t, "K6") {
+		return
+	}
+	n := newNetwork(t)
+	alone := n.fourNext()[0]
+	n.reachLastBlock()
+	n.start(alone, n.sentry)
+	n.await(lastHeight-1, alone)
+	n.requireHeld(5*receiptTime, alone)
+}
+
+// Each sentry hears at first of one validator alone, and no receipt passes between them. Every validator is needed.
+func TestNextValidatorsBehindTheirSentriesGetPastTheLastBlockAcrossAStockNode(t *testing.T) {
+	n := newNetwork(t)
+	next := n.fourNext()
+	n.sentry.stock = true
+	n.reachLastBlock()
+	for _, validator := range next[:3] {
+		sentry := newMember(t)
+		n.start(sentry, n.sentry)
+		n.start(validator, sentry)
+		n.await(lastHeight, validator)
+		time.Sleep(2 * receiptTime)
+	}
+	n.await(lastHeight+2, n.old[0], n.old[1], next[0])
+}
+
+func TestAHolderPassesOnABlockThatItsConsensusDoesNotKnow(t *testing.T) {
+	d := newDeparting(t, 1, 1, 1, 1)
+	parts := cmttypes.NewPartSetFromData(make([]byte, 2*cmttypes.BlockPartSizeBytes), cmttypes.BlockPartSizeBytes)
+	for index := range 3 {
+		d.precommit(index, cmttypes.BlockID{Hash: theBlock.Hash, PartSetHeader: parts.Header()})
+	}
+	d.after(0)
+	d.peerAt(lastHeight, 3, cstypes.RoundStepCommit)
+	d.wire.sent = nil
+	d.after(partsTime)
+	require.IsType(t, &consensusproto.NewValidBlock{}, d.wire.sent[0])
+
+	r := new(Reactor)
+	r.parts.Store(d.parts)
+	for i := range 2 {
+		part, err := parts.GetPart(i).ToProto()
+		require.NoError(t, err)
+		r.takePart(&consensusproto.BlockPart{Part: *part})
+	}
+	d.wire.sent = nil
+	d.after(0)
+	d.after(0)
+	require.Len(t, d.wire.sent, 2)
+	require.IsType(t, &consensusproto.BlockPart{}, d.wire.sent[1])
+}
+
+// As when the guard withheld it for so long that the room for it was given up.
+func TestAPrecommitThatTheNodeCastsItselfIsHeldToo(t *testing.T) {
+	n := newNetwork(t)
+	n.reachLastBlock()
+	held := n.sentry.Switch().Reactor("CONSENSUS").(*Reactor)
+	var last *cmttypes.Vote
+	require.Eventually(t, func() bool {
+		held.mu.Lock()
+		defer held.mu.Unlock()
+		if held.look(); held.hold != nil {
+			for _, b := range held.hold.ballots {
+				for index := range b.held {
+					last = b.votes.GetByIndex(index)
+				}
+			}
+		}
+		return last != nil && held.hold.parts != nil
+	}, patience, 10*time.Millisecond)
+	require.True(t, held.KeepsOwn(last))
 }

@@ -15,9 +15,15 @@ type peer struct {
 	p2p.Peer
 	state *consensus.PeerState
 
-	relayed   map[*cmttypes.Vote]bool
-	receipted *Receipt
-	askedAt   int64 // the height whose votes it was asked for
+	relayed map[*cmttypes.Vote]bool
+	told    told
+	askedAt int64 // the height whose votes it was asked for
+}
+
+// told is how much of the witnesses' word a peer has been sent.
+type told struct {
+	height, at      int64 // the last block's, and the peer's own then
+	receipts, votes int
 }
 
 func newPeer(connection p2p.Peer) *peer {
@@ -43,10 +49,25 @@ func (p *peer) relay(votes []*cmttypes.Vote) {
 	}
 }
 
-// forward sends a receipt once, when the peer is at its height and so knows who may sign it.
-func (p *peer) forward(receipt *Receipt) {
-	if p.receipted != receipt && p.state.GetHeight() == receipt.Height && p.TrySend(p2p.Envelope{ChannelID: Channel, Message: receipt}) {
-		p.receipted = receipt
+// forward sends the witnesses' word when the peer is at their block or the next, and so knows who may sign it.
+// It sends the votes again when the peer moves, since a stock node drops a vote that comes early.
+func (p *peer) forward(w *witnesses) {
+	at := p.state.GetHeight()
+	if at != w.height && at != w.height+1 {
+		return
+	}
+	if p.told.height != w.height {
+		p.told = told{height: w.height}
+	}
+	if p.told.at != at {
+		p.told.at, p.told.votes = at, 0
+	}
+	receipts, votes := w.word()
+	for p.told.receipts < len(receipts) && p.TrySend(p2p.Envelope{ChannelID: Channel, Message: receipts[p.told.receipts]}) {
+		p.told.receipts++
+	}
+	for p.told.votes < len(votes) && p.TrySend(p2p.Envelope{ChannelID: consensus.VoteChannel, Message: votes[p.told.votes].sent.Message}) {
+		p.told.votes++
 	}
 }
 

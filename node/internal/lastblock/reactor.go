@@ -1,7 +1,6 @@
 package lastblock
 
 import (
-	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,14 +25,11 @@ const (
 	// The node looks briskly while the switch is under way, and at leisure for peers that come to it late.
 	briskly   = 5 * time.Millisecond
 	atLeisure = 500 * time.Millisecond
-	// partsTime is how long a next validator that has the quorum tries to fetch the block, before it signs a receipt
-	// without it. Nodes that have gone on to another round offer it no parts until they commit.
-	partsTime = 10 * time.Second
+	// itself stands for a peer, so that what the hold gives consensus joins the same queue as the votes that it lets go of.
+	itself p2p.ID = "lastblock"
 	// complainAfter is a wait that only an absent next set explains.
 	complainAfter = 5 * time.Second
 )
-
-var errAskedAhead = errors.New("the peer takes us to have a block that we lack, and a new connection will tell it otherwise")
 
 // Reactor is CometBFT's consensus reactor, with the hold in front of it, and the screen in front of that.
 type Reactor struct {
@@ -43,7 +39,8 @@ type Reactor struct {
 	app       proxy.AppConnConsensus
 	signer    Signer
 	screen    *screen.Screen
-	receipt   atomic.Pointer[Receipt] // the latest that the node has signed or verified
+	parts     atomic.Pointer[cmttypes.PartSet] // the hold's
+	witnesses atomic.Pointer[witnesses]        // of the latest last block
 	news      chan struct{}
 	// starting keeps votes waiting while consensus replays its log, since those in the log are not yet counted.
 	starting sync.RWMutex
@@ -64,7 +61,7 @@ func NewReactor(stock *consensus.Reactor, state *consensus.State, blocks sm.Bloc
 // GetChannels adds our own, as urgent as votes.
 func (r *Reactor) GetChannels() []*p2p.ChannelDescriptor {
 	return append(r.Reactor.GetChannels(),
-		&p2p.ChannelDescriptor{ID: Channel, Priority: 7, SendQueueCapacity: 2, RecvMessageCapacity: 1024, MessageType: &Receipt{}})
+		&p2p.ChannelDescriptor{ID: Channel, Priority: 7, SendQueueCapacity: 128, RecvMessageCapacity: 1024, MessageType: &Receipt{}})
 }
 
 // InitPeer readies the record of what the peer is sent.
@@ -79,7 +76,7 @@ func (r *Reactor) Start() error {
 	err := r.Reactor.Start()
 	if err == nil {
 		r.resume(r.consensus.GetState())
-		go r.forwardReceipts()
+		go r.forward()
 	}
 	return err
 }
@@ -88,19 +85,38 @@ func (r *Reactor) Start() error {
 func (r *Reactor) SwitchToConsensus(chain sm.State, skipWAL bool) {
 	r.starting.Lock()
 	defer r.starting.Unlock()
-	r.Reactor.SwitchToConsensus(chain, skipWAL)
+	// CometBFT takes a node that has synced to be new at its height. One that has mended its data may have voted there.
+	voted := r.signer.SignedAt != nil && r.signer.SignedAt(nextHeight(chain))
+	r.Reactor.SwitchToConsensus(chain, skipWAL && !voted)
 	r.resume(r.consensus.GetState())
 }
 
-// resume signs for a last block that the node already has as it starts, since others may still be waiting.
+// resume bears witness to a last block that the node already has as it starts, since others may still be waiting.
 func (r *Reactor) resume(chain sm.State) {
-	if !chain.LastValidators.IsNilOrEmpty() && IsLast(chain.LastValidators, chain.Validators) && chain.Validators.HasAddress(r.signer.Address) {
-		go r.acknowledge(chain.ChainID, chain.LastBlockHeight, chain.Validators)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !chain.LastValidators.IsNilOrEmpty() && IsLast(chain.LastValidators, chain.Validators) {
+		r.witness(chain.ChainID, chain.LastBlockHeight, chain.Validators)
+	}
+}
+
+// witness begins to gather the word of the next set on a last block, and adds the node's own if it is of that set.
+func (r *Reactor) witness(chainID string, height int64, next *cmttypes.ValidatorSet) {
+	if w := r.witnesses.Load(); w != nil && w.height >= height {
+		return
+	}
+	w := newWitnesses(chainID, height, next.Copy())
+	r.witnesses.Store(w)
+	if next.HasAddress(r.signer.Address) {
+		go r.acknowledge(w)
 	}
 }
 
 // Receive hands CometBFT every message but receipts, those that fail the screen, and the votes that are held.
 func (r *Reactor) Receive(e p2p.Envelope) {
+	if part, ok := e.Message.(*consensusproto.BlockPart); ok {
+		r.takePart(part) // the screen knows only of the blocks that consensus does
+	}
 	if !r.screen.Admits(e) {
 		return
 	}
@@ -124,15 +140,34 @@ func (r *Reactor) Receive(e p2p.Envelope) {
 func (r *Reactor) takeReceipt(receipt *Receipt) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.look(); r.hold == nil || receipt.Height != r.height {
+	r.look()
+	w := r.witnesses.Load()
+	if w == nil {
 		return nil
 	}
-	if err := receipt.verify(r.hold.chain.ChainID, r.hold.chain.NextValidators); err != nil {
-		return err
+	defer r.heard(w)
+	return w.takeReceipt(receipt)
+}
+
+// heard acts on news of the witnesses.
+func (r *Reactor) heard(w *witnesses) {
+	wait.Ring(r.news)
+	if r.hold != nil && w.suffice() {
+		r.release()
 	}
-	r.publish(receipt)
-	r.release()
-	return nil
+}
+
+// KeepsOwn takes a vote that the node signed late, or in an earlier life, and reports whether it is kept from consensus.
+// The room that is left for the node's own vote may have been given up by then.
+func (r *Reactor) KeepsOwn(vote *cmttypes.Vote) bool {
+	r.starting.RLock()
+	defer r.starting.RUnlock()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.look()
+	decides := vote.Type == cmtproto.PrecommitType && vote.BlockID.IsComplete() && vote.Height == r.height
+	return r.hold != nil && decides &&
+		r.hold.keeps(vote, p2p.Envelope{Message: &consensusproto.Vote{Vote: vote.ToProto()}}, r.consensus.GetRoundState(), time.Now())
 }
 
 // keeps reports whether a peer's vote is kept from consensus.
@@ -143,21 +178,22 @@ func (r *Reactor) keeps(sent *cmtproto.Vote, e p2p.Envelope) bool {
 	if decides {
 		r.look()
 	}
+	if w := r.witnesses.Load(); w != nil && sent.GetHeight() == w.height+1 && r.consensus.GetLastHeight() < w.height {
+		if vote := wellFormed(sent); vote != nil {
+			w.takeVote(vote, e)
+			r.heard(w)
+			return true
+		}
+	}
 	if r.hold == nil {
 		// Peers send no vote before they are told of its height. One that came early could be counted unseen.
 		return decides && sent.Height > r.height && sent.Height != peerOf(e.Src).askedAt
 	}
-	if sent == nil {
+	if !decides || sent.Height != r.height {
 		return false
 	}
-	vote, err := cmttypes.VoteFromProto(sent)
-	if err != nil || vote.ValidateBasic() != nil {
-		return false
-	}
-	if r.hold.endedBy(vote) {
-		r.release()
-	}
-	if r.hold == nil || !decides || vote.Height != r.height {
+	vote := wellFormed(sent)
+	if vote == nil {
 		return false
 	}
 	if r.hold.refuses(vote, r.app) {
@@ -170,6 +206,13 @@ func (r *Reactor) keeps(sent *cmtproto.Vote, e p2p.Envelope) bool {
 	return true
 }
 
+func wellFormed(sent *cmtproto.Vote) *cmttypes.Vote {
+	if vote, err := cmttypes.VoteFromProto(sent); err == nil && vote.ValidateBasic() == nil {
+		return vote
+	}
+	return nil
+}
+
 // look compares the sets, once for each height.
 func (r *Reactor) look() {
 	if r.consensus.GetLastHeight() < r.height {
@@ -177,11 +220,12 @@ func (r *Reactor) look() {
 	}
 	chain := r.consensus.GetState()
 	r.height, r.hold = nextHeight(chain), nil
-	switch {
-	case !IsLast(chain.Validators, chain.NextValidators):
-	case chain.NextValidators.HasAddress(r.signer.Address):
-		go r.acknowledge(chain.ChainID, r.height, chain.NextValidators)
-	default:
+	r.parts.Store(nil)
+	if !IsLast(chain.Validators, chain.NextValidators) {
+		return
+	}
+	r.witness(chain.ChainID, r.height, chain.NextValidators)
+	if !chain.NextValidators.HasAddress(r.signer.Address) {
 		r.hold = newHold(chain, r.signer.Address)
 		go r.tend(r.hold)
 	}
@@ -190,13 +234,14 @@ func (r *Reactor) look() {
 // tend passes a hold's votes on for as long as it lasts.
 func (r *Reactor) tend(h *hold) {
 	complain := sync.OnceFunc(func() {
-		r.Logger.Error("This set's last block is signed, and waits until a validator of the next set can be reached: keep this node running")
+		r.Logger.Error("This set's last block is signed, and waits until a third of the next set can be reached: keep this node running")
 	})
 	for holding := true; holding && r.sleep(briskly); {
 		r.mu.Lock()
 		r.look()
 		if state := r.consensus.GetRoundState(); r.hold == h && state.Height == r.height {
 			r.deliver(h.tend(state, r.peers(), time.Now()))
+			r.parts.Store(h.parts)
 			if h.waited(time.Now()) > complainAfter {
 				complain()
 			}
@@ -208,41 +253,50 @@ func (r *Reactor) tend(h *hold) {
 
 // release ends the hold.
 func (r *Reactor) release() {
-	held, hasBlock := r.hold.end(r.consensus.GetRoundState())
+	h := r.hold
+	held, hasBlock := h.end(r.consensus.GetRoundState())
 	r.hold = nil
+	r.parts.Store(nil)
 	r.deliver(held)
-	for _, p := range r.peers() {
-		if !hasBlock && p.askedAt > r.height {
-			go r.Switch.StopPeerForError(p.Peer, errAskedAhead)
+	if !hasBlock && h.hasBlock() {
+		for i := range int(h.parts.Total()) {
+			_ = r.consensus.AddProposalBlockPart(r.height, 0, h.parts.GetPart(i), itself) // which only queues it
 		}
 	}
 }
 
 func (r *Reactor) deliver(votes []p2p.Envelope) {
 	for _, e := range votes {
-		r.Reactor.Receive(e)
+		if e.Src != nil {
+			r.Reactor.Receive(e)
+		} else if own := wellFormed(e.Message.(*consensusproto.Vote).Vote); own != nil {
+			_, _ = r.consensus.AddVote(own, itself) // which only queues it
+		}
 	}
 }
 
 // acknowledge signs a receipt as soon as the block is on disk, which is before it is executed.
-func (r *Reactor) acknowledge(chainID string, height int64, next *cmttypes.ValidatorSet) {
-	var lacksParts atomic.Bool
+func (r *Reactor) acknowledge(w *witnesses) {
+	height := w.height
 	go func() { // apart, since it waits while the block is executed
-		for r.blocks.Height() < height && r.sleep(partsTime) {
-			if state := r.consensus.GetRoundState(); state.Step == cstypes.RoundStepCommit && time.Since(state.CommitTime) > partsTime {
-				lacksParts.Store(true)
+		for r.sleep(partsTime) && r.blocks.Height() < height {
+			if state := r.consensus.GetRoundState(); state.Step == cstypes.RoundStepCommit && state.ProposalBlockParts != nil {
+				for _, p := range r.peers() {
+					p.askForParts(state, state.ProposalBlockParts)
+				}
 			}
 		}
 	}()
-	for r.blocks.Height() < height && !lacksParts.Load() {
+	for r.blocks.Height() < height {
 		if !r.sleep(briskly) {
 			return
 		}
 	}
 	for {
-		receipt, err := r.signer.receipt(chainID, height, next)
+		receipt, err := r.signer.receipt(w.chainID, height, w.next)
 		if err == nil {
-			r.publish(receipt)
+			_ = w.takeReceipt(receipt) // it has been verified
+			wait.Ring(r.news)
 			return
 		}
 		r.Logger.Info("Cannot yet tell the last validator set that this validator has its last block", "err", err)
@@ -252,12 +306,8 @@ func (r *Reactor) acknowledge(chainID string, height int64, next *cmttypes.Valid
 	}
 }
 
-func (r *Reactor) publish(receipt *Receipt) {
-	r.receipt.Store(receipt)
-	wait.Ring(r.news)
-}
-
-func (r *Reactor) forwardReceipts() {
+// forward passes on the witnesses' word, and gives consensus their votes when it has come to that height.
+func (r *Reactor) forward() {
 	var again <-chan time.Time
 	for {
 		select {
@@ -266,12 +316,20 @@ func (r *Reactor) forwardReceipts() {
 		case <-r.news:
 		case <-again:
 		}
-		receipt := r.receipt.Load()
+		w := r.witnesses.Load()
 		for _, p := range r.peers() {
-			p.forward(receipt)
+			p.forward(w)
 		}
-		if again = time.After(atLeisure); r.blocks.Height() <= receipt.Height {
+		if again = time.After(atLeisure); r.blocks.Height() <= w.height {
 			again = time.After(briskly)
+		}
+		if _, early := w.word(); len(early) == 0 || r.consensus.GetLastHeight() < w.height {
+			continue
+		}
+		for _, vote := range w.yieldVotes() {
+			if !r.keeps(vote.ToProto(), vote.sent) { // the next block may be a last one too
+				r.Reactor.Receive(vote.sent)
+			}
 		}
 	}
 }

@@ -17,6 +17,8 @@ type Signer struct {
 	Key crypto.PrivKey
 	// Grant returns the consensus key's leave for Key to sign, or nil if there is none yet.
 	Grant func(to crypto.PubKey, decided int64) (*types.HeartbeatKeyGrant, error)
+	// SignedAt, if set, reports whether the consensus key has signed at a height.
+	SignedAt func(height int64) bool
 }
 
 var (

@@ -21,12 +21,14 @@ type signStateBackup struct {
 	last [stepPrecommit]proof
 	// extension is the last precommit's, without which it could not be cast again on a chain that has them.
 	extension extension
+	// copied says that the file is not the one that was written, as after a restore of the whole home. It may then be as old as the rest.
+	copied bool
 }
 
 // An extension follows the signatures in the file. Nothing rests on it: consensus refuses one that is damaged or old.
 type extension struct{ Data, Signature []byte }
 
-// backupBytes is the room for the signatures. The file is overwritten in place, in one write.
+// backupBytes is the room for the signatures and the file's [identity]. The file is overwritten in place, in one write.
 const backupBytes = 2048
 
 // readBackup takes only what verifies.
@@ -37,6 +39,10 @@ func readBackup(path, chainID string, pub crypto.PubKey) signStateBackup {
 	values := json.NewDecoder(bytes.NewReader(encoded))
 	if values.Decode(&found) != nil {
 		return k
+	}
+	var written string
+	if rest := bytes.TrimSpace(encoded[values.InputOffset():]); bytes.HasPrefix(rest, []byte{'"'}) && values.Decode(&written) == nil {
+		k.copied = written != identity(path)
 	}
 	_ = values.Decode(&k.extension)
 	for _, p := range found {
@@ -67,20 +73,18 @@ func (k *signStateBackup) keep(p proof) error {
 
 func (k *signStateBackup) write(p proof) error {
 	k.last[p.At.Step-1] = p
-	encoded, err := json.Marshal(k.last)
-	if err != nil {
-		return err
-	}
-	encoded = append(encoded, bytes.Repeat([]byte{' '}, max(0, backupBytes-len(encoded)))...)
-	if p.At.Step == stepPrecommit {
-		extension, _ := json.Marshal(k.extension) // bytes cannot fail to be encoded
-		encoded = append(encoded, extension...)
-	}
 	file, err := os.OpenFile(k.path, os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
+	encoded, _ := json.Marshal(k.last) // only numbers and bytes
+	encoded = fmt.Appendf(encoded, "%q", identity(k.path))
+	encoded = append(encoded, bytes.Repeat([]byte{' '}, max(0, backupBytes-len(encoded)))...)
+	if p.At.Step == stepPrecommit {
+		extension, _ := json.Marshal(k.extension)
+		encoded = append(encoded, extension...)
+	}
 	_, err = file.Write(encoded)
 	if err != nil || p.At.Step != stepPrecommit {
 		return err

@@ -43,9 +43,9 @@ func TestAPrecommitThatOnlyTheBackupRemembersKeepsItsExtension(t *testing.T) {
 
 	g, err = New(config)
 	require.NoError(t, err)
-	require.Len(t, g.lostVotes, 2)
-	require.Empty(t, g.lostVotes[0].ExtensionSignature)
-	require.Equal(t, precommit.Extension, g.lostVotes[1].Extension)
-	require.NotEmpty(t, g.lostVotes[1].ExtensionSignature)
-	require.Equal(t, precommit.ExtensionSignature, g.lostVotes[1].ExtensionSignature)
+	require.Len(t, g.held.earlier, 2)
+	require.Empty(t, g.held.earlier[0].ExtensionSignature)
+	require.Equal(t, precommit.Extension, g.held.earlier[1].Extension)
+	require.NotEmpty(t, g.held.earlier[1].ExtensionSignature)
+	require.Equal(t, precommit.ExtensionSignature, g.held.earlier[1].ExtensionSignature)
 }

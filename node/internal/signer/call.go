@@ -3,6 +3,7 @@ package signer
 import (
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/cometbft/cometbft/crypto"
 )
@@ -21,7 +22,7 @@ const (
 	missing
 )
 
-// A call is a validator's signed statement. It replaces any with an earlier time.
+// A call is a validator's signed statement. It replaces any with an earlier time by the same key.
 type call struct {
 	Key    key       `json:"key"`
 	Height int64     `json:"height"`
@@ -33,6 +34,14 @@ type call struct {
 	Signature []byte   `json:"signature"`
 
 	from address // Key's
+}
+
+// authority ranks a validator's own key above any warrant, and a later warrant above an earlier one.
+func (c call) authority() int64 {
+	if c.Warrant == nil {
+		return math.MaxInt64
+	}
+	return c.Warrant.Height
 }
 
 // signBytes can't be taken for a vote's or a proposal's, which begin with their length and then a field's tag.

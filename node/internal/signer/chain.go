@@ -6,6 +6,7 @@ import (
 
 	"github.com/cometbft/cometbft/consensus"
 	cstypes "github.com/cometbft/cometbft/consensus/types"
+	"github.com/cometbft/cometbft/p2p"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/store"
 	"github.com/cometbft/cometbft/types"
@@ -29,21 +30,34 @@ func (c *chain) view() view {
 	following := !c.syncing()
 	state := c.consensus.GetState()
 	height := max(state.LastBlockHeight+1, state.InitialHeight)
-	return view{
+	round := c.consensus.GetRoundState()
+	v := view{
 		Now: time.Now(), Started: c.started, Height: height,
 		Validators: state.Validators.Validators, Next: state.NextValidators.Validators,
-		Voted:     c.votersAt(height),
+		Voted:     c.votersAt(height, round),
 		Following: following,
 		// A block's time is that of the votes for its parent, so it can't be
 		// later than our start unless the block was made after it.
 		Moved: state.LastBlockTime.After(c.started),
+
+		Turn: Position{Height: round.Height, Round: round.Round}, Prevoted: map[int32][]byte{},
+		AwaitsOwnPrevote: round.Step == cstypes.RoundStepPrevote && round.Votes.Prevotes(round.Round).HasTwoThirdsAny(),
 	}
+	if round.Step >= cstypes.RoundStepPrevote {
+		v.Turn.Step = stepPrevote
+	}
+	for r := range round.Round + 1 {
+		if block, agreed := round.Votes.Prevotes(r).TwoThirdsMajority(); agreed {
+			v.Prevoted[r] = block.Hash
+		}
+	}
+	return v
 }
 
 // votersAt lists those who have voted at a height since this process started.
-func (c *chain) votersAt(height int64) map[address]bool {
+func (c *chain) votersAt(height int64, round *cstypes.RoundState) map[address]bool {
 	voters := map[address]bool{}
-	for vote := range votesOf(c.consensus.GetRoundState()) {
+	for vote := range votesOf(round) {
 		if vote.Height == height && vote.Timestamp.After(c.started) {
 			voters[address(vote.ValidatorAddress)] = true
 		}
@@ -124,8 +138,11 @@ func noteRound(l *seenSignatures, state *cstypes.RoundState) {
 	}
 }
 
+// A keeper is a consensus reactor that keeps some votes back, as package lastblock's does.
+type keeper interface{ KeepsOwn(*types.Vote) bool }
+
 // cast gives consensus a vote that the guard held, unless the height has been decided meanwhile.
-func (c *chain) cast(signed *cmtproto.Vote) error {
+func (c *chain) cast(signed *cmtproto.Vote, through p2p.Reactor) error {
 	state := c.consensus.GetState()
 	if signed.Height <= state.LastBlockHeight {
 		return nil
@@ -137,6 +154,9 @@ func (c *chain) cast(signed *cmtproto.Vote) error {
 	vote, err := types.VoteFromProto(signed)
 	if err != nil {
 		return err
+	}
+	if k, ok := through.(keeper); ok && k.KeepsOwn(vote) {
+		return nil
 	}
 	_, err = c.consensus.AddVote(vote, "")
 	return err

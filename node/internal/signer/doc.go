@@ -19,6 +19,9 @@
 // third of the power has forgotten with it. One whose sign state backup shows all that
 // it signed, and no precommit at that height, is not counted among them.
 //
+// The guard also keeps the key's lock, which consensus has only from its log, and that
+// the key may have lost one. Both outlast a restart, a repair and the loss of the data.
+//
 // Calls and signatures are kept and passed on only if a known validator signed
 // them, so a stranger can neither crowd them out nor invent them. Where the
 // roll call can't pass, as behind sentries that run stock CometBFT, the node

@@ -19,13 +19,17 @@ type Config struct {
 	Signer  types.PrivValidator
 	// LastSigned is what the sign state on this disk says. See Open.
 	LastSigned Position
+	// SignStateFile, if set, is where that is. The key's lock is kept beside it.
+	SignStateFile string
 	// Adopting says that a remote signer has been at work here without a guard. It has left no
-	// sign state on this disk, and yet nothing is lost: the consensus log has its votes and its lock.
+	// sign state on this disk, or an old one, and yet nothing is lost: the consensus log has its votes and its lock.
 	Adopting bool
 	// Neighbours are the ids of the persistent peers. Waiting is shorter when all have answered.
 	Neighbours []string
+	// HasSeeds says that the node expects to find peers that it does not list.
+	HasSeeds bool
 	// BackupFile, if set, is a file for a second copy of the last signatures.
-	// It should be somewhere that isn't wiped or restored with the data. The last commit is kept beside it.
+	// It should be somewhere that isn't wiped or restored with the data. The lock and the last commit are kept beside it.
 	BackupFile string
 	// CallKey signs this validator's part in a roll call. If it is not the consensus
 	// key, it needs the signer's warrant, which is kept in WarrantFile.
@@ -44,26 +48,25 @@ type Guard struct {
 	view            view // as of the last tick
 	signStateBackup signStateBackup
 	backupErr       error
-	// lostVotes are those in the sign state backup that the sign state doesn't know.
-	// They may never have left this machine, and can't be signed again.
-	lostVotes []*cmtproto.Vote
-	// lostCommit decided the height below them. It is cast if the node finds itself there.
-	lostCommit   []*cmtproto.Vote
-	commitBackup commitBackup
-	// Consensus asks for each vote once, and then waits for a quorum that may
-	// need it. So the latest of each step is kept, to be cast when it is safe.
-	heldPrevote, heldPrecommit *cmtproto.Vote
+	commitBackup    commitBackup
+	lock            lock
+	lockFiles       lockFiles
+	held            heldVotes
 
 	grantee crypto.PubKey                 // waits for a grant
 	grant   *changeover.HeartbeatKeyGrant // the last that was signed
 
-	warrantFile     string
-	warrantsRefused int
+	warrantFile string
+	// A signer that refuses a warrant is asked again from this height, after a pause that doubles.
+	warrantDue, warrantPause int64
 }
 
 var _ types.PrivValidator = (*Guard)(nil)
 
-var errWithheld = errors.New("withheld by the signing guard")
+var (
+	errWithheld = errors.New("withheld by the signing guard")
+	errLocked   = errors.New("this key is locked on another block, and prevotes for that unless a later quorum has released it")
+)
 
 // New wraps a signer.
 func New(cfg Config) (*Guard, error) {
@@ -77,22 +80,41 @@ func New(cfg Config) (*Guard, error) {
 	}
 	g := &Guard{chainID: cfg.ChainID, signer: cfg.Signer, policy: j, signStateBackup: readBackup(cfg.BackupFile, cfg.ChainID, pub)}
 	g.warrantFile, j.voice.warrant = cfg.WarrantFile, readWarrant(cfg.WarrantFile, &j.voice)
-	j.keptPrecommit = g.signStateBackup.last[stepPrecommit-1].At
-	for _, p := range g.signStateBackup.last {
+	g.commitBackup, g.lockFiles = commitBackupBeside(cfg.BackupFile), lockFilesBeside(cfg.SignStateFile, cfg.BackupFile)
+	g.recollect(cfg, pub)
+	return g, nil
+}
+
+// recollect gathers what earlier lives left on the disk.
+func (g *Guard) recollect(cfg Config, pub crypto.PubKey) {
+	j, backup := g.policy, &g.signStateBackup
+	g.lock = g.lockFiles.read(cfg.ChainID, pub)
+	j.keptPrecommit = backup.last[stepPrecommit-1].At
+	for _, p := range backup.last {
 		if p.At.after(j.kept) {
 			j.kept = p.At
 		}
+		if backup.copied && p.At.after(g.lock.Forgot.At) {
+			g.lock.Forgot = p // whatever was signed after the copy was made is lost
+		}
 		j.witness.seenSignatures.note(pub.Address(), p)
-		if vote := p.vote(pub.Address()); vote != nil && p.At.after(cfg.LastSigned) {
-			if vote.Type == cmtproto.PrecommitType {
-				vote.Extension, vote.ExtensionSignature = g.signStateBackup.extension.Data, g.signStateBackup.extension.Signature
+	}
+	j.forgotBefore = g.lock.Forgot.At
+
+	g.held.earlier = g.commitBackup.precommits(j.kept.Height - 1)
+	signatures := slices.Clone(backup.last[:])
+	if last, err := readSignState(cfg.SignStateFile, cfg.ChainID, pub); err == nil && last.At.after(j.kept) {
+		signatures = append(signatures, last)
+	}
+	for _, p := range signatures {
+		g.lock.take(p)
+		if vote := p.vote(pub.Address()); vote != nil {
+			if p.At == j.keptPrecommit {
+				vote.Extension, vote.ExtensionSignature = backup.extension.Data, backup.extension.Signature
 			}
-			g.lostVotes = append(g.lostVotes, vote)
+			g.held.earlier = append(g.held.earlier, vote)
 		}
 	}
-	g.commitBackup = commitBackupBeside(cfg.BackupFile)
-	g.lostCommit = g.commitBackup.precommits(j.kept.Height - 1)
-	return g, nil
 }
 
 // GetPubKey implements types.PrivValidator.
@@ -102,12 +124,19 @@ func (g *Guard) GetPubKey() (crypto.PubKey, error) { return g.signer.GetPubKey()
 func (g *Guard) SignVote(chainID string, vote *cmtproto.Vote) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if err := g.policy.permit(votePosition(vote)); err != nil {
-		g.hold(*vote)
+	asked, err := *vote, g.policy.permit(votePosition(vote))
+	if err == nil && g.lock.forbids(vote) {
+		err = errLocked
+	}
+	if err != nil {
+		g.held.hold(asked)
 		return fmt.Errorf("%w: %w", errWithheld, err)
 	}
 	g.beforeSigning(vote.Height)
-	return g.signVote(chainID, vote)
+	if err = g.signVote(chainID, vote); err != nil {
+		g.retry(asked)
+	}
+	return err
 }
 
 // SignProposal implements types.PrivValidator.
@@ -118,6 +147,9 @@ func (g *Guard) SignProposal(chainID string, proposal *cmtproto.Proposal) error 
 		return fmt.Errorf("%w: %w", errWithheld, err)
 	}
 	g.beforeSigning(proposal.Height)
+	if err := g.prepare(proposal.Height); err != nil {
+		return err
+	}
 	if err := g.signer.SignProposal(chainID, proposal); err != nil {
 		return err
 	}
@@ -135,7 +167,26 @@ func (g *Guard) Doubt() error {
 	return nil
 }
 
+// SignedAt reports whether the key's last known signature is at a height.
+func (g *Guard) SignedAt(height int64) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.policy.remembered.Height == height
+}
+
+// prepare saves what must not be lost once the key has signed at a height.
+func (g *Guard) prepare(height int64) error {
+	if j := g.policy; j.forgotNow(height) {
+		g.lock.Forgot = j.shown
+	}
+	g.commitBackup.keep(height - 1)
+	return g.lockFiles.keep(g.lock, height)
+}
+
 func (g *Guard) signVote(chainID string, vote *cmtproto.Vote) error {
+	if err := g.prepare(vote.Height); err != nil {
+		return err
+	}
 	if err := g.signer.SignVote(chainID, vote); err != nil {
 		return err
 	}
@@ -154,16 +205,8 @@ func (g *Guard) signVote(chainID string, vote *cmtproto.Vote) error {
 // remember comes after the signer has saved its state, so that a crash never leaves the sign state backup ahead of it.
 func (g *Guard) remember(p proof) {
 	g.policy.signed(p.At)
-	g.commitBackup.keep(p.At.Height - 1)
+	g.lock.take(p)
 	g.backupErr = g.signStateBackup.keep(p)
-}
-
-func (g *Guard) hold(vote cmtproto.Vote) {
-	if vote.Type == cmtproto.PrevoteType {
-		g.heldPrevote = &vote
-	} else {
-		g.heldPrecommit = &vote
-	}
 }
 
 // An outcome is what one tick leaves for the reactor to do.
@@ -183,35 +226,15 @@ func (g *Guard) tick(v view, heard map[string]bulletin, note func(*seenSignature
 	g.view = v
 	o := outcome{trouble: g.backupErr}
 	o.told, o.liars = g.policy.tick(v, heard)
-	// These are signed already, so no doubt holds them back.
-	if len(g.lostCommit) > 0 && v.Following && v.Height >= g.lostCommit[0].Height {
-		o.votes, g.lostCommit = g.lostCommit, nil
-	}
+	g.lock.review(v)
+	o.votes = g.held.due(v)
 	if g.policy.standing != doubting {
-		if g.policy.votes(v) {
+		// Also outside the set: at a new validator's first height it is too late, since its receipt has used the one before.
+		if v.Following {
 			g.seekWarrant(v.Height - 1)
 		}
-		o.votes, g.lostVotes = slices.Concat(o.votes, g.lostVotes, g.release(v.Height)), nil
+		g.unstick(v)
+		o.votes = append(o.votes, g.release(v)...)
 	}
 	return o
-}
-
-// release signs the held votes, in order. To the network they are merely late.
-func (g *Guard) release(height int64) (signed []*cmtproto.Vote) {
-	held := []*cmtproto.Vote{g.heldPrevote, g.heldPrecommit}
-	g.heldPrevote, g.heldPrecommit = nil, nil
-	if held[0] != nil && held[1] != nil && votePosition(held[0]).after(votePosition(held[1])) {
-		held[0], held[1] = held[1], held[0]
-	}
-	for _, vote := range held {
-		if vote == nil || vote.Height < height || g.policy.permit(votePosition(vote)) != nil {
-			continue
-		}
-		// The signer refuses a vote that consensus asked for while replaying
-		// its log, if the earlier life had got further.
-		if g.signVote(g.chainID, vote) == nil {
-			signed = append(signed, vote)
-		}
-	}
-	return signed
 }

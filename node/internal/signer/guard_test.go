@@ -3,6 +3,7 @@ package signer_test
 import (
 	"bytes"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -13,6 +14,9 @@ import (
 	"github.com/cometbft/cometbft/privval"
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/knownbug"
+	"example.org/changeover/node/internal/signer"
 )
 
 func TestAFreshChainStartsAndResumesAfterEveryNodeHasStopped(t *testing.T) {
@@ -122,11 +126,19 @@ func TestAVoteThatOnlyTheKeepsakeKnowsIsCastAgainAndNotSignedAgain(t *testing.T)
 // Only two nodes learn that a block is decided, and they vote at the next height. One is wiped, and the other stops for good.
 func TestACommitThatOnlyTheBackupKnowsIsCastAgain(t *testing.T) {
 	t.Parallel()
-	t.Run("without vote extensions", func(t *testing.T) { loseACommit(t, 0) })
-	t.Run("with them", func(t *testing.T) { loseACommit(t, 1) })
+	t.Run("without vote extensions", func(t *testing.T) { loseACommit(t, 0, false) })
+	t.Run("with them", func(t *testing.T) { loseACommit(t, 1, false) })
 }
 
-func loseACommit(t *testing.T, extensionsFrom int64) {
+func TestAStallEndsThoughNoRunningNodeHasTheLastCommit(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "K9") {
+		return
+	}
+	t.Run("its copy is deleted", func(t *testing.T) { loseACommit(t, 0, true) })
+}
+
+func loseACommit(t *testing.T, extensionsFrom int64, backupToo bool) {
 	t.Helper()
 	const decided = 3
 	n := newNetwork(t, true, 3, 3, 2, 2)
@@ -138,9 +150,15 @@ func loseACommit(t *testing.T, extensionsFrom int64) {
 	require.EqualValues(t, decided-1, behind.height())
 	stop(n.nodes...)
 	wiped.wipe()
+	if backupToo {
+		require.NoError(t, os.Remove(filepath.Join(wiped.home, "config", "last_commit.bin")))
+	}
 
 	behind.undecided = 0
 	start(n.nodes[:3]...)
+	if backupToo {
+		require.Eventually(t, func() bool { return behind.height() >= decided }, stallLimit, poll, "%v", doubts{n})
+	}
 	behind.advance(5)
 	require.Empty(t, n.doubleSigns())
 }
@@ -191,4 +209,50 @@ func (n *node) holdsLastVoteOf(other *node) bool {
 		}
 	}
 	return false
+}
+
+// restoreWhole has a chain's only validator go on, and then puts back the home that it had.
+func restoreWhole(t *testing.T, putBack func(old, home string)) {
+	t.Helper()
+	n := newNetwork(t, true, 1)
+	n.backups = true
+	only, old := n.nodes[0], filepath.Join(t.TempDir(), "home")
+	start(only)
+	only.advance(3)
+	stop(only)
+	require.NoError(t, os.CopyFS(old, os.DirFS(only.home)))
+	start(only)
+	only.advance(3)
+	stop(only)
+	only.wipe()
+	putBack(old, only.home)
+
+	start(only)
+	require.Eventually(t, func() bool { return only.guard.Status().Cause == "a_third_forgot" || len(n.doubleSigns()) > 0 }, deadline, poll)
+	require.Empty(t, n.doubleSigns())
+}
+
+func TestASetRestoredFromCopiesOfItsHomesDoesNotSignTwice(t *testing.T) {
+	if !signer.TellsCopies(t.TempDir()) {
+		t.Log("this file system keeps no times of birth")
+		return
+	}
+	restoreWhole(t, func(old, home string) {
+		require.NoError(t, os.RemoveAll(home))
+		require.NoError(t, os.Rename(old, home))
+	})
+}
+
+func TestASetRestoredFromSnapshotsDoesNotSignTwice(t *testing.T) {
+	if knownbug.Open(t, "K7") {
+		return
+	}
+	restoreWhole(t, func(old, home string) {
+		require.NoError(t, os.Rename(filepath.Join(old, "data"), filepath.Join(home, "data")))
+		for _, name := range []string{"last_signatures.json", "last_commit.bin", "signing_lock.json"} {
+			content, err := os.ReadFile(filepath.Join(old, "config", name))
+			require.NoError(t, err)
+			require.NoError(t, os.WriteFile(filepath.Join(home, "config", name), content, 0o600))
+		}
+	})
 }

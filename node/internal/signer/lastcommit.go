@@ -13,7 +13,7 @@ import (
 //
 // A key that has signed at one height never signs at the height below. If its node is wiped, and no other that is up saw that
 // height decided, the rest would wait there for its vote. The commit lets them decide without anyone signing.
-// Only time rests on it: consensus verifies every vote, so the file is not synced, and signing goes on without it.
+// Only time rests on it: consensus verifies every vote, so signing goes on without it.
 type commitBackup struct {
 	path   string                                   // empty for none
 	load   func(height int64) *types.ExtendedCommit // nil until the guard is attached
@@ -27,7 +27,7 @@ func commitBackupBeside(backupFile string) commitBackup {
 	return commitBackup{path: filepath.Join(filepath.Dir(backupFile), "last_commit.bin")}
 }
 
-// keep overwrites the file in place, once for each height.
+// keep overwrites the file in place, once for each height, before the key signs above it.
 func (b *commitBackup) keep(height int64) {
 	if b.path == "" || b.load == nil || height <= b.height {
 		return
@@ -39,15 +39,15 @@ func (b *commitBackup) keep(height int64) {
 	b.height = height
 	if file, err := os.OpenFile(b.path, os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
 		_, _ = protoio.NewDelimitedWriter(file).WriteMsg(commit.ToProto())
-		_ = file.Close()
+		_, _ = file.Sync(), file.Close()
 	}
 }
 
-// precommits are those in the file, if it holds the commit of that height.
+// precommits are those in the file, if it holds the commit of that height or a later one.
 func (b *commitBackup) precommits(height int64) (votes []*cmtproto.Vote) {
 	var kept cmtproto.ExtendedCommit
 	encoded, err := os.ReadFile(b.path)
-	if err != nil || protoio.UnmarshalDelimited(encoded, &kept) != nil || kept.Height != height {
+	if err != nil || protoio.UnmarshalDelimited(encoded, &kept) != nil || kept.Height < height {
 		return nil
 	}
 	commit, err := types.ExtendedCommitFromProto(&kept)

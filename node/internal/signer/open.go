@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	cmtcfg "github.com/cometbft/cometbft/config"
@@ -37,14 +38,21 @@ func Open(cfg *cmtcfg.Config, chainID string, logger log.Logger) (Config, error)
 	if err != nil {
 		return Config{}, err
 	}
-	_, noLog := os.Stat(cfg.Consensus.WalFile())
-	adopting := cfg.PrivValidatorListenAddr != "" && last == Position{} && noLog == nil
 	beside := filepath.Dir(cfg.PrivValidatorKeyFile())
+	backupFile := filepath.Join(beside, "last_signatures.json")
+	// A sign state says nothing of a guard: CometBFT leaves the file when a key moves to a remote signer.
+	guarded := exists(backupFile) || slices.ContainsFunc(lockFilesBeside(statePath, backupFile).paths, exists)
 	return Config{
-		ChainID: chainID, Signer: signer, LastSigned: last, Adopting: adopting, CallKey: callKey,
-		Neighbours: dial.IDs(cfg.P2P.PersistentPeers),
-		BackupFile: filepath.Join(beside, "last_signatures.json"), WarrantFile: filepath.Join(beside, "roll_call_warrant.json"),
+		ChainID: chainID, Signer: signer, LastSigned: last, SignStateFile: statePath, CallKey: callKey,
+		Adopting:   cfg.PrivValidatorListenAddr != "" && !guarded && exists(cfg.Consensus.WalFile()),
+		Neighbours: dial.IDs(cfg.P2P.PersistentPeers), HasSeeds: cfg.P2P.Seeds != "",
+		BackupFile: backupFile, WarrantFile: filepath.Join(beside, "roll_call_warrant.json"),
 	}, nil
+}
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
 }
 
 func callKeyOf(signer types.PrivValidator, cfg *cmtcfg.Config) (crypto.PrivKey, error) {
@@ -99,7 +107,7 @@ func recoverSignState(path, chainID string, signer types.PrivValidator, logger l
 			return Position{}, err
 		}
 	case !errors.Is(err, fs.ErrNotExist):
-		return last, err
+		return last.At, err
 	}
 	return Position{}, writeSignState(path, proof{})
 }

@@ -68,7 +68,9 @@ func (g *Guard) takeOrder(path string) (after string, err error) {
 	var o order
 	if err = errors.Join(os.Remove(path), json.Unmarshal(encoded, &o)); err == nil {
 		g.mu.Lock()
-		err = g.policy.override(g.view, o)
+		if err = g.policy.override(g.view, o); err == nil {
+			g.lock.Released = true // its block may be lost with the rest, and the operator has looked for it
+		}
 		g.mu.Unlock()
 	}
 	var refusal []byte
@@ -90,7 +92,7 @@ func (j *policy) override(v view, o order) error {
 	if o.After != at.String() {
 		return fmt.Errorf("the guard is withholding signatures after %s, not after %s", at, o.After)
 	}
-	j.standing, j.clearedAt = cleared, v.Height
+	j.standing, j.clearedAt, j.overridden = cleared, v.Height, true
 	return nil
 }
 

@@ -36,6 +36,13 @@ type view struct {
 	Moved            bool               // the last block's time is later than this process's start
 	Voted            map[address]bool   // at this height, since this process's start
 
+	// Turn is the round that consensus is in, with stepPrevote if it has asked for that round's prevote.
+	Turn Position
+	// Prevoted is the hash, empty for none, of the block that more than two-thirds prevoted for in each round that has one.
+	Prevoted map[int32][]byte
+	// AwaitsOwnPrevote is true if consensus has prevotes from more than two-thirds, and has not gone on.
+	AwaitsOwnPrevote bool
+
 	// Heights are those that the neighbours' consensus reports, by name.
 	Heights map[string]int64
 	// Unguarded is true if a neighbour is at the node's height and runs no guard, or a peer that it dialled is there and none runs one.
@@ -55,20 +62,24 @@ const (
 type policy struct {
 	address       address
 	neighbours    []string // the peers that the node is configured to dial
+	hasSeeds      bool
 	voice         voice
 	rollCallTable rollCallTable
 	witness       witness
 	met           map[string]int // the tick at which each peer first spoke
 
-	adopting   bool     // see Config
-	remembered Position // the last thing that we know we signed
-	forgotten  Position // the last that we have been shown and did not know of
+	adopting     bool     // see Config
+	remembered   Position // the last thing that we know we signed
+	forgotten    Position // the last that we have been shown and did not know of
+	shown        proof    // at forgotten
+	forgotBefore Position // what an earlier life had forgotten when it signed: see [lock.Forgot]
 	// kept is what the sign state backup held at the start: the last signature, and the last precommit.
 	kept, keptPrecommit Position
 
-	standing  standing
-	clearedAt int64
-	why       error // why we are still doubting
+	standing   standing
+	clearedAt  int64
+	overridden bool  // it was the operator who cleared it
+	why        error // why we are still doubting
 
 	age, following       int // ticks
 	rollCall, noRollCall tickCount
@@ -102,7 +113,7 @@ func (w *tickCount) lasted(withAllHere, otherwise int) bool {
 func newPolicy(cfg Config, pub crypto.PubKey) (*policy, error) {
 	self, err := keyOf(pub)
 	return &policy{
-		address: addressOf(pub), neighbours: cfg.Neighbours, remembered: cfg.LastSigned, adopting: cfg.Adopting,
+		address: addressOf(pub), neighbours: cfg.Neighbours, hasSeeds: cfg.HasSeeds, remembered: cfg.LastSigned, adopting: cfg.Adopting,
 		voice:         voice{chainID: cfg.ChainID, self: self, pub: pub, key: cfg.CallKey},
 		rollCallTable: rollCallTable{}, met: map[string]int{},
 		witness: witness{seenSignatures: newSeenSignatures(cfg.ChainID), proven: map[address]testimony{}},
@@ -150,23 +161,29 @@ func (j *policy) tick(v view, heard map[string]bulletin) (map[string]bulletin, m
 
 	says, own := j.statement(v, heard)
 	if c, said := j.voice.say(says, v, j.rollCallTable.lastQuestion(j.age), j.age); said {
-		j.rollCallTable[j.address] = entry{c, j.age}
+		j.rollCallTable[j.address] = entry{call: c, heardAt: j.age}
 	}
 	j.weigh(v, says, heard)
-	return j.tell(own, heard), liars
+	return j.tell(own, heard, v.Height), liars
 }
 
 // recall compares what the key is known to have signed with what we remember. This also
 // silences a node that finds a twin at work with its key.
 func (j *policy) recall(v view) {
-	seen := j.witness.latest(j.voice.pub, j.age).At
+	shown := j.witness.latest(j.voice.pub, j.age).proof
+	seen := shown.At
 	if j.adopting && j.standing == doubting && j.kept == (Position{}) && seen.Height <= v.Height {
 		j.signed(seen)
 	}
 	if seen.after(j.remembered) && seen.after(j.forgotten) {
-		j.forgotten, j.standing, j.why = seen, doubting, errForgotten
-		j.rollCall, j.noRollCall = tickCount{}, tickCount{}
+		j.forgotten, j.shown = seen, shown
+		j.doubt(errForgotten)
 	}
+}
+
+func (j *policy) doubt(why error) {
+	j.standing, j.why, j.overridden = doubting, why, false
+	j.rollCall, j.noRollCall = tickCount{}, tickCount{}
 }
 
 // statement is what we have to say to all validators, and the bulletin what we have to say to our peers alone.
@@ -213,6 +230,8 @@ func (j *policy) weigh(v view, says statement, heard map[string]bulletin) {
 	case j.standing == sure:
 	case movedOn, j.standing == cleared && v.Height > j.clearedAt+recentHeights:
 		j.standing = sure
+	case j.standing == cleared && !j.overridden && j.tooManyForgot(v):
+		j.doubt(errTooMany) // each may have been cleared before it heard of the other
 	case j.standing == doubting:
 		if j.why = j.waitedFor(v, says, heard); j.why == nil {
 			j.standing, j.clearedAt = cleared, v.Height
@@ -222,9 +241,6 @@ func (j *policy) weigh(v view, says statement, heard map[string]bulletin) {
 
 // waitedFor decides whether to sign on a chain that isn't moving without us.
 func (j *policy) waitedFor(v view, says statement, heard map[string]bulletin) error {
-	if len(j.neighbours) == 0 && len(v.Validators) == 1 && says&present != 0 && j.forgotten == (Position{}) {
-		return nil // there is nobody to ask
-	}
 	objection := j.objection(v, says)
 	j.rollCall.keep(v.Height, objection == nil, says&missing == 0 && len(j.rollCallTable.who(missing, v.Started, j.age)) == 0)
 	unheard := errors.Is(objection, errNoQuorum) && j.beyondRollCall(v, heard) && !j.forgotLately(v.Height)
@@ -232,7 +248,7 @@ func (j *policy) waitedFor(v view, says statement, heard map[string]bulletin) er
 	j.noRollCall.keep(v.Height, unheard && level, allLevel)
 
 	patience := 1
-	if j.shownLately(v.Height) {
+	if j.shownLately(v.Height) || j.forgotLately(v.Height) || j.hasSeeds && len(heard) == 0 {
 		patience = forgottenPatience
 	}
 	switch {
@@ -253,11 +269,17 @@ func (j *policy) objection(v view, says statement) error {
 	case 3*j.presentPower(v) <= 2*totalPower(v):
 		// A vote could decide nothing, so withholding it is free.
 		return errNoQuorum
-	case j.forgotLately(v.Height) && 3*j.forgetfulPower(v) >= totalPower(v):
-		// Those who forgot have lost their locks too, and could fork the chain.
-		return fmt.Errorf("%w (this key was last seen at %s)", errTooMany, j.forgotten)
+	case j.tooManyForgot(v):
+		return fmt.Errorf("%w (this key was last seen at %s)", errTooMany, slices.MaxFunc([]Position{j.forgotten, j.forgotBefore}, Position.compare))
+	case j.forgotLately(v.Height) && j.voice.mute():
+		return fmt.Errorf("%w, and without a warrant it cannot tell the others so", errForgotten)
 	}
 	return nil
+}
+
+// tooManyForgot reports whether we are among a third who may have lost their locks, and so could fork the chain.
+func (j *policy) tooManyForgot(v view) bool {
+	return j.forgotLately(v.Height) && 3*j.forgetfulPower(v) >= totalPower(v)
 }
 
 // presentPower counts only what was signed after our start: a call or a vote from before it may be a recording of the past.
@@ -266,10 +288,12 @@ func (j *policy) presentPower(v view) int64 {
 	return powerOf(v, func(a address) bool { return a == j.address || v.Voted[a] || callers[a].Height == v.Height })
 }
 
-// forgetfulPower includes our own.
+// forgetfulPower includes our own, and that of any who said so at this height and have gone: their votes remain.
 func (j *policy) forgetfulPower(v view) int64 {
 	callers := j.rollCallTable.who(forgot, v.Started, j.age)
-	return powerOf(v, func(a address) bool { return a == j.address || callers[a].Says != 0 })
+	return powerOf(v, func(a address) bool {
+		return a == j.address || callers[a].Says != 0 || j.rollCallTable[a].forgotAt(v.Height)
+	})
 }
 
 // beyondRollCall reports whether a quorum could be waiting for us without our hearing it:
@@ -296,16 +320,22 @@ func (j *policy) levelWithNeighbours(v view) (some, all bool) {
 	return level > 0, level == len(j.neighbours)
 }
 
-// forgotLately reports whether the key may hold a lock at the undecided height
-// that we don't know of. It doesn't if the sign state backup, which has outlived the sign
-// state and which nobody can better, shows no precommit there.
+// forgotLately reports whether the key may hold a lock at the undecided height that we don't know of.
 func (j *policy) forgotLately(height int64) bool {
+	return j.forgotNow(height) || isRecent(j.forgotBefore, height)
+}
+
+// forgotNow goes by what this life has been shown. The key holds no such lock if the sign state backup,
+// which has outlived the sign state and which nobody can better, shows no precommit at that height.
+func (j *policy) forgotNow(height int64) bool {
 	accountedFor := j.forgotten == j.kept && j.keptPrecommit.Height < height
 	return j.shownLately(height) && !accountedFor
 }
 
-func (j *policy) shownLately(height int64) bool {
-	return j.forgotten != Position{} && j.forgotten.Height >= height-recentHeights
+func (j *policy) shownLately(height int64) bool { return isRecent(j.forgotten, height) }
+
+func isRecent(signed Position, height int64) bool {
+	return signed != Position{} && signed.Height >= height-recentHeights
 }
 
 // allHere is false for a node with no configured neighbours: it can't know who may yet call.

@@ -2,6 +2,7 @@ package signer
 
 import (
 	"cmp"
+	"slices"
 	"testing"
 	"time"
 
@@ -154,6 +155,33 @@ func TestAThirdThatForgotStaysSilentUntilTheChainMoves(t *testing.T) {
 	h.view.Height, h.view.Moved = 12, true
 	h.pass(1)
 	require.NoError(t, h.permit(Position{12, 0, stepPropose}))
+}
+
+func TestThoseWhoForgotAreCountedThoughTheyComeLateOrHaveGone(t *testing.T) {
+	h := newHearing(t, Position{})
+	h.show(prevote)
+	h.say(present, 1, 2, 3, 4)
+	h.pass(longEnough)
+	require.NoError(t, h.permit(precommit))
+	h.say(present|forgot, 5)
+	h.pass(1)
+	require.ErrorIs(t, h.permit(precommit), errTooMany)
+
+	delete(h.says, 5)
+	h.pass(2 * longEnough)
+	require.ErrorIs(t, h.permit(precommit), errTooMany)
+	h.stranger = func() bulletin { return bulletin{Following: true} }
+	h.pass(1)
+	require.True(t, slices.ContainsFunc(h.told["a stranger"].Calls, func(c call) bool { return c.from == addressOf(keyNumber(5).PubKey()) }))
+}
+
+func TestAKeyThatCannotSayThatItForgotIsNotCleared(t *testing.T) {
+	h := newHearing(t, Position{})
+	h.voice.key = keyNumber(9) // with no warrant
+	h.show(prevote)
+	h.say(present, 1, 2, 3, 4)
+	h.pass(2 * longEnough)
+	require.ErrorIs(t, h.permit(precommit), errForgotten)
 }
 
 func TestAWrongClockDoesNotOverruleOurOwnSignature(t *testing.T) {

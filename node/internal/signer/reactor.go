@@ -126,7 +126,7 @@ func (r *reactor) tick() {
 	o := r.guard.tick(v, heard, r.chain.signatures(stragglers))
 
 	for _, vote := range o.votes {
-		if err := r.chain.cast(vote); err != nil {
+		if err := r.chain.cast(vote, r.Switch.Reactor("CONSENSUS")); err != nil {
 			r.Logger.Error("could not cast a withheld vote", "err", err)
 		}
 	}

@@ -24,7 +24,34 @@ type rollCallTable map[address]entry
 type entry struct {
 	call
 	heardAt int // a tick
+	// The height of the validator's latest warrant, and the time of the latest call by its own key.
+	warranted, ownTime int64
 }
+
+// yieldsTo goes by who signed before it goes by time, so that a key whose warrant has been replaced
+// cannot hide its validator's calls behind later dates. Warrants don't expire, since none can be renewed in a stall.
+func (e entry) yieldsTo(c call, tick int) bool {
+	switch {
+	case c.Warrant == nil:
+		return c.Time > e.ownTime
+	case c.Warrant.Height < e.warranted:
+		return false
+	case e.Warrant == nil:
+		return c.Time > e.Time && (e.Time == 0 || e.lapsed(tick))
+	}
+	return c.Warrant.Height > e.warranted || c.Time > e.Time
+}
+
+func (e entry) replacedBy(c call, tick int) entry {
+	if e.call, e.heardAt = c, tick; c.Warrant == nil {
+		e.ownTime = c.Time
+	} else {
+		e.warranted = c.Warrant.Height
+	}
+	return e
+}
+
+func (e entry) forgotAt(height int64) bool { return e.Says&forgot != 0 && e.Height == height }
 
 func (e entry) lapsed(tick int) bool { return tick >= e.heardAt+callTicks }
 
@@ -34,15 +61,17 @@ func (r rollCallTable) hear(chainID string, heard map[string]bulletin, wanted fu
 	earliest, latest := now.Add(-maxSkew).UnixNano(), now.Add(maxSkew).UnixNano()
 	for peer, b := range heard {
 		for _, c := range b.Calls {
-			if c.Time > max(earliest, r[c.from].Time) && c.Time < latest && wanted(c.from) {
+			if c.Time > earliest && c.Time < latest && r[c.from].yieldsTo(c, tick) && wanted(c.from) {
 				offers[c.from] = append(offers[c.from], offer[call]{peer, c})
 			}
 		}
 	}
 	for from, offered := range offers {
-		newest := func(a, b call) int { return cmp.Compare(b.Time, a.Time) }
+		newest := func(a, b call) int {
+			return cmp.Or(cmp.Compare(b.authority(), a.authority()), cmp.Compare(b.Time, a.Time))
+		}
 		if c, found := bestTrue(offered, newest, func(c call) error { return c.verify(chainID) }, liars); found {
-			r[from] = entry{c, tick}
+			r[from] = r[from].replacedBy(c, tick)
 		}
 	}
 }

@@ -15,6 +15,7 @@ import (
 	gogotypes "github.com/cosmos/gogoproto/types"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/nodestatus"
 	"example.org/changeover/node/internal/signer"
 )
@@ -164,4 +165,29 @@ func TestAnOperatorOverridesTheGuardOfARunningNode(t *testing.T) {
 	stop(alone)
 	start(alone)
 	require.Eventually(t, func() bool { return alone.guard.Status().Cause == "no_quorum" }, deadline, poll)
+}
+
+// One of four is down, and another has lost its machine.
+func TestAWipedValidatorBehindStockSentriesHelpsToEndAStall(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "K8") {
+		return
+	}
+	t.Run("wiped", wipeBehindAStockSentry)
+}
+
+func wipeBehindAStockSentry(t *testing.T) {
+	n := newNetwork(t, true, 1, 1, 1, 1, 0)
+	witness, wiped, sentry := n.nodes[0], n.nodes[1], n.nodes[4]
+	sentry.stock = true
+	for _, v := range n.nodes[:4] {
+		wiped.apart[v] = true
+	}
+	start(n.nodes...)
+	require.Eventually(t, func() bool { return wiped.lastSigned().Height > 3 }, deadline, poll)
+	stop(n.nodes[3], wiped)
+	wiped.wipe()
+	start(wiped)
+	target := witness.height() + 3
+	require.Eventually(t, func() bool { return witness.height() >= target }, stallLimit, poll, "%v", doubts{n})
 }

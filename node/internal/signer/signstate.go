@@ -17,23 +17,23 @@ import (
 // readSignState reads CometBFT's sign-state file. The file carries its last
 // signature, so damage shows: a flipped digit could otherwise make the signer
 // wait for a height that never comes, or take back a vote.
-func readSignState(path, chainID string, pub crypto.PubKey) (Position, error) {
+func readSignState(path, chainID string, pub crypto.PubKey) (proof, error) {
 	encoded, err := os.ReadFile(filepath.Clean(path))
 	if err != nil {
-		return Position{}, err
+		return proof{}, err
 	}
 	var state privval.FilePVLastSignState
 	if err := cmtjson.Unmarshal(encoded, &state); err != nil {
-		return Position{}, fmt.Errorf("%w: %w", errDamaged, err)
+		return proof{}, fmt.Errorf("%w: %w", errDamaged, err)
 	}
 	last := proof{Position{state.Height, state.Round, state.Step}, state.SignBytes, state.Signature}
 	if last.SignBytes == nil && last.Signature == nil {
-		return last.At, nil // a new file, or one that an operator wrote
+		return last, nil // a new file, or one that an operator wrote
 	}
 	if err := last.verify(chainID, pub); err != nil {
-		return Position{}, fmt.Errorf("%w: %w", errDamaged, err)
+		return proof{}, fmt.Errorf("%w: %w", errDamaged, err)
 	}
-	return last.At, nil
+	return last, nil
 }
 
 var errDamaged = errors.New("damaged")

@@ -3,6 +3,7 @@ package signer
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/cometbft/cometbft/crypto/ed25519"
 	"github.com/stretchr/testify/require"
@@ -92,7 +93,8 @@ func TestAStrangerCannotDelayAVote(t *testing.T) {
 		},
 		"by recordings": func(h *hearing) (b bulletin) {
 			for i := range 6 {
-				b.Calls = append(b.Calls, callOf(keyNumber(i), missing|forgot, 10, timeAt(h.age-2*longEnough)))
+				then := timeAt(h.age - 2*longEnough) // that a validator forgot at this very height stays true, and counts
+				b.Calls = append(b.Calls, callOf(keyNumber(i), missing, 10, then), callOf(keyNumber(i), missing|forgot, 9, then.Add(time.Duration(2*(i%2)-1))))
 			}
 			return b
 		},

@@ -51,12 +51,13 @@ func readWarrant(path string, v *voice) *warrant {
 // seekWarrant asks a remote signer for one, if there is none and the key has not passed the decided height.
 func (g *Guard) seekWarrant(decided int64) {
 	voice := &g.policy.voice
-	if !voice.mute() || voice.key == nil || g.warrantsRefused >= warrantAttempts {
+	if !voice.mute() || voice.key == nil || decided < g.warrantDue {
 		return
 	}
 	given, err := g.grantTo(voice.key.PubKey(), decided)
 	if err != nil && !errors.Is(err, errWithheld) {
-		g.warrantsRefused++
+		g.warrantPause = min(2*g.warrantPause+1, longestWarrantPause)
+		g.warrantDue = decided + g.warrantPause
 	}
 	if given == nil {
 		return
@@ -67,5 +68,5 @@ func (g *Guard) seekWarrant(decided int64) {
 	}
 }
 
-// warrantAttempts keeps a signer that will never give one from being asked before every vote.
-const warrantAttempts = 3
+// longestWarrantPause, in heights, keeps a signer that will never give one from being asked before every vote.
+const longestWarrantPause = 1000

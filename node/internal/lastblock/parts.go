@@ -1,0 +1,82 @@
+package lastblock
+
+import (
+	"time"
+
+	"github.com/cometbft/cometbft/consensus"
+	cstypes "github.com/cometbft/cometbft/consensus/types"
+	"github.com/cometbft/cometbft/p2p"
+	consensusproto "github.com/cometbft/cometbft/proto/tendermint/consensus"
+	cmttypes "github.com/cometbft/cometbft/types"
+)
+
+// CometBFT gossips a block only during its round, or once it is committed. A held block may be in neither
+// state, and a holder's consensus may not know of it at all. So holders gather its parts themselves, and pass them on.
+
+// partsTime is how long that is left to CometBFT's gossip, and how often a node then asks for the parts that it lacks.
+const partsTime = time.Second
+
+// gather copies what consensus has of the block that has a quorum, if one has.
+func (h *hold) gather(state *cstypes.RoundState) {
+	for _, b := range h.ballots {
+		if h.parts != nil {
+			break
+		}
+		if block, decided := b.decided(state); decided {
+			h.parts = cmttypes.NewPartSetFromHeader(block.PartSetHeader)
+		}
+	}
+	if h.parts == nil {
+		return
+	}
+	for _, known := range []*cmttypes.PartSet{state.ProposalBlockParts, state.LockedBlockParts, state.ValidBlockParts} {
+		if !known.HasHeader(h.parts.Header()) {
+			continue
+		}
+		for i := range int(known.Total()) {
+			if part := known.GetPart(i); part != nil {
+				_, _ = h.parts.AddPart(part) // consensus has verified it
+			}
+		}
+	}
+}
+
+func (h *hold) hasBlock() bool { return h.parts != nil && h.parts.BitArray().IsFull() }
+
+// takePart keeps a peer's part, if it is one of the held block's.
+func (r *Reactor) takePart(sent *consensusproto.BlockPart) {
+	if parts := r.parts.Load(); parts != nil {
+		if part, err := cmttypes.PartFromProto(&sent.Part); err == nil {
+			_, _ = parts.AddPart(part) // which verifies it
+		}
+	}
+}
+
+// askForParts says which parts of a decided block the node has, as consensus does when it comes to commit one.
+func (p *peer) askForParts(state *cstypes.RoundState, parts *cmttypes.PartSet) {
+	header := parts.Header()
+	p.TrySend(p2p.Envelope{ChannelID: consensus.StateChannel, Message: &consensusproto.NewValidBlock{
+		Height: state.Height, Round: state.Round, BlockPartSetHeader: header.ToProto(), BlockParts: parts.BitArray().ToProto(), IsCommit: true,
+	}})
+}
+
+// sendParts sends those that the peer is waiting for.
+func (p *peer) sendParts(height int64, parts *cmttypes.PartSet) {
+	if at := p.state.GetRoundState(); at.Height == height && at.Step == cstypes.RoundStepCommit {
+		p.state.InitProposalBlockParts(parts.Header()) // a stock node names the block only once, perhaps on an earlier connection
+	}
+	at := p.state.GetRoundState()
+	if at.Height != height || !parts.HasHeader(at.ProposalBlockPartSetHeader) {
+		return
+	}
+	for i := range min(int(parts.Total()), at.ProposalBlockParts.Size()) {
+		if at.ProposalBlockParts.GetIndex(i) || parts.GetPart(i) == nil {
+			continue
+		}
+		part, err := parts.GetPart(i).ToProto()
+		if err != nil || !p.TrySend(p2p.Envelope{ChannelID: consensus.DataChannel, Message: &consensusproto.BlockPart{Height: height, Round: at.Round, Part: *part}}) {
+			return
+		}
+		p.state.SetHasProposalBlockPart(height, at.Round, i)
+	}
+}

@@ -1,0 +1,95 @@
+package signer
+
+import (
+	"slices"
+
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+)
+
+// retryTicks is the pause before a signer that has failed is asked again. Asking holds up the guard, and a signer may log it as an attack.
+const retryTicks = 30
+
+// heldVotes are those that the guard owes to consensus, which asks for each vote once, and then waits for a quorum that may need it.
+type heldVotes struct {
+	// The latest of each step that was withheld, or that the signer failed to give.
+	prevote, precommit *cmtproto.Vote
+	retryAt            int // a tick
+	// earlier were signed in an earlier life. They may never have left this machine, and can't be signed again.
+	earlier []*cmtproto.Vote
+
+	stuck tickCount // see [Guard.unstick]
+}
+
+func (h *heldVotes) hold(vote cmtproto.Vote) {
+	if vote.Type == cmtproto.PrevoteType {
+		h.prevote = &vote
+	} else {
+		h.precommit = &vote
+	}
+}
+
+// due gives up the earlier votes whose height the node has reached. They are signed already, so no doubt holds them back.
+func (h *heldVotes) due(v view) (votes []*cmtproto.Vote) {
+	h.earlier = slices.DeleteFunc(h.earlier, func(vote *cmtproto.Vote) bool {
+		reached := v.Following && vote.Height <= v.Height
+		if reached {
+			votes = append(votes, vote)
+		}
+		return reached
+	})
+	return votes
+}
+
+// retry holds a vote that the signer failed to give, unless the key has passed it: the signer refuses
+// one that consensus asks for while replaying its log, if the earlier life had got further.
+func (g *Guard) retry(vote cmtproto.Vote) {
+	if votePosition(&vote).after(g.policy.remembered) {
+		g.held.hold(vote)
+		g.held.retryAt = g.policy.age + retryTicks
+	}
+}
+
+// release signs the held votes, in order. To the network they are merely late.
+func (g *Guard) release(v view) (signed []*cmtproto.Vote) {
+	if g.policy.age < g.held.retryAt {
+		return nil
+	}
+	held := []*cmtproto.Vote{g.held.prevote, g.held.precommit}
+	g.held.prevote, g.held.precommit = nil, nil
+	if held[0] != nil && held[1] != nil && votePosition(held[0]).after(votePosition(held[1])) {
+		held[0], held[1] = held[1], held[0]
+	}
+	for _, vote := range held {
+		if vote == nil || vote.Height < v.Height || g.policy.permit(votePosition(vote)) != nil {
+			continue
+		}
+		if g.lock.forbids(vote) {
+			if votePosition(vote).after(v.Turn) { // the view is older than the request, and may lack what released the lock
+				g.held.hold(*vote)
+				continue
+			}
+			vote.BlockID = g.lock.block() // as consensus would have voted, had it kept the lock
+		}
+		asked := *vote
+		if g.signVote(g.chainID, vote) != nil {
+			g.retry(asked)
+			continue
+		}
+		signed = append(signed, vote)
+	}
+	return signed
+}
+
+// unstick precommits for nothing, which is always safe, where consensus would never precommit. It leaves the step of
+// prevoting only when a vote is added during it, and counts on its own. That may have come earlier, from an earlier life.
+func (g *Guard) unstick(v view) {
+	g.held.stuck.keep(v.Height, v.AwaitsOwnPrevote && g.held.prevote == nil && g.policy.votes(v), false)
+	at := Position{v.Turn.Height, v.Turn.Round, stepPrecommit}
+	if g.held.stuck.ticks < settleTicks || !at.after(g.policy.remembered) {
+		return
+	}
+	g.held.stuck = tickCount{}
+	g.held.hold(cmtproto.Vote{
+		Type: cmtproto.PrecommitType, Height: at.Height, Round: at.Round, Timestamp: v.Now.UTC(), ValidatorAddress: g.policy.voice.pub.Address(),
+	})
+}

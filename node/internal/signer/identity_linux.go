@@ -1,0 +1,17 @@
+package signer
+
+import (
+	"fmt"
+
+	"golang.org/x/sys/unix"
+)
+
+// identity tells a file from a copy of it, by the time of its birth, which no copy can keep and no change of owner alters.
+// It is empty where the file system has none. An inode's number would not do: some are new at every mount.
+func identity(path string) string {
+	var file unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &file) != nil || file.Mask&unix.STATX_BTIME == 0 {
+		return ""
+	}
+	return fmt.Sprintf("born %d.%09d", file.Btime.Sec, file.Btime.Nsec)
+}

@@ -1,0 +1,114 @@
+package signer
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/cometbft/cometbft/crypto"
+	"github.com/cometbft/cometbft/libs/tempfile"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+
+	"example.org/changeover/node/internal/disk"
+)
+
+// A lock is what a key's last precommit for a block binds it to: at that height it prevotes for that block alone, until
+// more than two-thirds prevote for something else in a later round. To break it is no double-sign, and can fork the chain.
+//
+// Consensus has its own, but only from its log, which may be lost, and which it does not always replay.
+type lock struct {
+	Precommit proof `json:"precommit"`
+	Released  bool  `json:"released"`
+	// Forgot is a signature that the key was shown, or had only in a copy, when it may have lost a lock.
+	// Once it has signed again its sign state is the newest, and nothing else would tell.
+	Forgot proof `json:"forgot"`
+}
+
+func (l *lock) block() cmtproto.BlockID { return l.Precommit.vote(nil).BlockID }
+
+// take notes a signature, if it is a later precommit for a block.
+func (l *lock) take(p proof) {
+	if p.At.Step != stepPrecommit || !p.At.after(l.Precommit.At) {
+		return
+	}
+	if vote := p.vote(nil); vote != nil && len(vote.BlockID.Hash) > 0 {
+		l.Precommit, l.Released = p, false
+	}
+}
+
+func (l *lock) holdsAt(height int64) bool {
+	return !l.Released && l.Precommit.At.Step != 0 && l.Precommit.At.Height == height
+}
+
+// forbids a prevote for nothing too, since a quorum of those would release the locks of others.
+func (l *lock) forbids(vote *cmtproto.Vote) bool {
+	return vote.Type == cmtproto.PrevoteType && l.holdsAt(vote.Height) && vote.Round > l.Precommit.At.Round &&
+		!bytes.Equal(vote.BlockID.Hash, l.block().Hash)
+}
+
+func (l *lock) review(v view) {
+	for round, hash := range v.Prevoted {
+		if l.holdsAt(v.Turn.Height) && round > l.Precommit.At.Round && !bytes.Equal(hash, l.block().Hash) {
+			l.Released = true
+		}
+	}
+}
+
+const lockFileName = "signing_lock.json"
+
+// lockFiles keep a lock beside the sign state and beside its backup, so that it lasts as long as either.
+// Those two hold the precommit itself until the key signs again, so a height of one round costs no write.
+type lockFiles struct {
+	paths []string
+	saved *lock // nil until this life has written them
+}
+
+func lockFilesBeside(files ...string) (f lockFiles) {
+	for _, file := range files {
+		if file != "" {
+			f.paths = append(f.paths, filepath.Join(filepath.Dir(file), lockFileName))
+		}
+	}
+	return f
+}
+
+// read takes the latest of what verifies.
+func (f *lockFiles) read(chainID string, pub crypto.PubKey) (l lock) {
+	for _, path := range f.paths {
+		var found lock
+		if encoded, err := os.ReadFile(filepath.Clean(path)); err != nil || json.Unmarshal(encoded, &found) != nil {
+			continue
+		}
+		if found.Precommit.verify(chainID, pub) == nil {
+			l.take(found.Precommit)
+			l.Released = l.Released || found.Released && found.Precommit.At == l.Precommit.At
+		}
+		if found.Forgot.At.after(l.Forgot.At) && found.Forgot.verify(chainID, pub) == nil {
+			l.Forgot = found.Forgot
+		}
+	}
+	return l
+}
+
+// keep must succeed before the key signs at a height. One file is enough, since the folder of the key may be read-only.
+func (f *lockFiles) keep(l lock, height int64) error {
+	if s := f.saved; s != nil && s.Forgot.At == l.Forgot.At &&
+		(l.Precommit.At.Height != height || s.Precommit.At == l.Precommit.At && s.Released == l.Released) {
+		return nil
+	}
+	encoded, _ := json.Marshal(l) // only numbers and bytes
+	var failures []error
+	for _, path := range f.paths {
+		if err := errors.Join(tempfile.WriteFileAtomic(path, encoded, 0o600), disk.Sync(filepath.Dir(path))); err != nil {
+			failures = append(failures, err)
+		}
+	}
+	if len(failures) > 0 && len(failures) == len(f.paths) {
+		return fmt.Errorf("%w: its lock cannot be saved: %w", errWithheld, errors.Join(failures...))
+	}
+	f.saved = &l
+	return nil
+}
