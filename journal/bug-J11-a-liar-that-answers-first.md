@@ -5,7 +5,8 @@
 **Cause.** After the first answer, the others had only as long again. Among three that all differed, one was taken.
 
 **Fix.** Peers that are making one are waited for as long as they could outvote what has come. If three all differ, they are asked again from the middle height, and the attempt fails unless two then agree.
+The swarm's port proves no id, so anyone on the path could also answer in a listed peer's place. An inventory is now signed with the node's key.
 
-**Tests.** `TestTwoListedPeersOutvoteAThirdThatAnswersSooner`, `TestALiarDoesNotWinBecauseHonestPeersDifferByAnUpload`.
+**Tests.** `TestTwoListedPeersOutvoteAThirdThatAnswersSooner`, `TestALiarDoesNotWinBecauseHonestPeersDifferByAnUpload`, `TestAnInventoryCountsOnlyIfTheListedPeerHasSignedIt`.
 
-**Cost.** Listed peers that only claim to be making one can hold an attempt for 30 minutes, unless two others agree.
+**Cost.** Listed peers that only claim to be making one can hold an attempt for 30 minutes, unless two others agree. An inventory from an earlier version is refused. Servers in `swarm-peers` have no id, so theirs are not checked.

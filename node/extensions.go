@@ -150,6 +150,6 @@ func (f *follower) supplyExtensions(ctx context.Context) {
 	}
 	height := func() int64 { return swarm.InventoryHeight(f.app.progress().Height) }
 	supplier := extension.NewSupplier(extensions, extension.Folder(f.data.Path(disk.Outgoing)), height, f.log)
-	f.swarm.OfferExtensions(supplier)
+	f.swarm.OfferExtensions(supplier, f.key.PrivKey)
 	supplier.Run(ctx)
 }

@@ -48,6 +48,7 @@ func httpClient(address string) (url string, _ *http.Client, err error) {
 		if inner, err = jsonrpc.DefaultHTTPClient(address); err != nil {
 			return "", nil, err
 		}
+		inner.Transport.(*http.Transport).IdleConnTimeout = network.IdleConnTimeout
 	} else if !strings.Contains(address, "://") {
 		address = "http://" + address
 	}

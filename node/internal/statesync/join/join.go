@@ -154,11 +154,17 @@ func (c Config) swarmPeers(announcer *swarm.Announcer) (all, listed func() []str
 
 func (j *joiner) enterSwarm(announcer *swarm.Announcer) (*swarm.Client, error) {
 	peers, listed := j.swarmPeers(announcer)
+	var listedAt func(p2p.ID, string) bool
+	if len(j.Swarm.Peers) == 0 {
+		listedAt = func(id p2p.ID, address string) bool {
+			return j.Listed(id) && slices.Contains(announcer.AddressesOf(func(peer p2p.ID) bool { return peer == id }), address)
+		}
+	}
 	return swarm.NewClient(swarm.Config{
 		Chain: j.Genesis.ChainID, Self: string(j.NodeKey.ID()), Peers: peers, Listed: listed, Tip: j.light.tip, Header: j.light.header,
 		UnverifiedHeaders: j.light.unverifiedHeaders, Store: j.Swarm.Store, Server: j.Swarm.Server, Progress: j.Progress, Log: j.Log,
-		ChangesetsOnly: j.ChangesetsOnly,
-		Extensions:     swarm.Extensions{Names: j.Extensions, Folder: extension.Folder(filepath.Join(j.Dir, "extensions")), Restore: j.Swarm.Restore},
+		ChangesetsOnly: j.ChangesetsOnly, ListedAt: listedAt,
+		Extensions: swarm.Extensions{Names: j.Extensions, Folder: extension.Folder(filepath.Join(j.Dir, "extensions")), Restore: j.Swarm.Restore},
 	})
 }
 

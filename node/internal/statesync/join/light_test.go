@@ -291,12 +291,19 @@ func TestOneHonestServerOfTwoShowsUpAForkByValidatorsWhoHaveLeft(t *testing.T) {
 	honest := serveBlocks(t, common.extend(t, 7, []byte("true"), successors, newKeys, successors).at)
 	liar := serveBlocks(t, common.extend(t, 20, []byte("false"), old, oldKeys, old).at)
 
+	withLiar := func() *lightClient {
+		client := common.lightClient(3, liar, honest)
+		require.NoError(t, client.dial())
+		client.dialled[1].grace = lightTimeout // however busy the machine is
+		return client
+	}
+
 	result, err := common.lightClient(3, honest, honest).vouch(t.Context(), 9)
 	require.NoError(t, err, "across the handoff")
 	require.Equal(t, "true", string(result.State.AppHash))
-	_, err = common.lightClient(3, liar, honest).vouch(t.Context(), 9)
+	_, err = withLiar().vouch(t.Context(), 9)
 	require.ErrorIs(t, err, errFork)
-	_, err = common.lightClient(3, liar, honest).vouch(t.Context(), 20)
+	_, err = withLiar().vouch(t.Context(), 20)
 	require.ErrorContains(t, err, "does not follow", "at a height that the chain has not reached")
 }
 

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cometbft/cometbft/libs/log"
+	"github.com/cometbft/cometbft/p2p"
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/internal/tree"
@@ -42,6 +43,8 @@ type Config struct {
 	Self  string // the node's id, by which peers tell its needs from others'
 	// Peers gives the addresses of other nodes' servers, and Listed those among them that the operator has named.
 	Peers, Listed func() []string
+	// ListedAt reports whether an id is that of a listed peer whose server is at an address. It is nil if the operator has named addresses alone.
+	ListedAt func(id p2p.ID, address string) bool
 	// Tip and Header return headers that a light client has verified.
 	Tip    func(context.Context) (*cmttypes.Header, error)
 	Header func(ctx context.Context, height int64) (*cmttypes.Header, error)

@@ -2,9 +2,10 @@ package swarm
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
+
+	"github.com/cometbft/cometbft/crypto"
 
 	"example.org/changeover/internal/tree"
 	"example.org/changeover/internal/wait"
@@ -22,8 +23,16 @@ type Extensions struct {
 	Restore func(context.Context, extension.Inventory, extension.Folder) error
 }
 
+// supply is a supplier, and the node's key, which signs its inventories.
+type supply struct {
+	*extension.Supplier
+	key crypto.PrivKey
+}
+
 // OfferExtensions has the server give from a supplier.
-func (s *Server) OfferExtensions(supplier *extension.Supplier) { s.extensions.Store(supplier) }
+func (s *Server) OfferExtensions(supplier *extension.Supplier, nodeKey crypto.PrivKey) {
+	s.extensions.Store(&supply{supplier, nodeKey})
+}
 
 // inventory sends an empty frame while the inventory is being made, which may take minutes.
 func (s *Server) inventory(_ *caller, atLeast int64, _ []byte, send func([]byte) error) error {
@@ -37,7 +46,7 @@ func (s *Server) inventory(_ *caller, atLeast int64, _ []byte, send func([]byte)
 	} else if err != nil {
 		return err
 	}
-	text, err := json.Marshal(inventory)
+	text, err := sealInventory(s.chain, inventory, supplier.key)
 	if err != nil {
 		return err
 	}

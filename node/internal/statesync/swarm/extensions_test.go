@@ -7,11 +7,15 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"cosmossdk.io/log"
 	snapshottypes "cosmossdk.io/store/snapshots/types"
+	"github.com/cometbft/cometbft/crypto"
+	"github.com/cometbft/cometbft/crypto/ed25519"
+	"github.com/cometbft/cometbft/p2p"
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/wait"
@@ -46,10 +50,12 @@ func (n notes) RestoreExtension(_ uint64, _ uint32, read snapshottypes.Extension
 
 func always(note string) func(uint64) string { return func(uint64) string { return note } }
 
+func (m *member) nodeKey() crypto.PrivKey { return ed25519.GenPrivKeyFromSecret([]byte(m.address)) }
+
 func (m *member) supply(at func(height uint64) string) *member {
 	height := func() int64 { return InventoryHeight(m.chain.db.Latest().Version) }
 	supplier := extension.NewSupplier(extension.Set{"notes": notes{at: at}}, extension.Folder(m.chain.t.TempDir()), height, log.NewNopLogger())
-	m.OfferExtensions(supplier)
+	m.OfferExtensions(supplier, m.nodeKey())
 	stopped := make(chan struct{})
 	m.chain.t.Cleanup(func() { <-stopped })
 	go func() {
@@ -60,8 +66,12 @@ func (m *member) supply(at func(height uint64) string) *member {
 }
 
 // joinWithNotes returns the note that a joiner ends up with.
-func (c *chain) joinWithNotes(peers ...*member) (restored string) {
-	joiner := c.member(false)
+func (c *chain) joinWithNotes(peers ...*member) string {
+	return c.member(false).joinWithNotes(peers...)
+}
+
+func (m *member) joinWithNotes(peers ...*member) (restored string) {
+	joiner, c := m, m.chain
 	set := extension.Set{"notes": notes{always(""), &restored}}
 	joiner.needs = Extensions{Names: set.Names(), Folder: extension.Folder(c.t.TempDir()),
 		Restore: func(_ context.Context, inventory extension.Inventory, from extension.Folder) error {
@@ -177,4 +187,32 @@ func TestALiarDoesNotWinBecauseHonestPeersDifferByAnUpload(t *testing.T) {
 		c.advance(3)
 	}))).supply(uploads)
 	require.Equal(t, "uploaded: true", c.joinWithNotes(liar, early, late))
+}
+
+// Whoever is on the path answers in the listed peer's place, with a key of its own, until it has been refused once.
+func TestAnInventoryCountsOnlyIfTheListedPeerHasSignedIt(t *testing.T) {
+	t.Parallel()
+	c := newChain(t, 25)
+	impostor, joiner := c.validator(nil).supply(always("false")), c.member(false)
+	var refused atomic.Bool
+	listed := c.validator(func(w http.ResponseWriter, r *http.Request, honest http.Handler) {
+		if !refused.Load() {
+			honest = impostor.Handler()
+		}
+		honest.ServeHTTP(w, r)
+	}).supply(always("true"))
+	joiner.listedAt = func(id p2p.ID, address string) bool {
+		is := id == p2p.PubKeyToID(listed.nodeKey().PubKey()) && address == listed.address
+		refused.CompareAndSwap(false, !is)
+		return is
+	}
+	require.Equal(t, "true", joiner.joinWithNotes(listed))
+
+	inventory := extension.Inventory{Height: 23}
+	text, err := sealInventory(testChain, inventory, listed.nodeKey())
+	require.NoError(t, err)
+	client := &Client{config: Config{Chain: testChain, ListedAt: joiner.listedAt}}
+	require.NoError(t, client.checkSeal(listed.address, text, inventory))
+	inventory.Height++
+	require.ErrorIs(t, client.checkSeal(listed.address, text, inventory), errUnsealed, "it was altered")
 }

@@ -94,11 +94,15 @@ func (c *Client) awaitInventory(ctx context.Context, p peer, atLeast int64) (ans
 				if answer.Inventory, err = extension.ParseInventory(text, c.config.Extensions.Names, atLeast); err != nil {
 					return fmt.Errorf("an inventory: %w: %w", errLie, err)
 				}
+				if err := c.checkSeal(p.address, text, answer.Inventory); err != nil {
+					c.config.Log.Error("Cannot use an inventory", "peer", p.address, "err", err)
+					return err
+				}
 				answer.from = []peer{p}
 			}
 			return errEnough
 		})
-		if answer.from != nil || errors.Is(err, errLie) || !wait.Sleep(ctx, pollInterval/2) {
+		if answer.from != nil || errors.Is(err, errLie) || errors.Is(err, errUnsealed) || !wait.Sleep(ctx, pollInterval/2) {
 			break
 		}
 	}

@@ -18,7 +18,6 @@ import (
 	"example.org/changeover/internal/tree"
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/fair"
-	"example.org/changeover/node/internal/statesync/extension"
 )
 
 const (
@@ -49,7 +48,7 @@ type Server struct {
 	host       Host
 	silence    time.Duration // silenceLimit
 	shelf      shelf
-	extensions atomic.Pointer[extension.Supplier]
+	extensions atomic.Pointer[supply]
 	uploads    *fair.Pool // friends'
 	limiter    *rate.Limiter
 	chunkPace  *rate.Limiter // within that. Changesets do not yield: they are few, and end a peer's asking.

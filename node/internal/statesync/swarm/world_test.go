@@ -18,6 +18,7 @@ import (
 
 	"github.com/cometbft/cometbft/crypto/tmhash"
 	"github.com/cometbft/cometbft/libs/log"
+	"github.com/cometbft/cometbft/p2p"
 	cmtversion "github.com/cometbft/cometbft/proto/tendermint/version"
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/cometbft/cometbft/version"
@@ -133,6 +134,7 @@ type member struct {
 	stranger bool // those who join have not listed it
 	sawLie   atomic.Bool
 	needs    Extensions
+	listedAt func(p2p.ID, string) bool
 	// meddle, if set, answers in place of the honest handler.
 	meddle atomic.Pointer[meddler]
 }
@@ -215,7 +217,7 @@ func (m *member) join(ctx context.Context, peers ...*member) (*Client, error) {
 		Chain: testChain, Peers: func() []string { return slices.Clone(addresses) }, Listed: func() []string { return listed }, Tip: m.chain.tip,
 		Header: func(_ context.Context, height int64) (*cmttypes.Header, error) { return m.chain.Header(height), nil },
 		Store:  m, Server: m.Server, Progress: m.progress, Log: log.NewTMLogger(m), Extensions: m.needs,
-		UnverifiedHeaders: m.chain.unverifiedHeaders,
+		UnverifiedHeaders: m.chain.unverifiedHeaders, ListedAt: m.listedAt,
 	})
 	if err != nil {
 		return nil, err
