@@ -55,7 +55,7 @@ tried and dropped in that stretch, so their figures cannot be measured again. Th
 - [Five more seeds](seeds-on-a-shared-machine.md#five-that-were-short-of-cores), four standard and one mixed, failed on a machine that was given too much to run, and nothing was changed for them. In a mixed network, a late first proposer and an equivocator together once cost 23 s at the switch. Fewer than 500 fresh seeds have been run on this code.
 - A packet in a block that a stock node never indexed is [found by the state](seeds-on-a-shared-machine.md#seed-1006107-a-block-that-was-never-indexed), and once that is pruned [by the blocks' results](bug-K2-unindexed-and-pruned.md), while any endpoint has them. It is found late if thousands of others are past finding.
 - Standard nodes carried 1,200 transactions a second across a handoff, [and not 1,600](both-kinds-checked.md#the-highest-rate-on-standard-nodes), with only two validators a side. A whole set that is down for 2 s costs a gap of about 10 s.
-- A standard node once stalled for 30 s in block sync, and then caught up too slowly. Two possible causes of the stall are mended, and the slowness is unexplained. Such a node now [turns to changesets](joining-far-apart.md#a-restart), unless it keeps history.
+- A standard node once stalled for 30 s in block sync, and then caught up too slowly. [Such a stall is now cut short](bug-K10-block-sync-stands-still.md), and the slowness is unexplained. Such a node now [turns to changesets](joining-far-apart.md#a-restart), unless it keeps history.
 - [A great backlog](backlogs.md) clears at 330 to 366 packets a second from waking to the last, and at 280 with standard nodes, on a busy machine. On 8 shared cores it is 236, which passes `backlog.toml` with 4 s to spare. The aim is 400, and [the limit is the stock chain's lock](backlogs.md#the-limit-is-the-stock-chains-lock). An ordered channel's goes one transaction at a time, and its rate has not been measured.
 - A stranger with 250 accounts can use up [a courier's budget](rescue.md#not-done) for a day, [or with about 100 that send dear packets](bug-K1-many-accounts.md). Rescue has not been rehearsed with blocks slower than a second, or beside Hermes. [With 40 links](couriers-with-forty-links.md) it passed once, and no such run has been finished since the flaw that it showed was mended.
 - `hermes-alone` failed once, on 4 cores. At more than five blocks a second [Hermes falls ever further behind](hermes-falls-behind.md), until it asks for proofs from pruned states. Four acknowledgements were left undelivered.
@@ -69,10 +69,9 @@ tried and dropped in that stretch, so their figures cannot be measured again. Th
 - `fastexec.Ordinary` passes over the application's whole ante handler, and [nothing checks that it is the SDK's own](internal-review-10.md#what-is-left).
 - A new validator tells its own clients of the old set's last block [before any other has it](bug-K6-one-new-validator.md).
 - If the only running node that saw a block decided loses its `config` folder's copy of the commit along with its data, [the chain may wait](signing-guard.md#a-block-that-only-the-wiped-node-knew-to-be-decided) for another that saw it.
-- Behind stock sentries [the signing guard is weaker](signed-roll-call.md#limits), and a stall may need an operator. For a minute after a start, a slow remote signer also delays the node's answers.
+- Behind stock sentries [the signing guard is weaker](signed-roll-call.md#limits), and a stall may need an operator.
 - Proposer priorities are under no hash, so RPC servers that all tell the same lie [can mislead a joining node](bug-J18-false-proposer-priorities.md) about them, if two headers do not show it.
-- A node that is cut off [goes on answering queries](../docs/reference/node.md#how-it-knows-that-it-is-behind) for as long as it has peers that are cut off with it, unless it can reach its `rpc_servers`. One that was restarted meanwhile refuses for a minute, and then does the same. One that can get [no proof of a later height](proven-heights.md#what-is-left) takes the silence for a stall.
-- When such a group is reconnected, it may [answer for a moment](internal-review-11.md#what-the-mend-gets-wrong) from the first old blocks that it gets: after a short cut, at a change of voting power, or if a validator's clock is fast. A stall after the precommits can make nodes refuse needlessly for up to 3 s.
+- A node whose blocks all come over 2 s late, and equally so for 10 s, [takes its own clock to be ahead](bug-V10-steady-delay.md) unless a peer or one of its `rpc_servers` shows otherwise.
 
 **Wallets and anonymous peers.**
 
@@ -244,12 +243,16 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [G3. One wiped validator stalled a quorum, if its last signature was a prevote](bug-G3-stuck-after-prevote.md)
 - [G4. One torn consensus log stalled a quorum](bug-G4-vote-never-cast.md)
 - [G5. An RPC server could end the node with one answer](bug-G5-a-malformed-commit.md)
+- [G6. One stranger's transaction ended a standard node, if CheckTx returned an error](bug-G6-checktx-panic.md)
 - [G7. New validators with remote signers had no warrant at L+1](bug-G7-no-warrant-at-handoff.md)
 - [G8. Adoption stalled if remote signers had an old sign-state file](bug-G8-old-sign-state.md)
 - [G9. A vote that the signer failed to give was never asked for again](bug-G9-signer-failed.md)
 - [G10. A set's only validator signed at once from an empty disk](bug-G10-only-validator.md)
 - [G11. A new validator signed a receipt for L without having L](bug-G11-receipt-without-block.md)
 - [G12. One old validator could get L past the hold](bug-G12-signed-again.md)
+- [G13. A cut-off group stopped asking its RPC servers after 15 s](bug-G13-asking-for-15-s.md)
+- [G14. Block sync dropped its honest peers whenever blocks took time to execute](bug-G14-peers-dropped-in-block-sync.md)
+- [G15. The `unsolicited BlockResponse` was the second copy of a block](bug-G15-second-copy.md)
 - [G16. A replaced warrant still spoke for its validator](bug-G16-replaced-warrant.md)
 - [T1. Healing threw away a validator's lock](bug-T1-lost-lock.md)
 - [T2. A kill within a commit left stock IAVL unusable](bug-T2-half-a-commit.md)
@@ -269,6 +272,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [J1. RPC servers could put a joining node on a false chain](bug-J1-a-false-chain.md)
 - [J2. One answer from an RPC server ended a running validator](bug-J2-an-answer-that-panics.md)
 - [J3. One RPC server that was down kept a node from joining or mending](bug-J3-a-server-that-is-down.md)
+- [J4. An anonymous client could leave any number of subscriptions behind](bug-J4-orphaned-subscriptions.md)
 - [J5. `join` believed the RPC server's genesis file](bug-J5-a-false-genesis-file.md)
 - [J6. A stranger's changeset took sixty times its size in memory, and padding was kept](bug-J6-a-padded-changeset.md)
 - [J7. A lying peer could make honest archives look like liars](bug-J7-an-unproven-transaction.md)
@@ -278,12 +282,23 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [J11. A listed liar was not outvoted if it answered first](bug-J11-a-liar-that-answers-first.md)
 - [J12. A stranger's one chunk took minutes to verify](bug-J12-a-chunk-that-unpacks-for-minutes.md)
 - [J13. A lying peer could make an uncleared send vanish](bug-J13-a-send-that-vanishes.md)
+- [J14. One idle websocket held up every public client](bug-J14-idle-websocket.md)
+- [J15. With the indexer off, a node that was behind found no packet](bug-J15-no-index-no-gate.md)
 - [J16. Behind stock peers a node was never ready](bug-J16-behind-stock-peers.md)
 - [J17. Without `--peers`, the RPC server chose a listed peer](bug-J17-the-server-chose-a-listed-peer.md)
 - [J18. An RPC server could give false proposer priorities](bug-J18-false-proposer-priorities.md)
 - [J19. The archive did not answer `tx`](bug-J19-tx-by-hash.md)
+- [J20. Small departures from a stock node](bug-J20-small-departures.md)
 - [V1. A backlog larger than a block stopped a courier for good](bug-V1-backlog-larger-than-a-block.md)
 - [V2. A courier's own gas estimate made it shun an innocent sender](bug-V2-own-gas-estimate.md)
+- [V3. Nodes that were cut off together served an old state as the latest](bug-V3-cut-off-together.md)
+- [V4. A node whose clock was slow gave wrong answers when it was cut off](bug-V4-slow-clock.md)
+- [V5. After a pause, a node never asked the `rpc_servers` that would prove it behind](bug-V5-asking-after-a-pause.md)
+- [V6. A standard node passed nothing on at SIGTERM](bug-V6-nothing-passed-on.md)
+- [V7. A standard node's searches silently lacked what its index had yet to rebuild](bug-V7-half-built-index.md)
+- [V8. A fast node gave a code from an old state by `broadcast_tx_commit` and `check_tx`](bug-V8-codes-by-other-routes.md)
+- [V9. While catching up, gRPC and REST refused past heights and committed transactions](bug-V9-the-past-over-grpc.md)
+- [V10. A delay that never varies is taken for a clock that is ahead](bug-V10-steady-delay.md)
 - [F1. Two transactions that shared eight bytes of hash filled the mempool](bug-F1-namesakes.md)
 - [F2. Two transactions halted a chain whose `ProcessProposal` runs the ante handler](bug-F2-two-classes.md)
 - [F3. One large transaction made a new home's peers hang up on it](bug-F3-large-transaction.md)
@@ -350,5 +365,6 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [K7. A set that was restored whole, and cut off, forked](bug-K7-restored-whole.md)
 - [K8. Behind stock nodes, a stall can need an operator](bug-K8-stock-sentries.md)
 - [K9. The copy of the last commit was not synced](bug-K9-last-commit.md)
+- [K10. A standard node once stood still for 30 s in block sync](bug-K10-block-sync-stands-still.md)
 - [K11. Full blocks left no room for heartbeats](bug-K11-full-blocks.md)
 - [K12. Nothing checked that `Ordinary.Install` comes last](bug-K12-ordinary-last.md)

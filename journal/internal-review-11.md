@@ -59,7 +59,7 @@ Each of those answers was true, named its height, and was newer than the allowed
 **It is not mended, and the rule is unchanged.** The first block after a true stall is just as old, so a node that refused on old blocks alone would refuse after every stall. One that believed a peer's claim could be silenced by a stranger.
 The rule could excuse a node for a second after it was last cut off with another, but that is a looser rule, and would need a review of its own.
 
-**Mended afterwards, with the rule unchanged.** The first block after a stall is old, but its own commit is not. So a node [compares](../node/internal/catchup/arrivals.go) how long it waited for a block with how long
+**Mended afterwards, with the rule unchanged.** The first block after a stall is old, but its own commit is not. So a node compared, until [V4](bug-V4-slow-clock.md), how long it waited for a block with how long
 the validators took over it. If it waited 5 s longer, the chain went on without it, and it refuses until it has a recent block or 3 s have passed. That rests on signatures and on no peer's word, and a skewed clock changes neither span.
 `minorities` then passed three runs of three, where it had passed one of six. A cut of less than about 7 s is still not noticed in this way.
 

@@ -1,14 +1,19 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math"
+	"slices"
+	"strings"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/proxy"
 	rpccore "github.com/cometbft/cometbft/rpc/core"
+
+	"example.org/changeover/internal/nodestatus"
 )
 
 // ErrCatchingUp begins every refusal of a node that is not at the tip. Another node may answer.
@@ -16,19 +21,52 @@ var ErrCatchingUp = errors.New("catching up")
 
 // admit refuses a request whose answer depends on being at the tip, unless the node is.
 func (f *follower) admit() error {
-	if f.caughtUp() {
+	switch view := f.view(); {
+	case f.tracker.CaughtUp(view):
 		return nil
+	case f.tracker.Level(view):
+		return fmt.Errorf("%w: %s", ErrCatchingUp, nodestatus.MayHaveStalled(view.Height))
+	default:
+		return f.errBehind()
 	}
+}
+
+func (f *follower) errBehind() error {
 	return fmt.Errorf("%w: this node is at height %d, and the chain may be further on", ErrCatchingUp, f.app.progress().Height)
 }
 
-// admitTx also refuses until the mempool has a state to check against.
+// admitTx lets a transaction in during a stall too, once the mempool has a state to check against.
+// To take one says nothing of the latest state. To refuse one does: see blockIsOverdue.
 func (f *follower) admitTx() error {
-	if !f.mempool.Open() {
+	switch {
+	case !f.mempool.Open():
 		return fmt.Errorf("%w: this node takes transactions once it has committed a block", ErrCatchingUp)
+	case !f.follows():
+		return f.errBehind()
+	}
+	return nil
+}
+
+// admitQuery lets in at any time a query of a height that the node has, and one for what is final.
+func (f *follower) admitQuery(method string, height int64) error {
+	in := func(service string) bool { return strings.HasPrefix(method, service) }
+	if slices.Contains(timeless, method) || height > 0 && height <= f.app.progress().Height && !slices.ContainsFunc(heightless, in) {
+		return nil
 	}
 	return f.admit()
 }
+
+const txService, cometService = "/cosmos.tx.v1beta1.Service/", "/cosmos.base.tendermint.v1beta1.Service/"
+
+var (
+	// timeless are the methods that say nothing of the latest state, or ask through the RPC and so meet its gates.
+	timeless = []string{
+		txService + "GetTx", txService + "GetTxsEvent", txService + "GetBlockWithTxs",
+		cometService + "GetBlockByHeight", cometService + "GetValidatorSetByHeight", cometService + "GetSyncing", cometService + "GetNodeInfo",
+	}
+	// heightless are the services whose other methods answer from the latest state, whatever height is named.
+	heightless = []string{txService, cometService, "/app/simulate", "app/simulate"}
+)
 
 // caughtUpEnvironment is what the RPC's routes are built on. The gates stand
 // before the parts that routes use, so no route can forget one. Blocks and
@@ -53,10 +91,14 @@ type caughtUpCheck struct {
 }
 
 func (g caughtUpCheck) CheckTx(ctx context.Context, req *abci.RequestCheckTx) (*abci.ResponseCheckTx, error) {
-	if err := g.f.admitTx(); err != nil {
+	if err := cmp.Or(g.f.admitTx(), g.f.admit()); err != nil {
 		return nil, err
 	}
-	return g.AppConnMempool.CheckTx(ctx, req)
+	verdict, err := g.AppConnMempool.CheckTx(ctx, req)
+	if err == nil && verdict.IsErr() && g.f.blockIsOverdue() {
+		return nil, fmt.Errorf("%w, or cut off: on this node's state, which may be old, %s", ErrCatchingUp, verdict.Log)
+	}
+	return verdict, err
 }
 
 type caughtUpQuery struct {
@@ -65,10 +107,8 @@ type caughtUpQuery struct {
 }
 
 func (g caughtUpQuery) Query(ctx context.Context, req *abci.RequestQuery) (*abci.ResponseQuery, error) {
-	if req.Height <= 0 || req.Height > g.f.app.progress().Height {
-		if err := g.f.admit(); err != nil {
-			return nil, err
-		}
+	if err := g.f.admitQuery(req.Path, req.Height); err != nil {
+		return nil, err
 	}
 	defer g.f.parts.QueryTurn(req.Path)()
 	return g.AppConnQuery.Query(ctx, req)

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"cosmossdk.io/log"
+	cmtconfig "github.com/cometbft/cometbft/config"
 	dbm "github.com/cosmos/cosmos-db"
 	"github.com/cosmos/cosmos-sdk/baseapp"
 	"github.com/spf13/cobra"
@@ -24,4 +25,10 @@ func TestANodeThatFailsPrintsNoUsage(t *testing.T) {
 		require.NoError(t, err)
 		require.True(t, cmd.SilenceUsage, name)
 	}
+}
+
+func TestANodeRefusesToListenWhereItWouldNotServe(t *testing.T) {
+	config := cmtconfig.DefaultConfig()
+	config.RPC.GRPCListenAddress = "tcp://127.0.0.1:36658"
+	require.ErrorContains(t, new(follower).chooseParts(nil, config), "grpc_laddr")
 }

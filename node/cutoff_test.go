@@ -2,13 +2,21 @@ package node_test
 
 import (
 	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
+	rpcclient "github.com/cometbft/cometbft/rpc/client"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/nodestatus"
+	"example.org/changeover/x/changeover/types"
 )
 
 // A node that has just been cut off cannot know it, and for some seconds answers from an old state. So does a stock node, for good.
@@ -54,4 +62,84 @@ func TestAValidatorCutOffWithItsSentryLearnsThatFromItsRPCServers(t *testing.T) 
 	shielded.await("refuse", func() bool { return shielded.status().Stage == nodestatus.CatchingUp })
 	bridge.signal(syscall.SIGCONT)
 	shielded.awaitReady(witness.status().Height)
+}
+
+// A node and its sentry lose the chain. Their RPC server is out of reach too, but only for the first 25 s.
+func TestANodeCutOffWithItsSentryAsksItsRPCServersForAsLongAsItsBlockIsOld(t *testing.T) {
+	nodes := newNetwork(t, 1, 3)
+	validator, bridge, sentry, shielded := nodes[0], nodes[1], nodes[2], nodes[3]
+	for p, peer := range map[*process]*process{validator: bridge, bridge: validator, sentry: bridge, shielded: sentry} {
+		p.config.P2P.PersistentPeers = fmt.Sprintf("%s@%s", peer.id, peer.config.P2P.ListenAddress)
+	}
+	var down atomic.Bool
+	forward := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: validator.rpc})
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if down.Load() {
+			http.Error(w, "out of reach", http.StatusBadGateway)
+		} else {
+			forward.ServeHTTP(w, r)
+		}
+	}))
+	defer server.Close()
+	shielded.config.StateSync.RPCServers = []string{server.URL, server.URL}
+	validator.config.Consensus.TimeoutCommit *= 4
+	start(nodes...)
+	shielded.awaitReady(3)
+	shielded.await("be free to sign", func() bool { return shielded.status().Signing.Cause == "" })
+
+	down.Store(true)
+	bridge.signal(syscall.SIGSTOP)
+	time.Sleep(25 * time.Second)
+	down.Store(false)
+	for end := time.Now().Add(40 * time.Second); shielded.status().Stage != nodestatus.CatchingUp && time.Now().Before(end); {
+		time.Sleep(100 * time.Millisecond)
+	}
+	reply, err := shielded.ABCIQuery(t.Context(), "/larkspur.records.v1.Query/Count", nil)
+	if err == nil {
+		require.Failf(t, "stale state is served as current", "it answers from height %d, and the chain is at %d", reply.Response.Height, validator.status().Height)
+	}
+}
+
+func (p *process) answersAsLatest() bool {
+	reply, err := p.ABCIQuery(p.t.Context(), "/larkspur.records.v1.Query/Count", nil)
+	return err == nil && reply.Response.IsOK()
+}
+
+// One of three is enough to say that there is no quorum. When none is left to say so, tools ask at the last height.
+func TestANodeAnswersInAStallWhileAThirdOfThePowerSaysThatItIsOne(t *testing.T) {
+	onBothKinds(t, 3, 1, answersInAStall)
+}
+
+func answersInAStall(t *testing.T, nodes []*process) {
+	last, entry := nodes[2], nodes[3]
+	for _, p := range nodes {
+		p.config.Consensus.TimeoutCommit = 4 * time.Second // so that the two stop between blocks, and the third is locked on none
+	}
+	start(nodes...)
+	entry.awaitReady(2)
+	height := last.status().Height + 1
+	last.await("commit a block", func() bool { return last.status().Height >= height })
+	entry.await("commit it", func() bool { return entry.status().Height >= height })
+	nodes[0].kill()
+	nodes[1].kill()
+	time.Sleep(8 * time.Second) // until the last block is too old to go by
+	entry.await("answer", entry.answersAsLatest)
+
+	last.kill()
+	start(last) // it is a peer that has no later block, and cannot speak for its key
+	entry.await("refuse", func() bool { return !entry.answersAsLatest() })
+	chain, err := ibcclient.Dial(entry.chainID(), entry.rpc)
+	require.NoError(t, err)
+	entry.await("answer a tool", func() bool {
+		status, err := types.NewQueryClient(chain).Status(t.Context(), &types.QueryStatusRequest{})
+		return err == nil && status.Height >= height
+	})
+	for _, path := range []string{"/app/simulate", "//app/simulate", "/cosmos.tx.v1beta1.Service/Simulate"} {
+		reply, err := entry.ABCIQueryWithOptions(t.Context(), path, []byte(payment(t, 1)), rpcclient.ABCIQueryOptions{Height: height})
+		if err == nil {
+			require.Contains(t, reply.Response.Log, "unknown", path)
+		} else {
+			require.ErrorContains(t, err, "catching up", "%s runs on the latest state, whatever height it names", path)
+		}
+	}
 }

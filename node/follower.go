@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -59,7 +60,7 @@ type follower struct {
 	shelf     *history.Shelf
 	announcer *swarm.Announcer
 	tracker   catchup.Tracker
-	lateness  catchup.Arrivals
+	clock     catchup.Clock
 	started   time.Time
 	reached   int64 // the anchor's height at the start
 	mayLeave  atomic.Bool
@@ -125,6 +126,9 @@ func (f *follower) cometConfig() *cmtconfig.Config {
 
 // chooseParts takes CometBFT's own for whatever the program does not replace.
 func (f *follower) chooseParts(app servertypes.Application, config *cmtconfig.Config) (err error) {
+	if config.RPC.GRPCListenAddress != "" {
+		return errors.New("config.toml, [rpc]: this node does not serve CometBFT's deprecated grpc_laddr, so leave it empty, and broadcast by the gRPC server in app.toml")
+	}
 	if f.options.Replace != nil {
 		setup := seam.Setup{App: app, Settings: f.serverCtx.Viper, Comet: config, Codec: f.clientCtx.Codec, Data: f.data, Log: f.log}
 		if f.parts, err = f.options.Replace(setup); err != nil {
@@ -253,7 +257,7 @@ func (f *follower) openArchive() (*archive.Archive, error) {
 	query := func(ctx context.Context, req *abci.RequestQuery) (*abci.ResponseQuery, error) {
 		return f.env.ProxyAppQuery.Query(ctx, req)
 	}
-	config := archive.Config{Since: f.config.ArchiveSince, Patience: f.config.ArchivePatience, BlockResults: f.shelf.BlockResults, Listed: f.listed}
+	config := archive.Config{Since: f.config.ArchiveSince, Patience: f.config.ArchivePatience, BlockResults: f.shelf.BlockResults, Admit: f.admit, Listed: f.listed}
 	config.Servers = f.comet.StateSync.RPCServers
 	return archive.Open(db, archive.QueriedState(query), config, f.cometLog.With("module", "archive"))
 }
@@ -273,9 +277,7 @@ func (f *follower) openSigner() (*signer.Guard, error) {
 // stopComet takes no more transactions, hands on those that it has, and stops.
 func (f *follower) stopComet() {
 	f.rpc.Close()
-	if f.custodian != nil {
-		f.custodian.HandOn()
-	}
+	f.mempool.HandOn()
 	if err := f.cmt.Stop(); err != nil {
 		f.log.Error("Cannot stop CometBFT", "err", err)
 	}

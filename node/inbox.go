@@ -32,6 +32,7 @@ type inboxReactor struct {
 	admitted       func(cmttypes.TxKey) bool
 	// open is false until the first commit. What peers send is kept till then, since a stock one never sends it again.
 	open func() bool
+	drop func(peer p2p.Peer, reason any)
 }
 
 // sender is what one peer has sent. Its heartbeats do not wait behind its other transactions.
@@ -85,6 +86,12 @@ func (r inboxReactor) check(connected context.Context, from p2p.Peer, tx []byte)
 		time.Sleep(20 * time.Millisecond)
 	}
 	receive := func() (admitted bool) {
+		// CometBFT panics if CheckTx returns an error, and counts on the connection's goroutine to recover and drop the sender.
+		defer func() {
+			if failure := recover(); failure != nil {
+				r.drop(from, failure)
+			}
+		}()
 		if r.IsRunning() {
 			r.Reactor.Receive(p2p.Envelope{ChannelID: mempool.MempoolChannel, Src: from, Message: &mempoolproto.Txs{Txs: [][]byte{tx}}})
 		}

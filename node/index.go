@@ -8,6 +8,7 @@ import (
 	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
+	cmtconfig "github.com/cometbft/cometbft/config"
 	"github.com/cometbft/cometbft/libs/pubsub/query"
 	blockindexer "github.com/cometbft/cometbft/state/indexer/block"
 	blocknull "github.com/cometbft/cometbft/state/indexer/block/null"
@@ -31,7 +32,13 @@ func (f *follower) openKVIndex(host seam.Host) (txsearch.Index, error) {
 	}
 	txs.SetLogger(f.cometLog.With("module", "txindex"))
 	events.SetLogger(f.cometLog.With("module", "txindex"))
-	return txsearch.NewKV(txs, events, host.Env.BlockStore, host.Env.StateStore, func() int64 { return host.LastBlock().Height }), nil
+	db, err := f.data.CometDB(&cmtconfig.DBContext{ID: "tx_index", Config: f.comet})
+	if err != nil {
+		return nil, err
+	}
+	index := txsearch.NewKV(txs, events, host.Env.BlockStore, host.Env.StateStore, func() int64 { return host.LastBlock().Height })
+	index.Remember(db)
+	return index, nil
 }
 
 func (f *follower) keepIndex(ctx context.Context) {
@@ -95,7 +102,7 @@ func (f *follower) sinceBlockWasDue() time.Duration {
 }
 
 // blockIsOverdue reports whether the chain may have gone on without this node. From inside, that looks just like a stall.
-func (f *follower) blockIsOverdue() bool { return f.sinceBlockWasDue() > overdueAfter }
+func (f *follower) blockIsOverdue() bool { return f.sinceBlockWasDue() > overdueAfter || !f.caughtUp() }
 
 // lookUpSurely is for wallets, which take an error for the payment's failure, and an empty search for its not being
 // committed yet. A node that is behind, or whose next block is late, can give neither answer. So it waits until it can.

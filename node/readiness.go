@@ -11,7 +11,6 @@ import (
 	cmtjson "github.com/cometbft/cometbft/libs/json"
 	"github.com/cometbft/cometbft/privval"
 
-	"example.org/changeover/internal/nodestatus"
 	"example.org/changeover/node/internal/heartbeat"
 	"example.org/changeover/node/internal/lastblock"
 	"example.org/changeover/x/changeover/types"
@@ -64,7 +63,7 @@ func (f *follower) actOnValidatorStatus(ctx context.Context, validator heartbeat
 	if f.custodian != nil {
 		f.custodian.Follow(validatorStatus)
 	}
-	if f.caughtUp() || f.claimsReady() {
+	if f.follows() || f.claimsReady() {
 		f.noteRelease(validatorStatus.MayLeave)
 	}
 	obstacle := f.unfit()
@@ -100,10 +99,10 @@ func (f *follower) noteCount(validatorStatus types.QueryValidatorStatusResponse,
 
 // unfit says why the node cannot claim what a heartbeat does, or nil if it can.
 func (f *follower) unfit() error {
-	switch f.stage() {
-	case nodestatus.CatchingUp:
+	switch {
+	case !f.follows(): // a heartbeat names its height, so the chain can tell an old one
 		return ErrCatchingUp
-	case nodestatus.FillingArchive:
+	case f.archive != nil && !f.archive.Complete():
 		return f.archive.Lack()
 	}
 	if err := f.guard.Doubt(); err != nil {

@@ -3,7 +3,10 @@ package node
 import (
 	"context"
 	"encoding/hex"
+	"errors"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/cosmos/cosmos-sdk/client"
 	"github.com/cosmos/cosmos-sdk/client/grpc/cmtservice"
@@ -11,11 +14,13 @@ import (
 	"github.com/cosmos/cosmos-sdk/server/api"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 	"github.com/cosmos/cosmos-sdk/telemetry"
+	grpctypes "github.com/cosmos/cosmos-sdk/types/grpc"
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 	gogogrpc "github.com/cosmos/gogoproto/grpc"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 )
 
@@ -55,7 +60,7 @@ func (f *follower) serveSDK(ctx context.Context, clientCtx client.Context, app s
 	return servers.Wait()
 }
 
-// caughtUpServices has each gRPC method of an application refuse a call while the node is catching up.
+// caughtUpServices has each gRPC method of an application refuse a call for the latest state while the node is catching up.
 type caughtUpServices struct {
 	servertypes.Application
 	f *follower
@@ -75,7 +80,7 @@ func (g caughtUpRegistrar) RegisterService(service *grpc.ServiceDesc, implementa
 	gated.Methods = slices.Clone(service.Methods)
 	for i, method := range service.Methods {
 		gated.Methods[i].Handler = func(srv any, ctx context.Context, decode func(any) error, next grpc.UnaryServerInterceptor) (any, error) {
-			if err := g.f.admit(); err != nil {
+			if err := g.f.admitQuery("/"+service.ServiceName+"/"+method.MethodName, heightNamed(ctx)); err != nil {
 				return nil, status.Error(codes.Unavailable, err.Error())
 			}
 			var sought string
@@ -99,9 +104,14 @@ func (g caughtUpRegistrar) RegisterService(service *grpc.ServiceDesc, implementa
 				}
 				return nil
 			}, next)
+			if err != nil && strings.Contains(err.Error(), ErrCatchingUp.Error()) { // from a gate of the RPC
+				return nil, status.Error(codes.Unavailable, status.Convert(err).Message())
+			}
 			if hash, _ := hex.DecodeString(sought); len(hash) > 0 && g.f.indexes() && status.Code(err) == codes.NotFound {
 				// The SDK has replaced the index's careful words with a bare "not found".
-				if missing := g.f.lookUp(ctx, hash).missing; missing != nil {
+				if missing := g.f.lookUp(ctx, hash).missing; errors.Is(missing, ErrCatchingUp) {
+					err = status.Error(codes.Unavailable, missing.Error())
+				} else if missing != nil {
 					err = status.Error(codes.NotFound, missing.Error())
 				}
 			}
@@ -109,4 +119,14 @@ func (g caughtUpRegistrar) RegisterService(service *grpc.ServiceDesc, implementa
 		}
 	}
 	g.server.RegisterService(&gated, implementation)
+}
+
+// heightNamed reads a call's header as the SDK does. It returns 0 for the latest.
+func heightNamed(ctx context.Context) int64 {
+	named := metadata.ValueFromIncomingContext(ctx, grpctypes.GRPCBlockHeightHeader)
+	if len(named) != 1 {
+		return 0
+	}
+	height, _ := strconv.ParseInt(named[0], 10, 64) // the SDK refuses what is no number
+	return height
 }

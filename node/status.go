@@ -3,13 +3,12 @@ package node
 import (
 	"time"
 
+	sm "github.com/cometbft/cometbft/state"
+
 	"example.org/changeover/internal/nodestatus"
 	"example.org/changeover/node/internal/catchup"
+	"example.org/changeover/node/internal/seam"
 )
-
-// stallPatience is how long a node that starts on an old block, among peers that have no newer one, takes itself
-// for cut off. After that it takes the chain for stalled, since a stalled chain's nodes must answer too.
-const stallPatience = time.Minute
 
 func (n *node) status() nodestatus.Status {
 	fetched := n.fetched.Read()
@@ -46,18 +45,38 @@ func (f *follower) caughtUp() bool {
 	return f.tracker.CaughtUp(f.view())
 }
 
+// follows is less than caughtUp, and stays true in a stall.
+func (f *follower) follows() bool { return f.tracker.Following(f.view()) }
+
 func (f *follower) view() catchup.View {
 	last := f.app.progress()
 	view := catchup.View{
 		Now:           time.Now(),
 		Height:        last.Height,
 		Reached:       f.reached,
-		BlockTime:     last.Time,
 		BlockInterval: f.comet.Consensus.TimeoutCommit,
 		BlockSyncing:  f.cmt.ConsensusReactor().WaitSync(),
 		Executing:     f.cmt.BlockStore().Height() > last.Height,
-		JustStarted:   time.Since(f.started) < stallPatience && f.guard.Doubt() != nil,
 	}
-	view.LastLate = f.lateness.LastLate(view, f.cmt.BlockStore())
-	return f.peers.Complete(view)
+	view = f.clock.Complete(f.peers.Complete(view), func() (catchup.Arrival, bool) { return f.arrivalOf(last) })
+	view.Undecided = f.guard.Undecided(max(last.Height+1, f.genesis.InitialHeight), catchup.BlockSlack, view.Lead)
+	return view
+}
+
+// arrivalOf dates a block by its own commit, as the next block will be. Its own time is that of its parent's.
+func (f *follower) arrivalOf(block seam.Block) (catchup.Arrival, bool) {
+	if block.Committed.IsZero() {
+		return catchup.Arrival{}, false
+	}
+	commit := f.cmt.BlockStore().LoadSeenCommit(block.Height)
+	state, err := f.env.StateStore.Load()
+	if commit == nil || err != nil || state.LastBlockHeight > block.Height {
+		return catchup.Arrival{}, false
+	}
+	signers := state.LastValidators
+	if state.LastBlockHeight < block.Height { // CometBFT saves its state after the application has
+		signers = state.Validators
+	}
+	decided, err := sm.MedianTime(commit, signers)
+	return catchup.Arrival{Proposed: block.Time, Decided: decided, Committed: block.Committed}, err == nil
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -35,6 +36,8 @@ const (
 	resentBytes = 1 << 20
 	// resentStrangers bounds how many are sent it of the peers that came unasked. They may be the only way to a proposer.
 	resentStrangers = 2
+	// partingTimeout bounds how long a node that is stopping waits for what it holds to be saved. Container runtimes allow 10 s.
+	partingTimeout = 8 * time.Second
 )
 
 // stockMempool is CometBFT's own, with a lane for heartbeats beside it.
@@ -68,7 +71,8 @@ func useStockMempool(p *seam.Parts, config *cmtconfig.MempoolConfig) error {
 }
 
 func (m *stockMempool) connect(stock *mempool.Reactor, lane *heartbeat.Lane, app proxy.AppConnMempool, listed func(p2p.ID) bool) {
-	m.reactor = inboxReactor{heartbeat.NewReactor(stock, lane, app), m.admissionQueue, listed, m.admitted.has, m.Open}
+	drop := func(peer p2p.Peer, reason any) { stock.Switch.StopPeerForError(peer, reason) }
+	m.reactor = inboxReactor{heartbeat.NewReactor(stock, lane, app), m.admissionQueue, listed, m.admitted.has, m.Open, drop}
 }
 
 func (m *stockMempool) Reactor() p2p.Reactor { return m.reactor }
@@ -127,6 +131,27 @@ func (m *stockMempool) Run(ctx context.Context) {
 			txs := m.ReapMaxBytesMaxGas(resentBytes+cmttypes.ComputeProtoSizeForTxs(front[:1]), -1)
 			m.admitted.doubt(txs[:min(len(txs), doubtedTxs)])
 			m.resend(txs)
+		}
+	}
+}
+
+// HandOn sends again all that the node holds, after each block until blocks have taken it, since a peer that is full drops it
+// every time. It stops waiting once no block is to be expected.
+func (m *stockMempool) HandOn() {
+	ctx, cancel := context.WithTimeout(context.Background(), partingTimeout)
+	defer cancel()
+	owed, sentAt := m.keys(), int64(-1)
+	for m.host.Comet.Config().Mempool.Broadcast {
+		left := slices.DeleteFunc(m.ReapMaxTxs(-1), func(tx cmttypes.Tx) bool { return !owed[tx.Key()] })
+		if len(left) == 0 {
+			return
+		}
+		if height := m.host.LastBlock().Height; height > sentAt {
+			sentAt = height
+			m.resend(left)
+		}
+		if !wait.Sleep(ctx, lookEvery) || m.host.BlockIsOverdue() {
+			return
 		}
 	}
 }

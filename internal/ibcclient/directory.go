@@ -101,8 +101,8 @@ func tendermintClient(number int) string {
 
 // clientCount includes clients of every type, since they share one numbering. Anyone can add more, so only the oldest are counted.
 func (c *Chain) clientCount(ctx context.Context) (int, error) {
-	return callEndpoints(ctx, c, func(ctx context.Context, e *endpoint) (int, error) {
-		stored, err := e.readIBC(ctx, []byte(clienttypes.KeyNextClientSequence), 0)
+	return callAt(ctx, c, 0, func(ctx context.Context, e *endpoint, height int64) (int, error) {
+		stored, err := e.readIBC(ctx, []byte(clienttypes.KeyNextClientSequence), height)
 		if err != nil {
 			return 0, err
 		}
@@ -115,8 +115,8 @@ func (c *Chain) clientCount(ctx context.Context) (int, error) {
 
 // followedBy gives no chain if there is no such client, or its name is too long for any chain: each is kept in memory.
 func (c *Chain) followedBy(ctx context.Context, clientID string) (chainID string, _ error) {
-	return callEndpoints(ctx, c, func(ctx context.Context, e *endpoint) (string, error) {
-		stored, err := e.readIBC(ctx, host.FullClientStateKey(clientID), 0)
+	return callAt(ctx, c, 0, func(ctx context.Context, e *endpoint, height int64) (string, error) {
+		stored, err := e.readIBC(ctx, host.FullClientStateKey(clientID), height)
 		var packed codectypes.Any
 		var state ibctm.ClientState
 		if err != nil || packed.Unmarshal(stored) != nil || unpack(&packed, &state) != nil || len(state.ChainId) > cmttypes.MaxChainIDLen {

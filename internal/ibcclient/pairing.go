@@ -50,9 +50,9 @@ func (c *Chain) PairedWith(ctx context.Context, clientID string, other *Chain) (
 
 // Counterparties lists, oldest first, the chain's clients of any type that have named a counterparty. A is this chain's.
 func (c *Chain) Counterparties(ctx context.Context) (pairs []Channel, _ error) {
-	ids, err := callEndpoints(ctx, c, func(ctx context.Context, e *endpoint) ([]string, error) {
+	ids, err := callAt(ctx, c, 0, func(ctx context.Context, e *endpoint, height int64) ([]string, error) {
 		path, prefix := v2clients.Query()
-		response, err := e.query(ctx, path, prefix, 0, false)
+		response, err := e.query(ctx, path, prefix, height, false)
 		if err != nil {
 			return nil, err
 		}

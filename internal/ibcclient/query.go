@@ -10,6 +10,8 @@ import (
 	gogogrpc "github.com/cosmos/gogoproto/grpc"
 	"github.com/cosmos/gogoproto/proto"
 	"google.golang.org/grpc"
+
+	"example.org/changeover/internal/nodestatus"
 )
 
 const (
@@ -67,14 +69,26 @@ func (p pastState) Invoke(ctx context.Context, method string, request, reply any
 	if err != nil {
 		return err
 	}
-	_, err = callEndpoints(ctx, p.Chain, func(ctx context.Context, e *endpoint) (struct{}, error) {
-		response, err := e.query(ctx, method, data, p.height, false)
+	_, err = callAt(ctx, p.Chain, p.height, func(ctx context.Context, e *endpoint, height int64) (struct{}, error) {
+		response, err := e.query(ctx, method, data, height, false)
 		if err != nil {
 			return struct{}{}, err
 		}
 		return struct{}{}, proto.Unmarshal(response.Value, out)
 	})
 	return err
+}
+
+// callAt reads the state at a height, or the newest if that is zero. In a stall no endpoint may be sure which is
+// the newest, and tools must work then most of all. So it then asks at the greatest height at which they have stopped.
+func callAt[T any](ctx context.Context, c *Chain, height int64, request func(context.Context, *endpoint, int64) (T, error)) (T, error) {
+	atHeight := func(ctx context.Context, e *endpoint) (T, error) { return request(ctx, e, height) }
+	answer, err := callEndpoints(ctx, c, atHeight)
+	if stalled := nodestatus.StalledAt(err); height == 0 && stalled > 0 && !isRefusal(err) {
+		height = stalled
+		return callEndpoints(ctx, c, atHeight)
+	}
+	return answer, err
 }
 
 // AllPages gathers every page of a paginated query.

@@ -34,7 +34,7 @@ func (t *trial) checkState() {
 			stalest = r
 		}
 		if r.age > lag {
-			t.checkStale(r, readings)
+			t.checkStale(r)
 		}
 	}
 	t.note("queries: %d answered by %d nodes; the stalest answer was %s old (%s)", len(readings), len(readers), short(stalest.age), stalest.exchange)
@@ -71,16 +71,11 @@ func (t *trial) checkValue(x exchange, height int64, value []byte) {
 	}
 }
 
-// checkStale allows an old answer only from a node that may be cut off together with another, and has not just come back.
-func (t *trial) checkStale(r reading, all []reading) {
+// checkStale says which rule an old answer breaks.
+func (t *trial) checkStale(r reading) {
 	if down, ok := t.lastDown(r.exchange); ok && t.outdatedFor(r.height, down.Asked) > lag {
 		t.breach(catchesUp, "%s: it came back and answered from height %d, which was %s old", r.exchange, r.height, short(r.age))
 		return
 	}
-	for _, other := range all {
-		if other.Node != r.Node && other.height == r.height && other.Asked.Sub(r.Asked).Abs() < time.Second {
-			return
-		}
-	}
-	t.breach(freshState, "%s: it alone answered from height %d, which was %s old", r.exchange, r.height, short(r.age))
+	t.breach(freshState, "%s: it answered from height %d, which was %s old", r.exchange, r.height, short(r.age))
 }

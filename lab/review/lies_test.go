@@ -258,6 +258,9 @@ var lies = []struct {
 		})
 	}},
 	{"an old answer from a node alone", freshState, func(f *forgery) { f.again(f.query(balanceQuery), long) }},
+	{"an old answer from two nodes together", freshState, func(f *forgery) {
+		f.again(f.again(f.query(balanceQuery), long), 0).Node = "its neighbour"
+	}},
 	{"an old answer from a node that came back", catchesUp, func(f *forgery) {
 		down := f.again(f.query(balanceQuery), long-time.Second)
 		down.Result, down.Silence, down.Down = nil, "connection refused", true

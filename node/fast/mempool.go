@@ -135,6 +135,9 @@ func (m *fastMempool) CheckTx(tx cmttypes.Tx, callback func(*abci.ResponseCheckT
 		return err
 	}
 	verdict, err := verdictOf(m.pool.Submit(tx))
+	if err == nil && verdict.IsErr() && m.BlockIsOverdue() {
+		return errAdrift
+	}
 	if err == nil && callback != nil {
 		callback(verdict)
 	}

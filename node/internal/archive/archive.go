@@ -30,6 +30,8 @@ type Config struct {
 	Servers []string
 	// Listed reports whether the operator has named a peer. Any other, unless it is persistent, is a stranger.
 	Listed func(p2p.ID) bool
+	// Admit, if set, returns an error while the node may lack the latest packets.
+	Admit func() error
 }
 
 // Archive is one node's archive.

@@ -116,6 +116,14 @@ func (s *store) eventsAt(at place) ([]abci.Event, error) {
 	return events, err
 }
 
+// admit is the gate that a node's index has, for a node that keeps none.
+func (a *Archive) admit() error {
+	if a.config.Admit == nil {
+		return nil
+	}
+	return a.config.Admit()
+}
+
 // deepTxIndex adds the archive's transactions to the node's index, if it keeps one.
 type deepTxIndex struct {
 	txindex.TxIndexer
@@ -144,7 +152,7 @@ func (x deepTxIndex) Search(ctx context.Context, q *query.Query) ([]*abci.TxResu
 	} else if !forPackets {
 		return x.TxIndexer.Search(ctx, q)
 	}
-	complete := x.archive.Complete()
+	complete, behind := x.archive.Complete(), x.archive.admit()
 	archived, err := x.archive.store.search(ctx, q, like, true)
 	if err != nil {
 		return nil, err
@@ -152,6 +160,9 @@ func (x deepTxIndex) Search(ctx context.Context, q *query.Query) ([]*abci.TxResu
 	var results []*abci.TxResult
 	// To find one packet the index reads every packet of its channel, so it is spared if it can be.
 	if !like.namesOne() || len(archived) == 0 {
+		if behind != nil {
+			return nil, behind
+		}
 		if results, err = x.TxIndexer.Search(ctx, q); err != nil {
 			return nil, err
 		}
@@ -210,6 +221,8 @@ func (x deepBlockIndex) Search(ctx context.Context, q *query.Query) (heights []i
 		}
 	} else if !forPackets {
 		return nil, errNoIndex
+	} else if err := x.archive.admit(); err != nil {
+		return nil, err
 	}
 	archived, err := x.archive.store.search(ctx, q, like, false)
 	for at := range archived {

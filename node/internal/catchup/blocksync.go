@@ -17,6 +17,8 @@ const (
 	starvedAfter = 15 * time.Second
 	// restAfterStarving is how long the node then leaves catching up to consensus, where no peer can get in another's way.
 	restAfterStarving = 2 * time.Minute
+	// stuckAfter is how long block sync may first stand still before it is made to ask again.
+	stuckAfter = 5 * time.Second
 )
 
 // admission is what block sync knows of a peer.
@@ -30,6 +32,11 @@ type syncState struct {
 	listedServe bool     // a listed peer has delivered, and has the next block
 	finisher    p2p.Peer // nil unless block sync has been told that it is done
 	starved     time.Time
+
+	// When the node was last at work, or had none to do, and how often it has been stuck since it started.
+	moved  time.Time
+	height int64
+	stucks int
 
 	// What has been seen since the gap was last measured.
 	measured     time.Time
@@ -68,13 +75,14 @@ func (r *Reactor) steerBlockSync(v View) {
 			r.sync.listedServe = true
 		}
 	}
+	stuck := r.sync.stuck(v)
 	var anyone p2p.Peer
 	for peer, state := range r.peers {
 		if state.dismissed && state.told == (Report{}) {
 			// Block sync may have missed the news, if the other peer that it had asked for a block went at the same time.
 			r.Reactor.RemovePeer(peer, nil)
 		}
-		if state.delivered && (state.report.Listed || !r.sync.listedServe) && v.mayTell(state.report, needed) {
+		if !stuck && state.delivered && (state.report.Listed || !r.sync.listedServe) && v.mayTell(state.report, needed) {
 			r.admit(peer, state)
 		} else {
 			r.dismiss(peer, state)
@@ -108,6 +116,21 @@ func (r *Reactor) dismiss(peer p2p.Peer, state *peerState) {
 		r.Reactor.RemovePeer(peer, nil)
 		go r.askAgain(peer)
 	}
+}
+
+// stuck is true for one round if block sync may have lost a request as peers came and went, for which it would wait half a minute.
+// With every peer dismissed, it asks anew. That costs the blocks that are on their way, so the patience doubles each time, in case they are merely slow.
+func (s *syncState) stuck(v View) bool {
+	onOffer := slices.ContainsFunc(v.fresh(), func(peer Report) bool { return peer.has(v.Height + 1) })
+	if v.Executing || v.Height != s.height || !onOffer || !v.beyondConsensus(v.Proven) || s.moved.IsZero() {
+		s.moved, s.height = v.Now, v.Height
+	}
+	if v.Now.Sub(s.moved) < stuckAfter<<s.stucks {
+		return false
+	}
+	s.moved = v.Now
+	s.stucks++
+	return true
 }
 
 // measure notices strangers who deliver a proof and then withhold blocks, or send them by drops.

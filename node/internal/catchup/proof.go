@@ -23,8 +23,6 @@ const (
 	probeLife     = 30 * time.Second
 	// askAhead is how long before a block is overdue the asking begins, so that the proof is there by then.
 	askAhead = time.Second
-	// askFor is how long it goes on with no peer's claim, since a chain that makes no empty blocks may be silent for good.
-	askFor = 15 * time.Second
 
 	// A probe reaches so many blocks ahead. The nearest carries a commit that the node can always check, even at a handoff.
 	nearest, farthest = 3, math.MaxInt32
@@ -92,10 +90,10 @@ func (r *Reactor) Recall(proven int64) {
 }
 
 // WantsProof reports whether the node has cause to think that it is behind, and nothing has shown that yet. Either a peer
-// claims to be ahead, or the blocks have just stopped, as they do if it is cut off together with its peers.
+// claims to be ahead, or the blocks have stopped, as they do if it is cut off together with its peers. Proof outranks any validator's call.
 func (v View) WantsProof() bool {
-	justStopped := !v.BlockSyncing && v.blockAge() > -askAhead && v.blockAge() < askFor
-	return !v.behind() && (justStopped || v.mayBeBehind() && slices.ContainsFunc(v.fresh(), v.isAhead))
+	stopped := !v.BlockSyncing && v.blockAge() > -askAhead
+	return !v.behind() && (stopped || v.mayBeBehind() && slices.ContainsFunc(v.fresh(), v.isAhead))
 }
 
 // mayBeBehind is false of a node whose last block shows by its time that it is at the tip. Such a node asks for nothing.
@@ -125,7 +123,8 @@ func (r *Reactor) worthProbing(v View, peer *peerState) bool {
 		return true
 	default:
 		news := v.Proven <= v.Height || claim.Height-2 > v.Proven
-		return news && (!v.behind() || claim.Height > v.Height+wideGap)
+		// Blocks that wait above the ceiling have not come, for all that block sync knows, and it would drop their sender.
+		return news && (!v.behind() || claim.Height > v.Height+wideGap || len(peer.early) > 0)
 	}
 }
 
@@ -209,7 +208,8 @@ var errTooManySignatures = errors.New("a block has more signatures than there ca
 func (r *Reactor) FilterMsgBytes(channel byte, peer p2p.Peer, message []byte) error {
 	r.mu.Lock()
 	state := r.peers[peer]
-	expected := state != nil && (state.open != 0 || state.dismissed || state.supplies.Load())
+	// Block sync asks two peers for a block, and forgets that once it has applied the first copy.
+	expected := state != nil && (state.open != 0 || state.told != Report{} || state.dismissed || state.supplies.Load())
 	r.mu.Unlock()
 	if !expected {
 		return r.Reactor.FilterMsgBytes(channel, peer, message)

@@ -7,6 +7,9 @@
 // A peer's height is only a claim. It tells the node whom to ask for proof: a commit
 // that validators whom the node knows have signed. Only proof makes a node say that it is
 // behind, stay in block sync, restart or fetch another state.
+//
+// Nor does the lack of such proof show that it is at the tip. That takes fresh signatures too:
+// the commit of a recent block, or validators' calls that the next is undecided.
 package catchup
 
 import (
@@ -21,8 +24,8 @@ import (
 const (
 	// reportLife is how long a peer's report says anything about the present.
 	reportLife = 4 * time.Second
-	// blockSlack allows for consensus itself, beyond the pause between blocks.
-	blockSlack = 3 * time.Second
+	// BlockSlack allows for consensus itself, beyond the pause between blocks. It is also how long a validator's call is good for.
+	BlockSlack = 3 * time.Second
 	// quietAfter is how much longer the chain may be silent before silence means something.
 	quietAfter = 5 * time.Second
 	// proofWait is how long peers get to prove their claims, once the node is in touch with them. No claim extends it.
@@ -43,9 +46,8 @@ type Report struct {
 // View is what a node knows at one moment.
 type View struct {
 	Now time.Time
-	// Height and BlockTime are those of the node's last block.
-	Height    int64
-	BlockTime time.Time
+	// Height is that of the node's last block.
+	Height int64
 	// Reached is a height that the chain is known to have reached, from outside the node's data.
 	Reached int64
 	// BlockInterval is the pause that validators make between blocks.
@@ -53,10 +55,17 @@ type View struct {
 	BlockSyncing  bool
 	// Executing is set while the node has a block that it has not finished with.
 	Executing bool
-	// JustStarted is set while a node has been up only briefly, and validators have signed nothing since to show where the chain is.
-	JustStarted bool
-	// LastLate is what [Arrivals.LastLate] returns.
-	LastLate time.Time
+	// Undecided is set if validators have just said that the chain has no later block.
+	Undecided bool
+
+	// These are what [Clock.Complete] adds.
+
+	// BlockTime is when the last block was decided, by the node's clock. It is zero unless this process executed it.
+	BlockTime time.Time
+	// Lead is how far the validators' clocks are ahead of the node's.
+	Lead time.Duration
+	// ClockUnset is set until the node has seen blocks come as they are made. Till then an old one may seem recent.
+	ClockUnset bool
 
 	// The rest is what [Reactor.Complete] adds.
 	Peers []Report
@@ -79,13 +88,12 @@ func (v View) Quiet() bool { return v.blockAge() > quietAfter }
 // Slow reports whether the next block is overdue.
 func (v View) Slow() bool { return v.blockAge() > 0 }
 
-// blockAge is how much older the last block is than it can be on a healthy
-// chain. A block's time is that of the votes for its parent, hence two intervals.
+// blockAge is how much older the last block is than it can be on a healthy chain.
 func (v View) blockAge() time.Duration {
 	if v.BlockTime.IsZero() {
 		return quietAfter + time.Second
 	}
-	return v.Now.Sub(v.BlockTime) - 2*v.BlockInterval - blockSlack
+	return v.Now.Sub(v.BlockTime) - v.BlockInterval - BlockSlack
 }
 
 // fresh returns the reports that still count, lowest first.
@@ -107,42 +115,50 @@ func median(sorted []Report) int64 {
 // behind than of one that was not, so that the verdict does not flap with each
 // block. The zero value has a node behind. It is safe for concurrent use.
 type Tracker struct {
-	caughtUp, everCaughtUp atomic.Bool
-	fellBehind             atomic.Pointer[time.Time] // when it was last proven behind, having once been at the tip
+	level, arrived atomic.Bool
 }
 
-// CaughtUp gives the verdict for a view.
+// CaughtUp reports whether the node may speak of the latest state. A stall and a cut look
+// the same from inside, so once the next block is overdue only the validators can say which it is.
 func (j *Tracker) CaughtUp(v View) bool {
-	if v.behind() && j.everCaughtUp.Load() {
-		j.fellBehind.Store(new(v.Now))
-	}
-	// A node that was cut off may reach the height that was proven long after the chain did.
-	if at := j.fellBehind.Load(); at != nil && at.After(v.LastLate) {
-		v.LastLate = *at
-	}
-	verdict := caughtUp(v, j.caughtUp.Load())
-	if j.caughtUp.Store(verdict); verdict {
-		j.everCaughtUp.Store(true)
+	verdict := j.Level(v) && (!v.Slow() && !v.ClockUnset || v.Undecided && v.Proven <= v.Height)
+	if verdict {
+		j.arrived.Store(true)
 	}
 	return verdict
 }
 
-func caughtUp(v View, was bool) bool {
+// Level reports whether nothing shows the node to be behind. It may yet be cut off together with its peers.
+func (j *Tracker) Level(v View) bool {
+	verdict := level(v, j.level.Load())
+	j.level.Store(verdict)
+	return verdict
+}
+
+// Following reports whether the node is level, and has been caught up since it started. That is enough for what
+// says nothing of the latest state, and must go on in a stall: taking a transaction, or sending a heartbeat.
+func (j *Tracker) Following(v View) bool {
+	return j.CaughtUp(v) || j.arrived.Load() && j.Level(v)
+}
+
+func level(v View, was bool) bool {
 	if v.BlockSyncing || v.Height < v.Reached {
 		return false
 	}
-	recent := v.blockAge() <= 0
-	if was && recent {
-		return true
+	recent := !v.Slow()
+	if was && recent { // unless the blocks that it is proven to lack took longer to make than a block stays recent
+		return v.BlockInterval <= 0 || v.Proven-v.Height-1 <= int64(BlockSlack/v.BlockInterval)
 	}
 	peers, height := v.fresh(), v.Height
 	if was {
 		height++ // the next block is on its way
 	}
 	switch {
-	case height < v.Proven, !recent && (len(peers) == 0 || v.JustStarted):
+	case height < v.Proven:
 		return false
-	case !recent && v.Now.Sub(v.LastLate) < proofWait: // the chain went on without this node, and the proof is on its way
+	case v.Undecided:
+		return true
+	case !recent && len(peers) == 0:
 		return false
 	case !v.awaitsProof():
 		return true

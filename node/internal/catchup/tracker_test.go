@@ -24,20 +24,22 @@ func later(v View, proven int64) View {
 	return v
 }
 
+// vouched is a view in which validators have just said that the next block is undecided.
+func vouched(v View) View {
+	v.Undecided = true
+	return v
+}
+
 func TestCaughtUp(t *testing.T) {
 	const recent, old = time.Second, time.Minute
-	syncing, woken, restarted := at(recent, 100), at(old, 100, 100), at(0, 100)
+	syncing, woken, restarted, hurried := at(recent, 100), at(old, 100, 100), at(0, 100), at(recent, 100)
 	restored := at(old, 100)
 	restored.Reached = 130
-	returned, hurried := later(at(old, 100), 0), at(recent, 100)
-	returned.JustStarted, hurried.JustStarted = true, true
 	halfHeard := at(old, 100, 100)
 	halfHeard.Peers[1].Asked = now.Add(-time.Minute)
-	reconnected, recovered, stalledToo := later(at(old, 100), 0), at(recent, 100), later(at(old, 100), 0)
-	reconnected.LastLate, recovered.LastLate, stalledToo.LastLate = now, now, now.Add(-proofWait)
 	syncing.BlockSyncing = true
 	woken.Now = now.Add(time.Minute)
-	restarted.BlockTime = time.Time{}
+	restarted.BlockTime, hurried.ClockUnset = time.Time{}, true
 
 	for name, test := range map[string]struct {
 		view           View
@@ -47,30 +49,39 @@ func TestCaughtUp(t *testing.T) {
 		"making blocks alone":                  {at(recent), true, true},
 		"a few recent blocks behind":           {at(recent, 103, 103, 103), false, true},
 		"one peer boasts":                      {at(recent, 100, 100, 9999), true, true},
-		"still in block sync":                  {syncing, false, false},
-		"the chain has stalled":                {at(old, 100, 100, 40), true, true},
-		"restarted during a stall":             {restarted, true, true},
-		"the stall has just ended":             {at(old, 100, 101), false, true},
+		"still in block sync":                  {vouched(syncing), false, false},
+		"the chain has stalled":                {vouched(at(old, 100, 100, 40)), true, true},
+		"cut off with its peers":               {later(at(old, 100, 100, 40), 0), false, false},
+		"restarted during a stall":             {vouched(restarted), true, true},
+		"the stall has just ended":             {at(old, 100, 101), false, false},
 		"an old disk among other old disks":    {at(old, 100, 100, 100, 500), false, false},
-		"two old disks, cut off together":      {restored, false, false},
-		"restarted beside a cut-off peer":      {returned, false, false},
-		"restarted while blocks come":          {hurried, true, true},
+		"two old disks, cut off together":      {vouched(restored), false, false},
+		"restarted beside a cut-off peer":      {later(restarted, 0), false, false},
+		"restarted, and blocks come in a rush": {hurried, false, false},
 		"woken, and one peer is yet to answer": {halfHeard, false, false},
-		"one peer never answers":               {later(halfHeard, 0), true, true},
-		"all boast in a stall":                 {later(at(old, 9999, 9999), 0), true, true},
+		"one peer never answers":               {vouched(later(halfHeard, 0)), true, true},
+		"all boast in a stall":                 {vouched(later(at(old, 9999, 9999), 0)), true, true},
 		"all boast while blocks come":          {later(at(recent, 9999, 9999), 0), true, true},
-		"proven to be behind":                  {later(at(old, 100, 100, 500), 102), false, false},
-		"the next block is proven":             {later(at(old, 101), 101), false, true},
-		"reconnected, before any proof":        {reconnected, false, false},
-		"reconnected, and at the tip":          {recovered, true, true},
-		"reconnected to a stalled chain":       {stalledToo, true, true},
+		"proven to be behind":                  {vouched(later(at(old, 100, 100, 500), 102)), false, false},
+		"the next block is proven":             {vouched(later(at(old, 101), 101)), false, false},
 		"cut off for long":                     {later(at(old), 0), false, false},
 		"cut off":                              {at(old), false, false},
 		"woken with reports from before":       {woken, false, false},
 	} {
-		require.Equal(t, test.becomes, caughtUp(test.view, false), "%s: becomes", name)
-		require.Equal(t, test.stays, caughtUp(test.view, true), "%s: stays", name)
+		var behind, level Tracker
+		level.level.Store(true)
+		require.Equal(t, test.becomes, behind.CaughtUp(test.view), "%s: becomes", name)
+		require.Equal(t, test.stays, level.CaughtUp(test.view), "%s: stays", name)
 	}
+}
+
+func TestANodeFollowsThroughAStallOnlyIfItWasAtTheTipBefore(t *testing.T) {
+	stalled := later(at(time.Minute, 100), 0)
+	var tracker Tracker
+	require.False(t, tracker.Following(stalled))
+	require.True(t, tracker.Following(at(time.Second, 100)))
+	require.True(t, tracker.Following(stalled))
+	require.False(t, tracker.Following(later(stalled, 102)))
 }
 
 func TestQuiet(t *testing.T) {
@@ -82,16 +93,31 @@ func TestQuiet(t *testing.T) {
 // The proof that a cut-off node gets from a server is of its next two blocks, however far the chain then goes.
 func TestANodeThatFellBehindDoesNotAnswerFromTheOldBlockThatWasProven(t *testing.T) {
 	reached := later(at(time.Minute, 100), 100)
-	behind, stalled := reached, reached
+	behind, longAfter := reached, reached
 	behind.Height = 98
-	stalled.Now = now.Add(proofWait)
+	longAfter.Now = now.Add(proofWait)
 
-	var cutOff, started Tracker
+	var cutOff Tracker
 	require.True(t, cutOff.CaughtUp(at(time.Second, 100)))
 	require.False(t, cutOff.CaughtUp(behind))
 	require.False(t, cutOff.CaughtUp(reached))
-	require.True(t, cutOff.CaughtUp(stalled))
+	require.False(t, cutOff.CaughtUp(longAfter))
+	require.True(t, cutOff.CaughtUp(vouched(reached)), "the chain has stalled there")
+}
 
-	require.False(t, started.CaughtUp(behind))
-	require.True(t, started.CaughtUp(reached), "a stalled chain may be waiting for it")
+// A node whose own clock is slow sees the same as one whose validators' clocks are fast.
+func TestANodeThatIsProvenBehindSaysSoWhateverItsClock(t *testing.T) {
+	for name, slowBy := range map[string]time.Duration{"a true clock": 0, "a clock that is 30 s slow": 30 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			began := time.Now()
+			view := View{Now: began, Height: 100, BlockTime: began.Add(slowBy - time.Second), BlockInterval: time.Second, AskingSince: began.Add(-time.Hour)}
+			view.Peers = []Report{{Peer: "neighbour", Base: 1, Height: 100, Listed: true, Asked: view.Now}}
+			var tracker Tracker
+			require.True(t, tracker.CaughtUp(view))
+
+			view.Now, view.Proven = began.Add(20*time.Second), 120 // no block has come for 20 s
+			view.Peers = []Report{{Peer: "neighbour", Base: 1, Height: 121, Listed: true, Asked: view.Now}}
+			require.False(t, tracker.CaughtUp(view), "validators' signatures have shown it to be 20 blocks behind")
+		})
+	}
 }

@@ -6,6 +6,7 @@
 package rpc
 
 import (
+	"math"
 	"net"
 	"net/http"
 	"sync"
@@ -108,7 +109,21 @@ func (s *Server) Serve(routes Routes) {
 	if routes.Events != nil {
 		mux.HandleFunc(websocketPath, s.websockets(routes))
 	}
-	var handler http.Handler = dispatcher{routes.Shortcuts, limits, rpcserver.PreChecksHandler(mux, limits), newCompressor()}
+	// The SDK's services have limits of their own. On a stock node they reach the mempool with none of the RPC's.
+	unlimited := *limits
+	unlimited.MaxBodyBytes = math.MaxInt32
+	compressor := newCompressor()
+	within := func(limits *rpcserver.Config) http.Handler {
+		return dispatcher{routes.Shortcuts, limits, rpcserver.PreChecksHandler(mux, limits), compressor}
+	}
+	forClients, forServices := within(limits), within(&unlimited)
+	var handler http.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if InProcess(r.Context()) {
+			forServices.ServeHTTP(w, r)
+		} else {
+			forClients.ServeHTTP(w, r)
+		}
+	})
 	if s.config.IsCorsEnabled() {
 		handler = cors.New(cors.Options{
 			AllowedOrigins: s.config.CORSAllowedOrigins,

@@ -91,7 +91,7 @@ type visit struct {
 
 type visitKey struct{}
 
-// visitOf returns nil for a call from within the process, or over a websocket.
+// visitOf returns nil for a call from within the process, or over a websocket that is not public.
 func visitOf(request context.Context) *visit {
 	v, _ := request.Value(visitKey{}).(*visit)
 	return v

@@ -103,6 +103,8 @@ type Mempool interface {
 	// Drained is told after each block whether the chain has released this validator. It returns true
 	// once the transactions that it held at that moment have gone.
 	Drained(released bool) bool
+	// HandOn gives peers what they lack, before a clean stop.
+	HandOn()
 }
 
 // Custodian is a [Mempool] that answers for what it has accepted until a block has it, which CometBFT's does not.
@@ -113,8 +115,6 @@ type Custodian interface {
 	MayHaveRun(tx []byte) bool
 	// Follow is told after each block what the chain says of this validator and its set.
 	Follow(types.QueryValidatorStatusResponse)
-	// HandOn gives peers what they lack, before a clean stop.
-	HandOn()
 }
 
 // Consensus is what carries blocks and votes between nodes.

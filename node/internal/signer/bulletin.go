@@ -9,7 +9,7 @@ import (
 )
 
 // A bulletin is what a node tells one peer. Each replaces the last, so nothing
-// queues, and while nobody is in doubt nothing is sent.
+// queues, and while blocks come and nobody is in doubt nothing is sent.
 type bulletin struct {
 	// Calls and Sightings are signed by validators. They are all that is ever passed on.
 	Calls     []call     `json:"calls,omitempty"`

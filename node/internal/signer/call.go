@@ -20,6 +20,8 @@ const (
 	forgot
 	// missing: I am in doubt, and a neighbour who may know better is not here.
 	missing
+	// undecided: the block at this height is late, and I have helped to decide none.
+	undecided
 )
 
 // A call is a validator's signed statement. It replaces any with an earlier time by the same key.

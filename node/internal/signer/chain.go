@@ -36,6 +36,8 @@ func (c *chain) view() view {
 		Validators: state.Validators.Validators, Next: state.NextValidators.Validators,
 		Voted:     c.votersAt(height, round),
 		Following: following,
+		Late:      round.Height == height && time.Since(round.StartTime) > lateAfter,
+		Locked:    round.LockedBlock != nil || round.Step == cstypes.RoundStepCommit,
 		// A block's time is that of the votes for its parent, so it can't be
 		// later than our start unless the block was made after it.
 		Moved: state.LastBlockTime.After(c.started),

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cometbft/cometbft/crypto"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
@@ -55,6 +56,8 @@ type Guard struct {
 
 	grantee crypto.PubKey                 // waits for a grant
 	grant   *changeover.HeartbeatKeyGrant // the last that was signed
+
+	undecided atomic.Pointer[undecidedCalls]
 
 	warrantFile string
 	// A signer that refuses a warrant is asked again from this height, after a pause that doubles.
@@ -223,10 +226,12 @@ func (g *Guard) tick(v view, heard map[string]bulletin, note func(*seenSignature
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	note(g.policy.witness.seenSignatures)
+	v.Locked = v.Locked || g.lock.holdsAt(v.Height) // consensus may have lost its own
 	g.view = v
 	o := outcome{trouble: g.backupErr}
 	o.told, o.liars = g.policy.tick(v, heard)
 	g.lock.review(v)
+	g.noteUndecided(v)
 	o.votes = g.held.due(v)
 	if g.policy.standing != doubting {
 		// Also outside the set: at a new validator's first height it is too late, since its receipt has used the one before.

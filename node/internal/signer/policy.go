@@ -42,6 +42,8 @@ type view struct {
 	Prevoted map[int32][]byte
 	// AwaitsOwnPrevote is true if consensus has prevotes from more than two-thirds, and has not gone on.
 	AwaitsOwnPrevote bool
+	// Late is set once the height has lasted longer than it should, and Locked while consensus is locked on a block.
+	Late, Locked bool
 
 	// Heights are those that the neighbours' consensus reports, by name.
 	Heights map[string]int64
@@ -207,6 +209,7 @@ func (j *policy) statement(v view, heard map[string]bulletin) (says statement, b
 	say(present, voter && j.forgotten.Height <= v.Height && (unsure || j.wantedAt(v.Height)))
 	say(forgot, unsure && voter && j.forgotLately(v.Height))
 	say(missing, asks && j.standing == doubting && (b.Missing || j.anyNeighbour(heard, func(b bulletin) bool { return b.Missing })))
+	say(undecided, j.vouches(v))
 	return says, b
 }
 

@@ -2,9 +2,11 @@ package txsearch
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"sync/atomic"
 
+	dbm "github.com/cometbft/cometbft-db"
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/libs/pubsub/query"
 	sm "github.com/cometbft/cometbft/state"
@@ -28,6 +30,8 @@ type KV struct {
 
 	first   atomic.Int64 // from which every block is indexed
 	filling atomic.Bool
+	whole   atomic.Bool // every block from before this start is indexed, or cannot be
+	notes   dbm.DB      // nil if nothing is remembered
 
 	mu        sync.Mutex
 	last      int64
@@ -44,20 +48,51 @@ func NewKV(txs txindex.TxIndexer, events indexer.BlockIndexer, blocks sm.BlockSt
 	return x
 }
 
+// spanKey is like none of CometBFT's keys, which are hashes or begin with an event's name.
+var spanKey = []byte("\x00indexed span")
+
+// Remember has the index note in its own database how far Run got, so that the next start need not go through
+// every block before it answers a search. The note is lost with the index. It is called before Run.
+func (x *KV) Remember(db dbm.DB) { x.notes = db }
+
 // Run goes back through the blocks from before this start, as far as they are indexed or can be.
 func (x *KV) Run(ctx context.Context, report func(error)) {
 	defer x.filling.Store(false)
-	for height := x.started; height > 0 && ctx.Err() == nil; height-- {
-		if !x.begun(height) || height > x.started-unsettled && !x.filed(height, x.txsAt(height)) {
+	known := x.remembered()
+	for height := x.started; height > 0; height-- {
+		if ctx.Err() != nil {
+			return
+		}
+		if height <= min(known.Last, x.started-unsettled) && height > known.First {
+			height = known.First
+		} else if !x.begun(height) || height > x.started-unsettled && !x.filed(height, x.txsAt(height)) {
 			if done, err := x.index(height); err != nil {
 				report(err)
 				return
 			} else if !done {
-				return
+				break
 			}
 		}
 		x.first.Store(height)
 	}
+	x.whole.Store(true)
+	if x.notes != nil {
+		if err := x.notes.Set(spanKey, fmt.Appendf(nil, "%d %d", x.first.Load(), x.started)); err != nil {
+			report(err)
+		}
+	}
+}
+
+// remembered returns no blocks unless there is a note that can be read.
+func (x *KV) remembered() (known Span) {
+	if x.notes == nil {
+		return Span{}
+	}
+	note, _ := x.notes.Get(spanKey)
+	if _, err := fmt.Sscan(string(note), &known.First, &known.Last); err != nil || known.First < 1 {
+		return Span{}
+	}
+	return known
 }
 
 // begun is true of a block whose own events are indexed. Its transactions come next, all at once.
@@ -132,10 +167,16 @@ func (x *KV) Tx(_ context.Context, hash []byte) (*abci.TxResult, Span, error) {
 
 // Txs implements [Index].
 func (x *KV) Txs(ctx context.Context, q *query.Query) ([]*abci.TxResult, error) {
+	if !x.whole.Load() {
+		return nil, ErrFilling
+	}
 	return x.txs.Search(ctx, q)
 }
 
 // Blocks implements [Index].
 func (x *KV) Blocks(ctx context.Context, q *query.Query) ([]int64, error) {
+	if !x.whole.Load() {
+		return nil, ErrFilling
+	}
 	return x.events.Search(ctx, q)
 }
