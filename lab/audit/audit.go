@@ -94,6 +94,11 @@ func (a *auditor) makeChecks(last bool) int64 {
 			checking.Go(func() { // checks only read the run
 				own := *a
 				own.check = &group.Checks[i]
+				defer func() { // a record is outside input
+					if cause := recover(); cause != nil {
+						own.failf("the check could not make sense of the record: %v", cause)
+					}
+				}()
 				if own.check.run(&own); len(a.links) == 0 && own.isAboutLinks() {
 					own.skip("The chain has no links.")
 				}
@@ -114,6 +119,7 @@ func Outstanding(run *history.Run) []string {
 		(*auditor).paymentsAreSaved, (*auditor).clientsFollow, (*auditor).lateClientsFollow,
 		(*auditor).linksCarryPackets, (*auditor).packetsSettle, (*auditor).setIsFresh, (*auditor).hubsAreLeft,
 		(*auditor).validatorsWillComeBack, (*auditor).nodesWillCatchUp, (*auditor).fixedPaymentsHaveSettled, (*auditor).nothingHeldTheDrain,
+		(*auditor).archivesAreFilled, (*auditor).loadClientsClosed,
 	} {
 		check(a)
 	}
@@ -161,6 +167,8 @@ func (a *auditor) finalState(chain *history.Chain, key history.Key, what any) *h
 	}
 	if a.canBeAsked(chain) {
 		a.missingf("a proof of the final state of %s", what)
+	} else {
+		a.caveatf("Faults left %s no node to prove its final state.", chain.ID)
 	}
 	return nil
 }

@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/lab/audit/record"
 )
 
 // A doctoring is one way to falsify the specimen, and what the audit must then say.
@@ -93,5 +95,31 @@ func TestTheAuditSharesNoCodeWithWhatItChecks(t *testing.T) {
 		for _, path := range pkg.Imports {
 			require.False(t, strings.HasPrefix(path, "example.org/changeover/") && !strings.HasPrefix(path, "example.org/changeover/lab/audit/"), "%s imports %s", dir, path)
 		}
+	}
+}
+
+// The manifest has no checksum, and a record is outside input. Audit runs its checks in goroutines, where
+// a panic ends the program, so these are called directly.
+func TestADamagedManifestCausesNoPanic(t *testing.T) {
+	for name, damage := range map[string]func(*record.Manifest){
+		"none, as a control": func(*record.Manifest) {},
+		"no block time":      func(m *record.Manifest) { m.BlockTime = 0 },
+		"no link to the hub": func(m *record.Manifest) { m.Daemon, m.Linked = &record.Daemon{NoHubLink: true}, nil },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSpecimen(t)
+			damage(s.manifest)
+			run, err := s.build()
+			if err != nil {
+				return // to refuse it is right
+			}
+			for _, group := range groups() {
+				for _, check := range group.Checks {
+					a := newAuditor(run, nil)
+					a.check, a.verdict = &check, &Verdict{}
+					require.NotPanics(t, func() { check.run(a) }, check.ID)
+				}
+			}
+		})
 	}
 }

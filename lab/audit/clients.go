@@ -5,6 +5,7 @@ import (
 	"iter"
 	"math/big"
 	"slices"
+	"strings"
 	"time"
 
 	clientv2 "github.com/cosmos/ibc-go/v10/modules/core/02-client/v2/types"
@@ -41,9 +42,18 @@ func (a *auditor) allClients() iter.Seq[*history.Client] {
 	return slices.Values(all)
 }
 
-// live reports whether a link had, at the end, all that the live checks need.
+// live reports whether a link had, at the end, all that the live checks need. If not, it lists the check as not made in full.
 func (a *auditor) live(link *history.Link) bool {
-	return link.WorkingAt(a.End()) && !a.Stalled() && !a.leftIdle(link)
+	switch {
+	case a.excusedByHalt():
+	case !link.WorkingAt(a.End()):
+		a.caveatf("The link to %s ended with no relayer at work, or no quorum at its far end.", link.Peer.ID)
+	case a.leftIdle(link):
+		a.caveatf("A client of the link to %s expired while nobody served it.", link.Peer.ID)
+	default:
+		return true
+	}
+	return false
 }
 
 // leftIdle reports whether one of a link's clients expired while nobody served it.
@@ -102,12 +112,16 @@ func (a *auditor) clientFollows(link *history.Link) {
 
 func (a *auditor) watchersFollow() {
 	leg := a.LastSwitch()
-	if leg == nil || a.Stalled() {
+	if leg == nil || a.excusedByStall() {
 		return
 	}
 	wanted := max(leg.Handoff.Height+1, a.tipAtEndOfLoad(a.Main))
 	for _, watcher := range a.Manifest.Watchers {
-		if reached, failure, idled := a.watcherFate(watcher); reached < wanted && !idled && a.AtWork(watcher, a.End()) {
+		switch reached, failure, idled := a.watcherFate(watcher); {
+		case reached >= wanted:
+		case idled || !a.AtWork(watcher, a.End()):
+			a.caveatf("A watcher slept past its trusting period, or lost its machine.")
+		default:
 			a.failf("%s ended at height %d, short of %d. %s", watcher, reached, wanted, failure)
 		}
 	}
@@ -319,6 +333,44 @@ func (a *auditor) headersStayAvailable() {
 	}
 	if a.canBeAsked(a.Main) && !slices.ContainsFunc(a.Manifest.Nodes, a.servesTheCrossing) {
 		a.missingf("any honest node serving, after the drain, the headers and sets on both sides of each L")
+	}
+	for _, node := range a.Manifest.Nodes {
+		if node.Chain == a.Main.ID && a.AtTip(node.Name, a.End()) && !a.IsStock(node.Name) && !a.servesTheCrossing(node) && !a.mayLackTheCrossing(node.Name) {
+			a.failf("%s is at the tip, and after the drain did not serve the headers and sets on both sides of each L", node.Name)
+		}
+	}
+}
+
+// mayLackTheCrossing reports whether a node at the tip had a reason not to answer the last survey, and lists that.
+func (a *auditor) mayLackTheCrossing(node string) bool {
+	end := a.End()
+	lately := history.Span{From: end.Add(-history.Lately), To: history.Never}
+	wasReady := slices.ContainsFunc(a.Statuses[node], func(e record.Entry) bool { return lately.Holds(e.At) && e.Status.Stage == record.StageReady })
+	// A node that falls behind for a moment refuses everything meanwhile.
+	stumbled := wasReady && slices.ContainsFunc(a.Unserved, func(e record.Entry) bool {
+		return e.Node == node && e.At.After(end) && strings.Contains(e.Unserved.Error, "catching up")
+	})
+	_, slowed := a.Slowed(node, end)
+	early := !a.isReady(node, end) && (slowed || !a.AtTip(node, end.Add(-quiet)))
+	switch {
+	case !a.isReady(node, end) && a.excusedByHalt():
+	case stumbled || early || !a.AtWork(node, a.Last) || a.LostItsMachine(node):
+		a.caveatf("A node was catching up, or lost, when it was asked for the headers around L.")
+	default:
+		return false
+	}
+	return true
+}
+
+// archivesAreFilled holds the drain open for a node that is still fetching what 2.7 will ask of it.
+func (a *auditor) archivesAreFilled() {
+	if a.LastSwitch() == nil || a.Halted(a.Main) {
+		return
+	}
+	for _, node := range a.Manifest.Nodes {
+		if node.Chain == a.Main.ID && a.AtTip(node.Name, a.End()) && !a.IsStock(node.Name) && !a.isReady(node.Name, a.End()) {
+			a.failf("%s is at the tip, and not yet ready", node.Name)
+		}
 	}
 }
 

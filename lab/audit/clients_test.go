@@ -125,3 +125,32 @@ func TestAWatcherThatSleptPastItsTrustIsExcused(t *testing.T) {
 		require.Equal(t, excused, !s.fails("2.1"))
 	}
 }
+
+// 2.7 is promised of every node that was rebuilt by state sync, and not of one among them.
+func TestEveryNewNodeAtTheTipMustServeTheCrossing(t *testing.T) {
+	others := func(e record.Entry) bool { return e.Node == "new1" || e.Node == "new2" || e.Node == "new3" }
+	for name, stage := range map[string]string{
+		"they refuse, as a control":                           record.StageReady,
+		"they refuse, and are filling their archive for good": "filling_archive",
+		"they never answer":                                   "",
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSpecimen(t)
+			s.drop(func(e record.Entry) bool { // what the last survey had of them
+				return others(e) && e.At.After(s.truth.End()) && (e.Validators != nil || e.Header != nil && heightOf(e) <= s.handoff().Height+1)
+			})
+			for i, e := range s.entries {
+				if others(e) && e.Status != nil && e.Status.Stage == record.StageReady && stage != "" {
+					status := *e.Status
+					status.Stage, s.entries[i].Status = stage, &status
+				}
+			}
+			for _, node := range []string{"new1", "new2", "new3"} {
+				if stage != "" {
+					s.add(record.Entry{At: s.truth.Last, Node: node, Unserved: &record.Unserved{Route: "commit", Height: s.handoff().Height, Error: "not available"}})
+				}
+			}
+			require.False(t, s.audit().Passed(), "three of the four new nodes do not serve header L, and the audit passed")
+		})
+	}
+}

@@ -267,7 +267,7 @@ func (a *auditor) savedStaysSaved() {
 		if !a.Honest(e.Node) || payment == nil || !payment.Saved.Before(e.At) {
 			continue
 		}
-		if lookup.Height == 0 && !mayNotKnow(lookup, payment.Height) {
+		if lookup.Height == 0 && !a.mayNotKnow(e, payment.Height) {
 			a.failf("%s denies %s, saved at height %d: %s", e.Node, payment, payment.Height, lookup.Error)
 		} else if lookup.Height != 0 && (lookup.Height != payment.Height || lookup.Code != payment.Code) {
 			a.failf("%s has %s at height %d with code %d; it was saved at %d with code %d",
@@ -279,6 +279,7 @@ func (a *auditor) savedStaysSaved() {
 			a.catchesUpBeforeAnswering(node.Name)
 		}
 	}
+	a.nothingStaleIsNewest()
 }
 
 // resultsStayTheSame holds every honest answer about a block against the one that the chain was followed by.
@@ -298,14 +299,14 @@ func (a *auditor) resultsStayTheSame() {
 
 // mayNotKnow reports whether a node gave one of the allowed reasons for not finding a transaction,
 // or failed in some way that says nothing of it.
-func mayNotKnow(lookup *record.Lookup, height int64) bool {
-	switch {
+func (a *auditor) mayNotKnow(e record.Entry, height int64) bool {
+	switch lookup := e.Lookup; {
 	case strings.Contains(lookup.Error, "catching up"), !strings.Contains(lookup.Error, "not found"):
 		return true
 	case height < lookup.Earliest:
 		return strings.Contains(lookup.Error, "pruned")
 	default: // a block is stored, and then run, before it is indexed
-		return height >= lookup.Latest-1
+		return height >= lookup.Latest-1 && (searchedBelow(lookup.Error, height) || !a.isStale(e.Node, height-1, e.At))
 	}
 }
 

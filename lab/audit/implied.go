@@ -132,6 +132,7 @@ func (a *auditor) setIsFresh() {
 	wanted := leg.NewestBy(epoch)
 	// A set that faults have left without a quorum is rightly held back.
 	if !a.SetAtWork(a.Main, leg.Versions[wanted].Set, a.End()) {
+		a.caveatf("Faults left the hub's newest set without a quorum.")
 		return
 	}
 	last := a.Main.Block(a.Main.TipAt(hub.DrainStart().Add(a.Drain())))
@@ -158,7 +159,7 @@ func (a *auditor) setAtLaterPlan(leg *history.Leg) *verify.Set {
 // The other checks already make no allowance for old nodes that have left.
 func (a *auditor) newSetStandsAlone() {
 	leg := a.LastSwitch()
-	if leg == nil || a.Stalled() {
+	if leg == nil || a.excusedByStall() {
 		return
 	}
 	seated := a.Main.SetAt(a.Main.Tip())

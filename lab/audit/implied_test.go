@@ -38,7 +38,7 @@ var impliedDoctorings = []doctoring{
 		s.mark(record.LoadEnded).At = s.truth.Last.Add(time.Millisecond)
 		s.mark(record.DrainEnded).At = s.truth.Last.Add(2 * time.Millisecond)
 	}},
-	{"only old nodes keep the way across", "5.4", "no node of the new set", nil, func(s *specimen) {
+	{"only old nodes keep the way across", "5.4", "no node of the new set", []string{"2.7"}, func(s *specimen) {
 		newcomers := s.nodesOf(s.handoff().NextSet)
 		s.drop(func(e record.Entry) bool {
 			return e.At.After(s.truth.End()) && heightOf(e) == s.handoff().Height && slices.Contains(newcomers, e.Node)

@@ -235,7 +235,7 @@ func TestWhatExcusesANodeThatIsLeftBehind(t *testing.T) {
 		"it is down":                 {"crash", "old0", 0, true},
 		"it has only just come back": {"crash", "old0", 110 * time.Second, true},
 		"it came back long ago":      {"crash", "old0", time.Second, false},
-		"it is slowed":               {"slow", "old0", 0, true},
+		"it is slowed":               {"slow", "old0", 0, false},
 		"another is slowed":          {"slow", "old1", 0, false},
 		"its only sentry is down":    {"kill", "sentry0", 0, true},
 		"it was delegated to":        {"delegate", "old0", 110 * time.Second, false},

@@ -61,6 +61,9 @@ func (a *auditor) linkOf(packet *history.Packet) *history.Link {
 			return link
 		}
 	}
+	if len(a.links) == 0 {
+		return nil
+	}
 	return a.links[0] // the chain sent it to itself
 }
 
@@ -342,6 +345,10 @@ func (a *auditor) timelyPacketsArrive() {
 			continue
 		}
 		link := a.linkOf(packet)
+		if link == nil {
+			continue
+		}
+		a.live(link) // for its caveat: a packet is judged by the time for which the link did work
 		chance := history.Span{From: packet.Sent.Block.Seen, To: history.Earliest(a.lastChance(packet), a.End())}
 		for _, working := range link.Working {
 			if had := working.Overlap(chance); had > spare && !a.leftIdle(link) {

@@ -31,6 +31,51 @@ func (a *auditor) runWasCompleted() {
 	}
 	if a.Marked(record.DrainEnded).Before(history.Never) {
 		a.nothingHeldTheDrain()
+		a.loadClientsClosed()
+		a.loadWentOn()
+	}
+	a.noNodeFailed()
+}
+
+// loadClientsClosed tells a whole record of a client's payments from one that was cut short or lost.
+func (a *auditor) loadClientsClosed() {
+	for _, client := range a.Manifest.LoadClients {
+		switch {
+		case slices.ContainsFunc(a.Marks, func(e record.Entry) bool { return e.Mark.Kind == record.LoadClosed && e.Mark.Who == client }):
+		case a.LostItsMachine(client):
+			a.caveatf("A load client lost its machine, and its last payments with it.")
+		default:
+			a.missingf("the end of what %s sent", client)
+		}
+	}
+}
+
+// loadWentOn asks for payments up to the end of the load, at something like the pace of the earlier ones.
+func (a *auditor) loadWentOn() {
+	const slack, payments = 30 * time.Second, 20
+	offered := slices.DeleteFunc(slices.Clone(a.Payments), func(p *history.Payment) bool { return p.Kind == record.Probe })
+	if len(offered) < 2 || a.Halted(a.Main) || a.aMachineWasLost() {
+		return // 1.1 fails a record with none
+	}
+	first, last := offered[0].Due, offered[len(offered)-1].Due
+	if gap := history.Earliest(a.Marked(record.LoadEnded), a.End()).Sub(last); gap > slack+payments*last.Sub(first)/time.Duration(len(offered)-1) {
+		a.missingf("any payment of the last %.0f s of the load", gap.Seconds())
+	}
+}
+
+// noNodeFailed keeps a restart, or a node's leaving, from hiding that a panic had stopped it.
+func (a *auditor) noNodeFailed() {
+	for _, e := range a.Panics {
+		i := slices.IndexFunc(e.Panics.First, record.IsFatal)
+		if i < 0 || e.Chain != a.Main.ID || !a.Honest(e.Node) || !slices.ContainsFunc(a.Manifest.Nodes, func(node record.Node) bool { return node.Name == e.Node }) {
+			continue
+		}
+		corrupted := slices.ContainsFunc(a.Faults, func(fault *history.Fault) bool { return fault.Do == "corrupt" && slices.Contains(fault.Nodes, e.Node) })
+		if corrupted || a.IsStock(e.Node) {
+			a.caveatf("A panic stopped a stock node, or one whose disk was corrupted, and was not held against it.")
+		} else {
+			a.failf("a panic stopped %s: %s", e.Node, e.Panics.First[i])
+		}
 	}
 }
 

@@ -1,12 +1,15 @@
 package audit
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/lab/audit/record"
+	"example.org/changeover/lab/audit/verify"
 )
 
 var rehearsalDoctorings = []doctoring{
@@ -108,4 +111,58 @@ func TestBlocksMayBeHeldOnlyForANodeThatIsBehind(t *testing.T) {
 		}
 		require.Equal(t, behind, !s.fails("pruning"))
 	}
+}
+
+// Missing evidence is a failure. The blocks still hold the payments that the record no longer tells of.
+func TestARecordWhoseLoadStopsBeforeTheHandoffFails(t *testing.T) {
+	s := newSpecimen(t)
+	stallUnderLoad(s, s.handoff().Height+1, 55*time.Second)
+	wait(s, 90*time.Second)
+	require.True(t, s.fails("4.1"), "the whole record shows a wait of 90 s")
+
+	approved, early := s.truth.Legs[0].Approved, map[record.Hash]bool{}
+	for _, p := range s.truth.Payments {
+		for _, hash := range p.Hashes {
+			early[hash] = p.Saved.Before(approved)
+		}
+	}
+	s.drop(func(e record.Entry) bool {
+		return e.Tx != nil && !early[record.HashOf(e.Tx.Bytes)] || e.Attempt != nil && !early[e.Attempt.Tx] || e.Saved != nil && !early[e.Saved.Tx]
+	})
+	require.False(t, s.audit().Passed(), "the record has no payment from the plan's approval on, and the audit passed")
+}
+
+func TestEachLoadClientMustCloseItsRecord(t *testing.T) {
+	s := newSpecimen(t)
+	s.manifest.LoadClients = []string{"load0"}
+	require.True(t, s.failsSaying("run", "the end of what load0 sent"))
+	s.add(record.Entry{Mark: &record.Mark{Kind: record.LoadClosed, Who: "load0"}})
+	require.Empty(t, s.audit().Violations())
+}
+
+func TestAPanicThatStopsANodeFailsTheRun(t *testing.T) {
+	for line, fatal := range map[string]bool{"ERR CONSENSUS FAILURE!!! err=oops": true, "panic: oops": true, "ERR MConnection panicked": false} {
+		s := newSpecimen(t)
+		s.add(record.Entry{Node: "old0", Panics: &record.Panics{Count: 1, First: []string{line}}})
+		require.Equal(t, fatal, s.fails("run"), line)
+		s.inject("corrupt", []string{"old0"}, s.handoff().Seen, time.Second)
+		require.False(t, s.fails("run"), line)
+	}
+}
+
+func TestASeatedValidatorMustVote(t *testing.T) {
+	s := newSpecimen(t)
+	s.stall(s.handoff().Height+3, 50*time.Second) // it has been seated for long enough
+	run := must(s.build())
+	require.Zero(t, checkOnce(run, (*auditor).validatorsComeBack).Failures)
+
+	mute := verify.AddressOf(s.handoff().NextSet.Members[3].PubKey)
+	for _, said := range run.Main.Heights {
+		said.Votes = slices.DeleteFunc(said.Votes, func(vote *cmtproto.Vote) bool { return verify.Address(vote.ValidatorAddress) == mute })
+		for _, commit := range said.Commits {
+			delete(commit.Precommits, mute)
+		}
+	}
+	require.Equal(t, 1, checkOnce(run, (*auditor).validatorsComeBack).Failures)
+	require.NotEmpty(t, Outstanding(run))
 }

@@ -33,14 +33,19 @@ func (a *auditor) aMachineWasLost() bool {
 
 // yesIsKept rests on fixed wallets: an ordinary one sends again what is slow to come, and so hides a loss.
 func (a *auditor) yesIsKept() {
-	if !a.allNodesAreFast() || a.Halted(a.Main) {
+	if !a.allNodesAreFast() {
 		return
 	}
 	for _, payment := range a.AllPayments() {
 		if payment.Chain != a.Main || a.Executed(payment) {
 			continue
 		}
-		if yes := a.Yes(payment); yes != nil && yes.At.Before(a.End()) && !a.mayHaveLied(yes.Node) && !a.disksWereLost(yes.At) {
+		switch yes := a.Yes(payment); {
+		case yes == nil || !yes.At.Before(a.End()) || a.mayHaveLied(yes.Node):
+		case a.HeldByStall(a.Main, yes.At) && a.excusedByHalt():
+		case a.disksWereLost(yes.At):
+			a.caveatf("A third of a set's power lost its disks, and accepted payments with them.")
+		default:
 			a.failf("%s was accepted by %s at height %d, and never saved", payment, nodeName(yes.Node), a.Main.TipAt(yes.At))
 		}
 	}

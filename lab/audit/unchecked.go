@@ -16,6 +16,18 @@ func (a *auditor) caveatf(format string, args ...any) {
 	}
 }
 
+// excusedByHalt reports whether the chain ended unable to go on, and lists the check as not made in full if so.
+func (a *auditor) excusedByHalt() bool {
+	halted := a.Halted(a.Main)
+	if halted {
+		a.caveatf("The chain ended stalled or without a quorum, so no progress was asked of it.")
+	}
+	return halted
+}
+
+// excusedByStall does the same, for a check that asks only for the blocks that there are.
+func (a *auditor) excusedByStall() bool { return a.Stalled() && a.excusedByHalt() }
+
 // isAboutLinks reports whether the check is of nothing but IBC's clients and packets.
 func (a *auditor) isAboutLinks() bool {
 	switch id := a.check.ID; id {

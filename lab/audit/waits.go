@@ -32,6 +32,9 @@ func (a *auditor) clock(from, to time.Time) (waited time.Duration, late bool) {
 
 // savedInTime holds from the start, not just from R: an old set with a quorum has no excuse.
 func (a *auditor) savedInTime() {
+	if slices.ContainsFunc(a.Outages, func(outage history.Outage) bool { return outage.Excused }) {
+		a.caveatf("Waits were not counted while faults left the chain without a quorum.")
+	}
 	for _, payment := range a.Payments {
 		waited, late := a.clock(payment.Due, payment.Saved)
 		switch {
@@ -128,20 +131,28 @@ func (a *auditor) disruptionFitsOneWindow() {
 	}
 }
 
-// causedByFault reports whether a stretch began under a temporary fault on the chain's nodes, just
+// causedByFault reports whether a stretch began under a temporary fault on those who were deciding blocks, just
 // after any such fault began or ended, or ran into an outage.
 func (a *auditor) causedByFault(stretch history.Span) bool {
-	onset := history.Span{From: stretch.From.Add(-quiet), To: stretch.From.Add(quiet)}
+	// A stretch begins with the last block that got through, so its cause may come a block later.
+	onset := history.Span{From: stretch.From.Add(-quiet), To: stretch.From.Add(2*time.Second + 2*a.Manifest.BlockTime)}
 	for _, fault := range a.Faults {
 		span := fault.Span()
-		onChain := slices.ContainsFunc(a.Manifest.Nodes, func(node record.Node) bool {
-			return node.Chain == a.Main.ID && slices.Contains(fault.Nodes, node.Name)
-		})
-		if onChain && fault.Excuses() && (onset.Holds(span.From) || span.To.Before(history.Never) && span.Overlap(onset) > 0) {
+		inTime := onset.Holds(span.From) || span.To.Before(history.Never) && span.Overlap(onset) > 0
+		if inTime && fault.Excuses() && a.holdsADecider(fault, history.Latest(span.From, stretch.From)) {
 			return true
 		}
 	}
 	return slices.ContainsFunc(a.Outages, func(outage history.Outage) bool { return outage.Overlap(stretch) > 0 })
+}
+
+// holdsADecider reports whether a fault was on a validator of one of the next blocks after t, or on its sentry.
+func (a *auditor) holdsADecider(fault *history.Fault, t time.Time) bool {
+	held := func(address verify.Address) bool {
+		return slices.ContainsFunc(a.Main.NodesOf(address), func(node string) bool { return a.Holds(fault, node) })
+	}
+	tip := a.Main.TipAt(t)
+	return slices.ContainsFunc([]*verify.Set{a.Main.SetAt(tip + 1), a.Main.SetAt(tip + 2)}, func(set *verify.Set) bool { return set != nil && set.PowerOf(held) > 0 })
 }
 
 // handoffHappens allows the gate the plan's patience, and then the usual bound.
@@ -215,12 +226,7 @@ func (a *auditor) noThresholdIsLowered() {
 // claimedBefore tells whether a key's node was at the tip, or sent a heartbeat that says so, between
 // a plan's approval and its L.
 func (a *auditor) claimedBefore(leg *history.Leg) func(verify.Address) bool {
-	claimed := map[verify.Address]bool{}
-	for block, message := range a.Main.Messages() {
-		if heartbeat, ok := message.Body.(*history.Heartbeat); ok && leg.ApprovedHeight <= block.Height && block.Height < leg.Handoff.Height {
-			claimed[heartbeat.Validator] = true
-		}
-	}
+	claimed := a.Claimed(leg)
 	return func(address verify.Address) bool {
 		return claimed[address] || slices.ContainsFunc(a.Main.NodesOf(address), func(node string) bool {
 			return a.firstAtTip(node, leg.Approved).Before(leg.Handoff.Seen)

@@ -69,6 +69,8 @@ func (w *manifest) write() error {
 			m.Relayers = append(m.Relayers, manifestRelayer(l, p))
 		case p.Role == layout.Stranger:
 			m.Strangers = append(m.Strangers, p.Name)
+		case p.Role == layout.Load:
+			m.LoadClients = append(m.LoadClients, p.Name)
 		case p.Role == layout.Watcher:
 			m.Watchers = append(m.Watchers, p.Name)
 		}

@@ -39,7 +39,7 @@ func (r *Run) Comebacks() (all []Comeback) {
 // released is when the last of the scenario's faults that silenced a node, or one of its sentries, was undone, or zero.
 func (r *Run) released(node string) (last time.Time) {
 	for _, fault := range r.Faults {
-		if fault.At != Unplanned && slices.Contains(silencing, fault.Do) && r.holds(fault, node) {
+		if fault.At != Unplanned && slices.Contains(silencing, fault.Do) && r.Holds(fault, node) {
 			last = Latest(last, fault.Ended)
 		}
 	}
@@ -57,7 +57,7 @@ func (r *Run) FreeSince(node string) time.Time {
 		since = Earliest(since, r.Usage[i].At)
 	}
 	for _, fault := range r.Faults {
-		if fault.Excuses() && r.holds(fault, node) {
+		if fault.Excuses() && r.Holds(fault, node) {
 			since = Latest(since, fault.Ended)
 		}
 	}
@@ -70,6 +70,17 @@ func (r *Run) LastAtTip(node string) time.Time {
 	for _, e := range slices.Backward(r.Statuses[node]) {
 		if !e.At.After(end) && r.AtTip(node, e.At) {
 			return e.At
+		}
+	}
+	return time.Time{}
+}
+
+// LastGain is when a node last had more blocks or more of the state than just before, up to the end of the drain, or zero.
+func (r *Run) LastGain(node string) time.Time {
+	statuses, end := r.Statuses[node], r.End()
+	for i := len(statuses) - 1; i > 0; i-- {
+		if now, was := statuses[i].Status, statuses[i-1].Status; !statuses[i].At.After(end) && (now.Height > was.Height || now.StateFetched > was.StateFetched) {
+			return statuses[i].At
 		}
 	}
 	return time.Time{}

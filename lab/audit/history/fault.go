@@ -3,7 +3,10 @@ package history
 import (
 	"maps"
 	"slices"
+	"strings"
 	"time"
+
+	"github.com/dustin/go-humanize"
 
 	"example.org/changeover/lab/audit/record"
 	"example.org/changeover/lab/audit/verify"
@@ -121,15 +124,43 @@ func (r *Run) held(name string, during Span, verbs []string) bool {
 // far as faults go.
 func (r *Run) AtWork(name string, t time.Time) bool {
 	instant := Span{t, t.Add(1)}
-	return !r.held(name, instant, silencing) && !r.held(name, instant, dishonest) && !r.cutOffBySentries(name, t)
+	misbehaving := dishonest
+	if !r.voters[name] {
+		misbehaving = []string{"lie"} // it has nothing to sign twice
+	}
+	return r.withinReach(name, t) && !r.held(name, instant, misbehaving)
 }
 
-// Slowed reports whether faults delayed at t what a node hears or says. A cap on any node's bandwidth
-// may, since that can be the node that it fetches from.
-func (r *Run) Slowed(node string, t time.Time) bool {
+// withinReach is as AtWork, but for one who may be misbehaving.
+func (r *Run) withinReach(name string, t time.Time) bool {
+	return !r.held(name, Span{t, t.Add(1)}, silencing) && !r.cutOffBySentries(name, t)
+}
+
+// WasSilenced reports whether faults stopped or cut off a node, or one of its sentries, during a span.
+func (r *Run) WasSilenced(node string, during Span) bool {
 	return slices.ContainsFunc(r.Faults, func(fault *Fault) bool {
-		return fault.Span().Holds(t) && (fault.Do == "throttle" || fault.Do == "slow" && r.holds(fault, node))
+		return slices.Contains(silencing, fault.Do) && fault.Span().Overlap(during) > 0 && r.Holds(fault, node)
 	})
+}
+
+// Slowed reports whether faults delayed at t what a node hears or says, and how much longer it may then take to fetch
+// anything. A cap on the bandwidth of any node of the chain may, since that can be the node that it fetches from.
+func (r *Run) Slowed(node string, t time.Time) (allowance time.Duration, slowed bool) {
+	const trips, largestPiece = 20, 16 << 20 // a handshake, a request and a block; and a chunk of a snapshot
+	for _, fault := range r.Faults {
+		switch {
+		case !fault.Span().Holds(t):
+		case fault.Do == "slow" && r.Holds(fault, node):
+			delay, _ := time.ParseDuration(fault.Amount) // one that cannot be read allows nothing
+			allowance, slowed = allowance+trips*delay, true
+		case fault.Do == "throttle" && slices.ContainsFunc(r.Manifest.Nodes, func(n record.Node) bool { return n.Chain == r.Main.ID && slices.Contains(fault.Nodes, n.Name) }):
+			if rate, _ := humanize.ParseBytes(strings.TrimSuffix(fault.Amount, "/s")); rate > 0 {
+				allowance += time.Duration(largestPiece/rate) * time.Second
+			}
+			slowed = true
+		}
+	}
+	return allowance, slowed
 }
 
 // SetAtWork reports whether faults left a quorum of a set at work on a chain at t.
@@ -143,8 +174,24 @@ func (r *Run) keysAtWork(chain *Chain, t time.Time) func(verify.Address) bool {
 	}
 }
 
-// HasQuorum reports whether faults left a chain, at t, a quorum for the height that it was deciding.
+// HasQuorum reports whether a chain had, at t, a quorum for the height that it was deciding.
 func (r *Run) HasQuorum(chain *Chain, t time.Time) bool {
+	return r.hasHonestQuorum(chain, t) || r.goesOnWithLiars(chain, t)
+}
+
+// goesOnWithLiars reports whether those who were told to misbehave made up a quorum at t, and blocks were being made.
+func (r *Run) goesOnWithLiars(chain *Chain, t time.Time) bool {
+	set := chain.SetAt(chain.TipAt(t) + 1)
+	reachable := func(address verify.Address) bool {
+		return !slices.ContainsFunc(chain.NodesOf(address), func(node string) bool { return !r.withinReach(node, t) })
+	}
+	window := 10*time.Second + 3*r.Manifest.BlockTime
+	from := Earliest(t, r.Last.Add(-window))
+	return set.Quorum(reachable) && !r.SetAtWork(chain, set, t) && chain.TipAt(from.Add(window)) >= chain.TipAt(from)+3
+}
+
+// hasHonestQuorum goes by the faults alone.
+func (r *Run) hasHonestQuorum(chain *Chain, t time.Time) bool {
 	tip := chain.TipAt(t)
 	set := chain.SetAt(tip + 1)
 	return set == nil || r.SetAtWork(chain, set, t) && !r.forgotVotes(chain, tip, t) && !r.noneToHandTo(chain, tip, t)

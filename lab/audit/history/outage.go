@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.org/changeover/lab/audit/record"
+	"example.org/changeover/lab/audit/verify"
 )
 
 // Bound is the longest that a payment may wait.
@@ -19,7 +20,7 @@ type Outage struct {
 
 func (r *Run) traceOutages() {
 	saves := r.SaveTimes()
-	for _, span := range spansWhere(r.turningPoints(r.Main), func(t time.Time) bool { return !r.HasQuorum(r.Main, t) }) {
+	for _, span := range spansWhere(r.turningPoints(r.Main), func(t time.Time) bool { return !r.hasHonestQuorum(r.Main, t) }) {
 		// Stragglers are still saved just after a fault begins, and a liar may go on voting. Whatever
 		// the faults, there was no outage while payments were being saved.
 		first := sort.Search(len(saves), func(i int) bool { return saves[i].After(span.From) })
@@ -48,9 +49,29 @@ func (r *Run) addOutage(span Span) {
 func (r *Run) excuseFalseClaims(leg *Leg) {
 	handoff := leg.Handoff
 	stall := Span{handoff.Seen, Earliest(r.Main.SeenAt(handoff.Height+1), r.ReadyAt(leg, TwoThirds))}
-	if stall.Length() > 0 && handoff.NextSet.PowerOf(r.Main.HonestKey) < handoff.NextSet.Total {
+	if stall.Length() > 0 && r.tookFalseClaims(leg) {
 		r.Outages = append(r.Outages, Outage{stall, true})
 	}
+}
+
+// tookFalseClaims reports whether some of the new set were lying before L, and the claims of the rest were no quorum.
+func (r *Run) tookFalseClaims(leg *Leg) bool {
+	set, claimed := leg.Handoff.NextSet, r.Claimed(leg)
+	lied := func(address verify.Address) bool {
+		return slices.ContainsFunc(r.Main.NodesOf(address), func(node string) bool { return r.held(node, Span{leg.Approved, leg.Handoff.Seen}, []string{"lie"}) })
+	}
+	return set.PowerOf(lied) > 0 && !set.Quorum(func(address verify.Address) bool { return claimed[address] && !lied(address) })
+}
+
+// Claimed has the keys whose heartbeats are in the blocks between a plan's approval and its L.
+func (r *Run) Claimed(leg *Leg) map[verify.Address]bool {
+	claimed := map[verify.Address]bool{}
+	for block, message := range r.Main.Messages() {
+		if heartbeat, ok := message.Body.(*Heartbeat); ok && leg.ApprovedHeight <= block.Height && block.Height < leg.Handoff.Height {
+			claimed[heartbeat.Validator] = true
+		}
+	}
+	return claimed
 }
 
 // SaveTimes lists when payments were saved on the chain that changes hands, in order.

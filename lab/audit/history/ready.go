@@ -87,3 +87,9 @@ func (r *Run) ReadySpans(leg *Leg, enough Share, ready func(node string, t time.
 		}), set.Total)
 	})
 }
+
+// IsStock reports whether a node answered, and only as stock CometBFT does, which has no stages.
+func (r *Run) IsStock(node string) bool {
+	statuses := r.Statuses[node]
+	return len(statuses) > 0 && !slices.ContainsFunc(statuses, func(e record.Entry) bool { return e.Status.Stage != "" })
+}

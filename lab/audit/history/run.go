@@ -41,6 +41,7 @@ type Run struct {
 	sets      map[string]*verify.Set
 	sent      map[record.Hash]*sentTx
 	dishonest map[string]bool
+	voters    map[string]bool     // the nodes that are no sentries
 	sentries  map[string][]string // by the node that they stand in front of
 }
 
@@ -79,6 +80,9 @@ func Build(manifest *record.Manifest, entries iter.Seq2[record.Entry, error]) (*
 }
 
 func newRun(manifest *record.Manifest) (*Run, error) {
+	if err := manifest.Validate(); err != nil {
+		return nil, err
+	}
 	r := &Run{
 		Manifest: manifest,
 		Setbacks: map[string]*Setback{},
@@ -87,6 +91,7 @@ func newRun(manifest *record.Manifest) (*Run, error) {
 		keys:     verify.Keyring{},
 		sets:     map[string]*verify.Set{},
 		sent:     map[record.Hash]*sentTx{},
+		voters:   map[string]bool{},
 		sentries: map[string][]string{},
 	}
 	for _, spec := range manifest.Chains() {
@@ -101,7 +106,7 @@ func newRun(manifest *record.Manifest) (*Run, error) {
 		if address := verify.AddressOf(node.PubKey); address != (verify.Address{}) {
 			r.keys[address] = node.PubKey
 		}
-		if node.SentryOf != "" {
+		if r.voters[node.Name] = node.SentryOf == ""; node.SentryOf != "" {
 			r.sentries[node.SentryOf] = append(r.sentries[node.SentryOf], node.Name)
 		}
 	}

@@ -2,6 +2,7 @@ package history
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
@@ -66,4 +67,13 @@ func (r *Run) Executed(payment *Payment) bool {
 // Halted reports whether a chain ended unable to save anything, so that what it had accepted is pending and not lost.
 func (r *Run) Halted(chain *Chain) bool {
 	return !r.HasQuorum(chain, r.End()) || chain == r.Main && r.Stalled()
+}
+
+// HeldByStall reports whether what a chain accepted at some time may have been waiting its turn when the chain halted.
+// It was not if the chain went on to save a payment that fell due many blocks later.
+func (r *Run) HeldByStall(chain *Chain, accepted time.Time) bool {
+	const many = 10
+	later := chain.SeenAt(chain.TipAt(accepted) + many)
+	first := sort.Search(len(r.Payments), func(i int) bool { return r.Payments[i].Due.After(later) })
+	return r.Halted(chain) && !slices.ContainsFunc(r.Payments[first:], func(p *Payment) bool { return p.Chain == chain && p.Height != 0 })
 }

@@ -11,7 +11,7 @@ func (r *Run) cutOffBySentries(name string, t time.Time) bool {
 	return len(sentries) > 0 && !slices.ContainsFunc(sentries, func(sentry string) bool { return r.AtWork(sentry, t) })
 }
 
-// holds reports whether a fault was on a node, or on one of its sentries.
-func (r *Run) holds(fault *Fault, node string) bool {
+// Holds reports whether a fault was on a node, or on one of its sentries.
+func (r *Run) Holds(fault *Fault, node string) bool {
 	return slices.ContainsFunc(fault.Nodes, func(held string) bool { return held == node || slices.Contains(r.sentries[node], held) })
 }

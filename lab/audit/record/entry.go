@@ -2,6 +2,7 @@ package record
 
 import (
 	"crypto/sha256"
+	"strings"
 	"time"
 )
 
@@ -180,6 +181,7 @@ type MarkKind string
 const (
 	LoadBegan    MarkKind = "load_began"
 	LoadEnded    MarkKind = "load_ended"    // nothing is due after this
+	LoadClosed   MarkKind = "load_closed"   // a load client has made its last payment due; Who is set
 	PlanApproved MarkKind = "plan_approved" // one for each leg of the route; Height is set
 	PlanRenewed  MarkKind = "plan_renewed"  // the latest leg's plan was cancelled, and has been approved again; Height is set
 	RelayerSlept MarkKind = "relayer_slept" // Who and Height are set
@@ -231,7 +233,12 @@ type Strain struct {
 // Panics is what the log of the entry's Node tells of panics, recovered or not, over all its starts.
 type Panics struct {
 	Count int
-	First []string // the lines of the first few
+	First []string // the lines of the first few, and of the first that was fatal
+}
+
+// IsFatal reports whether a line of a log tells of a panic that ended its process, or its part in consensus.
+func IsFatal(line string) bool {
+	return strings.HasPrefix(line, "panic: ") || strings.HasPrefix(line, "fatal error: ") || strings.Contains(line, "CONSENSUS FAILURE")
 }
 
 // A Loss is a machine falling silent, which no scenario asked for, or being heard again.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"cosmossdk.io/math"
@@ -38,13 +39,14 @@ type Manifest struct {
 
 	Daemon *Daemon `json:"daemon,omitempty"` // nil unless the chain is a team's own
 
-	Route     []Leg          `json:"route"`
-	Nodes     []Node         `json:"nodes"`
-	Relayers  []Relayer      `json:"relayers"`
-	Rescue    bool           `json:"rescue,omitempty"` // couriers carry the packets that relayers leave waiting
-	Watchers  []string       `json:"watchers"`
-	Strangers []string       `json:"strangers,omitempty"` // anonymous peers; they are not among the Nodes
-	Faults    []PlannedFault `json:"faults"`
+	Route       []Leg          `json:"route"`
+	Nodes       []Node         `json:"nodes"`
+	Relayers    []Relayer      `json:"relayers"`
+	Rescue      bool           `json:"rescue,omitempty"` // couriers carry the packets that relayers leave waiting
+	LoadClients []string       `json:"load_clients,omitempty"`
+	Watchers    []string       `json:"watchers"`
+	Strangers   []string       `json:"strangers,omitempty"` // anonymous peers; they are not among the Nodes
+	Faults      []PlannedFault `json:"faults"`
 
 	BlockTime      time.Duration `json:"block_time"`
 	HubEpoch       time.Duration `json:"hub_epoch,omitempty"` // from one chance for the hub to change a consumer's set to the next
@@ -152,6 +154,17 @@ type PlannedFault struct {
 // Chains lists every chain: the one that changes hands, the hub, and then the linked ones.
 func (m *Manifest) Chains() []Chain {
 	return append([]Chain{m.Chain, m.Hub}, m.Linked...)
+}
+
+// Validate refuses a manifest that no rehearsal can have written. Unlike the entries, it has no checksum.
+func (m *Manifest) Validate() error {
+	switch {
+	case m.BlockTime <= 0:
+		return fmt.Errorf("%w: %s has no block_time", ErrDamaged, manifestFile)
+	case m.Daemon != nil && m.Daemon.NoHubLink && slices.ContainsFunc(m.Route, func(leg Leg) bool { return leg.Source == SourceHub }):
+		return fmt.Errorf("%w: %s has a handoff to the hub, and no link to it", ErrDamaged, manifestFile)
+	}
+	return nil
 }
 
 // WriteManifest saves m in the record at dir. It may be called again as more becomes known.

@@ -60,6 +60,7 @@ func (c *client) run(ctx context.Context) {
 	}
 	stopOffering()
 	offerers.Wait()
+	c.home.record.Write(record.Entry{Chain: c.home.ID, Mark: &record.Mark{Kind: record.LoadClosed, Who: c.cfg.Name}})
 	c.wallets.Wait()
 }
 

@@ -7,6 +7,8 @@ import (
 	"io"
 	"os"
 	"slices"
+
+	"example.org/changeover/lab/audit/record"
 )
 
 const (
@@ -40,7 +42,7 @@ func findPanics(log io.Reader) (first []string, count int) {
 	for begins := true; ; {
 		line, err := lines.ReadSlice('\n')
 		if line = line[:min(len(line), lineRead)]; begins && tellsOfPanic(line) {
-			if count++; count <= panicsKept {
+			if count++; count <= panicsKept || record.IsFatal(string(line)) && !slices.ContainsFunc(first, record.IsFatal) {
 				line, _, _ = bytes.Cut(line, []byte(" stack="))
 				first = append(first, string(bytes.TrimSpace(line)))
 			}

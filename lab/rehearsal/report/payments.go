@@ -42,7 +42,7 @@ func fixed(run *history.Run) (f Fixed) {
 			continue // the run ended first
 		}
 		switch f.Sent++; {
-		case sent.Yes != nil && !saved && !run.Halted(payment.Chain):
+		case sent.Yes != nil && !saved && !run.HeldByStall(payment.Chain, sent.Yes.At):
 			f.AcceptedButLost++
 		case sent.Yes != nil:
 		case sent.Code != 0:

@@ -41,6 +41,8 @@ func (r *Report) Headline() string {
 		return fmt.Sprintf("%s. The scenario expected %q.", story, r.Expected)
 	case !r.Audit.Passed:
 		return story + ", but the audit failed."
+	case len(r.Audit.Unchecked) > 0:
+		return story + ", and every promise was kept as far as it could be checked."
 	default:
 		return story + ", and every promise was kept."
 	}

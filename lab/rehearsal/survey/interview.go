@@ -3,6 +3,7 @@ package survey
 import (
 	"context"
 	"errors"
+	"syscall"
 	"time"
 
 	rpcclient "github.com/cometbft/cometbft/rpc/client"
@@ -10,12 +11,15 @@ import (
 	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 
+	"example.org/changeover/internal/wait"
 	"example.org/changeover/lab/audit/history"
 	"example.org/changeover/lab/audit/record"
 )
 
 const (
 	timeoutSeconds = 10
+	tries          = 3
+	retryPause     = 200 * time.Millisecond
 	maxSetPages    = 100
 )
 
@@ -40,11 +44,7 @@ func interview(ctx context.Context, writer *record.Writer, node record.Node, add
 	if err != nil {
 		return err
 	}
-	if status, err := w.rpc.Status(ctx); err == nil {
-		w.latest = status.SyncInfo.LatestBlockHeight
-	} else {
-		w.silent = true
-	}
+	w.silent = persist(ctx, func() error { return w.askStatus(ctx) }) != nil
 	askEach(ctx, w, asked.Kept[node.Name], w.askBlock) // first, since the oldest is soon pruned
 	askEach(ctx, w, asked.Keys, w.askKey)
 	askEach(ctx, w, asked.Contracts, w.askCount)
@@ -59,10 +59,27 @@ func interview(ctx context.Context, writer *record.Writer, node record.Node, add
 func askEach[T any](ctx context.Context, w *witness, items []T, ask func(context.Context, T) error) {
 	for _, item := range items {
 		if !w.silent {
-			err := ask(ctx, item)
+			err := persist(ctx, func() error { return ask(ctx, item) })
 			w.silent = err != nil && !isRefusal(err)
 		}
 	}
+}
+
+// persist asks again after a dropped connection or a timeout, since the audit holds silence against a node.
+func persist(ctx context.Context, ask func() error) error {
+	err := ask()
+	for try := 1; try < tries && err != nil && !isRefusal(err) && !errors.Is(err, syscall.ECONNREFUSED) && wait.Sleep(ctx, retryPause); try++ {
+		err = ask()
+	}
+	return err
+}
+
+func (w *witness) askStatus(ctx context.Context) error {
+	status, err := w.rpc.Status(ctx)
+	if err == nil {
+		w.latest = status.SyncInfo.LatestBlockHeight
+	}
+	return err
 }
 
 // isRefusal tells a node's own "no" from a failure to reach it.
@@ -101,7 +118,10 @@ func (w *witness) askKey(ctx context.Context, key history.Key) error {
 
 func (w *witness) askBlock(ctx context.Context, height int64) error {
 	block, err := w.rpc.Block(ctx, &height)
-	if err != nil || block.Block == nil {
+	if err == nil && block.Block == nil { // so CometBFT answers for a hole in its store
+		err = &rpctypes.RPCError{Message: "the answer has no block"}
+	}
+	if err != nil {
 		return w.unserved("block", height, err)
 	}
 	results, err := w.rpc.BlockResults(ctx, &height)

@@ -57,11 +57,9 @@ func SpotCheck(ctx context.Context, dir string, addresses map[string]string, con
 
 func (w *witness) keepAsking(ctx context.Context, balance history.Key, contracts func() []string, seen *sightings, interval time.Duration) {
 	for wait.Sleep(ctx, interval) {
-		status, err := w.rpc.Status(ctx)
-		if err != nil {
+		if w.askStatus(ctx) != nil {
 			continue // it is down
 		}
-		w.latest = status.SyncInfo.LatestBlockHeight
 		_ = w.askNewest(ctx, balance.Path(), []byte(balance.Key), true)
 		// A node that joins is likeliest to lack the code that came last.
 		if all := contracts(); len(all) > 0 {

@@ -1,0 +1,66 @@
+package audit
+
+import (
+	"regexp"
+	"strconv"
+	"time"
+
+	"example.org/changeover/lab/audit/history"
+	"example.org/changeover/lab/audit/record"
+)
+
+// nothingStaleIsNewest holds what honest nodes gave as the newest state, and their claims to be ready, against the chain.
+func (a *auditor) nothingStaleIsNewest() {
+	named := map[string]bool{}
+	for _, answer := range a.Main.Answers {
+		if node, height := answer.Node, answer.Response.Height; answer.Latest && !named[node] && a.isStale(node, height, answer.At) {
+			named[node] = true
+			a.failf("%s gave height %d as the newest state, with the chain at %d", node, height, a.Main.TipAt(answer.At))
+		}
+	}
+	for _, node := range a.Manifest.Nodes {
+		for _, e := range a.Statuses[node.Name] {
+			if node.Chain == a.Main.ID && e.Status.Stage == record.StageReady && a.isStale(node.Name, e.Status.Height, e.At) {
+				a.failf("%s called itself ready at height %d, with the chain at %d", node.Name, e.Status.Height, a.Main.TipAt(e.At))
+				break
+			}
+		}
+	}
+}
+
+// isStale reports whether an honest node must have known, at t, that the chain might be past a height. It goes by the second block
+// after that, since the first may be known only to nodes that then died. A node that met no fault may just be short of cores, and has longer.
+func (a *auditor) isStale(node string, height int64, t time.Time) bool {
+	outdated := history.Span{From: a.Main.SeenAt(max(height+2, a.Main.First)), To: t}
+	if outdated.Length() <= quiet || !a.Honest(node) {
+		return false
+	}
+	allowed := history.Lately
+	if a.WasSilenced(node, outdated) {
+		allowed = quiet
+	}
+	allowance, _ := a.Slowed(node, t)
+	switch {
+	case outdated.Length() <= allowed+allowance:
+	case a.IsStock(node):
+		a.caveatf("A node on stock CometBFT answered from an old state, as it does while it catches up.")
+	case !a.AtWork(node, t):
+		a.caveatf("A node that was cut off answered from an old state.")
+	default:
+		return true
+	}
+	return false
+}
+
+// searched matches the ways in which a node says which blocks lack a transaction.
+var searched = regexp.MustCompile(`not found (?:up to height|in blocks \d+ to) (\d+)`)
+
+// searchedBelow reports whether a denial names its blocks, and they end below a height.
+func searchedBelow(denial string, height int64) bool {
+	words := searched.FindStringSubmatch(denial)
+	if words == nil {
+		return false
+	}
+	upTo, err := strconv.ParseInt(words[1], 10, 64)
+	return err == nil && upTo < height
+}
