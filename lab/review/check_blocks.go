@@ -108,9 +108,14 @@ func (t *trial) checkCommits() {
 		}
 	}
 	each(t, "commit", func(x exchange, r *coretypes.ResultCommit) {
-		if r.Header != nil {
-			verify(x, t.blocks[r.Height], r.Commit)
+		if r.Header == nil {
+			return
 		}
+		b := t.blocks[r.Height]
+		if b != nil && !bytes.Equal(r.Hash(), b.Hash()) {
+			t.breach(oneBlock, "%s: its header is not that of block %d", x, b.Height)
+		}
+		verify(x, b, r.Commit)
 	})
 	for height, b := range t.blocks {
 		verify("the next block", t.blocks[height-1], b.LastCommit)
@@ -137,6 +142,15 @@ func (t *trial) checkChain() {
 			t.note("the whole set changed after block %d, at %s", height, b.seen.UTC().Format(time.TimeOnly))
 		}
 	}
+}
+
+// isPastTheRecord reports whether an answer names a height that the record cannot judge, and came when the chain may have been there.
+func (t *trial) isPastTheRecord(height int64, x exchange) bool {
+	last := t.blocks[t.last]
+	if before := t.blocks[t.last-1]; before != nil { // the last may have been read long after it was made
+		last = before
+	}
+	return height >= t.last && last.seen.Sub(x.Answered) <= lag
 }
 
 // outdatedFor is how long a client had known of a block above the height, at some time.

@@ -66,7 +66,7 @@ func (t *trial) checkLookups() {
 }
 
 func (t *trial) checkFound(x exchange, p *payment, found *coretypes.ResultTx) {
-	if found.Height >= t.last {
+	if t.isPastTheRecord(found.Height, x) {
 		return
 	}
 	b, i := t.blocks[found.Height], int(found.Index)

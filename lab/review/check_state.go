@@ -18,7 +18,7 @@ type reading struct {
 func (t *trial) checkState() {
 	var readings []reading
 	each(t, "abci_query", func(x exchange, r *coretypes.ResultABCIQuery) {
-		if answer := r.Response; x.Role != funder && answer.IsOK() && answer.Height < t.last {
+		if answer := r.Response; x.Role != funder && answer.IsOK() && !t.isPastTheRecord(answer.Height, x) {
 			t.checkValue(x, answer.Height, answer.Value)
 			readings = append(readings, reading{x, answer.Height, t.outdatedFor(answer.Height, x.Asked)})
 		}
@@ -47,6 +47,9 @@ func (t *trial) checkValue(x exchange, height int64, value []byte) {
 	var said int64
 	var worth func(*payment) int64
 	switch path := x.Params["path"]; {
+	case height >= t.last:
+		t.breach(trueState, "%s: it answered from height %d, long before there was such a block", x, height)
+		return
 	case path == balanceQuery && balance.Unmarshal(value) == nil && balance.Balance != nil:
 		said, worth = balance.Balance.Amount.Int64(), func(p *payment) int64 { return p.amount }
 	case path == accountQuery && account.Unmarshal(value) == nil && account.Info != nil:

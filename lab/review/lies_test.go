@@ -332,3 +332,32 @@ func TestItImportsNothingOfTheProject(t *testing.T) {
 		require.NotContains(t, path, "changeover")
 	}
 }
+
+// Each lie is told early in the record, when every client can see that the chain is nowhere near that height.
+func TestALieIsCaughtWhateverHeightItNames(t *testing.T) {
+	foundAt := func(height func(*forgery) int64) func(*forgery) {
+		return func(f *forgery) {
+			edit(f.found(), func(r *coretypes.ResultTxSearch) { r.Txs[0].Height = height(f) })
+		}
+	}
+	for name, lie := range map[string]func(*forgery){
+		"saved in the block before, as a control": foundAt(func(f *forgery) int64 { return f.height - 1 }),
+		"saved in a block that does not exist":    foundAt(func(f *forgery) int64 { return f.truth.last + 1_000_000 }),
+		"a balance from a height that does not exist": func(f *forgery) {
+			edit(f.query(balanceQuery), func(r *coretypes.ResultABCIQuery) {
+				r.Response.Height, r.Response.Value = f.truth.last+1_000_000, []byte("rubbish")
+			})
+		},
+		"a false header with the true commit": func(f *forgery) {
+			edit(f.at("commit", f.height), func(r *coretypes.ResultCommit) { r.AppHash = make([]byte, 32) })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newForgery(t)
+			lie(f)
+			verdict, err := judge(f.record, true)
+			require.NoError(t, err)
+			require.NotEmpty(t, verdict.broken, "the verdict is that every promise was kept")
+		})
+	}
+}

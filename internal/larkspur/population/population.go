@@ -27,8 +27,8 @@ const (
 	// Lower numbers are left to the accounts that the genesis file lists.
 	firstAccountNumber = 1_000_000
 
-	// What an account and a record add to the state, in keys and values, rounded down.
-	accountBytes = 190
+	// AccountBytes is what an account adds to the state, in keys and values, rounded down. So is recordBytes of a record.
+	AccountBytes = 190
 	recordBytes  = 491
 
 	// A record must not compress to less than half, and 30 GB of them must fit a small disk. So half of each is
@@ -51,7 +51,7 @@ type Population struct {
 // New returns a population with enough records to bring its state to stateBytes.
 func New(seed, accounts, stateBytes uint64) Population {
 	p := Population{Seed: seed, Accounts: accounts, Balance: DefaultBalance}
-	if used := accounts * accountBytes; accounts > 0 && stateBytes > used {
+	if used := accounts * AccountBytes; accounts > 0 && stateBytes > used {
 		p.Records = (stateBytes - used + recordBytes - 1) / recordBytes
 	}
 	return p

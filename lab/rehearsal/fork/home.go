@@ -28,8 +28,10 @@ const (
 	chunkedFolder = "data/chunked.db"
 )
 
-// notState are the folders of a home that are the node's, or its operator's. Any other may hold state
-// that the application keeps beside its store, as CosmWasm does its code.
+// usualExtensions are where CosmWasm keeps the code of contracts, and of light clients.
+var usualExtensions = []string{"*wasm*", "data/*wasm*", "data/*/state/wasm"}
+
+// notState are the folders of a home that are the node's, or its operator's, whatever pattern matches them.
 var notState = []string{
 	"config", "cosmovisor", "data", "data?*", "backup*", "log*", "tmp", "lost+found", ".*", "*key*", "*secret*",
 	"data/blockstore.db", "data/state.db", "data/evidence.db", "data/tx_index.db", "data/cs.wal", "data/snapshots", "data/lost+found", "data/*key*",
@@ -66,7 +68,10 @@ func ReadHome(dir string) (*Home, error) {
 	}
 	var config struct {
 		GasPrices  string `toml:"minimum-gas-prices"`
-		Changeover struct{ Store string }
+		Changeover struct {
+			Store      string
+			Extensions []string `toml:"extension-folders"`
+		}
 	}
 	if text, err := os.ReadFile(filepath.Join(dir, "config", "app.toml")); err == nil {
 		_ = toml.Unmarshal(text, &config) // they are only hints
@@ -78,7 +83,7 @@ func ReadHome(dir string) (*Home, error) {
 	if !isDir(filepath.Join(dir, store)) {
 		return nil, fmt.Errorf("%s has no %s: name the home of a node that has run", dir, store)
 	}
-	h.GasPrices, h.Folders = config.GasPrices, stateFolders(dir, unused)
+	h.GasPrices, h.Folders = config.GasPrices, stateFolders(dir, unused, slices.Concat([]string{store}, usualExtensions, config.Changeover.Extensions))
 	h.files, err = h.list()
 	for _, f := range h.files {
 		h.Bytes += f.size
@@ -86,15 +91,22 @@ func ReadHome(dir string) (*Home, error) {
 	return h, err
 }
 
-func stateFolders(dir, unused string) (folders []string) {
+// stateFolders takes only folders in which a pattern finds something, since no list of the forms of a key could be whole.
+func stateFolders(dir, unused string, patterns []string) (folders []string) {
+	var named []string
+	for _, pattern := range patterns {
+		found, _ := fs.Glob(os.DirFS(dir), filepath.Clean(pattern)) // a node refuses a malformed one
+		named = append(named, found...)
+	}
 	config, _ := os.Stat(filepath.Join(dir, "config")) // a link may give it another name
 	for _, parent := range []string{"data", "."} {
 		entries, _ := os.ReadDir(filepath.Join(dir, parent)) // the store has been found, and nothing else is sure to be there
 		for _, entry := range entries {
 			folder := filepath.Join(parent, entry.Name())
 			matches := func(pattern string) bool { match, _ := filepath.Match(pattern, folder); return match }
+			isNamed := slices.ContainsFunc(named, func(path string) bool { return path == folder || strings.HasPrefix(path, folder+"/") })
 			info, err := os.Stat(filepath.Join(dir, folder))
-			if err == nil && info.IsDir() && !os.SameFile(info, config) && folder != unused && !slices.ContainsFunc(notState, matches) {
+			if err == nil && isNamed && info.IsDir() && !os.SameFile(info, config) && folder != unused && !slices.ContainsFunc(notState, matches) {
 				folders = append(folders, folder)
 			}
 		}

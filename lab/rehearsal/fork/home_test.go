@@ -24,7 +24,8 @@ func TestACopyHasTheStateAndNoKey(t *testing.T) {
 	const key = `{"priv_key": {"value": "secret"}}`
 	dir := homeWith(t, map[string]string{
 		"data/application.db/1.ldb": key, // anybody can put that in a memo
-		"data/blobs/1":              "state", "wasm/wasm/state/code": "state",
+		"data/blobs/1":              "state", "wasm/wasm/state/code": "state", "data/08-light-client/state/wasm/code": "state",
+		"config/app.toml": `changeover.extension-folders = ["data/blobs", "se*"]`,
 
 		"config/priv_validator_key.json": key, "keyring-file/me.info": "key", "mnemonic.txt": "key", "secrets/phrase": "key",
 		"wasm/left-here.json": key, "tls/server.pem": "-----BEGIN PRIVATE KEY-----", "data/priv_validator_state.json": "{}",
@@ -45,7 +46,7 @@ func TestACopyHasTheStateAndNoKey(t *testing.T) {
 		}
 		return err
 	}))
-	require.Equal(t, []string{"data/application.db/1.ldb", "data/blobs/1", "wasm/wasm/state/code"}, files)
+	require.Equal(t, []string{"data/08-light-client/state/wasm/code", "data/application.db/1.ldb", "data/blobs/1", "wasm/wasm/state/code"}, files)
 }
 
 func TestTheDataOfARunningNodeIsRefused(t *testing.T) {
@@ -87,4 +88,26 @@ func TestACopyReplacesOnlyAnEarlierCopy(t *testing.T) {
 
 func TestANodesHomeIsNeverRewritten(t *testing.T) {
 	require.ErrorContains(t, Rewrite(t.Context(), Order{Dir: homeWith(t, nil)}), "only a copy")
+}
+
+// A remote signer that runs beside its node keeps the consensus key in a form of its own, and not as CometBFT's JSON.
+func TestACopyHasNoKeyOfARemoteSigner(t *testing.T) {
+	dir := homeWith(t, map[string]string{
+		"data/application.db/1.ldb":        "state",
+		"tmkms/secrets/real-consensus.key": "nWGxne/9WmC6hEr0kuwsxERJxWl7MmkZcDusAxyuf2A=",
+		"signer/real-4_shard.json":         `{"pubKey": "CiA=", "privateShard": "nWGxne/9WmC6hEr0kuwsxERJxWl7MmkZcDusAxyuf2A=", "id": 1}`,
+		"scripts/mnemonic.txt":             "abandon abandon abandon abandon abandon abandon abandon abandon abandon abandon abandon about",
+	})
+	home, err := ReadHome(dir)
+	require.NoError(t, err)
+	copied := filepath.Join(t.TempDir(), "copy")
+	require.NoError(t, home.Copy(t.Context(), copied))
+	var files []string
+	require.NoError(t, fs.WalkDir(os.DirFS(copied), ".", func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			files = append(files, path)
+		}
+		return err
+	}))
+	require.Equal(t, []string{"data/application.db/1.ldb"}, files)
 }

@@ -1,5 +1,5 @@
 // Package home writes a node's home folder: its keys, genesis and settings.
-// The files name only what differs from the defaults.
+// The files name only what differs from the defaults, except for a team's own daemon.
 package home
 
 import (
@@ -14,6 +14,7 @@ import (
 	"strconv"
 	"strings"
 
+	cmtconfig "github.com/cometbft/cometbft/config"
 	cmtjson "github.com/cometbft/cometbft/libs/json"
 	"github.com/cometbft/cometbft/privval"
 	"github.com/pelletier/go-toml/v2"
@@ -55,14 +56,35 @@ func (n Node) Write(dir string) error {
 	if kept, absent := os.Stat(filepath.Join(dir, signState)); absent != nil || kept.Size() == 0 {
 		err = write(dir, signState, cmtjson.Marshal, privval.FilePVLastSignState{})
 	}
+	comet := n.cometConfig()
+	if n.Daemon != nil { // an application reads the file among its options, where a missing key is empty
+		defaults, failure := cometDefaults()
+		comet, err = overlay(defaults, comet), errors.Join(err, failure)
+	}
 	return errors.Join(
 		err,
 		write(dir, "config/genesis.json", verbatim, nil),
-		write(dir, "config/config.toml", toml.Marshal, n.cometConfig()),
+		write(dir, "config/config.toml", toml.Marshal, comet),
 		write(dir, "config/app.toml", toml.Marshal, n.appConfig()),
 		write(dir, "config/node_key.json", cmtjson.Marshal, n.NodeKey()),
 		write(dir, "config/priv_validator_key.json", cmtjson.Marshal, signer),
 	)
+}
+
+// cometDefaults reads CometBFT's whole default file, which it can only write to a disk.
+func cometDefaults() (defaults table, err error) {
+	dir, err := os.MkdirTemp("", "defaults")
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(dir)
+	path := filepath.Join(dir, "config.toml")
+	cmtconfig.WriteConfigFile(path, cmtconfig.DefaultConfig())
+	text, err := os.ReadFile(path)
+	if err == nil {
+		err = toml.Unmarshal(text, &defaults)
+	}
+	return defaults, err
 }
 
 func (n Node) cometConfig() table {

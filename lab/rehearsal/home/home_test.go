@@ -1,8 +1,10 @@
 package home
 
 import (
+	"path/filepath"
 	"testing"
 
+	"github.com/spf13/viper"
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/lab/rehearsal/layout"
@@ -31,4 +33,18 @@ func TestAFastNodeLeavesAnApplicationItsOwnMempool(t *testing.T) {
 		require.Equal(t, !own, switches["mempool"])
 		require.Equal(t, true, switches["consensus"])
 	}
+}
+
+// An application reads config.toml among its options, where a key that the file lacks is empty and not the default.
+// Gaia finds its chain's id in this way.
+func TestADaemonCanFindItsGenesisFileByItsOptions(t *testing.T) {
+	s, err := scenario.Parse("")
+	require.NoError(t, err)
+	dir, process := t.TempDir(), layout.New(s, layout.Host{Name: "local", Has: layout.Need{Cores: 1}}).Chain.Nodes[0]
+	require.NoError(t, Node{Process: process, Genesis: []byte("{}"), Daemon: &scenario.Daemon{}}.Write(dir))
+
+	options := viper.New()
+	options.SetConfigFile(filepath.Join(dir, "config", "config.toml"))
+	require.NoError(t, options.ReadInConfig())
+	require.FileExists(t, filepath.Join(dir, options.GetString("genesis_file")))
 }

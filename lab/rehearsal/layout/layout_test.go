@@ -99,3 +99,14 @@ func TestARetiredNodeHasAPeerInEverySetThatFollows(t *testing.T) {
 		}
 	}
 }
+
+// Every node stores every account, however small `state` is. A run that cannot fit must be refused before it starts.
+func TestTheNeedForDiskCountsTheAccounts(t *testing.T) {
+	const accounts, leastBytesEach = 200_000_000, 20 // an address alone
+	s, err := scenario.Parse(``, "chain.accounts=200_000_000")
+	if err != nil {
+		return // to refuse more accounts than the state has room for is right too
+	}
+	host := Host{Name: "only"}
+	require.Greater(t, New(s, host).Need(host.Name).DiskBytes, float64(accounts*leastBytesEach))
+}

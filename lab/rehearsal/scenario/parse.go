@@ -6,8 +6,11 @@ import (
 	"slices"
 	"time"
 
+	cmttypes "github.com/cometbft/cometbft/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/pelletier/go-toml/v2"
+
+	"example.org/changeover/internal/larkspur/population"
 )
 
 // Parse reads a scenario from TOML text, with some keys changed by settings such as
@@ -47,6 +50,7 @@ func Parse(text string, settings ...string) (Scenario, error) {
 	if err := s.check(); err != nil {
 		return Scenario{}, err
 	}
+	s.Chain.StateBytes = max(s.Chain.StateBytes, int64(s.Chain.Accounts)*population.AccountBytes)
 	if s.Limit == 0 {
 		s.Limit = s.defaultLimit()
 	}
@@ -188,6 +192,10 @@ func (s Scenario) check() error {
 	}
 	refuse(s.Hub.Shared > min(s.Chain.Validators, s.Hub.Validators),
 		"hub.shared: %d is more than the %d validators of the smaller set", s.Hub.Shared, min(s.Chain.Validators, s.Hub.Validators))
+	const headerAndATx, perSignature = 4_000, 128
+	least := int64(headerAndATx + perSignature*max(s.Chain.Validators, s.Hub.Validators))
+	refuse(s.Chain.BlockBytes != 0 && (s.Chain.BlockBytes < least || s.Chain.BlockBytes > cmttypes.MaxBlockSizeBytes),
+		"chain.block_bytes: want %d to %d, got %d", least, cmttypes.MaxBlockSizeBytes, s.Chain.BlockBytes)
 	refuse(s.Links.Ordered > s.Links.Chains,
 		"links.ordered: %d is more than the %d linked chains", s.Links.Ordered, s.Links.Chains)
 	refuse(s.Links.V2 > s.Links.Chains,

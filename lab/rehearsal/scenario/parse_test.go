@@ -113,3 +113,18 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+// What can never run is bad input, and is said before anything starts.
+func TestAScenarioThatCannotRunIsRefused(t *testing.T) {
+	_, err := Parse(``, `chain.block_bytes="50KB"`)
+	require.NoError(t, err)
+	for name, setting := range map[string]string{
+		"a block larger than CometBFT allows": `chain.block_bytes="1GB"`,
+		"a block too small for its header":    `chain.block_bytes="1KB"`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			_, err := Parse(``, setting)
+			require.Error(t, err)
+		})
+	}
+}
