@@ -5,8 +5,8 @@
 **Cause.** A node was compared only with the highest height that it had itself reached.
 
 **Fix.** Each of the three is held against the chain. A state is too old once the second block after it has been known for 10 s, if a fault stopped or cut off the node in that time, and otherwise for 30 s.
-It goes by the second block because the first may be known only to nodes that then died. Stock nodes are listed as unchecked.
+It goes by the second block because the first may be known only to nodes that then died. Being cut off is no excuse. Stock nodes are listed as unchecked.
 
-**Test.** `TestANodeThatComesBackMustReachTheChainBeforeAnswering`.
+**Tests.** `TestANodeThatComesBackMustReachTheChainBeforeAnswering`, `TestBeingCutOffIsNoExcuseForAnOldState`.
 
 **Cost.** None. The limits are wider than the node's own few seconds, so that a busy machine raises no alarm. `lab/review` has the tighter ones.

@@ -160,7 +160,10 @@ func (a *auditor) tipAtEndOfLoad(chain *history.Chain) int64 {
 
 // finalState returns a proven value from after the end of load, and fails the check if there is none.
 func (a *auditor) finalState(chain *history.Chain, key history.Key, what any) *history.Answer {
-	const provableLag = 3 // a node at the tip may trail by two blocks, and cannot prove its last
+	provableLag := int64(1) // no node can prove its last block
+	if a.Halted(chain) {
+		provableLag += 2 // those that had the last two may be gone
+	}
 	answer := chain.LastProven(key)
 	if answer != nil && answer.Response.Height >= a.tipAtEndOfLoad(chain)-provableLag {
 		return answer

@@ -44,8 +44,6 @@ func (a *auditor) isStale(node string, height int64, t time.Time) bool {
 	case outdated.Length() <= allowed+allowance:
 	case a.IsStock(node):
 		a.caveatf("A node on stock CometBFT answered from an old state, as it does while it catches up.")
-	case !a.AtWork(node, t):
-		a.caveatf("A node that was cut off answered from an old state.")
 	default:
 		return true
 	}

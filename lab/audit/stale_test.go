@@ -47,3 +47,18 @@ func TestANodeThatComesBackMustReachTheChainBeforeAnswering(t *testing.T) {
 		require.True(t, s.fails("1.7"), "a bare \"not found\" passed, %s after the transaction was saved", back.Sub(payment.Saved).Round(time.Second))
 	})
 }
+
+func TestBeingCutOffIsNoExcuseForAnOldState(t *testing.T) {
+	s := newSpecimen(t)
+	const had = 30
+	cut := s.main().SeenAt(had)
+	s.drop(func(e record.Entry) bool { return e.Node == "old0" && e.Status != nil && e.At.After(cut) })
+	s.inject("partition", []string{"old0"}, cut, 0)
+	ready := func(after time.Duration) {
+		s.add(record.Entry{At: cut.Add(after), Node: "old0", Status: &record.Status{Stage: record.StageReady, Height: had, AppHash: s.main().RootAfter(had)}})
+	}
+	ready(5 * time.Second)
+	require.False(t, s.fails("1.7"), "it cannot know so soon")
+	ready(15 * time.Second)
+	require.True(t, s.fails("1.7"))
+}

@@ -32,13 +32,17 @@ func (r *portRaid) every(pause time.Duration, act func()) {
 func (r *portRaid) delivered() { r.tally.add(r.attack.name, 1) }
 
 // share is how many connections this stranger opens, of so many that the band must between them: no fewer than least, since
-// a node that has more strangers has more room. Neither it nor the rehearsal's proxies must run out of descriptors.
+// a node that has more strangers has more room. Short of full volume, neither it nor the rehearsal's proxies must run out of descriptors.
 func (r *portRaid) share(total, least int) int {
 	const mostForOneAttack, sparedForProxies = 1500, 20
+	each := func() int { return max(least, (total+r.band.Size-1)/r.band.Size) }
+	if !r.volume.spares {
+		return each()
+	}
 	if r.node.Proxied {
 		total, least = total/sparedForProxies, 1
 	}
-	return max(1, min(max(least, (total+r.band.Size-1)/r.band.Size), mostForOneAttack/len(r.Nodes)))
+	return max(1, min(each(), mostForOneAttack/len(r.Nodes)))
 }
 
 // hold keeps so many connections open. On each it says opening, and then reads nothing and writes drip every few

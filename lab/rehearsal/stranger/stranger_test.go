@@ -121,3 +121,11 @@ func TestEveryAttackHasAFileOfItsName(t *testing.T) {
 	require.ElementsMatch(t, expected, files)
 	require.ErrorContains(t, CheckNames([]string{"garbage", "rubbish"}), `"rubbish"`)
 }
+
+func TestFullVolumeSparesNoConnections(t *testing.T) {
+	for full, wanted := range map[bool]int{false: 50, true: 1000} {
+		band := behaviour.Band{Size: 1}
+		raid := &portRaid{campaign: &campaign{stranger: &stranger{Config: Config{Nodes: make([]Node, 8)}}, band: band, volume: volumeOf(full, band)}, node: Node{Proxied: true}}
+		require.Equal(t, wanted, raid.share(1000, 40))
+	}
+}

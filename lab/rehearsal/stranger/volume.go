@@ -12,6 +12,7 @@ type volume struct {
 	stretch        float64 // of every pause
 	echoes         bool    // it answers each message that sets an attack off, such as a vote
 	inTurns        bool    // it floods a node only while [Node.flooded]
+	spares         bool    // it opens no more connections than a usual limit on descriptors allows
 	heavyAttackers int
 	parkedPause    time.Duration // between batches of the forgeries that heartbeats are parked behind
 	redialPause    time.Duration // of the connections that it holds
@@ -26,7 +27,7 @@ func volumeOf(full bool, band behaviour.Band) volume {
 	}
 	const atFullRate = 8
 	return volume{
-		stretch: max(1, float64(band.Size)/atFullRate), echoes: band.Rank < atFullRate, inTurns: true, heavyAttackers: 1,
+		stretch: max(1, float64(band.Size)/atFullRate), echoes: band.Rank < atFullRate, inTurns: true, spares: true, heavyAttackers: 1,
 		parkedPause: 8 * time.Millisecond, redialPause: time.Second, briefPause: 700 * time.Millisecond,
 	}
 }
