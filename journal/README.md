@@ -331,10 +331,12 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [A2. A wrapped staking module halted the chain at the swap](bug-A2-other-set.md)
 - [A3. A chain on which every payment failed after the switch passed](bug-A3-failed-payments-passed.md)
 - [A4. The conformance test passed applications that fail at the switch](bug-A4-conformance.md)
+- [A5. Gaia could not be rehearsed](bug-A5-daemon-missed-its-genesis.md)
 - [A6. Adding a provider later stopped the chain at that upgrade](bug-A6-provider-later.md)
 - [A7. The route `consumer` took over other ports](bug-A7-ports.md)
 - [A8. The default `extension-folders` missed Gaia's light clients](bug-A8-light-client-folders.md)
 - [A9. `Load` could move x/distribution ahead of x/mint](bug-A9-turn.md)
+- [A10. `--state` copied a remote signer's key](bug-A10-signers-key-copied.md)
 - [A11. Couriers served a dead client that bore the provider's name](bug-A11-a-dead-client-of-the-provider.md)
 - [C1. One answer from an endpoint crashed the courier](bug-C1-panics-from-an-endpoint.md)
 - [C2. A stranger's client whose trust level overflows emptied the account](bug-C2-overflowing-trust-level.md)
@@ -355,8 +357,22 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [C17. The headline sent away validators of the new set](bug-C17-who-may-leave.md)
 - [C18. `propose plan --patience 0s` wrote two minutes](bug-C18-a-patience-of-zero.md)
 - [U1. A clean restart turned the live checks off](bug-U1-clean-restart-excused.md)
+- [U2. A node that came back could serve stale state, and 1.7 passed](bug-U2-stale-answers-passed.md)
 - [U3. False results from an honest node passed](bug-U3-false-results.md)
 - [U4. A fork that showed only in precommits passed](bug-U4-fork-in-precommits.md)
+- [U5. Only one node had to serve header L](bug-U5-one-node-served-l.md)
+- [U6. A lasting `slow` or `throttle` turned off 6.1 and `comeback`](bug-U6-slow-excused-everything.md)
+- [U7. A record whose load stopped early passed](bug-U7-load-cut-short.md)
+- [U8. Any fault gave a stall a window of its own in 4.3](bug-U8-any-fault-opened-a-window.md)
+- [U9. One dishonest key excused any stall at L+1](bug-U9-dishonest-key-excused-a-stall.md)
+- [U10. A stall at the end forgave every yes that was lost before it](bug-U10-stall-forgave-a-lost-yes.md)
+- [U11. `equivocate` on a relayer excused its links](bug-U11-equivocating-relayer.md)
+- [U12. `changeover-review` passed three kinds of lie](bug-U12-review-passed-lies.md)
+- [U13. Scenarios that could never run were not refused](bug-U13-hopeless-scenarios.md)
+- [U14. A damaged manifest panicked the audit](bug-U14-damaged-manifest.md)
+- [U15. A panic never changed the verdict](bug-U15-panic-left-the-verdict.md)
+- [U16. Whether a validator voted again was not checked](bug-U16-mute-validator-passed.md)
+- [U17. A liar and a dead node left "no quorum" while blocks went on](bug-U17-liars-left-no-quorum.md)
 - [K1. Many accounts use up the budget for packets](bug-K1-many-accounts.md)
 - [K2. A block that was never indexed was lost once its state was pruned](bug-K2-unindexed-and-pruned.md)
 - [K3. Nothing was carried over a connection with a delay](bug-K3-a-connection-with-a-delay.md)

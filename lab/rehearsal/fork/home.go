@@ -29,7 +29,7 @@ const (
 )
 
 // usualExtensions are where CosmWasm keeps the code of contracts, and of light clients.
-var usualExtensions = []string{"*wasm*", "data/*wasm*", "data/*/state/wasm"}
+var usualExtensions = []string{"*wasm*", "data/*wasm*", "*/state/wasm", "data/*/state/wasm"}
 
 // notState are the folders of a home that are the node's, or its operator's, whatever pattern matches them.
 var notState = []string{
