@@ -384,3 +384,4 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [K10. A standard node once stood still for 30 s in block sync](bug-K10-block-sync-stands-still.md)
 - [K11. Full blocks left no room for heartbeats](bug-K11-full-blocks.md)
 - [K12. Nothing checked that `Ordinary.Install` comes last](bug-K12-ordinary-last.md)
+- [K14. Tests had been made milder](bug-K14-milder-tests.md)

@@ -7,7 +7,7 @@ had already hidden a real bug: nodes that skipped block sync dropped every peer 
 |---|---|---|
 | Who must come back? | Every honest node; the last set's validators | The validators, since 4.7 rests on them. No promise covers the others, so they are only reported. |
 | How soon? | A fixed time; for as long as it makes progress; by the size of the state | By the size. Progress cannot be seen between the last chunk and the first block. The price is that at 30 GB the time is 16 minutes, so in the target's scenario this is only a figure. |
-| Does a panic fail the run? | Yes; no | No. A stock node on a corrupted disk is bound to panic, and no promise forbids it. It is printed above the verdict. |
+| Does a panic fail the run? | Yes; no | No. A stock node on a corrupted disk is bound to panic, and no promise forbids it. It is printed above the verdict. [A fatal one now does](bug-U15-panic-left-the-verdict.md). |
 | Is "send it again" a refusal? | Yes; no; count it apart | Apart, as `deferred`. The contract's `refused` is for a node that is caught up. |
 
 Seen once, on two hosts of one machine: a restarted validator that was then frozen by hand failed the run, a line planted in the second host's log was
