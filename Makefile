@@ -9,7 +9,7 @@ MODULES := . operator lab lab/wasmchain examples/adopter
 each = failed=; for module in $(MODULES); do (cd $$module && $(1)) || failed="$$failed $$module"; done; \
 	[ -z "$$failed" ] || { echo "Failed in:$$failed"; exit 1; }
 
-.PHONY: build bench baseline demo test unit adopter adoption wasmd wasmd-test e2e faults links review planted browser alerts interop pricefeed guides hermes verifiers spec lint tidy proto release clean
+.PHONY: build bench baseline demo test unit adopter adoption wasmd wasmd-test e2e faults power links review planted browser alerts interop pricefeed guides hermes verifiers spec lint tidy proto release clean
 
 # Go decides for itself which of our own binaries are stale.
 build: bin/interchain-security-pd
@@ -63,6 +63,11 @@ wasmd:
 wasmd-test: build wasmd
 	$(E2E) -tags slow ./e2e/wasmd
 	go test -count=1 -tags slow -run FarBehind ./node
+
+# Whole sets lose power amid their writes, with fresh seeds. Each takes about two and a half minutes of a core.
+SEEDS ?= 50
+power:
+	go test -count=1 -tags slow -parallel $(NETWORKS) -timeout 3h -run FreshSeeds ./node -args -seeds $(SEEDS)
 
 e2e: build adopter
 	$(E2E) -tags e2e ./e2e
