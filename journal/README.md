@@ -59,7 +59,7 @@ tried and dropped in that stretch, so their figures cannot be measured again. Th
 - [A great backlog](backlogs.md) clears at 330 to 366 packets a second from waking to the last, and at 280 with standard nodes, on a busy machine. On 8 shared cores it is 236, which passes `backlog.toml` with 4 s to spare. The aim is 400, and [the limit is the stock chain's lock](backlogs.md#the-limit-is-the-stock-chains-lock). An ordered channel's goes one transaction at a time, and its rate has not been measured.
 - A stranger with 250 accounts can use up [a courier's budget](rescue.md#not-done) for a day, [or with about 100 that send dear packets](bug-K1-many-accounts.md). Rescue has not been rehearsed with blocks slower than a second, or beside Hermes. [With 40 links](couriers-with-forty-links.md) it passed once, and no such run has been finished since the flaw that it showed was mended.
 - `hermes-alone` failed once, on 4 cores. At more than five blocks a second [Hermes falls ever further behind](hermes-falls-behind.md), until it asks for proofs from pruned states. Four acknowledgements were left undelivered.
-- No relayer of IBC v2 but our own has been run.
+- The archive [does not answer `tx`](bug-J19-tx-by-hash.md), so a relayer that asks by hash, as the one for IBC v2's bridge to Ethereum does, finds no packet from before a node joined. No relayer of IBC v2 but our own has been run.
 - While new nodes fetch state onto the validators' own disk, the slowest 1% of transactions [wait up to 3.4 times as long if that disk slows down](sharing-a-disk.md), where the aim is 1.5. `state-race.toml` met it in two runs of three, with a pacing of the import that did harm and has been taken back.
 - Over [a hundred handoffs](a-hundred-handoffs.md#what-is-left) a node's memory rises about as it does without them, but no run has been long enough for all its caches to fill. Three queries still read every past changeover or consumer.
 - The full-size run was made once, with fast nodes, on an earlier version, and so was the table against stock. On this code, [a tenth on 2-core nodes failed](full-size.md#two-cores-are-too-few), and none has been tried on larger ones. The most validators that it has had are 30 and 70.
@@ -287,8 +287,9 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [J16. Behind stock peers a node was never ready](bug-J16-behind-stock-peers.md)
 - [J17. Without `--peers`, the RPC server chose a listed peer](bug-J17-the-server-chose-a-listed-peer.md)
 - [J18. An RPC server could give false proposer priorities](bug-J18-false-proposer-priorities.md)
-- [J19. The archive did not answer `tx`](bug-J19-tx-by-hash.md)
+- [J19. The archive does not answer `tx`](bug-J19-tx-by-hash.md)
 - [J20. Small departures from a stock node](bug-J20-small-departures.md)
+- [J21. `tx` answered from the archive with only the packet events](bug-J21-half-of-the-events.md)
 - [V1. A backlog larger than a block stopped a courier for good](bug-V1-backlog-larger-than-a-block.md)
 - [V2. A courier's own gas estimate made it shun an innocent sender](bug-V2-own-gas-estimate.md)
 - [V3. Nodes that were cut off together served an old state as the latest](bug-V3-cut-off-together.md)

@@ -1,9 +1,9 @@
-# J19. The archive did not answer `tx`
+# J19. The archive does not answer `tx`
 
-**How it showed.** `tx_search` named a packet's transaction from before the node joined, and `tx` did not find it.
+**Still open.** `tx_search` names a packet's transaction from before the node joined, and `tx` says that its block is pruned.
 
-**Fix.** The archive has a table from hash to place, for proven transactions only. `tx` turns to it below the node's blocks, and shows the packet events alone.
+**What was tried.** A table from hash to place, for proven transactions only, which `tx` turned to below the node's blocks. It passed the test, and caused [J21](bug-J21-half-of-the-events.md), which is worse. So it was taken back.
 
-**Test.** `TestTheTransactionOfAnArchivedPacketIsFoundByItsHash`.
+**Why it stays.** An answer by hash must have all of the transaction's events. No header covers events, so a joiner can prove only the packets', by their commitments.
 
-**Cost.** 45 bytes for each such transaction. Those that an earlier version archived are not in the table.
+**Test.** `TestTheTransactionOfAnArchivedPacketIsFoundByItsHash`, marked as known.

@@ -140,6 +140,9 @@ func (s *chainState) execute(tx []byte, block *abci.ResponseFinalizeBlock) *abci
 	switch verb {
 	case "send":
 		emit(&result.Events, packetOf(false, sequence))
+	case "pay-and-send":
+		result.Events = append(result.Events, abci.Event{Type: "transfer", Attributes: []abci.EventAttribute{{Key: "amount", Value: "5stake"}}})
+		emit(&result.Events, packetOf(false, sequence))
 	case "send-later":
 		emit(&block.Events, packetOf(false, sequence))
 	case "clear":

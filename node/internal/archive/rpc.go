@@ -21,7 +21,7 @@ func (a *Archive) Serve(routes rpccore.RoutesMap, env *rpccore.Environment) *rpc
 	deep := *env
 	deep.BlockStore = deepBlocks{env.BlockStore, a}
 	deep.StateStore = deepStates{env.StateStore, env.BlockStore, a}
-	deep.TxIndexer = deepTxIndex{env.TxIndexer, env.BlockStore, a}
+	deep.TxIndexer = deepTxIndex{env.TxIndexer, a}
 	deep.BlockIndexer = deepBlockIndex{env.BlockIndexer, a}
 	h := handlers{archive: a, stock: env, deep: &deep}
 
@@ -30,7 +30,6 @@ func (a *Archive) Serve(routes rpccore.RoutesMap, env *rpccore.Environment) *rpc
 	routes["validators"] = rpcserver.NewRPCFunc(deep.Validators, "height,page,per_page", rpcserver.Cacheable("height"))
 	routes["blockchain"] = rpcserver.NewRPCFunc(h.blockchain, "minHeight,maxHeight", rpcserver.Cacheable())
 	routes["block_results"] = rpcserver.NewRPCFunc(h.quickBlockResults, "height", rpcserver.Cacheable("height"))
-	routes["tx"] = rpcserver.NewRPCFunc(deep.Tx, "hash,prove", rpcserver.Cacheable())
 	routes["tx_search"] = rpcserver.NewRPCFunc(h.quickTxSearch, "query,prove,page,per_page,order_by")
 	routes["block_search"] = rpcserver.NewRPCFunc(h.blockSearch, "query,page,per_page,order_by")
 	return &deep

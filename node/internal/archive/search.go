@@ -127,22 +127,7 @@ func (a *Archive) admit() error {
 // deepTxIndex adds the archive's transactions to the node's index, if it keeps one.
 type deepTxIndex struct {
 	txindex.TxIndexer
-	blocks  sm.BlockStore
 	archive *Archive
-}
-
-// Get turns to the archive only below the node's blocks. Above, the index is about to have the whole result.
-func (x deepTxIndex) Get(hash []byte) (*abci.TxResult, error) {
-	indexed, missing := x.TxIndexer.Get(hash)
-	if indexed != nil {
-		return indexed, missing
-	}
-	if at, err := x.archive.store.get(hashTable.key(hash)); err == nil && decodePlace(at).height < x.blocks.Base() {
-		if result, err := x.resultAt(decodePlace(at)); err == nil {
-			return result, nil
-		}
-	}
-	return nil, missing
 }
 
 func (x deepTxIndex) Search(ctx context.Context, q *query.Query) ([]*abci.TxResult, error) {
@@ -198,7 +183,7 @@ func (x deepTxIndex) resultAt(at place) (*abci.TxResult, error) {
 	if err != nil {
 		return nil, err
 	}
-	indexed, err := x.TxIndexer.Get(cmt.Tx(tx.Bytes).Hash())
+	indexed, err := x.Get(cmt.Tx(tx.Bytes).Hash())
 	if err == nil && indexed != nil && at == (place{indexed.Height, indexed.Index}) && emitted(packets, indexed.Result.Events) {
 		return indexed, nil
 	}

@@ -8,6 +8,8 @@ import (
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	cmt "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/knownbug"
 )
 
 // hermesQuery is the form in which Hermes asks for one packet.
@@ -63,6 +65,9 @@ func TestALateRelayerFindsUnclearedPackets(t *testing.T) {
 }
 
 func TestTheTransactionOfAnArchivedPacketIsFoundByItsHash(t *testing.T) {
+	if knownbug.Open(t, "J19") {
+		return
+	}
 	old := newChain(t, time.Hour).start()
 	old.submit([]byte("send 1"))
 	joiner := old.snapshot().start(old).complete()
@@ -71,4 +76,21 @@ func TestTheTransactionOfAnArchivedPacketIsFoundByItsHash(t *testing.T) {
 	require.EqualValues(t, cmt.Tx("send 1").Hash(), found[0].Hash)
 	_, err := joiner.rpc.Tx(t.Context(), found[0].Hash, false)
 	require.NoError(t, err, "tx_search has just named it")
+}
+
+// Whoever asks by hash is no relayer, and reads the events to learn who was paid. "Pruned" is a true answer. Half of the events is not.
+func TestATransactionThatIsFoundByItsHashHasAllItsEvents(t *testing.T) {
+	old, tx := newChain(t, time.Hour).start(), cmt.Tx("pay-and-send 1")
+	old.reach(old.submit(tx) + 1)
+	var whole *coretypes.ResultTx
+	eventually(t, "the index", func() bool {
+		whole, _ = old.rpc.Tx(t.Context(), tx.Hash(), false)
+		return whole != nil
+	})
+	require.Len(t, whole.TxResult.Events, 2)
+
+	joiner := old.snapshot().start(old).complete()
+	if found, err := joiner.rpc.Tx(t.Context(), tx.Hash(), false); err == nil {
+		require.Equal(t, whole.TxResult.Events, found.TxResult.Events)
+	}
 }

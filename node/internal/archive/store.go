@@ -20,7 +20,6 @@ const (
 	extentTable   table = 'a' // → Extent
 	blockTable    table = 'b' // height → Block
 	packetTable   table = 'e' // place, packet id → Packet
-	hashTable     table = 'h' // a proven transaction's hash → place
 	placeTable    table = 'p' // packet id → place
 	setTable      table = 's' // hash → Members
 	txTable       table = 't' // place → ProvenTx

@@ -4,8 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
-
-	cmt "github.com/cometbft/cometbft/types"
 )
 
 // A place is where in the chain an event was emitted.
@@ -117,23 +115,15 @@ func (c *change) putEmission(emission Emission) {
 	}
 }
 
-// putTx never lets a transaction that nothing proves take another's place, or be found by its hash.
+// putTx never lets a transaction that nothing proves take another's place.
 func (c *change) putTx(at []byte, tx *ProvenTx) {
-	if !tx.isWrapping() {
-		c.set(hashTable.key(cmt.Tx(tx.Bytes).Hash()), at)
-	} else if taken, err := c.store.db.Has(txTable.key(at)); taken || err != nil {
-		c.fail(err)
-		return
+	if tx.isWrapping() {
+		if taken, err := c.store.db.Has(txTable.key(at)); taken || err != nil {
+			c.fail(err)
+			return
+		}
 	}
 	c.write(txTable.key(at), tx)
-}
-
-func (c *change) dropTx(at place) {
-	tx, err := c.store.tx(at)
-	if c.fail(unlessNotHeld(err)); err == nil && tx != nil && !tx.isWrapping() {
-		c.delete(hashTable.key(cmt.Tx(tx.Bytes).Hash()))
-	}
-	c.delete(txTable.key(at.encode()))
 }
 
 // dropPackets removes packets, and each transaction that is left with none.
@@ -146,7 +136,7 @@ func (c *change) dropPackets(doomed map[place][]PacketID) {
 		held, err := c.store.packetsAt(at)
 		c.fail(err)
 		if len(held) == len(ids) {
-			c.dropTx(at)
+			c.delete(txTable.key(at.encode()))
 		}
 	}
 }
