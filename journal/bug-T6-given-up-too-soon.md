@@ -11,4 +11,4 @@ If it gave up its data for a snapshot that was then never imported, and no other
 
 **Cost.** Such a node restarts about every 35 s until a block or a state is on offer, and serves no blocks while it looks.
 
-**What is left.** The chunked store is still replaced where it lies, from the moment that a manifest is verified. If all who have the chunks then vanish, the node has no state until another is offered, or it replays from genesis. Damaged data is still set aside at once, and deleted only when the node is ready.
+**What is left.** [T16](bug-T16-given-up-for-a-manifest.md). Damaged data is still set aside at once, and deleted only when the node is ready.

@@ -3,16 +3,20 @@ package node_test
 import (
 	"context"
 	"errors"
+	"net/http"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/nodehooks"
 	"example.org/changeover/node"
 	"example.org/changeover/node/internal/disk"
+	"example.org/changeover/node/internal/statesync/swarm"
 )
 
 // noSnapshots offers none, like any node on stock IAVL with the SDK's default snapshot-interval of 0.
@@ -23,7 +27,17 @@ func (noSnapshots) ListSnapshots(context.Context, *abci.RequestListSnapshots) (*
 }
 
 func init() {
-	daemons["no-snapshots"] = nodehooks.Hooks{WrapApp: func(app abci.Application) abci.Application { return noSnapshots{app} }}
+	withoutSnapshots := func(app abci.Application) abci.Application { return noSnapshots{app} }
+	daemons["no-snapshots"] = nodehooks.Hooks{WrapApp: withoutSnapshots}
+	daemons["only-manifests"] = nodehooks.Hooks{WrapApp: withoutSnapshots, WrapSwarm: func(honest http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if strings.HasPrefix(r.URL.Path, swarm.PathChunks) || strings.HasPrefix(r.URL.Path, swarm.PathChangesets) {
+				http.NotFound(w, r)
+			} else {
+				honest.ServeHTTP(w, r)
+			}
+		})
+	}}
 }
 
 // One peer truthfully says that it has pruned the next block, and has no state to give. Another has the block, and may be late.
@@ -92,4 +106,29 @@ func TestANodeTakesBackTheStateThatItGaveUpForASnapshot(t *testing.T) {
 		sleeper.awaitReady(validator.status().Height)
 		require.Empty(t, sleeper.logLines("Starting from genesis", "damaged"))
 	})
+}
+
+func TestANodeKeepsItsStateFromAPeerThatGivesAManifestAndNoChunks(t *testing.T) {
+	nodes := newNetwork(t, 1, 1)
+	if knownbug.Open(t, "T16") {
+		return
+	}
+	validator, sleeper := nodes[0], nodes[1]
+	validator.kind, validator.keepBlocks, sleeper.keepBlocks = "only-manifests", 1, 1
+	settings := "[changeover]\nstore = 'chunked'\nswarm-port = 0\ncheckpoint-interval = 5\nkeep-changesets = '1ms'\nhold-blocks = '1ms'\n"
+	pruning := "pruning = 'custom'\npruning-keep-recent = '10'\npruning-interval = '10'\n"
+	require.NoError(t, os.WriteFile(validator.path("config", "app.toml"), []byte(pruning+settings), 0o600))
+	start(nodes...)
+	sleeper.awaitReady(3)
+	sleeper.awaitAnchor()
+	sleeper.stop()
+	left := validator.status().Height
+	validator.await("prune what the sleeper needs", func() bool {
+		status, err := validator.Status(t.Context())
+		return err == nil && status.SyncInfo.EarliestBlockHeight > left+1
+	})
+
+	start(sleeper)
+	sleeper.await("look for a state", func() bool { return sleeper.logLines("Fetching a checkpoint", "Cannot skip ahead") != "" })
+	require.NoDirExists(t, sleeper.path("data", "set-aside", disk.Blocks))
 }
