@@ -52,8 +52,9 @@ func replaceMempool(setup seam.Setup, parts *seam.Parts, config appSettings) (*m
 	limits, timers := setup.Comet.Mempool, setup.Comet.Consensus
 	limits.Type = cmtconfig.MempoolTypeNop
 	timers.CreateEmptyBlocks, timers.CreateEmptyBlocksInterval = true, 0 // CometBFT could not tell when there is something to put in one
-	pool, err := mempool.New(built.GetBaseApp(), setup.Codec,
-		mempool.Limits{Txs: limits.Size, Bytes: int(limits.MaxTxsBytes), TxBytes: limits.MaxTxBytes, BlockBytes: config.BlockBytes})
+	pool, err := mempool.New(built.GetBaseApp(), setup.Codec, mempool.Limits{
+		Txs: limits.Size, Bytes: int(limits.MaxTxsBytes), TxBytes: limits.MaxTxBytes, BlockBytes: config.BlockBytes, NoPadding: true,
+	})
 	if err != nil {
 		return nil, err
 	}

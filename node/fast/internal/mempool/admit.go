@@ -10,6 +10,7 @@ import (
 	"github.com/cometbft/cometbft/mempool"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
+	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 
 	"example.org/changeover/internal/wait"
 )
@@ -206,7 +207,15 @@ func (p *Pool) screen(tx []byte) error {
 	if p.Knows(IDOf(tx)) {
 		return mempool.ErrTxInCache
 	}
+	if p.limits.NoPadding && isPadded(tx) {
+		return Invalid{sdkerrors.ErrTxDecode.Wrap("its envelope has a repeated field, or is otherwise longer than it need be")}
+	}
 	return nil
+}
+
+func isPadded(tx []byte) bool {
+	var raw txtypes.TxRaw
+	return raw.Unmarshal(tx) == nil && len(raw.Signatures) > 0 && raw.Size() < len(tx)
 }
 
 func (p *Pool) largestTx(v *view) int {

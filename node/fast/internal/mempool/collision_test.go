@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -66,6 +67,18 @@ func TestAPaymentGetsNoYesBecauseItsNamesakeIsInABlock(t *testing.T) {
 	if m.isSafe(first) {
 		require.Contains(t, m.Txs(), first, "it got a yes, though no block has it and no node holds it")
 	}
+}
+
+func TestAStrangerCannotPutAPaddedCopyInAPaymentsPlace(t *testing.T) {
+	limits, payment := testLimits, pay(t, 1, 0)
+	limits.NoPadding = true
+	c := newChain(t, limits)
+	for _, padded := range [][]byte{restuffed(t, payment, 0), slices.Concat([]byte{0x8a, 0x00}, payment[1:])} { // the second has a longer tag
+		require.ErrorIs(t, c.Submit(padded), sdkerrors.ErrTxDecode)
+		require.ErrorIs(t, c.hear(padded, inFull), sdkerrors.ErrTxDecode)
+		require.ErrorIs(t, c.hear(padded, signatures), sdkerrors.ErrTxDecode)
+	}
+	c.submit(payment)
 }
 
 // BaseApp cannot tell a proposer's padded copy from the original, except that it costs more gas.

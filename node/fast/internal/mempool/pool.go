@@ -25,6 +25,9 @@ type Limits struct {
 	TxBytes    int
 	// BlockBytes is the size at which a proposal is full, whatever the chain would allow.
 	BlockBytes int
+	// NoPadding refuses a transaction whose envelope has bytes that the decoder skips. The signature does not cover them, so anyone
+	// could make such a copy of another's, which would use up its sequence under another hash, and might run out of gas.
+	NoPadding bool
 }
 
 // Pool is safe for concurrent use.
