@@ -313,6 +313,8 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [F10. `Ordinary` passed over an application's own rules](bug-F10-ordinary-rules.md)
 - [F11. One good signature vouched for a forged one](bug-F11-signature-cache.md)
 - [F12. Any client's simulation held up blocks for seconds](bug-F12-simulation.md)
+- [F13. A listed peer that lies brings about a false yes](bug-F13-lying-peer.md)
+- [F14. A proposer can void a payment by padding it](bug-F14-padding.md)
 - [F15. A sequence was called wrong while its predecessor was still in the log](bug-F15-predecessor-in-the-log.md)
 - [F16. The index gave false answers in two cases](bug-F16-index.md)
 - [F17. The service `ABCIQuery` went round the application's locks](bug-F17-abci-query.md)

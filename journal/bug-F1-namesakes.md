@@ -10,6 +10,6 @@ The channel is now `0x77`, so that an older node is spoken to as a stock one. On
 
 **Tests.** `TestABlockWithANamesakeDoesNotLeaveAnAccountsLineStuck`, `TestAPaymentGetsNoYesBecauseItsNamesakeIsInABlock`.
 
-**Cost.** An offer takes 34 bytes instead of 8, and the set of recent transactions four times the memory. Each commit reads one account for each of its transactions.
+**Cost.** An offer takes 34 bytes instead of 8, and the set of recent transactions and each peer's lists four times the memory. For that reason receipts keep track of only 32,768 of a stranger's offers. Each commit reads one account for each of its transactions.
 
 **On the way.** With an array in the message, every connection broke at its first message: CometBFT clones a message before it reads into it, and the generic merge panics on arrays. `Message` has its own `Merge`.

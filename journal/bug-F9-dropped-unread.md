@@ -8,4 +8,4 @@
 
 **Test.** `TestAnOfferThatWasDroppedUnreadIsCoveredByNoReceipt`.
 
-**Cost.** Those transactions get their yes with the block. A stranger's excess offers are sent back to it as doubts, and are kept until then, up to twice the mempool's size.
+**Cost.** Those transactions get their yes with the block. A stranger's excess offers are sent back to it as doubts, and are kept until then, up to 32,768.

@@ -175,7 +175,7 @@ func (r *Reactor) Receive(e p2p.Envelope) {
 		return
 	}
 	if !p.isHeard(message) {
-		p.unheard.add(message.Have, 2*r.pool.limits.Txs)
+		p.unheard.add(message.Have, r.mostTracked(p))
 		return
 	}
 	inboxTxs := make([]inboxTx, len(message.Txs))

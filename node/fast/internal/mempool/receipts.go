@@ -93,7 +93,7 @@ func (r *Reactor) isSafe(e *entry) bool {
 // hearCustody takes doubts before the receipt, which does not cover them. Neither is signed, so both
 // count only from a listed peer. It in turn passes on only what its own listed peers have told it.
 func (r *Reactor) hearCustody(p *peer, message *Message) {
-	r.doubt(p, p.account.add(batch{message.Have, message.Mark}, 2*r.pool.limits.Txs)...)
+	r.doubt(p, p.account.add(batch{message.Have, message.Mark}, r.mostTracked(p))...)
 	if !p.listed {
 		return
 	}
@@ -113,10 +113,18 @@ func (r *Reactor) hearCustody(p *peer, message *Message) {
 	}
 }
 
+// mostTracked bounds each list that is kept for the sake of a peer's receipts. A stranger's are a megabyte at most.
+func (r *Reactor) mostTracked(p *peer) int {
+	if p.listed {
+		return 2 * r.pool.limits.Txs
+	}
+	return min(2*r.pool.limits.Txs, 8*messageItems)
+}
+
 func (r *Reactor) doubt(p *peer, ids ...ID) {
 	if p.pulls && len(ids) > 0 {
-		p.doubtsLost = p.doubtsLost || len(p.doubts)+len(ids) > 2*r.pool.limits.Txs
-		p.doubts = appendUpTo(p.doubts, 2*r.pool.limits.Txs, ids...)
+		p.doubtsLost = p.doubtsLost || len(p.doubts)+len(ids) > r.mostTracked(p)
+		p.doubts = appendUpTo(p.doubts, r.mostTracked(p), ids...)
 		wait.Ring(p.soon)
 	}
 }
