@@ -147,5 +147,7 @@ func TestALiarAndADeadNodeExcuseNothingWhileBlocksAreMade(t *testing.T) {
 	nodes, at := s.nodesOf(s.handoff().NextSet), s.handoff().Seen.Add(time.Second)
 	s.inject("lie", nodes[:2], at, 0)
 	s.inject("kill", nodes[3:], at, 0)
+	losePayment(s)
 	require.True(t, s.fails("3.2"))
+	require.True(t, s.fails("4.1"))
 }

@@ -185,10 +185,13 @@ func (r *Run) goesOnWithLiars(chain *Chain, t time.Time) bool {
 	reachable := func(address verify.Address) bool {
 		return !slices.ContainsFunc(chain.NodesOf(address), func(node string) bool { return !r.withinReach(node, t) })
 	}
-	window := 10*time.Second + 3*r.Manifest.BlockTime
+	window := r.fewBlocks()
 	from := Earliest(t, r.Last.Add(-window))
 	return set.Quorum(reachable) && !r.SetAtWork(chain, set, t) && chain.TipAt(from.Add(window)) >= chain.TipAt(from)+3
 }
+
+// fewBlocks is ample time for three blocks, on a chain whose proposers are not all there.
+func (r *Run) fewBlocks() time.Duration { return 10*time.Second + 3*r.Manifest.BlockTime }
 
 // hasHonestQuorum goes by the faults alone.
 func (r *Run) hasHonestQuorum(chain *Chain, t time.Time) bool {

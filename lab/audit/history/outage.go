@@ -31,12 +31,24 @@ func (r *Run) traceOutages() {
 			r.addOutage(Span{span.From, save})
 			span.From = save
 		}
+		if span.To.After(r.End()) && r.goesOnWithLiars(r.Main, r.End()) { // the load is over, so only blocks can show it
+			span.To = r.lastResumed()
+		}
 		r.addOutage(span)
 	}
 	for _, leg := range r.Handoffs() {
 		r.excuseFalseClaims(leg)
 	}
 	slices.SortFunc(r.Outages, func(a, b Outage) int { return a.From.Compare(b.From) })
+}
+
+// lastResumed is when the chain's last unbroken run of blocks began.
+func (r *Run) lastResumed() time.Time {
+	height := r.Main.TipAt(r.End())
+	for height > r.Main.First && r.Main.SeenAt(height).Sub(r.Main.SeenAt(height-1)) < r.fewBlocks() {
+		height--
+	}
+	return r.Main.SeenAt(height)
 }
 
 func (r *Run) addOutage(span Span) {
