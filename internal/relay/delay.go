@@ -24,7 +24,7 @@ func (c *relayer) outwaitDelay(ctx context.Context, updates []sdk.Msg, since *ti
 	}
 	for wait.Sleep(ctx, delayPoll) {
 		connection, err := c.To.Chain.Connection(ctx, c.To.ConnectionID)
-		if err == nil && uint64(time.Since(*since)) >= connection.DelayPeriod {
+		if err != nil || uint64(time.Since(*since)) >= connection.DelayPeriod {
 			break
 		}
 	}

@@ -114,7 +114,8 @@ func (k *clientUpdater) visit(ctx context.Context, v view) {
 	if k.trouble.note(ctx, err) {
 		k.line.reportClient(k.standing.client, clientRisk(k.standing.client, k.now(), err))
 	}
-	if k.trouble%doubtAfter == 0 && riskOf(err).Cause == Refused { // our copy of a header may be spoiled where we do not look
+	// Our copy of a header may be spoiled where we do not look. But the next endpoint may be a slow one, so not just before a handoff.
+	if k.trouble%doubtAfter == 0 && riskOf(err).Cause == Refused && !v.imminent {
 		k.feed.doubt(v)
 	}
 	k.trouble.backOff(ctx, k.host)
