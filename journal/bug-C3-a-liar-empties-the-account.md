@@ -7,6 +7,7 @@ If that refuses something vital, each endpoint has a budget of its own, and the 
 the client cannot skip to the tip, or is near its expiry. Besides, a header is not believed to take over 3 million gas (10 at the last resort), and a client that seems not to have moved after an update is read elsewhere before it is paid for again.
 
 `TestALyingEndpointOfALinkCannotSpendMoreThanABudget`, `TestALyingEndpointOfTheChainCannotHaveEveryChangeOfPowerPaidFor`, `TestTheHandoffHeaderIsPaidForThoughALiarHasSpentAllThatItCan` and `TestDutiesHaveACommonBudgetAndThenOneForEachEndpoint` show it.
+At first only the sending of the provider's proofs kept to one endpoint, so a liar could still say that they were wanted and have an honest one charged. Now the whole step does: `TestAStepIsChargedToTheEndpointThatItRead`.
 
 **Cost.** L now waits for a write of the spending file. With the common budget spent it goes a block later, and not at all to a client that can skip it. Named clients' refreshes are limited to 200 million gas a day.
 The bound is the sum of the budgets, so an account that holds less can still be emptied by a liar.

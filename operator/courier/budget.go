@@ -103,6 +103,12 @@ func (b *budget) billFor(t terms, gas uint64, senders []string) (_ spending, cov
 	return bill, spent+gas <= limit
 }
 
+func (b *budget) refusedLately() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return time.Since(b.heldBack) < time.Minute
+}
+
 func (b *budget) report() {
 	b.mu.Lock()
 	t := b.terms()

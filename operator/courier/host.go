@@ -38,7 +38,7 @@ type host struct {
 	chain  *ibcclient.Chain
 	sender ibcclient.Submitter
 	// forDuties is sender within a budget, for what passes between the chain and its provider. Only those two have it.
-	forDuties ibcclient.Submitter
+	forDuties *dutySender
 	price     sdk.DecCoin
 	funds     funds
 }

@@ -32,8 +32,23 @@ type dutySender struct {
 	turns      atomic.Uint32
 }
 
+type stepKey struct{ sender *dutySender }
+
+// step is for work whose messages a simulation passes even when they are not wanted. Once the common budget has refused,
+// all of the step goes through one endpoint, so that the one which says that they are wanted is the one that is charged.
+func (s *dutySender) step(ctx context.Context) context.Context {
+	from := s.common
+	if s.common.refusedLately() {
+		ctx, from = s.lastResort.turn(ctx, s.turns.Add(1))
+	}
+	return context.WithValue(ctx, stepKey{s}, from)
+}
+
 // Submit implements [ibcclient.Submitter].
 func (s *dutySender) Submit(ctx context.Context, msgs ...sdk.Msg) (*ibcclient.Receipt, error) {
+	if from, chosen := ctx.Value(stepKey{s}).(*budget); chosen {
+		return s.submit(ctx, from, msgs)
+	}
 	receipt, err := s.submit(ctx, s.common, msgs)
 	if errors.Is(err, relay.ErrOverBudget) {
 		alone, own := s.lastResort.turn(ctx, s.turns.Add(1))

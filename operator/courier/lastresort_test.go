@@ -1,9 +1,11 @@
 package courier
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"strconv"
+	"sync/atomic"
 	"testing"
 
 	sdk "github.com/cosmos/cosmos-sdk/types"
@@ -44,22 +46,53 @@ func TestTheHandoffHeaderIsPaidForThoughALiarHasSpentAllThatItCan(t *testing.T) 
 	require.Less(t, gas, int64(headerGas), "it was paid for more than once")
 }
 
+func dutySenderAt(t *testing.T, chain *ibcclienttest.Chain, rpc ...string) (*treasury, *dutySender) {
+	payer, err := dial(endpoints(t, chain.ID(), fundedKey, rpc...), func(a *ibcclient.Account) ibcclient.Submitter { return a })
+	require.NoError(t, err)
+	treasury := newTreasury("", &feed{chain: chain.Chain}, &statusBoard{log: slog.New(slog.DiscardHandler)})
+	return treasury, treasury.forDuties(payer)
+}
+
+func payItself(ctx context.Context, sender ibcclient.Submitter) error {
+	_, err := sender.Submit(ctx, &banktypes.MsgSend{FromAddress: sender.Address(), ToAddress: sender.Address(), Amount: sdk.NewCoins(sdk.NewInt64Coin(ibcclienttest.Denom, 1))})
+	return err
+}
+
 func TestDutiesHaveACommonBudgetAndThenOneForEachEndpoint(t *testing.T) {
 	t.Parallel()
 	chain := ibcclienttest.Start(t, "alder-1")
-	hosts, err := dialAll(Config{Chain: endpoints(t, chain.ID(), fundedKey, chain.RPC)}, func(a *ibcclient.Account) ibcclient.Submitter { return a })
-	require.NoError(t, err)
-	treasury := newTreasury("", &feed{chain: chain.Chain}, &statusBoard{log: slog.New(slog.DiscardHandler)})
-	sender := treasury.forDuties(hosts[0])
-	pay := func() error {
-		_, err := sender.Submit(t.Context(), &banktypes.MsgSend{FromAddress: sender.Address(), ToAddress: sender.Address(), Amount: sdk.NewCoins(sdk.NewInt64Coin(ibcclienttest.Denom, 1))})
-		return err
-	}
+	treasury, sender := dutySenderAt(t, chain, chain.RPC)
 	for _, whose := range []string{"", ", on the word of endpoint 1"} {
 		name := "alder-1: gas for the provider channel" + whose
-		require.NoError(t, pay())
+		require.NoError(t, payItself(t.Context(), sender))
 		require.Positive(t, treasury.book.spent(name))
 		treasury.book.enter(name, spending{Gas: defaultDailyGas})
 	}
-	require.ErrorIs(t, pay(), relay.ErrOverBudget)
+	require.ErrorIs(t, payItself(t.Context(), sender), relay.ErrOverBudget)
+}
+
+// The first endpoint stands for one that says in every step that a proof is wanted.
+func TestAStepIsChargedToTheEndpointThatItRead(t *testing.T) {
+	t.Parallel()
+	chain := ibcclienttest.Start(t, "alder-1")
+	var read atomic.Bool
+	liar := inFrontOf(t, chain.RPC, func(q *question) any {
+		if q.Method == "header" {
+			read.Store(true)
+		}
+		return nil
+	})
+	treasury, sender := dutySenderAt(t, chain, liar, chain.RPC)
+	const name = "alder-1: gas for the provider channel"
+	treasury.book.enter(name, spending{Gas: defaultDailyGas})
+	for range 6 {
+		step := sender.step(t.Context())
+		_, err := sender.lastResort.chain.Latest(step)
+		require.NoError(t, err)
+		if read.Swap(false) {
+			_ = payItself(step, sender)
+		}
+	}
+	require.Positive(t, treasury.book.spent(name+", on the word of endpoint 1"))
+	require.Zero(t, treasury.book.spent(name+", on the word of endpoint 2"))
 }

@@ -21,11 +21,8 @@ import (
 // and again whenever half the allowed silence has gone by, which also shows that the provider is running.
 func (e *providerRelayer) proveNewest(ctx context.Context, state providertypes.ConsumerRecord) error {
 	tip, err := e.provider.chain.Latest(ctx)
-	if err != nil || !tip.Time.After(state.ProveAfter) {
+	if err != nil || !proofIsDue(state, tip.Time) {
 		return err
-	}
-	if state.NewestAt != nil && tip.Time.Sub(*state.NewestAt) < state.Terms.Silence()/2 {
-		return nil
 	}
 	if long := e.longQueues[state.Id]; tip.Height <= long.epoch && time.Since(long.read) < rereadLongQueue {
 		return long.risk()
@@ -35,7 +32,7 @@ func (e *providerRelayer) proveNewest(ctx context.Context, state providertypes.C
 		return err
 	}
 	at, updates, err := e.link.ToA().Anchor(ctx, tip.Height)
-	if err != nil {
+	if err != nil || !proofIsDue(state, at.Time) { // the chain will check this header's time, and nobody has checked the tip's
 		return err
 	}
 
@@ -58,6 +55,10 @@ func (e *providerRelayer) proveNewest(ctx context.Context, state providertypes.C
 		return err
 	}
 	return e.submit(ctx, "proved that the chain has the provider's newest set", updates, msg)
+}
+
+func proofIsDue(state providertypes.ConsumerRecord, onProvider time.Time) bool {
+	return onProvider.After(state.ProveAfter) && (state.NewestAt == nil || onProvider.Sub(*state.NewestAt) >= state.Terms.Silence()/2)
 }
 
 // A queue that is too long to prove may be megabytes, and only an epoch empties it.

@@ -65,7 +65,7 @@ func (e *providerRelayer) run(ctx context.Context) {
 	e.feed.each(ctx, func(view) {
 		for moved := true; moved; {
 			// A step that waits for a stalled chain must not hide that from the operator.
-			step, cancel := context.WithTimeout(ctx, stepTimeout)
+			step, cancel := context.WithTimeout(e.chain.forDuties.step(ctx), stepTimeout)
 			var err error
 			moved, err = e.advance(step)
 			cancel()
@@ -206,7 +206,8 @@ func (e *providerRelayer) attach(ctx context.Context, state providertypes.Consum
 		}
 		running.stop()
 	}
-	e.relays[connectionID] = relaying{*link, inBackground(context.WithoutCancel(ctx), func(ctx context.Context) { e.carryPackets(ctx, link) })}
+	// It outlasts the step, and must not keep to the step's endpoint.
+	e.relays[connectionID] = relaying{*link, inBackground(context.Background(), func(ctx context.Context) { e.carryPackets(ctx, link) })}
 	return true, nil
 }
 

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/relay"
 	"example.org/changeover/internal/wait"
 )
@@ -52,7 +51,7 @@ func (t *treasury) forLastResort(payer *host, purpose string, limit uint64) *las
 }
 
 // forDuties is for proofs, set updates and evidence. No stranger can cause them, but an endpoint can say that they are wanted.
-func (t *treasury) forDuties(payer *host) ibcclient.Submitter {
+func (t *treasury) forDuties(payer *host) *dutySender {
 	const purpose = "the provider channel"
 	limit := cmp.Or(payer.config.DailyGas, defaultDailyGas)
 	common := t.open(payer, "gas for "+purpose, 0, func(name string) terms { return terms{name, limit} })
