@@ -182,4 +182,11 @@ func firstToAnswer(ctx context.Context, servers []string, limit time.Duration, a
 }
 
 // distinct is needed since config.toml must name a lone server twice.
-func distinct(servers []string) []string { return slices.Compact(slices.Clone(servers)) }
+func distinct(servers []string) (once []string) {
+	for _, server := range servers {
+		if !slices.Contains(once, server) {
+			once = append(once, server)
+		}
+	}
+	return once
+}

@@ -1,7 +1,6 @@
 package join
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -16,16 +15,20 @@ import (
 
 const (
 	lightTimeout = 30 * time.Second
-	// Once one server has answered, the others have a grace. One that misses it is not
+	// In haste, the others have a grace once one server has answered. One that misses it is not
 	// waited for during benchTime, and then has a longer one, in case it is only far away.
 	firstGrace, longestGrace = 2 * time.Second, 8 * time.Second
 	benchTime                = time.Minute
 )
 
-var errFork = errors.New("two RPC servers show different blocks that the chain's validators have signed")
+// pace says whether the slower servers are waited for. A forger is always the fastest, since it need not search for a
+// handoff. So haste is only for what guides a download, and never for the answer that the node is to start from.
+type pace bool
+
+const hasty, patient pace = true, false
 
 // lightClient has each server prove its own answer from the trusted block, so one
-// that is down, or lies, is in no other's way. Those that do prove one must agree.
+// that is down is in no other's way. Those that do prove one must agree.
 //
 // CometBFT's light.Client is not used. It needs two servers at once, and below the trusted height it lets one complete another's lie.
 type lightClient struct {
@@ -67,13 +70,11 @@ type answer struct {
 }
 
 // ask returns at least one answer, in the order of the servers.
-func (l *lightClient) ask(ctx context.Context, question func(context.Context, *server) answer) (proven []answer, failures error) {
+func (l *lightClient) ask(ctx context.Context, pace pace, question func(context.Context, *server) answer) (proven []answer, failures error) {
 	if err := l.dial(); err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, lightTimeout)
-	defer cancel()
-	for _, a := range l.gather(ctx, question) {
+	for _, a := range l.gather(ctx, pace, question) {
 		if a.err == nil {
 			a.err = l.crossCheck(ctx, a)
 		}
@@ -90,9 +91,9 @@ func (l *lightClient) ask(ctx context.Context, question func(context.Context, *s
 }
 
 // gather asks all the servers at once, and returns when none is at work any more.
-func (l *lightClient) gather(ctx context.Context, question func(context.Context, *server) answer) []answer {
+func (l *lightClient) gather(ctx context.Context, pace pace, question func(context.Context, *server) answer) []answer {
 	answers, done := make([]answer, len(l.dialled)), make([]chan struct{}, len(l.dialled))
-	asking, stop := context.WithCancel(ctx)
+	asking, stop := context.WithTimeout(ctx, lightTimeout)
 	defer stop()
 	succeeded := make(chan bool, len(l.dialled))
 	for i, s := range l.dialled {
@@ -106,7 +107,7 @@ func (l *lightClient) gather(ctx context.Context, question func(context.Context,
 		}()
 	}
 	for range l.dialled {
-		if <-succeeded {
+		if <-succeeded && pace == hasty {
 			break
 		}
 	}
@@ -132,27 +133,6 @@ func (l *lightClient) gather(ctx context.Context, question func(context.Context,
 	return answers
 }
 
-// crossCheck holds an answer against what the other servers have proven. Validators who have
-// left can still sign a block that follows from the trusted one, but not one that follows from a later.
-func (l *lightClient) crossCheck(ctx context.Context, a answer) (err error) {
-	defer admit.Recover(&err)
-	a.from.forget()
-	for _, other := range l.dialled {
-		switch known := other.verified.atOrBelow(a.block.Height); {
-		case other == a.from || known == nil || known.Height <= l.trust.Height:
-		case known.Height == a.block.Height:
-			if !bytes.Equal(known.Hash(), a.block.Hash()) {
-				return fmt.Errorf("%w, at height %d: the other is %s", errFork, known.Height, other.address)
-			}
-		case !light.HeaderExpired(known.SignedHeader, l.trust.Period, time.Now()):
-			if err := a.from.climb(ctx, known, a.block); err != nil {
-				return fmt.Errorf("its block %d does not follow from block %d of %s: %w", a.block.Height, known.Height, other.address, err)
-			}
-		}
-	}
-	return nil
-}
-
 // unverifiedHeaders returns as many as some server will give, from a height downwards.
 func (l *lightClient) unverifiedHeaders(ctx context.Context, top, count int64) []*cmttypes.Header {
 	l.turn++ // or a server that lies would always have the only word
@@ -165,7 +145,7 @@ func (l *lightClient) unverifiedHeaders(ctx context.Context, top, count int64) [
 }
 
 func (l *lightClient) tip(ctx context.Context) (*cmttypes.Header, error) {
-	answers, err := l.ask(ctx, func(ctx context.Context, s *server) (a answer) {
+	answers, err := l.ask(ctx, hasty, func(ctx context.Context, s *server) (a answer) {
 		a.block, a.err = s.tip(ctx)
 		return a
 	})
@@ -185,7 +165,7 @@ func (l *lightClient) warmUp(ctx context.Context) time.Duration {
 }
 
 func (l *lightClient) header(ctx context.Context, height int64) (*cmttypes.Header, error) {
-	answers, err := l.ask(ctx, func(ctx context.Context, s *server) (a answer) {
+	answers, err := l.ask(ctx, hasty, func(ctx context.Context, s *server) (a answer) {
 		a.block, a.err = s.block(ctx, height)
 		return a
 	})
@@ -198,12 +178,17 @@ func (l *lightClient) header(ctx context.Context, height int64) (*cmttypes.Heade
 // vouch returns what the chain's validators signed about a height. It needs the
 // two blocks after it too, so on a stalled chain the newest height will not do.
 func (l *lightClient) vouch(ctx context.Context, height int64) (Result, error) {
-	answers, err := l.ask(ctx, func(ctx context.Context, s *server) (a answer) {
+	answers, err := l.ask(ctx, patient, func(ctx context.Context, s *server) (a answer) {
 		a.result, a.block, a.err = s.vouch(ctx, height, l.genesis)
 		return a
 	})
 	if err != nil {
 		return Result{}, err
+	}
+	if len(answers) == 1 {
+		if err := l.hearWitnesses(ctx, answers[0]); err != nil {
+			return Result{}, err
+		}
 	}
 	// No hash covers the order of proposers, so where the servers differ it takes a majority.
 	for _, a := range answers {

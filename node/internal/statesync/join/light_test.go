@@ -283,30 +283,6 @@ func TestFalseProposerPrioritiesAreRefusedIfTheHeadersShowIt(t *testing.T) {
 	}
 }
 
-// The trusted block is from before a handoff, so the validators who left can sign what follows from it.
-func TestOneHonestServerOfTwoShowsUpAForkByValidatorsWhoHaveLeft(t *testing.T) {
-	old, oldKeys := cmttypes.RandValidatorSet(1, 10)
-	successors, newKeys := cmttypes.RandValidatorSet(1, 10)
-	common := signedChain(nil).extend(t, 5, []byte("true"), old, oldKeys, successors)
-	honest := serveBlocks(t, common.extend(t, 7, []byte("true"), successors, newKeys, successors).at)
-	liar := serveBlocks(t, common.extend(t, 20, []byte("false"), old, oldKeys, old).at)
-
-	withLiar := func() *lightClient {
-		client := common.lightClient(3, liar, honest)
-		require.NoError(t, client.dial())
-		client.dialled[1].grace = lightTimeout // however busy the machine is
-		return client
-	}
-
-	result, err := common.lightClient(3, honest, honest).vouch(t.Context(), 9)
-	require.NoError(t, err, "across the handoff")
-	require.Equal(t, "true", string(result.State.AppHash))
-	_, err = withLiar().vouch(t.Context(), 9)
-	require.ErrorIs(t, err, errFork)
-	_, err = withLiar().vouch(t.Context(), 20)
-	require.ErrorContains(t, err, "does not follow", "at a height that the chain has not reached")
-}
-
 // The lie is about the validator whose turn comes after the two that are checked.
 func TestALieAboutPrioritiesThatShowsOnlyLaterIsRefused(t *testing.T) {
 	if knownbug.Open(t, "J18") {

@@ -35,7 +35,8 @@ type server struct {
 
 	fetches  map[int64]*fetch
 	verified verified
-	lead     time.Duration // how far it last said that the tip's time is ahead of our clock
+	latest   *cmttypes.LightBlock // as it showed it when it was last asked, proven or not
+	lead     time.Duration        // how far it last said that the tip's time is ahead of our clock
 
 	grace time.Duration
 	late  time.Time // when it last missed that

@@ -3,6 +3,7 @@ package join
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 
 	sm "github.com/cometbft/cometbft/state"
@@ -14,7 +15,10 @@ func (s *server) vouch(ctx context.Context, height int64, genesis *cmttypes.Gene
 	s.fetch(ctx, height)
 	s.fetch(ctx, height+1)
 	awaitParams := s.consensusParams(ctx, height+1)
-	_, _ = s.tip(ctx) // which the others' answers are held against, even if this server lacks the height
+	// The others' answers are held against its tip, even if it lacks the height. A silent server is waited for only once.
+	if _, err := s.tip(ctx); errors.Is(err, context.DeadlineExceeded) {
+		return Result{}, nil, err
+	}
 	var blocks [3]*cmttypes.LightBlock
 	for i := len(blocks) - 1; i >= 0; i-- {
 		if blocks[i], err = s.block(ctx, height+int64(i)); err != nil {

@@ -76,12 +76,10 @@ func (s *server) blockWithHash(ctx context.Context, height int64, trustedHash []
 // tip is the highest block that the server has proven, now or before.
 func (s *server) tip(ctx context.Context) (*cmttypes.LightBlock, error) {
 	s.fetch(ctx, 0)
-	if err := s.begin(ctx); err != nil {
-		return nil, err
-	}
+	unrooted := s.begin(ctx)
 	latest, err := s.unverified(ctx, 0)
-	if err != nil {
-		return nil, err
+	if s.latest = latest; unrooted != nil || err != nil {
+		return nil, cmp.Or(unrooted, err)
 	}
 	s.lead = time.Until(latest.Time)
 	highest := s.verified[len(s.verified)-1]
@@ -117,7 +115,6 @@ func (s *server) blockAbove(ctx context.Context, trusted, block *cmttypes.LightB
 	if err := s.climb(ctx, trusted, block); err != nil {
 		return nil, err
 	}
-	s.keep(block)
 	return block, nil
 }
 
@@ -130,6 +127,7 @@ func (s *server) climb(ctx context.Context, trusted, block *cmttypes.LightBlock)
 		next := pending[len(pending)-1]
 		err := light.Verify(trusted.SignedHeader, trusted.ValidatorSet, next.SignedHeader, next.ValidatorSet, s.trust.Period, now, maxClockDrift, light.DefaultTrustLevel)
 		if err == nil {
+			s.keep(next) // so that a climb which is cut short need not begin again
 			trusted, pending = next, pending[:len(pending)-1]
 			continue
 		}
