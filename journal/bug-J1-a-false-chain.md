@@ -7,8 +7,13 @@ If it changes servers on the way, an honest one completes the lie.
 
 **Fix.** `join` no longer uses that client. Each server proves its own answer: upwards by `light.Verify`, and downwards by parents' hashes, where the block at which the walk ends is the answer.
 The answers are then held against each other. Two proven blocks at one height are a fork, and nothing is taken. An answer must also follow from the nearest lower block that another server has proven,
-so validators who have left cannot lead a node past an honest server's tip.
+so validators who have left cannot lead a node past the tip that an honest server has proven.
 
-**Tests.** `TestRPCServersCannotLeadAJoinerOntoAnotherChain`, `TestAHeaderBelowTheTrustedHeightIsTheChains`, `TestOneLyingServerOfTwoCannotHaveAFalseAppHashVouchedFor`, `TestOneHonestServerOfTwoShowsUpAForkByValidatorsWhoHaveLeft`.
+**What the first fix lost.** An internal review forked a joiner with the keys of validators who had left, beside an honest server that was running. CometBFT's client waits for every witness and needs one to agree; ours did neither.
+The honest server counted for nothing if it took 2 s longer than the liar, or had pruned the trusted block or the one sought, or if the trusted hash was itself of the fork. And a false tip below the true one had the true one dropped.
+Now the answer that a node starts from waits for every server. If only one proves it, it must also fit the latest block that each other shows, proven or not (`join/witness.go`).
+
+**Tests.** `TestRPCServersCannotLeadAJoinerOntoAnotherChain`, `TestAHeaderBelowTheTrustedHeightIsTheChains`, `TestOneLyingServerOfTwoCannotHaveAFalseAppHashVouchedFor`, and those of `join/witness_test.go`.
 
 **Cost.** Signatures are checked once for each server. A fork is logged, and no evidence of it is sent to the servers, as CometBFT's client would have.
+Of two servers, one that shows a chain of its own making holds the node up until a third is named, as it does with CometBFT's client.

@@ -9,4 +9,4 @@
 
 **Tests.** `TestAnRPCServerCannotCrashARunningValidator`, `TestACommitWithAMalformedBlockIDIsAnErrorAndNoPanic`, `TestAnRPCServerCannotCrashTheNodeWithACommitThatHasNoHeader`, and in `admit` two more and `FuzzAnswer`.
 
-**Cost.** Headers, commits, blocks and validators are decoded twice. That was not measured. An answer that holds transactions or events may still have 128 MB.
+**Cost.** Headers, commits, blocks and validators are decoded twice. That was not measured. An answer that holds transactions or events may still have 128 MB, and at first any number of values ([J22](bug-J22-countless-empty-results.md)).

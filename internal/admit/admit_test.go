@@ -3,10 +3,12 @@ package admit_test
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -131,4 +133,28 @@ func FuzzAnswer(f *testing.F) {
 			_ = set.VerifyCommitLightTrusting(signed.ChainID, signed.Commit, light.DefaultTrustLevel)
 		}
 	})
+}
+
+func TestNoMemoMakesATrueAnswerTooLarge(t *testing.T) {
+	memo := `\\\"` + strings.Repeat(",", 5<<20)
+	require.NoError(t, admit.Answer("tx", []byte(`{"result":{"tx_result":{"log":"`+memo+`"}}}`)))
+}
+
+// Three bytes of such an answer would take up to three hundred once they were read.
+func TestAnAnswerOfCountlessEmptyResultsIsRefused(t *testing.T) {
+	for _, c := range []struct {
+		method, result string
+		most           int
+	}{
+		{"tx_search", `{"txs":[%s]}`, 100},
+		{"block_search", `{"blocks":[%s]}`, 100},
+		{"block_results", `{"txs_results":[%s]}`, 1 << 19},
+		{"tx", `{"tx_result":{"events":[%s]}}`, 1<<22 - 10},
+	} {
+		answer := func(results int) []byte {
+			return fmt.Appendf(nil, `{"jsonrpc":"2.0","id":0,"result":`+c.result+`}`, strings.Repeat("{},", results-1)+"{}")
+		}
+		require.NoError(t, admit.Answer(c.method, answer(c.most)), c.method)
+		require.Error(t, admit.Answer(c.method, answer(c.most+20)), c.method)
+	}
 }

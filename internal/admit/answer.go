@@ -6,7 +6,6 @@
 package admit
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -23,8 +22,10 @@ const (
 	anyAnswerBytes = 128 << 20
 	// bytesPerValue bounds how many values an answer may have, since each takes far more memory than the text "{},".
 	bytesPerValue = 32
-	// validatorsPerPage is the most that CometBFT's route gives.
-	validatorsPerPage = 100
+	// perPage is the most validators, or results of a search, that CometBFT's routes give.
+	perPage = 100
+	// maxTxResults is more than a block of the largest size has transactions that are signed.
+	maxTxResults = 1 << 19
 )
 
 // rule is what is asked of the answers to one method.
@@ -43,6 +44,9 @@ var rules = map[string]rule{
 	"status":           {64 << 10, as(anything[coretypes.ResultStatus])},
 	"net_info":         {16 << 20, as(anything[coretypes.ResultNetInfo])},
 	"genesis_chunked":  {32 << 20, as(anything[coretypes.ResultGenesisChunk])},
+	"tx_search":        {anyAnswerBytes, fewResults},
+	"block_search":     {anyAnswerBytes, fewResults},
+	"block_results":    {anyAnswerBytes, fewResults},
 }
 
 func maxBytes(method string) int {
@@ -57,7 +61,7 @@ func Answer(method string, text []byte) (err error) {
 	defer Recover(&err)
 	rule, known := rules[method]
 	switch {
-	case len(text) > maxBytes(method), known && bytes.Count(text, []byte(",")) > rule.maxBytes/bytesPerValue:
+	case len(text) > maxBytes(method), countValues(text) > maxBytes(method)/bytesPerValue:
 		return errors.New("it is too large")
 	case !known:
 		return nil
@@ -67,6 +71,21 @@ func Answer(method string, text []byte) (err error) {
 		return err
 	}
 	return rule.check(response.Result)
+}
+
+// countValues counts the commas that are not in a string. Those that are may be anybody's, as in a memo.
+func countValues(text []byte) (count int) {
+	for i, quoted := 0, false; i < len(text); i++ {
+		switch c := text[i]; {
+		case c == '\\':
+			i++
+		case c == '"':
+			quoted = !quoted
+		case c == ',' && !quoted:
+			count++
+		}
+	}
+	return count
 }
 
 // Recover is deferred by whatever works on a server's answer, so that a panic which nobody foresaw is that server's failure.
@@ -88,6 +107,21 @@ func as[T any](check func(*T) error) func(json.RawMessage) error {
 }
 
 func anything[T any](*T) error { return nil }
+
+// fewResults counts them without reading them. Each takes hundreds of bytes to hold, however empty it is.
+func fewResults(text json.RawMessage) error {
+	var lists map[string]json.RawMessage // not a struct, whose fields would also match names that CometBFT's client ignores
+	if err := json.Unmarshal(text, &lists); err != nil {
+		return err
+	}
+	for name, most := range map[string]int{"txs": perPage, "blocks": perPage, "txs_results": maxTxResults} {
+		var results []struct{}
+		if list := lists[name]; list != nil && (json.Unmarshal(list, &results) != nil || len(results) > most) {
+			return fmt.Errorf("%s is malformed, or too long", name)
+		}
+	}
+	return nil
+}
 
 // SignedHeader fails unless the commit is of the header, and both would survive protobuf. It checks no signature.
 func SignedHeader(signed *cmttypes.SignedHeader) error {
@@ -152,7 +186,7 @@ func block(r *coretypes.ResultBlock) error {
 }
 
 func validators(r *coretypes.ResultValidators) error {
-	if len(r.Validators) > validatorsPerPage {
+	if len(r.Validators) > perPage {
 		return errors.New("a page has too many validators")
 	}
 	for _, v := range r.Validators {

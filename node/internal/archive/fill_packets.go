@@ -16,7 +16,7 @@ import (
 // A tally is the outcome of one pass over the commitments in state.
 type tally struct {
 	fetched, missing atomic.Int64
-	servers          []server    // to ask for what peers lack
+	servers          []*server   // to ask for what peers lack
 	answered         atomic.Bool // by a peer that this node chose, or by all its servers, since a stranger's "no" proves nothing
 }
 

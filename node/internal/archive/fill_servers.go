@@ -22,23 +22,35 @@ import (
 // So when peers have brought nothing for a while, the node's RPC servers are asked. What they give is verified as a peer's is.
 const (
 	serversAfter = 10 * time.Second
-	// serverTimeout is for one block, or one search.
-	serverTimeout = 10 * time.Second
+	// serverTimeout is for one block, and pageTimeout for the search for a page of packets, or for their blocks.
+	serverTimeout, pageTimeout = 10 * time.Second, time.Minute
 	// serversRest follows a round in which they gave nothing either.
 	serversRest = 5 * time.Second
 	searchPage  = 100
 )
 
-type server struct{ *rpchttp.HTTP }
+// server is dialled for one round.
+type server struct {
+	*rpchttp.HTTP
+	// bulky is held while it is asked for transactions or events. One such answer may take a gigabyte to read.
+	bulky sync.Mutex
+	// up and down record, under that, whether it has answered at all. A silent one would cost every page a timeout.
+	up, down bool
+}
+
+func dialServer(address string) (*server, error) {
+	rpc, err := admit.Dial(address)
+	return &server{HTTP: rpc}, err
+}
 
 // serversToAsk returns none until the peers have had their time.
-func (k *filler) serversToAsk() (servers []server) {
+func (k *filler) serversToAsk() (servers []*server) {
 	if time.Since(k.began) < serversAfter || time.Since(k.peersHelped) < serversAfter || time.Now().Before(k.serversRestUntil) {
 		return nil
 	}
 	for _, address := range slices.Compact(slices.Clone(k.config.Servers)) { // a lone server is named twice
-		if rpc, err := admit.Dial(address); err == nil {
-			servers = append(servers, server{rpc})
+		if s, err := dialServer(address); err == nil {
+			servers = append(servers, s)
 		}
 	}
 	return servers
@@ -66,7 +78,7 @@ func (k *filler) ancestorsFromServers(ctx context.Context, child *cmt.Header, fl
 	return longest
 }
 
-func (s server) ancestors(ctx context.Context, child *cmt.Header, count int) []*lightBlock {
+func (s *server) ancestors(ctx context.Context, child *cmt.Header, count int) []*lightBlock {
 	const atOnce = 8
 	var run []*lightBlock
 	for len(run) < count {
@@ -102,7 +114,7 @@ func (k *filler) aloneFromServers(ctx context.Context, height int64, trustedHash
 }
 
 // lightBlock returns one that is well formed, as a peer's is once it is unpacked.
-func (s server) lightBlock(ctx context.Context, chainID string, height int64) (_ *lightBlock, err error) {
+func (s *server) lightBlock(ctx context.Context, chainID string, height int64) (_ *lightBlock, err error) {
 	defer admit.Recover(&err)
 	ctx, cancel := context.WithTimeout(ctx, serverTimeout)
 	defer cancel()
@@ -122,6 +134,8 @@ func (s server) lightBlock(ctx context.Context, chainID string, height int64) (_
 		sets = append(sets, next.ValidatorSet)
 	}
 	if block.verifyEvidence() != nil { // so it carried some
+		s.bulky.Lock()
+		defer s.bulky.Unlock()
 		whole, err := s.Block(ctx, &height)
 		if err != nil {
 			return nil, err
@@ -141,42 +155,68 @@ func (s server) lightBlock(ctx context.Context, chainID string, height int64) (_
 }
 
 // packetsFromServers takes off wanted what the servers prove. It reports whether they have all answered.
-func (k *filler) packetsFromServers(ctx context.Context, servers []server, route Route, wanted map[PacketID][]byte) (answered bool, _ error) {
+func (k *filler) packetsFromServers(ctx context.Context, servers []*server, route Route, wanted map[PacketID][]byte) (answered bool, _ error) {
 	// State commits for ever to acknowledgements that have long expired. If peers have an archive, servers are spared the search for those.
 	if inOrder(wanted)[0].Acknowledged && !k.peersHelped.IsZero() {
 		return false, nil
 	}
-	answered = len(servers) > 0
+	// Nor does their denial count then: the peer that has the packets may only be away.
+	answered = len(servers) > 0 && k.peersHelped.IsZero()
 	for _, s := range servers {
 		if len(wanted) == 0 {
 			break
 		}
-		found, err := s.search(ctx, wanted, k.Extent().Lowest)
-		answered = answered && err == nil
-		for _, height := range slices.Sorted(maps.Keys(found)) {
-			emissions, err := s.emissions(ctx, height)
-			if errors.Is(err, context.DeadlineExceeded) {
-				answered = false
-				break
-			} else if err != nil { // the block is pruned, and the index is not
-				emissions = found[height]
-			}
-			for i := range emissions {
-				emissions[i].Packets = slices.DeleteFunc(emissions[i].Packets, func(p Packet) bool { return wanted[p.ID] == nil })
-			}
-			if lie, err := k.storePackets(emissions, route, wanted); err != nil {
-				return false, err
-			} else if lie != nil {
-				k.logger.Error("An RPC server has served a false packet", "server", s.Remote(), "err", lie)
-				break
-			}
+		said, err := k.packetsFrom(ctx, s, route, wanted)
+		if err != nil {
+			return false, err
+		}
+		answered = answered && said
+	}
+	return answered, nil
+}
+
+func (k *filler) packetsFrom(ctx context.Context, s *server, route Route, wanted map[PacketID][]byte) (answered bool, _ error) {
+	s.bulky.Lock()
+	defer s.bulky.Unlock()
+	if !s.isUp(ctx) {
+		return false, nil
+	}
+	found, err := s.search(ctx, wanted, k.Extent().Lowest)
+	answered = err == nil
+	ctx, cancel := context.WithTimeout(ctx, pageTimeout) // what is left is asked for in the next pass
+	defer cancel()
+	for _, height := range slices.Sorted(maps.Keys(found)) {
+		emissions, err := s.emissions(ctx, height)
+		if errors.Is(err, context.DeadlineExceeded) {
+			return false, nil
+		} else if err != nil { // the block is pruned, and the index is not
+			emissions = found[height]
+		}
+		for i := range emissions {
+			emissions[i].Packets = slices.DeleteFunc(emissions[i].Packets, func(p Packet) bool { return wanted[p.ID] == nil })
+		}
+		if lie, err := k.storePackets(emissions, route, wanted); err != nil {
+			return false, err
+		} else if lie != nil {
+			k.logger.Error("An RPC server has served a false packet", "server", s.Remote(), "err", lie)
+			break
 		}
 	}
 	return answered, nil
 }
 
+func (s *server) isUp(ctx context.Context) bool {
+	if !s.up && !s.down {
+		ctx, cancel := context.WithTimeout(ctx, serverTimeout)
+		defer cancel()
+		_, err := s.Status(ctx)
+		s.up, s.down = err == nil, err != nil
+	}
+	return s.up
+}
+
 // search returns the heights at which the server says that some packets of one kind and channel were emitted, with what its index has of them.
-func (s server) search(ctx context.Context, wanted map[PacketID][]byte, lowest int64) (found map[int64][]Emission, err error) {
+func (s *server) search(ctx context.Context, wanted map[PacketID][]byte, lowest int64) (found map[int64][]Emission, err error) {
 	defer admit.Recover(&err)
 	ids, found := inOrder(wanted), map[int64][]Emission{}
 	first, last := ids[0], ids[len(ids)-1]
@@ -188,7 +228,7 @@ func (s server) search(ctx context.Context, wanted map[PacketID][]byte, lowest i
 		end = endKeys(first.Acknowledged).client
 	}
 	query := fmt.Sprintf("%[1]s.%[2]s='%[3]s' AND %[1]s.%[4]s>=%[5]d AND %[1]s.%[4]s<=%[6]d", event, end, first.Channel, channeltypes.AttributeKeySequence, first.Sequence, last.Sequence)
-	ctx, cancel := context.WithTimeout(ctx, 6*serverTimeout)
+	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
 	defer cancel()
 	provable := ""
 	if first.Acknowledged {
@@ -231,7 +271,7 @@ func (s server) search(ctx context.Context, wanted map[PacketID][]byte, lowest i
 }
 
 // emissions proves a block's packet events as a node that had executed it would.
-func (s server) emissions(ctx context.Context, height int64) (_ []Emission, err error) {
+func (s *server) emissions(ctx context.Context, height int64) (_ []Emission, err error) {
 	defer admit.Recover(&err)
 	ctx, cancel := context.WithTimeout(ctx, serverTimeout)
 	defer cancel()

@@ -1,9 +1,16 @@
 package archive
 
 import (
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	cmt "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 )
 
@@ -36,4 +43,72 @@ func placeOf(t *testing.T, n *testNode, packet Packet) place {
 	_, at, err := n.archive.store.packet(packet.ID)
 	require.NoError(t, err)
 	return at
+}
+
+func TestEvidenceAndAHandoffAreTakenFromTheRPCOfAStockNode(t *testing.T) {
+	stock := newChain(t, time.Hour)
+	stock.off = true
+	stock.start().reach(5)
+	punished := stock.doubleSign(2)
+	require.NoError(t, stock.EvidencePool().AddEvidence(punished))
+	stock.awaitPunishments(1)
+	successor := newTestNode(t, stock.genesis)
+	successor.off = true
+	handoff := stock.handOver(successor.start(stock))
+
+	joiner := successor.snapshot()
+	joiner.config.Servers = []string{successor.rpc.Remote()}
+	joiner.start(successor).complete()
+	require.ErrorContains(t, joiner.EvidencePool().CheckEvidence(cmt.EvidenceList{punished}), "already committed")
+	want := successor.lightBlock(handoff)
+	require.Equal(t, want.Hash(), joiner.lightBlock(handoff).Hash())
+
+	k := &filler{Archive: joiner.archive} // as for a handoff that is older than the window
+	require.NotNil(t, k.aloneFromServers(t.Context(), handoff, want.Hash()))
+	require.Nil(t, k.aloneFromServers(t.Context(), handoff+1, want.Hash()))
+}
+
+// A peer that has given blocks and then gone away is likelier to have a packet than a server that denies it.
+func TestAServersDenialCountsOnlyIfNoPeerHasHelped(t *testing.T) {
+	node := newChain(t, time.Hour).start().complete()
+	send := testPacket(false, 1)
+	denied := func(k *filler, addresses ...string) bool {
+		var servers []*server
+		for _, address := range addresses {
+			servers = append(servers, must(dialServer(address)))
+		}
+		return must(k.packetsFromServers(t.Context(), servers, send.Route, map[PacketID][]byte{send.ID: send.commitment()}))
+	}
+	require.True(t, denied(&filler{Archive: node.archive}, node.rpc.Remote()))
+	require.False(t, denied(&filler{Archive: node.archive}, node.rpc.Remote(), "127.0.0.1:1"))
+	require.False(t, denied(&filler{Archive: node.archive, peersHelped: time.Now().Add(-time.Hour)}, node.rpc.Remote()))
+}
+
+// Each answer may take a gigabyte to read, and a pass works on many pages at once.
+func TestAServerIsAskedForOneBulkyAnswerAtATime(t *testing.T) {
+	node := newChain(t, time.Hour).start().complete()
+	var open, overlaps, searches atomic.Int32
+	proxy := httputil.NewSingleHostReverseProxy(must(url.Parse(node.rpc.Remote())))
+	proxy.ModifyResponse = func(*http.Response) error {
+		if searches.Add(1); open.Add(1) > 1 {
+			overlaps.Add(1)
+		}
+		defer open.Add(-1)
+		time.Sleep(20 * time.Millisecond)
+		return nil
+	}
+	front := httptest.NewServer(proxy)
+	defer front.Close()
+
+	k, servers := &filler{Archive: node.archive}, []*server{must(dialServer(front.URL))}
+	var pages sync.WaitGroup
+	for sequence := range uint64(maxParallel) {
+		send := testPacket(false, sequence+1)
+		pages.Go(func() {
+			must(k.packetsFromServers(t.Context(), servers, send.Route, map[PacketID][]byte{send.ID: send.commitment()}))
+		})
+	}
+	pages.Wait()
+	require.GreaterOrEqual(t, searches.Load(), int32(maxParallel))
+	require.Zero(t, overlaps.Load())
 }

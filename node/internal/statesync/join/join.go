@@ -239,6 +239,7 @@ func (j *joiner) fromSwarm(ctx context.Context) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
+	arrived := time.Now()
 	result, err := j.light.vouch(ctx, reached.Version)
 	if err != nil {
 		return Result{}, fmt.Errorf("the light client cannot vouch for height %d: %w", reached.Version, err)
@@ -246,7 +247,7 @@ func (j *joiner) fromSwarm(ctx context.Context) (Result, error) {
 	if !bytes.Equal(result.State.AppHash, reached.AppHash()) {
 		return Result{}, errors.Join(fmt.Errorf("the node's state at height %d is not the chain's", reached.Version), j.swarm.Abandon())
 	}
-	result.NearTip = true
+	result.NearTip = time.Since(arrived) < serverTimeout // or the chain has moved on while a server was waited for
 	return result, nil
 }
 
