@@ -219,6 +219,7 @@ tried and dropped in that stretch, so their figures cannot be measured again. Th
 - [The tenth internal review: executing in BaseApp's place, and the changes around it](internal-review-10.md)
 - [The eleventh internal review: the promises from outside, after the round's last changes](internal-review-11.md)
 - [The twelfth internal review: losses of power and strangers, on separate machines](internal-review-12.md)
+- [The fourteenth internal review: breaking the fixes](internal-review-14.md)
 - [The old set's last block must outlive it](the-last-block.md)
 
 ### Milestones
@@ -291,6 +292,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [J19. The archive does not answer `tx`](bug-J19-tx-by-hash.md)
 - [J20. Small departures from a stock node](bug-J20-small-departures.md)
 - [J21. `tx` answered from the archive with only the packet events](bug-J21-half-of-the-events.md)
+- [J22. An RPC server's answer to a search could take a hundred times its size in memory](bug-J22-countless-empty-results.md)
 - [V1. A backlog larger than a block stopped a courier for good](bug-V1-backlog-larger-than-a-block.md)
 - [V2. A courier's own gas estimate made it shun an innocent sender](bug-V2-own-gas-estimate.md)
 - [V3. Nodes that were cut off together served an old state as the latest](bug-V3-cut-off-together.md)
