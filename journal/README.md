@@ -219,6 +219,7 @@ tried and dropped in that stretch, so their figures cannot be measured again. Th
 - [The tenth internal review: executing in BaseApp's place, and the changes around it](internal-review-10.md)
 - [The eleventh internal review: the promises from outside, after the round's last changes](internal-review-11.md)
 - [The twelfth internal review: losses of power and strangers, on separate machines](internal-review-12.md)
+- [The thirteenth internal review: torn writes, and the promises from outside as the fixes came in](internal-review-13.md)
 - [The fourteenth internal review: breaking the fixes](internal-review-14.md)
 - [The old set's last block must outlive it](the-last-block.md)
 
