@@ -58,7 +58,7 @@ func (p Progress) Gate(rules Rules, view View) Verdict {
 		return NoSet
 	case !view.New.HasQuorum(ready):
 		return NoQuorum
-	case view.longestAbsence(ready) > rules.MaxAbsentProposers:
+	case view.longestAbsence(ready, p.dead(rules, view)) > rules.MaxAbsentProposers:
 		return AbsentProposers
 	case view.Upgrade != 0 && view.Upgrade <= p.expectedHandoff(rules, view)+2: // whoever is ready now may not come back from it
 		return UpgradeDue
@@ -73,6 +73,15 @@ func (p Progress) Gate(rules Rules, view View) Verdict {
 	default:
 		return StillArriving
 	}
+}
+
+// dead lists those whose silence is long enough to shed them. If a shorter one counted, a few small validators could keep the gate
+// shut by signing now and then. An armed gate leaves them to the confirmation, which gives more time after each miss.
+func (p Progress) dead(rules Rules, view View) AddressSet {
+	if p.Phase == Armed {
+		return nil
+	}
+	return view.sheddable(rules)
 }
 
 func (v View) reaches(margin Fraction, ready AddressSet) bool {
@@ -95,7 +104,7 @@ func (v View) oldSetAtRisk() bool {
 func (p Progress) confirmed(rules Rules, view View) bool {
 	answered := view.Heartbeats.Since(p.ArmedHeight)
 	maps.DeleteFunc(answered, func(address Address, _ bool) bool { return view.haltedSince(rules, view.Heartbeats[address]) })
-	return view.New.HasQuorum(answered) && view.longestAbsence(answered) <= rules.MaxAbsentProposers
+	return view.New.HasQuorum(answered) && view.longestAbsence(answered, view.Silences.since(p.ArmedHeight)) <= rules.MaxAbsentProposers
 }
 
 // haltedSince reports whether a heartbeat's whole life has passed since a block, beyond twice what the blocks after it should have taken.

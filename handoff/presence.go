@@ -53,3 +53,14 @@ func (s Silences) lasting(w window, now BlockInfo) AddressSet {
 	}
 	return addresses
 }
+
+// since lists those who have signed neither that height nor a later one. The block after it is the first to show that.
+func (s Silences) since(height int64) AddressSet {
+	addresses := AddressSet{}
+	for address, noted := range s {
+		if noted.Height <= height+1 {
+			addresses[address] = true
+		}
+	}
+	return addresses
+}

@@ -7,12 +7,12 @@ const headStart = 2
 // longestAbsence is the longest run of proposers who are not present, in the first turns after the swap.
 //
 // CometBFT puts newcomers far behind those who stay, however small, and the state does not hold the true priorities.
-// So those who stay and have gone silent are taken to be as far ahead as can be. Once shed, they come back as newcomers.
+// So those who stay and are dead are taken to be as far ahead as can be. Once shed, they come back as newcomers.
 // If those who stay and sign are a quorum, there is no such danger: the turns go on much as they did.
-func (v View) longestAbsence(present AddressSet) int64 {
+func (v View) longestAbsence(present, dead AddressSet) int64 {
 	signing, gone := AddressSet{}, AddressSet{}
 	for _, m := range v.New.Only(v.Old.Addresses()) {
-		if _, silent := v.Silences[m.Address]; silent && !present[m.Address] {
+		if dead[m.Address] && !present[m.Address] {
 			gone[m.Address] = true
 		} else {
 			signing[m.Address] = true

@@ -35,7 +35,7 @@ func (s Shedding) Next(rules Rules, phase Phase, view View) AddressSet {
 	if !phase.Pending() {
 		return shed
 	}
-	silent := view.Silences.lasting(window{shedAfterBlocks, rules.ShedAfter}, view.Now)
+	silent := view.sheddable(rules)
 	return shedLargest(s.Offered.Only(silent).Without(shed).Without(heard), s.Allowance-s.Offered.Only(shed).Total(), shed)
 }
 
@@ -47,7 +47,7 @@ func (s Shedding) InsteadOfStalling(rules Rules, view View, live AddressSet) Add
 	if wanted.HasQuorum(live) {
 		return s.Shed
 	}
-	silent := view.Silences.lasting(window{shedAfterBlocks, rules.ShedAfter}, view.Now)
+	silent := view.sheddable(rules)
 	candidates := view.Old.Only(wanted.Addresses()).Only(silent).Without(view.Heartbeats.Ready()).Without(live)
 	already := s.Offered.Only(s.Shed).Total()
 	shed := shedLargest(candidates, rules.ShedCap.Of(view.Old.Total()+already)-already, s.Shed)
@@ -55,6 +55,11 @@ func (s Shedding) InsteadOfStalling(rules Rules, view View, live AddressSet) Add
 		return s.Shed
 	}
 	return shed
+}
+
+// sheddable lists those who have been silent for long enough to be shed.
+func (v View) sheddable(rules Rules) AddressSet {
+	return v.Silences.lasting(window{shedAfterBlocks, rules.ShedAfter}, v.Now)
 }
 
 // shedLargest adds to those who are shed, the largest first, as much power as is left to shed.

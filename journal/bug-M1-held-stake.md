@@ -11,3 +11,5 @@
 **Cost.** New fields in the state. Someone who delegates and leaves within a hold, before the offence, is slashed too. The stored evidence has the earlier height.
 
 Moved stake is free one unbonding period after it moved, and not after the offence. So evidence that is held back until the last hour of its life can still miss it, where on a stock chain that is the last two blocks. Ended holds are not exported, since CometBFT takes no evidence from before a restart.
+
+By reading, a hold that an earlier release began has no first height, so every offence up to its end is dated at the chain's start, and more unbonding stake is slashed than should be. So the upgrade should not be made during a hold.

@@ -4,8 +4,11 @@
 
 **Cause.** The gate took every member for a newcomer, and CometBFT puts those who stay far ahead of newcomers.
 
-**Fix.** The state has no priorities, so the gate takes silent members of both sets to be as far ahead as CometBFT allows, which is two turns each. Once shed they are newcomers, and the gate opens. It does not do so if those who stay and sign are a quorum, as in an amended list, since the turns then go on much as before.
+**Fix.** The state has no priorities, so the gate takes dead members of both sets to be as far ahead as CometBFT allows, which is two turns each. Once shed they are newcomers, and the gate opens. It does not do so if those who stay and sign are a quorum, as in an amended list, since the turns then go on much as before.
 
-**Tests.** `TestTheGateDoesNotOpenIntoMoreAbsentProposersThanThePlanAllows`.
+**A hole in the first fix.** It took one missed commit for death. Ten validators of the least power, of which four missed each block in turn, were never shed or jailed, and kept the gate shut for all the 200 blocks tried.
+Now the gate refuses to arm only for a silence that is long enough for shedding, and the confirmation counts those who have signed nothing since arming. Each missed confirmation doubles the next one's time, so they must sign within it, or be shed.
 
-**Cost.** The switch waits about ten blocks for the shedding. If four or more such members cannot be shed, the gate stays shut until a plan leaves them out, which widens [M12](bug-M12-neighbours.md).
+**Tests.** `TestTheGateDoesNotOpenIntoMoreAbsentProposersThanThePlanAllows`, `TestSmallValidatorsThatSignNowAndThenCannotKeepTheGateShut`, `TestTheGateSaysThatItWaitsForDeadMembersOfBothSetsThatCannotBeShed`.
+
+**Cost.** The switch waits for the shedding, and may miss a confirmation first. A member that dies after the arming is not seen, like any crash in the last blocks. If four or more such members cannot be shed, the gate stays shut until a plan leaves them out, which widens [M12](bug-M12-neighbours.md).

@@ -9,3 +9,6 @@
 **Tests.** `TestGovernanceCannotFreeTheOldStakeBeforeTheChangeoverSettles`, `TestAPlanIsRefusedIfABlockHasNoRoomForEvidence`, `TestParametersThatHoldTheOldStakeAreFreeOnlyWhileNoChangeoverNeedsThem`.
 
 **Cost.** Those parameters cannot be lowered for some weeks. The wiring writes to a private map of the SDK's router. A software upgrade, or a module that sets parameters by a keeper, is not stopped.
+
+The first fix let the unbonding period be shortened under a changeover that an earlier release had stored, with no period in it: `TestAChangeoverFromBeforeItsLiabilityWasRecordedHoldsTheOldStakeToo`.
+And the doctor passed a draft that the chain would refuse for lack of room for evidence. Both are mended. Only routes that are registered before `Load` are guarded.

@@ -11,3 +11,6 @@
 **Cost.** A stall of over half a minute while armed costs another arming.
 
 An unplanned halt just before H cannot be seen by the state machine. It is the same as a crash in the last blocks.
+
+The first fix looked x/upgrade's query up in the router's map in each block of a plan. By reading, the SDK's own `start` writes to that map when blocks are running already, and Go ends a process for that.
+The route is now looked up once, by `Load`: `TestABlockDoesNotReadTheRouterOfQueries`.

@@ -19,3 +19,18 @@ Before the last check, a fork by validators who have left can still cost a downl
 
 **The changed tests** are as strict as before. That of J17 now allows no listed peer at all. That of J13 checks that the send is found, where it was refused. The two of a joiner with no archive
 only close a new way of getting one. J12's has a shorter turn, and the same limits. The other given tests assert what they did.
+
+## The module and its wiring
+
+**What broke, and was mended.**
+
+- [M3](bug-M3-first-proposers.md)'s fix let a few tiny validators keep the gate shut, by missing commits in turns.
+- [M9](bug-M9-old-heartbeats.md)'s fix read a map in each block of a plan, to which the SDK's own `start` writes.
+- [M6](bug-M6-liability.md)'s fix did not cover a changeover of an earlier release, and the doctor did not know of its new refusal.
+- By reading, a rehearsal's trial of a daemon gave its block a hash of zeros, on which [A2](bug-A2-other-set.md)'s check logs an alarm. That would have been shown as the reason for any later failure. It now gives the true hash.
+
+**What held, by reading.** The heights of a hold against x/evidence's and x/staking's own, but for [a hold that spans the upgrade](bug-M1-held-stake.md). The header's hash in an upgrade, after an export, in optimistic execution and in a rehearsal's fork.
+Shedding in place of a stall, the bound on patience, the test for a halt on slow chains, the export's choice of set, and making room for heartbeats. Nothing new in a block depends on a map's order or on a node's own state. On real nodes, a daemon was rehearsed on its own genesis and then on a fork of its state, and changed hands both times.
+
+**The tests.** The given ones are in the tree unchanged. The doctor's part of M7 now has tests. Of those that were changed, `chain_test.go` is stricter, since each block now has the true hash.
+`depinject_test.go` only gives its application an authority that can act. In `proposals_test.go` one case asserted K11 itself, and the heedless cases assert what they did, after a rejection; a new test covers them before one.

@@ -11,6 +11,7 @@ import (
 
 	"example.org/changeover/handoff"
 	"example.org/changeover/internal/overview"
+	"example.org/changeover/x/changeover/types"
 )
 
 var chainRules = []rule{
@@ -57,6 +58,24 @@ func shed(f *Facts, found *findings) {
 }
 
 func evidence(f *Facts, found *findings) {
+	evidenceWindow(f, found)
+	if f.Draft != nil {
+		evidenceRoom(f, found)
+	}
+}
+
+func evidenceRoom(f *Facts, found *findings) {
+	params, set := f.Consensus.Evidence, f.Signing()
+	for _, msg := range f.Draft.Params {
+		params = msg.Evidence
+	}
+	if needed := types.EvidenceRoom(len(set.Validators) - len(set.Those(overview.Shed))); params != nil && params.MaxBytes < needed {
+		found.add(Problem, "A block takes %d bytes of evidence, and that of a forged header can have %d. No plan is accepted like that.", params.MaxBytes, needed).
+			mend("First raise the consensus parameter evidence.max_bytes, in a proposal of its own.")
+	}
+}
+
+func evidenceWindow(f *Facts, found *findings) {
 	if f.EvidenceWindow >= f.Unbonding {
 		return
 	}

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 	"github.com/stretchr/testify/require"
@@ -89,6 +90,8 @@ var cases = []ruleCase{
 	{"margin", Sound, "", func(f *Facts) { f.Old = set("old", signing, signing, signing, signing, signing, silent) }},
 	{"evidence", Problem, "after 2d", func(f *Facts) { f.EvidenceWindow = 2 * day }},
 	{"evidence", Warning, "after 2d", func(f *Facts) { drafted(f); f.Draft, f.Subject, f.Provider, f.EvidenceWindow = nil, nil, nil, 2*day }},
+	{"evidence", Problem, "can have 2224", func(f *Facts) { drafted(f); f.Consensus.Evidence = &cmtproto.EvidenceParams{MaxBytes: 2223} }},
+	{"evidence", Sound, "", func(f *Facts) { drafted(f); f.Consensus.Evidence = &cmtproto.EvidenceParams{MaxBytes: 2224} }},
 	{"proposal", Sound, "", drafted},
 	{"proposal", Problem, "authority", func(f *Facts) { drafted(f); f.Draft.Authority = "me" }},
 	{"proposal", Problem, "none is pending", func(f *Facts) { drafted(f); f.Draft.Cancels = true }},
@@ -102,6 +105,7 @@ var cases = []ruleCase{
 	{"gate", Warning, "not proven", func(f *Facts) { f.Gate, f.New, f.Node = &overview.Gate{Reason: "not proven"}, overview.Set{}, nil }},
 	{"source", Problem, "dropped", func(f *Facts) { switched(f); f.Alarm = "dropped" }},
 	{"source", Warning, "dropped", func(f *Facts) { drafted(f); f.Handoffs, f.Alarm = []int64{1}, "dropped" }},
+	{"source", Warning, "another set", func(f *Facts) { f.Alarm = "another set" }},
 	{"held", Sound, "", switched},
 	{"held", Problem, "In 1h it is applied", func(f *Facts) {
 		switched(f)
@@ -204,6 +208,15 @@ func TestEachRuleFindsItsOwnTroubleAndNoOther(t *testing.T) {
 	}
 	for _, rule := range rules() {
 		require.True(t, fired[rule.id], "no case troubles %q", rule.id)
+	}
+}
+
+func TestAChainOnItsLastSetGetsNoTickForHoldingNothingBack(t *testing.T) {
+	facts := armed()
+	switched(facts)
+	facts.Alarm = "the set is unusable"
+	for _, check := range Examine(facts) {
+		require.NotEqual(t, "held", check.ID)
 	}
 }
 

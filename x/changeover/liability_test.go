@@ -1,6 +1,7 @@
 package changeover_test
 
 import (
+	"encoding/json"
 	"testing"
 	"time"
 
@@ -104,4 +105,24 @@ func TestParametersThatHoldTheOldStakeAreFreeOnlyWhileNoChangeoverNeedsThem(t *t
 			c.do(change(c))
 		})
 	}
+}
+
+func TestAChangeoverFromBeforeItsLiabilityWasRecordedHoldsTheOldStakeToo(t *testing.T) {
+	c := newChain(t, oldSet)
+	c.handOver(listOf(listedSet), listedSet)
+	sections, err := c.app.Modules.ExportGenesis(c.state(), c.app.Codec)
+	require.NoError(t, err)
+	var genesis types.GenesisState
+	c.app.Codec.MustUnmarshalJSON(sections[types.ModuleName], &genesis)
+	genesis.Changeovers[0].Liability = 0
+	sections[types.ModuleName] = c.app.Codec.MustMarshalJSON(&genesis)
+	appState, err := json.Marshal(sections)
+	require.NoError(t, err)
+	c = startChain(t, appState, c.state().ConsensusParams(), c.height+1, c.now)
+	c.block()
+
+	params, err := c.app.StakingKeeper.GetParams(c.state())
+	require.NoError(t, err)
+	params.UnbondingTime = time.Hour
+	require.ErrorContains(t, c.try(&stakingtypes.MsgUpdateParams{Authority: governance, Params: params}), "until changeover 1 has settled")
 }

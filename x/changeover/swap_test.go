@@ -258,3 +258,50 @@ func TestTwoTinyValidatorsCannotRestartPatienceForEver(t *testing.T) {
 		})
 	}
 }
+
+// planWithSmallMembersOfBothSets has all but those ready. They send no heartbeats.
+func planWithSmallMembersOfBothSets(t *testing.T, small int, rules types.Rules) *chain {
+	old, next := maps.Clone(oldSet), powers{}
+	for i := range 24 {
+		next[fmt.Sprint("new", i)] = int64(4000 + 10*i)
+	}
+	ready := maps.Clone(next)
+	for i := range small {
+		old[fmt.Sprint("small", i)], next[fmt.Sprint("small", i)] = 1, 1
+	}
+	c := newChain(t, old)
+	c.do(plan(t, listOf(next), rules))
+	c.startBeating(ready)
+	return c
+}
+
+// Four of ten miss each block, in turns, so that none is ever shed or jailed.
+func TestSmallValidatorsThatSignNowAndThenCannotKeepTheGateShut(t *testing.T) {
+	const small = 10
+	c := planWithSmallMembersOfBothSets(t, small, types.Rules{})
+	c.courier = func() {
+		clear(c.down)
+		for i := range int64(4) {
+			c.down[fmt.Sprint("small", (c.height+i)%small)] = true
+		}
+	}
+	c.until(types.PhaseSwitched)
+}
+
+func TestTheGateSaysThatItWaitsForDeadMembersOfBothSetsThatCannotBeShed(t *testing.T) {
+	c := planWithSmallMembersOfBothSets(t, 4, types.Rules{ShedCap: types.Fraction{Denominator: 1}})
+	for i := range 4 {
+		c.down[fmt.Sprint("small", i)] = true
+	}
+	c.blocks(downtimeWindow - 5) // and then they are jailed
+	require.False(t, c.phase().Swapped())
+	require.EqualValues(t, handoff.AbsentProposers, c.status().Gate.Reason)
+}
+
+// The SDK's own `start` adds services to that router's map when blocks are running already, and Go ends a process that reads a map during a write.
+func TestABlockDoesNotReadTheRouterOfQueries(t *testing.T) {
+	c := newChain(t, oldSet)
+	c.do(plan(t, listOf(listedSet), types.Rules{}))
+	c.app.SetGRPCQueryRouter(nil)
+	require.NotPanics(t, func() { c.blocks(2) })
+}

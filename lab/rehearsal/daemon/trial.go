@@ -11,6 +11,8 @@ import (
 	"slices"
 
 	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cometbft/cometbft/crypto/ed25519"
+	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/cosmos/cosmos-sdk/crypto/keys/secp256k1"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
@@ -165,8 +167,12 @@ func (t *trial) firstBlock(ctx context.Context, file []byte) error {
 	if err := audit.Found(ctx, t, founded); err != nil {
 		return err
 	}
+	var founders []*cmttypes.Validator // on any other hash the module would log an alarm, which would pass for the reason of a failure
+	for _, node := range t.chain.Founders() {
+		founders = append(founders, cmttypes.NewValidator(ed25519.PubKey(node.ConsensusKey().PubKey().Bytes()), node.GenesisPower))
+	}
 	block := &abci.RequestFinalizeBlock{
-		Height: founded.InitialHeight, Time: founded.GenesisTime, Hash: make([]byte, 32), NextValidatorsHash: make([]byte, 32),
+		Height: founded.InitialHeight, Time: founded.GenesisTime, Hash: make([]byte, 32), NextValidatorsHash: cmttypes.NewValidatorSet(founders).Hash(),
 		ProposerAddress: t.chain.Founders()[0].ConsensusKey().PubKey().Address(),
 	}
 	if _, err := t.FinalizeBlock(ctx, block); err != nil {

@@ -75,6 +75,7 @@ func (c *Changeover) wire() error {
 	if err := c.guardParameters(); err != nil {
 		return err
 	}
+	c.findUpgrades()
 	c.takeTurns()
 	c.muteOthers(own)
 	c.routeHeartbeats(own)

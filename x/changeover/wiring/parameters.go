@@ -29,13 +29,17 @@ func (c *Changeover) guardParameters() error {
 	return nil
 }
 
+// findUpgrades looks x/upgrade's query up once, since the SDK's own `start` writes to the router's map while blocks run.
+func (c *Changeover) findUpgrades() {
+	c.currentUpgrade = c.cfg.App.GRPCQueryRouter().Route("/cosmos.upgrade.v1beta1.Query/CurrentPlan")
+}
+
 // nextUpgrade asks x/upgrade by its query, since an application need not pass its keeper in.
 func (c *Changeover) nextUpgrade(ctx sdk.Context) (height int64, _ error) {
-	ask := c.cfg.App.GRPCQueryRouter().Route("/cosmos.upgrade.v1beta1.Query/CurrentPlan")
-	if ask == nil {
+	if c.currentUpgrade == nil {
 		return 0, nil
 	}
-	answer, err := ask(ctx, &abci.RequestQuery{})
+	answer, err := c.currentUpgrade(ctx, &abci.RequestQuery{})
 	if err != nil {
 		return 0, err
 	}

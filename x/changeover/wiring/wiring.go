@@ -85,6 +85,8 @@ type Changeover struct {
 	knowsVoters bool      // the application has asked for the ValidatorStore
 	wired       bool
 	dropped     wired.Dropped
+
+	currentUpgrade baseapp.GRPCQueryHandler // nil without x/upgrade
 }
 
 // Install adds the module and its sources of validators to the application.

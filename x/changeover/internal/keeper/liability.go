@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -10,12 +11,6 @@ import (
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 
 	"example.org/changeover/x/changeover/types"
-)
-
-// Evidence of a forged header has that header, and for each validator a key, a signature and a place among the accused.
-const (
-	evidenceBytes             = 1024
-	evidenceBytesPerValidator = 300
 )
 
 // liability is the parameters by which old keys can be punished for as long as they can fool a light client.
@@ -39,7 +34,7 @@ func (k *Keeper) liability(ctx sdk.Context) (l liability, err error) {
 
 // check refuses parameters with which evidence against a set of this size would be lost. CometBFT's default age is two days.
 func (l liability) check(validators int) error {
-	switch needed := int64(evidenceBytes + evidenceBytesPerValidator*validators); {
+	switch needed := types.EvidenceRoom(validators); {
 	case l.evidenceAge < l.unbonding:
 		return fmt.Errorf("evidence expires after %s, but the old set must answer for %s: first raise the consensus parameter evidence.max_age_duration",
 			l.evidenceAge, l.unbonding)
@@ -92,7 +87,8 @@ func (k *Keeper) KeepLiable(handle baseapp.MsgServiceHandler) baseapp.MsgService
 		if err != nil {
 			return nil, err
 		}
-		if err := changed.checkChange(was, history[0].Liability); err != nil {
+		owed := cmp.Or(history[0].Liability, was.unbonding) // an earlier release recorded none
+		if err := changed.checkChange(was, owed); err != nil {
 			return nil, sdkerrors.ErrInvalidRequest.Wrapf("until changeover %d has settled or is cancelled, %s", history[0].Id, err)
 		}
 		keep()
