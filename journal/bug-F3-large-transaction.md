@@ -6,6 +6,7 @@
 
 **Fix.** It is a constant of the protocol, with room for a transaction of 4 MB, and none larger is ever sent. One that is over the receiver's limit is refused and doubted like any other.
 
-**Tests.** `TestAStrangersLargeTransactionDoesNotPartTwoFastNodes`, and `TestALargeTransactionDoesNotCutANewHomeOffFromTheOldOnes` on real nodes.
+**Tests.** `TestAStrangersLargeTransactionDoesNotPartTwoFastNodes`, and `TestALargeTransactionDoesNotCutANewHomeOffFromTheOldOnes` on real nodes. `TestWhatWaitsBehindLargeTransactionsCannotFillANewHomesPool`.
 
 **Cost.** Any peer can have a node read a message of 5 MB. A transaction that no proposer's limit lets in still waits, with no yes, on the nodes that took it.
+What its signers sent after it could fill those nodes' pools for nothing, so over 1 MB now counts as [heavy](bug-F5-no-block-takes-it.md).

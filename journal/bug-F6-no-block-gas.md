@@ -4,9 +4,13 @@
 
 **Cause.** The pool took any failure but a wrong sequence for a verdict.
 
-**Fix.** A transaction whose sequence the state shows to be unused stays if BaseApp never looked at it. If it was not first in its line, it also stays if it failed for its sequence, or passes a check on the new state:
-ahead of its turn it can run out of gas before its sequence is looked at. What fails when it is first always goes. So there is no count of tries, which a proposer could use up.
+**Fix.** A transaction whose sequence the state shows to be unused stays if BaseApp never looked at it, or if the block had it ahead of its turn: there it can fail in many ways before its sequence is looked at.
+What fails in its turn always goes. So there is no count of tries, which a proposer could use up.
 
-**Tests.** `TestAProposerCannotLoseAPaymentByLeavingItNoBlockGas`, `TestAProposerCannotLoseAPaymentThatRunsOutOfGasOnlyAheadOfItsTurn`.
+**On the way.** The first fix kept what was not first in its line if it passed a check on the new state. That was wrong both ways. A proposer could still erase a payment that relied on its predecessor for its key, by leaving that one out.
+And in an honest block, a payment that failed for its fee stayed if a later transaction topped up the account, though its wallet was told that it had failed.
+
+**Tests.** `TestAProposerCannotLoseAPaymentByLeavingItNoBlockGas`, `TestAProposerCannotLoseAPaymentThatRunsOutOfGasOnlyAheadOfItsTurn`,
+`TestAProposerCannotLoseAPaymentByLeavingOutItsPredecessor`, `TestAPaymentThatFailsInItsTurnIsNotTriedAgain`.
 
 **Cost.** A wallet that looks in between sees the failure, and later the success. No mempool can stop a proposer from leaving a transaction just enough gas to use its sequence.

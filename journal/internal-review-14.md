@@ -34,3 +34,21 @@ Shedding in place of a stall, the bound on patience, the test for a halt on slow
 
 **The tests.** The given ones are in the tree unchanged. The doctor's part of M7 now has tests. Of those that were changed, `chain_test.go` is stricter, since each block now has the true hash.
 `depinject_test.go` only gives its application an authority that can act. In `proposals_test.go` one case asserted K11 itself, and the heedless cases assert what they did, after a rejection; a new test covers them before one.
+
+## The fast node
+
+**Attacked.** What stays in the pool after a block, the log, `Vet`, heavy transactions and the locks of a simulation. The tests of `node/fast/...` passed with `-race`.
+
+**Broke, and was mended.**
+
+- The fix of [F6](bug-F6-no-block-gas.md) kept a payment that an honest block had failed, and a proposer could still erase one.
+- A deadline between two blocks got past the fix of [F2](bug-F2-two-classes.md).
+- A kill before the log's next sync still revived a failed payment: [F8](bug-F8-stale-log.md).
+- Many heavy transactions, or a few that old homes refuse, still filled the pool: [F5](bug-F5-no-block-takes-it.md), [F3](bug-F3-large-transaction.md).
+
+**Held,** by reading. Nothing rests on less than a whole hash. A simulation lets go of its lock at its last use of BaseApp's own state. If a block that is executed early undoes the move of that state, the simulation holds the lock to its end, which is slow but safe.
+Only Larkspur installs `Ordinary`, and a test on real nodes now checks that it has its shortcut. The CosmWasm chain and the other variants never had more than the bank's, which needs no `fastexec.Ante`.
+
+**Left,** with marked tests: F8 for a node that skips blocks, and [F15](bug-F15-predecessor-in-the-log.md) for a predecessor that is elsewhere. F13 and F14 were not looked at.
+
+**The changed tests** are as strict as before. A keeper on a store that is not mounted panics as a nil one did. The tests of F1 need `NoPadding` off for their pair, and the rest differ only in their setup, or in the type of an ID.

@@ -5,8 +5,6 @@ import (
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	cmtconfig "github.com/cometbft/cometbft/config"
-	sm "github.com/cometbft/cometbft/state"
-	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/node/fast/internal/txindex"
 	"example.org/changeover/node/internal/seam"
@@ -49,20 +47,4 @@ func (a *indexedApp) Commit(ctx context.Context, req *abci.RequestCommit) (*abci
 		a.index.Add(a.block.Height, a.block.Txs, a.results)
 	}
 	return res, err
-}
-
-type storedBlocks struct {
-	sm.BlockStore
-	states   sm.Store
-	executed int64
-}
-
-func (s storedBlocks) Executed() int64 { return s.executed }
-
-func (s storedBlocks) Load(height int64) (cmttypes.Txs, *abci.ResponseFinalizeBlock) {
-	results, err := s.states.LoadFinalizeBlockResponse(height)
-	if block := s.LoadBlock(height); block != nil && err == nil {
-		return block.Txs, results
-	}
-	return nil, nil
 }

@@ -76,7 +76,7 @@ func (m *fastMempool) open(host seam.Host, logPath string) error {
 		Ready:    func() bool { return host.AdmitTx() == nil },
 		Listed:   host.Listed,
 	})
-	m.pool.OpenLog(logPath)
+	m.pool.OpenLog(logPath, storedBlocks{BlockStore: m.Env.BlockStore, states: m.Env.StateStore})
 	state, err := m.Env.StateStore.Load()
 	if err != nil || state.LastBlockHeight == 0 {
 		return err

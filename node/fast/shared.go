@@ -84,7 +84,7 @@ func (a *sharedApp) PrepareProposal(ctx context.Context, req *abci.RequestPrepar
 	case a.rejected == req.Height && a.rejections >= mostRejections:
 		offer.Txs = nil
 	case a.rejected > 0 && req.Height < a.rejected+waryBlocks: // perhaps for what every pool holds, and none would look at again before the next block
-		offer.Txs = a.pool.Vet(offer.Txs)
+		offer.Txs = a.pool.Vet(offer.Txs, req.Time)
 	}
 	return a.Application.PrepareProposal(ctx, &offer)
 }

@@ -16,6 +16,7 @@ import (
 	cryptocodec "github.com/cosmos/cosmos-sdk/crypto/codec"
 	"github.com/cosmos/cosmos-sdk/crypto/keys/secp256k1"
 	sdk "github.com/cosmos/cosmos-sdk/types"
+	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 	"github.com/cosmos/cosmos-sdk/types/tx/signing"
 	authsigning "github.com/cosmos/cosmos-sdk/x/auth/signing"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
@@ -96,6 +97,20 @@ func SignedTx(t testing.TB, key *secp256k1.PrivKey, account, sequence uint64, fe
 	tx, err := larkspur.Encoding().TxConfig.TxEncoder()(signed)
 	require.NoError(t, err)
 	return tx
+}
+
+// Edited returns a transaction of account i that has been changed, and signed again.
+func Edited(t testing.TB, people population.Population, i uint64, tx []byte, edit func(*txtypes.TxBody, *txtypes.AuthInfo)) []byte {
+	t.Helper()
+	cdc, whole := larkspur.Encoding().Codec, txtypes.Tx{}
+	require.NoError(t, whole.Unmarshal(tx))
+	edit(whole.Body, whole.AuthInfo)
+	body, auth := cdc.MustMarshal(whole.Body), cdc.MustMarshal(whole.AuthInfo)
+	signature, err := people.Key(i).Sign(cdc.MustMarshal(&txtypes.SignDoc{
+		BodyBytes: body, AuthInfoBytes: auth, ChainId: ChainID, AccountNumber: population.AccountNumber(i),
+	}))
+	require.NoError(t, err)
+	return cdc.MustMarshal(&txtypes.TxRaw{BodyBytes: body, AuthInfoBytes: auth, Signatures: [][]byte{signature}})
 }
 
 func gentx(operator *secp256k1.PrivKey, validator crypto.PubKey, stake sdk.Coin) (json.RawMessage, error) {

@@ -290,6 +290,7 @@ func (p *Pool) place(e *entry, v *view, bases []uint64, from origin, take bool) 
 			return err
 		}
 	}
+	e.heavy = v.blockLimits().isHeavy(e)
 	if err := p.checkCapacity(e, from != fromPeer); err != nil {
 		return err
 	}

@@ -32,7 +32,7 @@ func newChainWithGas(t *testing.T, limits Limits, blockGas int64) *chain {
 		ChainId: larkspurtest.ChainID, AppStateBytes: larkspurtest.Genesis(t, people, validator).AppState, InitialHeight: 1, ConsensusParams: &params,
 	})
 	require.NoError(t, err)
-	c := &chain{t: t, app: app}
+	c := &chain{t: t, app: app, blocks: &blocks{}}
 	c.Pool, err = New(app.BaseApp, app.Codec, limits)
 	require.NoError(t, err)
 	c.commit()
@@ -145,4 +145,24 @@ func TestWhatTheChainsLimitsNoLongerLetInIsDropped(t *testing.T) {
 		c.commit()
 	}
 	require.Equal(t, [][]byte{pay(t, 2, 0)}, c.Txs())
+}
+
+func TestManyHeavyTransactionsCannotKeepThePoolFull(t *testing.T) {
+	const blockGas, small = 50_000_000, 200_000
+	for name, perLine := range map[string]uint64{"they fill it themselves": 1, "what waits behind them fills it": 5} {
+		t.Run(name, func(t *testing.T) {
+			c := newChainWithGas(t, Limits{Txs: 40, Bytes: 1 << 20, TxBytes: 10_000, BlockBytes: 1 << 20}, blockGas)
+			for from := uint64(10); from < 50; from++ {
+				_ = c.Submit(askingGas(t, from, 0, blockGas, oneCoinFrom(from)))
+				for sequence := uint64(1); sequence < perLine; sequence++ {
+					_ = c.hear(askingGas(t, from, sequence, small, oneCoinFrom(from)), inFull)
+				}
+			}
+			c.submit(askingGas(t, 9, 0, small, ballotOf(9)))
+			c.commit(c.proposal()...)
+			payment := askingGas(t, 1, 0, small, oneCoinFrom(1))
+			require.NoError(t, c.Submit(payment), "after a block that was 99% empty")
+			require.Contains(t, c.proposal(), payment)
+		})
+	}
 }

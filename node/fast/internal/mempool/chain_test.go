@@ -2,6 +2,7 @@ package mempool
 
 import (
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	dbm "github.com/cosmos/cosmos-db"
 	"github.com/cosmos/cosmos-sdk/baseapp"
 	sdk "github.com/cosmos/cosmos-sdk/types"
+	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
 	govtypes "github.com/cosmos/cosmos-sdk/x/gov/types/v1"
 	"github.com/spf13/viper"
 	"github.com/stretchr/testify/require"
@@ -30,8 +32,26 @@ var (
 // chain is a pool on a real application, whose blocks and clock the test makes.
 type chain struct {
 	*Pool
-	t   *testing.T
-	app *larkspur.App
+	t      *testing.T
+	app    *larkspur.App
+	blocks *blocks
+}
+
+// blocks is a [History].
+type blocks struct{ txs, results sync.Map }
+
+func (*blocks) Base() int64 { return 1 }
+
+func (b *blocks) Txs(height int64) cmttypes.Txs { return loadFrom[cmttypes.Txs](&b.txs, height) }
+
+func (b *blocks) Results(height int64) []*abci.ExecTxResult {
+	return loadFrom[[]*abci.ExecTxResult](&b.results, height)
+}
+
+func loadFrom[T any](byHeight *sync.Map, height int64) T {
+	found, _ := byHeight.Load(height)
+	value, _ := found.(T)
+	return value
 }
 
 func newChain(t *testing.T, limits Limits) *chain { return newChainOf(t, limits, larkspur.Plain) }
@@ -44,7 +64,7 @@ func newChainOf(t *testing.T, limits Limits, variant *larkspur.Variant) *chain {
 	_, err = app.InitChain(&abci.RequestInitChain{ChainId: larkspurtest.ChainID, AppStateBytes: state, InitialHeight: 1, ConsensusParams: &params})
 	require.NoError(t, err)
 
-	c := &chain{t: t, app: app}
+	c := &chain{t: t, app: app, blocks: &blocks{}}
 	c.Pool, err = New(app.BaseApp, app.Codec, limits)
 	require.NoError(t, err)
 	require.ErrorIs(t, c.Submit(pay(t, 1, 0)), ErrClosed)
@@ -61,6 +81,8 @@ func (c *chain) commitDated(now time.Time, txs ...[]byte) (failed int) {
 	require.NoError(c.t, err)
 	_, err = c.app.Commit()
 	require.NoError(c.t, err)
+	c.blocks.txs.Store(height, cmttypes.ToTxs(txs))
+	c.blocks.results.Store(height, res.TxResults)
 	require.NoError(c.t, c.Committed(height, now, txs, res.TxResults))
 	c.tend()
 	for _, result := range res.TxResults {
@@ -100,3 +122,12 @@ func vote(t *testing.T, from, sequence uint64) []byte {
 func idNumbered(number int) ID { return IDOf(fmt.Append(nil, number)) }
 
 func coins(amount int64) sdk.Coins { return sdk.Coins{sdk.NewInt64Coin(larkspur.Denom, amount)} }
+
+// spendAll leaves account 1 nothing for its second transaction's fee.
+func spendAll(t *testing.T) []byte {
+	return larkspurtest.Tx(t, people, 1, 0, banktypes.NewMsgSend(people.Address(1), people.Address(2), coins(people.Balance)))
+}
+
+func topUp(t *testing.T) []byte {
+	return larkspurtest.Tx(t, people, 2, 0, banktypes.NewMsgSend(people.Address(2), people.Address(1), coins(1000)))
+}

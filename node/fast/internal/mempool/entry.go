@@ -52,6 +52,8 @@ type entry struct {
 	gas    uint64
 	// delivers packets. ibc-go looks at their deadlines only in a first check.
 	delivers bool
+	// heavy may have to wait long for a block; see [blockLimits.isHeavy].
+	heavy bool
 	// local is set if a client of this node sent it.
 	local bool
 
@@ -69,6 +71,14 @@ type entry struct {
 	// Under the reactor's lock.
 	serial  uint64 // its place among all that this node has announced, from 1
 	doubted bool   // receipts do not cover it
+}
+
+// heaviness is what an entry adds to a count of the heavy ones.
+func (e *entry) heaviness() int {
+	if e.heavy {
+		return 1
+	}
+	return 0
 }
 
 func describe(bytes []byte, tx sdk.Tx) (*entry, error) {

@@ -64,6 +64,16 @@ func (l *ledger) viewAt(height int64, blockTime time.Time) (*view, error) {
 	return &view{l, ctx.WithHeaderInfo(header.Info{ChainID: ctx.ChainID(), Height: height, Time: blockTime}), time.Now()}, nil
 }
 
+// dated returns the same state at a later time.
+func (v *view) dated(later time.Time) *view {
+	if !later.After(v.ctx.BlockTime()) {
+		return v
+	}
+	info := v.ctx.HeaderInfo()
+	info.Time = later
+	return &view{v.ledger, v.ctx.WithBlockTime(later).WithHeaderInfo(info), v.since}
+}
+
 func (v *view) height() int64 { return v.ctx.BlockHeight() }
 
 func (v *view) branch() storetypes.CacheMultiStore { return v.ctx.MultiStore().CacheMultiStore() }

@@ -1,8 +1,8 @@
 package mempool
 
 import (
-	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"os"
 	"path/filepath"
@@ -25,8 +25,13 @@ const (
 	staleBytes = 1 << 20
 )
 
-// tombstone begins a record that has only the ID of a transaction that was dropped. No protobuf message begins so.
-const tombstone = "\x00"
+// These begin the records that are no transactions. No protobuf message begins so.
+const (
+	// tombstone is followed by the ID of a transaction that was dropped.
+	tombstone = "\x00"
+	// upTo is followed by a height. All that blocks up to there had dropped has its tombstone.
+	upTo = "\x01"
+)
 
 // txLog is a copy of the pool on disk, in order of arrival, since all who hold a transaction may be
 // killed at the same moment. It needs no checksums: each transaction is signed, and is checked again.
@@ -38,32 +43,19 @@ type txLog struct {
 	unwritten []*entry // under the pool's lock
 
 	// Only the log's keeper uses these.
-	earlier [][]byte // what an earlier process left, until it is restored
-	file    *os.File // nil until it is rewritten, since nothing after a torn record can be read
+	earlier *leftovers // until they are restored
+	file    *os.File   // nil until it is rewritten, since nothing after a torn record can be read
 	size    int
+	height  int64 // the last in the file
 }
 
 // OpenLog makes the pool, which must not be in use yet, keep its transactions in a file.
-func (p *Pool) OpenLog(path string) {
+func (p *Pool) OpenLog(path string, history History) {
 	var left mempoolproto.Txs
 	if content, err := os.ReadFile(path); err == nil {
 		_ = left.Unmarshal(content) // what came before any damage is still of use
 	}
-	p.log = &txLog{path: path, earlier: survivors(left.Txs), news: make(chan struct{}, 1)}
-}
-
-// survivors returns the transactions that no later record is the tombstone of.
-func survivors(records [][]byte) (txs [][]byte) {
-	dropped := map[ID]bool{}
-	for _, record := range slices.Backward(records) {
-		if id, is := bytes.CutPrefix(record, []byte(tombstone)); is && len(id) == len(ID{}) {
-			dropped[ID(id)] = true
-		} else if !dropped[IDOf(record)] {
-			txs = append(txs, record)
-		}
-	}
-	slices.Reverse(txs)
-	return txs
+	p.log = &txLog{path: path, earlier: leftoversIn(left.Txs, history), news: make(chan struct{}, 1)}
 }
 
 // Restored reports whether the pool has taken back what it held before the node was started.
@@ -81,17 +73,11 @@ func (l *txLog) hurry() {
 	}
 }
 
-// hurryTombstones is called under the lock.
-func (p *Pool) hurryTombstones() {
-	if len(p.queue.dropped) > 0 {
-		p.log.hurry()
-	}
-}
-
 // KeepLog restores the pool from its log once the node is at the tip, and then writes the log until ctx ends.
 // A validator counts as a holder only of what it has synced. A slow disk is left to consensus for half of the time.
 func (r *Reactor) KeepLog(ctx context.Context, failed func(error)) {
 	for !r.gossip.Ready() {
+		r.pool.strikeOut() // before those blocks are pruned
 		if !wait.Sleep(ctx, idlePoll) {
 			return
 		}
@@ -135,18 +121,6 @@ func (r *Reactor) syncLog() (awaited bool, err error) {
 	return awaited, nil
 }
 
-func (p *Pool) restore() {
-	for _, tx := range p.log.earlier {
-		if !p.failed.Has(IDOf(tx)) {
-			_ = p.hear(tx, inFull) // many have been committed meanwhile
-		}
-	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.log.earlier, p.failed = nil, nil
-	p.log.restored.Store(true)
-}
-
 // writeLog puts all that waits on the disk, after a tombstone for each that was dropped: a start must not revive it, or give
 // it the sequence of one that has had its yes since. It leaves out all that has gone once that is half of the file.
 func (p *Pool) writeLog() error {
@@ -154,19 +128,20 @@ func (p *Pool) writeLog() error {
 	p.mu.Lock()
 	entries, dropped := slices.DeleteFunc(l.unwritten, func(e *entry) bool { return e.gone }), p.queue.dropped
 	l.unwritten, p.queue.dropped = nil, nil
+	height := p.height()
 	p.mu.Unlock()
 	if _, held := p.Size(); l.file == nil || l.size > 2*held+staleBytes {
-		return l.rewrite(p.entries())
+		return l.rewrite(height, p.entries())
 	}
-	return l.append(dropped, entries)
+	return l.append(dropped, height, entries)
 }
 
-func (l *txLog) rewrite(entries []*entry) (err error) {
+func (l *txLog) rewrite(height int64, entries []*entry) (err error) {
 	l.close()
 	if l.file, err = os.OpenFile(l.path+".new", os.O_CREATE|os.O_WRONLY|os.O_TRUNC, 0o600); err != nil {
 		return err
 	}
-	if err := l.append(nil, entries); err != nil {
+	if err := l.append(nil, height, entries); err != nil {
 		return err
 	}
 	if err = errors.Join(os.Rename(l.file.Name(), l.path), disk.Sync(filepath.Dir(l.path))); err != nil {
@@ -175,13 +150,17 @@ func (l *txLog) rewrite(entries []*entry) (err error) {
 	return err
 }
 
-func (l *txLog) append(dropped []ID, entries []*entry) error {
-	if len(dropped)+len(entries) == 0 {
+func (l *txLog) append(dropped []ID, height int64, entries []*entry) error {
+	if len(dropped)+len(entries) == 0 && (height == l.height || l.size == 0) {
 		return nil
 	}
 	var records mempoolproto.Txs // several of which, end to end, read as one
 	for _, id := range dropped {
 		records.Txs, l.size = append(records.Txs, append([]byte(tombstone), id[:]...)), l.size+len(id)
+	}
+	if height != l.height {
+		record := binary.AppendVarint([]byte(upTo), height)
+		records.Txs, l.size, l.height = append(records.Txs, record), l.size+len(record), height
 	}
 	for _, e := range entries {
 		records.Txs, l.size = append(records.Txs, e.tx), l.size+len(e.tx)
@@ -200,5 +179,5 @@ func (l *txLog) close() {
 	if l.file != nil {
 		_ = l.file.Close() // it has been synced, or has failed already
 	}
-	l.file, l.size = nil, 0
+	l.file, l.size, l.height = nil, 0, 0
 }

@@ -13,7 +13,7 @@ import (
 // logging is a new process on the same first block.
 func logging(t *testing.T, path string) *chain {
 	c := newChain(t, testLimits)
-	c.OpenLog(path)
+	c.OpenLog(path, c.blocks)
 	c.restore()
 	t.Cleanup(c.log.close)
 	return c
@@ -78,7 +78,7 @@ func TestADamagedLogCostsOnlyWhatWasDamaged(t *testing.T) {
 
 func TestALogThatCannotBeWrittenRefusesNobodyAndIsMadeGoodLater(t *testing.T) {
 	c, dir, tx := newChain(t, testLimits), filepath.Join(t.TempDir(), "missing"), pay(t, 1, 0)
-	c.OpenLog(filepath.Join(dir, "log"))
+	c.OpenLog(filepath.Join(dir, "log"), c.blocks)
 	c.submit(tx)
 	require.Error(t, c.writeLog())
 	require.NoError(t, os.Mkdir(dir, 0o700))

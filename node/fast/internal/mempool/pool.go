@@ -50,8 +50,6 @@ type Pool struct {
 	queue   *queue
 	refused map[ID]bool // of the listed peers' transactions, since the last block
 	unmet   [][]byte    // were in blocks, but never here; see catchUp
-	// failed are what blocks have refused since the start, until the log is restored. The node may have been down for those.
-	failed *recent.Set[ID]
 	// early has a bell for each client whose transaction is ahead of its turn.
 	early map[claim][]chan struct{}
 
@@ -93,7 +91,6 @@ func New(app *baseapp.BaseApp, cdc codec.Codec, limits Limits) (*Pool, error) {
 		seed:       maphash.MakeSeed(),
 		committed:  make(chan struct{}, 1),
 		included:   recent.New[ID](includedKept),
-		failed:     recent.New[ID](includedKept),
 		peers:      noNetwork{},
 		queue:      newQueue(),
 		refused:    map[ID]bool{},
@@ -108,6 +105,14 @@ func (p *Pool) GuardReads(guard func(storetypes.MultiStore) storetypes.MultiStor
 
 // Open reports whether the pool has a state to check against.
 func (p *Pool) Open() bool { return p.view.Load() != nil }
+
+// height is that of the last block, or 0.
+func (p *Pool) height() int64 {
+	if v := p.view.Load(); v != nil {
+		return v.height()
+	}
+	return 0
+}
 
 // Propose returns the transactions for a block of at most maxBytes, which may be of double the usual size.
 func (p *Pool) Propose(maxBytes int64, double bool) [][]byte {
@@ -186,5 +191,5 @@ func (p *Pool) Flush() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.queue.remove(p.queue.all()...)
-	p.hurryTombstones()
+	p.log.hurry()
 }

@@ -115,7 +115,7 @@ func TestAPaymentThatCanNoLongerPayIsEvictedWithThoseAfterIt(t *testing.T) {
 func TestAPaymentWhoseSequenceWasUsedUnseenIsProposedOnlyOnce(t *testing.T) {
 	for name, findOut := range map[string]func(*chain){
 		"by a block":             func(c *chain) { require.Equal(t, 1, c.commit(c.proposal()[0])) },
-		"by a rejected proposal": func(c *chain) { require.Equal(t, stream(t, 2)[1:], c.Vet(c.proposal())) },
+		"by a rejected proposal": func(c *chain) { require.Equal(t, stream(t, 2)[1:], c.Vet(c.proposal(), time.Now())) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newChain(t, testLimits)

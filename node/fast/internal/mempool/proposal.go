@@ -26,6 +26,12 @@ type blockLimits struct {
 	height int64
 }
 
+// isHeavy reports whether block after block may pass an entry over: it asks for much of what the chain allows, or is larger than
+// proposers with CometBFT's default take. The node's own limit does not count, since the last transaction may take a block past that.
+func (r blockLimits) isHeavy(e *entry) bool {
+	return len(e.tx) > stockTxBytes || r.bytes > 0 && int64(len(e.tx)) > r.bytes/heavyShare || r.gas > 0 && e.gas > uint64(r.gas/heavyShare)
+}
+
 // proposal is a block being filled.
 type proposal struct {
 	queue       *queue

@@ -14,6 +14,7 @@ type queue struct {
 	arrived   [classes][]*entry // may still list some that are gone
 	arrivals  uint64
 	held      [classes]amount
+	heavy     int // how many entries are
 	lanes     map[string]*lane
 	proposals uint64
 	// dropped have left since the log was written, and could be valid again.
@@ -27,6 +28,7 @@ type lane struct {
 	entries []*entry
 	base    uint64
 	bytes   int
+	heavy   int    // how many of its entries are
 	ranked  uint64 // by which of the queue's proposals, last
 }
 
@@ -44,6 +46,7 @@ func (l *lane) at(sequence uint64) *entry {
 func (l *lane) take(list, cut []*entry) []*entry {
 	for _, e := range cut {
 		list, l.bytes = append(list, e), l.bytes-len(e.tx)
+		l.heavy -= e.heaviness()
 	}
 	clear(cut)
 	return list
@@ -66,10 +69,11 @@ func (q *queue) add(e *entry) {
 	q.arrived[e.class] = append(q.arrived[e.class], e)
 	q.held[e.class].count++
 	q.held[e.class].bytes += len(e.tx)
+	q.heavy += e.heaviness()
 	for _, c := range e.claims {
 		l := q.lane(c.account, c.sequence)
 		l.entries, l.bytes, q.lanes[c.account] = append(l.entries, e), l.bytes+len(e.tx), l
-		e.lane = cmp.Or(e.lane, l)
+		e.lane, l.heavy = cmp.Or(e.lane, l), l.heavy+e.heaviness()
 	}
 }
 
@@ -111,6 +115,7 @@ func (q *queue) remove(entries ...*entry) {
 		}
 		q.held[e.class].count--
 		q.held[e.class].bytes -= len(e.tx)
+		q.heavy -= e.heaviness()
 		for _, c := range e.claims {
 			if l := q.lanes[c.account]; l != nil && l.at(c.sequence) == e {
 				kept := c.sequence - l.base
@@ -126,6 +131,11 @@ func (q *queue) hogs(e *entry, left amount) bool {
 		l := q.lanes[c.account]
 		return l != nil && len(l.entries) > longLine && (len(l.entries) > left.count || l.bytes > left.bytes)
 	})
+}
+
+// joinsAJam reports whether an entry is heavy, or behind one that is, while several wait for their turns. One alone is soon gone.
+func (q *queue) joinsAJam(e *entry) bool {
+	return q.heavy > 1 && (e.heavy || slices.ContainsFunc(e.claims, func(c claim) bool { return q.lane(c.account, 0).heavy > 0 }))
 }
 
 // oldest returns up to limit entries of a class, in order of arrival.

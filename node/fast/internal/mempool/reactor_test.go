@@ -73,7 +73,7 @@ func newMembers(t *testing.T, count int) (members []*member) {
 		m := &member{chain: newChain(t, testLimits), address: handoff.Address{byte(i + 1)}}
 		m.Reactor = NewReactor(m.Pool, Gossip{Interval: 5 * time.Millisecond, Ready: func() bool { return !m.behind.Load() }, Listed: m.lists})
 		start(t, m)
-		m.OpenLog(filepath.Join(t.TempDir(), "log"))
+		m.OpenLog(filepath.Join(t.TempDir(), "log"), m.blocks)
 		m.stopLog = keepLog(t, m.Reactor)
 		members = append(members, m)
 	}

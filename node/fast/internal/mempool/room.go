@@ -99,13 +99,16 @@ func (p *Pool) checkPaymentsRoom(tx []byte, from origin) error {
 
 // checkCapacity turns clients away a little early, so that what they were promised finds room on other nodes.
 // Nothing is dropped to make room, so a flood is stopped while there still is some: bulky payments
-// at half, and an account once it holds more than is left for all the others.
+// at half, as are those that only a heavy one's turn would move, and an account once it holds more than is left for all the others.
 func (p *Pool) checkCapacity(e *entry, early bool) error {
 	held, most := p.queue.held[e.class], amount{p.limits.Txs, p.limits.Bytes}
 	if e.class != payments {
 		most = amount{max(most.count/sideShare, 1000), max(min(most.bytes/sideShare, sideBytes), 2*p.limits.TxBytes)}
-	} else if isBulky(e.tx) {
+	} else if isBulky(e.tx) || p.queue.joinsAJam(e) {
 		most.bytes = min(most.bytes, max(most.bytes/2, 2*p.limits.TxBytes))
+	}
+	if p.queue.joinsAJam(e) {
+		most.count /= 2
 	}
 	if early {
 		most = amount{most.count - most.count/sideShare, most.bytes - most.bytes/sideShare}

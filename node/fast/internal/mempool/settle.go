@@ -1,6 +1,8 @@
 package mempool
 
 import (
+	"slices"
+
 	errorsmod "cosmossdk.io/errors"
 	abci "github.com/cometbft/cometbft/abci/types"
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
@@ -10,38 +12,38 @@ import (
 type outcome struct {
 	*entry
 	result *abci.ExecTxResult
-	// wasFirst is set if no other had to come before it in the block.
-	wasFirst bool
 }
 
-// settle deals with the entries that a block had, under the lock. Only the state can say which sequences they have used.
+// settle deals with the entries that a block had, in its order and under the lock. Only the state can say which sequences they have used.
+//
+// One that failed only for its place in the block is as valid as ever, and the next proposer may do better. Ahead of its turn it
+// can fail in many ways, since the sequence is looked at last. What fails in its turn goes: so nothing can fail in every honest block.
 func (p *Pool) settle(v *view, outcomes []outcome) {
+	next := map[string]uint64{} // each signer's sequence, so far in the block
+	for _, o := range outcomes {
+		for _, c := range o.claims {
+			next[c.account] = p.queue.lanes[c.account].base
+		}
+	}
 	for _, o := range outcomes {
 		if !o.gone {
 			p.queue.advance(o.claims, v.sequences(o.claims))
 		}
 	}
 	for _, o := range outcomes {
+		inTurn := !slices.ContainsFunc(o.claims, func(c claim) bool { return c.sequence != next[c.account] })
 		if o.spent {
 			p.included.Add(o.id)
 		}
-		if o.spent || !o.isProposersFault(v) {
+		if o.spent && (inTurn || o.result.IsOK()) {
+			for _, c := range o.claims {
+				next[c.account] = c.sequence + 1
+			}
+		}
+		if o.spent || o.result.IsOK() || inTurn && !hadNoGasLeft(o.result) {
 			o.inBlock = true
 			p.queue.remove(o.entry)
 		}
-	}
-}
-
-// isProposersFault reports whether an entry failed only for its place in the block. It is then as valid as ever, and the next
-// proposer may do better. What fails when it is first, and is looked at, always goes: so nothing can fail in every honest block.
-func (o outcome) isProposersFault(v *view) bool {
-	switch {
-	case hadNoGasLeft(o.result):
-		return true
-	case o.result.IsOK() || o.wasFirst:
-		return false
-	default: // the sequence is looked at last, so a predecessor may be missed before that
-		return hadWrongSequence(o.result) || !o.gone && v.recheck(v.branch(), o.entry) == nil
 	}
 }
 

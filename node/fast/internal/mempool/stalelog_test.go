@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/larkspur/larkspurtest"
 )
 
@@ -16,18 +16,17 @@ func (c *chain) restarted() *chain {
 	c.log.close()
 	pool, err := New(c.app.BaseApp, c.app.Codec, c.limits)
 	require.NoError(c.t, err)
-	pool.OpenLog(c.log.path)
+	pool.OpenLog(c.log.path, c.blocks)
 	require.NoError(c.t, pool.Committed(c.app.LastBlockHeight(), time.Now(), nil, nil))
-	return &chain{pool, c.t, c.app}
+	return &chain{pool, c.t, c.app, c.blocks}
 }
 
 // afterAFailedPayment has account 1's second transaction fail in a block, for want of its fee. The account is then topped up.
 func afterAFailedPayment(t *testing.T) *chain {
 	c := logging(t, filepath.Join(t.TempDir(), "log"))
-	everything := larkspurtest.Tx(t, people, 1, 0, banktypes.NewMsgSend(people.Address(1), people.Address(2), coins(people.Balance)))
-	c.logAll(everything, pay(t, 1, 1))
+	c.logAll(spendAll(t), pay(t, 1, 1))
 	require.Equal(t, 1, c.commit(c.proposal()...))
-	require.Zero(t, c.commit(larkspurtest.Tx(t, people, 2, 0, banktypes.NewMsgSend(people.Address(2), people.Address(1), coins(1000)))))
+	require.Zero(t, c.commit(topUp(t)))
 	c.logAll()
 	require.Empty(t, c.Txs())
 	return c
@@ -62,11 +61,10 @@ func TestASequenceIsNotCalledWrongWhileItsPredecessorIsStillInTheLog(t *testing.
 
 func TestARestartDoesNotReviveAPaymentThatFailedWhileTheNodeWasDown(t *testing.T) {
 	c := logging(t, filepath.Join(t.TempDir(), "log"))
-	everything := larkspurtest.Tx(t, people, 1, 0, banktypes.NewMsgSend(people.Address(1), people.Address(2), coins(people.Balance)))
-	c.logAll(everything, pay(t, 1, 1))
+	c.logAll(spendAll(t), pay(t, 1, 1))
 	c = c.restarted()
-	require.Equal(t, 1, c.commit(everything, pay(t, 1, 1)))
-	require.Zero(t, c.commit(larkspurtest.Tx(t, people, 2, 0, banktypes.NewMsgSend(people.Address(2), people.Address(1), coins(1000)))))
+	require.Equal(t, 1, c.commit(spendAll(t), pay(t, 1, 1)))
+	require.Zero(t, c.commit(topUp(t)))
 	c.restore()
 	require.Empty(t, c.Txs())
 }
@@ -77,4 +75,82 @@ func TestAPaymentThatWasDroppedAndSentAgainOutlivesARestart(t *testing.T) {
 	c = c.restarted()
 	c.restore()
 	require.Equal(t, [][]byte{pay(t, 1, 1)}, c.Txs())
+}
+
+// failUnlogged has a block fail account 1's second and third transactions, which the log is not told. The account is then topped up.
+func (c *chain) failUnlogged() {
+	require.Equal(c.t, 2, c.commit(spendAll(c.t), pay(c.t, 1, 1), pay(c.t, 1, 2)))
+	require.Zero(c.t, c.commit(topUp(c.t)))
+}
+
+func TestAKillBeforeTheLogIsWrittenRevivesNoFailedPayment(t *testing.T) {
+	for name, happen := range map[string]func(*chain) *chain{
+		"just after the block":     func(c *chain) *chain { c.failUnlogged(); return c },
+		"again, while catching up": func(c *chain) *chain { c = c.restarted(); c.failUnlogged(); return c },
+		"once its sequence is used": func(c *chain) *chain {
+			c.failUnlogged()
+			require.Zero(c.t, c.commit(larkspurtest.Payment(c.t, people, 1, 7, 1))) // so the third could follow
+			return c
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := logging(t, filepath.Join(t.TempDir(), "log"))
+			c.logAll(spendAll(t), pay(t, 1, 1), pay(t, 1, 2), pay(t, 3, 0))
+			c = happen(c).restarted()
+			c.restore()
+			require.True(t, c.Holds(IDOf(pay(t, 3, 0))), "no block has had this one")
+			require.Equal(t, 1, len(c.Txs()), "payments that wait")
+		})
+	}
+}
+
+func TestAKillDoesNotLoseAPaymentThatAProposerPutAheadOfItsTurn(t *testing.T) {
+	c, txs := logging(t, filepath.Join(t.TempDir(), "log")), stream(t, 3)
+	c.logAll(txs...)
+	require.Equal(t, 2, c.commit(txs[2], txs[1], txs[0]))
+	c = c.restarted()
+	c.restore()
+	require.Equal(t, txs[1:], c.Txs())
+}
+
+// afterSkipping restarts a node that has the state which some blocks left, and not the blocks. Its log has account 1's first two transactions.
+func afterSkipping(t *testing.T, skipped ...[]byte) *chain {
+	c := logging(t, filepath.Join(t.TempDir(), "log"))
+	c.logAll(spendAll(t), pay(t, 1, 1))
+	c.commit(skipped...)
+	c.blocks = &blocks{}
+	c = c.restarted()
+	c.restore()
+	return c
+}
+
+func TestANodeThatSkipsBlocksKeepsWhatTheyLeftWaiting(t *testing.T) {
+	require.True(t, afterSkipping(t, spendAll(t), topUp(t)).Holds(IDOf(pay(t, 1, 1))))
+}
+
+// The node has the same log and the same balances as in the test above.
+func TestANodeThatSkipsBlocksDoesNotReviveWhatTheyFailed(t *testing.T) {
+	if knownbug.Open(t, "F8") {
+		return
+	}
+	require.False(t, afterSkipping(t, spendAll(t), pay(t, 1, 1), topUp(t)).Holds(IDOf(pay(t, 1, 1))))
+}
+
+func TestTheLogsHeightFollowsTheChainWhileItHoldsAnything(t *testing.T) {
+	c := logging(t, filepath.Join(t.TempDir(), "log"))
+	c.logAll(pay(t, 1, 0))
+	c.commit()
+	c.logAll()
+	require.Equal(t, c.app.LastBlockHeight(), c.restarted().log.earlier.height, "or a start would read all the blocks since")
+}
+
+func TestASequenceIsNotCalledWrongWhileAnotherNodeHoldsItsPredecessor(t *testing.T) {
+	if knownbug.Open(t, "F15") {
+		return
+	}
+	here, cutOff, txs := newChain(t, testLimits), newChain(t, testLimits), stream(t, 2)
+	cutOff.submit(txs[0])
+	answer := here.submitting(txs[1], time.Now().Add(-gapWait))
+	here.commit()
+	require.NotErrorAs(t, <-answer, &Invalid{})
 }

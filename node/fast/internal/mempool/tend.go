@@ -37,21 +37,19 @@ func (p *Pool) Committed(height int64, blockTime time.Time, txs [][]byte, result
 	var outcomes []outcome
 	for i, id := range ids {
 		if e := p.queue.byID[id]; e != nil {
-			outcomes = append(outcomes, outcome{e, results[i], p.queue.isFirst(e)})
+			outcomes = append(outcomes, outcome{e, results[i]})
 		} else if len(p.queue.byID) > 0 {
 			p.unmet = append(p.unmet, txs[i])
 		}
 		if results[i].IsOK() {
 			p.included.Add(id)
-		} else if p.failed != nil && !hadNoGasLeft(results[i]) && !hadWrongSequence(results[i]) {
-			p.failed.Add(id)
 		}
 	}
 	p.settle(v, outcomes)
 	for c := range p.early {
 		p.wakeClients(c)
 	}
-	p.hurryTombstones()
+	p.log.hurry()
 	wait.Ring(p.committed)
 	return nil
 }
@@ -166,11 +164,12 @@ func (p *Pool) fitsABlock(v *view, e *entry) bool {
 
 // Vet checks a proposal in full and in order, on one branch, as its check slots have not: each knows nothing of the fees
 // that the others have charged. It drops what fails, here and from the pool, with all that follows it.
-func (p *Pool) Vet(proposal [][]byte) [][]byte {
+func (p *Pool) Vet(proposal [][]byte, blockTime time.Time) [][]byte {
 	v := p.view.Load()
 	if v == nil {
 		return proposal
 	}
+	v = v.dated(blockTime) // a deadline may have passed since the last block
 	branch := v.branch()
 	return slices.DeleteFunc(proposal, func(tx []byte) bool {
 		e := p.get(IDOf(tx))
@@ -222,5 +221,5 @@ func (p *Pool) evict(e *entry) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.queue.remove(e)
-	p.hurryTombstones()
+	p.log.hurry()
 }

@@ -1,0 +1,40 @@
+package fast
+
+import (
+	abci "github.com/cometbft/cometbft/abci/types"
+	sm "github.com/cometbft/cometbft/state"
+	cmttypes "github.com/cometbft/cometbft/types"
+)
+
+// storedBlocks is what the index and the mempool read of CometBFT's stores.
+type storedBlocks struct {
+	sm.BlockStore
+	states   sm.Store
+	executed int64
+}
+
+func (s storedBlocks) Executed() int64 { return s.executed }
+
+func (s storedBlocks) Load(height int64) (cmttypes.Txs, *abci.ResponseFinalizeBlock) {
+	results, err := s.states.LoadFinalizeBlockResponse(height)
+	if block := s.LoadBlock(height); block != nil && err == nil {
+		return block.Txs, results
+	}
+	return nil, nil
+}
+
+func (s storedBlocks) Txs(height int64) cmttypes.Txs {
+	defer func() { _ = recover() }() // CometBFT panics on a damaged block
+	if block := s.LoadBlock(height); block != nil {
+		return block.Txs
+	}
+	return nil
+}
+
+func (s storedBlocks) Results(height int64) []*abci.ExecTxResult {
+	results, err := s.states.LoadFinalizeBlockResponse(height)
+	if err != nil {
+		return nil
+	}
+	return results.TxResults
+}

@@ -1,0 +1,43 @@
+package node_test
+
+import (
+	"os"
+	"testing"
+
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
+	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/larkspur"
+	"example.org/changeover/internal/larkspur/larkspurtest"
+)
+
+// The log that is put back is what a kill would have left, between the block and the next sync.
+func TestALogThatMissedABlockRevivesNothingThatFailedThere(t *testing.T) {
+	nodes := newNetwork(t, 2, 0)
+	validator, absent := nodes[0], nodes[1]
+	start(nodes...)
+	validator.awaitReady(3)
+	absent.kill()
+
+	send := func(from, to uint64, amount int64) []byte {
+		return larkspurtest.Tx(t, people, from, 0, banktypes.NewMsgSend(people.Address(from), people.Address(to), sdk.Coins{sdk.NewInt64Coin(larkspur.Denom, amount)}))
+	}
+	unfunded := larkspurtest.Payment(t, people, 1, 0, 1)
+	validator.submit(send(1, 2, people.Balance))
+	validator.submit(unfunded)
+	log, err := os.ReadFile(validator.path("data", "pending-txs"))
+	require.NoError(t, err)
+	start(absent)
+	require.NotZero(t, validator.awaitResult(unfunded).TxResult.Code)
+	validator.submit(send(2, 1, 1000))
+	validator.awaitSaved(send(2, 1, 1000))
+
+	validator.stop()
+	require.NoError(t, os.WriteFile(validator.path("data", "pending-txs"), log, 0o600))
+	start(validator)
+	validator.submit(payment(t, 3))
+	validator.awaitReady(validator.awaitSaved(payment(t, 3)) + 10) // time enough to propose what the log had
+	require.NotZero(t, validator.awaitResult(unfunded).TxResult.Code, "its wallet was told that it had failed")
+	require.Empty(t, validator.logLines("left to BaseApp"), "the daemon has lost the shortcut of fastexec.Ordinary")
+}
