@@ -8,4 +8,6 @@ after it has lapsed; and a key with no warrant, which cannot say `forgot`, is no
 `TestAValidatorThatLostItsLockStillCountsAfterARestart`, `TestThatAKeyForgotOutlastsARestartAndASecondWipe` and two tests in `policy_test.go` show it. `TestAStrangerCannotDelayAVote` failed, since its recordings said that a third
 had forgotten at that very height. That stays true however old the recording, so they now say it of the height before.
 
-**Cost.** When a second validator brings those who forgot to a third, the first falls silent too. A remote signer that has lost its whole machine waits, in a stall, for an override.
+**Cost.** When a second validator brings those who forgot to a third, the first falls silent too. A remote signer that has lost its whole machine [waits, in a stall, for an override](bug-G18-no-warrant.md).
+
+**What the count can still miss,** by reading: a key that voted after it forgot and is then away, if every node that heard it has restarted, or if its last call was made while it was syncing again. It takes a third that have lost their locks at one height.

@@ -9,3 +9,6 @@ would otherwise hear of its own validator alone (`TestNextValidatorsBehindTheirS
 
 **Still open.** A new validator's own node commits L at once, and tells its clients. If it is then destroyed with the whole old set, before any other has L, they were told of a block that is lost.
 New validators would have to hold too. But no receipt crosses a stock node, and one that holds cannot vote at L+1, so behind stock sentries they would wait for each other for ever. That is reasoned, and was not built.
+Nor was the other cure, which is to commit L and keep it from clients. That needs a wait in every route, event and service, and in block sync, and a stock sentry would tell of L all the same.
+
+The wait for a third brought [a stall of its own](bug-G20-held-sentries.md), which is mended.

@@ -27,7 +27,7 @@ type bulletin struct {
 	Following bool `json:"following,omitempty"`
 	// Missing says that the sender is in doubt, and that a neighbour of its own has not answered it.
 	Missing bool `json:"missing,omitempty"`
-	// Unguarded is the sender's undecided height, if a peer that it chose is there too and runs no guard.
+	// Unguarded is the sender's undecided height, or the next, if a peer that it chose is there and runs no guard.
 	Unguarded int64 `json:"unguarded,omitempty"`
 }
 

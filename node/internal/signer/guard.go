@@ -53,6 +53,7 @@ type Guard struct {
 	lock            lock
 	lockFiles       lockFiles
 	held            heldVotes
+	roundEnds       func() // with no precommit of ours for a block; nil until the guard is attached
 
 	grantee crypto.PubKey                 // waits for a grant
 	grant   *changeover.HeartbeatKeyGrant // the last that was signed
@@ -123,8 +124,11 @@ func (g *Guard) recollect(cfg Config, pub crypto.PubKey) {
 // GetPubKey implements types.PrivValidator.
 func (g *Guard) GetPubKey() (crypto.PubKey, error) { return g.signer.GetPubKey() }
 
-// SignVote implements types.PrivValidator.
+// SignVote implements types.PrivValidator. Once the guard is attached, only consensus may call it.
 func (g *Guard) SignVote(chainID string, vote *cmtproto.Vote) error {
+	if g.roundEnds != nil && vote.Type == cmtproto.PrecommitType && len(vote.BlockID.Hash) == 0 {
+		g.roundEnds()
+	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	asked, err := *vote, g.policy.permit(votePosition(vote))

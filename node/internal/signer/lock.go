@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/cometbft/cometbft/crypto"
 	"github.com/cometbft/cometbft/libs/tempfile"
@@ -91,6 +92,14 @@ func (f *lockFiles) read(chainID string, pub crypto.PubKey) (l lock) {
 		}
 	}
 	return l
+}
+
+// begin leaves a sign that a guard was here before the consensus log. A key that has yet to sign on
+// a new machine would otherwise pass at its second start for one that is adopting the guard, and has lost nothing.
+func (f *lockFiles) begin() {
+	if !slices.ContainsFunc(f.paths, exists) {
+		_ = f.keep(lock{}, 0) // or the key will sign nothing
+	}
 }
 
 // keep must succeed before the key signs at a height. One file is enough, since the folder of the key may be read-only.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cometbft/cometbft/privval"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 )
 
@@ -133,4 +134,17 @@ func TestAnEarlierVoteIsCastThoughTheKeyIsInDoubt(t *testing.T) {
 	votes := h.tick(view{Height: 10, Following: true}, nil, func(*seenSignatures) {}).votes
 	require.Len(t, votes, 1)
 	require.Equal(t, precommit, votePosition(votes[0]))
+}
+
+func TestAnOverrideGivesUpALockOnlyWhereAThirdHasForgotten(t *testing.T) {
+	for why, want := range map[error]error{errNoQuorum: errLocked, errTooMany: nil} {
+		h := newHome(t)
+		require.NoError(t, h.vote(cmtproto.PrecommitType, 0, 1))
+		h.data = t.TempDir()
+		h.restart()
+		h.policy.doubt(why)
+		h.view = view{Height: 10, Following: true, Validators: []*types.Validator{types.NewValidator(keyNumber(0).PubKey(), 1)}}
+		require.NoError(t, h.override(order{After: precommit.String()}))
+		require.ErrorIs(t, h.vote(cmtproto.PrevoteType, 1, 2), want)
+	}
 }

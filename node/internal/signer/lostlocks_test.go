@@ -20,6 +20,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/node/internal/disk"
 	"example.org/changeover/node/internal/signer"
 )
@@ -173,6 +174,56 @@ func TestValidatorsThatMendTheirDataDoNotCommitARivalBlock(t *testing.T) {
 			requireNoRival(t, saved, d)
 		})
 	}
+}
+
+func requireResumesWith(t *testing.T, saved types.BlockID, witness *node) {
+	t.Helper()
+	require.Eventually(t, func() bool { return witness.height() >= contested }, stallLimit, poll, "three of four are up: %v", doubts{witness.network})
+	requireNoRival(t, saved, witness)
+}
+
+// The block is only in the logs of two that have fetched their state again, and CometBFT replays neither.
+func TestValidatorsThatMendTheirDataProposeTheBlockThatTheyAreLockedOn(t *testing.T) {
+	saved, b, c, d := commitAlone(t)
+	for _, mended := range []*node{b, c} {
+		require.NoError(t, disk.New(mended.data(), nil).MarkUnusable())
+		mended.checkData()
+	}
+	start(b, c, d)
+	requireResumesWith(t, saved, d)
+}
+
+// b alone hears a's prevote, and locks. Then a is gone, and b is wiped. Only c's log has the block.
+func TestAWipedValidatorThatAloneIsLockedDoesNotStallAQuorum(t *testing.T) {
+	a, b, c, d := fourEquals(t)
+	noneOfA := func(vote *cmtproto.Vote) bool { return vote != nil && nothingFrom(a)(vote) }
+	a.startDelayed(8*time.Second, func(vote *cmtproto.Vote) bool { return vote != nil })
+	b.startDelayed(8*time.Second, func(vote *cmtproto.Vote) bool { return vote != nil && (vote.Type == cmtproto.PrecommitType || nothingFrom(d)(vote)) })
+	c.startDelayed(3*time.Second, noneOfA)
+	var prompt atomic.Bool
+	d.startDelayed(time.Second, func(vote *cmtproto.Vote) bool { return !prompt.Load() && nothingFrom(a)(vote) })
+	c.awaitSigned(1, 2)
+	d.awaitSigned(1, 2)
+	stop(a, b)
+	prompt.Store(true)
+	b.wipe()
+	start(b)
+	require.Eventually(t, func() bool { return d.height() >= contested }, stallLimit, poll, "three of four are up: %v", doubts{d.network})
+	require.Empty(t, d.doubleSigns())
+}
+
+func TestAStallEndsThoughNoRunningNodeHasTheLockedBlock(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "G17") {
+		return
+	}
+	t.Run("the logs are deleted", func(t *testing.T) {
+		saved, b, c, d := commitAlone(t)
+		require.NoError(t, os.Remove(b.config().Consensus.WalFile()))
+		require.NoError(t, os.Remove(c.config().Consensus.WalFile()))
+		start(b, c, d)
+		requireResumesWith(t, saved, d)
+	})
 }
 
 // One validator of four is gone. Another had prevoted when it lost power, and no other has heard that.

@@ -68,9 +68,7 @@ func (g *Guard) takeOrder(path string) (after string, err error) {
 	var o order
 	if err = errors.Join(os.Remove(path), json.Unmarshal(encoded, &o)); err == nil {
 		g.mu.Lock()
-		if err = g.policy.override(g.view, o); err == nil {
-			g.lock.Released = true // its block may be lost with the rest, and the operator has looked for it
-		}
+		err = g.override(o)
 		g.mu.Unlock()
 	}
 	var refusal []byte
@@ -79,6 +77,15 @@ func (g *Guard) takeOrder(path string) (after string, err error) {
 	}
 	_ = tempfile.WriteFileAtomic(replyFile(path), refusal, 0o600) // the log says it too
 	return o.After, err
+}
+
+// override gives up the lock only where a third has forgotten. Its block may then be lost
+// with the rest, and the operator has been told to look for it, and of the risk of a fork.
+func (g *Guard) override(o order) error {
+	warned := errors.Is(g.policy.why, errTooMany)
+	err := g.policy.override(g.view, o)
+	g.lock.Released = g.lock.Released || err == nil && warned
+	return err
 }
 
 func (j *policy) override(v view, o order) error {

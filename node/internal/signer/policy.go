@@ -49,6 +49,8 @@ type view struct {
 	Heights map[string]int64
 	// Unguarded is true if a neighbour is at the node's height and runs no guard, or a peer that it dialled is there and none runs one.
 	Unguarded bool
+	// UnguardedAbove says the same of the next height. A node that holds a last block stays below its peers there.
+	UnguardedAbove bool
 }
 
 // standing is how sure a node is that it may sign.
@@ -202,7 +204,9 @@ func (j *policy) statement(v view, heard map[string]bulletin) (says statement, b
 		b.Asks, b.Height = j.voice.self, v.Height
 	}
 	b.Following, b.Missing = v.Following, j.standing == doubting && !j.allHere(heard, asks)
-	if v.Unguarded {
+	if v.UnguardedAbove {
+		b.Unguarded = v.Height + 1
+	} else if v.Unguarded {
 		b.Unguarded = v.Height
 	}
 	say(asking, asks)

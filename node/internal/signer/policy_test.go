@@ -9,6 +9,8 @@ import (
 	"github.com/cometbft/cometbft/crypto/ed25519"
 	"github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/knownbug"
 )
 
 // A hearing is one judge, the first of six equal validators, stalled at height 10 with one neighbour.
@@ -182,6 +184,19 @@ func TestAKeyThatCannotSayThatItForgotIsNotCleared(t *testing.T) {
 	h.say(present, 1, 2, 3, 4)
 	h.pass(2 * longEnough)
 	require.ErrorIs(t, h.permit(precommit), errForgotten)
+}
+
+// It is a sixth of the power, and nobody else has lost anything.
+func TestARemoteSignerThatLostItsWarrantTooHelpsToEndAStall(t *testing.T) {
+	if knownbug.Open(t, "G18") {
+		return
+	}
+	h := newHearing(t, Position{})
+	h.voice.key = keyNumber(9)
+	h.show(prevote)
+	h.say(present, 1, 2, 3, 4, 5)
+	h.pass(4 * longEnough)
+	require.NoError(t, h.permit(precommit))
 }
 
 func TestAWrongClockDoesNotOverruleOurOwnSignature(t *testing.T) {

@@ -55,6 +55,10 @@ func (g *Guard) Attach(n *cmtnode.Node) error {
 		chain: chain{consensus: state, syncing: n.ConsensusReactor().WaitSync, blocks: n.BlockStore(), started: time.Now()},
 	}
 	g.commitBackup.load = r.chain.seenCommit
+	g.roundEnds = func() { repropose(&state.RoundState, types.Address(g.policy.address), n.Config().Consensus.WalFile()) }
+	if !g.policy.adopting {
+		g.lockFiles.begin()
+	}
 	r.BaseReactor = *p2p.NewBaseReactor("Guard", r)
 	r.SetLogger(n.Logger.With("module", "guard"))
 	cmtnode.CustomReactors(map[string]p2p.Reactor{"GUARD": r})(n)
@@ -158,7 +162,9 @@ func (r *reactor) placePeers(v *view, peers []p2p.Peer) {
 		}
 		height := state.GetHeight()
 		v.Heights[string(peer.ID())] = height
-		v.Unguarded = v.Unguarded || height == v.Height && !peerStateOf(peer).guarded && (listed || cutOff)
+		if !peerStateOf(peer).guarded && (listed || cutOff) {
+			v.Unguarded, v.UnguardedAbove = v.Unguarded || height == v.Height, v.UnguardedAbove || height == v.Height+1
+		}
 	}
 }
 
