@@ -52,3 +52,21 @@ Only Larkspur installs `Ordinary`, and a test on real nodes now checks that it h
 **Left,** with marked tests: F8 for a node that skips blocks, and [F15](bug-F15-predecessor-in-the-log.md) for a predecessor that is elsewhere. F13 and F14 were not looked at.
 
 **The changed tests** are as strict as before. A keeper on a store that is not mounted panics as a nil one did. The tests of F1 need `NoPadding` off for their pair, and the rest differ only in their setup, or in the type of an ID.
+
+## The signing guard, the hold and the consensus log
+
+**Broke, and was mended.** The first three were shown on real nodes.
+
+- The guard's lock stalled a quorum that had lost nothing but one validator's disk, or two databases: [G17](bug-G17-stranded-lock.md). A part of that is still open.
+- A restart let a remote signer on a new machine vote without its lock, uncounted: [G19](bug-G19-false-adoption.md).
+- The hold for a third stalled for good a new set that started at L behind sentries which a stock node joined: [G20](bug-G20-held-sentries.md).
+- Every override gave up the key's lock: [G21](bug-G21-override-drops-lock.md).
+
+**Broke, and is open.** G2's fix makes one remote signer that has lost its machine wait for an override: [G18](bug-G18-no-warrant.md). And its count [can still miss a key](bug-G2-forgetting-forgotten.md).
+
+**Held,** by reading, beside CometBFT 0.38's state machine. The guard releases a lock on just the quorums that consensus would, and a precommit for nil never erases one. A kill between a signature and the lock's write
+leaves the precommit in the sign state and its backup. The guard's own precommit for nil only makes the signer refuse a later one. Neither an equivocator's votes nor the node's own late one get past the hold.
+A stranger's bytes that the log's mending takes for records can at worst cost the replay, which the guard's lock makes good. No tool of the lab starts a validator from a copy of `last_signatures.json`.
+
+**The tests.** The given ones assert what they did. `TestAStrangerCannotDelayAVote` is as strict for all that a stranger can replay, but a validator's own word that it forgot at this height, which must count.
+The log's test now demands that every other record is kept, where it demanded that the whole log be refused. The audit's wider excuse is just the stall that the hold now causes.

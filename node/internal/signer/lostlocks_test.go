@@ -198,7 +198,9 @@ func TestAWipedValidatorThatAloneIsLockedDoesNotStallAQuorum(t *testing.T) {
 	a, b, c, d := fourEquals(t)
 	noneOfA := func(vote *cmtproto.Vote) bool { return vote != nil && nothingFrom(a)(vote) }
 	a.startDelayed(8*time.Second, func(vote *cmtproto.Vote) bool { return vote != nil })
-	b.startDelayed(8*time.Second, func(vote *cmtproto.Vote) bool { return vote != nil && (vote.Type == cmtproto.PrecommitType || nothingFrom(d)(vote)) })
+	b.startDelayed(8*time.Second, func(vote *cmtproto.Vote) bool {
+		return vote != nil && (vote.Type == cmtproto.PrecommitType || nothingFrom(d)(vote))
+	})
 	c.startDelayed(3*time.Second, noneOfA)
 	var prompt atomic.Bool
 	d.startDelayed(time.Second, func(vote *cmtproto.Vote) bool { return !prompt.Load() && nothingFrom(a)(vote) })
