@@ -34,7 +34,7 @@ tried and dropped in that stretch, so their figures cannot be measured again. Th
 - The code needs Cosmos SDK 0.53, and does not compile against 0.54.
 - **`make wasmd-test` failed at 137d21c.** A node's log had a recovered panic, by which CometBFT drops a peer for an "unsolicited BlockResponse", and the test allows none. The cause has not been traced.
 - [Snapshot extensions](snapshot-extensions.md#what-is-left) come only from listed peers, and are checked only as well as their own code checks them. Every start reads them all, and every catch-up by changesets restores them all.
-- No wasm or proof-based client has been run, only [the crates inside them](clients-beyond-couriers.md#what-is-left). The doctor cannot see how far such a client has come, or when it expires.
+- No wasm or proof-based client has been run, only [the crates inside them](clients-beyond-couriers.md#what-is-left). The doctor cannot see when such a client expires, nor how far a proof-based one has come.
 - The conformance test calls no snapshot extension. [The eighth review](internal-review-8.md#what-is-left) has the rest.
 - Horcrux and hardware signers are untested, and so are [versions of Hermes after 1.11](installing-hermes.md), and a passage between two different providers.
 - A listing shows who holds a key, and [not who that is](published-keys.md#what-is-left). The doctor cannot tell whether any node serves the state, or whether a bonded validator that does not sign has a node.
@@ -58,7 +58,7 @@ tried and dropped in that stretch, so their figures cannot be measured again. Th
 - A standard node once stalled for 30 s in block sync, and then caught up too slowly. [Such a stall is now cut short](bug-K10-block-sync-stands-still.md), and the slowness is unexplained. Such a node now [turns to changesets](joining-far-apart.md#a-restart), unless it keeps history.
 - [A great backlog](backlogs.md) clears at 330 to 366 packets a second from waking to the last, and at 280 with standard nodes, on a busy machine. On 8 shared cores it is 236, which passes `backlog.toml` with 4 s to spare. The aim is 400, and [the limit is the stock chain's lock](backlogs.md#the-limit-is-the-stock-chains-lock). An ordered channel's goes one transaction at a time, and its rate has not been measured.
 - A stranger with 250 accounts can use up [a courier's budget](rescue.md#not-done) for a day, [or with about 100 that send dear packets](bug-K1-many-accounts.md). Rescue has not been rehearsed with blocks slower than a second, or beside Hermes. [With 40 links](couriers-with-forty-links.md) it passed once, and no such run has been finished since the flaw that it showed was mended.
-- `hermes-alone` failed once, on 4 cores. At more than five blocks a second [Hermes falls ever further behind](hermes-falls-behind.md), until it asks for proofs from pruned states. Four acknowledgements were left undelivered.
+- `hermes-alone` failed once, on 4 cores. At more than five blocks a second [Hermes falls ever further behind](hermes-falls-behind.md), until it asks for proofs from pruned states. Four acknowledgements were left undelivered. [It does so on stock chains too](bug-K13-hermes-alone.md).
 - The archive [does not answer `tx`](bug-J19-tx-by-hash.md), so a relayer that asks by hash, as the one for IBC v2's bridge to Ethereum does, finds no packet from before a node joined. No relayer of IBC v2 but our own has been run.
 - While new nodes fetch state onto the validators' own disk, the slowest 1% of transactions [wait up to 3.4 times as long if that disk slows down](sharing-a-disk.md), where the aim is 1.5. `state-race.toml` met it in two runs of three, with a pacing of the import that did harm and has been taken back.
 - Over [a hundred handoffs](a-hundred-handoffs.md#what-is-left) a node's memory rises about as it does without them, but no run has been long enough for all its caches to fill. Three queries still read every past changeover or consumer.
@@ -368,6 +368,11 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [C16. One transaction broke `status --json` for good](bug-C16-the-year-10000.md)
 - [C17. The headline sent away validators of the new set](bug-C17-who-may-leave.md)
 - [C18. `propose plan --patience 0s` wrote two minutes](bug-C18-a-patience-of-zero.md)
+- [C19. An endpoint of the followed chain could spend every budget on true headers](bug-C19-a-longer-way.md)
+- [C20. A liar could spend honest endpoints' last resort for the provider's messages](bug-C20-sending-alone-was-pinned.md)
+- [C21. The bound on events was for each route](bug-C21-events-of-many-routes.md)
+- [C22. A lying endpoint can empty an account that holds less than its budgets](bug-C22-a-modest-account.md)
+- [C23. A stranger's older clients can keep an unnamed one from the handoff header](bug-C23-clients-behind-a-strangers.md)
 - [U1. A clean restart turned the live checks off](bug-U1-clean-restart-excused.md)
 - [U2. A node that came back could serve stale state, and 1.7 passed](bug-U2-stale-answers-passed.md)
 - [U3. False results from an honest node passed](bug-U3-false-results.md)
@@ -396,4 +401,5 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [K10. A standard node once stood still for 30 s in block sync](bug-K10-block-sync-stands-still.md)
 - [K11. Full blocks left no room for heartbeats](bug-K11-full-blocks.md)
 - [K12. Nothing checked that `Ordinary.Install` comes last](bug-K12-ordinary-last.md)
+- [K13. Hermes alone left acknowledgements undelivered](bug-K13-hermes-alone.md)
 - [K14. Tests had been made milder](bug-K14-milder-tests.md)

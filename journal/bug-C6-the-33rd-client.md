@@ -7,4 +7,4 @@ or sooner if its room is needed: to drop it at once would let one endpoint hide 
 
 `TestExpiredClientsDoNotKeepALiveOneFromTheHandoffHeader`, `TestAStrangersLiveClientsDoNotKeepALaterOneFromTheHandoffHeader`, `TestClientsThatALyingEndpointMadeUpDoNotKeepOutTheTrueOne` and `TestAHostWithVeryManyClientsStillGetsTheHandoffHeader` show it.
 
-A survey costs two more queries for each client in use. Nothing tells an honest newcomer from a stranger's, so behind enough older live clients one must still be named. The doctor [says when it would not be kept](bug-C12-a-tick-for-an-idle-courier.md).
+A survey costs two more queries for each client in use. Nothing tells an honest newcomer from a stranger's, so behind enough older live clients one [must still be named](bug-C23-clients-behind-a-strangers.md). The doctor [says when it would not be kept](bug-C12-a-tick-for-an-idle-courier.md).

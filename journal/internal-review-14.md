@@ -70,3 +70,23 @@ A stranger's bytes that the log's mending takes for records can at worst cost th
 
 **The tests.** The given ones assert what they did. `TestAStrangerCannotDelayAVote` is as strict for all that a stranger can replay, but a validator's own word that it forgot at this height, which must count.
 The log's test now demands that every other record is kept, where it demanded that the whole log be refused. The audit's wider excuse is just the stall that the hold now causes.
+
+## Couriers and the operator's tool
+
+**Attacked.** The budgets and their last resort, as a stranger and as an endpoint of either chain; the search for a path; the cache of events. By reading: batches, delays, closed channels, and the checks of a proposal.
+
+**Broke, and was mended.**
+
+- An endpoint of the followed chain could spend every budget on true headers that no client needed, and so stop L on every link: [C19](bug-C19-a-longer-way.md). The fix of C9 had opened that to clients of any trust level.
+- A liar could have honest endpoints charged for the provider's messages: [C20](bug-C20-sending-alone-was-pinned.md).
+- The bound on events was for each route, which an endpoint can make up: [C21](bug-C21-events-of-many-routes.md).
+- The doctor now reads a wasm client's height: [K4](bug-K4-the-doctors-blind-spots.md).
+
+**Broke, and is open,** each with a marked test: [C22](bug-C22-a-modest-account.md), [C23](bug-C23-clients-behind-a-strangers.md) and [K13](bug-K13-hermes-alone.md).
+
+**Held,** by reading. No transaction is signed outside a budget, and a false sequence or simulation gets none past one. An oversized message holds up only its lane and its sender. A channel is not closed over an acknowledgement that exists.
+
+**Left,** with no test. One endpoint can still hide evidence until a restart, or have a sender shunned for an hour, as the reference says. A stranger's client that always fails makes the feed change its endpoint.
+
+**The changed tests** are as strict as before. `TestABusyLaneDoesNotStarveAQuietOne` had required C4's bug, and still shows that the busy lane gets no second turn. `TestPlan` only gained an empty field.
+The given tests assert what they did, and C10's more. C14's has its setup in a helper.

@@ -42,7 +42,8 @@ func callEndpoints[T any](ctx context.Context, c *Chain, request func(context.Co
 	var failures error
 	first := c.Preferred()
 	endpoints := c.inOrder(first)
-	if only, chosen := ctx.Value(onlyKey{c}).(int); chosen {
+	only, chosen := c.Chosen(ctx)
+	if chosen {
 		endpoints = c.endpoints[only : only+1]
 	}
 	for _, e := range endpoints {
@@ -60,7 +61,9 @@ func callEndpoints[T any](ctx context.Context, c *Chain, request func(context.Co
 		cancel()
 		if err == nil {
 			e.timedOut.Store(nil)
-			c.preferred.CompareAndSwap(first, e.index)
+			if !chosen {
+				c.preferred.CompareAndSwap(first, e.index)
+			}
 			return answer, nil
 		}
 		if failures = errors.Join(failures, err); ctx.Err() != nil {
@@ -91,6 +94,15 @@ type onlyKey struct{ chain *Chain }
 func (c *Chain) Only(ctx context.Context, endpoint int) context.Context {
 	return context.WithValue(ctx, onlyKey{c}, endpoint)
 }
+
+// Chosen is the endpoint that [Chain.Only] has named for a context, if any.
+func (c *Chain) Chosen(ctx context.Context) (endpoint int, chosen bool) {
+	endpoint, chosen = ctx.Value(onlyKey{c}).(int)
+	return endpoint, chosen
+}
+
+// Endpoints is how many were dialled.
+func (c *Chain) Endpoints() int { return len(c.endpoints) }
 
 // Preferred names the endpoint that is asked first, which is normally the last to have answered.
 func (c *Chain) Preferred() uint32 { return c.preferred.Load() }

@@ -27,7 +27,8 @@ const maxHops = 256
 // ErrNoPath means that the client would refuse the header, and that the style found no way round.
 var ErrNoPath = errors.New("the client cannot trust the header")
 
-// ErrLongPath is an [ErrNoPath] that comes with the first hops of a path. A search from their end will get further.
+// ErrLongPath is an [ErrNoPath] that comes with the first hops of a path, which is too long for one search or for its context.
+// A search from their end will get further.
 var ErrLongPath = fmt.Errorf("%w yet", ErrNoPath)
 
 // Source serves one chain's light blocks. [Chain] is one.
@@ -65,25 +66,35 @@ type Hop struct {
 // as far as it can, so across a total change of validators the path is the handoff block and target.
 func FindPath(ctx context.Context, source Source, from Trust, target *cmttypes.LightBlock, style Style) ([]Hop, error) {
 	var path []Hop
-	for !from.Reaches(target) {
+	for found := 0; !from.Reaches(target); found++ {
 		if style == Skip {
 			return nil, fmt.Errorf("%w: from height %d to %d", ErrNoPath, from.Height, target.Height)
 		}
-		if len(path) == maxHops {
-			return path, fmt.Errorf("%w: %d headers would take it only to height %d of %d", ErrLongPath, maxHops, from.Height, target.Height)
+		if found == maxHops {
+			return path, unfinished(from, target)
 		}
+		var next *cmttypes.ValidatorSet
 		pivot, err := farthest(ctx, source, from, target.Height)
-		if err != nil {
+		if err == nil {
+			next, err = source.Validators(ctx, pivot.Height+1, pivot.NextValidatorsHash)
+		}
+		if err != nil && len(path) > 0 && ctx.Err() != nil {
+			return path, unfinished(from, target)
+		} else if err != nil {
 			return nil, err
 		}
-		next, err := source.Validators(ctx, pivot.Height+1, pivot.NextValidatorsHash)
-		if err != nil {
-			return nil, err
+		// A source that forges the headers beyond each pivot could otherwise have every true one paid for.
+		for len(path) > 0 && path[len(path)-1].From.Reaches(pivot) {
+			from, path = path[len(path)-1].From, path[:len(path)-1]
 		}
 		path = append(path, Hop{from, pivot})
 		from = Trust{Height: pivot.Height, Next: next, Level: from.Level}
 	}
 	return append(path, Hop{from, target}), nil
+}
+
+func unfinished(reached Trust, target *cmttypes.LightBlock) error {
+	return fmt.Errorf("%w: the search got only to height %d of %d", ErrLongPath, reached.Height, target.Height)
 }
 
 // farthest bisects for a block that can be reached while the one after it cannot.

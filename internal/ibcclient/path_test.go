@@ -152,3 +152,57 @@ func TestCometAcceptsEveryHopUnderAnyChurn(t *testing.T) {
 		require.Equal(t, tip, trusted.Height)
 	})
 }
+
+// stingy shows a search only the block after the client's, and forges all beyond it.
+type stingy struct {
+	*history
+	trusted int64
+}
+
+func (s *stingy) Validators(ctx context.Context, height int64, hash []byte) (*cmttypes.ValidatorSet, error) {
+	s.trusted = height - 1
+	return s.history.Validators(ctx, height, hash)
+}
+
+func (s *stingy) LightBlock(ctx context.Context, height int64) (*cmttypes.LightBlock, error) {
+	if height > s.trusted+1 {
+		return handoffAt(0, 0).LightBlock(ctx, height)
+	}
+	return s.history.LightBlock(ctx, height)
+}
+
+func TestASourceCannotPadAPathWithHeadersThatTheClientCouldSkip(t *testing.T) {
+	source := &stingy{history: handoffAt(1000, 0), trusted: 1}
+	trusted, _ := source.set(2)
+	forged, err := source.LightBlock(t.Context(), 300)
+	require.NoError(t, err)
+	path, err := FindPath(t.Context(), source, Trust{1, trusted, third}, forged, Bisect)
+	require.ErrorIs(t, err, ErrLongPath)
+	require.Equal(t, []int64{1 + maxHops}, heights(path))
+}
+
+// impatient gives up once a search has found its first hop.
+type impatient struct {
+	*history
+	giveUp func()
+}
+
+func (s impatient) Validators(ctx context.Context, height int64, hash []byte) (*cmttypes.ValidatorSet, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	s.giveUp()
+	return s.history.Validators(ctx, height, hash)
+}
+
+func TestASearchThatRunsOutOfTimeGivesWhatItHasFound(t *testing.T) {
+	ctx, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	source := impatient{&history{powers: func(height int64) map[int]int64 { return map[int]int64{int(height / 10): 1} }}, giveUp}
+	trusted, _ := source.set(2)
+	tip, err := source.LightBlock(ctx, 50)
+	require.NoError(t, err)
+	path, err := FindPath(ctx, source, Trust{1, trusted, third}, tip, Bisect)
+	require.ErrorIs(t, err, ErrLongPath)
+	require.Equal(t, []int64{9}, heights(path))
+}

@@ -16,6 +16,8 @@ type Link struct {
 	TheirID    string    `json:"their_client_id"` // as our chain records it
 	Theirs     *Client   `json:"their_client"`    // of ours; nil if it was not read
 	Watched    bool      `json:"watched"`         // an endpoint of that chain is known
+	// WasmHeight is how far their client has come, if it is a wasm client and was read. Nothing else can be known of one.
+	WasmHeight int64 `json:"their_wasm_height,omitempty"`
 }
 
 // IsV2 reports whether the link carries IBC v2 alone.
@@ -32,8 +34,12 @@ func (l Link) IsForeign() bool { return !IsTendermint(l.Ours.ID) || !IsTendermin
 
 // Lacks gives the first handoff header that their client was seen to be below.
 func (l Link) Lacks(p *Picture) (height int64, found bool) {
+	reached, seen := l.WasmHeight, l.WasmHeight > 0
+	if l.Theirs != nil {
+		reached, seen = l.Theirs.Height, true
+	}
 	for _, handoff := range p.Handoffs {
-		if l.Theirs != nil && l.Theirs.Height < handoff && handoff <= p.Height {
+		if seen && reached < handoff && handoff <= p.Height {
 			return handoff, true
 		}
 	}

@@ -8,28 +8,23 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/sync/errgroup"
 
 	"example.org/changeover/internal/ibcclient"
 )
 
 const (
-	cachedEvents = 60_000
-	cachedBytes  = 96 << 20
-	// largestEvent is a stock mempool's limit on a transaction. A larger packet is not kept.
-	largestEvent     = 1 << 20
 	searchesPerFetch = 200
 	// parallelRequests is for a distant endpoint: each message takes a proof, and each packet a search.
 	parallelRequests = 32
 	firstSearchPause = 250 * time.Millisecond
 	lastSearchPause  = 10 * time.Second
-	longestDisgrace  = time.Minute
 )
 
-// eventCache remembers one chain's packet events, and backs off from those that it cannot find so
+// eventCache finds one chain's packet events for a route, and backs off from those that it cannot find so
 // that they don't crowd out the rest.
 type eventCache struct {
+	*Memory
 	chain *ibcclient.Chain
 
 	beginning sync.Mutex
@@ -38,65 +33,10 @@ type eventCache struct {
 	searchingState sync.Mutex
 	searchedState  time.Time
 	sweep          sweep
-
-	mu      sync.Mutex
-	entries *simplelru.LRU[eventKey, cachedEvent]
-	bytes   int // of their packets
 }
 
-type cachedEvent struct {
-	packet
-	found   bool
-	pause   time.Duration
-	retryAt time.Time
-
-	// A message made from the event has failed. It is left alone for a while, longer each time.
-	disgrace time.Duration
-	usableAt time.Time
-}
-
-func newEventCache(chain *ibcclient.Chain) *eventCache {
-	c := &eventCache{chain: chain, walks: map[string]*walk{}}
-	c.entries, _ = simplelru.NewLRU(cachedEvents, func(_ eventKey, e cachedEvent) { c.bytes -= e.size() }) // fails only on a size below one
-	return c
-}
-
-func (c *eventCache) entry(key eventKey) cachedEvent {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	entry, _ := c.entries.Get(key)
-	return entry
-}
-
-func (c *eventCache) update(key eventKey, change func(*cachedEvent)) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	entry, _ := c.entries.Get(key)
-	c.bytes -= entry.size()
-	change(&entry)
-	c.bytes += entry.size()
-	c.entries.Add(key, entry)
-	for c.bytes > cachedBytes {
-		c.entries.RemoveOldest()
-	}
-}
-
-func (c *eventCache) learn(events map[eventKey]packet) {
-	for key, event := range events {
-		if event.size() > largestEvent {
-			continue
-		}
-		c.update(key, func(e *cachedEvent) { e.packet, e.found, e.pause = event, true, 0 })
-	}
-}
-
-// forget drops an event that may be false. It may also be true, of a packet that will always fail.
-func (c *eventCache) forget(key eventKey) {
-	c.update(key, func(e *cachedEvent) {
-		disgrace := min(max(2*e.disgrace, firstSearchPause), longestDisgrace)
-		until := time.Now().Add(disgrace)
-		*e = cachedEvent{disgrace: disgrace, usableAt: until, retryAt: until}
-	})
+func newEventCache(chain *ibcclient.Chain, options Options) *eventCache {
+	return &eventCache{Memory: cmp.Or(options.Memories[chain.ID()], NewMemory()), chain: chain, walks: map[string]*walk{}}
 }
 
 // fetch searches for the first few events that it lacks among sequences, and returns a way to look

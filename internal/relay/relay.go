@@ -42,6 +42,10 @@ type Options struct {
 	Patience time.Duration
 	// Budgets limit what it pays on each chain, by the chain's id. Default: no limit.
 	Budgets map[string]Budget
+	// Memories hold each chain's events, by its id. Runs that share one share its bounds. Default: one of its own.
+	Memories map[string]*Memory
+	// Begin, if set, gives each pass its context, and a way to end it.
+	Begin func(context.Context, ibcclient.Direction) (context.Context, context.CancelFunc)
 	// Log hears of deliveries and failures. Default: silence.
 	Log *slog.Logger
 	// Report, if set, hears the outcome of every pass, from two goroutines.
@@ -52,7 +56,7 @@ type Options struct {
 // connection or between its pair of clients, until ctx ends. Failures are retried.
 func Run(ctx context.Context, link *ibcclient.Link, options Options) {
 	var both sync.WaitGroup
-	a, b := newEventCache(link.A.Chain), newEventCache(link.B.Chain)
+	a, b := newEventCache(link.A.Chain, options), newEventCache(link.B.Chain, options)
 	both.Go(func() { newRelayer(link.ToB(), options, a, b).run(ctx) })
 	both.Go(func() { newRelayer(link.ToA(), options, b, a).run(ctx) })
 	both.Wait()
@@ -119,6 +123,11 @@ func (c *relayer) run(ctx context.Context) {
 
 // pass delivers what From's newest header can prove, as far as the window allows. It may deliver some and fail others.
 func (c *relayer) pass(ctx context.Context) (height int64, delivered int, err error) {
+	if c.options.Begin != nil {
+		var end context.CancelFunc
+		ctx, end = c.options.Begin(ctx, c.Direction)
+		defer end()
+	}
 	header, err := c.From.Chain.Latest(ctx)
 	if err != nil {
 		return 0, 0, err

@@ -47,25 +47,38 @@ func (k *clientUpdater) chargeCommon(trial ibcclient.Trial) error {
 
 // resort is for a client that the common budget has refused. It pays only for what the client would be lost without,
 // and goes by headers alone: that a block was a handoff is on an endpoint's word, but not that the client cannot skip it.
-func (k *clientUpdater) resort(ctx context.Context, v view, refusal error) error {
+// It takes nothing from the feed, whose endpoint may not be this turn's.
+func (k *clientUpdater) resort(ctx context.Context, refusal error) error {
+	ctx = k.lastResort.turn(ctx, k.turns)
 	k.turns++
-	ctx, own := k.lastResort.turn(ctx, k.turns)
-	err := k.reread(ctx, v)
+	tip, err := k.feed.chain.Tip(ctx)
+	if err != nil {
+		return err
+	}
+	v := view{tip: tip}
+	err = k.reread(ctx, v)
 	if k.read = (time.Time{}); err != nil {
 		return err
 	}
-	need, target := k.decide(view{tip: v.tip})
+	need, target := k.decide(v)
 	if need == needRefresh && !k.isVital(need, v) && !k.standing.canSkipTo(v.tip) {
 		need = needBridge
+	}
+	if need != needNothing && !k.named() {
+		_ = k.feed.findHandoffs(ctx, &v, k.standing.trust.Height) // without them, less is vital
 	}
 	if !k.isVital(need, v) {
 		return refusal
 	}
-	return k.update(ctx, v, need, target, func(trial ibcclient.Trial) error {
+	path, err := k.findPath(ctx, need, target)
+	if len(path.msgs) == 0 {
+		return err
+	}
+	return k.update(ctx, need, path, func(trial ibcclient.Trial) error {
 		if kept := k.keptFromIt(v); kept > 0 && !k.host.funds.take(trial.GasLimit, kept) {
 			return relay.ErrOverBudget
 		}
-		return k.charge(trial, own, lastlyBelieved)
+		return k.charge(trial, k.lastResort.budgetOf(ctx), lastlyBelieved)
 	})
 }
 

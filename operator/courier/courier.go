@@ -78,6 +78,10 @@ func (c *Courier) assignTasks(cfg Config, chain *host, others []*host) error {
 	tips.changesHands = true
 	c.treasury = newTreasury(cfg.SpendingFile, tips, c.statusBoard)
 	c.tasks = append(c.tasks, tips.run, c.treasury.run)
+	memories := map[string]*relay.Memory{chain.chain.ID(): relay.NewMemory()}
+	for _, other := range others {
+		memories[other.chain.ID()] = relay.NewMemory()
+	}
 	for i, other := range others {
 		// A link is lost if either of its clients expires.
 		otherTips, err := newFeed(other.config, c.statusBoard)
@@ -88,12 +92,12 @@ func (c *Courier) assignTasks(cfg Config, chain *host, others []*host) error {
 
 		budgets := c.treasury.forPackets(chain, other)
 		if cfg.rescues() {
-			options := relay.Options{Patience: cmp.Or(time.Duration(cfg.RescueAfter), defaultRescueAfter), Budgets: budgets}
+			options := relay.Options{Patience: cmp.Or(time.Duration(cfg.RescueAfter), defaultRescueAfter), Budgets: budgets, Memories: memories}
 			c.tasks = append(c.tasks, newRescuer(chain, other, options, c.statusBoard).run)
 		}
 		if i == 0 && cfg.hasProvider() {
-			chain.forDuties, other.forDuties = c.treasury.forDuties(chain), c.treasury.forDuties(other)
-			c.tasks = append(c.tasks, newProviderRelayer(chain, other, tips, budgets, c.statusBoard).run, newEvidenceWatcher(chain, other, tips, c.statusBoard).run)
+			chain.forDuties, other.forDuties = c.treasury.forDuties(chain, other.chain), c.treasury.forDuties(other, chain.chain)
+			c.tasks = append(c.tasks, newProviderRelayer(chain, other, tips, budgets, memories, c.statusBoard).run, newEvidenceWatcher(chain, other, tips, c.statusBoard).run)
 		}
 	}
 	return nil
@@ -102,6 +106,6 @@ func (c *Courier) assignTasks(cfg Config, chain *host, others []*host) error {
 func (c *Courier) link(on *host, followed *feed) *link {
 	return &link{
 		host: on, feed: followed, statusBoard: c.statusBoard, eagerness: c.eagerness,
-		common: c.treasury.forRefreshes(on, followed.chain.ID()), lastResort: c.treasury.forLastResort(on, "clients of "+followed.chain.ID(), refreshGas),
+		common: c.treasury.forRefreshes(on, followed.chain.ID()), lastResort: c.treasury.forLostClients(on, followed.chain),
 	}
 }

@@ -106,7 +106,7 @@ func (f *feed) poll(ctx context.Context) error {
 	}
 	next := view{tip: tip, handoffs: last.handoffs, endpoint: f.chain.Preferred()}
 	// Without the history a handoff is still found, by bisection and a block later.
-	err = f.findHandoffs(ctx, &next)
+	err = f.findHandoffs(ctx, &next, 0)
 	f.moved = time.Now()
 
 	f.mu.Lock()
@@ -125,8 +125,8 @@ func (f *feed) leaveStaleEndpoint(tip *cmttypes.LightBlock) {
 	}
 }
 
-// findHandoffs adds the handoff headers that v lacks.
-func (f *feed) findHandoffs(ctx context.Context, v *view) error {
+// findHandoffs adds the handoff headers that v lacks, above a height.
+func (f *feed) findHandoffs(ctx context.Context, v *view, above int64) error {
 	if !f.changesHands {
 		return nil
 	}
@@ -138,7 +138,7 @@ func (f *feed) findHandoffs(ctx context.Context, v *view) error {
 		height := changeover.HandoffHeight
 		v.imminent = height > v.tip.Height
 		known := len(v.handoffs) > 0 && height <= v.handoffs[len(v.handoffs)-1].Height
-		if height <= 0 || v.imminent || known {
+		if height <= max(above, 0) || v.imminent || known {
 			continue
 		}
 		block := v.tip

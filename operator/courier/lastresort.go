@@ -2,26 +2,41 @@ package courier
 
 import (
 	"context"
-	"errors"
-	"sync/atomic"
+	"fmt"
+	"math/rand/v2"
 
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
 	"example.org/changeover/internal/ibcclient"
-	"example.org/changeover/internal/relay"
 )
 
-// lastResort pays for what must be done although its common budget is spent. Any endpoint can spend that one, by saying
-// that the work is still wanted, or is dear. Here each has a budget of its own, which is spent on its word alone.
+// lastResort pays for what must be done although its common budget is spent. Any endpoint can spend that one: the payer's by
+// saying that the work is still wanted, or is dear, and the source's by showing a longer way than there is.
+// Here each pair of them has a budget of its own, which is spent on the word of those two alone.
 type lastResort struct {
-	chain   *ibcclient.Chain
-	budgets []*budget // by endpoint
+	payer, source *ibcclient.Chain
+	budgets       map[[2]int]*budget // by their endpoints
 }
 
-// turn gives a budget, and a context that reaches only its endpoint.
-func (r *lastResort) turn(ctx context.Context, turn uint32) (context.Context, *budget) {
-	endpoint := int(turn % uint32(len(r.budgets)))
-	return r.chain.Only(ctx, endpoint), r.budgets[endpoint]
+// onTheWordOf ends the name of such a budget. It counts endpoints from one, as an operator would.
+func onTheWordOf(payers, sources int) string {
+	return fmt.Sprintf(", on the word of endpoint %d and the other chain's %d", payers, sources)
+}
+
+// turn gives a context that reaches only one pair. Each has its turn, and no endpoint has several in a row.
+func (r *lastResort) turn(ctx context.Context, turn int) context.Context {
+	payers := r.payer.Endpoints()
+	return r.source.Only(r.payer.Only(ctx, turn%payers), (turn%payers+turn/payers)%r.source.Endpoints())
+}
+
+// budgetOf is nil unless the context keeps to one pair.
+func (r *lastResort) budgetOf(ctx context.Context) *budget {
+	payers, onePayer := r.payer.Chosen(ctx)
+	sources, oneSource := r.source.Chosen(ctx)
+	if !onePayer || !oneSource {
+		return nil
+	}
+	return r.budgets[[2]int{payers, sources}]
 }
 
 // dutySender charges every transaction to a budget.
@@ -29,34 +44,27 @@ type dutySender struct {
 	ibcclient.Submitter
 	common     *budget
 	lastResort *lastResort
-	turns      atomic.Uint32
 }
 
-type stepKey struct{ sender *dutySender }
-
-// step is for work whose messages a simulation passes even when they are not wanted. Once the common budget has refused,
-// all of the step goes through one endpoint, so that the one which says that they are wanted is the one that is charged.
-func (s *dutySender) step(ctx context.Context) context.Context {
-	from := s.common
-	if s.common.refusedLately() {
-		ctx, from = s.lastResort.turn(ctx, s.turns.Add(1))
+// step begins a piece of work for these senders, from its first reading to its last transaction. Once a common budget has
+// refused, all of it keeps to one pair of endpoints, so that those which say that it is wanted are those that are charged.
+// It must then end in time, since nothing else can take it from a liar.
+func step(ctx context.Context, senders ...*dutySender) (_ context.Context, end context.CancelFunc) {
+	for _, s := range senders {
+		if s.common.refusedLately() {
+			return context.WithTimeout(s.lastResort.turn(ctx, rand.N(len(s.lastResort.budgets))), stepTimeout)
+		}
 	}
-	return context.WithValue(ctx, stepKey{s}, from)
+	return ctx, func() {}
 }
 
-// Submit implements [ibcclient.Submitter].
+// Submit implements [ibcclient.Submitter]. Only a [step] has a last resort.
 func (s *dutySender) Submit(ctx context.Context, msgs ...sdk.Msg) (*ibcclient.Receipt, error) {
-	if from, chosen := ctx.Value(stepKey{s}).(*budget); chosen {
-		return s.submit(ctx, from, msgs)
-	}
-	receipt, err := s.submit(ctx, s.common, msgs)
-	if errors.Is(err, relay.ErrOverBudget) {
-		alone, own := s.lastResort.turn(ctx, s.turns.Add(1))
-		return s.submit(alone, own, msgs)
-	}
-	return receipt, err
-}
-
-func (s *dutySender) submit(ctx context.Context, from *budget, msgs []sdk.Msg) (*ibcclient.Receipt, error) {
-	return s.Submitter.Submit(ibcclient.WithFurtherReview(ctx, func(trial ibcclient.Trial) error { return from.Spend(trial, nil) }), msgs...)
+	return s.Submitter.Submit(ibcclient.WithFurtherReview(ctx, func(trial ibcclient.Trial) error {
+		err := s.common.Spend(trial, nil)
+		if own := s.lastResort.budgetOf(ctx); err != nil && own != nil {
+			return own.Spend(trial, nil)
+		}
+		return err
+	}), msgs...)
 }

@@ -25,6 +25,7 @@ type providerRelayer struct {
 	chain, provider *host
 	feed            *feed
 	budgets         map[string]relay.Budget // for transfers, which anyone can send
+	memories        map[string]*relay.Memory
 	channel         *line
 	packets         map[string]*line // of the provider channel, by destination
 	transfers       map[string]*line
@@ -42,7 +43,7 @@ type relaying struct {
 	stop func()
 }
 
-func newProviderRelayer(chain, provider *host, feed *feed, budgets map[string]relay.Budget, statusBoard *statusBoard) *providerRelayer {
+func newProviderRelayer(chain, provider *host, feed *feed, budgets map[string]relay.Budget, memories map[string]*relay.Memory, statusBoard *statusBoard) *providerRelayer {
 	bothWays := func(what string) map[string]*line {
 		return map[string]*line{
 			provider.chain.ID(): statusBoard.line(provider.chain.ID(), what+" from "+chain.chain.ID()),
@@ -50,7 +51,7 @@ func newProviderRelayer(chain, provider *host, feed *feed, budgets map[string]re
 		}
 	}
 	return &providerRelayer{
-		chain: chain, provider: provider, feed: feed, budgets: budgets,
+		chain: chain, provider: provider, feed: feed, budgets: budgets, memories: memories,
 		channel:    statusBoard.line(provider.chain.ID(), "provider channel"),
 		packets:    bothWays("packets"),
 		transfers:  bothWays("transfers"),
@@ -64,11 +65,8 @@ func (e *providerRelayer) run(ctx context.Context) {
 	var trouble backoff
 	e.feed.each(ctx, func(view) {
 		for moved := true; moved; {
-			// A step that waits for a stalled chain must not hide that from the operator.
-			step, cancel := context.WithTimeout(e.chain.forDuties.step(ctx), stepTimeout)
 			var err error
-			moved, err = e.advance(step)
-			cancel()
+			moved, err = e.advance(ctx)
 			if trouble.note(ctx, err) {
 				e.channel.report(riskOf(err))
 			}
@@ -89,6 +87,11 @@ func (e *providerRelayer) stopRelaysBut(records ...providertypes.ConsumerRecord)
 
 // advance takes the next step, if there is one, and reports whether it did.
 func (e *providerRelayer) advance(ctx context.Context) (moved bool, err error) {
+	// A step that waits for a stalled chain must not hide that from the operator.
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	ctx, end := step(ctx, e.chain.forDuties, e.provider.forDuties)
+	defer end()
 	response, err := providertypes.NewQueryClient(e.chain.chain).ConsumerRecord(ctx, &providertypes.QueryConsumerRecordRequest{})
 	if err != nil {
 		return false, err
@@ -215,7 +218,9 @@ func (e *providerRelayer) attach(ctx context.Context, state providertypes.Consum
 // but anyone can send them, so they come out of the budget for packets.
 func (e *providerRelayer) carryPackets(ctx context.Context, link *ibcclient.Link) {
 	var both sync.WaitGroup
-	both.Go(func() { e.carry(ctx, link, relay.Options{Ports: []string{ccv.ConsumerPortID}}, e.packets) })
+	both.Go(func() {
+		e.carry(ctx, link, relay.Options{Ports: []string{ccv.ConsumerPortID}, Begin: e.beginPass}, e.packets)
+	})
 	both.Go(func() {
 		plain := *link
 		plain.A.Sender, plain.B.Sender = e.chain.sender, e.provider.sender
@@ -224,9 +229,17 @@ func (e *providerRelayer) carryPackets(ctx context.Context, link *ibcclient.Link
 	both.Wait()
 }
 
+// beginPass makes a step of each.
+func (e *providerRelayer) beginPass(ctx context.Context, direction ibcclient.Direction) (context.Context, context.CancelFunc) {
+	if direction.To.Chain == e.chain.chain {
+		return step(ctx, e.chain.forDuties)
+	}
+	return step(ctx, e.provider.forDuties)
+}
+
 func (e *providerRelayer) carry(ctx context.Context, link *ibcclient.Link, options relay.Options, lines map[string]*line) {
 	trouble := map[string]*backoff{link.A.Chain.ID(): new(backoff), link.B.Chain.ID(): new(backoff)}
-	options.Log = e.channel.statusBoard.log
+	options.Log, options.Memories = e.channel.statusBoard.log, e.memories
 	options.Report = func(direction ibcclient.Direction, _ int, err error) {
 		if to := direction.To.Chain.ID(); trouble[to].note(ctx, err) {
 			lines[to].report(riskOf(err))

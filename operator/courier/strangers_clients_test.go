@@ -94,6 +94,30 @@ func TestAStrangersLiveClientsDoNotKeepALaterOneFromTheHandoffHeader(t *testing.
 	require.Eventually(t, func() bool { return clientHeight(t, p.B, later.B.ClientID) >= handoff }, ibcclienttest.Patience, tick)
 }
 
+// The stranger's clients have had the common budget, the first half of the last resort, and the one share that all later clients have.
+func TestAStrangersOlderClientsCannotSpendALaterOnesHandoffHeader(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "C23") {
+		return
+	}
+	p := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
+	pairMany(t, p.A, p.B, maxClients)
+	later := &ibcclient.Link{A: ibcclient.End{Chain: p.A.Chain, Sender: p.Link.A.Sender}, B: ibcclient.End{Chain: p.B.Chain, Sender: p.Link.B.Sender}}
+	require.NoError(t, later.Connect(t.Context(), ibcclient.ClientOptions{}))
+	cfg := rescueConfig(t, p, fundedKey)
+	cfg.Rescue = new(false)
+	earlier, err := New(cfg, Options{})
+	require.NoError(t, err)
+	name := fmt.Sprintf("%s: gas for clients of %s", p.B.ID(), p.A.ID())
+	earlier.treasury.book.enter(name, spending{Gas: refreshGas})
+	earlier.treasury.book.enter(name+onTheWordOf(1, 1), spending{Gas: refreshGas / 2, Shares: map[string]uint64{fmt.Sprint("place ", maxClients): headerGas}})
+
+	handoff := p.A.SwapValidators()
+	start(t, cfg)
+	awaitClientAt(t, p, handoff)
+	require.Eventually(t, func() bool { return clientHeight(t, p.B, later.B.ClientID) >= handoff }, 15*time.Second, tick, "the later client never got the handoff header")
+}
+
 // CometBFT multiplies the total power by the level's numerator, and refuses every skip if that overflows. So one half,
 // written with large numbers, makes a client that wants every header. The day's budget for such clients is spent here already.
 func TestUpdatesOfAClientWhoseTrustLevelOverflowsHaveALimit(t *testing.T) {

@@ -3,9 +3,9 @@ package courier
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"time"
 
+	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/relay"
 	"example.org/changeover/internal/wait"
 )
@@ -41,22 +41,38 @@ func (t *treasury) forRefreshes(payer *host, followed string) *budget {
 }
 
 // forLastResort keeps no funds back, since it is what they are kept for, and a false balance must not stop it.
-func (t *treasury) forLastResort(payer *host, purpose string, limit uint64) *lastResort {
-	r := &lastResort{chain: payer.chain}
-	for i := range payer.config.RPC {
-		name := fmt.Sprintf("%s: gas for %s, on the word of endpoint %d", payer.chain.ID(), purpose, i+1)
-		r.budgets = append(r.budgets, &budget{book: t.book, funds: new(funds), terms: func() terms { return terms{name, limit} }})
+func (t *treasury) forLastResort(payer, source *ibcclient.Chain, purpose string, limit uint64) *lastResort {
+	r := &lastResort{payer: payer, source: source, budgets: map[[2]int]*budget{}}
+	for i := range payer.Endpoints() {
+		for j := range source.Endpoints() {
+			name := payer.ID() + ": gas for " + purpose + onTheWordOf(i+1, j+1)
+			r.budgets[[2]int{i, j}] = &budget{book: t.book, funds: new(funds), terms: func() terms { return terms{name, limit} }}
+		}
 	}
 	return r
 }
 
+// divided is a last resort's limit for each of the source's endpoints, so that one of the payer's can spend no more for their being many.
+func divided(limit uint64, source *ibcclient.Chain) uint64 {
+	return max(limit/uint64(source.Endpoints()), 2*lastlyBelieved*headerGas)
+}
+
+// forLostClients is the last resort of a link's clients.
+func (t *treasury) forLostClients(payer *host, followed *ibcclient.Chain) *lastResort {
+	limit := uint64(refreshGas) // less would not hold a share for each place
+	if len(payer.config.Clients) > 0 {
+		limit = divided(limit, followed)
+	}
+	return t.forLastResort(payer.chain, followed, "clients of "+followed.ID(), limit)
+}
+
 // forDuties is for proofs, set updates and evidence. No stranger can cause them, but an endpoint can say that they are wanted.
-func (t *treasury) forDuties(payer *host) *dutySender {
+func (t *treasury) forDuties(payer *host, source *ibcclient.Chain) *dutySender {
 	const purpose = "the provider channel"
 	limit := cmp.Or(payer.config.DailyGas, defaultDailyGas)
 	common := t.open(payer, "gas for "+purpose, 0, func(name string) terms { return terms{name, limit} })
 	common.funds = new(funds) // nothing comes before these
-	return &dutySender{Submitter: payer.sender, common: common, lastResort: t.forLastResort(payer, purpose, limit)}
+	return &dutySender{Submitter: payer.sender, common: common, lastResort: t.forLastResort(payer.chain, source, purpose, divided(limit, source))}
 }
 
 func (t *treasury) open(payer *host, subject string, kept uint64, termsOf func(name string) terms) *budget {

@@ -105,8 +105,8 @@ type clientUpdater struct {
 	read     time.Time // when standing was; zero if it must be read again
 	readSet  []byte    // the hash of the tip's validators then
 	trouble  backoff
-	paidTo   int64  // the height to which the last update took it, until it is next read
-	turns    uint32 // taken at the last resort
+	paidTo   int64 // the height to which the last update took it, until it is next read
+	turns    int   // taken at the last resort
 }
 
 func (k *clientUpdater) visit(ctx context.Context, v view) {
@@ -147,9 +147,16 @@ func (k *clientUpdater) tend(ctx context.Context, v view) error {
 		k.host.chain.Rotate() // before paying again
 		return fmt.Errorf("it was updated to height %d, yet is said to be at %d", paidTo, k.standing.trust.Height)
 	}
-	err := k.update(ctx, v, need, target, k.chargeCommon)
+	path, err := k.findPath(ctx, need, target)
+	if err != nil { // a path that has no end yet may lead to a forged block, too
+		k.feed.doubt(v)
+	}
+	if len(path.msgs) == 0 {
+		return err
+	}
+	err = k.update(ctx, need, path, k.chargeCommon)
 	if errors.Is(err, relay.ErrOverBudget) || errors.Is(err, errTooDear) {
-		return k.resort(ctx, v, err)
+		return k.resort(ctx, err)
 	}
 	return err
 }
@@ -175,22 +182,32 @@ func (k *clientUpdater) reread(ctx context.Context, v view) error {
 	return nil
 }
 
-func (k *clientUpdater) update(ctx context.Context, v view, need need, target *cmttypes.LightBlock, charge ibcclient.Review) error {
-	path, err := ibcclient.FindPath(ctx, k.feed.chain, k.standing.trust, target, ibcclient.Bisect)
-	switch {
-	case err == nil:
-		path = need.worthPaying(path)
-	case !errors.Is(err, ibcclient.ErrLongPath): // whose rest is for the next visit
-		k.feed.doubt(v)
-		return err
+// path is updates of a client, and the height to which they take it.
+type path struct {
+	msgs []sdk.Msg
+	to   int64
+}
+
+// findPath may give the beginning of one with its error, and the rest is then for the next visit.
+// It has a limit, or an endpoint that answered each of its many questions slowly could keep the client waiting for hours.
+func (k *clientUpdater) findPath(ctx context.Context, need need, target *cmttypes.LightBlock) (found path, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	hops, unfinished := ibcclient.FindPath(ctx, k.feed.chain, k.standing.trust, target, ibcclient.Bisect)
+	if unfinished == nil {
+		hops = need.worthPaying(hops)
 	}
-	msgs := make([]sdk.Msg, len(path))
-	for i, hop := range path {
-		if msgs[i], err = hop.Update(k.id, k.host.sender.Address()); err != nil {
-			k.feed.doubt(v)
-			return err
+	for _, hop := range hops {
+		msg, err := hop.Update(k.id, k.host.sender.Address())
+		if err != nil {
+			return path{}, err
 		}
+		found = path{append(found.msgs, msg), hop.To.Height}
 	}
+	return found, unfinished
+}
+
+func (k *clientUpdater) update(ctx context.Context, need need, path path, charge ibcclient.Review) error {
 	review := func(trial ibcclient.Trial) error {
 		err := charge(trial)
 		if err != nil && len(trial.Msgs) > 1 {
@@ -198,10 +215,10 @@ func (k *clientUpdater) update(ctx context.Context, v view, need need, target *c
 		}
 		return err
 	}
-	if err := ibcclient.SubmitUpdates(ibcclient.WithReview(ctx, review), k.host.sender, msgs); err != nil {
+	if err := ibcclient.SubmitUpdates(ibcclient.WithReview(ctx, review), k.host.sender, path.msgs); err != nil {
 		return err
 	}
-	k.paidTo = path[len(path)-1].To.Height
-	k.line.paid("updated the client", "need", need, "from", k.standing.trust.Height, "to", k.paidTo, "headers", len(path))
+	k.paidTo = path.to
+	k.line.paid("updated the client", "need", need, "from", k.standing.trust.Height, "to", k.paidTo, "headers", len(path.msgs))
 	return nil
 }

@@ -18,7 +18,7 @@ func delivery(f *Facts, found *findings) {
 		subject := link.Chain + ", on " + link.Route()
 		switch theirs := link.Theirs; {
 		case !overview.IsTendermint(link.TheirID):
-			found.add(Warning, "%s: its client of this chain, %s, is not a Tendermint client. A courier can neither update it nor see how far it has come.", subject, link.TheirID).
+			found.add(Warning, "%s: its client of this chain, %s, is not a Tendermint client. A courier cannot update it, nor see when it expires.", subject, link.TheirID).
 				mend("If it verifies this chain's headers, as wasm and proof-based clients do, whoever relays to it must deliver %s", f.errand(link))
 		case !overview.IsTendermint(link.Ours.ID):
 			found.add(Warning, "%s: our client of it, %s, is not a Tendermint client, so there is no telling whether a courier can reach its %s.", subject, link.Ours.ID, link.TheirID).

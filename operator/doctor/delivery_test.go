@@ -35,3 +35,13 @@ func TestALinkIsNotSaidToHaveCrossedUnlessItWasSeenTo(t *testing.T) {
 		require.NotContains(t, printed(facts), "✓ Every linked chain has the handoff header", state)
 	}
 }
+
+func TestAWasmClientIsJudgedByItsHeight(t *testing.T) {
+	for height, want := range map[int64]string{89: "These lack it", 90: "✓ Every linked chain has the handoff header"} {
+		facts := armed()
+		switched(facts)
+		link := &facts.Links[0]
+		link.State, link.TheirID, link.Theirs, link.WasmHeight = overview.Foreign, "08-wasm-3", nil, height
+		require.Contains(t, printed(facts), want)
+	}
+}

@@ -57,7 +57,7 @@ func crossed(f *Facts, found *findings) {
 		found.add(Warning, "These lack it, and relayers that only offer the newest header are stuck there: %s.", overview.Some(behind, listed)).
 			mend("Run a funded courier that has each as a [[link]]. The next check says where that is not enough.")
 	}
-	f.skipUnseen(found, "On these, how far the client has come was not seen", func(overview.Link) bool { return true })
+	f.skipUnseen(found, "On these, how far the client has come was not seen", func(link overview.Link) bool { return link.WasmHeight <= 0 })
 }
 
 func reach(f *Facts, found *findings) {

@@ -7,14 +7,17 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync"
 	"testing"
 	"time"
 
 	sdk "github.com/cosmos/cosmos-sdk/types"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/ibcclient/ibcclienttest"
+	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/relay"
 	"example.org/changeover/lab/rehearsal/scenario"
 )
@@ -56,14 +59,7 @@ func startHermesLate(t *testing.T, firstIsReceived bool) string {
 	pair.A.WaitBlocks(2)
 	require.Equal(t, 2, pair.A.Uncleared(channel.A))
 
-	reach := func(c *ibcclienttest.Chain) Chain {
-		return Chain{ID: c.ID(), RPC: c.RPC, GRPC: c.ServeGRPC(), GasPrice: "0.001" + ibcclienttest.Denom, BlockTime: ibcclienttest.BlockTime}
-	}
-	r, err := newRelayer(Config{
-		Style: scenario.Hermes, Key: ibcclienttest.Key(0).Key, Hermes: "../../../.tools/hermes", Home: t.TempDir(),
-		Chain: reach(pair.A), Links: []Link{{Chain: reach(pair.B), ConnectionID: pair.Link.A.ConnectionID}},
-	})
-	require.NoError(t, err)
+	r := hermesFor(t, pair)
 	var log bytes.Buffer
 	r.log = slog.New(slog.NewTextHandler(&log, nil))
 	cleared := func(context.Context) bool { return pair.A.Uncleared(channel.A) == 0 }
@@ -73,4 +69,47 @@ func startHermesLate(t *testing.T, firstIsReceived bool) string {
 	require.EqualValues(t, 2, arrived())
 	require.True(t, cleared(ctx))
 	return log.String()
+}
+
+func hermesFor(t *testing.T, pair *ibcclienttest.Pair) *relayer {
+	reach := func(c *ibcclienttest.Chain) Chain {
+		return Chain{ID: c.ID(), RPC: c.RPC, GRPC: c.ServeGRPC(), GasPrice: "0.001" + ibcclienttest.Denom, BlockTime: ibcclienttest.BlockTime}
+	}
+	r, err := newRelayer(Config{
+		Style: scenario.Hermes, Key: ibcclienttest.Key(0).Key, Hermes: "../../../.tools/hermes", Home: t.TempDir(),
+		Chain: reach(pair.A), Links: []Link{{Chain: reach(pair.B), ConnectionID: pair.Link.A.ConnectionID}},
+	})
+	require.NoError(t, err)
+	return r
+}
+
+// These are ibc-go's own chains, with none of our node. They make over five blocks a second, and keep 100 states.
+// A packet now and then keeps the channel's worker alive, and it falls further behind with every block.
+func TestHermesKeepsUpWithAQuickChain(t *testing.T) {
+	if knownbug.Open(t, "K13") {
+		return
+	}
+	pair := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
+	channel, err := pair.Link.OpenTransfer(t.Context())
+	require.NoError(t, err)
+	payer, r := pair.A.NewAccount(), hermesFor(t, pair)
+	ctx, stop := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer stop()
+	running.Go(func() { assert.NoError(t, runUntil(ctx, r.work, func(context.Context) bool { return false })) })
+
+	send := func() {
+		_, err := payer.Submit(t.Context(), ibcclienttest.Transfer(channel.A, payer.Address(), payer.Address(), time.Hour))
+		require.NoError(t, err)
+	}
+	send()
+	pair.A.WaitCleared(channel.A)
+	for range 20 {
+		send()
+		pair.A.WaitBlocks(20)
+	}
+	if !assert.Eventually(t, func() bool { return pair.A.Uncleared(channel.A) == 0 }, 30*time.Second, watchEvery) {
+		t.Logf("%d of 21 packets were never settled", pair.A.Uncleared(channel.A))
+	}
 }

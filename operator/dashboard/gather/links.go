@@ -94,6 +94,7 @@ func (g *Gatherer) readLink(ctx context.Context, r route) (overview.Link, error)
 		}
 	}
 	if link.IsForeign() {
+		link.WasmHeight, _ = peer.WasmHeight(ctx, r.theirs) // one of any other type is reported as not seen
 		return link, nil
 	}
 	if link.Theirs, err = g.readTheirs(ctx, peer, r.theirs); err != nil {

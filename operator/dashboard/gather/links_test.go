@@ -1,8 +1,14 @@
 package gather
 
 import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 
+	abci "github.com/cometbft/cometbft/abci/types"
+	coretypes "github.com/cometbft/cometbft/rpc/core/types"
+	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
 	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
@@ -67,6 +73,28 @@ func TestALinkIsListedThoughOurClientIsOfAnotherType(t *testing.T) {
 	require.Len(t, links, 2)
 	require.Equal(t, overview.Foreign, links[1].State)
 	require.Equal(t, "larkspur-0", links[1].TheirID)
+}
+
+func TestHowFarAWasmClientHasComeIsRead(t *testing.T) {
+	p := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
+	// Its data, its code's checksum, and the height 1-90.
+	state := &codectypes.Any{TypeUrl: "/ibc.lightclients.wasm.v1.ClientState", Value: []byte("\x0a\x02\x1a\x00" + "\x12\x01c" + "\x1a\x04\x08\x01\x10\x5a")}
+	answer, err := (&clienttypes.QueryClientStateResponse{ClientState: state}).Marshal()
+	require.NoError(t, err)
+	endpoint := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var request rpctypes.RPCRequest
+		if json.NewDecoder(r.Body).Decode(&request) == nil {
+			_ = json.NewEncoder(w).Encode(rpctypes.NewRPCSuccessResponse(request.ID, coretypes.ResultABCIQuery{Response: abci.ResponseQuery{Value: answer}}))
+		}
+	}))
+	t.Cleanup(endpoint.Close)
+	host, err := ibcclient.Dial(p.B.ID(), endpoint.URL)
+	require.NoError(t, err)
+
+	link, err := New(Network{Chain: p.A.Chain, Links: []*ibcclient.Chain{host}}).readLink(t.Context(), route{p.Link.A.ConnectionID, p.Link.A.ClientID, "08-wasm-3"})
+	require.NoError(t, err)
+	lacked, _ := link.Lacks(&overview.Picture{Handoffs: []int64{90, 91}, Height: 100})
+	require.EqualValues(t, 91, lacked)
 }
 
 func TestAClientOfATypeThatItsHostHasBarredIsSeenToBe(t *testing.T) {

@@ -1,0 +1,80 @@
+package relay
+
+import (
+	"sync"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+)
+
+const (
+	cachedEvents = 60_000
+	cachedBytes  = 96 << 20
+	// largestEvent is a stock mempool's limit on a transaction. A larger packet is not kept.
+	largestEvent    = 1 << 20
+	longestDisgrace = time.Minute
+)
+
+// Memory holds what is known of one chain's packet events, within bounds. Whoever relays on many routes should
+// have one for each chain, since an endpoint can make up routes as well as events.
+type Memory struct {
+	mu      sync.Mutex
+	entries *simplelru.LRU[eventKey, cachedEvent]
+	bytes   int // of their packets
+}
+
+type cachedEvent struct {
+	packet
+	found   bool
+	pause   time.Duration
+	retryAt time.Time
+
+	// A message made from the event has failed. It is left alone for a while, longer each time.
+	disgrace time.Duration
+	usableAt time.Time
+}
+
+// NewMemory returns an empty one.
+func NewMemory() *Memory {
+	m := new(Memory)
+	m.entries, _ = simplelru.NewLRU(cachedEvents, func(_ eventKey, e cachedEvent) { m.bytes -= e.size() }) // fails only on a size below one
+	return m
+}
+
+func (m *Memory) entry(key eventKey) cachedEvent {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	entry, _ := m.entries.Get(key)
+	return entry
+}
+
+func (m *Memory) update(key eventKey, change func(*cachedEvent)) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	entry, _ := m.entries.Get(key)
+	m.bytes -= entry.size()
+	change(&entry)
+	m.bytes += entry.size()
+	m.entries.Add(key, entry)
+	for m.bytes > cachedBytes {
+		m.entries.RemoveOldest()
+	}
+}
+
+func (m *Memory) learn(events map[eventKey]packet) {
+	for key, event := range events {
+		if event.size() > largestEvent {
+			continue
+		}
+		m.update(key, func(e *cachedEvent) { e.packet, e.found, e.pause = event, true, 0 })
+	}
+}
+
+// forget drops an event that may be false. It may also be true, of a packet that will always fail.
+func (m *Memory) forget(key eventKey) {
+	m.update(key, func(e *cachedEvent) {
+		disgrace := min(max(2*e.disgrace, firstSearchPause), longestDisgrace)
+		until := time.Now().Add(disgrace)
+		*e = cachedEvent{disgrace: disgrace, usableAt: until, retryAt: until}
+	})
+}

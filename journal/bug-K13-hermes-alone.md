@@ -1,0 +1,11 @@
+# K13. Hermes alone left acknowledgements undelivered
+
+**Open,** and the flaw is Hermes's. [The journal](hermes-falls-behind.md) had read that from its source and a log, but no test had shown it without our node.
+
+`TestHermesKeepsUpWithAQuickChain` now does, and is marked as expected to fail. It runs Hermes 1.11 between two of ibc-go's own test chains, which rest 50 ms after a block and keep 100 states, with a transfer every 20 blocks and no handoff.
+Hermes asked for proofs at heights that were pruned, and 20 of 21 packets were still unsettled 30 s after the last.
+With every state kept, no proof was refused, but the worker took 16 s for each 80 blocks, and 11 packets were still unsettled after 150 s. So keeping more states would not mend it.
+
+The `hermes clear packets` of a rehearsal is for [another flaw](hermes-overlooks-a-channel.md), which `TestHermesDeliversWhatWasSentWhileItWasStopped` already meets on the same chains.
+
+It is still not known whether our nodes made Hermes slower in the run that failed. A courier with rescue on needs no old state, and `hermes-alone` turns that off.
