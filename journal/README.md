@@ -276,7 +276,12 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [T13. A command that only reads could prune an archive](bug-T13-reading-pruned.md)
 - [T14. A stock store with a slash in its name was deleted](bug-T14-slash-in-a-name.md)
 - [T15. Three small flaws of healing](bug-T15-three-small-ones.md)
-- [T16. The chunked store is given up for a checkpoint's manifest](bug-T16-given-up-for-a-manifest.md)
+- [T16. The chunked store was given up for a checkpoint's manifest](bug-T16-given-up-for-a-manifest.md)
+- [T17. A node that no other could mend gave up its data, and started from genesis](bug-T17-genesis-for-nothing.md)
+- [T18. Damage that is read stops a node, though no other can mend it](bug-T18-a-bad-block-that-is-read.md)
+- [T19. A node whose databases are links does not mend itself](bug-T19-linked-databases.md)
+- [T20. After a fetch across an upgrade, the supervisor is told too little](bug-T20-no-word-of-the-binary.md)
+- [T21. A chain that has not copied the guard for wasmvm is as exposed as before](bug-T21-unguarded-wasmvm.md)
 - [J1. RPC servers could put a joining node on a false chain](bug-J1-a-false-chain.md)
 - [J2. One answer from an RPC server ended a running validator](bug-J2-an-answer-that-panics.md)
 - [J3. One RPC server that was down kept a node from joining or mending](bug-J3-a-server-that-is-down.md)

@@ -10,4 +10,4 @@
 
 **Cost.** A node executes blocks until it is past the upgrade, even with the new binary.
 
-**What is left.** The state does not keep a plan's `info`, so a file written after a fetch has no address to download from. An old binary that cannot even load the fetched state stops with that error, and writes none.
+**What is left.** [T20](bug-T20-no-word-of-the-binary.md).

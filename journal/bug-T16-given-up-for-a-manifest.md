@@ -1,8 +1,12 @@
-# T16. The chunked store is given up for a checkpoint's manifest
+# T16. The chunked store was given up for a checkpoint's manifest
 
-**Open.** It is what is left of [T6](bug-T6-given-up-too-soon.md). A node that is left behind replaces its chunked store where it lies, from the moment that it has verified a later checkpoint's manifest.
-If nobody then gives it the chunks, it has no state, and a peer that comes later with its next block is of no use. Its blocks are kept, and it recovers once any peer gives a state.
+**How it showed.** A node that was left behind set its blocks aside, and began to replace its store where it lay, once it had verified a later checkpoint's manifest. Its peer never gave the chunks, and it had no state.
 
-**Not tried.** Where there is room, the store could be copied to `set-aside/` first, and taken back as after a snapshot. The search would also have to end when a listed peer offers a checkpoint and never gives it.
+**Cause.** An import unmakes the store that it is built on, and nothing else was kept.
 
-**Test.** `TestANodeKeepsItsStateFromAPeerThatGivesAManifestAndNoChunks` is expected to fail.
+**Fix.** The store is copied first, and the import is then part of a skip like any other: the blocks stay in place until the light client has vouched for a state near the tip. A failure or a kill puts the copy back.
+The search ends after 15 s and eight attempts in which no more of a checkpoint came.
+
+**Tests.** `TestANodeKeepsItsStateFromAPeerThatGivesAManifestAndNoChunks`.
+
+**Cost.** Such a node needs room for two states. Without it, it says so, and waits for a peer that has its next block. The copy was not timed on a large state. A kill during the download loses what had come.

@@ -90,3 +90,17 @@ The log's test now demands that every other record is kept, where it demanded th
 
 **The changed tests** are as strict as before. `TestABusyLaneDoesNotStarveAQuietOne` had required C4's bug, and still shows that the busy lane gets no second turn. `TestPlan` only gained an empty field.
 The given tests assert what they did, and C10's more. C14's has its setup in a helper.
+
+## Storage and healing
+
+Each repair was read against one rule: a node removes only what it made, only once a verified replacement is in hand, and never starts from genesis over a sound state.
+
+**Held, by reading:** the notes of what was synced, the dropping of half a commit, the shelf's last results, the snapshot's pin, and the wrapper of wasmvm.
+
+**Broke, and was mended:** sound data was not always taken back ([T6](bug-T6-given-up-too-soon.md)). The default pruning's versions were discarded ([T15](bug-T15-three-small-ones.md)). A store was given up for a manifest ([T16](bug-T16-given-up-for-a-manifest.md)).
+A chain's only node stopped for one bad old block, and a damaged one started from genesis with no peer ([T17](bug-T17-genesis-for-nothing.md)). The cut of a torn journal was not synced, which was found by reading, and has no test.
+
+**Still open:** four limits that had no test are now [T18](bug-T18-a-bad-block-that-is-read.md), [T19](bug-T19-linked-databases.md), [T20](bug-T20-no-word-of-the-binary.md) and [T21](bug-T21-unguarded-wasmvm.md).
+
+**Changed tests.** The replacement of `TestAHalfWrittenCompiledContractChangesNoResult` was not as strict: it only looked for a file, called no contract, and ran only in `make wasmd`. The test again calls a contract whose module is whole, empty or half there, now left so before the start.
+Its first form is T21's. The other tests of this area assert what they did when they showed their bugs.

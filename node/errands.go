@@ -51,6 +51,8 @@ func (n *node) runErrand() error {
 		return err
 	case reason := <-n.recovery.Restarts():
 		return errors.New(reason)
+	case err := <-n.recovery.Quits():
+		return err
 	}
 }
 

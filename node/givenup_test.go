@@ -5,15 +5,19 @@ import (
 	"errors"
 	"net/http"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	dbm "github.com/cometbft/cometbft-db"
 	abci "github.com/cometbft/cometbft/abci/types"
+	sm "github.com/cometbft/cometbft/state"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/nodehooks"
+	"example.org/changeover/internal/nodestatus"
+	"example.org/changeover/internal/tree"
 	"example.org/changeover/node"
 	"example.org/changeover/node/internal/disk"
 	"example.org/changeover/node/internal/statesync/swarm"
@@ -85,50 +89,130 @@ func TestANodeKeepsItsStateUntilAnotherIsToBeHad(t *testing.T) {
 	}
 }
 
-// The snapshot is true, and the node dies as it imports it. By the time that it is back, nobody offers one.
+// The state that it was given is true, and the node dies before it has made that its own. By the time that it is back, nobody offers one.
 func TestANodeTakesBackTheStateThatItGaveUpForASnapshot(t *testing.T) {
-	onBothStores(t, func(t *testing.T, store node.StoreKind) {
-		nodes := newNetwork(t, 1, 1)
-		validator, sleeper := nodes[0], nodes[1]
-		validator.kind = "no-snapshots"
-		validator.useStore(node.StockStore)
-		sleeper.useStore(store)
-		start(nodes...)
-		sleeper.awaitReady(5)
-		sleeper.awaitAnchor()
-		left := sleeper.status().Height
-		sleeper.stop()
+	for name, c := range map[string]struct {
+		store     node.StoreKind
+		importing bool
+		joined    bool // and so has state sync turned on, with which an empty node looks for ever
+	}{
+		"chunked":                   {store: node.ChunkedStore, importing: true},
+		"chunked, and still in use": {store: node.ChunkedStore},
+		"iavl":                      {store: node.StockStore, importing: true},
+		"iavl, with state sync on":  {store: node.StockStore, importing: true, joined: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			nodes := newNetwork(t, 1, 1)
+			validator, sleeper := nodes[0], nodes[1]
+			validator.kind = "no-snapshots"
+			validator.useStore(node.StockStore)
+			sleeper.useStore(c.store)
+			start(nodes...)
+			sleeper.awaitReady(5)
+			sleeper.awaitAnchor()
+			left := sleeper.stopAndTellHeight()
 
-		data := disk.New(sleeper.path("data"), nil)
-		require.NoError(t, errors.Join(data.NoteSound(left), data.MarkUnusable(), data.Clear(), data.SetStoreAside()))
-		require.NoError(t, os.Remove(sleeper.path("log")))
-		start(sleeper)
-		sleeper.awaitReady(validator.status().Height)
-		require.Empty(t, sleeper.logLines("Starting from genesis", "damaged"))
+			data := disk.New(sleeper.path("data"), nil)
+			require.NoError(t, data.GiveUp(left))
+			if c.importing {
+				require.NoError(t, data.SetStoreAside())
+			}
+			if c.joined {
+				sleeper.trust(validator)
+			}
+			require.NoError(t, os.Remove(sleeper.path("log")))
+			start(sleeper)
+			sleeper.awaitReady(validator.status().Height)
+			require.Empty(t, sleeper.logLines("Starting from genesis", "damaged"))
+		})
+	}
+}
+
+// stopAndTellHeight returns that of CometBFT's state.
+func (p *process) stopAndTellHeight() int64 {
+	p.stop()
+	db, err := dbm.NewGoLevelDB("state", p.path("data"))
+	require.NoError(p.t, err)
+	state, err := sm.NewStore(db, sm.StoreOptions{}).Load()
+	require.NoError(p.t, errors.Join(err, db.Close()))
+	return state.LastBlockHeight
+}
+
+// leaveBehind stops the sleeper until the validator has pruned its next block and changeset, and returns the sleeper's height.
+func leaveBehind(validator, sleeper *process) (left int64) {
+	validator.keepBlocks, sleeper.keepBlocks = 1, 1
+	settings := "[changeover]\nstore = 'chunked'\nswarm-port = 0\ncheckpoint-interval = 5\nkeep-changesets = '1ms'\nhold-blocks = '1ms'\n"
+	pruning := "pruning = 'custom'\npruning-keep-recent = '40'\npruning-interval = '10'\n"
+	require.NoError(validator.t, os.WriteFile(validator.path("config", "app.toml"), []byte(pruning+settings), 0o600))
+	validator.config.Consensus.TimeoutCommit *= 3
+	start(validator, sleeper)
+	sleeper.awaitReady(3)
+	sleeper.awaitAnchor()
+	left = sleeper.stopAndTellHeight()
+	validator.awaitReady(left + 60)
+	validator.await("prune what the sleeper needs", func() bool {
+		status, err := validator.Status(validator.t.Context())
+		return err == nil && status.SyncInfo.EarliestBlockHeight > left+2
 	})
+	require.NoError(sleeper.t, os.Remove(sleeper.path("log")))
+	return left
 }
 
 func TestANodeKeepsItsStateFromAPeerThatGivesAManifestAndNoChunks(t *testing.T) {
-	nodes := newNetwork(t, 1, 1)
-	if knownbug.Open(t, "T16") {
-		return
-	}
-	validator, sleeper := nodes[0], nodes[1]
-	validator.kind, validator.keepBlocks, sleeper.keepBlocks = "only-manifests", 1, 1
-	settings := "[changeover]\nstore = 'chunked'\nswarm-port = 0\ncheckpoint-interval = 5\nkeep-changesets = '1ms'\nhold-blocks = '1ms'\n"
-	pruning := "pruning = 'custom'\npruning-keep-recent = '10'\npruning-interval = '10'\n"
-	require.NoError(t, os.WriteFile(validator.path("config", "app.toml"), []byte(pruning+settings), 0o600))
-	start(nodes...)
-	sleeper.awaitReady(3)
-	sleeper.awaitAnchor()
-	sleeper.stop()
-	left := validator.status().Height
-	validator.await("prune what the sleeper needs", func() bool {
-		status, err := validator.Status(t.Context())
-		return err == nil && status.SyncInfo.EarliestBlockHeight > left+1
-	})
+	for name, killed := range map[string]bool{"it gives up": false, "it is killed": true} {
+		t.Run(name, func(t *testing.T) {
+			nodes := newNetwork(t, 1, 1)
+			validator, sleeper := nodes[0], nodes[1]
+			validator.kind = "only-manifests"
+			left := leaveBehind(validator, sleeper)
 
-	start(sleeper)
-	sleeper.await("look for a state", func() bool { return sleeper.logLines("Fetching a checkpoint", "Cannot skip ahead") != "" })
-	require.NoDirExists(t, sleeper.path("data", "set-aside", disk.Blocks))
+			start(sleeper)
+			sleeper.awaitLog("Fetching a checkpoint")
+			require.NoDirExists(t, sleeper.path("data", "set-aside", disk.Blocks))
+			if killed {
+				sleeper.kill()
+			}
+			validator.kill() // or each of the sleeper's attempts would be long
+			if killed {
+				start(sleeper)
+			}
+			sleeper.await("go back to its state", func() bool {
+				status := sleeper.status()
+				return status.Stage == nodestatus.CatchingUp && status.Height >= left
+			})
+			sleeper.requireServes(left)
+			require.Empty(t, sleeper.logLines("Starting from genesis", "damaged"))
+		})
+	}
+}
+
+// It keeps 362,880 versions, but is nobody's wish for an archive without a gap.
+func TestANodeWithTheDefaultPruningRejoinsAndKeepsItsOldVersions(t *testing.T) {
+	for store, folder := range map[node.StoreKind]string{node.ChunkedStore: disk.Chunked, node.StockStore: disk.Application} {
+		t.Run(string(store), func(t *testing.T) {
+			nodes := newNetwork(t, 1, 1)
+			validator, sleeper := nodes[0], nodes[1]
+			sleeper.useStore(store)
+			left := leaveBehind(validator, sleeper)
+			validator.stop() // to hold what the sleeper is fetching from now on
+			validator.useStore(node.ChunkedStore)
+			start(validator, sleeper)
+			sleeper.awaitReady(left + 60)
+			sleeper.await("delete what was set aside", func() bool {
+				_, err := os.Stat(sleeper.path("data", "set-aside"))
+				return os.IsNotExist(err)
+			})
+			sleeper.stop()
+
+			kept, err := filepath.Glob(sleeper.path("data", disk.History, "*", folder))
+			require.NoError(t, err)
+			require.NotEmpty(t, kept)
+			if store == node.ChunkedStore {
+				db, err := tree.Open(kept[0], tree.Options{})
+				require.NoError(t, err)
+				_, err = db.View(2)
+				require.NoError(t, errors.Join(err, db.Close()))
+			}
+		})
+	}
 }

@@ -35,10 +35,10 @@ func (n *node) joinIfEmpty(ctx context.Context) error {
 	}
 	trust, err := n.anchor.RootOfTrust()
 	if err != nil {
-		if n.comet.StateSync.Enable {
+		if n.comet.StateSync.Enable && n.data.GivenUpAt() == 0 {
 			return err
 		}
-		return n.startFromGenesis(err)
+		return n.startWithout(ctx, err)
 	}
 
 	extensions, err := nameExtensions.Send(ctx, nothing{})
@@ -51,35 +51,49 @@ func (n *node) joinIfEmpty(ctx context.Context) error {
 		return err
 	}
 	joined, err := n.fetchState(ctx, trust, extensions)
-	if errors.Is(err, join.ErrNothingOffered) {
-		return n.doWithout(err)
-	}
 	if err != nil {
-		return err
+		return n.doWithout(ctx, err)
 	}
 	return n.bootstrap(joined)
 }
 
-// doWithout goes back to the state that the node gave up, if that was sound.
-func (n *node) doWithout(why error) error {
+// doWithout is for a node whose search has failed, and which has no state in place.
+func (n *node) doWithout(ctx context.Context, failure error) error {
+	if ctx.Err() != nil || !errors.Is(failure, join.ErrNothingOffered) && n.data.GivenUpAt() == 0 {
+		return failure
+	}
+	return n.startWithout(ctx, failure)
+}
+
+// startWithout goes back to the state that the node gave up, if that was sound.
+func (n *node) startWithout(ctx context.Context, why error) error {
 	if err := n.closeChunked(); err != nil {
 		return err
 	}
-	taken, err := n.data.TakeBack(n.config.Store == chunkedStore)
+	taken, err := n.data.TakeBack()
 	if err != nil {
 		return err
 	}
 	if !taken {
-		return n.startFromGenesis(why)
+		return n.startFromGenesis(ctx, why)
 	}
 	n.log.Info("Going back to the state that was set aside", "no_state_because", why)
 	n.arrival = arrival{skipFailed: true}
 	return n.undoSkip()
 }
 
-func (n *node) startFromGenesis(why error) error {
+func (n *node) startFromGenesis(ctx context.Context, why error) error {
 	if n.fetchedGenesis != nil {
 		return fmt.Errorf("%w, and the genesis file is only an RPC server's word: run join, or check the file and remove %s", why, hearsay.Path(n.comet))
+	}
+	if had := n.anchor.Read().Height; had > 0 && n.data.IsUnusable() { // Replaying is then a repair, which takes another node's blocks.
+		err := join.AwaitFollower(ctx, n.joinConfig(light.TrustOptions{}), func() {
+			n.log.Error("The node has lost its state, and waits for a peer that follows the chain. If none can, stop it and restore a backup",
+				"height", had, "its_former_data_is_under", n.data.Path())
+		})
+		if err != nil {
+			return err
+		}
 	}
 	n.log.Info("Starting from genesis", "no_state_because", why)
 	if n.data.IsUnusable() {
@@ -115,7 +129,7 @@ func (n *node) joinConfig(trust light.TrustOptions) join.Config {
 
 func (n *node) fetchState(ctx context.Context, trust light.TrustOptions, extensions []string) (join.Result, error) {
 	config := n.joinConfig(trust)
-	config.Extensions = extensions
+	config.Extensions, config.Holds = extensions, n.data.GivenUpAt
 	switch {
 	case n.comet.StateSync.Enable, n.genesisLacksState(), n.fetchedGenesis != nil:
 	case n.data.Has(disk.Chunked):

@@ -69,7 +69,7 @@ func (n *node) run(ctx context.Context) error {
 	}
 	go n.recovery.WatchDiskSpace(ctx)
 	go n.tuneMemory(ctx)
-	if err := n.checkData(); err != nil {
+	if err := n.recovery.CheckData(string(server.GetAppDBBackend(n.serverCtx.Viper))); err != nil {
 		return fmt.Errorf("check the data: %w", err)
 	}
 	defer n.data.Close()
@@ -84,14 +84,6 @@ func (n *node) run(ctx context.Context) error {
 		return fmt.Errorf("fetch the state: %w", err)
 	}
 	return n.follow(ctx)
-}
-
-// checkData runs before any database is opened.
-func (n *node) checkData() error {
-	if err := n.recovery.CheckData(string(server.GetAppDBBackend(n.serverCtx.Viper))); err != nil {
-		return err
-	}
-	return n.spareOldVersions()
 }
 
 // follow opens the application, and follows the chain until ctx ends.

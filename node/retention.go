@@ -12,28 +12,21 @@ import (
 
 	"example.org/changeover/internal/nodestatus"
 	"example.org/changeover/internal/wait"
-	"example.org/changeover/node/internal/disk"
 	"example.org/changeover/node/internal/history"
 )
 
-// retention reads app.toml. The SDK's default pruning is nobody's wish, so it counts as none.
+// retention reads app.toml.
 func (h *home) retention() history.Retention {
 	keep := history.Retention{Blocks: history.Window(h.sdk.MinRetainBlocks), Versions: 1}
 	switch strings.ToLower(h.sdk.Pruning) {
 	case pruningtypes.PruningOptionNothing:
 		keep.Versions = history.All
+	case pruningtypes.PruningOptionDefault:
+		keep.Versions, keep.ByDefault = history.Window(pruningtypes.NewPruningOptions(pruningtypes.PruningDefault).KeepRecent), true
 	case pruningtypes.PruningOptionCustom:
 		keep.Versions = history.Window(max(1, cast.ToInt64(h.sdk.PruningKeepRecent)))
 	}
 	return keep
-}
-
-// spareOldVersions sets the chunked store aside with the rest if it holds history, which mending it in place would lose.
-func (n *node) spareOldVersions() error {
-	if n.data.IsUnusable() && n.retention().Versions.Long() && !n.data.HasSetAside(disk.Chunked) {
-		return n.data.SetStoreAside()
-	}
-	return nil
 }
 
 func (f *follower) openShelf() (err error) {

@@ -1,14 +1,11 @@
 package node_test
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
-	dbm "github.com/cometbft/cometbft-db"
-	sm "github.com/cometbft/cometbft/state"
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/nodestatus"
@@ -158,17 +155,13 @@ func TestAMendedNodeServesItsLastResultsIfTheyWereRight(t *testing.T) {
 	archive.awaitReady(2 * snapshotEvery)
 	archive.awaitAnchor()
 	validator.stop()
-	archive.stop()
-	db, err := dbm.NewGoLevelDB("state", archive.path("data"))
-	require.NoError(t, err)
-	state, err := sm.NewStore(db, sm.StoreOptions{}).Load()
-	require.NoError(t, errors.Join(err, db.Close()))
+	last := archive.stopAndTellHeight()
 
 	start(validator)
-	validator.awaitReady(state.LastBlockHeight + snapshotEvery)
+	validator.awaitReady(last + snapshotEvery)
 	archive.flip("chunked.db/chunks")
 	start(archive)
 	archive.awaitLog("fetching it again")
 	archive.awaitReady(validator.status().Height)
-	archive.requireServes(state.LastBlockHeight)
+	archive.requireServes(last)
 }

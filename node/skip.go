@@ -90,8 +90,8 @@ func (n *node) scout(ctx context.Context, height int64, missedMany func(by time.
 	return n.anchor.Save(tip.Height, tip.Hash())
 }
 
-// skip gives up the node's blocks only once its store is near the tip, and the light client has vouched for it; or else for a
-// checkpoint or a snapshot that has been verified. Until then a failure, or a crash, leaves the node where it was.
+// skip gives up the node's blocks only once its store is near the tip, and the light client has vouched for it; or else
+// for a whole snapshot that has been verified. Until then a failure, or a crash, leaves the node where it was.
 func (n *node) skip(ctx context.Context, height int64, means string) error {
 	from := height
 	if n.config.Store == chunkedStore {
@@ -119,50 +119,47 @@ func (n *node) skip(ctx context.Context, height int64, means string) error {
 		}
 	}
 	switch {
-	case errors.Is(err, join.ErrNothingOffered) && n.data.IsUnusable():
-		return n.doWithout(err)
 	case err != nil && n.data.IsUnusable():
-		return err
+		return n.doWithout(ctx, err)
 	case err != nil:
 		n.log.Error("Cannot skip ahead, and will execute the blocks", "height", from, "why", err)
-		n.arrival.skipFailed = true
+		n.arrival = arrival{skipFailed: true}
 		return n.undoSkip()
 	}
-	if err := n.giveUpData(); err != nil {
+	if err := n.giveUpData(from); err != nil {
 		return err
 	}
 	return n.bootstrap(reached)
 }
 
 // giveUpData sets aside what the node has, unless it has done so already. Until [node.bootstrap], a restart finds it condemned.
-func (n *node) giveUpData() error {
+// What is left there from an earlier repair goes first, or it would be kept in the place of this.
+func (n *node) giveUpData(version int64) error {
 	if n.data.IsUnusable() {
 		return nil
 	}
-	for _, step := range []func() error{n.data.MarkUnusable, n.data.EndSkip, n.data.Clear} {
-		if err := step(); err != nil {
-			return err
-		}
+	if err := n.data.DropSetAside(append(n.retention().Entries(), disk.Archive)...); err != nil {
+		return err
 	}
-	return nil
+	return n.data.GiveUp(version)
 }
 
 func (n *node) fetchNewer(ctx context.Context, from int64, means string) (join.Result, error) {
 	trust, err := n.anchor.RootOfTrust()
-	if err != nil {
+	if err := errors.Join(err, n.data.CheckMovable()); err != nil {
 		return join.Result{}, err
 	}
 	config := n.joinConfig(trust)
 	config.ChangesetsOnly, config.Patience = means == byChangesets, storePatience
 	config.Import = func(ctx context.Context, snapshot snapshottypes.Snapshot, chunks []string) error {
-		if err := errors.Join(n.data.NoteSound(from), n.giveUpData()); err != nil {
+		if err := n.giveUpData(from); err != nil {
 			return err
 		}
 		return n.importSnapshot(ctx, snapshot, chunks)
 	}
 	config.Holds = func() int64 {
 		if n.data.IsUnusable() {
-			return 0
+			return n.data.GivenUpAt()
 		}
 		return from
 	}
@@ -176,18 +173,26 @@ func (n *node) fetchNewer(ctx context.Context, from int64, means string) (join.R
 // store still has that version, since it prunes nothing until the application is opened on it.
 func (n *node) undoSkip() error {
 	from, err := n.data.SkippingFrom()
-	if err != nil || from == 0 {
+	if err != nil {
 		return err
 	}
-	if !n.data.IsUnusable() && n.data.Has(disk.Chunked) {
-		if err := n.rollStoreBack(from); err != nil {
+	if !n.data.IsUnusable() {
+		if err := n.takeStoreBack(from); err != nil {
 			return fmt.Errorf("undo skipping ahead: %w", err)
 		}
 	}
 	return n.data.EndSkip()
 }
 
-func (n *node) rollStoreBack(version int64) error {
+func (n *node) takeStoreBack(version int64) error {
+	if n.data.HasSpare() {
+		if err := errors.Join(n.closeChunked(), n.data.RestoreSpare()); err != nil {
+			return err
+		}
+	}
+	if version == 0 || n.config.Store != chunkedStore {
+		return nil
+	}
 	chunked, err := n.openChunked()
 	if err != nil || chunked.DB().Latest().Version <= version {
 		return err

@@ -133,11 +133,11 @@ func (s swarmStore) Open() (*tree.DB, error) {
 }
 
 func (s swarmStore) Import() (*tree.Importer, error) {
-	if err := s.giveUpData(); err != nil {
-		return nil, err
-	}
 	if err := s.closeChunked(); err != nil {
 		s.log.Error("Cannot close the state that is being given up", "err", err)
+	}
+	if err := s.keepCopy(); err != nil {
+		return nil, err
 	}
 	importer, err := tree.OpenImporter(s.data.Path(disk.Chunked))
 	if err != nil {
@@ -151,14 +151,42 @@ func (s swarmStore) Import() (*tree.Importer, error) {
 	return importer, nil
 }
 
+// needsCopy reports whether the state in the store must outlast an import: the node may go back to it, or it is history.
+func (s swarmStore) needsCopy() bool {
+	if !s.data.NeedsSpare() {
+		return false
+	}
+	if !s.data.IsUnusable() {
+		return true
+	}
+	replaced := s.arrival.verified || s.data.HasSetAside(disk.Chunked)
+	return !replaced && (s.data.GivenUpAt() > 0 || s.retention().Versions.Long())
+}
+
+func (s swarmStore) keepCopy() error {
+	if !s.needsCopy() {
+		return nil
+	}
+	err := s.data.MakeSpare()
+	switch {
+	case !s.data.IsUnusable():
+		return err
+	case err != nil: // as a bad sector gives
+		s.log.Error("Cannot copy the former state: it is set aside, and the next is fetched whole", "err", err)
+		return s.data.SetStoreAside()
+	default:
+		return s.data.SetSpareAside()
+	}
+}
+
 // CheckSpace asks for a tenth more than the state, for the blocks and the changesets that follow.
-// What was set aside goes first, if that is what it takes, unless it is history.
+// What was set aside goes first, if that is what it takes, unless it is blocks or a state.
 func (s swarmStore) CheckSpace(bytes int64) error {
 	need := bytes + bytes/10
-	space, err := s.data.SpaceFor(disk.Chunked)
+	space, err := s.data.SpaceForStore(s.needsCopy())
 	if err == nil && space < need {
-		if err = s.data.DropSetAside(s.retention().Entries()...); err == nil {
-			space, err = s.data.SpaceFor(disk.Chunked)
+		if err = s.data.DropSetAside(disk.Application, disk.Blocks, disk.Chunked, disk.Results); err == nil {
+			space, err = s.data.SpaceForStore(s.needsCopy())
 		}
 	}
 	if err == nil && space < need {

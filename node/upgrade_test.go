@@ -14,11 +14,14 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/larkspur/daemon"
 	"example.org/changeover/node"
 	"example.org/changeover/node/fast"
 )
+
+const planInfo = "where the next binary is to be had"
 
 // In both versions, a transaction of account 50 stands for governance: it schedules an upgrade, which only the second has a handler for.
 func init() {
@@ -28,7 +31,7 @@ func init() {
 				if ctx.ExecMode() != sdk.ExecModeFinalize || !people.Address(50).Equals(sdk.AccAddress(tx.(sdk.FeeTx).FeePayer())) {
 					return ctx, nil
 				}
-				return ctx, app.UpgradeKeeper.ScheduleUpgrade(ctx, upgradetypes.Plan{Name: "v2", Height: ctx.BlockHeight() + 10})
+				return ctx, app.UpgradeKeeper.ScheduleUpgrade(ctx, upgradetypes.Plan{Name: "v2", Height: ctx.BlockHeight() + 10, Info: planInfo})
 			})
 			if version == "version-2" {
 				app.UpgradeKeeper.SetUpgradeHandler("v2", func(_ context.Context, _ upgradetypes.Plan, from module.VersionMap) (module.VersionMap, error) {
@@ -79,7 +82,21 @@ func TestANodeThatWasDownThroughAnUpgradeHaltsForIt(t *testing.T) {
 
 func TestANodeThatFetchesAStateFromAfterAnUpgradeCallsForIt(t *testing.T) {
 	nodes := newNetwork(t, 1, 1)
-	validator, joiner := nodes[0], nodes[1]
+	plan := joinAfterAnUpgrade(t, nodes[0], nodes[1])
+	require.Equal(t, "v2", plan.Name)
+	require.Equal(t, nodes[0].awaitSaved(payment(t, 50))+10, plan.Height)
+}
+
+func TestANodeThatFetchesAStateFromAfterAnUpgradeSaysWhereItsBinaryIs(t *testing.T) {
+	nodes := newNetwork(t, 1, 1)
+	if knownbug.Open(t, "T20") {
+		return
+	}
+	require.Equal(t, planInfo, joinAfterAnUpgrade(t, nodes[0], nodes[1]).Info)
+}
+
+// joinAfterAnUpgrade returns what the joiner, which has the earlier binary, writes for its supervisor.
+func joinAfterAnUpgrade(t *testing.T, validator, joiner *process) (plan upgradetypes.Plan) {
 	validator.kind, joiner.kind = "version-1", "version-1"
 	start(validator)
 	validator.submit(payment(t, 50))
@@ -97,8 +114,6 @@ func TestANodeThatFetchesAStateFromAfterAnUpgradeCallsForIt(t *testing.T) {
 		info, _ = os.ReadFile(joiner.path("data", upgradetypes.UpgradeInfoFilename))
 		return info != nil
 	}, patience, 50*time.Millisecond)
-	var plan upgradetypes.Plan
 	require.NoError(t, json.Unmarshal(info, &plan))
-	require.Equal(t, "v2", plan.Name)
-	require.Equal(t, validator.awaitSaved(payment(t, 50))+10, plan.Height)
+	return plan
 }

@@ -24,6 +24,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/ibcclient"
+	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/larkspur/daemon"
 	"example.org/changeover/internal/larkspur/larkspurtest"
@@ -238,4 +239,44 @@ func TestUploadingCodeComesToTheSameWhetherTheNodeHasItOrNot(t *testing.T) {
 	require.NoError(t, os.WriteFile(fmt.Sprintf("%s/data/wasm/state/wasm/%x.wasm", has.home, sha256.Sum256(code)), code, 0o600))
 	upload := signed(t, 0, ampleFee, counter.Upload(user, "first"))
 	require.Equal(t, lacks.commit(upload), has.commit(upload))
+}
+
+// The VM writes what it has compiled in place, and does not sync it. So no bad disk is needed: a kill or a loss of power leaves a part.
+func TestAHalfWrittenCompiledContractChangesNoResult(t *testing.T) { callHalfWritten(t, false) }
+
+// That is any chain that has not copied discardCompiledCode. The library does not link the VM, and does nothing about it.
+func TestAHalfWrittenCompiledContractChangesNoResultOnAChainThatKeepsItsCache(t *testing.T) {
+	if knownbug.Open(t, "T21") {
+		return
+	}
+	callHalfWritten(t, true)
+}
+
+func callHalfWritten(t *testing.T, keepsCache bool) {
+	for name, halves := range map[string]int{"whole": 2, "empty": 0, "half": 1} {
+		t.Run(name, func(t *testing.T) {
+			c := newChain(t, false)
+			c.commit(signed(t, 0, ampleFee, counter.Upload(user, "first")))
+			home := t.TempDir() // since the first VM never lets go of its own
+			require.NoError(t, os.CopyFS(home, os.DirFS(c.home)))
+			modules, err := filepath.Glob(filepath.Join(home, "data/wasm/cache/modules/*/*/*.module"))
+			require.NoError(t, err)
+			require.Len(t, modules, 1)
+			compiled, err := os.ReadFile(modules[0])
+			require.NoError(t, err)
+			leavePart := func() {
+				require.NoError(t, os.MkdirAll(filepath.Dir(modules[0]), 0o700))
+				require.NoError(t, os.WriteFile(modules[0], compiled[:len(compiled)*halves/2], 0o600))
+			}
+
+			leavePart()
+			app, err := Chain.New(log.NewNopLogger(), c.db, sims.AppOptionsMap{"home": home}, baseapp.SetChainID(larkspurtest.ChainID))
+			require.NoError(t, err)
+			if keepsCache {
+				leavePart()
+			}
+			result := chain{App: app, t: t}.commit(signed(t, 1, ampleFee, counter.Call(user, contract(1)))).TxResults[0]
+			require.True(t, result.IsOK(), result.Log)
+		})
+	}
 }

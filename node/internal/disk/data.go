@@ -12,6 +12,7 @@ package disk
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -135,11 +136,30 @@ func (d *Data) Close() {
 
 // MarkUnusable marks the chain's data as not to be used. From then until MarkUsable,
 // Repair sets all of it aside, however often the node crashes in between.
-func (d *Data) MarkUnusable() error {
-	if err := tempfile.WriteFileAtomic(d.Path(condemned), nil, 0o600); err != nil {
-		return err
+func (d *Data) MarkUnusable() error { return d.markUnusable(nil) }
+
+// markUnusable leaves an earlier mark as it is, since that speaks of the data that was set aside.
+func (d *Data) markUnusable(note []byte) error {
+	if !d.IsUnusable() {
+		if err := tempfile.WriteFileAtomic(d.Path(condemned), note, 0o600); err != nil {
+			return err
+		}
 	}
 	return Sync(d.dir)
+}
+
+// CheckMovable refuses data of which only a part could be set aside. It comes before any is condemned that may have something in it.
+func (d *Data) CheckMovable() error {
+	for _, entry := range core {
+		if entry == Application && d.Has(Chunked) { // which has the state in its place
+			continue
+		}
+		if info, err := os.Lstat(d.Path(entry)); err == nil && info.Mode()&fs.ModeSymlink != 0 {
+			return fmt.Errorf("the node cannot set its data aside, since %s is a link. To have it fetch a state, "+
+				"move its databases away, and keep the sign state and %s", d.Path(entry), consensusLog)
+		}
+	}
+	return nil
 }
 
 // IsUnusable reports whether the data is marked.
@@ -147,7 +167,7 @@ func (d *Data) IsUnusable() bool { return d.Has(condemned) }
 
 // MarkUsable marks the data as fit to use.
 func (d *Data) MarkUsable() error {
-	if err := errors.Join(os.RemoveAll(d.Path(condemned)), os.RemoveAll(d.Path(givenUp))); err != nil {
+	if err := os.RemoveAll(d.Path(condemned)); err != nil {
 		return err
 	}
 	return Sync(d.dir)

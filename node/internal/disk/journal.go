@@ -2,6 +2,7 @@ package disk
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -58,7 +59,7 @@ func mendJournals(dir string) error {
 		}
 	}
 	for path, end := range ends {
-		if err := os.Truncate(path, int64(end)); err != nil {
+		if err := errors.Join(os.Truncate(path, int64(end)), Sync(path)); err != nil { // a torn end that came back beside a later journal would be damage
 			return err
 		}
 	}

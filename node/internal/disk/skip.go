@@ -34,5 +34,8 @@ func (d *Data) SkippingFrom() (int64, error) {
 
 // EndSkip is for when the store has gone back, or the other databases have been condemned.
 func (d *Data) EndSkip() error {
+	if err := d.SetSpareAside(); err != nil {
+		return err
+	}
 	return errors.Join(os.RemoveAll(d.Path(skipping)), Sync(d.dir))
 }

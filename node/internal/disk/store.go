@@ -12,13 +12,16 @@ import (
 	"example.org/changeover/internal/volume"
 )
 
-// The chunked store is not set aside with the rest, since there may be no room for a second. Most of
+// The chunked store is not set aside with the rest, since there may be no room for a second (but see spare.go). Most of
 // it is usually sound, and it is mended where it lies. Until then this file says that it is not to be opened.
 const suspect = "chunked-is-suspect"
 
 // Damaged condemns the data, and has every chunk of the store verified before it is used again:
 // a disk that has spoilt one file has often spoilt others.
 func (d *Data) Damaged() error {
+	if err := d.CheckMovable(); err != nil {
+		return err
+	}
 	if d.Has(Chunked) {
 		if err := tempfile.WriteFileAtomic(d.Path(suspect), nil, 0o600); err != nil {
 			return err
@@ -51,13 +54,13 @@ func (d *Data) Has(elements ...string) bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
-// SpaceFor returns how large an entry could be: what it takes now, and what is free.
-func (d *Data) SpaceFor(entry string) (int64, error) {
+// SpaceForStore returns how large the chunked store could be: what is free, and what it takes now, unless that is to be kept.
+func (d *Data) SpaceForStore(kept bool) (int64, error) {
 	space, err := volume.Free(d.dir)
-	if err != nil {
-		return 0, err
+	if err != nil || kept {
+		return space, err
 	}
-	files, _ := filepath.Glob(filepath.Join(d.Path(entry), "*"))
+	files, _ := filepath.Glob(filepath.Join(d.Path(Chunked), "*"))
 	for _, file := range files {
 		var stat syscall.Stat_t
 		if syscall.Stat(file, &stat) == nil {

@@ -5,44 +5,70 @@ import (
 	"os"
 	"slices"
 	"strconv"
-
-	"github.com/cometbft/cometbft/libs/tempfile"
 )
 
-// A node may give up sound data for a snapshot, and then fail to import that. This file has the version at which it left the state.
-const givenUp = "given-up-at"
+// A node may give up sound data for a verified state, and then fail to make that its own. The mark
+// that condemns such data has the version at which the node left it.
 
-// core is what a node needs to go on from its own blocks.
-var core = []string{Application, Blocks, Results, Chunked}
+// core is what a node needs to go on from its own blocks, beside any chunked store.
+var core = []string{Application, Blocks, Results}
 
-// NoteSound says that the data about to be set aside is sound. It does nothing if that has been done, or if
-// older data is there, which would be kept in its place.
-func (d *Data) NoteSound(version int64) error {
-	if d.IsUnusable() || slices.ContainsFunc(core, d.HasSetAside) {
+// GiveUp sets aside data that is sound, unless it is condemned already. It cannot be
+// taken back if older data has been set aside, since that is kept in its place.
+func (d *Data) GiveUp(version int64) error {
+	if d.IsUnusable() {
 		return nil
 	}
-	return tempfile.WriteFileAtomic(d.Path(givenUp), strconv.AppendInt(nil, version, 10), 0o600)
+	if err := d.CheckMovable(); err != nil {
+		return err
+	}
+	var note []byte
+	if !slices.ContainsFunc(core, d.HasSetAside) && !d.HasSetAside(Chunked) {
+		note = strconv.AppendInt(nil, version, 10)
+	}
+	if err := d.markUnusable(note); err != nil {
+		return err
+	}
+	if err := d.EndSkip(); err != nil {
+		return err
+	}
+	return d.Clear()
 }
 
-// TakeBack returns to such data, if all of it is still there. The chunked store must be closed. It may have moved on, and is left as by an unfinished skip.
-func (d *Data) TakeBack(chunked bool) (taken bool, _ error) {
-	entries := core
-	if !chunked {
-		entries = core[:len(core)-1]
+// GivenUpAt returns that version, or zero if there is nothing to take back.
+func (d *Data) GivenUpAt() int64 {
+	if slices.ContainsFunc(core, func(entry string) bool { return !d.HasSetAside(entry) }) {
+		return 0
 	}
-	text, _ := os.ReadFile(d.Path(givenUp))
-	version, _ := strconv.ParseInt(string(text), 10, 64)
-	if version == 0 || slices.ContainsFunc(entries, func(entry string) bool { return !d.HasSetAside(entry) }) {
+	note, _ := os.ReadFile(d.Path(condemned))
+	version, _ := strconv.ParseInt(string(note), 10, 64)
+	return version
+}
+
+// TakeBack returns to such data. The chunked store must be closed. It may have moved on, and is left as by an unfinished skip.
+// After a crash half way, [Data.Repair] sets aside again what had been moved, but for that store.
+func (d *Data) TakeBack() (taken bool, _ error) {
+	version := d.GivenUpAt()
+	if version == 0 {
 		return false, nil
 	}
 	d.closeDatabases()
-	for _, entry := range entries {
-		if err := errors.Join(os.RemoveAll(d.Path(entry)), move(d.Path(setAside, entry), d.Path(entry))); err != nil {
-			return false, err
+	for _, entry := range append([]string{Chunked}, core...) {
+		if d.HasSetAside(entry) {
+			if err := replace(d.Path(entry), d.Path(setAside, entry)); err != nil {
+				return false, err
+			}
 		}
 	}
 	if err := d.BeginSkip(version); err != nil {
 		return false, err
 	}
-	return true, d.MarkUsable()
+	return true, errors.Join(d.ClearStoreOfSuspicion(), d.MarkUsable())
+}
+
+func replace(path, with string) error {
+	if err := os.RemoveAll(path); err != nil {
+		return err
+	}
+	return move(with, path)
 }

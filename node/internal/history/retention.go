@@ -25,6 +25,8 @@ func (w Window) covers(height, tip int64) bool { return w == All || height > tip
 type Retention struct {
 	Blocks   Window // min-retain-blocks
 	Versions Window // of the application's state: pruning, and pruning-keep-recent
+	// ByDefault is set if Versions is only the SDK's default. They are kept all the same, but a node is not left behind for the sake of having no gap in them.
+	ByDefault bool
 }
 
 // Span is the heights that a block store has. The zero value has none.
@@ -41,7 +43,7 @@ func (r Retention) Forbids(held Span, first, tip int64) error {
 	if whole := held.Base <= first || !r.Blocks.covers(held.Base-1, held.Height); whole && r.Blocks.Long() && r.Blocks.covers(held.Height, tip) {
 		return fmt.Errorf("it has every block from %d to %d, and min-retain-blocks = %d asks it to keep them", held.Base, held.Height, r.Blocks)
 	}
-	if r.Versions.Long() && r.Versions.covers(held.Height, tip) {
+	if !r.ByDefault && r.Versions.Long() && r.Versions.covers(held.Height, tip) {
 		return fmt.Errorf("pruning in app.toml asks it to keep the state of height %d and earlier", held.Height)
 	}
 	return nil

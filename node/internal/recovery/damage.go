@@ -32,17 +32,22 @@ func (r *Recovery) CheckData(appBackend string) error {
 func (r *Recovery) OnDamage(err error) {
 	r.log.Error("The node's data is damaged", "why", err, "remedy", disk.Remedy(err))
 	if disk.Remedy(err) == disk.RemedyRefetch {
-		if err := r.data.Damaged(); err != nil {
-			r.log.Error("Cannot mark the data as damaged", "err", err)
-		}
+		r.condemn(r.data.Damaged, "damaged data")
+	} else {
+		r.Restart("damaged data")
 	}
-	r.Restart("damaged data")
 	select {}
 }
 
 // Refetch starts the node again as one that has yet to join.
-func (r *Recovery) Refetch(reason string) {
-	if err := r.data.MarkUnusable(); err != nil {
+func (r *Recovery) Refetch(reason string) { r.condemn(r.data.MarkUnusable, reason) }
+
+func (r *Recovery) condemn(mark func() error, reason string) {
+	if err := r.data.CheckMovable(); err != nil {
+		r.quit(fmt.Errorf("%s: %w", reason, err))
+		return
+	}
+	if err := mark(); err != nil {
 		r.log.Error("Cannot mark the data to be set aside", "err", err)
 	}
 	r.Restart(reason)

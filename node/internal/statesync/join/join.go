@@ -58,8 +58,8 @@ type Config struct {
 	WaitsAlone bool
 	// ChangesetsOnly is for a node that could execute blocks instead. It keeps its store, and soon gives up.
 	ChangesetsOnly bool
-	// Holds is for a node that still has a state. It returns the height of that, or 0 once it has been given up. Until
-	// then only a later snapshot will do, and the node soon goes back to its own if it gets none.
+	// Holds returns the height of a state that the node can go back to, or 0. While there is one,
+	// only a later snapshot will do, and the search soon ends if nothing comes.
 	Holds func() int64
 	// KeepPeers dials the node's persistent peers until its context ends.
 	KeepPeers func(context.Context, *p2p.Switch)
@@ -170,9 +170,13 @@ func (j *joiner) enterSwarm(announcer *swarm.Announcer) (*swarm.Client, error) {
 
 func (j *joiner) persist(ctx context.Context) (Result, error) {
 	barrenSince, complained, lastFailure := time.Now(), time.Now(), ""
-	began, attempts := time.Now(), 0
+	began, attempts, mostHeld := time.Now(), 0, int64(0)
 	for pause := gatherPeers - j.light.warmUp(ctx); wait.Sleep(ctx, pause); pause = retryInterval {
+		before := j.Progress.Read()
 		result, err := j.fromSwarm(ctx)
+		if now := j.Progress.Read(); now.Received > before.Received && now.Held > mostHeld && now.Held < now.Total {
+			began, attempts, mostHeld = time.Now(), 0, now.Held // A large checkpoint may take many attempts, and going back loses what has come.
+		}
 		if !errors.Is(err, swarm.ErrNothingOffered) && !errors.Is(err, swarm.ErrEmptyOffer) {
 			barrenSince = time.Now()
 		} else if j.swarm == nil || time.Since(barrenSince) > swarmPatience {
@@ -186,7 +190,7 @@ func (j *joiner) persist(ctx context.Context) (Result, error) {
 		switch attempts++; {
 		case err == nil:
 			return result, nil
-		case j.held() > 0 && attempts >= holderAttempts && time.Since(began) > holderPatience:
+		case attempts >= holderAttempts && time.Since(began) > holderPatience && j.held() > 0:
 			return Result{}, err
 		case errors.Is(err, swarm.ErrNoSpace) && j.Patience == 0 && j.Progress.Read().Received == 0:
 			return Result{}, err // Nothing is lost by stopping, and somebody is likely to be watching.

@@ -1,0 +1,85 @@
+package node_test
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/knownbug"
+	"example.org/changeover/node"
+	"example.org/changeover/node/internal/disk"
+)
+
+// spoilAnOldBlock runs a chain's only node, and starts it again with one byte wrong in a block that consensus does not need.
+func spoilAnOldBlock(validator *process) (height int64) {
+	t, tx := validator.t, payment(validator.t, 1)
+	start(validator)
+	validator.awaitReady(30) // and likewise after it, to keep it apart from the blocks that are read at a start
+	validator.submit(tx)
+	height = validator.awaitSaved(tx)
+	validator.awaitReady(height + 30)
+	validator.stop()
+	start(validator) // which moves the journal to a table
+	validator.awaitReady(height + 35)
+	validator.stop()
+
+	tables, err := filepath.Glob(validator.path("data", disk.Blocks, "*.ldb"))
+	require.NoError(t, err)
+	require.NotEmpty(t, tables)
+	content, err := os.ReadFile(tables[0])
+	require.NoError(t, err)
+	at := bytes.Index(content, tx[len(tx)-40:][:16]) // of the signature, which is not compressed
+	require.Positive(t, at)
+	content[at] ^= 0xff
+	require.NoError(t, os.WriteFile(tables[0], content, 0o600))
+	start(validator)
+	return height
+}
+
+func TestANodeThatIsAloneGoesOnWithABadBlockThatNothingReads(t *testing.T) {
+	validator := newNetwork(t, 1, 0)[0]
+	height := spoilAnOldBlock(validator)
+	validator.awaitReady(height + 80)
+	require.Empty(t, validator.logLines("damaged"))
+}
+
+// A stock node fails the one request.
+func TestANodeThatIsAloneGoesOnThoughAClientAsksForABadBlock(t *testing.T) {
+	validator := newNetwork(t, 1, 0)[0]
+	if knownbug.Open(t, "T18") {
+		return
+	}
+	height := spoilAnOldBlock(validator)
+	validator.awaitReady(height + 40)
+	_, err := validator.Block(t.Context(), &height)
+	require.Error(t, err)
+	require.Empty(t, validator.logLines("Restarting"))
+	validator.awaitSignature(validator)
+}
+
+// It has no rpc_servers, so replaying the chain is its only way back.
+func TestADamagedNodeStartsFromGenesisOnlyOnceItHasAPeerToReplayFrom(t *testing.T) {
+	nodes := newNetwork(t, 1, 1)
+	validator, victim := nodes[0], nodes[1]
+	victim.config.StateSync.RPCServers = nil
+	victim.useStore(node.StockStore)
+	start(nodes...)
+	victim.awaitReady(5)
+	victim.awaitAnchor()
+	validator.stop()
+	left := victim.stopAndTellHeight()
+
+	victim.flip("blockstore.db/*.log")
+	require.NoError(t, os.Remove(victim.path("log")))
+	start(victim)
+	victim.await("decide", func() bool { return victim.logLines("waits for a peer", "Starting from genesis") != "" })
+	require.Empty(t, victim.logLines("Starting from genesis"))
+	for _, entry := range []string{disk.Application, disk.Blocks, disk.Results} {
+		require.DirExists(t, victim.path("data", "set-aside", entry))
+	}
+	start(validator)
+	victim.awaitReady(left + 1)
+}

@@ -1,0 +1,86 @@
+package disk
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/knownbug"
+)
+
+// fill gives each database a file, which for the chunked store passes for a checkpoint.
+func fill(t *testing.T, data *Data, text string) {
+	for _, entry := range append([]string{Chunked}, core...) {
+		require.NoError(t, os.MkdirAll(data.Path(entry), 0o700))
+		require.NoError(t, os.WriteFile(data.Path(entry, "checkpoint-1"), []byte(text), 0o600))
+	}
+}
+
+func TestSoundDataIsTakenBackWhereverTheNodeWasKilled(t *testing.T) {
+	moveBack := func(entry string) func(*Data) error {
+		return func(d *Data) error { return replace(d.Path(entry), d.Path(setAside, entry)) }
+	}
+	steps := []func(*Data) error{
+		func(d *Data) error { return d.markUnusable([]byte("7")) }, (*Data).EndSkip, (*Data).Clear, (*Data).SetStoreAside,
+		func(d *Data) error { fill(t, d, "unfinished"); return d.Damaged() },
+		moveBack(Chunked), moveBack(Application), moveBack(Blocks), moveBack(Results),
+	}
+	for done := range steps {
+		data := New(t.TempDir(), nil)
+		fill(t, data, "sound")
+		for _, step := range steps[:done+1] {
+			require.NoError(t, step(data))
+		}
+		_, err := data.Repair(false)
+		require.NoError(t, errors.Join(err, data.MarkUnusable(), data.Clear())) // as a join begins
+		taken, err := data.TakeBack()
+		require.NoError(t, err)
+		require.True(t, taken, "after step %d", done)
+		require.False(t, data.IsUnusable())
+		for _, entry := range append([]string{Chunked}, core...) {
+			text, _ := os.ReadFile(data.Path(entry, "checkpoint-1"))
+			require.Equal(t, "sound", string(text), "%s, after step %d", entry, done)
+		}
+	}
+}
+
+func TestDamagedDataIsNotTakenBack(t *testing.T) {
+	data := New(t.TempDir(), nil)
+	fill(t, data, "damaged")
+	require.NoError(t, errors.Join(data.Damaged(), data.GiveUp(7), data.Clear()))
+	taken, err := data.TakeBack()
+	require.NoError(t, err)
+	require.False(t, taken)
+}
+
+// linked returns data whose block store is on another disk.
+func linked(t *testing.T) *Data {
+	data, elsewhere := New(t.TempDir(), nil), filepath.Join(t.TempDir(), Blocks)
+	fill(t, data, "sound")
+	require.NoError(t, errors.Join(os.Rename(data.Path(Blocks), elsewhere), os.Symlink(elsewhere, data.Path(Blocks))))
+	return data
+}
+
+// The old blocks would stay beside each new state, and the node would find that damaged for ever.
+func TestNothingIsSetAsideUnlessAllOfItCanBe(t *testing.T) {
+	data := linked(t)
+	require.ErrorContains(t, data.Damaged(), "is a link")
+	require.ErrorContains(t, data.GiveUp(7), "is a link")
+	_, err := data.Repair(false)
+	require.NoError(t, err)
+	require.False(t, data.IsUnusable() || data.Has(setAside))
+}
+
+func TestADatabaseThatIsALinkIsMendedLikeAnyOther(t *testing.T) {
+	if knownbug.Open(t, "T19") {
+		return
+	}
+	data := linked(t)
+	require.NoError(t, data.Damaged())
+	_, err := data.Repair(false)
+	require.NoError(t, err)
+	require.True(t, data.HasSetAside(Blocks))
+}
