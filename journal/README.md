@@ -71,7 +71,7 @@ tried and dropped in that stretch, so their figures cannot be measured again. Th
 - If the only running node that saw a block decided loses its `config` folder's copy of the commit along with its data, [the chain may wait](signing-guard.md#a-block-that-only-the-wiped-node-knew-to-be-decided) for another that saw it.
 - Behind stock sentries [the signing guard is weaker](signed-roll-call.md#limits), and a stall may need an operator.
 - Proposer priorities are under no hash, so RPC servers that all tell the same lie [can mislead a joining node](bug-J18-false-proposer-priorities.md) about them, if two headers do not show it.
-- A node whose blocks all come over 2 s late, and equally so for 10 s, [takes its own clock to be ahead](bug-V10-steady-delay.md) unless a peer or one of its `rpc_servers` shows otherwise.
+- A node whose clock is behind the chain's [cannot always see that its blocks come late](bug-V11-slow-clock-and-delay.md), by up to as much.
 
 **Wallets and anonymous peers.**
 

@@ -8,3 +8,5 @@ To end the turn whenever a write blocks would have been less code, but a slow re
 **What it costs.** A call takes two turns, one of them to parse it. A client that does not read an event for 10 s loses its connection, and not just that subscription.
 
 **The tests** are `TestAWebsocketThatDoesNotReadKeepsNoOtherPublicClientWaiting` and `TestAPublicWebsocketSubscribesCallsAndUnsubscribes`.
+
+A review found that a client's pongs were read outside the budget, and its pings answered at no charge. Each is now followed by a rest of 100 ms (`TestAFloodOfPingsOrPongsIsReadSlowly`).

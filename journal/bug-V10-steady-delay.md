@@ -1,6 +1,16 @@
-# V10. A delay that never varies is taken for a clock that is ahead
+# V10. A delay that never varied was taken for a clock that is ahead
 
-This is open, and is what [V4](bug-V4-slow-clock.md)'s fix leaves. It was found by reasoning, and `TestASteadyDelayIsNotTakenForAWrongClock` shows it.
+**How it showed.** By reasoning about [V4](bug-V4-slow-clock.md)'s fix, and then in a test. A node whose blocks all came 10 s late, with neighbours no further on, served that state as the latest after 10 s.
 
-To a node, a clock that is ahead looks just like a delay that never varies. It takes it for the clock only if the delay has held to within 250 ms for 10 s, half of its listed peers are promptly level with it,
-and no peer or server proves a later block. A node behind a neighbour with such a link, which can reach no `rpc_servers`, is misled. To tell the two apart takes a question that the validators sign, from every node, and that was not tried.
+**The cause.** To a node, a clock that is ahead looks just like a delay that never varies. It chose the clock unless something proved it behind, which is the mistake of [V3](bug-V3-cut-off-together.md) again.
+
+**The fix.** It never takes the validators' time to be earlier than one of its `rpc_servers` has just told it or, if none has, than its own clock. The servers are asked for a commit anyway while a block is old, and
+the time is read from that answer's headers. A node of ours tells the validators' time as it knows it, and any other server its own `Date`. Where a server stands in the network does not matter, so one behind the same slow link does no harm.
+A server that lies can excuse only a delay that is steady, as the node used to by itself. Validators who set their clocks back need no server's word, since the chain's time then stands still, which no delay brings about.
+
+**What it costs.** A node whose clock is over 3 s ahead of the validators', and which has no server that knows better, refuses queries of the latest state until its clock is set. It says so in its log, and goes on
+taking transactions and sending heartbeats. The same holds if the validators' clocks are the wrong ones. `Date` is in whole seconds, so a stock server may excuse one second too much.
+
+**The tests** are `TestASteadyDelayIsNotTakenForAWrongClock`, `TestANodeThatStartsBehindASteadyDelayRefusesButFollows` and `TestANodeBlamesItsClockOnlyIfAServerTellsAnEarlierTime`.
+
+[V11](bug-V11-slow-clock-and-delay.md) is what is left.

@@ -12,4 +12,4 @@ Proof of more missing blocks than can be made in 3 s overrules a recent one. The
 
 **The tests** are `TestANodeThatIsProvenBehindSaysSoWhateverItsClock`, and those in `clock_test.go`.
 
-[V10](bug-V10-steady-delay.md) is what is left.
+That fix brought [V10](bug-V10-steady-delay.md), and leaves [V11](bug-V11-slow-clock-and-delay.md).

@@ -7,3 +7,5 @@
 **What it costs.** A standard node with transactions in its mempool takes a block or two longer to stop. What a peer refuses for all of those 8 s is still lost.
 
 **The test** is `TestANodeThatIsStoppedPassesOnWhatItsClientsLeftWithIt`.
+
+A review found that an open websocket could still call while the node waited, and so leave it a transaction that it would not hand on. Closing the RPC now ends the websockets (`TestAServerThatHasClosedTakesNoCallByAWebsocket`).

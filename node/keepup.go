@@ -49,6 +49,9 @@ func (f *follower) keepUp(ctx context.Context) {
 				f.recovery.Restart("far behind, and only a node that is starting can fetch blocks in bulk")
 			}
 		case catchup.CarryOn:
+			if view.SteadilyLate > 0 {
+				obstacle = fmt.Errorf("every block seems %s old when it comes: check this machine's clock, and the links to its peers", view.SteadilyLate.Round(time.Second))
+			}
 		}
 		if obstacle != nil && time.Since(complained) > complainInterval {
 			complained = time.Now()

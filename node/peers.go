@@ -43,10 +43,11 @@ func (f *follower) watchPeers(ctx context.Context) {
 
 // askServersForProof is for a node whose peers are cut off with it, or have pruned every commit that it could check, as after
 // a handoff. The servers in config.toml are believed no more than peers are, but they may have an archive.
+// They also tell the time, which a node needs if it is its own clock that makes every block seem old.
 func (f *follower) askServersForProof(ctx context.Context) {
 	var servers []*rpchttp.HTTP
 	for _, address := range slices.Compact(slices.Clone(f.comet.StateSync.RPCServers)) {
-		if server, err := admit.Dial(address); err == nil {
+		if server, err := admit.DialDated(address, f.clock.Compare); err == nil {
 			servers = append(servers, server)
 		}
 	}

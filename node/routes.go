@@ -75,7 +75,7 @@ func (f *follower) routes() rpc.Routes {
 		}
 		return status, err
 	}, "")
-	served := rpc.Routes{Stock: routes, Shortcuts: []rpc.Shortcut{lookups.Answer}, Events: f.cmt.EventBus()}
+	served := rpc.Routes{Stock: routes, Shortcuts: []rpc.Shortcut{lookups.Answer}, Events: f.cmt.EventBus(), Time: f.clock.Now}
 	if f.parts.Routes != nil {
 		f.parts.Routes(f.host(), &served)
 	}

@@ -33,6 +33,38 @@ func Dial(address string) (*rpchttp.HTTP, error) {
 	return rpchttp.NewWithClient(address, "/websocket", client)
 }
 
+// TimeHeader is where a node of ours tells the time by its validators' clocks. Any other server has only its Date, in whole seconds.
+const TimeHeader = "Validators-Time"
+
+// DialDated is [Dial] for a caller that is also to hear the time at which the server says that it gave each answer.
+func DialDated(address string, hear func(asked, told time.Time)) (*rpchttp.HTTP, error) {
+	address, client, err := httpClient(address)
+	if err != nil {
+		return nil, err
+	}
+	client.Transport = dated{client.Transport, hear}
+	return rpchttp.NewWithClient(address, "/websocket", client)
+}
+
+type dated struct {
+	inner http.RoundTripper
+	hear  func(asked, told time.Time)
+}
+
+func (d dated) RoundTrip(request *http.Request) (*http.Response, error) {
+	asked := time.Now()
+	response, err := d.inner.RoundTrip(request)
+	if err != nil {
+		return nil, err
+	}
+	if told, err := time.Parse(time.RFC3339Nano, response.Header.Get(TimeHeader)); err == nil {
+		d.hear(asked, told)
+	} else if told, err := http.ParseTime(response.Header.Get("Date")); err == nil {
+		d.hear(asked, told)
+	}
+	return response, nil
+}
+
 // DialPlain is [Dial] for a caller that names methods and decodes answers itself.
 func DialPlain(address string) (*jsonrpc.Client, error) {
 	address, client, err := httpClient(address)

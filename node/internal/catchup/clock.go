@@ -1,18 +1,21 @@
 package catchup
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
 )
 
 const (
-	// Blocks that come oddlyLate, and all equally so to within inStep, for two spans of stepSpan, are taken to show that a clock is wrong.
+	// Blocks that come oddlyLate, and all equally so to within inStep, for two spans of stepSpan, may show that a clock is wrong.
 	oddlyLate = BlockSlack - askAhead
 	inStep    = 250 * time.Millisecond
 	stepSpan  = 5 * time.Second
 	// leastTick is more than a vote's time exceeds its block's by, when the voter's clock is behind the block.
 	leastTick = 2 * time.Millisecond
+	// pacedBy is how many blocks show the chain's pace. It is more than absent proposers are likely to delay in a row.
+	pacedBy = 16
 )
 
 // Arrival is how a node came by a block.
@@ -27,6 +30,7 @@ type Arrival struct {
 //
 // A block that has only just come may be old, as when a cut heals. Its time does not show that unless the node knows what
 // the validators' clocks say. No block comes before it is decided, so the one that came soonest shows how far those are ahead.
+// No block shows that they are behind, since a delay that never varies looks the same. That takes a server's word on the time.
 // The zero value is ready, and safe for concurrent use.
 type Clock struct {
 	mu     sync.Mutex
@@ -35,9 +39,29 @@ type Clock struct {
 	synced bool // the last came by block sync
 	lead   time.Duration
 	set    bool
+	gaps   []time.Duration // from each of the last blocks to the next
+	pace   time.Duration
+
+	compared    time.Time     // when a server last told the time
+	serverAhead time.Duration // how far that was ahead of the node's
+	unexplained time.Duration
 
 	spanBegan             time.Time
 	soonest, soonestPrior time.Duration // the least that a block was late by, in this span and the one before; 0 if none
+}
+
+// Compare takes the time that one of the operator's servers gave in answer to a question.
+func (c *Clock) Compare(asked, told time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.compared, c.serverAhead = asked, told.Sub(asked)
+}
+
+// Now is the time by the validators' clocks, as far as the node knows.
+func (c *Clock) Now() time.Time {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return time.Now().Add(c.lead)
 }
 
 // Complete adds to a view, which has its peers' reports, what the clock knows. It is to be called several times a second.
@@ -50,12 +74,24 @@ func (c *Clock) Complete(v View, arrival func() (Arrival, bool)) View {
 			c.note(v, block)
 		}
 	}
-	if v.Lead, v.ClockUnset = c.lead, !c.set; c.height > 0 {
+	v.Lead, v.ClockUnset, v.SteadilyLate, v.Pace = c.lead, !c.set, c.unexplained, c.pace
+	if c.height > 0 {
 		// The steady clock stands still while a machine is suspended, and the other can be set back.
 		age := max(v.Now.Sub(c.last.Committed), v.Now.Round(0).Sub(c.last.Committed.Round(0))) + c.lateness(c.last)
 		v.BlockTime = v.Now.Add(-age)
 	}
 	return v
+}
+
+// noteGap takes the pace from the chain, since a node's own setting need not be the validators', and a handoff may change theirs.
+func (c *Clock) noteGap(gap, configured time.Duration) {
+	if c.gaps = append(c.gaps[max(0, len(c.gaps)+1-pacedBy):], gap); len(c.gaps) < 2 {
+		return
+	}
+	c.pace = slices.Sorted(slices.Values(c.gaps))[1] // one may be short by chance, as a chain's first is
+	if len(c.gaps) < pacedBy {
+		c.pace = min(c.pace, configured)
+	}
 }
 
 func (c *Clock) lateness(block Arrival) time.Duration {
@@ -66,11 +102,16 @@ func (c *Clock) note(v View, block Arrival) {
 	waited, followed := block.Committed.Sub(c.last.Committed), c.height > 0 && !c.synced && !v.BlockSyncing
 	// Old blocks come in a rush, and new ones no faster than they are made.
 	c.set = c.set || followed && waited >= block.Decided.Sub(c.last.Decided)/2
-	steady := followed && waited < v.BlockInterval+quietAfter && v.Proven <= v.Height+1 && v.levelWithPeers()
+	pace := cmp.Or(c.pace, v.BlockInterval)
+	steady := followed && waited < pace+quietAfter && v.Proven <= v.Height+1 && v.levelWithPeers()
 	// The chain's time never goes back. If the validators' clocks do, it stands still, and tells nothing.
-	timeless := block.Decided.Sub(block.Proposed) < leastTick
+	gap := block.Decided.Sub(block.Proposed)
+	timeless := gap < leastTick
+	if !timeless {
+		c.noteGap(gap, v.BlockInterval)
+	}
 	switch late := c.lateness(block); {
-	case late < 0, timeless && steady && waited >= v.BlockInterval/2:
+	case late < 0, timeless && steady && waited >= pace/2:
 		c.lead -= late
 		c.spanBegan = time.Time{}
 	case late < oddlyLate || !steady:
@@ -78,10 +119,25 @@ func (c *Clock) note(v View, block Arrival) {
 	default:
 		c.noteLate(block.Committed, late)
 	}
+	if c.lateness(block) < oddlyLate {
+		c.unexplained = 0
+	}
 	c.height, c.last, c.synced = v.Height, block, v.BlockSyncing
 }
 
-// noteLate tells a node whose clock is ahead from one that gets its blocks too slowly, for which each is later than the last.
+// excuse puts lateness down to the clocks, and returns the rest. It never takes the validators' time to be
+// earlier than a server has told in this span or, if none has, than the node's own.
+func (c *Clock) excuse(late time.Duration) time.Duration {
+	var least time.Duration
+	if c.compared.After(c.spanBegan) {
+		least = c.serverAhead
+	}
+	excused := max(0, min(late, c.lead-least))
+	c.lead -= excused
+	return late - excused
+}
+
+// noteLate blames no clock while each block is later than the last, as it is for a node that gets them too slowly.
 func (c *Clock) noteLate(now time.Time, late time.Duration) {
 	switch {
 	case c.spanBegan.IsZero():
@@ -89,7 +145,7 @@ func (c *Clock) noteLate(now time.Time, late time.Duration) {
 	case now.Sub(c.spanBegan) < stepSpan:
 		c.soonest = min(c.soonest, late)
 	case (c.soonest - c.soonestPrior).Abs() < inStep:
-		c.lead -= min(c.soonest, late)
+		c.unexplained = c.excuse(min(c.soonest, late))
 		c.spanBegan = time.Time{}
 	default:
 		c.spanBegan, c.soonest, c.soonestPrior = now, late, c.soonest

@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -12,25 +13,39 @@ import (
 // follower is a node's clock on a chain whose validators' clocks are ahead of it by skew.
 type follower struct {
 	Clock
+	view          View
 	skew          time.Duration
+	serverless    bool          // or else a server tells it the validators' time
+	pause, set    time.Duration // between blocks, on the chain and by the node's setting; a second if zero
 	height        int64
 	made, decided time.Time // the last block, by the node's clock and by the validators'
 }
 
-// gets has the chain make a block a second after the last, and the node get it so much later. It reports whether the node would then answer.
+// gets has the chain make a block after its pause, and the node get it so much later. It reports whether the node would then answer.
 func (f *follower) gets(late time.Duration) bool {
 	if f.height++; f.height == 1 {
 		f.made, f.decided = now, now.Add(f.skew)
 	}
-	f.made = f.made.Add(time.Second)
+	f.made = f.made.Add(cmp.Or(f.pause, time.Second))
 	block := Arrival{Proposed: f.decided, Decided: f.made.Add(f.skew), Committed: f.made.Add(late)}
 	if !block.Decided.After(block.Proposed) {
 		block.Decided = block.Proposed.Add(time.Millisecond)
 	}
 	f.decided = block.Decided
-	v := View{Now: block.Committed, Height: f.height, BlockInterval: time.Second}
+	v := View{Now: block.Committed, Height: f.height, BlockInterval: cmp.Or(f.set, time.Second)}
 	v.Peers = []Report{{Height: f.height, Listed: true, Asked: v.Now}}
-	return new(Tracker).CaughtUp(f.Complete(v, func() (Arrival, bool) { return block, true }))
+	if !f.serverless {
+		f.Compare(v.Now, v.Now.Add(f.skew))
+	}
+	f.view = f.Complete(v, func() (Arrival, bool) { return block, true })
+	return new(Tracker).CaughtUp(f.view)
+}
+
+// answersAfter reports whether the node would still answer if no block came for so long.
+func (f *follower) answersAfter(silence time.Duration) bool {
+	v := f.view
+	v.Now = v.Now.Add(silence)
+	return new(Tracker).CaughtUp(f.Complete(v, nil))
 }
 
 func (f *follower) follows(blocks int) (answers bool) {
@@ -68,21 +83,69 @@ func TestANodeThatGetsEachBlockLaterThanTheLastDoesNotBlameItsClock(t *testing.T
 }
 
 func TestANodeGoesOnAnsweringWhenTheValidatorsClocksAreSetBack(t *testing.T) {
-	f := follower{skew: 25 * time.Second}
-	require.True(t, f.follows(3))
-	f.skew = 0
-	for range 40 {
-		require.True(t, f.gets(0))
+	for _, from := range []time.Duration{25 * time.Second, 0} {
+		f := follower{skew: from, serverless: true}
+		require.True(t, f.follows(3))
+		f.skew -= 25 * time.Second
+		for range 40 {
+			require.True(t, f.gets(0))
+		}
 	}
 }
 
 // Its one neighbour is behind the same slow link, and so is level with it.
 func TestASteadyDelayIsNotTakenForAWrongClock(t *testing.T) {
-	if knownbug.Open(t, "V10") {
+	for _, f := range []*follower{{serverless: true}, {}, {skew: -time.Hour}, {skew: time.Hour}} {
+		require.True(t, f.follows(15))
+		for range 60 {
+			require.False(t, f.gets(10*time.Second), "with a skew of %s", f.skew)
+		}
+		require.True(t, f.follows(1))
+	}
+}
+
+// To a node that can ask nobody the time, a fast clock and a delay are the same.
+func TestANodeThatStartsBehindASteadyDelayRefusesButFollows(t *testing.T) {
+	f := follower{serverless: true}
+	for range 60 {
+		require.False(t, f.gets(10*time.Second))
+	}
+	require.Equal(t, 10*time.Second, f.view.SteadilyLate)
+	require.True(t, new(Tracker).Following(f.view))
+	require.True(t, f.follows(1))
+	require.Zero(t, f.view.SteadilyLate)
+}
+
+func TestABlockIsRecentByTheChainsPaceWhateverTheNodesSetting(t *testing.T) {
+	for _, f := range []*follower{{pause: 30 * time.Second}, {pause: 6 * time.Second}, {pause: time.Second, set: 30 * time.Second}} {
+		require.True(t, f.follows(20))
+		require.True(t, f.answersAfter(f.pause+2*time.Second), "blocks take %s", f.pause)
+		require.False(t, f.answersAfter(f.pause+4*time.Second), "blocks take %s", f.pause)
+	}
+}
+
+func TestOneQuickBlockDoesNotMakeTheNextOverdueSooner(t *testing.T) {
+	f := follower{set: time.Minute}
+	f.follows(1)
+	f.pause = time.Minute
+	require.True(t, f.follows(3))
+	require.True(t, f.answersAfter(time.Minute))
+}
+
+func TestSomeSlowBlocksDoNotMakeTheNextLookRecentForLonger(t *testing.T) {
+	var f follower
+	require.True(t, f.follows(20))
+	f.pause = time.Minute
+	require.True(t, f.follows(10))
+	require.False(t, f.answersAfter(5*time.Second))
+}
+
+// A clock that is slow by just as much hides the delay altogether.
+func TestASteadyDelayIsSeenThroughASlowClock(t *testing.T) {
+	if knownbug.Open(t, "V11") {
 		return
 	}
-	var f follower
-	require.True(t, f.follows(3))
+	f := follower{skew: 10 * time.Second}
 	for range 60 {
 		require.False(t, f.gets(10*time.Second))
 	}

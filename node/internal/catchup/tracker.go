@@ -50,7 +50,7 @@ type View struct {
 	Height int64
 	// Reached is a height that the chain is known to have reached, from outside the node's data.
 	Reached int64
-	// BlockInterval is the pause that validators make between blocks.
+	// BlockInterval is the pause that validators make between blocks, if their setting is the node's.
 	BlockInterval time.Duration
 	BlockSyncing  bool
 	// Executing is set while the node has a block that it has not finished with.
@@ -62,10 +62,14 @@ type View struct {
 
 	// BlockTime is when the last block was decided, by the node's clock. It is zero unless this process executed it.
 	BlockTime time.Time
+	// Pace is how soon the chain's blocks have lately followed one another, or 0 if that is unknown.
+	Pace time.Duration
 	// Lead is how far the validators' clocks are ahead of the node's.
 	Lead time.Duration
 	// ClockUnset is set until the node has seen blocks come as they are made. Till then an old one may seem recent.
 	ClockUnset bool
+	// SteadilyLate is set if the blocks all come so late, by a delay or by a wrong clock, and the node cannot tell which.
+	SteadilyLate time.Duration
 
 	// The rest is what [Reactor.Complete] adds.
 	Peers []Report
@@ -93,7 +97,7 @@ func (v View) blockAge() time.Duration {
 	if v.BlockTime.IsZero() {
 		return quietAfter + time.Second
 	}
-	return v.Now.Sub(v.BlockTime) - v.BlockInterval - BlockSlack
+	return v.Now.Sub(v.BlockTime) - cmp.Or(v.Pace, v.BlockInterval) - BlockSlack
 }
 
 // fresh returns the reports that still count, lowest first.
@@ -135,10 +139,10 @@ func (j *Tracker) Level(v View) bool {
 	return verdict
 }
 
-// Following reports whether the node is level, and has been caught up since it started. That is enough for what
-// says nothing of the latest state, and must go on in a stall: taking a transaction, or sending a heartbeat.
+// Following reports whether the node is level, and has kept up with the chain since it started. That is enough for what says
+// nothing of the latest state, and must go on in a stall or on a wrong clock: taking a transaction, or sending a heartbeat.
 func (j *Tracker) Following(v View) bool {
-	return j.CaughtUp(v) || j.arrived.Load() && j.Level(v)
+	return j.CaughtUp(v) || (j.arrived.Load() || v.SteadilyLate > 0) && j.Level(v)
 }
 
 func level(v View, was bool) bool {

@@ -25,6 +25,9 @@ const (
 	pingEvery      = 27 * time.Second
 )
 
+// controlRest follows each of a client's pings and pongs. They are outside the budget, and six bytes long.
+const controlRest = 100 * time.Millisecond
+
 // A publicSocket is the websocket of a public address, whose calls and events are held to the public's budget.
 // CometBFT's gives no sign of where a call ends, so a turn would last while the client left the answer unread.
 // Here each call is answered as if it had come by HTTP, and its turn has ended before anything is sent.
@@ -49,11 +52,13 @@ func (s *Server) servePublic(ctx context.Context, conn *websocket.Conn, events *
 			continue
 		}
 	}()
-	heard := func(string) error { return conn.SetReadDeadline(time.Now().Add(longestSilence)) }
-	conn.SetPongHandler(heard)
-	conn.SetPingHandler(socket.pong)
+	heard := func() error { return conn.SetReadDeadline(time.Now().Add(longestSilence)) }
+	conn.SetPongHandler(func(string) error { return errors.Join(wait.For(ctx, controlRest), heard()) })
+	conn.SetPingHandler(func(ping string) error {
+		return errors.Join(conn.WriteControl(websocket.PongMessage, []byte(ping), time.Now().Add(eventTimeout)), wait.For(ctx, controlRest))
+	})
 	conn.SetReadLimit(s.config.MaxBodyBytes)
-	for heard("") == nil {
+	for heard() == nil {
 		_, message, err := conn.ReadMessage()
 		if err != nil {
 			return
@@ -62,16 +67,6 @@ func (s *Server) servePublic(ctx context.Context, conn *websocket.Conn, events *
 			return
 		}
 	}
-}
-
-// pong waits for a turn, or else a flood of pings would be outside the budget.
-func (p *publicSocket) pong(ping string) error {
-	end, err := p.subscriptions.budget.Await(p.open, fair.ClientAt(p.GetRemoteAddr()))
-	if err != nil {
-		return err
-	}
-	end()
-	return p.conn.WriteControl(websocket.PongMessage, []byte(ping), time.Now().Add(eventTimeout))
 }
 
 // answer returns nothing for a notification, or if the client has gone.

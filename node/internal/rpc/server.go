@@ -6,6 +6,7 @@
 package rpc
 
 import (
+	"context"
 	"math"
 	"net"
 	"net/http"
@@ -20,6 +21,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/rs/cors"
 
+	"example.org/changeover/internal/admit"
 	"example.org/changeover/internal/commas"
 	"example.org/changeover/node/internal/fair"
 )
@@ -41,6 +43,8 @@ type Routes struct {
 	Events *cmttypes.EventBus
 	// Subscribing, if set, is called before a client that has no budget subscribes, and done afterwards.
 	Subscribing func(client, query string) (done func())
+	// Time, if set, is told with each answer.
+	Time func() time.Time
 }
 
 // Server serves routes that can be replaced while it listens.
@@ -52,13 +56,15 @@ type Server struct {
 	shares    *shares
 	inProcess *pipes
 	listeners []net.Listener
-	closed    atomic.Bool
+	open      context.Context
+	end       context.CancelFunc
 	closing   sync.Once
 }
 
 // NewServer returns a server that is not listening yet.
 func NewServer(config *cmtconfig.RPCConfig, routes Routes, logger cmtlog.Logger) *Server {
 	s := &Server{config: config, log: logger.With("module", "rpc-server"), shares: newShares(config), inProcess: newPipes()}
+	s.open, s.end = context.WithCancel(context.Background())
 	s.Serve(routes)
 	return s
 }
@@ -92,7 +98,7 @@ func (s *Server) Listen() error {
 			} else {
 				err = server.Serve(listener)
 			}
-			if !s.closed.Load() {
+			if s.open.Err() == nil {
 				s.log.Error("The RPC server has stopped", "address", address, "err", err)
 			}
 		}()
@@ -118,6 +124,9 @@ func (s *Server) Serve(routes Routes) {
 	}
 	forClients, forServices := within(limits), within(&unlimited)
 	var handler http.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if routes.Time != nil {
+			w.Header().Set(admit.TimeHeader, routes.Time().UTC().Format(time.RFC3339Nano))
+		}
 		if InProcess(r.Context()) {
 			forServices.ServeHTTP(w, r)
 		} else {
@@ -136,7 +145,7 @@ func (s *Server) Serve(routes Routes) {
 }
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if s.closed.Load() {
+	if s.open.Err() != nil {
 		w.Header().Set("Connection", "close")
 		http.Error(w, "the node is stopping", http.StatusServiceUnavailable)
 		return
@@ -144,10 +153,10 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	s.shares.serve(w, r, s.config.MaxBodyBytes, *s.handler.Load())
 }
 
-// Close takes no more requests. It may be called again.
+// Close takes no more requests, and ends the websockets. It may be called again.
 func (s *Server) Close() {
 	s.closing.Do(func() {
-		s.closed.Store(true)
+		s.end()
 		for _, listener := range s.listeners {
 			_ = listener.Close()
 		}

@@ -29,7 +29,11 @@ func (s *Server) websockets(routes Routes) http.HandlerFunc {
 		}))
 	own.SetLogger(s.log.With("protocol", "websocket"))
 	return func(w http.ResponseWriter, r *http.Request) {
-		if conn := fair.ConnOf(r.Context()); conn == nil || s.shares.public == nil || !conn.Client().Public() {
+		conn := fair.ConnOf(r.Context())
+		if conn != nil { // or else it could still bring transactions that a stopping node would not hand on
+			defer context.AfterFunc(s.open, func() { _ = conn.Close() })()
+		}
+		if conn == nil || s.shares.public == nil || !conn.Client().Public() {
 			own.WebsocketHandler(w, r)
 		} else if socket, err := own.Upgrade(w, r, nil); err == nil { // or else the client has been told why not
 			s.servePublic(r.Context(), socket, routes.Events)

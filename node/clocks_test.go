@@ -1,0 +1,64 @@
+package node_test
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"testing"
+	"time"
+
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	cmttypes "github.com/cometbft/cometbft/types"
+	genutiltypes "github.com/cosmos/cosmos-sdk/x/genutil/types"
+	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/admit"
+	"example.org/changeover/internal/nodehooks"
+)
+
+const backdatedBy = time.Minute
+
+func init() {
+	daemons["backdater"] = nodehooks.Hooks{WrapSigner: func(s cmttypes.PrivValidator) cmttypes.PrivValidator { return backdater{s} }}
+}
+
+// backdater makes every node's clock seem fast, or every block seem delayed.
+type backdater struct{ cmttypes.PrivValidator }
+
+func (b backdater) SignVote(chainID string, vote *cmtproto.Vote) error {
+	vote.Timestamp = vote.Timestamp.Add(-backdatedBy)
+	return b.PrivValidator.SignVote(chainID, vote)
+}
+
+// The first has a stock server with the validators' time, and the second has the first. The third has one that agrees with its own clock.
+func TestANodeBlamesItsClockOnlyIfAServerTellsAnEarlierTime(t *testing.T) {
+	nodes := newNetwork(t, 1, 3)
+	validator, first, second, third := nodes[0], nodes[1], nodes[2], nodes[3]
+	validator.kind = "backdater"
+	forward := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: validator.rpc})
+	forward.ModifyResponse = func(answer *http.Response) error {
+		answer.Header.Del(admit.TimeHeader)
+		answer.Header.Set("Date", time.Now().Add(-backdatedBy).UTC().Format(http.TimeFormat))
+		return nil
+	}
+	server := httptest.NewServer(forward)
+	defer server.Close()
+	first.config.StateSync.RPCServers = []string{server.URL, server.URL}
+	second.config.StateSync.RPCServers = []string{"http://" + first.rpc, "http://" + first.rpc}
+	genesis, err := genutiltypes.AppGenesisFromFile(validator.config.GenesisFile())
+	require.NoError(t, err)
+	genesis.GenesisTime = time.Now().Add(-2 * backdatedBy).UTC()
+	for _, p := range nodes {
+		require.NoError(t, genesis.SaveAs(p.config.GenesisFile()))
+		p.config.Consensus.TimeoutCommit = time.Second
+	}
+	start(nodes...)
+	first.await("answer", first.answersAsLatest)
+	second.await("answer", second.answersAsLatest)
+	third.awaitLog("check this machine's clock")
+	third.await("refuse", func() bool { return !third.answersAsLatest() }) // it rightly answers while the validator says that a block is late
+	tx := payment(t, 1)
+	third.submit(tx)
+	first.awaitSaved(tx)
+}
