@@ -80,8 +80,10 @@ func (g caughtUpRegistrar) RegisterService(service *grpc.ServiceDesc, implementa
 	gated.Methods = slices.Clone(service.Methods)
 	for i, method := range service.Methods {
 		gated.Methods[i].Handler = func(srv any, ctx context.Context, decode func(any) error, next grpc.UnaryServerInterceptor) (any, error) {
-			if err := g.f.admitQuery("/"+service.ServiceName+"/"+method.MethodName, heightNamed(ctx)); err != nil {
-				return nil, status.Error(codes.Unavailable, err.Error())
+			if name := "/" + service.ServiceName + "/" + method.MethodName; name != cometService+"ABCIQuery" { // which names its height within
+				if err := g.f.admitQuery(name, heightNamed(ctx)); err != nil {
+					return nil, status.Error(codes.Unavailable, err.Error())
+				}
 			}
 			var sought string
 			done := func() {}
@@ -96,6 +98,9 @@ func (g caughtUpRegistrar) RegisterService(service *grpc.ServiceDesc, implementa
 						done = g.f.shared.Simulation(request.TxBytes)
 					}
 				case *cmtservice.ABCIQueryRequest:
+					if err := g.f.admitQuery(request.Path, request.Height); err != nil {
+						return err
+					}
 					if g.f.shared != nil {
 						done = g.f.shared.DirectQuery(request.Path, request.Data)
 					}
@@ -104,7 +109,7 @@ func (g caughtUpRegistrar) RegisterService(service *grpc.ServiceDesc, implementa
 				}
 				return nil
 			}, next)
-			if err != nil && strings.Contains(err.Error(), ErrCatchingUp.Error()) { // from a gate of the RPC
+			if err != nil && strings.Contains(err.Error(), ErrCatchingUp.Error()) { // from a gate further in
 				return nil, status.Error(codes.Unavailable, status.Convert(err).Message())
 			}
 			if hash, _ := hex.DecodeString(sought); len(hash) > 0 && g.f.indexes() && status.Code(err) == codes.NotFound {
