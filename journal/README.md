@@ -313,7 +313,9 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [V7. A standard node's searches silently lacked what its index had yet to rebuild](bug-V7-half-built-index.md)
 - [V8. A fast node gave a code from an old state by `broadcast_tx_commit` and `check_tx`](bug-V8-codes-by-other-routes.md)
 - [V9. While catching up, gRPC and REST refused past heights and committed transactions](bug-V9-the-past-over-grpc.md)
-- [V10. A delay that never varies is taken for a clock that is ahead](bug-V10-steady-delay.md)
+- [V10. A delay that never varied was taken for a clock that is ahead](bug-V10-steady-delay.md)
+- [V11. A slow clock hides a steady delay](bug-V11-slow-clock-and-delay.md)
+- [V12. A block was overdue by the node's own setting, and not by the chain's pace](bug-V12-the-nodes-own-pause.md)
 - [F1. Two transactions that shared eight bytes of hash filled the mempool](bug-F1-namesakes.md)
 - [F2. Two transactions halted a chain whose `ProcessProposal` runs the ante handler](bug-F2-two-classes.md)
 - [F3. One large transaction made a new home's peers hang up on it](bug-F3-large-transaction.md)

@@ -104,3 +104,22 @@ A chain's only node stopped for one bad old block, and a damaged one started fro
 
 **Changed tests.** The replacement of `TestAHalfWrittenCompiledContractChangesNoResult` was not as strict: it only looked for a file, called no contract, and ran only in `make wasmd`. The test again calls a contract whose module is whole, empty or half there, now left so before the start.
 Its first form is T21's. The other tests of this area assert what they did when they showed their bugs.
+
+## When a node answers
+
+**Attacked.** The rule for the latest state, the node's reckoning of the validators' clocks, the lists of methods that pass the gate, the public websocket, the index's note, and stopping.
+
+**Broke, and was mended.**
+
+- A steady delay was taken for a fast clock: [V10](bug-V10-steady-delay.md). It needed no neighbour, by reading: peers are asked their height each second, so an old answer by a slow link passes for a prompt one.
+- A node whose `timeout_commit` was not the validators' refused for much of each block of a healthy chain, or would have answered for too long when cut off: [V12](bug-V12-the-nodes-own-pause.md).
+- A websocket could bring a transaction to a node that was stopping ([V6](bug-V6-nothing-passed-on.md)), and floods of pings and pongs cost their sender nothing ([J14](bug-J14-idle-websocket.md)).
+- One gRPC method still refused a query at a given height: [V9](bug-V9-the-past-over-grpc.md).
+
+**Held.** On a chain of 6 s blocks, nodes with the same setting refused nothing in 19 blocks. With every validator down, `changeover status` and `doctor` worked, also through a node that was restarted in the stall, and the chain then resumed.
+By reading: a validator that has helped to decide a block cannot call its height undecided, and a public websocket's calls, turns and subscriptions end with it.
+
+**Left.** [V11](bug-V11-slow-clock-and-delay.md). The tools read a cut-off endpoint's last state as they would a stalled chain's: they name its height, and say only after 30 s that there has been no block.
+They cannot read a node that has no peer at all. After a start a node refuses until it has seen two blocks, which takes over a minute if they are 30 s apart.
+
+**The changed tests** are as strict as before. Each row of `TestCaughtUp` that answered from an old block now needs calls, and the rows that went were of timers that are gone. The given tests assert what they did.
