@@ -197,5 +197,5 @@ func (l *lightClient) vouch(ctx context.Context, height int64) (Result, error) {
 			return a.result, nil
 		}
 	}
-	return Result{}, errors.New("the RPC servers differ on the order of proposers: name another in rpc_servers")
+	return Result{}, fmt.Errorf("%w: name another in rpc_servers", errProposers)
 }

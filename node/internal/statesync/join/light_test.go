@@ -23,6 +23,7 @@ import (
 	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/cometbft/cometbft/version"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/ibcclient"
@@ -304,4 +305,32 @@ func TestALieAboutPrioritiesThatShowsOnlyLaterIsRefused(t *testing.T) {
 	if result, err := chain.lightClient(3, liar, liar).vouch(t.Context(), height); err == nil {
 		require.Equal(t, truth, result.State.NextValidators.CopyIncrementProposerPriority(1).GetProposer().Address)
 	}
+}
+
+// The lie moves one unit between two of six validators, which first shows at block 10. It leaves the last one's priority alone.
+func TestOneHonestServerShowsUpALieAboutAnyPriority(t *testing.T) {
+	const height = 7
+	set, keys := cmttypes.RandValidatorSet(6, 10)
+	chain := signedChain(nil).extend(t, 12, []byte("true"), set, keys, set)
+	liar := serveBlocks(t, func(height int64) (*cmttypes.LightBlock, error) {
+		block, err := chain.at(height)
+		if err != nil {
+			return nil, err
+		}
+		set := block.ValidatorSet.Copy()
+		set.Validators[0].ProposerPriority++
+		set.Validators[3].ProposerPriority--
+		return &cmttypes.LightBlock{SignedHeader: block.SignedHeader, ValidatorSet: set}, nil
+	})
+	for name, honest := range map[string]func(int64) (*cmttypes.LightBlock, error){
+		"it proves the state too":         chain.at,
+		"it has pruned the trusted block": chain.without(1, 5),
+		"it has only the last of them":    chain[:height+2].without(1, height+1),
+	} {
+		_, err := chain.lightClient(3, liar, serveBlocks(t, honest)).vouch(t.Context(), height)
+		assert.ErrorIs(t, err, errProposers, name)
+	}
+	result, err := chain.lightClient(3, liar, serveBlocks(t, chain.at), serveBlocks(t, chain.at)).vouch(t.Context(), height)
+	require.NoError(t, err)
+	require.Equal(t, chain[height+2].ProposerAddress, result.State.NextValidators.CopyIncrementProposerPriority(1).GetProposer().Address, "two outvote it")
 }

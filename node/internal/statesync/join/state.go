@@ -5,10 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	sm "github.com/cometbft/cometbft/state"
 	cmttypes "github.com/cometbft/cometbft/types"
 )
+
+var errProposers = errors.New("the RPC servers differ on the order of proposers")
 
 // vouch returns CometBFT's state after a height, and the highest block that it is read from.
 func (s *server) vouch(ctx context.Context, height int64, genesis *cmttypes.GenesisDoc) (_ Result, _ *cmttypes.LightBlock, err error) {
@@ -60,8 +63,12 @@ func inTurnAfter(parent, block *cmttypes.LightBlock) (*cmttypes.LightBlock, erro
 }
 
 func sameProposers(a, b sm.State) bool {
-	return bytes.Equal(a.Validators.ProposerPriorityHash(), b.Validators.ProposerPriorityHash()) &&
-		bytes.Equal(a.NextValidators.ProposerPriorityHash(), b.NextValidators.ProposerPriorityHash())
+	return samePriorities(a.Validators, b.Validators) && samePriorities(a.NextValidators, b.NextValidators)
+}
+
+// samePriorities does not go by CometBFT's ProposerPriorityHash, which writes each priority over the one before.
+func samePriorities(a, b *cmttypes.ValidatorSet) bool {
+	return slices.EqualFunc(a.Validators, b.Validators, func(a, b *cmttypes.Validator) bool { return a.ProposerPriority == b.ProposerPriority })
 }
 
 // stateAfter is CometBFT's state between two blocks. A block's results are in the

@@ -61,14 +61,16 @@ func (s *server) bearsOut(ctx context.Context, a answer) error {
 	s.forget()
 	// It has the prover's connection and none of its blocks, since what it verifies rests on a block that is not proven.
 	prover := &server{rpc: a.from.rpc, chainID: s.chainID, trust: s.trust, lead: a.from.lead, fetches: map[int64]*fetch{}, verified: verified{s.latest}}
-	if s.latest.Height <= a.block.Height {
-		return prover.leadsOn(ctx, s.latest, a.block)
+	shown, err := s.latest, error(nil)
+	if shown.Height > a.block.Height {
+		shown, err = s.unverified(ctx, a.block.Height)
 	}
-	shown, err := s.unverified(ctx, a.block.Height)
 	if err != nil {
 		if shown, err = prover.descend(ctx, a.block.Height); err != nil {
 			return err
 		}
+	} else if sameBlock(shown, a.block) && !samePriorities(shown.ValidatorSet, a.block.ValidatorSet) {
+		return errProposers
 	}
 	return prover.leadsOn(ctx, shown, a.block)
 }
