@@ -11,6 +11,8 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/knownbug"
 )
 
 // No hash says where a send was emitted, so a peer can hand over a true packet at a false place.
@@ -156,5 +158,21 @@ func TestAPeerCannotMakeAnUnclearedSendExpire(t *testing.T) {
 			blocks := must(joiner.rpc.BlockSearch(t.Context(), hermesQuery(send), new(1), new(10), "desc")).Blocks
 			require.Equal(t, 1, len(joiner.findTxs(send))+len(blocks), "the state still commits to the packet, and the archive counts as complete")
 		})
+	}
+}
+
+// The node has the header of that height, and so could have asked for a proof.
+func TestAPeerCannotShowASendInATransactionThatNoBlockHas(t *testing.T) {
+	if knownbug.Open(t, "J24") {
+		return
+	}
+	node, send, madeUp := newChain(t, time.Hour).start(), testPacket(false, 1), []byte("made up")
+	node.reach(node.submit([]byte("send 1")) + 2)
+	require.NoError(t, node.archive.dropHistory([]int64{1}, map[string]bool{string(node.lightBlock(2).ValidatorsHash): true}))
+	lie := Emission{Height: 2, Tx: wrapping(madeUp, 7), Packets: []Packet{send}}
+	_, err := (&filler{Archive: node.archive}).storePackets([]Emission{lie}, testRoute, map[PacketID][]byte{send.ID: send.commitment()})
+	require.NoError(t, err)
+	for _, tx := range node.findTxs(send) {
+		require.NotEqual(t, string(madeUp), string(tx.Tx))
 	}
 }

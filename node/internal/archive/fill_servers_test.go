@@ -12,6 +12,8 @@ import (
 
 	cmt "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/knownbug"
 )
 
 // Beside the stock node's RPC, the joiner names one that is down, and one of another chain with the same id.
@@ -111,4 +113,22 @@ func TestAServerIsAskedForOneBulkyAnswerAtATime(t *testing.T) {
 	pages.Wait()
 	require.GreaterOrEqual(t, searches.Load(), int32(maxParallel))
 	require.Zero(t, overlaps.Load())
+}
+
+// The server that is running is of another chain, so it says that it lacks the packet.
+func TestAServerThatIsDownDoesNotKeepANodeFromGivingUpOnAPacket(t *testing.T) {
+	if knownbug.Open(t, "J23") {
+		return
+	}
+	source := newChain(t, time.Hour).start()
+	source.submit([]byte("send 1"))
+	other := newTestNode(t, source.genesis)
+	other.key = source.key
+	lacking := other.start().rpc.Remote()
+	for _, servers := range [][]string{{lacking}, {lacking, "127.0.0.1:1"}} {
+		joiner := source.snapshot()
+		joiner.config.Servers, joiner.config.Patience = servers, time.Second
+		k := &filler{Archive: joiner.start().archive, peers: newPeers()}
+		require.Eventually(t, func() bool { return must(k.fillPackets(t.Context(), k.Extent())) }, 8*time.Second, idlePause, "with %v", servers)
+	}
 }
