@@ -60,8 +60,15 @@ func (p Phase) Swapped() bool { return p == Committed || p == Switched || p == S
 // blocks are, so that heartbeats can cross the network.
 const ConfirmationTime = 3 * time.Second
 
-// Each missed confirmation doubles the time given to the next, this many times at most.
-const maxConfirmationDoublings = 3
+// maxDoublings is how many missed confirmations double the time given to the next. The longest must last until
+// those who have been silent throughout are shed, or a few small members of both sets could make each one fail.
+func (r Rules) maxDoublings() int64 {
+	doublings := int64(3)
+	for max(r.HeartbeatLife, r.ShedAfter)>>doublings >= ConfirmationTime {
+		doublings++
+	}
+	return doublings
+}
 
 // New highs count for this many patiences from when a quorum is first ready. Anyone can make one with a coin.
 const patiencesOfArrivals = 9
@@ -141,7 +148,7 @@ func (p Progress) expectedHandoff(rules Rules, view View) int64 {
 	if p.Phase == Armed {
 		return p.Handoff
 	}
-	blocks := max(rules.ArmingBlocks, view.RecentBlocks) << min(p.MissedConfirmations, maxConfirmationDoublings)
+	blocks := max(rules.ArmingBlocks, view.RecentBlocks) << min(p.MissedConfirmations, rules.maxDoublings())
 	return view.Now.Height + blocks + 1
 }
 

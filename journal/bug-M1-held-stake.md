@@ -12,4 +12,5 @@
 
 Moved stake is free one unbonding period after it moved, and not after the offence. So evidence that is held back until the last hour of its life can still miss it, where on a stock chain that is the last two blocks. Ended holds are not exported, since CometBFT takes no evidence from before a restart.
 
-By reading, a hold that an earlier release began has no first height, so every offence up to its end is dated at the chain's start, and more unbonding stake is slashed than should be. So the upgrade should not be made during a hold.
+A hold that an earlier release began has no first height. At first every offence up to its end was dated at the chain's start, and stake that had left before the offence lost 5%. It is now taken to begin with the upgrade
+(`TestAHoldFromBeforeItsHeightWasRecordedBackdatesNoEarlierOffence`). Stake that left between its true beginning and the upgrade escapes, as under that release, so it is still better not to upgrade during a hold.

@@ -9,3 +9,5 @@
 **Tests.** `TestAConsumerThatHasHadItsChannelCannotBePlannedOnceItIsGivenUp`, `TestAPlanForTheServingConsumerGoesByItsOwnMaxSilence`, `TestABacklogIsForgottenWithItsPlan`.
 
 **Cost.** The provider source's genesis has one more field.
+
+The doctor passed a draft for a spent consumer, which the chain would refuse only after the vote. The query `ConsumerRecord` now lists those, and the doctor refuses them, and any that the chain has left (`TestAConsumerIsSpentOnceTheChainHasGivenItUpOrLeftIt`).

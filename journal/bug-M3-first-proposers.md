@@ -9,6 +9,9 @@
 **A hole in the first fix.** It took one missed commit for death. Ten validators of the least power, of which four missed each block in turn, were never shed or jailed, and kept the gate shut for all the 200 blocks tried.
 Now the gate refuses to arm only for a silence that is long enough for shedding, and the confirmation counts those who have signed nothing since arming. Each missed confirmation doubles the next one's time, so they must sign within it, or be shed.
 
-**Tests.** `TestTheGateDoesNotOpenIntoMoreAbsentProposersThanThePlanAllows`, `TestSmallValidatorsThatSignNowAndThenCannotKeepTheGateShut`, `TestTheGateSaysThatItWaitsForDeadMembersOfBothSetsThatCannotBeShed`.
+**A hole in the second.** The doubling stopped at 48 blocks, and nobody with a live heartbeat is shed. With a `heartbeat_life` of a minute, ten validators of the least power that fell silent at each arming held the swap off for all the 300 blocks tried.
+The doubling now goes on until a confirmation outlasts both that life and `shed_after`. With the default rules nothing changes.
+
+**Tests.** `TestSmallValidatorsThatFallSilentAtEachArmingCannotKeepTheGateShut`, `TestTheGateDoesNotOpenIntoMoreAbsentProposersThanThePlanAllows`, `TestSmallValidatorsThatSignNowAndThenCannotKeepTheGateShut`, `TestTheGateSaysThatItWaitsForDeadMembersOfBothSetsThatCannotBeShed`.
 
 **Cost.** The switch waits for the shedding, and may miss a confirmation first. A member that dies after the arming is not seen, like any crash in the last blocks. If four or more such members cannot be shed, the gate stays shut until a plan leaves them out, which widens [M12](bug-M12-neighbours.md).

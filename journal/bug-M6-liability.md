@@ -12,3 +12,5 @@
 
 The first fix let the unbonding period be shortened under a changeover that an earlier release had stored, with no period in it: `TestAChangeoverFromBeforeItsLiabilityWasRecordedHoldsTheOldStakeToo`.
 And the doctor passed a draft that the chain would refuse for lack of room for evidence. Both are mended. Only routes that are registered before `Load` are guarded.
+
+Services that were registered after `Load` escaped the guard. `Load` now takes any of the three routes that is empty, so the SDK panics at such a registration (`TestServicesMayNotBeRegisteredAfterLoad`).

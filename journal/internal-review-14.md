@@ -123,3 +123,23 @@ By reading: a validator that has helped to decide a block cannot call its height
 They cannot read a node that has no peer at all. After a start a node refuses until it has seen two blocks, which takes over a minute if they are 30 s apart.
 
 **The changed tests** are as strict as before. Each row of `TestCaughtUp` that answered from an old block now needs calls, and the rows that went were of timers that are gone. The given tests assert what they did.
+
+## Joining and the module, a second time
+
+**Attacked.** What the two reviews above had mended, and what they had left.
+
+**Broke, and was mended.** Each has a test that failed before.
+
+- One lying server could give a joiner a false order of proposers beside two honest ones: [J18](bug-J18-false-proposer-priorities.md), whose rest stays open.
+- With a long `heartbeat_life`, a few tiny validators could still keep the gate shut: [M3](bug-M3-first-proposers.md).
+- A hold that spans the upgrade slashed stake that had left before the offence: [M1](bug-M1-held-stake.md).
+- Services that were registered after `Load` escaped [M6](bug-M6-liability.md)'s guard.
+
+The doctor now also knows [spent consumers](bug-M13-small-things.md), and says what to do when the gate waits for an upgrade.
+
+**Held,** by reading: waiting for every server, the hearing of witnesses, and `admit`'s count of values. No way was found for one liar to have a false app hash taken beside an honest server that shows a block after the fork, nor to cause a panic.
+
+**Outside [the assumptions](../docs/trust.md#assumptions).** A joiner can be forked if all its honest servers are down, or if two liars prove an answer and the honest one can prove nothing. Both need signatures on a false block from a third
+of a set that is still within its trusting period. So does any fork of which evidence could be sent.
+
+**Open,** each with a marked test: [J23](bug-J23-a-server-that-never-denies.md) and [J24](bug-J24-a-made-up-transaction.md).

@@ -145,6 +145,9 @@ func gate(f *Facts, found *findings) {
 	case f.Gate.Backlog:
 		found.add(Warning, "%s", f.Headline()).
 			mend("Nothing need be done. To spare users a longer wait at the switch, pause any bulk traffic of your own.")
+	case f.Gate.Reason == string(handoff.UpgradeDue):
+		found.add(Warning, "%s", f.Headline()).
+			mend("Have the new validators take the upgrade too. The gate opens after it, once they are ready again.")
 	case f.New.Total == 0:
 		found.add(Warning, "There is no new set yet: %s.", f.Gate.Reason).
 			mend("See to what the other checks find. If the source is a provider, a courier must be running.")

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -110,6 +111,17 @@ func communityPool(ctx context.Context, chain grpc.ClientConn) (sdk.Coins, error
 	return external.Pool, nil
 }
 
+// isSpent reports whether the chain would refuse a new plan for a consumer, because that has had its one channel.
+func isSpent(known *providertypes.QueryConsumerRecordResponse, planned *overview.ProviderTerms) bool {
+	isPlanned := func(terms providertypes.Terms) bool {
+		return terms.ConnectionId == planned.Connection && terms.ConsumerId == planned.Consumer
+	}
+	hasParted := func(record providertypes.ConsumerRecord) bool {
+		return isPlanned(record.Terms) && (record.Stage >= providertypes.StageLeaving || record.Stopped)
+	}
+	return slices.ContainsFunc(known.Spent, isPlanned) || slices.ContainsFunc(known.Earlier, hasParted) || hasParted(known.Record)
+}
+
 func readProvider(ctx context.Context, network gather.Network, terms *overview.ProviderTerms) (*Provider, error) {
 	staking, err := gather.Staking(ctx, network.Provider)
 	if err != nil {
@@ -127,6 +139,7 @@ func readProvider(ctx context.Context, network gather.Network, terms *overview.P
 			provider.HijackedBy = hijack.ActualConsumerId
 		}
 	}
+	provider.Spent = isSpent(answer, terms)
 	if record := answer.Record; record.Terms.ConsumerId == terms.Consumer && record.ChannelProven && record.NewestAt == nil {
 		if provider.Unproven, err = readQueue(ctx, network, terms.Consumer); err != nil {
 			return nil, err

@@ -20,6 +20,9 @@ import (
 	poolkeeper "github.com/cosmos/cosmos-sdk/x/protocolpool/keeper"
 	pooltypes "github.com/cosmos/cosmos-sdk/x/protocolpool/types"
 	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/overview"
+	providertypes "example.org/changeover/x/changeover/provider/types"
 )
 
 func TestTheCommunityPoolIsFoundInProtocolPool(t *testing.T) {
@@ -42,4 +45,19 @@ func TestTheCommunityPoolIsFoundInProtocolPool(t *testing.T) {
 	found, err := communityPool(t.Context(), chain)
 	require.NoError(t, err)
 	require.Equal(t, funds, found)
+}
+
+func TestAConsumerIsSpentOnceTheChainHasGivenItUpOrLeftIt(t *testing.T) {
+	terms := func(id string) providertypes.Terms {
+		return providertypes.Terms{ConnectionId: "connection-0", ConsumerId: id}
+	}
+	known := &providertypes.QueryConsumerRecordResponse{
+		Spent:   []providertypes.Terms{terms("1")},
+		Earlier: []providertypes.ConsumerRecord{{Terms: terms("2"), Stage: providertypes.StageLeaving}},
+		Record:  providertypes.ConsumerRecord{Terms: terms("3"), Stage: providertypes.StageServing},
+	}
+	for id, spent := range map[string]bool{"1": true, "2": true, "3": false, "4": false} {
+		require.Equal(t, spent, isSpent(known, &overview.ProviderTerms{Connection: "connection-0", Consumer: id}), id)
+		require.False(t, isSpent(known, &overview.ProviderTerms{Connection: "connection-1", Consumer: id}), "on another provider")
+	}
 }

@@ -102,6 +102,9 @@ var cases = []ruleCase{
 		f.Phase, f.Gate.Open, f.New = handoff.AwaitingReadiness, false, set("new", ready, ready, missing, missing)
 	}},
 	{"gate", Warning, "Transactions are queueing", func(f *Facts) { f.Phase, f.Gate = handoff.AwaitingReadiness, &overview.Gate{Backlog: true} }},
+	{"gate", Warning, "software upgrade", func(f *Facts) {
+		f.Phase, f.Gate = handoff.AwaitingReadiness, &overview.Gate{Reason: string(handoff.UpgradeDue)}
+	}},
 	{"gate", Warning, "not proven", func(f *Facts) { f.Gate, f.New, f.Node = &overview.Gate{Reason: "not proven"}, overview.Set{}, nil }},
 	{"source", Problem, "dropped", func(f *Facts) { switched(f); f.Alarm = "dropped" }},
 	{"source", Warning, "dropped", func(f *Facts) { drafted(f); f.Handoffs, f.Alarm = []int64{1}, "dropped" }},
@@ -125,6 +128,8 @@ var cases = []ruleCase{
 	{"shed", Sound, "", func(f *Facts) { f.ShedPower, f.ShedAllowance = 33, 33 }},
 	{"newest", Warning, "Nobody has proven", func(f *Facts) { f.Provider.Unproven = &Queue{Bytes: 100, BlocksToEpoch: 412} }},
 	{"newest", Warning, "next epoch, in 412 blocks", func(f *Facts) { f.Provider.Unproven = &Queue{Bytes: 1 << 20, BlocksToEpoch: 412} }},
+	{"consumer", Problem, "has had its one channel", func(f *Facts) { drafted(f); f.Provider.Spent = true }},
+	{"consumer", Sound, "", func(f *Facts) { f.Provider.Spent = true }},
 	{"hijack", Problem, "consumer 8", func(f *Facts) { f.Provider.HijackedBy = "8" }},
 	{"hijack", Warning, "same connection: 8", func(f *Facts) { drafted(f); f.Provider.Rivals = []string{"8"} }},
 	{"hijack", Sound, "", func(f *Facts) { f.Provider.Rivals = []string{"8"} }},

@@ -51,6 +51,7 @@ type Provider struct {
 	RouteErr   error
 	Unbonding  time.Duration
 	HijackedBy string
+	Spent      bool   // it had its one channel under an earlier plan, and the chain has given it up or left it
 	Unproven   *Queue // nil unless the chain lacks only the proof that it has the provider's newest set
 
 	Consumer    Consumer

@@ -57,6 +57,8 @@ func consumer(f *Facts, found *findings) {
 		found.add(Problem, "Consumer %s is registered for %s.", id, c.Chain).mend(anew)
 	case c.Phase == Stopped || c.Phase == Deleted:
 		found.add(Problem, "Consumer %s is %s, so the provider sends it no validators.", id, c.Phase).mend(anew)
+	case f.Draft != nil && f.Provider.Spent:
+		found.add(Problem, "Consumer %s has had its one channel, under an earlier plan. No plan is accepted for it.", id).mend(anew)
 	case f.Provider.RouteErr == nil && c.Connection != f.Provider.Route.ProviderConnection:
 		found.add(Problem, "Consumer %s is registered on the provider's connection %q, but the plan's ends at %s.", id, c.Connection, f.Provider.Route.ProviderConnection).mend(anew)
 	}

@@ -2,8 +2,10 @@ package changeover_test
 
 import (
 	"testing"
+	"time"
 
 	"cosmossdk.io/math"
+	"cosmossdk.io/store/rootmulti"
 	abci "github.com/cometbft/cometbft/abci/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
@@ -127,4 +129,39 @@ func TestThoseWhoStayPayOnlyTheirOwnShareForDowntimeDuringAHold(t *testing.T) {
 	c.blocks(2 * downtimeWindow)
 	require.True(t, c.validator("sleeper").Jailed)
 	require.InEpsilon(t, 0.99*4e6, c.worthOf("user", "sleeper").Int64(), 0.001)
+}
+
+// An earlier release recorded when a hold began, and not at which height. The offence is from before the hold, and the stake left before that.
+func TestAHoldFromBeforeItsHeightWasRecordedBackdatesNoEarlierOffence(t *testing.T) {
+	for name, upgraded := range map[string]func(*chain){
+		"in the upgrade's block":   func(*chain) {},
+		"while it goes on":         func(c *chain) { c.blocks(3) },
+		"if it ends in that block": func(c *chain) { c.now = c.now.Add(time.Hour); c.block(); require.Nil(c, c.status().HeldSince) },
+		"if it ends later":         func(c *chain) { c.blocks(3); c.startBeating(powers{"ghost": 1}); c.blocks(10) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newChain(t, powers{"thief": 36, "old2": 20, "old3": 20, "old4": 20})
+			c.do(stakingtypes.NewMsgDelegate(account("user").String(), operator("thief").String(), stake(4)))
+			c.do(stakingtypes.NewMsgBeginRedelegate(account("user").String(), operator("thief").String(), operator("old2").String(), stake(4)))
+			c.do(banktypes.NewMsgSend(account("thief"), account("ghost"), sdk.NewCoins(stake(60))))
+			c.blocks(5)
+			offence := c.height
+			c.do(plan(c, listOf(listedSet), types.Rules{}))
+			c.do(createValidator(t, "ghost", 60))
+			c.blocks(3)
+
+			store, key := c.state().KVStore(c.app.CommitMultiStore().(*rootmulti.Store).StoreKeysByName()[types.StoreKey]), []byte{2}
+			var activeSet types.ActiveSet
+			c.app.Codec.MustUnmarshal(store.Get(key), &activeSet)
+			require.Positive(t, activeSet.HeldFrom)
+			activeSet.HeldFrom = 0
+			store.Set(key, c.app.Codec.MustMarshal(&activeSet))
+
+			upgraded(c)
+			c.accuse(abci.MisbehaviorType_DUPLICATE_VOTE, "thief", 36, offence, c.now)
+			c.block()
+			require.True(t, c.validator("thief").Jailed)
+			require.EqualValues(t, 4e6, c.worthOf("user", "old2").Int64())
+		})
+	}
 }

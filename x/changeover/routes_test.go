@@ -232,6 +232,7 @@ func TestAConsumerThatHasHadItsChannelCannotBePlannedOnceItIsGivenUp(t *testing.
 	h.do(plan(t, terms("1"), types.Rules{}))
 	h.do(&types.MsgCancel{Authority: governance})
 	require.ErrorContains(t, h.try(plan(t, terms("0"), types.Rules{})), "had its one channel")
+	require.Len(t, h.record().Spent, 1, "as the doctor reads it")
 }
 
 func TestThePayOfALateListedValidatorGoesToTheStakers(t *testing.T) {

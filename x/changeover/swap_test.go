@@ -288,6 +288,26 @@ func TestSmallValidatorsThatSignNowAndThenCannotKeepTheGateShut(t *testing.T) {
 	c.until(types.PhaseSwitched)
 }
 
+// They sign and send a heartbeat only between one arming and the next. The heartbeat keeps them from being shed, and confirms nothing.
+func TestSmallValidatorsThatFallSilentAtEachArmingCannotKeepTheGateShut(t *testing.T) {
+	const small = 10
+	c := planWithSmallMembersOfBothSets(t, small, types.Rules{HeartbeatLife: time.Minute})
+	params, err := c.app.SlashingKeeper.GetParams(c.state())
+	require.NoError(t, err)
+	params.SignedBlocksWindow = 10_000 // as on a real chain, which would not jail them for hours
+	require.NoError(t, c.app.SlashingKeeper.SetParams(c.state(), params))
+	for blocks := 0; !c.phase().Swapped(); blocks++ {
+		require.Less(t, blocks, 300)
+		for i := range small {
+			name := fmt.Sprint("small", i)
+			if c.down[name], c.beating[name] = c.phase() == types.PhaseArmed, true; c.down[name] {
+				delete(c.beating, name)
+			}
+		}
+		c.block()
+	}
+}
+
 func TestTheGateSaysThatItWaitsForDeadMembersOfBothSetsThatCannotBeShed(t *testing.T) {
 	c := planWithSmallMembersOfBothSets(t, 4, types.Rules{ShedCap: types.Fraction{Denominator: 1}})
 	for i := range 4 {

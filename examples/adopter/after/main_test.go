@@ -7,10 +7,12 @@ import (
 	"cosmossdk.io/log"
 	upgradetypes "cosmossdk.io/x/upgrade/types"
 	dbm "github.com/cosmos/cosmos-db"
+	"github.com/cosmos/cosmos-sdk/baseapp"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/cosmos/cosmos-sdk/types/module"
 	bankkeeper "github.com/cosmos/cosmos-sdk/x/bank/keeper"
 	"github.com/cosmos/cosmos-sdk/x/slashing"
+	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 	porttypes "github.com/cosmos/ibc-go/v10/modules/core/05-port/types"
 	"github.com/stretchr/testify/require"
 
@@ -109,4 +111,16 @@ func TestTheProviderIsOptional(t *testing.T) {
 	require.NoError(t, changeover.Load())
 	require.Equal(t, []string{"changeover"}, changeover.Stores())
 	require.Equal(t, []string{"transfer"}, a.IBC.PortKeeper.Router.Keys())
+}
+
+// The guard on the parameters that hold the old stake would not cover them.
+func TestServicesMayNotBeRegisteredAfterLoad(t *testing.T) {
+	a := app.New(environment(t), withprovider.Accounts(app.ModuleAccounts))
+	config := parts(a)
+	a.SetMsgServiceRouter(baseapp.NewMsgServiceRouter())
+	a.MsgServiceRouter().SetInterfaceRegistry(config.Codec.InterfaceRegistry())
+	changeover, err := wiring.Install(config)
+	require.NoError(t, err)
+	require.NoError(t, changeover.Load())
+	require.Panics(t, func() { stakingtypes.RegisterMsgServer(a.MsgServiceRouter(), &stakingtypes.UnimplementedMsgServer{}) })
 }

@@ -8,6 +8,7 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cosmos/cosmos-sdk/baseapp"
 	sdk "github.com/cosmos/cosmos-sdk/types"
+	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 	consensustypes "github.com/cosmos/cosmos-sdk/x/consensus/types"
 	slashingtypes "github.com/cosmos/cosmos-sdk/x/slashing/types"
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
@@ -24,9 +25,16 @@ func (c *Changeover) guardParameters() error {
 	for _, msg := range []sdk.Msg{&stakingtypes.MsgUpdateParams{}, &slashingtypes.MsgUpdateParams{}, &consensustypes.MsgUpdateParams{}} {
 		if handle := routes[sdk.MsgTypeURL(msg)]; handle != nil {
 			routes[sdk.MsgTypeURL(msg)] = c.keeper.KeepLiable(handle)
+		} else {
+			routes[sdk.MsgTypeURL(msg)] = unrouted
 		}
 	}
 	return nil
+}
+
+// unrouted takes a route that the application has left empty. The SDK then refuses to register it later, when it would go unguarded.
+func unrouted(_ sdk.Context, msg sdk.Msg) (*sdk.Result, error) {
+	return nil, sdkerrors.ErrUnknownRequest.Wrapf("no handler of %s was registered before Changeover.Load", sdk.MsgTypeURL(msg))
 }
 
 // findUpgrades looks x/upgrade's query up once, since the SDK's own `start` writes to the router's map while blocks run.

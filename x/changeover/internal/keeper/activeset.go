@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 
@@ -116,7 +117,7 @@ func (k *Keeper) activate(ctx sdk.Context, s situation, d decision) ([]abci.Vali
 	if err := k.listAwaited(ctx, s.awaited(d)); err != nil {
 		return nil, err
 	}
-	if s.activeSet.HeldSince != nil && d.held == nil && s.history.StakedAt(ctx.BlockHeight()+1) {
+	if s.activeSet.HeldFrom != unrecorded && d.held == nil && s.history.StakedAt(ctx.BlockHeight()+1) {
 		if err := k.rememberHold(ctx, s.activeSet.HeldFrom); err != nil {
 			return nil, err
 		}
@@ -145,9 +146,7 @@ func (s situation) activeSetAfter(given handoff.Set, d decision, now handoff.Blo
 		activeSet.Outgoing = types.ValidatorsOf(given)
 	}
 	if d.held != nil {
-		if activeSet.HeldSince, activeSet.HeldFrom = s.activeSet.HeldSince, s.activeSet.HeldFrom; activeSet.HeldSince == nil {
-			activeSet.HeldSince, activeSet.HeldFrom = &now.Time, now.Height
-		}
+		activeSet.HeldSince, activeSet.HeldFrom = cmp.Or(s.activeSet.HeldSince, &now.Time), cmp.Or(s.activeSet.HeldFrom, now.Height)
 		activeSet.HeldHash = types.HashOf(s.current.set)
 	}
 	for _, departure := range s.activeSet.Departing {

@@ -26,7 +26,7 @@ func (k *Keeper) InitGenesis(ctx sdk.Context, genesis types.GenesisState) ([]abc
 	activeSet := genesis.ActiveSet
 	activeSet.Departing, activeSet.Unsent = nil, len(activeSet.Outgoing) > 0
 	if activeSet.HeldFrom >= max(ctx.BlockHeight(), 1) { // the chain counts its heights from one again, and so does staking
-		activeSet.HeldFrom = 0
+		activeSet.HeldFrom = beforeGenesis
 	}
 	for _, changeover := range genesis.Changeovers {
 		if changeover.Phase.Swapped() {

@@ -7,6 +7,9 @@ import (
 	"example.org/changeover/x/changeover/types"
 )
 
+// A hold's first height is unrecorded if an earlier release began it. It is then taken to begin with this release's first block.
+const unrecorded, beforeGenesis = 0, -1
+
 // stakedAs is the height as of which staking gave out the seats of a height of its own. The SDK slashes only
 // stake that was with a validator two blocks before an offence, since on its own a seat outlasts its stake by
 // no more. While updates are held, the seats are those of the hold's beginning, and that stake must answer.
@@ -19,7 +22,7 @@ func (k *Keeper) stakedAs(ctx sdk.Context, history types.History, height int64) 
 		return 0, err
 	}
 	decided := height - updateDelay
-	first, held := activeSet.HeldFrom, activeSet.HeldSince != nil && activeSet.HeldFrom <= decided
+	first, held := activeSet.HeldFrom, activeSet.HeldFrom != unrecorded && activeSet.HeldFrom <= decided
 	if !held {
 		err = k.pastHolds.Walk(ctx, new(collections.Range[int64]).StartInclusive(decided), func(_ int64, hold types.PastHold) (stop bool, _ error) {
 			first, held = hold.First, hold.First <= decided
@@ -27,7 +30,7 @@ func (k *Keeper) stakedAs(ctx sdk.Context, history types.History, height int64) 
 		})
 	}
 	if held {
-		height = first - 1 + updateDelay
+		height = max(first-1+updateDelay, 1)
 	}
 	return height, err
 }

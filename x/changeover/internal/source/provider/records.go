@@ -12,7 +12,7 @@ import (
 // ConsumerRecord describes every consumer that a plan has named, and every hijack.
 func (k *Keeper) ConsumerRecord(ctx context.Context, _ *types.QueryConsumerRecordRequest) (*types.QueryConsumerRecordResponse, error) {
 	state, err := k.export(ctx)
-	answer := &types.QueryConsumerRecordResponse{Hijacks: state.Hijacks}
+	answer := &types.QueryConsumerRecordResponse{Hijacks: state.Hijacks, Spent: state.Spent}
 	if last := len(state.Records) - 1; last >= 0 {
 		answer.Record, answer.Earlier = state.Records[last], state.Records[:last]
 	}
