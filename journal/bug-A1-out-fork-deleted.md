@@ -9,4 +9,7 @@ A machine that comes back to a run still replaces its own. The mark is not passe
 
 **Tests.** `TestARehearsalOfRealDataDeletesNothingOfTheUsers`, `TestTheHomeMayNotBeInARunsFolderByAnyPath`, `TestACopyReplacesOnlyAnEarlierCopy`.
 
-**Cost.** `--out .` with a HOME below it is refused, though most such runs did no harm.
+**A hole.** An internal review found that any rehearsal, with or without `--state`, still wrote over a `report.json`, `report.html` or `endpoints.json` of the user's in OUT, and added to files in `logs`.
+OUT is now refused if it has any name that a run writes (`TestARehearsalWritesOverNothingOfTheUsers`).
+
+**Cost.** `--out .` with a HOME below it, or with a folder called `logs`, is refused, though most such runs did no harm.

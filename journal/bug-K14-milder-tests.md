@@ -8,15 +8,22 @@ A reading of the history found these. Three are restored.
 | A final proof could be three blocks old | One block again, unless the chain has halted, when those that had the last two may be gone | The specimens, and every rehearsal |
 | The twelfth review's wipe kept the `config` folder | A fault test leaves a wiped validator only the five files that an operator would put back, and then needs its vote. It passed its one run. It is on one machine, with no loss of power | `TestAValidatorComesBackFromAFaultThatTakesItsWholeDisk` |
 
-The rest stand. Whether each is as strict as the promises is for someone who did not write it to say.
+The rest were judged in [an internal review](internal-review-14.md), against the promises' page. Four are as strict, and two are not.
 
-| What | Why it stands |
-|---|---|
-| By default an attack has less volume, and floods come in turns | The first volume is `full_volume`, and `strangers-full-volume.toml` is among the fault tests |
-| Shed power may grow past the cap (5.2) | 6.3 keeps a shed validator out whatever its source then gives it, so both could not hold |
-| There is no quorum for L while too little of the new set is up | The old set [holds L](the-last-block.md) so that it cannot be lost, and promise 4 prefers a stall to a fork. But the promises' page says that an old set with a quorum keeps 4.1 |
-| A watcher that slept past its trusting period need not follow | Promise 2 excuses a client left idle for so long |
-| A lost machine counts as a `kill` | Its nodes are as dead as killed ones |
-| Six benchmarks' load was cut from 90 + 150 s to 45 + 75 s, and `third-dies-180` kills 32.9% and not 33.2% | The published figures are of the shorter runs, and the longer ones were not made again |
+| What | As strict? | Why |
+|---|---|---|
+| By default an attack has less volume, and floods come in turns | Yes, as a pair | The default alone is milder. But `strangers-full-volume.toml` differs from `strangers.toml` only by `full_volume`, and is among the fault tests. The review did not run it |
+| Shed power may grow past the cap (5.2) | Yes | The cap is still held whenever someone is shed. 6.3 keeps a shed validator out whatever its source then gives it, so the older check failed what a promise requires |
+| A watcher that slept past its trusting period need not follow | Yes | Promise 2 excuses it in those words. Its first failure must come after its trust ran out, and the excuse is listed |
+| A lost machine counts as a `kill` | Yes | It excuses only live checks, which need a connected quorum, and only as far as a `kill` would. The report lists it |
+| There is no quorum for L while less than a third of the new set is up | **No,** by one block | See below |
+| Six benchmarks' load was cut from 90 + 150 s to 45 + 75 s, and `third-dies-180` kills 32.9% and not 33.2% | **No** | No promise names a length or a share, but the shorter runs are milder, and were the only ones made. They need many machines |
+
+To make the longer runs, add `--set load.before=90s --set load.after=150s`, and for `third-dies-180` a second fault, which kills `new:rank:179..180` at `handoff`.
+
+**Still open: the wait at L.** The promises say that an old set with a quorum keeps 4.1, and L is its block. But it [holds L](the-last-block.md) until a third of the new set has it, and the audit excuses that wait.
+The excuse starts only once the swap is committed, and only while the new set has no quorum, so the chain would stall at L+1 anyway: what it adds is the wait of the payments in L.
+It was widened from "none of the new set" to "less than a third" with [K6](bug-K6-one-new-validator.md). That is the node's own threshold exactly, and adds no more than that one block.
+Without the hold, L was lost with the old set, and a limit on the hold brings that back. So promise 1 is put first. `TestAnOldSetWithAQuorumHasNoExcuseAtItsLastBlock` is expected to fail.
 
 **Cost.** None.

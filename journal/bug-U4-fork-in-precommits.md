@@ -8,4 +8,6 @@
 
 **Test.** `TestAQuorumOfPrecommitsForAnotherBlockIsAFork`.
 
+**A hole.** An internal review found that 1.3's other fork, a quorum of the old set above L, was still seen only in commits. It is now seen in precommits too (`TestTheOldSetsPrecommitsAboveLAreAFork`).
+
 **Cost.** None that we measured.

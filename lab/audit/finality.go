@@ -106,41 +106,74 @@ func (a *auditor) noFork() {
 // forks describes each block that is not the chain's, and yet has a quorum: of its height's set,
 // or above a handoff of the set that had handed over.
 func (a *auditor) forks(chain *history.Chain) (forks []string) {
+	aboveL := func(leg *history.Leg, height int64, hash []byte) {
+		fork := fmt.Sprintf("block %.6X at height %d, above L = %d, is signed by a quorum of the old set", hash, height, leg.Handoff.Height)
+		if !slices.Contains(forks, fork) {
+			forks = append(forks, fork)
+		}
+	}
 	for height, said := range heights(chain) {
-		if hashes := decided(said, chain.SetAt(height)); len(hashes) > 1 {
-			forks = append(forks, fmt.Sprintf("%s height %d has two quorum-signed blocks: %.6X and %.6X", chain.ID, height, hashes[0], hashes[1]))
+		set := chain.SetAt(height)
+		if set == nil {
+			continue
+		}
+		var decided []string
+		for _, t := range tallies(said) {
+			if set.Quorum(t.has) && !slices.Contains(decided, t.block) {
+				decided = append(decided, t.block)
+			}
+			if leg := a.precommittedByRetired(chain, height, t); leg != nil {
+				aboveL(leg, height, []byte(t.block))
+			}
+		}
+		if len(decided) > 1 {
+			forks = append(forks, fmt.Sprintf("%s height %d has two quorum-signed blocks: %.6X and %.6X", chain.ID, height, decided[0], decided[1]))
 		}
 	}
 	for said, claim := range strays(chain) {
 		if leg := a.signedByRetired(chain, said, claim); leg != nil {
-			forks = append(forks, fmt.Sprintf("block %X at height %d, above L = %d, is signed by a quorum of the old set", claim.Hash[:6], claim.Height, leg.Handoff.Height))
+			aboveL(leg, claim.Height, claim.Hash)
 		}
 	}
 	return forks
 }
 
-// decided lists the blocks for which a quorum precommitted in one round, whether or not anyone put those votes together in a commit.
-func decided(said *history.Height, set *verify.Set) (hashes []string) {
-	type choice struct {
-		round int32
-		block string
-	}
-	signers := map[choice]map[verify.Address]bool{}
+// A tally is who precommitted one block in one round, whether or not anyone put those votes together in a commit.
+type tally struct {
+	round   int32
+	block   string
+	signers map[verify.Address]bool
+}
+
+func (t tally) has(address verify.Address) bool { return t.signers[address] }
+
+func tallies(said *history.Height) (all []tally) {
 	for ballot, block := range ballots(said) {
-		if c := (choice{ballot.round, block}); ballot.step == cmtproto.PrecommitType && block != "" {
-			if signers[c] == nil {
-				signers[c] = map[verify.Address]bool{}
-			}
-			signers[c][ballot.signer] = true
+		if ballot.step != cmtproto.PrecommitType || block == "" {
+			continue
+		}
+		i := slices.IndexFunc(all, func(t tally) bool { return t.round == ballot.round && t.block == block })
+		if i < 0 {
+			i, all = len(all), append(all, tally{ballot.round, block, map[verify.Address]bool{}})
+		}
+		all[i].signers[ballot.signer] = true
+	}
+	return all
+}
+
+// precommittedByRetired returns the handoff, if any, whose old set made a quorum for another block above its L.
+// Keys that are still seated may vote for a block that comes to nothing, so they alone make no such quorum.
+func (a *auditor) precommittedByRetired(chain *history.Chain, height int64, t tally) *history.Leg {
+	if chain != a.Main || isBlock(chain, height, []byte(t.block)) {
+		return nil
+	}
+	seated := func(address verify.Address) bool { return t.has(address) && chain.SetAt(height).Has(address) }
+	for _, leg := range a.Handoffs() {
+		if old := leg.Handoff.Set; height > leg.Handoff.Height && old.Quorum(t.has) && !old.Quorum(seated) {
+			return leg
 		}
 	}
-	for c, signed := range signers {
-		if set != nil && set.Quorum(func(address verify.Address) bool { return signed[address] }) {
-			hashes = append(hashes, c.block)
-		}
-	}
-	slices.Sort(hashes)
-	return slices.Compact(hashes)
+	return nil
 }
 
 // signedByRetired returns the handoff, if any, whose old set signed a stray header above its L.

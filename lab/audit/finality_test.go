@@ -214,3 +214,16 @@ func TestAQuorumOfPrecommitsForAnotherBlockIsAFork(t *testing.T) {
 		})
 	}
 }
+
+// The old set's nodes went on as if there had been no handoff, and nobody fetched their header.
+func TestTheOldSetsPrecommitsAboveLAreAFork(t *testing.T) {
+	for signers, fork := range map[int]bool{2: false, 3: true} {
+		s := newSpecimen(t)
+		last := s.handoff()
+		for _, member := range last.Set.Members[:signers] {
+			vote := &cmttypes.Vote{Type: cmtproto.PrecommitType, Height: last.Height + 1, BlockID: blockID(otherHash), Timestamp: last.Time}
+			s.add(record.Entry{Vote: must(record.NewVote(s.vote(s.main(), member, vote)))})
+		}
+		require.Equal(t, fork, s.fails("1.3"), "%d of three", signers)
+	}
+}

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -34,10 +35,10 @@ func isATeamsOwn(payment *history.Payment) bool {
 	return payment.Kind == record.Payment && payment.Message != "" && payment.Message != "/cosmos.bank.v1beta1.MsgSend"
 }
 
-// ownMessageStillWorks allows for a team's message failing for reasons of its own, but not for a handoff putting an end to it.
+// ownMessageStillWorks allows for a team's message failing for reasons of its own, but not for a handoff being the reason.
 func (a *auditor) ownMessageStillWorks(message string, payments []*history.Payment) {
-	const telling = 3 // fewer failures may be chance
-	tally := func(after, upTo int64) (succeeded, failed int) {
+	const telling, unlikely = 3, 1e-4 // fewer failures, or likelier ones, may be chance
+	count := func(after, upTo int64) (succeeded, failed int) {
 		for _, payment := range payments {
 			switch {
 			case payment.Height <= after || payment.Height > upTo:
@@ -50,13 +51,18 @@ func (a *auditor) ownMessageStillWorks(message string, payments []*history.Payme
 		return succeeded, failed
 	}
 	for _, leg := range a.Handoffs() {
-		before, _ := tally(0, leg.Handoff.Height)
-		if succeeded, failed := tally(leg.Handoff.Height, leg.Until); before > 0 && succeeded == 0 && failed >= telling {
-			a.failf("%s succeeded up to L = %d, and all %d of them failed after it", message, leg.Handoff.Height, failed)
+		before, failedBefore := count(0, leg.Handoff.Height)
+		succeeded, failed := count(leg.Handoff.Height, leg.Until)
+		after := succeeded + failed
+		ceased := succeeded == 0 && failed >= telling
+		// This is the chance that failures which have nothing to do with L would all fall after it.
+		began := failedBefore == 0 && math.Pow(float64(after)/float64(before+after), float64(failed)) < unlikely
+		if before > 0 && (ceased || began) {
+			a.failf("%s succeeded up to L = %d, and %d of %d failed after it", message, leg.Handoff.Height, failed, after)
 			return
 		}
 	}
-	if _, failed := tally(0, a.Main.Tip()); failed > 0 {
+	if _, failed := count(0, a.Main.Tip()); failed > 0 {
 		a.caveatf("%d of %s failed in their block, and the audit cannot tell whether they should have.", failed, message)
 	}
 }

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -37,22 +38,32 @@ func TestATransferMayFailOnlyIfItIsLate(t *testing.T) {
 	require.Zero(t, checkOnce(s.truth, (*auditor).paymentsSucceed).Failures)
 }
 
-func TestATeamsOwnMessageMayFailButNotAlwaysAfterL(t *testing.T) {
-	s := newSpecimen(t)
-	s.truth = must(s.build())
-	spared, _ := s.payment()
-	for _, payment := range s.truth.Payments {
-		if payment.Kind == record.Payment {
-			if payment.Message = "/team.Msg"; payment.Height > s.handoff().Height {
-				payment.Code = 5
+// Where the sets overlap, a message that depends on the proposer fails in only some blocks.
+func TestATeamsOwnMessageMayFailButNotBecauseOfTheHandoff(t *testing.T) {
+	for name, c := range map[string]struct {
+		fails  func(nth int, afterL bool) bool
+		broken bool
+	}{
+		"always after L":            {func(_ int, afterL bool) bool { return afterL }, true},
+		"at times, and only then":   {func(nth int, afterL bool) bool { return afterL && nth%2 == 0 }, true},
+		"at times, and then always": {func(nth int, afterL bool) bool { return afterL || nth%2 == 0 }, true},
+		"at times, all along":       {func(nth int, _ bool) bool { return nth%2 == 0 }, false},
+		"seldom, after L":           {func(nth int, afterL bool) bool { return afterL && nth%20 == 0 }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSpecimen(t)
+			s.truth = must(s.build())
+			for nth, payment := range s.truth.Payments {
+				payment.Kind, payment.Message, payment.Code = record.Payment, "/team.Msg", 0
+				if c.fails(nth, payment.Height > s.handoff().Height) {
+					payment.Code = 5
+				}
 			}
-		}
+			check := checkOnce(s.truth, (*auditor).paymentsSucceed)
+			require.Equal(t, c.broken, check.Failures > 0)
+			require.Equal(t, !c.broken, strings.Contains(check.Caveat, "/team.Msg"))
+		})
 	}
-	require.Equal(t, 1, checkOnce(s.truth, (*auditor).paymentsSucceed).Failures)
-	spared.Code = 0
-	check := checkOnce(s.truth, (*auditor).paymentsSucceed)
-	require.Zero(t, check.Failures)
-	require.Contains(t, check.Caveat, "/team.Msg")
 }
 
 func TestARejectedTransferIsNotCarried(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/lab/audit/history"
 	"example.org/changeover/lab/audit/record"
 )
@@ -98,31 +99,34 @@ func TestAStallIsExcusedOnlyByALongLossOfQuorum(t *testing.T) {
 	}
 }
 
-func TestTheOldSetIsExcusedFromItsLastBlockOnlyWithNobodyToHandTo(t *testing.T) {
+func TestTheOldSetIsExcusedFromItsLastBlockOnlyWhileLessThanAThirdOfTheNewIsUp(t *testing.T) {
 	for name, c := range map[string]struct {
-		beforeL int64
-		spared  int
-		excused bool
+		beforeL  int64
+		from, to int // of the four, by power, those that are down
+		excused  bool
 	}{
-		"every new validator is down": {0, 0, true},
-		"one is up":                   {0, 1, false},
-		"the block is not yet L":      {1, 0, false},
+		"every new validator is down":      {0, 0, 4, true},
+		"only the smallest is up":          {0, 0, 3, true},
+		"the largest, with a third, is up": {0, 1, 4, false},
+		"the block is not yet L":           {1, 0, 4, false},
 	} {
 		s := newSpecimen(t)
 		began := stallUnderLoad(s, s.handoff().Height-c.beforeL, 80*time.Second)
-		s.inject("kill", s.nodesOf(s.handoff().NextSet)[c.spared:], began, 75*time.Second)
+		s.inject("kill", s.nodesOf(s.handoff().NextSet)[c.from:c.to], began, 75*time.Second)
 		require.Equal(t, c.excused, !s.fails("4.1"), name)
 		require.Equal(t, c.excused, !s.fails("4.7"), name)
 	}
 }
 
-func TestTheOldSetIsExcusedFromItsLastBlockWhileLessThanAThirdOfTheNewIsUp(t *testing.T) {
+// The promises have "an old set with a quorum keeps 4.1 from the start", and L is the old set's block.
+func TestAnOldSetWithAQuorumHasNoExcuseAtItsLastBlock(t *testing.T) {
+	if knownbug.Open(t, "K14") {
+		return
+	}
 	s := newSpecimen(t)
 	began := stallUnderLoad(s, s.handoff().Height, 80*time.Second)
-	nodes := s.nodesOf(s.handoff().NextSet)
-	s.inject("kill", nodes[:len(nodes)-1], began, 75*time.Second)
-	require.False(t, s.fails("4.1"))
-	require.False(t, s.fails("4.7"))
+	s.inject("kill", s.nodesOf(s.handoff().NextSet), began, 75*time.Second)
+	require.True(t, s.fails("4.1"), "the payments in L waited for 80 s, with every old validator up")
 }
 
 func TestAFaultsDisruptionHasItsOwnWindow(t *testing.T) {

@@ -38,6 +38,21 @@ func TestBadInputIsRefusedBeforeAnythingStarts(t *testing.T) {
 	require.Equal(t, 2, exitCode(t, tool(t, "rehearse", "../scenarios/demo.toml")), "no --out")
 }
 
+func TestARehearsalWritesOverNothingOfTheUsers(t *testing.T) {
+	file := scenarioFile(t, "chain = { validators = 1, state = '1MB' }\nhub.validators = 1\nlinks.chains = 0")
+	for _, name := range []string{"report.json", "report.html", "endpoints.json", "logs/run.log", "profiles/old0.pprof"} {
+		out := t.TempDir()
+		path := filepath.Join(out, name)
+		require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
+		require.NoError(t, os.WriteFile(path, []byte("the user's"), 0o600))
+		exit := exitCode(t, tool(t, "rehearse", file, "--out", out))
+		left, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.Equal(t, "the user's", string(left), name)
+		require.Equal(t, 2, exit, name)
+	}
+}
+
 func TestKillingARehearsalLeavesNothingRunning(t *testing.T) {
 	out := outDir(t)
 	run := tool(t, "rehearse", scenarioFile(t, "chain = { validators = 1, state = '1MB' }\nhub.validators = 1\nlinks.chains = 0"), "--out", out)
