@@ -143,3 +143,19 @@ The doctor now also knows [spent consumers](bug-M13-small-things.md), and says w
 of a set that is still within its trusting period. So does any fork of which evidence could be sent.
 
 **Open,** each with a marked test: [J23](bug-J23-a-server-that-never-denies.md) and [J24](bug-J24-a-made-up-transaction.md).
+
+## The laboratory and its audit
+
+**Attacked.** Every place where a rehearsal removes or writes a file, by reading. Doctored records against the fixes of U4 and A3, and the other verbs of faults against that of U1.
+
+**Broke, and was mended.**
+
+- A rehearsal wrote over the user's `report.json` or `endpoints.json` in OUT, and added to their logs (A1).
+- A quorum of the old set's precommits above L passed, if nobody had fetched its header (U4).
+- A team's message that began to fail at the handoff passed, if it succeeded once after it (A3).
+
+**Held.** Nothing in HOME is written, linked or removed, and a daemon is never given the user's `HOME`. No other verb outlasts its `for`.
+The stricter checks raised no false alarm in a rehearsal of 21 processes on two cores, with a rolling restart, a pause, a partition and a wipe. The test of losses of power passed four times out of four there, with both seeds.
+
+**The changed tests.** The given ones assert what they did. "It is slowed" now asks for more. Three doctorings trip a second check, which they truly break, and `editResults` edits every copy so that a doctoring breaks only what it means to.
+The excuse at L was widened with K6, and is still tested on both sides of a third. Of the six tests that had been made milder, [four are as strict as the promises, and two are not](bug-K14-milder-tests.md).
