@@ -382,6 +382,8 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [C21. The bound on events was for each route](bug-C21-events-of-many-routes.md)
 - [C22. A lying endpoint can empty an account that holds less than its budgets](bug-C22-a-modest-account.md)
 - [C23. A stranger's older clients can keep an unnamed one from the handoff header](bug-C23-clients-behind-a-strangers.md)
+- [C24. One lying endpoint can hide evidence until the courier restarts](bug-C24-hidden-evidence.md)
+- [C25. One lying endpoint can have an innocent sender shunned for an hour](bug-C25-an-innocent-sender-shunned.md)
 - [U1. A clean restart turned the live checks off](bug-U1-clean-restart-excused.md)
 - [U2. A node that came back could serve stale state, and 1.7 passed](bug-U2-stale-answers-passed.md)
 - [U3. False results from an honest node passed](bug-U3-false-results.md)

@@ -82,14 +82,15 @@ The log's test now demands that every other record is kept, where it demanded th
 - The bound on events was for each route, which an endpoint can make up: [C21](bug-C21-events-of-many-routes.md).
 - The doctor now reads a wasm client's height: [K4](bug-K4-the-doctors-blind-spots.md).
 
-**Broke, and is open,** each with a marked test: [C22](bug-C22-a-modest-account.md), [C23](bug-C23-clients-behind-a-strangers.md) and [K13](bug-K13-hermes-alone.md).
+**Broke, and is open,** each with a marked test: [C22](bug-C22-a-modest-account.md), [C23](bug-C23-clients-behind-a-strangers.md), [C24](bug-C24-hidden-evidence.md), [C25](bug-C25-an-innocent-sender-shunned.md) and [K13](bug-K13-hermes-alone.md).
 
 **Held,** by reading. No transaction is signed outside a budget, and a false sequence or simulation gets none past one. An oversized message holds up only its lane and its sender. A channel is not closed over an acknowledgement that exists.
 
-**Left,** with no test. One endpoint can still hide evidence until a restart, or have a sender shunned for an hour, as the reference says. A stranger's client that always fails makes the feed change its endpoint.
+**Left,** with no test. A stranger's client that always fails makes the feed change its endpoint.
 
 **The changed tests** are as strict as before. `TestABusyLaneDoesNotStarveAQuietOne` had required C4's bug, and still shows that the busy lane gets no second turn. `TestPlan` only gained an empty field.
 The given tests assert what they did, and C10's more. C14's has its setup in a helper.
+A second reading found the three tests that this review adapted in `lastresort_test.go` as strict as before, but for two points: `TestAStepIsChargedToTheEndpointThatItRead` had stopped requiring that the liar's own budget is charged, which is restored, and `TestDutiesHaveACommonBudgetAndThenOneForEachEndpoint` now expects one refusal before the last resort pays, rightly, since paying at once was [C20](bug-C20-sending-alone-was-pinned.md).
 
 ## Storage and healing
 

@@ -139,9 +139,9 @@ func TestAStepIsChargedToTheEndpointThatItRead(t *testing.T) {
 		})
 		treasury, sender := dutySenderAt(t, chain, liar, chain.RPC)
 		treasury.book.enter(dutiesBudget, spending{Gas: defaultDailyGas})
-		asked, honest := sender.lastResort.payer, onTheWordOf(2, 1)
+		asked, lying, honest := sender.lastResort.payer, onTheWordOf(1, 2), onTheWordOf(2, 1)
 		if !liarIsPayers {
-			asked, honest = sender.lastResort.source, onTheWordOf(1, 2)
+			asked, lying, honest = sender.lastResort.source, honest, lying
 		}
 		for paid := 0; paid < 8; {
 			ctx, end := step(t.Context(), sender)
@@ -155,6 +155,7 @@ func TestAStepIsChargedToTheEndpointThatItRead(t *testing.T) {
 			}
 			end()
 		}
+		require.Positive(t, treasury.book.spent(dutiesBudget+onTheWordOf(1, 1))+treasury.book.spent(dutiesBudget+lying))
 		require.Zero(t, treasury.book.spent(dutiesBudget+honest))
 		require.Zero(t, treasury.book.spent(dutiesBudget+onTheWordOf(2, 2)))
 	}

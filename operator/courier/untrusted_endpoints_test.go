@@ -2,17 +2,26 @@ package courier
 
 import (
 	"bytes"
+	"context"
+	"encoding/hex"
 	"encoding/json"
 	"fmt"
 	"io"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"strconv"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	cmtjson "github.com/cometbft/cometbft/libs/json"
+	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
+	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	cmttypes "github.com/cometbft/cometbft/types"
+	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
@@ -21,6 +30,8 @@ import (
 
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/ibcclient/ibcclienttest"
+	"example.org/changeover/internal/knownbug"
+	providertypes "example.org/changeover/x/changeover/provider/types"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -196,4 +207,106 @@ func TestEvidenceThatNamesAnImpossibleChainCausesNoPanic(t *testing.T) {
 		return
 	}
 	require.NotPanics(t, func() { _, _ = ibcclient.Hop{From: set.trustedAt(4, oneThird).trust, To: forged}.Header() }) // as infraction.attack does
+}
+
+// The first endpoint says of every block that it holds no evidence. These chains lack the module, so both endpoints supply a history.
+func TestALyingEndpointCannotHideEvidence(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "C24") {
+		return
+	}
+	chain := ibcclienttest.Start(t, "alder-1")
+	handoff, err := chain.LightBlock(t.Context(), chain.SwapValidators())
+	require.NoError(t, err)
+	chain.DoubleVote()
+	terms, err := codectypes.NewAnyWithValue(&providertypes.Terms{ConsumerId: "0"})
+	require.NoError(t, err)
+	history, err := (&types.QueryHistoryResponse{Changeovers: []types.Changeover{
+		{Plan: types.Plan{Source: terms}, Phase: types.PhaseSwitched, HandoffHeight: handoff.Height},
+	}}).Marshal()
+	require.NoError(t, err)
+	withHistory := func(q *question) any {
+		if q.Params["path"] == "/changeover.v1.Query/History" {
+			return queryResult(history)
+		}
+		return nil
+	}
+	honest := inFrontOf(t, chain.RPC, withHistory)
+	liar := inFrontOf(t, chain.RPC, func(q *question) any {
+		if q.Method != "blockchain" {
+			return withHistory(q)
+		}
+		first, _ := strconv.ParseInt(fmt.Sprint(q.Params["minHeight"]), 10, 64)
+		last, _ := strconv.ParseInt(fmt.Sprint(q.Params["maxHeight"]), 10, 64)
+		result, err := ibcclient.Call(t.Context(), chain.Chain, func(ctx context.Context, rpc *rpchttp.HTTP) (*coretypes.ResultBlockchainInfo, error) {
+			return rpc.BlockchainInfo(ctx, first, last)
+		})
+		if err != nil {
+			return nil
+		}
+		for _, meta := range result.BlockMetas {
+			meta.Header.EvidenceHash = noEvidence
+		}
+		text, _ := cmtjson.Marshal(result)
+		return json.RawMessage(text)
+	})
+
+	found := func(rpc ...string) int {
+		followed, err := ibcclient.Dial(chain.ID(), rpc...)
+		require.NoError(t, err)
+		w := newEvidenceWatcher(&host{chain: followed}, &host{chain: chain.Chain}, nil, &statusBoard{log: slog.New(slog.DiscardHandler)})
+		for range 2 * len(rpc) { // each endpoint has two turns
+			tip, err := chain.LightBlock(t.Context(), chain.WaitBlocks(2)-1)
+			require.NoError(t, err)
+			require.NoError(t, w.scan(t.Context(), view{tip: tip, handoffs: []*cmttypes.LightBlock{handoff}}))
+			followed.Rotate()
+		}
+		return len(w.infractions)
+	}
+	require.Equal(t, 1, found(honest, liar), "with the honest endpoint first")
+	require.Equal(t, 1, found(liar, honest), "the double vote was never found, though the honest endpoint was asked since")
+}
+
+// The liar calls a plain transfer too dear, once, and then gives no more answers.
+func TestALyingEndpointCannotHaveASenderShunned(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "C25") {
+		return
+	}
+	p := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
+	channel, err := p.Link.OpenTransfer(t.Context())
+	require.NoError(t, err)
+	dear, err := (&txtypes.SimulateResponse{GasInfo: &sdk.GasInfo{GasUsed: 5_000_000}, Result: &sdk.Result{}}).Marshal()
+	require.NoError(t, err)
+	var lied atomic.Bool
+	liar := inFrontOf(t, p.B.RPC, func(q *question) any {
+		data, _ := q.Params["data"].(string)
+		switch {
+		case lied.Load():
+			return "gone"
+		case strings.Contains(strings.ToLower(data), hex.EncodeToString([]byte("MsgRecvPacket"))):
+			lied.Store(true)
+			return queryResult(dear)
+		}
+		return nil
+	})
+	honest := inFrontOf(t, p.B.RPC, func(*question) any {
+		if !lied.Load() {
+			return "away" // so that the liar is sure to be asked
+		}
+		return nil
+	})
+	alice, bob := p.A.NewAccount(), p.A.NewAccount()
+	arrived := func(from *ibcclient.Account) func() bool {
+		return func() bool { return p.B.Balance(from.Address(), ibcclienttest.Voucher(channel.B)) == 1 }
+	}
+
+	transfer(t, alice, channel.A, 1, time.Hour)
+	cfg := rescueConfig(t, p, fundedKey)
+	cfg.Links[0].RPC = []string{liar, honest}
+	start(t, cfg)
+	require.Eventually(t, lied.Load, ibcclienttest.Patience, tick)
+	transfer(t, bob, channel.A, 1, time.Hour)
+	require.Eventually(t, arrived(bob), ibcclienttest.Patience, tick, "the honest endpoint serves another sender")
+	require.Eventually(t, arrived(alice), 15*time.Second, tick, "the packet that the liar called dear was never carried")
 }
