@@ -261,6 +261,8 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [G19. A restart let a remote signer on a new machine vote without its lock](bug-G19-false-adoption.md)
 - [G20. A new set that started at L never voted, if a stock node joined its sentries](bug-G20-held-sentries.md)
 - [G21. Every override gave up the key's lock](bug-G21-override-drops-lock.md)
+- [G22. A key that forgot, voted and left could be missed in the count of a third](bug-G22-forgot-and-left.md)
+- [G23. Two keys that are locked on different blocks can stall a quorum](bug-G23-two-locks.md)
 - [T1. Healing threw away a validator's lock](bug-T1-lost-lock.md)
 - [T2. A kill within a commit left stock IAVL unusable](bug-T2-half-a-commit.md)
 - [T3. A torn write was taken for damage](bug-T3-torn-writes.md)

@@ -6,7 +6,8 @@ One validator was wiped, and it alone had been locked. Or two had fetched their 
 Over two-thirds prevoted for such a block, and logged its parts. A validator that did, and sees a prevote for it in a round where it was not proposed, now reads it from its log and proposes it at its next turn.
 No lock is given up, and no message is new. `TestAWipedValidatorThatAloneIsLockedDoesNotStallAQuorum` and `TestValidatorsThatMendTheirDataProposeTheBlockThatTheyAreLockedOn` failed before, and pass.
 
-**Cost.** The guard writes two fields of CometBFT's round state, from within consensus's call to the signer. Before such a turn it reads up to eight files of the log.
+**Cost.** The guard writes two fields of CometBFT's round state, from within consensus's call to the signer. Before such a turn it reads the log back as far as the block.
+At first it read only eight files, which a few rounds of large blocks can fill (`TestABlockIsFoundInTheLogHoweverMuchCameAfterIt`).
 
 **Still open.** If every running validator that prevoted for the block has lost its log, only an absent one has it, and may have committed it. Any other block could then be a fork, so the chain waits
-(`TestAStallEndsThoughNoRunningNodeHasTheLockedBlock`, marked as expected to fail). By reading, it also waits if another key that it needs is locked on an earlier block, and the prevotes that would release that are lost.
+(`TestAStallEndsThoughNoRunningNodeHasTheLockedBlock`, marked as expected to fail). It also waits if [another key that it needs is locked on an earlier block](bug-G23-two-locks.md).

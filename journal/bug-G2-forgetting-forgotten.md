@@ -10,4 +10,4 @@ had forgotten at that very height. That stays true however old the recording, so
 
 **Cost.** When a second validator brings those who forgot to a third, the first falls silent too. A remote signer that has lost its whole machine [waits, in a stall, for an override](bug-G18-no-warrant.md).
 
-**What the count can still miss,** by reading: a key that voted after it forgot and is then away, if every node that heard it has restarted, or if its last call was made while it was syncing again. It takes a third that have lost their locks at one height.
+The count could still miss [a key that voted after it forgot, and then left](bug-G22-forgot-and-left.md).

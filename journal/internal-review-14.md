@@ -62,7 +62,7 @@ Only Larkspur installs `Ordinary`, and a test on real nodes now checks that it h
 - The hold for a third stalled for good a new set that started at L behind sentries which a stock node joined: [G20](bug-G20-held-sentries.md).
 - Every override gave up the key's lock: [G21](bug-G21-override-drops-lock.md).
 
-**Broke, and is open.** G2's fix makes one remote signer that has lost its machine wait for an override: [G18](bug-G18-no-warrant.md). And its count [can still miss a key](bug-G2-forgetting-forgotten.md).
+**Broke, and is open.** G2's fix makes one remote signer that has lost its machine wait for an override: [G18](bug-G18-no-warrant.md). And its count [can still miss a key](bug-G22-forgot-and-left.md).
 
 **Held,** by reading, beside CometBFT 0.38's state machine. The guard releases a lock on just the quorums that consensus would, and a precommit for nil never erases one. A kill between a signature and the lock's write
 leaves the precommit in the sign state and its backup. The guard's own precommit for nil only makes the signer refuse a later one. Neither an equivocator's votes nor the node's own late one get past the hold.
@@ -70,6 +70,11 @@ A stranger's bytes that the log's mending takes for records can at worst cost th
 
 **The tests.** The given ones assert what they did. `TestAStrangerCannotDelayAVote` is as strict for all that a stranger can replay, but a validator's own word that it forgot at this height, which must count.
 The log's test now demands that every other record is kept, where it demanded that the whole log be refused. The audit's wider excuse is just the stall that the hold now causes.
+
+**A second look, at those mends.** By reading, G17's write to the round state is made under consensus's own lock, and changes only what is proposed: every prevote still passes the guard's lock, and the next height clears it.
+Its two tests passed with the race detector. Two fast nodes with damaged states proposed their block again, in two trials of two. Twelve copies of the wiped validator's test, at once on four cores with the race detector,
+resumed in 19 to 39 s, always at the first turn of the validator that had the block: the order of proposers sets the time. The search of the log stopped too soon, and [G22](bug-G22-forgot-and-left.md) is mostly mended.
+[G23](bug-G23-two-locks.md) is open. G19, G20 and G21 held, by reading.
 
 ## Couriers and the operator's tool
 

@@ -38,6 +38,8 @@ type call struct {
 	from address // Key's
 }
 
+func (c call) forgotAt(height int64) bool { return c.Says&forgot != 0 && c.Height == height }
+
 // authority ranks a validator's own key above any warrant, and a later warrant above an earlier one.
 func (c call) authority() int64 {
 	if c.Warrant == nil {

@@ -79,13 +79,18 @@ func (n *node) startDelayed(proposalTime time.Duration, delays delay) {
 func fourEquals(t *testing.T) (a, b, c, d *node) {
 	n := newNetwork(t, true, 1, 1, 1, 1)
 	n.backups = true
+	i := n.proposer(0)
+	return n.nodes[i], n.nodes[(i+1)%4], n.nodes[(i+2)%4], n.nodes[(i+3)%4]
+}
+
+// proposer is the index of the node whose turn a round of the contested height is, among equals.
+func (n *network) proposer(round int32) int {
 	var validators []*types.Validator
 	for _, v := range n.nodes {
 		validators = append(validators, types.NewValidator(v.key.PubKey(), 1))
 	}
-	proposer := types.NewValidatorSet(validators).CopyIncrementProposerPriority(contested - 1).Proposer
-	i := slices.IndexFunc(n.nodes, func(v *node) bool { return v.key.PubKey().Equals(proposer.PubKey) })
-	return n.nodes[i], n.nodes[(i+1)%4], n.nodes[(i+2)%4], n.nodes[(i+3)%4]
+	proposer := types.NewValidatorSet(validators).CopyIncrementProposerPriority(contested - 1 + round).Proposer
+	return slices.IndexFunc(n.nodes, func(v *node) bool { return v.key.PubKey().Equals(proposer.PubKey) })
 }
 
 // nothingFrom delays proposals, parts, and the votes of some validators.
@@ -226,6 +231,40 @@ func TestAStallEndsThoughNoRunningNodeHasTheLockedBlock(t *testing.T) {
 		start(b, c, d)
 		requireResumesWith(t, saved, d)
 	})
+}
+
+// c alone locks in the first round, and b alone in the second, on another block. Then a is gone,
+// and b is wiped, and with it a's second prevote, without which c is not released.
+func TestTwoKeysLockedOnDifferentBlocksDoNotStallAQuorum(t *testing.T) {
+	if knownbug.Open(t, "G23") {
+		return
+	}
+	a, b, c, d := fourEquals(t)
+	if c == c.nodes[c.proposer(1)] {
+		b, c = c, b
+	}
+	var prompt, secondRound atomic.Bool
+	from := func(voter *node, round int32, vote *cmtproto.Vote) bool {
+		return vote != nil && vote.Round == round && nothingFrom(voter)(vote)
+	}
+	a.startDelayed(8*time.Second, func(vote *cmtproto.Vote) bool { return from(c, 0, vote) || vote != nil && vote.Round > 0 })
+	b.startDelayed(8*time.Second, func(vote *cmtproto.Vote) bool {
+		return from(c, 0, vote) || vote != nil && vote.Round == 1 && vote.Type == cmtproto.PrecommitType
+	})
+	c.startDelayed(3*time.Second, func(vote *cmtproto.Vote) bool { return !prompt.Load() && from(a, 1, vote) })
+	d.startDelayed(time.Second, func(vote *cmtproto.Vote) bool {
+		if vote.GetType() == cmtproto.PrecommitType {
+			secondRound.Store(true)
+		}
+		return !prompt.Load() && (vote == nil && !secondRound.Load() || from(c, 0, vote) || from(a, 1, vote))
+	})
+	c.awaitSigned(2, 2)
+	d.awaitSigned(2, 2)
+	stop(a, b)
+	prompt.Store(true)
+	b.wipe()
+	start(b)
+	require.Eventually(t, func() bool { return d.height() >= contested }, stallLimit, poll, "three of four are up: %v", doubts{d.network})
 }
 
 // One validator of four is gone. Another had prevoted when it lost power, and no other has heard that.

@@ -69,6 +69,7 @@ type policy struct {
 	hasSeeds      bool
 	voice         voice
 	rollCallTable rollCallTable
+	forgetful     forgetful
 	witness       witness
 	met           map[string]int // the tick at which each peer first spoke
 
@@ -119,7 +120,7 @@ func newPolicy(cfg Config, pub crypto.PubKey) (*policy, error) {
 	return &policy{
 		address: addressOf(pub), neighbours: cfg.Neighbours, hasSeeds: cfg.HasSeeds, remembered: cfg.LastSigned, adopting: cfg.Adopting,
 		voice:         voice{chainID: cfg.ChainID, self: self, pub: pub, key: cfg.CallKey},
-		rollCallTable: rollCallTable{}, met: map[string]int{},
+		rollCallTable: rollCallTable{}, forgetful: forgetful{}, met: map[string]int{},
 		witness: witness{seenSignatures: newSeenSignatures(cfg.ChainID), proven: map[address]testimony{}},
 		why:     errCatchingUp,
 	}, err
@@ -299,7 +300,7 @@ func (j *policy) presentPower(v view) int64 {
 func (j *policy) forgetfulPower(v view) int64 {
 	callers := j.rollCallTable.who(forgot, v.Started, j.age)
 	return powerOf(v, func(a address) bool {
-		return a == j.address || callers[a].Says != 0 || j.rollCallTable[a].forgotAt(v.Height)
+		return a == j.address || callers[a].Says != 0 || j.hasForgotten(a)
 	})
 }
 

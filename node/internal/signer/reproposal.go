@@ -18,9 +18,6 @@ import (
 // that needs it would stall. But over two-thirds prevoted for that block, and their consensus logs have it. So whoever did
 // proposes it again. That is safe whatever the reason for the prevote, since a proposer may offer any valid block.
 
-// logsToSearch is how many of the log's newest files, of some 10 MB each, are read for a block.
-const logsToSearch = 8
-
 // repropose has consensus propose such a block, if it is this validator's turn next and it has none that a quorum has prevoted for.
 // It writes to consensus's state, so it may be called only while consensus waits for the precommit that ends a round.
 func repropose(state *cstypes.RoundState, self types.Address, logFile string) {
@@ -55,12 +52,12 @@ func strandedBlock(state *cstypes.RoundState, self types.Address) (types.BlockID
 	return types.BlockID{}, false
 }
 
-// blockFromLog returns nothing unless the log has the whole block.
+// blockFromLog returns nothing unless the log has the whole block. It reads the newest files first, and stops when it has that.
 func blockFromLog(logFile string, height int64, id types.BlockID) (*types.Block, *types.PartSet) {
 	older, _ := filepath.Glob(logFile + ".[0-9]*")
 	slices.SortFunc(older, func(a, b string) int { return cmp.Or(cmp.Compare(len(b), len(a)), cmp.Compare(b, a)) })
 	parts := types.NewPartSetFromHeader(id.PartSetHeader)
-	for _, file := range append([]string{logFile}, older[:min(len(older), logsToSearch-1)]...) {
+	for _, file := range append([]string{logFile}, older...) {
 		if addLoggedParts(parts, file, height); !parts.IsComplete() {
 			continue
 		}

@@ -51,8 +51,6 @@ func (e entry) replacedBy(c call, tick int) entry {
 	return e
 }
 
-func (e entry) forgotAt(height int64) bool { return e.Says&forgot != 0 && e.Height == height }
-
 func (e entry) lapsed(tick int) bool { return tick >= e.heardAt+callTicks }
 
 // hear takes the calls that are new, of the validators that it may.
