@@ -1,0 +1,45 @@
+package docs_test
+
+import (
+	"io/fs"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+var (
+	knownIssue = regexp.MustCompile(`(?m)^\| \[?([A-Z]\d+)\b`)
+	knownBug   = regexp.MustCompile(`knownbug\.Open\(t, "(\w+)"\)`)
+)
+
+func TestTheKnownIssuesAreTheBugsWhoseTestsAreExpectedToFail(t *testing.T) {
+	tree := os.DirFS("..")
+	_, issues, _ := strings.Cut(prose(t, tree, "README.md"), "\n## Known issues\n")
+	issues, _, _ = strings.Cut(issues, "\n## ")
+
+	var tests strings.Builder
+	require.NoError(t, fs.WalkDir(tree, ".", func(name string, entry fs.DirEntry, err error) error {
+		if err == nil && slices.Contains(notOurs, entry.Name()) {
+			return fs.SkipDir
+		}
+		if err != nil || !strings.HasSuffix(name, "_test.go") {
+			return err
+		}
+		text, err := fs.ReadFile(tree, name)
+		tests.Write(text)
+		return err
+	}))
+	require.Equal(t, idsIn(tests.String(), knownBug), idsIn(issues, knownIssue))
+}
+
+func idsIn(text string, pattern *regexp.Regexp) (ids []string) {
+	for _, match := range pattern.FindAllStringSubmatch(text, -1) {
+		ids = append(ids, match[1])
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}
