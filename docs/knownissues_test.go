@@ -13,7 +13,7 @@ import (
 
 var (
 	knownIssue = regexp.MustCompile(`(?m)^\| \[?([A-Z]\d+)\b`)
-	knownBug   = regexp.MustCompile(`knownbug\.Open\(t, "(\w+)"\)`)
+	knownBug   = regexp.MustCompile(`knownbug\.Open\w*\(t, "(\w+)"`)
 )
 
 func TestTheKnownIssuesAreTheBugsWhoseTestsAreExpectedToFail(t *testing.T) {

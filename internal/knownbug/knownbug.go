@@ -19,8 +19,8 @@ const (
 	// report names a file that gets a line for each marked test, since `go test` shows nothing of those that pass.
 	report = "KNOWN_BUGS_REPORT"
 
-	// limit is how long a marked test may run. Many of them fail by waiting.
-	limit = 3 * time.Minute
+	// usualLimit is how long a marked test may run. Many of them fail by waiting.
+	usualLimit = 3 * time.Minute
 )
 
 // Open says that the test shows a bug that the README lists under this id. It comes first in the test:
@@ -33,10 +33,16 @@ const (
 // It says how that ended, and never fails: a test that shows its bug only most of the time must not make CI flaky.
 func Open(t *testing.T, id string) bool {
 	t.Helper()
+	return OpenFor(t, id, usualLimit)
+}
+
+// OpenFor is [Open] for a test that would need longer to pass.
+func OpenFor(t *testing.T, id string, limit time.Duration) bool {
+	t.Helper()
 	if os.Getenv(inEarnest) != "" {
 		return false
 	}
-	output, outcome := runApart(t)
+	output, outcome := runApart(t, limit)
 	line := fmt.Sprintf("known bug %s: %s %s", id, t.Name(), outcome)
 	t.Logf("%s\n%s", line, indent(output))
 	if path := os.Getenv(report); path != "" {
@@ -47,8 +53,7 @@ func Open(t *testing.T, id string) bool {
 	return true
 }
 
-func runApart(t *testing.T) (output []byte, outcome string) {
-	allowed := limit
+func runApart(t *testing.T, allowed time.Duration) (output []byte, outcome string) {
 	if deadline, ok := t.Deadline(); ok {
 		allowed = min(allowed, time.Until(deadline)/2) // the package's other tests need the rest
 	}
