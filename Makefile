@@ -40,8 +40,9 @@ demo: build
 
 test: unit e2e
 
+# The tests of package node run real nodes, a few at a time, and on a laptop outlast the ten minutes that Go allows.
 unit:
-	@$(call each,go test ./...)
+	@$(call each,go test -timeout 60m ./...)
 
 # A network wants about four cores.
 NETWORKS ?= $(shell n=$$(($$(getconf _NPROCESSORS_ONLN) / 4)); echo $$((n < 1 ? 1 : n > 4 ? 4 : n)))
