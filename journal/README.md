@@ -27,6 +27,8 @@ tried and dropped in that stretch, so their figures cannot be measured again. Th
 
 ## Known and still open
 
+The bugs that are open are in [the README](../README.md#known-issues), each with a test. What follows is the limits around them, and what has not been tried.
+
 **Other people's chains.** [Adopting](../docs/adopting.md#what-is-not-supported) has the details of the first three.
 
 - No public chain's own application has been run, nor any fork of the SDK, nor Skip's fee market, oracle or lanes.
@@ -66,7 +68,6 @@ tried and dropped in that stretch, so their figures cannot be measured again. Th
 
 **Safety, at the edges.** [What you are trusting](../docs/trust.md#what-nobody-can-promise) has what no design could mend.
 
-- `fastexec.Ordinary` passes over the application's whole ante handler, and [nothing checks that it is the SDK's own](internal-review-10.md#what-is-left).
 - A new validator tells its own clients of the old set's last block [before any other has it](bug-K6-one-new-validator.md).
 - If the only running node that saw a block decided loses its `config` folder's copy of the commit along with its data, [the chain may wait](signing-guard.md#a-block-that-only-the-wiped-node-knew-to-be-decided) for another that saw it.
 - Behind stock sentries [the signing guard is weaker](signed-roll-call.md#limits), and a stall may need an operator.
@@ -235,6 +236,7 @@ tried and dropped in that stretch, so their figures cannot be measured again. Th
 - [A hundred handoffs](a-hundred-handoffs.md)
 - [Ten times the state, the rate and the links, on paper](ten-times.md)
 - [Fitting on one machine](fitting-on-one-machine.md)
+- [What the fixes cost](what-the-fixes-cost.md)
 
 ## Bugs
 
@@ -407,6 +409,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [K2. A block that was never indexed was lost once its state was pruned](bug-K2-unindexed-and-pruned.md)
 - [K3. Nothing was carried over a connection with a delay](bug-K3-a-connection-with-a-delay.md)
 - [K4. The doctor passed a gas price that a link would refuse](bug-K4-the-doctors-blind-spots.md)
+- [K5. Standard nodes that are short of cores starve senders and relayers (open)](bug-K5-few-cores.md)
 - [K6. The old set committed L once a single new validator had it](bug-K6-one-new-validator.md)
 - [K7. A set that was restored whole, and cut off, forked](bug-K7-restored-whole.md)
 - [K8. Behind stock nodes, a stall can need an operator](bug-K8-stock-sentries.md)
@@ -416,3 +419,4 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [K12. Nothing checked that `Ordinary.Install` comes last](bug-K12-ordinary-last.md)
 - [K13. Hermes alone left acknowledgements undelivered](bug-K13-hermes-alone.md)
 - [K14. Tests had been made milder](bug-K14-milder-tests.md)
+- [K15. A great backlog can outlast the drain (open)](bug-K15-backlog.md)

@@ -1,0 +1,20 @@
+# What the fixes cost
+
+Each [bug's entry](README.md#bugs) has what its own fix cost. This is their sum in a run with no faults: cd80966 against c0eb883, alternately and three times each, on one machine of 32 cores that ran nothing else.
+
+```
+bin/changeover rehearse lab/scenarios/demo.toml --out OUT --set chain.node=KIND --set load.rate=RATE \
+  --set load.cross_chain=0.01 --set load.before=10s --set load.after=15s --set chain.accounts=50000
+```
+
+| Nodes, and payments offered a second | Code | Slowest payment from the switch on, in seconds | Saved a second, around the switch |
+|---|---|---|---|
+| Fast, 1,500 | cd80966 | 1.33, 1.03, 1.09 | 1,482, 1,478, 1,480 |
+| | c0eb883 | 1.06, 1.07, 1.05 | 1,473, 1,486, 1,476 |
+| Standard, 800 | cd80966 | 15.5, 14.9, 33.8 | 751, 717, 677 |
+| | c0eb883 | 13.3, 4.2, 10.0 | 745, 788, 776 |
+
+All twelve passed their audits, with no payment refused or lost. **No cost shows at these rates.** Nor is the standard nodes' gain to be believed: they were near their limit, and the old code's runs happened to wait
+longer for the host's processors. The highest rate that either kind can hold was not measured, nor was a wide area, where the hold at L now waits for more receipts.
+
+The larger cost is in availability under faults. A node in doubt refuses to speak of the latest state, and a validator that may have lost a lock waits. [The changelog](../CHANGELOG.md#unreleased) lists those.
