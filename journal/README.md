@@ -34,7 +34,6 @@ The bugs that are open are in [the README](../README.md#known-issues), each with
 - No public chain's own application has been run, nor any fork of the SDK, nor Skip's fee market, oracle or lanes.
 - An EVM would fail its transactions after the switch, because it looks the proposer up in staking, and the checks catch that only if they are given its transactions to send. A wrapped distribution, slashing or evidence module is refused.
 - The code needs Cosmos SDK 0.53, and does not compile against 0.54.
-- **`make wasmd-test` failed at 137d21c.** A node's log had a recovered panic, by which CometBFT drops a peer for an "unsolicited BlockResponse", and the test allows none. The cause has not been traced.
 - [Snapshot extensions](snapshot-extensions.md#what-is-left) come only from listed peers, and are checked only as well as their own code checks them. Every start reads them all, and every catch-up by changesets restores them all.
 - No wasm or proof-based client has been run, only [the crates inside them](clients-beyond-couriers.md#what-is-left). The doctor cannot see when such a client expires, nor how far a proof-based one has come.
 - The conformance test calls no snapshot extension. [The eighth review](internal-review-8.md#what-is-left) has the rest.
@@ -322,6 +321,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [V10. A delay that never varied was taken for a clock that is ahead](bug-V10-steady-delay.md)
 - [V11. A slow clock hides a steady delay](bug-V11-slow-clock-and-delay.md)
 - [V12. A block was overdue by the node's own setting, and not by the chain's pace](bug-V12-the-nodes-own-pause.md)
+- [V13. Payments wait over 60 s behind full mempools, on standard nodes (open)](bug-V13-full-mempools.md)
 - [F1. Two transactions that shared eight bytes of hash filled the mempool](bug-F1-namesakes.md)
 - [F2. Two transactions halted a chain whose `ProcessProposal` runs the ante handler](bug-F2-two-classes.md)
 - [F3. One large transaction made a new home's peers hang up on it](bug-F3-large-transaction.md)

@@ -25,7 +25,7 @@ What was added to a file since its last sync is kept, dropped, cut at a page, ze
 | 1633a09 | 3008 to 3011, 0 and 3 | Passed |
 | 82c23cf, d81fc36 | 0 and 3 | Passed on each |
 
-That is 23 seeds besides the two, and not yet the 50 of `make power`. Every wallet had paid again 5 to 39 s after the power came back, with up to six networks on five cores.
+That is 23 seeds besides the two. Later, at c0eb883, 50 fresh seeds of 50 passed (337479810 to 337479859). Every wallet had paid again 5 to 39 s after the power came back, with up to six networks on five cores.
 
 ## From outside
 
@@ -110,3 +110,5 @@ Numbers are those of [the promises](../docs/reference/promises.md). "Held" means
 | **Held on the final code, by the audit alone** | 1.10, 2.2, 2.5, 2.6, 2.9, 3.7, 4.4 to 4.7, 5.1 to 5.5, 6.1 to 6.4, 6.7 and 6.9 |
 | **Held, but only before the last fixes** | Through losses of power: 1.3, 1.7, 6.1, 6.6 and 6.8; 1.10, as far as blocks' evidence shows; a set resumes with no operator, and its keys sign again; heartbeats and roll calls with remote signers. Shared validators and stock sentries. One lying RPC server of three costs only time. A node that pruning left behind comes back by itself. Abuse of gRPC and REST, at cd80966 alone. |
 | **Not checked** | The full size and rate. 2.8 at 5,000 blocks behind. Couriers that lie. RPC servers that sign a false chain, or lie to an archive. Slow blocks, and nodes that find each other by seeds alone. A loss of power while a node fetches its state. Full disks, `convert-store`, the limits on memory and uploads, and hardware signers. The module's rules on cancelling, holding, punishing, paying and leaving. Couriers' budgets, the tools, the guides and other relayers. |
+
+The failure of `full-mempools` is now [V13](bug-V13-full-mempools.md). Three more runs of each commit showed that it came with the fixes.

@@ -17,4 +17,4 @@ bin/changeover rehearse lab/scenarios/demo.toml --out OUT --set chain.node=KIND 
 All twelve passed their audits, with no payment refused or lost. **No cost shows at these rates.** Nor is the standard nodes' gain to be believed: they were near their limit, and the old code's runs happened to wait
 longer for the host's processors. The highest rate that either kind can hold was not measured, nor was a wide area, where the hold at L now waits for more receipts.
 
-The larger cost is in availability under faults. A node in doubt refuses to speak of the latest state, and a validator that may have lost a lock waits. [The changelog](../CHANGELOG.md#unreleased) lists those.
+The larger cost is in availability under faults. In one overloaded scenario, [the slowest payment now waits twice as long](bug-V13-full-mempools.md). A node in doubt refuses to speak of the latest state, and a validator that may have lost a lock waits. [The changelog](../CHANGELOG.md#unreleased) lists those.

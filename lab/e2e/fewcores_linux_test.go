@@ -31,6 +31,14 @@ func TestALateRelayerOnFewCoresSettlesAGreatBacklog(t *testing.T) {
 	require.Zero(t, rehearseOn(t, 7, "../scenarios/backlog.toml"))
 }
 
+func TestStandardNodesOnFewCoresKeepNoPaymentWaitingBehindFullMempools(t *testing.T) {
+	if knownbug.OpenFor(t, "V13", 15*time.Minute) {
+		return
+	}
+	t.Setenv("LARKSPURD_MEMPOOL_SIZE", "600")
+	require.Zero(t, rehearseOn(t, 5, "testdata/full-mempools.toml", "--set", "chain.node=standard"))
+}
+
 // rehearseOn keeps a whole rehearsal to so many of the cores that the test has, and returns its exit code.
 func rehearseOn(t *testing.T, cores int, args ...string) int {
 	t.Helper()
