@@ -13,4 +13,4 @@
 
 **Fix.** None has been tried. Nothing was undone, since the fix at fault is not known, and both suspects mend worse bugs.
 
-**Test.** `TestStandardNodesOnFewCoresKeepNoPaymentWaitingBehindFullMempools`, in `lab/e2e` under the tag `slow`, runs that scenario without the outside checker's own load. It is not part of CI.
+**Test.** `TestStandardNodesOnFewCoresKeepNoPaymentWaitingBehindFullMempools`, in `lab/e2e` under the tag `slow`, runs that scenario at 100 payments a second, which stands in for the outside checker's own load. Run so by hand, it failed 4.1 with a wait of 151 s. At the scenario's own 70, with no checker, it passed. It is not part of CI.

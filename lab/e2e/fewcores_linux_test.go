@@ -36,7 +36,7 @@ func TestStandardNodesOnFewCoresKeepNoPaymentWaitingBehindFullMempools(t *testin
 		return
 	}
 	t.Setenv("LARKSPURD_MEMPOOL_SIZE", "600")
-	require.Zero(t, rehearseOn(t, 5, "testdata/full-mempools.toml", "--set", "chain.node=standard"))
+	require.Zero(t, rehearseOn(t, 5, "testdata/full-mempools.toml", "--set", "chain.node=standard", "--set", "load.rate=100"))
 }
 
 // rehearseOn keeps a whole rehearsal to so many of the cores that the test has, and returns its exit code.
