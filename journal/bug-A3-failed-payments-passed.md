@@ -11,6 +11,7 @@ Only a delivery counts for 2.9 and for a link's time to recover, and a rejected 
 **Tests.** `TestARehearsalFailsAChainOnWhichNoPaymentSucceedsAfterTheSwitch`, on that daemon, and those in `lab/audit/success_test.go`.
 
 **A hole.** An internal review found that one success after L was enough for a team's message to pass, as it would have where the sets overlap and some proposers are still in staking.
-A type that never failed up to L, and then fails too often for chance, now fails 4.1 too. One that also failed before L is still only listed, unless it never succeeds again.
+A second found that one failure before L was then enough. A type that fails more often after L than chance explains now fails 4.1, whatever it did before.
+The test's row `once, and then nearly always` failed before that.
 
 **Cost.** A team's own `MsgSend` cannot be told from the load's, so it must not fail. Nor may the team's chain turn away the load's transfers, as a limit on their rate might.

@@ -165,3 +165,11 @@ The stricter checks raised no false alarm in a rehearsal of 21 processes on two 
 
 **The changed tests.** The given ones assert what they did. "It is slowed" now asks for more. Three doctorings trip a second check, which they truly break, and `editResults` edits every copy so that a doctoring breaks only what it means to.
 The excuse at L was widened with K6, and is still tested on both sides of a third. Of the six tests that had been made milder, [four are as strict as the promises, and two are not](bug-K14-milder-tests.md).
+
+## The audit and the module, once more
+
+**Attacked.** The reviewers' own mends of A1, U4 and A3 in the laboratory, and of M1, M3, M6 and M13 in the module.
+
+**Broke, and was mended.** A team's message that failed once before L, and nine times in ten after it, passed the audit (A3).
+
+**Held,** by reading: the others. Tried on paper were a hold that ends in the upgrade's first block, or is exported; the longest `shed_after`, which overflows nothing; precommits of a retired set that still has some seats; and a link in the place of a file that a run writes.

@@ -55,9 +55,9 @@ func (a *auditor) ownMessageStillWorks(message string, payments []*history.Payme
 		succeeded, failed := count(leg.Handoff.Height, leg.Until)
 		after := succeeded + failed
 		ceased := succeeded == 0 && failed >= telling
-		// This is the chance that failures which have nothing to do with L would all fall after it.
-		began := failedBefore == 0 && math.Pow(float64(after)/float64(before+after), float64(failed)) < unlikely
-		if before > 0 && (ceased || began) {
+		all := before + failedBefore + after
+		worsened := chanceOfAtLeast(failed, failedBefore+failed, after, all) < unlikely
+		if before > 0 && (ceased || worsened) {
 			a.failf("%s succeeded up to L = %d, and %d of %d failed after it", message, leg.Handoff.Height, failed, after)
 			return
 		}
@@ -65,6 +65,22 @@ func (a *auditor) ownMessageStillWorks(message string, payments []*history.Payme
 	if _, failed := count(0, a.Main.Tip()); failed > 0 {
 		a.caveatf("%d of %s failed in their block, and the audit cannot tell whether they should have.", failed, message)
 	}
+}
+
+// chanceOfAtLeast is how often so many of the failures would be among the later messages, if they fell on all messages alike.
+func chanceOfAtLeast(least, failures, later, all int) (chance float64) {
+	for k := least; k <= min(failures, later); k++ {
+		chance += math.Exp(logChoose(later, k) + logChoose(all-later, failures-k) - logChoose(all, failures))
+	}
+	return chance
+}
+
+func logChoose(n, k int) float64 {
+	logFactorial := func(n int) float64 {
+		log, _ := math.Lgamma(float64(n + 1))
+		return log
+	}
+	return logFactorial(n) - logFactorial(k) - logFactorial(n-k)
 }
 
 // couldNotBeSent reports whether IBC itself had to refuse a payment's packet: it was late, or its channel or client was dead.

@@ -44,11 +44,12 @@ func TestATeamsOwnMessageMayFailButNotBecauseOfTheHandoff(t *testing.T) {
 		fails  func(nth int, afterL bool) bool
 		broken bool
 	}{
-		"always after L":            {func(_ int, afterL bool) bool { return afterL }, true},
-		"at times, and only then":   {func(nth int, afterL bool) bool { return afterL && nth%2 == 0 }, true},
-		"at times, and then always": {func(nth int, afterL bool) bool { return afterL || nth%2 == 0 }, true},
-		"at times, all along":       {func(nth int, _ bool) bool { return nth%2 == 0 }, false},
-		"seldom, after L":           {func(nth int, afterL bool) bool { return afterL && nth%20 == 0 }, false},
+		"always after L":               {func(_ int, afterL bool) bool { return afterL }, true},
+		"at times, and only then":      {func(nth int, afterL bool) bool { return afterL && nth%2 == 0 }, true},
+		"at times, and then always":    {func(nth int, afterL bool) bool { return afterL || nth%2 == 0 }, true},
+		"once, and then nearly always": {func(nth int, afterL bool) bool { return nth == 0 || afterL && nth%10 != 0 }, true},
+		"at times, all along":          {func(nth int, _ bool) bool { return nth%2 == 0 }, false},
+		"seldom, after L":              {func(nth int, afterL bool) bool { return afterL && nth%20 == 0 }, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSpecimen(t)
