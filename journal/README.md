@@ -264,6 +264,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [G21. Every override gave up the key's lock](bug-G21-override-drops-lock.md)
 - [G22. A key that forgot, voted and left could be missed in the count of a third](bug-G22-forgot-and-left.md)
 - [G23. Two keys that are locked on different blocks can stall a quorum](bug-G23-two-locks.md)
+- [G24. After an override of a whole set, nobody proposes](bug-G24-nobody-proposes.md)
 - [T1. Healing threw away a validator's lock](bug-T1-lost-lock.md)
 - [T2. A kill within a commit left stock IAVL unusable](bug-T2-half-a-commit.md)
 - [T3. A torn write was taken for damage](bug-T3-torn-writes.md)
@@ -285,6 +286,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [T19. A node whose databases are links does not mend itself](bug-T19-linked-databases.md)
 - [T20. After a fetch across an upgrade, the supervisor is told too little](bug-T20-no-word-of-the-binary.md)
 - [T21. A chain that has not copied the guard for wasmvm is as exposed as before](bug-T21-unguarded-wasmvm.md)
+- [T26. `convert-store` cannot always be run again](bug-T26-half-converted.md)
 - [J1. RPC servers could put a joining node on a false chain](bug-J1-a-false-chain.md)
 - [J2. One answer from an RPC server ended a running validator](bug-J2-an-answer-that-panics.md)
 - [J3. One RPC server that was down kept a node from joining or mending](bug-J3-a-server-that-is-down.md)
