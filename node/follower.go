@@ -47,7 +47,6 @@ type follower struct {
 	cmt     *cmtnode.Node
 	archive *archive.Archive // nil if it is turned off
 	guard   *signer.Guard
-	signer  lastblock.Signer
 	// env reaches CometBFT's parts directly. Clients get them through gates.
 	env       *rpccore.Environment
 	parts     seam.Parts
@@ -207,8 +206,8 @@ func (f *follower) openParts() (err error) {
 		return err
 	}
 	f.custodian, _ = f.mempool.(seam.Custodian)
-	f.signer = f.readinessSigner()
-	f.held = lastblock.NewReactor(f.cmt.ConsensusReactor(), f.env.ConsensusState.(*consensus.State), f.cmt.BlockStore(), f.cmt.ProxyApp().Consensus(), f.signer, f.listed)
+	f.held = lastblock.NewReactor(f.cmt.ConsensusReactor(), f.env.ConsensusState.(*consensus.State), f.cmt.BlockStore(), f.cmt.ProxyApp().Consensus(),
+		lastblock.Signer{Address: f.env.PubKey.Address(), Key: f.guard.CallKey(), Guard: f.guard}, f.data.Path(), f.listed)
 	f.consensus = f.parts.Consensus(f.host(), f.held)
 	if f.indexes() {
 		f.index, err = f.parts.Index(f.host())

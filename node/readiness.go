@@ -12,7 +12,6 @@ import (
 	"github.com/cometbft/cometbft/privval"
 
 	"example.org/changeover/node/internal/heartbeat"
-	"example.org/changeover/node/internal/lastblock"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -21,7 +20,7 @@ func (f *follower) followValidatorStatus(ctx context.Context) {
 	validator := heartbeat.Validator{
 		ChainID: f.genesis.ChainID,
 		Address: f.env.PubKey.Address(),
-		Key:     f.signer.Key,
+		Key:     f.consensusKey(),
 		Query:   f.env.ProxyAppQuery.Query,
 		AppHash: f.app.appHash,
 		Backlog: func() bool { return recentTraffic(f.cmt.BlockStore()).fallsShortOf(f.mempool.Size()) },
@@ -30,9 +29,10 @@ func (f *follower) followValidatorStatus(ctx context.Context) {
 			return f.mempool.SubmitHeartbeat(tx)
 		},
 	}
-	if f.signer.Grant != nil {
+	if validator.Key == nil {
+		validator.Key = ed25519.GenPrivKey() // it lives as long as this process, so there is no secret to keep
 		validator.Grant = func(to crypto.PubKey) (*types.HeartbeatKeyGrant, error) {
-			return f.signer.Grant(to, f.app.progress().Height)
+			return f.guard.Grant(to, f.app.progress().Height)
 		}
 	}
 	var lastFailure string
@@ -112,15 +112,6 @@ func (f *follower) unfit() error {
 }
 
 func (f *follower) claimsReady() bool { return f.hooks.ClaimReady != nil && f.hooks.ClaimReady() }
-
-// readinessSigner returns what signs the validator's heartbeats, and its receipt for the old set's last block.
-func (f *follower) readinessSigner() lastblock.Signer {
-	if key := f.consensusKey(); key != nil {
-		return lastblock.Signer{Address: f.env.PubKey.Address(), Key: key, SignedAt: f.guard.SignedAt}
-	}
-	// The grantee lives as long as this process, so there is no secret to keep.
-	return lastblock.Signer{Address: f.env.PubKey.Address(), Key: ed25519.GenPrivKey(), Grant: f.guard.Grant, SignedAt: f.guard.SignedAt}
-}
 
 // consensusKey returns nil if the key is with a remote signer.
 func (f *follower) consensusKey() crypto.PrivKey {

@@ -118,13 +118,19 @@ func (b *ballot) known(state *cstypes.RoundState) (votes []*cmttypes.Vote) {
 	return votes
 }
 
-// decided returns the block that has a quorum, if one has.
-func (b *ballot) decided(state *cstypes.RoundState) (cmttypes.BlockID, bool) {
-	power, votes := map[string]int64{}, b.known(state)
+// all adds to those the validators' votes for a second block.
+func (b *ballot) all(state *cstypes.RoundState) []*cmttypes.Vote {
+	votes := b.known(state)
 	for _, rival := range b.rivals {
 		votes = append(votes, rival.Vote)
 	}
-	for _, vote := range votes {
+	return votes
+}
+
+// decided returns the block that has a quorum, if one has.
+func (b *ballot) decided(state *cstypes.RoundState) (cmttypes.BlockID, bool) {
+	power := map[string]int64{}
+	for _, vote := range b.all(state) {
 		block := vote.BlockID.Key()
 		if power[block] += b.validators.Validators[vote.ValidatorIndex].VotingPower; 3*power[block] > 2*b.validators.TotalVotingPower() {
 			return vote.BlockID, true

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"os"
 	"slices"
 	"strings"
@@ -27,7 +28,6 @@ import (
 	"github.com/cosmos/gogoproto/proto"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/testport"
 	"example.org/changeover/node/internal/dial"
 	"example.org/changeover/x/changeover/types"
@@ -57,8 +57,10 @@ type member struct {
 	remote   bool // its receipts are signed by a grantee
 	mute     bool // it signs no votes
 	partless bool // no part of the last block reaches it
-	wal      string
-	app      abci.Application // if it is not the network's
+	// behindStock is set if a peer that it lists says that it has a stock peer which is past the last block.
+	behindStock bool
+	wal         string
+	app         abci.Application // if it is not the network's
 }
 
 // network is two old validators, the sentry that is their only other peer, and the one new validator behind that.
@@ -102,7 +104,7 @@ func (n *network) start(m *member, peers ...*member) {
 	if !m.stock {
 		env, err := m.ConfigureRPC()
 		require.NoError(n, err)
-		held := NewReactor(m.ConsensusReactor(), env.ConsensusState.(*consensus.State), m.BlockStore(), m.ProxyApp().Consensus(), m.signer(), func(p2p.ID) bool { return false })
+		held := NewReactor(m.ConsensusReactor(), env.ConsensusState.(*consensus.State), m.BlockStore(), m.ProxyApp().Consensus(), m.signer(), config.RootDir, func(p2p.ID) bool { return false })
 		var reactor p2p.Reactor = held
 		if m.partless {
 			reactor = partless{held}
@@ -119,15 +121,28 @@ func (n *network) start(m *member, peers ...*member) {
 }
 
 func (m *member) signer() Signer {
-	if !m.remote {
-		return Signer{Address: m.key.PubKey().Address(), Key: m.key}
+	s := Signer{Address: m.key.PubKey().Address(), Key: m.key, Guard: doubting{m, ed25519.GenPrivKey()}}
+	if m.remote {
+		s.Key = s.Guard.(doubting).grantee
 	}
-	return Signer{Address: m.key.PubKey().Address(), Key: ed25519.GenPrivKey(), Grant: func(to crypto.PubKey, decided int64) (d *types.HeartbeatKeyGrant, err error) {
-		d = &types.HeartbeatKeyGrant{Key: to.Bytes(), Height: decided, Time: time.Now().UTC()}
-		d.Signature, err = m.key.Sign(cmttypes.ProposalSignBytes("chain", d.Proposal()))
-		return d, err
-	}}
+	return s
 }
+
+// doubting is the guard of a node that has just started. Package signer tests the hold with real ones.
+type doubting struct {
+	*member
+	grantee crypto.PrivKey
+}
+
+func (d doubting) Warrant(int64) (warrant *types.HeartbeatKeyGrant, err error) {
+	warrant = &types.HeartbeatKeyGrant{Key: d.grantee.PubKey().Bytes(), Height: 1, Time: time.Now().UTC()}
+	warrant.Signature, err = d.key.Sign(cmttypes.ProposalSignBytes("chain", warrant.Proposal()))
+	return warrant, err
+}
+
+func (doubting) SignAhead(*cmtproto.Vote) error { return errors.New("in doubt") }
+func (doubting) SignedAt(int64) bool            { return false }
+func (d doubting) StockPeerIsAt(int64) bool     { return d.behindStock }
 
 // reachLastBlock runs all but the new validator.
 func (n *network) reachLastBlock() {
@@ -273,18 +288,22 @@ func TestNoOldNodeCommitsTheLastBlockBeforeAThirdOfTheNextSetHasIt(t *testing.T)
 	next := n.fourNext()
 	n.reachLastBlock()
 	n.start(next[0], n.sentry)
-	n.await(lastHeight, next[0])
-	n.requireHeld(3*receiptTime, n.old[0], n.old[1], n.sentry)
+	require.Eventually(t, func() bool {
+		w := n.sentry.Switch().Reactor("CONSENSUS").(*Reactor).witnesses.Load()
+		if w == nil {
+			return false
+		}
+		receipts, _ := w.word()
+		return len(receipts) > 0
+	}, patience, 10*time.Millisecond)
+	n.requireHeld(3*receiptTime, n.old[0], n.old[1], n.sentry, next[0])
 
 	next[1].mute = true
 	n.start(next[1], next[0])
-	n.await(lastHeight, n.old[0], n.old[1], n.sentry)
+	n.await(lastHeight, n.old[0], n.old[1], n.sentry, next[0], next[1])
 }
 
 func TestNoNextValidatorCommitsTheLastBlockAlone(t *testing.T) {
-	if knownbug.Open(t, "K6") {
-		return
-	}
 	n := newNetwork(t)
 	alone := n.fourNext()[0]
 	n.reachLastBlock()
@@ -302,6 +321,7 @@ func TestNextValidatorsBehindTheirSentriesGetPastTheLastBlockAcrossAStockNode(t 
 	for _, validator := range next[:3] {
 		sentry := newMember(t)
 		n.start(sentry, n.sentry)
+		validator.behindStock = true
 		n.start(validator, sentry)
 		n.await(lastHeight, validator)
 		time.Sleep(2 * receiptTime)

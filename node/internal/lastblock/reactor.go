@@ -1,12 +1,12 @@
 package lastblock
 
 import (
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/cometbft/cometbft/consensus"
-	cstypes "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/p2p"
 	consensusproto "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
@@ -40,20 +40,24 @@ type Reactor struct {
 	signer    Signer
 	screen    *screen.Screen
 	parts     atomic.Pointer[cmttypes.PartSet] // the hold's
+	whole     atomic.Pointer[blockCopy]        // the hold's, on a next validator
 	witnesses atomic.Pointer[witnesses]        // of the latest last block
 	news      chan struct{}
 	// starting keeps votes waiting while consensus replays its log, since those in the log are not yet counted.
 	starting sync.RWMutex
+
+	copyFile string
+	copying  sync.Mutex
 
 	mu     sync.Mutex
 	height int64 // the latest whose sets have been looked at
 	hold   *hold // nil unless the node is waiting at that height
 }
 
-// NewReactor wraps the reactor of a consensus that is not running yet.
-func NewReactor(stock *consensus.Reactor, state *consensus.State, blocks sm.BlockStore, app proxy.AppConnConsensus, signer Signer, listed func(p2p.ID) bool) *Reactor {
+// NewReactor wraps the reactor of a consensus that is not running yet. A next validator keeps the block that it holds in a file in dir.
+func NewReactor(stock *consensus.Reactor, state *consensus.State, blocks sm.BlockStore, app proxy.AppConnConsensus, signer Signer, dir string, listed func(p2p.ID) bool) *Reactor {
 	return &Reactor{
-		Reactor: stock, consensus: state, blocks: blocks, app: app, signer: signer,
+		Reactor: stock, consensus: state, blocks: blocks, app: app, signer: signer, copyFile: filepath.Join(dir, "last_block.bin"),
 		screen: screen.New(state, stock.WaitSync, listed), news: make(chan struct{}, 1),
 	}
 }
@@ -86,17 +90,21 @@ func (r *Reactor) SwitchToConsensus(chain sm.State, skipWAL bool) {
 	r.starting.Lock()
 	defer r.starting.Unlock()
 	// CometBFT takes a node that has synced to be new at its height. One that has mended its data may have voted there.
-	voted := r.signer.SignedAt != nil && r.signer.SignedAt(nextHeight(chain))
+	voted := r.signer.Guard.SignedAt(nextHeight(chain))
 	r.Reactor.SwitchToConsensus(chain, skipWAL && !voted)
 	r.resume(r.consensus.GetState())
 }
 
 // resume bears witness to a last block that the node already has as it starts, since others may still be waiting.
+// It also takes up a hold, since the node may be the only one left that has the block.
 func (r *Reactor) resume(chain sm.State) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if !chain.LastValidators.IsNilOrEmpty() && IsLast(chain.LastValidators, chain.Validators) {
 		r.witness(chain.ChainID, chain.LastBlockHeight, chain.Validators)
+	}
+	if !r.WaitSync() {
+		r.look()
 	}
 }
 
@@ -108,7 +116,7 @@ func (r *Reactor) witness(chainID string, height int64, next *cmttypes.Validator
 	w := newWitnesses(chainID, height, next.Copy())
 	r.witnesses.Store(w)
 	if next.HasAddress(r.signer.Address) {
-		go r.acknowledge(w)
+		go r.giveWord(w)
 	}
 }
 
@@ -165,9 +173,16 @@ func (r *Reactor) KeepsOwn(vote *cmttypes.Vote) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.look()
-	decides := vote.Type == cmtproto.PrecommitType && vote.BlockID.IsComplete() && vote.Height == r.height
-	return r.hold != nil && decides &&
-		r.hold.keeps(vote, p2p.Envelope{Message: &consensusproto.Vote{Vote: vote.ToProto()}}, r.consensus.GetRoundState(), time.Now())
+	return r.hold != nil && decides(vote) && vote.Height == r.height && r.hold.keeps(vote, unsent(vote), r.consensus.GetRoundState(), time.Now())
+}
+
+func decides(vote *cmttypes.Vote) bool {
+	return vote.Type == cmtproto.PrecommitType && vote.BlockID.IsComplete()
+}
+
+// unsent wraps a vote that no peer sent.
+func unsent(vote *cmttypes.Vote) p2p.Envelope {
+	return p2p.Envelope{Message: &consensusproto.Vote{Vote: vote.ToProto()}}
 }
 
 // keeps reports whether a peer's vote is kept from consensus.
@@ -221,11 +236,12 @@ func (r *Reactor) look() {
 	chain := r.consensus.GetState()
 	r.height, r.hold = nextHeight(chain), nil
 	r.parts.Store(nil)
+	r.whole.Store(nil)
 	if !IsLast(chain.Validators, chain.NextValidators) {
 		return
 	}
 	r.witness(chain.ChainID, r.height, chain.NextValidators)
-	if !chain.NextValidators.HasAddress(r.signer.Address) {
+	if !areAThird(chain.NextValidators, map[string]bool{string(r.signer.Address): true}) {
 		r.hold = newHold(chain, r.signer.Address)
 		go r.tend(r.hold)
 	}
@@ -236,12 +252,17 @@ func (r *Reactor) tend(h *hold) {
 	complain := sync.OnceFunc(func() {
 		r.Logger.Error("This set's last block is signed, and waits until a third of the next set can be reached: keep this node running")
 	})
+	r.recall(h)
+	copies := h.chain.NextValidators.HasAddress(r.signer.Address)
 	for holding := true; holding && r.sleep(briskly); {
 		r.mu.Lock()
 		r.look()
 		if state := r.consensus.GetRoundState(); r.hold == h && state.Height == r.height {
 			r.deliver(h.tend(state, r.peers(), time.Now()))
 			r.parts.Store(h.parts)
+			if copies && r.whole.Load() == nil {
+				r.whole.Store(h.copy(state))
+			}
 			if h.waited(time.Now()) > complainAfter {
 				complain()
 			}
@@ -275,37 +296,6 @@ func (r *Reactor) deliver(votes []p2p.Envelope) {
 	}
 }
 
-// acknowledge signs a receipt as soon as the block is on disk, which is before it is executed.
-func (r *Reactor) acknowledge(w *witnesses) {
-	height := w.height
-	go func() { // apart, since it waits while the block is executed
-		for r.sleep(partsTime) && r.blocks.Height() < height {
-			if state := r.consensus.GetRoundState(); state.Step == cstypes.RoundStepCommit && state.ProposalBlockParts != nil {
-				for _, p := range r.peers() {
-					p.askForParts(state, state.ProposalBlockParts)
-				}
-			}
-		}
-	}()
-	for r.blocks.Height() < height {
-		if !r.sleep(briskly) {
-			return
-		}
-	}
-	for {
-		receipt, err := r.signer.receipt(w.chainID, height, w.next)
-		if err == nil {
-			_ = w.takeReceipt(receipt) // it has been verified
-			wait.Ring(r.news)
-			return
-		}
-		r.Logger.Info("Cannot yet tell the last validator set that this validator has its last block", "err", err)
-		if r.blocks.Height() > height || !r.sleep(atLeisure) {
-			return
-		}
-	}
-}
-
 // forward passes on the witnesses' word, and gives consensus their votes when it has come to that height.
 func (r *Reactor) forward() {
 	var again <-chan time.Time
@@ -328,7 +318,7 @@ func (r *Reactor) forward() {
 		}
 		for _, vote := range w.yieldVotes() {
 			if !r.keeps(vote.ToProto(), vote.sent) { // the next block may be a last one too
-				r.Reactor.Receive(vote.sent)
+				r.deliver([]p2p.Envelope{vote.sent})
 			}
 		}
 	}

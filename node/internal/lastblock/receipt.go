@@ -1,30 +1,34 @@
 package lastblock
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 
 	"github.com/cometbft/cometbft/crypto"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/x/changeover/types"
 )
 
-// Signer signs a validator's receipts, with the key that signs its heartbeats.
+// Signer gives a validator's word.
 type Signer struct {
 	Address crypto.Address
-	// Key is the consensus key, unless Grant is set.
-	Key crypto.PrivKey
-	// Grant returns the consensus key's leave for Key to sign, or nil if there is none yet.
-	Grant func(to crypto.PubKey, decided int64) (*types.HeartbeatKeyGrant, error)
-	// SignedAt, if set, reports whether the consensus key has signed at a height.
-	SignedAt func(height int64) bool
+	// Key signs receipts. Unless it is the consensus key, it needs the guard's warrant.
+	Key   crypto.PrivKey
+	Guard Guard
 }
 
-var (
-	errNoGrant       = errors.New("the remote signer has granted no heartbeat key yet")
-	errForgedReceipt = errors.New("no validator of the next set signed the receipt")
-)
+// Guard is what the hold needs of package signer's.
+type Guard interface {
+	Warrant(decided int64) (*types.HeartbeatKeyGrant, error)
+	SignAhead(prevote *cmtproto.Vote) error
+	SignedAt(height int64) bool
+	StockPeerIsAt(height int64) bool
+}
+
+var errForgedReceipt = errors.New("no validator of the next set signed the receipt")
 
 // signBytes is text, so it can never be taken for a vote.
 func (r *Receipt) signBytes(chainID string) []byte {
@@ -33,15 +37,15 @@ func (r *Receipt) signBytes(chainID string) []byte {
 
 func (s Signer) receipt(chainID string, height int64, next *cmttypes.ValidatorSet) (receipt *Receipt, err error) {
 	receipt = &Receipt{Height: height, Validator: s.Address}
-	if s.Grant != nil {
-		if receipt.Grant, err = s.Grant(s.Key.PubKey(), height); receipt.Grant == nil {
-			return nil, errors.Join(errNoGrant, err)
+	if !bytes.Equal(s.Key.PubKey().Address(), s.Address) {
+		if receipt.Grant, err = s.Guard.Warrant(height); err != nil {
+			return nil, err
 		}
 	}
 	if receipt.Signature, err = s.Key.Sign(receipt.signBytes(chainID)); err != nil {
 		return nil, err
 	}
-	return receipt, receipt.verify(chainID, next) // a grant may be out of date, and peers drop whoever sends a bad receipt
+	return receipt, receipt.verify(chainID, next) // peers drop whoever sends a bad receipt
 }
 
 func (r *Receipt) verify(chainID string, next *cmttypes.ValidatorSet) (err error) {
@@ -51,7 +55,8 @@ func (r *Receipt) verify(chainID string, next *cmttypes.ValidatorSet) (err error
 	}
 	key := validator.PubKey
 	if r.Grant != nil {
-		if key, err = r.Grant.Grantee(key, chainID, r.Height); err != nil {
+		// A warrant does not expire, since a signer that has passed the height can give no other.
+		if key, err = r.Grant.Grantee(key, chainID, r.Grant.Height); err != nil {
 			return err
 		}
 	}

@@ -42,24 +42,24 @@ func newWitnesses(chainID string, height int64, next *cmttypes.ValidatorSet) *wi
 func (w *witnesses) suffice() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.areAThird(w.known)
+	return areAThird(w.next, w.known)
 }
 
-func (w *witnesses) areAThird(validators map[string]bool) bool {
+func areAThird(set *cmttypes.ValidatorSet, validators map[string]bool) bool {
 	var power int64
-	for _, validator := range w.next.Validators {
+	for _, validator := range set.Validators {
 		if validators[string(validator.Address)] {
 			power += validator.VotingPower
 		}
 	}
-	return 3*power >= w.next.TotalVotingPower()
+	return 3*power >= set.TotalVotingPower()
 }
 
 // takeReceipt returns an error for a forgery, which no honest node passes on.
 func (w *witnesses) takeReceipt(receipt *Receipt) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if receipt.Height != w.height || w.receipted[string(receipt.Validator)] || w.areAThird(w.receipted) {
+	if receipt.Height != w.height || w.receipted[string(receipt.Validator)] || areAThird(w.next, w.receipted) {
 		return nil
 	}
 	if err := receipt.verify(w.chainID, w.next); err != nil {

@@ -40,20 +40,27 @@ func (g *Guard) grantAt(decided int64) error {
 // grantTo returns nothing if the key has passed the height.
 func (g *Guard) grantTo(to crypto.PubKey, decided int64) (*changeover.HeartbeatKeyGrant, error) {
 	grant := &changeover.HeartbeatKeyGrant{Key: to.Bytes(), Height: decided, Time: time.Now().UTC()}
-	proposal := grant.Proposal()
-	at := proposalPosition(proposal)
+	at := proposalPosition(grant.Proposal())
 	if !at.after(g.policy.remembered) {
 		return nil, nil
 	}
 	if err := g.policy.permit(at); err != nil {
 		return nil, fmt.Errorf("%w: %w", errWithheld, err)
 	}
-	if err := g.signer.SignProposal(g.chainID, proposal); err != nil {
-		return nil, fmt.Errorf("the signer would not grant a heartbeat key: %w", err)
+	if err := g.signGrant(grant); err != nil {
+		return nil, err
 	}
 	g.policy.signed(at)
-	grant.Time, grant.Signature = proposal.Timestamp, proposal.Signature
 	return grant, nil
+}
+
+func (g *Guard) signGrant(grant *changeover.HeartbeatKeyGrant) error {
+	proposal := grant.Proposal()
+	if err := g.signer.SignProposal(g.chainID, proposal); err != nil {
+		return fmt.Errorf("the signer would not grant a heartbeat key: %w", err)
+	}
+	grant.Time, grant.Signature = proposal.Timestamp, proposal.Signature
+	return nil
 }
 
 // beforeSigning is the moment between two heights. Consensus signs at one only

@@ -47,6 +47,7 @@ type Guard struct {
 	mu              sync.Mutex
 	policy          *policy
 	view            view // as of the last tick
+	stockPeerAbove  bool // then
 	signStateBackup signStateBackup
 	backupErr       error
 	commitBackup    commitBackup
@@ -231,7 +232,7 @@ func (g *Guard) tick(v view, heard map[string]bulletin, note func(*seenSignature
 	defer g.mu.Unlock()
 	note(g.policy.witness.seenSignatures)
 	v.Locked = v.Locked || g.lock.holdsAt(v.Height) // consensus may have lost its own
-	g.view = v
+	g.view, g.stockPeerAbove = v, g.policy.stockPeerAbove(v, heard)
 	o := outcome{trouble: g.backupErr}
 	o.told, o.liars = g.policy.tick(v, heard)
 	g.lock.review(v)

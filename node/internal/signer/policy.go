@@ -75,6 +75,7 @@ type policy struct {
 
 	adopting     bool     // see Config
 	remembered   Position // the last thing that we know we signed
+	ahead        Position // see [Guard.SignAhead]
 	forgotten    Position // the last that we have been shown and did not know of
 	shown        proof    // at forgotten
 	forgotBefore Position // what an earlier life had forgotten when it signed: see [lock.Forgot]
@@ -140,6 +141,8 @@ func (j *policy) permit(at Position) error {
 	switch {
 	case !at.after(j.forgotten):
 		return errForgotten
+	case !at.after(j.ahead):
+		return errVotedAhead
 	case j.standing == doubting:
 		return j.why
 	case j.standing == cleared && at.Step == stepPropose && j.forgotLately(at.Height):
@@ -200,7 +203,7 @@ func (j *policy) statement(v view, heard map[string]bulletin) (says statement, b
 	}
 	voter, unsure := j.votes(v), j.standing != sure
 	// A long sync would otherwise keep the whole network chattering.
-	asks := unsure && (voter || j.age <= graceTicks)
+	asks := unsure && (voter || j.votesNext(v) || j.age <= graceTicks)
 	if asks {
 		b.Asks, b.Height = j.voice.self, v.Height
 	}

@@ -26,10 +26,13 @@ type warrant struct {
 	Signature []byte `json:"signature"`
 }
 
+func (w *warrant) grant() *changeover.HeartbeatKeyGrant {
+	return &changeover.HeartbeatKeyGrant{Key: w.Key, Height: w.Height, Time: time.Unix(0, w.Time).UTC(), Signature: w.Signature}
+}
+
 // holder returns the key that a validator gave the warrant to.
 func (w *warrant) holder(chainID string, validator crypto.PubKey) (crypto.PubKey, error) {
-	signed := changeover.HeartbeatKeyGrant{Key: w.Key, Height: w.Height, Time: time.Unix(0, w.Time).UTC()}
-	if len(w.Key) != ed25519.PubKeySize || !validator.VerifySignature(types.ProposalSignBytes(chainID, signed.Proposal()), w.Signature) {
+	if len(w.Key) != ed25519.PubKeySize || !validator.VerifySignature(types.ProposalSignBytes(chainID, w.grant().Proposal()), w.Signature) {
 		return nil, errors.New("the validator did not give that warrant")
 	}
 	return ed25519.PubKey(w.Key), nil
@@ -59,11 +62,14 @@ func (g *Guard) seekWarrant(decided int64) {
 		g.warrantPause = min(2*g.warrantPause+1, longestWarrantPause)
 		g.warrantDue = decided + g.warrantPause
 	}
-	if given == nil {
-		return
+	if given != nil {
+		g.keepWarrant(given)
 	}
-	voice.warrant = &warrant{given.Key, given.Height, given.Time.UnixNano(), given.Signature}
-	if encoded, err := json.Marshal(voice.warrant); err == nil && g.warrantFile != "" {
+}
+
+func (g *Guard) keepWarrant(given *changeover.HeartbeatKeyGrant) {
+	g.policy.voice.warrant = &warrant{given.Key, given.Height, given.Time.UnixNano(), given.Signature}
+	if encoded, err := json.Marshal(g.policy.voice.warrant); err == nil && g.warrantFile != "" {
 		_ = tempfile.WriteFileAtomic(g.warrantFile, encoded, 0o600) // or the next start asks again
 	}
 }

@@ -1,0 +1,98 @@
+package lastblock
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"time"
+
+	cstypes "github.com/cometbft/cometbft/consensus/types"
+	"github.com/cometbft/cometbft/libs/protoio"
+	"github.com/cometbft/cometbft/libs/tempfile"
+	"github.com/cometbft/cometbft/p2p"
+	consensusproto "github.com/cometbft/cometbft/proto/tendermint/consensus"
+	cmttypes "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/node/internal/disk"
+)
+
+// A blockCopy is a held block's quorum and parts. A next validator's word says that it has them on disk, and
+// the block store takes only what is committed. So it keeps them in a file, as the messages that would bring them.
+type blockCopy struct {
+	height   int64
+	messages []*consensusproto.Message
+}
+
+// copy returns nil until the hold has the whole block.
+func (h *hold) copy(state *cstypes.RoundState) *blockCopy {
+	if !h.hasBlock() {
+		return nil
+	}
+	c := &blockCopy{height: h.height()}
+	for _, b := range h.ballots {
+		for _, vote := range b.all(state) {
+			if vote.BlockID.PartSetHeader.Equals(h.parts.Header()) {
+				c.messages = append(c.messages, (&consensusproto.Vote{Vote: vote.ToProto()}).Wrap().(*consensusproto.Message))
+			}
+		}
+	}
+	for i := range int(h.parts.Total()) {
+		part, _ := h.parts.GetPart(i).ToProto() // which fails only for a part that is missing
+		c.messages = append(c.messages, (&consensusproto.BlockPart{Height: c.height, Part: *part}).Wrap().(*consensusproto.Message))
+	}
+	return c
+}
+
+func (c *blockCopy) write(path string) error {
+	var encoded bytes.Buffer
+	writer := protoio.NewDelimitedWriter(&encoded)
+	for _, message := range c.messages {
+		if _, err := writer.WriteMsg(message); err != nil {
+			return err
+		}
+	}
+	return errors.Join(tempfile.WriteFileAtomic(path, encoded.Bytes(), 0o600), disk.Sync(filepath.Dir(path)))
+}
+
+// readCopy returns what can be read of the file. None of it is verified yet.
+func readCopy(path string) (votes []*cmttypes.Vote, parts []*consensusproto.BlockPart) {
+	encoded, _ := os.ReadFile(filepath.Clean(path)) // peers may have the block too
+	reader := protoio.NewDelimitedReader(bytes.NewReader(encoded), len(encoded))
+	for {
+		var message consensusproto.Message
+		if _, err := reader.ReadMsg(&message); err != nil {
+			return votes, parts
+		}
+		if part := message.GetBlockPart(); part != nil {
+			parts = append(parts, part)
+		} else if sent := message.GetVote().GetVote(); sent != nil && wellFormed(sent) != nil {
+			votes = append(votes, wellFormed(sent))
+		}
+	}
+}
+
+// recall gives a hold the copy that an earlier life left, once consensus has replayed its log.
+func (r *Reactor) recall(h *hold) {
+	votes, parts := readCopy(r.copyFile)
+	for len(votes) > 0 && r.WaitSync() && r.sleep(briskly) {
+	}
+	r.starting.RLock()
+	defer r.starting.RUnlock()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	state := r.consensus.GetRoundState()
+	if r.hold != h || state.Height != h.height() {
+		return
+	}
+	for _, vote := range votes {
+		if e := unsent(vote); decides(vote) && vote.Height == h.height() && !h.keeps(vote, e, state, time.Now()) {
+			r.deliver([]p2p.Envelope{e})
+		}
+	}
+	h.gather(state)
+	r.parts.Store(h.parts)
+	for _, part := range parts {
+		r.takePart(part)
+	}
+}

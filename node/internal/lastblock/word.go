@@ -1,0 +1,116 @@
+package lastblock
+
+import (
+	"os"
+	"time"
+
+	cstypes "github.com/cometbft/cometbft/consensus/types"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	cmttypes "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/internal/wait"
+)
+
+// giveWord is a next validator's part. It signs a receipt as soon as the block is on disk, which is before it is executed.
+// No receipt crosses a stock node, so if the hold lasts it signs a vote too.
+func (r *Reactor) giveWord(w *witnesses) {
+	go r.awaitCommit(w.height)
+	if !r.awaitOnDisk(w.height) {
+		return
+	}
+	saved, receipted, voted := time.Now(), false, false
+	for {
+		receipted = receipted || r.giveReceipt(w)
+		held := r.blocks.Height() < w.height && !w.suffice()
+		if held && !voted && time.Since(saved) >= receiptTime {
+			voted = r.voteAhead(w)
+		}
+		if receipted && (voted || !held) || r.blocks.Height() > w.height || !r.sleep(atLeisure) {
+			return
+		}
+	}
+}
+
+// awaitCommit asks for the parts that consensus lacks, and removes the copy once the block store has taken its place.
+func (r *Reactor) awaitCommit(height int64) {
+	for r.sleep(partsTime) {
+		if r.blocks.Height() >= height {
+			r.copying.Lock()
+			defer r.copying.Unlock()
+			if votes, _ := readCopy(r.copyFile); len(votes) == 0 || votes[0].Height <= height { // the next block may be a last one too
+				_ = os.Remove(r.copyFile) // it only takes room
+			}
+			return
+		}
+		if state := r.consensus.GetRoundState(); state.Step == cstypes.RoundStepCommit && state.ProposalBlockParts != nil {
+			for _, p := range r.peers() {
+				p.askForParts(state, state.ProposalBlockParts)
+			}
+		}
+	}
+}
+
+// awaitOnDisk reports whether the reactor is still running once the block is in the block store, or its copy is written.
+func (r *Reactor) awaitOnDisk(height int64) bool {
+	for r.blocks.Height() < height {
+		pause := briskly
+		if c := r.whole.Load(); c != nil && c.height == height {
+			r.copying.Lock()
+			err := c.write(r.copyFile)
+			r.copying.Unlock()
+			if err == nil {
+				return true
+			}
+			r.Logger.Error("Cannot save the last validator set's last block", "err", err)
+			pause = atLeisure
+		}
+		if !r.sleep(pause) {
+			return false
+		}
+	}
+	return true
+}
+
+func (r *Reactor) giveReceipt(w *witnesses) bool {
+	receipt, err := r.signer.receipt(w.chainID, w.height, w.next)
+	if err != nil {
+		r.Logger.Info("Cannot yet tell the last validator set that this validator has its last block", "err", err)
+		return false
+	}
+	_ = w.takeReceipt(receipt) // it has been verified
+	r.gave(w, false)
+	return true
+}
+
+// voteAhead prevotes for nothing in the first round of the next height. That needs no state, and stock nodes pass it on.
+//
+// A key that has just started may not sign there until its node is at that height. If nothing else could tell the others of
+// it, the node commits the block: the stock node that is in the way has done so, and has told its own clients.
+func (r *Reactor) voteAhead(w *witnesses) (done bool) {
+	index, _ := w.next.GetByAddress(r.signer.Address)
+	signed := &cmtproto.Vote{
+		Type: cmtproto.PrevoteType, Height: w.height + 1, Timestamp: time.Now().UTC(), ValidatorAddress: r.signer.Address, ValidatorIndex: index,
+	}
+	if r.signer.Guard.SignAhead(signed) == nil {
+		if vote, err := cmttypes.VoteFromProto(signed); err == nil {
+			w.takeVote(vote, unsent(vote))
+		}
+		r.gave(w, false)
+		return true
+	}
+	if done = r.signer.Guard.StockPeerIsAt(w.height + 1); done {
+		r.Logger.Info("Committing the last validator set's last block, which a stock node has, since this validator cannot yet vote")
+		r.gave(w, true)
+	}
+	return done
+}
+
+// gave passes on the node's own word, and ends its hold if that was all that it lacked.
+func (r *Reactor) gave(w *witnesses, regardless bool) {
+	wait.Ring(r.news) // first, since the lock may be held for as long as a block is executed
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.hold != nil && r.hold.height() == w.height && (regardless || w.suffice()) {
+		r.release()
+	}
+}
