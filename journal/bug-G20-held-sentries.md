@@ -4,3 +4,4 @@ Since [K6](bug-K6-one-new-validator.md), a sentry holds L until it hears from a 
 has a stock peer at the validator's height. The sentry said that only of its own height, which was one lower. So each waited for the other, for good.
 
 A sentry now says so of the next height too. `TestANewSetThatStartsAtTheLastBlockVotesThoughAStockNodeJoinsItsSentries` failed before, and passes. It costs nothing.
+Now that new validators hold L too, the same word lets one that has just started commit it.

@@ -1,14 +1,30 @@
-# K6. The old set committed L once a single new validator had it
+# K6. L was committed once a single new validator had it
 
-The hold now ends on receipts, or votes at L+1, from a third of the next set's power, so every quorum of that set has L in it. `TestNoOldNodeCommitsTheLastBlockBeforeAThirdOfTheNextSetHasIt` shows it.
+If that one was then destroyed with the old set, clients had been told of a block that was lost. It was mended in two steps.
+
+## The old set waits for a third
+
+The hold ends on receipts, or votes at L+1, from a third of the next set's power, so every quorum of that set has L in it. `TestNoOldNodeCommitsTheLastBlockBeforeAThirdOfTheNextSetHasIt` shows it.
 
 That needed three more things. Every node passes on all the receipts. Holders [pass on the block](bug-G11-receipt-without-block.md). And they pass on the votes at L+1, and keep them for their own consensus, since behind a stock node each sentry
-would otherwise hear of its own validator alone (`TestNextValidatorsBehindTheirSentriesGetPastTheLastBlockAcrossAStockNode`).
+would otherwise hear of its own validator alone (`TestNextValidatorsBehindTheirSentriesGetPastTheLastBlockAcrossAStockNode`). It brought [a stall of its own](bug-G20-held-sentries.md), which is mended.
 
-**Cost.** Old nodes wait for a third, and not for the first. A stall for lack of the new set begins before L when over two-thirds are away, and the audit excuses that.
+## So do the new validators
 
-**Still open.** A new validator's own node commits L at once, and tells its clients. If it is then destroyed with the whole old set, before any other has L, they were told of a block that is lost.
-New validators would have to hold too. But no receipt crosses a stock node, and one that holds cannot vote at L+1, so behind stock sentries they would wait for each other for ever. That is reasoned, and was not built.
-Nor was the other cure, which is to commit L and keep it from clients. That needs a wait in every route, event and service, and in block sync, and a stock sentry would tell of L all the same.
+A new validator's own node still committed L at once. Now it holds like any other, unless it has a third of the power by itself. `TestNoNextValidatorCommitsTheLastBlockAlone` failed before, and passes.
 
-The wait for a third brought [a stall of its own](bug-G20-held-sentries.md), which is mended.
+| What stood in the way | What is done | Test |
+|---|---|---|
+| A receipt says that L is on disk, and the block store takes only what is committed | The block and its quorum go to `data/last_block.bin`, and a node that restarts takes them up again | `TestTheLastBlockOutlivesTheOldSetOnTheDiskOfAValidatorThatHoldsIt` |
+| No receipt crosses a stock node, and a holder's consensus cannot vote at L+1 | After 2 s the guard signs a prevote for nothing at L+1, round 0. That needs no state, and stock nodes pass it on | `TestNextValidatorsWaitForEachOtherAcrossAStockNode`, `TestANextValidatorAloneBehindAStockNodeDoesNotCommitTheLastBlock` |
+| After a start the guard stays in doubt while the node holds, so a remote signer could grant no key for the receipt | Receipts are signed under the warrant, which is on disk. If there is none, one is asked for in spite of the doubt | The first test, with remote signers |
+| For the same reason a validator that has just started cannot sign that prevote: it may have signed another in an earlier life | It commits L, but only if the guard could have no roll call either, because a stock peer that it or its sentry chose is at L+1 | `TestANewSetThatStartsAtTheLastBlockVotesThoughAStockNodeJoinsItsSentries` |
+
+In that last case L is on the stock node too, which has told its own clients, and which nothing of ours can make wait. Without the stock node, a validator that has just started holds like the rest.
+
+**What failed on the way.** The last test stalled for good. A sentry tells of its stock peer only those who ask, and a key outside the set stopped asking after 5 s. One of the next set now goes on.
+
+**Not chosen.** To commit L and keep it from clients takes a wait in every route, event and service. To leave L empty adds a block to every handoff's wait, and a header that was served could still be lost.
+
+**Cost.** New validators commit L one exchange of receipts later, and write it twice. A stall for lack of the new set begins before L when over two-thirds are away, and the audit excuses that.
+Where stock nodes part the new validators, L+1 comes 2 s and one round later. A stolen p2p key can sign a remote signer's receipt, as it can its calls.

@@ -52,7 +52,7 @@ The [fourth review](internal-review-4.md) found a hole. CometBFT takes votes as 
 a vote against an empty count, and the log completed the quorum. Votes now wait for the replay.
 
 **What it does not cover.** One new validator is enough to end the wait. With the others cut off, and that one destroyed together with the old set, the chain still ends. To cover that, new validators would
-have to wait for one another too, by a new exchange of signed receipts at the very moment that matters most. We did not build it then. [The old set now waits for a third](bug-K6-one-new-validator.md).
+have to wait for one another too, by a new exchange of signed receipts at the very moment that matters most. We did not build it then. [Every node now waits for a third](bug-K6-one-new-validator.md).
 A validator with two-thirds of the power commits on its own vote. A stock node does not wait, and a peer that lies about its height ends the wait early. Each of those leaves the window as it was.
 
 ## A stranger ended the wait
