@@ -75,7 +75,13 @@ func readCopy(path string) (votes []*cmttypes.Vote, parts []*consensusproto.Bloc
 // recall gives a hold the copy that an earlier life left, once consensus has replayed its log.
 func (r *Reactor) recall(h *hold) {
 	votes, parts := readCopy(r.copyFile)
-	for len(votes) > 0 && r.WaitSync() && r.sleep(briskly) {
+	if len(votes) == 0 {
+		return
+	}
+	for r.WaitSync() {
+		if !r.sleep(briskly) {
+			return
+		}
 	}
 	r.starting.RLock()
 	defer r.starting.RUnlock()
