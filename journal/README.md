@@ -46,7 +46,7 @@ The bugs that are open are in [the README](../README.md#known-issues), each with
 
 - **[At one site, 4,000 transactions a second is missed](across-continents.md#the-last-runs):** the chain commits 3,665. In `peak.toml` the slowest waits 6.6 to 7.1 s, which meets the limit of 8 but not the aim of 5.
   The code from before that work was compared, run for run, only in `peak.toml` and `state-race.toml`, and its runs were stopped early.
-- Clients now [wait in line](waiting-in-line.md) at a full mempool, but it has not been shown that an overloaded chain commits no less, and some are still told that a sequence is wrong when its predecessor is only late. Standard nodes wait out the whole turn of a proposer that equivocates.
+- Clients now [wait in line](waiting-in-line.md) at a full mempool, but it has not been shown that an overloaded chain commits no less. Standard nodes wait out the whole turn of a proposer that equivocates.
 - A node that keeps history, as it does unless `min-retain-blocks` is set, [must execute every block that it missed](joining-far-apart.md#a-restart), and gains little on a chain at its limit.
 - `rough.toml` fails on one 8-core machine, which it saturates. It [passes on 32 cores](both-kinds-checked.md) with either kind of node. One random seed in 151 failed likewise on 4 cores, and seeds with strangers need 8.
 - [Seed 320 with standard nodes](failed-rehearsals.md#seed-320-on-four-cores) failed on 4 cores, which were too few to clear the backlog of a 20 s outage: a payment waited 65 s. On 32 it waits 33 s. It has not been run on 4 since.
@@ -335,9 +335,9 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [F10. `Ordinary` passed over an application's own rules](bug-F10-ordinary-rules.md)
 - [F11. One good signature vouched for a forged one](bug-F11-signature-cache.md)
 - [F12. Any client's simulation held up blocks for seconds](bug-F12-simulation.md)
-- [F13. A listed peer that lies brings about a false yes](bug-F13-lying-peer.md)
-- [F14. A proposer can void a payment by padding it](bug-F14-padding.md)
-- [F15. A sequence was called wrong while its predecessor was still in the log](bug-F15-predecessor-in-the-log.md)
+- [F13. A listed peer that lied brought about a false yes](bug-F13-lying-peer.md)
+- [F14. A proposer could void a yes by padding the payment](bug-F14-padding.md)
+- [F15. A sequence was called wrong while its predecessor was only late](bug-F15-predecessor-in-the-log.md)
 - [F16. The index gave false answers in two cases](bug-F16-index.md)
 - [F17. The service `ABCIQuery` went round the application's locks](bug-F17-abci-query.md)
 - [M1. During a held update a validator could sign twice unslashed](bug-M1-held-stake.md)

@@ -1,5 +1,7 @@
 # Yes, once a third of the power holds it
 
+*These receipts have been removed, since [a peer could lie in them](bug-F13-lying-peer.md). A yes now comes with the block.*
+
 *Since changed: see [what a wallet is told](what-a-wallet-is-told.md).*
 
 **Problem.** Yes meant that one peer had a payment, and from arming one new validator. [The third review](internal-review-3.md) (13) cut two old nodes off

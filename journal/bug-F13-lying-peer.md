@@ -1,19 +1,23 @@
-# F13. A listed peer that lies brings about a false yes
+# F13. A listed peer that lied brought about a false yes
 
-**Open.**
+**How it showed.** One receipt from a listed peer, which need be no validator, had a node say yes though no validator held the transaction.
 
-**How it shows.** One receipt from a listed peer, which need be no validator, has a node say yes though no validator holds the transaction. `TestAListedPeerCannotVouchForValidatorsThatItIsNot` is marked as expected to fail.
+**Cause.** A receipt was an unsigned count, which each hop translated. Nothing in it could be checked.
 
-**Cause.** A receipt is an unsigned count, which each hop translates. Nothing in it can be checked.
+**Fix.** A yes comes only once a block has run the transaction. [Receipts](a-third-holds-it.md), marks and doubts are gone. Signed ones would have mended this alone, and not [F14](bug-F14-padding.md) or [F8](bug-F8-stale-log.md).
+What a block fails without using its sequence gets no yes either, since that result is not final. Its client, like one that waits a minute in vain, is told that the outcome is unknown.
 
-**Tried: believe no receipt,** so that a yes comes with the block. No peer can lie about that. Three validators handed over to three at 200 transactions a second, and all the new ones were paused for 20 s. Each was run once, on three cores:
+A courier signs one transaction after another on one key, and would have got one a block. So it asks for the node's refusal alone, with `hasty`, and looks for the block by itself as it always has.
 
-| | Refused | Lost | Median wait | Slowest |
-|---|---|---|---|---|
-| With receipts | 157 | 0 | 1.03 s | 25.4 s |
-| Without | 302 | 0 | 1.02 s | 23.8 s |
+**Tests.** `TestAListedPeerCannotVouchForValidatorsThatItIsNot`, which failed while it could send a receipt, the others in `await_test.go`, and `TestACourierSendsItsNextTransactionWithoutWaitingForABlock`.
+The tests that wanted a yes in a stall now want none, and that what the node kept is saved all the same.
 
-Both passed their audit. But nobody gets a yes in a stall, and two of the five tests of `node` that were run failed for that: `TestWhatANodeAcceptedOutlivesItAndItsPeerTogether` and `TestASearchInAStallIsAnsweredWhenBlocksComeAgain`.
-A client that waits for each answer, as Hermes does, gets one transaction a block. It was not kept, since it changes what every rehearsal's clients see, and the full rate and the other rehearsals had not been run with it.
+**Cost.** Nobody gets a yes in a stall. A client that waits for each answer, as Hermes does, gets one transaction a block. A node that stops meanwhile leaves its clients with no answer.
+Each waiting call keeps a connection, and an address that holds five sixths of them is refused. Two validators handed over to two, once each, with everything on five cores:
 
-**Left to try.** That, with those runs. Or receipts that validators sign: a node would send round the hashes that its clients wait for, and each validator would sign which of them it has synced. That was only reasoned about.
+| Offered | | Saved/s across the switch | Median wait | Slowest | Refused or lost |
+|---|---|---|---|---|---|
+| 600/s | With receipts | 599 | 0.64 s | 1.43 s | 0 |
+| | Without | 602 | 0.66 s | 1.38 s | 0 |
+
+All passed their audit. In an earlier trial at 200 a second, with the new set paused for 20 s, 157 payments were refused with receipts and 302 without, and none was lost.

@@ -1,16 +1,20 @@
-# F14. A proposer can void a payment by padding it
+# F14. A proposer could void a yes by padding the payment
 
-**Open, for proposers.**
-
-**How it showed.** A copy of a payment with 93 KB in a repeated field used its sequence, paid its fee, and ran out of gas.
+**How it showed.** A copy of a payment with 93 KB in a repeated field used its sequence, paid its fee, and ran out of gas. The payment had had its yes.
 
 **Cause.** The SDK's decoder takes the last of a repeated field, and the signature does not cover the envelope. Anyone who sees a transaction can make such a copy.
 
-**Fixed for others.** The mempool refuses an envelope that is longer than its own encoding, from clients and peers alike. `TestAStrangerCannotPutAPaddedCopyInAPaymentsPlace` shows it.
-It costs one more reading of each envelope. It does not stop a copy of what was signed as amino JSON.
+**Fix.** [A yes comes only with the block](bug-F13-lying-peer.md) that runs those very bytes, so nothing can void one, and 6.6 holds. The client whose transaction is displaced gets an error which says that a copy may have taken effect.
+Sent again, it used to get code 32, on which a wallet pays twice. Each node now remembers the first signature of what recent blocks ran, and gives that error instead, as it does while the copy waits.
+The mempool also refuses an envelope that is longer than its own encoding, from clients and peers alike.
 
-**What failed.** The same rule was tried in the ante handler, where it binds a proposer too. It stopped that copy. But a payment signed as amino JSON, with 13 KB in a repeated memo inside its body, then took effect under another hash,
+**Tests.** `TestAProposerCannotVoidAYesByPaddingThePayment`, `TestAPaymentGetsNoCodeWhileItsCopyWaits`, which both failed without the memory of signatures, and `TestAStrangerCannotPutAPaddedCopyInAPaymentsPlace`.
+The first replaces a test that wanted the payment itself to survive, which no node can ensure.
+
+**Cost.** Two more readings of each envelope, and eight bytes for each of the last 150,000 to 300,000 transactions.
+
+**What failed.** The rule about envelopes was tried in the ante handler, where it binds a proposer too. It stopped that copy. But a payment signed as amino JSON, with 13 KB in a repeated memo inside its body, then took effect under another hash,
 and the original was dropped. Such a signature covers no bytes at all, so to close that the module would have to dictate how every wallet encodes a body, on every chain that adopts it. The rule was not kept.
-[A yes that waits for the block](bug-F13-lying-peer.md) would make the promise true, though the payment would be voided all the same.
 
-`TestAProposerCannotVoidAPaymentByPaddingIt` is marked as expected to fail.
+**What remains is the SDK's, on every chain.** A proposer can still spend a payment's fee and sequence on a copy, or have it take effect under another hash, once. So can anyone who is quick, if it was signed as amino JSON.
+A proposer that puts the original after the copy leaves a failure under the original's hash. A node that has started since that block, or has forgotten it, answers the original with code 32, as it does any transaction that is sent again long after its block.

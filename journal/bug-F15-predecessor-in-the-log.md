@@ -1,16 +1,14 @@
-# F15. A sequence was called wrong while its predecessor was still in the log
+# F15. A sequence was called wrong while its predecessor was only late
 
-**Open, for a predecessor that is late from elsewhere.**
+**How it showed.** After a restart, a successor got code 32 from the very node that had its predecessor in `data/pending-txs`. So it did if the predecessor was held up at another node for more than 2 s and a block.
 
-**How it showed.** After a restart, a successor got code 32 from the very node that had said yes to its predecessor.
+**Cause.** No node can tell late from never.
 
-**Cause.** Clients are let in while `data/pending-txs` is being read.
+**Fix.** A sequence that is too high never gets a code. Its client waits as before, and then gets `catching up`, with the SDK's words about the expected sequence where it used to get the code. It is not kept. One that is too low still gets code 32.
 
-**Fix.** Until it has been read, a client that is ahead of its turn waits, and then gets `catching up`.
+Clients still learn their sequence. CosmJS reads it for each transaction. Our couriers read the words. Since [a yes means that the sequence is used](bug-F13-lying-peer.md), one that counts its yeses is never ahead of the chain, unless a standard node gave it one and lost the transaction.
+By reading its source, Hermes 1.11 would then be stuck: it reads its sequence afresh on code 32, or on a simulation's mismatch, but passes over a simulation that says `expected 5, got 7`. So over gRPC a fast node says `expected 5, but got 7`. Hermes itself was not run in that state.
 
-**Test.** `TestASequenceIsNotCalledWrongWhileItsPredecessorIsStillInTheLog`.
+**Tests.** `TestASequenceIsNotCalledWrongWhileItsPredecessorIsStillInTheLog`, `TestASequenceIsNotCalledWrongWhileAnotherNodeHoldsItsPredecessor`, which failed before, and `TestASequenceThatIsTooHighGetsNoCodeAndClientsStillLearnTheirOwn` on a real node.
 
-**Cost.** None was seen.
-
-**Still open.** A predecessor that is held up elsewhere for longer than 2 s and a block cannot be told from one that was never sent. The refusal is final all the same, since the transaction is not kept.
-The only cure is never to give that code, by which wallets and relayers learn their sequence. That was not tried. `TestASequenceIsNotCalledWrongWhileAnotherNodeHoldsItsPredecessor` is marked as expected to fail.
+**Cost.** A client that heeds only the code, and is ahead of the chain, must be told its sequence by hand or by a restart.

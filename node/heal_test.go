@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"os"
@@ -170,7 +171,7 @@ func TestNodesCutOffTogetherDoNotSayYesButKeepWhatTheyWereSent(t *testing.T) {
 
 	tx := payment(t, 1)
 	_, err := entry.BroadcastTxSync(t.Context(), tx)
-	require.ErrorContains(t, err, "too few validators are known to hold")
+	require.ErrorContains(t, err, "no block is known to have")
 	neighbour.kill()
 	entry.stop()
 	start(validator, entry)
@@ -201,16 +202,24 @@ func TestWhatANodeAcceptedOutlivesIt(t *testing.T) {
 	validator.awaitSaved(tx)
 }
 
-func TestWhatANodeAcceptedOutlivesItAndItsPeerTogether(t *testing.T) {
+// Half of the power holds the payment, which is no reason for a yes.
+func TestWhatANodeKeptInAStallOutlivesItAndItsPeerTogether(t *testing.T) {
 	nodes := newNetwork(t, 2, 1)
 	validator, peer, entry := nodes[0], nodes[1], nodes[2]
+	entry.giveUpSoon()
 	start(nodes...)
 	entry.awaitReady(3)
 	peer.awaitReady(3)
 	validator.kill()
 
 	tx := payment(t, 1)
-	entry.submit(tx)
+	entry.leave(tx)
+	_, err := entry.BroadcastTxSync(t.Context(), tx)
+	require.ErrorContains(t, err, "may still take effect")
+	entry.await("write its log", func() bool {
+		log, _ := os.ReadFile(entry.path("data", "pending-txs"))
+		return bytes.Contains(log, tx)
+	})
 	entry.kill()
 	peer.kill()
 	start(nodes...)

@@ -13,6 +13,7 @@ import (
 
 	cmtconfig "github.com/cometbft/cometbft/config"
 	"github.com/cometbft/cometbft/crypto"
+	"github.com/cometbft/cometbft/mempool"
 	"github.com/cometbft/cometbft/p2p"
 	"github.com/cometbft/cometbft/privval"
 	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
@@ -261,6 +262,16 @@ func (p *process) submit(tx cmttypes.Tx) {
 	p.await("accept a payment", func() bool {
 		res, err := p.BroadcastTxSync(p.t.Context(), tx)
 		return err == nil && res.Code == 0
+	})
+}
+
+// leave returns once the node holds a transaction, without waiting for a yes.
+func (p *process) leave(tx cmttypes.Tx) {
+	p.t.Helper()
+	p.await("take a payment", func() bool {
+		_, err := p.BroadcastTxAsync(p.t.Context(), tx)
+		waiting, _ := p.UnconfirmedTxs(p.t.Context(), new(100))
+		return err != nil && strings.Contains(err.Error(), mempool.ErrTxInCache.Error()) || waiting != nil && cmttypes.Txs(waiting.Txs).Index(tx) >= 0
 	})
 }
 

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"bytes"
 	"os"
 	"testing"
 
@@ -24,10 +25,13 @@ func TestALogThatMissedABlockRevivesNothingThatFailedThere(t *testing.T) {
 		return larkspurtest.Tx(t, people, from, 0, banktypes.NewMsgSend(people.Address(from), people.Address(to), sdk.Coins{sdk.NewInt64Coin(larkspur.Denom, amount)}))
 	}
 	unfunded := larkspurtest.Payment(t, people, 1, 0, 1)
-	validator.submit(send(1, 2, people.Balance))
-	validator.submit(unfunded)
-	log, err := os.ReadFile(validator.path("data", "pending-txs"))
-	require.NoError(t, err)
+	validator.leave(send(1, 2, people.Balance))
+	validator.leave(unfunded)
+	var log []byte
+	validator.await("write its log", func() bool {
+		log, _ = os.ReadFile(validator.path("data", "pending-txs"))
+		return bytes.Contains(log, unfunded)
+	})
 	start(absent)
 	require.NotZero(t, validator.awaitResult(unfunded).TxResult.Code)
 	validator.submit(send(2, 1, 1000))

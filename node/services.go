@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/hex"
 	"errors"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -86,6 +87,7 @@ func (g caughtUpRegistrar) RegisterService(service *grpc.ServiceDesc, implementa
 				}
 			}
 			var sought string
+			var simulated bool
 			done := func() {}
 			defer func() { done() }()
 			reply, err := method.Handler(srv, ctx, func(request any) error {
@@ -94,7 +96,7 @@ func (g caughtUpRegistrar) RegisterService(service *grpc.ServiceDesc, implementa
 				}
 				switch request := request.(type) {
 				case *txtypes.SimulateRequest:
-					if g.f.shared != nil {
+					if simulated = true; g.f.shared != nil {
 						done = g.f.shared.Simulation(request.TxBytes)
 					}
 				case *cmtservice.ABCIQueryRequest:
@@ -112,6 +114,9 @@ func (g caughtUpRegistrar) RegisterService(service *grpc.ServiceDesc, implementa
 			if err != nil && strings.Contains(err.Error(), ErrCatchingUp.Error()) { // from a gate further in
 				return nil, status.Error(codes.Unavailable, status.Convert(err).Message())
 			}
+			if err != nil && simulated && g.f.custodian != nil {
+				err = urgeRefresh(err)
+			}
 			if hash, _ := hex.DecodeString(sought); len(hash) > 0 && g.f.indexes() && status.Code(err) == codes.NotFound {
 				// The SDK has replaced the index's careful words with a bare "not found".
 				if missing := g.f.lookUp(ctx, hash).missing; errors.Is(missing, ErrCatchingUp) {
@@ -124,6 +129,23 @@ func (g caughtUpRegistrar) RegisterService(service *grpc.ServiceDesc, implementa
 		}
 	}
 	g.server.RegisterService(&gated, implementation)
+}
+
+var sequenceMismatch = regexp.MustCompile(`(account sequence mismatch, expected (\d+),) (got (\d+))`)
+
+// urgeRefresh rewords a simulation's complaint that a sequence is too high. In the SDK's words Hermes passes over that, and
+// counts on the broadcast's code 32, which a fast node never gives for it. In these it reads its sequence afresh.
+func urgeRefresh(err error) error {
+	failure := status.Convert(err)
+	match := sequenceMismatch.FindStringSubmatch(failure.Message())
+	if match == nil {
+		return err
+	}
+	expected, _ := strconv.ParseUint(match[2], 10, 64)
+	if got, _ := strconv.ParseUint(match[4], 10, 64); got < expected {
+		return err
+	}
+	return status.Error(failure.Code(), sequenceMismatch.ReplaceAllString(failure.Message(), "$1 but $3"))
 }
 
 // heightNamed reads a call's header as the SDK does. It returns 0 for the latest.

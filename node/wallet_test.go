@@ -2,8 +2,10 @@ package node_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -12,10 +14,16 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	cmttypes "github.com/cometbft/cometbft/types"
+	"github.com/cosmos/cosmos-sdk/codec"
 	sdk "github.com/cosmos/cosmos-sdk/types"
+	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
+	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
 
+	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/larkspur/larkspurtest"
 	"example.org/changeover/node"
@@ -133,7 +141,8 @@ func TestASearchInAStallIsAnsweredWhenBlocksComeAgain(t *testing.T) {
 		}
 		return time.Since(since) > 4*time.Second
 	})
-	entry.submit(tx)
+	entry.leave(tx)
+	sent, verdict := asking(t, func() (*coretypes.ResultBroadcastTx, error) { return entry.BroadcastTxSync(t.Context(), tx) })
 	searched, found := asking(t, func() (*coretypes.ResultTxSearch, error) { return entry.search(t.Context(), tx) })
 
 	nodes[1].kill() // for all that the entry can tell, the validators have gone on without it
@@ -142,9 +151,11 @@ func TestASearchInAStallIsAnsweredWhenBlocksComeAgain(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, result.Txs, 1, "what is saved is final")
 	require.False(t, searched())
+	require.False(t, sent(), "half of the power held it, but no block has")
 
 	start(nodes[:2]...)
 	found()
+	require.Zero(t, verdict().Code)
 	entry.awaitSaved(tx)
 }
 
@@ -158,7 +169,7 @@ func TestAPeerWithAHigherGasPriceFailsNoBroadcast(t *testing.T) {
 	start(nodes...)
 	entry.awaitReady(1)
 	dear.awaitReady(1)
-	nodes[0].signal(syscall.SIGSTOP) // so that the doubt comes before the receipt
+	nodes[0].signal(syscall.SIGSTOP) // so that the refusal comes before the block
 	_, verdict := asking(t, func() (*coretypes.ResultBroadcastTx, error) { return entry.BroadcastTxSync(t.Context(), payment(t, 1)) })
 	time.Sleep(time.Second / 2)
 	nodes[0].signal(syscall.SIGCONT)
@@ -195,6 +206,64 @@ func TestANodeWithNoRoomForAnotherWaitingClientRefusesBeforeItKeeps(t *testing.T
 	for _, verdict := range verdicts {
 		require.Zero(t, verdict().Code)
 	}
+}
+
+// Hermes reads its sequence afresh if a simulation calls it wrong in any words but the SDK's for one that is too high.
+func TestASequenceThatIsTooHighGetsNoCodeAndClientsStillLearnTheirOwn(t *testing.T) {
+	validator := newNetwork(t, 1, 0)[0]
+	start(validator)
+	validator.awaitReady(3)
+	conn, err := grpc.NewClient(validator.grpc, grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithDefaultCallOptions(grpc.WaitForReady(true), grpc.ForceCodec(codec.NewProtoCodec(larkspur.Encoding().InterfaceRegistry).GRPCCodec())))
+	require.NoError(t, err)
+	defer conn.Close()
+	service := txtypes.NewServiceClient(conn)
+	send := func(tx []byte) (*txtypes.BroadcastTxResponse, error) {
+		return service.BroadcastTx(t.Context(), &txtypes.BroadcastTxRequest{TxBytes: tx, Mode: txtypes.BroadcastMode_BROADCAST_MODE_SYNC})
+	}
+	// On a busy machine the node may take a late block for being cut off, and name no sequence.
+	awaitWords := func(words string, call func() error) {
+		validator.await("say "+words, func() bool { return strings.Contains(fmt.Sprint(call()), words) })
+	}
+	validator.await("say yes over gRPC", func() bool {
+		res, err := send(payment(t, 1))
+		return err == nil && res.TxResponse.Code == 0
+	})
+	stale, ahead := larkspurtest.Payment(t, people, 1, 7, 0), larkspurtest.Payment(t, people, 1, 7, 2)
+	validator.await("give a code for a sequence that is used", func() bool {
+		res, err := send(stale)
+		return err == nil && res.TxResponse.Code == sdkerrors.ErrWrongSequence.ABCICode()
+	})
+	awaitWords("account sequence mismatch, expected 1, got 2", func() error {
+		_, err := send(ahead)
+		require.Error(t, err, "its predecessor may be at another node")
+		return err
+	})
+	for words, tx := range map[string][]byte{"mismatch, expected 1, got 0": stale, "mismatch, expected 1, but got 2": ahead} {
+		awaitWords(words, func() error {
+			_, err := service.Simulate(t.Context(), &txtypes.SimulateRequest{TxBytes: tx})
+			return err
+		})
+	}
+	chain, err := ibcclient.Dial(larkspurtest.ChainID, validator.rpc)
+	require.NoError(t, err)
+	validator.await("tell a courier", func() bool { return errors.Is(chain.Broadcast(t.Context(), ahead), sdkerrors.ErrWrongSequence) })
+}
+
+func TestACourierSendsItsNextTransactionWithoutWaitingForABlock(t *testing.T) {
+	nodes := newNetwork(t, 2, 0)
+	entry := nodes[0]
+	start(nodes...)
+	entry.awaitReady(3)
+	nodes[1].signal(syscall.SIGSTOP)
+	chain, err := ibcclient.Dial(larkspurtest.ChainID, entry.rpc)
+	require.NoError(t, err)
+	txs := cmttypes.Txs{larkspurtest.Payment(t, people, 1, 0, 0), larkspurtest.Payment(t, people, 1, 0, 1)}
+	for _, tx := range txs {
+		entry.await("take it", func() bool { return chain.Broadcast(t.Context(), tx) == nil })
+	}
+	nodes[1].signal(syscall.SIGCONT)
+	entry.awaitSaved(txs[1])
 }
 
 // slowIndex is that of a node which joined at height 2, and has so busy a disk that it indexes a transaction's block a second late.

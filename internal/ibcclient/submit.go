@@ -10,7 +10,7 @@ import (
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/mempool"
-	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
+	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
@@ -67,11 +67,15 @@ const noBlockYet = "please verify account number (0)"
 
 // Broadcast hands a signed transaction to a mempool. It is no error if the node already has it.
 func (c *Chain) Broadcast(ctx context.Context, tx []byte) error {
-	refusal, err := Call(ctx, c, func(ctx context.Context, rpc *rpchttp.HTTP) (*Refusal, error) {
-		result, err := rpc.BroadcastTxSync(ctx, tx)
+	refusal, err := callEndpoints(ctx, c, func(ctx context.Context, e *endpoint) (*Refusal, error) {
+		// A fast node would wait for the block, and hold up the account's next transaction. Other nodes ignore "hasty".
+		var result coretypes.ResultBroadcastTx
+		_, err := e.plain.Call(ctx, "broadcast_tx_sync", map[string]any{"tx": cmttypes.Tx(tx), "hasty": true}, &result)
 		switch {
 		case err != nil && strings.Contains(err.Error(), mempool.ErrTxInCache.Error()):
 			return nil, nil
+		case err != nil && sequenceMismatch.MatchString(err.Error()): // a fast node gives no code for one that is too high
+			return &Refusal{sdkerrors.ErrWrongSequence.Codespace(), sdkerrors.ErrWrongSequence.ABCICode(), err.Error()}, nil
 		case err != nil:
 			return nil, err
 		case result.Code != abci.CodeTypeOK && strings.Contains(result.Log, noBlockYet):

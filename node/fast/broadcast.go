@@ -13,21 +13,29 @@ import (
 	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 
+	"example.org/changeover/internal/wait"
 	"example.org/changeover/node"
 	"example.org/changeover/node/fast/internal/mempool"
 	"example.org/changeover/node/internal/rpc"
 	"example.org/changeover/node/internal/seam"
 )
 
-// Those that begin with ErrCatchingUp tell a client that another node may do better. Only errUnshared is said of a transaction that was kept.
+// Those that begin with ErrCatchingUp tell a client that another node may do better. Only the first two are said of a transaction that was kept.
 var (
-	errUnshared = fmt.Errorf("%w, or cut off: too few validators are known to hold the transaction. "+
+	errNoBlock = fmt.Errorf("%w, or cut off, or the chain is slow: no block is known to have the transaction yet. "+
 		"It is kept here and may still take effect; send the same bytes to another node too", node.ErrCatchingUp)
+	errOnlyKept       = fmt.Errorf("%w: it is in no block yet, and may still take effect", cmtmempool.ErrTxInCache)
 	errAdrift         = fmt.Errorf("%w, or cut off: its state may be old, so this node cannot judge the transaction, and has not kept it", node.ErrCatchingUp)
 	errTooManyWaiters = fmt.Errorf("%w, or cut off: too many clients are waiting for an answer, so this node has not kept the transaction", node.ErrCatchingUp)
 )
 
 const broadcastMethod = "broadcast_tx_sync"
+
+// request is a broadcast. A hasty client looks for the block by itself, and so would rather have errOnlyKept than wait for a yes.
+type request struct {
+	tx    cmttypes.Tx
+	hasty bool
+}
 
 // verdict waits until there is an answer to a broadcast.
 type verdict func() (*coretypes.ResultBroadcastTx, error)
@@ -35,28 +43,27 @@ type verdict func() (*coretypes.ResultBroadcastTx, error)
 // serveBroadcasts replaces broadcast_tx_sync, however it is called.
 func (m *fastMempool) serveBroadcasts(_ seam.Host, routes *rpc.Routes) {
 	routes.Stock[broadcastMethod] = rpcserver.NewRPCFunc(func(call *rpctypes.Context, tx cmttypes.Tx) (*coretypes.ResultBroadcastTx, error) {
-		return m.broadcast(call.Context(), cmttypes.Txs{tx}, func() {})[0]()
+		return m.broadcast(call.Context(), []request{{tx: tx}}, func() {})[0]()
 	}, "tx")
 	routes.Shortcuts = append(routes.Shortcuts, limitBroadcasts(m.broadcast))
 }
 
-// broadcast does not say yes until a third of the power has a transaction on its disks, or a block has it,
-// so that no quorum can go on without it. It calls beforeWaiting if it has to wait before it returns.
+// broadcast does not say yes until a block has run a transaction. It calls beforeWaiting if it has to wait before it returns.
 //
-// A wallet that is refused signs again. So a refusal comes before the transaction is kept, or else only after ShareWait.
-func (m *fastMempool) broadcast(ctx context.Context, txs cmttypes.Txs, beforeWaiting func()) (verdicts []verdict) {
+// A wallet that is refused signs again. So no code is given for a transaction that has been kept.
+func (m *fastMempool) broadcast(ctx context.Context, requests []request, beforeWaiting func()) (verdicts []verdict) {
 	asked, patient := time.Now(), true
-	for _, tx := range txs {
-		judged, err := m.judgeTx(ctx, tx, asked, patient, beforeWaiting)
+	for _, r := range requests {
+		judged, err := m.judgeTx(ctx, r.tx, asked, patient, beforeWaiting)
 		patient = patient && err == nil // one that was turned away may be the predecessor of a later one
 		verdicts = append(verdicts, func() (*coretypes.ResultBroadcastTx, error) {
 			if err == nil && judged.IsOK() {
-				err = m.awaitShared(ctx, mempool.IDOf(tx), asked)
+				err = m.awaitBlock(ctx, r, asked)
 			}
 			if err != nil {
 				return nil, err
 			}
-			return &coretypes.ResultBroadcastTx{Code: judged.Code, Codespace: judged.Codespace, Log: judged.Log, Hash: tx.Hash()}, nil
+			return &coretypes.ResultBroadcastTx{Code: judged.Code, Codespace: judged.Codespace, Log: judged.Log, Hash: r.tx.Hash()}, nil
 		})
 	}
 	return verdicts
@@ -80,24 +87,31 @@ func (m *fastMempool) judgeTx(ctx context.Context, tx cmttypes.Tx, asked time.Ti
 	switch {
 	case errors.Is(err, cmtmempool.ErrTxInCache):
 		return &abci.ResponseCheckTx{}, nil
-	case errors.Is(err, mempool.ErrAhead):
-		return nil, fmt.Errorf("%w, or cut off: %w", node.ErrCatchingUp, err)
 	case err == nil && verdict.IsErr() && (m.BlockIsOverdue() || m.AdmitTx() != nil): // it may have fallen behind while the client waited
 		return nil, errAdrift
 	}
 	return verdict, err
 }
 
-func (m *fastMempool) awaitShared(ctx context.Context, id mempool.ID, asked time.Time) error {
+func (m *fastMempool) awaitBlock(ctx context.Context, r request, asked time.Time) error {
 	if m.config.ShareWait == 0 {
 		return nil
 	}
 	defer m.Waiters.Enter(ctx)()
-	ctx, cancel := context.WithDeadline(ctx, asked.Add(m.config.ShareWait))
-	defer cancel()
-	err := m.gossip.AwaitSafe(ctx, id)
-	if err != nil && !errors.Is(err, mempool.ErrDropped) {
-		return errUnshared
+	deadline, notYet := asked.Add(m.config.ShareWait), errNoBlock
+	if r.hasty {
+		deadline, notYet = asked, errOnlyKept
 	}
-	return err
+	waiting, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	if err := m.pool.AwaitBlock(waiting, mempool.IDOf(r.tx)); errors.Is(err, mempool.ErrDropped) {
+		return err
+	} else if err != nil {
+		return notYet
+	}
+	// The client's next call is a search, and the rest of the node learns of a block a moment after the pool.
+	for height := m.pool.Height(); m.LastBlock().Height < height && ctx.Err() == nil; {
+		wait.Sleep(ctx, time.Millisecond)
+	}
+	return nil
 }

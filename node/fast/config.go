@@ -32,9 +32,8 @@ execution = true
 # an overloaded chain goes on making blocks. It should take the slowest validators about two seconds to execute.
 block-bytes = 3000000
 
-# With the mempool above, broadcast_tx_sync says yes once validators with a third of the power have the transaction on
-# their disks, or a block has it. Word of the first is believed only from peers that config.toml names. If neither comes
-# within this time, which is at most a minute, it gives an error. With 0 it says yes at once, as a stock node does.
+# With the mempool above, broadcast_tx_sync says yes once a block has the transaction. If none has within this
+# time, which is at most a minute, it gives an error. With 0 it says yes at once and promises nothing, as a stock node does.
 share-wait = "1m"
 `
 

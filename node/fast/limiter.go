@@ -7,7 +7,6 @@ import (
 	"time"
 
 	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
-	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/node/internal/rpc"
 )
@@ -18,11 +17,11 @@ const longestTurn = 250 * time.Millisecond
 // limitBroadcasts answers requests that are all broadcasts, and works on only a few of them at once. Go shares
 // the cores equally among goroutines and one goroutine executes the blocks, so a crowd of clients would
 // leave it next to nothing, just when it has the most to do.
-func limitBroadcasts(broadcast func(ctx context.Context, txs cmttypes.Txs, beforeWaiting func()) []verdict) rpc.Shortcut {
+func limitBroadcasts(broadcast func(ctx context.Context, requests []request, beforeWaiting func()) []verdict) rpc.Shortcut {
 	turns := make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/2))
 	return func(ctx context.Context, calls []rpctypes.RPCRequest) []rpctypes.RPCResponse {
-		txs := broadcastsOf(calls)
-		if txs == nil {
+		requests := broadcastsOf(calls)
+		if requests == nil {
 			return nil
 		}
 		select {
@@ -34,7 +33,7 @@ func limitBroadcasts(broadcast func(ctx context.Context, txs cmttypes.Txs, befor
 		defer endTurn()
 		defer time.AfterFunc(longestTurn, endTurn).Stop()
 
-		verdicts := broadcast(ctx, txs, endTurn)
+		verdicts := broadcast(ctx, requests, endTurn)
 		endTurn()
 		answers := make([]rpctypes.RPCResponse, len(calls))
 		for i, call := range calls {
@@ -46,13 +45,13 @@ func limitBroadcasts(broadcast func(ctx context.Context, txs cmttypes.Txs, befor
 }
 
 // broadcastsOf returns nil unless every call is a well-formed broadcast.
-func broadcastsOf(calls []rpctypes.RPCRequest) (txs cmttypes.Txs) {
+func broadcastsOf(calls []rpctypes.RPCRequest) (requests []request) {
 	for _, call := range calls {
-		var tx cmttypes.Tx
-		if call.Method != broadcastMethod || !rpc.Params(call, "tx", &tx) {
+		var r request
+		if call.Method != broadcastMethod || !rpc.Params(call, "tx,hasty", &r.tx, &r.hasty) && !rpc.Params(call, "tx", &r.tx) {
 			return nil
 		}
-		txs = append(txs, tx)
+		requests = append(requests, r)
 	}
-	return txs
+	return requests
 }

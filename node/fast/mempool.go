@@ -3,6 +3,8 @@ package fast
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -17,6 +19,8 @@ import (
 	"github.com/cosmos/cosmos-sdk/baseapp"
 	sdkmempool "github.com/cosmos/cosmos-sdk/types/mempool"
 
+	"example.org/changeover/handoff"
+	"example.org/changeover/node"
 	"example.org/changeover/node/fast/internal/mempool"
 	"example.org/changeover/node/internal/disk"
 	"example.org/changeover/node/internal/seam"
@@ -125,8 +129,10 @@ func (m *fastMempool) SubmitHeartbeat(tx []byte) error {
 }
 
 func (m *fastMempool) Follow(validatorStatus types.QueryValidatorStatusResponse) {
-	m.gossip.Entrust(types.AddressOf(m.Env.PubKey.Address()), types.SetOf(validatorStatus.Active), types.SetOf(validatorStatus.Armed))
-	m.gossip.StandBy(validatorStatus.Awaited)
+	self := types.AddressOf(m.Env.PubKey.Address())
+	isSelf := func(member handoff.Member) bool { return member.Address == self }
+	proposesSoon := slices.ContainsFunc(types.SetOf(validatorStatus.Active), isSelf) || slices.ContainsFunc(types.SetOf(validatorStatus.Armed), isSelf)
+	m.gossip.StandBy(validatorStatus.Awaited && !proposesSoon)
 }
 
 func (m *fastMempool) Drained(released bool) bool { return m.leaving.Update(released, m.pool) }
@@ -147,6 +153,9 @@ func (m *fastMempool) CheckTx(tx cmttypes.Tx, callback func(*abci.ResponseCheckT
 
 // verdictOf puts the application's refusal where clients look for it.
 func verdictOf(err error) (*abci.ResponseCheckTx, error) {
+	if errors.Is(err, mempool.ErrAhead) {
+		return nil, fmt.Errorf("%w, or cut off: %w", node.ErrCatchingUp, err)
+	}
 	var invalid mempool.Invalid
 	if !errors.As(err, &invalid) {
 		return &abci.ResponseCheckTx{}, err

@@ -23,12 +23,12 @@ func (s storedBlocks) Load(height int64) (cmttypes.Txs, *abci.ResponseFinalizeBl
 	return nil, nil
 }
 
-func (s storedBlocks) Txs(height int64) cmttypes.Txs {
+func (s storedBlocks) Txs(height int64) (txs cmttypes.Txs, held bool) {
 	defer func() { _ = recover() }() // CometBFT panics on a damaged block
 	if block := s.LoadBlock(height); block != nil {
-		return block.Txs
+		return block.Txs, true
 	}
-	return nil
+	return nil, false
 }
 
 func (s storedBlocks) Results(height int64) []*abci.ExecTxResult {

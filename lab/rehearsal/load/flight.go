@@ -12,7 +12,7 @@ import (
 
 const (
 	// overlapAfter is how long a wallet waits for an answer before it sends more. A fast node passes a payment
-	// on at once, but says yes only when word has come back from a third of the power.
+	// on at once, but says yes only with the block.
 	overlapAfter = 40 * time.Millisecond
 	mostFlights  = 16
 )

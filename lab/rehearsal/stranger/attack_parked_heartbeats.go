@@ -8,11 +8,9 @@ import (
 
 // The fields of the fast mempool's message.
 const (
-	poolHave    = 1
-	poolWant    = 2
-	poolTxs     = 4
-	poolMark    = 8
-	poolReceipt = 10
+	poolHave = 1
+	poolWant = 2
+	poolTxs  = 4
 
 	poolIDBytes = 32
 )

@@ -107,7 +107,7 @@ type Mempool interface {
 	HandOn()
 }
 
-// Custodian is a [Mempool] that answers for what it has accepted until a block has it, which CometBFT's does not.
+// Custodian is a [Mempool] that keeps what it holds across a start, and says yes only with the block, which CometBFT's does not.
 type Custodian interface {
 	// Restored reports whether it has taken back all that it will of what an earlier process held.
 	Restored() bool

@@ -10,14 +10,13 @@ import (
 	"github.com/cometbft/cometbft/mempool"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
-	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 
 	"example.org/changeover/internal/wait"
 )
 
 const (
 	// A client's transaction may be ahead of those before it, which are still on their way from other
-	// nodes. Its sequence is called wrong only if they are missing from a block that comes gapWait later.
+	// nodes. It is told what sequence is expected only if they are missing from a block that comes gapWait later.
 	gapWait = 2 * time.Second
 	// longestGapWait is less than the 10 s that Hermes gives a node to answer.
 	longestGapWait = 8 * time.Second
@@ -35,15 +34,18 @@ type Invalid struct{ error }
 
 func (i Invalid) Unwrap() error { return i.error }
 
-// gap is the refusal of a transaction whose predecessor is missing.
+// gap is the refusal of a transaction whose predecessor is missing. It is not [Invalid], since no node can tell late from never.
 type gap struct {
-	Invalid
+	// expected is the sequence that is next here.
+	expected uint64
 	// claimed is the transaction's own claim that is ahead of its turn.
 	claimed claim
 	class   class
 }
 
-func (g gap) Unwrap() error { return g.Invalid }
+func (g gap) Error() string { return ErrAhead.Error() + ": " + mismatch(g.expected, g.claimed).Error() }
+
+func (gap) Unwrap() error { return ErrAhead }
 
 type origin int
 
@@ -213,11 +215,6 @@ func (p *Pool) screen(tx []byte) error {
 	return nil
 }
 
-func isPadded(tx []byte) bool {
-	var raw txtypes.TxRaw
-	return raw.Unmarshal(tx) == nil && len(raw.Signatures) > 0 && raw.Size() < len(tx)
-}
-
 func (p *Pool) largestTx(v *view) int {
 	if block := v.blockLimits().bytes; block > 0 {
 		return min(p.limits.TxBytes, int(block-block/8)) // a block has a header and a commit too
@@ -286,8 +283,13 @@ func (p *Pool) place(e *entry, v *view, bases []uint64, from origin, take bool) 
 	}
 	p.queue.advance(e.claims, bases)
 	for i, c := range e.claims {
-		if err := checkSequence(e, c, p.queue.lane(c.account, bases[i]).next()); err != nil {
-			return err
+		switch next := p.queue.lane(c.account, bases[i]).next(); {
+		case c.sequence > next:
+			return gap{next, c, e.class}
+		case c.sequence < next && from != fromPeer && p.isCopied(e, c):
+			return ErrCopied
+		case c.sequence < next:
+			return Invalid{mismatch(next, c)}
 		}
 	}
 	e.heavy = v.blockLimits().isHeavy(e)
@@ -304,14 +306,7 @@ func (p *Pool) place(e *entry, v *view, bases []uint64, from origin, take bool) 
 	return nil
 }
 
-func checkSequence(e *entry, c claim, next uint64) error {
-	if c.sequence == next {
-		return nil
-	}
-	// Wallets and relayers read these very words.
-	mismatch := Invalid{sdkerrors.ErrWrongSequence.Wrapf("account sequence mismatch, expected %d, got %d", next, c.sequence)}
-	if c.sequence > next {
-		return gap{mismatch, c, e.class}
-	}
-	return mismatch
+// mismatch has the very words that wallets and relayers read.
+func mismatch(expected uint64, c claim) error {
+	return sdkerrors.ErrWrongSequence.Wrapf("account sequence mismatch, expected %d, got %d", expected, c.sequence)
 }

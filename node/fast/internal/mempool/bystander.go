@@ -13,18 +13,22 @@ const (
 	clientsLinger = 10 * time.Second
 )
 
-// StandBy says whether the node is waiting to become a validator. Until its set is armed, and unless it has clients, it is
-// then a bystander: it needs every transaction, but none at once, and nobody waits for its receipts.
+// StandBy says whether the node is waiting to become a validator, of a set that is not armed yet. Unless it has clients, it is
+// then a bystander: it needs every transaction, but none at once.
 // There may be twice as many of those as of validators, and each message costs far more than what is in it.
 func (r *Reactor) StandBy(awaited bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.awaited = awaited
+	if r.awaited != awaited {
+		r.awaited = awaited
+		for _, p := range r.peers {
+			p.hurry()
+		}
+	}
 }
 
 func (r *Reactor) isBystander() bool {
-	_, counts := r.custody.find(r.custody.self)
-	return r.awaited && !counts && time.Since(r.lastClient) > clientsLinger
+	return r.awaited && time.Since(r.lastClient) > clientsLinger
 }
 
 // isLeisurely reports whether either end of a link is a bystander.

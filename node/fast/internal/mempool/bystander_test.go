@@ -1,7 +1,6 @@
 package mempool
 
 import (
-	"context"
 	"testing"
 	"time"
 
@@ -12,7 +11,6 @@ import (
 func besideABystander(t *testing.T) (validator, bystander *member, txs [][]byte) {
 	members, txs := newMembers(t, 2), stream(t, 2)
 	validator, bystander = members[0], members[1]
-	entrust(members, members[:1])
 	bystander.StandBy(true)
 	line(members...)
 	validator.submit(txs[0])
@@ -44,18 +42,16 @@ func TestABystanderGetsEveryTransactionInTheEnd(t *testing.T) {
 }
 
 func TestABystanderWhoseSetIsArmedIsOneNoLonger(t *testing.T) {
-	validator, bystander, txs := besideABystander(t)
-	entrust([]*member{validator, bystander}, []*member{validator}, []*member{bystander})
+	_, bystander, txs := besideABystander(t)
+	bystander.StandBy(false)
 	bystander.await(txs)
 }
 
-func TestABystandersClientWaitsNoLongerForItsYes(t *testing.T) {
-	_, bystander, _ := besideABystander(t)
+func TestABystanderHoldsUpNoClient(t *testing.T) {
+	validator, bystander, _ := besideABystander(t)
 	tx := pay(t, 2, 0)
 	bystander.submit(tx)
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
-	defer cancel()
-	require.NoError(t, bystander.AwaitSafe(ctx, IDOf(tx)))
+	require.Eventually(t, func() bool { return validator.Holds(IDOf(tx)) }, patience, time.Millisecond)
 }
 
 func TestABystanderTellsOfAHeartbeatAtOnce(t *testing.T) {

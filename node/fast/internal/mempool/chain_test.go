@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"context"
 	"fmt"
 	"sync"
 	"testing"
@@ -40,9 +41,10 @@ type chain struct {
 // blocks is a [History].
 type blocks struct{ txs, results sync.Map }
 
-func (*blocks) Base() int64 { return 1 }
-
-func (b *blocks) Txs(height int64) cmttypes.Txs { return loadFrom[cmttypes.Txs](&b.txs, height) }
+func (b *blocks) Txs(height int64) (cmttypes.Txs, bool) {
+	_, held := b.txs.Load(height)
+	return loadFrom[cmttypes.Txs](&b.txs, height), held
+}
 
 func (b *blocks) Results(height int64) []*abci.ExecTxResult {
 	return loadFrom[[]*abci.ExecTxResult](&b.results, height)
@@ -100,6 +102,13 @@ func (c *chain) submit(txs ...[]byte) {
 	for _, tx := range txs {
 		require.NoError(c.t, c.Submit(tx))
 	}
+}
+
+// hasYes allows a yes ample time to come.
+func (c *chain) hasYes(tx []byte) bool {
+	soon, cancel := context.WithTimeout(c.t.Context(), 100*time.Millisecond)
+	defer cancel()
+	return c.AwaitBlock(soon, IDOf(tx)) == nil
 }
 
 func pay(t *testing.T, from, sequence uint64) []byte {

@@ -76,6 +76,12 @@ func (r *Reactor) checkNext(p *peer) bool {
 	if !ok {
 		return false
 	}
+	if r.pool.mayHaveFailed(l) { // if it still waits once the peer has caught up, it will be offered again
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.file(p, &p.inbox, l, nil)
+		return true
+	}
 	took, err := r.hear(p, l.tx)
 	r.mu.Lock()
 	r.file(p, &p.inbox, l, err)

@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/larkspur"
 )
 
@@ -64,7 +63,7 @@ func TestAPaymentGetsNoYesBecauseItsNamesakeIsInABlock(t *testing.T) {
 	require.Zero(t, m.commit(namesake))
 	// broadcast_tx_sync takes ErrTxInCache for code 0, and then awaits the same ID.
 	_ = m.Submit(first)
-	if m.isSafe(first) {
+	if m.hasYes(first) {
 		require.Contains(t, m.Txs(), first, "it got a yes, though no block has it and no node holds it")
 	}
 }
@@ -82,13 +81,37 @@ func TestAStrangerCannotPutAPaddedCopyInAPaymentsPlace(t *testing.T) {
 }
 
 // BaseApp cannot tell a proposer's padded copy from the original, except that it costs more gas.
-func TestAProposerCannotVoidAPaymentByPaddingIt(t *testing.T) {
-	if knownbug.Open(t, "F14") {
-		return
+func TestAProposerCannotVoidAYesByPaddingThePayment(t *testing.T) {
+	payment := pay(t, 1, 0)
+	padded := func(size int) []byte {
+		return slices.Concat(protowire.AppendBytes([]byte{0x0a}, make([]byte, size)), payment)
 	}
-	c, accepted := newChain(t, testLimits), pay(t, 1, 0)
-	c.submit(accepted)
-	padded := slices.Concat(protowire.AppendBytes([]byte{0x0a}, make([]byte, 93_000)), accepted)
-	require.Equal(t, 1, c.commit(padded), "it runs out of gas, or is refused")
-	require.True(t, c.Holds(IDOf(accepted)), "its signer's sequence is now %d, and nothing was paid but the fee", c.view.Load().sequence(string(people.Address(1))))
+	for name, block := range map[string]struct {
+		txs    [][]byte
+		failed int
+	}{
+		"the copy runs out of gas":        {[][]byte{padded(93_000)}, 1},
+		"the copy takes effect":           {[][]byte{padded(1)}, 0},
+		"the original follows, and fails": {[][]byte{padded(1), payment}, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, other := newChain(t, testLimits), newChain(t, testLimits)
+			c.submit(payment)
+			require.False(t, c.hasYes(payment), "a proposer can still void it")
+			require.Equal(t, block.failed, c.commit(block.txs...))
+			require.ErrorIs(t, c.AwaitBlock(t.Context(), IDOf(payment)), ErrDropped)
+
+			other.commit(block.txs...)
+			for _, node := range []*chain{c, other} {
+				require.ErrorIs(t, node.Submit(payment), ErrCopied, "on a code its wallet would pay again")
+				require.ErrorIs(t, node.Submit(vote(t, 1, 0)), sdkerrors.ErrWrongSequence)
+			}
+		})
+	}
+}
+
+func TestAPaymentGetsNoCodeWhileItsCopyWaits(t *testing.T) {
+	c, payment := newChain(t, testLimits), pay(t, 1, 0)
+	c.submit(restuffed(t, payment, 0))
+	require.ErrorIs(t, c.Submit(payment), ErrCopied)
 }

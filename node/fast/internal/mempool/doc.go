@@ -5,8 +5,8 @@
 // An account's payments are filed by sequence number, and need no second check after each block.
 // One that comes ahead of its turn waits outside, at the expense of whoever brought it.
 //
-// Peers tell each other what they hold, and each fetches what it lacks from one of them. Receipts
-// come back by the same ways, and tell a node when every quorum has a validator with a transaction
-// on its disk. They are believed only from listed peers, which are those that the operator has named.
-// All other peers are strangers: they pass transactions on like any other, but nobody waits long for them.
+// Peers tell each other what they hold, and each fetches what it lacks from one of them. They
+// take no other word from each other: a client gets its yes only from a block.
+// Listed peers are those that the operator has named. All others are strangers: they pass
+// transactions on like any other, but nobody waits long for them.
 package mempool

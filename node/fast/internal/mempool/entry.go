@@ -62,15 +62,12 @@ type entry struct {
 	arrival uint64
 	lane    *lane // its first signer's, while it waits
 
-	gone    bool          // from the queue
-	spent   bool          // the chain has used its sequence, so it can never be valid again
-	inBlock bool          // a block has had its say on it
-	left    chan struct{} // closed once it is gone; nil unless a client has waited
-	primed  int64         // the last height at which a simulation was shown it
+	gone   bool          // from the queue
+	spent  bool          // the chain has used its sequence, so it can never be valid again
+	left   chan struct{} // closed once it is gone; nil unless a client has waited
+	primed int64         // the last height at which a simulation was shown it
 
-	// Under the reactor's lock.
-	serial  uint64 // its place among all that this node has announced, from 1
-	doubted bool   // receipts do not cover it
+	announced bool // to the peers; under the reactor's lock
 }
 
 // heaviness is what an entry adds to a count of the heavy ones.

@@ -87,12 +87,6 @@ func (r *Reactor) release(id ID, p *peer) {
 	}
 }
 
-// isComing reports whether a transaction that a peer offered may yet be taken in, in a moment.
-func (r *Reactor) isComing(p *peer, id ID, now time.Time) bool {
-	_, asked := p.asked[id]
-	return asked || len(p.offered) > 0 || putOff(p, r.fetching[id]) > 0 || now.Before(p.inbox.hopes[id])
-}
-
 func (r *Reactor) backlogged() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -25,14 +25,13 @@ type inbox struct {
 	early      map[claim]inboxTx
 	failed     []inboxTx
 	asideBytes int
-	// hopes says until when each early payment is still expected to have its turn.
-	hopes map[ID]time.Time
 }
 
 // inboxTx is a transaction in an inbox.
 type inboxTx struct {
 	id          ID
 	tx          []byte
+	waitedAt    int64     // the last block that its sender is known to have had
 	setAside    time.Time // for the first time
 	hasFailed   bool
 	isHeartbeat bool
@@ -48,7 +47,7 @@ func newInbox(listed bool) inbox {
 }
 
 func inboxOf(capacity int) inbox {
-	return inbox{capacity: capacity, early: map[claim]inboxTx{}, hopes: map[ID]time.Time{}}
+	return inbox{capacity: capacity, early: map[claim]inboxTx{}}
 }
 
 func (in *inbox) isHalfEmpty() bool { return in.bytes < in.capacity/2 }
@@ -77,7 +76,6 @@ func (in *inbox) next() (l inboxTx, ok bool) {
 func (in *inbox) makeRoomAside(l inboxTx) {
 	if in.asideBytes > in.capacity {
 		clear(in.early)
-		clear(in.hopes)
 		in.failed, in.asideBytes = nil, 0
 	}
 	in.asideBytes += l.size()
@@ -90,9 +88,7 @@ func (in *inbox) holdForTurn(l inboxTx, g gap, now time.Time) {
 	}
 	in.takeEarly(g.claimed)
 	in.makeRoomAside(l)
-	if in.early[g.claimed] = l; g.class == payments { // a relayer's has more likely lost its predecessor to a rival
-		in.hopes[l.id] = l.setAside.Add(answerTime)
-	}
+	in.early[g.claimed] = l
 }
 
 func (in *inbox) holdForBlock(l inboxTx) {
@@ -107,7 +103,6 @@ func (in *inbox) takeEarly(c claim) (inboxTx, bool) {
 	l, ok := in.early[c]
 	if ok {
 		delete(in.early, c)
-		delete(in.hopes, l.id)
 		in.asideBytes -= l.size()
 	}
 	return l, ok

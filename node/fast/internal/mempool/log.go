@@ -17,10 +17,8 @@ import (
 )
 
 const (
-	// syncRest is the least time between two syncs of a validator. It is less than receipts take.
-	syncRest = 40 * time.Millisecond
-	// idleRest is that of any other node, for which nobody waits, and of one whose disk is failing.
-	idleRest = time.Second
+	// syncRest is the time between two syncs. No yes waits for one.
+	syncRest = time.Second
 	// staleBytes is how much of what no longer waits is never worth a rewrite.
 	staleBytes = 1 << 20
 )
@@ -38,7 +36,6 @@ const (
 type txLog struct {
 	path     string
 	restored atomic.Bool
-	news     chan struct{} // holds a token if there may be something to write
 
 	unwritten []*entry // under the pool's lock
 
@@ -55,7 +52,7 @@ func (p *Pool) OpenLog(path string, history History) {
 	if content, err := os.ReadFile(path); err == nil {
 		_ = left.Unmarshal(content) // what came before any damage is still of use
 	}
-	p.log = &txLog{path: path, earlier: leftoversIn(left.Txs, history), news: make(chan struct{}, 1)}
+	p.log = &txLog{path: path, earlier: leftoversIn(left.Txs, history)}
 }
 
 // Restored reports whether the pool has taken back what it held before the node was started.
@@ -67,14 +64,7 @@ func (l *txLog) note(e *entry) {
 	}
 }
 
-func (l *txLog) hurry() {
-	if l != nil {
-		wait.Ring(l.news)
-	}
-}
-
 // KeepLog restores the pool from its log once the node is at the tip, and then writes the log until ctx ends.
-// A validator counts as a holder only of what it has synced. A slow disk is left to consensus for half of the time.
 func (r *Reactor) KeepLog(ctx context.Context, failed func(error)) {
 	for !r.gossip.Ready() {
 		r.pool.strikeOut() // before those blocks are pruned
@@ -85,50 +75,26 @@ func (r *Reactor) KeepLog(ctx context.Context, failed func(error)) {
 	r.pool.restore()
 	defer r.pool.log.close()
 	for failing := false; ; {
-		began, stopping := time.Now(), ctx.Err() != nil
-		awaited, err := r.syncLog()
+		stopping := ctx.Err() != nil
+		err := r.pool.writeLog()
 		if err != nil && !failing {
 			failed(err)
 		}
 		if failing = err != nil; stopping {
 			return
 		}
-		if failing || !awaited {
-			wait.Sleep(ctx, idleRest)
-			continue
-		}
-		wait.Sleep(ctx, max(syncRest, time.Since(began)))
-		select {
-		case <-r.pool.log.news:
-		case <-ctx.Done():
-		}
+		wait.Sleep(ctx, syncRest)
 	}
-}
-
-// syncLog also reports whether this node is one of the validators whose receipts count.
-func (r *Reactor) syncLog() (awaited bool, err error) {
-	r.mu.Lock()
-	serial := r.announced // each was noted for the log before it was given its serial
-	r.mu.Unlock()
-	if err := r.pool.writeLog(); err != nil {
-		return false, err
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.custody.sync(serial)
-	r.passOnCustody()
-	_, awaited = r.custody.find(r.custody.self)
-	return awaited, nil
 }
 
 // writeLog puts all that waits on the disk, after a tombstone for each that was dropped: a start must not revive it, or give
-// it the sequence of one that has had its yes since. It leaves out all that has gone once that is half of the file.
+// it the sequence of one that was sent since. It leaves out all that has gone once that is half of the file.
 func (p *Pool) writeLog() error {
 	l := p.log
 	p.mu.Lock()
 	entries, dropped := slices.DeleteFunc(l.unwritten, func(e *entry) bool { return e.gone }), p.queue.dropped
 	l.unwritten, p.queue.dropped = nil, nil
-	height := p.height()
+	height := p.Height()
 	p.mu.Unlock()
 	if _, held := p.Size(); l.file == nil || l.size > 2*held+staleBytes {
 		return l.rewrite(height, p.entries())

@@ -4,7 +4,6 @@
 package mempool
 
 import (
-	encoding_binary "encoding/binary"
 	fmt "fmt"
 	_ "github.com/cosmos/gogoproto/gogoproto"
 	proto "github.com/cosmos/gogoproto/proto"
@@ -33,13 +32,10 @@ type Message struct {
 	Lack []ID `protobuf:"bytes,3,rep,name=lack,proto3,customtype=ID" json:"lack"`
 	// Transactions that were wanted, or that the sender has just taken from a client.
 	Txs [][]byte `protobuf:"bytes,4,rep,name=txs,proto3" json:"txs,omitempty"`
-	// If not zero: the sender has now announced all of the first so many transactions that it took in, or they have left it.
-	Mark uint64 `protobuf:"varint,8,opt,name=mark,proto3" json:"mark,omitempty"`
-	// These were announced to the sender, and its receipts do not cover them: it, or a node beyond it, did not take them in.
-	Doubts  []ID     `protobuf:"bytes,9,rep,name=doubts,proto3,customtype=ID" json:"doubts"`
-	Receipt *Receipt `protobuf:"bytes,10,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	// The sender is not a validator yet, and has no clients. It is to be told of transactions less often, and sent none unasked.
 	Bystander bool `protobuf:"varint,11,opt,name=bystander,proto3" json:"bystander,omitempty"`
+	// The sender's last block, after which it still held txs. It cannot know whether a later one has failed them.
+	Height int64 `protobuf:"varint,12,opt,name=height,proto3" json:"height,omitempty"`
 }
 
 func (m *Message) Reset()         { *m = Message{} }
@@ -75,52 +71,8 @@ func (m *Message) XXX_DiscardUnknown() {
 
 var xxx_messageInfo_Message proto.InternalMessageInfo
 
-// Receipt says which validators have on their disks all that the receiver had announced by some of its marks, but for those in doubt and those in blocks.
-type Receipt struct {
-	// Rising. The sender itself has got as far as the last.
-	Marks []uint64 `protobuf:"fixed64,1,rep,packed,name=marks,proto3" json:"marks,omitempty"`
-	// The hash of the validators' addresses, in order.
-	AddressesHash []byte `protobuf:"bytes,2,opt,name=addresses_hash,json=addressesHash,proto3" json:"addresses_hash,omitempty"`
-	// For each of those validators, how many of the marks it is known to have got to.
-	Reached []byte `protobuf:"bytes,3,opt,name=reached,proto3" json:"reached,omitempty"`
-}
-
-func (m *Receipt) Reset()         { *m = Receipt{} }
-func (m *Receipt) String() string { return proto.CompactTextString(m) }
-func (*Receipt) ProtoMessage()    {}
-func (*Receipt) Descriptor() ([]byte, []int) {
-	return fileDescriptor_e813aee3fb6866b7, []int{1}
-}
-func (m *Receipt) XXX_Unmarshal(b []byte) error {
-	return m.Unmarshal(b)
-}
-func (m *Receipt) XXX_Marshal(b []byte, deterministic bool) ([]byte, error) {
-	if deterministic {
-		return xxx_messageInfo_Receipt.Marshal(b, m, deterministic)
-	} else {
-		b = b[:cap(b)]
-		n, err := m.MarshalToSizedBuffer(b)
-		if err != nil {
-			return nil, err
-		}
-		return b[:n], nil
-	}
-}
-func (m *Receipt) XXX_Merge(src proto.Message) {
-	xxx_messageInfo_Receipt.Merge(m, src)
-}
-func (m *Receipt) XXX_Size() int {
-	return m.Size()
-}
-func (m *Receipt) XXX_DiscardUnknown() {
-	xxx_messageInfo_Receipt.DiscardUnknown(m)
-}
-
-var xxx_messageInfo_Receipt proto.InternalMessageInfo
-
 func init() {
 	proto.RegisterType((*Message)(nil), "changeover.mempool.v1.Message")
-	proto.RegisterType((*Receipt)(nil), "changeover.mempool.v1.Receipt")
 }
 
 func init() {
@@ -128,31 +80,25 @@ func init() {
 }
 
 var fileDescriptor_e813aee3fb6866b7 = []byte{
-	// 380 bytes of a gzipped FileDescriptorProto
-	0x1f, 0x8b, 0x08, 0x00, 0x00, 0x00, 0x00, 0x00, 0x02, 0xff, 0x6c, 0x92, 0x41, 0x8b, 0xd4, 0x30,
-	0x14, 0xc7, 0x9b, 0xb6, 0xdb, 0x76, 0xb3, 0xab, 0x94, 0xb0, 0x42, 0x10, 0xc9, 0x96, 0x11, 0xa1,
-	0xa7, 0x96, 0xd1, 0x8b, 0xe7, 0xc5, 0x83, 0x0e, 0x88, 0x90, 0xa3, 0x17, 0xcd, 0xb4, 0xcf, 0x76,
-	0xd9, 0xb6, 0x29, 0x49, 0xac, 0xeb, 0xb7, 0xf0, 0x0b, 0xf8, 0x7d, 0xe6, 0x38, 0x47, 0xf1, 0x30,
-	0xe8, 0xcc, 0x17, 0x91, 0x74, 0xa6, 0x8e, 0x30, 0xde, 0xfe, 0xef, 0xff, 0xfb, 0xf3, 0x78, 0xc9,
-	0x7b, 0xf8, 0x69, 0x51, 0x8b, 0xae, 0x02, 0x39, 0x80, 0xca, 0x5b, 0x68, 0x7b, 0x29, 0x9b, 0x7c,
-	0x98, 0x4f, 0x32, 0xeb, 0x95, 0x34, 0x92, 0x3c, 0x3a, 0x86, 0xb2, 0x89, 0x0c, 0xf3, 0xc7, 0x57,
-	0x95, 0xac, 0xe4, 0x98, 0xc8, 0xad, 0xda, 0x87, 0x67, 0xdf, 0x5d, 0x1c, 0xbe, 0x05, 0xad, 0x45,
-	0x05, 0x84, 0x61, 0xbf, 0x16, 0x03, 0x50, 0x94, 0x78, 0xe9, 0xe5, 0x0d, 0x5e, 0x6d, 0xae, 0x9d,
-	0x9f, 0x9b, 0x6b, 0xf7, 0xcd, 0x2b, 0x3e, 0xfa, 0x96, 0x7f, 0x11, 0x9d, 0xa1, 0xee, 0x29, 0xb7,
-	0xbe, 0xe5, 0x8d, 0x28, 0xee, 0xa8, 0x77, 0xca, 0xad, 0x4f, 0x62, 0xec, 0x99, 0x7b, 0x4d, 0x7d,
-	0x8b, 0xb9, 0x95, 0x84, 0x60, 0xbf, 0x15, 0xea, 0x8e, 0x46, 0x09, 0x4a, 0x7d, 0x3e, 0x6a, 0x32,
-	0xc3, 0x41, 0x29, 0x3f, 0x2f, 0x8d, 0xa6, 0xe7, 0x27, 0x7d, 0x0e, 0x84, 0xbc, 0xc4, 0xa1, 0x82,
-	0x02, 0x6e, 0x7b, 0x43, 0x71, 0x82, 0xd2, 0x8b, 0xe7, 0x2c, 0xfb, 0xef, 0xa3, 0x33, 0xbe, 0x4f,
-	0xf1, 0x29, 0x4e, 0x9e, 0xe0, 0xf3, 0xe5, 0x57, 0x6d, 0x44, 0x57, 0x82, 0xa2, 0x17, 0x09, 0x4a,
-	0x23, 0x7e, 0x34, 0x16, 0x7e, 0x74, 0x16, 0x07, 0x0b, 0x3f, 0x0a, 0xe2, 0x70, 0xe1, 0x47, 0x61,
-	0x1c, 0xcd, 0x3e, 0xe2, 0xf0, 0xd0, 0x83, 0x5c, 0xe1, 0x33, 0x3b, 0xa0, 0x1e, 0xff, 0x27, 0xe0,
-	0xfb, 0x82, 0x3c, 0xc3, 0x0f, 0x45, 0x59, 0x2a, 0xd0, 0x1a, 0xf4, 0x87, 0x5a, 0xe8, 0x9a, 0xba,
-	0x09, 0x4a, 0x2f, 0xf9, 0x83, 0xbf, 0xee, 0x6b, 0xa1, 0x6b, 0x42, 0xed, 0xc4, 0xa2, 0xa8, 0xa1,
-	0xa4, 0xde, 0xc8, 0xa7, 0xf2, 0xe6, 0xdd, 0xea, 0x37, 0x73, 0x56, 0x5b, 0x86, 0xd6, 0x5b, 0x86,
-	0x7e, 0x6d, 0x19, 0xfa, 0xb6, 0x63, 0xce, 0x7a, 0xc7, 0x9c, 0x1f, 0x3b, 0xe6, 0xbc, 0x9f, 0xc3,
-	0xbd, 0x68, 0xfb, 0x06, 0x32, 0xa9, 0xaa, 0xfc, 0x9f, 0xed, 0x77, 0xb2, 0x84, 0xfc, 0x93, 0xd0,
-	0x26, 0xbf, 0xed, 0x0c, 0xa8, 0x4e, 0x34, 0xd3, 0x15, 0x2c, 0x83, 0x71, 0xb3, 0x2f, 0xfe, 0x04,
-	0x00, 0x00, 0xff, 0xff, 0xa7, 0x4a, 0x80, 0x11, 0x2d, 0x02, 0x00, 0x00,
+	// 275 bytes of a gzipped FileDescriptorProto
+	0x1f, 0x8b, 0x08, 0x00, 0x00, 0x00, 0x00, 0x00, 0x02, 0xff, 0x64, 0x90, 0x41, 0x4a, 0xf3, 0x40,
+	0x1c, 0xc5, 0x33, 0x4d, 0xbe, 0x7e, 0x75, 0xda, 0x45, 0x09, 0x2a, 0x83, 0xc8, 0x34, 0xe8, 0x26,
+	0xab, 0x0c, 0xc1, 0x1b, 0x14, 0x37, 0x0a, 0x22, 0x64, 0xe9, 0x6e, 0xda, 0xfe, 0x9d, 0x14, 0x93,
+	0x99, 0x90, 0x19, 0x62, 0xbd, 0x85, 0xb7, 0xf1, 0x0a, 0x59, 0x76, 0x29, 0x2e, 0x8a, 0x26, 0x17,
+	0x91, 0x89, 0x86, 0x0a, 0xdd, 0xbd, 0xf7, 0xfb, 0xbd, 0xd5, 0xc3, 0x97, 0xcb, 0x94, 0x4b, 0x01,
+	0xaa, 0x82, 0x92, 0xe5, 0x90, 0x17, 0x4a, 0x65, 0xac, 0x8a, 0xfb, 0x18, 0x15, 0xa5, 0x32, 0xca,
+	0x3f, 0xd9, 0x8f, 0xa2, 0xde, 0x54, 0xf1, 0xd9, 0xb1, 0x50, 0x42, 0x75, 0x0b, 0x66, 0xd3, 0xcf,
+	0xf8, 0xe2, 0x0d, 0xe1, 0xff, 0x77, 0xa0, 0x35, 0x17, 0xe0, 0x53, 0xec, 0xa5, 0xbc, 0x02, 0x82,
+	0x02, 0x37, 0x9c, 0xcc, 0x71, 0xbd, 0x9b, 0x39, 0x1f, 0xbb, 0xd9, 0xe0, 0xe6, 0x3a, 0xe9, 0xb8,
+	0xf5, 0xcf, 0x5c, 0x1a, 0x32, 0x38, 0xf4, 0x96, 0x5b, 0x9f, 0xf1, 0xe5, 0x13, 0x71, 0x0f, 0xbd,
+	0xe5, 0xfe, 0x14, 0xbb, 0x66, 0xa3, 0x89, 0x67, 0x75, 0x62, 0xa3, 0x7f, 0x8e, 0x8f, 0x16, 0x2f,
+	0xda, 0x70, 0xb9, 0x82, 0x92, 0x8c, 0x03, 0x14, 0x8e, 0x92, 0x3d, 0xf0, 0x4f, 0xf1, 0x30, 0x85,
+	0xb5, 0x48, 0x0d, 0x99, 0x04, 0x28, 0x74, 0x93, 0xdf, 0x76, 0xeb, 0x8d, 0xfe, 0x4d, 0xc7, 0xf3,
+	0xfb, 0xfa, 0x8b, 0x3a, 0x75, 0x43, 0xd1, 0xb6, 0xa1, 0xe8, 0xb3, 0xa1, 0xe8, 0xb5, 0xa5, 0xce,
+	0xb6, 0xa5, 0xce, 0x7b, 0x4b, 0x9d, 0x87, 0x18, 0x36, 0x3c, 0x2f, 0x32, 0x88, 0x54, 0x29, 0xd8,
+	0x9f, 0xd7, 0xa4, 0x5a, 0x01, 0x7b, 0xe4, 0xda, 0xb0, 0xb5, 0x34, 0x50, 0x4a, 0x9e, 0xf5, 0xef,
+	0x2d, 0x86, 0xdd, 0x23, 0x57, 0xdf, 0x01, 0x00, 0x00, 0xff, 0xff, 0x10, 0x9d, 0x82, 0xe2, 0x65,
+	0x01, 0x00, 0x00,
 }
 
 func (m *Message) Marshal() (dAtA []byte, err error) {
@@ -175,6 +121,11 @@ func (m *Message) MarshalToSizedBuffer(dAtA []byte) (int, error) {
 	_ = i
 	var l int
 	_ = l
+	if m.Height != 0 {
+		i = encodeVarintMempool(dAtA, i, uint64(m.Height))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.Bystander {
 		i--
 		if m.Bystander {
@@ -184,37 +135,6 @@ func (m *Message) MarshalToSizedBuffer(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x58
-	}
-	if m.Receipt != nil {
-		{
-			size, err := m.Receipt.MarshalToSizedBuffer(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = encodeVarintMempool(dAtA, i, uint64(size))
-		}
-		i--
-		dAtA[i] = 0x52
-	}
-	if len(m.Doubts) > 0 {
-		for iNdEx := len(m.Doubts) - 1; iNdEx >= 0; iNdEx-- {
-			{
-				size := m.Doubts[iNdEx].Size()
-				i -= size
-				if _, err := m.Doubts[iNdEx].MarshalTo(dAtA[i:]); err != nil {
-					return 0, err
-				}
-				i = encodeVarintMempool(dAtA, i, uint64(size))
-			}
-			i--
-			dAtA[i] = 0x4a
-		}
-	}
-	if m.Mark != 0 {
-		i = encodeVarintMempool(dAtA, i, uint64(m.Mark))
-		i--
-		dAtA[i] = 0x40
 	}
 	if len(m.Txs) > 0 {
 		for iNdEx := len(m.Txs) - 1; iNdEx >= 0; iNdEx-- {
@@ -270,52 +190,6 @@ func (m *Message) MarshalToSizedBuffer(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Receipt) Marshal() (dAtA []byte, err error) {
-	size := m.Size()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBuffer(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *Receipt) MarshalTo(dAtA []byte) (int, error) {
-	size := m.Size()
-	return m.MarshalToSizedBuffer(dAtA[:size])
-}
-
-func (m *Receipt) MarshalToSizedBuffer(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if len(m.Reached) > 0 {
-		i -= len(m.Reached)
-		copy(dAtA[i:], m.Reached)
-		i = encodeVarintMempool(dAtA, i, uint64(len(m.Reached)))
-		i--
-		dAtA[i] = 0x1a
-	}
-	if len(m.AddressesHash) > 0 {
-		i -= len(m.AddressesHash)
-		copy(dAtA[i:], m.AddressesHash)
-		i = encodeVarintMempool(dAtA, i, uint64(len(m.AddressesHash)))
-		i--
-		dAtA[i] = 0x12
-	}
-	if len(m.Marks) > 0 {
-		for iNdEx := len(m.Marks) - 1; iNdEx >= 0; iNdEx-- {
-			i -= 8
-			encoding_binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Marks[iNdEx]))
-		}
-		i = encodeVarintMempool(dAtA, i, uint64(len(m.Marks)*8))
-		i--
-		dAtA[i] = 0xa
-	}
-	return len(dAtA) - i, nil
-}
-
 func encodeVarintMempool(dAtA []byte, offset int, v uint64) int {
 	offset -= sovMempool(v)
 	base := offset
@@ -357,41 +231,11 @@ func (m *Message) Size() (n int) {
 			n += 1 + l + sovMempool(uint64(l))
 		}
 	}
-	if m.Mark != 0 {
-		n += 1 + sovMempool(uint64(m.Mark))
-	}
-	if len(m.Doubts) > 0 {
-		for _, e := range m.Doubts {
-			l = e.Size()
-			n += 1 + l + sovMempool(uint64(l))
-		}
-	}
-	if m.Receipt != nil {
-		l = m.Receipt.Size()
-		n += 1 + l + sovMempool(uint64(l))
-	}
 	if m.Bystander {
 		n += 2
 	}
-	return n
-}
-
-func (m *Receipt) Size() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if len(m.Marks) > 0 {
-		n += 1 + sovMempool(uint64(len(m.Marks)*8)) + len(m.Marks)*8
-	}
-	l = len(m.AddressesHash)
-	if l > 0 {
-		n += 1 + l + sovMempool(uint64(l))
-	}
-	l = len(m.Reached)
-	if l > 0 {
-		n += 1 + l + sovMempool(uint64(l))
+	if m.Height != 0 {
+		n += 1 + sovMempool(uint64(m.Height))
 	}
 	return n
 }
@@ -568,96 +412,6 @@ func (m *Message) Unmarshal(dAtA []byte) error {
 			m.Txs = append(m.Txs, make([]byte, postIndex-iNdEx))
 			copy(m.Txs[len(m.Txs)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Mark", wireType)
-			}
-			m.Mark = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return ErrIntOverflowMempool
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Mark |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 9:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Doubts", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return ErrIntOverflowMempool
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return ErrInvalidLengthMempool
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return ErrInvalidLengthMempool
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			var v ID
-			m.Doubts = append(m.Doubts, v)
-			if err := m.Doubts[len(m.Doubts)-1].Unmarshal(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 10:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Receipt", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return ErrIntOverflowMempool
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return ErrInvalidLengthMempool
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return ErrInvalidLengthMempool
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Receipt == nil {
-				m.Receipt = &Receipt{}
-			}
-			if err := m.Receipt.Unmarshal(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		case 11:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Bystander", wireType)
@@ -678,113 +432,11 @@ func (m *Message) Unmarshal(dAtA []byte) error {
 				}
 			}
 			m.Bystander = bool(v != 0)
-		default:
-			iNdEx = preIndex
-			skippy, err := skipMempool(dAtA[iNdEx:])
-			if err != nil {
-				return err
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Height", wireType)
 			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return ErrInvalidLengthMempool
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *Receipt) Unmarshal(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return ErrIntOverflowMempool
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: Receipt: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Receipt: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType == 1 {
-				var v uint64
-				if (iNdEx + 8) > l {
-					return io.ErrUnexpectedEOF
-				}
-				v = uint64(encoding_binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-				iNdEx += 8
-				m.Marks = append(m.Marks, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return ErrIntOverflowMempool
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return ErrInvalidLengthMempool
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return ErrInvalidLengthMempool
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.Marks) == 0 {
-					m.Marks = make([]uint64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					if (iNdEx + 8) > l {
-						return io.ErrUnexpectedEOF
-					}
-					v = uint64(encoding_binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-					iNdEx += 8
-					m.Marks = append(m.Marks, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field Marks", wireType)
-			}
-		case 2:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AddressesHash", wireType)
-			}
-			var byteLen int
+			m.Height = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return ErrIntOverflowMempool
@@ -794,60 +446,11 @@ func (m *Receipt) Unmarshal(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				byteLen |= int(b&0x7F) << shift
+				m.Height |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if byteLen < 0 {
-				return ErrInvalidLengthMempool
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return ErrInvalidLengthMempool
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.AddressesHash = append(m.AddressesHash[:0], dAtA[iNdEx:postIndex]...)
-			if m.AddressesHash == nil {
-				m.AddressesHash = []byte{}
-			}
-			iNdEx = postIndex
-		case 3:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Reached", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return ErrIntOverflowMempool
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return ErrInvalidLengthMempool
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return ErrInvalidLengthMempool
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Reached = append(m.Reached[:0], dAtA[iNdEx:postIndex]...)
-			if m.Reached == nil {
-				m.Reached = []byte{}
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := skipMempool(dAtA[iNdEx:])

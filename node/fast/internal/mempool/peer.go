@@ -35,10 +35,10 @@ type peer struct {
 	listed    bool
 	allowance *rate.Limiter // of a stranger
 
-	bystander bool      // by its own word
-	briefed   time.Time // when news was last due
+	bystander     bool      // by its own word
+	toldBystander bool      // is this node's last word to it
+	briefed       time.Time // when news was last due
 
-	doubts         []ID // to tell it of
 	news           []ID // to tell it of
 	owedHeartbeats []ID // to send it unasked, since it may be too busy with this node's other offers to ask
 	owed           []ID // to send it next
@@ -50,14 +50,6 @@ type peer struct {
 	spare    []spare          // offered by it, and asked of another
 	asked    map[ID]time.Time // of it, and when; the time is zero while the answer waits for its check
 	reviewed time.Time
-
-	marked  uint64   // the last mark that it was sent
-	account account  // of what it has announced
-	receipt *Receipt // its latest
-	// doubtsLost is set if there was no room for one. Any later receipt would cover that transaction, so it is sent none.
-	doubtsLost bool
-
-	unheard unheard
 
 	// Only its checker uses these.
 	trust trust
@@ -91,7 +83,7 @@ func (p *peer) hasPool() bool { return p.pulls || p.floods }
 // isHeard reports whether a message is worth the lock that all peers share. No honest one has too long a list.
 func (p *peer) isHeard(m *Message) bool {
 	items := messageCost
-	for _, length := range []int{len(m.Have), len(m.Want), len(m.Lack), len(m.Doubts), len(m.Txs)} {
+	for _, length := range []int{len(m.Have), len(m.Want), len(m.Lack), len(m.Txs)} {
 		if items += length; length > messageItems {
 			return false
 		}
@@ -153,7 +145,7 @@ func (r *Reactor) talk(p *peer) {
 	}
 }
 
-// send gives up on a message that takes too long to go. Only what later marks and receipts rest on is said again.
+// send gives up on a message that takes too long to go. Only its offers are made again.
 func (r *Reactor) send(p *peer, message *Message) {
 	if p.floods {
 		for _, tx := range message.Txs {
@@ -162,8 +154,7 @@ func (r *Reactor) send(p *peer, message *Message) {
 	} else if !p.Send(p2p.Envelope{ChannelID: Channel, Message: message}) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		p.news, p.doubts = append(message.Have, p.news...), append(message.Doubts, p.doubts...)
-		p.marked, p.account.told = 0, nil
+		p.news = append(message.Have, p.news...)
 		wait.Ring(p.soon)
 	}
 }
@@ -174,40 +165,36 @@ func (r *Reactor) compose(p *peer, withNews bool) *Message {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	withNews = withNews && r.takeTurnForNews(p)
-	message := r.pay(p)
+	height := r.pool.Height() // first, so that all that is paid has outlived that block
+	message := r.pay(p, ready)
 	if ready {
 		message.Want = r.want(p, withNews)
 	}
-	if withNews && ready && p.pulls {
-		r.doubtUnheard(p)
-		r.settle(p)
-	}
 	if withNews || message.Size() > 0 && !r.isLeisurely(p) { // a frame is paid for whole
-		message.Have, message.Doubts = takeSome(&p.news), takeSome(&p.doubts)
-		if len(p.news) == 0 && p.marked < r.announced && !r.gossip.Silent {
-			message.Mark, p.marked = r.announced, r.announced
-		}
+		message.Have = takeSome(&p.news)
 	}
-	if withNews && len(p.doubts) == 0 && !p.doubtsLost {
-		message.Receipt = p.account.receipt(&r.custody)
-	}
-	if p.isOwed() {
+	if p.isOwed() && p.mayBePaid(ready) {
 		p.hurry()
 	}
-	if len(p.news)+len(p.doubts)+len(p.offered)+len(p.spare)+len(p.asked)+len(p.account.open) > 0 {
+	if p.isOwed() || len(p.news)+len(p.offered)+len(p.spare)+len(p.asked) > 0 {
 		wait.Ring(p.soon)
 	}
-	if message.Size() == 0 {
+	bystander := p.pulls && r.isBystander()
+	if message.Size() == 0 && bystander == p.toldBystander {
 		return nil
 	}
-	message.Bystander = r.isBystander()
+	message.Height, message.Bystander, p.toldBystander = height, bystander, bystander
 	return message
 }
 
 // pay starts a message with what a peer is owed. Bulky transactions wait until nothing else does.
-func (r *Reactor) pay(p *peer) *Message {
+func (r *Reactor) pay(p *peer, ready bool) *Message {
 	message, size := &Message{}, 0
-	for _, list := range []*[]ID{&p.owedHeartbeats, &p.owed, &p.owedBulky} {
+	lists := []*[]ID{&p.owedHeartbeats}
+	if p.mayBePaid(ready) {
+		lists = append(lists, &p.owed, &p.owedBulky)
+	}
+	for _, list := range lists {
 		for ; len(*list) > 0 && size < messageBytes && len(message.Txs)+len(message.Lack) < messageItems; *list = (*list)[1:] {
 			id := (*list)[0]
 			switch e := r.pool.get(id); {
@@ -222,6 +209,9 @@ func (r *Reactor) pay(p *peer) *Message {
 	}
 	return message
 }
+
+// mayBePaid is false of a stock mempool while this node is behind: it cannot be told so, and would revive what has failed since.
+func (p *peer) mayBePaid(ready bool) bool { return ready || !p.floods }
 
 func (p *peer) isOwed() bool { return len(p.owedHeartbeats)+len(p.owed)+len(p.owedBulky) > 0 }
 

@@ -41,15 +41,17 @@ type Pool struct {
 	clients    chan struct{} // holds a token for each client's payment that is at a check slot, or next
 	door       chan struct{} // holds a token for the first of the clients that wait for room
 	seed       maphash.Seed
-	committed  chan struct{}   // holds a token if a block was committed since it was last read
-	included   *recent.Set[ID] // by recent blocks
-	log        *txLog          // nil unless it was opened
+	committed  chan struct{}     // holds a token if a block was committed since it was last read
+	included   *recent.Set[ID]   // by recent blocks, which ran them
+	seals      *recent.Set[seal] // of those
+	log        *txLog            // nil unless it was opened
 	peers      network
 
-	mu      sync.Mutex
-	queue   *queue
-	refused map[ID]bool // of the listed peers' transactions, since the last block
-	unmet   [][]byte    // were in blocks, but never here; see catchUp
+	mu       sync.Mutex
+	queue    *queue
+	refused  map[ID]bool // of the listed peers' transactions, since the last block
+	unmet    [][]byte    // were in blocks, but never here; see catchUp
+	failures failures
 	// early has a bell for each client whose transaction is ahead of its turn.
 	early map[claim][]chan struct{}
 
@@ -91,6 +93,7 @@ func New(app *baseapp.BaseApp, cdc codec.Codec, limits Limits) (*Pool, error) {
 		seed:       maphash.MakeSeed(),
 		committed:  make(chan struct{}, 1),
 		included:   recent.New[ID](includedKept),
+		seals:      recent.New[seal](includedKept),
 		peers:      noNetwork{},
 		queue:      newQueue(),
 		refused:    map[ID]bool{},
@@ -106,8 +109,8 @@ func (p *Pool) GuardReads(guard func(storetypes.MultiStore) storetypes.MultiStor
 // Open reports whether the pool has a state to check against.
 func (p *Pool) Open() bool { return p.view.Load() != nil }
 
-// height is that of the last block, or 0.
-func (p *Pool) height() int64 {
+// Height is that of the last block, or 0.
+func (p *Pool) Height() int64 {
 	if v := p.view.Load(); v != nil {
 		return v.height()
 	}
@@ -191,5 +194,4 @@ func (p *Pool) Flush() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.queue.remove(p.queue.all()...)
-	p.log.hurry()
 }

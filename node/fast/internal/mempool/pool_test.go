@@ -48,10 +48,10 @@ func TestAClientThatIsAheadOfItsTurnWaitsForItsPredecessor(t *testing.T) {
 	require.Empty(t, c.early)
 }
 
-func TestASequenceIsCalledWrongOnlyByANodeThatGetsBlocks(t *testing.T) {
+func TestTheExpectedSequenceIsNamedOnlyByANodeThatGetsBlocks(t *testing.T) {
 	c, tx := newChain(t, testLimits), pay(t, 1, 2)
 	c.view.Load().since = time.Now().Add(-time.Hour)
-	require.ErrorIs(t, <-c.submitting(tx, time.Now().Add(-longestGapWait)), ErrAhead)
+	require.Equal(t, ErrAhead, <-c.submitting(tx, time.Now().Add(-longestGapWait)))
 
 	answer := c.submitting(tx, time.Now().Add(-gapWait))
 	c.commit()

@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"runtime"
@@ -37,7 +38,7 @@ type Gossip struct {
 	Silent bool
 	// Ready reports whether the node is at the tip. Until it is, what peers send waits unchecked.
 	Ready func() bool
-	// Listed reports whether the operator has named a peer. Only such a peer's receipts are believed.
+	// Listed reports whether the operator has named a peer.
 	Listed func(p2p.ID) bool
 }
 
@@ -54,11 +55,8 @@ type Reactor struct {
 	// strangersHeartbeat is held while one is checked.
 	strangersHeartbeat sync.Mutex
 
-	mu        sync.Mutex // of the peers too; taken before the pool's
-	peers     []*peer
-	announced uint64 // the last serial given to an entry
-	custody   custody
-	clients   map[chan struct{}]*entry // each waits for its entry to be safe
+	mu    sync.Mutex // of the peers too; taken before the pool's
+	peers []*peer
 	// fetching holds what has been asked for and not yet checked, and of whom, so that it is seldom fetched twice.
 	fetching map[ID]*peer
 
@@ -70,7 +68,7 @@ type Reactor struct {
 func NewReactor(pool *Pool, gossip Gossip) *Reactor {
 	r := &Reactor{
 		pool: pool, gossip: gossip, strangers: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)), penance: make(chan struct{}, 1),
-		fetching: map[ID]*peer{}, clients: map[chan struct{}]*entry{},
+		fetching: map[ID]*peer{},
 	}
 	r.BaseReactor = *p2p.NewBaseReactor("Pool", r)
 	pool.peers = r
@@ -171,16 +169,13 @@ func (r *Reactor) Receive(e p2p.Envelope) {
 	if flood, ok := e.Message.(*mempoolproto.Txs); ok {
 		message = &Message{Txs: flood.Txs}
 	}
-	if message == nil {
+	if message == nil || !p.isHeard(message) {
 		return
 	}
-	if !p.isHeard(message) {
-		p.unheard.add(message.Have, r.mostTracked(p))
-		return
-	}
+	waitedAt := cmp.Or(message.Height, r.pool.Height()) // a stock mempool does not say
 	inboxTxs := make([]inboxTx, len(message.Txs))
 	for i, tx := range message.Txs {
-		inboxTxs[i] = inboxTx{id: IDOf(tx), tx: tx, isHeartbeat: types.IsHeartbeatTx(tx)}
+		inboxTxs[i] = inboxTx{id: IDOf(tx), tx: tx, waitedAt: waitedAt, isHeartbeat: types.IsHeartbeatTx(tx)}
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -190,7 +185,6 @@ func (r *Reactor) Receive(e p2p.Envelope) {
 	for _, id := range message.Lack {
 		r.release(id, p)
 	}
-	r.hearCustody(p, message)
 	p.bystander = message.Bystander
 	p.offered = appendUpTo(p.offered, r.pool.limits.Txs, message.Have...)
 	if !r.gossip.Silent {
@@ -207,14 +201,12 @@ func (r *Reactor) spread(entries ...*entry) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	first := entries[0]
-	push := first.local && first.serial == 0
+	push := first.local && !first.announced
 	for _, e := range entries {
-		if e.serial == 0 {
-			r.announced++
-			e.serial = r.announced
+		if !e.announced {
+			e.announced = true
 			r.wakeSuccessors(e)
 			r.noteNew(e)
-			r.pool.log.hurry()
 		}
 	}
 	if r.gossip.Silent {

@@ -1,10 +1,7 @@
 package mempool
 
 import (
-	"context"
-	"math"
 	"math/rand/v2"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -22,7 +19,6 @@ import (
 	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/handoff"
 	"example.org/changeover/internal/larkspur/larkspurtest"
 	"example.org/changeover/internal/larkspur/population"
 	"example.org/changeover/internal/recent"
@@ -34,11 +30,9 @@ const patience = time.Minute
 type member struct {
 	*chain
 	*Reactor
-	address  handoff.Address
 	behind   atomic.Bool
 	deaf     atomic.Bool // to requests
 	received atomic.Int64
-	stopLog  func()
 	unlisted sync.Map // of the IDs of its strangers
 }
 
@@ -57,41 +51,18 @@ func (m *member) lists(id p2p.ID) bool {
 	return !stranger
 }
 
-func keepLog(t *testing.T, r *Reactor) (stop func()) {
-	ctx, cancel := context.WithCancel(t.Context())
-	var keeper sync.WaitGroup
-	keeper.Go(func() { r.KeepLog(ctx, func(err error) { t.Error(err) }) })
-	t.Cleanup(keeper.Wait)
-	return func() {
-		cancel()
-		keeper.Wait()
-	}
+func newMemberWith(t *testing.T, limits Limits) *member {
+	m := &member{chain: newChain(t, limits)}
+	m.Reactor = NewReactor(m.Pool, Gossip{Interval: 5 * time.Millisecond, Ready: func() bool { return !m.behind.Load() }, Listed: m.lists})
+	start(t, m)
+	return m
 }
 
 func newMembers(t *testing.T, count int) (members []*member) {
-	for i := range count {
-		m := &member{chain: newChain(t, testLimits), address: handoff.Address{byte(i + 1)}}
-		m.Reactor = NewReactor(m.Pool, Gossip{Interval: 5 * time.Millisecond, Ready: func() bool { return !m.behind.Load() }, Listed: m.lists})
-		start(t, m)
-		m.OpenLog(filepath.Join(t.TempDir(), "log"), m.blocks)
-		m.stopLog = keepLog(t, m.Reactor)
-		members = append(members, m)
+	for range count {
+		members = append(members, newMemberWith(t, testLimits))
 	}
-	entrust(members, members)
 	return members
-}
-
-// entrust tells members of some sets, in each of which all have equal power.
-func entrust(members []*member, validators ...[]*member) {
-	sets := make([]handoff.Set, len(validators))
-	for i, set := range validators {
-		for _, v := range set {
-			sets[i] = append(sets[i], handoff.Member{Address: v.address, Power: 1})
-		}
-	}
-	for _, m := range members {
-		m.Entrust(m.address, sets...)
-	}
 }
 
 func line(members ...*member) {
@@ -174,19 +145,14 @@ func TestWhatPeersSendWaitsWhileTheNodeIsBehind(t *testing.T) {
 	members, txs := newMembers(t, 2), stream(t, 3)
 	entry, late := members[0], members[1]
 	late.behind.Store(true)
-	entrust(members, members[1:])
 	connect(entry.Switch, late.Switch)
 	entry.submit(txs...)
 	require.Eventually(t, func() bool { return late.received.Load() == 3 }, patience, time.Millisecond)
 
-	soon, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
-	defer cancel()
-	require.Error(t, entry.AwaitSafe(soon, IDOf(txs[2])), "no peer has checked it")
-	require.Empty(t, late.Txs())
+	require.Never(t, func() bool { return len(late.Txs()) > 0 }, 200*time.Millisecond, time.Millisecond)
 
 	late.behind.Store(false)
-	require.NoError(t, entry.AwaitSafe(t.Context(), IDOf(txs[2])))
-	require.Equal(t, txs, late.proposal())
+	late.await(txs)
 }
 
 func TestAPeerCannotFillMemoryWhileTheNodeIsBehind(t *testing.T) {
@@ -198,7 +164,7 @@ func TestAPeerCannotFillMemoryWhileTheNodeIsBehind(t *testing.T) {
 	for i := range 500 {
 		ids := slices.Repeat([]ID{idNumbered(i)}, 1000)
 		tx := append(make([]byte, 100_000), byte(i), byte(i>>8))
-		victim.Receive(p2p.Envelope{Src: from, Message: &Message{Have: ids, Want: ids, Txs: [][]byte{tx}, Mark: 1}})
+		victim.Receive(p2p.Envelope{Src: from, Message: &Message{Have: ids, Want: ids, Txs: [][]byte{tx}}})
 	}
 	victim.mu.Lock()
 	defer victim.mu.Unlock()
@@ -206,7 +172,6 @@ func TestAPeerCannotFillMemoryWhileTheNodeIsBehind(t *testing.T) {
 	require.Less(t, p.inbox.bytes, listedInboxBytes+200_000)
 	require.Len(t, victim.fetching, len(p.inbox.unread))
 	require.LessOrEqual(t, max(len(p.offered), len(p.owed)), testLimits.Txs)
-	require.LessOrEqual(t, max(p.account.openIDs, len(p.doubts)), 2*testLimits.Txs)
 
 	crowd, err := (&Message{Txs: make([][]byte, 100_000)}).Marshal()
 	require.NoError(t, err)
@@ -237,135 +202,32 @@ func TestWhatBlocksPassOverIsOfferedAgain(t *testing.T) {
 	}, patience, 10*time.Millisecond)
 }
 
-// isSafe allows a confirmation ample time to come, though none should.
-func (m *member) isSafe(tx []byte) bool {
-	soon, cancel := context.WithTimeout(m.t.Context(), 100*time.Millisecond)
-	defer cancel()
-	return m.AwaitSafe(soon, IDOf(tx)) == nil
-}
-
-func (m *member) awaitSafe(tx []byte) {
-	m.t.Helper()
-	ctx, cancel := context.WithTimeout(m.t.Context(), patience)
-	defer cancel()
-	require.NoError(m.t, m.AwaitSafe(ctx, IDOf(tx)))
-}
-
-func TestAValidatorVouchesOnlyForWhatIsOnItsDisk(t *testing.T) {
-	members, txs := newMembers(t, 2), stream(t, 2)
-	entry, validator := members[0], members[1]
-	entrust(members, members[1:])
-	line(members...)
-	entry.submit(txs[0])
-	entry.awaitSafe(txs[0])
-	require.Equal(t, txs[:1], logging(t, validator.log.path).Txs())
-
-	validator.stopLog()
-	entry.submit(txs[1])
-	validator.await(txs)
-	require.False(t, entry.isSafe(txs[1]))
-}
-
-func TestWhatIsDroppedWhileItsClientWaitsGetsNoYes(t *testing.T) {
-	members, txs := newMembers(t, 2), stream(t, 2)
-	entry := members[0]
-	entrust(members, members[1:])
-	entry.submit(txs...)
-	everything := banktypes.NewMsgSend(people.Address(1), people.Address(2), coins(people.Balance))
-	entry.commit(larkspurtest.Tx(t, people, 1, 0, everything))
-	entry.commit()
-	entry.commit()
-	for _, tx := range txs {
-		require.ErrorIs(t, entry.AwaitSafe(t.Context(), IDOf(tx)), ErrDropped)
-	}
-}
-
-func TestAPaymentIsSafeOnlyOnceEveryQuorumHasAHolder(t *testing.T) {
-	members, tx := newMembers(t, 6), pay(t, 1, 0)
-	entry, sentry, validators := members[0], members[1], members[2:]
-	var absent []*member
-	for i := range 6 {
-		absent = append(absent, &member{address: handoff.Address{byte(100 + i)}})
-	}
-	entrust(members, slices.Concat(validators, absent)) // of ten, three are too few
-	line(members[:5]...)
-	entry.submit(tx)
-	validators[2].await([][]byte{tx})
-	require.False(t, entry.isSafe(tx))
-	require.False(t, sentry.isSafe(tx), "nor may a client that sends it again be told that it is had")
-
-	line(members[4:]...)
-	entry.awaitSafe(tx)
-	require.True(t, validators[3].Holds(IDOf(tx)))
-}
-
-func TestFromArmingAThirdOfTheNewSetMustHoldAPaymentToo(t *testing.T) {
-	members, txs := newMembers(t, 6), stream(t, 3)
-	old, next, entry := members[1:2], members[2:], members[0]
-	for _, m := range next[1:] {
-		m.behind.Store(true)
-	}
-	line(members...)
-
-	entrust(members, old, nil)
-	entry.submit(txs[0])
-	entry.awaitSafe(txs[0]) // the new set is not ready, and nobody waits for it
-
-	entrust(members[1:], old, next)
-	entry.submit(txs[1])
-	next[0].await(txs[:2])
-	require.False(t, entry.isSafe(txs[1]), "the entry has yet to hear of arming, but its peers have")
-	entrust(members, old, next)
-	require.False(t, entry.isSafe(txs[1]), "only a quarter of the new set holds it")
-	next[1].behind.Store(false)
-	entry.awaitSafe(txs[1])
-	require.True(t, next[1].Holds(IDOf(txs[1])))
-
-	entrust(members, next, nil)
-	entry.submit(txs[2])
-	entry.awaitSafe(txs[2])
-}
-
-func TestWhatStopsOnTheWayIsSafeOnlyInABlockAndHoldsNothingElseUp(t *testing.T) {
+func TestWhatStopsOnTheWayHoldsNothingElseUp(t *testing.T) {
 	members, tx, later := newMembers(t, 4), pay(t, 1, 0), pay(t, 2, 0)
 	entry, sentry, validator := members[0], members[2], members[3]
-	entrust(members, members[3:])
 	sentry.submit(vote(t, 1, 0)) // which has the same sequence
 	entry.submit(tx, later)
-	line(members[:2]...)
-	members[1].await([][]byte{tx, later})
-	line(members[1:]...)
-	entry.awaitSafe(later)
-	require.False(t, validator.Holds(IDOf(tx)))
-	require.False(t, entry.isSafe(tx), "though a receipt has come for a later one")
-	entry.commit(tx)
-	entry.awaitSafe(tx)
+	line(members...)
+	validator.await([][]byte{vote(t, 1, 0), later})
 }
 
 func TestPeersThatKeepSilentHoldNothingUp(t *testing.T) {
 	members, tx := newMembers(t, 6), pay(t, 1, 0)
 	entry := members[0]
-	entrust(members, members[2:3])
 	for _, silent := range members[3:] {
 		silent.behind.Store(true)
 		line(entry, silent)
 	}
 	line(members[:3]...)
 	entry.submit(tx)
-	entry.awaitSafe(tx)
+	members[2].await([][]byte{tx})
 }
 
 func FuzzMessage(f *testing.F) {
-	for _, m := range []*Message{
-		{Have: []ID{{1}, {2}}, Want: []ID{{3}}, Lack: []ID{{1}}, Txs: [][]byte{{1}}, Mark: 2, Doubts: []ID{{4}}},
-		{Receipt: &Receipt{Marks: []uint64{1, math.MaxUint64}, Reached: []byte{2, 3}}},
-		{Receipt: &Receipt{Reached: []byte{1, 1}}},
-	} {
-		seed, err := m.Marshal()
-		require.NoError(f, err)
-		f.Add(seed)
-	}
-	f.Fuzz(func(t *testing.T, wire []byte) {
+	seed, err := (&Message{Have: []ID{{1}, {2}}, Want: []ID{{3}}, Lack: []ID{{1}}, Txs: [][]byte{{1}}, Height: 2}).Marshal()
+	require.NoError(f, err)
+	f.Add(seed)
+	f.Fuzz(func(_ *testing.T, wire []byte) {
 		var message Message
 		if new(Reactor).FilterMsgBytes(Channel, nil, wire) != nil || message.Unmarshal(wire) != nil {
 			return
@@ -373,17 +235,12 @@ func FuzzMessage(f *testing.F) {
 		pool := &Pool{limits: Limits{Txs: 4}, queue: newQueue(), included: recent.New[ID](1)}
 		r, connection := NewReactor(pool, Gossip{Ready: func() bool { return true }, Listed: func(p2p.ID) bool { return true }}), mock.NewPeer(nil)
 		defer func() { _ = connection.Stop() }()
-		r.Entrust(handoff.Address{}, handoff.Set{{Address: handoff.Address{1}, Power: 1}, {Address: handoff.Address{2}, Power: 1}})
 		p := r.InitPeer(connection).Get(peerKey).(*peer)
-		p.pulls, r.peers, r.announced = true, []*peer{p}, 5
-		if message.Receipt != nil {
-			message.Receipt.AddressesHash = r.custody.hash
-		}
+		p.pulls, r.peers = true, []*peer{p}
 		for range 2 {
 			r.Receive(p2p.Envelope{Src: connection, Message: &message})
 			r.compose(p, true)
 		}
-		require.LessOrEqual(t, r.custody.safe, r.announced, "no peer can vouch for what is yet to come")
 	})
 }
 
@@ -397,13 +254,18 @@ func (r atTheTip) InitPeer(peer p2p.Peer) p2p.Peer {
 
 func (atTheTip) GetHeight() int64 { return 1 }
 
-func TestAStockNodeIsAPeerBothWays(t *testing.T) {
-	ours, txs := newMembers(t, 1)[0], stream(t, 4)
+// meetStock connects a stock mempool, which takes anything.
+func (m *member) meetStock() *mempool.CListMempool {
 	config := cmtconfig.TestMempoolConfig()
 	app := proxy.NewAppConnMempool(abcicli.NewLocalClient(nil, abci.NewBaseApplication()), proxy.NopMetrics())
 	stock := mempool.NewCListMempool(config, app, 0)
-	connect(ours.Switch, start(t, atTheTip{mempool.NewReactor(config, stock)}))
+	connect(m.Switch, start(m.t, atTheTip{mempool.NewReactor(config, stock)}))
+	return stock
+}
 
+func TestAStockNodeIsAPeerBothWays(t *testing.T) {
+	ours, txs := newMembers(t, 1)[0], stream(t, 4)
+	stock := ours.meetStock()
 	ours.submit(txs[:2]...)
 	require.Eventually(t, func() bool { return stock.Size() == 2 }, patience, time.Millisecond)
 	for _, tx := range txs[2:] {

@@ -9,10 +9,10 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 )
 
-// History is the blocks that the node holds, from Base on, which is 0 if there are none. What it lacks is nil.
+// History is the blocks that the node holds.
 type History interface {
-	Base() int64
-	Txs(height int64) cmttypes.Txs
+	Txs(height int64) (txs cmttypes.Txs, held bool)
+	// Results returns nil if it lacks them.
 	Results(height int64) []*abci.ExecTxResult
 }
 
@@ -51,20 +51,18 @@ func (p *Pool) restore() {
 }
 
 // strikeOut reads the blocks that have come since the log was written. A payment that one of them failed may be valid
-// again by now, but its wallet has been told, and may have paid another way. Blocks that the node has skipped strike out nothing:
-// the state does not show such a failure, and this may be the last copy of a payment that has had its yes.
+// again by now, but its wallet has been told, and may have paid another way. The state does not show such a failure,
+// so a block that the node lacks strikes out everything. None of that has had a yes.
 func (p *Pool) strikeOut() {
-	l, last := p.log.earlier, p.height()
+	l, last := p.log.earlier, p.Height()
 	if l.height == 0 { // an older version wrote the log
 		l.height = last
 	}
 	for l.height < last && len(l.waiting) > 0 {
-		base := l.history.Base()
-		if base == 0 || base > last {
-			return
-		}
-		l.height = max(l.height+1, base)
-		if txs := l.history.Txs(l.height); slices.ContainsFunc(txs, func(tx cmttypes.Tx) bool { return l.waiting[IDOf(tx)] }) {
+		l.height++
+		if txs, held := l.history.Txs(l.height); !held {
+			clear(l.waiting)
+		} else if slices.ContainsFunc(txs, func(tx cmttypes.Tx) bool { return l.waiting[IDOf(tx)] }) {
 			p.strikeOutOf(txs, l.history.Results(l.height))
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/cometbft/cometbft/mempool"
-	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/wait"
@@ -102,8 +101,8 @@ func TestASequenceIsNotCalledWrongWhileItsPredecessorMayBeWaitingForRoom(t *test
 	c, txs, ahead := newChain(t, limits), stream(t, 5), pay(t, 2, 1)
 	longAgo := time.Now().Add(-longestGapWait)
 	c.submit(txs[:4]...)
-	require.ErrorIs(t, c.SubmitSince(t.Context(), ahead, longAgo, func() {}), sdkerrors.ErrWrongSequence)
+	require.ErrorContains(t, c.SubmitSince(t.Context(), ahead, longAgo, func() {}), "account sequence mismatch")
 	c.submit(txs[4])
-	require.ErrorIs(t, c.SubmitSince(t.Context(), ahead, longAgo, func() {}), ErrAhead)
-	require.ErrorIs(t, c.SubmitSince(t.Context(), vote(t, 2, 1), longAgo, func() {}), sdkerrors.ErrWrongSequence, "a relayer needs to hear it")
+	require.Equal(t, ErrAhead, c.SubmitSince(t.Context(), ahead, longAgo, func() {}))
+	require.ErrorContains(t, c.SubmitSince(t.Context(), vote(t, 2, 1), longAgo, func() {}), "account sequence mismatch", "a relayer needs to hear it")
 }

@@ -32,20 +32,19 @@ func (p *Pool) settle(v *view, outcomes []outcome) {
 	}
 	for _, o := range outcomes {
 		inTurn := !slices.ContainsFunc(o.claims, func(c claim) bool { return c.sequence != next[c.account] })
-		if o.spent {
-			p.included.Add(o.id)
-		}
 		if o.spent && (inTurn || o.result.IsOK()) {
 			for _, c := range o.claims {
 				next[c.account] = c.sequence + 1
 			}
 		}
 		if o.spent || o.result.IsOK() || inTurn && !hadNoGasLeft(o.result) {
-			o.inBlock = true
 			p.queue.remove(o.entry)
 		}
 	}
 }
+
+// ran is true of what got past the ante handler, and so has used its sequence. That leaves events, even if it then fails.
+func ran(result *abci.ExecTxResult) bool { return result.IsOK() || len(result.Events) > 0 }
 
 // hadNoGasLeft is true of what came after the block's gas was spent. BaseApp does not so much as read its own limit.
 func hadNoGasLeft(result *abci.ExecTxResult) bool {

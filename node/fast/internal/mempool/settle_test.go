@@ -15,7 +15,7 @@ func TestAProposerCannotLoseAPaymentByLeavingOutItsPredecessor(t *testing.T) {
 	txs[1] = larkspurtest.Edited(t, people, 1, txs[1], func(_ *txtypes.TxBody, auth *txtypes.AuthInfo) { auth.SignerInfos[0].PublicKey = nil })
 	c.submit(txs...)
 	require.Equal(t, 1, c.commit(txs[1]))
-	require.Equal(t, len(txs), len(c.Txs()), "payments that got a yes, and are as valid as ever")
+	require.Equal(t, len(txs), len(c.Txs()), "payments that are as valid as ever")
 	require.Zero(t, c.commit(c.proposal()...))
 }
 

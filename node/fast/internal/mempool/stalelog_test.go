@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/larkspur/larkspurtest"
 )
 
@@ -44,7 +43,7 @@ func TestARestartDoesNotPutADroppedPaymentInThePlaceOfAnAcceptedOne(t *testing.T
 	c.logAll(accepted)
 	c = c.restarted()
 	c.restore()
-	require.True(t, c.Holds(IDOf(accepted)), "it was on the disk, so it had its yes")
+	require.True(t, c.Holds(IDOf(accepted)), "it was on the disk")
 }
 
 // A full log takes many blocks to read back, and clients are let in meanwhile.
@@ -56,7 +55,7 @@ func TestASequenceIsNotCalledWrongWhileItsPredecessorIsStillInTheLog(t *testing.
 	c.commit()
 	time.Sleep(100 * time.Millisecond)
 	c.restore()
-	require.NotErrorAs(t, <-answer, &Invalid{}, "this very node said yes to the predecessor, and has it on its disk")
+	require.NotErrorAs(t, <-answer, &Invalid{}, "this very node has the predecessor on its disk")
 }
 
 func TestARestartDoesNotReviveAPaymentThatFailedWhileTheNodeWasDown(t *testing.T) {
@@ -124,15 +123,18 @@ func afterSkipping(t *testing.T, skipped ...[]byte) *chain {
 	return c
 }
 
-func TestANodeThatSkipsBlocksKeepsWhatTheyLeftWaiting(t *testing.T) {
-	require.True(t, afterSkipping(t, spendAll(t), topUp(t)).Holds(IDOf(pay(t, 1, 1))))
+func TestANodeThatReadsTheBlocksItMissedKeepsWhatTheyLeftWaiting(t *testing.T) {
+	c := logging(t, filepath.Join(t.TempDir(), "log"))
+	c.logAll(spendAll(t), pay(t, 1, 1))
+	c.commit(spendAll(t), topUp(t))
+	c.commit()
+	c = c.restarted()
+	c.restore()
+	require.True(t, c.Holds(IDOf(pay(t, 1, 1))))
 }
 
-// The node has the same log and the same balances as in the test above.
+// It would have the same log and the same balances if they had left the payment waiting.
 func TestANodeThatSkipsBlocksDoesNotReviveWhatTheyFailed(t *testing.T) {
-	if knownbug.Open(t, "F8") {
-		return
-	}
 	require.False(t, afterSkipping(t, spendAll(t), pay(t, 1, 1), topUp(t)).Holds(IDOf(pay(t, 1, 1))))
 }
 
@@ -145,9 +147,6 @@ func TestTheLogsHeightFollowsTheChainWhileItHoldsAnything(t *testing.T) {
 }
 
 func TestASequenceIsNotCalledWrongWhileAnotherNodeHoldsItsPredecessor(t *testing.T) {
-	if knownbug.Open(t, "F15") {
-		return
-	}
 	here, cutOff, txs := newChain(t, testLimits), newChain(t, testLimits), stream(t, 2)
 	cutOff.submit(txs[0])
 	answer := here.submitting(txs[1], time.Now().Add(-gapWait))

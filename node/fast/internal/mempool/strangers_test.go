@@ -1,7 +1,6 @@
 package mempool
 
 import (
-	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -114,25 +113,6 @@ func TestWhatLiesBeyondAGapIsNeitherHeldNorPassedOn(t *testing.T) {
 
 	say(&Message{Txs: txs[:1]})
 	far.await(append([][]byte{marker}, txs...))
-}
-
-func TestAStrangersReceiptMakesNoYesAndItsDoubtPreventsNone(t *testing.T) {
-	members, tx := newMembers(t, 2), pay(t, 1, 0)
-	entry, validator := members[0], members[1]
-	entrust(members, members[1:])
-	say := entry.meet()
-	entry.submit(tx)
-	require.Eventually(t, func() bool {
-		entry.mu.Lock()
-		defer entry.mu.Unlock()
-		return entry.peers[0].marked > 0
-	}, patience, time.Millisecond)
-	say(&Message{Receipt: &Receipt{Marks: []uint64{math.MaxUint64}, AddressesHash: entry.custody.hash, Reached: []byte{1}}})
-	require.False(t, entry.isSafe(tx))
-
-	say(&Message{Doubts: []ID{IDOf(tx)}})
-	connect(entry.Switch, validator.Switch)
-	entry.awaitSafe(tx)
 }
 
 func TestMoreStrangersCanWasteNoMoreTime(t *testing.T) {

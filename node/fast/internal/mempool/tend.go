@@ -27,12 +27,13 @@ func (p *Pool) Committed(height int64, blockTime time.Time, txs [][]byte, result
 	if err != nil {
 		return err
 	}
-	ids := make([]ID, len(txs))
+	ids, seals := make([]ID, len(txs)), make([]seal, len(txs))
 	for i, tx := range txs {
-		ids[i] = IDOf(tx)
+		ids[i], seals[i] = IDOf(tx), p.sealOf(tx)
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.failures.begin(height)
 	p.view.Store(v)
 	var outcomes []outcome
 	for i, id := range ids {
@@ -41,15 +42,17 @@ func (p *Pool) Committed(height int64, blockTime time.Time, txs [][]byte, result
 		} else if len(p.queue.byID) > 0 {
 			p.unmet = append(p.unmet, txs[i])
 		}
-		if results[i].IsOK() {
+		if ran(results[i]) {
 			p.included.Add(id)
+			p.seals.Add(seals[i])
+		} else {
+			p.failures.add(id, height)
 		}
 	}
 	p.settle(v, outcomes)
 	for c := range p.early {
 		p.wakeClients(c)
 	}
-	p.log.hurry()
 	wait.Ring(p.committed)
 	return nil
 }
@@ -221,5 +224,4 @@ func (p *Pool) evict(e *entry) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.queue.remove(e)
-	p.log.hurry()
 }
