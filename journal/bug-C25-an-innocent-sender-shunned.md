@@ -1,9 +1,10 @@
-# C25. One lying endpoint can have an innocent sender shunned for an hour
+# C25. One lying endpoint could have an innocent sender shunned for an hour
 
-**Open.** If one simulation says that a packet takes too much gas, a courier leaves all of its sender's packets on that route, in that direction, to relayers for an hour. It asks no second endpoint.
-Where no relayer is at work, those packets wait, and may time out.
+If one simulation said that a packet took too much gas, or one refusal that it was too large, a courier left all of its sender's packets on that route to relayers for an hour. It asked no second endpoint.
 
-`TestALyingEndpointCannotHaveASenderShunned` is marked as expected to fail. The liar calls a plain transfer 5 million gas, once, and then falls silent. Another sender's later transfer is carried through the honest endpoint, and the first is not.
-With the hour cut to a second, the test passes.
+Such a message is now offered through each endpoint alone, and the first that takes it settles the matter. The sender is shunned for an hour only if all of them refuse it so. If some gave no such answer, or were passed over because they hang, it is shunned for a minute:
+a packet that [really is too large](bug-C4-one-large-acknowledgement.md) must not spoil every batch while a spare endpoint is down.
 
-No fix was tried. By reading, a false "too large" does the same. A cure must still keep [a packet that really is too large](bug-C4-one-large-acknowledgement.md) from spoiling every batch.
+`TestALyingEndpointCannotHaveASenderShunned` failed before.
+
+**Cost.** A packet that runs out of gas only in a block is paid for up to twice more for each endpoint, out of its sender's share. While an endpoint is down, a dear packet is tried again each minute.

@@ -60,8 +60,8 @@ func callEndpoints[T any](ctx context.Context, c *Chain, request func(context.Co
 		}
 		cancel()
 		if err == nil {
-			e.timedOut.Store(nil)
 			if !chosen {
+				e.timedOut.Store(nil)
 				c.preferred.CompareAndSwap(first, e.index)
 			}
 			return answer, nil
@@ -103,6 +103,16 @@ func (c *Chain) Chosen(ctx context.Context) (endpoint int, chosen bool) {
 
 // Endpoints is how many were dialled.
 func (c *Chain) Endpoints() int { return len(c.endpoints) }
+
+// Prompt lists the endpoints that have not lately kept us waiting. The preferred one comes last, as suits a second opinion.
+func (c *Chain) Prompt() (endpoints []int) {
+	for _, e := range c.inOrder(c.Preferred() + 1) {
+		if !e.benched() {
+			endpoints = append(endpoints, int(e.index))
+		}
+	}
+	return endpoints
+}
 
 // Preferred names the endpoint that is asked first, which is normally the last to have answered.
 func (c *Chain) Preferred() uint32 { return c.preferred.Load() }

@@ -14,10 +14,6 @@ const (
 	gasPerHeader  = 1_000_000
 	gasPerMsg     = 300_000
 	gasForOneMore = 1_500_000 // so that one message may be dear, as a contract's call is
-
-	// shunFor is how long it then carries nothing of a sender whose packet wanted more.
-	shunFor     = time.Hour
-	mostShunned = 10_000
 )
 
 // allowance is the most gas that a transaction of so many client updates and packet messages may use.
@@ -45,8 +41,8 @@ func (c *relayer) serves(sender string) bool {
 	if c.budget == nil {
 		return true
 	}
-	since, shunned := c.shunned.Peek(sender)
-	return (!shunned || time.Since(since) > shunFor) && c.budget.Allows(sender)
+	shunnedUntil, _ := c.shunned.Peek(sender)
+	return time.Now().After(shunnedUntil) && c.budget.Allows(sender)
 }
 
 func (c *relayer) served(pendingMsgs []pendingMsg) []pendingMsg {
@@ -82,13 +78,5 @@ func (c *relayer) chargeHeaders(pendingMsgs []pendingMsg) ibcclient.Review {
 			senders[m.sender()] = true
 		}
 		return c.budget.Spend(trial, slices.Sorted(maps.Keys(senders)))
-	}
-}
-
-// shun keeps a sender whose packet wanted too much gas, or room, from spoiling further batches.
-func (c *relayer) shun(m pendingMsg, why error) {
-	if c.budget != nil {
-		c.shunned.Add(m.sender(), time.Now())
-		c.log.Warn("leaving a sender's packets to other relayers", "sender", m.sender(), "sequence", m.packet.sequence, "for", shunFor, "why", why)
 	}
 }

@@ -77,7 +77,7 @@ type relayer struct {
 	vigils  map[string]*vigil // by the id of To's end; none without a patience
 	spent   spentLanes
 	budget  Budget                        // nil for no limit
-	shunned *lru.Cache[string, time.Time] // senders, and since when
+	shunned *lru.Cache[string, time.Time] // senders, and until when
 }
 
 func newRelayer(d ibcclient.Direction, options Options, fromEvents, toEvents *eventCache) *relayer {

@@ -67,10 +67,9 @@ func (c *relayer) submit(ctx context.Context, turn turn, updates []sdk.Msg, batc
 			updates = nil
 		case errors.Is(err, sdkerrors.ErrOutOfGas) && leastGas == 0: // the estimate may be to blame, and not the sender
 			leastGas = allowance(len(updates), 1)
-		case errors.Is(err, errTooDear), errors.Is(err, sdkerrors.ErrOutOfGas), ibcclient.IsTooLarge(err):
-			c.shun(batch[0].pendingMsg, err)
-			batch[0].err = err
-		case errors.Is(err, sdkerrors.ErrPanic), isMalformed(err):
+		case wantsTooMuch(err) && c.budget != nil && !isAppeal(ctx):
+			return o.and(c.appeal(ctx, turn, updates, batch[0], err))
+		case wantsTooMuch(err), errors.Is(err, sdkerrors.ErrPanic), isMalformed(err):
 			batch[0].err = err
 		case errors.Is(err, ErrOverBudget): // which is the budget's to report
 			return o

@@ -5,15 +5,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
+	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/wait"
+	"example.org/changeover/x/changeover/types"
 )
 
 const (
@@ -21,7 +23,9 @@ const (
 	lookBack      = 100_000
 	headersAtOnce = 20 // the most that CometBFT gives
 	witnessPace   = time.Second
-	maxCharges    = 1000
+	maxCharges    = 1000 // on the word of one endpoint
+	// witnessTurn is how long one endpoint's blocks are searched at a time, so that a slow one holds up no other for long.
+	witnessTurn = 30 * time.Second
 )
 
 var noEvidence = cmttypes.EvidenceList{}.Hash()
@@ -30,66 +34,91 @@ var noEvidence = cmttypes.EvidenceList{}.Hash()
 // The chain cannot punish them, and the provider does so only when someone shows it the signatures.
 type evidenceWatcher struct {
 	chain, provider *host
-	feed            *feed
 	line            *line
-
-	scanned     int64                 // every block up to here has been searched
-	infractions map[string]infraction // not yet settled by the provider
+	witnesses       []witness // by the chain's endpoints
 }
 
-func newEvidenceWatcher(chain, provider *host, feed *feed, statusBoard *statusBoard) *evidenceWatcher {
-	return &evidenceWatcher{chain: chain, provider: provider, feed: feed, line: statusBoard.line(provider.chain.ID(), "evidence"), infractions: make(map[string]infraction)}
+// witness is all that one endpoint has said. It can hide evidence by its headers, its history or its heights, and crowd
+// evidence out with forgeries. So every endpoint is searched, and nothing that one says bears on another.
+type witness struct {
+	scanned int64     // every block up to here has been searched
+	charges []*charge // the next to be tried comes first
+}
+
+func newEvidenceWatcher(chain, provider *host, statusBoard *statusBoard) *evidenceWatcher {
+	return &evidenceWatcher{
+		chain: chain, provider: provider, line: statusBoard.line(provider.chain.ID(), "evidence"),
+		witnesses: make([]witness, chain.chain.Endpoints()),
+	}
 }
 
 func (w *evidenceWatcher) run(ctx context.Context) {
 	var trouble backoff
-	w.feed.each(ctx, func(v view) {
-		err := errors.Join(w.scan(ctx, v), w.submit(ctx))
+	for wait.Sleep(ctx, witnessPace) {
+		err := w.scan(ctx)
+		for i := range w.witnesses {
+			err = errors.Join(err, w.submit(ctx, &w.witnesses[i]))
+		}
 		if trouble.note(ctx, err) {
 			w.line.report(riskOf(err))
 		}
-		trouble.backOff(ctx, w.chain, w.provider)
-		wait.Sleep(ctx, witnessPace)
-	})
+		trouble.backOff(ctx, w.chain)
+	}
 }
 
-// scan searches the blocks that are new since the last scan.
-func (w *evidenceWatcher) scan(ctx context.Context, v view) error {
-	if len(v.handoffs) == 0 || w.scanned == v.tip.Height {
+// scan searches each endpoint's new blocks. It fails only if all of them do.
+func (w *evidenceWatcher) scan(ctx context.Context) error {
+	failures := make([]error, len(w.witnesses))
+	var scanning sync.WaitGroup
+	for i := range w.witnesses {
+		scanning.Go(func() { failures[i] = w.search(w.chain.chain.Only(ctx, i), &w.witnesses[i]) })
+	}
+	scanning.Wait()
+	if slices.Contains(failures, nil) {
 		return nil
 	}
-	changeovers, err := readHistory(ctx, w.chain.chain)
-	if err != nil {
-		return err
-	}
-	oldest, err := ibcclient.Call(ctx, w.chain.chain, func(ctx context.Context, rpc *rpchttp.HTTP) (int64, error) {
-		status, err := rpc.Status(ctx)
-		if err != nil {
-			return 0, err
-		}
-		return status.SyncInfo.EarliestBlockHeight, nil
+	return errors.Join(failures...)
+}
+
+func (w *evidenceWatcher) search(ctx context.Context, of *witness) error {
+	began := time.Now()
+	// The heights come first, so that the history covers all of them.
+	status, err := ibcclient.Call(ctx, w.chain.chain, func(ctx context.Context, rpc *rpchttp.HTTP) (*coretypes.ResultStatus, error) {
+		return rpc.Status(ctx)
 	})
-	if err != nil {
+	if err != nil || status.SyncInfo.LatestBlockHeight == of.scanned {
 		return err
 	}
-	// The tip may be false, so only a search that succeeds moves the mark up, and a lower tip moves it back.
-	w.scanned = min(w.scanned, v.tip.Height)
-	first := max(w.scanned, v.handoffs[0].Height, oldest-1, v.tip.Height-lookBack) + 1
-	for ; first <= v.tip.Height && len(w.infractions) < maxCharges; first += headersAtOnce {
-		last := min(first+headersAtOnce-1, v.tip.Height)
+	changeovers, err := readHistory(ctx, w.chain.chain)
+	swapped := slices.IndexFunc(changeovers, func(c types.Changeover) bool { return c.Phase.Swapped() })
+	if err != nil || swapped < 0 {
+		return err
+	}
+	// Only a search that succeeds moves the mark up, and a lower tip moves it back.
+	oldest, tip := status.SyncInfo.EarliestBlockHeight, status.SyncInfo.LatestBlockHeight
+	of.scanned = min(of.scanned, tip)
+	first := max(of.scanned, changeovers[swapped].HandoffHeight, oldest-1, tip-lookBack) + 1
+	for ; first <= tip && len(of.charges) < maxCharges && time.Since(began) < witnessTurn; first += headersAtOnce {
+		last := min(first+headersAtOnce-1, tip)
 		found, err := w.evidenceIn(ctx, first, last)
 		if err != nil {
 			return err
 		}
 		for _, evidence := range found {
 			if consumerID, ok := consumerAt(changeovers, evidence.Height()); ok {
-				c := infraction{evidence, consumerID}
-				w.infractions[c.key()] = c
+				of.accuse(infraction{evidence, consumerID})
 			}
 		}
-		w.scanned = last
+		of.scanned = last
 	}
 	return nil
+}
+
+func (w *witness) accuse(i infraction) {
+	key := i.key()
+	if !slices.ContainsFunc(w.charges, func(c *charge) bool { return c.offence == key }) {
+		w.charges = append(w.charges, &charge{infraction: i, offence: key})
+	}
 }
 
 // evidenceIn fetches only those blocks whose headers say that they hold evidence.
@@ -139,18 +168,24 @@ func checkEvidence(block *cmttypes.Block, hash []byte) (err error) {
 	return nil
 }
 
-// submit puts each open charge to the provider.
-func (w *evidenceWatcher) submit(ctx context.Context) error {
+// submit puts a witness's charges to the provider, as many as there is time for.
+func (w *evidenceWatcher) submit(ctx context.Context, of *witness) error {
 	var failures []error
-	for _, key := range slices.Sorted(maps.Keys(w.infractions)) {
-		switch err := w.infractions[key].submit(ctx, w.chain, w.provider); {
-		case err == nil:
-			w.line.paid("the provider punished", "offence", key)
-			delete(w.infractions, key)
-		case nobodyLeftToPunish(err):
-			delete(w.infractions, key)
-		default:
-			failures = append(failures, fmt.Errorf("%s: %w", key, err))
+	began := time.Now()
+	for left := len(of.charges); left > 0 && time.Since(began) < witnessTurn; left-- {
+		c := of.charges[0]
+		err := c.press(ctx, w.provider, func(ctx context.Context) error {
+			err := c.submit(ctx, w.chain, w.provider)
+			if err == nil {
+				w.line.paid("the provider punished", "offence", c.offence)
+			}
+			return err
+		})
+		if err != nil {
+			failures = append(failures, fmt.Errorf("%s: %w", c.offence, err))
+		}
+		if of.charges = of.charges[1:]; !c.closed(w.provider) {
+			of.charges = append(of.charges, c)
 		}
 	}
 	return errors.Join(failures...)

@@ -54,8 +54,6 @@ func (i infraction) key() string {
 
 // submit brings the infraction to the provider.
 func (i infraction) submit(ctx context.Context, chain, provider *host) error {
-	ctx, end := step(ctx, provider.forDuties)
-	defer end()
 	consumer, err := icsprovider.NewQueryClient(provider.chain).QueryConsumerChain(ctx,
 		&icsprovider.QueryConsumerChainRequest{ConsumerId: i.consumerID})
 	if err != nil {

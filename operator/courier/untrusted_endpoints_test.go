@@ -30,7 +30,6 @@ import (
 
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/ibcclient/ibcclienttest"
-	"example.org/changeover/internal/knownbug"
 	providertypes "example.org/changeover/x/changeover/provider/types"
 	"example.org/changeover/x/changeover/types"
 )
@@ -212,9 +211,6 @@ func TestEvidenceThatNamesAnImpossibleChainCausesNoPanic(t *testing.T) {
 // The first endpoint says of every block that it holds no evidence. These chains lack the module, so both endpoints supply a history.
 func TestALyingEndpointCannotHideEvidence(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "C24") {
-		return
-	}
 	chain := ibcclienttest.Start(t, "alder-1")
 	handoff, err := chain.LightBlock(t.Context(), chain.SwapValidators())
 	require.NoError(t, err)
@@ -254,25 +250,22 @@ func TestALyingEndpointCannotHideEvidence(t *testing.T) {
 	found := func(rpc ...string) int {
 		followed, err := ibcclient.Dial(chain.ID(), rpc...)
 		require.NoError(t, err)
-		w := newEvidenceWatcher(&host{chain: followed}, &host{chain: chain.Chain}, nil, &statusBoard{log: slog.New(slog.DiscardHandler)})
+		w := newEvidenceWatcher(&host{chain: followed}, &host{chain: chain.Chain}, &statusBoard{log: slog.New(slog.DiscardHandler)})
 		for range 2 * len(rpc) { // each endpoint has two turns
-			tip, err := chain.LightBlock(t.Context(), chain.WaitBlocks(2)-1)
-			require.NoError(t, err)
-			require.NoError(t, w.scan(t.Context(), view{tip: tip, handoffs: []*cmttypes.LightBlock{handoff}}))
+			chain.WaitBlocks(2)
+			require.NoError(t, w.scan(t.Context()))
 			followed.Rotate()
 		}
-		return len(w.infractions)
+		return len(w.witnesses[0].charges) + len(w.witnesses[1].charges)
 	}
 	require.Equal(t, 1, found(honest, liar), "with the honest endpoint first")
 	require.Equal(t, 1, found(liar, honest), "the double vote was never found, though the honest endpoint was asked since")
+	require.Equal(t, 1, found(inFrontOf(t, chain.RPC, func(*question) any { return nil }), honest), "beside an endpoint that denies the handoff")
 }
 
 // The liar calls a plain transfer too dear, once, and then gives no more answers.
 func TestALyingEndpointCannotHaveASenderShunned(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "C25") {
-		return
-	}
 	p := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
 	channel, err := p.Link.OpenTransfer(t.Context())
 	require.NoError(t, err)

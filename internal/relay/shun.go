@@ -1,0 +1,53 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
+
+	"example.org/changeover/internal/ibcclient"
+)
+
+// A sender whose packet wants too much gas, or room, is shunned, so that it spoils no further batches.
+const (
+	shunFor     = time.Hour   // if every endpoint says so
+	suspectFor  = time.Minute // if some could not say
+	mostShunned = 10_000
+)
+
+func wantsTooMuch(err error) bool {
+	return errors.Is(err, errTooDear) || errors.Is(err, sdkerrors.ErrOutOfGas) || ibcclient.IsTooLarge(err)
+}
+
+type appealKey struct{}
+
+func isAppeal(ctx context.Context) bool { return ctx.Value(appealKey{}) != nil }
+
+// appeal is for a message that was said to want too much, which is on one endpoint's word. It is offered
+// through each of To's endpoints alone, and its sender is shunned only if none takes it.
+func (c *relayer) appeal(ctx context.Context, turn turn, updates []sdk.Msg, m provenMsg, why error) outcome {
+	to, agreed := c.To.Chain, 1
+	if to.Endpoints() > 1 {
+		agreed = 0
+		for _, endpoint := range to.Prompt() {
+			o := c.submit(to.Only(context.WithValue(ctx, appealKey{}, true), endpoint), turn, updates, []provenMsg{m})
+			if len(o.delivered) > 0 {
+				return o
+			}
+			if wantsTooMuch(o.err) {
+				agreed++
+			}
+		}
+	}
+	term := suspectFor
+	if agreed == to.Endpoints() {
+		term = shunFor
+	}
+	c.shunned.Add(m.sender(), time.Now().Add(term))
+	c.distrustEvent(m.pendingMsg)
+	c.log.Warn("leaving a sender's packets to other relayers", "sender", m.sender(), "sequence", m.packet.sequence, "for", term, "why", why)
+	return outcome{err: why}
+}
