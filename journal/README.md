@@ -385,10 +385,12 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [C19. An endpoint of the followed chain could spend every budget on true headers](bug-C19-a-longer-way.md)
 - [C20. A liar could spend honest endpoints' last resort for the provider's messages](bug-C20-sending-alone-was-pinned.md)
 - [C21. The bound on events was for each route](bug-C21-events-of-many-routes.md)
-- [C22. A lying endpoint can empty an account that holds less than its budgets](bug-C22-a-modest-account.md)
-- [C23. A stranger's older clients can keep an unnamed one from the handoff header](bug-C23-clients-behind-a-strangers.md)
-- [C24. One lying endpoint can hide evidence until the courier restarts](bug-C24-hidden-evidence.md)
-- [C25. One lying endpoint can have an innocent sender shunned for an hour](bug-C25-an-innocent-sender-shunned.md)
+- [C22. A lying endpoint could empty an account that held less than its budgets](bug-C22-a-modest-account.md)
+- [C23. A stranger's older clients could keep an unnamed one from the handoff header](bug-C23-clients-behind-a-strangers.md)
+- [C24. One lying endpoint could hide evidence until the courier restarted](bug-C24-hidden-evidence.md)
+- [C25. One lying endpoint could have an innocent sender shunned for an hour](bug-C25-an-innocent-sender-shunned.md)
+- [C26. With several links, an endpoint of the chain could be preferred for good](bug-C26-turns-that-cancel.md)
+- [C27. A liar's survey could have an honest pair's last resort pay](bug-C27-a-liars-survey.md)
 - [U1. A clean restart turned the live checks off](bug-U1-clean-restart-excused.md)
 - [U2. A node that came back could serve stale state, and 1.7 passed](bug-U2-stale-answers-passed.md)
 - [U3. False results from an honest node passed](bug-U3-false-results.md)

@@ -11,4 +11,4 @@ The host takes those headers, so honest endpoints' budgets paid, on every link, 
 `TestASourceCannotPadAPathWithHeadersThatTheClientCouldSkip` (256 headers before, one now) and `TestAnEndpointThatThinsCommitsSpendsNoLastResortButItsOwn` failed before. `TestASearchThatRunsOutOfTimeGivesWhatItHasFound` shows the limit's part.
 
 **Cost.** More pairs take longer to try. For named clients the 200 million gas are divided among the followed chain's endpoints, down to 20 million each. For unnamed ones they are not, or the shares would not fit,
-so a liar on the paying chain can spend that much with each of them: see [C22](bug-C22-a-modest-account.md).
+so a liar on the paying chain can spend that much with each of them. The account has a reserve against that: see [C22](bug-C22-a-modest-account.md).

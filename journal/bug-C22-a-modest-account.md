@@ -1,13 +1,15 @@
-# C22. A lying endpoint can empty an account that holds less than its budgets
+# C22. A lying endpoint could empty an account that held less than its budgets
 
-**Open.** An endpoint of the paying chain says that a client still needs a header, and that the header is dear. [Its last resort](bug-C3-a-liar-empties-the-account.md) keeps no funds back, since L is what they are kept for.
-`TestALyingEndpointCannotEmptyAModestAccount` has 20 million gas bought in a few seconds, and is marked as expected to fail. The budgets begin anew each day, so a larger account only lasts longer.
+An endpoint of the paying chain said that a client still needed a header, and that the header was dear. [Its last resort](bug-C3-a-liar-empties-the-account.md) kept no funds back, and the balance was on one endpoint's word too. It had 20 million gas bought in a few seconds.
+A budget cannot cure that, since it begins anew each day.
 
-Two cures were weighed, and neither was built.
+- **The account has a reserve,** with an equal part for each pair of endpoints. Common work stops above it. A pair draws only on its own part, which is renewed when the account is filled and never by time. So liars get the surplus, within their budgets, and their own parts.
+- **The balance is the lowest that any endpoint gives.** That alone would let a liar stop all payment by saying nothing is there. So if they differ, the courier takes the newest balance that one of them proves, against a header to which a linked chain's client can be led.
+- **What was signed counts until the account's sequence is past it,** and not for a minute, since an endpoint can hold transactions back and send them later. That and the draws are in the spending file.
 
-| Cure | Why not |
-|---|---|
-| Stop at a part of the balance | The balance is on endpoints' word too. If the highest counts, the liar gives it. If the lowest counts, the liar can stop L by giving nothing. |
-| Never pay twice for one client and height | The liar can say instead that the client is about to expire, or lacks each new tip. |
+`TestALyingEndpointCannotEmptyAModestAccount` failed before. It now looks once at the end, since its last look raced with the test's own end, and what was spent never falls.
+`TestTheNextHandoffIsPaidForThoughALiarHasTakenAllThatItCan` has real fees and a false balance, and fails if the reserve is not divided. `TestNoEndpointDecidesTheBalanceAlone` fails without the proof.
+`TestAPartOfTheReserveIsRenewedByFundsAndNotByTimeOrARestart` shows the ledger.
 
-A courier would have to verify the paying chain's state, with a light client of its own and a header that its operator trusts. Until then `capped` and `no_funds` are raised, and a second courier with other endpoints is unharmed.
+**Cost.** An account must hold 5 million gas for each pair, and a million more for each pair and named client, or `no_funds` is raised: 45 million with three endpoints of each chain, and on the chain itself that much for each link. Packets and routine updates stop that much sooner.
+An honest part buys about four headers of the largest sets, oldest client first, and vital refreshes and the provider's messages draw on it too. Where no proof can be had, an endpoint that gives a low balance stops packets, and leaves each pair 2 million gas, with `no_funds` raised.

@@ -1,8 +1,15 @@
-# C23. A stranger's older clients can keep an unnamed one from the handoff header
+# C23. A stranger's older clients could keep an unnamed one from the handoff header
 
-**Open.** Unless `clients` are named, the 32 oldest live ones have a share each of every budget's second half, later ones have one between them, and those beyond the 256th are not kept.
-A stranger with 32 live clients that are older than an honest one, and one more, can spend that share before the handoff. `TestAStrangersOlderClientsCannotSpendALaterOnesHandoffHeader` starts from budgets that are so spent, and is marked as expected to fail.
-By reading, one of the 32 can lose its header too: a share belongs to a place, so it may have gone on that client's own refresh, or to an older client that has since died.
+**Open for clients beyond the 256th, or beyond the account's funds.** Unless `clients` were named, all clients after the 32nd had one share of each budget between them, which a stranger could spend before the handoff. A share also belonged to a place, and could have gone to an earlier holder.
 
-It is [K1](bug-K1-many-accounts.md) again. A stranger's client and an honest one look alike, so enough of them reach any bound. Shares by id were weighed, but a stranger has a new id whenever it likes, and would then use up the oldest clients' shares as well.
-A named client is out of strangers' reach, and the doctor says which would not be kept.
+That no bounded budget can help was wrong. L is wanted once for each client, and only after the handoff. So at the last resort each client now has 2.5 million gas of its own, by its id, for each handoff. It comes from a budget that holds 256 such shares, and that nothing can touch before L but another handoff on the same day.
+A second budget of the same kind is for other vital updates. A stranger with 256 new clients a day can spend that one, but not the handoff's beforehand.
+Nor can packets and routine updates spend the funds for those headers: they leave 2 million gas for each client beyond the first.
+
+`TestAStrangersOlderClientsCannotSpendALaterOnesHandoffHeader` failed before. `TestEveryKeptClientHasAHandoffHeaderThatCannotBeSpentBeforehand` shows the bounds, and `TestRefreshesLeaveEnoughForEveryClientsHandoff` fails if no funds are kept.
+
+**What is left cannot be fixed.** Say that a courier can pay for N headers. A stranger makes N + 1 clients, each with all that the honest one has on both chains: age, channels, escrowed coins, traffic. All of that can be bought, and the coins stay the stranger's.
+The courier sees the same chains whichever of them is the honest one, and leaves at least one out. That one may be the honest one. Only the operator's word tells them apart, and that is `clients`. A rule by escrow would only set the stranger's price, in coins whose worth a courier does not know.
+`TestAClientBehindAllThatAreKeptGetsTheHandoffHeader` is marked as expected to fail. `crowded` is raised then, and the doctor names the client.
+
+**Cost.** Without named clients, each pair of endpoints may spend up to 640 million gas more a day, and as much again after a handoff. It cannot take another pair's part of [the reserve](bug-C22-a-modest-account.md). A stranger's clients make packets stop sooner in a modest account, by up to about 570 million gas.

@@ -10,6 +10,6 @@ the client cannot skip to the tip, or is near its expiry. Besides, a header is n
 At first only the sending of the provider's proofs kept to one endpoint, so a liar could still say that they were wanted and have an honest one charged. Now the whole step does: `TestAStepIsChargedToTheEndpointThatItRead`.
 
 **Cost.** L now waits for a write of the spending file. With the common budget spent it goes a block later, and not at all to a client that can skip it. Named clients' refreshes are limited to 200 million gas a day.
-The bound is the sum of the budgets, so an account that holds less [can still be emptied](bug-C22-a-modest-account.md) by a liar.
+The bound is the sum of the budgets, so an account that held less could still be emptied, until it had [a reserve](bug-C22-a-modest-account.md).
 
 A liar could still spend others' budgets, in two ways: [C19](bug-C19-a-longer-way.md) and [C20](bug-C20-sending-alone-was-pinned.md).

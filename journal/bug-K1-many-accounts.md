@@ -4,4 +4,8 @@
 
 No bounded budget can pass that test. A new honest account and a stranger's new account send the same packet, so whatever rule pays for the one pays for the other, and enough of them reach any bound. Without a bound the stranger empties the account instead, and the handoff header is lost too.
 
+In full: a budget pays for at most N packets a day. A stranger has N + 1 accounts each do just what the honest one does, from as long before as the rule looks back. The courier sees the same chains whichever is the honest one, and leaves one waiting.
+So neither history nor escrow can help, beyond setting a price. Fair order would turn that into delay, but into no bounded one: a stranger who sends 2N packets a day makes the queue a day longer each day, and packets have deadlines.
+What saved [the handoff header](bug-C23-clients-behind-a-strangers.md) is that it is wanted once, by a list that is known beforehand. Packets are not.
+
 It has been made dearer. No message may take over 2.5 million gas of a reserve ([C11](bug-C11-the-reserve-for-refreshes.md)), so by arithmetic it takes about 100 accounts with dear packets, where it took 65. Updates of clients have other budgets, and are not starved.

@@ -97,6 +97,11 @@ resumed in 19 to 39 s, always at the first turn of the validator that had the bl
 The given tests assert what they did, and C10's more. C14's has its setup in a helper.
 A second reading found the three tests that this review adapted in `lastresort_test.go` as strict as before, but for two points: `TestAStepIsChargedToTheEndpointThatItRead` had stopped requiring that the liar's own budget is charged, which is restored, and `TestDutiesHaveACommonBudgetAndThenOneForEachEndpoint` now expects one refusal before the last resort pays, rightly, since paying at once was [C20](bug-C20-sending-alone-was-pinned.md).
 
+**A second look, at C19 to C21.** The pairs were not closed: a turn took the time and a client's place from any endpoint's survey ([C27](bug-C27-a-liars-survey.md)). And the turns of several links could cancel ([C26](bug-C26-turns-that-cancel.md)). Both are mended, with tests that failed before.
+The rest held, by reading. A forged tip gets at most one needless header from the common budget before the feed leaves its endpoint. The turns reach every pair. A step that began before a refusal has no last resort, and what an earlier step read leads to nothing that an honest simulation lets pass.
+The bound on events counts every field whose size an endpoint chooses. A liar can push true events out of the shared memory, which costs searches.
+C22, C24 and C25 have since been fixed, and most of C23.
+
 ## Storage and healing
 
 Each repair was read against one rule: a node removes only what it made, only once a verified replacement is in hand, and never starts from genesis over a sound state.

@@ -2,7 +2,6 @@ package relay_test
 
 import (
 	"context"
-	"reflect"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -10,7 +9,6 @@ import (
 	"cosmossdk.io/math"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
-	"github.com/cosmos/cosmos-sdk/x/auth/ante"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -25,29 +23,13 @@ type openHanded struct{}
 func (openHanded) Allows(string) bool                    { return true }
 func (openHanded) Spend(ibcclient.Trial, []string) error { return nil }
 
-// takeFees has a chain deduct fees with the SDK's own decorator, as every real one does. ibc-go's test application takes none.
-func takeFees(chain *ibcclienttest.Chain) {
-	chain.AtEndBlock(func(sdk.Context) {
-		stock := chain.App.AnteHandler()
-		deduct := ante.NewDeductFeeDecorator(chain.App.AccountKeeper, chain.App.BankKeeper, nil, nil)
-		field := reflect.ValueOf(chain.App.BaseApp).Elem().FieldByName("anteHandler") // the application is sealed
-		*(*sdk.AnteHandler)(field.Addr().UnsafePointer()) = func(ctx sdk.Context, tx sdk.Tx, simulate bool) (sdk.Context, error) {
-			ctx, err := stock(ctx, tx, simulate)
-			if err != nil {
-				return ctx, err
-			}
-			return deduct.AnteHandle(ctx, tx, simulate, func(ctx sdk.Context, _ sdk.Tx, _ bool) (sdk.Context, error) { return ctx, nil })
-		}
-	})
-}
-
 // Where two couriers serve a link, one often finds that the other has brought the header, and sends an acknowledgement alone.
 func TestAnAcknowledgementThatNeedsNoHeaderCostsItsSenderNothing(t *testing.T) {
 	for name, price := range map[string]sdk.DecCoin{"gas is free": {}, "gas has a price": sdk.NewDecCoinFromDec(ibcclienttest.Denom, math.LegacyNewDecWithPrec(1, 2))} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			p := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
-			takeFees(p.A)
+			p.A.TakeFees()
 			channel, err := p.Link.OpenTransfer(t.Context())
 			require.NoError(t, err)
 			alice := p.A.NewAccount()

@@ -38,6 +38,7 @@ type budget struct {
 	terms func() terms
 	funds *funds // of the account
 	kept  uint64 // the gas that it leaves there
+	pair  string // of endpoints, whose part of the account's reserve it may draw on. Empty for a common budget.
 	line  *line
 
 	mu       sync.Mutex
@@ -61,7 +62,7 @@ func (b *budget) Allows(sender string) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	t := b.terms()
-	allowed := covers(t.limit, b.book.spent(t.name), b.book.share(t.name, sender)) && b.funds.covers(dearestTx, b.kept)
+	allowed := covers(t.limit, b.book.spent(t.name), b.book.share(t.name, sender)) && b.funds.covers(b.kept)
 	if !allowed {
 		b.heldBack = time.Now()
 	}
@@ -70,19 +71,30 @@ func (b *budget) Allows(sender string) bool {
 
 // Spend implements [relay.Budget]. It counts what is offered: only an untrusted endpoint could say that a transaction came to nothing.
 func (b *budget) Spend(trial ibcclient.Trial, senders []string) error {
+	return b.spendLeaving(b.kept, trial, senders)
+}
+
+func (b *budget) spendLeaving(kept uint64, trial ibcclient.Trial, senders []string) error {
+	return b.pay(kept, trial, func(t terms, gas uint64) (string, spending, bool) {
+		bill, covered := b.billFor(t, gas, senders)
+		return t.name, bill, covered
+	})
+}
+
+// pay enters a bill for what the transaction may cost beyond earlier ones with its sequence, if the bill is covered.
+func (b *budget) pay(kept uint64, trial ibcclient.Trial, billFor func(t terms, gas uint64) (name string, _ spending, covered bool)) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if trial.Sequence != b.last.Sequence {
 		b.last = ibcclient.Trial{Sequence: trial.Sequence}
 	}
-	t := b.terms()
-	bill, covered := b.billFor(t, trial.GasLimit-min(trial.GasLimit, b.last.GasLimit), senders)
-	if !covered || !b.funds.take(bill.Gas, b.kept) {
+	name, bill, covered := billFor(b.terms(), less(trial.GasLimit, b.last.GasLimit))
+	if !covered || !b.funds.take(trial, kept, b.pair) {
 		b.heldBack = time.Now()
 		return relay.ErrOverBudget
 	}
 	b.last.GasLimit = max(b.last.GasLimit, trial.GasLimit)
-	b.book.enter(t.name, bill)
+	b.book.enter(name, bill)
 	return nil
 }
 
@@ -117,8 +129,8 @@ func (b *budget) report() {
 
 	var risk Risk
 	switch {
-	case capped && !b.funds.covers(dearestTx, b.kept):
-		risk = Risk{NoFunds, fmt.Sprintf("something is left waiting, so that the account keeps enough for %d gas", b.kept)}
+	case capped && !b.funds.covers(b.kept):
+		risk = Risk{NoFunds, fmt.Sprintf("something is left waiting, so that the account keeps enough for %d gas", b.funds.withheld(b.kept))}
 	case capped && spent+dearestTx > limit:
 		risk = Risk{Capped, fmt.Sprintf("%d of %d gas has gone in 24 hours, so nothing more is paid for", spent, limit)}
 	case capped:

@@ -70,9 +70,9 @@ func TestOneSenderGetsHalfAndItTakesHundredsToGetTheRest(t *testing.T) {
 
 func TestPacketsLeaveEnoughInTheAccountForAHandoff(t *testing.T) {
 	p := openPurse("")
-	p.funds.setBalance(gasFor(sdkmath.NewInt(750_000), sdkmath.LegacyMustNewDecFromStr("0.025")))
+	p.funds.setBalance(balance{gas: gasFor(sdkmath.NewInt(750_000), sdkmath.LegacyMustNewDecFromStr("0.025"))})
 	require.EqualValues(t, 30_000_000-keptGas, p.buy("stranger", 1))
-	p.funds.setBalance(30_000_000) // none of that is in a block yet
+	p.funds.setBalance(balance{gas: 30_000_000}) // none of that is in a block yet
 	require.False(t, p.Allows("another"))
 	require.Equal(t, NoFunds, p.risk())
 }
@@ -145,7 +145,20 @@ func TestRefreshesLeaveEnoughInTheAccountForAHandoff(t *testing.T) {
 	chain, err := ibcclient.Dial("a", "127.0.0.1:1")
 	require.NoError(t, err)
 	payer := &host{chain: chain}
-	payer.funds.setBalance(keptGas) // as packets may have left it
+	payer.funds.setBalance(balance{gas: keptGas}) // as packets may have left it
 	p := &purse{budget: newTreasury("", &feed{chain: chain}, board).forRefreshes(payer, "b")}
 	require.EqualValues(t, keptGas-reserveGas, p.buy("07-tendermint-9", 1))
+}
+
+func TestRefreshesLeaveEnoughForEveryClientsHandoff(t *testing.T) {
+	const clients = 40
+	p := openPurse("")
+	p.kept = reserveGas
+	p.funds.setBalance(balance{gas: 100_000_000})
+	p.funds.keepForClients(clients)
+	require.Positive(t, p.buy("stranger", 1))
+	for place := range uint64(clients) {
+		p.sequence++
+		require.True(t, p.funds.take(ibcclient.Trial{GasLimit: headerGas, Sequence: p.sequence}, place*headerGas, "the only pair"), "place %d", place)
+	}
 }

@@ -19,35 +19,46 @@ const (
 	day = 24 * time.Hour // which is how long a budget remembers
 )
 
+// These end the names of the budgets for [clientUpdater.chargeOwn].
+const ownShares, ownSharesOfHandoff = ", each client's own", ", each client's own for a handoff"
+
 var errTooDear = errors.New("an endpoint says that the update takes far more gas than it should")
 
 func (k *clientUpdater) named() bool { return len(k.host.config.Clients) > 0 }
 
-// place is the client's among the live ones, oldest first. All the later have the same.
-func (k *clientUpdater) place() int {
-	listed, _ := k.places.Load(k.id)
-	place, _ := listed.(int)
-	return min(place, maxClients)
-}
-
-// charge gives shares to places and not to ids, of which a stranger can have a new one whenever it likes. Named clients need none.
-func (k *clientUpdater) charge(trial ibcclient.Trial, to *budget, believed int) error {
+// charge gives shares to places and not to ids, of which a stranger can have a new one whenever it likes.
+// All the later places have one between them, and named clients need none.
+func (k *clientUpdater) charge(trial ibcclient.Trial, to *budget, believed int, kept uint64) error {
 	switch {
 	case trial.GasUsed > uint64(len(trial.Msgs)*believed*headerGas):
 		return errTooDear
 	case k.named():
-		return to.Spend(trial, nil)
+		return to.spendLeaving(kept, trial, nil)
 	}
-	return to.Spend(trial, []string{fmt.Sprint("place ", k.place())})
+	return to.spendLeaving(kept, trial, []string{fmt.Sprint("place ", min(k.place(), maxClients))})
 }
 
 func (k *clientUpdater) chargeCommon(trial ibcclient.Trial) error {
-	return k.charge(trial, k.common, commonlyBelieved)
+	return k.charge(trial, k.common, commonlyBelieved, k.common.kept)
+}
+
+// chargeOwn is for a client whose place has had its share, which may have gone to others. It has one more, by its id.
+// Those for a handoff are counted apart, so that nothing can be spent of them before it, and there is one for every client that is kept.
+func (k *clientUpdater) chargeOwn(trial ibcclient.Trial, to *budget, v view) error {
+	purpose, id := ownShares, k.id
+	if k.lacksNewHandoff(v) {
+		purpose, id = ownSharesOfHandoff, fmt.Sprint(k.id, " across ", v.handoffs[len(v.handoffs)-1].Height)
+	}
+	return to.pay(k.keptFromIt(v), trial, func(t terms, gas uint64) (string, spending, bool) {
+		name := t.name + purpose
+		covered := to.book.share(name, id)+gas <= dearestShared && to.book.spent(name)+gas <= mostKept*dearestShared
+		return name, spending{Gas: gas, Shares: map[string]uint64{id: gas}}, covered
+	})
 }
 
 // resort is for a client that the common budget has refused. It pays only for what the client would be lost without,
 // and goes by headers alone: that a block was a handoff is on an endpoint's word, but not that the client cannot skip it.
-// It takes nothing from the feed, whose endpoint may not be this turn's.
+// It takes nothing from the feed or a survey, whose endpoint may not be this turn's.
 func (k *clientUpdater) resort(ctx context.Context, refusal error) error {
 	ctx = k.lastResort.turn(ctx, k.turns)
 	k.turns++
@@ -55,6 +66,12 @@ func (k *clientUpdater) resort(ctx context.Context, refusal error) error {
 	if err != nil {
 		return err
 	}
+	header, err := k.host.chain.Latest(ctx)
+	if err != nil {
+		return err
+	}
+	k.heard = &hearing{clock: time.Until(header.Time)}
+	defer func() { k.heard = nil }()
 	v := view{tip: tip}
 	err = k.reread(ctx, v)
 	if k.read = (time.Time{}); err != nil {
@@ -70,15 +87,20 @@ func (k *clientUpdater) resort(ctx context.Context, refusal error) error {
 	if !k.isVital(need, v) {
 		return refusal
 	}
+	if !k.named() {
+		k.heard.place = k.placeHeard(ctx)
+	}
 	path, err := k.findPath(ctx, need, target)
 	if len(path.msgs) == 0 {
 		return err
 	}
 	return k.update(ctx, need, path, func(trial ibcclient.Trial) error {
-		if kept := k.keptFromIt(v); kept > 0 && !k.host.funds.take(trial.GasLimit, kept) {
-			return relay.ErrOverBudget
+		pairs := k.lastResort.budgetOf(ctx)
+		err := k.charge(trial, pairs, lastlyBelieved, k.keptFromIt(v))
+		if errors.Is(err, relay.ErrOverBudget) && !k.named() {
+			return k.chargeOwn(trial, pairs, v)
 		}
-		return k.charge(trial, k.lastResort.budgetOf(ctx), lastlyBelieved)
+		return err
 	})
 }
 
@@ -102,7 +124,7 @@ func (k *clientUpdater) lacksNewHandoff(v view) bool {
 	return newest.Height > k.standing.trust.Height && v.tip.Time.Sub(newest.Time) < day
 }
 
-// keptFromIt is the gas that the client must leave in the account: a header for each older one, and more unless a handoff has just been.
+// keptFromIt is the gas that the client must leave of what its pair can reach in the account: a header for each older one, and more unless a handoff has just been.
 func (k *clientUpdater) keptFromIt(v view) uint64 {
 	switch {
 	case k.named() || k.place() == 0:

@@ -78,6 +78,11 @@ func (c *Courier) assignTasks(cfg Config, chain *host, others []*host) error {
 	tips.changesHands = true
 	c.treasury = newTreasury(cfg.SpendingFile, tips, c.statusBoard)
 	c.tasks = append(c.tasks, tips.run, c.treasury.run)
+	for _, h := range append([]*host{chain}, others...) {
+		h.funds.keepIn(c.treasury.book, h.chain.ID()+": "+h.sender.Address())
+		line := c.statusBoard.line(h.chain.ID(), "account")
+		c.tasks = append(c.tasks, func(ctx context.Context) { h.watchFunds(ctx, line) })
+	}
 	memories := map[string]*relay.Memory{chain.chain.ID(): relay.NewMemory()}
 	for _, other := range others {
 		memories[other.chain.ID()] = relay.NewMemory()

@@ -9,12 +9,9 @@ import (
 	"os"
 	"strings"
 
-	sdkmath "cosmossdk.io/math"
 	"github.com/cosmos/cosmos-sdk/crypto/keys/secp256k1"
 	cryptotypes "github.com/cosmos/cosmos-sdk/crypto/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
-	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
-	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
 	"github.com/cosmos/go-bip39"
 	connectiontypes "github.com/cosmos/ibc-go/v10/modules/core/03-connection/types"
 
@@ -41,6 +38,8 @@ type host struct {
 	forDuties *dutySender
 	price     sdk.DecCoin
 	funds     funds
+	said      []said  // by endpoint
+	linked    []*host // whose headers it pays for, and which have clients of it
 }
 
 // dialAll lists the chain that changes hands first.
@@ -50,7 +49,16 @@ func dialAll(cfg Config, wrap func(*ibcclient.Account) ibcclient.Submitter) (hos
 		if err != nil {
 			return nil, fmt.Errorf("chain %q: %w", config.ID, err)
 		}
-		hosts = append(hosts, h)
+		if hosts = append(hosts, h); len(hosts) > 1 {
+			h.linked, hosts[0].linked = hosts[:1:1], append(hosts[0].linked, h)
+		}
+	}
+	for _, h := range hosts {
+		sources := 0
+		for _, linked := range h.linked {
+			sources += linked.chain.Endpoints()
+		}
+		h.funds.divideReserve(h.chain.Endpoints()*max(sources, 1), len(h.config.Clients))
 	}
 	return hosts, nil
 }
@@ -90,36 +98,6 @@ func readKey(path string) (cryptotypes.PrivKey, error) {
 		return nil, fmt.Errorf("key_file: %s holds neither a mnemonic nor 32 bytes in hex: put one of them in it, and nothing else", path)
 	}
 	return ibcclient.KeyFromMnemonic(secret)
-}
-
-// checkFunds warns of an empty account before it is needed, which may be only once.
-func (h *host) checkFunds(ctx context.Context) error {
-	response, err := banktypes.NewQueryClient(h.chain).Balance(ctx,
-		&banktypes.QueryBalanceRequest{Address: h.sender.Address(), Denom: h.price.Denom})
-	if err != nil {
-		return err
-	}
-	if balance := response.Balance; balance != nil && !balance.Amount.IsNil() && h.price.Amount.IsPositive() {
-		h.funds.setBalance(gasFor(balance.Amount, h.price.Amount))
-	}
-	// Even where gas is free, an account does not exist until it has been sent something.
-	reserve := h.price.Amount.MulInt64(reserveGas).TruncateInt()
-	if balance := response.Balance; balance == nil || balance.Amount.IsNil() || balance.Amount.LTE(reserve) {
-		return fmt.Errorf("%s needs more than %s%s: %w", h.sender.Address(), reserve, h.price.Denom, sdkerrors.ErrInsufficientFunds)
-	}
-	return nil
-}
-
-// gasFor is how much gas an amount buys, up to more than any budget.
-func gasFor(amount sdkmath.Int, price sdkmath.LegacyDec) uint64 {
-	const plenty = 1 << 60
-	if amount.IsNegative() {
-		return 0
-	}
-	if amount.GTE(price.MulInt64(plenty).TruncateInt()) {
-		return plenty
-	}
-	return sdkmath.LegacyNewDecFromInt(amount).Quo(price).TruncateInt().Uint64()
 }
 
 // clientsOf lists the clients of a chain that are worth keeping. Anyone can create a client, but

@@ -16,11 +16,11 @@ import (
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
 	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/ibcclient/ibcclienttest"
-	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/relay"
 )
 
@@ -43,6 +43,7 @@ func TestTheHandoffHeaderIsPaidForThoughALiarHasSpentAllThatItCan(t *testing.T) 
 	for _, whose := range []string{"", onTheWordOf(1, 1)} {
 		earlier.treasury.book.enter(fmt.Sprintf("%s: gas for clients of %s%s", p.B.ID(), p.A.ID(), whose), spending{Gas: refreshGas})
 	}
+	earlier.treasury.book.enter(fmt.Sprintf("%s: gas for clients of %s%s", p.B.ID(), p.A.ID(), onTheWordOf(1, 1)+ownSharesOfHandoff), spending{Gas: mostKept * dearestShared})
 
 	handoff := p.A.SwapValidators()
 	_, stop := start(t, cfg)
@@ -57,9 +58,6 @@ func TestTheHandoffHeaderIsPaidForThoughALiarHasSpentAllThatItCan(t *testing.T) 
 // These chains take no fees, so the account's balance stays, and the test counts what a real one would have lost.
 func TestALyingEndpointCannotEmptyAModestAccount(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "C22") {
-		return
-	}
 	const balance = 20_000_000 // in gas, at a thousandth of a coin each
 	p := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
 	donor := p.B.NewAccount()
@@ -85,10 +83,39 @@ func TestALyingEndpointCannotEmptyAModestAccount(t *testing.T) {
 	cfg := rescueConfig(t, p, unfundedKey)
 	cfg.Links[0].RPC = []string{liar, liar, liar, liar, p.B.RPC} // the courier moves on after each payment
 	start(t, cfg)
-	require.Never(t, func() bool {
-		gas, _ := paidBy(t, p.B, unfundedKey)
-		return gas > balance-headerGas
-	}, 30*time.Second, time.Second, "nothing is left for the next handoff's header")
+	time.Sleep(30 * time.Second)
+	gas, _ := paidBy(t, p.B, unfundedKey)
+	require.LessOrEqual(t, gas, int64(balance-headerGas), "nothing is left for the next handoff's header")
+}
+
+// The last survey was of a liar, and the last resort's turn is of honest endpoints.
+func TestALastResortTakesNeitherTheTimeNorAClientsPlaceFromASurvey(t *testing.T) {
+	t.Parallel()
+	p := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
+	strangers := pairMany(t, p.A, p.B, 3)
+	cfg := plainConfig(t, p, fundedKey)
+	cfg.Links[0].Refresh = Duration(time.Second)
+	hosts, err := dialAll(cfg, func(a *ibcclient.Account) ibcclient.Submitter { return a })
+	require.NoError(t, err)
+	board, tips := &statusBoard{log: slog.New(slog.DiscardHandler)}, &feed{chain: p.A.Chain}
+	c := &Courier{statusBoard: board, treasury: newTreasury("", tips, board)}
+	updater := func(id string) *clientUpdater {
+		return &clientUpdater{link: c.link(hosts[1], tips), id: id, line: board.line("b", id)}
+	}
+
+	k := updater(p.Link.B.ClientID)
+	client, err := p.B.Client(t.Context(), k.id)
+	require.NoError(t, err)
+	k.clock.Store(int64(client.State.TrustingPeriod / 10 * 9))
+	p.A.WaitBlocks(5)
+	assert.ErrorIs(t, k.resort(t.Context(), relay.ErrOverBudget), relay.ErrOverBudget, "a new client was refreshed")
+
+	p.A.SwapValidators()
+	hosts[1].funds.setBalance(balance{gas: 3 * headerGas})
+	k = updater(strangers[2])
+	k.places.Store(k.id, 0)
+	require.ErrorIs(t, k.resort(t.Context(), nil), relay.ErrOverBudget, "it was paid for with what is kept for older clients")
+	require.NoError(t, updater(p.Link.B.ClientID).resort(t.Context(), nil))
 }
 
 const dutiesBudget = "alder-1: gas for the provider channel"

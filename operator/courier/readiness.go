@@ -22,16 +22,17 @@ var (
 // For too low a balance that is the SDK's ErrInsufficientFunds.
 func (c Config) CheckFunds(ctx context.Context) (map[string]error, error) {
 	return askEach(c, func(h, _ *host) error {
-		if err := h.checkFunds(ctx); err != nil {
-			return err
+		thin := h.checkFunds(ctx)
+		if thin != nil && !errors.Is(thin, ErrThinReserve) {
+			return thin
 		}
 		if err := h.checkPrice(ctx); err != nil {
 			return err
 		}
-		if c.rescues() && !h.funds.covers(dearestTx, keptGas) {
-			return fmt.Errorf("%s needs %s%s, or %w", h.sender.Address(), h.price.Amount.MulInt64(keptGas+dearestTx).Ceil().TruncateInt(), h.price.Denom, ErrTooPoorToRescue)
+		if c.rescues() && !h.funds.covers(keptGas) {
+			return fmt.Errorf("%s needs %s, or %w", h.sender.Address(), h.priceOf(h.funds.withheld(keptGas)+dearestTx), ErrTooPoorToRescue)
 		}
-		return nil
+		return thin
 	})
 }
 

@@ -57,7 +57,7 @@ func riskOf(err error) Risk {
 		cause = Refused
 	}
 	switch {
-	case errors.Is(err, sdkerrors.ErrInsufficientFunds), errors.Is(err, sdkerrors.ErrUnknownAddress):
+	case errors.Is(err, sdkerrors.ErrInsufficientFunds), errors.Is(err, sdkerrors.ErrUnknownAddress), errors.Is(err, ErrThinReserve):
 		cause = NoFunds
 	case errors.Is(err, relay.ErrOverBudget):
 		cause = Rationed

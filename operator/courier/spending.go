@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"slices"
 	"sync"
@@ -88,6 +89,25 @@ func (b *spendingBook) enter(budget string, bill spending) {
 	}
 	b.budgets[budget] = hours
 	b.save()
+}
+
+// standing is an entry that time does not clear.
+func (b *spendingBook) standing(name string) map[string]uint64 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if len(b.budgets[name]) == 0 {
+		return nil
+	}
+	return maps.Clone(b.budgets[name][0].Shares)
+}
+
+// setStanding reaches the disk with the next bill.
+func (b *spendingBook) setStanding(name string, gas map[string]uint64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.budgets[name] = []spending{{Shares: maps.Clone(gas)}}; len(gas) == 0 {
+		delete(b.budgets, name)
+	}
 }
 
 func (b *spendingBook) save() {

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	cmttypes "github.com/cometbft/cometbft/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
@@ -97,9 +98,6 @@ func TestAStrangersLiveClientsDoNotKeepALaterOneFromTheHandoffHeader(t *testing.
 // The stranger's clients have had the common budget, the first half of the last resort, and the one share that all later clients have.
 func TestAStrangersOlderClientsCannotSpendALaterOnesHandoffHeader(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "C23") {
-		return
-	}
 	p := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
 	pairMany(t, p.A, p.B, maxClients)
 	later := &ibcclient.Link{A: ibcclient.End{Chain: p.A.Chain, Sender: p.Link.A.Sender}, B: ibcclient.End{Chain: p.B.Chain, Sender: p.Link.B.Sender}}
@@ -116,6 +114,40 @@ func TestAStrangersOlderClientsCannotSpendALaterOnesHandoffHeader(t *testing.T) 
 	start(t, cfg)
 	awaitClientAt(t, p, handoff)
 	require.Eventually(t, func() bool { return clientHeight(t, p.B, later.B.ClientID) >= handoff }, 15*time.Second, tick, "the later client never got the handoff header")
+}
+
+func TestAClientBehindAllThatAreKeptGetsTheHandoffHeader(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "C23") {
+		return
+	}
+	p := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
+	ids := pairMany(t, p.A, p.B, mostKept)
+	kept, err := plainConfig(t, p, fundedKey).KeptClients(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, kept[p.B.ID()].Err)
+	require.True(t, slices.Contains(kept[p.B.ID()].Clients, ids[mostKept-1]), "the newest client would not be kept")
+}
+
+// Before the handoff, strangers have had every share of every budget that they can reach.
+func TestEveryKeptClientHasAHandoffHeaderThatCannotBeSpentBeforehand(t *testing.T) {
+	p := openPurse("")
+	p.terms, p.pair = func() terms { return terms{"b", refreshGas} }, "the only one"
+	block := &cmttypes.LightBlock{SignedHeader: &cmttypes.SignedHeader{Header: &cmttypes.Header{Height: 9}}}
+	served := func(clients int, v view) (count int) {
+		for id := range clients {
+			k := &clientUpdater{link: &link{host: new(host)}, id: fmt.Sprint(id)}
+			for headers := 0; ; headers++ {
+				if p.sequence++; k.chargeOwn(ibcclient.Trial{GasLimit: dearestShared / 2, Sequence: p.sequence}, p.budget, v) != nil {
+					count += min(headers, 1)
+					break
+				}
+			}
+		}
+		return count
+	}
+	require.Equal(t, mostKept, served(2*mostKept, view{}), "new ids gain a stranger only so much")
+	require.Equal(t, mostKept, served(mostKept, view{tip: block, handoffs: []*cmttypes.LightBlock{block}}))
 }
 
 // CometBFT multiplies the total power by the level's numerator, and refuses every skip if that overflows. So one half,

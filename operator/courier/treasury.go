@@ -40,13 +40,14 @@ func (t *treasury) forRefreshes(payer *host, followed string) *budget {
 	return t.open(payer, "gas for clients of "+followed, reserveGas, func(name string) terms { return terms{name, refreshGas} })
 }
 
-// forLastResort keeps no funds back, since it is what they are kept for, and a false balance must not stop it.
-func (t *treasury) forLastResort(payer, source *ibcclient.Chain, purpose string, limit uint64) *lastResort {
-	r := &lastResort{payer: payer, source: source, budgets: map[[2]int]*budget{}}
-	for i := range payer.Endpoints() {
+// forLastResort is what the account's reserve is kept for.
+func (t *treasury) forLastResort(payer *host, source *ibcclient.Chain, purpose string, limit uint64) *lastResort {
+	r := &lastResort{payer: payer.chain, source: source, budgets: map[[2]int]*budget{}}
+	for i := range payer.chain.Endpoints() {
 		for j := range source.Endpoints() {
-			name := payer.ID() + ": gas for " + purpose + onTheWordOf(i+1, j+1)
-			r.budgets[[2]int{i, j}] = &budget{book: t.book, funds: new(funds), terms: func() terms { return terms{name, limit} }}
+			pair := onTheWordOf(i+1, j+1)
+			name := payer.chain.ID() + ": gas for " + purpose + pair
+			r.budgets[[2]int{i, j}] = &budget{book: t.book, funds: &payer.funds, pair: source.ID() + pair, terms: func() terms { return terms{name, limit} }}
 		}
 	}
 	return r
@@ -63,16 +64,15 @@ func (t *treasury) forLostClients(payer *host, followed *ibcclient.Chain) *lastR
 	if len(payer.config.Clients) > 0 {
 		limit = divided(limit, followed)
 	}
-	return t.forLastResort(payer.chain, followed, "clients of "+followed.ID(), limit)
+	return t.forLastResort(payer, followed, "clients of "+followed.ID(), limit)
 }
 
 // forDuties is for proofs, set updates and evidence. No stranger can cause them, but an endpoint can say that they are wanted.
 func (t *treasury) forDuties(payer *host, source *ibcclient.Chain) *dutySender {
 	const purpose = "the provider channel"
 	limit := cmp.Or(payer.config.DailyGas, defaultDailyGas)
-	common := t.open(payer, "gas for "+purpose, 0, func(name string) terms { return terms{name, limit} })
-	common.funds = new(funds) // nothing comes before these
-	return &dutySender{Submitter: payer.sender, common: common, lastResort: t.forLastResort(payer.chain, source, purpose, divided(limit, source))}
+	common := t.open(payer, "gas for "+purpose, reserveGas, func(name string) terms { return terms{name, limit} })
+	return &dutySender{Submitter: payer.sender, common: common, lastResort: t.forLastResort(payer, source, purpose, divided(limit, source))}
 }
 
 func (t *treasury) open(payer *host, subject string, kept uint64, termsOf func(name string) terms) *budget {

@@ -30,6 +30,7 @@ import (
 
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/ibcclient/ibcclienttest"
+	"example.org/changeover/internal/testport"
 	providertypes "example.org/changeover/x/changeover/provider/types"
 	"example.org/changeover/x/changeover/types"
 )
@@ -155,6 +156,21 @@ func TestAnEndpointThatHasStoppedAtAHeightDoesNotPreventRescue(t *testing.T) {
 				"the packet was never carried")
 		})
 	}
+}
+
+// A chain is surveyed once for each link, all at about the same time. What counts is the endpoint that it is then left with.
+func TestEveryEndpointHasATurnHoweverManyLinksAChainHas(t *testing.T) {
+	chain, err := ibcclient.Dial("alder-1", testport.Reserve(t), testport.Reserve(t))
+	require.NoError(t, err)
+	shared, followed := &host{chain: chain}, &feed{current: view{tip: new(cmttypes.LightBlock)}}
+	links, asked := []*link{{host: shared, feed: followed}, {host: shared, feed: followed}}, map[uint32]bool{}
+	for range chain.Endpoints() {
+		for _, l := range links {
+			l.survey(t.Context())
+		}
+		asked[chain.Preferred()] = true
+	}
+	require.Len(t, asked, chain.Endpoints())
 }
 
 // On a chain with staking, most blocks change some validator's power. The endpoint serves true headers, and calls each a handoff.

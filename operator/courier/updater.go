@@ -2,7 +2,6 @@ package courier
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,13 +34,13 @@ type link struct {
 	common      *budget
 	lastResort  *lastResort
 
-	places sync.Map // of each client that is kept, by its id: how many came before it in the last survey that listed it
+	surveys  uint32
+	places   sync.Map // of each client that is kept, by its id: how many came before it in the last survey that listed it
+	listings sync.Map // by the budget of each pair of endpoints
 
 	// clock is the host's block time less our own: expiry goes by the host's clock alone.
 	clock atomic.Int64
 }
-
-func (l *link) now() time.Time { return time.Now().Add(time.Duration(l.clock.Load())) }
 
 // run surveys the host now and then, and starts an updater for each client that it has not seen before.
 func (l *link) run(ctx context.Context) {
@@ -53,6 +52,9 @@ func (l *link) run(ctx context.Context) {
 		ids, risk := l.survey(ctx)
 		for place, id := range ids {
 			l.places.Store(id, place)
+		}
+		if l.feed.changesHands && len(l.host.config.Clients) == 0 && len(ids) > 0 {
+			l.host.funds.keepForClients(len(ids))
 		}
 		updaters.muster(ctx, ids, risk.Cause != Unreachable && risk.Cause != Refused)
 		if ctx.Err() == nil {
@@ -76,7 +78,8 @@ func (l *link) survey(ctx context.Context) ([]string, Risk) {
 	// Taking turns keeps one endpoint from hiding a client's plight for long. But the next
 	// endpoint may be a slow one, so not just before a handoff.
 	if v, _ := l.feed.latest(); v.tip != nil && !v.imminent {
-		l.host.chain.Rotate()
+		l.host.chain.Leave(l.surveys) // not Rotate: the turns of a host's other links could lead back to the same one each time
+		l.surveys++
 	}
 	header, err := l.host.chain.Latest(ctx)
 	if err != nil {
@@ -84,15 +87,10 @@ func (l *link) survey(ctx context.Context) ([]string, Risk) {
 	}
 	l.clock.Store(int64(time.Until(header.Time)))
 	ids, err := l.host.clientsOf(ctx, l.feed.chain)
-	switch {
-	case errors.Is(err, errCrowded):
-		return ids, riskOf(cmp.Or(l.host.checkFunds(ctx), err))
-	case err != nil:
-		return ids, riskOf(err)
-	case len(ids) == 0:
+	if err == nil && len(ids) == 0 {
 		return nil, Risk{NoClient, fmt.Sprintf("no client of %s is named, has an open connection, or is paired for IBC v2", l.feed.chain.ID())}
 	}
-	return ids, riskOf(l.host.checkFunds(ctx))
+	return ids, riskOf(err)
 }
 
 // clientUpdater keeps one client able to skip to the tip.
@@ -105,8 +103,9 @@ type clientUpdater struct {
 	read     time.Time // when standing was; zero if it must be read again
 	readSet  []byte    // the hash of the tip's validators then
 	trouble  backoff
-	paidTo   int64 // the height to which the last update took it, until it is next read
-	turns    int   // taken at the last resort
+	paidTo   int64    // the height to which the last update took it, until it is next read
+	turns    int      // taken at the last resort
+	heard    *hearing // during such a turn
 }
 
 func (k *clientUpdater) visit(ctx context.Context, v view) {
@@ -124,7 +123,7 @@ func (k *clientUpdater) visit(ctx context.Context, v view) {
 // tend costs the host nothing for most views: what was last read of the client is enough to show
 // that all is well. Money is spent only on a fresh reading.
 func (k *clientUpdater) tend(ctx context.Context, v view) error {
-	if time.Since(k.read) < rereadEvery && (bytes.Equal(k.readSet, v.tip.ValidatorsHash) || k.place() == maxClients) {
+	if time.Since(k.read) < rereadEvery && (bytes.Equal(k.readSet, v.tip.ValidatorsHash) || k.place() >= maxClients) {
 		if need, _ := k.decide(v); need == needNothing && !k.standing.contradicts(v.tip) {
 			return nil
 		}

@@ -97,6 +97,8 @@ func funds(f *Facts, found *findings) {
 			found.add(Problem, "On %s, %s.", chain, gather.Brief(err)).mend("Raise it in the courier's configuration.")
 		case errors.Is(err, courier.ErrTooPoorToRescue):
 			found.add(Warning, "On %s, %s.", chain, err).mend("Send that address funds, or set rescue = false.")
+		case errors.Is(err, courier.ErrThinReserve):
+			found.add(Warning, "On %s, %s.", chain, err).mend("Send that address funds.")
 		case err != nil:
 			found.add(Warning, "Its balance on %s could not be read: %s.", chain, gather.Brief(err)).mend("Name an endpoint of it that answers.")
 		}
