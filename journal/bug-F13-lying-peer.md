@@ -19,5 +19,7 @@ Each waiting call keeps a connection, and an address that holds five sixths of t
 |---|---|---|---|---|---|
 | 600/s | With receipts | 599 | 0.64 s | 1.43 s | 0 |
 | | Without | 602 | 0.66 s | 1.38 s | 0 |
+| 1,500/s, which overloads those cores | With receipts | 1,235 | 12.6 s | 35.1 s | 0 |
+| | Without | 1,225 | 9.3 s | 31.3 s | 0 |
 
 All passed their audit. In an earlier trial at 200 a second, with the new set paused for 20 s, 157 payments were refused with receipts and 302 without, and none was lost.

@@ -178,3 +178,13 @@ The excuse at L was widened with K6, and is still tested on both sides of a thir
 **Broke, and was mended.** A team's message that failed once before L, and nine times in ten after it, passed the audit (A3).
 
 **Held,** by reading: the others. Tried on paper were a hold that ends in the upgrade's first block, or is exported; the longest `shed_after`, which overflows nothing; precommits of a retired set that still has some seats; and a link in the place of a file that a run writes.
+
+## The fast node, once more
+
+**Attacked,** by reading: the reviewer's own mends of F2, F3, F5, F6 and F8.
+
+**Broke, and was mended.** A pool judged whether a payment had failed in its turn by its own entries alone. If the block had a rival of its predecessor, the payment stayed though it had failed for its fee, and took effect after a top-up.
+The turn is now worked out backwards from the state, over all that the block ran. `TestAPaymentThatFailsInItsTurnIsNotTriedAgainThoughItsPredecessorWasNeverHere` failed before.
+A start also took a block that it could not read for an empty one, which [now strikes out the log](bug-F8-stale-log.md).
+
+**Held.** A tombstone followed by the same transaction; a rewrite of the log beside a block; `Vet` at the block's time; the count of heavy entries as lanes are cut.

@@ -26,3 +26,17 @@ func TestAPaymentThatFailsInItsTurnIsNotTriedAgain(t *testing.T) {
 	require.Equal(t, 2, c.commit(c.proposal()...))
 	require.Empty(t, c.Txs())
 }
+
+func TestAPaymentThatFailsInItsTurnIsNotTriedAgainThoughItsPredecessorWasNeverHere(t *testing.T) {
+	c := newChain(t, testLimits)
+	c.submit(stream(t, 2)...)
+	require.Equal(t, 1, c.commit(spendAll(t), pay(t, 1, 1), topUp(t)))
+	require.Empty(t, c.Txs())
+}
+
+func TestAPaymentThatIsAheadOfAPredecessorThatWasNeverHereGoesOnWaiting(t *testing.T) {
+	c := newChain(t, testLimits)
+	c.submit(stream(t, 2)...)
+	require.Equal(t, 1, c.commit(pay(t, 1, 1), larkspurtest.Payment(t, people, 1, 7, 0)))
+	require.Equal(t, [][]byte{pay(t, 1, 1)}, c.Txs())
+}

@@ -35,11 +35,9 @@ func (p *Pool) Committed(height int64, blockTime time.Time, txs [][]byte, result
 	defer p.mu.Unlock()
 	p.failures.begin(height)
 	p.view.Store(v)
-	var outcomes []outcome
+	outcomes := make([]outcome, len(txs))
 	for i, id := range ids {
-		if e := p.queue.byID[id]; e != nil {
-			outcomes = append(outcomes, outcome{e, results[i]})
-		} else if len(p.queue.byID) > 0 {
+		if outcomes[i] = (outcome{txs[i], p.queue.byID[id], results[i]}); outcomes[i].entry == nil && len(p.queue.byID) > 0 {
 			p.unmet = append(p.unmet, txs[i])
 		}
 		if ran(results[i]) {
