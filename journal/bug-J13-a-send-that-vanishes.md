@@ -9,3 +9,5 @@
 **Tests.** `TestAPeerCannotMakeAnUnclearedSendExpire`. `TestAPeerCannotFileASendWhereNoRelayerFindsIt` asserted that a send below the headers is refused, and now that it is taken and found.
 
 **Cost.** Two headers for each block with such a send.
+
+**Since [J24](bug-J24-a-made-up-transaction.md)** a joiner files no send as a block's own on a peer's word. The headers are kept for the blocks that a node executed.

@@ -1,11 +1,18 @@
-# J24. A peer can show a true send in a transaction that no block has (open)
+# J24. A peer could show a true send in a transaction that no block has
 
-**How it shows.** A peer gives a true send with made-up bytes for its transaction, at a height below the joiner's headers or among their lowest 64. `tx_search` then shows those bytes and their hash.
-The packet itself is proven against state, so it can still be relayed.
+**How it showed.** A peer gave a true send with made-up bytes for its transaction, at a height below the joiner's headers or among their lowest 64. `tx_search` then showed those bytes and their hash.
+It could also put the send in any true transaction that had succeeded, or among the own events of any block.
 
-**Cause.** No hash covers events, so nothing says where a send was emitted. Below its headers a node can check no transaction, and just above them [an honest peer may have kept no proof](bug-J7-an-unproven-transaction.md).
+**Cause.** No hash covers events, and the node kept what a peer said about a send's place unless it could refute it.
 
-**Why it is open.** To refuse such a send would lose an honest one. To insist on a proof among the lowest 64 would gain nothing, since the liar would name a lower height.
-An empty transaction in place of every unproven one would give a false hash also when the peer is honest. A cure needs every header back to the oldest uncleared send.
+**Fix.** It keeps a place only if it can prove it: headers prove the transaction and its result, and in those a message names the channel and its response the sequence.
+Of any other send it keeps the packet alone, and asks its other peers for a place. `tx_search` shows that in [a stand-in](../docs/reference/archive.md#a-send-whose-place-is-not-proven), in which a peer chooses nothing.
 
-**Test.** `TestAPeerCannotShowASendInATransactionThatNoBlockHas`, which is expected to fail.
+**What was not done.** An older header can be proven only by every header since. Peers have dropped those, and if they kept them, one packet that nobody clears would make every archive grow for ever.
+The stand-in's transaction is not empty, because CosmJS refuses that, by its source. No run of Hermes or CosmJS has met a stand-in.
+
+**Tests.** `TestAPeerCannotShowASendInATransactionThatNoBlockHas` failed before. `TestAPeerCannotFileASendWhereNoRelayerFindsIt` asserted that a send is shown at the false place, and now that it is shown at none.
+`TestOnePeerThatPlacesASendIsEnough`, `TestALateRelayerFindsWhatABlockSent`. `TestEventsAndCommitmentsAreThoseOfIBC` and its twin for IBC v2 hold the reading of messages to ibc-go.
+
+**Cost.** Also with honest peers, a joiner no longer names the transaction or block of a send that is older than its headers, or that a contract, an interchain account, a forward or a block's own logic made.
+Three tests that expected such a block of a joiner now expect a stand-in. Every peer is asked once for each such send.

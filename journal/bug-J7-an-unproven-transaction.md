@@ -10,3 +10,5 @@ It is accepted only below a node's headers or among their lowest 64, where an ho
 **Test.** `TestAPeerCannotMakeAnHonestNodeLookLikeALiar`.
 
 **Cost.** `tx_search` shows no gas or data for such a send. A node of the earlier version takes a wrapping for a lie if it has that header.
+
+**Since [J24](bug-J24-a-made-up-transaction.md)** nothing at all is kept of such a transaction.

@@ -62,7 +62,7 @@ func (f *follower) routes() rpc.Routes {
 	// The lookups answer a lone call sooner. Any other, such as one in a batch, still goes to the same handler in routes.
 	lookups := rpc.Lookups{ABCIQuery: env.ABCIQuery, Tx: env.Tx, TxSearch: env.TxSearch}
 	if f.archive != nil {
-		lookups.TxSearch = f.archive.Serve(routes, env).TxSearch
+		lookups.TxSearch = f.archive.Serve(routes, env)
 	}
 	routes["status"] = rpcserver.NewRPCFunc(func(ctx *rpctypes.Context) (*coretypes.ResultStatus, error) {
 		catchingUp := !f.caughtUp() // judged first, so that the height is no older than the judgement

@@ -17,6 +17,8 @@ type AppState interface {
 	// Commitments visits the commitments to the sends or the acknowledgements of one channel, as
 	// named by like, in pages of at most [PageSize]. A page is the visitor's to change.
 	Commitments(ctx context.Context, like PacketID, visit func(page map[PacketID][]byte) error) error
+	// SentBy lists the sends that a successful transaction and the data of its result name. It may have made others.
+	SentBy(tx, resultData []byte) []PacketID
 }
 
 // PageSize is the most commitments that a [AppState] may hand over at once.

@@ -185,6 +185,14 @@ func (app *chainApp) Channels(context.Context) ([]ChannelEnd, error) {
 	return []ChannelEnd{{Port: "transfer", ID: "channel-0", Route: testRoute}, {ID: testV2Packet(false, 1).ID.Channel, Route: testV2Route}}, nil
 }
 
+func (app *chainApp) SentBy(tx, _ []byte) (sends []PacketID) {
+	state := chainState{commitments: map[PacketID][]byte{}}
+	for _, packet := range packetsIn(state.execute(tx, &abci.ResponseFinalizeBlock{}).Events) {
+		sends = append(sends, packet.ID)
+	}
+	return sends
+}
+
 func (app *chainApp) Commitments(_ context.Context, like PacketID, visit func(map[PacketID][]byte) error) error {
 	page := maps.Clone(app.state().commitments)
 	maps.DeleteFunc(page, func(id PacketID, _ []byte) bool {

@@ -51,19 +51,6 @@ func proveAll(txs [][]byte, results []*abci.ExecTxResult) (txProofs, resultProof
 	return txProofs, resultProofs, nil
 }
 
-// maxWrappingBytes is the most that is kept of a transaction that nothing proves.
-const maxWrappingBytes = 32 << 10
-
-// wrapping is what is kept of a send's transaction if no header can prove it: no more than a relayer expects around the event.
-func wrapping(tx []byte, index uint32) *ProvenTx {
-	if len(tx) > maxWrappingBytes {
-		tx = nil
-	}
-	return &ProvenTx{Bytes: tx, Proof: cmtcrypto.Proof{Index: int64(min(index, unknownTx))}}
-}
-
-func (tx *ProvenTx) isWrapping() bool { return tx.Proof.Total == 0 }
-
 // result returns the part of the transaction's result that the next header commits to.
 func (tx *ProvenTx) result() *abci.ExecTxResult {
 	return &abci.ExecTxResult{Data: tx.Data, GasWanted: tx.GasWanted, GasUsed: tx.GasUsed}

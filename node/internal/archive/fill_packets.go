@@ -79,13 +79,10 @@ func (e Extent) trialHeight() int64 {
 
 // fillPage asks one peer after another for what is missing among some commitments of one channel.
 func (k *filler) fillPage(ctx context.Context, route Route, wanted map[PacketID][]byte, pass *tally) error {
-	for id := range wanted {
-		if held, err := k.store.holdsPacket(id); err != nil {
-			return err
-		} else if held {
-			delete(wanted, id)
-		}
+	if err := k.dropHeld(wanted); err != nil {
+		return err
 	}
+	lacked := len(wanted)
 	peers, rested := k.peers.reliable()
 	if i := slices.Index(peers[:rested], k.helpful.Load()); i > 0 { // when a whole set joins, most peers lack the same
 		peers[0], peers[i] = peers[i], peers[0]
@@ -99,7 +96,7 @@ func (k *filler) fillPage(ctx context.Context, route Route, wanted map[PacketID]
 				return err
 			}
 		}
-		if pass.fetched.Add(int64(before - len(wanted))); len(wanted) < before {
+		if len(wanted) < before {
 			k.helpful.Store(peers[0])
 		}
 		// A full response may have been cut short. Resting peers get one turn between them, so that
@@ -110,16 +107,30 @@ func (k *filler) fillPage(ctx context.Context, route Route, wanted map[PacketID]
 			}
 		}
 	}
-	if before := len(wanted); before > 0 {
+	if len(wanted) > 0 {
 		answered, err := k.packetsFromServers(ctx, pass.servers, route, wanted)
 		if err != nil {
 			return err
 		}
 		pass.answered.CompareAndSwap(false, answered)
-		pass.fetched.Add(int64(before - len(wanted)))
 	}
+	if err := k.dropHeld(wanted); err != nil { // the sends that nobody could place
+		return err
+	}
+	pass.fetched.Add(int64(lacked - len(wanted)))
 	pass.missing.Add(int64(len(wanted)))
 	return ctx.Err()
+}
+
+func (k *filler) dropHeld(wanted map[PacketID][]byte) error {
+	for id := range wanted {
+		if held, err := k.store.holdsPacket(id); err != nil {
+			return err
+		} else if held {
+			delete(wanted, id)
+		}
+	}
+	return nil
 }
 
 // inOrder keeps together the packets of one transaction. Shuffled, each would bring a whole
@@ -128,7 +139,7 @@ func inOrder(packets map[PacketID][]byte) []PacketID {
 	return slices.SortedFunc(maps.Keys(packets), func(a, b PacketID) int { return cmp.Compare(a.Sequence, b.Sequence) })
 }
 
-// acceptPackets stores what a peer has proven, and takes it off wanted.
+// acceptPackets is storePackets for a peer, which is dropped if it has lied.
 func (k *filler) acceptPackets(from *peer, untrusted []Emission, route Route, wanted map[PacketID][]byte) error {
 	lie, err := k.storePackets(untrusted, route, wanted)
 	if lie != nil {
@@ -137,76 +148,66 @@ func (k *filler) acceptPackets(from *peer, untrusted []Emission, route Route, wa
 	return err
 }
 
-// storePackets keeps what comes before the first lie.
+// storePackets keeps what comes before the first lie, and takes it off wanted. An unplaced send stays wanted, since another may place it.
 func (k *filler) storePackets(untrusted []Emission, route Route, wanted map[PacketID][]byte) (lie, err error) {
-	var wrapped, proven []Emission
+	var placed []Emission
+	unplaced := map[PacketID]Packet{}
 	for _, emission := range untrusted {
 		if len(emission.Packets) == 0 {
 			continue
 		}
-		var provenTx *ProvenTx
-		var findable bool
-		if provenTx, findable, lie, err = k.verifyPlace(&emission); err != nil {
+		var packets []Packet
+		if emission.Tx, lie, err = k.provenTx(emission); err != nil {
 			return nil, err
 		}
 		if lie == nil {
-			emission.Packets, lie = provenPackets(emission.Packets, provenTx, route, wanted)
+			packets, lie = provenPackets(emission.Packets, emission.Tx, route, wanted)
 		}
 		if lie != nil {
 			break
 		}
-		if !findable || len(emission.Packets) == 0 {
-			continue
+		var sent []PacketID
+		if emission.Packets = nil; emission.Tx != nil {
+			sent = k.ledger.SentBy(emission.Tx.Bytes, emission.Tx.Data)
 		}
-		for _, packet := range emission.Packets {
+		for _, packet := range packets {
+			if !packet.ID.Acknowledged && !slices.Contains(sent, packet.ID) {
+				unplaced[packet.ID] = packet
+				continue
+			}
+			emission.Packets = append(emission.Packets, packet)
+			delete(unplaced, packet.ID)
 			delete(wanted, packet.ID)
 		}
-		if provenTx == nil {
-			wrapped = append(wrapped, emission)
-		} else {
-			proven = append(proven, emission)
+		if len(emission.Packets) > 0 {
+			placed = append(placed, emission)
 		}
 	}
 	return lie, k.store.apply(func(c *change) {
-		for _, emission := range append(wrapped, proven...) { // so a proven transaction has the last word at its place
+		for _, emission := range placed {
 			c.putEmission(emission)
+		}
+		for _, packet := range unplaced {
+			c.putUnplaced(packet)
 		}
 	})
 }
 
-// verifyPlace returns the emission's transaction if headers prove it, and whether a relayer would find packets there.
-// One that is older than every header cannot be judged, and is cut down to its [wrapping].
-func (k *filler) verifyPlace(emission *Emission) (provenTx *ProvenTx, findable bool, lie, err error) {
-	extent, tx := k.Extent(), emission.Tx
-	if emission.Height < 1 || emission.Height >= extent.Executed {
-		return nil, false, fmt.Errorf("nothing is missing at height %d", emission.Height), nil
-	}
-	lowest, err := k.Header(extent.Lowest)
-	if err != nil {
-		return nil, false, nil, err
-	}
-	older := emission.Height < extent.Lowest
-	switch holdsFirst := lowest.LastBlockID.IsZero(); {
-	case tx == nil:
-		if results, err := k.comet.states.LoadFinalizeBlockResponse(emission.Height); err == nil && !emitted(emission.Packets, results.Events) {
-			return nil, false, nil, nil
-		}
-		if older { // block_search would need the header
-			emission.Tx = wrapping(nil, unknownTx)
-		}
-		return nil, !older || !holdsFirst, nil, nil
-	case older || tx.isWrapping():
-		// An honest peer's headers may end a stretch above this node's, and it has then kept no proof.
-		emission.Tx = wrapping(tx.Bytes, uint32(tx.Proof.Index))
-		return nil, !holdsFirst && emission.Height < extent.Lowest+maxBlocks, nil, nil
+// provenTx returns the emission's transaction if headers prove it. One that comes with no proof, or is older than every header, is no lie.
+func (k *filler) provenTx(emission Emission) (_ *ProvenTx, lie, err error) {
+	switch extent := k.Extent(); {
+	case emission.Tx == nil || emission.Tx.Proof.Total == 0 || emission.Height < extent.Lowest:
+		return nil, nil, nil
+	case emission.Height >= extent.Executed:
+		return nil, fmt.Errorf("nothing is missing at height %d", emission.Height), nil
 	}
 	header, err := k.Header(emission.Height)
 	if err != nil {
-		return nil, false, nil, err
+		return nil, nil, err
 	}
 	child, err := k.Header(emission.Height + 1)
 	if err != nil {
-		return nil, false, nil, err
+		return nil, nil, err
 	}
-	return tx, true, tx.verify(header, child), nil
+	return emission.Tx, emission.Tx.verify(header, child), nil
 }

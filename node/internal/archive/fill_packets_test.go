@@ -3,47 +3,89 @@ package archive
 import (
 	"bytes"
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
+	cmtcrypto "github.com/cometbft/cometbft/proto/tendermint/crypto"
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	"github.com/stretchr/testify/require"
-
-	"example.org/changeover/internal/knownbug"
 )
+
+// requireUnplaced checks that a relayer finds the send, and that the node claims no transaction or block for it.
+func (n *testNode) requireUnplaced(t *testing.T, query string, send Packet) {
+	t.Helper()
+	found := must(n.rpc.TxSearch(t.Context(), query, true, nil, nil, "")).Txs
+	require.Len(t, found, 1)
+	at := place{found[0].Height, found[0].Index}
+	require.Equal(t, &coretypes.ResultTx{
+		Hash: make([]byte, 32), Height: at.height, Index: at.index, Tx: []byte{0},
+		TxResult: abci.ExecTxResult{Log: standInLog, Events: []abci.Event{send.event()}},
+	}, found[0])
+	require.True(t, at.isUnplaced())
+	require.Contains(t, n.app.stateAt(at.height).commitments, send.ID, "it had been sent by then")
+	require.Empty(t, must(n.rpc.BlockSearch(t.Context(), query, nil, nil, "")).Blocks)
+}
 
 // No hash says where a send was emitted, so a peer can hand over a true packet at a false place.
 func TestAPeerCannotFileASendWhereNoRelayerFindsIt(t *testing.T) {
-	node := newChain(t, time.Hour).start()
-	node.submit([]byte("send 1"))
-	node.reach(node.submit([]byte("send 2")) + 2)
-	s, send := node.archive.store, testPacket(false, 1)
-	_, other, err := s.packet(testPacket(false, 2).ID)
-	require.NoError(t, err)
-	taken := func(emission Emission) bool {
+	source, send := newChain(t, time.Hour).start(), testPacket(false, 1)
+	sentAt := source.submit([]byte("send 1"))
+	source.submit([]byte("send 2"))
+	joiner := source.snapshot().start(source).complete()
+	s, truth, other := joiner.archive.store, placeOf(t, joiner, send), placeOf(t, joiner, testPacket(false, 2))
+	honest := Emission{Height: sentAt, Tx: must(s.tx(truth))}
+	give := func(emission Emission) (stillWanted bool) {
 		wanted := map[PacketID][]byte{send.ID: send.commitment()}
 		emission.Packets = []Packet{send}
-		require.NoError(t, (&filler{Archive: node.archive}).acceptPackets(nil, []Emission{emission}, testRoute, wanted))
-		return len(wanted) == 0
+		require.NoError(t, (&filler{Archive: joiner.archive}).acceptPackets(nil, []Emission{emission}, testRoute, wanted))
+		return len(wanted) > 0
 	}
+	for name, lie := range map[string]Emission{
+		"in another transaction":        {Height: other.height, Tx: must(s.tx(other))},
+		"in a block's own events":       {Height: other.height},
+		"in a block that is yet to be":  {Height: 1 << 40},
+		"in one that has no proof":      {Height: other.height, Tx: &ProvenTx{Bytes: []byte("made up")}},
+		"in a block that has no header": {Height: 0, Tx: honest.Tx},
+	} {
+		t.Run(name, func(t *testing.T) {
+			require.NoError(t, s.apply(func(c *change) { c.dropPackets(map[place][]PacketID{placeOf(t, joiner, send): {send.ID}}) }))
+			require.True(t, give(lie), "others are yet to be asked")
+			joiner.reach(joiner.archive.Extent().Executed)
+			joiner.requireUnplaced(t, hermesQuery(send), send)
 
-	require.True(t, taken(Emission{Height: other.height, Tx: must(s.tx(other))}))
-	var events []abci.Event
-	for _, tx := range node.findTxs(send) {
-		events = append(events, tx.TxResult.Events...)
+			unplaced := placeOf(t, joiner, send)
+			require.False(t, give(honest))
+			require.Empty(t, must(s.packetsAt(unplaced)))
+			give(lie)
+			require.Equal(t, source.findTxs(send), joiner.findTxs(send))
+		})
 	}
-	require.Contains(t, events, send.event(), "in another transaction")
+}
 
-	require.False(t, taken(Emission{Height: other.height}), "in a block whose results the node has")
-	require.NoError(t, node.archive.dropHistory([]int64{1}, map[string]bool{string(node.lightBlock(2).ValidatorsHash): true}))
-	require.NoError(t, node.archive.comet.states.PruneStates(1, 2, 2))
-	require.True(t, taken(Emission{Height: 1}), "in a block that has no header")
-	require.True(t, slices.ContainsFunc(node.findTxs(send), func(tx *coretypes.ResultTx) bool {
-		return tx.Height == 1 && emitted([]Packet{send}, tx.TxResult.Events)
-	}))
+// The other, which leaves out the transaction, is asked first.
+func TestOnePeerThatPlacesASendIsEnough(t *testing.T) {
+	source, send := newChain(t, time.Hour).start(), testPacket(false, 1)
+	source.submit([]byte("send 1"))
+	liar := source.snapshot()
+	liar.tamper = func(r *Response) {
+		for i := range r.Emissions {
+			r.Emissions[i].Tx = nil
+		}
+	}
+	joiner := liar.start(source).complete().snapshot().start(liar, source).complete()
+	k := &filler{Archive: joiner.archive, peers: joiner.archive.reactor.peers}
+	eventually(t, "both peers", func() bool {
+		if _, rested := k.peers.reliable(); rested < 2 {
+			return false
+		}
+		require.NoError(t, k.store.apply(func(c *change) { c.dropPackets(map[place][]PacketID{placeOf(t, joiner, send): {send.ID}}) }))
+		k.helpful.Store(peerOf(joiner.Switch().Peers().Get(liar.nodeKey.ID())))
+		require.NoError(t, k.fillPage(t.Context(), testRoute, map[PacketID][]byte{send.ID: send.commitment()}, &tally{}))
+		return true
+	})
+	require.Equal(t, source.findTxs(send), joiner.findTxs(send))
 }
 
 func TestATransactionIsNotSentAgainForEachOfItsPackets(t *testing.T) {
@@ -109,7 +151,7 @@ func TestSlowTidyingLeavesTimeForFilling(t *testing.T) {
 	require.Len(t, joiner.start(source).complete().findTxs(testPacket(false, 1)), 1)
 }
 
-// A transaction that is older than every header is not judged, but it is stored, and later sent on.
+// A transaction that is older than every header cannot be judged, so nothing of it may be sent on.
 func TestAPeerCannotMakeAnHonestNodeLookLikeALiar(t *testing.T) {
 	for name, edit := range map[string]func(*Response){
 		"it is honest": func(*Response) {},
@@ -140,7 +182,7 @@ func TestAPeerCannotMakeAnHonestNodeLookLikeALiar(t *testing.T) {
 	}
 }
 
-// The peer leaves out the transaction, so the send counts as one that its block made. That is found only as long as the header is kept.
+// The peer leaves out the transaction, as if the block had made the send. Such a one would be found only as long as the header is kept.
 func TestAPeerCannotMakeAnUnclearedSendExpire(t *testing.T) {
 	for _, lies := range []bool{false, true} {
 		t.Run(fmt.Sprint("it lies: ", lies), func(t *testing.T) {
@@ -163,13 +205,10 @@ func TestAPeerCannotMakeAnUnclearedSendExpire(t *testing.T) {
 
 // The node has the header of that height, and so could have asked for a proof.
 func TestAPeerCannotShowASendInATransactionThatNoBlockHas(t *testing.T) {
-	if knownbug.Open(t, "J24") {
-		return
-	}
 	node, send, madeUp := newChain(t, time.Hour).start(), testPacket(false, 1), []byte("made up")
 	node.reach(node.submit([]byte("send 1")) + 2)
 	require.NoError(t, node.archive.dropHistory([]int64{1}, map[string]bool{string(node.lightBlock(2).ValidatorsHash): true}))
-	lie := Emission{Height: 2, Tx: wrapping(madeUp, 7), Packets: []Packet{send}}
+	lie := Emission{Height: 2, Tx: &ProvenTx{Bytes: madeUp, Proof: cmtcrypto.Proof{Index: 7}}, Packets: []Packet{send}}
 	_, err := (&filler{Archive: node.archive}).storePackets([]Emission{lie}, testRoute, map[PacketID][]byte{send.ID: send.commitment()})
 	require.NoError(t, err)
 	for _, tx := range node.findTxs(send) {

@@ -246,7 +246,7 @@ func (s *server) search(ctx context.Context, wanted map[PacketID][]byte, lowest 
 				delete(unfound, packet.ID)
 			}
 			if len(packets) > 0 {
-				found[tx.Height] = append(found[tx.Height], Emission{Height: tx.Height, Packets: packets, Tx: wrapping(tx.Tx, tx.Index)})
+				found[tx.Height] = append(found[tx.Height], Emission{Height: tx.Height, Packets: packets})
 			}
 		}
 		if len(answer.Txs) == 0 || page*searchPage >= answer.TotalCount {

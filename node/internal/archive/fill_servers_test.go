@@ -22,7 +22,7 @@ func TestAnArchiveIsFilledFromTheRPCOfAStockNode(t *testing.T) {
 	stock.off = true
 	send, late, ack := testPacket(false, 1), testPacket(false, 2), testV2Packet(true, 3)
 	stock.start().submit([]byte("send 1"))
-	lateAt := stock.submit([]byte("send-later 2"))
+	stock.submit([]byte("send-later 2"))
 	stock.submit(deliveryTx(ack))
 	want := stock.answers(maxBlocks + 10)
 
@@ -36,9 +36,10 @@ func TestAnArchiveIsFilledFromTheRPCOfAStockNode(t *testing.T) {
 	joiner.config.Servers = []string{"127.0.0.1:1", liar.rpc.Remote(), stock.rpc.Remote()}
 	joiner.start(stock).complete()
 	require.Equal(t, want, joiner.answers(int64(len(want))))
-	require.Len(t, joiner.findTxs(send), 1)
+	require.Equal(t, stock.findTxs(send), joiner.findTxs(send))
 	require.Equal(t, ack.event(), must(joiner.archive.store.eventsAt(placeOf(t, joiner, ack)))[0])
-	require.Equal(t, place{lateAt, outsideTxs}, placeOf(t, joiner, late))
+	joiner.reach(joiner.archive.Extent().Executed)
+	joiner.requireUnplaced(t, hermesQuery(late), late)
 }
 
 func placeOf(t *testing.T, n *testNode, packet Packet) place {

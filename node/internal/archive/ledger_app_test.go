@@ -7,6 +7,8 @@ import (
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
+	sdktx "github.com/cosmos/cosmos-sdk/types/tx"
+	"github.com/cosmos/cosmos-sdk/x/authz"
 	transfertypes "github.com/cosmos/ibc-go/v10/modules/apps/transfer/types"
 	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
 	channelv2 "github.com/cosmos/ibc-go/v10/modules/core/04-channel/v2/types"
@@ -30,6 +32,7 @@ func TestEventsAndCommitmentsAreThoseOfIBC(t *testing.T) {
 	received := must(path.EndpointB.RecvPacketWithResult(must(ibctesting.ParseV1PacketFromEvents(sent.Events))))
 
 	requireToBeThoseOfIBC(t, source, sent.Events)
+	requireToNameItsSends(t, sent, transfer, transfer, transfer)
 	requireToBeThoseOfIBC(t, destination, received.Events)
 }
 
@@ -52,7 +55,23 @@ func TestEventsAndCommitmentsAreThoseOfIBCV2(t *testing.T) {
 	received := must(destination.SendMsgs(channelv2.NewMsgRecvPacket(packet, proof, height, destination.SenderAccount.GetAddress().String())))
 
 	requireToBeThoseOfIBC(t, source, sent.Events)
+	requireToNameItsSends(t, sent, transfer, transfer, transfer)
 	requireToBeThoseOfIBC(t, destination, received.Events)
+
+	send := channelv2.NewMsgSendPacket(packet.SourceClient, packet.TimeoutTimestamp, sender, packet.Payloads...)
+	requireToNameItsSends(t, must(source.SendMsgs(send)), send)
+	onBehalf := authz.NewMsgExec(source.SenderAccount.GetAddress(), []sdk.Msg{transfer, send})
+	requireToNameItsSends(t, must(source.SendMsgs(&onBehalf)), &onBehalf)
+}
+
+func requireToNameItsSends(t *testing.T, result *abci.ExecTxResult, messages ...sdk.Msg) {
+	var sends []PacketID
+	for _, packet := range packetsIn(result.Events) {
+		sends = append(sends, packet.ID)
+	}
+	require.NotEmpty(t, sends)
+	body := must((&sdktx.TxBody{Messages: must(sdktx.SetMsgs(messages))}).Marshal())
+	require.Equal(t, sends, QueriedState(nil).SentBy(must((&sdktx.TxRaw{BodyBytes: body}).Marshal()), result.Data))
 }
 
 func requireToBeThoseOfIBC(t *testing.T, chain *ibctesting.TestChain, events []abci.Event) {

@@ -10,12 +10,11 @@ import (
 
 func TestALateRelayerFindsUnclearedV2Packets(t *testing.T) {
 	old := newChain(t, time.Hour).start()
-	send, ack, late := testV2Packet(false, 1), testV2Packet(true, 1), testV2Packet(false, 3)
+	send, ack := testV2Packet(false, 1), testV2Packet(true, 1)
 	old.submit([]byte("send 1")) // of the same sequence, on a channel
 	sentAt := old.submit([]byte("send 1 v2"))
 	old.submit(deliveryTx(ack))
 	old.submit([]byte("send 2 v2"))
-	lateAt := old.submit([]byte("send-later 3 v2"))
 	old.submit([]byte("clear 2 v2"))
 	eventually(t, "a cleared send to go", func() bool { return !must(old.archive.store.holdsPacket(testV2Packet(false, 2).ID)) })
 	old.prune()
@@ -36,11 +35,6 @@ func TestALateRelayerFindsUnclearedV2Packets(t *testing.T) {
 	}
 	require.Empty(t, joiner.searchTxs(fmt.Sprint(sends, " AND tx.height>", sentAt)))
 	require.Empty(t, joiner.searchTxs("send_packet.packet_sequence=1 AND send_packet.packet_src_channel='07-tendermint-3'"))
-
-	blocks := must(joiner.rpc.BlockSearch(t.Context(), fmt.Sprint(sends, " AND block.height>=", sentAt), new(1), new(10), "desc")).Blocks
-	require.Len(t, blocks, 1)
-	require.Equal(t, lateAt, blocks[0].Block.Height)
-	require.Equal(t, late.event(), must(joiner.rpc.BlockResults(t.Context(), &lateAt)).FinalizeBlockEvents[0])
 }
 
 func TestNoLieAboutAV2PacketIsAccepted(t *testing.T) {

@@ -15,8 +15,8 @@ import (
 
 // Serve replaces the routes that relayers and light clients use with ones that reach into the
 // archive. The others are left alone: /status and /block still tell the truth about what is pruned.
-// It returns the environment that those routes use.
-func (a *Archive) Serve(routes rpccore.RoutesMap, env *rpccore.Environment) *rpccore.Environment {
+// It returns the handler of /tx_search.
+func (a *Archive) Serve(routes rpccore.RoutesMap, env *rpccore.Environment) func(*rpctypes.Context, string, bool, *int, *int, string) (*coretypes.ResultTxSearch, error) {
 	// CometBFT's own handlers do the work, on stores that go further back.
 	deep := *env
 	deep.BlockStore = deepBlocks{env.BlockStore, a}
@@ -32,7 +32,7 @@ func (a *Archive) Serve(routes rpccore.RoutesMap, env *rpccore.Environment) *rpc
 	routes["block_results"] = rpcserver.NewRPCFunc(h.quickBlockResults, "height", rpcserver.Cacheable("height"))
 	routes["tx_search"] = rpcserver.NewRPCFunc(h.quickTxSearch, "query,prove,page,per_page,order_by")
 	routes["block_search"] = rpcserver.NewRPCFunc(h.blockSearch, "query,page,per_page,order_by")
-	return &deep
+	return h.txSearch
 }
 
 type handlers struct {
@@ -85,7 +85,7 @@ func (h handlers) quickBlockResults(ctx *rpctypes.Context, height *int64) (*resu
 }
 
 func (h handlers) quickTxSearch(ctx *rpctypes.Context, query string, prove bool, page, perPage *int, orderBy string) (*results.Search, error) {
-	stock, err := h.deep.TxSearch(ctx, query, prove, page, perPage, orderBy)
+	stock, err := h.txSearch(ctx, query, prove, page, perPage, orderBy)
 	if err != nil {
 		return nil, err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -109,11 +110,15 @@ func (s *store) search(ctx context.Context, q *query.Query, like PacketID, inTxs
 
 func (s *store) eventsAt(at place) ([]abci.Event, error) {
 	packets, err := s.packetsAt(at)
+	return eventsOf(packets), err
+}
+
+func eventsOf(packets []Packet) []abci.Event {
 	events := make([]abci.Event, len(packets))
 	for i := range packets {
 		events[i] = packets[i].event()
 	}
-	return events, err
+	return events
 }
 
 // admit is the gate that a node's index has, for a node that keeps none.
@@ -144,7 +149,8 @@ func (x deepTxIndex) Search(ctx context.Context, q *query.Query) ([]*abci.TxResu
 	}
 	var results []*abci.TxResult
 	// To find one packet the index reads every packet of its channel, so it is spared if it can be.
-	if !like.namesOne() || len(archived) == 0 {
+	anyUnplaced := slices.ContainsFunc(slices.Collect(maps.Keys(archived)), place.isUnplaced)
+	if !like.namesOne() || len(archived) == 0 || anyUnplaced {
 		if behind != nil {
 			return nil, behind
 		}
@@ -152,11 +158,17 @@ func (x deepTxIndex) Search(ctx context.Context, q *query.Query) ([]*abci.TxResu
 			return nil, err
 		}
 	}
+	indexed := map[PacketID]bool{}
 	for _, result := range results {
 		delete(archived, place{result.Height, result.Index})
+		if anyUnplaced { // The index may be older than the archive, and then knows the place.
+			for _, packet := range packetsIn(result.Result.Events) {
+				indexed[packet.ID] = true
+			}
+		}
 	}
 	for at := range archived {
-		if result, err := x.resultAt(at); err == nil {
+		if result, err := x.resultAt(at, indexed); err == nil {
 			results = append(results, result)
 		} else if !errors.Is(err, errNotHeld) {
 			return nil, err
@@ -172,14 +184,19 @@ func (x deepTxIndex) Search(ctx context.Context, q *query.Query) ([]*abci.TxResu
 	return nil, errFilling
 }
 
-// resultAt prefers the index's result, which has the transaction's other events too, unless a
-// peer has filed a send here that the index knows nothing of.
-func (x deepTxIndex) resultAt(at place) (*abci.TxResult, error) {
-	tx, err := x.archive.store.tx(at)
+// resultAt prefers the index's result, which has the transaction's other events too. It makes no stand-in for sends that are found already.
+func (x deepTxIndex) resultAt(at place, found map[PacketID]bool) (*abci.TxResult, error) {
+	packets, err := x.archive.store.packetsAt(at)
 	if err != nil {
 		return nil, err
 	}
-	packets, err := x.archive.store.packetsAt(at)
+	if at.isUnplaced() {
+		if packets = slices.DeleteFunc(packets, func(p Packet) bool { return found[p.ID] }); len(packets) == 0 {
+			return nil, errNotHeld
+		}
+		return standIn(at, eventsOf(packets)), nil
+	}
+	tx, err := x.archive.store.tx(at)
 	if err != nil {
 		return nil, err
 	}
@@ -188,8 +205,8 @@ func (x deepTxIndex) resultAt(at place) (*abci.TxResult, error) {
 		return indexed, nil
 	}
 	result := &abci.TxResult{Height: at.height, Index: at.index, Tx: tx.Bytes, Result: *tx.result()}
-	result.Result.Events, err = x.archive.store.eventsAt(at)
-	return result, err
+	result.Result.Events = eventsOf(packets)
+	return result, nil
 }
 
 // deepBlockIndex does the same for packets that a block sent outside its transactions.

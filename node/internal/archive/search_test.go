@@ -30,11 +30,10 @@ func (n *testNode) findTxs(packet Packet) []*coretypes.ResultTx {
 
 func TestALateRelayerFindsUnclearedPackets(t *testing.T) {
 	old := newChain(t, time.Hour).start()
-	send, ack, late := testPacket(false, 1), testPacket(true, 1), testPacket(false, 3)
+	send, ack := testPacket(false, 1), testPacket(true, 1)
 	sentAt := old.submit([]byte("send 1"))
 	old.submit(deliveryTx(ack))
 	old.submit([]byte("send 2"))
-	lateAt := old.submit([]byte("send-later 3"))
 	old.submit([]byte("clear 2"))
 	eventually(t, "a cleared send to go", func() bool { return !must(old.archive.store.holdsPacket(testPacket(false, 2).ID)) })
 	old.prune()
@@ -55,13 +54,36 @@ func TestALateRelayerFindsUnclearedPackets(t *testing.T) {
 	require.Equal(t, joiner.findTxs(send), joiner.searchTxs(fmt.Sprint(byConnection, " AND tx.height = ", sentAt)))
 	require.Empty(t, joiner.searchTxs("send_packet.packet_connection = 'connection-1'"))
 
-	require.Empty(t, joiner.findTxs(late))
-	blocks := must(joiner.rpc.BlockSearch(t.Context(), hermesQuery(late), new(1), new(10), "desc")).Blocks
-	require.Len(t, blocks, 1)
-	require.Equal(t, lateAt, blocks[0].Block.Height)
-	require.Equal(t, late.event(), must(joiner.rpc.BlockResults(t.Context(), &lateAt)).FinalizeBlockEvents[0])
 	_, err := joiner.rpc.BlockResults(t.Context(), &sentAt)
 	require.ErrorContains(t, err, "not available")
+}
+
+// Nothing proves that a block made a send outside its transactions, so only a node that executed it says which.
+func TestALateRelayerFindsWhatABlockSent(t *testing.T) {
+	old := newChain(t, time.Hour).start()
+	sends := []struct {
+		query  string
+		packet Packet
+		height int64
+	}{
+		{hermesQuery(testPacket(false, 3)), testPacket(false, 3), old.submit([]byte("send-later 3"))},
+		{"send_packet.packet_source_client='07-tendermint-3'", testV2Packet(false, 4), old.submit([]byte("send-later 4 v2"))},
+	}
+	old.prune()
+	joiner := old.snapshot().start(old).complete()
+	joiner.reach(joiner.archive.Extent().Executed)
+	heir := joiner.snapshot().start(joiner).complete()
+	heir.reach(heir.archive.Extent().Executed)
+	for _, send := range sends {
+		require.Empty(t, old.searchTxs(send.query))
+		blocks := must(old.rpc.BlockSearch(t.Context(), send.query, new(1), new(10), "desc")).Blocks
+		require.Len(t, blocks, 1)
+		require.Equal(t, send.height, blocks[0].Block.Height)
+		require.Equal(t, send.packet.event(), must(old.rpc.BlockResults(t.Context(), &send.height)).FinalizeBlockEvents[0])
+
+		joiner.requireUnplaced(t, send.query, send.packet)
+		heir.requireUnplaced(t, send.query, send.packet)
+	}
 }
 
 func TestTheTransactionOfAnArchivedPacketIsFoundByItsHash(t *testing.T) {

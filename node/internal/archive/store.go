@@ -41,7 +41,7 @@ func decodeHeight(encoded []byte) int64 { return int64(binary.BigEndian.Uint64(e
 // errNotHeld means that the archive lacks what was asked for, as opposed to failing to read it.
 var errNotHeld = errors.New("not in the archive")
 
-// store is the archive on disk. Only what has been verified is written to it, and the [wrapping] of old sends.
+// store is the archive on disk. Only what has been verified is written to it.
 type store struct {
 	db         dbm.DB
 	storedSets *lru.Cache[string, *storedSet]

@@ -9,14 +9,10 @@ import (
 // A place is where in the chain an event was emitted.
 type place struct {
 	height int64
-	index  uint32 // of the transaction, or outsideTxs
+	index  uint32 // of the transaction, or outsideTxs, or from firstUnplaced on
 }
 
-const (
-	outsideTxs = math.MaxUint32
-	// unknownTx is for a send that is said to have had no transaction, in a block whose header has expired.
-	unknownTx = outsideTxs - 1
-)
+const outsideTxs = math.MaxUint32
 
 func (e *Emission) place() place {
 	if e.Tx == nil {
@@ -95,9 +91,9 @@ func (s *store) packetsAt(at place) ([]Packet, error) {
 	return packets, err
 }
 
-// tx returns the transaction at a place, or nil if the place is outside transactions.
+// tx returns the transaction at a place, or nil if it has none.
 func (s *store) tx(at place) (*ProvenTx, error) {
-	if at.index == outsideTxs {
+	if at.index == outsideTxs || at.isUnplaced() {
 		return nil, nil
 	}
 	var tx ProvenTx
@@ -105,25 +101,21 @@ func (s *store) tx(at place) (*ProvenTx, error) {
 }
 
 func (c *change) putEmission(emission Emission) {
-	at := emission.place().encode()
+	at := emission.place()
 	if emission.Tx != nil {
-		c.putTx(at, emission.Tx)
+		c.write(txTable.key(at.encode()), emission.Tx)
 	}
 	for _, packet := range emission.Packets {
-		c.set(placeTable.key(packet.ID.prefix()), at)
-		c.write(packetTable.key(at, packet.ID.prefix()), &packet)
+		if !packet.ID.Acknowledged {
+			c.dropUnplaced(packet.ID)
+		}
+		c.putPacket(at, packet)
 	}
 }
 
-// putTx never lets a transaction that nothing proves take another's place.
-func (c *change) putTx(at []byte, tx *ProvenTx) {
-	if tx.isWrapping() {
-		if taken, err := c.store.db.Has(txTable.key(at)); taken || err != nil {
-			c.fail(err)
-			return
-		}
-	}
-	c.write(txTable.key(at), tx)
+func (c *change) putPacket(at place, packet Packet) {
+	c.set(placeTable.key(packet.ID.prefix()), at.encode())
+	c.write(packetTable.key(at.encode(), packet.ID.prefix()), &packet)
 }
 
 // dropPackets removes packets, and each transaction that is left with none.

@@ -1,0 +1,64 @@
+package archive
+
+import (
+	"crypto/sha256"
+	"errors"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	coretypes "github.com/cometbft/cometbft/rpc/core/types"
+	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
+)
+
+// State proves a send's packet, and no hash covers its event. So where it was emitted is known only if a transaction
+// that headers prove says so in its result. Any other send from a peer is unplaced: nothing is kept of what the
+// peer said around it. Relayers still need it, and ask tx_search first, so there it is shown in a stand-in.
+
+const (
+	// firstUnplaced is above the index of any transaction.
+	firstUnplaced = 1 << 31
+	standInLog    = "this is no transaction: the packet is proven, and was sent at or before this height, but this node cannot prove where"
+)
+
+func (p place) isUnplaced() bool { return p.index >= firstUnplaced && p.index != outsideTxs }
+
+// putUnplaced files a send that the archive lacks under a height by which it had been sent.
+// The index only spreads such sends out, so that a search for one does not bring them all.
+func (c *change) putUnplaced(packet Packet) {
+	held, err := c.store.holdsPacket(packet.ID)
+	if c.fail(err); !held {
+		c.putPacket(place{c.extent.Executed, firstUnplaced + uint32(packet.ID.Sequence%(1<<30))}, packet)
+	}
+}
+
+// dropUnplaced makes way for a send's true place.
+func (c *change) dropUnplaced(id PacketID) {
+	at, err := c.store.get(placeTable.key(id.prefix()))
+	if err == nil && decodePlace(at).isUnplaced() {
+		c.delete(packetTable.key(at, id.prefix()))
+	} else if !errors.Is(err, errNotHeld) {
+		c.fail(err)
+	}
+}
+
+// standIn has no more than relayers' parsers insist on. CosmJS refuses an empty transaction.
+func standIn(at place, events []abci.Event) *abci.TxResult {
+	return &abci.TxResult{Height: at.height, Index: at.index, Tx: []byte{0}, Result: abci.ExecTxResult{Log: standInLog, Events: events}}
+}
+
+// txSearch gives a stand-in a hash of zeros, which is no transaction's, and no proof.
+func (h handlers) txSearch(ctx *rpctypes.Context, query string, prove bool, page, perPage *int, orderBy string) (*coretypes.ResultTxSearch, error) {
+	found, err := h.deep.TxSearch(ctx, query, false, page, perPage, orderBy)
+	if err != nil {
+		return nil, err
+	}
+	for _, tx := range found.Txs {
+		if (place{tx.Height, tx.Index}).isUnplaced() {
+			tx.Hash = make([]byte, sha256.Size)
+		} else if prove {
+			if block := h.deep.BlockStore.LoadBlock(tx.Height); block != nil {
+				tx.Proof = block.Txs.Proof(int(tx.Index))
+			}
+		}
+	}
+	return found, nil
+}
