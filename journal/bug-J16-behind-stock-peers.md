@@ -11,4 +11,4 @@
 
 **Cost.** Two requests for each block, eight blocks at a time, to each server. No long history was tried. If every server says that it lacks a packet, that counts towards `archive-patience`, as a dialled peer's word does.
 At first it did so even if a peer had given the blocks and was only away. It no longer does (`TestAServersDenialCountsOnlyIfNoPeerHasHelped`), though a restart forgets that peer.
-Behind stock peers, a server that is down keeps a node from giving up on a packet that nobody has, and so from being ready ([J23](bug-J23-a-server-that-never-denies.md)). The fix also exposed the node to [J22](bug-J22-countless-empty-results.md).
+Behind stock peers, a server that was down kept a node from giving up on a packet that nobody has, and so from being ready ([J23](bug-J23-a-server-that-never-denies.md)). The fix also exposed the node to [J22](bug-J22-countless-empty-results.md).

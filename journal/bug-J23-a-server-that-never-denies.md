@@ -1,11 +1,12 @@
-# J23. Behind stock peers, an RPC server that is down keeps a node from being ready (open)
+# J23. Behind stock peers, an RPC server that was down kept a node from being ready
 
-**How it shows.** A joiner lacks a packet's event, and its one running server says that it lacks it too. Alone, that server lets it give up after `archive-patience`. Beside one that refuses connections, it never does.
-On a chain older than its unbonding period every joiner lacks some acknowledgement. It needs that no peer keeps an archive.
+**How it showed.** A joiner lacked a packet's event, and its one running server said that it lacked it too. Alone, that server let it give up after `archive-patience`. Beside one that refused connections, it never did.
 
-**Cause.** Since [J16](bug-J16-behind-stock-peers.md) the servers' denial counts only if they have all given it.
+**Cause.** Since [J16](bug-J16-behind-stock-peers.md) the servers' denial counted only if they had all given it, because a node never asked again for what it had given up.
 
-**Why it is open.** To count one server's denial is a change of one line. But the server that is down may be the only one with the event, and a node never asks again for what it has given up.
-That would trade a wait for lost data. A cure must keep asking after the node is ready. Meanwhile, take the dead server out of `rpc_servers`.
+**Fix.** One server's denial lets the node become ready. If any other has not answered, the archive notes the span of missing sequences on each channel, in the same write. The node asks for those again after each `archive-patience`,
+until it has them or every server has answered in one pass. It does so too where a peer's denial made it ready. Meanwhile an empty search that reaches into a span says `catching up`.
 
-**Test.** `TestAServerThatIsDownDoesNotKeepANodeFromGivingUpOnAPacket`, which is expected to fail.
+**Tests.** `TestAServerThatIsDownDoesNotKeepANodeFromGivingUpOnAPacket` failed before. In `TestANodeThatIsReadyGoesOnAskingAServerThatWasDown` the node restarts, and then gets a packet that only that server has.
+
+**Cost.** While a dead server stays in `rpc_servers`, the node lists those channels' commitments every five minutes, and those searches fail. A search that finds other packets does not say that some are missing.

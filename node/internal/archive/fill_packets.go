@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -18,6 +19,22 @@ type tally struct {
 	fetched, missing atomic.Int64
 	servers          []*server   // to ask for what peers lack
 	answered         atomic.Bool // by a peer that this node chose, or by all its servers, since a stranger's "no" proves nothing
+	within           gaps        // if set, nothing else is asked for
+
+	mutex sync.Mutex
+	gaps  gaps // of what is missing
+}
+
+func (t *tally) miss(ids map[PacketID][]byte, by int64) {
+	t.missing.Add(int64(len(ids)))
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.gaps == nil {
+		t.gaps = gaps{}
+	}
+	for id := range ids {
+		t.gaps.add(id, by)
+	}
 }
 
 // fillPackets fetches the event of every commitment in state that the archive has none for.
@@ -25,34 +42,15 @@ type tally struct {
 // Some may be had from nobody: state keeps an acknowledgement's commitment for ever, and a send may
 // be older than the chain's archives. Those must not keep a node from ever being ready.
 func (k *filler) fillPackets(ctx context.Context, extent Extent) (advanced bool, err error) {
-	channels, err := k.ledger.Channels(ctx)
-	if err != nil {
-		return false, err
-	}
 	pass := tally{servers: k.serversToAsk()}
-	var pages errgroup.Group
-	pages.SetLimit(maxParallel)
-	defer pages.Wait() //nolint:errcheck // only if listing has failed first
-	for _, channel := range channels {
-		for _, acknowledged := range []bool{false, true} {
-			kind := PacketID{Acknowledged: acknowledged, Port: channel.Port, Channel: channel.ID}
-			err := k.ledger.Commitments(ctx, kind, func(page map[PacketID][]byte) error {
-				pages.Go(func() error { return k.fillPage(ctx, channel.Route, page, &pass) })
-				return ctx.Err()
-			})
-			if err != nil {
-				return false, err
-			}
-		}
-	}
-	if err := pages.Wait(); err != nil {
+	if err := k.fillPass(ctx, &pass); err != nil {
 		return false, err
 	}
-
 	fetched, missing := pass.fetched.Load(), pass.missing.Load()
 	// A pass that spares the servers must not undo their answer, if they are all that the node has.
 	if len(pass.servers) > 0 {
-		k.serversAnswered = pass.answered.Load()
+		k.unheard = unheard(pass.servers)
+		k.serversAnswered = pass.answered.Load() || k.peersHelped.IsZero() && len(k.unheard) < len(pass.servers)
 		if fetched == 0 {
 			k.serversRestUntil = time.Now().Add(max(serversRest, k.config.Patience/5))
 		}
@@ -68,7 +66,40 @@ func (k *filler) fillPackets(ctx context.Context, extent Extent) (advanced bool,
 	}
 	k.lackingSince = time.Time{}
 	k.logger.Info("The archive is complete", "lowest", extent.Lowest, "packet_events_that_no_peer_has", missing)
-	return true, k.advance(extent, func(c *change) { c.extent.PacketsComplete = true })
+	left := k.unsettled(&pass, k.unheard)
+	return true, k.advance(extent, func(c *change) {
+		c.replaceGaps(left)
+		c.extent.PacketsComplete = true
+	})
+}
+
+// fillPass asks once for each commitment's event that is missing.
+func (k *filler) fillPass(ctx context.Context, pass *tally) error {
+	channels, err := k.ledger.Channels(ctx)
+	if err != nil {
+		return err
+	}
+	var pages errgroup.Group
+	pages.SetLimit(maxParallel)
+	defer pages.Wait() //nolint:errcheck // only if listing has failed first
+	for _, channel := range channels {
+		for _, acknowledged := range []bool{false, true} {
+			kind := PacketID{Acknowledged: acknowledged, Port: channel.Port, Channel: channel.ID}
+			gap, inGap := pass.within[gapKey(kind)]
+			if pass.within != nil && !inGap {
+				continue
+			}
+			err := k.ledger.Commitments(ctx, kind, func(page map[PacketID][]byte) error {
+				maps.DeleteFunc(page, func(id PacketID, _ []byte) bool { return inGap && !gap.spans(id.Sequence) })
+				pages.Go(func() error { return k.fillPage(ctx, channel.Route, page, pass) })
+				return ctx.Err()
+			})
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return pages.Wait()
 }
 
 // trialHeight picks the block whose parent strangers are tried on. It is any of the run, since one who is
@@ -118,7 +149,7 @@ func (k *filler) fillPage(ctx context.Context, route Route, wanted map[PacketID]
 		return err
 	}
 	pass.fetched.Add(int64(lacked - len(wanted)))
-	pass.missing.Add(int64(len(wanted)))
+	pass.miss(wanted, k.Extent().Executed)
 	return ctx.Err()
 }
 

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
@@ -36,6 +37,16 @@ type server struct {
 	bulky sync.Mutex
 	// up and down record, under that, whether it has answered at all. A silent one would cost every page a timeout.
 	up, down bool
+	failed   atomic.Bool // to say whether it has some packets
+}
+
+func unheard(servers []*server) (addresses []string) {
+	for _, s := range servers {
+		if s.failed.Load() {
+			addresses = append(addresses, s.Remote())
+		}
+	}
+	return addresses
 }
 
 func dialServer(address string) (*server, error) {
@@ -170,6 +181,7 @@ func (k *filler) packetsFromServers(ctx context.Context, servers []*server, rout
 		if err != nil {
 			return false, err
 		}
+		s.failed.CompareAndSwap(false, !said)
 		answered = answered && said
 	}
 	return answered, nil

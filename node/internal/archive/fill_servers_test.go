@@ -1,10 +1,14 @@
 package archive
 
 import (
+	"bytes"
+	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"regexp"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -12,8 +16,6 @@ import (
 
 	cmt "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
-
-	"example.org/changeover/internal/knownbug"
 )
 
 // Beside the stock node's RPC, the joiner names one that is down, and one of another chain with the same id.
@@ -118,9 +120,6 @@ func TestAServerIsAskedForOneBulkyAnswerAtATime(t *testing.T) {
 
 // The server that is running is of another chain, so it says that it lacks the packet.
 func TestAServerThatIsDownDoesNotKeepANodeFromGivingUpOnAPacket(t *testing.T) {
-	if knownbug.Open(t, "J23") {
-		return
-	}
 	source := newChain(t, time.Hour).start()
 	source.submit([]byte("send 1"))
 	other := newTestNode(t, source.genesis)
@@ -132,4 +131,48 @@ func TestAServerThatIsDownDoesNotKeepANodeFromGivingUpOnAPacket(t *testing.T) {
 		k := &filler{Archive: joiner.start().archive, peers: newPeers()}
 		require.Eventually(t, func() bool { return must(k.fillPackets(t.Context(), k.Extent())) }, 8*time.Second, idlePause, "with %v", servers)
 	}
+}
+
+// The server that is down is the only one with the first packet, and nobody has the second.
+func TestANodeThatIsReadyGoesOnAskingAServerThatWasDown(t *testing.T) {
+	stock, kept, lost := newChain(t, time.Hour), testPacket(false, 1), testPacket(false, 2)
+	stock.off = true
+	stock.start().submit([]byte("send 1"))
+	stock.submit([]byte("send 2"))
+	var down atomic.Bool
+	down.Store(true)
+	proxy := httputil.NewSingleHostReverseProxy(must(url.Parse(stock.rpc.Remote())))
+	serve := func(down *atomic.Bool, lastKnown int) string {
+		front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if down.Load() {
+				http.Error(w, "down", http.StatusBadGateway)
+				return
+			}
+			call := regexp.MustCompile(`sequence\\u003c=\d`).ReplaceAllLiteral(must(io.ReadAll(r.Body)), fmt.Appendf(nil, `sequence\u003c=%d`, lastKnown))
+			r.Body = io.NopCloser(bytes.NewReader(call))
+			proxy.ServeHTTP(w, r)
+		}))
+		t.Cleanup(front.Close)
+		return front.URL
+	}
+	joiner := stock.snapshot()
+	joiner.config.Servers, joiner.config.Patience = []string{serve(new(atomic.Bool), 0), serve(&down, 1)}, 100*time.Millisecond
+	search := func(query string) error {
+		_, err := joiner.rpc.TxSearch(t.Context(), query, false, nil, nil, "")
+		return err
+	}
+	joiner.start(stock).complete().stop()
+	require.True(t, joiner.start(stock).archive.Complete())
+	const sends = "send_packet.packet_src_channel='channel-0'"
+	for _, query := range []string{hermesQuery(kept), hermesQuery(lost), sends, "send_packet.packet_connection='connection-0' AND tx.height>1"} {
+		require.ErrorContains(t, search(query), "catching up", "it must not say that there is no such packet")
+	}
+	for _, query := range []string{hermesQuery(testPacket(false, 3)), hermesQuery(testPacket(true, 1)), fmt.Sprint(sends, " AND tx.height>", joiner.height()+2)} {
+		require.NoError(t, search(query))
+	}
+
+	down.Store(false)
+	eventually(t, "every server's answer", func() bool { return search(hermesQuery(lost)) == nil })
+	require.Equal(t, stock.findTxs(kept), joiner.findTxs(kept))
+	require.Empty(t, joiner.findTxs(lost))
 }

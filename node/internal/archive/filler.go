@@ -28,7 +28,9 @@ type filler struct {
 
 	began, peersHelped time.Time // the latter with blocks
 	serversRestUntil   time.Time
-	serversAnswered    bool // when they were last asked for packets
+	serversAnswered    bool     // when they were last asked for packets
+	unheard            []string // those that did not, then
+	gapsRestUntil      time.Time
 }
 
 func (k *filler) run(ctx context.Context) {
@@ -76,6 +78,8 @@ func (k *filler) step(ctx context.Context) (advanced bool, err error) {
 		return k.fillBlocks(ctx, extent, state)
 	case !extent.PacketsComplete && k.comet.blocks.LoadBlockMeta(extent.Executed) != nil:
 		return k.fillPackets(ctx, extent) // A snapshot's last results are proven by the block after it.
+	case extent.PacketsComplete && time.Now().After(k.gapsRestUntil):
+		return false, k.fillGaps(ctx, extent)
 	default:
 		return false, nil
 	}

@@ -143,6 +143,10 @@ func (x deepTxIndex) Search(ctx context.Context, q *query.Query) ([]*abci.TxResu
 		return x.TxIndexer.Search(ctx, q)
 	}
 	complete, behind := x.archive.Complete(), x.archive.admit()
+	inGap, err := x.archive.store.mayLack(q, like)
+	if err != nil {
+		return nil, err
+	}
 	archived, err := x.archive.store.search(ctx, q, like, true)
 	if err != nil {
 		return nil, err
@@ -174,7 +178,7 @@ func (x deepTxIndex) Search(ctx context.Context, q *query.Query) ([]*abci.TxResu
 			return nil, err
 		}
 	}
-	if len(results) > 0 || complete {
+	if len(results) > 0 || complete && !inGap {
 		return results, nil
 	}
 	// A relayer looks outside transactions only once it has been told that the packet is in none.

@@ -20,6 +20,7 @@ const (
 	extentTable   table = 'a' // → Extent
 	blockTable    table = 'b' // height → Block
 	packetTable   table = 'e' // place, packet id → Packet
+	gapTable      table = 'g' // kind and channel → gap
 	placeTable    table = 'p' // packet id → place
 	setTable      table = 's' // hash → Members
 	txTable       table = 't' // place → ProvenTx

@@ -1,0 +1,122 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/cometbft/cometbft/libs/pubsub/query"
+	"github.com/cometbft/cometbft/libs/pubsub/query/syntax"
+	cmt "github.com/cometbft/cometbft/types"
+)
+
+// An RPC server that is down must not keep a node from being ready, though it may be the only one with a packet.
+// So what the others lack is noted as a gap, which is asked for again until every server has answered.
+
+// A gap spans the missing sequences of one kind of packet on one channel.
+type gap struct {
+	first, last uint64
+	by          int64 // they were all emitted at this height or before
+}
+
+func (g gap) spans(sequence uint64) bool { return g.first <= sequence && sequence <= g.last }
+
+// gaps are filed by the prefix of their packets' ids.
+type gaps map[string]gap
+
+func gapKey(id PacketID) string {
+	id.Sequence = 0
+	return string(id.prefix())
+}
+
+func (gs gaps) add(id PacketID, by int64) {
+	g, known := gs[gapKey(id)]
+	if !known {
+		g.first = id.Sequence
+	}
+	gs[gapKey(id)] = gap{min(g.first, id.Sequence), max(g.last, id.Sequence), by}
+}
+
+// gaps returns those of the kind of like, and of its channel if it names one. With nil, it returns all.
+func (s *store) gaps(like *PacketID) (gaps, error) {
+	found, prefix := gaps{}, ""
+	if like != nil {
+		prefix = gapKey(*like)
+	}
+	return found, s.scan(gapTable.key([]byte(prefix)), func(key, value []byte) error {
+		if len(value) != 3*8 {
+			return errors.New("the note of a gap is damaged")
+		}
+		found[string(key[1:])] = gap{uint64(decodeHeight(value)), uint64(decodeHeight(value[8:])), decodeHeight(value[16:])}
+		return nil
+	})
+}
+
+func (c *change) replaceGaps(with gaps) {
+	c.fail(c.store.scan(gapTable.key(), func(key, _ []byte) error {
+		c.delete(key)
+		return nil
+	}))
+	for key, g := range with {
+		c.set(gapTable.key([]byte(key)), slices.Concat(encodeHeight(int64(g.first)), encodeHeight(int64(g.last)), encodeHeight(g.by)))
+	}
+}
+
+// mayLack reports whether a search could match a packet in a gap.
+func (s *store) mayLack(q *query.Query, like PacketID) (bool, error) {
+	gaps, err := s.gaps(&like)
+	for _, g := range gaps {
+		if (like.Sequence == 0 || g.spans(like.Sequence)) && lowestSought(q) <= g.by {
+			return true, nil
+		}
+	}
+	return false, err
+}
+
+// lowestSought returns a height below which a query matches nothing.
+func lowestSought(q *query.Query) (lowest int64) {
+	for _, c := range q.Syntax() {
+		if c.Tag == cmt.TxHeightKey && (c.Op == syntax.TEq || c.Op == syntax.TGt || c.Op == syntax.TGeq) {
+			height, _ := strconv.ParseInt(c.Arg.Value(), 10, 64)
+			lowest = max(lowest, height)
+		}
+	}
+	return lowest
+}
+
+// fillGaps is one more pass over them. It is for an archive that counts as complete.
+func (k *filler) fillGaps(ctx context.Context, extent Extent) error {
+	before, err := k.store.gaps(nil)
+	if err != nil {
+		return err
+	}
+	if len(before) == 0 {
+		k.gapsRestUntil = time.Now().Add(k.config.Patience)
+		return nil
+	}
+	pass := tally{servers: k.serversToAsk(), within: before}
+	if len(pass.servers) == 0 && len(k.config.Servers) > 0 {
+		return nil
+	}
+	err = k.fillPass(ctx, &pass)
+	if k.gapsRestUntil = time.Now().Add(k.config.Patience); err != nil {
+		return err
+	}
+	left := k.unsettled(&pass, unheard(pass.servers))
+	for key, g := range left {
+		left[key] = gap{g.first, g.last, before[key].by}
+	}
+	return k.advance(extent, func(c *change) { c.replaceGaps(left) })
+}
+
+// unsettled returns what a pass has left that some server has yet to deny.
+func (k *filler) unsettled(pass *tally, unheard []string) gaps {
+	if len(unheard) == 0 || len(pass.gaps) == 0 {
+		return nil
+	}
+	k.logger.Error("The archive lacks packet events, and goes on asking for them: take any server that is gone for good out of rpc_servers",
+		"events", pass.missing.Load(), "not_answering", unheard)
+	return pass.gaps
+}
