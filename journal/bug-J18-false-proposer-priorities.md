@@ -1,25 +1,33 @@
-# J18. An RPC server could give false proposer priorities
+# J18. An RPC server could give false proposer priorities (open in part)
 
 **How it showed.** A server rotated the priorities, and the node would have refused the true proposer.
 
 **Cause.** No hash covers them.
 
-**Fix, in part.** Where the set is unchanged, the priorities of the two later heights are worked out from the first, and must give the proposer that each header names if it was decided in round 0.
-Where servers that pass this differ, it takes a majority. `TestFalseProposerPrioritiesAreRefusedIfTheHeadersShowIt` shows it.
+**The first fix** compared the servers, took their majority, and refused priorities that did not give the proposers named by the next two headers. It compared them at first by CometBFT's `ProposerPriorityHash`,
+which covers little but the last one, and left out a server that had pruned the trusted block (`TestOneHonestServerShowsUpALieAboutAnyPriority`). An internal review then found three more holes:
 
-**Holes in that fix.** The servers were compared by CometBFT's `ProposerPriorityHash`, which writes each priority over the one before, and so covers little but the last. One liar that was named first beat two honest servers.
-And an honest server that had pruned the trusted block was not compared at all. Now every priority is compared, also with such a server. `TestOneHonestServerShowsUpALieAboutAnyPriority` failed in both ways before.
+- One validator that named another in its header made two heights unfit to join at. With equal powers its turn can follow every snapshot, and in a stall there is no later height (`TestAValidatorThatNamesAnotherCannotKeepANodeFromJoining`).
+- If the set changed at those heights, the server's word was taken for each of them. They are now worked out from the first (`TestPrioritiesAreWorkedOutAcrossAChangeOfTheSet`).
+- Priorities of any size and sum were taken. They must now be in range and centred, which is what stops the lie in `TestALieAboutPrioritiesThatShowsOnlyLaterIsRefused`. That stops no careful liar.
 
-**Cost.** Two servers that differ hold a node up until a third is named, and an honest one may serve a liar's priorities for heights from before it joined. A proposer that names another in its header makes two heights unfit to join at.
+**The second fix.** If the order is true, a header of round 0 that names another is the doing of the validator whose turn it was. So an order is refuted once it must blame a third of the power, and less than a third cannot refute a true one.
+Joining goes by that rule, and so does a running node, for every block. When its order is refuted it runs its peers' and servers' orders beside it. If it is refuted again while one of those stands, it writes that one into CometBFT's state, at a restart.
+`TestANodeMendsAFalseOrderOfProposers` shows it on real nodes. All four tests failed before.
 
-**What is left.** If every server that answers tells a lie that those two headers do not show, the node takes it, and does not mend it later. `TestALieAboutPrioritiesThatShowsOnlyLaterIsRefused` is marked as known.
-If the set changes at those heights, the headers are not consulted at all.
+With 100 validators, and a lie between the two smallest (`TestASmallLieIsRefutedInTime`; the last row is from a longer run):
 
-**What was tried for the rest.**
+| Share of the power moved | Blocks until refuted | Wrong proposers until then |
+|---|---|---|
+| 1/5 | 10 | 10 |
+| 1/50 | 932 | 23 |
+| 1/500 | 2,655 | 21 |
+| 1/5,000 | 237,851 | 77 |
 
-- *More headers.* In a simulation of 100 validators, moving 0.2% of the total power between the two smallest priorities first changed a proposer after 442 blocks, and 0.02% after 22,984. They changed 188 and 21 proposers in 100,000.
-  So no window shows every lie. And the longer it is, the more heights one validator can make unfit to join at, by naming another in its header.
-- *The priorities' sum,* which is always nearly zero. That would pass the marked test, and stop no liar who adds to one what it takes from another. It was not done.
-- *Working them out.* That takes every change of the set since priorities were last known, which is the first block or a handoff to wholly new keys. Servers prune those.
+**Cost.** A restart. Two servers that differ hold a node up until a third is named. Two headers now seldom refute a lie on a large set, where a liar could anyway have fitted it to them.
 
-By reading, a false order costs rounds and never safety: the node votes against a true proposal, and still commits what the others decide.
+**What is left.** A node believes a careful lie until it has been refuted twice. The count begins anew at each start, and needs the archive, complete. Nodes with a third of the power that share a false order defeat
+the proposals that would show it up, in round 0 at least. By reading, a false order costs rounds and never safety. `TestACarefulLieAboutPrioritiesIsNeverBelieved` is marked as known.
+
+**Why no node can know at once.** The priorities follow from every change of the set since they were last known, and those blocks may be pruned everywhere. What remains of them is the proposer of each header.
+Moving one unit between two validators changes no proposer until those two are within two units of each other at the top, so until then both orders fit all that a joiner can verify. To refuse one is to refuse the other.

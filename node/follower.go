@@ -257,8 +257,16 @@ func (f *follower) openArchive() (*archive.Archive, error) {
 		return f.env.ProxyAppQuery.Query(ctx, req)
 	}
 	config := archive.Config{Since: f.config.ArchiveSince, Patience: f.config.ArchivePatience, BlockResults: f.shelf.BlockResults, Admit: f.admit, Listed: f.listed}
-	config.Servers = f.comet.StateSync.RPCServers
-	return archive.Open(db, archive.QueriedState(query), config, f.cometLog.With("module", "archive"))
+	config.Servers, config.Restart = f.comet.StateSync.RPCServers, f.recovery.Restart
+	opened, err := archive.Open(db, archive.QueriedState(query), config, f.cometLog.With("module", "archive"))
+	if err != nil {
+		return nil, err
+	}
+	states, _, err := f.recovery.CometStores()
+	if err != nil {
+		return nil, err
+	}
+	return opened, opened.MendProposers(states)
 }
 
 func (f *follower) openSigner() (*signer.Guard, error) {

@@ -32,6 +32,8 @@ type Config struct {
 	Listed func(p2p.ID) bool
 	// Admit, if set, returns an error while the node may lack the latest packets.
 	Admit func() error
+	// Restart, if set, has the node start again, and so call [Archive.MendProposers].
+	Restart func(reason string)
 }
 
 // Archive is one node's archive.

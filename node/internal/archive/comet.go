@@ -43,9 +43,7 @@ func (c cometStores) lightBlock(height int64, state sm.State) (*lightBlock, erro
 	if err != nil {
 		return nil, err
 	}
-	for _, validator := range signers.Validators {
-		block.priorities = append(block.priorities, validator.ProposerPriority)
-	}
+	block.priorities = prioritiesOf(signers)
 	if block.signers, err = storedSetOf(signers); err != nil {
 		return nil, err
 	}

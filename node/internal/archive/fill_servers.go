@@ -134,9 +134,7 @@ func (s *server) lightBlock(ctx context.Context, chainID string, height int64) (
 		return nil, err
 	}
 	block, sets := &lightBlock{header: given.Header, commit: given.Commit}, []*cmt.ValidatorSet{given.ValidatorSet}
-	for _, validator := range given.ValidatorSet.Validators {
-		block.priorities = append(block.priorities, validator.ProposerPriority)
-	}
+	block.priorities = prioritiesOf(given.ValidatorSet)
 	if !bytes.Equal(given.NextValidatorsHash, given.ValidatorsHash) {
 		next, err := admit.LightBlock(ctx, s.HTTP, chainID, height+1)
 		if err != nil {

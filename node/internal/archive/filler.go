@@ -31,6 +31,8 @@ type filler struct {
 	serversAnswered    bool     // when they were last asked for packets
 	unheard            []string // those that did not, then
 	gapsRestUntil      time.Time
+
+	order orderWatch
 }
 
 func (k *filler) run(ctx context.Context) {
@@ -81,7 +83,7 @@ func (k *filler) step(ctx context.Context) (advanced bool, err error) {
 	case extent.PacketsComplete && time.Now().After(k.gapsRestUntil):
 		return false, k.fillGaps(ctx, extent)
 	default:
-		return false, nil
+		return false, k.watchProposers(ctx, extent, state)
 	}
 }
 

@@ -21,6 +21,7 @@ const (
 	blockTable    table = 'b' // height → Block
 	packetTable   table = 'e' // place, packet id → Packet
 	gapTable      table = 'g' // kind and channel → gap
+	mendTable     table = 'm' // → Block, with the priorities that the node is to restart with
 	placeTable    table = 'p' // packet id → place
 	setTable      table = 's' // hash → Members
 	txTable       table = 't' // place → ProvenTx

@@ -47,6 +47,13 @@ func storedSetOf(set *cmt.ValidatorSet) (*storedSet, error) {
 	return newStoredSet(members)
 }
 
+func prioritiesOf(set *cmt.ValidatorSet) (priorities []int64) {
+	for _, validator := range set.Validators {
+		priorities = append(priorities, validator.ProposerPriority)
+	}
+	return priorities
+}
+
 // validatorSet returns a fresh set for one height. IBC refuses a set that names no proposer, so
 // the first member stands in when the proposer is not known. Priorities may be nil.
 func (r *storedSet) validatorSet(proposer cmt.Address, priorities []int64) *cmt.ValidatorSet {

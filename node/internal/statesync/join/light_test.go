@@ -286,9 +286,6 @@ func TestFalseProposerPrioritiesAreRefusedIfTheHeadersShowIt(t *testing.T) {
 
 // The lie is about the validator whose turn comes after the two that are checked.
 func TestALieAboutPrioritiesThatShowsOnlyLaterIsRefused(t *testing.T) {
-	if knownbug.Open(t, "J18") {
-		return
-	}
 	const height = 8
 	chain := newSignedChain(t, []byte("true"))
 	truth := chain[height+2].ProposerAddress
@@ -305,6 +302,67 @@ func TestALieAboutPrioritiesThatShowsOnlyLaterIsRefused(t *testing.T) {
 	if result, err := chain.lightClient(3, liar, liar).vouch(t.Context(), height); err == nil {
 		require.Equal(t, truth, result.State.NextValidators.CopyIncrementProposerPriority(1).GetProposer().Address)
 	}
+}
+
+// The lie moves one unit between two of six validators, and the server shows no block after the two that it must.
+func TestACarefulLieAboutPrioritiesIsNeverBelieved(t *testing.T) {
+	if knownbug.Open(t, "J18") {
+		return
+	}
+	const height = 7
+	set, keys := cmttypes.RandValidatorSet(6, 10)
+	chain := signedChain(nil).extend(t, 12, []byte("true"), set, keys, set)
+	liar := serveBlocks(t, chain[:height+2].with(func(set *cmttypes.ValidatorSet) {
+		set.Validators[0].ProposerPriority++
+		set.Validators[3].ProposerPriority--
+	}).at)
+	if result, err := chain.lightClient(3, liar, liar).vouch(t.Context(), height); err == nil {
+		require.True(t, samePriorities(chain[height].ValidatorSet, result.State.Validators))
+	}
+}
+
+// with returns the chain with each block's validators edited.
+func (c signedChain) with(edit func(*cmttypes.ValidatorSet)) (edited signedChain) {
+	for _, block := range c {
+		set := block.ValidatorSet.Copy()
+		edit(set)
+		edited = append(edited, &cmttypes.LightBlock{SignedHeader: block.SignedHeader, ValidatorSet: set})
+	}
+	return edited
+}
+
+// Its turn may follow every snapshot, or be the last before a stall.
+func TestAValidatorThatNamesAnotherCannotKeepANodeFromJoining(t *testing.T) {
+	const height = 8
+	set, keys := cmttypes.RandValidatorSet(4, 10)
+	chain := signedChain(nil).extend(t, height, []byte("true"), set, keys, set)
+	set = chain[height-1].ValidatorSet.CopyIncrementProposerPriority(1)
+	following := set.CopyIncrementProposerPriority(1)
+	set.Proposer = following.Proposer
+	server := serveBlocks(t, chain.extend(t, 2, []byte("true"), set, keys, set).at)
+	result, err := chain.lightClient(3, server, server).vouch(t.Context(), height)
+	require.NoError(t, err)
+	require.True(t, samePriorities(following, result.State.NextValidators))
+}
+
+func TestPrioritiesAreWorkedOutAcrossAChangeOfTheSet(t *testing.T) {
+	const height = 8
+	set, keys := cmttypes.RandValidatorSet(4, 10)
+	changed := set.CopyIncrementProposerPriority(height - 1)
+	var updates []*cmttypes.Validator
+	for _, v := range changed.Validators {
+		updates = append(updates, cmttypes.NewValidator(v.PubKey, 11))
+	}
+	require.NoError(t, changed.UpdateWithChangeSet(updates))
+	changed.IncrementProposerPriority(1)
+	chain := signedChain(nil).extend(t, height, []byte("true"), set, keys, changed).extend(t, 2, []byte("true"), changed, keys, changed)
+	liar := serveBlocks(t, slices.Concat(chain[:height], chain[height:].with(func(set *cmttypes.ValidatorSet) {
+		set.Validators[2].ProposerPriority--
+		set.Validators[3].ProposerPriority++
+	})).at)
+	result, err := chain.lightClient(3, liar, liar).vouch(t.Context(), height)
+	require.NoError(t, err)
+	require.True(t, samePriorities(chain[height+1].ValidatorSet, result.State.NextValidators))
 }
 
 // The lie moves one unit between two of six validators, which first shows at block 10. It leaves the last one's priority alone.

@@ -9,6 +9,8 @@ import (
 
 	sm "github.com/cometbft/cometbft/state"
 	cmttypes "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/node/internal/proposers"
 )
 
 var errProposers = errors.New("the RPC servers differ on the order of proposers")
@@ -40,26 +42,28 @@ func (s *server) vouch(ctx context.Context, height int64, genesis *cmttypes.Gene
 	if err != nil {
 		return Result{}, nil, fmt.Errorf("consensus parameters: %w", err)
 	}
-	if next, err = inTurnAfter(last, next); err != nil {
+	order, err := proposers.New(last.ValidatorSet)
+	if err != nil {
 		return Result{}, nil, err
 	}
-	if afterNext, err = inTurnAfter(next, afterNext); err != nil {
+	if next, err = inTurn(order, next); err != nil {
+		return Result{}, nil, err
+	}
+	if afterNext, err = inTurn(order, afterNext); err != nil {
 		return Result{}, nil, err
 	}
 	return Result{State: stateAfter(last, next, afterNext, params, genesis), Commit: last.Commit}, afterNext, nil
 }
 
-// inTurnAfter returns a block with the priorities that follow from its parent's, if their validators are the same.
-// No hash covers priorities, but a block that was decided in round 0 names the proposer that they must give.
-func inTurnAfter(parent, block *cmttypes.LightBlock) (*cmttypes.LightBlock, error) {
-	if !bytes.Equal(parent.ValidatorsHash, block.ValidatorsHash) {
-		return block, nil
+// inTurn returns a block with the priorities that follow from its parent's, whatever the server has said of them.
+func inTurn(order *proposers.Order, block *cmttypes.LightBlock) (*cmttypes.LightBlock, error) {
+	if err := order.Follow(block.ValidatorSet.Validators, block.Header, block.Commit.Round); err != nil {
+		return nil, err
 	}
-	set := parent.ValidatorSet.CopyIncrementProposerPriority(1)
-	if block.Commit.Round == 0 && !bytes.Equal(set.Proposer.Address, block.ProposerAddress) {
+	if order.Refuted() {
 		return nil, fmt.Errorf("its order of proposers does not give the proposer of block %d", block.Height)
 	}
-	return &cmttypes.LightBlock{SignedHeader: block.SignedHeader, ValidatorSet: set}, nil
+	return &cmttypes.LightBlock{SignedHeader: block.SignedHeader, ValidatorSet: order.Set()}, nil
 }
 
 func sameProposers(a, b sm.State) bool {
