@@ -303,13 +303,13 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [J15. With the indexer off, a node that was behind found no packet](bug-J15-no-index-no-gate.md)
 - [J16. Behind stock peers a node was never ready](bug-J16-behind-stock-peers.md)
 - [J17. Without `--peers`, the RPC server chose a listed peer](bug-J17-the-server-chose-a-listed-peer.md)
-- [J18. An RPC server could give false proposer priorities](bug-J18-false-proposer-priorities.md)
-- [J19. The archive does not answer `tx`](bug-J19-tx-by-hash.md)
+- [J18. An RPC server could give false proposer priorities (open in part)](bug-J18-false-proposer-priorities.md)
+- [J19. The archive does not answer `tx` (open, and no fix is possible)](bug-J19-tx-by-hash.md)
 - [J20. Small departures from a stock node](bug-J20-small-departures.md)
 - [J21. `tx` answered from the archive with only the packet events](bug-J21-half-of-the-events.md)
 - [J22. An RPC server's answer to a search could take a hundred times its size in memory](bug-J22-countless-empty-results.md)
-- [J23. Behind stock peers, an RPC server that is down keeps a node from being ready (open)](bug-J23-a-server-that-never-denies.md)
-- [J24. A peer can show a true send in a transaction that no block has (open)](bug-J24-a-made-up-transaction.md)
+- [J23. Behind stock peers, an RPC server that was down kept a node from being ready](bug-J23-a-server-that-never-denies.md)
+- [J24. A peer could show a true send in a transaction that no block has](bug-J24-a-made-up-transaction.md)
 - [V1. A backlog larger than a block stopped a courier for good](bug-V1-backlog-larger-than-a-block.md)
 - [V2. A courier's own gas estimate made it shun an innocent sender](bug-V2-own-gas-estimate.md)
 - [V3. Nodes that were cut off together served an old state as the latest](bug-V3-cut-off-together.md)

@@ -16,3 +16,4 @@ The stand-in's transaction is not empty, because CosmJS refuses that, by its sou
 
 **Cost.** Also with honest peers, a joiner no longer names the transaction or block of a send that is older than its headers, or that a contract, an interchain account, a forward or a block's own logic made.
 Three tests that expected such a block of a joiner now expect a stand-in. Every peer is asked once for each such send.
+If the only peer that could place it is away just then, it stays in a stand-in.

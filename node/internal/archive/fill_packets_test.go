@@ -3,6 +3,7 @@ package archive
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -76,14 +77,18 @@ func TestOnePeerThatPlacesASendIsEnough(t *testing.T) {
 	}
 	joiner := liar.start(source).complete().snapshot().start(liar, source).complete()
 	k := &filler{Archive: joiner.archive, peers: joiner.archive.reactor.peers}
-	eventually(t, "both peers", func() bool {
-		if _, rested := k.peers.reliable(); rested < 2 {
+	eventually(t, "a pass in which block sync hangs up on neither", func() bool {
+		peers, rested := k.peers.reliable()
+		if rested < 2 {
 			return false
 		}
 		require.NoError(t, k.store.apply(func(c *change) { c.dropPackets(map[place][]PacketID{placeOf(t, joiner, send): {send.ID}}) }))
-		k.helpful.Store(peerOf(joiner.Switch().Peers().Get(liar.nodeKey.ID())))
-		require.NoError(t, k.fillPage(t.Context(), testRoute, map[PacketID][]byte{send.ID: send.commitment()}, &tally{}))
-		return true
+		k.helpful.Store(peers[slices.IndexFunc(peers, func(p *peer) bool { return p.ID() == liar.nodeKey.ID() })])
+		wanted := map[PacketID][]byte{send.ID: send.commitment()}
+		for len(wanted) > 0 {
+			require.NoError(t, k.fillPage(t.Context(), testRoute, wanted, &tally{}))
+		}
+		return peers[0].IsRunning() && peers[1].IsRunning()
 	})
 	require.Equal(t, source.findTxs(send), joiner.findTxs(send))
 }
