@@ -1,7 +1,11 @@
 package relay_test
 
 import (
+	"bytes"
+	"cmp"
 	"context"
+	"log/slog"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -74,4 +78,41 @@ func TestOneEstimateThatFallsShortCostsASenderNothing(t *testing.T) {
 	}}
 	p.Relay(p.Link, relay.Options{Budgets: map[string]relay.Budget{p.B.ID(): openHanded{}}})
 	p.A.WaitCleared(channel.A)
+}
+
+// lastWarning is a log that keeps its last line about a sender.
+type lastWarning struct{ atomic.Value }
+
+func (w *lastWarning) Write(line []byte) (int, error) {
+	if bytes.Contains(line, []byte("sender=")) {
+		w.Store(string(line))
+	}
+	return len(line), nil
+}
+
+func TestASenderIsShunnedForLongOnlyIfEveryEndpointRefusesItsPacket(t *testing.T) {
+	t.Parallel()
+	p := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
+	openAndSend(t, p, 1)
+	payer := p.Link.B.Sender
+	for spare, term := range map[string]string{p.B.RPC: "for=1h", "127.0.0.1:1": "for=1m"} {
+		link := *p.Link
+		var err error
+		link.B.Chain, err = ibcclient.Dial(p.B.ID(), p.B.RPC, spare)
+		require.NoError(t, err)
+		link.B.Sender = intercepted{payer, func(ctx context.Context, _ ...sdk.Msg) (*ibcclient.Receipt, error) {
+			_, err := link.B.Chain.Latest(ctx)
+			return nil, cmp.Or[error](err, sdkerrors.ErrOutOfGas)
+		}}
+		var warning lastWarning
+		ctx, stop := context.WithCancel(t.Context())
+		var running sync.WaitGroup
+		running.Go(func() {
+			relay.Run(ctx, &link, relay.Options{Budgets: map[string]relay.Budget{p.B.ID(): openHanded{}}, Log: slog.New(slog.NewTextHandler(&warning, nil))})
+		})
+		assert.Eventually(t, func() bool { return warning.Load() != nil }, ibcclienttest.Patience, ibcclienttest.BlockTime)
+		stop()
+		running.Wait()
+		require.Contains(t, warning.Load(), term)
+	}
 }
