@@ -2,6 +2,7 @@ package signer
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -76,7 +77,7 @@ func decodeBulletin(encoded []byte) (bulletin, error) {
 }
 
 func (c call) oversized() bool {
-	return len(c.Key) > maxKeyBytes || len(c.Signature) > maxSignatureBytes ||
+	return len(c.Key) > maxKeyBytes || len(c.Noted) > 2*sha256.Size || len(c.Signature) > maxSignatureBytes ||
 		c.Warrant != nil && (len(c.Warrant.Key) > maxKeyBytes || len(c.Warrant.Signature) > maxSignatureBytes)
 }
 

@@ -22,6 +22,8 @@ const (
 	missing
 	// undecided: the block at this height is late, and I have helped to decide none.
 	undecided
+	// answered: I have listened for long enough to sign, though I go on asking.
+	answered
 )
 
 // A call is a validator's signed statement. It replaces any with an earlier time by the same key.
@@ -31,7 +33,9 @@ type call struct {
 	Says   statement `json:"says"`
 	Time   int64     `json:"time"` // in nanoseconds since 1970
 	// Heard is the time of the latest question that the validator had heard. It shows that the call came after that, whatever its own clock says.
-	Heard     int64    `json:"heard,omitempty"`
+	Heard int64 `json:"heard,omitempty"`
+	// Noted is the digest of the [forgetful] that the validator has on its disk.
+	Noted     string   `json:"noted,omitempty"`
 	Warrant   *warrant `json:"warrant,omitempty"` // names the key that signed, if that is not Key
 	Signature []byte   `json:"signature"`
 
@@ -50,8 +54,12 @@ func (c call) authority() int64 {
 
 // signBytes can't be taken for a vote's or a proposal's, which begin with their length and then a field's tag.
 func (c call) signBytes(chainID string) []byte {
-	return fmt.Appendf(nil, "changeover roll call\nchain %q\nkey %X\nheight %d\nsays %d\ntime %d\nheard %d\n",
+	signed := fmt.Appendf(nil, "changeover roll call\nchain %q\nkey %X\nheight %d\nsays %d\ntime %d\nheard %d\n",
 		chainID, c.Key, c.Height, c.Says, c.Time, c.Heard)
+	if c.Noted != "" {
+		signed = fmt.Appendf(signed, "noted %q\n", c.Noted)
+	}
+	return signed
 }
 
 func (c call) verify(chainID string) error {
@@ -75,6 +83,7 @@ type voice struct {
 	pub     crypto.PubKey
 	key     crypto.PrivKey // the consensus key, or one that needs a warrant
 	warrant *warrant
+	noted   string // see [call.Noted]
 
 	last   call
 	lastAt int // a tick
@@ -87,13 +96,13 @@ func (v *voice) mute() bool {
 
 // say returns a call if there is something new to say, or if it is time to say it again.
 func (v *voice) say(says statement, now view, heard int64, tick int) (call, bool) {
-	unchanged := says == v.last.Says && (says == 0 || now.Height == v.last.Height && tick < v.lastAt+renewTicks)
+	unchanged := says == v.last.Says && (says == 0 || now.Height == v.last.Height && v.noted == v.last.Noted && tick < v.lastAt+renewTicks)
 	if unchanged || v.mute() {
 		return call{}, false
 	}
 	c := call{
 		Key: v.self, Height: now.Height, Says: says, Time: max(now.Now.UnixNano(), v.last.Time+1), Heard: heard,
-		Warrant: v.warrant, from: addressOf(v.pub),
+		Noted: v.noted, Warrant: v.warrant, from: addressOf(v.pub),
 	}
 	var err error
 	if c.Signature, err = v.key.Sign(c.signBytes(v.chainID)); err != nil {

@@ -16,7 +16,7 @@
 //
 // A node that is shown such a signature has forgotten. It never signs at or
 // below that position, and signs at the undecided height only if less than a
-// third of the power has forgotten with it. One whose sign state backup shows all that
+// third of the power has forgotten with it, and over two-thirds have noted on disk who has. One whose sign state backup shows all that
 // it signed, and no precommit at that height, is not counted among them.
 //
 // The guard also keeps the key's lock, which consensus has only from its log, and that

@@ -2,26 +2,39 @@ package signer
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"fmt"
 	"maps"
 	"slices"
 )
 
 // forgetful holds each validator's word that it had forgotten at the undecided height. It may have voted since, and its
 // votes remain. So that word counts however old it is, and though the validator has since called from further back, or gone.
+//
+// Validators keep these words on disk, and say in their calls which they have. A key that forgot signs only once more than
+// two-thirds have just the words that it has, its own among them. Any two such quorums share over a third of the power. So the later
+// key counts the earlier, unless all of those have lost their disks since, and then it counts them.
 type forgetful map[address]call
 
-// noteForgetful also takes the calls that the roll call table passes over as stale.
-func (j *policy) noteForgetful(height int64, heard map[string]bulletin, wanted func(address) bool, liars map[string]error) {
-	maps.DeleteFunc(j.forgetful, func(_ address, c call) bool { return c.Height != height })
-	for from, e := range j.rollCallTable {
-		if e.forgotAt(height) {
-			j.forgetful[from] = e.call
+// noteForgetful also takes the calls that the roll call table passes over. Words for a later height stay, since a node that has lost its data must still answer for them.
+func (j *policy) noteForgetful(v view, heard map[string]bulletin, liars map[string]error) {
+	maps.DeleteFunc(j.forgetful, func(_ address, c call) bool { return c.Height < v.Height })
+	unnoted := make(map[address]bool, len(v.Validators))
+	for _, validator := range v.Validators {
+		from := address(validator.Address)
+		if _, noted := j.forgetful[from]; noted {
+			continue
+		}
+		if last := j.rollCallTable[from]; last.forgotAt(v.Height) {
+			j.forgetful[from] = last.call
+		} else {
+			unnoted[from] = true
 		}
 	}
 	offers := map[address][]offer[call]{}
 	for peer, b := range heard {
 		for _, c := range b.Calls {
-			if _, noted := j.forgetful[c.from]; !noted && c.forgotAt(height) && c.authority() >= j.rollCallTable[c.from].warranted && wanted(c.from) {
+			if unnoted[c.from] && c.forgotAt(v.Height) {
 				offers[c.from] = append(offers[c.from], offer[call]{peer, c})
 			}
 		}
@@ -34,18 +47,67 @@ func (j *policy) noteForgetful(height int64, heard map[string]bulletin, wanted f
 	}
 }
 
-// hasForgotten is false of one that is back at that height and no longer says so: it has found its disk.
-func (j *policy) hasForgotten(a address) bool {
-	c, noted := j.forgetful[a]
-	last := j.rollCallTable[a]
-	return noted && (last.Height != c.Height || last.Says&(present|forgot) != present)
+func (f forgetful) words() (words []call) {
+	for _, from := range slices.Sorted(maps.Keys(f)) {
+		words = append(words, f[from])
+	}
+	return words
+}
+
+// digest names those who forgot at a height. It is empty if none did, or if the node has been at a later one, and may have dropped some.
+func (f forgetful) digest(height int64) string {
+	if len(f) == 0 {
+		return ""
+	}
+	named := fmt.Append(nil, height)
+	for _, c := range f.words() {
+		if c.Height != height {
+			return ""
+		}
+		named = append(named, c.from...)
+	}
+	return fmt.Sprintf("%X", sha256.Sum256(named))
+}
+
+// keepForgetful saves the words, and only then lets the validator say that it has them. One that has not signed
+// lately says nothing: if it lost its disk, nobody could show it that it had forgotten anything.
+func (g *Guard) keepForgetful(v view) {
+	j := g.policy
+	digest := j.forgetful.digest(v.Height)
+	if digest == j.voice.noted {
+		return
+	}
+	j.voice.noted = ""
+	if digest == "" || !j.votes(v) || !isRecent(j.remembered, v.Height) && !j.shownLately(v.Height) {
+		return
+	}
+	if g.lock.Forgetful = j.forgetful.words(); g.lockFiles.write(g.lock) == nil {
+		j.voice.noted = digest
+	}
+}
+
+// notedByQuorum reports whether every key that forgets from now on is sure to count ours, and we have counted every one before it.
+func (j *policy) notedByQuorum(v view) bool {
+	_, said := j.forgetful[j.address]
+	digest, callers := j.forgetful.digest(v.Height), j.rollCallTable.who(present, v.Started, j.age)
+	power := powerOf(v, func(a address) bool { return a == j.address || callers[a].Noted == digest })
+	return said && digest != "" && 3*power > 2*totalPower(v)
+}
+
+// forgetfulPower includes our own. It leaves out one that is back, has listened to its peers, and no longer says so: it has found its disk.
+func (j *policy) forgetfulPower(v view) int64 {
+	saying, back := j.rollCallTable.who(forgot, v.Started, j.age), j.rollCallTable.who(present, v.Started, j.age)
+	return powerOf(v, func(a address) bool {
+		_, said := j.forgetful[a]
+		listened := back[a].Height == v.Height && back[a].Says&(asking|answered) != asking
+		return a == j.address || saying[a].Says != 0 || said && !listened
+	})
 }
 
 // withForgetful adds the word of those that no longer give it themselves.
 func (j *policy) withForgetful(b bulletin) bulletin {
-	for _, from := range slices.Sorted(maps.Keys(j.forgetful)) {
-		c, last := j.forgetful[from], j.rollCallTable[from]
-		if j.hasForgotten(from) && (last.lapsed(j.age) || !last.forgotAt(c.Height)) && len(b.Calls) < maxListed {
+	for _, c := range j.forgetful.words() {
+		if last := j.rollCallTable[c.from]; (last.lapsed(j.age) || !last.forgotAt(c.Height)) && len(b.Calls) < maxListed {
 			b.Calls = append(slices.Clip(b.Calls), c)
 		}
 	}

@@ -1,11 +1,11 @@
 package signer
 
 import (
+	"path/filepath"
 	"testing"
 
+	"github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
-
-	"example.org/changeover/internal/knownbug"
 )
 
 // hearsOfASixth is a guard that has lost nothing, and has heard the sixth validator say that it forgot.
@@ -69,13 +69,96 @@ func TestAValidatorThatHasFoundItsDiskIsNoLongerCounted(t *testing.T) {
 	require.NoError(t, h.permit(precommit))
 }
 
+// startOn has the second validator start on two folders.
+func (h *hearing) startOn(data, config string, lastSigned Position) {
+	var err error
+	h.guard, err = New(Config{
+		ChainID: simChain, Signer: types.NewMockPVWithParams(keyNumber(1), false, false), CallKey: keyNumber(1), Neighbours: []string{"peer"},
+		LastSigned: lastSigned, SignStateFile: filepath.Join(data, "state.json"), BackupFile: filepath.Join(config, "backup.json"),
+	})
+	require.NoError(h.t, err)
+	h.policy = h.guard.policy
+}
+
 func TestAValidatorThatForgotAndLeftIsCountedThoughAllWhoHeardItRestart(t *testing.T) {
-	if knownbug.Open(t, "G22") {
-		return
+	for _, wiped := range []bool{false, true} {
+		hearer, data, config := newHearing(t, Position{}), t.TempDir(), t.TempDir()
+		hearer.startOn(data, config, prevote)
+		hearer.say(asking|present|forgot, 5)
+		hearer.pass(2)
+		require.NotEmpty(t, hearer.voice.last.Noted)
+		delete(hearer.says, 5)
+
+		if wiped {
+			data, hearer.view.Height = t.TempDir(), 1
+		}
+		hearer.startOn(data, config, Position{})
+		hearer.pass(1)
+		hearer.view.Height = 10
+		h := wipedBeside(hearer)
+		h.pass(2 * longEnough)
+		require.ErrorIs(t, h.permit(precommit), errTooMany)
 	}
+}
+
+func TestAValidatorSaysThatItHasNotedOnlyWhatItCanAnswerFor(t *testing.T) {
+	for name, start := range map[string]func(*hearing){
+		"it cannot write":          func(h *hearing) { h.startOn("/dev/null", "/dev/null", prevote) },
+		"it has not signed lately": func(h *hearing) { h.startOn(t.TempDir(), t.TempDir(), Position{3, 0, stepPrevote}) },
+	} {
+		hearer := newHearing(t, Position{})
+		start(hearer)
+		hearer.say(asking|present|forgot, 5)
+		hearer.pass(settleTicks)
+		require.Empty(t, hearer.voice.last.Noted, name)
+	}
+}
+
+func TestAKeyThatForgotSignsOnlyOnceAQuorumHasNotedJustThoseThatItCounts(t *testing.T) {
+	h := newHearing(t, Position{})
+	h.show(prevote)
+	h.say(present, 1, 2, 3, 4)
+	same, hidden := h.noted, callOf(keyNumber(5), forgot, 10, timeAt(0))
+	for name, noted := range map[string]func() string{
+		"nobody": func() string { return "" },
+		"one more, whose word has not come": func() string {
+			return forgetful{h.address: h.forgetful[h.address], hidden.from: hidden}.digest(10)
+		},
+	} {
+		h.noted = noted
+		h.pass(longEnough)
+		require.ErrorIs(t, h.permit(precommit), errUnnoted, name)
+	}
+	h.noted = same
+	h.pass(1)
+	require.NoError(t, h.permit(precommit))
+}
+
+func TestTheWordThatAKeyForgotCrossesNodesThatAskNothing(t *testing.T) {
 	hearer := hearsOfASixth(t)
-	hearer.policy = policyOf(t, keyNumber(1), prevote, "peer")
-	h := wipedBeside(hearer)
-	h.pass(2 * longEnough)
-	require.ErrorIs(t, h.permit(precommit), errTooMany)
+	hearer.stranger = func() bulletin { return bulletin{Following: true} }
+	hearer.pass(2 * callTicks)
+	require.Contains(t, hearer.told["a stranger"].Calls, hearer.forgetful[addressOf(keyNumber(5).PubKey())])
+}
+
+func TestOnlyAFreshCallFromAKeyThatHasListenedTakesBackItsWord(t *testing.T) {
+	t.Run("a recording", func(t *testing.T) {
+		hearer := hearsOfASixth(t)
+		hearer.pass(settleTicks)
+		h := wipedBeside(hearer)
+		h.pass(callTicks + settleTicks)
+		h.tick(h.view, map[string]bulletin{"a stranger": {Calls: []call{callOf(keyNumber(5), present, 10, timeAt(2))}}})
+		h.pass(longEnough)
+		require.ErrorIs(t, h.permit(precommit), errTooMany)
+	})
+	t.Run("it is wiped again, and has yet to be told", func(t *testing.T) {
+		h := wipedBeside(hearsOfASixth(t))
+		h.pass(settleTicks)
+		h.say(asking|present, 5)
+		h.pass(longEnough)
+		require.ErrorIs(t, h.permit(precommit), errTooMany)
+		h.say(answered, 5)
+		h.pass(longEnough)
+		require.NoError(t, h.permit(precommit))
+	})
 }

@@ -18,7 +18,7 @@ func (j *policy) listen(v view, heard map[string]bulletin) map[string]error {
 	// The seenSignatures also has those that have left the set, and may not know it.
 	known := func(a address) bool { return a != j.address && (seated[a] || j.witness.seenSignatures.has(a)) }
 	j.rollCallTable.hear(j.voice.chainID, heard, known, v.Now, j.age, liars)
-	j.noteForgetful(v.Height, heard, known, liars)
+	j.noteForgetful(v, heard, liars)
 
 	wanted := map[key]crypto.PubKey{j.voice.self: j.voice.pub}
 	for _, c := range j.rollCallTable.who(asking, time.Time{}, j.age) {
@@ -30,8 +30,8 @@ func (j *policy) listen(v view, heard map[string]bulletin) map[string]error {
 
 // tell completes a bulletin for each peer. A peer that has just spoken for the first time gets
 // the whole roll, the others what is new in it, and one that has yet to speak nothing of it.
-func (j *policy) tell(own bulletin, heard map[string]bulletin, height int64) map[string]bulletin {
-	news, whole := j.digest(own, newsTicks), j.withForgetful(j.digest(own, callTicks))
+func (j *policy) tell(own bulletin, heard map[string]bulletin) map[string]bulletin {
+	news, whole := j.withForgetful(j.digest(own, newsTicks)), j.withForgetful(j.digest(own, callTicks))
 	maps.DeleteFunc(j.met, func(peer string, _ int) bool { _, connected := heard[peer]; return !connected })
 	told := make(map[string]bulletin, len(heard))
 	for peer, theirs := range heard {
@@ -43,8 +43,6 @@ func (j *policy) tell(own bulletin, heard map[string]bulletin, height int64) map
 			told[peer] = j.answer(own, "")
 		case j.age < j.met[peer]+newsTicks:
 			told[peer] = j.answer(whole, theirs.Asks)
-		case theirs.Height == height: // it may have been too far back to heed them when we met
-			told[peer] = j.answer(j.withForgetful(news), theirs.Asks)
 		default:
 			told[peer] = j.answer(news, theirs.Asks)
 		}

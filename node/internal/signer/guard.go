@@ -105,6 +105,12 @@ func (g *Guard) recollect(cfg Config, pub crypto.PubKey) {
 		j.witness.seenSignatures.note(pub.Address(), p)
 	}
 	j.forgotBefore = g.lock.Forgot.At
+	for _, c := range g.lock.Forgetful {
+		if c.Height > j.forgetful[c.from].Height {
+			j.forgetful[c.from] = c
+		}
+	}
+	g.lock.Forgetful = j.forgetful.words()
 
 	g.held.earlier = g.commitBackup.precommits(j.kept.Height - 1)
 	signatures := slices.Clone(backup.last[:])
@@ -236,6 +242,7 @@ func (g *Guard) tick(v view, heard map[string]bulletin, note func(*seenSignature
 	o := outcome{trouble: g.backupErr}
 	o.told, o.liars = g.policy.tick(v, heard)
 	g.lock.review(v)
+	g.keepForgetful(v)
 	g.noteUndecided(v)
 	o.votes = g.held.due(v)
 	if g.policy.standing != doubting {

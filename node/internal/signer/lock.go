@@ -26,6 +26,8 @@ type lock struct {
 	// Forgot is a signature that the key was shown, or had only in a copy, when it may have lost a lock.
 	// Once it has signed again its sign state is the newest, and nothing else would tell.
 	Forgot proof `json:"forgot"`
+	// Forgetful is what this validator has told others that it has on its disk: see [forgetful].
+	Forgetful []call `json:"forgetful,omitempty"`
 }
 
 func (l *lock) block() cmtproto.BlockID { return l.Precommit.vote(nil).BlockID }
@@ -90,6 +92,12 @@ func (f *lockFiles) read(chainID string, pub crypto.PubKey) (l lock) {
 		if found.Forgot.At.after(l.Forgot.At) && found.Forgot.verify(chainID, pub) == nil {
 			l.Forgot = found.Forgot
 		}
+		for _, c := range found.Forgetful {
+			if from, err := c.Key.decode(); err == nil && c.forgotAt(c.Height) && c.verify(chainID) == nil {
+				c.from = addressOf(from)
+				l.Forgetful = append(l.Forgetful, c)
+			}
+		}
 	}
 	return l
 }
@@ -102,12 +110,17 @@ func (f *lockFiles) begin() {
 	}
 }
 
-// keep must succeed before the key signs at a height. One file is enough, since the folder of the key may be read-only.
+// keep must succeed before the key signs at a height.
 func (f *lockFiles) keep(l lock, height int64) error {
 	if s := f.saved; s != nil && s.Forgot.At == l.Forgot.At &&
 		(l.Precommit.At.Height != height || s.Precommit.At == l.Precommit.At && s.Released == l.Released) {
 		return nil
 	}
+	return f.write(l)
+}
+
+// write takes one file to be enough, since the folder of the key may be read-only.
+func (f *lockFiles) write(l lock) error {
 	encoded, _ := json.Marshal(l) // only numbers and bytes
 	var failures []error
 	for _, path := range f.paths {

@@ -133,6 +133,7 @@ var (
 	errListening  = errors.New("asking peers what this key has signed")
 	errTooMany    = errors.New("a third or more of the power has lost its sign state at this height; see docs/reference/signing-guard.md")
 	errForgotten  = errors.New("this key may already have signed here")
+	errUnnoted    = fmt.Errorf("%w, and is waiting for more than two-thirds of the power to take note of that", errForgotten)
 )
 
 // permit says why the key must not sign at a position, or nil if it may. Within
@@ -172,7 +173,7 @@ func (j *policy) tick(v view, heard map[string]bulletin) (map[string]bulletin, m
 		j.rollCallTable[j.address] = entry{call: c, heardAt: j.age}
 	}
 	j.weigh(v, says, heard)
-	return j.tell(own, heard, v.Height), liars
+	return j.tell(own, heard), liars
 }
 
 // recall compares what the key is known to have signed with what we remember. This also
@@ -217,6 +218,7 @@ func (j *policy) statement(v view, heard map[string]bulletin) (says statement, b
 	say(present, voter && j.forgotten.Height <= v.Height && (unsure || j.wantedAt(v.Height)))
 	say(forgot, unsure && voter && j.forgotLately(v.Height))
 	say(missing, asks && j.standing == doubting && (b.Missing || j.anyNeighbour(heard, func(b bulletin) bool { return b.Missing })))
+	say(answered, asks && j.standing == cleared)
 	say(undecided, j.vouches(v))
 	return says, b
 }
@@ -262,8 +264,11 @@ func (j *policy) waitedFor(v view, says statement, heard map[string]bulletin) er
 	if j.shownLately(v.Height) || j.forgotLately(v.Height) || j.hasSeeds && len(heard) == 0 {
 		patience = forgottenPatience
 	}
+	listened := j.rollCall.lasted(patience*settleTicks, patience*graceTicks) || j.noRollCall.lasted(graceTicks, unguardedTicks)
 	switch {
-	case j.rollCall.lasted(patience*settleTicks, patience*graceTicks), j.noRollCall.lasted(graceTicks, unguardedTicks):
+	case listened && j.forgotLately(v.Height) && !j.notedByQuorum(v):
+		return errUnnoted
+	case listened:
 		return nil
 	case objection == nil, j.noRollCall.ticks > 0:
 		return errListening
@@ -297,14 +302,6 @@ func (j *policy) tooManyForgot(v view) bool {
 func (j *policy) presentPower(v view) int64 {
 	callers := j.rollCallTable.who(present, v.Started, j.age)
 	return powerOf(v, func(a address) bool { return a == j.address || v.Voted[a] || callers[a].Height == v.Height })
-}
-
-// forgetfulPower includes our own, and that of any who said so at this height and have gone: their votes remain.
-func (j *policy) forgetfulPower(v view) int64 {
-	callers := j.rollCallTable.who(forgot, v.Started, j.age)
-	return powerOf(v, func(a address) bool {
-		return a == j.address || callers[a].Says != 0 || j.hasForgotten(a)
-	})
 }
 
 // beyondRollCall reports whether a quorum could be waiting for us without our hearing it:

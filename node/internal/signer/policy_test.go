@@ -25,6 +25,9 @@ type hearing struct {
 	// stranger, if set, makes the bulletin of a peer that is no neighbour.
 	stranger func() bulletin
 	told     map[string]bulletin
+	// noted is what the others say that they have on disk. At first that is whatever the judge has heard.
+	noted func() string
+	guard *Guard // if the judge has a disk
 }
 
 func keyNumber(i int) ed25519.PrivKey { return ed25519.GenPrivKeyFromSecret([]byte{byte(i)}) }
@@ -37,8 +40,12 @@ func policyOf(t testing.TB, signer ed25519.PrivKey, remembered Position, neighbo
 }
 
 func callOf(signer ed25519.PrivKey, says statement, height int64, at time.Time) call {
+	return callNoting(signer, says, height, at, "")
+}
+
+func callNoting(signer ed25519.PrivKey, says statement, height int64, at time.Time, noted string) call {
 	k, _ := keyOf(signer.PubKey())
-	c, _ := (&voice{chainID: simChain, self: k, pub: signer.PubKey(), key: signer}).say(says, view{Height: height, Now: at}, 0, 0)
+	c, _ := (&voice{chainID: simChain, self: k, pub: signer.PubKey(), key: signer, noted: noted}).say(says, view{Height: height, Now: at}, 0, 0)
 	return c
 }
 
@@ -47,6 +54,7 @@ func newHearing(t *testing.T, remembered Position) *hearing {
 	h := &hearing{policy: policyOf(t, keyNumber(0), remembered, "peer"), t: t, says: map[int]statement{}, height: 10}
 	h.view = view{Now: timeAt(0), Started: timeAt(0), Height: 10, Following: true}
 	h.peer = bulletin{Following: true, Answers: h.voice.self}
+	h.noted = func() string { return h.forgetful.digest(h.height) }
 	for i := range 6 {
 		h.view.Validators = append(h.view.Validators, types.NewValidator(keyNumber(i).PubKey(), 1))
 	}
@@ -67,13 +75,17 @@ func (h *hearing) pass(ticks int) {
 	for range ticks {
 		h.view.Now, h.peer.Calls = h.view.Now.Add(tickInterval), nil
 		for i, says := range h.says {
-			h.peer.Calls = append(h.peer.Calls, callOf(keyNumber(i), says, h.height, h.view.Now))
+			h.peer.Calls = append(h.peer.Calls, callNoting(keyNumber(i), says, h.height, h.view.Now, h.noted()))
 		}
 		heard := map[string]bulletin{"peer": h.peer}
 		if h.stranger != nil {
 			heard["a stranger"] = h.stranger()
 		}
-		h.told, _ = h.tick(h.view, heard)
+		if h.guard != nil {
+			h.told = h.guard.tick(h.view, heard, func(*seenSignatures) {}).told
+		} else {
+			h.told, _ = h.tick(h.view, heard)
+		}
 	}
 }
 
