@@ -8,8 +8,10 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/cometbft/cometbft/crypto"
+	"github.com/cometbft/cometbft/types"
 )
 
 // A signStateBackup is a copy of the key's last signature at each step, kept away from
@@ -21,15 +23,25 @@ type signStateBackup struct {
 	last [stepPrecommit]proof
 	// extension is the last precommit's, without which it could not be cast again on a chain that has them.
 	extension extension
-	// copied says that the file is not the one that was written, as after a restore of the whole home. It may then be as old as the rest.
+
+	commit       []byte                                   // the one below the last signature: see [signStateBackup.keepCommit]
+	commitHeight int64                                    // of the last that was kept in this life
+	loadCommit   func(height int64) *types.ExtendedCommit // nil until the guard is attached
+
+	// copied says that the file is not the one that was written, or has been changed since, as after a restore of the whole home. It may then be as old as the rest.
 	copied bool
 }
 
-// An extension follows the signatures in the file. Nothing rests on it: consensus refuses one that is damaged or old.
+// Nothing rests on an extension: consensus refuses one that is damaged or old.
 type extension struct{ Data, Signature []byte }
 
-// backupBytes is the room for the signatures and the file's [identity]. The file is overwritten in place, in one write.
-const backupBytes = 2048
+const (
+	// backupBytes is the room for the signatures, the file's [identity] and the time of writing. The commit
+	// and the extension follow, each as a value of its own, so that a torn write spoils no more than it must.
+	backupBytes = 2048
+	// writeTime is how much later than the time in it the file may have been changed. No restore is so quick.
+	writeTime = time.Second
+)
 
 // readBackup takes only what verifies.
 func readBackup(path, chainID string, pub crypto.PubKey) signStateBackup {
@@ -40,11 +52,12 @@ func readBackup(path, chainID string, pub crypto.PubKey) signStateBackup {
 	if values.Decode(&found) != nil {
 		return k
 	}
-	var written string
-	if rest := bytes.TrimSpace(encoded[values.InputOffset():]); bytes.HasPrefix(rest, []byte{'"'}) && values.Decode(&written) == nil {
-		k.copied = written != identity(path)
+	var born string
+	var written time.Time
+	if values.Decode(&born) == nil && values.Decode(&written) == nil {
+		k.copied = born != identity(path) || changed(path).Sub(written) > writeTime
+		_, _ = values.Decode(&k.commit), values.Decode(&k.extension)
 	}
-	_ = values.Decode(&k.extension)
 	for _, p := range found {
 		if p.verify(chainID, pub) == nil {
 			k.last[p.At.Step-1] = p
@@ -60,7 +73,8 @@ func (k *signStateBackup) keep(p proof) error {
 	if k.path == "" || p.At.Step == 0 {
 		return nil
 	}
-	err := k.write(p)
+	k.last[p.At.Step-1] = p
+	err := k.write()
 	if err == nil {
 		return nil
 	}
@@ -71,23 +85,36 @@ func (k *signStateBackup) keep(p proof) error {
 	return err
 }
 
-func (k *signStateBackup) write(p proof) error {
-	k.last[p.At.Step-1] = p
-	file, err := os.OpenFile(k.path, os.O_WRONLY|os.O_CREATE, 0o600)
+// write overwrites the file in place, and syncs it: the policy takes the lack of a precommit here to mean the lack
+// of a lock, and a loss of power that kept the time of a change and not its bytes would look like a restore.
+func (k *signStateBackup) write() error {
+	file, err := os.OpenFile(k.path, os.O_WRONLY|os.O_CREATE|os.O_SYNC, 0o600)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	encoded, _ := json.Marshal(k.last) // only numbers and bytes
-	encoded = fmt.Appendf(encoded, "%q", identity(k.path))
-	encoded = append(encoded, bytes.Repeat([]byte{' '}, max(0, backupBytes-len(encoded)))...)
-	if p.At.Step == stepPrecommit {
-		extension, _ := json.Marshal(k.extension)
-		encoded = append(encoded, extension...)
+	const tries = 3 // since the process may be held up, or the file system may go by another clock
+	written := time.Now()
+	for range tries {
+		if _, err := file.WriteAt(k.encode(written), 0); err != nil {
+			return err
+		}
+		at := changed(k.path)
+		if at.Sub(written) <= writeTime {
+			break
+		}
+		if written = time.Now(); at.After(written) {
+			written = at
+		}
 	}
-	_, err = file.Write(encoded)
-	if err != nil || p.At.Step != stepPrecommit {
-		return err
-	}
-	return file.Sync() // the policy takes the lack of a precommit here to mean the lack of a lock
+	return nil
+}
+
+func (k *signStateBackup) encode(written time.Time) []byte {
+	var encoded bytes.Buffer
+	values := json.NewEncoder(&encoded) // only numbers, bytes and a time
+	_, _, _ = values.Encode(k.last), values.Encode(identity(k.path)), values.Encode(written)
+	encoded.Write(bytes.Repeat([]byte{' '}, max(0, backupBytes-encoded.Len())))
+	_, _ = values.Encode(k.commit), values.Encode(k.extension)
+	return encoded.Bytes()
 }

@@ -30,7 +30,7 @@ type Config struct {
 	// HasSeeds says that the node expects to find peers that it does not list.
 	HasSeeds bool
 	// BackupFile, if set, is a file for a second copy of the last signatures.
-	// It should be somewhere that isn't wiped or restored with the data. The lock and the last commit are kept beside it.
+	// It should be somewhere that isn't wiped or restored with the data. The lock, and what makes it good, are kept beside it.
 	BackupFile string
 	// CallKey signs this validator's part in a roll call. If it is not the consensus
 	// key, it needs the signer's warrant, which is kept in WarrantFile.
@@ -50,7 +50,6 @@ type Guard struct {
 	stockPeerAbove  bool // then
 	signStateBackup signStateBackup
 	backupErr       error
-	commitBackup    commitBackup
 	lock            lock
 	lockFiles       lockFiles
 	held            heldVotes
@@ -85,7 +84,7 @@ func New(cfg Config) (*Guard, error) {
 	}
 	g := &Guard{chainID: cfg.ChainID, signer: cfg.Signer, policy: j, signStateBackup: readBackup(cfg.BackupFile, cfg.ChainID, pub)}
 	g.warrantFile, j.voice.warrant = cfg.WarrantFile, readWarrant(cfg.WarrantFile, &j.voice)
-	g.commitBackup, g.lockFiles = commitBackupBeside(cfg.BackupFile), lockFilesBeside(cfg.SignStateFile, cfg.BackupFile)
+	g.lockFiles = lockFilesBeside(cfg.SignStateFile, cfg.BackupFile)
 	g.recollect(cfg, pub)
 	return g, nil
 }
@@ -112,7 +111,7 @@ func (g *Guard) recollect(cfg Config, pub crypto.PubKey) {
 	}
 	g.lock.Forgetful = j.forgetful.words()
 
-	g.held.earlier = g.commitBackup.precommits(j.kept.Height - 1)
+	g.held.earlier = backup.precommits(j.kept.Height - 1)
 	signatures := slices.Clone(backup.last[:])
 	if last, err := readSignState(cfg.SignStateFile, cfg.ChainID, pub); err == nil && last.At.after(j.kept) {
 		signatures = append(signatures, last)
@@ -193,8 +192,11 @@ func (g *Guard) prepare(height int64) error {
 	if j := g.policy; j.forgotNow(height) {
 		g.lock.Forgot = j.shown
 	}
-	g.commitBackup.keep(height - 1)
-	return g.lockFiles.keep(g.lock, height)
+	if err := g.lockFiles.keep(g.lock, height); err != nil {
+		return err
+	}
+	g.signStateBackup.keepCommit(height - 1) // after the lock, since the backup then no longer shows that it was a copy
+	return nil
 }
 
 func (g *Guard) signVote(chainID string, vote *cmtproto.Vote) error {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -132,10 +133,7 @@ func TestACommitThatOnlyTheBackupKnowsIsCastAgain(t *testing.T) {
 
 func TestAStallEndsThoughNoRunningNodeHasTheLastCommit(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "K9") {
-		return
-	}
-	t.Run("its copy is deleted", func(t *testing.T) { loseACommit(t, 0, true) })
+	t.Run("nothing is left but the last signatures", func(t *testing.T) { loseACommit(t, 0, true) })
 }
 
 func loseACommit(t *testing.T, extensionsFrom int64, backupToo bool) {
@@ -151,7 +149,13 @@ func loseACommit(t *testing.T, extensionsFrom int64, backupToo bool) {
 	stop(n.nodes...)
 	wiped.wipe()
 	if backupToo {
-		require.NoError(t, os.Remove(filepath.Join(wiped.home, "config", "last_commit.bin")))
+		files, err := filepath.Glob(filepath.Join(wiped.home, "config", "*"))
+		require.NoError(t, err)
+		for _, file := range files {
+			if name := filepath.Base(file); name != "last_signatures.json" && name != "priv_validator_key.json" {
+				require.NoError(t, os.RemoveAll(file))
+			}
+		}
 	}
 
 	behind.undecided = 0
@@ -226,10 +230,14 @@ func restoreWhole(t *testing.T, putBack func(old, home string)) {
 	stop(only)
 	only.wipe()
 	putBack(old, only.home)
+	only.requireToStall()
+}
 
-	start(only)
-	require.Eventually(t, func() bool { return only.guard.Status().Cause == "a_third_forgot" || len(n.doubleSigns()) > 0 }, deadline, poll)
-	require.Empty(t, n.doubleSigns())
+func (n *node) requireToStall() {
+	n.t.Helper()
+	start(n)
+	require.Eventually(n.t, func() bool { return n.guard.Status().Cause == "a_third_forgot" || len(n.doubleSigns()) > 0 }, deadline, poll)
+	require.Empty(n.t, n.doubleSigns())
 }
 
 func TestASetRestoredFromCopiesOfItsHomesDoesNotSignTwice(t *testing.T) {
@@ -243,16 +251,41 @@ func TestASetRestoredFromCopiesOfItsHomesDoesNotSignTwice(t *testing.T) {
 	})
 }
 
-func TestASetRestoredFromSnapshotsDoesNotSignTwice(t *testing.T) {
-	if knownbug.Open(t, "K7") {
+func TestASetWhoseFilesAreOverwrittenInPlaceDoesNotSignTwice(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Log("the guard reads the time of a file's last change only on Linux")
 		return
 	}
 	restoreWhole(t, func(old, home string) {
 		require.NoError(t, os.Rename(filepath.Join(old, "data"), filepath.Join(home, "data")))
-		for _, name := range []string{"last_signatures.json", "last_commit.bin", "signing_lock.json"} {
-			content, err := os.ReadFile(filepath.Join(old, "config", name))
+		for _, name := range []string{"last_signatures.json", "signing_lock.json"} {
+			from, to := filepath.Join(old, "config", name), filepath.Join(home, "config", name)
+			content, err := os.ReadFile(from)
 			require.NoError(t, err)
-			require.NoError(t, os.WriteFile(filepath.Join(home, "config", name), content, 0o600))
+			require.NoError(t, os.WriteFile(to, content, 0o600))
+			require.NoError(t, os.Chtimes(to, time.Unix(1, 0), time.Unix(1, 0))) // as cp -p sets them back
 		}
 	})
+}
+
+// The chain goes on in another folder, so the first is as a snapshot would bring it back, with its files' times.
+func TestASetRestoredFromSnapshotsDoesNotSignTwice(t *testing.T) {
+	if knownbug.Open(t, "K7") {
+		return
+	}
+	n := newNetwork(t, true, 1)
+	n.backups = true
+	only := n.nodes[0]
+	start(only)
+	only.advance(3)
+	stop(only)
+	snapshot := only.home
+	only.home = t.TempDir()
+	require.NoError(t, os.CopyFS(only.home, os.DirFS(snapshot)))
+	require.NoError(t, os.Remove(filepath.Join(only.home, "config", "last_signatures.json")))
+	start(only)
+	only.advance(3)
+	stop(only)
+	only.home = snapshot
+	only.requireToStall()
 }

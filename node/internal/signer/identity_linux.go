@@ -2,6 +2,7 @@ package signer
 
 import (
 	"fmt"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -14,4 +15,13 @@ func identity(path string) string {
 		return ""
 	}
 	return fmt.Sprintf("born %d.%09d", file.Btime.Sec, file.Btime.Nsec)
+}
+
+// changed is when a file or its attributes last changed, which no program can set.
+func changed(path string) time.Time {
+	var file unix.Stat_t
+	if unix.Stat(path, &file) != nil {
+		return time.Time{}
+	}
+	return time.Unix(file.Ctim.Unix())
 }

@@ -54,7 +54,7 @@ func (g *Guard) Attach(n *cmtnode.Node) error {
 		guard: g, persistentPeers: n.Config().P2P.PersistentPeers, orderFile: orderFile(n.Config()),
 		chain: chain{consensus: state, syncing: n.ConsensusReactor().WaitSync, blocks: n.BlockStore(), started: time.Now()},
 	}
-	g.commitBackup.load = r.chain.seenCommit
+	g.signStateBackup.loadCommit = r.chain.seenCommit
 	g.roundEnds = func() { repropose(&state.RoundState, types.Address(g.policy.address), n.Config().Consensus.WalFile()) }
 	if !g.policy.adopting {
 		g.lockFiles.begin()
