@@ -1,6 +1,8 @@
 package signer
 
 import (
+	"bytes"
+	"fmt"
 	"iter"
 	"time"
 
@@ -18,6 +20,7 @@ const commitsToRecall = 256
 
 // chain is the guard's window on its own node.
 type chain struct {
+	self      types.Address
 	consensus *consensus.State
 	syncing   func() bool
 	blocks    *store.BlockStore
@@ -160,6 +163,11 @@ func (c *chain) cast(signed *cmtproto.Vote, through p2p.Reactor) error {
 	if k, ok := through.(keeper); ok && k.KeepsOwn(vote) {
 		return nil
 	}
-	_, err = c.consensus.AddVote(vote, "")
+	var from p2p.ID
+	if vote.Type == cmtproto.PrevoteType && !bytes.Equal(vote.ValidatorAddress, c.self) {
+		// Consensus takes votes for only two rounds beyond its own from one source, and ours may need both.
+		from = p2p.ID(fmt.Sprint("prevoted in round ", vote.Round))
+	}
+	_, err = c.consensus.AddVote(vote, from)
 	return err
 }

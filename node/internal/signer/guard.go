@@ -53,7 +53,8 @@ type Guard struct {
 	lock            lock
 	lockFiles       lockFiles
 	held            heldVotes
-	roundEnds       func() // with no precommit of ours for a block; nil until the guard is attached
+	prevoted        prevotedFolder       // only consensus touches it, once the guard is attached
+	beforeVote      func(*cmtproto.Vote) // nil until then
 
 	grantee crypto.PubKey                 // waits for a grant
 	grant   *changeover.HeartbeatKeyGrant // the last that was signed
@@ -84,7 +85,7 @@ func New(cfg Config) (*Guard, error) {
 	}
 	g := &Guard{chainID: cfg.ChainID, signer: cfg.Signer, policy: j, signStateBackup: readBackup(cfg.BackupFile, cfg.ChainID, pub)}
 	g.warrantFile, j.voice.warrant = cfg.WarrantFile, readWarrant(cfg.WarrantFile, &j.voice)
-	g.lockFiles = lockFilesBeside(cfg.SignStateFile, cfg.BackupFile)
+	g.prevoted, g.lockFiles = prevotedFolderBeside(cfg.BackupFile), lockFilesBeside(cfg.SignStateFile, cfg.BackupFile)
 	g.recollect(cfg, pub)
 	return g, nil
 }
@@ -111,7 +112,7 @@ func (g *Guard) recollect(cfg Config, pub crypto.PubKey) {
 	}
 	g.lock.Forgetful = j.forgetful.words()
 
-	g.held.earlier = backup.precommits(j.kept.Height - 1)
+	g.held.earlier = append(backup.precommits(j.kept.Height-1), g.prevoted.prevotes()...)
 	signatures := slices.Clone(backup.last[:])
 	if last, err := readSignState(cfg.SignStateFile, cfg.ChainID, pub); err == nil && last.At.after(j.kept) {
 		signatures = append(signatures, last)
@@ -132,8 +133,8 @@ func (g *Guard) GetPubKey() (crypto.PubKey, error) { return g.signer.GetPubKey()
 
 // SignVote implements types.PrivValidator. Once the guard is attached, only consensus may call it.
 func (g *Guard) SignVote(chainID string, vote *cmtproto.Vote) error {
-	if g.roundEnds != nil && vote.Type == cmtproto.PrecommitType && len(vote.BlockID.Hash) == 0 {
-		g.roundEnds()
+	if g.beforeVote != nil {
+		g.beforeVote(vote)
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()

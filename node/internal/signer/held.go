@@ -14,7 +14,7 @@ type heldVotes struct {
 	// The latest of each step that was withheld, or that the signer failed to give.
 	prevote, precommit *cmtproto.Vote
 	retryAt            int // a tick
-	// earlier were signed in an earlier life. They may never have left this machine, and can't be signed again.
+	// earlier were signed or seen in an earlier life. They may never have left this machine, and can't be signed again.
 	earlier []*cmtproto.Vote
 
 	stuck tickCount // see [Guard.unstick]

@@ -3,6 +3,7 @@ package signer_test
 import (
 	"encoding/binary"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -20,7 +21,6 @@ import (
 	"github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/node/internal/disk"
 	"example.org/changeover/node/internal/signer"
 )
@@ -193,13 +193,19 @@ func TestValidatorsThatMendTheirDataProposeTheBlockThatTheyAreLockedOn(t *testin
 	for _, mended := range []*node{b, c} {
 		require.NoError(t, disk.New(mended.data(), nil).MarkUnusable())
 		mended.checkData()
+		require.NoError(t, os.RemoveAll(filepath.Join(mended.home, "config", "prevoted")))
 	}
 	start(b, c, d)
 	requireResumesWith(t, saved, d)
 }
 
-// b alone hears a's prevote, and locks. Then a is gone, and b is wiped. Only c's log has the block.
 func TestAWipedValidatorThatAloneIsLockedDoesNotStallAQuorum(t *testing.T) {
+	wipeTheOnlyLock(t, func(*node) {})
+}
+
+// b alone hears a's prevote, and locks. Then a is gone, and b is wiped, so it may not propose. Only c has the block.
+func wipeTheOnlyLock(t *testing.T, befallsC func(*node)) {
+	t.Helper()
 	a, b, c, d := fourEquals(t)
 	noneOfA := func(vote *cmtproto.Vote) bool { return vote != nil && nothingFrom(a)(vote) }
 	a.startDelayed(8*time.Second, func(vote *cmtproto.Vote) bool { return vote != nil })
@@ -214,6 +220,7 @@ func TestAWipedValidatorThatAloneIsLockedDoesNotStallAQuorum(t *testing.T) {
 	stop(a, b)
 	prompt.Store(true)
 	b.wipe()
+	befallsC(c)
 	start(b)
 	require.Eventually(t, func() bool { return d.height() >= contested }, stallLimit, poll, "three of four are up: %v", doubts{d.network})
 	require.Empty(t, d.doubleSigns())
@@ -221,9 +228,6 @@ func TestAWipedValidatorThatAloneIsLockedDoesNotStallAQuorum(t *testing.T) {
 
 func TestAStallEndsThoughNoRunningNodeHasTheLockedBlock(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "G17") {
-		return
-	}
 	t.Run("the logs are deleted", func(t *testing.T) {
 		saved, b, c, d := commitAlone(t)
 		require.NoError(t, os.Remove(b.config().Consensus.WalFile()))
@@ -231,14 +235,18 @@ func TestAStallEndsThoughNoRunningNodeHasTheLockedBlock(t *testing.T) {
 		start(b, c, d)
 		requireResumesWith(t, saved, d)
 	})
+	t.Run("only one that is not locked may propose it", func(t *testing.T) {
+		wipeTheOnlyLock(t, func(c *node) {
+			stop(c)
+			require.NoError(t, os.Remove(c.config().Consensus.WalFile()))
+			start(c)
+		})
+	})
 }
 
 // c alone locks in the first round, and b alone in the second, on another block. Then a is gone,
 // and b is wiped, and with it a's second prevote, without which c is not released.
 func TestTwoKeysLockedOnDifferentBlocksDoNotStallAQuorum(t *testing.T) {
-	if knownbug.Open(t, "G23") {
-		return
-	}
 	a, b, c, d := fourEquals(t)
 	if c == c.nodes[c.proposer(1)] {
 		b, c = c, b

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cometbft/cometbft/p2p"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	gogotypes "github.com/cosmos/gogoproto/types"
 	"golang.org/x/time/rate"
 )
@@ -23,6 +24,10 @@ type peerState struct {
 	bytes   *rate.Limiter // of bulletins to decode
 	lookups *rate.Limiter // of an old commit, at a height that the peer names
 	sent    []byte
+
+	// What is left to send of a [release].
+	releasedDuring Position
+	unsent         []*cmtproto.Vote
 
 	mu     sync.Mutex
 	latest bulletin

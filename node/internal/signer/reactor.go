@@ -9,6 +9,7 @@ import (
 	"github.com/cometbft/cometbft/consensus"
 	cmtnode "github.com/cometbft/cometbft/node"
 	"github.com/cometbft/cometbft/p2p"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 	gogotypes "github.com/cosmos/gogoproto/types"
 
@@ -52,10 +53,15 @@ func (g *Guard) Attach(n *cmtnode.Node) error {
 	}
 	r := &reactor{
 		guard: g, persistentPeers: n.Config().P2P.PersistentPeers, orderFile: orderFile(n.Config()),
-		chain: chain{consensus: state, syncing: n.ConsensusReactor().WaitSync, blocks: n.BlockStore(), started: time.Now()},
+		chain: chain{self: types.Address(g.policy.address), consensus: state, syncing: n.ConsensusReactor().WaitSync, blocks: n.BlockStore(), started: time.Now()},
 	}
 	g.signStateBackup.loadCommit = r.chain.seenCommit
-	g.roundEnds = func() { repropose(&state.RoundState, types.Address(g.policy.address), n.Config().Consensus.WalFile()) }
+	g.beforeVote = func(vote *cmtproto.Vote) {
+		g.prevoted.keep(&state.RoundState, vote)
+		if vote.Type == cmtproto.PrecommitType && len(vote.BlockID.Hash) == 0 {
+			repropose(&state.RoundState, r.chain.self, &g.prevoted, n.Config().Consensus.WalFile())
+		}
+	}
 	if !g.policy.adopting {
 		g.lockFiles.begin()
 	}
@@ -134,7 +140,9 @@ func (r *reactor) tick() {
 			r.Logger.Error("could not cast a withheld vote", "err", err)
 		}
 	}
+	release := releaseOf(r.chain.consensus.GetRoundState())
 	for _, peer := range peers {
+		peerStateOf(peer).sendRelease(release)
 		if lie := o.liars[string(peer.ID())]; lie != nil {
 			r.Switch.StopPeerForError(peer, lie)
 		} else if l := peerStateOf(peer); l.guarded {

@@ -15,41 +15,60 @@ import (
 )
 
 // A key may have its lock and not the block, and then prevotes round after round for one that it cannot propose. A quorum
-// that needs it would stall. But over two-thirds prevoted for that block, and their consensus logs have it. So whoever did
+// that needs it would stall. But over two-thirds prevoted for that block, and have it in their [prevotedFolder] or their consensus logs. So whoever did
 // proposes it again. That is safe whatever the reason for the prevote, since a proposer may offer any valid block.
 
-// repropose has consensus propose such a block, if it is this validator's turn next and it has none that a quorum has prevoted for.
+// repropose has consensus propose such a block, if it is this validator's turn next and it has none that a later quorum has prevoted for.
 // It writes to consensus's state, so it may be called only while consensus waits for the precommit that ends a round.
-func repropose(state *cstypes.RoundState, self types.Address, logFile string) {
-	if state.ValidRound >= 0 {
-		return
+func repropose(state *cstypes.RoundState, self types.Address, kept *prevotedFolder, logFile string) {
+	if state.ValidRound < 0 {
+		state.ValidBlock, state.ValidBlockParts = nil, nil
 	}
-	state.ValidBlock, state.ValidBlockParts = nil, nil
 	if !bytes.Equal(state.Validators.CopyIncrementProposerPriority(1).Proposer.Address, self) {
 		return
 	}
-	if id, found := strandedBlock(state, self); found {
-		state.ValidBlock, state.ValidBlockParts = blockFromLog(logFile, state.Height, id)
+	for _, id := range strandedBlocks(state) { // in no fixed order, so that a liar's prevotes cannot crowd out a true lock
+		quorum, ours := historyOf(state, id, self)
+		if state.ValidRound >= 0 && quorum <= state.ValidRound {
+			continue
+		}
+		block, parts := kept.block(state.Height, id)
+		if block == nil && ours {
+			block, parts = blockFromLog(logFile, state.Height, id)
+		}
+		if block != nil {
+			state.ValidRound, state.ValidBlock, state.ValidBlockParts = quorum, block, parts
+			return
+		}
 	}
 }
 
-// strandedBlock is one that has a prevote in this round, though it was not proposed there, and that has had our own.
-func strandedBlock(state *cstypes.RoundState, self types.Address) (types.BlockID, bool) {
-	ours := map[string]types.BlockID{}
-	for round := range state.Round + 1 {
-		if vote := state.Votes.Prevotes(round).GetByAddress(self); vote != nil && vote.BlockID.IsComplete() {
-			ours[vote.BlockID.Key()] = vote.BlockID
+// strandedBlocks have a prevote in this round, though they were not proposed there.
+func strandedBlocks(state *cstypes.RoundState) map[string]types.BlockID {
+	stranded, prevotes := map[string]types.BlockID{}, state.Votes.Prevotes(state.Round)
+	for i := range int32(prevotes.Size()) {
+		if vote := prevotes.GetByIndex(i); vote != nil && vote.BlockID.IsComplete() {
+			stranded[vote.BlockID.Key()] = vote.BlockID
 		}
 	}
 	if state.Proposal != nil {
-		delete(ours, state.Proposal.BlockID.Key())
+		delete(stranded, state.Proposal.BlockID.Key())
 	}
-	for _, id := range ours { // in no fixed order, so that a liar's prevotes cannot crowd out a true lock
-		if state.Votes.Prevotes(state.Round).BitArrayByBlockID(id) != nil {
-			return id, true
+	return stranded
+}
+
+// historyOf returns the last round in which a quorum prevoted for a block, or -1, and whether this validator ever did.
+func historyOf(state *cstypes.RoundState, id types.BlockID, self types.Address) (quorum int32, ours bool) {
+	quorum = -1
+	for round := range state.Round + 1 {
+		prevotes := state.Votes.Prevotes(round)
+		if agreed, ok := prevotes.TwoThirdsMajority(); ok && agreed.Equals(id) {
+			quorum = round
 		}
+		vote := prevotes.GetByAddress(self)
+		ours = ours || vote != nil && vote.BlockID.Equals(id)
 	}
-	return types.BlockID{}, false
+	return quorum, ours
 }
 
 // blockFromLog returns nothing unless the log has the whole block. It reads the newest files first, and stops when it has that.
@@ -58,17 +77,21 @@ func blockFromLog(logFile string, height int64, id types.BlockID) (*types.Block,
 	slices.SortFunc(older, func(a, b string) int { return cmp.Or(cmp.Compare(len(b), len(a)), cmp.Compare(b, a)) })
 	parts := types.NewPartSetFromHeader(id.PartSetHeader)
 	for _, file := range append([]string{logFile}, older...) {
-		if addLoggedParts(parts, file, height); !parts.IsComplete() {
-			continue
+		if addLoggedParts(parts, file, height); parts.IsComplete() {
+			return blockOf(parts, id)
 		}
-		var decoded cmtproto.Block
-		if encoded, err := io.ReadAll(parts.GetReader()); err != nil || decoded.Unmarshal(encoded) != nil {
-			break
-		}
-		if block, err := types.BlockFromProto(&decoded); err == nil && block.HashesTo(id.Hash) {
-			return block, parts
-		}
-		break
+	}
+	return nil, nil
+}
+
+// blockOf returns nothing unless the parts are that block's.
+func blockOf(parts *types.PartSet, id types.BlockID) (*types.Block, *types.PartSet) {
+	var decoded cmtproto.Block
+	if encoded, err := io.ReadAll(parts.GetReader()); err != nil || !parts.HasHeader(id.PartSetHeader) || decoded.Unmarshal(encoded) != nil {
+		return nil, nil
+	}
+	if block, err := types.BlockFromProto(&decoded); err == nil && block.HashesTo(id.Hash) {
+		return block, parts
 	}
 	return nil, nil
 }

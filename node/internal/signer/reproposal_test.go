@@ -8,19 +8,60 @@ import (
 	"testing"
 
 	"github.com/cometbft/cometbft/consensus"
+	cstypes "github.com/cometbft/cometbft/consensus/types"
 	cmtconsensus "github.com/cometbft/cometbft/proto/tendermint/consensus"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 )
+
+func blockWith(t *testing.T, tx byte) (*types.Block, *types.PartSet) {
+	t.Helper()
+	block := types.MakeBlock(1, []types.Tx{{tx}}, &types.Commit{}, nil)
+	block.ProposerAddress, block.ValidatorsHash = keyNumber(0).PubKey().Address(), blockNumber(1).Hash
+	parts, err := block.MakePartSet(types.BlockPartSizeBytes)
+	require.NoError(t, err)
+	return block, parts
+}
+
+// Consensus goes by a quorum only if it sees that within its round. Here it saw the first in time, and the second late.
+func TestTheBlockOfTheLaterQuorumIsProposed(t *testing.T) {
+	set, keys := types.RandValidatorSet(4, 1)
+	state := &cstypes.RoundState{Height: 1, Round: 3, Validators: set, Votes: cstypes.NewHeightVoteSet(simChain, 1, set)}
+	state.Votes.SetRound(4)
+	kept := prevotedFolderBeside(filepath.Join(t.TempDir(), "backup.json"))
+	prevoted := func(round int32, tx byte, voters int32) (*types.Block, *types.PartSet) {
+		block, parts := blockWith(t, tx)
+		for i := range voters {
+			vote := types.MakeVoteNoError(t, keys[i], simChain, i, 1, round, cmtproto.PrevoteType, types.BlockID{Hash: block.Hash(), PartSetHeader: parts.Header()}, timeAt(0))
+			_, err := state.Votes.AddVote(vote, "", false)
+			require.NoError(t, err)
+			kept.keep(&cstypes.RoundState{ProposalBlockParts: parts}, vote.ToProto())
+		}
+		return block, parts
+	}
+	state.ValidBlock, state.ValidBlockParts = prevoted(0, 1, 3)
+	earlier, next := state.ValidBlock, set.CopyIncrementProposerPriority(1).Proposer.Address
+	later, _ := prevoted(3, 2, 1)
+	repropose(state, next, &kept, "")
+	require.Equal(t, earlier.Hash(), state.ValidBlock.Hash(), "one prevote is no quorum")
+
+	prevoted(1, 2, 3)
+	repropose(state, next, &kept, "")
+	require.Equal(t, later.Hash(), state.ValidBlock.Hash())
+	require.EqualValues(t, 1, state.ValidRound)
+
+	kept.dropBelow(2)
+	files, err := os.ReadDir(kept.path)
+	require.NoError(t, err)
+	require.Empty(t, files)
+}
 
 // Each round of a stall logs another block, once for every peer that sends it.
 func TestABlockIsFoundInTheLogHoweverMuchCameAfterIt(t *testing.T) {
 	head := filepath.Join(t.TempDir(), "wal")
 	logBlock := func(file string, tx byte) types.BlockID {
-		block := types.MakeBlock(1, []types.Tx{{tx}}, &types.Commit{}, nil)
-		block.ProposerAddress, block.ValidatorsHash = keyNumber(0).PubKey().Address(), blockNumber(1).Hash
-		parts, err := block.MakePartSet(types.BlockPartSizeBytes)
-		require.NoError(t, err)
+		block, parts := blockWith(t, tx)
 		part, err := parts.GetPart(0).ToProto()
 		require.NoError(t, err)
 		info := cmtconsensus.MsgInfo{Msg: *(&cmtconsensus.BlockPart{Height: 1, Part: *part}).Wrap().(*cmtconsensus.Message)}
