@@ -67,7 +67,6 @@ The bugs that are open are in [the README](../README.md#known-issues), each with
 
 **Safety, at the edges.** [What you are trusting](../docs/trust.md#what-nobody-can-promise) has what no design could mend.
 
-- If the only running node that saw a block decided loses its `config` folder's copy of the commit along with its data, [the chain may wait](signing-guard.md#a-block-that-only-the-wiped-node-knew-to-be-decided) for another that saw it.
 - Behind stock sentries [the signing guard is weaker](signed-roll-call.md#limits), and a stall may need an operator.
 - Proposer priorities are under no hash, so RPC servers that all tell the same lie [can mislead a joining node](bug-J18-false-proposer-priorities.md) about them, until enough headers have refuted it.
 - A node whose clock is behind the chain's [cannot always see that its blocks come late](bug-V11-slow-clock-and-delay.md), by up to as much.

@@ -1,13 +1,15 @@
 # G17. A key that had its lock and not the block stalled a quorum
 
-The guard keeps a lock's hash, and prevotes for it round after round. CometBFT proposes an earlier block only if its consensus saw the quorum for it. So with one of four away, the rest made no block in 60 s in two cases.
-One validator was wiped, and it alone had been locked. Or two had fetched their state again: their logs had the block, but CometBFT replays no log for a height that it enters while running.
+The guard keeps a lock's hash, and prevotes for it round after round. CometBFT proposes an earlier block only if its consensus saw the quorum for it. So with one of four away, the rest made no block in 60 s in three cases.
+One validator was wiped, and it alone had been locked. Or two had fetched their state again: their logs had the block, but CometBFT replays no log for a height that it enters while running. Or the logs were lost.
 
-Over two-thirds prevoted for such a block, and logged its parts. A validator that did, and sees a prevote for it in a round where it was not proposed, now reads it from its log and proposes it at its next turn.
-No lock is given up, and no message is new. `TestAWipedValidatorThatAloneIsLockedDoesNotStallAQuorum` and `TestValidatorsThatMendTheirDataProposeTheBlockThatTheyAreLockedOn` failed before, and pass.
+Each validator now syncs a block to `config/prevoted` before it prevotes for it. If it sees a prevote for that block in a round where it was not proposed, it proposes it at its next turn, from there or from its log.
+No lock is given up, and no message is new. To keep the block only with the lock would not do, since a key that forgot may not propose.
 
-**Cost.** The guard writes two fields of CometBFT's round state, from within consensus's call to the signer. Before such a turn it reads the log back as far as the block.
+Over two-thirds prevoted for such a block, so over a third of the power in any running quorum did. Less than a third may sign after forgetting, so one of those has its `config`, and may propose.
+
+`TestAWipedValidatorThatAloneIsLockedDoesNotStallAQuorum`, `TestValidatorsThatMendTheirDataProposeTheBlockThatTheyAreLockedOn` and `TestAStallEndsThoughNoRunningNodeHasTheLockedBlock` failed before, and pass.
+
+**Cost.** Every block is written and synced once more, before the prevote, and `config` needs room for a block for each round of the undecided height. That has not been timed.
+The guard writes three fields of CometBFT's round state, from within consensus's call to the signer. If it has no copy, it reads the log back as far as the block.
 At first it read only eight files, which a few rounds of large blocks can fill (`TestABlockIsFoundInTheLogHoweverMuchCameAfterIt`).
-
-**Still open.** If every running validator that prevoted for the block has lost its log, only an absent one has it, and may have committed it. Any other block could then be a fork, so the chain waits
-(`TestAStallEndsThoughNoRunningNodeHasTheLockedBlock`, marked as expected to fail). It also waits if [another key that it needs is locked on an earlier block](bug-G23-two-locks.md).

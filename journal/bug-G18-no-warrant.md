@@ -1,6 +1,15 @@
-# G18. A remote signer that lost its whole machine cannot help to end a stall
+# G18. A remote signer that lost its whole machine cannot always help to end a stall
 
-Not fixed. Its warrant was in `config`, and a signer that has voted at the undecided height can give no other. So it cannot say that it has forgotten, and since [G2](bug-G2-forgetting-forgotten.md) it does not sign uncounted.
-It waits for a block or an override, though it may be far less than a third (`TestARemoteSignerThatLostItsWarrantTooHelpsToEndAStall`, marked as expected to fail). Restoring `config/roll_call_warrant.json` with `node_key.json` avoids it.
+Its warrant was in `config`. Without one it cannot say that it has forgotten, and since [G2](bug-G2-forgetting-forgotten.md) it does not sign uncounted. A warrant was asked for only once the key was cleared, so it waited for a block or an override.
 
-The others could count every validator that votes without a call as having forgotten. But so does every stock validator, so a wiped validator beside those would stall instead. That was not built.
+**Fixed if it had not signed at the undecided height,** as when its own loss is what stopped the chain between two blocks. After 15 s, level with its peers and shown nothing there, it saves that it forgot, and gives a new warrant for the height below.
+That is no vote. The roll call then goes on as for any key. `TestARemoteSignerThatLostItsMachineBetweenHeightsHelpsToEndAStall` fails without it. It runs the guard, and no network.
+
+**Open if it had** (`TestARemoteSignerThatLostItsWarrantTooHelpsToEndAStall`, marked as expected to fail). Its votes are safe only if [later keys count it](bug-G22-forgot-and-left.md), so others must have its word first.
+
+- An unsigned word will not do: any stranger could then declare an absent validator forgetful, and so stall a chain with one wiped node. To count every validator that makes no call does the same with no stranger.
+- A signer signs only beyond its last position, so a signed word must take one that consensus may need. After a prevote, that is the round's precommit or something later, which gives the precommit up.
+  The round then never ends if the quorum needs this key, and not even the override would help. To precommit first is to vote with no roll call, which signs twice if its peers are as old as it is.
+- Only after a precommit is a position free: the next round's proposal, where that is another's turn. That takes a second kind of warrant, and was not tried.
+
+Restoring `config/roll_call_warrant.json` with `node_key.json` avoids it.

@@ -1,12 +1,24 @@
 # G22. A key that forgot, voted and left could be missed in the count of a third
 
-[G2](bug-G2-forgetting-forgotten.md)'s count went by each validator's latest call. A validator that was wiped later missed the first in three cases: the first had called again while it synced, its call was over ten minutes old,
-or the second did not yet know it as a validator when it met its peers. It then signed, though a third had forgotten, and the first one's votes remained. That could fork a chain. It was shown on the guard's policy, and no fork was run.
+[G2](bug-G2-forgetting-forgotten.md)'s count went by each validator's latest call. A validator that was wiped later missed the first if that had called again while it synced, if its call was over ten minutes old,
+or if the second did not yet know it as a validator. It then signed, though a third had forgotten, and the first one's votes remained. That could fork a chain. It was shown on the guard's policy, and no fork was run.
 
-Each node now keeps the word `forgot` apart for as long as the height is undecided, takes it at any age, and gives it to every peer that asks at that height. It is void once its validator is back there and no longer says it.
-`TestAValidatorThatForgotAndLeftIsStillCounted` failed in all three cases before, and passes. The messages are the same.
+The first mend kept the word `forgot` apart, in memory. An internal review of it found four more ways to miss it:
 
-**Cost.** None but the stalls that G2 meant to cause.
+- Every node that had heard it restarted.
+- It was passed on only to a new peer or to one that asked, so it did not cross two sentries that were already connected.
+- A recording of a call from before the loss took it back. So did the first call of the same key after a second wipe.
+- A key was cleared by others' votes alone, though nobody had heard its word.
 
-**Still open.** That word is only in memory, so it is lost if its validator is away and every node that heard it restarts (`TestAValidatorThatForgotAndLeftIsCountedThoughAllWhoHeardItRestart`, marked as expected to fail).
-A fork still takes a third of the power that has lost its locks, in `config` too, at one height. Hearers could keep the word on disk, and a key could wait for them to do so before it votes. That was not built.
+**The fix.** Validators save the words in `signing_lock.json`, and then sign a digest of whose they have. A key that forgot is cleared only when more than two-thirds, itself included, sign the digest of just the words that it has.
+Every node passes them on for as long as the height is undecided. Only a fresh call from a key that has finished listening takes one back.
+
+**Why that is enough.** The quorums of two such keys share over a third of the power. If one validator of those still has its notes, the later key has the earlier one's word, or the digests would differ.
+One that has lost them, with both its folders, has forgotten too, and says so: only a validator that has signed lately gives a digest, so peers can show it a signature. If all have, the later key counts a third.
+
+A simpler rule would count every absent validator as having forgotten. Then one wiped validator of four, with another away, would always stall, which promise 4.7 forbids.
+
+The tests are in `signer/forgetful_test.go`. The one of hearers that restart had given its hearer no disk, and now gives it one. Each new test was seen to fail with its part of the fix taken out.
+
+**Cost.** Two synced files on each validator for each word. A new field in calls, which an older node takes for a forgery.
+A key that may have lost a lock cannot end a stall [behind stock sentries](bug-K8-stock-sentries.md), or where its quorum needs a validator that makes no calls.

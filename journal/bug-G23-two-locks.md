@@ -1,8 +1,12 @@
-# G23. Two keys that are locked on different blocks can stall a quorum
+# G23. Two keys that were locked on different blocks stalled a quorum
 
-Not fixed. One validator of four locks on a block in the first round, and another on a second block in the next. Only the second saw the quorum that would release the first. It is wiped, and a third, whose prevote it alone had, is away.
-Each key then prevotes for its own block, and the quorum needs both (`TestTwoKeysLockedOnDifferentBlocksDoNotStallAQuorum`, marked as expected to fail). The chain waits for the absent validator. With a restart in place of the wipe, it resumed.
+One validator of four locks on a block in the first round, and another on a second block in the next. Only the second saw the quorum that would release the first. It is wiped, and a third, whose prevote it alone had, is away.
+Each key then prevoted for its own block, and the quorum needed both. Neither lock can safely be given up.
 
-Neither lock can safely be given up: for all that its holder knows, one other validator is lying, and the absent one has committed that block. The cure is to keep a lock's prevotes with it, in `config`, and to pass them on. That was not built.
+- **The prevotes are kept.** Before a key precommits a block after the first round, that quorum's prevotes are synced to `config/prevoted`. A later life gives them to consensus, which verifies them.
+- **They are passed on.** CometBFT sends an earlier round's prevotes only with a proposal, and a key that forgot makes none. So once a round has ended in no quorum, every node sends its peers the last one, once a round, in CometBFT's own messages.
+- **The later quorum's block is proposed,** also by a validator that saw an earlier quorum in time and this one late.
 
-By reading, the same stall needs no second lock if every running validator that has the later block saw a quorum for the earlier one: it proposes that, and [G17](bug-G17-stranded-lock.md)'s cure leaves such a proposal alone.
+No lock is released but by a quorum, as before. `TestTwoKeysLockedOnDifferentBlocksDoNotStallAQuorum` failed before, and passes. `TestTheBlockOfTheLaterQuorumIsProposed` shows the last part.
+
+**Cost.** One more synced file for each lock after the first round, and one quorum of votes to each peer in each round of such a stall. A stock node takes those votes, and does not pass them on.

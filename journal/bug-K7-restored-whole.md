@@ -1,10 +1,16 @@
 # K7. A set that was restored whole, and cut off, forked
 
-**Copies are now noticed.** `last_signatures.json` holds its own time of birth, which no copy keeps. A node that starts from a copy counts as having forgotten, so a third of the power stalls and does not sign.
-`TestASetRestoredFromCopiesOfItsHomesDoesNotSignTwice` shows it. The time of the last change was rejected, since a change of owner alters it, and the inode's number, since some file systems renew it at each mount.
+**Copies are noticed, as new files or over the old ones.** `last_signatures.json` holds its own time of birth, which no copy keeps, and the time at which it was written. If the file's time of last change, which no program can set,
+is over a second later, something else has written it. Such a node counts as having forgotten, so a third of the power stalls and does not sign.
+`TestASetRestoredFromCopiesOfItsHomesDoesNotSignTwice` shows the first, and `TestASetWhoseFilesAreOverwrittenInPlaceDoesNotSignTwice` the second, which signed twice before.
 
-**Cost.** A third of the power that moves to other disks in a stall needs the override, and so does a chain's only validator.
+**Cost.** A third of the power that moves to other disks in a stall needs the override, and so does a chain's only validator. So they do after a `chown` or `chmod` of that file while they were down.
+The file is now synced at every signature, since a loss of power could otherwise keep the time of a write and not its bytes. One that comes within the write still can, and that node then counts as having forgotten.
 
-**A snapshot of a disk cannot be noticed.** Take two histories. In one the set crashes at height h, and starts again. In the other it is snapshotted at h, goes on, is rolled back, and is cut off. Each node has the same bytes and hears the same messages in
-both, and the clock shows only a long outage. So it does the same in both. Promise 4.7 has it sign in the first, and 1.10 forbids that in the second. Only state that no restore touches tells them apart: a remote signer's own, or a counter in hardware.
-Files that are overwritten in place are not noticed either. `TestASetRestoredFromSnapshotsDoesNotSignTwice` is marked as expected to fail.
+**A snapshot of a disk cannot be noticed.** Take two histories. In one the set crashes at height h, and starts again at time t. In the other it is snapshotted at h, goes on, is rolled back, and starts at t, cut off from every node that saw more.
+Each node has the same bytes, with the same times of its files, reads the same clock, and hears the same messages. A new boot id, or a new machine, may come with either. So it does the same in both, whatever its code.
+If it signs, it signs twice in the second, against promise 1.10. If it does not, no set ever resumes from a common loss of power without people, against 4.7, and they would have to make the same guess.
+Waiting longer, or refusing after a long outage, only moves t. Nor would never resuming be enough: a snapshot that includes memory comes back with no start at all.
+
+Only state that no restore touches tells the two apart. The guard uses what there is: any peer that can be reached, and a `config` on another volume. A remote signer has its own.
+`TestASetRestoredFromSnapshotsDoesNotSignTwice` is marked as expected to fail. It used to overwrite files, and now goes back to a folder that nothing has touched.

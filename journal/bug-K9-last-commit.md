@@ -1,8 +1,13 @@
-# K9. The copy of the last commit was not synced
+# K9. The copy of the last commit could be lost by itself
 
-It is now written and synced before the key signs at the height above. That costs one sync a height. No real loss of power was run, and no test shows the sync.
+A wiped key that knows it has signed at one height signs nothing at the height below, and does not answer a roll call there. If no other running node saw that height decided, the rest need the commit.
+That was in `last_commit.bin`, which was not synced. With the file gone, 80% of the power made no block in 60 s.
 
-Where the file is lost all the same, the key's own precommit is still in `last_signatures.json`, but the guard kept it back while it was in doubt. It is signed already, so it is now cast regardless (`TestAnEarlierVoteIsCastThoughTheKeyIsInDoubt`).
+Only three things can tell a key that it has signed above a height: a node that has passed it, and so has the commit; its sign state; and `last_signatures.json`. The commit is now in that last file, synced before the key signs above it,
+so there is no file to lose apart from it. The key's own precommit is also cast in spite of doubt, since it is signed already (`TestAnEarlierVoteIsCastThoughTheKeyIsInDoubt`).
 
-**Still open.** With the file deleted and the others restarted, that was not enough: they said `no_quorum`, since the wiped node does not answer a roll call at a height that it knows to be decided. If it did, it would help to
-convince a restored validator that the past is the present. So the chain waits for another node that saw the block. `TestAStallEndsThoughNoRunningNodeHasTheLastCommit` is marked as expected to fail.
+`TestAStallEndsThoughNoRunningNodeHasTheLastCommit` failed before. It deleted that one file, and now deletes all but the key and `last_signatures.json`. No real loss of power was run.
+
+To have the key answer the roll call was rejected: it would help to convince a restored validator that the past is the present.
+
+**Cost.** The commit is written again with each signature of the height. An operator who puts a sign state alone on an empty machine must bring `last_signatures.json` too, or wait for a node that saw the block.

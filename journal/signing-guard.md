@@ -171,4 +171,4 @@ finds its node at that height again. Nobody signs anything, and consensus verifi
 It costs one read of the block store and one unsynced write in each block, which have not been timed.
 
 `TestACommitThatOnlyTheBackupKnowsIsCastAgain` brings the harder case about on purpose. It stalled in 4 runs of 4 before. Afterwards the package passed 24 runs of 24, and
-the hurried copy of the first test 240 of 240, at a load of about 80 on 32 threads. The stall remains if the file is lost too: it then lasts until a node that has the block returns.
+the hurried copy of the first test 240 of 240, at a load of about 80 on 32 threads. The commit has since [moved into `last_signatures.json`](bug-K9-last-commit.md).

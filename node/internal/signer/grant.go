@@ -29,7 +29,7 @@ func (g *Guard) grantAt(decided int64) error {
 	if g.grantee == nil || decided < 1 {
 		return nil
 	}
-	grant, err := g.grantTo(g.grantee, decided)
+	grant, err := g.grantTo(g.grantee, decided, g.policy.permit)
 	if grant != nil || err != nil {
 		// A signer that no longer signs is not ready, whatever it signed before.
 		g.grantee, g.grant = nil, grant
@@ -38,13 +38,13 @@ func (g *Guard) grantAt(decided int64) error {
 }
 
 // grantTo returns nothing if the key has passed the height.
-func (g *Guard) grantTo(to crypto.PubKey, decided int64) (*changeover.HeartbeatKeyGrant, error) {
+func (g *Guard) grantTo(to crypto.PubKey, decided int64, permit func(Position) error) (*changeover.HeartbeatKeyGrant, error) {
 	grant := &changeover.HeartbeatKeyGrant{Key: to.Bytes(), Height: decided, Time: time.Now().UTC()}
 	at := proposalPosition(grant.Proposal())
 	if !at.after(g.policy.remembered) {
 		return nil, nil
 	}
-	if err := g.policy.permit(at); err != nil {
+	if err := permit(at); err != nil {
 		return nil, fmt.Errorf("%w: %w", errWithheld, err)
 	}
 	if err := g.signGrant(grant); err != nil {

@@ -255,6 +255,8 @@ func (g *Guard) tick(v view, heard map[string]bulletin, note func(*seenSignature
 		}
 		g.unstick(v)
 		o.votes = append(o.votes, g.release(v)...)
+	} else {
+		g.seekWarrantInDoubt(v)
 	}
 	return o
 }

@@ -2,6 +2,7 @@ package signer
 
 import (
 	"cmp"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -196,6 +197,31 @@ func TestAKeyThatCannotSayThatItForgotIsNotCleared(t *testing.T) {
 	h.say(present, 1, 2, 3, 4)
 	h.pass(2 * longEnough)
 	require.ErrorIs(t, h.permit(precommit), errForgotten)
+}
+
+func TestARemoteSignerThatLostItsMachineBetweenHeightsHelpsToEndAStall(t *testing.T) {
+	for shown, signs := range map[Position]bool{{9, 0, stepPrecommit}: true, prevote: false} {
+		h, state := newHearing(t, Position{}), filepath.Join(t.TempDir(), "state.json")
+		config := Config{
+			ChainID: simChain, Signer: types.NewMockPVWithParams(keyNumber(0), false, false), CallKey: keyNumber(9),
+			Neighbours: []string{"peer"}, SignStateFile: state,
+		}
+		var err error
+		h.guard, err = New(config)
+		require.NoError(t, err)
+		h.policy, h.view.Heights = h.guard.policy, map[string]int64{"peer": 10}
+		h.show(shown)
+		h.say(present, 1, 2, 3, 4)
+		h.pass(unguardedTicks - 1)
+		require.Nil(t, h.voice.warrant)
+		h.pass(longEnough)
+		require.Equal(t, signs, h.voice.warrant != nil)
+		require.Equal(t, signs, h.permit(precommit) == nil)
+
+		restarted, err := New(config)
+		require.NoError(t, err)
+		require.Equal(t, signs, restarted.policy.forgotLately(10), "with a warrant, no peer can show it anything newer")
+	}
 }
 
 // It is a sixth of the power, and nobody else has lost anything.

@@ -52,12 +52,29 @@ func readWarrant(path string, v *voice) *warrant {
 }
 
 // seekWarrant asks a remote signer for one, if there is none and the key has not passed the decided height.
-func (g *Guard) seekWarrant(decided int64) {
+func (g *Guard) seekWarrant(decided int64) { g.seekWarrantIf(decided, g.policy.permit) }
+
+// seekWarrantInDoubt is for a key that has lost its machine, and is cleared only once it has said so. A warrant is no vote, and is for
+// a height that is decided. So it may be given once peers have had time to show that the key has passed that height, and have not.
+func (g *Guard) seekWarrantInDoubt(v view) {
+	j := g.policy
+	if level, _ := j.levelWithNeighbours(v); !level || j.following < unguardedTicks || !j.votes(v) || !j.forgotLately(v.Height) {
+		return
+	}
+	g.seekWarrantIf(v.Height-1, func(at Position) error {
+		if !at.after(j.forgotten) {
+			return errForgotten
+		}
+		return g.prepare(v.Height) // the sign state is about to be newer than anything that peers can show
+	})
+}
+
+func (g *Guard) seekWarrantIf(decided int64, permit func(Position) error) {
 	voice := &g.policy.voice
 	if !voice.mute() || voice.key == nil || decided < g.warrantDue {
 		return
 	}
-	given, err := g.grantTo(voice.key.PubKey(), decided)
+	given, err := g.grantTo(voice.key.PubKey(), decided, permit)
 	if err != nil && !errors.Is(err, errWithheld) {
 		g.warrantPause = min(2*g.warrantPause+1, longestWarrantPause)
 		g.warrantDue = decided + g.warrantPause
