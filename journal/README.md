@@ -256,13 +256,13 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [G15. The `unsolicited BlockResponse` was the second copy of a block](bug-G15-second-copy.md)
 - [G16. A replaced warrant still spoke for its validator](bug-G16-replaced-warrant.md)
 - [G17. A key that had its lock and not the block stalled a quorum](bug-G17-stranded-lock.md)
-- [G18. A remote signer that lost its whole machine cannot help to end a stall](bug-G18-no-warrant.md)
+- [G18. A remote signer that lost its whole machine cannot always help to end a stall](bug-G18-no-warrant.md)
 - [G19. A restart let a remote signer on a new machine vote without its lock](bug-G19-false-adoption.md)
 - [G20. A new set that started at L never voted, if a stock node joined its sentries](bug-G20-held-sentries.md)
 - [G21. Every override gave up the key's lock](bug-G21-override-drops-lock.md)
 - [G22. A key that forgot, voted and left could be missed in the count of a third](bug-G22-forgot-and-left.md)
-- [G23. Two keys that are locked on different blocks can stall a quorum](bug-G23-two-locks.md)
-- [G24. After an override of a whole set, nobody proposes](bug-G24-nobody-proposes.md)
+- [G23. Two keys that were locked on different blocks stalled a quorum](bug-G23-two-locks.md)
+- [G24. After an override of a whole set, nobody proposed](bug-G24-nobody-proposes.md)
 - [T1. Healing threw away a validator's lock](bug-T1-lost-lock.md)
 - [T2. A kill within a commit left stock IAVL unusable](bug-T2-half-a-commit.md)
 - [T3. A torn write was taken for damage](bug-T3-torn-writes.md)
@@ -415,7 +415,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [K6. L was committed once a single new validator had it](bug-K6-one-new-validator.md)
 - [K7. A set that was restored whole, and cut off, forked](bug-K7-restored-whole.md)
 - [K8. Behind stock nodes, a stall can need an operator](bug-K8-stock-sentries.md)
-- [K9. The copy of the last commit was not synced](bug-K9-last-commit.md)
+- [K9. The copy of the last commit could be lost by itself](bug-K9-last-commit.md)
 - [K10. A standard node once stood still for 30 s in block sync](bug-K10-block-sync-stands-still.md)
 - [K11. Full blocks left no room for heartbeats](bug-K11-full-blocks.md)
 - [K12. Nothing checked that `Ordinary.Install` comes last](bug-K12-ordinary-last.md)

@@ -4,7 +4,7 @@ One validator of four locks on a block in the first round, and another on a seco
 Each key then prevoted for its own block, and the quorum needed both. Neither lock can safely be given up.
 
 - **The prevotes are kept.** Before a key precommits a block after the first round, that quorum's prevotes are synced to `config/prevoted`. A later life gives them to consensus, which verifies them.
-- **They are passed on.** CometBFT sends an earlier round's prevotes only with a proposal, and a key that forgot makes none. So once a round has ended in no quorum, every node sends its peers the last one, once a round, in CometBFT's own messages.
+- **They are passed on.** CometBFT sends an earlier round's prevotes only with a proposal, and a key that forgot makes none. So when rounds go by with no block, every node sends its peers the last quorum, once a round, in CometBFT's own messages.
 - **The later quorum's block is proposed,** also by a validator that saw an earlier quorum in time and this one late.
 
 No lock is released but by a quorum, as before. `TestTwoKeysLockedOnDifferentBlocksDoNotStallAQuorum` failed before, and passes. `TestTheBlockOfTheLaterQuorumIsProposed` shows the last part.

@@ -55,6 +55,9 @@ func (g *Guard) grantTo(to crypto.PubKey, decided int64, permit func(Position) e
 }
 
 func (g *Guard) signGrant(grant *changeover.HeartbeatKeyGrant) error {
+	if err := g.keepLock(grant.Height + 1); err != nil { // the sign state is about to be newer than anything that peers can show
+		return err
+	}
 	proposal := grant.Proposal()
 	if err := g.signer.SignProposal(g.chainID, proposal); err != nil {
 		return fmt.Errorf("the signer would not grant a heartbeat key: %w", err)

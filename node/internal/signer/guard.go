@@ -190,14 +190,18 @@ func (g *Guard) SignedAt(height int64) bool {
 
 // prepare saves what must not be lost once the key has signed at a height.
 func (g *Guard) prepare(height int64) error {
-	if j := g.policy; j.forgotNow(height) {
-		g.lock.Forgot = j.shown
-	}
-	if err := g.lockFiles.keep(g.lock, height); err != nil {
+	if err := g.keepLock(height); err != nil {
 		return err
 	}
 	g.signStateBackup.keepCommit(height - 1) // after the lock, since the backup then no longer shows that it was a copy
 	return nil
+}
+
+func (g *Guard) keepLock(height int64) error {
+	if j := g.policy; j.forgotNow(height) {
+		g.lock.Forgot = j.shown
+	}
+	return g.lockFiles.keep(g.lock, height)
 }
 
 func (g *Guard) signVote(chainID string, vote *cmtproto.Vote) error {

@@ -268,6 +268,26 @@ func TestASetWhoseFilesAreOverwrittenInPlaceDoesNotSignTwice(t *testing.T) {
 	})
 }
 
+func TestAChainWhoseEveryValidatorForgotResumesOnAnOverride(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Log("the guard tells a copy only on Linux")
+		return
+	}
+	n := newNetwork(t, true, 1)
+	n.backups = true
+	only := n.nodes[0]
+	start(only)
+	only.advance(3)
+	stop(only)
+	moved := t.TempDir()
+	require.NoError(t, os.CopyFS(moved, os.DirFS(only.home)))
+	only.home = moved
+	only.requireToStall()
+	require.NoError(t, signer.Override(t.Context(), only.config(), only.guard.Status().Override))
+	only.advance(4)
+	require.Empty(t, n.doubleSigns())
+}
+
 // The chain goes on in another folder, so the first is as a snapshot would bring it back, with its files' times.
 func TestASetRestoredFromSnapshotsDoesNotSignTwice(t *testing.T) {
 	if knownbug.Open(t, "K7") {

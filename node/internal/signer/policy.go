@@ -146,8 +146,8 @@ func (j *policy) permit(at Position) error {
 		return errVotedAhead
 	case j.standing == doubting:
 		return j.why
-	case j.standing == cleared && at.Step == stepPropose && j.forgotLately(at.Height):
-		// Peers drop a round's proposal when it ends, so ours could go unreported.
+	case j.standing == cleared && !j.overridden && at.Step == stepPropose && j.forgotLately(at.Height):
+		// Peers drop a round's proposal when it ends, so ours could go unreported. After an override there may be nobody else to propose.
 		return errForgotten
 	}
 	return nil

@@ -9,7 +9,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 )
 
-// A release is the last quorum of prevotes, once a whole round has gone by without another. A key that missed it may be held by an earlier lock.
+// A release is the last quorum of prevotes, once its round has ended with no block. A key that missed it may be held by an earlier lock.
 // CometBFT sends an earlier round's prevotes only along with a proposal that rests on them, and whoever has them may be in no position to make one.
 type release struct {
 	during Position // our own round. Each peer is told once in each.
@@ -17,10 +17,10 @@ type release struct {
 	votes  []*cmtproto.Vote
 }
 
-// releaseOf has no votes while rounds end in quorums.
+// releaseOf gives a quorum for no block one more round, since every absent proposer leaves one.
 func releaseOf(state *cstypes.RoundState) release {
 	round, id := state.Votes.POLInfo()
-	if round < 0 || state.Round < round+2 {
+	if round < 0 || state.Round <= round || id.IsZero() && state.Round == round+1 {
 		return release{}
 	}
 	return release{

@@ -33,7 +33,7 @@ func repropose(state *cstypes.RoundState, self types.Address, kept *prevotedFold
 			continue
 		}
 		block, parts := kept.block(state.Height, id)
-		if block == nil && ours {
+		if block == nil && (ours || quorum >= 0) { // either shows that it is valid
 			block, parts = blockFromLog(logFile, state.Height, id)
 		}
 		if block != nil {

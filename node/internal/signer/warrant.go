@@ -65,7 +65,7 @@ func (g *Guard) seekWarrantInDoubt(v view) {
 		if !at.after(j.forgotten) {
 			return errForgotten
 		}
-		return g.prepare(v.Height) // the sign state is about to be newer than anything that peers can show
+		return nil
 	})
 }
 
