@@ -69,7 +69,7 @@ The bugs that are open are in [the README](../README.md#known-issues), each with
 
 - Behind stock sentries [the signing guard is weaker](signed-roll-call.md#limits), and a stall may need an operator.
 - Proposer priorities are under no hash, so RPC servers that all tell the same lie [can mislead a joining node](bug-J18-false-proposer-priorities.md) about them, until enough headers have refuted it.
-- A node whose clock is behind the chain's [cannot always see that its blocks come late](bug-V11-slow-clock-and-delay.md), by up to as much.
+- A node whose clock is behind the chain's [cannot see that its peers' blocks come late](bug-V11-slow-clock-and-delay.md), by up to as much, unless a peer or a server knows better.
 
 **Wallets and anonymous peers.**
 

@@ -20,7 +20,7 @@ A new validator's own node still committed L at once. Now it holds like any othe
 | After a start the guard stays in doubt while the node holds, so a remote signer could grant no key for the receipt | Receipts are signed under the warrant, which is on disk. If there is none, one is asked for in spite of the doubt | The first test, with remote signers |
 | For the same reason a validator that has just started cannot sign that prevote: it may have signed another in an earlier life | It commits L, but only if the guard could have no roll call either, because a stock peer that it or its sentry chose is at L+1 | `TestANewSetThatStartsAtTheLastBlockVotesThoughAStockNodeJoinsItsSentries` |
 
-In that last case L is on the stock node too, which has told its own clients, and which nothing of ours can make wait. Without the stock node, a validator that has just started holds like the rest.
+The first three tests are new, and each failed without its part. In that last case L is on the stock node too, which has told its own clients, and which nothing of ours can make wait. Without the stock node, a validator that has just started holds like the rest.
 
 **What failed on the way.** The last test stalled for good. A sentry tells of its stock peer only those who ask, and a key outside the set stopped asking after 5 s. One of the next set now goes on.
 

@@ -4,7 +4,7 @@
 That came with [V3](bug-V3-cut-off-together.md)'s fix. The other way round, a node set to 30 s on a chain of 1 s blocks would answer for 33 s once it was cut off.
 
 **The fix.** The next block is due after the time that the second quickest of the last 16 took, by the times of their commits. Until the node has seen so many, its own setting caps that.
-So a stall, or some absent proposers, lengthen nothing, and one quick block shortens nothing.
+It does so always if the node is set to make no empty blocks, since idling is no pace (`TestTheIdlingOfAChainIsNotItsPace`). So a stall, or some absent proposers, lengthen nothing, and one quick block shortens nothing.
 
 To have validators call sooner would also have stopped the refusals. It was not done, since every chain with slow blocks would then carry each validator's call each second.
 

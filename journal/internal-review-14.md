@@ -188,3 +188,17 @@ The turn is now worked out backwards from the state, over all that the block ran
 A start also took a block that it could not read for an empty one, which [now strikes out the log](bug-F8-stale-log.md).
 
 **Held.** A tombstone followed by the same transaction; a rewrite of the log beside a block; `Vet` at the block's time; the count of heavy entries as lanes are cut.
+
+## What a node answers, a second time
+
+**Attacked.** The mends of [V10](bug-V10-steady-delay.md) and [V12](bug-V12-the-nodes-own-pause.md), by reading and with the clock's tests.
+
+**Broke, and was mended.** Each has a test that fails without its mend.
+
+- The last server to answer had the say on the time, so one with a slow clock excused a steady delay beside an honest one. The latest time that any tells now counts (`TestOneServersTimeNeitherExcusesADelayNorSilencesANodeBesideAnHonestOne`).
+- A node with a slow clock and no server put a link that had become slow down to its clock, since on such a link its peers' reports still seem fresh. It now needs [a prompt echo](bug-V11-slow-clock-and-delay.md).
+- On a chain that makes no empty blocks, sixteen idle spells were taken for its pace, so a node that was cut off answered for a whole spell.
+
+**Held.** A slow answer from a server can only make a node excuse less. One quick block, a stall and a jump of the validators' clocks each leave the pace as it was.
+
+**A cost that was not recorded,** by reading. Nodes that name only each other as servers, and all sleep through a setting back of the validators' clocks, keep telling each other the old lead. They refuse until they are restarted.

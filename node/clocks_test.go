@@ -5,6 +5,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -61,4 +62,26 @@ func TestANodeBlamesItsClockOnlyIfAServerTellsAnEarlierTime(t *testing.T) {
 	tx := payment(t, 1)
 	third.submit(tx)
 	first.awaitSaved(tx)
+}
+
+// To the node, it is as if its clock were a minute slow, and its blocks a minute late.
+func TestANodeWhoseBlocksSeemRecentStillHeedsItsServersTime(t *testing.T) {
+	nodes := newNetwork(t, 1, 1)
+	validator, follower := nodes[0], nodes[1]
+	var ahead atomic.Int64
+	forward := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: validator.rpc})
+	forward.ModifyResponse = func(answer *http.Response) error {
+		answer.Header.Set(admit.TimeHeader, time.Now().Add(time.Duration(ahead.Load())).Format(time.RFC3339Nano))
+		return nil
+	}
+	server := httptest.NewServer(forward)
+	defer server.Close()
+	follower.config.StateSync.RPCServers = []string{server.URL, server.URL}
+	start(nodes...)
+	follower.await("answer", follower.answersAsLatest)
+	ahead.Store(int64(time.Minute))
+	follower.awaitLog("those of its rpc_servers")
+	follower.await("refuse", func() bool { return !follower.answersAsLatest() })
+	ahead.Store(0)
+	follower.await("answer again", follower.answersAsLatest)
 }

@@ -50,7 +50,7 @@ func (f *follower) keepUp(ctx context.Context) {
 			}
 		case catchup.CarryOn:
 			if view.SteadilyLate > 0 {
-				obstacle = fmt.Errorf("every block seems %s old when it comes: check this machine's clock, and the links to its peers", view.SteadilyLate.Round(time.Second))
+				obstacle = fmt.Errorf("every block seems %s old when it comes: check this machine's clock, those of its rpc_servers, and the links to its peers", view.SteadilyLate.Round(time.Second))
 			}
 		}
 		if obstacle != nil && time.Since(complained) > complainInterval {

@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
-
 	"example.org/changeover/internal/admit"
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/dial"
@@ -31,7 +29,9 @@ func (f *follower) watchPeers(ctx context.Context) {
 	defer helpers.Wait()
 	helpers.Go(func() { f.peers.Run(ctx, f.view) })
 	helpers.Go(func() { f.peers.Feed(ctx, f.view, f.held.Receive) })
-	helpers.Go(func() { f.askServersForProof(ctx) })
+	for _, address := range slices.Compact(slices.Sorted(slices.Values(f.comet.StateSync.RPCServers))) {
+		helpers.Go(func() { f.askServer(ctx, address) })
+	}
 	go f.dropSilentPeers(ctx)
 	go dial.Keep(ctx, f.cmt.Switch(), f.introducer)
 	// Block sync looks once a second whether it has caught up. If it always looked
@@ -41,24 +41,26 @@ func (f *follower) watchPeers(ctx context.Context) {
 	}
 }
 
-// askServersForProof is for a node whose peers are cut off with it, or have pruned every commit that it could check, as after
+// askServer is for a node whose peers are cut off or delayed with it, or have pruned every commit that it could check, as after
 // a handoff. The servers in config.toml are believed no more than peers are, but they may have an archive.
-// They also tell the time, which a node needs if it is its own clock that makes every block seem old.
-func (f *follower) askServersForProof(ctx context.Context) {
-	var servers []*rpchttp.HTTP
-	for _, address := range slices.Compact(slices.Clone(f.comet.StateSync.RPCServers)) {
-		if server, err := admit.DialDated(address, f.clock.Compare); err == nil {
-			servers = append(servers, server)
-		}
+// They also tell the time, which a node needs if its own clock makes every block seem old, or an old one recent.
+func (f *follower) askServer(ctx context.Context, address string) {
+	server, err := admit.DialDated(address, f.clock.Expect(address))
+	if err != nil {
+		return
 	}
-	for turn := 0; len(servers) > 0 && wait.Sleep(ctx, pollInterval); turn++ {
-		if view := f.view(); view.WantsProof() {
-			height := max(view.Height+1, f.genesis.InitialHeight) + 1
-			asking, cancel := context.WithTimeout(ctx, rpcTimeout)
-			if answer, err := servers[turn%len(servers)].Commit(asking, &height); err == nil {
-				f.peers.Consider(answer.Commit)
-			}
-			cancel()
+	proves := func(height *int64) bool {
+		asking, cancel := context.WithTimeout(ctx, rpcTimeout)
+		defer cancel()
+		answer, err := server.Commit(asking, height)
+		return err == nil && f.peers.Consider(answer.Commit)
+	}
+	for turn := 0; wait.Sleep(ctx, pollInterval); turn++ {
+		switch view := f.view(); {
+		case view.WantsProof():
+			proves(new(max(view.Height+1, f.genesis.InitialHeight) + 1))
+		case turn%2 == 0 && !view.BlockSyncing && proves(new(view.Height+1)): // which a server seldom has, so that it costs little
+			proves(nil)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	sm "github.com/cometbft/cometbft/state"
+	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/internal/nodestatus"
 	"example.org/changeover/node/internal/catchup"
@@ -55,12 +56,23 @@ func (f *follower) view() catchup.View {
 		Height:        last.Height,
 		Reached:       f.reached,
 		BlockInterval: f.comet.Consensus.TimeoutCommit,
+		Idles:         f.comet.Consensus.WaitForTxs(),
 		BlockSyncing:  f.cmt.ConsensusReactor().WaitSync(),
 		Executing:     f.cmt.BlockStore().Height() > last.Height,
 	}
 	view = f.clock.Complete(f.peers.Complete(view), func() (catchup.Arrival, bool) { return f.arrivalOf(last) })
 	view.Undecided = f.guard.Undecided(max(last.Height+1, f.genesis.InitialHeight), catchup.BlockSlack, view.Lead)
+	if view.Undecided && view.Echoed.IsZero() { // a slow clock would hide that the calls came by a slow link
+		state, err := f.env.StateStore.Load()
+		view.Undecided = err == nil && !state.IsEmpty() && f.isNeededBy(state.Validators)
+	}
 	return view
+}
+
+// isNeededBy reports whether a set has no quorum without this node's key.
+func (f *follower) isNeededBy(set *cmttypes.ValidatorSet) bool {
+	_, self := set.GetByAddress(f.env.PubKey.Address())
+	return self != nil && 3*self.VotingPower >= set.TotalVotingPower()
 }
 
 // arrivalOf dates a block by its own commit, as the next block will be. Its own time is that of its parent's.
@@ -78,5 +90,5 @@ func (f *follower) arrivalOf(block seam.Block) (catchup.Arrival, bool) {
 		signers = state.Validators
 	}
 	decided, err := sm.MedianTime(commit, signers)
-	return catchup.Arrival{Proposed: block.Time, Decided: decided, Committed: block.Committed}, err == nil
+	return catchup.Arrival{Proposed: block.Time, Decided: decided, Committed: block.Committed, Needed: f.isNeededBy(signers)}, err == nil
 }

@@ -37,7 +37,7 @@ func Dial(address string) (*rpchttp.HTTP, error) {
 const TimeHeader = "Validators-Time"
 
 // DialDated is [Dial] for a caller that is also to hear the time at which the server says that it gave each answer.
-func DialDated(address string, hear func(asked, told time.Time)) (*rpchttp.HTTP, error) {
+func DialDated(address string, hear func(asked, answered, told time.Time)) (*rpchttp.HTTP, error) {
 	address, client, err := httpClient(address)
 	if err != nil {
 		return nil, err
@@ -48,7 +48,7 @@ func DialDated(address string, hear func(asked, told time.Time)) (*rpchttp.HTTP,
 
 type dated struct {
 	inner http.RoundTripper
-	hear  func(asked, told time.Time)
+	hear  func(asked, answered, told time.Time)
 }
 
 func (d dated) RoundTrip(request *http.Request) (*http.Response, error) {
@@ -58,9 +58,9 @@ func (d dated) RoundTrip(request *http.Request) (*http.Response, error) {
 		return nil, err
 	}
 	if told, err := time.Parse(time.RFC3339Nano, response.Header.Get(TimeHeader)); err == nil {
-		d.hear(asked, told)
+		d.hear(asked, time.Now(), told)
 	} else if told, err := http.ParseTime(response.Header.Get("Date")); err == nil {
-		d.hear(asked, told)
+		d.hear(asked, time.Now(), told)
 	}
 	return response, nil
 }

@@ -24,13 +24,20 @@ type Arrival struct {
 	Proposed, Decided time.Time
 	// Committed is when the node had executed it.
 	Committed time.Time
+	// Needed is set if the node's own key has a third of the power. The chain then cannot get ahead of it.
+	Needed bool
 }
+
+// timeless is true if the validators' clocks have gone back. The chain's time never does, so it then stands still, and tells nothing.
+func (a Arrival) timeless() bool { return a.Decided.Sub(a.Proposed) < leastTick }
 
 // Clock tells when a node's last block was decided, though the node's own clock be wrong.
 //
 // A block that has only just come may be old, as when a cut heals. Its time does not show that unless the node knows what
 // the validators' clocks say. No block comes before it is decided, so the one that came soonest shows how far those are ahead.
 // No block shows that they are behind, since a delay that never varies looks the same. That takes a server's word on the time.
+// Nor does a block show the whole lead if it came by a slow link, or from a peer that is itself behind. So the clock is set only
+// beside a prompt echo (echo.go), and gives way to servers that all tell a later time.
 // The zero value is ready, and safe for concurrent use.
 type Clock struct {
 	mu     sync.Mutex
@@ -42,19 +49,26 @@ type Clock struct {
 	gaps   []time.Duration // from each of the last blocks to the next
 	pace   time.Duration
 
-	compared    time.Time     // when a server last told the time
-	serverAhead time.Duration // how far that was ahead of the node's
+	servers     serverTimes
 	unexplained time.Duration
 
 	spanBegan             time.Time
 	soonest, soonestPrior time.Duration // the least that a block was late by, in this span and the one before; 0 if none
 }
 
-// Compare takes the time that one of the operator's servers gave in answer to a question.
-func (c *Clock) Compare(asked, told time.Time) {
+// Expect names one of the operator's servers, and returns what is to hear the time that it tells in each answer.
+func (c *Clock) Expect(server string) (hear func(asked, answered, told time.Time)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.compared, c.serverAhead = asked, told.Sub(asked)
+	if c.servers == nil {
+		c.servers = serverTimes{}
+	}
+	c.servers[server] = serverTime{}
+	return func(asked, answered, told time.Time) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.servers[server] = serverTime{answered, told.Sub(answered), told.Sub(asked)}
+	}
 }
 
 // Now is the time by the validators' clocks, as far as the node knows.
@@ -75,22 +89,30 @@ func (c *Clock) Complete(v View, arrival func() (Arrival, bool)) View {
 		}
 	}
 	v.Lead, v.ClockUnset, v.SteadilyLate, v.Pace = c.lead, !c.set, c.unexplained, c.pace
+	// The servers' word is not kept, nor told to others, so it lasts only as long as they repeat it.
+	var hidden time.Duration
+	if ahead, told := c.servers.agreed(v.Now); told && ahead >= c.lead+oddlyLate {
+		hidden = ahead - c.lead
+		v.Lead, v.SteadilyLate = ahead, v.SteadilyLate+hidden
+	}
+	doubtful := !c.set || c.last.timeless() || c.lateness(c.last) >= oddlyLate
+	v.WantsEcho = v.Echoed.IsZero() || doubtful && !v.BlockSyncing && v.Echoed.Before(c.last.Committed)
 	if c.height > 0 {
 		// The steady clock stands still while a machine is suspended, and the other can be set back.
-		age := max(v.Now.Sub(c.last.Committed), v.Now.Round(0).Sub(c.last.Committed.Round(0))) + c.lateness(c.last)
+		age := max(v.Now.Sub(c.last.Committed), v.Now.Round(0).Sub(c.last.Committed.Round(0))) + c.lateness(c.last) + hidden
 		v.BlockTime = v.Now.Add(-age)
 	}
 	return v
 }
 
 // noteGap takes the pace from the chain, since a node's own setting need not be the validators', and a handoff may change theirs.
-func (c *Clock) noteGap(gap, configured time.Duration) {
+func (c *Clock) noteGap(gap time.Duration, v View) {
 	if c.gaps = append(c.gaps[max(0, len(c.gaps)+1-pacedBy):], gap); len(c.gaps) < 2 {
 		return
 	}
 	c.pace = slices.Sorted(slices.Values(c.gaps))[1] // one may be short by chance, as a chain's first is
-	if len(c.gaps) < pacedBy {
-		c.pace = min(c.pace, configured)
+	if len(c.gaps) < pacedBy || v.Idles {
+		c.pace = min(c.pace, v.BlockInterval)
 	}
 }
 
@@ -100,24 +122,22 @@ func (c *Clock) lateness(block Arrival) time.Duration {
 
 func (c *Clock) note(v View, block Arrival) {
 	waited, followed := block.Committed.Sub(c.last.Committed), c.height > 0 && !c.synced && !v.BlockSyncing
+	near := block.Needed || v.Echoed.After(c.last.Committed.Add(-BlockSlack))
 	// Old blocks come in a rush, and new ones no faster than they are made.
-	c.set = c.set || followed && waited >= block.Decided.Sub(c.last.Decided)/2
+	c.set = c.set || near && followed && waited >= block.Decided.Sub(c.last.Decided)/2
 	pace := cmp.Or(c.pace, v.BlockInterval)
 	steady := followed && waited < pace+quietAfter && v.Proven <= v.Height+1 && v.levelWithPeers()
-	// The chain's time never goes back. If the validators' clocks do, it stands still, and tells nothing.
-	gap := block.Decided.Sub(block.Proposed)
-	timeless := gap < leastTick
-	if !timeless {
-		c.noteGap(gap, v.BlockInterval)
+	if !block.timeless() {
+		c.noteGap(block.Decided.Sub(block.Proposed), v)
 	}
 	switch late := c.lateness(block); {
-	case late < 0, timeless && steady && waited >= pace/2:
+	case late < 0, block.timeless() && near && steady && waited >= pace/2:
 		c.lead -= late
 		c.spanBegan = time.Time{}
 	case late < oddlyLate || !steady:
 		c.spanBegan = time.Time{}
 	default:
-		c.noteLate(block.Committed, late)
+		c.noteLate(block.Committed, late, near)
 	}
 	if c.lateness(block) < oddlyLate {
 		c.unexplained = 0
@@ -126,26 +146,25 @@ func (c *Clock) note(v View, block Arrival) {
 }
 
 // excuse puts lateness down to the clocks, and returns the rest. It never takes the validators' time to be
-// earlier than a server has told in this span or, if none has, than the node's own.
+// earlier than any server has told in this span or, if none has, than the node's own.
 func (c *Clock) excuse(late time.Duration) time.Duration {
-	var least time.Duration
-	if c.compared.After(c.spanBegan) {
-		least = c.serverAhead
-	}
+	least, _ := c.servers.latest(c.spanBegan)
 	excused := max(0, min(late, c.lead-least))
 	c.lead -= excused
 	return late - excused
 }
 
-// noteLate blames no clock while each block is later than the last, as it is for a node that gets them too slowly.
-func (c *Clock) noteLate(now time.Time, late time.Duration) {
+// noteLate blames no clock while each block is later than the last, as it is for a node that gets them too slowly, nor while every link is slow.
+func (c *Clock) noteLate(now time.Time, late time.Duration, near bool) {
 	switch {
 	case c.spanBegan.IsZero():
 		c.spanBegan, c.soonest, c.soonestPrior = now, late, 0
 	case now.Sub(c.spanBegan) < stepSpan:
 		c.soonest = min(c.soonest, late)
 	case (c.soonest - c.soonestPrior).Abs() < inStep:
-		c.unexplained = c.excuse(min(c.soonest, late))
+		if c.unexplained = min(c.soonest, late); near {
+			c.unexplained = c.excuse(c.unexplained)
+		}
 		c.spanBegan = time.Time{}
 	default:
 		c.spanBegan, c.soonest, c.soonestPrior = now, late, c.soonest

@@ -16,6 +16,9 @@ type follower struct {
 	view          View
 	skew          time.Duration
 	serverless    bool          // or else a server tells it the validators' time
+	lie           time.Duration // if set, another server's time is wrong by so much
+	far           bool          // no peer answers promptly
+	idles         bool
 	pause, set    time.Duration // between blocks, on the chain and by the node's setting; a second if zero
 	height        int64
 	made, decided time.Time // the last block, by the node's clock and by the validators'
@@ -32,10 +35,16 @@ func (f *follower) gets(late time.Duration) bool {
 		block.Decided = block.Proposed.Add(time.Millisecond)
 	}
 	f.decided = block.Decided
-	v := View{Now: block.Committed, Height: f.height, BlockInterval: cmp.Or(f.set, time.Second)}
+	v := View{Now: block.Committed, Height: f.height, BlockInterval: cmp.Or(f.set, time.Second), Idles: f.idles}
 	v.Peers = []Report{{Height: f.height, Listed: true, Asked: v.Now}}
 	if !f.serverless {
-		f.Compare(v.Now, v.Now.Add(f.skew))
+		f.Expect("true")(v.Now, v.Now, v.Now.Add(f.skew))
+	}
+	if f.lie != 0 {
+		f.Expect("false")(v.Now, v.Now, v.Now.Add(f.skew+f.lie))
+	}
+	if !f.far {
+		v.Echoed = v.Now
 	}
 	f.view = f.Complete(v, func() (Arrival, bool) { return block, true })
 	return new(Tracker).CaughtUp(f.view)
@@ -142,11 +151,59 @@ func TestSomeSlowBlocksDoNotMakeTheNextLookRecentForLonger(t *testing.T) {
 
 // A clock that is slow by just as much hides the delay altogether.
 func TestASteadyDelayIsSeenThroughASlowClock(t *testing.T) {
-	if knownbug.Open(t, "V11") {
-		return
-	}
 	f := follower{skew: 10 * time.Second}
 	for range 60 {
 		require.False(t, f.gets(10*time.Second))
 	}
+}
+
+func TestASlowLinkIsSeenThroughASlowClockWithNoServer(t *testing.T) {
+	f := follower{skew: 10 * time.Second, serverless: true, far: true}
+	for range 60 {
+		require.False(t, f.gets(10*time.Second))
+	}
+	require.True(t, f.view.WantsEcho)
+	f.far = false
+	require.True(t, f.follows(2))
+	require.False(t, f.view.WantsEcho)
+
+	f.far = true
+	for range 60 {
+		require.False(t, f.gets(10*time.Second), "the link is slow again")
+	}
+}
+
+// A peer that answers promptly is as far behind, and the node's one server cannot be reached.
+func TestAPeersSteadyDelayIsSeenThroughASlowClockWithNoServer(t *testing.T) {
+	if knownbug.Open(t, "V11") {
+		return
+	}
+	f := follower{skew: 10 * time.Second, serverless: true}
+	for range 60 {
+		require.False(t, f.gets(10*time.Second))
+	}
+}
+
+func TestOneServersTimeNeitherExcusesADelayNorSilencesANodeBesideAnHonestOne(t *testing.T) {
+	for _, lie := range []time.Duration{-time.Hour, time.Hour} {
+		f := follower{lie: lie}
+		require.True(t, f.follows(20), lie)
+		for range 60 {
+			require.False(t, f.gets(10*time.Second), lie)
+		}
+	}
+}
+
+func TestANodeAnswersAgainOnceItsOnlyServerStopsTellingALateTime(t *testing.T) {
+	f := follower{serverless: true, lie: time.Hour}
+	require.False(t, f.follows(20))
+	require.True(t, new(Tracker).Following(f.view))
+	f.lie = 0
+	require.True(t, f.follows(20))
+}
+
+func TestTheIdlingOfAChainIsNotItsPace(t *testing.T) {
+	f := follower{pause: time.Minute, idles: true}
+	require.True(t, f.follows(20))
+	require.False(t, f.answersAfter(5*time.Second))
 }

@@ -21,6 +21,8 @@ const (
 	probeInterval = 500 * time.Millisecond
 	untriedAtOnce = 2
 	probeLife     = 30 * time.Second
+	// spotCheckInterval is the same for all peers together, while the node's last block seems recent.
+	spotCheckInterval = 2 * time.Second
 	// askAhead is how long before a block is overdue the asking begins, so that the proof is there by then.
 	askAhead = time.Second
 
@@ -42,6 +44,12 @@ func provenBy(state sm.State, commit *cmttypes.Commit) (int64, error) {
 	}
 }
 
+// A lack is a block that was proven before the node had it.
+type lack struct {
+	height int64
+	since  time.Time
+}
+
 // Consider takes a commit from anywhere, and reports whether it proved anything.
 func (r *Reactor) Consider(commit *cmttypes.Commit) bool {
 	state, err := r.states.Load()
@@ -56,6 +64,7 @@ func (r *Reactor) Consider(commit *cmttypes.Commit) bool {
 	defer r.mu.Unlock()
 	if height > r.proven {
 		r.proven, r.proof = height, commit
+		r.lacking = append(r.lacking, lack{height, time.Now()})
 	}
 	if height > max(state.LastBlockHeight+1, state.InitialHeight) {
 		r.askingSince = time.Now()
@@ -77,7 +86,7 @@ func (r *Reactor) reconsider() {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		if r.proof == proof {
-			r.proven, r.proof = 0, nil
+			r.proven, r.proof, r.lacking = 0, nil, nil
 		}
 	}
 }
@@ -96,7 +105,7 @@ func (v View) WantsProof() bool {
 	return !v.behind() && (stopped || v.mayBeBehind() && slices.ContainsFunc(v.fresh(), v.isAhead))
 }
 
-// mayBeBehind is false of a node whose last block shows by its time that it is at the tip. Such a node asks for nothing.
+// mayBeBehind is false of a node whose last block shows by its time that it is at the tip, unless its clock is slow.
 func (v View) mayBeBehind() bool {
 	return v.BlockSyncing || v.awaitsProof() || v.blockAge() > -askAhead
 }
@@ -131,6 +140,7 @@ func (r *Reactor) worthProbing(v View, peer *peerState) bool {
 // askForProof goes round the peers that are ahead. One that never answers is in nobody's way, since none is waited for.
 func (r *Reactor) askForProof(v View) {
 	if !v.mayBeBehind() {
+		r.spotCheck(v)
 		return
 	}
 	var queue []p2p.Peer
@@ -160,6 +170,33 @@ func (r *Reactor) askForProof(v View) {
 			state.send(v, peer)
 		}
 	}
+}
+
+// spotCheck asks the peer whose turn it is, of those that claim to be ahead, since a slow clock makes an old block seem recent.
+// It asks for the peer's latest, though the node be proven behind already: each proof holds it back only until it has that block.
+func (r *Reactor) spotCheck(v View) {
+	if v.Now.Sub(r.lastSpotCheck) < spotCheckInterval {
+		return
+	}
+	var next p2p.Peer
+	for peer, state := range r.peers {
+		free := state.open == 0 || v.Now.Sub(state.sent) >= probeLife
+		if free && v.isAhead(state.report) && (next == nil || state.checkedBefore(r.peers[next])) {
+			next = peer
+		}
+	}
+	if next != nil {
+		r.lastSpotCheck = v.Now
+		r.peers[next].send(v, next)
+	}
+}
+
+// checkedBefore lets no number of strangers keep a listed peer waiting.
+func (p *peerState) checkedBefore(other *peerState) bool {
+	if p.report.Listed != other.report.Listed {
+		return p.report.Listed
+	}
+	return p.sent.Before(other.sent)
 }
 
 // rank puts first the listed peers that have not been asked yet. The rest take turns.

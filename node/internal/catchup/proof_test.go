@@ -104,3 +104,35 @@ func TestStrangersWhoHaveOnceDeliveredDoNotKeepAListedPeerFromBeingAsked(t *test
 	}
 	require.NotZero(t, listed.open, "the node has now taken itself to be at the tip")
 }
+
+func TestAPeerThatIsAheadIsAskedForProofThoughTheLastBlockSeemsRecent(t *testing.T) {
+	r := NewReactor(nil, nil, nil, nil)
+	asked := map[bool][]int64{}
+	for _, listed := range []bool{false, false, true} {
+		peer := &askedPeer{mock.NewPeer(nil), func(height int64) { asked[listed] = append(asked[listed], height) }}
+		r.peers[peer] = &peerState{report: Report{Base: 1, Height: 110, Listed: listed, Asked: now}, probe: probe{reach: farthest}}
+	}
+	for v := later(at(0), 0); v.Now.Sub(now) < spotCheckInterval; v.Now = v.Now.Add(round) {
+		r.askForProof(v)
+	}
+	require.Equal(t, map[bool][]int64{true: {110}}, asked)
+}
+
+// As on a chain of slow blocks, where a node that lacks just one may have a very old state.
+func TestANodeRefusesOnceItHasLackedAProvenBlockForLongThoughItsOwnSeemsRecent(t *testing.T) {
+	set, states := newTestSet(), sm.NewStore(dbm.NewMemDB(), sm.StoreOptions{})
+	require.NoError(t, states.Save(sm.State{
+		ChainID: "test", InitialHeight: 1, LastBlockHeight: 100, LastValidators: set.ValidatorSet, Validators: set.ValidatorSet, NextValidators: set.ValidatorSet,
+	}))
+	r, tracker := NewReactor(nil, nil, states, nil), new(Tracker)
+	answers := func(height int64, after time.Duration) bool {
+		then := time.Now().Add(after)
+		return tracker.CaughtUp(r.Complete(View{Now: then, Height: height, BlockTime: then, BlockInterval: time.Minute}))
+	}
+	require.True(t, answers(100, 0))
+	before := time.Now()
+	require.True(t, r.Consider(set.commit(t, 101, 3)))
+	require.True(t, answers(100, -time.Since(before)))
+	require.False(t, answers(100, 2*BlockSlack))
+	require.True(t, answers(101, 2*BlockSlack))
+}

@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -39,11 +40,14 @@ type Reactor struct {
 	askingSince time.Time
 	proven      int64
 	proof       *cmttypes.Commit // of that height
+	lacking     []lack           // lowest first
+	echoes      echoes
 	sync        syncState
 	answers     answers
 	outlook     outlook
 	// These are of peers that had delivered before. Anyone can deliver once, so strangers take their turns apart.
 	lastListedProbe, lastStrangerProbe time.Time
+	lastSpotCheck                      time.Time
 }
 
 type peerState struct {
@@ -63,7 +67,7 @@ type peerState struct {
 // listed whether the operator has named a peer. Block sync makes no progress without [Reactor.Run].
 func NewReactor(inner *blocksync.Reactor, height func() int64, states sm.Store, listed func(p2p.ID) bool) *Reactor {
 	return &Reactor{
-		Reactor: inner, height: height, states: states, listed: listed,
+		Reactor: inner, height: height, states: states, listed: listed, echoes: echoes{began: time.Now()},
 		peers: map[p2p.Peer]*peerState{}, answers: answers{}, cameEarly: make(chan struct{}, 1), feeder: feeder{orders: map[int64]*order{}},
 	}
 }
@@ -83,6 +87,7 @@ func (r *Reactor) Run(ctx context.Context, view func() View) {
 			r.askingSince = v.Now
 		}
 		r.askForProof(v)
+		r.askForEchoes(v)
 		if v.BlockSyncing {
 			r.steerBlockSync(v)
 		} else {
@@ -131,6 +136,10 @@ func (r *Reactor) Receive(e p2p.Envelope) {
 		}
 		return
 	case *blocksyncproto.NoBlockResponse:
+		if message.Height >= echoBase {
+			r.noteEcho(message.Height)
+			return
+		}
 		if r.closeProbe(e.Src, message.Height) || r.supplies(e.Src) {
 			return
 		}
@@ -160,6 +169,10 @@ func (r *Reactor) Complete(v View) View {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	v.Proven, v.AskingSince, v.Peers = r.proven, r.askingSince, make([]Report, 0, len(r.peers))
+	v.Echoed = r.echoes.echoed
+	if r.lacking = slices.DeleteFunc(r.lacking, func(l lack) bool { return l.height <= v.Height }); len(r.lacking) > 0 {
+		v.LackingSince = r.lacking[0].since
+	}
 	for _, state := range r.peers {
 		if !state.report.Asked.IsZero() {
 			v.Peers = append(v.Peers, state.report)

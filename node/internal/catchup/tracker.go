@@ -52,7 +52,9 @@ type View struct {
 	Reached int64
 	// BlockInterval is the pause that validators make between blocks, if their setting is the node's.
 	BlockInterval time.Duration
-	BlockSyncing  bool
+	// Idles is set if, by the same setting, they wait for transactions. A block may then come soon after any number of slow ones.
+	Idles        bool
+	BlockSyncing bool
 	// Executing is set while the node has a block that it has not finished with.
 	Executing bool
 	// Undecided is set if validators have just said that the chain has no later block.
@@ -70,17 +72,28 @@ type View struct {
 	ClockUnset bool
 	// SteadilyLate is set if the blocks all come so late, by a delay or by a wrong clock, and the node cannot tell which.
 	SteadilyLate time.Duration
+	// WantsEcho is set while the clock needs to know that the node's links are not all slow.
+	WantsEcho bool
 
 	// The rest is what [Reactor.Complete] adds.
 	Peers []Report
 	// Proven is the highest block that signatures have shown the chain to have.
 	Proven int64
+	// LackingSince is when they first showed a block that the node still lacks, or zero.
+	LackingSince time.Time
+	// Echoed is when the node sent the last question that a peer answered promptly, or zero.
+	Echoed time.Time
 	// AskingSince is when the node got in touch with its peers or, if that is later, when it was last proven behind.
 	AskingSince time.Time
 }
 
 // behind allows for the one block that is always on its way to some node.
 func (v View) behind() bool { return v.Proven > v.Height+1 }
+
+// outdated needs no clock but the node's steady one.
+func (v View) outdated() bool {
+	return !v.LackingSince.IsZero() && v.Now.Sub(v.LackingSince) > BlockSlack
+}
 
 // awaitsProof reports whether a claim may yet turn out to be true.
 func (v View) awaitsProof() bool { return v.Now.Sub(v.AskingSince) < proofWait }
@@ -125,7 +138,7 @@ type Tracker struct {
 // CaughtUp reports whether the node may speak of the latest state. A stall and a cut look
 // the same from inside, so once the next block is overdue only the validators can say which it is.
 func (j *Tracker) CaughtUp(v View) bool {
-	verdict := j.Level(v) && (!v.Slow() && !v.ClockUnset || v.Undecided && v.Proven <= v.Height)
+	verdict := j.Level(v) && (!v.Slow() && !v.ClockUnset && !v.outdated() || v.Undecided && v.Proven <= v.Height)
 	if verdict {
 		j.arrived.Store(true)
 	}

@@ -1,0 +1,43 @@
+package catchup
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cometbft/cometbft/p2p"
+	"github.com/cometbft/cometbft/p2p/mock"
+	blocksyncproto "github.com/cometbft/cometbft/proto/tendermint/blocksync"
+	"github.com/stretchr/testify/require"
+)
+
+// answering is the way back from a peer.
+type answering struct {
+	*mock.Peer
+	answer func(p2p.Envelope)
+}
+
+func (p *answering) TrySend(e p2p.Envelope) bool {
+	e.Src = p
+	p.answer(e)
+	return true
+}
+
+func TestOnlyAPromptAnswerIsAnEchoAndAStockNodeGivesOne(t *testing.T) {
+	r, _ := emptyNode()
+	_, stock := emptyNode()
+	var asked []int64
+	r.peers[&askedPeer{mock.NewPeer(nil), func(height int64) { asked = append(asked, height) }}] = new(peerState)
+	r.askForEchoes(View{Now: time.Now()})
+	require.Empty(t, asked)
+	answer := func(height int64) time.Time {
+		stock.Receive(p2p.Envelope{Src: &answering{mock.NewPeer(nil), r.Receive}, Message: &blocksyncproto.BlockRequest{Height: height}})
+		return r.Complete(View{}).Echoed
+	}
+
+	r.askForEchoes(View{Now: time.Now(), WantsEcho: true})
+	r.echoes.began = r.echoes.began.Add(-2 * BlockSlack) // so much time passes
+	r.askForEchoes(View{Now: time.Now().Add(2 * BlockSlack), WantsEcho: true})
+	require.Zero(t, answer(asked[0]), "a late answer is not taken for that to a later question")
+	require.Zero(t, answer(asked[1]+int64(time.Hour)))
+	require.NotZero(t, answer(asked[1]))
+}
