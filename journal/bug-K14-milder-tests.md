@@ -24,6 +24,12 @@ To make the longer runs, add `--set load.before=90s --set load.after=150s`, and 
 **Still open: the wait at L.** The promises say that an old set with a quorum keeps 4.1, and L is its block. But it [holds L](the-last-block.md) until a third of the new set has it, and the audit excuses that wait.
 The excuse starts only once the swap is committed, and only while the new set has no quorum, so the chain would stall at L+1 anyway: what it adds is the wait of the payments in L.
 It was widened from "none of the new set" to "less than a third" with [K6](bug-K6-one-new-validator.md). That is the node's own threshold exactly, and adds no more than that one block.
-Without the hold, L was lost with the old set, and a limit on the hold brings that back. So promise 1 is put first. `TestAnOldSetWithAQuorumHasNoExcuseAtItsLastBlock` is expected to fail.
+`TestAnOldSetWithAQuorumHasNoExcuseAtItsLastBlock` is expected to fail, and no node can be made to earn the stricter audit:
+
+1. In that test every new validator is down for 75 s from L−1, which is after the last block that could have called the swap off. To keep 4.1 an old node must report L saved within 60 s, when no new validator has it.
+2. Old validators may go for good as they commit L. Until they do, a run in which they will is the same to every node as one in which they will not, so they report L saved in both.
+3. In the first, the new set comes back with L−1 and nobody has L's quorum. A saved payment is gone, against promise 1, though no new validator lost a byte. [A rehearsal showed just that](the-last-block.md).
+
+So one of the two must give, and the promises say that promise 1 overrides the bound. An empty L would not help: the same payments would wait as long, for L+1.
 
 **Cost.** None.
