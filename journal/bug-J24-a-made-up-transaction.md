@@ -9,7 +9,8 @@ It could also put the send in any true transaction that had succeeded, or among 
 Of any other send it keeps the packet alone, and asks its other peers for a place. `tx_search` shows that in [a stand-in](../docs/reference/archive.md#a-send-whose-place-is-not-proven), in which a peer chooses nothing.
 
 **What was not done.** An older header can be proven only by every header since. Peers have dropped those, and if they kept them, one packet that nobody clears would make every archive grow for ever.
-The stand-in's transaction is not empty, because CosmJS refuses that, by its source. No run of Hermes or CosmJS has met a stand-in.
+The stand-in's transaction is not empty, because CosmJS refuses that, by its source. CosmJS was not run on one.
+In one rehearsal on a build that placed no send at all, Hermes and our own relayer each woke late with a link to itself and were given stand-ins. All 146 packets arrived.
 
 **Tests.** `TestAPeerCannotShowASendInATransactionThatNoBlockHas` failed before. `TestAPeerCannotFileASendWhereNoRelayerFindsIt` asserted that a send is shown at the false place, and now that it is shown at none.
 `TestOnePeerThatPlacesASendIsEnough`, `TestALateRelayerFindsWhatABlockSent`. `TestEventsAndCommitmentsAreThoseOfIBC` and its twin for IBC v2 hold the reading of messages to ibc-go.
