@@ -40,7 +40,7 @@ The bugs that are open are in [the README](../README.md#known-issues), each with
 - Horcrux and hardware signers are untested, and so are [versions of Hermes after 1.11](installing-hermes.md), and a passage between two different providers.
 - A listing shows who holds a key, and [not who that is](published-keys.md#what-is-left). The doctor cannot tell whether any node serves the state, or whether a bonded validator that does not sign has a node.
 - An extension's files are synced only if `extension-folders` names their folder.
-- wasmvm runs what it has compiled [without checking it for damage](a-cosmwasm-chain.md#what-we-had-not-expected). Our example chain and the patch for wasmd guard against that, but only at a start. The example's fee market is our own: Skip's was not tested.
+- wasmvm runs what it has compiled [without checking it for damage](a-cosmwasm-chain.md#what-we-had-not-expected). The node guards against that, but only at a start. The example's fee market is our own: Skip's was not tested.
 
 **Speed and links.** [The figures](../docs/research/figures.md) has the runs.
 

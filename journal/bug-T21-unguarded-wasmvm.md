@@ -1,5 +1,14 @@
-# T21. A chain that has not copied the guard for wasmvm is as exposed as before
+# T21. A chain that had not copied the guard for wasmvm was as exposed as before
 
-**Open.** It is what is left of [T10](bug-T10-wasmvm-files.md). The library does not link wasmvm, so the guard is a file that each chain copies, and nothing checks that it has. Without it, a kill can leave half a compiled contract, whose next call then fails on that node alone, as on a stock node.
+**How it showed.** It was what was left of [T10](bug-T10-wasmvm-files.md). On such a chain, half a compiled module failed the contract's next call on that node alone.
 
-**Test.** `TestAHalfWrittenCompiledContractChangesNoResultOnAChainThatKeepsItsCache` is expected to fail.
+**Cause.** The guard was a file that each chain had to copy, and nothing checked that it had.
+
+**Fix.** Package `wasmfiles` goes by the VM's layout, and does not link it. Before the node builds the application, it deletes every compiled module, and puts back code whose writing was cut short,
+from a copy that it makes before the commit that names that code. The guard is gone from the patch for wasmd and from the example chain. A VM outside the home, with no link to it, is not found.
+
+**Tests.** `TestANodeMendsWhatAKillLeavesOfWasmvmsFiles`, on a node. With the real VM, `TestAHalfWrittenCompiledContractChangesNoResult` and `TestCodeSurvivesAKillWhileItIsUploadedAgain`. All three failed with the mending taken out.
+The second used to spoil the module after the application was built, to stand for a chain that does not delete its cache. The example is now such a chain, so the module is spoilt before the start, as a kill leaves it.
+The third takes the place of `TestUploadingCodeAgainLeavesItsDurableFileAlone`, which only a wrapper of the VM can pass.
+
+**Cost.** Code takes twice the room, and the first commit after the upgrade copies all of it. Each start hashes it, and each contract is compiled again at its first use. None of that was timed.

@@ -20,6 +20,7 @@ import (
 
 	"example.org/changeover/internal/multistore"
 	"example.org/changeover/internal/wait"
+	"example.org/changeover/internal/wasmfiles"
 	"example.org/changeover/node/internal/disk"
 	"example.org/changeover/node/internal/heartbeat"
 	"example.org/changeover/node/internal/seam"
@@ -43,6 +44,7 @@ type observedApp struct {
 	retain func(wanted int64) int64
 
 	extensionFiles *extension.Files // nil if the application has no snapshot extensions
+	code           *wasmfiles.Copier
 
 	committed   chan struct{} // holds a token if a block was committed since it was last read
 	bytesServed atomic.Int64
@@ -89,6 +91,9 @@ func (a *observedApp) Commit(ctx context.Context, req *abci.RequestCommit) (*abc
 		if _, err := a.extensionFiles.Sync(); err != nil {
 			return nil, err
 		}
+	}
+	if err := a.code.Copy(); err != nil {
+		return nil, err
 	}
 	res, err := a.Application.Commit(ctx, req)
 	if err != nil {

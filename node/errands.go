@@ -114,7 +114,10 @@ func (n *node) serveLack(nothing) (lack string, _ error) {
 func (n *node) buildAppThenLoad() (servertypes.Application, error) {
 	if n.config.Store == stockStore {
 		db := &struct{ dbm.DB }{dbm.NewMemDB()}
-		app := n.newApp(n.serverCtx.Logger, db, nil, n.serverCtx.Viper)
+		app, err := n.newAppOn(db)
+		if err != nil {
+			return nil, err
+		}
 		state, err := n.data.AppDB(server.GetAppDBBackend(n.serverCtx.Viper))
 		if err != nil {
 			return nil, err

@@ -1,8 +1,11 @@
 package node_test
 
 import (
+	"crypto/sha256"
 	"encoding/hex"
+	"fmt"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -208,4 +211,32 @@ func TestCatchingUpByChangesetsBringsWhatWasUploadedMeanwhile(t *testing.T) {
 	sleeper.requireContractsWork(validator, 4)
 	require.NotEmpty(t, sleeper.logLines("Fetched the snapshot extensions"))
 	require.Empty(t, sleeper.logLines("Fetching a checkpoint", "Fetching a snapshot"))
+}
+
+// The application does nothing about these files. They lie as wasmd's do, and as those of Gaia's light clients.
+func TestANodeMendsWhatAKillLeavesOfWasmvmsFiles(t *testing.T) {
+	validator, code := newNetwork(t, 1, 0)[0], []byte("a contract")
+	leave := func(within string, content []byte) (paths []string) {
+		for _, vm := range []string{"wasm/wasm", "data/08-light-client"} {
+			path := validator.path(vm, fmt.Sprintf(within, sha256.Sum256(code)))
+			require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
+			require.NoError(t, os.WriteFile(path, content, 0o600))
+			paths = append(paths, path)
+		}
+		return paths
+	}
+	leave("state/wasm/%x.wasm", code)
+	start(validator)
+	validator.awaitReady(2)
+	validator.kill()
+
+	stored, compiled := leave("state/wasm/%x.wasm", code[:4]), leave("cache/modules/v1/x86_64/%x.module", []byte("half"))
+	start(validator)
+	validator.awaitReady(3)
+	for i := range stored {
+		require.NoFileExists(t, compiled[i])
+		content, err := os.ReadFile(stored[i])
+		require.NoError(t, err)
+		require.Equal(t, code, content)
+	}
 }

@@ -20,6 +20,7 @@ import (
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 	"github.com/cosmos/cosmos-sdk/telemetry"
 
+	"example.org/changeover/internal/wasmfiles"
 	"example.org/changeover/node/internal/archive"
 	"example.org/changeover/node/internal/catchup"
 	"example.org/changeover/node/internal/dial"
@@ -77,6 +78,7 @@ func (f *follower) run(ctx context.Context, app servertypes.Application, started
 	if err := f.chooseParts(app, config); err != nil {
 		return err
 	}
+	f.app.code = wasmfiles.NewCopier(f.comet.RootDir)
 	if err := f.syncExtensions(); err != nil {
 		return err
 	}

@@ -18,6 +18,7 @@ import (
 
 	"example.org/changeover/internal/multistore"
 	"example.org/changeover/internal/tree"
+	"example.org/changeover/internal/wasmfiles"
 	"example.org/changeover/node/internal/disk"
 )
 
@@ -80,11 +81,22 @@ func (n *node) openApp() (servertypes.Application, error) {
 }
 
 func (n *node) buildApp(db dbm.DB) (servertypes.Application, error) {
-	app := n.newApp(n.serverCtx.Logger, db, nil, n.serverCtx.Viper)
+	app, err := n.newAppOn(db)
+	if err != nil {
+		return nil, err
+	}
 	if _, chunked := app.CommitMultiStore().(*multistore.Store); n.config.Store == chunkedStore && !chunked {
 		return nil, errors.Join(errors.New("node.Options.ChunkedStore is set, but the application does not pass store.Option to baseapp"), app.Close())
 	}
 	return app, nil
+}
+
+// newAppOn first mends the files of any wasmvm, which the last process or errand may have been writing when it ended.
+func (n *node) newAppOn(db dbm.DB) (servertypes.Application, error) {
+	if err := wasmfiles.Mend(n.comet.RootDir); err != nil {
+		return nil, fmt.Errorf("mend wasmvm's files: %w", err)
+	}
+	return n.newApp(n.serverCtx.Logger, db, nil, n.serverCtx.Viper), nil
 }
 
 // openChunked opens the chunked store, unless it is open, and offers it to peers.

@@ -31,4 +31,4 @@ go mod edit -require example.org/changeover@v0.0.0 -replace "example.org/changeo
 build after
 
 cp "$here/conformance_test.go.txt" cmd/wasmd/conformance_test.go
-go test -mod=mod -run "Conformance|CompiledContract" ./cmd/wasmd
+go test -mod=mod -run Conformance ./cmd/wasmd

@@ -3,8 +3,6 @@
 package wasmchain
 
 import (
-	"crypto/sha256"
-	"os"
 	"path/filepath"
 	"slices"
 
@@ -38,10 +36,7 @@ func add(app *larkspur.App, options servertypes.AppOptions) (larkspur.Additions,
 	if err != nil {
 		return larkspur.Additions{}, err
 	}
-	contracts, err := newWasmKeeper(app, config, cast.ToString(options.Get(flags.FlagHome)))
-	if err != nil {
-		return larkspur.Additions{}, err
-	}
+	contracts := newWasmKeeper(app, config, cast.ToString(options.Get(flags.FlagHome)))
 	fees := feemarket.NewKeeper(app.Store(feemarket.Name), app.BankKeeper)
 	app.SetAnteHandler(anteHandler(app, config, contracts, fees))
 	app.SetPostHandler(sdk.ChainPostDecorators(fees))
@@ -58,15 +53,11 @@ func add(app *larkspur.App, options servertypes.AppOptions) (larkspur.Additions,
 }
 
 // newWasmKeeper keeps contracts' code among the node's data, so that whatever befalls the one befalls the other.
-func newWasmKeeper(app *larkspur.App, config wasmtypes.NodeConfig, home string) (*wasmkeeper.Keeper, error) {
+func newWasmKeeper(app *larkspur.App, config wasmtypes.NodeConfig, home string) *wasmkeeper.Keeper {
 	data := filepath.Join(home, "data")
-	options := []wasmkeeper.Option{
-		wasmkeeper.WithWasmEngineDecorator(func(vm wasmtypes.WasmEngine) wasmtypes.WasmEngine { return storingOnce{vm} }),
-	}
+	var options []wasmkeeper.Option
 	if home == "" { // there will be nothing to run, and a VM that had started would lock a folder
 		options = append(options, wasmkeeper.WithWasmEngine(&wasmvm.VM{}))
-	} else if err := discardCompiledCode(data); err != nil {
-		return nil, err
 	}
 	// Larkspur routes no IBC port to contracts, so one that needs any is refused at its upload.
 	capabilities := slices.DeleteFunc(wasmkeeper.BuiltInCapabilities(), func(name string) bool { return name == "stargate" || name == "ibc2" })
@@ -74,25 +65,7 @@ func newWasmKeeper(app *larkspur.App, config wasmtypes.NodeConfig, home string) 
 	return new(wasmkeeper.NewKeeper(app.Codec, app.Store(wasmtypes.StoreKey), app.AccountKeeper, app.BankKeeper,
 		app.StakingKeeper, distrkeeper.NewQuerier(app.DistrKeeper), channels, channels, app.IBCKeeper.ChannelKeeperV2, app.TransferKeeper,
 		app.MsgServiceRouter(), app.GRPCQueryRouter(), data, config, wasmtypes.VMConfig{},
-		capabilities, app.GovKeeper.GetAuthority(), options...)), nil
-}
-
-// storingOnce keeps the VM from storing code that it has. It would empty the file and write it again, unsynced,
-// though a committed state names it. The checks and the gas are the same either way.
-type storingOnce struct{ wasmtypes.WasmEngine }
-
-func (vm storingOnce) StoreCode(code wasmvm.WasmCode, gasLimit uint64) (wasmvm.Checksum, uint64, error) {
-	checksum := sha256.Sum256(code)
-	if _, err := vm.GetCode(checksum[:]); err == nil {
-		return vm.SimulateStoreCode(code, gasLimit)
-	}
-	return vm.WasmEngine.StoreCode(code, gasLimit)
-}
-
-// discardCompiledCode has the VM compile each contract again when it is next used. The VM checks a contract's
-// code against its hash, but runs what it once compiled from that unchecked, however the disk has changed it.
-func discardCompiledCode(data string) error {
-	return os.RemoveAll(filepath.Join(data, "wasm", "cache"))
+		capabilities, app.GovKeeper.GetAuthority(), options...))
 }
 
 // anteHandler is Larkspur's, with x/wasm's decorators after the one that sets up the gas meter, and the market's after the fee is taken.

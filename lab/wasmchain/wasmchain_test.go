@@ -24,11 +24,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/ibcclient"
-	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/larkspur/daemon"
 	"example.org/changeover/internal/larkspur/larkspurtest"
 	"example.org/changeover/internal/larkspur/population"
+	"example.org/changeover/internal/wasmfiles"
 	"example.org/changeover/lab/rehearsal/counter"
 	"example.org/changeover/lab/wasmchain/feemarket"
 	"example.org/changeover/x/changeover/changeovertest"
@@ -85,9 +85,33 @@ func (c chain) propose(txs ...[]byte) *abci.RequestFinalizeBlock {
 func (c chain) commit(txs ...[]byte) *abci.ResponseFinalizeBlock {
 	results, err := c.FinalizeBlock(c.propose(txs...))
 	require.NoError(c.t, err)
+	require.NoError(c.t, wasmfiles.NewCopier(c.home).Copy()) // as a node does
 	_, err = c.Commit()
 	require.NoError(c.t, err)
 	return results
+}
+
+// Patterns for the VM's files.
+const (
+	compiledFile = "data/wasm/cache/modules/*/*/*.module"
+	codeFile     = "data/wasm/state/wasm/*.wasm"
+)
+
+// restart builds the application again as a node does, after one file has been spoilt. The chain itself does nothing about its VM's files.
+func (c chain) restart(pattern string, spoil func([]byte) []byte) chain {
+	home := c.t.TempDir() // since the first VM never lets go of its own
+	require.NoError(c.t, os.CopyFS(home, os.DirFS(c.home)))
+	paths, err := filepath.Glob(filepath.Join(home, pattern))
+	require.NoError(c.t, err)
+	require.Len(c.t, paths, 1)
+	content, err := os.ReadFile(paths[0])
+	require.NoError(c.t, err)
+	require.NoError(c.t, os.WriteFile(paths[0], spoil(content), 0o600))
+
+	require.NoError(c.t, wasmfiles.Mend(home))
+	app, err := Chain.New(log.NewNopLogger(), c.db, sims.AppOptionsMap{"home": home}, baseapp.SetChainID(larkspurtest.ChainID))
+	require.NoError(c.t, err)
+	return chain{app, c.t, home, c.db}
 }
 
 func (c chain) hasCode(edition string) bool {
@@ -174,21 +198,13 @@ func TestTheCounterCountsAndEachEditionIsOtherCode(t *testing.T) {
 func TestDamageToCompiledCodeDoesNotOutliveARestart(t *testing.T) {
 	before := newChain(t, false)
 	before.commit(signed(t, 0, ampleFee, counter.Upload(user, "first")))
-	home := t.TempDir() // since the first VM never lets go of its own
-	require.NoError(t, os.CopyFS(home, os.DirFS(before.home)))
-	modules, err := filepath.Glob(filepath.Join(home, "data/wasm/cache/modules/*/*/*.module"))
-	require.NoError(t, err)
-	require.Len(t, modules, 1)
-	compiled, err := os.ReadFile(modules[0])
-	require.NoError(t, err)
-	require.Contains(t, string(compiled), "ABCD")
-	require.NoError(t, os.WriteFile(modules[0], bytes.ReplaceAll(compiled, []byte("ABCD"), []byte("BBCD")), 0o600))
-
-	after, err := Chain.New(log.NewNopLogger(), before.db, sims.AppOptionsMap{"home": home}, baseapp.SetChainID(larkspurtest.ChainID))
-	require.NoError(t, err)
+	after := before.restart(compiledFile, func(compiled []byte) []byte {
+		require.Contains(t, string(compiled), "ABCD")
+		return bytes.ReplaceAll(compiled, []byte("ABCD"), []byte("BBCD"))
+	})
 	call := signed(t, 1, ampleFee, counter.Call(user, contract(1)))
 	var response sdk.TxMsgData
-	require.NoError(t, response.Unmarshal(chain{App: after, t: t}.commit(call).TxResults[0].Data))
+	require.NoError(t, response.Unmarshal(after.commit(call).TxResults[0].Data))
 	require.Contains(t, string(response.MsgResponses[0].Value), `"0000000001"`)
 }
 
@@ -215,23 +231,6 @@ func TestABlockThatWasExecutedAndNotChosenLeavesNoTrace(t *testing.T) {
 	}
 }
 
-// The VM would open the file with O_TRUNC. From then until the node's next commit, a committed state would name code that no disk is sure to have.
-func TestUploadingCodeAgainLeavesItsDurableFileAlone(t *testing.T) {
-	c := newChain(t, false)
-	c.commit(signed(t, 0, ampleFee, counter.Upload(user, "first")))
-	path := fmt.Sprintf("%s/data/wasm/state/wasm/%x.wasm", c.home, sha256.Sum256(counter.Code("first")))
-	require.NoError(t, os.Chtimes(path, founded, founded))
-	before, err := os.Stat(path)
-	require.NoError(t, err)
-
-	results, err := c.FinalizeBlock(c.propose(signed(t, 1, ampleFee, counter.Upload(user, "first"))))
-	require.NoError(t, err)
-	require.True(t, results.TxResults[0].IsOK(), results.TxResults[0].Log)
-	after, err := os.Stat(path)
-	require.NoError(t, err)
-	require.True(t, after.ModTime().Equal(before.ModTime()), "the file was written again, in place: %t", os.SameFile(before, after))
-}
-
 // Whether a node has the file already is no part of the state.
 func TestUploadingCodeComesToTheSameWhetherTheNodeHasItOrNot(t *testing.T) {
 	has, lacks := newChain(t, false), newChain(t, false)
@@ -242,40 +241,22 @@ func TestUploadingCodeComesToTheSameWhetherTheNodeHasItOrNot(t *testing.T) {
 }
 
 // The VM writes what it has compiled in place, and does not sync it. So no bad disk is needed: a kill or a loss of power leaves a part.
-func TestAHalfWrittenCompiledContractChangesNoResult(t *testing.T) { callHalfWritten(t, false) }
+func TestAHalfWrittenCompiledContractChangesNoResult(t *testing.T) { callHalfWritten(t, compiledFile) }
 
-// That is any chain that has not copied discardCompiledCode. The library does not link the VM, and does nothing about it.
-func TestAHalfWrittenCompiledContractChangesNoResultOnAChainThatKeepsItsCache(t *testing.T) {
-	if knownbug.Open(t, "T21") {
-		return
-	}
-	callHalfWritten(t, true)
-}
+// The VM empties the file and writes it again, unsynced, though a committed state names it.
+func TestCodeSurvivesAKillWhileItIsUploadedAgain(t *testing.T) { callHalfWritten(t, codeFile) }
 
-func callHalfWritten(t *testing.T, keepsCache bool) {
-	for name, halves := range map[string]int{"whole": 2, "empty": 0, "half": 1} {
+func callHalfWritten(t *testing.T, pattern string) {
+	for name, leave := range map[string]func([]byte) []byte{
+		"whole":  func(b []byte) []byte { return b },
+		"empty":  func([]byte) []byte { return nil },
+		"half":   func(b []byte) []byte { return b[:len(b)/2] },
+		"zeroed": func(b []byte) []byte { clear(b[:len(b)/2]); return b },
+	} {
 		t.Run(name, func(t *testing.T) {
 			c := newChain(t, false)
 			c.commit(signed(t, 0, ampleFee, counter.Upload(user, "first")))
-			home := t.TempDir() // since the first VM never lets go of its own
-			require.NoError(t, os.CopyFS(home, os.DirFS(c.home)))
-			modules, err := filepath.Glob(filepath.Join(home, "data/wasm/cache/modules/*/*/*.module"))
-			require.NoError(t, err)
-			require.Len(t, modules, 1)
-			compiled, err := os.ReadFile(modules[0])
-			require.NoError(t, err)
-			leavePart := func() {
-				require.NoError(t, os.MkdirAll(filepath.Dir(modules[0]), 0o700))
-				require.NoError(t, os.WriteFile(modules[0], compiled[:len(compiled)*halves/2], 0o600))
-			}
-
-			leavePart()
-			app, err := Chain.New(log.NewNopLogger(), c.db, sims.AppOptionsMap{"home": home}, baseapp.SetChainID(larkspurtest.ChainID))
-			require.NoError(t, err)
-			if keepsCache {
-				leavePart()
-			}
-			result := chain{App: app, t: t}.commit(signed(t, 1, ampleFee, counter.Call(user, contract(1)))).TxResults[0]
+			result := c.restart(pattern, leave).commit(signed(t, 1, ampleFee, counter.Call(user, contract(1)))).TxResults[0]
 			require.True(t, result.IsOK(), result.Log)
 		})
 	}
