@@ -3,7 +3,7 @@ package node
 import (
 	"errors"
 
-	"example.org/changeover/node/internal/disk"
+	"example.org/changeover/internal/durable"
 )
 
 // The kinds of store, for the tests that run whole nodes.
@@ -13,5 +13,5 @@ const ChunkedStore, StockStore = chunkedStore, stockStore
 
 // OnSync has the process call seen with each of an extension's files that it makes durable.
 func OnSync(seen func(path string) error) {
-	syncFile = func(path string) error { return errors.Join(disk.Sync(path), seen(path)) }
+	syncFile = func(path string) error { return errors.Join(durable.Sync(path), seen(path)) }
 }

@@ -11,6 +11,7 @@ import (
 	upgradetypes "cosmossdk.io/x/upgrade/types"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 
+	"example.org/changeover/internal/durable"
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/disk"
 	"example.org/changeover/node/internal/statesync/extension"
@@ -102,7 +103,7 @@ func (n *node) restoreExtensions(ctx context.Context, inventory extension.Invent
 }
 
 // syncFile is replaced by the test that loses power.
-var syncFile = disk.Sync
+var syncFile = durable.Sync
 
 // syncExtensions makes durable the files that the node has just fetched, or that a killed process left. Each commit then does so for its own.
 func (f *follower) syncExtensions() error {

@@ -363,3 +363,38 @@ func (s *site) requireAllThatWasSaved() {
 		require.Empty(s.t, slices.Sorted(maps.Values(missing)), "the heights of saved payments that are not in the blocks of %s", p.rpc)
 	}
 }
+
+// A file that is synced, but whose folder is not, may be gone after a loss of power, or be the one that it replaced.
+func TestWhatIsSyncedHasItsNameSyncedToo(t *testing.T) {
+	onBothStores(t, func(t *testing.T, store node.StoreKind) {
+		validator := newNetwork(t, 1, 0)[0]
+		validator.useStore(store)
+		disk, unsafe, hasSigned := newVolatileDisk(validator), map[string]bool{}, false
+		disk.dieBefore(func(name string, unsynced int64) bool {
+			var relied []string
+			switch base := filepath.Base(name); {
+			case base == "last_signatures.json": // each write of which is synced
+				relied, hasSigned = []string{name}, true
+			case unsynced == 0:
+			case base == "wal" && hasSigned: // a vote is sent once it is here
+				relied = []string{name, "data/priv_validator_state.json"}
+			case filepath.Ext(base) == ".log" && !strings.Contains(name, "snapshots"), filepath.Ext(base) == ".ldb":
+				relied = []string{name}
+			}
+			for _, name := range relied {
+				if !disk.nameIsSynced(name) {
+					unsafe[name] = true
+				}
+			}
+			return false
+		})
+		for _, height := range []int64{5, 10} { // at the second start, journals become tables
+			start(validator)
+			validator.awaitReady(height)
+			validator.stop()
+		}
+		disk.dieBefore(nil)
+		require.True(t, hasSigned)
+		require.Empty(t, unsafe)
+	})
+}

@@ -8,8 +8,8 @@ import (
 
 	storetypes "cosmossdk.io/store/types"
 	upgradetypes "cosmossdk.io/x/upgrade/types"
-	"github.com/cometbft/cometbft/libs/tempfile"
 
+	"example.org/changeover/internal/durable"
 	"example.org/changeover/internal/tree"
 )
 
@@ -58,7 +58,7 @@ func (a *observedApp) callForUpgrade(failure error) {
 	defer done.Close()
 	text, err := json.Marshal(lastUpgrade(done))
 	if err == nil {
-		err = tempfile.WriteFileAtomic(a.data.Path(upgradetypes.UpgradeInfoFilename), text, 0o600)
+		err = durable.WriteFile(a.data.Path(upgradetypes.UpgradeInfoFilename), text)
 	}
 	if err != nil {
 		a.log.Error("Cannot call for the upgrade that the state has had", "err", err)

@@ -32,11 +32,13 @@ const (
 // It needs no help from the node: the kernel holds each of the node's writes and syncs until the disk has seen it (seccomp_unotify(2)).
 //
 // It errs towards keeping. A sync counts once it has begun, and a creation, truncation, renaming or removal is durable at once.
+// But it can say whether a name has been synced: see [volatileDisk.nameIsSynced].
 type volatileDisk struct {
 	home string
 
 	mutex    sync.Mutex
 	unsynced map[uint64]*unsyncedFile               // by inode
+	names    map[string]uint64                      // by path, the inode that each had when its folder was last synced
 	fatal    func(name string, unsynced int64) bool // says whether the node dies before this write or sync
 	dead     bool
 }
@@ -93,7 +95,7 @@ func submitToWatch(home string) error {
 func newVolatileDisk(p *process) *volatileDisk {
 	home, err := filepath.EvalSymlinks(p.config.RootDir)
 	require.NoError(p.t, err)
-	d := &volatileDisk{home: home + "/", unsynced: map[uint64]*unsyncedFile{}}
+	d := &volatileDisk{home: home + "/", unsynced: map[uint64]*unsyncedFile{}, names: map[string]uint64{}}
 	listener, err := net.ListenUnix("unix", &net.UnixAddr{Name: diskAddress(p.config.RootDir)})
 	require.NoError(p.t, err)
 	var watches sync.WaitGroup
@@ -183,6 +185,9 @@ func (d *volatileDisk) note(call heldCall) (goAhead bool, err error) {
 	link := fmt.Sprintf("/proc/%d/fd/%d", call.thread, call.arguments[0])
 	path, _ := os.Readlink(link)
 	name, within := strings.CutPrefix(path, d.home)
+	if call.number == unix.SYS_FSYNC && strings.HasPrefix(path+"/", d.home) {
+		d.noteNames(path)
+	}
 	var stat unix.Stat_t
 	if !within || name == "log" || unix.Stat(link, &stat) != nil || stat.Mode&unix.S_IFMT != unix.S_IFREG {
 		return true, nil
@@ -217,6 +222,28 @@ func (d *volatileDisk) note(call heldCall) (goAhead bool, err error) {
 		return true, file.remember(int64(call.arguments[3]), int64(call.arguments[2]))
 	}
 	return true, nil
+}
+
+// noteNames does nothing unless the path is a folder's.
+func (d *volatileDisk) noteNames(folder string) {
+	entries, _ := os.ReadDir(folder)
+	for _, entry := range entries {
+		var stat unix.Stat_t
+		if path := filepath.Join(folder, entry.Name()); unix.Lstat(path, &stat) == nil {
+			d.names[path] = stat.Ino
+		}
+	}
+}
+
+// nameIsSynced says whether a loss of power would be sure to leave a file where it is. It is for the function given to dieBefore.
+func (d *volatileDisk) nameIsSynced(name string) bool {
+	for ; name != "."; name = filepath.Dir(name) {
+		var stat unix.Stat_t
+		if unix.Lstat(d.home+name, &stat) == nil && d.names[d.home+name] != stat.Ino {
+			return false
+		}
+	}
+	return true
 }
 
 func hasInode(file *os.File, inode uint64) bool {

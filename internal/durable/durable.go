@@ -28,12 +28,12 @@ func WriteFile(path string, content []byte) error {
 	return Sync(filepath.Dir(path))
 }
 
-// Overwrite opens a file that is written in place. The caller syncs what it writes.
+// Overwrite opens a file that is written in place, and whose every write is synced.
 func Overwrite(path string) (*os.File, error) {
-	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_SYNC, 0)
 	if errors.Is(err, fs.ErrNotExist) {
 		if err = WriteFile(path, nil); err == nil {
-			return os.OpenFile(path, os.O_WRONLY, 0)
+			return os.OpenFile(path, os.O_WRONLY|os.O_SYNC, 0)
 		}
 	}
 	return file, err

@@ -256,8 +256,13 @@ func callHalfWritten(t *testing.T, pattern string) {
 		t.Run(name, func(t *testing.T) {
 			c := newChain(t, false)
 			c.commit(signed(t, 0, ampleFee, counter.Upload(user, "first")))
-			result := c.restart(pattern, leave).commit(signed(t, 1, ampleFee, counter.Call(user, contract(1)))).TxResults[0]
+			c = c.restart(pattern, leave)
+			result := c.commit(signed(t, 1, ampleFee, counter.Call(user, contract(1)))).TxResults[0]
 			require.True(t, result.IsOK(), result.Log)
+			question, _ := (&wasmtypes.QueryCodeRequest{CodeId: 1}).Marshal()
+			answer, err := c.Query(t.Context(), &abci.RequestQuery{Path: "/cosmwasm.wasm.v1.Query/Code", Data: question})
+			require.NoError(t, err)
+			require.True(t, bytes.Contains(answer.Value, counter.Code("first")), answer.Log)
 		})
 	}
 }

@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cometbft/cometbft/libs/tempfile"
+	"example.org/changeover/internal/durable"
 )
 
 // spending is what one budget was charged within an hour.
@@ -116,7 +116,7 @@ func (b *spendingBook) save() {
 	}
 	text, err := json.MarshalIndent(b.budgets, "", "  ")
 	if err == nil {
-		err = tempfile.WriteFileAtomic(b.path, text, 0o600)
+		err = durable.WriteFile(b.path, text)
 	}
 	var risk Risk
 	if err != nil {

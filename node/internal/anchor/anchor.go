@@ -13,8 +13,9 @@ import (
 
 	cmtconfig "github.com/cometbft/cometbft/config"
 	cmtbytes "github.com/cometbft/cometbft/libs/bytes"
-	"github.com/cometbft/cometbft/libs/tempfile"
 	"github.com/cometbft/cometbft/light"
+
+	"example.org/changeover/internal/durable"
 )
 
 // Anchor is what the file holds.
@@ -51,7 +52,7 @@ func (f File) Save(height int64, hash []byte) error {
 	if err != nil {
 		return err
 	}
-	return tempfile.WriteFileAtomic(f.Path(), text, 0o600)
+	return durable.WriteFile(f.Path(), text)
 }
 
 // IsFresh reports whether the node has lately followed the chain, and so needs nobody else's word.

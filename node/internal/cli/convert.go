@@ -13,12 +13,12 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/cometbft/cometbft/libs/tempfile"
 	"github.com/cosmos/cosmos-sdk/server"
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 	"github.com/spf13/viper"
 
+	"example.org/changeover/internal/durable"
 	"example.org/changeover/internal/multistore"
 	"example.org/changeover/internal/tree"
 	"example.org/changeover/internal/volume"
@@ -125,7 +125,7 @@ func useChunkedStore(appToml string) error {
 	if err != nil {
 		return err
 	}
-	return tempfile.WriteFileAtomic(appToml, []byte(withChunkedStore(string(text))), 0o600)
+	return durable.WriteFile(appToml, []byte(withChunkedStore(string(text))))
 }
 
 func withChunkedStore(text string) string {

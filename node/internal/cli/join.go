@@ -19,7 +19,6 @@ import (
 
 	cmtconfig "github.com/cometbft/cometbft/config"
 	"github.com/cometbft/cometbft/crypto/tmhash"
-	"github.com/cometbft/cometbft/libs/tempfile"
 	"github.com/cometbft/cometbft/light"
 	"github.com/cometbft/cometbft/p2p"
 	"github.com/cosmos/cosmos-sdk/client"
@@ -29,6 +28,7 @@ import (
 	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
 	"github.com/spf13/cobra"
 
+	"example.org/changeover/internal/durable"
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/anchor"
 	"example.org/changeover/node/internal/disk"
@@ -156,7 +156,7 @@ func (j joinFlags) prepareHome(ctx context.Context, serverCtx *server.Context) e
 		if err != nil {
 			return err
 		}
-		return errors.Join(tempfile.WriteFileAtomic(path, text, 0o600), os.Remove(path+".new"))
+		return errors.Join(durable.WriteFile(path, text), os.Remove(path+".new"))
 	}
 	return nil
 }

@@ -11,6 +11,7 @@ import (
 	cometdb "github.com/cometbft/cometbft-db"
 	appdb "github.com/cosmos/cosmos-db"
 
+	"example.org/changeover/internal/durable"
 	"example.org/changeover/internal/tree"
 )
 
@@ -28,13 +29,13 @@ func (d *Data) setAside(entry string) error {
 // move makes the folder that it needs, and outlives a loss of power.
 func move(from, to string) error {
 	folder := filepath.Dir(to)
-	if err := os.MkdirAll(folder, 0o700); err != nil {
+	if err := durable.MkdirAll(folder); err != nil {
 		return err
 	}
 	if err := os.Rename(from, to); err != nil {
 		return err
 	}
-	return errors.Join(Sync(folder), Sync(filepath.Dir(folder)), Sync(filepath.Dir(from)))
+	return errors.Join(durable.Sync(folder), durable.Sync(filepath.Dir(from)))
 }
 
 // HasSetAside reports whether an entry has been set aside.
@@ -61,8 +62,7 @@ func (d *Data) Shelve(folder string, entries []string) error {
 		return ErrShelfTaken
 	}
 	for _, entry := range entries {
-		to := d.Path(History, folder, entry)
-		if err := errors.Join(move(d.Path(setAside, entry), to), Sync(filepath.Dir(d.Path(entry)))); err != nil {
+		if err := move(d.Path(setAside, entry), d.Path(History, folder, entry)); err != nil {
 			return err
 		}
 	}

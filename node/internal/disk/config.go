@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 
 	cmtconfig "github.com/cometbft/cometbft/config"
+
+	"example.org/changeover/internal/durable"
 )
 
 // SyncConfig makes a home's settings and keys outlive a loss of power. The SDK and CometBFT leave
@@ -14,10 +16,10 @@ func SyncConfig(home string) {
 	entries, _ := os.ReadDir(dir)
 	for _, entry := range entries {
 		if entry.Type().IsRegular() {
-			_ = Sync(filepath.Join(dir, entry.Name()))
+			_ = durable.Sync(filepath.Join(dir, entry.Name()))
 		}
 	}
 	for _, folder := range []string{dir, home, filepath.Dir(filepath.Clean(home))} {
-		_ = Sync(folder)
+		_ = durable.Sync(folder)
 	}
 }

@@ -22,7 +22,8 @@ import (
 	"syscall"
 
 	cmtconfig "github.com/cometbft/cometbft/config"
-	"github.com/cometbft/cometbft/libs/tempfile"
+
+	"example.org/changeover/internal/durable"
 )
 
 // Entries of the data directory.
@@ -97,7 +98,7 @@ func (d *Data) Dirs() []string {
 
 // Lock keeps any other node out of the directory, until Close or the end of the process.
 func (d *Data) Lock() error {
-	if err := errors.Join(os.MkdirAll(d.dir, 0o700), os.MkdirAll(d.cometDir, 0o700)); err != nil {
+	if err := errors.Join(durable.MkdirAll(d.dir), durable.MkdirAll(d.cometDir)); err != nil {
 		return err
 	}
 	for _, dir := range d.Dirs() {
@@ -141,11 +142,9 @@ func (d *Data) MarkUnusable() error { return d.markUnusable(nil) }
 // markUnusable leaves an earlier mark as it is, since that speaks of the data that was set aside.
 func (d *Data) markUnusable(note []byte) error {
 	if !d.IsUnusable() {
-		if err := tempfile.WriteFileAtomic(d.Path(condemned), note, 0o600); err != nil {
-			return err
-		}
+		return durable.WriteFile(d.Path(condemned), note)
 	}
-	return Sync(d.dir)
+	return durable.Sync(d.dir)
 }
 
 // CheckMovable refuses data of which only a part could be set aside. It comes before any is condemned that may have something in it.
@@ -170,16 +169,7 @@ func (d *Data) MarkUsable() error {
 	if err := os.RemoveAll(d.Path(condemned)); err != nil {
 		return err
 	}
-	return Sync(d.dir)
-}
-
-// Sync makes a file, or a change to the names in a folder, outlive a power cut.
-func Sync(path string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
+	return durable.Sync(d.dir)
 }
 
 // Clear closes every database, and sets aside all that can be fetched again.

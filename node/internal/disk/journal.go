@@ -10,6 +10,8 @@ import (
 	"strings"
 
 	"github.com/syndtr/goleveldb/leveldb/util"
+
+	"example.org/changeover/internal/durable"
 )
 
 // A LevelDB journal is a run of blocks. Each holds chunks: a checksum of what
@@ -59,7 +61,7 @@ func mendJournals(dir string) error {
 		}
 	}
 	for path, end := range ends {
-		if err := errors.Join(os.Truncate(path, int64(end)), Sync(path)); err != nil { // a torn end that came back beside a later journal would be damage
+		if err := errors.Join(os.Truncate(path, int64(end)), durable.Sync(path)); err != nil { // a torn end that came back beside a later journal would be damage
 			return err
 		}
 	}

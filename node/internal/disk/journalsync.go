@@ -8,22 +8,28 @@ import (
 	"github.com/syndtr/goleveldb/leveldb"
 	"github.com/syndtr/goleveldb/leveldb/opt"
 	"github.com/syndtr/goleveldb/leveldb/storage"
+
+	"example.org/changeover/internal/durable"
 )
 
 // CometBFT and the SDK write a block's parts, its results and a tree's nodes unsynced, and then sync one last write for all of them.
 // But goleveldb syncs only its current journal, and turns to a new one without syncing the last. That stays unsynced until
 // it is flushed to a table, which may be put off until the next turn. So here a journal is synced as it is closed.
+// Nor does it sync the name of a new journal or table before it relies on that file, or the name of its folder at all.
 
 // openFolder is replaced by the test that watches what is synced.
 var openFolder = storage.OpenFile
 
 // openLevelDB returns CometBFT's or the SDK's GoLevelDB. Neither can be given a database that is open already, but by its private field.
 func openLevelDB[GoLevelDB any](path string, options *opt.Options) (*GoLevelDB, error) {
+	if err := durable.MkdirAll(path); err != nil {
+		return nil, err
+	}
 	folder, err := openFolder(path, false)
 	if err != nil {
 		return nil, err
 	}
-	db, err := leveldb.Open(syncingJournals{notingSyncs{folder, path}, new(atomic.Pointer[error])}, options)
+	db, err := leveldb.Open(syncingJournals{notingSyncs{folder, path}, path, new(atomic.Pointer[error])}, options)
 	if err != nil {
 		_ = folder.Close()
 		return nil, err
@@ -42,13 +48,20 @@ func setPrivate(of any, name string, value any) {
 
 type syncingJournals struct {
 	storage.Storage
+	dir    string
 	failed *atomic.Pointer[error] // why an earlier journal could not be synced
 }
 
 func (s syncingJournals) Create(file storage.FileDesc) (storage.Writer, error) {
 	writer, err := s.Storage.Create(file)
-	if err != nil || file.Type != storage.TypeJournal {
-		return writer, err
+	if err != nil {
+		return nil, err
+	}
+	if err := durable.Sync(s.dir); err != nil {
+		return nil, errors.Join(err, writer.Close())
+	}
+	if file.Type != storage.TypeJournal {
+		return writer, nil
 	}
 	return syncedOnClose{writer, s.failed}, nil
 }

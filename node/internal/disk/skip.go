@@ -6,7 +6,7 @@ import (
 	"os"
 	"strconv"
 
-	"github.com/cometbft/cometbft/libs/tempfile"
+	"example.org/changeover/internal/durable"
 )
 
 // While a node skips ahead, the chunked store moves on and the other databases stay. This file has the version at which they parted.
@@ -14,10 +14,7 @@ const skipping = "skipping-from"
 
 // BeginSkip notes the version to which the chunked store must go back, unless the skip is completed.
 func (d *Data) BeginSkip(version int64) error {
-	if err := tempfile.WriteFileAtomic(d.Path(skipping), strconv.AppendInt(nil, version, 10), 0o600); err != nil {
-		return err
-	}
-	return Sync(d.dir)
+	return durable.WriteFile(d.Path(skipping), strconv.AppendInt(nil, version, 10))
 }
 
 // SkippingFrom returns that version, or zero if no skip is unfinished.
@@ -37,5 +34,5 @@ func (d *Data) EndSkip() error {
 	if err := d.SetSpareAside(); err != nil {
 		return err
 	}
-	return errors.Join(os.RemoveAll(d.Path(skipping)), Sync(d.dir))
+	return errors.Join(os.RemoveAll(d.Path(skipping)), durable.Sync(d.dir))
 }

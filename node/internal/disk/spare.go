@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"example.org/changeover/internal/durable"
 	"example.org/changeover/internal/tree"
 	"example.org/changeover/internal/volume"
 )
@@ -53,7 +54,7 @@ func (d *Data) MakeSpare() error {
 			}
 		}
 	}
-	if err := Sync(draft); err != nil {
+	if err := durable.Sync(draft); err != nil {
 		return err
 	}
 	return move(draft, d.Path(spare))

@@ -7,8 +7,7 @@ import (
 	"path/filepath"
 	"syscall"
 
-	"github.com/cometbft/cometbft/libs/tempfile"
-
+	"example.org/changeover/internal/durable"
 	"example.org/changeover/internal/volume"
 )
 
@@ -23,7 +22,7 @@ func (d *Data) Damaged() error {
 		return err
 	}
 	if d.Has(Chunked) {
-		if err := tempfile.WriteFileAtomic(d.Path(suspect), nil, 0o600); err != nil {
+		if err := durable.WriteFile(d.Path(suspect), nil); err != nil {
 			return err
 		}
 	}
@@ -35,7 +34,7 @@ func (d *Data) StoreIsSuspect() bool { return d.Has(suspect) }
 
 // ClearStoreOfSuspicion is for when nothing unverified is left in it.
 func (d *Data) ClearStoreOfSuspicion() error {
-	return errors.Join(os.RemoveAll(d.Path(suspect)), Sync(d.dir))
+	return errors.Join(os.RemoveAll(d.Path(suspect)), durable.Sync(d.dir))
 }
 
 // SetStoreAside makes way for a state that cannot be built on the old. The store must be closed.

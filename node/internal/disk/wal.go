@@ -8,9 +8,8 @@ import (
 	"hash/crc32"
 	"io/fs"
 	"os"
-	"path/filepath"
 
-	"github.com/cometbft/cometbft/libs/tempfile"
+	"example.org/changeover/internal/durable"
 )
 
 // CometBFT's log of consensus is a run of records: a checksum (4 bytes), a length (4), and that many bytes.
@@ -38,8 +37,7 @@ func (d *Data) mendConsensusLog() ([]Finding, error) {
 	sound, damage := soundRecords(log)
 	switch {
 	case damage != nil:
-		err = errors.Join(tempfile.WriteFileAtomic(path, sound, 0o600), Sync(filepath.Dir(path)))
-		return []Finding{{consensusLog, damage, RemedyDrop}}, err
+		return []Finding{{consensusLog, damage, RemedyDrop}}, durable.WriteFile(path, sound)
 	case len(sound) < len(log):
 		return nil, os.Truncate(path, int64(len(sound)))
 	}

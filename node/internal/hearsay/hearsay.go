@@ -14,9 +14,9 @@ import (
 	"slices"
 
 	cmtconfig "github.com/cometbft/cometbft/config"
-	"github.com/cometbft/cometbft/libs/tempfile"
 
 	"example.org/changeover/internal/commas"
+	"example.org/changeover/internal/durable"
 )
 
 // Record is what the file holds.
@@ -56,7 +56,7 @@ func note(config *cmtconfig.Config, edit func(*Record)) error {
 	if err != nil {
 		return err
 	}
-	return tempfile.WriteFileAtomic(Path(config), text, 0o600)
+	return durable.WriteFile(Path(config), text)
 }
 
 // SaveGenesis writes a fetched genesis file, after the record that says where it is from.
@@ -65,7 +65,7 @@ func SaveGenesis(config *cmtconfig.Config, text []byte) error {
 	if err := note(config, func(r *Record) { r.Genesis = hex.EncodeToString(hash[:]) }); err != nil {
 		return err
 	}
-	return tempfile.WriteFileAtomic(config.GenesisFile(), text, 0o600)
+	return durable.WriteFile(config.GenesisFile(), text)
 }
 
 // SavePeer notes a server's own node.

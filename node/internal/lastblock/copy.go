@@ -2,19 +2,17 @@ package lastblock
 
 import (
 	"bytes"
-	"errors"
 	"os"
 	"path/filepath"
 	"time"
 
 	cstypes "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/libs/protoio"
-	"github.com/cometbft/cometbft/libs/tempfile"
 	"github.com/cometbft/cometbft/p2p"
 	consensusproto "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	cmttypes "github.com/cometbft/cometbft/types"
 
-	"example.org/changeover/node/internal/disk"
+	"example.org/changeover/internal/durable"
 )
 
 // A blockCopy is a held block's quorum and parts. A next validator's word says that it has them on disk, and
@@ -52,7 +50,7 @@ func (c *blockCopy) write(path string) error {
 			return err
 		}
 	}
-	return errors.Join(tempfile.WriteFileAtomic(path, encoded.Bytes(), 0o600), disk.Sync(filepath.Dir(path)))
+	return durable.WriteFile(path, encoded.Bytes())
 }
 
 // readCopy returns what can be read of the file. None of it is verified yet.

@@ -12,6 +12,8 @@ import (
 
 	"github.com/cometbft/cometbft/crypto"
 	"github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/internal/durable"
 )
 
 // A signStateBackup is a copy of the key's last signature at each step, kept away from
@@ -78,7 +80,7 @@ func (k *signStateBackup) keep(p proof) error {
 	if err == nil {
 		return nil
 	}
-	_ = os.Remove(k.path)
+	_ = durable.Remove(k.path)
 	if _, gone := os.Lstat(k.path); !errors.Is(gone, fs.ErrNotExist) {
 		return fmt.Errorf("%w: %w", errStaleBackup, err)
 	}
@@ -88,7 +90,7 @@ func (k *signStateBackup) keep(p proof) error {
 // write overwrites the file in place, and syncs it: the policy takes the lack of a precommit here to mean the lack
 // of a lock, and a loss of power that kept the time of a change and not its bytes would look like a restore.
 func (k *signStateBackup) write() error {
-	file, err := os.OpenFile(k.path, os.O_WRONLY|os.O_CREATE|os.O_SYNC, 0o600)
+	file, err := durable.Overwrite(k.path)
 	if err != nil {
 		return err
 	}

@@ -10,10 +10,9 @@ import (
 	"slices"
 
 	"github.com/cometbft/cometbft/crypto"
-	"github.com/cometbft/cometbft/libs/tempfile"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 
-	"example.org/changeover/node/internal/disk"
+	"example.org/changeover/internal/durable"
 )
 
 // A lock is what a key's last precommit for a block binds it to: at that height it prevotes for that block alone, until
@@ -124,7 +123,7 @@ func (f *lockFiles) write(l lock) error {
 	encoded, _ := json.Marshal(l) // only numbers and bytes
 	var failures []error
 	for _, path := range f.paths {
-		if err := errors.Join(tempfile.WriteFileAtomic(path, encoded, 0o600), disk.Sync(filepath.Dir(path))); err != nil {
+		if err := durable.WriteFile(path, encoded); err != nil {
 			failures = append(failures, err)
 		}
 	}

@@ -43,7 +43,7 @@ func Open(cfg *cmtcfg.Config, chainID string, logger log.Logger) (Config, error)
 	// A sign state says nothing of a guard: CometBFT leaves the file when a key moves to a remote signer.
 	guarded := exists(backupFile) || slices.ContainsFunc(lockFilesBeside(statePath, backupFile).paths, exists)
 	return Config{
-		ChainID: chainID, Signer: signer, LastSigned: last, SignStateFile: statePath, CallKey: callKey,
+		ChainID: chainID, Signer: &synced{PrivValidator: signer, config: cfg}, LastSigned: last, SignStateFile: statePath, CallKey: callKey,
 		Adopting:   cfg.PrivValidatorListenAddr != "" && !guarded && exists(cfg.Consensus.WalFile()),
 		Neighbours: dial.IDs(cfg.P2P.PersistentPeers), HasSeeds: cfg.P2P.Seeds != "",
 		BackupFile: backupFile, WarrantFile: filepath.Join(beside, "roll_call_warrant.json"),

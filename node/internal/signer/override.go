@@ -10,8 +10,8 @@ import (
 	"time"
 
 	cmtcfg "github.com/cometbft/cometbft/config"
-	"github.com/cometbft/cometbft/libs/tempfile"
 
+	"example.org/changeover/internal/durable"
 	"example.org/changeover/internal/wait"
 )
 
@@ -39,10 +39,10 @@ func Override(ctx context.Context, cfg *cmtcfg.Config, after string) error {
 		return err
 	}
 	_ = os.Remove(replyFile(path))
-	if err := tempfile.WriteFileAtomic(path, encoded, 0o600); err != nil {
+	if err := durable.WriteFile(path, encoded); err != nil {
 		return err
 	}
-	defer os.Remove(path)
+	defer durable.Remove(path) //nolint:errcheck // the node has usually taken it
 	defer os.Remove(replyFile(path))
 
 	ctx, cancel := context.WithTimeout(ctx, orderLife)
@@ -66,7 +66,7 @@ func (g *Guard) takeOrder(path string) (after string, err error) {
 		return "", nil //nolint:nilerr // there is none
 	}
 	var o order
-	if err = errors.Join(os.Remove(path), json.Unmarshal(encoded, &o)); err == nil {
+	if err = errors.Join(durable.Remove(path), json.Unmarshal(encoded, &o)); err == nil {
 		g.mu.Lock()
 		err = g.override(o)
 		g.mu.Unlock()
@@ -75,7 +75,7 @@ func (g *Guard) takeOrder(path string) (after string, err error) {
 	if err != nil {
 		refusal = []byte(err.Error())
 	}
-	_ = tempfile.WriteFileAtomic(replyFile(path), refusal, 0o600) // the log says it too
+	_ = durable.WriteFile(replyFile(path), refusal) // the log says it too
 	return o.After, err
 }
 

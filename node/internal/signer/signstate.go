@@ -8,10 +8,11 @@ import (
 
 	"github.com/cometbft/cometbft/crypto"
 	cmtjson "github.com/cometbft/cometbft/libs/json"
-	"github.com/cometbft/cometbft/libs/tempfile"
 	"github.com/cometbft/cometbft/privval"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/internal/durable"
 )
 
 // readSignState reads CometBFT's sign-state file. The file carries its last
@@ -46,10 +47,10 @@ func writeSignState(path string, last proof) error {
 	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+	if err := durable.MkdirAll(filepath.Dir(path)); err != nil {
 		return err
 	}
-	return tempfile.WriteFileAtomic(path, encoded, 0o600)
+	return durable.WriteFile(path, encoded)
 }
 
 // recorded is a signer whose own state is out of our sight. It keeps a

@@ -10,10 +10,11 @@ import (
 
 	"github.com/cometbft/cometbft/crypto"
 	"github.com/cometbft/cometbft/crypto/ed25519"
-	"github.com/cometbft/cometbft/libs/tempfile"
 	"github.com/cometbft/cometbft/types"
 
 	changeover "example.org/changeover/x/changeover/types"
+
+	"example.org/changeover/internal/durable"
 )
 
 // A warrant lets a node's p2p key answer roll calls for a remote signer, which signs only votes and
@@ -87,7 +88,7 @@ func (g *Guard) seekWarrantIf(decided int64, permit func(Position) error) {
 func (g *Guard) keepWarrant(given *changeover.HeartbeatKeyGrant) {
 	g.policy.voice.warrant = &warrant{given.Key, given.Height, given.Time.UnixNano(), given.Signature}
 	if encoded, err := json.Marshal(g.policy.voice.warrant); err == nil && g.warrantFile != "" {
-		_ = tempfile.WriteFileAtomic(g.warrantFile, encoded, 0o600) // or the next start asks again
+		_ = durable.WriteFile(g.warrantFile, encoded) // or the next start asks again
 	}
 }
 

@@ -12,8 +12,8 @@ import (
 
 	mempoolproto "github.com/cometbft/cometbft/proto/tendermint/mempool"
 
+	"example.org/changeover/internal/durable"
 	"example.org/changeover/internal/wait"
-	"example.org/changeover/node/internal/disk"
 )
 
 const (
@@ -110,7 +110,7 @@ func (l *txLog) rewrite(height int64, entries []*entry) (err error) {
 	if err := l.append(nil, height, entries); err != nil {
 		return err
 	}
-	if err = errors.Join(os.Rename(l.file.Name(), l.path), disk.Sync(filepath.Dir(l.path))); err != nil {
+	if err = errors.Join(os.Rename(l.file.Name(), l.path), durable.Sync(filepath.Dir(l.path))); err != nil {
 		l.close()
 	}
 	return err
