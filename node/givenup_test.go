@@ -216,3 +216,27 @@ func TestANodeWithTheDefaultPruningRejoinsAndKeepsItsOldVersions(t *testing.T) {
 		})
 	}
 }
+
+// Its store is sound, and may be the last that is, if the peer does not come back.
+func TestADamagedNodeKeepsItsStateFromAPeerThatGivesAManifestAndNoChunks(t *testing.T) {
+	nodes := newNetwork(t, 1, 1)
+	validator, victim := nodes[0], nodes[1]
+	validator.kind = "only-manifests"
+	pruning := "pruning = 'custom'\npruning-keep-recent = '40'\npruning-interval = '10'\n[changeover]\nstore = 'chunked'\nswarm-port = 0\n"
+	require.NoError(t, os.WriteFile(victim.path("config", "app.toml"), []byte(pruning), 0o600))
+	start(nodes...)
+	victim.awaitReady(5)
+	victim.awaitAnchor()
+	left := victim.stopAndTellHeight()
+	validator.awaitReady(left + 2*snapshotEvery)
+	require.NoError(t, os.RemoveAll(victim.path("data", disk.Blocks)))
+	start(victim)
+	victim.awaitLog("Fetching a checkpoint")
+	victim.kill()
+
+	require.DirExists(t, victim.path("data", "set-aside", disk.Chunked))
+	db, err := tree.Open(victim.path("data", "set-aside", disk.Chunked), tree.Options{})
+	require.NoError(t, err)
+	_, err = db.View(left)
+	require.NoError(t, errors.Join(err, db.Close()))
+}

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/node"
+	"example.org/changeover/node/internal/disk"
 )
 
 // flip damages the middle of each file under the node's data that matches.
@@ -224,4 +225,36 @@ func TestWhatANodeKeptInAStallOutlivesItAndItsPeerTogether(t *testing.T) {
 	peer.kill()
 	start(nodes...)
 	validator.awaitSaved(tx)
+}
+
+func TestANodeWhoseDatabasesAreLinksMendsItselfOnTheirDisk(t *testing.T) {
+	onBothStores(t, func(t *testing.T, store node.StoreKind) {
+		nodes, elsewhere := newNetwork(t, 1, 1), t.TempDir()
+		validator, victim := nodes[0], nodes[1]
+		victim.useStore(store)
+		entries := []string{disk.Application, disk.Blocks, disk.Results, disk.Snapshots}
+		if store == node.ChunkedStore {
+			entries = append(entries, disk.Chunked)
+		}
+		for _, entry := range entries {
+			target := filepath.Join(elsewhere, "my-"+entry)
+			require.NoError(t, errors.Join(os.Mkdir(target, 0o700), os.Symlink(target, victim.path("data", entry))))
+		}
+		start(nodes...)
+		victim.awaitReady(5)
+		victim.awaitAnchor()
+		left := victim.stopAndTellHeight()
+		validator.awaitReady(left + 2*snapshotEvery)
+		victim.flip("state.db/*.ldb")
+		start(victim)
+		victim.awaitLog("damaged")
+		victim.awaitReady(validator.status().Height)
+		victim.requireServes(left)
+		victim.stop()
+		for _, entry := range entries {
+			_, err := os.Readlink(victim.path("data", entry))
+			require.NoError(t, err)
+		}
+		require.NoDirExists(t, victim.path("data", disk.History))
+	})
 }

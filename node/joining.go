@@ -167,5 +167,5 @@ func (n *node) bootstrap(joined join.Result) error {
 		n.log.Error("The node has fetched a state, and left these as they were. Any that follows the chain is now out of date", "databases", others)
 	}
 	n.arrival.nearTip, n.arrival.extensionsChecked = joined.NearTip, true
-	return n.data.MarkUsable()
+	return n.data.MarkReplaced()
 }

@@ -151,23 +151,28 @@ func (s swarmStore) Import() (*tree.Importer, error) {
 	return importer, nil
 }
 
-// needsCopy reports whether the state in the store must outlast an import: the node may go back to it, or it is history.
-func (s swarmStore) needsCopy() bool {
-	if !s.data.NeedsSpare() {
-		return false
-	}
-	if !s.data.IsUnusable() {
-		return true
-	}
-	replaced := s.arrival.verified || s.data.HasSetAside(disk.Chunked)
-	return !replaced && (s.data.GivenUpAt() > 0 || s.retention().Versions.Long())
+// hasFormerState reports whether the store has a state of which there is no copy, as opposed to one that is being fetched.
+func (s swarmStore) hasFormerState() bool {
+	return s.data.NeedsSpare() && (!s.data.IsUnusable() || !s.arrival.verified && !s.data.HasSetAside(disk.Chunked))
 }
 
+// needsCopy reports whether that must outlast an import: the node may go back to it, or it is history.
+func (s swarmStore) needsCopy() bool {
+	return s.hasFormerState() && (!s.data.IsUnusable() || s.data.GivenUpAt() > 0 || s.retention().Versions.Long())
+}
+
+// keepCopy also copies the store of a damaged node, whose peers may fail it, if that leaves room for a whole new state.
 func (s swarmStore) keepCopy() error {
-	if !s.needsCopy() {
+	if !s.hasFormerState() {
 		return nil
 	}
-	err := s.data.MakeSpare()
+	if !s.needsCopy() {
+		if err := s.data.MakeSpare(2); err != nil {
+			s.log.Error("The store is being mended without a copy", "why", err)
+		}
+		return s.data.SetSpareAside()
+	}
+	err := s.data.MakeSpare(1)
 	switch {
 	case !s.data.IsUnusable():
 		return err

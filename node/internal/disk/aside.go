@@ -19,11 +19,25 @@ import (
 var ErrShelfTaken = errors.New("that folder of the history is taken")
 
 // setAside keeps the first copy of an entry: a later one is a replacement that was never finished.
-func (d *Data) setAside(entry string) error {
+func (d *Data) setAside(entry string) (err error) {
 	if d.HasSetAside(entry) {
-		return os.RemoveAll(d.Path(entry))
+		err = os.RemoveAll(d.Path(entry))
+	} else {
+		err = move(d.Path(entry), d.Path(setAside, entry))
 	}
-	return move(d.Path(entry), d.Path(setAside, entry))
+	return errors.Join(err, d.refill(entry))
+}
+
+// makeWay deletes what an earlier repair has left, if that was replaced and the node has gone on since, as it has once its
+// blocks are shelved. It would otherwise be the first copy, and the state that the node is on would be deleted in its place.
+func (d *Data) makeWay() error {
+	if !d.Has(setAside, replaced) {
+		return nil
+	}
+	if d.HasSetAside(Blocks) {
+		return durable.Remove(d.Path(setAside, replaced))
+	}
+	return d.DropSetAside()
 }
 
 // move makes the folder that it needs, and outlives a loss of power.
@@ -48,20 +62,23 @@ func (d *Data) DropSetAside(except ...string) (err error) {
 			err = errors.Join(err, os.RemoveAll(d.Path(setAside, entry)))
 		}
 	}
-	for _, dir := range d.Dirs() {
+	if err == nil && len(except) == 0 && d.Has(setAside, replaced) { // last, so that what a kill leaves is still known for what it is
+		err = durable.Remove(d.Path(setAside, replaced))
+	}
+	for _, dir := range d.places() {
 		_ = os.Remove(filepath.Join(dir, setAside)) // if it is empty
 	}
 	return err
 }
 
-// Shelve moves entries that were set aside to a folder of History. It fails with [ErrShelfTaken], and
+// Shelve moves entries that were set aside, of which [Blocks] must be the first, to a folder of History. It fails with [ErrShelfTaken], and
 // moves nothing, if the folder has one of them already.
 func (d *Data) Shelve(folder string, entries []string) error {
 	entries = slices.DeleteFunc(slices.Clone(entries), func(entry string) bool { return !d.HasSetAside(entry) })
 	if slices.ContainsFunc(entries, func(entry string) bool { return d.Has(History, folder, entry) }) {
 		return ErrShelfTaken
 	}
-	for _, entry := range entries {
+	for _, entry := range slices.Backward(entries) { // the blocks go last: see makeWay
 		if err := move(d.Path(setAside, entry), d.Path(History, folder, entry)); err != nil {
 			return err
 		}
@@ -71,7 +88,7 @@ func (d *Data) Shelve(folder string, entries []string) error {
 
 // Shelves lists the folders of History.
 func (d *Data) Shelves() (folders []string, _ error) {
-	for _, dir := range d.Dirs() {
+	for _, dir := range d.places() {
 		entries, err := os.ReadDir(filepath.Join(dir, History))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
@@ -86,7 +103,7 @@ func (d *Data) Shelves() (folders []string, _ error) {
 
 // DropShelf deletes a folder of History.
 func (d *Data) DropShelf(folder string) (err error) {
-	for _, dir := range d.Dirs() {
+	for _, dir := range d.places() {
 		err = errors.Join(err, os.RemoveAll(filepath.Join(dir, History, folder)))
 	}
 	return err
@@ -103,7 +120,7 @@ func (d *Data) ShelfHasState(folder string, backend appdb.BackendType) bool {
 	if d.Has(History, folder, Application, condemned) {
 		return true
 	}
-	db, err := appdb.NewDB(applicationDB, backend, d.Path(History, folder))
+	db, err := appdb.NewDB(applicationDB, backend, filepath.Dir(d.Path(History, folder, Application)))
 	if err != nil {
 		return true
 	}

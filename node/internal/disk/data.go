@@ -12,7 +12,6 @@ package disk
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -42,6 +41,7 @@ const (
 	consensusLog = "cs.wal"
 	setAside     = "set-aside"
 	condemned    = "condemned"
+	replaced     = "replaced"
 )
 
 var (
@@ -77,14 +77,35 @@ func InHome(config *cmtconfig.Config, onDamage func(error)) *Data {
 	return d
 }
 
-// Path returns the path of something in the directory. One of CometBFT's databases is
-// under db_dir even when it is set aside or shelved, since a rename cannot cross disks.
+// Path returns the path of something in the directory. An entry is on its own disk even when it is
+// set aside, shelved or copied, since a rename cannot cross disks: under db_dir, or where its link leads.
 func (d *Data) Path(elements ...string) string {
-	dir := d.dir
-	if slices.ContainsFunc(elements, func(element string) bool { return slices.Contains(cometEntries, element) }) {
-		dir = d.cometDir
+	for i, element := range elements {
+		entry := element
+		if element == spare || element == spareDraft {
+			entry = Chunked
+		}
+		if !slices.Contains(chainEntries, entry) {
+			continue
+		}
+		dir, target := d.dirOf(entry), d.target(entry)
+		switch {
+		case target == "":
+		case elements[0] == entry:
+			dir, elements = target, elements[1:]
+		case elements[0] != History || !exists(filepath.Join(dir, filepath.Join(elements[:i+1]...))): // as it does if it is older than the link
+			dir = target + besideSuffix
+		}
+		return filepath.Join(dir, filepath.Join(elements...))
 	}
-	return filepath.Join(dir, filepath.Join(elements...))
+	return filepath.Join(d.dir, filepath.Join(elements...))
+}
+
+func (d *Data) dirOf(entry string) string {
+	if slices.Contains(cometEntries, entry) {
+		return d.cometDir
+	}
+	return d.dir
 }
 
 // Dirs returns the directory, and db_dir if that is another.
@@ -141,21 +162,21 @@ func (d *Data) MarkUnusable() error { return d.markUnusable(nil) }
 
 // markUnusable leaves an earlier mark as it is, since that speaks of the data that was set aside.
 func (d *Data) markUnusable(note []byte) error {
-	if !d.IsUnusable() {
-		return durable.WriteFile(d.Path(condemned), note)
+	if d.IsUnusable() {
+		return durable.Sync(d.dir)
 	}
-	return durable.Sync(d.dir)
+	if err := d.makeWay(); err != nil {
+		return err
+	}
+	return durable.WriteFile(d.Path(condemned), note)
 }
 
 // CheckMovable refuses data of which only a part could be set aside. It comes before any is condemned that may have something in it.
 func (d *Data) CheckMovable() error {
-	for _, entry := range core {
-		if entry == Application && d.Has(Chunked) { // which has the state in its place
-			continue
-		}
-		if info, err := os.Lstat(d.Path(entry)); err == nil && info.Mode()&fs.ModeSymlink != 0 {
-			return fmt.Errorf("the node cannot set its data aside, since %s is a link. To have it fetch a state, "+
-				"move its databases away, and keep the sign state and %s", d.Path(entry), consensusLog)
+	for _, entry := range append([]string{Chunked}, core...) {
+		if d.isFixed(entry) {
+			return fmt.Errorf("the node cannot set its data aside, since %s is a link to %s, which it cannot rename. Link to a folder within that one; "+
+				"or, to have it fetch a state now, move its databases away, and keep the sign state and %s", entry, d.Path(entry), consensusLog)
 		}
 	}
 	return nil
@@ -171,6 +192,9 @@ func (d *Data) MarkUsable() error {
 	}
 	return durable.Sync(d.dir)
 }
+
+// MarkReplaced is [Data.MarkUsable] for a state that was fetched and verified. It notes, in the same step, that what was set aside has its replacement.
+func (d *Data) MarkReplaced() error { return move(d.Path(condemned), d.Path(setAside, replaced)) }
 
 // Clear closes every database, and sets aside all that can be fetched again.
 // It spares the archive, which is true whatever state the node fetches next,
@@ -188,11 +212,11 @@ func (d *Data) Clear() error {
 	return nil
 }
 
-// chainData lists what the node has got from the chain. It passes over an entry that is a link, which a rename would undo.
+// chainData lists what the node has got from the chain. It passes over what cannot be set aside.
 func (d *Data) chainData() []string {
 	return slices.DeleteFunc(slices.Clone(chainEntries), func(entry string) bool {
 		info, err := os.Lstat(d.Path(entry))
-		return err != nil || !info.IsDir()
+		return err != nil || !info.IsDir() || d.isFixed(entry)
 	})
 }
 

@@ -66,6 +66,11 @@ func (d *Data) Repair(levelDB bool) (findings []Finding, err error) {
 	if findings, err = d.mendConsensusLog(); err != nil {
 		return findings, err
 	}
+	for _, entry := range chainEntries {
+		if err := d.refill(entry); err != nil {
+			return findings, err
+		}
+	}
 	for _, entry := range d.chainData() {
 		damage := d.check(entry, levelDB)
 		switch {

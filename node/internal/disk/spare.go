@@ -9,7 +9,6 @@ import (
 
 	"example.org/changeover/internal/durable"
 	"example.org/changeover/internal/tree"
-	"example.org/changeover/internal/volume"
 )
 
 // A checkpoint is fetched into the chunked store itself, which unmakes the state that was there. So a store that may be wanted
@@ -26,8 +25,8 @@ func (d *Data) NeedsSpare() bool {
 	return d.Has(Chunked) && !tree.IsEmpty(d.Path(Chunked)) && !d.Has(spare)
 }
 
-// MakeSpare makes that copy. The store must be closed.
-func (d *Data) MakeSpare() error {
+// MakeSpare makes that copy. The store must be closed. There must be room for so many times its size.
+func (d *Data) MakeSpare(times int64) error {
 	files, err := os.ReadDir(d.Path(Chunked))
 	if err != nil {
 		return err
@@ -35,16 +34,16 @@ func (d *Data) MakeSpare() error {
 	need := int64(spareSlack)
 	for _, file := range files {
 		if info, err := file.Info(); err == nil {
-			need += info.Size()
+			need += times * info.Size()
 		}
 	}
-	if free, err := volume.Free(d.dir); err == nil && free < need {
+	if free, err := d.freeForStore(); err == nil && free < need {
 		return fmt.Errorf("there is no room for a copy of %s, which is kept until another state has come: free %d MB more",
 			d.Path(Chunked), (need-free)>>20+1)
 	}
 	draft := d.Path(spareDraft)
 	defer os.RemoveAll(draft)
-	if err := errors.Join(os.RemoveAll(draft), os.Mkdir(draft, 0o750)); err != nil {
+	if err := errors.Join(os.RemoveAll(draft), durable.MkdirAll(draft)); err != nil {
 		return err
 	}
 	for _, file := range files {

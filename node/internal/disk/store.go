@@ -48,14 +48,19 @@ func (d *Data) SetStoreAside() error {
 }
 
 // Has reports whether the directory has an entry.
-func (d *Data) Has(elements ...string) bool {
-	_, err := os.Stat(d.Path(elements...))
+func (d *Data) Has(elements ...string) bool { return exists(d.Path(elements...)) }
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
+// freeForStore returns what is free on the chunked store's disk.
+func (d *Data) freeForStore() (int64, error) { return volume.Free(filepath.Dir(d.Path(Chunked))) }
+
 // SpaceForStore returns how large the chunked store could be: what is free, and what it takes now, unless that is to be kept.
 func (d *Data) SpaceForStore(kept bool) (int64, error) {
-	space, err := volume.Free(d.dir)
+	space, err := d.freeForStore()
 	if err != nil || kept {
 		return space, err
 	}

@@ -53,8 +53,8 @@ func (d *Data) TakeBack() (taken bool, _ error) {
 		return false, nil
 	}
 	d.closeDatabases()
-	for _, entry := range append([]string{Chunked}, core...) {
-		if d.HasSetAside(entry) {
+	for _, entry := range chainEntries {
+		if entry != Archive && d.HasSetAside(entry) { // which is set aside only when it is damaged
 			if err := replace(d.Path(entry), d.Path(setAside, entry)); err != nil {
 				return false, err
 			}
