@@ -1,8 +1,13 @@
-# T19. A node whose databases are links does not mend itself
+# T19. A node whose databases were links did not mend itself
 
-**Open, and made safe.** Healing passes over a database that is a symbolic link, since a rename would undo what the operator has arranged. It used to set the others aside all the same. By reading, old blocks then stayed beside each new state, and the node found that damaged for ever.
+**How it showed.** By reading. It stopped or waited, with all its files, and named the link. The journals of a linked database were not checked either.
 
-Now such a node condemns nothing. If it is damaged it ends with an error that names the link, and if it is left behind it says so and waits for a peer with its next block. A link in the place of `data/` itself, and `db_dir`, are no obstacle.
-The journals of a linked database are still not checked, and a linked index or archive that is damaged is not dropped.
+**Cause.** Setting aside is a rename, which would have undone the link, and cannot cross disks.
 
-**Tests.** `TestNothingIsSetAsideUnlessAllOfItCanBe`. `TestADatabaseThatIsALinkIsMendedLikeAnyOther` is expected to fail.
+**Fix.** The link is left alone. What it leads to is set aside and shelved on its own disk, in a folder beside it whose name ends in `.former`, and an empty folder takes its place.
+A link that leads nowhere stops the node, unless that folder shows that the disk is mounted. A link to a mount point cannot be treated so, and the node says to link to a folder within it.
+
+**Tests.** `TestADatabaseThatIsALinkIsMendedLikeAnyOther` failed before. See also `TestANodeWhoseDatabasesAreLinksMendsItselfOnTheirDisk` and `TestALinkThatLeadsNowhereIsFilledOnlyIfTheNodeEmptiedIt`.
+`TestNothingIsSetAsideUnlessAllOfItCanBe` asserts what it did, now of a mount point.
+
+**Cost.** One more folder beside each linked database that has been replaced. The watch on free space still covers only `data/` and `db_dir`.

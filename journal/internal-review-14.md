@@ -116,6 +116,11 @@ A chain's only node stopped for one bad old block, and a damaged one started fro
 **Changed tests.** The replacement of `TestAHalfWrittenCompiledContractChangesNoResult` was not as strict: it only looked for a file, called no contract, and ran only in `make wasmd`. The test again calls a contract whose module is whole, empty or half there, now left so before the start.
 Its first form is T21's. The other tests of this area assert what they did when they showed their bugs.
 
+**A second look, at those mends,** for a kill at each step of copying, setting aside, shelving and taking back. Three ways to lose data were shown by tests, and mended: a second repair ([T23](bug-T23-the-second-repair.md)),
+a taking back that left the evidence and the indexes ([T24](bug-T24-taken-back-in-part.md)), and T16 on a damaged node ([T25](bug-T25-a-damaged-nodes-sound-store.md)). By reading, a chunked node whose `application.db` was a link could give up its data and not take it back, which went with T19.
+**Held,** by reading: the copy's draft, its return after a kill, the shelf's names, the running program, and the consensus log, sign state and pending transactions, which no repair touches.
+**Left:** with `min-retain-blocks = 0` a shelved state stays as long as its blocks do, which is for good. A node that has never saved an anchor starts from genesis without waiting for a peer, and keeps its files.
+
 ## When a node answers
 
 **Attacked.** The rule for the latest state, the node's reckoning of the validators' clocks, the lists of methods that pass the gate, the public websocket, the index's note, and stopping.

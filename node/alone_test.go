@@ -49,15 +49,39 @@ func TestANodeThatIsAloneGoesOnWithABadBlockThatNothingReads(t *testing.T) {
 // A stock node fails the one request.
 func TestANodeThatIsAloneGoesOnThoughAClientAsksForABadBlock(t *testing.T) {
 	validator := newNetwork(t, 1, 0)[0]
-	if knownbug.Open(t, "T18") {
-		return
-	}
 	height := spoilAnOldBlock(validator)
 	validator.awaitReady(height + 40)
 	_, err := validator.Block(t.Context(), &height)
 	require.Error(t, err)
 	require.Empty(t, validator.logLines("Restarting"))
 	validator.awaitSignature(validator)
+}
+
+// The newcomer reports heights, and has nothing with which to mend the node.
+func TestANodeGoesOnThoughAPeerThatIsBehindAsksForABadBlock(t *testing.T) {
+	nodes := newNetwork(t, 1, 1)
+	validator, newcomer := nodes[0], nodes[1]
+	height := spoilAnOldBlock(validator)
+	validator.awaitReady(height + 40)
+	start(newcomer)
+	validator.await("meet the damage", func() bool { return validator.logLines("damaged") != "" })
+	validator.awaitReady(validator.status().Height + 40)
+	require.Empty(t, validator.logLines("Restarting"))
+}
+
+// The peer has pruned its first blocks, and makes no snapshots.
+func TestANodeWithABadBlockGoesOnBesideAPeerThatHasNothingToGive(t *testing.T) {
+	nodes := newNetwork(t, 1, 1)
+	if knownbug.Open(t, "T18") {
+		return
+	}
+	validator, peer := nodes[0], nodes[1]
+	peer.kind, peer.keepBlocks = "no-snapshots", 1
+	peer.useStore(node.StockStore)
+	start(peer)
+	height := spoilAnOldBlock(validator)
+	validator.await("go on or give up", func() bool { return validator.status().Height > height+150 || validator.logLines("Restarting") != "" })
+	require.Empty(t, validator.logLines("Restarting"))
 }
 
 // It has no rpc_servers, so replaying the chain is its only way back.

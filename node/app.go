@@ -15,6 +15,7 @@ import (
 	"cosmossdk.io/store/snapshots"
 	snapshottypes "cosmossdk.io/store/snapshots/types"
 	storetypes "cosmossdk.io/store/types"
+	upgradetypes "cosmossdk.io/x/upgrade/types"
 	abci "github.com/cometbft/cometbft/abci/types"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 
@@ -42,6 +43,8 @@ type observedApp struct {
 
 	// retain may lower the height below which blocks are pruned. It is nil while blocks are replayed at the start.
 	retain func(wanted int64) int64
+
+	fetchPlan func(ctx context.Context, height int64) (upgradetypes.Plan, error)
 
 	extensionFiles *extension.Files // nil if the application has no snapshot extensions
 	code           *wasmfiles.Copier
@@ -74,7 +77,7 @@ func observe(app servertypes.Application, called abci.Application, data *disk.Da
 func (a *observedApp) FinalizeBlock(ctx context.Context, req *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
 	res, err := a.Application.FinalizeBlock(ctx, req)
 	if err != nil {
-		a.callForUpgrade(err)
+		a.callForUpgrade(ctx, err)
 	} else {
 		a.heartbeats.Executed(req.Txs, res.TxResults)
 		a.mu.Lock()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/node"
 	"example.org/changeover/node/internal/disk"
 )
 
@@ -56,4 +57,24 @@ func TestBothKindsOfStoreShareAChainAndOneConverts(t *testing.T) {
 	for _, p := range nodes {
 		require.Empty(t, p.logLines("damaged", "fetching it"))
 	}
+}
+
+// A kill just before app.toml is changed leaves the node on stock IAVL, where it goes on.
+func TestAConversionThatWasLeftBehindIsMadeAgain(t *testing.T) {
+	validator := newNetwork(t, 1, 0)[0]
+	height := int64(0)
+	for range 2 {
+		validator.useStore(node.StockStore)
+		start(validator)
+		validator.awaitReady(height + 2)
+		height = validator.stopAndTellHeight()
+		output, err := validator.command("convert-store")
+		require.NoError(t, err, output)
+	}
+	start(validator)
+	validator.awaitReady(height + 2)
+	validator.stop()
+	output, err := validator.command("convert-store")
+	require.Error(t, err)
+	require.Contains(t, output, "already holds", "the chunked store is now the later")
 }

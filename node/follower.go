@@ -108,7 +108,7 @@ func (f *follower) run(ctx context.Context, app servertypes.Application, started
 	defer tasks.Wait()
 	defer cancel()
 	for _, task := range []func(context.Context){
-		f.watchPeers, f.keepUp, f.reviveConsensus, f.renewAnchor, f.scrub, f.followValidatorStatus, f.mempool.Run, f.dropFormerData,
+		f.watchPeers, f.keepUp, f.reviveConsensus, f.renewAnchor, f.scrub, f.mendWhatRequestsMeet, f.followValidatorStatus, f.mempool.Run, f.dropFormerData,
 		f.keepIndex, f.supplyExtensions, f.watchExtensions, f.consensus.Run,
 	} {
 		tasks.Go(func() { task(ctx) })
@@ -152,6 +152,7 @@ func (f *follower) chooseParts(app servertypes.Application, config *cmtconfig.Co
 	}
 	f.shared, _ = f.parts.App.(seam.SharedApp)
 	f.app = observe(app, f.parts.App, f.data, f.log)
+	f.app.fetchPlan = f.fetchPlan
 	return nil
 }
 

@@ -249,7 +249,8 @@ func TestANodeWhoseDatabasesAreLinksMendsItselfOnTheirDisk(t *testing.T) {
 		start(victim)
 		victim.awaitLog("damaged")
 		victim.awaitReady(validator.status().Height)
-		victim.requireServes(left)
+		_, err := victim.Block(t.Context(), &left) // from the shelf
+		require.NoError(t, err)
 		victim.stop()
 		for _, entry := range entries {
 			_, err := os.Readlink(victim.path("data", entry))

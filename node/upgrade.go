@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 
 	"example.org/changeover/internal/durable"
 	"example.org/changeover/internal/tree"
+	"example.org/changeover/node/internal/statesync/join"
 )
 
 // A supervisor such as cosmovisor changes the binary when x/upgrade writes upgrade-info.json, in the block of an upgrade.
@@ -47,7 +49,7 @@ func checkNoUpgradeSince(db *tree.DB, height int64) error {
 }
 
 // callForUpgrade is for one that could not. It writes the file if a block has failed because the binary is older than the state.
-func (a *observedApp) callForUpgrade(failure error) {
+func (a *observedApp) callForUpgrade(ctx context.Context, failure error) {
 	stores, ok := a.store.(interface {
 		StoreKeysByName() map[string]storetypes.StoreKey
 	})
@@ -56,11 +58,31 @@ func (a *observedApp) callForUpgrade(failure error) {
 	}
 	done := storetypes.KVStoreReversePrefixIterator(a.store.GetKVStore(stores.StoreKeysByName()[upgradetypes.StoreKey]), doneUpgrades)
 	defer done.Close()
-	text, err := json.Marshal(lastUpgrade(done))
+	plan := lastUpgrade(done)
+	if whole, err := a.fetchPlan(ctx, plan.Height); err != nil {
+		a.log.Error("Cannot find out the upgrade's info, so its binary must be installed by hand", "upgrade", plan.Name, "err", err)
+	} else if whole.Name == plan.Name {
+		plan.Info = whole.Info
+	}
+	text, err := json.Marshal(plan)
 	if err == nil {
 		err = durable.WriteFile(a.data.Path(upgradetypes.UpgradeInfoFilename), text)
 	}
 	if err != nil {
 		a.log.Error("Cannot call for the upgrade that the state has had", "err", err)
 	}
+}
+
+// fetchPlan is for an upgrade that is done, of which the state keeps only the name and the height. A supervisor
+// may run whatever the plan's info names, so that is taken only with a proof from the state before the upgrade.
+func (h *home) fetchPlan(ctx context.Context, height int64) (plan upgradetypes.Plan, _ error) {
+	trust, err := h.anchor.RootOfTrust()
+	if err != nil {
+		return plan, err
+	}
+	encoded, err := join.ProvenValue(ctx, join.Config{Comet: h.comet, Genesis: h.genesis, Trust: trust}, upgradetypes.StoreKey, upgradetypes.PlanKey(), height-1)
+	if err == nil {
+		err = plan.Unmarshal(encoded)
+	}
+	return plan, err
 }

@@ -1,13 +1,23 @@
 package node_test
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	upgradetypes "cosmossdk.io/x/upgrade/types"
+	cmtjson "github.com/cometbft/cometbft/libs/json"
+	coretypes "github.com/cometbft/cometbft/rpc/core/types"
+	jsonrpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/cosmos/cosmos-sdk/types/module"
@@ -89,9 +99,46 @@ func TestANodeThatFetchesAStateFromAfterAnUpgradeCallsForIt(t *testing.T) {
 
 func TestANodeThatFetchesAStateFromAfterAnUpgradeSaysWhereItsBinaryIs(t *testing.T) {
 	nodes := newNetwork(t, 1, 1)
+	require.Equal(t, planInfo, joinAfterAnUpgrade(t, nodes[0], nodes[1]).Info)
+}
+
+// Whoever could choose the info could choose the program that the supervisor runs.
+func TestAServerCannotSayWhereTheNextBinaryIsWithoutAProof(t *testing.T) {
+	nodes := newNetwork(t, 1, 1)
+	liar := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: nodes[0].rpc})
+	var lied atomic.Bool
+	liar.ModifyResponse = func(response *http.Response) error {
+		text, err := io.ReadAll(response.Body)
+		var told jsonrpctypes.RPCResponse
+		var query coretypes.ResultABCIQuery
+		if json.Unmarshal(text, &told) == nil && cmtjson.Unmarshal(told.Result, &query) == nil && bytes.Contains(query.Response.Value, []byte(planInfo)) {
+			query.Response.Value = bytes.Replace(query.Response.Value, []byte(planInfo), bytes.ToUpper([]byte(planInfo)), 1)
+			text, err = json.Marshal(jsonrpctypes.NewRPCSuccessResponse(told.ID, query))
+			lied.Store(true)
+		}
+		response.Body = io.NopCloser(bytes.NewReader(text))
+		response.Header.Del("Content-Length")
+		return err
+	}
+	server := httptest.NewServer(liar)
+	defer server.Close()
+	nodes[1].config.StateSync.RPCServers = []string{server.URL, server.URL}
+	plan := joinAfterAnUpgrade(t, nodes[0], nodes[1])
+	require.True(t, lied.Load())
+	require.Equal(t, "v2", plan.Name)
+	require.Empty(t, plan.Info)
+}
+
+func TestANodeSaysWhereItsBinaryIsThoughItsServersHavePrunedThePlan(t *testing.T) {
+	nodes := newNetwork(t, 1, 1)
 	if knownbug.Open(t, "T20") {
 		return
 	}
+	nodes[0].useStore(node.StockStore)
+	settings, err := os.ReadFile(nodes[0].path("config", "app.toml"))
+	require.NoError(t, err)
+	pruning := "pruning = 'custom'\npruning-keep-recent = '2'\npruning-interval = '10'\n"
+	require.NoError(t, os.WriteFile(nodes[0].path("config", "app.toml"), append([]byte(pruning), settings...), 0o600))
 	require.Equal(t, planInfo, joinAfterAnUpgrade(t, nodes[0], nodes[1]).Info)
 }
 

@@ -64,7 +64,7 @@ func convertStore(ctx context.Context, serverCtx *server.Context, options tree.O
 	if err != nil {
 		return fmt.Errorf("%s: %w: only a node that has run on stock IAVL has anything to convert", data.Path(), err)
 	}
-	chunked, err := multistore.Open(data.Path(disk.Chunked), options)
+	chunked, err := openToConvert(data, stock, options)
 	if err != nil {
 		return err
 	}
@@ -85,6 +85,21 @@ func convertStore(ctx context.Context, serverCtx *server.Context, options tree.O
 	fmt.Fprintf(out, "Height %d, app hash %X, is in %s, and app.toml says so.\nOnce the node has run on it, stop it and remove %s.\n",
 		stock.Version, stock.Hash, data.Path(disk.Chunked), data.Path("application.db"))
 	return nil
+}
+
+// openToConvert sets aside the work of a run that ended before it changed app.toml, if the node has since gone further on stock IAVL.
+func openToConvert(data *disk.Data, stock *multistore.Stock, options tree.Options) (*multistore.Store, error) {
+	chunked, err := multistore.Open(data.Path(disk.Chunked), options)
+	if err != nil || chunked.LatestVersion() == 0 || chunked.LatestVersion() >= stock.Version {
+		return chunked, err
+	}
+	if err := chunked.Close(); err != nil {
+		return nil, err
+	}
+	if err := data.SetStoreAside(); err != nil {
+		return nil, err
+	}
+	return multistore.Open(data.Path(disk.Chunked), options)
 }
 
 func checkSpaceToConvert(stock *multistore.Stock, dir string) error {

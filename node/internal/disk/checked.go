@@ -24,7 +24,7 @@ type checked struct {
 
 func (c checked) Get(key []byte) ([]byte, error) {
 	value, err := c.inner.Get(key)
-	return value, c.db.check(err)
+	return value, c.db.checkRead(err)
 }
 
 func (c checked) Has(key []byte) (bool, error) {

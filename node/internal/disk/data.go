@@ -57,6 +57,7 @@ type Data struct {
 	dir      string
 	cometDir string
 	onDamage func(error)
+	met      chan Damage
 	locks    []*os.File
 	closed   atomic.Bool
 
@@ -67,7 +68,7 @@ type Data struct {
 // New returns the data in dir. onDamage is called by any goroutine that meets
 // damage in a database, and should not return.
 func New(dir string, onDamage func(error)) *Data {
-	return &Data{dir: dir, cometDir: dir, onDamage: onDamage, open: map[string]*database{}}
+	return &Data{dir: dir, cometDir: dir, onDamage: onDamage, met: make(chan Damage, 1), open: map[string]*database{}}
 }
 
 // InHome is [New] for a home, whose config.toml may have CometBFT's databases elsewhere.

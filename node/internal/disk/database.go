@@ -39,10 +39,15 @@ func (db *database) check(err error) error {
 		select {}
 	}
 	if isDamage(err) {
-		db.data.mark(db.name + ".db")
-		db.data.onDamage(Damage{db.name + ".db", err})
+		db.data.Report(Damage{db.name + ".db", err})
 	}
 	return err
+}
+
+// Report has the node act on damage.
+func (d *Data) Report(damage Damage) {
+	d.mark(damage.Entry)
+	d.onDamage(damage)
 }
 
 // opened returns the named database, opening it if it is not open.

@@ -66,6 +66,7 @@ type answer struct {
 	from   *server
 	block  *cmttypes.LightBlock // the highest that it rests on
 	result Result
+	value  []byte
 	err    error
 }
 
