@@ -280,10 +280,14 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [T15. Three small flaws of healing](bug-T15-three-small-ones.md)
 - [T16. The chunked store was given up for a checkpoint's manifest](bug-T16-given-up-for-a-manifest.md)
 - [T17. A node that no other could mend gave up its data, and started from genesis](bug-T17-genesis-for-nothing.md)
-- [T18. Damage that is read stops a node, though no other can mend it](bug-T18-a-bad-block-that-is-read.md)
-- [T19. A node whose databases are links does not mend itself](bug-T19-linked-databases.md)
-- [T20. After a fetch across an upgrade, the supervisor is told too little](bug-T20-no-word-of-the-binary.md)
-- [T21. A chain that has not copied the guard for wasmvm is as exposed as before](bug-T21-unguarded-wasmvm.md)
+- [T18. Damage that was read stopped a node, though no other could mend it](bug-T18-a-bad-block-that-is-read.md)
+- [T19. A node whose databases were links did not mend itself](bug-T19-linked-databases.md)
+- [T20. After a fetch across an upgrade, the supervisor was told too little](bug-T20-no-word-of-the-binary.md)
+- [T21. A chain that had not copied the guard for wasmvm was as exposed as before](bug-T21-unguarded-wasmvm.md)
+- [T22. Files were synced, and their names were not](bug-T22-unsynced-names.md)
+- [T23. A second repair deleted the state that the node was on](bug-T23-the-second-repair.md)
+- [T24. A node took back only a part of what it had given up](bug-T24-taken-back-in-part.md)
+- [T25. A damaged node gave up its sound store for a checkpoint's manifest](bug-T25-a-damaged-nodes-sound-store.md)
 - [T26. `convert-store` cannot always be run again](bug-T26-half-converted.md)
 - [J1. RPC servers could put a joining node on a false chain](bug-J1-a-false-chain.md)
 - [J2. One answer from an RPC server ended a running validator](bug-J2-an-answer-that-panics.md)

@@ -2,7 +2,7 @@
 
 **How it showed.** By reading every creation, renaming and removal, since the test that loses power takes those to be durable at once. Its disk now also notes the syncs of folders. A vote was sent while
 the new sign state, the consensus log, `last_signatures.json` and `last_commit.bin` had names that no sync had covered. Five of the LevelDBs relied on such tables, and three on such journals.
-The same was read in the warrant, the removal of an override's order, the anchor, `hearsay.json` (which had to reach the disk before the genesis file that it doubts), `upgrade-info.json`, the settings that `join` and `convert-store` write, and a courier's spending.
+The same was read in the folder of prevoted blocks, the warrant, the removal of an override's order, the anchor, `hearsay.json` (which had to reach the disk before the genesis file that it doubts), `upgrade-info.json`, the settings that `join` and `convert-store` write, and a courier's spending.
 No loss was seen: ext4 commits all names with any later sync, but nothing promises that.
 
 **Cause.** CometBFT's `WriteFileAtomic` does not sync the folder. Nor does its consensus log, and goleveldb does only with its manifest.

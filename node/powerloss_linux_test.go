@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io/fs"
 	"maps"
 	"math/rand/v2"
 	"os"
@@ -377,7 +378,8 @@ func TestWhatIsSyncedHasItsNameSyncedToo(t *testing.T) {
 				relied, hasSigned = []string{name}, true
 			case unsynced == 0:
 			case base == "wal" && hasSigned: // a vote is sent once it is here
-				relied = []string{name, "data/priv_validator_state.json"}
+				relied, _ = fs.Glob(os.DirFS(disk.home), "config/prevoted/*")
+				relied = append(relied, name, "data/priv_validator_state.json")
 			case filepath.Ext(base) == ".log" && !strings.Contains(name, "snapshots"), filepath.Ext(base) == ".ldb":
 				relied = []string{name}
 			}

@@ -11,6 +11,8 @@ import (
 	"github.com/cometbft/cometbft/libs/protoio"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/internal/durable"
 )
 
 // A prevotedFolder keeps, beside the sign state backup, what makes good a lock that has outlived the consensus logs: each block that
@@ -58,10 +60,10 @@ func (f *prevotedFolder) keep(state *cstypes.RoundState, vote *cmtproto.Vote) {
 
 // write does not truncate, so that a crash cannot spoil what an earlier life wrote under that name.
 func (f *prevotedFolder) write(name string, content io.Reader) {
-	_ = os.Mkdir(f.path, 0o700)
+	_ = durable.MkdirAll(f.path)
 	if file, err := os.OpenFile(filepath.Join(f.path, name), os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
 		_, _ = io.Copy(file, content)
-		_, _ = file.Sync(), file.Close()
+		_, _, _ = file.Sync(), file.Close(), durable.Sync(f.path)
 	}
 }
 
