@@ -6,11 +6,11 @@ A newcomer that asked for that block did the same, and so did the scrub once tha
 **Cause.** Every read that met damage condemned the data, whoever had asked, and any peer with a height counted as one that could mend it.
 
 **Fix.** Damage to a block or its results fails only the request, if it is met while serving a client or a peer. The stack tells that, since CometBFT has one store for all readers, and panics at an error.
-The repair, and the scrub, then wait for a peer that has come as far as the node, and that has the first block unless there are `rpc_servers` to verify a state with.
+The repair, and the scrub, then wait for a peer that has come as far as the node, and that has the first block, or is in the swarm, or names a snapshot when it is asked. That is only the peer's word.
 
-**Tests.** `TestANodeThatIsAloneGoesOnThoughAClientAsksForABadBlock` and `TestANodeGoesOnThoughAPeerThatIsBehindAsksForABadBlock` failed before.
+**Tests.** `TestANodeThatIsAloneGoesOnThoughAClientAsksForABadBlock` and `TestANodeWithABadBlockGoesOnBesideAPeerThatHasNothingToGive` failed before. See also `TestANodeGoesOnThoughAPeerThatIsBehindAsksForABadBlock`.
 
-**Cost.** Until there is such a peer, those requests fail.
+**Cost.** Until there is such a peer, those requests fail, and peers are asked for their snapshots every 5 s.
 
-**Still open.** Such a peer may have pruned its blocks, and make no snapshots, which a node that follows the chain does not ask about. `TestANodeWithABadBlockGoesOnBesideAPeerThatHasNothingToGive` is expected to fail.
-Damage in the application's state still stops a lone node, even if only a query has met it: IAVL does not pass on every error, and a wrong answer would be worse. Neither loses a file.
+**Still open.** Damage in the application's state stops a lone node even if only a query has met it, and so does a bad block that one of the node's own tasks reads. Neither loses a file.
+To let the first through was not tried: IAVL does not pass on every error, and a wrong answer would be worse. `TestANodeThatIsAloneGoesOnThoughAClientAsksForABadOldState` is expected to fail.

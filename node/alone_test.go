@@ -2,11 +2,17 @@ package node_test
 
 import (
 	"bytes"
+	"encoding/binary"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
 
+	rpcclient "github.com/cometbft/cometbft/rpc/client"
 	"github.com/stretchr/testify/require"
+	"github.com/syndtr/goleveldb/leveldb"
+	"github.com/syndtr/goleveldb/leveldb/opt"
+	"github.com/syndtr/goleveldb/leveldb/util"
 
 	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/node"
@@ -69,12 +75,9 @@ func TestANodeGoesOnThoughAPeerThatIsBehindAsksForABadBlock(t *testing.T) {
 	require.Empty(t, validator.logLines("Restarting"))
 }
 
-// The peer has pruned its first blocks, and makes no snapshots.
+// The peer has pruned its first blocks, and at first makes no snapshots.
 func TestANodeWithABadBlockGoesOnBesideAPeerThatHasNothingToGive(t *testing.T) {
 	nodes := newNetwork(t, 1, 1)
-	if knownbug.Open(t, "T18") {
-		return
-	}
 	validator, peer := nodes[0], nodes[1]
 	peer.kind, peer.keepBlocks = "no-snapshots", 1
 	peer.useStore(node.StockStore)
@@ -82,6 +85,43 @@ func TestANodeWithABadBlockGoesOnBesideAPeerThatHasNothingToGive(t *testing.T) {
 	height := spoilAnOldBlock(validator)
 	validator.await("go on or give up", func() bool { return validator.status().Height > height+150 || validator.logLines("Restarting") != "" })
 	require.Empty(t, validator.logLines("Restarting"))
+
+	peer.stop()
+	peer.kind = "honest"
+	start(peer)
+	validator.awaitLog("The node's data is damaged")
+}
+
+// A stock node fails the one query.
+func TestANodeThatIsAloneGoesOnThoughAClientAsksForABadOldState(t *testing.T) {
+	validator := newNetwork(t, 1, 0)[0]
+	if knownbug.Open(t, "T18") {
+		return
+	}
+	const old = 60 // apart from the versions that are read at a start
+	validator.useStore(node.StockStore)
+	for _, height := range []int64{80, 82} { // the second start moves the journal to a table
+		start(validator)
+		validator.awaitReady(height)
+		validator.stop()
+	}
+	db, err := leveldb.OpenFile(validator.path("data", disk.Application), &opt.Options{ReadOnly: true})
+	require.NoError(t, err)
+	root := append(binary.BigEndian.AppendUint64([]byte("s/k:staking/s"), old), 0, 0, 0, 1)
+	before, err := db.SizeOf([]util.Range{{Limit: root}})
+	require.NoError(t, errors.Join(err, db.Close()))
+	tables, err := filepath.Glob(validator.path("data", disk.Application, "*.ldb"))
+	require.NoError(t, err)
+	content, err := os.ReadFile(tables[0])
+	require.NoError(t, err)
+	content[before[0]+10] ^= 0xff
+	require.NoError(t, os.WriteFile(tables[0], content, 0o600))
+
+	start(validator)
+	validator.awaitReady(85)
+	_, _ = validator.ABCIQueryWithOptions(t.Context(), "/store/staking/key", []byte("any"), rpcclient.ABCIQueryOptions{Height: old, Prove: true})
+	require.Empty(t, validator.logLines("Restarting"))
+	validator.awaitSignature(validator)
 }
 
 // It has no rpc_servers, so replaying the chain is its only way back.

@@ -95,7 +95,13 @@ type snapshotServer struct {
 	hold *pruningLimit
 }
 
+// offersSnapshots is set on a peer that has named one.
+const offersSnapshots = "offersSnapshots"
+
 func (s snapshotServer) Receive(e p2p.Envelope) {
+	if _, offer := e.Message.(*syncproto.SnapshotsResponse); offer {
+		e.Src.Set(offersSnapshots, true)
+	}
 	s.hold.hear(e.Src.ID(), e.Message, time.Now())
 	s.Reactor.Receive(e)
 }

@@ -2,11 +2,13 @@ package node
 
 import (
 	"context"
-	"slices"
 	"time"
 
+	"github.com/cometbft/cometbft/p2p"
+	syncproto "github.com/cometbft/cometbft/proto/tendermint/statesync"
+	"github.com/cometbft/cometbft/statesync"
+
 	"example.org/changeover/internal/wait"
-	"example.org/changeover/node/internal/catchup"
 )
 
 // scrub looks for damage in data that nothing else reads. A node that is alone does not look: it could
@@ -39,16 +41,30 @@ func (f *follower) mendWhatRequestsMeet(ctx context.Context) {
 	}
 }
 
-// awaitMender waits for a peer that has come as far as the node is now, and whose state it could verify or whose blocks it could replay.
+// awaitMender waits for a peer that has come as far as the node is now, and that has a state to give or every block to replay.
 func (f *follower) awaitMender(ctx context.Context) bool {
-	height := max(1, f.app.progress().Height)
-	mends := func(peer catchup.Report) bool {
-		return peer.Height >= height && (peer.Base <= f.genesis.InitialHeight || len(f.comet.StateSync.RPCServers) > 0)
-	}
-	for !slices.ContainsFunc(f.view().Peers, mends) {
-		if !wait.Sleep(ctx, 100*time.Millisecond) {
-			return false
+	const askInterval = 5 * time.Second
+	height, asked := max(1, f.app.progress().Height), time.Time{}
+	for ok := true; ok; ok = wait.Sleep(ctx, 100*time.Millisecond) {
+		ask := time.Since(asked) > askInterval
+		for _, report := range f.view().Peers {
+			peer := f.cmt.Switch().Peers().Get(report.Peer)
+			switch {
+			case peer == nil || report.Height < height:
+			case report.Base <= f.genesis.InitialHeight:
+				return true
+			case len(f.comet.StateSync.RPCServers) == 0: // so no state could be verified
+			case peer.Get(offersSnapshots) != nil, f.sharesSwarmWith(report.Peer):
+				return true
+			case ask:
+				asked = time.Now()
+				peer.TrySend(p2p.Envelope{ChannelID: statesync.SnapshotChannel, Message: &syncproto.SnapshotsRequest{}})
+			}
 		}
 	}
-	return true
+	return false
+}
+
+func (f *follower) sharesSwarmWith(id p2p.ID) bool {
+	return f.app.chunked != nil && len(f.config.SwarmPeers)+len(f.announcer.AddressesOf(func(peer p2p.ID) bool { return peer == id })) > 0
 }

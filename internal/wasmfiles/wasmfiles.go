@@ -5,6 +5,7 @@
 package wasmfiles
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
@@ -35,16 +36,23 @@ func Mend(home string) error {
 		}
 	}
 	for _, path := range find(home, codeFolder+"/*"+codeSuffix, deepest) {
-		name := filepath.Base(path)
-		left, err := os.ReadFile(path)
-		if err != nil || isCode(name, left) {
-			continue
+		if err := mendCode(path, filepath.Join(copiesIn(home), filepath.Base(path))); err != nil {
+			return err
 		}
-		if code, err := os.ReadFile(filepath.Join(copiesIn(home), name)); err == nil && isCode(name, code) && isPartOf(code, left) {
-			if err := durable.WriteFile(path, code); err != nil {
-				return err
-			}
-		}
+	}
+	return nil
+}
+
+// mendCode also removes a copy that is damaged, so that it is made again.
+func mendCode(path, copyPath string) error {
+	name := filepath.Base(path)
+	copied, uncopied := os.ReadFile(copyPath)
+	left, lost := os.ReadFile(path)
+	switch {
+	case uncopied == nil && !isCode(name, copied):
+		return os.Remove(copyPath)
+	case uncopied == nil && lost == nil && !bytes.Equal(left, copied) && isPartOf(copied, left):
+		return durable.WriteFile(path, copied)
 	}
 	return nil
 }
