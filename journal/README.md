@@ -289,6 +289,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [T24. A node took back only a part of what it had given up](bug-T24-taken-back-in-part.md)
 - [T25. A damaged node gave up its sound store for a checkpoint's manifest](bug-T25-a-damaged-nodes-sound-store.md)
 - [T26. `convert-store` cannot always be run again](bug-T26-half-converted.md)
+- [T27. A disk that is full for a moment leaves a validator mute](bug-T27-a-moment-without-room.md)
 - [J1. RPC servers could put a joining node on a false chain](bug-J1-a-false-chain.md)
 - [J2. One answer from an RPC server ended a running validator](bug-J2-an-answer-that-panics.md)
 - [J3. One RPC server that was down kept a node from joining or mending](bug-J3-a-server-that-is-down.md)
@@ -326,6 +327,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [V11. A slow clock hides a steady delay](bug-V11-slow-clock-and-delay.md)
 - [V12. A block was overdue by the node's own setting, and not by the chain's pace](bug-V12-the-nodes-own-pause.md)
 - [V13. Payments wait over 60 s behind full mempools, on standard nodes (open)](bug-V13-full-mempools.md)
+- [V14. A search by hash is empty between a commit and its indexing](bug-V14-empty-before-the-index.md)
 - [F1. Two transactions that shared eight bytes of hash filled the mempool](bug-F1-namesakes.md)
 - [F2. Two transactions halted a chain whose `ProcessProposal` runs the ante handler](bug-F2-two-classes.md)
 - [F3. One large transaction made a new home's peers hang up on it](bug-F3-large-transaction.md)

@@ -24,6 +24,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"example.org/changeover/internal/ibcclient"
+	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/larkspur/larkspurtest"
 	"example.org/changeover/node"
@@ -266,15 +267,16 @@ func TestACourierSendsItsNextTransactionWithoutWaitingForABlock(t *testing.T) {
 	entry.awaitSaved(txs[1])
 }
 
-// slowIndex is that of a node which joined at height 2, and has so busy a disk that it indexes a transaction's block a second late.
+// slowIndex is that of a node whose blocks begin at first, and which has so busy a disk that it indexes a transaction's block a second late.
 type slowIndex struct {
 	txsearch.Index
+	first      int64
 	firstFound sync.Map
 }
 
 func (x *slowIndex) Tx(ctx context.Context, hash []byte) (*abci.TxResult, txsearch.Span, error) {
 	found, searched, err := x.Index.Tx(ctx, hash)
-	if searched.First = 2; found != nil {
+	if searched.First = x.first; found != nil {
 		if at, _ := x.firstFound.LoadOrStore(found.Height, time.Now()); time.Since(at.(time.Time)) < time.Second {
 			found, searched.Last = nil, found.Height-1
 		}
@@ -283,12 +285,16 @@ func (x *slowIndex) Tx(ctx context.Context, hash []byte) (*abci.TxResult, txsear
 }
 
 func init() {
-	options["slow index"] = node.Options{Replace: func(setup seam.Setup) (seam.Parts, error) {
+	options["slow index"], options["slow whole index"] = withSlowIndex(2), withSlowIndex(1)
+}
+
+func withSlowIndex(first int64) node.Options {
+	return node.Options{Replace: func(setup seam.Setup) (seam.Parts, error) {
 		parts, err := fast.Parts(setup)
 		open := parts.Index
 		parts.Index = func(host seam.Host) (txsearch.Index, error) {
 			index, err := open(host)
-			return &slowIndex{Index: index}, err
+			return &slowIndex{Index: index, first: first}, err
 		}
 		return parts, err
 	}}
@@ -305,4 +311,19 @@ func TestAPollDoesNotFailBetweenTheMempoolAndTheIndex(t *testing.T) {
 		require.NoError(t, err)
 		return len(result.Txs) == 1
 	})
+}
+
+// A node with the whole chain knows where a transaction is not, but only as far as its index has come.
+func TestASearchIsNotEmptyOnceTheNodeHasCommittedThePayment(t *testing.T) {
+	validator, tx := newNetwork(t, 1, 0)[0], payment(t, 1)
+	if knownbug.Open(t, "V14") {
+		return
+	}
+	validator.kind = "slow whole index"
+	start(validator)
+	validator.awaitReady(3)
+	validator.submit(tx) // which returns with the block
+	result, err := validator.search(t.Context(), tx)
+	require.NoError(t, err)
+	require.Len(t, result.Txs, 1)
 }
