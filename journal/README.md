@@ -289,7 +289,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [T24. A node took back only a part of what it had given up](bug-T24-taken-back-in-part.md)
 - [T25. A damaged node gave up its sound store for a checkpoint's manifest](bug-T25-a-damaged-nodes-sound-store.md)
 - [T26. `convert-store` cannot always be run again](bug-T26-half-converted.md)
-- [T27. A disk that is full for a moment leaves a validator mute](bug-T27-a-moment-without-room.md)
+- [T27. A disk that is full for a moment left a validator mute](bug-T27-a-moment-without-room.md)
 - [J1. RPC servers could put a joining node on a false chain](bug-J1-a-false-chain.md)
 - [J2. One answer from an RPC server ended a running validator](bug-J2-an-answer-that-panics.md)
 - [J3. One RPC server that was down kept a node from joining or mending](bug-J3-a-server-that-is-down.md)

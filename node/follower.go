@@ -180,7 +180,7 @@ func (f *follower) build(ctx context.Context, config *cmtconfig.Config) (err err
 	}
 	f.cmt, err = cmtnode.NewNodeWithContext(ctx, config, f.guard, f.key, connections,
 		func() (*cmttypes.GenesisDoc, error) { return cmp.Or(f.fetchedGenesis, f.genesis), nil },
-		databases, cmtnode.DefaultMetricsProvider(config.Instrumentation), f.cometLog)
+		databases, cmtnode.DefaultMetricsProvider(config.Instrumentation), f.recovery.Overhear(f.cometLog))
 	if err != nil {
 		return err
 	}

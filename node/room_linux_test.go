@@ -7,16 +7,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-
-	"example.org/changeover/internal/knownbug"
 )
 
 // A limit on the size of files stands for a disk that is full only between two of the node's looks at its free space.
 func TestAValidatorWhoseDiskWasFullForAMomentSignsAgainOrEnds(t *testing.T) {
 	nodes := newNetwork(t, 2, 0)
-	if knownbug.Open(t, "T27") {
-		return
-	}
 	validator, other := nodes[0], nodes[1]
 	start(nodes...)
 	validator.awaitReady(3)

@@ -1,0 +1,23 @@
+package recovery
+
+import cmtlog "github.com/cometbft/cometbft/libs/log"
+
+// Overhear returns a logger for CometBFT that restarts the node once the consensus log cannot be written. That log keeps
+// its first error for good, so a disk that was full for a moment would stop every later vote, and CometBFT only says so.
+func (r *Recovery) Overhear(logger cmtlog.Logger) cmtlog.Logger { return overheard{logger, r} }
+
+type overheard struct {
+	cmtlog.Logger
+	recovery *Recovery
+}
+
+func (o overheard) With(keyvals ...any) cmtlog.Logger {
+	return overheard{o.Logger.With(keyvals...), o.recovery}
+}
+
+func (o overheard) Error(message string, keyvals ...any) {
+	o.Logger.Error(message, keyvals...)
+	if message == "Periodic WAL flush failed" {
+		o.recovery.Restart("the consensus log cannot be written")
+	}
+}
