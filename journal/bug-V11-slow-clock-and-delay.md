@@ -14,7 +14,7 @@
 
 No stranger can make a node refuse: any one peer's echo will do, and proof is signed. Peers' reports of their heights could not time the link. They are asked for every second, so on a slow link the answer to an old question passes for that to the last.
 
-**What it costs.** A small request to each server every 2 s, and a line or two in a stock peer's log at each start. A node whose servers all have fast clocks refuses until one is set.
+**What it costs.** A small request to each server every 2 s, and a line in a stock peer's log at each start, and for each block that comes late. A node whose servers all have fast clocks refuses until one is set.
 
 ## What no node can see
 

@@ -85,6 +85,7 @@ func (f *follower) lookUp(ctx context.Context, hash []byte) lookup {
 	case behind != nil || err != nil:
 		result.missing = fmt.Errorf("tx (%X) is unknown here: %w", hash, cmp.Or(behind, err))
 	case result.certain:
+		result.unindexed = searched.Last < height
 		result.missing = fmt.Errorf("tx (%X) not found up to height %d", hash, searched.Last)
 	default:
 		result.unindexed = searched.Last < f.app.progress().Height

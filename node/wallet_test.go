@@ -24,7 +24,6 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"example.org/changeover/internal/ibcclient"
-	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/larkspur/larkspurtest"
 	"example.org/changeover/node"
@@ -316,9 +315,6 @@ func TestAPollDoesNotFailBetweenTheMempoolAndTheIndex(t *testing.T) {
 // A node with the whole chain knows where a transaction is not, but only as far as its index has come.
 func TestASearchIsNotEmptyOnceTheNodeHasCommittedThePayment(t *testing.T) {
 	validator, tx := newNetwork(t, 1, 0)[0], payment(t, 1)
-	if knownbug.Open(t, "V14") {
-		return
-	}
 	validator.kind = "slow whole index"
 	start(validator)
 	validator.awaitReady(3)
