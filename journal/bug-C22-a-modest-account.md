@@ -12,4 +12,11 @@ A budget cannot cure that, since it begins anew each day.
 `TestAPartOfTheReserveIsRenewedByFundsAndNotByTimeOrARestart` shows the ledger.
 
 **Cost.** An account must hold 5 million gas for each pair, and a million more for each pair and named client, or `no_funds` is raised: 45 million with three endpoints of each chain, and on the chain itself that much for each link. Packets and routine updates stop that much sooner.
-An honest part buys about four headers of the largest sets, oldest client first, and vital refreshes and the provider's messages draw on it too. Where no proof can be had, an endpoint that gives a low balance stops packets, and leaves each pair 2 million gas, with `no_funds` raised.
+An honest part buys about four headers of the largest sets, oldest client first, and vital refreshes and the provider's messages draw on it too. Where no proof can be had, a low balance is [a new way to stop a courier](bug-C28-a-liar-on-each-chain.md).
+
+**Holes that [an internal review](internal-review-16.md) found.** Each test failed before its mend.
+
+- Every pair had a header for each client named on its chain, though it pays only for its own link's. Forty links with one named client each wanted 1,800 million gas, below which no packet was rescued. They now want 240 million. `TestTheReserveGrowsWithTheLinksAndNotWithTheirSquare`
+- There was no proof while the linked chain's client was at the tip, where anyone can keep it if blocks are slow. One liar then sufficed to hide the balance. `TestABalanceIsProvenThoughTheClientIsAtTheTip`
+- The alarm left out what a liar held back, so the surplus and a part could be gone in silence, and the sum that it named did not renew the parts. `TestNoFundsIsRaisedThoughALiarHoldsBackWhatItWasSent`
+- A liar can have transactions signed for sequences far ahead. They will be valid one day, so they count as spent and stay in the spending file. If it said that they took no gas, nothing bounded their number. Each now counts for 50,000 gas at least. `TestOffersThatAreSaidToBeFreeHaveALimit`

@@ -8,7 +8,9 @@ Nor can packets and routine updates spend the funds for those headers: they leav
 
 `TestAStrangersOlderClientsCannotSpendALaterOnesHandoffHeader` failed before. `TestEveryKeptClientHasAHandoffHeaderThatCannotBeSpentBeforehand` shows the bounds, and `TestRefreshesLeaveEnoughForEveryClientsHandoff` fails if no funds are kept.
 
-**What is left cannot be fixed.** Say that a courier can pay for N headers. A stranger makes N + 1 clients, each with all that the honest one has on both chains: age, channels, escrowed coins, traffic. All of that can be bought, and the coins stay the stranger's.
+Those funds are no part of the reserve, so a lying endpoint can still spend them, and an honest part then serves about the four oldest.
+
+**What is left cannot be fixed.** A courier promises to bound its spending, so say that it can pay for N headers. That N is 256 is a choice, which only sets the stranger's price. A stranger makes N + 1 clients, each with all that the honest one has on both chains: age, channels, escrowed coins, traffic. All of that can be bought, and the coins stay the stranger's.
 The courier sees the same chains whichever of them is the honest one, and leaves at least one out. That one may be the honest one. Only the operator's word tells them apart, and that is `clients`. A rule by escrow would only set the stranger's price, in coins whose worth a courier does not know.
 `TestAClientBehindAllThatAreKeptGetsTheHandoffHeader` is marked as expected to fail. `crowded` is raised then, and the doctor names the client.
 

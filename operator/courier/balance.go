@@ -32,6 +32,13 @@ type said struct {
 	at time.Time
 }
 
+// reading is what all the endpoints' words come to.
+type reading struct {
+	balance
+	sure     bool // it is proven, or every endpoint has had its say
+	disputed bool // it is the lowest of several, and not proven
+}
+
 // watchFunds warns of an empty account before it is needed, which may be only once.
 func (h *host) watchFunds(ctx context.Context, line *line) {
 	for pause := time.Duration(0); wait.Sleep(ctx, pause); {
@@ -51,22 +58,22 @@ func (h *host) checkFunds(ctx context.Context) error {
 	if err := h.askBalances(ctx); err != nil {
 		return err
 	}
-	b, disputed := h.lowestBalance()
-	if disputed {
+	r := h.lowestBalance()
+	if r.disputed {
 		if proven, err := h.provenBalance(ctx); err == nil {
-			b, disputed = proven, false
+			r = reading{balance: proven, sure: true}
 		}
 	}
-	h.setBalance(b)
+	h.hear(r)
 
 	var trouble error
-	switch {
-	case b.gas <= reserveGas: // even where gas is free, an account does not exist until it has been sent something
+	switch wanted := h.funds.wanted(r.balance); {
+	case r.gas <= reserveGas: // even where gas is free, an account does not exist until it has been sent something
 		trouble = fmt.Errorf("%s needs more than %s: %w", h.sender.Address(), h.priceOf(reserveGas), sdkerrors.ErrInsufficientFunds)
-	case b.gas < h.funds.reserve():
-		trouble = fmt.Errorf("%s needs %s, or %w", h.sender.Address(), h.priceOf(h.funds.reserve()), ErrThinReserve)
+	case r.gas < wanted:
+		trouble = fmt.Errorf("%s needs %s, or %w", h.sender.Address(), h.priceOf(wanted), ErrThinReserve)
 	}
-	if trouble != nil && disputed {
+	if trouble != nil && r.disputed {
 		return fmt.Errorf("%w (by the lowest balance that its endpoints give: they differ, and none is proven)", trouble)
 	}
 	return trouble
@@ -91,8 +98,7 @@ func (h *host) askBalances(ctx context.Context) error {
 				return
 			}
 			if h.said[i] = (said{b, time.Now()}); first { // nothing limits spending until then, so it cannot wait for one that hangs
-				lowest, _ := h.lowestBalance()
-				h.setBalance(lowest)
+				h.hear(reading{balance: h.lowestBalance().balance})
 			}
 		})
 	}
@@ -119,24 +125,25 @@ func (h *host) askBalance(ctx context.Context) (b balance, _ error) {
 	return b, err
 }
 
-func (h *host) lowestBalance() (lowest balance, disputed bool) {
-	some := false
+func (h *host) lowestBalance() (lowest reading) {
+	heard := 0
 	for _, s := range h.said {
 		if time.Since(s.at) > saidFor {
 			continue
 		}
-		if !some {
-			lowest, some = s.balance, true
+		if heard++; heard == 1 {
+			lowest.balance = s.balance
 		}
-		disputed = disputed || s.balance != lowest
-		lowest = balance{min(lowest.gas, s.gas), min(lowest.sequence, s.sequence)}
+		lowest.disputed = lowest.disputed || s.balance != lowest.balance
+		lowest.balance = balance{min(lowest.gas, s.gas), min(lowest.sequence, s.sequence)}
 	}
-	return lowest, disputed
+	lowest.sure = heard == len(h.said)
+	return lowest
 }
 
-func (h *host) setBalance(b balance) {
+func (h *host) hear(r reading) {
 	if h.price.Amount.IsPositive() {
-		h.funds.setBalance(b)
+		h.funds.hear(r)
 	}
 }
 

@@ -1,6 +1,7 @@
 package courier
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -80,16 +81,19 @@ func (h *host) oldestClientOf(ctx context.Context, chain *ibcclient.Chain) (*ibc
 	return nil, errUnproven
 }
 
-// verifiedTip is a recent header that all the clients could be led to.
+// verifiedTip is a recent header that all the clients hold, or could be led to.
 func (h *host) verifiedTip(ctx context.Context, clients []*ibcclient.Client) (*cmttypes.LightBlock, error) {
 	tip, err := h.chain.Tip(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if time.Since(tip.Time) > settlesWithin {
+	if time.Since(tip.Time) > laggingAfter {
 		return nil, fmt.Errorf("the tip is of %s", tip.Time)
 	}
 	for _, client := range clients {
+		if client.Consensus.Timestamp.Equal(tip.Time) && bytes.Equal(client.Consensus.Root.Hash, tip.AppHash) && client.Height() == tip.Height {
+			continue // no path leads to where it is already, and anyone can keep it there
+		}
 		trust, err := client.Trust(ctx, h.chain)
 		if err == nil {
 			_, err = ibcclient.FindPath(ctx, h.chain, trust, tip, ibcclient.Bisect)

@@ -22,6 +22,8 @@ const (
 	reserveShares = 250
 	// dearestTx is more than one message and its header may take. With less left, nothing is tried.
 	dearestTx = 4_000_000
+	// cheapestTx is less than any takes. None counts for less, or a liar could have offers kept on disk without end.
+	cheapestTx = 50_000
 	// dearestShared is the most that one message may take of a reserve. A share is looked at before
 	// a transaction, so with no such limit a few senders could take all. This lets maxClients and one more have theirs.
 	dearestShared = 2_500_000
@@ -85,6 +87,7 @@ func (b *budget) spendLeaving(kept uint64, trial ibcclient.Trial, senders []stri
 func (b *budget) pay(kept uint64, trial ibcclient.Trial, billFor func(t terms, gas uint64) (name string, _ spending, covered bool)) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	trial.GasLimit = max(trial.GasLimit, cheapestTx)
 	if trial.Sequence != b.last.Sequence {
 		b.last = ibcclient.Trial{Sequence: trial.Sequence}
 	}

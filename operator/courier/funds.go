@@ -15,8 +15,6 @@ const (
 	keptGas = 4 * reserveGas
 	// leastPart lets an account that is short of its reserve still buy a header, however many pairs share it.
 	leastPart = 2 * headerGas
-	// settlesWithin is how long after it was offered a transaction may still be missing from a balance.
-	settlesWithin = time.Minute
 	// offersKeptFor lets a reading that is older than the last be made up to date too.
 	offersKeptFor = 10 * time.Minute
 )
@@ -34,8 +32,10 @@ type funds struct {
 	forClients atomic.Uint64
 
 	mu      sync.Mutex
-	read    time.Time // zero until the balance is, or where gas is free
+	known   bool // not until the balance is read, nor where gas is free
 	balance balance
+	sure    bool              // that the account held as much: it was proven, or no endpoint gave less
+	doubted bool              // whether it holds more: endpoints differ, and none is proven
 	offers  map[uint64]offer  // by sequence. An endpoint can hold one back, so it counts until the account is past it.
 	drawn   map[string]uint64 // from the reserve, by pair
 }
@@ -45,7 +45,7 @@ type offer struct {
 	gas uint64
 }
 
-// divideReserve gives each of so many pairs a part, which has a header for each client that is named.
+// divideReserve gives each of so many pairs a part, which has a header for each of so many named clients.
 func (f *funds) divideReserve(pairs, namedClients int) {
 	f.pairs = uint64(pairs)
 	f.extra = f.pairs*(reserveGas+uint64(namedClients)*headerGas) - reserveGas
@@ -79,15 +79,16 @@ func (f *funds) note() {
 	f.book.setStanding(f.name+drawnEntry, f.drawn)
 }
 
-func (f *funds) setBalance(b balance) {
+// hear takes a reading, unless it may be a liar's and leaves less than one that was sure.
+func (f *funds) hear(r reading) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if b.gas == f.balance.gas && time.Since(f.read) < settlesWithin { // one that has not moved shows no new fee
+	if f.doubted = r.disputed; r.disputed && f.sure && less(r.gas, f.offeredFrom(r.sequence)) < f.free() {
 		return
 	}
-	f.read, f.balance = time.Now(), b
+	f.known, f.balance, f.sure = true, r.balance, r.sure
 	maps.DeleteFunc(f.offers, func(sequence uint64, o offer) bool {
-		return sequence < b.sequence && time.Since(o.at) > offersKeptFor
+		return sequence < r.sequence && time.Since(o.at) > offersKeptFor
 	})
 	if f.free() >= f.reserve() {
 		clear(f.drawn)
@@ -95,21 +96,29 @@ func (f *funds) setBalance(b balance) {
 }
 
 // free is the balance, less what has been signed for and is not in it.
-func (f *funds) free() uint64 {
-	free := f.balance.gas
+func (f *funds) free() uint64 { return less(f.balance.gas, f.offeredFrom(f.balance.sequence)) }
+
+func (f *funds) offeredFrom(first uint64) (gas uint64) {
 	for sequence, o := range f.offers {
-		if sequence >= f.balance.sequence {
-			free = less(free, o.gas)
+		if sequence >= first {
+			gas += o.gas
 		}
 	}
-	return free
+	return gas
+}
+
+// wanted is what a balance must be for the reserve to be whole.
+func (f *funds) wanted(b balance) uint64 {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.reserve() + f.offeredFrom(b.sequence)
 }
 
 // covers reports whether common work may have the gas for one more transaction.
 func (f *funds) covers(kept uint64) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.read.IsZero() || dearestTx+f.withheld(kept) <= f.free()
+	return !f.known || dearestTx+f.withheld(kept) <= f.free()
 }
 
 // withheld is all that common work leaves, given what it would leave for one pair of endpoints and one client.
@@ -127,7 +136,7 @@ func (f *funds) take(trial ibcclient.Trial, kept uint64, pair string) bool {
 	offered := f.offers[trial.Sequence].gas
 	gas, surplus := less(trial.GasLimit, offered), less(f.free(), f.reserve())
 	switch {
-	case f.read.IsZero():
+	case !f.known:
 		return true
 	case pair == "" && gas+f.withheld(kept) > f.free(), pair != "" && gas+kept > surplus+f.partLeft(pair):
 		return false
@@ -146,10 +155,14 @@ func (f *funds) take(trial ibcclient.Trial, kept uint64, pair string) bool {
 }
 
 // partLeft counts what has been drawn as still in the reserve, so that one pair's draws make no other's part smaller.
+// Nor does a low balance that may be a lie.
 func (f *funds) partLeft(pair string) uint64 {
 	whole := f.free()
 	for _, gas := range f.drawn {
 		whole += gas
+	}
+	if f.doubted {
+		whole = f.reserve()
 	}
 	return less(max(min(whole, f.reserve())/max(f.pairs, 1), leastPart), f.drawn[pair])
 }

@@ -1,8 +1,10 @@
 package courier
 
 import (
+	"fmt"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -12,10 +14,12 @@ import (
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/ibcclient/ibcclienttest"
+	"example.org/changeover/internal/knownbug"
 )
 
 // endow gives the unfunded key the price of so much gas, and has it pay fees.
@@ -39,6 +43,25 @@ func saysBalance(t *testing.T, coins int64) func(*question) any {
 		}
 		return nil
 	}
+}
+
+func (f *funds) setBalance(b balance) { f.hear(reading{balance: b}) }
+
+// payerOnB is the unfunded key's account there, with the given endpoints of each chain.
+func payerOnB(t *testing.T, p *ibcclienttest.Pair, ofA, ofB []string) *host {
+	hosts, err := dialAll(Config{Chain: endpoints(t, p.A.ID(), fundedKey, ofA...), Links: []ChainConfig{endpoints(t, p.B.ID(), unfundedKey, ofB...)}},
+		func(a *ibcclient.Account) ibcclient.Submitter { return a })
+	require.NoError(t, err)
+	return hosts[1]
+}
+
+// takeAll signs for headers on a pair's word, or for common work, until it is refused. No block has them.
+func takeAll(f *funds, pair string) (gas int) {
+	kept := map[string]uint64{"": reserveGas}[pair]
+	for f.take(ibcclient.Trial{GasLimit: headerGas, Sequence: uint64(len(f.offers))}, kept, pair) {
+		gas += headerGas
+	}
+	return gas
 }
 
 // The liar says that the account is rich, that the client lacks an earlier handoff, and that each header is dear.
@@ -93,11 +116,9 @@ func TestNoEndpointDecidesTheBalanceAlone(t *testing.T) {
 	endow(t, impostor, 10*gas)
 	poor := inFrontOf(t, p.B.RPC, saysBalance(t, 0))
 	check := func(vouching string, rpc ...string) (uint64, error) {
-		hosts, err := dialAll(Config{Chain: endpoints(t, p.A.ID(), fundedKey, vouching), Links: []ChainConfig{endpoints(t, p.B.ID(), unfundedKey, rpc...)}},
-			func(a *ibcclient.Account) ibcclient.Submitter { return a })
-		require.NoError(t, err)
-		err = hosts[1].checkFunds(t.Context())
-		return hosts[1].funds.free(), err
+		h := payerOnB(t, p, []string{vouching}, rpc)
+		err := h.checkFunds(t.Context())
+		return h.funds.free(), err
 	}
 	for _, liar := range []string{poor, inFrontOf(t, p.B.RPC, saysBalance(t, 1e12)), impostor.RPC} {
 		free, err := check(p.A.RPC, liar, p.B.RPC)
@@ -121,7 +142,7 @@ func TestAPartOfTheReserveIsRenewedByFundsAndNotByTimeOrARestart(t *testing.T) {
 		f.setBalance(balance{gas: gas})
 		return f
 	}
-	takeAll := func(f *funds, pair string) (gas int) {
+	spendAll := func(f *funds, pair string) (gas int) {
 		kept := map[string]uint64{"": reserveGas}[pair]
 		for ; f.take(ibcclient.Trial{GasLimit: headerGas, Sequence: sequence}, kept, pair); sequence++ {
 			f.book.enter(pair, spending{})
@@ -130,13 +151,104 @@ func TestAPartOfTheReserveIsRenewedByFundsAndNotByTimeOrARestart(t *testing.T) {
 		return gas
 	}
 	f := open(25_000_000)
-	require.Equal(t, 10_000_000, takeAll(f, ""), "common work stops at the reserve")
-	require.Equal(t, reserveGas, takeAll(f, "liar"))
+	require.Equal(t, 10_000_000, spendAll(f, ""), "common work stops at the reserve")
+	require.Equal(t, reserveGas, spendAll(f, "liar"))
 	f = open(25_000_000)
-	require.Zero(t, takeAll(f, "")+takeAll(f, "liar"))
-	require.Equal(t, reserveGas, takeAll(f, "another liar"))
-	require.Equal(t, reserveGas, takeAll(f, "honest"))
+	require.Zero(t, spendAll(f, "")+spendAll(f, "liar"))
+	require.Equal(t, reserveGas, spendAll(f, "another liar"))
+	require.Equal(t, reserveGas, spendAll(f, "honest"))
 
 	f.setBalance(balance{gas: 15_000_000, sequence: sequence})
-	require.Equal(t, reserveGas, takeAll(f, "honest"))
+	require.Equal(t, reserveGas, spendAll(f, "honest"))
+}
+
+// Anyone can keep a client at the tip of a chain whose blocks are slower than its host's.
+func TestABalanceIsProvenThoughTheClientIsAtTheTip(t *testing.T) {
+	t.Parallel()
+	p := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
+	p.B.KeepAllStates()
+	endow(t, p.B, 100_000_000)
+	require.NoError(t, p.Link.ToA().UpdateClient(t.Context()))
+	tip := strconv.FormatInt(clientHeight(t, p.A, p.Link.A.ClientID), 10)
+	slow := inFrontOf(t, p.B.RPC, func(q *question) any {
+		if q.Method == "commit" && q.Params["height"] == nil {
+			q.Params = map[string]any{"height": tip}
+		}
+		return nil
+	})
+	require.NoError(t, payerOnB(t, p, []string{p.A.RPC}, []string{inFrontOf(t, strings.TrimPrefix(slow, "http://"), saysBalance(t, 0)), slow}).checkFunds(t.Context()))
+}
+
+// A false client is all that it takes, from any one endpoint of the other chain. Here that chain is simply down.
+func TestALowBalanceThatCannotBeDisprovenTakesNothingThatWasSure(t *testing.T) {
+	t.Parallel()
+	const gas = 100_000_000
+	p := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
+	endow(t, p.B, gas)
+	var lying atomic.Bool
+	poor := saysBalance(t, 0)
+	rpc := []string{p.B.RPC, inFrontOf(t, p.B.RPC, func(q *question) any {
+		if lying.Load() {
+			return poor(q)
+		}
+		return nil
+	})}
+	running, restarted := payerOnB(t, p, []string{"127.0.0.1:1"}, rpc), payerOnB(t, p, []string{"127.0.0.1:1"}, rpc)
+	require.NoError(t, running.checkFunds(t.Context()))
+	lying.Store(true)
+	for h, wanted := range map[*host]int{running: gas - reserveGas, restarted: reserveGas} {
+		require.ErrorContains(t, h.checkFunds(t.Context()), "none is proven")
+		assert.Equal(t, wanted, takeAll(&h.funds, "honest"))
+		require.Error(t, h.checkFunds(t.Context()))
+		assert.Zero(t, takeAll(&h.funds, "honest"), "it may be the liar")
+	}
+}
+
+// The courier starts with a liar on each chain, and the honest pair's part has been drawn.
+func TestALiarOnEachChainCannotHideARichAccount(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "C28") {
+		return
+	}
+	p := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
+	endow(t, p.B, 100_000_000)
+	falsely := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
+	h := payerOnB(t, p, []string{p.A.RPC, falsely.A.RPC}, []string{p.B.RPC, inFrontOf(t, p.B.RPC, saysBalance(t, 0))})
+	t.Log(h.checkFunds(t.Context()))
+	require.Greater(t, takeAll(&h.funds, "honest"), reserveGas)
+}
+
+func TestNoFundsIsRaisedThoughALiarHoldsBackWhatItWasSent(t *testing.T) {
+	t.Parallel()
+	p := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
+	endow(t, p.B, 30_000_000)
+	h := payerOnB(t, p, []string{p.A.RPC}, []string{p.B.RPC, p.B.RPC})
+	require.NoError(t, h.checkFunds(t.Context()))
+	require.Equal(t, 25_000_000, takeAll(&h.funds, "liar"))
+	err := h.checkFunds(t.Context())
+	require.ErrorIs(t, err, ErrThinReserve)
+	require.ErrorContains(t, err, h.priceOf(35_000_000).String(), "that is what renews the parts")
+}
+
+// A pair pays only for the clients of its own link.
+func TestTheReserveGrowsWithTheLinksAndNotWithTheirSquare(t *testing.T) {
+	const links = 40
+	cfg := Config{Chain: endpoints(t, "alder-1", fundedKey, "127.0.0.1:1")}
+	for i := range links {
+		cfg.Chain.Clients = append(cfg.Chain.Clients, fmt.Sprint("07-tendermint-", i))
+		cfg.Links = append(cfg.Links, endpoints(t, fmt.Sprint("link-", i), fundedKey, "127.0.0.1:1"))
+	}
+	hosts, err := dialAll(cfg, func(a *ibcclient.Account) ibcclient.Submitter { return a })
+	require.NoError(t, err)
+	require.EqualValues(t, links*(reserveGas+headerGas), hosts[0].funds.reserve())
+}
+
+// The liar names a new sequence each time, and says that the transaction takes no gas. Each is kept in the spending file.
+func TestOffersThatAreSaidToBeFreeHaveALimit(t *testing.T) {
+	p := openPurse("")
+	p.funds.setBalance(balance{gas: 2 * keptGas})
+	for p.Spend(ibcclient.Trial{Sequence: p.sequence}, nil) == nil {
+		p.sequence++
+		require.Less(t, len(p.funds.offers), 1000)
+	}
 }

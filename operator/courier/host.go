@@ -58,7 +58,8 @@ func dialAll(cfg Config, wrap func(*ibcclient.Account) ibcclient.Submitter) (hos
 		for _, linked := range h.linked {
 			sources += linked.chain.Endpoints()
 		}
-		h.funds.divideReserve(h.chain.Endpoints()*max(sources, 1), len(h.config.Clients))
+		links := max(len(h.linked), 1) // a pair pays only for the clients of its own
+		h.funds.divideReserve(h.chain.Endpoints()*max(sources, 1), (len(h.config.Clients)+links-1)/links)
 	}
 	return hosts, nil
 }
