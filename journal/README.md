@@ -219,6 +219,7 @@ The bugs that are open are in [the README](../README.md#known-issues), each with
 - [The twelfth internal review: losses of power and strangers, on separate machines](internal-review-12.md)
 - [The thirteenth internal review: torn writes, and the promises from outside as the fixes came in](internal-review-13.md)
 - [The fourteenth internal review: breaking the fixes](internal-review-14.md)
+- [The sixteenth internal review: breaking the later fixes](internal-review-16.md)
 - [The old set's last block must outlive it](the-last-block.md)
 
 ### Milestones
@@ -396,6 +397,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [C25. One lying endpoint could have an innocent sender shunned for an hour](bug-C25-an-innocent-sender-shunned.md)
 - [C26. With several links, an endpoint of the chain could be preferred for good](bug-C26-turns-that-cancel.md)
 - [C27. A liar's survey could have an honest pair's last resort pay](bug-C27-a-liars-survey.md)
+- [C28. A liar on each chain can hide a courier's funds](bug-C28-a-liar-on-each-chain.md)
 - [U1. A clean restart turned the live checks off](bug-U1-clean-restart-excused.md)
 - [U2. A node that came back could serve stale state, and 1.7 passed](bug-U2-stale-answers-passed.md)
 - [U3. False results from an honest node passed](bug-U3-false-results.md)
