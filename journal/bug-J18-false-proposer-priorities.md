@@ -13,7 +13,8 @@ which covers little but the last one, and left out a server that had pruned the 
 
 **The second fix.** If the order is true, a header of round 0 that names another is the doing of the validator whose turn it was. So an order is refuted once it must blame a third of the power, and less than a third cannot refute a true one.
 Joining goes by that rule, and so does a running node, for every block. When its order is refuted it runs its peers' and servers' orders beside it. If it is refuted again while one of those stands, it writes that one into CometBFT's state, at a restart.
-`TestANodeMendsAFalseOrderOfProposers` shows it on real nodes. All four tests failed before.
+`TestANodeMendsAFalseOrderOfProposers` shows it on real nodes, and now on a validator. All four tests failed before.
+A restart with another order may refuse the proposals in the consensus log, but the lock is [the guard's](bug-G1-lost-lock.md): a case of `TestValidatorsThatMendTheirDataDoNotCommitARivalBlock` does that to two locked validators.
 
 With 100 validators, and a lie between the two smallest (`TestASmallLieIsRefutedInTime`; the last row is from a longer run):
 

@@ -9,9 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// The node is left as a lie that joining could not find would leave it.
+// The validator is left as a lie that joining could not find would leave it.
 func TestANodeMendsAFalseOrderOfProposers(t *testing.T) {
-	nodes := newNetwork(t, 2, 1)
+	nodes := newNetwork(t, 4, 0)
 	honest, misled := nodes[0], nodes[2]
 	start(nodes...)
 	misled.awaitReady(5)
@@ -38,5 +38,6 @@ func TestANodeMendsAFalseOrderOfProposers(t *testing.T) {
 	got, err := misled.Validators(t.Context(), &height, nil, nil)
 	require.NoError(t, err)
 	require.Equal(t, want, got)
+	misled.awaitSignature(honest)
 	require.Empty(t, honest.logLines("order of proposers"))
 }

@@ -3,12 +3,13 @@ package archive
 import (
 	"bytes"
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cometbft/cometbft/p2p"
+	"github.com/cometbft/cometbft/p2p/mock"
 	cmtcrypto "github.com/cometbft/cometbft/proto/tendermint/crypto"
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	"github.com/stretchr/testify/require"
@@ -59,37 +60,48 @@ func TestAPeerCannotFileASendWhereNoRelayerFindsIt(t *testing.T) {
 			unplaced := placeOf(t, joiner, send)
 			require.False(t, give(honest))
 			require.Empty(t, must(s.packetsAt(unplaced)))
+			require.False(t, must(s.db.Has(unplacedTable.key(send.ID.prefix()))))
 			give(lie)
 			require.Equal(t, source.findTxs(send), joiner.findTxs(send))
 		})
 	}
 }
 
+// wiredPeer answers from an archive with no connection between, so block sync cannot hang up on it.
+type wiredPeer struct {
+	p2p.Peer
+	hear func(*Request)
+}
+
+func (w wiredPeer) TrySend(envelope p2p.Envelope) bool {
+	w.hear(envelope.Message.(*Message).Request)
+	return true
+}
+
+func wireTo(source *testNode, tamper func(*Response)) (wired *peer) {
+	wired = newPeer(wiredPeer{mock.NewPeer(nil), func(request *Request) {
+		response := must(source.archive.store.answer(request))
+		tamper(response)
+		wired.hear(response)
+	}}, true)
+	return wired
+}
+
 // The other, which leaves out the transaction, is asked first.
 func TestOnePeerThatPlacesASendIsEnough(t *testing.T) {
 	source, send := newChain(t, time.Hour).start(), testPacket(false, 1)
 	source.submit([]byte("send 1"))
-	liar := source.snapshot()
-	liar.tamper = func(r *Response) {
-		for i := range r.Emissions {
-			r.Emissions[i].Tx = nil
-		}
-	}
-	joiner := liar.start(source).complete().snapshot().start(liar, source).complete()
-	k := &filler{Archive: joiner.archive, peers: joiner.archive.reactor.peers}
-	eventually(t, "a pass in which block sync hangs up on neither", func() bool {
-		peers, rested := k.peers.reliable()
-		if rested < 2 {
-			return false
-		}
-		require.NoError(t, k.store.apply(func(c *change) { c.dropPackets(map[place][]PacketID{placeOf(t, joiner, send): {send.ID}}) }))
-		k.helpful.Store(peers[slices.IndexFunc(peers, func(p *peer) bool { return p.ID() == liar.nodeKey.ID() })])
-		wanted := map[PacketID][]byte{send.ID: send.commitment()}
-		for len(wanted) > 0 {
-			require.NoError(t, k.fillPage(t.Context(), testRoute, wanted, &tally{}))
-		}
-		return peers[0].IsRunning() && peers[1].IsRunning()
-	})
+	joiner := source.snapshot().start(source).complete()
+	k := &filler{Archive: joiner.archive, peers: newPeers()}
+	require.NoError(t, k.store.apply(func(c *change) { c.dropPackets(map[place][]PacketID{placeOf(t, joiner, send): {send.ID}}) }))
+	lies := 0
+	liar := wireTo(source, func(r *Response) { r.Emissions[0].Tx, lies = nil, lies+1 })
+	k.peers.add(liar)
+	k.peers.add(wireTo(source, func(*Response) {}))
+	k.helpful.Store(liar)
+
+	require.NoError(t, k.fillPage(t.Context(), testRoute, map[PacketID][]byte{send.ID: send.commitment()}, &tally{}))
+	require.Equal(t, 1, lies)
 	require.Equal(t, source.findTxs(send), joiner.findTxs(send))
 }
 

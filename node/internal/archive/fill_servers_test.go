@@ -163,9 +163,10 @@ func TestANodeThatIsReadyGoesOnAskingAServerThatWasDown(t *testing.T) {
 	}
 	joiner.start(stock).complete().stop()
 	require.True(t, joiner.start(stock).archive.Complete())
+	joiner.reach(stock.submit([]byte("send 4")) + 1) // which would be found, and pass for all that there is
 	const sends = "send_packet.packet_src_channel='channel-0'"
 	for _, query := range []string{hermesQuery(kept), hermesQuery(lost), sends, "send_packet.packet_connection='connection-0' AND tx.height>1"} {
-		require.ErrorContains(t, search(query), "catching up", "it must not say that there is no such packet")
+		require.ErrorContains(t, search(query), "catching up", "it must not answer as if there were no such packet")
 	}
 	for _, query := range []string{hermesQuery(testPacket(false, 3)), hermesQuery(testPacket(true, 1)), fmt.Sprint(sends, " AND tx.height>", joiner.height()+2)} {
 		require.NoError(t, search(query))

@@ -4,12 +4,9 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/cometbft/cometbft/libs/pubsub/query"
-	"github.com/cometbft/cometbft/libs/pubsub/query/syntax"
-	cmt "github.com/cometbft/cometbft/types"
 )
 
 // An RPC server that is down must not keep a node from being ready, though it may be the only one with a packet.
@@ -66,24 +63,14 @@ func (c *change) replaceGaps(with gaps) {
 
 // mayLack reports whether a search could match a packet in a gap.
 func (s *store) mayLack(q *query.Query, like PacketID) (bool, error) {
+	lowest, _ := heightsSought(q)
 	gaps, err := s.gaps(&like)
 	for _, g := range gaps {
-		if (like.Sequence == 0 || g.spans(like.Sequence)) && lowestSought(q) <= g.by {
+		if (like.Sequence == 0 || g.spans(like.Sequence)) && lowest <= g.by {
 			return true, nil
 		}
 	}
 	return false, err
-}
-
-// lowestSought returns a height below which a query matches nothing.
-func lowestSought(q *query.Query) (lowest int64) {
-	for _, c := range q.Syntax() {
-		if c.Tag == cmt.TxHeightKey && (c.Op == syntax.TEq || c.Op == syntax.TGt || c.Op == syntax.TGeq) {
-			height, _ := strconv.ParseInt(c.Arg.Value(), 10, 64)
-			lowest = max(lowest, height)
-		}
-	}
-	return lowest
 }
 
 // fillGaps is one more pass over them. It is for an archive that counts as complete.

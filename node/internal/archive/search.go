@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -30,8 +31,9 @@ const maxMatches = 50_000
 const maxScans = 2
 
 var (
-	errNoIndex = errors.New("indexing is disabled: only packet events can be searched for")
-	errFilling = errors.New("catching up: the archive is still being filled in, and may yet come to hold this packet")
+	errNoIndex  = errors.New("indexing is disabled: only packet events can be searched for")
+	errFilling  = errors.New("catching up: the archive is still being filled in, and may yet come to hold such a packet")
+	errUnplaced = errors.New("this node has such a send, and cannot tell whether it was made by that height: search with no upper bound on tx.height")
 )
 
 // packetsSought returns as much of a packet's id as the query fixes, if it asks for packet events.
@@ -72,6 +74,29 @@ func heightSought(q *query.Query) (int64, bool) {
 	return 0, false
 }
 
+// heightsSought returns heights outside which a query matches no transaction.
+func heightsSought(q *query.Query) (lowest, highest int64) {
+	highest = math.MaxInt64
+	for _, c := range q.Syntax() {
+		if c.Tag != cmt.TxHeightKey || c.Arg == nil {
+			continue
+		}
+		height, err := strconv.ParseInt(c.Arg.Value(), 10, 64)
+		switch {
+		case err != nil:
+		case c.Op == syntax.TEq:
+			lowest, highest = max(lowest, height), min(highest, height)
+		case c.Op == syntax.TGt, c.Op == syntax.TGeq:
+			lowest = max(lowest, height)
+		case c.Op == syntax.TLeq:
+			highest = min(highest, height)
+		case c.Op == syntax.TLt:
+			highest = min(highest, height-1)
+		}
+	}
+	return lowest, highest
+}
+
 func (id PacketID) namesOne() bool { return id.Channel != "" && id.Sequence != 0 }
 
 // search returns the places of the packet events that match, inside or outside transactions.
@@ -91,12 +116,7 @@ func (s *store) search(ctx context.Context, q *query.Query, like PacketID, inTxs
 		if inTxs == (at.index == outsideTxs) {
 			return ctx.Err()
 		}
-		height, event := []string{strconv.FormatInt(at.height, 10)}, packet.event()
-		values := map[string][]string{cmt.TxHeightKey: height, cmt.BlockHeightKey: height}
-		for _, attribute := range event.Attributes {
-			values[event.Type+"."+attribute.Key] = []string{attribute.Value}
-		}
-		matches, err := q.Matches(values)
+		matches, err := packet.matches(q, at.height)
 		if matches {
 			found[at] = true
 		}
@@ -106,6 +126,16 @@ func (s *store) search(ctx context.Context, q *query.Query, like PacketID, inTxs
 		return errors.Join(err, ctx.Err())
 	})
 	return found, err
+}
+
+// matches reports whether a query would find the packet, had it been emitted at a height.
+func (p Packet) matches(q *query.Query, at int64) (bool, error) {
+	height, event := []string{strconv.FormatInt(at, 10)}, p.event()
+	values := map[string][]string{cmt.TxHeightKey: height, cmt.BlockHeightKey: height}
+	for _, attribute := range event.Attributes {
+		values[event.Type+"."+attribute.Key] = []string{attribute.Value}
+	}
+	return q.Matches(values)
 }
 
 func (s *store) eventsAt(at place) ([]abci.Event, error) {
@@ -147,6 +177,14 @@ func (x deepTxIndex) Search(ctx context.Context, q *query.Query) ([]*abci.TxResu
 	if err != nil {
 		return nil, err
 	}
+	// A relayer would take some of the packets for all, and never look back. Only one that is named is a whole answer by itself.
+	whole := complete && !inGap
+	if !whole && !like.namesOne() {
+		return nil, errFilling
+	}
+	if err := x.archive.store.checkUnplaced(ctx, q, like); err != nil {
+		return nil, err
+	}
 	archived, err := x.archive.store.search(ctx, q, like, true)
 	if err != nil {
 		return nil, err
@@ -178,11 +216,11 @@ func (x deepTxIndex) Search(ctx context.Context, q *query.Query) ([]*abci.TxResu
 			return nil, err
 		}
 	}
-	if len(results) > 0 || complete && !inGap {
+	if len(results) > 0 || whole {
 		return results, nil
 	}
 	// A relayer looks outside transactions only once it has been told that the packet is in none.
-	if outside, err := x.archive.store.search(ctx, q, like, false); err != nil || like.namesOne() && len(outside) > 0 {
+	if outside, err := x.archive.store.search(ctx, q, like, false); err != nil || len(outside) > 0 {
 		return nil, err
 	}
 	return nil, errFilling

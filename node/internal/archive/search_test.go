@@ -2,6 +2,7 @@ package archive
 
 import (
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -84,6 +85,59 @@ func TestALateRelayerFindsWhatABlockSent(t *testing.T) {
 		joiner.requireUnplaced(t, send.query, send.packet)
 		heir.requireUnplaced(t, send.query, send.packet)
 	}
+}
+
+// A stand-in's height is later than the send's, so a search up to the true height would miss it.
+func TestASearchUpToAHeightDoesNotLeaveOutAnUnplacedSend(t *testing.T) {
+	old := newChain(t, time.Hour).start()
+	sentAt := old.submit([]byte("send-later 1"))
+	old.submit(deliveryTx(testPacket(true, 1)))
+	old.submit([]byte("send 2"))
+	joiner := old.snapshot().start(old).complete()
+	shownAt := placeOf(t, joiner, testPacket(false, 1)).height
+	joiner.reach(shownAt)
+	search := func(bound string, height int64, query string) (*coretypes.ResultTxSearch, error) {
+		return joiner.rpc.TxSearch(t.Context(), fmt.Sprint(query, " AND tx.height", bound, height), false, nil, nil, "")
+	}
+	const sends = "send_packet.packet_connection='connection-0'"
+	for bound, height := range map[string]int64{"=": sentAt, "<=": shownAt - 1, "<": shownAt} {
+		for _, query := range []string{sends, hermesQuery(testPacket(false, 1))} {
+			_, err := search(bound, height, query)
+			require.ErrorContains(t, err, errUnplaced.Error(), bound)
+		}
+		must(search(bound, height, hermesQuery(testPacket(false, 2))))
+		must(search(bound, height, "send_packet.packet_connection='connection-1'"))
+		must(search(bound, height, "write_acknowledgement.packet_connection='connection-0'"))
+	}
+	require.Len(t, must(search("<=", shownAt, sends)).Txs, 2)
+	require.Len(t, must(search(">=", sentAt, sends)).Txs, 2)
+
+	old.submit([]byte("clear 1"))
+	eventually(t, "a cleared send to go", func() bool { return !must(joiner.archive.store.holdsPacket(testPacket(false, 1).ID)) })
+	require.Len(t, must(search("<", shownAt, sends)).Txs, 1)
+	require.False(t, must(joiner.archive.store.db.Has(unplacedTable.key(testPacket(false, 1).ID.prefix()))))
+}
+
+// A relayer that asks for all of a connection's packets goes on from that height, and never looks back for the rest.
+func TestASearchIsNotAnsweredInPartWhileTheArchiveIsFilled(t *testing.T) {
+	old := newChain(t, time.Hour)
+	var withholding atomic.Bool
+	withholding.Store(true)
+	old.tamper = func(r *Response) {
+		if withholding.Load() {
+			r.Emissions = nil
+		}
+	}
+	old.start().submit([]byte("send 1"))
+	joiner := old.snapshot().start(old)
+	joiner.reach(old.submit([]byte("send 2")) + 1)
+	const sends = "send_packet.packet_connection='connection-0'"
+	_, err := joiner.rpc.TxSearch(t.Context(), sends, false, nil, nil, "")
+	require.ErrorContains(t, err, "catching up")
+	require.Len(t, joiner.findTxs(testPacket(false, 2)), 1, "one packet is a whole answer")
+
+	withholding.Store(false)
+	require.Len(t, joiner.complete().searchTxs(sends), 2)
 }
 
 func TestTheTransactionOfAnArchivedPacketIsFoundByItsHash(t *testing.T) {

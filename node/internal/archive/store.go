@@ -22,6 +22,7 @@ const (
 	packetTable   table = 'e' // place, packet id → Packet
 	gapTable      table = 'g' // kind and channel → gap
 	mendTable     table = 'm' // → Block, with the priorities that the node is to restart with
+	unplacedTable table = 'n' // packet id → place, again, for the sends that are unplaced
 	placeTable    table = 'p' // packet id → place
 	setTable      table = 's' // hash → Members
 	txTable       table = 't' // place → ProvenTx

@@ -124,6 +124,9 @@ func (c *change) dropPackets(doomed map[place][]PacketID) {
 		for _, id := range ids {
 			c.delete(placeTable.key(id.prefix()))
 			c.delete(packetTable.key(at.encode(), id.prefix()))
+			if at.isUnplaced() {
+				c.delete(unplacedTable.key(id.prefix()))
+			}
 		}
 		held, err := c.store.packetsAt(at)
 		c.fail(err)

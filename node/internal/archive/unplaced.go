@@ -1,10 +1,13 @@
 package archive
 
 import (
+	"context"
 	"crypto/sha256"
 	"errors"
+	"math"
 
 	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cometbft/cometbft/libs/pubsub/query"
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
 )
@@ -26,7 +29,9 @@ func (p place) isUnplaced() bool { return p.index >= firstUnplaced && p.index !=
 func (c *change) putUnplaced(packet Packet) {
 	held, err := c.store.holdsPacket(packet.ID)
 	if c.fail(err); !held {
-		c.putPacket(place{c.extent.Executed, firstUnplaced + uint32(packet.ID.Sequence%(1<<30))}, packet)
+		at := place{c.extent.Executed, firstUnplaced + uint32(packet.ID.Sequence%(1<<30))}
+		c.putPacket(at, packet)
+		c.set(unplacedTable.key(packet.ID.prefix()), at.encode())
 	}
 }
 
@@ -35,9 +40,36 @@ func (c *change) dropUnplaced(id PacketID) {
 	at, err := c.store.get(placeTable.key(id.prefix()))
 	if err == nil && decodePlace(at).isUnplaced() {
 		c.delete(packetTable.key(at, id.prefix()))
+		c.delete(unplacedTable.key(id.prefix()))
 	} else if !errors.Is(err, errNotHeld) {
 		c.fail(err)
 	}
+}
+
+// checkUnplaced refuses a search that ends below the stand-in of a send that it might otherwise match.
+func (s *store) checkUnplaced(ctx context.Context, q *query.Query, like PacketID) error {
+	_, highest := heightsSought(q)
+	if highest == math.MaxInt64 {
+		return nil
+	}
+	return s.scan(unplacedTable.key(like.prefix()), func(key, at []byte) error {
+		if decodePlace(at).height <= highest {
+			return ctx.Err()
+		}
+		if err := s.scans.Acquire(ctx, 1); err != nil { // there may be many to read
+			return err
+		}
+		defer s.scans.Release(1)
+		var packet Packet
+		if err := s.read(packetTable.key(at, key[1:]), &packet); err != nil {
+			return unlessNotHeld(err) // cleared or placed meanwhile
+		}
+		matches, err := packet.matches(q, highest)
+		if matches {
+			return errUnplaced
+		}
+		return errors.Join(err, ctx.Err())
+	})
 }
 
 // standIn has no more than relayers' parsers insist on. CosmJS refuses an empty transaction.

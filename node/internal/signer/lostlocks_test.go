@@ -18,6 +18,7 @@ import (
 	cmtconsensus "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/proxy"
+	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 
@@ -166,6 +167,7 @@ func TestValidatorsThatMendTheirDataDoNotCommitARivalBlock(t *testing.T) {
 		"control: a torn log, left to CometBFT": (*node).tearLog,
 		"a torn log":                            func(n *node) { n.tearLog(); n.checkData() },
 		"no log":                                func(n *node) { require.NoError(n.t, os.Remove(n.config().Consensus.WalFile())) },
+		"a log that does not fit the order":     (*node).shiftProposers,
 		"a damaged database": func(n *node) {
 			require.NoError(n.t, disk.New(n.data(), nil).MarkUnusable())
 			n.checkData()
@@ -179,6 +181,19 @@ func TestValidatorsThatMendTheirDataDoNotCommitARivalBlock(t *testing.T) {
 			requireNoRival(t, saved, d)
 		})
 	}
+}
+
+// shiftProposers changes the order as a mend of it might, so that the proposals in the log are refused when it is replayed.
+func (n *node) shiftProposers() {
+	db, err := cmtcfg.DefaultDBProvider(&cmtcfg.DBContext{ID: "state", Config: n.config()})
+	require.NoError(n.t, err)
+	defer db.Close()
+	states := sm.NewStore(db, sm.StoreOptions{})
+	state, err := states.Load()
+	require.NoError(n.t, err)
+	state.Validators.IncrementProposerPriority(1)
+	state.NextValidators.IncrementProposerPriority(1)
+	require.NoError(n.t, states.Bootstrap(state))
 }
 
 func requireResumesWith(t *testing.T, saved types.BlockID, witness *node) {
