@@ -50,7 +50,7 @@ The bugs that are open are in [the README](../README.md#known-issues), each with
 - A node that keeps history, as it does unless `min-retain-blocks` is set, [must execute every block that it missed](joining-far-apart.md#a-restart), and gains little on a chain at its limit.
 - `rough.toml` fails on one 8-core machine, which it saturates. It [passes on 32 cores](both-kinds-checked.md) with either kind of node. One random seed in 151 failed likewise on 4 cores, and seeds with strangers need 8.
 - [Seed 320 with standard nodes](failed-rehearsals.md#seed-320-on-four-cores) failed on 4 cores, which were too few to clear the backlog of a 20 s outage: a payment waited 65 s. On 32 it waits 33 s. It has not been run on 4 since.
-- [Seed 324 and `no-refunds.toml`](failed-rehearsals.md#four-more-from-small-machines) failed with standard nodes on 4 and 8 slow cores. They pass on as many of another machine's, which they fill, and fail on 3 and 5 of those. A standard node that is short of cores answers too few queries for relayers, well before payments wait 60 s.
+- [Seed 324 and `no-refunds.toml`](failed-rehearsals.md#four-more-from-small-machines) failed with standard nodes on 4 and 8 slow cores. They pass on as many of another machine's, which they fill, and fail on 3 and 5 of those. A standard node that is short of cores [still leaves relayers behind](bug-K5-few-cores.md), before payments wait 60 s.
 - [Seed 2015](failed-rehearsals.md#seed-2015-likewise) failed in the same way, and was the only one of the last 46 that did.
 - Seed 308 failed once with standard nodes. [A flaw that fits it](failed-rehearsals.md#seed-308-a-relay-that-no-block-would-take) is mended, but the failure was never reproduced.
 - [Five more seeds](seeds-on-a-shared-machine.md#five-that-were-short-of-cores), four standard and one mixed, failed on a machine that was given too much to run, and nothing was changed for them. In a mixed network, a late first proposer and an equivocator together once cost 23 s at the switch. Fewer than 500 fresh seeds have been run on this code.

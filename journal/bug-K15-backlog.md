@@ -1,8 +1,23 @@
 # K15. A great backlog can outlast the drain (open)
 
 **How it showed.** At cd80966, in `make links` with two networks on 14 cores, 618 of `backlog.toml`'s 27,767 packets were settled only after the drain.
+At c0eb883 the scenario passed its one run, alone on 7 cores. At 156772d, alone on 5, it left 5,013 of 27,585.
 
-**Cause.** Not traced yet, and nothing has been changed for it. At c0eb883 the scenario passed its one run, alone on 7 cores. It had also passed before, with 4 s to spare, so that shows no fix.
-`make links` has not been run again.
+**What limits it.** In that last run we looked for waste and for unfairness, and found neither:
 
-**Test.** `TestALateRelayerOnFewCoresSettlesAGreatBacklog`, in `lab/e2e` under the tag `slow`, is that run. It is marked as a known bug, and has yet to be seen to fail.
+| In the 121 s from waking to the drain's end | |
+|---|---|
+| The relayer's transactions in blocks | 141, most of them at the limit of 250 messages or 450 KB |
+| Of those, failed | 0 |
+| Redundant messages | 0 |
+| Warnings in the relayer's log | 0 |
+| Cores in use | 3.1 of 5. The busiest process was the linked chain's one stock node, at 0.55. |
+
+Both directions moved at about the same pace throughout, with pauses of up to 8 s between passes. That agrees with [what was measured before](backlogs.md#the-limit-is-the-stock-chains-lock):
+the stock chain simulates, checks and executes each transaction, and proves the other direction's packets, under one lock, and holds it longer when it must wait for a core.
+The lock was not sampled again.
+
+**Fix.** None. Overlapping the passes was tried then, and gained nothing. To leave out the simulation would be faster, but a courier could then neither keep to its budget nor find a bad packet before it pays.
+No packet is lost: they are settled late. `make links` has not been run again, since 14 cores were not to be had.
+
+**Test.** `TestALateRelayerOnFewCoresSettlesAGreatBacklog`, in `lab/e2e` under the tag `slow`, is marked as a known bug. It now has 5 cores, on which the run failed, in place of 7.

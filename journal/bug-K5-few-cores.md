@@ -1,8 +1,32 @@
-# K5. Standard nodes that are short of cores starve senders and relayers (open)
+# K5. Standard nodes that are short of cores starve senders and relayers (mended in part)
 
-**How it shows.** `no-refunds.toml`, with standard nodes on 5 cores. At cd80966 a payment waited 119 s, and 9,144 of 16,000 packets were refunded. At c0eb883, run once, with other work on
-the machine's other cores, a payment waited 167 s and 9,357 were refunded. Blocks kept their pace, and every payment was saved in the end.
+**How it showed.** `no-refunds.toml`, with standard nodes on 5 cores. At cd80966 a payment waited 119 s, and 9,144 of 16,000 packets were refunded, while blocks kept their pace.
 
-**Cause.** Not traced yet, and no fix has been tried.
+**The load is more than the cores can do.** The 40 processes used 4.9 of the 5 cores from the plan on, 3.5 of them in the chain's nine nodes, and saved 165 to 199 of 200 payments a second.
+But the shortfall was shared unfairly, in three ways, all in our own queue before the application's lock:
 
-**Test.** `TestStandardNodesOnFewCoresStarveNoSenderAndNoRelayer`, in `lab/e2e` under the tag `slow`, is expected to fail. It takes nine minutes, and is not part of CI.
+1. Each transaction of a batch went to the back. The busiest account owes 28 payments a second, and a batch of 100 took it up to 25 s, while others waited a second or two.
+2. A query had one turn for each of eight peers' and one for a wallet's, though a relayer needs a proof for each packet. Its broadcasts also waited behind every wallet's.
+3. Nobody was ever refused. The couriers' requests timed out after 10 s, and a broadcast kept its place in the queue after its client had gone.
+
+**The fix.** A request's transactions go through together, and addresses share that door by time. Relays have a door of their own. Queries and transactions have half of the application's time each.
+A request that has had no turn in 8 s is told to send again, and one whose client has gone is dropped.
+
+| One run each, on 5 cores | 156772d | With the fix |
+|---|---|---|
+| Slowest payment | 230 s | 54 s |
+| The same, had the blocks' payments been dealt out in the order in which they were due | 88 s | 38 s |
+| Told to send again | 8 | 2,622 |
+| Packets refunded | 13,466 of 19,056 | 7,921 of 16,594 |
+| Every link had carried a packet, after L+1 | 49 s | 19 s |
+| Checks that failed | 2.8, 2.9, 3.2, 3.8, 4.1, 4.3, 6.9 | 3.8, 4.3, 6.9 |
+
+The handoff came a minute sooner in the second run, so its load was shorter too.
+
+**What is left.** The cores are as full as before. Couriers' requests still time out now and then, and 4,049 packets that had time to spare were refunded. One backlog took 92 s to clear.
+
+**What it costs.** Under a flood of cheap queries, transactions get half of the application's time, where they had nearly all. A client of a busy node may be told to send again, where it used to wait.
+
+**Tests.** In `node`: `TestABusyAccountsBatchKeepsItsPlaceAheadOfLaterClients`, `TestARelayDoesNotWaitForACrowdOfWallets`, `TestQueriesAndTransactionsHaveHalfOfABusyNodesTimeEach` and
+`TestAClientThatCannotBeServedInTimeIsToldSoAndNothingOfItsIsKept`. Each was seen to fail with its part of the fix taken out.
+`TestStandardNodesOnFewCoresStarveNoSenderAndNoRelayer`, in `lab/e2e` under the tag `slow`, is the whole run, and is still expected to fail.

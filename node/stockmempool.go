@@ -4,14 +4,12 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
 
-	abci "github.com/cometbft/cometbft/abci/types"
 	cmtconfig "github.com/cometbft/cometbft/config"
 	"github.com/cometbft/cometbft/mempool"
 	"github.com/cometbft/cometbft/p2p"
@@ -21,6 +19,7 @@ import (
 
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/heartbeat"
+	"example.org/changeover/node/internal/rpc"
 	"example.org/changeover/node/internal/seam"
 )
 
@@ -46,6 +45,7 @@ type stockMempool struct {
 	host           seam.Host
 	reactor        inboxReactor
 	admissionQueue admissionQueue
+	doors          doors
 	admitted       *admissions
 	arrived        atomic.Bool             // at the tip, at some time since the start
 	owed           map[cmttypes.TxKey]bool // nil until the chain releases this validator
@@ -60,12 +60,20 @@ func useStockMempool(p *seam.Parts, config *cmtconfig.MempoolConfig) error {
 	lane := heartbeat.NewLane(admitted)
 	admissionQueue := newAdmissionQueue()
 	p.App, p.QueryTurn = lane, func(string) func() { return admissionQueue.query() }
+	var m *stockMempool
 	p.Mempool = func(host seam.Host) (seam.Mempool, error) {
 		stock := host.Comet.MempoolReactor().(*mempool.Reactor)
 		admitted.lastBlock = host.LastBlock
-		m := &stockMempool{Mempool: host.Comet.Mempool(), host: host, admissionQueue: admissionQueue, admitted: admitted}
+		m = &stockMempool{Mempool: host.Comet.Mempool(), host: host, admissionQueue: admissionQueue, doors: newDoors(host.Comet.Config(), admitted.has), admitted: admitted}
 		m.connect(stock, lane, host.Env.ProxyAppMempool, host.Listed)
 		return m, nil
+	}
+	earlier := p.Routes
+	p.Routes = func(host seam.Host, routes *rpc.Routes) {
+		if earlier != nil {
+			earlier(host, routes)
+		}
+		routes.Shortcuts = append(routes.Shortcuts, m.answerBroadcasts)
 	}
 	return nil
 }
@@ -79,26 +87,6 @@ func (m *stockMempool) Reactor() p2p.Reactor { return m.reactor }
 
 // Open is false until a block is committed: till then the SDK has no more of a header than a height and a time.
 func (m *stockMempool) Open() bool { return !m.host.LastBlock().Committed.IsZero() }
-
-// CheckTx takes a client's transaction as a stock node does, even while it is cut off. But it gives no refusal
-// that rests on a state that may be old, and no answer at all until it has once caught up.
-func (m *stockMempool) CheckTx(tx cmttypes.Tx, callback func(*abci.ResponseCheckTx), info mempool.TxInfo) error {
-	if behind := m.behind(); behind != nil && !m.arrived.Load() {
-		return behind
-	}
-	defer m.admissionQueue.broadcast()()
-	var verdict *abci.ResponseCheckTx // an application in the same process gives it at once
-	if err := m.Mempool.CheckTx(tx, func(res *abci.ResponseCheckTx) { verdict = res }, info); err != nil {
-		return err
-	}
-	if verdict.IsErr() && (m.behind() != nil || m.host.BlockIsOverdue()) {
-		return fmt.Errorf("%w, or cut off, so this node has not kept the transaction: on its state, which may be old, %s", ErrCatchingUp, verdict.Log)
-	}
-	if callback != nil {
-		callback(verdict)
-	}
-	return nil
-}
 
 func (m *stockMempool) behind() error {
 	err := m.host.AdmitTx()

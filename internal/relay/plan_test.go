@@ -94,3 +94,16 @@ func TestABatchIsCutToFitARequest(t *testing.T) {
 	require.Len(t, fitting([]sdk.Msg{msg}, provenMsgs, 4000), 3)
 	require.Len(t, fitting(nil, provenMsgs, 10), 1, "an oversized message goes alone")
 }
+
+// A block ends at the first transaction that does not fit. Relays of over half a block left the rest of each empty.
+func TestTwoBatchesFitABlockThatHasRefusedOne(t *testing.T) {
+	header, packet := []sdk.Msg{&channeltypes.MsgRecvPacket{ProofCommitment: make([]byte, 1000)}}, &channeltypes.MsgRecvPacket{ProofCommitment: make([]byte, 1100)}
+	for block := 30_000; block < 250_000; block += 1000 {
+		var r room
+		for batch := slices.Repeat([]sdk.Msg{packet}, 250); sizeOf(header)+sizeOf(batch) > block; batch = batch[:len(batch)/2] {
+			r.refused(header, batch)
+		}
+		require.LessOrEqual(t, r.bytes()-sizeOf(header), block/2+1100)
+		require.Greater(t, r.bytes()-sizeOf(header), block/5)
+	}
+}

@@ -2,6 +2,7 @@ package relay_test
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -19,6 +20,7 @@ import (
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/ibcclient/ibcclienttest"
 	"example.org/changeover/internal/relay"
+	"example.org/changeover/internal/wait"
 )
 
 const never = time.Hour
@@ -229,6 +231,51 @@ func TestAStreamOfExpiriesDoesNotStarveAPacketWithTimeToSpare(t *testing.T) {
 	p.A.WaitCleared(channel.A)
 	require.Eventually(t, func() bool { return delivered.Load() > 0 }, ibcclienttest.Patience, 50*time.Millisecond)
 	require.LessOrEqual(t, delivered.Load(), int32(2))
+}
+
+// queued takes 3 s over each transaction, as a full mempool does, and notes the packets in it.
+type queued struct {
+	ibcclient.Submitter
+	batches chan []uint64
+}
+
+func (s queued) Submit(ctx context.Context, msgs ...sdk.Msg) (*ibcclient.Receipt, error) {
+	var sequences []uint64
+	for _, msg := range msgs {
+		if receive, ok := msg.(*channeltypes.MsgRecvPacket); ok {
+			sequences = append(sequences, receive.Packet.Sequence)
+		}
+	}
+	if len(sequences) > 0 {
+		s.batches <- sequences
+		if err := wait.For(ctx, 3*time.Second); err != nil {
+			return nil, err
+		}
+	}
+	return s.Submitter.Submit(ctx, msgs...)
+}
+
+// One that expired in the mempool would fail the whole transaction, which takes its room in a block all the same.
+func TestAPacketThatWouldExpireInAFullMempoolIsNotSentWithOthers(t *testing.T) {
+	t.Parallel()
+	p := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
+	channel, err := p.Link.OpenTransfer(t.Context())
+	require.NoError(t, err)
+	alice, batches := p.A.NewAccount(), make(chan []uint64, 100)
+	p.Link.B.Sender = queued{p.Link.B.Sender, batches}
+	p.Relay(p.Link, relay.Options{})
+	send(t, alice, channel.A, alice.Address(), 1, never)
+	p.A.WaitCleared(channel.A)
+
+	_, err = alice.Submit(t.Context(),
+		ibcclienttest.Transfer(channel.A, alice.Address(), alice.Address(), 3*time.Second),
+		ibcclienttest.Transfer(channel.A, alice.Address(), alice.Address(), never))
+	require.NoError(t, err)
+	batch := <-batches
+	for !slices.Contains(batch, 3) {
+		batch = <-batches
+	}
+	require.Equal(t, []uint64{3}, batch)
 }
 
 func TestRefreshKeepsAQuietClientFresh(t *testing.T) {

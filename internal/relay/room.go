@@ -31,14 +31,18 @@ func (r *room) bytes() int {
 	return r.limit
 }
 
-// refused notes that a transaction of these messages was too large.
-func (r *room) refused(msgs []sdk.Msg) {
-	size := 0
-	for _, msg := range msgs {
-		size += proto.Size(msg)
-	}
-	limit := min(r.bytes(), size/2)
+// refused notes that these messages were too large behind these headers, and leaves room for a quarter of them. Half
+// could still be most of a block. CometBFT ends a block at the first transaction that does not fit, so each would then have one nearly to itself.
+func (r *room) refused(updates, msgs []sdk.Msg) {
+	limit := min(r.bytes(), sizeOf(updates)+sizeOf(msgs)/4)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.limit, r.learnt = limit, time.Now()
+}
+
+func sizeOf(msgs []sdk.Msg) (size int) {
+	for _, msg := range msgs {
+		size += proto.Size(msg)
+	}
+	return size
 }

@@ -21,6 +21,9 @@ const (
 	// maxRejects is how often a batch may be refused and mended, before only its good beginning is sent.
 	maxRejects = 20
 
+	// promptTransit is the longest that a transaction takes to get into a block, unless it has had to wait for room.
+	promptTransit = 2500 * time.Millisecond
+
 	expiryMargin       = 10 * time.Second
 	expiryMarginBlocks = 10
 	// maxExpiryMargin keeps one slow transaction from costing packets that have a minute to spare.
@@ -125,7 +128,7 @@ func (c *relayer) send(ctx context.Context, turn turn, updates []sdk.Msg, batch 
 	receipt, err := c.To.Sender.Submit(ibcclient.WithReview(ctx, review), msgs...)
 	c.transit.Store(int64(time.Since(began)))
 	if ibcclient.IsTooLarge(err) && len(batch) > 1 {
-		c.room.refused(msgs)
+		c.room.refused(updates, msgs[len(updates):])
 	}
 	if err == nil {
 		c.log.Info("relayed", "messages", len(batch), "headers", len(updates), "height", receipt.Height)
@@ -153,7 +156,7 @@ func (c *relayer) review(trial ibcclient.Trial, batch []provenMsg) error {
 // likelyInTime leaves out, while To is slow, the packets that would expire on the way. One such
 // sinks its whole transaction and every later one of the account, and shows it only after the wait.
 func (c *relayer) likelyInTime(ctx context.Context, batch []provenMsg) []provenMsg {
-	if 2*c.lastTransit() <= expiryMargin {
+	if c.lastTransit() <= promptTransit {
 		return batch
 	}
 	cautious := slices.Clone(batch)

@@ -28,7 +28,7 @@ func TestALateRelayerOnFewCoresSettlesAGreatBacklog(t *testing.T) {
 	if knownbug.OpenFor(t, "K15", 15*time.Minute) {
 		return
 	}
-	require.Zero(t, rehearseOn(t, 7, "../scenarios/backlog.toml"))
+	require.Zero(t, rehearseOn(t, 5, "../scenarios/backlog.toml"))
 }
 
 func TestStandardNodesOnFewCoresKeepNoPaymentWaitingBehindFullMempools(t *testing.T) {
