@@ -102,6 +102,8 @@ type appSettings struct {
 
 func readConfig(settings *viper.Viper) (appSettings, error) {
 	config := appSettings{
+		// The chunked store is off unless app.toml names it, as a new home's does: a home from before adoption has its state in
+		// IAVL. Name it after convert-store, for the gain that [Options.ChunkedStore] gives. See journal/multistore.md.
 		Store: stockStore, StoreMemoryMB: 1536, CheckpointInterval: 100, SwarmPort: 26661, SwarmValidatorMB: 20,
 		KeepChangesets: 30 * time.Minute, SkipAfterTxs: 20_000,
 		RPCPublicShare: 0.1, ScrubInterval: 6 * time.Hour, HoldBlocks: time.Hour, Archive: true, CheckExtensions: true,

@@ -35,7 +35,11 @@ import (
 // promptly is how soon the script notices that it has something to do. No person is as quick.
 const promptly = 20 * time.Millisecond
 
-// A variant is one way to go about the stock changeover.
+// A variant is one way to go about the stock changeover. Both switches are off unless asked for, so that each contender in
+// compare.sh names what it does. See journal/baseline.md.
+//
+// Turn filter on to go by ICS's book. It gains nothing: the slowest payment waited 15 to 17 s with it, and 3 to 5 without.
+// Turn header on to play an expert. It frees the link whose relayer only skips, which otherwise kept 152 to 261 packets pending.
 type variant struct {
 	filter bool  // keep the example application's filter on transactions
 	header bool  // submit the handoff header to each linked chain, which ICS's guide does not ask for

@@ -39,26 +39,35 @@ type Scenario struct {
 
 // Chain is the chain that changes hands.
 type Chain struct {
-	Validators    int
-	Powers        []int64 // one for each validator, largest first
-	Accounts      int
-	StateBytes    int64
-	BlockTime     time.Duration
-	BlockBytes    int64   // the chain's limit, so that a small load can outrun it; 0 leaves it as it is
-	KeepBlocks    int64   // 0 keeps all
-	Inflation     float64 // percent a year
-	Node          NodeKind
-	App           App
-	StockNodes    int
-	Sentries      int  // full nodes in front of each validator
-	StockSentries bool // the old set's run stock CometBFT
-	Seeds         int  // seed nodes; with any, nodes find each other by peer exchange
-	Snapshots     bool // nodes make stock snapshots even without stock nodes: for a daemon that has only the stock store
-	Archive       bool // false shows what breaks without the archive
+	Validators int
+	Powers     []int64 // one for each validator, largest first
+	Accounts   int
+	StateBytes int64
+	BlockTime  time.Duration
+	BlockBytes int64   // the chain's limit, so that a small load can outrun it; 0 leaves it as it is
+	KeepBlocks int64   // 0 keeps all
+	Inflation  float64 // percent a year
+	Node       NodeKind
+	App        App
+	StockNodes int
+	Sentries   int // full nodes in front of each validator
+	// StockSentries has the old set's run stock CometBFT. It gains a test of a handoff through nodes that pass on none of our
+	// messages, which has no figure. It is off because a chain's nodes normally all take the release. Turn it on if some
+	// operators will not upgrade their sentries. See journal/signed-roll-call.md and bug-K8-stock-sentries.md.
+	StockSentries bool
+	Seeds         int // seed nodes; with any, nodes find each other by peer exchange
+	// Snapshots has nodes make stock snapshots even without stock nodes. It gains no speed, but lets a node on stock IAVL join.
+	// It is off for its cost, a fifth of a new node's CPU at 5 GB. A daemon that has only the stock store has it turned on;
+	// set it yourself to rehearse that cost. See journal/fitting-on-one-machine.md.
+	Snapshots bool
+	Archive   bool // false shows what breaks without the archive
 
 	// These are for a team's own chain.
-	GasPrice       sdk.DecCoin // the zero value has it found by trial
-	VoteExtensions bool        // turns them on, even if the trial sees none
+	GasPrice sdk.DecCoin // the zero value has it found by trial
+	// VoteExtensions turns them on, even if the trial sees none. It gains a test of them across the handoff, which has no figure.
+	// It is off because the trial finds most that there are. Turn it on if the chain's are empty until something feeds them.
+	// See journal/vote-extensions.md and your-own-daemon.md.
+	VoteExtensions bool
 }
 
 // NodeKind is what the chain's nodes run.
@@ -123,16 +132,21 @@ type Links struct {
 
 // Couriers describes the couriers.
 type Couriers struct {
-	Count  int
-	Links  bool // false: they serve the hub alone
-	Rescue bool // they also carry the packets that relayers have left waiting
+	Count int
+	Links bool // false: they serve the hub alone
+	// Rescue has them also carry the packets that relayers have left waiting, as a real courier does by default. With it,
+	// no-refunds.toml refunded none of 14,436 packets; the full-size run, without it, 6,045 of 35,324. It is off here so that a
+	// relayer's faults still lead to timeouts and refunds. Turn it on to rehearse couriers as they are deployed. See journal/rescue.md.
+	Rescue bool
 }
 
 // Crowd describes the strangers: anonymous peers of the chain, with no stake.
 type Crowd struct {
 	Count   int
 	Attacks []string // by name, those that an attack is made of; none means all
-	// FullVolume lifts the limits that fit an attack onto a small machine.
+	// FullVolume lifts the limits that fit an attack onto a small machine. It gains the stricter test, which standard and mixed
+	// nodes passed on 32 cores. It is off because fast ones collapsed on 8, which measures the machine. Turn it on with 32 cores,
+	// or a machine for each node. See journal/attacking-our-own-nodes.md.
 	FullVolume bool
 }
 

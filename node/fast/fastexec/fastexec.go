@@ -32,6 +32,9 @@ func Wanted(options servertypes.AppOptions) bool {
 //
 // The ante handler must check signatures as the SDK's does, and the keepers must hold nothing in
 // memory that a block could spoil if it is executed and then not chosen.
+//
+// It is off unless an application calls it, since only its authors can vouch for those two things. It took a payment from
+// 506-599 µs to 262-290 on a busy machine. Call it if executing blocks is what limits the chain. See journal/execution.md.
 func Install(app *baseapp.BaseApp, config client.TxConfig, accounts Accounts) {
 	install(app, config, accounts)
 }

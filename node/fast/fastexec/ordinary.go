@@ -23,6 +23,10 @@ import (
 //
 // It does nothing unless the bank has no send restrictions, and the ante handler is the one that [Ante] returns.
 // It follows SDK 0.53 step by step, and a test holds it to the version in go.mod. On any doubt it leaves the work to the SDK.
+//
+// It is off unless an application installs it, because it repeats the SDK's logic, and any difference would fork the chain.
+// In the benchmark it took a payment from 172 µs to 109, and going past BaseApp later took one from 116-136 µs to 89-95.
+// Install it only if executing plain payments is what limits the chain. See journal/across-continents.md.
 type Ordinary struct {
 	codec            codec.Codec
 	authKey, bankKey storetypes.StoreKey
