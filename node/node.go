@@ -95,6 +95,7 @@ func (n *node) follow(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	n.data.KeepOpen()
 	defer app.Close()
 	defer n.swarm.Offer(nil) // the store closes with the application
 	if err := checkWiring(app); err != nil {

@@ -102,7 +102,13 @@ func (a appDB) ReverseIterator(start, end []byte) (appdb.Iterator, error) {
 	return a.iterator(a.inner.ReverseIterator(start, end))
 }
 
-func (a appDB) Close() error          { return a.db.close() }
+func (a appDB) Close() error {
+	if a.db.data.keptOpen.Load() {
+		return nil
+	}
+	return a.db.close()
+}
+
 func (a appDB) NewBatch() appdb.Batch { return appBatch{a.inner.NewBatch(), a.db} }
 func (a appDB) NewBatchWithSize(size int) appdb.Batch {
 	return appBatch{a.inner.NewBatchWithSize(size), a.db}

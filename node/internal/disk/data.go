@@ -59,6 +59,7 @@ type Data struct {
 	onDamage func(error)
 	met      chan Damage
 	locks    []*os.File
+	keptOpen atomic.Bool
 	closed   atomic.Bool
 
 	mu   sync.Mutex
@@ -146,6 +147,10 @@ func (d *Data) CheckPlaces() error {
 	}
 	return nil
 }
+
+// KeepOpen leaves the application's database open until [Data.Close]. An application closes it without
+// waiting for the goroutine that makes a snapshot, and that panics at an error.
+func (d *Data) KeepOpen() { d.keptOpen.Store(true) }
 
 // Close closes every database, and lets go of the directory. It must be the last thing that the process does
 // with them: a goroutine that nobody could wait for, and that uses one later, never returns.
