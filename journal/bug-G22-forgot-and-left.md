@@ -20,5 +20,9 @@ A simpler rule would count every absent validator as having forgotten. Then one 
 
 The tests are in `signer/forgetful_test.go`. The one of hearers that restart had given its hearer no disk, and now gives it one. Each new test was seen to fail with its part of the fix taken out.
 
-**Cost.** Two synced files on each validator for each word. A new field in calls, which an older node takes for a forgery.
+**The digest is signed apart from its call.** At first it was not, so a node of 0.1.0 took the call for a forgery, and one validator that said `forgot` could part the upgraded nodes from the rest
+(`TestAnOlderNodeDoesNotTakeACallWithADigestForAForgery`). Anyone can now strip a call of it, so the whole call replaces a stripped one, and the last digest is kept (`TestAStrangerThatStripsCallsOfTheirDigestsHoldsNoKeyBack`).
+A digest must be hexadecimal, or a full bulletin of them could outgrow its limit (`TestTheLargestBulletinFitsAndSurvivesTheWire`).
+
+**Cost.** Two synced files on each validator for each word. A new field in calls, which a node of 0.1.0 neither gives nor passes on.
 A key that may have lost a lock cannot end a stall [behind stock sentries](bug-K8-stock-sentries.md), or where its quorum needs a validator that makes no calls.

@@ -3,6 +3,7 @@ package signer
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -77,7 +78,8 @@ func decodeBulletin(encoded []byte) (bulletin, error) {
 }
 
 func (c call) oversized() bool {
-	return len(c.Key) > maxKeyBytes || len(c.Noted) > 2*sha256.Size || len(c.Signature) > maxSignatureBytes ||
+	noted, err := hex.DecodeString(c.Noted) // other text could take six times the room when it is passed on
+	return len(c.Key) > maxKeyBytes || err != nil || len(noted) > sha256.Size || max(len(c.Signature), len(c.NotedSignature)) > maxSignatureBytes ||
 		c.Warrant != nil && (len(c.Warrant.Key) > maxKeyBytes || len(c.Warrant.Signature) > maxSignatureBytes)
 }
 

@@ -2,7 +2,9 @@ package signer
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"math"
+	"strings"
 	"testing"
 
 	"github.com/cometbft/cometbft/crypto/ed25519"
@@ -27,7 +29,7 @@ func TestTheLargestBulletinFitsAndSurvivesTheWire(t *testing.T) {
 	long, signature := key(bytes.Repeat([]byte{0xff}, maxKeyBytes)), make([]byte, maxSignatureBytes)
 	b := bulletin{Asks: long, Height: math.MinInt64, Answers: long, Following: true, Missing: true, Unguarded: math.MinInt64}
 	c := callOf(keyNumber(0), math.MaxUint8, math.MinInt64, timeAt(0))
-	c.Heard = math.MinInt64
+	c.Heard, c.Noted, c.NotedSignature = math.MinInt64, strings.Repeat("F", 2*sha256.Size), signature
 	c.Signature, c.Warrant = signature, &warrant{[]byte(long), math.MinInt64, math.MinInt64, signature}
 	for range maxListed {
 		at := Position{math.MinInt64, math.MinInt32, math.MinInt8}
@@ -40,6 +42,10 @@ func TestTheLargestBulletinFitsAndSurvivesTheWire(t *testing.T) {
 	b.Calls = append(b.Calls, c)
 	_, err = decodeBulletin(b.encode())
 	require.Error(t, err)
+
+	c.Noted = strings.Repeat("\x00", 2*sha256.Size)
+	_, err = decodeBulletin(bulletin{Calls: []call{c}}.encode())
+	require.Error(t, err, "a bulletin of such calls would not fit")
 }
 
 // Whatever a peer sends, only our own signature makes us think we forgot, and

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"time"
 
 	"github.com/cometbft/cometbft/crypto"
 )
@@ -34,8 +35,10 @@ type call struct {
 	Time   int64     `json:"time"` // in nanoseconds since 1970
 	// Heard is the time of the latest question that the validator had heard. It shows that the call came after that, whatever its own clock says.
 	Heard int64 `json:"heard,omitempty"`
-	// Noted is the digest of the [forgetful] that the validator has on its disk.
-	Noted     string   `json:"noted,omitempty"`
+	// Noted is the digest of the [forgetful] that the validator has on its disk. It is signed apart, since an older node drops it unread.
+	Noted          string `json:"noted,omitempty"`
+	NotedSignature []byte `json:"noted_signature,omitempty"`
+
 	Warrant   *warrant `json:"warrant,omitempty"` // names the key that signed, if that is not Key
 	Signature []byte   `json:"signature"`
 
@@ -43,6 +46,8 @@ type call struct {
 }
 
 func (c call) forgotAt(height int64) bool { return c.Says&forgot != 0 && c.Height == height }
+
+func (c call) signedAfter(t time.Time) bool { return time.Unix(0, max(c.Time, c.Heard)).After(t) }
 
 // authority ranks a validator's own key above any warrant, and a later warrant above an earlier one.
 func (c call) authority() int64 {
@@ -54,12 +59,12 @@ func (c call) authority() int64 {
 
 // signBytes can't be taken for a vote's or a proposal's, which begin with their length and then a field's tag.
 func (c call) signBytes(chainID string) []byte {
-	signed := fmt.Appendf(nil, "changeover roll call\nchain %q\nkey %X\nheight %d\nsays %d\ntime %d\nheard %d\n",
+	return fmt.Appendf(nil, "changeover roll call\nchain %q\nkey %X\nheight %d\nsays %d\ntime %d\nheard %d\n",
 		chainID, c.Key, c.Height, c.Says, c.Time, c.Heard)
-	if c.Noted != "" {
-		signed = fmt.Appendf(signed, "noted %q\n", c.Noted)
-	}
-	return signed
+}
+
+func (c call) notedSignBytes(chainID string) []byte {
+	return fmt.Appendf(c.signBytes(chainID), "noted %q\n", c.Noted)
 }
 
 func (c call) verify(chainID string) error {
@@ -70,7 +75,7 @@ func (c call) verify(chainID string) error {
 	if err != nil {
 		return err
 	}
-	if !signer.VerifySignature(c.signBytes(chainID), c.Signature) {
+	if !signer.VerifySignature(c.signBytes(chainID), c.Signature) || c.Noted != "" && !signer.VerifySignature(c.notedSignBytes(chainID), c.NotedSignature) {
 		return errors.New("wrong signature")
 	}
 	return nil
@@ -105,7 +110,10 @@ func (v *voice) say(says statement, now view, heard int64, tick int) (call, bool
 		Noted: v.noted, Warrant: v.warrant, from: addressOf(v.pub),
 	}
 	var err error
-	if c.Signature, err = v.key.Sign(c.signBytes(v.chainID)); err != nil {
+	if c.Signature, err = v.key.Sign(c.signBytes(v.chainID)); err == nil && c.Noted != "" {
+		c.NotedSignature, err = v.key.Sign(c.notedSignBytes(v.chainID))
+	}
+	if err != nil {
 		return call{}, false
 	}
 	v.last, v.lastAt = c, tick

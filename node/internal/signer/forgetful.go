@@ -90,7 +90,10 @@ func (g *Guard) keepForgetful(v view) {
 func (j *policy) notedByQuorum(v view) bool {
 	_, said := j.forgetful[j.address]
 	digest, callers := j.forgetful.digest(v.Height), j.rollCallTable.who(present, v.Started, j.age)
-	power := powerOf(v, func(a address) bool { return a == j.address || callers[a].Noted == digest })
+	power := powerOf(v, func(a address) bool {
+		noting := j.rollCallTable[a].noting
+		return a == j.address || callers[a].Says != 0 && noting.Noted == digest && noting.signedAfter(v.Started)
+	})
 	return said && digest != "" && 3*power > 2*totalPower(v)
 }
 

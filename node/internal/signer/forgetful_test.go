@@ -162,3 +162,39 @@ func TestOnlyAFreshCallFromAKeyThatHasListenedTakesBackItsWord(t *testing.T) {
 		require.NoError(t, h.permit(precommit))
 	})
 }
+
+// asRelayedByAnOlderNode is what is left of a call once a node of 0.1.0, or a stranger, has passed it on.
+func asRelayedByAnOlderNode(c call) call {
+	return call{Key: c.Key, Height: c.Height, Says: c.Says, Time: c.Time, Heard: c.Heard, Warrant: c.Warrant, Signature: c.Signature, from: c.from}
+}
+
+// It would drop the sender. One validator that said it forgot could then part the upgraded nodes from the rest.
+func TestAnOlderNodeDoesNotTakeACallWithADigestForAForgery(t *testing.T) {
+	c := callNoting(keyNumber(1), present, 10, timeAt(0), "a digest")
+	require.NoError(t, c.verify(simChain))
+	require.NoError(t, asRelayedByAnOlderNode(c).verify(simChain))
+	c.Noted = "another"
+	require.Error(t, c.verify(simChain))
+}
+
+func TestAStrangerThatStripsCallsOfTheirDigestsHoldsNoKeyBack(t *testing.T) {
+	h := newHearing(t, Position{})
+	h.show(prevote)
+	// Each call comes first without its digest, and a tick later whole. They are never all whole at once.
+	whole := map[int]call{}
+	for tick := range longEnough {
+		h.view.Now = h.view.Now.Add(tickInterval)
+		var stripped []call
+		h.peer.Calls = nil
+		for i := 1; i <= 4; i++ {
+			if (tick+i)%2 == 0 {
+				whole[i] = callNoting(keyNumber(i), present, 10, h.view.Now, h.noted())
+				stripped = append(stripped, asRelayedByAnOlderNode(whole[i]))
+			} else if c, made := whole[i]; made {
+				h.peer.Calls = append(h.peer.Calls, c)
+			}
+		}
+		h.tick(h.view, map[string]bulletin{"peer": h.peer, "a stranger": {Calls: stripped}})
+	}
+	require.NoError(t, h.permit(precommit))
+}

@@ -26,12 +26,16 @@ type entry struct {
 	heardAt int // a tick
 	// The height of the validator's latest warrant, and the time of the latest call by its own key.
 	warranted, ownTime int64
+	// noting is the last call that came with its [call.Noted]. Anyone can strip one of that, and be the first to pass it on.
+	noting call
 }
 
 // yieldsTo goes by who signed before it goes by time, so that a key whose warrant has been replaced
 // cannot hide its validator's calls behind later dates. Warrants don't expire, since none can be renewed in a stall.
 func (e entry) yieldsTo(c call, tick int) bool {
 	switch {
+	case c.Time == e.Time && c.authority() == e.authority() && c.Noted != "":
+		return e.Noted == ""
 	case c.Warrant == nil:
 		return c.Time > e.ownTime
 	case c.Warrant.Height < e.warranted:
@@ -43,6 +47,9 @@ func (e entry) yieldsTo(c call, tick int) bool {
 }
 
 func (e entry) replacedBy(c call, tick int) entry {
+	if c.Noted != "" {
+		e.noting = c
+	}
 	if e.call, e.heardAt = c, tick; c.Warrant == nil {
 		e.ownTime = c.Time
 	} else {
@@ -66,7 +73,7 @@ func (r rollCallTable) hear(chainID string, heard map[string]bulletin, wanted fu
 	}
 	for from, offered := range offers {
 		newest := func(a, b call) int {
-			return cmp.Or(cmp.Compare(b.authority(), a.authority()), cmp.Compare(b.Time, a.Time))
+			return cmp.Or(cmp.Compare(b.authority(), a.authority()), cmp.Compare(b.Time, a.Time), cmp.Compare(b.Noted, a.Noted))
 		}
 		if c, found := bestTrue(offered, newest, func(c call) error { return c.verify(chainID) }, liars); found {
 			r[from] = r[from].replacedBy(c, tick)
@@ -78,7 +85,7 @@ func (r rollCallTable) hear(chainID string, heard map[string]bulletin, wanted fu
 func (r rollCallTable) who(says statement, since time.Time, tick int) map[address]call {
 	callers := map[address]call{}
 	for from, e := range r {
-		if e.Says&says == says && !e.lapsed(tick) && time.Unix(0, max(e.Time, e.Heard)).After(since) {
+		if e.Says&says == says && !e.lapsed(tick) && e.signedAfter(since) {
 			callers[from] = e.call
 		}
 	}
