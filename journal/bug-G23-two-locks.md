@@ -9,4 +9,9 @@ Each key then prevoted for its own block, and the quorum needed both. Neither lo
 
 No lock is released but by a quorum, as before. `TestTwoKeysLockedOnDifferentBlocksDoNotStallAQuorum` failed before, and passes. `TestTheBlockOfTheLaterQuorumIsProposed` shows the last part.
 
+At first the stall took about 40 s to end in half of the runs: 15 s of listening, and then a round of 8 s or more each for the absent proposer and for the wiped one, which could not propose.
+A key now may, if `last_signatures.json` has its last signature, since that shows its proposals too (`TestANodeThatForgotProposesIfItsBackupHasItsLastSignature`).
+So a proposal that cannot be put in that file is withheld, as a precommit is (`TestAProposalIsWithheldWhileAStaleBackupRemains`).
+The stall then ended after 19 s in each of 24 runs, on two crowded cores.
+
 **Cost.** One more synced file for each lock after the first round, and one quorum of votes to each peer in each round of such a stall. A stock node takes those votes, and does not pass them on.

@@ -8,6 +8,8 @@ so there is no file to lose apart from it. The key's own precommit is also cast 
 
 `TestAStallEndsThoughNoRunningNodeHasTheLastCommit` failed before. It deleted that one file, and now deletes all but the key and `last_signatures.json`. No real loss of power was run.
 
+A next validator that [votes at L+1 while it holds L](bug-K6-one-new-validator.md) has no commit in its block store, and at first kept none. The hold now gives it one (`TestANextValidatorAloneBehindAStockNodeDoesNotCommitTheLastBlock`).
+
 To have the key answer the roll call was rejected: it would help to convince a restored validator that the past is the present.
 
 **Cost.** The commit is written again with each signature of the height. An operator who puts a sign state alone on an empty machine must bring `last_signatures.json` too, or wait for a node that saw the block.

@@ -20,6 +20,7 @@ import (
 type blockCopy struct {
 	height   int64
 	messages []*consensusproto.Message
+	commit   *cmttypes.ExtendedCommit // for the signing guard, which outlives the file. It has only those who voted for the block.
 }
 
 // copy returns nil until the hold has the whole block.
@@ -29,9 +30,14 @@ func (h *hold) copy(state *cstypes.RoundState) *blockCopy {
 	}
 	c := &blockCopy{height: h.height()}
 	for _, b := range h.ballots {
+		block, decided := b.decided(state)
+		commit := &cmttypes.ExtendedCommit{Height: c.height, Round: b.round, BlockID: block}
 		for _, vote := range b.all(state) {
 			if vote.BlockID.PartSetHeader.Equals(h.parts.Header()) {
 				c.messages = append(c.messages, (&consensusproto.Vote{Vote: vote.ToProto()}).Wrap().(*consensusproto.Message))
+			}
+			if decided && vote.BlockID.Equals(block) {
+				commit.ExtendedSignatures, c.commit = append(commit.ExtendedSignatures, vote.ExtendedCommitSig()), commit
 			}
 		}
 	}

@@ -140,9 +140,11 @@ func (d doubting) Warrant(int64) (warrant *types.HeartbeatKeyGrant, err error) {
 	return warrant, err
 }
 
-func (doubting) SignAhead(*cmtproto.Vote) error { return errors.New("in doubt") }
-func (doubting) SignedAt(int64) bool            { return false }
-func (d doubting) StockPeerIsAt(int64) bool     { return d.behindStock }
+func (doubting) SignAhead(*cmtproto.Vote, *cmttypes.ExtendedCommit) error {
+	return errors.New("in doubt")
+}
+func (doubting) SignedAt(int64) bool        { return false }
+func (d doubting) StockPeerIsAt(int64) bool { return d.behindStock }
 
 // reachLastBlock runs all but the new validator.
 func (n *network) reachLastBlock() {

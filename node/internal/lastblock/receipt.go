@@ -23,7 +23,7 @@ type Signer struct {
 // Guard is what the hold needs of package signer's.
 type Guard interface {
 	Warrant(decided int64) (*types.HeartbeatKeyGrant, error)
-	SignAhead(prevote *cmtproto.Vote) error
+	SignAhead(prevote *cmtproto.Vote, decided *cmttypes.ExtendedCommit) error
 	SignedAt(height int64) bool
 	StockPeerIsAt(height int64) bool
 }

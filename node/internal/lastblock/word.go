@@ -91,7 +91,11 @@ func (r *Reactor) voteAhead(w *witnesses) (done bool) {
 	signed := &cmtproto.Vote{
 		Type: cmtproto.PrevoteType, Height: w.height + 1, Timestamp: time.Now().UTC(), ValidatorAddress: r.signer.Address, ValidatorIndex: index,
 	}
-	if r.signer.Guard.SignAhead(signed) == nil {
+	var decided *cmttypes.ExtendedCommit
+	if c := r.whole.Load(); c != nil && c.height == w.height {
+		decided = c.commit
+	}
+	if r.signer.Guard.SignAhead(signed, decided) == nil {
 		if vote, err := cmttypes.VoteFromProto(signed); err == nil {
 			w.takeVote(vote, unsent(vote))
 		}

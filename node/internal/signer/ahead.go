@@ -7,6 +7,7 @@ import (
 
 	"github.com/cometbft/cometbft/crypto"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
 
 	changeover "example.org/changeover/x/changeover/types"
 )
@@ -20,8 +21,8 @@ var (
 )
 
 // SignAhead signs a prevote for nothing at the height after one that is decided. Consensus's own requests up to that vote are
-// then refused here, since a remote signer would take them for an attack.
-func (g *Guard) SignAhead(prevote *cmtproto.Vote) error {
+// then refused here, since a remote signer would take them for an attack. It is given the commit, which the block store does not yet have.
+func (g *Guard) SignAhead(prevote *cmtproto.Vote, decided *types.ExtendedCommit) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	at := votePosition(prevote)
@@ -32,6 +33,10 @@ func (g *Guard) SignAhead(prevote *cmtproto.Vote) error {
 		return fmt.Errorf("%w: %w", errWithheld, err)
 	}
 	g.beforeSigning(prevote.Height)
+	if err := g.prepare(prevote.Height); err != nil {
+		return err
+	}
+	g.signStateBackup.saveCommit(decided)
 	if err := g.signVote(g.chainID, prevote); err != nil {
 		return err
 	}

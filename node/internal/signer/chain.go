@@ -27,6 +27,7 @@ type chain struct {
 	started   time.Time
 
 	recalled int64 // the last height whose commit went into the record of signatures
+	supplied int64 // see [chain.supply]
 }
 
 func (c *chain) view() view {

@@ -53,7 +53,7 @@ type Guard struct {
 	lock            lock
 	lockFiles       lockFiles
 	held            heldVotes
-	prevoted        prevotedFolder       // only consensus touches it, once the guard is attached
+	prevoted        prevotedFolder       // only consensus writes to it, once the guard is attached
 	beforeVote      func(*cmtproto.Vote) // nil until then
 
 	grantee crypto.PubKey                 // waits for a grant
@@ -168,6 +168,10 @@ func (g *Guard) SignProposal(chainID string, proposal *cmtproto.Proposal) error 
 		return err
 	}
 	g.remember(proposalProof(chainID, proposal))
+	if errors.Is(g.backupErr, errStaleBackup) { // see [policy.mayHaveProposed]
+		proposal.Signature = nil
+		return fmt.Errorf("%w: %w", errWithheld, g.backupErr)
+	}
 	return nil
 }
 

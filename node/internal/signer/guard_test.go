@@ -5,12 +5,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"runtime"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/cometbft/cometbft/consensus"
+	cstypes "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/libs/log"
 	"github.com/cometbft/cometbft/privval"
 	cmttypes "github.com/cometbft/cometbft/types"
@@ -202,11 +202,14 @@ func (n *node) lastSigned() privval.FilePVLastSignState {
 	return privval.LoadFilePV(n.config().PrivValidatorKeyFile(), n.config().PrivValidatorStateFile()).LastSignState
 }
 
-func (n *node) holdsLastVoteOf(other *node) bool {
+func (n *node) roundState() *cstypes.RoundState {
 	env, err := n.comet.ConfigureRPC()
 	require.NoError(n.t, err)
-	state := env.ConsensusState.(*consensus.State).GetRoundState()
-	last := other.lastSigned()
+	return env.ConsensusState.(*consensus.State).GetRoundState()
+}
+
+func (n *node) holdsLastVoteOf(other *node) bool {
+	state, last := n.roundState(), other.lastSigned()
 	for _, votes := range []*cmttypes.VoteSet{state.Votes.Prevotes(last.Round), state.Votes.Precommits(last.Round)} {
 		if vote := votes.GetByAddress(other.key.PubKey().Address()); vote != nil && bytes.Equal(vote.Signature, last.Signature) {
 			return true
@@ -252,8 +255,8 @@ func TestASetRestoredFromCopiesOfItsHomesDoesNotSignTwice(t *testing.T) {
 }
 
 func TestASetWhoseFilesAreOverwrittenInPlaceDoesNotSignTwice(t *testing.T) {
-	if runtime.GOOS != "linux" {
-		t.Log("the guard reads the time of a file's last change only on Linux")
+	if !signer.TellsCopies(t.TempDir()) {
+		t.Log("this file system keeps no times of birth")
 		return
 	}
 	restoreWhole(t, func(old, home string) {
@@ -269,8 +272,8 @@ func TestASetWhoseFilesAreOverwrittenInPlaceDoesNotSignTwice(t *testing.T) {
 }
 
 func TestAChainWhoseEveryValidatorForgotResumesOnAnOverride(t *testing.T) {
-	if runtime.GOOS != "linux" {
-		t.Log("the guard tells a copy only on Linux")
+	if !signer.TellsCopies(t.TempDir()) {
+		t.Log("this file system keeps no times of birth")
 		return
 	}
 	n := newNetwork(t, true, 1)

@@ -11,12 +11,15 @@ import (
 
 // keepCommit comes before the key signs above a height.
 func (k *signStateBackup) keepCommit(height int64) {
-	if k.path == "" || k.loadCommit == nil || height <= k.commitHeight {
-		return
+	if k.loadCommit != nil && height > k.commitHeight {
+		k.saveCommit(k.loadCommit(height))
 	}
-	if commit := k.loadCommit(height); commit != nil {
+}
+
+func (k *signStateBackup) saveCommit(commit *types.ExtendedCommit) {
+	if k.path != "" && commit != nil {
 		k.commit, _ = commit.ToProto().Marshal()
-		k.commitHeight = height
+		k.commitHeight = commit.Height
 		_ = k.write() // or the signature's own write deals with it
 	}
 }

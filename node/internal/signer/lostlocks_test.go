@@ -12,6 +12,7 @@ import (
 	"github.com/cometbft/cometbft/abci/example/kvstore"
 	cmtcfg "github.com/cometbft/cometbft/config"
 	"github.com/cometbft/cometbft/consensus"
+	cstypes "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/libs/log"
 	cmtnode "github.com/cometbft/cometbft/node"
 	"github.com/cometbft/cometbft/p2p"
@@ -101,6 +102,8 @@ func nothingFrom(voters ...*node) delay {
 	}
 }
 
+func noPrecommits(vote *cmtproto.Vote) bool { return vote.GetType() == cmtproto.PrecommitType }
+
 func (n *node) awaitSigned(round int32, step int8) {
 	n.t.Helper()
 	require.Eventually(n.t, func() bool {
@@ -112,7 +115,6 @@ func (n *node) awaitSigned(round int32, step int8) {
 // commitAlone has a, b and c precommit a block. Only a hears of the quorum and commits. d hears nothing of a. Then all stop.
 func commitAlone(t *testing.T) (saved types.BlockID, b, c, d *node) {
 	a, b, c, d := fourEquals(t)
-	noPrecommits := func(vote *cmtproto.Vote) bool { return vote != nil && vote.Type == cmtproto.PrecommitType }
 	a.startDelayed(8*time.Second, nil)
 	b.startDelayed(8*time.Second, noPrecommits)
 	c.startDelayed(8*time.Second, noPrecommits)
@@ -218,7 +220,7 @@ func TestAWipedValidatorThatAloneIsLockedDoesNotStallAQuorum(t *testing.T) {
 	wipeTheOnlyLock(t, func(*node) {})
 }
 
-// b alone hears a's prevote, and locks. Then a is gone, and b is wiped, so it may not propose. Only c has the block.
+// b alone hears a's prevote, and locks. Then a is gone, and b is wiped, with its copy of the block. Only c has that.
 func wipeTheOnlyLock(t *testing.T, befallsC func(*node)) {
 	t.Helper()
 	a, b, c, d := fourEquals(t)
@@ -235,6 +237,7 @@ func wipeTheOnlyLock(t *testing.T, befallsC func(*node)) {
 	stop(a, b)
 	prompt.Store(true)
 	b.wipe()
+	require.NoError(t, os.RemoveAll(filepath.Join(b.home, "config", "prevoted")))
 	befallsC(c)
 	start(b)
 	require.Eventually(t, func() bool { return d.height() >= contested }, stallLimit, poll, "three of four are up: %v", doubts{d.network})
@@ -245,6 +248,20 @@ func TestAStallEndsThoughNoRunningNodeHasTheLockedBlock(t *testing.T) {
 	t.Parallel()
 	t.Run("the logs are deleted", func(t *testing.T) {
 		saved, b, c, d := commitAlone(t)
+		require.NoError(t, os.Remove(b.config().Consensus.WalFile()))
+		require.NoError(t, os.Remove(c.config().Consensus.WalFile()))
+		start(b, c, d)
+		requireResumesWith(t, saved, d)
+	})
+	t.Run("it is decided, so nobody proposes again", func(t *testing.T) {
+		a, b, c, d := fourEquals(t)
+		a.startDelayed(8*time.Second, nil)
+		b.startDelayed(8*time.Second, noPrecommits)
+		c.startDelayed(8*time.Second, noPrecommits)
+		d.startDelayed(8*time.Second, func(vote *cmtproto.Vote) bool { return vote == nil })
+		require.Eventually(t, func() bool { return a.height() == contested && d.roundState().Step == cstypes.RoundStepCommit }, deadline, poll)
+		saved := a.comet.BlockStore().LoadSeenCommit(contested).BlockID
+		stop(a, b, c, d)
 		require.NoError(t, os.Remove(b.config().Consensus.WalFile()))
 		require.NoError(t, os.Remove(c.config().Consensus.WalFile()))
 		start(b, c, d)

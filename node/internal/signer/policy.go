@@ -146,8 +146,8 @@ func (j *policy) permit(at Position) error {
 		return errVotedAhead
 	case j.standing == doubting:
 		return j.why
-	case j.standing == cleared && !j.overridden && at.Step == stepPropose && j.forgotLately(at.Height):
-		// Peers drop a round's proposal when it ends, so ours could go unreported. After an override there may be nobody else to propose.
+	case j.standing == cleared && !j.overridden && at.Step == stepPropose && j.mayHaveProposed(at.Height):
+		// After an override there may be nobody else to propose.
 		return errForgotten
 	}
 	return nil
@@ -338,6 +338,11 @@ func (j *policy) forgotLately(height int64) bool {
 func (j *policy) forgotNow(height int64) bool {
 	accountedFor := j.forgotten == j.kept && j.keptPrecommit.Height < height
 	return j.shownLately(height) && !accountedFor
+}
+
+// mayHaveProposed is true unless the sign state backup has the key's last signature. Peers drop a round's proposal when it ends, so ours could go unreported.
+func (j *policy) mayHaveProposed(height int64) bool {
+	return j.shownLately(height) && j.forgotten != j.kept || isRecent(j.forgotBefore, height)
 }
 
 func (j *policy) shownLately(height int64) bool { return isRecent(j.forgotten, height) }

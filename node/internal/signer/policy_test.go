@@ -159,6 +159,26 @@ func TestANodeThatForgotSignsOnlyAboveWhatItIsShownAndDoesNotPropose(t *testing.
 	require.ErrorIs(t, h.permit(Position{10, 1, stepPropose}), errForgotten)
 }
 
+// Its turn would otherwise cost a stalled chain a round, and each is longer than the last.
+func TestANodeThatForgotProposesIfItsBackupHasItsLastSignature(t *testing.T) {
+	for name, c := range map[string]struct {
+		shown, forgotBefore Position
+		want                error
+	}{
+		"nobody knows of more": {shown: precommit},
+		"a peer knows of more": {shown: Position{10, 1, stepPrevote}, want: errForgotten},
+		"the backup is a copy": {shown: precommit, forgotBefore: precommit, want: errForgotten},
+	} {
+		h := newHearing(t, Position{})
+		h.kept, h.keptPrecommit, h.forgotBefore = precommit, precommit, c.forgotBefore
+		h.show(c.shown)
+		h.say(present, 1, 2, 3, 4)
+		h.pass(longEnough)
+		require.NoError(t, h.permit(Position{10, 2, stepPrevote}), name)
+		require.ErrorIs(t, h.permit(Position{10, 2, stepPropose}), c.want, name)
+	}
+}
+
 func TestAThirdThatForgotStaysSilentUntilTheChainMoves(t *testing.T) {
 	h := newHearing(t, Position{})
 	h.show(Position{9, 0, stepPrecommit})

@@ -13,6 +13,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/internal/durable"
+	"example.org/changeover/internal/volume"
 )
 
 // A prevotedFolder keeps, beside the sign state backup, what makes good a lock that has outlived the consensus logs: each block that
@@ -21,13 +22,15 @@ import (
 type prevotedFolder struct {
 	path string // empty for none
 	last string // the name of the last block that this life wrote
+	// spare is the room that it leaves on its disk, for the files beside it on which safety rests.
+	spare int64
 }
 
 func prevotedFolderBeside(backupFile string) prevotedFolder {
 	if backupFile == "" {
 		return prevotedFolder{}
 	}
-	return prevotedFolder{path: filepath.Join(filepath.Dir(backupFile), "prevoted")}
+	return prevotedFolder{path: filepath.Join(filepath.Dir(backupFile), "prevoted"), spare: 16 << 20}
 }
 
 func blockFileName(height int64, id types.BlockID) string {
@@ -43,8 +46,8 @@ func (f *prevotedFolder) keep(state *cstypes.RoundState, vote *cmtproto.Vote) {
 	name := blockFileName(vote.Height, *id)
 	for _, parts := range []*types.PartSet{state.ProposalBlockParts, state.LockedBlockParts} {
 		if name != f.last && parts.HasHeader(id.PartSetHeader) && parts.IsComplete() {
-			f.write(name, parts.GetReader())
 			f.dropBelow(vote.Height)
+			f.write(name, parts.GetReader(), parts.ByteSize())
 			f.last = name
 		}
 	}
@@ -54,13 +57,16 @@ func (f *prevotedFolder) keep(state *cstypes.RoundState, vote *cmtproto.Vote) {
 		for _, prevote := range votesFor(state.Votes.Prevotes(vote.Round), *id) {
 			_, _ = protoio.NewDelimitedWriter(&encoded).WriteMsg(prevote)
 		}
-		f.write(fmt.Sprintf("%d-prevotes-%d", vote.Height, vote.Round), &encoded)
+		f.write(fmt.Sprintf("%d-prevotes-%d", vote.Height, vote.Round), &encoded, int64(encoded.Len()))
 	}
 }
 
 // write does not truncate, so that a crash cannot spoil what an earlier life wrote under that name.
-func (f *prevotedFolder) write(name string, content io.Reader) {
+func (f *prevotedFolder) write(name string, content io.Reader, size int64) {
 	_ = durable.MkdirAll(f.path)
+	if free, err := volume.Free(f.path); err == nil && free-size < f.spare {
+		return
+	}
 	if file, err := os.OpenFile(filepath.Join(f.path, name), os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
 		_, _ = io.Copy(file, content)
 		_, _, _ = file.Sync(), file.Close(), durable.Sync(f.path)
@@ -87,6 +93,20 @@ func (f *prevotedFolder) block(height int64, id types.BlockID) (*types.Block, *t
 		return nil, nil
 	}
 	return blockOf(types.NewPartSetFromData(encoded, types.BlockPartSizeBytes), id)
+}
+
+// supply gives consensus a block that is decided, and that it lacks. No round follows in which that could be proposed again, and no peer may have it.
+func (c *chain) supply(state *cstypes.RoundState, kept *prevotedFolder) {
+	if state.Step != cstypes.RoundStepCommit || state.ProposalBlock != nil || state.Height == c.supplied {
+		return
+	}
+	id, _ := state.Votes.Precommits(state.CommitRound).TwoThirdsMajority()
+	if _, parts := kept.block(state.Height, id); parts != nil {
+		c.supplied = state.Height
+		for i := range int(parts.Total()) {
+			_ = c.consensus.AddProposalBlockPart(state.Height, state.CommitRound, parts.GetPart(i), "prevoted") // it only queues
+		}
+	}
 }
 
 // prevotes are those that earlier lives locked on. Consensus verifies them.

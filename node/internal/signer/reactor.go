@@ -140,7 +140,9 @@ func (r *reactor) tick() {
 			r.Logger.Error("could not cast a withheld vote", "err", err)
 		}
 	}
-	release := releaseOf(r.chain.consensus.GetRoundState())
+	state := r.chain.consensus.GetRoundState()
+	r.chain.supply(state, &r.guard.prevoted)
+	release := releaseOf(state)
 	for _, peer := range peers {
 		peerStateOf(peer).sendRelease(release)
 		if lie := o.liars[string(peer.ID())]; lie != nil {

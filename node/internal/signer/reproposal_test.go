@@ -3,6 +3,7 @@ package signer
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"testing"
@@ -55,6 +56,19 @@ func TestTheBlockOfTheLaterQuorumIsProposed(t *testing.T) {
 	files, err := os.ReadDir(kept.path)
 	require.NoError(t, err)
 	require.Empty(t, files)
+}
+
+// A stall adds a block a round, and the sign state backup and the lock need room for each write.
+func TestPrevotedBlocksDoNotFillTheirDisk(t *testing.T) {
+	kept := prevotedFolderBeside(filepath.Join(t.TempDir(), "backup.json"))
+	for tx, spare := range []int64{0, math.MaxInt64} {
+		block, parts := blockWith(t, byte(tx))
+		id := types.BlockID{Hash: block.Hash(), PartSetHeader: parts.Header()}
+		kept.spare = spare
+		kept.keep(&cstypes.RoundState{ProposalBlockParts: parts}, &cmtproto.Vote{Type: cmtproto.PrevoteType, Height: 1, BlockID: id.ToProto()})
+		found, _ := kept.block(1, id)
+		require.Equal(t, spare == 0, found != nil)
+	}
 }
 
 // Each round of a stall logs another block, once for every peer that sends it.
