@@ -264,6 +264,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [G22. A key that forgot, voted and left could be missed in the count of a third](bug-G22-forgot-and-left.md)
 - [G23. Two keys that were locked on different blocks stalled a quorum](bug-G23-two-locks.md)
 - [G24. After an override of a whole set, nobody proposed](bug-G24-nobody-proposes.md)
+- [G25. A sign state backup that was only touched counted as restored](bug-G25-touched-is-not-restored.md)
 - [T1. Healing threw away a validator's lock](bug-T1-lost-lock.md)
 - [T2. A kill within a commit left stock IAVL unusable](bug-T2-half-a-commit.md)
 - [T3. A torn write was taken for damage](bug-T3-torn-writes.md)
@@ -291,6 +292,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [T25. A damaged node gave up its sound store for a checkpoint's manifest](bug-T25-a-damaged-nodes-sound-store.md)
 - [T26. `convert-store` cannot always be run again](bug-T26-half-converted.md)
 - [T27. A disk that is full for a moment left a validator mute](bug-T27-a-moment-without-room.md)
+- [T28. A node on stock IAVL could panic if it was stopped during a snapshot](bug-T28-stopped-during-a-snapshot.md)
 - [J1. RPC servers could put a joining node on a false chain](bug-J1-a-false-chain.md)
 - [J2. One answer from an RPC server ended a running validator](bug-J2-an-answer-that-panics.md)
 - [J3. One RPC server that was down kept a node from joining or mending](bug-J3-a-server-that-is-down.md)

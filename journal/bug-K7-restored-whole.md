@@ -1,11 +1,11 @@
 # K7. A set that was restored whole, and cut off, forked
 
-**Copies are noticed, as new files or over the old ones.** `last_signatures.json` holds its own time of birth, which no copy keeps, and the time at which it was written. If the file's time of last change, which no program can set,
-is over a second later, something else has written it. Such a node counts as having forgotten, so a third of the power stalls and does not sign.
+**Copies are noticed, as new files or over the old ones.** `last_signatures.json` holds its own time of birth, which no copy keeps. It is made anew at each write,
+so older content that is written over it names another time too. Such a node counts as having forgotten, so a third of the power stalls and does not sign.
 `TestASetRestoredFromCopiesOfItsHomesDoesNotSignTwice` shows the first, and `TestASetWhoseFilesAreOverwrittenInPlaceDoesNotSignTwice` the second, which signed twice before.
 
-**Cost.** A third of the power that moves to other disks in a stall needs the override, and so does a chain's only validator. So they do after a `chown` or `chmod` of that file while they were down.
-The file is now synced at every signature, since a loss of power could otherwise keep the time of a write and not its bytes. One that comes within the write still can, and that node then counts as having forgotten.
+**Cost.** A third of the power that moves to other disks in a stall needs the override, and so does a chain's only validator.
+The file and its folder are synced at every signature. A file system with no times of birth shows only the time of the last change, so there [a `chown` counts as a restore](bug-G25-touched-is-not-restored.md).
 
 **A snapshot of a disk cannot be noticed.** Take two histories. In one the set crashes at height h, and starts again at time t. In the other it is snapshotted at h, goes on, is rolled back, and starts at t, cut off from every node that saw more.
 Each node has the same bytes, with the same times of its files, reads the same clock, and hears the same messages. A new boot id, or a new machine, may come with either. So it does the same in both, whatever its code.

@@ -374,12 +374,12 @@ func TestWhatIsSyncedHasItsNameSyncedToo(t *testing.T) {
 		disk.dieBefore(func(name string, unsynced int64) bool {
 			var relied []string
 			switch base := filepath.Base(name); {
-			case base == "last_signatures.json": // each write of which is synced
-				relied, hasSigned = []string{name}, true
+			case base == "last_signatures.json.new":
+				hasSigned = true
 			case unsynced == 0:
 			case base == "wal" && hasSigned: // a vote is sent once it is here
 				relied, _ = fs.Glob(os.DirFS(disk.home), "config/prevoted/*")
-				relied = append(relied, name, "data/priv_validator_state.json")
+				relied = append(relied, name, "data/priv_validator_state.json", "config/last_signatures.json")
 			case filepath.Ext(base) == ".log" && !strings.Contains(name, "snapshots"), filepath.Ext(base) == ".ldb":
 				relied = []string{name}
 			}

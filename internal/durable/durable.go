@@ -28,15 +28,23 @@ func WriteFile(path string, content []byte) error {
 	return Sync(filepath.Dir(path))
 }
 
-// Overwrite opens a file that is written in place, and whose every write is synced.
-func Overwrite(path string) (*os.File, error) {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_SYNC, 0)
-	if errors.Is(err, fs.ErrNotExist) {
-		if err = WriteFile(path, nil); err == nil {
-			return os.OpenFile(path, os.O_WRONLY|os.O_SYNC, 0)
-		}
+// WriteNew is [WriteFile] for content that tells of its own file. That is made first, under the name of a draft.
+func WriteNew(path string, content func(draft string) []byte) error {
+	draft := path + ".new"
+	_ = os.Remove(draft) // which a crash may have left
+	file, err := os.OpenFile(filepath.Clean(draft), os.O_WRONLY|os.O_CREATE|os.O_EXCL|os.O_SYNC, 0o600)
+	if err != nil {
+		return err
 	}
-	return file, err
+	_, err = file.Write(content(draft))
+	if err = errors.Join(err, file.Close()); err == nil {
+		err = os.Rename(draft, path)
+	}
+	if err != nil {
+		_ = os.Remove(draft)
+		return err
+	}
+	return Sync(filepath.Dir(path))
 }
 
 // MkdirAll makes a folder, and any above it that are missing.

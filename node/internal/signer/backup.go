@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/cometbft/cometbft/crypto"
@@ -30,20 +31,27 @@ type signStateBackup struct {
 	commitHeight int64                                    // of the last that was kept in this life
 	loadCommit   func(height int64) *types.ExtendedCommit // nil until the guard is attached
 
-	// copied says that the file is not the one that was written, or has been changed since, as after a restore of the whole home. It may then be as old as the rest.
+	// copied says that the file is not the one that was written, as after a restore of the whole home. It may then be as old as the rest.
 	copied bool
 }
 
 // Nothing rests on an extension: consensus refuses one that is damaged or old.
 type extension struct{ Data, Signature []byte }
 
-const (
-	// backupBytes is the room for the signatures, the file's [identity] and the time of writing. The commit
-	// and the extension follow, each as a value of its own, so that a torn write spoils no more than it must.
-	backupBytes = 2048
-	// writeTime is how much later than the time in it the file may have been changed. No restore is so quick.
-	writeTime = time.Second
-)
+// A stamp is what the file system says of a file, and no copy can keep.
+type stamp struct {
+	born    string // its [identity]
+	changed time.Time
+}
+
+func stampOf(path string) stamp { return stamp{identity(path), changed(path)} }
+
+// fits reports whether a file is the one that had this stamp just before it was written. The time of
+// change counts only for want of a time of birth, since a change of owner or mode moves it too.
+func (s stamp) fits(file stamp) bool {
+	const writeTime = 5 * time.Second // no restore is so quick
+	return s.born == file.born && (s.born != "" || file.changed.Sub(s.changed) <= writeTime)
+}
 
 // readBackup takes only what verifies.
 func readBackup(path, chainID string, pub crypto.PubKey) signStateBackup {
@@ -54,10 +62,9 @@ func readBackup(path, chainID string, pub crypto.PubKey) signStateBackup {
 	if values.Decode(&found) != nil {
 		return k
 	}
-	var born string
-	var written time.Time
-	if values.Decode(&born) == nil && values.Decode(&written) == nil {
-		k.copied = born != identity(path) || changed(path).Sub(written) > writeTime
+	var named stamp
+	if values.Decode(&named.born) == nil && values.Decode(&named.changed) == nil {
+		k.copied = !named.fits(stampOf(path))
 		_, _ = values.Decode(&k.commit), values.Decode(&k.extension)
 	}
 	for _, p := range found {
@@ -87,36 +94,26 @@ func (k *signStateBackup) keep(p proof) error {
 	return err
 }
 
-// write overwrites the file in place, and syncs it: the policy takes the lack of a precommit here to mean the lack
-// of a lock, and a loss of power that kept the time of a change and not its bytes would look like a restore.
+// write makes a new file each time, which names its own [stamp]. So older content is known for a copy even if it is written over
+// this file, and no write can be torn. It is synced, since the policy takes the lack of a precommit here to mean the lack of a lock.
 func (k *signStateBackup) write() error {
-	file, err := durable.Overwrite(k.path)
-	if err != nil {
-		return err
+	var encoded bytes.Buffer
+	former, _ := os.OpenFile(k.path, os.O_WRONLY|os.O_SYNC, 0)
+	defer former.Close()
+	err := durable.WriteNew(k.path, func(draft string) []byte {
+		own := stampOf(draft)
+		for _, value := range []any{k.last, own.born, own.changed, k.commit, k.extension} {
+			_ = json.NewEncoder(&encoded).Encode(value) // only numbers, bytes and a time
+		}
+		return encoded.Bytes()
+	})
+	if err == nil && hasName(former) {
+		_, _ = former.Write(encoded.Bytes()) // or a hard link to it would pass for the true one, if it were put back
 	}
-	defer file.Close()
-	const tries = 3 // since the process may be held up, or the file system may go by another clock
-	written := time.Now()
-	for range tries {
-		if _, err := file.WriteAt(k.encode(written), 0); err != nil {
-			return err
-		}
-		at := changed(k.path)
-		if at.Sub(written) <= writeTime {
-			break
-		}
-		if written = time.Now(); at.After(written) {
-			written = at
-		}
-	}
-	return nil
+	return err
 }
 
-func (k *signStateBackup) encode(written time.Time) []byte {
-	var encoded bytes.Buffer
-	values := json.NewEncoder(&encoded) // only numbers, bytes and a time
-	_, _, _ = values.Encode(k.last), values.Encode(identity(k.path)), values.Encode(written)
-	encoded.Write(bytes.Repeat([]byte{' '}, max(0, backupBytes-encoded.Len())))
-	_, _ = values.Encode(k.commit), values.Encode(k.extension)
-	return encoded.Bytes()
+func hasName(file *os.File) bool {
+	info, err := file.Stat()
+	return err == nil && info.Sys().(*syscall.Stat_t).Nlink > 0
 }

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
@@ -29,14 +30,27 @@ func TestAPrecommitIsWithheldWhileAStaleKeepsakeRemains(t *testing.T) {
 	require.NoFileExists(t, path)
 }
 
+// After a wipe, the backup would be taken to show that the key had not proposed in that round.
+func TestAProposalIsWithheldWhileAStaleBackupRemains(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "sign state backup")
+	require.NoError(t, os.MkdirAll(filepath.Join(path, "obstacle"), 0o700))
+	g, err := New(Config{ChainID: "chain", Signer: types.NewMockPV(), BackupFile: path})
+	require.NoError(t, err)
+	g.policy.standing = sure
+
+	proposal := &cmtproto.Proposal{Type: cmtproto.ProposalType, Height: 1, PolRound: -1}
+	require.ErrorIs(t, g.SignProposal("chain", proposal), errStaleBackup)
+	require.Empty(t, proposal.Signature)
+}
+
 // On a chain with vote extensions, no node counts a precommit that lacks its own.
 func TestAPrecommitThatOnlyTheBackupRemembersKeepsItsExtension(t *testing.T) {
 	config := Config{ChainID: "chain", Signer: types.NewMockPV(), BackupFile: filepath.Join(t.TempDir(), "sign state backup")}
 	g, err := New(config)
 	require.NoError(t, err)
 	block := cmtproto.BlockID{Hash: make([]byte, 32), PartSetHeader: cmtproto.PartSetHeader{Total: 1, Hash: make([]byte, 32)}}
-	longer := &cmtproto.Vote{Type: cmtproto.PrecommitType, Height: 1, BlockID: block, Extension: make([]byte, 3*backupBytes)}
-	precommit := &cmtproto.Vote{Type: cmtproto.PrecommitType, Height: 2, BlockID: block, Extension: make([]byte, 2*backupBytes)}
+	longer := &cmtproto.Vote{Type: cmtproto.PrecommitType, Height: 1, BlockID: block, Extension: make([]byte, 6<<10)}
+	precommit := &cmtproto.Vote{Type: cmtproto.PrecommitType, Height: 2, BlockID: block, Extension: make([]byte, 4<<10)}
 	for _, vote := range []*cmtproto.Vote{longer, precommit, {Type: cmtproto.PrevoteType, Height: 2, Round: 1}} {
 		require.NoError(t, g.signVote("chain", vote))
 	}
@@ -48,4 +62,49 @@ func TestAPrecommitThatOnlyTheBackupRemembersKeepsItsExtension(t *testing.T) {
 	require.Equal(t, precommit.Extension, g.held.earlier[1].Extension)
 	require.NotEmpty(t, g.held.earlier[1].ExtensionSignature)
 	require.Equal(t, precommit.ExtensionSignature, g.held.earlier[1].ExtensionSignature)
+}
+
+// Containers change the owner or mode of every file at each start. And a crash can keep the time of a write without its bytes.
+func TestABackupThatWasOnlyTouchedIsNotTakenForACopy(t *testing.T) {
+	t.Parallel()
+	config := Config{ChainID: "chain", Signer: types.NewMockPV(), BackupFile: filepath.Join(t.TempDir(), "sign state backup")}
+	g, err := New(config)
+	require.NoError(t, err)
+	require.NoError(t, g.signVote("chain", &cmtproto.Vote{Type: cmtproto.PrevoteType, Height: 1}))
+	time.Sleep(1100 * time.Millisecond)
+	require.NoError(t, os.Chown(config.BackupFile, os.Getuid(), os.Getgid()))
+	require.NoError(t, os.Chtimes(config.BackupFile, time.Now(), time.Now()))
+
+	g, err = New(config)
+	require.NoError(t, err)
+	require.Equal(t, Position{1, 0, stepPrevote}, g.policy.kept)
+	require.False(t, g.policy.forgotLately(1))
+}
+
+func TestAnOldBackupIsNoticedWhereFilesHaveNoTimesOfBirth(t *testing.T) {
+	written := stamp{changed: timeAt(0)}
+	require.True(t, written.fits(stamp{changed: written.changed.Add(time.Second)}))
+	require.False(t, written.fits(stamp{changed: written.changed.Add(time.Minute)}))
+
+	written.born = "born 1"
+	require.True(t, written.fits(stamp{written.born, written.changed.Add(time.Minute)}), "with one, a change does not count")
+}
+
+// A link has the time of birth of its file, so it would not be taken for a copy.
+func TestABackupThatIsRestoredFromAHardLinkIsNotOld(t *testing.T) {
+	config := Config{ChainID: "chain", Signer: types.NewMockPV(), BackupFile: filepath.Join(t.TempDir(), "sign state backup")}
+	g, err := New(config)
+	require.NoError(t, err)
+	require.NoError(t, g.signVote("chain", &cmtproto.Vote{Type: cmtproto.PrevoteType, Height: 1}))
+	link := config.BackupFile + ".link"
+	require.NoError(t, os.Link(config.BackupFile, link))
+	for height := range int64(3) {
+		time.Sleep(20 * time.Millisecond) // a file system's clock is coarse
+		require.NoError(t, g.signVote("chain", &cmtproto.Vote{Type: cmtproto.PrevoteType, Height: 2 + height}))
+	}
+	require.NoError(t, os.Rename(link, config.BackupFile))
+
+	g, err = New(config)
+	require.NoError(t, err)
+	require.True(t, g.policy.kept.Height == 4 || g.policy.forgotLately(2) || !TellsCopies(config.BackupFile))
 }

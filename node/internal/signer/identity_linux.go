@@ -11,7 +11,7 @@ import (
 // It is empty where the file system has none. An inode's number would not do: some are new at every mount.
 func identity(path string) string {
 	var file unix.Statx_t
-	if unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &file) != nil || file.Mask&unix.STATX_BTIME == 0 {
+	if unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &file) != nil || file.Mask&unix.STATX_BTIME == 0 || file.Btime.Sec == 0 {
 		return ""
 	}
 	return fmt.Sprintf("born %d.%09d", file.Btime.Sec, file.Btime.Nsec)
