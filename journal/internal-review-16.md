@@ -12,3 +12,30 @@ No endpoint alone can hide evidence, have a charge dropped or have a sender shun
 
 **Changed tests.** All are as strict as before. C22's looks once, at a sum that never falls. Its liar asks for more than any part, so it is `TestTheNextHandoffIsPaidForThoughALiarHasTakenAllThatItCan` that shows the division.
 C24's asserts the same of new fields, and one case more. The test of a liar who has spent all that it can now spends the liar's new budget too, which is what its name says.
+
+## The signing guard (G17, G18, G22 to G24, K7, K9)
+
+**Broke.** No key was made to sign twice or to lose a lock. Each of these cost availability, and each now has a test that fails without its mend.
+
+- [A `chown` of the sign state backup counted as a restore](bug-G25-touched-is-not-restored.md), which was new, and could stall a set that had only restarted.
+- [A node of 0.1.0 took a call with a digest for a forgery](bug-G22-forgot-and-left.md), so one validator could part the upgraded nodes from the rest.
+- [A block that was decided, and in no log](bug-G17-stranded-lock.md), was never proposed again. And the kept blocks could fill the disk that the lock needs.
+- [A next validator that voted ahead kept no commit](bug-K9-last-commit.md).
+- [G23's stall could take 40 s to end](bug-G23-two-locks.md), of the 60 s that are promised. It now takes 19 s, and the test's limit and timers are as they were.
+- Apart from the guard, [a node could panic as it stopped](bug-T28-stopped-during-a-snapshot.md). That was our shutdown, and not stock CometBFT's.
+
+A second reading of those mends found two that gave up safety, before they were kept. One noticed no restore on a file system without times of birth.
+The other let a wiped key propose on the word of a backup that may have missed a proposal.
+
+**Held, by reading.** A validator's set of words only grows at a height, so two keys cannot each have a quorum's digest that lacks the other, however old a digest is.
+Blocks, prevotes and commits that are read from `config` are verified before they count, and release a lock only as a quorum.
+A new warrant is for a decided height, above all that the key was shown, and the key first saves that it forgot. An override lets a key propose only above the position that it names.
+
+**Changed tests.** All are as strict as before.
+
+- G22's open test restarted a hearer with no disk, which no cure could pass. It now restarts one from its files, with its data and without, and asserts the same. A hearer that has lost both is counted itself.
+- In the policy's tests the other validators now note what the key has heard. Another test shows that it waits if they do not.
+- K9's deleted a file that is gone. It now deletes all of `config` but the key and the backup.
+- K7's body passes under a new name, and the open test has a true snapshot.
+- G17's tests of the consensus log delete `config/prevoted`, so that they still test the log.
+- The test of synced names now looks for the backup's name when a vote is logged, since the file is renamed into place.
