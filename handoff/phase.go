@@ -86,7 +86,7 @@ type Progress struct {
 	PeakTime time.Time
 	// QuorumTime is when a quorum was first ready.
 	QuorumTime time.Time
-	// SwitchTime is the time of L+1.
+	// SwitchTime is the time of L+1, or of L+2 if the chain restarts from an export of L.
 	SwitchTime time.Time
 }
 

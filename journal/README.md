@@ -361,6 +361,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [M11. A late listed validator's pay went to the others](bug-M11-late-pay.md)
 - [M12. Absent neighbours keep the gate shut (open)](bug-M12-neighbours.md)
 - [M13. Four small faults in the module](bug-M13-small-things.md)
+- [M14. A restart from an export of L settled the changeover at once](bug-M14-old-genesis-time.md)
 - [A1. `rehearse --state` deleted `OUT/fork`, whatever it was](bug-A1-out-fork-deleted.md)
 - [A2. A wrapped staking module halted the chain at the swap](bug-A2-other-set.md)
 - [A3. A chain on which every payment failed after the switch passed](bug-A3-failed-payments-passed.md)

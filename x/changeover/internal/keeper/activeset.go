@@ -83,6 +83,9 @@ func (s situation) reasonToHold(wanted handoff.Set, view handoff.View, signed ha
 	if inPower, changedHands := s.history.InPowerAt(view.Now.Height + updateDelay); changedHands && view.Now.Height < inPower.HandoffHeight+2 {
 		return nil, errNewSetNotRunning
 	}
+	if s.undated { // nobody has signed yet
+		return types.AbsenteesOf(s.activeSet.Absent), errNoLiveQuorum
+	}
 	absentees := rules.Hold(wanted, view.Live(signed), types.AbsenteesOf(s.activeSet.Absent), view.Now.Time)
 	if len(absentees) > 0 {
 		return absentees, errNoLiveQuorum

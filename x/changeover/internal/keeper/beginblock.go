@@ -64,7 +64,7 @@ func (k *Keeper) stillInGrace(ctx sdk.Context, changeover types.Changeover) (han
 	for _, voter := range votersWhere(ctx, present) {
 		delete(late, voter.Address)
 	}
-	if ctx.BlockTime().Sub(changeover.SwitchTime) >= changeover.Rules().Grace {
+	if begun := changeover.Phase != types.PhaseCommitted; begun && ctx.BlockTime().Sub(changeover.SwitchTime) >= changeover.Rules().Grace {
 		clear(late)
 	}
 	if len(late) == len(changeover.LateValidators) {

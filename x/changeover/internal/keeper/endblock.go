@@ -20,14 +20,18 @@ func (k *Keeper) EndBlock(ctx sdk.Context) ([]abci.ValidatorUpdate, error) {
 	if err := checkGiven(ctx, s.given()); err != nil {
 		s.current, s.planned = offer{lack: err}, offer{lack: err}
 	}
+	view, err := k.view(ctx, s)
+	if err != nil {
+		return nil, err
+	}
+	if s.undated && s.latest.Phase == types.PhaseCommitted && ctx.BlockHeight() > s.latest.HandoffHeight {
+		// The old stake's liability, grace, and the time to pay a former provider all begin with the next block.
+		return k.activate(ctx, s, s.follow(view, nil))
+	}
 	if err := k.endSources(ctx, s.history); err != nil {
 		return nil, err
 	}
 	if err := k.settle(ctx, s.latest.Id); err != nil {
-		return nil, err
-	}
-	view, err := k.view(ctx, s)
-	if err != nil {
 		return nil, err
 	}
 	advanced, err := k.advance(ctx, s.latest, view)

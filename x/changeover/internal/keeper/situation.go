@@ -17,6 +17,10 @@ type situation struct {
 	activeSet types.ActiveSet
 	active    handoff.Set
 
+	// undated marks a chain's first block. Its time is the genesis file's, which an export leaves as it was when the
+	// chain first began. A wait that was counted from there would be over at the next block.
+	undated bool
+
 	// incumbent is the source of the active set, and current is what it offers now.
 	incumbent types.Source
 	current   offer
@@ -32,6 +36,7 @@ func (k *Keeper) situation(ctx sdk.Context) (s situation, err error) {
 	if s.activeSet, err = k.activeSet.Get(ctx); err != nil {
 		return s, err
 	}
+	s.undated = len(ctx.VoteInfos()) == 0
 	s.latest, s.active = s.history.Latest(), types.SetOf(s.activeSet.Validators)
 
 	if s.incumbent, err = k.sourceAt(s.history, ctx.BlockHeight()+updateDelay); err != nil {
