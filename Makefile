@@ -76,6 +76,7 @@ e2e: build adopter
 # Rehearsals that between them use every kind of fault.
 faults: build
 	$(E2E) -tags e2e,slow -run "Fault|ThereAndBack" ./e2e
+	go test -count=1 -tags slow -run WarrantBack ./node/internal/signer
 
 # Links whose relayers sleep, fail or race: couriers rescue their packets, and a great backlog is cleared in time.
 links: build

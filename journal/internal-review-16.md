@@ -21,6 +21,7 @@ C24's asserts the same of new fields, and one case more. The test of a liar who 
 - [A node of 0.1.0 took a call with a digest for a forgery](bug-G22-forgot-and-left.md), so one validator could part the upgraded nodes from the rest.
 - [A block that was decided, and in no log](bug-G17-stranded-lock.md), was never proposed again. And the kept blocks could fill the disk that the lock needs.
 - [A next validator that voted ahead kept no commit](bug-K9-last-commit.md).
+- [A signer that was away once was not asked again for a warrant](bug-G18-no-warrant.md) while the stall lasted. The same entry has a further part of G18 that is now fixed.
 - [G23's stall could take 40 s to end](bug-G23-two-locks.md), of the 60 s that are promised. It now takes 19 s, and the test's limit and timers are as they were.
 - Apart from the guard, [a node could panic as it stopped](bug-T28-stopped-during-a-snapshot.md). That was our shutdown, and not stock CometBFT's.
 

@@ -88,6 +88,7 @@ type voice struct {
 	pub     crypto.PubKey
 	key     crypto.PrivKey // the consensus key, or one that needs a warrant
 	warrant *warrant
+	found   bool   // the warrant came from a peer: see [policy.findWarrant]
 	noted   string // see [call.Noted]
 
 	last   call

@@ -19,6 +19,7 @@ func (j *policy) listen(v view, heard map[string]bulletin) map[string]error {
 	known := func(a address) bool { return a != j.address && (seated[a] || j.witness.seenSignatures.has(a)) }
 	j.rollCallTable.hear(j.voice.chainID, heard, known, v.Now, j.age, liars)
 	j.noteForgetful(v, heard, liars)
+	j.findWarrant(v, heard, liars)
 
 	wanted := map[key]crypto.PubKey{j.voice.self: j.voice.pub}
 	for _, c := range j.rollCallTable.who(asking, time.Time{}, j.age) {
@@ -77,6 +78,9 @@ func (j *policy) answer(b bulletin, asked key) bulletin {
 		return b
 	}
 	b.Answers = asked
+	if last := j.rollCallTable[addressOf(pub)]; last.Warrant != nil && len(b.Calls) < maxListed {
+		b.Calls = append(slices.Clip(b.Calls), last.call) // see [policy.findWarrant]
+	}
 	if last := j.witness.latest(pub, j.age); last.At != (Position{}) {
 		b.Sightings = append(slices.Clip(b.Sightings), sighting{asked, last.proof})
 	}

@@ -2,12 +2,14 @@ package signer
 
 import (
 	"cmp"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/cometbft/cometbft/crypto/ed25519"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 
@@ -244,7 +246,80 @@ func TestARemoteSignerThatLostItsMachineBetweenHeightsHelpsToEndAStall(t *testin
 	}
 }
 
-// It is a sixth of the power, and nobody else has lost anything.
+// absentSigner fails to sign proposals while it is away.
+type absentSigner struct {
+	types.PrivValidator
+	away *bool
+}
+
+func (s absentSigner) SignProposal(chainID string, proposal *cmtproto.Proposal) error {
+	if *s.away {
+		return os.ErrDeadlineExceeded
+	}
+	return s.PrivValidator.SignProposal(chainID, proposal)
+}
+
+// loseMachine has the first validator start with nothing but a p2p key, and be shown its last signature.
+func (h *hearing) loseMachine(shown Position, signerAway *bool) {
+	var err error
+	h.guard, err = New(Config{
+		ChainID: simChain, Signer: absentSigner{types.NewMockPVWithParams(keyNumber(0), false, false), signerAway}, CallKey: keyNumber(9), Neighbours: []string{"peer"},
+	})
+	require.NoError(h.t, err)
+	h.policy, h.view.Heights = h.guard.policy, map[string]int64{"peer": 10}
+	h.show(shown)
+	h.say(present, 1, 2, 3, 4)
+}
+
+func TestASignerThatWasAwayIsAskedAgainForAWarrantInAStall(t *testing.T) {
+	h, away := newHearing(t, Position{}), true
+	h.loseMachine(Position{9, 0, stepPrecommit}, &away)
+	h.pass(unguardedTicks + 1)
+	away = false
+	h.pass(unguardedTicks + 2*longEnough)
+	require.NoError(t, h.permit(precommit))
+}
+
+func TestAKeyTakesBackFromPeersOnlyItsLatestTrueWarrant(t *testing.T) {
+	earlierCall := func(validator, holder int, height int64) call {
+		g, err := New(Config{ChainID: simChain, Signer: types.NewMockPVWithParams(keyNumber(validator), false, false), CallKey: keyNumber(holder)})
+		require.NoError(t, err)
+		g.policy.standing = sure
+		g.seekWarrant(height)
+		c, _ := g.policy.voice.say(present, view{Now: timeAt(0), Height: height}, 0, 0)
+		return c
+	}
+	forged := earlierCall(0, 9, 6)
+	forged.Warrant.Height++
+	h := newHearing(t, Position{})
+	h.loseMachine(prevote, new(bool))
+	show := func(calls ...call) {
+		h.stranger = func() bulletin { return bulletin{Calls: calls} }
+		h.pass(2)
+	}
+	show(earlierCall(0, 8, 6), earlierCall(1, 9, 6), forged)
+	require.Nil(t, h.voice.warrant)
+	for _, height := range []int64{2, 4, 3} {
+		show(earlierCall(0, 9, height))
+	}
+	require.NotNil(t, h.voice.warrant)
+	require.EqualValues(t, 4, h.voice.warrant.Height)
+	h.pass(longEnough)
+	require.NoError(t, h.permit(precommit))
+
+	peer, last := newHearing(t, Position{}), earlierCall(0, 9, 4)
+	peer.policy = policyOf(t, keyNumber(1), prevote, "peer")
+	peer.tick(peer.view, map[string]bulletin{"it": {Calls: []call{last}}})
+	peer.stranger = func() bulletin { return bulletin{Asks: h.voice.self} }
+	peer.pass(2 * callTicks)
+	require.Contains(t, peer.told["a stranger"].Calls, last, "a peer shows it, however old it is")
+
+	h.standing = sure
+	h.guard.seekWarrant(10)
+	require.EqualValues(t, 10, h.voice.warrant.Height, "the one that it found may have been replaced")
+}
+
+// It is a sixth of the power, and nobody else has lost anything. No peer has a warrant for its p2p key.
 func TestARemoteSignerThatLostItsWarrantTooHelpsToEndAStall(t *testing.T) {
 	if knownbug.Open(t, "G18") {
 		return

@@ -2,6 +2,7 @@ package signer
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"os"
@@ -52,6 +53,29 @@ func readWarrant(path string, v *voice) *warrant {
 	return w
 }
 
+// findWarrant takes a lost warrant back from one of the key's own earlier calls, since a signer that has voted at the undecided height can
+// give no other. A peer may show one that has been replaced. So the latest counts, it is not saved, and the signer is still asked when it can be.
+func (j *policy) findWarrant(v view, heard map[string]bulletin, liars map[string]error) {
+	own := &j.voice
+	if !own.needsWarrant() || j.standing != doubting || !j.forgotLately(v.Height) {
+		return
+	}
+	var offers []offer[call]
+	for peer, b := range heard {
+		for _, c := range b.Calls {
+			if w := c.Warrant; c.from == j.address && w != nil && bytes.Equal(w.Key, own.key.PubKey().Bytes()) && (!own.found || w.Height > own.warrant.Height) {
+				offers = append(offers, offer[call]{peer, c})
+			}
+		}
+	}
+	latest := func(a, b call) int { return cmp.Compare(b.authority(), a.authority()) }
+	if c, found := bestTrue(offers, latest, func(c call) error { return c.verify(own.chainID) }, liars); found {
+		own.warrant, own.found = c.Warrant, true
+	}
+}
+
+func (v *voice) needsWarrant() bool { return v.key != nil && (v.mute() || v.found) }
+
 // seekWarrant asks a remote signer for one, if there is none and the key has not passed the decided height.
 func (g *Guard) seekWarrant(decided int64) { g.seekWarrantIf(decided, g.policy.permit) }
 
@@ -61,6 +85,9 @@ func (g *Guard) seekWarrantInDoubt(v view) {
 	j := g.policy
 	if level, _ := j.levelWithNeighbours(v); !level || j.following < unguardedTicks || !j.votes(v) || !j.forgotLately(v.Height) {
 		return
+	}
+	if j.following%unguardedTicks == 0 {
+		g.warrantDue = 0 // the signer may only have been away, and no later height will come
 	}
 	g.seekWarrantIf(v.Height-1, func(at Position) error {
 		if !at.after(j.forgotten) {
@@ -72,7 +99,7 @@ func (g *Guard) seekWarrantInDoubt(v view) {
 
 func (g *Guard) seekWarrantIf(decided int64, permit func(Position) error) {
 	voice := &g.policy.voice
-	if !voice.mute() || voice.key == nil || decided < g.warrantDue {
+	if !voice.needsWarrant() || decided < g.warrantDue {
 		return
 	}
 	given, err := g.grantTo(voice.key.PubKey(), decided, permit)
@@ -86,7 +113,7 @@ func (g *Guard) seekWarrantIf(decided int64, permit func(Position) error) {
 }
 
 func (g *Guard) keepWarrant(given *changeover.HeartbeatKeyGrant) {
-	g.policy.voice.warrant = &warrant{given.Key, given.Height, given.Time.UnixNano(), given.Signature}
+	g.policy.voice.warrant, g.policy.voice.found = &warrant{given.Key, given.Height, given.Time.UnixNano(), given.Signature}, false
 	if encoded, err := json.Marshal(g.policy.voice.warrant); err == nil && g.warrantFile != "" {
 		_ = durable.WriteFile(g.warrantFile, encoded) // or the next start asks again
 	}
