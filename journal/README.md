@@ -349,6 +349,9 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [F15. A sequence was called wrong while its predecessor was only late](bug-F15-predecessor-in-the-log.md)
 - [F16. The index gave false answers in two cases](bug-F16-index.md)
 - [F17. The service `ABCIQuery` went round the application's locks](bug-F17-abci-query.md)
+- [F18. A standard node said yes after SIGTERM, and did not hand that on](bug-F18-yes-while-stopping.md)
+- [F19. Forged payments kept the front of the waiting list](bug-F19-forged-tickets.md)
+- [F20. One stranger shut a standard node's door to all wallets](bug-F20-the-door.md)
 - [M1. During a held update a validator could sign twice unslashed](bug-M1-held-stake.md)
 - [M2. Two tiny validators could keep the gate shut for ever](bug-M2-patience.md)
 - [M3. The gate opened into 12 absent proposers in a row](bug-M3-first-proposers.md)

@@ -1,18 +1,18 @@
-# K5. Standard nodes that are short of cores starve senders and relayers (mended in part)
+# K5. Standard nodes that are short of cores starve senders and relayers (open)
 
 **How it showed.** `no-refunds.toml`, with standard nodes on 5 cores. At cd80966 a payment waited 119 s, and 9,144 of 16,000 packets were refunded, while blocks kept their pace.
 
 **The load is more than the cores can do.** The 40 processes used 4.9 of the 5 cores from the plan on, 3.5 of them in the chain's nine nodes, and saved 165 to 199 of 200 payments a second.
-But the shortfall was shared unfairly, in three ways, all in our own queue before the application's lock:
+But the shortfall is shared unfairly, in three ways, all in our own queue before the application's lock:
 
-1. Each transaction of a batch went to the back. The busiest account owes 28 payments a second, and a batch of 100 took it up to 25 s, while others waited a second or two.
-2. A query had one turn for each of eight peers' and one for a wallet's, though a relayer needs a proof for each packet. Its broadcasts also waited behind every wallet's.
-3. Nobody was ever refused. The couriers' requests timed out after 10 s, and a broadcast kept its place in the queue after its client had gone.
+1. Each transaction of a batch goes to the back. The busiest account owes 28 payments a second, and a batch of 100 took it up to 25 s, while others waited a second or two.
+2. A query has one turn for each of eight peers' and one for a wallet's, though a relayer needs a proof for each packet. Its broadcasts also wait behind every wallet's.
+3. Nobody is ever refused. The couriers' requests time out after 10 s, and a broadcast keeps its place in the queue after its client has gone.
 
-**The fix.** A request's transactions go through together, and addresses share that door by time. Relays have a door of their own. Queries and transactions have half of the application's time each.
-A request that has had no turn in 8 s is told to send again, and one whose client has gone is dropped.
+**A fix that was undone.** In 80a8359 a request's transactions went through together, and addresses shared that door by time. Relays had a door of their own. Queries and transactions had half of the application's time each.
+A request that had had no turn in 8 s was told to send again, and one whose client had gone was dropped.
 
-| One run each, on 5 cores | 156772d | With the fix |
+| One run each, on 5 cores | 156772d | With that fix |
 |---|---|---|
 | Slowest payment | 230 s | 54 s |
 | The same, had the blocks' payments been dealt out in the order in which they were due | 88 s | 38 s |
@@ -23,10 +23,9 @@ A request that has had no turn in 8 s is told to send again, and one whose clien
 
 The handoff came a minute sooner in the second run, so its load was shorter too.
 
-**What is left.** The cores are as full as before. Couriers' requests still time out now and then, and 4,049 packets that had time to spare were refunded. One backlog took 92 s to clear.
+Even so the cores were as full as before, couriers' requests timed out now and then, and 4,049 packets that had time to spare were refunded. One backlog took 92 s to clear.
 
-**What it costs.** Under a flood of cheap queries, transactions get half of the application's time, where they had nearly all. A client of a busy node may be told to send again, where it used to wait.
+With that door, [any stranger could have all wallets refused](bug-F20-the-door.md), on a node with cores to spare. That is worse than unfairness on a machine that is too small, and no simple cure was sure.
+So the queue is that of 156772d again, and the first column is the nearer to the present code, which has not been run in this scenario.
 
-**Tests.** In `node`: `TestABusyAccountsBatchKeepsItsPlaceAheadOfLaterClients`, `TestARelayDoesNotWaitForACrowdOfWallets`, `TestQueriesAndTransactionsHaveHalfOfABusyNodesTimeEach` and
-`TestAClientThatCannotBeServedInTimeIsToldSoAndNothingOfItsIsKept`. Each was seen to fail with its part of the fix taken out.
-`TestStandardNodesOnFewCoresStarveNoSenderAndNoRelayer`, in `lab/e2e` under the tag `slow`, is the whole run, and is still expected to fail.
+**Test.** `TestStandardNodesOnFewCoresStarveNoSenderAndNoRelayer`, in `lab/e2e` under the tag `slow`, is the whole run, and is expected to fail.

@@ -1,4 +1,4 @@
-# V13. Payments wait over 60 s behind full mempools, on standard nodes (mended in part)
+# V13. Payments wait over 60 s behind full mempools, on standard nodes (open)
 
 **How it showed.** [The check from outside](internal-review-13.md) ran `full-mempools.toml`, whose bursts outrun its 80 KB blocks while nodes fail. The slowest payment waited 100 to 108 s at c0eb883,
 and 44 to 53 s at cd80966. No payment was lost, and no answer was wrong.
@@ -6,32 +6,32 @@ and 44 to 53 s at cd80966. No payment was lost, and no answer was wrong.
 **Why it came with V1's fix.** At cd80966 no relay got into these blocks. At 156772d, from the first burst on, 127 blocks had 8.3 MB of room: payments took 5.4, and relays and the checker's transactions 2.2.
 So blocks were 91% full, and 4,600 payments were waiting at the peak. Dealt out in the order in which they were due, the same blocks would have kept none waiting over 42 s. The slowest waited 104 s.
 
-**The causes, and the fixes.**
+**The causes.** Commit 80a8359 tried a cure for each. Only those of 3 and 4 remain.
 
-1. **Room in a full mempool was a race,** run again after each block. The busiest account, with a thousand payments waiting, got three or four in at each try. Letting its batch through whole ([K5](bug-K5-few-cores.md)) was not enough:
-   it still waited 107 s, and wallets with a single payment now lost the race for 80 s. So an account that finds no room gets a ticket, its request waits a little, and room goes to the oldest ticket (`node/waitinglist.go`).
-2. **A full mempool said "full" of a transaction that it held.** It now says that it has it.
-3. **Relays failed in their blocks,** and took 0.4 to 0.7 MB all the same: a packet in each had expired in the mempool. A relayer left such packets out only once a transaction had taken 5 s. It does now at 2.5 s, and 0.1 to 0.2 MB fail.
+1. **Room in a full mempool is a race,** run again after each block. The busiest account, with a thousand payments waiting, got three or four in at each try. Letting its batch through whole ([K5](bug-K5-few-cores.md)) was not enough:
+   it still waited 107 s, and wallets with a single payment now lost the race for 80 s. So an account that found no room got a ticket, its request waited a little, and room went to the oldest ticket.
+   That [lost payments at a stop](bug-F18-yes-while-stopping.md) and [let a forger shut wallets out](bug-F19-forged-tickets.md), which is worse than a long wait under overload. It was undone.
+2. **A full mempool says "full" of a transaction that it holds.** The cure went with the waiting list.
+3. **Relays failed in their blocks,** and took 0.4 to 0.7 MB all the same: a packet in each had expired in the mempool. A relayer left such packets out only once a transaction had taken 5 s. It does now at 2.5 s, and 0.1 to 0.2 MB failed.
 4. **Relays of over half a block had one each,** since CometBFT ends a block at the first transaction that does not fit. After a refusal for size, a relayer now keeps to a quarter of those messages, and not half.
-5. **The rehearsal's wallets did not send again what the crash had lost.** [They are meant to](../docs/reference/traffic.md) after two blocks, or when their node is gone. But each had to win one of 64 places to search, and took a refusal, or no answer,
-   to mean that all was well. Some were silent for 20 to 50 s. A wallet with an overdue payment now starts again if its node has been out of reach, or if the node that it asks neither has the payment nor takes it.
-   This changes the laboratory's client, and not its load, its faults or the audit.
+5. **The rehearsal's wallets are slow to send again what a crash has lost.** Each has to win one of 64 places to search, and takes a refusal, or no answer, to mean that all is well. Some were silent for 20 to 50 s.
+   They were made to send again sooner. An internal review judged that this eased the check of 4.1 after it had failed, and could hide lost payments, so it was undone.
+
+No row below is of the code as it now is, which has not been run in this scenario. It is 156772d's queue and wallets, with 3 and 4.
 
 | On 5 cores, with the outside checker | Slowest payment in each run, in seconds |
 |---|---|
 | 156772d | 104 |
-| K5's fix | 107 |
+| With K5's fix, since undone | 107 |
 | And 3 and 4 | 75 |
 | And 1 | 83, 53 |
 | And 2 | 71, 89 |
-| And part of 5 | 61, 85. In the second, the crash lasted 13 s in place of 3. |
-| All of it | 65, 60.4. Both failed 4.1, for the busiest account alone. Perfect order would have meant 36 and 33. |
+| And part of 5, so with other wallets than the rows above | 61, 85. In the second, the crash lasted 13 s in place of 3. |
+| All of it: 80a8359 | 65, 60.4. Both failed 4.1, for the busiest account alone. Perfect order would have meant 36 and 33. |
 
-**What is left.** The scenario still fails, narrowly. Tickets are lost with the mempool when every node crashes, so a payment can wait its turn twice. And a peer's transaction has no ticket: one that finds a mempool full is still dropped, and sent again later.
-At 100 payments a second, with part of 5, blocks were 96% full, perfect order would have meant 53 s, and the slowest waited 120 s.
+At 100 payments a second, with 1 to 4 and part of 5, blocks were 96% full, perfect order would have meant 53 s, and the slowest waited 120 s.
 
-**What it costs.** A refusal for want of room now takes 1.5 to 4 s. Some packets with under 10 s to live are refunded that might have got through. A chain with small blocks gets more headers.
+**What 3 and 4 cost.** Some packets with under 10 s to live are refunded that might have got through. A chain with small blocks gets more headers.
 
-**Tests.** `TestRoomInAFullMempoolGoesToTheAccountThatHasAskedForLongest` and `TestAFullMempoolSaysAtOnceWhatItHoldsAlready` in `node`, and `TestAPacketThatWouldExpireInAFullMempoolIsNotSentWithOthers` and
-`TestTwoBatchesFitABlockThatHasRefusedOne` in `internal/relay`, were each seen to fail with their fix taken out. The wallets' are in `lab/rehearsal/load/stream_test.go`.
-`TestStandardNodesOnFewCoresKeepNoPaymentWaitingBehindFullMempools`, in `lab/e2e` under the tag `slow`, runs the scenario at 100 payments a second, and is still expected to fail.
+**Tests.** `TestAPacketThatWouldExpireInAFullMempoolIsNotSentWithOthers` and `TestTwoBatchesFitABlockThatHasRefusedOne` in `internal/relay` were each seen to fail with their fix taken out.
+`TestStandardNodesOnFewCoresKeepNoPaymentWaitingBehindFullMempools`, in `lab/e2e` under the tag `slow`, runs the scenario at 100 payments a second, and is expected to fail.

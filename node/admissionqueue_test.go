@@ -21,7 +21,7 @@ func TestACrowdOfStrangersHasOnePlaceInTheLine(t *testing.T) {
 			go l.stranger(t.Context(), fair.ClientAt(fmt.Sprintf("10.0.0.%d:1", i)), func() bool { time.Sleep(check); return true })
 		}
 		synctest.Wait()
-		for _, enter := range []func() func(){l.transaction, l.query} {
+		for _, enter := range []func() func(){l.peer, l.broadcast, l.query} {
 			came := time.Now()
 			enter()()
 			require.LessOrEqual(t, time.Since(came), check)
@@ -68,7 +68,7 @@ func TestAQueryDoesNotWaitForACrowdOfWallets(t *testing.T) {
 		var wallets sync.WaitGroup
 		for range 1000 {
 			wallets.Go(func() {
-				defer l.transaction()()
+				defer l.broadcast()()
 				time.Sleep(check)
 			})
 		}
@@ -79,33 +79,4 @@ func TestAQueryDoesNotWaitForACrowdOfWallets(t *testing.T) {
 		wallets.Wait()
 		require.LessOrEqual(t, waited, check)
 	})
-}
-
-func TestQueriesAndTransactionsHaveHalfOfABusyNodesTimeEach(t *testing.T) {
-	for name, query := range map[string]time.Duration{"proofs": 200 * time.Microsecond, "simulations": 100 * time.Millisecond} {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				const lasts = 2 * time.Second
-				l, began := newAdmissionQueue(), time.Now()
-				var all sync.WaitGroup
-				var checking, querying time.Duration // guarded by the line
-				keepBusy := func(enter func() func(), each time.Duration, total *time.Duration) {
-					for time.Since(began) < lasts {
-						done := enter()
-						time.Sleep(each)
-						*total += each
-						done()
-					}
-				}
-				for range 8 {
-					all.Go(func() { keepBusy(l.transaction, time.Millisecond, &checking) })
-				}
-				for range 2 {
-					all.Go(func() { keepBusy(l.query, query, &querying) })
-				}
-				all.Wait()
-				require.InDelta(t, 0.5, float64(querying)/float64(checking+querying), 0.1)
-			})
-		})
-	}
 }

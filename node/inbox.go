@@ -101,7 +101,7 @@ func (r inboxReactor) check(connected context.Context, from p2p.Peer, tx []byte)
 	case r.admitted(cmttypes.Tx(tx).Key()): // which spares the line most: each comes from every peer, and only the first is checked
 		receive()
 	case r.listed(from.ID()):
-		defer r.admissionQueue.transaction()()
+		defer r.admissionQueue.peer()()
 		receive()
 	case from.IsRunning():
 		r.admissionQueue.stranger(connected, fair.ClientAt(from.RemoteAddr().String()), receive)

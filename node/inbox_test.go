@@ -67,7 +67,7 @@ func (b *besieged) hear(from p2p.Peer, tx []byte) {
 }
 
 func (b *besieged) requireWaitsItsTurn(t *testing.T, tx []byte) {
-	leave, before := b.admissionQueue.transaction(), b.app.checks.Load()
+	leave, before := b.admissionQueue.peer(), b.app.checks.Load()
 	b.hear(b.meet(), tx)
 	require.Equal(t, before, b.app.checks.Load(), "it went past the queue")
 	leave()
@@ -103,7 +103,7 @@ func TestAReplayWaitsItsTurnOnceItHasFailed(t *testing.T) {
 func TestAnUnlistedPeersVotesAndHeartbeatsDoNotWaitForItsTransactions(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := newBesieged(t)
-		leave, honest := b.admissionQueue.transaction(), b.meet()
+		leave, honest := b.admissionQueue.peer(), b.meet()
 		for i := range byte(8) {
 			b.hear(honest, bytes.Repeat([]byte{i}, inboxBytes/4)) // it would be a deadlock if this waited
 		}
@@ -117,7 +117,7 @@ func TestAnUnlistedPeersVotesAndHeartbeatsDoNotWaitForItsTransactions(t *testing
 func TestAStrangerThatLeavesTakesItsInboxAlong(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := newBesieged(t)
-		leave := b.admissionQueue.transaction()
+		leave := b.admissionQueue.peer()
 		for i := range byte(100) {
 			stranger := b.meet()
 			b.hear(stranger, []byte{i})

@@ -19,7 +19,6 @@ import (
 
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/heartbeat"
-	"example.org/changeover/node/internal/rpc"
 	"example.org/changeover/node/internal/seam"
 )
 
@@ -45,9 +44,10 @@ type stockMempool struct {
 	host           seam.Host
 	reactor        inboxReactor
 	admissionQueue admissionQueue
-	doors          doors
 	admitted       *admissions
+	gossips        bool                    // unless broadcast is turned off
 	arrived        atomic.Bool             // at the tip, at some time since the start
+	leaving        atomic.Bool             // so requests that are still waiting get no yes
 	owed           map[cmttypes.TxKey]bool // nil until the chain releases this validator
 }
 
@@ -60,20 +60,12 @@ func useStockMempool(p *seam.Parts, config *cmtconfig.MempoolConfig) error {
 	lane := heartbeat.NewLane(admitted)
 	admissionQueue := newAdmissionQueue()
 	p.App, p.QueryTurn = lane, func(string) func() { return admissionQueue.query() }
-	var m *stockMempool
 	p.Mempool = func(host seam.Host) (seam.Mempool, error) {
 		stock := host.Comet.MempoolReactor().(*mempool.Reactor)
 		admitted.lastBlock = host.LastBlock
-		m = &stockMempool{Mempool: host.Comet.Mempool(), host: host, admissionQueue: admissionQueue, doors: newDoors(host.Comet.Config(), admitted.has), admitted: admitted}
+		m := &stockMempool{Mempool: host.Comet.Mempool(), host: host, admissionQueue: admissionQueue, admitted: admitted, gossips: config.Broadcast}
 		m.connect(stock, lane, host.Env.ProxyAppMempool, host.Listed)
 		return m, nil
-	}
-	earlier := p.Routes
-	p.Routes = func(host seam.Host, routes *rpc.Routes) {
-		if earlier != nil {
-			earlier(host, routes)
-		}
-		routes.Shortcuts = append(routes.Shortcuts, m.answerBroadcasts)
 	}
 	return nil
 }
@@ -128,8 +120,9 @@ func (m *stockMempool) Run(ctx context.Context) {
 func (m *stockMempool) HandOn() {
 	ctx, cancel := context.WithTimeout(context.Background(), partingTimeout)
 	defer cancel()
+	m.leaving.Store(true)
 	owed, sentAt := m.keys(), int64(-1)
-	for m.host.Comet.Config().Mempool.Broadcast {
+	for m.gossips {
 		left := slices.DeleteFunc(m.ReapMaxTxs(-1), func(tx cmttypes.Tx) bool { return !owed[tx.Key()] })
 		if len(left) == 0 {
 			return
@@ -145,7 +138,7 @@ func (m *stockMempool) HandOn() {
 }
 
 func (m *stockMempool) resend(txs cmttypes.Txs) {
-	if !m.host.Comet.Config().Mempool.Broadcast {
+	if !m.gossips {
 		return
 	}
 	for _, peer := range worthResending(m.host.Comet.Switch().Peers().List(), m.host.Listed) {

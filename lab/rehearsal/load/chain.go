@@ -108,9 +108,6 @@ func (c *chain) broadcast(ctx context.Context, node string, payments []*payment)
 	}
 	sent := time.Now()
 	replies, err := c.endpoint.batch(ctx, only(node), "broadcast_tx_sync", calls...)
-	if err != nil {
-		c.silences.noteGone(node, time.Now())
-	}
 	outcomes := make([]record.Reply, len(payments))
 	for i, p := range payments {
 		var attempt record.Attempt

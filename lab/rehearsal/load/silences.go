@@ -15,7 +15,6 @@ const askSilentEvery = 50 * time.Millisecond
 type silences struct {
 	mu    sync.Mutex
 	asked map[string]time.Time
-	gone  sync.Map // when each node was last out of reach
 }
 
 func (s *silences) note(node string, silent bool, now time.Time) {
@@ -43,12 +42,4 @@ func (s *silences) mayAsk(node string, now time.Time) bool {
 		s.asked[node] = now
 	}
 	return true
-}
-
-func (s *silences) noteGone(node string, now time.Time) { s.gone.Store(node, now) }
-
-// goneSince reports whether any wallet has failed to reach the node since then.
-func (s *silences) goneSince(node string, then time.Time) bool {
-	last, ever := s.gone.Load(node)
-	return ever && last.(time.Time).After(then)
 }

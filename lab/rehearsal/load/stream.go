@@ -91,47 +91,34 @@ func (s *stream) confirm(p *payment) {
 // findGap looks for a node that lacks the oldest payment, and moves there. A stock node that missed one
 // payment of an account, or was not yet running, turns away all the later ones, and gossip offers
 // nothing twice. Once it has them it passes them on, which mends its neighbours too.
-//
-// Every node may have lost it in a restart. So the wallet starts again if its own
-// has been gone, or if the first that it asks neither has the payment nor takes it.
 func (s *stream) findGap(ctx context.Context) {
-	if s.chain.silences.goneSince(s.node, s.contacted) {
-		s.held = 0
-		return
-	}
 	select {
 	case s.chain.searches <- struct{}{}:
 	default:
 		return
 	}
 	oldest, rest := s.pending[0], futileSearchRest
-	switch node, replies := s.offerAround(ctx, oldest); {
-	case node != "":
+	if node, found := s.offerAround(ctx, oldest); found {
 		s.node, s.held, s.contacted, rest = node, 1, time.Now(), 0
-	case len(replies) > 0 && replies[0] != record.Duplicate:
-		s.held, rest = 0, 0
 	}
 	oldest.delivery.resends++
 	s.confirm(oldest)
 	time.AfterFunc(rest, func() { <-s.chain.searches })
 }
 
-// offerAround returns the first of a few nodes to which the payment is new, or else what each said.
-func (s *stream) offerAround(ctx context.Context, p *payment) (node string, replies []record.Reply) {
+// offerAround returns the first of a few nodes to which the payment is new.
+func (s *stream) offerAround(ctx context.Context, p *payment) (node string, found bool) {
 	for range searchedNodes {
 		other, err := s.chain.endpoint.locate(ctx, anyBut(s.node))
 		if err != nil || p.savedAt.Load() > 0 {
 			break
 		}
-		if other.height >= s.savedAt {
-			replies = append(replies, s.chain.broadcast(ctx, other.node, []*payment{p})...)
+		if other.height >= s.savedAt && s.chain.broadcast(ctx, other.node, []*payment{p})[0] == record.Accepted {
+			return other.node, true
 		}
-		if slices.Contains(replies, record.Accepted) {
-			return other.node, nil
-		}
-		if other.node == s.node || len(replies) > 0 && replies[0] != record.Duplicate {
+		if other.node == s.node {
 			break
 		}
 	}
-	return "", replies
+	return "", false
 }
