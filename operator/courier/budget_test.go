@@ -79,10 +79,10 @@ func TestPacketsLeaveEnoughInTheAccountForAHandoff(t *testing.T) {
 
 func TestATransactionThatIsOfferedAgainIsChargedOnce(t *testing.T) {
 	p := openPurse("")
-	for _, gas := range []uint64{100, 300, 200} {
+	for _, gas := range []uint64{100_000, 300_000, 200_000} {
 		require.NoError(t, p.Spend(ibcclient.Trial{GasLimit: gas, Sequence: 7}, nil))
 	}
-	require.EqualValues(t, 300, p.book.spent("b"))
+	require.EqualValues(t, 300_000, p.book.spent("b"))
 	require.ErrorIs(t, p.Spend(ibcclient.Trial{GasLimit: testLimit, Sequence: 8}, nil), relay.ErrOverBudget)
 }
 
