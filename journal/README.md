@@ -352,6 +352,9 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [F18. A standard node said yes after SIGTERM, and did not hand that on](bug-F18-yes-while-stopping.md)
 - [F19. Forged payments kept the front of the waiting list](bug-F19-forged-tickets.md)
 - [F20. One stranger shut a standard node's door to all wallets](bug-F20-the-door.md)
+- [F22. A stranger's copy of a multisig's payment got the original a final code](bug-F22-a-multisigs-copy.md)
+- [F23. A copy can take a payment's place (open)](bug-F23-a-copy-takes-its-place.md)
+- [F24. A fast node that skips blocks drops what it had kept (open)](bug-F24-kept-and-skipped.md)
 - [M1. During a held update a validator could sign twice unslashed](bug-M1-held-stake.md)
 - [M2. Two tiny validators could keep the gate shut for ever](bug-M2-patience.md)
 - [M3. The gate opened into 12 absent proposers in a row](bug-M3-first-proposers.md)

@@ -304,7 +304,7 @@ func TestAPollDoesNotFailBetweenTheMempoolAndTheIndex(t *testing.T) {
 	validator.kind = "slow index"
 	start(validator)
 	validator.awaitReady(3)
-	validator.submit(tx)
+	validator.leave(tx)
 	validator.await("find the payment", func() bool {
 		result, err := validator.search(t.Context(), tx)
 		require.NoError(t, err)

@@ -6,12 +6,20 @@ import (
 	"slices"
 	"testing"
 
+	codectypes "github.com/cosmos/cosmos-sdk/codec/types"
+	"github.com/cosmos/cosmos-sdk/crypto/keys/multisig"
+	"github.com/cosmos/cosmos-sdk/crypto/keys/secp256k1"
+	cryptotypes "github.com/cosmos/cosmos-sdk/crypto/types"
+	sdk "github.com/cosmos/cosmos-sdk/types"
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
+	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/larkspur"
+	"example.org/changeover/internal/larkspur/larkspurtest"
 )
 
 // restuffed is a payment with a second auth_info_bytes before the true one. The SDK's decoder takes the last, so the signature stays good.
@@ -114,4 +122,55 @@ func TestAPaymentGetsNoCodeWhileItsCopyWaits(t *testing.T) {
 	c, payment := newChain(t, testLimits), pay(t, 1, 0)
 	c.submit(restuffed(t, payment, 0))
 	require.ErrorIs(t, c.Submit(payment), ErrCopied)
+}
+
+// No signature covers the list in which a multisig's signatures stand, so a stranger can spell it otherwise.
+func TestAMultisigsPaymentGetsNoCodeBecauseOfItsCopy(t *testing.T) {
+	c, keys := newChain(t, testLimits), []cryptotypes.PrivKey{secp256k1.GenPrivKey(), secp256k1.GenPrivKey()}
+	joint := multisig.NewLegacyAminoPubKey(2, []cryptotypes.PubKey{keys[0].PubKey(), keys[1].PubKey()})
+	address := sdk.AccAddress(joint.Address())
+	require.Zero(t, c.commit(larkspurtest.Tx(t, people, 1, 0, banktypes.NewMsgSend(people.Address(1), address, coins(people.Balance/2)))))
+
+	var raw txtypes.TxRaw // of a payment by someone else, for its fee
+	require.NoError(t, raw.Unmarshal(pay(t, 2, 0)))
+	var auth txtypes.AuthInfo
+	require.NoError(t, auth.Unmarshal(raw.AuthInfoBytes))
+	direct, both := auth.SignerInfos[0].ModeInfo, &cryptotypes.CompactBitArray{ExtraBitsStored: 2, Elems: []byte{0xc0}}
+	auth.SignerInfos[0] = &txtypes.SignerInfo{
+		PublicKey: codectypes.UnsafePackAny(joint),
+		ModeInfo:  &txtypes.ModeInfo{Sum: &txtypes.ModeInfo_Multi_{Multi: &txtypes.ModeInfo_Multi{Bitarray: both, ModeInfos: []*txtypes.ModeInfo{direct, direct}}}},
+	}
+	encode := c.app.Codec.MustMarshal
+	raw.AuthInfoBytes = encode(&auth)
+	raw.BodyBytes = encode(&txtypes.TxBody{Messages: []*codectypes.Any{codectypes.UnsafePackAny(banktypes.NewMsgSend(address, people.Address(2), coins(1)))}})
+	signed := encode(&txtypes.SignDoc{
+		BodyBytes: raw.BodyBytes, AuthInfoBytes: raw.AuthInfoBytes, ChainId: c.app.ChainID(),
+		AccountNumber: c.app.AccountKeeper.GetAccount(c.app.NewContext(true), address).GetAccountNumber(),
+	})
+	var list cryptotypes.MultiSignature
+	for _, key := range keys {
+		signature, err := key.Sign(signed)
+		require.NoError(t, err)
+		list.Signatures = append(list.Signatures, signature)
+	}
+	raw.Signatures = [][]byte{encode(&list)}
+	payment := encode(&raw)
+	raw.Signatures[0] = slices.Concat([]byte{0x0a, 0xc0, 0x00}, raw.Signatures[0][2:]) // a length in two bytes
+	copied := encode(&raw)
+
+	c.submit(copied)
+	require.ErrorIs(t, c.Submit(payment), ErrCopied, "while the copy waits")
+	require.Zero(t, c.commit(copied))
+	require.ErrorIs(t, c.Submit(payment), ErrCopied, "once it has paid")
+}
+
+func TestAProposerCannotSpendAPaymentsFeeAndSequenceOnAPaddedCopy(t *testing.T) {
+	if knownbug.Open(t, "F23") {
+		return
+	}
+	c, payment := newChain(t, testLimits), pay(t, 1, 0)
+	c.submit(payment)
+	padded := slices.Concat(protowire.AppendBytes([]byte{0x0a}, make([]byte, 93_000)), payment)
+	require.Equal(t, 1, c.commit(padded), "it runs out of gas, or is refused")
+	require.True(t, c.Holds(IDOf(payment)), "its sequence is used, and nothing was paid but the fee")
 }

@@ -3,7 +3,9 @@ package mempool
 import (
 	"errors"
 	"hash/maphash"
+	"slices"
 
+	cryptotypes "github.com/cosmos/cosmos-sdk/crypto/types"
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 )
 
@@ -21,16 +23,34 @@ func isPadded(tx []byte) bool {
 // seal is what a transaction shares with its copies. Should two others share one, a client gets an error instead of a code.
 type seal uint64
 
-func (p *Pool) sealOf(tx []byte) seal {
+const (
+	longestPlainSignature = 65 // a list of one is longer
+	deepestMultisig       = 8
+)
+
+// sealsOf has a seal for each key that has signed for the first signer. A copy's first is always among them.
+func (p *Pool) sealsOf(tx []byte) []seal {
 	var raw txtypes.TxRaw
 	if raw.Unmarshal(tx) != nil || len(raw.Signatures) == 0 {
-		return seal(maphash.Bytes(p.seed, tx))
+		return []seal{seal(maphash.Bytes(p.seed, tx))}
 	}
-	return seal(maphash.Bytes(p.seed, raw.Signatures[0]))
+	return p.appendSeals(nil, raw.Signatures[0], deepestMultisig)
+}
+
+// appendSeals looks within a multisig's signature, since anyone can spell that list otherwise, or shorten it to the threshold.
+func (p *Pool) appendSeals(seals []seal, signature []byte, depth int) []seal {
+	var list cryptotypes.MultiSignature
+	if depth == 0 || len(signature) <= longestPlainSignature || list.Unmarshal(signature) != nil || len(list.Signatures) == 0 {
+		return append(seals, seal(maphash.Bytes(p.seed, signature)))
+	}
+	for _, inner := range list.Signatures {
+		seals = p.appendSeals(seals, inner, depth-1)
+	}
+	return seals
 }
 
 // isCopied reports, under the lock, whether a copy of an entry holds one of its claims here, or was run by a recent block.
 func (p *Pool) isCopied(e *entry, c claim) bool {
-	own, rival := p.sealOf(e.tx), p.queue.lane(c.account, 0).at(c.sequence)
-	return p.seals.Has(own) || rival != nil && p.sealOf(rival.tx) == own
+	own, rival := p.sealsOf(e.tx), p.queue.lane(c.account, 0).at(c.sequence)
+	return slices.ContainsFunc(own, p.seals.Has) || rival != nil && slices.Contains(own, p.sealsOf(rival.tx)[0])
 }

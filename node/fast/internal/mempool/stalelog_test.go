@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/larkspur/larkspurtest"
 )
 
@@ -133,7 +134,14 @@ func TestANodeThatReadsTheBlocksItMissedKeepsWhatTheyLeftWaiting(t *testing.T) {
 	require.True(t, c.Holds(IDOf(pay(t, 1, 1))))
 }
 
-// It would have the same log and the same balances if they had left the payment waiting.
+func TestANodeThatSkipsBlocksKeepsWhatTheyLeftWaiting(t *testing.T) {
+	if knownbug.Open(t, "F24") {
+		return
+	}
+	require.True(t, afterSkipping(t, spendAll(t), topUp(t)).Holds(IDOf(pay(t, 1, 1))))
+}
+
+// The node has the same log and the same balances as in the test above.
 func TestANodeThatSkipsBlocksDoesNotReviveWhatTheyFailed(t *testing.T) {
 	require.False(t, afterSkipping(t, spendAll(t), pay(t, 1, 1), topUp(t)).Holds(IDOf(pay(t, 1, 1))))
 }

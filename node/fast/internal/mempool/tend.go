@@ -29,7 +29,7 @@ func (p *Pool) Committed(height int64, blockTime time.Time, txs [][]byte, result
 	}
 	ids, seals := make([]ID, len(txs)), make([]seal, len(txs))
 	for i, tx := range txs {
-		ids[i], seals[i] = IDOf(tx), p.sealOf(tx)
+		ids[i], seals[i] = IDOf(tx), p.sealsOf(tx)[0]
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
