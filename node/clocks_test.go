@@ -1,14 +1,20 @@
 package node_test
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	cmtnode "github.com/cometbft/cometbft/node"
+	"github.com/cometbft/cometbft/p2p"
+	blocksyncproto "github.com/cometbft/cometbft/proto/tendermint/blocksync"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 	genutiltypes "github.com/cosmos/cosmos-sdk/x/genutil/types"
@@ -22,6 +28,9 @@ const backdatedBy = time.Minute
 
 func init() {
 	daemons["backdater"] = nodehooks.Hooks{WrapSigner: func(s cmttypes.PrivValidator) cmttypes.PrivValidator { return backdater{s} }}
+	daemons["distant"] = nodehooks.Hooks{Reactors: func(n *cmtnode.Node) map[string]p2p.Reactor {
+		return map[string]p2p.Reactor{"BLOCKSYNC": distant{n.Switch().Reactor("BLOCKSYNC"), n.Config().RootDir}}
+	}}
 }
 
 // backdater makes every node's clock seem fast, or every block seem delayed.
@@ -84,4 +93,37 @@ func TestANodeWhoseBlocksSeemRecentStillHeedsItsServersTime(t *testing.T) {
 	follower.await("refuse", func() bool { return !follower.answersAsLatest() })
 	ahead.Store(0)
 	follower.await("answer again", follower.answersAsLatest)
+}
+
+// distant takes 10 s over each timed question until it relents, though its blocks come on time. So it seems to a peer whose slow clock hides a slow link.
+type distant struct {
+	p2p.Reactor
+	home string
+}
+
+func (d distant) Receive(e p2p.Envelope) {
+	_, err := os.Stat(filepath.Join(d.home, relent))
+	if request, ok := e.Message.(*blocksyncproto.BlockRequest); ok && request.Height >= 1<<62 && err != nil {
+		time.AfterFunc(10*time.Second, func() { d.Reactor.Receive(e) })
+		return
+	}
+	d.Reactor.Receive(e)
+}
+
+// The two answer each other promptly, and have no server.
+func TestNodesThatAreFarFromTheValidatorsTogetherRefuseThoughTheirBlocksSeemRecent(t *testing.T) {
+	nodes := newNetwork(t, 1, 2)
+	validator, neighbour, entry := nodes[0], nodes[1], nodes[2]
+	validator.kind = "distant"
+	for p, peer := range map[*process]*process{validator: neighbour, neighbour: validator, entry: neighbour} {
+		p.config.P2P.PersistentPeers, p.config.StateSync.RPCServers = fmt.Sprintf("%s@%s", peer.id, peer.config.P2P.ListenAddress), nil
+		p.config.Consensus.TimeoutCommit = time.Second
+	}
+	start(nodes...)
+	entry.await("follow the chain", func() bool {
+		require.False(t, entry.answersAsLatest() || neighbour.answersAsLatest())
+		return entry.status().Height >= 12
+	})
+	require.NoError(t, os.WriteFile(validator.path(relent), nil, 0o600))
+	entry.await("answer", entry.answersAsLatest)
 }

@@ -51,6 +51,8 @@ func (f *follower) keepUp(ctx context.Context) {
 		case catchup.CarryOn:
 			if view.SteadilyLate > 0 {
 				obstacle = fmt.Errorf("every block seems %s old when it comes: check this machine's clock, those of its rpc_servers, and the links to its peers", view.SteadilyLate.Round(time.Second))
+			} else if view.Far && !view.Slow() && time.Since(f.started) > complainInterval {
+				obstacle = errors.New("a round trip to the validators takes seconds, so blocks may be older than they seem: check the links to this node's peers, and theirs")
 			}
 		}
 		if obstacle != nil && time.Since(complained) > complainInterval {

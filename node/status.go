@@ -53,6 +53,7 @@ func (f *follower) view() catchup.View {
 	last := f.app.progress()
 	view := catchup.View{
 		Now:           time.Now(),
+		Self:          f.env.PubKey.Address(),
 		Height:        last.Height,
 		Reached:       f.reached,
 		BlockInterval: f.comet.Consensus.TimeoutCommit,
@@ -62,10 +63,6 @@ func (f *follower) view() catchup.View {
 	}
 	view = f.clock.Complete(f.peers.Complete(view), func() (catchup.Arrival, bool) { return f.arrivalOf(last) })
 	view.Undecided = f.guard.Undecided(max(last.Height+1, f.genesis.InitialHeight), catchup.BlockSlack, view.Lead)
-	if view.Undecided && view.Echoed.IsZero() { // a slow clock would hide that the calls came by a slow link
-		state, err := f.env.StateStore.Load()
-		view.Undecided = err == nil && !state.IsEmpty() && f.isNeededBy(state.Validators)
-	}
 	return view
 }
 

@@ -36,8 +36,8 @@ func (a Arrival) timeless() bool { return a.Decided.Sub(a.Proposed) < leastTick 
 // A block that has only just come may be old, as when a cut heals. Its time does not show that unless the node knows what
 // the validators' clocks say. No block comes before it is decided, so the one that came soonest shows how far those are ahead.
 // No block shows that they are behind, since a delay that never varies looks the same. That takes a server's word on the time.
-// Nor does a block show the whole lead if it came by a slow link, or from a peer that is itself behind. So the clock is set only
-// beside a prompt echo (echo.go), and gives way to servers that all tell a later time.
+// Nor does a block show the whole lead if it came by a slow link, or from a peer that is itself behind. So the clock is gone by only
+// while the node is near the validators (distance.go), and gives way to servers that all tell a later time.
 // The zero value is ready, and safe for concurrent use.
 type Clock struct {
 	mu     sync.Mutex
@@ -51,6 +51,7 @@ type Clock struct {
 
 	servers     serverTimes
 	unexplained time.Duration
+	disowned    bool // blocks come steadily late by the lead, though the validators are near
 
 	spanBegan             time.Time
 	soonest, soonestPrior time.Duration // the least that a block was late by, in this span and the one before; 0 if none
@@ -71,10 +72,14 @@ func (c *Clock) Expect(server string) (hear func(asked, answered, told time.Time
 	}
 }
 
-// Now is the time by the validators' clocks, as far as the node knows.
+// Now is the time by the validators' clocks, as far as the node knows. It does not tell of a lead that it has cause to think is gone:
+// nodes that are each other's servers would otherwise hold each other to that for good.
 func (c *Clock) Now() time.Time {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.disowned {
+		return time.Now().Add(min(c.lead, 0))
+	}
 	return time.Now().Add(c.lead)
 }
 
@@ -88,7 +93,8 @@ func (c *Clock) Complete(v View, arrival func() (Arrival, bool)) View {
 			c.note(v, block)
 		}
 	}
-	v.Lead, v.ClockUnset, v.SteadilyLate, v.Pace = c.lead, !c.set, c.unexplained, c.pace
+	v.Lead, v.ClockUnset, v.SteadilyLate, v.Pace = c.lead, !c.set || v.Far, c.unexplained, c.pace
+	c.disowned = c.unexplained > 0 && v.NearValidators
 	// The servers' word is not kept, nor told to others, so it lasts only as long as they repeat it.
 	var hidden time.Duration
 	if ahead, told := c.servers.agreed(v.Now); told && ahead >= c.lead+oddlyLate {
@@ -122,7 +128,7 @@ func (c *Clock) lateness(block Arrival) time.Duration {
 
 func (c *Clock) note(v View, block Arrival) {
 	waited, followed := block.Committed.Sub(c.last.Committed), c.height > 0 && !c.synced && !v.BlockSyncing
-	near := block.Needed || v.Echoed.After(c.last.Committed.Add(-BlockSlack))
+	near := block.Needed || !v.Far && v.Echoed.After(c.last.Committed.Add(-BlockSlack))
 	// Old blocks come in a rush, and new ones no faster than they are made.
 	c.set = c.set || near && followed && waited >= block.Decided.Sub(c.last.Decided)/2
 	pace := cmp.Or(c.pace, v.BlockInterval)

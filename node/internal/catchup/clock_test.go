@@ -18,6 +18,8 @@ type follower struct {
 	serverless    bool          // or else a server tells it the validators' time
 	lie           time.Duration // if set, another server's time is wrong by so much
 	far           bool          // no peer answers promptly
+	remote        bool          // one does, but is itself far from the validators
+	behindStock   bool          // the one that does is a stock node
 	idles         bool
 	pause, set    time.Duration // between blocks, on the chain and by the node's setting; a second if zero
 	height        int64
@@ -46,6 +48,8 @@ func (f *follower) gets(late time.Duration) bool {
 	if !f.far {
 		v.Echoed = v.Now
 	}
+	v.Far = f.far || f.remote
+	v.NearValidators = !v.Far && !f.behindStock
 	f.view = f.Complete(v, func() (Arrival, bool) { return block, true })
 	return new(Tracker).CaughtUp(f.view)
 }
@@ -175,10 +179,29 @@ func TestASlowLinkIsSeenThroughASlowClockWithNoServer(t *testing.T) {
 
 // A peer that answers promptly is as far behind, and the node's one server cannot be reached.
 func TestAPeersSteadyDelayIsSeenThroughASlowClockWithNoServer(t *testing.T) {
+	f := follower{skew: 10 * time.Second, serverless: true, remote: true}
+	for range 60 {
+		require.False(t, f.gets(10*time.Second))
+	}
+	f.remote = false
+	require.True(t, f.follows(2))
+
+	f.remote = true
+	for range 60 {
+		require.False(t, f.gets(10*time.Second), "the delay is back")
+	}
+	f.skew += 10 * time.Second
+	for range 60 {
+		require.False(t, f.gets(10*time.Second), "and the node's clock has lost as much again")
+	}
+}
+
+// The same, but that the peer cannot say how far it is from the validators.
+func TestAStockPeersSteadyDelayIsSeenThroughASlowClockWithNoServer(t *testing.T) {
 	if knownbug.Open(t, "V11") {
 		return
 	}
-	f := follower{skew: 10 * time.Second, serverless: true}
+	f := follower{skew: 10 * time.Second, serverless: true, behindStock: true}
 	for range 60 {
 		require.False(t, f.gets(10*time.Second))
 	}
@@ -200,6 +223,29 @@ func TestANodeAnswersAgainOnceItsOnlyServerStopsTellingALateTime(t *testing.T) {
 	require.True(t, new(Tracker).Following(f.view))
 	f.lie = 0
 	require.True(t, f.follows(20))
+}
+
+// Their clocks were slow, and are set. Or the validators' were fast, and are set during a stall or a cut, so that the chain's time never stands still.
+func TestNodesThatAreEachOthersServersAnswerAgainOnceTheClocksAgree(t *testing.T) {
+	const skew = 25 * time.Second
+	for _, behindStock := range []bool{false, true} {
+		pair := []*follower{{skew: skew, serverless: true, behindStock: behindStock}, {skew: skew, serverless: true, behindStock: behindStock}}
+		follow := func(blocks int) (answer bool) {
+			for range blocks {
+				answer = true
+				for i, f := range pair {
+					answer = f.gets(0) && answer
+					f.Expect("the other")(f.made, f.made, f.made.Add(time.Until(pair[1-i].Now()).Round(time.Second)))
+				}
+			}
+			return answer
+		}
+		require.True(t, follow(5))
+		for _, f := range pair {
+			f.made, f.skew = f.made.Add(skew), 0
+		}
+		require.Equal(t, !behindStock, follow(40), "behind a stock node, it is just as if a delay had begun")
+	}
 }
 
 func TestTheIdlingOfAChainIsNotItsPace(t *testing.T) {

@@ -6,41 +6,114 @@ import (
 	"github.com/cometbft/cometbft/blocksync"
 	"github.com/cometbft/cometbft/p2p"
 	blocksyncproto "github.com/cometbft/cometbft/proto/tendermint/blocksync"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 )
 
 // A slow clock hides a slow link, but a round trip is timed on the node's steady clock alone. Peers' reports do not
 // serve, since nothing pairs one with its question. So the node asks for a block that no chain will have, at a height
-// that tells when it asked. Any node, a stock one too, names that height in its refusal.
+// that tells when it asked. A stock node names that height in its refusal. One of ours answers with an empty
+// block of that height, which carries its distances (distance.go): CometBFT leaves no room for another channel.
 
 const (
-	echoBase     = 1 << 62
+	echoBase     = 3 << 61
 	echoInterval = time.Second
+	// eagerEchoInterval is for peers of ours, while the node is far.
+	eagerEchoInterval = 250 * time.Millisecond
+	maxEchoBytes      = maxEntries*entryBytes + 256
 )
 
-// echoes is what the node has asked, and the latest question that was answered promptly.
+// echoes is what the node has asked, and what the answers have shown.
 type echoes struct {
-	began, sent, echoed time.Time
+	// echoed is the latest question that was answered promptly.
+	began, echoed time.Time
+	distances
+	// withheld is set while the node is itself too far behind for its distances to be of use to its peers.
+	withheld bool
 }
 
-// askForEchoes asks only while the answer is needed, since a stock node logs each question.
+// echoing is how one peer answers.
+type echoing struct {
+	sent        time.Time
+	ours, stock bool
+	trip        time.Duration // a stock peer's last
+}
+
+// due asks a stock peer only while its answer is needed, since it logs each question.
+func (e echoing) due(v View) bool {
+	interval := echoInterval
+	if e.ours && v.Far {
+		interval = eagerEchoInterval
+	}
+	return v.Now.Sub(e.sent) >= interval && (!e.stock || v.WantsEcho || v.Far || e.trip > BlockSlack/3 && !v.NearValidators)
+}
+
 func (r *Reactor) askForEchoes(v View) {
-	if e := &r.echoes; v.WantsEcho && v.Now.Sub(e.sent) >= echoInterval {
-		question := &blocksyncproto.BlockRequest{Height: echoBase + int64(time.Since(e.began))}
-		for peer := range r.peers {
-			if peer.TrySend(p2p.Envelope{ChannelID: blocksync.BlocksyncChannel, Message: question}) {
-				e.sent = v.Now
-			}
+	question := &blocksyncproto.BlockRequest{Height: echoBase + int64(time.Since(r.echoes.began))}
+	for peer, state := range r.peers {
+		if state.echo.due(v) && peer.TrySend(p2p.Envelope{ChannelID: blocksync.BlocksyncChannel, Message: question}) {
+			state.echo.sent = v.Now
 		}
 	}
 }
 
-// noteEcho takes any one peer's word, so that no stranger can keep a node waiting.
-func (r *Reactor) noteEcho(height int64) {
+// seatValidators keeps the distances to those of the node's next block.
+func (r *Reactor) seatValidators() {
+	if state, err := r.states.Load(); err == nil && !state.IsEmpty() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.echoes.seat(state.Validators)
+	}
+}
+
+// measure renews the distances that the node knows by itself.
+func (r *Reactor) measure(v View) {
+	e := &r.echoes
+	e.learn(landmarkOf(v.Self), 0, v.Now)
+	for _, state := range r.peers {
+		if state.echo.stock {
+			e.learn(aStockNode, state.echo.trip, v.Now)
+		}
+	}
+	e.weigh(v.Now)
+	e.withheld = v.outdated()
+}
+
+func (r *Reactor) answerEcho(peer p2p.Peer, height int64) {
+	block := &cmtproto.Block{Header: cmtproto.Header{Height: height}}
+	r.mu.Lock()
+	if !r.echoes.withheld {
+		block.Data.Txs = [][]byte{r.echoes.encode(time.Now())}
+	}
+	r.mu.Unlock()
+	peer.TrySend(p2p.Envelope{ChannelID: blocksync.BlocksyncChannel, Message: &blocksyncproto.BlockResponse{Block: block}})
+}
+
+// noteEcho takes any one peer's word, so that no stranger can keep a node waiting. A stock peer's answer has no block.
+func (r *Reactor) noteEcho(peer p2p.Peer, height int64, block *cmtproto.Block) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	e := &r.echoes
+	e, now := &r.echoes, time.Now()
 	asked := e.began.Add(time.Duration(height - echoBase))
-	if took := time.Since(asked); took >= 0 && took <= BlockSlack && asked.After(e.echoed) {
+	trip := now.Sub(asked)
+	if trip < 0 {
+		return
+	}
+	if state := r.peers[peer]; state != nil {
+		state.echo.ours, state.echo.stock, state.echo.trip = block != nil, block == nil, trip
+	}
+	if trip > BlockSlack {
+		return
+	}
+	if asked.After(e.echoed) {
 		e.echoed = asked
 	}
+	if told := block.GetData().Txs; len(told) > 0 {
+		e.hear(told[0], trip, now)
+	}
+}
+
+// isEcho reports whether a message is an answer to such a question, and small.
+func isEcho(encoded []byte) bool {
+	var message blocksyncproto.Message
+	return len(encoded) <= maxEchoBytes && message.Unmarshal(encoded) == nil && message.GetBlockResponse().GetBlock().GetHeader().Height >= echoBase
 }

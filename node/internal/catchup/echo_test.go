@@ -26,7 +26,7 @@ func TestOnlyAPromptAnswerIsAnEchoAndAStockNodeGivesOne(t *testing.T) {
 	r, _ := emptyNode()
 	_, stock := emptyNode()
 	var asked []int64
-	r.peers[&askedPeer{mock.NewPeer(nil), func(height int64) { asked = append(asked, height) }}] = new(peerState)
+	r.peers[&askedPeer{mock.NewPeer(nil), func(height int64) { asked = append(asked, height) }}] = &peerState{echo: echoing{stock: true}}
 	r.askForEchoes(View{Now: time.Now()})
 	require.Empty(t, asked)
 	answer := func(height int64) time.Time {

@@ -19,7 +19,7 @@ import (
 // round is how often the reactor asks for proofs and brings block sync up to date.
 const round = 100 * time.Millisecond
 
-// Reactor stands between CometBFT's block sync and the peers, and has no messages of its own. It goes on
+// Reactor stands between CometBFT's block sync and the peers, and has no channel of its own. It goes on
 // asking peers for their heights after block sync has finished, has them prove those heights (proof.go), and
 // tells block sync only of those who have (blocksync.go), and keeps it from getting past the hold (ceiling.go). Stock nodes answer too.
 type Reactor struct {
@@ -59,6 +59,7 @@ type peerState struct {
 	// supplies is set once the feeder has asked it for a block. Block sync has ended by then, and does not begin again.
 	supplies atomic.Bool
 
+	echo echoing
 	probe
 	admission
 }
@@ -79,14 +80,18 @@ func (r *Reactor) Run(ctx context.Context, view func() View) {
 	releasing.Go(func() { r.releaseEarlyBlocks(ctx) })
 	for rounds := 0; wait.Sleep(ctx, round); rounds++ {
 		v := view()
-		if v.behind() && rounds%int(time.Second/round) == 0 {
-			r.reconsider()
+		if rounds%int(time.Second/round) == 0 {
+			r.seatValidators()
+			if v.behind() {
+				r.reconsider()
+			}
 		}
 		r.mu.Lock()
 		if v.behind() {
 			r.askingSince = v.Now
 		}
 		r.askForProof(v)
+		r.measure(v)
 		r.askForEchoes(v)
 		if v.BlockSyncing {
 			r.steerBlockSync(v)
@@ -125,8 +130,15 @@ func (r *Reactor) Receive(e p2p.Envelope) {
 			r.noteReport(e.Src, message)
 			return
 		}
+	case *blocksyncproto.BlockRequest:
+		if message.Height >= echoBase {
+			r.answerEcho(e.Src, message.Height)
+			return
+		}
 	case *blocksyncproto.BlockResponse:
 		switch height := message.GetBlock().GetHeader().Height; {
+		case height >= echoBase:
+			r.noteEcho(e.Src, height, message.Block)
 		case r.closeProbe(e.Src, height):
 			r.judgeProbe(e.Src, height, message.Block.LastCommit)
 		case r.supplies(e.Src):
@@ -137,7 +149,7 @@ func (r *Reactor) Receive(e p2p.Envelope) {
 		return
 	case *blocksyncproto.NoBlockResponse:
 		if message.Height >= echoBase {
-			r.noteEcho(message.Height)
+			r.noteEcho(e.Src, message.Height, nil)
 			return
 		}
 		if r.closeProbe(e.Src, message.Height) || r.supplies(e.Src) {
@@ -169,7 +181,9 @@ func (r *Reactor) Complete(v View) View {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	v.Proven, v.AskingSince, v.Peers = r.proven, r.askingSince, make([]Report, 0, len(r.peers))
-	v.Echoed = r.echoes.echoed
+	_, nearStock := r.echoes.to(aStockNode, v.Now)
+	_, v.NearValidators = r.echoes.to(aThird, v.Now)
+	v.Echoed, v.Far = r.echoes.echoed, !v.NearValidators && !nearStock
 	if r.lacking = slices.DeleteFunc(r.lacking, func(l lack) bool { return l.height <= v.Height }); len(r.lacking) > 0 {
 		v.LackingSince = r.lacking[0].since
 	}

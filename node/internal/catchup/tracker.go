@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/cometbft/cometbft/p2p"
+	cmttypes "github.com/cometbft/cometbft/types"
 )
 
 const (
@@ -46,6 +47,8 @@ type Report struct {
 // View is what a node knows at one moment.
 type View struct {
 	Now time.Time
+	// Self is the address of the node's consensus key.
+	Self cmttypes.Address
 	// Height is that of the node's last block.
 	Height int64
 	// Reached is a height that the chain is known to have reached, from outside the node's data.
@@ -68,7 +71,7 @@ type View struct {
 	Pace time.Duration
 	// Lead is how far the validators' clocks are ahead of the node's.
 	Lead time.Duration
-	// ClockUnset is set until the node has seen blocks come as they are made. Till then an old one may seem recent.
+	// ClockUnset is set until the node has seen blocks come as they are made, and while it is far. An old one may then seem recent.
 	ClockUnset bool
 	// SteadilyLate is set if the blocks all come so late, by a delay or by a wrong clock, and the node cannot tell which.
 	SteadilyLate time.Duration
@@ -83,6 +86,8 @@ type View struct {
 	LackingSince time.Time
 	// Echoed is when the node sent the last question that a peer answered promptly, or zero.
 	Echoed time.Time
+	// NearValidators is set if a third of the power is a short round trip away, and Far if neither that is nor a stock node.
+	NearValidators, Far bool
 	// AskingSince is when the node got in touch with its peers or, if that is later, when it was last proven behind.
 	AskingSince time.Time
 }
@@ -138,7 +143,7 @@ type Tracker struct {
 // CaughtUp reports whether the node may speak of the latest state. A stall and a cut look
 // the same from inside, so once the next block is overdue only the validators can say which it is.
 func (j *Tracker) CaughtUp(v View) bool {
-	verdict := j.Level(v) && (!v.Slow() && !v.ClockUnset && !v.outdated() || v.Undecided && v.Proven <= v.Height)
+	verdict := j.Level(v) && (!v.Slow() && !v.ClockUnset && !v.outdated() || v.Undecided && !v.Far && v.Proven <= v.Height)
 	if verdict {
 		j.arrived.Store(true)
 	}

@@ -37,6 +37,8 @@ func TestCaughtUp(t *testing.T) {
 	restored.Reached = 130
 	halfHeard := at(old, 100, 100)
 	halfHeard.Peers[1].Asked = now.Add(-time.Minute)
+	far := vouched(at(old, 100))
+	far.Far = true
 	syncing.BlockSyncing = true
 	woken.Now = now.Add(time.Minute)
 	restarted.BlockTime, hurried.ClockUnset = time.Time{}, true
@@ -51,6 +53,7 @@ func TestCaughtUp(t *testing.T) {
 		"one peer boasts":                      {at(recent, 100, 100, 9999), true, true},
 		"still in block sync":                  {vouched(syncing), false, false},
 		"the chain has stalled":                {vouched(at(old, 100, 100, 40)), true, true},
+		"the calls may have come slowly":       {far, false, false},
 		"cut off with its peers":               {later(at(old, 100, 100, 40), 0), false, false},
 		"restarted during a stall":             {vouched(restarted), true, true},
 		"the stall has just ended":             {at(old, 100, 101), false, false},

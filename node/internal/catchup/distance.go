@@ -1,0 +1,116 @@
+package catchup
+
+import (
+	"cmp"
+	"encoding/binary"
+	"maps"
+	"slices"
+	"time"
+
+	cmttypes "github.com/cometbft/cometbft/types"
+)
+
+// A peer that answers promptly may itself be behind a slow link. So each node of ours also tells how far it is from each validator:
+// the sum of the round trips on the way, each timed on one steady clock. The chain cannot get ahead of a third of the power,
+// so a node that is near a third gets no block much later than it seems to, whatever its clock says.
+//
+// Nothing of it is signed. The least distance counts, so no stranger can make a node refuse. One that tells
+// too little gains only what it would by passing for a stock node, beyond which nobody can see.
+
+const (
+	// farthestTrip leaves a second for what the distances grow by while they wait to be passed on.
+	farthestTrip = BlockSlack + time.Second
+	// A distance grows by one part in fading of the time since it was learned. So nodes cannot keep one alive by telling it to each other.
+	fading = 5
+
+	landmarkBytes = 8
+	entryBytes    = landmarkBytes + 2
+	maxEntries    = 1024
+)
+
+// A landmark is the beginning of a validator's address, or one of those below.
+type landmark [landmarkBytes]byte
+
+var (
+	// aThird is any validators with a third of the power. It outlasts their set, which gives the next one's distances time to spread.
+	aThird = landmark{landmarkBytes - 1: 1}
+	// aStockNode tells of no distance, and may be the only way to the validators.
+	aStockNode = landmark{landmarkBytes - 1: 2}
+)
+
+func landmarkOf(address cmttypes.Address) (l landmark) {
+	copy(l[:], address)
+	return l
+}
+
+// distances is how far the node is from each landmark. The zero value knows of none.
+type distances struct {
+	power map[landmark]int64
+	total int64
+	// nought is when each distance would have been nothing, had it only ever grown.
+	nought map[landmark]time.Time
+}
+
+func (d *distances) to(l landmark, now time.Time) (distance time.Duration, near bool) {
+	nought, known := d.nought[l]
+	distance = now.Sub(nought) / fading
+	return distance, known && distance <= farthestTrip
+}
+
+// learn gives no place to a key outside the set.
+func (d *distances) learn(l landmark, distance time.Duration, now time.Time) {
+	if d.power[l] == 0 && l != aThird && l != aStockNode {
+		return
+	}
+	if d.nought == nil {
+		d.nought = map[landmark]time.Time{}
+	}
+	if nought := now.Add(-fading * distance); nought.After(d.nought[l]) {
+		d.nought[l] = nought
+	}
+}
+
+func (d *distances) seat(set *cmttypes.ValidatorSet) {
+	d.power, d.total = map[landmark]int64{}, set.TotalVotingPower()
+	for _, validator := range set.Validators {
+		d.power[landmarkOf(validator.Address)] = validator.VotingPower
+	}
+	maps.DeleteFunc(d.nought, func(l landmark, _ time.Time) bool { return d.power[l] == 0 && l != aThird && l != aStockNode })
+}
+
+// nearest lists the landmarks that are near, nearest first.
+func (d *distances) nearest(now time.Time) []landmark {
+	near := slices.DeleteFunc(slices.Collect(maps.Keys(d.nought)), func(l landmark) bool { _, near := d.to(l, now); return !near })
+	slices.SortFunc(near, func(a, b landmark) int { return cmp.Or(d.nought[b].Compare(d.nought[a]), slices.Compare(a[:], b[:])) })
+	return near
+}
+
+// weigh finds how far away the nearest third is.
+func (d *distances) weigh(now time.Time) {
+	var power int64
+	for _, l := range d.nearest(now) {
+		if power += d.power[l]; power > 0 && 3*power >= d.total {
+			distance, _ := d.to(l, now)
+			d.learn(aThird, distance, now)
+			return
+		}
+	}
+}
+
+// encode gives each distance in milliseconds, rounded up.
+func (d *distances) encode(now time.Time) (encoded []byte) {
+	near := d.nearest(now)
+	for _, l := range near[:min(len(near), maxEntries)] {
+		distance, _ := d.to(l, now)
+		encoded = binary.BigEndian.AppendUint16(append(encoded, l[:]...), uint16(distance.Milliseconds()+1)) //nolint:gosec // it is near
+	}
+	return encoded
+}
+
+// hear takes what a peer has encoded, in an answer that took so long to come.
+func (d *distances) hear(encoded []byte, trip time.Duration, now time.Time) {
+	for ; len(encoded) >= entryBytes; encoded = encoded[entryBytes:] {
+		told := time.Duration(binary.BigEndian.Uint16(encoded[landmarkBytes:])) * time.Millisecond
+		d.learn(landmark(encoded), told+trip, now)
+	}
+}
