@@ -69,7 +69,7 @@ The bugs that are open are in [the README](../README.md#known-issues), each with
 
 - Behind stock sentries [the signing guard is weaker](signed-roll-call.md#limits), and a stall may need an operator.
 - Proposer priorities are under no hash, so RPC servers that all tell the same lie [can mislead a joining node](bug-J18-false-proposer-priorities.md) about them, until enough headers have refuted it.
-- A node whose clock is behind the chain's [cannot see that its peers' blocks come late](bug-V11-slow-clock-and-delay.md), by up to as much, unless a peer or a server knows better.
+- A node whose clock is behind the chain's [cannot see that a stock peer's blocks come late](bug-V11-slow-clock-and-delay.md), by up to as much, unless another peer or a server knows better.
 
 **Wallets and anonymous peers.**
 
@@ -332,6 +332,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [V12. A block was overdue by the node's own setting, and not by the chain's pace](bug-V12-the-nodes-own-pause.md)
 - [V13. Payments wait over 60 s behind full mempools, on standard nodes (open)](bug-V13-full-mempools.md)
 - [V14. A search by hash is empty between a commit and its indexing](bug-V14-empty-before-the-index.md)
+- [V15. Nodes that were each other's servers kept a lead that was gone](bug-V15-each-others-time.md)
 - [F1. Two transactions that shared eight bytes of hash filled the mempool](bug-F1-namesakes.md)
 - [F2. Two transactions halted a chain whose `ProcessProposal` runs the ante handler](bug-F2-two-classes.md)
 - [F3. One large transaction made a new home's peers hang up on it](bug-F3-large-transaction.md)

@@ -22,6 +22,8 @@ A new validator's own node still committed L at once. Now it holds like any othe
 
 The first three tests are new, and each failed without its part. In that last case L is on the stock node too, which has told its own clients, and which nothing of ours can make wait. Without the stock node, a validator that has just started holds like the rest.
 
+**That case is still open,** and `TestANextValidatorThatHasJustStartedBehindAStockNodeDoesNotCommitTheLastBlock` is expected to fail. [An internal review](internal-review-16.md#the-last-block-and-the-clocks-k6-k14-v10-to-v12) weighed closing it.
+
 **What failed on the way.** The last test stalled for good. A sentry tells of its stock peer only those who ask, and a key outside the set stopped asking after 5 s. One of the next set now goes on.
 
 **Not chosen.** To commit L and keep it from clients takes a wait in every route, event and service. To leave L empty adds a block to every handoff's wait, and a header that was served could still be lost.

@@ -4,7 +4,7 @@
 
 **The cause.** While its blocks seemed recent, a node looked at nothing else.
 
-**The fix** uses three things that need no true clock, and no new message. Each test failed without its part.
+**The first fix** uses three things that need no true clock, and no new message. Each test failed without its part.
 
 | Where the delay is | What shows it | Test |
 |---|---|---|
@@ -16,12 +16,38 @@ No stranger can make a node refuse: any one peer's echo will do, and proof is si
 
 **What it costs.** A small request to each server every 2 s, and a line in a stock peer's log at each start, and for each block that comes late. A node whose servers all have fast clocks refuses until one is set.
 
+## Among our own nodes
+
+That left a node with a prompt peer that is as far behind, and no server that knows better. Each of two such nodes took the other's echo for a sign that all was well.
+
+**The second fix** carries the round trip on to the validators. A node of ours answers the timed question with its distance from each validator, and the asker adds the round trip that it has just timed.
+No two clocks are compared. A node speaks of the latest state, by a block or by calls, only while validators with a third of the power are within 4 s, since the chain cannot get ahead of them.
+
+| What could go wrong | What is done | Test |
+|---|---|---|
+| Nodes behind a slow link tell each other an old distance, or have a small validator among them | A distance grows by a fifth of its age, and it takes a third of the power | `TestNodesBehindASlowLinkAreFarThoughNearEachOtherAndAValidator` |
+| Several links are each a little slow | The round trips add up | `TestDelaysAddUpAlongTheWay` |
+| At a handoff nobody has the new set's distances yet | The distance from the old set's third counts until it has faded | `TestADeepNetworkStaysNearThroughAHandoff` |
+| Only stock nodes lead to the validators, or they are stock themselves | A stock node that is near will do | `TestAPeerOfOursTellsItsDistancesUnlessItIsBehindAndAStockPeerEndsTheWay` |
+| A peer has quick links, and is behind for another reason | One that has lacked a proven block for 3 s tells no distance | The same |
+| A stranger lies | The least distance counts, and only validators have a place | `TestAStrangerCanNeitherLengthenADistanceNorFillTheTable` |
+
+`TestNodesThatAreFarFromTheValidatorsTogetherRefuseThoughTheirBlocksSeemRecent` runs real nodes, and failed before. It delays the questions and not the blocks, which is what a node with such a clock sees.
+`TestAPeersSteadyDelayIsSeenThroughASlowClockWithNoServer` was the marked test. Its node is now told that the peer is far, and its first form lives on below.
+
+**Not chosen.** Validators could sign answers to each node's questions. That is work for every stranger, and buys nothing while a stranger can pass for a stock node.
+A validator's own precommit in the next block is a round trip too, but it may have taken the whole pause between blocks, and a stall has none.
+
+**What it costs.** Each second, one question to each peer of ours, and an answer of 10 bytes for each validator. A node that is over 4 s of round trips from a third of the power refuses, even if its clock is true.
+Each link on the way counts for up to 0.2 s more than its round trip. A node that has been far since it started takes no transactions.
+
+**What is left among our own.** A distance outlives its link by up to 20 s. A delay that begins in that time is seen by the blocks' lateness, unless a clock jumps by as much at that very moment.
+A shorter life would have nodes refuse whenever a laden peer is slow to answer, and at a handoff.
+
 ## What no node can see
 
-`TestAPeersSteadyDelayIsSeenThroughASlowClockWithNoServer` is expected to fail. There the node has a prompt peer that is as far behind, and no server that knows better. The error is at most what the clock is slow by.
+`TestAStockPeersSteadyDelayIsSeenThroughASlowClockWithNoServer` is expected to fail. There a stock node is near, and as far behind, and no server knows better. A stranger can pass for one, or tell a false distance, to the same effect. The error is at most what the clock is slow by.
 
 Take a healthy network, and a copy of it in which the validators do everything 10 s earlier by true time, but with the same readings of their clocks, and their messages take 10 s longer to reach the node's peers.
 The node's clock is 10 s behind theirs in the second, and it receives the same bytes at the same moments in both. Only a question that goes to the validators and back could tell the two apart.
 A stock node passes on no question, and the validators' votes answer none. So behind stock nodes any rule either answers in both, or refuses for good in a healthy network.
-
-Among our own nodes, the roll call could carry such a question. Every validator would then sign answers all the time, for every node that starts, strangers' too. That was not built.

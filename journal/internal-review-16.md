@@ -40,3 +40,17 @@ A new warrant is for a decided height, above all that the key was shown, and the
 - K7's body passes under a new name, and the open test has a true snapshot.
 - G17's tests of the consensus log delete `config/prevoted`, so that they still test the log.
 - The test of synced names now looks for the backup's name when a vote is logged, since the file is renamed into place.
+## The last block and the clocks (K6, K14, V10 to V12)
+
+**Broke.** Nodes that name only each other as servers [refused for good once their clocks were set](bug-V15-each-others-time.md). That is mended, but for nodes behind stock ones. Two nodes behind one slow link vouched for each other, which was [V11](bug-V11-slow-clock-and-delay.md), and is mended among our own.
+
+**Held, by reading.** A next validator's receipt follows the synced copy, and the copy is removed only once the block store has the block. What is read back from it is verified like a peer's word.
+The prevote for nothing passes the guard's usual permit, and no warrant is signed at or below anything that the key is known to have signed. K14's argument holds: until the old set goes, the two runs are the same to every node.
+
+**K6's exception was not closed,** and is back among the known issues, with a test. A validator that has just started can be heard across a stock node only by a vote. If it holds and is silent, a new set that starts at L stalls for good.
+To vote it needs to know that no earlier life prevoted at L+1, and neither its consensus nor its held sentry's is there to be shown that. The votes that a holder asks for might serve, but nothing tells the validator that its sentry has asked, or has had them all.
+That would be a new way to sign in doubt, and the stock node's clients would have been told of L all the same. It was not built.
+
+**Changed tests.** All are as strict as before. `TestNoOldNodeCommitsTheLastBlockBeforeAThirdOfTheNextSetHasIt` waits for a receipt where it waited for a commit, and holds one node more to both checks.
+`TestNextValidatorsBehindTheirSentriesGetPastTheLastBlockAcrossAStockNode` asserts the same, but now gets there by the exception; the usual way is in `TestNextValidatorsWaitForEachOtherAcrossAStockNode`.
+`TestASteadyDelayIsSeenThroughASlowClock` lost its mark and nothing else. The clock's tests now give their node a prompt peer unless they say otherwise, which can only make it readier to answer.
