@@ -29,6 +29,9 @@ type echoes struct {
 	distances
 	// withheld is set while the node is itself too far behind for its distances to be of use to its peers.
 	withheld bool
+	// told is the distances as they will be at toldUntil, so that a flood of questions costs no more work than one.
+	told      []byte
+	toldUntil time.Time
 }
 
 // echoing is how one peer answers.
@@ -75,14 +78,18 @@ func (r *Reactor) measure(v View) {
 		}
 	}
 	e.weigh(v.Now)
-	e.withheld = v.outdated()
+	e.withheld, e.toldUntil = v.outdated(), time.Time{}
 }
 
 func (r *Reactor) answerEcho(peer p2p.Peer, height int64) {
 	block := &cmtproto.Block{Header: cmtproto.Header{Height: height}}
 	r.mu.Lock()
-	if !r.echoes.withheld {
-		block.Data.Txs = [][]byte{r.echoes.encode(time.Now())}
+	if e := &r.echoes; !e.withheld {
+		if now := time.Now(); now.After(e.toldUntil) {
+			e.toldUntil = now.Add(round)
+			e.told = e.encode(e.toldUntil)
+		}
+		block.Data.Txs = [][]byte{e.told}
 	}
 	r.mu.Unlock()
 	peer.TrySend(p2p.Envelope{ChannelID: blocksync.BlocksyncChannel, Message: &blocksyncproto.BlockResponse{Block: block}})
