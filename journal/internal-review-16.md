@@ -54,3 +54,6 @@ That would be a new way to sign in doubt, and the stock node's clients would hav
 **Changed tests.** All are as strict as before. `TestNoOldNodeCommitsTheLastBlockBeforeAThirdOfTheNextSetHasIt` waits for a receipt where it waited for a commit, and holds one node more to both checks.
 `TestNextValidatorsBehindTheirSentriesGetPastTheLastBlockAcrossAStockNode` asserts the same, but now gets there by the exception; the usual way is in `TestNextValidatorsWaitForEachOtherAcrossAStockNode`.
 `TestASteadyDelayIsSeenThroughASlowClock` lost its mark and nothing else. The clock's tests now give their node a prompt peer unless they say otherwise, which can only make it readier to answer.
+
+**A test that failed now and then.** `TestClaimsOfHeightMoveNothing` killed two of four validators at any moment, and needed the rest to stay ready. In 5 of 16 trials those were locked on a block, and so [rightly refused](bug-V3-cut-off-together.md).
+The second now stops before a height's first vote. The test asserts the same, for as long.

@@ -1,6 +1,10 @@
 package node_test
 
 import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,9 +13,12 @@ import (
 	"github.com/cometbft/cometbft/crypto/ed25519"
 	"github.com/cometbft/cometbft/p2p"
 	blocksyncproto "github.com/cometbft/cometbft/proto/tendermint/blocksync"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/cometbft/cometbft/version"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/nodehooks"
 	"example.org/changeover/internal/nodestatus"
 	"example.org/changeover/internal/wait"
 )
@@ -56,9 +63,31 @@ func (p *process) besiege(chainID string) {
 	}
 }
 
+// quitter hangs before a height's first vote once its home has a file of this name, so that it leaves nobody locked on a block.
+const quitter = "quitter"
+
+func init() {
+	daemons[quitter] = nodehooks.Hooks{WrapSigner: func(s cmttypes.PrivValidator) cmttypes.PrivValidator { return &quittingSigner{PrivValidator: s} }}
+}
+
+type quittingSigner struct {
+	cmttypes.PrivValidator
+	height int64
+}
+
+func (s *quittingSigner) SignVote(chain string, vote *cmtproto.Vote) error {
+	if _, err := os.Stat(filepath.Join(os.Args[slices.Index(os.Args, "--home")+1], quitter)); err == nil && vote.Height > s.height {
+		fmt.Println("has quit")
+		select {}
+	}
+	s.height = vote.Height
+	return s.PrivValidator.SignVote(chain, vote)
+}
+
 func TestClaimsOfHeightMoveNothing(t *testing.T) {
 	nodes := newNetwork(t, 4, 0)
 	witness, victim := nodes[0], nodes[3]
+	nodes[2].kind = quitter
 	start(nodes...)
 	victim.awaitReady(3)
 	victim.besiege(victim.chainID())
@@ -67,9 +96,13 @@ func TestClaimsOfHeightMoveNothing(t *testing.T) {
 		return err == nil && info.NPeers == 3+24
 	})
 
-	// Without proof to the contrary it stays ready, even in a stall.
+	// Without proof to the contrary it stays ready, even in a stall. Validators that were locked could not say that it is one.
 	nodes[1].kill()
+	victim.awaitReady(witness.status().Height + 3) // which is past any vote of that one's
+	require.NoError(t, os.WriteFile(nodes[2].path(quitter), nil, 0o600))
+	nodes[2].awaitLog("has quit")
 	nodes[2].kill()
+	nodes[2].kind = witness.kind
 	for end := time.Now().Add(8 * time.Second); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
 		require.Equal(t, nodestatus.Ready, victim.status().Stage)
 	}
