@@ -333,6 +333,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [V13. Payments wait over 60 s behind full mempools, on standard nodes (open)](bug-V13-full-mempools.md)
 - [V14. A search by hash is empty between a commit and its indexing](bug-V14-empty-before-the-index.md)
 - [V15. Nodes that were each other's servers kept a lead that was gone](bug-V15-each-others-time.md)
+- [V24. On stock IAVL, a key was called absent at a height that the node lacked](bug-V24-absent-at-a-lost-height.md)
 - [F1. Two transactions that shared eight bytes of hash filled the mempool](bug-F1-namesakes.md)
 - [F2. Two transactions halted a chain whose `ProcessProposal` runs the ante handler](bug-F2-two-classes.md)
 - [F3. One large transaction made a new home's peers hang up on it](bug-F3-large-transaction.md)
@@ -381,6 +382,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [A9. `Load` could move x/distribution ahead of x/mint](bug-A9-turn.md)
 - [A10. `--state` copied a remote signer's key](bug-A10-signers-key-copied.md)
 - [A11. Couriers served a dead client that bore the provider's name](bug-A11-a-dead-client-of-the-provider.md)
+- [A12. `start --check` passed addresses that a start refuses](bug-A12-check-passed-bad-addresses.md)
 - [C1. One answer from an endpoint crashed the courier](bug-C1-panics-from-an-endpoint.md)
 - [C2. A stranger's client whose trust level overflows emptied the account](bug-C2-overflowing-trust-level.md)
 - [C3. A lying endpoint emptied the account in seconds](bug-C3-a-liar-empties-the-account.md)

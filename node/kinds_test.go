@@ -118,6 +118,15 @@ func TestSettingsCanBeCheckedBesideARunningNode(t *testing.T) {
 	require.Error(t, err)
 	require.Contains(t, said, "the application has a mempool of its own")
 
+	for flag, setting := range map[string]string{
+		"--p2p.persistent_peers=abc@x": "persistent_peers", "--p2p.unconditional_peer_ids=zz": "unconditional_peer_ids",
+		"--p2p.laddr=tcp://nonsense": "[p2p]: laddr", "--grpc.address=nonsense": "[grpc]: address",
+	} {
+		said, err = check(flag, "--grpc.enable")
+		require.Error(t, err, flag)
+		require.Contains(t, said, setting)
+	}
+
 	standard(p)
 	p.config.Mempool.Type = "nop"
 	p.writeConfig()
