@@ -293,6 +293,8 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [T26. `convert-store` cannot always be run again](bug-T26-half-converted.md)
 - [T27. A disk that is full for a moment left a validator mute](bug-T27-a-moment-without-room.md)
 - [T28. A node on stock IAVL could panic if it was stopped during a snapshot](bug-T28-stopped-during-a-snapshot.md)
+- [T29. A websocket call for a bad block made a lone node give up its data](bug-T29-a-bad-block-by-websocket.md)
+- [T30. A disk that was full for a moment stopped the index for good](bug-T30-an-index-that-stops.md)
 - [J1. RPC servers could put a joining node on a false chain](bug-J1-a-false-chain.md)
 - [J2. One answer from an RPC server ended a running validator](bug-J2-an-answer-that-panics.md)
 - [J3. One RPC server that was down kept a node from joining or mending](bug-J3-a-server-that-is-down.md)
@@ -334,6 +336,12 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [V14. A search by hash is empty between a commit and its indexing](bug-V14-empty-before-the-index.md)
 - [V15. Nodes that were each other's servers kept a lead that was gone](bug-V15-each-others-time.md)
 - [V24. On stock IAVL, a key was called absent at a height that the node lacked](bug-V24-absent-at-a-lost-height.md)
+- [V18. A fast node denied a saved payment whose results were damaged](bug-V18-damage-taken-for-pruning.md)
+- [V19. A block that was half indexed stayed so, if the node next ran as another kind](bug-V19-an-old-hole.md)
+- [V20. A standard node that discards results left blocks out of its searches](bug-V20-discarded-results.md)
+- [V21. A search lacked the block that the node had just shown](bug-V21-the-last-block.md)
+- [V22. After a restart from an export, earlier payments had never happened](bug-V22-before-the-export.md)
+- [V23. `GetTx` said a bare "not found" by any route but gRPC](bug-V23-bare-not-found.md)
 - [F1. Two transactions that shared eight bytes of hash filled the mempool](bug-F1-namesakes.md)
 - [F2. Two transactions halted a chain whose `ProcessProposal` runs the ante handler](bug-F2-two-classes.md)
 - [F3. One large transaction made a new home's peers hang up on it](bug-F3-large-transaction.md)

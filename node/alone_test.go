@@ -7,8 +7,10 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	rpcclient "github.com/cometbft/cometbft/rpc/client"
+	jsonrpc "github.com/cometbft/cometbft/rpc/jsonrpc/client"
 	"github.com/stretchr/testify/require"
 	"github.com/syndtr/goleveldb/leveldb"
 	"github.com/syndtr/goleveldb/leveldb/opt"
@@ -59,6 +61,18 @@ func TestANodeThatIsAloneGoesOnThoughAClientAsksForABadBlock(t *testing.T) {
 	validator.awaitReady(height + 40)
 	_, err := validator.Block(t.Context(), &height)
 	require.Error(t, err)
+
+	socket, err := jsonrpc.NewWS("tcp://"+validator.rpc, "/websocket")
+	require.NoError(t, err)
+	require.NoError(t, socket.Start())
+	defer socket.Stop() //nolint:errcheck // it fails only if it has stopped
+	require.NoError(t, socket.Call(t.Context(), "block", map[string]any{"height": height}))
+	select {
+	case answer := <-socket.ResponsesCh:
+		require.NotNil(t, answer.Error)
+	case <-time.After(patience / 4):
+		t.Fatal("no answer over a websocket")
+	}
 	require.Empty(t, validator.logLines("Restarting"))
 	validator.awaitSignature(validator)
 }

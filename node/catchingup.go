@@ -110,6 +110,18 @@ func (g caughtUpQuery) Query(ctx context.Context, req *abci.RequestQuery) (*abci
 	if err := g.f.admitQuery(req.Path, req.Height); err != nil {
 		return nil, err
 	}
+	switch req.Path {
+	case txService + "GetTx":
+		return g.getTx(ctx, req)
+	case txService + "GetTxsEvent":
+		if err := g.f.admitSDKSearch(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return g.query(ctx, req)
+}
+
+func (g caughtUpQuery) query(ctx context.Context, req *abci.RequestQuery) (*abci.ResponseQuery, error) {
 	defer g.f.parts.QueryTurn(req.Path)()
 	return g.AppConnQuery.Query(ctx, req)
 }

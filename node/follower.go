@@ -259,7 +259,7 @@ func (f *follower) openArchive() (*archive.Archive, error) {
 	query := func(ctx context.Context, req *abci.RequestQuery) (*abci.ResponseQuery, error) {
 		return f.env.ProxyAppQuery.Query(ctx, req)
 	}
-	config := archive.Config{Since: f.config.ArchiveSince, Patience: f.config.ArchivePatience, BlockResults: f.shelf.BlockResults, Admit: f.admit, Listed: f.listed}
+	config := archive.Config{Since: f.config.ArchiveSince, Patience: f.config.ArchivePatience, BlockResults: f.shelf.BlockResults, Admit: f.admitSearch, Listed: f.listed}
 	config.Servers, config.Restart = f.comet.StateSync.RPCServers, f.recovery.Restart
 	opened, err := archive.Open(db, archive.QueriedState(query), config, f.cometLog.With("module", "archive"))
 	if err != nil {

@@ -36,9 +36,7 @@ func (f *follower) openKVIndex(host seam.Host) (txsearch.Index, error) {
 	if err != nil {
 		return nil, err
 	}
-	index := txsearch.NewKV(txs, events, host.Env.BlockStore, host.Env.StateStore, func() int64 { return host.LastBlock().Height })
-	index.Remember(db)
-	return index, nil
+	return txsearch.OpenKV(db, txs, events, host.Env.BlockStore, host.Env.StateStore, func() int64 { return host.LastBlock().Height })
 }
 
 func (f *follower) keepIndex(ctx context.Context) {
@@ -46,6 +44,9 @@ func (f *follower) keepIndex(ctx context.Context) {
 		f.index.Run(ctx, func(err error) { f.log.Error("Cannot write the index", "err", err) })
 	}
 }
+
+// errNotFound is always given with the blocks that were searched.
+var errNotFound = errors.New("not found")
 
 // lookup is what the node knows of one transaction.
 type lookup struct {
@@ -66,18 +67,20 @@ func (l lookup) pending() bool {
 
 func (f *follower) lookUp(ctx context.Context, hash []byte) lookup {
 	// These come first, or they could be of a later moment than the search.
-	absentUpTo := f.genesis.InitialHeight - 1
+	var absentUpTo int64
 	if len(hash) == cmttypes.TxKeySize {
-		absentUpTo = max(absentUpTo, f.mempool.ValidAt(cmttypes.TxKey(hash)))
+		absentUpTo = f.mempool.ValidAt(cmttypes.TxKey(hash))
 	}
 	behind, height := f.admit(), f.app.progress().Height
 	if behind == nil && f.blockIsOverdue() {
 		behind = fmt.Errorf("%w, or cut off, or the chain has stalled: no block has come since %d", ErrCatchingUp, height)
 	}
 	found, searched, err := f.index.Tx(ctx, hash)
+	// A chain that begins above height 1 began from an export, and the blocks before that are gone.
+	searched.First = max(searched.First, f.genesis.InitialHeight)
 	result := lookup{found: found, certain: behind == nil && err == nil && searched.First <= absentUpTo+1}
 	switch {
-	case found != nil && txsearch.ChangedNothing(found) && searched.First > f.genesis.InitialHeight && (f.custodian == nil || f.custodian.MayHaveRun(found.Tx)):
+	case found != nil && txsearch.ChangedNothing(found) && searched.First > 1 && (f.custodian == nil || f.custodian.MayHaveRun(found.Tx)):
 		// Any proposer can repeat a committed transaction. To call it failed could make its sender pay twice.
 		return lookup{missing: fmt.Errorf("tx (%X) changed nothing in block %d, its sequence having been used; it may have been saved before %d, and those blocks are pruned",
 			hash, found.Height, searched.First)}
@@ -86,10 +89,14 @@ func (f *follower) lookUp(ctx context.Context, hash []byte) lookup {
 		result.missing = fmt.Errorf("tx (%X) is unknown here: %w", hash, cmp.Or(behind, err))
 	case result.certain:
 		result.unindexed = searched.Last < height
-		result.missing = fmt.Errorf("tx (%X) not found up to height %d", hash, searched.Last)
+		result.missing = fmt.Errorf("tx (%X) %w up to height %d", hash, errNotFound, searched.Last)
 	default:
 		result.unindexed = searched.Last < f.app.progress().Height
-		result.missing = fmt.Errorf("tx (%X) not found in blocks %d to %d; earlier ones are pruned", hash, searched.First, searched.Last)
+		gone := "earlier ones"
+		if base := f.env.BlockStore.Base(); 0 < base && base < searched.First {
+			gone = "the results of earlier ones"
+		}
+		result.missing = fmt.Errorf("tx (%X) %w in blocks %d to %d; %s are pruned", hash, errNotFound, searched.First, searched.Last, gone)
 	}
 	return result
 }
@@ -149,7 +156,7 @@ func (x txIndex) Search(ctx context.Context, q *query.Query) ([]*abci.TxResult, 
 	if err != nil {
 		return nil, err
 	} else if !byHash {
-		if err := x.f.admit(); err != nil {
+		if err := x.f.admitSearch(ctx, q, cmttypes.TxHeightKey); err != nil {
 			return nil, err
 		}
 		return x.f.index.Txs(ctx, q)
@@ -170,7 +177,7 @@ type blockIndex struct {
 }
 
 func (x blockIndex) Search(ctx context.Context, q *query.Query) ([]int64, error) {
-	if err := x.f.admit(); err != nil {
+	if err := x.f.admitSearch(ctx, q, cmttypes.BlockHeightKey); err != nil {
 		return nil, err
 	}
 	return x.f.index.Blocks(ctx, q)

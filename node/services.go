@@ -1,9 +1,8 @@
 package node
 
 import (
+	"cmp"
 	"context"
-	"encoding/hex"
-	"errors"
 	"regexp"
 	"slices"
 	"strconv"
@@ -86,7 +85,7 @@ func (g caughtUpRegistrar) RegisterService(service *grpc.ServiceDesc, implementa
 					return nil, status.Error(codes.Unavailable, err.Error())
 				}
 			}
-			var sought string
+			var sought *txtypes.GetTxRequest // if it is passed on to the SDK
 			var simulated bool
 			done := func() {}
 			defer func() { done() }()
@@ -107,7 +106,12 @@ func (g caughtUpRegistrar) RegisterService(service *grpc.ServiceDesc, implementa
 						done = g.f.shared.DirectQuery(request.Path, request.Data)
 					}
 				case *txtypes.GetTxRequest:
-					sought = request.Hash
+					if err := g.f.missingTx(ctx, request); err != nil {
+						return err
+					}
+					sought = request
+				case *txtypes.GetTxsEventRequest:
+					return g.f.admitSDKSearch(ctx)
 				}
 				return nil
 			}, next)
@@ -117,13 +121,8 @@ func (g caughtUpRegistrar) RegisterService(service *grpc.ServiceDesc, implementa
 			if err != nil && simulated && g.f.custodian != nil {
 				err = urgeRefresh(err)
 			}
-			if hash, _ := hex.DecodeString(sought); len(hash) > 0 && g.f.indexes() && status.Code(err) == codes.NotFound {
-				// The SDK has replaced the index's careful words with a bare "not found".
-				if missing := g.f.lookUp(ctx, hash).missing; errors.Is(missing, ErrCatchingUp) {
-					err = status.Error(codes.Unavailable, missing.Error())
-				} else if missing != nil {
-					err = status.Error(codes.NotFound, missing.Error())
-				}
+			if sought != nil && status.Code(err) == codes.NotFound {
+				err = cmp.Or(g.f.missingTx(ctx, sought), err)
 			}
 			return reply, err
 		}

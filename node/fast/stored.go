@@ -17,8 +17,8 @@ func (s storedBlocks) Executed() int64 { return s.executed }
 
 func (s storedBlocks) Load(height int64) (cmttypes.Txs, *abci.ResponseFinalizeBlock) {
 	results, err := s.states.LoadFinalizeBlockResponse(height)
-	if block := s.LoadBlock(height); block != nil && err == nil {
-		return block.Txs, results
+	if txs, held := s.Txs(height); held && err == nil {
+		return txs, results
 	}
 	return nil, nil
 }

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"sync/atomic"
@@ -9,6 +10,7 @@ import (
 
 	dbm "github.com/cometbft/cometbft-db"
 	"github.com/cometbft/cometbft/libs/log"
+	"github.com/cometbft/cometbft/libs/pubsub/query"
 	"github.com/cometbft/cometbft/p2p"
 	rpccore "github.com/cometbft/cometbft/rpc/core"
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
@@ -30,8 +32,8 @@ type Config struct {
 	Servers []string
 	// Listed reports whether the operator has named a peer. Any other, unless it is persistent, is a stranger.
 	Listed func(p2p.ID) bool
-	// Admit, if set, returns an error while the node may lack the latest packets.
-	Admit func() error
+	// Admit, if set, returns an error if the node may lack the latest packets that a search asks for. It may wait for them.
+	Admit func(_ context.Context, _ *query.Query, heightKey string) error
 	// Restart, if set, has the node start again, and so call [Archive.MendProposers].
 	Restart func(reason string)
 }

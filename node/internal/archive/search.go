@@ -152,11 +152,11 @@ func eventsOf(packets []Packet) []abci.Event {
 }
 
 // admit is the gate that a node's index has, for a node that keeps none.
-func (a *Archive) admit() error {
+func (a *Archive) admit(ctx context.Context, q *query.Query, heightKey string) error {
 	if a.config.Admit == nil {
 		return nil
 	}
-	return a.config.Admit()
+	return a.config.Admit(ctx, q, heightKey)
 }
 
 // deepTxIndex adds the archive's transactions to the node's index, if it keeps one.
@@ -167,12 +167,16 @@ type deepTxIndex struct {
 
 func (x deepTxIndex) Search(ctx context.Context, q *query.Query) ([]*abci.TxResult, error) {
 	like, forPackets := packetsSought(q)
-	if _, disabled := x.TxIndexer.(*txnull.TxIndex); disabled && !forPackets {
+	var behind error
+	switch _, disabled := x.TxIndexer.(*txnull.TxIndex); {
+	case disabled && !forPackets:
 		return nil, errNoIndex
-	} else if !forPackets {
+	case !forPackets:
 		return x.TxIndexer.Search(ctx, q)
+	case disabled:
+		behind = x.archive.admit(ctx, q, cmt.TxHeightKey)
 	}
-	complete, behind := x.archive.Complete(), x.archive.admit()
+	complete := x.archive.Complete()
 	inGap, err := x.archive.store.mayLack(q, like)
 	if err != nil {
 		return nil, err
@@ -265,7 +269,7 @@ func (x deepBlockIndex) Search(ctx context.Context, q *query.Query) (heights []i
 		}
 	} else if !forPackets {
 		return nil, errNoIndex
-	} else if err := x.archive.admit(); err != nil {
+	} else if err := x.archive.admit(ctx, q, cmt.BlockHeightKey); err != nil {
 		return nil, err
 	}
 	archived, err := x.archive.store.search(ctx, q, like, false)

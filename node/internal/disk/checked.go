@@ -33,10 +33,12 @@ func (c checked) Has(key []byte) (bool, error) {
 }
 
 // A write fails when compaction has met damage.
-func (c checked) Set(key, value []byte) error     { return c.db.check(c.inner.Set(key, value)) }
-func (c checked) SetSync(key, value []byte) error { return c.db.check(c.inner.SetSync(key, value)) }
-func (c checked) Delete(key []byte) error         { return c.db.check(c.inner.Delete(key)) }
-func (c checked) DeleteSync(key []byte) error     { return c.db.check(c.inner.DeleteSync(key)) }
+func (c checked) Set(key, value []byte) error { return c.db.checkWrite(c.inner.Set(key, value)) }
+func (c checked) SetSync(key, value []byte) error {
+	return c.db.checkWrite(c.inner.SetSync(key, value))
+}
+func (c checked) Delete(key []byte) error     { return c.db.checkWrite(c.inner.Delete(key)) }
+func (c checked) DeleteSync(key []byte) error { return c.db.checkWrite(c.inner.DeleteSync(key)) }
 
 func (c checked) iterator(inner cometdb.Iterator, err error) (cometdb.Iterator, error) {
 	if err != nil {
@@ -86,8 +88,8 @@ type cometBatch struct {
 	db *database
 }
 
-func (b cometBatch) Write() error     { return b.db.check(b.Batch.Write()) }
-func (b cometBatch) WriteSync() error { return b.db.check(b.Batch.WriteSync()) }
+func (b cometBatch) Write() error     { return b.db.checkWrite(b.Batch.Write()) }
+func (b cometBatch) WriteSync() error { return b.db.checkWrite(b.Batch.WriteSync()) }
 
 type appDB struct {
 	inner appdb.DB
@@ -121,5 +123,5 @@ type appBatch struct {
 	db *database
 }
 
-func (b appBatch) Write() error     { return b.db.check(b.Batch.Write()) }
-func (b appBatch) WriteSync() error { return b.db.check(b.Batch.WriteSync()) }
+func (b appBatch) Write() error     { return b.db.checkWrite(b.Batch.Write()) }
+func (b appBatch) WriteSync() error { return b.db.checkWrite(b.Batch.WriteSync()) }

@@ -57,10 +57,12 @@ type Data struct {
 	dir      string
 	cometDir string
 	onDamage func(error)
-	met      chan Damage
-	locks    []*os.File
-	keptOpen atomic.Bool
-	closed   atomic.Bool
+	// onFailedWrite is nil if such an error is only returned.
+	onFailedWrite func(error)
+	met           chan Damage
+	locks         []*os.File
+	keptOpen      atomic.Bool
+	closed        atomic.Bool
 
 	mu   sync.Mutex
 	open map[string]*database

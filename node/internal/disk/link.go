@@ -35,6 +35,17 @@ func (d *Data) target(entry string) (target string) {
 	return target
 }
 
+// Written returns every folder that may be on a disk of its own: [Data.Dirs], and those that links lead to.
+func (d *Data) Written() []string {
+	dirs := d.Dirs()
+	for _, entry := range chainEntries {
+		if target := d.target(entry); target != "" {
+			dirs = append(dirs, target)
+		}
+	}
+	return dirs
+}
+
 // places are the folders that may have something set aside or shelved.
 func (d *Data) places() []string {
 	places := d.Dirs()

@@ -24,7 +24,7 @@ func diskFull(dir, sign string) error {
 
 // CheckDiskSpace fails if the disk is as good as full. One that cannot be measured gets the benefit of the doubt.
 func (r *Recovery) CheckDiskSpace() error {
-	for _, dir := range r.data.Dirs() {
+	for _, dir := range r.data.Written() {
 		if free, err := volume.Free(dir); err == nil && free < leastFreeSpace {
 			return diskFull(dir, fmt.Sprintf("%d MB are free, and the node needs %d", free>>20, leastFreeSpace>>20))
 		}
@@ -44,12 +44,25 @@ func (r *Recovery) WatchDiskSpace(ctx context.Context) {
 // ConsensusStopped ends the process if the disk will not take a write: a quota may have been met, which free space
 // does not show. After other failures, such as the halt for an upgrade, the node stays up as a stock one does.
 func (r *Recovery) ConsensusStopped() {
-	for _, dir := range r.data.Dirs() {
-		if err := tryWriting(dir); errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+	for _, dir := range r.data.Written() {
+		if err := tryWriting(dir); isFull(err) {
 			r.quit(diskFull(dir, err.Error()))
 		}
 	}
 }
+
+// onFailedWrite never returns. Only a fresh process can write to that database again.
+func (r *Recovery) onFailedWrite(err error) {
+	if isFull(err) {
+		r.quit(diskFull("that database", err.Error()))
+	} else {
+		r.log.Error("A database cannot be written", "why", err)
+		r.Restart("a database cannot be written")
+	}
+	select {}
+}
+
+func isFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
 func tryWriting(dir string) error {
 	file, err := os.CreateTemp(dir, "room")

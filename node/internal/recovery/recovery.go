@@ -30,6 +30,7 @@ type Recovery struct {
 func New(config *cmtconfig.Config, logger log.Logger) (*Recovery, *disk.Data) {
 	r := &Recovery{config: config, log: logger, restarts: make(chan string, 1), quits: make(chan error, 1)}
 	r.data = disk.InHome(config, r.OnDamage)
+	r.data.OnFailedWrite(r.onFailedWrite)
 	return r, r.data
 }
 

@@ -86,6 +86,7 @@ type visit struct {
 	shares  *shares
 	conn    *fair.Conn
 	leases  []*fair.Lease
+	cost    cost // of the call in hand
 	endTurn func()
 }
 
@@ -120,6 +121,7 @@ func (v *visit) work(ctx context.Context, on cost) bool {
 	for _, lease := range append(v.leases, v.conn.Lease) {
 		lease.Serve()
 	}
+	v.cost = on
 	if v.endTurn(); on == light {
 		return true
 	}
@@ -167,6 +169,12 @@ func EndTurn(request context.Context) {
 	if v := visitOf(request); v != nil {
 		v.endTurn()
 	}
+}
+
+// ResumeTurn is for a call that has work left after [EndTurn]. It returns false if the client has gone.
+func ResumeTurn(request context.Context) bool {
+	v := visitOf(request)
+	return v == nil || v.work(request, v.cost)
 }
 
 // A cost says which turns a call waits for.

@@ -22,16 +22,15 @@ var ErrFilling = errors.New("catching up: the index is still being filled in")
 type Index interface {
 	// Tx returns a transaction or nil, and the blocks that were searched.
 	Tx(ctx context.Context, hash []byte) (*abci.TxResult, Span, error)
-	// Txs returns the transactions whose events match.
+	// Last returns the last block that is indexed.
+	Last() int64
+	// Txs returns the transactions whose events match. Like Blocks, it covers all that the node holds up to Last, or fails.
 	Txs(context.Context, *query.Query) ([]*abci.TxResult, error)
 	// Blocks returns the heights of the blocks whose own events match.
 	Blocks(context.Context, *query.Query) ([]int64, error)
-	// Run indexes what is missing, until it has no more to do or ctx ends.
+	// Run indexes what is missing, until ctx ends.
 	Run(ctx context.Context, report func(error))
 }
-
-// Span is a range of heights, both ends included.
-type Span struct{ First, Last int64 }
 
 // HashSought returns the hash of the one transaction that a query asks for, if it does.
 func HashSought(q *query.Query) (hash []byte, sought bool, err error) {

@@ -24,7 +24,7 @@ type Chain interface {
 	Executed() int64
 	// Base is the oldest that it holds, or 0.
 	Base() int64
-	// Load returns nil results if either is missing.
+	// Load returns nil results if either is missing, or cannot be read.
 	Load(height int64) (cmttypes.Txs, *abci.ResponseFinalizeBlock)
 }
 
@@ -122,7 +122,7 @@ func (s *blocks) held(height int64) *block {
 	return nil
 }
 
-// get returns nil if the block is gone.
+// get returns nil if the block is gone, or cannot be read.
 func (s *blocks) get(height int64) *block {
 	if b := s.held(height); b != nil {
 		return b

@@ -127,6 +127,9 @@ func (x *Index) setFloor(height int64) {
 	x.floor = height
 }
 
+// Last returns the last block that is indexed.
+func (x *Index) Last() int64 { return x.span().Last }
+
 func (x *Index) span() Span {
 	x.mu.Lock()
 	defer x.mu.Unlock()

@@ -59,3 +59,19 @@ func TestTheBlocksThatHaveResultsCanStillBeSearched(t *testing.T) {
 	require.NoError(t, err)
 	require.NotEmpty(t, found)
 }
+
+// A request that meets damage gets nothing from the stores, as if the block were pruned.
+func TestABlockThatCannotBeReadFailsTheSearch(t *testing.T) {
+	h, db := &history{base: 1, executed: 30}, dbm.NewMemDB()
+	h.grow(t, open(t, db, h, 0), 30)
+	x, err := Open(db, withoutResults{h, 3}, 0)
+	require.NoError(t, err)
+	_, _, err = x.Tx(t.Context(), txOf(3, 0).Hash())
+	require.ErrorContains(t, err, "cannot read block 3")
+	for _, text := range []string{"tx.height=3", "transfer.sender='user2'"} {
+		_, err = x.Txs(t.Context(), query.MustCompile(text))
+		require.ErrorContains(t, err, "cannot read block", text)
+	}
+	_, err = x.Blocks(t.Context(), query.MustCompile("block.height=3"))
+	require.ErrorContains(t, err, "cannot read block 3")
+}

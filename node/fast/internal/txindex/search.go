@@ -5,9 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
-	"math"
 	"slices"
-	"strconv"
 	"strings"
 
 	abci "github.com/cometbft/cometbft/abci/types"
@@ -33,7 +31,11 @@ func (x *Index) Tx(ctx context.Context, hash []byte) (*abci.TxResult, Span, erro
 			return nil, searched, err
 		}
 		for _, at := range places {
-			if found := x.txAt(at); found != nil && bytes.Equal(cmttypes.Tx(found.Tx).Hash(), hash) && (best == nil || txsearch.Outranks(found, best)) {
+			found, err := x.txAt(at)
+			if err != nil {
+				return nil, searched, err
+			}
+			if found != nil && bytes.Equal(cmttypes.Tx(found.Tx).Hash(), hash) && (best == nil || txsearch.Outranks(found, best)) {
 				best = found
 			}
 		}
@@ -52,12 +54,21 @@ func (x *Index) checkFilled(searched Span, first int64) error {
 	return nil
 }
 
-func (x *Index) txAt(at place) *abci.TxResult {
-	b := x.blocks.get(at.height)
+func (x *Index) txAt(at place) (*abci.TxResult, error) {
+	b, err := x.read(at.height)
 	if b == nil || at.index >= len(b.txs) {
-		return nil
+		return nil, err
 	}
-	return &abci.TxResult{Height: at.height, Index: uint32(at.index), Tx: b.txs[at.index], Result: *b.result(at.index)}
+	return &abci.TxResult{Height: at.height, Index: uint32(at.index), Tx: b.txs[at.index], Result: *b.result(at.index)}, nil
+}
+
+// read returns nil only for a block that has just been pruned. No other may be passed over.
+func (x *Index) read(height int64) (*block, error) {
+	b := x.blocks.get(height)
+	if b == nil && height >= x.blocks.first() {
+		return nil, fmt.Errorf("this node cannot read block %d or its results: ask another node", height)
+	}
+	return b, nil
 }
 
 // Txs returns the transactions whose events match, oldest first.
@@ -92,8 +103,8 @@ func (x *Index) search(ctx context.Context, q *query.Query, heightKey string, tr
 	if err := x.checkFilled(indexed, max(first, p.within.First)); err != nil {
 		return err
 	}
-	if held := x.blocks.first(); max(held, p.within.First) <= min(first-1, p.within.Last) {
-		return fmt.Errorf("this node holds blocks below %d, but not all their results, so it cannot search them: add %s>=%[1]d, or ask another node", first, heightKey)
+	if err := txsearch.RefuseUnindexed(p.within, Span{First: x.blocks.first(), Last: first - 1}, heightKey); err != nil {
+		return err
 	}
 	within := Span{First: max(first, p.within.First), Last: min(indexed.Last, p.within.Last)}
 	if len(p.values) == 0 {
@@ -106,7 +117,9 @@ func (x *Index) search(ctx context.Context, q *query.Query, heightKey string, tr
 	var b *block
 	for i, at := range places {
 		if i == 0 || at.height != places[i-1].height {
-			b = x.blocks.get(at.height)
+			if b, err = x.read(at.height); err != nil {
+				return err
+			}
 		}
 		if b != nil && at.index <= len(b.txs) {
 			try(b, at.index, p.matches)
@@ -124,7 +137,10 @@ func (x *Index) walk(ctx context.Context, within Span, txs bool, visit func(*blo
 		if visited++; visited > maxCandidates {
 			return errTooMany
 		}
-		b := x.blocks.get(height)
+		b, err := x.read(height)
+		if err != nil {
+			return err
+		}
 		if b != nil && txs {
 			for i := range b.txs {
 				visit(b, i)
@@ -146,13 +162,13 @@ type plan struct {
 }
 
 func planOf(q *query.Query, heightKey string) (p plan, err error) {
-	p = plan{within: Span{First: 1, Last: math.MaxInt64 - 1}, byType: map[string]*query.Query{}}
+	p = plan{byType: map[string]*query.Query{}}
+	if p.within, err = txsearch.HeightsSought(q, heightKey); err != nil {
+		return p, err
+	}
 	conditions := map[string]syntax.Query{}
 	for _, c := range q.Syntax() {
 		if c.Tag == heightKey {
-			if err := narrow(&p.within, c); err != nil {
-				return p, err
-			}
 			continue
 		}
 		if c.Op == syntax.TEq && (c.Arg.Type == syntax.TString || c.Arg.Type == syntax.TNumber) {
@@ -167,29 +183,6 @@ func planOf(q *query.Query, heightKey string) (p plan, err error) {
 		}
 	}
 	return p, nil
-}
-
-func narrow(s *Span, c syntax.Condition) error {
-	if c.Op == syntax.TExists {
-		return nil
-	}
-	height, err := strconv.ParseInt(c.Arg.Value(), 10, 63)
-	if err != nil || c.Op == syntax.TContains {
-		return fmt.Errorf("%s: a height can only be compared with a whole number", c)
-	}
-	switch c.Op { // the other tokens are no operators
-	case syntax.TEq:
-		*s = Span{First: max(s.First, height), Last: min(s.Last, height)}
-	case syntax.TGt:
-		s.First = max(s.First, height+1)
-	case syntax.TGeq:
-		s.First = max(s.First, height)
-	case syntax.TLt:
-		s.Last = min(s.Last, height-1)
-	case syntax.TLeq:
-		s.Last = min(s.Last, height)
-	}
-	return nil
 }
 
 func (p plan) matches(events []abci.Event) bool {

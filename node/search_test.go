@@ -1,0 +1,166 @@
+package node_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	cmttypes "github.com/cometbft/cometbft/types"
+	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
+	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
+	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/nodehooks"
+)
+
+// slowPayments takes half a second over a block that has a transaction, which is stored by then.
+type slowPayments struct{ abci.Application }
+
+func (s slowPayments) FinalizeBlock(ctx context.Context, req *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
+	if len(req.Txs) > 0 {
+		time.Sleep(time.Second / 2)
+	}
+	return s.Application.FinalizeBlock(ctx, req)
+}
+
+func init() {
+	daemons["slow payments"] = nodehooks.Hooks{WrapApp: func(app abci.Application) abci.Application { return slowPayments{app} }}
+}
+
+// An exchange follows the chain by height, and never looks back.
+func TestASearchCoversTheLastBlockThatTheNodeHasShown(t *testing.T) {
+	onBothKinds(t, 1, 0, func(t *testing.T, nodes []*process) {
+		validator := nodes[0]
+		validator.kind = "slow payments"
+		start(validator)
+		validator.awaitReady(3)
+		for account, search := range []func(query string) (found int, _ error){
+			func(query string) (int, error) {
+				res, err := validator.TxSearch(t.Context(), query, false, nil, nil, "")
+				if err != nil {
+					return 0, err
+				}
+				return res.TotalCount, nil
+			},
+			func(query string) (int, error) {
+				request, err := (&txtypes.GetTxsEventRequest{Query: query}).Marshal()
+				require.NoError(t, err)
+				res, err := validator.ABCIQuery(t.Context(), "/cosmos.tx.v1beta1.Service/GetTxsEvent", request)
+				if err != nil {
+					return 0, err
+				} else if res.Response.IsErr() {
+					return 0, errors.New(res.Response.Log)
+				}
+				var answer txtypes.GetTxsEventResponse
+				err = answer.Unmarshal(res.Response.Value)
+				return int(answer.Total), err
+			},
+		} {
+			tx, height := payment(t, uint64(account+1)), validator.status().Height
+			validator.leave(tx)
+			validator.await("show the block", func() bool {
+				for ; ; height++ {
+					if res, err := validator.Block(t.Context(), &height); err != nil || res.Block.Txs.Index(tx) >= 0 {
+						return err == nil
+					}
+				}
+			})
+			validator.await("answer", func() bool {
+				found, err := search(fmt.Sprint("tx.height=", height))
+				if err != nil {
+					require.ErrorContains(t, err, "catching up") // on a busy machine
+					return false
+				}
+				require.Equal(t, 1, found)
+				return true
+			})
+		}
+	})
+}
+
+// restartFromExport stops nodes, and gives them the first one's state as a genesis file, and no data.
+func restartFromExport(nodes ...*process) {
+	run := func(p *process, args ...string) {
+		cmd := exec.Command(os.Args[0], append(args, "--home", p.config.RootDir)...)
+		cmd.Env = append(os.Environ(), daemonVariable+"="+p.kind)
+		output, err := cmd.CombinedOutput()
+		require.NoError(p.t, err, "%s", output)
+	}
+	for _, p := range nodes {
+		p.stop()
+	}
+	exported := nodes[0].path("exported.json")
+	run(nodes[0], "export", "--output-document", exported)
+	for _, p := range nodes {
+		genesis, err := os.ReadFile(exported)
+		require.NoError(p.t, err)
+		require.NoError(p.t, os.WriteFile(p.config.GenesisFile(), genesis, 0o600))
+		run(p, "comet", "unsafe-reset-all")
+		for _, file := range []string{"trust_anchor.json", "last_signatures.json", "signing_lock.json"} {
+			require.NoError(p.t, os.RemoveAll(p.path("config", file)))
+		}
+	}
+	start(nodes...)
+}
+
+// awaitDenial returns the first words of a lookup that are not "catching up".
+func (p *process) awaitDenial(lookUp func() string) (words string) {
+	p.await("answer a lookup", func() bool {
+		words = lookUp()
+		return !strings.Contains(words, "catching up")
+	})
+	return words
+}
+
+func TestAChainThatBeganFromAnExportDeniesNoEarlierPaymentByAnyRoute(t *testing.T) {
+	onBothKinds(t, 1, 0, func(t *testing.T, nodes []*process) {
+		validator, tx := nodes[0], payment(t, 1)
+		start(validator)
+		validator.submit(tx)
+		height := validator.awaitSaved(tx)
+		restartFromExport(validator)
+		validator.awaitReady(height + 3)
+
+		const pruned = "earlier ones are pruned"
+		require.Contains(t, validator.awaitDenial(func() string {
+			_, err := validator.Tx(t.Context(), tx.Hash(), false)
+			return fmt.Sprint(err)
+		}), pruned)
+		require.Contains(t, validator.awaitDenial(func() string {
+			_, err := validator.search(t.Context(), tx)
+			return fmt.Sprint(err)
+		}), pruned)
+		var answer abci.ResponseQuery
+		require.Contains(t, validator.awaitDenial(func() string {
+			answer = validator.getTx(tx)
+			return answer.Log
+		}), pruned)
+		require.Equal(t, sdkerrors.ErrKeyNotFound.ABCICode(), answer.Code)
+
+		next := payment(t, 2)
+		validator.submit(next)
+		validator.await("find a later payment", func() bool {
+			res, err := validator.search(t.Context(), next)
+			if err != nil {
+				require.ErrorContains(t, err, "catching up", "a wallet that polls is not told of pruned blocks")
+			}
+			return err == nil && len(res.Txs) == 1
+		})
+		require.Zero(t, validator.getTx(next).Code)
+	})
+}
+
+// getTx asks as CosmJS does.
+func (p *process) getTx(tx cmttypes.Tx) abci.ResponseQuery {
+	request, err := (&txtypes.GetTxRequest{Hash: fmt.Sprintf("%X", tx.Hash())}).Marshal()
+	require.NoError(p.t, err)
+	res, err := p.ABCIQuery(p.t.Context(), "/cosmos.tx.v1beta1.Service/GetTx", request)
+	require.NoError(p.t, err)
+	return res.Response
+}
