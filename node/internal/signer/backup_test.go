@@ -90,6 +90,23 @@ func TestAnOldBackupIsNoticedWhereFilesHaveNoTimesOfBirth(t *testing.T) {
 	require.True(t, written.fits(stamp{written.born, written.changed.Add(time.Minute)}), "with one, a change does not count")
 }
 
+// The key was idle when the copy was made, so none of its files has a recent signature. Once it has signed, the backup is no copy.
+func TestAKeyRestoredFromAnOldCopyCountsAsHavingForgottenThoughItRestarts(t *testing.T) {
+	h, data, config, copied := newHearing(t, Position{}), t.TempDir(), t.TempDir(), t.TempDir()
+	h.startOn(data, config, Position{})
+	require.NoError(t, h.guard.signVote(simChain, &cmtproto.Vote{Type: cmtproto.PrevoteType, Height: 1}))
+	time.Sleep(20 * time.Millisecond) // a file system's clock is coarse
+	require.NoError(t, os.CopyFS(copied, os.DirFS(config)))
+
+	h.startOn(data, copied, Position{1, 0, stepPrevote})
+	h.pass(1)
+	require.Equal(t, TellsCopies(copied), h.forgotLately(10))
+	require.NoError(t, h.guard.signVote(simChain, &cmtproto.Vote{Type: cmtproto.PrevoteType, Height: 10}))
+	h.startOn(data, copied, prevote)
+	require.Equal(t, TellsCopies(copied), h.forgotLately(10))
+	require.False(t, h.forgotLately(13))
+}
+
 // A link has the time of birth of its file, so it would not be taken for a copy.
 func TestABackupThatIsRestoredFromAHardLinkIsNotOld(t *testing.T) {
 	config := Config{ChainID: "chain", Signer: types.NewMockPV(), BackupFile: filepath.Join(t.TempDir(), "sign state backup")}

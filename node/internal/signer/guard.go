@@ -104,7 +104,8 @@ func (g *Guard) recollect(cfg Config, pub crypto.PubKey) {
 		}
 		j.witness.seenSignatures.note(pub.Address(), p)
 	}
-	j.forgotBefore = g.lock.Forgot.At
+	j.restored = backup.copied && j.kept != Position{}
+	j.forgotBefore = slices.MaxFunc([]Position{g.lock.Forgot.At, {Height: g.lock.Restored}}, Position.compare)
 	for _, c := range g.lock.Forgetful {
 		if c.Height > j.forgetful[c.from].Height {
 			j.forgetful[c.from] = c
@@ -204,6 +205,9 @@ func (g *Guard) prepare(height int64) error {
 func (g *Guard) keepLock(height int64) error {
 	if j := g.policy; j.forgotNow(height) {
 		g.lock.Forgot = j.shown
+	}
+	if j := g.policy; j.restored {
+		g.lock.Restored = j.forgotBefore.Height
 	}
 	return g.lockFiles.keep(g.lock, height)
 }

@@ -254,6 +254,26 @@ func TestASetRestoredFromCopiesOfItsHomesDoesNotSignTwice(t *testing.T) {
 	})
 }
 
+func TestASetWhoseConfigWasCopiedBeforeItsDataDoesNotSignTwice(t *testing.T) {
+	if !signer.TellsCopies(t.TempDir()) {
+		t.Log("this file system keeps no times of birth")
+		return
+	}
+	n := newNetwork(t, true, 1)
+	n.backups = true
+	only, old := n.nodes[0], t.TempDir()
+	for _, folder := range []string{"config", "data", ""} {
+		start(only)
+		only.advance(5)
+		stop(only)
+		if folder != "" {
+			require.NoError(t, os.CopyFS(filepath.Join(old, folder), os.DirFS(filepath.Join(only.home, folder))))
+		}
+	}
+	only.home = old
+	only.requireToStall()
+}
+
 func TestASetWhoseFilesAreOverwrittenInPlaceDoesNotSignTwice(t *testing.T) {
 	if !signer.TellsCopies(t.TempDir()) {
 		t.Log("this file system keeps no times of birth")

@@ -25,6 +25,8 @@ type lock struct {
 	// Forgot is a signature that the key was shown, or had only in a copy, when it may have lost a lock.
 	// Once it has signed again its sign state is the newest, and nothing else would tell.
 	Forgot proof `json:"forgot"`
+	// Restored is the height at which the key found the chain waiting, when its files were copies: see [policy.dateRestore].
+	Restored int64 `json:"restored,omitempty"`
 	// Forgetful is what this validator has told others that it has on its disk: see [forgetful].
 	Forgetful []call `json:"forgetful,omitempty"`
 }
@@ -91,6 +93,7 @@ func (f *lockFiles) read(chainID string, pub crypto.PubKey) (l lock) {
 		if found.Forgot.At.after(l.Forgot.At) && found.Forgot.verify(chainID, pub) == nil {
 			l.Forgot = found.Forgot
 		}
+		l.Restored = max(l.Restored, found.Restored) // which can only hold the key back
 		for _, c := range found.Forgetful {
 			if from, err := c.Key.decode(); err == nil && c.forgotAt(c.Height) && c.verify(chainID) == nil {
 				c.from = addressOf(from)
@@ -111,7 +114,7 @@ func (f *lockFiles) begin() {
 
 // keep must succeed before the key signs at a height.
 func (f *lockFiles) keep(l lock, height int64) error {
-	if s := f.saved; s != nil && s.Forgot.At == l.Forgot.At &&
+	if s := f.saved; s != nil && s.Forgot.At == l.Forgot.At && s.Restored == l.Restored &&
 		(l.Precommit.At.Height != height || s.Precommit.At == l.Precommit.At && s.Released == l.Released) {
 		return nil
 	}

@@ -79,6 +79,7 @@ type policy struct {
 	forgotten    Position // the last that we have been shown and did not know of
 	shown        proof    // at forgotten
 	forgotBefore Position // what an earlier life had forgotten when it signed: see [lock.Forgot]
+	restored     bool     // the sign state backup is a copy: see [policy.dateRestore]
 	// kept is what the sign state backup held at the start: the last signature, and the last precommit.
 	kept, keptPrecommit Position
 
@@ -167,6 +168,7 @@ func (j *policy) tick(v view, heard map[string]bulletin) (map[string]bulletin, m
 	}
 	liars := j.listen(v, heard)
 	j.recall(v)
+	j.dateRestore(v)
 
 	says, own := j.statement(v, heard)
 	if c, said := j.voice.say(says, v, j.rollCallTable.lastQuestion(j.age), j.age); said {
@@ -187,6 +189,14 @@ func (j *policy) recall(v view) {
 	if seen.after(j.remembered) && seen.after(j.forgotten) {
 		j.forgotten, j.shown = seen, shown
 		j.doubt(errForgotten)
+	}
+}
+
+// dateRestore has a key whose files are copies count as having forgotten at whatever height it finds the chain waiting.
+// The copy's own signatures do not date the loss: the data may have been copied later, or the key may have been idle then.
+func (j *policy) dateRestore(v view) {
+	if j.restored && j.standing == doubting && !v.Moved && v.Height > j.forgotBefore.Height {
+		j.forgotBefore = Position{Height: v.Height}
 	}
 }
 
