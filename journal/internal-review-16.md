@@ -15,7 +15,7 @@ C24's asserts the same of new fields, and one case more. The test of a liar who 
 
 ## The signing guard (G17, G18, G22 to G24, K7, K9)
 
-**Broke.** No key was made to sign twice or to lose a lock. Each of these cost availability, and each now has a test that fails without its mend.
+**Broke.** The review made no key sign twice or lose a lock, and missed [a way that an internal tester then found](bug-G26-config-older-than-data.md). Each of these cost availability, and each now has a test that fails without its mend.
 
 - [A `chown` of the sign state backup counted as a restore](bug-G25-touched-is-not-restored.md), which was new, and could stall a set that had only restarted.
 - [A node of 0.1.0 took a call with a digest for a forgery](bug-G22-forgot-and-left.md), so one validator could part the upgraded nodes from the rest.
@@ -57,3 +57,7 @@ That would be a new way to sign in doubt, and the stock node's clients would hav
 
 **A test that failed now and then.** `TestClaimsOfHeightMoveNothing` killed two of four validators at any moment, and needed the rest to stay ready. In 5 of 16 trials those were locked on a block, and so [rightly refused](bug-V3-cut-off-together.md).
 The second now stops before a height's first vote. The test asserts the same, for as long.
+
+**Two tests of stalls failed once in CI,** with the wiped node at block 0. A CometBFT switch that has stopped still accepts peers, and never hangs up. Where nodes share a process, that connection outlives the node,
+and its peers refuse the next life as a duplicate. A real node's exit closes it. The tests' nodes now refuse peers once they are stopped (`TestAStoppedNodeLeavesItsPeersNoConnection`).
+With the garbage collector off, a restarted node had no block for 8 s before, until a collection was forced, and has them all after 2 s now. The full 60 s were not reproduced.

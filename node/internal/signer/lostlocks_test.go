@@ -74,7 +74,7 @@ func (n *node) startDelayed(proposalTime time.Duration, delays delay) {
 	if delays != nil {
 		cmtnode.CustomReactors(map[string]p2p.Reactor{"CONSENSUS": delaying{n.comet.ConsensusReactor(), delays}})(n.comet)
 	}
-	require.NoError(n.t, n.comet.Start())
+	n.run()
 }
 
 // fourEquals returns four honest validators, of which the first proposes at the contested height.

@@ -2,6 +2,7 @@ package signer_test
 
 import (
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -138,6 +139,19 @@ func (n *node) start() {
 	if n.undecided > 0 {
 		cmtnode.CustomReactors(map[string]p2p.Reactor{"CONSENSUS": lossy{n.comet.ConsensusReactor(), n.undecided}})(n.comet)
 	}
+	n.run()
+}
+
+// run starts CometBFT. A switch that has stopped still accepts peers, and neither serves them nor hangs up. The end of a
+// process would close those connections. Here only the garbage collector might, and until then the peers would refuse the node's next life.
+func (n *node) run() {
+	sw := n.comet.Switch()
+	p2p.SwitchPeerFilters(func(p2p.IPeerSet, p2p.Peer) error {
+		if !sw.IsRunning() {
+			return net.ErrClosed
+		}
+		return nil
+	})(sw)
 	require.NoError(n.t, n.comet.Start())
 }
 
