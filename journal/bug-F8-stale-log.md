@@ -21,4 +21,4 @@ It does not check a peer's transaction that a later block failed, or may have, b
 
 **What that costs.** A node that skips blocks forgets what it held, whose clients were told that the outcome is unknown. A transaction from a peer that lags may wait until it is offered again, three blocks later. The log is synced once a second on validators too.
 
-**Limits.** As on any chain, whoever has the bytes can send them again until the sequence is used, and a stock mempool may. A log of version 0.1.0 names no height and has no tombstones, so the first start after an upgrade offers all of it, as that version would have.
+**Limits.** As on any chain, whoever has the bytes can send them again until the sequence is used, and a stock mempool may take them from a peer. Our standard node did too, until [V16](bug-V16-revived-by-a-standard-node.md). A log of version 0.1.0 names no height and has no tombstones, so the first start after an upgrade offers all of it, as that version would have.

@@ -47,12 +47,12 @@ func TestAPeerIsHeardWhileItsTransactionsWaitUntilItHasSentTooMuch(t *testing.T)
 		const size = inboxBytes/4 - itemBytes
 		var checked []byte
 		locked := make(chan struct{})
-		in := newInbox(func(tx []byte) { <-locked; checked = append(checked, tx[0]) })
+		in := newInbox(func(h heard) { <-locked; checked = append(checked, h.tx[0]) })
 		for i := range byte(4) {
-			in.add(bytes.Repeat([]byte{i}, size)) // it would be a deadlock if this waited
+			in.add(heard{tx: bytes.Repeat([]byte{i}, size)}) // it would be a deadlock if this waited
 		}
 		added := false
-		go func() { in.add([]byte{4}); added = true }()
+		go func() { in.add(heard{tx: []byte{4}}); added = true }()
 		synctest.Wait()
 		require.False(t, added)
 		close(locked)

@@ -9,18 +9,24 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"example.org/changeover/node/internal/failures"
 	"example.org/changeover/node/internal/seam"
+	"example.org/changeover/node/internal/txsearch"
+	"example.org/changeover/x/changeover/types"
 )
 
 // admissionsKept is many minutes of the busiest chain that CometBFT's mempool can carry.
 const admissionsKept = 100_000
 
-// admissions notes what the application lets into CometBFT's mempool, which cannot be asked for one transaction.
+// admissions notes what the application lets into CometBFT's mempool, which cannot be asked for one transaction, and what blocks have failed.
 type admissions struct {
 	abci.Application
 	lastBlock func() seam.Block // nil until CometBFT is built, and nothing is checked before
 	recent    *lru.Cache[cmttypes.TxKey, admission]
 	doubted   sync.Map // of the keys whose next recheck is to be in full
+
+	mu       sync.Mutex
+	failures failures.Record
 }
 
 type admission struct {
@@ -32,6 +38,45 @@ type admission struct {
 func newAdmissions(app abci.Application) *admissions {
 	recent, _ := lru.New[cmttypes.TxKey, admission](admissionsKept) // fails only for a size of 0
 	return &admissions{Application: app, recent: recent}
+}
+
+// open comes before anything is checked.
+func (a *admissions) open(lastBlock func() seam.Block) {
+	a.lastBlock = lastBlock
+	a.noteFailures(lastBlock().Height, nil, nil)
+}
+
+func (a *admissions) FinalizeBlock(ctx context.Context, req *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
+	res, err := a.Application.FinalizeBlock(ctx, req)
+	if err == nil {
+		a.noteFailures(req.Height, req.Txs, res.TxResults)
+	}
+	return res, err
+}
+
+func (a *admissions) noteFailures(height int64, txs [][]byte, results []*abci.ExecTxResult) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.failures.Begin(height)
+	for i, result := range results {
+		if txsearch.ChangedNothing(&abci.TxResult{Result: *result}) && !types.IsHeartbeatTx(txs[i]) {
+			a.failures.Add(cmttypes.Tx(txs[i]).Key(), height)
+		}
+	}
+}
+
+// mayHaveFailed reports whether a block after some height has failed a transaction, for all that is known.
+func (a *admissions) mayHaveFailed(key cmttypes.TxKey, after int64) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.failures.MayBeAfter(after, key)
+}
+
+// failedSinceAdmitted is false again once a client has brought the transaction back.
+func (a *admissions) failedSinceAdmitted(key cmttypes.TxKey) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.failures.Last(key) > a.validAt(key)
 }
 
 func (a *admissions) CheckTx(ctx context.Context, req *abci.RequestCheckTx) (*abci.ResponseCheckTx, error) {

@@ -11,6 +11,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 	"golang.org/x/sync/semaphore"
 
+	"example.org/changeover/node/internal/failures"
 	"example.org/changeover/node/internal/fair"
 	"example.org/changeover/node/internal/heartbeat"
 	"example.org/changeover/x/changeover/types"
@@ -29,7 +30,7 @@ type inboxReactor struct {
 	*heartbeat.Reactor
 	admissionQueue admissionQueue
 	listed         func(p2p.ID) bool
-	admitted       func(cmttypes.TxKey) bool
+	admitted       *admissions
 	// open is false until the first commit. What peers send is kept till then, since a stock one never sends it again.
 	open func() bool
 	drop func(peer p2p.Peer, reason any)
@@ -43,9 +44,25 @@ type sender struct {
 
 func (r inboxReactor) InitPeer(peer p2p.Peer) p2p.Peer {
 	connected, leave := context.WithCancel(context.Background())
-	check := func(tx []byte) { r.check(connected, peer, tx) }
+	check := func(h heard) { r.check(connected, peer, h) }
 	peer.Set(senderKey, sender{newInbox(check), newInbox(check), leave})
 	return r.Reactor.InitPeer(peer)
+}
+
+func (r inboxReactor) AddPeer(peer p2p.Peer) { r.Reactor.AddPeer(outlet{peer, r.admitted}) }
+
+// An outlet is a peer that is not sent what a block has failed. A transaction may be picked for it before
+// that block, and have its turn after. The peer would then take it for one that a client had sent again.
+type outlet struct {
+	p2p.Peer
+	admitted *admissions
+}
+
+func (o outlet) Send(e p2p.Envelope) bool {
+	if message, ok := e.Message.(*mempoolproto.Txs); ok && len(message.Txs) == 1 && o.admitted.failedSinceAdmitted(cmttypes.Tx(message.Txs[0]).Key()) {
+		return true
+	}
+	return o.Peer.Send(e)
 }
 
 func (r inboxReactor) RemovePeer(peer p2p.Peer, reason any) {
@@ -63,28 +80,29 @@ func (r inboxReactor) Receive(e p2p.Envelope) {
 		r.Reactor.Receive(e) // which says what is amiss
 		return
 	}
-	from := e.Src.Get(senderKey).(sender)
+	from, waitedAt := e.Src.Get(senderKey).(sender), failures.HeightOf(e.Src)
 	for _, tx := range message.Txs {
 		switch {
 		case types.IsHeartbeatTx(tx):
-			from.heartbeats.addIfRoom(tx)
+			from.heartbeats.addIfRoom(heard{tx, failures.Unsaid})
 		case r.open() && r.listed(e.Src.ID()):
-			from.others.add(tx)
+			from.others.add(heard{tx, waitedAt})
 		default:
-			from.others.addIfRoom(tx)
+			from.others.addIfRoom(heard{tx, waitedAt})
 		}
 	}
 }
 
 // check goes on with what a listed peer sent before it left: that may be all that an old validator held.
 // Not so for a stranger, who could come and go, and leave one full inbox after another.
-func (r inboxReactor) check(connected context.Context, from p2p.Peer, tx []byte) {
+func (r inboxReactor) check(connected context.Context, from p2p.Peer, h heard) {
 	for !r.open() {
 		if !from.IsRunning() { // it will send all that it has on its next connection
 			return
 		}
 		time.Sleep(20 * time.Millisecond)
 	}
+	key := cmttypes.Tx(h.tx).Key()
 	receive := func() (admitted bool) {
 		// CometBFT panics if CheckTx returns an error, and counts on the connection's goroutine to recover and drop the sender.
 		defer func() {
@@ -92,13 +110,14 @@ func (r inboxReactor) check(connected context.Context, from p2p.Peer, tx []byte)
 				r.drop(from, failure)
 			}
 		}()
-		if r.IsRunning() {
-			r.Reactor.Receive(p2p.Envelope{ChannelID: mempool.MempoolChannel, Src: from, Message: &mempoolproto.Txs{Txs: [][]byte{tx}}})
+		// If it still waits there once the peer has caught up, a standard node sends it again.
+		if r.IsRunning() && !r.admitted.mayHaveFailed(key, h.waitedAt) {
+			r.Reactor.Receive(p2p.Envelope{ChannelID: mempool.MempoolChannel, Src: from, Message: &mempoolproto.Txs{Txs: [][]byte{h.tx}}})
 		}
-		return r.admitted(cmttypes.Tx(tx).Key())
+		return r.admitted.has(key)
 	}
 	switch {
-	case r.admitted(cmttypes.Tx(tx).Key()): // which spares the line most: each comes from every peer, and only the first is checked
+	case r.admitted.has(key): // which spares the line most: each comes from every peer, and only the first is checked
 		receive()
 	case r.listed(from.ID()):
 		defer r.admissionQueue.peer()()
@@ -108,52 +127,59 @@ func (r inboxReactor) check(connected context.Context, from p2p.Peer, tx []byte)
 	}
 }
 
+// heard is a peer's transaction, with the last block that the peer had when it came.
+type heard struct {
+	tx       []byte
+	waitedAt int64
+}
+
 // An inbox has one peer's transactions checked in order, on a goroutine that lasts while any wait.
 type inbox struct {
-	check func(tx []byte)
+	check func(h heard)
 	room  *semaphore.Weighted
 
 	mu      sync.Mutex
-	waiting [][]byte // the first is being checked
+	waiting []heard // the first is being checked
 }
 
-func newInbox(check func(tx []byte)) *inbox {
+func newInbox(check func(h heard)) *inbox {
 	return &inbox{check: check, room: semaphore.NewWeighted(inboxBytes)}
 }
 
-func roomFor(tx []byte) int64 { return min(int64(len(tx))+itemBytes, inboxBytes) }
+func roomFor(h heard) int64 { return min(int64(len(h.tx))+itemBytes, inboxBytes) }
 
-func (in *inbox) add(tx []byte) {
-	_ = in.room.Acquire(context.Background(), roomFor(tx)) // which cannot end
-	in.push(tx)
+func (in *inbox) add(h heard) {
+	_ = in.room.Acquire(context.Background(), roomFor(h)) // which cannot end
+	in.push(h)
 }
 
-func (in *inbox) addIfRoom(tx []byte) {
-	if in.room.TryAcquire(roomFor(tx)) {
-		in.push(tx)
+func (in *inbox) addIfRoom(h heard) {
+	if in.room.TryAcquire(roomFor(h)) {
+		in.push(h)
 	}
 }
 
-func (in *inbox) push(tx []byte) {
+func (in *inbox) push(h heard) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	if in.waiting = append(in.waiting, tx); len(in.waiting) == 1 {
-		go in.work(tx)
+	if in.waiting = append(in.waiting, h); len(in.waiting) == 1 {
+		go in.work(h)
 	}
 }
 
-func (in *inbox) work(tx []byte) {
-	for more := true; more; tx, more = in.next() {
-		in.check(tx)
-		in.room.Release(roomFor(tx))
+func (in *inbox) work(h heard) {
+	for more := true; more; h, more = in.next() {
+		in.check(h)
+		in.room.Release(roomFor(h))
 	}
 }
 
-func (in *inbox) next() (tx []byte, more bool) {
+func (in *inbox) next() (h heard, more bool) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	if in.waiting[0], in.waiting = nil, in.waiting[1:]; len(in.waiting) == 0 {
-		return nil, false
+	in.waiting[0], in.waiting = heard{}, in.waiting[1:]
+	if len(in.waiting) == 0 {
+		return heard{}, false
 	}
 	return in.waiting[0], true
 }

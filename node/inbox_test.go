@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"net"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -17,6 +18,7 @@ import (
 	"github.com/cometbft/cometbft/p2p/mock"
 	mempoolproto "github.com/cometbft/cometbft/proto/tendermint/mempool"
 	"github.com/cometbft/cometbft/proxy"
+	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/node/internal/heartbeat"
@@ -38,6 +40,11 @@ func (a *countingApp) CheckTx(context.Context, *abci.RequestCheckTx) (*abci.Resp
 	return &abci.ResponseCheckTx{}, nil
 }
 
+// FinalizeBlock fails everything for its fee.
+func (*countingApp) FinalizeBlock(_ context.Context, req *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
+	return &abci.ResponseFinalizeBlock{TxResults: slices.Repeat([]*abci.ExecTxResult{{Code: 5}}, len(req.Txs))}, nil
+}
+
 // besieged is a standard node's mempool that lists no peer.
 type besieged struct {
 	*stockMempool
@@ -48,7 +55,7 @@ func newBesieged(t *testing.T) *besieged {
 	b, config := &besieged{}, cmtconfig.TestMempoolConfig()
 	lastBlock := func() seam.Block { return seam.Block{Height: 1, Committed: time.Now()} }
 	admitted := newAdmissions(&b.app)
-	admitted.lastBlock = lastBlock
+	admitted.open(lastBlock)
 	lane := heartbeat.NewLane(admitted)
 	app := proxy.NewAppConnMempool(abcicli.NewLocalClient(nil, lane), proxy.NopMetrics())
 	stock := mempool.NewCListMempool(config, app, 0)
@@ -128,5 +135,64 @@ func TestAStrangerThatLeavesTakesItsInboxAlong(t *testing.T) {
 		leave()
 		synctest.Wait()
 		require.EqualValues(t, 1, b.app.checks.Load(), "only the one whose turn had begun")
+	})
+}
+
+func (b *besieged) fail(t *testing.T, height int64, tx []byte) {
+	_, err := b.admitted.FinalizeBlock(t.Context(), &abci.RequestFinalizeBlock{Height: height, Txs: [][]byte{tx}})
+	require.NoError(t, err)
+	b.Flush()
+}
+
+// neighbour is a peer that has told consensus its height, and keeps what it is sent.
+type neighbour struct {
+	p2p.Peer
+	height atomic.Int64
+	got    chan string
+}
+
+func (b *besieged) meetAfter(block int64) *neighbour {
+	n := &neighbour{Peer: b.meet(), got: make(chan string, 10)}
+	n.height.Store(block + 1)
+	n.Set(cmttypes.PeerStateKey, n)
+	return n
+}
+
+func (n *neighbour) GetHeight() int64 { return n.height.Load() }
+
+func (n *neighbour) Send(e p2p.Envelope) bool {
+	n.got <- string(e.Message.(*mempoolproto.Txs).Txs[0])
+	return true
+}
+
+func TestAPeerThatMissedABlockCannotReviveWhatItFailed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, failed, waiting := newBesieged(t), []byte("failed"), []byte("waiting")
+		b.fail(t, 2, failed)
+		b.hear(b.meet(), failed)
+		b.hear(b.meetAfter(1), failed)
+		b.hear(b.meetAfter(1), waiting)
+		b.hear(b.meetAfter(0), []byte("perhaps failed before this node started"))
+		require.Equal(t, cmttypes.Txs{waiting}, b.ReapMaxTxs(-1))
+		b.hear(b.meetAfter(2), failed) // its wallet has sent it again
+		require.Equal(t, cmttypes.Txs{waiting, failed}, b.ReapMaxTxs(-1))
+	})
+}
+
+func TestWhatABlockFailsWhileItWaitsToBeSentIsNotSent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBesieged(t)
+		require.NoError(t, b.Update(5, nil, nil, nil, nil))
+		b.hear(b.meet(), []byte("failed"))
+		slow := b.meetAfter(1) // so CometBFT holds the transaction back
+		b.Reactor().SetSwitch(p2p.NewSwitch(cmtconfig.TestP2PConfig(), nil))
+		b.Reactor().AddPeer(slow)
+		synctest.Wait()
+		b.fail(t, 6, []byte("failed"))
+		b.hear(b.meet(), []byte("later"))
+		slow.height.Store(7)
+		first := <-slow.got
+		require.NoError(t, slow.Stop())
+		require.Equal(t, "later", first)
 	})
 }

@@ -43,7 +43,7 @@ func newCrowded(size int) *crowded {
 	config := cmtconfig.TestMempoolConfig()
 	config.Size = size
 	admitted := newAdmissions(slowApp{})
-	admitted.lastBlock = func() seam.Block { return seam.Block{Height: 1} }
+	admitted.open(func() seam.Block { return seam.Block{Height: 1} })
 	app := proxy.NewAppConnMempool(abcicli.NewLocalClient(nil, admitted), proxy.NopMetrics())
 	host := seam.Host{AdmitTx: func() error { return nil }, BlockIsOverdue: func() bool { return false }, LastBlock: admitted.lastBlock}
 	return &crowded{stockMempool: &stockMempool{Mempool: mempool.NewCListMempool(config, app, 0), host: host, admissionQueue: newAdmissionQueue(), admitted: admitted}}

@@ -62,7 +62,7 @@ func useStockMempool(p *seam.Parts, config *cmtconfig.MempoolConfig) error {
 	p.App, p.QueryTurn = lane, func(string) func() { return admissionQueue.query() }
 	p.Mempool = func(host seam.Host) (seam.Mempool, error) {
 		stock := host.Comet.MempoolReactor().(*mempool.Reactor)
-		admitted.lastBlock = host.LastBlock
+		admitted.open(host.LastBlock)
 		m := &stockMempool{Mempool: host.Comet.Mempool(), host: host, admissionQueue: admissionQueue, admitted: admitted, gossips: config.Broadcast}
 		m.connect(stock, lane, host.Env.ProxyAppMempool, host.Listed)
 		return m, nil
@@ -72,7 +72,7 @@ func useStockMempool(p *seam.Parts, config *cmtconfig.MempoolConfig) error {
 
 func (m *stockMempool) connect(stock *mempool.Reactor, lane *heartbeat.Lane, app proxy.AppConnMempool, listed func(p2p.ID) bool) {
 	drop := func(peer p2p.Peer, reason any) { stock.Switch.StopPeerForError(peer, reason) }
-	m.reactor = inboxReactor{heartbeat.NewReactor(stock, lane, app), m.admissionQueue, listed, m.admitted.has, m.Open, drop}
+	m.reactor = inboxReactor{heartbeat.NewReactor(stock, lane, app), m.admissionQueue, listed, m.admitted, m.Open, drop}
 }
 
 func (m *stockMempool) Reactor() p2p.Reactor { return m.reactor }
@@ -144,7 +144,7 @@ func (m *stockMempool) resend(txs cmttypes.Txs) {
 	for _, peer := range worthResending(m.host.Comet.Switch().Peers().List(), m.host.Listed) {
 		go func() {
 			for _, tx := range txs {
-				if !peer.Send(p2p.Envelope{ChannelID: mempool.MempoolChannel, Message: &mempoolproto.Txs{Txs: [][]byte{tx}}}) {
+				if !(outlet{peer, m.admitted}).Send(p2p.Envelope{ChannelID: mempool.MempoolChannel, Message: &mempoolproto.Txs{Txs: [][]byte{tx}}}) {
 					return
 				}
 			}

@@ -4,6 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cometbft/cometbft/p2p"
+	mempoolproto "github.com/cometbft/cometbft/proto/tendermint/mempool"
+	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 )
 
@@ -40,19 +43,21 @@ func TestAStockPeerIsSentNoPaymentWhileTheNodeIsBehind(t *testing.T) {
 	require.Eventually(t, func() bool { return stock.Size() == 1 }, patience, time.Millisecond)
 }
 
-func TestBlocksWhoseFailuresAreUnknownOrForgottenMayHaveFailedAnything(t *testing.T) {
-	var f failures
-	f.begin(10)
-	require.True(t, f.mayBeAfter(9, ID{}))
-	require.False(t, f.mayBeAfter(10, ID{}))
-	for height := int64(11); height <= 13; height++ {
-		f.begin(height)
-		for i := range failuresKept {
-			f.add(idNumbered(int(height)*failuresKept+i), height)
-		}
+func TestAStockPeerThatMissedABlockCannotReviveWhatItFailed(t *testing.T) {
+	m, failed, waiting := newMembers(t, 1)[0], pay(t, 1, 1), pay(t, 3, 0)
+	m.meetStock()
+	from, before := m.Switch.Peers().List()[0], m.Height()
+	say := func(last int64, txs ...[]byte) {
+		from.Set(cmttypes.PeerStateKey, consensusAt(last+1))
+		m.Receive(p2p.Envelope{Src: from, Message: &mempoolproto.Txs{Txs: txs}})
 	}
-	require.True(t, f.mayBeAfter(10, ID{}))
-	require.False(t, f.mayBeAfter(11, ID{}))
-	require.True(t, f.mayBeAfter(11, idNumbered(12*failuresKept)))
-	require.False(t, f.mayBeAfter(12, idNumbered(12*failuresKept)))
+	m.failUnlogged()
+	say(before, failed, waiting)
+	m.await([][]byte{waiting})
+	say(m.Height(), failed) // its wallet has sent it again
+	m.await([][]byte{waiting, failed})
 }
+
+type consensusAt int64
+
+func (c consensusAt) GetHeight() int64 { return int64(c) }

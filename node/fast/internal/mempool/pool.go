@@ -13,6 +13,7 @@ import (
 	"github.com/cosmos/cosmos-sdk/codec"
 
 	"example.org/changeover/internal/recent"
+	"example.org/changeover/node/internal/failures"
 )
 
 // includedKept is over a minute of a very busy chain.
@@ -51,7 +52,7 @@ type Pool struct {
 	queue    *queue
 	refused  map[ID]bool // of the listed peers' transactions, since the last block
 	unmet    [][]byte    // were in blocks, but never here; see catchUp
-	failures failures
+	failures failures.Record
 	// early has a bell for each client whose transaction is ahead of its turn.
 	early map[claim][]chan struct{}
 

@@ -1,7 +1,6 @@
 package mempool
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"runtime"
@@ -172,10 +171,10 @@ func (r *Reactor) Receive(e p2p.Envelope) {
 	if message == nil || !p.isHeard(message) {
 		return
 	}
-	waitedAt := cmp.Or(message.Height, r.pool.Height()) // a stock mempool does not say
 	inboxTxs := make([]inboxTx, len(message.Txs))
 	for i, tx := range message.Txs {
-		inboxTxs[i] = inboxTx{id: IDOf(tx), tx: tx, waitedAt: waitedAt, isHeartbeat: types.IsHeartbeatTx(tx)}
+		isHeartbeat := types.IsHeartbeatTx(tx)
+		inboxTxs[i] = inboxTx{id: IDOf(tx), tx: tx, waitedAt: r.pool.waitedAt(e.Src, message, isHeartbeat), isHeartbeat: isHeartbeat}
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()

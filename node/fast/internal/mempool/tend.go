@@ -7,6 +7,7 @@ import (
 	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
+	cmttypes "github.com/cometbft/cometbft/types"
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 
 	"example.org/changeover/internal/wait"
@@ -33,7 +34,7 @@ func (p *Pool) Committed(height int64, blockTime time.Time, txs [][]byte, result
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.failures.begin(height)
+	p.failures.Begin(height)
 	p.view.Store(v)
 	outcomes := make([]outcome, len(txs))
 	for i, id := range ids {
@@ -44,7 +45,7 @@ func (p *Pool) Committed(height int64, blockTime time.Time, txs [][]byte, result
 			p.included.Add(id)
 			p.seals.Add(seals[i])
 		} else {
-			p.failures.add(id, height)
+			p.failures.Add(cmttypes.TxKey(id), height)
 		}
 	}
 	p.settle(v, outcomes)
