@@ -364,6 +364,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [F18. A standard node said yes after SIGTERM, and did not hand that on](bug-F18-yes-while-stopping.md)
 - [F19. Forged payments kept the front of the waiting list](bug-F19-forged-tickets.md)
 - [F20. One stranger shut a standard node's door to all wallets](bug-F20-the-door.md)
+- [F21. A standard node that restarted itself lost the payments that it had accepted](bug-F21-lost-in-a-restart.md)
 - [F22. A stranger's copy of a multisig's payment got the original a final code](bug-F22-a-multisigs-copy.md)
 - [F23. A copy can take a payment's place (open)](bug-F23-a-copy-takes-its-place.md)
 - [F24. A fast node that skips blocks drops what it had kept (open)](bug-F24-kept-and-skipped.md)

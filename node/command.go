@@ -93,7 +93,7 @@ func start(serverCtx *server.Context, clientCtx client.Context, newApp servertyp
 		}
 	case reason := <-n.recovery.Restarts():
 		n.log.Info("Restarting", "reason", reason)
-		if signalled.Err() == nil {
+		if n.carryMempool(); signalled.Err() == nil {
 			return recovery.ReplaceProcess()
 		}
 	}

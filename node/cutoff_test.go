@@ -100,6 +100,24 @@ func TestANodeCutOffWithItsSentryAsksItsRPCServersForAsLongAsItsBlockIsOld(t *te
 	}
 }
 
+// Its RPC server proves that it is far behind, so it starts again to fetch blocks in bulk.
+func TestAStandardNodeThatIsCutOffAndRestartsItselfPassesOnWhatItAccepted(t *testing.T) {
+	nodes := newNetwork(t, 1, 2)
+	validator, bridge, entry, tx := nodes[0], nodes[1], nodes[2], payment(t, 1)
+	validator.config.P2P.PersistentPeers = ""
+	entry.config.P2P.PersistentPeers = fmt.Sprintf("%s@%s", bridge.id, bridge.config.P2P.ListenAddress)
+	standard(entry)
+	start(nodes...)
+	entry.awaitReady(3)
+	validator.signal(syscall.SIGSTOP) // so that the restart cannot come first
+	bridge.kill()
+	entry.submit(tx)
+	validator.signal(syscall.SIGCONT)
+	entry.awaitLog("Restarting")
+	start(bridge)
+	validator.awaitSaved(tx)
+}
+
 func (p *process) answersAsLatest() bool {
 	reply, err := p.ABCIQuery(p.t.Context(), "/larkspur.records.v1.Query/Count", nil)
 	return err == nil && reply.Response.IsOK()

@@ -140,7 +140,7 @@ func (f *follower) chooseParts(app servertypes.Application, config *cmtconfig.Co
 		f.parts.App = server.NewCometABCIWrapper(app)
 	}
 	if f.parts.Mempool == nil {
-		if err := useStockMempool(&f.parts, config.Mempool); err != nil {
+		if err := f.useStockMempool(&f.parts, config.Mempool); err != nil {
 			return err
 		}
 	}

@@ -9,8 +9,9 @@ import (
 )
 
 var (
-	errLeaving = fmt.Errorf("%w: this node is stopping, and has not looked at the transaction", ErrCatchingUp)
-	errLeft    = fmt.Errorf("%w: this node began to stop as it took the transaction, which may still take effect; send the same bytes to another node", ErrCatchingUp)
+	errUnpacking = fmt.Errorf("%w: this node has restarted, and is taking back what its mempool held", ErrCatchingUp)
+	errLeaving   = fmt.Errorf("%w: this node is stopping, and has not looked at the transaction", ErrCatchingUp)
+	errLeft      = fmt.Errorf("%w: this node began to stop as it took the transaction, which may still take effect; send the same bytes to another node", ErrCatchingUp)
 )
 
 // CheckTx takes a client's transaction as a stock node does, even while it is cut off. But it gives no refusal

@@ -46,7 +46,7 @@ func newCrowded(size int) *crowded {
 	admitted.open(func() seam.Block { return seam.Block{Height: 1} })
 	app := proxy.NewAppConnMempool(abcicli.NewLocalClient(nil, admitted), proxy.NopMetrics())
 	host := seam.Host{AdmitTx: func() error { return nil }, BlockIsOverdue: func() bool { return false }, LastBlock: admitted.lastBlock}
-	return &crowded{stockMempool: &stockMempool{Mempool: mempool.NewCListMempool(config, app, 0), host: host, admissionQueue: newAdmissionQueue(), admitted: admitted}}
+	return &crowded{stockMempool: &stockMempool{Mempool: mempool.NewCListMempool(config, app, 0), host: host, admissionQueue: newAdmissionQueue(), admitted: admitted, carrier: carrier{unpacked: true}}}
 }
 
 // request serves a batch as CometBFT's RPC does, and returns what got a yes.

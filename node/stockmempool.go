@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -18,6 +19,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/internal/wait"
+	"example.org/changeover/node/internal/disk"
 	"example.org/changeover/node/internal/heartbeat"
 	"example.org/changeover/node/internal/seam"
 )
@@ -45,14 +47,15 @@ type stockMempool struct {
 	reactor        inboxReactor
 	admissionQueue admissionQueue
 	admitted       *admissions
-	gossips        bool                    // unless broadcast is turned off
+	gossips        bool // unless broadcast is turned off
+	carrier        carrier
 	arrived        atomic.Bool             // at the tip, at some time since the start
 	leaving        atomic.Bool             // so requests that are still waiting get no yes
 	owed           map[cmttypes.TxKey]bool // nil until the chain releases this validator
 }
 
 // useStockMempool fills in parts that name no other.
-func useStockMempool(p *seam.Parts, config *cmtconfig.MempoolConfig) error {
+func (h *home) useStockMempool(p *seam.Parts, config *cmtconfig.MempoolConfig) error {
 	if config.Type == cmtconfig.MempoolTypeNop {
 		return errors.New(`config.toml, [mempool]: heartbeats travel on the mempool's channel, so type must be "flood"`)
 	}
@@ -64,6 +67,7 @@ func useStockMempool(p *seam.Parts, config *cmtconfig.MempoolConfig) error {
 		stock := host.Comet.MempoolReactor().(*mempool.Reactor)
 		admitted.open(host.LastBlock)
 		m := &stockMempool{Mempool: host.Comet.Mempool(), host: host, admissionQueue: admissionQueue, admitted: admitted, gossips: config.Broadcast}
+		m.carrier = carrier{path: h.data.Path(disk.CarriedTxs), block: host.Env.BlockStore.LoadBlock, servers: h.comet.StateSync.RPCServers, log: h.log}
 		m.connect(stock, lane, host.Env.ProxyAppMempool, host.Listed)
 		return m, nil
 	}
@@ -80,8 +84,12 @@ func (m *stockMempool) Reactor() p2p.Reactor { return m.reactor }
 // Open is false until a block is committed: till then the SDK has no more of a header than a height and a time.
 func (m *stockMempool) Open() bool { return !m.host.LastBlock().Committed.IsZero() }
 
+// behind is also an error until the mempool has back what it held before a restart, on which a client's next transaction may depend.
 func (m *stockMempool) behind() error {
 	err := m.host.AdmitTx()
+	if err == nil && !m.carrier.isUnpacked() {
+		err = errUnpacking
+	}
 	if err == nil {
 		m.arrived.Store(true)
 	}
@@ -94,6 +102,7 @@ func (m *stockMempool) SubmitHeartbeat(tx []byte) error { return m.reactor.Submi
 // was catching up drops it. After a handoff only old validators might then hold it, and they propose no more.
 // The peers may also have refused them, so the node checks them again as the peers did.
 func (m *stockMempool) Run(ctx context.Context) {
+	m.unpack(ctx)
 	for m.behind() != nil && wait.Sleep(ctx, lookEvery) {
 		continue
 	}
@@ -166,6 +175,7 @@ func worthResending(peers []p2p.Peer, listed func(p2p.ID) bool) (chosen []p2p.Pe
 }
 
 func (m *stockMempool) Drained(released bool) bool {
+	released = released && m.carrier.isUnpacked()
 	switch {
 	case !released:
 		m.owed = nil
@@ -184,6 +194,14 @@ func (m *stockMempool) keys() map[cmttypes.TxKey]bool {
 		keys[tx.Key()] = true
 	}
 	return keys
+}
+
+// held yields what the mempool holds, in order, without its lock. CometBFT exports the list, but not the bytes in it.
+func (m *stockMempool) held(yield func(cmttypes.Tx) bool) {
+	e := m.Mempool.(*mempool.CListMempool).TxsFront()
+	for e != nil && yield(reflect.ValueOf(e.Value).Elem().FieldByName("tx").Bytes()) {
+		e = e.Next()
+	}
 }
 
 func (m *stockMempool) ValidAt(key cmttypes.TxKey) int64 { return m.admitted.validAt(key) }

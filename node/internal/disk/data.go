@@ -35,8 +35,9 @@ const (
 	Chunked     = "chunked.db" // the state, unless it is in stock IAVL
 	Snapshots   = "snapshots"
 	PendingTxs  = "pending-txs"
-	Outgoing    = "outgoing" // snapshot extensions' payloads, for peers
-	Building    = "building" // a file that is there while the application is being built
+	CarriedTxs  = "carried-txs" // a standard node's mempool, while the node restarts itself
+	Outgoing    = "outgoing"    // snapshot extensions' payloads, for peers
+	Building    = "building"    // a file that is there while the application is being built
 
 	consensusLog = "cs.wal"
 	setAside     = "set-aside"

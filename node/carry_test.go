@@ -1,0 +1,111 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"cosmossdk.io/log"
+	cmtjson "github.com/cometbft/cometbft/libs/json"
+	"github.com/cometbft/cometbft/mempool"
+	coretypes "github.com/cometbft/cometbft/rpc/core/types"
+	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
+	cmttypes "github.com/cometbft/cometbft/types"
+	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/node/internal/seam"
+)
+
+// restarted is a process that has just started at some height, with these blocks.
+func restarted(path string, size int, height int64, blocks map[int64]cmttypes.Txs) *crowded {
+	c := newCrowded(size)
+	c.host.LastBlock = func() seam.Block { return seam.Block{Height: height} }
+	c.carrier = carrier{path: path, log: log.NewNopLogger(), block: func(height int64) *cmttypes.Block {
+		if txs, held := blocks[height]; held {
+			return &cmttypes.Block{Data: cmttypes.Data{Txs: txs}}
+		}
+		return nil
+	}}
+	return c
+}
+
+// packed returns the file of a process that accepted these at height 5.
+func packed(t *testing.T, txs ...string) (path string) {
+	path = filepath.Join(t.TempDir(), "carried")
+	c := restarted(path, 100, 5, nil)
+	c.unpack(t.Context())
+	require.Equal(t, txs, c.request(txs...))
+	c.Lock() // as a commit does that has met damage
+	c.pack()
+	c.Unlock()
+	require.Empty(t, c.request("too late"))
+	return path
+}
+
+func (c *crowded) holding() (txs []string) {
+	for _, tx := range c.ReapMaxTxs(-1) {
+		txs = append(txs, string(tx))
+	}
+	return txs
+}
+
+func TestTheMempoolIsCarriedOverTwoRestartsButForWhatBlocksHaveHad(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		path := packed(t, "first", "failed", "second")
+		behind := restarted(path, 100, 5, nil)
+		behind.host.AdmitTx = func() error { return ErrCatchingUp }
+		ctx, end := context.WithTimeout(t.Context(), time.Minute)
+		defer end()
+		behind.unpack(ctx)
+		require.Empty(t, behind.holding())
+		behind.pack()
+
+		c := restarted(path, 100, 7, map[int64]cmttypes.Txs{5: nil, 6: {[]byte("failed")}, 7: nil})
+		require.ErrorIs(t, c.CheckTx([]byte("third"), nil, mempool.TxInfo{}), ErrCatchingUp)
+		require.False(t, c.Drained(true))
+		c.unpack(t.Context())
+		c.request("third")
+		require.Equal(t, []string{"first", "second", "third"}, c.holding())
+		require.NoFileExists(t, path)
+	})
+}
+
+func TestWhatWasCarriedOverWaitsForRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := restarted(packed(t, "first", "second"), 1, 5, nil)
+		c.clients.Go(func() { c.unpack(t.Context()) })
+		time.Sleep(time.Second)
+		require.NoError(t, c.RemoveTxByKey(cmttypes.Tx("first").Key()))
+		c.clients.Wait()
+		require.Equal(t, []string{"second"}, c.holding())
+	})
+}
+
+func TestANodeThatSkippedBlocksAsksItsServersWhatTheyHad(t *testing.T) {
+	failed := cmttypes.Tx("failed")
+	sought, err := cmtjson.Marshal(failed.Hash())
+	require.NoError(t, err)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		call, _ := io.ReadAll(r.Body)
+		var request rpctypes.RPCRequest
+		_ = json.Unmarshal(call, &request)
+		answer := rpctypes.RPCInternalError(request.ID, errors.New("not found"))
+		if bytes.Contains(call, sought) {
+			answer = rpctypes.NewRPCSuccessResponse(request.ID, &coretypes.ResultTx{Hash: failed.Hash(), Height: 6, Tx: failed})
+		}
+		_ = json.NewEncoder(w).Encode(answer)
+	}))
+	defer server.Close()
+	c := restarted(packed(t, "waiting", "failed"), 100, 7, map[int64]cmttypes.Txs{7: nil})
+	c.carrier.servers = []string{server.URL}
+	c.unpack(t.Context())
+	require.Equal(t, []string{"waiting"}, c.holding())
+}
