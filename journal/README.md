@@ -344,6 +344,8 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [V22. After a restart from an export, earlier payments had never happened](bug-V22-before-the-export.md)
 - [V23. `GetTx` said a bare "not found" by any route but gRPC](bug-V23-bare-not-found.md)
 - [V16. A standard node revived a payment that a block had failed](bug-V16-revived-by-a-standard-node.md)
+- [V17. The same bytes, sent again, got a final code though they were saved](bug-V17-sent-again.md)
+- [V25. A node without the block in its index gives code 32 to bytes that were saved (open)](bug-V25-sent-again-to-a-joiner.md)
 - [F1. Two transactions that shared eight bytes of hash filled the mempool](bug-F1-namesakes.md)
 - [F2. Two transactions halted a chain whose `ProcessProposal` runs the ante handler](bug-F2-two-classes.md)
 - [F3. One large transaction made a new home's peers hang up on it](bug-F3-large-transaction.md)

@@ -11,13 +11,13 @@ So blocks were 91% full, and 4,600 payments were waiting at the peak. Dealt out 
 1. **Room in a full mempool is a race,** run again after each block. The busiest account, with a thousand payments waiting, got three or four in at each try. Letting its batch through whole ([K5](bug-K5-few-cores.md)) was not enough:
    it still waited 107 s, and wallets with a single payment now lost the race for 80 s. So an account that found no room got a ticket, its request waited a little, and room went to the oldest ticket.
    That [lost payments at a stop](bug-F18-yes-while-stopping.md) and [let a forger shut wallets out](bug-F19-forged-tickets.md), which is worse than a long wait under overload. It was undone.
-2. **A full mempool says "full" of a transaction that it holds.** The cure went with the waiting list.
+2. **A full mempool said "full" of a transaction that it held.** That cure went with the waiting list, and [V17](bug-V17-sent-again.md) brought another.
 3. **Relays failed in their blocks,** and took 0.4 to 0.7 MB all the same: a packet in each had expired in the mempool. A relayer left such packets out only once a transaction had taken 5 s. It does now at 2.5 s, and 0.1 to 0.2 MB failed.
 4. **Relays of over half a block had one each,** since CometBFT ends a block at the first transaction that does not fit. After a refusal for size, a relayer now keeps to a quarter of those messages, and not half.
 5. **The rehearsal's wallets are slow to send again what a crash has lost.** Each has to win one of 64 places to search, and takes a refusal, or no answer, to mean that all is well. Some were silent for 20 to 50 s.
    They were made to send again sooner. An internal review judged that this eased the check of 4.1 after it had failed, and could hide lost payments, so it was undone.
 
-No row below is of the code as it now is, which has not been run in this scenario. It is 156772d's queue and wallets, with 3 and 4.
+No row below is of the code as it now is, which has not been run in this scenario. It is 156772d's queue and wallets, with 2, 3 and 4.
 
 | On 5 cores, with the outside checker | Slowest payment in each run, in seconds |
 |---|---|

@@ -200,7 +200,7 @@ func (f *follower) build(ctx context.Context, config *cmtconfig.Config) (err err
 func (f *follower) host() seam.Host {
 	return seam.Host{
 		Comet: f.cmt, Env: f.env, JoinedNearTip: f.arrival.nearTip, Waiters: f.waiters, Listed: f.listed,
-		LastBlock: f.app.progress, AdmitTx: f.admitTx, BlockIsOverdue: f.blockIsOverdue,
+		LastBlock: f.app.progress, AdmitTx: f.admitTx, BlockIsOverdue: f.blockIsOverdue, VetCode: f.vetCode,
 	}
 }
 

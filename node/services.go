@@ -31,7 +31,7 @@ func (f *follower) registerServices(app servertypes.Application) (client.Context
 	if err != nil {
 		return client.Context{}, err
 	}
-	clientCtx := f.clientCtx.WithClient(self).WithChainID(f.genesis.ChainID).WithHomeDir(f.comet.RootDir)
+	clientCtx := f.clientCtx.WithClient(servicesClient{self, f}).WithChainID(f.genesis.ChainID).WithHomeDir(f.comet.RootDir)
 	app.RegisterTxService(clientCtx)
 	app.RegisterTendermintService(clientCtx)
 	app.RegisterNodeService(clientCtx, f.sdk)
@@ -136,12 +136,7 @@ var sequenceMismatch = regexp.MustCompile(`(account sequence mismatch, expected 
 // counts on the broadcast's code 32, which a fast node never gives for it. In these it reads its sequence afresh.
 func urgeRefresh(err error) error {
 	failure := status.Convert(err)
-	match := sequenceMismatch.FindStringSubmatch(failure.Message())
-	if match == nil {
-		return err
-	}
-	expected, _ := strconv.ParseUint(match[2], 10, 64)
-	if got, _ := strconv.ParseUint(match[4], 10, 64); got < expected {
+	if !sequenceMismatch.MatchString(failure.Message()) || sequenceIsUsed(failure.Message()) {
 		return err
 	}
 	return status.Error(failure.Code(), sequenceMismatch.ReplaceAllString(failure.Message(), "$1 but $3"))

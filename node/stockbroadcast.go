@@ -1,6 +1,8 @@
 package node
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 
 	abci "github.com/cometbft/cometbft/abci/types"
@@ -21,11 +23,18 @@ func (m *stockMempool) CheckTx(tx cmttypes.Tx, callback func(*abci.ResponseCheck
 		return behind
 	}
 	verdict, err := m.judge(tx, info)
-	if err != nil {
+	switch {
+	case err == nil && verdict.IsOK():
+	case (err == nil || errors.As(err, new(mempool.ErrMempoolIsFull))) && m.holds(tx): // CometBFT's cache may forget it, and is asked only if there is room
+		return mempool.ErrTxInCache
+	case err != nil:
 		return err
-	}
-	if verdict.IsErr() && (m.behind() != nil || m.host.BlockIsOverdue()) {
+	case m.behind() != nil || m.host.BlockIsOverdue():
 		return fmt.Errorf("%w, or cut off, so this node has not kept the transaction: on its state, which may be old, %s", ErrCatchingUp, verdict.Log)
+	default:
+		if err := m.host.VetCode(tx, verdict); err != nil {
+			return err
+		}
 	}
 	if callback != nil {
 		callback(verdict)
@@ -45,4 +54,16 @@ func (m *stockMempool) judge(tx cmttypes.Tx, info mempool.TxInfo) (verdict *abci
 		return nil, errLeft
 	}
 	return verdict, err
+}
+
+func (m *stockMempool) holds(tx cmttypes.Tx) bool {
+	if m.admitted.validAt(tx.Key()) == 0 { // which spares most the search
+		return false
+	}
+	for held := range m.held {
+		if bytes.Equal(held, tx) {
+			return true
+		}
+	}
+	return false
 }

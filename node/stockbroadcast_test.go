@@ -46,6 +46,7 @@ func newCrowded(size int) *crowded {
 	admitted.open(func() seam.Block { return seam.Block{Height: 1} })
 	app := proxy.NewAppConnMempool(abcicli.NewLocalClient(nil, admitted), proxy.NopMetrics())
 	host := seam.Host{AdmitTx: func() error { return nil }, BlockIsOverdue: func() bool { return false }, LastBlock: admitted.lastBlock}
+	host.VetCode = func(cmttypes.Tx, *abci.ResponseCheckTx) error { return nil }
 	return &crowded{stockMempool: &stockMempool{Mempool: mempool.NewCListMempool(config, app, 0), host: host, admissionQueue: newAdmissionQueue(), admitted: admitted, carrier: carrier{unpacked: true}}}
 }
 
@@ -131,5 +132,17 @@ func TestJunkBehindSlowQueriesHoldsUpNoWallet(t *testing.T) {
 		c.clients.Wait()
 		require.NotEmpty(t, accepted)
 		require.Less(t, waited, 3*simulation)
+	})
+}
+
+// By gRPC and REST "full" is a code, and so final.
+func TestAFullMempoolSaysWhatItHoldsAlready(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCrowded(2)
+		c.request("first", "second")
+		require.ErrorIs(t, c.CheckTx([]byte("second"), nil, mempool.TxInfo{}), mempool.ErrTxInCache)
+		require.NoError(t, c.RemoveTxByKey(cmttypes.Tx("second").Key()))
+		c.request("third")
+		require.ErrorContains(t, c.CheckTx([]byte("second"), nil, mempool.TxInfo{}), "mempool is full")
 	})
 }

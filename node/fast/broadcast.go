@@ -59,6 +59,10 @@ func (m *fastMempool) broadcast(ctx context.Context, requests []request, beforeW
 		verdicts = append(verdicts, func() (*coretypes.ResultBroadcastTx, error) {
 			if err == nil && judged.IsOK() {
 				err = m.awaitBlock(ctx, r, asked)
+			} else if err == nil {
+				if err = m.VetCode(r.tx, judged); errors.Is(err, cmtmempool.ErrTxInCache) {
+					judged, err = &abci.ResponseCheckTx{}, nil
+				}
 			}
 			if err != nil {
 				return nil, err

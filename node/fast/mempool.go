@@ -145,6 +145,9 @@ func (m *fastMempool) CheckTx(tx cmttypes.Tx, callback func(*abci.ResponseCheckT
 	if err == nil && verdict.IsErr() && m.BlockIsOverdue() {
 		return errAdrift
 	}
+	if err == nil && verdict.IsErr() {
+		err = m.VetCode(tx, verdict)
+	}
 	if err == nil && callback != nil {
 		callback(verdict)
 	}

@@ -67,6 +67,9 @@ type Host struct {
 	AdmitTx func() error
 	// BlockIsOverdue reports whether the chain may have gone on without this node.
 	BlockIsOverdue func() bool
+	// VetCode comes before a client is given the application's refusal. It returns mempool.ErrTxInCache if a block
+	// has run those very bytes, and an error that begins with node.ErrCatchingUp if the index will soon know better.
+	VetCode func(cmttypes.Tx, *abci.ResponseCheckTx) error
 	// Waiters bounds the clients whose answers are held back.
 	Waiters *rpc.Waiters
 }

@@ -1,0 +1,73 @@
+package node_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/cometbft/cometbft/mempool"
+	cmttypes "github.com/cometbft/cometbft/types"
+	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
+	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
+	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/knownbug"
+	"example.org/changeover/internal/larkspur/larkspurtest"
+)
+
+// codeFor sends until the node gives a code, or says that it has the transaction, which counts as 0.
+func (p *process) codeFor(tx cmttypes.Tx) (code uint32) {
+	p.await("answer a broadcast", func() bool {
+		res, err := p.BroadcastTxSync(p.t.Context(), tx)
+		if err != nil {
+			return strings.Contains(err.Error(), mempool.ErrTxInCache.Error())
+		}
+		code = res.Code
+		return true
+	})
+	return code
+}
+
+func (p *process) codeByGRPC(tx cmttypes.Tx, mode txtypes.BroadcastMode) (code uint32) {
+	service := txService(p.t, p)
+	p.await("answer a broadcast by gRPC", func() bool {
+		res, err := service.BroadcastTx(p.t.Context(), &txtypes.BroadcastTxRequest{TxBytes: tx, Mode: mode})
+		if err == nil {
+			code = res.TxResponse.Code
+		}
+		return err == nil
+	})
+	return code
+}
+
+func TestBytesThatWereSavedGetNoCodeWhenTheyAreSentAgain(t *testing.T) {
+	onBothKinds(t, 1, 1, func(t *testing.T, nodes []*process) {
+		entry, saved, waiting := nodes[1], payment(t, 1), payment(t, 2)
+		start(nodes...)
+		entry.submit(saved)
+		entry.awaitSaved(saved)
+		entry.kill()
+		start(entry)
+		require.Zero(t, entry.codeFor(saved))
+		require.Zero(t, entry.codeByGRPC(saved, txtypes.BroadcastMode_BROADCAST_MODE_SYNC))
+		require.Equal(t, sdkerrors.ErrWrongSequence.ABCICode(), entry.codeFor(larkspurtest.Payment(t, people, 1, 7, 0)), "other bytes do")
+
+		entry.leave(waiting)
+		require.Zero(t, entry.codeByGRPC(waiting, txtypes.BroadcastMode_BROADCAST_MODE_ASYNC))
+	})
+}
+
+func TestANodeWithNoIndexGivesNoCodeToBytesThatWereSaved(t *testing.T) {
+	if knownbug.Open(t, "V25") {
+		return
+	}
+	validator, tx := newNetwork(t, 1, 0)[0], payment(t, 1)
+	validator.config.TxIndex.Indexer = "null"
+	start(validator)
+	validator.submit(tx) // which returns with the block
+	validator.stop()
+	start(validator)
+	validator.submit(payment(t, 2))
+	if res, err := validator.BroadcastTxSync(t.Context(), tx); err == nil {
+		require.Zero(t, res.Code, res.Log)
+	}
+}
