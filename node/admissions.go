@@ -65,11 +65,11 @@ func (a *admissions) noteFailures(height int64, txs [][]byte, results []*abci.Ex
 	}
 }
 
-// mayHaveFailed reports whether a block after some height has failed a transaction, for all that is known.
-func (a *admissions) mayHaveFailed(key cmttypes.TxKey, after int64) bool {
+// mayHaveFailed reports whether a block may have failed a transaction since a peer saw it wait.
+func (a *admissions) mayHaveFailed(key cmttypes.TxKey, seen failures.Sighting) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.failures.MayBeAfter(after, key)
+	return a.failures.MayBeAfter(seen, key)
 }
 
 // failedSinceAdmitted is false again once a client has brought the transaction back.

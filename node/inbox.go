@@ -80,15 +80,15 @@ func (r inboxReactor) Receive(e p2p.Envelope) {
 		r.Reactor.Receive(e) // which says what is amiss
 		return
 	}
-	from, waitedAt := e.Src.Get(senderKey).(sender), failures.HeightOf(e.Src)
+	from, seen := e.Src.Get(senderKey).(sender), failures.By(e.Src)
 	for _, tx := range message.Txs {
 		switch {
 		case types.IsHeartbeatTx(tx):
-			from.heartbeats.addIfRoom(heard{tx, failures.Unsaid})
+			from.heartbeats.addIfRoom(heard{tx: tx})
 		case r.open() && r.listed(e.Src.ID()):
-			from.others.add(heard{tx, waitedAt})
+			from.others.add(heard{tx, seen})
 		default:
-			from.others.addIfRoom(heard{tx, waitedAt})
+			from.others.addIfRoom(heard{tx, seen})
 		}
 	}
 }
@@ -111,7 +111,7 @@ func (r inboxReactor) check(connected context.Context, from p2p.Peer, h heard) {
 			}
 		}()
 		// If it still waits there once the peer has caught up, a standard node sends it again.
-		if r.IsRunning() && !r.admitted.mayHaveFailed(key, h.waitedAt) {
+		if r.IsRunning() && !r.admitted.mayHaveFailed(key, h.seen) {
 			r.Reactor.Receive(p2p.Envelope{ChannelID: mempool.MempoolChannel, Src: from, Message: &mempoolproto.Txs{Txs: [][]byte{h.tx}}})
 		}
 		return r.admitted.has(key)
@@ -129,8 +129,8 @@ func (r inboxReactor) check(connected context.Context, from p2p.Peer, h heard) {
 
 // heard is a peer's transaction, with the last block that the peer had when it came.
 type heard struct {
-	tx       []byte
-	waitedAt int64
+	tx   []byte
+	seen failures.Sighting
 }
 
 // An inbox has one peer's transactions checked in order, on a goroutine that lasts while any wait.

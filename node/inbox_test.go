@@ -23,6 +23,7 @@ import (
 
 	"example.org/changeover/node/internal/heartbeat"
 	"example.org/changeover/node/internal/seam"
+	"example.org/changeover/node/internal/statesync/swarm"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -149,6 +150,7 @@ type neighbour struct {
 	p2p.Peer
 	height atomic.Int64
 	got    chan string
+	stock  bool
 }
 
 func (b *besieged) meetAfter(block int64) *neighbour {
@@ -159,6 +161,13 @@ func (b *besieged) meetAfter(block int64) *neighbour {
 }
 
 func (n *neighbour) GetHeight() int64 { return n.height.Load() }
+
+func (n *neighbour) NodeInfo() p2p.NodeInfo {
+	if n.stock {
+		return p2p.DefaultNodeInfo{}
+	}
+	return p2p.DefaultNodeInfo{Channels: []byte{swarm.Channel}}
+}
 
 func (n *neighbour) Send(e p2p.Envelope) bool {
 	n.got <- string(e.Message.(*mempoolproto.Txs).Txs[0])
@@ -176,6 +185,19 @@ func TestAPeerThatMissedABlockCannotReviveWhatItFailed(t *testing.T) {
 		require.Equal(t, cmttypes.Txs{waiting}, b.ReapMaxTxs(-1))
 		b.hear(b.meetAfter(2), failed) // its wallet has sent it again
 		require.Equal(t, cmttypes.Txs{waiting, failed}, b.ReapMaxTxs(-1))
+	})
+}
+
+// It would never send it again.
+func TestAStockPeerIsRefusedOnlyWhatIsKnownToHaveFailed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, failed, waiting := newBesieged(t), []byte("failed"), []byte("waiting")
+		b.fail(t, 2, failed)
+		sentry := b.meetAfter(0)
+		sentry.stock = true
+		b.hear(sentry, failed)
+		b.hear(sentry, waiting)
+		require.Equal(t, cmttypes.Txs{waiting}, b.ReapMaxTxs(-1))
 	})
 }
 

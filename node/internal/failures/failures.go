@@ -8,20 +8,28 @@ import (
 	"github.com/cometbft/cometbft/mempool"
 	"github.com/cometbft/cometbft/p2p"
 	cmttypes "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/node/internal/statesync/swarm"
 )
 
 // kept bounds each of the two generations of a [Record].
 const kept = 50_000
 
-// Unsaid stands for the height of a peer that has named none.
-const Unsaid int64 = -1
+// A Sighting is a peer's word that a transaction still waited after some block.
+type Sighting struct {
+	Height int64 // 0 if the peer has named none
+	// Repeated is set if the peer will send it again when blocks pass it over. Only then can a mere doubt refuse it, and lose nothing.
+	Repeated bool
+}
 
-// HeightOf returns the last block that a peer has told consensus it has. CometBFT's mempool names none in its own messages.
-func HeightOf(peer p2p.Peer) int64 {
-	if state, ok := peer.Get(cmttypes.PeerStateKey).(mempool.PeerState); ok && state.GetHeight() > 0 {
-		return state.GetHeight() - 1
+// By goes by what a peer has told consensus, since CometBFT's mempool names no height in its own messages.
+func By(peer p2p.Peer) Sighting {
+	state, ok := peer.Get(cmttypes.PeerStateKey).(mempool.PeerState)
+	if !ok || state.GetHeight() == 0 {
+		return Sighting{}
 	}
-	return Unsaid
+	info, _ := peer.NodeInfo().(p2p.DefaultNodeInfo)
+	return Sighting{state.GetHeight() - 1, info.HasChannel(swarm.Channel)} // as every node of ours has, and no stock one
 }
 
 // Record has no lock.
@@ -51,11 +59,7 @@ func (r *Record) Add(key cmttypes.TxKey, height int64) { r.newer.at[key] = heigh
 // Last returns the last height at which a transaction is known to have failed, or 0.
 func (r *Record) Last(key cmttypes.TxKey) int64 { return max(r.older.at[key], r.newer.at[key]) }
 
-// MayBeAfter reports whether a block after some height has failed a transaction, for all that is known.
-// After [Unsaid] only a known failure counts, or nothing could be taken from such a peer.
-func (r *Record) MayBeAfter(height int64, key cmttypes.TxKey) bool {
-	if height == Unsaid {
-		return r.Last(key) > 0
-	}
-	return height < r.older.since || r.Last(key) > height
+// MayBeAfter reports whether a later block has failed a transaction, or may have, if it will be sent again.
+func (r *Record) MayBeAfter(seen Sighting, key cmttypes.TxKey) bool {
+	return r.Last(key) > seen.Height || seen.Repeated && seen.Height < r.older.since
 }

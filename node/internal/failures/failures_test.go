@@ -14,18 +14,18 @@ func TestBlocksWhoseFailuresAreUnknownOrForgottenMayHaveFailedAnything(t *testin
 	var r Record
 	var other cmttypes.TxKey
 	r.Begin(10)
-	require.True(t, r.MayBeAfter(9, other))
-	require.False(t, r.MayBeAfter(10, other))
+	require.True(t, r.MayBeAfter(Sighting{9, true}, other))
+	require.False(t, r.MayBeAfter(Sighting{10, true}, other))
 	for height := int64(11); height <= 13; height++ {
 		r.Begin(height)
 		for i := range kept {
 			r.Add(numbered(int(height)*kept+i), height)
 		}
 	}
-	require.True(t, r.MayBeAfter(10, other))
-	require.False(t, r.MayBeAfter(11, other))
-	require.True(t, r.MayBeAfter(11, numbered(12*kept)))
-	require.False(t, r.MayBeAfter(12, numbered(12*kept)))
-	require.False(t, r.MayBeAfter(Unsaid, other))
-	require.True(t, r.MayBeAfter(Unsaid, numbered(12*kept)))
+	require.True(t, r.MayBeAfter(Sighting{10, true}, other))
+	require.False(t, r.MayBeAfter(Sighting{11, true}, other))
+	require.True(t, r.MayBeAfter(Sighting{11, true}, numbered(12*kept)))
+	require.False(t, r.MayBeAfter(Sighting{12, true}, numbered(12*kept)))
+	require.False(t, r.MayBeAfter(Sighting{10, false}, other))
+	require.True(t, r.MayBeAfter(Sighting{10, false}, numbered(12*kept)))
 }

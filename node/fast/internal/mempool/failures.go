@@ -7,20 +7,20 @@ import (
 	"example.org/changeover/node/internal/failures"
 )
 
-// waitedAt returns the last block that the sender of a transaction had, which a stock mempool does not say.
-func (p *Pool) waitedAt(from p2p.Peer, message *Message, isHeartbeat bool) int64 {
+// sighting says after which block a transaction still waited at its sender.
+func (p *Pool) sighting(from p2p.Peer, message *Message, isHeartbeat bool) failures.Sighting {
 	switch {
 	case message.Height != 0:
-		return message.Height
+		return failures.Sighting{Height: message.Height, Repeated: true}
 	case isHeartbeat: // it has no wallet to mislead
-		return p.Height()
+		return failures.Sighting{Height: p.Height()}
 	}
-	return failures.HeightOf(from)
+	return failures.By(from)
 }
 
 // mayHaveFailed reports whether a block may have failed a transaction since a peer last knew that it waited.
 func (p *Pool) mayHaveFailed(l inboxTx) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.failures.MayBeAfter(l.waitedAt, cmttypes.TxKey(l.id))
+	return p.failures.MayBeAfter(l.seen, cmttypes.TxKey(l.id))
 }

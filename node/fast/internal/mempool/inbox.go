@@ -1,6 +1,10 @@
 package mempool
 
-import "time"
+import (
+	"time"
+
+	"example.org/changeover/node/internal/failures"
+)
 
 const (
 	// These bound what one peer has sent that is not yet checked. As much again may be set aside.
@@ -31,7 +35,7 @@ type inbox struct {
 type inboxTx struct {
 	id          ID
 	tx          []byte
-	waitedAt    int64     // the last block that its sender is known to have had
+	seen        failures.Sighting
 	setAside    time.Time // for the first time
 	hasFailed   bool
 	isHeartbeat bool

@@ -174,7 +174,7 @@ func (r *Reactor) Receive(e p2p.Envelope) {
 	inboxTxs := make([]inboxTx, len(message.Txs))
 	for i, tx := range message.Txs {
 		isHeartbeat := types.IsHeartbeatTx(tx)
-		inboxTxs[i] = inboxTx{id: IDOf(tx), tx: tx, waitedAt: r.pool.waitedAt(e.Src, message, isHeartbeat), isHeartbeat: isHeartbeat}
+		inboxTxs[i] = inboxTx{id: IDOf(tx), tx: tx, seen: r.pool.sighting(e.Src, message, isHeartbeat), isHeartbeat: isHeartbeat}
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
