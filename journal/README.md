@@ -321,6 +321,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [J23. Behind stock peers, an RPC server that was down kept a node from being ready](bug-J23-a-server-that-never-denies.md)
 - [J24. A peer could show a true send in a transaction that no block has](bug-J24-a-made-up-transaction.md)
 - [J25. A node that took a snapshot could lose a store's index, and execute blocks wrongly](bug-J25-a-snapshot-without-its-index.md)
+- [J27. A node that had executed a block wrongly went on answering from it](bug-J27-a-refuted-node.md)
 - [V1. A backlog larger than a block stopped a courier for good](bug-V1-backlog-larger-than-a-block.md)
 - [V2. A courier's own gas estimate made it shun an innocent sender](bug-V2-own-gas-estimate.md)
 - [V3. Nodes that were cut off together served an old state as the latest](bug-V3-cut-off-together.md)

@@ -132,6 +132,7 @@ func (n *node) fetchState(ctx context.Context, trust light.TrustOptions, extensi
 	config.Extensions, config.Holds = extensions, n.data.GivenUpAt
 	switch {
 	case n.comet.StateSync.Enable, n.genesisLacksState(), n.fetchedGenesis != nil:
+	case n.data.Has(refutedFile): // The same blocks would most likely come to the same again.
 	case n.data.Has(disk.Chunked):
 		config.Patience, config.WaitsAlone = storePatience, true
 	default:

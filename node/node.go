@@ -77,11 +77,17 @@ func (n *node) run(ctx context.Context) error {
 	if err := n.serveSwarm(ctx); err != nil {
 		return err
 	}
+	if err := n.giveUpIfRefuted(ctx); err != nil {
+		return err
+	}
 	if err := n.skipIfFarBehind(ctx); err != nil {
 		return fmt.Errorf("catch up: %w", err)
 	}
 	if err := n.joinIfEmpty(ctx); err != nil {
 		return fmt.Errorf("fetch the state: %w", err)
+	}
+	if err := n.dropRefutation(); err != nil {
+		return err
 	}
 	return n.follow(ctx)
 }

@@ -136,11 +136,7 @@ func TestAMendedNodeDoesNotServeTheResultsThatItGotWrong(t *testing.T) {
 
 	require.NoError(t, os.Remove(victim.contractFile(2)))
 	savedAt := validator.upload(3) // with code 0
-	victim.await("execute that block", func() bool { return victim.status().Height >= savedAt })
-	validator.awaitReady(savedAt + 2*snapshotEvery)
-	victim.kill()
-	start(victim)
-	victim.awaitLog("fetching it again")
+	victim.awaitLog("it will fetch another")
 	victim.awaitReady(validator.upload(4) + 2)
 
 	if results, err := victim.BlockResults(t.Context(), &savedAt); err == nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	dbm "github.com/cometbft/cometbft-db"
 	abci "github.com/cometbft/cometbft/abci/types"
 )
 
@@ -58,5 +59,25 @@ func (a *Archive) record(block *abci.RequestFinalizeBlock, results *abci.Respons
 			c.extent = Extent{Lowest: block.Height, BlocksComplete: first, PacketsComplete: first}
 		}
 		c.extent.Executed = block.Height
+	})
+}
+
+// Retract takes out of an archive that is not open the packet events of a block that the node executed wrongly. It will ask for the true ones.
+func Retract(db dbm.DB, height int64) error {
+	s, err := openStore(db)
+	if err != nil {
+		return err
+	}
+	doomed := map[place][]PacketID{}
+	err = s.scanPlaces(encodeHeight(height), func(packet Packet, at place) error {
+		doomed[at] = append(doomed[at], packet.ID)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return s.apply(func(c *change) {
+		c.dropPackets(doomed)
+		c.durable, c.extent.PacketsComplete = true, false
 	})
 }

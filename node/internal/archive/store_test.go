@@ -25,3 +25,17 @@ func TestTheArchiveCanBeWrittenDuringAScan(t *testing.T) {
 	}))
 	require.EqualValues(t, packets, visited)
 }
+
+func TestARetractedBlocksEventsAreAskedForAgain(t *testing.T) {
+	db, kept, wrong := dbm.NewMemDB(), testPacket(false, 1), testPacket(false, 2)
+	require.NoError(t, must(openStore(db)).apply(func(c *change) {
+		c.putEmission(Emission{Height: 4, Packets: []Packet{kept}})
+		c.putEmission(Emission{Height: 5, Packets: []Packet{wrong}})
+		c.extent.PacketsComplete = true
+	}))
+	require.NoError(t, Retract(db, 5))
+	s := must(openStore(db))
+	require.True(t, must(s.holdsPacket(kept.ID)))
+	require.False(t, must(s.holdsPacket(wrong.ID)))
+	require.False(t, s.currentExtent().PacketsComplete)
+}

@@ -36,7 +36,7 @@ func syncFromForger(t *testing.T, set, next testSet) (*Reactor, *store.BlockStor
 	executor := sm.NewBlockExecutor(states, log.NewNopLogger(), app.Consensus(), &mempool.NopMempool{}, sm.EmptyEvidencePool{}, blocks)
 	stock := blocksync.NewReactor(state, executor, blocks, true, blocksync.NopMetrics(), 0)
 	stock.SetSwitch(p2p.NewSwitch(config.TestP2PConfig(), nil))
-	r := NewReactor(stock, blocks.Height, states, nil)
+	r := NewReactor(stock, blocks.Height, states, func(p2p.ID) bool { return false })
 
 	signed, err := state.MakeBlock(1, nil, &cmttypes.Commit{}, nil, set.Proposer.Address)
 	require.NoError(t, err)

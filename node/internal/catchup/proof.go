@@ -208,7 +208,10 @@ func (p *peerState) rank() int {
 }
 
 func (p *peerState) send(v View, peer p2p.Peer) {
-	height := max(p.report.Base, min(p.report.Height, v.Height+p.reach))
+	p.ask(v, peer, max(p.report.Base, min(p.report.Height, v.Height+p.reach)))
+}
+
+func (p *peerState) ask(v View, peer p2p.Peer, height int64) {
 	if p.sent, p.tried = v.Now, true; peer.TrySend(p2p.Envelope{ChannelID: blocksync.BlocksyncChannel, Message: &blocksyncproto.BlockRequest{Height: height}}) {
 		p.open = height
 	}

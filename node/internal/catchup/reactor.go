@@ -34,6 +34,8 @@ type Reactor struct {
 	cameEarly chan struct{}
 	feeder    feeder
 
+	fromListed, fromStrangers overheard
+
 	mu          sync.Mutex
 	peers       map[p2p.Peer]*peerState
 	lastReport  time.Time
@@ -45,6 +47,7 @@ type Reactor struct {
 	sync        syncState
 	answers     answers
 	outlook     outlook
+	rejected    rejection
 	// These are of peers that had delivered before. Anyone can deliver once, so strangers take their turns apart.
 	lastListedProbe, lastStrangerProbe time.Time
 	lastSpotCheck                      time.Time
@@ -90,6 +93,7 @@ func (r *Reactor) Run(ctx context.Context, view func() View) {
 		if v.behind() {
 			r.askingSince = v.Now
 		}
+		r.askForRejected(v)
 		r.askForProof(v)
 		r.measure(v)
 		r.askForEchoes(v)
@@ -113,9 +117,12 @@ func (r *Reactor) InitPeer(peer p2p.Peer) p2p.Peer {
 }
 
 // RemovePeer forgets the peer's report.
-func (r *Reactor) RemovePeer(peer p2p.Peer, _ any) {
+func (r *Reactor) RemovePeer(peer p2p.Peer, reason any) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if _, invalid := reason.(blocksync.ErrReactorValidation); invalid {
+		r.rejected.after = r.height()
+	}
 	if state := r.peers[peer]; state != nil {
 		r.dismiss(peer, state)
 	}
@@ -136,6 +143,7 @@ func (r *Reactor) Receive(e p2p.Envelope) {
 			return
 		}
 	case *blocksyncproto.BlockResponse:
+		r.overhear(r.isListed(e.Src), message.Block)
 		switch height := message.GetBlock().GetHeader().Height; {
 		case height >= echoBase:
 			r.noteEcho(e.Src, height, message.Block)

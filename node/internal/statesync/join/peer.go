@@ -14,18 +14,26 @@ import (
 
 // AwaitFollower returns once the node has a peer that follows the chain, and is not itself looking for a state. It calls complain meanwhile.
 func AwaitFollower(ctx context.Context, config Config, complain func()) error {
-	snapshots := newReactor(config)
-	disconnect, err := connect(ctx, config, snapshots, swarm.NewAnnouncer(0))
+	return await(ctx, config, complain, func(snapshots *reactor, _ *swarm.Announcer) bool { return snapshots.hasFollower() })
+}
+
+// AwaitOffer returns once a peer says that it has a state to give. It calls complain meanwhile.
+func AwaitOffer(ctx context.Context, config Config, complain func()) error {
+	return await(ctx, config, complain, func(snapshots *reactor, announcer *swarm.Announcer) bool {
+		_, offered := snapshots.offers.best(time.Now())
+		return offered || config.Swarm != nil && snapshots.hasFollower() && len(config.Swarm.Peers)+len(announcer.Addresses()) > 0
+	})
+}
+
+func await(ctx context.Context, config Config, complain func(), done func(*reactor, *swarm.Announcer) bool) error {
+	snapshots, announcer := newReactor(config), swarm.NewAnnouncer(0)
+	disconnect, err := connect(ctx, config, snapshots, announcer)
 	if err != nil {
 		return err
 	}
 	defer disconnect()
-	follows := func(peer p2p.Peer) bool {
-		info, ok := peer.NodeInfo().(p2p.DefaultNodeInfo)
-		return ok && info.HasChannel(consensus.DataChannel)
-	}
 	for due := time.Now().Add(time.Second); wait.Sleep(ctx, retryInterval); {
-		if slices.ContainsFunc(snapshots.Switch.Peers().List(), follows) {
+		if done(snapshots, announcer) {
 			return nil
 		}
 		if time.Now().After(due) {
@@ -34,4 +42,11 @@ func AwaitFollower(ctx context.Context, config Config, complain func()) error {
 		}
 	}
 	return ctx.Err()
+}
+
+func (r *reactor) hasFollower() bool {
+	return slices.ContainsFunc(r.Switch.Peers().List(), func(peer p2p.Peer) bool {
+		info, ok := peer.NodeInfo().(p2p.DefaultNodeInfo)
+		return ok && info.HasChannel(consensus.DataChannel)
+	})
 }

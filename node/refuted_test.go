@@ -1,0 +1,103 @@
+package node_test
+
+import (
+	"context"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/nodehooks"
+	"example.org/changeover/node"
+	"example.org/changeover/node/internal/disk"
+)
+
+// bungler fails the first transaction of every block.
+type bungler struct{ abci.Application }
+
+func (b bungler) FinalizeBlock(ctx context.Context, req *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
+	block := *req
+	if len(block.Txs) > 0 {
+		block.Hash, block.Txs = slices.Repeat([]byte{1}, 32), append([][]byte{{0}}, block.Txs[1:]...)
+	}
+	return b.Application.FinalizeBlock(ctx, &block)
+}
+
+func init() {
+	daemons["bungler"] = nodehooks.Hooks{WrapApp: func(app abci.Application) abci.Application { return bungler{app} }}
+}
+
+// Its peer has no snapshot at first, so it can be seen waiting. A wrong binary is mended only once.
+func TestARefutedNodeAnswersNothingAndFetchesAStateOnce(t *testing.T) {
+	nodes := newNetwork(t, 1, 1)
+	validator, victim := nodes[0], nodes[1]
+	validator.kind, victim.kind = "no-snapshots", "bungler"
+	validator.useStore(node.StockStore)
+	standard(victim)
+	start(nodes...)
+	victim.awaitReady(3)
+	victim.awaitAnchor()
+	validator.submit(payment(t, 1))
+	savedAt := validator.awaitSaved(payment(t, 1))
+
+	for range 2 {
+		victim.awaitLog("no peer offers another yet")
+		_, err := victim.Tx(t.Context(), payment(t, 1).Hash(), false)
+		require.ErrorContains(t, err, node.ErrCatchingUp.Error())
+		require.NoDirExists(t, victim.path("data", "set-aside"))
+		victim.kill()
+		require.NoError(t, os.Remove(victim.path("log")))
+		start(victim)
+	}
+
+	validator.awaitReady(savedAt + 2*snapshotEvery)
+	validator.stop()
+	validator.kind = "honest"
+	start(validator)
+	victim.awaitReady(savedAt + 2*snapshotEvery)
+	_, err := victim.BlockResults(t.Context(), &savedAt)
+	require.Error(t, err)
+
+	validator.submit(payment(t, 2))
+	victim.requireStopsAsWrong("to no avail")
+}
+
+func (p *process) requireStopsAsWrong(why string) {
+	p.t.Helper()
+	require.Eventually(p.t, func() bool { return len(p.exited) > 0 }, patience, patience/1000)
+	require.Contains(p.t, p.logLines("the node's state is wrong"), why)
+	require.DirExists(p.t, p.path("data", disk.Blocks))
+	require.NoFileExists(p.t, p.path("data", "condemned"))
+}
+
+func TestANodeThatIsRefutedInBlockSyncStopsIfItCannotFetchAState(t *testing.T) {
+	nodes := newNetwork(t, 1, 1)
+	validator, victim := nodes[0], nodes[1]
+	victim.kind, victim.config.StateSync.RPCServers = "bungler", nil
+	start(validator)
+	validator.submit(payment(t, 1))
+	validator.awaitReady(validator.awaitSaved(payment(t, 1)) + 2*snapshotEvery)
+	start(victim)
+	victim.requireStopsAsWrong("two rpc_servers are needed")
+}
+
+func TestARefutedValidatorMendsItsChunkedStoreAndVotesAgain(t *testing.T) {
+	nodes := newNetwork(t, 4, 0)
+	witness, victim := nodes[0], nodes[3]
+	victim.kind = "bungler"
+	start(nodes...)
+	victim.awaitReady(snapshotEvery)
+	victim.awaitAnchor()
+	witness.submit(payment(t, 1))
+	savedAt := witness.awaitSaved(payment(t, 1))
+	victim.awaitLog("it will fetch another")
+	victim.kill()
+	victim.kind = "honest"
+	start(victim)
+	victim.awaitReady(savedAt + 2)
+	victim.awaitSignature(witness)
+	require.Equal(t, 1, strings.Count(victim.logLines("Restarting"), "the validators have signed"))
+}
