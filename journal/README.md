@@ -397,6 +397,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [A10. `--state` copied a remote signer's key](bug-A10-signers-key-copied.md)
 - [A11. Couriers served a dead client that bore the provider's name](bug-A11-a-dead-client-of-the-provider.md)
 - [A12. `start --check` passed addresses that a start refuses](bug-A12-check-passed-bad-addresses.md)
+- [A13. `propose check --list` passed a proposal whose other messages could replace the plan](bug-A13-a-roster-and-other-messages.md)
 - [C1. One answer from an endpoint crashed the courier](bug-C1-panics-from-an-endpoint.md)
 - [C2. A stranger's client whose trust level overflows emptied the account](bug-C2-overflowing-trust-level.md)
 - [C3. A lying endpoint emptied the account in seconds](bug-C3-a-liar-empties-the-account.md)

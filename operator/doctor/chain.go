@@ -97,7 +97,8 @@ func proposal(f *Facts, found *findings) {
 		}
 	}
 	if others := f.Draft.Others; len(others) > 0 {
-		found.add(Warning, "It has other messages, which were not checked and could even replace the plan: %s.", overview.Some(others, listed)).
+		// Whoever names a roster is told that a pass means those validators and no others.
+		found.add(problemIf(f.Published != nil), "It has other messages, which were not checked and could even replace the plan: %s.", overview.Some(others, listed)).
 			mend("Read them, or put them in a proposal of their own.")
 	}
 	switch {

@@ -104,4 +104,5 @@ var ownCases = []ruleCase{
 	{"anchor", Warning, "unbonds in 3d", toStaking(func(f *Facts) { f.Unbonding, f.Links = 3*day, nil })},
 	{"funds", Warning, "No courier is known", toStaking(func(f *Facts) { f.Couriers = nil })},
 	{"proposal", Warning, "MsgExec", func(f *Facts) { drafted(f); f.Draft.Others = []string{"MsgExec"} }},
+	{"proposal", Problem, "MsgExec", toList(func(f *Facts, _ list) { f.Draft.Others = []string{"MsgExec"} })},
 }
