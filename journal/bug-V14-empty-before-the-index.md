@@ -7,6 +7,6 @@ A wallet that polls again finds its payment.
 
 **Cause,** by reading. The commit makes `lookUpSurely` sure, while the index is still a block behind. `lookUp` noted that only on a node that cannot speak for earlier blocks.
 
-**Fix.** It notes it on any, so the search is held until the index has the block. That costs a poll the time of indexing one block. A search that cannot be held, as in a crowd, is answered as before.
+**Fix.** It notes it on any, so the search is held until the index has the block. That costs a poll the time of indexing one block. [V21](bug-V21-the-last-block.md) does the same for REST, and in a crowd.
 
 **Test.** `TestASearchIsNotEmptyOnceTheNodeHasCommittedThePayment` failed before, and passes.

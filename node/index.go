@@ -115,9 +115,12 @@ func (f *follower) blockIsOverdue() bool { return f.sinceBlockWasDue() > overdue
 // lookUpSurely is for wallets, which take an error for the payment's failure, and an empty search for its not being
 // committed yet. A node that is behind, or whose next block is late, can give neither answer. So it waits until it can.
 func (f *follower) lookUpSurely(ctx context.Context, hash []byte) lookup {
-	if f.waiters.Crowded(ctx) || rpc.InProcess(ctx) {
+	if rpc.InProcess(ctx) { // it has waited in admitSDKSearch
 		return f.lookUp(ctx, hash)
+	} else if f.waiters.Crowded(ctx) {
+		return f.lookUpSoon(ctx, hash)
 	}
+	shown := f.env.BlockStore.Height()
 	defer f.waiters.Enter(ctx)()
 	rpc.EndTurn(ctx)
 	var result lookup
@@ -125,6 +128,7 @@ func (f *follower) lookUpSurely(ctx context.Context, hash []byte) lookup {
 		// A crowd may be waiting, so each does next to nothing until there is news.
 		// A block that has only just come may be an old one, from a neighbour that is cut off too.
 		sure := f.sinceBlockWasDue() < lateAfter && !f.view().Slow() && f.caughtUp() && (f.custodian == nil || f.custodian.Restored())
+		sure = sure && f.index.Last() >= shown
 		if height := f.app.progress().Height; sure || height != searchedAt {
 			result, searchedAt = f.lookUp(ctx, hash), height
 		}
@@ -135,6 +139,17 @@ func (f *follower) lookUpSurely(ctx context.Context, hash []byte) lookup {
 			return f.lookUp(ctx, hash)
 		}
 	}
+}
+
+// lookUpSoon is for a call that cannot be held until another block comes. It waits only for the index to have those that are committed.
+func (f *follower) lookUpSoon(ctx context.Context, hash []byte) lookup {
+	if result := f.lookUp(ctx, hash); !result.unindexed {
+		return result
+	}
+	if err := f.awaitIndex(ctx, f.app.progress().Height); err != nil {
+		return lookup{missing: fmt.Errorf("tx (%X) is unknown here: %w", hash, err)}
+	}
+	return f.lookUp(ctx, hash)
 }
 
 // txIndex is the index as CometBFT's RPC uses it.

@@ -40,28 +40,30 @@ func TestASearchCoversTheLastBlockThatTheNodeHasShown(t *testing.T) {
 		validator.kind = "slow payments"
 		start(validator)
 		validator.awaitReady(3)
-		for account, search := range []func(query string) (found int, _ error){
-			func(query string) (int, error) {
-				res, err := validator.TxSearch(t.Context(), query, false, nil, nil, "")
-				if err != nil {
-					return 0, err
-				}
-				return res.TotalCount, nil
-			},
-			func(query string) (int, error) {
-				request, err := (&txtypes.GetTxsEventRequest{Query: query}).Marshal()
-				require.NoError(t, err)
-				res, err := validator.ABCIQuery(t.Context(), "/cosmos.tx.v1beta1.Service/GetTxsEvent", request)
-				if err != nil {
-					return 0, err
-				} else if res.Response.IsErr() {
-					return 0, errors.New(res.Response.Log)
-				}
-				var answer txtypes.GetTxsEventResponse
-				err = answer.Unmarshal(res.Response.Value)
-				return int(answer.Total), err
-			},
-		} {
+		byRPC := func(query string) (int, error) {
+			res, err := validator.TxSearch(t.Context(), query, false, nil, nil, "")
+			if err != nil {
+				return 0, err
+			}
+			return res.TotalCount, nil
+		}
+		bySDK := func(query string) (int, error) {
+			request, err := (&txtypes.GetTxsEventRequest{Query: query}).Marshal()
+			require.NoError(t, err)
+			res, err := validator.ABCIQuery(t.Context(), "/cosmos.tx.v1beta1.Service/GetTxsEvent", request)
+			if err != nil {
+				return 0, err
+			} else if res.Response.IsErr() {
+				return 0, errors.New(res.Response.Log)
+			}
+			var answer txtypes.GetTxsEventResponse
+			err = answer.Unmarshal(res.Response.Value)
+			return int(answer.Total), err
+		}
+		for account, way := range []struct {
+			search func(query string) (found int, _ error)
+			byHash bool
+		}{{byRPC, false}, {bySDK, false}, {byRPC, true}, {bySDK, true}} {
 			tx, height := payment(t, uint64(account+1)), validator.status().Height
 			validator.leave(tx)
 			validator.await("show the block", func() bool {
@@ -71,13 +73,17 @@ func TestASearchCoversTheLastBlockThatTheNodeHasShown(t *testing.T) {
 					}
 				}
 			})
+			query := fmt.Sprint("tx.height=", height)
+			if way.byHash {
+				query = fmt.Sprintf("tx.hash='%X'", tx.Hash())
+			}
 			validator.await("answer", func() bool {
-				found, err := search(fmt.Sprint("tx.height=", height))
+				found, err := way.search(query)
 				if err != nil {
 					require.ErrorContains(t, err, "catching up") // on a busy machine
 					return false
 				}
-				require.Equal(t, 1, found)
+				require.Equal(t, 1, found, query)
 				return true
 			})
 		}

@@ -283,6 +283,16 @@ func (x *slowIndex) Tx(ctx context.Context, hash []byte) (*abci.TxResult, txsear
 	return found, searched, err
 }
 
+func (x *slowIndex) Last() int64 {
+	last := x.Index.Last()
+	for height, at := range x.firstFound.Range {
+		if time.Since(at.(time.Time)) < time.Second {
+			last = min(last, height.(int64)-1)
+		}
+	}
+	return last
+}
+
 func init() {
 	options["slow index"], options["slow whole index"] = withSlowIndex(2), withSlowIndex(1)
 }
@@ -322,4 +332,21 @@ func TestASearchIsNotEmptyOnceTheNodeHasCommittedThePayment(t *testing.T) {
 	result, err := validator.search(t.Context(), tx)
 	require.NoError(t, err)
 	require.Len(t, result.Txs, 1)
+}
+
+// With room for one connection, every search is in a crowd.
+func TestASearchInACrowdIsNotEmptyOnceTheNodeHasCommittedThePayment(t *testing.T) {
+	nodes, tx := newNetwork(t, 1, 1), payment(t, 1)
+	validator, entry := nodes[0], nodes[1]
+	entry.kind, entry.config.RPC.MaxOpenConnections = "slow whole index", 1
+	start(nodes...)
+	validator.submit(tx)
+	entry.awaitReady(validator.awaitSaved(tx))
+	entry.await("answer", func() bool {
+		result, err := entry.search(t.Context(), tx)
+		if err == nil {
+			require.Len(t, result.Txs, 1)
+		}
+		return err == nil
+	})
 }
