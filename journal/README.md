@@ -296,6 +296,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [T28. A node on stock IAVL could panic if it was stopped during a snapshot](bug-T28-stopped-during-a-snapshot.md)
 - [T29. A websocket call for a bad block made a lone node give up its data](bug-T29-a-bad-block-by-websocket.md)
 - [T30. A disk that was full for a moment stopped the index for good](bug-T30-an-index-that-stops.md)
+- [T31. On the chunked store, a query at a past height saw the latest time (open in part)](bug-T31-the-time-of-a-past-query.md)
 - [J1. RPC servers could put a joining node on a false chain](bug-J1-a-false-chain.md)
 - [J2. One answer from an RPC server ended a running validator](bug-J2-an-answer-that-panics.md)
 - [J3. One RPC server that was down kept a node from joining or mending](bug-J3-a-server-that-is-down.md)
@@ -322,6 +323,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [J24. A peer could show a true send in a transaction that no block has](bug-J24-a-made-up-transaction.md)
 - [J25. A node that took a snapshot could lose a store's index, and execute blocks wrongly](bug-J25-a-snapshot-without-its-index.md)
 - [J27. A node that had executed a block wrongly went on answering from it](bug-J27-a-refuted-node.md)
+- [J26. A restart from an export lost the handoff header](bug-J26-the-header-and-the-export.md)
 - [V1. A backlog larger than a block stopped a courier for good](bug-V1-backlog-larger-than-a-block.md)
 - [V2. A courier's own gas estimate made it shun an innocent sender](bug-V2-own-gas-estimate.md)
 - [V3. Nodes that were cut off together served an old state as the latest](bug-V3-cut-off-together.md)

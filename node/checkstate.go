@@ -1,12 +1,15 @@
 package node
 
 import (
+	"time"
+
 	"cosmossdk.io/core/header"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cosmos/cosmos-sdk/baseapp"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 
 	"example.org/changeover/node/internal/checkstate"
+	"example.org/changeover/node/internal/querytime"
 )
 
 // dateCheckState tells the application the height and time of its last block. From a start until its next commit
@@ -26,4 +29,21 @@ func (f *follower) dateCheckState(app servertypes.Application) error {
 		WithBlockHeader(cmtproto.Header{ChainID: last.ChainID, Height: last.LastBlockHeight, Time: last.LastBlockTime}).
 		WithHeaderInfo(header.Info{ChainID: last.ChainID, Height: last.LastBlockHeight, Time: last.LastBlockTime}))
 	return nil
+}
+
+// datePastQueries does for the chunked store what BaseApp does for the SDK's, as far as the node has the headers.
+func (f *follower) datePastQueries(app servertypes.Application) error {
+	built, ok := app.(interface{ GetBaseApp() *baseapp.BaseApp })
+	if !ok || f.app.chunked == nil {
+		return nil
+	}
+	return querytime.Install(built.GetBaseApp().GRPCQueryRouter(), func(height int64) (then time.Time) {
+		if last := f.app.progress(); height == last.Height { // as most are, which need not read the disk
+			return last.Time
+		}
+		if header := f.header(height); header != nil {
+			then = header.Time
+		}
+		return then
+	})
 }

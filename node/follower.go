@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -95,6 +96,9 @@ func (f *follower) run(ctx context.Context, app servertypes.Application, started
 	// The SDK's services are queries too, so they must exist before the node makes or lets in any.
 	clientCtx, err := f.registerServices(app)
 	if err != nil {
+		return err
+	}
+	if err := f.datePastQueries(app); err != nil {
 		return err
 	}
 	if err := f.cmt.Start(); err != nil {
@@ -261,6 +265,7 @@ func (f *follower) openArchive() (*archive.Archive, error) {
 	}
 	config := archive.Config{Since: f.config.ArchiveSince, Patience: f.config.ArchivePatience, BlockResults: f.shelf.BlockResults, Admit: f.admitSearch, Listed: f.listed}
 	config.Servers, config.Restart = f.comet.StateSync.RPCServers, f.recovery.Restart
+	config.HandoffCopies = filepath.Join(f.comet.RootDir, cmtconfig.DefaultConfigDir, "handoffs")
 	opened, err := archive.Open(db, archive.QueriedState(query), config, f.cometLog.With("module", "archive"))
 	if err != nil {
 		return nil, err

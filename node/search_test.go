@@ -1,11 +1,13 @@
 package node_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -169,4 +171,31 @@ func (p *process) getTx(tx cmttypes.Tx) abci.ResponseQuery {
 	res, err := p.ABCIQuery(p.t.Context(), "/cosmos.tx.v1beta1.Service/GetTx", request)
 	require.NoError(p.t, err)
 	return res.Response
+}
+
+// A light client that has yet to cross the handoff needs that header.
+func TestTheHandoffHeaderOutlivesARestartFromAnExport(t *testing.T) {
+	nodes := newNetwork(t, 1, 1)
+	old, successor := nodes[0], nodes[1]
+	standard(nodes...)
+	planHandoff(t, nodes, old, successor, func(*cmttypes.ConsensusParams) {})
+	start(nodes...)
+	old.await("be told that it may leave", func() bool { return old.status().MayLeave })
+	last := successor.status().Height
+	for ; ; last-- {
+		block, err := successor.Header(t.Context(), &last)
+		require.NoError(t, err)
+		if !bytes.Equal(block.Header.ValidatorsHash, block.Header.NextValidatorsHash) {
+			break
+		}
+	}
+	successor.await("copy the header", func() bool {
+		copies, _ := filepath.Glob(successor.path("config", "handoffs", "*.bin"))
+		return len(copies) == 1
+	})
+	restartFromExport(successor, old)
+	successor.await("serve the header", func() bool {
+		_, err := successor.Commit(t.Context(), &last)
+		return err == nil
+	})
 }

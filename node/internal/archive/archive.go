@@ -28,6 +28,8 @@ type Config struct {
 	// BlockResults is asked for a block's whole results, before the archive offers its packet events alone.
 	// The default is CometBFT's route.
 	BlockResults func(env *rpccore.Environment, height *int64) (*coretypes.ResultBlockResults, error)
+	// HandoffCopies is a folder that outlasts the node's data, for a copy of each handoff header. Without one, none is made.
+	HandoffCopies string
 	// Servers are the node's RPC servers, which are asked for what its peers do not give.
 	Servers []string
 	// Listed reports whether the operator has named a peer. Any other, unless it is persistent, is a stranger.
@@ -49,6 +51,7 @@ type Archive struct {
 	reactor *reactor
 
 	lackedHistory atomic.Bool
+	setChanged    atomic.Int64 // the last block recorded that names another set than its own, as a handoff block does
 }
 
 // Open opens the archive that db holds. The caller closes db, once the node has stopped.

@@ -24,6 +24,7 @@ type filler struct {
 	helpful      atomic.Pointer[peer] // the last that had any of the packets asked for
 	aloneSince   time.Time
 	tidied       time.Time
+	handoffsKept int64     // the height at which they last were, for a change of set
 	lackingSince time.Time // when peers began to answer with none of the packets still missing
 
 	began, peersHelped time.Time // the latter with blocks
@@ -67,15 +68,18 @@ func (k *filler) step(ctx context.Context) (advanced bool, err error) {
 		return false, err
 	}
 	// Read after the state, the extent is behind it only if the node has jumped.
-	switch extent := k.Extent(); {
+	switch extent, changed := k.Extent(), k.setChanged.Load(); {
 	case state.LastBlockHeight == 0 || state.LastBlockHeight < extent.Executed-1:
 		return false, nil // The node is fetching its state anew, so the application's state cannot be asked.
 	case state.LastBlockHeight > extent.Executed:
 		return k.anchor(ctx, extent, state)
 	case time.Since(k.tidied) >= k.config.TidyEvery:
-		err := k.tidy(ctx, state)
+		err := errors.Join(k.keepHandoffs(ctx, state), k.tidy(ctx, state))
 		k.tidied = time.Now() // from its end, or a round that outlasted TidyEvery would leave no time for filling
 		return true, err
+	case k.handoffsKept <= changed && changed < state.LastBlockHeight:
+		k.handoffsKept = state.LastBlockHeight
+		return true, k.keepHandoffs(ctx, state)
 	case !extent.BlocksComplete:
 		return k.fillBlocks(ctx, extent, state)
 	case !extent.PacketsComplete && k.comet.blocks.LoadBlockMeta(extent.Executed) != nil:

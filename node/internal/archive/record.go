@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -44,6 +45,9 @@ func (a *Archive) record(block *abci.RequestFinalizeBlock, results *abci.Respons
 	parent, err := a.comet.lightBlock(block.Height-1, state)
 	if err != nil && !errors.Is(err, errNotHeld) {
 		return err
+	}
+	if parent != nil && !bytes.Equal(parent.header.ValidatorsHash, parent.header.NextValidatorsHash) {
+		a.setChanged.Store(parent.header.Height)
 	}
 	return a.store.apply(func(c *change) {
 		c.durable = true

@@ -1,0 +1,68 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	sm "github.com/cometbft/cometbft/state"
+
+	"example.org/changeover/internal/durable"
+)
+
+// keepHandoffs has every handoff header both in the archive and in a file of its own. A restart from an export deletes
+// every node's archive at once, and the state has only the header's hash.
+func (k *filler) keepHandoffs(ctx context.Context, state sm.State) error {
+	if k.config.HandoffCopies == "" {
+		return nil
+	}
+	handoffs, err := k.ledger.Handoffs(ctx)
+	for _, handoff := range handoffs {
+		err = errors.Join(err, k.keepHandoff(ctx, handoff, state))
+	}
+	return err
+}
+
+func (k *filler) keepHandoff(ctx context.Context, handoff Handoff, state sm.State) error {
+	path := filepath.Join(k.config.HandoffCopies, fmt.Sprintf("%d-%X.bin", handoff.Height, handoff.Hash))
+	copied := readHandoff(path, handoff)
+	if _, err := k.store.block(handoff.Height); errors.Is(err, errNotHeld) {
+		block := copied
+		if block == nil && handoff.Height < state.InitialHeight && k.Complete() { // it may be that nobody has it, so nothing waits for it
+			block = k.fetchAlone(ctx, handoff.Height, handoff.Hash)
+		}
+		if block == nil {
+			return nil
+		}
+		if err := k.store.apply(func(c *change) { c.putBlock(block) }); err != nil {
+			return err
+		}
+	}
+	if copied != nil {
+		return nil
+	}
+	var held Response
+	if err := k.store.addBlocks(&held, handoff.Height, 1); err != nil {
+		return err
+	}
+	content, err := held.Marshal()
+	if err := errors.Join(err, durable.MkdirAll(k.config.HandoffCopies)); err != nil {
+		return err
+	}
+	return durable.WriteFile(path, content)
+}
+
+// readHandoff believes a file no more than it would a peer. It returns nil unless that is sound.
+func readHandoff(path string, handoff Handoff) *lightBlock {
+	var held Response
+	if content, err := os.ReadFile(path); err != nil || held.Unmarshal(content) != nil {
+		return nil
+	}
+	blocks, err := held.lightBlocks()
+	if err != nil || len(blocks) != 1 || blocks[0].verifyAlone(handoff.Hash) != nil {
+		return nil
+	}
+	return blocks[0]
+}

@@ -1,0 +1,79 @@
+// Package querytime gives a query at a past height the time of that height's block.
+//
+// BaseApp does so only on the SDK's own multistore. On any other a query sees the latest time, and so may say that
+// a light client had expired, or that coins had vested, at a height where they had not.
+package querytime
+
+import (
+	"context"
+	"errors"
+	"reflect"
+	"slices"
+	"time"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cosmos/cosmos-sdk/baseapp"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	"google.golang.org/grpc"
+)
+
+// Times returns a block's time, or zero if it is not known.
+type Times func(height int64) time.Time
+
+var errOtherSDK = errors.New("this SDK's GRPCQueryRouter has other fields: use SDK 0.53, or a fork that keeps them")
+
+// Install dates the queries of every service that the router has. It comes before any is served.
+// BaseApp has no hook between making a query's context and using it, so this reaches into the router's own fields.
+func Install(router *baseapp.GRPCQueryRouter, times Times) error {
+	fields := reflect.ValueOf(router).Elem()
+	routes, services := field[map[string]baseapp.GRPCQueryHandler](fields, "routes"), fields.FieldByName("serviceData")
+	if routes == nil || services.Kind() != reflect.Slice {
+		return errOtherSDK
+	}
+	for path, handle := range *routes { // for ABCI
+		(*routes)[path] = func(ctx sdk.Context, req *abci.RequestQuery) (*abci.ResponseQuery, error) {
+			return handle(times.date(ctx), req)
+		}
+	}
+	for i := range services.Len() { // for gRPC
+		service := field[*grpc.ServiceDesc](services.Index(i), "serviceDesc")
+		if service == nil {
+			return errOtherSDK
+		}
+		*service = times.dateService(**service)
+	}
+	return nil
+}
+
+// date leaves alone the context of a block or a transaction, since contracts use the same routes.
+func (times Times) date(ctx sdk.Context) sdk.Context {
+	if !ctx.IsCheckTx() || len(ctx.TxBytes()) > 0 {
+		return ctx
+	}
+	if then := times(ctx.BlockHeight()); !then.IsZero() {
+		return ctx.WithBlockTime(then)
+	}
+	return ctx
+}
+
+// dateService goes within BaseApp's interceptor, which makes the context.
+func (times Times) dateService(service grpc.ServiceDesc) *grpc.ServiceDesc {
+	service.Methods = slices.Clone(service.Methods)
+	for i, method := range service.Methods {
+		service.Methods[i].Handler = func(srv any, ctx context.Context, decode func(any) error, intercept grpc.UnaryServerInterceptor) (any, error) {
+			return method.Handler(srv, ctx, decode, func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+				return intercept(ctx, request, info, func(ctx context.Context, request any) (any, error) {
+					return handle(context.WithValue(ctx, sdk.SdkContextKey, times.date(sdk.UnwrapSDKContext(ctx))), request)
+				})
+			})
+		}
+	}
+	return &service
+}
+
+func field[T any](of reflect.Value, name string) *T {
+	if field := of.FieldByName(name); field.IsValid() && field.Type() == reflect.TypeFor[T]() {
+		return (*T)(field.Addr().UnsafePointer())
+	}
+	return nil
+}

@@ -1,0 +1,73 @@
+package node_test
+
+import (
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	rpcclient "github.com/cometbft/cometbft/rpc/client"
+	nodeservice "github.com/cosmos/cosmos-sdk/client/grpc/node"
+	"github.com/cosmos/cosmos-sdk/codec"
+	genutiltypes "github.com/cosmos/cosmos-sdk/x/genutil/types"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
+
+	"example.org/changeover/internal/knownbug"
+	"example.org/changeover/internal/larkspur"
+)
+
+// requireQueriesToSeeTheTimeOf asks by both routes, once the chain has gone on.
+func (p *process) requireQueriesToSeeTheTimeOf(height int64, wait func()) {
+	t := p.t
+	p.awaitReady(height)
+	block, err := p.Header(t.Context(), &height)
+	require.NoError(t, err)
+	wait()
+
+	res, err := p.ABCIQueryWithOptions(t.Context(), "/cosmos.base.node.v1beta1.Service/Status", nil, rpcclient.ABCIQueryOptions{Height: height})
+	require.NoError(t, err)
+	require.Zero(t, res.Response.Code, res.Response.Log)
+	status := &nodeservice.StatusResponse{}
+	require.NoError(t, status.Unmarshal(res.Response.Value))
+	assert.Equal(t, block.Header.Time, *status.Timestamp, "over the RPC")
+
+	conn, err := grpc.NewClient(p.grpc, grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithDefaultCallOptions(grpc.WaitForReady(true), grpc.ForceCodec(codec.NewProtoCodec(larkspur.Encoding().InterfaceRegistry).GRPCCodec())))
+	require.NoError(t, err)
+	defer conn.Close()
+	status, err = nodeservice.NewServiceClient(conn).Status(metadata.AppendToOutgoingContext(t.Context(), "x-cosmos-block-height", fmt.Sprint(height)), &nodeservice.StatusRequest{})
+	require.NoError(t, err)
+	assert.Equal(t, block.Header.Time, *status.Timestamp, "over gRPC")
+}
+
+func TestAQueryAtAPastHeightOfTheChunkedStoreSeesThatBlocksTime(t *testing.T) {
+	onBothKinds(t, 1, 0, func(_ *testing.T, nodes []*process) {
+		validator := nodes[0]
+		start(validator)
+		validator.requireQueriesToSeeTheTimeOf(3, func() { validator.awaitReady(6) })
+	})
+}
+
+func TestAQueryAtAPastHeightSeesItsTimeThoughTheHeaderIsPruned(t *testing.T) {
+	validator := newNetwork(t, 1, 0)[0]
+	if knownbug.Open(t, "T31") {
+		return
+	}
+	require.NoError(t, os.WriteFile(validator.path("config", "app.toml"), []byte("pruning = 'nothing'\n[changeover]\nstore = 'chunked'\nswarm-port = 0\narchive = false\n"), 0o600))
+	validator.keepBlocks = 1
+	genesis, err := genutiltypes.AppGenesisFromFile(validator.config.GenesisFile())
+	require.NoError(t, err)
+	genesis.Consensus.Params.Evidence.MaxAgeDuration = time.Millisecond // for which CometBFT spares headers
+	require.NoError(t, genesis.SaveAs(validator.config.GenesisFile()))
+	start(validator)
+	validator.requireQueriesToSeeTheTimeOf(3, func() {
+		validator.await("prune that block", func() bool {
+			status, err := validator.Status(t.Context())
+			return err == nil && status.SyncInfo.EarliestBlockHeight > 3
+		})
+	})
+}
