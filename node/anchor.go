@@ -26,7 +26,7 @@ func (f *follower) renewAnchor(ctx context.Context) {
 			continue
 		}
 		if meta := f.cmt.BlockStore().LoadBlockMeta(height); meta != nil {
-			if err := f.anchor.Save(height, meta.BlockID.Hash); err != nil {
+			if err := f.anchor.SaveUpgraded(height, meta.BlockID.Hash, f.app.upgraded.Load()); err != nil {
 				f.log.Error("Cannot save the trust anchor", "err", err)
 			}
 		}

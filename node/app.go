@@ -55,6 +55,9 @@ type observedApp struct {
 	bytesServed atomic.Int64
 	heartbeats  heartbeat.Watch
 
+	upgraded    atomic.Int64 // the height of the state's last software upgrade
+	firstCommit sync.Once
+
 	mu        sync.Mutex
 	appHashes map[int64][]byte
 	executing seam.Block
@@ -63,7 +66,7 @@ type observedApp struct {
 
 func observe(app servertypes.Application, called abci.Application, data *disk.Data, logger log.Logger) *observedApp {
 	chunked, _ := app.CommitMultiStore().(*multistore.Store)
-	return &observedApp{
+	a := &observedApp{
 		chunked:     chunked,
 		Application: called,
 		store:       app.CommitMultiStore(),
@@ -74,6 +77,8 @@ func observe(app servertypes.Application, called abci.Application, data *disk.Da
 		appHashes:   map[int64][]byte{},
 		last:        seam.Block{Height: app.CommitMultiStore().LastCommitID().Version},
 	}
+	a.upgraded.Store(a.lastUpgrade().Height)
+	return a
 }
 
 func (a *observedApp) FinalizeBlock(ctx context.Context, req *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
@@ -104,6 +109,7 @@ func (a *observedApp) Commit(ctx context.Context, req *abci.RequestCommit) (*abc
 	if err != nil {
 		return nil, err
 	}
+	a.firstCommit.Do(func() { a.upgraded.Store(a.lastUpgrade().Height) }) // since an upgrade's block is its binary's first
 	if a.retain != nil {
 		res.RetainHeight = a.retain(res.RetainHeight)
 	}

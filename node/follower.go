@@ -113,7 +113,7 @@ func (f *follower) run(ctx context.Context, app servertypes.Application, started
 	defer cancel()
 	for _, task := range []func(context.Context){
 		f.watchPeers, f.keepUp, f.reviveConsensus, f.renewAnchor, f.scrub, f.mendWhatRequestsMeet, f.followValidatorStatus, f.mempool.Run, f.dropFormerData,
-		f.keepIndex, f.supplyExtensions, f.watchExtensions, f.consensus.Run, f.watchForRefutation,
+		f.keepIndex, f.supplyExtensions, f.watchExtensions, f.consensus.Run, f.watchForRefutation, f.snapshotInAStall,
 	} {
 		tasks.Go(func() { task(ctx) })
 	}

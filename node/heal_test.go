@@ -259,3 +259,22 @@ func TestANodeWhoseDatabasesAreLinksMendsItselfOnTheirDisk(t *testing.T) {
 		require.NoDirExists(t, victim.path("data", disk.History))
 	})
 }
+
+func TestADamagedNodeLooksForAStateOnceItsPeersAreBack(t *testing.T) {
+	nodes := newNetwork(t, 1, 1)
+	validator, victim := nodes[0], nodes[1]
+	victim.useStore(node.StockStore)
+	start(nodes...)
+	victim.awaitReady(2 * snapshotEvery)
+	victim.awaitAnchor()
+	validator.stop()
+	left := victim.stopAndTellHeight()
+
+	victim.flip("blockstore.db/*.log")
+	require.NoError(t, os.Remove(victim.path("log")))
+	start(victim)
+	victim.awaitLog("waits for a peer")
+	start(validator)
+	victim.awaitReady(left + 1)
+	require.Empty(t, victim.logLines("Starting from genesis"))
+}

@@ -86,12 +86,11 @@ func (n *node) startFromGenesis(ctx context.Context, why error) error {
 	if n.fetchedGenesis != nil {
 		return fmt.Errorf("%w, and the genesis file is only an RPC server's word: run join, or check the file and remove %s", why, hearsay.Path(n.comet))
 	}
-	if had := n.anchor.Read().Height; had > 0 && n.data.IsUnusable() { // Replaying is then a repair, which takes another node's blocks.
-		err := join.AwaitFollower(ctx, n.joinConfig(light.TrustOptions{}), func() {
-			n.log.Error("The node has lost its state, and waits for a peer that follows the chain. If none can, stop it and restore a backup",
-				"height", had, "its_former_data_is_under", n.data.Path())
-		})
-		if err != nil {
+	if err := n.checkReplayable(); err != nil {
+		return fmt.Errorf("%w, and %w", why, err)
+	}
+	if n.lostItsState() { // Replaying is then a repair, which takes another node's blocks.
+		if err := join.AwaitFollower(ctx, n.joinConfig(light.TrustOptions{}), n.complainOfNoFollower); err != nil {
 			return err
 		}
 	}
@@ -102,6 +101,13 @@ func (n *node) startFromGenesis(ctx context.Context, why error) error {
 		}
 	}
 	return n.data.MarkUsable()
+}
+
+func (n *node) lostItsState() bool { return n.anchor.Read().Height > 0 && n.data.IsUnusable() }
+
+func (n *node) complainOfNoFollower() {
+	n.log.Error("The node has lost its state, and waits for a peer that follows the chain. If none can, stop it and restore a backup",
+		"height", n.anchor.Read().Height, "its_former_data_is_under", n.data.Path())
 }
 
 func (n *node) setStoreAside() error { return errors.Join(n.closeChunked(), n.data.SetStoreAside()) }
@@ -130,7 +136,12 @@ func (n *node) joinConfig(trust light.TrustOptions) join.Config {
 func (n *node) fetchState(ctx context.Context, trust light.TrustOptions, extensions []string) (join.Result, error) {
 	config := n.joinConfig(trust)
 	config.Extensions, config.Holds = extensions, n.data.GivenUpAt
-	switch {
+	if n.lostItsState() {
+		config.Unfollowed = n.complainOfNoFollower
+	}
+	switch noReplay := n.checkReplayable(); {
+	case noReplay != nil:
+		n.log.Info("The node will wait for a state, and not start from genesis", "why", noReplay)
 	case n.comet.StateSync.Enable, n.genesisLacksState(), n.fetchedGenesis != nil:
 	case n.data.Has(refutedFile): // The same blocks would most likely come to the same again.
 	case n.data.Has(disk.Chunked):

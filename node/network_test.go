@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -78,9 +79,11 @@ type process struct {
 	cores     int
 	// keepBlocks is how many blocks it keeps, at least; 0 for all.
 	keepBlocks int
-	joinFlags  []string // if any, it is started by join
-	cmd        *exec.Cmd
-	exited     chan error
+	// snapshotEvery, unless it is 0, takes the place of the constant.
+	snapshotEvery int
+	joinFlags     []string // if any, it is started by join
+	cmd           *exec.Cmd
+	exited        chan error
 }
 
 // newNetwork lays out nodes that are all each other's peers, and starts none.
@@ -155,7 +158,7 @@ func start(nodes ...*process) {
 		log, err := os.OpenFile(p.path("log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
 		require.NoError(p.t, err)
 		p.cmd = exec.Command(os.Args[0], "start", "--home", p.config.RootDir, "--log_no_color", "--grpc.address", p.grpc,
-			fmt.Sprint("--state-sync.snapshot-interval=", snapshotEvery), "--state-sync.snapshot-keep-recent=3",
+			fmt.Sprint("--state-sync.snapshot-interval=", cmp.Or(p.snapshotEvery, snapshotEvery)), "--state-sync.snapshot-keep-recent=3",
 			fmt.Sprint("--min-retain-blocks=", p.keepBlocks), "--minimum-gas-prices="+p.gasPrice)
 		if len(p.joinFlags) > 0 {
 			p.cmd.Args = append(p.cmd.Args, p.joinFlags...)

@@ -48,17 +48,36 @@ func checkNoUpgradeSince(db *tree.DB, height int64) error {
 	return done.Error()
 }
 
-// callForUpgrade is for one that could not. It writes the file if a block has failed because the binary is older than the state.
-func (a *observedApp) callForUpgrade(ctx context.Context, failure error) {
+// lastUpgrade must not be called while a block is being executed.
+func (a *observedApp) lastUpgrade() upgradetypes.Plan {
 	stores, ok := a.store.(interface {
 		StoreKeysByName() map[string]storetypes.StoreKey
 	})
-	if !ok || !strings.Contains(failure.Error(), "upgrade handler is missing") { // x/upgrade has no value for this error
-		return
+	if !ok || stores.StoreKeysByName()[upgradetypes.StoreKey] == nil {
+		return upgradetypes.Plan{}
 	}
 	done := storetypes.KVStoreReversePrefixIterator(a.store.GetKVStore(stores.StoreKeysByName()[upgradetypes.StoreKey]), doneUpgrades)
 	defer done.Close()
-	plan := lastUpgrade(done)
+	return lastUpgrade(done)
+}
+
+// checkReplayable fails if the node has seen an upgrade in the chain's state, since its binary is then not that of the first block.
+func (h *home) checkReplayable() error {
+	if at := h.anchor.Read().Upgraded; at > h.genesis.InitialHeight {
+		return fmt.Errorf("the chain had a software upgrade at height %d, so one binary cannot replay it: to do that with each in turn, remove %s", at, h.anchor.Path())
+	}
+	return nil
+}
+
+// callForUpgrade is for one that could not. It writes the file if a block has failed because the binary is older than the state.
+func (a *observedApp) callForUpgrade(ctx context.Context, failure error) {
+	if !strings.Contains(failure.Error(), "upgrade handler is missing") { // x/upgrade has no value for this error
+		return
+	}
+	plan := a.lastUpgrade()
+	if plan.Height == 0 {
+		return
+	}
 	if whole, err := a.fetchPlan(ctx, plan.Height); err != nil {
 		a.log.Error("Cannot find out the upgrade's info, so its binary must be installed by hand", "upgrade", plan.Name, "err", err)
 	} else if whole.Name == plan.Name {

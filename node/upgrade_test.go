@@ -164,3 +164,28 @@ func joinAfterAnUpgrade(t *testing.T, validator, joiner *process) (plan upgradet
 	require.NoError(t, json.Unmarshal(info, &plan))
 	return plan
 }
+
+func TestANodeThatHasSeenAnUpgradeDoesNotReplayTheChain(t *testing.T) {
+	nodes := newNetwork(t, 1, 1)
+	validator, victim := nodes[0], nodes[1]
+	validator.kind = "version-1"
+	victim.useStore(node.StockStore)
+	start(validator)
+	validator.submit(payment(t, 50))
+	validator.awaitLog(`UPGRADE \"v2\" NEEDED`)
+	halted := validator.status().Height
+	validator.kill()
+	validator.kind, victim.kind = "version-2", "version-2"
+	start(validator)
+	validator.awaitReady(halted + 2*snapshotEvery)
+	victim.trust(validator)
+	start(victim)
+	victim.awaitAnchor()
+	victim.kill()
+
+	require.NoError(t, os.RemoveAll(victim.path("data")))
+	victim.config.StateSync.Enable, victim.config.StateSync.RPCServers = false, nil
+	start(victim)
+	require.Eventually(t, func() bool { return victim.logLines("cannot replay it", "Starting from genesis") != "" }, patience, 50*time.Millisecond)
+	require.Empty(t, victim.logLines("Starting from genesis"))
+}

@@ -23,6 +23,8 @@ type Anchor struct {
 	ChainID string            `json:"chain_id"`
 	Height  int64             `json:"height"`
 	Hash    cmtbytes.HexBytes `json:"hash"`
+	// Upgraded is the height of a software upgrade that the chain has had, or 0. No one binary can execute the blocks on both sides of it.
+	Upgraded int64 `json:"upgraded,omitempty"`
 }
 
 // File is where one home keeps its anchor for one chain.
@@ -47,8 +49,11 @@ func (f File) Read() Anchor {
 }
 
 // Save replaces the anchor.
-func (f File) Save(height int64, hash []byte) error {
-	text, err := json.Marshal(Anchor{ChainID: f.ChainID, Height: height, Hash: hash})
+func (f File) Save(height int64, hash []byte) error { return f.SaveUpgraded(height, hash, 0) }
+
+// SaveUpgraded also notes an upgrade, unless a later one is known.
+func (f File) SaveUpgraded(height int64, hash []byte, upgraded int64) error {
+	text, err := json.Marshal(Anchor{ChainID: f.ChainID, Height: height, Hash: hash, Upgraded: max(upgraded, f.Read().Upgraded)})
 	if err != nil {
 		return err
 	}

@@ -228,7 +228,28 @@ func (s *server) isUp(ctx context.Context) bool {
 // search returns the heights at which the server says that some packets of one kind and channel were emitted, with what its index has of them.
 func (s *server) search(ctx context.Context, wanted map[PacketID][]byte, lowest int64) (found map[int64][]Emission, err error) {
 	defer admit.Recover(&err)
-	ids, found := inOrder(wanted), map[int64][]Emission{}
+	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
+	defer cancel()
+	found = map[int64][]Emission{}
+	return found, s.searchByHalves(ctx, inOrder(wanted), lowest, found)
+}
+
+// searchByHalves narrows the search until a server that has a gap can answer it, as it can for one packet.
+func (s *server) searchByHalves(ctx context.Context, ids []PacketID, lowest int64, found map[int64][]Emission) error {
+	switch err := s.searchSpan(ctx, ids, lowest, found); {
+	case says(err, errHoldsNone):
+		return nil
+	case says(err, errHoldsSome) && len(ids) > 1:
+		if err := s.searchByHalves(ctx, ids[:len(ids)/2], lowest, found); err != nil {
+			return err
+		}
+		return s.searchByHalves(ctx, ids[len(ids)/2:], lowest, found)
+	default:
+		return err
+	}
+}
+
+func (s *server) searchSpan(ctx context.Context, ids []PacketID, lowest int64, found map[int64][]Emission) error {
 	first, last := ids[0], ids[len(ids)-1]
 	event, end := channeltypes.EventTypeSendPacket, endKeys(first.Acknowledged).channel
 	if first.Acknowledged {
@@ -238,20 +259,24 @@ func (s *server) search(ctx context.Context, wanted map[PacketID][]byte, lowest 
 		end = endKeys(first.Acknowledged).client
 	}
 	query := fmt.Sprintf("%[1]s.%[2]s='%[3]s' AND %[1]s.%[4]s>=%[5]d AND %[1]s.%[4]s<=%[6]d", event, end, first.Channel, channeltypes.AttributeKeySequence, first.Sequence, last.Sequence)
-	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
-	defer cancel()
+	if len(ids) == 1 {
+		query = fmt.Sprintf("%[1]s.%[2]s='%[3]s' AND %[1]s.%[4]s='%[5]d'", event, end, first.Channel, channeltypes.AttributeKeySequence, first.Sequence)
+	}
 	provable := ""
 	if first.Acknowledged {
 		provable = fmt.Sprintf(" AND %s>=%d", cmt.TxHeightKey, lowest)
 	}
-	unfound := maps.Clone(wanted)
+	unfound, before := map[PacketID]bool{}, len(found)
+	for _, id := range ids {
+		unfound[id] = true
+	}
 	for page := 1; len(unfound) > 0; page++ {
 		answer, err := s.TxSearch(ctx, query+provable, false, &page, new(searchPage), "asc")
 		if err != nil {
-			return found, err
+			return err
 		}
 		for _, tx := range answer.Txs {
-			packets := slices.DeleteFunc(packetsIn(tx.TxResult.Events), func(p Packet) bool { return unfound[p.ID] == nil })
+			packets := slices.DeleteFunc(packetsIn(tx.TxResult.Events), func(p Packet) bool { return !unfound[p.ID] })
 			for _, packet := range packets {
 				delete(unfound, packet.ID)
 			}
@@ -263,10 +288,10 @@ func (s *server) search(ctx context.Context, wanted map[PacketID][]byte, lowest 
 			break
 		}
 	}
-	for page := 1; !first.Acknowledged && len(unfound) > 0 && len(found) < 2*len(wanted); page++ {
+	for page := 1; !first.Acknowledged && len(unfound) > 0 && len(found) < before+2*len(ids); page++ {
 		answer, err := s.BlockSearch(ctx, query, &page, new(searchPage), "asc")
 		if err != nil {
-			return found, err
+			return err
 		}
 		for _, block := range answer.Blocks[:min(len(answer.Blocks), searchPage)] {
 			if height := block.Block.Height; found[height] == nil {
@@ -277,7 +302,7 @@ func (s *server) search(ctx context.Context, wanted map[PacketID][]byte, lowest 
 			break
 		}
 	}
-	return found, nil
+	return nil
 }
 
 // emissions proves a block's packet events as a node that had executed it would.

@@ -177,3 +177,23 @@ func TestANodeThatIsReadyGoesOnAskingAServerThatWasDown(t *testing.T) {
 	require.Equal(t, stock.findTxs(kept), joiner.findTxs(kept))
 	require.Empty(t, joiner.findTxs(lost))
 }
+
+// As a node does that names itself, or one that names it. It holds the first and the last of the three.
+func TestAServerThatHasAGapSaysWhatItHolds(t *testing.T) {
+	source := newChain(t, time.Hour).start()
+	source.submit([]byte("send 1"))
+	source.reach(source.submit([]byte("send 3")) + 1)
+	source.complete()
+	wanted := map[PacketID][]byte{}
+	for sequence := range uint64(3) {
+		send := testPacket(false, sequence+1)
+		wanted[send.ID] = send.commitment()
+	}
+	lacking := gaps{}
+	lacking.add(testPacket(false, 2).ID, source.height())
+	require.NoError(t, source.archive.store.apply(func(c *change) { c.replaceGaps(lacking) }))
+
+	found, err := must(dialServer(source.rpc.Remote())).search(t.Context(), wanted, 1)
+	require.NoError(t, err)
+	require.Len(t, found, 2)
+}

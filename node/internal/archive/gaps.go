@@ -1,12 +1,15 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cometbft/cometbft/libs/pubsub/query"
+	cmt "github.com/cometbft/cometbft/types"
 )
 
 // An RPC server that is down must not keep a node from being ready, though it may be the only one with a packet.
@@ -71,6 +74,33 @@ func (s *store) mayLack(q *query.Query, like PacketID) (bool, error) {
 		}
 	}
 	return false, err
+}
+
+// A node that has a gap still tells another's filler what it holds, by these words. Or else nodes that name each other would each wait for the other.
+var (
+	errHoldsNone = errors.New("catching up: the archive has no such packet, and is still asking its RPC servers")
+	errHoldsSome = errors.New("catching up: the archive has some such packets, and is still asking its RPC servers for others")
+)
+
+// refusal is the error for a search that the archive cannot answer in full.
+func (a *Archive) refusal(ctx context.Context, q *query.Query, like PacketID, complete bool) error {
+	if !complete {
+		return errFilling
+	}
+	if err := a.admit(ctx, q, cmt.TxHeightKey); err != nil {
+		return err
+	}
+	for _, inTxs := range []bool{true, false} {
+		if held, err := a.store.search(ctx, q, like, inTxs); err != nil || len(held) > 0 {
+			return cmp.Or(err, errHoldsSome)
+		}
+	}
+	return errHoldsNone
+}
+
+// says reports whether a server has answered with that error.
+func says(answer, err error) bool {
+	return answer != nil && strings.Contains(answer.Error(), err.Error())
 }
 
 // fillGaps is one more pass over them. It is for an archive that counts as complete.

@@ -184,7 +184,7 @@ func (x deepTxIndex) Search(ctx context.Context, q *query.Query) ([]*abci.TxResu
 	// A relayer would take some of the packets for all, and never look back. Only one that is named is a whole answer by itself.
 	whole := complete && !inGap
 	if !whole && !like.namesOne() {
-		return nil, errFilling
+		return nil, x.archive.refusal(ctx, q, like, complete)
 	}
 	if err := x.archive.store.checkUnplaced(ctx, q, like); err != nil {
 		return nil, err
@@ -227,7 +227,7 @@ func (x deepTxIndex) Search(ctx context.Context, q *query.Query) ([]*abci.TxResu
 	if outside, err := x.archive.store.search(ctx, q, like, false); err != nil || len(outside) > 0 {
 		return nil, err
 	}
-	return nil, errFilling
+	return nil, x.archive.refusal(ctx, q, like, complete)
 }
 
 // resultAt prefers the index's result, which has the transaction's other events too. It makes no stand-in for sends that are found already.

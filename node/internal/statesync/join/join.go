@@ -56,6 +56,8 @@ type Config struct {
 	Patience time.Duration
 	// WaitsAlone keeps patience from running out while the node has no peer at all.
 	WaitsAlone bool
+	// Unfollowed, if set, does so while no peer follows the chain, and is called from time to time to say that.
+	Unfollowed func()
 	// ChangesetsOnly is for a node that could execute blocks instead. It keeps its store, and soon gives up.
 	ChangesetsOnly bool
 	// Holds returns the height of a state that the node can go back to, or 0. While there is one,
@@ -184,7 +186,7 @@ func (j *joiner) persist(ctx context.Context) (Result, error) {
 				result, err = imported, failure
 			}
 		}
-		if j.WaitsAlone && j.snapshots.Switch.Peers().Size() == 0 {
+		if j.WaitsAlone && j.snapshots.Switch.Peers().Size() == 0 || j.unfollowed() {
 			barrenSince = time.Now()
 		}
 		switch attempts++; {
@@ -222,8 +224,12 @@ func (j *joiner) tryChangesets(ctx context.Context) (Result, error) {
 	return Result{}, ctx.Err()
 }
 
+func (j *joiner) unfollowed() bool { return j.Unfollowed != nil && !j.snapshots.hasFollower() }
+
 func (j *joiner) complainOfNothing() {
-	if peers := j.snapshots.Switch.Peers().Size(); len(j.Extensions) > 0 {
+	if j.unfollowed() {
+		j.Unfollowed()
+	} else if peers := j.snapshots.Switch.Peers().Size(); len(j.Extensions) > 0 {
 		j.Log.Error("No listed peer offers state yet", "peers", peers, "why", onlyFromListed(j.Extensions))
 	} else {
 		j.Log.Info("No peer offers state yet", "peers", peers)

@@ -1,0 +1,33 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"example.org/changeover/internal/wait"
+)
+
+// snapshotInAStall is for a node that came by the swarm, and so has no snapshot until the chain reaches the next interval.
+// The chain may be waiting for a validator on stock IAVL that has no other peer.
+func (f *follower) snapshotInAStall(ctx context.Context) {
+	const (
+		stalledAfter = 5 * time.Second
+		proofBlocks  = 2 // a joiner needs so many after a state
+	)
+	if f.app.chunked == nil || f.app.snapshots == nil || f.sdk.StateSync.SnapshotInterval == 0 {
+		return
+	}
+	for height := int64(-1); wait.Sleep(ctx, stalledAfter) && len(f.app.listSnapshots()) == 0; {
+		view := f.view()
+		stalled := view.Height == height && !view.BlockSyncing && !view.Executing
+		if height = view.Height; !stalled || height <= proofBlocks || f.heldBlocks().Base <= f.genesis.InitialHeight {
+			continue
+		}
+		go func() { // as the SDK does, since it cannot be interrupted
+			if _, err := f.app.snapshots.Create(uint64(height - proofBlocks)); err != nil {
+				f.log.Error("The chain has stalled, and the node cannot make a snapshot for its peers", "err", err)
+			}
+		}()
+		return
+	}
+}
