@@ -297,6 +297,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [T29. A websocket call for a bad block made a lone node give up its data](bug-T29-a-bad-block-by-websocket.md)
 - [T30. A disk that was full for a moment stopped the index for good](bug-T30-an-index-that-stops.md)
 - [T31. On the chunked store, a query at a past height saw the latest time (open in part)](bug-T31-the-time-of-a-past-query.md)
+- [T32. The node deleted the backup that it had asked for](bug-T32-a-restored-backup.md)
 - [J1. RPC servers could put a joining node on a false chain](bug-J1-a-false-chain.md)
 - [J2. One answer from an RPC server ended a running validator](bug-J2-an-answer-that-panics.md)
 - [J3. One RPC server that was down kept a node from joining or mending](bug-J3-a-server-that-is-down.md)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"testing"
@@ -160,4 +161,38 @@ func TestADamagedNodeStartsFromGenesisOnlyOnceItHasAPeerToReplayFrom(t *testing.
 	}
 	start(validator)
 	victim.awaitReady(left + 1)
+}
+
+func TestANodeThatIsAloneGoesOnFromTheBackupThatItAsksFor(t *testing.T) {
+	onBothStores(t, func(t *testing.T, store node.StoreKind) {
+		validator, tx, backup := newNetwork(t, 1, 0)[0], payment(t, 1), t.TempDir()
+		validator.config.StateSync.RPCServers = nil
+		validator.useStore(store)
+		start(validator)
+		validator.submit(tx)
+		height := validator.awaitSaved(tx)
+		validator.awaitAnchor()
+		validator.stop()
+		databases, err := fs.Glob(os.DirFS(validator.path("data")), "*.db")
+		require.NoError(t, err)
+		for _, name := range databases {
+			require.NoError(t, os.CopyFS(filepath.Join(backup, name), os.DirFS(validator.path("data", name))))
+		}
+
+		validator.flip("blockstore.db/MANIFEST-*")
+		start(validator)
+		validator.awaitLog("restore a backup")
+		validator.stop()
+		require.NoDirExists(t, validator.path("data", disk.Blocks), "a backup may be unpacked there")
+		for _, name := range databases {
+			require.NoError(t, errors.Join(os.RemoveAll(validator.path("data", name)), os.Rename(filepath.Join(backup, name), validator.path("data", name))))
+		}
+		require.NoError(t, os.Remove(validator.path("log")))
+		start(validator)
+		validator.await("decide", func() bool { return validator.status().Height >= height || validator.logLines("restore a backup") != "" })
+		require.Empty(t, validator.logLines("restore a backup"))
+		require.Equal(t, height, validator.awaitSaved(tx))
+		validator.awaitSignature(validator)
+		require.DirExists(t, validator.path("data", "kept", "1", "set-aside", disk.Blocks))
+	})
 }

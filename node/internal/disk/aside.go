@@ -2,6 +2,7 @@ package disk
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -18,12 +19,17 @@ import (
 // ErrShelfTaken means that another folder must be chosen.
 var ErrShelfTaken = errors.New("that folder of the history is taken")
 
-// setAside keeps the first copy of an entry: a later one is a replacement that was never finished.
+// setAside keeps the first copy of an entry: a later one that the node has made is a replacement that was never finished.
 func (d *Data) setAside(entry string) (err error) {
-	if d.HasSetAside(entry) {
-		err = os.RemoveAll(d.Path(entry))
-	} else {
+	switch {
+	case d.isForeign(entry):
+		return fmt.Errorf("%s was put in place while the node ran: start it again", d.Path(entry))
+	case !d.HasSetAside(entry):
 		err = move(d.Path(entry), d.Path(setAside, entry))
+	default:
+		if err = removeLast(d.Path(entry), label, func(string) bool { return true }); err == nil {
+			err = os.Remove(d.Path(entry))
+		}
 	}
 	return errors.Join(err, d.refill(entry))
 }
@@ -64,6 +70,9 @@ func (d *Data) DropSetAside(except ...string) (err error) {
 	}
 	if err == nil && len(except) == 0 && d.Has(setAside, replaced) { // last, so that what a kill leaves is still known for what it is
 		err = durable.Remove(d.Path(setAside, replaced))
+	}
+	if err == nil && len(except) == 0 {
+		err = d.endReplacing()
 	}
 	for _, dir := range d.places() {
 		_ = os.Remove(filepath.Join(dir, setAside)) // if it is empty

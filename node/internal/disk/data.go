@@ -166,7 +166,7 @@ func (d *Data) Close() {
 }
 
 // MarkUnusable marks the chain's data as not to be used. From then until MarkUsable,
-// Repair sets all of it aside, however often the node crashes in between.
+// Repair sets all of it aside, however often the node crashes in between, unless an operator has restored other data.
 func (d *Data) MarkUnusable() error { return d.markUnusable(nil) }
 
 // markUnusable leaves an earlier mark as it is, since that speaks of the data that was set aside.
@@ -210,15 +210,16 @@ func (d *Data) MarkReplaced() error { return move(d.Path(condemned), d.Path(setA
 // and the chunked store, which the next is built on.
 func (d *Data) Clear() error {
 	d.closeDatabases()
-	for _, entry := range d.chainData() {
-		if entry == Archive || entry == Chunked {
-			continue
-		}
+	for _, entry := range d.cleared() {
 		if err := d.setAside(entry); err != nil {
 			return err
 		}
 	}
-	return nil
+	return d.beginReplacing()
+}
+
+func (d *Data) cleared() []string {
+	return slices.DeleteFunc(d.chainData(), func(entry string) bool { return entry == Archive || entry == Chunked })
 }
 
 // chainData lists what the node has got from the chain. It passes over what cannot be set aside.

@@ -59,7 +59,10 @@ func (d *Data) opened(name string, open func() (io.Closer, error)) (*database, e
 		return db, nil
 	}
 	db = &database{name: name, data: d}
-	var err error
+	err := d.labelIfNew(name + ".db")
+	if err != nil {
+		return nil, err
+	}
 	if db.inner, err = open(); err != nil {
 		return nil, db.check(openError(err))
 	}

@@ -11,10 +11,11 @@ import (
 	leveldberrors "github.com/syndtr/goleveldb/leveldb/errors"
 )
 
-// What is done about damage.
+// What is done about damage, and about data that a restored backup has displaced.
 const (
 	RemedyRefetch = "fetching it again"
 	RemedyDrop    = "going on without it"
+	RemedyKeep    = "keeping it"
 )
 
 // errDamaged marks damage that we found, as opposed to LevelDB.
@@ -53,7 +54,7 @@ func Remedy(damage error) string {
 // mark notes in a database that it is damaged. If that cannot be written, the damage is met again.
 func (d *Data) mark(entry string) { _ = os.WriteFile(d.Path(entry, condemned), nil, 0o600) }
 
-// Finding is damage in one entry of the data directory.
+// Finding is damage in one entry of the data directory, or else the path at which something is kept.
 type Finding struct {
 	Entry  string
 	Err    error
@@ -70,6 +71,10 @@ func (d *Data) Repair(levelDB bool) (findings []Finding, err error) {
 		if err := d.refill(entry); err != nil {
 			return findings, err
 		}
+	}
+	displaced, err := d.heedRestore()
+	if findings = append(findings, displaced...); err != nil {
+		return findings, err
 	}
 	for _, entry := range d.chainData() {
 		damage := d.check(entry, levelDB)

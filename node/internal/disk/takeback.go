@@ -52,7 +52,12 @@ func (d *Data) TakeBack() (taken bool, _ error) {
 	if version == 0 {
 		return false, nil
 	}
-	d.closeDatabases()
+	if err := d.Clear(); err != nil {
+		return false, err
+	}
+	if err := d.endReplacing(); err != nil {
+		return false, err
+	}
 	for _, entry := range chainEntries {
 		if entry != Archive && d.HasSetAside(entry) { // which is set aside only when it is damaged
 			if err := replace(d.Path(entry), d.Path(setAside, entry)); err != nil {

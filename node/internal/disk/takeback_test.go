@@ -10,10 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// fill gives each database a file, which for the chunked store passes for a checkpoint.
+// fill gives each database a file, as the node would. For the chunked store it passes for a checkpoint.
 func fill(t *testing.T, data *Data, text string, others ...string) {
 	for _, entry := range slices.Concat([]string{Chunked}, core, others) {
-		require.NoError(t, os.MkdirAll(data.Path(entry), 0o700))
+		require.NoError(t, errors.Join(data.labelIfNew(entry), os.MkdirAll(data.Path(entry), 0o700)))
 		require.NoError(t, os.WriteFile(data.Path(entry, "checkpoint-1"), []byte(text), 0o600))
 	}
 }
@@ -25,7 +25,7 @@ func TestSoundDataIsTakenBackWhereverTheNodeWasKilled(t *testing.T) {
 	steps := []func(*Data) error{
 		func(d *Data) error { return d.markUnusable([]byte("7")) }, (*Data).EndSkip, (*Data).Clear, (*Data).SetStoreAside,
 		func(d *Data) error { fill(t, d, "unfinished"); return d.Damaged() },
-		moveBack(Chunked), moveBack(Application), moveBack(Blocks), moveBack(Results),
+		(*Data).Clear, (*Data).endReplacing, moveBack(Chunked), moveBack(Application), moveBack(Blocks), moveBack(Results),
 	}
 	for done := range steps {
 		data := New(t.TempDir(), nil)

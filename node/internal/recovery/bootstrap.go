@@ -9,7 +9,7 @@ import (
 
 // Bootstrap tells CometBFT where a fetched state stands in the chain. That is on the disk when it returns.
 func (r *Recovery) Bootstrap(state sm.State, commit *types.Commit) error {
-	stateDB, blockDB, err := r.cometDBs()
+	stateDB, blockDB, err := r.cometDBs(r.data.CometDB)
 	if err != nil {
 		return err
 	}

@@ -22,6 +22,10 @@ func (r *Recovery) CheckData(appBackend string) error {
 	}
 	findings, err := r.data.Repair(levelDB)
 	for _, finding := range findings {
+		if finding.Remedy == disk.RemedyKeep {
+			r.log.Error("The node keeps this until you delete it", "folder", finding.Entry, "why", finding.Err)
+			continue
+		}
 		r.log.Error("The node's data is damaged", "where", finding.Entry, "why", finding.Err, "remedy", finding.Remedy)
 	}
 	return err
@@ -55,7 +59,7 @@ func (r *Recovery) condemn(mark func() error, reason string) {
 
 // CometStores opens CometBFT's own stores. The node gets the same databases later.
 func (r *Recovery) CometStores() (sm.Store, *store.BlockStore, error) {
-	stateDB, blockDB, err := r.cometDBs()
+	stateDB, blockDB, err := r.cometDBs(r.openUnlessSetAside)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -63,12 +67,20 @@ func (r *Recovery) CometStores() (sm.Store, *store.BlockStore, error) {
 	return sm.NewStore(stateDB, options), store.NewBlockStore(blockDB), nil
 }
 
-func (r *Recovery) cometDBs() (state, blocks dbm.DB, err error) {
-	if state, err = r.data.CometDB(&cmtconfig.DBContext{ID: "state", Config: r.config}); err != nil {
+func (r *Recovery) cometDBs(open cmtconfig.DBProvider) (state, blocks dbm.DB, err error) {
+	if state, err = open(&cmtconfig.DBContext{ID: "state", Config: r.config}); err != nil {
 		return nil, nil, err
 	}
-	blocks, err = r.data.CometDB(&cmtconfig.DBContext{ID: "blockstore", Config: r.config})
+	blocks, err = open(&cmtconfig.DBContext{ID: "blockstore", Config: r.config})
 	return state, blocks, err
+}
+
+// openUnlessSetAside makes no empty database for a node that waits for a state. A backup that was unpacked over one would pass for the node's own.
+func (r *Recovery) openUnlessSetAside(ctx *cmtconfig.DBContext) (dbm.DB, error) {
+	if entry := ctx.ID + ".db"; r.data.IsUnusable() && r.data.HasSetAside(entry) {
+		return dbm.NewMemDB(), nil
+	}
+	return r.data.CometDB(ctx)
 }
 
 // Reconcile makes sure that CometBFT can start from what is on the disk.

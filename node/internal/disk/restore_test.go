@@ -1,0 +1,90 @@
+package disk
+
+import (
+	"errors"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// restore does as an operator does.
+func restore(t *testing.T, data *Data, entries ...string) {
+	for _, entry := range entries {
+		require.NoError(t, errors.Join(os.RemoveAll(data.Path(entry)), os.Mkdir(data.Path(entry), 0o700)))
+		require.NoError(t, os.WriteFile(data.Path(entry, "checkpoint-1"), []byte("backup"), 0o600))
+	}
+}
+
+func repair(t *testing.T, data *Data) {
+	_, err := data.Repair(false)
+	require.NoError(t, err)
+}
+
+func TestARestoredBackupIsUsedWhateverTheNodeWasDoing(t *testing.T) {
+	all := append([]string{Chunked, "tx_index.db"}, core...)
+	damage := func(t *testing.T, d *Data) { require.NoError(t, errors.Join(d.Damaged(), d.Clear())) }
+	for name, c := range map[string]struct {
+		interrupted func(*testing.T, *Data)
+		former      []string
+	}{
+		"waiting for a peer": {damage, []string{setAside, Blocks}},
+		"fetching": {func(t *testing.T, d *Data) {
+			damage(t, d)
+			fill(t, d, "unfinished")
+		}, []string{setAside, Blocks}},
+		"catching up with a fetched state": {func(t *testing.T, d *Data) {
+			damage(t, d)
+			fill(t, d, "fetched")
+			require.NoError(t, d.MarkReplaced())
+		}, []string{setAside, Application}},
+		"importing for data that it gave up": {func(t *testing.T, d *Data) { require.NoError(t, d.GiveUp(7)) }, []string{setAside, Results}},
+		"skipping":                           {func(t *testing.T, d *Data) { require.NoError(t, errors.Join(d.BeginSkip(7), d.MakeSpare(1))) }, []string{spare}},
+	} {
+		for kind, data := range map[string]*Data{"": New(t.TempDir(), nil), ", with a link": linked(t)} {
+			t.Run(name+kind, func(t *testing.T) {
+				fill(t, data, "former")
+				c.interrupted(t, data)
+				restore(t, data, all...)
+				repair(t, data)
+				skippingFrom, err := data.SkippingFrom()
+				require.NoError(t, err)
+				require.False(t, data.IsUnusable() || data.StoreIsSuspect() || data.HasSpare() || skippingFrom > 0)
+				for _, entry := range all {
+					require.Equal(t, "backup", textIn(data, entry), entry)
+				}
+
+				damage(t, data)
+				require.Equal(t, "backup", textIn(data, setAside, Blocks), "it is no second copy")
+				require.NoError(t, data.DropSetAside())
+				require.Equal(t, "former", textIn(data, slices.Concat([]string{kept, "1"}, c.former)...))
+			})
+		}
+	}
+}
+
+func TestABackupIsUsedThoughWhatWasSetAsideHasGone(t *testing.T) {
+	data := New(t.TempDir(), nil)
+	fill(t, data, "former")
+	require.NoError(t, errors.Join(data.Damaged(), data.Clear(), os.RemoveAll(data.Path(setAside))))
+	restore(t, data, core...)
+	repair(t, data)
+	require.False(t, data.IsUnusable())
+	require.Equal(t, "backup", textIn(data, Blocks))
+}
+
+func TestAPartOfABackupIsNeitherUsedNorDeleted(t *testing.T) {
+	for _, entry := range core {
+		data := New(t.TempDir(), nil)
+		fill(t, data, "former")
+		require.NoError(t, data.GiveUp(7))
+		for _, folder := range []string{"1", "2"} {
+			restore(t, data, entry)
+			require.ErrorContains(t, data.Clear(), "while the node ran")
+			repair(t, data)
+			require.Equal(t, "backup", textIn(data, kept, folder, entry))
+			require.EqualValues(t, 7, data.GivenUpAt())
+		}
+	}
+}
