@@ -298,6 +298,10 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [T30. A disk that was full for a moment stopped the index for good](bug-T30-an-index-that-stops.md)
 - [T31. On the chunked store, a query at a past height saw the latest time (open in part)](bug-T31-the-time-of-a-past-query.md)
 - [T32. The node deleted the backup that it had asked for](bug-T32-a-restored-backup.md)
+- [T33. A full disk and a clean stop made sound data count as damaged](bug-T33-half-a-write.md)
+- [T34. A backup that was unpacked over a database left holes that no check found](bug-T34-files-of-two-times.md)
+- [T35. A damaged index that was a link to a mount point restarted the node without end](bug-T35-an-index-on-a-mount-point.md)
+- [T36. A rollback of every block that a node held cut it off for good](bug-T36-every-block-rolled-back.md)
 - [J1. RPC servers could put a joining node on a false chain](bug-J1-a-false-chain.md)
 - [J2. One answer from an RPC server ended a running validator](bug-J2-an-answer-that-panics.md)
 - [J3. One RPC server that was down kept a node from joining or mending](bug-J3-a-server-that-is-down.md)

@@ -10,6 +10,7 @@ The log's buffered writer keeps its first error, so every later flush, and so ev
 
 **Fix.** The node restarts when CometBFT logs that its periodic flush has failed, which it does within 2 s. If the disk is still full, the start ends with that error.
 
-**Test.** `TestAValidatorWhoseDiskWasFullForAMomentSignsAgainOrEnds` failed before.
+**Test.** `TestAValidatorWhoseDiskWasFullForAMomentSignsAgainOrEnds` failed before. It also passes if another write fails first and ends the node,
+so `TestAConsensusLogThatCannotBeWrittenCallsForARestart` has CometBFT's own log fail, and nothing else.
 
-**Cost.** A restart. The fix goes by the text of CometBFT's message, which that test holds.
+**Cost.** A restart. The fix goes by the text of CometBFT's message, which the second test holds.

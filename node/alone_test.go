@@ -189,7 +189,9 @@ func TestANodeThatIsAloneGoesOnFromTheBackupThatItAsksFor(t *testing.T) {
 		}
 		require.NoError(t, os.Remove(validator.path("log")))
 		start(validator)
-		validator.await("decide", func() bool { return validator.status().Height >= height || validator.logLines("restore a backup") != "" })
+		validator.await("decide", func() bool {
+			return validator.status().Height >= height || validator.logLines("restore a backup") != ""
+		})
 		require.Empty(t, validator.logLines("restore a backup"))
 		require.Equal(t, height, validator.awaitSaved(tx))
 		validator.awaitSignature(validator)

@@ -249,8 +249,9 @@ func TestANodeWhoseDatabasesAreLinksMendsItselfOnTheirDisk(t *testing.T) {
 		start(victim)
 		victim.awaitLog("damaged")
 		victim.awaitReady(validator.status().Height)
-		_, err := victim.Block(t.Context(), &left) // from the shelf
+		block, err := victim.Block(t.Context(), &left) // from the shelf
 		require.NoError(t, err)
+		require.Equal(t, left, block.Block.Height)
 		victim.stop()
 		for _, entry := range entries {
 			_, err := os.Readlink(victim.path("data", entry))

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"strings"
 	"testing"
 
 	dbm "github.com/cometbft/cometbft-db"
@@ -30,6 +31,7 @@ func TestANodeMendsAFalseOrderOfProposers(t *testing.T) {
 
 	start(misled)
 	misled.awaitLog("its order of proposers is false")
+	misled.await("start a third time", func() bool { return strings.Count(misled.logLines("changeover_version"), "\n") >= 3 })
 	height := honest.status().Height + 5
 	misled.awaitReady(height)
 	honest.awaitReady(height)

@@ -4,10 +4,13 @@
 package wasmd
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -33,6 +36,7 @@ func TestWasmdAdoptsTheModuleAndChangesHands(t *testing.T) {
 		{"new validators join by the swarm while code is uploaded", s.join},
 		{"the chain changes hands", s.changeHands},
 		{"the contracts work on every node", s.contractsWork},
+		{"a validator discards contracts that were half compiled", s.halveModules},
 		{"validators whose contracts are lost or damaged fetch them again", s.loseContracts},
 		{"the data that is left is rehearsed", s.rehearseItsState},
 	} {
@@ -239,6 +243,29 @@ func (s *story) contractsWork(t *testing.T) {
 		require.Equal(t, s.queued, answer.Data.Count, n.name)
 		require.Equal(t, s.gov, answer.Data.Verifier, n.name)
 	}
+}
+
+// halveModules looks through the whole home, so it fails if wasmd keeps them where the node does not look.
+func (s *story) halveModules(t *testing.T) {
+	victim, halves := s.new[2], map[string][]byte{}
+	victim.stop()
+	require.NoError(t, filepath.WalkDir(victim.path(), func(path string, _ fs.DirEntry, err error) error {
+		if err != nil || filepath.Ext(path) != ".module" {
+			return err
+		}
+		module, err := os.ReadFile(path)
+		halves[path] = module[:len(module)/2]
+		return errors.Join(err, os.WriteFile(path, halves[path], 0o600))
+	}))
+	require.NotEmpty(t, halves, "the VM names them otherwise")
+	victim.start(s.all(), "start")
+	victim.awaitReady(s.entry.height() + 3)
+	for path, half := range halves {
+		left, _ := os.ReadFile(path) // it has gone, or was compiled again
+		require.False(t, bytes.Equal(left, half), path)
+	}
+	s.entry = victim
+	s.enqueue(t)
 }
 
 // The new set is of three, so the chain stalls until each is back.

@@ -218,15 +218,16 @@ func (d *Data) Clear() error {
 	return d.beginReplacing()
 }
 
+// cleared also passes over what cannot be set aside.
 func (d *Data) cleared() []string {
-	return slices.DeleteFunc(d.chainData(), func(entry string) bool { return entry == Archive || entry == Chunked })
+	return slices.DeleteFunc(d.chainData(), func(entry string) bool { return entry == Archive || entry == Chunked || d.isFixed(entry) })
 }
 
-// chainData lists what the node has got from the chain. It passes over what cannot be set aside.
+// chainData lists what the node has got from the chain.
 func (d *Data) chainData() []string {
 	return slices.DeleteFunc(slices.Clone(chainEntries), func(entry string) bool {
 		info, err := os.Lstat(d.Path(entry))
-		return err != nil || !info.IsDir() || d.isFixed(entry)
+		return err != nil || !info.IsDir()
 	})
 }
 

@@ -30,11 +30,11 @@ func mendJournals(dir string) error {
 	if err != nil {
 		return err
 	}
-	ends, tornJournal := map[string]int{}, ""
+	sounds, ends, tornJournal := map[string][]byte{}, map[string]int{}, ""
 	for _, file := range files { // journals come in the order in which they were written
 		name, path := file.Name(), filepath.Join(dir, file.Name())
 		isJournal := strings.HasSuffix(name, ".log")
-		if !isJournal && !strings.HasPrefix(name, "MANIFEST-") {
+		if !levelDBFile.MatchString(name) || !isJournal && !strings.HasPrefix(name, "MANIFEST-") {
 			continue
 		}
 		content, err := os.ReadFile(path)
@@ -45,7 +45,7 @@ func mendJournals(dir string) error {
 			return fmt.Errorf("%s: %w at its end", tornJournal, errDamaged)
 		}
 		sound := soundChunks(content)
-		if sound == len(content) {
+		if sounds[name] = content[:sound]; sound == len(content) {
 			continue
 		}
 		if synced, noted := syncedLength(path); !noted || synced > len(content) {
@@ -59,6 +59,9 @@ func mendJournals(dir string) error {
 		if ends[path] = sound; isJournal {
 			tornJournal = name
 		}
+	}
+	if err := checkSequence(dir, sounds); err != nil {
+		return err
 	}
 	for path, end := range ends {
 		if err := errors.Join(os.Truncate(path, int64(end)), durable.Sync(path)); err != nil { // a torn end that came back beside a later journal would be damage

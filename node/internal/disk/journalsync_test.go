@@ -22,6 +22,7 @@ type watchedJournal struct {
 	storage.Writer
 	unsynced int
 	failure  error
+	full     bool
 }
 
 func (f *watchedFolder) Create(file storage.FileDesc) (storage.Writer, error) {
@@ -36,6 +37,10 @@ func (f *watchedFolder) Create(file storage.FileDesc) (storage.Writer, error) {
 
 func (j *watchedJournal) Write(bytes []byte) (int, error) {
 	j.unsynced += len(bytes)
+	if j.full {
+		n, _ := j.Writer.Write(bytes[:len(bytes)/2])
+		return n, errors.New("the disk is full")
+	}
 	return j.Writer.Write(bytes)
 }
 
@@ -95,4 +100,22 @@ func TestASyncedWriteCoversThoseInAnEarlierJournal(t *testing.T) {
 		require.NoError(t, err, "the folder is still locked")
 		require.NoError(t, opened.Close())
 	}
+}
+
+func TestHalfAWriteToAFullDiskIsNotDamageAfterACleanStop(t *testing.T) {
+	folder, data := watchFolders(t), New(t.TempDir(), nil)
+	db, err := data.AppDB(appdb.GoLevelDBBackend)
+	require.NoError(t, err)
+	require.NoError(t, db.SetSync([]byte("saved"), []byte("yes")))
+	folder.journals[0].full = true
+	require.Error(t, db.SetSync([]byte("refused"), make([]byte, pageBytes)))
+	require.NoError(t, db.Close())
+
+	findings, err := data.Repair(true)
+	require.NoError(t, err)
+	require.Empty(t, findings)
+	db, err = data.AppDB(appdb.GoLevelDBBackend)
+	require.NoError(t, err)
+	defer db.Close()
+	require.Len(t, contents(t, db), 1)
 }

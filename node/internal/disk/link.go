@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -57,6 +58,9 @@ func (d *Data) places() []string {
 	return places
 }
 
+// access is replaced by a test, since root may write anywhere.
+var access = unix.Access
+
 // isFixed is true of a link to a mount point, or into a folder that cannot be written: what it leads to cannot be renamed.
 func (d *Data) isFixed(entry string) bool {
 	var own, above syscall.Stat_t
@@ -64,7 +68,26 @@ func (d *Data) isFixed(entry string) bool {
 	if target == "" || syscall.Stat(target, &own) != nil {
 		return false
 	}
-	return syscall.Stat(filepath.Dir(target), &above) != nil || own.Dev != above.Dev || unix.Access(filepath.Dir(target), unix.W_OK) != nil
+	return syscall.Stat(filepath.Dir(target), &above) != nil || own.Dev != above.Dev || access(filepath.Dir(target), unix.W_OK) != nil
+}
+
+// These name the files of a LevelDB, and of the SDK's store of snapshots. A mount point may have others.
+var (
+	levelDBFile  = regexp.MustCompile(`^(\d+\.(ldb|sst|log|tmp)|MANIFEST-\d+|CURRENT(\.\w+)?|LOCK|LOG(\.old)?|\..+\.synced)$`)
+	snapshotFile = regexp.MustCompile(`^(\d+|metadata\.db)$`)
+)
+
+// drop sets aside a damaged database that can be made again, or else empties it.
+func (d *Data) drop(entry string) error {
+	if !d.isFixed(entry) {
+		return d.setAside(entry)
+	}
+	own := levelDBFile
+	if entry == Snapshots {
+		own = snapshotFile
+	}
+	d.mark(entry)
+	return removeLast(d.Path(entry), condemned, own.MatchString)
 }
 
 // refill gives a link an empty folder to lead to, if the node has taken away what was there. If it has not, a disk is not mounted.

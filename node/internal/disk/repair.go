@@ -85,7 +85,7 @@ func (d *Data) Repair(levelDB bool) (findings []Finding, err error) {
 			return findings, damage
 		case disposable(entry):
 			findings = append(findings, Finding{entry, damage, RemedyDrop})
-			err = d.setAside(entry)
+			err = d.drop(entry)
 		default:
 			findings = append(findings, Finding{entry, damage, RemedyRefetch})
 			d.mark(entry)
@@ -102,7 +102,8 @@ func (d *Data) Repair(levelDB bool) (findings []Finding, err error) {
 }
 
 func (d *Data) check(entry string, levelDB bool) error {
-	if _, err := os.Stat(d.Path(entry, condemned)); err == nil {
+	stuck := !disposable(entry) && d.isFixed(entry) // so the node has stopped and said so, and goes on until it meets the damage again
+	if _, err := os.Stat(d.Path(entry, condemned)); err == nil && !stuck {
 		return fmt.Errorf("%w, as the node found when it last ran", errDamaged)
 	}
 	switch {

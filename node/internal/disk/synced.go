@@ -68,17 +68,18 @@ type notedFile struct {
 	storage.Writer
 	note    *os.File
 	written uint64
+	torn    bool // by a write that failed, so the note stays where it is
 }
 
 func (f *notedFile) Write(bytes []byte) (int, error) {
 	n, err := f.Writer.Write(bytes)
-	f.written += uint64(n)
+	f.written, f.torn = f.written+uint64(n), f.torn || err != nil
 	return n, err
 }
 
 func (f *notedFile) Sync() error {
 	err := f.Writer.Sync()
-	if err == nil {
+	if err == nil && !f.torn {
 		f.writeNote()
 	}
 	return err

@@ -124,5 +124,8 @@ func (h heights) consistent() bool {
 	if h.blocks == 0 {
 		return h.app == h.state
 	}
+	if h.base > h.blocks { // as a rollback of every block leaves it. Peers hang up on a node that says so.
+		return false
+	}
 	return (h.blocks == h.state || h.blocks == after(h.state)) && h.app <= h.blocks && after(h.app) >= h.base
 }

@@ -22,6 +22,7 @@ func TestHeightsThatACrashCouldLeave(t *testing.T) {
 		{heights{first: 1, app: 29, state: 30, base: 20, blocks: 29}, false},
 		{heights{first: 1, app: 28, state: 28, base: 20, blocks: 30}, false},
 		{heights{first: 1, app: 30}, false},
+		{heights{first: 1, app: 35, state: 35, base: 36, blocks: 35}, false},
 	} {
 		require.Equal(t, test.ok, test.found.consistent(), "%+v", test.found)
 	}

@@ -1,0 +1,37 @@
+package recovery
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"cosmossdk.io/log"
+	cmtconfig "github.com/cometbft/cometbft/config"
+	"github.com/cometbft/cometbft/consensus"
+	cmtlog "github.com/cometbft/cometbft/libs/log"
+	"github.com/stretchr/testify/require"
+)
+
+// The node goes by the text of CometBFT's complaint.
+func TestAConsensusLogThatCannotBeWrittenCallsForARestart(t *testing.T) {
+	r, _ := New(cmtconfig.DefaultConfig().SetRoot(t.TempDir()), log.NewNopLogger())
+	wal, err := consensus.NewWAL(filepath.Join(t.TempDir(), "wal"))
+	require.NoError(t, err)
+	wal.SetLogger(r.Overhear(cmtlog.NewNopLogger()).With("module", "consensus"))
+	wal.SetFlushInterval(10 * time.Millisecond)
+	require.NoError(t, wal.Start())
+	defer wal.Wait()
+	defer wal.Stop() //nolint:errcheck // it fails only if it has stopped
+
+	path := wal.Group().Head.Path
+	require.Eventually(t, func() bool { // it opens the file anew every second
+		return os.RemoveAll(path) == nil && os.Mkdir(path, 0o700) == nil
+	}, time.Minute, time.Millisecond)
+	select {
+	case reason := <-r.Restarts():
+		require.Contains(t, reason, "consensus log")
+	case <-time.After(time.Minute):
+		t.Fatal("it has asked for no restart")
+	}
+}
