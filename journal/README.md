@@ -266,6 +266,8 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [G24. After an override of a whole set, nobody proposed](bug-G24-nobody-proposes.md)
 - [G25. A sign state backup that was only touched counted as restored](bug-G25-touched-is-not-restored.md)
 - [G26. A set whose `config` was copied before its data forked when it was restored](bug-G26-config-older-than-data.md)
+- [G31. If L was decided after round 0, its copy on disk reached nobody](bug-G31-a-copy-that-reached-nobody.md)
+- [G32. A node could lose L as its hold ended](bug-G32-dropped-as-the-hold-ended.md)
 - [T1. Healing threw away a validator's lock](bug-T1-lost-lock.md)
 - [T2. A kill within a commit left stock IAVL unusable](bug-T2-half-a-commit.md)
 - [T3. A torn write was taken for damage](bug-T3-torn-writes.md)

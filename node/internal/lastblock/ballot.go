@@ -127,6 +127,20 @@ func (b *ballot) all(state *cstypes.RoundState) []*cmttypes.Vote {
 	return votes
 }
 
+// uncounted returns the votes that are held, and those that were passed on and may have been dropped: consensus takes only two far rounds from one peer.
+func (b *ballot) uncounted(state *cstypes.RoundState) (votes []p2p.Envelope) {
+	counted := state.Votes.Precommits(b.round)
+	for i := range int32(b.validators.Size()) {
+		if vote := b.votes.GetByIndex(i); vote != nil && (!b.passed[i] || counted.GetByIndex(i) == nil) {
+			votes = append(votes, unsent(vote))
+		}
+	}
+	for _, rival := range b.rivals {
+		votes = append(votes, rival.sent)
+	}
+	return votes
+}
+
 // decided returns the block that has a quorum, if one has.
 func (b *ballot) decided(state *cstypes.RoundState) (cmttypes.BlockID, bool) {
 	power := map[string]int64{}

@@ -23,7 +23,7 @@ type blockCopy struct {
 	commit   *cmttypes.ExtendedCommit // for the signing guard, which outlives the file. It has only those who voted for the block.
 }
 
-// copy returns nil until the hold has the whole block.
+// copy returns nil until the hold has the whole block. It has one round's votes: a later life has room for only a few far rounds.
 func (h *hold) copy(state *cstypes.RoundState) *blockCopy {
 	if !h.hasBlock() {
 		return nil
@@ -31,15 +31,17 @@ func (h *hold) copy(state *cstypes.RoundState) *blockCopy {
 	c := &blockCopy{height: h.height()}
 	for _, b := range h.ballots {
 		block, decided := b.decided(state)
-		commit := &cmttypes.ExtendedCommit{Height: c.height, Round: b.round, BlockID: block}
+		if !decided || !h.parts.HasHeader(block.PartSetHeader) {
+			continue
+		}
+		c.commit = &cmttypes.ExtendedCommit{Height: c.height, Round: b.round, BlockID: block}
 		for _, vote := range b.all(state) {
-			if vote.BlockID.PartSetHeader.Equals(h.parts.Header()) {
+			if vote.BlockID.Equals(block) {
 				c.messages = append(c.messages, (&consensusproto.Vote{Vote: vote.ToProto()}).Wrap().(*consensusproto.Message))
-			}
-			if decided && vote.BlockID.Equals(block) {
-				commit.ExtendedSignatures, c.commit = append(commit.ExtendedSignatures, vote.ExtendedCommitSig()), commit
+				c.commit.ExtendedSignatures = append(c.commit.ExtendedSignatures, vote.ExtendedCommitSig())
 			}
 		}
+		break
 	}
 	for i := range int(h.parts.Total()) {
 		part, _ := h.parts.GetPart(i).ToProto() // which fails only for a part that is missing
@@ -92,7 +94,7 @@ func (r *Reactor) recall(h *hold) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	state := r.consensus.GetRoundState()
-	if r.hold != h || state.Height != h.height() {
+	if state.Height != h.height() {
 		return
 	}
 	for _, vote := range votes {
@@ -101,8 +103,10 @@ func (r *Reactor) recall(h *hold) {
 		}
 	}
 	h.gather(state)
-	r.parts.Store(h.parts)
 	for _, part := range parts {
-		r.takePart(part)
+		takePart(h.parts, part)
+	}
+	if r.hold != h { // receipts have ended it meanwhile, from a peer that may have nothing else
+		r.handOver(h, state)
 	}
 }

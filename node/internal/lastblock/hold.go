@@ -79,8 +79,9 @@ func (h *hold) tend(state *cstypes.RoundState, peers []*peer, now time.Time) (sp
 			h.since = now
 		}
 		votes := b.known(state)
+		_, decided := b.decided(state)
 		for _, p := range peers {
-			p.relay(votes)
+			p.relay(votes, decided, now)
 		}
 	}
 	if h.gather(state); h.parts == nil || h.waited(now) < partsTime {
@@ -108,16 +109,15 @@ func (h *hold) waited(now time.Time) time.Duration {
 	return now.Sub(h.since)
 }
 
-// end returns every vote that is held, and whether consensus has the block that they are for.
-func (h *hold) end(state *cstypes.RoundState) (held []p2p.Envelope, hasBlock bool) {
+// end returns every vote that consensus lacks. A quorum comes last: votes of a later round would take consensus out of its commit.
+func (h *hold) end(state *cstypes.RoundState) []p2p.Envelope {
+	var others, quorums []p2p.Envelope
 	for _, b := range h.ballots {
-		for index, e := range b.held {
-			block := b.votes.GetByIndex(index).BlockID.Hash
-			held, hasBlock = append(held, e), hasBlock || state.ProposalBlock.HashesTo(block) || state.LockedBlock.HashesTo(block)
-		}
-		for _, rival := range b.rivals {
-			held = append(held, rival.sent)
+		if _, decided := b.decided(state); decided {
+			quorums = append(quorums, b.uncounted(state)...)
+		} else {
+			others = append(others, b.uncounted(state)...)
 		}
 	}
-	return held, hasBlock
+	return append(others, quorums...)
 }

@@ -105,8 +105,7 @@ func (d *departing) after(wait time.Duration) {
 }
 
 func (d *departing) release() {
-	held, _ := d.end(&d.round)
-	for _, e := range held {
+	for _, e := range d.end(&d.round) {
 		d.count(e)
 	}
 }
@@ -247,6 +246,5 @@ func TestAVoteForASecondBlockIsHeldAndThenShownAsEvidence(t *testing.T) {
 	d.precommit(2, other)
 	d.precommit(2, theBlock)
 	require.False(t, d.commits())
-	held, _ := d.end(&d.round)
-	require.Len(t, held, 1)
+	require.Len(t, d.end(&d.round), 1)
 }

@@ -56,6 +56,7 @@ type member struct {
 	stock    bool // it runs none of our code
 	remote   bool // its receipts are signed by a grantee
 	mute     bool // it signs no votes
+	leaves   bool // it signs nothing at the last block
 	partless bool // no part of the last block reaches it
 	// behindStock is set if a peer that it lists says that it has a stock peer which is past the last block.
 	behindStock bool
@@ -95,7 +96,10 @@ func (n *network) start(m *member, peers ...*member) {
 	config.RPC.ListenAddress, config.RPC.GRPCListenAddress, config.P2P.ListenAddress, config.P2P.PexReactor = "", "", m.address, false
 	config.Consensus.SkipTimeoutCommit, config.Consensus.TimeoutCommit, config.Consensus.TimeoutPropose = false, 50*time.Millisecond, time.Second
 	m.wal = config.Consensus.WalFile()
-	voter := cmttypes.NewMockPVWithParams(m.key, m.mute, m.mute)
+	var voter cmttypes.PrivValidator = cmttypes.NewMockPVWithParams(m.key, m.mute, m.mute)
+	if m.leaves {
+		voter = leaver{voter}
+	}
 	var err error
 	m.Node, err = cmtnode.NewNode(config, voter, &p2p.NodeKey{PrivKey: m.key}, proxy.NewLocalClientCreator(cmp.Or[abci.Application](m.app, &n.app)),
 		func() (*cmttypes.GenesisDoc, error) { return n.genesis, nil }, cmtconfig.DefaultDBProvider,
@@ -119,6 +123,27 @@ func (n *network) start(m *member, peers ...*member) {
 	}
 	go dial.Keep(n.Context(), m.Switch(), strings.Join(addresses, ","))
 }
+
+// leaver signs nothing at the last block.
+type leaver struct{ cmttypes.PrivValidator }
+
+var errLeft = errors.New("it has left")
+
+func (l leaver) SignVote(chainID string, vote *cmtproto.Vote) error {
+	if vote.Height >= lastHeight {
+		return errLeft
+	}
+	return l.PrivValidator.SignVote(chainID, vote)
+}
+
+func (l leaver) SignProposal(chainID string, proposal *cmtproto.Proposal) error {
+	if proposal.Height >= lastHeight {
+		return errLeft
+	}
+	return l.PrivValidator.SignProposal(chainID, proposal)
+}
+
+func (m *member) reactor() *Reactor { return m.Switch().Reactor("CONSENSUS").(*Reactor) }
 
 func (m *member) signer() Signer {
 	s := Signer{Address: m.key.PubKey().Address(), Key: m.key, Guard: doubting{m, ed25519.GenPrivKey()}}
@@ -214,7 +239,7 @@ func TestANodeThatComesLateToTheLastBlockAmongStockPeersGetsPastIt(t *testing.T)
 
 	late := newMember(t)
 	n.start(late)
-	late.Switch().Reactor("CONSENSUS").(*Reactor).SwitchToConsensus(late.Switch().Reactor("CONSENSUS").(*Reactor).consensus.GetState(), true)
+	late.reactor().SwitchToConsensus(late.reactor().consensus.GetState(), true)
 	require.NoError(t, late.Switch().Reactor("BLOCKSYNC").Stop()) // so that it catches up by votes, as after a pause
 	go dial.Keep(t.Context(), n.sentry.Switch(), p2p.IDAddressString(p2p.PubKeyToID(late.key.PubKey()), late.address))
 	n.await(lastHeight+3, late)
@@ -291,7 +316,7 @@ func TestNoOldNodeCommitsTheLastBlockBeforeAThirdOfTheNextSetHasIt(t *testing.T)
 	n.reachLastBlock()
 	n.start(next[0], n.sentry)
 	require.Eventually(t, func() bool {
-		w := n.sentry.Switch().Reactor("CONSENSUS").(*Reactor).witnesses.Load()
+		w := n.sentry.reactor().witnesses.Load()
 		if w == nil {
 			return false
 		}
@@ -343,12 +368,10 @@ func TestAHolderPassesOnABlockThatItsConsensusDoesNotKnow(t *testing.T) {
 	d.after(partsTime)
 	require.IsType(t, &consensusproto.NewValidBlock{}, d.wire.sent[0])
 
-	r := new(Reactor)
-	r.parts.Store(d.parts)
 	for i := range 2 {
 		part, err := parts.GetPart(i).ToProto()
 		require.NoError(t, err)
-		r.takePart(&consensusproto.BlockPart{Part: *part})
+		takePart(d.parts, &consensusproto.BlockPart{Part: *part})
 	}
 	d.wire.sent = nil
 	d.after(0)
@@ -361,7 +384,7 @@ func TestAHolderPassesOnABlockThatItsConsensusDoesNotKnow(t *testing.T) {
 func TestAPrecommitThatTheNodeCastsItselfIsHeldToo(t *testing.T) {
 	n := newNetwork(t)
 	n.reachLastBlock()
-	held := n.sentry.Switch().Reactor("CONSENSUS").(*Reactor)
+	held := n.sentry.reactor()
 	var last *cmttypes.Vote
 	require.Eventually(t, func() bool {
 		held.mu.Lock()

@@ -43,12 +43,13 @@ func (h *hold) gather(state *cstypes.RoundState) {
 
 func (h *hold) hasBlock() bool { return h.parts != nil && h.parts.BitArray().IsFull() }
 
-// takePart keeps a peer's part, if it is one of the held block's.
-func (r *Reactor) takePart(sent *consensusproto.BlockPart) {
-	if parts := r.parts.Load(); parts != nil {
-		if part, err := cmttypes.PartFromProto(&sent.Part); err == nil {
-			_, _ = parts.AddPart(part) // which verifies it
-		}
+// takePart keeps a part, if it is one of the held block's. Until there is a quorum there are no parts to add it to.
+func takePart(parts *cmttypes.PartSet, sent *consensusproto.BlockPart) {
+	if parts == nil {
+		return
+	}
+	if part, err := cmttypes.PartFromProto(&sent.Part); err == nil {
+		_, _ = parts.AddPart(part) // which verifies it
 	}
 }
 

@@ -1,6 +1,8 @@
 package lastblock
 
 import (
+	"time"
+
 	"github.com/cometbft/cometbft/consensus"
 	cstypes "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/p2p"
@@ -8,14 +10,18 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 )
 
-const peerKey = "lastblock.peer"
+const (
+	peerKey = "lastblock.peer"
+	// repeatTime is how often a quorum is sent to a peer in an earlier round.
+	repeatTime = time.Second
+)
 
 // peer is a connection, and what it has been sent. Where a peer says that it is decides only what it is sent.
 type peer struct {
 	p2p.Peer
 	state *consensus.PeerState
 
-	relayed map[*cmttypes.Vote]bool
+	relayed map[*cmttypes.Vote]time.Time
 	told    told
 	askedAt int64 // the height whose votes it was asked for
 }
@@ -27,24 +33,31 @@ type told struct {
 }
 
 func newPeer(connection p2p.Peer) *peer {
-	return &peer{Peer: connection, state: connection.Get(cmttypes.PeerStateKey).(*consensus.PeerState), relayed: map[*cmttypes.Vote]bool{}}
+	return &peer{Peer: connection, state: connection.Get(cmttypes.PeerStateKey).(*consensus.PeerState), relayed: map[*cmttypes.Vote]time.Time{}}
 }
 
 func peerOf(connection p2p.Peer) *peer { return connection.Get(peerKey).(*peer) }
 
 // relay sends one round's precommits, once each, when the peer can use them. Unlike CometBFT's gossip it
 // does so though the peer has gone on to a later round.
-func (p *peer) relay(votes []*cmttypes.Vote) {
+//
+// A quorum also goes to a peer in an earlier round, since the votes that would bring it on may be lost. Such a peer has
+// only so much room for far rounds, and does not say what it has kept, so it is sent the quorum again and again.
+func (p *peer) relay(votes []*cmttypes.Vote, quorum bool, now time.Time) {
 	at := p.state.GetRoundState()
 	for _, vote := range votes {
-		has := p.relayed[vote] || at.Round == vote.Round && at.Precommits.GetIndex(int(vote.ValidatorIndex))
-		if has || at.Height != vote.Height || at.Round < vote.Round {
+		sent, has := p.relayed[vote]
+		due := !has && (at.Round != vote.Round || !at.Precommits.GetIndex(int(vote.ValidatorIndex)))
+		if at.Round < vote.Round {
+			due = quorum && now.Sub(sent) >= repeatTime
+		}
+		if !due || at.Height != vote.Height {
 			continue
 		}
 		if !p.TrySend(p2p.Envelope{ChannelID: consensus.VoteChannel, Message: &consensusproto.Vote{Vote: vote.ToProto()}}) {
 			return
 		}
-		p.relayed[vote] = true
+		p.relayed[vote] = now
 		p.state.SetHasVote(vote)
 	}
 }

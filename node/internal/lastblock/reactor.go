@@ -1,12 +1,14 @@
 package lastblock
 
 import (
+	"fmt"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/cometbft/cometbft/consensus"
+	cstypes "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/p2p"
 	consensusproto "github.com/cometbft/cometbft/proto/tendermint/consensus"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
@@ -25,8 +27,6 @@ const (
 	// The node looks briskly while the switch is under way, and at leisure for peers that come to it late.
 	briskly   = 5 * time.Millisecond
 	atLeisure = 500 * time.Millisecond
-	// itself stands for a peer, so that what the hold gives consensus joins the same queue as the votes that it lets go of.
-	itself p2p.ID = "lastblock"
 	// complainAfter is a wait that only an absent next set explains.
 	complainAfter = 5 * time.Second
 )
@@ -123,7 +123,7 @@ func (r *Reactor) witness(chainID string, height int64, next *cmttypes.Validator
 // Receive hands CometBFT every message but receipts, those that fail the screen, and the votes that are held.
 func (r *Reactor) Receive(e p2p.Envelope) {
 	if part, ok := e.Message.(*consensusproto.BlockPart); ok {
-		r.takePart(part) // the screen knows only of the blocks that consensus does
+		takePart(r.parts.Load(), part) // the screen knows only of the blocks that consensus does
 	}
 	if !r.screen.Admits(e) {
 		return
@@ -275,23 +275,35 @@ func (r *Reactor) tend(h *hold) {
 // release ends the hold.
 func (r *Reactor) release() {
 	h := r.hold
-	held, hasBlock := h.end(r.consensus.GetRoundState())
 	r.hold = nil
 	r.parts.Store(nil)
-	r.deliver(held)
-	if !hasBlock && h.hasBlock() {
-		for i := range int(h.parts.Total()) {
-			_ = r.consensus.AddProposalBlockPart(r.height, 0, h.parts.GetPart(i), itself) // which only queues it
+	if state := r.consensus.GetRoundState(); state.Height == h.height() {
+		r.handOver(h, state)
+	}
+}
+
+// handOver gives consensus all that a hold has. That includes a block that consensus has now, since it drops one as it
+// enters the round of the quorum, and a peer that has been asked for votes sends no more parts.
+func (r *Reactor) handOver(h *hold, state *cstypes.RoundState) {
+	h.gather(state)
+	r.deliver(h.end(state))
+	for i := range int(h.parts.Total()) {
+		if part := h.parts.GetPart(i); part != nil {
+			_ = r.consensus.AddProposalBlockPart(h.height(), 0, part, itself(0)) // which only queues it
 		}
 	}
 }
+
+// itself stands for a peer, so that what the hold gives consensus joins the same queue as peers' votes.
+// There is one for each round, since consensus takes only two far rounds from any.
+func itself(round int32) p2p.ID { return p2p.ID(fmt.Sprint("held in round ", round)) }
 
 func (r *Reactor) deliver(votes []p2p.Envelope) {
 	for _, e := range votes {
 		if e.Src != nil {
 			r.Reactor.Receive(e)
 		} else if own := wellFormed(e.Message.(*consensusproto.Vote).Vote); own != nil {
-			_, _ = r.consensus.AddVote(own, itself) // which only queues it
+			_, _ = r.consensus.AddVote(own, itself(own.Round)) // which only queues it
 		}
 	}
 }
