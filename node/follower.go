@@ -182,7 +182,11 @@ func (f *follower) build(ctx context.Context, config *cmtconfig.Config) (err err
 	if f.shared != nil {
 		connections = proxy.NewConnSyncLocalClientCreator(app)
 	}
-	f.cmt, err = cmtnode.NewNodeWithContext(ctx, config, f.guard, f.key, connections,
+	key, err := f.signerForComet()
+	if err != nil {
+		return err
+	}
+	f.cmt, err = cmtnode.NewNodeWithContext(ctx, config, key, f.key, connections,
 		func() (*cmttypes.GenesisDoc, error) { return cmp.Or(f.fetchedGenesis, f.genesis), nil },
 		databases, cmtnode.DefaultMetricsProvider(config.Instrumentation), f.recovery.Overhear(f.cometLog))
 	if err != nil {
