@@ -57,6 +57,7 @@ var (
 type Data struct {
 	dir      string
 	cometDir string
+	logFile  string // the one of the consensus log that is being written
 	onDamage func(error)
 	// onFailedWrite is nil if such an error is only returned.
 	onFailedWrite func(error)
@@ -72,13 +73,13 @@ type Data struct {
 // New returns the data in dir. onDamage is called by any goroutine that meets
 // damage in a database, and should not return.
 func New(dir string, onDamage func(error)) *Data {
-	return &Data{dir: dir, cometDir: dir, onDamage: onDamage, met: make(chan Damage, 1), open: map[string]*database{}}
+	return &Data{dir: dir, cometDir: dir, logFile: filepath.Join(dir, consensusLog, "wal"), onDamage: onDamage, met: make(chan Damage, 1), open: map[string]*database{}}
 }
 
-// InHome is [New] for a home, whose config.toml may have CometBFT's databases elsewhere.
+// InHome is [New] for a home, whose config.toml may have CometBFT's databases and log elsewhere.
 func InHome(config *cmtconfig.Config, onDamage func(error)) *Data {
 	d := New(filepath.Join(config.RootDir, cmtconfig.DefaultDataDir), onDamage)
-	d.cometDir = filepath.Clean(config.DBDir())
+	d.cometDir, d.logFile = filepath.Clean(config.DBDir()), config.Consensus.WalFile()
 	return d
 }
 

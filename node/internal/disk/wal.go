@@ -26,7 +26,7 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // Left to itself, CometBFT would write after a record that a crash left unfinished, and so bury it, or cut the file at
 // its first bad record, however old. In older files it skips damage as it looks for the height to replay.
 func (d *Data) mendConsensusLog() ([]Finding, error) {
-	path := d.Path(consensusLog, "wal")
+	path := d.logFile
 	log, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"testing"
 
+	cmtconfig "github.com/cometbft/cometbft/config"
 	"github.com/cometbft/cometbft/consensus"
 	"github.com/stretchr/testify/require"
 )
@@ -53,6 +54,20 @@ func TestTheConsensusLogOutlivesAnOldHoleAndTheRestOfTheData(t *testing.T) {
 	kept, err := os.ReadFile(data.Path(consensusLog, "wal"))
 	require.NoError(t, err)
 	require.Equal(t, slices.Concat(old, vote), kept)
+}
+
+func TestTheConsensusLogIsMendedWhereverItIsKept(t *testing.T) {
+	config, vote := cmtconfig.DefaultConfig().SetRoot(t.TempDir()), logRecord([]byte("a precommit"))
+	config.Consensus.WalPath = filepath.Join(t.TempDir(), "log")
+	require.NoError(t, os.WriteFile(config.Consensus.WalPath, slices.Concat(vote, vote[:10]), 0o600))
+	data := InHome(config, nil)
+	require.NoError(t, data.Lock())
+	defer data.Close()
+	_, err := data.Repair(true)
+	require.NoError(t, err)
+	kept, err := os.ReadFile(config.Consensus.WalPath)
+	require.NoError(t, err)
+	require.Equal(t, vote, kept)
 }
 
 // CometBFT writes its log through a buffer of 40 KB, so a plain kill leaves the beginning of a block's part at the
