@@ -268,6 +268,10 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [G26. A set whose `config` was copied before its data forked when it was restored](bug-G26-config-older-than-data.md)
 - [G31. If L was decided after round 0, its copy on disk reached nobody](bug-G31-a-copy-that-reached-nobody.md)
 - [G32. A node could lose L as its hold ended](bug-G32-dropped-as-the-hold-ended.md)
+- [G27. A remote signer that had lost its state was asked to sign twice](bug-G27-signer-lost-its-state.md)
+- [G28. A quorum that lost its consensus logs in a later round stalled for good](bug-G28-lost-rounds.md)
+- [G29. A whole set that ran `rollback --hard` stalled for good](bug-G29-whole-set-rolled-back.md)
+- [G30. With vote extensions, a set's only validator could not mend itself](bug-G30-sole-validator-extensions.md)
 - [T1. Healing threw away a validator's lock](bug-T1-lost-lock.md)
 - [T2. A kill within a commit left stock IAVL unusable](bug-T2-half-a-commit.md)
 - [T3. A torn write was taken for damage](bug-T3-torn-writes.md)
@@ -304,6 +308,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [T34. A backup that was unpacked over a database left holes that no check found](bug-T34-files-of-two-times.md)
 - [T35. A damaged index that was a link to a mount point restarted the node without end](bug-T35-an-index-on-a-mount-point.md)
 - [T36. A rollback of every block that a node held cut it off for good](bug-T36-every-block-rolled-back.md)
+- [T37. A consensus log that `wal_file` had moved was not mended](bug-T37-wal-file.md)
 - [J1. RPC servers could put a joining node on a false chain](bug-J1-a-false-chain.md)
 - [J2. One answer from an RPC server ended a running validator](bug-J2-an-answer-that-panics.md)
 - [J3. One RPC server that was down kept a node from joining or mending](bug-J3-a-server-that-is-down.md)

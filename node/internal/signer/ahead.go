@@ -15,10 +15,7 @@ import (
 // A next validator holds the old set's last block back from its own consensus until others have it too. So it must
 // be able to say that it has the block while its node, and so its guard, is still at that height.
 
-var (
-	errVotedAhead = errors.New("this key has prevoted for nothing at the new set's first height, to say that it has the block before")
-	errPassed     = errors.New("this key has already signed beyond that")
-)
+var errVotedAhead = errors.New("this key has prevoted for nothing at the new set's first height, to say that it has the block before")
 
 // SignAhead signs a prevote for nothing at the height after one that is decided. Consensus's own requests up to that vote are
 // then refused here, since a remote signer would take them for an attack. It is given the commit, which the block store does not yet have.

@@ -165,9 +165,9 @@ func (c *chain) cast(signed *cmtproto.Vote, through p2p.Reactor) error {
 		return nil
 	}
 	var from p2p.ID
-	if vote.Type == cmtproto.PrevoteType && !bytes.Equal(vote.ValidatorAddress, c.self) {
-		// Consensus takes votes for only two rounds beyond its own from one source, and ours may need both.
-		from = p2p.ID(fmt.Sprint("prevoted in round ", vote.Round))
+	if !bytes.Equal(vote.ValidatorAddress, c.self) || vote.Round > c.consensus.GetRoundState().Round {
+		// Consensus takes votes for only two rounds beyond its own from one source.
+		from = p2p.ID(fmt.Sprint("kept from round ", vote.Round))
 	}
 	_, err = c.consensus.AddVote(vote, from)
 	return err

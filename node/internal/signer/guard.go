@@ -46,8 +46,9 @@ type Guard struct {
 
 	mu              sync.Mutex
 	policy          *policy
-	view            view // as of the last tick
-	stockPeerAbove  bool // then
+	view            view  // as of the last tick
+	stockPeerAbove  bool  // then
+	last            proof // in the sign state, unless a grant has followed it
 	signStateBackup signStateBackup
 	backupErr       error
 	lock            lock
@@ -113,10 +114,10 @@ func (g *Guard) recollect(cfg Config, pub crypto.PubKey) {
 	}
 	g.lock.Forgetful = j.forgetful.words()
 
-	g.held.earlier = append(backup.precommits(j.kept.Height-1), g.prevoted.prevotes()...)
+	g.held.earlier = append(backup.precommits(j.kept.Height-1), g.prevoted.votes()...)
 	signatures := slices.Clone(backup.last[:])
-	if last, err := readSignState(cfg.SignStateFile, cfg.ChainID, pub); err == nil && last.At.after(j.kept) {
-		signatures = append(signatures, last)
+	if g.last, _ = readSignState(cfg.SignStateFile, cfg.ChainID, pub); g.last.At.after(j.kept) {
+		signatures = append(signatures, g.last)
 	}
 	for _, p := range signatures {
 		g.lock.take(p)
@@ -213,6 +214,11 @@ func (g *Guard) keepLock(height int64) error {
 }
 
 func (g *Guard) signVote(chainID string, vote *cmtproto.Vote) error {
+	if votePosition(vote) == g.policy.remembered {
+		if err := repeat(g.last, chainID, vote); err != nil {
+			return err
+		}
+	}
 	if err := g.prepare(vote.Height); err != nil {
 		return err
 	}
@@ -233,6 +239,7 @@ func (g *Guard) signVote(chainID string, vote *cmtproto.Vote) error {
 
 // remember comes after the signer has saved its state, so that a crash never leaves the sign state backup ahead of it.
 func (g *Guard) remember(p proof) {
+	g.last = p
 	g.policy.signed(p.At)
 	g.lock.take(p)
 	g.backupErr = g.signStateBackup.keep(p)

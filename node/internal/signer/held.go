@@ -40,8 +40,8 @@ func (h *heldVotes) due(v view) (votes []*cmtproto.Vote) {
 	return votes
 }
 
-// retry holds a vote that the signer failed to give, unless the key has passed it: the signer refuses
-// one that consensus asks for while replaying its log, if the earlier life had got further.
+// retry holds a vote that the signer failed to give, unless the key has signed there:
+// consensus may ask again while replaying its log.
 func (g *Guard) retry(vote cmtproto.Vote) {
 	if votePosition(&vote).after(g.policy.remembered) {
 		g.held.hold(vote)

@@ -134,17 +134,20 @@ var (
 	errListening  = errors.New("asking peers what this key has signed")
 	errTooMany    = errors.New("a third or more of the power has lost its sign state at this height; see docs/reference/signing-guard.md")
 	errForgotten  = errors.New("this key may already have signed here")
+	errPassed     = errors.New("this key has already signed there, or beyond")
 	errUnnoted    = fmt.Errorf("%w, and is waiting for more than two-thirds of the power to take note of that", errForgotten)
 )
 
-// permit says why the key must not sign at a position, or nil if it may. Within
-// one life the wrapped signer keeps it from signing twice.
+// permit says why the key must not sign at a position, or nil if it may. It does not leave to the wrapped signer
+// what it remembers itself, since a remote one may have lost its state. The last vote may be asked for again: see [repeat].
 func (j *policy) permit(at Position) error {
 	switch {
 	case !at.after(j.forgotten):
 		return errForgotten
 	case !at.after(j.ahead):
 		return errVotedAhead
+	case j.remembered.after(at), at == j.remembered && at.Step == stepPropose:
+		return errPassed
 	case j.standing == doubting:
 		return j.why
 	case j.standing == cleared && !j.overridden && at.Step == stepPropose && j.mayHaveProposed(at.Height):

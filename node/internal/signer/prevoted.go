@@ -18,10 +18,13 @@ import (
 
 // A prevotedFolder keeps, beside the sign state backup, what makes good a lock that has outlived the consensus logs: each block that
 // the key prevoted for at the undecided height, and the prevotes for each that it precommitted. Over two-thirds prevoted for a block
-// that any key is locked on, so every quorum has it here. Only time rests on it: all is verified when read, and signing goes on without it.
+// that any key is locked on, so every quorum has it here. It also has the votes that opened each round: see [prevotedFolder.keepRound].
+// It keeps the height below too, since the sign state backup's commit may decide that again.
+// Only time rests on it: all is verified when read, and signing goes on without it.
 type prevotedFolder struct {
-	path string // empty for none
-	last string // the name of the last block that this life wrote
+	path  string   // empty for none
+	last  string   // the name of the last block that this life wrote
+	round Position // the last that this life kept
 	// spare is the room that it leaves on its disk, for the files beside it on which safety rests.
 	spare int64
 }
@@ -39,6 +42,7 @@ func blockFileName(height int64, id types.BlockID) string {
 
 // keep comes before the key signs a vote, and may be called only while consensus waits for that.
 func (f *prevotedFolder) keep(state *cstypes.RoundState, vote *cmtproto.Vote) {
+	f.keepRound(state)
 	id, err := types.BlockIDFromProto(&vote.BlockID)
 	if f.path == "" || err != nil || !id.IsComplete() {
 		return
@@ -46,19 +50,43 @@ func (f *prevotedFolder) keep(state *cstypes.RoundState, vote *cmtproto.Vote) {
 	name := blockFileName(vote.Height, *id)
 	for _, parts := range []*types.PartSet{state.ProposalBlockParts, state.LockedBlockParts} {
 		if name != f.last && parts.HasHeader(id.PartSetHeader) && parts.IsComplete() {
-			f.dropBelow(vote.Height)
+			f.dropBelow(vote.Height - 1)
 			f.write(name, parts.GetReader(), parts.ByteSize())
 			f.last = name
 		}
 	}
 	// A quorum in the first round releases no lock.
 	if vote.Type == cmtproto.PrecommitType && vote.Round > 0 {
-		var encoded bytes.Buffer
-		for _, prevote := range votesFor(state.Votes.Prevotes(vote.Round), *id) {
-			_, _ = protoio.NewDelimitedWriter(&encoded).WriteMsg(prevote)
-		}
-		f.write(fmt.Sprintf("%d-prevotes-%d", vote.Height, vote.Round), &encoded, int64(encoded.Len()))
+		f.writeVotes(fmt.Sprintf("%d-prevotes-%d", vote.Height, vote.Round), votesFor(state.Votes.Prevotes(vote.Round), *id))
 	}
+}
+
+// keepRound saves the quorum that brought consensus to its round. Without a log it starts again in the first, where the key may no longer
+// sign, and it sends a peer only the votes of that peer's round. So a set that had lost them all would never meet in the round that it had reached.
+func (f *prevotedFolder) keepRound(state *cstypes.RoundState) {
+	round := Position{Height: state.Height, Round: state.Round}
+	if f.path == "" || state.Round == 0 || round == f.round {
+		return
+	}
+	f.round = round
+	for _, set := range []*types.VoteSet{state.Votes.Precommits(state.Round - 1), state.Votes.Prevotes(state.Round), state.Votes.Precommits(state.Round)} {
+		if set.HasTwoThirdsAny() {
+			var votes []*cmtproto.Vote
+			for _, vote := range set.List() {
+				votes = append(votes, vote.ToProto())
+			}
+			f.writeVotes(fmt.Sprintf("%d-votes-%d", state.Height, state.Round), votes)
+			return
+		}
+	}
+}
+
+func (f *prevotedFolder) writeVotes(name string, votes []*cmtproto.Vote) {
+	var encoded bytes.Buffer
+	for _, vote := range votes {
+		_, _ = protoio.NewDelimitedWriter(&encoded).WriteMsg(vote)
+	}
+	f.write(name, &encoded, int64(encoded.Len()))
 }
 
 // write does not truncate, so that a crash cannot spoil what an earlier life wrote under that name.
@@ -109,12 +137,12 @@ func (c *chain) supply(state *cstypes.RoundState, kept *prevotedFolder) {
 	}
 }
 
-// prevotes are those that earlier lives locked on. Consensus verifies them.
-func (f *prevotedFolder) prevotes() (votes []*cmtproto.Vote) {
-	const maxVoteBytes = 1 << 10
+// votes are those on which earlier lives locked, or entered a round. Consensus verifies them.
+func (f *prevotedFolder) votes() (votes []*cmtproto.Vote) {
+	const maxVoteBytes = 1 << 20 // with its extension, as consensus takes from a peer
 	files, _ := os.ReadDir(f.path)
 	for _, file := range files {
-		if matches, _ := filepath.Match("*-prevotes-*", file.Name()); !matches {
+		if matches, _ := filepath.Match("*votes-*", file.Name()); !matches {
 			continue
 		}
 		encoded, _ := os.ReadFile(filepath.Join(f.path, file.Name()))

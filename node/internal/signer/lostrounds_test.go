@@ -1,0 +1,71 @@
+package signer_test
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"github.com/cometbft/cometbft/abci/example/kvstore"
+	cmtcfg "github.com/cometbft/cometbft/config"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	sm "github.com/cometbft/cometbft/state"
+	"github.com/cometbft/cometbft/store"
+	"github.com/stretchr/testify/require"
+)
+
+// No proposal gets through. Three keys are at three different places when a fourth goes for good, and all lose their consensus logs.
+func TestAQuorumThatLosesItsLogsInALaterRoundFindsThatAgain(t *testing.T) {
+	a, b, c, d := fourEquals(t)
+	from := func(round int32, kind cmtproto.SignedMsgType) delay {
+		return func(vote *cmtproto.Vote) bool {
+			return vote == nil || vote.Round > round || vote.Round == round && vote.Type >= kind
+		}
+	}
+	a.startDelayed(time.Second, from(2, cmtproto.PrevoteType))
+	b.startDelayed(time.Second, from(2, cmtproto.PrecommitType))
+	c.startDelayed(time.Second, from(2, cmtproto.PrevoteType))
+	d.startDelayed(time.Second, from(1, cmtproto.PrecommitType))
+	b.awaitSigned(2, 3)
+	d.awaitSigned(1, 3)
+	stop(a, b, c, d)
+	for _, v := range []*node{b, c, d} {
+		require.NoError(t, os.Remove(v.config().Consensus.WalFile()))
+	}
+	start(b, c, d)
+	require.Eventually(t, func() bool { return d.height() >= contested }, stallLimit, poll, "three of four are up: %v", doubts{d.network})
+	require.Empty(t, d.doubleSigns())
+}
+
+// rollBackHard does what `rollback --hard` does to CometBFT's stores. The application keeps nothing.
+func (n *node) rollBackHard() {
+	blocks, err := cmtcfg.DefaultDBProvider(&cmtcfg.DBContext{ID: "blockstore", Config: n.config()})
+	require.NoError(n.t, err)
+	defer blocks.Close()
+	states, err := cmtcfg.DefaultDBProvider(&cmtcfg.DBContext{ID: "state", Config: n.config()})
+	require.NoError(n.t, err)
+	defer states.Close()
+	_, _, err = sm.Rollback(store.NewBlockStore(blocks), sm.NewStore(states, sm.StoreOptions{}), true)
+	require.NoError(n.t, err)
+}
+
+// The keys have voted above the block that is removed, so that it can be decided again only as it was.
+func TestAWholeSetThatRemovesItsLastBlockCommitsItAgain(t *testing.T) {
+	n := newNetwork(t, true, 1, 1)
+	n.backups, n.genesis.ConsensusParams.Version.App = true, kvstore.AppVersion // a rollback takes the version from there
+	for _, v := range n.nodes {
+		v.startDelayed(8*time.Second, noPrecommits)
+	}
+	for _, v := range n.nodes {
+		v.awaitSigned(0, 3)
+	}
+	witness := n.nodes[0]
+	removed := witness.comet.BlockStore().LoadBlockMeta(contested - 1).BlockID
+	stop(n.nodes...)
+	for _, v := range n.nodes {
+		v.rollBackHard()
+	}
+	start(n.nodes...)
+	require.Eventually(t, func() bool { return witness.height() > contested }, stallLimit, poll, "all are up: %v", doubts{n})
+	require.Equal(t, removed, witness.comet.BlockStore().LoadBlockMeta(contested-1).BlockID)
+	require.Empty(t, n.doubleSigns())
+}
