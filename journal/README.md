@@ -309,6 +309,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [T35. A damaged index that was a link to a mount point restarted the node without end](bug-T35-an-index-on-a-mount-point.md)
 - [T36. A rollback of every block that a node held cut it off for good](bug-T36-every-block-rolled-back.md)
 - [T37. A consensus log that `wal_file` had moved was not mended](bug-T37-wal-file.md)
+- [T38. A rollback that was interrupted left stock IAVL unable to start](bug-T38-half-a-rollback.md)
 - [J1. RPC servers could put a joining node on a false chain](bug-J1-a-false-chain.md)
 - [J2. One answer from an RPC server ended a running validator](bug-J2-an-answer-that-panics.md)
 - [J3. One RPC server that was down kept a node from joining or mending](bug-J3-a-server-that-is-down.md)

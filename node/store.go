@@ -40,12 +40,16 @@ func readStoreOptions(settings *viper.Viper) (tree.Options, error) {
 	return config.storeOptions(), err
 }
 
-// dropUnfinishedCommit lets stock IAVL execute a block again. The chunked store commits all of a block or none.
+// dropUnfinishedCommit lets stock IAVL execute a block again, after a commit or a rollback that was cut short. The chunked store commits all of a block or none.
 func (n *node) dropUnfinishedCommit() error {
 	if n.config.Store != stockStore {
 		return nil
 	}
-	_, blocks, err := n.recovery.CometStores()
+	states, blocks, err := n.recovery.CometStores()
+	if err != nil {
+		return err
+	}
+	state, err := states.Load()
 	if err != nil {
 		return err
 	}
@@ -53,7 +57,16 @@ func (n *node) dropUnfinishedCommit() error {
 	if err != nil {
 		return err
 	}
-	if blocks.Height() > rootmulti.GetLatestVersion(db) { // a block is stored before it is executed
+	rolledBack, err := disk.FinishRollback(db, state.LastBlockHeight)
+	switch {
+	case errors.As(err, new(disk.Damage)):
+		n.recovery.OnDamage(err)
+	case err != nil:
+		return fmt.Errorf("look for an unfinished rollback: %w", err)
+	case rolledBack:
+		n.log.Info("Finished a rollback that was interrupted", "height", state.LastBlockHeight)
+	}
+	if rolledBack || blocks.Height() > rootmulti.GetLatestVersion(db) { // a block is stored before it is executed
 		unfinished, err := disk.DropUnfinishedStores(db, n.genesis.InitialHeight)
 		if err != nil {
 			return fmt.Errorf("look for an unfinished commit: %w", err)

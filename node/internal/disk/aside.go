@@ -134,7 +134,7 @@ func (d *Data) ShelfHasState(folder string, backend appdb.BackendType) bool {
 		return true
 	}
 	defer db.Close()
-	committed, err := db.Has([]byte("s/latest"))
+	committed, err := db.Has([]byte(heightNote))
 	return committed || err != nil
 }
 

@@ -78,6 +78,10 @@ func nodesOf(version int64) []byte {
 	return binary.BigEndian.AppendUint64([]byte(nodesPrefix), uint64(version))
 }
 
+func hasRoot(store appdb.DB, version int64) (bool, error) {
+	return store.Has(binary.BigEndian.AppendUint32(nodesOf(version), 1))
+}
+
 // storeNames returns each name only up to its first slash.
 func storeNames(db appdb.DB) (names []string, err error) {
 	for from := []byte(storesPrefix); ; {
@@ -96,7 +100,7 @@ func dropUnfinishedVersion(store appdb.DB, committed int64) (had bool, _ error) 
 		return false, nil
 	}
 	next := appdb.NewPrefixDB(store, nodesOf(committed+1))
-	if whole, err := next.Has([]byte{0, 0, 0, 1}); whole || err != nil {
+	if whole, err := hasRoot(store, committed+1); whole || err != nil {
 		return false, err
 	}
 	node, err := firstKey(next, nil, nil)
