@@ -272,6 +272,8 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [G28. A quorum that lost its consensus logs in a later round stalled for good](bug-G28-lost-rounds.md)
 - [G29. A whole set that ran `rollback --hard` stalled for good](bug-G29-whole-set-rolled-back.md)
 - [G30. With vote extensions, a set's only validator could not mend itself](bug-G30-sole-validator-extensions.md)
+- [G33. A set that was restored without `last_signatures.json` forked](bug-G33-restored-without-its-backup.md)
+- [G34. A home that had once been moved held up a later chain](bug-G34-restored-on-another-chain.md)
 - [T1. Healing threw away a validator's lock](bug-T1-lost-lock.md)
 - [T2. A kill within a commit left stock IAVL unusable](bug-T2-half-a-commit.md)
 - [T3. A torn write was taken for damage](bug-T3-torn-writes.md)
@@ -356,6 +358,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [V14. A search by hash is empty between a commit and its indexing](bug-V14-empty-before-the-index.md)
 - [V15. Nodes that were each other's servers kept a lead that was gone](bug-V15-each-others-time.md)
 - [V24. On stock IAVL, a key was called absent at a height that the node lacked](bug-V24-absent-at-a-lost-height.md)
+- [V26. A stock node can still revive a payment that a block has failed (open)](bug-V26-revived-by-a-stock-node.md)
 - [V18. A fast node denied a saved payment whose results were damaged](bug-V18-damage-taken-for-pruning.md)
 - [V19. A block that was half indexed stayed so, if the node next ran as another kind](bug-V19-an-old-hole.md)
 - [V20. A standard node that discards results left blocks out of its searches](bug-V20-discarded-results.md)

@@ -6,6 +6,8 @@
 
 **Fix.** The check parses them itself.
 
-**Test.** `TestSettingsCanBeCheckedBesideARunningNode` has the four addresses, and failed before.
+**Test.** `TestSettingsCanBeCheckedBesideARunningNode` has the addresses, and failed before.
+
+**What failed on the way.** A tester of the first fix found five more that passed: seeds, the RPC's address, a port out of range, `tcp://` before gRPC's, and peers parted by a space.
 
 **Cost.** None. The check still opens neither the data nor the key, as it promises, so it cannot see that the state is in the other store, or what `double_sign_check_height` would find.

@@ -7,9 +7,11 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 
 	cmtconfig "github.com/cometbft/cometbft/config"
+	cmtstrings "github.com/cometbft/cometbft/libs/strings"
 	"github.com/cometbft/cometbft/p2p"
 	dbm "github.com/cosmos/cosmos-db"
 	"github.com/cosmos/cosmos-sdk/client/flags"
@@ -36,19 +38,29 @@ func (h *home) checkAddresses() (err error) {
 		}
 	}
 	listen := func(setting, address string) {
-		_, _, why := net.SplitHostPort(strings.TrimPrefix(address, "tcp://"))
+		_, port, why := net.SplitHostPort(address)
+		if why == nil {
+			_, why = strconv.ParseUint(port, 10, 16)
+		}
 		refuse(setting, why)
 	}
-	isSeparator := func(r rune) bool { return r == ',' || r == ' ' }
-	for _, peer := range strings.FieldsFunc(h.comet.P2P.PersistentPeers, isSeparator) {
-		_, why := p2p.NewNetAddressString(peer)
-		refuse("config.toml, [p2p]: persistent_peers", why)
+	peers := func(setting, list, suffix string) {
+		for _, peer := range cmtstrings.SplitAndTrimEmpty(list, ",", " ") {
+			_, why := p2p.NewNetAddressString(peer + suffix)
+			refuse("config.toml, [p2p]: "+setting, why)
+		}
 	}
-	for _, id := range strings.FieldsFunc(h.comet.P2P.UnconditionalPeerIDs, isSeparator) {
-		_, why := p2p.NewNetAddressString(id + "@127.0.0.1:1")
-		refuse("config.toml, [p2p]: unconditional_peer_ids", why)
+	peers("persistent_peers", h.comet.P2P.PersistentPeers, "")
+	peers("unconditional_peer_ids", h.comet.P2P.UnconditionalPeerIDs, "@127.0.0.1:1")
+	if h.comet.P2P.PexReactor {
+		peers("seeds", h.comet.P2P.Seeds, "")
 	}
-	listen("config.toml, [p2p]: laddr", h.comet.P2P.ListenAddress)
+	listen("config.toml, [p2p]: laddr", strings.TrimPrefix(h.comet.P2P.ListenAddress, "tcp://"))
+	for _, address := range cmtstrings.SplitAndTrimEmpty(h.comet.RPC.ListenAddress, ",", " ") {
+		if network, rest, _ := strings.Cut(address, "://"); network != "unix" {
+			listen("config.toml, [rpc]: laddr", rest)
+		}
+	}
 	if h.sdk.GRPC.Enable {
 		listen("app.toml, [grpc]: address", h.sdk.GRPC.Address)
 	}

@@ -21,6 +21,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/node/internal/heartbeat"
 	"example.org/changeover/node/internal/seam"
 	"example.org/changeover/node/internal/statesync/swarm"
@@ -198,6 +199,21 @@ func TestAStockPeerIsRefusedOnlyWhatIsKnownToHaveFailed(t *testing.T) {
 		b.hear(sentry, failed)
 		b.hear(sentry, waiting)
 		require.Equal(t, cmttypes.Txs{waiting}, b.ReapMaxTxs(-1))
+	})
+}
+
+// This node started after the block that failed it, which the peer has yet to see.
+func TestAStockPeerCannotReviveWhatFailedBeforeThisNodeStarted(t *testing.T) {
+	if knownbug.Open(t, "V26") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		b := newBesieged(t)
+		b.fail(t, 2, []byte("another"))
+		sentry := b.meetAfter(0)
+		sentry.stock = true
+		b.hear(sentry, []byte("failed in block 1"))
+		require.Empty(t, b.ReapMaxTxs(-1))
 	})
 }
 

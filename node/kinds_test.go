@@ -121,8 +121,10 @@ func TestSettingsCanBeCheckedBesideARunningNode(t *testing.T) {
 	for flag, setting := range map[string]string{
 		"--p2p.persistent_peers=abc@x": "persistent_peers", "--p2p.unconditional_peer_ids=zz": "unconditional_peer_ids",
 		"--p2p.laddr=tcp://nonsense": "[p2p]: laddr", "--grpc.address=nonsense": "[grpc]: address",
+		"--p2p.laddr=tcp://127.0.0.1:309000": "[p2p]: laddr", "--grpc.address=tcp://127.0.0.1:9090": "[grpc]: address",
+		"--p2p.seeds=abc@x": "seeds", "--rpc.laddr=127.0.0.1:26657": "[rpc]: laddr",
 	} {
-		said, err = check(flag, "--grpc.enable")
+		said, err = check(flag, "--grpc.enable", "--p2p.pex")
 		require.Error(t, err, flag)
 		require.Contains(t, said, setting)
 	}

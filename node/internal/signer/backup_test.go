@@ -107,6 +107,21 @@ func TestAKeyRestoredFromAnOldCopyCountsAsHavingForgottenThoughItRestarts(t *tes
 	require.False(t, h.forgotLately(13))
 }
 
+func TestAKeyThatWasRestoredOnOneChainHasForgottenNothingOnAnother(t *testing.T) {
+	h, data, config, copied := newHearing(t, Position{}), t.TempDir(), t.TempDir(), t.TempDir()
+	h.startOn(data, config, Position{})
+	require.NoError(t, h.guard.signVote(simChain, &cmtproto.Vote{Type: cmtproto.PrevoteType, Height: 1}))
+	time.Sleep(20 * time.Millisecond) // a file system's clock is coarse
+	require.NoError(t, os.CopyFS(copied, os.DirFS(config)))
+	h.startOn(data, copied, Position{1, 0, stepPrevote})
+	h.pass(1)
+	require.NoError(t, h.guard.signVote(simChain, &cmtproto.Vote{Type: cmtproto.PrevoteType, Height: 10}))
+
+	next, err := New(Config{ChainID: "the next", Signer: h.guard.signer, BackupFile: filepath.Join(copied, "backup.json")})
+	require.NoError(t, err)
+	require.False(t, next.policy.forgotLately(1))
+}
+
 // A link has the time of birth of its file, so it would not be taken for a copy.
 func TestABackupThatIsRestoredFromAHardLinkIsNotOld(t *testing.T) {
 	config := Config{ChainID: "chain", Signer: types.NewMockPV(), BackupFile: filepath.Join(t.TempDir(), "sign state backup")}

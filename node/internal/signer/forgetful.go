@@ -81,7 +81,7 @@ func (g *Guard) keepForgetful(v view) {
 	if digest == "" || !j.votes(v) || !isRecent(j.remembered, v.Height) && !j.shownLately(v.Height) {
 		return
 	}
-	if g.lock.Forgetful = j.forgetful.words(); g.lockFiles.write(g.lock) == nil {
+	if g.lock.Forgetful = j.forgetful.words(); g.lockFiles.write(g.lockToSave()) == nil {
 		j.voice.noted = digest
 	}
 }

@@ -105,7 +105,14 @@ func (g *Guard) recollect(cfg Config, pub crypto.PubKey) {
 		}
 		j.witness.seenSignatures.note(pub.Address(), p)
 	}
+	g.last, _ = readSignState(cfg.SignStateFile, cfg.ChainID, pub)
 	j.restored = backup.copied && j.kept != Position{}
+	if j.kept == (Position{}) && g.last.At != (Position{}) && g.lockFiles.copied { // there is no backup, and the sign state came with that copy
+		j.restored = true
+		if g.last.At.after(g.lock.Forgot.At) {
+			g.lock.Forgot = g.last
+		}
+	}
 	j.forgotBefore = slices.MaxFunc([]Position{g.lock.Forgot.At, {Height: g.lock.Restored}}, Position.compare)
 	for _, c := range g.lock.Forgetful {
 		if c.Height > j.forgetful[c.from].Height {
@@ -116,7 +123,7 @@ func (g *Guard) recollect(cfg Config, pub crypto.PubKey) {
 
 	g.held.earlier = append(backup.precommits(j.kept.Height-1), g.prevoted.votes()...)
 	signatures := slices.Clone(backup.last[:])
-	if g.last, _ = readSignState(cfg.SignStateFile, cfg.ChainID, pub); g.last.At.after(j.kept) {
+	if g.last.At.after(j.kept) {
 		signatures = append(signatures, g.last)
 	}
 	for _, p := range signatures {
@@ -207,10 +214,15 @@ func (g *Guard) keepLock(height int64) error {
 	if j := g.policy; j.forgotNow(height) {
 		g.lock.Forgot = j.shown
 	}
+	return g.lockFiles.keep(g.lockToSave(), height)
+}
+
+// lockToSave has the height of a restore, since a file that is written anew is no longer a copy.
+func (g *Guard) lockToSave() lock {
 	if j := g.policy; j.restored {
 		g.lock.Restored = j.forgotBefore.Height
 	}
-	return g.lockFiles.keep(g.lock, height)
+	return g.lock
 }
 
 func (g *Guard) signVote(chainID string, vote *cmtproto.Vote) error {

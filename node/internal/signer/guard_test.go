@@ -274,6 +274,31 @@ func TestASetWhoseConfigWasCopiedBeforeItsDataDoesNotSignTwice(t *testing.T) {
 	only.requireToStall()
 }
 
+// Its config was saved before it first signed, or the operator has left that file out.
+func TestASetThatIsRestoredWithoutItsSignStateBackupsDoesNotSignTwice(t *testing.T) {
+	if !signer.TellsCopies(t.TempDir()) {
+		t.Log("this file system keeps no times of birth")
+		return
+	}
+	n := newNetwork(t, true, 1)
+	n.backups = true
+	only, old := n.nodes[0], t.TempDir()
+	save := func(folder string) {
+		require.NoError(t, os.CopyFS(filepath.Join(old, folder), os.DirFS(filepath.Join(only.home, folder))))
+	}
+	run := func() {
+		start(only)
+		only.advance(5)
+		stop(only)
+	}
+	save("config")
+	run()
+	save("data")
+	run()
+	only.home = old
+	only.requireToStall()
+}
+
 func TestASetWhoseFilesAreOverwrittenInPlaceDoesNotSignTwice(t *testing.T) {
 	if !signer.TellsCopies(t.TempDir()) {
 		t.Log("this file system keeps no times of birth")

@@ -31,6 +31,12 @@ type lock struct {
 	Forgetful []call `json:"forgetful,omitempty"`
 }
 
+// A lockFile names its own [identity], so that a copy of it is known for one.
+type lockFile struct {
+	lock
+	Born string `json:"born,omitempty"`
+}
+
 func (l *lock) block() cmtproto.BlockID { return l.Precommit.vote(nil).BlockID }
 
 // take notes a signature, if it is a later precommit for a block.
@@ -66,8 +72,9 @@ const lockFileName = "signing_lock.json"
 // lockFiles keep a lock beside the sign state and beside its backup, so that it lasts as long as either.
 // Those two hold the precommit itself until the key signs again, so a height of one round costs no write.
 type lockFiles struct {
-	paths []string
-	saved *lock // nil until this life has written them
+	paths  []string
+	saved  *lock // nil until this life has written them
+	copied bool  // one of them was, when they were read
 }
 
 func lockFilesBeside(files ...string) (f lockFiles) {
@@ -82,18 +89,21 @@ func lockFilesBeside(files ...string) (f lockFiles) {
 // read takes the latest of what verifies.
 func (f *lockFiles) read(chainID string, pub crypto.PubKey) (l lock) {
 	for _, path := range f.paths {
-		var found lock
+		var found lockFile
 		if encoded, err := os.ReadFile(filepath.Clean(path)); err != nil || json.Unmarshal(encoded, &found) != nil {
 			continue
 		}
+		f.copied = f.copied || found.Born != "" && found.Born != identity(path)
 		if found.Precommit.verify(chainID, pub) == nil {
 			l.take(found.Precommit)
 			l.Released = l.Released || found.Released && found.Precommit.At == l.Precommit.At
 		}
-		if found.Forgot.At.after(l.Forgot.At) && found.Forgot.verify(chainID, pub) == nil {
-			l.Forgot = found.Forgot
+		if found.Forgot.verify(chainID, pub) == nil {
+			l.Restored = max(l.Restored, found.Restored) // only that signature shows whose height it is, and of which chain
+			if found.Forgot.At.after(l.Forgot.At) {
+				l.Forgot = found.Forgot
+			}
 		}
-		l.Restored = max(l.Restored, found.Restored) // which can only hold the key back
 		for _, c := range found.Forgetful {
 			if from, err := c.Key.decode(); err == nil && c.forgotAt(c.Height) && c.verify(chainID) == nil {
 				c.from = addressOf(from)
@@ -123,10 +133,13 @@ func (f *lockFiles) keep(l lock, height int64) error {
 
 // write takes one file to be enough, since the folder of the key may be read-only.
 func (f *lockFiles) write(l lock) error {
-	encoded, _ := json.Marshal(l) // only numbers and bytes
+	encode := func(draft string) []byte {
+		encoded, _ := json.Marshal(lockFile{l, identity(draft)}) // only numbers and bytes
+		return encoded
+	}
 	var failures []error
 	for _, path := range f.paths {
-		if err := durable.WriteFile(path, encoded); err != nil {
+		if err := durable.WriteNew(path, encode); err != nil {
 			failures = append(failures, err)
 		}
 	}

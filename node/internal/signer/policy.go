@@ -79,7 +79,7 @@ type policy struct {
 	forgotten    Position // the last that we have been shown and did not know of
 	shown        proof    // at forgotten
 	forgotBefore Position // what an earlier life had forgotten when it signed: see [lock.Forgot]
-	restored     bool     // the sign state backup is a copy: see [policy.dateRestore]
+	restored     bool     // the key's files are copies: see [policy.dateRestore]
 	// kept is what the sign state backup held at the start: the last signature, and the last precommit.
 	kept, keptPrecommit Position
 
