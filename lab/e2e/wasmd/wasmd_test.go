@@ -259,7 +259,7 @@ func (s *story) halveModules(t *testing.T) {
 	}))
 	require.NotEmpty(t, halves, "the VM names them otherwise")
 	victim.start(s.all(), "start")
-	victim.awaitReady(s.entry.height() + 3)
+	victim.awaitReady(s.user.height() + 3)
 	for path, half := range halves {
 		left, _ := os.ReadFile(path) // it has gone, or was compiled again
 		require.False(t, bytes.Equal(left, half), path)
