@@ -356,7 +356,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [V12. A block was overdue by the node's own setting, and not by the chain's pace](bug-V12-the-nodes-own-pause.md)
 - [V13. Payments wait over 60 s behind full mempools, on standard nodes (open)](bug-V13-full-mempools.md)
 - [V14. A search by hash is empty between a commit and its indexing](bug-V14-empty-before-the-index.md)
-- [V15. Nodes that were each other's servers kept a lead that was gone](bug-V15-each-others-time.md)
+- [V15. Nodes that were each other's servers kept a lead that was gone (open)](bug-V15-each-others-time.md)
 - [V24. On stock IAVL, a key was called absent at a height that the node lacked](bug-V24-absent-at-a-lost-height.md)
 - [V26. A stock node can still revive a payment that a block has failed (open)](bug-V26-revived-by-a-stock-node.md)
 - [V18. A fast node denied a saved payment whose results were damaged](bug-V18-damage-taken-for-pruning.md)
@@ -368,6 +368,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [V16. A standard node revived a payment that a block had failed](bug-V16-revived-by-a-standard-node.md)
 - [V17. The same bytes, sent again, got a final code though they were saved](bug-V17-sent-again.md)
 - [V25. A node without the block in its index gives code 32 to bytes that were saved (open)](bug-V25-sent-again-to-a-joiner.md)
+- [V27. A round trip from before a delay excused it](bug-V27-an-old-round-trip.md)
 - [F1. Two transactions that shared eight bytes of hash filled the mempool](bug-F1-namesakes.md)
 - [F2. Two transactions halted a chain whose `ProcessProposal` runs the ante handler](bug-F2-two-classes.md)
 - [F3. One large transaction made a new home's peers hang up on it](bug-F3-large-transaction.md)

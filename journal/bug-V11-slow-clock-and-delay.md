@@ -41,7 +41,7 @@ A validator's own precommit in the next block is a round trip too, but it may ha
 **What it costs.** Each second, one question to each peer of ours, and an answer of 10 bytes for each validator. A node that is over 4 s of round trips from a third of the power refuses, even if its clock is true.
 Each link on the way counts for up to 0.2 s more than its round trip. A node that has been far since it started takes no transactions.
 
-**What is left among our own.** A distance outlives its link by up to 20 s. A delay that begins in that time is seen by the blocks' lateness, unless a clock jumps by as much at that very moment.
+**What is left among our own.** A distance outlives its link by up to 20 s. A delay that begins in that time is seen by the blocks' lateness, which [an old distance does not excuse](bug-V27-an-old-round-trip.md), unless a clock jumps by as much at that very moment.
 A shorter life would have nodes refuse whenever a laden peer is slow to answer, and at a handoff.
 
 ## What no node can see

@@ -42,7 +42,7 @@ A new warrant is for a decided height, above all that the key was shown, and the
 - The test of synced names now looks for the backup's name when a vote is logged, since the file is renamed into place.
 ## The last block and the clocks (K6, K14, V10 to V12)
 
-**Broke.** Nodes that name only each other as servers [refused for good once their clocks were set](bug-V15-each-others-time.md). That is mended, but for nodes behind stock ones. Two nodes behind one slow link vouched for each other, which was [V11](bug-V11-slow-clock-and-delay.md), and is mended among our own.
+**Broke.** Nodes that name only each other as servers [refused for good once their clocks were set](bug-V15-each-others-time.md). Its mend let a stranger bring about a stale answer, and was taken out. Two nodes behind one slow link vouched for each other, which was [V11](bug-V11-slow-clock-and-delay.md), and is mended among our own.
 
 **Held, by reading.** A next validator's receipt follows the synced copy, and the copy is removed only once the block store has the block. What is read back from it is verified like a peer's word.
 The prevote for nothing passes the guard's usual permit, and no warrant is signed at or below anything that the key is known to have signed. K14's argument holds: until the old set goes, the two runs are the same to every node.

@@ -51,7 +51,6 @@ type Clock struct {
 
 	servers     serverTimes
 	unexplained time.Duration
-	disowned    bool // blocks come steadily late by the lead, though the validators are near
 
 	spanBegan             time.Time
 	soonest, soonestPrior time.Duration // the least that a block was late by, in this span and the one before; 0 if none
@@ -72,14 +71,11 @@ func (c *Clock) Expect(server string) (hear func(asked, answered, told time.Time
 	}
 }
 
-// Now is the time by the validators' clocks, as far as the node knows. It does not tell of a lead that it has cause to think is gone:
-// nodes that are each other's servers would otherwise hold each other to that for good.
+// Now is the time by the validators' clocks, as far as the node knows.
+// Other nodes go by it, so no peer's word on a distance may set it back past what the node's own servers tell.
 func (c *Clock) Now() time.Time {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.disowned {
-		return time.Now().Add(min(c.lead, 0))
-	}
 	return time.Now().Add(c.lead)
 }
 
@@ -94,7 +90,6 @@ func (c *Clock) Complete(v View, arrival func() (Arrival, bool)) View {
 		}
 	}
 	v.Lead, v.ClockUnset, v.SteadilyLate, v.Pace = c.lead, !c.set || v.Far, c.unexplained, c.pace
-	c.disowned = c.unexplained > 0 && v.NearValidators
 	// The servers' word is not kept, nor told to others, so it lasts only as long as they repeat it.
 	var hidden time.Duration
 	if ahead, told := c.servers.agreed(v.Now); told && ahead >= c.lead+oddlyLate {
@@ -143,7 +138,7 @@ func (c *Clock) note(v View, block Arrival) {
 	case late < oddlyLate || !steady:
 		c.spanBegan = time.Time{}
 	default:
-		c.noteLate(block.Committed, late, near)
+		c.noteLate(block.Committed, late, near, block.Needed || v.Measured.After(c.spanBegan))
 	}
 	if c.lateness(block) < oddlyLate {
 		c.unexplained = 0
@@ -161,17 +156,20 @@ func (c *Clock) excuse(late time.Duration) time.Duration {
 }
 
 // noteLate blames no clock while each block is later than the last, as it is for a node that gets them too slowly, nor while every link is slow.
-func (c *Clock) noteLate(now time.Time, late time.Duration, near bool) {
+// A distance outlives its link, so the span goes on until the node has measured one since it began, or is far.
+func (c *Clock) noteLate(now time.Time, late time.Duration, near, measured bool) {
 	switch {
 	case c.spanBegan.IsZero():
 		c.spanBegan, c.soonest, c.soonestPrior = now, late, 0
 	case now.Sub(c.spanBegan) < stepSpan:
 		c.soonest = min(c.soonest, late)
 	case (c.soonest - c.soonestPrior).Abs() < inStep:
-		if c.unexplained = min(c.soonest, late); near {
+		if c.unexplained = min(c.soonest, late); near && measured {
 			c.unexplained = c.excuse(c.unexplained)
 		}
-		c.spanBegan = time.Time{}
+		if !near || measured {
+			c.spanBegan = time.Time{}
+		}
 	default:
 		c.spanBegan, c.soonest, c.soonestPrior = now, late, c.soonest
 	}

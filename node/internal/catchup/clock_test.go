@@ -19,7 +19,7 @@ type follower struct {
 	lie           time.Duration // if set, another server's time is wrong by so much
 	far           bool          // no peer answers promptly
 	remote        bool          // one does, but is itself far from the validators
-	behindStock   bool          // the one that does is a stock node
+	distance      time.Duration // or else from the validators, or from a stock node
 	idles         bool
 	pause, set    time.Duration // between blocks, on the chain and by the node's setting; a second if zero
 	height        int64
@@ -48,8 +48,9 @@ func (f *follower) gets(late time.Duration) bool {
 	if !f.far {
 		v.Echoed = v.Now
 	}
-	v.Far = f.far || f.remote
-	v.NearValidators = !v.Far && !f.behindStock
+	if v.Far = f.far || f.remote || f.distance > farthestTrip; !v.Far {
+		v.Measured = v.Now.Add(-fading * f.distance)
+	}
 	f.view = f.Complete(v, func() (Arrival, bool) { return block, true })
 	return new(Tracker).CaughtUp(f.view)
 }
@@ -201,7 +202,7 @@ func TestAStockPeersSteadyDelayIsSeenThroughASlowClockWithNoServer(t *testing.T)
 	if knownbug.Open(t, "V11") {
 		return
 	}
-	f := follower{skew: 10 * time.Second, serverless: true, behindStock: true}
+	f := follower{skew: 10 * time.Second, serverless: true}
 	for range 60 {
 		require.False(t, f.gets(10*time.Second))
 	}
@@ -225,27 +226,64 @@ func TestANodeAnswersAgainOnceItsOnlyServerStopsTellingALateTime(t *testing.T) {
 	require.True(t, f.follows(20))
 }
 
+// pair is two nodes that are each other's only servers.
+type pair [2]*follower
+
+func slowPair() pair {
+	return pair{{skew: 25 * time.Second, serverless: true}, {skew: 25 * time.Second, serverless: true}}
+}
+
+// get reports how many of them would answer after so many blocks.
+func (p pair) get(blocks int, late time.Duration) (answering int) {
+	for range blocks {
+		answering = 0
+		for i, f := range p {
+			if f.gets(late) {
+				answering++
+			}
+			at := f.view.Now
+			f.Expect("the other")(at, at, at.Add(time.Until(p[1-i].Now()).Round(time.Second)))
+		}
+	}
+	return answering
+}
+
+// A stranger tells them that the validators are near.
+func TestNodesThatAreEachOthersServersTakeNoDelayForTheirSlowClocksOnAPeersWord(t *testing.T) {
+	p := slowPair()
+	require.Equal(t, 2, p.get(5, 0))
+	for range 60 {
+		require.Zero(t, p.get(1, 10*time.Second))
+	}
+}
+
 // Their clocks were slow, and are set. Or the validators' were fast, and are set during a stall or a cut, so that the chain's time never stands still.
 func TestNodesThatAreEachOthersServersAnswerAgainOnceTheClocksAgree(t *testing.T) {
-	const skew = 25 * time.Second
-	for _, behindStock := range []bool{false, true} {
-		pair := []*follower{{skew: skew, serverless: true, behindStock: behindStock}, {skew: skew, serverless: true, behindStock: behindStock}}
-		follow := func(blocks int) (answer bool) {
-			for range blocks {
-				answer = true
-				for i, f := range pair {
-					answer = f.gets(0) && answer
-					f.Expect("the other")(f.made, f.made, f.made.Add(time.Until(pair[1-i].Now()).Round(time.Second)))
-				}
-			}
-			return answer
-		}
-		require.True(t, follow(5))
-		for _, f := range pair {
-			f.made, f.skew = f.made.Add(skew), 0
-		}
-		require.Equal(t, !behindStock, follow(40), "behind a stock node, it is just as if a delay had begun")
+	if knownbug.Open(t, "V15") {
+		return
 	}
+	p := slowPair()
+	require.Equal(t, 2, p.get(5, 0))
+	for _, f := range p {
+		f.made, f.skew = f.made.Add(f.skew), 0
+	}
+	require.Equal(t, 2, p.get(40, 0))
+}
+
+func TestADistanceFromBeforeADelayDoesNotExcuseIt(t *testing.T) {
+	f := follower{skew: 25 * time.Second, serverless: true}
+	require.True(t, f.follows(5))
+	for range 60 {
+		f.distance += time.Second / fading
+		require.False(t, f.gets(5*time.Second))
+	}
+}
+
+func TestANodeThatIsOnlyJustNearAnswersAgainOnceItsClockIsSet(t *testing.T) {
+	f := follower{skew: 25 * time.Second, serverless: true, distance: farthestTrip}
+	require.True(t, f.follows(5))
+	f.made, f.skew = f.made.Add(f.skew), 0
+	require.True(t, f.follows(30))
 }
 
 func TestTheIdlingOfAChainIsNotItsPace(t *testing.T) {

@@ -14,8 +14,9 @@ import (
 // the sum of the round trips on the way, each timed on one steady clock. The chain cannot get ahead of a third of the power,
 // so a node that is near a third gets no block much later than it seems to, whatever its clock says.
 //
-// Nothing of it is signed. The least distance counts, so no stranger can make a node refuse. One that tells
-// too little gains only what it would by passing for a stock node, beyond which nobody can see.
+// Nothing of it is signed, and what any peer tells is passed on. The least distance counts, so no stranger can make a node refuse.
+// Anyone can pass for a stock node, beyond which nobody can see. So that a false distance gains no more than that,
+// nothing may depend on whether it is a third of the power or a stock node that is near.
 
 const (
 	// farthestTrip leaves a second for what the distances grow by while they wait to be passed on.
@@ -55,6 +56,14 @@ func (d *distances) to(l landmark, now time.Time) (distance time.Duration, near 
 	nought, known := d.nought[l]
 	distance = now.Sub(nought) / fading
 	return distance, known && distance <= farthestTrip
+}
+
+// goal is the nearer of the two landmarks that make a node near.
+func (d *distances) goal() landmark {
+	if d.nought[aStockNode].After(d.nought[aThird]) {
+		return aStockNode
+	}
+	return aThird
 }
 
 // learn gives no place to a key outside the set.

@@ -19,7 +19,9 @@ const (
 	echoInterval = time.Second
 	// eagerEchoInterval is for peers of ours, while the node is far.
 	eagerEchoInterval = 250 * time.Millisecond
-	maxEchoBytes      = maxEntries*entryBytes + 256
+	// stockEchoAfter is when a distance has grown by a second.
+	stockEchoAfter = fading * time.Second
+	maxEchoBytes   = maxEntries*entryBytes + 256
 )
 
 // echoes is what the node has asked, and what the answers have shown.
@@ -38,7 +40,6 @@ type echoes struct {
 type echoing struct {
 	sent        time.Time
 	ours, stock bool
-	trip        time.Duration // a stock peer's last
 }
 
 // due asks a stock peer only while its answer is needed, since it logs each question.
@@ -47,7 +48,7 @@ func (e echoing) due(v View) bool {
 	if e.ours && v.Far {
 		interval = eagerEchoInterval
 	}
-	return v.Now.Sub(e.sent) >= interval && (!e.stock || v.WantsEcho || v.Far || e.trip > BlockSlack/3 && !v.NearValidators)
+	return v.Now.Sub(e.sent) >= interval && (!e.stock || v.WantsEcho || v.Now.Sub(v.Measured) >= stockEchoAfter)
 }
 
 func (r *Reactor) askForEchoes(v View) {
@@ -72,11 +73,6 @@ func (r *Reactor) seatValidators() {
 func (r *Reactor) measure(v View) {
 	e := &r.echoes
 	e.learn(landmarkOf(v.Self), 0, v.Now)
-	for _, state := range r.peers {
-		if state.echo.stock {
-			e.learn(aStockNode, state.echo.trip, v.Now)
-		}
-	}
 	e.weigh(v.Now)
 	e.withheld, e.toldUntil = v.outdated(), time.Time{}
 }
@@ -106,7 +102,10 @@ func (r *Reactor) noteEcho(peer p2p.Peer, height int64, block *cmtproto.Block) {
 		return
 	}
 	if state := r.peers[peer]; state != nil {
-		state.echo.ours, state.echo.stock, state.echo.trip = block != nil, block == nil, trip
+		state.echo.ours, state.echo.stock = block != nil, block == nil
+	}
+	if block == nil {
+		e.learn(aStockNode, trip, now)
 	}
 	if trip > BlockSlack {
 		return

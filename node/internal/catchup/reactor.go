@@ -189,9 +189,9 @@ func (r *Reactor) Complete(v View) View {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	v.Proven, v.AskingSince, v.Peers = r.proven, r.askingSince, make([]Report, 0, len(r.peers))
-	_, nearStock := r.echoes.to(aStockNode, v.Now)
-	_, v.NearValidators = r.echoes.to(aThird, v.Now)
-	v.Echoed, v.Far = r.echoes.echoed, !v.NearValidators && !nearStock
+	goal := r.echoes.goal()
+	_, near := r.echoes.to(goal, v.Now)
+	v.Echoed, v.Far, v.Measured = r.echoes.echoed, !near, r.echoes.nought[goal]
 	if r.lacking = slices.DeleteFunc(r.lacking, func(l lack) bool { return l.height <= v.Height }); len(r.lacking) > 0 {
 		v.LackingSince = r.lacking[0].since
 	}

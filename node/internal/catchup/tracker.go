@@ -86,8 +86,10 @@ type View struct {
 	LackingSince time.Time
 	// Echoed is when the node sent the last question that a peer answered promptly, or zero.
 	Echoed time.Time
-	// NearValidators is set if a third of the power is a short round trip away, and Far if neither that is nor a stock node.
-	NearValidators, Far bool
+	// Far is set if neither a third of the power nor a stock node is a short round trip away.
+	Far bool
+	// Measured is a time since which every link on the way to the nearer of those has been timed, or zero. It is the earlier, the longer the way.
+	Measured time.Time
 	// AskingSince is when the node got in touch with its peers or, if that is later, when it was last proven behind.
 	AskingSince time.Time
 }
