@@ -1,0 +1,6 @@
+//go:build !linux
+
+package signer
+
+// TellsCopies is true only on Linux.
+func TellsCopies(string) bool { return false }
