@@ -342,6 +342,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [J28. A damaged node on an upgraded chain turned to genesis](bug-J28-genesis-after-an-upgrade.md)
 - [J29. Joiners that named each other refused packet searches for ever](bug-J29-joiners-that-name-each-other.md)
 - [J30. A stall never ended behind a sentry that had just fetched a chunked state](bug-J30-a-sentry-without-a-snapshot.md)
+- [J31. A join could leave a dead connection, and the peer then refused the node](bug-J31-a-handshake-after-the-join.md)
 - [V1. A backlog larger than a block stopped a courier for good](bug-V1-backlog-larger-than-a-block.md)
 - [V2. A courier's own gas estimate made it shun an innocent sender](bug-V2-own-gas-estimate.md)
 - [V3. Nodes that were cut off together served an old state as the latest](bug-V3-cut-off-together.md)

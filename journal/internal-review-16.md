@@ -59,5 +59,5 @@ That would be a new way to sign in doubt, and the stock node's clients would hav
 The second now stops before a height's first vote. The test asserts the same, for as long.
 
 **Two tests of stalls failed once in CI,** with the wiped node at block 0. A CometBFT switch that has stopped still accepts peers, and never hangs up. Where nodes share a process, that connection outlives the node,
-and its peers refuse the next life as a duplicate. A real node's exit closes it. The tests' nodes now refuse peers once they are stopped (`TestAStoppedNodeLeavesItsPeersNoConnection`).
+and its peers refuse the next life as a duplicate. A real node's exit closes it, but [the end of a join did not](bug-J31-a-handshake-after-the-join.md). The tests' nodes now refuse peers once they are stopped (`TestAStoppedNodeLeavesItsPeersNoConnection`).
 With the garbage collector off, a restarted node had no block for 8 s before, until a collection was forced, and has them all after 2 s now. The full 60 s were not reproduced.

@@ -3,6 +3,7 @@ package join
 import (
 	"cmp"
 	"context"
+	"net"
 	"sync"
 
 	"github.com/cometbft/cometbft/libs/log"
@@ -28,6 +29,7 @@ func connect(ctx context.Context, config Config, snapshots *reactor, announcer *
 	transport := p2p.NewMultiplexTransport(info, *config.NodeKey, p2p.MConnConfig(settings))
 	sw := p2p.NewSwitch(settings, transport)
 	sw.SetLogger(log.NewNopLogger()) // it would call each step of its own end an error
+	p2p.SwitchPeerFilters(whileRunning(sw))(sw)
 	sw.SetNodeInfo(info)
 	sw.SetNodeKey(config.NodeKey)
 	sw.AddReactor("STATESYNC", snapshots)
@@ -57,6 +59,17 @@ func connect(ctx context.Context, config Config, snapshots *reactor, announcer *
 		_ = sw.Stop()
 		_ = transport.Close()
 	}, nil
+}
+
+// whileRunning has a switch hang up on a handshake that ends after it has stopped. It would leave that connection
+// open and unserved, and the peer would refuse the node's next switch as a duplicate.
+func whileRunning(sw *p2p.Switch) p2p.PeerFilterFunc {
+	return func(p2p.IPeerSet, p2p.Peer) error {
+		if !sw.IsRunning() {
+			return net.ErrClosed
+		}
+		return nil
+	}
 }
 
 func nodeInfo(config Config) p2p.DefaultNodeInfo {
