@@ -219,6 +219,7 @@ The bugs that are open are in [the README](../README.md#known-issues), each with
 - [The twelfth internal review: losses of power and strangers, on separate machines](internal-review-12.md)
 - [The thirteenth internal review: torn writes, and the promises from outside as the fixes came in](internal-review-13.md)
 - [The fourteenth internal review: breaking the fixes](internal-review-14.md)
+- [The fifteenth internal review: testers on the real system](internal-review-15.md)
 - [The sixteenth internal review: breaking the later fixes](internal-review-16.md)
 - [The old set's last block must outlive it](the-last-block.md)
 

@@ -1,5 +1,7 @@
 # C28. A liar on each chain can hide a courier's funds
 
+Found by an internal review of C22's fix.
+
 **Open in part.** [The reserve](bug-C22-a-modest-account.md) made the last resort depend on the balance, where a false one had not stopped it. If endpoints differ on that, a proof decides, but any one endpoint of the linked chain can prevent a proof by showing a false client.
 A liar on each chain then had the lowest word count. However rich the account, packets stopped and each pair was left 2 million gas, for good. That is too little for an unnamed client with two older ones.
 

@@ -1,5 +1,7 @@
 # V25. A node without the block in its index gives code 32 to bytes that were saved (open)
 
+Found by the author of V17's fix.
+
 **How it shows.** It is what [V17's fix](bug-V17-sent-again.md) leaves. A node that joined after a payment's block, or that keeps no index and has been restarted, answers the same bytes with code 32, which a wallet may take for final.
 
 **Cause.** The state shows that a sequence is used, and not by which transaction.
