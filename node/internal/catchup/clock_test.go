@@ -17,7 +17,7 @@ type follower struct {
 	skew          time.Duration
 	serverless    bool          // or else a server tells it the validators' time
 	lie           time.Duration // if set, another server's time is wrong by so much
-	far           bool          // no peer answers promptly
+	far           bool          // no peer answers promptly, whatever the distance
 	remote        bool          // one does, but is itself far from the validators
 	distance      time.Duration // or else from the validators, or from a stock node
 	idles         bool
@@ -48,7 +48,7 @@ func (f *follower) gets(late time.Duration) bool {
 	if !f.far {
 		v.Echoed = v.Now
 	}
-	if v.Far = f.far || f.remote || f.distance > farthestTrip; !v.Far {
+	if v.Far = f.remote || f.distance > farthestTrip; !v.Far {
 		v.Measured = v.Now.Add(-fading * f.distance)
 	}
 	f.view = f.Complete(v, func() (Arrival, bool) { return block, true })
