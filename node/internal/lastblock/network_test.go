@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -51,17 +52,18 @@ func (s swap) FinalizeBlock(_ context.Context, block *abci.RequestFinalizeBlock)
 // member is a real CometBFT node.
 type member struct {
 	*cmtnode.Node
-	key      ed25519.PrivKey
-	address  string
-	stock    bool // it runs none of our code
-	remote   bool // its receipts are signed by a grantee
-	mute     bool // it signs no votes
-	leaves   bool // it signs nothing at the last block
-	partless bool // no part of the last block reaches it
-	// behindStock is set if a peer that it lists says that it has a stock peer which is past the last block.
-	behindStock bool
-	wal         string
-	app         abci.Application // if it is not the network's
+	key        ed25519.PrivKey
+	address    string
+	stock      bool // it runs none of our code
+	remote     bool // its receipts are signed by a grantee
+	mute       bool // it signs no votes
+	leaves     bool // it signs nothing at the last block
+	partless   bool // no part of the last block reaches it
+	ahead      bool // its guard signs a prevote at the next height
+	wentOn     bool // an earlier life has signed beyond that
+	votedAhead atomic.Bool
+	wal        string
+	app        abci.Application // if it is not the network's
 }
 
 // network is two old validators, the sentry that is their only other peer, and the one new validator behind that.
@@ -99,6 +101,9 @@ func (n *network) start(m *member, peers ...*member) {
 	var voter cmttypes.PrivValidator = cmttypes.NewMockPVWithParams(m.key, m.mute, m.mute)
 	if m.leaves {
 		voter = leaver{voter}
+	}
+	if m.ahead {
+		voter = votedAhead{voter, &m.votedAhead}
 	}
 	var err error
 	m.Node, err = cmtnode.NewNode(config, voter, &p2p.NodeKey{PrivKey: m.key}, proxy.NewLocalClientCreator(cmp.Or[abci.Application](m.app, &n.app)),
@@ -143,6 +148,19 @@ func (l leaver) SignProposal(chainID string, proposal *cmtproto.Proposal) error 
 	return l.PrivValidator.SignProposal(chainID, proposal)
 }
 
+// votedAhead refuses the next height's first prevote, once the hold has had it.
+type votedAhead struct {
+	cmttypes.PrivValidator
+	has *atomic.Bool
+}
+
+func (v votedAhead) SignVote(chainID string, vote *cmtproto.Vote) error {
+	if v.has.Load() && vote.Height == lastHeight+1 && vote.Round == 0 && vote.Type == cmtproto.PrevoteType {
+		return errors.New("it has voted ahead")
+	}
+	return v.PrivValidator.SignVote(chainID, vote)
+}
+
 func (m *member) reactor() *Reactor { return m.Switch().Reactor("CONSENSUS").(*Reactor) }
 
 func (m *member) signer() Signer {
@@ -165,11 +183,16 @@ func (d doubting) Warrant(int64) (warrant *types.HeartbeatKeyGrant, err error) {
 	return warrant, err
 }
 
-func (doubting) SignAhead(*cmtproto.Vote, *cmttypes.ExtendedCommit) error {
-	return errors.New("in doubt")
+func (d doubting) SignAhead(prevote *cmtproto.Vote, _ *cmttypes.ExtendedCommit) (err error) {
+	if !d.ahead {
+		return errors.New("in doubt")
+	}
+	d.votedAhead.Store(true)
+	prevote.Signature, err = d.key.Sign(cmttypes.VoteSignBytes("chain", prevote))
+	return err
 }
-func (doubting) SignedAt(int64) bool        { return false }
-func (d doubting) StockPeerIsAt(int64) bool { return d.behindStock }
+func (doubting) SignedAt(int64) bool   { return false }
+func (d doubting) WentOnAt(int64) bool { return d.wentOn }
 
 // reachLastBlock runs all but the new validator.
 func (n *network) reachLastBlock() {
@@ -348,12 +371,45 @@ func TestNextValidatorsBehindTheirSentriesGetPastTheLastBlockAcrossAStockNode(t 
 	for _, validator := range next[:3] {
 		sentry := newMember(t)
 		n.start(sentry, n.sentry)
-		validator.behindStock = true
+		validator.ahead = true
 		n.start(validator, sentry)
-		n.await(lastHeight, validator)
+		n.await(lastHeight-1, validator)
 		time.Sleep(2 * receiptTime)
 	}
 	n.await(lastHeight+2, n.old[0], n.old[1], next[0])
+}
+
+// A peer has sent the hold an earlier life's prevote. The guard goes by consensus, which has not seen it.
+func TestAValidatorWhoseVoteHasBeenSeenDoesNotVoteAhead(t *testing.T) {
+	m := &member{key: ed25519.GenPrivKey(), ahead: true}
+	next := cmttypes.NewValidatorSet([]*cmttypes.Validator{cmttypes.NewValidator(m.key.PubKey(), 1)})
+	w, guard := newWitnesses("chain", lastHeight, next), &counting{Guard: m.signer().Guard}
+	earlier := cmttypes.MakeVoteNoError(t, cmttypes.NewMockPVWithParams(m.key, false, false), "chain", 0, lastHeight+1, 0, cmtproto.PrevoteType, theBlock, time.Now())
+	w.takeVote(earlier, unsent(earlier))
+	r := &Reactor{signer: Signer{Address: m.key.PubKey().Address(), Guard: guard}, news: make(chan struct{}, 1)}
+	require.True(t, r.voteAhead(w))
+	require.Zero(t, guard.asked)
+}
+
+// counting notes how often it is asked for a vote.
+type counting struct {
+	Guard
+	asked int
+}
+
+func (c *counting) SignAhead(prevote *cmtproto.Vote, decided *cmttypes.ExtendedCommit) error {
+	c.asked++
+	return c.Guard.SignAhead(prevote, decided)
+}
+
+// It has lost the block since, and can no longer sign the vote that would speak for it.
+func TestAValidatorThatHasBeenPastTheLastBlockCommitsItAgain(t *testing.T) {
+	n := newNetwork(t)
+	alone := n.fourNext()[0]
+	alone.wentOn = true
+	n.reachLastBlock()
+	n.start(alone, n.sentry)
+	n.await(lastHeight, alone)
 }
 
 func TestAHolderPassesOnABlockThatItsConsensusDoesNotKnow(t *testing.T) {

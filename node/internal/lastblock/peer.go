@@ -1,6 +1,7 @@
 package lastblock
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/cometbft/cometbft/consensus"
@@ -23,7 +24,7 @@ type peer struct {
 
 	relayed map[*cmttypes.Vote]time.Time
 	told    told
-	askedAt int64 // the height whose votes it was asked for
+	askedAt atomic.Int64 // the height whose votes it was asked for
 }
 
 // told is how much of the witnesses' word a peer has been sent.
@@ -88,7 +89,7 @@ func (p *peer) forward(w *witnesses) {
 // but it sends that height's votes to whoever says that they are there too.
 func (p *peer) askForVotes(height int64) {
 	step := &consensusproto.NewRoundStep{Height: height, Step: uint32(cstypes.RoundStepNewHeight)}
-	if p.askedAt != height && p.state.GetHeight() >= height && p.TrySend(p2p.Envelope{ChannelID: consensus.StateChannel, Message: step}) {
-		p.askedAt = height
+	if p.askedAt.Load() != height && p.state.GetHeight() >= height && p.TrySend(p2p.Envelope{ChannelID: consensus.StateChannel, Message: step}) {
+		p.askedAt.Store(height)
 	}
 }

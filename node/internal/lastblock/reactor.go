@@ -176,6 +176,11 @@ func (r *Reactor) KeepsOwn(vote *cmttypes.Vote) bool {
 	return r.hold != nil && decides(vote) && vote.Height == r.height && r.hold.keeps(vote, unsent(vote), r.consensus.GetRoundState(), time.Now())
 }
 
+// HasAsked reports whether a peer has been asked for a height's votes, while the node held the block before.
+func (*Reactor) HasAsked(connection p2p.Peer, height int64) bool {
+	return peerOf(connection).askedAt.Load() == height
+}
+
 func decides(vote *cmttypes.Vote) bool {
 	return vote.Type == cmtproto.PrecommitType && vote.BlockID.IsComplete()
 }
@@ -190,7 +195,7 @@ func (r *Reactor) keeps(sent *cmtproto.Vote, e p2p.Envelope) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	decides := sent.GetType() == cmtproto.PrecommitType && len(sent.BlockID.Hash) > 0
-	if decides {
+	if decides || sent.GetHeight() > r.height+1 { // a next validator's vote may come before any for the last block
 		r.look()
 	}
 	if w := r.witnesses.Load(); w != nil && sent.GetHeight() == w.height+1 && r.consensus.GetLastHeight() < w.height {
@@ -202,7 +207,7 @@ func (r *Reactor) keeps(sent *cmtproto.Vote, e p2p.Envelope) bool {
 	}
 	if r.hold == nil {
 		// Peers send no vote before they are told of its height. One that came early could be counted unseen.
-		return decides && sent.Height > r.height && sent.Height != peerOf(e.Src).askedAt
+		return decides && sent.Height > r.height && !r.HasAsked(e.Src, sent.Height)
 	}
 	if !decides || sent.Height != r.height {
 		return false

@@ -25,7 +25,7 @@ type Guard interface {
 	Warrant(decided int64) (*types.HeartbeatKeyGrant, error)
 	SignAhead(prevote *cmtproto.Vote, decided *cmttypes.ExtendedCommit) error
 	SignedAt(height int64) bool
-	StockPeerIsAt(height int64) bool
+	WentOnAt(height int64) bool
 }
 
 var errForgedReceipt = errors.New("no validator of the next set signed the receipt")

@@ -77,10 +77,11 @@ func (d *deserted) leaveCopy(m *member, decided int32) {
 		}
 	}
 	h.gather(state)
+	require.Len(d, h.copy(state).messages, len(d.old)+int(d.parts.Total()), "votes of other rounds could crowd the quorum out")
 	require.NoError(d, h.copy(state).write(filepath.Join(m.Config().RootDir, "last_block.bin")))
 }
 
-// hear gives a member precommits, all from one peer.
+// hear gives a member votes, all from one peer.
 func (d *deserted) hear(m *member, from *member, votes ...*cmttypes.Vote) {
 	var source p2p.Peer
 	require.Eventually(d, func() bool {
@@ -184,4 +185,16 @@ func TestAPeerInAnEarlierRoundIsSentAQuorumAgainAndNothingLess(t *testing.T) {
 	require.Equal(t, 3, sentAfter(0))
 	require.Zero(t, sentAfter(0))
 	require.Equal(t, 3, sentAfter(repeatTime))
+}
+
+// A sentry sends it once, as soon as the node is at the last block. If it were dropped, its signer could vote there again.
+func TestAVoteAtTheNextHeightIsKeptThoughItIsTheFirstThatTheNodeHears(t *testing.T) {
+	n := newNetwork(t)
+	next := n.fourNext()
+	d := newDeserted(n, next[0], n.sentry)
+	index, _ := d.chain.NextValidators.GetByAddress(next[0].key.PubKey().Address())
+	signer := cmttypes.NewMockPVWithParams(next[0].key, false, false)
+	d.hear(next[0], n.sentry, cmttypes.MakeVoteNoError(t, signer, "chain", index, lastHeight+1, 0, cmtproto.PrevoteType, theBlock, time.Now()))
+	next[0].hold()
+	require.True(t, next[0].reactor().witnesses.Load().hasVoted(index))
 }

@@ -81,6 +81,13 @@ func (w *witnesses) takeVote(vote *cmttypes.Vote, sent p2p.Envelope) {
 	}
 }
 
+// hasVoted reports whether a next validator's vote at the height after has been seen.
+func (w *witnesses) hasVoted(index int32) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.voted[voteSlot{index, cmtproto.PrevoteType}] || w.voted[voteSlot{index, cmtproto.PrecommitType}]
+}
+
 // word returns what there is to pass on. Neither list is ever changed in place.
 func (w *witnesses) word() ([]*Receipt, []sentVote) {
 	w.mu.Lock()

@@ -83,11 +83,15 @@ func (r *Reactor) giveReceipt(w *witnesses) bool {
 }
 
 // voteAhead prevotes for nothing in the first round of the next height. That needs no state, and stock nodes pass it on.
-//
-// A key that has just started may not sign there until its node is at that height. If nothing else could tell the others of
-// it, the node commits the block: the stock node that is in the way has done so, and has told its own clients.
 func (r *Reactor) voteAhead(w *witnesses) (done bool) {
+	if r.signer.Guard.WentOnAt(w.height + 1) { // so the hold has ended once already
+		r.gave(w, true)
+		return true
+	}
 	index, _ := w.next.GetByAddress(r.signer.Address)
+	if w.hasVoted(index) { // in an earlier life, of which the guard may know nothing
+		return true
+	}
 	signed := &cmtproto.Vote{
 		Type: cmtproto.PrevoteType, Height: w.height + 1, Timestamp: time.Now().UTC(), ValidatorAddress: r.signer.Address, ValidatorIndex: index,
 	}
@@ -95,18 +99,14 @@ func (r *Reactor) voteAhead(w *witnesses) (done bool) {
 	if c := r.whole.Load(); c != nil && c.height == w.height {
 		decided = c.commit
 	}
-	if r.signer.Guard.SignAhead(signed, decided) == nil {
-		if vote, err := cmttypes.VoteFromProto(signed); err == nil {
-			w.takeVote(vote, unsent(vote))
-		}
-		r.gave(w, false)
-		return true
+	if r.signer.Guard.SignAhead(signed, decided) != nil {
+		return false
 	}
-	if done = r.signer.Guard.StockPeerIsAt(w.height + 1); done {
-		r.Logger.Info("Committing the last validator set's last block, which a stock node has, since this validator cannot yet vote")
-		r.gave(w, true)
+	if vote, err := cmttypes.VoteFromProto(signed); err == nil {
+		w.takeVote(vote, unsent(vote))
 	}
-	return done
+	r.gave(w, false)
+	return true
 }
 
 // gave passes on the node's own word, and ends its hold if that was all that it lacked.

@@ -1,8 +1,10 @@
 package signer
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"maps"
 	"time"
 
 	"github.com/cometbft/cometbft/crypto"
@@ -19,14 +21,21 @@ var errVotedAhead = errors.New("this key has prevoted for nothing at the new set
 
 // SignAhead signs a prevote for nothing at the height after one that is decided. Consensus's own requests up to that vote are
 // then refused here, since a remote signer would take them for an attack. It is given the commit, which the block store does not yet have.
+// If an earlier life signed there, the prevote becomes that one.
 func (g *Guard) SignAhead(prevote *cmtproto.Vote, decided *types.ExtendedCommit) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	at := votePosition(prevote)
+	for _, earlier := range g.held.earlier {
+		if votePosition(earlier) == at && bytes.Equal(earlier.ValidatorAddress, prevote.ValidatorAddress) {
+			prevote.BlockID, prevote.Timestamp, prevote.Signature = earlier.BlockID, earlier.Timestamp, earlier.Signature
+			return nil
+		}
+	}
 	if !at.after(g.policy.remembered) {
 		return errPassed
 	}
-	if err := g.policy.permit(at); err != nil {
+	if err := g.policy.permit(at); err != nil && !g.policy.listenedAhead(at) {
 		return fmt.Errorf("%w: %w", errWithheld, err)
 	}
 	g.beforeSigning(prevote.Height)
@@ -63,15 +72,39 @@ func (g *Guard) Warrant(decided int64) (*changeover.HeartbeatKeyGrant, error) {
 	return voice.warrant.grant(), nil
 }
 
-// StockPeerIsAt reports whether the node is one below a height at which it would go without a roll call, for a peer that runs no guard.
-func (g *Guard) StockPeerIsAt(height int64) bool {
+// WentOnAt reports whether the key is known to have signed later than a height's first prevote. Its node had then committed the block before.
+func (g *Guard) WentOnAt(height int64) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.stockPeerAbove && height == g.view.Height+1
+	first := Position{Height: height, Step: stepPrevote}
+	return g.policy.remembered.after(first) || g.policy.forgotten.after(first)
 }
 
-func (j *policy) stockPeerAbove(v view, heard map[string]bulletin) bool {
-	return v.UnguardedAbove || j.anyNeighbour(heard, func(b bulletin) bool { return b.Unguarded == v.Height+1 })
+// listenAhead makes, for the next height, the argument by which a key signs where no roll call can be had. Peers that
+// have been asked send that height's votes to the hold, as they would to consensus, and the hold asks for no vote if it has seen the key's.
+// Nobody sends it a proposal, so the first round's proposer would have less to go by, and waits for the others.
+func (j *policy) listenAhead(v view, heard map[string]bulletin) {
+	next := view{Height: v.Height + 1, Heights: maps.Clone(v.Heights)}
+	for name, height := range v.Heights {
+		switch {
+		case height == next.Height && !v.Asked[name]:
+			delete(next.Heights, name)
+		case height == v.Height && heard[name].Unguarded == next.Height: // it holds too, has asked, and passes on what it gets
+			next.Heights[name] = next.Height
+		}
+	}
+	j.behindStock = j.votesNext(v) && (v.UnguardedAbove || j.anyNeighbour(heard, func(b bulletin) bool { return b.Unguarded == next.Height }))
+	level, allLevel := j.levelWithNeighbours(next)
+	j.noRollCallAhead.keep(next.Height, j.behindStock && level && !j.forgotLately(next.Height) && v.NextProposer != j.address, allLevel)
+}
+
+func (j *policy) listenedAhead(at Position) bool {
+	return j.noRollCallAhead.height == at.Height && j.noRollCallAhead.lasted(graceTicks, unguardedTicks) && at.after(j.forgotten)
+}
+
+// needsOverrideAhead is true of a key that would need one at the next height, which its node may not reach until it has voted there.
+func (j *policy) needsOverrideAhead(v view) bool {
+	return j.behindStock && j.forgotLately(v.Height+1)
 }
 
 // votesNext is true of a validator of the next height. It must keep asking, since only one who asks is told of a neighbour's stock peers.

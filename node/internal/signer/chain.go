@@ -38,10 +38,11 @@ func (c *chain) view() view {
 	v := view{
 		Now: time.Now(), Started: c.started, Height: height,
 		Validators: state.Validators.Validators, Next: state.NextValidators.Validators,
-		Voted:     c.votersAt(height, round),
-		Following: following,
-		Late:      round.Height == height && time.Since(round.StartTime) > lateAfter,
-		Locked:    round.LockedBlock != nil || round.Step == cstypes.RoundStepCommit,
+		NextProposer: address(state.NextValidators.GetProposer().Address),
+		Voted:        c.votersAt(height, round),
+		Following:    following,
+		Late:         round.Height == height && time.Since(round.StartTime) > lateAfter,
+		Locked:       round.LockedBlock != nil || round.Step == cstypes.RoundStepCommit,
 		// A block's time is that of the votes for its parent, so it can't be
 		// later than our start unless the block was made after it.
 		Moved: state.LastBlockTime.After(c.started),
@@ -145,7 +146,10 @@ func noteRound(l *seenSignatures, state *cstypes.RoundState) {
 }
 
 // A keeper is a consensus reactor that keeps some votes back, as package lastblock's does.
-type keeper interface{ KeepsOwn(*types.Vote) bool }
+type keeper interface {
+	KeepsOwn(*types.Vote) bool
+	HasAsked(peer p2p.Peer, height int64) bool
+}
 
 // cast gives consensus a vote that the guard held, unless the height has been decided meanwhile.
 func (c *chain) cast(signed *cmtproto.Vote, through p2p.Reactor) error {

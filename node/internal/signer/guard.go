@@ -47,7 +47,6 @@ type Guard struct {
 	mu              sync.Mutex
 	policy          *policy
 	view            view  // as of the last tick
-	stockPeerAbove  bool  // then
 	last            proof // in the sign state, unless a grant has followed it
 	signStateBackup signStateBackup
 	backupErr       error
@@ -272,7 +271,7 @@ func (g *Guard) tick(v view, heard map[string]bulletin, note func(*seenSignature
 	defer g.mu.Unlock()
 	note(g.policy.witness.seenSignatures)
 	v.Locked = v.Locked || g.lock.holdsAt(v.Height) // consensus may have lost its own
-	g.view, g.stockPeerAbove = v, g.policy.stockPeerAbove(v, heard)
+	g.view = v
 	o := outcome{trouble: g.backupErr}
 	o.told, o.liars = g.policy.tick(v, heard)
 	g.lock.review(v)

@@ -111,7 +111,7 @@ func (j *policy) overridable(v view) (Position, error) {
 		return Position{}, errors.New("the guard is not withholding signatures")
 	case j.forgotten.Height > v.Height:
 		return Position{}, fmt.Errorf("this key signed at %s, and the node is only at height %d", j.forgotten, v.Height)
-	case !j.votes(v):
+	case !j.votes(v) && !j.needsOverrideAhead(v):
 		return Position{}, errors.New("the node is still syncing, or its key is not in the validator set")
 	}
 	at := Position{Height: v.Height}

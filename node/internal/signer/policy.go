@@ -49,8 +49,12 @@ type view struct {
 	Heights map[string]int64
 	// Unguarded is true if a neighbour is at the node's height and runs no guard, or a peer that it dialled is there and none runs one.
 	Unguarded bool
-	// UnguardedAbove says the same of the next height. A node that holds a last block stays below its peers there.
+	// UnguardedAbove says the same of the next height, of a peer that has been asked. A node that holds a last block stays below its peers there.
 	UnguardedAbove bool
+	// Asked are the peers, by name, that such a node has asked for the next height's votes.
+	Asked map[string]bool
+	// NextProposer is that of the next height's first round.
+	NextProposer address
 }
 
 // standing is how sure a node is that it may sign.
@@ -90,6 +94,10 @@ type policy struct {
 
 	age, following       int // ticks
 	rollCall, noRollCall tickCount
+
+	// See [policy.listenAhead].
+	behindStock     bool
+	noRollCallAhead tickCount
 }
 
 // A tickCount counts the ticks for which an argument for signing at a height has held.
@@ -172,6 +180,7 @@ func (j *policy) tick(v view, heard map[string]bulletin) (map[string]bulletin, m
 	liars := j.listen(v, heard)
 	j.recall(v)
 	j.dateRestore(v)
+	j.listenAhead(v, heard)
 
 	says, own := j.statement(v, heard)
 	if c, said := j.voice.say(says, v, j.rollCallTable.lastQuestion(j.age), j.age); said {
@@ -205,7 +214,7 @@ func (j *policy) dateRestore(v view) {
 
 func (j *policy) doubt(why error) {
 	j.standing, j.why, j.overridden = doubting, why, false
-	j.rollCall, j.noRollCall = tickCount{}, tickCount{}
+	j.rollCall, j.noRollCall, j.noRollCallAhead = tickCount{}, tickCount{}, tickCount{}
 }
 
 // statement is what we have to say to all validators, and the bulletin what we have to say to our peers alone.
@@ -293,6 +302,8 @@ func (j *policy) objection(v view, says statement) error {
 	switch {
 	case j.forgotten.Height > v.Height:
 		return fmt.Errorf("%w: this key signed at %s", errCatchingUp, j.forgotten)
+	case says&present == 0 && j.needsOverrideAhead(v):
+		return fmt.Errorf("%w, and cannot tell the others that it has the old set's last block", errForgotten)
 	case says&present == 0:
 		return errCatchingUp
 	case 3*j.presentPower(v) <= 2*totalPower(v):

@@ -120,6 +120,12 @@ func (r *reactor) run(ctx context.Context) {
 
 func (r *reactor) tick() {
 	v, peers := r.chain.view(), r.Switch.Peers().List()
+	v.Asked = map[string]bool{}
+	if k, ok := r.Switch.Reactor("CONSENSUS").(keeper); ok {
+		for _, peer := range peers {
+			v.Asked[string(peer.ID())] = k.HasAsked(peer, v.Height+1)
+		}
+	}
 	r.placePeers(&v, peers)
 	heard := make(map[string]bulletin, len(peers))
 	var stragglers []int64
@@ -173,7 +179,8 @@ func (r *reactor) placePeers(v *view, peers []p2p.Peer) {
 		height := state.GetHeight()
 		v.Heights[string(peer.ID())] = height
 		if !peerStateOf(peer).guarded && (listed || cutOff) {
-			v.Unguarded, v.UnguardedAbove = v.Unguarded || height == v.Height, v.UnguardedAbove || height == v.Height+1
+			v.Unguarded = v.Unguarded || height == v.Height
+			v.UnguardedAbove = v.UnguardedAbove || height == v.Height+1 && v.Asked[string(peer.ID())]
 		}
 	}
 }
