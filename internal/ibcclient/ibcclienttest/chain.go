@@ -131,7 +131,9 @@ func (c *Chain) NewAccount() *ibcclient.Account {
 
 // WaitBlocks waits for n more blocks, and returns the height.
 func (c *Chain) WaitBlocks(n int64) int64 {
-	height, err := c.WaitFor(c.t.Context(), 1)
+	_, err := c.WaitFor(c.t.Context(), 1)
+	require.NoError(c.t, err)
+	height, err := c.Height(c.t.Context()) // what WaitFor has seen may be some blocks old
 	require.NoError(c.t, err)
 	height, err = c.WaitFor(c.t.Context(), height+n)
 	require.NoError(c.t, err)
