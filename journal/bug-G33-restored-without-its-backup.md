@@ -8,4 +8,7 @@
 
 **Test.** `TestASetThatIsRestoredWithoutItsSignStateBackupsDoesNotSignTwice` signed twice before.
 
+**What failed on the way.** A tester of the first fix forked a set again, whose copied `data` was put beside an old `config` that was no copy. So a backup that is behind the sign state now counts as none.
+And that fix had a `config` which is laid out from a template need the override at every start. So only the lock file beside the sign state counts, if there is one. `TestItIsTheLockFileBesideTheSignStateThatTellsWhetherThatIsACopy` failed on each.
+
 **Cost.** One more field. A home whose `config` cannot be written now counts towards the third in a stall when it is moved, as others did already. Where files have no times of birth this is not noticed, and stays a part of [K7](bug-K7-restored-whole.md).

@@ -107,6 +107,34 @@ func TestAKeyRestoredFromAnOldCopyCountsAsHavingForgottenThoughItRestarts(t *tes
 	require.False(t, h.forgotLately(13))
 }
 
+func TestItIsTheLockFileBesideTheSignStateThatTellsWhetherThatIsACopy(t *testing.T) {
+	copyOf := func(folder string) string {
+		time.Sleep(20 * time.Millisecond) // a file system's clock is coarse
+		copied := t.TempDir()
+		require.NoError(t, os.CopyFS(copied, os.DirFS(folder)))
+		return copied
+	}
+	h, data, config := newHearing(t, Position{}), t.TempDir(), t.TempDir()
+	sign := func(height int64) {
+		require.NoError(t, h.guard.signVote(simChain, &cmtproto.Vote{Type: cmtproto.PrevoteType, Height: height}))
+		require.NoError(t, writeSignState(filepath.Join(data, "state.json"), h.guard.signStateBackup.last[stepPrevote-1]))
+	}
+	h.startOn(data, config, Position{})
+	h.guard.lockFiles.begin()
+	template := copyOf(config)
+	sign(1)
+	first := Position{1, 0, stepPrevote}
+	h.startOn(data, template, first)
+	require.False(t, h.restored, "only its config is laid out anew")
+	h.startOn(copyOf(data), config, first)
+	require.False(t, h.restored, "its true backup vouches for the copy")
+
+	h.startOn(data, copyOf(config), first)
+	sign(9)
+	h.startOn(copyOf(data), config, Position{9, 0, stepPrevote})
+	require.Equal(t, TellsCopies(data), h.restored, "a backup that was left behind vouches for nothing")
+}
+
 func TestAKeyThatWasRestoredOnOneChainHasForgottenNothingOnAnother(t *testing.T) {
 	h, data, config, copied := newHearing(t, Position{}), t.TempDir(), t.TempDir(), t.TempDir()
 	h.startOn(data, config, Position{})

@@ -106,7 +106,8 @@ func (g *Guard) recollect(cfg Config, pub crypto.PubKey) {
 	}
 	g.last, _ = readSignState(cfg.SignStateFile, cfg.ChainID, pub)
 	j.restored = backup.copied && j.kept != Position{}
-	if j.kept == (Position{}) && g.last.At != (Position{}) && g.lockFiles.copied { // there is no backup, and the sign state came with that copy
+	// A backup vouches for a copy of the sign state only if it is no older. A crash can leave it one signature behind.
+	if g.lockFiles.copied && (g.last.At.Height > j.kept.Height+1 || j.kept == Position{} && g.last.At != Position{}) {
 		j.restored = true
 		if g.last.At.after(g.lock.Forgot.At) {
 			g.lock.Forgot = g.last

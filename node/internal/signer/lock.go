@@ -74,7 +74,7 @@ const lockFileName = "signing_lock.json"
 type lockFiles struct {
 	paths  []string
 	saved  *lock // nil until this life has written them
-	copied bool  // one of them was, when they were read
+	copied bool  // the sign state came with a copy of one
 }
 
 func lockFilesBeside(files ...string) (f lockFiles) {
@@ -88,12 +88,14 @@ func lockFilesBeside(files ...string) (f lockFiles) {
 
 // read takes the latest of what verifies.
 func (f *lockFiles) read(chainID string, pub crypto.PubKey) (l lock) {
-	for _, path := range f.paths {
+	for _, path := range slices.Backward(f.paths) { // the one beside the sign state has the last word on being a copy
 		var found lockFile
 		if encoded, err := os.ReadFile(filepath.Clean(path)); err != nil || json.Unmarshal(encoded, &found) != nil {
 			continue
 		}
-		f.copied = f.copied || found.Born != "" && found.Born != identity(path)
+		if found.Born != "" {
+			f.copied = found.Born != identity(path)
+		}
 		if found.Precommit.verify(chainID, pub) == nil {
 			l.take(found.Precommit)
 			l.Released = l.Released || found.Released && found.Precommit.At == l.Precommit.At
