@@ -10,3 +10,5 @@ A second manifest is no sign, since a crash can leave one.
 **Tests.** `TestABackupThatIsUnpackedOverADatabaseIsDamage` failed before. `TestNoRunOfWritesAndStartsLooksLikeThat` guards against a false alarm.
 
 **Cost.** The node reads three fields of LevelDB's manifest. A hole that an earlier start has already written into tables is not found.
+
+**What failed on the way.** The journals were first sorted as text, so a sound database would have been called damaged as their numbers passed a million. A tester read that in the code: `TestJournalsAreInOrderThoughTheLaterHasALongerName`.

@@ -2,6 +2,7 @@ package disk
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -29,7 +30,8 @@ func checkSequence(dir string, files map[string][]byte) error {
 	}
 	firstJournal, inTables := readManifest(manifest)
 	var next uint64 // after the writes of the journals so far
-	for _, name := range slices.Sorted(maps.Keys(files)) {
+	byNumber := func(a, b string) int { return cmp.Or(len(a)-len(b), strings.Compare(a, b)) } // a name has six digits or more
+	for _, name := range slices.SortedFunc(maps.Keys(files), byNumber) {
 		var number uint64
 		if _, err := fmt.Sscanf(name, "%d.log", &number); err != nil || number < firstJournal {
 			continue

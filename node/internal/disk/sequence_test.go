@@ -1,6 +1,9 @@
 package disk
 
 import (
+	"bytes"
+	"encoding/binary"
+	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -8,6 +11,7 @@ import (
 
 	cmtconfig "github.com/cometbft/cometbft/config"
 	"github.com/stretchr/testify/require"
+	"github.com/syndtr/goleveldb/leveldb/journal"
 	"github.com/syndtr/goleveldb/leveldb/opt"
 )
 
@@ -53,4 +57,19 @@ func TestNoRunOfWritesAndStartsLooksLikeThat(t *testing.T) {
 		require.NoError(t, err)
 		require.Empty(t, findings, "after %v", sizes)
 	}
+}
+
+func TestJournalsAreInOrderThoughTheLaterHasALongerName(t *testing.T) {
+	withWrite := func(number uint64) []byte {
+		var file bytes.Buffer
+		writer := journal.NewWriter(&file)
+		record, err := writer.Next()
+		require.NoError(t, err)
+		_, err = record.Write(binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(nil, number), 1))
+		require.NoError(t, errors.Join(err, writer.Close()))
+		return file.Bytes()
+	}
+	dir := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(dir, "CURRENT"), []byte("MANIFEST-000001\n"), 0o600))
+	require.NoError(t, checkSequence(dir, map[string][]byte{"MANIFEST-000001": nil, "999999.log": withWrite(1), "1000000.log": withWrite(2)}))
 }
