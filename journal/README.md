@@ -313,6 +313,9 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [T36. A rollback of every block that a node held cut it off for good](bug-T36-every-block-rolled-back.md)
 - [T37. A consensus log that `wal_file` had moved was not mended](bug-T37-wal-file.md)
 - [T38. A rollback that was interrupted left stock IAVL unable to start](bug-T38-half-a-rollback.md)
+- [T39. The node could still delete what an operator had restored](bug-T39-more-that-was-restored.md)
+- [T40. A missing IAVL node or block panics, and is not mended (open)](bug-T40-a-missing-node.md)
+- [T41. Two ways of restoring a backup still lose it (open)](bug-T41-copied-into-the-store.md)
 - [J1. RPC servers could put a joining node on a false chain](bug-J1-a-false-chain.md)
 - [J2. One answer from an RPC server ended a running validator](bug-J2-an-answer-that-panics.md)
 - [J3. One RPC server that was down kept a node from joining or mending](bug-J3-a-server-that-is-down.md)
@@ -344,6 +347,8 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [J29. Joiners that named each other refused packet searches for ever](bug-J29-joiners-that-name-each-other.md)
 - [J30. A stall never ended behind a sentry that had just fetched a chunked state](bug-J30-a-sentry-without-a-snapshot.md)
 - [J31. A join could leave a dead connection, and the peer then refused the node](bug-J31-a-handshake-after-the-join.md)
+- [J32. A node answers from a wrong execution until the next block is voted on (open)](bug-J32-before-the-next-block.md)
+- [J33. A node that never noted an upgrade can still try genesis (open)](bug-J33-an-upgrade-never-noted.md)
 - [V1. A backlog larger than a block stopped a courier for good](bug-V1-backlog-larger-than-a-block.md)
 - [V2. A courier's own gas estimate made it shun an innocent sender](bug-V2-own-gas-estimate.md)
 - [V3. Nodes that were cut off together served an old state as the latest](bug-V3-cut-off-together.md)

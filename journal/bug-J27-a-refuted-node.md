@@ -15,4 +15,4 @@ No state cures a wrong binary. So the node exits, with its state in place, if it
 
 **Cost.** A refuted node does not serve its older blocks either, until it is mended. Its first repair is wasted if the binary is wrong.
 
-**What is left.** Nothing vouches for a block's outcome until the next is voted on. For that long, and for a few seconds more in block sync, the node answers from its own execution, as any node does.
+**What is left.** Nothing vouches for a block's outcome until the next is voted on. For that long, and for a few seconds more in block sync, the node answers from its own execution, as any node does ([J32](bug-J32-before-the-next-block.md)).

@@ -14,5 +14,4 @@ At a start it takes such databases for the operator's, drops its marks, and move
 
 **Cost.** Two small files during a repair, and the room that `kept/` takes.
 
-**What it does not cover.** The chunked store has no label, since it is mended where it lies: one that is restored alone is taken for a store to build on. A backup that is restored between the finding of damage and the next start is
-set aside with the rest, and must be moved back. And the node cannot tell from its own a backup that is copied into folders that it has labelled.
+**What it did not cover** is in [T39](bug-T39-more-that-was-restored.md) and [T41](bug-T41-copied-into-the-store.md).

@@ -198,3 +198,28 @@ func TestANodeThatIsAloneGoesOnFromTheBackupThatItAsksFor(t *testing.T) {
 		require.DirExists(t, validator.path("data", "kept", "1", "set-aside", disk.Blocks))
 	})
 }
+
+// Every checksum holds, as after a hole that an earlier start has written into tables.
+func TestANodeThatLacksAPartOfItsTreeIsMended(t *testing.T) {
+	nodes := newNetwork(t, 1, 1)
+	if knownbug.Open(t, "T40") {
+		return
+	}
+	victim := nodes[1]
+	victim.useStore(node.StockStore)
+	start(nodes...)
+	victim.awaitReady(5)
+	victim.awaitAnchor()
+	left := victim.stopAndTellHeight()
+
+	db, err := leveldb.OpenFile(victim.path("data", disk.Application), nil)
+	require.NoError(t, err)
+	tree := db.NewIterator(util.BytesPrefix([]byte("s/k:staking/s")), nil)
+	for tree.Next() {
+		require.NoError(t, db.Delete(tree.Key(), nil))
+	}
+	tree.Release()
+	require.NoError(t, db.Close())
+	start(victim)
+	victim.awaitReady(left + 5)
+}

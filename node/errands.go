@@ -72,6 +72,9 @@ func (n *node) serveSnapshot(files snapshotFiles) (_ nothing, err error) {
 	if manager == nil {
 		return nothing{}, errors.New("the application has no snapshot store")
 	}
+	if err := n.data.LabelSnapshot(files.Snapshot.Height); err != nil {
+		return nothing{}, err
+	}
 	if err := manager.Restore(files.Snapshot); err != nil {
 		return nothing{}, err
 	}

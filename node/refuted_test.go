@@ -6,10 +6,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/nodehooks"
 	"example.org/changeover/node"
 	"example.org/changeover/node/internal/disk"
@@ -100,4 +102,26 @@ func TestARefutedValidatorMendsItsChunkedStoreAndVotesAgain(t *testing.T) {
 	victim.awaitReady(savedAt + 2)
 	victim.awaitSignature(witness)
 	require.Equal(t, 1, strings.Count(victim.logLines("Restarting"), "the validators have signed"))
+}
+
+func TestANodeDoesNotAnswerFromAWrongExecutionBeforeTheNextBlock(t *testing.T) {
+	nodes := newNetwork(t, 1, 1)
+	if knownbug.Open(t, "J32") {
+		return
+	}
+	validator, victim := nodes[0], nodes[1]
+	victim.kind = "bungler"
+	standard(validator)
+	standard(victim)
+	validator.config.Consensus.TimeoutCommit = 2 * time.Second
+	start(nodes...)
+	victim.awaitReady(1)
+	validator.submit(payment(t, 1))
+	savedAt := validator.awaitSaved(payment(t, 1))
+	for validator.status().Height == savedAt {
+		if results, err := victim.BlockResults(t.Context(), &savedAt); err == nil {
+			require.Zero(t, results.TxsResults[0].Code, "the payment was saved")
+		}
+		time.Sleep(25 * time.Millisecond)
+	}
 }

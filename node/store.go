@@ -115,6 +115,9 @@ func (n *node) newAppOn(db dbm.DB) (servertypes.Application, error) {
 // openChunked opens the chunked store, unless it is open, and offers it to peers.
 func (n *node) openChunked() (_ *multistore.Store, err error) {
 	if n.chunked == nil {
+		if err := n.data.LabelStore(); err != nil {
+			return nil, err
+		}
 		options := n.config.storeOptions()
 		options.OnDamage = n.recovery.OnDamage
 		if n.chunked, err = multistore.Open(n.data.Path(disk.Chunked), options); err != nil {

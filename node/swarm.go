@@ -139,6 +139,9 @@ func (s swarmStore) Import() (*tree.Importer, error) {
 	if err := s.keepCopy(); err != nil {
 		return nil, err
 	}
+	if err := s.data.LabelStore(); err != nil {
+		return nil, err
+	}
 	importer, err := tree.OpenImporter(s.data.Path(disk.Chunked))
 	if err != nil {
 		return nil, err

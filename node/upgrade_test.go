@@ -189,3 +189,24 @@ func TestANodeThatHasSeenAnUpgradeDoesNotReplayTheChain(t *testing.T) {
 	require.Eventually(t, func() bool { return victim.logLines("cannot replay it", "Starting from genesis") != "" }, patience, 50*time.Millisecond)
 	require.Empty(t, victim.logLines("Starting from genesis"))
 }
+
+// The node has a new disk, and so no note of the upgrade.
+func TestANodeThatNeverNotedAnUpgradeDoesNotReplayTheChain(t *testing.T) {
+	nodes := newNetwork(t, 1, 1)
+	if knownbug.Open(t, "J33") {
+		return
+	}
+	validator, victim := nodes[0], nodes[1]
+	validator.kind = "version-1"
+	start(validator)
+	validator.submit(payment(t, 50))
+	validator.awaitLog(`UPGRADE \"v2\" NEEDED`)
+	halted := validator.status().Height
+	validator.kill()
+	validator.kind, victim.kind = "version-2", "version-2"
+	start(validator)
+	validator.awaitReady(halted + 2*snapshotEvery)
+	start(victim)
+	victim.await("decide", func() bool { return victim.status().Height > halted || victim.logLines("Starting from genesis") != "" })
+	require.Empty(t, victim.logLines("Starting from genesis"))
+}

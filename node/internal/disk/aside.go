@@ -19,13 +19,15 @@ import (
 // ErrShelfTaken means that another folder must be chosen.
 var ErrShelfTaken = errors.New("that folder of the history is taken")
 
-// setAside keeps the first copy of an entry: a later one that the node has made is a replacement that was never finished.
+// setAside keeps the first copy of an entry: a later one that the node has made is a replacement that was never finished. Any other is kept too.
 func (d *Data) setAside(entry string) (err error) {
 	switch {
 	case d.isForeign(entry):
 		return fmt.Errorf("%s was put in place while the node ran: start it again", d.Path(entry))
 	case !d.HasSetAside(entry):
 		err = move(d.Path(entry), d.Path(setAside, entry))
+	case !d.isOwn(entry):
+		err = d.keep(d.freeKeptFolder(), errDoubted, entry)
 	default:
 		if err = removeLast(d.Path(entry), label, func(string) bool { return true }); err == nil {
 			err = os.Remove(d.Path(entry))

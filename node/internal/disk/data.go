@@ -65,6 +65,7 @@ type Data struct {
 	locks         []*os.File
 	keptOpen      atomic.Bool
 	closed        atomic.Bool
+	displaced     []Finding // what has been moved to the folder of things kept
 
 	mu   sync.Mutex
 	open map[string]*database

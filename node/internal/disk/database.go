@@ -63,8 +63,12 @@ func (d *Data) opened(name string, open func() (io.Closer, error)) (*database, e
 	if err != nil {
 		return nil, err
 	}
+	own := d.Has(replacing) && d.isOwn(name+".db")
 	if db.inner, err = open(); err != nil {
 		return nil, db.check(openError(err))
+	}
+	if own {
+		d.stamp(name + ".db")
 	}
 	db.close = sync.OnceValue(func() error {
 		d.mu.Lock()

@@ -72,8 +72,8 @@ func (d *Data) Repair(levelDB bool) (findings []Finding, err error) {
 			return findings, err
 		}
 	}
-	displaced, err := d.heedRestore()
-	if findings = append(findings, displaced...); err != nil {
+	defer func() { findings, d.displaced = append(findings, d.displaced...), nil }()
+	if err := d.heedRestore(); err != nil {
 		return findings, err
 	}
 	for _, entry := range d.chainData() {

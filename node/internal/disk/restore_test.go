@@ -5,8 +5,12 @@ import (
 	"os"
 	"slices"
 	"testing"
+	"time"
 
+	appdb "github.com/cosmos/cosmos-db"
 	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/knownbug"
 )
 
 // restore does as an operator does.
@@ -87,4 +91,75 @@ func TestAPartOfABackupIsNeitherUsedNorDeleted(t *testing.T) {
 			require.EqualValues(t, 7, data.GivenUpAt())
 		}
 	}
+}
+
+// fetching returns the data of a node that has set a first copy of everything aside.
+func fetching(t *testing.T) *Data {
+	data := New(t.TempDir(), nil)
+	fill(t, data, "former", chainEntries...)
+	require.NoError(t, errors.Join(data.Damaged(), data.Clear(), data.SetStoreAside()))
+	return data
+}
+
+func TestAStoreAnIndexOrSnapshotsThatAreRestoredAloneAreKept(t *testing.T) {
+	for _, entry := range []string{Chunked, Snapshots, "tx_index.db"} {
+		t.Run(entry, func(t *testing.T) {
+			data := fetching(t)
+			restore(t, data, entry)
+			findings, err := data.Repair(false)
+			require.NoError(t, err)
+			require.Equal(t, "backup", textIn(data, kept, "1", entry))
+			require.Len(t, findings, 1)
+		})
+	}
+}
+
+func TestAStoreThatIsRestoredDuringASkipIsKept(t *testing.T) {
+	for _, restored := range []bool{false, true} {
+		data := New(t.TempDir(), nil)
+		fill(t, data, "former")
+		require.NoError(t, errors.Join(data.BeginSkip(7), data.MakeSpare(1)))
+		if restored {
+			restore(t, data, Chunked)
+		}
+		repair(t, data)
+		require.NoError(t, data.RestoreSpare())
+		require.Equal(t, "former", textIn(data, Chunked))
+		require.Equal(t, restored, textIn(data, kept, "1", Chunked) != "")
+	}
+}
+
+func TestADatabaseIsDeletedOnlyIfNothingWasCopiedIntoIt(t *testing.T) {
+	for _, copied := range []bool{false, true} {
+		data := fetching(t)
+		reopen := func() {
+			db, err := data.AppDB(appdb.GoLevelDBBackend)
+			require.NoError(t, err)
+			require.NoError(t, db.Close())
+		}
+		reopen()
+		require.NoError(t, errors.Join(data.LabelStore(), data.LabelSnapshot(7), os.Mkdir(data.Path(Snapshots, "7"), 0o700)))
+		require.NoError(t, os.WriteFile(data.Path(Chunked, "checkpoint-1"), []byte("unfinished"), 0o600))
+		if copied {
+			require.NoError(t, os.Chtimes(data.Path(Application, "CURRENT"), time.Time{}, time.Now().Add(-time.Hour)))
+		}
+		reopen()
+		repair(t, data)
+		require.Equal(t, "unfinished", textIn(data, Chunked), "the fetch goes on from there")
+		require.NoError(t, data.SetStoreAside())
+		require.Equal(t, copied, data.Has(kept))
+		require.Equal(t, copied, data.Has(kept, "1", Application, "CURRENT"))
+	}
+}
+
+func TestFilesThatAreCopiedIntoTheNodesChunkedStoreAreKept(t *testing.T) {
+	if knownbug.Open(t, "T41") {
+		return
+	}
+	data := fetching(t)
+	require.NoError(t, data.LabelStore())
+	require.NoError(t, os.WriteFile(data.Path(Chunked, "checkpoint-1"), []byte("backup"), 0o600))
+	repair(t, data)
+	require.NoError(t, data.SetStoreAside())
+	require.Equal(t, "backup", textIn(data, kept, "1", Chunked))
 }

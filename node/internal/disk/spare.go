@@ -1,6 +1,8 @@
 package disk
 
 import (
+	"bytes"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -16,6 +18,8 @@ import (
 const (
 	spare      = "chunked-spare.db"
 	spareDraft = "chunked-draft.db"
+	// twin has the same made-up name in the store and in its copy.
+	twin = label + "-spare"
 	// spareSlack is left free, or the node would end for a full disk at each attempt.
 	spareSlack = 64 << 20
 )
@@ -27,6 +31,9 @@ func (d *Data) NeedsSpare() bool {
 
 // MakeSpare makes that copy. The store must be closed. There must be room for so many times its size.
 func (d *Data) MakeSpare(times int64) error {
+	if err := durable.WriteFile(d.Path(Chunked, twin), []byte(rand.Text())); err != nil {
+		return err
+	}
 	files, err := os.ReadDir(d.Path(Chunked))
 	if err != nil {
 		return err
@@ -76,8 +83,17 @@ func copyFile(from, to string) error {
 // HasSpare reports whether there is a copy.
 func (d *Data) HasSpare() bool { return d.Has(spare) }
 
-// RestoreSpare puts the copy in the place of the store, which must be closed.
-func (d *Data) RestoreSpare() error { return replace(d.Path(Chunked), d.Path(spare)) }
+// RestoreSpare puts the copy in the place of the store, which must be closed. A store of which it is no copy is kept.
+func (d *Data) RestoreSpare() error {
+	ofStore, _ := os.ReadFile(d.Path(Chunked, twin))
+	ofSpare, _ := os.ReadFile(d.Path(spare, twin))
+	if d.holdsData(Chunked) && !bytes.Equal(ofStore, ofSpare) {
+		if err := d.keep(d.freeKeptFolder(), errPartial, Chunked); err != nil {
+			return err
+		}
+	}
+	return replace(d.Path(Chunked), d.Path(spare))
+}
 
 // SetSpareAside makes any copy the former state. As ever, the first of those is the one that is kept.
 func (d *Data) SetSpareAside() error {
