@@ -116,6 +116,15 @@ func (d *Data) holdsData(entry string) bool {
 	return slices.ContainsFunc(files, func(file os.DirEntry) bool { return !strings.HasPrefix(file.Name(), label) })
 }
 
+// isBlank is true of a LevelDB that was opened and never written, as earlier versions left one while they waited.
+func (d *Data) isBlank(entry string) bool {
+	files, err := os.ReadDir(d.Path(entry))
+	return err == nil && d.Has(entry, "CURRENT") && !slices.ContainsFunc(files, func(file os.DirEntry) bool {
+		info, err := file.Info()
+		return slices.Contains([]string{".ldb", ".sst", ".log"}, filepath.Ext(file.Name())) && (err != nil || info.Size() > 0)
+	})
+}
+
 // isForeign is true of a database that has come since the node set its own aside, and that it did not make.
 func (d *Data) isForeign(entry string) bool {
 	if !slices.Contains(core, entry) || d.isFixed(entry) || !d.holdsData(entry) {
@@ -151,7 +160,7 @@ func (d *Data) heedRestore() (err error) {
 	}
 	switch {
 	case !slices.ContainsFunc(core, d.isForeign):
-	case d.IsUnusable() && (!d.holdsData(Blocks) || !d.holdsData(Results) || !d.isForeign(Blocks) && !d.isForeign(Results)):
+	case d.IsUnusable() && (!d.holdsData(Blocks) || d.isBlank(Blocks) || !d.holdsData(Results) || !d.isForeign(Blocks) && !d.isForeign(Results)):
 		for _, entry := range slices.Backward(d.cleared()) {
 			if d.isForeign(entry) || !slices.Contains(core, entry) {
 				keep(errPartial, entry)

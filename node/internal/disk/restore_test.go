@@ -9,6 +9,7 @@ import (
 
 	appdb "github.com/cosmos/cosmos-db"
 	"github.com/stretchr/testify/require"
+	"github.com/syndtr/goleveldb/leveldb"
 
 	"example.org/changeover/internal/knownbug"
 )
@@ -162,4 +163,18 @@ func TestFilesThatAreCopiedIntoTheNodesChunkedStoreAreKept(t *testing.T) {
 	repair(t, data)
 	require.NoError(t, data.SetStoreAside())
 	require.Equal(t, "backup", textIn(data, kept, "1", Chunked))
+}
+
+// An earlier version made them while it waited, and had no labels.
+func TestEmptyDatabasesAreNoBackup(t *testing.T) {
+	data := fetching(t)
+	require.NoError(t, data.endReplacing())
+	for _, entry := range core {
+		db, err := leveldb.OpenFile(data.Path(entry), nil)
+		require.NoError(t, err)
+		require.NoError(t, db.Close())
+	}
+	repair(t, data)
+	require.True(t, data.IsUnusable())
+	require.Equal(t, "former", textIn(data, setAside, Blocks))
 }
