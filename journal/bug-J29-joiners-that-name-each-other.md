@@ -4,7 +4,7 @@
 
 **Cause.** Since [J23](bug-J23-a-server-that-never-denies.md) a node with a gap refuses a search for several packets, and a gap lasts until every server has answered just such a search.
 
-**Fix.** A node that is ready and has a gap still refuses, but its error says whether it holds any packet that matches. "None" counts as its denial. At "some" the asker halves its search, down to one packet, which is always answered.
+**Fix.** A node that is ready and has a gap still refuses, but its error says whether it holds any packet that matches. "None" counted as its denial, and since [J34](bug-J34-none-yet.md) does so only in a ring. At "some" the asker halves its search, down to one packet, which is always answered.
 To count any refusal of a ready node as a denial would have been shorter, but would lose the packets that it does hold.
 
 **Test.** `TestAServerThatHasAGapSaysWhatItHolds` fails without the fix.

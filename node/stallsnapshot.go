@@ -2,7 +2,10 @@ package node
 
 import (
 	"context"
+	"slices"
 	"time"
+
+	snapshottypes "cosmossdk.io/store/snapshots/types"
 
 	"example.org/changeover/internal/wait"
 )
@@ -17,10 +20,17 @@ func (f *follower) snapshotInAStall(ctx context.Context) {
 	if f.app.chunked == nil || f.app.snapshots == nil || f.sdk.StateSync.SnapshotInterval == 0 {
 		return
 	}
-	for height := int64(-1); wait.Sleep(ctx, stalledAfter) && len(f.app.listSnapshots()) == 0; {
+	for height := int64(-1); wait.Sleep(ctx, stalledAfter); {
 		view := f.view()
+		if slices.ContainsFunc(f.app.listSnapshots(), func(s *snapshottypes.Snapshot) bool { return int64(s.Height)+proofBlocks <= view.Height }) {
+			return
+		}
 		stalled := view.Height == height && !view.BlockSyncing && !view.Executing
 		if height = view.Height; !stalled || height <= proofBlocks || f.heldBlocks().Base <= f.genesis.InitialHeight {
+			continue
+		}
+		// Any that it has is too late to be proven, and the SDK makes none below another. This fails while one is being made.
+		if _, err := f.app.snapshots.Prune(0); err != nil {
 			continue
 		}
 		go func() { // as the SDK does, since it cannot be interrupted

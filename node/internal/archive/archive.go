@@ -52,6 +52,7 @@ type Archive struct {
 
 	lackedHistory atomic.Bool
 	setChanged    atomic.Int64 // the last block recorded that names another set than its own, as a handoff block does
+	waitsAt       atomic.Int32 // see ringRemoves
 }
 
 // Open opens the archive that db holds. The caller closes db, once the node has stopped.

@@ -49,8 +49,8 @@ func (k *filler) fillPackets(ctx context.Context, extent Extent) (advanced bool,
 	fetched, missing := pass.fetched.Load(), pass.missing.Load()
 	// A pass that spares the servers must not undo their answer, if they are all that the node has.
 	if len(pass.servers) > 0 {
-		k.unheard = unheard(pass.servers)
-		k.serversAnswered = pass.answered.Load() || k.peersHelped.IsZero() && len(k.unheard) < len(pass.servers)
+		k.unheard = k.noteUnheard(pass.servers)
+		k.serversAnswered = pass.answered.Load() || k.peersHelped.IsZero() && slices.ContainsFunc(pass.servers, func(s *server) bool { return !s.failed.Load() })
 		if fetched == 0 {
 			k.serversRestUntil = time.Now().Add(max(serversRest, k.config.Patience/5))
 		}

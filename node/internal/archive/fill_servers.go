@@ -38,15 +38,8 @@ type server struct {
 	// up and down record, under that, whether it has answered at all. A silent one would cost every page a timeout.
 	up, down bool
 	failed   atomic.Bool // to say whether it has some packets
-}
-
-func unheard(servers []*server) (addresses []string) {
-	for _, s := range servers {
-		if s.failed.Load() {
-			addresses = append(addresses, s.Remote())
-		}
-	}
-	return addresses
+	// waitsAt is 0 unless it has none of some, and waits for another at so many removes.
+	waitsAt atomic.Int32
 }
 
 func dialServer(address string) (*server, error) {
@@ -238,6 +231,9 @@ func (s *server) search(ctx context.Context, wanted map[PacketID][]byte, lowest 
 func (s *server) searchByHalves(ctx context.Context, ids []PacketID, lowest int64, found map[int64][]Emission) error {
 	switch err := s.searchSpan(ctx, ids, lowest, found); {
 	case says(err, errHoldsNone):
+		if removes := removesIn(err); removes < ringRemoves {
+			s.waitsAt.Store(removes)
+		}
 		return nil
 	case says(err, errHoldsSome) && len(ids) > 1:
 		if err := s.searchByHalves(ctx, ids[:len(ids)/2], lowest, found); err != nil {

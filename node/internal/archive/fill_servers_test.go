@@ -197,3 +197,42 @@ func TestAServerThatHasAGapSaysWhatItHolds(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, found, 2)
 }
+
+// The first node has a server that is down, and each other names the one before it.
+func TestAGapLastsWhileAServersServerIsDownAndEndsInARing(t *testing.T) {
+	source, send := newChain(t, time.Hour).start(), testPacket(false, 1)
+	source.submit([]byte("send 1"))
+	lacking := gaps{}
+	lacking.add(send.ID, source.height())
+	hasGap := func(n *testNode) bool { return len(must(n.archive.store.gaps(nil))) > 0 }
+	round := func(n *testNode, servers ...string) {
+		n.archive.config.Servers = servers
+		k := &filler{Archive: n.archive, peers: newPeers()}
+		require.NoError(t, k.fillGaps(t.Context(), k.Extent()))
+	}
+	var nodes [3]*testNode
+	for i := range nodes {
+		n := source.snapshot().start()
+		n.archive.reactor.OnStop() // which ends its own filler
+		require.NoError(t, n.archive.store.apply(func(c *change) {
+			c.replaceGaps(lacking)
+			c.extent.BlocksComplete, c.extent.PacketsComplete = true, true
+		}))
+		nodes[i] = n
+	}
+	rounds := func(ofFirst ...string) {
+		for range ringRemoves {
+			round(nodes[0], append(ofFirst, nodes[2].rpc.Remote())...)
+			round(nodes[1], nodes[0].rpc.Remote())
+			round(nodes[2], nodes[1].rpc.Remote())
+		}
+	}
+	rounds("127.0.0.1:1")
+	for _, n := range nodes {
+		require.True(t, hasGap(n))
+	}
+	rounds()
+	for _, n := range nodes {
+		require.False(t, hasGap(n))
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -82,6 +83,37 @@ var (
 	errHoldsSome = errors.New("catching up: the archive has some such packets, and is still asking its RPC servers for others")
 )
 
+// "None" is no denial while a server that the node waits for, directly or through others, is down. So it also says at how many removes
+// the nearest such is. In a ring that waits only for itself that number grows with every round, and at ringRemoves it is taken for one.
+const (
+	removesFormat = ", at %d removes"
+	ringRemoves   = 8
+)
+
+// removesIn reads that number from an answer that says errHoldsNone.
+func removesIn(answer error) int32 {
+	removes := int32(1)
+	_, rest, _ := strings.Cut(answer.Error(), errHoldsNone.Error())
+	_, _ = fmt.Sscanf(rest, removesFormat, &removes)
+	return max(1, removes)
+}
+
+// noteUnheard returns the servers of a pass that have yet to deny.
+func (k *filler) noteUnheard(servers []*server) (addresses []string) {
+	var nearest int32
+	for _, s := range servers {
+		removes := s.waitsAt.Load() + 1
+		if s.failed.Load() {
+			removes = 1
+		} else if removes == 1 {
+			continue
+		}
+		addresses, nearest = append(addresses, s.Remote()), min(cmp.Or(nearest, removes), removes)
+	}
+	k.waitsAt.Store(nearest)
+	return addresses
+}
+
 // refusal is the error for a search that the archive cannot answer in full.
 func (a *Archive) refusal(ctx context.Context, q *query.Query, like PacketID, complete bool) error {
 	if !complete {
@@ -95,7 +127,7 @@ func (a *Archive) refusal(ctx context.Context, q *query.Query, like PacketID, co
 			return cmp.Or(err, errHoldsSome)
 		}
 	}
-	return errHoldsNone
+	return fmt.Errorf("%w"+removesFormat, errHoldsNone, max(1, a.waitsAt.Load()))
 }
 
 // says reports whether a server has answered with that error.
@@ -121,7 +153,10 @@ func (k *filler) fillGaps(ctx context.Context, extent Extent) error {
 	if k.gapsRestUntil = time.Now().Add(k.config.Patience); err != nil {
 		return err
 	}
-	left := k.unsettled(&pass, unheard(pass.servers))
+	left := k.unsettled(&pass, k.noteUnheard(pass.servers))
+	if k.waitsAt.Load() > 1 { // since a ring takes several rounds to tell
+		k.gapsRestUntil = time.Now().Add(min(k.config.Patience/5, 3*serversRest))
+	}
 	for key, g := range left {
 		left[key] = gap{g.first, g.last, before[key].by}
 	}

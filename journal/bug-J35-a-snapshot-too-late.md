@@ -1,0 +1,11 @@
+# J35. A stall at the height of a sentry's snapshot still never ended
+
+**How it showed.** Found by an internal tester of [J30](bug-J30-a-sentry-without-a-snapshot.md)'s fix. The sentry made its ordinary snapshot of the chain's last block. No joiner could use it, and the sentry made no other.
+
+**Cause.** Any snapshot counted, though a joiner needs the two blocks after it.
+
+**Fix.** Only one with those blocks counts. In a stall, a node that has no such snapshot deletes its later ones, since the SDK makes none below another, and then makes J30's.
+
+**Test.** `TestANodeOnIAVLJoinsAChainThatHasStalledAtItsSentrysSnapshot` fails without the fix.
+
+**Cost.** The node's newest snapshot is then up to two blocks older.
