@@ -275,6 +275,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [G30. With vote extensions, a set's only validator could not mend itself](bug-G30-sole-validator-extensions.md)
 - [G33. A set that was restored without `last_signatures.json` forked](bug-G33-restored-without-its-backup.md)
 - [G34. A home that had once been moved held up a later chain](bug-G34-restored-on-another-chain.md)
+- [G36. An old set that lost its consensus logs while it held L stalled for good](bug-G36-held-without-the-block.md)
 - [T1. Healing threw away a validator's lock](bug-T1-lost-lock.md)
 - [T2. A kill within a commit left stock IAVL unusable](bug-T2-half-a-commit.md)
 - [T3. A torn write was taken for damage](bug-T3-torn-writes.md)

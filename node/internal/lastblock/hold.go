@@ -39,8 +39,10 @@ type hold struct {
 	ahead   map[int32]int // rounds that each validator has opened early
 	since   time.Time     // when the first vote was held
 
-	parts      *cmttypes.PartSet // of the block, once it has a quorum
+	block      cmttypes.BlockID  // once it has a quorum
+	parts      *cmttypes.PartSet // of that block
 	partsAsked time.Time
+	guardAsked bool
 }
 
 func newHold(chain sm.State, self cmttypes.Address) *hold {

@@ -62,6 +62,7 @@ type member struct {
 	ahead      bool // its guard signs a prevote at the next height
 	wentOn     bool // an earlier life has signed beyond that
 	votedAhead atomic.Bool
+	prevoted   atomic.Pointer[cmttypes.PartSet] // the block that its guard has saved
 	wal        string
 	app        abci.Application // if it is not the network's
 }
@@ -193,6 +194,13 @@ func (d doubting) SignAhead(prevote *cmtproto.Vote, _ *cmttypes.ExtendedCommit) 
 }
 func (doubting) SignedAt(int64) bool   { return false }
 func (d doubting) WentOnAt(int64) bool { return d.wentOn }
+
+func (d doubting) Prevoted(height int64, id cmttypes.BlockID) *cmttypes.PartSet {
+	if parts := d.prevoted.Load(); height == lastHeight && parts.HasHeader(id.PartSetHeader) {
+		return parts
+	}
+	return nil
+}
 
 // reachLastBlock runs all but the new validator.
 func (n *network) reachLastBlock() {

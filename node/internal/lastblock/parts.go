@@ -23,20 +23,33 @@ func (h *hold) gather(state *cstypes.RoundState) {
 			break
 		}
 		if block, decided := b.decided(state); decided {
-			h.parts = cmttypes.NewPartSetFromHeader(block.PartSetHeader)
+			h.block, h.parts = block, cmttypes.NewPartSetFromHeader(block.PartSetHeader)
 		}
 	}
 	if h.parts == nil {
 		return
 	}
 	for _, known := range []*cmttypes.PartSet{state.ProposalBlockParts, state.LockedBlockParts, state.ValidBlockParts} {
-		if !known.HasHeader(h.parts.Header()) {
-			continue
-		}
-		for i := range int(known.Total()) {
-			if part := known.GetPart(i); part != nil {
-				_, _ = h.parts.AddPart(part) // consensus has verified it
-			}
+		h.copyParts(known)
+	}
+}
+
+// askGuard takes the block from the signing guard, whose copy outlives the consensus log. It may be that no node has any other.
+// The guard would give it to consensus only to commit it, which the hold prevents. Once is enough: what it saves later, consensus has.
+func (h *hold) askGuard(guard Guard) {
+	if h.parts != nil && !h.hasBlock() && !h.guardAsked {
+		h.guardAsked = true
+		h.copyParts(guard.Prevoted(h.height(), h.block))
+	}
+}
+
+func (h *hold) copyParts(known *cmttypes.PartSet) {
+	if !known.HasHeader(h.parts.Header()) {
+		return
+	}
+	for i := range int(known.Total()) {
+		if part := known.GetPart(i); part != nil {
+			_, _ = h.parts.AddPart(part) // it has been verified
 		}
 	}
 }

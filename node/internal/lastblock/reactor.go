@@ -264,6 +264,7 @@ func (r *Reactor) tend(h *hold) {
 		r.look()
 		if state := r.consensus.GetRoundState(); r.hold == h && state.Height == r.height {
 			r.deliver(h.tend(state, r.peers(), time.Now()))
+			h.askGuard(r.signer.Guard)
 			r.parts.Store(h.parts)
 			if copies && r.whole.Load() == nil {
 				r.whole.Store(h.copy(state))

@@ -26,6 +26,7 @@ type Guard interface {
 	SignAhead(prevote *cmtproto.Vote, decided *cmttypes.ExtendedCommit) error
 	SignedAt(height int64) bool
 	WentOnAt(height int64) bool
+	Prevoted(height int64, id cmttypes.BlockID) *cmttypes.PartSet
 }
 
 var errForgedReceipt = errors.New("no validator of the next set signed the receipt")

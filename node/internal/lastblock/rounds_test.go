@@ -117,6 +117,17 @@ func TestOneCopyOfTheLastBlockIsEnoughInWhicheverRoundItWasDecided(t *testing.T)
 	}
 }
 
+// As after the old set has lost its consensus logs: every node learns of the quorum, and none has the block in memory.
+func TestAHeldBlockThatOnlyAGuardHasReachesTheNextSet(t *testing.T) {
+	n := newNetwork(t)
+	next := n.fourNext()
+	members := []*member{next[0], next[1], next[2], n.sentry}
+	d := newDeserted(n, members...)
+	n.sentry.prevoted.Store(d.parts)
+	d.hear(n.sentry, next[0], d.precommit(n.old[0], 0), d.precommit(n.old[1], 0))
+	n.await(lastHeight+1, members...)
+}
+
 // Receipts are small, so a peer may have those of a third and not the block. It sends them as soon as the node is back.
 func TestACopyIsCommittedThoughReceiptsEndedTheHoldBeforeItWasRead(t *testing.T) {
 	n := newNetwork(t)

@@ -123,6 +123,12 @@ func (f *prevotedFolder) block(height int64, id types.BlockID) (*types.Block, *t
 	return blockOf(types.NewPartSetFromData(encoded, types.BlockPartSizeBytes), id)
 }
 
+// Prevoted returns the parts of a block that the key has prevoted for, or nil.
+func (g *Guard) Prevoted(height int64, id types.BlockID) *types.PartSet {
+	_, parts := g.prevoted.block(height, id)
+	return parts
+}
+
 // supply gives consensus a block that is decided, and that it lacks. No round follows in which that could be proposed again, and no peer may have it.
 func (c *chain) supply(state *cstypes.RoundState, kept *prevotedFolder) {
 	if state.Step != cstypes.RoundStepCommit || state.ProposalBlock != nil || state.Height == c.supplied {
