@@ -154,7 +154,8 @@ type keeper interface {
 // cast gives consensus a vote that the guard held, unless the height has been decided meanwhile.
 func (c *chain) cast(signed *cmtproto.Vote, through p2p.Reactor) error {
 	state := c.consensus.GetState()
-	if signed.Height <= state.LastBlockHeight {
+	// Files that outlived an export have the commit below the first height, and CometBFT panics at that before it verifies anything.
+	if signed.Height <= state.LastBlockHeight || signed.Height < state.InitialHeight {
 		return nil
 	}
 	signed.ValidatorIndex, _ = state.Validators.GetByAddress(signed.ValidatorAddress)
