@@ -276,6 +276,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [G33. A set that was restored without `last_signatures.json` forked](bug-G33-restored-without-its-backup.md)
 - [G34. A home that had once been moved held up a later chain](bug-G34-restored-on-another-chain.md)
 - [G36. An old set that lost its consensus logs while it held L stalled for good](bug-G36-held-without-the-block.md)
+- [G35. A chain that restarted from an export under a new id made no block](bug-G35-the-exported-chains-commit.md)
 - [T1. Healing threw away a validator's lock](bug-T1-lost-lock.md)
 - [T2. A kill within a commit left stock IAVL unusable](bug-T2-half-a-commit.md)
 - [T3. A torn write was taken for damage](bug-T3-torn-writes.md)
@@ -380,6 +381,9 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [V17. The same bytes, sent again, got a final code though they were saved](bug-V17-sent-again.md)
 - [V25. A node without the block in its index gives code 32 to bytes that were saved (open)](bug-V25-sent-again-to-a-joiner.md)
 - [V27. A round trip from before a delay excused it](bug-V27-an-old-round-trip.md)
+- [V28. A standard node that lacked old blocks never said that a payment had failed for its fee](bug-V28-a-failure-called-a-repeat.md)
+- [V29. At a software upgrade, a standard validator took nothing from a node that was still halted](bug-V29-yeses-lost-at-an-upgrade.md)
+- [V30. A standard node that is stopped below the height at which its peers started loses its yeses (open)](bug-V30-stopped-below-its-peers-start.md)
 - [F1. Two transactions that shared eight bytes of hash filled the mempool](bug-F1-namesakes.md)
 - [F2. Two transactions halted a chain whose `ProcessProposal` runs the ante handler](bug-F2-two-classes.md)
 - [F3. One large transaction made a new home's peers hang up on it](bug-F3-large-transaction.md)

@@ -43,7 +43,9 @@ func newAdmissions(app abci.Application) *admissions {
 // open comes before anything is checked.
 func (a *admissions) open(lastBlock func() seam.Block) {
 	a.lastBlock = lastBlock
-	a.noteFailures(lastBlock().Height, nil, nil)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.failures.Open(lastBlock().Height)
 }
 
 func (a *admissions) FinalizeBlock(ctx context.Context, req *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
@@ -57,6 +59,7 @@ func (a *admissions) FinalizeBlock(ctx context.Context, req *abci.RequestFinaliz
 func (a *admissions) noteFailures(height int64, txs [][]byte, results []*abci.ExecTxResult) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	a.failures.Open(height - 1) // a block that is replayed at the start comes before open, and a peer may have halted just short of it
 	a.failures.Begin(height)
 	for i, result := range results {
 		if txsearch.ChangedNothing(&abci.TxResult{Result: *result}) && !types.IsHeartbeatTx(txs[i]) {

@@ -155,7 +155,7 @@ func (c *carrier) seenInBlocks(ctx context.Context, left luggage) (seen []cmttyp
 			questions.SetLimit(askedAtOnce)
 			for _, tx := range left.Txs {
 				questions.Go(func() error {
-					if found, err := server.Tx(ctx, tx.Hash(), false); err == nil && found.Height > left.Height {
+					if found, err := server.Tx(ctx, tx.Hash(), false); err == nil && found.Height > left.Height || err != nil && heightOfRepeat(err) > left.Height {
 						mu.Lock()
 						defer mu.Unlock()
 						seen = append(seen, tx.Key())

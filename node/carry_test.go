@@ -91,21 +91,28 @@ func TestWhatWasCarriedOverWaitsForRoom(t *testing.T) {
 
 func TestANodeThatSkippedBlocksAsksItsServersWhatTheyHad(t *testing.T) {
 	failed := cmttypes.Tx("failed")
-	sought, err := cmtjson.Marshal(failed.Hash())
-	require.NoError(t, err)
+	names := func(call []byte, tx string) bool {
+		hash, _ := cmtjson.Marshal(cmttypes.Tx(tx).Hash())
+		return bytes.Contains(call, hash)
+	}
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		call, _ := io.ReadAll(r.Body)
 		var request rpctypes.RPCRequest
 		_ = json.Unmarshal(call, &request)
 		answer := rpctypes.RPCInternalError(request.ID, errors.New("not found"))
-		if bytes.Contains(call, sought) {
+		switch {
+		case names(call, "perhaps a repeat"):
+			answer = rpctypes.RPCInternalError(request.ID, errPerhapsARepeat(nil, 6, 3))
+		case names(call, "sent again since"):
+			answer = rpctypes.RPCInternalError(request.ID, errPerhapsARepeat(nil, 4, 3))
+		case names(call, "failed"):
 			answer = rpctypes.NewRPCSuccessResponse(request.ID, &coretypes.ResultTx{Hash: failed.Hash(), Height: 6, Tx: failed})
 		}
 		_ = json.NewEncoder(w).Encode(answer)
 	}))
 	defer server.Close()
-	c := restarted(packed(t, "waiting", "failed"), 100, 7, map[int64]cmttypes.Txs{7: nil})
+	c := restarted(packed(t, "waiting", "failed", "perhaps a repeat", "sent again since"), 100, 7, map[int64]cmttypes.Txs{7: nil})
 	c.carrier.servers = []string{server.URL}
 	c.unpack(t.Context())
-	require.Equal(t, []string{"waiting"}, c.holding())
+	require.Equal(t, []string{"waiting", "sent again since"}, c.holding())
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/knownbug"
+	"example.org/changeover/node/internal/failures"
 	"example.org/changeover/node/internal/heartbeat"
 	"example.org/changeover/node/internal/seam"
 	"example.org/changeover/node/internal/statesync/swarm"
@@ -187,6 +188,28 @@ func TestAPeerThatMissedABlockCannotReviveWhatItFailed(t *testing.T) {
 		b.hear(b.meetAfter(2), failed) // its wallet has sent it again
 		require.Equal(t, cmttypes.Txs{waiting, failed}, b.ReapMaxTxs(-1))
 	})
+}
+
+// At an upgrade every node stops short of one block, which each then executes as it starts.
+func TestAPeerIsHeardThatLacksOnlyTheBlocksReplayedAtTheStart(t *testing.T) {
+	admitted, failed, waiting := newAdmissions(&countingApp{}), cmttypes.Tx("failed"), cmttypes.Tx("waiting")
+	_, err := admitted.FinalizeBlock(t.Context(), &abci.RequestFinalizeBlock{Height: 12, Txs: [][]byte{failed}})
+	require.NoError(t, err)
+	admitted.open(func() seam.Block { return seam.Block{Height: 12} })
+	halted := failures.Sighting{Height: 11, Repeated: true}
+	require.False(t, admitted.mayHaveFailed(waiting.Key(), halted))
+	require.True(t, admitted.mayHaveFailed(failed.Key(), halted))
+	require.True(t, admitted.mayHaveFailed(waiting.Key(), failures.Sighting{Height: 10, Repeated: true}))
+}
+
+// The peer is about to be stopped, and will never see block 2.
+func TestAHaltedPeerIsHeardByANodeThatHasStartedSince(t *testing.T) {
+	if knownbug.Open(t, "V30") {
+		return
+	}
+	admitted := newAdmissions(&countingApp{})
+	admitted.open(func() seam.Block { return seam.Block{Height: 2} })
+	require.False(t, admitted.mayHaveFailed(cmttypes.Tx("in no block").Key(), failures.Sighting{Height: 1, Repeated: true}))
 }
 
 // It would never send it again.

@@ -80,10 +80,8 @@ func (f *follower) lookUp(ctx context.Context, hash []byte) lookup {
 	searched.First = max(searched.First, f.genesis.InitialHeight)
 	result := lookup{found: found, certain: behind == nil && err == nil && searched.First <= absentUpTo+1}
 	switch {
-	case found != nil && txsearch.ChangedNothing(found) && searched.First > 1 && (f.custodian == nil || f.custodian.MayHaveRun(found.Tx)):
-		// Any proposer can repeat a committed transaction. To call it failed could make its sender pay twice.
-		return lookup{missing: fmt.Errorf("tx (%X) changed nothing in block %d, its sequence having been used; it may have been saved before %d, and those blocks are pruned",
-			hash, found.Height, searched.First)}
+	case found != nil && txsearch.ChangedNothing(found) && searched.First > 1 && f.mayHaveRun(found.Tx):
+		return lookup{missing: errPerhapsARepeat(hash, found.Height, searched.First)}
 	case found != nil:
 	case behind != nil || err != nil:
 		result.missing = fmt.Errorf("tx (%X) is unknown here: %w", hash, cmp.Or(behind, err))

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -14,10 +15,15 @@ import (
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	cmttypes "github.com/cometbft/cometbft/types"
+	sdk "github.com/cosmos/cosmos-sdk/types"
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
+	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/larkspur"
+	"example.org/changeover/internal/larkspur/larkspurtest"
+	"example.org/changeover/internal/larkspur/population"
 	"example.org/changeover/internal/nodehooks"
 )
 
@@ -33,6 +39,7 @@ func (s slowPayments) FinalizeBlock(ctx context.Context, req *abci.RequestFinali
 
 func init() {
 	daemons["slow payments"] = nodehooks.Hooks{WrapApp: func(app abci.Application) abci.Application { return slowPayments{app} }}
+	daemons["lax"] = nodehooks.Hooks{WrapApp: func(app abci.Application) abci.Application { return lax{app} }}
 }
 
 // An exchange follows the chain by height, and never looks back.
@@ -162,6 +169,35 @@ func TestAChainThatBeganFromAnExportDeniesNoEarlierPaymentByAnyRoute(t *testing.
 		})
 		require.Zero(t, validator.getTx(next).Code)
 	})
+}
+
+// lax admits what cannot pay its fee, as if the account had been emptied after the check.
+type lax struct{ abci.Application }
+
+func (l lax) CheckTx(ctx context.Context, req *abci.RequestCheckTx) (*abci.ResponseCheckTx, error) {
+	res, err := l.Application.CheckTx(ctx, req)
+	if err == nil && res.Code == sdkerrors.ErrInsufficientFunds.ABCICode() {
+		res = &abci.ResponseCheckTx{}
+	}
+	return res, err
+}
+
+func TestAStandardNodeThatLacksOldBlocksSaysThatAPaymentFailedForItsFee(t *testing.T) {
+	validator := newNetwork(t, 1, 0)[0]
+	standard(validator)
+	validator.kind = "lax"
+	start(validator)
+	validator.awaitReady(2)
+	restartFromExport(validator)
+	fee := sdk.NewCoins(sdk.NewInt64Coin(larkspur.Denom, math.MaxInt64))
+	tx := larkspurtest.SignedTx(t, people.Key(1), population.AccountNumber(1), 0, fee, banktypes.NewMsgSend(people.Address(1), people.Address(0), fee))
+	validator.submit(tx)
+	validator.await("report the failure", func() bool {
+		res, err := validator.Tx(t.Context(), cmttypes.Tx(tx).Hash(), false)
+		require.NotContains(t, fmt.Sprint(err), "changed nothing")
+		return err == nil && res.TxResult.Code == sdkerrors.ErrInsufficientFunds.ABCICode()
+	})
+	validator.await("report it to CosmJS", func() bool { return validator.getTx(tx).Code == 0 })
 }
 
 // getTx asks as CosmJS does.

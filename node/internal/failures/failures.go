@@ -43,12 +43,17 @@ type generation struct {
 	at    map[cmttypes.TxKey]int64
 }
 
-// Begin is called for each block, before its failures are added. Nothing is known of those before the first.
-func (r *Record) Begin(height int64) {
+// Open says that the record will be told of every block after a height. Only the first call counts.
+func (r *Record) Open(height int64) {
 	if r.newer.at == nil {
 		r.newer = generation{height, map[cmttypes.TxKey]int64{}}
 		r.older = r.newer
-	} else if len(r.newer.at) >= kept {
+	}
+}
+
+// Begin is called for each block, before its failures are added. Unless the record is open, nothing is known up to the first.
+func (r *Record) Begin(height int64) {
+	if r.Open(height); len(r.newer.at) >= kept {
 		r.older, r.newer = r.newer, generation{height - 1, map[cmttypes.TxKey]int64{}}
 	}
 }

@@ -1,0 +1,82 @@
+package node
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+
+	storetypes "cosmossdk.io/store/types"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	authsigning "github.com/cosmos/cosmos-sdk/x/auth/signing"
+	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
+)
+
+// Any proposer can repeat a committed transaction, which then fails. To call it failed could make its sender pay twice.
+// A node that lacks the earlier blocks has only the state to go by.
+
+func errPerhapsARepeat(hash []byte, height, first int64) error {
+	return fmt.Errorf("tx (%X) changed nothing in block %d, its sequence having been used; it may have been saved before %d, and those blocks are pruned", hash, height, first)
+}
+
+var perhapsARepeat = regexp.MustCompile(`changed nothing in block (\d+)`)
+
+// heightOfRepeat returns the block that another node's [errPerhapsARepeat] names, or 0 for any other error.
+func heightOfRepeat(err error) (height int64) {
+	if match := perhapsARepeat.FindStringSubmatch(err.Error()); match != nil {
+		height, _ = strconv.ParseInt(match[1], 10, 64)
+	}
+	return height
+}
+
+// mayHaveRun reports whether the state leaves it open that some block ran a transaction: every sequence that it claims has been used.
+func (f *follower) mayHaveRun(tx []byte) bool {
+	if f.custodian != nil {
+		return f.custodian.MayHaveRun(tx)
+	}
+	claims, signed := f.claimsOf(tx)
+	return signed && !slices.ContainsFunc(claims, f.isUnused)
+}
+
+// A claim is a signer's sequence.
+type claim struct {
+	account  sdk.AccAddress
+	sequence uint64
+}
+
+// claimsOf returns none for an unordered transaction, which may be signed all the same.
+func (f *follower) claimsOf(encoded []byte) (claims []claim, signed bool) {
+	defer func() { _ = recover() }() // as the SDK's decoder and getters may, at a stranger's bytes
+	decoded, err := f.clientCtx.TxConfig.TxDecoder()(encoded)
+	tx, ok := decoded.(authsigning.SigVerifiableTx)
+	if err != nil || !ok {
+		return nil, false
+	}
+	signers, _ := tx.GetSigners()
+	signatures, _ := tx.GetSignaturesV2()
+	if len(signers) == 0 || len(signers) != len(signatures) {
+		return nil, false
+	}
+	if free, ok := decoded.(sdk.TxWithUnordered); ok && free.GetUnordered() {
+		return nil, true
+	}
+	for i, signer := range signers {
+		claims = append(claims, claim{signer, signatures[i].Sequence})
+	}
+	return claims, true
+}
+
+// isUnused is false if the state cannot be read. It goes to the store as a query by gRPC does, since the caller may hold the application's lock.
+func (f *follower) isUnused(c claim) bool {
+	defer func() { _ = recover() }() // a store has no other way to fail
+	state, err := f.app.store.CacheMultiStoreWithVersion(f.app.progress().Height)
+	named, ok := f.app.store.(interface {
+		StoreKeysByName() map[string]storetypes.StoreKey
+	})
+	if err != nil || !ok {
+		return false
+	}
+	encoded := state.GetKVStore(named.StoreKeysByName()[authtypes.StoreKey]).Get(slices.Concat(authtypes.AddressStoreKeyPrefix.Bytes(), c.account))
+	var account sdk.AccountI
+	return encoded == nil || f.clientCtx.Codec.UnmarshalInterface(encoded, &account) == nil && account.GetSequence() <= c.sequence
+}
