@@ -16,6 +16,7 @@ import (
 // hoarder keeps back every vote that would have gone to consensus, and notes its height.
 type hoarder struct {
 	p2p.Reactor
+	keeper
 	heights []int64
 }
 
