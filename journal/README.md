@@ -379,11 +379,12 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [V23. `GetTx` said a bare "not found" by any route but gRPC](bug-V23-bare-not-found.md)
 - [V16. A standard node revived a payment that a block had failed](bug-V16-revived-by-a-standard-node.md)
 - [V17. The same bytes, sent again, got a final code though they were saved](bug-V17-sent-again.md)
-- [V25. A node without the block in its index gives code 32 to bytes that were saved (open)](bug-V25-sent-again-to-a-joiner.md)
+- [V25. A node without the block in its index gave code 32 to bytes that were saved](bug-V25-sent-again-to-a-joiner.md)
 - [V27. A round trip from before a delay excused it](bug-V27-an-old-round-trip.md)
 - [V28. A standard node that lacked old blocks never said that a payment had failed for its fee](bug-V28-a-failure-called-a-repeat.md)
 - [V29. At a software upgrade, a standard validator took nothing from a node that was still halted](bug-V29-yeses-lost-at-an-upgrade.md)
 - [V30. A standard node that is stopped below the height at which its peers started loses its yeses (open)](bug-V30-stopped-below-its-peers-start.md)
+- [V31. A node that had halted for an upgrade refused a search by hash over REST and gRPC](bug-V31-a-search-of-a-halted-node.md)
 - [F1. Two transactions that shared eight bytes of hash filled the mempool](bug-F1-namesakes.md)
 - [F2. Two transactions halted a chain whose `ProcessProposal` runs the ante handler](bug-F2-two-classes.md)
 - [F3. One large transaction made a new home's peers hang up on it](bug-F3-large-transaction.md)

@@ -12,4 +12,4 @@ A standard node also looks in its mempool before it says "full" or gives a code.
 
 **Cost.** A reading of the index for each refusal. While an index is being rebuilt, a sequence that is too low gets `catching up`, with the usual words after it.
 
-**What is left** is [V25](bug-V25-sent-again-to-a-joiner.md).
+**What it left** was [V25](bug-V25-sent-again-to-a-joiner.md).

@@ -12,6 +12,7 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/proxy"
 	rpccore "github.com/cometbft/cometbft/rpc/core"
+	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 
 	"example.org/changeover/internal/nodestatus"
 )
@@ -114,7 +115,9 @@ func (g caughtUpQuery) Query(ctx context.Context, req *abci.RequestQuery) (*abci
 	case txService + "GetTx":
 		return g.getTx(ctx, req)
 	case txService + "GetTxsEvent":
-		if err := g.f.admitSDKSearch(ctx); err != nil {
+		var request txtypes.GetTxsEventRequest
+		_ = request.Unmarshal(req.Data) // the SDK says what is wrong
+		if err := g.f.admitSDKSearch(ctx, &request); err != nil {
 			return nil, err
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cometbft/cometbft/libs/pubsub/query"
+	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/rpc"
@@ -33,8 +34,14 @@ func (f *follower) admitSearch(ctx context.Context, q *query.Query, heightKey st
 	return f.awaitIndex(ctx, min(last, sought.Last))
 }
 
-// admitSDKSearch is for a call of the SDK's GetTxsEvent, before it takes any lock.
-func (f *follower) admitSDKSearch(ctx context.Context) error {
+// admitSDKSearch is for a call of the SDK's GetTxsEvent, before it takes any lock. No later block can change what a search by hash
+// finds of a transaction that has run, and a node that has halted for an upgrade never executes its last.
+func (f *follower) admitSDKSearch(ctx context.Context, request *txtypes.GetTxsEventRequest) error {
+	if q, err := query.New(request.Query); err == nil && f.indexes() {
+		if hash, byHash, err := txsearch.HashSought(q); err == nil && byHash && f.lookUp(ctx, hash).ran() {
+			return nil
+		}
+	}
 	return f.awaitIndex(ctx, f.env.BlockStore.Height())
 }
 

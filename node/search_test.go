@@ -39,6 +39,7 @@ func (s slowPayments) FinalizeBlock(ctx context.Context, req *abci.RequestFinali
 
 func init() {
 	daemons["slow payments"] = nodehooks.Hooks{WrapApp: func(app abci.Application) abci.Application { return slowPayments{app} }}
+	daemons["halting"] = nodehooks.Hooks{WrapApp: func(app abci.Application) abci.Application { return &halting{Application: app} }}
 	daemons["lax"] = nodehooks.Hooks{WrapApp: func(app abci.Application) abci.Application { return lax{app} }}
 }
 
@@ -169,6 +170,34 @@ func TestAChainThatBeganFromAnExportDeniesNoEarlierPaymentByAnyRoute(t *testing.
 		})
 		require.Zero(t, validator.getTx(next).Code)
 	})
+}
+
+// halting stops as for an upgrade, three blocks after the first with a transaction. That block is stored, and never executed.
+type halting struct {
+	abci.Application
+	at int64
+}
+
+func (h *halting) FinalizeBlock(ctx context.Context, req *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
+	if req.Height == h.at {
+		return nil, errors.New("halt per configuration")
+	} else if h.at == 0 && len(req.Txs) > 0 {
+		h.at = req.Height + 3
+	}
+	return h.Application.FinalizeBlock(ctx, req)
+}
+
+func TestANodeThatHasHaltedFindsASavedPaymentByGRPCsSearch(t *testing.T) {
+	validator, tx := newNetwork(t, 1, 0)[0], payment(t, 1)
+	standard(validator)
+	validator.kind = "halting"
+	start(validator)
+	validator.submit(tx)
+	validator.await("halt", func() bool { return len(validator.logLines("halt per configuration")) > 0 })
+	validator.awaitSaved(tx)
+	found, err := txService(t, validator).GetTxsEvent(t.Context(), &txtypes.GetTxsEventRequest{Query: fmt.Sprintf("tx.hash='%X'", tx.Hash())})
+	require.NoError(t, err)
+	require.Len(t, found.Txs, 1)
 }
 
 // lax admits what cannot pay its fee, as if the account had been emptied after the check.

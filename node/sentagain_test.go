@@ -10,7 +10,6 @@ import (
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/larkspur/larkspurtest"
 )
 
@@ -57,9 +56,6 @@ func TestBytesThatWereSavedGetNoCodeWhenTheyAreSentAgain(t *testing.T) {
 }
 
 func TestANodeWithNoIndexGivesNoCodeToBytesThatWereSaved(t *testing.T) {
-	if knownbug.Open(t, "V25") {
-		return
-	}
 	validator, tx := newNetwork(t, 1, 0)[0], payment(t, 1)
 	validator.config.TxIndex.Indexer = "null"
 	start(validator)
@@ -67,7 +63,27 @@ func TestANodeWithNoIndexGivesNoCodeToBytesThatWereSaved(t *testing.T) {
 	validator.stop()
 	start(validator)
 	validator.submit(payment(t, 2))
-	if res, err := validator.BroadcastTxSync(t.Context(), tx); err == nil {
-		require.Zero(t, res.Code, res.Log)
-	}
+	validator.awaitCannotTell(tx)
+}
+
+func (p *process) awaitCannotTell(tx cmttypes.Tx) {
+	p.await("say that it cannot tell", func() bool {
+		res, err := p.BroadcastTxSync(p.t.Context(), tx)
+		require.Error(p.t, err, "%+v", res)
+		return strings.Contains(err.Error(), "may have been saved")
+	})
+}
+
+func TestANodeThatLacksOldBlocksGivesACodeOnlyIfOtherBytesUsedTheSequence(t *testing.T) {
+	onBothKinds(t, 1, 0, func(t *testing.T, nodes []*process) {
+		validator, old, recent := nodes[0], payment(t, 1), payment(t, 2)
+		start(validator)
+		validator.submit(old)
+		validator.awaitSaved(old)
+		restartFromExport(validator)
+		validator.submit(recent)
+		validator.awaitSaved(recent)
+		validator.awaitCannotTell(old)
+		require.Equal(t, sdkerrors.ErrWrongSequence.ABCICode(), validator.codeFor(larkspurtest.Payment(t, people, 2, 7, 0)))
+	})
 }

@@ -111,7 +111,7 @@ func (g caughtUpRegistrar) RegisterService(service *grpc.ServiceDesc, implementa
 					}
 					sought = request
 				case *txtypes.GetTxsEventRequest:
-					return g.f.admitSDKSearch(ctx)
+					return g.f.admitSDKSearch(ctx, request)
 				}
 				return nil
 			}, next)

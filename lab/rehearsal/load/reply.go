@@ -24,6 +24,8 @@ func readReply(reply rpctypes.RPCResponse) record.Attempt {
 		switch {
 		case strings.Contains(reply.Error.Data, mempool.ErrTxInCache.Error()):
 			attempt.Reply = record.Duplicate
+		case strings.Contains(reply.Error.Data, "may have been saved") && strings.Contains(reply.Error.Data, "account sequence mismatch"):
+			attempt.Reply = record.Duplicate // as [result.sequenceIsSpent], from a node that lacks the block
 		case strings.HasPrefix(reply.Error.Data, catchingUp):
 			attempt.Reply, attempt.Deferred = record.NoReply, true
 		}

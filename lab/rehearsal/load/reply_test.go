@@ -12,13 +12,14 @@ import (
 
 func TestRepliesAreReadForWhatTheyMean(t *testing.T) {
 	for body, want := range map[string]record.Reply{
-		`{"id":0,"result":{"code":0}}`:                                                                              record.Accepted,
-		`{"id":0,"error":{"code":-32603,"data":"tx already exists in cache"}}`:                                      record.Duplicate,
-		`{"id":0,"error":{"code":-32603,"data":"mempool is full"}}`:                                                 record.Refused,
-		`{"id":0,"result":{"code":32,"codespace":"sdk","log":"account sequence mismatch, expected 5, got 4: bad"}}`: record.Duplicate,
-		`{"id":0,"result":{"code":32,"codespace":"sdk","log":"account sequence mismatch, expected 4, got 5: bad"}}`: record.Refused,
-		`{"id":0,"result":{"code":5,"codespace":"sdk","log":"insufficient funds"}}`:                                 record.Refused,
-		`{"id":0,"error":{"code":-32603,"data":"catching up: this node is at height 3"}}`:                           record.NoReply,
+		`{"id":0,"result":{"code":0}}`:                                                                                   record.Accepted,
+		`{"id":0,"error":{"code":-32603,"data":"tx already exists in cache"}}`:                                           record.Duplicate,
+		`{"id":0,"error":{"code":-32603,"data":"mempool is full"}}`:                                                      record.Refused,
+		`{"id":0,"result":{"code":32,"codespace":"sdk","log":"account sequence mismatch, expected 5, got 4: bad"}}`:      record.Duplicate,
+		`{"id":0,"error":{"code":-32603,"data":"it may have been saved: account sequence mismatch, expected 5, got 4"}}`: record.Duplicate,
+		`{"id":0,"result":{"code":32,"codespace":"sdk","log":"account sequence mismatch, expected 4, got 5: bad"}}`:      record.Refused,
+		`{"id":0,"result":{"code":5,"codespace":"sdk","log":"insufficient funds"}}`:                                      record.Refused,
+		`{"id":0,"error":{"code":-32603,"data":"catching up: this node is at height 3"}}`:                                record.NoReply,
 		`{"id":0}`: record.NoReply,
 	} {
 		replies, err := jsonrpc.ParseReplies([]byte(body), 1)

@@ -69,6 +69,7 @@ type Host struct {
 	BlockIsOverdue func() bool
 	// VetCode comes before a client is given the application's refusal. It returns mempool.ErrTxInCache if a block
 	// has run those very bytes, and an error that begins with node.ErrCatchingUp if the index will soon know better.
+	// Any other error says that a block which the node cannot search may have run them.
 	VetCode func(cmttypes.Tx, *abci.ResponseCheckTx) error
 	// Waiters bounds the clients whose answers are held back.
 	Waiters *rpc.Waiters
