@@ -350,7 +350,9 @@ func TestASetRestoredFromSnapshotsDoesNotSignTwice(t *testing.T) {
 	snapshot := only.home
 	only.home = t.TempDir()
 	require.NoError(t, os.CopyFS(only.home, os.DirFS(snapshot)))
-	require.NoError(t, os.Remove(filepath.Join(only.home, "config", "last_signatures.json")))
+	for _, copied := range []string{"config/last_signatures.json", "config/signing_lock.json", "data/signing_lock.json"} {
+		require.NoError(t, os.RemoveAll(filepath.Join(only.home, copied))) // or this life would be taken for the restored one
+	}
 	start(only)
 	only.advance(3)
 	stop(only)
