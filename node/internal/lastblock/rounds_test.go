@@ -81,6 +81,21 @@ func (d *deserted) leaveCopy(m *member, decided int32) {
 	require.NoError(d, h.copy(state).write(filepath.Join(m.Config().RootDir, "last_block.bin")))
 }
 
+// unscreened is a peer that the screen has yet to meet. What it notes of the true one belongs to that connection's goroutine.
+type unscreened struct {
+	p2p.Peer
+	noted any
+}
+
+func (u *unscreened) Set(_ string, value any) { u.noted = value }
+
+func (u *unscreened) Get(key string) any {
+	if key == peerKey || key == cmttypes.PeerStateKey {
+		return u.Peer.Get(key)
+	}
+	return u.noted
+}
+
 // hear gives a member votes, all from one peer.
 func (d *deserted) hear(m *member, from *member, votes ...*cmttypes.Vote) {
 	var source p2p.Peer
@@ -88,6 +103,7 @@ func (d *deserted) hear(m *member, from *member, votes ...*cmttypes.Vote) {
 		source = m.Switch().Peers().Get(p2p.PubKeyToID(from.key.PubKey()))
 		return source != nil
 	}, patience, time.Millisecond)
+	source = &unscreened{Peer: source}
 	for _, vote := range votes {
 		m.reactor().Receive(p2p.Envelope{Src: source, ChannelID: consensus.VoteChannel, Message: &consensusproto.Vote{Vote: vote.ToProto()}})
 	}
