@@ -62,6 +62,7 @@ type member struct {
 	ahead      bool // its guard signs a prevote at the next height
 	wentOn     bool // an earlier life has signed beyond that
 	votedAhead atomic.Bool
+	shown      atomic.Int64                     // the height of a vote that its guard was shown
 	prevoted   atomic.Pointer[cmttypes.PartSet] // the block that its guard has saved
 	wal        string
 	app        abci.Application // if it is not the network's
@@ -192,8 +193,9 @@ func (d doubting) SignAhead(prevote *cmtproto.Vote, _ *cmttypes.ExtendedCommit) 
 	prevote.Signature, err = d.key.Sign(cmttypes.VoteSignBytes("chain", prevote))
 	return err
 }
-func (doubting) SignedAt(int64) bool   { return false }
-func (d doubting) WentOnAt(int64) bool { return d.wentOn }
+func (d doubting) Show(vote *cmtproto.Vote) { d.shown.Store(vote.Height) }
+func (doubting) SignedAt(int64) bool        { return false }
+func (d doubting) WentOnAt(int64) bool      { return d.wentOn }
 
 func (d doubting) Prevoted(height int64, id cmttypes.BlockID) *cmttypes.PartSet {
 	if parts := d.prevoted.Load(); height == lastHeight && parts.HasHeader(id.PartSetHeader) {

@@ -1,6 +1,7 @@
 package lastblock
 
 import (
+	"bytes"
 	"fmt"
 	"path/filepath"
 	"sync"
@@ -200,7 +201,9 @@ func (r *Reactor) keeps(sent *cmtproto.Vote, e p2p.Envelope) bool {
 	}
 	if w := r.witnesses.Load(); w != nil && sent.GetHeight() == w.height+1 && r.consensus.GetLastHeight() < w.height {
 		if vote := wellFormed(sent); vote != nil {
-			w.takeVote(vote, e)
+			if w.takeVote(vote, e) && bytes.Equal(vote.ValidatorAddress, r.signer.Address) {
+				go r.signer.Guard.Show(vote.ToProto()) // not under our lock, for which the guard may be waiting
+			}
 			r.heard(w)
 			return true
 		}

@@ -24,6 +24,7 @@ type Signer struct {
 type Guard interface {
 	Warrant(decided int64) (*types.HeartbeatKeyGrant, error)
 	SignAhead(prevote *cmtproto.Vote, decided *cmttypes.ExtendedCommit) error
+	Show(vote *cmtproto.Vote)
 	SignedAt(height int64) bool
 	WentOnAt(height int64) bool
 	Prevoted(height int64, id cmttypes.BlockID) *cmttypes.PartSet

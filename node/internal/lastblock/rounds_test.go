@@ -224,4 +224,5 @@ func TestAVoteAtTheNextHeightIsKeptThoughItIsTheFirstThatTheNodeHears(t *testing
 	d.hear(next[0], n.sentry, cmttypes.MakeVoteNoError(t, signer, "chain", index, lastHeight+1, 0, cmtproto.PrevoteType, theBlock, time.Now()))
 	next[0].hold()
 	require.True(t, next[0].reactor().witnesses.Load().hasVoted(index))
+	require.Eventually(t, func() bool { return next[0].shown.Load() == lastHeight+1 }, patience, time.Millisecond, "or an override would let it vote there again")
 }

@@ -80,6 +80,14 @@ func (g *Guard) WentOnAt(height int64) bool {
 	return g.policy.remembered.after(first) || g.policy.forgotten.after(first)
 }
 
+// Show tells the guard of its key's vote that a hold is keeping from consensus, where the guard would have seen it.
+func (g *Guard) Show(vote *cmtproto.Vote) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.policy.witness.seenSignatures.note(g.policy.voice.pub.Address(), voteProof(g.chainID, vote))
+	g.policy.recall(g.view)
+}
+
 // listenAhead makes, for the next height, the argument by which a key signs where no roll call can be had. Peers that
 // have been asked send that height's votes to the hold, as they would to consensus, and the hold asks for no vote if it has seen the key's.
 // Nobody sends it a proposal, so the first round's proposer would have less to go by, and waits for the others.

@@ -4,6 +4,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 )
@@ -197,4 +198,15 @@ func TestAStrangerThatStripsCallsOfTheirDigestsHoldsNoKeyBack(t *testing.T) {
 		h.tick(h.view, map[string]bulletin{"peer": h.peer, "a stranger": {Calls: stripped}})
 	}
 	require.NoError(t, h.permit(precommit))
+}
+
+func TestAVoteThatAHoldHasKeptEndsAnOverride(t *testing.T) {
+	h := newHearing(t, Position{})
+	h.startOn(t.TempDir(), t.TempDir(), Position{})
+	h.standing, h.overridden = cleared, true
+	vote := &cmtproto.Vote{Type: cmtproto.PrevoteType, Height: 11}
+	require.NoError(t, h.guard.signer.SignVote(simChain, vote))
+	require.NoError(t, h.permit(votePosition(vote)))
+	h.guard.Show(vote)
+	require.ErrorIs(t, h.permit(votePosition(vote)), errForgotten)
 }
