@@ -29,7 +29,7 @@ func checkSequence(dir string, files map[string][]byte) error {
 		return nil
 	}
 	firstJournal, inTables := readManifest(manifest)
-	var next uint64 // after the writes of the journals so far
+	var next uint64                                                                           // after the writes of the journals so far
 	byNumber := func(a, b string) int { return cmp.Or(len(a)-len(b), strings.Compare(a, b)) } // a name has six digits or more
 	for _, name := range slices.SortedFunc(maps.Keys(files), byNumber) {
 		var number uint64
