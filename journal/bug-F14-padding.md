@@ -9,7 +9,7 @@ Sent again, it used to get code 32, on which a wallet pays twice. Each node now 
 The mempool also refuses an envelope that is longer than its own encoding, from clients and peers alike.
 
 **Tests.** `TestAProposerCannotVoidAYesByPaddingThePayment`, `TestAPaymentGetsNoCodeWhileItsCopyWaits`, which both failed without the memory of signatures, and `TestAStrangerCannotPutAPaddedCopyInAPaymentsPlace`.
-The first replaces a test that wanted the payment itself to survive, which no node can ensure.
+The first replaces a test that wanted the payment itself to survive, which no node can ensure. An internal tester judged that weaker, so the old one is back, as [F23](bug-F23-a-copy-takes-its-place.md)'s marked test.
 
 **Cost.** Two more readings of each envelope, and eight bytes for each of the last 150,000 to 300,000 transactions.
 

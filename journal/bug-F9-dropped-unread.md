@@ -10,4 +10,4 @@
 
 **Cost.** Those transactions get their yes with the block. A stranger's excess offers are sent back to it as doubts, and are kept until then, up to 32,768.
 
-**Since then** [receipts have been removed](bug-F13-lying-peer.md), and doubts with them. The test is now `TestAnOfferThatWasDroppedUnreadGetsNoYesAndIsMadeAgain`.
+**Since then** [receipts have been removed](bug-F13-lying-peer.md), and doubts with them. The test is now `TestAnOfferThatWasDroppedUnreadGetsNoYesAndIsMadeAgain`, which an internal tester judged stricter.

@@ -9,7 +9,7 @@ from a copy that it makes before the commit that names that code. The guard is g
 
 **Tests.** `TestANodeMendsWhatAKillLeavesOfWasmvmsFiles`, on a node. With the real VM, `TestAHalfWrittenCompiledContractChangesNoResult` and `TestCodeSurvivesAKillWhileItIsUploadedAgain`. All three failed with the mending taken out.
 The second used to spoil the module after the application was built, to stand for a chain that does not delete its cache. The example is now such a chain, so the module is spoilt before the start, as a kill leaves it.
-The third takes the place of `TestUploadingCodeAgainLeavesItsDurableFileAlone`, which only a wrapper of the VM can pass.
+The third takes the place of `TestUploadingCodeAgainLeavesItsDurableFileAlone`, which only a wrapper of the VM can pass. An internal tester judged it weaker: the file is now written again, and mended afterwards, so the outcome is held and not the means.
 wasmd's `TestAHalfWrittenCompiledContractIsDiscardedAtAStart` went with the guard, and an internal tester saw that nothing else checked where wasmd keeps its modules. `make wasmd-test` now cuts every module in a real node's home in half.
 
 **Cost.** Code takes twice the room, and the first commit after the upgrade copies all of it. Each start hashes it, and each contract is compiled again at its first use. None of that was timed.

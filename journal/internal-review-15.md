@@ -15,6 +15,21 @@ A find had to show on unchanged programs, as separate processes, and to go away 
 
 An earlier pass of the same check, whose record was lost with its machine, found G24, T26, T27 and V14.
 
+## What the testers of the new fixes found
+
+Every group of fixes had a hole, and had made a new bug.
+
+| Fixes | Made by the fix | Left by it |
+|---|---|---|
+| The guard's, for restored homes | G34, and a stall from a templated `config` (G33) | Two more forks (G33), and J31 |
+| Distances | A stale answer, for which V15's fix was undone | V27 |
+| Searches and mempools | Lost yeses at an upgrade (V29), V28 and V31 | G35, which an earlier fix of the guard had made |
+| Repair and joining | A packet denied for good (J34), and T42 | J35 |
+| The last block | A second prevote after an override (G37) | G36 |
+
+The race detector ran on nine packages of the node. It found one race, of a test's own making.
+`TestAChannelThatIsClosedAndClearedIsNotReadInEveryPass` failed once. The likely cause, found by reading, is that the tests' `WaitBlocks` counted from a remembered height. It now asks, and a tester judged that as strict.
+
 ## The promises, from outside, at 80a8359
 
 There were 16 rehearsals with the outside checker, and none was repeated: `cut-together`, `long-cut`, `clocks-ahead`, `parted-at-the-last-block`, `brief-cuts-and-churn` and `starved`, each on standard and on fast nodes; three on mixed ones; and `small-blocks-and-couriers`.
