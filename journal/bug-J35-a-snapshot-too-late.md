@@ -8,4 +8,7 @@
 
 **Test.** `TestANodeOnIAVLJoinsAChainThatHasStalledAtItsSentrysSnapshot` fails without the fix.
 
+**What failed on the way.** An internal tester of this fix restored a backup, and the node deleted its snapshots from above that height, which were the only record of a later payment. A node that has such a snapshot now deletes none, and makes none.
+`TestANodeInAStallKeepsASnapshotFromAboveItsHeight` failed before.
+
 **Cost.** The node's newest snapshot is then up to two blocks older.

@@ -21,12 +21,16 @@ func (f *follower) snapshotInAStall(ctx context.Context) {
 		return
 	}
 	for height := int64(-1); wait.Sleep(ctx, stalledAfter); {
-		view := f.view()
-		if slices.ContainsFunc(f.app.listSnapshots(), func(s *snapshottypes.Snapshot) bool { return int64(s.Height)+proofBlocks <= view.Height }) {
+		view, held := f.view(), f.app.listSnapshots()
+		if slices.ContainsFunc(held, func(s *snapshottypes.Snapshot) bool { return int64(s.Height)+proofBlocks <= view.Height }) {
 			return
 		}
 		stalled := view.Height == height && !view.BlockSyncing && !view.Executing
 		if height = view.Height; !stalled || height <= proofBlocks || f.heldBlocks().Base <= f.genesis.InitialHeight {
+			continue
+		}
+		// As after a backup is restored. It may be the only record of that state.
+		if slices.ContainsFunc(held, func(s *snapshottypes.Snapshot) bool { return int64(s.Height) > height }) {
 			continue
 		}
 		// Any that it has is too late to be proven, and the SDK makes none below another. This fails while one is being made.
