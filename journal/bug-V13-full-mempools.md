@@ -17,7 +17,7 @@ So blocks were 91% full, and 4,600 payments were waiting at the peak. Dealt out 
 5. **The rehearsal's wallets are slow to send again what a crash has lost.** Each has to win one of 64 places to search, and takes a refusal, or no answer, to mean that all is well. Some were silent for 20 to 50 s.
    They were made to send again sooner. An internal review judged that this eased the check of 4.1 after it had failed, and could hide lost payments, so it was undone.
 
-No row below is of the code as it now is, which has not been run in this scenario. It is 156772d's queue and wallets, with 2, 3 and 4.
+The code as it now is has 156772d's queue and wallets, with 2, 3 and 4. In one run at 1e6bbf1 its slowest payment waited 106 s, so those three have not helped by themselves. The rows below are of other code.
 
 | On 5 cores, with the outside checker | Slowest payment in each run, in seconds |
 |---|---|

@@ -24,7 +24,7 @@ Every group of fixes had a hole, and had made a new bug.
 | The guard's, for restored homes | G34, and a stall from a templated `config` (G33) | Two more forks (G33), and J31 |
 | Distances | A stale answer, for which V15's fix was undone | V27 |
 | Searches and mempools | Lost yeses at an upgrade (V29), V28 and V31 | G35, which an earlier fix of the guard had made |
-| Repair and joining | A packet denied for good (J34), and T42 | J35 |
+| Repair and joining | A packet denied for good (J34), and T42; then J35's own fix deleted later snapshots | J35 |
 | The last block | A second prevote after an override (G37) | G36 |
 
 The race detector ran on nine packages of the node. It found one race, of a test's own making.
@@ -47,6 +47,31 @@ A burst of 500 does that on both kinds of node. The record does not keep the err
 | Unchecked there | B6, 5.5, 6.3, 6.4, 6.7, D14, and most from D18 on |
 
 "Held" is of those runs. The other testers' finds broke 1.3, 1.10, 4.7, 6.1, 6.7 and several more. Nobody tested couriers under faults of their own, the provider's guides, or a CosmWasm chain.
+
+## The promises again, at 1e6bbf1
+
+Another tester ran 16 rehearsals with the outside checker, on five cores each, and none twice: nine on standard nodes, four on fast ones and three on mixed ones. Only J35's second mend came later.
+The checker passed all, and the audit 15. **`full-mempools` failed 4.1,** with a wait of 106 s, which is [V13](bug-V13-full-mempools.md). No answer was wrong, and the oldest state that was served as the latest was 2.88 s old.
+The failure of the websocket did not recur in its one run. Standard nodes lost 52 yeses, as whole sets crashed or a node was killed while it was cut off, which D11 allows.
+
+| | Promises |
+|---|---|
+| Broke | 4.1, and so B4 and B5, in that one run |
+| Held, by the audit and from outside | B1 to B3, B7, B8, 1.1 to 1.9, 1.11, 2.1, 2.3, 2.4, 2.7, 3.1 to 3.6, 3.8, 4.2, 6.5, 6.6, 6.8, D1 to D13, D15 to D17, D21, D22, D27, D28 |
+| Held, by the audit alone | 1.10, 2.2, 2.5, 2.6, 2.8, 2.9, 3.7, 4.3 to 4.7, 5.1 to 5.5, 6.1, 6.2, 6.9 |
+| Unchecked | B6, 6.3, 6.4, 6.7, D14, D18, D20, and most from D23 on |
+
+The known issues stand as broken.
+
+## Leads that nobody has followed
+
+All are from reading, unless it says otherwise.
+
+- G37: the guard is shown a held vote in a goroutine that nothing orders before the hold's end, and only the key's first two votes at L+1. It takes an override.
+- V25: where unordered transactions are on, one could pass for having used sequence 0. And a stranger's refused transaction can cost a search of 200 ms.
+- J35 deletes a snapshot before it has made the next, and tries once. J34 takes a line of over eight joiners for a ring.
+- Fast nodes write `upgrade-info.json` before they prevote at an upgrade's height, and half of the power that is killed just then leaves the block undecided. That was seen once.
+- One start in a loop of kills ended with "failed to initialize database", and the next was fine.
 
 ## Tests that fixes had changed
 
