@@ -277,6 +277,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [G34. A home that had once been moved held up a later chain](bug-G34-restored-on-another-chain.md)
 - [G36. An old set that lost its consensus logs while it held L stalled for good](bug-G36-held-without-the-block.md)
 - [G37. After an override during the hold, a key could prevote twice at L+1](bug-G37-an-override-during-the-hold.md)
+- [G38. The hold showed the guard its key's vote too late, or not at all](bug-G38-a-vote-shown-too-late.md)
 - [G35. A chain that restarted from an export under a new id made no block](bug-G35-the-exported-chains-commit.md)
 - [T1. Healing threw away a validator's lock](bug-T1-lost-lock.md)
 - [T2. A kill within a commit left stock IAVL unusable](bug-T2-half-a-commit.md)

@@ -57,6 +57,9 @@ func nextHeight(chain sm.State) int64 { return max(chain.LastBlockHeight+1, chai
 
 // keeps takes a precommit for a block at the hold's height, and reports whether consensus must not have it now.
 func (h *hold) keeps(vote *cmttypes.Vote, e p2p.Envelope, state *cstypes.RoundState, now time.Time) bool {
+	if state.Height > h.height() { // the node's own vote has just decided it, and these are another set's votes
+		return false
+	}
 	if h.ballots[vote.Round] == nil {
 		if !isSigned(vote, h.chain.ChainID, h.chain.Validators) {
 			return false // for consensus to refuse

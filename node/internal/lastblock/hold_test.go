@@ -248,3 +248,12 @@ func TestAVoteForASecondBlockIsHeldAndThenShownAsEvidence(t *testing.T) {
 	require.False(t, d.commits())
 	require.Len(t, d.end(&d.round), 1)
 }
+
+// Consensus counts the node's own precommit unseen, and so may go on while a peer's is on its way to the hold.
+func TestAHoldKeepsNoVoteOnceConsensusHasGoneOnToASmallerSet(t *testing.T) {
+	d := newDeparting(t, 10, 1, 1, 1)
+	vote := d.sign(1, theBlock)
+	vote.ExtensionSignature = nil
+	after := &cstypes.RoundState{Height: lastHeight + 1, Votes: cstypes.NewHeightVoteSet("chain", lastHeight+1, d.chain.NextValidators)}
+	require.NotPanics(t, func() { require.False(t, d.keeps(vote, p2p.Envelope{}, after, d.now)) })
+}

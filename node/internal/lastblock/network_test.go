@@ -62,7 +62,7 @@ type member struct {
 	ahead      bool // its guard signs a prevote at the next height
 	wentOn     bool // an earlier life has signed beyond that
 	votedAhead atomic.Bool
-	shown      atomic.Int64                     // the height of a vote that its guard was shown
+	shown      func(*cmtproto.Vote)             // is called with each vote that its guard is shown
 	prevoted   atomic.Pointer[cmttypes.PartSet] // the block that its guard has saved
 	wal        string
 	app        abci.Application // if it is not the network's
@@ -78,7 +78,7 @@ type network struct {
 }
 
 func newMember(t *testing.T) *member {
-	return &member{key: ed25519.GenPrivKey(), address: testport.Reserve(t)}
+	return &member{key: ed25519.GenPrivKey(), address: testport.Reserve(t), shown: func(*cmtproto.Vote) {}}
 }
 
 func newNetwork(t *testing.T) *network {
@@ -193,7 +193,7 @@ func (d doubting) SignAhead(prevote *cmtproto.Vote, _ *cmttypes.ExtendedCommit) 
 	prevote.Signature, err = d.key.Sign(cmttypes.VoteSignBytes("chain", prevote))
 	return err
 }
-func (d doubting) Show(vote *cmtproto.Vote) { d.shown.Store(vote.Height) }
+func (d doubting) Show(vote *cmtproto.Vote) { d.shown(vote) }
 func (doubting) SignedAt(int64) bool        { return false }
 func (d doubting) WentOnAt(int64) bool      { return d.wentOn }
 

@@ -201,9 +201,11 @@ func (r *Reactor) keeps(sent *cmtproto.Vote, e p2p.Envelope) bool {
 	}
 	if w := r.witnesses.Load(); w != nil && sent.GetHeight() == w.height+1 && r.consensus.GetLastHeight() < w.height {
 		if vote := wellFormed(sent); vote != nil {
-			if w.takeVote(vote, e) && bytes.Equal(vote.ValidatorAddress, r.signer.Address) {
-				go r.signer.Guard.Show(vote.ToProto()) // not under our lock, for which the guard may be waiting
+			// First, since this vote may end the hold. The guard never calls on the reactor while it has its own lock.
+			if bytes.Equal(vote.ValidatorAddress, r.signer.Address) && isSigned(vote, w.chainID, w.next) {
+				r.signer.Guard.Show(sent)
 			}
+			w.takeVote(vote, e)
 			r.heard(w)
 			return true
 		}

@@ -3,6 +3,7 @@ package lastblock
 import (
 	"fmt"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -218,11 +219,48 @@ func TestAPeerInAnEarlierRoundIsSentAQuorumAgainAndNothingLess(t *testing.T) {
 func TestAVoteAtTheNextHeightIsKeptThoughItIsTheFirstThatTheNodeHears(t *testing.T) {
 	n := newNetwork(t)
 	next := n.fourNext()
+	var shown atomic.Int64
+	next[0].shown = func(vote *cmtproto.Vote) { shown.Store(vote.Height) }
 	d := newDeserted(n, next[0], n.sentry)
-	index, _ := d.chain.NextValidators.GetByAddress(next[0].key.PubKey().Address())
-	signer := cmttypes.NewMockPVWithParams(next[0].key, false, false)
-	d.hear(next[0], n.sentry, cmttypes.MakeVoteNoError(t, signer, "chain", index, lastHeight+1, 0, cmtproto.PrevoteType, theBlock, time.Now()))
+	vote := d.prevoteAfter(next[0], 0)
+	d.hear(next[0], n.sentry, vote)
 	next[0].hold()
-	require.True(t, next[0].reactor().witnesses.Load().hasVoted(index))
-	require.Eventually(t, func() bool { return next[0].shown.Load() == lastHeight+1 }, patience, time.Millisecond, "or an override would let it vote there again")
+	require.True(t, next[0].reactor().witnesses.Load().hasVoted(vote.ValidatorIndex))
+	require.EqualValues(t, lastHeight+1, shown.Load(), "or an override would let it vote there again")
+}
+
+func (d *deserted) prevoteAfter(next *member, round int32) *cmttypes.Vote {
+	index, _ := d.chain.NextValidators.GetByAddress(next.key.PubKey().Address())
+	return cmttypes.MakeVoteNoError(d.T, cmttypes.NewMockPVWithParams(next.key, false, false), "chain", index, lastHeight+1, round, cmtproto.PrevoteType, theBlock, time.Now())
+}
+
+// The key's own vote is all that the hold lacks, and the guard is busy, as with a slow signer.
+func TestAVoteOfTheNodesOwnKeyEndsNoHoldBeforeTheGuardHasSeenIt(t *testing.T) {
+	n := newNetwork(t)
+	next := n.fourNext()
+	var seen atomic.Bool
+	next[0].shown = func(*cmtproto.Vote) {
+		time.Sleep(100 * time.Millisecond)
+		seen.Store(true)
+	}
+	d := newDeserted(n, next[0], n.sentry)
+	d.receipts(next[0], next[1])
+	require.NotNil(t, next[0].hold())
+	d.hear(next[0], n.sentry, d.prevoteAfter(next[0], 0))
+	require.Nil(t, next[0].hold())
+	require.True(t, seen.Load())
+}
+
+// The hold keeps only a key's first prevote. An override must not go by that one.
+func TestTheGuardIsShownItsKeysVotesOfLaterRoundsAndNoForgery(t *testing.T) {
+	n := newNetwork(t)
+	next := n.fourNext()
+	var round atomic.Int32
+	next[0].shown = func(vote *cmtproto.Vote) { round.Store(max(round.Load(), vote.Round)) }
+	d := newDeserted(n, next[0], n.sentry)
+	d.hear(next[0], n.sentry, d.prevoteAfter(next[0], 0), d.prevoteAfter(next[0], 2), d.prevoteAfter(next[1], 3))
+	forged := d.prevoteAfter(next[0], 0)
+	forged.Round = 4
+	require.True(t, next[0].reactor().keeps(forged.ToProto(), unsent(forged)), "as from a listed peer, which is not screened")
+	require.EqualValues(t, 2, round.Load())
 }

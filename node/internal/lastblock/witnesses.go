@@ -71,15 +71,14 @@ func (w *witnesses) takeReceipt(receipt *Receipt) error {
 }
 
 // takeVote keeps each next validator's first prevote and precommit at the height after.
-func (w *witnesses) takeVote(vote *cmttypes.Vote, sent p2p.Envelope) (taken bool) {
+func (w *witnesses) takeVote(vote *cmttypes.Vote, sent p2p.Envelope) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	slot := voteSlot{vote.ValidatorIndex, vote.Type}
-	if taken = vote.Height == w.height+1 && !w.voted[slot] && isSigned(vote, w.chainID, w.next); taken {
+	if vote.Height == w.height+1 && !w.voted[slot] && isSigned(vote, w.chainID, w.next) {
 		w.votes = append(w.votes, sentVote{vote, sent})
 		w.voted[slot], w.known[string(vote.ValidatorAddress)] = true, true
 	}
-	return taken
 }
 
 // hasVoted reports whether a next validator's vote at the height after has been seen.
