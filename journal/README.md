@@ -356,6 +356,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [J33. A node that never noted an upgrade can still try genesis (open)](bug-J33-an-upgrade-never-noted.md)
 - [J34. A joiner took "none yet" for a denial](bug-J34-none-yet.md)
 - [J35. A stall at the height of a sentry's snapshot still never ended](bug-J35-a-snapshot-too-late.md)
+- [J36. A full block ended a subscription, and a slow one could miss events unawares](bug-J36-a-full-block-by-websocket.md)
 - [V1. A backlog larger than a block stopped a courier for good](bug-V1-backlog-larger-than-a-block.md)
 - [V2. A courier's own gas estimate made it shun an innocent sender](bug-V2-own-gas-estimate.md)
 - [V3. Nodes that were cut off together served an old state as the latest](bug-V3-cut-off-together.md)

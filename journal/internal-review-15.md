@@ -36,7 +36,7 @@ There were 16 rehearsals with the outside checker, and none was repeated: `cut-t
 The audit passed all, and the checker 15. The oldest state that was served as the latest was 2.84 s old, against 95 s at cd80966.
 
 **The failure** was `parted-at-the-last-block` on standard nodes. A websocket announced a block of 1,399 transactions, and not 313 of its payments, before it was closed. The likely cause is CometBFT's buffer of 200 events, whose overflow ends a subscription with an error.
-A burst of 500 does that on both kinds of node. The record does not keep the error, and no stock node was run beside it, so this is not proven.
+A burst of 500 does that on both kinds of node. The record does not keep the error, so this is not proven. It became [J36](bug-J36-a-full-block-by-websocket.md).
 
 | | Promises |
 |---|---|

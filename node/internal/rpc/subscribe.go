@@ -23,6 +23,13 @@ const (
 	eventTimeout  = 10 * time.Second
 )
 
+// A block's events come all at once, faster than they can be encoded, and CometBFT's buffer is for 200.
+// So a client that is not public may be behind by a full block's, but not for long, since events take memory.
+const (
+	burstEvents = 1 << 14
+	burstTime   = 10 * time.Second
+)
+
 // subscriptions answers "subscribe". CometBFT's handler keeps a context for every event that it has sent, until the
 // subscription ends, so a relayer that stays connected would fill the node's memory.
 type subscriptions struct {
@@ -45,8 +52,11 @@ func (s subscriptions) subscribe(call *rpctypes.Context, text string) (*coretype
 	if err != nil {
 		return nil, fmt.Errorf("the query cannot be parsed: %w", err)
 	}
-	open := call.Context()
-	subscription, err := s.bus.Subscribe(open, subscriber, wanted, config.SubscriptionBufferSize)
+	open, room := call.Context(), config.SubscriptionBufferSize
+	if s.budget == nil {
+		room += burstEvents
+	}
+	subscription, err := s.bus.Subscribe(open, subscriber, wanted, room)
 	if err != nil {
 		return nil, err
 	}
@@ -57,14 +67,16 @@ func (s subscriptions) subscribe(call *rpctypes.Context, text string) (*coretype
 	go func() {
 		if err := s.forward(open, call, text, subscription); err != nil {
 			_ = s.bus.Unsubscribe(context.Background(), subscriber, wanted) // the bus may have done so
-			_ = send(open, call, rpctypes.RPCServerError(call.JSONReq.ID, fmt.Errorf("subscription was canceled (reason: %w)", err)))
+			// With no time limit, or a connection that outlasted it would stay open and silent.
+			_ = call.WSConn.WriteRPCResponse(open, rpctypes.RPCServerError(call.JSONReq.ID, fmt.Errorf("subscription was canceled (reason: %w)", err)))
 		}
 	}()
 	return &coretypes.ResultSubscribe{}, nil
 }
 
-// forward returns nil if it was the client that ended the subscription.
+// forward returns nil if it was the client that ended the subscription. It never goes on past an event that it could not send.
 func (s subscriptions) forward(open context.Context, call *rpctypes.Context, text string, subscription cmttypes.Subscription) error {
+	var behindSince time.Time
 	for subscription.Err() == nil {
 		select {
 		case <-open.Done():
@@ -74,11 +86,19 @@ func (s subscriptions) forward(open context.Context, call *rpctypes.Context, tex
 				return errors.New("the node is stopping")
 			}
 		case event := <-subscription.Out():
+			switch {
+			case len(subscription.Out()) <= s.config.SubscriptionBufferSize:
+				behindSince = time.Time{}
+			case behindSince.IsZero():
+				behindSince = time.Now()
+			case time.Since(behindSince) > burstTime:
+				return pubsub.ErrOutOfCapacity
+			}
 			answer, err := s.encode(open, call, &coretypes.ResultEvent{Query: text, Data: event.Data(), Events: event.Events()})
 			if err != nil {
 				return err
 			}
-			if err := send(open, call, answer); err != nil && s.closesOnSlowClient() {
+			if err := send(open, call, answer); err != nil {
 				return err
 			}
 		}
@@ -98,11 +118,6 @@ func (s subscriptions) encode(open context.Context, call *rpctypes.Context, even
 		defer end()
 	}
 	return rpctypes.NewRPCSuccessResponse(call.JSONReq.ID, event), nil
-}
-
-// closesOnSlowClient is always so for the public. The operator's own may only miss an event, as on a stock node.
-func (s subscriptions) closesOnSlowClient() bool {
-	return s.budget != nil || s.config.CloseOnSlowClient
 }
 
 func send(open context.Context, call *rpctypes.Context, answer rpctypes.RPCResponse) error {

@@ -1,32 +1,46 @@
 package rpc
 
 import (
+	"context"
 	"errors"
 	"runtime"
+	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	abci "github.com/cometbft/cometbft/abci/types"
+	cmtconfig "github.com/cometbft/cometbft/config"
 	rpccore "github.com/cometbft/cometbft/rpc/core"
 	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/gorilla/websocket"
 	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/wait"
 )
 
-func TestAnEventThatHasBeenSentTakesNoMemory(t *testing.T) {
-	s := newSite(t, nil)
+// subscribeToTxs returns a function that requires the next message to be no error.
+func (s site) subscribeToTxs() (hear func()) {
+	t := s.t
 	stock := &rpccore.Environment{EventBus: s.events, Config: *s.server.config, Logger: s.server.log}
 	s.server.Serve(Routes{Stock: stock.GetRoutes(), Events: s.events})
 	socket, response, err := (&websocket.Dialer{NetDialContext: s.dialer(wallet)}).Dial("ws://"+s.address+websocketPath, nil)
 	require.NoError(t, errors.Join(err, response.Body.Close()))
-	defer socket.Close()
-	hear := func() {
+	t.Cleanup(func() { _ = socket.Close() })
+	hear = func() {
 		var answer rpctypes.RPCResponse
 		require.NoError(t, socket.ReadJSON(&answer))
 		require.Nil(t, answer.Error)
 	}
 	require.NoError(t, socket.WriteMessage(websocket.TextMessage, []byte(`{"jsonrpc":"2.0","id":7,"method":"subscribe","params":["tm.event='Tx'"]}`)))
 	hear()
+	return hear
+}
 
+func TestAnEventThatHasBeenSentTakesNoMemory(t *testing.T) {
+	s := newSite(t, nil)
+	hear := s.subscribeToTxs()
 	heapAfter := func(events int) int {
 		for range events {
 			require.NoError(t, s.events.PublishEventTx(cmttypes.EventDataTx{}))
@@ -40,4 +54,75 @@ func TestAnEventThatHasBeenSentTakesNoMemory(t *testing.T) {
 	const events = 20_000
 	before := heapAfter(100)
 	require.Less(t, (heapAfter(events)-before)/events, 50, "bytes for each event")
+}
+
+// A block's events are published faster than they can be encoded, however fast the client reads.
+func TestASubscriberHearsEveryTransactionOfAFullBlock(t *testing.T) {
+	s := newSite(t, nil)
+	hear := s.subscribeToTxs()
+	const txs = 1399
+	payment := cmttypes.EventDataTx{TxResult: abci.TxResult{Tx: make([]byte, 300)}}
+	payment.Result.Log = strings.Repeat("x", 8<<10)
+	for range txs {
+		require.NoError(t, s.events.PublishEventTx(payment))
+	}
+	for range txs {
+		hear()
+	}
+}
+
+// slowSocket takes a while over each message, and gives up as CometBFT's does.
+type slowSocket struct {
+	rpctypes.WSRPCConnection
+	open  context.Context
+	takes []time.Duration // the last is for all the rest
+	sent  chan rpctypes.RPCResponse
+}
+
+func (*slowSocket) GetRemoteAddr() string      { return wallet }
+func (s *slowSocket) Context() context.Context { return s.open }
+
+func (s *slowSocket) WriteRPCResponse(ctx context.Context, answer rpctypes.RPCResponse) error {
+	takes := s.takes[0]
+	if len(s.takes) > 1 {
+		s.takes = s.takes[1:]
+	}
+	err := wait.For(ctx, takes)
+	if err == nil {
+		s.sent <- answer
+	}
+	return err
+}
+
+func TestASubscriberThatMissesEventsIsTold(t *testing.T) {
+	for name, c := range map[string]struct {
+		takes         []time.Duration
+		events, heard int
+	}{
+		"one event waits too long": {[]time.Duration{0, time.Minute, 0}, 3, 1},
+		"so does the error":        {[]time.Duration{time.Minute}, 3, 0},
+		"it stays far behind":      {[]time.Duration{3 * time.Second}, 1000, 5},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				bus := cmttypes.NewEventBus()
+				require.NoError(t, bus.Start())
+				defer func() { require.NoError(t, bus.Stop()) }()
+				socket := &slowSocket{open: t.Context(), takes: c.takes, sent: make(chan rpctypes.RPCResponse, c.events+1)}
+				call := &rpctypes.Context{JSONReq: &rpctypes.RPCRequest{ID: rpctypes.JSONRPCIntID(7)}, WSConn: socket}
+				_, err := subscriptions{cmtconfig.DefaultRPCConfig(), bus, nil}.subscribe(call, "tm.event='Tx'")
+				require.NoError(t, err)
+				for range c.events {
+					require.NoError(t, bus.PublishEventTx(cmttypes.EventDataTx{}))
+				}
+				time.Sleep(time.Hour)
+				require.NotEmpty(t, socket.sent)
+				require.LessOrEqual(t, len(socket.sent), c.heard+1)
+				for len(socket.sent) > 1 {
+					require.Nil(t, (<-socket.sent).Error)
+				}
+				require.NotNil(t, (<-socket.sent).Error)
+			})
+		})
+	}
 }
