@@ -412,6 +412,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [F22. A stranger's copy of a multisig's payment got the original a final code](bug-F22-a-multisigs-copy.md)
 - [F23. A copy can take a payment's place (open)](bug-F23-a-copy-takes-its-place.md)
 - [F24. A fast node that skips blocks drops what it had kept (open)](bug-F24-kept-and-skipped.md)
+- [F25. A fast node called for an upgrade before it had voted for that block](bug-F25-an-upgrade-called-too-soon.md)
 - [M1. During a held update a validator could sign twice unslashed](bug-M1-held-stake.md)
 - [M2. Two tiny validators could keep the gate shut for ever](bug-M2-patience.md)
 - [M3. The gate opened into 12 absent proposers in a row](bug-M3-first-proposers.md)

@@ -69,7 +69,6 @@ All are from reading, unless it says otherwise.
 
 - V25: where unordered transactions are on, one could pass for having used sequence 0. And a stranger's refused transaction can cost a search of 200 ms.
 - J35 deletes a snapshot before it has made the next, and tries once. J34 takes a line of over eight joiners for a ring.
-- Fast nodes write `upgrade-info.json` before they prevote at an upgrade's height, and half of the power that is killed just then leaves the block undecided. That was seen once.
 - One start in a loop of kills ended with "failed to initialize database", and the next was fine.
 
 ## Tests that fixes had changed

@@ -4,16 +4,20 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
 	"cosmossdk.io/log"
+	upgradetypes "cosmossdk.io/x/upgrade/types"
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/crypto/ed25519"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 	dbm "github.com/cosmos/cosmos-db"
 	"github.com/cosmos/cosmos-sdk/baseapp"
+	"github.com/cosmos/cosmos-sdk/client/flags"
 	"github.com/cosmos/cosmos-sdk/server"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
@@ -41,6 +45,7 @@ type twins struct {
 type settings struct {
 	blockGas int64
 	indexed  []string
+	home     string
 	chunked  bool // the quick one has the chunked store
 }
 
@@ -51,6 +56,7 @@ func (s settings) twins(t *testing.T) *twins {
 		options := viper.New()
 		options.Set("changeover.fast.execution", shortcuts)
 		options.Set(server.FlagIndexEvents, s.indexed)
+		options.Set(flags.FlagHome, s.home)
 		var db dbm.DB = dbm.NewMemDB()
 		if shortcuts && s.chunked {
 			chunked, err := store.Open(t.TempDir(), db)
@@ -179,4 +185,23 @@ func TestABlockIsDecidedAfterALaterOneWasRejected(t *testing.T) {
 	w.propose(payments(t, 0))
 	w.propose(nonsense)
 	require.Equal(t, 20, w.decide(payments(t, 0)))
+}
+
+// A supervisor stops the node as soon as the file is there, and the node has yet to vote.
+func TestAnUpgradeIsNotCalledForBeforeItsBlockIsDecided(t *testing.T) {
+	home := t.TempDir()
+	w, called := settings{blockGas: -1, home: home}.twins(t), filepath.Join(home, "data", upgradetypes.UpgradeInfoFilename)
+	for _, app := range []*larkspur.App{w.stock, w.quick} {
+		require.NoError(t, app.UpgradeKeeper.ScheduleUpgrade(app.NewUncachedContext(false, cmtproto.Header{}), upgradetypes.Plan{Name: "v2", Height: 3}))
+	}
+	w.propose(payments(t, 0))
+	require.Equal(t, 20, w.decide(payments(t, 0)))
+
+	w.propose(payments(t, 1))
+	w.propose(nonsense) // which waits for whatever is being executed
+	require.NoFileExists(t, called)
+	w.propose(payments(t, 1))
+	_, err := w.quick.FinalizeBlock(w.block(payments(t, 1)))
+	require.ErrorContains(t, err, "NEEDED")
+	require.FileExists(t, called)
 }

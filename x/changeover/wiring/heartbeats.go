@@ -33,7 +33,7 @@ func (c *Changeover) routeHeartbeats(own handlers) {
 	}
 	rejected := &rejections{}
 	app.SetPrepareProposal(aroundPrepare(own.prepare, rejected))
-	app.SetProcessProposal(noteRejections(app, aroundProcess(own.process), rejected))
+	app.SetProcessProposal(c.awaitUpgrades(noteRejections(app, aroundProcess(own.process), rejected)))
 	if preBlock := app.PreBlocker(); preBlock != nil {
 		app.SetPreBlocker(aroundPreBlock(preBlock))
 	}
