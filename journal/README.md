@@ -386,7 +386,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [V27. A round trip from before a delay excused it](bug-V27-an-old-round-trip.md)
 - [V28. A standard node that lacked old blocks never said that a payment had failed for its fee](bug-V28-a-failure-called-a-repeat.md)
 - [V29. At a software upgrade, a standard validator took nothing from a node that was still halted](bug-V29-yeses-lost-at-an-upgrade.md)
-- [V30. A standard node that is stopped below the height at which its peers started loses its yeses (open)](bug-V30-stopped-below-its-peers-start.md)
+- [V30. A standard node that was stopped below the height at which its peers started lost its yeses](bug-V30-stopped-below-its-peers-start.md)
 - [V31. A node that had halted for an upgrade refused a search by hash over REST and gRPC](bug-V31-a-search-of-a-halted-node.md)
 - [F1. Two transactions that shared eight bytes of hash filled the mempool](bug-F1-namesakes.md)
 - [F2. Two transactions halted a chain whose `ProcessProposal` runs the ante handler](bug-F2-two-classes.md)
@@ -413,6 +413,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [F23. A copy can take a payment's place (open)](bug-F23-a-copy-takes-its-place.md)
 - [F24. A fast node that skips blocks drops what it had kept (open)](bug-F24-kept-and-skipped.md)
 - [F25. A fast node called for an upgrade before it had voted for that block](bug-F25-an-upgrade-called-too-soon.md)
+- [F24. A fast node that skipped blocks dropped what it had kept](bug-F24-kept-and-skipped.md)
 - [M1. During a held update a validator could sign twice unslashed](bug-M1-held-stake.md)
 - [M2. Two tiny validators could keep the gate shut for ever](bug-M2-patience.md)
 - [M3. The gate opened into 12 absent proposers in a row](bug-M3-first-proposers.md)

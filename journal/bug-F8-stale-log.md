@@ -13,7 +13,7 @@ The first fix kept those failures in memory, so a kill between a commit and the 
 **Cost.** 35 bytes for each that is dropped, and a sync for each block while the file is not empty. A start reads each block that it has missed a second time, for as long as anything in the file is unaccounted for.
 
 **A node that missed the block.** A failure before the sequence is used leaves no trace in the state, so a node that comes back by state sync or changesets cannot tell a failed payment from one that still waits.
-It used to keep both, since it might have the last copy of something that had had its yes. [Nothing that waits has had one now](bug-F13-lying-peer.md), so a block that it lacks strikes out the whole log: `TestANodeThatSkipsBlocksDoesNotReviveWhatTheyFailed`.
+It used to keep both, since it might have the last copy of something that had had its yes. [Nothing that waits has had one now](bug-F13-lying-peer.md), so a block that it lacks strikes out the whole log, [but for what a server speaks for](bug-F24-kept-and-skipped.md): `TestANodeThatSkipsBlocksDoesNotReviveWhatTheyFailed`.
 
 A node that was paused or cut off could likewise pass a failed payment on, before it knew that it was behind. Each message now names its sender's height, and each node remembers what recent blocks failed, and where.
 It does not check a peer's transaction that a later block failed, or may have, because it started since or has forgotten. A stock mempool cannot be told a height, and is sent only heartbeats while the node is behind.

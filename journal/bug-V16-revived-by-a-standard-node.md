@@ -16,4 +16,4 @@ A client may still send it again, to a node that has seen the block. And a stand
 
 **Cost.** A node takes no payment from a standard peer that is short of the height at which the node itself started. That peer sends it again once blocks have passed it over.
 
-**Limits,** which are open as [V26](bug-V26-revived-by-a-stock-node.md). A stock node takes such a payment from anyone, and passes it on as its own. It can also bring one to a node of ours that has started since the failure. The height is read when a message arrives, so one that was already in the connection's queue can be overtaken by news of a later height.
+**Limits,** which are open as [V26](bug-V26-revived-by-a-stock-node.md). A stock node takes such a payment from anyone, and passes it on as its own. It could also bring one to a node of ours that had started since the failure, which now asks its index. The height is read when a message arrives, so one that was already in the connection's queue can be overtaken by news of a later height.

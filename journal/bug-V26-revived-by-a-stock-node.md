@@ -1,10 +1,21 @@
 # V26. A stock node can still revive a payment that a block has failed (open)
 
-**How it shows.** Found by the author of the fixes of V16 and F21, which leave it. It has been shown in a test, and not on real nodes.
-A payment that fails before its sequence is used stays valid. A stock node that missed that block passes it on, and a node of ours that has started since does not know that it failed.
+**How it shows.** Found by the author of the fixes of V16 and F21, which leave it.
+A payment that fails before its sequence is used stays valid. A stock node that missed that block passes it on.
 
-**What was tried.** To refuse whatever a peer sends from below the height at which this node started. A stock peer never sends anything again, so that lost a payment that had had a yes, and was kept only for our own nodes.
+**What is fixed.** A node of ours that had started since the block did not know that it had failed, and took it. It now [asks its index](bug-V30-stopped-below-its-peers-start.md).
+`TestAStockPeerCannotReviveWhatFailedBeforeThisNodeStarted`, and `TestAPeerCannotReviveWhatFailedBeforeANodeStarted` on real nodes of both kinds, failed before.
 
-**What is left to try.** A node could read the failures of the blocks that it holds, back to such a peer's height. That would not stop a stock proposer, nor anyone who has the bytes.
+**What cannot be.** In each of these, a node sees the very same in two histories, and must take the payment in one of them.
 
-**Test.** `TestAStockPeerCannotReviveWhatFailedBeforeThisNodeStarted` is expected to fail.
+| The node sees | In one history | In the other |
+|---|---|---|
+| The payment, from a stock peer that has the block | That peer took it from another, which had missed the block | The wallet topped up and sent it again, and had a yes |
+| The payment, from a stock peer that lacks a block of which this node knows nothing | The block failed it | It waits, has had a yes, and will never be sent again |
+| Its own carried mempool, after it has restarted itself and skipped blocks of which no server speaks | One of them failed it | None did, and this node has the only copy |
+
+A stock proposer needs no node of ours at all. Only the chain's own rules could end it, by having a failure for the fee use up the sequence. The SDK takes the fee before it checks the signature, so anyone could then use up another's.
+
+**What was tried.** To refuse whatever a peer sends from below the height at which this node started. That is the second row: it lost a payment that had had a yes, and was kept only for our own nodes, which send again.
+
+**Test.** `TestAStockPeerCannotPassOnWhatAnotherHasRevived`, which is the first row, is expected to fail.

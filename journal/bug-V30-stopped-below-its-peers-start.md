@@ -1,13 +1,19 @@
-# V30. A standard node that is stopped below the height at which its peers started loses its yeses (open)
+# V30. A standard node that was stopped below the height at which its peers started lost its yeses
 
 Found by an internal tester of the index and the mempools, with [V29](bug-V29-yeses-lost-at-an-upgrade.md).
 
-**How it shows.** A standard node is halted or stuck, and holds payments. All its peers have been started since, at a later height: say twice at an upgrade. It gets SIGTERM and hands the payments on, and none takes them.
-They were in no block, and their clients may send them again.
+**How it showed.** A standard node was halted or stuck, and held payments. All its peers had been started since, at a later height: say twice at an upgrade. It got SIGTERM and handed the payments on, and none took them.
 
-**Cause.** [V16's fix](bug-V16-revived-by-a-standard-node.md). A node cannot say what the blocks before its start failed, and counts on the peer to catch up and send again.
+**Cause.** [V16's fix](bug-V16-revived-by-a-standard-node.md). A node could not say what the blocks before its start had failed, and counted on the peer to catch up and send again.
 
-**What could be done.** Neither of these has been tried. A node could read its last blocks' failures from disk as it starts, which moves the limit, and has a start meet any damage there.
-Or the stopped node could carry its mempool to its next start, as it does when it restarts itself, which opens [V26](bug-V26-revived-by-a-stock-node.md) to every restart.
+**Fix.** A node of either kind now asks its index about those blocks, and takes the payment if the index has them all, and none has it. A stranger's lookup is made within its turn.
 
-**Test.** `TestAHaltedPeerIsHeardByANodeThatHasStartedSince`, in `node`, is expected to fail.
+Its peers may keep no index, or be out of reach. So a standard node also writes what it still holds to `data/carried-txs` as it stops, as it did when it [restarted itself](bug-F21-lost-in-a-restart.md).
+That must not open [V26](bug-V26-revived-by-a-stock-node.md) to every restart. If the next start skips blocks, it offers only what a server says that they left waiting, [as a fast node does](bug-F24-kept-and-skipped.md).
+
+**Tests.** `TestAHaltedPeerIsHeardByANodeThatHasStartedSince`, and `TestAStandardNodeThatIsStoppedWithNoPeerOffersItsPaymentsAtItsNextStart` on real nodes, failed before.
+So did one run of the case itself, with `halt-height` and a validator that was started twice, which then passed.
+
+**Cost.** One lookup for each transaction from a peer that is short of this node's start. One synced write at a stop, and a second reading of the blocks since, before the next start serves broadcasts. A restart no longer empties the mempool.
+
+**Limits.** A kill writes nothing. And a stopped node drops what it had if it then skips blocks and no server speaks for them.

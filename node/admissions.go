@@ -24,9 +24,8 @@ type admissions struct {
 	lastBlock func() seam.Block // nil until CometBFT is built, and nothing is checked before
 	recent    *lru.Cache[cmttypes.TxKey, admission]
 	doubted   sync.Map // of the keys whose next recheck is to be in full
-
-	mu       sync.Mutex
-	failures failures.Record
+	failures  failures.Record
+	index     failures.Search
 }
 
 type admission struct {
@@ -43,8 +42,6 @@ func newAdmissions(app abci.Application) *admissions {
 // open comes before anything is checked.
 func (a *admissions) open(lastBlock func() seam.Block) {
 	a.lastBlock = lastBlock
-	a.mu.Lock()
-	defer a.mu.Unlock()
 	a.failures.Open(lastBlock().Height)
 }
 
@@ -57,8 +54,6 @@ func (a *admissions) FinalizeBlock(ctx context.Context, req *abci.RequestFinaliz
 }
 
 func (a *admissions) noteFailures(height int64, txs [][]byte, results []*abci.ExecTxResult) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
 	a.failures.Open(height - 1) // a block that is replayed at the start comes before open, and a peer may have halted just short of it
 	a.failures.Begin(height)
 	for i, result := range results {
@@ -70,15 +65,14 @@ func (a *admissions) noteFailures(height int64, txs [][]byte, results []*abci.Ex
 
 // mayHaveFailed reports whether a block may have failed a transaction since a peer saw it wait.
 func (a *admissions) mayHaveFailed(key cmttypes.TxKey, seen failures.Sighting) bool {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return a.failures.MayBeAfter(seen, key)
+	if a.has(key) { // a stranger takes no turn for that, and so must cost no search
+		return a.failures.MayBeAfter(seen, key, nil)
+	}
+	return a.failures.MayBeAfter(seen, key, a.index)
 }
 
 // failedSinceAdmitted is false again once a client has brought the transaction back.
 func (a *admissions) failedSinceAdmitted(key cmttypes.TxKey) bool {
-	a.mu.Lock()
-	defer a.mu.Unlock()
 	return a.failures.Last(key) > a.validAt(key)
 }
 

@@ -1,10 +1,12 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"io/fs"
+	"maps"
 	"os"
 	"slices"
 	"sync"
@@ -13,30 +15,29 @@ import (
 	"cosmossdk.io/log"
 	"github.com/cometbft/cometbft/mempool"
 	cmttypes "github.com/cometbft/cometbft/types"
-	"golang.org/x/sync/errgroup"
 
-	"example.org/changeover/internal/admit"
 	"example.org/changeover/internal/durable"
 	"example.org/changeover/internal/wait"
+	"example.org/changeover/node/internal/failures"
+	"example.org/changeover/node/internal/txsearch"
 )
 
-// The rpc_servers are asked about blocks that the node has skipped for so long, and so many questions at a time.
-const askServersFor, askedAtOnce = 20 * time.Second, 16
-
-// luggage is what a standard node's mempool held when the node restarted itself. Its clients have had their yes,
-// and nobody stopped the node. It cannot be handed on instead, since a node that is cut off has no peer.
+// luggage is what a standard node's mempool held when its process ended. Its clients have had their yes, and it cannot
+// always be handed on: a node that is cut off has no peer, and peers doubt one that has halted.
 type luggage struct {
 	// Height is a block after which all of Txs still waited.
 	Height int64
 	Txs    cmttypes.Txs
+	// Stopped is set unless the node restarted itself. A stop may lose a yes, and so need never risk reviving a failure.
+	Stopped bool
 }
 
 // A carrier takes luggage from one process to the next.
 type carrier struct {
-	path    string
-	block   func(height int64) *cmttypes.Block // nil if the node lacks it
-	servers []string
-	log     log.Logger
+	path  string
+	block func(height int64) *cmttypes.Block // nil if the node lacks it
+	ask   func(context.Context, cmttypes.Txs, txsearch.Span) map[cmttypes.TxKey]failures.Fate
+	log   log.Logger
 
 	mu       sync.Mutex
 	unpacked bool // the file has nothing more for the mempool
@@ -48,23 +49,23 @@ func (c *carrier) isUnpacked() bool {
 	return c.unpacked
 }
 
-// carryMempool comes just before the process replaces itself. A fast node has a log of its own.
-func (n *node) carryMempool() {
+// carryMempool comes just before the process ends or replaces itself. A fast node has a log of its own.
+func (n *node) carryMempool(stopped bool) {
 	if f := n.following.Load(); f != nil {
 		if m, standard := f.mempool.(*stockMempool); standard {
-			m.pack()
+			m.pack(stopped)
 		}
 	}
 }
 
 // pack waits for no lock of CometBFT's or the application's: whoever met damaged data holds theirs for good.
-func (m *stockMempool) pack() {
+func (m *stockMempool) pack(stopped bool) {
 	m.leaving.Store(true)
 	c := &m.carrier
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	// The mempool may have yet to let go of the last block's.
-	held := luggage{m.host.LastBlock().Height - 1, slices.Collect(m.held)}
+	held := luggage{m.host.LastBlock().Height - 1, slices.Collect(m.held), stopped}
 	if !c.unpacked || len(held.Txs) == 0 { // until then no client has had a yes of this process, and the file stands
 		return
 	}
@@ -98,15 +99,15 @@ func (m *stockMempool) unpack(ctx context.Context) {
 
 // takeBack leaves out what any block has had since, as the mempool would have: one that failed there may be valid again. It returns false if ctx ends.
 func (m *stockMempool) takeBack(ctx context.Context, left luggage) bool {
-	waiting, read, skipped := map[cmttypes.TxKey]bool{}, left.Height, false
+	waiting, read, skipped := map[cmttypes.TxKey]bool{}, left.Height, txsearch.Span{}
 	for _, tx := range left.Txs {
 		waiting[tx.Key()] = true
 	}
 	strikeOut := func() {
-		for ; read < m.host.LastBlock().Height && ctx.Err() == nil; read++ {
+		for ; read < m.host.LastBlock().Height && len(waiting) > 0 && ctx.Err() == nil; read++ {
 			block := m.carrier.block(read + 1)
 			if block == nil {
-				skipped = true
+				skipped = txsearch.Span{First: cmp.Or(skipped.First, read+1), Last: read + 1}
 				continue
 			}
 			for _, tx := range block.Txs {
@@ -119,13 +120,15 @@ func (m *stockMempool) takeBack(ctx context.Context, left luggage) bool {
 			return false
 		}
 	}
-	if skipped {
-		for _, key := range m.carrier.seenInBlocks(ctx, left) {
-			delete(waiting, key)
-		}
+	if skipped.First > 0 {
+		unsure := slices.DeleteFunc(slices.Clone(left.Txs), func(tx cmttypes.Tx) bool { return !waiting[tx.Key()] })
+		fates := m.carrier.ask(ctx, unsure, skipped)
+		maps.DeleteFunc(waiting, func(key cmttypes.TxKey, _ bool) bool {
+			return fates[key] == failures.Included || fates[key] == failures.Unknown && left.Stopped
+		})
 	}
 	for _, tx := range left.Txs {
-		for strikeOut(); ctx.Err() == nil && waiting[tx.Key()] && m.findsNoRoom(tx); strikeOut() {
+		for strikeOut(); ctx.Err() == nil && waiting[tx.Key()] && !m.admitted.has(tx.Key()) && m.findsNoRoom(tx); strikeOut() {
 			wait.Sleep(ctx, 5*time.Millisecond)
 		}
 	}
@@ -134,38 +137,8 @@ func (m *stockMempool) takeBack(ctx context.Context, left luggage) bool {
 
 func (m *stockMempool) findsNoRoom(tx cmttypes.Tx) bool {
 	defer m.admissionQueue.peer()()
+	defer func() { _ = recover() }() // CometBFT panics if CheckTx returns an error, as an upgraded application's may, and every start would
 	err := m.Mempool.CheckTx(tx, nil, mempool.TxInfo{})
 	var full mempool.ErrMempoolIsFull
 	return errors.As(err, &full) && full.NumTxs > 0 || errors.Is(err, mempool.ErrRecheckFull)
-}
-
-// seenInBlocks returns what any of the servers finds in a block since. No hash covers a server's index, but nobody else can say.
-func (c *carrier) seenInBlocks(ctx context.Context, left luggage) (seen []cmttypes.TxKey) {
-	ctx, cancel := context.WithTimeout(ctx, askServersFor)
-	defer cancel()
-	var mu sync.Mutex
-	var servers sync.WaitGroup
-	for _, address := range c.servers {
-		server, err := admit.Dial(address)
-		if err != nil {
-			continue
-		}
-		servers.Go(func() {
-			var questions errgroup.Group
-			questions.SetLimit(askedAtOnce)
-			for _, tx := range left.Txs {
-				questions.Go(func() error {
-					if found, err := server.Tx(ctx, tx.Hash(), false); err == nil && found.Height > left.Height || err != nil && heightOfRepeat(err) > left.Height {
-						mu.Lock()
-						defer mu.Unlock()
-						seen = append(seen, tx.Key())
-					}
-					return nil
-				})
-			}
-			_ = questions.Wait()
-		})
-	}
-	servers.Wait()
-	return seen
 }

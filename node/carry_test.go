@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -21,7 +22,9 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/node/internal/failures"
 	"example.org/changeover/node/internal/seam"
+	"example.org/changeover/node/internal/txsearch"
 )
 
 // restarted is a process that has just started at some height, with these blocks.
@@ -38,13 +41,13 @@ func restarted(path string, size int, height int64, blocks map[int64]cmttypes.Tx
 }
 
 // packed returns the file of a process that accepted these at height 5.
-func packed(t *testing.T, txs ...string) (path string) {
+func packed(t *testing.T, stopped bool, txs ...string) (path string) {
 	path = filepath.Join(t.TempDir(), "carried")
 	c := restarted(path, 100, 5, nil)
 	c.unpack(t.Context())
 	require.Equal(t, txs, c.request(txs...))
 	c.Lock() // as a commit does that has met damage
-	c.pack()
+	c.pack(stopped)
 	c.Unlock()
 	require.Empty(t, c.request("too late"))
 	return path
@@ -59,14 +62,14 @@ func (c *crowded) holding() (txs []string) {
 
 func TestTheMempoolIsCarriedOverTwoRestartsButForWhatBlocksHaveHad(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		path := packed(t, "first", "failed", "second")
+		path := packed(t, false, "first", "failed", "second")
 		behind := restarted(path, 100, 5, nil)
 		behind.host.AdmitTx = func() error { return ErrCatchingUp }
 		ctx, end := context.WithTimeout(t.Context(), time.Minute)
 		defer end()
 		behind.unpack(ctx)
 		require.Empty(t, behind.holding())
-		behind.pack()
+		behind.pack(true)
 
 		c := restarted(path, 100, 7, map[int64]cmttypes.Txs{5: nil, 6: {[]byte("failed")}, 7: nil})
 		require.ErrorIs(t, c.CheckTx([]byte("third"), nil, mempool.TxInfo{}), ErrCatchingUp)
@@ -80,7 +83,7 @@ func TestTheMempoolIsCarriedOverTwoRestartsButForWhatBlocksHaveHad(t *testing.T)
 
 func TestWhatWasCarriedOverWaitsForRoom(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := restarted(packed(t, "first", "second"), 1, 5, nil)
+		c := restarted(packed(t, false, "first", "second"), 1, 5, map[int64]cmttypes.Txs{5: nil})
 		c.clients.Go(func() { c.unpack(t.Context()) })
 		time.Sleep(time.Second)
 		require.NoError(t, c.RemoveTxByKey(cmttypes.Tx("first").Key()))
@@ -95,6 +98,7 @@ func TestANodeThatSkippedBlocksAsksItsServersWhatTheyHad(t *testing.T) {
 		hash, _ := cmtjson.Marshal(cmttypes.Tx(tx).Hash())
 		return bytes.Contains(call, hash)
 	}
+	var asked atomic.Bool
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		call, _ := io.ReadAll(r.Body)
 		var request rpctypes.RPCRequest
@@ -105,14 +109,23 @@ func TestANodeThatSkippedBlocksAsksItsServersWhatTheyHad(t *testing.T) {
 			answer = rpctypes.RPCInternalError(request.ID, errPerhapsARepeat(nil, 6, 3))
 		case names(call, "sent again since"):
 			answer = rpctypes.RPCInternalError(request.ID, errPerhapsARepeat(nil, 4, 3))
+		case names(call, "surely waiting") && !asked.Swap(true):
+			answer = rpctypes.RPCInternalError(request.ID, ErrCatchingUp)
+		case names(call, "surely waiting"):
+			answer = rpctypes.RPCInternalError(request.ID, errors.New("not found up to height 7"))
 		case names(call, "failed"):
 			answer = rpctypes.NewRPCSuccessResponse(request.ID, &coretypes.ResultTx{Hash: failed.Hash(), Height: 6, Tx: failed})
 		}
 		_ = json.NewEncoder(w).Encode(answer)
 	}))
 	defer server.Close()
-	c := restarted(packed(t, "waiting", "failed", "perhaps a repeat", "sent again since"), 100, 7, map[int64]cmttypes.Txs{7: nil})
-	c.carrier.servers = []string{server.URL}
-	c.unpack(t.Context())
-	require.Equal(t, []string{"waiting", "sent again since"}, c.holding())
+	for stopped, offered := range map[bool][]string{false: {"waiting", "sent again since", "surely waiting"}, true: {"surely waiting"}} {
+		asked.Store(false)
+		c := restarted(packed(t, stopped, "waiting", "failed", "perhaps a repeat", "sent again since", "surely waiting"), 100, 7, map[int64]cmttypes.Txs{5: nil, 7: nil})
+		c.carrier.ask = func(ctx context.Context, txs cmttypes.Txs, skipped txsearch.Span) map[cmttypes.TxKey]failures.Fate {
+			return failures.AskServers(ctx, []string{server.URL}, txs, skipped)
+		}
+		c.unpack(t.Context())
+		require.Equal(t, offered, c.holding())
+	}
 }

@@ -74,6 +74,7 @@ func start(serverCtx *server.Context, clientCtx client.Context, newApp servertyp
 	}
 	SyncConfig(h.comet.RootDir)
 	n.log.Info("Starting", "changeover_version", version.Number)
+	defer n.carryMempool(true) // what no block has taken while the node handed it on
 	ended := make(chan error, 1)
 	go func() { ended <- n.run(ctx) }()
 
@@ -93,7 +94,7 @@ func start(serverCtx *server.Context, clientCtx client.Context, newApp servertyp
 		}
 	case reason := <-n.recovery.Restarts():
 		n.log.Info("Restarting", "reason", reason)
-		if n.carryMempool(); signalled.Err() == nil {
+		if n.carryMempool(false); signalled.Err() == nil {
 			return recovery.ReplaceProcess()
 		}
 	}

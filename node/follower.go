@@ -26,6 +26,7 @@ import (
 	"example.org/changeover/node/internal/catchup"
 	"example.org/changeover/node/internal/dial"
 	"example.org/changeover/node/internal/evidence"
+	"example.org/changeover/node/internal/failures"
 	"example.org/changeover/node/internal/history"
 	"example.org/changeover/node/internal/lastblock"
 	"example.org/changeover/node/internal/rpc"
@@ -208,7 +209,10 @@ func (f *follower) build(ctx context.Context, config *cmtconfig.Config) (err err
 func (f *follower) host() seam.Host {
 	return seam.Host{
 		Comet: f.cmt, Env: f.env, JoinedNearTip: f.arrival.nearTip, Waiters: f.waiters, Listed: f.listed,
-		LastBlock: f.app.progress, AdmitTx: f.admitTx, BlockIsOverdue: f.blockIsOverdue, VetCode: f.vetCode,
+		LastBlock: f.app.progress, AdmitTx: f.admitTx, BlockIsOverdue: f.blockIsOverdue, VetCode: f.vetCode, Search: f.searchUnlessBehind,
+		AskServers: func(ctx context.Context, txs cmttypes.Txs, skipped txsearch.Span) map[cmttypes.TxKey]failures.Fate {
+			return failures.AskServers(ctx, f.comet.StateSync.RPCServers, txs, skipped)
+		},
 	}
 }
 

@@ -26,6 +26,7 @@ import (
 	"example.org/changeover/node/internal/heartbeat"
 	"example.org/changeover/node/internal/seam"
 	"example.org/changeover/node/internal/statesync/swarm"
+	"example.org/changeover/node/internal/txsearch"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -202,13 +203,18 @@ func TestAPeerIsHeardThatLacksOnlyTheBlocksReplayedAtTheStart(t *testing.T) {
 	require.True(t, admitted.mayHaveFailed(waiting.Key(), failures.Sighting{Height: 10, Repeated: true}))
 }
 
+func indexOfTwoBlocks(_ context.Context, hash []byte) (found *abci.TxResult, _ txsearch.Span, _ error) {
+	if bytes.Equal(hash, cmttypes.Tx("failed in block 1").Hash()) {
+		found = &abci.TxResult{Height: 1}
+	}
+	return found, txsearch.Span{First: 1, Last: 2}, nil
+}
+
 // The peer is about to be stopped, and will never see block 2.
 func TestAHaltedPeerIsHeardByANodeThatHasStartedSince(t *testing.T) {
-	if knownbug.Open(t, "V30") {
-		return
-	}
 	admitted := newAdmissions(&countingApp{})
 	admitted.open(func() seam.Block { return seam.Block{Height: 2} })
+	admitted.index = indexOfTwoBlocks
 	require.False(t, admitted.mayHaveFailed(cmttypes.Tx("in no block").Key(), failures.Sighting{Height: 1, Repeated: true}))
 }
 
@@ -227,15 +233,29 @@ func TestAStockPeerIsRefusedOnlyWhatIsKnownToHaveFailed(t *testing.T) {
 
 // This node started after the block that failed it, which the peer has yet to see.
 func TestAStockPeerCannotReviveWhatFailedBeforeThisNodeStarted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBesieged(t)
+		b.admitted.index = indexOfTwoBlocks
+		b.fail(t, 2, []byte("another"))
+		sentry := b.meetAfter(0)
+		sentry.stock = true
+		b.hear(sentry, []byte("failed in block 1"))
+		require.Empty(t, b.ReapMaxTxs(-1))
+	})
+}
+
+// One stock node has missed the block, and another, which has not, has taken the payment from it.
+// That is all that TestAPeerThatMissedABlockCannotReviveWhatItFailed shows a node of a wallet that sends it again.
+func TestAStockPeerCannotPassOnWhatAnotherHasRevived(t *testing.T) {
 	if knownbug.Open(t, "V26") {
 		return
 	}
 	synctest.Test(t, func(t *testing.T) {
 		b := newBesieged(t)
-		b.fail(t, 2, []byte("another"))
-		sentry := b.meetAfter(0)
+		b.fail(t, 2, []byte("failed"))
+		sentry := b.meetAfter(2)
 		sentry.stock = true
-		b.hear(sentry, []byte("failed in block 1"))
+		b.hear(sentry, []byte("failed"))
 		require.Empty(t, b.ReapMaxTxs(-1))
 	})
 }

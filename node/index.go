@@ -45,6 +45,16 @@ func (f *follower) keepIndex(ctx context.Context) {
 	}
 }
 
+var errNoIndex = errors.New("the node keeps no index, or that is behind")
+
+// searchUnlessBehind is [seam.Host.Search]. Its caller holds up the mempool, and a fast node's index would wait to catch up.
+func (f *follower) searchUnlessBehind(ctx context.Context, hash []byte) (*abci.TxResult, txsearch.Span, error) {
+	if height := f.app.progress().Height; f.index == nil || f.index.Last() < height-1 {
+		return nil, txsearch.Span{}, errNoIndex
+	}
+	return f.index.Tx(ctx, hash)
+}
+
 // errNotFound is always given with the blocks that were searched.
 var errNotFound = errors.New("not found")
 

@@ -13,6 +13,11 @@ import (
 	"example.org/changeover/internal/larkspur/larkspurtest"
 )
 
+// transfer is the first of an account, and pays no fee.
+func transfer(t *testing.T, from, to uint64, amount int64) []byte {
+	return larkspurtest.Tx(t, people, from, 0, banktypes.NewMsgSend(people.Address(from), people.Address(to), sdk.Coins{sdk.NewInt64Coin(larkspur.Denom, amount)}))
+}
+
 // The log that is put back is what a kill would have left, between the block and the next sync.
 func TestALogThatMissedABlockRevivesNothingThatFailedThere(t *testing.T) {
 	nodes := newNetwork(t, 2, 0)
@@ -21,11 +26,8 @@ func TestALogThatMissedABlockRevivesNothingThatFailedThere(t *testing.T) {
 	validator.awaitReady(3)
 	absent.kill()
 
-	send := func(from, to uint64, amount int64) []byte {
-		return larkspurtest.Tx(t, people, from, 0, banktypes.NewMsgSend(people.Address(from), people.Address(to), sdk.Coins{sdk.NewInt64Coin(larkspur.Denom, amount)}))
-	}
 	unfunded := larkspurtest.Payment(t, people, 1, 0, 1)
-	validator.leave(send(1, 2, people.Balance))
+	validator.leave(transfer(t, 1, 2, people.Balance))
 	validator.leave(unfunded)
 	var log []byte
 	validator.await("write its log", func() bool {
@@ -34,8 +36,8 @@ func TestALogThatMissedABlockRevivesNothingThatFailedThere(t *testing.T) {
 	})
 	start(absent)
 	require.NotZero(t, validator.awaitResult(unfunded).TxResult.Code)
-	validator.submit(send(2, 1, 1000))
-	validator.awaitSaved(send(2, 1, 1000))
+	validator.submit(transfer(t, 2, 1, 1000))
+	validator.awaitSaved(transfer(t, 2, 1, 1000))
 
 	validator.stop()
 	require.NoError(t, os.WriteFile(validator.path("data", "pending-txs"), log, 0o600))
@@ -44,4 +46,48 @@ func TestALogThatMissedABlockRevivesNothingThatFailedThere(t *testing.T) {
 	validator.awaitReady(validator.awaitSaved(payment(t, 3)) + 10) // time enough to propose what the log had
 	require.NotZero(t, validator.awaitResult(unfunded).TxResult.Code, "its wallet was told that it had failed")
 	require.Empty(t, validator.logLines("left to BaseApp"), "the daemon has lost the shortcut of fastexec.Ordinary")
+}
+
+func TestAPeerCannotReviveWhatFailedBeforeANodeStarted(t *testing.T) {
+	onBothKinds(t, 2, 0, func(t *testing.T, nodes []*process) {
+		validator, absent, unfunded := nodes[0], nodes[1], larkspurtest.Payment(t, people, 1, 0, 1)
+		start(nodes...)
+		validator.awaitReady(3)
+		absent.kill()
+		validator.leave(transfer(t, 1, 2, people.Balance))
+		validator.leave(unfunded)
+		start(absent)
+		require.NotZero(t, validator.awaitResult(unfunded).TxResult.Code)
+		validator.submit(transfer(t, 2, 1, 1000))
+		height := validator.awaitSaved(transfer(t, 2, 1, 1000))
+
+		validator.stop()
+		start(validator)
+		validator.awaitReady(height + 5)
+		validator.sendAsStranger(unfunded)
+		validator.sendAsStranger(payment(t, 3))
+		validator.awaitReady(validator.awaitSaved(payment(t, 3)) + 5)
+		require.NotZero(t, validator.awaitResult(unfunded).TxResult.Code, "its wallet was told that it had failed")
+	})
+}
+
+func TestAFastNodeThatSkipsBlocksOffersWhatItsServersSayStillWaits(t *testing.T) {
+	nodes := newNetwork(t, 1, 1)
+	validator, skipper, kept := nodes[0], nodes[1], payment(t, 1)
+	for _, p := range nodes {
+		p.skipsAfter("1")
+	}
+	skipper.config.Mempool.Broadcast = false
+	start(nodes...)
+	for account := range uint64(5) {
+		validator.submit(payment(t, 2+account))
+	}
+	height := skipper.awaitSaved(payment(t, 6))
+	skipper.leave(kept)
+	skipper.stop()
+	validator.awaitReady(max(height, validator.status().Height) + 30)
+	skipper.config.Mempool.Broadcast = true
+	start(skipper)
+	validator.awaitSaved(kept)
+	require.NotEmpty(t, skipper.logLines(skipping))
 }

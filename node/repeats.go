@@ -2,9 +2,7 @@ package node
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
-	"strconv"
 
 	storetypes "cosmossdk.io/store/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
@@ -15,18 +13,9 @@ import (
 // Any proposer can repeat a committed transaction, which then fails. To call it failed could make its sender pay twice.
 // A node that lacks the earlier blocks has only the state to go by.
 
+// errPerhapsARepeat has words that package failures reads, as has errNotFound.
 func errPerhapsARepeat(hash []byte, height, first int64) error {
 	return fmt.Errorf("tx (%X) changed nothing in block %d, its sequence having been used; it may have been saved before %d, and those blocks are pruned", hash, height, first)
-}
-
-var perhapsARepeat = regexp.MustCompile(`changed nothing in block (\d+)`)
-
-// heightOfRepeat returns the block that another node's [errPerhapsARepeat] names, or 0 for any other error.
-func heightOfRepeat(err error) (height int64) {
-	if match := perhapsARepeat.FindStringSubmatch(err.Error()); match != nil {
-		height, _ = strconv.ParseInt(match[1], 10, 64)
-	}
-	return height
 }
 
 // mayHaveRun reports whether the state leaves it open that some block ran a transaction: every sequence that it claims has been used.

@@ -66,8 +66,9 @@ func (h *home) useStockMempool(p *seam.Parts, config *cmtconfig.MempoolConfig) e
 	p.Mempool = func(host seam.Host) (seam.Mempool, error) {
 		stock := host.Comet.MempoolReactor().(*mempool.Reactor)
 		admitted.open(host.LastBlock)
+		admitted.index = host.Search
 		m := &stockMempool{Mempool: host.Comet.Mempool(), host: host, admissionQueue: admissionQueue, admitted: admitted, gossips: config.Broadcast}
-		m.carrier = carrier{path: h.data.Path(disk.CarriedTxs), block: host.Env.BlockStore.LoadBlock, servers: h.comet.StateSync.RPCServers, log: h.log}
+		m.carrier = carrier{path: h.data.Path(disk.CarriedTxs), block: host.Env.BlockStore.LoadBlock, ask: host.AskServers, log: h.log}
 		m.connect(stock, lane, host.Env.ProxyAppMempool, host.Listed)
 		return m, nil
 	}

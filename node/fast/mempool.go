@@ -79,8 +79,9 @@ func (m *fastMempool) open(host seam.Host, logPath string) error {
 		Silent:   !host.Comet.Config().Mempool.Broadcast,
 		Ready:    func() bool { return host.AdmitTx() == nil },
 		Listed:   host.Listed,
+		Search:   host.Search,
 	})
-	m.pool.OpenLog(logPath, storedBlocks{BlockStore: m.Env.BlockStore, states: m.Env.StateStore})
+	m.pool.OpenLog(logPath, history{storedBlocks{BlockStore: m.Env.BlockStore, states: m.Env.StateStore}, host})
 	state, err := m.Env.StateStore.Load()
 	if err != nil || state.LastBlockHeight == 0 {
 		return err

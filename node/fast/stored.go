@@ -1,9 +1,15 @@
 package fast
 
 import (
+	"context"
+
 	abci "github.com/cometbft/cometbft/abci/types"
 	sm "github.com/cometbft/cometbft/state"
 	cmttypes "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/node/internal/failures"
+	"example.org/changeover/node/internal/seam"
+	"example.org/changeover/node/internal/txsearch"
 )
 
 // storedBlocks is what the index and the mempool read of CometBFT's stores.
@@ -37,4 +43,14 @@ func (s storedBlocks) Results(height int64) []*abci.ExecTxResult {
 		return nil
 	}
 	return results.TxResults
+}
+
+// history is [mempool.History].
+type history struct {
+	storedBlocks
+	host seam.Host
+}
+
+func (h history) Ask(ctx context.Context, txs cmttypes.Txs, skipped txsearch.Span) map[cmttypes.TxKey]failures.Fate {
+	return h.host.AskServers(ctx, txs, skipped)
 }

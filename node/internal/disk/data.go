@@ -35,7 +35,7 @@ const (
 	Chunked     = "chunked.db" // the state, unless it is in stock IAVL
 	Snapshots   = "snapshots"
 	PendingTxs  = "pending-txs"
-	CarriedTxs  = "carried-txs" // a standard node's mempool, while the node restarts itself
+	CarriedTxs  = "carried-txs" // a standard node's mempool, from one process to the next
 	Outgoing    = "outgoing"    // snapshot extensions' payloads, for peers
 	Building    = "building"    // a file that is there while the application is being built
 

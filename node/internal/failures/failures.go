@@ -5,11 +5,16 @@
 package failures
 
 import (
+	"context"
+	"sync"
+
+	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/mempool"
 	"github.com/cometbft/cometbft/p2p"
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/node/internal/statesync/swarm"
+	"example.org/changeover/node/internal/txsearch"
 )
 
 // kept bounds each of the two generations of a [Record].
@@ -32,8 +37,12 @@ func By(peer p2p.Peer) Sighting {
 	return Sighting{state.GetHeight() - 1, info.HasChannel(swarm.Channel)} // as every node of ours has, and no stock one
 }
 
-// Record has no lock.
+// Search looks a transaction up in the node's index, and says which blocks it has searched.
+type Search func(ctx context.Context, hash []byte) (*abci.TxResult, txsearch.Span, error)
+
+// Record is safe for concurrent use.
 type Record struct {
+	mu           sync.Mutex
 	newer, older generation
 }
 
@@ -45,6 +54,8 @@ type generation struct {
 
 // Open says that the record will be told of every block after a height. Only the first call counts.
 func (r *Record) Open(height int64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	if r.newer.at == nil {
 		r.newer = generation{height, map[cmttypes.TxKey]int64{}}
 		r.older = r.newer
@@ -53,18 +64,45 @@ func (r *Record) Open(height int64) {
 
 // Begin is called for each block, before its failures are added. Unless the record is open, nothing is known up to the first.
 func (r *Record) Begin(height int64) {
-	if r.Open(height); len(r.newer.at) >= kept {
+	r.Open(height)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(r.newer.at) >= kept {
 		r.older, r.newer = r.newer, generation{height - 1, map[cmttypes.TxKey]int64{}}
 	}
 }
 
 // Add notes a failure in the block that was last begun.
-func (r *Record) Add(key cmttypes.TxKey, height int64) { r.newer.at[key] = height }
+func (r *Record) Add(key cmttypes.TxKey, height int64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.newer.at[key] = height
+}
 
 // Last returns the last height at which a transaction is known to have failed, or 0.
-func (r *Record) Last(key cmttypes.TxKey) int64 { return max(r.older.at[key], r.newer.at[key]) }
+func (r *Record) Last(key cmttypes.TxKey) int64 {
+	last, _ := r.lookUp(key)
+	return last
+}
+
+func (r *Record) lookUp(key cmttypes.TxKey) (last, since int64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return max(r.older.at[key], r.newer.at[key]), r.older.since
+}
 
 // MayBeAfter reports whether a later block has failed a transaction, or may have, if it will be sent again.
-func (r *Record) MayBeAfter(seen Sighting, key cmttypes.TxKey) bool {
-	return r.Last(key) > seen.Height || seen.Repeated && seen.Height < r.older.since
+// Of the blocks from before the record it asks the index, unless that is nil. A stranger can have it do so at will.
+func (r *Record) MayBeAfter(seen Sighting, key cmttypes.TxKey, index Search) bool {
+	last, since := r.lookUp(key)
+	if last > seen.Height || seen.Height >= since {
+		return last > seen.Height
+	} else if index == nil {
+		return seen.Repeated
+	}
+	found, searched, err := index(context.Background(), key[:])
+	if found != nil { // the index gives the first failure, which hides any later one
+		return found.Height > seen.Height || seen.Repeated
+	}
+	return seen.Repeated && (err != nil || !covers(searched, txsearch.Span{First: seen.Height + 1, Last: since}))
 }

@@ -18,6 +18,7 @@ import (
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 
 	"example.org/changeover/node/internal/disk"
+	"example.org/changeover/node/internal/failures"
 	"example.org/changeover/node/internal/lastblock"
 	"example.org/changeover/node/internal/rpc"
 	"example.org/changeover/node/internal/txsearch"
@@ -71,6 +72,10 @@ type Host struct {
 	// has run those very bytes, and an error that begins with node.ErrCatchingUp if the index will soon know better.
 	// Any other error says that a block which the node cannot search may have run them.
 	VetCode func(cmttypes.Tx, *abci.ResponseCheckTx) error
+	// Search finds nothing, and says so by an error, if the node keeps no index or that is behind.
+	Search failures.Search
+	// AskServers is [failures.AskServers] for the node's rpc_servers.
+	AskServers func(ctx context.Context, txs cmttypes.Txs, skipped txsearch.Span) map[cmttypes.TxKey]failures.Fate
 	// Waiters bounds the clients whose answers are held back.
 	Waiters *rpc.Waiters
 }

@@ -22,6 +22,8 @@ import (
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/larkspur/larkspurtest"
 	"example.org/changeover/internal/larkspur/population"
+	"example.org/changeover/node/internal/failures"
+	"example.org/changeover/node/internal/txsearch"
 )
 
 var (
@@ -39,7 +41,26 @@ type chain struct {
 }
 
 // blocks is a [History].
-type blocks struct{ txs, results sync.Map }
+type blocks struct {
+	txs, results sync.Map
+	server       *blocks // nil if none answers
+}
+
+func (b *blocks) Ask(_ context.Context, txs cmttypes.Txs, skipped txsearch.Span) map[cmttypes.TxKey]failures.Fate {
+	if b.server == nil {
+		return nil
+	}
+	fates := map[cmttypes.TxKey]failures.Fate{}
+	for _, tx := range txs {
+		fates[tx.Key()] = failures.LeftWaiting
+		for height := skipped.First; height <= skipped.Last; height++ {
+			if block, _ := b.server.Txs(height); block.Index(tx) >= 0 {
+				fates[tx.Key()] = failures.Included
+			}
+		}
+	}
+	return fates
+}
 
 func (b *blocks) Txs(height int64) (cmttypes.Txs, bool) {
 	_, held := b.txs.Load(height)

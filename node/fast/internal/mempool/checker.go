@@ -76,13 +76,7 @@ func (r *Reactor) checkNext(p *peer) bool {
 	if !ok {
 		return false
 	}
-	if r.pool.mayHaveFailed(l) { // if it still waits once the peer has caught up, it will be offered again
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		r.file(p, &p.inbox, l, nil)
-		return true
-	}
-	took, err := r.hear(p, l.tx)
+	took, err := r.hear(p, l)
 	r.mu.Lock()
 	r.file(p, &p.inbox, l, err)
 	r.mu.Unlock()
@@ -120,7 +114,7 @@ func (r *Reactor) punish(p *peer, took time.Duration) {
 }
 
 // hear lets all strangers together have at most half of the cores, and takes nothing on trust from them.
-func (r *Reactor) hear(p *peer, tx []byte) (took time.Duration, err error) {
+func (r *Reactor) hear(p *peer, l inboxTx) (took time.Duration, err error) {
 	how := inFull
 	if p.listed {
 		how = p.trust.depth()
@@ -129,7 +123,10 @@ func (r *Reactor) hear(p *peer, tx []byte) (took time.Duration, err error) {
 		defer func() { p.turns.spend(r.strangers, took) }()
 	}
 	began := time.Now()
-	err = r.pool.hear(tx, how)
+	if r.mayHaveFailed(l) { // if it still waits once the peer has caught up, it will be offered again
+		return time.Since(began), nil
+	}
+	err = r.pool.hear(l.tx, how)
 	p.trust.learn(how, err)
 	return time.Since(began), err
 }

@@ -19,8 +19,6 @@ func (p *Pool) sighting(from p2p.Peer, message *Message, isHeartbeat bool) failu
 }
 
 // mayHaveFailed reports whether a block may have failed a transaction since a peer last knew that it waited.
-func (p *Pool) mayHaveFailed(l inboxTx) bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.failures.MayBeAfter(l.seen, cmttypes.TxKey(l.id))
+func (r *Reactor) mayHaveFailed(l inboxTx) bool {
+	return r.pool.failures.MayBeAfter(l.seen, cmttypes.TxKey(l.id), r.gossip.Search)
 }

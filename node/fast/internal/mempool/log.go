@@ -72,7 +72,9 @@ func (r *Reactor) KeepLog(ctx context.Context, failed func(error)) {
 			return
 		}
 	}
-	r.pool.restore()
+	if !r.pool.restore(ctx) {
+		return
+	}
 	defer r.pool.log.close()
 	for failing := false; ; {
 		stopping := ctx.Err() != nil

@@ -14,7 +14,7 @@ import (
 func logging(t *testing.T, path string) *chain {
 	c := newChain(t, testLimits)
 	c.OpenLog(path, c.blocks)
-	c.restore()
+	c.restore(t.Context())
 	t.Cleanup(c.log.close)
 	return c
 }

@@ -47,12 +47,12 @@ type Pool struct {
 	seals      *recent.Set[seal] // of those
 	log        *txLog            // nil unless it was opened
 	peers      network
+	failures   failures.Record
 
-	mu       sync.Mutex
-	queue    *queue
-	refused  map[ID]bool // of the listed peers' transactions, since the last block
-	unmet    [][]byte    // were in blocks, but never here; see catchUp
-	failures failures.Record
+	mu      sync.Mutex
+	queue   *queue
+	refused map[ID]bool // of the listed peers' transactions, since the last block
+	unmet   [][]byte    // were in blocks, but never here; see catchUp
 	// early has a bell for each client whose transaction is ahead of its turn.
 	early map[claim][]chan struct{}
 

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"example.org/changeover/internal/wait"
+	"example.org/changeover/node/internal/failures"
 	"example.org/changeover/x/changeover/types"
 )
 
@@ -39,6 +40,8 @@ type Gossip struct {
 	Ready func() bool
 	// Listed reports whether the operator has named a peer.
 	Listed func(p2p.ID) bool
+	// Search is nil if there is no index to say what the blocks before this start have failed.
+	Search failures.Search
 }
 
 // Reactor passes transactions between pools. To a stock node it speaks as a stock mempool does.

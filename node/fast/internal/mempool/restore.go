@@ -2,11 +2,16 @@ package mempool
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"encoding/binary"
 	"slices"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	cmttypes "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/node/internal/failures"
+	"example.org/changeover/node/internal/txsearch"
 )
 
 // History is the blocks that the node holds.
@@ -14,13 +19,16 @@ type History interface {
 	Txs(height int64) (txs cmttypes.Txs, held bool)
 	// Results returns nil if it lacks them.
 	Results(height int64) []*abci.ExecTxResult
+	// Ask says what others know of blocks that it lacks.
+	Ask(ctx context.Context, txs cmttypes.Txs, skipped txsearch.Span) map[cmttypes.TxKey]failures.Fate
 }
 
 // leftovers is what an earlier process left in the log.
 type leftovers struct {
 	txs     [][]byte
-	waiting map[ID]bool // those of txs that neither a tombstone nor a block has struck out
-	height  int64       // the last block that is taken into account; 0 if the log names none
+	waiting map[ID]bool   // those of txs that neither a tombstone nor a block has struck out
+	height  int64         // the last block that is taken into account; 0 if the log names none
+	skipped txsearch.Span // the blocks up to there that the node lacks, and has yet to ask about
 	history History
 }
 
@@ -40,19 +48,50 @@ func leftoversIn(records [][]byte, history History) *leftovers {
 	return l
 }
 
-func (p *Pool) restore() {
+// restore returns false if ctx ends first. The file must then stay as it is.
+func (p *Pool) restore(ctx context.Context) bool {
 	for _, tx := range p.log.earlier.txs {
-		if p.strikeOut(); p.log.earlier.waiting[IDOf(tx)] {
+		p.strikeOut()
+		for ; p.log.earlier.skipped.First > 0; p.strikeOut() {
+			if p.askAboutSkipped(ctx); ctx.Err() != nil {
+				return false
+			}
+		}
+		if p.log.earlier.waiting[IDOf(tx)] {
 			_ = p.hear(tx, inFull) // it may have gone bad meanwhile
 		}
 	}
 	p.log.earlier = nil
 	p.log.restored.Store(true)
+	return true
+}
+
+// askAboutSkipped strikes out all that is not known to have been left waiting. None of that has had a yes.
+func (p *Pool) askAboutSkipped(ctx context.Context) {
+	l := p.log.earlier
+	var unsure cmttypes.Txs
+	for _, tx := range l.txs {
+		if id := IDOf(tx); l.waiting[id] {
+			if delete(l.waiting, id); !p.hasUsedSequence(tx) { // which spares the servers most of a busy node's log
+				unsure = append(unsure, tx)
+			}
+		}
+	}
+	for key, fate := range l.history.Ask(ctx, unsure, l.skipped) {
+		if fate == failures.LeftWaiting {
+			l.waiting[ID(key)] = true
+		}
+	}
+	l.skipped = txsearch.Span{}
+}
+
+func (p *Pool) hasUsedSequence(tx []byte) bool {
+	v := p.view.Load()
+	return slices.ContainsFunc(p.ledger.claimsIn(tx), func(c claim) bool { return c.sequence < v.sequence(c.account) })
 }
 
 // strikeOut reads the blocks that have come since the log was written. A payment that one of them failed may be valid
-// again by now, but its wallet has been told, and may have paid another way. The state does not show such a failure,
-// so a block that the node lacks strikes out everything. None of that has had a yes.
+// again by now, but its wallet has been told, and may have paid another way. The state does not show such a failure.
 func (p *Pool) strikeOut() {
 	l, last := p.log.earlier, p.Height()
 	if l.height == 0 { // an older version wrote the log
@@ -61,7 +100,7 @@ func (p *Pool) strikeOut() {
 	for l.height < last && len(l.waiting) > 0 {
 		l.height++
 		if txs, held := l.history.Txs(l.height); !held {
-			clear(l.waiting)
+			l.skipped = txsearch.Span{First: cmp.Or(l.skipped.First, l.height), Last: l.height}
 		} else if slices.ContainsFunc(txs, func(tx cmttypes.Tx) bool { return l.waiting[IDOf(tx)] }) {
 			p.strikeOutOf(txs, l.history.Results(l.height))
 		}

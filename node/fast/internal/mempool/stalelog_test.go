@@ -1,13 +1,13 @@
 package mempool
 
 import (
+	"context"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/larkspur/larkspurtest"
 )
 
@@ -34,7 +34,7 @@ func afterAFailedPayment(t *testing.T) *chain {
 
 func TestARestartDoesNotReviveAPaymentThatABlockHasFailed(t *testing.T) {
 	c := afterAFailedPayment(t).restarted()
-	c.restore()
+	c.restore(t.Context())
 	revived := c.proposal()
 	require.Zero(t, len(revived)-c.commit(revived...), "payments that the wallet was told had failed, and that have now taken effect")
 }
@@ -43,7 +43,7 @@ func TestARestartDoesNotPutADroppedPaymentInThePlaceOfAnAcceptedOne(t *testing.T
 	c, accepted := afterAFailedPayment(t), larkspurtest.Payment(t, people, 1, 7, 1)
 	c.logAll(accepted)
 	c = c.restarted()
-	c.restore()
+	c.restore(t.Context())
 	require.True(t, c.Holds(IDOf(accepted)), "it was on the disk")
 }
 
@@ -55,7 +55,7 @@ func TestASequenceIsNotCalledWrongWhileItsPredecessorIsStillInTheLog(t *testing.
 	answer := c.submitting(txs[1], time.Now().Add(-gapWait))
 	c.commit()
 	time.Sleep(100 * time.Millisecond)
-	c.restore()
+	c.restore(t.Context())
 	require.NotErrorAs(t, <-answer, &Invalid{}, "this very node has the predecessor on its disk")
 }
 
@@ -65,7 +65,7 @@ func TestARestartDoesNotReviveAPaymentThatFailedWhileTheNodeWasDown(t *testing.T
 	c = c.restarted()
 	require.Equal(t, 1, c.commit(spendAll(t), pay(t, 1, 1)))
 	require.Zero(t, c.commit(topUp(t)))
-	c.restore()
+	c.restore(t.Context())
 	require.Empty(t, c.Txs())
 }
 
@@ -73,7 +73,7 @@ func TestAPaymentThatWasDroppedAndSentAgainOutlivesARestart(t *testing.T) {
 	c := afterAFailedPayment(t)
 	c.logAll(pay(t, 1, 1))
 	c = c.restarted()
-	c.restore()
+	c.restore(t.Context())
 	require.Equal(t, [][]byte{pay(t, 1, 1)}, c.Txs())
 }
 
@@ -97,7 +97,7 @@ func TestAKillBeforeTheLogIsWrittenRevivesNoFailedPayment(t *testing.T) {
 			c := logging(t, filepath.Join(t.TempDir(), "log"))
 			c.logAll(spendAll(t), pay(t, 1, 1), pay(t, 1, 2), pay(t, 3, 0))
 			c = happen(c).restarted()
-			c.restore()
+			c.restore(t.Context())
 			require.True(t, c.Holds(IDOf(pay(t, 3, 0))), "no block has had this one")
 			require.Equal(t, 1, len(c.Txs()), "payments that wait")
 		})
@@ -109,18 +109,18 @@ func TestAKillDoesNotLoseAPaymentThatAProposerPutAheadOfItsTurn(t *testing.T) {
 	c.logAll(txs...)
 	require.Equal(t, 2, c.commit(txs[2], txs[1], txs[0]))
 	c = c.restarted()
-	c.restore()
+	c.restore(t.Context())
 	require.Equal(t, txs[1:], c.Txs())
 }
 
-// afterSkipping restarts a node that has the state which some blocks left, and not the blocks. Its log has account 1's first two transactions.
+// afterSkipping restarts a node that has the state which some blocks left, and not the blocks, which its server has. Its log has account 1's first two transactions.
 func afterSkipping(t *testing.T, skipped ...[]byte) *chain {
 	c := logging(t, filepath.Join(t.TempDir(), "log"))
 	c.logAll(spendAll(t), pay(t, 1, 1))
 	c.commit(skipped...)
-	c.blocks = &blocks{}
+	c.blocks = &blocks{server: c.blocks}
 	c = c.restarted()
-	c.restore()
+	c.restore(t.Context())
 	return c
 }
 
@@ -130,20 +130,31 @@ func TestANodeThatReadsTheBlocksItMissedKeepsWhatTheyLeftWaiting(t *testing.T) {
 	c.commit(spendAll(t), topUp(t))
 	c.commit()
 	c = c.restarted()
-	c.restore()
+	c.restore(t.Context())
 	require.True(t, c.Holds(IDOf(pay(t, 1, 1))))
 }
 
 func TestANodeThatSkipsBlocksKeepsWhatTheyLeftWaiting(t *testing.T) {
-	if knownbug.Open(t, "F24") {
-		return
-	}
 	require.True(t, afterSkipping(t, spendAll(t), topUp(t)).Holds(IDOf(pay(t, 1, 1))))
 }
 
 // The node has the same log and the same balances as in the test above.
 func TestANodeThatSkipsBlocksDoesNotReviveWhatTheyFailed(t *testing.T) {
 	require.False(t, afterSkipping(t, spendAll(t), pay(t, 1, 1), topUp(t)).Holds(IDOf(pay(t, 1, 1))))
+}
+
+func TestANodeThatSkipsBlocksOffersNothingThatNoServerSpeaksFor(t *testing.T) {
+	c := logging(t, filepath.Join(t.TempDir(), "log"))
+	c.logAll(spendAll(t), pay(t, 1, 1))
+	c.failUnlogged()
+	c.blocks = &blocks{}
+	c = c.restarted()
+	stopped, stop := context.WithCancel(t.Context())
+	stop()
+	require.False(t, c.restore(stopped), "the next start may have better luck")
+	c = c.restarted()
+	require.True(t, c.restore(t.Context()))
+	require.Empty(t, c.Txs())
 }
 
 func TestTheLogsHeightFollowsTheChainWhileItHoldsAnything(t *testing.T) {
