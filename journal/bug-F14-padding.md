@@ -17,4 +17,4 @@ The first replaces a test that wanted the payment itself to survive, which no no
 and the original was dropped. Such a signature covers no bytes at all, so to close that the module would have to dictate how every wallet encodes a body, on every chain that adopts it. The rule was not kept.
 
 **What remains is the SDK's, on every chain, and is open as [F23](bug-F23-a-copy-takes-its-place.md).** A proposer can still spend a payment's fee and sequence on a copy, or have it take effect under another hash, once. So can anyone who is quick, if it was signed as amino JSON.
-A proposer that puts the original after the copy leaves a failure under the original's hash. A node that has started since that block, or has forgotten it, answers the original with code 32, as it does any transaction that is sent again long after its block.
+A proposer that puts the original after the copy leaves a failure under the original's hash.

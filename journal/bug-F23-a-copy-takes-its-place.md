@@ -8,6 +8,13 @@ With one byte of padding the copy paid, under another hash. With 13 KB it ran ou
 **What was tried.** A rule in the ante handler that an envelope be no longer than its own encoding. It did not reach a body, or a message within one. To reach those, the module would have to dictate how every wallet encodes, and would refuse honest ones that write out an empty field.
 The mempools of our own nodes are no place for it either, since any stock node or proposer would take the copy.
 
-**What is left to try.** The code 32 alone could go, if a node looked for the block that had used the sequence, and compared signatures. That needs an index by account and sequence.
+**The code 32 is fixed.** Before a node of either kind gives a code to a transaction whose sequences are used, it finds the one that used the first, by the event `tx.acc_seq`, and compares signatures. For an unordered one it searches by `tx.signature`.
+A copy gives the error that F14's fix brought. So does one that waits in a standard node's mempool, or an unordered one in a fast node's. If the node finds nothing that used the sequence, it gives [V25's error](bug-V25-sent-again-to-a-joiner.md).
+`TestAPaymentGetsNoCodeBecauseOfItsCopy` on real nodes of both kinds, `TestAStandardNodeGivesNoCodeToAPaymentWhileItsCopyWaits` and `TestAnUnorderedPaymentGetsNoCodeWhileItsCopyWaits` failed before. No real node was run with unordered transactions on.
+
+**What that costs.** Every refusal now reads the state, and one for a used sequence searches the index. A node whose `index-events` leaves out `tx.acc_seq` gives an error for every such sequence, where it gave code 32; one that leaves out `tx.signature` cannot see an unordered copy that has run.
+A standard node remembers a signature's digest for each of the last 100,000 transactions that it admitted.
+
+**What is open** is the copy itself. Both encodings are valid by the chain's rules, so no node can tell which came first, nor refuse a block for having either. A proposer that puts the original after the copy also leaves a true failure under the original's hash.
 
 **Test.** `TestAProposerCannotSpendAPaymentsFeeAndSequenceOnAPaddedCopy` is expected to fail. It is F14's first test, which that fix had replaced with a weaker one.

@@ -12,4 +12,8 @@ Otherwise it gives an error that says `may have been saved`, and ends with the a
 **Tests.** `TestANodeWithNoIndexGivesNoCodeToBytesThatWereSaved` and `TestANodeThatLacksOldBlocksGivesACodeOnlyIfOtherBytesUsedTheSequence`, in `node`, failed before.
 
 **Cost.** A client whose sequence is stale gets that error, and not code 32, if the sequence was used before the node's first block, or the node indexes no such events.
-An unordered transaction has no sequence, so such a node gives every refusal of one as that error; no test covers that. A refusal there costs a read of the state, and may cost a search.
+An unordered transaction has no sequence, so such a node gives every refusal of one as that error. A refusal there costs a read of the state, and may cost a search.
+
+**Two doubts of an internal review.** An unordered transaction could have passed for the one that used sequence 0. SDK 0.53.9 leaves no such event of one, but a chain's own ante handler may, so the node now reads the claims of what it finds: `TestAnUnorderedTransactionIsTheRivalOnlyOfItsCopies`.
+And a stranger's refusals, which need no signature, were looked into with no turn and no bound on how many at once. A quarter of the cores now do that, in order. A refusal that has waited 2 s for its place gets `catching up`: `TestOnlyAFewRefusalsAreLookedIntoAtOnce`.
+No such attack was run. One search still has up to 200 ms.

@@ -67,7 +67,6 @@ The known issues stand as broken.
 
 All are from reading, unless it says otherwise.
 
-- V25: where unordered transactions are on, one could pass for having used sequence 0. And a stranger's refused transaction can cost a search of 200 ms.
 - J35 deletes a snapshot before it has made the next, and tries once. J34 takes a line of over eight joiners for a ring.
 - One start in a loop of kills ended with "failed to initialize database", and the next was fine.
 

@@ -9,6 +9,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"example.org/changeover/node/internal/copies"
 	"example.org/changeover/node/internal/failures"
 	"example.org/changeover/node/internal/seam"
 	"example.org/changeover/node/internal/txsearch"
@@ -23,6 +24,7 @@ type admissions struct {
 	abci.Application
 	lastBlock func() seam.Block // nil until CometBFT is built, and nothing is checked before
 	recent    *lru.Cache[cmttypes.TxKey, admission]
+	seals     copies.Admitted
 	doubted   sync.Map // of the keys whose next recheck is to be in full
 	failures  failures.Record
 	index     failures.Search
@@ -36,7 +38,7 @@ type admission struct {
 
 func newAdmissions(app abci.Application) *admissions {
 	recent, _ := lru.New[cmttypes.TxKey, admission](admissionsKept) // fails only for a size of 0
-	return &admissions{Application: app, recent: recent}
+	return &admissions{Application: app, recent: recent, seals: copies.NewAdmitted(admissionsKept)}
 }
 
 // open comes before anything is checked.
@@ -84,6 +86,7 @@ func (a *admissions) CheckTx(ctx context.Context, req *abci.RequestCheckTx) (*ab
 		a.lapse(cmttypes.Tx(req.Tx).Key())
 	case req.Type == abci.CheckTxType_New:
 		a.recent.Add(cmttypes.Tx(req.Tx).Key(), admission{height: a.lastBlock().Height})
+		a.seals.Add(req.Tx)
 	}
 	return res, err
 }
@@ -129,4 +132,9 @@ func (a *admissions) validAt(key cmttypes.TxKey) int64 {
 func (a *admissions) has(key cmttypes.TxKey) bool {
 	known, ok := a.recent.Peek(key)
 	return ok && !known.lapsed
+}
+
+// hasCopy reports whether a copy of a transaction was admitted, and so waits or has run.
+func (a *admissions) hasCopy(tx cmttypes.Tx) bool {
+	return a.seals.HasCopy(tx, func(key cmttypes.TxKey) bool { return a.has(key) && !a.failedSinceAdmitted(key) })
 }

@@ -24,13 +24,17 @@ func (f *follower) mayHaveRun(tx []byte) bool {
 		return f.custodian.MayHaveRun(tx)
 	}
 	claims, signed := f.claimsOf(tx)
-	return signed && !slices.ContainsFunc(claims, f.isUnused)
+	return signed && !f.anyIsUnused(claims)
 }
 
 // A claim is a signer's sequence.
 type claim struct {
 	account  sdk.AccAddress
 	sequence uint64
+}
+
+func (c claim) equals(other claim) bool {
+	return c.sequence == other.sequence && c.account.Equals(other.account)
 }
 
 // claimsOf returns none for an unordered transaction, which may be signed all the same.
@@ -55,8 +59,11 @@ func (f *follower) claimsOf(encoded []byte) (claims []claim, signed bool) {
 	return claims, true
 }
 
-// isUnused is false if the state cannot be read. It goes to the store as a query by gRPC does, since the caller may hold the application's lock.
-func (f *follower) isUnused(c claim) bool {
+// anyIsUnused is false if the state cannot be read. It goes to the store as a query by gRPC does, since the caller may hold the application's lock.
+func (f *follower) anyIsUnused(claims []claim) bool {
+	if len(claims) == 0 {
+		return false
+	}
 	defer func() { _ = recover() }() // a store has no other way to fail
 	state, err := f.app.store.CacheMultiStoreWithVersion(f.app.progress().Height)
 	named, ok := f.app.store.(interface {
@@ -65,7 +72,10 @@ func (f *follower) isUnused(c claim) bool {
 	if err != nil || !ok {
 		return false
 	}
-	encoded := state.GetKVStore(named.StoreKeysByName()[authtypes.StoreKey]).Get(slices.Concat(authtypes.AddressStoreKeyPrefix.Bytes(), c.account))
-	var account sdk.AccountI
-	return encoded == nil || f.clientCtx.Codec.UnmarshalInterface(encoded, &account) == nil && account.GetSequence() <= c.sequence
+	accounts := state.GetKVStore(named.StoreKeysByName()[authtypes.StoreKey])
+	return slices.ContainsFunc(claims, func(c claim) bool {
+		encoded := accounts.Get(slices.Concat(authtypes.AddressStoreKeyPrefix.Bytes(), c.account))
+		var account sdk.AccountI
+		return encoded == nil || f.clientCtx.Codec.UnmarshalInterface(encoded, &account) == nil && account.GetSequence() <= c.sequence
+	})
 }

@@ -3,7 +3,10 @@ package node
 import (
 	"bytes"
 	"context"
+	"encoding/base64"
+	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -17,52 +20,119 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
+	"example.org/changeover/node/internal/copies"
 	"example.org/changeover/node/internal/txsearch"
 )
 
-// codePatience is how long a refusal waits for the index to reach the last block.
-const codePatience = 200 * time.Millisecond
+const (
+	// codePatience is how long a refusal waits for the index to reach the last block, and how long it may search that.
+	codePatience = 200 * time.Millisecond
+	// vettingPatience is how long it waits for a place in vetting.
+	vettingPatience = 2 * time.Second
+	// signaturesSought is more than the SDK lets a transaction have by default.
+	signaturesSought = 16
+	// shortestSignature keeps a stranger from a search for nothing, which CometBFT takes for the start of many values.
+	shortestSignature = 32
+)
+
+var (
+	errNotYet     = fmt.Errorf("%w: this node cannot yet tell whether a block has run this very transaction", ErrCatchingUp)
+	errUnsearched = errors.New("this very transaction may have been saved, or a copy of it, in a block that this node cannot search; ask one that has older blocks")
+)
+
+// vetting has a place for each refusal that is being looked into. They cost a stranger nothing, and the RPC gives broadcasts no turns.
+var vetting = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4))
 
 // vetCode is [seam.Host.VetCode]. A mempool remembers only what blocks have lately run, and nothing after a start.
 func (f *follower) vetCode(tx cmttypes.Tx, verdict *abci.ResponseCheckTx) error {
-	if !f.indexes() {
-		return f.vetCodeByState(tx, verdict)
-	}
 	for began := time.Now(); ; time.Sleep(5 * time.Millisecond) {
-		switch result := f.lookUp(context.Background(), tx.Hash()); {
-		case result.ran():
-			return mempool.ErrTxInCache
-		case result.pending() && sequenceIsUsed(verdict.Log):
-			if !result.unindexed || time.Since(began) > codePatience {
-				return fmt.Errorf("%w: this node cannot yet tell whether a block has run this very transaction: %s", ErrCatchingUp, verdict.Log)
-			}
-		case result.found != nil || result.certain:
-			return nil
+		soon, err := f.vetCodeNow(tx, verdict)
+		switch {
+		case soon && time.Since(began) < codePatience:
+		case errors.Is(err, errNotYet), errors.Is(err, errUnsearched):
+			return fmt.Errorf("%w: %s", err, verdict.Log)
 		default:
-			return f.vetCodeByState(tx, verdict)
+			return err
 		}
 	}
 }
 
-// vetCodeByState is for a node that lacks some blocks in its index. The code stands if the state or the index shows that these bytes never ran.
-func (f *follower) vetCodeByState(tx cmttypes.Tx, verdict *abci.ResponseCheckTx) error {
-	claims, signed := f.claimsOf(tx)
-	if !signed || slices.ContainsFunc(claims, f.isUnused) || len(claims) > 0 && f.usedByAnother(claims[0], tx) {
-		return nil
+// vetCodeNow also says whether the index is about to know better.
+func (f *follower) vetCodeNow(tx cmttypes.Tx, verdict *abci.ResponseCheckTx) (soon bool, _ error) {
+	select {
+	case vetting <- struct{}{}:
+		defer func() { <-vetting }()
+	case <-time.After(vettingPatience):
+		return false, errNotYet
 	}
-	return fmt.Errorf("this very transaction may have been saved, in a block that this node cannot search; ask one that has older blocks: %s", verdict.Log)
+	var result lookup
+	if f.indexes() {
+		result = f.lookUp(context.Background(), tx.Hash())
+	}
+	switch {
+	case result.ran():
+		return false, mempool.ErrTxInCache
+	case result.pending() && sequenceIsUsed(verdict.Log):
+		return result.unindexed, errNotYet
+	}
+	claims, signed := f.claimsOf(tx)
+	switch {
+	case !signed || f.anyIsUnused(claims):
+		return false, nil
+	case !f.indexes():
+		return false, errUnsearched
+	}
+	behind := f.index.Last() < f.app.progress().Height
+	rival, err := f.rivalOf(tx, claims)
+	switch {
+	case rival != nil && bytes.Equal(rival, tx):
+		return false, mempool.ErrTxInCache
+	case rival != nil && copies.IsCopy(rival, tx):
+		return false, copies.ErrCopied
+	case rival != nil:
+		return false, nil
+	case behind || errors.Is(err, txsearch.ErrFilling):
+		return behind, errNotYet
+	case len(claims) == 0 && err == nil && (result.found != nil || result.certain): // unordered, so nothing need have taken its place
+		return false, nil
+	}
+	return false, errUnsearched
 }
 
-// usedByAnother goes by the event that the ante handler leaves of each sequence that it uses.
-func (f *follower) usedByAnother(c claim, tx cmttypes.Tx) bool {
-	q, err := query.New(fmt.Sprintf("%s.%s='%s/%d'", sdk.EventTypeTx, sdk.AttributeKeyAccountSequence, c.account, c.sequence))
-	if err != nil || !f.indexes() {
-		return false
-	}
+// rivalOf returns what has used a transaction's first claim or, if it makes none, its signature; or nil. It goes by the ante handler's events.
+func (f *follower) rivalOf(tx cmttypes.Tx, claims []claim) (cmttypes.Tx, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), codePatience)
 	defer cancel()
-	found, _ := f.index.Txs(ctx, q)
-	return len(found) == 1 && !bytes.Equal(found[0].Tx, tx)
+	if len(claims) > 0 {
+		return f.findByEvent(ctx, sdk.AttributeKeyAccountSequence, fmt.Sprintf("%s/%d", claims[0].account, claims[0].sequence), func(other cmttypes.Tx) bool {
+			made, _ := f.claimsOf(other) // a chain's own handler may leave that event of an unordered transaction too
+			return slices.ContainsFunc(made, claims[0].equals)
+		})
+	}
+	signatures := slices.DeleteFunc(copies.Signatures(tx), func(signature []byte) bool { return len(signature) < shortestSignature })
+	for _, signature := range signatures[:min(len(signatures), signaturesSought)] {
+		rival, err := f.findByEvent(ctx, sdk.AttributeKeySignature, base64.StdEncoding.EncodeToString(signature), func(other cmttypes.Tx) bool {
+			return copies.IsCopy(other, tx)
+		})
+		if rival != nil || err != nil {
+			return rival, err
+		}
+	}
+	return nil, nil
+}
+
+func (f *follower) findByEvent(ctx context.Context, key, value string, fits func(cmttypes.Tx) bool) (cmttypes.Tx, error) {
+	q, err := query.New(fmt.Sprintf("%s.%s='%s'", sdk.EventTypeTx, key, value))
+	if err != nil {
+		return nil, err
+	}
+	found, err := f.index.Txs(ctx, q)
+	for _, other := range found {
+		if fits(other.Tx) {
+			return other.Tx, nil
+		}
+	}
+	return nil, err
 }
 
 func (l lookup) ran() bool { return l.found != nil && !txsearch.ChangedNothing(l.found) }

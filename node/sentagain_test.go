@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/larkspur/larkspurtest"
+	"example.org/changeover/node/internal/copies"
 )
 
 // codeFor sends until the node gives a code, or says that it has the transaction, which counts as 0.
@@ -85,5 +86,29 @@ func TestANodeThatLacksOldBlocksGivesACodeOnlyIfOtherBytesUsedTheSequence(t *tes
 		validator.awaitSaved(recent)
 		validator.awaitCannotTell(old)
 		require.Equal(t, sdkerrors.ErrWrongSequence.ABCICode(), validator.codeFor(larkspurtest.Payment(t, people, 2, 7, 0)))
+	})
+}
+
+// The copy has an empty body before the true one, which the SDK's decoder passes over.
+func TestAPaymentGetsNoCodeBecauseOfItsCopy(t *testing.T) {
+	onBothKinds(t, 2, 0, func(t *testing.T, nodes []*process) {
+		entry, proposer, original := nodes[0], nodes[1], payment(t, 1)
+		copied := append(cmttypes.Tx{0x0a, 0}, original...)
+		awaitWordOfTheCopy := func(p *process) {
+			p.await("speak of the copy", func() bool {
+				res, err := p.BroadcastTxSync(t.Context(), original)
+				require.Error(t, err, "%+v", res)
+				return strings.Contains(err.Error(), copies.ErrCopied.Error())
+			})
+		}
+		standard(proposer)
+		start(nodes...)
+		proposer.submit(copied)
+		entry.awaitSaved(copied)
+		awaitWordOfTheCopy(proposer)
+		entry.stop()
+		start(entry)
+		awaitWordOfTheCopy(entry)
+		require.Equal(t, sdkerrors.ErrWrongSequence.ABCICode(), entry.codeFor(larkspurtest.Payment(t, people, 1, 7, 0)), "other bytes do")
 	})
 }

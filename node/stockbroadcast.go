@@ -8,6 +8,8 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/mempool"
 	cmttypes "github.com/cometbft/cometbft/types"
+
+	"example.org/changeover/node/internal/copies"
 )
 
 var (
@@ -29,6 +31,8 @@ func (m *stockMempool) CheckTx(tx cmttypes.Tx, callback func(*abci.ResponseCheck
 		return mempool.ErrTxInCache
 	case err != nil:
 		return err
+	case m.admitted.hasCopy(tx):
+		return copies.ErrCopied
 	case m.behind() != nil || m.host.BlockIsOverdue():
 		return fmt.Errorf("%w, or cut off, so this node has not kept the transaction: on its state, which may be old, %s", ErrCatchingUp, verdict.Log)
 	default:

@@ -16,8 +16,10 @@ import (
 	"github.com/cometbft/cometbft/mempool"
 	"github.com/cometbft/cometbft/proxy"
 	cmttypes "github.com/cometbft/cometbft/types"
+	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/node/internal/copies"
 	"example.org/changeover/node/internal/seam"
 )
 
@@ -144,5 +146,20 @@ func TestAFullMempoolSaysWhatItHoldsAlready(t *testing.T) {
 		require.NoError(t, c.RemoveTxByKey(cmttypes.Tx("second").Key()))
 		c.request("third")
 		require.ErrorContains(t, c.CheckTx([]byte("second"), nil, mempool.TxInfo{}), "mempool is full")
+	})
+}
+
+func TestAStandardNodeGivesNoCodeToAPaymentWhileItsCopyWaits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		original, err := (&txtypes.TxRaw{BodyBytes: []byte("payment"), Signatures: [][]byte{[]byte("signature")}}).Marshal()
+		require.NoError(t, err)
+		b, copied := newBesieged(t), append([]byte{0x0a, 0}, original...)
+		host := newCrowded(1).host
+		b.host.AdmitTx, b.host.BlockIsOverdue, b.host.VetCode, b.carrier.unpacked = host.AdmitTx, host.BlockIsOverdue, host.VetCode, true
+		b.hear(b.meet(), copied)
+		b.app.refuses.Store(true)
+		require.ErrorIs(t, b.CheckTx(original, nil, mempool.TxInfo{}), copies.ErrCopied)
+		b.fail(t, 2, copied)
+		require.NoError(t, b.CheckTx(original, nil, mempool.TxInfo{}), "the code is its own now")
 	})
 }

@@ -70,7 +70,7 @@ type Host struct {
 	BlockIsOverdue func() bool
 	// VetCode comes before a client is given the application's refusal. It returns mempool.ErrTxInCache if a block
 	// has run those very bytes, and an error that begins with node.ErrCatchingUp if the index will soon know better.
-	// Any other error says that a block which the node cannot search may have run them.
+	// Any other error says that a block has run a copy of them, or that one which the node cannot search may have run either.
 	VetCode func(cmttypes.Tx, *abci.ResponseCheckTx) error
 	// Search finds nothing, and says so by an error, if the node keeps no index or that is behind.
 	Search failures.Search

@@ -12,6 +12,7 @@ import (
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 
 	"example.org/changeover/internal/wait"
+	"example.org/changeover/node/internal/copies"
 )
 
 const (
@@ -248,7 +249,9 @@ func (p *Pool) admit(e *entry, tx sdk.Tx, from origin) error {
 		attempt = d.branch.CacheMultiStore()
 		err = d.view.check(attempt, e, tx, inFull)
 	}
-	if err != nil {
+	if err != nil && from != fromPeer && p.unorderedCopyWaits(e) {
+		return copies.ErrCopied
+	} else if err != nil {
 		return Invalid{err}
 	}
 	if from == asQuestion {
@@ -287,7 +290,7 @@ func (p *Pool) place(e *entry, v *view, bases []uint64, from origin, take bool) 
 		case c.sequence > next:
 			return gap{next, c, e.class}
 		case c.sequence < next && from != fromPeer && p.isCopied(e, c):
-			return ErrCopied
+			return copies.ErrCopied
 		case c.sequence < next:
 			return Invalid{mismatch(next, c)}
 		}
@@ -299,6 +302,9 @@ func (p *Pool) place(e *entry, v *view, bases []uint64, from origin, take bool) 
 	if take {
 		p.queue.add(e)
 		p.log.note(e)
+		if e.class == unordered {
+			p.unordered.Add(e.tx)
+		}
 		for _, c := range e.claims {
 			p.wakeClients(claim{c.account, c.sequence + 1})
 		}

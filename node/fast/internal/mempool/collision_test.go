@@ -20,6 +20,7 @@ import (
 	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/larkspur/larkspurtest"
+	"example.org/changeover/node/internal/copies"
 )
 
 // restuffed is a payment with a second auth_info_bytes before the true one. The SDK's decoder takes the last, so the signature stays good.
@@ -111,7 +112,7 @@ func TestAProposerCannotVoidAYesByPaddingThePayment(t *testing.T) {
 
 			other.commit(block.txs...)
 			for _, node := range []*chain{c, other} {
-				require.ErrorIs(t, node.Submit(payment), ErrCopied, "on a code its wallet would pay again")
+				require.ErrorIs(t, node.Submit(payment), copies.ErrCopied, "on a code its wallet would pay again")
 				require.ErrorIs(t, node.Submit(vote(t, 1, 0)), sdkerrors.ErrWrongSequence)
 			}
 		})
@@ -121,7 +122,19 @@ func TestAProposerCannotVoidAYesByPaddingThePayment(t *testing.T) {
 func TestAPaymentGetsNoCodeWhileItsCopyWaits(t *testing.T) {
 	c, payment := newChain(t, testLimits), pay(t, 1, 0)
 	c.submit(restuffed(t, payment, 0))
-	require.ErrorIs(t, c.Submit(payment), ErrCopied)
+	require.ErrorIs(t, c.Submit(payment), copies.ErrCopied)
+}
+
+// This chain takes no unordered transactions, so the copy is put in by hand.
+func TestAnUnorderedPaymentGetsNoCodeWhileItsCopyWaits(t *testing.T) {
+	c := newChain(t, testLimits)
+	payment := larkspurtest.Edited(t, people, 1, pay(t, 1, 0), func(body *txtypes.TxBody, _ *txtypes.AuthInfo) { body.Unordered = true })
+	copied, _, err := c.read(restuffed(t, payment, 0))
+	require.NoError(t, err)
+	require.NoError(t, c.place(copied, c.view.Load(), nil, fromPeer, true))
+	require.ErrorIs(t, c.Submit(payment), copies.ErrCopied)
+	c.Flush()
+	require.ErrorAs(t, c.Submit(payment), &Invalid{})
 }
 
 // No signature covers the list in which a multisig's signatures stand, so a stranger can spell it otherwise.
@@ -159,9 +172,9 @@ func TestAMultisigsPaymentGetsNoCodeBecauseOfItsCopy(t *testing.T) {
 	copied := encode(&raw)
 
 	c.submit(copied)
-	require.ErrorIs(t, c.Submit(payment), ErrCopied, "while the copy waits")
+	require.ErrorIs(t, c.Submit(payment), copies.ErrCopied, "while the copy waits")
 	require.Zero(t, c.commit(copied))
-	require.ErrorIs(t, c.Submit(payment), ErrCopied, "once it has paid")
+	require.ErrorIs(t, c.Submit(payment), copies.ErrCopied, "once it has paid")
 }
 
 func TestAProposerCannotSpendAPaymentsFeeAndSequenceOnAPaddedCopy(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"github.com/cosmos/cosmos-sdk/codec"
 
 	"example.org/changeover/internal/recent"
+	"example.org/changeover/node/internal/copies"
 	"example.org/changeover/node/internal/failures"
 )
 
@@ -42,10 +43,11 @@ type Pool struct {
 	clients    chan struct{} // holds a token for each client's payment that is at a check slot, or next
 	door       chan struct{} // holds a token for the first of the clients that wait for room
 	seed       maphash.Seed
-	committed  chan struct{}     // holds a token if a block was committed since it was last read
-	included   *recent.Set[ID]   // by recent blocks, which ran them
-	seals      *recent.Set[seal] // of those
-	log        *txLog            // nil unless it was opened
+	committed  chan struct{}            // holds a token if a block was committed since it was last read
+	included   *recent.Set[ID]          // by recent blocks, which ran them
+	seals      *recent.Set[copies.Seal] // of those
+	unordered  copies.Admitted
+	log        *txLog // nil unless it was opened
 	peers      network
 	failures   failures.Record
 
@@ -94,7 +96,8 @@ func New(app *baseapp.BaseApp, cdc codec.Codec, limits Limits) (*Pool, error) {
 		seed:       maphash.MakeSeed(),
 		committed:  make(chan struct{}, 1),
 		included:   recent.New[ID](includedKept),
-		seals:      recent.New[seal](includedKept),
+		seals:      recent.New[copies.Seal](includedKept),
+		unordered:  copies.NewAdmitted(includedKept),
 		peers:      noNetwork{},
 		queue:      newQueue(),
 		refused:    map[ID]bool{},

@@ -11,6 +11,7 @@ import (
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 
 	"example.org/changeover/internal/wait"
+	"example.org/changeover/node/internal/copies"
 )
 
 const (
@@ -28,9 +29,9 @@ func (p *Pool) Committed(height int64, blockTime time.Time, txs [][]byte, result
 	if err != nil {
 		return err
 	}
-	ids, seals := make([]ID, len(txs)), make([]seal, len(txs))
+	ids, seals := make([]ID, len(txs)), make([]copies.Seal, len(txs))
 	for i, tx := range txs {
-		ids[i], seals[i] = IDOf(tx), p.sealsOf(tx)[0]
+		ids[i], seals[i] = IDOf(tx), copies.SealsOf(tx)[0]
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()

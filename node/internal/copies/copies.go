@@ -1,0 +1,84 @@
+// Package copies knows a transaction's copies.
+//
+// The SDK's signatures do not cover every byte of a transaction. So anyone who has seen one can make a copy with another hash.
+package copies
+
+import (
+	"errors"
+	"hash/maphash"
+	"slices"
+
+	cmttypes "github.com/cometbft/cometbft/types"
+	cryptotypes "github.com/cosmos/cosmos-sdk/crypto/types"
+	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
+	lru "github.com/hashicorp/golang-lru/v2"
+)
+
+// ErrCopied takes the place of "wrong sequence", on which a wallet would pay again.
+var ErrCopied = errors.New("a copy of the transaction, with its signature and another hash, has taken its place. " +
+	"That may still take effect, or may have already: look at the account before paying again")
+
+const (
+	longestPlainSignature = 65 // a list of one is longer
+	deepestMultisig       = 8
+)
+
+// Signatures has one for each key that has signed for the first signer. A copy's first is always among them.
+func Signatures(tx []byte) [][]byte {
+	var raw txtypes.TxRaw
+	if raw.Unmarshal(tx) != nil || len(raw.Signatures) == 0 {
+		return [][]byte{tx}
+	}
+	return appendSignatures(nil, raw.Signatures[0], deepestMultisig)
+}
+
+// appendSignatures looks within a multisig's signature, since anyone can spell that list otherwise, or shorten it to the threshold.
+func appendSignatures(all [][]byte, signature []byte, depth int) [][]byte {
+	var list cryptotypes.MultiSignature
+	if depth == 0 || len(signature) <= longestPlainSignature || list.Unmarshal(signature) != nil || len(list.Signatures) == 0 {
+		return append(all, signature)
+	}
+	for _, inner := range list.Signatures {
+		all = appendSignatures(all, inner, depth-1)
+	}
+	return all
+}
+
+// Seal is what a transaction shares with its copies. Should two others share one, a client gets an error instead of a code.
+type Seal uint64
+
+var seed = maphash.MakeSeed()
+
+// SealsOf has a seal for each of the [Signatures].
+func SealsOf(tx []byte) (seals []Seal) {
+	for _, signature := range Signatures(tx) {
+		seals = append(seals, Seal(maphash.Bytes(seed, signature)))
+	}
+	return seals
+}
+
+// IsCopy reports whether other is a transaction's copy, or itself.
+func IsCopy(other, of []byte) bool { return slices.Contains(SealsOf(of), SealsOf(other)[0]) }
+
+// Admitted remembers what a mempool has lately let in. It is safe for concurrent use.
+type Admitted struct {
+	bySeal *lru.Cache[Seal, cmttypes.TxKey]
+}
+
+// NewAdmitted remembers so many, which must be more than none.
+func NewAdmitted(size int) Admitted {
+	bySeal, _ := lru.New[Seal, cmttypes.TxKey](size)
+	return Admitted{bySeal}
+}
+
+// Add notes a transaction.
+func (a Admitted) Add(tx cmttypes.Tx) { a.bySeal.Add(SealsOf(tx)[0], tx.Key()) }
+
+// HasCopy reports whether a copy of a transaction was let in, and still stands.
+func (a Admitted) HasCopy(tx cmttypes.Tx, stands func(cmttypes.TxKey) bool) bool {
+	own := tx.Key()
+	return slices.ContainsFunc(SealsOf(tx), func(seal Seal) bool {
+		key, known := a.bySeal.Peek(seal)
+		return known && key != own && stands(key)
+	})
+}

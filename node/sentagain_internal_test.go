@@ -1,0 +1,63 @@
+package node
+
+import (
+	"context"
+	"testing"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	cmtconfig "github.com/cometbft/cometbft/config"
+	"github.com/cometbft/cometbft/libs/pubsub/query"
+	"github.com/cosmos/cosmos-sdk/client"
+	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
+	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/larkspur"
+	"example.org/changeover/internal/larkspur/larkspurtest"
+	"example.org/changeover/internal/larkspur/population"
+	"example.org/changeover/node/internal/txsearch"
+)
+
+// onlyTx is an index whose one transaction has every event.
+type onlyTx struct {
+	txsearch.Index
+	tx []byte
+}
+
+func (x onlyTx) Txs(context.Context, *query.Query) ([]*abci.TxResult, error) {
+	return []*abci.TxResult{{Tx: x.tx}}, nil
+}
+
+func vetter(indexed []byte) *follower {
+	h := &home{comet: cmtconfig.DefaultConfig(), clientCtx: client.Context{TxConfig: larkspur.Encoding().TxConfig}}
+	return &follower{home: h, index: onlyTx{tx: indexed}}
+}
+
+func TestAnUnorderedTransactionIsTheRivalOnlyOfItsCopies(t *testing.T) {
+	people := population.New(1, 10, 0)
+	first := larkspurtest.Payment(t, people, 1, 2, 0)
+	unordered := func(memo string) []byte {
+		return larkspurtest.Edited(t, people, 1, first, func(body *txtypes.TxBody, _ *txtypes.AuthInfo) { body.Unordered, body.Memo = true, memo })
+	}
+	f := vetter(append([]byte{0x0a, 0}, unordered("copied")...))
+	hasRival := func(tx []byte) bool {
+		claims, signed := f.claimsOf(tx)
+		require.True(t, signed)
+		rival, err := f.rivalOf(tx, claims)
+		require.NoError(t, err)
+		return rival != nil
+	}
+	require.False(t, hasRival(first), "it has not used sequence 0")
+	require.False(t, hasRival(unordered("another")))
+	require.True(t, hasRival(unordered("copied")))
+}
+
+func TestOnlyAFewRefusalsAreLookedIntoAtOnce(t *testing.T) {
+	f, junk, verdict := vetter(nil), []byte("junk"), &abci.ResponseCheckTx{Code: 2}
+	f.comet.TxIndex.Indexer = "null"
+	require.NoError(t, f.vetCode(junk, verdict))
+	for range cap(vetting) {
+		vetting <- struct{}{}
+		t.Cleanup(func() { <-vetting })
+	}
+	require.ErrorIs(t, f.vetCode(junk, verdict), ErrCatchingUp)
+}
