@@ -4,7 +4,21 @@
 
 **Cause.** A block's app hash and results are in the next header. Until then nothing that is signed says what they are.
 
-**What was tried.** J27 cut this from for ever to the first quorum of prevotes. No earlier proof exists. A node could hold back each block's answers until then, but a chain that stalls or halts would never tell the outcome of its last block, so that was not built.
+**What was tried.** J27 cut this from for ever to the first quorum of prevotes. Then a gate was built, which held a block's results, its transactions, and queries that name its height, until the node had the next block.
+It was run on real nodes, in two forms, which differ in what they do when that block is 3 s overdue.
+
+| Then it | A wrong node, while the chain moves | A wrong node, in a stall | A right node, asked at its last height while no block comes |
+|---|---|---|---|
+| (No gate) | Calls a saved payment failed | The same | Answers |
+| Refuses | Says nothing false | Says nothing false | **Refuses**, and so fails `TestAQueryAtAGivenHeightIsAnsweredOverGRPCWhileTheNodeIsCatchingUp` |
+| Answers | Says nothing false | **Calls it failed** | Answers late |
+
+Neither was kept. The first breaks the promise that a query at a given height is always answered, by which tools read a stalled chain.
+The second delays every such answer of every right node by a block, and leaves the bug in a stall. Neither covered subscriptions or queries of the latest state, which would each have to wait for a block too.
+
+**Why no fix is whole.** Let a node commit block H, and let it then hear from nobody. In one world the validators go on to make of H what the node did. In another they make something else of it, since their binary differs from the node's in a case that H is the first to meet.
+The node has the same binary, disk and messages in both, for votes at H sign the block and not its outcome. So it does the same in both. If it answers a query at H, it is wrong in the second. If it does not, it breaks that promise in the first.
+No new message helps, such as validators' signatures on the outcome, since the cut can come before it. Nor does executing H twice, or checking the disk, since nothing in the node differs between the two.
 
 **What to do.** Wait for the next block before acting on an answer, as a light client does.
 

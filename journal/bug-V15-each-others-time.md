@@ -10,6 +10,10 @@ But distances are unsigned. An internal tester put such a pair, with slow clocks
 Each then told its own slow time, and gave up its true lead on the other's word. Both served a state up to 8.8 s old as the latest, for good. That is worse than a refusal.
 `TestNodesThatAreEachOthersServersTakeNoDelayForTheirSlowClocksOnAPeersWord` keeps it out.
 
+**A second attempt** went by no peer's word. A node that saw its wall clock step ahead of its steady clock gave up as much of its lead. In the tests' model of two such nodes, both then answered again once their clocks were set.
+But a machine that is suspended and resumed shows the same step, with its clock as slow as before. When both were suspended for 10 s, and a delay of 10 s began that a stranger or a stock peer hid, one served the late state as the latest. Without the change both refused.
+So that was not kept either. Nor could it have helped where the validators' clocks are the ones that are set.
+
 **Not chosen.** Only distances that came by listed peers all the way could count. That takes a second table and a new format, and would trust the lists of nodes that the operator has never named.
 
 **What to do.** Restart one of the two, or give one a server that does not name it back.
