@@ -9,4 +9,7 @@ The hash matters: a fast node takes a lock against queries only for a block that
 
 **Test.** `TestAnUpgradeIsNotCalledForBeforeItsBlockIsDecided` failed before. It will fail again if a later SDK copies the request.
 
+One of two fast validators was also killed the moment that it wrote the file. Without the fix the other lacked the block in 6 runs of 6. With it, the killed one had the block in all 6 runs that looked.
+Its last precommit had not always left it, nor had a standard node's in the same runs. The other then wrote the file once the first was back with the next binary.
+
 **Cost.** The plan is read for each proposal. At that one height the SDK may log that it has aborted an optimistic execution.
