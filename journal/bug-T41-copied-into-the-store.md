@@ -1,12 +1,16 @@
-# T41. Two ways of restoring a backup still lose it (open)
+# T41. Two ways of restoring a backup still lost it
 
-**How it shows.** Found by an internal review of [T39](bug-T39-more-that-was-restored.md)'s fix. Files that are copied into the node's own `chunked.db` during a repair, with no other database, pass for the node's: they are built on, or deleted with it.
-And a backup that is restored after the node has found damage, but before it has started again, is set aside as the damaged data, and deleted once a verified state has replaced it.
+**How it showed.** Found by an internal review of [T39](bug-T39-more-that-was-restored.md)'s fix. Files that were copied into the node's own `chunked.db` during a repair, with no other database, passed for the node's, and were deleted with it.
+And a backup that was restored after the node had found damage, but before it had started again, was set aside as the damaged data, and deleted once a verified state had replaced it.
 
-**Cause.** The store's label outlasts the copy. In the second case nothing has a label yet.
+**Cause.** The store's label outlasted the copy. In the second case nothing had a label yet.
 
-**What was tried.** T32 and T39 closed the other ways. T39's note of one file's time does not carry over, since the store has no file that only an opening writes. To keep whatever a start finds was considered, and not built: each kill during a fetch would leave a state behind, until the disk was full.
+**Fix.** `data/condemned` lists the files that every backup has, and that the node seldom writes, with their times: each LevelDB's `CURRENT`, and the store's checkpoints. A skip lists the checkpoints too.
+A LevelDB with another is the operator's, as in T32. A store with another at a start is in doubt: the node may go on from it, but puts a copy in `data/kept/` before it unmakes it, or the store itself if there is no room.
+An unfinished import has no checkpoint, so a kill during a download leaves nothing behind.
 
-**What to do.** [Restore](../docs/reference/node.md#restoring-a-backup) all of the databases, into empty places, and from a copy.
+**Tests.** `TestFilesThatAreCopiedIntoTheNodesChunkedStoreAreKept`, `TestNoWayOfUnmakingTheStoreLosesWhatWasCopiedIntoIt` and `TestABackupThatIsRestoredJustAfterTheDamageWasFoundIsUsed` fail without the fix.
+T39's test had a checkpoint stand for an unfinished import, and now has the file that one leaves.
 
-**Test.** `TestFilesThatAreCopiedIntoTheNodesChunkedStoreAreKept` is expected to fail. None shows the second way.
+**Cost.** A node that is killed between the end of an import and its use, and cannot go on from it, leaves that state in `kept/`. So may one that writes a checkpoint in the moment between finding damage and starting again.
+A store that is in doubt needs room for two.

@@ -136,6 +136,9 @@ func (s swarmStore) Import() (*tree.Importer, error) {
 	if err := s.closeChunked(); err != nil {
 		s.log.Error("Cannot close the state that is being given up", "err", err)
 	}
+	if err := s.data.KeepDoubtedStore(); err != nil {
+		return nil, err
+	}
 	if err := s.keepCopy(); err != nil {
 		return nil, err
 	}

@@ -139,9 +139,12 @@ func (db *DB) recover() error {
 func IsEmpty(dir string) bool {
 	entries, err := os.ReadDir(dir)
 	return err == nil && !slices.ContainsFunc(entries, func(entry os.DirEntry) bool {
-		return strings.HasPrefix(entry.Name(), checkpointPrefix) || strings.HasPrefix(entry.Name(), logPrefix)
+		return IsCheckpoint(entry.Name()) || strings.HasPrefix(entry.Name(), logPrefix)
 	})
 }
+
+// IsCheckpoint tells by its name a file of which every store with a version has one.
+func IsCheckpoint(name string) bool { return strings.HasPrefix(name, checkpointPrefix) }
 
 // viewsAfterRestart is how many of the last versions are hashed as the log is replayed, and so are ready for queries.
 const viewsAfterRestart = 8

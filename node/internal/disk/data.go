@@ -66,6 +66,7 @@ type Data struct {
 	keptOpen      atomic.Bool
 	closed        atomic.Bool
 	displaced     []Finding // what has been moved to the folder of things kept
+	storeInDoubt  bool      // see doubtStore
 
 	mu   sync.Mutex
 	open map[string]*database
@@ -179,7 +180,7 @@ func (d *Data) markUnusable(note []byte) error {
 	if err := d.makeWay(); err != nil {
 		return err
 	}
-	return durable.WriteFile(d.Path(condemned), note)
+	return d.writeMark(note, d.landmarks(append([]string{Chunked}, core...)...))
 }
 
 // CheckMovable refuses data of which only a part could be set aside. It comes before any is condemned that may have something in it.

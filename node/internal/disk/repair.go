@@ -76,6 +76,7 @@ func (d *Data) Repair(levelDB bool) (findings []Finding, err error) {
 	if err := d.heedRestore(); err != nil {
 		return findings, err
 	}
+	defer d.doubtStore()
 	for _, entry := range d.chainData() {
 		damage := d.check(entry, levelDB)
 		switch {

@@ -125,13 +125,13 @@ func (d *Data) isBlank(entry string) bool {
 	})
 }
 
-// isForeign is true of a database that has come since the node set its own aside, and that it did not make.
+// isForeign is true of a database that has come since the node condemned its own, and that it did not make.
 func (d *Data) isForeign(entry string) bool {
 	if !slices.Contains(core, entry) || d.isFixed(entry) || !d.holdsData(entry) {
 		return false
 	}
 	if !d.Has(replacing) {
-		return d.HasSetAside(entry)
+		return d.HasSetAside(entry) || d.cameSinceMark(entry)
 	}
 	return !d.isLabelled(entry, label)
 }

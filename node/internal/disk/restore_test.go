@@ -10,8 +10,6 @@ import (
 	appdb "github.com/cosmos/cosmos-db"
 	"github.com/stretchr/testify/require"
 	"github.com/syndtr/goleveldb/leveldb"
-
-	"example.org/changeover/internal/knownbug"
 )
 
 // restore does as an operator does.
@@ -140,13 +138,13 @@ func TestADatabaseIsDeletedOnlyIfNothingWasCopiedIntoIt(t *testing.T) {
 		}
 		reopen()
 		require.NoError(t, errors.Join(data.LabelStore(), data.LabelSnapshot(7), os.Mkdir(data.Path(Snapshots, "7"), 0o700)))
-		require.NoError(t, os.WriteFile(data.Path(Chunked, "checkpoint-1"), []byte("unfinished"), 0o600))
+		require.NoError(t, os.WriteFile(data.Path(Chunked, "import"), []byte("unfinished"), 0o600))
 		if copied {
 			require.NoError(t, os.Chtimes(data.Path(Application, "CURRENT"), time.Time{}, time.Now().Add(-time.Hour)))
 		}
 		reopen()
 		repair(t, data)
-		require.Equal(t, "unfinished", textIn(data, Chunked), "the fetch goes on from there")
+		require.FileExists(t, data.Path(Chunked, "import"), "the fetch goes on from there")
 		require.NoError(t, data.SetStoreAside())
 		require.Equal(t, copied, data.Has(kept))
 		require.Equal(t, copied, data.Has(kept, "1", Application, "CURRENT"))
@@ -154,15 +152,64 @@ func TestADatabaseIsDeletedOnlyIfNothingWasCopiedIntoIt(t *testing.T) {
 }
 
 func TestFilesThatAreCopiedIntoTheNodesChunkedStoreAreKept(t *testing.T) {
-	if knownbug.Open(t, "T41") {
-		return
-	}
 	data := fetching(t)
 	require.NoError(t, data.LabelStore())
 	require.NoError(t, os.WriteFile(data.Path(Chunked, "checkpoint-1"), []byte("backup"), 0o600))
 	repair(t, data)
 	require.NoError(t, data.SetStoreAside())
 	require.Equal(t, "backup", textIn(data, kept, "1", Chunked))
+}
+
+// copyInto does as an operator does who unpacks an older backup over a database.
+func copyInto(t *testing.T, data *Data, entries ...string) {
+	for _, entry := range entries {
+		file := data.Path(entry, "checkpoint-1")
+		require.NoError(t, errors.Join(os.WriteFile(file, []byte("backup"), 0o600), os.Chtimes(file, time.Time{}, time.Now().Add(-time.Hour))))
+	}
+}
+
+func TestNoWayOfUnmakingTheStoreLosesWhatWasCopiedIntoIt(t *testing.T) {
+	for name, c := range map[string]struct{ before, after func(*Data) error }{
+		"before it has started again": {(*Data).Damaged, (*Data).SetStoreAside},
+		"while it waits":              {func(d *Data) error { return errors.Join(d.Damaged(), d.Clear()) }, (*Data).KeepDoubtedStore},
+		"in a skip":                   {func(d *Data) error { return errors.Join(d.BeginSkip(7), d.MakeSpare(1)) }, (*Data).RestoreSpare},
+		"before it takes its data back": {
+			func(d *Data) error { return errors.Join(d.MakeSpare(1), d.GiveUp(7)) },
+			func(d *Data) error { _, err := d.TakeBack(); return err },
+		},
+	} {
+		for _, copied := range []bool{false, true} {
+			for kind, data := range map[string]*Data{"": New(t.TempDir(), nil), ", with a link": linked(t)} {
+				t.Run(name+kind, func(t *testing.T) {
+					fill(t, data, "former")
+					require.NoError(t, c.before(data))
+					if copied {
+						copyInto(t, data, Chunked)
+					}
+					repair(t, data)
+					require.NoError(t, c.after(data))
+					repair(t, data)
+					require.NoError(t, errors.Join(data.KeepDoubtedStore(), data.DropSetAside()))
+					require.Equal(t, copied, textIn(data, kept, "1", Chunked) == "backup")
+					require.Equal(t, copied, data.Has(kept, "1", Chunked))
+					require.False(t, data.Has(kept, "2", Chunked), "one copy is enough")
+				})
+			}
+		}
+	}
+}
+
+func TestABackupThatIsRestoredJustAfterTheDamageWasFoundIsUsed(t *testing.T) {
+	data, all := New(t.TempDir(), nil), append([]string{Chunked}, core...)
+	fill(t, data, "former")
+	require.NoError(t, data.Damaged())
+	restore(t, data, all...)
+	copyInto(t, data, all...)
+	repair(t, data)
+	require.False(t, data.IsUnusable() || data.StoreIsSuspect())
+	for _, entry := range all {
+		require.Equal(t, "backup", textIn(data, entry), entry)
+	}
 }
 
 // An earlier version made them while it waited, and had no labels.

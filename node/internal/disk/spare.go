@@ -18,7 +18,7 @@ import (
 const (
 	spare      = "chunked-spare.db"
 	spareDraft = "chunked-draft.db"
-	// twin has the same made-up name in the store and in its copy.
+	// twin has the store's landmarks and a made-up name, the same in the store and in its copy.
 	twin = label + "-spare"
 	// spareSlack is left free, or the node would end for a full disk at each attempt.
 	spareSlack = 64 << 20
@@ -31,7 +31,7 @@ func (d *Data) NeedsSpare() bool {
 
 // MakeSpare makes that copy. The store must be closed. There must be room for so many times its size.
 func (d *Data) MakeSpare(times int64) error {
-	if err := durable.WriteFile(d.Path(Chunked, twin), []byte(rand.Text())); err != nil {
+	if err := durable.WriteFile(d.Path(Chunked, twin), append(d.landmarks(Chunked), rand.Text()...)); err != nil {
 		return err
 	}
 	files, err := os.ReadDir(d.Path(Chunked))
@@ -83,15 +83,16 @@ func copyFile(from, to string) error {
 // HasSpare reports whether there is a copy.
 func (d *Data) HasSpare() bool { return d.Has(spare) }
 
-// RestoreSpare puts the copy in the place of the store, which must be closed. A store of which it is no copy is kept.
+// RestoreSpare puts the copy in the place of the store, which must be closed. A store of which it is no copy is kept, and so is one that is in doubt.
 func (d *Data) RestoreSpare() error {
 	ofStore, _ := os.ReadFile(d.Path(Chunked, twin))
 	ofSpare, _ := os.ReadFile(d.Path(spare, twin))
-	if d.holdsData(Chunked) && !bytes.Equal(ofStore, ofSpare) {
+	if d.holdsData(Chunked) && (d.storeInDoubt || !bytes.Equal(ofStore, ofSpare)) {
 		if err := d.keep(d.freeKeptFolder(), errPartial, Chunked); err != nil {
 			return err
 		}
 	}
+	d.storeInDoubt = false
 	return replace(d.Path(Chunked), d.Path(spare))
 }
 

@@ -39,6 +39,9 @@ func (d *Data) ClearStoreOfSuspicion() error {
 
 // SetStoreAside makes way for a state that cannot be built on the old. The store must be closed.
 func (d *Data) SetStoreAside() error {
+	if err := d.KeepDoubtedStore(); err != nil {
+		return err
+	}
 	if d.Has(Chunked) {
 		if err := d.setAside(Chunked); err != nil {
 			return err
@@ -61,7 +64,7 @@ func (d *Data) freeForStore() (int64, error) { return volume.Free(filepath.Dir(d
 // SpaceForStore returns how large the chunked store could be: what is free, and what it takes now, unless that is to be kept.
 func (d *Data) SpaceForStore(kept bool) (int64, error) {
 	space, err := d.freeForStore()
-	if err != nil || kept {
+	if err != nil || kept || d.storeInDoubt {
 		return space, err
 	}
 	files, _ := filepath.Glob(filepath.Join(d.Path(Chunked), "*"))

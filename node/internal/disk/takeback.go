@@ -40,7 +40,7 @@ func (d *Data) GivenUpAt() int64 {
 	if slices.ContainsFunc(core, func(entry string) bool { return !d.HasSetAside(entry) }) {
 		return 0
 	}
-	note, _ := os.ReadFile(d.Path(condemned))
+	note, _, _ := d.readMark()
 	version, _ := strconv.ParseInt(string(note), 10, 64)
 	return version
 }
@@ -52,7 +52,7 @@ func (d *Data) TakeBack() (taken bool, _ error) {
 	if version == 0 {
 		return false, nil
 	}
-	if err := d.Clear(); err != nil {
+	if err := errors.Join(d.KeepDoubtedStore(), d.Clear()); err != nil {
 		return false, err
 	}
 	if err := d.endReplacing(); err != nil {
