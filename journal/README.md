@@ -309,7 +309,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [T28. A node on stock IAVL could panic if it was stopped during a snapshot](bug-T28-stopped-during-a-snapshot.md)
 - [T29. A websocket call for a bad block made a lone node give up its data](bug-T29-a-bad-block-by-websocket.md)
 - [T30. A disk that was full for a moment stopped the index for good](bug-T30-an-index-that-stops.md)
-- [T31. On the chunked store, a query at a past height saw the latest time (open in part)](bug-T31-the-time-of-a-past-query.md)
+- [T31. On the chunked store, a query at a past height saw the latest time](bug-T31-the-time-of-a-past-query.md)
 - [T32. The node deleted the backup that it had asked for](bug-T32-a-restored-backup.md)
 - [T33. A full disk and a clean stop made sound data count as damaged](bug-T33-half-a-write.md)
 - [T34. A backup that was unpacked over a database left holes that no check found](bug-T34-files-of-two-times.md)

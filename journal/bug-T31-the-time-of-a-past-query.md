@@ -1,4 +1,4 @@
-# T31. On the chunked store, a query at a past height saw the latest time (open in part)
+# T31. On the chunked store, a query at a past height saw the latest time
 
 Found by an internal tester of clients and connectors. The page on the store had admitted the cause.
 
@@ -12,6 +12,6 @@ Found by an internal tester of clients and connectors. The page on the store had
 
 **Cost.** Such a query reads a header.
 
-**Still open.** A node may keep a state whose header it has pruned, if its archive is off or the state is older than the archive. A query there still sees the latest time.
-To refuse it would withhold states that the operator has asked to keep, and most queries do not read the time. The cure is to keep each version's time in the store, which changes its format, and was not tried.
-`TestAQueryAtAPastHeightSeesItsTimeThoughTheHeaderIsPruned` is expected to fail.
+**If the header is pruned,** and is not in the archive either, the first fix still gave the latest time. But x/staking writes each block's header into that block's state, so the node now reads the time there, and needs no new format.
+Where `historical_entries` was 0 too, it refuses the query, since nothing tells whether a query reads the time. A raw query of a store is still answered.
+`TestAQueryAtAPastHeightSeesItsTimeThoughTheHeaderIsPruned` and `TestAQueryAtAPastHeightIsRefusedIfNothingHasItsTime` failed before.

@@ -1,12 +1,14 @@
 package node
 
 import (
+	"cmp"
 	"time"
 
 	"cosmossdk.io/core/header"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cosmos/cosmos-sdk/baseapp"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
+	sdk "github.com/cosmos/cosmos-sdk/types"
 
 	"example.org/changeover/node/internal/checkstate"
 	"example.org/changeover/node/internal/querytime"
@@ -31,19 +33,25 @@ func (f *follower) dateCheckState(app servertypes.Application) error {
 	return nil
 }
 
-// datePastQueries does for the chunked store what BaseApp does for the SDK's, as far as the node has the headers.
+// datePastQueries does for the chunked store what BaseApp does for the SDK's.
 func (f *follower) datePastQueries(app servertypes.Application) error {
 	built, ok := app.(interface{ GetBaseApp() *baseapp.BaseApp })
 	if !ok || f.app.chunked == nil {
 		return nil
 	}
-	return querytime.Install(built.GetBaseApp().GRPCQueryRouter(), func(height int64) (then time.Time) {
-		if last := f.app.progress(); height == last.Height { // as most are, which need not read the disk
+	router := built.GetBaseApp().GRPCQueryRouter()
+	fromState := querytime.FromState(router)
+	return querytime.Install(router, func(query sdk.Context) time.Time {
+		height, last := query.BlockHeight(), f.app.progress()
+		if height == last.Height && !last.Time.IsZero() { // as most are, which need not read the disk
 			return last.Time
 		}
 		if header := f.header(height); header != nil {
-			then = header.Time
+			return header.Time
 		}
-		return then
+		if height >= last.Height { // see dateCheckState
+			return cmp.Or(query.BlockTime(), f.genesis.GenesisTime)
+		}
+		return fromState(query)
 	})
 }

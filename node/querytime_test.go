@@ -3,12 +3,14 @@ package node_test
 import (
 	"fmt"
 	"os"
+	"regexp"
 	"testing"
 	"time"
 
 	rpcclient "github.com/cometbft/cometbft/rpc/client"
 	nodeservice "github.com/cosmos/cosmos-sdk/client/grpc/node"
 	"github.com/cosmos/cosmos-sdk/codec"
+	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 	genutiltypes "github.com/cosmos/cosmos-sdk/x/genutil/types"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -16,7 +18,6 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
 
-	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/larkspur"
 )
 
@@ -52,22 +53,38 @@ func TestAQueryAtAPastHeightOfTheChunkedStoreSeesThatBlocksTime(t *testing.T) {
 	})
 }
 
-func TestAQueryAtAPastHeightSeesItsTimeThoughTheHeaderIsPruned(t *testing.T) {
-	validator := newNetwork(t, 1, 0)[0]
-	if knownbug.Open(t, "T31") {
-		return
-	}
+// startPruningHeaders has a node keep every state, and returns a wait for it to prune the third block.
+func startPruningHeaders(validator *process, edit func(*genutiltypes.AppGenesis)) (wait func()) {
+	t := validator.t
 	require.NoError(t, os.WriteFile(validator.path("config", "app.toml"), []byte("pruning = 'nothing'\n[changeover]\nstore = 'chunked'\nswarm-port = 0\narchive = false\n"), 0o600))
 	validator.keepBlocks = 1
 	genesis, err := genutiltypes.AppGenesisFromFile(validator.config.GenesisFile())
 	require.NoError(t, err)
 	genesis.Consensus.Params.Evidence.MaxAgeDuration = time.Millisecond // for which CometBFT spares headers
+	edit(genesis)
 	require.NoError(t, genesis.SaveAs(validator.config.GenesisFile()))
 	start(validator)
-	validator.requireQueriesToSeeTheTimeOf(3, func() {
+	return func() {
 		validator.await("prune that block", func() bool {
 			status, err := validator.Status(t.Context())
 			return err == nil && status.SyncInfo.EarliestBlockHeight > 3
 		})
-	})
+	}
+}
+
+func TestAQueryAtAPastHeightSeesItsTimeThoughTheHeaderIsPruned(t *testing.T) {
+	validator := newNetwork(t, 1, 0)[0]
+	validator.requireQueriesToSeeTheTimeOf(3, startPruningHeaders(validator, func(*genutiltypes.AppGenesis) {}))
+}
+
+func TestAQueryAtAPastHeightIsRefusedIfNothingHasItsTime(t *testing.T) {
+	validator := newNetwork(t, 1, 0)[0]
+	startPruningHeaders(validator, func(genesis *genutiltypes.AppGenesis) {
+		genesis.AppState = regexp.MustCompile(`"historical_entries":\s*\d+`).ReplaceAll(genesis.AppState, []byte(`"historical_entries":0`))
+	})()
+	for height, code := range map[int64]uint32{0: 0, 3: sdkerrors.ErrInvalidRequest.ABCICode()} {
+		res, err := validator.ABCIQueryWithOptions(t.Context(), "/cosmos.base.node.v1beta1.Service/Status", nil, rpcclient.ABCIQueryOptions{Height: height})
+		require.NoError(t, err)
+		require.Equal(t, code, res.Response.Code, res.Response.Log)
+	}
 }

@@ -11,14 +11,18 @@ import (
 	"slices"
 	"time"
 
+	storetypes "cosmossdk.io/store/types"
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cosmos/cosmos-sdk/baseapp"
 	sdk "github.com/cosmos/cosmos-sdk/types"
+	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 )
 
-// Times returns a block's time, or zero if it is not known.
-type Times func(height int64) time.Time
+// Times returns the time of a query's block, or zero if it is not known.
+type Times func(query sdk.Context) time.Time
 
 var errOtherSDK = errors.New("this SDK's GRPCQueryRouter has other fields: use SDK 0.53, or a fork that keeps them")
 
@@ -32,7 +36,11 @@ func Install(router *baseapp.GRPCQueryRouter, times Times) error {
 	}
 	for path, handle := range *routes { // for ABCI
 		(*routes)[path] = func(ctx sdk.Context, req *abci.RequestQuery) (*abci.ResponseQuery, error) {
-			return handle(times.date(ctx), req)
+			dated, err := times.date(ctx)
+			if err != nil {
+				return nil, err
+			}
+			return handle(dated, req)
 		}
 	}
 	for i := range services.Len() { // for gRPC
@@ -46,14 +54,34 @@ func Install(router *baseapp.GRPCQueryRouter, times Times) error {
 }
 
 // date leaves alone the context of a block or a transaction, since contracts use the same routes.
-func (times Times) date(ctx sdk.Context) sdk.Context {
+// Nothing tells whether a query reads the time, so each is refused if that is not known.
+func (times Times) date(ctx sdk.Context) (sdk.Context, error) {
 	if !ctx.IsCheckTx() || len(ctx.TxBytes()) > 0 {
-		return ctx
+		return ctx, nil
 	}
-	if then := times(ctx.BlockHeight()); !then.IsZero() {
-		return ctx.WithBlockTime(then)
+	then := times(ctx)
+	if then.IsZero() {
+		return ctx, status.Errorf(codes.FailedPrecondition, "this node does not have the time of height %d, on which an answer may depend", ctx.BlockHeight())
 	}
-	return ctx
+	return ctx.WithBlockTime(then), nil
+}
+
+// FromState returns a [Times] that reads x/staking's record of recent headers, in which each state has its own block's.
+// It must be called before [Install].
+func FromState(router *baseapp.GRPCQueryRouter) Times {
+	ask := router.Route("/cosmos.staking.v1beta1.Query/HistoricalInfo")
+	return func(query sdk.Context) time.Time {
+		request, err := (&stakingtypes.QueryHistoricalInfoRequest{Height: query.BlockHeight()}).Marshal()
+		if ask == nil || err != nil {
+			return time.Time{}
+		}
+		var told stakingtypes.QueryHistoricalInfoResponse
+		res, err := ask(query.WithGasMeter(storetypes.NewInfiniteGasMeter()), &abci.RequestQuery{Data: request})
+		if err != nil || told.Unmarshal(res.Value) != nil || told.Hist == nil {
+			return time.Time{}
+		}
+		return told.Hist.Header.Time
+	}
 }
 
 // dateService goes within BaseApp's interceptor, which makes the context.
@@ -63,7 +91,11 @@ func (times Times) dateService(service grpc.ServiceDesc) *grpc.ServiceDesc {
 		service.Methods[i].Handler = func(srv any, ctx context.Context, decode func(any) error, intercept grpc.UnaryServerInterceptor) (any, error) {
 			return method.Handler(srv, ctx, decode, func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
 				return intercept(ctx, request, info, func(ctx context.Context, request any) (any, error) {
-					return handle(context.WithValue(ctx, sdk.SdkContextKey, times.date(sdk.UnwrapSDKContext(ctx))), request)
+					dated, err := times.date(sdk.UnwrapSDKContext(ctx))
+					if err != nil {
+						return nil, err
+					}
+					return handle(context.WithValue(ctx, sdk.SdkContextKey, dated), request)
 				})
 			})
 		}
