@@ -200,26 +200,36 @@ func TestANodeThatIsAloneGoesOnFromTheBackupThatItAsksFor(t *testing.T) {
 }
 
 // Every checksum holds, as after a hole that an earlier start has written into tables.
-func TestANodeThatLacksAPartOfItsTreeIsMended(t *testing.T) {
-	nodes := newNetwork(t, 1, 1)
-	if knownbug.Open(t, "T40") {
-		return
-	}
-	victim := nodes[1]
-	victim.useStore(node.StockStore)
-	start(nodes...)
-	victim.awaitReady(5)
-	victim.awaitAnchor()
-	left := victim.stopAndTellHeight()
+func TestANodeThatLacksAPartOfItsTreeOrOfItsBlocksIsMended(t *testing.T) {
+	for name, hole := range map[string]struct {
+		database, prefix string
+		chosen           func(key []byte) bool
+	}{
+		"a whole tree":        {disk.Application, "s/k:staking/s", func([]byte) bool { return true }},
+		"all below its roots": {disk.Application, "s/k:staking/s", func(key []byte) bool { return binary.BigEndian.Uint32(key[len(key)-4:]) > 1 }},
+		"the last commit":     {disk.Blocks, "", func(key []byte) bool { return bytes.Contains(key, []byte("C:")) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			nodes := newNetwork(t, 1, 1)
+			victim := nodes[1]
+			victim.useStore(node.StockStore)
+			start(nodes...)
+			victim.awaitReady(5)
+			victim.awaitAnchor()
+			left := victim.stopAndTellHeight()
 
-	db, err := leveldb.OpenFile(victim.path("data", disk.Application), nil)
-	require.NoError(t, err)
-	tree := db.NewIterator(util.BytesPrefix([]byte("s/k:staking/s")), nil)
-	for tree.Next() {
-		require.NoError(t, db.Delete(tree.Key(), nil))
+			db, err := leveldb.OpenFile(victim.path("data", hole.database), nil)
+			require.NoError(t, err)
+			entries := db.NewIterator(util.BytesPrefix([]byte(hole.prefix)), nil)
+			for entries.Next() {
+				if hole.chosen(entries.Key()) {
+					require.NoError(t, db.Delete(entries.Key(), nil))
+				}
+			}
+			entries.Release()
+			require.NoError(t, db.Close())
+			start(victim)
+			victim.awaitReady(left + 5)
+		})
 	}
-	tree.Release()
-	require.NoError(t, db.Close())
-	start(victim)
-	victim.awaitReady(left + 5)
 }

@@ -25,8 +25,10 @@ func (n *node) openWholeApp(ctx context.Context) (servertypes.Application, error
 		if err := n.closeChunked(); err != nil {
 			return nil, err
 		}
-		if lack, _ := findLack.Send(ctx, nothing{}); lack != "" { // any other failure is about to show itself
+		if lack, err := findLack.Send(ctx, nothing{}); lack != "" {
 			return nil, n.healExtensions(ctx, errors.New(lack))
+		} else if err != nil && ctx.Err() == nil { // any other failure is about to show itself, perhaps by an exit
+			n.mendAnyHole(err)
 		}
 	}
 	app, err := n.openAppOrRestart()

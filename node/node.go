@@ -89,7 +89,22 @@ func (n *node) run(ctx context.Context) error {
 	if err := n.dropRefutation(); err != nil {
 		return err
 	}
-	return n.follow(ctx)
+	return n.followOrMend(ctx)
+}
+
+// followOrMend also covers a block that has failed while the node ran, since the next start executes that again.
+func (n *node) followOrMend(ctx context.Context) error {
+	defer func() {
+		if cause := recover(); cause != nil {
+			n.mendAnyHole(cause)
+			panic(cause)
+		}
+	}()
+	err := n.follow(ctx)
+	if err != nil && ctx.Err() == nil && n.following.Load() == nil {
+		n.mendAnyHole(err)
+	}
+	return err
 }
 
 // follow opens the application, and follows the chain until ctx ends.

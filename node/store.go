@@ -78,6 +78,21 @@ func (n *node) dropUnfinishedCommit() error {
 	return db.Close() // an errand may need it
 }
 
+// mendAnyHole is for a start that has failed. It returns unless stock IAVL lacks a part of the state, though every checksum holds.
+func (n *node) mendAnyHole(failure any) {
+	if n.config.Store != stockStore {
+		return
+	}
+	db, err := n.data.AppDB(server.GetAppDBBackend(n.serverCtx.Viper))
+	if err == nil {
+		n.log.Error("The application has failed, so the node looks for what its state may lack", "why", failure)
+		err = disk.FindHole(db, fmt.Sprint(failure))
+	}
+	if damage := (disk.Damage{}); errors.As(err, &damage) {
+		n.data.Report(damage)
+	}
+}
+
 // openApp opens the application on the store that app.toml names.
 func (n *node) openApp() (servertypes.Application, error) {
 	db, err := n.data.AppDB(server.GetAppDBBackend(n.serverCtx.Viper))

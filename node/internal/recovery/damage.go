@@ -101,6 +101,7 @@ func (r *Recovery) Reconcile(firstHeight, appHeight int64) error {
 		r.OnDamage(fmt.Errorf("the databases are from different moments: %+v", found))
 	}
 	if found.blocks > 0 {
+		r.checkNeededBlocks(found, blocks)
 		return nil
 	}
 	if found.state > 0 && blocks.LoadSeenCommit(found.state) == nil {
@@ -108,6 +109,18 @@ func (r *Recovery) Reconcile(firstHeight, appHeight int64) error {
 	}
 	// CometBFT forgets this on its first start, and panics on the next if it has stored no block by then.
 	return states.SetOfflineStateSyncHeight(found.state)
+}
+
+// checkNeededBlocks looks for those that CometBFT is about to replay, and for the last commit. It panics if one is absent.
+func (r *Recovery) checkNeededBlocks(found heights, blocks *store.BlockStore) {
+	for height := max(min(found.app, found.state)+1, found.base); height <= found.blocks; height++ {
+		if blocks.LoadBlock(height) == nil {
+			r.OnDamage(fmt.Errorf("the block store lacks block %d, which is to be executed", height))
+		}
+	}
+	if found.state > 0 && blocks.LoadSeenCommit(found.state) == nil && blocks.LoadBlockCommit(found.state) == nil {
+		r.OnDamage(fmt.Errorf("the block store lacks the commit of height %d, where the state is", found.state))
+	}
 }
 
 // heights is how far each of a node's databases has come.
