@@ -318,7 +318,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [T37. A consensus log that `wal_file` had moved was not mended](bug-T37-wal-file.md)
 - [T38. A rollback that was interrupted left stock IAVL unable to start](bug-T38-half-a-rollback.md)
 - [T39. The node could still delete what an operator had restored](bug-T39-more-that-was-restored.md)
-- [T40. A missing IAVL node or block panics, and is not mended (open)](bug-T40-a-missing-node.md)
+- [T40. A missing IAVL node or block panicked, and was not mended](bug-T40-a-missing-node.md)
 - [T41. Two ways of restoring a backup still lost it](bug-T41-copied-into-the-store.md)
 - [T42. Empty databases that an earlier version had left passed for a backup](bug-T42-an-empty-backup.md)
 - [J1. RPC servers could put a joining node on a false chain](bug-J1-a-false-chain.md)

@@ -1,12 +1,13 @@
-# T40. A missing IAVL node or block panics, and is not mended (open)
+# T40. A missing IAVL node or block panicked, and was not mended
 
-**How it shows.** Found by an internal review of [T34](bug-T34-files-of-two-times.md)'s fix. If entries are gone from a database whose checksums all hold, the node panics where it needs one, at every start, with sound peers at hand.
+**How it showed.** Found by an internal review of [T34](bug-T34-files-of-two-times.md)'s fix. If entries were gone from a database whose checksums all held, the node panicked where it needed one, at every start, with sound peers at hand.
 That takes a tool that deletes entries, or a backup that was unpacked over a database and then opened by a program without T34's check.
 
 **Cause.** LevelDB says only that the key is absent. IAVL or CometBFT then fails, beyond the wrapper that notices damage.
 
-**What was tried.** T34 finds such a hole while it is still in the journals. Once it is in tables, the numbers of the writes no longer tell. To take any failure to load the state for damage was considered, and not built: a wrong binary fails in the same place, and would have sound data set aside.
+**Fix.** A failure is no proof, since a wrong binary fails in the same places. So after a start has failed, the node goes by the database alone: each store that its last commit names must have its root, and, if the failure speaks of a missing node, as many keys as that root counts.
+If not, it is damage like any other. Every start also looks for the blocks that it is about to execute, and for the last commit.
 
-**What to do.** Move the databases away, keep the sign state and `cs.wal`, and let the node fetch a state.
+**Tests.** `TestANodeThatLacksAPartOfItsTreeOrOfItsBlocksIsMended` fails without the fix. `TestOnlyAHoleInTheLatestVersionIsDamage` has the sound databases.
 
-**Test.** `TestANodeThatLacksAPartOfItsTreeIsMended` is expected to fail. None shows the missing block.
+**Cost.** A start that fails for a missing node reads the whole state. A running node that meets the hole stops, and is mended at its next start. Nothing looks for a hole that no start meets, as on a stock node.

@@ -85,7 +85,7 @@ func (n *node) mendAnyHole(failure any) {
 	}
 	db, err := n.data.AppDB(server.GetAppDBBackend(n.serverCtx.Viper))
 	if err == nil {
-		n.log.Error("The application has failed, so the node looks for what its state may lack", "why", failure)
+		n.log.Info("The start has failed, so the node checks that its state is whole", "why", failure)
 		err = disk.FindHole(db, fmt.Sprint(failure))
 	}
 	if damage := (disk.Damage{}); errors.As(err, &damage) {
