@@ -12,5 +12,7 @@ The repair, and the scrub, then wait for a peer that has come as far as the node
 
 **Cost.** Until there is such a peer, those requests fail, and peers are asked for their snapshots every 5 s.
 
-**Still open.** Damage in the application's state stops a lone node even if only a query has met it, and so does a bad block that one of the node's own tasks reads. Neither loses a file.
-To let the first through was not tried: IAVL does not pass on every error, and a wrong answer would be worse. `TestANodeThatIsAloneGoesOnThoughAClientAsksForABadOldState` is expected to fail.
+**Damage in the state** at first still stopped a lone node, even if only a query had met it. Now that too fails only the query, if a client has asked, and no transaction is being judged. IAVL does not pass on every error, so there the read panics, and the SDK makes an error of that.
+`TestANodeThatIsAloneGoesOnThoughAClientAsksForABadOldState` and `TestANodeOnTheChunkedStoreGoesOnThoughAClientAsksForABadOldState` failed before.
+
+Damage that a block, a transaction or one of the node's own tasks meets still stops the node, since it cannot do that work rightly. It loses no file.

@@ -17,7 +17,6 @@ import (
 	"github.com/syndtr/goleveldb/leveldb/opt"
 	"github.com/syndtr/goleveldb/leveldb/util"
 
-	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/node"
 	"example.org/changeover/node/internal/disk"
 )
@@ -110,9 +109,6 @@ func TestANodeWithABadBlockGoesOnBesideAPeerThatHasNothingToGive(t *testing.T) {
 // A stock node fails the one query.
 func TestANodeThatIsAloneGoesOnThoughAClientAsksForABadOldState(t *testing.T) {
 	validator := newNetwork(t, 1, 0)[0]
-	if knownbug.Open(t, "T18") {
-		return
-	}
 	const old = 60 // apart from the versions that are read at a start
 	validator.useStore(node.StockStore)
 	for _, height := range []int64{80, 82} { // the second start moves the journal to a table
@@ -134,9 +130,38 @@ func TestANodeThatIsAloneGoesOnThoughAClientAsksForABadOldState(t *testing.T) {
 
 	start(validator)
 	validator.awaitReady(85)
-	_, _ = validator.ABCIQueryWithOptions(t.Context(), "/store/staking/key", []byte("any"), rpcclient.ABCIQueryOptions{Height: old, Prove: true})
-	require.Empty(t, validator.logLines("Restarting"))
-	validator.awaitSignature(validator)
+	validator.requireOnlyQueriesToFailAt(old)
+}
+
+// A peer that can mend it comes afterwards.
+func TestANodeOnTheChunkedStoreGoesOnThoughAClientAsksForABadOldState(t *testing.T) {
+	nodes := newNetwork(t, 1, 1)
+	validator, peer := nodes[0], nodes[1]
+	require.NoError(t, os.WriteFile(validator.path("config", "app.toml"), []byte("pruning = 'nothing'\n[changeover]\nstore = 'chunked'\nswarm-port = 0\ncheckpoint-interval = 10\n"), 0o600))
+	start(nodes...)
+	validator.awaitReady(60)
+	peer.stop()
+	validator.stop()
+	start(validator)
+	validator.awaitReady(65)
+	validator.flip("chunked.db/log-00000000002*")
+	validator.requireOnlyQueriesToFailAt(29)
+	start(peer)
+	validator.awaitLog("The node's data is damaged")
+}
+
+func (p *process) requireOnlyQueriesToFailAt(height int64) {
+	t := p.t
+	for _, path := range []string{"/store/staking/key", "/cosmos.staking.v1beta1.Query/Params"} {
+		res, err := p.ABCIQueryWithOptions(t.Context(), path, []byte{0x08, 1}, rpcclient.ABCIQueryOptions{Height: height})
+		require.NoError(t, err)
+		require.NotZero(t, res.Response.Code, path)
+	}
+	_, err := p.statusOverGRPC(height)
+	require.Error(t, err)
+	p.awaitLog("A request has failed on damaged data")
+	require.Empty(t, p.logLines("Restarting"))
+	p.awaitSignature(p)
 }
 
 // It has no rpc_servers, so replaying the chain is its only way back.

@@ -36,13 +36,18 @@ func (p *process) requireQueriesToSeeTheTimeOf(height int64, wait func()) {
 	require.NoError(t, status.Unmarshal(res.Response.Value))
 	assert.Equal(t, block.Header.Time, *status.Timestamp, "over the RPC")
 
+	status, err = p.statusOverGRPC(height)
+	require.NoError(t, err)
+	assert.Equal(t, block.Header.Time, *status.Timestamp, "over gRPC")
+}
+
+func (p *process) statusOverGRPC(height int64) (*nodeservice.StatusResponse, error) {
+	t := p.t
 	conn, err := grpc.NewClient(p.grpc, grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithDefaultCallOptions(grpc.WaitForReady(true), grpc.ForceCodec(codec.NewProtoCodec(larkspur.Encoding().InterfaceRegistry).GRPCCodec())))
 	require.NoError(t, err)
 	defer conn.Close()
-	status, err = nodeservice.NewServiceClient(conn).Status(metadata.AppendToOutgoingContext(t.Context(), "x-cosmos-block-height", fmt.Sprint(height)), &nodeservice.StatusRequest{})
-	require.NoError(t, err)
-	assert.Equal(t, block.Header.Time, *status.Timestamp, "over gRPC")
+	return nodeservice.NewServiceClient(conn).Status(metadata.AppendToOutgoingContext(t.Context(), "x-cosmos-block-height", fmt.Sprint(height)), &nodeservice.StatusRequest{})
 }
 
 func TestAQueryAtAPastHeightOfTheChunkedStoreSeesThatBlocksTime(t *testing.T) {

@@ -134,7 +134,11 @@ func (n *node) openChunked() (_ *multistore.Store, err error) {
 			return nil, err
 		}
 		options := n.config.storeOptions()
-		options.OnDamage = n.recovery.OnDamage
+		options.OnDamage = func(err error) {
+			if !n.data.FailsOnlyAQuery(disk.Damage{Entry: disk.Chunked, Err: err}) { // the store passes on every error
+				n.recovery.OnDamage(err)
+			}
+		}
 		if n.chunked, err = multistore.Open(n.data.Path(disk.Chunked), options); err != nil {
 			return nil, err
 		}

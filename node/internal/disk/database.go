@@ -39,14 +39,20 @@ func (db *database) check(err error) error {
 		select {}
 	}
 	if isDamage(err) {
-		db.data.Report(Damage{db.name + ".db", err})
+		damage := Damage{db.name + ".db", err}
+		if damage.Entry == Application && db.data.FailsOnlyAQuery(damage) {
+			panic(damage) // since IAVL takes some errors for an absent key, or for the end of a range
+		}
+		db.data.Report(damage)
 	}
 	return err
 }
 
 // Report has the node act on damage.
 func (d *Data) Report(damage Damage) {
-	d.mark(damage.Entry)
+	if damage.Entry != Chunked { // which is mended where it lies, and would keep the mark
+		d.mark(damage.Entry)
+	}
 	d.onDamage(damage)
 }
 
