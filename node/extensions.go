@@ -2,13 +2,11 @@ package node
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"time"
 
-	upgradetypes "cosmossdk.io/x/upgrade/types"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 
 	"example.org/changeover/internal/durable"
@@ -89,11 +87,7 @@ func (h *home) checkExtensions(app servertypes.Application) error {
 
 // canCheckExtensions is false just before an upgrade, since a new binary's extensions may read only the state that it has migrated.
 func (h *home) canCheckExtensions(height int64) bool {
-	var upgrade struct{ Height int64 }
-	if text, err := os.ReadFile(h.data.Path(upgradetypes.UpgradeInfoFilename)); err == nil {
-		_ = json.Unmarshal(text, &upgrade) // x/upgrade has refused it already if it is malformed
-	}
-	return h.config.CheckExtensions && height > 0 && upgrade.Height != height+1
+	return h.config.CheckExtensions && height > 0 && h.haltedForUpgrade() != height+1
 }
 
 func (n *node) restoreExtensions(ctx context.Context, inventory extension.Inventory, from extension.Folder) error {

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
+	"os"
 	"strings"
 
 	storetypes "cosmossdk.io/store/types"
@@ -63,10 +64,24 @@ func (a *observedApp) lastUpgrade() upgradetypes.Plan {
 
 // checkReplayable fails if the node has seen an upgrade in the chain's state, since its binary is then not that of the first block.
 func (h *home) checkReplayable() error {
-	if at := h.anchor.Read().Upgraded; at > h.genesis.InitialHeight {
+	known := h.anchor.Read()
+	at := known.Upgraded
+	if known.Height > 0 { // It has halted for one on this chain, though an earlier version, or a start that met damage, noted nothing.
+		at = max(at, h.haltedForUpgrade())
+	}
+	if at > h.genesis.InitialHeight {
 		return fmt.Errorf("the chain had a software upgrade at height %d, so one binary cannot replay it: to do that with each in turn, remove %s", at, h.anchor.Path())
 	}
 	return nil
+}
+
+// haltedForUpgrade returns the height in upgrade-info.json, or zero.
+func (h *home) haltedForUpgrade() int64 {
+	var upgrade struct{ Height int64 }
+	if text, err := os.ReadFile(h.data.Path(upgradetypes.UpgradeInfoFilename)); err == nil {
+		_ = json.Unmarshal(text, &upgrade) // x/upgrade refuses it if it is malformed
+	}
+	return upgrade.Height
 }
 
 // callForUpgrade is for one that could not. It writes the file if a block has failed because the binary is older than the state.

@@ -10,6 +10,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"os"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -185,6 +186,27 @@ func TestANodeThatHasSeenAnUpgradeDoesNotReplayTheChain(t *testing.T) {
 
 	require.NoError(t, os.RemoveAll(victim.path("data")))
 	victim.config.StateSync.Enable, victim.config.StateSync.RPCServers = false, nil
+	start(victim)
+	require.Eventually(t, func() bool { return victim.logLines("cannot replay it", "Starting from genesis") != "" }, patience, 50*time.Millisecond)
+	require.Empty(t, victim.logLines("Starting from genesis"))
+}
+
+// The next binary's first start finds the state gone, so the anchor has no note of the upgrade.
+func TestANodeThatHasOnlyHaltedForAnUpgradeDoesNotReplayTheChain(t *testing.T) {
+	victim := newNetwork(t, 1, 0)[0]
+	victim.kind, victim.config.StateSync.RPCServers = "version-1", nil
+	start(victim)
+	victim.awaitAnchor()
+	victim.submit(payment(t, 50))
+	victim.awaitLog(`UPGRADE \"v2\" NEEDED`)
+	victim.kill()
+
+	databases, err := filepath.Glob(victim.path("data", "*.db"))
+	require.NoError(t, err)
+	for _, path := range append(databases, victim.path("log")) {
+		require.NoError(t, os.RemoveAll(path))
+	}
+	victim.kind = "version-2"
 	start(victim)
 	require.Eventually(t, func() bool { return victim.logLines("cannot replay it", "Starting from genesis") != "" }, patience, 50*time.Millisecond)
 	require.Empty(t, victim.logLines("Starting from genesis"))
