@@ -10,5 +10,8 @@
 
 **Cost.** The halt may come up to 30 s later.
 
-**Still open.** If every server has pruned that state, nothing is left to prove the plan by, and a server's bare word would let it choose what program the node runs. The node says that the binary must be installed by hand.
-`TestANodeSaysWhereItsBinaryIsThoughItsServersHavePrunedThePlan` is expected to fail. By reading, an old binary that cannot load the fetched state still writes no file at all.
+**If every server has pruned that state,** the node looks in its own, which is verified, for the last passed proposal with a plan of that name and height. It takes none that a later plan within another message may have replaced.
+`TestANodeSaysWhereItsBinaryIsThoughItsServersHavePrunedThePlan` failed before. See also `TestOnlyThePlanThatGovernancePassedLastSaysWhereTheBinaryIs`.
+
+**Still open.** If x/gov does not have the plan either, it is in no state that the node can verify, and a server's bare word would let it choose what program the node runs. The node says that the binary must be installed by hand.
+`TestANodeSaysWhereItsBinaryIsThoughNoProposalHasThePlanEither` is expected to fail. By reading, an old binary that cannot load the fetched state still writes no file at all. No cure for that was tried.

@@ -49,15 +49,23 @@ func checkNoUpgradeSince(db *tree.DB, height int64) error {
 	return done.Error()
 }
 
-// lastUpgrade must not be called while a block is being executed.
-func (a *observedApp) lastUpgrade() upgradetypes.Plan {
+// storeNamed returns nil if there is none. It must not be read while a block is being executed.
+func (a *observedApp) storeNamed(name string) storetypes.KVStore {
 	stores, ok := a.store.(interface {
 		StoreKeysByName() map[string]storetypes.StoreKey
 	})
-	if !ok || stores.StoreKeysByName()[upgradetypes.StoreKey] == nil {
+	if !ok || stores.StoreKeysByName()[name] == nil {
+		return nil
+	}
+	return a.store.GetKVStore(stores.StoreKeysByName()[name])
+}
+
+func (a *observedApp) lastUpgrade() upgradetypes.Plan {
+	store := a.storeNamed(upgradetypes.StoreKey)
+	if store == nil {
 		return upgradetypes.Plan{}
 	}
-	done := storetypes.KVStoreReversePrefixIterator(a.store.GetKVStore(stores.StoreKeysByName()[upgradetypes.StoreKey]), doneUpgrades)
+	done := storetypes.KVStoreReversePrefixIterator(store, doneUpgrades)
 	defer done.Close()
 	return lastUpgrade(done)
 }
@@ -94,7 +102,9 @@ func (a *observedApp) callForUpgrade(ctx context.Context, failure error) {
 		return
 	}
 	if whole, err := a.fetchPlan(ctx, plan.Height); err != nil {
-		a.log.Error("Cannot find out the upgrade's info, so its binary must be installed by hand", "upgrade", plan.Name, "err", err)
+		if plan.Info = infoAsPassed(plan, a.passedProposals()); plan.Info == "" {
+			a.log.Error("Cannot find out the upgrade's info, so its binary must be installed by hand", "upgrade", plan.Name, "err", err)
+		}
 	} else if whole.Name == plan.Name {
 		plan.Info = whole.Info
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -22,6 +23,8 @@ import (
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	"github.com/cosmos/cosmos-sdk/types/module"
+	sdktx "github.com/cosmos/cosmos-sdk/types/tx"
+	govv1 "github.com/cosmos/cosmos-sdk/x/gov/types/v1"
 	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
 
@@ -35,14 +38,26 @@ import (
 const planInfo = "where the next binary is to be had"
 
 // In both versions, a transaction of account 50 stands for governance: it schedules an upgrade, which only the second has a handler for.
+// One of account 51 also leaves the proposal that x/gov would.
 func init() {
 	for _, version := range []string{"version-1", "version-2"} {
 		chain := &larkspur.Variant{Add: func(app *larkspur.App, _ servertypes.AppOptions) (larkspur.Additions, error) {
 			app.SetPostHandler(func(ctx sdk.Context, tx sdk.Tx, _, _ bool) (sdk.Context, error) {
-				if ctx.ExecMode() != sdk.ExecModeFinalize || !people.Address(50).Equals(sdk.AccAddress(tx.(sdk.FeeTx).FeePayer())) {
+				paidBy := func(account uint64) bool {
+					return people.Address(account).Equals(sdk.AccAddress(tx.(sdk.FeeTx).FeePayer()))
+				}
+				if ctx.ExecMode() != sdk.ExecModeFinalize || !paidBy(50) && !paidBy(51) {
 					return ctx, nil
 				}
-				return ctx, app.UpgradeKeeper.ScheduleUpgrade(ctx, upgradetypes.Plan{Name: "v2", Height: ctx.BlockHeight() + 10, Info: planInfo})
+				plan := upgradetypes.Plan{Name: "v2", Height: ctx.BlockHeight() + 10, Info: planInfo}
+				if paidBy(51) {
+					messages, err := sdktx.SetMsgs([]sdk.Msg{&upgradetypes.MsgSoftwareUpgrade{Plan: plan}})
+					passed := govv1.Proposal{Id: 1, Messages: messages, Status: govv1.StatusPassed, VotingEndTime: new(ctx.BlockTime())}
+					if err := errors.Join(err, app.GovKeeper.SetProposal(ctx, passed)); err != nil {
+						return ctx, err
+					}
+				}
+				return ctx, app.UpgradeKeeper.ScheduleUpgrade(ctx, plan)
 			})
 			if version == "version-2" {
 				app.UpgradeKeeper.SetUpgradeHandler("v2", func(_ context.Context, _ upgradetypes.Plan, from module.VersionMap) (module.VersionMap, error) {
@@ -93,14 +108,14 @@ func TestANodeThatWasDownThroughAnUpgradeHaltsForIt(t *testing.T) {
 
 func TestANodeThatFetchesAStateFromAfterAnUpgradeCallsForIt(t *testing.T) {
 	nodes := newNetwork(t, 1, 1)
-	plan := joinAfterAnUpgrade(t, nodes[0], nodes[1])
+	plan := joinAfterAnUpgrade(t, nodes[0], nodes[1], 50)
 	require.Equal(t, "v2", plan.Name)
 	require.Equal(t, nodes[0].awaitSaved(payment(t, 50))+10, plan.Height)
 }
 
 func TestANodeThatFetchesAStateFromAfterAnUpgradeSaysWhereItsBinaryIs(t *testing.T) {
 	nodes := newNetwork(t, 1, 1)
-	require.Equal(t, planInfo, joinAfterAnUpgrade(t, nodes[0], nodes[1]).Info)
+	require.Equal(t, planInfo, joinAfterAnUpgrade(t, nodes[0], nodes[1], 50).Info)
 }
 
 // Whoever could choose the info could choose the program that the supervisor runs.
@@ -124,30 +139,38 @@ func TestAServerCannotSayWhereTheNextBinaryIsWithoutAProof(t *testing.T) {
 	server := httptest.NewServer(liar)
 	defer server.Close()
 	nodes[1].config.StateSync.RPCServers = []string{server.URL, server.URL}
-	plan := joinAfterAnUpgrade(t, nodes[0], nodes[1])
+	plan := joinAfterAnUpgrade(t, nodes[0], nodes[1], 50)
 	require.True(t, lied.Load())
 	require.Equal(t, "v2", plan.Name)
 	require.Empty(t, plan.Info)
 }
 
 func TestANodeSaysWhereItsBinaryIsThoughItsServersHavePrunedThePlan(t *testing.T) {
+	joinAfterThePlanIsPruned(t, newNetwork(t, 1, 1), 51)
+}
+
+func TestANodeSaysWhereItsBinaryIsThoughNoProposalHasThePlanEither(t *testing.T) {
 	nodes := newNetwork(t, 1, 1)
 	if knownbug.Open(t, "T20") {
 		return
 	}
+	joinAfterThePlanIsPruned(t, nodes, 50)
+}
+
+func joinAfterThePlanIsPruned(t *testing.T, nodes []*process, scheduler uint64) {
 	nodes[0].useStore(node.StockStore)
 	settings, err := os.ReadFile(nodes[0].path("config", "app.toml"))
 	require.NoError(t, err)
 	pruning := "pruning = 'custom'\npruning-keep-recent = '2'\npruning-interval = '10'\n"
 	require.NoError(t, os.WriteFile(nodes[0].path("config", "app.toml"), append([]byte(pruning), settings...), 0o600))
-	require.Equal(t, planInfo, joinAfterAnUpgrade(t, nodes[0], nodes[1]).Info)
+	require.Equal(t, planInfo, joinAfterAnUpgrade(t, nodes[0], nodes[1], scheduler).Info)
 }
 
 // joinAfterAnUpgrade returns what the joiner, which has the earlier binary, writes for its supervisor.
-func joinAfterAnUpgrade(t *testing.T, validator, joiner *process) (plan upgradetypes.Plan) {
+func joinAfterAnUpgrade(t *testing.T, validator, joiner *process, scheduler uint64) (plan upgradetypes.Plan) {
 	validator.kind, joiner.kind = "version-1", "version-1"
 	start(validator)
-	validator.submit(payment(t, 50))
+	validator.submit(payment(t, scheduler))
 	validator.awaitLog(`UPGRADE \"v2\" NEEDED`)
 	halted := validator.status().Height
 	validator.kill()
