@@ -11,4 +11,6 @@
 **What failed on the way.** An internal tester of this fix restored a backup, and the node deleted its snapshots from above that height, which were the only record of a later payment. A node that has such a snapshot now deletes none, and makes none.
 `TestANodeInAStallKeepsASnapshotFromAboveItsHeight` failed before.
 
+An internal review saw that it deleted before it knew that it could make another, and tried once. The SDK forces that order. But it now first opens the state that it needs, which no test shows, and tries every 5 s: `TestANodeInAStallTriesAgainToMakeItsSnapshot` failed before.
+
 **Cost.** The node's newest snapshot is then up to two blocks older.

@@ -33,15 +33,17 @@ func (f *follower) snapshotInAStall(ctx context.Context) {
 		if slices.ContainsFunc(held, func(s *snapshottypes.Snapshot) bool { return int64(s.Height) > height }) {
 			continue
 		}
+		if _, err := f.app.chunked.DB().View(height - proofBlocks); err != nil { // so it could make none in their place
+			continue
+		}
 		// Any that it has is too late to be proven, and the SDK makes none below another. This fails while one is being made.
 		if _, err := f.app.snapshots.Prune(0); err != nil {
 			continue
 		}
 		go func() { // as the SDK does, since it cannot be interrupted
 			if _, err := f.app.snapshots.Create(uint64(height - proofBlocks)); err != nil {
-				f.log.Error("The chain has stalled, and the node cannot make a snapshot for its peers", "err", err)
+				f.log.Error("The chain has stalled, and the node cannot make a snapshot for its peers: it will try again", "err", err)
 			}
 		}()
-		return
 	}
 }

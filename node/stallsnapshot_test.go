@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -53,6 +54,28 @@ func TestANodeInAStallKeepsASnapshotFromAboveItsHeight(t *testing.T) {
 	start(sentry)
 	time.Sleep(18 * time.Second) // it looks every 5 s
 	require.FileExists(t, store.PathChunk(later, snapshottypes.CurrentFormat, 0))
+}
+
+func TestANodeInAStallTriesAgainToMakeItsSnapshot(t *testing.T) {
+	nodes := newNetwork(t, 2, 1)
+	validator, other, sentry := nodes[0], nodes[1], nodes[2]
+	start(validator, other)
+	validator.awaitReady(snapshotEvery)
+	other.kill()
+	time.Sleep(time.Second) // for a block that has its votes
+	sentry.snapshotEvery = 1_000_000
+	sentry.trust(validator)
+	start(sentry)
+	sentry.await("reach the tip", func() bool { return sentry.status().Height >= validator.status().Height })
+
+	chunk := sentry.path("data", "snapshots", fmt.Sprint(validator.status().Height-2), fmt.Sprint(snapshottypes.CurrentFormat), "0")
+	require.NoError(t, os.MkdirAll(chunk, 0o700))
+	sentry.awaitLog("cannot make a snapshot")
+	require.NoError(t, os.Remove(chunk))
+	sentry.await("make it", func() bool {
+		_, err := os.Stat(chunk)
+		return err == nil
+	})
 }
 
 func joinBehindASentry(t *testing.T, snapshotInterval func(stalledAt int64) int) {
