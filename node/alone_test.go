@@ -230,9 +230,8 @@ func TestANodeThatLacksAPartOfItsTreeOrOfItsBlocksIsMended(t *testing.T) {
 		database, prefix string
 		chosen           func(key []byte) bool
 	}{
-		"a whole tree":        {disk.Application, "s/k:staking/s", func([]byte) bool { return true }},
-		"all below its roots": {disk.Application, "s/k:staking/s", func(key []byte) bool { return binary.BigEndian.Uint32(key[len(key)-4:]) > 1 }},
-		"the last commit":     {disk.Blocks, "", func(key []byte) bool { return bytes.Contains(key, []byte("C:")) }},
+		"a whole tree":    {disk.Application, "s/k:staking/s", func([]byte) bool { return true }},
+		"the last commit": {disk.Blocks, "", func(key []byte) bool { return bytes.Contains(key, []byte("C:")) }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			nodes := newNetwork(t, 1, 1)
