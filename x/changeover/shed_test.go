@@ -164,3 +164,28 @@ func TestOneCoinDoesNotStallAChainThatHasJustReturnedToStaking(t *testing.T) {
 		})
 	}
 }
+
+func TestASilenceIsReportedBeforeAnyPlanAndShedsNobody(t *testing.T) {
+	c := newChain(t, oldSet)
+	silent := func() (addresses []string) {
+		for _, m := range c.status().Active {
+			if m.SilentSince > 0 {
+				addresses = append(addresses, m.Address)
+			}
+		}
+		return addresses
+	}
+	slashing, err := c.app.SlashingKeeper.GetParams(c.state())
+	require.NoError(t, err)
+	slashing.SignedBlocksWindow = 10_000
+	require.NoError(t, c.app.SlashingKeeper.SetParams(c.state(), slashing))
+
+	c.down["old1"] = true
+	c.blocks(20)
+	require.Equal(t, []string{consAddress("old1").String()}, silent())
+	c.requireActive(oldSet)
+
+	delete(c.down, "old1")
+	c.blocks(2)
+	require.Empty(t, silent())
+}

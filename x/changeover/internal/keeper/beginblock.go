@@ -18,7 +18,11 @@ func (k *Keeper) BeginBlock(ctx sdk.Context) error {
 	if err := k.handleLastCommit(ctx, history); err != nil {
 		return err
 	}
-	if err := k.handleEvidence(ctx); err != nil || len(history) == 0 {
+	if err := k.handleEvidence(ctx); err != nil {
+		return err
+	}
+	// Even with no plan, since whoever weighs the first one asks who is signing.
+	if err := k.noteSilences(ctx); err != nil || len(history) == 0 {
 		return err
 	}
 
@@ -31,10 +35,7 @@ func (k *Keeper) BeginBlock(ctx sdk.Context) error {
 	if err := k.addRecentAppHash(ctx, latest.Rules()); err != nil {
 		return err
 	}
-	if err := k.expireHeartbeats(ctx, latest.Rules()); err != nil {
-		return err
-	}
-	return k.noteSilences(ctx)
+	return k.expireHeartbeats(ctx, latest.Rules())
 }
 
 // handleLastCommit has the last commit paid and punished. That of L is in block L+1, so
