@@ -313,6 +313,7 @@ func (a *auditor) savedStaysSaved() {
 		}
 	}
 	a.nothingStaleIsNewest()
+	a.readyNodesWereAsked()
 }
 
 // resultsStayTheSame holds every honest answer about a block against the one that the chain was followed by.

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"regexp"
+	"slices"
 	"strconv"
 	"time"
 
@@ -26,6 +27,44 @@ func (a *auditor) nothingStaleIsNewest() {
 			}
 		}
 	}
+}
+
+// readyNodesWereAsked requires the answers on which that rests. One node's may be missing for a while, if it is short of cores.
+func (a *auditor) readyNodesWereAsked() {
+	answered := map[string][]time.Time{}
+	for _, answer := range a.Main.Answers {
+		if answer.Latest {
+			answered[answer.Node] = append(answered[answer.Node], answer.At)
+		}
+	}
+	if len(answered) == 0 {
+		a.missingf("no node's answer about the newest state is on record")
+		return
+	}
+	for _, node := range a.Manifest.Nodes {
+		if node.Chain == a.Main.ID && a.Honest(node.Name) && a.readyAndUnheard(node.Name, answered[node.Name]) {
+			a.caveatf("A node was ready for over %s under load, with no answer about the newest state on record.", unheardFor)
+		}
+	}
+}
+
+const unheardFor = 10 * time.Second
+
+func (a *auditor) readyAndUnheard(node string, answered []time.Time) bool {
+	slices.SortFunc(answered, time.Time.Compare)
+	load := history.Span{From: a.Marked(record.LoadBegan), To: history.Earliest(a.Marked(record.LoadEnded), a.End())}
+	var since, previous time.Time
+	for _, e := range a.Statuses[node] {
+		heard, _ := slices.BinarySearchFunc(answered, e.At, time.Time.Compare)
+		// A node that is down gives no status either.
+		if e.Status.Stage != record.StageReady || heard > 0 || !load.Holds(e.At) || e.At.Sub(previous) > unheardFor/2 {
+			since, answered = e.At, answered[heard:]
+		}
+		if previous = e.At; e.At.Sub(since) > unheardFor {
+			return true
+		}
+	}
+	return false
 }
 
 // isStale reports whether an honest node must have known, at t, that the chain might be past a height. It goes by the second block

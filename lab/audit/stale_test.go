@@ -2,6 +2,7 @@ package audit
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -60,5 +61,17 @@ func TestBeingCutOffIsNoExcuseForAnOldState(t *testing.T) {
 	ready(5 * time.Second)
 	require.False(t, s.fails("1.7"), "it cannot know so soon")
 	ready(15 * time.Second)
+	require.True(t, s.fails("1.7"))
+}
+
+func TestMissingAnswersAboutTheNewestStateDoNotPassForTrueOnes(t *testing.T) {
+	newest := func(e record.Entry) bool { return e.Query != nil && e.Query.Latest }
+	s := newSpecimen(t)
+	s.drop(func(e record.Entry) bool { return newest(e) && e.Node == "old0" })
+	verdict := s.audit()
+	require.True(t, verdict.Passed())
+	require.Contains(t, strings.Join(verdict.Unchecked(), "\n"), "no answer about the newest state")
+
+	s.drop(newest)
 	require.True(t, s.fails("1.7"))
 }
