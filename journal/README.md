@@ -428,6 +428,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [M12. Absent neighbours keep the gate shut (open)](bug-M12-neighbours.md)
 - [M13. Four small faults in the module](bug-M13-small-things.md)
 - [M14. A restart from an export of L settled the changeover at once](bug-M14-old-genesis-time.md)
+- [M15. Until the first plan, dead validators were said to be signing](bug-M15-signing-before-a-plan.md)
 - [A1. `rehearse --state` deleted `OUT/fork`, whatever it was](bug-A1-out-fork-deleted.md)
 - [A2. A wrapped staking module halted the chain at the swap](bug-A2-other-set.md)
 - [A3. A chain on which every payment failed after the switch passed](bug-A3-failed-payments-passed.md)
@@ -441,6 +442,8 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [A11. Couriers served a dead client that bore the provider's name](bug-A11-a-dead-client-of-the-provider.md)
 - [A12. `start --check` passed addresses that a start refuses](bug-A12-check-passed-bad-addresses.md)
 - [A13. `propose check --list` passed a proposal whose other messages could replace the plan](bug-A13-a-roster-and-other-messages.md)
+- [A14. One node that was behind made the tools report a stall](bug-A14-one-node-behind.md)
+- [A15. One node that was behind silenced the critical alerts](bug-A15-silenced-alerts.md)
 - [C1. One answer from an endpoint crashed the courier](bug-C1-panics-from-an-endpoint.md)
 - [C2. A stranger's client whose trust level overflows emptied the account](bug-C2-overflowing-trust-level.md)
 - [C3. A lying endpoint emptied the account in seconds](bug-C3-a-liar-empties-the-account.md)
@@ -486,6 +489,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [U15. A panic never changed the verdict](bug-U15-panic-left-the-verdict.md)
 - [U16. Whether a validator voted again was not checked](bug-U16-mute-validator-passed.md)
 - [U17. A liar and a dead node left "no quorum" while blocks went on](bug-U17-liars-left-no-quorum.md)
+- [U18. A record with no answers about the newest state passed](bug-U18-nobody-was-asked.md)
 - [K1. Many accounts use up the budget for packets](bug-K1-many-accounts.md)
 - [K2. A block that was never indexed was lost once its state was pruned](bug-K2-unindexed-and-pruned.md)
 - [K3. Nothing was carried over a connection with a delay](bug-K3-a-connection-with-a-delay.md)

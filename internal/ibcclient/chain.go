@@ -70,7 +70,10 @@ func (c *Chain) IBCHeight(height int64) clienttypes.Height {
 }
 
 // Latest is the newest header, on an endpoint's word alone. [Chain.Tip] checks signatures.
-func (c *Chain) Latest(ctx context.Context) (*cmttypes.Header, error) {
+func (c *Chain) Latest(ctx context.Context) (*cmttypes.Header, error) { return c.LatestFrom(ctx, 0) }
+
+// LatestFrom is [Chain.Latest] of an endpoint that has reached a height.
+func (c *Chain) LatestFrom(ctx context.Context, height int64) (*cmttypes.Header, error) {
 	// Not /status, which rebuilds the validator set's priorities on every call.
 	return Call(ctx, c, func(ctx context.Context, rpc *rpchttp.HTTP) (*cmttypes.Header, error) {
 		result, err := rpc.Header(ctx, nil)
@@ -79,6 +82,8 @@ func (c *Chain) Latest(ctx context.Context) (*cmttypes.Header, error) {
 			return nil, err
 		case result.Header.ChainID != c.id:
 			return nil, fmt.Errorf("the endpoint serves %q", result.Header.ChainID)
+		case result.Header.Height < height:
+			return nil, fmt.Errorf("the endpoint is at height %d, and the chain has reached %d", result.Header.Height, height)
 		}
 		return result.Header, nil
 	})

@@ -3,6 +3,10 @@ groups:
   # From any node, or from `changeover serve`. Many may report one chain, so each rule takes the one that is furthest on.
   - name: changeover-chain
     rules:
+      # What these report is of an old block, and must neither raise an alert nor silence one.
+      - record: changeover:outdated
+        expr: changeover_block_timestamp_seconds < on (chain_id) group_left () max by (chain_id) (changeover_block_timestamp_seconds)
+
       - alert: ChangeoverChainStalled
         expr: min by (chain_id) (timestamp(changeover_block_timestamp_seconds) - changeover_block_timestamp_seconds) > 30
         labels: {severity: critical}
@@ -14,6 +18,7 @@ groups:
         expr: |
           max by (chain_id) (
             (changeover_present_power{set="signing"} - changeover_quorum_power{set="signing"}) / changeover_total_power{set="signing"}
+            unless on (chain_id, job, instance) changeover:outdated
           ) < 0.1
         for: 1m
         labels: {severity: critical}
@@ -22,7 +27,11 @@ groups:
           description: "`changeover status` names who is silent."
 
       - alert: ChangeoverGateLacksQuorum
-        expr: max by (chain_id) (changeover_present_power{set="waiting"} - changeover_quorum_power{set="waiting"}) < 0
+        expr: |
+          max by (chain_id) (
+            changeover_present_power{set="waiting"} - changeover_quorum_power{set="waiting"}
+            unless on (chain_id, job, instance) changeover:outdated
+          ) < 0
         for: 6h
         labels: {severity: warning}
         annotations:
@@ -30,7 +39,7 @@ groups:
           description: "`changeover status` names who is missing. The old set carries on meanwhile."
 
       - alert: ChangeoverUpdateHeld
-        expr: min by (chain_id) (changeover_update_held) == 1
+        expr: min by (chain_id) (changeover_update_held unless on (chain_id, job, instance) changeover:outdated) == 1
         for: 5m
         labels: {severity: critical}
         annotations:
@@ -38,7 +47,7 @@ groups:
           description: "After max_hold it is applied anyway, and the chain may stall. `changeover status` names who is missing."
 
       - alert: ChangeoverSourceLost
-        expr: min by (chain_id) (changeover_source_alarm) == 1
+        expr: min by (chain_id) (changeover_source_alarm unless on (chain_id, job, instance) changeover:outdated) == 1
         for: 5m
         labels: {severity: critical}
         annotations:
@@ -118,7 +127,11 @@ groups:
           description: The courier's /status has the detail, and docs/reference/courier.md the remedy.
 
       - alert: ChangeoverNoCourier
-        expr: absent(changeover_courier_transactions_total) and on () count(changeover_phase{phase=~"planned|awaiting_readiness|armed|committed|switched"} == 1) > 0
+        expr: |
+          absent(changeover_courier_transactions_total) and on () count(
+            changeover_phase{phase=~"planned|awaiting_readiness|armed|committed|switched"} == 1
+            unless on (chain_id, job, instance) changeover:outdated
+          ) > 0
         for: 5m
         labels: {severity: warning}
         annotations:

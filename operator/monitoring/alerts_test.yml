@@ -147,3 +147,36 @@ tests:
       - expr: count by (chain_id) (ALERTS{alertname="ChangeoverNoCourier", alertstate="firing"})
         eval_time: 6m
         exp_samples: []
+
+  # A node that is behind still reports the chain as it last saw it.
+  - interval: 1m
+    input_series:
+      - {series: 'changeover_block_timestamp_seconds{chain_id="ill",instance="behind"}', values: 0+0x500}
+      - {series: 'changeover_present_power{chain_id="ill",instance="behind",set="signing"}', values: 100+0x500}
+      - {series: 'changeover_quorum_power{chain_id="ill",instance="behind",set="signing"}', values: 67+0x500}
+      - {series: 'changeover_total_power{chain_id="ill",instance="behind",set="signing"}', values: 100+0x500}
+      - {series: 'changeover_present_power{chain_id="ill",instance="behind",set="waiting"}', values: 67+0x500}
+      - {series: 'changeover_quorum_power{chain_id="ill",instance="behind",set="waiting"}', values: 67+0x500}
+      - {series: 'changeover_update_held{chain_id="ill",instance="behind"}', values: 0+0x500}
+      - {series: 'changeover_source_alarm{chain_id="ill",instance="behind"}', values: 0+0x500}
+      - {series: 'changeover_block_timestamp_seconds{chain_id="ill",instance="current"}', values: 60+60x500}
+      - {series: 'changeover_present_power{chain_id="ill",instance="current",set="signing"}', values: 76+0x500}
+      - {series: 'changeover_quorum_power{chain_id="ill",instance="current",set="signing"}', values: 67+0x500}
+      - {series: 'changeover_total_power{chain_id="ill",instance="current",set="signing"}', values: 100+0x500}
+      - {series: 'changeover_present_power{chain_id="ill",instance="current",set="waiting"}', values: 66+0x500}
+      - {series: 'changeover_quorum_power{chain_id="ill",instance="current",set="waiting"}', values: 67+0x500}
+      - {series: 'changeover_update_held{chain_id="ill",instance="current"}', values: 1+0x500}
+      - {series: 'changeover_source_alarm{chain_id="ill",instance="current"}', values: 1+0x500}
+      - {series: 'changeover_block_timestamp_seconds{chain_id="well",instance="behind"}', values: 0+0x500}
+      - {series: 'changeover_present_power{chain_id="well",instance="behind",set="signing"}', values: 76+0x500}
+      - {series: 'changeover_quorum_power{chain_id="well",instance="behind",set="signing"}', values: 67+0x500}
+      - {series: 'changeover_total_power{chain_id="well",instance="behind",set="signing"}', values: 100+0x500}
+      - {series: 'changeover_present_power{chain_id="well",instance="behind",set="waiting"}', values: 66+0x500}
+      - {series: 'changeover_quorum_power{chain_id="well",instance="behind",set="waiting"}', values: 67+0x500}
+      - {series: 'changeover_update_held{chain_id="well",instance="behind"}', values: 1+0x500}
+      - {series: 'changeover_source_alarm{chain_id="well",instance="behind"}', values: 1+0x500}
+      - {series: 'changeover_block_timestamp_seconds{chain_id="well",instance="current"}', values: 60+60x500}
+    promql_expr_test:
+      - expr: count by (chain_id) (ALERTS{alertname=~"Changeover(MarginThin|GateLacksQuorum|UpdateHeld|SourceLost)", alertstate="firing"})
+        eval_time: 7h
+        exp_samples: [{labels: '{chain_id="ill"}', value: 4}]

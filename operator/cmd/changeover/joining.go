@@ -4,10 +4,12 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"example.org/changeover/internal/cmdline"
+	"example.org/changeover/internal/overview"
 	"example.org/changeover/operator/dashboard/gather"
 	"example.org/changeover/operator/roster"
 )
@@ -33,6 +35,9 @@ every one of them has it.`,
 			}
 			if anchor.Witnesses < 2 {
 				fmt.Fprintln(cmd.ErrOrStderr(), "Warning: this is one node's word. Unless that node is yours, add a --node that somebody else runs.")
+			}
+			if age := time.Since(anchor.Time); age > gather.Recent {
+				fmt.Fprintf(cmd.ErrOrStderr(), "Warning: this block is %s old. Either the chain is making no blocks, or every --node is behind.\n", overview.Span(age))
 			}
 			_, err = fmt.Fprintf(cmd.OutOrStdout(), "--trust-height %d --trust-hash %X\n", anchor.Height, anchor.Hash)
 			return err

@@ -68,11 +68,12 @@ func (g *Gatherer) Take(ctx context.Context) (*overview.Picture, error) {
 
 // Glance leaves out links and nodes, and so mostly costs two questions.
 func (g *Gatherer) Glance(ctx context.Context) (*overview.Picture, error) {
-	tip, err := g.Chain.Latest(ctx)
+	status, err := types.NewQueryClient(g.Chain).Status(ctx, &types.QueryStatusRequest{})
 	if err != nil {
 		return nil, g.explain(err)
 	}
-	status, err := types.NewQueryClient(g.Chain).Status(ctx, &types.QueryStatusRequest{})
+	// A node that is behind refuses that question, but gives its own last header to this one.
+	tip, err := g.Chain.LatestFrom(ctx, status.Height)
 	if err != nil {
 		return nil, g.explain(err)
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"time"
 
 	"github.com/cometbft/cometbft/p2p"
 	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
@@ -17,10 +18,14 @@ import (
 // ErrDisagree means that one of the chain's servers lies, or that the chain has forked.
 var ErrDisagree = errors.New("the servers disagree")
 
+// Recent is how old an anchor may be, unless the chain has stalled.
+const Recent = 5 * time.Minute
+
 // An Anchor is a recent block from which a new node can start.
 type Anchor struct {
 	Height int64
 	Hash   []byte
+	Time   time.Time
 	// Witnesses counts the nodes that have vouched for it. One node under two addresses counts once.
 	Witnesses int
 }
@@ -31,6 +36,8 @@ func (n Network) Anchor(ctx context.Context) (Anchor, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	anchor, witnesses := Anchor{Height: math.MaxInt64}, map[p2p.ID]bool{}
+	var hindmost string
+	var newest time.Time
 	for _, server := range n.Servers {
 		status, err := ask(ctx, server, func(ctx context.Context, rpc *rpchttp.HTTP) (*coretypes.ResultStatus, error) { return rpc.Status(ctx) })
 		if err != nil {
@@ -39,7 +46,13 @@ func (n Network) Anchor(ctx context.Context) (Anchor, error) {
 		if status.NodeInfo.Network != n.Chain.ID() {
 			return Anchor{}, fmt.Errorf("%w: %s is on %q, and not on %s", ErrDisagree, server, status.NodeInfo.Network, n.Chain.ID())
 		}
-		anchor.Height, witnesses[status.NodeInfo.ID()] = min(anchor.Height, status.SyncInfo.LatestBlockHeight), true
+		witnesses[status.NodeInfo.ID()] = true
+		if status.SyncInfo.LatestBlockHeight < anchor.Height {
+			anchor.Height, hindmost = status.SyncInfo.LatestBlockHeight, server
+		}
+		if status.SyncInfo.LatestBlockTime.After(newest) {
+			newest = status.SyncInfo.LatestBlockTime
+		}
 	}
 	for _, server := range n.Servers {
 		answer, err := ask(ctx, server, func(ctx context.Context, rpc *rpchttp.HTTP) (*coretypes.ResultHeader, error) {
@@ -53,7 +66,10 @@ func (n Network) Anchor(ctx context.Context) (Anchor, error) {
 		case anchor.Hash != nil && !bytes.Equal(anchor.Hash, answer.Header.Hash()):
 			return Anchor{}, fmt.Errorf("%w: %s has another block %d than %s", ErrDisagree, server, anchor.Height, n.Servers[0])
 		}
-		anchor.Hash = answer.Header.Hash()
+		anchor.Hash, anchor.Time = answer.Header.Hash(), answer.Header.Time
+	}
+	if newest.Sub(anchor.Time) > Recent {
+		return Anchor{}, fmt.Errorf("%s is far behind the others, at block %d", hindmost, anchor.Height)
 	}
 	anchor.Witnesses = len(witnesses)
 	return anchor, nil
