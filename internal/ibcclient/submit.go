@@ -148,6 +148,11 @@ var tooLarge = regexp.MustCompile(`(?i)tx size is too big|tx too large|request b
 // IsTooLarge reports whether a transaction was turned away for its size in bytes.
 func IsTooLarge(err error) bool { return err != nil && tooLarge.MatchString(err.Error()) }
 
+// FoundNoRoom reports whether a transaction was turned away by a mempool that is full.
+func FoundNoRoom(err error) bool {
+	return err != nil && strings.Contains(err.Error(), "mempool is full")
+}
+
 func isRefusal(err error) bool {
 	var refusal *Refusal
 	return errors.As(err, &refusal)

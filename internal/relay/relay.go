@@ -70,7 +70,7 @@ type relayer struct {
 	fromEvents, toEvents *eventCache
 
 	refreshed time.Time    // From's block time when the client was last known to be fresh
-	transit   atomic.Int64 // how long the last transaction took to get into a block, or to fail
+	transit   atomic.Int64 // how long the last transaction took to get into a block, or a later one to fail, if that was longer
 	window    int          // how many batches a pass may have under way
 	room      room
 

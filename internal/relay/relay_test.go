@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cometbft/cometbft/mempool"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
 	"github.com/cosmos/gogoproto/proto"
@@ -239,14 +240,17 @@ type queued struct {
 	batches chan []uint64
 }
 
-func (s queued) Submit(ctx context.Context, msgs ...sdk.Msg) (*ibcclient.Receipt, error) {
-	var sequences []uint64
+func receivedIn(msgs []sdk.Msg) (sequences []uint64) {
 	for _, msg := range msgs {
 		if receive, ok := msg.(*channeltypes.MsgRecvPacket); ok {
 			sequences = append(sequences, receive.Packet.Sequence)
 		}
 	}
-	if len(sequences) > 0 {
+	return sequences
+}
+
+func (s queued) Submit(ctx context.Context, msgs ...sdk.Msg) (*ibcclient.Receipt, error) {
+	if sequences := receivedIn(msgs); len(sequences) > 0 {
 		s.batches <- sequences
 		if err := wait.For(ctx, 3*time.Second); err != nil {
 			return nil, err
@@ -276,6 +280,43 @@ func TestAPacketThatWouldExpireInAFullMempoolIsNotSentWithOthers(t *testing.T) {
 		batch = <-batches
 	}
 	require.Equal(t, []uint64{3}, batch)
+}
+
+// crowded says at once that the mempool is full, and notes the packets in each transaction.
+type crowded queued
+
+func (s crowded) Submit(ctx context.Context, msgs ...sdk.Msg) (*ibcclient.Receipt, error) {
+	sequences := receivedIn(msgs)
+	if len(sequences) == 0 {
+		return s.Submitter.Submit(ctx, msgs...)
+	}
+	select {
+	case s.batches <- sequences:
+	case <-ctx.Done():
+	}
+	return nil, mempool.ErrMempoolIsFull{}
+}
+
+// A refusal takes no time, which must not pass for a chain that is quick.
+func TestARefusalForWantOfRoomKeepsExpiringPacketsOutOfTheNextBatch(t *testing.T) {
+	t.Parallel()
+	p := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
+	channel, err := p.Link.OpenTransfer(t.Context())
+	require.NoError(t, err)
+	alice, batches := p.A.NewAccount(), make(chan []uint64)
+	p.Link.B.Sender = crowded{p.Link.B.Sender, batches}
+	p.Relay(p.Link, relay.Options{})
+	send(t, alice, channel.A, alice.Address(), 1, never)
+	batch := <-batches
+
+	_, err = alice.Submit(t.Context(),
+		ibcclienttest.Transfer(channel.A, alice.Address(), alice.Address(), 4*time.Second),
+		ibcclienttest.Transfer(channel.A, alice.Address(), alice.Address(), never))
+	require.NoError(t, err)
+	for !slices.Contains(batch, 3) {
+		batch = <-batches
+	}
+	require.NotContains(t, batch, uint64(2))
 }
 
 func TestRefreshKeepsAQuietClientFresh(t *testing.T) {

@@ -126,7 +126,7 @@ func (c *relayer) send(ctx context.Context, turn turn, updates []sdk.Msg, batch 
 	}
 	began := time.Now()
 	receipt, err := c.To.Sender.Submit(ibcclient.WithReview(ctx, review), msgs...)
-	c.transit.Store(int64(time.Since(began)))
+	c.noteTransit(time.Since(began), err)
 	if ibcclient.IsTooLarge(err) && len(batch) > 1 {
 		c.room.refused(updates, msgs[len(updates):])
 	}
@@ -135,6 +135,17 @@ func (c *relayer) send(ctx context.Context, turn turn, updates []sdk.Msg, batch 
 		c.toEvents.learn(packetsIn(receipt.Events)) // so the other direction need not search for these acknowledgements
 	}
 	return err
+}
+
+// noteTransit takes only a success to show that To is quick. A refusal comes at once, and most often when To is slowest.
+func (c *relayer) noteTransit(took time.Duration, err error) {
+	if ibcclient.FoundNoRoom(err) {
+		took = max(took, 2*promptTransit)
+	}
+	if err != nil {
+		took = max(took, c.lastTransit())
+	}
+	c.transit.Store(int64(took))
 }
 
 // review pays for nothing that a rival has sent already. A mempool refuses a transaction only if all of it is redundant.
