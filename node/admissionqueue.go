@@ -48,16 +48,48 @@ func (q admissionQueue) stranger(connected context.Context, at fair.Client, chec
 	}
 }
 
-func (q admissionQueue) broadcast() (done func()) { return q.through(q.broadcasts) }
+// longestRun keeps a batch whose checks are slow, or wait for slow queries, from holding up other clients.
+const longestRun = 100 * time.Millisecond
+
+// A run is one request's broadcasts. After one that is admitted, the next need not go to the back of the clients' line,
+// up to so many in a row, and for up to longestRun. One that is refused earns nothing, and peers and queries have their turns in between as ever.
+type run struct {
+	queue         admissionQueue
+	longest, left int
+	began         time.Time
+}
+
+func (q admissionQueue) run(longest int) *run { return &run{queue: q, longest: longest} }
+
+func (r *run) turn() (done func(admitted bool)) {
+	if r.left == 0 {
+		r.queue.broadcasts <- struct{}{}
+		r.left, r.began = r.longest, time.Now()
+	}
+	leave := r.queue.peer()
+	return func(admitted bool) {
+		if leave(); admitted && r.left > 1 && time.Since(r.began) < longestRun {
+			r.left--
+		} else {
+			r.end()
+		}
+	}
+}
+
+// end must follow the last turn of a run that may be longer than one.
+func (r *run) end() {
+	if r.left > 0 {
+		r.left = 0
+		<-r.queue.broadcasts
+	}
+}
 
 // query takes a turn too. Otherwise each transaction would wait for all of them at the application's lock.
-func (q admissionQueue) query() (done func()) { return q.through(q.queries) }
-
-func (q admissionQueue) through(room chan struct{}) (done func()) {
-	room <- struct{}{}
+func (q admissionQueue) query() (done func()) {
+	q.queries <- struct{}{}
 	q.all <- struct{}{}
 	return func() {
 		<-q.all
-		<-room
+		<-q.queries
 	}
 }

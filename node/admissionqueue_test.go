@@ -21,9 +21,9 @@ func TestACrowdOfStrangersHasOnePlaceInTheLine(t *testing.T) {
 			go l.stranger(t.Context(), fair.ClientAt(fmt.Sprintf("10.0.0.%d:1", i)), func() bool { time.Sleep(check); return true })
 		}
 		synctest.Wait()
-		for _, enter := range []func() func(){l.peer, l.broadcast, l.query} {
+		for _, takeTurn := range []func(){func() { l.peer()() }, func() { l.run(1).turn()(true) }, func() { l.query()() }} {
 			came := time.Now()
-			enter()()
+			takeTurn()
 			require.LessOrEqual(t, time.Since(came), check)
 		}
 		time.Sleep(crowd * check)
@@ -68,7 +68,7 @@ func TestAQueryDoesNotWaitForACrowdOfWallets(t *testing.T) {
 		var wallets sync.WaitGroup
 		for range 1000 {
 			wallets.Go(func() {
-				defer l.broadcast()()
+				defer l.run(1).turn()(true)
 				time.Sleep(check)
 			})
 		}

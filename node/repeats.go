@@ -38,9 +38,9 @@ func (c claim) equals(other claim) bool {
 }
 
 // claimsOf returns none for an unordered transaction, which may be signed all the same.
-func (f *follower) claimsOf(encoded []byte) (claims []claim, signed bool) {
+func (h *home) claimsOf(encoded []byte) (claims []claim, signed bool) {
 	defer func() { _ = recover() }() // as the SDK's decoder and getters may, at a stranger's bytes
-	decoded, err := f.clientCtx.TxConfig.TxDecoder()(encoded)
+	decoded, err := h.clientCtx.TxConfig.TxDecoder()(encoded)
 	tx, ok := decoded.(authsigning.SigVerifiableTx)
 	if err != nil || !ok {
 		return nil, false

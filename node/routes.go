@@ -76,6 +76,9 @@ func (f *follower) routes() rpc.Routes {
 		return status, err
 	}, "")
 	served := rpc.Routes{Stock: routes, Shortcuts: []rpc.Shortcut{lookups.Answer}, Events: f.cmt.EventBus(), Time: f.clock.Now}
+	if m, standard := f.mempool.(*stockMempool); standard {
+		served.Shortcuts = append(served.Shortcuts, newBatches(m, f.comet.RPC.MaxRequestBatchSize).answer)
+	}
 	if f.parts.Routes != nil {
 		f.parts.Routes(f.host(), &served)
 	}

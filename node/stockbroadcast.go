@@ -21,10 +21,15 @@ var (
 // CheckTx takes a client's transaction as a stock node does, even while it is cut off. But it gives no refusal
 // that rests on a state that may be old, and no answer at all until it has once caught up.
 func (m *stockMempool) CheckTx(tx cmttypes.Tx, callback func(*abci.ResponseCheckTx), info mempool.TxInfo) error {
+	return m.checkIn(m.admissionQueue.run(1), tx, callback, info)
+}
+
+// checkIn is CheckTx for one of a run.
+func (m *stockMempool) checkIn(r *run, tx cmttypes.Tx, callback func(*abci.ResponseCheckTx), info mempool.TxInfo) error {
 	if behind := m.behind(); behind != nil && !m.arrived.Load() {
 		return behind
 	}
-	verdict, err := m.judge(tx, info)
+	verdict, err := m.judge(r, tx, info)
 	switch {
 	case err == nil && verdict.IsOK():
 	case (err == nil || errors.As(err, new(mempool.ErrMempoolIsFull))) && m.holds(tx): // CometBFT's cache may forget it, and is asked only if there is room
@@ -47,8 +52,9 @@ func (m *stockMempool) CheckTx(tx cmttypes.Tx, callback func(*abci.ResponseCheck
 }
 
 // judge says yes only to what was in the mempool before the node began to leave. So leaving need not wait for a check, which may be stuck.
-func (m *stockMempool) judge(tx cmttypes.Tx, info mempool.TxInfo) (verdict *abci.ResponseCheckTx, err error) {
-	defer m.admissionQueue.broadcast()()
+func (m *stockMempool) judge(r *run, tx cmttypes.Tx, info mempool.TxInfo) (verdict *abci.ResponseCheckTx, err error) {
+	done := r.turn()
+	defer func() { done(err == nil && verdict != nil && verdict.IsOK()) }() // there is no verdict if the check has panicked
 	if m.leaving.Load() {
 		return nil, errLeaving
 	}

@@ -62,13 +62,18 @@ func (h *home) useStockMempool(p *seam.Parts, config *cmtconfig.MempoolConfig) e
 	admitted := newAdmissions(p.App)
 	lane := heartbeat.NewLane(admitted)
 	admissionQueue := newAdmissionQueue()
-	p.App, p.QueryTurn = lane, func(string) func() { return admissionQueue.query() }
+	proposer := &topUp{Application: lane, claimsOf: h.claimsOf}
+	p.App, p.QueryTurn = proposer, func(string) func() { return admissionQueue.query() }
 	p.Mempool = func(host seam.Host) (seam.Mempool, error) {
 		stock := host.Comet.MempoolReactor().(*mempool.Reactor)
 		admitted.open(host.LastBlock)
 		admitted.index = host.Search
 		m := &stockMempool{Mempool: host.Comet.Mempool(), host: host, admissionQueue: admissionQueue, admitted: admitted, gossips: config.Broadcast}
 		m.carrier = carrier{path: h.data.Path(disk.CarriedTxs), block: host.Env.BlockStore.LoadBlock, ask: host.AskServers, log: h.log}
+		proposer.waiting, proposer.maxGas = m.heldWithGas, func() (int64, error) {
+			state, err := host.Env.StateStore.Load()
+			return state.ConsensusParams.Block.MaxGas, err
+		}
 		m.connect(stock, lane, host.Env.ProxyAppMempool, host.Listed)
 		return m, nil
 	}
@@ -199,9 +204,14 @@ func (m *stockMempool) keys() map[cmttypes.TxKey]bool {
 
 // held yields what the mempool holds, in order, without its lock. CometBFT exports the list, but not the bytes in it.
 func (m *stockMempool) held(yield func(cmttypes.Tx) bool) {
-	e := m.Mempool.(*mempool.CListMempool).TxsFront()
-	for e != nil && yield(reflect.ValueOf(e.Value).Elem().FieldByName("tx").Bytes()) {
-		e = e.Next()
+	m.heldWithGas(func(tx cmttypes.Tx, _ int64) bool { return yield(tx) })
+}
+
+func (m *stockMempool) heldWithGas(yield func(cmttypes.Tx, int64) bool) {
+	for e := m.Mempool.(*mempool.CListMempool).TxsFront(); e != nil; e = e.Next() {
+		if entry := reflect.ValueOf(e.Value).Elem(); !yield(entry.FieldByName("tx").Bytes(), entry.FieldByName("gasWanted").Int()) {
+			return
+		}
 	}
 }
 
