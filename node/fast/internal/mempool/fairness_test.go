@@ -30,7 +30,7 @@ type backlog struct {
 
 func newBacklog() *backlog {
 	return &backlog{
-		blockGas: -1, queue: newQueue(), sent: map[string]uint64{}, included: map[string]uint64{}, entries: map[*byte]*entry{},
+		blockGas: -1, queue: newQueue(noneUsed), sent: map[string]uint64{}, included: map[string]uint64{}, entries: map[*byte]*entry{},
 		zipf: rand.NewZipf(rand.New(rand.NewPCG(1, 2)), 1.1, 1, 2_000_000),
 	}
 }
@@ -164,7 +164,7 @@ func TestAPeerIsSentPaymentsBeforeBulkyTransactions(t *testing.T) {
 }
 
 func BenchmarkAProposalFromAFullPool(b *testing.B) {
-	q, sent := newQueue(), map[string]uint64{}
+	q, sent := newQueue(noneUsed), map[string]uint64{}
 	for id := range 90_000 {
 		account := fmt.Sprint("account ", rand.N(100_000))
 		q.add(&entry{id: idNumbered(id), tx: make([]byte, 350), class: payments, claims: []claim{{account, sent[account]}}})

@@ -87,7 +87,7 @@ type checkSlot struct {
 // New returns a pool that admits nothing until it is told of a committed state.
 func New(app *baseapp.BaseApp, cdc codec.Codec, limits Limits) (*Pool, error) {
 	ledger, err := newLedger(app, cdc)
-	return &Pool{
+	p := &Pool{
 		ledger: ledger, limits: limits,
 		// One core is left for blocks.
 		checkSlots: make([]checkSlot, int(payments)+max(1, runtime.GOMAXPROCS(0)-1)),
@@ -99,10 +99,11 @@ func New(app *baseapp.BaseApp, cdc codec.Codec, limits Limits) (*Pool, error) {
 		seals:      recent.New[copies.Seal](includedKept),
 		unordered:  copies.NewAdmitted(includedKept),
 		peers:      noNetwork{},
-		queue:      newQueue(),
 		refused:    map[ID]bool{},
 		early:      map[claim][]chan struct{}{},
-	}, err
+	}
+	p.queue = newQueue(func(account string) uint64 { return p.view.Load().sequence(account) })
+	return p, err
 }
 
 // GuardReads has the pool read each committed version through a wrapper. It must be called before [Pool.Committed].

@@ -68,8 +68,25 @@ func TestABlockFromBeforeTheCallDoesNotShowThatASequenceIsWrong(t *testing.T) {
 	require.NoError(t, <-answer)
 }
 
+func noneUsed(string) uint64 { return 0 }
+
+// A block has run the sponsor's first two. The pool hears of them one at a time.
+func TestWhatFollowsATransactionThatRanStaysForEverySigner(t *testing.T) {
+	state := map[string]uint64{"sponsor": 2, "a": 1, "b": 1}
+	q := newQueue(func(account string) uint64 { return state[account] })
+	var entries []*entry
+	for i, user := range []claim{{"a", 0}, {"b", 0}, {"b", 1}, {"a", 1}} {
+		entries = append(entries, &entry{id: idNumbered(i), class: payments, claims: []claim{user, {"sponsor", uint64(i)}}})
+		q.add(entries[i])
+	}
+	q.advance(entries[0].claims, []uint64{1, 2})
+	require.Equal(t, entries[2:], q.all())
+	require.True(t, q.isFirst(entries[2]))
+	require.Empty(t, q.dropped)
+}
+
 func TestWhatFollowsARemovedTransactionGoesWithItForEverySigner(t *testing.T) {
-	q := newQueue()
+	q := newQueue(noneUsed)
 	shared, unrelated := &entry{id: ID{1}, claims: []claim{{"a", 0}, {"b", 0}}}, &entry{id: ID{4}, claims: []claim{{"d", 0}}}
 	for _, e := range []*entry{shared, {id: ID{2}, claims: []claim{{"b", 1}, {"c", 0}}}, {id: ID{3}, claims: []claim{{"c", 1}}}, unrelated} {
 		q.add(e)

@@ -19,6 +19,8 @@ type queue struct {
 	proposals uint64
 	// dropped have left since the log was written, and could be valid again.
 	dropped []ID
+	// sequence returns an account's in the latest state. A lane's base may be behind that.
+	sequence func(account string) uint64
 }
 
 type amount struct{ count, bytes int }
@@ -52,7 +54,23 @@ func (l *lane) take(list, cut []*entry) []*entry {
 	return list
 }
 
-func newQueue() *queue { return &queue{byID: map[ID]*entry{}, lanes: map[string]*lane{}} }
+// advance notes that the chain has used the sequences below base, and appends to a list the entries that claimed them.
+func (l *lane) advance(list []*entry, base uint64) []*entry {
+	if base <= l.base {
+		return list
+	}
+	used := min(base, l.next()) - l.base
+	for _, e := range l.entries[:used] {
+		e.spent = true
+	}
+	list = l.take(list, l.entries[:used])
+	l.entries, l.base = l.entries[used:], base
+	return list
+}
+
+func newQueue(sequence func(account string) uint64) *queue {
+	return &queue{byID: map[ID]*entry{}, lanes: map[string]*lane{}, sequence: sequence}
+}
 
 // lane returns an account's lane, or else what it would be, given the account's sequence in the state.
 func (q *queue) lane(account string, base uint64) *lane {
@@ -86,26 +104,30 @@ func (q *queue) isFirst(e *entry) bool {
 func (q *queue) advance(claims []claim, bases []uint64) {
 	var spent []*entry
 	for i, c := range claims {
-		l := q.lanes[c.account]
-		if l == nil || bases[i] <= l.base {
-			continue
+		if l := q.lanes[c.account]; l != nil {
+			spent = l.advance(spent, bases[i])
 		}
-		used := min(bases[i], l.next()) - l.base
-		spent = l.take(spent, l.entries[:used])
-		l.entries, l.base = l.entries[used:], bases[i]
-	}
-	for _, e := range spent {
-		e.spent = true
 	}
 	q.remove(spent...)
 }
 
 // remove takes entries out, and with them all that their signers sent later, which no block could take now.
+// Where the chain has used a signer's sequence there is no gap, so what that signer sent later stays.
 func (q *queue) remove(entries ...*entry) {
 	for i := 0; i < len(entries); i++ {
 		e := entries[i]
 		if e.gone {
 			continue
+		}
+		for _, c := range e.claims {
+			l := q.lanes[c.account]
+			if l != nil && l.at(c.sequence) == e {
+				entries = l.advance(entries, q.sequence(c.account))
+			}
+			if l != nil && l.at(c.sequence) == e {
+				kept := c.sequence - l.base
+				entries, l.entries = l.take(entries, l.entries[kept:]), l.entries[:kept]
+			}
 		}
 		if e.gone = true; e.left != nil {
 			close(e.left)
@@ -116,12 +138,6 @@ func (q *queue) remove(entries ...*entry) {
 		q.held[e.class].count--
 		q.held[e.class].bytes -= len(e.tx)
 		q.heavy -= e.heaviness()
-		for _, c := range e.claims {
-			if l := q.lanes[c.account]; l != nil && l.at(c.sequence) == e {
-				kept := c.sequence - l.base
-				entries, l.entries = l.take(entries, l.entries[kept:]), l.entries[:kept]
-			}
-		}
 	}
 }
 

@@ -232,7 +232,7 @@ func FuzzMessage(f *testing.F) {
 		if new(Reactor).FilterMsgBytes(Channel, nil, wire) != nil || message.Unmarshal(wire) != nil {
 			return
 		}
-		pool := &Pool{limits: Limits{Txs: 4}, queue: newQueue(), included: recent.New[ID](1)}
+		pool := &Pool{limits: Limits{Txs: 4}, queue: newQueue(noneUsed), included: recent.New[ID](1)}
 		r, connection := NewReactor(pool, Gossip{Ready: func() bool { return true }, Listed: func(p2p.ID) bool { return true }}), mock.NewPeer(nil)
 		defer func() { _ = connection.Stop() }()
 		p := r.InitPeer(connection).Get(peerKey).(*peer)
