@@ -321,6 +321,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [T40. A missing IAVL node or block panicked, and was not mended](bug-T40-a-missing-node.md)
 - [T41. Two ways of restoring a backup still lost it](bug-T41-copied-into-the-store.md)
 - [T42. Empty databases that an earlier version had left passed for a backup](bug-T42-an-empty-backup.md)
+- [T43. After `rollback`, the index kept a block's wrong execution](bug-T43-an-index-that-was-not-rolled-back.md)
 - [J1. RPC servers could put a joining node on a false chain](bug-J1-a-false-chain.md)
 - [J2. One answer from an RPC server ended a running validator](bug-J2-an-answer-that-panics.md)
 - [J3. One RPC server that was down kept a node from joining or mending](bug-J3-a-server-that-is-down.md)

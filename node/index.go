@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	dbm "github.com/cometbft/cometbft-db"
 	abci "github.com/cometbft/cometbft/abci/types"
 	cmtconfig "github.com/cometbft/cometbft/config"
 	"github.com/cometbft/cometbft/libs/pubsub/query"
@@ -37,6 +38,35 @@ func (f *follower) openKVIndex(host seam.Host) (txsearch.Index, error) {
 		return nil, err
 	}
 	return txsearch.OpenKV(db, txs, events, host.Env.BlockStore, host.Env.StateStore, func() int64 { return host.LastBlock().Height })
+}
+
+// rollBackIndexes takes out the blocks that are above the state, before any is executed again. It sees to the
+// index of either kind of node, whichever this is now: the other may be used again, and could not tell by then.
+func (n *node) rollBackIndexes() error {
+	states, _, err := n.recovery.CometStores()
+	if err != nil {
+		return err
+	}
+	state, err := states.Load()
+	if err != nil {
+		return err
+	}
+	for id, rollBack := range map[string]func(dbm.DB) error{
+		"index":    func(db dbm.DB) error { return txsearch.RollBackFast(db, state.LastBlockHeight) },
+		"tx_index": func(db dbm.DB) error { return txsearch.RollBackKV(db, states, state.LastBlockHeight) },
+	} {
+		if !n.data.Has(id + ".db") {
+			continue
+		}
+		db, err := n.data.CometDB(&cmtconfig.DBContext{ID: id, Config: n.comet})
+		if err != nil {
+			return err
+		}
+		if err := rollBack(db); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (f *follower) keepIndex(ctx context.Context) {

@@ -20,7 +20,7 @@ type table = map[string]any
 
 // configure writes an app.toml with these switches. appMempool is the size of the SDK's mempool, or -1 for none.
 func (p *process) configure(switches table, appMempool int) {
-	text, err := toml.Marshal(table{"mempool": table{"max-txs": appMempool}, "changeover": table{"store": "chunked", "swarm-port": 0, "fast": switches}})
+	text, err := toml.Marshal(table{"pruning": "default", "mempool": table{"max-txs": appMempool}, "changeover": table{"store": "chunked", "swarm-port": 0, "fast": switches}})
 	require.NoError(p.t, err)
 	require.NoError(p.t, os.WriteFile(p.path("config", "app.toml"), text, 0o600))
 }

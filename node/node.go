@@ -125,6 +125,9 @@ func (n *node) follow(ctx context.Context) error {
 	if err := n.recovery.Reconcile(n.genesis.InitialHeight, n.executedHeight(app)); err != nil {
 		return err
 	}
+	if err := n.rollBackIndexes(); err != nil {
+		return fmt.Errorf("roll back the index: %w", err)
+	}
 	if err := n.takeParamsFromState(app); err != nil {
 		return err
 	}

@@ -28,7 +28,19 @@ func (b bungler) FinalizeBlock(ctx context.Context, req *abci.RequestFinalizeBlo
 	return b.Application.FinalizeBlock(ctx, &block)
 }
 
+// embellisher gives every transaction a success of its own making.
+type embellisher struct{ abci.Application }
+
+func (e embellisher) FinalizeBlock(ctx context.Context, req *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
+	res, err := e.Application.FinalizeBlock(ctx, req)
+	for i := range res.GetTxResults() {
+		res.TxResults[i] = &abci.ExecTxResult{Events: []abci.Event{{Type: "made", Attributes: []abci.EventAttribute{{Key: "up", Value: "yes", Index: true}}}}}
+	}
+	return res, err
+}
+
 func init() {
+	daemons["embellisher"] = nodehooks.Hooks{WrapApp: func(app abci.Application) abci.Application { return embellisher{app} }}
 	daemons["bungler"] = nodehooks.Hooks{WrapApp: func(app abci.Application) abci.Application { return bungler{app} }}
 }
 
@@ -124,4 +136,28 @@ func TestANodeDoesNotAnswerFromAWrongExecutionBeforeTheNextBlock(t *testing.T) {
 		}
 		time.Sleep(25 * time.Millisecond)
 	}
+}
+
+func TestABlockThatIsExecutedAgainIsIndexedAgain(t *testing.T) {
+	onBothKinds(t, 1, 1, func(t *testing.T, nodes []*process) {
+		validator, victim := nodes[0], nodes[1]
+		victim.kind, victim.config.StateSync.RPCServers = "embellisher", nil
+		start(nodes...)
+		victim.awaitReady(1)
+		validator.submit(payment(t, 1))
+		savedAt := validator.awaitSaved(payment(t, 1))
+		victim.requireStopsAsWrong("run rollback")
+
+		victim.kind = "honest"
+		said, err := victim.command("rollback")
+		require.NoError(t, err, said)
+		start(victim)
+		victim.awaitReady(savedAt + 2)
+		require.Equal(t, validator.awaitResult(payment(t, 1)).TxResult, victim.awaitResult(payment(t, 1)).TxResult)
+		for query, count := range map[string]int{"tx.acc_seq='" + people.Address(1).String() + "/0'": 1, "made.up='yes'": 0} {
+			found, err := victim.TxSearch(t.Context(), query, false, nil, nil, "")
+			require.NoError(t, err)
+			require.Equal(t, count, found.TotalCount, query)
+		}
+	})
 }

@@ -68,7 +68,7 @@ func (x *KV) Run(ctx context.Context, report func(error)) {
 	err := x.fill(ctx)
 	for noted, ok := int64(-1), true; ok && err == nil; ok = wait.Sleep(ctx, noteEvery) {
 		if last := x.Last(); last != noted {
-			noted, err = last, x.db.Set(spanKey, fmt.Appendf(nil, "%d %d", x.first.Load(), last))
+			noted, err = last, x.db.Set(spanKey, noteOf(Span{x.first.Load(), last}))
 		}
 	}
 	if err != nil && ctx.Err() == nil {
@@ -79,7 +79,7 @@ func (x *KV) Run(ctx context.Context, report func(error)) {
 // fill goes back through the blocks from before this start, as far as they are indexed or can be. It checks
 // each that the note does not name: any earlier process may have left a hole, whatever kind of node it was.
 func (x *KV) fill(ctx context.Context) error {
-	known := x.remembered()
+	known := remembered(x.db)
 	for height := x.started; height > 0; height-- {
 		if ctx.Err() != nil {
 			return ctx.Err()
@@ -100,9 +100,11 @@ func (x *KV) fill(ctx context.Context) error {
 	return nil
 }
 
+func noteOf(indexed Span) []byte { return fmt.Appendf(nil, "%d %d", indexed.First, indexed.Last) }
+
 // remembered returns no blocks unless there is a note that can be read.
-func (x *KV) remembered() (known Span) {
-	note, _ := x.db.Get(spanKey)
+func remembered(db dbm.DB) (known Span) {
+	note, _ := db.Get(spanKey)
 	if _, err := fmt.Sscan(string(note), &known.First, &known.Last); err != nil || known.First < 1 {
 		return Span{}
 	}
@@ -121,7 +123,7 @@ func (x *KV) begun(height int64) bool {
 // filed reports whether a block's transactions are indexed, by the key that each has under its height.
 // Where there is no such key only the block can tell that none is missing, and it may have been pruned.
 func (x *KV) filed(height int64) bool {
-	keys, err := dbm.IteratePrefix(x.db, fmt.Appendf(nil, "%s/%d/%[2]d/", cmttypes.TxHeightKey, height))
+	keys, err := dbm.IteratePrefix(x.db, txsOf(height))
 	if err != nil {
 		return false
 	}
@@ -131,6 +133,11 @@ func (x *KV) filed(height int64) bool {
 	}
 	meta := x.blocks.LoadBlockMeta(height)
 	return meta != nil && meta.NumTxs == 0
+}
+
+// txsOf is the start of the key that each of a block's transactions has under its height.
+func txsOf(height int64) []byte {
+	return fmt.Appendf(nil, "%s/%d/%[2]d/", cmttypes.TxHeightKey, height)
 }
 
 // index does nothing about a block that the node lacks, or whose results it does.

@@ -9,6 +9,7 @@ package txindex
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"sync"
 	"time"
 
@@ -49,13 +50,27 @@ func Open(db dbm.DB, chain Chain, keep int64) (*Index, error) {
 	}
 	if len(meta) == 24 && int64(binary.BigEndian.Uint64(meta)) == x.stride {
 		x.indexed = Span{First: int64(binary.BigEndian.Uint64(meta[8:])), Last: int64(binary.BigEndian.Uint64(meta[16:]))}
-		return x, nil
+		return x, x.rollBack()
 	}
 	x.indexed = Span{First: x.blocks.last() + 1, Last: x.blocks.last()}
 	if err := db.DeleteSync(metaKey); err != nil { // first, or a later start could take it for the record of what is no longer there
 		return nil, err
 	}
-	return x, x.deleteBelow([]byte{postingsPrefix + 1})
+	return x, errors.Join(db.Delete(txsearch.RolledBackKey), x.deleteBelow([]byte{postingsPrefix + 1}))
+}
+
+// rollBack has the blocks that were executed again posted again. Their former postings point to what no longer matches, and do no harm.
+func (x *Index) rollBack() error {
+	word, err := x.db.Get(txsearch.RolledBackKey)
+	if err != nil || len(word) != 8 {
+		return err
+	}
+	if height := int64(binary.BigEndian.Uint64(word)); height < x.indexed.Last {
+		if err := x.write(nil, Span{First: min(x.indexed.First, height+1), Last: height}); err != nil {
+			return err
+		}
+	}
+	return x.db.Delete(txsearch.RolledBackKey)
 }
 
 // Add is told of each block as it is committed. It does not wait for the disk.
