@@ -19,6 +19,7 @@ import (
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
+	"github.com/gorilla/websocket"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
@@ -349,4 +350,35 @@ func TestASearchInACrowdIsNotEmptyOnceTheNodeHasCommittedThePayment(t *testing.T
 		}
 		return err == nil
 	})
+}
+
+// There are more payments than the node has connections.
+func TestAFastNodeTakesAWebsocketsPaymentsWithoutWaitingForEach(t *testing.T) {
+	const payments = 20
+	nodes := newNetwork(t, 1, 0)
+	entry := nodes[0]
+	entry.config.Consensus.TimeoutCommit = time.Second
+	entry.config.RPC.MaxOpenConnections = payments / 2
+	start(nodes...)
+	entry.awaitReady(1)
+	socket, response, err := websocket.DefaultDialer.Dial(strings.Replace(entry.config.RPC.ListenAddress, "tcp", "ws", 1)+"/websocket", nil)
+	require.NoError(t, errors.Join(err, response.Body.Close()))
+	defer socket.Close()
+	var txs cmttypes.Txs
+	for i := range uint64(payments) {
+		txs = append(txs, payment(t, i+1))
+	}
+	for i, tx := range txs {
+		require.NoError(t, socket.WriteJSON(map[string]any{"jsonrpc": "2.0", "id": i, "method": "broadcast_tx_sync", "params": []cmttypes.Tx{tx}}))
+	}
+	blocks := map[int64]bool{}
+	for range txs {
+		var answer struct{ Error any }
+		require.NoError(t, socket.ReadJSON(&answer))
+		require.Nil(t, answer.Error)
+	}
+	for _, tx := range txs {
+		blocks[entry.awaitSaved(tx)] = true
+	}
+	require.Less(t, len(blocks), payments/2)
 }

@@ -101,6 +101,7 @@ func (m *fastMempool) awaitBlock(ctx context.Context, r request, asked time.Time
 	if m.config.ShareWait == 0 {
 		return nil
 	}
+	rpc.StepAside(ctx)
 	defer m.Waiters.Enter(ctx)()
 	deadline, notYet := asked.Add(m.config.ShareWait), errNoBlock
 	if r.hasty {

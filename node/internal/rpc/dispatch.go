@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -33,6 +34,7 @@ type dispatcher struct {
 	limits     *rpcserver.Config
 	stock      http.Handler
 	compressor compressor
+	shares     *shares
 }
 
 func (d dispatcher) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -75,16 +77,57 @@ func (d dispatcher) answer(w http.ResponseWriter, r *http.Request, calls []rpcty
 func (d dispatcher) answerOneByOne(w http.ResponseWriter, r *http.Request, calls []rpctypes.RPCRequest) {
 	w.Header().Set("Content-Type", "application/json")
 	before := "["
+	ahead := map[int]func() []byte{}
 	for i, call := range calls {
 		if _, err := io.WriteString(w, before); err != nil || r.Context().Err() != nil {
 			return
 		}
-		body, _ := json.Marshal(call) // it has just been parsed
-		alone := r.WithContext(r.Context())
-		alone.Body, before = io.NopCloser(bytes.NewReader(body)), ","
-		d.answer(element{w, http.Header{}}, alone, calls[i:i+1], costOf(call.Method))
+		before = ","
+		if ahead[i] == nil && call.Method == syncBroadcast {
+			var waits bool
+			ahead[i], waits = d.beginBroadcast(r, call)
+			for later := i + 1; waits && later < len(calls); later++ { // so that they wait for the same block
+				if isBroadcast(calls[later].Method) {
+					ahead[later], _ = d.beginBroadcast(r, calls[later])
+				}
+			}
+		}
+		if ahead[i] == nil {
+			d.answerAlone(r.Context(), w, r, call)
+		} else if visitOf(r.Context()).work(r.Context(), light) {
+			_, _ = w.Write(ahead[i]())
+		}
 	}
 	_, _ = io.WriteString(w, "]")
+}
+
+func (d dispatcher) answerAlone(ctx context.Context, w io.Writer, batch *http.Request, call rpctypes.RPCRequest) {
+	body, _ := json.Marshal(call) // it has just been parsed
+	alone := batch.WithContext(ctx)
+	alone.Body = io.NopCloser(bytes.NewReader(body))
+	d.answer(element{w, http.Header{}}, alone, []rpctypes.RPCRequest{call}, costOf(call.Method))
+}
+
+// beginBroadcast returns once a broadcast has taken effect, and says whether its answer is still to come.
+func (d dispatcher) beginBroadcast(batch *http.Request, call rpctypes.RPCRequest) (answer func() []byte, waits bool) {
+	visitOf(batch.Context()).work(batch.Context(), light)
+	ctx := context.WithValue(batch.Context(), visitKey{}, (*visit)(nil)) // that is for one goroutine, and a broadcast needs no turn
+	var text bytes.Buffer
+	pending := d.shares.begin(ctx, len(call.Params), func(ctx context.Context) {
+		defer func() {
+			if failure := recover(); failure != nil {
+				text.Reset()
+				text.Write(encodeAnswer(Answer(call, nil, fmt.Errorf("the call failed: %v", failure))))
+			}
+		}()
+		d.answerAlone(ctx, &text, batch, call)
+	})
+	return func() []byte {
+		if pending != nil {
+			<-pending
+		}
+		return text.Bytes()
+	}, pending != nil
 }
 
 // An element is one answer in a list, whose head has been sent.

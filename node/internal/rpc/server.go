@@ -120,7 +120,7 @@ func (s *Server) Serve(routes Routes) {
 	unlimited.MaxBodyBytes = math.MaxInt32
 	compressor := newCompressor()
 	within := func(limits *rpcserver.Config) http.Handler {
-		return dispatcher{routes.Shortcuts, limits, rpcserver.PreChecksHandler(mux, limits), compressor}
+		return dispatcher{routes.Shortcuts, limits, rpcserver.PreChecksHandler(mux, limits), compressor, s.shares}
 	}
 	forClients, forServices := within(limits), within(&unlimited)
 	var handler http.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

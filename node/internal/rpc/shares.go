@@ -36,6 +36,7 @@ var lightMethods = []string{"health", "status", "abci_info", "changeover_node", 
 type shares struct {
 	websockets *fair.Pool
 	buffers    *fair.Pool
+	aside      *fair.Pool
 	// Turns leave consensus half of the cores: Go shares them equally among goroutines, however many clients start.
 	// Calls to the application have their own, since they also wait for it to finish a block.
 	reads, queries *fair.Turns
@@ -47,6 +48,7 @@ func newShares(config *cmtconfig.RPCConfig) *shares {
 	return &shares{
 		websockets: fair.NewPool(int64(max(1, config.MaxSubscriptionClients))),
 		buffers:    fair.NewPool(max(bufferedBytes, config.MaxBodyBytes)),
+		aside:      fair.NewPool(asideBytes),
 		reads:      fair.NewTurns(max(1, runtime.GOMAXPROCS(0)/2), longestTurn),
 		queries:    fair.NewTurns(max(2, runtime.GOMAXPROCS(0)/2), longestTurn),
 	}
@@ -200,9 +202,10 @@ func costOf(method string) cost {
 
 func isBroadcast(method string) bool { return strings.HasPrefix(method, "broadcast_tx_") }
 
-// goesWhole is true of a batch of broadcasts, and of a few light calls.
+// goesWhole is true of a batch of broadcasts, and of a few light calls. Those that may wait for a block go together only among themselves.
 func goesWhole(batch []rpctypes.RPCRequest) bool {
 	return !slices.ContainsFunc(batch, func(call rpctypes.RPCRequest) bool {
-		return costOf(call.Method) != light || len(batch) > fewCalls && !isBroadcast(call.Method)
+		return (call.Method == syncBroadcast) != (batch[0].Method == syncBroadcast) ||
+			costOf(call.Method) != light || len(batch) > fewCalls && !isBroadcast(call.Method)
 	})
 }

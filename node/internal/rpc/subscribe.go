@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"time"
 
 	cmtconfig "github.com/cometbft/cometbft/config"
@@ -59,10 +58,6 @@ func (s subscriptions) subscribe(call *rpctypes.Context, text string) (*coretype
 	subscription, err := s.bus.Subscribe(open, subscriber, wanted, room)
 	if err != nil {
 		return nil, err
-	}
-	// If the connection had ended before the call, nothing else will unsubscribe it or end its context.
-	if socket, ok := call.WSConn.(interface{ IsRunning() bool }); ok && !socket.IsRunning() {
-		return nil, errors.Join(net.ErrClosed, s.bus.Unsubscribe(context.Background(), subscriber, wanted))
 	}
 	go func() {
 		if err := s.forward(open, call, text, subscription); err != nil {

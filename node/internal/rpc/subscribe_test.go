@@ -71,7 +71,7 @@ func TestASubscriberHearsEveryTransactionOfAFullBlock(t *testing.T) {
 	}
 }
 
-// slowSocket takes a while over each message, and gives up as CometBFT's does.
+// slowSocket takes a while over each message, and gives up when it is told to.
 type slowSocket struct {
 	rpctypes.WSRPCConnection
 	open  context.Context

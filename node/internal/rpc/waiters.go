@@ -39,6 +39,9 @@ func (w *Waiters) holds(request context.Context, count int) bool {
 
 // Enter counts a request until it leaves.
 func (w *Waiters) Enter(request context.Context) (leave func()) {
+	if keepsNoConnection(request) {
+		return func() {}
+	}
 	client := clientOf(request)
 	w.add(client, 1)
 	return func() { w.add(client, -1) }
@@ -52,7 +55,7 @@ func (w *Waiters) add(client fair.Client, count int) {
 	}
 }
 
-// clientOf takes all calls from within the process, or over websockets, for one client's.
+// clientOf takes all calls from within the process for one client's.
 func clientOf(request context.Context) (client fair.Client) {
 	if conn := fair.ConnOf(request); conn != nil {
 		client = conn.Client()

@@ -1,42 +1,198 @@
 package rpc
 
 import (
+	"bytes"
 	"context"
-	"maps"
+	"encoding/json"
+	"errors"
 	"net/http"
+	"sync"
+	"time"
 
+	pubsubquery "github.com/cometbft/cometbft/libs/pubsub/query"
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
-	rpcserver "github.com/cometbft/cometbft/rpc/jsonrpc/server"
 	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
+	"github.com/gorilla/websocket"
 
+	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/fair"
 )
 
-// websockets are CometBFT's own, but for "subscribe", and but for those of public addresses: see publicSocket.
+// These are as in CometBFT.
+const (
+	longestSilence = 30 * time.Second
+	pingEvery      = 27 * time.Second
+)
+
+// controlRest follows each of a client's pings and pongs. They are outside the budget, and six bytes long.
+const controlRest = 100 * time.Millisecond
+
+// A socket is a client's websocket. CometBFT's reads nothing until it has answered a call, and a broadcast may wait for a block.
+// Nor does it give a sign of where a call ends, so a public address's turn would last while it left the answer unread.
+// Here each call is answered as if it had come by HTTP, and its turn has ended before anything is sent.
+type socket struct {
+	server        *Server
+	subscriptions subscriptions // with a budget, if the address is public
+	subscribing   func(client, query string) (done func())
+	conn          *websocket.Conn
+	open          context.Context
+	writing       sync.Mutex
+}
+
 func (s *Server) websockets(routes Routes) http.HandlerFunc {
-	calls := maps.Clone(routes.Stock)
-	calls["subscribe"] = rpcserver.NewWSRPCFunc(func(call *rpctypes.Context, query string) (*coretypes.ResultSubscribe, error) {
-		if routes.Subscribing != nil {
-			defer routes.Subscribing(call.RemoteAddr(), query)()
-		}
-		return subscriptions{s.config, routes.Events, nil}.subscribe(call, query)
-	}, "query")
-	own := rpcserver.NewWebsocketManager(calls,
-		rpcserver.ReadLimit(s.config.MaxBodyBytes),
-		rpcserver.WriteChanCapacity(s.config.WebSocketWriteBufferSize),
-		rpcserver.OnDisconnect(func(remote string) {
-			_ = routes.Events.UnsubscribeAll(context.Background(), remote) // fails if it never subscribed
-		}))
-	own.SetLogger(s.log.With("protocol", "websocket"))
+	upgrader := websocket.Upgrader{CheckOrigin: func(*http.Request) bool { return true }} // as in CometBFT
 	return func(w http.ResponseWriter, r *http.Request) {
-		conn := fair.ConnOf(r.Context())
-		if conn != nil { // or else it could still bring transactions that a stopping node would not hand on
+		p := &socket{server: s, subscriptions: subscriptions{s.config, routes.Events, nil}, subscribing: routes.Subscribing}
+		if conn := fair.ConnOf(r.Context()); conn != nil {
+			// Or else it could still bring transactions that a stopping node would not hand on.
 			defer context.AfterFunc(s.open, func() { _ = conn.Close() })()
+			if conn.Client().Public() {
+				p.subscriptions.budget = s.shares.public
+			}
 		}
-		if conn == nil || s.shares.public == nil || !conn.Client().Public() {
-			own.WebsocketHandler(w, r)
-		} else if socket, err := own.Upgrade(w, r, nil); err == nil { // or else the client has been told why not
-			s.servePublic(r.Context(), socket, routes.Events)
+		var err error
+		if p.conn, err = upgrader.Upgrade(w, r, nil); err == nil { // or else the client has been told why not
+			p.serve(r.Context())
 		}
 	}
+}
+
+func (p *socket) serve(ctx context.Context) {
+	ctx, cancel := context.WithCancel(context.WithValue(ctx, socketKey{}, p))
+	conn := p.conn
+	p.open = ctx
+	defer func() {
+		cancel()
+		_ = conn.Close()
+		_ = p.subscriptions.bus.UnsubscribeAll(context.Background(), p.GetRemoteAddr()) // fails if it never subscribed
+	}()
+	go func() {
+		for wait.Sleep(ctx, pingEvery) && conn.WriteControl(websocket.PingMessage, nil, time.Now().Add(eventTimeout)) == nil {
+			continue
+		}
+	}()
+	heard := func() error { return conn.SetReadDeadline(time.Now().Add(longestSilence)) }
+	conn.SetPongHandler(func(string) error { return errors.Join(wait.For(ctx, controlRest), heard()) })
+	conn.SetPingHandler(func(ping string) error {
+		return errors.Join(conn.WriteControl(websocket.PongMessage, []byte(ping), time.Now().Add(eventTimeout)), wait.For(ctx, controlRest))
+	})
+	conn.SetReadLimit(p.server.config.MaxBodyBytes)
+	for heard() == nil {
+		_, message, err := conn.ReadMessage()
+		if err != nil {
+			return
+		}
+		p.take(message)
+		p.awaitWrites()
+	}
+}
+
+// socketKey marks the context of a call that came by a websocket.
+type socketKey struct{}
+
+// take returns once a call has been answered, or has stepped aside. So calls take effect in their order.
+func (p *socket) take(message []byte) {
+	var v *visit
+	end := func() {}
+	if p.subscriptions.budget != nil {
+		v = &visit{shares: p.server.shares, conn: fair.ConnOf(p.open), endTurn: func() {}}
+		end = v.end
+	}
+	ctx := context.WithValue(p.open, visitKey{}, v)
+	if !v.work(ctx, read) {
+		return
+	}
+	var call rpctypes.RPCRequest
+	unreadable := json.Unmarshal(message, &call)
+	respond := func(ctx context.Context) {
+		answer := func() []byte {
+			defer end()
+			if unreadable != nil {
+				return encodeAnswer(rpctypes.RPCParseError(unreadable))
+			}
+			return p.answer(ctx, call, message)
+		}()
+		if len(answer) > 0 {
+			_ = p.write(answer) // if it fails, so does the next read
+		}
+	}
+	if call.Method == syncBroadcast {
+		p.server.shares.begin(ctx, len(message), respond)
+	} else {
+		respond(ctx)
+	}
+}
+
+// answer returns nothing for a notification, or if the client has gone.
+func (p *socket) answer(ctx context.Context, call rpctypes.RPCRequest, message []byte) []byte {
+	switch {
+	case call.ID == nil:
+		return nil
+	case call.Method == "subscribe", call.Method == "unsubscribe", call.Method == "unsubscribe_all":
+		result, err := p.changeSubscriptions(call)
+		return encodeAnswer(Answer(call, result, err))
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "/", bytes.NewReader(message))
+	if err != nil {
+		return encodeAnswer(Answer(call, nil, err))
+	}
+	request.RemoteAddr = p.GetRemoteAddr()
+	var answer bytes.Buffer
+	(*p.server.handler.Load()).ServeHTTP(element{&answer, http.Header{}}, request)
+	return answer.Bytes()
+}
+
+func (p *socket) changeSubscriptions(call rpctypes.RPCRequest) (any, error) {
+	bus, text := p.subscriptions.bus, ""
+	switch {
+	case call.Method == "unsubscribe_all":
+		return &coretypes.ResultUnsubscribe{}, bus.UnsubscribeAll(p.open, p.GetRemoteAddr())
+	case !Params(call, "query", &text):
+		return nil, errors.New("the call takes one parameter, a query")
+	case call.Method == "subscribe":
+		if p.subscribing != nil && p.subscriptions.budget == nil {
+			defer p.subscribing(p.GetRemoteAddr(), text)()
+		}
+		return p.subscriptions.subscribe(&rpctypes.Context{JSONReq: &call, WSConn: p}, text)
+	}
+	wanted, err := pubsubquery.New(text)
+	if err != nil {
+		return nil, err
+	}
+	return &coretypes.ResultUnsubscribe{}, bus.Unsubscribe(p.open, p.GetRemoteAddr(), wanted)
+}
+
+func encodeAnswer(answer rpctypes.RPCResponse) []byte {
+	encoded, _ := json.Marshal(answer) // its result is JSON already
+	return encoded
+}
+
+// write hangs up on a client that does not read in time.
+func (p *socket) write(message []byte) error {
+	p.writing.Lock()
+	defer p.writing.Unlock()
+	err := errors.Join(p.conn.SetWriteDeadline(time.Now().Add(eventTimeout)), p.conn.WriteMessage(websocket.TextMessage, message))
+	if err != nil {
+		_ = p.conn.Close()
+	}
+	return err
+}
+
+// awaitWrites keeps a client that is not reading its answers from adding to them.
+func (p *socket) awaitWrites() {
+	p.writing.Lock()
+	defer p.writing.Unlock()
+}
+
+// The rest implements [rpctypes.WSRPCConnection], for the socket's subscriptions.
+
+func (p *socket) GetRemoteAddr() string    { return p.conn.RemoteAddr().String() }
+func (p *socket) Context() context.Context { return p.open }
+
+func (p *socket) WriteRPCResponse(_ context.Context, answer rpctypes.RPCResponse) error {
+	return p.write(encodeAnswer(answer))
+}
+
+func (p *socket) TryWriteRPCResponse(answer rpctypes.RPCResponse) bool {
+	return p.write(encodeAnswer(answer)) == nil
 }

@@ -1,0 +1,69 @@
+package rpc
+
+import (
+	"context"
+	"sync"
+
+	"example.org/changeover/node/internal/fair"
+)
+
+// The calls of a websocket, or of a batch, are taken one after another. If each broadcast then waited for its block, a block would
+// get only one. So one that has taken effect steps aside to wait. It has no connection of its own to count it by, and takes room instead.
+
+const (
+	syncBroadcast = "broadcast_tx_sync"
+
+	// asideBytes is room for all the calls that have stepped aside: some 4,000 payments.
+	asideBytes = 128 << 20
+	// A call is counted as its goroutine and so many copies of its text.
+	goroutineBytes, copiesOfACall = 32 << 10, 6
+)
+
+// A begun call has a goroutine of its own.
+type begun struct {
+	stepAside func()
+	isAside   bool
+}
+
+type begunKey struct{}
+
+// begin starts a call of so many bytes, and returns once that has ended or stepped aside. In that case it returns what is closed when it ends.
+// If the call loses its room to another client's, its context ends. It must not panic.
+func (s *shares) begin(ctx context.Context, size int, call func(context.Context)) (pending <-chan struct{}) {
+	ctx, cancel := context.WithCancel(ctx)
+	aside, ended := make(chan struct{}), make(chan struct{})
+	var lease *fair.Lease
+	b := &begun{}
+	b.stepAside = sync.OnceFunc(func() {
+		if lease = s.aside.Take(clientOf(ctx), int64(goroutineBytes+copiesOfACall*size), cancel); lease != nil {
+			b.isAside = true
+			close(aside)
+		}
+	})
+	go func() {
+		defer close(ended)
+		defer cancel()
+		if call(context.WithValue(ctx, begunKey{}, b)); lease != nil {
+			lease.Leave()
+		}
+	}()
+	select {
+	case <-aside:
+		return ended
+	case <-ended:
+		return nil
+	}
+}
+
+// StepAside lets the client's next call begin, while this one only waits for its answer. If there is no room, that waits too.
+func StepAside(request context.Context) {
+	if b, ok := request.Value(begunKey{}).(*begun); ok {
+		b.stepAside()
+	}
+}
+
+// keepsNoConnection is true of a websocket's call that has stepped aside.
+func keepsNoConnection(request context.Context) bool {
+	b, ok := request.Value(begunKey{}).(*begun)
+	return ok && b.isAside && request.Value(socketKey{}) != nil
+}
