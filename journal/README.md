@@ -278,6 +278,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [G36. An old set that lost its consensus logs while it held L stalled for good](bug-G36-held-without-the-block.md)
 - [G37. After an override during the hold, a key could prevote twice at L+1](bug-G37-an-override-during-the-hold.md)
 - [G38. The hold showed the guard its key's vote too late, or not at all](bug-G38-a-vote-shown-too-late.md)
+- [G39. Once a standby had used a remote signer, the first node was not heard again](bug-G39-a-standby-took-the-warrant.md)
 - [G35. A chain that restarted from an export under a new id made no block](bug-G35-the-exported-chains-commit.md)
 - [T1. Healing threw away a validator's lock](bug-T1-lost-lock.md)
 - [T2. A kill within a commit left stock IAVL unusable](bug-T2-half-a-commit.md)
@@ -358,6 +359,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [J34. A joiner took "none yet" for a denial](bug-J34-none-yet.md)
 - [J35. A stall at the height of a sentry's snapshot still never ended](bug-J35-a-snapshot-too-late.md)
 - [J36. A full block ended a subscription, and a slow one could miss events unawares](bug-J36-a-full-block-by-websocket.md)
+- [J37. After a restart from an export, a node made by `join` never got the handoff header](bug-J37-a-joiner-after-an-export.md)
 - [V1. A backlog larger than a block stopped a courier for good](bug-V1-backlog-larger-than-a-block.md)
 - [V2. A courier's own gas estimate made it shun an innocent sender](bug-V2-own-gas-estimate.md)
 - [V3. Nodes that were cut off together served an old state as the latest](bug-V3-cut-off-together.md)
@@ -388,6 +390,8 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [V28. A standard node that lacked old blocks never said that a payment had failed for its fee](bug-V28-a-failure-called-a-repeat.md)
 - [V29. At a software upgrade, a standard validator took nothing from a node that was still halted](bug-V29-yeses-lost-at-an-upgrade.md)
 - [V30. A standard node that was stopped below the height at which its peers started lost its yeses](bug-V30-stopped-below-its-peers-start.md)
+- [V32. On stock IAVL, a prefix was read from the latest state, whatever height was named](bug-V32-a-prefix-at-a-height.md)
+- [V33. V24 was still there by gRPC and REST](bug-V33-absent-by-grpc.md)
 - [V31. A node that had halted for an upgrade refused a search by hash over REST and gRPC](bug-V31-a-search-of-a-halted-node.md)
 - [F1. Two transactions that shared eight bytes of hash filled the mempool](bug-F1-namesakes.md)
 - [F2. Two transactions halted a chain whose `ProcessProposal` runs the ante handler](bug-F2-two-classes.md)

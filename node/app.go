@@ -18,8 +18,6 @@ import (
 	upgradetypes "cosmossdk.io/x/upgrade/types"
 	abci "github.com/cometbft/cometbft/abci/types"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
-	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
-	"github.com/cosmos/iavl"
 
 	"example.org/changeover/internal/multistore"
 	"example.org/changeover/internal/wait"
@@ -119,15 +117,6 @@ func (a *observedApp) Commit(ctx context.Context, req *abci.RequestCommit) (*abc
 	a.mu.Unlock()
 	wait.Ring(a.committed)
 	return res, nil
-}
-
-// Query makes an error of stock IAVL's answer at a height that it lacks, which clients would take for "absent".
-func (a *observedApp) Query(ctx context.Context, req *abci.RequestQuery) (*abci.ResponseQuery, error) {
-	res, err := a.Application.Query(ctx, req)
-	if err == nil && res.IsOK() && res.Log == iavl.ErrVersionDoesNotExist.Error() {
-		res = sdkerrors.QueryResult(sdkerrors.ErrInvalidHeight.Wrapf("this node does not have the state of height %d", res.Height), false)
-	}
-	return res, err
 }
 
 // progress returns the last block committed. Its time is known only if this process executed it.

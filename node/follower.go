@@ -17,7 +17,6 @@ import (
 	"github.com/cometbft/cometbft/proxy"
 	rpccore "github.com/cometbft/cometbft/rpc/core"
 	cmttypes "github.com/cometbft/cometbft/types"
-	"github.com/cosmos/cosmos-sdk/server"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 	"github.com/cosmos/cosmos-sdk/telemetry"
 
@@ -33,6 +32,7 @@ import (
 	"example.org/changeover/node/internal/seam"
 	"example.org/changeover/node/internal/signer"
 	"example.org/changeover/node/internal/statesync/swarm"
+	"example.org/changeover/node/internal/storequery"
 	"example.org/changeover/node/internal/txsearch"
 )
 
@@ -142,7 +142,7 @@ func (f *follower) chooseParts(app servertypes.Application, config *cmtconfig.Co
 		}
 	}
 	if f.parts.App == nil {
-		f.parts.App = server.NewCometABCIWrapper(app)
+		f.parts.App = storequery.ABCI(app)
 	}
 	if f.parts.Mempool == nil {
 		if err := f.useStockMempool(&f.parts, config.Mempool); err != nil {

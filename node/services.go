@@ -22,6 +22,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+
+	"example.org/changeover/node/internal/storequery"
 )
 
 // registerServices adds the SDK's services for transactions, blocks and the
@@ -33,7 +35,7 @@ func (f *follower) registerServices(app servertypes.Application) (client.Context
 	}
 	clientCtx := f.clientCtx.WithClient(servicesClient{self, f}).WithChainID(f.genesis.ChainID).WithHomeDir(f.comet.RootDir)
 	app.RegisterTxService(clientCtx)
-	app.RegisterTendermintService(clientCtx)
+	storequery.RegisterTendermintService(app, clientCtx)
 	app.RegisterNodeService(clientCtx, f.sdk)
 	return clientCtx, nil
 }

@@ -13,6 +13,7 @@ import (
 
 	"example.org/changeover/node/internal/rpc"
 	"example.org/changeover/node/internal/seam"
+	"example.org/changeover/node/internal/storequery"
 )
 
 // Parts returns the replacements that app.toml asks for.
@@ -21,7 +22,7 @@ func Parts(setup seam.Setup) (seam.Parts, error) {
 	if err != nil {
 		return seam.Parts{}, err
 	}
-	parts := seam.Parts{App: server.NewCometABCIWrapper(setup.App)}
+	parts := seam.Parts{App: storequery.ABCI(setup.App)}
 	if config.TxIndex && setup.Comet.TxIndex.Indexer == "kv" {
 		replaceIndex(setup, &parts, cast.ToInt64(setup.Settings.Get(server.FlagMinRetainBlocks)))
 	}

@@ -83,6 +83,24 @@ func TestOnlyHandoffsOutliveTheWindow(t *testing.T) {
 	}
 }
 
+// So it is after a restart from an export, for a node that does not believe what its genesis file says of the first height.
+func TestAJoinerFetchesAHandoffFromBeforeItsFirstHeader(t *testing.T) {
+	old := newChain(t, time.Hour).start()
+	old.reach(3)
+	heir := old.snapshot().start(old).complete()
+	handoff := old.handOver(heir)
+	old.stop()
+	heir.reach(handoff + 5)
+
+	late := heir.snapshot()
+	late.config.Since, late.config.HandoffCopies = handoff+3, t.TempDir()
+	late.start(heir).complete()
+	eventually(t, "the handoff header", func() bool {
+		_, err := late.rpc.Commit(t.Context(), &handoff)
+		return err == nil
+	})
+}
+
 func TestNoBlockIsMissedAcrossACrash(t *testing.T) {
 	node := newChain(t, time.Hour).start()
 	node.reach(5)

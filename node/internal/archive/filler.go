@@ -74,12 +74,12 @@ func (k *filler) step(ctx context.Context) (advanced bool, err error) {
 	case state.LastBlockHeight > extent.Executed:
 		return k.anchor(ctx, extent, state)
 	case time.Since(k.tidied) >= k.config.TidyEvery:
-		err := errors.Join(k.keepHandoffs(ctx, state), k.tidy(ctx, state))
+		err := errors.Join(k.keepHandoffs(ctx), k.tidy(ctx, state))
 		k.tidied = time.Now() // from its end, or a round that outlasted TidyEvery would leave no time for filling
 		return true, err
 	case k.handoffsKept <= changed && changed < state.LastBlockHeight:
 		k.handoffsKept = state.LastBlockHeight
-		return true, k.keepHandoffs(ctx, state)
+		return true, k.keepHandoffs(ctx)
 	case !extent.BlocksComplete:
 		return k.fillBlocks(ctx, extent, state)
 	case !extent.PacketsComplete && k.comet.blocks.LoadBlockMeta(extent.Executed) != nil:

@@ -7,30 +7,28 @@ import (
 	"os"
 	"path/filepath"
 
-	sm "github.com/cometbft/cometbft/state"
-
 	"example.org/changeover/internal/durable"
 )
 
 // keepHandoffs has every handoff header both in the archive and in a file of its own. A restart from an export deletes
 // every node's archive at once, and the state has only the header's hash.
-func (k *filler) keepHandoffs(ctx context.Context, state sm.State) error {
+func (k *filler) keepHandoffs(ctx context.Context) error {
 	if k.config.HandoffCopies == "" {
 		return nil
 	}
 	handoffs, err := k.ledger.Handoffs(ctx)
 	for _, handoff := range handoffs {
-		err = errors.Join(err, k.keepHandoff(ctx, handoff, state))
+		err = errors.Join(err, k.keepHandoff(ctx, handoff))
 	}
 	return err
 }
 
-func (k *filler) keepHandoff(ctx context.Context, handoff Handoff, state sm.State) error {
+func (k *filler) keepHandoff(ctx context.Context, handoff Handoff) error {
 	path := filepath.Join(k.config.HandoffCopies, fmt.Sprintf("%d-%X.bin", handoff.Height, handoff.Hash))
 	copied := readHandoff(path, handoff)
 	if _, err := k.store.block(handoff.Height); errors.Is(err, errNotHeld) {
 		block := copied
-		if block == nil && handoff.Height < state.InitialHeight && k.Complete() { // it may be that nobody has it, so nothing waits for it
+		if block == nil && handoff.Height < k.Extent().Lowest && k.Complete() { // it may be that nobody has it, so nothing waits for it
 			block = k.fetchAlone(ctx, handoff.Height, handoff.Hash)
 		}
 		if block == nil {

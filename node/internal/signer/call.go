@@ -88,7 +88,7 @@ type voice struct {
 	pub     crypto.PubKey
 	key     crypto.PrivKey // the consensus key, or one that needs a warrant
 	warrant *warrant
-	found   bool   // the warrant came from a peer: see [policy.findWarrant]
+	suspect bool   // the warrant may have been replaced, so it serves only until the signer gives another
 	noted   string // see [call.Noted]
 
 	last   call

@@ -19,6 +19,7 @@ func (j *policy) listen(v view, heard map[string]bulletin) map[string]error {
 	known := func(a address) bool { return a != j.address && (seated[a] || j.witness.seenSignatures.has(a)) }
 	j.rollCallTable.hear(j.voice.chainID, heard, known, v.Now, j.age, liars)
 	j.noteForgetful(v, heard, liars)
+	j.hearOfLaterWarrant(heard, liars)
 	j.findWarrant(v, heard, liars)
 
 	wanted := map[key]crypto.PubKey{j.voice.self: j.voice.pub}

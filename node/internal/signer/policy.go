@@ -200,6 +200,7 @@ func (j *policy) recall(v view) {
 	}
 	if seen.after(j.remembered) && seen.after(j.forgotten) {
 		j.forgotten, j.shown = seen, shown
+		j.voice.suspect = j.voice.warrant != nil // whoever signed that may have a later one, of which our own peers no longer know
 		j.doubt(errForgotten)
 	}
 }

@@ -60,23 +60,40 @@ func (j *policy) findWarrant(v view, heard map[string]bulletin, liars map[string
 	if !own.needsWarrant() || j.standing != doubting || !j.forgotLately(v.Height) {
 		return
 	}
+	usable := func(w *warrant) bool {
+		return bytes.Equal(w.Key, own.key.PubKey().Bytes()) && (own.warrant == nil || w.Height > own.warrant.Height)
+	}
+	if c, found := j.latestOwnCall(heard, usable, liars); found {
+		own.warrant, own.suspect = c.Warrant, true
+	}
+}
+
+// hearOfLaterWarrant learns that another node of this signer has been given one. Peers that have heard it too heed ours no more.
+func (j *policy) hearOfLaterWarrant(heard map[string]bulletin, liars map[string]error) {
+	own := &j.voice
+	if own.warrant == nil || own.suspect {
+		return
+	}
+	_, own.suspect = j.latestOwnCall(heard, func(w *warrant) bool { return w.Height > own.warrant.Height }, liars)
+}
+
+// latestOwnCall returns the true call of this validator that has the latest of the wanted warrants.
+func (j *policy) latestOwnCall(heard map[string]bulletin, wanted func(*warrant) bool, liars map[string]error) (call, bool) {
 	var offers []offer[call]
 	for peer, b := range heard {
 		for _, c := range b.Calls {
-			if w := c.Warrant; c.from == j.address && w != nil && bytes.Equal(w.Key, own.key.PubKey().Bytes()) && (!own.found || w.Height > own.warrant.Height) {
+			if c.from == j.address && c.Warrant != nil && wanted(c.Warrant) {
 				offers = append(offers, offer[call]{peer, c})
 			}
 		}
 	}
 	latest := func(a, b call) int { return cmp.Compare(b.authority(), a.authority()) }
-	if c, found := bestTrue(offers, latest, func(c call) error { return c.verify(own.chainID) }, liars); found {
-		own.warrant, own.found = c.Warrant, true
-	}
+	return bestTrue(offers, latest, func(c call) error { return c.verify(j.voice.chainID) }, liars)
 }
 
-func (v *voice) needsWarrant() bool { return v.key != nil && (v.mute() || v.found) }
+func (v *voice) needsWarrant() bool { return v.key != nil && (v.mute() || v.suspect) }
 
-// seekWarrant asks a remote signer for one, if there is none and the key has not passed the decided height.
+// seekWarrant asks a remote signer for one, if there is none to rely on and the key has not passed the decided height.
 func (g *Guard) seekWarrant(decided int64) { g.seekWarrantIf(decided, g.policy.permit) }
 
 // seekWarrantInDoubt is for a key that has lost its machine, and is cleared only once it has said so. A warrant is no vote, and is for
@@ -108,12 +125,13 @@ func (g *Guard) seekWarrantIf(decided int64, permit func(Position) error) {
 		g.warrantDue = decided + g.warrantPause
 	}
 	if given != nil {
+		g.warrantPause = 0
 		g.keepWarrant(given)
 	}
 }
 
 func (g *Guard) keepWarrant(given *changeover.HeartbeatKeyGrant) {
-	g.policy.voice.warrant, g.policy.voice.found = &warrant{given.Key, given.Height, given.Time.UnixNano(), given.Signature}, false
+	g.policy.voice.warrant, g.policy.voice.suspect = &warrant{given.Key, given.Height, given.Time.UnixNano(), given.Signature}, false
 	if encoded, err := json.Marshal(g.policy.voice.warrant); err == nil && g.warrantFile != "" {
 		_ = durable.WriteFile(g.warrantFile, encoded) // or the next start asks again
 	}

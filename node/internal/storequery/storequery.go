@@ -1,0 +1,88 @@
+// Package storequery has stock IAVL answer a query of a store for the height that it names, or fail, as the chunked store does.
+//
+// Left alone, it reads a prefix from the block in progress, and calls a key absent at a height that it lacks.
+// The multistore itself cannot be wrapped, since BaseApp looks for its type.
+package storequery
+
+import (
+	"context"
+
+	iavlstore "cosmossdk.io/store/iavl"
+	"cosmossdk.io/store/rootmulti"
+	storetypes "cosmossdk.io/store/types"
+	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cosmos/cosmos-sdk/baseapp"
+	"github.com/cosmos/cosmos-sdk/client"
+	"github.com/cosmos/cosmos-sdk/client/grpc/cmtservice"
+	"github.com/cosmos/cosmos-sdk/server"
+	servertypes "github.com/cosmos/cosmos-sdk/server/types"
+	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
+	"github.com/cosmos/iavl"
+)
+
+// ABCI returns an application as CometBFT calls it.
+func ABCI(app servertypes.Application) abci.Application {
+	if stock, ok := app.CommitMultiStore().(*rootmulti.Store); ok {
+		return server.NewCometABCIWrapper(stockApp{app, stock})
+	}
+	return server.NewCometABCIWrapper(app)
+}
+
+// RegisterTendermintService stands in for the application's method, which would have the service's ABCIQuery go round [ABCI].
+func RegisterTendermintService(app servertypes.Application, ctx client.Context) {
+	_, stock := app.CommitMultiStore().(*rootmulti.Store)
+	routed, ok := app.(interface {
+		GRPCQueryRouter() *baseapp.GRPCQueryRouter
+	})
+	if !stock || !ok {
+		app.RegisterTendermintService(ctx)
+		return
+	}
+	cmtservice.RegisterTendermintService(ctx, routed.GRPCQueryRouter(), ctx.InterfaceRegistry, ABCI(app).Query)
+}
+
+type stockApp struct {
+	servertypes.ABCI
+	store *rootmulti.Store
+}
+
+func (a stockApp) Query(ctx context.Context, req *abci.RequestQuery) (*abci.ResponseQuery, error) {
+	if path := baseapp.SplitABCIQueryPath(req.Path); len(path) == 3 && path[0] == baseapp.QueryPathStore && path[2] == "subspace" {
+		if tree, ok := a.store.GetStoreByName(path[1]).(*iavlstore.Store); ok {
+			height := req.Height
+			if height == 0 {
+				height = a.store.LatestVersion()
+			}
+			return subspace(tree, req.Data, height), nil
+		}
+	}
+	res, err := a.ABCI.Query(ctx, req)
+	if err == nil && res.IsOK() && res.Log == iavl.ErrVersionDoesNotExist.Error() {
+		return lacking(res.Height), nil
+	}
+	return res, err
+}
+
+func subspace(tree *iavlstore.Store, prefix []byte, height int64) (res *abci.ResponseQuery) {
+	defer func() { // as BaseApp does for any query
+		if cause := recover(); cause != nil {
+			res = sdkerrors.QueryResult(sdkerrors.ErrPanic.Wrapf("%v", cause), false)
+		}
+	}()
+	version, err := tree.GetImmutable(height)
+	if err != nil {
+		return lacking(height)
+	}
+	found, err := version.Query(&storetypes.RequestQuery{Path: "/subspace", Data: prefix, Height: height})
+	switch {
+	case err != nil:
+		return sdkerrors.QueryResult(err, false)
+	case !tree.VersionExists(height): // pruned meanwhile, which may have cut the list short
+		return lacking(height)
+	}
+	return (*abci.ResponseQuery)(found)
+}
+
+func lacking(height int64) *abci.ResponseQuery {
+	return sdkerrors.QueryResult(sdkerrors.ErrInvalidHeight.Wrapf("this node does not have the state of height %d", height), false)
+}
