@@ -3,6 +3,7 @@ package node_test
 import (
 	"bytes"
 	"os"
+	"path/filepath"
 	"testing"
 
 	sdk "github.com/cosmos/cosmos-sdk/types"
@@ -52,6 +53,7 @@ func TestAPeerCannotReviveWhatFailedBeforeANodeStarted(t *testing.T) {
 	onBothKinds(t, 2, 0, func(t *testing.T, nodes []*process) {
 		validator, absent, unfunded := nodes[0], nodes[1], larkspurtest.Payment(t, people, 1, 0, 1)
 		start(nodes...)
+		validator.submit(payment(t, 4))
 		validator.awaitReady(3)
 		absent.kill()
 		validator.leave(transfer(t, 1, 2, people.Balance))
@@ -74,20 +76,26 @@ func TestAPeerCannotReviveWhatFailedBeforeANodeStarted(t *testing.T) {
 func TestAFastNodeThatSkipsBlocksOffersWhatItsServersSayStillWaits(t *testing.T) {
 	nodes := newNetwork(t, 1, 1)
 	validator, skipper, kept := nodes[0], nodes[1], payment(t, 1)
-	for _, p := range nodes {
-		p.skipsAfter("1")
-	}
 	skipper.config.Mempool.Broadcast = false
 	start(nodes...)
-	for account := range uint64(5) {
-		validator.submit(payment(t, 2+account))
-	}
-	height := skipper.awaitSaved(payment(t, 6))
+	skipper.awaitReady(2)
 	skipper.leave(kept)
+	skipper.await("write its log", func() bool {
+		log, _ := os.ReadFile(skipper.path("data", "pending-txs"))
+		return bytes.Contains(log, kept)
+	})
 	skipper.stop()
-	validator.awaitReady(max(height, validator.status().Height) + 30)
+	databases, err := filepath.Glob(skipper.path("data", "*.db"))
+	require.NoError(t, err)
+	for _, database := range databases { // so it must fetch a state
+		require.NoError(t, os.RemoveAll(database))
+	}
+	validator.awaitReady(2)
+	validator.awaitReady(validator.status().Height + 4*snapshotEvery)
+
 	skipper.config.Mempool.Broadcast = true
+	skipper.trust(validator)
 	start(skipper)
 	validator.awaitSaved(kept)
-	require.NotEmpty(t, skipper.logLines(skipping))
+	require.Positive(t, skipper.status().StateBytesFetched)
 }
