@@ -4,4 +4,4 @@
 
 **The fix.** A public websocket is [now our own](bug-J14-idle-websocket.md), and unsubscribes after its last call has returned. On any other, `subscribe` looks whether the connection still runs once it has subscribed, and undoes that if not.
 
-**The tests** are `TestNoSubscriptionOutlivesItsConnection` and `TestASubscriptionOnAConnectionThatHasEndedIsUndone`.
+**The test** is `TestNoSubscriptionOutlivesItsConnection`. Since [F27](bug-F27-one-payment-a-block.md) no address gets CometBFT's websocket, so the check that was made for that has gone.
