@@ -68,7 +68,6 @@ The known issues stand as broken.
 All are from reading, unless it says otherwise.
 
 - J34 takes a line of over eight joiners for a ring. No count tells the two apart: the answers would have to name their nodes.
-- One start in a loop of kills ended with "failed to initialize database", and the next was fine.
 
 ## Tests that fixes had changed
 

@@ -89,6 +89,10 @@ func (e Errand[Request, Result]) Serve(run func(Request) (Result, error)) error 
 	if err := json.NewDecoder(requests).Decode(&request); err != nil {
 		return err
 	}
+	// The node may have been killed while this process started, and the next be running. The watch below can be too late for that.
+	if _, err := replies.WriteString("\n"); err != nil {
+		return fmt.Errorf("the node is gone: %w", err)
+	}
 	go func() {
 		_, _ = io.Copy(io.Discard, requests)
 		os.Exit(1) // The node is gone, and the next must not find its files in use.

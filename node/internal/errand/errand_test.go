@@ -98,3 +98,18 @@ func TestTheRunningProgramIsUsedThoughAnotherHasBeenInstalled(t *testing.T) {
 	said, err := node.CombinedOutput()
 	require.NoError(t, err, "%s", said)
 }
+
+// The request is already in the pipe, and the end of that is not noticed at once.
+func TestAnErrandDoesNotBeginIfItsNodeIsGone(t *testing.T) {
+	theirRequests, requests, err := os.Pipe()
+	require.NoError(t, err)
+	replies, theirReplies, err := os.Pipe()
+	require.NoError(t, err)
+	_, err = requests.WriteString(`"exit"` + "\n")
+	require.NoError(t, errors.Join(err, replies.Close()))
+	errand := exec.CommandContext(t.Context(), os.Args[0])
+	errand.Env, errand.ExtraFiles = append(os.Environ(), variable+"="+string(obey)), []*os.File{theirRequests, theirReplies}
+	said, _ := errand.CombinedOutput()
+	require.NoError(t, errors.Join(requests.Close(), theirRequests.Close(), theirReplies.Close()))
+	require.Contains(t, string(said), "the node is gone")
+}
