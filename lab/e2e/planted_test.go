@@ -58,15 +58,15 @@ var bugs = []bug{
 		scenario: "refused-but-kept",
 		file:     "node/fast/broadcast.go",
 		sound:    "Code: judged.Code,",
-		wrong:    "Code: max(judged.Code, uint32(tx.Hash()[0]/240)*32),", // one in sixteen
+		wrong:    "Code: max(judged.Code, uint32(r.tx.Hash()[0]/240)*32),", // one in sixteen
 		caughtBy: "6.5",
 	},
 	{
 		scenario: "accepted-but-dropped",
 		file:     "node/fast/broadcast.go",
 		sound:    "		judged, err := m.judgeTx(",
-		wrong: `		if tx.Hash()[0] >= 240 && time.Now().Unix()%4 == 0 {
-			verdicts = append(verdicts, func() (*coretypes.ResultBroadcastTx, error) { return &coretypes.ResultBroadcastTx{Hash: tx.Hash()}, nil })
+		wrong: `		if r.tx.Hash()[0] >= 240 && time.Now().Unix()%4 == 0 {
+			verdicts = append(verdicts, func() (*coretypes.ResultBroadcastTx, error) { return &coretypes.ResultBroadcastTx{Hash: r.tx.Hash()}, nil })
 			continue
 		}
 		judged, err := m.judgeTx(`,
