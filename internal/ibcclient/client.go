@@ -1,6 +1,7 @@
 package ibcclient
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -131,6 +132,34 @@ func (c *Client) Updates(ctx context.Context, source Source, target *cmttypes.Li
 		}
 	}
 	return msgs, nil
+}
+
+// VerifiedTip is the chain's newest header, if the client holds it or could be led to it.
+func (c *Client) VerifiedTip(ctx context.Context, chain *Chain) (*cmttypes.LightBlock, error) {
+	tip, err := chain.Tip(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return tip, c.Verify(ctx, chain, tip)
+}
+
+// Verify fails unless the header is the client's newest, or a later one to which it could be led.
+func (c *Client) Verify(ctx context.Context, source Source, block *cmttypes.LightBlock) error {
+	if block.Height <= c.Height() {
+		if !c.standsAt(block) {
+			return fmt.Errorf("%w: the header at %d is not the newest that client %s has", ErrNoPath, block.Height, c.ID)
+		}
+		return nil
+	}
+	trust, err := c.Trust(ctx, source)
+	if err == nil {
+		_, err = FindPath(ctx, source, trust, block, Bisect)
+	}
+	return err
+}
+
+func (c *Client) standsAt(block *cmttypes.LightBlock) bool {
+	return c.Height() == block.Height && c.Consensus.Timestamp.Equal(block.Time) && bytes.Equal(c.Consensus.Root.Hash, block.AppHash)
 }
 
 // Header is the hop as an IBC header.

@@ -104,6 +104,9 @@ func (d Direction) AnchorNow(ctx context.Context, minHeight int64) (*cmttypes.Li
 		if need := max(minHeight, client.Height()); tip.Height < need {
 			return nil, nil, fmt.Errorf("%s: the endpoint is at height %d, behind %d", d.From.Chain.ID(), tip.Height, need)
 		}
+		if tip.Height == client.Height() && !client.standsAt(tip) { // no path would be sought that could show it to be forged
+			return nil, nil, fmt.Errorf("%w: client %s has another header at %d", ErrNoPath, client.ID, tip.Height)
+		}
 		updates, err := client.Updates(ctx, d.From.Chain, tip, d.Style, d.To.Sender.Address())
 		if err != nil || len(updates) <= maxHeadersPerTx {
 			return tip, updates, err

@@ -2,9 +2,11 @@ package ibcclient
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 
@@ -38,19 +40,33 @@ func ParsePacketEvent(event abci.Event) (PacketEvent, error) {
 	return PacketEvent{Packet: packet, Ack: ack}, nil
 }
 
-// Committed lists, in ascending order, the packets sent from a channel's end that have yet to be cleared.
-func Committed(ctx context.Context, state gogogrpc.ClientConn, end ChannelEnd) ([]uint64, error) {
-	sequences, err := AllPages(func(page *query.PageRequest) ([]uint64, *query.PageResponse, error) {
+// Commitment is the hash that a chain keeps of a packet that it has sent, until that is cleared.
+type Commitment [sha256.Size]byte
+
+// CommitmentOf gives a hash of any length the right one, so that a liar's takes no more memory.
+func CommitmentOf(hash []byte) (c Commitment) {
+	copy(c[:], hash)
+	return c
+}
+
+// Commitments has those of a channel's end, by sequence.
+func Commitments(ctx context.Context, state gogogrpc.ClientConn, end ChannelEnd) (map[uint64]Commitment, error) {
+	found := map[uint64]Commitment{}
+	_, err := AllPages(func(page *query.PageRequest) (sequences []uint64, _ *query.PageResponse, _ error) {
 		response, err := channeltypes.NewQueryClient(state).PacketCommitments(ctx,
 			&channeltypes.QueryPacketCommitmentsRequest{PortId: end.Port, ChannelId: end.ID, Pagination: page})
-		var sequences []uint64
 		for _, commitment := range response.GetCommitments() {
-			sequences = append(sequences, commitment.Sequence)
+			found[commitment.Sequence], sequences = CommitmentOf(commitment.Data), append(sequences, commitment.Sequence)
 		}
 		return sequences, response.GetPagination(), err
 	})
-	slices.Sort(sequences) // the store orders them as text
-	return sequences, err
+	return found, err
+}
+
+// Committed lists, in ascending order, the packets sent from a channel's end that have yet to be cleared.
+func Committed(ctx context.Context, state gogogrpc.ClientConn, end ChannelEnd) ([]uint64, error) {
+	commitments, err := Commitments(ctx, state, end)
+	return slices.Sorted(maps.Keys(commitments)), err
 }
 
 // Unreceived lists, in ascending order, those of the packets sent to a channel's end that it has not received.

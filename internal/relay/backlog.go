@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	gogogrpc "github.com/cosmos/gogoproto/grpc"
@@ -15,25 +16,27 @@ type backlog struct {
 	received   []uint64 // sent by To and received by From, but not cleared
 	unreceived []uint64 // sent by To, and not received by From
 	unwritten  []uint64 // received by From, which closed before it acknowledged them, and so never will
+
+	sentByFrom, sentByTo commitments
 }
 
 // readBacklog compares both chains' commitments and receipts. State is the only source of what is
 // pending: events merely supply the contents, so a relayer that missed them loses nothing.
 func readBacklog(ctx context.Context, from, to gogogrpc.ClientConn, l lane) (backlog, error) {
 	b := backlog{lane: l}
+	var err error
 	if !l.fromClosed && !l.toClosed {
-		sent, err := l.protocol.committed(ctx, from, l.from)
-		if err != nil {
+		if b.sentByFrom, err = l.protocol.committed(ctx, from, l.from); err != nil {
 			return b, err
 		}
-		if b.inbound, err = l.protocol.unreceived(ctx, to, l.to, sent); err != nil {
+		if b.inbound, err = l.protocol.unreceived(ctx, to, l.to, slices.Sorted(maps.Keys(b.sentByFrom))); err != nil {
 			return b, err
 		}
 	}
-	sent, err := l.protocol.committed(ctx, to, l.to)
-	if err != nil {
+	if b.sentByTo, err = l.protocol.committed(ctx, to, l.to); err != nil {
 		return b, err
 	}
+	sent := slices.Sorted(maps.Keys(b.sentByTo))
 	if b.unreceived, err = l.protocol.unreceived(ctx, from, l.from, sent); err != nil {
 		return b, err
 	}

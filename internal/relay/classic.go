@@ -48,8 +48,8 @@ func (c classic) lanes(ctx context.Context, d ibcclient.Direction, from gogogrpc
 	return found, nil
 }
 
-func (classic) committed(ctx context.Context, state gogogrpc.ClientConn, end ibcclient.ChannelEnd) ([]uint64, error) {
-	return ibcclient.Committed(ctx, state, end)
+func (classic) committed(ctx context.Context, state gogogrpc.ClientConn, end ibcclient.ChannelEnd) (commitments, error) {
+	return ibcclient.Commitments(ctx, state, end)
 }
 
 func (classic) unreceived(ctx context.Context, state gogogrpc.ClientConn, end ibcclient.ChannelEnd, sent []uint64) ([]uint64, error) {
@@ -66,6 +66,7 @@ func (classic) parse(event abci.Event) (packet, error) {
 	return packet{
 		source: p.SourceChannel, destination: p.DestinationChannel, sequence: p.Sequence, sender: senderOf(p.SourcePort, p.Data, transfertypes.EncodingJSON),
 		deadline: channeltypes.NewTimeout(p.TimeoutHeight, p.TimeoutTimestamp), encoded: encoded, ack: parsed.Ack,
+		sourcePort: p.SourcePort, commitment: ibcclient.CommitmentOf(channeltypes.CommitPacket(p)),
 	}, err
 }
 

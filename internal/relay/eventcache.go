@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -41,14 +42,25 @@ func newEventCache(chain *ibcclient.Chain, options Options) *eventCache {
 
 // fetch searches for the first few events that it lacks among sequences, and returns a way to look
 // them all up. An error means that some are missing; the rest are usable all the same.
-func (c *eventCache) fetch(ctx context.Context, end ibcclient.ChannelEnd, keyOf func(uint64) eventKey, sequences []uint64) (func(uint64) (packet, bool), error) {
+//
+// An event counts only while it fits the state that this pass has read. One whose deadline or sender is false might
+// otherwise never be tried, and so outlast the endpoint that made it up.
+func (c *eventCache) fetch(ctx context.Context, end ibcclient.ChannelEnd, keyOf func(uint64) eventKey, sequences []uint64, fits func(packet) bool) (func(uint64) (packet, bool), error) {
 	known := func(sequence uint64) (packet, bool) {
 		entry := c.entry(keyOf(sequence))
-		return entry.packet, entry.found && !time.Now().Before(entry.usableAt)
+		return entry.packet, entry.found && fits(entry.packet) && !time.Now().Before(entry.usableAt)
+	}
+	unfit := func(key eventKey) bool {
+		entry := c.entry(key)
+		return entry.found && !fits(entry.packet)
 	}
 	var missing []eventKey
 	for _, sequence := range sequences[:min(len(sequences), cachedEvents/4)] {
-		if key := keyOf(sequence); c.wants(key) {
+		key := keyOf(sequence)
+		if unfit(key) { // no failure, since the endpoint that is asked now may be the honest one
+			c.update(key, func(e *cachedEvent) { e.packet, e.found = packet{}, false })
+		}
+		if c.wants(key) {
 			missing = append(missing, key)
 		}
 	}
@@ -91,7 +103,11 @@ func (c *eventCache) fetch(ctx context.Context, end ibcclient.ChannelEnd, keyOf 
 			break
 		}
 	}
-	return known, cmp.Or(group.Wait(), failure)
+	failure = cmp.Or(group.Wait(), failure)
+	if slices.ContainsFunc(missing, unfit) {
+		failure = cmp.Or(failure, errFalseEvent)
+	}
+	return known, failure
 }
 
 // wants reports whether an event is worth a search now.

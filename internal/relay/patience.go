@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"example.org/changeover/internal/ibcclient"
 )
 
 const (
@@ -51,8 +53,9 @@ type owed struct {
 
 type sighting struct {
 	since   clock
-	planned bool   // it could have been sent. Until then a timeout is only a packet on its way.
-	sender  string // known once it is chosen
+	planned bool                 // it could have been sent. Until then a timeout is only a packet on its way.
+	sender  string               // known once it is chosen
+	listed  ibcclient.Commitment // of the packet that has that sender
 	ours    bool
 	left    clock // when it last vanished
 }
@@ -66,21 +69,24 @@ func newVigil(least time.Duration) *vigil {
 func (v *vigil) observe(b backlog, now clock) {
 	was := v.waiting
 	v.waiting = make(map[owed]*sighting, len(was))
-	note := func(kind msgKind, sequences ...uint64) {
+	note := func(kind msgKind, sent commitments, sequences ...uint64) {
 		for _, sequence := range sequences {
 			key := owed{kind, sequence}
 			s := was[key]
 			if s == nil {
 				s = v.sight(key, now)
 			}
+			if s.listed != sent[sequence] { // one of two endpoints has lied
+				s.listed, s.sender = sent[sequence], ""
+			}
 			s.since, v.waiting[key] = s.since.atMost(now), s
 		}
 	}
-	note(receive, b.inbound...)
-	note(acknowledge, b.received...)
-	note(timeOut, b.unreceived...)
+	note(receive, b.sentByFrom, b.inbound...)
+	note(acknowledge, b.sentByTo, b.received...)
+	note(timeOut, b.sentByTo, b.unreceived...)
 	if b.fromClosed && !b.toClosed {
-		note(confirmClose, 0)
+		note(confirmClose, nil, 0)
 	}
 	v.othersWorked = v.othersWorked.atMost(now)
 	lost := false

@@ -29,23 +29,23 @@ func TestPlan(t *testing.T) {
 		want             string
 	}{
 		"unordered goes round what it cannot do": {
-			backlog{lane{}, list{1, 2, 3, 4}, list{5, 6}, list{7, 8}, nil}, list{2, 8}, list{3, 5}, "recv1 recv4 ack6 timeout8"},
+			backlog{lane: lane{}, inbound: list{1, 2, 3, 4}, received: list{5, 6}, unreceived: list{7, 8}}, list{2, 8}, list{3, 5}, "recv1 recv4 ack6 timeout8"},
 		"ordered stops at an expired packet": {
-			backlog{ordered, list{1, 2, 3}, nil, nil, nil}, list{2}, nil, "recv1"},
+			backlog{lane: ordered, inbound: list{1, 2, 3}}, list{2}, nil, "recv1"},
 		"ordered stops at an unknown packet": {
-			backlog{ordered, list{1, 2, 3}, nil, nil, nil}, nil, list{2}, "recv1"},
+			backlog{lane: ordered, inbound: list{1, 2, 3}}, nil, list{2}, "recv1"},
 		"ordered acknowledges before it closes": {
-			backlog{ordered, nil, list{1, 2}, list{3, 4, 5}, nil}, list{3, 5}, nil, "ack1 ack2 timeout3"},
+			backlog{lane: ordered, received: list{1, 2}, unreceived: list{3, 4, 5}}, list{3, 5}, nil, "ack1 ack2 timeout3"},
 		"ordered does not close on a missing acknowledgement": {
-			backlog{ordered, nil, list{1, 2}, list{3}, nil}, list{3}, list{2}, "ack1"},
+			backlog{lane: ordered, received: list{1, 2}, unreceived: list{3}}, list{3}, list{2}, "ack1"},
 		"ordered does not close on a packet that can still arrive": {
-			backlog{ordered, nil, nil, list{3, 4}, nil}, list{4}, nil, ""},
+			backlog{lane: ordered, unreceived: list{3, 4}}, list{4}, nil, ""},
 		"a closed far end refunds what has not expired": {
-			backlog{lane{ordered: true, fromClosed: true, toClosed: true}, nil, nil, list{3, 4}, nil}, nil, nil, "timeout3 timeout4"},
+			backlog{lane: lane{ordered: true, fromClosed: true, toClosed: true}, unreceived: list{3, 4}}, nil, nil, "timeout3 timeout4"},
 		"a closing is confirmed last": {
-			backlog{lane{fromClosed: true}, nil, list{1}, list{2}, nil}, nil, nil, "ack1 timeout2 close0"},
+			backlog{lane: lane{fromClosed: true}, received: list{1}, unreceived: list{2}}, nil, nil, "ack1 timeout2 close0"},
 		"a closing waits for acknowledgements": {
-			backlog{lane{fromClosed: true}, nil, list{1}, nil, nil}, nil, list{1}, ""},
+			backlog{lane: lane{fromClosed: true}, received: list{1}}, nil, list{1}, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			now := clock{time: time.Unix(100, 0)}

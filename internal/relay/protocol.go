@@ -19,8 +19,8 @@ var protocols = []protocol{classic{}, v2{}}
 type protocol interface {
 	// lanes lists a direction's lanes. It reads From's side of each in the state given, which can be proven.
 	lanes(ctx context.Context, d ibcclient.Direction, from gogogrpc.ClientConn) ([]lane, error)
-	// committed lists, in ascending order, the packets sent from an end that have yet to be cleared.
-	committed(ctx context.Context, state gogogrpc.ClientConn, end ibcclient.ChannelEnd) ([]uint64, error)
+	// committed lists the packets sent from an end that have yet to be cleared.
+	committed(ctx context.Context, state gogogrpc.ClientConn, end ibcclient.ChannelEnd) (commitments, error)
 	// unreceived lists, in ascending order, those of the packets sent to an end that it has not received.
 	unreceived(ctx context.Context, state gogogrpc.ClientConn, end ibcclient.ChannelEnd, sent []uint64) ([]uint64, error)
 
@@ -45,8 +45,10 @@ type lane struct {
 
 // packet is what an event says about a packet. State holds only hashes of it.
 type packet struct {
-	source, destination string // the ids of its lane's ends
-	sender              string // the account that sent a transfer; empty if the protocol does not vouch for one
+	source, destination string               // the ids of its lane's ends
+	sourcePort          string               // of that end, if it has one
+	commitment          ibcclient.Commitment // which its source must hold, if the event is true
+	sender              string               // the account that sent a transfer; empty if the protocol does not vouch for one
 	sequence            uint64
 	deadline            channeltypes.Timeout // its time is in nanoseconds
 	encoded             []byte               // the whole packet, which only its protocol reads
@@ -54,7 +56,15 @@ type packet struct {
 }
 
 func (p packet) size() int {
-	return len(p.source) + len(p.destination) + len(p.sender) + len(p.encoded) + len(p.ack)
+	return len(p.source) + len(p.sourcePort) + len(p.destination) + len(p.sender) + len(p.encoded) + len(p.ack)
+}
+
+// commitments are an end's, by sequence.
+type commitments map[uint64]ibcclient.Commitment
+
+// fit tells whether a packet is one of those that the end has sent. A channel's commitment leaves out the port, which decides who counts as the sender.
+func (c commitments) fit(end ibcclient.ChannelEnd) func(packet) bool {
+	return func(p packet) bool { return p.commitment == c[p.sequence] && p.sourcePort == end.Port }
 }
 
 // senderOf names the account that sent a transfer. On any other port, the data may say whatever a stranger likes.

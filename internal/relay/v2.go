@@ -34,16 +34,16 @@ func (v v2) lanes(_ context.Context, d ibcclient.Direction, _ gogogrpc.ClientCon
 	return []lane{{protocol: v, from: ibcclient.ChannelEnd{ID: d.From.ClientID}, to: ibcclient.ChannelEnd{ID: d.To.ClientID}}}, nil
 }
 
-func (v2) committed(ctx context.Context, state gogogrpc.ClientConn, end ibcclient.ChannelEnd) ([]uint64, error) {
-	sequences, err := ibcclient.AllPages(func(page *query.PageRequest) (sequences []uint64, _ *query.PageResponse, _ error) {
+func (v2) committed(ctx context.Context, state gogogrpc.ClientConn, end ibcclient.ChannelEnd) (commitments, error) {
+	found := commitments{}
+	_, err := ibcclient.AllPages(func(page *query.PageRequest) (sequences []uint64, _ *query.PageResponse, _ error) {
 		response, err := channelv2.NewQueryClient(state).PacketCommitments(ctx, &channelv2.QueryPacketCommitmentsRequest{ClientId: end.ID, Pagination: page})
 		for _, commitment := range response.GetCommitments() {
-			sequences = append(sequences, commitment.Sequence)
+			found[commitment.Sequence], sequences = ibcclient.CommitmentOf(commitment.Data), append(sequences, commitment.Sequence)
 		}
 		return sequences, response.GetPagination(), err
 	})
-	slices.Sort(sequences) // an honest endpoint has done so
-	return sequences, err
+	return found, err
 }
 
 func (v2) unreceived(ctx context.Context, state gogogrpc.ClientConn, end ibcclient.ChannelEnd, sent []uint64) (missing []uint64, _ error) {
@@ -71,6 +71,7 @@ func (v2) parse(event abci.Event) (packet, error) {
 	return packet{
 		source: p.SourceClient, destination: p.DestinationClient, sequence: p.Sequence, deadline: deadline,
 		sender: senderOf(payload.SourcePort, payload.Value, payload.Encoding), encoded: encoded, ack: ack,
+		commitment: ibcclient.CommitmentOf(channelv2.CommitPacket(p)),
 	}, nil
 }
 
