@@ -1,7 +1,6 @@
 package courier
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -32,8 +31,7 @@ func (h *host) provenBalance(ctx context.Context) (balance, error) {
 		height int64
 	}
 	for _, linked := range h.linked {
-		// Each of that chain's endpoints has its say, so one honest one is enough there too.
-		roots := fromEachEndpoint(ctx, linked.chain, func(ctx context.Context) (*ibcclient.Client, error) { return linked.oldestClientOf(ctx, h.chain) })
+		roots := linked.rootsOf(ctx, h.chain)
 		if len(roots) == 0 {
 			continue
 		}
@@ -71,6 +69,11 @@ func fromEachEndpoint[T any](ctx context.Context, chain *ibcclient.Chain, ask fu
 	return answers
 }
 
+// rootsOf is the host's oldest client of a chain. Each of the host's endpoints has its say, so one honest one is enough there too.
+func (h *host) rootsOf(ctx context.Context, chain *ibcclient.Chain) []*ibcclient.Client {
+	return fromEachEndpoint(ctx, h.chain, func(ctx context.Context) (*ibcclient.Client, error) { return h.oldestClientOf(ctx, chain) })
+}
+
 func (h *host) oldestClientOf(ctx context.Context, chain *ibcclient.Chain) (*ibcclient.Client, error) {
 	ids, _ := h.clientsOf(ctx, chain) // the beginning of the list will do
 	for _, id := range ids {
@@ -91,14 +94,7 @@ func (h *host) verifiedTip(ctx context.Context, clients []*ibcclient.Client) (*c
 		return nil, fmt.Errorf("the tip is of %s", tip.Time)
 	}
 	for _, client := range clients {
-		if client.Consensus.Timestamp.Equal(tip.Time) && bytes.Equal(client.Consensus.Root.Hash, tip.AppHash) && client.Height() == tip.Height {
-			continue // no path leads to where it is already, and anyone can keep it there
-		}
-		trust, err := client.Trust(ctx, h.chain)
-		if err == nil {
-			_, err = ibcclient.FindPath(ctx, h.chain, trust, tip, ibcclient.Bisect)
-		}
-		if err != nil {
+		if err := client.Verify(ctx, h.chain, tip); err != nil {
 			return nil, err
 		}
 	}

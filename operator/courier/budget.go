@@ -17,7 +17,6 @@ const (
 
 	// Only one part in everydayPart of the gas for packets may go outside a handoff, so that it cannot be used up beforehand.
 	everydayPart = 4
-	afterHandoff = time.Hour
 	// reserveShares is how many senders it takes to use up the second half of a budget.
 	reserveShares = 250
 	// dearestTx is more than one message and its header may take. With less left, nothing is tried.
@@ -144,10 +143,10 @@ func (b *budget) report() {
 
 // packetTerms keeps two accounts, which together may take a day's gas. In a single one, what was spent
 // around a handoff would exceed the everyday limit, and nobody would be served for the rest of that day.
-func packetTerms(book *spendingBook, everyday string, daily uint64, v view) terms {
+func packetTerms(book *spendingBook, everyday string, daily uint64, inSeason bool) terms {
 	handoff := everyday + ", around a handoff"
 	leftBy := func(name string) uint64 { return daily - min(daily, book.spent(name)) }
-	if v.imminent || len(v.handoffs) > 0 && v.tip.Time.Sub(v.handoffs[len(v.handoffs)-1].Time) < afterHandoff {
+	if inSeason {
 		return terms{handoff, leftBy(everyday)}
 	}
 	return terms{everyday, min(daily/everydayPart, leftBy(handoff))}

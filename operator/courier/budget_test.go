@@ -10,11 +10,11 @@ import (
 	"time"
 
 	sdkmath "cosmossdk.io/math"
-	cmttypes "github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/relay"
+	"example.org/changeover/x/changeover/types"
 )
 
 const (
@@ -111,28 +111,29 @@ func TestACourierCarriesOnWithoutItsSpendingFile(t *testing.T) {
 }
 
 func TestMostOfTheGasIsKeptForAHandoff(t *testing.T) {
-	at := func(d time.Duration) *cmttypes.LightBlock {
-		return &cmttypes.LightBlock{SignedHeader: &cmttypes.SignedHeader{Header: &cmttypes.Header{Time: time.Unix(0, 0).Add(d)}}}
+	book, now := openPurse("").book, time.Now()
+	limit := func(phase types.Phase, since time.Duration) uint64 {
+		end := seasonOf(types.Changeover{Phase: phase, SwitchTime: now.Add(-since)}, now)
+		return packetTerms(book, "b", 100, now.Before(end)).limit
 	}
-	handoffs := []*cmttypes.LightBlock{at(0)}
-	book := openPurse("").book
-	require.EqualValues(t, 25, packetTerms(book, "b", 100, view{}).limit)
-	require.EqualValues(t, 100, packetTerms(book, "b", 100, view{tip: at(0), imminent: true}).limit)
-	require.EqualValues(t, 100, packetTerms(book, "b", 100, view{tip: at(59 * time.Minute), handoffs: handoffs}).limit)
-	require.EqualValues(t, 25, packetTerms(book, "b", 100, view{tip: at(time.Hour), handoffs: handoffs}).limit)
+	require.EqualValues(t, 25, limit(types.PhaseIdle, 0))
+	require.EqualValues(t, 25, limit(types.PhaseCancelled, 0))
+	require.EqualValues(t, 100, limit(types.PhaseArmed, day))
+	require.EqualValues(t, 100, limit(types.PhaseSwitched, 59*time.Minute))
+	require.EqualValues(t, 25, limit(types.PhaseSwitched, time.Hour))
 }
 
 func TestWhatOneSenderTakesInAHandoffLeavesOthersTheirDay(t *testing.T) {
 	p := openPurse("")
-	var now view
-	p.terms = func() terms { return packetTerms(p.book, "b", testLimit, now) }
+	var inSeason bool
+	p.terms = func() terms { return packetTerms(p.book, "b", testLimit, inSeason) }
 	spent := p.buy("stranger", 1)
-	now.imminent = true
+	inSeason = true
 	spent += p.buy("stranger", 1)
-	now.imminent = false
+	inSeason = false
 	require.True(t, p.Allows("another"))
 
-	for _, now.imminent = range []bool{true, false, true} {
+	for _, inSeason = range []bool{true, false, true} {
 		for sender := range 500 {
 			spent += p.buy(fmt.Sprint(sender), 1)
 		}
@@ -146,7 +147,7 @@ func TestRefreshesLeaveEnoughInTheAccountForAHandoff(t *testing.T) {
 	require.NoError(t, err)
 	payer := &host{chain: chain}
 	payer.funds.setBalance(balance{gas: keptGas}) // as packets may have left it
-	p := &purse{budget: newTreasury("", &feed{chain: chain}, board).forRefreshes(payer, "b")}
+	p := &purse{budget: newTreasury("", chain.ID(), board).forRefreshes(payer, "b")}
 	require.EqualValues(t, keptGas-reserveGas, p.buy("07-tendermint-9", 1))
 }
 

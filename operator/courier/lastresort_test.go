@@ -98,7 +98,7 @@ func TestALastResortTakesNeitherTheTimeNorAClientsPlaceFromASurvey(t *testing.T)
 	hosts, err := dialAll(cfg, func(a *ibcclient.Account) ibcclient.Submitter { return a })
 	require.NoError(t, err)
 	board, tips := &statusBoard{log: slog.New(slog.DiscardHandler)}, &feed{chain: p.A.Chain}
-	c := &Courier{statusBoard: board, treasury: newTreasury("", tips, board)}
+	c := &Courier{statusBoard: board, treasury: newTreasury("", p.A.ID(), board)}
 	updater := func(id string) *clientUpdater {
 		return &clientUpdater{link: c.link(hosts[1], tips), id: id, line: board.line("b", id)}
 	}
@@ -126,7 +126,7 @@ func dutySenderAt(t *testing.T, chain *ibcclienttest.Chain, rpc ...string) (*tre
 	require.NoError(t, err)
 	source, err := ibcclient.Dial(chain.ID(), rpc...)
 	require.NoError(t, err)
-	treasury := newTreasury("", &feed{chain: chain.Chain}, &statusBoard{log: slog.New(slog.DiscardHandler)})
+	treasury := newTreasury("", chain.ID(), &statusBoard{log: slog.New(slog.DiscardHandler)})
 	return treasury, treasury.forDuties(payer, source)
 }
 
@@ -221,7 +221,7 @@ func TestAPassOfTheProvidersRelayIsChargedToTheEndpointThatItRead(t *testing.T) 
 		func(a *ibcclient.Account) ibcclient.Submitter { return a })
 	require.NoError(t, err)
 	chain, provider, board := hosts[0], hosts[1], &statusBoard{log: slog.New(slog.DiscardHandler)}
-	treasury := newTreasury("", &feed{chain: p.A.Chain}, board)
+	treasury := newTreasury("", p.A.ID(), board)
 	treasury.book.enter(dutiesBudget, spending{Gas: defaultDailyGas})
 	chain.forDuties, provider.forDuties = treasury.forDuties(chain, provider.chain), treasury.forDuties(provider, chain.chain)
 	link := *p.Link

@@ -27,7 +27,7 @@ const (
 type view struct {
 	tip      *cmttypes.LightBlock
 	handoffs []*cmttypes.LightBlock // oldest first
-	imminent bool                   // a handoff height is published and not yet reached
+	imminent bool                   // a handoff height is said to be published and not yet reached, which is only a reason to look more often
 	endpoint uint32                 // that gave the tip
 }
 

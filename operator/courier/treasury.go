@@ -15,20 +15,19 @@ import (
 type treasury struct {
 	book        *spendingBook
 	statusBoard *statusBoard
-	tips        *feed // of the chain that changes hands
+	season      season
 	budgets     []*budget
 }
 
-func newTreasury(path string, tips *feed, statusBoard *statusBoard) *treasury {
-	return &treasury{book: openSpendingBook(path, statusBoard.line(tips.chain.ID(), "spending file")), statusBoard: statusBoard, tips: tips}
+func newTreasury(path, chainID string, statusBoard *statusBoard) *treasury {
+	return &treasury{book: openSpendingBook(path, statusBoard.line(chainID, "spending file")), statusBoard: statusBoard}
 }
 
 // forPackets returns a link's budgets, by the chain on which each is spent.
 func (t *treasury) forPackets(a, b *host) map[string]relay.Budget {
 	on := func(payer, other *host) *budget {
 		return t.open(payer, "gas for packets of "+other.chain.ID(), keptGas, func(name string) terms {
-			v, _ := t.tips.latest()
-			return packetTerms(t.book, name, cmp.Or(payer.config.DailyGas, defaultDailyGas), v)
+			return packetTerms(t.book, name, cmp.Or(payer.config.DailyGas, defaultDailyGas), t.season.lasts(0))
 		})
 	}
 	return map[string]relay.Budget{a.chain.ID(): on(a, b), b.chain.ID(): on(b, a)}

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -318,4 +319,52 @@ func TestALyingEndpointCannotHaveASenderShunned(t *testing.T) {
 	transfer(t, bob, channel.A, 1, time.Hour)
 	require.Eventually(t, arrived(bob), ibcclienttest.Patience, tick, "the honest endpoint serves another sender")
 	require.Eventually(t, arrived(alice), 15*time.Second, tick, "the packet that the liar called dear was never carried")
+}
+
+// endpointWith is an endpoint that lists one changeover, which these chains cannot do for themselves.
+func endpointWith(t *testing.T, node string, changeover types.Changeover) string {
+	history, err := (&types.QueryHistoryResponse{Changeovers: []types.Changeover{changeover}}).Marshal()
+	require.NoError(t, err)
+	return inFrontOf(t, node, func(q *question) any {
+		if q.Params["path"] == "/changeover.v1.Query/History" {
+			return queryResult(history)
+		}
+		return nil
+	})
+}
+
+func TestOneEndpointNeitherOpensNorClosesTheGasForAHandoff(t *testing.T) {
+	t.Parallel()
+	armed := types.Changeover{Id: 1, Phase: types.PhaseArmed, HandoffHeight: 1 << 40}
+	for name, isReal := range map[string]bool{"it makes up a handoff": false, "it hides one": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
+			cfg := rescueConfig(t, p, fundedKey)
+			cfg.Chain.RPC = []string{endpointWith(t, p.A.RPC, armed), endpointWith(t, p.A.RPC, types.Changeover{})}
+			if isReal {
+				record, err := armed.Marshal()
+				require.NoError(t, err)
+				p.A.AtEndBlock(func(ctx sdk.Context) { ctx.KVStore(p.A.ModuleStore).Set(types.ChangeoverKey(armed.Id), record) })
+				slices.Reverse(cfg.Chain.RPC)
+			}
+			c, _ := start(t, cfg)
+			open := func() bool {
+				return slices.ContainsFunc(c.treasury.budgets, func(b *budget) bool { return b.terms().limit == defaultDailyGas })
+			}
+			if isReal {
+				require.Eventually(t, open, ibcclienttest.Patience, tick)
+			} else {
+				require.Never(t, open, 2*remotePoll, tick)
+			}
+		})
+	}
+}
+
+func TestAHandoffThatIsSaidToBeNearDoesNotEndTheEndpointsTurns(t *testing.T) {
+	chain, err := ibcclient.Dial("alder-1", testport.Reserve(t), testport.Reserve(t))
+	require.NoError(t, err)
+	l := &link{host: &host{chain: chain}, feed: &feed{current: view{tip: new(cmttypes.LightBlock), imminent: true}}}
+	l.survey(t.Context())
+	require.EqualValues(t, 1, chain.Preferred())
 }

@@ -75,9 +75,8 @@ func (l *link) keep(ctx context.Context, id string) {
 }
 
 func (l *link) survey(ctx context.Context) ([]string, Risk) {
-	// Taking turns keeps one endpoint from hiding a client's plight for long. But the next
-	// endpoint may be a slow one, so not just before a handoff.
-	if v, _ := l.feed.latest(); v.tip != nil && !v.imminent {
+	// Taking turns keeps one endpoint from hiding a client's plight for long.
+	if v, _ := l.feed.latest(); v.tip != nil {
 		l.host.chain.Leave(l.surveys) // not Rotate: the turns of a host's other links could lead back to the same one each time
 		l.surveys++
 	}
@@ -113,8 +112,8 @@ func (k *clientUpdater) visit(ctx context.Context, v view) {
 	if k.trouble.note(ctx, err) {
 		k.line.reportClient(k.standing.client, clientRisk(k.standing.client, k.now(), err))
 	}
-	// Our copy of a header may be spoiled where we do not look. But the next endpoint may be a slow one, so not just before a handoff.
-	if k.trouble%doubtAfter == 0 && riskOf(err).Cause == Refused && !v.imminent {
+	// Our copy of a header may be spoiled where we do not look.
+	if k.trouble%doubtAfter == 0 && riskOf(err).Cause == Refused {
 		k.feed.doubt(v)
 	}
 	k.trouble.backOff(ctx, k.host)

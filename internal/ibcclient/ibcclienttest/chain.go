@@ -14,6 +14,7 @@ import (
 	"cosmossdk.io/log"
 	"cosmossdk.io/math"
 	pruningtypes "cosmossdk.io/store/pruning/types"
+	storetypes "cosmossdk.io/store/types"
 	cmtcfg "github.com/cometbft/cometbft/config"
 	"github.com/cometbft/cometbft/crypto/ed25519"
 	cmtlog "github.com/cometbft/cometbft/libs/log"
@@ -34,6 +35,7 @@ import (
 
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/testport"
+	"example.org/changeover/x/changeover/types"
 )
 
 const (
@@ -51,6 +53,8 @@ type Chain struct {
 	*ibcclient.Chain
 	RPC string // host:port
 	App *simapp.SimApp
+	// ModuleStore stands in for that of the changeover module, which the application lacks.
+	ModuleStore *storetypes.KVStoreKey
 
 	t        testing.TB
 	swapper  *swapper
@@ -64,6 +68,8 @@ func Start(t testing.TB, chainID string) *Chain {
 	c := &Chain{t: t, RPC: testport.Reserve(t), endBlock: make(chan func(sdk.Context))}
 	c.App = simapp.NewSimApp(log.NewNopLogger(), dbm.NewMemDB(), nil, false, simtestutil.EmptyAppOptions{},
 		baseapp.SetChainID(chainID), baseapp.SetPruning(pruningtypes.NewCustomPruningOptions(keptVersions, 10)))
+	c.ModuleStore = storetypes.NewKVStoreKey(types.StoreKey)
+	c.App.MountStores(c.ModuleStore)
 	c.App.SetEndBlocker(c.endBlocker)
 	require.NoError(t, c.App.LoadLatestVersion())
 	c.swapper = newSwapper(server.NewCometABCIWrapper(c.App))

@@ -2,9 +2,18 @@
 // interface that a source of validator sets implements.
 package types
 
+import "encoding/binary"
+
 const (
 	// ModuleName is the module's name in genesis files and on the command line.
 	ModuleName = "changeover"
 	// StoreKey names the module's store.
 	StoreKey = ModuleName
+	// ChangeoversPrefix begins the key of each changeover in that store.
+	ChangeoversPrefix = 1
 )
+
+// ChangeoverKey is where a changeover is stored, for whoever wants a proof of it.
+func ChangeoverKey(id uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{ChangeoversPrefix}, id)
+}

@@ -85,7 +85,7 @@ func New(cfg Config) *Keeper {
 		sourceKinds:     append([]types.SourceKind{cfg.OwnStaking}, cfg.SourceKinds...),
 		nextUpgrade:     cfg.NextUpgrade,
 
-		changeovers: collections.NewMap(schema, collections.NewPrefix(1), "changeovers",
+		changeovers: collections.NewMap(schema, collections.NewPrefix(types.ChangeoversPrefix), "changeovers",
 			collections.Uint64Key, codec.CollValue[types.Changeover](cfg.Codec)),
 		activeSet: collections.NewItem(schema, collections.NewPrefix(2), "active_set",
 			codec.CollValue[types.ActiveSet](cfg.Codec)),
