@@ -452,6 +452,8 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [A13. `propose check --list` passed a proposal whose other messages could replace the plan](bug-A13-a-roster-and-other-messages.md)
 - [A14. One node that was behind made the tools report a stall](bug-A14-one-node-behind.md)
 - [A15. One node that was behind silenced the critical alerts](bug-A15-silenced-alerts.md)
+- [A16. `export` failed once the latest handoff had changed no validator](bug-A16-export-after-an-amendment.md)
+- [A17. A payee in capitals passed the checks, and failed the plan](bug-A17-a-payee-in-capitals.md)
 - [C1. One answer from an endpoint crashed the courier](bug-C1-panics-from-an-endpoint.md)
 - [C2. A stranger's client whose trust level overflows emptied the account](bug-C2-overflowing-trust-level.md)
 - [C3. A lying endpoint emptied the account in seconds](bug-C3-a-liar-empties-the-account.md)
@@ -480,6 +482,8 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [C26. With several links, an endpoint of the chain could be preferred for good](bug-C26-turns-that-cancel.md)
 - [C27. A liar's survey could have an honest pair's last resort pay](bug-C27-a-liars-survey.md)
 - [C28. A liar on each chain can hide a courier's funds](bug-C28-a-liar-on-each-chain.md)
+- [C29. One forged event had an innocent sender shunned for an hour](bug-C29-a-forged-event.md)
+- [C30. One endpoint could say that a handoff was near, for ever](bug-C30-a-handoff-that-was-made-up.md)
 - [U1. A clean restart turned the live checks off](bug-U1-clean-restart-excused.md)
 - [U2. A node that came back could serve stale state, and 1.7 passed](bug-U2-stale-answers-passed.md)
 - [U3. False results from an honest node passed](bug-U3-false-results.md)

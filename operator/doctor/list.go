@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"example.org/changeover/handoff"
 	"example.org/changeover/internal/overview"
@@ -22,6 +23,9 @@ func (f *Facts) toList() bool     { return f.hasOwn() && f.Subject.List != nil }
 func (f *Facts) listIsPaid() bool { return f.Subject.List.Pay.Numerator > 0 }
 
 func (f *Facts) nameOf(v types.ListedValidator) string { return cmp.Or(v.Name, f.addressOf(v.PubKey)) }
+
+// payeeOf is written as the chain writes addresses. Bech32 allows capitals too, for the same account.
+func payeeOf(v types.ListedValidator) string { return strings.ToLower(v.Payee) }
 
 // listedWhere is those of the list who would be offered, and meet a condition.
 func (f *Facts) listedWhere(meets func(types.ListedValidator) bool) overview.Set {
@@ -97,11 +101,11 @@ func listSpread(f *Facts, found *findings) {
 	spread(set, remedy, found)
 	seen := map[string]bool{"": true}
 	for _, v := range f.Subject.List.Validators {
-		if seen[v.Payee] {
+		if seen[payeeOf(v)] {
 			continue
 		}
-		seen[v.Payee] = true
-		together := f.listedWhere(func(other types.ListedValidator) bool { return other.Payee == v.Payee })
+		seen[payeeOf(v)] = true
+		together := f.listedWhere(func(other types.ListedValidator) bool { return payeeOf(other) == payeeOf(v) })
 		if len(together.Validators) > 1 && set.Total-together.Total < set.Quorum {
 			found.add(Warning, "These have one payee, and so perhaps one operator, who could stall the chain: %s.", named(set, together.Validators)).mend(remedy)
 		}
@@ -110,7 +114,7 @@ func listSpread(f *Facts, found *findings) {
 
 func listPay(f *Facts, found *findings) {
 	for _, v := range f.Subject.List.Validators {
-		if module, is := f.Own.Modules[v.Payee]; is {
+		if module, is := f.Own.Modules[payeeOf(v)]; is {
 			found.add(problemIf(f.Draft != nil), "The payee of %s is the %s module's account. A plan that pays a blocked account fails after its vote.", f.nameOf(v), module).
 				mend("Have it publish a listing with an account of its own.")
 		}

@@ -85,6 +85,8 @@ var ownCases = []ruleCase{
 	{"list-pay", Warning, "pays them nothing", toList(func(f *Facts, _ list) { f.Subject.List.Pay = types.Fraction{} })},
 	{"list-pay", Warning, "take all", toList(func(f *Facts, _ list) { f.Subject.List.Pay.Numerator = 10 })},
 	{"list-pay", Warning, "stakers: new1 (20%), new2", asPublished(func(l list) { l[1].Payee, l[2].Payee = "", "" })},
+	{"list-spread", Warning, "one payee", asPublished(func(l list) { l[0].Payee = "NEW3-PAYEE" })},
+	{"list-pay", Problem, "distribution module", asPublished(func(l list) { l[1].Payee = "POOL" })},
 	{"list-pay", Problem, "distribution module", asPublished(func(l list) { l[1].Payee = "pool" })},
 
 	{"stakers", Sound, "", toStaking(func(f *Facts) { f.Own.Stakers.Validators[3].Address = "gone" })},

@@ -119,7 +119,7 @@ func stakedKeys(f *Facts, found *findings) {
 // Staking registers any key for whoever asks first. The payee is the only account that a listed key has signed for.
 func claimedKeys(f *Facts, found *findings) {
 	for _, v := range f.Plan.List.Validators {
-		if operator, bonded := f.Own.Operators[f.addressOf(v.PubKey)]; bonded && operator != v.Payee {
+		if operator, bonded := f.Own.Operators[f.addressOf(v.PubKey)]; bonded && operator != payeeOf(v) {
 			found.add(Warning, "The key of %s was bonded by %s, which is not its payee. A stranger may have done that, to earn from its signatures.", f.nameOf(v), operator).
 				mend("Ask it whether that account is its own. If not, it should bond a new key, and stop the old one's node after the handoff.")
 		}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	cmtbytes "github.com/cometbft/cometbft/libs/bytes"
 	cmtjson "github.com/cometbft/cometbft/libs/json"
@@ -14,6 +15,9 @@ import (
 
 	"example.org/changeover/internal/ibcclient"
 )
+
+// ErrNoChange is for a header that any client can skip.
+var ErrNoChange = errors.New("the header changes no validator")
 
 // A Handoff is the last header that an old set signed, with its commit and both sets.
 type Handoff struct {
@@ -32,6 +36,16 @@ type Update struct {
 	Header        []byte `json:"header"` // an ibc.lightclients.tendermint.v1.Header, in protobuf
 }
 
+// FetchLatest is [Fetch] of the last of some handoffs that changed a key or a power.
+func FetchLatest(ctx context.Context, source ibcclient.Source, heights []int64) (*Handoff, error) {
+	for _, height := range slices.Backward(heights) {
+		if handoff, err := Fetch(ctx, source, height); !errors.Is(err, ErrNoChange) {
+			return handoff, err
+		}
+	}
+	return nil, ErrNoChange
+}
+
 // Fetch reads the handoff at height, and checks that its parts belong together.
 func Fetch(ctx context.Context, source ibcclient.Source, height int64) (*Handoff, error) {
 	block, err := source.LightBlock(ctx, height)
@@ -39,7 +53,7 @@ func Fetch(ctx context.Context, source ibcclient.Source, height int64) (*Handoff
 		return nil, err
 	}
 	if bytes.Equal(block.ValidatorsHash, block.NextValidatorsHash) {
-		return nil, errors.New("the header changes no validator")
+		return nil, ErrNoChange
 	}
 	next, err := source.Validators(ctx, height+1, block.NextValidatorsHash)
 	if err != nil {

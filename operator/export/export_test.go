@@ -39,6 +39,18 @@ func TestTheUpdatesTakeAClientAcrossAnEarlierChangeOfSetToo(t *testing.T) {
 	require.NoError(t, p.Link.ToB().UpdateClient(t.Context()))
 }
 
+// A list that is amended for its pay alone has a handoff too, which any client can skip.
+func TestAHandoffThatChangedNoValidatorIsPassedOver(t *testing.T) {
+	chain := ibcclienttest.Start(t, "larkspur-1")
+	height := chain.SwapValidators()
+
+	handoff, err := FetchLatest(t.Context(), chain, []int64{height, height + 2})
+	require.NoError(t, err)
+	require.Equal(t, height, handoff.SignedHeader.Height)
+	_, err = FetchLatest(t.Context(), chain, []int64{height + 2})
+	require.ErrorIs(t, err, ErrNoChange)
+}
+
 // spoiler alters a commit's last signature, as an endpoint can unnoticed if a quorum comes before it.
 type spoiler struct{ ibcclient.Source }
 

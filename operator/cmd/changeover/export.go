@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -48,7 +49,7 @@ With --trusted-height it also prints the IBC client messages that take a client 
 		},
 	}
 	f.where.addTo(cmd)
-	cmd.Flags().Int64Var(&f.height, "height", 0, "the `HEIGHT` of an earlier handoff; the default is the latest")
+	cmd.Flags().Int64Var(&f.height, "height", 0, "the `HEIGHT` of an earlier handoff; the default is the latest that changed a key or a power")
 	cmd.Flags().Int64Var(&f.trusted, "trusted-height", 0, "the newest `HEIGHT` that the client has accepted")
 	cmd.Flags().StringVar(&f.level, "trust-level", "2/3", "the client's trust level, a `FRACTION`; what suits one level suits any lower")
 	return cmd
@@ -63,36 +64,44 @@ func (f *exportFlags) fetch(ctx context.Context) (*export.Handoff, error) {
 	if err != nil {
 		return nil, err
 	}
-	height, err := f.handoffHeight(ctx, network)
+	heights, err := f.handoffHeights(ctx, network)
 	if err != nil {
 		return nil, err
 	}
-	if f.trusted < 0 || f.trusted >= height {
-		return nil, fmt.Errorf("--trusted-height: a client at %d does not need the handoff at %d: give a height below that", f.trusted, height)
-	}
-	handoff, err := export.Fetch(ctx, network.Chain, height)
-	if err == nil && f.trusted > 0 {
-		err = handoff.AddUpdates(ctx, network.Chain, f.trusted, level)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("cannot export the handoff at %d (%s): name another node, which keeps the archive", height, gather.Brief(err))
+	handoff, err := export.FetchLatest(ctx, network.Chain, heights)
+	switch {
+	case errors.Is(err, export.ErrNoChange):
+		return nil, fmt.Errorf("no key or power changed at %v, so no client needs a header from there: update it as usual", heights)
+	case err != nil:
+		return nil, cannotExport(err)
+	case f.trusted < 0 || f.trusted >= handoff.SignedHeader.Height:
+		return nil, fmt.Errorf("--trusted-height: a client at %d does not need the handoff at %d: give a height below that", f.trusted, handoff.SignedHeader.Height)
+	case f.trusted > 0:
+		if err := handoff.AddUpdates(ctx, network.Chain, f.trusted, level); err != nil {
+			return nil, cannotExport(err)
+		}
 	}
 	return handoff, nil
 }
 
-func (f *exportFlags) handoffHeight(ctx context.Context, network gather.Network) (int64, error) {
+func cannotExport(err error) error {
+	return fmt.Errorf("cannot export the handoff (%s): name another node, which keeps the archive", gather.Brief(err))
+}
+
+// handoffHeights lists those that the flags leave to choose from.
+func (f *exportFlags) handoffHeights(ctx context.Context, network gather.Network) ([]int64, error) {
 	picture, err := gather.New(network).Glance(ctx)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	made := slices.DeleteFunc(picture.Handoffs, func(height int64) bool { return height > picture.Height })
 	switch {
 	case len(made) == 0:
-		return 0, fmt.Errorf("%s shows no handoff header yet: wait for one with `changeover status --watch`", picture.Chain)
+		return nil, fmt.Errorf("%s shows no handoff header yet: wait for one with `changeover status --watch`", picture.Chain)
 	case f.height == 0:
-		return made[len(made)-1], nil
+		return made, nil
 	case !slices.Contains(made, f.height):
-		return 0, fmt.Errorf("--height: there was no handoff at %d: give one of %v", f.height, made)
+		return nil, fmt.Errorf("--height: there was no handoff at %d: give one of %v", f.height, made)
 	}
-	return f.height, nil
+	return []int64{f.height}, nil
 }
