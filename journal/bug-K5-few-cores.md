@@ -26,6 +26,9 @@ The handoff came a minute sooner in the second run, so its load was shorter too.
 Even so the cores were as full as before, couriers' requests timed out now and then, and 4,049 packets that had time to spare were refunded. One backlog took 92 s to clear.
 
 With that door, [any stranger could have all wallets refused](bug-F20-the-door.md), on a node with cores to spare. That is worse than unfairness on a machine that is too small, and no simple cure was sure.
-So the queue is that of 156772d again, and the first column is the nearer to the present code, which has not been run in this scenario.
+So the queue was that of 156772d again.
+
+**The present code** lets a batch take up to 51 places in a row, if each is admitted, for [V13](bug-V13-full-mempools.md#the-second-attempt). That eases the first of the three, and leaves the others. In one run of aa0d0f5 on 5 cores, the slowest payment waited 132 s,
+where perfect order would have meant 59 s, and 24 accounts waited over 60 s. 10,047 of 16,024 packets were refunded, and 3.2, 3.8, 4.1 and 6.9 failed. No mempool was full, so most of V13's causes play no part: after the switch the nodes saved 160 of 200 payments a second.
 
 **Test.** `TestStandardNodesOnFewCoresStarveNoSenderAndNoRelayer`, in `lab/e2e` under the tag `slow`, is the whole run, and is expected to fail.

@@ -17,7 +17,7 @@ So blocks were 91% full, and 4,600 payments were waiting at the peak. Dealt out 
 5. **The rehearsal's wallets are slow to send again what a crash has lost.** Each has to win one of 64 places to search, and takes a refusal, or no answer, to mean that all is well. Some were silent for 20 to 50 s.
    They were made to send again sooner. An internal review judged that this eased the check of 4.1 after it had failed, and could hide lost payments, so it was undone.
 
-The code as it now is has 156772d's queue and wallets, with 2, 3 and 4. In one run at 1e6bbf1 its slowest payment waited 106 s, so those three have not helped by themselves. The rows below are of other code.
+With 156772d's queue and wallets, and 2, 3 and 4, the slowest payment waited 106 s in one run at 1e6bbf1. The rows below are of other code. The [second attempt](#the-second-attempt) is the code as it now is.
 
 | On 5 cores, with the outside checker | Slowest payment in each run, in seconds |
 |---|---|
@@ -33,5 +33,46 @@ At 100 payments a second, with 1 to 4 and part of 5, blocks were 96% full, perfe
 
 **What 3 and 4 cost.** Some packets with under 10 s to live are refunded that might have got through. A chain with small blocks gets more headers.
 
-**Tests.** `TestAPacketThatWouldExpireInAFullMempoolIsNotSentWithOthers` and `TestTwoBatchesFitABlockThatHasRefusedOne` in `internal/relay` were each seen to fail with their fix taken out.
-`TestStandardNodesOnFewCoresKeepNoPaymentWaitingBehindFullMempools`, in `lab/e2e` under the tag `slow`, runs the scenario at 100 payments a second, and is expected to fail.
+## The second attempt
+
+It brought the slowest payment from 108 s to between 52 and 73 s. One run in three passed, so the bug is open. The scenario, its wallets and the audit are unchanged.
+
+**Where the time went,** in the record of a run at 6c3ff3e. Only the five busiest accounts waited over 60 s.
+
+- **Relays still failed,** in 0.63 of the 6.5 MB that blocks held during the backlog, which is room for 2,000 payments. A relayer judged the chain by how long its last transaction took, and `mempool is full` comes at once. So it dropped its caution just when that was needed.
+- **A twentieth of the room was unused,** in blocks that ended at a large relay.
+- **The room after a block was gone in 300 ms.** The busiest account's batch began with payments that the node held already, and each went to the back of the line. It owed 20 payments a second, and got about two.
+
+**The fixes.**
+
+- Only a success now shows a relayer that the chain is quick, and a full mempool shows that it is slow.
+- A proposer fills the room that a large transaction leaves with later ones of other signers ([`topup.go`](../node/topup.go)).
+- What the mempool holds already takes no turn in a batch, and after a transaction that is admitted the next keeps the place, for longer the longer the batch ([`batches.go`](../node/batches.go)).
+  A refusal ends that, and so do 100 ms. Nothing is remembered, nobody waits for room, and none is kept for anybody, so the causes of F18 to F20 are not back.
+
+| Every run, on 5 cores, with the outside checker | Slowest, in seconds | Whose | In perfect order |
+|---|---|---|---|
+| 6c3ff3e | 108 | The busiest account's | 44 |
+| With the relayer's fix | 83 | The same | 35 |
+| And full blocks, and room kept from short batches | 65 | The same | 35 |
+| And no turn for what is held | 67 | The same | 30 |
+| And up to 21 places in a row | 69 | A short batch's | 28 |
+| No room kept, and up to 51 places in a row: the fixes above, but for a bound on searches of the mempool | 52, and passed | A light account's | 21 |
+| The fixes above | 73 | The busiest account's. Three light ones waited 64 to 70 s. | 30 |
+| The same, at aa0d0f5 | 60.2 | The busiest account's | 27 |
+
+Keeping room from short batches was given up: one was refused about 60 times running. In a simple model that was fed these records, no rule that goes by a batch's length, or by when a hash was first refused, stayed reliably under 60 s.
+
+**What is left.**
+
+- The busiest account still has to reach the line before the room is gone. Serving accounts in the order of their oldest payment gave about 50 s in the model, if that age was known. A node could go by it only after checking a signature for which it has no room.
+- A wallet whose payment got a yes just before every node crashed is slow to send it again (5 above). One was silent for 65 s, which no rule of admission can mend. A standard node would have to keep its mempool through a crash, as it now does through a stop. That was not tried.
+
+**What it costs.** A transaction may be saved before an earlier and larger one of another signer. A client may wait 100 ms, and one check, for each batch ahead of it that is being admitted. After `mempool is full`, the rest of a batch is not looked at.
+
+## Tests
+
+`TestARefusalForWantOfRoomKeepsExpiringPacketsOutOfTheNextBatch` in `internal/relay`, and those of `topup_test.go` and `batches_test.go` in `node`, were each seen to fail with their part of the second attempt taken out.
+
+`TestAPacketThatWouldExpireInAFullMempoolIsNotSentWithOthers` and `TestTwoBatchesFitABlockThatHasRefusedOne` in `internal/relay` were each seen to fail with their fix taken out.
+`TestStandardNodesOnFewCoresKeepNoPaymentWaitingBehindFullMempools`, in `lab/e2e` under the tag `slow`, runs the scenario at 100 payments a second, and is expected to fail. It has not been run since the second attempt.
