@@ -2,8 +2,10 @@ package node_test
 
 import (
 	"context"
+	"encoding/json"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -160,4 +162,31 @@ func TestABlockThatIsExecutedAgainIsIndexedAgain(t *testing.T) {
 			require.Equal(t, count, found.TotalCount, query)
 		}
 	})
+}
+
+// Timeouts grow with the round, so a halt that ran through rounds would be followed by a far longer wait.
+func TestFastValidatorsThatDisagreeDoNotRunThroughRounds(t *testing.T) {
+	nodes := newNetwork(t, 2, 0)
+	nodes[1].kind = "bungler"
+	for _, p := range nodes {
+		p.config.Consensus.TimeoutPrecommitDelta = 100 * time.Millisecond
+	}
+	start(nodes...)
+	nodes[0].awaitReady(2)
+	_, _ = nodes[0].BroadcastTxAsync(t.Context(), payment(t, 1)) // whose error only says that it is kept
+	round := func() int {
+		state, err := nodes[0].ConsensusState(t.Context())
+		require.NoError(t, err)
+		var at struct {
+			Step string `json:"height/round/step"`
+		}
+		require.NoError(t, json.Unmarshal(state.RoundState, &at))
+		round, err := strconv.Atoi(strings.Split(at.Step, "/")[1])
+		require.NoError(t, err)
+		return round
+	}
+	nodes[0].await("pass the first rounds", func() bool { return round() >= 9 })
+	began, first := time.Now(), round()
+	time.Sleep(2 * time.Second)
+	require.LessOrEqual(t, round()-first, 2+int(time.Since(began)/time.Second)) // each waits a second by now
 }

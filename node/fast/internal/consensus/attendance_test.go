@@ -34,3 +34,9 @@ func TestEitherKindOfVoteLosesARoundButOnlyIfItIsForNoBlock(t *testing.T) {
 		require.True(t, votes.haveLost(0), kind)
 	}
 }
+
+func TestALateRoundEndsEarlyOnlyIfItsProposerIsNotPresent(t *testing.T) {
+	require.True(t, present.mayEndEarly(0))
+	require.False(t, present.mayEndEarly(100))
+	require.True(t, absent.mayEndEarly(100), "many in a row must not cost in proportion to their square")
+}

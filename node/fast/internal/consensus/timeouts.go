@@ -33,9 +33,20 @@ func (r *Reactor) setTimers(pace Pace, self cmttypes.Address, logger cmtlog.Logg
 	}
 	r.state.SetTimeoutTicker(retime(stock, stock.ScheduleTimeout, stock.Chan(), func(t timeout) (time.Duration, func() bool) {
 		state := &r.state.RoundState
+		if !seen.proposer(state).mayEndEarly(t.Round) {
+			return length(t, state), func() bool { return false }
+		}
 		votes := voters{state.Validators.Copy(), state.Votes}
 		return length(t, state), func() bool { return votes.haveLost(t.Round) }
 	}, r.starting, r.Quit()))
+}
+
+// mayEndEarly reports whether a round with such a proposer is left as soon as it is lost. CometBFT's timeouts grow with the round, so
+// validators that reject each other's blocks must not run through rounds: the first wait after their repair would outlast the halt.
+// The honest proposers among them are present, so skipping the others' rounds cannot have that effect.
+func (p presence) mayEndEarly(round int32) bool {
+	const firstRounds = 8
+	return round < firstRounds || p != present
 }
 
 // haveLost reports whether a third of the power has voted for no block in a round, which then cannot decide one.
