@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -98,6 +99,25 @@ type voice struct {
 // mute is true of a remote signer until it has given a warrant.
 func (v *voice) mute() bool {
 	return v.key == nil || v.warrant == nil && !v.key.PubKey().Equals(v.pub)
+}
+
+// resume has the next call follow any that was made while the clock was ahead, since peers heed no earlier one. They show it to whoever asks.
+// One that is too far ahead for them to have taken is not followed, or they would take none of the next.
+func (v *voice) resume(heard map[string]bulletin, now time.Time, liars map[string]error) {
+	from, authority := addressOf(v.pub), call{Warrant: v.warrant}.authority()
+	next, latest := max(now.UnixNano(), v.last.Time), now.Add(maxSkew).UnixNano()
+	var offers []offer[call]
+	for peer, b := range heard {
+		for _, c := range b.Calls {
+			if c.from == from && c.authority() == authority && c.Time > next && c.Time < latest {
+				offers = append(offers, offer[call]{peer, c})
+			}
+		}
+	}
+	newest := func(a, b call) int { return cmp.Compare(b.Time, a.Time) }
+	if c, found := bestTrue(offers, newest, func(c call) error { return c.verify(v.chainID) }, liars); found {
+		v.last.Time = c.Time
+	}
 }
 
 // say returns a call if there is something new to say, or if it is time to say it again.

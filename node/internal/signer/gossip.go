@@ -21,6 +21,7 @@ func (j *policy) listen(v view, heard map[string]bulletin) map[string]error {
 	j.noteForgetful(v, heard, liars)
 	j.hearOfLaterWarrant(heard, liars)
 	j.findWarrant(v, heard, liars)
+	j.voice.resume(heard, v.Now, liars)
 
 	wanted := map[key]crypto.PubKey{j.voice.self: j.voice.pub}
 	for _, c := range j.rollCallTable.who(asking, time.Time{}, j.age) {
@@ -79,8 +80,8 @@ func (j *policy) answer(b bulletin, asked key) bulletin {
 		return b
 	}
 	b.Answers = asked
-	if last := j.rollCallTable[addressOf(pub)]; last.Warrant != nil && len(b.Calls) < maxListed {
-		b.Calls = append(slices.Clip(b.Calls), last.call) // see [policy.findWarrant]
+	if last := j.rollCallTable[addressOf(pub)]; last.Time != 0 && len(b.Calls) < maxListed {
+		b.Calls = append(slices.Clip(b.Calls), last.call) // see [policy.findWarrant] and [voice.resume]
 	}
 	if last := j.witness.latest(pub, j.age); last.At != (Position{}) {
 		b.Sightings = append(slices.Clip(b.Sightings), sighting{asked, last.proof})

@@ -1,0 +1,33 @@
+package signer
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAValidatorIsHeardOnceItsClockHasBeenSetBack(t *testing.T) {
+	for ahead, fromPeer := range map[time.Duration]bool{5 * time.Minute: true, time.Hour: false} {
+		peer, restarted := newHearing(t, Position{}), policyOf(t, keyNumber(4), Position{})
+		early := callOf(keyNumber(4), present, 9, peer.view.Now.Add(ahead))
+		peer.stranger = func() bulletin { return bulletin{Calls: []call{early}} }
+		peer.pass(1)
+		peer.stranger = nil
+		peer.pass(2 * callTicks)
+
+		answer := peer.answer(bulletin{}, restarted.voice.self)
+		if !fromPeer { // no honest one has taken it, and it must not take the validator's calls out of their hearing
+			answer.Calls = []call{early}
+		}
+		forged := early
+		forged.Time = peer.view.Now.Add(9 * time.Minute).UnixNano()
+		restarted.listen(peer.view, map[string]bulletin{"peer": answer, "liar": {Calls: []call{forged}}})
+
+		c, _ := restarted.voice.say(present, peer.view, 0, 0)
+		require.Less(t, c.Time, forged.Time)
+		peer.stranger = func() bulletin { return bulletin{Calls: []call{c}} }
+		peer.pass(1)
+		require.Contains(t, peer.rollCallTable.who(present, time.Time{}, peer.age), c.from, "it was ahead by %s", ahead)
+	}
+}
