@@ -54,6 +54,11 @@ func (f *follower) dropFormerData(ctx context.Context) {
 		f.log.Error("Cannot delete the data that was set aside", "err", err)
 	}
 	for ok := true; ok; ok = wait.Sleep(ctx, 10*time.Second) {
-		f.shelf.Prune(f.heldBlocks(), f.genesis.InitialHeight)
+		f.shelf.Prune(f.heldBlocks(), f.genesis.InitialHeight, f.hasState)
 	}
+}
+
+func (f *follower) hasState(height int64) bool {
+	_, err := f.app.store.CacheMultiStoreWithVersion(height)
+	return err == nil
 }

@@ -21,6 +21,14 @@ func (w Window) Long() bool { return w == All || w > margin }
 
 func (w Window) covers(height, tip int64) bool { return w == All || height > tip-int64(w) }
 
+// oldest is the first height that it covers.
+func (w Window) oldest(first, tip int64) int64 {
+	if w == All {
+		return first
+	}
+	return max(first, tip-int64(w)+1)
+}
+
 // Retention is what app.toml asks for.
 type Retention struct {
 	Blocks   Window // min-retain-blocks

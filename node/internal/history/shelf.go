@@ -120,14 +120,16 @@ func (s *Shelf) Close() {
 	s.folders = nil
 }
 
-// Prune deletes the folders that hold nothing that is still to be kept. live is what the node's own block store has.
-func (s *Shelf) Prune(live Span, first int64) {
+// Prune deletes the folders that hold nothing that is still to be kept. live is what the node's own block store has,
+// and hasState says which versions its own state has: a backup may have brought every block, and few of those.
+func (s *Shelf) Prune(live Span, first int64, hasState func(height int64) bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.folders = slices.DeleteFunc(s.folders, func(f *folder) bool {
 		replayed := live.Base <= first && live.Height >= f.height && live.Height > 0
-		wanted := s.keep.Blocks.covers(f.height, live.Height) || s.keep.Versions.Long() && s.keep.Versions.covers(f.height, live.Height)
-		if wanted && !f.empty && !replayed {
+		blocksWanted := s.keep.Blocks.covers(f.height, live.Height)
+		statesWanted := s.keep.Versions.Long() && s.keep.Versions.covers(f.height, live.Height)
+		if !f.empty && (blocksWanted && !replayed || statesWanted && (!replayed || !hasState(s.keep.Versions.oldest(first, live.Height)))) {
 			return false
 		}
 		f.close()
