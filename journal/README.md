@@ -363,6 +363,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [J35. A stall at the height of a sentry's snapshot still never ended](bug-J35-a-snapshot-too-late.md)
 - [J36. A full block ended a subscription, and a slow one could miss events unawares](bug-J36-a-full-block-by-websocket.md)
 - [J37. After a restart from an export, a node made by `join` never got the handoff header](bug-J37-a-joiner-after-an-export.md)
+- [J38. On adoption, nodes pruned the blocks that their archives needed](bug-J38-pruned-while-filling.md)
 - [V1. A backlog larger than a block stopped a courier for good](bug-V1-backlog-larger-than-a-block.md)
 - [V2. A courier's own gas estimate made it shun an innocent sender](bug-V2-own-gas-estimate.md)
 - [V3. Nodes that were cut off together served an old state as the latest](bug-V3-cut-off-together.md)

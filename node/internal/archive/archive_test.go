@@ -227,3 +227,23 @@ func TestAWithheldPacketKeepsTheArchiveIncomplete(t *testing.T) {
 	refusals.Store(-1000)
 	require.Len(t, joiner.complete().findTxs(testPacket(false, 1)), 1)
 }
+
+// crash leaves a block that the next start executes before anything else runs, as an upgrade does.
+func (n *testNode) crash() {
+	n.app.failCommit.Store(true)
+	eventually(n.t, "a crash between executing and committing", func() bool { return !n.app.failCommit.Load() })
+	n.stop()
+}
+
+func TestANodeThatBeginsToArchivePrunesNothingThatItHasYetToTakeIn(t *testing.T) {
+	node := newChain(t, time.Millisecond)
+	node.off, node.app.unbonding = true, time.Hour
+	node.start().reach(node.submit([]byte("send 1")) + 20)
+	node.crash()
+	node.off = false
+	node.app.retain.Store(node.height())
+	node.start()
+	require.True(t, node.BlockStore().Base() == 1 || node.archive.Extent().Lowest == 1, "its oldest blocks are lost")
+	require.Len(t, node.complete().findTxs(testPacket(false, 1)), 1)
+	eventually(t, "pruning", func() bool { return node.BlockStore().Base() > 1 })
+}

@@ -8,6 +8,7 @@ import (
 
 	dbm "github.com/cometbft/cometbft-db"
 	abci "github.com/cometbft/cometbft/abci/types"
+	cmtstore "github.com/cometbft/cometbft/store"
 )
 
 // Record wraps the application so that each block reaches the archive's disk before the application
@@ -30,6 +31,16 @@ func (r recorder) FinalizeBlock(ctx context.Context, block *abci.RequestFinalize
 		return nil, fmt.Errorf("archiving block %d: %w", block.Height, err)
 	}
 	return results, nil
+}
+
+// Commit lets nothing be pruned while the archive has yet to take in the oldest of the node's own blocks. On a chain
+// that has just adopted the module, every other node is pruning the same ones.
+func (r recorder) Commit(ctx context.Context, req *abci.RequestCommit) (*abci.ResponseCommit, error) {
+	res, err := r.Application.Commit(ctx, req)
+	if extent := r.archive.Extent(); err == nil && !extent.BlocksComplete && cmtstore.LoadBlockStoreState(r.archive.comet.blockDB).Base < extent.Lowest {
+		res.RetainHeight = 0
+	}
+	return res, err
 }
 
 // record saves the block's packet events, and its parent's light block, whose commit it carries.
