@@ -325,6 +325,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [T42. Empty databases that an earlier version had left passed for a backup](bug-T42-an-empty-backup.md)
 - [T43. After `rollback`, the index kept a block's wrong execution](bug-T43-an-index-that-was-not-rolled-back.md)
 - [T44. A killed node's errand got in the way of the next](bug-T44-a-late-errand.md)
+- [T45. A wrong block's packet events and snapshot outlived `rollback`](bug-T45-what-outlived-a-rollback.md)
 - [T46. Old states were deleted once a backup had brought their blocks](bug-T46-states-that-a-backup-lacked.md)
 - [J1. RPC servers could put a joining node on a false chain](bug-J1-a-false-chain.md)
 - [J2. One answer from an RPC server ended a running validator](bug-J2-an-answer-that-panics.md)

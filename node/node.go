@@ -112,6 +112,9 @@ func (n *node) follow(ctx context.Context) error {
 	if err := n.dropUnfinishedCommit(); err != nil {
 		return err
 	}
+	if err := n.rollBackSnapshots(); err != nil {
+		return fmt.Errorf("roll back the snapshots: %w", err)
+	}
 	app, err := n.openWholeApp(ctx)
 	if err != nil {
 		return err

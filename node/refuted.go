@@ -8,6 +8,7 @@ import (
 	"os"
 	"time"
 
+	dbm "github.com/cometbft/cometbft-db"
 	cmtconfig "github.com/cometbft/cometbft/config"
 	"github.com/cometbft/cometbft/consensus"
 	cmtjson "github.com/cometbft/cometbft/libs/json"
@@ -118,7 +119,7 @@ func (n *node) giveUpIfRefuted(ctx context.Context) error {
 	}
 
 	const byHand = "Check that this is the chain's binary, and run rollback to execute that block again"
-	if err := n.retractFromArchive(state.LastBlockHeight); err != nil {
+	if err := n.mendArchive(archive.Retract, state.LastBlockHeight); err != nil {
 		return err
 	}
 	trust, err := n.anchor.RootOfTrust()
@@ -148,8 +149,8 @@ func (n *node) checkWorthRefetching(height int64) error {
 	return nil
 }
 
-// retractFromArchive comes first, since the archive outlasts both a repair and a rollback.
-func (n *node) retractFromArchive(height int64) error {
+// mendArchive comes before a state is given up, since the archive outlasts both a repair and a rollback.
+func (n *node) mendArchive(mend func(dbm.DB, int64) error, height int64) error {
 	if !n.data.Has(disk.Archive) {
 		return nil
 	}
@@ -157,7 +158,7 @@ func (n *node) retractFromArchive(height int64) error {
 	if err != nil {
 		return err
 	}
-	return archive.Retract(db, height)
+	return mend(db, height)
 }
 
 // dropRefutation is for when the node has another state.

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"os"
@@ -189,4 +190,28 @@ func TestFastValidatorsThatDisagreeDoNotRunThroughRounds(t *testing.T) {
 	began, first := time.Now(), round()
 	time.Sleep(2 * time.Second)
 	require.LessOrEqual(t, round()-first, 2+int(time.Since(began)/time.Second)) // each waits a second by now
+}
+
+func TestASnapshotOfABlockThatIsRolledBackIsMadeAgain(t *testing.T) {
+	nodes := newNetwork(t, 1, 1)
+	validator, victim := nodes[0], nodes[1]
+	validator.config.Consensus.TimeoutCommit *= 6
+	victim.kind, victim.config.StateSync.RPCServers, victim.snapshotEvery = "bungler", nil, 1
+	start(nodes...)
+	victim.awaitReady(1)
+	validator.submit(payment(t, 1))
+	savedAt := validator.awaitSaved(payment(t, 1))
+	victim.requireStopsAsWrong("run rollback")
+	validator.stop()
+	chunk := victim.path("data", disk.Snapshots, strconv.FormatInt(savedAt, 10), "3", "0")
+	wrong, _ := os.ReadFile(chunk) // a crowded machine may not have made it
+
+	victim.kind = "honest"
+	said, err := victim.command("rollback")
+	require.NoError(t, err, said)
+	start(victim)
+	victim.await("make that snapshot again", func() bool {
+		now, err := os.ReadFile(chunk)
+		return err == nil && !bytes.Equal(now, wrong)
+	})
 }

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.org/changeover/internal/multistore"
+	"example.org/changeover/node/internal/archive"
 	"example.org/changeover/node/internal/disk"
 	"example.org/changeover/node/internal/history"
 	"example.org/changeover/node/internal/statesync/join"
@@ -137,6 +138,9 @@ func (n *node) skip(ctx context.Context, height int64, means string) error {
 func (n *node) giveUpData(version int64) error {
 	if n.data.IsUnusable() {
 		return nil
+	}
+	if err := n.mendArchive(archive.RollBack, version); err != nil {
+		return err
 	}
 	if err := n.data.DropSetAside(append(n.retention().Entries(), disk.Archive)...); err != nil {
 		return err

@@ -80,6 +80,15 @@ func (c cometStores) emissions(lowest, highest int64) ([]Emission, error) {
 	return all, nil
 }
 
+// results returns those of a block's latest execution, or nil.
+func (c cometStores) results(height int64) *abci.ResponseFinalizeBlock {
+	results, err := c.states.LoadFinalizeBlockResponse(height)
+	if err != nil {
+		results, _ = c.states.LoadLastFinalizeBlockResponse(height)
+	}
+	return results
+}
+
 // validators prefers the state, because loading a set by height replays every turn of proposers
 // since the set last changed.
 func (c cometStores) validators(height int64, state sm.State) (*cmt.ValidatorSet, error) {

@@ -65,6 +65,14 @@ func (a *Archive) record(block *abci.RequestFinalizeBlock, results *abci.Respons
 		if parent != nil {
 			c.putBlock(parent)
 		}
+		if block.Height <= c.extent.Executed { // after a crash, or after a rollback of what went wrong
+			former := a.comet.results(block.Height)
+			otherState := former != nil && !bytes.Equal(former.AppHash, results.AppHash)
+			c.dropPacketsAt(block.Height, otherState)
+			if otherState { // which may have called sends cleared, and so had them tidied away
+				c.extent.PacketsComplete = false
+			}
+		}
 		for _, emission := range emissions {
 			c.putEmission(emission)
 		}
@@ -83,16 +91,34 @@ func Retract(db dbm.DB, height int64) error {
 	if err != nil {
 		return err
 	}
-	doomed := map[place][]PacketID{}
-	err = s.scanPlaces(encodeHeight(height), func(packet Packet, at place) error {
-		doomed[at] = append(doomed[at], packet.ID)
-		return nil
-	})
-	if err != nil {
+	return s.retract(height)
+}
+
+// RollBack is for an archive that is not open, of a node that will skip ahead from a height. If that has
+// executed a later block, it may have rolled it back for being wrong, and will now never execute it again.
+func RollBack(db dbm.DB, height int64) error {
+	s, err := openStore(db)
+	if err != nil || s.extent.Executed <= height {
 		return err
 	}
+	return s.retract(s.extent.Executed)
+}
+
+func (s *store) retract(height int64) error {
 	return s.apply(func(c *change) {
-		c.dropPackets(doomed)
+		c.dropPacketsAt(height, true)
 		c.durable, c.extent.PacketsComplete = true, false
 	})
+}
+
+// dropPacketsAt removes a block's packet events. The unplaced sends that are filed there rest only on its state.
+func (c *change) dropPacketsAt(height int64, unplacedToo bool) {
+	doomed := map[place][]PacketID{}
+	c.fail(c.store.scanPlaces(encodeHeight(height), func(packet Packet, at place) error {
+		if unplacedToo || !at.isUnplaced() {
+			doomed[at] = append(doomed[at], packet.ID)
+		}
+		return nil
+	}))
+	c.dropPackets(doomed)
 }

@@ -1,0 +1,60 @@
+package archive
+
+import (
+	"testing"
+	"time"
+
+	dbm "github.com/cometbft/cometbft-db"
+	abci "github.com/cometbft/cometbft/abci/types"
+	sm "github.com/cometbft/cometbft/state"
+	cmtstore "github.com/cometbft/cometbft/store"
+	"github.com/stretchr/testify/require"
+)
+
+func TestABlockThatIsExecutedAgainReplacesItsPacketEvents(t *testing.T) {
+	a := must(Open(dbm.NewMemDB(), nil, Config{}, nil))
+	a.comet = cometStores{blocks: cmtstore.NewBlockStore(dbm.NewMemDB()), states: sm.NewStore(dbm.NewMemDB(), sm.StoreOptions{})}
+	execute := func(packets ...Packet) {
+		results := &abci.ResponseFinalizeBlock{TxResults: []*abci.ExecTxResult{{}}}
+		for _, packet := range packets {
+			results.TxResults[0].Events = append(results.TxResults[0].Events, packet.event())
+		}
+		require.NoError(t, a.record(&abci.RequestFinalizeBlock{Height: 5, Txs: [][]byte{{1}}}, results))
+		require.NoError(t, a.comet.states.SaveFinalizeBlockResponse(5, results))
+	}
+	kept, madeUp := testPacket(false, 1), testPacket(true, 1)
+	execute(kept, madeUp)
+	unplaced := testPacket(false, 2)
+	require.NoError(t, a.store.apply(func(c *change) { c.putUnplaced(unplaced) }))
+
+	execute(kept)
+	require.False(t, must(a.store.holdsPacket(madeUp.ID)))
+	require.True(t, must(a.store.holdsPacket(kept.ID)))
+	require.True(t, must(a.store.holdsPacket(unplaced.ID)), "that block did not emit it")
+	require.NotEmpty(t, must(a.store.tx(place{5, 0})).Bytes)
+}
+
+// The wrong state may have called a send cleared, whose event is then gone.
+func TestOnlyABlockThatComesOutOtherwiseHasThePacketsCheckedAgain(t *testing.T) {
+	node := newChain(t, time.Hour).start()
+	node.reach(5)
+	node.stop()
+	a, height := node.archive, node.archive.Extent().Executed
+	require.NoError(t, a.comet.states.SaveFinalizeBlockResponse(height, &abci.ResponseFinalizeBlock{AppHash: []byte("same")}))
+	for _, appHash := range []string{"same", "other"} {
+		require.NoError(t, a.record(&abci.RequestFinalizeBlock{Height: height}, &abci.ResponseFinalizeBlock{AppHash: []byte(appHash)}))
+		require.Equal(t, appHash == "same", a.Complete())
+	}
+}
+
+func TestANodeThatSkipsAheadKeepsNoEventsOfABlockThatItRolledBack(t *testing.T) {
+	db, wrong := dbm.NewMemDB(), testPacket(false, 1)
+	require.NoError(t, must(openStore(db)).apply(func(c *change) {
+		c.putEmission(Emission{Height: 5, Packets: []Packet{wrong}})
+		c.extent.Executed = 5
+	}))
+	for _, from := range []int64{5, 3} {
+		require.NoError(t, RollBack(db, from))
+		require.Equal(t, from == 5, must(must(openStore(db)).holdsPacket(wrong.ID)))
+	}
+}

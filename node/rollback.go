@@ -1,0 +1,70 @@
+package node
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"strconv"
+
+	"cosmossdk.io/store/snapshots"
+	dbm "github.com/cosmos/cosmos-db"
+	"github.com/cosmos/cosmos-sdk/server"
+
+	"example.org/changeover/node/internal/disk"
+)
+
+// rollBackSnapshots deletes those of blocks that were rolled back, which may come out otherwise this time: the SDK makes none at a height
+// that has one. Such a block is above the state, and has results. One without is from before a backup was restored, and its snapshot stays.
+func (n *node) rollBackSnapshots() error {
+	folders, err := os.ReadDir(n.data.Path(disk.Snapshots))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	states, _, err := n.recovery.CometStores()
+	if err != nil {
+		return err
+	}
+	state, err := states.Load()
+	if err != nil {
+		return err
+	}
+	for _, folder := range folders {
+		height, err := strconv.ParseInt(folder.Name(), 10, 64)
+		if err != nil || height <= state.LastBlockHeight {
+			continue
+		}
+		results, _ := states.LoadFinalizeBlockResponse(height)
+		if results == nil {
+			results, _ = states.LoadLastFinalizeBlockResponse(height)
+		}
+		if results == nil {
+			continue
+		}
+		if err := n.deleteSnapshots(uint64(height)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// deleteSnapshots is for while the application is not open.
+func (n *node) deleteSnapshots(height uint64) error {
+	db, err := dbm.NewDB("metadata", server.GetAppDBBackend(n.serverCtx.Viper), n.data.Path(disk.Snapshots))
+	if err != nil {
+		return err
+	}
+	defer db.Close()
+	store, err := snapshots.NewStore(db, n.data.Path(disk.Snapshots))
+	if err != nil {
+		return err
+	}
+	held, err := store.List()
+	for _, snapshot := range held {
+		if snapshot.Height == height {
+			err = errors.Join(err, store.Delete(height, snapshot.Format))
+		}
+	}
+	return err
+}
