@@ -6,6 +6,6 @@
 
 **Fix.** After a height's first eight rounds, a round ends early only if its proposer has not been voting. A limit for every proposer would have made many absent ones in a row cost in proportion to their square again.
 
-**Test.** `TestFastValidatorsThatDisagreeDoNotRunThroughRounds` saw 35 rounds in 2 s before, where 4 are allowed.
+**Test.** `TestFastValidatorsThatDisagreeDoNotRunThroughRounds` saw 35 rounds in 2 s before, where 4 are allowed. The tester's run is now in round 10 after 30 s, and had made over 40 blocks 25 s after the repair.
 
 **Cost.** From the ninth round on, a lost round of a present proposer takes as long as on a standard node. Timeouts still grow through a long halt, as they do there.
