@@ -17,4 +17,15 @@ bin/changeover rehearse lab/scenarios/demo.toml --out OUT --set chain.node=KIND 
 All twelve passed their audits, with no payment refused or lost. **No cost shows at these rates.** Nor is the standard nodes' gain to be believed: they were near their limit, and the old code's runs happened to wait
 longer for the host's processors. The highest rate that either kind can hold was not measured, nor was a wide area, where the hold at L now waits for more receipts.
 
+The same was done again for 6c3ff3e, in which a fast node says yes only with the block:
+
+| Nodes, and payments offered a second | Code | Slowest payment from the switch on, in seconds | Saved a second, around the switch |
+|---|---|---|---|
+| Fast, 1,500 | cd80966 | 1.09, 1.06, 1.03 | 1,470, 1,483, 1,473 |
+| | 6c3ff3e | 1.11, 1.17, 1.05 | 1,474, 1,474, 1,488 |
+| Standard, 800 | cd80966 | 46.0, 17.9, 5.2 | 643, 749, 790 |
+| | 6c3ff3e | 31.8, 18.2, 28.5 | 730, 771, 719 |
+
+All twelve passed again, with none refused or lost. On both codes the standard nodes' waits followed the host's load, so they show neither a cost nor its absence.
+
 The larger cost is in availability under faults. In one overloaded scenario, [the slowest payment now waits twice as long](bug-V13-full-mempools.md). A node in doubt refuses to speak of the latest state, and a validator that may have lost a lock waits. [The changelog](../CHANGELOG.md#unreleased) lists those.
