@@ -327,6 +327,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [T44. A killed node's errand got in the way of the next](bug-T44-a-late-errand.md)
 - [T45. A wrong block's packet events and snapshot outlived `rollback`](bug-T45-what-outlived-a-rollback.md)
 - [T46. Old states were deleted once a backup had brought their blocks](bug-T46-states-that-a-backup-lacked.md)
+- [T49. V33's fix undid T18's](bug-T49-a-query-by-another-name.md)
 - [J1. RPC servers could put a joining node on a false chain](bug-J1-a-false-chain.md)
 - [J2. One answer from an RPC server ended a running validator](bug-J2-an-answer-that-panics.md)
 - [J3. One RPC server that was down kept a node from joining or mending](bug-J3-a-server-that-is-down.md)

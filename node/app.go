@@ -119,6 +119,11 @@ func (a *observedApp) Commit(ctx context.Context, req *abci.RequestCommit) (*abc
 	return res, nil
 }
 
+// Query is here for its name, by which package disk finds a query on the stack. A promoted method would leave none.
+func (a *observedApp) Query(ctx context.Context, req *abci.RequestQuery) (*abci.ResponseQuery, error) {
+	return a.Application.Query(ctx, req)
+}
+
 // progress returns the last block committed. Its time is known only if this process executed it.
 func (a *observedApp) progress() seam.Block {
 	a.mu.Lock()

@@ -10,7 +10,6 @@ import (
 // stack tells a read that may fail. These functions each serve a client or a peer, and outlive a panic in what they call.
 var requestServers = []string{
 	"net/http.(*conn).serve",
-	"github.com/cometbft/cometbft/rpc/jsonrpc/server.(*wsConnection).readRoutine",
 	"google.golang.org/grpc.(*Server).handleStream",
 	"github.com/cometbft/cometbft/p2p/conn.(*MConnection).recvRoutine",
 }
