@@ -328,6 +328,8 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [T45. A wrong block's packet events and snapshot outlived `rollback`](bug-T45-what-outlived-a-rollback.md)
 - [T46. Old states were deleted once a backup had brought their blocks](bug-T46-states-that-a-backup-lacked.md)
 - [T49. V33's fix undid T18's](bug-T49-a-query-by-another-name.md)
+- [T47. On stock IAVL, a query at the height of a restored snapshot saw no time](bug-T47-the-time-of-a-snapshot.md)
+- [T48. The chunked store gave no proof from an empty store](bug-T48-a-proof-from-an-empty-store.md)
 - [J1. RPC servers could put a joining node on a false chain](bug-J1-a-false-chain.md)
 - [J2. One answer from an RPC server ended a running validator](bug-J2-an-answer-that-panics.md)
 - [J3. One RPC server that was down kept a node from joining or mending](bug-J3-a-server-that-is-down.md)
@@ -366,6 +368,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [J36. A full block ended a subscription, and a slow one could miss events unawares](bug-J36-a-full-block-by-websocket.md)
 - [J37. After a restart from an export, a node made by `join` never got the handoff header](bug-J37-a-joiner-after-an-export.md)
 - [J38. On adoption, nodes pruned the blocks that their archives needed](bug-J38-pruned-while-filling.md)
+- [J40. Asked by its hash, a node denied a block that it had pruned](bug-J40-a-pruned-block-by-hash.md)
 - [V1. A backlog larger than a block stopped a courier for good](bug-V1-backlog-larger-than-a-block.md)
 - [V2. A courier's own gas estimate made it shun an innocent sender](bug-V2-own-gas-estimate.md)
 - [V3. Nodes that were cut off together served an old state as the latest](bug-V3-cut-off-together.md)
@@ -490,6 +493,8 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [C28. A liar on each chain can hide a courier's funds](bug-C28-a-liar-on-each-chain.md)
 - [C29. One forged event had an innocent sender shunned for an hour](bug-C29-a-forged-event.md)
 - [C30. One endpoint could say that a handoff was near, for ever](bug-C30-a-handoff-that-was-made-up.md)
+- [C31. Packets on a half-open channel were never refunded](bug-C31-a-half-open-channel.md)
+- [C32. A false chain's handoff can open a courier's budget](bug-C32-a-false-chains-handoff.md)
 - [U1. A clean restart turned the live checks off](bug-U1-clean-restart-excused.md)
 - [U2. A node that came back could serve stale state, and 1.7 passed](bug-U2-stale-answers-passed.md)
 - [U3. False results from an honest node passed](bug-U3-false-results.md)

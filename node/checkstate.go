@@ -33,15 +33,19 @@ func (f *follower) dateCheckState(app servertypes.Application) error {
 	return nil
 }
 
-// datePastQueries does for the chunked store what BaseApp does for the SDK's.
+// datePastQueries does for the chunked store what BaseApp does for the SDK's. That one lacks the time of a height
+// that it was restored or rolled back to.
 func (f *follower) datePastQueries(app servertypes.Application) error {
 	built, ok := app.(interface{ GetBaseApp() *baseapp.BaseApp })
-	if !ok || f.app.chunked == nil {
+	if !ok {
 		return nil
 	}
 	router := built.GetBaseApp().GRPCQueryRouter()
 	fromState := querytime.FromState(router)
 	return querytime.Install(router, func(query sdk.Context) time.Time {
+		if f.app.chunked == nil && !query.BlockTime().IsZero() {
+			return query.BlockTime()
+		}
 		height, last := query.BlockHeight(), f.app.progress()
 		if height == last.Height && !last.Time.IsZero() { // as most are, which need not read the disk
 			return last.Time
@@ -50,6 +54,9 @@ func (f *follower) datePastQueries(app servertypes.Application) error {
 			return header.Time
 		}
 		if height >= last.Height { // see dateCheckState
+			if state, err := f.env.StateStore.Load(); err == nil && state.LastBlockHeight == height {
+				return state.LastBlockTime
+			}
 			return cmp.Or(query.BlockTime(), f.genesis.GenesisTime)
 		}
 		return fromState(query)

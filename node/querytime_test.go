@@ -19,6 +19,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"example.org/changeover/internal/larkspur"
+	"example.org/changeover/node"
 )
 
 // requireQueriesToSeeTheTimeOf asks by both routes, once the chain has gone on.
@@ -92,4 +93,21 @@ func TestAQueryAtAPastHeightIsRefusedIfNothingHasItsTime(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, code, res.Response.Code, res.Response.Log)
 	}
+}
+
+// The SDK notes a height's time as it commits the block, and not as it restores a snapshot.
+func TestAQueryAtTheHeightOfARestoredSnapshotSeesThatBlocksTime(t *testing.T) {
+	nodes := newNetwork(t, 1, 1)
+	validator, joiner := nodes[0], nodes[1]
+	validator.useStore(node.StockStore)
+	joiner.useStore(node.StockStore)
+	start(validator)
+	validator.awaitReady(2 * snapshotEvery)
+	joiner.trust(validator)
+	start(joiner)
+	joiner.awaitReady(validator.status().Height + 1)
+
+	status, err := joiner.Status(t.Context())
+	require.NoError(t, err)
+	joiner.requireQueriesToSeeTheTimeOf(status.SyncInfo.EarliestBlockHeight/snapshotEvery*snapshotEvery, func() {})
 }

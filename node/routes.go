@@ -59,6 +59,7 @@ func (f *follower) routes() rpc.Routes {
 		env.AddUnsafeRoutes(routes)
 	}
 	f.shelf.Serve(routes, env)
+	f.serveByHash(routes, env)
 	// The lookups answer a lone call sooner. Any other, such as one in a batch, still goes to the same handler in routes.
 	lookups := rpc.Lookups{ABCIQuery: env.ABCIQuery, Tx: env.Tx, TxSearch: env.TxSearch}
 	if f.archive != nil {

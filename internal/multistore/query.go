@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	cmtcrypto "github.com/cometbft/cometbft/proto/tendermint/crypto"
+	ics23 "github.com/cosmos/ics23/go"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	errorsmod "cosmossdk.io/errors"
@@ -50,7 +51,7 @@ func (s *Store) query(request *types.RequestQuery) (response *types.ResponseQuer
 	if response.Value, err = committed.Get(request.Data); err != nil || !request.Prove {
 		return response, err
 	}
-	proof, err := committed.Prove(request.Data)
+	proof, err := prove(committed, request.Data)
 	if err != nil {
 		return nil, err
 	}
@@ -59,6 +60,14 @@ func (s *Store) query(request *types.RequestQuery) (response *types.ResponseQuer
 		commitInfo(view.Manifest()).ProofOp(name),
 	}}
 	return response, nil
+}
+
+// prove gives for an empty tree what the SDK's store does: an absence with no neighbours.
+func prove(committed *tree.Reader, key []byte) (*ics23.CommitmentProof, error) {
+	if committed.Size() == 0 {
+		return &ics23.CommitmentProof{Proof: &ics23.CommitmentProof_Nonexist{Nonexist: &ics23.NonExistenceProof{Key: key}}}, nil
+	}
+	return committed.Prove(key)
 }
 
 func commitInfo(manifest tree.Manifest) types.CommitInfo {

@@ -138,7 +138,7 @@ func (w *twins) readsAgree(version int64) {
 			all = entries(branch.GetKVStore(keys[name]).Iterator(nil, nil))
 			return all
 		})
-		for range min(10, len(all)) { // for an empty tree, stock gives a proof that does not verify, and we an error
+		for range min(10, 1+len(all)) {
 			w.queryAgrees(types.RequestQuery{Path: "/" + name + "/key", Data: w.key(), Height: version, Prove: true})
 		}
 	}
@@ -166,6 +166,7 @@ func TestItAgreesWithTheStockMultistore(t *testing.T) {
 				w.readsAgree(version)
 			}
 			w.queryAgrees(types.RequestQuery{Path: "/acc/key", Data: w.key(), Prove: true})
+			w.queryAgrees(types.RequestQuery{Path: "/idle/key", Data: w.key(), Prove: true})
 			w.queryAgrees(types.RequestQuery{Path: "/acc/subspace", Data: []byte("b1"), Height: w.stock.LatestVersion()})
 			for _, path := range []string{"acc/key", "/acc", "/acc/other", "/absent/key", "/scratch/key"} {
 				w.queryAgrees(types.RequestQuery{Path: path, Data: w.key()})

@@ -17,7 +17,7 @@ import (
 // classic is IBC over channels, which rest on a connection.
 type classic struct{}
 
-// lanes pairs the two ends of each channel that has finished its handshake.
+// lanes pairs the two ends of each channel whose handshake To has finished. To may send before From has, and is then owed timeouts.
 func (c classic) lanes(ctx context.Context, d ibcclient.Direction, from gogogrpc.ClientConn) ([]lane, error) {
 	if d.From.ConnectionID == "" {
 		return nil, nil
@@ -37,7 +37,7 @@ func (c classic) lanes(ctx context.Context, d ibcclient.Direction, from gogogrpc
 	for _, to := range onTo {
 		fromEnd, toEnd := ibcclient.ChannelOf(to).B, ibcclient.ChannelOf(to).A
 		for _, from := range onFrom {
-			if established(to) && established(from) && ibcclient.ChannelOf(from) == (ibcclient.Channel{A: fromEnd, B: toEnd}) {
+			if established(to) && (established(from) || from.State == channeltypes.TRYOPEN) && ibcclient.ChannelOf(from) == (ibcclient.Channel{A: fromEnd, B: toEnd}) {
 				found = append(found, lane{
 					protocol: c, from: fromEnd, to: toEnd, ordered: to.Ordering == channeltypes.ORDERED,
 					fromClosed: from.State == channeltypes.CLOSED, toClosed: to.State == channeltypes.CLOSED,

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	sdk "github.com/cosmos/cosmos-sdk/types"
+	transfertypes "github.com/cosmos/ibc-go/v10/modules/apps/transfer/types"
 	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
 	connectiontypes "github.com/cosmos/ibc-go/v10/modules/core/03-connection/types"
 	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
@@ -192,4 +193,28 @@ func TestALyingEndpointCannotFillARelayersMemoryWithEvents(t *testing.T) {
 	require.Eventually(t, func() bool { return told.Load() >= lies }, ibcclienttest.Patience, ibcclienttest.BlockTime)
 	time.Sleep(5 * time.Second)
 	require.Less(t, (heap()-before)>>20, int64(200), "megabytes still held after %d answers", lies)
+}
+
+// The end that began a handshake may send as soon as it is open itself, though nobody has confirmed the other.
+func TestAPacketIsRefundedThoughTheHandshakeWasNeverConfirmed(t *testing.T) {
+	t.Parallel()
+	p := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
+	alice, onA := p.A.NewAccount(), ibcclient.ChannelEnd{Port: transfertypes.PortID, ID: "channel-0"}
+	_, err := alice.Submit(t.Context(), channeltypes.NewMsgChannelOpenInit(onA.Port, transfertypes.V1,
+		channeltypes.UNORDERED, []string{p.Link.A.ConnectionID}, onA.Port, alice.Address()))
+	require.NoError(t, err)
+	for range 2 { // Try and Ack
+		_, _, err := p.Link.StepChannel(t.Context(), onA)
+		require.NoError(t, err)
+	}
+	funds := p.A.Balance(alice.Address(), ibcclienttest.Denom)
+	send(t, alice, onA, alice.Address(), 1, never)
+	send(t, alice, onA, alice.Address(), 2, time.Millisecond)
+
+	p.Relay(p.Link, relay.Options{Patience: time.Second})
+	require.Eventually(t, func() bool { return p.A.Balance(alice.Address(), ibcclienttest.Denom) == funds-1 }, ibcclienttest.Patience, 50*time.Millisecond)
+
+	_, err = p.Rival().FinishChannel(t.Context(), onA)
+	require.NoError(t, err)
+	p.A.WaitCleared(onA)
 }

@@ -27,10 +27,12 @@ import (
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/ibcclient/ibcclienttest"
+	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/testport"
 	providertypes "example.org/changeover/x/changeover/provider/types"
 	"example.org/changeover/x/changeover/types"
@@ -358,6 +360,30 @@ func TestOneEndpointNeitherOpensNorClosesTheGasForAHandoff(t *testing.T) {
 				require.Never(t, open, 2*remotePoll, tick)
 			}
 		})
+	}
+}
+
+func TestAFalseChainsHandoffDoesNotBeginTheSeason(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "C32") {
+		return
+	}
+	falsely := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
+	armed := types.Changeover{Id: 1, Phase: types.PhaseArmed, HandoffHeight: 1 << 40}
+	record, err := armed.Marshal()
+	require.NoError(t, err)
+	falsely.B.AtEndBlock(func(ctx sdk.Context) { ctx.KVStore(falsely.B.ModuleStore).Set(types.ChangeoverKey(armed.Id), record) })
+	falsely.B.WaitBlocks(3)
+
+	p := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
+	younger := ibcclient.Link{A: ibcclient.End{Chain: falsely.A.Chain, Sender: falsely.A.NewAccount()}, B: ibcclient.End{Chain: p.B.Chain, Sender: p.B.NewAccount()}}
+	require.NoError(t, younger.Connect(t.Context(), ibcclient.ClientOptions{}))
+	ofB := []string{endpointWith(t, p.B.RPC, types.Changeover{}), endpointWith(t, falsely.B.RPC, armed)}
+	for name, ofA := range map[string][]string{
+		"a liar on each chain":                     {p.A.RPC, falsely.A.RPC},
+		"one liar, and a stranger's oldest client": {falsely.A.RPC},
+	} {
+		assert.Zero(t, payerOnB(t, p, ofA, ofB).endOfSeason(t.Context()), name)
 	}
 }
 

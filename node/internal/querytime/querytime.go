@@ -2,6 +2,7 @@
 //
 // BaseApp does so only on the SDK's own multistore. On any other a query sees the latest time, and so may say that
 // a light client had expired, or that coins had vested, at a height where they had not.
+// Even on its own, a query at the height of a restored snapshot sees no time at all.
 package querytime
 
 import (
