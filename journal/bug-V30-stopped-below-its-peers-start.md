@@ -9,11 +9,11 @@ Found by an internal tester of the index and the mempools, with [V29](bug-V29-ye
 **Fix.** A node of either kind now asks its index about those blocks, and takes the payment if the index has them all, and none has it. A stranger's lookup is made within its turn.
 
 Its peers may keep no index, or be out of reach. So a standard node also writes what it still holds to `data/carried-txs` as it stops, as it did when it [restarted itself](bug-F21-lost-in-a-restart.md).
-That must not open [V26](bug-V26-revived-by-a-stock-node.md) to every restart. If the next start skips blocks, it offers only what a server says that they left waiting, [as a fast node does](bug-F24-kept-and-skipped.md).
+That must not open [V26](bug-V26-revived-by-a-stock-node.md) to every restart. It did open [V34](bug-V34-refused-and-held-elsewhere.md), so the next start now drops it if it skips blocks, or if the chain has taken anything else.
 
 **Tests.** `TestAHaltedPeerIsHeardByANodeThatHasStartedSince`, and `TestAStandardNodeThatIsStoppedWithNoPeerOffersItsPaymentsAtItsNextStart` on real nodes, failed before.
 So did one run of the case itself, with `halt-height` and a validator that was started twice, which then passed.
 
-**Cost.** One lookup for each transaction from a peer that is short of this node's start. One synced write at a stop, and a second reading of the blocks since, before the next start serves broadcasts. A restart no longer empties the mempool.
+**Cost.** One lookup for each transaction from a peer that is short of this node's start. One synced write at a stop, and a second reading of the blocks since, before the next start serves broadcasts. A restart need not empty the mempool.
 
-**Limits.** A kill writes nothing. And a stopped node drops what it had if it then skips blocks and no server speaks for them.
+**Limits.** A kill writes nothing. And on a chain in use, a stopped node loses what no peer took.

@@ -28,7 +28,8 @@ type luggage struct {
 	// Height is a block after which all of Txs still waited.
 	Height int64
 	Txs    cmttypes.Txs
-	// Stopped is set unless the node restarted itself. A stop may lose a yes, and so need never risk reviving a failure.
+	// Stopped is set unless the node restarted itself. Its clients have then been told to send again, and another node may since
+	// have refused one for good. A stop may lose a yes, so such luggage is good only while the chain has taken nothing else.
 	Stopped bool
 }
 
@@ -103,9 +104,15 @@ func (m *stockMempool) takeBack(ctx context.Context, left luggage) bool {
 	for _, tx := range left.Txs {
 		waiting[tx.Key()] = true
 	}
+	packed := maps.Clone(waiting)
+	isNews := func(tx cmttypes.Tx) bool { return !packed[tx.Key()] }
 	strikeOut := func() {
 		for ; read < m.host.LastBlock().Height && len(waiting) > 0 && ctx.Err() == nil; read++ {
 			block := m.carrier.block(read + 1)
+			if left.Stopped && read > left.Height && (block == nil || slices.ContainsFunc(block.Txs, isNews)) {
+				clear(waiting)
+				return
+			}
 			if block == nil {
 				skipped = txsearch.Span{First: cmp.Or(skipped.First, read+1), Last: read + 1}
 				continue
@@ -120,7 +127,7 @@ func (m *stockMempool) takeBack(ctx context.Context, left luggage) bool {
 			return false
 		}
 	}
-	if skipped.First > 0 {
+	if skipped.First > 0 && len(waiting) > 0 {
 		unsure := slices.DeleteFunc(slices.Clone(left.Txs), func(tx cmttypes.Tx) bool { return !waiting[tx.Key()] })
 		fates := m.carrier.ask(ctx, unsure, skipped)
 		maps.DeleteFunc(waiting, func(key cmttypes.TxKey, _ bool) bool {

@@ -81,6 +81,16 @@ func TestTheMempoolIsCarriedOverTwoRestartsButForWhatBlocksHaveHad(t *testing.T)
 	})
 }
 
+// The first empties the account, and so another node may have refused the second, before a top-up.
+func TestWhatAStoppedNodeHeldIsDroppedOnceTheChainHasTakenAnythingElse(t *testing.T) {
+	for last, offered := range map[string][]string{"third": {"second"}, "a top-up": nil} {
+		blocks := map[int64]cmttypes.Txs{5: {[]byte("before the stop")}, 6: {[]byte("first")}, 7: {[]byte(last)}}
+		c := restarted(packed(t, true, "first", "second", "third"), 100, 7, blocks)
+		c.unpack(t.Context())
+		require.Equal(t, offered, c.holding())
+	}
+}
+
 func TestWhatWasCarriedOverWaitsForRoom(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := restarted(packed(t, false, "first", "second"), 1, 5, map[int64]cmttypes.Txs{5: nil})
@@ -119,7 +129,7 @@ func TestANodeThatSkippedBlocksAsksItsServersWhatTheyHad(t *testing.T) {
 		_ = json.NewEncoder(w).Encode(answer)
 	}))
 	defer server.Close()
-	for stopped, offered := range map[bool][]string{false: {"waiting", "sent again since", "surely waiting"}, true: {"surely waiting"}} {
+	for stopped, offered := range map[bool][]string{false: {"waiting", "sent again since", "surely waiting"}, true: nil} {
 		asked.Store(false)
 		c := restarted(packed(t, stopped, "waiting", "failed", "perhaps a repeat", "sent again since", "surely waiting"), 100, 7, map[int64]cmttypes.Txs{5: nil, 7: nil})
 		c.carrier.ask = func(ctx context.Context, txs cmttypes.Txs, skipped txsearch.Span) map[cmttypes.TxKey]failures.Fate {

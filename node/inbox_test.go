@@ -260,6 +260,21 @@ func TestAStockPeerCannotPassOnWhatAnotherHasRevived(t *testing.T) {
 	})
 }
 
+// The peer accepted the payment and was paused. Its wallet sent it here too, while the account was empty.
+func TestAPeerThatWasAwayCannotBringWhatWasRefusedMeanwhile(t *testing.T) {
+	if knownbug.Open(t, "V34") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		b, tx := newBesieged(t), []byte("sent twice")
+		b.app.refuses.Store(true)
+		require.NoError(t, b.Mempool.CheckTx(tx, nil, mempool.TxInfo{}))
+		b.app.refuses.Store(false)
+		b.hear(b.meet(), tx)
+		require.Empty(t, b.ReapMaxTxs(-1), "its wallet had a code")
+	})
+}
+
 func TestWhatABlockFailsWhileItWaitsToBeSentIsNotSent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := newBesieged(t)
