@@ -38,7 +38,7 @@ func (a *auditor) readyNodesWereAsked() {
 		}
 	}
 	if len(answered) == 0 {
-		a.missingf("no node's answer about the newest state is on record")
+		a.missingf("any node's answer about the newest state")
 		return
 	}
 	for _, node := range a.Manifest.Nodes {
