@@ -369,6 +369,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [J37. After a restart from an export, a node made by `join` never got the handoff header](bug-J37-a-joiner-after-an-export.md)
 - [J38. On adoption, nodes pruned the blocks that their archives needed](bug-J38-pruned-while-filling.md)
 - [J40. Asked by its hash, a node denied a block that it had pruned](bug-J40-a-pruned-block-by-hash.md)
+- [J41. After an upgrade that was skipped, a damaged node would not replay](bug-J41-a-skipped-upgrade.md)
 - [V1. A backlog larger than a block stopped a courier for good](bug-V1-backlog-larger-than-a-block.md)
 - [V2. A courier's own gas estimate made it shun an innocent sender](bug-V2-own-gas-estimate.md)
 - [V3. Nodes that were cut off together served an old state as the latest](bug-V3-cut-off-together.md)

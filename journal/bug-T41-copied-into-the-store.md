@@ -14,3 +14,5 @@ T39's test had a checkpoint stand for an unfinished import, and now has the file
 
 **Cost.** A node that is killed between the end of an import and its use, and cannot go on from it, leaves that state in `kept/`. So may one that writes a checkpoint in the moment between finding damage and starting again.
 A store that is in doubt needs room for two.
+
+**A limit,** found by an internal tester of this fix. A copy of the node's own checkpoints, with their times, over a store that still has them, cannot be told from the store. It holds nothing that the node had not, and goes with it once a verified later state has come.

@@ -6,10 +6,12 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 
 	storetypes "cosmossdk.io/store/types"
 	upgradetypes "cosmossdk.io/x/upgrade/types"
+	"github.com/cosmos/cosmos-sdk/server"
 
 	"example.org/changeover/internal/durable"
 	"example.org/changeover/internal/tree"
@@ -74,8 +76,10 @@ func (a *observedApp) lastUpgrade() upgradetypes.Plan {
 func (h *home) checkReplayable() error {
 	known := h.anchor.Read()
 	at := known.Upgraded
-	if known.Height > 0 { // It has halted for one on this chain, though an earlier version, or a start that met damage, noted nothing.
-		at = max(at, h.haltedForUpgrade())
+	// It may have halted for one on this chain, though an earlier version, or a start that met damage, noted nothing.
+	skipped := h.serverCtx.Viper.GetIntSlice(server.FlagUnsafeSkipUpgrades)
+	if halted := h.haltedForUpgrade(); known.Height > 0 && !slices.Contains(skipped, int(halted)) {
+		at = max(at, halted)
 	}
 	if at > h.genesis.InitialHeight {
 		return fmt.Errorf("the chain had a software upgrade at height %d, so one binary cannot replay it: to do that with each in turn, remove %s", at, h.anchor.Path())

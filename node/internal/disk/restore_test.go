@@ -144,7 +144,9 @@ func TestADatabaseIsDeletedOnlyIfNothingWasCopiedIntoIt(t *testing.T) {
 		}
 		reopen()
 		repair(t, data)
-		require.FileExists(t, data.Path(Chunked, "import"), "the fetch goes on from there")
+		unfinished, err := os.ReadFile(data.Path(Chunked, "import"))
+		require.NoError(t, err)
+		require.Equal(t, "unfinished", string(unfinished), "the fetch goes on from there")
 		require.NoError(t, data.SetStoreAside())
 		require.Equal(t, copied, data.Has(kept))
 		require.Equal(t, copied, data.Has(kept, "1", Application, "CURRENT"))
