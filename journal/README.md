@@ -497,6 +497,10 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [C30. One endpoint could say that a handoff was near, for ever](bug-C30-a-handoff-that-was-made-up.md)
 - [C31. Packets on a half-open channel were never refunded](bug-C31-a-half-open-channel.md)
 - [C32. A false chain's handoff can open a courier's budget](bug-C32-a-false-chains-handoff.md)
+- [C33. One endpoint could cut a handoff's season to nothing](bug-C33-a-season-cut-short.md)
+- [C34. An acknowledgement that did not decode was kept for good](bug-C34-an-acknowledgement-that-does-not-decode.md)
+- [C35. One padded proof had an innocent sender shunned for an hour](bug-C35-a-padded-proof.md)
+- [C36. An event could name another channel](bug-C36-an-event-that-names-another-channel.md)
 - [U1. A clean restart turned the live checks off](bug-U1-clean-restart-excused.md)
 - [U2. A node that came back could serve stale state, and 1.7 passed](bug-U2-stale-answers-passed.md)
 - [U3. False results from an honest node passed](bug-U3-false-results.md)

@@ -33,6 +33,9 @@ func (c *Chain) Prove(ctx context.Context, at *cmttypes.LightBlock, store string
 		if err != nil {
 			return Proven{}, fmt.Errorf("proof of %s/%q at height %d: %w", store, key, at.Height, err)
 		}
+		if gap := proof.Proofs[0].GetNonexist(); gap != nil {
+			gap.Key = key // the one field that no hash covers, so an endpoint could pad it
+		}
 		encoded, err := proof.Marshal()
 		return Proven{Value: response.Value, Proof: encoded, Height: c.IBCHeight(at.Height)}, err
 	})

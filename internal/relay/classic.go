@@ -64,9 +64,10 @@ func (classic) parse(event abci.Event) (packet, error) {
 	p := parsed.Packet
 	encoded, err := p.Marshal()
 	return packet{
-		source: p.SourceChannel, destination: p.DestinationChannel, sequence: p.Sequence, sender: senderOf(p.SourcePort, p.Data, transfertypes.EncodingJSON),
+		source: ibcclient.ChannelEnd{Port: p.SourcePort, ID: p.SourceChannel}, destination: ibcclient.ChannelEnd{Port: p.DestinationPort, ID: p.DestinationChannel},
+		sequence: p.Sequence, sender: senderOf(p.SourcePort, p.Data, transfertypes.EncodingJSON),
 		deadline: channeltypes.NewTimeout(p.TimeoutHeight, p.TimeoutTimestamp), encoded: encoded, ack: parsed.Ack,
-		sourcePort: p.SourcePort, commitment: ibcclient.CommitmentOf(channeltypes.CommitPacket(p)),
+		commitment: ibcclient.CommitmentOf(channeltypes.CommitPacket(p)),
 	}, err
 }
 

@@ -50,9 +50,9 @@ func packetsIn(events []abci.Event) map[eventKey]packet {
 			if err != nil {
 				continue
 			}
-			key := eventKey{version, event.Type, parsed.source, parsed.sequence}
+			key := eventKey{version, event.Type, parsed.source.ID, parsed.sequence}
 			if event.Type == channeltypes.EventTypeWriteAck {
-				key.end = parsed.destination
+				key.end = parsed.destination.ID
 			}
 			found[key] = parsed
 			break

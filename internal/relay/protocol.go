@@ -24,7 +24,8 @@ type protocol interface {
 	// unreceived lists, in ascending order, those of the packets sent to an end that it has not received.
 	unreceived(ctx context.Context, state gogogrpc.ClientConn, end ibcclient.ChannelEnd, sent []uint64) ([]uint64, error)
 
-	// parse reads a send_packet or write_acknowledgement event. It fails on another version's.
+	// parse reads a send_packet or write_acknowledgement event. It fails on another version's, and on
+	// any that message could not decode, since only a message that is tried shows an event to be false.
 	parse(event abci.Event) (packet, error)
 	// endAttribute is the attribute by which such an event names the end that emitted it.
 	endAttribute(eventType string) string
@@ -45,8 +46,7 @@ type lane struct {
 
 // packet is what an event says about a packet. State holds only hashes of it.
 type packet struct {
-	source, destination string               // the ids of its lane's ends
-	sourcePort          string               // of that end, if it has one
+	source, destination ibcclient.ChannelEnd // its lane's ends
 	commitment          ibcclient.Commitment // which its source must hold, if the event is true
 	sender              string               // the account that sent a transfer; empty if the protocol does not vouch for one
 	sequence            uint64
@@ -56,15 +56,17 @@ type packet struct {
 }
 
 func (p packet) size() int {
-	return len(p.source) + len(p.sourcePort) + len(p.destination) + len(p.sender) + len(p.encoded) + len(p.ack)
+	return len(p.source.Port) + len(p.source.ID) + len(p.destination.Port) + len(p.destination.ID) + len(p.sender) + len(p.encoded) + len(p.ack)
 }
 
 // commitments are an end's, by sequence.
 type commitments map[uint64]ibcclient.Commitment
 
-// fit tells whether a packet is one of those that the end has sent. A channel's commitment leaves out the port, which decides who counts as the sender.
-func (c commitments) fit(end ibcclient.ChannelEnd) func(packet) bool {
-	return func(p packet) bool { return p.commitment == c[p.sequence] && p.sourcePort == end.Port }
+// fit tells whether a packet is one of those that source has sent. No commitment covers the source, and a channel's covers neither end.
+func (c commitments) fit(source, destination ibcclient.ChannelEnd) func(packet) bool {
+	return func(p packet) bool {
+		return p.commitment == c[p.sequence] && p.source == source && p.destination == destination
+	}
 }
 
 // senderOf names the account that sent a transfer. On any other port, the data may say whatever a stranger likes.

@@ -62,14 +62,14 @@ func (v2) parse(event abci.Event) (packet, error) {
 	var p channelv2.Packet
 	encoded, badPacket := hexAttribute(event, channelv2.AttributeKeyEncodedPacketHex)
 	ack, badAck := hexAttribute(event, channelv2.AttributeKeyEncodedAckHex)
-	if err := errors.Join(badPacket, badAck, p.Unmarshal(encoded), p.ValidateBasic()); err != nil {
+	if err := errors.Join(badPacket, badAck, p.Unmarshal(encoded), p.ValidateBasic(), new(channelv2.Acknowledgement).Unmarshal(ack)); err != nil {
 		return packet{}, fmt.Errorf("%s event: %w", event.Type, err)
 	}
 	const second = uint64(time.Second) // in which it counts its deadline
 	deadline := channeltypes.Timeout{Timestamp: min(p.TimeoutTimestamp, math.MaxUint64/second) * second}
 	payload := p.Payloads[0] // a valid packet has one
 	return packet{
-		source: p.SourceClient, destination: p.DestinationClient, sequence: p.Sequence, deadline: deadline,
+		source: ibcclient.ChannelEnd{ID: p.SourceClient}, destination: ibcclient.ChannelEnd{ID: p.DestinationClient}, sequence: p.Sequence, deadline: deadline,
 		sender: senderOf(payload.SourcePort, payload.Value, payload.Encoding), encoded: encoded, ack: ack,
 		commitment: ibcclient.CommitmentOf(channelv2.CommitPacket(p)),
 	}, nil

@@ -20,8 +20,8 @@ const (
 	armedFor = 2 * time.Minute
 )
 
-// season is the time around a handoff, for which most of the gas for packets is kept. One endpoint must neither
-// begin it nor hide it, so it goes by the word of all, and where they differ by a proof.
+// season is the time around a handoff, for which most of the gas for packets is kept. One endpoint must not
+// begin it, hide it or cut it short, so it goes by the word of all, and where they differ by a proof.
 type season struct {
 	end atomic.Pointer[time.Time]
 }
@@ -52,17 +52,21 @@ func (h *host) endOfSeason(ctx context.Context) time.Time {
 	if !slices.ContainsFunc(said, time.Now().Before) {
 		return time.Time{}
 	}
-	if end := slices.MinFunc(said, time.Time.Compare); len(said) == h.chain.Endpoints() && time.Now().Before(end) {
-		return end
+	var granted time.Time // by all, so it holds though nothing can be proven
+	if len(said) == h.chain.Endpoints() {
+		granted = slices.MinFunc(said, time.Time.Compare)
+	}
+	if slices.MaxFunc(said, time.Time.Compare).Sub(granted) < remotePoll { // they agree, but for when each answered
+		return granted
 	}
 	for _, linked := range h.linked {
 		roots := linked.rootsOf(ctx, h.chain)
 		proven := fromEachEndpoint(ctx, h.chain, func(ctx context.Context) (time.Time, error) { return h.provenSeason(ctx, roots) })
 		if len(proven) > 0 {
-			return slices.MaxFunc(proven, time.Time.Compare)
+			return slices.MaxFunc(append(proven, granted), time.Time.Compare)
 		}
 	}
-	return time.Time{}
+	return granted
 }
 
 // provenSeason is content with any one of the clients, or a linked chain's endpoint could prevent every proof.

@@ -394,3 +394,19 @@ func TestAHandoffThatIsSaidToBeNearDoesNotEndTheEndpointsTurns(t *testing.T) {
 	l.survey(t.Context())
 	require.EqualValues(t, 1, chain.Preferred())
 }
+
+// The liar admits to a handoff, but to one whose season is nearly over.
+func TestOneEndpointCannotCutTheSeasonShort(t *testing.T) {
+	t.Parallel()
+	p := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
+	recent := types.Changeover{Id: 1, Phase: types.PhaseSwitched, SwitchTime: time.Now()}
+	record, err := recent.Marshal()
+	require.NoError(t, err)
+	p.B.AtEndBlock(func(ctx sdk.Context) { ctx.KVStore(p.B.ModuleStore).Set(types.ChangeoverKey(recent.Id), record) })
+	p.B.WaitBlocks(3)
+
+	early := recent
+	early.SwitchTime = recent.SwitchTime.Add(armedFor - afterHandoff)
+	ofB := []string{endpointWith(t, p.B.RPC, recent), endpointWith(t, p.B.RPC, early)}
+	require.WithinDuration(t, recent.SwitchTime.Add(afterHandoff), payerOnB(t, p, []string{p.A.RPC}, ofB).endOfSeason(t.Context()), 0)
+}
