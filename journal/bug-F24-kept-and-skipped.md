@@ -15,3 +15,4 @@ A node of ours says which blocks it has searched. A stock one is taken to have s
 **Cost.** Up to 20 s after a skip, if no server gives a plain answer. For that long the log is not written, and a search by hash that finds nothing is held back.
 
 **Limits.** What no server speaks for in that time is still dropped. Nothing better is possible then: the node has the same log and the same state whether the payment failed or waits, and it has had no yes.
+An internal tester judged the first test weaker for its server, so the case without one stays open: `TestANodeWithNoServerThatSkipsBlocksKeepsWhatTheyLeftWaiting` is expected to fail.

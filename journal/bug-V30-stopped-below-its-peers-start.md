@@ -17,3 +17,5 @@ So did one run of the case itself, with `halt-height` and a validator that was s
 **Cost.** One lookup for each transaction from a peer that is short of this node's start. One synced write at a stop, and a second reading of the blocks since, before the next start serves broadcasts. A restart need not empty the mempool.
 
 **Limits.** A kill writes nothing. And on a chain in use, a stopped node loses what no peer took.
+So the bug stays open where no peer's index has those blocks. Such a peer cannot tell a payment that waits from one that they failed, as in [V26](bug-V26-revived-by-a-stock-node.md), unless it reads the blocks themselves, which was not tried.
+`TestAHaltedPeerIsHeardByANodeWithNoIndex`, which is the bug's first test, is expected to fail.

@@ -218,6 +218,15 @@ func TestAHaltedPeerIsHeardByANodeThatHasStartedSince(t *testing.T) {
 	require.False(t, admitted.mayHaveFailed(cmttypes.Tx("in no block").Key(), failures.Sighting{Height: 1, Repeated: true}))
 }
 
+func TestAHaltedPeerIsHeardByANodeWithNoIndex(t *testing.T) {
+	if knownbug.Open(t, "V30") {
+		return
+	}
+	admitted := newAdmissions(&countingApp{})
+	admitted.open(func() seam.Block { return seam.Block{Height: 2} })
+	require.False(t, admitted.mayHaveFailed(cmttypes.Tx("in no block").Key(), failures.Sighting{Height: 1, Repeated: true}))
+}
+
 // It would never send it again.
 func TestAStockPeerIsRefusedOnlyWhatIsKnownToHaveFailed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

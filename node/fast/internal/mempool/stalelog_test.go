@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/larkspur/larkspurtest"
 )
 
@@ -155,6 +156,20 @@ func TestANodeThatSkipsBlocksOffersNothingThatNoServerSpeaksFor(t *testing.T) {
 	c = c.restarted()
 	require.True(t, c.restore(t.Context()))
 	require.Empty(t, c.Txs())
+}
+
+// The node sees just what it does in the test above.
+func TestANodeWithNoServerThatSkipsBlocksKeepsWhatTheyLeftWaiting(t *testing.T) {
+	if knownbug.Open(t, "F24") {
+		return
+	}
+	c := logging(t, filepath.Join(t.TempDir(), "log"))
+	c.logAll(spendAll(t), pay(t, 1, 1))
+	c.commit(spendAll(t), topUp(t))
+	c.blocks = &blocks{}
+	c = c.restarted()
+	require.True(t, c.restore(t.Context()))
+	require.True(t, c.Holds(IDOf(pay(t, 1, 1))))
 }
 
 func TestTheLogsHeightFollowsTheChainWhileItHoldsAnything(t *testing.T) {
