@@ -280,6 +280,8 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [G38. The hold showed the guard its key's vote too late, or not at all](bug-G38-a-vote-shown-too-late.md)
 - [G39. Once a standby had used a remote signer, the first node was not heard again](bug-G39-a-standby-took-the-warrant.md)
 - [G40. A validator whose clock was set right was not heard](bug-G40-a-clock-set-right.md)
+- [G41. A node that restarted with a replaced warrant never asked for another](bug-G41-restarted-with-a-replaced-warrant.md)
+- [G42. A node that takes over from a standby during a stall is not heard](bug-G42-a-failback-in-a-stall.md)
 - [G35. A chain that restarted from an export under a new id made no block](bug-G35-the-exported-chains-commit.md)
 - [T1. Healing threw away a validator's lock](bug-T1-lost-lock.md)
 - [T2. A kill within a commit left stock IAVL unusable](bug-T2-half-a-commit.md)

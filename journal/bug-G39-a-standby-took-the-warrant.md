@@ -16,3 +16,4 @@ Found by an internal tester of the core. [G16's fix](bug-G16-replaced-warrant.md
 
 **Limits,** by reading. A signer that has voted at the undecided height can give no warrant. So a node that learns only then that its own was replaced, as in a failover during a stall, waits for a block, the standby or an override.
 And a node learns nothing of a standby that signed no vote, and called only while the node was away, if all of its own peers have restarted since.
+These are now [G42](bug-G42-a-failback-in-a-stall.md). [G41](bug-G41-restarted-with-a-replaced-warrant.md) was a hole in this fix.

@@ -9,4 +9,4 @@ Letting peers take an earlier call once the later has lapsed would have let anyo
 
 **Test.** `TestAValidatorIsHeardOnceItsClockHasBeenSetBack` failed before. It was not run on real nodes.
 
-**Cost.** An answer has one more call in it. One direct peer must still have that call: if all of them have restarted too, or are older, nodes further off ignore the validator as before.
+**Cost.** An answer has one more call in it. One direct peer must still have that call: if all of them have restarted too, or are older, nodes further off ignore the validator as before. That is listed with [G42](bug-G42-a-failback-in-a-stall.md).

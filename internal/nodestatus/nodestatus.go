@@ -42,7 +42,7 @@ type Status struct {
 
 // Signing says whether the signing guard is withholding signatures, and why.
 type Signing struct {
-	// Cause is a word, such as no_quorum, while signatures are withheld, and otherwise empty. Reason says it in words.
+	// Cause is a word, such as no_quorum, while signatures are withheld or a stall waits for calls that peers do not heed, and otherwise empty. Reason says it in words.
 	Cause  string `json:"cause"`
 	Reason string `json:"reason"`
 	// PresentPower is that of the validators who have shown, since this node's start, that they are at its height.

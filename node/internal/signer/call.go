@@ -90,6 +90,7 @@ type voice struct {
 	key     crypto.PrivKey // the consensus key, or one that needs a warrant
 	warrant *warrant
 	suspect bool   // the warrant may have been replaced, so it serves only until the signer gives another
+	rival   int64  // the height of the latest warrant that it has heard of, and that was later than its own
 	noted   string // see [call.Noted]
 
 	last   call

@@ -143,6 +143,7 @@ var (
 	errTooMany    = errors.New("a third or more of the power has lost its sign state at this height; see docs/reference/signing-guard.md")
 	errForgotten  = errors.New("this key may already have signed here")
 	errPassed     = errors.New("this key has already signed there, or beyond")
+	errReplaced   = errors.New("peers do not heed this node, since another node of its signer has a later warrant; see docs/reference/signing-guard.md")
 	errUnnoted    = fmt.Errorf("%w, and is waiting for more than two-thirds of the power to take note of that", errForgotten)
 )
 

@@ -8,6 +8,8 @@ import (
 	"github.com/cometbft/cometbft/crypto/ed25519"
 	"github.com/cometbft/cometbft/privval"
 	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/knownbug"
 )
 
 // Two nodes share a remote signer. The standby has had the later warrant, a peer has heard that, and the standby has gone.
@@ -62,4 +64,106 @@ func TestANodeIsHeardAgainAfterAStandbyHasUsedItsSigner(t *testing.T) {
 		first.seekWarrant(8)
 		require.EqualValues(t, 7, first.policy.voice.warrant.Height)
 	}
+}
+
+// failBack restarts the first validator's node under the warrant of height 5. Its signer has since given a standby that of
+// height 8, and has signed one more thing. The standby has gone, and the peer shows its last call.
+func failBack(t *testing.T, last Position, remembered bool) (h *hearing, standby call) {
+	t.Helper()
+	shared := privval.NewFilePV(keyNumber(0), "", filepath.Join(t.TempDir(), "state.json"))
+	first := Config{ChainID: simChain, Signer: shared, CallKey: keyNumber(9), Neighbours: []string{"peer"}, WarrantFile: filepath.Join(t.TempDir(), "warrant.json")}
+	h = newHearing(t, Position{})
+	for i, config := range []Config{first, {ChainID: simChain, Signer: shared, CallKey: keyNumber(8)}} {
+		g, err := New(config)
+		require.NoError(t, err)
+		g.policy.standing = sure
+		g.seekWarrant(int64(5 + 3*i))
+		standby, _ = g.policy.voice.say(present, view{Now: h.view.Now, Height: 9}, 0, 0)
+	}
+	shared.LastSignState.Height, shared.LastSignState.Round, shared.LastSignState.Step = last.Height, last.Round, last.Step
+	if remembered {
+		first.LastSigned = last
+	}
+	var err error
+	h.guard, err = New(first)
+	require.NoError(t, err)
+	h.policy, h.view.Heights, h.view.Late = h.guard.policy, map[string]int64{"peer": 10}, true
+	h.stranger = func() bulletin { return bulletin{Calls: []call{standby}} }
+	h.show(last)
+	return h, standby
+}
+
+// heardOver reports whether a peer that has heard the standby takes the node's last call.
+func (h *hearing) heardOver(standby call) bool {
+	return entry{}.replacedBy(standby, 0).yieldsTo(h.voice.last, 1)
+}
+
+// It has forgotten nothing, and stays in doubt for as long as nobody answers it.
+func TestANodeThatRestartsWithAReplacedWarrantAsksForAnother(t *testing.T) {
+	h, standby := failBack(t, Position{9, 0, stepPrecommit}, true)
+	h.pass(unguardedTicks - 1)
+	require.False(t, h.heardOver(standby), "peers must have time to show what the key has signed")
+	h.pass(2 * renewTicks)
+	require.True(t, h.heardOver(standby))
+	require.ErrorIs(t, h.permit(prevote), errNoQuorum, "a warrant clears nobody")
+	require.Equal(t, "no_quorum", h.guard.Status().Cause)
+
+	h.say(present, 1, 2, 3, 4)
+	h.pass(longEnough)
+	require.NoError(t, h.permit(prevote))
+}
+
+func TestAWarrantIsNotAskedForWhereAStandbyHasHadOne(t *testing.T) {
+	h, _ := failBack(t, Position{}, false) // and the signer has lost its state
+	h.pass(1)
+	h.standing = sure
+	h.guard.seekWarrant(8)
+	require.EqualValues(t, 5, h.voice.warrant.Height)
+	h.guard.seekWarrant(9)
+	require.EqualValues(t, 9, h.voice.warrant.Height)
+}
+
+// Beside a standby it is refused whenever the other has voted first.
+func TestASignerThatHasGivenAWarrantIsSoonAskedAgain(t *testing.T) {
+	h, away := newHearing(t, Position{}), false
+	h.loseMachine(Position{}, &away)
+	h.standing = sure
+	h.guard.seekWarrant(1)
+	h.voice.suspect = true
+	for height := int64(2); height <= 110; height++ {
+		away = height < 100
+		h.guard.seekWarrant(height)
+	}
+	require.GreaterOrEqual(t, h.voice.warrant.Height, int64(100))
+}
+
+func TestANodeThatIsNotHeardInAStallSaysWhy(t *testing.T) {
+	h, _ := failBack(t, prevote, true)
+	h.pass(2 * unguardedTicks)
+	require.Equal(t, "replaced_warrant", h.guard.Status().Cause)
+	require.Equal(t, prevote.String(), h.guard.Status().Override)
+
+	h, _ = failBack(t, prevote, false)
+	h.say(present, 1, 2, 3, 4)
+	h.pass(2 * longEnough)
+	require.NoError(t, h.permit(precommit))
+	require.Empty(t, h.guard.Status(), "nobody waits to hear it")
+	h.say(asking, 1)
+	h.pass(1)
+	require.Equal(t, "replaced_warrant", h.guard.Status().Cause)
+	h.view.Late = false
+	h.pass(1)
+	require.Empty(t, h.guard.Status(), "blocks are coming")
+}
+
+// The standby prevoted at the undecided height. A validator that has restarted since must hear that the key is still there.
+func TestANodeThatTakesOverInAStallIsHeard(t *testing.T) {
+	if knownbug.Open(t, "G42") {
+		return
+	}
+	h, standby := failBack(t, prevote, false)
+	h.say(present, 1, 2, 3, 4)
+	h.say(asking, 1)
+	h.pass(4 * unguardedTicks)
+	require.True(t, h.heardOver(standby))
 }

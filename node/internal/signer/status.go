@@ -11,7 +11,7 @@ var causes = []struct {
 	err  error
 }{
 	{"catching_up", errCatchingUp}, {"no_quorum", errNoQuorum}, {"listening", errListening},
-	{"a_third_forgot", errTooMany}, {"forgot", errForgotten},
+	{"a_third_forgot", errTooMany}, {"forgot", errForgotten}, {"replaced_warrant", errReplaced},
 }
 
 // Causes lists the values of [nodestatus.Signing.Cause].
@@ -27,12 +27,15 @@ func (g *Guard) Status() nodestatus.Signing {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	j, v := g.policy, g.view
-	if j.standing != doubting {
+	why := j.why
+	if j.unheeded(v) {
+		why = errReplaced
+	} else if j.standing != doubting {
 		return nodestatus.Signing{}
 	}
-	s := nodestatus.Signing{Reason: j.why.Error(), TotalPower: totalPower(v), PresentPower: j.presentPower(v)}
+	s := nodestatus.Signing{Reason: why.Error(), TotalPower: totalPower(v), PresentPower: j.presentPower(v)}
 	for _, c := range causes {
-		if errors.Is(j.why, c.err) {
+		if errors.Is(why, c.err) {
 			s.Cause = c.name
 		}
 	}

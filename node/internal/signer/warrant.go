@@ -71,10 +71,12 @@ func (j *policy) findWarrant(v view, heard map[string]bulletin, liars map[string
 // hearOfLaterWarrant learns that another node of this signer has been given one. Peers that have heard it too heed ours no more.
 func (j *policy) hearOfLaterWarrant(heard map[string]bulletin, liars map[string]error) {
 	own := &j.voice
-	if own.warrant == nil || own.suspect {
+	if own.warrant == nil {
 		return
 	}
-	_, own.suspect = j.latestOwnCall(heard, func(w *warrant) bool { return w.Height > own.warrant.Height }, liars)
+	if c, found := j.latestOwnCall(heard, func(w *warrant) bool { return w.Height > max(own.warrant.Height, own.rival) }, liars); found {
+		own.rival = c.Warrant.Height
+	}
 }
 
 // latestOwnCall returns the true call of this validator that has the latest of the wanted warrants.
@@ -91,16 +93,32 @@ func (j *policy) latestOwnCall(heard map[string]bulletin, wanted func(*warrant) 
 	return bestTrue(offers, latest, func(c call) error { return c.verify(j.voice.chainID) }, liars)
 }
 
-func (v *voice) needsWarrant() bool { return v.key != nil && (v.mute() || v.suspect) }
+func (v *voice) replaced() bool { return v.warrant != nil && v.warrant.Height < v.rival }
+
+func (v *voice) needsWarrant() bool { return v.key != nil && (v.mute() || v.suspect || v.replaced()) }
+
+// unheeded reports whether a stall may be due to a replaced warrant: nobody answers our call, or another validator waits for it.
+func (j *policy) unheeded(v view) bool {
+	if !j.voice.replaced() || !v.Late || !j.votes(v) {
+		return false
+	}
+	if j.standing == doubting {
+		return errors.Is(j.why, errNoQuorum)
+	}
+	return j.wantedAt(v.Height)
+}
 
 // seekWarrant asks a remote signer for one, if there is none to rely on and the key has not passed the decided height.
 func (g *Guard) seekWarrant(decided int64) { g.seekWarrantIf(decided, g.policy.permit) }
 
-// seekWarrantInDoubt is for a key that has lost its machine, and is cleared only once it has said so. A warrant is no vote, and is for
-// a height that is decided. So it may be given once peers have had time to show that the key has passed that height, and have not.
+// seekWarrantInDoubt is for a key that is cleared only once it has been heard: it has lost its machine, or its warrant has been replaced.
+// A warrant is no vote, and is for a height that is decided. So it may be given once peers have had time to show that the key has passed that height, and have not.
 func (g *Guard) seekWarrantInDoubt(v view) {
 	j := g.policy
-	if level, _ := j.levelWithNeighbours(v); !level || j.following < unguardedTicks || !j.votes(v) || !j.forgotLately(v.Height) {
+	if j.voice.mute() && !j.forgotLately(v.Height) {
+		return // it needs no roll call: see [policy.beyondRollCall]
+	}
+	if level, _ := j.levelWithNeighbours(v); !level || j.following < unguardedTicks || !j.votes(v) {
 		return
 	}
 	if j.following%unguardedTicks == 0 {
@@ -119,9 +137,15 @@ func (g *Guard) seekWarrantIf(decided int64, permit func(Position) error) {
 	if !voice.needsWarrant() || decided < g.warrantDue {
 		return
 	}
+	if voice.replaced() && decided <= voice.rival {
+		return // the key has signed there, though its signer may have lost track of that
+	}
 	given, err := g.grantTo(voice.key.PubKey(), decided, permit)
 	if err != nil && !errors.Is(err, errWithheld) {
 		g.warrantPause = min(2*g.warrantPause+1, longestWarrantPause)
+		if voice.warrant != nil {
+			g.warrantPause = min(g.warrantPause, longestRenewalPause)
+		}
 		g.warrantDue = decided + g.warrantPause
 	}
 	if given != nil {
@@ -137,5 +161,9 @@ func (g *Guard) keepWarrant(given *changeover.HeartbeatKeyGrant) {
 	}
 }
 
-// longestWarrantPause, in heights, keeps a signer that will never give one from being asked before every vote.
-const longestWarrantPause = 1000
+const (
+	// longestWarrantPause, in heights, keeps a signer that will never give one from being asked before every vote.
+	longestWarrantPause = 1000
+	// longestRenewalPause is for one that has given one before. It refuses whenever another of its nodes has voted first.
+	longestRenewalPause = 7
+)
