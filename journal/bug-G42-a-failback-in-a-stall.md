@@ -14,6 +14,7 @@ The log then says `withholding signatures` even if the node is free to sign. [Th
 
 - To heed the earlier warrant, even only once the later is silent, lets a revoked p2p key make up a quorum. That is [G16](bug-G16-replaced-warrant.md) again, and a key that is cleared by a false quorum can sign twice.
 - To do without a roll call, as a node with no warrant does, weakens the guard just where another node is known to have used the key. Nor does it help the validator that waits to hear it.
+- A fresh vote would be counted, but the only one to be had unasked is a precommit for nothing, behind the back of consensus, and none if the key has precommitted.
 - A warrant at the undecided height takes a position that consensus may need: see [G18](bug-G18-no-warrant.md).
 
 **Two more ways to go unheard** are known by reading, and have no test. Neither shows this cause.
