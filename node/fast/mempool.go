@@ -86,6 +86,7 @@ func (m *fastMempool) open(host seam.Host, logPath string) error {
 	if err != nil || state.LastBlockHeight == 0 {
 		return err
 	}
+	m.pool.SetValidators(state.Validators.Size())
 	return m.pool.Committed(state.LastBlockHeight, state.LastBlockTime, nil, nil)
 }
 

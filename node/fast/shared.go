@@ -128,6 +128,7 @@ func (a *sharedApp) Commit(ctx context.Context, req *abci.RequestCommit) (*abci.
 	if err != nil {
 		return nil, err
 	}
+	a.pool.SetValidators(len(a.block.DecidedLastCommit.Votes)) // which lists the absent too
 	return res, a.pool.Committed(a.block.Height, a.block.Time, a.block.Txs, a.results.TxResults)
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cometbft/cometbft/mempool"
+	cmttypes "github.com/cometbft/cometbft/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 
@@ -216,11 +217,16 @@ func (p *Pool) screen(tx []byte) error {
 	return nil
 }
 
+// largestTx is no more than CometBFT lets a proposer take, and leaves an eighth of a block for whatever else it must hold.
 func (p *Pool) largestTx(v *view) int {
-	if block := v.blockLimits().bytes; block > 0 {
-		return min(p.limits.TxBytes, int(block-block/8)) // a block has a header and a commit too
+	const framing = 5 // a transaction's tag and length in a block
+	block := v.blockLimits().bytes
+	if block <= 0 {
+		block = cmttypes.MaxBlockSizeBytes
 	}
-	return p.limits.TxBytes
+	// MaxDataBytesNoEvidence would panic if nothing were left.
+	reserved := cmttypes.MaxOverheadForBlock + cmttypes.MaxHeaderBytes + cmttypes.MaxCommitBytes(int(p.validators.Load())) + framing
+	return min(p.limits.TxBytes, int(max(0, block-max(reserved, block/8))))
 }
 
 func (p *Pool) read(tx []byte) (*entry, sdk.Tx, error) {

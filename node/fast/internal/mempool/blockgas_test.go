@@ -147,6 +147,34 @@ func TestWhatTheChainsLimitsNoLongerLetInIsDropped(t *testing.T) {
 	require.Equal(t, [][]byte{pay(t, 2, 0)}, c.Txs())
 }
 
+func TestWhatTheVotesOfALargerSetLeaveNoRoomForIsDroppedAndRefused(t *testing.T) {
+	const validators = 180
+	c := newChainWithGas(t, testLimits, 50_000_000)
+	large := bulky(t, 1, 0)
+	setRoom := func(room int64) {
+		ctx := c.app.NewUncachedContext(false, cmtproto.Header{})
+		params := c.app.GetConsensusParams(ctx)
+		params.Block.MaxBytes = 1<<20 - cmttypes.MaxDataBytesNoEvidence(1<<20, validators) + room
+		require.NoError(t, c.app.StoreConsensusParams(ctx, params))
+		for range passedOver {
+			c.commit()
+		}
+	}
+	needed := cmttypes.ComputeProtoSizeForTxs([]cmttypes.Tx{large})
+	c.submit(large, pay(t, 1, 1))
+	setRoom(needed - 1)
+	require.Len(t, c.Txs(), 2)
+
+	c.SetValidators(validators)
+	c.commit()
+	require.Empty(t, c.Txs())
+	require.ErrorContains(t, c.Submit(large), "too large")
+	setRoom(-1)
+	require.ErrorContains(t, c.Submit(pay(t, 1, 0)), "too large")
+	setRoom(needed + 2)
+	c.submit(large)
+}
+
 func TestManyHeavyTransactionsCannotKeepThePoolFull(t *testing.T) {
 	const blockGas, small = 50_000_000, 200_000
 	for name, perLine := range map[string]uint64{"they fill it themselves": 1, "what waits behind them fills it": 5} {

@@ -50,6 +50,7 @@ type Pool struct {
 	log        *txLog // nil unless it was opened
 	peers      network
 	failures   failures.Record
+	validators atomic.Int64 // see SetValidators
 
 	mu      sync.Mutex
 	queue   *queue
@@ -105,6 +106,9 @@ func New(app *baseapp.BaseApp, cdc codec.Codec, limits Limits) (*Pool, error) {
 	p.queue = newQueue(func(account string) uint64 { return p.view.Load().sequence(account) })
 	return p, err
 }
+
+// SetValidators tells the pool the size of the set, since a block keeps room for each member's vote.
+func (p *Pool) SetValidators(count int) { p.validators.Store(int64(count)) }
 
 // GuardReads has the pool read each committed version through a wrapper. It must be called before [Pool.Committed].
 func (p *Pool) GuardReads(guard func(storetypes.MultiStore) storetypes.MultiStore) {

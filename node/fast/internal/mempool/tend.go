@@ -159,7 +159,7 @@ func (p *Pool) sweep(v *view) {
 	p.peers.spread(passed...)
 }
 
-// fitsABlock is false once governance has lowered the chain's limits too far for an entry.
+// fitsABlock is false once governance has lowered the chain's limits, or the set has grown, too far for an entry.
 func (p *Pool) fitsABlock(v *view, e *entry) bool {
 	gas := v.blockLimits().gas
 	return len(e.tx) <= p.largestTx(v) && (gas <= 0 || e.gas <= uint64(gas))
