@@ -435,6 +435,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [F27. Over a websocket a fast node took one transaction a block](bug-F27-one-payment-a-block.md)
 - [F28. Fast validators that disagreed ran through rounds, and then waited for far longer](bug-F28-a-halt-that-ran-through-rounds.md)
 - [F29. Fast nodes kept for good a transaction that no block could hold](bug-F29-too-large-for-any-block.md)
+- [F30. A standard node that started again as a fast one did not offer what it had carried](bug-F30-carried-to-another-kind.md)
 - [F24. A fast node that skipped blocks dropped what it had kept](bug-F24-kept-and-skipped.md)
 - [M1. During a held update a validator could sign twice unslashed](bug-M1-held-stake.md)
 - [M2. Two tiny validators could keep the gate shut for ever](bug-M2-patience.md)

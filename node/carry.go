@@ -18,7 +18,9 @@ import (
 
 	"example.org/changeover/internal/durable"
 	"example.org/changeover/internal/wait"
+	"example.org/changeover/node/internal/disk"
 	"example.org/changeover/node/internal/failures"
+	"example.org/changeover/node/internal/seam"
 	"example.org/changeover/node/internal/txsearch"
 )
 
@@ -42,6 +44,17 @@ type carrier struct {
 
 	mu       sync.Mutex
 	unpacked bool // the file has nothing more for the mempool
+}
+
+func (h *home) newCarrier(host seam.Host) carrier {
+	return carrier{path: h.data.Path(disk.CarriedTxs), block: host.Env.BlockStore.LoadBlock, ask: host.AskServers, log: h.log}
+}
+
+// takeCarried is [seam.Host.TakeCarried].
+func (f *follower) takeCarried(ctx context.Context, offer func(cmttypes.Tx) error) {
+	host := f.host()
+	c := f.newCarrier(host)
+	c.unpack(ctx, host, offer)
 }
 
 func (c *carrier) isUnpacked() bool {
@@ -79,9 +92,10 @@ func (m *stockMempool) pack(stopped bool) {
 	}
 }
 
+func (m *stockMempool) unpack(ctx context.Context) { m.carrier.unpack(ctx, m.host, m.offerCarried) }
+
 // unpack waits until the node has caught up, and gives the mempool what the last process left, if anything.
-func (m *stockMempool) unpack(ctx context.Context) {
-	c := &m.carrier
+func (c *carrier) unpack(ctx context.Context, host seam.Host, offer func(cmttypes.Tx) error) {
 	var left luggage
 	text, err := os.ReadFile(c.path)
 	if err == nil {
@@ -90,7 +104,7 @@ func (m *stockMempool) unpack(ctx context.Context) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		c.log.Error("Cannot read the mempool that was carried over a restart", "err", err)
 	}
-	if len(left.Txs) > 0 && !m.takeBack(ctx, left) {
+	if len(left.Txs) > 0 && !c.takeBack(ctx, host, left, offer) {
 		return
 	}
 	c.mu.Lock()
@@ -99,7 +113,7 @@ func (m *stockMempool) unpack(ctx context.Context) {
 }
 
 // takeBack leaves out what any block has had since, as the mempool would have: one that failed there may be valid again. It returns false if ctx ends.
-func (m *stockMempool) takeBack(ctx context.Context, left luggage) bool {
+func (c *carrier) takeBack(ctx context.Context, host seam.Host, left luggage, offer func(cmttypes.Tx) error) bool {
 	waiting, read, skipped := map[cmttypes.TxKey]bool{}, left.Height, txsearch.Span{}
 	for _, tx := range left.Txs {
 		waiting[tx.Key()] = true
@@ -107,8 +121,8 @@ func (m *stockMempool) takeBack(ctx context.Context, left luggage) bool {
 	packed := maps.Clone(waiting)
 	isNews := func(tx cmttypes.Tx) bool { return !packed[tx.Key()] }
 	strikeOut := func() {
-		for ; read < m.host.LastBlock().Height && len(waiting) > 0 && ctx.Err() == nil; read++ {
-			block := m.carrier.block(read + 1)
+		for ; read < host.LastBlock().Height && len(waiting) > 0 && ctx.Err() == nil; read++ {
+			block := c.block(read + 1)
 			if left.Stopped && read > left.Height && (block == nil || slices.ContainsFunc(block.Txs, isNews)) {
 				clear(waiting)
 				return
@@ -122,30 +136,36 @@ func (m *stockMempool) takeBack(ctx context.Context, left luggage) bool {
 			}
 		}
 	}
-	for strikeOut(); m.host.AdmitTx() != nil; strikeOut() { // all the while, since blocks may be pruned
+	for strikeOut(); host.AdmitTx() != nil; strikeOut() { // all the while, since blocks may be pruned
 		if !wait.Sleep(ctx, lookEvery) {
 			return false
 		}
 	}
 	if skipped.First > 0 && len(waiting) > 0 {
 		unsure := slices.DeleteFunc(slices.Clone(left.Txs), func(tx cmttypes.Tx) bool { return !waiting[tx.Key()] })
-		fates := m.carrier.ask(ctx, unsure, skipped)
+		fates := c.ask(ctx, unsure, skipped)
 		maps.DeleteFunc(waiting, func(key cmttypes.TxKey, _ bool) bool {
 			return fates[key] == failures.Included || fates[key] == failures.Unknown && left.Stopped
 		})
 	}
 	for _, tx := range left.Txs {
-		for strikeOut(); ctx.Err() == nil && waiting[tx.Key()] && !m.admitted.has(tx.Key()) && m.findsNoRoom(tx); strikeOut() {
+		for strikeOut(); ctx.Err() == nil && waiting[tx.Key()] && lacksRoom(offer(tx)); strikeOut() {
 			wait.Sleep(ctx, 5*time.Millisecond)
 		}
 	}
 	return ctx.Err() == nil
 }
 
-func (m *stockMempool) findsNoRoom(tx cmttypes.Tx) bool {
+func (m *stockMempool) offerCarried(tx cmttypes.Tx) error {
+	if m.admitted.has(tx.Key()) {
+		return nil
+	}
 	defer m.admissionQueue.peer()()
 	defer func() { _ = recover() }() // CometBFT panics if CheckTx returns an error, as an upgraded application's may, and every start would
-	err := m.Mempool.CheckTx(tx, nil, mempool.TxInfo{})
+	return m.Mempool.CheckTx(tx, nil, mempool.TxInfo{})
+}
+
+func lacksRoom(err error) bool {
 	var full mempool.ErrMempoolIsFull
 	return errors.As(err, &full) && full.NumTxs > 0 || errors.Is(err, mempool.ErrRecheckFull)
 }

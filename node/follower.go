@@ -210,6 +210,7 @@ func (f *follower) host() seam.Host {
 	return seam.Host{
 		Comet: f.cmt, Env: f.env, JoinedNearTip: f.arrival.nearTip, Waiters: f.waiters, Listed: f.listed,
 		LastBlock: f.app.progress, AdmitTx: f.admitTx, BlockIsOverdue: f.blockIsOverdue, VetCode: f.vetCode, Search: f.searchUnlessBehind,
+		TakeCarried: f.takeCarried,
 		AskServers: func(ctx context.Context, txs cmttypes.Txs, skipped txsearch.Span) map[cmttypes.TxKey]failures.Fate {
 			return failures.AskServers(ctx, f.comet.StateSync.RPCServers, txs, skipped)
 		},

@@ -19,7 +19,6 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/internal/wait"
-	"example.org/changeover/node/internal/disk"
 	"example.org/changeover/node/internal/heartbeat"
 	"example.org/changeover/node/internal/seam"
 )
@@ -69,7 +68,7 @@ func (h *home) useStockMempool(p *seam.Parts, config *cmtconfig.MempoolConfig) e
 		admitted.open(host.LastBlock)
 		admitted.index = host.Search
 		m := &stockMempool{Mempool: host.Comet.Mempool(), host: host, admissionQueue: admissionQueue, admitted: admitted, gossips: config.Broadcast}
-		m.carrier = carrier{path: h.data.Path(disk.CarriedTxs), block: host.Env.BlockStore.LoadBlock, ask: host.AskServers, log: h.log}
+		m.carrier = h.newCarrier(host)
 		proposer.waiting, proposer.maxGas = m.heldWithGas, func() (int64, error) {
 			state, err := host.Env.StateStore.Load()
 			return state.ConsensusParams.Block.MaxGas, err

@@ -26,6 +26,7 @@ var (
 		"It is kept here and may still take effect; send the same bytes to another node too", node.ErrCatchingUp)
 	errOnlyKept       = fmt.Errorf("%w: it is in no block yet, and may still take effect", cmtmempool.ErrTxInCache)
 	errAdrift         = fmt.Errorf("%w, or cut off: its state may be old, so this node cannot judge the transaction, and has not kept it", node.ErrCatchingUp)
+	errUnpacking      = fmt.Errorf("%w: this node has restarted, and is taking back what its mempool held", node.ErrCatchingUp)
 	errTooManyWaiters = fmt.Errorf("%w, or cut off: too many clients are waiting for an answer, so this node has not kept the transaction", node.ErrCatchingUp)
 )
 
@@ -75,7 +76,7 @@ func (m *fastMempool) broadcast(ctx context.Context, requests []request, beforeW
 
 // judgeTx keeps a transaction if its verdict is good, and otherwise has shown it to nobody. If patient, it waits for room, and for a missing predecessor.
 func (m *fastMempool) judgeTx(ctx context.Context, tx cmttypes.Tx, asked time.Time, patient bool, beforeWaiting func()) (*abci.ResponseCheckTx, error) {
-	if err := m.AdmitTx(); err != nil {
+	if err := m.admitClient(); err != nil {
 		return nil, err
 	}
 	if m.Waiters.Full(ctx) {

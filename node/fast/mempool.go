@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	errorsmod "cosmossdk.io/errors"
@@ -39,6 +40,8 @@ type fastMempool struct {
 	pool    *mempool.Pool
 	gossip  *mempool.Reactor
 	leaving mempool.Drain
+	// unpacked is set once the pool has what the last process carried, if that was a standard node.
+	unpacked atomic.Bool
 }
 
 var _ seam.Custodian = (*fastMempool)(nil)
@@ -95,7 +98,24 @@ func (m *fastMempool) Run(ctx context.Context) {
 	var tending sync.WaitGroup
 	defer tending.Wait()
 	tending.Go(func() { m.pool.Tend(ctx) })
+	tending.Go(func() { m.unpack(ctx) })
 	m.gossip.KeepLog(ctx, func(err error) { m.log.Error("Cannot write the log of waiting transactions", "err", err) })
+}
+
+func (m *fastMempool) unpack(ctx context.Context) {
+	impatient, giveUp := context.WithCancel(ctx) // a predecessor that is missing has just been refused
+	giveUp()
+	m.TakeCarried(ctx, func(tx cmttypes.Tx) error { return m.pool.SubmitSince(impatient, tx, time.Now(), func() {}) })
+	m.unpacked.Store(ctx.Err() == nil)
+}
+
+// admitClient also waits for what was carried, on which a client's next transaction may depend.
+func (m *fastMempool) admitClient() error {
+	err := m.AdmitTx()
+	if err == nil && !m.unpacked.Load() {
+		return errUnpacking
+	}
+	return err
 }
 
 func (m *fastMempool) HandOn() {
@@ -108,7 +128,7 @@ func (m *fastMempool) Reactor() p2p.Reactor { return m.gossip }
 
 func (m *fastMempool) Open() bool { return m.pool.Open() }
 
-func (m *fastMempool) Restored() bool { return m.pool.Restored() }
+func (m *fastMempool) Restored() bool { return m.pool.Restored() && m.unpacked.Load() }
 
 func (m *fastMempool) ValidAt(key cmttypes.TxKey) int64 {
 	if height := m.LastBlock().Height; m.pool.Holds(mempool.ID(key)) {
@@ -137,10 +157,12 @@ func (m *fastMempool) Follow(validatorStatus types.QueryValidatorStatusResponse)
 	m.gossip.StandBy(validatorStatus.Awaited && !proposesSoon)
 }
 
-func (m *fastMempool) Drained(released bool) bool { return m.leaving.Update(released, m.pool) }
+func (m *fastMempool) Drained(released bool) bool {
+	return m.leaving.Update(released && m.unpacked.Load(), m.pool)
+}
 
 func (m *fastMempool) CheckTx(tx cmttypes.Tx, callback func(*abci.ResponseCheckTx), _ cmtmempool.TxInfo) error {
-	if err := m.AdmitTx(); err != nil {
+	if err := m.admitClient(); err != nil {
 		return err
 	}
 	verdict, err := verdictOf(m.pool.Submit(tx))

@@ -76,6 +76,9 @@ type Host struct {
 	Search failures.Search
 	// AskServers is [failures.AskServers] for the node's rpc_servers.
 	AskServers func(ctx context.Context, txs cmttypes.Txs, skipped txsearch.Span) map[cmttypes.TxKey]failures.Fate
+	// TakeCarried offers what a standard node's process left in its file, if anything, once the node has caught up.
+	// It offers a transaction again for as long as the mempool is full.
+	TakeCarried func(ctx context.Context, offer func(cmttypes.Tx) error)
 	// Waiters bounds the clients whose answers are held back.
 	Waiters *rpc.Waiters
 }

@@ -1,0 +1,15 @@
+# F30. A standard node that started again as a fast one did not offer what it had carried
+
+Found by an internal tester of the mempools.
+
+**How it showed.** A standard node that alone held a payment was stopped, and started with the fast switches on. The payment was never saved. Without the change of kind it was.
+
+**Cause.** Only the standard mempool read `data/carried-txs`, which [V30's fix](bug-V30-stopped-below-its-peers-start.md) writes at a stop.
+
+**Fix.** A fast node reads the file too, by the same code and so by the same rules. Until it has, it answers broadcasts with `catching up`.
+
+**Test.** `TestAStandardNodeThatStartsAgainAsAFastOneOffersItsPayments` failed before.
+
+**Cost.** None, unless there is such a file.
+
+**Limits.** The other way about, a standard node does not read a fast one's log. A fast node says yes only with the block.
