@@ -406,6 +406,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [V33. V24 was still there by gRPC and REST](bug-V33-absent-by-grpc.md)
 - [V31. A node that had halted for an upgrade refused a search by hash over REST and gRPC](bug-V31-a-search-of-a-halted-node.md)
 - [V34. A payment that one node refuses can take effect from another that had accepted it (open)](bug-V34-refused-and-held-elsewhere.md)
+- [V37. One address could turn others' codes into `catching up`](bug-V37-one-queue-for-refusals.md)
 - [F1. Two transactions that shared eight bytes of hash filled the mempool](bug-F1-namesakes.md)
 - [F2. Two transactions halted a chain whose `ProcessProposal` runs the ante handler](bug-F2-two-classes.md)
 - [F3. One large transaction made a new home's peers hang up on it](bug-F3-large-transaction.md)

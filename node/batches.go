@@ -35,7 +35,7 @@ func newBatches(m *stockMempool, maxBatch int) *batches {
 }
 
 // answer is an [rpc.Shortcut].
-func (b *batches) answer(_ context.Context, calls []rpctypes.RPCRequest) (answers []rpctypes.RPCResponse) {
+func (b *batches) answer(ctx context.Context, calls []rpctypes.RPCRequest) (answers []rpctypes.RPCResponse) {
 	if len(calls) < 2 {
 		return nil
 	}
@@ -55,9 +55,9 @@ func (b *batches) answer(_ context.Context, calls []rpctypes.RPCRequest) (answer
 			err = mempool.ErrTxInCache
 		case full != nil && !b.admitted.has(tx.Key()): // if a block made room just now, it would get a code for its sequence, which is final
 		default:
-			err = b.checkIn(run, tx, func(verdict *abci.ResponseCheckTx) {
+			err = b.checkIn(run, rpc.ClientOf(ctx), tx, func(verdict *abci.ResponseCheckTx) {
 				result.Code, result.Codespace, result.Log, result.Data = verdict.Code, verdict.Codespace, verdict.Log, verdict.Data
-			}, mempool.TxInfo{})
+			})
 		}
 		if errors.As(err, new(mempool.ErrMempoolIsFull)) {
 			full = err

@@ -5,14 +5,19 @@ import (
 	"encoding/json"
 	"fmt"
 
+	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/cometbft/cometbft/mempool"
 	"github.com/cometbft/cometbft/p2p"
 	rpccore "github.com/cometbft/cometbft/rpc/core"
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	rpcserver "github.com/cometbft/cometbft/rpc/jsonrpc/server"
 	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
+	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/internal/nodestatus"
+	"example.org/changeover/node/internal/fair"
 	"example.org/changeover/node/internal/rpc"
+	"example.org/changeover/node/internal/seam"
 )
 
 // joiningRoutes are those of a node with no state: it says how it is getting on, and refuses the rest.
@@ -60,6 +65,7 @@ func (f *follower) routes() rpc.Routes {
 	}
 	f.shelf.Serve(routes, env)
 	f.serveByHash(routes, env)
+	serveBroadcasts(routes, env, f.mempool)
 	// The lookups answer a lone call sooner. Any other, such as one in a batch, still goes to the same handler in routes.
 	lookups := rpc.Lookups{ABCIQuery: env.ABCIQuery, Tx: env.Tx, TxSearch: env.TxSearch}
 	if f.archive != nil {
@@ -92,6 +98,31 @@ func (f *follower) routes() rpc.Routes {
 		}
 	}
 	return served
+}
+
+// serveBroadcasts has CometBFT's own handlers tell the mempool whom they call it for.
+func serveBroadcasts(routes rpccore.RoutesMap, env *rpccore.Environment, pool seam.Mempool) {
+	envOf := func(call *rpctypes.Context) *rpccore.Environment {
+		own := *env
+		own.Mempool = clientsMempool{pool, rpc.ClientOf(call.Context())}
+		return &own
+	}
+	routes["broadcast_tx_async"] = broadcastRoute(envOf, (*rpccore.Environment).BroadcastTxAsync)
+	routes["broadcast_tx_sync"] = broadcastRoute(envOf, (*rpccore.Environment).BroadcastTxSync)
+	routes["broadcast_tx_commit"] = broadcastRoute(envOf, (*rpccore.Environment).BroadcastTxCommit)
+}
+
+func broadcastRoute[R any](envOf func(*rpctypes.Context) *rpccore.Environment, handle func(*rpccore.Environment, *rpctypes.Context, cmttypes.Tx) (R, error)) *rpcserver.RPCFunc {
+	return rpcserver.NewRPCFunc(func(call *rpctypes.Context, tx cmttypes.Tx) (R, error) { return handle(envOf(call), call, tx) }, "tx")
+}
+
+type clientsMempool struct {
+	seam.Mempool
+	client fair.Client
+}
+
+func (m clientsMempool) CheckTx(tx cmttypes.Tx, callback func(*abci.ResponseCheckTx), _ mempool.TxInfo) error {
+	return m.CheckTxFrom(m.client, tx, callback)
 }
 
 func (n *node) statusRoute() *rpcserver.RPCFunc {

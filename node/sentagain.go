@@ -21,6 +21,7 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 
 	"example.org/changeover/node/internal/copies"
+	"example.org/changeover/node/internal/fair"
 	"example.org/changeover/node/internal/txsearch"
 )
 
@@ -41,12 +42,15 @@ var (
 )
 
 // vetting has a place for each refusal that is being looked into. They cost a stranger nothing, and the RPC gives broadcasts no turns.
-var vetting = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4))
+// One that names a large transaction takes long, so the places are shared among addresses by time.
+var vetting = fair.NewTurns(vettedAtOnce, time.Hour)
+
+var vettedAtOnce = max(1, runtime.GOMAXPROCS(0)/4)
 
 // vetCode is [seam.Host.VetCode]. A mempool remembers only what blocks have lately run, and nothing after a start.
-func (f *follower) vetCode(tx cmttypes.Tx, verdict *abci.ResponseCheckTx) error {
+func (f *follower) vetCode(from fair.Client, tx cmttypes.Tx, verdict *abci.ResponseCheckTx) error {
 	for began := time.Now(); ; time.Sleep(5 * time.Millisecond) {
-		soon, err := f.vetCodeNow(tx, verdict)
+		soon, err := f.vetCodeNow(from, tx, verdict)
 		switch {
 		case soon && time.Since(began) < codePatience:
 		case errors.Is(err, errNotYet), errors.Is(err, errUnsearched):
@@ -58,13 +62,14 @@ func (f *follower) vetCode(tx cmttypes.Tx, verdict *abci.ResponseCheckTx) error 
 }
 
 // vetCodeNow also says whether the index is about to know better.
-func (f *follower) vetCodeNow(tx cmttypes.Tx, verdict *abci.ResponseCheckTx) (soon bool, _ error) {
-	select {
-	case vetting <- struct{}{}:
-		defer func() { <-vetting }()
-	case <-time.After(vettingPatience):
+func (f *follower) vetCodeNow(from fair.Client, tx cmttypes.Tx, verdict *abci.ResponseCheckTx) (soon bool, _ error) {
+	patient, cancel := context.WithTimeout(context.Background(), vettingPatience)
+	defer cancel()
+	endTurn, err := vetting.Await(patient, from)
+	if err != nil {
 		return false, errNotYet
 	}
+	defer endTurn()
 	var result lookup
 	if f.indexes() {
 		result = f.lookUp(context.Background(), tx.Hash())

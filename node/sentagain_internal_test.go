@@ -2,7 +2,10 @@ package node
 
 import (
 	"context"
+	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	cmtconfig "github.com/cometbft/cometbft/config"
@@ -14,6 +17,7 @@ import (
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/larkspur/larkspurtest"
 	"example.org/changeover/internal/larkspur/population"
+	"example.org/changeover/node/internal/fair"
 	"example.org/changeover/node/internal/txsearch"
 )
 
@@ -54,10 +58,29 @@ func TestAnUnorderedTransactionIsTheRivalOnlyOfItsCopies(t *testing.T) {
 func TestOnlyAFewRefusalsAreLookedIntoAtOnce(t *testing.T) {
 	f, junk, verdict := vetter(nil), []byte("junk"), &abci.ResponseCheckTx{Code: 2}
 	f.comet.TxIndex.Indexer = "null"
-	require.NoError(t, f.vetCode(junk, verdict))
-	for range cap(vetting) {
-		vetting <- struct{}{}
-		t.Cleanup(func() { <-vetting })
+	require.NoError(t, f.vetCode(fair.Client{}, junk, verdict))
+	for range vettedAtOnce {
+		end, err := vetting.Await(t.Context(), fair.Client{})
+		require.NoError(t, err)
+		t.Cleanup(end)
 	}
-	require.ErrorIs(t, f.vetCode(junk, verdict), ErrCatchingUp)
+	require.ErrorIs(t, f.vetCode(fair.Client{}, junk, verdict), ErrCatchingUp)
+}
+
+func TestOneAddressCannotKeepAnothersRefusalFromBeingLookedInto(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, stranger := vetter(nil), fair.ClientAt("192.0.2.1:1")
+		f.comet.TxIndex.Indexer = "null"
+		var flood sync.WaitGroup
+		defer flood.Wait()
+		for range 100 * vettedAtOnce {
+			flood.Go(func() {
+				end, _ := vetting.Await(t.Context(), stranger)
+				time.Sleep(vettingPatience / 10)
+				end()
+			})
+		}
+		synctest.Wait()
+		require.NoError(t, f.vetCode(fair.ClientAt("192.0.2.2:1"), []byte("junk"), &abci.ResponseCheckTx{Code: 2}))
+	})
 }

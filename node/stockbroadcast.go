@@ -10,6 +10,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/node/internal/copies"
+	"example.org/changeover/node/internal/fair"
 )
 
 var (
@@ -20,16 +21,20 @@ var (
 
 // CheckTx takes a client's transaction as a stock node does, even while it is cut off. But it gives no refusal
 // that rests on a state that may be old, and no answer at all until it has once caught up.
-func (m *stockMempool) CheckTx(tx cmttypes.Tx, callback func(*abci.ResponseCheckTx), info mempool.TxInfo) error {
-	return m.checkIn(m.admissionQueue.run(1), tx, callback, info)
+func (m *stockMempool) CheckTx(tx cmttypes.Tx, callback func(*abci.ResponseCheckTx), _ mempool.TxInfo) error {
+	return m.CheckTxFrom(fair.Client{}, tx, callback)
+}
+
+func (m *stockMempool) CheckTxFrom(from fair.Client, tx cmttypes.Tx, callback func(*abci.ResponseCheckTx)) error {
+	return m.checkIn(m.admissionQueue.run(1), from, tx, callback)
 }
 
 // checkIn is CheckTx for one of a run.
-func (m *stockMempool) checkIn(r *run, tx cmttypes.Tx, callback func(*abci.ResponseCheckTx), info mempool.TxInfo) error {
+func (m *stockMempool) checkIn(r *run, from fair.Client, tx cmttypes.Tx, callback func(*abci.ResponseCheckTx)) error {
 	if behind := m.behind(); behind != nil && !m.arrived.Load() {
 		return behind
 	}
-	verdict, err := m.judge(r, tx, info)
+	verdict, err := m.judge(r, tx)
 	switch {
 	case err == nil && verdict.IsOK():
 	case (err == nil || errors.As(err, new(mempool.ErrMempoolIsFull))) && m.holds(tx): // CometBFT's cache may forget it, and is asked only if there is room
@@ -41,7 +46,7 @@ func (m *stockMempool) checkIn(r *run, tx cmttypes.Tx, callback func(*abci.Respo
 	case m.behind() != nil || m.host.BlockIsOverdue():
 		return fmt.Errorf("%w, or cut off, so this node has not kept the transaction: on its state, which may be old, %s", ErrCatchingUp, verdict.Log)
 	default:
-		if err := m.host.VetCode(tx, verdict); err != nil {
+		if err := m.host.VetCode(from, tx, verdict); err != nil {
 			return err
 		}
 	}
@@ -52,14 +57,14 @@ func (m *stockMempool) checkIn(r *run, tx cmttypes.Tx, callback func(*abci.Respo
 }
 
 // judge says yes only to what was in the mempool before the node began to leave. So leaving need not wait for a check, which may be stuck.
-func (m *stockMempool) judge(r *run, tx cmttypes.Tx, info mempool.TxInfo) (verdict *abci.ResponseCheckTx, err error) {
+func (m *stockMempool) judge(r *run, tx cmttypes.Tx) (verdict *abci.ResponseCheckTx, err error) {
 	done := r.turn()
 	defer func() { done(err == nil && verdict != nil && verdict.IsOK()) }() // there is no verdict if the check has panicked
 	if m.leaving.Load() {
 		return nil, errLeaving
 	}
 	// An application in the same process gives its verdict at once.
-	err = m.Mempool.CheckTx(tx, func(res *abci.ResponseCheckTx) { verdict = res }, info)
+	err = m.Mempool.CheckTx(tx, func(res *abci.ResponseCheckTx) { verdict = res }, mempool.TxInfo{})
 	if err == nil && verdict.IsOK() && m.leaving.Load() {
 		return nil, errLeft
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/node/internal/copies"
+	"example.org/changeover/node/internal/fair"
 	"example.org/changeover/node/internal/seam"
 )
 
@@ -48,7 +49,7 @@ func newCrowded(size int) *crowded {
 	admitted.open(func() seam.Block { return seam.Block{Height: 1} })
 	app := proxy.NewAppConnMempool(abcicli.NewLocalClient(nil, admitted), proxy.NopMetrics())
 	host := seam.Host{AdmitTx: func() error { return nil }, BlockIsOverdue: func() bool { return false }, LastBlock: admitted.lastBlock}
-	host.VetCode = func(cmttypes.Tx, *abci.ResponseCheckTx) error { return nil }
+	host.VetCode = func(fair.Client, cmttypes.Tx, *abci.ResponseCheckTx) error { return nil }
 	return &crowded{stockMempool: &stockMempool{Mempool: mempool.NewCListMempool(config, app, 0), host: host, admissionQueue: newAdmissionQueue(), admitted: admitted, carrier: carrier{unpacked: true}}}
 }
 

@@ -61,7 +61,7 @@ func (m *fastMempool) broadcast(ctx context.Context, requests []request, beforeW
 			if err == nil && judged.IsOK() {
 				err = m.awaitBlock(ctx, r, asked)
 			} else if err == nil {
-				if err = m.VetCode(r.tx, judged); errors.Is(err, cmtmempool.ErrTxInCache) {
+				if err = m.VetCode(rpc.ClientOf(ctx), r.tx, judged); errors.Is(err, cmtmempool.ErrTxInCache) {
 					judged, err = &abci.ResponseCheckTx{}, nil
 				}
 			}

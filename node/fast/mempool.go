@@ -24,6 +24,7 @@ import (
 	"example.org/changeover/node"
 	"example.org/changeover/node/fast/internal/mempool"
 	"example.org/changeover/node/internal/disk"
+	"example.org/changeover/node/internal/fair"
 	"example.org/changeover/node/internal/seam"
 	"example.org/changeover/x/changeover/types"
 )
@@ -162,6 +163,10 @@ func (m *fastMempool) Drained(released bool) bool {
 }
 
 func (m *fastMempool) CheckTx(tx cmttypes.Tx, callback func(*abci.ResponseCheckTx), _ cmtmempool.TxInfo) error {
+	return m.CheckTxFrom(fair.Client{}, tx, callback)
+}
+
+func (m *fastMempool) CheckTxFrom(from fair.Client, tx cmttypes.Tx, callback func(*abci.ResponseCheckTx)) error {
 	if err := m.admitClient(); err != nil {
 		return err
 	}
@@ -170,7 +175,7 @@ func (m *fastMempool) CheckTx(tx cmttypes.Tx, callback func(*abci.ResponseCheckT
 		return errAdrift
 	}
 	if err == nil && verdict.IsErr() {
-		err = m.VetCode(tx, verdict)
+		err = m.VetCode(from, tx, verdict)
 	}
 	if err == nil && callback != nil {
 		callback(verdict)

@@ -35,7 +35,7 @@ func (s *shares) begin(ctx context.Context, size int, call func(context.Context)
 	var lease *fair.Lease
 	b := &begun{}
 	b.stepAside = sync.OnceFunc(func() {
-		if lease = s.aside.Take(clientOf(ctx), int64(goroutineBytes+copiesOfACall*size), cancel); lease != nil {
+		if lease = s.aside.Take(ClientOf(ctx), int64(goroutineBytes+copiesOfACall*size), cancel); lease != nil {
 			b.isAside = true
 			close(aside)
 		}

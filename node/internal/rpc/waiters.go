@@ -34,7 +34,7 @@ func (w *Waiters) Full(request context.Context) bool {
 func (w *Waiters) holds(request context.Context, count int) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.connections > 0 && w.waiting[clientOf(request)] >= count
+	return w.connections > 0 && w.waiting[ClientOf(request)] >= count
 }
 
 // Enter counts a request until it leaves.
@@ -42,7 +42,7 @@ func (w *Waiters) Enter(request context.Context) (leave func()) {
 	if keepsNoConnection(request) {
 		return func() {}
 	}
-	client := clientOf(request)
+	client := ClientOf(request)
 	w.add(client, 1)
 	return func() { w.add(client, -1) }
 }
@@ -55,8 +55,8 @@ func (w *Waiters) add(client fair.Client, count int) {
 	}
 }
 
-// clientOf takes all calls from within the process for one client's.
-func clientOf(request context.Context) (client fair.Client) {
+// ClientOf takes all calls from within the process for one client's.
+func ClientOf(request context.Context) (client fair.Client) {
 	if conn := fair.ConnOf(request); conn != nil {
 		client = conn.Client()
 	}

@@ -19,6 +19,7 @@ import (
 
 	"example.org/changeover/node/internal/disk"
 	"example.org/changeover/node/internal/failures"
+	"example.org/changeover/node/internal/fair"
 	"example.org/changeover/node/internal/lastblock"
 	"example.org/changeover/node/internal/rpc"
 	"example.org/changeover/node/internal/txsearch"
@@ -71,7 +72,7 @@ type Host struct {
 	// VetCode comes before a client is given the application's refusal. It returns mempool.ErrTxInCache if a block
 	// has run those very bytes, and an error that begins with node.ErrCatchingUp if the index will soon know better.
 	// Any other error says that a block has run a copy of them, or that one which the node cannot search may have run either.
-	VetCode func(cmttypes.Tx, *abci.ResponseCheckTx) error
+	VetCode func(fair.Client, cmttypes.Tx, *abci.ResponseCheckTx) error
 	// Search finds nothing, and says so by an error, if the node keeps no index or that is behind.
 	Search failures.Search
 	// AskServers is [failures.AskServers] for the node's rpc_servers.
@@ -104,6 +105,8 @@ type SharedApp interface {
 type Mempool interface {
 	// Mempool is what CometBFT's RPC handlers use. Its CheckTx must heed [Host.AdmitTx].
 	mempool.Mempool
+	// CheckTxFrom is CheckTx for a client whose address is known.
+	CheckTxFrom(fair.Client, cmttypes.Tx, func(*abci.ResponseCheckTx)) error
 	Reactor() p2p.Reactor
 	// Run lasts from CometBFT's start until ctx ends.
 	Run(ctx context.Context)
