@@ -47,13 +47,15 @@ type stockApp struct {
 }
 
 func (a stockApp) Query(ctx context.Context, req *abci.RequestQuery) (*abci.ResponseQuery, error) {
-	if path := baseapp.SplitABCIQueryPath(req.Path); len(path) == 3 && path[0] == baseapp.QueryPathStore && path[2] == "subspace" {
+	path := baseapp.SplitABCIQueryPath(req.Path)
+	// A proof is left to the SDK, which cannot make one without the height's tree.
+	if len(path) == 3 && path[0] == baseapp.QueryPathStore && (path[2] == "subspace" || path[2] == "key" && !req.Prove) {
 		if tree, ok := a.store.GetStoreByName(path[1]).(*iavlstore.Store); ok {
 			height := req.Height
 			if height == 0 {
 				height = a.store.LatestVersion()
 			}
-			return subspace(tree, req.Data, height), nil
+			return read(tree, &storetypes.RequestQuery{Path: "/" + path[2], Data: req.Data, Height: height}), nil
 		}
 	}
 	res, err := a.ABCI.Query(ctx, req)
@@ -63,22 +65,23 @@ func (a stockApp) Query(ctx context.Context, req *abci.RequestQuery) (*abci.Resp
 	return res, err
 }
 
-func subspace(tree *iavlstore.Store, prefix []byte, height int64) (res *abci.ResponseQuery) {
+// read loads the height's tree first. IAVL's word that it has a version is not enough: it may give that below an imported snapshot.
+func read(tree *iavlstore.Store, req *storetypes.RequestQuery) (res *abci.ResponseQuery) {
 	defer func() { // as BaseApp does for any query
 		if cause := recover(); cause != nil {
 			res = sdkerrors.QueryResult(sdkerrors.ErrPanic.Wrapf("%v", cause), false)
 		}
 	}()
-	version, err := tree.GetImmutable(height)
+	version, err := tree.GetImmutable(req.Height)
 	if err != nil {
-		return lacking(height)
+		return lacking(req.Height)
 	}
-	found, err := version.Query(&storetypes.RequestQuery{Path: "/subspace", Data: prefix, Height: height})
+	found, err := version.Query(req)
 	switch {
 	case err != nil:
 		return sdkerrors.QueryResult(err, false)
-	case !tree.VersionExists(height): // pruned meanwhile, which may have cut the list short
-		return lacking(height)
+	case !tree.VersionExists(req.Height): // pruned meanwhile, which may have cut a list short
+		return lacking(req.Height)
 	}
 	return (*abci.ResponseQuery)(found)
 }
