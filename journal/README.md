@@ -405,6 +405,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [V32. On stock IAVL, a prefix was read from the latest state, whatever height was named](bug-V32-a-prefix-at-a-height.md)
 - [V33. V24 was still there by gRPC and REST](bug-V33-absent-by-grpc.md)
 - [V35. On stock IAVL, a node that had joined could call a key absent below its snapshot](bug-V35-absent-below-a-snapshot.md)
+- [V36. With IAVL's index on, a query of one height could get the next block's values](bug-V36-the-next-blocks-values.md)
 - [V31. A node that had halted for an upgrade refused a search by hash over REST and gRPC](bug-V31-a-search-of-a-halted-node.md)
 - [V34. A payment that one node refuses can take effect from another that had accepted it (open)](bug-V34-refused-and-held-elsewhere.md)
 - [V37. One address could turn others' codes into `catching up`](bug-V37-one-queue-for-refusals.md)

@@ -11,6 +11,7 @@ import (
 
 	"cosmossdk.io/log"
 
+	"github.com/cosmos/cosmos-sdk/baseapp"
 	"github.com/cosmos/cosmos-sdk/codec"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
@@ -64,7 +65,7 @@ func (app *App) initChain(ctx sdk.Context, req *abci.RequestInitChain) (*abci.Re
 // chain that starts at the next one. With no modules named, all are exported.
 func (v *Variant) Export(logger log.Logger, db dbm.DB, options servertypes.AppOptions, height int64, modules []string) (servertypes.ExportedApp, error) {
 	var exported servertypes.ExportedApp
-	app, err := v.wire(logger, db, options)
+	app, err := v.wire(logger, db, options, baseapp.SetIAVLDisableFastNode(true)) // or it would first build the index
 	if err != nil {
 		return exported, err
 	}

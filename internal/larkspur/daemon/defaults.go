@@ -16,8 +16,7 @@ func AppConfig() *serverconfig.Config {
 	config.IAVLCacheSize = 250_000
 	// The index is a second copy of every leaf, which a joining node would have to build before it starts. So it is off.
 	// It gains next to nothing for a payment: 1.62 ms of CPU against 1.70, where repeats differed by 8%. Genesis took 27 s with it
-	// and 20 without. Turn it on for a node that mostly answers queries, though that gain was not measured.
-	// See journal/fitting-on-one-machine.md.
+	// and 20 without. See journal/fitting-on-one-machine.md. Our node has it off in any case (V36), so this is for a stock one.
 	config.IAVLDisableFastNode = true
 	// Snapshots stay off, as in the SDK, for the CPU and disk that they take: a fifth of a new node's CPU at 5 GB. They gain no speed,
 	// but a node on stock IAVL can join from nothing else, so set snapshot-interval on some nodes if there are such. See the same entry.
