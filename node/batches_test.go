@@ -57,21 +57,26 @@ func TestALongBatchHoldsUpAWalletOnlyBriefly(t *testing.T) {
 	for name, c := range map[string]struct {
 		txs     []string
 		queries int
+		lag     time.Duration // of the queries behind the batch
 		wait    time.Duration
 	}{
-		"of junk":                  {numbered("forged", 100), 0, 2 * checkTime},
-		"of junk among repeats":    {slices.Repeat([]string{"held", "forged"}, 50), 0, 2 * checkTime},
-		"that pays":                {numbered("paid", 100), 0, longestRun + checkTime},
-		"that pays, among queries": {numbered("paid", 100), 3, 2 * (simulation + checkTime)},
+		"of junk":                     {numbered("forged", 100), 0, 0, 2 * checkTime},
+		"of junk among repeats":       {slices.Repeat([]string{"held", "forged"}, 50), 0, 0, 2 * checkTime},
+		"that pays":                   {numbered("paid", 100), 0, 0, longestRun + checkTime},
+		"that pays, among queries":    {numbered("paid", 100), 3, 0, 2 * (simulation + checkTime)},
+		"that pays, ahead of queries": {numbered("paid", 100), 3, checkTime / 4, 2*(simulation+checkTime) + checkTime/2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				m := newCrowded(1000)
 				m.request("held")
+				queriesBegin := time.Now().Add(c.lag)
 				stop := m.keepOn(c.queries, func() {
+					time.Sleep(time.Until(queriesBegin))
 					defer m.admissionQueue.query()()
 					time.Sleep(simulation)
 				})
+				synctest.Wait() // or the scheduler would choose who is first
 				m.clients.Go(func() { m.batch(t, c.txs...) })
 				time.Sleep(checkTime / 2)
 				began := time.Now()
