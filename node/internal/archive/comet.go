@@ -83,7 +83,7 @@ func (c cometStores) emissions(lowest, highest int64) ([]Emission, error) {
 // results returns those of a block's latest execution, or nil.
 func (c cometStores) results(height int64) *abci.ResponseFinalizeBlock {
 	results, err := c.states.LoadFinalizeBlockResponse(height)
-	if err != nil {
+	if errors.Is(err, sm.ErrFinalizeBlockResponsesNotPersisted) {
 		results, _ = c.states.LoadLastFinalizeBlockResponse(height)
 	}
 	return results

@@ -65,13 +65,12 @@ func (a *Archive) record(block *abci.RequestFinalizeBlock, results *abci.Respons
 		if parent != nil {
 			c.putBlock(parent)
 		}
-		if block.Height <= c.extent.Executed { // after a crash, or after a rollback of what went wrong
-			former := a.comet.results(block.Height)
-			otherState := former != nil && !bytes.Equal(former.AppHash, results.AppHash)
-			c.dropPacketsAt(block.Height, otherState)
-			if otherState { // which may have called sends cleared, and so had them tidied away
-				c.extent.PacketsComplete = false
-			}
+		// Any block may have been executed before, and wrongly: a rollback can take back many.
+		former := a.comet.results(block.Height)
+		otherState := former != nil && !bytes.Equal(former.AppHash, results.AppHash)
+		c.dropPacketsAt(block.Height, otherState)
+		if otherState { // which may have called sends cleared, and so had them tidied away
+			c.extent.PacketsComplete = false
 		}
 		for _, emission := range emissions {
 			c.putEmission(emission)
@@ -95,13 +94,26 @@ func Retract(db dbm.DB, height int64) error {
 }
 
 // RollBack is for an archive that is not open, of a node that will skip ahead from a height. If that has
-// executed a later block, it may have rolled it back for being wrong, and will now never execute it again.
+// executed later blocks, it may have rolled them back for being wrong, and will now never execute them again.
 func RollBack(db dbm.DB, height int64) error {
 	s, err := openStore(db)
-	if err != nil || s.extent.Executed <= height {
+	if err != nil {
 		return err
 	}
-	return s.retract(s.extent.Executed)
+	later := map[int64]bool{}
+	if s.extent.Executed > height {
+		later[s.extent.Executed] = true
+	}
+	err = s.scanPlaces(nil, func(_ Packet, at place) error {
+		if at.height > height {
+			later[at.height] = true
+		}
+		return nil
+	})
+	for undone := range later {
+		err = errors.Join(err, s.retract(undone))
+	}
+	return err
 }
 
 func (s *store) retract(height int64) error {

@@ -58,3 +58,26 @@ func TestANodeThatSkipsAheadKeepsNoEventsOfABlockThatItRolledBack(t *testing.T) 
 		require.Equal(t, from == 5, must(must(openStore(db)).holdsPacket(wrong.ID)))
 	}
 }
+
+func TestNoWrongEventOutlivesARollbackOfSeveralBlocks(t *testing.T) {
+	for _, skips := range []bool{false, true} {
+		db, wrong := dbm.NewMemDB(), testPacket(false, 1)
+		a := must(Open(db, nil, Config{}, nil))
+		a.comet = cometStores{blocks: cmtstore.NewBlockStore(dbm.NewMemDB()), states: sm.NewStore(dbm.NewMemDB(), sm.StoreOptions{})}
+		execute := func(height int64, events ...abci.Event) {
+			results := &abci.ResponseFinalizeBlock{TxResults: []*abci.ExecTxResult{{Events: events}}}
+			require.NoError(t, a.record(&abci.RequestFinalizeBlock{Height: height, Txs: [][]byte{{1}}}, results))
+		}
+		execute(5)
+		execute(6, wrong.event())
+		execute(7)
+
+		execute(5)
+		if skips {
+			require.NoError(t, RollBack(db, 5))
+		} else {
+			execute(6)
+		}
+		require.False(t, must(must(openStore(db)).holdsPacket(wrong.ID)), "skips: %v", skips)
+	}
+}
