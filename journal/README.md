@@ -86,7 +86,6 @@ The bugs that are open are in [the README](../README.md#known-issues), each with
 
 **Tests and names.**
 
-- On stock IAVL, a query by gRPC [races harmlessly with a block](closing-the-sixth-review.md#the-race-in-stock-iavl), as on a stock node.
 - The adoption test ends on standard nodes, so no test takes a stock chain to the fast parts. No scenario brings about a gateway's refusal that then takes effect; a unit test and a planted bug do.
 - `rehearse --state` has forked only small states, on one machine, and a team's own node cannot be made to lie about chunks. [Its entry](your-own-daemon.md#what-is-left) has the rest.
 - Losses of power and strangers have been tried on separate machines [only with four validators a side, at low rates](internal-review-12.md#what-is-left). The last of those runs has no audit, and the recorder failed it once, for an outage that it had not noticed. The one before it, on standard nodes, gave three old answers, and was not repeated after the mend. Its later runs lost a node's data but not its `config` folder.
@@ -258,7 +257,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [G15. The `unsolicited BlockResponse` was the second copy of a block](bug-G15-second-copy.md)
 - [G16. A replaced warrant still spoke for its validator](bug-G16-replaced-warrant.md)
 - [G17. A key that had its lock and not the block stalled a quorum](bug-G17-stranded-lock.md)
-- [G18. A remote signer that lost its whole machine cannot always help to end a stall](bug-G18-no-warrant.md)
+- [G18. A remote signer that lost its whole machine cannot always help to end a stall (open)](bug-G18-no-warrant.md)
 - [G19. A restart let a remote signer on a new machine vote without its lock](bug-G19-false-adoption.md)
 - [G20. A new set that started at L never voted, if a stock node joined its sentries](bug-G20-held-sentries.md)
 - [G21. Every override gave up the key's lock](bug-G21-override-drops-lock.md)
@@ -267,22 +266,22 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [G24. After an override of a whole set, nobody proposed](bug-G24-nobody-proposes.md)
 - [G25. A sign state backup that was only touched counted as restored](bug-G25-touched-is-not-restored.md)
 - [G26. A set whose `config` was copied before its data forked when it was restored](bug-G26-config-older-than-data.md)
-- [G31. If L was decided after round 0, its copy on disk reached nobody](bug-G31-a-copy-that-reached-nobody.md)
-- [G32. A node could lose L as its hold ended](bug-G32-dropped-as-the-hold-ended.md)
 - [G27. A remote signer that had lost its state was asked to sign twice](bug-G27-signer-lost-its-state.md)
 - [G28. A quorum that lost its consensus logs in a later round stalled for good](bug-G28-lost-rounds.md)
 - [G29. A whole set that ran `rollback --hard` stalled for good](bug-G29-whole-set-rolled-back.md)
 - [G30. With vote extensions, a set's only validator could not mend itself](bug-G30-sole-validator-extensions.md)
+- [G31. If L was decided after round 0, its copy on disk reached nobody](bug-G31-a-copy-that-reached-nobody.md)
+- [G32. A node could lose L as its hold ended](bug-G32-dropped-as-the-hold-ended.md)
 - [G33. A set that was restored without `last_signatures.json` forked](bug-G33-restored-without-its-backup.md)
 - [G34. A home that had once been moved held up a later chain](bug-G34-restored-on-another-chain.md)
+- [G35. A chain that restarted from an export under a new id made no block](bug-G35-the-exported-chains-commit.md)
 - [G36. An old set that lost its consensus logs while it held L stalled for good](bug-G36-held-without-the-block.md)
 - [G37. After an override during the hold, a key could prevote twice at L+1](bug-G37-an-override-during-the-hold.md)
 - [G38. The hold showed the guard its key's vote too late, or not at all](bug-G38-a-vote-shown-too-late.md)
 - [G39. Once a standby had used a remote signer, the first node was not heard again](bug-G39-a-standby-took-the-warrant.md)
 - [G40. A validator whose clock was set right was not heard](bug-G40-a-clock-set-right.md)
 - [G41. A node that restarted with a replaced warrant never asked for another](bug-G41-restarted-with-a-replaced-warrant.md)
-- [G42. A node that takes over from a standby during a stall is not heard](bug-G42-a-failback-in-a-stall.md)
-- [G35. A chain that restarted from an export under a new id made no block](bug-G35-the-exported-chains-commit.md)
+- [G42. A node that takes over from a standby during a stall is not heard (open)](bug-G42-a-failback-in-a-stall.md)
 - [T1. Healing threw away a validator's lock](bug-T1-lost-lock.md)
 - [T2. A kill within a commit left stock IAVL unusable](bug-T2-half-a-commit.md)
 - [T3. A torn write was taken for damage](bug-T3-torn-writes.md)
@@ -302,7 +301,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [T17. A node that no other could mend gave up its data, and started from genesis](bug-T17-genesis-for-nothing.md)
 - [T18. Damage that was read stopped a node, though no other could mend it](bug-T18-a-bad-block-that-is-read.md)
 - [T19. A node whose databases were links did not mend itself](bug-T19-linked-databases.md)
-- [T20. After a fetch across an upgrade, the supervisor was told too little](bug-T20-no-word-of-the-binary.md)
+- [T20. After a fetch across an upgrade, the supervisor was told too little (open)](bug-T20-no-word-of-the-binary.md)
 - [T21. A chain that had not copied the guard for wasmvm was as exposed as before](bug-T21-unguarded-wasmvm.md)
 - [T22. Files were synced, and their names were not](bug-T22-unsynced-names.md)
 - [T23. A second repair deleted the state that the node was on](bug-T23-the-second-repair.md)
@@ -329,9 +328,10 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [T44. A killed node's errand got in the way of the next](bug-T44-a-late-errand.md)
 - [T45. A wrong block's packet events and snapshot outlived `rollback`](bug-T45-what-outlived-a-rollback.md)
 - [T46. Old states were deleted once a backup had brought their blocks](bug-T46-states-that-a-backup-lacked.md)
-- [T49. V33's fix undid T18's](bug-T49-a-query-by-another-name.md)
 - [T47. On stock IAVL, a query at the height of a restored snapshot saw no time](bug-T47-the-time-of-a-snapshot.md)
 - [T48. The chunked store gave no proof from an empty store](bug-T48-a-proof-from-an-empty-store.md)
+- [T49. V33's fix undid T18's](bug-T49-a-query-by-another-name.md)
+- [T50. Wrong packet events outlived a rollback of several blocks](bug-T50-several-blocks-rolled-back.md)
 - [J1. RPC servers could put a joining node on a false chain](bug-J1-a-false-chain.md)
 - [J2. One answer from an RPC server ended a running validator](bug-J2-an-answer-that-panics.md)
 - [J3. One RPC server that was down kept a node from joining or mending](bug-J3-a-server-that-is-down.md)
@@ -349,16 +349,16 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [J15. With the indexer off, a node that was behind found no packet](bug-J15-no-index-no-gate.md)
 - [J16. Behind stock peers a node was never ready](bug-J16-behind-stock-peers.md)
 - [J17. Without `--peers`, the RPC server chose a listed peer](bug-J17-the-server-chose-a-listed-peer.md)
-- [J18. An RPC server could give false proposer priorities (open in part)](bug-J18-false-proposer-priorities.md)
-- [J19. The archive does not answer `tx` (open, and no fix is possible)](bug-J19-tx-by-hash.md)
+- [J18. An RPC server could give false proposer priorities (open in part) (open)](bug-J18-false-proposer-priorities.md)
+- [J19. The archive does not answer `tx` (open, and no fix is possible) (open)](bug-J19-tx-by-hash.md)
 - [J20. Small departures from a stock node](bug-J20-small-departures.md)
 - [J21. `tx` answered from the archive with only the packet events](bug-J21-half-of-the-events.md)
 - [J22. An RPC server's answer to a search could take a hundred times its size in memory](bug-J22-countless-empty-results.md)
 - [J23. Behind stock peers, an RPC server that was down kept a node from being ready](bug-J23-a-server-that-never-denies.md)
 - [J24. A peer could show a true send in a transaction that no block has](bug-J24-a-made-up-transaction.md)
 - [J25. A node that took a snapshot could lose a store's index, and execute blocks wrongly](bug-J25-a-snapshot-without-its-index.md)
-- [J27. A node that had executed a block wrongly went on answering from it](bug-J27-a-refuted-node.md)
 - [J26. A restart from an export lost the handoff header](bug-J26-the-header-and-the-export.md)
+- [J27. A node that had executed a block wrongly went on answering from it](bug-J27-a-refuted-node.md)
 - [J28. A damaged node on an upgraded chain turned to genesis](bug-J28-genesis-after-an-upgrade.md)
 - [J29. Joiners that named each other refused packet searches for ever](bug-J29-joiners-that-name-each-other.md)
 - [J30. A stall never ended behind a sentry that had just fetched a chunked state](bug-J30-a-sentry-without-a-snapshot.md)
@@ -382,32 +382,32 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [V8. A fast node gave a code from an old state by `broadcast_tx_commit` and `check_tx`](bug-V8-codes-by-other-routes.md)
 - [V9. While catching up, gRPC and REST refused past heights and committed transactions](bug-V9-the-past-over-grpc.md)
 - [V10. A delay that never varied was taken for a clock that is ahead](bug-V10-steady-delay.md)
-- [V11. A slow clock hides a steady delay](bug-V11-slow-clock-and-delay.md)
+- [V11. A slow clock hides a steady delay (open)](bug-V11-slow-clock-and-delay.md)
 - [V12. A block was overdue by the node's own setting, and not by the chain's pace](bug-V12-the-nodes-own-pause.md)
 - [V13. Payments wait over 60 s behind full mempools, on standard nodes (open)](bug-V13-full-mempools.md)
 - [V14. A search by hash is empty between a commit and its indexing](bug-V14-empty-before-the-index.md)
 - [V15. Nodes that were each other's servers kept a lead that was gone (open)](bug-V15-each-others-time.md)
-- [V24. On stock IAVL, a key was called absent at a height that the node lacked](bug-V24-absent-at-a-lost-height.md)
-- [V26. A stock node can still revive a payment that a block has failed (open)](bug-V26-revived-by-a-stock-node.md)
+- [V16. A standard node revived a payment that a block had failed](bug-V16-revived-by-a-standard-node.md)
+- [V17. The same bytes, sent again, got a final code though they were saved](bug-V17-sent-again.md)
 - [V18. A fast node denied a saved payment whose results were damaged](bug-V18-damage-taken-for-pruning.md)
 - [V19. A block that was half indexed stayed so, if the node next ran as another kind](bug-V19-an-old-hole.md)
 - [V20. A standard node that discards results left blocks out of its searches](bug-V20-discarded-results.md)
 - [V21. A search lacked the block that the node had just shown](bug-V21-the-last-block.md)
 - [V22. After a restart from an export, earlier payments had never happened](bug-V22-before-the-export.md)
 - [V23. `GetTx` said a bare "not found" by any route but gRPC](bug-V23-bare-not-found.md)
-- [V16. A standard node revived a payment that a block had failed](bug-V16-revived-by-a-standard-node.md)
-- [V17. The same bytes, sent again, got a final code though they were saved](bug-V17-sent-again.md)
+- [V24. On stock IAVL, a key was called absent at a height that the node lacked](bug-V24-absent-at-a-lost-height.md)
 - [V25. A node without the block in its index gave code 32 to bytes that were saved](bug-V25-sent-again-to-a-joiner.md)
+- [V26. A stock node can still revive a payment that a block has failed (open)](bug-V26-revived-by-a-stock-node.md)
 - [V27. A round trip from before a delay excused it](bug-V27-an-old-round-trip.md)
 - [V28. A standard node that lacked old blocks never said that a payment had failed for its fee](bug-V28-a-failure-called-a-repeat.md)
 - [V29. At a software upgrade, a standard validator took nothing from a node that was still halted](bug-V29-yeses-lost-at-an-upgrade.md)
-- [V30. A standard node that was stopped below the height at which its peers started lost its yeses](bug-V30-stopped-below-its-peers-start.md)
+- [V30. A standard node that was stopped below the height at which its peers started lost its yeses (open)](bug-V30-stopped-below-its-peers-start.md)
+- [V31. A node that had halted for an upgrade refused a search by hash over REST and gRPC](bug-V31-a-search-of-a-halted-node.md)
 - [V32. On stock IAVL, a prefix was read from the latest state, whatever height was named](bug-V32-a-prefix-at-a-height.md)
 - [V33. V24 was still there by gRPC and REST](bug-V33-absent-by-grpc.md)
+- [V34. A payment that one node refuses can take effect from another that had accepted it (open)](bug-V34-refused-and-held-elsewhere.md)
 - [V35. On stock IAVL, a node that had joined could call a key absent below its snapshot](bug-V35-absent-below-a-snapshot.md)
 - [V36. With IAVL's index on, a query of one height could get the next block's values](bug-V36-the-next-blocks-values.md)
-- [V31. A node that had halted for an upgrade refused a search by hash over REST and gRPC](bug-V31-a-search-of-a-halted-node.md)
-- [V34. A payment that one node refuses can take effect from another that had accepted it (open)](bug-V34-refused-and-held-elsewhere.md)
 - [V37. One address could turn others' codes into `catching up`](bug-V37-one-queue-for-refusals.md)
 - [F1. Two transactions that shared eight bytes of hash filled the mempool](bug-F1-namesakes.md)
 - [F2. Two transactions halted a chain whose `ProcessProposal` runs the ante handler](bug-F2-two-classes.md)
@@ -432,14 +432,13 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [F21. A standard node that restarted itself lost the payments that it had accepted](bug-F21-lost-in-a-restart.md)
 - [F22. A stranger's copy of a multisig's payment got the original a final code](bug-F22-a-multisigs-copy.md)
 - [F23. A copy can take a payment's place (open)](bug-F23-a-copy-takes-its-place.md)
-- [F24. A fast node that skips blocks drops what it had kept (open)](bug-F24-kept-and-skipped.md)
+- [F24. A fast node that skipped blocks dropped what it had kept (open)](bug-F24-kept-and-skipped.md)
 - [F25. A fast node called for an upgrade before it had voted for that block](bug-F25-an-upgrade-called-too-soon.md)
 - [F26. A block of payments with two signers made a fast node drop valid ones](bug-F26-two-signers.md)
 - [F27. Over a websocket a fast node took one transaction a block](bug-F27-one-payment-a-block.md)
 - [F28. Fast validators that disagreed ran through rounds, and then waited for far longer](bug-F28-a-halt-that-ran-through-rounds.md)
 - [F29. Fast nodes kept for good a transaction that no block could hold](bug-F29-too-large-for-any-block.md)
 - [F30. A standard node that started again as a fast one did not offer what it had carried](bug-F30-carried-to-another-kind.md)
-- [F24. A fast node that skipped blocks dropped what it had kept](bug-F24-kept-and-skipped.md)
 - [M1. During a held update a validator could sign twice unslashed](bug-M1-held-stake.md)
 - [M2. Two tiny validators could keep the gate shut for ever](bug-M2-patience.md)
 - [M3. The gate opened into 12 absent proposers in a row](bug-M3-first-proposers.md)
@@ -494,16 +493,16 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [C20. A liar could spend honest endpoints' last resort for the provider's messages](bug-C20-sending-alone-was-pinned.md)
 - [C21. The bound on events was for each route](bug-C21-events-of-many-routes.md)
 - [C22. A lying endpoint could empty an account that held less than its budgets](bug-C22-a-modest-account.md)
-- [C23. A stranger's older clients could keep an unnamed one from the handoff header](bug-C23-clients-behind-a-strangers.md)
+- [C23. A stranger's older clients could keep an unnamed one from the handoff header (open)](bug-C23-clients-behind-a-strangers.md)
 - [C24. One lying endpoint could hide evidence until the courier restarted](bug-C24-hidden-evidence.md)
 - [C25. One lying endpoint could have an innocent sender shunned for an hour](bug-C25-an-innocent-sender-shunned.md)
 - [C26. With several links, an endpoint of the chain could be preferred for good](bug-C26-turns-that-cancel.md)
 - [C27. A liar's survey could have an honest pair's last resort pay](bug-C27-a-liars-survey.md)
-- [C28. A liar on each chain can hide a courier's funds](bug-C28-a-liar-on-each-chain.md)
+- [C28. A liar on each chain can hide a courier's funds (open)](bug-C28-a-liar-on-each-chain.md)
 - [C29. One forged event had an innocent sender shunned for an hour](bug-C29-a-forged-event.md)
 - [C30. One endpoint could say that a handoff was near, for ever](bug-C30-a-handoff-that-was-made-up.md)
 - [C31. Packets on a half-open channel were never refunded](bug-C31-a-half-open-channel.md)
-- [C32. A false chain's handoff can open a courier's budget](bug-C32-a-false-chains-handoff.md)
+- [C32. A false chain's handoff can open a courier's budget (open)](bug-C32-a-false-chains-handoff.md)
 - [C33. One endpoint could cut a handoff's season to nothing](bug-C33-a-season-cut-short.md)
 - [C34. An acknowledgement that did not decode was kept for good](bug-C34-an-acknowledgement-that-does-not-decode.md)
 - [C35. One padded proof had an innocent sender shunned for an hour](bug-C35-a-padded-proof.md)
@@ -526,18 +525,18 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [U16. Whether a validator voted again was not checked](bug-U16-mute-validator-passed.md)
 - [U17. A liar and a dead node left "no quorum" while blocks went on](bug-U17-liars-left-no-quorum.md)
 - [U18. A record with no answers about the newest state passed](bug-U18-nobody-was-asked.md)
-- [K1. Many accounts use up the budget for packets](bug-K1-many-accounts.md)
+- [K1. Many accounts use up the budget for packets (open)](bug-K1-many-accounts.md)
 - [K2. A block that was never indexed was lost once its state was pruned](bug-K2-unindexed-and-pruned.md)
 - [K3. Nothing was carried over a connection with a delay](bug-K3-a-connection-with-a-delay.md)
 - [K4. The doctor passed a gas price that a link would refuse](bug-K4-the-doctors-blind-spots.md)
 - [K5. Standard nodes that are short of cores starve senders and relayers (open)](bug-K5-few-cores.md)
 - [K6. L was committed once a single new validator had it](bug-K6-one-new-validator.md)
-- [K7. A set that was restored whole, and cut off, forked](bug-K7-restored-whole.md)
-- [K8. Behind stock nodes, a stall can need an operator](bug-K8-stock-sentries.md)
+- [K7. A set that was restored whole, and cut off, forked (open)](bug-K7-restored-whole.md)
+- [K8. Behind stock nodes, a stall can need an operator (open)](bug-K8-stock-sentries.md)
 - [K9. The copy of the last commit could be lost by itself](bug-K9-last-commit.md)
 - [K10. A standard node once stood still for 30 s in block sync](bug-K10-block-sync-stands-still.md)
 - [K11. Full blocks left no room for heartbeats](bug-K11-full-blocks.md)
 - [K12. Nothing checked that `Ordinary.Install` comes last](bug-K12-ordinary-last.md)
-- [K13. Hermes alone left acknowledgements undelivered](bug-K13-hermes-alone.md)
-- [K14. Tests had been made milder](bug-K14-milder-tests.md)
+- [K13. Hermes alone left acknowledgements undelivered (open)](bug-K13-hermes-alone.md)
+- [K14. Tests had been made milder (open)](bug-K14-milder-tests.md)
 - [K15. A great backlog can outlast the drain (open)](bug-K15-backlog.md)

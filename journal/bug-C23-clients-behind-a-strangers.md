@@ -1,4 +1,4 @@
-# C23. A stranger's older clients could keep an unnamed one from the handoff header
+# C23. A stranger's older clients could keep an unnamed one from the handoff header (open)
 
 **Open for clients beyond the 256th, or beyond the account's funds.** Unless `clients` were named, all clients after the 32nd had one share of each budget between them, which a stranger could spend before the handoff. A share also belonged to a place, and could have gone to an earlier holder.
 

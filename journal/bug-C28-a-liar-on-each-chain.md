@@ -1,4 +1,4 @@
-# C28. A liar on each chain can hide a courier's funds
+# C28. A liar on each chain can hide a courier's funds (open)
 
 Found by an internal review of C22's fix.
 

@@ -1,4 +1,4 @@
-# C32. A false chain's handoff can open a courier's budget
+# C32. A false chain's handoff can open a courier's budget (open)
 
 Found by an internal review of C30's fix.
 

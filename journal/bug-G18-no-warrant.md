@@ -1,4 +1,4 @@
-# G18. A remote signer that lost its whole machine cannot always help to end a stall
+# G18. A remote signer that lost its whole machine cannot always help to end a stall (open)
 
 Its warrant was in `config`. Without one it cannot say that it has forgotten, and since [G2](bug-G2-forgetting-forgotten.md) it does not sign uncounted. A warrant was asked for only once the key was cleared, so it waited for a block or an override.
 

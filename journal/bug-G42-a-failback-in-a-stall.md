@@ -1,4 +1,4 @@
-# G42. A node that takes over from a standby during a stall is not heard
+# G42. A node that takes over from a standby during a stall is not heard (open)
 
 Found by an internal tester of [G39's fix](bug-G39-a-standby-took-the-warrant.md), whose journal had admitted it by reading. **Open.**
 

@@ -1,4 +1,4 @@
-# J18. An RPC server could give false proposer priorities (open in part)
+# J18. An RPC server could give false proposer priorities (open in part) (open)
 
 **How it showed.** A server rotated the priorities, and the node would have refused the true proposer.
 

@@ -1,4 +1,4 @@
-# J19. The archive does not answer `tx` (open, and no fix is possible)
+# J19. The archive does not answer `tx` (open, and no fix is possible) (open)
 
 **How it shows.** `tx_search` names a packet's transaction from before the node joined, and `tx` says that its block is pruned.
 

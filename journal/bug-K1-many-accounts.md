@@ -1,4 +1,4 @@
-# K1. Many accounts use up the budget for packets
+# K1. Many accounts use up the budget for packets (open)
 
 **Open.** A stranger with 250 funded accounts takes every share of a budget's reserve, and the link then depends on its relayers for the day. `TestAStrangerWithManyAccountsCannotStarveOtherSenders` shows it, and is marked as expected to fail.
 

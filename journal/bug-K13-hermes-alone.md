@@ -1,4 +1,4 @@
-# K13. Hermes alone left acknowledgements undelivered
+# K13. Hermes alone left acknowledgements undelivered (open)
 
 **Open,** and the flaw is Hermes's. [The journal](hermes-falls-behind.md) had read that from its source and a log, but no test had shown it without our node.
 

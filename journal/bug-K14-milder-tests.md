@@ -1,4 +1,4 @@
-# K14. Tests had been made milder
+# K14. Tests had been made milder (open)
 
 A reading of the history found these. Three are restored.
 

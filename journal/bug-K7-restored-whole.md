@@ -1,4 +1,4 @@
-# K7. A set that was restored whole, and cut off, forked
+# K7. A set that was restored whole, and cut off, forked (open)
 
 **Copies are noticed, as new files or over the old ones.** `last_signatures.json` holds its own time of birth, which no copy keeps. It is made anew at each write,
 so older content that is written over it names another time too. Such a node counts as having forgotten, so a third of the power stalls and does not sign.

@@ -1,4 +1,4 @@
-# K8. Behind stock nodes, a stall can need an operator
+# K8. Behind stock nodes, a stall can need an operator (open)
 
 Not fixed. No roll call crosses a stock node. A validator that may have lost a lock there waits (`TestAWipedValidatorBehindStockSentriesHelpsToEndAStall`, marked as expected to fail).
 

@@ -1,4 +1,4 @@
-# T20. After a fetch across an upgrade, the supervisor was told too little
+# T20. After a fetch across an upgrade, the supervisor was told too little (open)
 
 **How it showed.** It was what was left of [T12](bug-T12-skipped-upgrade.md). The `upgrade-info.json` that a node wrote after fetching a later state had no `info`, so a supervisor that downloads binaries had no address.
 

@@ -1,4 +1,4 @@
-# V11. A slow clock hides a steady delay
+# V11. A slow clock hides a steady delay (open)
 
 **How it showed.** A node whose clock is 10 s behind the validators', and whose blocks all come 10 s late, sees blocks that come on time, and served that state as the latest. `TestASteadyDelayIsSeenThroughASlowClock` showed it.
 
