@@ -502,11 +502,13 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [C29. One forged event had an innocent sender shunned for an hour](bug-C29-a-forged-event.md)
 - [C30. One endpoint could say that a handoff was near, for ever](bug-C30-a-handoff-that-was-made-up.md)
 - [C31. Packets on a half-open channel were never refunded](bug-C31-a-half-open-channel.md)
-- [C32. A false chain's handoff can open a courier's budget (open)](bug-C32-a-false-chains-handoff.md)
+- [C32. A false chain's handoff could use up a courier's gas for the real one](bug-C32-a-false-chains-handoff.md)
 - [C33. One endpoint could cut a handoff's season to nothing](bug-C33-a-season-cut-short.md)
 - [C34. An acknowledgement that did not decode was kept for good](bug-C34-an-acknowledgement-that-does-not-decode.md)
 - [C35. One padded proof had an innocent sender shunned for an hour](bug-C35-a-padded-proof.md)
 - [C36. An event could name another channel](bug-C36-an-event-that-names-another-channel.md)
+- [C37. One endpoint could hide a client from the questions that were put to another](bug-C37-a-shared-list-of-clients.md)
+- [C38. The first link decided for all whether a handoff was near](bug-C38-the-first-link-decided.md)
 - [U1. A clean restart turned the live checks off](bug-U1-clean-restart-excused.md)
 - [U2. A node that came back could serve stale state, and 1.7 passed](bug-U2-stale-answers-passed.md)
 - [U3. False results from an honest node passed](bug-U3-false-results.md)

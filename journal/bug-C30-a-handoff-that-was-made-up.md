@@ -12,4 +12,4 @@ The turns no longer stop for anything. One endpoint's word now only makes the co
 **Test.** `TestOneEndpointNeitherOpensNorClosesTheGasForAHandoff` and `TestAHandoffThatIsSaidToBeNearDoesNotEndTheEndpointsTurns` failed before.
 
 **Cost.** One query of each of the chain's endpoints every 2 s. The season begins up to 2 s late, or about 30 s if endpoints hang, and goes by the courier's own clock. It lasts up to two minutes after an arming is called off.
-A turn may now fall just before a handoff, where an endpoint that hangs costs its 10 s. As with [the balance](bug-C28-a-liar-on-each-chain.md), a liar that has a partner on a linked chain, or a stranger's false client as the oldest, can forge the proof: that is [C32](bug-C32-a-false-chains-handoff.md), which is open.
+A turn may now fall just before a handoff, where an endpoint that hangs costs its 10 s. As with [the balance](bug-C28-a-liar-on-each-chain.md), a liar that has a partner on a linked chain, or a stranger's false client as the oldest, can forge the proof: that was [C32](bug-C32-a-false-chains-handoff.md).

@@ -49,14 +49,14 @@ func Dial(chainID string, endpoints ...string) (*Chain, error) {
 	if err != nil {
 		return nil, err
 	}
-	chain := &Chain{id: chainID, sets: sets, directory: directory{turn: make(chan struct{}, 1)}}
+	chain := &Chain{id: chainID, sets: sets, directory: newDirectory()}
 	for _, address := range endpoints {
 		rpc, badRPC := admit.Dial(address)
 		plain, badPlain := admit.DialPlain(address)
 		if err := cmp.Or(badRPC, badPlain); err != nil {
 			return nil, fmt.Errorf("%s: endpoint %q: %w", chainID, address, err)
 		}
-		chain.endpoints = append(chain.endpoints, &endpoint{rpc: rpc, plain: plain, index: uint32(len(chain.endpoints))})
+		chain.endpoints = append(chain.endpoints, &endpoint{rpc: rpc, plain: plain, index: uint32(len(chain.endpoints)), directory: newDirectory()})
 	}
 	return chain, nil
 }

@@ -31,6 +31,8 @@ type directory struct {
 	entries []listedClient
 }
 
+func newDirectory() directory { return directory{turn: make(chan struct{}, 1)} }
+
 type listedClient struct {
 	follows string // empty if it is not a Tendermint client
 	read    time.Time
@@ -44,6 +46,9 @@ func (c *Chain) ClientsOf(ctx context.Context, chainID string) (ids []string, _ 
 		return nil, err
 	}
 	d := &c.directory
+	if only, chosen := c.Chosen(ctx); chosen {
+		d = &c.endpoints[only].directory
+	}
 	select {
 	case d.turn <- struct{}{}:
 		defer func() { <-d.turn }()

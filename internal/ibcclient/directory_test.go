@@ -37,7 +37,7 @@ func hostOfClients(t *testing.T, count int) (host *ibcclienttest.Chain, ids []st
 }
 
 // meddledWith reaches a chain through an endpoint that may answer a request itself.
-func meddledWith(t *testing.T, chain *ibcclienttest.Chain, answers func(w http.ResponseWriter, request []byte) bool) *ibcclient.Chain {
+func meddledWith(t *testing.T, chain *ibcclienttest.Chain, answers func(w http.ResponseWriter, request []byte) bool, further ...string) *ibcclient.Chain {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		request, _ := io.ReadAll(r.Body)
 		if answers(w, request) {
@@ -49,7 +49,7 @@ func meddledWith(t *testing.T, chain *ibcclienttest.Chain, answers func(w http.R
 		}
 	}))
 	t.Cleanup(server.Close)
-	meddled, err := ibcclient.Dial(chain.ID(), server.URL)
+	meddled, err := ibcclient.Dial(chain.ID(), append([]string{server.URL}, further...)...)
 	require.NoError(t, err)
 	return meddled
 }
@@ -127,6 +127,22 @@ func TestAClientThatAnEndpointFailedToGiveOrDeniedIsFoundLater(t *testing.T) {
 		found, err := chain.ClientsOf(t.Context(), host.ID())
 		return err == nil && len(found) == len(ids)
 	}, time.Minute, 20*time.Millisecond)
+}
+
+func TestAClientThatOneEndpointDeniesIsListedOnAnothersWord(t *testing.T) {
+	t.Parallel()
+	host, ids := hostOfClients(t, 1)
+	chain := meddledWith(t, host, func(w http.ResponseWriter, request []byte) bool {
+		if asksFor(request, ids[0]) {
+			answerWith(t, w, request, nil)
+		}
+		return asksFor(request, ids[0])
+	}, host.RPC)
+	for endpoint, want := range [][]string{nil, ids} {
+		found, err := chain.ClientsOf(chain.Only(t.Context(), endpoint), host.ID())
+		require.NoError(t, err)
+		require.Equal(t, want, found)
+	}
 }
 
 func TestANameThatNoChainCanHaveIsNotRemembered(t *testing.T) {

@@ -1,7 +1,9 @@
 package courier
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -141,13 +143,24 @@ func (b *budget) report() {
 	b.line.reportBudget(spent, limit, risk)
 }
 
-// packetTerms keeps two accounts, which together may take a day's gas. In a single one, what was spent
+// packetTerms keeps several accounts, which together may take a day's gas. In a single one, what was spent
 // around a handoff would exceed the everyday limit, and nobody would be served for the rest of that day.
-func packetTerms(book *spendingBook, everyday string, daily uint64, inSeason bool) terms {
+// Unless the whole season is open, the least used is charged, of the everyday account and the parts that are open.
+func packetTerms(book *spendingBook, everyday string, daily uint64, s *season) terms {
 	handoff := everyday + ", around a handoff"
-	leftBy := func(name string) uint64 { return daily - min(daily, book.spent(name)) }
-	if inSeason {
-		return terms{handoff, leftBy(everyday)}
+	spent := book.spent(everyday) + book.spentByAll(handoff)
+	account := func(name string, most uint64) terms {
+		return terms{name, min(most, less(daily, less(spent, book.spent(name))))}
 	}
-	return terms{everyday, min(daily/everydayPart, leftBy(handoff))}
+	if s.whole.lasts(0) {
+		return account(handoff, daily)
+	}
+	open := []terms{account(everyday, daily/everydayPart)}
+	for i := range s.parts {
+		if s.parts[i].lasts(0) {
+			open = append(open, account(fmt.Sprintf("%s, on the word of endpoint %d", handoff, i+1), (daily-daily/everydayPart)/uint64(len(s.parts))))
+		}
+	}
+	used := func(t terms) float64 { return float64(book.spent(t.name)+dearestTx) / float64(t.limit) }
+	return slices.MinFunc(open, func(a, b terms) int { return cmp.Compare(used(a), used(b)) })
 }

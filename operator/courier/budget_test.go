@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	sdkmath "cosmossdk.io/math"
@@ -110,23 +111,71 @@ func TestACourierCarriesOnWithoutItsSpendingFile(t *testing.T) {
 	}
 }
 
-func TestMostOfTheGasIsKeptForAHandoff(t *testing.T) {
-	book, now := openPurse("").book, time.Now()
-	limit := func(phase types.Phase, since time.Duration) uint64 {
-		end := seasonOf(types.Changeover{Phase: phase, SwitchTime: now.Add(-since)}, now)
-		return packetTerms(book, "b", 100, now.Before(end)).limit
+// twoEndpoints gives a link's budget for packets and its season, as a courier makes them for a chain with two endpoints.
+func twoEndpoints(t *testing.T, daily uint64) (*purse, *season) {
+	chain, err := ibcclient.Dial("a", "127.0.0.1:1", "127.0.0.1:2")
+	require.NoError(t, err)
+	treasury, payer := newTreasury("", chain.ID(), &statusBoard{log: slog.New(slog.DiscardHandler)}), &host{chain: chain, config: ChainConfig{DailyGas: daily}}
+	treasury.forPackets(payer, payer)
+	return &purse{budget: treasury.budgets[0]}, treasury.seasons[0]
+}
+
+// drain has more senders than there are shares buy all that they may.
+func (p *purse) drain() (gas uint64) {
+	for sender := range 2 * reserveShares {
+		gas += p.buy(fmt.Sprint(sender), 1)
 	}
-	require.EqualValues(t, 25, limit(types.PhaseIdle, 0))
-	require.EqualValues(t, 25, limit(types.PhaseCancelled, 0))
-	require.EqualValues(t, 100, limit(types.PhaseArmed, day))
-	require.EqualValues(t, 100, limit(types.PhaseSwitched, 59*time.Minute))
-	require.EqualValues(t, 25, limit(types.PhaseSwitched, time.Hour))
+	return gas
+}
+
+// The clock here moves only by sleeping, so the bounds are exact.
+func TestMostOfTheGasIsKeptForAHandoff(t *testing.T) {
+	for phase, openFor := range map[types.Phase]time.Duration{
+		types.PhaseIdle: 0, types.PhaseCancelled: 0, types.PhaseArmed: 2 * time.Minute, types.PhaseCommitted: 2 * time.Minute, types.PhaseSwitched: 59 * time.Minute,
+	} {
+		p, s := twoEndpoints(t, 100)
+		synctest.Test(t, func(t *testing.T) {
+			require.EqualValues(t, 25, p.terms().limit, phase)
+			changeover := types.Changeover{Phase: phase, SwitchTime: time.Now().Add(-time.Minute)}
+			if s.whole.extend(seasonOf(changeover, time.Now())); openFor > 0 {
+				require.EqualValues(t, 100, p.terms().limit, phase)
+				s.whole.extend(time.Now()) // an earlier end changes nothing
+				time.Sleep(openFor - time.Nanosecond)
+				require.EqualValues(t, 100, p.terms().limit, phase)
+				time.Sleep(time.Nanosecond)
+			}
+			require.EqualValues(t, 25, p.terms().limit, phase)
+		})
+	}
+}
+
+func TestEachEndpointsPartOfTheGasForAHandoffIsCountedApart(t *testing.T) {
+	const everyday, part = testLimit / 4, testLimit * 3 / 8
+	p, s := twoEndpoints(t, testLimit)
+	synctest.Test(t, func(t *testing.T) {
+		s.parts[1].extend(time.Now().Add(day))
+		spent := p.buy("stranger", 1)
+		require.InEpsilon(t, (everyday+part)/2, spent, 0.02, "one sender gets half of each")
+		spent += p.drain()
+		require.InDelta(t, everyday+part-dearestTx, spent, dearestTx)
+
+		s.parts[0].extend(time.Now().Add(time.Hour))
+		require.EqualValues(t, part, p.terms().limit)
+		time.Sleep(time.Hour)
+		require.False(t, p.Allows("another"), "a part's season ends too")
+
+		s.parts = s.parts[:1] // the operator has removed the liar
+		s.whole.extend(time.Now().Add(time.Hour))
+		require.InDelta(t, testLimit-dearestTx, spent+p.drain(), gasPerPacket, "all together stay within the day's gas")
+	})
 }
 
 func TestWhatOneSenderTakesInAHandoffLeavesOthersTheirDay(t *testing.T) {
 	p := openPurse("")
 	var inSeason bool
-	p.terms = func() terms { return packetTerms(p.book, "b", testLimit, inSeason) }
+	seasons := map[bool]*season{false: {}, true: {}}
+	seasons[true].whole.extend(time.Now().Add(afterHandoff))
+	p.terms = func() terms { return packetTerms(p.book, "b", testLimit, seasons[inSeason]) }
 	spent := p.buy("stranger", 1)
 	inSeason = true
 	spent += p.buy("stranger", 1)

@@ -77,7 +77,7 @@ func (c *Courier) assignTasks(cfg Config, chain *host, others []*host) error {
 	}
 	tips.changesHands = true
 	c.treasury = newTreasury(cfg.SpendingFile, chain.chain.ID(), c.statusBoard)
-	c.tasks = append(c.tasks, tips.run, c.treasury.run, func(ctx context.Context) { c.treasury.season.watch(ctx, chain) })
+	c.tasks = append(c.tasks, tips.run, c.treasury.run, func(ctx context.Context) { watchSeasons(ctx, chain.chain, c.treasury.seasons) })
 	for _, h := range append([]*host{chain}, others...) {
 		h.funds.keepIn(c.treasury.book, h.chain.ID()+": "+h.sender.Address())
 		line := c.statusBoard.line(h.chain.ID(), "account")

@@ -1,9 +1,10 @@
 package courier
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,70 +21,142 @@ const (
 	armedFor = 2 * time.Minute
 )
 
-// season is the time around a handoff, for which most of the gas for packets is kept. One endpoint must not
+// season is the time around a handoff, for which most of a link's gas for packets is kept. One endpoint must not
 // begin it, hide it or cut it short, so it goes by the word of all, and where they differ by a proof.
+//
+// A courier has no trusted header, so it cannot tell which chain is the true one if the link's clients follow two.
+// A proof that only some of them take therefore opens no more than the part that is kept for the endpoint that gave it.
 type season struct {
+	linked *host
+	whole  opening
+	parts  []opening // by the endpoints of the chain that changes hands
+}
+
+// opening is the time for which some of that gas may be spent.
+type opening struct {
 	end atomic.Pointer[time.Time]
 }
 
 // lasts reports whether it has begun, and will go on for so long.
-func (s *season) lasts(d time.Duration) bool {
-	end := s.end.Load()
+func (o *opening) lasts(d time.Duration) bool {
+	end := o.end.Load()
 	return end != nil && time.Until(*end) > d
 }
 
-func (s *season) watch(ctx context.Context, chain *host) {
+func (o *opening) extend(end time.Time) {
+	for old := o.end.Load(); old == nil || end.After(*old); old = o.end.Load() {
+		o.end.CompareAndSwap(old, &end)
+	}
+}
+
+func watchSeasons(ctx context.Context, chain *ibcclient.Chain, seasons []*season) {
 	for pause := time.Duration(0); wait.Sleep(ctx, pause); pause = remotePoll {
-		if s.lasts(armedFor) {
-			continue
-		}
-		if end := chain.endOfSeason(ctx); time.Now().Before(end) && !s.lasts(time.Until(end)) {
-			s.end.Store(&end)
+		if due := slices.DeleteFunc(slices.Clone(seasons), func(s *season) bool { return s.whole.lasts(armedFor) }); len(due) > 0 {
+			lookForHandoff(ctx, chain, due)
 		}
 	}
 }
 
-// endOfSeason is in the past unless one is known to have begun.
-func (h *host) endOfSeason(ctx context.Context) time.Time {
-	said := fromEachEndpoint(ctx, h.chain, func(ctx context.Context) (time.Time, error) {
-		changeover, err := readNewestHandoff(ctx, h.chain)
+func lookForHandoff(ctx context.Context, chain *ibcclient.Chain, seasons []*season) {
+	said := fromEachEndpoint(ctx, chain, func(ctx context.Context) (time.Time, error) {
+		changeover, err := readNewestHandoff(ctx, chain)
 		return seasonOf(changeover, time.Now()), err
 	})
 	if !slices.ContainsFunc(said, time.Now().Before) {
-		return time.Time{}
+		return
 	}
 	var granted time.Time // by all, so it holds though nothing can be proven
-	if len(said) == h.chain.Endpoints() {
+	if len(said) == chain.Endpoints() {
 		granted = slices.MinFunc(said, time.Time.Compare)
 	}
-	if slices.MaxFunc(said, time.Time.Compare).Sub(granted) < remotePoll { // they agree, but for when each answered
-		return granted
-	}
-	for _, linked := range h.linked {
-		roots := linked.rootsOf(ctx, h.chain)
-		proven := fromEachEndpoint(ctx, h.chain, func(ctx context.Context) (time.Time, error) { return h.provenSeason(ctx, roots) })
-		if len(proven) > 0 {
-			return slices.MaxFunc(append(proven, granted), time.Time.Compare)
+	agreed := slices.MaxFunc(said, time.Time.Compare).Sub(granted) < remotePoll // but for when each answered
+	var proving sync.WaitGroup
+	for _, s := range seasons {
+		if s.whole.extend(granted); !agreed {
+			proving.Go(func() { s.seekProofs(ctx, chain) })
 		}
 	}
-	return granted
+	proving.Wait()
 }
 
-// provenSeason is content with any one of the clients, or a linked chain's endpoint could prevent every proof.
-func (h *host) provenSeason(ctx context.Context, roots []*ibcclient.Client) (time.Time, error) {
-	claimed, err := readNewestHandoff(ctx, h.chain)
+// seekProofs reads the clients before any tip, since one that is past a header cannot be led to it.
+func (s *season) seekProofs(ctx context.Context, chain *ibcclient.Chain) {
+	juries := fromEachEndpoint(ctx, s.linked.chain, func(ctx context.Context) (jury, error) { return s.linked.juryOn(ctx, chain), nil })
+	ctx, cancel := context.WithTimeout(ctx, proofTimeout)
+	defer cancel()
+	var proving sync.WaitGroup
+	for endpoint := range s.parts {
+		proving.Go(func() { s.hearProof(chain.Only(ctx, endpoint), chain, juries, &s.parts[endpoint]) })
+	}
+	proving.Wait()
+}
+
+// hearProof opens an endpoint's part as soon as one client takes its proof, so that no other can hold that up.
+func (s *season) hearProof(ctx context.Context, chain *ibcclient.Chain, juries []jury, part *opening) {
+	tip, end, err := claimedSeason(ctx, chain)
+	if err != nil || !time.Now().Before(end) {
+		return
+	}
+	var doubted atomic.Bool
+	var verifying sync.WaitGroup
+	for _, j := range juries {
+		verifying.Go(func() {
+			if !j.complete {
+				doubted.Store(true)
+			}
+			for _, client := range j.clients {
+				if client.Verify(ctx, chain, tip) == nil {
+					part.extend(end)
+				} else {
+					doubted.Store(true)
+				}
+			}
+		})
+	}
+	if verifying.Wait(); !doubted.Load() {
+		s.whole.extend(end)
+	}
+}
+
+// jury is the live clients of a chain that one endpoint of a linked chain shows, oldest first.
+type jury struct {
+	clients  []*ibcclient.Client
+	complete bool // there are some, and none is left out, so an honest endpoint's has the true one
+}
+
+// juryOn does not ask which clients are in use: for IBC v2 that takes the word of the chain whose handoff is in question.
+func (h *host) juryOn(ctx context.Context, chain *ibcclient.Chain) (j jury) {
+	list := h.chain.ClientsOf
+	if len(h.config.Clients) > 0 {
+		list = h.namedClientsOf
+	}
+	ids, err := list(ctx, chain.ID())
+	for _, id := range ids {
+		client, unread := h.chain.Client(ctx, id)
+		if err = cmp.Or(err, unread); unread != nil || beyondHelp(client, time.Now()) {
+			continue
+		}
+		if len(j.clients) == mostKept {
+			return j
+		}
+		j.clients = append(j.clients, client)
+	}
+	j.complete = err == nil && len(j.clients) > 0
+	return j
+}
+
+// claimedSeason is an endpoint's tip, and the end of a season that it proves under that. The tip may be of a false chain.
+func claimedSeason(ctx context.Context, chain *ibcclient.Chain) (*cmttypes.LightBlock, time.Time, error) {
+	claimed, err := readNewestHandoff(ctx, chain)
 	if err != nil {
-		return time.Time{}, err
+		return nil, time.Time{}, err
 	}
-	tip, err := h.chain.Tip(ctx)
+	tip, err := chain.Tip(ctx)
 	if err != nil {
-		return time.Time{}, err
+		return nil, time.Time{}, err
 	}
-	if !slices.ContainsFunc(roots, func(root *ibcclient.Client) bool { return root.Verify(ctx, h.chain, tip) == nil }) {
-		return time.Time{}, errors.New("no client could be led to the tip")
-	}
-	changeover, err := proveChangeover(ctx, h.chain, tip, claimed.Id)
-	return seasonOf(changeover, tip.Time), err
+	changeover, err := proveChangeover(ctx, chain, tip, claimed.Id)
+	return tip, seasonOf(changeover, tip.Time), err
 }
 
 // proveChangeover gives an idle one if there is none with the id.

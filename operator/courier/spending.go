@@ -8,6 +8,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -57,6 +58,20 @@ func (b *spendingBook) lastDay(budget string) []spending {
 
 func (b *spendingBook) spent(budget string) uint64 {
 	return b.sum(budget, func(s spending) uint64 { return s.Gas })
+}
+
+// spentByAll is of the budgets whose names begin so, including those of endpoints that are no longer configured.
+func (b *spendingBook) spentByAll(prefix string) (gas uint64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for budget := range b.budgets {
+		if strings.HasPrefix(budget, prefix) {
+			for _, s := range b.lastDay(budget) {
+				gas += s.Gas
+			}
+		}
+	}
+	return gas
 }
 
 func (b *spendingBook) share(budget, sender string) uint64 {

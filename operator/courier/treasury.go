@@ -15,7 +15,7 @@ import (
 type treasury struct {
 	book        *spendingBook
 	statusBoard *statusBoard
-	season      season
+	seasons     []*season
 	budgets     []*budget
 }
 
@@ -24,13 +24,15 @@ func newTreasury(path, chainID string, statusBoard *statusBoard) *treasury {
 }
 
 // forPackets returns a link's budgets, by the chain on which each is spent.
-func (t *treasury) forPackets(a, b *host) map[string]relay.Budget {
+func (t *treasury) forPackets(chain, linked *host) map[string]relay.Budget {
+	s := &season{linked: linked, parts: make([]opening, chain.chain.Endpoints())}
+	t.seasons = append(t.seasons, s)
 	on := func(payer, other *host) *budget {
 		return t.open(payer, "gas for packets of "+other.chain.ID(), keptGas, func(name string) terms {
-			return packetTerms(t.book, name, cmp.Or(payer.config.DailyGas, defaultDailyGas), t.season.lasts(0))
+			return packetTerms(t.book, name, cmp.Or(payer.config.DailyGas, defaultDailyGas), s)
 		})
 	}
-	return map[string]relay.Budget{a.chain.ID(): on(a, b), b.chain.ID(): on(b, a)}
+	return map[string]relay.Budget{chain.chain.ID(): on(chain, linked), linked.chain.ID(): on(linked, chain)}
 }
 
 // forRefreshes is for all updates of clients, which a stranger may have made so as to expire every few seconds. An honest

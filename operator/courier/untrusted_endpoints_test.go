@@ -32,7 +32,6 @@ import (
 
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/ibcclient/ibcclienttest"
-	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/testport"
 	providertypes "example.org/changeover/x/changeover/provider/types"
 	"example.org/changeover/x/changeover/types"
@@ -363,28 +362,62 @@ func TestOneEndpointNeitherOpensNorClosesTheGasForAHandoff(t *testing.T) {
 	}
 }
 
-func TestAFalseChainsHandoffDoesNotBeginTheSeason(t *testing.T) {
-	t.Parallel()
-	if knownbug.Open(t, "C32") {
-		return
-	}
-	falsely := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
-	armed := types.Changeover{Id: 1, Phase: types.PhaseArmed, HandoffHeight: 1 << 40}
-	record, err := armed.Marshal()
+// store has a chain hold a changeover's record, so that it can be proven.
+func store(t *testing.T, chain *ibcclienttest.Chain, changeover types.Changeover) {
+	record, err := changeover.Marshal()
 	require.NoError(t, err)
-	falsely.B.AtEndBlock(func(ctx sdk.Context) { ctx.KVStore(falsely.B.ModuleStore).Set(types.ChangeoverKey(armed.Id), record) })
-	falsely.B.WaitBlocks(3)
+	chain.AtEndBlock(func(ctx sdk.Context) { ctx.KVStore(chain.ModuleStore).Set(types.ChangeoverKey(changeover.Id), record) })
+	chain.WaitBlocks(3)
+}
 
-	p := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
-	younger := ibcclient.Link{A: ibcclient.End{Chain: falsely.A.Chain, Sender: falsely.A.NewAccount()}, B: ibcclient.End{Chain: p.B.Chain, Sender: p.B.NewAccount()}}
-	require.NoError(t, younger.Connect(t.Context(), ibcclient.ClientOptions{}))
-	ofB := []string{endpointWith(t, p.B.RPC, types.Changeover{}), endpointWith(t, falsely.B.RPC, armed)}
+// afterOneLook is a courier's treasury once it has looked for a handoff of B, through these endpoints of B and of each link.
+func afterOneLook(t *testing.T, p *ibcclienttest.Pair, ofB []string, ofLinks ...[]string) *treasury {
+	cfg := Config{Chain: endpoints(t, p.B.ID(), fundedKey, ofB...)}
+	cfg.Chain.DailyGas = testLimit
+	for _, ofA := range ofLinks {
+		cfg.Links = append(cfg.Links, endpoints(t, p.A.ID(), fundedKey, ofA...))
+	}
+	hosts, err := dialAll(cfg, func(a *ibcclient.Account) ibcclient.Submitter { return a })
+	require.NoError(t, err)
+	treasury := newTreasury("", p.B.ID(), &statusBoard{log: slog.New(slog.DiscardHandler)})
+	for _, linked := range hosts[1:] {
+		treasury.forPackets(hosts[0], linked)
+	}
+	lookForHandoff(t.Context(), hosts[0].chain, treasury.seasons)
+	return treasury
+}
+
+// The liars first prove a false chain's handoff, while a stranger buys all that it can. Then they hide the real one.
+func TestAFalseChainsHandoffCannotUseUpTheGasForTheRealOne(t *testing.T) {
+	t.Parallel()
+	const everyday, part = testLimit / 4, testLimit * 3 / 8
+	armed, idle := types.Changeover{Id: 1, Phase: types.PhaseArmed, HandoffHeight: 1 << 40}, types.Changeover{}
+	p, falsely := ibcclienttest.StartPair(t, ibcclient.ClientOptions{}), ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
+	store(t, falsely.B, armed)
+	store(t, p.B, armed) // which the honest endpoint lists only later
+	twoClients := ibcclienttest.Start(t, p.A.ID())
+	for _, followed := range []*ibcclienttest.Chain{falsely.B, p.B} {
+		link := ibcclient.Link{A: ibcclient.End{Chain: twoClients.Chain, Sender: twoClients.NewAccount()}, B: ibcclient.End{Chain: followed.Chain, Sender: followed.NewAccount()}}
+		require.NoError(t, link.Connect(t.Context(), ibcclient.ClientOptions{}))
+	}
+	before := []string{endpointWith(t, p.B.RPC, idle), endpointWith(t, falsely.B.RPC, armed)}
+	during := []string{endpointWith(t, p.B.RPC, armed), endpointWith(t, falsely.B.RPC, idle)}
 	for name, ofA := range map[string][]string{
 		"a liar on each chain":                     {p.A.RPC, falsely.A.RPC},
-		"one liar, and a stranger's oldest client": {falsely.A.RPC},
+		"one liar, and a stranger's oldest client": {twoClients.RPC},
 	} {
-		assert.Zero(t, payerOnB(t, p, ofA, ofB).endOfSeason(t.Context()), name)
+		early := afterOneLook(t, p, before, ofA)
+		assert.LessOrEqual(t, (&purse{budget: early.budgets[0]}).drain(), uint64(everyday+part), name)
+		late := afterOneLook(t, p, during, ofA)
+		late.book.budgets = early.book.budgets
+		assert.GreaterOrEqual(t, (&purse{budget: late.budgets[0]}).drain(), uint64(part-dearestTx), name)
 	}
+
+	limit := func(treasury *treasury, link int) uint64 { return treasury.budgets[2*link].terms().limit }
+	assert.EqualValues(t, everyday, limit(afterOneLook(t, p, before, []string{p.A.RPC}), 0), "no client takes the false chain")
+	assert.EqualValues(t, part, limit(afterOneLook(t, p, before, []string{testport.Reserve(t), falsely.A.RPC}), 0), "the honest endpoint of the link is away")
+	assert.EqualValues(t, everyday, limit(afterOneLook(t, p, before, []string{falsely.A.RPC}, []string{p.A.RPC}), 1), "another link's liar opens it")
+	assert.EqualValues(t, testLimit, limit(afterOneLook(t, p, during, []string{falsely.A.RPC}, []string{p.A.RPC}), 1), "another link's liar hides it")
 }
 
 func TestAHandoffThatIsSaidToBeNearDoesNotEndTheEndpointsTurns(t *testing.T) {
@@ -400,13 +433,10 @@ func TestOneEndpointCannotCutTheSeasonShort(t *testing.T) {
 	t.Parallel()
 	p := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
 	recent := types.Changeover{Id: 1, Phase: types.PhaseSwitched, SwitchTime: time.Now()}
-	record, err := recent.Marshal()
-	require.NoError(t, err)
-	p.B.AtEndBlock(func(ctx sdk.Context) { ctx.KVStore(p.B.ModuleStore).Set(types.ChangeoverKey(recent.Id), record) })
-	p.B.WaitBlocks(3)
+	store(t, p.B, recent)
 
 	early := recent
 	early.SwitchTime = recent.SwitchTime.Add(armedFor - afterHandoff)
 	ofB := []string{endpointWith(t, p.B.RPC, recent), endpointWith(t, p.B.RPC, early)}
-	require.WithinDuration(t, recent.SwitchTime.Add(afterHandoff), payerOnB(t, p, []string{p.A.RPC}, ofB).endOfSeason(t.Context()), 0)
+	require.WithinDuration(t, recent.SwitchTime.Add(afterHandoff), *afterOneLook(t, p, ofB, []string{p.A.RPC}).seasons[0].whole.end.Load(), 0)
 }
