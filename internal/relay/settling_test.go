@@ -31,18 +31,26 @@ import (
 
 // closedBehind has B receive one packet of an ordered channel, and close it with a second on its way.
 func closedBehind(t *testing.T, first []byte) (*ibcclienttest.Pair, ibcclient.Channel) {
+	p, channel, sendData := oneReceived(t, channeltypes.ORDERED, first)
+	sendData(mock.MockPacketData, never)
+	closeOnB(t, p, channel)
+	return p, channel
+}
+
+// oneReceived has B receive a channel's first packet, and gives a way to send more.
+func oneReceived(t *testing.T, order channeltypes.Order, first []byte) (_ *ibcclienttest.Pair, _ ibcclient.Channel, sendData func([]byte, time.Duration)) {
 	p := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
 	channel, err := p.Link.OpenChannel(t.Context(), p.Link.A.Sender, channeltypes.NewMsgChannelOpenInit(mock.PortID, mock.Version,
-		channeltypes.ORDERED, []string{p.Link.A.ConnectionID}, mock.PortID, p.Link.A.Sender.Address()))
+		order, []string{p.Link.A.ConnectionID}, mock.PortID, p.Link.A.Sender.Address()))
 	require.NoError(t, err)
-	sendData := func(data []byte) {
+	sendData = func(data []byte, timeout time.Duration) {
 		p.A.AtEndBlock(func(ctx sdk.Context) {
-			_, err := p.A.App.IBCKeeper.ChannelKeeper.SendPacket(ctx, channel.A.Port, channel.A.ID, clienttypes.ZeroHeight(), uint64(time.Now().Add(never).UnixNano()), data)
+			_, err := p.A.App.IBCKeeper.ChannelKeeper.SendPacket(ctx, channel.A.Port, channel.A.ID, clienttypes.ZeroHeight(), uint64(time.Now().Add(timeout).UnixNano()), data)
 			assert.NoError(t, err)
 		})
 		p.A.WaitBlocks(3)
 	}
-	sendData(first)
+	sendData(first, never)
 	// Only B can be paid on, so that no acknowledgement is carried yet.
 	oneWay := *p.Link
 	oneWay.A.Sender = intercepted{p.Link.A.Sender, func(context.Context, ...sdk.Msg) (*ibcclient.Receipt, error) { return nil, context.Canceled }}
@@ -52,13 +60,14 @@ func closedBehind(t *testing.T, first []byte) (*ibcclienttest.Pair, ibcclient.Ch
 		return err == nil && len(missing) == 0
 	}, ibcclienttest.Patience, ibcclienttest.BlockTime)
 	stop()
+	return p, channel, sendData
+}
 
-	sendData(mock.MockPacketData)
+func closeOnB(t *testing.T, p *ibcclienttest.Pair, channel ibcclient.Channel) {
 	closer := p.B.NewAccount()
-	_, err = closer.Submit(t.Context(), channeltypes.NewMsgChannelCloseInit(channel.B.Port, channel.B.ID, closer.Address()))
+	_, err := closer.Submit(t.Context(), channeltypes.NewMsgChannelCloseInit(channel.B.Port, channel.B.ID, closer.Address()))
 	require.NoError(t, err)
 	p.B.WaitBlocks(2) // until a header proves it
-	return p, channel
 }
 
 // A refund closes an ordered channel, after which the acknowledgement could never land.

@@ -85,6 +85,7 @@ func (c *relayer) keepVigils(lanes []lane) {
 }
 
 func (c *relayer) planLane(ctx context.Context, s survey, l lane) ([]pendingMsg, error) {
+	listedBy := c.To.Chain.Preferred()
 	b, err := readBacklog(ctx, s.provable, c.To.Chain, l)
 	if err != nil {
 		return nil, err
@@ -114,5 +115,6 @@ func (c *relayer) planLane(ctx context.Context, s survey, l lane) ([]pendingMsg,
 	} else if len(planned) > c.options.MaxBatch {
 		urgentFirst(planned, c.soonAfter(int64(s.to.height.RevisionHeight), s.to.time.Add(time.Since(s.began))))
 	}
-	return planned, errors.Join(noInbound, noAck, noOutbound)
+	planned, unsure := c.guardClosing(ctx, planned, listedBy)
+	return planned, errors.Join(noInbound, noAck, noOutbound, unsure)
 }

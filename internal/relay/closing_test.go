@@ -1,0 +1,82 @@
+package relay_test
+
+import (
+	"bytes"
+	"encoding/base64"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"testing"
+	"time"
+
+	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
+	"github.com/cosmos/ibc-go/v10/testing/mock"
+	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/ibcclient"
+	"example.org/changeover/internal/ibcclient/ibcclienttest"
+	"example.org/changeover/internal/relay"
+	"example.org/changeover/internal/testport"
+)
+
+// hidingTheFirst is an endpoint that leaves packet 1 out of a channel's commitments, and is otherwise honest.
+func hidingTheFirst(t *testing.T, chain *ibcclienttest.Chain, end ibcclient.ChannelEnd) string {
+	liar := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		var call struct{ ID json.RawMessage }
+		if json.Unmarshal(body, &call) == nil && bytes.Contains(body, []byte("Query/PacketCommitments")) {
+			listed, err := channeltypes.NewQueryClient(chain).PacketCommitments(r.Context(), &channeltypes.QueryPacketCommitmentsRequest{PortId: end.Port, ChannelId: end.ID})
+			if err != nil {
+				return
+			}
+			listed.Commitments = slices.DeleteFunc(listed.Commitments, func(c *channeltypes.PacketState) bool { return c.Sequence == 1 })
+			value, _ := listed.Marshal()
+			fmt.Fprintf(w, `{"jsonrpc": "2.0", "id": %s, "result": {"response": {"value": %q}}}`, call.ID, base64.StdEncoding.EncodeToString(value))
+		} else if response, err := http.Post("http://"+chain.RPC, "application/json", bytes.NewReader(body)); err == nil {
+			defer response.Body.Close()
+			_, _ = io.Copy(w, response.Body)
+		}
+	}))
+	t.Cleanup(liar.Close)
+	return liar.URL
+}
+
+func TestAnEndpointThatHidesACommitmentCannotHaveTheChannelClosedOverIt(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		order   channeltypes.Order
+		expires bool // a second packet does, and otherwise B closes its end
+	}{
+		"an ordered channel's timeout":   {channeltypes.ORDERED, true},
+		"an ordered channel's closing":   {channeltypes.ORDERED, false},
+		"an unordered channel's closing": {channeltypes.UNORDERED, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p, channel, sendData := oneReceived(t, c.order, mock.MockPacketData)
+			if c.expires {
+				sendData(mock.MockPacketData, time.Millisecond)
+				waitPast(t, p.B, time.Millisecond)
+			} else {
+				closeOnB(t, p, channel)
+			}
+			endpoints := []string{hidingTheFirst(t, p.A, channel.A), p.A.RPC}
+			if c.order == channeltypes.ORDERED { // which needs no word of one that is down
+				endpoints = append(endpoints, testport.Reserve(t))
+			}
+			misled := p.Rival()
+			var err error
+			misled.A.Chain, err = ibcclient.Dial(p.A.ID(), endpoints...)
+			require.NoError(t, err)
+			p.Relay(misled, relay.Options{})
+			require.Eventually(t, func() bool {
+				end, err := p.A.Channel(t.Context(), channel.A)
+				return err == nil && end.State == channeltypes.CLOSED
+			}, ibcclienttest.Patience, ibcclienttest.BlockTime)
+			require.Zero(t, p.A.Uncleared(channel.A), "the channel was closed over an acknowledgement")
+		})
+	}
+}
