@@ -408,6 +408,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [V34. A payment that one node refuses can take effect from another that had accepted it (open)](bug-V34-refused-and-held-elsewhere.md)
 - [V35. On stock IAVL, a node that had joined could call a key absent below its snapshot](bug-V35-absent-below-a-snapshot.md)
 - [V36. With IAVL's index on, a query of one height could get the next block's values](bug-V36-the-next-blocks-values.md)
+- [V39. On stock IAVL, a list was cut short if its height was pruned meanwhile](bug-V39-a-list-cut-short.md)
 - [V37. One address could turn others' codes into `catching up`](bug-V37-one-queue-for-refusals.md)
 - [F1. Two transactions that shared eight bytes of hash filled the mempool](bug-F1-namesakes.md)
 - [F2. Two transactions halted a chain whose `ProcessProposal` runs the ante handler](bug-F2-two-classes.md)

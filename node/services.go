@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/cosmos/cosmos-sdk/baseapp"
 	"github.com/cosmos/cosmos-sdk/client"
 	"github.com/cosmos/cosmos-sdk/client/grpc/cmtservice"
 	"github.com/cosmos/cosmos-sdk/server"
@@ -37,7 +38,10 @@ func (f *follower) registerServices(app servertypes.Application) (client.Context
 	app.RegisterTxService(clientCtx)
 	storequery.RegisterTendermintService(app, clientCtx)
 	app.RegisterNodeService(clientCtx, f.sdk)
-	return clientCtx, nil
+	if built, ok := app.(interface{ GetBaseApp() *baseapp.BaseApp }); ok {
+		err = storequery.GuardServices(built.GetBaseApp())
+	}
+	return clientCtx, err
 }
 
 // serveSDK serves gRPC and REST, as far as app.toml enables them, until ctx ends.

@@ -1,6 +1,6 @@
-// Package storequery has stock IAVL answer a query of a store for the height that it names, or fail, as the chunked store does.
+// Package storequery has stock IAVL answer a query for the height that it names, or fail, as the chunked store does.
 //
-// Left alone, it reads a prefix from the block in progress, and calls a key absent at a height that it lacks.
+// Left alone, it reads a prefix from the block in progress, calls a key absent at a height that it lacks, and cuts a list short as it prunes.
 // The multistore itself cannot be wrapped, since BaseApp looks for its type.
 package storequery
 
@@ -48,8 +48,19 @@ type stockApp struct {
 
 func (a stockApp) Query(ctx context.Context, req *abci.RequestQuery) (*abci.ResponseQuery, error) {
 	path := baseapp.SplitABCIQueryPath(req.Path)
+	if len(path) == 0 || path[0] != baseapp.QueryPathStore {
+		return a.ABCI.Query(ctx, req)
+	}
+	res, err := a.queryStore(ctx, path, req)
+	if err == nil && res.IsOK() && (res.Log == iavl.ErrVersionDoesNotExist.Error() || mayBePruned(a.store, res.Height)) {
+		return lacking(res.Height), nil
+	}
+	return res, err
+}
+
+func (a stockApp) queryStore(ctx context.Context, path []string, req *abci.RequestQuery) (*abci.ResponseQuery, error) {
 	// A proof is left to the SDK, which cannot make one without the height's tree.
-	if len(path) == 3 && path[0] == baseapp.QueryPathStore && (path[2] == "subspace" || path[2] == "key" && !req.Prove) {
+	if len(path) == 3 && (path[2] == "subspace" || path[2] == "key" && !req.Prove) {
 		if tree, ok := a.store.GetStoreByName(path[1]).(*iavlstore.Store); ok {
 			height := req.Height
 			if height == 0 {
@@ -58,11 +69,7 @@ func (a stockApp) Query(ctx context.Context, req *abci.RequestQuery) (*abci.Resp
 			return read(tree, &storetypes.RequestQuery{Path: "/" + path[2], Data: req.Data, Height: height}), nil
 		}
 	}
-	res, err := a.ABCI.Query(ctx, req)
-	if err == nil && res.IsOK() && res.Log == iavl.ErrVersionDoesNotExist.Error() {
-		return lacking(res.Height), nil
-	}
-	return res, err
+	return a.ABCI.Query(ctx, req)
 }
 
 // read loads the height's tree first. IAVL's word that it has a version is not enough: it may give that below an imported snapshot.
@@ -77,11 +84,8 @@ func read(tree *iavlstore.Store, req *storetypes.RequestQuery) (res *abci.Respon
 		return lacking(req.Height)
 	}
 	found, err := version.Query(req)
-	switch {
-	case err != nil:
+	if err != nil {
 		return sdkerrors.QueryResult(err, false)
-	case !tree.VersionExists(req.Height): // pruned meanwhile, which may have cut a list short
-		return lacking(req.Height)
 	}
 	return (*abci.ResponseQuery)(found)
 }
