@@ -118,8 +118,8 @@ func (c *eventCache) wants(key eventKey) bool {
 
 // search also says how many events came with the answer.
 func (c *eventCache) search(ctx context.Context, key eventKey, end ibcclient.ChannelEnd) (int, error) {
-	found, err := searchEvent(ctx, c.chain, key)
-	if c.learn(found); err != nil && !errors.Is(err, context.DeadlineExceeded) {
+	found, err := searchEvent(c.inTurn(ctx, key), c.chain, key)
+	if c.learn(found, key); err != nil && !errors.Is(err, context.DeadlineExceeded) {
 		c.searchState(ctx, key, end)
 	}
 	entry := c.entry(key)
@@ -132,4 +132,14 @@ func (c *eventCache) search(ctx context.Context, key eventKey, end ibcclient.Cha
 		return 0, nil // an index trails its chain by a moment, so one miss is no failure
 	}
 	return 0, err
+}
+
+// inTurn has an event that has failed sought of one endpoint after another, whichever is preferred just then.
+func (c *eventCache) inTurn(ctx context.Context, key eventKey) context.Context {
+	entry, endpoints := c.entry(key), slices.Sorted(slices.Values(c.chain.Prompt()))
+	if _, chosen := c.chain.Chosen(ctx); chosen || entry.disgrace == 0 || len(endpoints) == 0 {
+		return ctx
+	}
+	c.update(key, func(e *cachedEvent) { e.searches++ })
+	return c.chain.Only(ctx, endpoints[entry.searches%len(endpoints)])
 }

@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -32,6 +34,7 @@ type cachedEvent struct {
 	// A message made from the event has failed. It is left alone for a while, longer each time.
 	disgrace time.Duration
 	usableAt time.Time
+	searches int // since it first failed
 }
 
 // NewMemory returns an empty one.
@@ -61,12 +64,17 @@ func (m *Memory) update(key eventKey, change func(*cachedEvent)) {
 	}
 }
 
-func (m *Memory) learn(events map[eventKey]packet) {
+// learn takes an event that has failed only if it was sought, or a liar could put its forgery back with any other answer.
+func (m *Memory) learn(events map[eventKey]packet, sought ...eventKey) {
 	for key, event := range events {
 		if event.size() > largestEvent {
 			continue
 		}
-		m.update(key, func(e *cachedEvent) { e.packet, e.found, e.pause = event, true, 0 })
+		m.update(key, func(e *cachedEvent) {
+			if e.disgrace == 0 || slices.Contains(sought, key) {
+				e.packet, e.found, e.pause = event, true, 0
+			}
+		})
 	}
 }
 
@@ -74,7 +82,7 @@ func (m *Memory) learn(events map[eventKey]packet) {
 func (m *Memory) forget(key eventKey) {
 	m.update(key, func(e *cachedEvent) {
 		disgrace := min(max(2*e.disgrace, firstSearchPause), longestDisgrace)
-		until := time.Now().Add(disgrace)
-		*e = cachedEvent{disgrace: disgrace, usableAt: until, retryAt: until}
+		until := time.Now().Add(disgrace - rand.N(disgrace/2)) // so that it does not keep falling in one endpoint's turn
+		*e = cachedEvent{disgrace: disgrace, usableAt: until, retryAt: until, searches: e.searches}
 	})
 }

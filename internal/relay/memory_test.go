@@ -2,7 +2,9 @@ package relay
 
 import (
 	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -28,4 +30,16 @@ func TestManyRoutesHoldNoMoreEventsThanOne(t *testing.T) {
 		held += cache.entry(key).size()
 	}
 	require.Equal(t, cachedBytes, held)
+}
+
+// An endpoint may say that a message fails whenever it has its turn, and turns come round at a steady pace.
+func TestRetriesKeepNoSteadyPace(t *testing.T) {
+	m, key := NewMemory(), eventKey{}
+	var waits []time.Duration
+	for range 100 {
+		m.forget(key)
+		waits = append(waits, time.Until(m.entry(key).usableAt))
+	}
+	require.LessOrEqual(t, slices.Max(waits), longestDisgrace)
+	require.Greater(t, slices.Max(waits[20:])-slices.Min(waits[20:]), longestDisgrace/4)
 }

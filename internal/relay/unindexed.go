@@ -3,6 +3,7 @@ package relay
 import (
 	"context"
 	"maps"
+	"slices"
 	"time"
 
 	"example.org/changeover/internal/ibcclient"
@@ -31,7 +32,7 @@ func (c *eventCache) searchState(ctx context.Context, key eventKey, end ibcclien
 	}
 	events, height, _ := c.chain.EventsThatCameWith(ctx, key.protocol.storeKey(key.kind, end, key.sequence)) // the index's failure is the one to report
 	found := packetsIn(events)
-	c.learn(found)
+	c.learn(found, key)
 	if _, ok := found[key]; !ok && height > 0 {
 		c.sweepBelow(ctx, height)
 	}
@@ -60,6 +61,6 @@ func (c *eventCache) sweepBelow(ctx context.Context, oldestState int64) {
 		s.moved, s.failures = time.Now(), 0
 		found := packetsIn(events)
 		maps.DeleteFunc(found, func(key eventKey, _ packet) bool { return c.entry(key).pause == 0 }) // the rest were settled long ago
-		c.learn(found)
+		c.learn(found, slices.Collect(maps.Keys(found))...)
 	}
 }
