@@ -12,9 +12,13 @@ import (
 // MaxPower is the most that a set's powers may add up to. CometBFT halts on more.
 const MaxPower = math.MaxInt64 / 8
 
+// MaxMembers is the most validators whose votes CometBFT passes on.
+const MaxMembers = 10_000
+
 // The ways in which a set can be unfit to sign.
 var (
 	ErrEmptySet        = errors.New("the set is empty")
+	ErrTooManyMembers  = fmt.Errorf("the set has more than %d validators", MaxMembers)
 	ErrDuplicateMember = errors.New("a validator is in the set twice")
 	ErrNoPower         = errors.New("a validator's power is not positive")
 	ErrTooMuchPower    = errors.New("the set's total power overflows")
@@ -47,6 +51,9 @@ func NewSet(members ...Member) Set {
 func (s Set) Validate() error {
 	if len(s) == 0 {
 		return ErrEmptySet
+	}
+	if len(s) > MaxMembers {
+		return ErrTooManyMembers
 	}
 	var total int64
 	for i, m := range s {

@@ -16,6 +16,7 @@ func TestValidateRefusesWhatWouldHaltConsensus(t *testing.T) {
 	require.NoError(t, set(handoff.MaxPower-1, 1).Validate())
 
 	require.ErrorIs(t, set().Validate(), handoff.ErrEmptySet)
+	require.ErrorIs(t, make(handoff.Set, handoff.MaxMembers+1).Validate(), handoff.ErrTooManyMembers)
 	require.ErrorIs(t, set(1, 0).Validate(), handoff.ErrNoPower)
 	require.ErrorIs(t, set(1, -1).Validate(), handoff.ErrNoPower)
 	require.ErrorIs(t, set(handoff.MaxPower, 1).Validate(), handoff.ErrTooMuchPower)

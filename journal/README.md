@@ -455,6 +455,8 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [M13. Four small faults in the module](bug-M13-small-things.md)
 - [M14. A restart from an export of L settled the changeover at once](bug-M14-old-genesis-time.md)
 - [M15. Until the first plan, dead validators were said to be signing](bug-M15-signing-before-a-plan.md)
+- [M16. A larger set halted the chain for good](bug-M16-larger-set.md)
+- [M17. A far smaller set could not make its first block under load](bug-M17-smaller-set.md)
 - [A1. `rehearse --state` deleted `OUT/fork`, whatever it was](bug-A1-out-fork-deleted.md)
 - [A2. A wrapped staking module halted the chain at the swap](bug-A2-other-set.md)
 - [A3. A chain on which every payment failed after the switch passed](bug-A3-failed-payments-passed.md)

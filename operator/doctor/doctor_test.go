@@ -73,6 +73,13 @@ func drafted(f *Facts) {
 	f.Draft, f.Provider.Consumer.Phase = &Draft{Plan: f.Subject, Authority: "gov"}, "registered"
 }
 
+// limited is a draft for so many validators, on a chain with a limit on its blocks.
+func limited(f *Facts, blockBytes int64, validators int) {
+	drafted(f)
+	f.Consensus.Block, f.Consensus.Evidence = &cmtproto.BlockParams{MaxBytes: blockBytes, MaxGas: -1}, &cmtproto.EvidenceParams{MaxBytes: 50_000}
+	f.Provider.Consumer.OptedIn = set("new", slices.Repeat([]overview.Standing{ready}, validators)...)
+}
+
 // A ruleCase changes the healthy facts, and must trouble its rule and no other. One with no
 // verdict is close to what its rule looks for, and must trouble none.
 type ruleCase struct {
@@ -92,6 +99,11 @@ var cases = []ruleCase{
 	{"evidence", Warning, "after 2d", func(f *Facts) { drafted(f); f.Draft, f.Subject, f.Provider, f.EvidenceWindow = nil, nil, nil, 2*day }},
 	{"evidence", Problem, "can have 2224", func(f *Facts) { drafted(f); f.Consensus.Evidence = &cmtproto.EvidenceParams{MaxBytes: 2223} }},
 	{"evidence", Sound, "", func(f *Facts) { drafted(f); f.Consensus.Evidence = &cmtproto.EvidenceParams{MaxBytes: 2224} }},
+	{"room", Sound, "", func(f *Facts) { limited(f, 200_000, 4) }},
+	{"room", Sound, "", func(f *Facts) { limited(f, -1, 160) }},
+	{"room", Warning, "block.max_bytes from 200000 to 287008", func(f *Facts) { limited(f, 200_000, 60) }},
+	{"room", Warning, "evidence.max_bytes from 50000 to 55024", func(f *Facts) { limited(f, -1, 180) }},
+	{"room", Warning, "hold 461376 bytes of transactions where it now holds 985536", func(f *Facts) { limited(f, 1_000_000, 160) }},
 	{"proposal", Sound, "", drafted},
 	{"proposal", Problem, "authority", func(f *Facts) { drafted(f); f.Draft.Authority = "me" }},
 	{"proposal", Problem, "none is pending", func(f *Facts) { drafted(f); f.Draft.Cancels = true }},

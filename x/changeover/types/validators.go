@@ -81,10 +81,6 @@ func HashOf(set handoff.Set) []byte {
 	return (&cmttypes.ValidatorSet{Validators: validators}).Hash()
 }
 
-// EvidenceRoom is the bytes that evidence of a forged header can take, in a set of this size. It has
-// that header, and for each validator a key, a signature and a place among the accused.
-func EvidenceRoom(validators int) int64 { return 1024 + 300*int64(validators) }
-
 // SetOf reads a stored set.
 func SetOf(validators []Validator) handoff.Set {
 	return handoff.NewSet(convert(validators, func(v Validator) handoff.Member { return MemberOf(v.PubKey, v.Power) })...)

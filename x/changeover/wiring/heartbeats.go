@@ -32,7 +32,7 @@ func (c *Changeover) routeHeartbeats(own handlers) {
 		app.SetMempool(aroundMempool{app.Mempool()})
 	}
 	rejected := &rejections{}
-	app.SetPrepareProposal(aroundPrepare(own.prepare, rejected))
+	app.SetPrepareProposal(c.leaveRoomForLastCommit(aroundPrepare(own.prepare, rejected)))
 	app.SetProcessProposal(c.awaitUpgrades(noteRejections(app, aroundProcess(own.process), rejected)))
 	if preBlock := app.PreBlocker(); preBlock != nil {
 		app.SetPreBlocker(aroundPreBlock(preBlock))

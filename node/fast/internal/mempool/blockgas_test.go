@@ -20,6 +20,7 @@ import (
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/larkspur/larkspurtest"
 	"example.org/changeover/internal/larkspur/population"
+	changeover "example.org/changeover/x/changeover/types"
 )
 
 // newChainWithGas is newChain with a limit on a block's gas, as nearly every public chain has.
@@ -134,8 +135,14 @@ func TestAProposerCannotLoseAPaymentThatRunsOutOfGasOnlyAheadOfItsTurn(t *testin
 	require.Equal(t, [][]byte{tight, pay(t, 1, 2)}, c.Txs())
 }
 
+// allowTinyBlocks keeps the module from raising limits that leave a block next to no room.
+func (c *chain) allowTinyBlocks() {
+	c.app.Modules.OrderEndBlockers = slices.DeleteFunc(c.app.Modules.OrderEndBlockers, func(name string) bool { return name == changeover.ModuleName })
+}
+
 func TestWhatTheChainsLimitsNoLongerLetInIsDropped(t *testing.T) {
 	c := newChainWithGas(t, testLimits, 50_000_000)
+	c.allowTinyBlocks()
 	c.submit(bulky(t, 1, 0), pay(t, 1, 1), pay(t, 2, 0))
 	ctx := c.app.NewUncachedContext(false, cmtproto.Header{})
 	params := c.app.GetConsensusParams(ctx)
@@ -150,6 +157,7 @@ func TestWhatTheChainsLimitsNoLongerLetInIsDropped(t *testing.T) {
 func TestWhatTheVotesOfALargerSetLeaveNoRoomForIsDroppedAndRefused(t *testing.T) {
 	const validators = 180
 	c := newChainWithGas(t, testLimits, 50_000_000)
+	c.allowTinyBlocks()
 	large := bulky(t, 1, 0)
 	setRoom := func(room int64) {
 		ctx := c.app.NewUncachedContext(false, cmtproto.Header{})

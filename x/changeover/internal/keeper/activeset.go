@@ -114,6 +114,10 @@ func (k *Keeper) activate(ctx sdk.Context, s situation, d decision) ([]abci.Vali
 			return nil, err
 		}
 	}
+	// The next block has the commit of this one's signers, and the room of those who sign it. This set follows them.
+	if err := k.keepRoom(ctx, max(len(s.activeSet.Outgoing), len(s.active), len(d.set))); err != nil {
+		return nil, err
+	}
 	if err := announce(ctx, s, d); err != nil {
 		return nil, err
 	}

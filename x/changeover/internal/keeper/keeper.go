@@ -32,9 +32,10 @@ type OwnStaking interface {
 	Penalty(ctx context.Context) (math.LegacyDec, error)
 }
 
-// ConsensusParams reads the chain's consensus parameters.
+// ConsensusParams holds the chain's consensus parameters.
 type ConsensusParams interface {
 	Get(ctx context.Context) (cmtproto.ConsensusParams, error)
+	Set(ctx context.Context, params cmtproto.ConsensusParams) error
 }
 
 // Config is what the keeper needs from its application.
