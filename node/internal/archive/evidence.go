@@ -34,7 +34,7 @@ func (a *Archive) Databases(open cmtcfg.DBProvider) cmtcfg.DBProvider {
 			return backedDB{db, a}, nil
 		case "state":
 			a.comet.states = sm.NewStore(db, sm.StoreOptions{})
-			return backedDB{db, a}, nil
+			return backedDB{db, a}, a.dropUnvouched()
 		case "evidence":
 			return evidenceDB{db, a}, nil
 		}

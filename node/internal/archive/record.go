@@ -100,11 +100,26 @@ func RollBack(db dbm.DB, height int64) error {
 	if err != nil {
 		return err
 	}
+	return s.retractAbove(height)
+}
+
+// dropUnvouched is for a node that starts on a state that it did not execute. No header has shown it that its
+// own last block came out right, and it will not execute that again. It will ask for that block's events.
+func (a *Archive) dropUnvouched() error {
+	state, err := a.comet.states.Load()
+	last := a.Extent().Executed
+	if err != nil || last == 0 || state.LastBlockHeight < last || state.LastBlockHeight == last && a.comet.blocks.LoadBlockMeta(last) != nil {
+		return err
+	}
+	return a.store.retractAbove(last - 1)
+}
+
+func (s *store) retractAbove(height int64) error {
 	later := map[int64]bool{}
 	if s.extent.Executed > height {
 		later[s.extent.Executed] = true
 	}
-	err = s.scanPlaces(nil, func(_ Packet, at place) error {
+	err := s.scanPlaces(nil, func(_ Packet, at place) error {
 		if at.height > height {
 			later[at.height] = true
 		}

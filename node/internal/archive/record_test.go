@@ -81,3 +81,20 @@ func TestNoWrongEventOutlivesARollbackOfSeveralBlocks(t *testing.T) {
 		require.False(t, must(must(openStore(db)).holdsPacket(wrong.ID)), "skips: %v", skips)
 	}
 }
+
+// No header ever vouched to the node for the last block that it executed, and it will not execute that again.
+func TestANodeThatFetchesAStateKeepsNoEventsOfItsLastBlock(t *testing.T) {
+	source, sent, madeUp := newChain(t, time.Hour).start(), testPacket(false, 1), testPacket(true, 1)
+	last := source.submit([]byte("send 1"))
+	for _, fetched := range []int64{last, last + 3} {
+		node := newTestNode(t, source.genesis)
+		require.NoError(t, must(openStore(node.db("archive"))).apply(func(c *change) {
+			c.putEmission(Emission{Height: last, Packets: []Packet{sent, madeUp}})
+			c.extent = Extent{Lowest: last, Executed: last, BlocksComplete: true, PacketsComplete: true}
+		}))
+		node.restoreFrom(source, fetched)
+		node.start(source)
+		require.False(t, must(node.archive.store.holdsPacket(madeUp.ID)), "from %d to %d", last, fetched)
+		require.Equal(t, source.findTxs(sent), node.complete().findTxs(sent))
+	}
+}
