@@ -411,6 +411,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [V36. With IAVL's index on, a query of one height could get the next block's values](bug-V36-the-next-blocks-values.md)
 - [V39. On stock IAVL, a list was cut short if its height was pruned meanwhile](bug-V39-a-list-cut-short.md)
 - [V37. One address could turn others' codes into `catching up`](bug-V37-one-queue-for-refusals.md)
+- [V38. An application that did not read `iavl-disable-fastnode` kept IAVL's index on](bug-V38-an-application-that-never-asked.md)
 - [F1. Two transactions that shared eight bytes of hash filled the mempool](bug-F1-namesakes.md)
 - [F2. Two transactions halted a chain whose `ProcessProposal` runs the ante handler](bug-F2-two-classes.md)
 - [F3. One large transaction made a new home's peers hang up on it](bug-F3-large-transaction.md)

@@ -12,4 +12,4 @@ An index that a stock binary has left stays on disk, and that binary makes it ag
 
 **Test.** `TestIAVLsIndexIsOffWhateverTheSettingsSay` failed before. `TestAnIndexOfAPastHeightIsNotTakenForTheLatest` is for an exporter that has the index on.
 
-**Cost.** Reads of the latest state walk the tree, which was not timed for queries. A return to a stock binary with the index on builds it once. An exporter that leaves it on builds it each time, and logs that, so larkspur's turns it off. An application that does not take this setting from its options, as `server.DefaultBaseappOptions` does, must turn the index off itself.
+**Cost.** Reads of the latest state walk the tree, which was not timed for queries. A return to a stock binary with the index on builds it once. An exporter that leaves it on builds it each time, and logs that, so larkspur's turns it off. An application that did not take this setting from its options kept the index, until [V38](bug-V38-an-application-that-never-asked.md).

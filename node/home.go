@@ -69,7 +69,6 @@ func readHome(serverCtx *server.Context, clientCtx client.Context, options Optio
 	if !options.ChunkedStore {
 		h.config.Store = stockStore
 	}
-	turnOffIndex(serverCtx.Viper)
 	if h.sdk, err = serverconfig.GetConfig(serverCtx.Viper); err != nil {
 		return nil, err
 	}

@@ -6,26 +6,16 @@ import (
 
 	"cosmossdk.io/log"
 	dbm "github.com/cosmos/cosmos-db"
-	"github.com/cosmos/cosmos-sdk/server"
 	servertypes "github.com/cosmos/cosmos-sdk/server/types"
-	"github.com/spf13/viper"
 
 	"example.org/changeover/node/internal/disk"
 )
 
-// turnOffIndex overrides iavl-disable-fastnode. IAVL's index has no versions, and a commit writes to it while
-// queries of the last height still read it, so they would get the next block's values.
-func turnOffIndex(options servertypes.AppOptions) {
-	if settings, ok := options.(*viper.Viper); ok { // as it is in each of the SDK's commands
-		settings.Set(server.FlagDisableIAVLFastNode, true)
-	}
-}
-
-// withoutIndex is for commands such as rollback. It disowns any index that a stock binary has left, which
-// that binary would believe if it came back at the same height, though the block had come out otherwise.
+// withoutIndex is for commands such as rollback, in which package wiring has IAVL's index off.
+// It disowns any that a stock binary has left, which that binary would believe if it came back at the same height,
+// though the block had come out otherwise.
 func withoutIndex(newApp servertypes.AppCreator) servertypes.AppCreator {
 	return func(logger log.Logger, db dbm.DB, trace io.Writer, options servertypes.AppOptions) servertypes.Application {
-		turnOffIndex(options)
 		if err := disk.DisownIndexes(db); err != nil {
 			panic(fmt.Errorf("disown IAVL's index: %w", err)) // an AppCreator cannot return it
 		}
@@ -34,7 +24,7 @@ func withoutIndex(newApp servertypes.AppCreator) servertypes.AppCreator {
 }
 
 // exportWithoutIndex keeps IAVL from noting an index of the height that is exported as that of the latest.
-// To turn it off would not do, since an exporter seldom hands its options to BaseApp.
+// It is for an exporter that loads that height without package wiring.
 func exportWithoutIndex(export servertypes.AppExporter) servertypes.AppExporter {
 	if export == nil {
 		return nil

@@ -48,9 +48,11 @@ type application struct {
 	Consensus    consensuskeeper.Keeper
 }
 
-func newApp() *application {
+func newApp() *application { return newAppOn(dbm.NewMemDB()) }
+
+func newAppOn(db dbm.DB) *application {
 	a := &application{TestEncodingConfig: testutil.MakeTestEncodingConfig()}
-	a.BaseApp = baseapp.NewBaseApp("example", log.NewNopLogger(), dbm.NewMemDB(), a.TxConfig.TxDecoder())
+	a.BaseApp = baseapp.NewBaseApp("example", log.NewNopLogger(), db, a.TxConfig.TxDecoder())
 	a.SetInterfaceRegistry(a.InterfaceRegistry)
 	a.Keys = storetypes.NewKVStoreKeys("acc", "bank", "staking", "distribution", "slashing", "evidence", "consensus")
 	a.MountKVStores(a.Keys)

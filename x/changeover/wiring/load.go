@@ -15,7 +15,7 @@ import (
 )
 
 // Load takes heartbeats around the handlers that the application has by now, makes x/changeover the one module that returns
-// validator updates, and loads the latest state. At the height of the [Upgrade] it adds the new stores.
+// validator updates, and loads the latest state, with IAVL's index off. At the height of the [Upgrade] it adds the new stores.
 func (c *Changeover) Load() error {
 	if err := c.wire(); err != nil {
 		return wrong(err)
@@ -79,6 +79,9 @@ func (c *Changeover) wire() error {
 	c.takeTurns()
 	c.muteOthers(own)
 	c.routeHeartbeats(own)
+	// IAVL's index has no versions, and a commit writes to it while queries of the last height still read it,
+	// so they would get the next block's values.
+	c.cfg.App.CommitMultiStore().SetIAVLDisableFastNode(true)
 	c.wired = true
 	return nil
 }
