@@ -282,6 +282,8 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [G40. A validator whose clock was set right was not heard](bug-G40-a-clock-set-right.md)
 - [G41. A node that restarted with a replaced warrant never asked for another](bug-G41-restarted-with-a-replaced-warrant.md)
 - [G42. A node that takes over from a standby during a stall is not heard (open)](bug-G42-a-failback-in-a-stall.md)
+- [G43. A stranger could have a key forget the warrant that it had just given](bug-G43-a-warrant-that-was-not-remembered.md)
+- [G44. A standby could take back another node's word that it had forgotten](bug-G44-a-word-taken-back-by-another-node.md)
 - [T1. Healing threw away a validator's lock](bug-T1-lost-lock.md)
 - [T2. A kill within a commit left stock IAVL unusable](bug-T2-half-a-commit.md)
 - [T3. A torn write was taken for damage](bug-T3-torn-writes.md)

@@ -1,6 +1,6 @@
 # G42. A node that takes over from a standby during a stall is not heard (open)
 
-Found by an internal tester of [G39's fix](bug-G39-a-standby-took-the-warrant.md), whose journal had admitted it by reading. **Open.**
+Found by an internal tester of [G39's fix](bug-G39-a-standby-took-the-warrant.md), whose journal had admitted it by reading. **Fixed as it was found, and open in part.**
 
 **How it showed.** One of four validators was down. Another had failed over to its standby, which prevoted while a third was being restarted. It then failed back. No block came until the standby was started again, and the first node showed no cause.
 
@@ -10,12 +10,21 @@ By reading, it is the same if the standby's warrant is for the last decided heig
 **What was done.** The node shows the cause `replaced_warrant`, which the alert and the doctor report, if the block is late and either it finds no quorum or another validator is asking who is there (`TestANodeThatIsNotHeardInAStallSaysWhy`, which failed before).
 The log then says `withholding signatures` even if the node is free to sign. [The guard's page](../docs/reference/signing-guard.md#why-it-withholds) says what to do.
 
-**Why it is open.** `TestANodeThatTakesOverInAStallIsHeard` is marked as expected to fail. These cures were weighed, and none was built:
+**Fixed if the key's last signature is the round's prevote.** A node that is cleared, and sees that a validator in doubt would have its quorum if it heard this one, waits for 15 s and precommits for nothing. That is always safe, and the other counts it as a fresh vote.
+`TestAStallEndsThoughAValidatorFailsBackInIt` is the case as it was found, on real nodes. It and `TestANodeThatIsNotHeardVotesAfreshForOneThatWaits` failed before. `TestTheRoundsPrecommitIsNotGivenUpInVain` has the limits.
+
+**Fixed if nobody else is in doubt, and the node has been shown a recent signature of the standby's.** Nobody heard its question, so it found no quorum. But its word that it forgot is noted and passed on under any warrant. Once the block is late, validators now answer such a word as they would a question,
+and nodes pass on that key's last signature with it. So it is cleared on the same evidence as any other key (`TestANodeThatHasForgottenIsAnsweredThoughItsWarrantIsReplaced`, which failed before, and runs no network). That was safe only with [G44](bug-G44-a-word-taken-back-by-another-node.md) fixed.
+
+**Cost.** A round. Validators renew their calls each second at a late height at which any has said that it forgot. No message has changed.
+
+**What is open.** A validator that has restarted does not hear the node if the key has precommitted in that round (`TestANodeThatTakesOverInAStallIsHeard`, marked as expected to fail). Nor is a node answered that has forgotten nothing, unless another validator asks.
+Only a new signature tells the node from a thief of its revoked p2p key, and the signer gives none but beyond its last. These were weighed, and not built:
 
 - To heed the earlier warrant, even only once the later is silent, lets a revoked p2p key make up a quorum. That is [G16](bug-G16-replaced-warrant.md) again, and a key that is cleared by a false quorum can sign twice.
 - To do without a roll call, as a node with no warrant does, weakens the guard just where another node is known to have used the key. Nor does it help the validator that waits to hear it.
-- A fresh vote would be counted, but the only one to be had unasked is a precommit for nothing, behind the back of consensus, and none if the key has precommitted.
-- A warrant at the undecided height takes a position that consensus may need: see [G18](bug-G18-no-warrant.md).
+- A prevote in the next round would be safe, but CometBFT sends a peer no vote of a round that it has not reached.
+- A warrant in the place of the next round's proposal needs a round of its own, so an older node would take every call under it for a forgery, and drop the sender. See also [G18](bug-G18-no-warrant.md).
 
 **Two more ways to go unheard** are known by reading, and have no test. Neither shows this cause.
 

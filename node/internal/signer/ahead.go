@@ -61,12 +61,14 @@ func (g *Guard) Warrant(decided int64) (*changeover.HeartbeatKeyGrant, error) {
 	voice := &g.policy.voice
 	if voice.warrant == nil {
 		grant := &changeover.HeartbeatKeyGrant{Key: voice.key.PubKey().Bytes(), Height: decided, Time: time.Now().UTC()}
-		if at := proposalPosition(grant.Proposal()); !at.after(g.policy.remembered) || !at.after(g.policy.forgotten) {
+		at := proposalPosition(grant.Proposal())
+		if !at.after(g.policy.remembered) || !at.after(g.policy.forgotten) {
 			return nil, errPassed
 		}
 		if err := g.signGrant(grant); err != nil {
 			return nil, err
 		}
+		g.policy.signed(at)
 		g.keepWarrant(grant)
 	}
 	return voice.warrant.grant(), nil

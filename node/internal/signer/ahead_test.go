@@ -74,3 +74,21 @@ func TestOnlyASignatureAfterTheFirstPrevoteShowsThatAKeyWentOn(t *testing.T) {
 		require.Equal(t, wentOn, (&Guard{policy: h.policy}).WentOnAt(11))
 	}
 }
+
+// Every receipt carries the warrant, so anyone can show it as a signature of the key's.
+func TestAKeyRemembersTheWarrantThatItGaveForAReceipt(t *testing.T) {
+	h, away := newHearing(t, Position{}), false
+	h.loseMachine(Position{}, &away)
+	h.peer.Sightings = nil
+	h.standing = sure
+	given, err := h.guard.Warrant(9)
+	require.NoError(t, err)
+	signed := given.Proposal()
+	signed.Signature = given.Signature
+	h.stranger = func() bulletin {
+		return bulletin{Sightings: []sighting{{h.voice.self, proposalProof(simChain, signed)}}}
+	}
+	h.say(forgot, 1)
+	h.pass(2 * longEnough)
+	require.NoError(t, h.permit(prevote))
+}

@@ -54,6 +54,11 @@ func (f forgetful) words() (words []call) {
 	return words
 }
 
+// hasWordAt is answered as a question would be. A node that takes over from a standby has no other way to ask, since its warrant has been replaced.
+func (f forgetful) hasWordAt(height int64) bool {
+	return slices.ContainsFunc(f.words(), func(c call) bool { return c.Height == height })
+}
+
 // digest names those who forgot at a height. It is empty if none did, or if the node has been at a later one, and may have dropped some.
 func (f forgetful) digest(height int64) string {
 	if len(f) == 0 {
@@ -98,20 +103,24 @@ func (j *policy) notedByQuorum(v view) bool {
 }
 
 // forgetfulPower includes our own. It leaves out one that is back, has listened to its peers, and no longer says so: it has found its disk.
+// A word under a warrant is never taken back, since the one that is back may be another node of that signer, and know nothing of this one's votes.
 func (j *policy) forgetfulPower(v view) int64 {
 	saying, back := j.rollCallTable.who(forgot, v.Started, j.age), j.rollCallTable.who(present, v.Started, j.age)
 	return powerOf(v, func(a address) bool {
-		_, said := j.forgetful[a]
-		listened := back[a].Height == v.Height && back[a].Says&(asking|answered) != asking
+		word, said := j.forgetful[a]
+		listened := word.Warrant == nil && back[a].Height == v.Height && back[a].Says&(asking|answered) != asking
 		return a == j.address || saying[a].Says != 0 || said && !listened
 	})
 }
 
-// withForgetful adds the word of those that no longer give it themselves.
+// withForgetful adds the word of those that no longer give it themselves, or are not heard, and the last signature of each.
 func (j *policy) withForgetful(b bulletin) bulletin {
 	for _, c := range j.forgetful.words() {
 		if last := j.rollCallTable[c.from]; (last.lapsed(j.age) || !last.forgotAt(c.Height)) && len(b.Calls) < maxListed {
 			b.Calls = append(slices.Clip(b.Calls), c)
+			if shown, seen := j.witness.proven[c.from]; seen && len(b.Sightings) < maxListed-roomForAnAnswer {
+				b.Sightings = append(slices.Clip(b.Sightings), sighting{c.Key, shown.proof})
+			}
 		}
 	}
 	return b

@@ -8,6 +8,9 @@ import (
 	"github.com/cometbft/cometbft/crypto"
 )
 
+// roomForAnAnswer is left among a bulletin's sightings: see [policy.answer].
+const roomForAnAnswer = 1
+
 // listen takes in what the peers' bulletins hold that is signed and new. It returns the peers who sent a forgery.
 func (j *policy) listen(v view, heard map[string]bulletin) map[string]error {
 	liars := map[string]error{}
@@ -24,7 +27,7 @@ func (j *policy) listen(v view, heard map[string]bulletin) map[string]error {
 	j.voice.resume(heard, v.Now, liars)
 
 	wanted := map[key]crypto.PubKey{j.voice.self: j.voice.pub}
-	for _, c := range j.rollCallTable.who(asking, time.Time{}, j.age) {
+	for _, c := range slices.AppendSeq(j.forgetful.words(), maps.Values(j.rollCallTable.who(asking, time.Time{}, j.age))) {
 		wanted[c.Key], _ = c.Key.decode() // it verified
 	}
 	j.witness.hear(heard, wanted, j.age, liars)
@@ -64,7 +67,6 @@ func (j *policy) digest(b bulletin, ticks int) bulletin {
 			b.Calls = append(b.Calls, e.call)
 		}
 		last, seen := j.witness.proven[from]
-		const roomForAnAnswer = 1
 		if seen && e.Says&asking != 0 && !e.lapsed(j.age) && (recent || j.age < last.since+ticks) && len(b.Sightings) < maxListed-roomForAnAnswer {
 			b.Sightings = append(b.Sightings, sighting{e.Key, last.proof})
 		}

@@ -17,7 +17,7 @@ type heldVotes struct {
 	// earlier were signed or seen in an earlier life. They may never have left this machine, and can't be signed again.
 	earlier []*cmtproto.Vote
 
-	stuck tickCount // see [Guard.unstick]
+	stuck, unheard tickCount // see [Guard.unstick]
 }
 
 func (h *heldVotes) hold(vote cmtproto.Vote) {
@@ -82,13 +82,16 @@ func (g *Guard) release(v view) (signed []*cmtproto.Vote) {
 
 // unstick precommits for nothing, which is always safe, where consensus would never precommit. It leaves the step of
 // prevoting only when a vote is added during it, and counts on its own. That may have come earlier, from an earlier life.
+//
+// It does the same for a validator that cannot hear this node's calls, and would count a fresh vote. That costs the round.
 func (g *Guard) unstick(v view) {
 	g.held.stuck.keep(v.Height, v.AwaitsOwnPrevote && g.held.prevote == nil && g.policy.votes(v), false)
+	g.held.unheard.keep(v.Height, g.held.precommit == nil && g.policy.needsFreshVote(v), false)
 	at := Position{v.Turn.Height, v.Turn.Round, stepPrecommit}
-	if g.held.stuck.ticks < settleTicks || !at.after(g.policy.remembered) {
+	if g.held.stuck.ticks < settleTicks && g.held.unheard.ticks < unguardedTicks || !at.after(g.policy.remembered) {
 		return
 	}
-	g.held.stuck = tickCount{}
+	g.held.stuck, g.held.unheard = tickCount{}, tickCount{}
 	g.held.hold(cmtproto.Vote{
 		Type: cmtproto.PrecommitType, Height: at.Height, Round: at.Round, Timestamp: v.Now.UTC(), ValidatorAddress: g.policy.voice.pub.Address(),
 	})

@@ -55,9 +55,10 @@ type node struct {
 	address string
 	key     ed25519.PrivKey
 	nodeKey *p2p.NodeKey
-	remote  string         // the address at which it listens for a remote signer, if it has one
-	stock   bool           // it has no guard, and none of its channels
-	apart   map[*node]bool // those that are not its peers
+	remote  string              // the address at which it listens for a remote signer, if it has one
+	shared  types.PrivValidator // a signer that it shares with another node, if any
+	stock   bool                // it has no guard, and none of its channels
+	apart   map[*node]bool      // those that are not its peers
 	// undecided, if set, is a height at which no precommit for a block reaches it.
 	undecided int64
 
@@ -120,6 +121,9 @@ func (n *node) start() {
 	cfg.PrivValidatorListenAddr = ""
 	if !n.backups {
 		protected.BackupFile = ""
+	}
+	if n.shared != nil {
+		protected.Signer, protected.CallKey = n.shared, n.nodeKey.PrivKey
 	}
 	protected.Signer = tapped{protected.Signer, n}
 	n.guard, err = signer.New(protected)

@@ -239,7 +239,7 @@ func (j *policy) statement(v view, heard map[string]bulletin) (says statement, b
 		b.Unguarded = v.Height
 	}
 	say(asking, asks)
-	say(present, voter && j.forgotten.Height <= v.Height && (unsure || j.wantedAt(v.Height)))
+	say(present, voter && j.forgotten.Height <= v.Height && (unsure || j.wantedAt(v.Height) || v.Late && j.forgetful.hasWordAt(v.Height)))
 	say(forgot, unsure && voter && j.forgotLately(v.Height))
 	say(missing, asks && j.standing == doubting && (b.Missing || j.anyNeighbour(heard, func(b bulletin) bool { return b.Missing })))
 	say(answered, asks && j.standing == cleared)

@@ -156,14 +156,82 @@ func TestANodeThatIsNotHeardInAStallSaysWhy(t *testing.T) {
 	require.Empty(t, h.guard.Status(), "blocks are coming")
 }
 
-// The standby prevoted at the undecided height. A validator that has restarted since must hear that the key is still there.
+// waitedFor has the node take over from a standby, and be cleared. The second validator has restarted since the standby's last vote.
+func waitedFor(t *testing.T, last Position) (h *hearing, standby call) {
+	h, standby = failBack(t, last, false)
+	h.view.Turn = prevote
+	h.say(present, 1, 2, 3, 4)
+	h.say(asking, 1)
+	h.pass(graceTicks)
+	require.NoError(t, h.guard.Doubt())
+	return h, standby
+}
+
+func TestANodeThatIsNotHeardVotesAfreshForOneThatWaits(t *testing.T) {
+	h, _ := waitedFor(t, prevote)
+	h.pass(unguardedTicks)
+	require.Equal(t, precommit, h.guard.last.At)
+	require.Empty(t, h.guard.last.vote(nil).BlockID.Hash)
+	require.True(t, h.guard.last.vote(nil).Timestamp.After(h.view.Started))
+}
+
+func TestTheRoundsPrecommitIsNotGivenUpInVain(t *testing.T) {
+	for name, change := range map[string]func(*hearing){
+		"the other has been cleared":    func(h *hearing) { h.say(answered, 1) },
+		"the other would lack a quorum": func(h *hearing) { delete(h.says, 4) },
+		"the key has yet to prevote":    func(h *hearing) { h.view.Turn.Round++ },
+		"its warrant is the latest":     func(h *hearing) { h.stranger, h.voice.rival = nil, 0 },
+		"it is in doubt again":          func(h *hearing) { h.say(forgot, 1) },
+	} {
+		h, _ := waitedFor(t, prevote)
+		change(h)
+		h.pass(2 * unguardedTicks)
+		require.Zero(t, h.guard.last.At, name)
+	}
+}
+
+// Nobody else is in doubt, and the hearer heeds only the standby's calls.
+func TestANodeThatHasForgottenIsAnsweredThoughItsWarrantIsReplaced(t *testing.T) {
+	h, standby := failBack(t, prevote, false)
+	h.pass(2)
+	hearer := newHearing(t, Position{})
+	hearer.startOn(t.TempDir(), t.TempDir(), prevote)
+	hearer.standing, hearer.view.Late, hearer.view.Locked = sure, true, true
+	hearer.stranger = func() bulletin { return bulletin{Following: true, Calls: []call{standby}} }
+	hearer.pass(1)
+
+	hearer.peer.Sightings = []sighting{{h.voice.self, signedProof(t, keyNumber(0), simChain, precommit)}} // from further off
+	hearer.stranger = func() bulletin { return bulletin{Following: true, Calls: []call{h.voice.last}} }
+	hearer.pass(settleTicks)
+	require.Equal(t, present, hearer.voice.last.Says)
+	require.Equal(t, h.forgetful.digest(10), hearer.voice.last.Noted)
+	require.Equal(t, hearer.peer.Sightings, hearer.told["a stranger"].Sightings)
+	require.NotContains(t, hearer.rollCallTable.who(asking, time.Time{}, hearer.age), h.address, "G16")
+}
+
+// The first node may have voted against a lock that only the standby knows.
+func TestAStandbyCannotTakeBackTheWordOfAnotherNode(t *testing.T) {
+	first, standby := failBack(t, prevote, false)
+	first.pass(1)
+	wiped := newHearing(t, Position{})
+	wiped.policy = policyOf(t, keyNumber(5), Position{}, "peer")
+	wiped.peer.Sightings = []sighting{{wiped.voice.self, signedProof(t, keyNumber(5), simChain, prevote)}}
+	wiped.say(present, 1, 2, 3, 4)
+	voice := voice{chainID: simChain, self: standby.Key, pub: first.voice.pub, key: keyNumber(8), warrant: standby.Warrant}
+	wiped.stranger = func() bulletin {
+		voice.say(present, wiped.view, 0, wiped.age)
+		return bulletin{Calls: []call{first.voice.last, voice.last}}
+	}
+	wiped.pass(2 * longEnough)
+	require.ErrorIs(t, wiped.permit(precommit), errTooMany)
+}
+
+// The standby precommitted at the undecided height. A validator that has restarted since must hear that the key is still there.
 func TestANodeThatTakesOverInAStallIsHeard(t *testing.T) {
 	if knownbug.Open(t, "G42") {
 		return
 	}
-	h, standby := failBack(t, prevote, false)
-	h.say(present, 1, 2, 3, 4)
-	h.say(asking, 1)
+	h, standby := waitedFor(t, precommit)
 	h.pass(4 * unguardedTicks)
 	require.True(t, h.heardOver(standby))
 }

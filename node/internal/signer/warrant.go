@@ -7,6 +7,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/cometbft/cometbft/crypto"
@@ -106,6 +107,21 @@ func (j *policy) unheeded(v view) bool {
 		return errors.Is(j.why, errNoQuorum)
 	}
 	return j.wantedAt(v.Height)
+}
+
+// needsFreshVote reports whether a validator is in doubt that would have its quorum if it heard us, while the key's prevote is its last
+// signature. Without that prevote, a precommit could leave the round short of them for good.
+func (j *policy) needsFreshVote(v view) bool {
+	last := slices.MaxFunc([]Position{j.remembered, j.forgotten}, Position.compare)
+	if !j.unheeded(v) || last != (Position{v.Height, v.Turn.Round, stepPrevote}) || 3*j.presentPower(v) <= 2*totalPower(v) {
+		return false
+	}
+	for from, c := range j.rollCallTable.who(asking|present, v.Started, j.age) {
+		if from != j.address && c.Height == v.Height && c.Says&answered == 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // seekWarrant asks a remote signer for one, if there is none to rely on and the key has not passed the decided height.
