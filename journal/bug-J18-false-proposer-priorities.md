@@ -31,4 +31,12 @@ With 100 validators, and a lie between the two smallest (`TestASmallLieIsRefuted
 the proposals that would show it up, in round 0 at least. By reading, a false order costs rounds and never safety. `TestACarefulLieAboutPrioritiesIsNeverBelieved` is marked as known.
 
 **Why no node can know at once.** The priorities follow from every change of the set since they were last known, and those blocks may be pruned everywhere. What remains of them is the proposer of each header.
-Moving one unit between two validators changes no proposer until those two are within two units of each other at the top, so until then both orders fit all that a joiner can verify. To refuse one is to refuse the other.
+Take two chains that differ in one pruned block, in which a unit of power was with another validator. Their priorities then differ by that unit for good, and each is true of its own chain. With four validators they have the same sets and the same proposers
+for the next 220,928 blocks, and then differ (`TestTwoTrueOrdersCanNameTheSameProposersForLong`). Let a node join the first, from servers that give the second's priorities. All that it can verify is as it would be on the second with honest servers, but for hashes of blocks that nobody has.
+So it does the same in both: it believes the lie, or it cannot join an honest chain. The same holds of each block until the orders part, so no check of headers, however early or far back, closes the bug.
+
+**What else was weighed.** Each needs new signed evidence, and none was built.
+
+- Validators could sign their priorities, in a new message. Those that run stock CometBFT would not, nor would those that are down in a stall, and a node must be able to join both such chains. Where it may do without that word, whoever surrounds it withholds it.
+- The module could keep the priorities in its state, under the app hash. But ABCI never shows them to an application, so on a running chain they would have to be seeded on some node's word, which the stock validators would sign unchecked. It would also be a change of consensus, with a write in every block.
+- To ask peers too, or to try their orders from the first header that disagrees, adds words and no proof. It would halve the wait, but adopt an order that has stood fewer headers, and so let a stranger's cruder lie restart the node again and again.

@@ -90,3 +90,25 @@ func TestPrioritiesThatCometBFTNeverHasAreRefused(t *testing.T) {
 		require.Error(t, err, lie)
 	}
 }
+
+// In one block, long since pruned, a unit of power was with another validator. Both orders are true, each of its own chain,
+// and the sets and proposers that a joiner can verify are the same.
+func TestTwoTrueOrdersCanNameTheSameProposersForLong(t *testing.T) {
+	var members []*cmt.Validator
+	for rank := range 4 { // with fixed keys, since addresses break ties
+		members = append(members, cmt.NewValidator(ed25519.GenPrivKeyFromSecret([]byte{byte(rank)}).PubKey(), 1_000_000/int64(rank+3)))
+	}
+	set := cmt.NewValidatorSet(members)
+	one, other, moved := newOrder(t, set), newOrder(t, set), set.Copy().Validators
+	moved[1].VotingPower++
+	moved[2].VotingPower--
+	require.NoError(t, one.Advance(set.Validators))
+	require.NoError(t, other.Advance(moved))
+	alike := 0
+	for ; slices.Equal(one.set.Proposer.Address, other.set.Proposer.Address); alike++ {
+		require.Less(t, alike, 1_000_000, "the difference matters in the end")
+		require.NoError(t, one.Advance(set.Validators))
+		require.NoError(t, other.Advance(set.Validators))
+	}
+	require.Greater(t, alike, 200_000)
+}
