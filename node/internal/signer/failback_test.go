@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cometbft/cometbft/privval"
+	"github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
 )
 
@@ -34,15 +35,20 @@ func TestAStallEndsThoughAValidatorFailsBackInIt(t *testing.T) {
 	stop(down)
 	for {
 		stop(restarted)
-		awaitVote(standby)
-		if !hub.roundState().Votes.Prevotes(hub.roundState().Round).HasTwoThirdsAny() {
+		var prevotes *types.VoteSet
+		require.Eventually(t, func() bool {
+			state := hub.roundState()
+			prevotes = state.Votes.Prevotes(state.Round)
+			return prevotes.GetByAddress(hub.key.PubKey().Address()) != nil && prevotes.GetByAddress(first.key.PubKey().Address()) != nil
+		}, deadline, poll, "%v", doubts{n})
+		if !prevotes.HasTwoThirdsAny() {
 			break
 		}
 		start(restarted) // it had prevoted, so the standby precommits
 		hub.advance(2)
 	}
-	stalled := hub.height()
-	require.Eventually(t, func() bool { return hub.guard.Undecided(stalled+1, time.Minute, 0) }, deadline, poll, "the hub hears the standby")
+	stalled, since := hub.height(), time.Now()
+	require.Eventually(t, func() bool { return hub.guard.Undecided(stalled+1, time.Since(since), 0) }, deadline, poll, "the hub hears the standby")
 	stop(standby)
 
 	start(first)
