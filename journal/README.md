@@ -414,6 +414,9 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [V39. On stock IAVL, a list was cut short if its height was pruned meanwhile](bug-V39-a-list-cut-short.md)
 - [V37. One address could turn others' codes into `catching up`](bug-V37-one-queue-for-refusals.md)
 - [V38. An application that did not read `iavl-disable-fastnode` kept IAVL's index on](bug-V38-an-application-that-never-asked.md)
+- [V40. One transaction that a larger set left no room for jammed every standard mempool](bug-V40-no-room-beside-the-votes.md)
+- [V41. A stopped node brought back a payment that had got a code for its sequence](bug-V41-a-successor-carried-over-a-stop.md)
+- [V42. While heartbeats came, one transaction that wanted a whole block stopped all others on standard nodes](bug-V42-a-whole-block-beside-heartbeats.md)
 - [F1. Two transactions that shared eight bytes of hash filled the mempool](bug-F1-namesakes.md)
 - [F2. Two transactions halted a chain whose `ProcessProposal` runs the ante handler](bug-F2-two-classes.md)
 - [F3. One large transaction made a new home's peers hang up on it](bug-F3-large-transaction.md)
@@ -444,6 +447,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [F28. Fast validators that disagreed ran through rounds, and then waited for far longer](bug-F28-a-halt-that-ran-through-rounds.md)
 - [F29. Fast nodes kept for good a transaction that no block could hold](bug-F29-too-large-for-any-block.md)
 - [F30. A standard node that started again as a fast one did not offer what it had carried](bug-F30-carried-to-another-kind.md)
+- [F31. A standard node said yes to a transaction that fast validators never took](bug-F31-a-yes-that-fast-validators-never-took.md)
 - [M1. During a held update a validator could sign twice unslashed](bug-M1-held-stake.md)
 - [M2. Two tiny validators could keep the gate shut for ever](bug-M2-patience.md)
 - [M3. The gate opened into 12 absent proposers in a row](bug-M3-first-proposers.md)

@@ -15,4 +15,4 @@ so what waits is dropped when governance lowers `max_bytes` or the set grows.
 
 **Cost.** None.
 
-**Limits.** The size is that of the last block's commit, so the bound follows a change of the set two blocks late. Room that an application takes in every block for its own data is not counted, beyond the eighth.
+**Limits.** The size is that of the last block's commit, so the bound follows a change of the set two blocks late. Room that an application takes in every block for its own data is not counted. The eighth went with [F31](bug-F31-a-yes-that-fast-validators-never-took.md).

@@ -7,6 +7,7 @@ import (
 	errorsmod "cosmossdk.io/errors"
 	abci "github.com/cometbft/cometbft/abci/types"
 	cmttypes "github.com/cometbft/cometbft/types"
+	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"example.org/changeover/node/internal/copies"
@@ -28,6 +29,7 @@ type admissions struct {
 	doubted   sync.Map // of the keys whose next recheck is to be in full
 	failures  failures.Record
 	index     failures.Search
+	room      blockRoom
 }
 
 type admission struct {
@@ -105,6 +107,10 @@ func (a *admissions) doubt(txs cmttypes.Txs) {
 func (a *admissions) check(ctx context.Context, req *abci.RequestCheckTx) (*abci.ResponseCheckTx, error) {
 	if req.Type != abci.CheckTxType_Recheck {
 		return a.Application.CheckTx(ctx, req)
+	}
+	// CometBFT saves a block's state after the recheck, so this goes by the state before, which names the next block's set.
+	if err := a.room.check(req.Tx, a.lastBlock().Height-1); err != nil {
+		return sdkerrors.ResponseCheckTxWithEvents(sdkerrors.ErrTxTooLarge.Wrap(err.Error()), 0, 0, nil, false), nil
 	}
 	if _, doubted := a.doubted.LoadAndDelete(cmttypes.Tx(req.Tx).Key()); !doubted {
 		return a.Application.CheckTx(ctx, req)

@@ -31,23 +31,25 @@ type luggage struct {
 	Height int64
 	Txs    cmttypes.Txs
 	// Stopped is set unless the node restarted itself. Its clients have then been told to send again, and another node may since
-	// have refused one for good. A stop may lose a yes, so such luggage is good only while the chain has taken nothing else.
+	// have refused one for good. A stop may lose a yes, so such luggage is good only while the chain has taken nothing else,
+	// and of each account's only the first: the others are refused by any node that lacks it.
 	Stopped bool
 }
 
 // A carrier takes luggage from one process to the next.
 type carrier struct {
-	path  string
-	block func(height int64) *cmttypes.Block // nil if the node lacks it
-	ask   func(context.Context, cmttypes.Txs, txsearch.Span) map[cmttypes.TxKey]failures.Fate
-	log   log.Logger
+	path     string
+	block    func(height int64) *cmttypes.Block // nil if the node lacks it
+	ask      func(context.Context, cmttypes.Txs, txsearch.Span) map[cmttypes.TxKey]failures.Fate
+	claimsOf func(tx []byte) (claims []claim, signed bool)
+	log      log.Logger
 
 	mu       sync.Mutex
 	unpacked bool // the file has nothing more for the mempool
 }
 
 func (h *home) newCarrier(host seam.Host) carrier {
-	return carrier{path: h.data.Path(disk.CarriedTxs), block: host.Env.BlockStore.LoadBlock, ask: host.AskServers, log: h.log}
+	return carrier{path: h.data.Path(disk.CarriedTxs), block: host.Env.BlockStore.LoadBlock, ask: host.AskServers, claimsOf: h.claimsOf, log: h.log}
 }
 
 // takeCarried is [seam.Host.TakeCarried].
@@ -119,6 +121,11 @@ func (c *carrier) takeBack(ctx context.Context, host seam.Host, left luggage, of
 		waiting[tx.Key()] = true
 	}
 	packed := maps.Clone(waiting)
+	if left.Stopped {
+		for _, tx := range c.successors(left.Txs) {
+			delete(waiting, tx.Key())
+		}
+	}
 	isNews := func(tx cmttypes.Tx) bool { return !packed[tx.Key()] }
 	strikeOut := func() {
 		for ; read < host.LastBlock().Height && len(waiting) > 0 && ctx.Err() == nil; read++ {
@@ -154,6 +161,21 @@ func (c *carrier) takeBack(ctx context.Context, host seam.Host, left luggage, of
 		}
 	}
 	return ctx.Err() == nil
+}
+
+// successors returns those that come after another of one of their signers.
+func (c *carrier) successors(txs cmttypes.Txs) (later cmttypes.Txs) {
+	met := map[string]bool{}
+	for _, tx := range txs {
+		claims, _ := c.claimsOf(tx)
+		if slices.ContainsFunc(claims, func(made claim) bool { return met[string(made.account)] }) {
+			later = append(later, tx)
+		}
+		for _, made := range claims {
+			met[string(made.account)] = true
+		}
+	}
+	return later
 }
 
 func (m *stockMempool) offerCarried(tx cmttypes.Tx) error {

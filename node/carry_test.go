@@ -37,6 +37,7 @@ func restarted(path string, size int, height int64, blocks map[int64]cmttypes.Tx
 		}
 		return nil
 	}}
+	c.carrier.claimsOf = claimsByLetters
 	return c
 }
 
@@ -86,6 +87,16 @@ func TestWhatAStoppedNodeHeldIsDroppedOnceTheChainHasTakenAnythingElse(t *testin
 	for last, offered := range map[string][]string{"third": {"second"}, "a top-up": nil} {
 		blocks := map[int64]cmttypes.Txs{5: {[]byte("before the stop")}, 6: {[]byte("first")}, 7: {[]byte(last)}}
 		c := restarted(packed(t, true, "first", "second", "third"), 100, 7, blocks)
+		c.unpack(t.Context())
+		require.Equal(t, offered, c.holding())
+	}
+}
+
+// Another node, which lacks the first, gives the second a code for its sequence, with no block to show for it.
+func TestAStoppedNodeBringsBackNothingThatCountsOnAnother(t *testing.T) {
+	held := []string{"a:1", "a:2", "b:1", "ca:1", "c:2", "d:1"}
+	for stopped, offered := range map[bool][]string{false: held, true: {"a:1", "b:1", "d:1"}} {
+		c := restarted(packed(t, stopped, held...), 100, 7, map[int64]cmttypes.Txs{5: nil, 6: nil, 7: nil})
 		c.unpack(t.Context())
 		require.Equal(t, offered, c.holding())
 	}

@@ -89,10 +89,10 @@ func TestANodeThatLacksOldBlocksGivesACodeOnlyIfOtherBytesUsedTheSequence(t *tes
 	})
 }
 
-// The copy has an empty body before the true one, which the SDK's decoder passes over.
+// The copy has an empty body before the true one, which the SDK's decoder passes over. Only a stock node takes that from a client.
 func TestAPaymentGetsNoCodeBecauseOfItsCopy(t *testing.T) {
-	onBothKinds(t, 2, 0, func(t *testing.T, nodes []*process) {
-		entry, proposer, original := nodes[0], nodes[1], payment(t, 1)
+	onBothKinds(t, 2, 1, func(t *testing.T, nodes []*process) {
+		entry, proposer, sentry, original := nodes[0], nodes[1], nodes[2], payment(t, 1)
 		copied := append(cmttypes.Tx{0x0a, 0}, original...)
 		awaitWordOfTheCopy := func(p *process) {
 			p.await("speak of the copy", func() bool {
@@ -102,8 +102,9 @@ func TestAPaymentGetsNoCodeBecauseOfItsCopy(t *testing.T) {
 			})
 		}
 		standard(proposer)
+		sentry.kind = stockDaemon
 		start(nodes...)
-		proposer.submit(copied)
+		sentry.submit(copied)
 		entry.awaitSaved(copied)
 		awaitWordOfTheCopy(proposer)
 		entry.stop()

@@ -34,6 +34,9 @@ func (m *stockMempool) checkIn(r *run, from fair.Client, tx cmttypes.Tx, callbac
 	if behind := m.behind(); behind != nil && !m.arrived.Load() {
 		return behind
 	}
+	if err := m.screen(tx); err != nil && !m.holds(tx) {
+		return mempool.ErrPreCheck{Err: err}
+	}
 	verdict, err := m.judge(r, tx)
 	switch {
 	case err == nil && verdict.IsOK():
@@ -54,6 +57,14 @@ func (m *stockMempool) checkIn(r *run, from fair.Client, tx cmttypes.Tx, callbac
 		callback(verdict)
 	}
 	return nil
+}
+
+// screen turns away what CometBFT would let in, but proposers might never take. It is for clients alone: a peer's may have had its yes.
+func (m *stockMempool) screen(tx cmttypes.Tx) error {
+	if copies.IsPadded(tx) { // as fast ones would not
+		return copies.ErrPadded
+	}
+	return m.admitted.room.check(tx, m.host.LastBlock().Height)
 }
 
 // judge says yes only to what was in the mempool before the node began to leave. So leaving need not wait for a check, which may be stuck.

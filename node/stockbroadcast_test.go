@@ -164,3 +164,12 @@ func TestAStandardNodeGivesNoCodeToAPaymentWhileItsCopyWaits(t *testing.T) {
 		require.NoError(t, b.CheckTx(original, nil, mempool.TxInfo{}), "the code is its own now")
 	})
 }
+
+// Fast validators would never take it, and its account's next would wait behind it.
+func TestAStandardNodeGivesNoYesToAPaddedEnvelope(t *testing.T) {
+	original, err := (&txtypes.TxRaw{BodyBytes: []byte("payment"), Signatures: [][]byte{[]byte("signature")}}).Marshal()
+	require.NoError(t, err)
+	c := newCrowded(2)
+	require.ErrorContains(t, c.CheckTx(append([]byte{0x0a, 0}, original...), nil, mempool.TxInfo{}), "envelope")
+	require.Len(t, c.request(string(original)), 1)
+}

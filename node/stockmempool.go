@@ -66,7 +66,7 @@ func (h *home) useStockMempool(p *seam.Parts, config *cmtconfig.MempoolConfig) e
 	p.Mempool = func(host seam.Host) (seam.Mempool, error) {
 		stock := host.Comet.MempoolReactor().(*mempool.Reactor)
 		admitted.open(host.LastBlock)
-		admitted.index = host.Search
+		admitted.index, admitted.room.state = host.Search, host.Env.StateStore.Load
 		m := &stockMempool{Mempool: host.Comet.Mempool(), host: host, admissionQueue: admissionQueue, admitted: admitted, gossips: config.Broadcast}
 		m.carrier = h.newCarrier(host)
 		proposer.waiting, proposer.maxGas = m.heldWithGas, func() (int64, error) {

@@ -25,7 +25,18 @@ func (gassyApp) PrepareProposal(_ context.Context, req *abci.RequestPreparePropo
 	return &abci.ResponsePrepareProposal{Txs: req.Txs}, nil
 }
 
-// A transaction here begins with a letter for each of its signers, and then a colon.
+// claimsByLetters reads a transaction that begins with a letter for each of its signers, and then a colon.
+func claimsByLetters(tx []byte) (claims []claim, signed bool) {
+	signers, _, signed := strings.Cut(string(tx), ":")
+	if !signed {
+		return nil, false
+	}
+	for _, signer := range []byte(signers) {
+		claims = append(claims, claim{account: []byte{signer}})
+	}
+	return claims, true
+}
+
 func TestTheRoomThatALargeTransactionLeavesIsUsed(t *testing.T) {
 	const maxBytes, maxGas = 30, 3
 	large := strings.Repeat(".", maxBytes-5)
@@ -43,13 +54,7 @@ func TestTheRoomThatALargeTransactionLeavesIsUsed(t *testing.T) {
 			for _, tx := range c.waiting {
 				require.NoError(t, m.Mempool.CheckTx(cmttypes.Tx(tx), nil, mempool.TxInfo{}))
 			}
-			proposer := topUp{gassyApp{}, m.heldWithGas, func() (int64, error) { return maxGas, nil }, func(tx []byte) (claims []claim, signed bool) {
-				signers, _, signed := strings.Cut(string(tx), ":")
-				for _, signer := range []byte(signers) {
-					claims = append(claims, claim{account: []byte{signer}})
-				}
-				return claims, signed
-			}}
+			proposer := topUp{gassyApp{}, m.heldWithGas, func() (int64, error) { return maxGas, nil }, claimsByLetters}
 			res, err := proposer.PrepareProposal(t.Context(), &abci.RequestPrepareProposal{Txs: m.ReapMaxBytesMaxGas(maxBytes, maxGas).ToSliceOfBytes(), MaxTxBytes: maxBytes})
 			require.NoError(t, err)
 			var proposed []string

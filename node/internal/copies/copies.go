@@ -18,6 +18,15 @@ import (
 var ErrCopied = errors.New("a copy of the transaction, with its signature and another hash, has taken its place. " +
 	"That may still take effect, or may have already: look at the account before paying again")
 
+// ErrPadded is the refusal of what [IsPadded].
+var ErrPadded = errors.New("its envelope has a repeated field, or is otherwise longer than it need be")
+
+// IsPadded reports whether a transaction's envelope has bytes that the decoder skips, and so no signature covers.
+func IsPadded(tx []byte) bool {
+	var raw txtypes.TxRaw
+	return raw.Unmarshal(tx) == nil && len(raw.Signatures) > 0 && raw.Size() < len(tx)
+}
+
 const (
 	longestPlainSignature = 65 // a list of one is longer
 	deepestMultisig       = 8

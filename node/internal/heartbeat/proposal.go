@@ -11,6 +11,9 @@ import (
 )
 
 // PrepareProposal offers the application the heartbeats ahead of the mempool's transactions. Package wiring gives them their place in the block.
+//
+// The mempool's first may need all of a block's bytes or gas, and nothing passes it, while a large set has heartbeats for every block.
+// So if they leave room for nothing that waits, they sit out every other block.
 func (l *Lane) PrepareProposal(ctx context.Context, req *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
 	var heartbeats [][]byte
 	waiting, _ := l.since(0)
@@ -20,10 +23,21 @@ func (l *Lane) PrepareProposal(ctx context.Context, req *abci.RequestPrepareProp
 	if len(heartbeats) == 0 {
 		return l.Application.PrepareProposal(ctx, req)
 	}
-	offer := *req
-	offer.Txs = slices.Concat(heartbeats, slices.DeleteFunc(slices.Clone(req.Txs), types.IsHeartbeatTx)) // those are in the lane too
+	others := slices.DeleteFunc(slices.Clone(req.Txs), types.IsHeartbeatTx) // those are in the lane too
+	res, err := l.offer(ctx, *req, slices.Concat(heartbeats, others))
+	if err != nil || req.Height%2 != 0 || len(others) == 0 || hasAny(res.Txs, others) {
+		return res, err
+	}
+	if without, err := l.offer(ctx, *req, others); err == nil && hasAny(without.Txs, others) {
+		return without, nil
+	}
+	return res, nil
+}
+
+func (l *Lane) offer(ctx context.Context, offer abci.RequestPrepareProposal, txs [][]byte) (*abci.ResponsePrepareProposal, error) {
+	offer.Txs = slices.Clone(txs) // which the application may edit
 	// The SDK proposes the offer as it is if the application's handler fails, so it must fit.
-	room := req.MaxTxBytes
+	room := offer.MaxTxBytes
 	for i, tx := range offer.Txs {
 		if room -= cmttypes.ComputeProtoSizeForTxs(cmttypes.Txs{tx}); room < 0 {
 			offer.Txs = offer.Txs[:i]
@@ -31,4 +45,12 @@ func (l *Lane) PrepareProposal(ctx context.Context, req *abci.RequestPrepareProp
 		}
 	}
 	return l.Application.PrepareProposal(ctx, &offer)
+}
+
+func hasAny(block, txs [][]byte) bool {
+	in := map[string]bool{}
+	for _, tx := range block {
+		in[string(tx)] = true
+	}
+	return slices.ContainsFunc(txs, func(tx []byte) bool { return in[string(tx)] })
 }

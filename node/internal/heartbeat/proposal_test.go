@@ -2,6 +2,7 @@ package heartbeat
 
 import (
 	"bytes"
+	"context"
 	"testing"
 
 	abci "github.com/cometbft/cometbft/abci/types"
@@ -38,5 +39,33 @@ func TestAHeartbeatTakesThePlaceOfAFullBlocksLastTransaction(t *testing.T) {
 		res, err := lane.PrepareProposal(t.Context(), &abci.RequestPrepareProposal{Height: 8, MaxTxBytes: maxBytes, Txs: offered})
 		require.NoError(t, err)
 		require.Equal(t, want, res.Txs)
+	}
+}
+
+// cramped has room for one transaction, and puts heartbeats first, as package wiring does in a block whose gas one other wants.
+type cramped struct{ abci.BaseApplication }
+
+func (cramped) PrepareProposal(_ context.Context, req *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
+	return &abci.ResponsePrepareProposal{Txs: req.Txs[:1]}, nil
+}
+
+func TestHeartbeatsTakeTurnsWithATransactionThatNeedsAWholeBlock(t *testing.T) {
+	signed, err := types.NewHeartbeat(ed25519.GenPrivKey(), "chain", 1, 7, bytes.Repeat([]byte{7}, 32))
+	require.NoError(t, err)
+	heartbeat, err := types.HeartbeatTx(signed)
+	require.NoError(t, err)
+	large := make([]byte, 1000)
+	for name, c := range map[string]struct {
+		app      abci.Application
+		maxBytes int64
+	}{"its bytes": {abci.BaseApplication{}, 1010}, "its gas": {cramped{}, 1 << 20}} {
+		lane := NewLane(c.app)
+		_, err = lane.CheckTx(t.Context(), &abci.RequestCheckTx{Tx: heartbeat})
+		require.NoError(t, err)
+		for height, want := range map[int64][]byte{8: large, 9: heartbeat} {
+			res, err := lane.PrepareProposal(t.Context(), &abci.RequestPrepareProposal{Height: height, MaxTxBytes: c.maxBytes, Txs: [][]byte{large}})
+			require.NoError(t, err)
+			require.True(t, len(res.Txs) == 1 && bytes.Equal(want, res.Txs[0]), "for %s, at height %d", name, height)
+		}
 	}
 }

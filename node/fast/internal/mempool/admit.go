@@ -11,6 +11,7 @@ import (
 	cmttypes "github.com/cometbft/cometbft/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node/internal/copies"
@@ -211,22 +212,25 @@ func (p *Pool) screen(tx []byte) error {
 	if p.Knows(IDOf(tx)) {
 		return mempool.ErrTxInCache
 	}
-	if p.limits.NoPadding && isPadded(tx) {
-		return Invalid{sdkerrors.ErrTxDecode.Wrap("its envelope has a repeated field, or is otherwise longer than it need be")}
+	if p.limits.NoPadding && copies.IsPadded(tx) {
+		return Invalid{sdkerrors.ErrTxDecode.Wrap(copies.ErrPadded.Error())}
 	}
 	return nil
 }
 
-// largestTx is no more than CometBFT lets a proposer take, and leaves an eighth of a block for whatever else it must hold.
+// largestTx is what CometBFT lets a proposer take, and no less: other kinds of node say yes to all of that.
 func (p *Pool) largestTx(v *view) int {
-	const framing = 5 // a transaction's tag and length in a block
 	block := v.blockLimits().bytes
 	if block <= 0 {
 		block = cmttypes.MaxBlockSizeBytes
 	}
 	// MaxDataBytesNoEvidence would panic if nothing were left.
-	reserved := cmttypes.MaxOverheadForBlock + cmttypes.MaxHeaderBytes + cmttypes.MaxCommitBytes(int(p.validators.Load())) + framing
-	return min(p.limits.TxBytes, int(max(0, block-max(reserved, block/8))))
+	room := int(block - cmttypes.MaxOverheadForBlock - cmttypes.MaxHeaderBytes - cmttypes.MaxCommitBytes(int(p.validators.Load())))
+	largest := max(0, min(p.limits.TxBytes, room))
+	for largest > 0 && protowire.SizeTag(1)+protowire.SizeBytes(largest) > room { // in a block it has a tag and a length
+		largest--
+	}
+	return largest
 }
 
 func (p *Pool) read(tx []byte) (*entry, sdk.Tx, error) {

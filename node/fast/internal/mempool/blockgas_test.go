@@ -183,6 +183,29 @@ func TestWhatTheVotesOfALargerSetLeaveNoRoomForIsDroppedAndRefused(t *testing.T)
 	c.submit(large)
 }
 
+// A standard or a stock node goes by CometBFT's bound, and may have said yes.
+func TestAPeersTransactionThatFillsABlockIsTakenAndProposed(t *testing.T) {
+	c, large := newChainWithGas(t, Limits{Txs: 10, Bytes: 1 << 20, TxBytes: 1 << 20, BlockBytes: 1 << 20}, -1), largeVote(t, 1, 100_000)
+	c.allowTinyBlocks()
+	c.SetValidators(1)
+	setRoom := func(room int64) {
+		ctx := c.app.NewUncachedContext(false, cmtproto.Header{})
+		params := c.app.GetConsensusParams(ctx)
+		params.Block.MaxBytes = 1<<20 - cmttypes.MaxDataBytesNoEvidence(1<<20, 1) + room
+		require.NoError(t, c.app.StoreConsensusParams(ctx, params))
+		c.commit()
+	}
+	needed := cmttypes.ComputeProtoSizeForTxs([]cmttypes.Tx{large})
+	setRoom(needed - 1)
+	require.ErrorContains(t, c.hear(large, inFull), "too large")
+	setRoom(needed)
+	require.NoError(t, c.hear(large, inFull))
+	for range passedOver {
+		c.commit()
+	}
+	require.Equal(t, [][]byte{large}, c.Propose(needed, false))
+}
+
 func TestManyHeavyTransactionsCannotKeepThePoolFull(t *testing.T) {
 	const blockGas, small = 50_000_000, 200_000
 	for name, perLine := range map[string]uint64{"they fill it themselves": 1, "what waits behind them fills it": 5} {

@@ -4,15 +4,9 @@ import (
 	"slices"
 
 	cmttypes "github.com/cometbft/cometbft/types"
-	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 
 	"example.org/changeover/node/internal/copies"
 )
-
-func isPadded(tx []byte) bool {
-	var raw txtypes.TxRaw
-	return raw.Unmarshal(tx) == nil && len(raw.Signatures) > 0 && raw.Size() < len(tx)
-}
 
 // isCopied reports, under the lock, whether a copy of an entry holds one of its claims here, or was run by a recent block.
 func (p *Pool) isCopied(e *entry, c claim) bool {
