@@ -80,13 +80,17 @@ func (c cometStores) emissions(lowest, highest int64) ([]Emission, error) {
 	return all, nil
 }
 
-// results returns those of a block's latest execution, or nil.
-func (c cometStores) results(height int64) *abci.ResponseFinalizeBlock {
-	results, err := c.states.LoadFinalizeBlockResponse(height)
-	if errors.Is(err, sm.ErrFinalizeBlockResponsesNotPersisted) {
-		results, _ = c.states.LoadLastFinalizeBlockResponse(height)
+// hadOtherState reports whether a block that has just come to appHash may have come to another before it was rolled back.
+// furthest is the last block that the archive saw executed.
+//
+// A node that discards results has only that one's. If it is a later block, there will be nothing to compare by the time
+// the node reaches it, so it counts as another state now. Any send that it called cleared either stands now, or is still to be made.
+func (c cometStores) hadOtherState(height int64, appHash []byte, furthest int64, state sm.State) bool {
+	former, _ := c.states.LoadFinalizeBlockResponse(height)
+	if former == nil && state.LastBlockHeight < furthest {
+		former, _ = c.states.LoadLastFinalizeBlockResponse(furthest)
 	}
-	return results
+	return former != nil && !bytes.Equal(former.AppHash, appHash)
 }
 
 // validators prefers the state, because loading a set by height replays every turn of proposers

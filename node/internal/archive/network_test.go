@@ -36,16 +36,17 @@ func eventually(t testing.TB, what string, condition func() bool) {
 
 // A testNode is a real CometBFT node in this process. Its databases outlive a restart.
 type testNode struct {
-	t       *testing.T
-	genesis *cmt.GenesisDoc
-	key     cmt.MockPV
-	nodeKey *p2p.NodeKey
-	app     *chainApp
-	dbs     map[string]dbm.DB
-	config  Config
-	off     bool            // keeps no archive
-	tamper  func(*Response) // edits what it serves
-	dropped droppedByBlockSync
+	t        *testing.T
+	genesis  *cmt.GenesisDoc
+	key      cmt.MockPV
+	nodeKey  *p2p.NodeKey
+	app      *chainApp
+	dbs      map[string]dbm.DB
+	config   Config
+	off      bool            // keeps no archive
+	discards bool            // the results of all blocks but its last
+	tamper   func(*Response) // edits what it serves
+	dropped  droppedByBlockSync
 
 	*cmtnode.Node
 	archive *Archive
@@ -92,7 +93,7 @@ func (n *testNode) cometConfig() *cmtcfg.Config {
 	require.NoError(n.t, os.MkdirAll(filepath.Join(config.RootDir, "data"), 0o700))
 	config.P2P.ListenAddress, config.P2P.PexReactor, config.P2P.AddrBookStrict = "tcp://"+testport.Reserve(n.t), false, false
 	config.RPC.ListenAddress = ""
-	config.Consensus.SkipTimeoutCommit = false
+	config.Consensus.SkipTimeoutCommit, config.Storage.DiscardABCIResponses = false, n.discards
 	return config
 }
 

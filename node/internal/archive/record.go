@@ -66,8 +66,7 @@ func (a *Archive) record(block *abci.RequestFinalizeBlock, results *abci.Respons
 			c.putBlock(parent)
 		}
 		// Any block may have been executed before, and wrongly: a rollback can take back many.
-		former := a.comet.results(block.Height)
-		otherState := former != nil && !bytes.Equal(former.AppHash, results.AppHash)
+		otherState := a.comet.hadOtherState(block.Height, results.AppHash, c.extent.Executed, state)
 		c.dropPacketsAt(block.Height, otherState)
 		if otherState { // which may have called sends cleared, and so had them tidied away
 			c.extent.PacketsComplete = false

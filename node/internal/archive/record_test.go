@@ -8,6 +8,7 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	sm "github.com/cometbft/cometbft/state"
 	cmtstore "github.com/cometbft/cometbft/store"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -96,5 +97,32 @@ func TestANodeThatFetchesAStateKeepsNoEventsOfItsLastBlock(t *testing.T) {
 		node.start(source)
 		require.False(t, must(node.archive.store.holdsPacket(madeUp.ID)), "from %d to %d", last, fetched)
 		require.Equal(t, source.findTxs(sent), node.complete().findTxs(sent))
+	}
+}
+
+// Such a node has the results of its last block alone.
+func TestANodeThatDiscardsResultsChecksItsPacketsAfterARollbackToo(t *testing.T) {
+	node := newChain(t, time.Hour)
+	node.discards = true
+	node.start().reach(6)
+	node.stop()
+	a, state := node.archive, must(node.env.StateStore.Load())
+	extent := a.Extent()
+	last := extent.Executed
+	for name, c := range map[string]struct {
+		state, again int64
+		appHash      []byte
+		complete     bool
+	}{
+		"a block comes out the same":         {last - 1, last, node.app.stateAt(last).hash(), true},
+		"a block comes out otherwise":        {last - 1, last, []byte("other"), false},
+		"several are rolled back":            {last - 3, last - 2, node.app.stateAt(last - 2).hash(), false},
+		"several are replayed after a crash": {last, last - 2, node.app.stateAt(last - 2).hash(), true},
+	} {
+		state.LastBlockHeight = c.state
+		require.NoError(t, node.db("state").Set([]byte("stateKey"), state.Bytes()))
+		require.NoError(t, a.store.apply(func(c *change) { c.extent = extent }))
+		require.NoError(t, a.record(&abci.RequestFinalizeBlock{Height: c.again}, &abci.ResponseFinalizeBlock{AppHash: c.appHash}))
+		assert.Equal(t, c.complete, a.Complete(), name)
 	}
 }
