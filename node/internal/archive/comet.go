@@ -64,6 +64,9 @@ func (c cometStores) emissions(lowest, highest int64) ([]Emission, error) {
 	var all []Emission
 	for height := lowest; height <= highest; height++ {
 		results, err := c.states.LoadFinalizeBlockResponse(height)
+		if err != nil && height == highest { // an archive begins at the node's last block, whose results are never discarded
+			results, err = c.states.LoadLastFinalizeBlockResponse(height)
+		}
 		if err != nil {
 			continue // pruned, discarded, or never executed here
 		}

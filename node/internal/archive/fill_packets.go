@@ -3,7 +3,6 @@ package archive
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -224,13 +223,10 @@ func (k *filler) storePackets(untrusted []Emission, route Route, wanted map[Pack
 	})
 }
 
-// provenTx returns the emission's transaction if headers prove it. One that comes with no proof, or is older than every header, is no lie.
+// provenTx returns the emission's transaction if headers prove it. One that comes with no proof, or whose headers this node lacks, is no lie.
 func (k *filler) provenTx(emission Emission) (_ *ProvenTx, lie, err error) {
-	switch extent := k.Extent(); {
-	case emission.Tx == nil || emission.Tx.Proof.Total == 0 || emission.Height < extent.Lowest:
+	if emission.Tx == nil || emission.Tx.Proof.Total == 0 || !k.Extent().holds(emission.Height) {
 		return nil, nil, nil
-	case emission.Height >= extent.Executed:
-		return nil, fmt.Errorf("nothing is missing at height %d", emission.Height), nil
 	}
 	header, err := k.Header(emission.Height)
 	if err != nil {

@@ -2,16 +2,19 @@ package archive
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	dbm "github.com/cometbft/cometbft-db"
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/p2p"
 	"github.com/cometbft/cometbft/p2p/mock"
 	cmtcrypto "github.com/cometbft/cometbft/proto/tendermint/crypto"
 	coretypes "github.com/cometbft/cometbft/rpc/core/types"
+	sm "github.com/cometbft/cometbft/state"
 	"github.com/stretchr/testify/require"
 )
 
@@ -231,4 +234,36 @@ func TestAPeerCannotShowASendInATransactionThatNoBlockHas(t *testing.T) {
 	for _, tx := range node.findTxs(send) {
 		require.NotEqual(t, string(madeUp), string(tx.Tx))
 	}
+}
+
+// A node whose archive begins anew at its last block lacks the header that proves that block's results.
+func TestAPeerIsNoLiarForAPacketThatCannotBeProvenYet(t *testing.T) {
+	node, ack := newChain(t, time.Hour).start(), testPacket(true, 1)
+	at := node.submit(deliveryTx(ack))
+	node.reach(at + 2)
+	node.stop()
+	k := &filler{Archive: node.archive}
+	honest := must(k.store.answer(&Request{Packets: []PacketID{ack.ID}})).Emissions
+	require.NoError(t, k.store.apply(func(c *change) { c.dropPacketsAt(at, true) }))
+	for _, executed := range []int64{at - 1, at, at + 1} {
+		require.NoError(t, k.store.apply(func(c *change) { c.extent.Executed = executed }))
+		lie, err := k.storePackets(honest, testRoute, map[PacketID][]byte{ack.ID: ack.commitment()})
+		require.NoError(t, errors.Join(lie, err))
+		require.Equal(t, executed > at, must(k.store.holdsPacket(ack.ID)))
+	}
+}
+
+// No peer can prove them while the chain stands still.
+func TestANodeThatDiscardsResultsRecoversThePacketsOfItsLastBlock(t *testing.T) {
+	node := newChain(t, time.Hour).start()
+	last := node.submit(deliveryTx(testPacket(true, 1)))
+	node.stop()
+	comet, db := node.archive.comet, dbm.NewMemDB()
+	want := must(comet.emissions(1, last))
+	require.Len(t, want, 1)
+
+	results := must(comet.states.LoadFinalizeBlockResponse(last))
+	require.NoError(t, sm.NewStore(db, sm.StoreOptions{DiscardABCIResponses: true}).SaveFinalizeBlockResponse(last, results))
+	comet.states = sm.NewStore(db, sm.StoreOptions{})
+	require.Equal(t, want, must(comet.emissions(1, last)))
 }
