@@ -450,6 +450,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [F29. Fast nodes kept for good a transaction that no block could hold](bug-F29-too-large-for-any-block.md)
 - [F30. A standard node that started again as a fast one did not offer what it had carried](bug-F30-carried-to-another-kind.md)
 - [F31. A standard node said yes to a transaction that fast validators never took](bug-F31-a-yes-that-fast-validators-never-took.md)
+- [F32. `broadcast_tx_commit` timed out on a websocket that had unsubscribed](bug-F32-a-commit-after-unsubscribing.md)
 - [M1. During a held update a validator could sign twice unslashed](bug-M1-held-stake.md)
 - [M2. Two tiny validators could keep the gate shut for ever](bug-M2-patience.md)
 - [M3. The gate opened into 12 absent proposers in a row](bug-M3-first-proposers.md)

@@ -109,7 +109,15 @@ func serveBroadcasts(routes rpccore.RoutesMap, env *rpccore.Environment, pool se
 	}
 	routes["broadcast_tx_async"] = broadcastRoute(envOf, (*rpccore.Environment).BroadcastTxAsync)
 	routes["broadcast_tx_sync"] = broadcastRoute(envOf, (*rpccore.Environment).BroadcastTxSync)
-	routes["broadcast_tx_commit"] = broadcastRoute(envOf, (*rpccore.Environment).BroadcastTxCommit)
+	routes["broadcast_tx_commit"] = broadcastRoute(envOf, broadcastAndSubscribe)
+}
+
+// broadcastAndSubscribe gives CometBFT's handler a name of its own on the event bus. Under the client's
+// address, its subscription could pass for one that the client's websocket has ended, which wanted no transactions.
+func broadcastAndSubscribe(env *rpccore.Environment, call *rpctypes.Context, tx cmttypes.Tx) (*coretypes.ResultBroadcastTxCommit, error) {
+	request := new(*call.HTTPReq)
+	request.RemoteAddr = "broadcast_tx_commit for " + request.RemoteAddr
+	return env.BroadcastTxCommit(&rpctypes.Context{JSONReq: call.JSONReq, HTTPReq: request}, tx)
 }
 
 func broadcastRoute[R any](envOf func(*rpctypes.Context) *rpccore.Environment, handle func(*rpccore.Environment, *rpctypes.Context, cmttypes.Tx) (R, error)) *rpcserver.RPCFunc {

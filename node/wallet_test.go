@@ -382,3 +382,22 @@ func TestAFastNodeTakesAWebsocketsPaymentsWithoutWaitingForEach(t *testing.T) {
 	}
 	require.Less(t, len(blocks), payments/2)
 }
+
+func TestAWebsocketThatHasUnsubscribedIsToldOfItsPaymentsBlock(t *testing.T) {
+	entry := newNetwork(t, 1, 0)[0]
+	start(entry)
+	entry.submit(payment(t, 2))
+	socket, response, err := websocket.DefaultDialer.Dial(strings.Replace(entry.config.RPC.ListenAddress, "tcp", "ws", 1)+"/websocket", nil)
+	require.NoError(t, errors.Join(err, response.Body.Close()))
+	defer socket.Close()
+	call := func(method string, param any) {
+		require.NoError(t, socket.WriteJSON(map[string]any{"jsonrpc": "2.0", "id": 1, "method": method, "params": []any{param}}))
+		var answer struct{ Error any }
+		require.NoError(t, socket.ReadJSON(&answer))
+		require.Nil(t, answer.Error, method)
+	}
+	call("subscribe", "tm.event = 'NewEvidence'")
+	call("subscribe", "tm.event = 'ValidatorSetUpdates'")
+	call("unsubscribe", "tm.event = 'NewEvidence'")
+	call("broadcast_tx_commit", payment(t, 1))
+}

@@ -6,9 +6,6 @@ import (
 
 	"github.com/cometbft/cometbft/libs/pubsub/query"
 	"github.com/cometbft/cometbft/libs/pubsub/query/syntax"
-	coretypes "github.com/cometbft/cometbft/rpc/core/types"
-	rpcserver "github.com/cometbft/cometbft/rpc/jsonrpc/server"
-	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/node/internal/rpc"
@@ -18,7 +15,8 @@ import (
 // listeners tells when nobody wants to hear of single transactions, whose events cost a twentieth of a busy node to publish.
 //
 // The bus counts its subscriptions, and does not show them. So this notes those that are for something else,
-// and any that it cannot account for is taken to want transactions.
+// and any that it cannot account for is taken to want transactions. A count may be stale, so whoever subscribes
+// without a call of subscribing must not do so under a websocket's name.
 type listeners struct {
 	bus *cmttypes.EventBus
 
@@ -27,24 +25,7 @@ type listeners struct {
 	others map[string]int
 }
 
-func (l *listeners) watch(host seam.Host, routes *rpc.Routes) {
-	routes.Subscribing = l.subscribing
-	routes.Stock["unsubscribe"] = rpcserver.NewWSRPCFunc(func(call *rpctypes.Context, text string) (*coretypes.ResultUnsubscribe, error) {
-		l.forget(call.RemoteAddr())
-		return host.Env.Unsubscribe(call, text)
-	}, "query")
-	routes.Stock["unsubscribe_all"] = rpcserver.NewWSRPCFunc(func(call *rpctypes.Context) (*coretypes.ResultUnsubscribe, error) {
-		l.forget(call.RemoteAddr())
-		return host.Env.UnsubscribeAll(call)
-	}, "")
-}
-
-// forget keeps a later subscription from passing for one that has ended.
-func (l *listeners) forget(client string) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	delete(l.others, client)
-}
+func (l *listeners) watch(_ seam.Host, routes *rpc.Routes) { routes.Subscribing = l.subscribing }
 
 // subscribing is called before a client subscribes, and done after, whether or not it could.
 func (l *listeners) subscribing(client, text string) (done func()) {
