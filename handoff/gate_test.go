@@ -3,7 +3,9 @@ package handoff_test
 import (
 	"slices"
 	"testing"
+	"time"
 
+	cmtconfig "github.com/cometbft/cometbft/config"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
@@ -105,4 +107,32 @@ func TestTheHandoffHappensThoughEightNeighboursAreGone(t *testing.T) {
 		Now: at(100_000), Old: set(1), New: set(slices.Repeat([]int64{1}, 180)...), Heartbeats: each(at(100_000), span(8, 180)...),
 	})
 	require.True(t, verdict.Open(), verdict)
+}
+
+// The gate may open into a run of absent proposers only if the gaps of 10 s that they leave fit one minute (4.3).
+// These are a standard node's timers alone, so real gaps are longer.
+func TestAbsentProposersThatTheGateLetsThroughDisruptForAMinuteAtMost(t *testing.T) {
+	if knownbug.Open(t, "M12") {
+		return
+	}
+	timers, next := cmtconfig.DefaultConsensusConfig(), set(slices.Repeat([]int64{1}, 180)...)
+	progress := handoff.Progress{Phase: handoff.AwaitingReadiness, PeakTime: at(0).Time}
+	for absent := 1; ; absent++ {
+		view := handoff.View{Now: at(100_000), Old: set(1), New: next, Heartbeats: each(at(100_000), span(absent, 180)...)}
+		if !progress.Gate(defaults, view).Open() {
+			return
+		}
+		// CometBFT moves the order on by one for each height, however many rounds that took.
+		var disruption time.Duration
+		for turns, ready := next.Proposers(len(next)), view.Heartbeats.Ready(); !ready[turns[0]]; turns = turns[1:] {
+			gap := timers.TimeoutCommit
+			for round := int32(0); !ready[turns[round]]; round++ {
+				gap += timers.Propose(round) + timers.Precommit(round)
+			}
+			if gap >= 10*time.Second {
+				disruption += gap
+			}
+		}
+		require.LessOrEqual(t, disruption, time.Minute, "with %d absent in a row", absent)
+	}
 }

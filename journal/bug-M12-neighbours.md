@@ -28,4 +28,5 @@ To shed them after the swap would break 5.2, and to pass over rounds takes a for
 **The other side of the bound.** The default of six keeps each gap under 60 s, for 4.1. But the first row shows that on standard nodes four in a row already make gaps of 10 s for 54 s, five for 87 s, and six for 130 s, which breaks 4.3.
 Any CometBFT chain with that set would do the same. A default of four would keep 4.3, and break 4.4 more often.
 
-**Test.** `TestTheHandoffHappensThoughEightNeighboursAreGone`, which is expected to fail.
+**Tests.** `TestTheHandoffHappensThoughEightNeighboursAreGone` and `TestAbsentProposersThatTheGateLetsThroughDisruptForAMinuteAtMost`, which are both expected to fail.
+The second adds up CometBFT's default timers, which alone make 80 s of five in a row. No value of `max_absent_proposers` passes both.
