@@ -9,8 +9,11 @@ and some got the error in place of their code, on both kinds of node. Valid paym
 
 **Fix.** They take turns by address, as reads do: the next is that of whoever has had the least time. For that, every broadcast route tells the mempool who is asking.
 
-**Test.** `TestOneAddressCannotKeepAnothersRefusalFromBeingLookedInto` fails if all are taken for one address.
+**What the first fix missed.** Clients of gRPC and REST reach the mempool from within the process, and so counted as one address. Another internal tester flooded REST: a wallet there waited 2 s, and got the error in one call of three.
+The SDK passes on a transaction's bytes and drops the call's context. So the node now notes who sent those bytes before the SDK has them, and forgets it with the answer.
 
-**Cost.** None.
+**Tests.** `TestOneAddressCannotKeepAnothersRefusalFromBeingLookedInto` fails if all are taken for one address, and `TestAWalletGetsItsCodeByGRPCAndRESTThoughOthersFloodThem` if those of gRPC or of REST are.
 
-**Limits.** Clients of gRPC and REST reach the mempool from within the process, and so count as one address.
+**Cost.** A broadcast by REST is decoded twice.
+
+**Limits.** Two addresses that send the very same bytes by gRPC or REST at once may be taken for each other. The SDK's servers still give their connections to whoever comes first.

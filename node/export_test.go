@@ -1,9 +1,12 @@
 package node
 
 import (
+	"context"
 	"errors"
+	"time"
 
 	"example.org/changeover/internal/durable"
+	"example.org/changeover/node/internal/fair"
 )
 
 // The kinds of store, for the tests that run whole nodes.
@@ -14,4 +17,17 @@ const ChunkedStore, StockStore = chunkedStore, stockStore
 // OnSync has the process call seen with each of an extension's files that it makes durable.
 func OnSync(seen func(path string) error) {
 	syncFile = func(path string) error { return errors.Join(durable.Sync(path), seen(path)) }
+}
+
+// FloodVetting keeps 10 s of refusals waiting for each place, as of a client that the node cannot tell from others.
+func FloodVetting() {
+	for range 200 * vettedAtOnce {
+		go func() {
+			for {
+				end, _ := vetting.Await(context.Background(), fair.Client{})
+				time.Sleep(50 * time.Millisecond)
+				end()
+			}
+		}()
+	}
 }

@@ -67,6 +67,7 @@ type follower struct {
 	reached   int64 // the anchor's height at the start
 	mayLeave  atomic.Bool
 	waiters   *rpc.Waiters
+	senders   senders
 }
 
 // run builds CometBFT around the application, and runs it, the servers and the node's own tasks until ctx ends.

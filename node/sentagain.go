@@ -49,6 +49,9 @@ var vettedAtOnce = max(1, runtime.GOMAXPROCS(0)/4)
 
 // vetCode is [seam.Host.VetCode]. A mempool remembers only what blocks have lately run, and nothing after a start.
 func (f *follower) vetCode(from fair.Client, tx cmttypes.Tx, verdict *abci.ResponseCheckTx) error {
+	if from == (fair.Client{}) {
+		from = f.senders.of(tx)
+	}
 	for began := time.Now(); ; time.Sleep(5 * time.Millisecond) {
 		soon, err := f.vetCodeNow(from, tx, verdict)
 		switch {

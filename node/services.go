@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"net/http"
 	"regexp"
 	"slices"
 	"strconv"
@@ -53,6 +54,7 @@ func (f *follower) serveSDK(ctx context.Context, clientCtx client.Context, app s
 	}
 	if f.sdk.API.Enable {
 		rest := api.New(clientCtx, f.serverCtx.Logger.With("module", "api-server"), grpcServer)
+		rest.Router.Use(func(next http.Handler) http.Handler { return f.senders.noteREST(rest.GRPCGatewayRouter, next) })
 		app.RegisterAPIRoutes(rest, f.sdk.API)
 		if f.sdk.Telemetry.Enabled {
 			rest.SetTelemetry(metrics)
@@ -104,6 +106,8 @@ func (g caughtUpRegistrar) RegisterService(service *grpc.ServiceDesc, implementa
 					if simulated = true; g.f.shared != nil {
 						done = g.f.shared.Simulation(request.TxBytes)
 					}
+				case *txtypes.BroadcastTxRequest:
+					done = g.f.senders.noteGRPC(ctx, request)
 				case *cmtservice.ABCIQueryRequest:
 					if err := g.f.admitQuery(request.Path, request.Height); err != nil {
 						return err
