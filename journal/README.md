@@ -525,6 +525,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [C38. The first link decided for all whether a handoff was near](bug-C38-the-first-link-decided.md)
 - [C39. An endpoint that hid a commitment had a channel closed over an acknowledgement](bug-C39-a-hidden-commitment.md)
 - [C40. A forgery that was repeated outlasted every honest turn](bug-C40-a-forgery-repeated.md)
+- [C41. An endpoint that had a batch split had a channel closed over an acknowledgement](bug-C41-a-split-batch.md)
 - [U1. A clean restart turned the live checks off](bug-U1-clean-restart-excused.md)
 - [U2. A node that came back could serve stale state, and 1.7 passed](bug-U2-stale-answers-passed.md)
 - [U3. False results from an honest node passed](bug-U3-false-results.md)

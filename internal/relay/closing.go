@@ -39,6 +39,14 @@ func (c *relayer) guardClosing(ctx context.Context, planned []pendingMsg, listed
 	return leaveOut(planned, pendingMsg.closes), err
 }
 
+// withoutClosingsAfter leaves to the next pass the closings that count on an earlier transaction. A closing
+// was checked as if it would share their fate, and that they are in a block is only one endpoint's word.
+func withoutClosingsAfter(sent, rest []provenMsg) []provenMsg {
+	return leaveOut(rest, func(p provenMsg) bool {
+		return p.closes() && slices.ContainsFunc(sent, func(earlier provenMsg) bool { return p.dependsOn(earlier.pendingMsg) })
+	})
+}
+
 // checkClosing goes by a proof that From's client would take, and otherwise by the word of all To's endpoints.
 // An unordered channel has no count of its acknowledgements, and that a list is whole cannot be proven.
 func (c *relayer) checkClosing(ctx context.Context, earlier []pendingMsg, closing pendingMsg) error {

@@ -2,16 +2,20 @@ package relay_test
 
 import (
 	"bytes"
+	"context"
 	"encoding/base64"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	sdk "github.com/cosmos/cosmos-sdk/types"
 	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
 	"github.com/cosmos/ibc-go/v10/testing/mock"
 	"github.com/stretchr/testify/require"
@@ -44,7 +48,9 @@ func hidingTheFirst(t *testing.T, chain *ibcclienttest.Chain, end ibcclient.Chan
 	return liar.URL
 }
 
-func TestAnEndpointThatHidesACommitmentCannotHaveTheChannelClosedOverIt(t *testing.T) {
+// onEachClosing runs a test on channels that A is about to close, and that owe it the acknowledgement of packet 1.
+// The test gives the link to relay by, and the acknowledgement must land before the channel is closed.
+func onEachClosing(t *testing.T, misled func(*testing.T, *ibcclienttest.Pair, ibcclient.Channel, channeltypes.Order) *ibcclient.Link) {
 	t.Parallel()
 	for name, c := range map[string]struct {
 		order   channeltypes.Order
@@ -63,15 +69,7 @@ func TestAnEndpointThatHidesACommitmentCannotHaveTheChannelClosedOverIt(t *testi
 			} else {
 				closeOnB(t, p, channel)
 			}
-			endpoints := []string{hidingTheFirst(t, p.A, channel.A), p.A.RPC}
-			if c.order == channeltypes.ORDERED { // which needs no word of one that is down
-				endpoints = append(endpoints, testport.Reserve(t))
-			}
-			misled := p.Rival()
-			var err error
-			misled.A.Chain, err = ibcclient.Dial(p.A.ID(), endpoints...)
-			require.NoError(t, err)
-			p.Relay(misled, relay.Options{})
+			p.Relay(misled(t, p, channel, c.order), relay.Options{})
 			require.Eventually(t, func() bool {
 				end, err := p.A.Channel(t.Context(), channel.A)
 				return err == nil && end.State == channeltypes.CLOSED
@@ -79,4 +77,42 @@ func TestAnEndpointThatHidesACommitmentCannotHaveTheChannelClosedOverIt(t *testi
 			require.Zero(t, p.A.Uncleared(channel.A), "the channel was closed over an acknowledgement")
 		})
 	}
+}
+
+func TestAnEndpointThatHidesACommitmentCannotHaveTheChannelClosedOverIt(t *testing.T) {
+	onEachClosing(t, func(t *testing.T, p *ibcclienttest.Pair, channel ibcclient.Channel, order channeltypes.Order) *ibcclient.Link {
+		endpoints := []string{hidingTheFirst(t, p.A, channel.A), p.A.RPC}
+		if order == channeltypes.ORDERED { // which needs no word of one that is down
+			endpoints = append(endpoints, testport.Reserve(t))
+		}
+		misled := p.Rival()
+		var err error
+		misled.A.Chain, err = ibcclient.Dial(p.A.ID(), endpoints...)
+		require.NoError(t, err)
+		return misled
+	})
+}
+
+// The endpoint has a batch halved, and then says that its first half is in a block.
+func TestAnEndpointThatSplitsABatchCannotHaveTheChannelClosedOverItsFirstHalf(t *testing.T) {
+	onEachClosing(t, func(t *testing.T, p *ibcclienttest.Pair, _ ibcclient.Channel, _ channeltypes.Order) *ibcclient.Link {
+		var split, swallowed atomic.Bool
+		t.Cleanup(func() { require.True(t, swallowed.Load(), "no lie was told") })
+		misled := *p.Link
+		misled.A.Sender = intercepted{p.Link.A.Sender, func(ctx context.Context, msgs ...sdk.Msg) (*ibcclient.Receipt, error) {
+			ack := slices.IndexFunc(msgs, func(msg sdk.Msg) bool { _, is := msg.(*channeltypes.MsgAcknowledgement); return is })
+			switch {
+			case ack < 0 || swallowed.Load():
+				return p.Link.A.Sender.Submit(ctx, msgs...)
+			case ack < len(msgs)-1:
+				split.Store(true)
+				return nil, errors.New("tx too large")
+			case !split.Load(): // the closing is not planned yet
+				return nil, context.Canceled
+			}
+			swallowed.Store(true)
+			return &ibcclient.Receipt{}, nil
+		}}
+		return &misled
+	})
 }

@@ -109,7 +109,7 @@ func (c *relayer) submitHalves(ctx context.Context, turn turn, updates []sdk.Msg
 	if len(o.delivered) < len(head) {
 		tail = independent(tail)
 	}
-	return o.and(c.submit(ctx, turn, updates, tail))
+	return o.and(c.submit(ctx, turn, updates, withoutClosingsAfter(head, tail)))
 }
 
 func (c *relayer) send(ctx context.Context, turn turn, updates []sdk.Msg, batch []provenMsg) error {
