@@ -66,14 +66,16 @@ func (n *node) dropUnfinishedCommit() error {
 	case rolledBack:
 		n.log.Info("Finished a rollback that was interrupted", "height", state.LastBlockHeight)
 	}
+	drop := disk.DropUncommittedStores
 	if rolledBack || blocks.Height() > rootmulti.GetLatestVersion(db) { // a block is stored before it is executed
-		unfinished, err := disk.DropUnfinishedStores(db, n.genesis.InitialHeight)
-		if err != nil {
-			return fmt.Errorf("look for an unfinished commit: %w", err)
-		}
-		if len(unfinished) > 0 {
-			n.log.Info("Dropped what an unfinished commit had written", "stores", unfinished)
-		}
+		drop = disk.DropUnfinishedStores
+	}
+	unfinished, err := drop(db, n.genesis.InitialHeight)
+	if err != nil {
+		return fmt.Errorf("look for an unfinished commit: %w", err)
+	}
+	if len(unfinished) > 0 {
+		n.log.Info("Dropped what an unfinished commit had written", "stores", unfinished)
 	}
 	return db.Close() // an errand may need it
 }

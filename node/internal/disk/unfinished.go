@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 
@@ -36,11 +37,9 @@ const (
 // IAVL in turn writes a version in parts: first its index, then its nodes, and last its root. It takes any node
 // for a sign that the whole version is there, and it believes an index that has half of the next version.
 func DropUnfinishedStores(db appdb.DB, firstHeight int64) (dropped []string, err error) {
-	height, committed := rootmulti.GetLatestVersion(db), &storetypes.CommitInfo{}
-	if height > 0 {
-		if committed, err = rootmulti.NewStore(db, log.NewNopLogger(), metrics.NewNoOpMetrics()).GetCommitInfo(height); err != nil {
-			return nil, err
-		}
+	committed, err := lastCommit(db)
+	if err != nil {
+		return nil, err
 	}
 	for _, info := range committed.StoreInfos {
 		if had, err := dropUnfinishedVersion(appdb.NewPrefixDB(db, storePrefix(info.Name)), info.CommitId.Version); err != nil {
@@ -48,6 +47,22 @@ func DropUnfinishedStores(db appdb.DB, firstHeight int64) (dropped []string, err
 		} else if had {
 			dropped = append(dropped, info.Name)
 		}
+	}
+	uncommitted, err := DropUncommittedStores(db, firstHeight)
+	return append(dropped, uncommitted...), err
+}
+
+// DropUncommittedStores is the part of that which is cheap, and is needed though no commit was cut short: the binary
+// from before an upgrade rolls back only the stores that it knows. It deletes those that begin above the noted height.
+func DropUncommittedStores(db appdb.DB, firstHeight int64) (dropped []string, err error) {
+	committed, err := lastCommit(db)
+	if err != nil {
+		return nil, err
+	}
+	first, last := committed.Version+1, int64(math.MaxInt64)
+	if committed.Version == 0 { // or else a whole history would go, if only the note were lost
+		first = max(first, firstHeight)
+		last = first
 	}
 	names, err := storeNames(db)
 	if err != nil {
@@ -61,7 +76,7 @@ func DropUnfinishedStores(db appdb.DB, firstHeight int64) (dropped []string, err
 			continue
 		}
 		store := appdb.NewPrefixDB(db, storePrefix(name))
-		unfinished, err := holdsOnlyFirstVersion(store, max(height+1, firstHeight))
+		unfinished, err := holdsOnlyVersions(store, first, last)
 		if unfinished {
 			dropped, err = append(dropped, name), deleteAll(store)
 		}
@@ -70,6 +85,15 @@ func DropUnfinishedStores(db appdb.DB, firstHeight int64) (dropped []string, err
 		}
 	}
 	return dropped, nil
+}
+
+// lastCommit is empty if there has been none.
+func lastCommit(db appdb.DB) (*storetypes.CommitInfo, error) {
+	height := rootmulti.GetLatestVersion(db)
+	if height == 0 {
+		return &storetypes.CommitInfo{}, nil
+	}
+	return rootmulti.NewStore(db, log.NewNopLogger(), metrics.NewNoOpMetrics()).GetCommitInfo(height)
 }
 
 func storePrefix(name string) []byte { return []byte(storesPrefix + name + "/") }
@@ -141,14 +165,18 @@ func indexedAt(value []byte) int64 {
 	return version
 }
 
-// holdsOnlyFirstVersion is false if there is any key that a first commit would not have written.
+// holdsOnlyVersions is false if there is any key that those commits would not have written.
 // That may be the history of a store that was removed, or belong to one whose name goes on after a slash.
-func holdsOnlyFirstVersion(store appdb.DB, version int64) (bool, error) {
+func holdsOnlyVersions(store appdb.DB, first, last int64) (bool, error) {
+	within := func(version int64) bool { return first <= version && version <= last }
 	return every(store, func(key, value []byte) bool {
 		if bytes.HasPrefix(key, []byte(indexPrefix)) {
-			return indexedAt(value) == version || indexedAt(value) == 1 // IAVL counts from 1 here, whatever the first version
+			return within(indexedAt(value)) || indexedAt(value) == 1 // IAVL counts from 1 here, whatever the first version
 		}
-		return string(key) == indexNote || bytes.HasPrefix(key, nodesOf(version))
+		if node, ok := bytes.CutPrefix(key, []byte(nodesPrefix)); ok && len(node) == 8+4 {
+			return within(int64(binary.BigEndian.Uint64(node)))
+		}
+		return string(key) == indexNote
 	})
 }
 
