@@ -338,6 +338,8 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [T52. A node that discards results denied a standing send after `rollback`](bug-T52-a-send-lost-where-results-are-discarded.md)
 - [T53. A node that rebuilt its archive took every honest peer for a liar](bug-T53-honest-peers-taken-for-liars.md)
 - [T54. After `rollback --hard` of an upgrade, the node executed it again on its own results](bug-T54-stores-that-a-rollback-passed-over.md)
+- [T55. After `rollback --hard`, `/block_results` gave the wrong execution again](bug-T55-results-outlived-a-hard-rollback.md)
+- [T56. A `rollback --hard` that the store refused had already removed the block](bug-T56-a-refused-rollback.md)
 - [J1. RPC servers could put a joining node on a false chain](bug-J1-a-false-chain.md)
 - [J2. One answer from an RPC server ended a running validator](bug-J2-an-answer-that-panics.md)
 - [J3. One RPC server that was down kept a node from joining or mending](bug-J3-a-server-that-is-down.md)

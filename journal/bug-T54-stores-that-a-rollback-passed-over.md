@@ -10,4 +10,4 @@ Found by an internal tester of adoption.
 
 **Test.** `TestAStoreThatARollbackPassedOverIsDropped` failed before.
 
-**Cost.** A few reads at each start. The new binary's `rollback` of such a block still ends with an error, and with `--hard` may count as damage ([T38](bug-T38-half-a-rollback.md)).
+**Cost.** A few reads at each start. The new binary's `rollback` of such a block still ends with an error ([T38](bug-T38-half-a-rollback.md)), and with `--hard` is [refused](bug-T56-a-refused-rollback.md).

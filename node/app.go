@@ -50,6 +50,7 @@ type observedApp struct {
 	code           *wasmfiles.Copier
 
 	committed   chan struct{} // holds a token if a block was committed since it was last read
+	committing  atomic.Int64  // the last height whose commit has begun, and so whose results CometBFT has saved
 	bytesServed atomic.Int64
 	heartbeats  heartbeat.Watch
 
@@ -95,6 +96,9 @@ func (a *observedApp) FinalizeBlock(ctx context.Context, req *abci.RequestFinali
 }
 
 func (a *observedApp) Commit(ctx context.Context, req *abci.RequestCommit) (*abci.ResponseCommit, error) {
+	a.mu.Lock()
+	a.committing.Store(a.executing.Height)
+	a.mu.Unlock()
 	if a.extensionFiles != nil {
 		if _, err := a.extensionFiles.Sync(); err != nil {
 			return nil, err

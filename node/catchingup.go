@@ -12,6 +12,7 @@ import (
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/proxy"
 	rpccore "github.com/cometbft/cometbft/rpc/core"
+	sm "github.com/cometbft/cometbft/state"
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 
 	"example.org/changeover/internal/nodestatus"
@@ -76,6 +77,7 @@ func (f *follower) caughtUpEnvironment() *rpccore.Environment {
 	env := *f.env
 	env.Mempool = f.mempool // it has its own gate
 	env.ProxyAppMempool = caughtUpCheck{env.ProxyAppMempool, f}
+	env.StateStore = ownResults{env.StateStore, f.app}
 	env.ProxyAppQuery = caughtUpQuery{env.ProxyAppQuery, f}
 	if env.Config.MaxSubscriptionClients > 0 {
 		env.Config.MaxSubscriptionClients = math.MaxInt // the server shares that many websockets out, and first come would be first served here
@@ -84,6 +86,19 @@ func (f *follower) caughtUpEnvironment() *rpccore.Environment {
 		env.TxIndexer, env.BlockIndexer = txIndex{f: f}, blockIndex{f: f}
 	}
 	return &env
+}
+
+// ownResults hides those of a block that is still to be executed. Any that are stored are from before a rollback, and may be wrong.
+type ownResults struct {
+	sm.Store
+	app *observedApp
+}
+
+func (g ownResults) LoadFinalizeBlockResponse(height int64) (*abci.ResponseFinalizeBlock, error) {
+	if height > max(g.app.committing.Load(), g.app.progress().Height) {
+		return nil, sm.ErrNoABCIResponsesForHeight{Height: height}
+	}
+	return g.Store.LoadFinalizeBlockResponse(height)
 }
 
 type caughtUpCheck struct {

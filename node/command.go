@@ -53,6 +53,11 @@ func AddCommands(root *cobra.Command, defaultHome string, newApp servertypes.App
 			return startNode(serverCtx, clientCtx)
 		},
 	})
+	for _, command := range root.Commands() {
+		if command.Name() == "rollback" {
+			cli.GuardRollback(command, newAppOffline)
+		}
+	}
 }
 
 // start runs a node until it is told to stop, fails, or asks for a restart.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -148,6 +149,11 @@ func (s *Store) RollbackToVersion(version int64) error {
 		return err
 	}
 	return s.LoadLatestVersion()
+}
+
+// CanRollBackTo reports whether a past version can still be made from a checkpoint, as it may be though it is no longer readable.
+func (s *Store) CanRollBackTo(version int64) bool {
+	return slices.ContainsFunc(s.db.CheckpointVersions(), func(kept int64) bool { return kept <= version })
 }
 
 // SetPruning says how many versions stay readable. The interval is not used: space is freed at checkpoints.

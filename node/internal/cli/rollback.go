@@ -1,0 +1,78 @@
+package cli
+
+import (
+	"fmt"
+	"path/filepath"
+
+	"cosmossdk.io/store/iavl"
+	"cosmossdk.io/store/rootmulti"
+	storetypes "cosmossdk.io/store/types"
+	cmtcmd "github.com/cometbft/cometbft/cmd/cometbft/commands"
+	cmtconfig "github.com/cometbft/cometbft/config"
+	"github.com/cometbft/cometbft/store"
+	dbm "github.com/cosmos/cosmos-db"
+	"github.com/cosmos/cosmos-sdk/server"
+	servertypes "github.com/cosmos/cosmos-sdk/server/types"
+	"github.com/spf13/cobra"
+
+	"example.org/changeover/internal/multistore"
+)
+
+// GuardRollback has the SDK's rollback --hard ask the store first. By itself it removes the block and then asks,
+// and if the store refuses, the application is left above the last block, from where no node can start.
+func GuardRollback(command *cobra.Command, newApp servertypes.AppCreator) {
+	stock := command.RunE
+	command.RunE = func(cmd *cobra.Command, args []string) error {
+		if hard, _ := cmd.Flags().GetBool("hard"); !hard {
+			return stock(cmd, args)
+		}
+		cmd.SilenceUsage = true
+		ctx := server.GetServerContextFromCmd(cmd)
+		db, err := dbm.NewDB("application", server.GetAppDBBackend(ctx.Viper), filepath.Join(ctx.Config.RootDir, "data"))
+		if err != nil {
+			return err
+		}
+		stores := newApp(ctx.Logger, db, nil, ctx.Viper).CommitMultiStore()
+		target, err := rollbackTarget(ctx.Config)
+		if err != nil {
+			return err
+		}
+		if target > 0 && target < stores.LastCommitID().Version && !canRollBack(stores, target) {
+			return fmt.Errorf("nothing was rolled back, since the store lacks height %d: it was pruned, or the state was restored or converted "+
+				"above it, or the next block is an upgrade that added a store, which only the former binary can roll back", target)
+		}
+		height, hash, err := cmtcmd.RollbackState(ctx.Config, true)
+		if err != nil {
+			return fmt.Errorf("roll back CometBFT: %w", err)
+		}
+		if err := stores.RollbackToVersion(height); err != nil {
+			return fmt.Errorf("roll back the application: %w", err)
+		}
+		_, err = fmt.Printf("Rolled back state to height %d and hash %X", height, hash)
+		return err
+	}
+}
+
+// rollbackTarget is the height below the last block, whether or not that was executed.
+func rollbackTarget(config *cmtconfig.Config) (int64, error) {
+	db, err := cmtconfig.DefaultDBProvider(&cmtconfig.DBContext{ID: "blockstore", Config: config})
+	if err != nil {
+		return 0, err
+	}
+	defer db.Close()
+	return store.LoadBlockStoreState(db).Height - 1, nil
+}
+
+func canRollBack(stores storetypes.CommitMultiStore, height int64) bool {
+	switch stores := stores.(type) {
+	case *multistore.Store:
+		return stores.CanRollBackTo(height)
+	case *rootmulti.Store:
+		for _, key := range stores.StoreKeysByName() {
+			if tree, ok := stores.GetCommitKVStore(key).(*iavl.Store); ok && !tree.VersionExists(height) {
+				return false
+			}
+		}
+	}
+	return true
+}

@@ -1,0 +1,69 @@
+package node_test
+
+import (
+	"context"
+	"os"
+	"testing"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/nodehooks"
+)
+
+// dawdler never finishes a block that has a transaction.
+type dawdler struct{ abci.Application }
+
+func (d dawdler) FinalizeBlock(ctx context.Context, req *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
+	if len(req.Txs) > 0 {
+		select {}
+	}
+	return d.Application.FinalizeBlock(ctx, req)
+}
+
+func init() {
+	daemons["dawdler"] = nodehooks.Hooks{WrapApp: func(app abci.Application) abci.Application { return dawdler{app} }}
+}
+
+func TestAWrongExecutionsResultsAreNotServedAfterAHardRollback(t *testing.T) {
+	onBothKinds(t, 1, 1, func(t *testing.T, nodes []*process) {
+		validator, victim := nodes[0], nodes[1]
+		victim.kind, victim.config.StateSync.RPCServers = "embellisher", nil
+		start(nodes...)
+		victim.awaitReady(1)
+		validator.submit(payment(t, 1))
+		savedAt := validator.awaitSaved(payment(t, 1))
+		victim.requireStopsAsWrong("run rollback")
+
+		victim.kind = "dawdler"
+		said, err := victim.command("rollback", "--hard")
+		require.NoError(t, err, said)
+		start(victim)
+		victim.await("store the block again", func() bool {
+			_, err := victim.Block(t.Context(), &savedAt)
+			return err == nil
+		})
+		_, err = victim.BlockResults(t.Context(), &savedAt)
+		require.ErrorContains(t, err, "could not find results")
+	})
+}
+
+func TestAHardRollbackThatTheStoreWouldRefuseRemovesNothing(t *testing.T) {
+	validator := newNetwork(t, 1, 0)[0]
+	settings := "pruning = 'nothing'\n[changeover]\nstore = 'iavl'\nswarm-port = 0\n"
+	require.NoError(t, os.WriteFile(validator.path("config", "app.toml"), []byte(settings), 0o600))
+	start(validator)
+	validator.awaitReady(3)
+	height := validator.stopAndTellHeight()
+	said, err := validator.command("convert-store")
+	require.NoError(t, err, said)
+
+	// The first may only remove a block that was never executed.
+	for err == nil {
+		said, err = validator.command("rollback", "--hard")
+	}
+	require.Contains(t, said, "nothing was rolled back")
+	start(validator)
+	validator.awaitReady(height + 2)
+	require.Empty(t, validator.logLines("damaged"))
+}
