@@ -284,6 +284,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [G42. A node that takes over from a standby during a stall is not heard (open)](bug-G42-a-failback-in-a-stall.md)
 - [G43. A stranger could have a key forget the warrant that it had just given](bug-G43-a-warrant-that-was-not-remembered.md)
 - [G44. A standby could take back another node's word that it had forgotten](bug-G44-a-word-taken-back-by-another-node.md)
+- [G45. A whole set that ran `rollback --hard` over the adoption's block stalled for good](bug-G45-a-block-signed-without-a-guard.md)
 - [T1. Healing threw away a validator's lock](bug-T1-lost-lock.md)
 - [T2. A kill within a commit left stock IAVL unusable](bug-T2-half-a-commit.md)
 - [T3. A torn write was taken for damage](bug-T3-torn-writes.md)
@@ -340,6 +341,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [T54. After `rollback --hard` of an upgrade, the node executed it again on its own results](bug-T54-stores-that-a-rollback-passed-over.md)
 - [T55. After `rollback --hard`, `/block_results` gave the wrong execution again](bug-T55-results-outlived-a-hard-rollback.md)
 - [T56. A `rollback --hard` that the store refused had already removed the block](bug-T56-a-refused-rollback.md)
+- [T57. A node that discards results kept the snapshot of a block that was rolled back](bug-T57-a-snapshot-where-results-are-discarded.md)
 - [J1. RPC servers could put a joining node on a false chain](bug-J1-a-false-chain.md)
 - [J2. One answer from an RPC server ended a running validator](bug-J2-an-answer-that-panics.md)
 - [J3. One RPC server that was down kept a node from joining or mending](bug-J3-a-server-that-is-down.md)
@@ -422,6 +424,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [V40. One transaction that a larger set left no room for jammed every standard mempool](bug-V40-no-room-beside-the-votes.md)
 - [V41. A stopped node brought back a payment that had got a code for its sequence](bug-V41-a-successor-carried-over-a-stop.md)
 - [V42. While heartbeats came, one transaction that wanted a whole block stopped all others on standard nodes](bug-V42-a-whole-block-beside-heartbeats.md)
+- [V43. V42's fix let one account keep the gate shut](bug-V43-turns-by-height.md)
 - [F1. Two transactions that shared eight bytes of hash filled the mempool](bug-F1-namesakes.md)
 - [F2. Two transactions halted a chain whose `ProcessProposal` runs the ante handler](bug-F2-two-classes.md)
 - [F3. One large transaction made a new home's peers hang up on it](bug-F3-large-transaction.md)
@@ -454,6 +457,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [F30. A standard node that started again as a fast one did not offer what it had carried](bug-F30-carried-to-another-kind.md)
 - [F31. A standard node said yes to a transaction that fast validators never took](bug-F31-a-yes-that-fast-validators-never-took.md)
 - [F32. `broadcast_tx_commit` timed out on a websocket that had unsubscribed](bug-F32-a-commit-after-unsubscribing.md)
+- [F33. Heavy transactions could keep heartbeats out of all of one fast validator's blocks](bug-F33-always-the-heavy-ones-turn.md)
 - [M1. During a held update a validator could sign twice unslashed](bug-M1-held-stake.md)
 - [M2. Two tiny validators could keep the gate shut for ever](bug-M2-patience.md)
 - [M3. The gate opened into 12 absent proposers in a row](bug-M3-first-proposers.md)

@@ -9,7 +9,7 @@ Found by an internal tester of the index and the mempools, with [V29](bug-V29-ye
 **Fix.** A node of either kind now asks its index about those blocks, and takes the payment if the index has them all, and none has it. A stranger's lookup is made within its turn.
 
 Its peers may keep no index, or be out of reach. So a standard node also writes what it still holds to `data/carried-txs` as it stops, as it did when it [restarted itself](bug-F21-lost-in-a-restart.md).
-That must not open [V26](bug-V26-revived-by-a-stock-node.md) to every restart. It did open [V34](bug-V34-refused-and-held-elsewhere.md), so the next start now drops it if it skips blocks, or if the chain has taken anything else.
+That must not open [V26](bug-V26-revived-by-a-stock-node.md) to every restart. It did open [V34](bug-V34-refused-and-held-elsewhere.md), so the next start now drops it if it skips blocks, or if the chain has taken anything else. Since [V41](bug-V41-a-successor-carried-over-a-stop.md) it keeps only each account's first in any case.
 
 **Tests.** `TestAHaltedPeerIsHeardByANodeThatHasStartedSince`, and `TestAStandardNodeThatIsStoppedWithNoPeerOffersItsPaymentsAtItsNextStart` on real nodes, failed before.
 So did one run of the case itself, with `halt-height` and a validator that was started twice, which then passed.

@@ -13,6 +13,9 @@ This also covers a second payment that was refused because the first had emptied
 **Test.** `TestAStoppedNodeBringsBackNothingThatCountsOnAnother` failed before. The case itself now passes, with a start as either kind.
 
 **Cost.** A stop loses an account's later yeses, if no peer took them, even on a quiet chain. [The node's page](../docs/reference/node.md) allows that.
+An internal tester showed it at an upgrade's halt, where [V30](bug-V30-stopped-below-its-peers-start.md)'s fix had kept all five of one account's payments, and now one is saved.
+They could be kept until a block is made without the node, since ours give no code while a block is overdue. But a stock node gives one then, and so may ours in a halt's first seconds, and the returning node cannot know of it.
+That would bring back a wrong answer to save a yes that may be lost, so it was left.
 
 **What was not done.** A standard node could give no code for a sequence that is too high, as [a fast one does](bug-F15-predecessor-in-the-log.md). But its yeses can be lost, so its clients do get ahead of the chain, and they recover by that code. Stock nodes would give it still.
 

@@ -8,6 +8,7 @@ For the 65 s that the run lasted, neither it nor any later transaction was saved
 **Cause.** Heartbeats take their room first, and the mempool's transactions are cut off at the first that does not fit the rest. That was the very first.
 
 **Fix.** At an even height, if the proposal has nothing of the mempool's beside the heartbeats, the application is asked again without them. That proposal stands if it has something.
+To go by the height was a mistake, which [V43](bug-V43-turns-by-height.md) mends.
 The fast node has had such a turn since [F5](bug-F5-no-block-takes-it.md).
 
 **Test.** `TestHeartbeatsTakeTurnsWithATransactionThatNeedsAWholeBlock` failed before. The case itself now passes.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"fmt"
 	"os"
 	"slices"
 	"strconv"
@@ -190,6 +191,32 @@ func TestFastValidatorsThatDisagreeDoNotRunThroughRounds(t *testing.T) {
 	began, first := time.Now(), round()
 	time.Sleep(2 * time.Second)
 	require.LessOrEqual(t, round()-first, 2+int(time.Since(began)/time.Second)) // each waits a second by now
+}
+
+// Such a node has the results of the last of those blocks alone.
+func TestANodeThatDiscardsResultsKeepsNoSnapshotOfBlocksThatAreRolledBack(t *testing.T) {
+	const taken = 10
+	nodes := newNetwork(t, 1, 1)
+	validator, victim := nodes[0], nodes[1]
+	victim.snapshotEvery, victim.config.Storage.DiscardABCIResponses = taken, true
+	validator.config.Consensus.TimeoutCommit *= 6
+	start(nodes...)
+	victim.awaitReady(taken + 1)
+	snapshot := victim.path("data", disk.Snapshots, strconv.Itoa(taken), "3")
+	victim.awaitLog("completed state snapshot")
+	victim.stop()
+	validator.stop()
+	require.DirExists(t, snapshot)
+	for below := false; !below; {
+		said, err := victim.command("rollback", "--hard")
+		require.NoError(t, err, said)
+		below = strings.Contains(said, fmt.Sprintf("to height %d ", taken-1))
+	}
+	start(victim)
+	victim.await("delete that snapshot", func() bool {
+		_, err := os.Stat(snapshot)
+		return err != nil
+	})
 }
 
 func TestASnapshotOfABlockThatIsRolledBackIsMadeAgain(t *testing.T) {

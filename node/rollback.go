@@ -14,7 +14,7 @@ import (
 )
 
 // rollBackSnapshots deletes those of blocks that were rolled back, which may come out otherwise this time: the SDK makes none at a height
-// that has one. Such a block is above the state, and has results. One without is from before a backup was restored, and its snapshot stays.
+// that has one. Such a block is above the state, and has been executed. One that has not is from before a backup was restored, and its snapshot stays.
 func (n *node) rollBackSnapshots() error {
 	folders, err := os.ReadDir(n.data.Path(disk.Snapshots))
 	if errors.Is(err, fs.ErrNotExist) {
@@ -35,11 +35,9 @@ func (n *node) rollBackSnapshots() error {
 		if err != nil || height <= state.LastBlockHeight {
 			continue
 		}
-		results, _ := states.LoadFinalizeBlockResponse(height)
-		if results == nil {
-			results, _ = states.LoadLastFinalizeBlockResponse(height)
-		}
-		if results == nil {
+		// Even a node that discards results has the parameters that it saved after each block, and the results of the last, which may have got no further.
+		_, err = states.LoadConsensusParams(height + 1)
+		if last, _ := states.LoadLastFinalizeBlockResponse(height); err != nil && last == nil {
 			continue
 		}
 		if err := n.deleteSnapshots(uint64(height)); err != nil {

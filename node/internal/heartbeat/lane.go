@@ -20,6 +20,9 @@ import (
 type Lane struct {
 	abci.Application
 
+	// Whether the last block had heartbeats, and whether this node's last proposal left them out. Only consensus touches these.
+	inLastBlock, satOut bool
+
 	mu      sync.Mutex
 	waiting []entry // in the order of their serials
 	serial  uint64

@@ -13,8 +13,11 @@ import (
 // PrepareProposal offers the application the heartbeats ahead of the mempool's transactions. Package wiring gives them their place in the block.
 //
 // The mempool's first may need all of a block's bytes or gas, and nothing passes it, while a large set has heartbeats for every block.
-// So if they leave room for nothing that waits, they sit out every other block.
+// So if they leave room for nothing that waits, they sit this block out. Other proposers may leave them out too, so that is only
+// after a block that had some, and never twice running. Turns by height would not do: a validator may propose only even ones.
 func (l *Lane) PrepareProposal(ctx context.Context, req *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
+	maySitOut := l.inLastBlock && !l.satOut
+	l.satOut = false
 	var heartbeats [][]byte
 	waiting, _ := l.since(0)
 	for _, e := range waiting {
@@ -25,13 +28,20 @@ func (l *Lane) PrepareProposal(ctx context.Context, req *abci.RequestPrepareProp
 	}
 	others := slices.DeleteFunc(slices.Clone(req.Txs), types.IsHeartbeatTx) // those are in the lane too
 	res, err := l.offer(ctx, *req, slices.Concat(heartbeats, others))
-	if err != nil || req.Height%2 != 0 || len(others) == 0 || hasAny(res.Txs, others) {
+	if err != nil || !maySitOut || len(others) == 0 || hasAny(res.Txs, others) {
 		return res, err
 	}
 	if without, err := l.offer(ctx, *req, others); err == nil && hasAny(without.Txs, others) {
+		l.satOut = true
 		return without, nil
 	}
 	return res, nil
+}
+
+// FinalizeBlock notes whether heartbeats have had their turn.
+func (l *Lane) FinalizeBlock(ctx context.Context, req *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
+	l.inLastBlock = slices.ContainsFunc(req.Txs, types.IsHeartbeatTx)
+	return l.Application.FinalizeBlock(ctx, req)
 }
 
 func (l *Lane) offer(ctx context.Context, offer abci.RequestPrepareProposal, txs [][]byte) (*abci.ResponsePrepareProposal, error) {

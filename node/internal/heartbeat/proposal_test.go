@@ -3,7 +3,9 @@ package heartbeat
 import (
 	"bytes"
 	"context"
+	"slices"
 	"testing"
+	"unicode"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/crypto/ed25519"
@@ -59,13 +61,21 @@ func TestHeartbeatsTakeTurnsWithATransactionThatNeedsAWholeBlock(t *testing.T) {
 		app      abci.Application
 		maxBytes int64
 	}{"its bytes": {abci.BaseApplication{}, 1010}, "its gas": {cramped{}, 1 << 20}} {
-		lane := NewLane(c.app)
-		_, err = lane.CheckTx(t.Context(), &abci.RequestCheckTx{Tx: heartbeat})
-		require.NoError(t, err)
-		for height, want := range map[int64][]byte{8: large, 9: heartbeat} {
-			res, err := lane.PrepareProposal(t.Context(), &abci.RequestPrepareProposal{Height: height, MaxTxBytes: c.maxBytes, Txs: [][]byte{large}})
+		// Each letter is a block. Capitals are this node's, and the rest are others'. H has heartbeats, and L the large transaction.
+		for _, blocks := range []string{"HLHLH", "HlHlHlH", "lHlHlH", "hLhHhLhH", "hhLhHhL"} {
+			lane := NewLane(c.app)
+			_, err = lane.CheckTx(t.Context(), &abci.RequestCheckTx{Tx: heartbeat})
 			require.NoError(t, err)
-			require.True(t, len(res.Txs) == 1 && bytes.Equal(want, res.Txs[0]), "for %s, at height %d", name, height)
+			for i, letter := range blocks {
+				height, block := int64(i+1), [][]byte{map[rune][]byte{'h': heartbeat, 'l': large}[unicode.ToLower(letter)]}
+				if unicode.IsUpper(letter) {
+					res, err := lane.PrepareProposal(t.Context(), &abci.RequestPrepareProposal{Height: height, MaxTxBytes: c.maxBytes, Txs: [][]byte{large}})
+					require.NoError(t, err)
+					require.True(t, slices.EqualFunc(block, res.Txs, bytes.Equal), "for %s, at height %d of %s", name, height, blocks)
+				}
+				_, err = lane.FinalizeBlock(t.Context(), &abci.RequestFinalizeBlock{Height: height, Txs: block})
+				require.NoError(t, err)
+			}
 		}
 	}
 }

@@ -25,7 +25,7 @@ func (k *signStateBackup) saveCommit(commit *types.ExtendedCommit) {
 }
 
 // precommits are those of the commit, if that is of a height or a later one.
-func (k *signStateBackup) precommits(height int64) (votes []*cmtproto.Vote) {
+func (k *signStateBackup) precommits(height int64) []*cmtproto.Vote {
 	var kept cmtproto.ExtendedCommit
 	if kept.Unmarshal(k.commit) != nil || kept.Height < height {
 		return nil
@@ -34,6 +34,10 @@ func (k *signStateBackup) precommits(height int64) (votes []*cmtproto.Vote) {
 	if err != nil {
 		return nil
 	}
+	return precommitsOf(commit)
+}
+
+func precommitsOf(commit *types.ExtendedCommit) (votes []*cmtproto.Vote) {
 	for i, signature := range commit.ExtendedSignatures {
 		if signature.BlockIDFlag == types.BlockIDFlagCommit {
 			votes = append(votes, commit.GetExtendedVote(int32(i)).ToProto())

@@ -1,7 +1,9 @@
 package signer_test
 
 import (
+	"fmt"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -50,6 +52,23 @@ func (n *node) rollBackHard() {
 
 // The keys have voted above the block that is removed, so that it can be decided again only as it was.
 func TestAWholeSetThatRemovesItsLastBlockCommitsItAgain(t *testing.T) {
+	removeTheLastBlockAndCommitItAgain(t, func(*node) {})
+}
+
+// The block at which a chain adopts the library is voted on under the former binary, which keeps no copy of it.
+func TestAWholeSetCommitsAgainABlockThatItSignedWithoutAGuard(t *testing.T) {
+	removeTheLastBlockAndCommitItAgain(t, func(v *node) {
+		kept, _ := filepath.Glob(filepath.Join(v.home, "config", "prevoted", fmt.Sprint(contested-1, "-*")))
+		require.NotEmpty(t, kept)
+		for _, file := range kept {
+			require.NoError(t, os.Remove(file))
+		}
+		v.startDelayed(8*time.Second, noPrecommits)
+		stop(v)
+	})
+}
+
+func removeTheLastBlockAndCommitItAgain(t *testing.T, beforeRollback func(*node)) {
 	n := newNetwork(t, true, 1, 1)
 	n.backups, n.genesis.ConsensusParams.Version.App = true, kvstore.AppVersion // a rollback takes the version from there
 	for _, v := range n.nodes {
@@ -62,6 +81,7 @@ func TestAWholeSetThatRemovesItsLastBlockCommitsItAgain(t *testing.T) {
 	removed := witness.comet.BlockStore().LoadBlockMeta(contested - 1).BlockID
 	stop(n.nodes...)
 	for _, v := range n.nodes {
+		beforeRollback(v)
 		v.rollBackHard()
 	}
 	start(n.nodes...)

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 
 	cstypes "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/libs/protoio"
@@ -81,6 +82,24 @@ func (f *prevotedFolder) keepRound(state *cstypes.RoundState) {
 	}
 }
 
+// keepLast saves the node's last block, with its commit, if the key signed that and the folder lacks it, as when the key had no guard then.
+// The key can sign no other at that height, so nothing else could decide it again after `rollback --hard`.
+func (f *prevotedFolder) keepLast(c *chain) {
+	height := c.blocks.Height()
+	commit := c.seenCommit(height)
+	if f.path == "" || commit == nil || exists(filepath.Join(f.path, blockFileName(height, commit.BlockID))) {
+		return
+	}
+	precommits := precommitsOf(commit)
+	if !slices.ContainsFunc(precommits, func(vote *cmtproto.Vote) bool { return bytes.Equal(vote.ValidatorAddress, c.self) }) {
+		return
+	}
+	if parts, err := c.blocks.LoadBlock(height).MakePartSet(types.BlockPartSizeBytes); err == nil {
+		f.writeVotes(fmt.Sprintf("%d-commit-votes-%d", height, commit.Round), precommits)
+		f.write(blockFileName(height, commit.BlockID), parts.GetReader(), parts.ByteSize())
+	}
+}
+
 func (f *prevotedFolder) writeVotes(name string, votes []*cmtproto.Vote) {
 	var encoded bytes.Buffer
 	for _, vote := range votes {
@@ -143,7 +162,7 @@ func (c *chain) supply(state *cstypes.RoundState, kept *prevotedFolder) {
 	}
 }
 
-// votes are those on which earlier lives locked, or entered a round. Consensus verifies them.
+// votes are those on which earlier lives locked, entered a round, or saw a block decided. Consensus verifies them.
 func (f *prevotedFolder) votes() (votes []*cmtproto.Vote) {
 	const maxVoteBytes = 1 << 20 // with its extension, as consensus takes from a peer
 	files, _ := os.ReadDir(f.path)

@@ -56,6 +56,7 @@ func (g *Guard) Attach(n *cmtnode.Node) error {
 		chain: chain{self: types.Address(g.policy.address), consensus: state, syncing: n.ConsensusReactor().WaitSync, blocks: n.BlockStore(), started: time.Now()},
 	}
 	g.signStateBackup.loadCommit = r.chain.seenCommit
+	g.prevoted.keepLast(&r.chain)
 	g.beforeVote = func(vote *cmtproto.Vote) {
 		g.prevoted.keep(&state.RoundState, vote)
 		if vote.Type == cmtproto.PrecommitType && len(vote.BlockID.Hash) == 0 {

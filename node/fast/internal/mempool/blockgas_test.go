@@ -92,6 +92,19 @@ func TestWhatNoBlockWillTakeCannotKeepThePoolFull(t *testing.T) {
 	}
 }
 
+// Of four equal validators, each proposes every fourth block for good. The other three may leave heartbeats out.
+func TestHeavyTransactionsCannotKeepHeartbeatsFromAllOfOneProposersBlocks(t *testing.T) {
+	const blockGas = 50_000_000
+	c, heartbeat := newChainWithGas(t, testLimits, blockGas), &entry{id: ID{1}, class: heartbeats, tx: []byte("heartbeat"), gas: 100_000}
+	heavy := askingGas(t, 8, 0, blockGas, oneCoinFrom(8))
+	c.submit(heavy)
+	c.queue.arrived[heartbeats], c.queue.held[heartbeats].count = []*entry{heartbeat}, 1
+	for i, want := range [][]byte{heavy, heartbeat.tx, heavy, heartbeat.tx} {
+		height := int64(i+2) * heavyEvery
+		require.Equal(t, [][]byte{want}, c.queue.propose(blockLimits{bytes: 1 << 20, gas: blockGas, enough: 1 << 20, height: height}), "after block %d", height)
+	}
+}
+
 func TestProtocolTxsGetOnlyHalfOfABlockThatPaymentsCouldFill(t *testing.T) {
 	t.Run("one vote asks for all the gas", func(t *testing.T) {
 		const blockGas = 50_000_000

@@ -84,10 +84,14 @@ func (q *queue) propose(r blockLimits) [][]byte {
 
 // heavyFirst now and then begins a block with the heavy transaction that has waited longest, of each class in turn. It may fit
 // no block that has anything else. Then it would never pay, and nor would all that holds room in the pool behind it.
+//
+// A validator may propose only at such heights, and be the only one that takes heartbeats. So while those wait, it does not do this twice running.
 func (p *proposal) heavyFirst() {
 	const kinds = int64(classes - protocolTxs)
 	height, t := p.blockLimits.height, turn{proposal: p}
-	if height%heavyEvery != 0 {
+	heartbeatsTurn := p.queue.beganHeavy && p.queue.held[heartbeats].count > 0
+	p.queue.beganHeavy = false
+	if height%heavyEvery != 0 || heartbeatsTurn {
 		return
 	}
 	for i := range kinds {
@@ -96,6 +100,7 @@ func (p *proposal) heavyFirst() {
 				break
 			}
 			if !e.gone && p.weight(e) > p.blockLimits.enough/heavyShare && t.add(e) {
+				p.queue.beganHeavy = true
 				return
 			}
 		}

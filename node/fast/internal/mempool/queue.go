@@ -17,6 +17,8 @@ type queue struct {
 	heavy     int // how many entries are
 	lanes     map[string]*lane
 	proposals uint64
+	// beganHeavy is of the last proposal: see [proposal.heavyFirst].
+	beganHeavy bool
 	// dropped have left since the log was written, and could be valid again.
 	dropped []ID
 	// sequence returns an account's in the latest state. A lane's base may be behind that.
