@@ -425,6 +425,8 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [V41. A stopped node brought back a payment that had got a code for its sequence](bug-V41-a-successor-carried-over-a-stop.md)
 - [V42. While heartbeats came, one transaction that wanted a whole block stopped all others on standard nodes](bug-V42-a-whole-block-beside-heartbeats.md)
 - [V43. V42's fix let one account keep the gate shut](bug-V43-turns-by-height.md)
+- [V44. Bytes that had been saved were called too large once the limit had fallen](bug-V44-saved-and-called-too-large.md)
+- [V45. `block_search` counted blocks that were pruned, and left their places empty](bug-V45-pruned-blocks-were-counted.md)
 - [F1. Two transactions that shared eight bytes of hash filled the mempool](bug-F1-namesakes.md)
 - [F2. Two transactions halted a chain whose `ProcessProposal` runs the ante handler](bug-F2-two-classes.md)
 - [F3. One large transaction made a new home's peers hang up on it](bug-F3-large-transaction.md)
@@ -458,6 +460,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [F31. A standard node said yes to a transaction that fast validators never took](bug-F31-a-yes-that-fast-validators-never-took.md)
 - [F32. `broadcast_tx_commit` timed out on a websocket that had unsubscribed](bug-F32-a-commit-after-unsubscribing.md)
 - [F33. Heavy transactions could keep heartbeats out of all of one fast validator's blocks](bug-F33-always-the-heavy-ones-turn.md)
+- [F34. A fast node's log outlived a spell as a standard node](bug-F34-a-log-outlives-a-change-of-kind.md)
 - [M1. During a held update a validator could sign twice unslashed](bug-M1-held-stake.md)
 - [M2. Two tiny validators could keep the gate shut for ever](bug-M2-patience.md)
 - [M3. The gate opened into 12 absent proposers in a row](bug-M3-first-proposers.md)

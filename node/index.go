@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	dbm "github.com/cometbft/cometbft-db"
@@ -233,5 +234,8 @@ func (x blockIndex) Search(ctx context.Context, q *query.Query) ([]int64, error)
 	if err := x.f.admitSearch(ctx, q, cmttypes.BlockHeightKey); err != nil {
 		return nil, err
 	}
-	return x.f.index.Blocks(ctx, q)
+	heights, err := x.f.index.Blocks(ctx, q)
+	// An index outlasts its blocks. CometBFT would count those, and leave their places on the pages empty.
+	base := x.f.env.BlockStore.Base()
+	return slices.DeleteFunc(heights, func(height int64) bool { return height < base }), err
 }

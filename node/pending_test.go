@@ -6,12 +6,14 @@ import (
 	"path/filepath"
 	"testing"
 
+	cmttypes "github.com/cometbft/cometbft/types"
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	banktypes "github.com/cosmos/cosmos-sdk/x/bank/types"
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/larkspur/larkspurtest"
+	"example.org/changeover/node/nodetest"
 )
 
 // transfer is the first of an account, and pays no fee.
@@ -98,4 +100,32 @@ func TestAFastNodeThatSkipsBlocksOffersWhatItsServersSayStillWaits(t *testing.T)
 	start(skipper)
 	validator.awaitSaved(kept)
 	require.Positive(t, skipper.status().StateBytesFetched)
+}
+
+// As a standard node it may refuse those very bytes with a code, which a wallet takes for final.
+func TestAFastNodesLogDoesNotOutliveASpellAsAStandardOne(t *testing.T) {
+	nodes := newNetwork(t, 1, 1)
+	validator, entry, unfunded := nodes[0], nodes[1], larkspurtest.Payment(t, people, 1, 0, 1)
+	start(nodes...)
+	entry.submit(payment(t, 4))
+	validator.kill()
+	entry.leave(transfer(t, 1, 2, people.Balance))
+	entry.leave(unfunded)
+	entry.stop()
+
+	standard(entry)
+	start(nodes...)
+	entry.submit(transfer(t, 1, 2, people.Balance))
+	entry.awaitSaved(transfer(t, 1, 2, people.Balance))
+	require.NotZero(t, entry.codeFor(unfunded))
+	validator.submit(transfer(t, 2, 1, 1000))
+	entry.awaitSaved(transfer(t, 2, 1, 1000))
+	entry.stop()
+
+	entry.configure(nodetest.FastSwitches(true), -1)
+	start(entry)
+	entry.submit(payment(t, 3))
+	validator.awaitReady(validator.awaitSaved(payment(t, 3)) + 10) // time enough to propose what the log had
+	_, err := validator.Tx(t.Context(), cmttypes.Tx(unfunded).Hash(), false)
+	require.ErrorContains(t, err, "not found")
 }

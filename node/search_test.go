@@ -264,3 +264,20 @@ func TestTheHandoffHeaderOutlivesARestartFromAnExport(t *testing.T) {
 		return err == nil
 	})
 }
+
+func TestASearchForBlocksCountsNoneThatIsPruned(t *testing.T) {
+	onBothKinds(t, 1, 0, func(t *testing.T, nodes []*process) {
+		validator := nodes[0]
+		validator.keepBlocks = 1
+		start(validator)
+		validator.await("prune", func() bool {
+			status, err := validator.Status(t.Context())
+			return err == nil && status.SyncInfo.EarliestBlockHeight > 3
+		})
+		validator.awaitReady(3)
+		found, err := validator.BlockSearch(t.Context(), "block.height <= 3", nil, nil, "asc")
+		require.NoError(t, err)
+		require.Empty(t, found.Blocks)
+		require.Zero(t, found.TotalCount)
+	})
+}

@@ -1,10 +1,12 @@
 package node_test
 
 import (
+	"context"
 	"strings"
 	"testing"
 
 	"github.com/cometbft/cometbft/mempool"
+	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
@@ -53,6 +55,34 @@ func TestBytesThatWereSavedGetNoCodeWhenTheyAreSentAgain(t *testing.T) {
 
 		entry.leave(waiting)
 		require.Zero(t, entry.codeByGRPC(waiting, txtypes.BroadcastMode_BROADCAST_MODE_ASYNC))
+	})
+}
+
+// A wallet that is told so would pay again in parts, and the SDK's client makes a code of those words.
+func TestBytesThatWereSavedAreNotCalledTooLargeOnceTheLimitHasFallen(t *testing.T) {
+	onBothKinds(t, 1, 0, func(t *testing.T, nodes []*process) {
+		validator, saved := nodes[0], payment(t, 1)
+		start(validator)
+		validator.submit(saved)
+		validator.awaitSaved(saved)
+		validator.stop()
+		validator.config.Mempool.MaxTxBytes = len(saved) / 2
+		start(validator)
+		validator.await("refuse other bytes", func() bool {
+			_, err := validator.BroadcastTxSync(t.Context(), payment(t, 2))
+			return err != nil && strings.Contains(err.Error(), "too large")
+		})
+		for _, send := range []func(context.Context, cmttypes.Tx) (*coretypes.ResultBroadcastTx, error){validator.BroadcastTxSync, validator.BroadcastTxAsync} {
+			validator.await("answer", func() bool {
+				res, err := send(t.Context(), saved)
+				if err == nil {
+					require.Zero(t, res.Code)
+					return true
+				}
+				require.NotContains(t, err.Error(), "too large")
+				return strings.Contains(err.Error(), mempool.ErrTxInCache.Error())
+			})
+		}
 	})
 }
 

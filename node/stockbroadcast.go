@@ -35,7 +35,7 @@ func (m *stockMempool) checkIn(r *run, from fair.Client, tx cmttypes.Tx, callbac
 		return behind
 	}
 	if err := m.screen(tx); err != nil && !m.holds(tx) {
-		return mempool.ErrPreCheck{Err: err}
+		return m.host.VetSize(from, tx, mempool.ErrPreCheck{Err: err})
 	}
 	verdict, err := m.judge(r, tx)
 	switch {
@@ -43,7 +43,7 @@ func (m *stockMempool) checkIn(r *run, from fair.Client, tx cmttypes.Tx, callbac
 	case (err == nil || errors.As(err, new(mempool.ErrMempoolIsFull))) && m.holds(tx): // CometBFT's cache may forget it, and is asked only if there is room
 		return mempool.ErrTxInCache
 	case err != nil:
-		return err
+		return m.host.VetSize(from, tx, err)
 	case m.admitted.hasCopy(tx):
 		return copies.ErrCopied
 	case m.behind() != nil || m.host.BlockIsOverdue():

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io/fs"
 	"maps"
 	"math/rand/v2"
 	"reflect"
@@ -18,7 +19,9 @@ import (
 	"github.com/cometbft/cometbft/proxy"
 	cmttypes "github.com/cometbft/cometbft/types"
 
+	"example.org/changeover/internal/durable"
 	"example.org/changeover/internal/wait"
+	"example.org/changeover/node/internal/disk"
 	"example.org/changeover/node/internal/heartbeat"
 	"example.org/changeover/node/internal/seam"
 )
@@ -57,6 +60,10 @@ type stockMempool struct {
 func (h *home) useStockMempool(p *seam.Parts, config *cmtconfig.MempoolConfig) error {
 	if config.Type == cmtconfig.MempoolTypeNop {
 		return errors.New(`config.toml, [mempool]: heartbeats travel on the mempool's channel, so type must be "flood"`)
+	}
+	// This node may refuse for good what it held as a fast one, which a later fast start would then offer. None of that has had a yes.
+	if err := durable.Remove(h.data.Path(disk.PendingTxs)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
 	admitted := newAdmissions(p.App)
 	lane := heartbeat.NewLane(admitted)

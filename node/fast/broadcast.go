@@ -16,6 +16,7 @@ import (
 	"example.org/changeover/internal/wait"
 	"example.org/changeover/node"
 	"example.org/changeover/node/fast/internal/mempool"
+	"example.org/changeover/node/internal/fair"
 	"example.org/changeover/node/internal/rpc"
 	"example.org/changeover/node/internal/seam"
 )
@@ -60,10 +61,8 @@ func (m *fastMempool) broadcast(ctx context.Context, requests []request, beforeW
 		verdicts = append(verdicts, func() (*coretypes.ResultBroadcastTx, error) {
 			if err == nil && judged.IsOK() {
 				err = m.awaitBlock(ctx, r, asked)
-			} else if err == nil {
-				if err = m.VetCode(rpc.ClientOf(ctx), r.tx, judged); errors.Is(err, cmtmempool.ErrTxInCache) {
-					judged, err = &abci.ResponseCheckTx{}, nil
-				}
+			} else if err = m.vet(rpc.ClientOf(ctx), r.tx, judged, err); errors.Is(err, cmtmempool.ErrTxInCache) {
+				judged, err = &abci.ResponseCheckTx{}, nil
 			}
 			if err != nil {
 				return nil, err
@@ -72,6 +71,14 @@ func (m *fastMempool) broadcast(ctx context.Context, requests []request, beforeW
 		})
 	}
 	return verdicts
+}
+
+// vet looks into a refusal, whether that is the application's or the pool's.
+func (m *fastMempool) vet(from fair.Client, tx cmttypes.Tx, judged *abci.ResponseCheckTx, refusal error) error {
+	if refusal != nil {
+		return m.VetSize(from, tx, refusal)
+	}
+	return m.VetCode(from, tx, judged)
 }
 
 // judgeTx keeps a transaction if its verdict is good, and otherwise has shown it to nobody. If patient, it waits for room, and for a missing predecessor.

@@ -170,7 +170,7 @@ func (m *fastMempool) CheckTxFrom(from fair.Client, tx cmttypes.Tx, callback fun
 	if err := m.admitClient(); err != nil {
 		return err
 	}
-	verdict, err := verdictOf(m.pool.Submit(tx))
+	verdict, err := verdictOf(m.VetSize(from, tx, m.pool.Submit(tx)))
 	if err == nil && verdict.IsErr() && m.BlockIsOverdue() {
 		return errAdrift
 	}

@@ -2,7 +2,9 @@
 package seam
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"cosmossdk.io/log"
@@ -82,6 +84,16 @@ type Host struct {
 	TakeCarried func(ctx context.Context, offer func(cmttypes.Tx) error)
 	// Waiters bounds the clients whose answers are held back.
 	Waiters *rpc.Waiters
+}
+
+// VetSize is VetCode for a refusal for size, which is as final as a code: the limit may have fallen since a block ran the transaction.
+// It returns any other error, or nil, as it is.
+func (h Host) VetSize(from fair.Client, tx cmttypes.Tx, refusal error) error {
+	if !errors.As(refusal, new(mempool.ErrTxTooLarge)) && !mempool.IsPreCheckError(refusal) {
+		return refusal
+	}
+	// The SDK's client would make a code of any error that quoted the refusal.
+	return cmp.Or(h.VetCode(from, tx, &abci.ResponseCheckTx{Log: "the mempool has not taken it, for its size"}), refusal)
 }
 
 // Block is one that the node has committed. Its times are known only if this process executed it.

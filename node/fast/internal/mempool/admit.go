@@ -206,11 +206,11 @@ func (p *Pool) screen(tx []byte) error {
 	if v == nil {
 		return ErrClosed
 	}
+	if p.Knows(IDOf(tx)) { // first, since the limit may have fallen
+		return mempool.ErrTxInCache
+	}
 	if largest := p.largestTx(v); len(tx) > largest {
 		return mempool.ErrTxTooLarge{Max: largest, Actual: len(tx)}
-	}
-	if p.Knows(IDOf(tx)) {
-		return mempool.ErrTxInCache
 	}
 	if p.limits.NoPadding && copies.IsPadded(tx) {
 		return Invalid{sdkerrors.ErrTxDecode.Wrap(copies.ErrPadded.Error())}

@@ -196,6 +196,16 @@ func TestWhatTheVotesOfALargerSetLeaveNoRoomForIsDroppedAndRefused(t *testing.T)
 	c.submit(large)
 }
 
+func TestWhatWaitsOrWasSavedIsKnownThoughTheSetHasLeftNoRoomForIt(t *testing.T) {
+	c, saved, waiting := newChain(t, testLimits), pay(t, 1, 0), pay(t, 2, 0)
+	c.commit(saved)
+	c.submit(waiting)
+	c.SetValidators(cmttypes.MaxBlockSizeBytes / 100)
+	require.ErrorContains(t, c.Submit(pay(t, 3, 0)), "too large")
+	require.ErrorContains(t, c.Submit(saved), "already exists")
+	require.ErrorContains(t, c.Submit(waiting), "already exists")
+}
+
 // A standard or a stock node goes by CometBFT's bound, and may have said yes.
 func TestAPeersTransactionThatFillsABlockIsTakenAndProposed(t *testing.T) {
 	c, large := newChainWithGas(t, Limits{Txs: 10, Bytes: 1 << 20, TxBytes: 1 << 20, BlockBytes: 1 << 20}, -1), largeVote(t, 1, 100_000)
