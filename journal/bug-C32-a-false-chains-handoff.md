@@ -16,6 +16,6 @@ A part for each *pair* of endpoints, as in [the reserve](bug-C22-a-modest-accoun
 **Tests.** `TestAFalseChainsHandoffCannotUseUpTheGasForTheRealOne` failed before, in both ways. It replaces the test that was expected to fail, which asked that the liars open nothing: by the argument above, only a courier that lets them hide the real handoff could pass that.
 `TestEachEndpointsPartOfTheGasForAHandoffIsCountedApart` shows the ledger. `TestMostOfTheGasIsKeptForAHandoff` had gone round the season's own clock since C30, and nothing showed that a season ends. It now asks a real budget, to the nanosecond, and fails if one does not.
 
-**Cost.** Liars can still have their own parts spent early. And an endpoint of the chain that is away, or hides the handoff, now keeps its part shut if the clients do not all agree: if an endpoint of the linked chain is away or lies too, or if `clients` are not named
+**Cost.** Liars can still have their own parts spent early, and unless `clients` are named [one alone now can at any time](bug-C43-one-liars-new-client.md). And an endpoint of the chain that is away, or hides the handoff, now keeps its part shut if the clients do not all agree: if an endpoint of the linked chain is away or lies too, or if `clients` are not named
 and a stranger has a live one of a false chain. With two endpoints that leaves five eighths of the day's gas, where all was open before, and with three it leaves three quarters. Naming `clients` removes the last case.
 While endpoints differ, each look reads and verifies every live client, and not only the oldest. The spending file has new entries, and an old one is still read.

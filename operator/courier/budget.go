@@ -3,6 +3,7 @@ package courier
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -53,19 +54,22 @@ type budget struct {
 type terms struct {
 	name  string // in the spending file
 	limit uint64
+	loan  uint64 // by how much the last message may exceed the limit
 }
 
 // covers reports whether a sender is served once so much has been spent in all, and so much of its share.
-func covers(limit, spent, ofShare uint64) bool {
-	return spent+dearestTx <= limit && (spent < limit/2 || ofShare < limit/2/reserveShares)
+func (t terms) covers(spent, ofShare uint64) bool {
+	return !t.usedUpBy(spent) && (spent < t.limit/2 || ofShare < t.limit/2/reserveShares)
 }
+
+func (t terms) usedUpBy(spent uint64) bool { return spent+dearestTx > t.limit+t.loan }
 
 // Allows implements [relay.Budget].
 func (b *budget) Allows(sender string) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	t := b.terms()
-	allowed := covers(t.limit, b.book.spent(t.name), b.book.share(t.name, sender)) && b.funds.covers(b.kept)
+	allowed := t.covers(b.book.spent(t.name), b.book.share(t.name, sender)) && b.funds.covers(b.kept)
 	if !allowed {
 		b.heldBack = time.Now()
 	}
@@ -109,14 +113,14 @@ func (b *budget) billFor(t terms, gas uint64, senders []string) (_ spending, cov
 	each := gas / uint64(max(len(senders), 1))
 	for i, sender := range senders {
 		soFar := spent + uint64(i)*each
-		if !covers(limit, soFar, b.book.share(t.name, sender)+bill.Shares[sender]) || soFar+each > limit/2 && each > dearestShared {
+		if !t.covers(soFar, b.book.share(t.name, sender)+bill.Shares[sender]) || soFar+each > limit/2 && each > dearestShared {
 			return bill, false
 		}
 		if soFar >= limit/2 {
 			bill.Shares[sender] += each
 		}
 	}
-	return bill, spent+gas <= limit
+	return bill, spent+gas <= limit+t.loan
 }
 
 func (b *budget) refusedLately() bool {
@@ -135,7 +139,7 @@ func (b *budget) report() {
 	switch {
 	case capped && !b.funds.covers(b.kept):
 		risk = Risk{NoFunds, fmt.Sprintf("something is left waiting, so that the account keeps enough for %d gas", b.funds.withheld(b.kept))}
-	case capped && spent+dearestTx > limit:
+	case capped && t.usedUpBy(spent):
 		risk = Risk{Capped, fmt.Sprintf("%d of %d gas has gone in 24 hours, so nothing more is paid for", spent, limit)}
 	case capped:
 		risk = Risk{Rationed, fmt.Sprintf("%d of %d gas has gone in 24 hours, and the rest is kept from those who have had their share", spent, limit)}
@@ -149,18 +153,32 @@ func (b *budget) report() {
 func packetTerms(book *spendingBook, everyday string, daily uint64, s *season) terms {
 	handoff := everyday + ", around a handoff"
 	spent := book.spent(everyday) + book.spentByAll(handoff)
-	account := func(name string, most uint64) terms {
-		return terms{name, min(most, less(daily, less(spent, book.spent(name))))}
+	account := func(name string, most, loan uint64) terms {
+		ofTheDay := less(daily, less(spent, book.spent(name)))
+		return terms{name, min(most, ofTheDay), min(loan, less(ofTheDay, most))}
 	}
 	if s.whole.lasts(0) {
-		return account(handoff, daily)
+		return account(handoff, daily, 0)
 	}
-	open := []terms{account(everyday, daily/everydayPart)}
+	var parts []string
+	var ofParts uint64
 	for i := range s.parts {
-		if s.parts[i].lasts(0) {
-			open = append(open, account(fmt.Sprintf("%s, on the word of endpoint %d", handoff, i+1), (daily-daily/everydayPart)/uint64(len(s.parts))))
+		if name := fmt.Sprintf("%s, on the word of endpoint %d", handoff, i+1); s.parts[i].lasts(0) {
+			parts, ofParts = append(parts, name), ofParts+book.spent(name)
 		}
 	}
-	used := func(t terms) float64 { return float64(book.spent(t.name)+dearestTx) / float64(t.limit) }
+	open := []terms{account(everyday, daily/everydayPart, 0)}
+	for _, name := range parts {
+		// The other open parts stand surety for one transaction. Or else each would leave that much unspent, which may be all of it.
+		part := (daily - daily/everydayPart) / uint64(len(s.parts))
+		ofOthers := less(part*uint64(len(parts)-1), less(ofParts, book.spent(name)))
+		open = append(open, account(name, part, min(dearestTx, ofOthers)))
+	}
+	used := func(t terms) float64 {
+		if gone := book.spent(t.name); !t.usedUpBy(gone) {
+			return float64(gone+cheapestTx) / float64(t.limit)
+		}
+		return math.Inf(1)
+	}
 	return slices.MinFunc(open, func(a, b terms) int { return cmp.Compare(used(a), used(b)) })
 }

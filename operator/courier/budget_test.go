@@ -32,7 +32,7 @@ type purse struct {
 func openPurse(path string) *purse {
 	board := &statusBoard{log: slog.New(slog.DiscardHandler)}
 	book := openSpendingBook(path, board.line("a", "spending file"))
-	return &purse{budget: &budget{book: book, funds: new(funds), kept: keptGas, terms: func() terms { return terms{"b", testLimit} }, line: board.line("a", "gas")}}
+	return &purse{budget: &budget{book: book, funds: new(funds), kept: keptGas, terms: func() terms { return terms{name: "b", limit: testLimit} }, line: board.line("a", "gas")}}
 }
 
 // buy pays for as many of a sender's packets as it may, in batches of the given size, and returns their gas.
@@ -168,6 +168,24 @@ func TestEachEndpointsPartOfTheGasForAHandoffIsCountedApart(t *testing.T) {
 		s.whole.extend(time.Now().Add(time.Hour))
 		require.InDelta(t, testLimit-dearestTx, spent+p.drain(), gasPerPacket, "all together stay within the day's gas")
 	})
+}
+
+func TestPartsThatAreSmallerThanOneTransactionAreSpentTogether(t *testing.T) {
+	const daily, everyday = leastDailyGas, leastDailyGas / everydayPart
+	for _, endpoints := range []int{10, 20, 100} {
+		p, s := twoEndpoints(t, daily)
+		s.parts = make([]opening, endpoints)
+		spent := p.buy("stranger", 1)
+		for i := range endpoints - 1 { // the last is down
+			s.parts[i].extend(time.Now().Add(time.Hour))
+		}
+		open := uint64((daily - everyday) / endpoints * (endpoints - 1))
+		taken := p.buy("stranger", 1)
+		require.InDelta(t, open/2, taken, float64(2*endpoints*gasPerPacket), "one sender gets half")
+		require.True(t, p.Allows("another"))
+		spent += taken + p.drain()
+		require.InDelta(t, everyday+open-dearestTx, spent, dearestTx, endpoints)
+	}
 }
 
 func TestWhatOneSenderTakesInAHandoffLeavesOthersTheirDay(t *testing.T) {

@@ -32,6 +32,7 @@ import (
 
 	"example.org/changeover/internal/ibcclient"
 	"example.org/changeover/internal/ibcclient/ibcclienttest"
+	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/testport"
 	providertypes "example.org/changeover/x/changeover/provider/types"
 	"example.org/changeover/x/changeover/types"
@@ -439,4 +440,21 @@ func TestOneEndpointCannotCutTheSeasonShort(t *testing.T) {
 	early.SwitchTime = recent.SwitchTime.Add(armedFor - afterHandoff)
 	ofB := []string{endpointWith(t, p.B.RPC, recent), endpointWith(t, p.B.RPC, early)}
 	require.WithinDuration(t, recent.SwitchTime.Add(afterHandoff), *afterOneLook(t, p, ofB, []string{p.A.RPC}).seasons[0].whole.end.Load(), 0)
+}
+
+// The link is older than the liar's client, which it makes while the courier runs.
+func TestOneLiarsNewClientOpensNoGasForAHandoff(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "C43") {
+		return
+	}
+	armed := types.Changeover{Id: 1, Phase: types.PhaseArmed, HandoffHeight: 1 << 40}
+	p := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
+	falsely := ibcclienttest.Start(t, p.B.ID())
+	store(t, falsely, armed)
+	link := ibcclient.Link{A: ibcclient.End{Chain: p.A.Chain, Sender: p.A.NewAccount()}, B: ibcclient.End{Chain: falsely.Chain, Sender: falsely.NewAccount()}}
+	require.NoError(t, link.Connect(t.Context(), ibcclient.ClientOptions{}))
+	ofB := []string{endpointWith(t, p.B.RPC, types.Changeover{}), endpointWith(t, falsely.RPC, armed)}
+	limit := afterOneLook(t, p, ofB, []string{p.A.RPC}).budgets[0].terms().limit
+	require.EqualValues(t, testLimit/everydayPart, limit)
 }
