@@ -150,3 +150,18 @@ func TestANodeThatSkippedBlocksAsksItsServersWhatTheyHad(t *testing.T) {
 		require.Equal(t, offered, c.holding())
 	}
 }
+
+// That block came before the stop, so whatever else it had is no news. But it may have failed these.
+func TestAStoppedNodeThatLacksOnlyItsLastBlockOffersWhatIsKnownToHaveWaited(t *testing.T) {
+	for stopped, offered := range map[bool][]string{false: {"waiting", "unknown"}, true: {"waiting"}} {
+		c := restarted(packed(t, stopped, "waiting", "failed", "unknown"), 100, 7, map[int64]cmttypes.Txs{6: nil, 7: nil})
+		c.carrier.ask = func(_ context.Context, _ cmttypes.Txs, skipped txsearch.Span) map[cmttypes.TxKey]failures.Fate {
+			require.Equal(t, txsearch.Span{First: 5, Last: 5}, skipped)
+			return map[cmttypes.TxKey]failures.Fate{
+				cmttypes.Tx("waiting").Key(): failures.LeftWaiting, cmttypes.Tx("failed").Key(): failures.Included, cmttypes.Tx("unknown").Key(): failures.Unknown,
+			}
+		}
+		c.unpack(t.Context())
+		require.Equal(t, offered, c.holding())
+	}
+}
