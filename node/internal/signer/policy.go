@@ -140,7 +140,7 @@ var (
 	errCatchingUp = errors.New("catching up")
 	errNoQuorum   = errors.New("waiting for a new block, or for more than two-thirds of the power to gather at this height")
 	errListening  = errors.New("asking peers what this key has signed")
-	errTooMany    = errors.New("a third or more of the power has lost its sign state at this height; see docs/reference/signing-guard.md")
+	errTooMany    = errors.New("a third or more of the power has lost its sign state at this height, or has a standby that said so; see docs/reference/signing-guard.md")
 	errForgotten  = errors.New("this key may already have signed here")
 	errPassed     = errors.New("this key has already signed there, or beyond")
 	errReplaced   = errors.New("peers do not heed this node, since another node of its signer has a later warrant; see docs/reference/signing-guard.md")
