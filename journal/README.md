@@ -342,6 +342,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [T55. After `rollback --hard`, `/block_results` gave the wrong execution again](bug-T55-results-outlived-a-hard-rollback.md)
 - [T56. A `rollback --hard` that the store refused had already removed the block](bug-T56-a-refused-rollback.md)
 - [T57. A node that discards results kept the snapshot of a block that was rolled back](bug-T57-a-snapshot-where-results-are-discarded.md)
+- [T58. With an older snapshot restored, `rollback --hard` failed, and removed a block all the same](bug-T58-a-store-that-was-lower-already.md)
 - [J1. RPC servers could put a joining node on a false chain](bug-J1-a-false-chain.md)
 - [J2. One answer from an RPC server ended a running validator](bug-J2-an-answer-that-panics.md)
 - [J3. One RPC server that was down kept a node from joining or mending](bug-J3-a-server-that-is-down.md)

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"context"
+	"errors"
 	"os"
 	"testing"
 
@@ -48,10 +49,11 @@ func TestAWrongExecutionsResultsAreNotServedAfterAHardRollback(t *testing.T) {
 	})
 }
 
+const unprunedIAVL = "pruning = 'nothing'\n[changeover]\nstore = 'iavl'\nswarm-port = 0\n"
+
 func TestAHardRollbackThatTheStoreWouldRefuseRemovesNothing(t *testing.T) {
 	validator := newNetwork(t, 1, 0)[0]
-	settings := "pruning = 'nothing'\n[changeover]\nstore = 'iavl'\nswarm-port = 0\n"
-	require.NoError(t, os.WriteFile(validator.path("config", "app.toml"), []byte(settings), 0o600))
+	require.NoError(t, os.WriteFile(validator.path("config", "app.toml"), []byte(unprunedIAVL), 0o600))
 	start(validator)
 	validator.awaitReady(3)
 	height := validator.stopAndTellHeight()
@@ -66,4 +68,26 @@ func TestAHardRollbackThatTheStoreWouldRefuseRemovesNothing(t *testing.T) {
 	start(validator)
 	validator.awaitReady(height + 2)
 	require.Empty(t, validator.logLines("damaged"))
+}
+
+// Whoever is told that it failed will try again, and lose a block each time.
+func TestAHardRollbackSucceedsWithAStoreThatIsLowerAlready(t *testing.T) {
+	nodes := newNetwork(t, 1, 1)
+	validator, victim := nodes[0], nodes[1]
+	validator.config.Consensus.TimeoutCommit *= 6
+	require.NoError(t, os.WriteFile(victim.path("config", "app.toml"), []byte(unprunedIAVL), 0o600))
+	start(nodes...)
+	victim.awaitReady(2)
+	restored, store, backup := victim.stopAndTellHeight(), victim.path("data", "application.db"), victim.path("backup")
+	require.NoError(t, os.CopyFS(backup, os.DirFS(store)))
+	start(victim)
+	victim.awaitReady(restored + 4)
+	height := victim.stopAndTellHeight()
+	require.NoError(t, errors.Join(os.RemoveAll(store), os.Rename(backup, store)))
+
+	said, err := victim.command("rollback", "--hard")
+	require.NoError(t, err, said)
+	start(victim)
+	victim.awaitReady(height)
+	require.Empty(t, victim.logLines("damaged"))
 }

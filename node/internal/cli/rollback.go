@@ -45,8 +45,11 @@ func GuardRollback(command *cobra.Command, newApp servertypes.AppCreator) {
 		if err != nil {
 			return fmt.Errorf("roll back CometBFT: %w", err)
 		}
-		if err := stores.RollbackToVersion(height); err != nil {
-			return fmt.Errorf("roll back the application: %w", err)
+		// A store that is lower, as after an older snapshot was restored, has nothing to undo. The next start replays the blocks between.
+		if height <= stores.LastCommitID().Version {
+			if err := stores.RollbackToVersion(height); err != nil {
+				return fmt.Errorf("roll back the application: %w", err)
+			}
 		}
 		_, err = fmt.Printf("Rolled back state to height %d and hash %X", height, hash)
 		return err
