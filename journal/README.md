@@ -557,6 +557,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [U16. Whether a validator voted again was not checked](bug-U16-mute-validator-passed.md)
 - [U17. A liar and a dead node left "no quorum" while blocks went on](bug-U17-liars-left-no-quorum.md)
 - [U18. A record with no answers about the newest state passed](bug-U18-nobody-was-asked.md)
+- [U19. Liars outvoted the honest nodes behind a gateway](bug-U19-liars-outvoted-the-gateway.md)
 - [K1. Many accounts use up the budget for packets (open)](bug-K1-many-accounts.md)
 - [K2. A block that was never indexed was lost once its state was pruned](bug-K2-unindexed-and-pruned.md)
 - [K3. Nothing was carried over a connection with a delay](bug-K3-a-connection-with-a-delay.md)

@@ -24,7 +24,7 @@ if it trails what two nodes had a second ago. Fixed timeouts would empty the poo
 chain stalls, which is when clients most need it.
 
 **Staying with a node means staying with a liar.** So once a second the gateway asks all nodes for one header, and
-benches those in the minority. In a run where the primary began to lie, it was replaced within about a second.
+benches those whose header is not their commit's ([U19](bug-U19-liars-outvoted-the-gateway.md)), and the minority of the rest. In a run where the primary began to lie, it was replaced within about a second.
 
 **A wrong guess.** At first, being a second behind by one block was enough to lose the primacy. Under overload
 (`rough.toml`, load average about 90 on 32 cores, blocks of 1,800 transactions) a block takes longer than that to execute,

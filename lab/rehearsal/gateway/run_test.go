@@ -131,6 +131,28 @@ func TestALiarIsTakenOutOfService(t *testing.T) {
 	})
 }
 
+func TestLiarsWhoAgreeDoNotOutvoteAnHonestNode(t *testing.T) {
+	t.Parallel()
+	network := startFit(t, testnet.Options{Nodes: 2, Liar: true})
+	liar, honest := network.Nodes[0], network.Nodes[1]
+	testnet.Await(t, "the liar to catch up", func() bool {
+		client, err := rpchttp.New("http://"+liar.RPC, "/websocket")
+		require.NoError(t, err)
+		answer, err := client.Status(t.Context())
+		return err == nil && !answer.SyncInfo.CatchingUp
+	})
+	accomplice := gateway.Node{Name: "accomplice", RPC: liar.RPC}
+	address, _ := testnet.Gateway(t, []gateway.Node{liar, accomplice, honest})
+	testnet.Await(t, "forty blocks in a row with the honest node alone", func() bool {
+		for range 40 {
+			if network.AwaitBlocks(1); ask(t, address, "") != honest.Name || ask(t, address, liar.Name)+ask(t, address, accomplice.Name) != "" {
+				return false
+			}
+		}
+		return true
+	})
+}
+
 func TestGRPCKeepsItsCodesAndOutlivesANode(t *testing.T) {
 	t.Parallel()
 	nodes := startFit(t, testnet.Options{Nodes: 2}).Nodes
