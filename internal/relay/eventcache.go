@@ -118,9 +118,10 @@ func (c *eventCache) wants(key eventKey) bool {
 
 // search also says how many events came with the answer.
 func (c *eventCache) search(ctx context.Context, key eventKey, end ibcclient.ChannelEnd) (int, error) {
-	found, err := searchEvent(c.inTurn(ctx, key), c.chain, key)
+	turn := c.inTurn(ctx, key)
+	found, err := searchEvent(turn, c.chain, key)
 	if c.learn(found, key); err != nil && !errors.Is(err, context.DeadlineExceeded) {
-		c.searchState(ctx, key, end)
+		c.searchState(ctx, turn, key, end)
 	}
 	entry := c.entry(key)
 	if entry.found {

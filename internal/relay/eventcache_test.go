@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,11 +13,36 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/ibcclient"
+	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/testport"
 )
 
 // acknowledging is an endpoint that answers every search with one transaction, in which two packets got this acknowledgement.
 func acknowledging(t *testing.T, ack string) string {
+	found := map[string]any{"total_count": "1", "txs": []any{map[string]any{"height": "5", "tx_result": acknowledged(ack)}}}
+	return answering(t, func(string, int64) any { return found })
+}
+
+// neverIndexed is an endpoint that has that transaction in the results of block 5, but not in its index.
+func neverIndexed(t *testing.T, ack string, oldestState int64) string {
+	header := map[string]any{
+		"version": map[string]any{"block": "11"}, "chain_id": "alder-1", "height": "20",
+		"validators_hash": strings.Repeat("01", 32), "proposer_address": strings.Repeat("01", 20),
+	}
+	return answering(t, func(method string, height int64) any {
+		switch {
+		case method == "header":
+			return map[string]any{"header": header}
+		case method == "abci_query" && height >= max(5, oldestState):
+			return map[string]any{"response": map[string]any{"value": []byte("a commitment")}}
+		case method == "block_results" && height == 5:
+			return map[string]any{"txs_results": []any{acknowledged(ack)}}
+		}
+		return map[string]any{}
+	})
+}
+
+func acknowledged(ack string) any {
 	var events []any
 	for _, sequence := range []string{"1", "2"} {
 		events = append(events, eventOf(channeltypes.EventTypeWriteAck, map[string]string{
@@ -26,12 +52,20 @@ func acknowledging(t *testing.T, ack string) string {
 			channeltypes.AttributeKeyDstPort: "transfer", channeltypes.AttributeKeyDstChannel: "channel-1",
 		})[0])
 	}
+	return map[string]any{"events": events}
+}
+
+func answering(t *testing.T, result func(method string, height int64) any) string {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		var call struct{ ID json.RawMessage }
+		var call struct {
+			ID     json.RawMessage
+			Method string
+			Params struct {
+				Height int64 `json:",string"`
+			}
+		}
 		if json.NewDecoder(r.Body).Decode(&call) == nil {
-			_ = json.NewEncoder(w).Encode(map[string]any{"jsonrpc": "2.0", "id": call.ID, "result": map[string]any{
-				"total_count": "1", "txs": []any{map[string]any{"height": "5", "tx_result": map[string]any{"events": events}}},
-			}})
+			_ = json.NewEncoder(w).Encode(map[string]any{"jsonrpc": "2.0", "id": call.ID, "result": result(call.Method, call.Params.Height)})
 		}
 	}))
 	t.Cleanup(server.Close)
@@ -59,5 +93,38 @@ func TestAnEventThatHasFailedIsSoughtOfEachEndpointInTurn(t *testing.T) {
 			require.LessOrEqual(t, failures, chain.Endpoints(), "the forgery is tried again and again")
 			cache.forget(l.ackOnFrom(1))
 		}
+	}
+}
+
+// The liar is preferred, and each of its forgeries ends the backing off after which the state is otherwise searched.
+func TestAnEventThatHasFailedIsSoughtInTheStateOfAnEndpointThatNeverIndexedIt(t *testing.T) {
+	t.Parallel()
+	chain, err := ibcclient.Dial("alder-1", acknowledging(t, "forged"), neverIndexed(t, "true", 1))
+	require.NoError(t, err)
+	cache, l := newEventCache(chain, Options{}), lane{protocol: classic{}, from: ibcclient.ChannelEnd{Port: "transfer", ID: "channel-1"}}
+	for _, key := range []eventKey{l.ackOnFrom(1), l.ackOnFrom(2)} { // neither waits for the other
+		for turn := 0; string(cache.entry(key).ack) != "true"; turn++ {
+			require.Less(t, turn, chain.Endpoints(), "the honest endpoint has had its turn")
+			cache.forget(key)
+			chain.Leave(1)
+			_, _ = cache.search(t.Context(), key, l.from)
+		}
+	}
+}
+
+func TestAnEventThatHasFailedIsSoughtBelowTheOldestStateOfAnEndpointThatNeverIndexedIt(t *testing.T) {
+	if knownbug.Open(t, "C44") {
+		return
+	}
+	chain, err := ibcclient.Dial("alder-1", acknowledging(t, "forged"), neverIndexed(t, "true", 10))
+	require.NoError(t, err)
+	cache, l := newEventCache(chain, Options{}), lane{protocol: classic{}, from: ibcclient.ChannelEnd{Port: "transfer", ID: "channel-1"}}
+	key := l.ackOnFrom(1)
+	for turn := 0; string(cache.entry(key).ack) != "true"; turn++ {
+		require.Less(t, turn, 10*chain.Endpoints(), "the honest endpoint has had many turns")
+		if cache.entry(key).found {
+			cache.forget(key)
+		}
+		_, _ = cache.search(t.Context(), key, l.from)
 	}
 }

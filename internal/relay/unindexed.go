@@ -22,21 +22,36 @@ const (
 
 // searchState is for an event that the index lacks. A stock node indexes a block after it has committed
 // it, and if it is killed in between, it never does. Every packet of that block would be stuck for good.
-func (c *eventCache) searchState(ctx context.Context, key eventKey, end ibcclient.ChannelEnd) {
-	if c.entry(key).pause < indexLag || !c.searchingState.TryLock() {
+// The state is that of the endpoint whose turn it is. The sweep serves all events, so it is no one's turn.
+func (c *eventCache) searchState(ctx, turn context.Context, key eventKey, end ibcclient.ChannelEnd) {
+	if entry := c.entry(key); entry.pause < indexLag {
+		// An event that has failed may never back off that far: the next turn can bring the forgery again.
+		// Nor can it wait for the pace, but its disgrace bounds how often this is done.
+		if entry.disgrace > 0 {
+			c.learnFromState(turn, key, end)
+		}
+		return
+	}
+	if !c.searchingState.TryLock() {
 		return
 	}
 	defer c.searchingState.Unlock()
 	if time.Since(c.searchedState) < stateSearchPace {
 		return
 	}
-	events, height, _ := c.chain.EventsThatCameWith(ctx, key.protocol.storeKey(key.kind, end, key.sequence)) // the index's failure is the one to report
-	found := packetsIn(events)
-	c.learn(found, key)
-	if _, ok := found[key]; !ok && height > 0 {
+	if height, found := c.learnFromState(turn, key, end); !found && height > 0 {
 		c.sweepBelow(ctx, height)
 	}
 	c.searchedState = time.Now()
+}
+
+// learnFromState reads the events of the oldest block whose state has the event's commitment. The height is 0 if there is none.
+func (c *eventCache) learnFromState(ctx context.Context, key eventKey, end ibcclient.ChannelEnd) (height int64, found bool) {
+	events, height, _ := c.chain.EventsThatCameWith(ctx, key.protocol.storeKey(key.kind, end, key.sequence)) // the index's failure is the one to report
+	packets := packetsIn(events)
+	c.learn(packets, key)
+	_, found = packets[key]
+	return height, found
 }
 
 // sweep is a reading of blocks' results, from the oldest state backwards. One serves all the events that are missing.
