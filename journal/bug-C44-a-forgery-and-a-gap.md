@@ -6,7 +6,7 @@ Found by an internal tester of [C40](bug-C40-a-forgery-repeated.md)'s fix, and o
 
 **Fix.** When an event that has failed is missing from the index of the endpoint whose turn it is, that endpoint's state and block results are read at once. This does not wait for the pace of one such search a second: an event that lost its turn would get the forgery again, and wait up to a minute.
 
-**Test.** `TestAnEventThatHasFailedIsSoughtInTheStateOfAnEndpointThatNeverIndexedIt` failed before.
+**Test.** `TestAnEventThatHasFailedIsSoughtInTheStateOfAnEndpointThatNeverIndexedIt` failed before. In the tester's run, every refund is now made within 15 s.
 
 **Cost.** Up to four searches of the state each time that such an event's message fails.
 

@@ -6,6 +6,6 @@
 
 **Fix.** A header must hash to the block that the commit beside it names. A node whose header does not is benched and has no vote; the majority decides only among the rest. That needs no third node, so it is now done for two as well. The scenario, the fault and the audit are unchanged.
 
-**Test.** `TestLiarsWhoAgreeDoNotOutvoteAnHonestNode` failed before.
+**Test.** `TestLiarsWhoAgreeDoNotOutvoteAnHonestNode` failed before. The seed passed when it was run again, once.
 
 **Cost.** One header hashed for each node and second. Signatures are still not checked: no node of a rehearsal forges a commit to match its header, and most would have to, alike, to win the vote.
