@@ -220,6 +220,7 @@ The bugs that are open are in [the README](../README.md#known-issues), each with
 - [The fourteenth internal review: breaking the fixes](internal-review-14.md)
 - [The fifteenth internal review: testers on the real system](internal-review-15.md)
 - [The sixteenth internal review: breaking the later fixes](internal-review-16.md)
+- [The seventeenth internal review: more testers on the real system](internal-review-17.md)
 - [The old set's last block must outlive it](the-last-block.md)
 
 ### Milestones
