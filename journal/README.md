@@ -463,6 +463,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [F32. `broadcast_tx_commit` timed out on a websocket that had unsubscribed](bug-F32-a-commit-after-unsubscribing.md)
 - [F33. Heavy transactions could keep heartbeats out of all of one fast validator's blocks](bug-F33-always-the-heavy-ones-turn.md)
 - [F34. A fast node's log outlived a spell as a standard node](bug-F34-a-log-outlives-a-change-of-kind.md)
+- [F35. `start --check` deleted a fast node's log](bug-F35-a-check-that-deleted.md)
 - [M1. During a held update a validator could sign twice unslashed](bug-M1-held-stake.md)
 - [M2. Two tiny validators could keep the gate shut for ever](bug-M2-patience.md)
 - [M3. The gate opened into 12 absent proposers in a row](bug-M3-first-proposers.md)

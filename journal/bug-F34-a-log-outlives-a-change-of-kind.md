@@ -7,7 +7,7 @@ The account was topped up. Once the node was made fast again it offered the seco
 
 **Cause.** A standard node neither read nor removed `data/pending-txs`. That is the direction that [F30](bug-F30-carried-to-another-kind.md) left out.
 
-**Fix.** A node removes the file as it sets up the standard mempool, and so before it can refuse anything. To take it back instead would save no yes, since a fast node gives that only with the block.
+**Fix.** A node removes the file as it opens the standard mempool, and so before it can refuse anything. To take it back instead would save no yes, since a fast node gives that only with the block.
 
 **Test.** `TestAFastNodesLogDoesNotOutliveASpellAsAStandardOne` failed before.
 

@@ -130,6 +130,13 @@ func TestSettingsCanBeCheckedBesideARunningNode(t *testing.T) {
 	}
 
 	standard(p)
+	p.writeConfig()
+	fastLog := p.path("data", "pending-txs")
+	require.NoError(t, os.WriteFile(fastLog, nil, 0o600))
+	said, err = check()
+	require.NoError(t, err, said)
+	require.FileExists(t, fastLog, "a check touches no data")
+
 	p.config.Mempool.Type = "nop"
 	p.writeConfig()
 	said, err = check()

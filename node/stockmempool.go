@@ -61,16 +61,16 @@ func (h *home) useStockMempool(p *seam.Parts, config *cmtconfig.MempoolConfig) e
 	if config.Type == cmtconfig.MempoolTypeNop {
 		return errors.New(`config.toml, [mempool]: heartbeats travel on the mempool's channel, so type must be "flood"`)
 	}
-	// This node may refuse for good what it held as a fast one, which a later fast start would then offer. None of that has had a yes.
-	if err := durable.Remove(h.data.Path(disk.PendingTxs)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
 	admitted := newAdmissions(p.App)
 	lane := heartbeat.NewLane(admitted)
 	admissionQueue := newAdmissionQueue()
 	proposer := &topUp{Application: lane, claimsOf: h.claimsOf}
 	p.App, p.QueryTurn = proposer, func(string) func() { return admissionQueue.query() }
 	p.Mempool = func(host seam.Host) (seam.Mempool, error) {
+		// This node may refuse for good what it held as a fast one, which a later fast start would then offer. None of that has had a yes.
+		if err := durable.Remove(h.data.Path(disk.PendingTxs)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
 		stock := host.Comet.MempoolReactor().(*mempool.Reactor)
 		admitted.open(host.LastBlock)
 		admitted.index, admitted.room.state = host.Search, host.Env.StateStore.Load
