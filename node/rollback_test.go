@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"os"
+	"path/filepath"
 	"testing"
+	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/stretchr/testify/require"
@@ -90,4 +92,22 @@ func TestAHardRollbackSucceedsWithAStoreThatIsLowerAlready(t *testing.T) {
 	start(victim)
 	victim.awaitReady(height)
 	require.Empty(t, victim.logLines("damaged"))
+}
+
+func TestAHardRollbackKeepsASignedBlockOfWhichNoCopyIsLeft(t *testing.T) {
+	validator := newNetwork(t, 1, 0)[0]
+	require.NoError(t, os.WriteFile(validator.path("config", "app.toml"), []byte(unprunedIAVL), 0o600))
+	validator.config.Consensus.TimeoutCommit = 2 * time.Second // so that it stops between two heights
+	start(validator)
+	validator.awaitReady(2)
+	height := validator.stopAndTellHeight()
+	require.NoError(t, os.RemoveAll(validator.path("config", "prevoted")))
+
+	said, err := validator.command("rollback", "--hard")
+	require.NoError(t, err, said)
+	kept, _ := filepath.Glob(validator.path("config", "prevoted", "*-block-*"))
+	require.Len(t, kept, 1, said)
+	validator.config.Consensus.TimeoutCommit = 50 * time.Millisecond
+	start(validator)
+	validator.awaitReady(height + 2)
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.org/changeover/internal/multistore"
+	"example.org/changeover/node/internal/signer"
 )
 
 // GuardRollback has the SDK's rollback --hard ask the store first. By itself it removes the block and then asks,
@@ -40,6 +41,9 @@ func GuardRollback(command *cobra.Command, newApp servertypes.AppCreator) {
 		if target > 0 && target < stores.LastCommitID().Version && !canRollBack(stores, target) {
 			return fmt.Errorf("nothing was rolled back, since the store lacks height %d: it was pruned, or the state was restored or converted "+
 				"above it, or the next block is an upgrade that added a store, which only the former binary can roll back", target)
+		}
+		if err := signer.BeforeRollback(ctx.Config); err != nil {
+			ctx.Logger.Error("no copy could be kept of the block that is removed", "err", err)
 		}
 		height, hash, err := cmtcmd.RollbackState(ctx.Config, true)
 		if err != nil {

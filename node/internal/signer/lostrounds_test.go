@@ -13,6 +13,9 @@ import (
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/store"
 	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/knownbug"
+	"example.org/changeover/node/internal/signer"
 )
 
 // No proposal gets through. Three keys are at three different places when a fourth goes for good, and all lose their consensus logs.
@@ -65,6 +68,17 @@ func TestAWholeSetCommitsAgainABlockThatItSignedWithoutAGuard(t *testing.T) {
 		}
 		v.startDelayed(8*time.Second, noPrecommits)
 		stop(v)
+	})
+}
+
+// The keys have precommitted the next block too, which is then only in their consensus logs.
+func TestAWholeSetThatLosesItsFoldersAndItsLastBlockGoesOn(t *testing.T) {
+	if knownbug.OpenFor(t, "G46", 40*time.Second) {
+		return
+	}
+	removeTheLastBlockAndCommitItAgain(t, func(v *node) {
+		require.NoError(t, os.RemoveAll(filepath.Join(v.home, "config", "prevoted")))
+		require.NoError(t, signer.BeforeRollback(v.config()))
 	})
 }
 

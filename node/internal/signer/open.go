@@ -39,7 +39,7 @@ func Open(cfg *cmtcfg.Config, chainID string, logger log.Logger) (Config, error)
 		return Config{}, err
 	}
 	beside := filepath.Dir(cfg.PrivValidatorKeyFile())
-	backupFile := filepath.Join(beside, "last_signatures.json")
+	backupFile := backupFileOf(cfg)
 	// A sign state says nothing of a guard: CometBFT leaves the file when a key moves to a remote signer.
 	guarded := exists(backupFile) || slices.ContainsFunc(lockFilesBeside(statePath, backupFile).paths, exists)
 	return Config{
@@ -48,6 +48,10 @@ func Open(cfg *cmtcfg.Config, chainID string, logger log.Logger) (Config, error)
 		Neighbours: dial.IDs(cfg.P2P.PersistentPeers), HasSeeds: cfg.P2P.Seeds != "",
 		BackupFile: backupFile, WarrantFile: filepath.Join(beside, "roll_call_warrant.json"),
 	}, nil
+}
+
+func backupFileOf(cfg *cmtcfg.Config) string {
+	return filepath.Join(filepath.Dir(cfg.PrivValidatorKeyFile()), "last_signatures.json")
 }
 
 func exists(path string) bool {
