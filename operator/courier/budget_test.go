@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/ibcclient"
+	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/relay"
 	"example.org/changeover/x/changeover/types"
 )
@@ -186,6 +187,28 @@ func TestPartsThatAreSmallerThanOneTransactionAreSpentTogether(t *testing.T) {
 		spent += taken + p.drain()
 		require.InDelta(t, everyday+open-dearestTx, spent, dearestTx, endpoints)
 	}
+}
+
+func TestOneSenderOfDearPacketsGetsHalfOfManySmallParts(t *testing.T) {
+	if knownbug.Open(t, "C45") {
+		return
+	}
+	const daily, endpoints, dear = leastDailyGas, 20, 1_100_000
+	p, s := twoEndpoints(t, daily)
+	s.parts = make([]opening, endpoints)
+	for i := range endpoints - 1 { // the last is down
+		s.parts[i].extend(time.Now().Add(time.Hour))
+	}
+	taken := 0
+	for turn := range 200 {
+		p.sequence++
+		if p.Spend(ibcclient.Trial{GasLimit: dear, Sequence: p.sequence}, []string{"stranger"}) == nil {
+			taken += dear
+		} else { // somebody else's packet has its turn
+			_ = p.Spend(ibcclient.Trial{GasLimit: gasPerPacket, Sequence: p.sequence}, []string{fmt.Sprint(turn)})
+		}
+	}
+	require.LessOrEqual(t, taken, daily/2+2*dearestShared)
 }
 
 func TestWhatOneSenderTakesInAHandoffLeavesOthersTheirDay(t *testing.T) {
