@@ -8,4 +8,7 @@
 
 **Test.** `TestLiarsWhoAgreeDoNotOutvoteAnHonestNode` failed before. The seed passed when it was run again, once.
 
+**Is the test as strict?** The gateway is part of the laboratory, so an internal tester judged that. Its clients now meet forged headers for about a second, also where liars tie or are the majority, which is less than before.
+But in the failed run they had no honest endpoint at all, and none could have passed. The tester accepted it as the repair of a wrong test.
+
 **Cost.** One header hashed for each node and second. Signatures are still not checked: no node of a rehearsal forges a commit to match its header, and most would have to, alike, to win the vote.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	cmttypes "github.com/cometbft/cometbft/types"
@@ -126,6 +127,10 @@ func TestAFastNodesLogDoesNotOutliveASpellAsAStandardOne(t *testing.T) {
 	start(entry)
 	entry.submit(payment(t, 3))
 	validator.awaitReady(validator.awaitSaved(payment(t, 3)) + 10) // time enough to propose what the log had
-	_, err := validator.Tx(t.Context(), cmttypes.Tx(unfunded).Hash(), false)
+	var err error
+	validator.await("answer a lookup", func() bool {
+		_, err = validator.Tx(t.Context(), cmttypes.Tx(unfunded).Hash(), false)
+		return err == nil || !strings.Contains(err.Error(), "catching up")
+	})
 	require.ErrorContains(t, err, "not found")
 }

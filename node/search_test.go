@@ -275,9 +275,15 @@ func TestASearchForBlocksCountsNoneThatIsPruned(t *testing.T) {
 			return err == nil && status.SyncInfo.EarliestBlockHeight > 3
 		})
 		validator.awaitReady(3)
-		found, err := validator.BlockSearch(t.Context(), "block.height <= 3", nil, nil, "asc")
-		require.NoError(t, err)
-		require.Empty(t, found.Blocks)
-		require.Zero(t, found.TotalCount)
+		validator.await("answer a search", func() bool {
+			found, err := validator.BlockSearch(t.Context(), "block.height <= 3", nil, nil, "asc")
+			if err != nil {
+				require.ErrorContains(t, err, "catching up") // as after a late block
+				return false
+			}
+			require.Empty(t, found.Blocks)
+			require.Zero(t, found.TotalCount)
+			return true
+		})
 	})
 }
