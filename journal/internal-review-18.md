@@ -1,0 +1,74 @@
+# The eighteenth internal review: a third set of testers
+
+Three more internal testers took [the same parts](internal-review-15.md), and began with the fixes that nobody had yet attacked. Others then attacked each new group of fixes. Each bug's entry says who found it.
+
+## What they found at bc4535a
+
+| Tester | Found | Held, in what they ran |
+|---|---|---|
+| The core | A set too large for its blocks, which ended the chain (M16); two ways for one transaction to stop all others (V40, V42); V41, F31 and F34 | 66 handoffs under random faults, with about 21,000 broadcasts. F29, F30 and J41. G41's stalls ended, but its exact trigger may have been missed |
+| Clients and connectors | Two ways for an endpoint to defeat a courier (C39, C40), F32, and the rest of V37 | The rehearsals below. C31, and C34 to C36 |
+| The operator's tools | A list cut short by pruning (V39), a packet denied because of T50's fix (T52), T53 to T56, G45 and V45 | About 300 restarts after random steps of an operator, against a reference node. V35 and V36 |
+
+## What the testers of the new fixes found
+
+| Fixes | Made by the fix | Left by it |
+|---|---|---|
+| Couriers' | C42 and C43, both by C32's | C41, C44 and C45 |
+| The module's | | Nothing. M17's stall was first shown on real nodes here |
+| The mempools' | V43, by V42's; F35, by F34's; and V41's loses yeses at an upgrade, which its entry records | |
+| The guard's | More stalls need an override, which G44's entry records | G46 |
+| Storage's | | T58 |
+
+C43 and C45 are open with no built attempt. C44 and G46 are fixed as they were found, and open in part.
+
+## Tests that fixes had changed
+
+Testers judged each. All are as strict as before, but for these.
+
+| Test | Judgement |
+|---|---|
+| C32's marked test was replaced | **Weaker.** Liars may have five eighths of a day's gas spent early, and not a quarter. The tester found the argument sound that no courier can do better and still serve a real handoff, and calls C32 bounded, not fixed. |
+| The laboratory's gateway, after a seed had failed ([U19](bug-U19-liars-outvoted-the-gateway.md)) | It shields couriers from more lies than before. Accepted, since they had had no honest endpoint. |
+| `TestALongBatchHoldsUpAWalletOnlyBriefly` | One order of its two has 5 ms more, which is exactly that order's wait. |
+
+## The promises, from outside, at bc4535a
+
+There were 14 rehearsals with the outside checker, and none was repeated: `cut-together`, `long-cut`, `clocks-ahead`, `parted-at-the-last-block`, `brief-cuts-and-churn` and `starved`, each on standard and on fast nodes, and two on mixed ones.
+All passed both it and the audit. The oldest state that was served as the latest was 2.96 s old. A standard node that was cut off and then killed lost 12 yeses, which D11 allows.
+
+| | Promises |
+|---|---|
+| Broke, by that tester's finds | D17, D38, D56, D58 |
+| Held in the rehearsals | B1 to B5, B7, B8, 1.1 to 1.11, 2.1 to 2.7, 2.9, 3.1 to 3.8, 4.1 to 4.7, 5.1 to 5.5, 6.1 to 6.3, 6.5, 6.6, 6.8, 6.9, D1 to D16, D21, D22, D28, D33, D36, D41, D45, D55 |
+| Held in other runs of real processes | D35, D48 to D50, D52, D62; and in part D20, D29 and D42 |
+| Checked only by the project's own tests | D31, D40, D43, D44, D46, D47, D51, D53 |
+| Unchecked | B6, 2.8, 6.4, 6.7, D18, D19, D23 to D27, D30, D32, D34, D37, D39, D54, D57, D59 to D61, D63, D64 |
+
+"Held" is of those runs. The other testers' finds broke B5, 1.11, 4.1, 4.4, 6.7, D16, D22, D27, D28 and more, and the known issues stand as broken.
+
+## Losses of power, on one machine
+
+[A script](../lab/review/scenarios/machines/run.sh) now makes [the twelfth review's cuts](internal-review-12.md) on one machine, and its wipe takes the whole disk. All seven full runs passed the audit and the recorder.
+
+| Scenario | Nodes | Code | Slowest wait | Yeses lost |
+|---|---|---|---|---|
+| `power` | Standard; fast | 553ca8c | 20 s; 31 s | 33; 0 |
+| `besieged` | Standard; fast | 1de5b08 | 17 s; 15 s | 4; 0 |
+| `power`, and the chain needs the wiped node's vote | Standard, twice; fast | 2235205 | 44 s; 31 s | 61 and 40; 0 |
+
+Only fast nodes promise that a yes is saved. Only the last run used the script exactly as it now is, and one earlier trial was stopped unjudged, for a mistake in it. Ten of 112 traps missed their sync, and those nodes were frozen 5 s later. No disk tore a block, and no chain ran contracts.
+
+## Leads that nobody has followed
+
+All are from reading, unless it says otherwise.
+
+- A `snapshots restore` on IAVL that is killed half way may leave stores that no start clears. A node with `--halt-height` may skip past it.
+- If a tiny store's root became an older subtree by a deletion, a node that imported it may call the deleted key absent at that older height (V35).
+- A block that is pruned between a search and its page is still counted (V45).
+- "Mempool is full" by RPC is not checked against transactions that were saved long ago.
+- On a fast node, `broadcast_tx_commit` may return the code of a payment that a hostile proposer put out of turn, while that goes on waiting.
+- A fast node's searches differed from a standard node's in 25 of 292 calls that were compared. Mostly it finds what CometBFT's index misses.
+- In a stall of over two minutes at L, with one endpoint down, a courier's gas for the handoff may shut again. A lying endpoint may cut the honest one's turns short while a channel's closing waits (C39).
+- A block that a crash cut short in `config/prevoted` is not written again at the next start (G45).
+- The module's queries at a height before its store existed give a recovered panic as their error. That was seen.
