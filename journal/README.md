@@ -288,6 +288,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [G44. A standby could take back another node's word that it had forgotten](bug-G44-a-word-taken-back-by-another-node.md)
 - [G45. A whole set that ran `rollback --hard` over the adoption's block stalled for good](bug-G45-a-block-signed-without-a-guard.md)
 - [G46. A whole set that lost `config/prevoted` and ran `rollback --hard` stalled (open)](bug-G46-a-lost-folder-and-a-rollback.md)
+- [G47. Damage to the last block's validators ends `rollback --hard` (open)](bug-G47-damaged-validators-end-a-rollback.md)
 - [T1. Healing threw away a validator's lock](bug-T1-lost-lock.md)
 - [T2. A kill within a commit left stock IAVL unusable](bug-T2-half-a-commit.md)
 - [T3. A torn write was taken for damage](bug-T3-torn-writes.md)
@@ -431,6 +432,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [V43. V42's fix let one account keep the gate shut](bug-V43-turns-by-height.md)
 - [V44. Bytes that had been saved were called too large once the limit had fallen](bug-V44-saved-and-called-too-large.md)
 - [V45. `block_search` counted blocks that were pruned, and left their places empty](bug-V45-pruned-blocks-were-counted.md)
+- [V46. One late block ends a stopping node's handing on (open)](bug-V46-one-late-block.md)
 - [F1. Two transactions that shared eight bytes of hash filled the mempool](bug-F1-namesakes.md)
 - [F2. Two transactions halted a chain whose `ProcessProposal` runs the ante handler](bug-F2-two-classes.md)
 - [F3. One large transaction made a new home's peers hang up on it](bug-F3-large-transaction.md)

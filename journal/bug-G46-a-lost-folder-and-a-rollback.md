@@ -6,7 +6,7 @@ Found by an internal tester of [G45](bug-G45-a-block-signed-without-a-guard.md)'
 
 **Cause.** The key can sign no other block at that height, and the command removed the only copy. G45's fix makes one only at a start.
 
-**Fix, in part.** The command first does what a start would: it saves the block and its commit in the folder, if the key is in that commit. It knows the key by the signature in the sign state, so it needs no signer. If it cannot, it goes on, since a rollback may be the cure for damage. Nothing is signed.
+**Fix, in part.** The command first does what a start would: it saves the block and its commit in the folder, if the key is in that commit. It knows the key by the signature in the sign state, so it needs no signer. If it cannot, it goes on, since a rollback may be the cure for damage, [with one exception](bug-G47-damaged-validators-end-a-rollback.md). Nothing is signed.
 
 **Test.** `TestAHardRollbackKeepsASignedBlockOfWhichNoCopyIsLeft` failed before. The case itself now passes.
 

@@ -3,14 +3,17 @@ package node_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
+	cmtconfig "github.com/cometbft/cometbft/config"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/nodehooks"
 )
 
@@ -110,4 +113,23 @@ func TestAHardRollbackKeepsASignedBlockOfWhichNoCopyIsLeft(t *testing.T) {
 	validator.config.Consensus.TimeoutCommit = 50 * time.Millisecond
 	start(validator)
 	validator.awaitReady(height + 2)
+}
+
+func TestAHardRollbackGoesOnThoughTheLastBlocksValidatorsAreDamaged(t *testing.T) {
+	if knownbug.Open(t, "G47") {
+		return
+	}
+	validator := newNetwork(t, 1, 0)[0]
+	require.NoError(t, os.WriteFile(validator.path("config", "app.toml"), []byte(unprunedIAVL), 0o600))
+	validator.config.Consensus.TimeoutCommit = 2 * time.Second // so that it stops between two heights
+	start(validator)
+	validator.awaitReady(3)
+	height := validator.stopAndTellHeight()
+	states, err := cmtconfig.DefaultDBProvider(&cmtconfig.DBContext{ID: "state", Config: validator.config})
+	require.NoError(t, err)
+	require.NoError(t, states.SetSync(fmt.Append(nil, "validatorsKey:", height), []byte("junk")))
+	require.NoError(t, states.Close())
+
+	said, err := validator.command("rollback", "--hard")
+	require.NoError(t, err, said)
 }

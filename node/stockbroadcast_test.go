@@ -19,6 +19,7 @@ import (
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/node/internal/copies"
 	"example.org/changeover/node/internal/fair"
 	"example.org/changeover/node/internal/seam"
@@ -97,6 +98,21 @@ func TestNoYesIsGivenOnceTheNodeHasBegunToHandOn(t *testing.T) {
 		c.clients.Wait()
 		require.Len(t, slices.Concat(accepted...), owed)
 		require.Equal(t, owed+1, c.Size(), "only the check that had begun went on")
+	})
+}
+
+func TestOneLateBlockDoesNotEndTheHandingOn(t *testing.T) {
+	if knownbug.Open(t, "V46") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		c := newCrowded(10)
+		require.NotEmpty(t, c.request("payment"))
+		c.gossips, c.host.BlockIsOverdue = true, func() bool { return true }
+		c.host.LastBlock = func() seam.Block { return seam.Block{Height: -1} } // at which nothing is sent, for it has no switch
+		began := time.Now()
+		c.HandOn()
+		require.Greater(t, time.Since(began), 4*time.Second, "a second round would have brought a block")
 	})
 }
 
