@@ -17,10 +17,10 @@ Three more internal testers took [the same parts](internal-review-15.md), and be
 | Couriers' | C42 and C43, both by C32's | C41, C44 and C45 |
 | The module's | | Nothing. M17's stall was first shown on real nodes here |
 | The mempools' | V43, by V42's; F35, by F34's; and V41's loses yeses at an upgrade, which its entry records | |
-| The guard's | More stalls need an override, which G44's entry records | G46 |
+| The guard's | G47, by G46's; and more stalls need an override, which G44's entry records | G46 |
 | Storage's | | T58 |
 
-C43 and C45 are open with no built attempt. C44 and G46 are fixed as they were found, and open in part.
+C43, C45 and G47 are open with no built attempt. C44 and G46 are fixed as they were found, and open in part.
 
 ## Tests that fixes had changed
 
@@ -70,5 +70,4 @@ All are from reading, unless it says otherwise.
 - On a fast node, `broadcast_tx_commit` may return the code of a payment that a hostile proposer put out of turn, while that goes on waiting.
 - A fast node's searches differed from a standard node's in 25 of 292 calls that were compared. Mostly it finds what CometBFT's index misses.
 - In a stall of over two minutes at L, with one endpoint down, a courier's gas for the handoff may shut again. A lying endpoint may cut the honest one's turns short while a channel's closing waits (C39).
-- A block that a crash cut short in `config/prevoted` is not written again at the next start (G45).
 - The module's queries at a height before its store existed give a recovered panic as their error. That was seen.

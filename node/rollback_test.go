@@ -115,6 +115,27 @@ func TestAHardRollbackKeepsASignedBlockOfWhichNoCopyIsLeft(t *testing.T) {
 	validator.awaitReady(height + 2)
 }
 
+func TestAHardRollbackMendsACopyOfTheSignedBlockThatWasCutShort(t *testing.T) {
+	if knownbug.Open(t, "G46") {
+		return
+	}
+	validator := newNetwork(t, 1, 0)[0]
+	require.NoError(t, os.WriteFile(validator.path("config", "app.toml"), []byte(unprunedIAVL), 0o600))
+	validator.config.Consensus.TimeoutCommit = 2 * time.Second // so that it stops between two heights
+	start(validator)
+	validator.awaitReady(2)
+	kept, _ := filepath.Glob(validator.path("config", "prevoted", fmt.Sprint(validator.stopAndTellHeight(), "-block-*")))
+	require.Len(t, kept, 1)
+	whole, err := os.ReadFile(kept[0])
+	require.NoError(t, err)
+	require.NoError(t, os.Truncate(kept[0], 100))
+
+	said, err := validator.command("rollback", "--hard")
+	require.NoError(t, err, said)
+	left, _ := os.ReadFile(kept[0])
+	require.Equal(t, len(whole), len(left), "no whole copy of the block is left")
+}
+
 func TestAHardRollbackGoesOnThoughTheLastBlocksValidatorsAreDamaged(t *testing.T) {
 	if knownbug.Open(t, "G47") {
 		return

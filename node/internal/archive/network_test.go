@@ -189,7 +189,9 @@ func (n *testNode) restoreFrom(source *testNode, height int64) {
 
 func (n *testNode) complete() *testNode {
 	n.t.Helper()
+	n.app.mutex.Lock()
 	restored := n.app.committed[0].height
+	n.app.mutex.Unlock()
 	n.reach(restored + 1)
 	eventually(n.t, "a complete archive", n.archive.Complete)
 	return n
