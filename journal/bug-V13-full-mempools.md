@@ -60,6 +60,7 @@ It brought the slowest payment from 108 s to between 52 and 73 s. One run in thr
 | No room kept, and up to 51 places in a row: the fixes above, but for a bound on searches of the mempool | 52, and passed | A light account's | 21 |
 | The fixes above | 73 | The busiest account's. Three light ones waited 64 to 70 s. | 30 |
 | The same, at aa0d0f5 | 60.2 | The busiest account's | 27 |
+| The same, at 2235205 | 64 | Not traced | |
 
 Keeping room from short batches was given up: one was refused about 60 times running. In a simple model that was fed these records, no rule that goes by a batch's length, or by when a hash was first refused, stayed reliably under 60 s.
 

@@ -47,6 +47,29 @@ All passed both it and the audit. The oldest state that was served as the latest
 
 "Held" is of those runs. The other testers' finds broke B5, 1.11, 4.1, 4.4, 6.7, D16, D22, D27, D28 and more, and the known issues stand as broken.
 
+## The promises again, at 2235205
+
+Another tester ran 12 rehearsals, none twice: six on standard nodes, four on fast ones and two on mixed ones. Of the product, only the fixes of F35 and G46 came later.
+Eleven passed. **`full-mempools` failed 4.1:** 110 payments waited over 60 s, the slowest 64 s, which fits [V13](bug-V13-full-mempools.md). That run also showed [V46](bug-V46-one-late-block.md), which neither the audit nor the checker flags.
+The oldest state that was served as the latest was 2.9 s old. There was no time for `cut-together` and `starved` on fast nodes, or `clocks-ahead` and `brief-cuts-and-churn` on standard ones.
+
+| | Promises |
+|---|---|
+| Broke | 4.1, and B1 to B5 as far as they rest on it; 4.2, 5.4, D19 |
+| Held | B7, B8, 1.1 to 1.11, 2.1 to 2.7, 2.9, 3.1 to 3.8, 4.3 to 4.7, 5.1 to 5.3, 6.1, 6.2, 6.5, 6.6, 6.8, 6.9, D1 to D14, D21, D55; and in part D15 to D17, D22, D27, D28, D33, D36, D41 and D56 |
+| Unchecked | B6, 2.8, 5.5, 6.3, 6.4, 6.7, and the other D promises |
+
+No run had liars, strangers, stock IAVL, remote signers, upgrades or `rollback --hard`, so these runs say little of most of the new fixes. Their own testers did exercise them.
+
+## Long runs
+
+| | Code | Result |
+|---|---|---|
+| `make wasmd-test` | 9f6eef5 | Passed |
+| `forty-links.toml`, on 8 cores | 4b8943c | Passed. The slowest payment waited 4.9 s |
+| 16 fresh seeds between 2701060 and 2701087, all of the sort that wants 8 cores, across the three kinds of node | Seven at 9f6eef5 or 553ca8c, nine at 4b8943c | 15 passed. **2701067 failed,** which was [U19](bug-U19-liars-outvoted-the-gateway.md) |
+| The race detector, on the signer, the archive, heartbeats, store queries, the RPC, `node/fast` and its mempool, the relayer and couriers | 4b8943c | One race, in the archive's tests' own harness, which is mended. `TestALyingEndpointCannotFillARelayersMemoryWithEvents` ran out of its two minutes under the detector; without it, it takes under 50 s |
+
 ## Losses of power, on one machine
 
 [A script](../lab/review/scenarios/machines/run.sh) now makes [the twelfth review's cuts](internal-review-12.md) on one machine, and its wipe takes the whole disk. All seven full runs passed the audit and the recorder.
@@ -63,6 +86,8 @@ Only fast nodes promise that a yes is saved. Only the last run used the script e
 
 All are from reading, unless it says otherwise.
 
+- At 2235205, 13 payments were seen to be saved after the *gateway* had said `mempool is full` or `catching up`. It may have tried another node first; that was not traced. Nor were three or four failed transactions in each run, which were not the checker's.
+- V46 was not tried on fast nodes.
 - A `snapshots restore` on IAVL that is killed half way may leave stores that no start clears. A node with `--halt-height` may skip past it.
 - If a tiny store's root became an older subtree by a deletion, a node that imported it may call the deleted key absent at that older height (V35).
 - A block that is pruned between a search and its page is still counted (V45).

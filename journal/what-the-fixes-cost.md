@@ -28,4 +28,15 @@ The same was done again for 6c3ff3e, in which a fast node says yes only with the
 
 All twelve passed again, with none refused or lost. On both codes the standard nodes' waits followed the host's load, so they show neither a cost nor its absence.
 
-The larger cost is in availability under faults. In one overloaded scenario, [the slowest payment now waits twice as long](bug-V13-full-mempools.md). A node in doubt refuses to speak of the latest state, and a validator that may have lost a lock waits. [The changelog](../CHANGELOG.md#unreleased) lists those.
+And for 4b8943c:
+
+| Nodes, and payments offered a second | Code | Slowest payment from the switch on, in seconds | Saved a second, around the switch |
+|---|---|---|---|
+| Fast, 1,500 | cd80966 | 1.06, 1.01, 1.03 | 1,486, 1,486, 1,480 |
+| | 4b8943c | 1.04, 1.02, 1.08 | 1,489, 1,475, 1,476 |
+| Standard, 800 | cd80966 | 25.0, 7.5, 6.3 | 741, 768, 769 |
+| | 4b8943c | 9.9, 17.8, 4.9 | 761, 735, 797 |
+
+All twelve passed, with none refused or lost. The standard nodes' spread is again too wide to show anything, and each of the old code's runs waited longer for the host than any of the new code's.
+
+The larger cost is in availability under faults. In one overloaded scenario, [the slowest payment now waits longer](bug-V13-full-mempools.md): 52 to 73 s, against 44 to 53. A node in doubt refuses to speak of the latest state, and a validator that may have lost a lock waits. [The changelog](../CHANGELOG.md#unreleased) lists those.
