@@ -1,4 +1,4 @@
-# C44. A forgery hid an event that the honest endpoint had not indexed
+# C44. A forgery hid an event that the honest endpoint had not indexed (open)
 
 Found by an internal tester of [C40](bug-C40-a-forgery-repeated.md)'s fix, and older than it. One endpoint forged error acknowledgements, and the other's index lacked the true ones. 29 of 34 refunds were unmade after up to 138 s.
 
