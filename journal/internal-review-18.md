@@ -89,7 +89,6 @@ All are from reading, unless it says otherwise.
 - At 2235205, 13 payments were seen to be saved after the *gateway* had said `mempool is full` or `catching up`. It may have tried another node first; that was not traced. Nor were three or four failed transactions in each run, which were not the checker's.
 - V46 was not tried on fast nodes.
 - A `snapshots restore` on IAVL that is killed half way may leave stores that no start clears. A node with `--halt-height` may skip past it.
-- If a tiny store's root became an older subtree by a deletion, a node that imported it may call the deleted key absent at that older height (V35).
 - A block that is pruned between a search and its page is still counted (V45).
 - "Mempool is full" by RPC is not checked against transactions that were saved long ago.
 - On a fast node, `broadcast_tx_commit` may return the code of a payment that a hostile proposer put out of turn, while that goes on waiting.

@@ -66,10 +66,23 @@ func (a stockApp) queryStore(ctx context.Context, path []string, req *abci.Reque
 			if height == 0 {
 				height = a.store.LatestVersion()
 			}
+			if !a.hasCommitted(height) {
+				return lacking(height), nil
+			}
 			return read(tree, &storetypes.RequestQuery{Path: "/" + path[2], Data: req.Data, Height: height}), nil
 		}
 	}
 	return a.ABCI.Query(ctx, req)
+}
+
+// hasCommitted is false below an imported snapshot, where a tree may load all the same: IAVL files the
+// root that it imports under the version that made that node, in which it may have been only a part of the tree.
+func (a stockApp) hasCommitted(height int64) bool {
+	if height == a.store.LatestVersion() { // whose record may not be written yet
+		return true
+	}
+	_, err := a.store.GetCommitInfo(height)
+	return err == nil
 }
 
 // read loads the height's tree first. IAVL's word that it has a version is not enough: it may give that below an imported snapshot.

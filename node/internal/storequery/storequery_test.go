@@ -12,31 +12,39 @@ import (
 	dbm "github.com/cosmos/cosmos-db"
 	"github.com/cosmos/cosmos-sdk/baseapp"
 	protoio "github.com/cosmos/gogoproto/io"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
+
+var bank = storetypes.NewKVStoreKey("bank")
+
+func openBank(t *testing.T) stockApp {
+	app := baseapp.NewBaseApp("", log.NewNopLogger(), dbm.NewMemDB(), nil, baseapp.SetIAVLDisableFastNode(true), baseapp.SetIAVLSyncPruning(true))
+	app.MountStores(bank)
+	require.NoError(t, app.LoadLatestVersion())
+	return stockApp{app, app.CommitMultiStore().(*rootmulti.Store)}
+}
+
+func importAt(t *testing.T, source *rootmulti.Store, height uint64) stockApp {
+	var snapshot bytes.Buffer
+	require.NoError(t, source.Snapshot(height, protoio.NewDelimitedWriter(&snapshot)))
+	joined := openBank(t)
+	_, err := joined.store.Restore(height, snapshottypes.CurrentFormat, protoio.NewDelimitedReader(&snapshot, 1<<20))
+	require.NoError(t, err)
+	return joined
+}
 
 // IAVL looks for its first version by halving, and an imported root is filed under the version that last changed it.
 func TestAKeyIsNotCalledAbsentBelowTheSnapshotThatWasImported(t *testing.T) {
 	const changed, snapshotAt = 4, 8
-	bank, key := storetypes.NewKVStoreKey("bank"), []byte("key")
-	open := func(db dbm.DB) stockApp {
-		app := baseapp.NewBaseApp("", log.NewNopLogger(), db, nil, baseapp.SetIAVLDisableFastNode(true), baseapp.SetIAVLSyncPruning(true))
-		app.MountStores(bank)
-		require.NoError(t, app.LoadLatestVersion())
-		return stockApp{app, app.CommitMultiStore().(*rootmulti.Store)}
-	}
-	source := open(dbm.NewMemDB()).store
+	key, source := []byte("key"), openBank(t).store
 	for height := 1; height <= snapshotAt; height++ {
 		if height <= changed {
 			source.GetKVStore(bank).Set(key, []byte{byte(height)})
 		}
 		source.Commit()
 	}
-	var snapshot bytes.Buffer
-	require.NoError(t, source.Snapshot(snapshotAt, protoio.NewDelimitedWriter(&snapshot)))
-	joined := open(dbm.NewMemDB())
-	_, err := joined.store.Restore(snapshotAt, snapshottypes.CurrentFormat, protoio.NewDelimitedReader(&snapshot, 1<<20))
-	require.NoError(t, err)
+	joined := importAt(t, source, snapshotAt)
 
 	ask := func(key []byte, height int64, prove bool) *abci.ResponseQuery {
 		res, err := joined.Query(t.Context(), &abci.RequestQuery{Path: "/store/bank/key", Data: key, Height: height, Prove: prove})
@@ -63,4 +71,22 @@ func TestAKeyIsNotCalledAbsentBelowTheSnapshotThatWasImported(t *testing.T) {
 	require.NoError(t, joined.store.PruneStores(snapshotAt)) // which begins at that false first version
 	require.True(t, ask(key, snapshotAt, false).IsErr())
 	require.Equal(t, []byte{changed}, ask(key, snapshotAt+1, false).Value)
+}
+
+// A deletion can leave an older node as the root. IAVL imports that as the root of its own version too, where it was only a part.
+func TestAKeyIsNotCalledAbsentAtTheHeightOfAnImportedRoot(t *testing.T) {
+	kept, deleted := []byte("kept"), []byte("deleted")
+	source := openBank(t).store
+	source.GetKVStore(bank).Set(kept, []byte{1})
+	source.GetKVStore(bank).Set(deleted, []byte{1})
+	both := source.Commit().Version
+	source.GetKVStore(bank).Delete(deleted)
+	joined := importAt(t, source, uint64(source.Commit().Version))
+
+	for _, req := range []abci.RequestQuery{{Path: "/store/bank/key"}, {Path: "/store/bank/key", Prove: true}, {Path: "/store/bank/subspace"}} {
+		req.Data, req.Height = deleted, both
+		res, err := joined.Query(t.Context(), &req)
+		require.NoError(t, err)
+		assert.True(t, res.IsErr(), req.String())
+	}
 }
