@@ -347,6 +347,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [T56. A `rollback --hard` that the store refused had already removed the block](bug-T56-a-refused-rollback.md)
 - [T57. A node that discards results kept the snapshot of a block that was rolled back](bug-T57-a-snapshot-where-results-are-discarded.md)
 - [T58. With an older snapshot restored, `rollback --hard` failed, and removed a block all the same](bug-T58-a-store-that-was-lower-already.md)
+- [T59. On stock IAVL, a `snapshots restore` that was killed left a node that could not start](bug-T59-half-a-restore.md)
 - [J1. RPC servers could put a joining node on a false chain](bug-J1-a-false-chain.md)
 - [J2. One answer from an RPC server ended a running validator](bug-J2-an-answer-that-panics.md)
 - [J3. One RPC server that was down kept a node from joining or mending](bug-J3-a-server-that-is-down.md)
@@ -387,6 +388,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [J38. On adoption, nodes pruned the blocks that their archives needed](bug-J38-pruned-while-filling.md)
 - [J40. Asked by its hash, a node denied a block that it had pruned](bug-J40-a-pruned-block-by-hash.md)
 - [J41. After an upgrade that was skipped, a damaged node would not replay](bug-J41-a-skipped-upgrade.md)
+- [J42. A node skipped past its `halt-height`](bug-J42-skipped-past-its-halt.md)
 - [V1. A backlog larger than a block stopped a courier for good](bug-V1-backlog-larger-than-a-block.md)
 - [V2. A courier's own gas estimate made it shun an innocent sender](bug-V2-own-gas-estimate.md)
 - [V3. Nodes that were cut off together served an old state as the latest](bug-V3-cut-off-together.md)

@@ -88,10 +88,9 @@ All are from reading, unless it says otherwise.
 
 - At 2235205, 13 payments were seen to be saved after the *gateway* had said `mempool is full` or `catching up`. It may have tried another node first; that was not traced. Nor were three or four failed transactions in each run, which were not the checker's.
 - V46 was not tried on fast nodes.
-- A `snapshots restore` on IAVL that is killed half way may leave stores that no start clears. A node with `--halt-height` may skip past it.
 - A block that is pruned between a search and its page is still counted (V45).
 - "Mempool is full" by RPC is not checked against transactions that were saved long ago.
 - On a fast node, `broadcast_tx_commit` may return the code of a payment that a hostile proposer put out of turn, while that goes on waiting.
 - A fast node's searches differed from a standard node's in 25 of 292 calls that were compared. Mostly it finds what CometBFT's index misses.
 - In a stall of over two minutes at L, with one endpoint down, a courier's gas for the handoff may shut again. A lying endpoint may cut the honest one's turns short while a channel's closing waits (C39).
-- The module's queries at a height before its store existed give a recovered panic as their error. That was seen.
+- The module's queries at a height before its store existed give a recovered panic as their error on stock IAVL. That was seen, and has since been traced: the SDK leaves a store nil at such a height, for any module that an upgrade adds. Every route recovers, and the node's own callers try again. The chunked store gives an empty history, which is true, and errors.

@@ -71,6 +71,9 @@ func (f *follower) rejoin(ctx context.Context, view catchup.View) error {
 		return fmt.Errorf("no peer has block %d, and the node will wait for one that does: %w. "+
 			"Add an archive node to persistent_peers; or, to skip to the tip, lower that setting and restart", view.Height+1, err)
 	}
+	if err := f.checkNoHaltBy(view.Proven, time.Now()); err != nil {
+		return fmt.Errorf("no peer has block %d, and %w. Add an archive node to persistent_peers; or, to skip to the tip, remove that setting and restart", view.Height+1, err)
+	}
 	if err := f.data.CheckMovable(); err != nil {
 		return fmt.Errorf("no peer has block %d, and %w", view.Height+1, err)
 	}

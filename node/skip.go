@@ -8,6 +8,7 @@ import (
 	"time"
 
 	snapshottypes "cosmossdk.io/store/snapshots/types"
+	"github.com/cosmos/cosmos-sdk/server"
 	"golang.org/x/sync/errgroup"
 
 	"example.org/changeover/internal/multistore"
@@ -88,6 +89,9 @@ func (n *node) scout(ctx context.Context, height int64, missedMany func(by time.
 	if !missedMany(tip.Time) {
 		return errors.New("the chain has done little since")
 	}
+	if err := n.checkNoHaltBy(tip.Height, tip.Time); err != nil {
+		return err
+	}
 	return n.anchor.Save(tip.Height, tip.Hash())
 }
 
@@ -112,6 +116,9 @@ func (n *node) skip(ctx context.Context, height int64, means string) error {
 	}
 	if !n.data.IsUnusable() && err == nil && reached.State.LastBlockHeight <= from {
 		err = errors.New("the rpc_servers are no further on than this node")
+	}
+	if !n.data.IsUnusable() && err == nil { // the chain has gone on since the node chose to skip
+		err = n.checkNoHaltBy(reached.State.LastBlockHeight, reached.State.LastBlockTime)
 	}
 	if err == nil && means == byChangesets {
 		var chunked *multistore.Store
@@ -156,6 +163,9 @@ func (n *node) fetchNewer(ctx context.Context, from int64, means string) (join.R
 	config := n.joinConfig(trust)
 	config.ChangesetsOnly, config.Patience = means == byChangesets, storePatience
 	config.Import = func(ctx context.Context, snapshot snapshottypes.Snapshot, chunks []string) error {
+		if err := n.checkNoHaltBy(int64(snapshot.Height), time.Now()); err != nil {
+			return err
+		}
 		if err := n.giveUpData(from); err != nil {
 			return err
 		}
@@ -206,8 +216,18 @@ func (n *node) takeStoreBack(version int64) error {
 	return chunked.DB().Rollback(version)
 }
 
-// maySkip is false of a node that keeps history, since skipping is only faster.
+// maySkip is false of a node that keeps history, or that is to halt on the way, since skipping is only faster.
 func (h *home) maySkip(held history.Span, tip int64) bool {
 	keep := h.retention()
-	return keep.Blocks != history.All && keep.Forbids(held, h.genesis.InitialHeight, tip) == nil
+	return keep.Blocks != history.All && keep.Forbids(held, h.genesis.InitialHeight, tip) == nil && h.checkNoHaltBy(tip, time.Now()) == nil
+}
+
+// checkNoHaltBy fails if the operator has asked for the state from before a block. BaseApp looks at these settings only as it executes one.
+func (h *home) checkNoHaltBy(height int64, at time.Time) error {
+	for setting, reached := range map[string]int64{server.FlagHaltHeight: height, server.FlagHaltTime: at.Unix()} {
+		if halt := h.serverCtx.Viper.GetInt64(setting); halt > 0 && reached >= halt {
+			return fmt.Errorf("the node is to halt at %s = %d, which the chain has reached", setting, halt)
+		}
+	}
+	return nil
 }

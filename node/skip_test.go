@@ -142,3 +142,46 @@ func TestANodeKeepsItsBlocksUnlessChangesetsBringItToTheTip(t *testing.T) {
 		})
 	}
 }
+
+// An operator halts a node to export or to back up the state of one height, or to change its binary there.
+func TestANodeDoesNotSkipPastItsHalt(t *testing.T) {
+	for name, leftBehind := range map[string]bool{"far behind": false, "left behind": true} {
+		t.Run(name, func(t *testing.T) {
+			nodes := newNetwork(t, 1, 1)
+			validator, sleeper := nodes[0], nodes[1]
+			for _, p := range nodes {
+				p.skipsAfter("1")
+			}
+			if leftBehind {
+				validator.keepBlocks = 1
+				sleeper.skipsAfter("0")
+			}
+			start(nodes...)
+			sleeper.awaitReady(3)
+			sleeper.awaitAnchor()
+			for account := range uint64(5) {
+				validator.submit(payment(t, 1+account))
+			}
+			sleeper.awaitSaved(payment(t, 5))
+			sleeper.kill()
+			halt := validator.status().Height + 5
+			validator.await("go on", func() bool {
+				status, err := validator.Status(t.Context())
+				return err == nil && status.SyncInfo.LatestBlockHeight > halt+30 && (!leftBehind || status.SyncInfo.EarliestBlockHeight > halt)
+			})
+
+			settings, err := os.ReadFile(sleeper.path("config", "app.toml"))
+			require.NoError(t, err)
+			require.NoError(t, os.WriteFile(sleeper.path("config", "app.toml"), fmt.Appendf(nil, "halt-height = %d\n%s", halt, settings), 0o600))
+			start(sleeper)
+			const halted, waits = "halt per configuration", "remove that setting"
+			sleeper.await("stop", func() bool { return sleeper.logLines(halted, waits) != "" || len(sleeper.exited) > 0 })
+			if leftBehind {
+				require.NotEmpty(t, sleeper.logLines(waits))
+			} else {
+				require.NotEmpty(t, sleeper.logLines(halted))
+				require.Empty(t, sleeper.logLines(skipping))
+			}
+		})
+	}
+}

@@ -40,7 +40,7 @@ func readStoreOptions(settings *viper.Viper) (tree.Options, error) {
 	return config.storeOptions(), err
 }
 
-// dropUnfinishedCommit lets stock IAVL execute a block again, after a commit or a rollback that was cut short. The chunked store commits all of a block or none.
+// dropUnfinishedCommit lets stock IAVL execute a block again, after a commit, a rollback or a restore that was cut short. The chunked store commits all of a block or none.
 func (n *node) dropUnfinishedCommit() error {
 	if n.config.Store != stockStore {
 		return nil
@@ -70,12 +70,12 @@ func (n *node) dropUnfinishedCommit() error {
 	if rolledBack || blocks.Height() > rootmulti.GetLatestVersion(db) { // a block is stored before it is executed
 		drop = disk.DropUnfinishedStores
 	}
-	unfinished, err := drop(db, n.genesis.InitialHeight)
+	unfinished, err := drop(db)
 	if err != nil {
 		return fmt.Errorf("look for an unfinished commit: %w", err)
 	}
 	if len(unfinished) > 0 {
-		n.log.Info("Dropped what an unfinished commit had written", "stores", unfinished)
+		n.log.Info("Dropped what an unfinished commit or restore had written", "stores", unfinished)
 	}
 	return db.Close() // an errand may need it
 }

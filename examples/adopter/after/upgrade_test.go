@@ -132,7 +132,7 @@ func TestAKillAfterAnyWriteOfTheUpgradeIsSurvivedOnStockIAVL(t *testing.T) {
 		}
 
 		env.DB = frame
-		_, err = nodetest.DropUnfinishedStores(frame, 1) // as the node does
+		_, err = nodetest.DropUnfinishedStores(frame) // as the node does
 		require.NoError(t, err)
 		require.Equal(t, want, resume(t, env))
 	}

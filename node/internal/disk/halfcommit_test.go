@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"fmt"
 	"testing"
@@ -8,8 +9,10 @@ import (
 	"cosmossdk.io/log"
 	"cosmossdk.io/store/metrics"
 	"cosmossdk.io/store/rootmulti"
+	snapshottypes "cosmossdk.io/store/snapshots/types"
 	storetypes "cosmossdk.io/store/types"
 	appdb "github.com/cosmos/cosmos-db"
+	protoio "github.com/cosmos/gogoproto/io"
 	"github.com/stretchr/testify/require"
 )
 
@@ -81,7 +84,7 @@ func TestStockIAVLExecutesABlockAgainAfterAKillAnywhereInItsCommit(t *testing.T)
 				for key, value := range image {
 					require.NoError(t, left.Set([]byte(key), []byte(value)))
 				}
-				_, err := DropUnfinishedStores(left, 1) // all that a start does to this database
+				_, err := DropUnfinishedStores(left) // all that a start does to this database
 				require.NoError(t, err)
 				if got, err := executeBusyBlock(left, fastNodes); err != nil {
 					t.Errorf("killed after write %d of %d: %v", i+1, len(images), err)
@@ -100,13 +103,56 @@ func TestOnlyAnIndexThatHasLostKeysIsMadeAgain(t *testing.T) {
 		require.NoError(t, err)
 	}
 	bank := appdb.NewPrefixDB(db, storePrefix("bank"))
-	dropped, err := DropUnfinishedStores(db, 1)
+	dropped, err := DropUnfinishedStores(db)
 	require.NoError(t, err)
 	require.Empty(t, dropped)
 	require.Contains(t, contents(t, bank), indexNote)
 
 	require.NoError(t, bank.Delete([]byte(indexPrefix+"account 0007"))) // as the first part of a block that only deletes
-	_, err = DropUnfinishedStores(db, 1)
+	_, err = DropUnfinishedStores(db)
 	require.NoError(t, err)
 	require.NotContains(t, contents(t, bank), indexNote)
+}
+
+// The SDK imports store after store, IAVL each in parts of 10,000 nodes, and the height is noted last.
+func TestNothingIsLeftOfARestoreThatWasCutShort(t *testing.T) {
+	keys := storetypes.NewKVStoreKeys("acc", "bank", "ibc/hooks")
+	open := func(db appdb.DB) *rootmulti.Store {
+		state := rootmulti.NewStore(db, log.NewNopLogger(), metrics.NewNoOpMetrics())
+		state.SetIAVLSyncPruning(true)
+		state.SetIAVLDisableFastNode(true)
+		for _, key := range keys {
+			state.MountStoreWithDB(key, storetypes.StoreTypeIAVL, nil)
+		}
+		require.NoError(t, state.LoadLatestVersion())
+		return state
+	}
+	source := open(appdb.NewMemDB())
+	for block := range 3 {
+		for i := range 2_000 {
+			source.GetKVStore(keys["bank"]).Set(fmt.Append(nil, block, i), []byte{1})
+		}
+		source.Commit()
+	}
+	var snapshot bytes.Buffer
+	require.NoError(t, source.Snapshot(3, protoio.NewDelimitedWriter(&snapshot)))
+
+	db := appdb.NewMemDB()
+	var images []map[string]string
+	restored := open(imagingDB{db, func() { images = append(images, contents(t, db)) }})
+	_, err := restored.Restore(3, snapshottypes.CurrentFormat, protoio.NewDelimitedReader(&snapshot, 1<<20))
+	require.NoError(t, err)
+	for i, image := range images {
+		left := appdb.NewMemDB()
+		for key, value := range image {
+			require.NoError(t, left.Set([]byte(key), []byte(value)))
+		}
+		_, err := DropUncommittedStores(left)
+		require.NoError(t, err)
+		want := len(image)
+		if _, finished := image[heightNote]; !finished {
+			want = 0
+		}
+		require.Equal(t, want, len(contents(t, left)), "killed after write %d of %d", i+1, len(images))
+	}
 }

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"strconv"
 
@@ -27,8 +26,14 @@ const (
 	indexNote    = "mstorage_version"
 )
 
+// It keeps the record of each commit under "s/" and the height in decimal, which is between these keys.
+const commitsFrom, commitsTo = "s/0", "s/:"
+
+// deletedAtOnce bounds the memory that a deletion takes, which may be of a whole state.
+const deletedAtOnce = 1 << 18
+
 // DropUnfinishedStores deletes from stock IAVL what a commit that was cut short has left half written, so that its block can be
-// executed again. It returns the stores that had any. firstHeight is that of the chain's first block. It may read a whole index.
+// executed again. It returns the stores that had any. It may read a whole index.
 //
 // The SDK commits store by store, and notes the height last. After a crash it loads each store at
 // the noted height, but a new one at whatever it holds. The block that made that store, an upgrade
@@ -36,7 +41,7 @@ const (
 //
 // IAVL in turn writes a version in parts: first its index, then its nodes, and last its root. It takes any node
 // for a sign that the whole version is there, and it believes an index that has half of the next version.
-func DropUnfinishedStores(db appdb.DB, firstHeight int64) (dropped []string, err error) {
+func DropUnfinishedStores(db appdb.DB) (dropped []string, err error) {
 	committed, err := lastCommit(db)
 	if err != nil {
 		return nil, err
@@ -48,25 +53,27 @@ func DropUnfinishedStores(db appdb.DB, firstHeight int64) (dropped []string, err
 			dropped = append(dropped, info.Name)
 		}
 	}
-	uncommitted, err := DropUncommittedStores(db, firstHeight)
+	uncommitted, err := DropUncommittedStores(db)
 	return append(dropped, uncommitted...), err
 }
 
 // DropUncommittedStores is the part of that which is cheap, and is needed though no commit was cut short: the binary
-// from before an upgrade rolls back only the stores that it knows. It deletes those that begin above the noted height.
-func DropUncommittedStores(db appdb.DB, firstHeight int64) (dropped []string, err error) {
+// from before an upgrade rolls back only the stores that it knows. It deletes those that begin above the noted height,
+// and all of them if nothing was ever committed, as when the restore of a snapshot was cut short.
+func DropUncommittedStores(db appdb.DB) (dropped []string, err error) {
 	committed, err := lastCommit(db)
 	if err != nil {
 		return nil, err
 	}
-	first, last := committed.Version+1, int64(math.MaxInt64)
-	if committed.Version == 0 { // or else a whole history would go, if only the note were lost
-		first = max(first, firstHeight)
-		last = first
-	}
 	names, err := storeNames(db)
-	if err != nil {
+	if err != nil || len(names) == 0 {
 		return nil, err
+	}
+	if committed.Version == 0 {
+		if record, err := firstKey(db, []byte(commitsFrom), []byte(commitsTo)); record != nil || err != nil {
+			return nil, err // a whole history, of which only the note is lost
+		}
+		return names, deleteAll(appdb.NewPrefixDB(db, []byte(storesPrefix)))
 	}
 	for _, name := range names {
 		// A committed store's name may have a slash, and so begin with this one.
@@ -76,7 +83,7 @@ func DropUncommittedStores(db appdb.DB, firstHeight int64) (dropped []string, er
 			continue
 		}
 		store := appdb.NewPrefixDB(db, storePrefix(name))
-		unfinished, err := holdsOnlyVersions(store, first, last)
+		unfinished, err := holdsOnlyVersionsAbove(store, committed.Version)
 		if unfinished {
 			dropped, err = append(dropped, name), deleteAll(store)
 		}
@@ -165,16 +172,15 @@ func indexedAt(value []byte) int64 {
 	return version
 }
 
-// holdsOnlyVersions is false if there is any key that those commits would not have written.
+// holdsOnlyVersionsAbove is false if there is any key that those commits would not have written.
 // That may be the history of a store that was removed, or belong to one whose name goes on after a slash.
-func holdsOnlyVersions(store appdb.DB, first, last int64) (bool, error) {
-	within := func(version int64) bool { return first <= version && version <= last }
+func holdsOnlyVersionsAbove(store appdb.DB, height int64) (bool, error) {
 	return every(store, func(key, value []byte) bool {
 		if bytes.HasPrefix(key, []byte(indexPrefix)) {
-			return within(indexedAt(value)) || indexedAt(value) == 1 // IAVL counts from 1 here, whatever the first version
+			return indexedAt(value) > height || indexedAt(value) == 1 // IAVL counts from 1 here, whatever the first version
 		}
 		if node, ok := bytes.CutPrefix(key, []byte(nodesPrefix)); ok && len(node) == 8+4 {
-			return within(int64(binary.BigEndian.Uint64(node)))
+			return int64(binary.BigEndian.Uint64(node)) > height
 		}
 		return string(key) == indexNote
 	})
@@ -206,18 +212,32 @@ func firstKey(db appdb.DB, from, to []byte) ([]byte, error) {
 	return slices.Clone(entries.Key()), nil
 }
 
+// deleteAll may be cut short. The next start then finds the rest as unfinished as the whole was.
 func deleteAll(store appdb.DB) error {
-	entries, err := store.Iterator(nil, nil)
+	next, err := deleteSome(store, nil)
+	for next != nil && err == nil {
+		next, err = deleteSome(store, next)
+	}
+	return err
+}
+
+// deleteSome returns the first key that it has left, if any.
+func deleteSome(store appdb.DB, from []byte) (next []byte, _ error) {
+	entries, err := store.Iterator(from, nil)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	batch := store.NewBatch()
 	defer batch.Close()
-	for ; entries.Valid() && err == nil; entries.Next() {
+	for count := 0; entries.Valid() && err == nil && count < deletedAtOnce; count++ {
 		err = batch.Delete(entries.Key())
+		entries.Next()
+	}
+	if entries.Valid() {
+		next = slices.Clone(entries.Key())
 	}
 	if err := errors.Join(err, entries.Error(), entries.Close()); err != nil {
-		return err
+		return nil, err
 	}
-	return batch.WriteSync()
+	return next, batch.WriteSync()
 }

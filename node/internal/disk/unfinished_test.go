@@ -46,7 +46,7 @@ func TestOnlyAStoreThatWasNeverCommittedIsDropped(t *testing.T) {
 				delete(want, string(storePrefix(name))+key)
 			}
 		}
-		dropped, err := DropUnfinishedStores(db, 1)
+		dropped, err := DropUnfinishedStores(db)
 		require.NoError(t, err)
 		require.Equal(t, names, dropped)
 		require.Equal(t, want, contents(t, db))
@@ -79,7 +79,7 @@ func TestACommittedStoreIsNeverDroppedWhateverItsName(t *testing.T) {
 	}
 	hooks := appdb.NewPrefixDB(db, storePrefix("ibc/hooks"))
 	want := contents(t, hooks)
-	dropped, err := DropUnfinishedStores(db, 1)
+	dropped, err := DropUnfinishedStores(db)
 	require.NoError(t, err)
 	require.Empty(t, dropped)
 	require.Equal(t, want, contents(t, hooks))
@@ -90,7 +90,18 @@ func TestTheHistoryOfARemovedStoreIsKeptWhateverItsName(t *testing.T) {
 	commitTo(t, db, nil, "bank", "ibc/fees", "ibc/hooks")
 	commitTo(t, db, nil, "bank")
 	want := contents(t, db)
-	_, err := DropUnfinishedStores(db, 1)
+	_, err := DropUnfinishedStores(db)
 	require.NoError(t, err)
 	require.Equal(t, want, contents(t, db))
+}
+
+func TestMoreKeysAreDeletedThanOneBatchTakes(t *testing.T) {
+	db := appdb.NewMemDB()
+	store := appdb.NewPrefixDB(db, []byte(storesPrefix))
+	require.NoError(t, db.Set([]byte(heightNote), []byte{1}))
+	for i := range int64(deletedAtOnce + 1) {
+		require.NoError(t, store.Set(nodesOf(i), []byte{1}))
+	}
+	require.NoError(t, deleteAll(store))
+	require.Equal(t, 1, len(contents(t, db)))
 }
