@@ -436,6 +436,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [V45. `block_search` counted blocks that were pruned, and left their places empty](bug-V45-pruned-blocks-were-counted.md)
 - [V46. One late block ends a stopping node's handing on (open)](bug-V46-one-late-block.md)
 - [V47. On stock IAVL, a node that had joined answered for one older height from a part of its tree](bug-V47-a-part-for-the-whole.md)
+- [V46. One late block ended a stopping node's handing on, and a stall still does (open)](bug-V46-one-late-block.md)
 - [F1. Two transactions that shared eight bytes of hash filled the mempool](bug-F1-namesakes.md)
 - [F2. Two transactions halted a chain whose `ProcessProposal` runs the ante handler](bug-F2-two-classes.md)
 - [F3. One large transaction made a new home's peers hang up on it](bug-F3-large-transaction.md)

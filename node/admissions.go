@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	errorsmod "cosmossdk.io/errors"
 	abci "github.com/cometbft/cometbft/abci/types"
@@ -30,6 +31,7 @@ type admissions struct {
 	failures  failures.Record
 	index     failures.Search
 	room      blockRoom
+	halted    atomic.Bool // the application has refused a block, as at an upgrade, so this process will see no other
 }
 
 type admission struct {
@@ -51,7 +53,7 @@ func (a *admissions) open(lastBlock func() seam.Block) {
 
 func (a *admissions) FinalizeBlock(ctx context.Context, req *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
 	res, err := a.Application.FinalizeBlock(ctx, req)
-	if err == nil {
+	if a.halted.Store(err != nil); err == nil {
 		a.noteFailures(req.Height, req.Txs, res.TxResults)
 	}
 	return res, err

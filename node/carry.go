@@ -65,7 +65,7 @@ func (c *carrier) isUnpacked() bool {
 	return c.unpacked
 }
 
-// carryMempool comes just before the process ends or replaces itself. A fast node has a log of its own.
+// carryMempool comes as a stop begins, and just before the process ends or replaces itself. A fast node has a log of its own.
 func (n *node) carryMempool(stopped bool) {
 	if f := n.following.Load(); f != nil {
 		if m, standard := f.mempool.(*stockMempool); standard {
@@ -82,7 +82,11 @@ func (m *stockMempool) pack(stopped bool) {
 	defer c.mu.Unlock()
 	// The mempool may have yet to let go of the last block's.
 	held := luggage{m.host.LastBlock().Height - 1, slices.Collect(m.held), stopped}
-	if !c.unpacked || len(held.Txs) == 0 { // until then no client has had a yes of this process, and the file stands
+	if !c.unpacked { // until then no client has had a yes of this process, and the file stands
+		return
+	}
+	if len(held.Txs) == 0 {
+		_ = os.Remove(c.path) // what was packed as the stop began has been handed on
 		return
 	}
 	text, err := json.Marshal(held)

@@ -22,7 +22,7 @@ import (
 	"example.org/changeover/node/internal/signer"
 )
 
-// stopTimeout bounds a clean stop. Giving up on one is no worse than a crash.
+// stopTimeout bounds a clean stop, but begins anew with each block that the mempool stays for. Giving up on one is no worse than a crash.
 const stopTimeout = 10 * time.Second
 
 // AddCommands adds the SDK's server commands to root, with a start that runs our node.
@@ -92,12 +92,8 @@ func start(serverCtx *server.Context, clientCtx client.Context, newApp servertyp
 	case err := <-n.recovery.Quits():
 		return err
 	case <-signalled.Done():
-		select {
-		case err := <-ended:
-			n.log.Info("Stopped", "err", err)
-		case <-time.After(stopTimeout):
-			n.log.Error("Gave up waiting for a clean stop")
-		}
+		n.carryMempool(true) // a supervisor may kill the node while it hands on
+		n.awaitStop(ended)
 	case reason := <-n.recovery.Restarts():
 		n.log.Info("Restarting", "reason", reason)
 		if n.carryMempool(false); signalled.Err() == nil {
@@ -105,4 +101,19 @@ func start(serverCtx *server.Context, clientCtx client.Context, newApp servertyp
 		}
 	}
 	return nil
+}
+
+func (n *node) awaitStop(ended <-chan error) {
+	for {
+		select {
+		case err := <-ended:
+			n.log.Info("Stopped", "err", err)
+			return
+		case <-n.stillParting:
+			n.log.Info("Stopping once blocks have taken what this node had accepted")
+		case <-time.After(stopTimeout):
+			n.log.Error("Gave up waiting for a clean stop")
+			return
+		}
+	}
 }

@@ -46,6 +46,8 @@ type home struct {
 	cometLog   cmtlog.Logger
 	data       *disk.Data
 	recovery   *recovery.Recovery
+	// stillParting holds a token if a stop has been given longer to hand on the mempool.
+	stillParting chan struct{}
 }
 
 func readHome(serverCtx *server.Context, clientCtx client.Context, options Options) (_ *home, err error) {
@@ -53,6 +55,7 @@ func readHome(serverCtx *server.Context, clientCtx client.Context, options Optio
 		options: options, hooks: nodehooks.From(clientCtx.CmdContext),
 		serverCtx: serverCtx, clientCtx: clientCtx, comet: serverCtx.Config, listed: dial.Listed(serverCtx.Config.P2P),
 		log: serverCtx.Logger.With("module", "node"), cometLog: serverlog.CometLoggerWrapper{Logger: serverCtx.Logger},
+		stillParting: make(chan struct{}, 1),
 	}
 	h.recovery, h.data = recovery.New(h.comet, h.log)
 	if err := h.data.CheckPlaces(); err != nil {

@@ -3,6 +3,7 @@ package node
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -10,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"cosmossdk.io/log"
 	abcicli "github.com/cometbft/cometbft/abci/client"
 	abci "github.com/cometbft/cometbft/abci/types"
 	cmtconfig "github.com/cometbft/cometbft/config"
@@ -102,9 +104,6 @@ func TestNoYesIsGivenOnceTheNodeHasBegunToHandOn(t *testing.T) {
 }
 
 func TestOneLateBlockDoesNotEndTheHandingOn(t *testing.T) {
-	if knownbug.Open(t, "V46") {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		c := newCrowded(10)
 		require.NotEmpty(t, c.request("payment"))
@@ -113,6 +112,60 @@ func TestOneLateBlockDoesNotEndTheHandingOn(t *testing.T) {
 		began := time.Now()
 		c.HandOn()
 		require.Greater(t, time.Since(began), 4*time.Second, "a second round would have brought a block")
+	})
+}
+
+// stopWhileBlocksCome returns how long a node stays for a payment that none of the blocks takes, which come for so long.
+func stopWhileBlocksCome(t *testing.T, released bool, blocksFor time.Duration) (stayed time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCrowded(10)
+		c.Drained(released)
+		require.NotEmpty(t, c.request("payment"))
+		began, ended := time.Now(), make(chan error)
+		n := &node{home: &home{log: log.NewNopLogger(), stillParting: make(chan struct{}, 1)}}
+		c.gossips, c.stillParting = true, n.stillParting
+		c.host.LastBlock = func() seam.Block {
+			return seam.Block{Height: -1, Committed: began.Add(min(time.Since(began), blocksFor).Truncate(5 * time.Second))}
+		}
+		go func() { c.HandOn(); close(ended) }()
+		n.awaitStop(ended)
+		stayed = time.Since(began)
+		require.NoError(t, <-ended)
+	})
+	return stayed
+}
+
+func TestANodeThatMayLeaveHandsOnForAsLongAsBlocksCome(t *testing.T) {
+	require.Equal(t, 20*time.Second+partingTimeout, stopWhileBlocksCome(t, true, 20*time.Second))
+	require.Equal(t, longestParting, stopWhileBlocksCome(t, true, time.Hour))
+	require.Equal(t, partingTimeout, stopWhileBlocksCome(t, false, time.Hour), "a validator that is needed must get back soon")
+}
+
+func TestANodeThatMayLeaveTakesNoYesAwayInAStall(t *testing.T) {
+	if knownbug.Open(t, "V46") {
+		return
+	}
+	require.Greater(t, stopWhileBlocksCome(t, true, 0), 30*time.Second, "the block that made room at its peers would have come then")
+}
+
+// haltedApp refuses every block, as the SDK does from an upgrade's height or halt-height on.
+type haltedApp struct{ slowApp }
+
+func (haltedApp) FinalizeBlock(context.Context, *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
+	return nil, errors.New("upgrade needed")
+}
+
+func TestANodeThatHasHaltedForAnUpgradeWaitsForNoBlock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCrowded(10)
+		require.NotEmpty(t, c.request("payment"))
+		c.gossips, c.admitted.Application = true, haltedApp{}
+		c.host.LastBlock = func() seam.Block { return seam.Block{Height: -1} }
+		_, err := c.admitted.FinalizeBlock(t.Context(), &abci.RequestFinalizeBlock{})
+		require.Error(t, err)
+		began := time.Now()
+		c.HandOn()
+		require.Less(t, time.Since(began), time.Second)
 	})
 }
 

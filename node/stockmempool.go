@@ -40,6 +40,8 @@ const (
 	resentStrangers = 2
 	// partingTimeout bounds how long a node that is stopping waits for what it holds to be saved. Container runtimes allow 10 s.
 	partingTimeout = 8 * time.Second
+	// longestParting is for a node that the chain has released, which may never come back. Each block gives it another partingTimeout.
+	longestParting = time.Minute
 )
 
 // stockMempool is CometBFT's own, with a lane for heartbeats beside it.
@@ -54,6 +56,7 @@ type stockMempool struct {
 	arrived        atomic.Bool             // at the tip, at some time since the start
 	leaving        atomic.Bool             // so requests that are still waiting get no yes
 	owed           map[cmttypes.TxKey]bool // nil until the chain releases this validator
+	stillParting   chan<- struct{}
 }
 
 // useStockMempool fills in parts that name no other.
@@ -75,7 +78,7 @@ func (h *home) useStockMempool(p *seam.Parts, config *cmtconfig.MempoolConfig) e
 		admitted.open(host.LastBlock)
 		admitted.index, admitted.room.state = host.Search, host.Env.StateStore.Load
 		m := &stockMempool{Mempool: host.Comet.Mempool(), host: host, admissionQueue: admissionQueue, admitted: admitted, gossips: config.Broadcast}
-		m.carrier = h.newCarrier(host)
+		m.carrier, m.stillParting = h.newCarrier(host), h.stillParting
 		proposer.waiting, proposer.maxGas = m.heldWithGas, func() (int64, error) {
 			state, err := host.Env.StateStore.Load()
 			return state.ConsensusParams.Block.MaxGas, err
@@ -112,7 +115,6 @@ func (m *stockMempool) SubmitHeartbeat(tx []byte) error { return m.reactor.Submi
 
 // Run sends the oldest transactions again when blocks pass them over. CometBFT sends each once, and a peer that
 // was catching up drops it. After a handoff only old validators might then hold it, and they propose no more.
-// The peers may also have refused them, so the node checks them again as the peers did.
 func (m *stockMempool) Run(ctx context.Context) {
 	m.unpack(ctx)
 	for m.behind() != nil && wait.Sleep(ctx, lookEvery) {
@@ -129,36 +131,40 @@ func (m *stockMempool) Run(ctx context.Context) {
 			oldest, since, due = front[0], height, height+passedOver
 		case height >= due:
 			due = height + min(height-since, longestNeglect) // ever less often, since proposers may have it and prefer others
-			txs := m.ReapMaxBytesMaxGas(resentBytes+cmttypes.ComputeProtoSizeForTxs(front[:1]), -1)
-			m.admitted.doubt(txs[:min(len(txs), doubtedTxs)])
-			m.resend(txs)
+			m.resend(m.ReapMaxBytesMaxGas(resentBytes+cmttypes.ComputeProtoSizeForTxs(front[:1]), -1))
 		}
 	}
 }
 
 // HandOn sends again all that the node holds, after each block until blocks have taken it, since a peer that is full drops it
-// every time. It stops waiting once no block is to be expected.
+// every time. A block that is late is waited for: one absent proposer makes it so.
 func (m *stockMempool) HandOn() {
-	ctx, cancel := context.WithTimeout(context.Background(), partingTimeout)
-	defer cancel()
 	m.leaving.Store(true)
-	owed, sentAt := m.keys(), int64(-1)
-	for m.gossips {
+	released, began := m.owed != nil, time.Now()
+	owed, sentAt, waitingSince := m.keys(), int64(-1), began
+	for m.gossips && time.Since(waitingSince) < partingTimeout && time.Since(began) < longestParting {
 		left := slices.DeleteFunc(m.ReapMaxTxs(-1), func(tx cmttypes.Tx) bool { return !owed[tx.Key()] })
 		if len(left) == 0 {
 			return
 		}
-		if height := m.host.LastBlock().Height; height > sentAt {
-			sentAt = height
+		last := m.host.LastBlock()
+		if last.Height > sentAt {
+			sentAt = last.Height
 			m.resend(left)
 		}
-		if !wait.Sleep(ctx, lookEvery) || m.host.BlockIsOverdue() {
+		if released && last.Committed.After(waitingSince) {
+			waitingSince = last.Committed
+			wait.Ring(m.stillParting)
+		}
+		if time.Sleep(lookEvery); m.admitted.halted.Load() {
 			return
 		}
 	}
 }
 
+// resend also has the oldest checked again as the peers will, since they may refuse them for good.
 func (m *stockMempool) resend(txs cmttypes.Txs) {
+	m.admitted.doubt(txs[:min(len(txs), doubtedTxs)])
 	if !m.gossips {
 		return
 	}
