@@ -437,6 +437,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [V46. One late block ends a stopping node's handing on (open)](bug-V46-one-late-block.md)
 - [V47. On stock IAVL, a node that had joined answered for one older height from a part of its tree](bug-V47-a-part-for-the-whole.md)
 - [V46. One late block ended a stopping node's handing on, and a stall still does (open)](bug-V46-one-late-block.md)
+- [V51. On a standard node, `check_tx` used up the sequence](bug-V51-a-question-used-the-sequence.md)
 - [F1. Two transactions that shared eight bytes of hash filled the mempool](bug-F1-namesakes.md)
 - [F2. Two transactions halted a chain whose `ProcessProposal` runs the ante handler](bug-F2-two-classes.md)
 - [F3. One large transaction made a new home's peers hang up on it](bug-F3-large-transaction.md)
@@ -506,6 +507,8 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [A15. One node that was behind silenced the critical alerts](bug-A15-silenced-alerts.md)
 - [A16. `export` failed once the latest handoff had changed no validator](bug-A16-export-after-an-amendment.md)
 - [A17. A payee in capitals passed the checks, and failed the plan](bug-A17-a-payee-in-capitals.md)
+- [A18. `start --check` passed ten settings that a start refuses](bug-A18-a-check-that-passed.md)
+- [A19. A listing could show a payee that its key had not signed](bug-A19-a-field-twice.md)
 - [C1. One answer from an endpoint crashed the courier](bug-C1-panics-from-an-endpoint.md)
 - [C2. A stranger's client whose trust level overflows emptied the account](bug-C2-overflowing-trust-level.md)
 - [C3. A lying endpoint emptied the account in seconds](bug-C3-a-liar-empties-the-account.md)

@@ -110,7 +110,7 @@ func (g caughtUpCheck) CheckTx(ctx context.Context, req *abci.RequestCheckTx) (*
 	if err := cmp.Or(g.f.admitTx(), g.f.admit()); err != nil {
 		return nil, err
 	}
-	verdict, err := g.AppConnMempool.CheckTx(ctx, req)
+	verdict, err := g.AppConnMempool.CheckTx(context.WithValue(ctx, onlyAsking{}, true), req)
 	if err == nil && verdict.IsErr() && g.f.blockIsOverdue() {
 		return nil, fmt.Errorf("%w, or cut off: on this node's state, which may be old, %s", ErrCatchingUp, verdict.Log)
 	}

@@ -10,7 +10,9 @@ import (
 	"strconv"
 	"strings"
 
+	cometdb "github.com/cometbft/cometbft-db"
 	cmtconfig "github.com/cometbft/cometbft/config"
+	cmtnet "github.com/cometbft/cometbft/libs/net"
 	cmtstrings "github.com/cometbft/cometbft/libs/strings"
 	"github.com/cometbft/cometbft/p2p"
 	dbm "github.com/cosmos/cosmos-db"
@@ -30,19 +32,12 @@ func checkWiring(app any) error {
 	return nil
 }
 
-// checkAddresses parses what CometBFT and the SDK would only as they start.
-func (h *home) checkAddresses() (err error) {
+// checkSettings refuses what CometBFT and the SDK would only as they start. It tries the database in scratch.
+func (h *home) checkSettings(scratch string) (err error) {
 	refuse := func(setting string, why error) {
 		if why != nil && !errors.As(why, new(p2p.ErrNetAddressLookup)) { // a name may resolve later
 			err = errors.Join(err, fmt.Errorf("%s: %w", setting, why))
 		}
-	}
-	listen := func(setting, address string) {
-		_, port, why := net.SplitHostPort(address)
-		if why == nil {
-			_, why = strconv.ParseUint(port, 10, 16)
-		}
-		refuse(setting, why)
 	}
 	peers := func(setting, list, suffix string) {
 		for _, peer := range cmtstrings.SplitAndTrimEmpty(list, ",", " ") {
@@ -55,32 +50,108 @@ func (h *home) checkAddresses() (err error) {
 	if h.comet.P2P.PexReactor {
 		peers("seeds", h.comet.P2P.Seeds, "")
 	}
-	listen("config.toml, [p2p]: laddr", strings.TrimPrefix(h.comet.P2P.ListenAddress, "tcp://"))
-	for _, address := range cmtstrings.SplitAndTrimEmpty(h.comet.RPC.ListenAddress, ",", " ") {
-		if network, rest, _ := strings.Cut(address, "://"); network != "unix" {
-			listen("config.toml, [rpc]: laddr", rest)
+	if external := h.comet.P2P.ExternalAddress; external != "" {
+		_, why := p2p.NewNetAddressString(p2p.IDAddressString(p2p.ID(strings.Repeat("00", p2p.IDByteLength)), external))
+		refuse("config.toml, [p2p]: external_address", why)
+	}
+	if !cmtstrings.IsASCIIText(h.comet.Moniker) || cmtstrings.ASCIITrim(h.comet.Moniker) == "" {
+		refuse("config.toml: moniker", errors.New("it must be ASCII text, and not empty"))
+	}
+	refuse("config.toml, [blocksync]: version", h.comet.BlockSync.ValidateBasic())
+	if index := h.comet.TxIndex; index.Indexer == "psql" && index.PsqlConn == "" {
+		refuse("config.toml, [tx_index]: psql-conn", errors.New("it is empty"))
+	}
+	db, why := cometdb.NewDB("check", cometdb.BackendType(h.comet.DBBackend), scratch)
+	if why == nil {
+		why = db.Close()
+	}
+	refuse("config.toml: db_backend", why)
+	if _, absent := os.Stat(filepath.Join(h.comet.DBDir(), "state.db")); h.comet.StateSync.Enable && absent != nil {
+		_, why := h.anchor.RootOfTrust()
+		refuse("state sync is on, and the home has no state", why)
+	}
+	return errors.Join(err, h.checkListeners())
+}
+
+// checkListeners cannot try them: the earlier binary has those ports.
+func (h *home) checkListeners() (err error) {
+	type listener struct{ setting, host string }
+	taken := map[uint64][]listener{}
+	listen := func(setting, address string) {
+		host, text, why := net.SplitHostPort(address)
+		var port uint64
+		if why == nil {
+			port, why = strconv.ParseUint(text, 10, 16)
 		}
+		host = plainHost(host)
+		for _, other := range taken[port] {
+			if port != 0 && (host == other.host || host == "" || other.host == "") {
+				why = errors.New(other.setting + " has that port too")
+			}
+		}
+		if why != nil {
+			err = errors.Join(err, fmt.Errorf("%s: %w", setting, why))
+			return
+		}
+		taken[port] = append(taken[port], listener{setting, host})
+	}
+	listenByScheme := func(setting, address string) {
+		switch network, rest, _ := strings.Cut(address, "://"); network {
+		case "unix":
+		case "tcp", "tcp4", "tcp6":
+			listen(setting, rest)
+		default:
+			err = errors.Join(err, fmt.Errorf("%s: it must begin with tcp:// or unix://", setting))
+		}
+	}
+	for _, address := range cmtstrings.SplitAndTrimEmpty(h.comet.RPC.ListenAddress, ",", " ") {
+		listenByScheme("config.toml, [rpc]: laddr", address)
+	}
+	if metrics := h.comet.Instrumentation; metrics.IsPrometheusEnabled() {
+		listen("config.toml, [instrumentation]: prometheus_listen_addr", metrics.PrometheusListenAddr)
+	}
+	// The swarm comes after those two, and takes any free port if its own is in use. The rest come later, and would fail.
+	peers := strings.TrimPrefix(h.comet.P2P.ListenAddress, "tcp://")
+	if port := h.config.SwarmPort; h.config.Store == chunkedStore && port > 0 && taken[uint64(port)] == nil {
+		host, _, _ := net.SplitHostPort(peers)
+		taken[uint64(port)] = []listener{{"app.toml, [changeover]: swarm-port", plainHost(host)}}
+	}
+	listen("config.toml, [p2p]: laddr", peers)
+	if address := h.comet.PrivValidatorListenAddr; address != "" {
+		network, rest := cmtnet.ProtocolAndAddress(address)
+		listenByScheme("config.toml: priv_validator_laddr", network+"://"+rest)
 	}
 	if h.sdk.GRPC.Enable {
 		listen("app.toml, [grpc]: address", h.sdk.GRPC.Address)
 	}
-	if index := h.comet.TxIndex; index.Indexer == "psql" && index.PsqlConn == "" {
-		refuse("config.toml, [tx_index]: psql-conn", errors.New("it is empty"))
+	if h.sdk.API.Enable {
+		listenByScheme("app.toml, [api]: address", h.sdk.API.Address)
 	}
 	return err
+}
+
+// plainHost gives one name to the usual ways of writing an address. It is empty for all of the machine's.
+func plainHost(host string) string {
+	switch {
+	case host == "localhost":
+		return "127.0.0.1"
+	case net.ParseIP(host).IsUnspecified():
+		return ""
+	}
+	return host
 }
 
 // check refuses whatever a start would, in the home's settings or in the application. Before an upgrade the home
 // belongs to the earlier binary, so the application is built with no state, in a scratch folder that shares only the settings.
 func (h *home) check(newApp servertypes.AppCreator, out io.Writer) error {
-	if err := h.checkAddresses(); err != nil {
-		return err
-	}
 	scratch, err := os.MkdirTemp("", "changeover-check")
 	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(scratch)
+	if err := h.checkSettings(scratch); err != nil {
+		return err
+	}
 	settings, err := filepath.Abs(filepath.Join(h.comet.RootDir, cmtconfig.DefaultConfigDir))
 	if err != nil {
 		return err

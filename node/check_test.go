@@ -7,6 +7,7 @@ import (
 	cmtconfig "github.com/cometbft/cometbft/config"
 	dbm "github.com/cosmos/cosmos-db"
 	"github.com/cosmos/cosmos-sdk/baseapp"
+	serverconfig "github.com/cosmos/cosmos-sdk/server/config"
 	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
 )
@@ -24,6 +25,27 @@ func TestANodeThatFailsPrintsNoUsage(t *testing.T) {
 		cmd, _, err := root.Find([]string{name})
 		require.NoError(t, err)
 		require.True(t, cmd.SilenceUsage, name)
+	}
+}
+
+func TestACheckRefusesSettingsThatNoFlagReaches(t *testing.T) {
+	for setting, spoil := range map[string]func(*home){
+		"":                       func(*home) {},
+		"[api]: address":         func(h *home) { h.sdk.API.Enable, h.sdk.API.Address = true, "localhost:1317" },
+		"prometheus_listen_addr": func(h *home) { h.comet.Instrumentation.PrometheusListenAddr = "x" },
+		"[blocksync]: version":   func(h *home) { h.comet.BlockSync.Version = "v1" },
+		"external_address":       func(h *home) { h.comet.P2P.ExternalAddress = "example.org" },
+		"two rpc_servers":        func(h *home) { h.comet.StateSync.Enable = true },
+		"swarm-port":             func(h *home) { h.config.SwarmPort = 26656 },
+	} {
+		h := &home{comet: cmtconfig.DefaultConfig().SetRoot(t.TempDir()), sdk: *serverconfig.DefaultConfig(), config: appSettings{Store: chunkedStore}}
+		h.anchor.Config, h.comet.Moniker, h.comet.Instrumentation.Prometheus = h.comet, "alder", true
+		spoil(h)
+		if err := h.checkSettings(t.TempDir()); setting == "" {
+			require.NoError(t, err)
+		} else {
+			require.ErrorContains(t, err, setting)
+		}
 	}
 }
 

@@ -149,6 +149,7 @@ func (f *follower) chooseParts(app servertypes.Application, config *cmtconfig.Co
 		if err := f.useStockMempool(&f.parts, config.Mempool); err != nil {
 			return err
 		}
+		f.parts.App = answerQuestions(app, f.parts.App)
 	}
 	if f.parts.Index == nil {
 		f.parts.Index = f.openKVIndex

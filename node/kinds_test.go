@@ -123,6 +123,9 @@ func TestSettingsCanBeCheckedBesideARunningNode(t *testing.T) {
 		"--p2p.laddr=tcp://nonsense": "[p2p]: laddr", "--grpc.address=nonsense": "[grpc]: address",
 		"--p2p.laddr=tcp://127.0.0.1:309000": "[p2p]: laddr", "--grpc.address=tcp://127.0.0.1:9090": "[grpc]: address",
 		"--p2p.seeds=abc@x": "seeds", "--rpc.laddr=127.0.0.1:26657": "[rpc]: laddr",
+		"--rpc.laddr=http://127.0.0.1:26657": "[rpc]: laddr",
+		"--priv_validator_laddr=127.0.0.1":   "priv_validator_laddr", "--moniker=Zürich": "moniker", "--db_backend=paper": "db_backend",
+		"--p2p.laddr=" + p.config.RPC.ListenAddress: "has that port too",
 	} {
 		said, err = check(flag, "--grpc.enable", "--p2p.pex")
 		require.Error(t, err, flag)

@@ -116,8 +116,11 @@ func Read(r io.Reader, chain string) (*Listing, error) {
 	if err := decoder.Decode(&l); err != nil {
 		return nil, fmt.Errorf("it is not a listing (%w)", err)
 	}
-	if decoder.More() {
-		return nil, errors.New("it holds more than one listing")
+	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
+		return nil, errors.New("it holds more than one listing, or text after it")
+	}
+	if err := checkNames(text); err != nil {
+		return nil, err
 	}
 	if l.Chain != chain {
 		return nil, fmt.Errorf("it is for the chain %q, and this is %s", l.Chain, chain)
@@ -129,6 +132,38 @@ func Read(r io.Reader, chain string) (*Listing, error) {
 		return nil, err
 	}
 	return &l, nil
+}
+
+var fieldName = regexp.MustCompile(`^[a-z0-9_]+$`)
+
+// checkNames refuses a value that others would read in place of the signed one. Go takes the last field of a name, in whatever case.
+func checkNames(value json.RawMessage) error {
+	decoder := json.NewDecoder(bytes.NewReader(value))
+	if first, err := decoder.Token(); first != json.Delim('{') {
+		return err
+	}
+	for seen := map[string]bool{}; decoder.More(); {
+		token, err := decoder.Token()
+		if err != nil {
+			return err
+		}
+		name, _ := token.(string)
+		switch {
+		case !fieldName.MatchString(name):
+			return fmt.Errorf("it has the unknown field %q", name)
+		case seen[name]:
+			return fmt.Errorf("it has %q twice", name)
+		}
+		seen[name] = true
+		var inner json.RawMessage
+		if err := decoder.Decode(&inner); err != nil {
+			return err
+		}
+		if err := checkNames(inner); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (l *Listing) verify() error {

@@ -70,6 +70,11 @@ func TestWhatIsNotOneListingForThisChainIsRefused(t *testing.T) {
 		"more than one":  text + text,
 		"not one ed2551": strings.Replace(text, `"pub_key":{`, `"pub_key":{"secp256k1":"AA==",`, 1),
 		"not a listing":  strings.Repeat(" ", maxBytes) + text,
+		"text after it":  text + `}{"payee":"` + thief + `"}`,
+		`"payee" twice`:  `{"payee":"` + thief + `",` + text[1:],
+		`"round" twice`:  strings.Replace(text, `"proof":{`, `"proof":{"round":1,`, 1),
+		`field "PAYEE"`:  strings.Replace(text, `"payee":`, `"payee":"`+thief+`","PAYEE":`, 1),
+		`field "ſignatu`: strings.Replace(text, `"signature":`, `"ſignature":`, 1),
 	} {
 		_, err := Read(strings.NewReader(text), chain)
 		require.ErrorContains(t, err, said)
