@@ -3,6 +3,7 @@
 package wasmchain
 
 import (
+	"crypto/sha256"
 	"path/filepath"
 	"slices"
 
@@ -55,7 +56,9 @@ func add(app *larkspur.App, options servertypes.AppOptions) (larkspur.Additions,
 // newWasmKeeper keeps contracts' code among the node's data, so that whatever befalls the one befalls the other.
 func newWasmKeeper(app *larkspur.App, config wasmtypes.NodeConfig, home string) *wasmkeeper.Keeper {
 	data := filepath.Join(home, "data")
-	var options []wasmkeeper.Option
+	options := []wasmkeeper.Option{
+		wasmkeeper.WithWasmEngineDecorator(func(vm wasmtypes.WasmEngine) wasmtypes.WasmEngine { return storingOnce{vm} }),
+	}
 	if home == "" { // there will be nothing to run, and a VM that had started would lock a folder
 		options = append(options, wasmkeeper.WithWasmEngine(&wasmvm.VM{}))
 	}
@@ -66,6 +69,18 @@ func newWasmKeeper(app *larkspur.App, config wasmtypes.NodeConfig, home string) 
 		app.StakingKeeper, distrkeeper.NewQuerier(app.DistrKeeper), channels, channels, app.IBCKeeper.ChannelKeeperV2, app.TransferKeeper,
 		app.MsgServiceRouter(), app.GRPCQueryRouter(), data, config, wasmtypes.VMConfig{},
 		capabilities, app.GovKeeper.GetAuthority(), options...))
+}
+
+// storingOnce keeps the VM from storing code that it has. It would empty the file and write it again, unsynced, though a committed
+// state names it. The checks and the gas are the same either way. A chain can do without this, since the node mends such a file at a start.
+type storingOnce struct{ wasmtypes.WasmEngine }
+
+func (vm storingOnce) StoreCode(code wasmvm.WasmCode, gasLimit uint64) (wasmvm.Checksum, uint64, error) {
+	checksum := sha256.Sum256(code)
+	if _, err := vm.GetCode(checksum[:]); err == nil {
+		return vm.SimulateStoreCode(code, gasLimit)
+	}
+	return vm.WasmEngine.StoreCode(code, gasLimit)
 }
 
 // anteHandler is Larkspur's, with x/wasm's decorators after the one that sets up the gas meter, and the market's after the fee is taken.

@@ -97,7 +97,7 @@ const (
 	codeFile     = "data/wasm/state/wasm/*.wasm"
 )
 
-// restart builds the application again as a node does, after one file has been spoilt. The chain itself does nothing about its VM's files.
+// restart builds the application again as a node does, after one file has been spoilt. The chain itself mends none of its VM's files.
 func (c chain) restart(pattern string, spoil func([]byte) []byte) chain {
 	home := c.t.TempDir() // since the first VM never lets go of its own
 	require.NoError(c.t, os.CopyFS(home, os.DirFS(c.home)))
@@ -231,6 +231,23 @@ func TestABlockThatWasExecutedAndNotChosenLeavesNoTrace(t *testing.T) {
 	}
 }
 
+// The VM would open the file with O_TRUNC. From then until the node's next commit, a committed state would name code that no disk is sure to have.
+func TestUploadingCodeAgainLeavesItsDurableFileAlone(t *testing.T) {
+	c := newChain(t, false)
+	c.commit(signed(t, 0, ampleFee, counter.Upload(user, "first")))
+	path := fmt.Sprintf("%s/data/wasm/state/wasm/%x.wasm", c.home, sha256.Sum256(counter.Code("first")))
+	require.NoError(t, os.Chtimes(path, founded, founded))
+	before, err := os.Stat(path)
+	require.NoError(t, err)
+
+	results, err := c.FinalizeBlock(c.propose(signed(t, 1, ampleFee, counter.Upload(user, "first"))))
+	require.NoError(t, err)
+	require.True(t, results.TxResults[0].IsOK(), results.TxResults[0].Log)
+	after, err := os.Stat(path)
+	require.NoError(t, err)
+	require.True(t, after.ModTime().Equal(before.ModTime()), "the file was written again, in place: %t", os.SameFile(before, after))
+}
+
 // Whether a node has the file already is no part of the state.
 func TestUploadingCodeComesToTheSameWhetherTheNodeHasItOrNot(t *testing.T) {
 	has, lacks := newChain(t, false), newChain(t, false)
@@ -243,7 +260,7 @@ func TestUploadingCodeComesToTheSameWhetherTheNodeHasItOrNot(t *testing.T) {
 // The VM writes what it has compiled in place, and does not sync it. So no bad disk is needed: a kill or a loss of power leaves a part.
 func TestAHalfWrittenCompiledContractChangesNoResult(t *testing.T) { callHalfWritten(t, compiledFile) }
 
-// The VM empties the file and writes it again, unsynced, though a committed state names it.
+// On a chain without [storingOnce], the VM empties the file and writes it again, unsynced, though a committed state names it.
 func TestCodeSurvivesAKillWhileItIsUploadedAgain(t *testing.T) { callHalfWritten(t, codeFile) }
 
 func callHalfWritten(t *testing.T, pattern string) {
