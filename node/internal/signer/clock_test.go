@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/knownbug"
 )
 
 func TestAValidatorIsHeardOnceItsClockHasBeenSetBack(t *testing.T) {
@@ -30,4 +32,12 @@ func TestAValidatorIsHeardOnceItsClockHasBeenSetBack(t *testing.T) {
 		peer.pass(1)
 		require.Contains(t, peer.rollCallTable.who(present, time.Time{}, peer.age), c.from, "it was ahead by %s", ahead)
 	}
+}
+
+func TestAValidatorWhoseClockWasSetBackIsHeardThoughItsPeersHaveRestarted(t *testing.T) {
+	if knownbug.Open(t, "G42") {
+		return
+	}
+	h := newHearing(t, Position{})
+	require.True(t, h.heardAcross(hearerOf(t, callOf(keyNumber(0), present, 9, h.view.Now.Add(5*time.Minute)))))
 }

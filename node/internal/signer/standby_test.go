@@ -235,3 +235,54 @@ func TestANodeThatTakesOverInAStallIsHeard(t *testing.T) {
 	h.pass(4 * unguardedTicks)
 	require.True(t, h.heardOver(standby))
 }
+
+// Nobody else is in doubt, the hearer heeds only the standby's calls, and the node has no word to give that it forgot.
+func TestANodeThatHasForgottenNothingIsAnsweredThoughItsWarrantIsReplaced(t *testing.T) {
+	if knownbug.Open(t, "G42") {
+		return
+	}
+	h, standby := failBack(t, prevote, true)
+	hearer := hearerOf(t, standby)
+	hearer.stranger = func() bulletin { return h.told["peer"] }
+	for range 4 * unguardedTicks {
+		h.pass(1)
+		hearer.pass(1)
+	}
+	require.NotZero(t, hearer.voice.last.Says&present)
+}
+
+// hearerOf is the second validator. It is sure, waits for a late block, and has heard a call that has since lapsed.
+func hearerOf(t *testing.T, c call) *hearing {
+	h := newHearing(t, Position{})
+	h.policy = policyOf(t, keyNumber(1), Position{}, "peer")
+	h.standing, h.view.Late = sure, true
+	h.stranger = func() bulletin { return bulletin{Following: true, Calls: []call{c}} }
+	h.pass(1)
+	require.Equal(t, c.Time, h.rollCallTable[c.from].Time)
+	h.stranger = nil
+	h.age += callTicks
+	return h
+}
+
+// heardAcross reports whether a node's question reaches a hearer, through a peer that has just started.
+func (h *hearing) heardAcross(hearer *hearing) bool {
+	between := policyOf(h.t, keyNumber(7), Position{})
+	var told map[string]bulletin
+	h.stranger, hearer.stranger = func() bulletin { return told["node"] }, func() bulletin { return told["hearer"] }
+	for range 4 * unguardedTicks {
+		h.pass(1)
+		hearer.pass(1)
+		told, _ = between.tick(h.view, map[string]bulletin{"node": h.told["a stranger"], "hearer": hearer.told["a stranger"]})
+	}
+	return hearer.wantedAt(h.view.Height)
+}
+
+// The standby signed no vote, and called only while the node was away. The signer could give another warrant, if it were asked.
+func TestANodeIsHeardThoughNoPeerOfItsOwnKnowsOfTheStandby(t *testing.T) {
+	if knownbug.Open(t, "G42") {
+		return
+	}
+	h, standby := failBack(t, Position{8, 0, stepPropose}, true)
+	h.peer.Sightings = nil
+	require.True(t, h.heardAcross(hearerOf(t, standby)))
+}
