@@ -287,8 +287,9 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [G43. A stranger could have a key forget the warrant that it had just given](bug-G43-a-warrant-that-was-not-remembered.md)
 - [G44. A standby could take back another node's word that it had forgotten](bug-G44-a-word-taken-back-by-another-node.md)
 - [G45. A whole set that ran `rollback --hard` over the adoption's block stalled for good](bug-G45-a-block-signed-without-a-guard.md)
-- [G46. A whole set that lost `config/prevoted` and ran `rollback --hard` stalled (open)](bug-G46-a-lost-folder-and-a-rollback.md)
-- [G47. Damage to the last block's validators ends `rollback --hard` (open)](bug-G47-damaged-validators-end-a-rollback.md)
+- [G46. A whole set that lost `config/prevoted` and ran `rollback --hard` stalled](bug-G46-a-lost-folder-and-a-rollback.md)
+- [G47. Damage to the last block's validators ended `rollback --hard`](bug-G47-damaged-validators-end-a-rollback.md)
+- [G48. A whole set that removes the adoption's block with the former binary can stall (open)](bug-G48-removed-by-the-former-binary.md)
 - [T1. Healing threw away a validator's lock](bug-T1-lost-lock.md)
 - [T2. A kill within a commit left stock IAVL unusable](bug-T2-half-a-commit.md)
 - [T3. A torn write was taken for damage](bug-T3-torn-writes.md)

@@ -14,4 +14,4 @@ To read the block from the consensus log would need no earlier start. But it wou
 
 **Cost.** One block is written once.
 
-**Limits.** If the new binary never got as far as starting consensus on any validator, no guard has seen the block. The set then needs a node or a backup that has it, as on any chain.
+**Limits.** If the new binary never got as far as starting consensus on any validator, no guard has seen the block. That is [G48](bug-G48-removed-by-the-former-binary.md).

@@ -13,7 +13,6 @@ import (
 	cmtconfig "github.com/cometbft/cometbft/config"
 	"github.com/stretchr/testify/require"
 
-	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/nodehooks"
 )
 
@@ -116,9 +115,6 @@ func TestAHardRollbackKeepsASignedBlockOfWhichNoCopyIsLeft(t *testing.T) {
 }
 
 func TestAHardRollbackMendsACopyOfTheSignedBlockThatWasCutShort(t *testing.T) {
-	if knownbug.Open(t, "G46") {
-		return
-	}
 	validator := newNetwork(t, 1, 0)[0]
 	require.NoError(t, os.WriteFile(validator.path("config", "app.toml"), []byte(unprunedIAVL), 0o600))
 	validator.config.Consensus.TimeoutCommit = 2 * time.Second // so that it stops between two heights
@@ -137,9 +133,6 @@ func TestAHardRollbackMendsACopyOfTheSignedBlockThatWasCutShort(t *testing.T) {
 }
 
 func TestAHardRollbackGoesOnThoughTheLastBlocksValidatorsAreDamaged(t *testing.T) {
-	if knownbug.Open(t, "G47") {
-		return
-	}
 	validator := newNetwork(t, 1, 0)[0]
 	require.NoError(t, os.WriteFile(validator.path("config", "app.toml"), []byte(unprunedIAVL), 0o600))
 	validator.config.Consensus.TimeoutCommit = 2 * time.Second // so that it stops between two heights

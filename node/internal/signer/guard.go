@@ -54,6 +54,7 @@ type Guard struct {
 	lockFiles       lockFiles
 	held            heldVotes
 	prevoted        prevotedFolder       // only consensus writes to it, once the guard is attached
+	logged          loggedBlocks         // fixed from then on
 	beforeVote      func(*cmtproto.Vote) // nil until then
 
 	grantee crypto.PubKey                 // waits for a grant

@@ -4,11 +4,14 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cometbft/cometbft/abci/example/kvstore"
+	abci "github.com/cometbft/cometbft/abci/types"
 	cmtcfg "github.com/cometbft/cometbft/config"
+	"github.com/cometbft/cometbft/privval"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/store"
@@ -73,9 +76,6 @@ func TestAWholeSetCommitsAgainABlockThatItSignedWithoutAGuard(t *testing.T) {
 
 // The keys have precommitted the next block too, which is then only in their consensus logs.
 func TestAWholeSetThatLosesItsFoldersAndItsLastBlockGoesOn(t *testing.T) {
-	if knownbug.OpenFor(t, "G46", 40*time.Second) {
-		return
-	}
 	removeTheLastBlockAndCommitItAgain(t, func(v *node) {
 		require.NoError(t, os.RemoveAll(filepath.Join(v.home, "config", "prevoted")))
 		require.NoError(t, signer.BeforeRollback(v.config()))
@@ -101,5 +101,83 @@ func removeTheLastBlockAndCommitItAgain(t *testing.T, beforeRollback func(*node)
 	start(n.nodes...)
 	require.Eventually(t, func() bool { return witness.height() > contested }, stallLimit, poll, "all are up: %v", doubts{n})
 	require.Equal(t, removed, witness.comet.BlockStore().LoadBlockMeta(contested-1).BlockID)
+	require.Empty(t, n.doubleSigns())
+}
+
+// No guard has run, and the former binary's command keeps nothing. The sign state has the precommit, and the consensus log the block.
+func TestABlockThatTheFormerBinaryRemovedIsCommittedAgain(t *testing.T) {
+	removeABlockThatNoGuardSaw(t, false, func(*node) {})
+}
+
+// A remote signer leaves no sign state by which the command could know the key.
+func TestAHardRollbackKeepsABlockThatARemoteSignerSignedWithoutAGuard(t *testing.T) {
+	removeABlockThatNoGuardSaw(t, true, func(v *node) { require.NoError(t, signer.BeforeRollback(v.config())) })
+}
+
+// The precommit, too, is then only in the consensus log.
+func TestABlockThatTheFormerBinaryRemovedIsCommittedAgainWithARemoteSigner(t *testing.T) {
+	if knownbug.OpenFor(t, "G48", 20*time.Second) {
+		return
+	}
+	removeABlockThatNoGuardSaw(t, true, func(*node) {})
+}
+
+func removeABlockThatNoGuardSaw(t *testing.T, remote bool, beforeRollback func(*node)) {
+	n := newNetwork(t, true, 1)
+	n.backups, n.genesis.ConsensusParams.Version.App = true, kvstore.AppVersion
+	v := n.nodes[0]
+	key := privval.NewFilePV(v.key, "", filepath.Join(t.TempDir(), "state.json"))
+	begin := func() {
+		if remote {
+			v.signRemotely(key)
+		}
+		start(v)
+	}
+	v.stock, v.pause = true, 2*time.Second // so that it stops between two heights
+	begin()
+	v.advance(2)
+	height := v.height()
+	removed := v.comet.BlockStore().LoadBlockMeta(height).BlockID
+	stop(v)
+	if remote {
+		require.NoError(t, os.Remove(v.config().PrivValidatorStateFile())) // which CometBFT would not have written
+	}
+	beforeRollback(v)
+	v.rollBackHard()
+
+	v.stock, v.pause = false, 0
+	begin()
+	require.Eventually(t, func() bool { return v.height() > height }, stallLimit, poll, "it is up: %v", doubts{n})
+	require.Equal(t, removed, v.comet.BlockStore().LoadBlockMeta(height).BlockID)
+	require.Empty(t, n.doubleSigns())
+}
+
+// The next block is the set's last, which the hold keeps from consensus.
+func TestASetThatLosesItsFoldersAndRollsBackWhileItHoldsItsLastBlockGoesOn(t *testing.T) {
+	n := newNetwork(t, true, 1, 1, 0)
+	old, next := n.nodes[:2], n.nodes[2]
+	const last = 5
+	app := handingOver{last: new(atomic.Int64), updates: []abci.ValidatorUpdate{abci.Ed25519ValidatorUpdate(next.key.PubKey().Bytes(), 1)}}
+	app.last.Store(last)
+	for _, v := range old {
+		app.updates = append(app.updates, abci.Ed25519ValidatorUpdate(v.key.PubKey().Bytes(), 0))
+	}
+	for _, v := range old {
+		v.startWithHold(app, false)
+	}
+	for _, v := range old {
+		require.Eventually(t, func() bool { return v.lastSigned().Height == last && v.lastSigned().Step == 3 }, deadline, poll)
+	}
+	stop(old...)
+	for _, v := range old {
+		require.NoError(t, os.RemoveAll(filepath.Join(v.home, "config", "prevoted")))
+		require.NoError(t, signer.BeforeRollback(v.config()))
+		v.rollBackHard()
+	}
+
+	for _, v := range n.nodes {
+		v.startWithHold(app, false)
+	}
+	require.Eventually(t, func() bool { return next.height() > last }, stallLimit, poll, "all are up: %v", doubts{n})
 	require.Empty(t, n.doubleSigns())
 }

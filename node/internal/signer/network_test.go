@@ -61,6 +61,7 @@ type node struct {
 	apart   map[*node]bool      // those that are not its peers
 	// undecided, if set, is a height at which no precommit for a block reaches it.
 	undecided int64
+	pause     time.Duration // between heights, beyond the usual
 
 	comet *cmtnode.Node
 	guard *signer.Guard
@@ -95,7 +96,7 @@ func (n *node) config() *cmtcfg.Config {
 	cfg.RPC.ListenAddress, cfg.TxIndex.Indexer, cfg.PrivValidatorListenAddr = "", "null", n.remote
 	cfg.P2P.ListenAddress, cfg.P2P.PexReactor, cfg.P2P.AllowDuplicateIP, cfg.P2P.AddrBookStrict = n.address, false, true, false
 	cfg.P2P.FlushThrottleTimeout, cfg.Consensus.PeerGossipSleepDuration = 10*time.Millisecond, 10*time.Millisecond
-	cfg.Consensus.TimeoutCommit, cfg.Consensus.TimeoutPropose = 100*time.Millisecond, 500*time.Millisecond
+	cfg.Consensus.TimeoutCommit, cfg.Consensus.TimeoutPropose = 100*time.Millisecond+n.pause, 500*time.Millisecond
 	cfg.Consensus.TimeoutPrevote, cfg.Consensus.TimeoutPrecommit = 100*time.Millisecond, 100*time.Millisecond
 	cfg.Consensus.PeerQueryMaj23SleepDuration = 100 * time.Millisecond
 	var peers []string

@@ -39,15 +39,19 @@ func Open(cfg *cmtcfg.Config, chainID string, logger log.Logger) (Config, error)
 		return Config{}, err
 	}
 	beside := filepath.Dir(cfg.PrivValidatorKeyFile())
-	backupFile := backupFileOf(cfg)
-	// A sign state says nothing of a guard: CometBFT leaves the file when a key moves to a remote signer.
-	guarded := exists(backupFile) || slices.ContainsFunc(lockFilesBeside(statePath, backupFile).paths, exists)
 	return Config{
 		ChainID: chainID, Signer: &synced{PrivValidator: signer, config: cfg}, LastSigned: last, SignStateFile: statePath, CallKey: callKey,
-		Adopting:   cfg.PrivValidatorListenAddr != "" && !guarded && exists(cfg.Consensus.WalFile()),
+		Adopting:   adopting(cfg),
 		Neighbours: dial.IDs(cfg.P2P.PersistentPeers), HasSeeds: cfg.P2P.Seeds != "",
-		BackupFile: backupFile, WarrantFile: filepath.Join(beside, "roll_call_warrant.json"),
+		BackupFile: backupFileOf(cfg), WarrantFile: filepath.Join(beside, "roll_call_warrant.json"),
 	}, nil
+}
+
+// adopting is [Config.Adopting]. A sign state says nothing of a guard: CometBFT leaves the file when a key moves to a remote signer.
+func adopting(cfg *cmtcfg.Config) bool {
+	backupFile := backupFileOf(cfg)
+	guarded := exists(backupFile) || slices.ContainsFunc(lockFilesBeside(cfg.PrivValidatorStateFile(), backupFile).paths, exists)
+	return cfg.PrivValidatorListenAddr != "" && !guarded && exists(cfg.Consensus.WalFile())
 }
 
 func backupFileOf(cfg *cmtcfg.Config) string {

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	cstypes "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/libs/protoio"
@@ -82,21 +83,26 @@ func (f *prevotedFolder) keepRound(state *cstypes.RoundState) {
 	}
 }
 
-// keepLast saves the node's last block, with its commit, if the key signed that and the folder lacks it, as when the key had no guard then.
+// keepLast saves the node's last block, with its commit, if the key signed that and the folder has no sound copy, as when the key had no guard then.
 // The key can sign no other at that height, so nothing else could decide it again after `rollback --hard`.
-func (f *prevotedFolder) keepLast(c *chain) {
+func (f *prevotedFolder) keepLast(c *chain, ours func(types.Address) bool) {
 	height := c.blocks.Height()
 	commit := c.seenCommit(height)
-	if f.path == "" || commit == nil || exists(filepath.Join(f.path, blockFileName(height, commit.BlockID))) {
+	if f.path == "" || commit == nil {
+		return
+	}
+	if sound, _ := f.block(height, commit.BlockID); sound != nil {
 		return
 	}
 	precommits := precommitsOf(commit)
-	if !slices.ContainsFunc(precommits, func(vote *cmtproto.Vote) bool { return bytes.Equal(vote.ValidatorAddress, c.self) }) {
+	if !slices.ContainsFunc(precommits, func(vote *cmtproto.Vote) bool { return ours(vote.ValidatorAddress) }) {
 		return
 	}
 	if parts, err := c.blocks.LoadBlock(height).MakePartSet(types.BlockPartSizeBytes); err == nil {
 		f.writeVotes(fmt.Sprintf("%d-commit-votes-%d", height, commit.Round), precommits)
-		f.write(blockFileName(height, commit.BlockID), parts.GetReader(), parts.ByteSize())
+		name := blockFileName(height, commit.BlockID)
+		_ = os.Truncate(filepath.Join(f.path, name), parts.ByteSize()) // a damaged copy may be longer
+		f.write(name, parts.GetReader(), parts.ByteSize())
 	}
 }
 
@@ -145,16 +151,37 @@ func (f *prevotedFolder) block(height int64, id types.BlockID) (*types.Block, *t
 // Prevoted returns the parts of a block that the key has prevoted for, or nil.
 func (g *Guard) Prevoted(height int64, id types.BlockID) *types.PartSet {
 	_, parts := g.prevoted.block(height, id)
+	if read := g.logged[blockFileName(height, id)]; parts == nil && read != nil {
+		return read()
+	}
 	return parts
 }
 
+// loggedBlocks stand in for the folder's, by name. They are those that the key voted for in an earlier life, and so are in the consensus
+// log, which CometBFT does not replay after `rollback --hard`. The log may be long, so it is read for no other block, and once for each.
+type loggedBlocks map[string]func() *types.PartSet
+
+func loggedBlocksOf(self types.Address, earlier []*cmtproto.Vote, logFile string) loggedBlocks {
+	logged := loggedBlocks{}
+	for _, vote := range earlier {
+		id, err := types.BlockIDFromProto(&vote.BlockID)
+		if height := vote.Height; err == nil && id.IsComplete() && bytes.Equal(vote.ValidatorAddress, self) {
+			logged[blockFileName(height, *id)] = sync.OnceValue(func() *types.PartSet {
+				_, parts := blockFromLog(logFile, height, *id)
+				return parts
+			})
+		}
+	}
+	return logged
+}
+
 // supply gives consensus a block that is decided, and that it lacks. No round follows in which that could be proposed again, and no peer may have it.
-func (c *chain) supply(state *cstypes.RoundState, kept *prevotedFolder) {
+func (c *chain) supply(state *cstypes.RoundState, kept func(int64, types.BlockID) *types.PartSet) {
 	if state.Step != cstypes.RoundStepCommit || state.ProposalBlock != nil || state.Height == c.supplied {
 		return
 	}
 	id, _ := state.Votes.Precommits(state.CommitRound).TwoThirdsMajority()
-	if _, parts := kept.block(state.Height, id); parts != nil {
+	if parts := kept(state.Height, id); parts != nil {
 		c.supplied = state.Height
 		for i := range int(parts.Total()) {
 			_ = c.consensus.AddProposalBlockPart(state.Height, state.CommitRound, parts.GetPart(i), "prevoted") // it only queues

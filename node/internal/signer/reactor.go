@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -56,7 +57,8 @@ func (g *Guard) Attach(n *cmtnode.Node) error {
 		chain: chain{self: types.Address(g.policy.address), consensus: state, syncing: n.ConsensusReactor().WaitSync, blocks: n.BlockStore(), started: time.Now()},
 	}
 	g.signStateBackup.loadCommit = r.chain.seenCommit
-	g.prevoted.keepLast(&r.chain)
+	g.prevoted.keepLast(&r.chain, func(voter types.Address) bool { return bytes.Equal(voter, r.chain.self) })
+	g.logged = loggedBlocksOf(r.chain.self, g.held.earlier, n.Config().Consensus.WalFile())
 	g.beforeVote = func(vote *cmtproto.Vote) {
 		g.prevoted.keep(&state.RoundState, vote)
 		if vote.Type == cmtproto.PrecommitType && len(vote.BlockID.Hash) == 0 {
@@ -148,7 +150,7 @@ func (r *reactor) tick() {
 		}
 	}
 	state := r.chain.consensus.GetRoundState()
-	r.chain.supply(state, &r.guard.prevoted)
+	r.chain.supply(state, r.guard.Prevoted)
 	release := releaseOf(state)
 	for _, peer := range peers {
 		peerStateOf(peer).sendRelease(release)

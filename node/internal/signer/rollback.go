@@ -6,10 +6,12 @@ import (
 	cmtcfg "github.com/cometbft/cometbft/config"
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/store"
+	"github.com/cometbft/cometbft/types"
 )
 
 // BeforeRollback does for a stopped node what its guard would do at a start, before the only copy of its last block is removed:
 // see [prevotedFolder.keepLast]. The key is known by its sign state, since a remote signer cannot be asked.
+// One that has had no guard has left none, and may have any key.
 func BeforeRollback(cfg *cmtcfg.Config) error {
 	blockDB, err := cmtcfg.DefaultDBProvider(&cmtcfg.DBContext{ID: "blockstore", Config: cfg})
 	if err != nil {
@@ -35,16 +37,26 @@ func keepSignedBlock(cfg *cmtcfg.Config, blocks *store.BlockStore, states sm.Sto
 	if last == nil {
 		return nil
 	}
-	set, err := states.LoadValidators(last.Header.Height)
+	state, err := states.Load() // at damage CometBFT exits, so this reads no record that the rollback can do without
 	if err != nil {
 		return err
 	}
-	for _, validator := range set.Validators {
-		signed, err := readSignState(cfg.PrivValidatorStateFile(), last.Header.ChainID, validator.PubKey)
-		if err == nil && signed.Signature != nil && signed.At.Height >= last.Header.Height { // one that an operator wrote fits any key
-			folder := prevotedFolderBeside(backupFileOf(cfg))
-			folder.keepLast(&chain{self: validator.Address, blocks: blocks})
-		}
+	set := state.LastValidators
+	if last.Header.Height > state.LastBlockHeight { // it was never executed
+		set = state.Validators
 	}
+	ours := func(voter types.Address) bool {
+		_, validator := set.GetByAddress(voter)
+		if validator == nil {
+			return false
+		}
+		signed, err := readSignState(cfg.PrivValidatorStateFile(), last.Header.ChainID, validator.PubKey)
+		return err == nil && signed.Signature != nil && signed.At.Height >= last.Header.Height // one that an operator wrote fits any key
+	}
+	if adopting(cfg) {
+		ours = func(types.Address) bool { return true }
+	}
+	folder := prevotedFolderBeside(backupFileOf(cfg))
+	folder.keepLast(&chain{blocks: blocks}, ours)
 	return nil
 }
