@@ -439,6 +439,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [V47. On stock IAVL, a node that had joined answered for one older height from a part of its tree](bug-V47-a-part-for-the-whole.md)
 - [V46. One late block ended a stopping node's handing on, and a stall still does (open)](bug-V46-one-late-block.md)
 - [V51. On a standard node, `check_tx` used up the sequence](bug-V51-a-question-used-the-sequence.md)
+- [V52. One lying RPC server had a node drop its yeses, and can where no other speaks (open)](bug-V52-a-liar-struck-out-yeses.md)
 - [F1. Two transactions that shared eight bytes of hash filled the mempool](bug-F1-namesakes.md)
 - [F2. Two transactions halted a chain whose `ProcessProposal` runs the ante handler](bug-F2-two-classes.md)
 - [F3. One large transaction made a new home's peers hang up on it](bug-F3-large-transaction.md)

@@ -143,9 +143,7 @@ func TestANodeThatSkippedBlocksAsksItsServersWhatTheyHad(t *testing.T) {
 	for stopped, offered := range map[bool][]string{false: {"waiting", "sent again since", "surely waiting"}, true: nil} {
 		asked.Store(false)
 		c := restarted(packed(t, stopped, "waiting", "failed", "perhaps a repeat", "sent again since", "surely waiting"), 100, 7, map[int64]cmttypes.Txs{5: nil, 7: nil})
-		c.carrier.ask = func(ctx context.Context, txs cmttypes.Txs, skipped txsearch.Span) map[cmttypes.TxKey]failures.Fate {
-			return failures.AskServers(ctx, []string{server.URL}, txs, skipped)
-		}
+		c.carrier.ask = failures.Servers{Addresses: []string{server.URL}, MayHaveRun: func([]byte) bool { return true }}.Ask
 		c.unpack(t.Context())
 		require.Equal(t, offered, c.holding())
 	}

@@ -213,10 +213,16 @@ func (f *follower) host() seam.Host {
 		Comet: f.cmt, Env: f.env, JoinedNearTip: f.arrival.nearTip, Waiters: f.waiters, Listed: f.listed,
 		LastBlock: f.app.progress, AdmitTx: f.admitTx, BlockIsOverdue: f.blockIsOverdue, VetCode: f.vetCode, Search: f.searchUnlessBehind,
 		TakeCarried: f.takeCarried,
-		AskServers: func(ctx context.Context, txs cmttypes.Txs, skipped txsearch.Span) map[cmttypes.TxKey]failures.Fate {
-			return failures.AskServers(ctx, f.comet.StateSync.RPCServers, txs, skipped)
-		},
+		AskServers:  f.askServers,
 	}
+}
+
+func (f *follower) askServers(ctx context.Context, txs cmttypes.Txs, skipped txsearch.Span) map[cmttypes.TxKey]failures.Fate {
+	servers := failures.Servers{Addresses: f.comet.StateSync.RPCServers, MayHaveRun: f.mayHaveRun}
+	if f.archive != nil {
+		servers.Header = f.archive.Header
+	}
+	return servers.Ask(ctx, txs, skipped)
 }
 
 func (f *follower) openParts() (err error) {

@@ -1,9 +1,11 @@
 package failures
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -18,53 +20,114 @@ import (
 	"example.org/changeover/node/internal/txsearch"
 )
 
-// Servers are asked for so long, and each so many questions at a time.
-const askServersFor, askedAtOnce = 20 * time.Second, 16
-
-// A server that says catchingUp is asked again, since one late block has it say so.
-const catchingUp, askAgainAfter = "catching up", 500 * time.Millisecond
+const (
+	// A server is asked for so long, and so many questions at a time.
+	askServersFor, askedAtOnce = 20 * time.Second, 16
+	// It earns more time as it answers, or a liar would have the only word on the end of a long list.
+	earnedByAWord, askAtMostFor = 30 * time.Millisecond, 2 * time.Minute
+	// A server that says catchingUp is asked again, since one late block has it say so.
+	catchingUp, askAgainAfter = "catching up", 500 * time.Millisecond
+)
 
 // Fate is what some blocks made of a transaction.
 type Fate int
 
-// A server's word for a later one of these counts over another's for an earlier.
+// The fates that servers can speak for.
 const (
 	Unknown Fate = iota
 	LeftWaiting
 	Included // whether it ran or failed
 )
 
-// AskServers is for a node that has skipped some blocks. It returns once some server has spoken for each transaction, or none can.
+// Servers are those whom a node asks about blocks that it has skipped.
 //
-// No hash covers a server's index. But one that would lie to revive a payment could as well send it itself.
-func AskServers(ctx context.Context, addresses []string, txs cmttypes.Txs, skipped txsearch.Span) map[cmttypes.TxKey]Fate {
-	ctx, done := context.WithTimeout(ctx, askServersFor)
-	defer done()
-	var mu sync.Mutex
-	fates := map[cmttypes.TxKey]Fate{}
-	note := func(key cmttypes.TxKey, fate Fate) {
-		mu.Lock()
-		defer mu.Unlock()
-		if fate > fates[key] {
-			fates[key] = fate
-		}
-		if len(fates) == len(txs) {
-			done()
-		}
-	}
-	var servers sync.WaitGroup
-	for _, address := range addresses {
+// No hash covers a server's index, and an honest one may have pruned the block that would prove its word. So they are
+// counted, and only a tie calls for the block.
+type Servers struct {
+	Addresses []string
+	// Header returns one that the node has verified. It is nil if the node will never have those of skipped blocks.
+	Header func(height int64) (*cmttypes.Header, error)
+	// MayHaveRun reports whether the node's state leaves it open that some block ran a transaction.
+	MayHaveRun func(tx []byte) bool
+}
+
+// A tally is what the servers have said of one transaction.
+type tally struct {
+	leftWaiting, included int
+}
+
+// A witness is a server, with the transactions that it has placed in each block.
+type witness struct {
+	*rpchttp.HTTP
+	placed map[int64]cmttypes.Txs
+}
+
+// Ask returns the fates that more servers speak for than against, or that a block proves.
+func (s Servers) Ask(ctx context.Context, txs cmttypes.Txs, skipped txsearch.Span) map[cmttypes.TxKey]Fate {
+	var witnesses []witness
+	for _, address := range slices.Compact(slices.Sorted(slices.Values(s.Addresses))) { // config.toml must name a lone server twice
 		if server, err := admit.Dial(address); err == nil && len(txs) > 0 {
-			servers.Go(func() { ask(ctx, server, txs, skipped, note) })
+			witnesses = append(witnesses, witness{server, map[int64]cmttypes.Txs{}})
 		}
 	}
-	servers.Wait()
+	fates := map[cmttypes.TxKey]Fate{}
+	for key, said := range s.hear(ctx, witnesses, txs, skipped) {
+		if said.included > said.leftWaiting {
+			fates[key] = Included
+		} else if said.leftWaiting > said.included {
+			fates[key] = LeftWaiting
+		}
+	}
+	if s.Header != nil {
+		s.breakTies(ctx, witnesses, fates)
+	}
 	return fates
 }
 
-func ask(ctx context.Context, server *rpchttp.HTTP, txs cmttypes.Txs, skipped txsearch.Span, note func(cmttypes.TxKey, Fate)) {
+// hear returns once most of the servers agree on each transaction, or none has more to say. A liar is always the quickest.
+func (s Servers) hear(ctx context.Context, witnesses []witness, txs cmttypes.Txs, skipped txsearch.Span) map[cmttypes.TxKey]tally {
+	ctx, done := context.WithTimeout(ctx, askAtMostFor)
+	defer done()
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	tallies, settled := map[cmttypes.TxKey]tally{}, map[cmttypes.TxKey]bool{}
+	for _, w := range witnesses {
+		asking.Go(func() {
+			ctx, giveUp := context.WithCancel(ctx)
+			deadline, timer := time.Now().Add(askServersFor), time.AfterFunc(askServersFor, giveUp)
+			defer timer.Stop()
+			s.question(ctx, w, txs, skipped, func(tx cmttypes.Tx, fate Fate, height int64) {
+				key := tx.Key()
+				mu.Lock()
+				defer mu.Unlock()
+				deadline = deadline.Add(earnedByAWord)
+				timer.Reset(time.Until(deadline))
+				said := tallies[key]
+				if fate == Included {
+					said.included++
+				} else {
+					said.leftWaiting++
+				}
+				if height > 0 {
+					w.placed[height] = append(w.placed[height], tx)
+				}
+				if tallies[key] = said; 2*max(said.included, said.leftWaiting) > len(witnesses) {
+					settled[key] = true
+				}
+				if len(settled) == len(txs) {
+					done()
+				}
+			})
+		})
+	}
+	asking.Wait()
+	return tallies
+}
+
+// question notes each fate that a server speaks for, with the block that it gives for an included one, or 0.
+func (s Servers) question(ctx context.Context, w witness, txs cmttypes.Txs, skipped txsearch.Span, note func(cmttypes.Tx, Fate, int64)) {
 	var held txsearch.Span
-	if status, err := server.Status(ctx); err == nil {
+	if status, err := w.Status(ctx); err == nil {
 		// Its last block may not be indexed yet.
 		held = txsearch.Span{First: status.SyncInfo.EarliestBlockHeight, Last: status.SyncInfo.LatestBlockHeight - 1}
 	}
@@ -72,19 +135,59 @@ func ask(ctx context.Context, server *rpchttp.HTTP, txs cmttypes.Txs, skipped tx
 	questions.SetLimit(askedAtOnce)
 	for _, tx := range txs {
 		questions.Go(func() error {
-			found, err := server.Tx(ctx, tx.Hash(), false)
+			found, err := w.Tx(ctx, tx.Hash(), false)
 			for err != nil && strings.Contains(err.Error(), catchingUp) && wait.Sleep(ctx, askAgainAfter) {
-				found, err = server.Tx(ctx, tx.Hash(), false)
+				found, err = w.Tx(ctx, tx.Hash(), false)
 			}
-			if err != nil {
-				note(tx.Key(), fateIn(err.Error(), tx, held, skipped))
-			} else if found.Height >= skipped.First { // an earlier failure hides any later one
-				note(tx.Key(), Included)
+			if err == nil {
+				// A server that has only been told the hash cannot give the bytes. An earlier failure hides any later one, and the node reads later blocks itself.
+				if bytes.Equal(found.Tx, tx) && covers(skipped, txsearch.Span{First: found.Height, Last: found.Height}) {
+					note(tx, Included, found.Height)
+				}
+			} else if fate := fateIn(err.Error(), tx, held, skipped); fate == LeftWaiting || fate == Included && s.MayHaveRun(tx) {
+				note(tx, fate, 0)
 			}
 			return nil
 		})
 	}
 	_ = questions.Wait()
+}
+
+// breakTies has each server show the blocks in which it has placed a transaction that still has no fate.
+func (s Servers) breakTies(ctx context.Context, witnesses []witness, fates map[cmttypes.TxKey]Fate) {
+	ctx, done := context.WithTimeout(ctx, askServersFor)
+	defer done()
+	var asking sync.WaitGroup
+	proven := make([]cmttypes.Txs, len(witnesses))
+	for i, w := range witnesses {
+		asking.Go(func() {
+			for height, placed := range w.placed {
+				if tied := slices.DeleteFunc(placed, func(tx cmttypes.Tx) bool { return fates[tx.Key()] != Unknown }); len(tied) > 0 {
+					proven[i] = append(proven[i], s.provenIn(ctx, w, height, tied)...)
+				}
+			}
+		})
+	}
+	asking.Wait()
+	for _, tx := range slices.Concat(proven...) {
+		fates[tx.Key()] = Included
+	}
+}
+
+// provenIn returns those of txs that a server shows to be in a block.
+func (s Servers) provenIn(ctx context.Context, w witness, height int64, txs cmttypes.Txs) cmttypes.Txs {
+	shown, err := w.Block(ctx, &height)
+	if err != nil {
+		return nil
+	}
+	header, err := s.Header(height)
+	for err != nil && wait.Sleep(ctx, askAgainAfter) { // the archive is still being filled in
+		header, err = s.Header(height)
+	}
+	if err != nil || !bytes.Equal(shown.Block.Txs.Hash(), header.DataHash) {
+		return nil
+	}
+	return slices.DeleteFunc(txs, func(tx cmttypes.Tx) bool { return shown.Block.Txs.Index(tx) < 0 })
 }
 
 // These are the words of a node of ours.

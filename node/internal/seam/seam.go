@@ -77,7 +77,7 @@ type Host struct {
 	VetCode func(fair.Client, cmttypes.Tx, *abci.ResponseCheckTx) error
 	// Search finds nothing, and says so by an error, if the node keeps no index or that is behind.
 	Search failures.Search
-	// AskServers is [failures.AskServers] for the node's rpc_servers.
+	// AskServers is [failures.Servers.Ask] for the node's rpc_servers.
 	AskServers func(ctx context.Context, txs cmttypes.Txs, skipped txsearch.Span) map[cmttypes.TxKey]failures.Fate
 	// TakeCarried offers what a standard node's process left in its file, if anything, once the node has caught up.
 	// It offers a transaction again for as long as the mempool is full.

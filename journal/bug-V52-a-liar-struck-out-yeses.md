@@ -1,0 +1,20 @@
+# V52. One lying RPC server had a node drop its yeses, and can where no other speaks (open)
+
+Found by an internal tester of lying servers.
+
+**How it showed.** A standard node was cut off, said yes to a payment, restarted itself and skipped blocks. Two of its servers had searched those blocks in vain. The third said that a block had the payment, and the node dropped it.
+
+**Cause.** [F24's fix](bug-F24-kept-and-skipped.md) weighed only a lie that revives. Any word for "included" was believed, over any other, and the quickest server ended the round.
+
+**Fix.** The node hears its servers until most of them agree, or all have had their time, and goes by the greater number. A word for "included" needs the transaction's bytes and a height among the skipped ones, or else a used sequence in the node's own state.
+In a tie, the server must show the block, which is held against the archive's header. If it cannot, nothing is known, as in [V26](bug-V26-revived-by-a-stock-node.md) and F24: what has had a yes is offered, and a fast node's log is dropped.
+A server earns more time as it answers, or a liar would have the only word on the end of a long mempool.
+
+**What was weighed.** To ask every server for proof. But a node skips blocks when they are pruned, and a stock server's index outlasts its blocks, so honest servers would be disbelieved, and failed payments revived with no liar at all.
+
+**Tests.** `TestOneServerCannotHaveAWaitingPaymentTakenForIncluded`, and `TestOneServerCannotHaveAFailedPaymentTakenForWaiting` for the reverse lie, failed before. So did the case itself on real nodes, which then passed.
+
+**Cost.** A silent server is waited for unless most agree without it, for 20 s, and a tie can take 20 s more. A server that answers slowly can have up to two minutes, over thousands of transactions. Meanwhile a standard node refuses broadcasts.
+
+**Limits.** A liar that has seen the payment's bytes is still believed if no other server can speak for the skipped blocks. An honest server that has pruned the block in which it failed says the very same.
+`TestALiarThatNoServerCanContradictIsNotBelieved` is expected to fail.
