@@ -10,6 +10,8 @@ Found by an internal tester of [C32's fix](bug-C32-a-false-chains-handoff.md), w
 
 To pool the open parts outright would let a liar's, spent early, use up the free half of an honest one's.
 
+[C45's fix](bug-C45-dear-packets-and-small-parts.md) has since replaced the overdraft, and with it the cost and the small batches below.
+
 **Test.** `TestPartsThatAreSmallerThanOneTransactionAreSpentTogether` failed before.
 
 **Cost.** Liars with several endpoints can overdraw each of their parts by one message.

@@ -1,10 +1,7 @@
 package courier
 
 import (
-	"cmp"
 	"fmt"
-	"math"
-	"slices"
 	"sync"
 	"time"
 
@@ -50,26 +47,27 @@ type budget struct {
 	heldBack time.Time
 }
 
-// terms are what a budget goes by just now.
-type terms struct {
+// terms are the allotments that a budget may draw on just now, in the order in which it does.
+type terms []allotment
+
+// allotment is gas that is counted apart.
+type allotment struct {
 	name  string // in the spending file
 	limit uint64
-	loan  uint64 // by how much the last message may exceed the limit
 }
 
-// covers reports whether a sender is served once so much has been spent in all, and so much of its share.
-func (t terms) covers(spent, ofShare uint64) bool {
-	return !t.usedUpBy(spent) && (spent < t.limit/2 || ofShare < t.limit/2/reserveShares)
+func (t terms) limit() (gas uint64) {
+	for _, a := range t {
+		gas += a.limit
+	}
+	return gas
 }
-
-func (t terms) usedUpBy(spent uint64) bool { return spent+dearestTx > t.limit+t.loan }
 
 // Allows implements [relay.Budget].
 func (b *budget) Allows(sender string) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	t := b.terms()
-	allowed := t.covers(b.book.spent(t.name), b.book.share(t.name, sender)) && b.funds.covers(b.kept)
+	allowed := newTally(b.book, b.terms()).covers(sender) && b.funds.covers(b.kept)
 	if !allowed {
 		b.heldBack = time.Now()
 	}
@@ -82,45 +80,25 @@ func (b *budget) Spend(trial ibcclient.Trial, senders []string) error {
 }
 
 func (b *budget) spendLeaving(kept uint64, trial ibcclient.Trial, senders []string) error {
-	return b.pay(kept, trial, func(t terms, gas uint64) (string, spending, bool) {
-		bill, covered := b.billFor(t, gas, senders)
-		return t.name, bill, covered
-	})
+	return b.pay(kept, trial, func(t terms, gas uint64) (bill, bool) { return newTally(b.book, t).billFor(gas, senders) })
 }
 
 // pay enters a bill for what the transaction may cost beyond earlier ones with its sequence, if the bill is covered.
-func (b *budget) pay(kept uint64, trial ibcclient.Trial, billFor func(t terms, gas uint64) (name string, _ spending, covered bool)) error {
+func (b *budget) pay(kept uint64, trial ibcclient.Trial, billFor func(t terms, gas uint64) (_ bill, covered bool)) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	trial.GasLimit = max(trial.GasLimit, cheapestTx)
 	if trial.Sequence != b.last.Sequence {
 		b.last = ibcclient.Trial{Sequence: trial.Sequence}
 	}
-	name, bill, covered := billFor(b.terms(), less(trial.GasLimit, b.last.GasLimit))
+	bill, covered := billFor(b.terms(), less(trial.GasLimit, b.last.GasLimit))
 	if !covered || !b.funds.take(trial, kept, b.pair) {
 		b.heldBack = time.Now()
 		return relay.ErrOverBudget
 	}
 	b.last.GasLimit = max(b.last.GasLimit, trial.GasLimit)
-	b.book.enter(name, bill)
+	b.book.enterAll(bill)
 	return nil
-}
-
-// billFor divides gas equally among messages, and requires of each that it would be allowed in its turn.
-func (b *budget) billFor(t terms, gas uint64, senders []string) (_ spending, covered bool) {
-	limit, spent := t.limit, b.book.spent(t.name)
-	bill := spending{Gas: gas, Shares: map[string]uint64{}}
-	each := gas / uint64(max(len(senders), 1))
-	for i, sender := range senders {
-		soFar := spent + uint64(i)*each
-		if !t.covers(soFar, b.book.share(t.name, sender)+bill.Shares[sender]) || soFar+each > limit/2 && each > dearestShared {
-			return bill, false
-		}
-		if soFar >= limit/2 {
-			bill.Shares[sender] += each
-		}
-	}
-	return bill, spent+gas <= limit+t.loan
 }
 
 func (b *budget) refusedLately() bool {
@@ -131,15 +109,15 @@ func (b *budget) refusedLately() bool {
 
 func (b *budget) report() {
 	b.mu.Lock()
-	t := b.terms()
-	limit, spent, capped := t.limit, b.book.spent(t.name), time.Since(b.heldBack) < cappedFor
+	t := newTally(b.book, b.terms())
+	limit, spent, capped := t.limit(), t.spent(), time.Since(b.heldBack) < cappedFor
 	b.mu.Unlock()
 
 	var risk Risk
 	switch {
 	case capped && !b.funds.covers(b.kept):
 		risk = Risk{NoFunds, fmt.Sprintf("something is left waiting, so that the account keeps enough for %d gas", b.funds.withheld(b.kept))}
-	case capped && t.usedUpBy(spent):
+	case capped && t.left() < dearestTx:
 		risk = Risk{Capped, fmt.Sprintf("%d of %d gas has gone in 24 hours, so nothing more is paid for", spent, limit)}
 	case capped:
 		risk = Risk{Rationed, fmt.Sprintf("%d of %d gas has gone in 24 hours, and the rest is kept from those who have had their share", spent, limit)}
@@ -147,38 +125,25 @@ func (b *budget) report() {
 	b.line.reportBudget(spent, limit, risk)
 }
 
-// packetTerms keeps several accounts, which together may take a day's gas. In a single one, what was spent
+// packetTerms keeps several allotments, which together may take a day's gas. In a single one, what was spent
 // around a handoff would exceed the everyday limit, and nobody would be served for the rest of that day.
-// Unless the whole season is open, the least used is charged, of the everyday account and the parts that are open.
-func packetTerms(book *spendingBook, everyday string, daily uint64, s *season) terms {
+func packetTerms(book *spendingBook, everyday string, daily uint64, s *season) (t terms) {
 	handoff := everyday + ", around a handoff"
-	spent := book.spent(everyday) + book.spentByAll(handoff)
-	account := func(name string, most, loan uint64) terms {
-		ofTheDay := less(daily, less(spent, book.spent(name)))
-		return terms{name, min(most, ofTheDay), min(loan, less(ofTheDay, most))}
+	ofTheDay := less(daily, book.spent(everyday)+book.spentByAll(handoff))
+	allot := func(name string, most uint64) {
+		spent := book.spent(name)
+		t = append(t, allotment{name, min(most, spent+ofTheDay)})
+		ofTheDay = less(ofTheDay, less(most, spent))
 	}
 	if s.whole.lasts(0) {
-		return account(handoff, daily, 0)
+		allot(handoff, daily)
+		return t
 	}
-	var parts []string
-	var ofParts uint64
 	for i := range s.parts {
-		if name := fmt.Sprintf("%s, on the word of endpoint %d", handoff, i+1); s.parts[i].lasts(0) {
-			parts, ofParts = append(parts, name), ofParts+book.spent(name)
+		if s.parts[i].lasts(0) {
+			allot(fmt.Sprintf("%s, on the word of endpoint %d", handoff, i+1), (daily-daily/everydayPart)/uint64(len(s.parts)))
 		}
 	}
-	open := []terms{account(everyday, daily/everydayPart, 0)}
-	for _, name := range parts {
-		// The other open parts stand surety for one transaction. Or else each would leave that much unspent, which may be all of it.
-		part := (daily - daily/everydayPart) / uint64(len(s.parts))
-		ofOthers := less(part*uint64(len(parts)-1), less(ofParts, book.spent(name)))
-		open = append(open, account(name, part, min(dearestTx, ofOthers)))
-	}
-	used := func(t terms) float64 {
-		if gone := book.spent(t.name); !t.usedUpBy(gone) {
-			return float64(gone+cheapestTx) / float64(t.limit)
-		}
-		return math.Inf(1)
-	}
-	return slices.MinFunc(open, func(a, b terms) int { return cmp.Compare(used(a), used(b)) })
+	allot(everyday, daily/everydayPart) // last, since it alone will still be open afterwards
+	return t
 }

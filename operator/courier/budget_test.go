@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/ibcclient"
-	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/relay"
 	"example.org/changeover/x/changeover/types"
 )
@@ -33,8 +32,11 @@ type purse struct {
 func openPurse(path string) *purse {
 	board := &statusBoard{log: slog.New(slog.DiscardHandler)}
 	book := openSpendingBook(path, board.line("a", "spending file"))
-	return &purse{budget: &budget{book: book, funds: new(funds), kept: keptGas, terms: func() terms { return terms{name: "b", limit: testLimit} }, line: board.line("a", "gas")}}
+	return &purse{budget: &budget{book: book, funds: new(funds), kept: keptGas, terms: func() terms { return terms{{"b", testLimit}} }, line: board.line("a", "gas")}}
 }
+
+// enter charges one budget, as an earlier courier might have.
+func (b *spendingBook) enter(budget string, charged spending) { b.enterAll(bill{budget: charged}) }
 
 // buy pays for as many of a sender's packets as it may, in batches of the given size, and returns their gas.
 func (p *purse) buy(sender string, batch int) (gas uint64) {
@@ -136,16 +138,16 @@ func TestMostOfTheGasIsKeptForAHandoff(t *testing.T) {
 	} {
 		p, s := twoEndpoints(t, 100)
 		synctest.Test(t, func(t *testing.T) {
-			require.EqualValues(t, 25, p.terms().limit, phase)
+			require.EqualValues(t, 25, p.terms().limit(), phase)
 			changeover := types.Changeover{Phase: phase, SwitchTime: time.Now().Add(-time.Minute)}
 			if s.whole.extend(seasonOf(changeover, time.Now())); openFor > 0 {
-				require.EqualValues(t, 100, p.terms().limit, phase)
+				require.EqualValues(t, 100, p.terms().limit(), phase)
 				s.whole.extend(time.Now()) // an earlier end changes nothing
 				time.Sleep(openFor - time.Nanosecond)
-				require.EqualValues(t, 100, p.terms().limit, phase)
+				require.EqualValues(t, 100, p.terms().limit(), phase)
 				time.Sleep(time.Nanosecond)
 			}
-			require.EqualValues(t, 25, p.terms().limit, phase)
+			require.EqualValues(t, 25, p.terms().limit(), phase)
 		})
 	}
 }
@@ -161,7 +163,7 @@ func TestEachEndpointsPartOfTheGasForAHandoffIsCountedApart(t *testing.T) {
 		require.InDelta(t, everyday+part-dearestTx, spent, dearestTx)
 
 		s.parts[0].extend(time.Now().Add(time.Hour))
-		require.EqualValues(t, part, p.terms().limit)
+		require.EqualValues(t, part, p.terms()[0].limit)
 		time.Sleep(time.Hour)
 		require.False(t, p.Allows("another"), "a part's season ends too")
 
@@ -190,9 +192,6 @@ func TestPartsThatAreSmallerThanOneTransactionAreSpentTogether(t *testing.T) {
 }
 
 func TestOneSenderOfDearPacketsGetsHalfOfManySmallParts(t *testing.T) {
-	if knownbug.Open(t, "C45") {
-		return
-	}
 	const daily, endpoints, dear = leastDailyGas, 20, 1_100_000
 	p, s := twoEndpoints(t, daily)
 	s.parts = make([]opening, endpoints)
@@ -209,6 +208,26 @@ func TestOneSenderOfDearPacketsGetsHalfOfManySmallParts(t *testing.T) {
 		}
 	}
 	require.LessOrEqual(t, taken, daily/2+2*dearestShared)
+}
+
+// The liars' parts were spent early, the free halves by one sender and the rest by many. They stay open at the real handoff.
+func TestPartsThatWereSpentEarlyCountAgainstNobodyAtTheHandoff(t *testing.T) {
+	const endpoints, honest, part = 20, 10, testLimit * 3 / 4 / 20
+	p, s := twoEndpoints(t, testLimit)
+	s.parts = make([]opening, endpoints)
+	for i := honest; i < endpoints; i++ {
+		s.parts[i].extend(time.Now().Add(day))
+		p.buy("busy", 1)
+		p.drain()
+	}
+	for i := range honest {
+		s.parts[i].extend(time.Now().Add(day))
+	}
+	require.InDelta(t, honest*part/2+honest*part/2/reserveShares, p.buy("busy", 1), 2*gasPerPacket)
+	served := 0
+	for ; p.buy(fmt.Sprint(served), 1) > 0; served++ {
+	}
+	require.Greater(t, served, 200, "a share is of all the parts, and so is the message that overruns it")
 }
 
 func TestWhatOneSenderTakesInAHandoffLeavesOthersTheirDay(t *testing.T) {

@@ -49,10 +49,10 @@ func (k *clientUpdater) chargeOwn(trial ibcclient.Trial, to *budget, v view) err
 	if k.lacksNewHandoff(v) {
 		purpose, id = ownSharesOfHandoff, fmt.Sprint(k.id, " across ", v.handoffs[len(v.handoffs)-1].Height)
 	}
-	return to.pay(k.keptFromIt(v), trial, func(t terms, gas uint64) (string, spending, bool) {
-		name := t.name + purpose
+	return to.pay(k.keptFromIt(v), trial, func(t terms, gas uint64) (bill, bool) {
+		name := t[0].name + purpose
 		covered := to.book.share(name, id)+gas <= dearestShared && to.book.spent(name)+gas <= mostKept*dearestShared
-		return name, spending{Gas: gas, Shares: map[string]uint64{id: gas}}, covered
+		return bill{name: {Gas: gas, Shares: map[string]uint64{id: gas}}}, covered
 	})
 }
 

@@ -87,23 +87,32 @@ func (b *spendingBook) sum(budget string, part func(spending) uint64) (gas uint6
 	return gas
 }
 
-// enter has a bill on disk before its transaction is signed.
-func (b *spendingBook) enter(budget string, bill spending) {
+// bill is what one transaction is charged, by the name of each budget.
+type bill map[string]spending
+
+// enterAll has a bill on disk before its transaction is signed.
+func (b *spendingBook) enterAll(bill bill) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	for budget, charged := range bill {
+		b.add(budget, charged)
+	}
+	b.save()
+}
+
+func (b *spendingBook) add(budget string, charged spending) {
 	hours, hour := b.lastDay(budget), b.now().UTC().Truncate(time.Hour)
 	if len(hours) == 0 || hours[len(hours)-1].Hour.Before(hour) {
 		hours = append(hours, spending{Hour: hour})
 	}
 	last := &hours[len(hours)-1]
-	if last.Gas += bill.Gas; last.Shares == nil {
+	if last.Gas += charged.Gas; last.Shares == nil {
 		last.Shares = map[string]uint64{}
 	}
-	for sender, gas := range bill.Shares {
+	for sender, gas := range charged.Shares {
 		last.Shares[sender] += gas
 	}
 	b.budgets[budget] = hours
-	b.save()
 }
 
 // standing is an entry that time does not clear.

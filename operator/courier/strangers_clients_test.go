@@ -132,7 +132,7 @@ func TestAClientBehindAllThatAreKeptGetsTheHandoffHeader(t *testing.T) {
 // Before the handoff, strangers have had every share of every budget that they can reach.
 func TestEveryKeptClientHasAHandoffHeaderThatCannotBeSpentBeforehand(t *testing.T) {
 	p := openPurse("")
-	p.terms, p.pair = func() terms { return terms{name: "b", limit: refreshGas} }, "the only one"
+	p.terms, p.pair = func() terms { return terms{{"b", refreshGas}} }, "the only one"
 	block := &cmttypes.LightBlock{SignedHeader: &cmttypes.SignedHeader{Header: &cmttypes.Header{Height: 9}}}
 	served := func(clients int, v view) (count int) {
 		for id := range clients {
@@ -232,7 +232,7 @@ func TestAnAcknowledgementTooLargeToSendDoesNotStopOtherChannels(t *testing.T) {
 // Each of these clients can skip no header, and wants as many as fit a transaction.
 func TestStrangersClientsCannotUseUpTheRefreshesOfAnHonestOne(t *testing.T) {
 	p := openPurse("")
-	p.terms = func() terms { return terms{name: "b", limit: refreshGas} }
+	p.terms = func() terms { return terms{{"b", refreshGas}} }
 	update := func(client string, gas uint64) error {
 		p.sequence++
 		return p.Spend(ibcclient.Trial{GasLimit: gas, Sequence: p.sequence}, []string{client})

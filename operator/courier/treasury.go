@@ -38,7 +38,7 @@ func (t *treasury) forPackets(chain, linked *host) map[string]relay.Budget {
 // forRefreshes is for all updates of clients, which a stranger may have made so as to expire every few seconds. An honest
 // one matters more than packets, so it may have most of the funds that are kept from them.
 func (t *treasury) forRefreshes(payer *host, followed string) *budget {
-	return t.open(payer, "gas for clients of "+followed, reserveGas, func(name string) terms { return terms{name: name, limit: refreshGas} })
+	return t.open(payer, "gas for clients of "+followed, reserveGas, func(name string) terms { return terms{{name, refreshGas}} })
 }
 
 // forLastResort is what the account's reserve is kept for.
@@ -48,7 +48,7 @@ func (t *treasury) forLastResort(payer *host, source *ibcclient.Chain, purpose s
 		for j := range source.Endpoints() {
 			pair := onTheWordOf(i+1, j+1)
 			name := payer.chain.ID() + ": gas for " + purpose + pair
-			r.budgets[[2]int{i, j}] = &budget{book: t.book, funds: &payer.funds, pair: source.ID() + pair, terms: func() terms { return terms{name: name, limit: limit} }}
+			r.budgets[[2]int{i, j}] = &budget{book: t.book, funds: &payer.funds, pair: source.ID() + pair, terms: func() terms { return terms{{name, limit}} }}
 		}
 	}
 	return r
@@ -72,7 +72,7 @@ func (t *treasury) forLostClients(payer *host, followed *ibcclient.Chain) *lastR
 func (t *treasury) forDuties(payer *host, source *ibcclient.Chain) *dutySender {
 	const purpose = "the provider channel"
 	limit := cmp.Or(payer.config.DailyGas, defaultDailyGas)
-	common := t.open(payer, "gas for "+purpose, reserveGas, func(name string) terms { return terms{name: name, limit: limit} })
+	common := t.open(payer, "gas for "+purpose, reserveGas, func(name string) terms { return terms{{name, limit}} })
 	return &dutySender{Submitter: payer.sender, common: common, lastResort: t.forLastResort(payer, source, purpose, divided(limit, source))}
 }
 

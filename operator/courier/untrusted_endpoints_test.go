@@ -352,7 +352,7 @@ func TestOneEndpointNeitherOpensNorClosesTheGasForAHandoff(t *testing.T) {
 			}
 			c, _ := start(t, cfg)
 			open := func() bool {
-				return slices.ContainsFunc(c.treasury.budgets, func(b *budget) bool { return b.terms().limit == defaultDailyGas })
+				return slices.ContainsFunc(c.treasury.budgets, func(b *budget) bool { return b.terms().limit() == defaultDailyGas })
 			}
 			if isReal {
 				require.Eventually(t, open, ibcclienttest.Patience, tick)
@@ -414,9 +414,9 @@ func TestAFalseChainsHandoffCannotUseUpTheGasForTheRealOne(t *testing.T) {
 		assert.GreaterOrEqual(t, (&purse{budget: late.budgets[0]}).drain(), uint64(part-dearestTx), name)
 	}
 
-	limit := func(treasury *treasury, link int) uint64 { return treasury.budgets[2*link].terms().limit }
+	limit := func(treasury *treasury, link int) uint64 { return treasury.budgets[2*link].terms().limit() }
 	assert.EqualValues(t, everyday, limit(afterOneLook(t, p, before, []string{p.A.RPC}), 0), "no client takes the false chain")
-	assert.EqualValues(t, part, limit(afterOneLook(t, p, before, []string{testport.Reserve(t), falsely.A.RPC}), 0), "the honest endpoint of the link is away")
+	assert.EqualValues(t, everyday+part, limit(afterOneLook(t, p, before, []string{testport.Reserve(t), falsely.A.RPC}), 0), "the honest endpoint of the link is away")
 	assert.EqualValues(t, everyday, limit(afterOneLook(t, p, before, []string{falsely.A.RPC}, []string{p.A.RPC}), 1), "another link's liar opens it")
 	assert.EqualValues(t, testLimit, limit(afterOneLook(t, p, during, []string{falsely.A.RPC}, []string{p.A.RPC}), 1), "another link's liar hides it")
 }
@@ -455,6 +455,6 @@ func TestOneLiarsNewClientOpensNoGasForAHandoff(t *testing.T) {
 	link := ibcclient.Link{A: ibcclient.End{Chain: p.A.Chain, Sender: p.A.NewAccount()}, B: ibcclient.End{Chain: falsely.Chain, Sender: falsely.NewAccount()}}
 	require.NoError(t, link.Connect(t.Context(), ibcclient.ClientOptions{}))
 	ofB := []string{endpointWith(t, p.B.RPC, types.Changeover{}), endpointWith(t, falsely.RPC, armed)}
-	limit := afterOneLook(t, p, ofB, []string{p.A.RPC}).budgets[0].terms().limit
+	limit := afterOneLook(t, p, ofB, []string{p.A.RPC}).budgets[0].terms().limit()
 	require.EqualValues(t, testLimit/everydayPart, limit)
 }
