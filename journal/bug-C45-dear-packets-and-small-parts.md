@@ -12,6 +12,7 @@ So the half is crossed once, and a share is overrun once. A part that liars had 
 This replaces C42's overdrafts and its choice of the least used part. No part is exceeded any more, and small parts no longer mean small batches.
 
 **Tests.** `TestOneSenderOfDearPacketsGetsHalfOfManySmallParts` failed before, with 77 million. `TestPartsThatWereSpentEarlyCountAgainstNobodyAtTheHandoff` shows that liars' parts cost a sender nothing later.
+In the tester's run on real chains, that sender now gets 50.5 million of 96.25, and 48.5 with plain transfers.
 
 **Cost.** While only some parts are open, the budget that a courier reports is their sum with the everyday quarter, and not the one that it would charge next. Two assertions of C32's test now expect that sum. The spending file is unchanged.
 

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -198,9 +199,19 @@ func TestALyingEndpointCannotFillARelayersMemoryWithEvents(t *testing.T) {
 	}
 
 	before := heap()
-	p.Relay(p.Link, relay.Options{})
-	require.Eventually(t, func() bool { return told.Load() >= lies }, ibcclienttest.Patience, ibcclienttest.BlockTime)
-	time.Sleep(5 * time.Second)
+	var digested sync.Map // the directions that have ended a pass since the last lie
+	p.Relay(p.Link, relay.Options{Report: func(d ibcclient.Direction, _ int, _ error) {
+		if told.Load() >= lies {
+			digested.Store(d.To.Chain, true)
+		}
+	}})
+	// Decoding 800 MB of JSON takes over a minute of a core, and many times that under the race detector. So the patience is for each answer.
+	for next := range int64(lies) {
+		require.Eventually(t, func() bool { return told.Load() > next }, ibcclienttest.Patience, time.Millisecond)
+	}
+	for _, chain := range []*ibcclient.Chain{p.Link.A.Chain, p.Link.B.Chain} { // an answer that is being decoded is held too
+		require.Eventually(t, func() bool { _, ended := digested.Load(chain); return ended }, 3*ibcclienttest.Patience, ibcclienttest.BlockTime)
+	}
 	require.Less(t, (heap()-before)>>20, int64(200), "megabytes still held after %d answers", lies)
 }
 
