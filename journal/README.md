@@ -554,7 +554,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [C41. An endpoint that had a batch split had a channel closed over an acknowledgement](bug-C41-a-split-batch.md)
 - [C42. With many endpoints and a small budget, no gas opened at the real handoff](bug-C42-parts-too-small.md)
 - [C43. One liar with a new client can have its own part of the gas for a handoff spent early (open)](bug-C43-one-liars-new-client.md)
-- [C44. A forgery hid an event that the honest endpoint had not indexed (open)](bug-C44-a-forgery-and-a-gap.md)
+- [C44. A forgery hid an event that the honest endpoint had not indexed](bug-C44-a-forgery-and-a-gap.md)
 - [C45. One sender of dear packets could take most of a handoff's small parts](bug-C45-dear-packets-and-small-parts.md)
 - [U1. A clean restart turned the live checks off](bug-U1-clean-restart-excused.md)
 - [U2. A node that came back could serve stale state, and 1.7 passed](bug-U2-stale-answers-passed.md)

@@ -1,4 +1,4 @@
-# C44. A forgery hid an event that the honest endpoint had not indexed (open)
+# C44. A forgery hid an event that the honest endpoint had not indexed
 
 Found by an internal tester of [C40](bug-C40-a-forgery-repeated.md)'s fix, and older than it. One endpoint forged error acknowledgements, and the other's index lacked the true ones. 29 of 34 refunds were unmade after up to 138 s.
 
@@ -10,4 +10,18 @@ Found by an internal tester of [C40](bug-C40-a-forgery-repeated.md)'s fix, and o
 
 **Cost.** Up to four searches of the state each time that such an event's message fails.
 
-**Open.** If the honest endpoint has also pruned that block's state, only the sweep of its older results could find the event. There is one sweep for all events and endpoints, and it passes a block once in ten minutes, so the forgery still keeps it from running or from being heard. A cure needs a sweep for each endpoint, and a note of what each has found that no other can overwrite; that was not built. `TestAnEventThatHasFailedIsSoughtBelowTheOldestStateOfAnEndpointThatNeverIndexedIt` shows it. Taking the liar off the list ends the wait, and so does any other relayer.
+## Where that block's state was pruned too
+
+Only [the sweep](bug-K2-unindexed-and-pruned.md) of older results could then find the event. There was one for all events and endpoints, and the forgery kept it from running or from being heard.
+
+**Fix.** An event that has failed keeps its own place in each endpoint's results, and in that endpoint's turn reads on from there, down from the oldest state. Once it is found the place stays, so no other endpoint can undo the work.
+
+A forged *send* had the same effect by another way: it does not fit its commitment, so it was dropped untried, never counted as failed, and was fetched from the liar again. An event that a search for it brings, and that does not fit, is now sought in turns too, with no wait.
+
+**What failed.** The first attempt had one sweep for each endpoint, and a note of what each had found. It passed the tests, but on real chains 18 and 25 of 35 refunds were unmade after 100 s. A sweep only goes down, so it missed every block that was pruned after it had begun.
+
+**Tests.** `TestAnEventThatHasFailedIsSoughtBelowTheOldestStateOfAnEndpointThatNeverIndexedIt`, `TestASearchOfAnEndpointsOlderBlocksGoesOnFromTurnToTurn` and `TestAnEventThatDoesNotFitIsSoughtOfAnEndpointThatNeverIndexedIt` failed before.
+In the tester's run with nodes that keep four states, 10 and 18 of 35 refunds were unmade after 100 s. Now each is made within 16 s.
+
+**Cost.** Such an event reads up to 200 blocks, for a second at most, in each turn of an endpoint whose index lacks it, and events do not share that work. A forged acknowledgement can keep turns a minute apart, so a block far below the oldest state takes long to reach.
+An endpoint that lists false commitments can have true events sought one by one, 200 more for each pass.

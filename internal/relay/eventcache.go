@@ -78,6 +78,9 @@ func (c *eventCache) fetch(ctx context.Context, end ibcclient.ChannelEnd, keyOf 
 			return 0, nil
 		}
 		found, err := c.search(ctx, key, end)
+		if unfit(key) {
+			c.doubt(key)
+		}
 		if errors.Is(err, context.DeadlineExceeded) {
 			swamped.Store(true)
 		}
@@ -118,10 +121,10 @@ func (c *eventCache) wants(key eventKey) bool {
 
 // search also says how many events came with the answer.
 func (c *eventCache) search(ctx context.Context, key eventKey, end ibcclient.ChannelEnd) (int, error) {
-	turn := c.inTurn(ctx, key)
-	found, err := searchEvent(turn, c.chain, key)
+	ctx = c.inTurn(ctx, key)
+	found, err := searchEvent(ctx, c.chain, key)
 	if c.learn(found, key); err != nil && !errors.Is(err, context.DeadlineExceeded) {
-		c.searchState(ctx, turn, key, end)
+		c.searchState(ctx, key, end)
 	}
 	entry := c.entry(key)
 	if entry.found {

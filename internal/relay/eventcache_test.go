@@ -3,6 +3,7 @@ package relay
 import (
 	"encoding/hex"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -13,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/ibcclient"
-	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/testport"
 )
 
@@ -26,7 +26,7 @@ func acknowledging(t *testing.T, ack string) string {
 // neverIndexed is an endpoint that has that transaction in the results of block 5, but not in its index.
 func neverIndexed(t *testing.T, ack string, oldestState int64) string {
 	header := map[string]any{
-		"version": map[string]any{"block": "11"}, "chain_id": "alder-1", "height": "20",
+		"version": map[string]any{"block": "11"}, "chain_id": "alder-1", "height": fmt.Sprint(oldestState + 20),
 		"validators_hash": strings.Repeat("01", 32), "proposer_address": strings.Repeat("01", 20),
 	}
 	return answering(t, func(method string, height int64) any {
@@ -113,9 +113,7 @@ func TestAnEventThatHasFailedIsSoughtInTheStateOfAnEndpointThatNeverIndexedIt(t 
 }
 
 func TestAnEventThatHasFailedIsSoughtBelowTheOldestStateOfAnEndpointThatNeverIndexedIt(t *testing.T) {
-	if knownbug.Open(t, "C44") {
-		return
-	}
+	t.Parallel()
 	chain, err := ibcclient.Dial("alder-1", acknowledging(t, "forged"), neverIndexed(t, "true", 10))
 	require.NoError(t, err)
 	cache, l := newEventCache(chain, Options{}), lane{protocol: classic{}, from: ibcclient.ChannelEnd{Port: "transfer", ID: "channel-1"}}
@@ -127,4 +125,39 @@ func TestAnEventThatHasFailedIsSoughtBelowTheOldestStateOfAnEndpointThatNeverInd
 		}
 		_, _ = cache.search(t.Context(), key, l.from)
 	}
+}
+
+// The block is more than one turn's reading below the oldest state, and between turns the forgery comes again.
+func TestASearchOfAnEndpointsOlderBlocksGoesOnFromTurnToTurn(t *testing.T) {
+	t.Parallel()
+	const oldestState = sweepStep + 50
+	chain, err := ibcclient.Dial("alder-1", acknowledging(t, "forged"), neverIndexed(t, "true", oldestState))
+	require.NoError(t, err)
+	cache, l := newEventCache(chain, Options{}), lane{protocol: classic{}, from: ibcclient.ChannelEnd{Port: "transfer", ID: "channel-1"}}
+	turnsToFind := func(key eventKey) (turns int) {
+		for cache.forget(key); string(cache.entry(key).ack) != "true"; turns++ {
+			require.Less(t, turns, oldestState*chain.Endpoints(), "each of the honest endpoint's turns reads at least a block")
+			cache.forget(key)
+			_, _ = cache.search(t.Context(), key, l.from)
+		}
+		return turns
+	}
+	turnsToFind(l.ackOnFrom(1))
+	turnsToFind(l.ackOnFrom(2)) // though a search has been past its block
+	require.LessOrEqual(t, turnsToFind(l.ackOnFrom(1)), chain.Endpoints(), "the true one was said to fail too, and its block was forgotten")
+}
+
+// A forged send is never tried, since it does not fit its commitment. Whichever endpoint is preferred, only the liar's index has an answer.
+func TestAnEventThatDoesNotFitIsSoughtOfAnEndpointThatNeverIndexedIt(t *testing.T) {
+	t.Parallel()
+	chain, err := ibcclient.Dial("alder-1", acknowledging(t, "forged"), neverIndexed(t, "true", 10))
+	require.NoError(t, err)
+	cache, l := newEventCache(chain, Options{}), lane{protocol: classic{}, from: ibcclient.ChannelEnd{Port: "transfer", ID: "channel-1"}}
+	require.Eventually(t, func() bool {
+		chain.Leave(0)
+		known, _ := cache.fetch(t.Context(), l.from, l.ackOnFrom, []uint64{1, 2}, func(p packet) bool { return string(p.ack) == "true" })
+		_, first := known(1)
+		_, second := known(2)
+		return first && second
+	}, time.Minute, 10*time.Millisecond)
 }

@@ -35,6 +35,8 @@ type cachedEvent struct {
 	disgrace time.Duration
 	usableAt time.Time
 	searches int // since it first failed
+	// trail is the block to read next for it, by endpoint, which in the end is the one that has it. The map is replaced, and never changed.
+	trail map[int]int64
 }
 
 // NewMemory returns an empty one.
@@ -78,11 +80,16 @@ func (m *Memory) learn(events map[eventKey]packet, sought ...eventKey) {
 	}
 }
 
+// doubt has an event sought from now on like one that has failed, but with no wait: it may be the commitment that was false.
+func (m *Memory) doubt(key eventKey) {
+	m.update(key, func(e *cachedEvent) { e.disgrace = max(e.disgrace, firstSearchPause) })
+}
+
 // forget drops an event that may be false. It may also be true, of a packet that will always fail.
 func (m *Memory) forget(key eventKey) {
 	m.update(key, func(e *cachedEvent) {
 		disgrace := min(max(2*e.disgrace, firstSearchPause), longestDisgrace)
 		until := time.Now().Add(disgrace - rand.N(disgrace/2)) // so that it does not keep falling in one endpoint's turn
-		*e = cachedEvent{disgrace: disgrace, usableAt: until, retryAt: until, searches: e.searches}
+		*e = cachedEvent{disgrace: disgrace, usableAt: until, retryAt: until, searches: e.searches, trail: e.trail}
 	})
 }

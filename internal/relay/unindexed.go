@@ -22,24 +22,22 @@ const (
 
 // searchState is for an event that the index lacks. A stock node indexes a block after it has committed
 // it, and if it is killed in between, it never does. Every packet of that block would be stuck for good.
-// The state is that of the endpoint whose turn it is. The sweep serves all events, so it is no one's turn.
-func (c *eventCache) searchState(ctx, turn context.Context, key eventKey, end ibcclient.ChannelEnd) {
-	if entry := c.entry(key); entry.pause < indexLag {
-		// An event that has failed may never back off that far: the next turn can bring the forgery again.
-		// Nor can it wait for the pace, but its disgrace bounds how often this is done.
-		if entry.disgrace > 0 {
-			c.learnFromState(turn, key, end)
-		}
+func (c *eventCache) searchState(ctx context.Context, key eventKey, end ibcclient.ChannelEnd) {
+	entry := c.entry(key)
+	if endpoint, chosen := c.chain.Chosen(ctx); chosen && entry.disgrace > 0 {
+		// An event that has failed may never back off as far as indexLag: the next turn can bring the forgery again.
+		// Nor can it wait for the pace, or share the sweep with a liar.
+		c.followTrail(ctx, key, end, endpoint)
 		return
 	}
-	if !c.searchingState.TryLock() {
+	if entry.pause < indexLag || !c.searchingState.TryLock() {
 		return
 	}
 	defer c.searchingState.Unlock()
 	if time.Since(c.searchedState) < stateSearchPace {
 		return
 	}
-	if height, found := c.learnFromState(turn, key, end); !found && height > 0 {
+	if height, found := c.learnFromState(ctx, key, end); !found && height > 0 {
 		c.sweepBelow(ctx, height)
 	}
 	c.searchedState = time.Now()
@@ -52,6 +50,32 @@ func (c *eventCache) learnFromState(ctx context.Context, key eventKey, end ibccl
 	c.learn(packets, key)
 	_, found = packets[key]
 	return height, found
+}
+
+// followTrail seeks one event of one endpoint alone: in its state, and then in its older results, from where its last turn left off.
+func (c *eventCache) followTrail(ctx context.Context, key eventKey, end ibcclient.ChannelEnd, endpoint int) {
+	next := c.entry(key).trail[endpoint]
+	if next <= 0 {
+		oldestState, found := c.learnFromState(ctx, key, end)
+		if next = oldestState - 1; found || next <= 0 {
+			return
+		}
+	}
+	for began, last := time.Now(), max(next-sweepStep, 0); next > last && time.Since(began) < stateSearchPace; next-- {
+		events, err := c.chain.EventsAt(ctx, next)
+		if err != nil { // the index's failure is the one to report
+			break
+		}
+		if event, found := packetsIn(events)[key]; found {
+			c.learn(map[eventKey]packet{key: event}, key)
+			break
+		}
+	}
+	c.update(key, func(e *cachedEvent) {
+		trail := map[int]int64{}
+		maps.Copy(trail, e.trail)
+		trail[endpoint], e.trail = next, trail
+	})
 }
 
 // sweep is a reading of blocks' results, from the oldest state backwards. One serves all the events that are missing.
