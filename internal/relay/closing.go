@@ -32,11 +32,34 @@ func (c *relayer) guardClosing(ctx context.Context, planned []pendingMsg, listed
 	if err == nil {
 		return planned, nil
 	}
-	if errors.Is(err, errStillOwed) { // which is no failure: what can be proven is a block behind
-		c.To.Chain.Leave(listedBy)
-		err = nil
+	rest := leaveOut(planned, pendingMsg.closes)
+	switch {
+	case errors.Is(err, errStillOwed): // which is no failure: what can be proven is a block behind
+		if !c.options.TakesTurns {
+			c.To.Chain.Leave(listedBy)
+		}
+		return rest, nil
+	case c.options.TakesTurns:
+		return rest, heldUp{err}
 	}
-	return leaveOut(planned, pendingMsg.closes), err
+	return rest, err
+}
+
+// heldUp is a failure that any endpoint can cause in every pass of another's turn, and spare its own.
+// To move on from the preferred endpoint for it would leave a liar with nearly all the time.
+type heldUp struct{ error }
+
+func (h heldUp) Unwrap() error { return h.error }
+
+// endsTurn reports whether a pass has had any other failure.
+func endsTurn(err error) bool {
+	switch err := err.(type) { //nolint:errorlint // each of those that were joined counts
+	case nil, heldUp:
+		return false
+	case interface{ Unwrap() []error }:
+		return slices.ContainsFunc(err.Unwrap(), endsTurn)
+	}
+	return true
 }
 
 // withoutClosingsAfter leaves to the next pass the closings that count on an earlier transaction. A closing

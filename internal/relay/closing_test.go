@@ -18,6 +18,7 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
 	"github.com/cosmos/ibc-go/v10/testing/mock"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/ibcclient"
@@ -91,6 +92,52 @@ func TestAnEndpointThatHidesACommitmentCannotHaveTheChannelClosedOverIt(t *testi
 		require.NoError(t, err)
 		return misled
 	})
+}
+
+// In its own turns the liar could hide the closing, so whatever ended the honest endpoint's would leave the relayer with the liar.
+func TestAnEndpointThatHoldsUpAClosingDoesNotEndAnothersTurn(t *testing.T) {
+	t.Parallel()
+	p, channel, _ := oneReceived(t, channeltypes.UNORDERED, mock.MockPacketData)
+	closeOnB(t, p, channel)
+	owed, err := (&channeltypes.QueryPacketCommitmentsResponse{Commitments: []*channeltypes.PacketState{{Sequence: 7, Data: []byte("made up")}}}).Marshal()
+	require.NoError(t, err)
+	for name, response := range map[string]string{
+		"it says that a packet is unsettled": fmt.Sprintf(`{"value": %q}`, base64.StdEncoding.EncodeToString(owed)),
+		"it will not say":                    `{"code": 1}`,
+	} {
+		var objections atomic.Int64
+		liar := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			body, _ := io.ReadAll(r.Body)
+			var call struct{ ID json.RawMessage }
+			if json.Unmarshal(body, &call) == nil && bytes.Contains(body, []byte("Query/PacketCommitments")) {
+				objections.Add(1)
+				fmt.Fprintf(w, `{"jsonrpc": "2.0", "id": %s, "result": {"response": %s}}`, call.ID, response)
+			} else if answer, err := http.Post("http://"+p.A.RPC, "application/json", bytes.NewReader(body)); err == nil {
+				defer answer.Body.Close()
+				_, _ = io.Copy(w, answer.Body)
+			}
+		}))
+		t.Cleanup(liar.Close)
+		misled := *p.Link
+		misled.A.Chain, err = ibcclient.Dial(p.A.ID(), p.A.RPC, liar.URL)
+		require.NoError(t, err)
+
+		// Other failures do end a turn, as when a state is pruned under a slow pass. It is then given anew.
+		var inARow atomic.Int64
+		stop := p.Relay(&misled, relay.Options{TakesTurns: true, Begin: func(ctx context.Context, d ibcclient.Direction) (context.Context, context.CancelFunc) {
+			switch {
+			case d.To.Chain != misled.A.Chain || inARow.Load() == 3:
+			case objections.Swap(0) > 0 && misled.A.Chain.Preferred() == 0:
+				inARow.Add(1)
+			default:
+				inARow.Store(0)
+				misled.A.Chain.Leave(1)
+			}
+			return ctx, func() {}
+		}})
+		assert.Eventually(t, func() bool { return inARow.Load() == 3 }, ibcclienttest.Patience, ibcclienttest.BlockTime, name)
+		stop()
+	}
 }
 
 // The endpoint has a batch halved, and then says that its first half is in a block.

@@ -44,6 +44,8 @@ type Options struct {
 	Budgets map[string]Budget
 	// Memories hold each chain's events, by its id. Runs that share one share its bounds. Default: one of its own.
 	Memories map[string]*Memory
+	// TakesTurns says that the caller prefers each endpoint in turn. A closing that waits then ends no endpoint's turn.
+	TakesTurns bool
 	// Begin, if set, gives each pass its context, and a way to end it.
 	Begin func(context.Context, ibcclient.Direction) (context.Context, context.CancelFunc)
 	// Log hears of deliveries and failures. Default: silence.
@@ -109,8 +111,10 @@ func (c *relayer) run(ctx context.Context) {
 		case delivered > 0:
 			complained = time.Time{}
 		case err != nil:
-			c.From.Chain.Rotate()
-			c.To.Chain.Rotate()
+			if endsTurn(err) {
+				c.From.Chain.Rotate()
+				c.To.Chain.Rotate()
+			}
 			_ = wait.For(ctx, retryInterval) // the next pass notices if ctx has ended
 		case c.options.Patience == 0: // one of last resort watches many links, and to poll each for blocks would double its requests
 			idle, cancel := context.WithTimeout(ctx, idleInterval)
@@ -143,7 +147,7 @@ func (c *relayer) pass(ctx context.Context) (height int64, delivered int, err er
 		}
 	}
 	c.adjustWindow(o)
-	if err = errors.Join(unplanned, o.err); err == nil && o.lost > 0 && len(o.delivered) == 0 { // an error has the caller do so
+	if err = errors.Join(unplanned, o.err); !endsTurn(err) && o.lost > 0 && len(o.delivered) == 0 { // such an error has the caller do so
 		c.To.Chain.Rotate() // the rival's transaction may be in this endpoint's mempool alone, and never reach a block
 	}
 	return header.Height, len(o.delivered), err

@@ -239,7 +239,7 @@ func (e *providerRelayer) beginPass(ctx context.Context, direction ibcclient.Dir
 
 func (e *providerRelayer) carry(ctx context.Context, link *ibcclient.Link, options relay.Options, lines map[string]*line) {
 	trouble := map[string]*backoff{link.A.Chain.ID(): new(backoff), link.B.Chain.ID(): new(backoff)}
-	options.Log, options.Memories = e.channel.statusBoard.log, e.memories
+	options.Log, options.Memories, options.TakesTurns = e.channel.statusBoard.log, e.memories, true
 	options.Report = func(direction ibcclient.Direction, _ int, err error) {
 		if to := direction.To.Chain.ID(); trouble[to].note(ctx, err) {
 			lines[to].report(riskOf(err))

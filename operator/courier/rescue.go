@@ -36,7 +36,7 @@ type rescuer struct {
 
 func newRescuer(chain, other *host, options relay.Options, statusBoard *statusBoard) *rescuer {
 	line := statusBoard.line(other.chain.ID(), "rescue")
-	options.Log = line.log
+	options.Log, options.TakesTurns = line.log, true // a link's surveys see to that
 	return &rescuer{
 		chain: chain, other: other, options: options, line: line,
 		risks: map[ibcclient.Direction]Risk{},
