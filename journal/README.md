@@ -557,6 +557,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [C44. A forgery hid an event that the honest endpoint had not indexed](bug-C44-a-forgery-and-a-gap.md)
 - [C45. One sender of dear packets could take most of a handoff's small parts](bug-C45-dear-packets-and-small-parts.md)
 - [C46. A closing that waited ended the honest endpoint's turns](bug-C46-a-closing-ends-turns.md)
+- [C47. A stall at the handoff shut the gas that is kept for it](bug-C47-a-stall-shuts-the-gas.md)
 - [U1. A clean restart turned the live checks off](bug-U1-clean-restart-excused.md)
 - [U2. A node that came back could serve stale state, and 1.7 passed](bug-U2-stale-answers-passed.md)
 - [U3. False results from an honest node passed](bug-U3-false-results.md)

@@ -7,11 +7,27 @@ One sender then got 31.5 million gas where it had got 12.7, and the real handoff
 
 **Cause.** A proof under any live client opens the part of the endpoint that gave it.
 
-**Why it stays.** The courier sees an older client whose chain is quiet, and a younger one whose chain changes hands. It would see just the same if the older were a stranger's, and a liar were hiding the real handoff. So it pays in both cases or in neither.
+**Why no fix is possible.** Take two chains of one name, Q and H. Q is quiet, and H changes hands. The linked chain has an older client of Q and a younger one of H, each with a connection and packets. Each chain has one of the courier's two endpoints.
 
-- *Only the oldest client opens a part.* Then in the second case no part opens at the real handoff, and the liar's has been spent early. That is C32 again, and its test fails. Here the honest endpoints' parts are safe, which is the lesser harm.
-- *Only a client in use opens one.* That stops the bare client that was shown, but the liar need only open a connection to its own chain. The test does so.
+| The true chain is | The liar | The courier should |
+|---|---|---|
+| Q | runs H, and made the younger client | pay nothing beyond the everyday quarter, or it has this bug |
+| H | runs Q, and made the older client | pay for the handoff, or one liar has kept all that gas shut |
+
+Every answer that the courier gets is the same in both rows, byte for byte and at the same moment, since a false chain is only a chain that the liar runs. Anyone may make a client at any time, and the liar can copy accounts, balances and traffic.
+The courier's file has only the chain's name and the endpoints, of which any one may be the honest one. So it does the same in both rows, whatever it asks or remembers: if it pays any gas in the second, it loses that much in the first.
+Only something from outside can tell Q from H, such as a client's id or a header's hash, and that is what `clients` is.
+
+**Which row to lose.** In the first, the liar has its own part spent early, within the day's limit. It could keep that part shut at the real handoff anyway, so the gas that is sure to be there is no less. In the second, there would be none.
+
+| Idea | What came of it |
+|---|---|
+| Only the oldest client opens a part | Built. This bug's test passes, and C32's fails: a stranger has used the quarter, and the real handoff gets 0 gas where it had over 183 million. |
+| Only a client in use opens one | The liar opens a connection to its own chain, as it does in the test. |
+| Only a client that was there when the courier started | In the second row the true link may be made, or its client replaced, later than that. In the first, the liar waits for a restart. |
+| A part pays only for packets through the client that opened it | The liar sends those from H, and the linked chain's gas goes all the same. |
+| Most endpoints decide | One honest endpoint would no longer be enough. |
 
 **What to do.** Name `clients`, and no such client counts.
 
-**Test.** `TestOneLiarsNewClientOpensNoGasForAHandoff` is expected to fail.
+**Tests.** `TestOneLiarsNewClientOpensNoGasForAHandoff` is the first row, and is expected to fail. `TestOneLiarsOldClientDoesNotShutTheGasForAHandoff` is the second, and passes. They call one function, with no argument that differs, and ask opposite things of its result.

@@ -20,7 +20,7 @@ Three more internal testers took [the same parts](internal-review-15.md), and be
 | The guard's | G47, by G46's; and more stalls need an override, which G44's entry records | G46 |
 | Storage's | | T58 |
 
-C43, C45 and G47 are open with no built attempt. C44 and G46 are fixed as they were found, and open in part.
+C43, C45 and G47 were then open with no built attempt. C44 and G46 were fixed as they were found, and open in part. Their entries say what has been done since.
 
 ## Tests that fixes had changed
 
@@ -92,5 +92,5 @@ All are from reading, unless it says otherwise.
 - "Mempool is full" by RPC is not checked against transactions that were saved long ago.
 - On a fast node, `broadcast_tx_commit` may return the code of a payment that a hostile proposer put out of turn, while that goes on waiting.
 - A fast node's searches differed from a standard node's in 25 of 292 calls that were compared. Mostly it finds what CometBFT's index misses.
-- In a stall of over two minutes at L, with one endpoint down, a courier's gas for the handoff may shut again. A lying endpoint may cut the honest one's turns short while a channel's closing waits (C39).
+- Any failure that a courier meets only through an honest endpoint, such as a stranger's packet that always fails, ends that endpoint's turn early. Two other leads on couriers were followed, and were [C46](bug-C46-a-closing-ends-turns.md) and [C47](bug-C47-a-stall-shuts-the-gas.md).
 - The module's queries at a height before its store existed give a recovered panic as their error on stock IAVL. That was seen, and has since been traced: the SDK leaves a store nil at such a height, for any module that an upgrade adds. Every route recovers, and the node's own callers try again. The chunked store gives an empty history, which is true, and errors.

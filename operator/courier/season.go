@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cometbft/cometbft/light"
 	cmttypes "github.com/cometbft/cometbft/types"
 
 	"example.org/changeover/internal/ibcclient"
@@ -82,8 +83,6 @@ func lookForHandoff(ctx context.Context, chain *ibcclient.Chain, seasons []*seas
 // seekProofs reads the clients before any tip, since one that is past a header cannot be led to it.
 func (s *season) seekProofs(ctx context.Context, chain *ibcclient.Chain) {
 	juries := fromEachEndpoint(ctx, s.linked.chain, func(ctx context.Context) (jury, error) { return s.linked.juryOn(ctx, chain), nil })
-	ctx, cancel := context.WithTimeout(ctx, proofTimeout)
-	defer cancel()
 	var proving sync.WaitGroup
 	for endpoint := range s.parts {
 		proving.Go(func() { s.hearProof(chain.Only(ctx, endpoint), chain, juries, &s.parts[endpoint]) })
@@ -93,11 +92,17 @@ func (s *season) seekProofs(ctx context.Context, chain *ibcclient.Chain) {
 
 // hearProof opens an endpoint's part as soon as one client takes its proof, so that no other can hold that up.
 func (s *season) hearProof(ctx context.Context, chain *ibcclient.Chain, juries []jury, part *opening) {
-	tip, end, err := claimedSeason(ctx, chain)
-	if err != nil || !time.Now().Before(end) {
+	proving, cancel := context.WithTimeout(ctx, proofTimeout)
+	defer cancel()
+	tip, changeover, err := claimedHandoff(proving, chain)
+	if err != nil {
 		return
 	}
-	var doubted atomic.Bool
+	end, endInAStall := seasonOf(changeover, tip.Time), seasonOf(changeover, time.Now())
+	if !time.Now().Before(endInAStall) && !time.Now().Before(end) {
+		return
+	}
+	var taken, doubted atomic.Bool
 	var verifying sync.WaitGroup
 	for _, j := range juries {
 		verifying.Go(func() {
@@ -105,7 +110,8 @@ func (s *season) hearProof(ctx context.Context, chain *ibcclient.Chain, juries [
 				doubted.Store(true)
 			}
 			for _, client := range j.clients {
-				if client.Verify(ctx, chain, tip) == nil {
+				if client.Verify(proving, chain, tip) == nil {
+					taken.Store(true)
 					part.extend(end)
 				} else {
 					doubted.Store(true)
@@ -116,6 +122,26 @@ func (s *season) hearProof(ctx context.Context, chain *ibcclient.Chain, juries [
 	if verifying.Wait(); !doubted.Load() {
 		s.whole.extend(end)
 	}
+	// An old tip may be a replay, while all that could show so are away. So it opens no more than the part.
+	if taken.Load() && endInAStall.Sub(end) > armedFor/2 && isStalledAt(ctx, chain, tip) {
+		part.extend(endInAStall)
+	}
+}
+
+// isStalledAt reports whether no endpoint can show a block that follows from the tip. It has time of its own, which the tip's endpoint cannot use up.
+func isStalledAt(ctx context.Context, chain *ibcclient.Chain, tip *cmttypes.LightBlock) bool {
+	next, err := chain.Validators(ctx, tip.Height+1, tip.NextValidatorsHash)
+	if err != nil {
+		return false
+	}
+	trust := ibcclient.Trust{Height: tip.Height, Next: next, Level: light.DefaultTrustLevel}
+	return len(fromEachEndpoint(ctx, chain, func(ctx context.Context) ([]ibcclient.Hop, error) {
+		later, err := chain.Tip(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return ibcclient.FindPath(ctx, chain, trust, later, ibcclient.Bisect)
+	})) == 0
 }
 
 // jury is the live clients of a chain that one endpoint of a linked chain shows, oldest first.
@@ -145,18 +171,18 @@ func (h *host) juryOn(ctx context.Context, chain *ibcclient.Chain) (j jury) {
 	return j
 }
 
-// claimedSeason is an endpoint's tip, and the end of a season that it proves under that. The tip may be of a false chain.
-func claimedSeason(ctx context.Context, chain *ibcclient.Chain) (*cmttypes.LightBlock, time.Time, error) {
+// claimedHandoff is an endpoint's tip, and the newest handoff as it proves it under that. The tip may be of a false chain.
+func claimedHandoff(ctx context.Context, chain *ibcclient.Chain) (*cmttypes.LightBlock, types.Changeover, error) {
 	claimed, err := readNewestHandoff(ctx, chain)
 	if err != nil {
-		return nil, time.Time{}, err
+		return nil, types.Changeover{}, err
 	}
 	tip, err := chain.Tip(ctx)
 	if err != nil {
-		return nil, time.Time{}, err
+		return nil, types.Changeover{}, err
 	}
 	changeover, err := proveChangeover(ctx, chain, tip, claimed.Id)
-	return tip, seasonOf(changeover, tip.Time), err
+	return tip, changeover, err
 }
 
 // proveChangeover gives an idle one if there is none with the id.

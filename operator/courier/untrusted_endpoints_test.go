@@ -442,19 +442,66 @@ func TestOneEndpointCannotCutTheSeasonShort(t *testing.T) {
 	require.WithinDuration(t, recent.SwitchTime.Add(afterHandoff), *afterOneLook(t, p, ofB, []string{p.A.RPC}).seasons[0].whole.end.Load(), 0)
 }
 
-// The link is older than the liar's client, which it makes while the courier runs.
+// The chain's blocks are all too old to prove that L is still published. Its endpoints show it as it was at one height or another.
+func TestAStallDoesNotShutTheGasForAHandoffNorAnOldProofOpenIt(t *testing.T) {
+	t.Parallel()
+	const everyday, part = testLimit / 4, testLimit * 3 / 4 / 3
+	armed := types.Changeover{Id: 1, Phase: types.PhaseArmed, HandoffHeight: 1 << 40}
+	p := &ibcclienttest.Pair{A: ibcclienttest.Start(t, "alder-1"), B: ibcclienttest.StartBehind(t, "birch-2", 2*armedFor)}
+	falsely := ibcclienttest.Start(t, p.B.ID())
+	p.B.KeepAllStates()
+	link := ibcclient.Link{A: ibcclient.End{Chain: p.A.Chain, Sender: p.A.NewAccount()}, B: ibcclient.End{Chain: p.B.Chain, Sender: p.B.NewAccount()}}
+	require.NoError(t, link.Connect(t.Context(), ibcclient.ClientOptions{}))
+	store(t, p.B, armed)
+	last := p.B.WaitBlocks(1)
+	stalled := strings.TrimPrefix(inFrontOf(t, p.B.RPC, func(q *question) any {
+		if q.Method == "commit" && q.Params["height"] == nil {
+			q.Params["height"] = strconv.FormatInt(last, 10)
+		}
+		return nil
+	}), "http://")
+	store(t, p.B, types.Changeover{Id: 1, Phase: types.PhaseCancelled})
+	p.B.SwapValidators()
+	_, err := falsely.WaitFor(t.Context(), last+2)
+	require.NoError(t, err)
+
+	for name, c := range map[string]struct {
+		second string
+		open   uint64
+	}{
+		"two endpoints show the stall":                {endpointWith(t, stalled, armed), everyday + 2*part},
+		"one hides it behind a false chain's blocks":  {endpointWith(t, falsely.RPC, types.Changeover{}), everyday + part},
+		"one shows that the true chain has gone past": {endpointWith(t, p.B.RPC, types.Changeover{}), everyday},
+	} {
+		ofB := []string{endpointWith(t, stalled, armed), c.second, testport.Reserve(t)}
+		assert.Equal(t, c.open, afterOneLook(t, p, ofB, []string{p.A.RPC}).budgets[0].terms().limit(), name)
+	}
+}
+
+// openedByAYoungerClient is the gas that is open where a link's older client follows a quiet chain, and a younger one
+// a chain of the same name that changes hands. Each chain has one endpoint. Nothing in the scene says which is the true one.
+func openedByAYoungerClient(t *testing.T) uint64 {
+	armed := types.Changeover{Id: 1, Phase: types.PhaseArmed, HandoffHeight: 1 << 40}
+	p := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
+	changing := ibcclienttest.Start(t, p.B.ID())
+	store(t, changing, armed)
+	link := ibcclient.Link{A: ibcclient.End{Chain: p.A.Chain, Sender: p.A.NewAccount()}, B: ibcclient.End{Chain: changing.Chain, Sender: changing.NewAccount()}}
+	require.NoError(t, link.Connect(t.Context(), ibcclient.ClientOptions{}))
+	ofB := []string{endpointWith(t, p.B.RPC, types.Changeover{}), endpointWith(t, changing.RPC, armed)}
+	return afterOneLook(t, p, ofB, []string{p.A.RPC}).budgets[0].terms().limit()
+}
+
+// Here the quiet chain is the true one.
 func TestOneLiarsNewClientOpensNoGasForAHandoff(t *testing.T) {
 	t.Parallel()
 	if knownbug.Open(t, "C43") {
 		return
 	}
-	armed := types.Changeover{Id: 1, Phase: types.PhaseArmed, HandoffHeight: 1 << 40}
-	p := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
-	falsely := ibcclienttest.Start(t, p.B.ID())
-	store(t, falsely, armed)
-	link := ibcclient.Link{A: ibcclient.End{Chain: p.A.Chain, Sender: p.A.NewAccount()}, B: ibcclient.End{Chain: falsely.Chain, Sender: falsely.NewAccount()}}
-	require.NoError(t, link.Connect(t.Context(), ibcclient.ClientOptions{}))
-	ofB := []string{endpointWith(t, p.B.RPC, types.Changeover{}), endpointWith(t, falsely.RPC, armed)}
-	limit := afterOneLook(t, p, ofB, []string{p.A.RPC}).budgets[0].terms().limit()
-	require.EqualValues(t, testLimit/everydayPart, limit)
+	require.EqualValues(t, testLimit/everydayPart, openedByAYoungerClient(t))
+}
+
+// Here it is the false one. No courier can pass both this test and the last.
+func TestOneLiarsOldClientDoesNotShutTheGasForAHandoff(t *testing.T) {
+	t.Parallel()
+	require.Greater(t, openedByAYoungerClient(t), uint64(testLimit/everydayPart))
 }

@@ -65,6 +65,12 @@ type Chain struct {
 // Start runs a chain until the test ends.
 func Start(t testing.TB, chainID string) *Chain {
 	t.Helper()
+	return StartBehind(t, chainID, 0)
+}
+
+// StartBehind is [Start] for a chain whose blocks are all dated so long ago, as the last one before a stall comes to be.
+func StartBehind(t testing.TB, chainID string, by time.Duration) *Chain {
+	t.Helper()
 	c := &Chain{t: t, RPC: testport.Reserve(t), endBlock: make(chan func(sdk.Context))}
 	c.App = simapp.NewSimApp(log.NewNopLogger(), dbm.NewMemDB(), nil, false, simtestutil.EmptyAppOptions{},
 		baseapp.SetChainID(chainID), baseapp.SetPruning(pruningtypes.NewCustomPruningOptions(keptVersions, 10)))
@@ -72,7 +78,7 @@ func Start(t testing.TB, chainID string) *Chain {
 	c.App.MountStores(c.ModuleStore)
 	c.App.SetEndBlocker(c.endBlocker)
 	require.NoError(t, c.App.LoadLatestVersion())
-	c.swapper = newSwapper(server.NewCometABCIWrapper(c.App))
+	c.swapper = newSwapper(server.NewCometABCIWrapper(c.App), by)
 
 	genesis := c.genesis(chainID)
 	running, err := node.NewNode(c.config(), c.swapper, &p2p.NodeKey{PrivKey: ed25519.GenPrivKey()},
@@ -118,7 +124,7 @@ func (c *Chain) genesis(chainID string) *cmttypes.GenesisDoc {
 	encoded, err := json.Marshal(state)
 	require.NoError(c.t, err)
 
-	genesis := &cmttypes.GenesisDoc{ChainID: chainID, AppState: encoded}
+	genesis := &cmttypes.GenesisDoc{ChainID: chainID, GenesisTime: time.Now().UTC().Add(-c.swapper.behind), AppState: encoded}
 	require.NoError(c.t, genesis.ValidateAndComplete())
 	return genesis
 }

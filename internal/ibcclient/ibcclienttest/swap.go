@@ -3,6 +3,7 @@ package ibcclienttest
 import (
 	"context"
 	"sync"
+	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	"github.com/cometbft/cometbft/crypto"
@@ -27,14 +28,15 @@ func (c *Chain) SwapValidators() int64 {
 type swapper struct {
 	abci.Application
 	requests chan chan int64
+	behind   time.Duration // its votes' clock
 
 	mu            sync.Mutex
 	current, next cmttypes.MockPV
 	handoff       int64
 }
 
-func newSwapper(app abci.Application) *swapper {
-	return &swapper{Application: app, requests: make(chan chan int64), current: cmttypes.NewMockPV()}
+func newSwapper(app abci.Application, behind time.Duration) *swapper {
+	return &swapper{Application: app, requests: make(chan chan int64), behind: behind, current: cmttypes.NewMockPV()}
 }
 
 func (s *swapper) FinalizeBlock(ctx context.Context, block *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
@@ -71,6 +73,7 @@ func (s *swapper) signer() cmttypes.MockPV {
 func (s *swapper) GetPubKey() (crypto.PubKey, error) { return s.signer().GetPubKey() }
 
 func (s *swapper) SignVote(chainID string, vote *cmtproto.Vote) error {
+	vote.Timestamp = vote.Timestamp.Add(-s.behind)
 	return s.signer().SignVote(chainID, vote)
 }
 
