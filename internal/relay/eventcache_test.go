@@ -23,8 +23,8 @@ func acknowledging(t *testing.T, ack string) string {
 	return answering(t, func(string, int64) any { return found })
 }
 
-// neverIndexed is an endpoint that has that transaction in the results of block 5, but not in its index.
-func neverIndexed(t *testing.T, ack string, oldestState int64) string {
+// neverIndexed is an endpoint that has that transaction, with the true acknowledgement, in the results of block 5, but not in its index.
+func neverIndexed(t *testing.T, oldestState int64) string {
 	header := map[string]any{
 		"version": map[string]any{"block": "11"}, "chain_id": "alder-1", "height": fmt.Sprint(oldestState + 20),
 		"validators_hash": strings.Repeat("01", 32), "proposer_address": strings.Repeat("01", 20),
@@ -36,7 +36,7 @@ func neverIndexed(t *testing.T, ack string, oldestState int64) string {
 		case method == "abci_query" && height >= max(5, oldestState):
 			return map[string]any{"response": map[string]any{"value": []byte("a commitment")}}
 		case method == "block_results" && height == 5:
-			return map[string]any{"txs_results": []any{acknowledged(ack)}}
+			return map[string]any{"txs_results": []any{acknowledged("true")}}
 		}
 		return map[string]any{}
 	})
@@ -99,7 +99,7 @@ func TestAnEventThatHasFailedIsSoughtOfEachEndpointInTurn(t *testing.T) {
 // The liar is preferred, and each of its forgeries ends the backing off after which the state is otherwise searched.
 func TestAnEventThatHasFailedIsSoughtInTheStateOfAnEndpointThatNeverIndexedIt(t *testing.T) {
 	t.Parallel()
-	chain, err := ibcclient.Dial("alder-1", acknowledging(t, "forged"), neverIndexed(t, "true", 1))
+	chain, err := ibcclient.Dial("alder-1", acknowledging(t, "forged"), neverIndexed(t, 1))
 	require.NoError(t, err)
 	cache, l := newEventCache(chain, Options{}), lane{protocol: classic{}, from: ibcclient.ChannelEnd{Port: "transfer", ID: "channel-1"}}
 	for _, key := range []eventKey{l.ackOnFrom(1), l.ackOnFrom(2)} { // neither waits for the other
@@ -114,7 +114,7 @@ func TestAnEventThatHasFailedIsSoughtInTheStateOfAnEndpointThatNeverIndexedIt(t 
 
 func TestAnEventThatHasFailedIsSoughtBelowTheOldestStateOfAnEndpointThatNeverIndexedIt(t *testing.T) {
 	t.Parallel()
-	chain, err := ibcclient.Dial("alder-1", acknowledging(t, "forged"), neverIndexed(t, "true", 10))
+	chain, err := ibcclient.Dial("alder-1", acknowledging(t, "forged"), neverIndexed(t, 10))
 	require.NoError(t, err)
 	cache, l := newEventCache(chain, Options{}), lane{protocol: classic{}, from: ibcclient.ChannelEnd{Port: "transfer", ID: "channel-1"}}
 	key := l.ackOnFrom(1)
@@ -131,7 +131,7 @@ func TestAnEventThatHasFailedIsSoughtBelowTheOldestStateOfAnEndpointThatNeverInd
 func TestASearchOfAnEndpointsOlderBlocksGoesOnFromTurnToTurn(t *testing.T) {
 	t.Parallel()
 	const oldestState = sweepStep + 50
-	chain, err := ibcclient.Dial("alder-1", acknowledging(t, "forged"), neverIndexed(t, "true", oldestState))
+	chain, err := ibcclient.Dial("alder-1", acknowledging(t, "forged"), neverIndexed(t, oldestState))
 	require.NoError(t, err)
 	cache, l := newEventCache(chain, Options{}), lane{protocol: classic{}, from: ibcclient.ChannelEnd{Port: "transfer", ID: "channel-1"}}
 	turnsToFind := func(key eventKey) (turns int) {
@@ -150,7 +150,7 @@ func TestASearchOfAnEndpointsOlderBlocksGoesOnFromTurnToTurn(t *testing.T) {
 // A forged send is never tried, since it does not fit its commitment. Whichever endpoint is preferred, only the liar's index has an answer.
 func TestAnEventThatDoesNotFitIsSoughtOfAnEndpointThatNeverIndexedIt(t *testing.T) {
 	t.Parallel()
-	chain, err := ibcclient.Dial("alder-1", acknowledging(t, "forged"), neverIndexed(t, "true", 10))
+	chain, err := ibcclient.Dial("alder-1", acknowledging(t, "forged"), neverIndexed(t, 10))
 	require.NoError(t, err)
 	cache, l := newEventCache(chain, Options{}), lane{protocol: classic{}, from: ibcclient.ChannelEnd{Port: "transfer", ID: "channel-1"}}
 	require.Eventually(t, func() bool {

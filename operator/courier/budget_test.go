@@ -225,7 +225,8 @@ func TestPartsThatWereSpentEarlyCountAgainstNobodyAtTheHandoff(t *testing.T) {
 	}
 	require.InDelta(t, honest*part/2+honest*part/2/reserveShares, p.buy("busy", 1), 2*gasPerPacket)
 	served := 0
-	for ; p.buy(fmt.Sprint(served), 1) > 0; served++ {
+	for p.buy(fmt.Sprint(served), 1) > 0 {
+		served++
 	}
 	require.Greater(t, served, 200, "a share is of all the parts, and so is the message that overruns it")
 }
