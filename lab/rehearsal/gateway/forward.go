@@ -46,10 +46,10 @@ func (f *forwarder) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), requestTimeout)
 	defer cancel()
-	switch answer, attempts := f.answer(r.WithContext(ctx), body); {
+	switch answer, all := f.answer(r.WithContext(ctx), body); {
 	case answer == nil:
 		unavailable(w)
-	case attempts > 1 && isBroadcast(r, body) && answer.refuses(r):
+	case len(all) > 1 && isBroadcast(r, body) && (answer.refuses(r) || answer.deniesWhatOthersMayHave(all)):
 		inDoubt(w)
 	default:
 		answer.write(w)
@@ -57,7 +57,8 @@ func (f *forwarder) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 // answer asks nodes until one gives a reply worth passing on. It returns nil if none replies.
-func (f *forwarder) answer(r *http.Request, body []byte) (_ *reply, attempts int) {
+// It also returns what came of each attempt, with nil for one that failed.
+func (f *forwarder) answer(r *http.Request, body []byte) (_ *reply, all []*reply) {
 	var lacking []int // nodes without what was asked for
 	var first *reply  // what the first of them said
 	pinned := r.Header.Get(NodeHeader) != ""
@@ -73,13 +74,13 @@ func (f *forwarder) answer(r *http.Request, body []byte) (_ *reply, attempts int
 			wait.Sleep(r.Context(), retryInterval)
 			continue
 		}
-		attempts++
 		answer, err := f.ask(node, r, body, grace)
+		all = append(all, answer)
 		switch {
 		case err != nil:
 			grace = 2 * time.Since(began)
 			if pinned || !wait.Sleep(r.Context(), retryInterval) {
-				return first, attempts
+				return first, all
 			}
 		case !pinned && f.goesBackwards(answer) && f.pool.settling(),
 			!pinned && answer.unsure() && time.Since(began) < outageTimeout:
@@ -89,10 +90,10 @@ func (f *forwarder) answer(r *http.Request, body []byte) (_ *reply, attempts int
 				first = answer
 			}
 		default:
-			return answer, attempts
+			return answer, all
 		}
 	}
-	return first, attempts
+	return first, all
 }
 
 // goesBackwards reports whether a reply may come from a node that is behind its predecessor.
@@ -136,9 +137,11 @@ func (f *forwarder) ask(node backend, r *http.Request, body []byte, grace time.D
 	}
 	defer response.Body.Close()
 	answer := &reply{node: node.Name, status: response.StatusCode, header: response.Header}
-	answer.body, err = readAtMost(response.Body, maxReplyBytes)
+	if answer.body, err = readAtMost(response.Body, maxReplyBytes); err != nil {
+		return nil, err
+	}
 	answer.trailer = response.Trailer
-	return answer, err
+	return answer, nil
 }
 
 // stream ties a websocket or gRPC stream to one node, and ends it when that node falls out of

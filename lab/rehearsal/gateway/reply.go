@@ -55,10 +55,14 @@ func (a *reply) unsure() bool { return a.says(unsurePhrases) }
 
 // says reads nearly every reply, which is why it takes no regular expression.
 func (a *reply) says(phrases []string) bool {
-	const grpcMessage = "Grpc-Message"
-	text := `"` + a.header.Get(grpcMessage) + a.trailer.Get(grpcMessage) // opened as it would be in JSON
+	text := `"` + a.grpcMessage() // opened as it would be in JSON
 	if len(a.body) <= inspectedBytes {
 		text += string(a.body)
 	}
 	return slices.ContainsFunc(phrases, func(phrase string) bool { return strings.Contains(text, phrase) })
+}
+
+func (a *reply) grpcMessage() string {
+	const name = "Grpc-Message"
+	return a.header.Get(name) + a.trailer.Get(name)
 }
