@@ -104,6 +104,36 @@ func TestSearchesFindWhatCometBFTsIndexFinds(t *testing.T) {
 	require.Equal(t, []int64{30, 31, 32}, heights)
 }
 
+func TestANegativeNumberIsBelowEveryBound(t *testing.T) {
+	h, stock := &history{}, kv.NewTxIndex(dbm.NewMemDB())
+	x := open(t, dbm.NewMemDB(), h, 0)
+	for i, value := range []string{"-3", "-0.5", "-0", "0", "3", "7", "-", "-x"} {
+		result := &abci.TxResult{Height: int64(i + 1), Tx: cmttypes.Tx(value), Result: abci.ExecTxResult{Events: []abci.Event{event("trade", "gain", value, "side", i%2)}}}
+		x.Add(result.Height, [][]byte{result.Tx}, &abci.ResponseFinalizeBlock{TxResults: []*abci.ExecTxResult{&result.Result}})
+		require.NoError(t, stock.Index(result))
+	}
+	h.grow(t, x, 0)
+	for text, count := range map[string]int{
+		"trade.gain<0": 2, "trade.gain<=0": 4, "trade.gain<5": 5, "trade.gain>=0": 4, "trade.gain>1 AND trade.gain<5": 1, "trade.gain<0 AND trade.side=1": 1,
+	} {
+		want, err := stock.Search(t.Context(), query.MustCompile(text))
+		require.NoError(t, err)
+		got, err := x.Txs(t.Context(), query.MustCompile(text))
+		require.NoError(t, err)
+		require.Len(t, want, count, text)
+		require.ElementsMatch(t, want, got, text)
+	}
+}
+
+func TestEveryTransactionHasAHash(t *testing.T) {
+	h := &history{base: 1}
+	x := open(t, dbm.NewMemDB(), h, 0)
+	h.grow(t, x, 10)
+	found, err := x.Txs(t.Context(), query.MustCompile("tx.hash EXISTS AND tx.height=7"))
+	require.NoError(t, err)
+	require.Len(t, found, 3)
+}
+
 func TestTheIndexGoesWithTheBlocksAndSaysWhatItSearched(t *testing.T) {
 	h, db := &history{base: 1}, dbm.NewMemDB()
 	x := open(t, db, h, 40)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"math/big"
 	"slices"
 	"strings"
 
@@ -158,29 +159,27 @@ type plan struct {
 	within Span
 	values []fingerprint
 	// byType holds the conditions on each type of event, all of which one event must meet.
-	byType map[string]*query.Query
+	byType map[string][]condition
 }
 
 func planOf(q *query.Query, heightKey string) (p plan, err error) {
-	p = plan{byType: map[string]*query.Query{}}
+	p = plan{byType: map[string][]condition{}}
 	if p.within, err = txsearch.HeightsSought(q, heightKey); err != nil {
 		return p, err
 	}
-	conditions := map[string]syntax.Query{}
 	for _, c := range q.Syntax() {
-		if c.Tag == heightKey {
+		if c.Tag == heightKey || c.Tag == cmttypes.TxHashKey && c.Op == syntax.TExists && heightKey == cmttypes.TxHeightKey { // neither is in an event
 			continue
 		}
 		if c.Op == syntax.TEq && (c.Arg.Type == syntax.TString || c.Arg.Type == syntax.TNumber) {
 			p.values = append(p.values, fingerprintOf(c.Arg.Value()))
 		}
 		kind := c.Tag[:max(0, strings.LastIndex(c.Tag, "."))]
-		conditions[kind] = append(conditions[kind], c)
-	}
-	for kind, group := range conditions {
-		if p.byType[kind], err = query.Compile(group); err != nil {
+		compiled, err := query.Compile(syntax.Query{c})
+		if err != nil {
 			return p, err
 		}
+		p.byType[kind] = append(p.byType[kind], condition{c, compiled})
 	}
 	return p, nil
 }
@@ -196,11 +195,34 @@ func (p plan) matches(events []abci.Event) bool {
 				key := event.Type + "." + attribute.Key
 				values[key] = append(values[key], attribute.Value)
 			}
-			matches, _ := conditions.Matches(values)
-			return matches
+			return !slices.ContainsFunc(conditions, func(c condition) bool { return !c.isMet(values) })
 		}) {
 			return false
 		}
 	}
 	return true
+}
+
+type condition struct {
+	syntax.Condition
+	compiled *query.Query
+}
+
+// isMet goes by the matcher of CometBFT's subscriptions. That reads no sign, as the kv index does in a range.
+func (c condition) isMet(values map[string][]string) bool {
+	if met, _ := c.compiled.Matches(values); met || c.Arg == nil || c.Arg.Type != syntax.TNumber {
+		return met
+	}
+	return slices.ContainsFunc(values[c.Tag], func(value string) bool {
+		if !strings.HasPrefix(value, "-") {
+			return false
+		}
+		number, _, err := big.ParseFloat(value, 10, 64, big.ToNearestEven) // no bound is below zero, so any precision will do
+		bound := c.Arg.Number()
+		if err != nil || bound == nil {
+			return false
+		}
+		order := number.Cmp(bound)
+		return order < 0 && (c.Op == syntax.TLt || c.Op == syntax.TLeq) || order == 0 && (c.Op == syntax.TLeq || c.Op == syntax.TGeq)
+	})
 }
