@@ -440,6 +440,9 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [V46. One late block ended a stopping node's handing on, and a stall still does (open)](bug-V46-one-late-block.md)
 - [V51. On a standard node, `check_tx` used up the sequence](bug-V51-a-question-used-the-sequence.md)
 - [V52. One lying RPC server had a node drop its yeses, and can where no other speaks (open)](bug-V52-a-liar-struck-out-yeses.md)
+- [V48. Bytes that had been saved were told that the mempool is full](bug-V48-saved-and-told-full.md)
+- [V49. A node reported a payment's failure while it held it for another block](bug-V49-failed-and-still-waiting.md)
+- [V50. `block_search` counted a block that was pruned as the page was read](bug-V50-pruned-under-the-page.md)
 - [F1. Two transactions that shared eight bytes of hash filled the mempool](bug-F1-namesakes.md)
 - [F2. Two transactions halted a chain whose `ProcessProposal` runs the ante handler](bug-F2-two-classes.md)
 - [F3. One large transaction made a new home's peers hang up on it](bug-F3-large-transaction.md)
@@ -475,6 +478,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [F33. Heavy transactions could keep heartbeats out of all of one fast validator's blocks](bug-F33-always-the-heavy-ones-turn.md)
 - [F34. A fast node's log outlived a spell as a standard node](bug-F34-a-log-outlives-a-change-of-kind.md)
 - [F35. `start --check` deleted a fast node's log](bug-F35-a-check-that-deleted.md)
+- [F36. A fast node's search missed negative numbers, and `tx.hash EXISTS`](bug-F36-signs-and-hashes.md)
 - [M1. During a held update a validator could sign twice unslashed](bug-M1-held-stake.md)
 - [M2. Two tiny validators could keep the gate shut for ever](bug-M2-patience.md)
 - [M3. The gate opened into 12 absent proposers in a row](bug-M3-first-proposers.md)
@@ -577,6 +581,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [U17. A liar and a dead node left "no quorum" while blocks went on](bug-U17-liars-left-no-quorum.md)
 - [U18. A record with no answers about the newest state passed](bug-U18-nobody-was-asked.md)
 - [U19. Liars outvoted the honest nodes behind a gateway](bug-U19-liars-outvoted-the-gateway.md)
+- [U20. A gateway said that a payment was not kept, though another node had it](bug-U20-a-gateway-denied-it.md)
 - [K1. Many accounts use up the budget for packets (open)](bug-K1-many-accounts.md)
 - [K2. A block that was never indexed was lost once its state was pruned](bug-K2-unindexed-and-pruned.md)
 - [K3. Nothing was carried over a connection with a delay](bug-K3-a-connection-with-a-delay.md)

@@ -13,4 +13,4 @@ And in an honest block, a payment that failed for its fee stayed if a later tran
 **Tests.** `TestAProposerCannotLoseAPaymentByLeavingItNoBlockGas`, `TestAProposerCannotLoseAPaymentThatRunsOutOfGasOnlyAheadOfItsTurn`,
 `TestAProposerCannotLoseAPaymentByLeavingOutItsPredecessor`, `TestAPaymentThatFailsInItsTurnIsNotTriedAgain`.
 
-**Cost.** A wallet that looks in between sees the failure, and later the success. No mempool can stop a proposer from leaving a transaction just enough gas to use its sequence.
+**Cost.** A wallet that looks in between sees the failure, and later the success, unless it asks a node that holds the transaction ([V49](bug-V49-failed-and-still-waiting.md)). No mempool can stop a proposer from leaving a transaction just enough gas to use its sequence.

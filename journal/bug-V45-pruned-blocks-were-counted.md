@@ -12,4 +12,4 @@ Found by an internal tester of the storage.
 
 **Cost.** None.
 
-**Limits.** A block that is pruned in the moment between the search and the reading of its page is still counted. The page has all that the node then holds of it.
+**What it left** was [V50](bug-V50-pruned-under-the-page.md).

@@ -82,15 +82,16 @@ No run had liars, strangers, stock IAVL, remote signers, upgrades or `rollback -
 
 Only fast nodes promise that a yes is saved. Only the last run used the script exactly as it now is, and one earlier trial was stopped unjudged, for a mistake in it. Ten of 112 traps missed their sync, and those nodes were frozen 5 s later. No disk tore a block, and no chain ran contracts.
 
+## Leads that were followed
+
+Five were bugs: a gateway's denials ([U20](bug-U20-a-gateway-denied-it.md)), "full" said of saved bytes ([V48](bug-V48-saved-and-told-full.md)), the failure of a payment that still waited ([V49](bug-V49-failed-and-still-waiting.md)), a page that was pruned ([V50](bug-V50-pruned-under-the-page.md)), and two of a fast node's searches ([F36](bug-F36-signs-and-hashes.md)).
+
+Three or four transactions failed in each run, before the handoff, and were not the checker's. In a new run they were `MsgProveLaunch`, `MsgChannelOpenAck` and `MsgProveChannel`, each for a step that had just been taken. Two couriers race for those steps, and the loser pays its fee.
+
 ## Leads that nobody has followed
 
 All are from reading, unless it says otherwise.
 
-- At 2235205, 13 payments were seen to be saved after the *gateway* had said `mempool is full` or `catching up`. It may have tried another node first; that was not traced. Nor were three or four failed transactions in each run, which were not the checker's.
 - V46 was not tried on fast nodes.
-- A block that is pruned between a search and its page is still counted (V45).
-- "Mempool is full" by RPC is not checked against transactions that were saved long ago.
-- On a fast node, `broadcast_tx_commit` may return the code of a payment that a hostile proposer put out of turn, while that goes on waiting.
-- A fast node's searches differed from a standard node's in 25 of 292 calls that were compared. Mostly it finds what CometBFT's index misses.
 - Any failure that a courier meets only through an honest endpoint, such as a stranger's packet that always fails, ends that endpoint's turn early. Two other leads on couriers were followed, and were [C46](bug-C46-a-closing-ends-turns.md) and [C47](bug-C47-a-stall-shuts-the-gas.md).
 - The module's queries at a height before its store existed give a recovered panic as their error on stock IAVL. That was seen, and has since been traced: the SDK leaves a store nil at such a height, for any module that an upgrade adds. Every route recovers, and the node's own callers try again. The chunked store gives an empty history, which is true, and errors.

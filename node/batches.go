@@ -49,11 +49,14 @@ func (b *batches) answer(ctx context.Context, calls []rpctypes.RPCRequest) (answ
 	defer run.end()
 	var full error
 	for i, tx := range txs {
-		result, err := &coretypes.ResultBroadcastTx{Hash: tx.Hash()}, full
+		var err error
+		result := &coretypes.ResultBroadcastTx{Hash: tx.Hash()}
 		switch {
 		case held[string(tx)]: // which takes no turn, or the room would be gone before a busy account came to what is new
 			err = mempool.ErrTxInCache
 		case full != nil && !b.admitted.has(tx.Key()): // if a block made room just now, it would get a code for its sequence, which is final
+			run.end() // or other clients would wait for the index too
+			err = b.host.VetSize(rpc.ClientOf(ctx), tx, full)
 		default:
 			err = b.checkIn(run, rpc.ClientOf(ctx), tx, func(verdict *abci.ResponseCheckTx) {
 				result.Code, result.Codespace, result.Log, result.Data = verdict.Code, verdict.Codespace, verdict.Log, verdict.Data

@@ -21,6 +21,7 @@ import (
 	"example.org/changeover/node/internal/rpc"
 	"example.org/changeover/node/internal/seam"
 	"example.org/changeover/node/internal/txsearch"
+	"example.org/changeover/x/changeover/types"
 )
 
 // indexes is false if the operator has turned the index off, or keeps it in a database that the node cannot search.
@@ -109,8 +110,9 @@ func (l lookup) pending() bool {
 func (f *follower) lookUp(ctx context.Context, hash []byte) lookup {
 	// These come first, or they could be of a later moment than the search.
 	var absentUpTo int64
+	var mayRun bool
 	if len(hash) == cmttypes.TxKeySize {
-		absentUpTo = f.mempool.ValidAt(cmttypes.TxKey(hash))
+		absentUpTo, mayRun = f.mempool.ValidAt(cmttypes.TxKey(hash)), f.mempool.MayRun(cmttypes.TxKey(hash))
 	}
 	behind, height := f.admit(), f.app.progress().Height
 	if behind == nil && f.blockIsOverdue() {
@@ -121,6 +123,8 @@ func (f *follower) lookUp(ctx context.Context, hash []byte) lookup {
 	searched.First = max(searched.First, f.genesis.InitialHeight)
 	result := lookup{found: found, certain: behind == nil && err == nil && searched.First <= absentUpTo+1}
 	switch {
+	case found != nil && txsearch.ChangedNothing(found) && mayRun && !types.IsHeartbeatTx(found.Tx): // whose failures a standard node does not note
+		return lookup{missing: errWaitsAgain(hash, found.Height)}
 	case found != nil && txsearch.ChangedNothing(found) && searched.First > 1 && f.mayHaveRun(found.Tx):
 		return lookup{missing: errPerhapsARepeat(hash, found.Height, searched.First)}
 	case found != nil:

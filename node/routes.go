@@ -18,6 +18,7 @@ import (
 	"example.org/changeover/node/internal/fair"
 	"example.org/changeover/node/internal/rpc"
 	"example.org/changeover/node/internal/seam"
+	"example.org/changeover/node/internal/txsearch"
 )
 
 // joiningRoutes are those of a node with no state: it says how it is getting on, and refuses the rest.
@@ -65,7 +66,8 @@ func (f *follower) routes() rpc.Routes {
 	}
 	f.shelf.Serve(routes, env)
 	f.serveByHash(routes, env)
-	serveBroadcasts(routes, env, f.mempool)
+	f.serveBroadcasts(routes, env)
+	routes["block_search"] = rpcserver.NewRPCFunc(txsearch.WholePages(env, env.BlockStore), "query,page,per_page,order_by")
 	// The lookups answer a lone call sooner. Any other, such as one in a batch, still goes to the same handler in routes.
 	lookups := rpc.Lookups{ABCIQuery: env.ABCIQuery, Tx: env.Tx, TxSearch: env.TxSearch}
 	if f.archive != nil {
@@ -101,23 +103,27 @@ func (f *follower) routes() rpc.Routes {
 }
 
 // serveBroadcasts has CometBFT's own handlers tell the mempool whom they call it for.
-func serveBroadcasts(routes rpccore.RoutesMap, env *rpccore.Environment, pool seam.Mempool) {
+func (f *follower) serveBroadcasts(routes rpccore.RoutesMap, env *rpccore.Environment) {
 	envOf := func(call *rpctypes.Context) *rpccore.Environment {
 		own := *env
-		own.Mempool = clientsMempool{pool, rpc.ClientOf(call.Context())}
+		own.Mempool = clientsMempool{f.mempool, rpc.ClientOf(call.Context())}
 		return &own
 	}
 	routes["broadcast_tx_async"] = broadcastRoute(envOf, (*rpccore.Environment).BroadcastTxAsync)
 	routes["broadcast_tx_sync"] = broadcastRoute(envOf, (*rpccore.Environment).BroadcastTxSync)
-	routes["broadcast_tx_commit"] = broadcastRoute(envOf, broadcastAndSubscribe)
+	routes["broadcast_tx_commit"] = broadcastRoute(envOf, f.broadcastAndSubscribe)
 }
 
 // broadcastAndSubscribe gives CometBFT's handler a name of its own on the event bus. Under the client's
 // address, its subscription could pass for one that the client's websocket has ended, which wanted no transactions.
-func broadcastAndSubscribe(env *rpccore.Environment, call *rpctypes.Context, tx cmttypes.Tx) (*coretypes.ResultBroadcastTxCommit, error) {
+func (f *follower) broadcastAndSubscribe(env *rpccore.Environment, call *rpctypes.Context, tx cmttypes.Tx) (*coretypes.ResultBroadcastTxCommit, error) {
 	request := new(*call.HTTPReq)
 	request.RemoteAddr = "broadcast_tx_commit for " + request.RemoteAddr
-	return env.BroadcastTxCommit(&rpctypes.Context{JSONReq: call.JSONReq, HTTPReq: request}, tx)
+	outcome, err := env.BroadcastTxCommit(&rpctypes.Context{JSONReq: call.JSONReq, HTTPReq: request}, tx)
+	if err != nil {
+		return nil, err
+	}
+	return outcome, f.vetOutcome(rpc.ClientOf(call.Context()), tx, outcome)
 }
 
 func broadcastRoute[R any](envOf func(*rpctypes.Context) *rpccore.Environment, handle func(*rpccore.Environment, *rpctypes.Context, cmttypes.Tx) (R, error)) *rpcserver.RPCFunc {

@@ -1,7 +1,11 @@
 package node_test
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 
@@ -84,6 +88,51 @@ func TestBytesThatWereSavedAreNotCalledTooLargeOnceTheLimitHasFallen(t *testing.
 			})
 		}
 	})
+}
+
+// The SDK's client makes a code of those words too.
+func TestBytesThatWereSavedAreNotToldThatTheMempoolIsFull(t *testing.T) {
+	onBothKinds(t, 1, 0, func(t *testing.T, nodes []*process) {
+		validator, saved := nodes[0], payment(t, 1)
+		start(validator)
+		validator.submit(saved)
+		validator.awaitSaved(saved)
+		validator.stop()
+		validator.kind, validator.config.Mempool.Size = "out of turn", 1
+		start(validator)
+		validator.leave(payment(t, 2))
+		validator.await("refuse other bytes", func() bool {
+			_, err := validator.BroadcastTxAsync(t.Context(), payment(t, 3))
+			return err != nil && strings.Contains(err.Error(), "mempool is full")
+		})
+		validator.await("answer", func() bool {
+			_, err := validator.BroadcastTxAsync(t.Context(), saved)
+			require.NotContains(t, fmt.Sprint(err), "mempool is full")
+			return strings.Contains(fmt.Sprint(err), mempool.ErrTxInCache.Error())
+		})
+		validator.await("answer a batch", func() bool {
+			answers := validator.broadcastBatch(payment(t, 3), saved)
+			require.NotContains(t, string(answers[1]), "mempool is full")
+			return !strings.Contains(string(answers[1]), "catching up")
+		})
+	})
+}
+
+func (p *process) broadcastBatch(txs ...cmttypes.Tx) (answers []json.RawMessage) {
+	var calls []any
+	for i, tx := range txs {
+		calls = append(calls, map[string]any{"jsonrpc": "2.0", "id": i, "method": "broadcast_tx_sync", "params": map[string]any{"tx": tx}})
+	}
+	body, err := json.Marshal(calls)
+	require.NoError(p.t, err)
+	request, err := http.NewRequestWithContext(p.t.Context(), http.MethodPost, strings.Replace(p.Remote(), "tcp:", "http:", 1), bytes.NewReader(body))
+	require.NoError(p.t, err)
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(p.t, err)
+	defer response.Body.Close()
+	require.NoError(p.t, json.NewDecoder(response.Body).Decode(&answers))
+	require.Len(p.t, answers, len(txs))
+	return answers
 }
 
 func TestANodeWithNoIndexGivesNoCodeToBytesThatWereSaved(t *testing.T) {

@@ -228,3 +228,7 @@ func (m *stockMempool) heldWithGas(yield func(cmttypes.Tx, int64) bool) {
 }
 
 func (m *stockMempool) ValidAt(key cmttypes.TxKey) int64 { return m.admitted.validAt(key) }
+
+func (m *stockMempool) MayRun(key cmttypes.TxKey) bool {
+	return m.admitted.has(key) && !m.admitted.failedSinceAdmitted(key)
+}

@@ -138,6 +138,8 @@ func (m *fastMempool) ValidAt(key cmttypes.TxKey) int64 {
 	return 0
 }
 
+func (m *fastMempool) MayRun(key cmttypes.TxKey) bool { return m.pool.Holds(mempool.ID(key)) }
+
 func (m *fastMempool) MayHaveRun(tx []byte) bool { return m.pool.MayHaveRun(tx) }
 
 // SubmitHeartbeat sends the validator's own even if broadcast is turned off, or the chain would never count it.

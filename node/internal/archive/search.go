@@ -22,6 +22,8 @@ import (
 	txnull "github.com/cometbft/cometbft/state/txindex/null"
 	cmt "github.com/cometbft/cometbft/types"
 	channeltypes "github.com/cosmos/ibc-go/v10/modules/core/04-channel/types"
+
+	"example.org/changeover/node/internal/txsearch"
 )
 
 // maxMatches bounds the memory that one search can take.
@@ -285,7 +287,7 @@ func (x deepBlockIndex) Search(ctx context.Context, q *query.Query) (heights []i
 func (h handlers) blockSearch(ctx *rpctypes.Context, q string, page, perPage *int, order string) (*coretypes.ResultBlockSearch, error) {
 	env := *h.deep
 	env.BlockStore = hollowBlocks{h.deep.BlockStore, h.archive}
-	return env.BlockSearch(ctx, q, page, perPage, order)
+	return txsearch.WholePages(&env, h.stock.BlockStore)(ctx, q, page, perPage, order)
 }
 
 type hollowBlocks struct {

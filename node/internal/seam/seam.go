@@ -87,13 +87,13 @@ type Host struct {
 }
 
 // VetSize is VetCode for a refusal for size, which is as final as a code: the limit may have fallen since a block ran the transaction.
-// It returns any other error, or nil, as it is.
+// So is one for a full mempool, of which the SDK's client makes a code. It returns any other error, or nil, as it is.
 func (h Host) VetSize(from fair.Client, tx cmttypes.Tx, refusal error) error {
-	if !errors.As(refusal, new(mempool.ErrTxTooLarge)) && !mempool.IsPreCheckError(refusal) {
+	if !errors.As(refusal, new(mempool.ErrTxTooLarge)) && !mempool.IsPreCheckError(refusal) && !errors.As(refusal, new(mempool.ErrMempoolIsFull)) {
 		return refusal
 	}
 	// The SDK's client would make a code of any error that quoted the refusal.
-	return cmp.Or(h.VetCode(from, tx, &abci.ResponseCheckTx{Log: "the mempool has not taken it, for its size"}), refusal)
+	return cmp.Or(h.VetCode(from, tx, &abci.ResponseCheckTx{Log: "the mempool has no room for one of its size"}), refusal)
 }
 
 // Block is one that the node has committed. Its times are known only if this process executed it.
@@ -126,6 +126,8 @@ type Mempool interface {
 	Open() bool
 	// ValidAt returns a height after which it found a transaction valid, so that no block up to there ran it; or 0.
 	ValidAt(cmttypes.TxKey) int64
+	// MayRun reports whether it has a transaction for a block to come, though an earlier one may have failed it. It may stay true once that has run it.
+	MayRun(cmttypes.TxKey) bool
 	SubmitHeartbeat(tx []byte) error
 	// Drained is told after each block whether the chain has released this validator. It returns true
 	// once the transactions that it held at that moment have gone.

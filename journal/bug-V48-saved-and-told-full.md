@@ -1,0 +1,14 @@
+# V48. Bytes that had been saved were told that the mempool is full
+
+Found by an internal review.
+
+**How it showed.** A payment was saved, and sent again by the RPC while the mempool was full. It got `mempool is full`, of which the SDK's client makes code 20, so a wallet might sign again.
+A fast node did so once it had forgotten the block. A standard node did so at once, since CometBFT asks its cache only if there is room.
+
+**Cause.** [V17](bug-V17-sent-again.md)'s fix looked for it only in the mempool, but for gRPC and REST.
+
+**Fix.** That refusal is looked into as a code is, like [one for size](bug-V44-saved-and-called-too-large.md). So are those of the rest of a batch.
+
+**Test.** `TestBytesThatWereSavedAreNotToldThatTheMempoolIsFull` failed before, on both kinds.
+
+**Cost.** Each such refusal now takes a turn, a reading of the index and one of the account: a batch of 100 is refused in 9 ms. Under a flood of refusals it may be `catching up` instead.

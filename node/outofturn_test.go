@@ -1,0 +1,71 @@
+package node_test
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+
+	abci "github.com/cometbft/cometbft/abci/types"
+	cmttypes "github.com/cometbft/cometbft/types"
+	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/larkspur/larkspurtest"
+	"example.org/changeover/internal/nodehooks"
+)
+
+// outOfTurn proposes nothing until three transactions wait, but for once the second without the first.
+type outOfTurn struct {
+	abci.Application
+	done bool
+}
+
+func (o *outOfTurn) PrepareProposal(ctx context.Context, req *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
+	res, err := o.Application.PrepareProposal(ctx, req)
+	switch {
+	case err != nil || len(res.Txs) >= 3:
+	case len(res.Txs) == 2 && !o.done:
+		res.Txs, o.done = res.Txs[1:], true
+	default:
+		res.Txs = nil
+	}
+	return res, err
+}
+
+func init() {
+	daemons["out of turn"] = nodehooks.Hooks{WrapApp: func(app abci.Application) abci.Application { return &outOfTurn{Application: app} }}
+}
+
+func TestAFailureIsNotReportedWhileThePaymentWaitsForAnotherBlock(t *testing.T) {
+	onBothKinds(t, 1, 0, func(t *testing.T, nodes []*process) {
+		validator, second := nodes[0], cmttypes.Tx(larkspurtest.Payment(t, people, 1, 7, 1))
+		validator.kind = "out of turn"
+		start(validator)
+		validator.leave(payment(t, 1))
+		var code uint32
+		validator.await("answer", func() bool {
+			res, err := validator.BroadcastTxCommit(t.Context(), second)
+			if err == nil {
+				code = res.TxResult.Code
+			}
+			return err == nil || strings.Contains(err.Error(), "may still take effect") || !strings.Contains(err.Error(), "catching up")
+		})
+		waiting, err := validator.UnconfirmedTxs(t.Context(), nil)
+		require.NoError(t, err)
+		if cmttypes.Txs(waiting.Txs).Index(second) >= 0 {
+			assert.Zero(t, code, "by broadcast_tx_commit")
+		} else { // a standard node drops it, and the wallet sends it again
+			require.Equal(t, sdkerrors.ErrWrongSequence.ABCICode(), validator.awaitResult(second).TxResult.Code)
+			validator.leave(second)
+		}
+		validator.await("speak of the failure", func() bool {
+			res, err := validator.Tx(t.Context(), second.Hash(), false)
+			require.Error(t, err, "%+v", res)
+			return strings.Contains(fmt.Sprint(err), "may still take effect")
+		})
+		validator.leave(payment(t, 2))
+		validator.awaitSaved(second)
+	})
+}
