@@ -349,6 +349,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [T57. A node that discards results kept the snapshot of a block that was rolled back](bug-T57-a-snapshot-where-results-are-discarded.md)
 - [T58. With an older snapshot restored, `rollback --hard` failed, and removed a block all the same](bug-T58-a-store-that-was-lower-already.md)
 - [T59. On stock IAVL, a `snapshots restore` that was killed left a node that could not start](bug-T59-half-a-restore.md)
+- [T60. A `rollback --hard` that was killed half way condemned the node](bug-T60-a-killed-hard-rollback.md)
 - [J1. RPC servers could put a joining node on a false chain](bug-J1-a-false-chain.md)
 - [J2. One answer from an RPC server ended a running validator](bug-J2-an-answer-that-panics.md)
 - [J3. One RPC server that was down kept a node from joining or mending](bug-J3-a-server-that-is-down.md)
@@ -515,6 +516,8 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [A17. A payee in capitals passed the checks, and failed the plan](bug-A17-a-payee-in-capitals.md)
 - [A18. `start --check` passed ten settings that a start refuses](bug-A18-a-check-that-passed.md)
 - [A19. A listing could show a payee that its key had not signed](bug-A19-a-field-twice.md)
+- [A20. A pending plan hid a held update from `status`, the doctor and the alert](bug-A20-a-plan-hid-a-hold.md)
+- [A21. No node could start from an export if a v2 client had its counterparty's id](bug-A21-a-client-and-its-namesake.md)
 - [C1. One answer from an endpoint crashed the courier](bug-C1-panics-from-an-endpoint.md)
 - [C2. A stranger's client whose trust level overflows emptied the account](bug-C2-overflowing-trust-level.md)
 - [C3. A lying endpoint emptied the account in seconds](bug-C3-a-liar-empties-the-account.md)

@@ -8,4 +8,4 @@
 
 **Test.** `TestARollbackThatIsInterruptedAnywhereIsFinished` takes what each write of a rollback leaves, and fails if that is left as it is.
 
-**Cost.** IAVL's index, if it is on, is made again. `rollback` itself still cannot be run again before a start. One with `--hard` that ends before it has touched any store counts as damage, as it did.
+**Cost.** IAVL's index, if it is on, is made again. `rollback` itself still cannot be run again before a start. One with `--hard` that ended before it had touched any store was [T60](bug-T60-a-killed-hard-rollback.md).

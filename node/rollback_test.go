@@ -4,16 +4,24 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
+	"cosmossdk.io/log"
+	storetypes "cosmossdk.io/store/types"
 	abci "github.com/cometbft/cometbft/abci/types"
 	cmtconfig "github.com/cometbft/cometbft/config"
+	dbm "github.com/cosmos/cosmos-db"
+	"github.com/cosmos/cosmos-sdk/server"
+	servertypes "github.com/cosmos/cosmos-sdk/server/types"
 	"github.com/stretchr/testify/require"
 
 	"example.org/changeover/internal/nodehooks"
+	"example.org/changeover/node"
+	"example.org/changeover/node/internal/cli"
 )
 
 // dawdler never finishes a block that has a transaction.
@@ -72,6 +80,48 @@ func TestAHardRollbackThatTheStoreWouldRefuseRemovesNothing(t *testing.T) {
 	start(validator)
 	validator.awaitReady(height + 2)
 	require.Empty(t, validator.logLines("damaged"))
+}
+
+// diesInRollback is an application of which only the store is looked at. That is at a height, and the process ends as it is to go back.
+type diesInRollback struct {
+	servertypes.Application
+	store dyingStore
+}
+
+type dyingStore struct {
+	storetypes.CommitMultiStore
+	height int64
+}
+
+func (a diesInRollback) CommitMultiStore() storetypes.CommitMultiStore { return a.store }
+func (s dyingStore) LastCommitID() storetypes.CommitID                 { return storetypes.CommitID{Version: s.height} }
+func (dyingStore) RollbackToVersion(int64) error                       { return errors.New("killed") }
+
+func TestAHardRollbackThatIsKilledBeforeTheStoreMovesCostsNothing(t *testing.T) {
+	t.Parallel()
+	for _, store := range []node.StoreKind{node.StockStore, node.ChunkedStore} {
+		t.Run(string(store), func(t *testing.T) {
+			p := newNetwork(t, 1, 0)[0]
+			p.useStore(store)
+			start(p)
+			p.awaitReady(4)
+			height := p.stopAndTellHeight()
+
+			rollback := server.NewRollbackCmd(nil, p.config.RootDir)
+			cli.GuardRollback(rollback, func(_ log.Logger, db dbm.DB, _ io.Writer, _ servertypes.AppOptions) servertypes.Application {
+				require.NoError(t, db.Close())
+				return diesInRollback{store: dyingStore{height: height}}
+			})
+			settings := server.NewDefaultContext()
+			settings.Config = p.config
+			rollback.SetArgs([]string{"--hard"})
+			require.ErrorContains(t, rollback.ExecuteContext(context.WithValue(t.Context(), server.ServerContextKey, settings)), "killed")
+
+			start(p)
+			p.awaitReady(height + 2)
+			require.Empty(t, p.logLines("different moments"))
+		})
+	}
 }
 
 // Whoever is told that it failed will try again, and lose a block each time.

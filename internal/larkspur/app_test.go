@@ -17,6 +17,10 @@ import (
 	sdk "github.com/cosmos/cosmos-sdk/types"
 	sdkerrors "github.com/cosmos/cosmos-sdk/types/errors"
 	authtypes "github.com/cosmos/cosmos-sdk/x/auth/types"
+	clienttypes "github.com/cosmos/ibc-go/v10/modules/core/02-client/types"
+	clientv2 "github.com/cosmos/ibc-go/v10/modules/core/02-client/v2/types"
+	commitmenttypes "github.com/cosmos/ibc-go/v10/modules/core/23-commitment/types"
+	tendermint "github.com/cosmos/ibc-go/v10/modules/light-clients/07-tendermint"
 	"github.com/spf13/viper"
 	"github.com/stretchr/testify/require"
 
@@ -180,4 +184,24 @@ func TestAnExportedChainCarriesOn(t *testing.T) {
 	require.Zero(t, result.Code, result.Log)
 	require.Equal(t, people.Balance+30, after.balance(1))
 	require.Equal(t, after.height, after.record(people.Records+1).Height)
+}
+
+func TestAnExportStartsThoughAClientHasItsCounterpartysID(t *testing.T) {
+	before := newChain(t)
+	client := tendermint.NewClientState("linden-1", tendermint.DefaultTrustLevel, time.Hour, 2*time.Hour, time.Second,
+		clienttypes.NewHeight(1, 5), commitmenttypes.GetSDKSpecs(), nil)
+	consensus := tendermint.NewConsensusState(time.Unix(1, 0), commitmenttypes.NewMerkleRoot([]byte("root")), make([]byte, 32))
+	const id = "07-tendermint-0"
+	signer := people.Address(0).String()
+	create, err := clienttypes.NewMsgCreateClient(client, consensus, signer)
+	require.NoError(t, err)
+	result := before.block(larkspurtest.Tx(t, people, 0, 0, create, clientv2.NewMsgRegisterCounterparty(id, [][]byte{[]byte("ibc"), {}}, id, signer)))[0]
+	require.Zero(t, result.Code, result.Log)
+	exported, err := larkspur.Plain.Export(log.NewNopLogger(), before.db, viper.New(), -1, nil)
+	require.NoError(t, err)
+
+	after := startChain(t, exported.AppState, exported.Height)
+	counterparty, found := after.IBCKeeper.ClientV2Keeper.GetClientCounterparty(after.ctx(), id)
+	require.True(t, found)
+	require.Equal(t, id, counterparty.ClientId)
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"slices"
 	"strconv"
 
 	dbm "github.com/cosmos/cosmos-db"
@@ -19,6 +20,9 @@ import (
 	govtypes "github.com/cosmos/cosmos-sdk/x/gov/types"
 	minttypes "github.com/cosmos/cosmos-sdk/x/mint/types"
 	stakingtypes "github.com/cosmos/cosmos-sdk/x/staking/types"
+	clientv2 "github.com/cosmos/ibc-go/v10/modules/core/02-client/v2/types"
+	ibcexported "github.com/cosmos/ibc-go/v10/modules/core/exported"
+	ibctypes "github.com/cosmos/ibc-go/v10/modules/core/types"
 
 	abci "github.com/cometbft/cometbft/abci/types"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
@@ -82,6 +86,9 @@ func (v *Variant) Export(logger log.Logger, db dbm.DB, options servertypes.AppOp
 	if err != nil {
 		return exported, err
 	}
+	if section, found := genesis[ibcexported.ModuleName]; found {
+		genesis[ibcexported.ModuleName] = withoutNamesakes(app.Codec, section)
+	}
 	if exported.AppState, err = json.MarshalIndent(genesis, "", "  "); err != nil {
 		return exported, err
 	}
@@ -89,4 +96,16 @@ func (v *Variant) Export(logger log.Logger, db dbm.DB, options servertypes.AppOp
 	exported.ConsensusParams = app.GetConsensusParams(ctx)
 	exported.Validators, err = app.Changeover.GenesisValidators(ctx)
 	return exported, err
+}
+
+// withoutNamesakes leaves out the v2 counterparties whose id is their client's own. Anyone can register one, and ibc-go then refuses
+// its own export. Nothing is lost: it also exports each among the client's metadata, and restores it from there.
+func withoutNamesakes(cdc codec.Codec, section json.RawMessage) json.RawMessage {
+	var state ibctypes.GenesisState
+	cdc.MustUnmarshalJSON(section, &state)
+	infos := &state.ClientV2Genesis.CounterpartyInfos
+	*infos = slices.DeleteFunc(*infos, func(info clientv2.GenesisCounterpartyInfo) bool {
+		return info.ClientId == info.CounterpartyInfo.ClientId
+	})
+	return cdc.MustMarshalJSON(&state)
 }

@@ -51,8 +51,11 @@ func Draw(status *types.QueryStatusResponse, retired []types.Member, names Names
 	default:
 		p.Old, p.New = NewSet(active), NewSet(nil)
 	}
-	if status.HeldUntil != nil && !p.Phase.Pending() {
+	if status.HeldUntil != nil {
 		p.Held = &Held{Set: next, Until: *status.HeldUntil}
+		if p.Phase.Pending() {
+			p.Held.Set = NewSet(nil)
+		}
 	}
 	return p
 }

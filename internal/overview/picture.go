@@ -100,8 +100,16 @@ type Gate struct {
 
 // Held is an update of the set that the chain holds back, since it lacks a live quorum.
 type Held struct {
-	Set   Set       `json:"set"`
+	Set   Set       `json:"set"`   // empty while a plan is pending: the chain then tells of the plan's set alone
 	Until time.Time `json:"until"` // it is then applied, even if the chain stalls
+}
+
+// Ready says how much of the update's set is.
+func (h *Held) Ready() string {
+	if len(h.Set.Validators) == 0 {
+		return "too little"
+	}
+	return "only " + Percent(h.Set.Share(h.Set.Present))
 }
 
 // A Node is what one node says of itself.

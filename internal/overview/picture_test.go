@@ -68,6 +68,17 @@ func TestAfterTheSwapTheSeatedSetIsTheNewOne(t *testing.T) {
 	require.Equal(t, now.Add(time.Hour), p.Held.Until)
 }
 
+func TestAPlanDoesNotHideAHeldUpdate(t *testing.T) {
+	p := Draw(&types.QueryStatusResponse{
+		Changeover: types.Changeover{Phase: types.PhaseAwaitingReadiness},
+		Next:       []types.Member{{Address: "planned", Power: 9}},
+		HeldUntil:  new(now.Add(time.Hour)),
+	}, nil, nil)
+	require.NotNil(t, p.Held)
+	require.Equal(t, now.Add(time.Hour), p.Held.Until)
+	require.Empty(t, p.Held.Set.Validators, "the plan's set is not the one that is held")
+}
+
 func TestASourceIsNamedAfterItsTerms(t *testing.T) {
 	for url, name := range map[string]string{"/changeover.provider.v1.Terms": "provider", "/changeover.v1.StakingTerms": "staking", "/changeover.v1.ListTerms": "list"} {
 		require.Equal(t, name, PlanOf(types.Plan{Source: &codectypes.Any{TypeUrl: url}}).Source)

@@ -64,7 +64,7 @@ func (p *Picture) printSummary(w io.Writer) {
 	}
 	if held := p.Held; held != nil {
 		line("Held", "an update of which %s is ready; it is applied in %s at the latest",
-			Percent(held.Set.Share(held.Set.Present)), Span(max(0, held.Until.Sub(p.BlockTime))))
+			held.Ready(), Span(max(0, held.Until.Sub(p.BlockTime))))
 	}
 }
 

@@ -170,8 +170,12 @@ func source(f *Facts, found *findings) {
 
 func held(f *Facts, found *findings) {
 	if h := f.Held; h != nil {
-		found.add(problemIf(!f.ahead()), "An update lacks a live quorum. In %s it is applied anyway, and the chain may stall. Not ready: %s.",
-			overview.Span(max(0, h.Until.Sub(f.BlockTime))), named(h.Set, h.Set.Those(overview.Missing))).
-			mend("Ask them to start their nodes before then.")
+		var absent string
+		if missing := h.Set.Those(overview.Missing); len(missing) > 0 {
+			absent = " Not ready: " + named(h.Set, missing) + "."
+		}
+		found.add(problemIf(!f.ahead()), "An update lacks a live quorum. In %s it is applied anyway, and the chain may stall.%s",
+			overview.Span(max(0, h.Until.Sub(f.BlockTime))), absent).
+			mend("Ask the validators that it seats to start their nodes before then.")
 	}
 }

@@ -45,7 +45,8 @@ func GuardRollback(command *cobra.Command, newApp servertypes.AppCreator) {
 		if err := signer.BeforeRollback(ctx.Config); err != nil {
 			ctx.Logger.Error("no copy could be kept of the block that is removed", "err", err)
 		}
-		height, hash, err := cmtcmd.RollbackState(ctx.Config, true)
+		// The block goes last, so that a command that is killed anywhere leaves what a start can replay, and can be run again.
+		height, hash, err := cmtcmd.RollbackState(ctx.Config, false)
 		if err != nil {
 			return fmt.Errorf("roll back CometBFT: %w", err)
 		}
@@ -54,6 +55,9 @@ func GuardRollback(command *cobra.Command, newApp servertypes.AppCreator) {
 			if err := stores.RollbackToVersion(height); err != nil {
 				return fmt.Errorf("roll back the application: %w", err)
 			}
+		}
+		if _, _, err := cmtcmd.RollbackState(ctx.Config, true); err != nil { // the state is below that block now, and stays
+			return fmt.Errorf("remove the block: %w", err)
 		}
 		_, err = fmt.Printf("Rolled back state to height %d and hash %X", height, hash)
 		return err

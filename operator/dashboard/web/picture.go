@@ -26,8 +26,8 @@ func ViewOf(p *overview.Picture) View {
 		view.Notices = append(view.Notices, "Alarm: "+p.Alarm+".")
 	}
 	if held := p.Held; held != nil {
-		view.Notices = append(view.Notices, fmt.Sprintf("An update of the set is held, since only %s of it is ready. It is applied in %s at the latest.",
-			overview.Percent(held.Set.Share(held.Set.Present)), overview.Span(max(0, held.Until.Sub(p.BlockTime)))))
+		view.Notices = append(view.Notices, fmt.Sprintf("An update of the set is held, since %s of it is ready. It is applied in %s at the latest.",
+			held.Ready(), overview.Span(max(0, held.Until.Sub(p.BlockTime)))))
 	}
 	if len(p.Unread) > 0 {
 		view.Notices = append(view.Notices, "Could not be read: "+overview.Some(p.Unread, 2))
