@@ -40,12 +40,13 @@ func (q questions) CheckTx(ctx context.Context, req *abci.RequestCheckTx) (*abci
 	kept := state.Context()
 	state.SetContext(kept.WithMultiStore(kept.MultiStore().CacheMultiStore()))
 	defer state.SetContext(kept)
+	own := q.base.Mempool()
+	waiting := own.CountTx()
 	verdict, err := q.app.CheckTx(req)
-	if err != nil || verdict.IsErr() {
-		return verdict, err
+	if own.CountTx() > waiting { // or else the application has no mempool, or that had the transaction already
+		if tx, err := q.base.TxDecode(req.Tx); err == nil {
+			_ = own.Remove(tx) // fails only if a block has just done so
+		}
 	}
-	if tx, err := q.base.TxDecode(req.Tx); err == nil { // a heartbeat is not of that kind
-		_ = q.base.Mempool().Remove(tx) // the application's own, which fails only if it has not taken this
-	}
-	return verdict, nil
+	return verdict, err
 }
