@@ -145,6 +145,10 @@ func TestALyingEndpointCannotFillARelayersMemoryWithEvents(t *testing.T) {
 	const ackBytes, lies = 4 << 20, 100
 	p := ibcclienttest.StartPair(t, ibcclient.ClientOptions{})
 	openAndSend(t, p, lies)
+	for _, chain := range []*ibcclienttest.Chain{p.A, p.B} { // their blocks are in the same heap, and a slow run would count more of them
+		chain.WaitBlocks(3)
+		chain.Halt()
+	}
 	honest, ack := p.A.RPC, hex.EncodeToString(make([]byte, ackBytes))
 	var told atomic.Int64
 	oneAtATime := make(chan struct{}, 1)

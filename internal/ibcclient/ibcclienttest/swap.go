@@ -2,7 +2,9 @@ package ibcclienttest
 
 import (
 	"context"
+	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	abci "github.com/cometbft/cometbft/abci/types"
@@ -23,12 +25,16 @@ func (c *Chain) SwapValidators() int64 {
 	return handoff
 }
 
+// Halt has the validator vote no more. The node still answers.
+func (c *Chain) Halt() { c.swapper.halted.Store(true) }
+
 // swapper is both the application and the signer of a node, so that one node can play the old
 // validator and then the new.
 type swapper struct {
 	abci.Application
 	requests chan chan int64
 	behind   time.Duration // its votes' clock
+	halted   atomic.Bool
 
 	mu            sync.Mutex
 	current, next cmttypes.MockPV
@@ -73,6 +79,9 @@ func (s *swapper) signer() cmttypes.MockPV {
 func (s *swapper) GetPubKey() (crypto.PubKey, error) { return s.signer().GetPubKey() }
 
 func (s *swapper) SignVote(chainID string, vote *cmtproto.Vote) error {
+	if s.halted.Load() {
+		return errors.New("the chain is halted")
+	}
 	vote.Timestamp = vote.Timestamp.Add(-s.behind)
 	return s.signer().SignVote(chainID, vote)
 }
