@@ -391,6 +391,8 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [J40. Asked by its hash, a node denied a block that it had pruned](bug-J40-a-pruned-block-by-hash.md)
 - [J41. After an upgrade that was skipped, a damaged node would not replay](bug-J41-a-skipped-upgrade.md)
 - [J42. A node skipped past its `halt-height`](bug-J42-skipped-past-its-halt.md)
+- [J43. A joiner served a liar's genesis file as its own](bug-J43-a-liars-genesis-handed-on.md)
+- [J44. One lying RPC server, if it was named first, kept a node from joining](bug-J44-the-first-servers-word.md)
 - [V1. A backlog larger than a block stopped a courier for good](bug-V1-backlog-larger-than-a-block.md)
 - [V2. A courier's own gas estimate made it shun an innocent sender](bug-V2-own-gas-estimate.md)
 - [V3. Nodes that were cut off together served an old state as the latest](bug-V3-cut-off-together.md)

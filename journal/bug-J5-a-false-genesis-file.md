@@ -10,4 +10,4 @@ That can only make it fetch more history, and claim less. The archive stops at t
 **Tests.** `TestAFalseFirstHeightFromAnRPCServerHidesNoHistory`, `TestAFalseGenesisTimeFromAnRPCServerDoesNotStopAJoiner`.
 
 **Cost.** A new file. By reading: if a chain was restarted from an export that names earlier handoffs, and its first block has left the window, such a node waits for those handoffs' headers until it is given `archive-since` or the note is deleted.
-The node's `genesis` route still hands the file on as it came, since others join through it. Homes that were made before have no note.
+The node's `genesis` route handed the file on as it came, until [J43](bug-J43-a-liars-genesis-handed-on.md). Homes that were made before have no note.

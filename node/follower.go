@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"path/filepath"
@@ -177,6 +176,9 @@ func (f *follower) build(ctx context.Context, config *cmtconfig.Config) (err err
 		app, databases = f.archive.Record(app), f.archive.Databases(databases)
 	}
 	app, databases = evidence.Wrap(app, databases, f.cometLog.With("module", "evidence"))
+	if f.genesisIsHearsay {
+		databases = keepNoGenesis(databases)
+	}
 	if f.hooks.WrapApp != nil {
 		app = f.hooks.WrapApp(app)
 	}
@@ -190,7 +192,7 @@ func (f *follower) build(ctx context.Context, config *cmtconfig.Config) (err err
 		return err
 	}
 	f.cmt, err = cmtnode.NewNodeWithContext(ctx, config, key, f.key, connections,
-		func() (*cmttypes.GenesisDoc, error) { return cmp.Or(f.fetchedGenesis, f.genesis), nil },
+		func() (*cmttypes.GenesisDoc, error) { return f.genesis, nil },
 		databases, cmtnode.DefaultMetricsProvider(config.Instrumentation), f.recovery.Overhear(f.cometLog))
 	if err != nil {
 		return err

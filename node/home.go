@@ -35,17 +35,17 @@ type home struct {
 	comet   *cmtconfig.Config
 	sdk     serverconfig.Config
 	genesis *cmttypes.GenesisDoc
-	// fetchedGenesis is set if join has had the file from an RPC server. It is handed on as it came, and not believed.
-	fetchedGenesis *cmttypes.GenesisDoc
-	// introducer is that server's own node, if the node is to stay connected to it.
-	introducer string
-	key        *p2p.NodeKey
-	listed     func(p2p.ID) bool
-	anchor     anchor.File
-	log        log.Logger
-	cometLog   cmtlog.Logger
-	data       *disk.Data
-	recovery   *recovery.Recovery
+	// genesisIsHearsay is set if join has supplied the file. Only the chain's id in it is believed.
+	genesisIsHearsay bool
+	// introducers are the RPC servers' own nodes, as far as the node is to stay connected to them.
+	introducers string
+	key         *p2p.NodeKey
+	listed      func(p2p.ID) bool
+	anchor      anchor.File
+	log         log.Logger
+	cometLog    cmtlog.Logger
+	data        *disk.Data
+	recovery    *recovery.Recovery
 	// stillParting holds a token if a stop has been given longer to hand on the mempool.
 	stillParting chan struct{}
 }
@@ -97,12 +97,9 @@ func (h *home) doubtHearsay() error {
 	if err != nil {
 		return err
 	}
-	h.introducer = record.PeerToKeep(h.comet.P2P)
-	fetched, err := record.HasGenesis(h.comet)
-	if fetched {
-		believed := *h.genesis
-		believed.InitialHeight = 1
-		h.genesis, h.fetchedGenesis = &believed, h.genesis
+	h.introducers = record.PeersToKeep(h.comet.P2P)
+	if h.genesisIsHearsay, err = record.HasGenesis(h.comet); h.genesisIsHearsay {
+		h.genesis.InitialHeight = 1
 	}
 	return err
 }

@@ -83,7 +83,7 @@ func (n *node) startWithout(ctx context.Context, why error) error {
 }
 
 func (n *node) startFromGenesis(ctx context.Context, why error) error {
-	if n.fetchedGenesis != nil {
+	if n.genesisIsHearsay {
 		return fmt.Errorf("%w, and the genesis file is only an RPC server's word: run join, or check the file and remove %s", why, hearsay.Path(n.comet))
 	}
 	if err := n.checkReplayable(); err != nil {
@@ -121,7 +121,7 @@ func (n *node) joinConfig(trust light.TrustOptions) join.Config {
 		Listed:  n.listed,
 		Dir:     n.data.Path("incoming"),
 		KeepPeers: func(ctx context.Context, sw *p2p.Switch) {
-			dial.Keep(ctx, sw, n.comet.P2P.PersistentPeers+","+n.introducer)
+			dial.Keep(ctx, sw, n.comet.P2P.PersistentPeers+","+n.introducers)
 		},
 		Import:   n.importSnapshot,
 		Progress: &n.fetched,
@@ -142,7 +142,7 @@ func (n *node) fetchState(ctx context.Context, trust light.TrustOptions, extensi
 	switch noReplay := n.checkReplayable(); {
 	case noReplay != nil:
 		n.log.Info("The node will wait for a state, and not start from genesis", "why", noReplay)
-	case n.comet.StateSync.Enable, n.genesisLacksState(), n.fetchedGenesis != nil:
+	case n.comet.StateSync.Enable, n.genesisLacksState(), n.genesisIsHearsay:
 	case n.data.Has(refutedFile): // The same blocks would most likely come to the same again.
 	case n.data.Has(disk.Chunked):
 		config.Patience, config.WaitsAlone = storePatience, true

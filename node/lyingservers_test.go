@@ -263,6 +263,64 @@ func TestAFalseGenesisTimeFromAnRPCServerDoesNotStopAJoiner(t *testing.T) {
 	}
 }
 
+// The second joiner names only the first, as all may once the old set has gone.
+func TestAJoinerHandsOnNoGenesisFileThatItHasFetched(t *testing.T) {
+	nodes := newNetwork(t, 1, 2)
+	validator, joiner, second := nodes[0], nodes[1], nodes[2]
+	start(validator)
+	validator.awaitReady(2 * snapshotEvery)
+	joiner.joinThrough(validator, snapshotEvery, frontOf(t, func(string, int64) *process { return validator }, editGenesis("genesis_time", "2001-01-01T00:00:00Z")))
+	joiner.awaitReady(2 * snapshotEvery)
+	_, err := joiner.Genesis(t.Context())
+	require.ErrorContains(t, err, "cannot vouch")
+	_, err = joiner.GenesisChunked(t.Context(), 0)
+	require.ErrorContains(t, err, "cannot vouch")
+
+	second.joinThrough(validator, snapshotEvery, "http://"+joiner.rpc)
+	second.awaitReady(validator.status().Height)
+
+	joiner.stop()
+	file, err := os.ReadFile(validator.config.GenesisFile())
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(joiner.config.GenesisFile(), file, 0o600))
+	start(joiner)
+	joiner.awaitReady(validator.status().Height)
+	its, err := joiner.Genesis(t.Context())
+	require.NoError(t, err)
+	chains, err := validator.Genesis(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, chains, its)
+}
+
+func TestAServerThatIsNamedFirstCannotKeepANodeFromJoining(t *testing.T) {
+	nodes := newNetwork(t, 1, 3)
+	validator := nodes[0]
+	validator.config.P2P.PersistentPeers = "" // or it would find them
+	start(validator)
+	validator.awaitReady(2 * snapshotEvery)
+	lies := map[string]func(string, []byte) []byte{
+		"another chain's id": editGenesis("chain_id", "another-1"),
+		"an id that only the SDK reads": func(method string, answer []byte) []byte {
+			if method != "genesis_chunked" {
+				return answer
+			}
+			file := fmt.Appendf(nil, `{"genesis_time":"2001-01-01T00:00:00Z","chain_id":%q,"Chain_ID":"another-1"}`, larkspurtest.ChainID)
+			return regexp.MustCompile(`"data":"[^"]+"`).ReplaceAll(answer, fmt.Appendf(nil, `"data":%q`, base64.StdEncoding.EncodeToString(file)))
+		},
+		"dead peers": func(_ string, answer []byte) []byte {
+			return regexp.MustCompile(`"listen_addr":"[^"]+"`).ReplaceAll(answer, []byte(`"listen_addr":"tcp://127.0.0.1:9"`))
+		},
+	}
+	joiners := map[string]*process{}
+	for name, lie := range lies {
+		joiners[name] = nodes[1+len(joiners)]
+		joiners[name].joinThrough(validator, snapshotEvery, frontOf(t, func(string, int64) *process { return validator }, lie), "http://"+validator.rpc)
+	}
+	for name, joiner := range joiners {
+		t.Run(name, func(t *testing.T) { require.True(t, joiner.endsUp(time.Minute)) })
+	}
+}
+
 // The state that the node has verified holds the true parameters, in x/consensus.
 func TestFalseConsensusParametersFromAnRPCServerDoNotRuinAHome(t *testing.T) {
 	nodes := newNetwork(t, 1, 1)

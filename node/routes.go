@@ -66,6 +66,9 @@ func (f *follower) routes() rpc.Routes {
 	}
 	f.shelf.Serve(routes, env)
 	f.serveByHash(routes, env)
+	if f.genesisIsHearsay {
+		refuseGenesis(routes)
+	}
 	f.serveBroadcasts(routes, env)
 	routes["block_search"] = rpcserver.NewRPCFunc(txsearch.WholePages(env, env.BlockStore), "query,page,per_page,order_by")
 	// The lookups answer a lone call sooner. Any other, such as one in a batch, still goes to the same handler in routes.

@@ -40,9 +40,17 @@ func (f File) Path() string {
 
 // Read returns the zero anchor if the home has none for this chain.
 func (f File) Read() Anchor {
+	if own := OfAnyChain(f.Config); own.ChainID == f.ChainID {
+		return own
+	}
+	return Anchor{}
+}
+
+// OfAnyChain is for a home that has lost its genesis file.
+func OfAnyChain(config *cmtconfig.Config) Anchor {
 	var own Anchor
-	text, err := os.ReadFile(f.Path())
-	if err != nil || json.Unmarshal(text, &own) != nil || own.ChainID != f.ChainID {
+	text, err := os.ReadFile(File{Config: config}.Path())
+	if err != nil || json.Unmarshal(text, &own) != nil {
 		return Anchor{}
 	}
 	return own

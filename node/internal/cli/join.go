@@ -80,7 +80,7 @@ func Join(defaultHome string, newApp servertypes.AppCreator, addFlags func(*cobr
 	cmd.Example = "join --chain-rpc https://rpc.example.org --provider-rpc http://localhost:36657 --provider-client 07-tendermint-7"
 	set := cmd.Flags()
 	set.StringSliceVar(&flags.rpc, "chain-rpc", nil, "the chain's RPC servers; by default, rpc_servers in config.toml")
-	set.StringSliceVar(&flags.peers, "peers", nil, "peers as id@host:port; by default those in config.toml, or else, as strangers, the RPC server and its peers")
+	set.StringSliceVar(&flags.peers, "peers", nil, "peers as id@host:port; by default those in config.toml, or else, as strangers, the RPC servers and their peers")
 	set.StringVar(&flags.provider, "provider-rpc", "", "a node of the provider that you trust")
 	set.StringVar(&flags.providerClient, "provider-client", "", "the provider's light client of the chain")
 	set.Int64Var(&flags.trustHeight, "trust-height", 0, "a recent height of the chain")
@@ -168,18 +168,22 @@ func (j joinFlags) ask(ctx context.Context, config *cmtconfig.Config) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w: remove the file, and it will be fetched", join.ErrUntrustworthy, err)
 	}
-	var fetched []byte
-	if chainID == "" {
-		if chainID, fetched, err = join.FetchGenesis(ctx, sync.RPCServers); err != nil {
-			return fmt.Errorf("the genesis file: %w: see that --chain-rpc is an RPC server of the chain", err)
+	lacksGenesis := chainID == ""
+	if lacksGenesis {
+		if chainID, err = j.trustedChain(ctx, config); err != nil {
+			return err
 		}
 	}
 	if err := j.findTrust(ctx, config, chainID); err != nil {
 		return err
 	}
-	// Not before, or a mistaken --chain-rpc would leave another chain's file in the home.
-	if fetched != nil {
-		if err := hearsay.SaveGenesis(config, fetched); err != nil {
+	// Not before, or a mistaken flag would leave another chain's file in the home.
+	if lacksGenesis {
+		fetched, err := join.FetchGenesis(ctx, chainID, sync.RPCServers)
+		if err == nil {
+			err = hearsay.SaveGenesis(config, fetched)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -190,9 +194,39 @@ func (j joinFlags) ask(ctx context.Context, config *cmtconfig.Config) error {
 		}
 		// Not as persistent peers, who are believed in things that nothing proves.
 		config.P2P.Seeds = strings.Join(append(own, peers...), ",")
-		return hearsay.SavePeer(config, strings.Join(own, ","))
+		return hearsay.SavePeers(config, own)
 	}
 	return nil
+}
+
+// What to check, if the thing to trust is of no use.
+const (
+	checkHash     = "%w: give --trust-height and --trust-hash of a recent block, and a --chain-rpc of the same chain"
+	checkProvider = "the provider's light client: %w: see that --provider-rpc is a node of the provider, and --provider-client its client of the chain at --chain-rpc"
+)
+
+// trustedChain takes the chain's id from what the node trusts, and never from an RPC server's word.
+func (j joinFlags) trustedChain(ctx context.Context, config *cmtconfig.Config) (chainID string, err error) {
+	servers, advice := config.StateSync.RPCServers, checkHash
+	if j.provider == "" {
+		hash, _ := hex.DecodeString(j.trustHash) // checked with the flags
+		chainID, err = join.ChainOfBlock(ctx, j.trustHeight, hash, servers)
+	} else {
+		advice = checkProvider
+		if chainID, err = join.ChainOfClient(ctx, j.provider, j.providerClient); err == nil {
+			if err := join.CheckServers(ctx, chainID, 0, servers); err != nil {
+				return "", fmt.Errorf("the provider's light client follows %s: %w: see that --chain-rpc is an RPC server of that chain", chainID, err)
+			}
+		}
+	}
+	if err == nil {
+		return chainID, nil
+	}
+	// A node that has followed the chain needs neither, and the block that it first trusted may be long gone.
+	if own := anchor.OfAnyChain(config); own.Height > 0 && join.CheckServers(ctx, own.ChainID, own.Height, servers) == nil {
+		return own.ChainID, nil
+	}
+	return "", fmt.Errorf(advice, err)
 }
 
 // findTrust never keeps a node that has followed the chain from starting. After a loss of
@@ -210,14 +244,14 @@ func (j joinFlags) findTrust(ctx context.Context, config *cmtconfig.Config, chai
 	case j.provider == "":
 		hash, _ := hex.DecodeString(j.trustHash) // checked with the flags
 		if err := join.CheckTrust(ctx, light.TrustOptions{Period: sync.TrustPeriod, Height: j.trustHeight, Hash: hash}, chainID, sync.RPCServers); err != nil {
-			return fmt.Errorf("%w: give --trust-height and --trust-hash of a recent block, and a --chain-rpc of the same chain", err)
+			return fmt.Errorf(checkHash, err)
 		}
 	default:
 		trust, err := join.TrustProvider(ctx, j.provider, j.providerClient, chainID, sync.RPCServers)
 		if err == nil {
 			sync.TrustHeight, sync.TrustHash, sync.TrustPeriod = trust.Height, fmt.Sprintf("%X", trust.Hash), trust.Period
 		} else if !followed || errors.Is(err, join.ErrUntrustworthy) {
-			return fmt.Errorf("the provider's light client: %w: see that --provider-rpc is a node of the provider, and --provider-client its client of the chain at --chain-rpc", err)
+			return fmt.Errorf(checkProvider, err)
 		}
 	}
 	return nil

@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	cmtconfig "github.com/cometbft/cometbft/config"
 
@@ -23,8 +24,8 @@ import (
 type Record struct {
 	// Genesis is the SHA-256 of the genesis file that was fetched.
 	Genesis string `json:"genesis,omitempty"`
-	// Peer is the node that a server named as its own.
-	Peer string `json:"peer,omitempty"`
+	// Peers are the nodes that the servers named as their own, with commas between.
+	Peers string `json:"peer,omitempty"`
 }
 
 // Path is beside the genesis file.
@@ -68,9 +69,9 @@ func SaveGenesis(config *cmtconfig.Config, text []byte) error {
 	return durable.WriteFile(config.GenesisFile(), text)
 }
 
-// SavePeer notes a server's own node.
-func SavePeer(config *cmtconfig.Config, peer string) error {
-	return note(config, func(r *Record) { r.Peer = peer })
+// SavePeers notes the servers' own nodes.
+func SavePeers(config *cmtconfig.Config, peers []string) error {
+	return note(config, func(r *Record) { r.Peers = strings.Join(peers, ",") })
 }
 
 // HasGenesis reports whether the home's genesis file is still the one that was fetched.
@@ -88,11 +89,9 @@ func (r Record) HasGenesis(config *cmtconfig.Config) (bool, error) {
 	return r.Genesis == hex.EncodeToString(hash.Sum(nil)), err
 }
 
-// PeerToKeep returns the server's node for as long as the operator leaves it among the seeds. It is dialled like a
-// persistent peer, since CometBFT turns to seeds only now and then, and never with pex off. It is still a stranger.
-func (r Record) PeerToKeep(config *cmtconfig.P2PConfig) string {
-	if slices.Contains(commas.Split(config.Seeds), r.Peer) {
-		return r.Peer
-	}
-	return ""
+// PeersToKeep returns the servers' nodes for as long as the operator leaves them among the seeds. They are dialled like
+// persistent peers, since CometBFT turns to seeds only now and then, and never with pex off. They are still strangers.
+func (r Record) PeersToKeep(config *cmtconfig.P2PConfig) string {
+	seeds := commas.Split(config.Seeds)
+	return strings.Join(slices.DeleteFunc(commas.Split(r.Peers), func(peer string) bool { return !slices.Contains(seeds, peer) }), ",")
 }

@@ -1,0 +1,48 @@
+package node
+
+import (
+	"bytes"
+	"errors"
+
+	dbm "github.com/cometbft/cometbft-db"
+	cmtconfig "github.com/cometbft/cometbft/config"
+	rpccore "github.com/cometbft/cometbft/rpc/core"
+	coretypes "github.com/cometbft/cometbft/rpc/core/types"
+	rpcserver "github.com/cometbft/cometbft/rpc/jsonrpc/server"
+	rpctypes "github.com/cometbft/cometbft/rpc/jsonrpc/types"
+)
+
+// No hash covers a genesis file, so one that join has fetched is neither handed on nor kept anywhere else.
+
+var errGenesisIsHearsay = errors.New("this node joined from a later state, and cannot vouch for a genesis file: ask a node that has the chain's own")
+
+func refuseGenesis(routes rpccore.RoutesMap) {
+	routes["genesis"] = rpcserver.NewRPCFunc(func(*rpctypes.Context) (*coretypes.ResultGenesis, error) {
+		return nil, errGenesisIsHearsay
+	}, "")
+	routes["genesis_chunked"] = rpcserver.NewRPCFunc(func(*rpctypes.Context, uint) (*coretypes.ResultGenesisChunk, error) {
+		return nil, errGenesisIsHearsay
+	}, "chunk")
+}
+
+var genesisKey = []byte("genesisDoc")
+
+// keepNoGenesis denies CometBFT its copy in state.db, which it would serve for good, even once the operator has put the true file in its place.
+func keepNoGenesis(databases cmtconfig.DBProvider) cmtconfig.DBProvider {
+	return func(which *cmtconfig.DBContext) (dbm.DB, error) {
+		db, err := databases(which)
+		if err != nil || which.ID != "state" {
+			return db, err
+		}
+		return withoutGenesis{db}, db.DeleteSync(genesisKey) // an earlier version has left one
+	}
+}
+
+type withoutGenesis struct{ dbm.DB }
+
+func (db withoutGenesis) SetSync(key, value []byte) error {
+	if bytes.Equal(key, genesisKey) {
+		return nil
+	}
+	return db.DB.SetSync(key, value)
+}
