@@ -36,7 +36,7 @@ func AddCommands(root *cobra.Command, defaultHome string, newApp servertypes.App
 		root.AddCommand(cli.ConvertStore(readStoreOptions))
 		newAppOffline, export = WithStore(newApp), exportWithStore(export)
 	}
-	newAppOffline, export = withoutIndex(newAppOffline), exportWithoutIndex(export)
+	newAppOffline, export = strictly(withoutIndex(newAppOffline)), exportStrictly(exportWithoutIndex(export))
 	root.AddCommand(cli.Rehearsal(newAppOffline, options.AddFlags, rehearsable.Description{ChunkedStore: options.ChunkedStore, Fast: options.Replace != nil}))
 	server.AddCommandsWithStartCmdOptions(root, defaultHome, newAppOffline, export, server.StartCmdOptions{
 		AddFlags: func(start *cobra.Command) {
@@ -58,6 +58,7 @@ func AddCommands(root *cobra.Command, defaultHome string, newApp servertypes.App
 			cli.GuardRollback(command, newAppOffline)
 		}
 	}
+	guardOfflineCommands(root, options.ChunkedStore)
 }
 
 // start runs a node until it is told to stop, fails, or asks for a restart.

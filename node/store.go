@@ -183,7 +183,7 @@ func chooseStore(db dbm.DB, config appSettings, dir string, open func() (*multis
 // open the application, such as the SDK's for snapshots, and that AddCommands does not add.
 func WithStore(newApp servertypes.AppCreator) servertypes.AppCreator {
 	return func(logger log.Logger, db dbm.DB, trace io.Writer, options servertypes.AppOptions) servertypes.Application {
-		db, err := storeForCommand(db, options)
+		db, err := storeForCommand(disk.Strict(db), options)
 		if err != nil {
 			panic(err) // an AppCreator cannot return it
 		}

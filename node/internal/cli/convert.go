@@ -52,10 +52,10 @@ func convertStore(ctx context.Context, serverCtx *server.Context, options tree.O
 	if !data.Has("application.db") {
 		return fmt.Errorf("%s has no state in stock IAVL: name the --home of a node that has, and is stopped", data.Path())
 	}
-	if err := data.Lock(); err != nil {
-		return fmt.Errorf("%w: stop it first", err)
-	}
 	defer data.Close()
+	if err := LockAndCheck(serverCtx, data, disk.Application); err != nil {
+		return err
+	}
 	db, err := data.AppDB(server.GetAppDBBackend(serverCtx.Viper))
 	if err != nil {
 		return err

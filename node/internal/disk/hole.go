@@ -20,9 +20,17 @@ const missingNode = "Value missing for key"
 // that has failed, which a wrong binary does in the same places, so it goes by the database alone. It reads
 // only the roots, unless the failure speaks of a missing node.
 func FindHole(db appdb.DB, failure string) error {
-	height := rootmulti.GetLatestVersion(db)
-	if height == 0 {
+	return findHoleAt(db, 0, strings.Contains(failure, missingNode))
+}
+
+// findHoleAt takes the latest height if it is given none above zero.
+func findHoleAt(db appdb.DB, height int64, everyNode bool) error {
+	latest := rootmulti.GetLatestVersion(db)
+	if latest == 0 {
 		return nil
+	}
+	if height <= 0 {
+		height = latest
 	}
 	committed, err := rootmulti.NewStore(db, log.NewNopLogger(), metrics.NewNoOpMetrics()).GetCommitInfo(height)
 	if err != nil {
@@ -33,8 +41,11 @@ func FindHole(db appdb.DB, failure string) error {
 			continue
 		}
 		store := &watchedDB{DB: appdb.NewPrefixDB(db, storePrefix(info.Name))}
-		if isWhole(store, info.CommitId.Version, strings.Contains(failure, missingNode)) {
+		if isWhole(store, info.CommitId.Version, everyNode) {
 			continue
+		}
+		if height != latest {
+			return cmp.Or(store.failure, fmt.Errorf("store %s lacks some or all of height %d, which may have been pruned", info.Name, height))
 		}
 		return cmp.Or[error](store.failure, Damage{Application, fmt.Errorf("%w: store %s lacks a part of height %d", errDamaged, info.Name, height)})
 	}

@@ -1,0 +1,166 @@
+package node
+
+import (
+	"errors"
+	"io"
+	"slices"
+	"strconv"
+
+	"cosmossdk.io/log"
+	dbm "github.com/cosmos/cosmos-db"
+	"github.com/cosmos/cosmos-sdk/client/flags"
+	"github.com/cosmos/cosmos-sdk/server"
+	servertypes "github.com/cosmos/cosmos-sdk/server/types"
+	"github.com/spf13/cobra"
+
+	"example.org/changeover/node/internal/cli"
+	"example.org/changeover/node/internal/disk"
+)
+
+// The SDK's and CometBFT's commands open a stopped node's databases by themselves, before they call anything of ours. So they are known by name.
+
+// offlineUse is what such a command does with the data.
+type offlineUse struct {
+	opens []string
+	// check, if there is one, reads what the command is about to rely on, and would not notice the lack of.
+	check func(offlineRun) error
+}
+
+type offlineRun struct {
+	*cobra.Command
+	args    []string
+	data    *disk.Data
+	backend dbm.BackendType
+	chunked bool // the daemon may have its state in that store
+}
+
+// offlineUseOf returns one that opens nothing for any other command.
+func offlineUseOf(cmd *cobra.Command) offlineUse {
+	app := []string{disk.Application, disk.Snapshots} // the SDK opens the second as it builds an application
+	comet := []string{disk.Blocks, disk.Results}
+	name := cmd.Name()
+	if name == "module-hash-by-height" {
+		return offlineUse{opens: app}
+	}
+	if cmd.Flags().Lookup(flags.FlagNode) != nil { // a module's query or transaction, whatever it is called
+		return offlineUse{}
+	}
+	if cmd.HasParent() && cmd.Parent().Name() == "snapshots" {
+		name = "snapshots " + name
+	}
+	switch name {
+	case "export":
+		if cmd.Flags().Lookup(server.FlagForZeroHeight) != nil { // keys have an export too
+			return offlineUse{[]string{disk.Application}, offlineRun.checkState}
+		}
+	case "snapshots export":
+		return offlineUse{app, offlineRun.checkState}
+	case "snapshots restore":
+		return offlineUse{app, offlineRun.checkSnapshot}
+	case "snapshots dump":
+		return offlineUse{[]string{disk.Snapshots}, offlineRun.checkSnapshot}
+	case "snapshots list", "snapshots load", "snapshots delete":
+		return offlineUse{opens: []string{disk.Snapshots}}
+	case "prune": // IAVL deletes what it does not find in the next height
+		if cmd.Flags().Lookup(server.FlagPruningKeepRecent) != nil {
+			return offlineUse{app, func(r offlineRun) error { return r.data.CheckEveryHeight(r.backend) }}
+		}
+	case "rollback", "bootstrap-state", "in-place-testnet":
+		return offlineUse{opens: slices.Concat(app, comet)}
+	case "experimental-compact-goleveldb":
+		return offlineUse{opens: comet}
+	case "reindex-event", "inspect":
+		return offlineUse{opens: append(comet, "tx_index.db")}
+	}
+	return offlineUse{}
+}
+
+func (r offlineRun) checkState() error {
+	if r.chunked {
+		config, err := readConfig(server.GetServerContextFromCmd(r.Command).Viper)
+		if err != nil || config.Store == chunkedStore { // which checks all that it reads
+			return err
+		}
+	}
+	height, _ := r.Flags().GetInt64(server.FlagHeight)
+	return r.data.CheckState(r.backend, height)
+}
+
+func (r offlineRun) checkSnapshot() error {
+	if len(r.args) != 2 {
+		return nil
+	}
+	height, badHeight := strconv.ParseUint(r.args[0], 10, 64)
+	format, badFormat := strconv.ParseUint(r.args[1], 10, 32)
+	if err := errors.Join(badHeight, badFormat); err != nil {
+		return err
+	}
+	return r.data.CheckSnapshot(r.backend, height, uint32(format))
+}
+
+// guardOfflineCommands has them refuse damaged data: those that root has, and those that it is given later.
+func guardOfflineCommands(root *cobra.Command, chunked bool) {
+	const guarded = "changeover-checks-data" // noted in the command, since roots share some of the SDK's
+	var guard func(*cobra.Command)
+	guard = func(cmd *cobra.Command) {
+		if use := offlineUseOf(cmd); use.opens != nil && cmd.Runnable() && cmd.Annotations[guarded] == "" {
+			if cmd.Annotations == nil {
+				cmd.Annotations = map[string]string{}
+			}
+			cmd.Annotations[guarded] = "yes"
+			use.guard(cmd, chunked)
+		}
+		for _, child := range cmd.Commands() {
+			guard(child)
+		}
+	}
+	guard(root)
+	if configure := root.PersistentPreRunE; configure != nil {
+		root.PersistentPreRunE = func(cmd *cobra.Command, args []string) error {
+			guard(cmd)
+			return configure(cmd, args)
+		}
+	}
+}
+
+func (u offlineUse) guard(command *cobra.Command, chunked bool) {
+	runE, run := command.RunE, command.Run
+	command.RunE = func(cmd *cobra.Command, args []string) error {
+		ctx := server.GetServerContextFromCmd(cmd)
+		data := disk.InHome(ctx.Config, nil) // it opens no database through the node's wrapper
+		defer data.Close()
+		if slices.ContainsFunc(u.opens, func(entry string) bool { return data.Has(entry) }) {
+			err := cli.LockAndCheck(ctx, data, u.opens...)
+			if err == nil && u.check != nil {
+				err = cli.Refusal(u.check(offlineRun{cmd, args, data, server.GetAppDBBackend(ctx.Viper), chunked}))
+			}
+			if err != nil {
+				cmd.SilenceUsage = true
+				return err
+			}
+		}
+		if runE != nil {
+			return runE(cmd, args)
+		}
+		run(cmd, args)
+		return nil
+	}
+}
+
+// strictly ends a command at a read that fails.
+func strictly(newApp servertypes.AppCreator) servertypes.AppCreator {
+	return func(logger log.Logger, db dbm.DB, trace io.Writer, options servertypes.AppOptions) servertypes.Application {
+		return newApp(logger, disk.Strict(db), trace, options)
+	}
+}
+
+func exportStrictly(export servertypes.AppExporter) servertypes.AppExporter {
+	if export == nil {
+		return nil
+	}
+	return func(logger log.Logger, db dbm.DB, trace io.Writer, height int64, forZeroHeight bool, unjailed []string,
+		options servertypes.AppOptions, modules []string,
+	) (servertypes.ExportedApp, error) {
+		return export(logger, disk.Strict(db), trace, height, forZeroHeight, unjailed, options, modules)
+	}
+}
