@@ -290,6 +290,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [G46. A whole set that lost `config/prevoted` and ran `rollback --hard` stalled](bug-G46-a-lost-folder-and-a-rollback.md)
 - [G47. Damage to the last block's validators ended `rollback --hard`](bug-G47-damaged-validators-end-a-rollback.md)
 - [G48. A whole set that removes the adoption's block with the former binary can stall (open)](bug-G48-removed-by-the-former-binary.md)
+- [G49. A validator that came back beside its spare never fell silent](bug-G49-a-twin-in-step.md)
 - [T1. Healing threw away a validator's lock](bug-T1-lost-lock.md)
 - [T2. A kill within a commit left stock IAVL unusable](bug-T2-half-a-commit.md)
 - [T3. A torn write was taken for damage](bug-T3-torn-writes.md)

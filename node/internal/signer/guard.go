@@ -254,6 +254,7 @@ func (g *Guard) signVote(chainID string, vote *cmtproto.Vote) error {
 func (g *Guard) remember(p proof) {
 	g.last = p
 	g.policy.signed(p.At)
+	g.policy.witness.seenSignatures.own.add(p)
 	g.lock.take(p)
 	g.backupErr = g.signStateBackup.keep(p)
 }

@@ -95,6 +95,9 @@ type policy struct {
 	age, following       int // ticks
 	rollCall, noRollCall tickCount
 
+	silencedAt int       // the tick at which it last ceased to be sure
+	aside      tickCount // see [policy.stepAside]
+
 	// See [policy.listenAhead].
 	behindStock     bool
 	noRollCallAhead tickCount
@@ -131,7 +134,7 @@ func newPolicy(cfg Config, pub crypto.PubKey) (*policy, error) {
 		address: addressOf(pub), neighbours: cfg.Neighbours, hasSeeds: cfg.HasSeeds, remembered: cfg.LastSigned, adopting: cfg.Adopting,
 		voice:         voice{chainID: cfg.ChainID, self: self, pub: pub, key: cfg.CallKey},
 		rollCallTable: rollCallTable{}, forgetful: forgetful{}, met: map[string]int{},
-		witness: witness{seenSignatures: newSeenSignatures(cfg.ChainID), proven: map[address]testimony{}},
+		witness: witness{seenSignatures: newSeenSignatures(cfg.ChainID, pub), proven: map[address]testimony{}},
 		why:     errCatchingUp,
 	}, err
 }
@@ -180,6 +183,7 @@ func (j *policy) tick(v view, heard map[string]bulletin) (map[string]bulletin, m
 	}
 	liars := j.listen(v, heard)
 	j.recall(v)
+	j.stepAside()
 	j.dateRestore(v)
 	j.listenAhead(v, heard)
 
@@ -215,8 +219,11 @@ func (j *policy) dateRestore(v view) {
 }
 
 func (j *policy) doubt(why error) {
+	if j.standing == sure {
+		j.silencedAt, j.adopting = j.age, false // what it is shown from now on is no signature of its own
+	}
 	j.standing, j.why, j.overridden = doubting, why, false
-	j.rollCall, j.noRollCall, j.noRollCallAhead = tickCount{}, tickCount{}, tickCount{}
+	j.rollCall, j.noRollCall, j.noRollCallAhead, j.aside = tickCount{}, tickCount{}, tickCount{}, tickCount{}
 }
 
 // statement is what we have to say to all validators, and the bulletin what we have to say to our peers alone.
@@ -262,9 +269,13 @@ func (j *policy) wantedAt(height int64) bool {
 }
 
 func (j *policy) weigh(v view, says statement, heard map[string]bulletin) {
-	movedOn := v.Moved && j.following >= settleTicks && v.Height > j.forgotten.Height+1
+	movedOn := v.Moved && j.following >= settleTicks && j.peersHadTime() && v.Height > j.forgotten.Height+1 && !j.twinMayVote(v)
 	switch {
 	case j.standing == sure:
+	case j.standsAside():
+		if j.stoodAsideInVain(v) {
+			j.standing = sure
+		}
 	case movedOn, j.standing == cleared && v.Height > j.clearedAt+recentHeights:
 		j.standing = sure
 	case j.standing == cleared && !j.overridden && j.tooManyForgot(v):
@@ -315,6 +326,8 @@ func (j *policy) objection(v view, says statement) error {
 		return fmt.Errorf("%w (this key was last seen at %s)", errTooMany, slices.MaxFunc([]Position{j.forgotten, j.forgotBefore}, Position.compare))
 	case j.forgotLately(v.Height) && j.voice.mute():
 		return fmt.Errorf("%w, and without a warrant it cannot tell the others so", errForgotten)
+	case j.twinMayVote(v):
+		return errTwinAtWork
 	}
 	return nil
 }

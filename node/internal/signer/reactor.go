@@ -60,6 +60,7 @@ func (g *Guard) Attach(n *cmtnode.Node) error {
 	g.prevoted.keepLast(&r.chain, func(voter types.Address) bool { return bytes.Equal(voter, r.chain.self) })
 	g.logged = loggedBlocksOf(r.chain.self, g.held.earlier, n.Config().Consensus.WalFile())
 	g.beforeVote = func(vote *cmtproto.Vote) {
+		g.lookForTwin(&state.RoundState)
 		g.prevoted.keep(&state.RoundState, vote)
 		if vote.Type == cmtproto.PrecommitType && len(vote.BlockID.Hash) == 0 {
 			repropose(&state.RoundState, r.chain.self, &g.prevoted, n.Config().Consensus.WalFile())

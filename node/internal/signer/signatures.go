@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"github.com/cometbft/cometbft/crypto"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 )
@@ -11,10 +12,11 @@ import (
 type seenSignatures struct {
 	chainID string
 	latest  map[address]proof
+	own     ownVotes
 }
 
-func newSeenSignatures(chainID string) *seenSignatures {
-	return &seenSignatures{chainID: chainID, latest: map[address]proof{}}
+func newSeenSignatures(chainID string, self crypto.PubKey) *seenSignatures {
+	return &seenSignatures{chainID: chainID, latest: map[address]proof{}, own: ownVotes{pub: self, address: addressOf(self)}}
 }
 
 func (l *seenSignatures) of(validator types.Address) proof { return l.latest[address(validator)] }
@@ -28,6 +30,7 @@ func (l *seenSignatures) note(validator types.Address, p proof) {
 }
 
 func (l *seenSignatures) noteVote(vote *cmtproto.Vote) {
+	l.own.compare(l.chainID, vote)
 	if votePosition(vote).after(l.of(vote.ValidatorAddress).At) { // most are seen many times, so don't encode them
 		l.note(vote.ValidatorAddress, voteProof(l.chainID, vote))
 	}

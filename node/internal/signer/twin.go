@@ -1,0 +1,101 @@
+package signer
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	cstypes "github.com/cometbft/cometbft/consensus/types"
+	"github.com/cometbft/cometbft/crypto"
+	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+)
+
+// A twin is another node at work with the same key, such as a spare that took over while this one hung. If the twin's vote
+// comes first, [policy.recall] silences this node. If neither's does, each signs before it sees the other's, and only a comparison tells.
+
+const (
+	// ownVotesKept covers the heights that a node can pass between two ticks, and the block that then shows its precommit.
+	ownVotesKept = 64
+	// A twin is taken to have stopped when its last vote is more than this many heights old. A block or two may be decided before its votes arrive.
+	twinHeights = 4
+)
+
+var (
+	errTwinAtWork = fmt.Errorf("%w: another node is voting with it", errForgotten)
+	errTwinInStep = fmt.Errorf("%w: another node has given a vote that this one gave too", errForgotten)
+)
+
+// ownVotes are the last signatures of this life. Nothing but a second signature at one of their positions differs from them.
+type ownVotes struct {
+	pub     crypto.PubKey
+	address address
+	signed  []proof
+	// doubled is the last position at which there was a second, and weighed the last that the policy has dealt with.
+	doubled, weighed Position
+}
+
+func (o *ownVotes) add(p proof) {
+	o.signed = append(o.signed[max(0, len(o.signed)+1-ownVotesKept):], p)
+}
+
+// compare goes by what was signed, which leaves out the extension, since some signers never give the same signature twice.
+func (o *ownVotes) compare(chainID string, vote *cmtproto.Vote) {
+	if address(vote.ValidatorAddress) != o.address || !votePosition(vote).after(o.doubled) {
+		return
+	}
+	seen := voteProof(chainID, vote)
+	i := slices.IndexFunc(o.signed, func(p proof) bool { return p.At == seen.At })
+	if i >= 0 && !bytes.Equal(o.signed[i].SignBytes, seen.SignBytes) && seen.verify(chainID, o.pub) == nil {
+		o.doubled = seen.At
+	}
+}
+
+// lookForTwin comes before each vote, and may be called only while consensus waits for that. The next tick would be too late:
+// the key would have signed there by then. A guard in doubt signs nothing, and leaves it to the tick, whose view is not stale.
+func (g *Guard) lookForTwin(state *cstypes.RoundState) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	j := g.policy
+	for vote := range votesOf(state) {
+		if j.standing == doubting || address(vote.ValidatorAddress) != j.address {
+			continue
+		}
+		if own := vote.ToProto(); votePosition(own).after(j.remembered) {
+			j.witness.seenSignatures.noteVote(own)
+			j.recall(g.view)
+		}
+	}
+}
+
+// stepAside has a node that signs in step with a twin withhold its votes, so that the twin's come first.
+// It does not count as having forgotten. Both may step aside at once, and the chain may need one of them.
+func (j *policy) stepAside() {
+	own := &j.witness.seenSignatures.own
+	if own.doubled != own.weighed && j.standing == sure {
+		j.doubt(errTwinInStep)
+	}
+	own.weighed = own.doubled
+}
+
+func (j *policy) standsAside() bool { return j.standing == doubting && errors.Is(j.why, errTwinInStep) }
+
+// stoodAsideInVain is true if no twin has signed for some heights, or while the chain waited. That is a height more than
+// for a node that has forgotten, so that two which have silenced each other do not begin again together.
+func (j *policy) stoodAsideInVain(v view) bool {
+	j.aside.keep(v.Height, v.Late, false)
+	return j.aside.ticks >= graceTicks || j.peersHadTime() && v.Height > j.remembered.Height+twinHeights+1
+}
+
+// peersHadTime is false just after a node has fallen silent. It may be far behind, and passing heights faster than its peers can answer.
+func (j *policy) peersHadTime() bool { return j.age >= j.silencedAt+settleTicks }
+
+// twinMayVote is true if the key has voted elsewhere lately, since this process started, and the height is not yet late.
+// The pause between blocks may be longer than a roll call, and is no sign that the chain waits for this node.
+func (j *policy) twinMayVote(v view) bool {
+	if v.Late || v.Height > j.forgotten.Height+twinHeights {
+		return false
+	}
+	vote := j.shown.vote(nil)
+	return vote != nil && vote.Timestamp.After(v.Started)
+}
