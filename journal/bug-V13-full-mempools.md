@@ -17,7 +17,7 @@ So blocks were 91% full, and 4,600 payments were waiting at the peak. Dealt out 
 5. **The rehearsal's wallets are slow to send again what a crash has lost.** Each has to win one of 64 places to search, and takes a refusal, or no answer, to mean that all is well. Some were silent for 20 to 50 s.
    They were made to send again sooner. An internal review judged that this eased the check of 4.1 after it had failed, and could hide lost payments, so it was undone.
 
-With 156772d's queue and wallets, and 2, 3 and 4, the slowest payment waited 106 s in one run at 1e6bbf1. The rows below are of other code. The [second attempt](#the-second-attempt) is the code as it now is.
+With 156772d's queue and wallets, and 2, 3 and 4, the slowest payment waited 106 s in one run at 1e6bbf1. The rows below are of other code. The fixes of the [second attempt](#the-second-attempt) are those that the code has.
 
 | On 5 cores, with the outside checker | Slowest payment in each run, in seconds |
 |---|---|
@@ -67,9 +67,33 @@ Keeping room from short batches was given up: one was refused about 60 times run
 **What is left.**
 
 - The busiest account still has to reach the line before the room is gone. Serving accounts in the order of their oldest payment gave about 50 s in the model, if that age was known. A node could go by it only after checking a signature for which it has no room.
-- A wallet whose payment got a yes just before every node crashed is slow to send it again (5 above). One was silent for 65 s, which no rule of admission can mend. A standard node would have to keep its mempool through a crash, as it now does through a stop. That was not tried.
+- A wallet whose payment got a yes just before every node crashed is slow to send it again (5 above). One was silent for 65 s, which no rule of admission can mend. A standard node would have to keep its mempool through a crash, as it now does through a stop. See [the third attempt](#the-third-attempt).
 
 **What it costs.** A transaction may be saved before an earlier and larger one of another signer. A client may wait 100 ms, and one check, for each batch ahead of it that is being admitted. After `mempool is full`, the rest of a batch is not looked at.
+
+## The third attempt
+
+Nothing of it was kept. The scenario, its wallets and the audit were unchanged, and the machine's other cores were busy.
+
+**Where the time went.** The slowest payments were due just before the crash, or in the burst before that. The busiest account's batch waited 0.2 to 0.3 s in the line after each block, and in five blocks running found the room gone.
+A wallet whose yes the crash had lost asked again only every 8 to 20 s, and was told `mempool is full` up to five times running.
+
+| Every run, on 5 cores, with the outside checker | Slowest, in seconds | Whose | In perfect order |
+|---|---|---|---|
+| Before [V46](bug-V46-one-late-block.md)'s fix | 50, and passed | A yes that the crash lost | 28 |
+| The same | 77 | The same. The busiest account waited 75 s. | 33 |
+| With that fix, as the code now is | 69 | The busiest account's | 33 |
+| The same | 81 | The same. A yes that the crash lost waited 79 s. | 38 |
+| The same | 67 | A yes that the crash lost | 25 |
+| And a line of their own for batches of 100 | 77 | The same. The busiest account waited 54 s. | 31 |
+| And the mempool saved twice a second, and all of it taken back after the crash | 113 | An account's with 39 payments in all | 48 |
+
+These are too few to say whether V46's fix costs anything here.
+
+- **The second line** moved the wait from the busiest accounts to middling ones, which went from 46 s to 58, and to 113 in the next run, whose blocks were slower from before the handoff.
+- **Keeping the mempool through a crash** took the lost yeses out of the ten slowest accounts, but is not safe as it was tried. Two blocks are committed before a node that has crashed is sure of the tip, and the second has relays that it did not hold.
+  So the rule for a stop would drop everything, and to keep it would bring [V34](bug-V34-refused-and-held-elsewhere.md) and [V41](bug-V41-a-successor-carried-over-a-stop.md), which are wrong answers, to every crash.
+  A safe form would check each account's first on every state since, and pass none on until the node has caught up. That was not built, and would not help the busiest account.
 
 ## Tests
 

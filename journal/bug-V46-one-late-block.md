@@ -18,7 +18,7 @@ With one new validator of four down as the old set left, 16 yeses were lost, and
 |---|---|
 | Before | 16, 9 |
 | Waiting out the 8 s | 1 |
-| The fix | 0 |
+| The fix | 0, 0 |
 
 A fast node does not have the fault: it says yes only with the block, unless `share-wait` is 0, which promises nothing. That is from reading the code.
 

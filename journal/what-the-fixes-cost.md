@@ -39,4 +39,4 @@ And for 4b8943c:
 
 All twelve passed, with none refused or lost. The standard nodes' spread is again too wide to show anything, and each of the old code's runs waited longer for the host than any of the new code's.
 
-The larger cost is in availability under faults. In one overloaded scenario, [the slowest payment now waits longer](bug-V13-full-mempools.md): 52 to 73 s, against 44 to 53. A node in doubt refuses to speak of the latest state, and a validator that may have lost a lock waits. [The changelog](../CHANGELOG.md#unreleased) lists those.
+The larger cost is in availability under faults. In one overloaded scenario, [the slowest payment now waits longer](bug-V13-full-mempools.md): 50 to 81 s, against 44 to 53. A node in doubt refuses to speak of the latest state, and a validator that may have lost a lock waits. [The changelog](../CHANGELOG.md#unreleased) lists those.
