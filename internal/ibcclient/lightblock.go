@@ -13,22 +13,43 @@ import (
 )
 
 // Tip is the newest light block.
-func (c *Chain) Tip(ctx context.Context) (*cmttypes.LightBlock, error) { return c.lightBlock(ctx, nil) }
+func (c *Chain) Tip(ctx context.Context) (*cmttypes.LightBlock, error) {
+	return c.lightBlock(ctx, nil, false)
+}
 
 // LightBlock is the header at height, its commit and its validators. A quorum of those validators
 // has signed it; whether they are the chain's is for [FindPath] to say. Don't modify the result.
 func (c *Chain) LightBlock(ctx context.Context, height int64) (*cmttypes.LightBlock, error) {
-	return c.lightBlock(ctx, &height)
+	return c.lightBlock(ctx, &height, false)
 }
 
-func (c *Chain) lightBlock(ctx context.Context, height *int64) (*cmttypes.LightBlock, error) {
+// WithFormerIDs also serves the headers that a node has kept from before the chain restarted from an export under a new id.
+// They are of use only to a client of that former id.
+func (c *Chain) WithFormerIDs() Source { return withFormerIDs{c} }
+
+type withFormerIDs struct{ *Chain }
+
+func (c withFormerIDs) LightBlock(ctx context.Context, height int64) (*cmttypes.LightBlock, error) {
+	return c.lightBlock(ctx, &height, true)
+}
+
+// precedes reports whether an endpoint is of this chain, and has no block as low as a height.
+func (c *Chain) precedes(ctx context.Context, rpc *rpchttp.HTTP, height int64) bool {
+	status, err := rpc.Status(ctx)
+	return err == nil && status.NodeInfo.Network == c.id && height < status.SyncInfo.EarliestBlockHeight
+}
+
+func (c *Chain) lightBlock(ctx context.Context, height *int64, formerIDs bool) (*cmttypes.LightBlock, error) {
 	return Call(ctx, c, func(ctx context.Context, rpc *rpchttp.HTTP) (*cmttypes.LightBlock, error) {
 		result, err := rpc.Commit(ctx, height)
 		if err != nil {
 			return nil, err
 		}
-		signed := &result.SignedHeader
-		if err := signed.ValidateBasic(c.id); err != nil {
+		signed, id := &result.SignedHeader, c.id
+		if formerIDs && signed.Header != nil && signed.ChainID != id && c.precedes(ctx, rpc, signed.Height) {
+			id = signed.ChainID
+		}
+		if err := signed.ValidateBasic(id); err != nil {
 			return nil, err
 		}
 		if height != nil && signed.Height != *height {
@@ -38,7 +59,7 @@ func (c *Chain) lightBlock(ctx context.Context, height *int64) (*cmttypes.LightB
 		if err != nil {
 			return nil, err
 		}
-		if err := set.VerifyCommitLight(c.id, signed.Commit.BlockID, signed.Height, signed.Commit); err != nil {
+		if err := set.VerifyCommitLight(id, signed.Commit.BlockID, signed.Height, signed.Commit); err != nil {
 			return nil, fmt.Errorf("commit at height %d: %w", signed.Height, err)
 		}
 		return &cmttypes.LightBlock{SignedHeader: signed, ValidatorSet: set}, nil

@@ -81,7 +81,7 @@ func evidenceWindow(f *Facts, found *findings) {
 		return
 	}
 	// With no plan in view nothing is wrong yet, since the proposal can raise it.
-	found.add(problemIf(f.Subject != nil), "Evidence expires after %s, but unbonding takes %s, so old keys could forge headers unpunished. No plan is accepted like that.",
+	found.add(problemIf(f.Draft != nil || f.Subject != nil && f.Phase != handoff.Cancelled), "Evidence expires after %s, but unbonding takes %s, so old keys could forge headers unpunished. No plan is accepted like that.",
 		overview.Span(f.EvidenceWindow), overview.Span(f.Unbonding)).
 		mend("Raise the consensus parameter evidence.max_age_duration to %s. `changeover propose plan` does so in the same proposal.", f.Unbonding)
 }

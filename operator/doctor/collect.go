@@ -36,7 +36,8 @@ type Target struct {
 
 // Collect reads the facts.
 func Collect(ctx context.Context, p Target) (*Facts, error) {
-	picture, err := gather.New(p.Network).Take(ctx)
+	gatherer := gather.New(p.Network)
+	picture, err := gatherer.Take(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -44,8 +45,8 @@ func Collect(ctx context.Context, p Target) (*Facts, error) {
 	if err := f.readChain(ctx, p.Network); err != nil {
 		return nil, fmt.Errorf("cannot read the parameters of %s (%s): try again, or name another node", f.Chain, gather.Brief(err))
 	}
-	if f.Phase != handoff.Cancelled {
-		f.Subject = f.Plan
+	if f.Subject = f.Plan; f.Phase == handoff.Cancelled {
+		f.Subject = gatherer.PlanInPower()
 	}
 	if p.Draft != nil {
 		f.Subject, f.EvidenceWindow = p.Draft.Plan, cmp.Or(p.Draft.EvidenceWindow, f.EvidenceWindow)

@@ -140,11 +140,14 @@ func Creator(chain *larkspur.Variant) servertypes.AppCreator {
 }
 
 func exporter(chain *larkspur.Variant) servertypes.AppExporter {
-	return func(logger log.Logger, db dbm.DB, _ io.Writer, height int64, forZeroHeight bool, _ []string,
+	return func(logger log.Logger, db dbm.DB, _ io.Writer, height int64, forZeroHeight bool, unjailed []string,
 		options servertypes.AppOptions, modules []string,
 	) (servertypes.ExportedApp, error) {
 		if forZeroHeight {
 			return servertypes.ExportedApp{}, errors.New("--for-zero-height is not supported: starting again from height 0 would break every linked chain's client")
+		}
+		if len(unjailed) > 0 {
+			return servertypes.ExportedApp{}, errors.New("--jail-allowed-addrs is not supported: no linked chain's client could follow a set that the last header does not name")
 		}
 		return chain.Export(logger, db, options, height, modules)
 	}

@@ -5,9 +5,13 @@ import (
 	"path/filepath"
 	"testing"
 
+	"cosmossdk.io/log"
+	dbm "github.com/cosmos/cosmos-db"
 	servercmd "github.com/cosmos/cosmos-sdk/server/cmd"
+	simtestutil "github.com/cosmos/cosmos-sdk/testutil/sims"
 	"github.com/stretchr/testify/require"
 
+	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/node"
 )
 
@@ -36,4 +40,12 @@ func TestFilesThatAPowerCutLeftEmptyAreMadeAgain(t *testing.T) {
 		require.NoError(t, err)
 		require.NotEmpty(t, text, name)
 	}
+}
+
+func TestAnExportRefusesWhatItWouldNotDo(t *testing.T) {
+	export := exporter(larkspur.Plain)
+	_, err := export(log.NewNopLogger(), dbm.NewMemDB(), nil, -1, true, nil, simtestutil.NewAppOptionsWithFlagHome(t.TempDir()), nil)
+	require.ErrorContains(t, err, "--for-zero-height is not supported")
+	_, err = export(log.NewNopLogger(), dbm.NewMemDB(), nil, -1, false, []string{"cosmosvaloper1kept"}, simtestutil.NewAppOptionsWithFlagHome(t.TempDir()), nil)
+	require.ErrorContains(t, err, "--jail-allowed-addrs is not supported")
 }

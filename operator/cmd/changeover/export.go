@@ -68,7 +68,7 @@ func (f *exportFlags) fetch(ctx context.Context) (*export.Handoff, error) {
 	if err != nil {
 		return nil, err
 	}
-	handoff, err := export.FetchLatest(ctx, network.Chain, heights)
+	handoff, err := export.FetchLatest(ctx, network.Chain.WithFormerIDs(), heights)
 	switch {
 	case errors.Is(err, export.ErrNoChange):
 		return nil, fmt.Errorf("no key or power changed at %v, so no client needs a header from there: update it as usual", heights)

@@ -39,7 +39,7 @@ type Gatherer struct {
 	retiredAt int64 // the L that they signed
 
 	handoffs   []int64
-	inPower    string
+	inPower    *overview.Plan          // nil before the first swap
 	lists      []types.ListedValidator // of every plan, the latest last
 	consumer   string                  // of the latest plan that named a provider
 	handoffsAt types.Changeover        // the latest changeover when they were read
@@ -50,8 +50,11 @@ type Gatherer struct {
 
 // New prepares to take pictures of a network.
 func New(network Network) *Gatherer {
-	return &Gatherer{Network: network, names: overview.Names{}, inPower: overview.Staking}
+	return &Gatherer{Network: network, names: overview.Names{}}
 }
+
+// PlanInPower is the latest plan whose swap was made, as of the last picture. It is nil if there is none.
+func (g *Gatherer) PlanInPower() *overview.Plan { return g.inPower }
 
 // Take gathers a whole picture. It fails only if the chain itself cannot be read.
 func (g *Gatherer) Take(ctx context.Context) (*overview.Picture, error) {
@@ -86,7 +89,10 @@ func (g *Gatherer) Glance(ctx context.Context) (*overview.Picture, error) {
 	if p.Plan != nil {
 		p.Plan.Provider = providerTerms(status.Changeover.Plan)
 	}
-	p.Chain, p.BlockTime, p.Taken, p.InPower = g.Chain.ID(), tip.Time, time.Now().UTC(), g.inPower
+	p.Chain, p.BlockTime, p.Taken, p.InPower = g.Chain.ID(), tip.Time, time.Now().UTC(), overview.Staking
+	if g.inPower != nil {
+		p.InPower = g.inPower.Source
+	}
 	p.Handoffs, p.Unread = append(p.Handoffs, g.handoffs...), append(p.Unread, g.unnamed...)
 	if past != nil {
 		p.Unread = append(p.Unread, "past handoffs: "+Brief(past))
@@ -111,12 +117,12 @@ func (g *Gatherer) readHandoffs(ctx context.Context, latest types.Changeover) er
 	}
 	// What was read may be another node's, and a block older: it is then read again next time.
 	g.handoffs, g.handoffsAt = nil, types.History(history.Changeovers).Latest()
-	g.inPower, g.lists = overview.Staking, nil
+	g.inPower, g.lists = nil, nil
 	g.names, g.namedAt = overview.Names{}, time.Time{} // a plan may rename anyone
 	for _, past := range history.Changeovers {
 		plan := PlanOf(past.Plan)
 		if past.Phase.Swapped() {
-			g.handoffs, g.inPower = append(g.handoffs, past.HandoffHeight), plan.Source
+			g.handoffs, g.inPower = append(g.handoffs, past.HandoffHeight), plan
 		}
 		if plan.Provider != nil {
 			g.consumer = plan.Provider.Consumer

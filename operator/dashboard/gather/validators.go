@@ -28,7 +28,7 @@ func (g *Gatherer) readRetired(ctx context.Context, status *types.QueryStatusRes
 		return nil
 	}
 	g.retired = nil
-	block, err := g.Chain.LightBlock(ctx, min(handoff, status.Height))
+	block, err := g.Chain.WithFormerIDs().LightBlock(ctx, min(handoff, status.Height))
 	if err != nil {
 		return err
 	}
