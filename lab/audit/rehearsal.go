@@ -33,6 +33,7 @@ func (a *auditor) runWasCompleted() {
 		a.nothingHeldTheDrain()
 		a.loadClientsClosed()
 		a.loadWentOn()
+		a.surveysClosed()
 	}
 	a.noNodeFailed()
 }
@@ -47,6 +48,23 @@ func (a *auditor) loadClientsClosed() {
 		default:
 			a.missingf("the end of what %s sent", client)
 		}
+	}
+}
+
+// surveysClosed does as much for the surveys, whose lost part may be where a node gave a wrong answer.
+func (a *auditor) surveysClosed() {
+	open := 0
+	for _, e := range a.Marks {
+		if e.Mark.Kind == record.SurveyOpened {
+			open++
+		} else if e.Mark.Kind == record.SurveyClosed {
+			open--
+		}
+	}
+	if open > 0 && a.aMachineWasLost() {
+		a.caveatf("A survey was cut short, in a run that lost a machine.")
+	} else if open > 0 {
+		a.missingf("the end of a survey")
 	}
 }
 

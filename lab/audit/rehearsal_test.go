@@ -140,6 +140,16 @@ func TestEachLoadClientMustCloseItsRecord(t *testing.T) {
 	require.Empty(t, s.audit().Violations())
 }
 
+func TestEachSurveyMustCloseItsRecord(t *testing.T) {
+	s := newSpecimen(t)
+	for _, kind := range []record.MarkKind{record.SurveyOpened, record.SurveyOpened, record.SurveyClosed} {
+		s.add(record.Entry{Mark: &record.Mark{Kind: kind, Who: "survey-here"}})
+	}
+	require.True(t, s.failsSaying("run", "the end of a survey"))
+	s.add(record.Entry{Mark: &record.Mark{Kind: record.SurveyClosed, Who: "survey-here"}})
+	require.Empty(t, s.audit().Violations())
+}
+
 func TestAPanicThatStopsANodeFailsTheRun(t *testing.T) {
 	for line, fatal := range map[string]bool{"ERR CONSENSUS FAILURE!!! err=oops": true, "panic: oops": true, "ERR MConnection panicked": false} {
 		s := newSpecimen(t)

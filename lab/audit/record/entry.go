@@ -187,7 +187,9 @@ const (
 	RelayerSlept MarkKind = "relayer_slept" // Who and Height are set
 	RelayerWoke  MarkKind = "relayer_woke"  // Who and Height are set
 	DrainEnded   MarkKind = "drain_ended"
-	RunFailed    MarkKind = "run_failed" // the run could not be carried through; Note says why
+	SurveyOpened MarkKind = "survey_opened" // the first entry of a survey's file; Who is set
+	SurveyClosed MarkKind = "survey_closed" // its last; Who is set
+	RunFailed    MarkKind = "run_failed"    // the run could not be carried through; Note says why
 )
 
 // A Mark is a moment of the run.

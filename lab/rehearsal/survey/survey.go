@@ -30,10 +30,14 @@ func Take(ctx context.Context, dir, name string, subjects []Subject) error {
 	if err != nil {
 		return err
 	}
+	writer.Write(record.Entry{Mark: &record.Mark{Kind: record.SurveyOpened, Who: name}})
 	var group errgroup.Group
 	group.SetLimit(nodesAtOnce)
 	for _, s := range subjects {
 		group.Go(func() error { return interview(ctx, writer, s.Node, s.RPC, &s.Questions) })
 	}
-	return errors.Join(group.Wait(), writer.Close(), ctx.Err())
+	if err = errors.Join(group.Wait(), ctx.Err()); err == nil {
+		writer.Write(record.Entry{Mark: &record.Mark{Kind: record.SurveyClosed, Who: name}})
+	}
+	return errors.Join(err, writer.Close())
 }
