@@ -19,7 +19,7 @@ func (n *node) status() nodestatus.Status {
 		status.Height = f.app.progress().Height
 		status.StateBytesServed += f.app.bytesServed.Load()
 		status.MayLeave = f.mayLeave.Load()
-		status.Signing = f.guard.Status()
+		status.Signing = f.guard.StatusAtOnce()
 		count := f.app.heartbeats.Verdict()
 		if status.Uncounted = count.Why; count.Missing && status.Stage == nodestatus.Ready {
 			status.Stage = nodestatus.Uncounted

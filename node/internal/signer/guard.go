@@ -11,6 +11,7 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
+	"example.org/changeover/internal/nodestatus"
 	changeover "example.org/changeover/x/changeover/types"
 )
 
@@ -60,7 +61,8 @@ type Guard struct {
 	grantee crypto.PubKey                 // waits for a grant
 	grant   *changeover.HeartbeatKeyGrant // the last that was signed
 
-	undecided atomic.Pointer[undecidedCalls]
+	undecided  atomic.Pointer[undecidedCalls]
+	lastStatus atomic.Pointer[nodestatus.Signing]
 
 	warrantFile string
 	// A signer that refuses a warrant is asked again from this height, after a pause that doubles.
@@ -88,6 +90,7 @@ func New(cfg Config) (*Guard, error) {
 	g.warrantFile, j.voice.warrant = cfg.WarrantFile, readWarrant(cfg.WarrantFile, &j.voice)
 	g.prevoted, g.lockFiles = prevotedFolderBeside(cfg.BackupFile), lockFilesBeside(cfg.SignStateFile, cfg.BackupFile)
 	g.recollect(cfg, pub)
+	g.lastStatus.Store(new(g.status()))
 	return g, nil
 }
 

@@ -26,6 +26,21 @@ func Causes() (names []string) {
 func (g *Guard) Status() nodestatus.Signing {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	s := g.status()
+	g.lastStatus.Store(&s)
+	return s
+}
+
+// StatusAtOnce never waits for the lock, which is held for as long as a remote signer takes to answer. It then gives the last [Guard.Status].
+func (g *Guard) StatusAtOnce() nodestatus.Signing {
+	if !g.mu.TryLock() {
+		return *g.lastStatus.Load()
+	}
+	defer g.mu.Unlock()
+	return g.status()
+}
+
+func (g *Guard) status() nodestatus.Signing {
 	j, v := g.policy, g.view
 	why := j.why
 	if j.unheeded(v) {
