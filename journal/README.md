@@ -291,6 +291,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [G47. Damage to the last block's validators ended `rollback --hard`](bug-G47-damaged-validators-end-a-rollback.md)
 - [G48. A whole set that removes the adoption's block with the former binary can stall (open)](bug-G48-removed-by-the-former-binary.md)
 - [G49. A validator that came back beside its spare never fell silent](bug-G49-a-twin-in-step.md)
+- [G50. `/changeover_node` did not answer while a remote signer was away](bug-G50-no-status-without-the-signer.md)
 - [T1. Healing threw away a validator's lock](bug-T1-lost-lock.md)
 - [T2. A kill within a commit left stock IAVL unusable](bug-T2-half-a-commit.md)
 - [T3. A torn write was taken for damage](bug-T3-torn-writes.md)
@@ -396,6 +397,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [J42. A node skipped past its `halt-height`](bug-J42-skipped-past-its-halt.md)
 - [J43. A joiner served a liar's genesis file as its own](bug-J43-a-liars-genesis-handed-on.md)
 - [J44. One lying RPC server, if it was named first, kept a node from joining](bug-J44-the-first-servers-word.md)
+- [J45. Validators that had joined would not begin a chain from an export](bug-J45-joined-and-then-exported.md)
 - [V1. A backlog larger than a block stopped a courier for good](bug-V1-backlog-larger-than-a-block.md)
 - [V2. A courier's own gas estimate made it shun an innocent sender](bug-V2-own-gas-estimate.md)
 - [V3. Nodes that were cut off together served an old state as the latest](bug-V3-cut-off-together.md)
@@ -523,6 +525,9 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [A19. A listing could show a payee that its key had not signed](bug-A19-a-field-twice.md)
 - [A20. A pending plan hid a held update from `status`, the doctor and the alert](bug-A20-a-plan-hid-a-hold.md)
 - [A21. No node could start from an export if a v2 client had its counterparty's id](bug-A21-a-client-and-its-namesake.md)
+- [A22. The doctor dropped its checks of the source in power once a later plan was cancelled](bug-A22-a-cancelled-plan-hid-the-provider.md)
+- [A23. `larkspurd export` ignored `--jail-allowed-addrs`](bug-A23-an-ignored-flag.md)
+- [A24. After a restart under a new id, `export` refused the earlier handoff's header](bug-A24-the-former-ids-header.md)
 - [C1. One answer from an endpoint crashed the courier](bug-C1-panics-from-an-endpoint.md)
 - [C2. A stranger's client whose trust level overflows emptied the account](bug-C2-overflowing-trust-level.md)
 - [C3. A lying endpoint emptied the account in seconds](bug-C3-a-liar-empties-the-account.md)
@@ -590,6 +595,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [U18. A record with no answers about the newest state passed](bug-U18-nobody-was-asked.md)
 - [U19. Liars outvoted the honest nodes behind a gateway](bug-U19-liars-outvoted-the-gateway.md)
 - [U20. A gateway said that a payment was not kept, though another node had it](bug-U20-a-gateway-denied-it.md)
+- [U21. A record whose survey was cut short passed](bug-U21-a-survey-cut-short.md)
 - [K1. Many accounts use up the budget for packets (open)](bug-K1-many-accounts.md)
 - [K2. A block that was never indexed was lost once its state was pruned](bug-K2-unindexed-and-pruned.md)
 - [K3. Nothing was carried over a connection with a delay](bug-K3-a-connection-with-a-delay.md)

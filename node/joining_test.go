@@ -285,3 +285,29 @@ func TestANodeThatSkippedBlockSyncServesBlocks(t *testing.T) {
 	sleeper.await("fetch blocks from the joiner", func() bool { return sleeper.status().Height >= tip-1 })
 	require.Empty(t, joiner.logLines("panic"))
 }
+
+func TestValidatorsThatOnceJoinedBeginAChainFromAnExport(t *testing.T) {
+	nodes := newNetwork(t, 2, 0)
+	start(nodes...)
+	nodes[0].awaitReady(3)
+	for _, p := range nodes {
+		p.trust(nodes[0]) // what join leaves in config.toml
+	}
+	nodes[0].awaitReady(nodes[0].status().Height + 2)
+	for _, p := range nodes {
+		p.stop()
+	}
+	exported := nodes[0].path("exported.json")
+	output, err := nodes[0].command("export", "--output-document", exported)
+	require.NoError(t, err, output)
+	genesis, err := os.ReadFile(exported)
+	require.NoError(t, err)
+	genesis = bytes.ReplaceAll(genesis, []byte(`"`+larkspurtest.ChainID+`"`), []byte(`"restarted-2"`))
+	for _, p := range nodes {
+		require.NoError(t, os.WriteFile(p.config.GenesisFile(), genesis, 0o600))
+		output, err := p.command("comet", "unsafe-reset-all")
+		require.NoError(t, err, output)
+	}
+	start(nodes...)
+	nodes[0].awaitReady(1)
+}
