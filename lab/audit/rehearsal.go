@@ -55,9 +55,10 @@ func (a *auditor) loadClientsClosed() {
 func (a *auditor) surveysClosed() {
 	open := 0
 	for _, e := range a.Marks {
-		if e.Mark.Kind == record.SurveyOpened {
+		switch e.Mark.Kind {
+		case record.SurveyOpened:
 			open++
-		} else if e.Mark.Kind == record.SurveyClosed {
+		case record.SurveyClosed:
 			open--
 		}
 	}
