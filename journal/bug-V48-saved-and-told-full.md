@@ -9,6 +9,9 @@ A fast node did so once it had forgotten the block. A standard node did so at on
 
 **Fix.** That refusal is looked into as a code is, like [one for size](bug-V44-saved-and-called-too-large.md). So are those of the rest of a batch.
 
+**What failed on the way.** An internal tester cut off a standard node whose mempool was full, and it still gave code 20 for a payment that the others had saved: it looked into the refusal on its old state.
+Now a node whose next block is overdue says `catching up` in place of a refusal for room or size, as it does in place of a code. `TestANodeThatIsCutOffDoesNotSayThatItsMempoolIsFull` failed before. In a stall, a client no longer reads `mempool is full`.
+
 **Test.** `TestBytesThatWereSavedAreNotToldThatTheMempoolIsFull` failed before, on both kinds.
 
 **Cost.** Each such refusal now takes a turn, a reading of the index and one of the account: a batch of 100 is refused in 9 ms. Under a flood of refusals it may be `catching up` instead.

@@ -3,7 +3,6 @@ package node
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -16,10 +15,11 @@ import (
 	txtypes "github.com/cosmos/cosmos-sdk/types/tx"
 
 	"example.org/changeover/internal/nodestatus"
+	"example.org/changeover/node/internal/seam"
 )
 
 // ErrCatchingUp begins every refusal of a node that is not at the tip. Another node may answer.
-var ErrCatchingUp = errors.New("catching up")
+var ErrCatchingUp = seam.ErrCatchingUp
 
 // admit refuses a request whose answer depends on being at the tip, unless the node is.
 func (f *follower) admit() error {

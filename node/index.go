@@ -111,6 +111,7 @@ func (f *follower) lookUp(ctx context.Context, hash []byte) lookup {
 	// These come first, or they could be of a later moment than the search.
 	var absentUpTo int64
 	var mayRun bool
+	restored := f.mempool.Restored()
 	if len(hash) == cmttypes.TxKeySize {
 		absentUpTo, mayRun = f.mempool.ValidAt(cmttypes.TxKey(hash)), f.mempool.MayRun(cmttypes.TxKey(hash))
 	}
@@ -123,6 +124,8 @@ func (f *follower) lookUp(ctx context.Context, hash []byte) lookup {
 	searched.First = max(searched.First, f.genesis.InitialHeight)
 	result := lookup{found: found, certain: behind == nil && err == nil && searched.First <= absentUpTo+1}
 	switch {
+	case found != nil && txsearch.ChangedNothing(found) && (behind != nil || !restored):
+		return lookup{missing: errMayHaveRunSince(hash, found.Height)}
 	case found != nil && txsearch.ChangedNothing(found) && mayRun && !types.IsHeartbeatTx(found.Tx): // whose failures a standard node does not note
 		return lookup{missing: errWaitsAgain(hash, found.Height)}
 	case found != nil && txsearch.ChangedNothing(found) && searched.First > 1 && f.mayHaveRun(found.Tx):
@@ -170,7 +173,7 @@ func (f *follower) lookUpSurely(ctx context.Context, hash []byte) lookup {
 	for began, searchedAt := time.Now(), int64(-1); ; {
 		// A crowd may be waiting, so each does next to nothing until there is news.
 		// A block that has only just come may be an old one, from a neighbour that is cut off too.
-		sure := f.sinceBlockWasDue() < lateAfter && !f.view().Slow() && f.caughtUp() && (f.custodian == nil || f.custodian.Restored())
+		sure := f.sinceBlockWasDue() < lateAfter && !f.view().Slow() && f.caughtUp() && f.mempool.Restored()
 		sure = sure && f.index.Last() >= shown
 		if height := f.app.progress().Height; sure || height != searchedAt {
 			result, searchedAt = f.lookUp(ctx, hash), height

@@ -19,6 +19,11 @@ func errWaitsAgain(hash []byte, height int64) error {
 	return fmt.Errorf("%w: tx (%X) changed nothing in block %d, waits here for another, and may still take effect", ErrCatchingUp, hash, height)
 }
 
+// errMayHaveRunSince is for a node that may be behind, or has yet to take back what it held before a start.
+func errMayHaveRunSince(hash []byte, height int64) error {
+	return fmt.Errorf("%w: tx (%X) used no sequence in block %d, and for all that this node knows may still take effect", ErrCatchingUp, hash, height)
+}
+
 // vetOutcome returns an error if the first block that had a transaction is not the last word on it.
 func (f *follower) vetOutcome(from fair.Client, tx cmttypes.Tx, outcome *coretypes.ResultBroadcastTxCommit) error {
 	switch {

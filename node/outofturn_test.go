@@ -69,3 +69,27 @@ func TestAFailureIsNotReportedWhileThePaymentWaitsForAnotherBlock(t *testing.T) 
 		validator.awaitSaved(second)
 	})
 }
+
+// It takes back what it held only once it has caught up. Until then it cannot know, either, that no later block has run it.
+func TestAFailureIsNotReportedByANodeThatHasRestartedInAStall(t *testing.T) {
+	onBothKinds(t, 1, 1, func(t *testing.T, nodes []*process) {
+		validator, other, second := nodes[0], nodes[1], cmttypes.Tx(larkspurtest.Payment(t, people, 1, 7, 1))
+		validator.kind = "out of turn"
+		start(validator, other)
+		other.awaitReady(2)
+		other.leave(payment(t, 1))
+		other.leave(second)
+		other.await("run it out of turn", func() bool {
+			_, err := other.Tx(t.Context(), second.Hash(), false)
+			return err == nil || strings.Contains(err.Error(), "may still take effect")
+		})
+		validator.kill()
+		other.kill()
+		start(other)
+		other.await("speak of the failure", func() bool {
+			res, err := other.Tx(t.Context(), second.Hash(), false)
+			require.Error(t, err, "%+v", res)
+			return strings.Contains(err.Error(), "may still take effect")
+		})
+	})
+}

@@ -118,6 +118,28 @@ func TestBytesThatWereSavedAreNotToldThatTheMempoolIsFull(t *testing.T) {
 	})
 }
 
+// A block that it has not seen may have saved the bytes.
+func TestANodeThatIsCutOffDoesNotSayThatItsMempoolIsFull(t *testing.T) {
+	nodes := newNetwork(t, 1, 1)
+	validator, other := nodes[0], nodes[1]
+	standard(other)
+	other.config.Mempool.Size, other.config.Mempool.Broadcast = 1, false
+	start(validator, other)
+	other.awaitReady(2)
+	other.submit(payment(t, 1))
+	validator.kill()
+	other.await("know that it is cut off", func() bool {
+		_, err := other.ABCIQuery(t.Context(), "/cosmos.bank.v1beta1.Query/Params", nil)
+		return strings.Contains(fmt.Sprint(err), "catching up")
+	})
+	_, err := other.BroadcastTxSync(t.Context(), payment(t, 2))
+	require.ErrorContains(t, err, "catching up")
+	require.NotContains(t, err.Error(), "mempool is full")
+	for _, answer := range other.broadcastBatch(payment(t, 2), payment(t, 3)) {
+		require.Contains(t, string(answer), "catching up")
+	}
+}
+
 func (p *process) broadcastBatch(txs ...cmttypes.Tx) (answers []json.RawMessage) {
 	var calls []any
 	for i, tx := range txs {

@@ -227,6 +227,8 @@ func (m *stockMempool) heldWithGas(yield func(cmttypes.Tx, int64) bool) {
 	}
 }
 
+func (m *stockMempool) Restored() bool { return m.carrier.isUnpacked() }
+
 func (m *stockMempool) ValidAt(key cmttypes.TxKey) int64 { return m.admitted.validAt(key) }
 
 func (m *stockMempool) MayRun(key cmttypes.TxKey) bool {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	rpchttp "github.com/cometbft/cometbft/rpc/client/http"
+	coretypes "github.com/cometbft/cometbft/rpc/core/types"
 	cmttypes "github.com/cometbft/cometbft/types"
 	"golang.org/x/sync/errgroup"
 
@@ -135,9 +136,9 @@ func (s Servers) question(ctx context.Context, w witness, txs cmttypes.Txs, skip
 	questions.SetLimit(askedAtOnce)
 	for _, tx := range txs {
 		questions.Go(func() error {
-			found, err := w.Tx(ctx, tx.Hash(), false)
+			found, err := w.find(ctx, tx)
 			for err != nil && strings.Contains(err.Error(), catchingUp) && wait.Sleep(ctx, askAgainAfter) {
-				found, err = w.Tx(ctx, tx.Hash(), false)
+				found, err = w.find(ctx, tx)
 			}
 			if err == nil {
 				// A server that has only been told the hash cannot give the bytes. An earlier failure hides any later one, and the node reads later blocks itself.
@@ -151,6 +152,18 @@ func (s Servers) question(ctx context.Context, w witness, txs cmttypes.Txs, skip
 		})
 	}
 	_ = questions.Wait()
+}
+
+// find also finds a failure that the server withholds from wallets, in the block that it names.
+func (w witness) find(ctx context.Context, tx cmttypes.Tx) (*coretypes.ResultTx, error) {
+	found, err := w.Tx(ctx, tx.Hash(), false)
+	if match := withheld.FindStringSubmatch(fmt.Sprint(err)); match != nil {
+		height, _ := strconv.ParseInt(match[1], 10, 64)
+		if shown, err := w.Block(ctx, &height); err == nil && shown.Block != nil && shown.Block.Txs.Index(tx) >= 0 {
+			return &coretypes.ResultTx{Height: height, Tx: tx}, nil
+		}
+	}
+	return found, err
 }
 
 // breakTies has each server show the blocks in which it has placed a transaction that still has no fate.
@@ -193,6 +206,7 @@ func (s Servers) provenIn(ctx context.Context, w witness, height int64, txs cmtt
 // These are the words of a node of ours.
 var (
 	perhapsARepeat = regexp.MustCompile(`changed nothing in block (\d+)`)
+	withheld       = regexp.MustCompile(`in block (\d+),.* may still take effect`)
 	notFound       = regexp.MustCompile(`not found (?:up to height|in blocks (\d+) to) (\d+)`)
 )
 

@@ -108,6 +108,12 @@ func TestOneServerCannotHaveAFailedPaymentTakenForWaiting(t *testing.T) {
 	require.Equal(t, failures.Unknown, fateBy(t, block, liar, pruned))
 }
 
+func TestAFailureThatAServerWithholdsInAStallIsFoundInItsBlock(t *testing.T) {
+	block := sixth(payment)
+	stalled := server{err: "catching up: tx (AB) used no sequence in block 6, and for all that this node knows may still take effect", block: block}
+	require.Equal(t, failures.Included, fateBy(t, block, stalled))
+}
+
 func TestASilentServerIsNotWaitedForOnceMostAgree(t *testing.T) {
 	began := time.Now()
 	require.Equal(t, failures.LeftWaiting, fateBy(t, sixth(), server{silent: true}, searched, searched))

@@ -92,9 +92,24 @@ func (h Host) VetSize(from fair.Client, tx cmttypes.Tx, refusal error) error {
 	if !errors.As(refusal, new(mempool.ErrTxTooLarge)) && !mempool.IsPreCheckError(refusal) && !errors.As(refusal, new(mempool.ErrMempoolIsFull)) {
 		return refusal
 	}
+	if h.BlockIsOverdue() {
+		refusal = unsureRefusal{refusal}
+	}
 	// The SDK's client would make a code of any error that quoted the refusal.
 	return cmp.Or(h.VetCode(from, tx, &abci.ResponseCheckTx{Log: "the mempool has no room for one of its size"}), refusal)
 }
+
+// ErrCatchingUp is node.ErrCatchingUp.
+var ErrCatchingUp = errors.New("catching up")
+
+// unsureRefusal is that of a node whose state may be old: a block that it has not seen may have run the transaction.
+type unsureRefusal struct{ cause error }
+
+func (r unsureRefusal) Error() string {
+	return ErrCatchingUp.Error() + ", or cut off, so this node has not kept the transaction: it has no room for one of its size"
+}
+
+func (r unsureRefusal) Unwrap() []error { return []error{ErrCatchingUp, r.cause} }
 
 // Block is one that the node has committed. Its times are known only if this process executed it.
 type Block struct {
@@ -124,6 +139,8 @@ type Mempool interface {
 	Run(ctx context.Context)
 	// Open reports whether it has a state to check transactions against.
 	Open() bool
+	// Restored reports whether it has taken back all that it will of what an earlier process held.
+	Restored() bool
 	// ValidAt returns a height after which it found a transaction valid, so that no block up to there ran it; or 0.
 	ValidAt(cmttypes.TxKey) int64
 	// MayRun reports whether it has a transaction for a block to come, though an earlier one may have failed it. It may stay true once that has run it.
@@ -138,8 +155,6 @@ type Mempool interface {
 
 // Custodian is a [Mempool] that keeps what it holds across a start, and says yes only with the block, which CometBFT's does not.
 type Custodian interface {
-	// Restored reports whether it has taken back all that it will of what an earlier process held.
-	Restored() bool
 	// MayHaveRun reports whether the state leaves it open that some block ran a transaction.
 	MayHaveRun(tx []byte) bool
 	// Follow is told after each block what the chain says of this validator and its set.
