@@ -354,6 +354,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [T60. A `rollback --hard` that was killed half way condemned the node](bug-T60-a-killed-hard-rollback.md)
 - [T61. On stock IAVL, an export or a snapshot of damaged data lacked a part of the state, and said nothing](bug-T61-an-export-of-damaged-state.md)
 - [T62. A command that opened a damaged journal wiped out the trace, and the node then answered wrongly](bug-T62-a-command-hid-a-damaged-journal.md)
+- [T63. An export lacked confirmed blocks, or was of a state that the node knew to be wrong](bug-T63-an-export-that-lacked-blocks.md)
 - [J1. RPC servers could put a joining node on a false chain](bug-J1-a-false-chain.md)
 - [J2. One answer from an RPC server ended a running validator](bug-J2-an-answer-that-panics.md)
 - [J3. One RPC server that was down kept a node from joining or mending](bug-J3-a-server-that-is-down.md)

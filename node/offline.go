@@ -51,10 +51,10 @@ func offlineUseOf(cmd *cobra.Command) offlineUse {
 	switch name {
 	case "export":
 		if cmd.Flags().Lookup(server.FlagForZeroHeight) != nil { // keys have an export too
-			return offlineUse{[]string{disk.Application}, offlineRun.checkState}
+			return offlineUse{[]string{disk.Application}, offlineRun.checkExport}
 		}
 	case "snapshots export":
-		return offlineUse{app, offlineRun.checkState}
+		return offlineUse{app, offlineRun.checkSnapshotExport}
 	case "snapshots restore":
 		return offlineUse{app, offlineRun.checkSnapshot}
 	case "snapshots dump":
@@ -73,17 +73,6 @@ func offlineUseOf(cmd *cobra.Command) offlineUse {
 		return offlineUse{opens: append(comet, "tx_index.db")}
 	}
 	return offlineUse{}
-}
-
-func (r offlineRun) checkState() error {
-	if r.chunked {
-		config, err := readConfig(server.GetServerContextFromCmd(r.Command).Viper)
-		if err != nil || config.Store == chunkedStore { // which checks all that it reads
-			return err
-		}
-	}
-	height, _ := r.Flags().GetInt64(server.FlagHeight)
-	return r.data.CheckState(r.backend, height)
 }
 
 func (r offlineRun) checkSnapshot() error {
@@ -129,7 +118,8 @@ func (u offlineUse) guard(command *cobra.Command, chunked bool) {
 		ctx := server.GetServerContextFromCmd(cmd)
 		data := disk.InHome(ctx.Config, nil) // it opens no database through the node's wrapper
 		defer data.Close()
-		if slices.ContainsFunc(u.opens, func(entry string) bool { return data.Has(entry) }) {
+		// A node that has set its databases aside leaves the chunked store where it is.
+		if data.IsUnusable() || data.Has(disk.Chunked) || slices.ContainsFunc(u.opens, func(entry string) bool { return data.Has(entry) }) {
 			err := cli.LockAndCheck(ctx, data, u.opens...)
 			if err == nil && u.check != nil {
 				err = cli.Refusal(u.check(offlineRun{cmd, args, data, server.GetAppDBBackend(ctx.Viper), chunked}))

@@ -15,8 +15,13 @@ func LockAndCheck(ctx *server.Context, data *disk.Data, entries ...string) error
 	if err := data.Lock(); err != nil {
 		return fmt.Errorf("%w: stop it first", err)
 	}
+	return Refusal(Check(ctx, data, entries...))
+}
+
+// Check is for further entries, once the lock is held.
+func Check(ctx *server.Context, data *disk.Data, entries ...string) error {
 	levelDB := ctx.Config.DBBackend == string(dbm.GoLevelDBBackend) && server.GetAppDBBackend(ctx.Viper) == dbm.GoLevelDBBackend
-	return Refusal(data.CheckBeforeOpening(levelDB, entries...))
+	return data.CheckBeforeOpening(levelDB, entries...)
 }
 
 // Refusal adds what to do, if a check has found damage.

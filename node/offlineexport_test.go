@@ -1,0 +1,68 @@
+package node_test
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	cmtdb "github.com/cometbft/cometbft-db"
+	cmtjson "github.com/cometbft/cometbft/libs/json"
+	sm "github.com/cometbft/cometbft/state"
+	cmttypes "github.com/cometbft/cometbft/types"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/node/internal/disk"
+)
+
+func TestNoStateIsExportedThatIsBehindCondemnedOrRefuted(t *testing.T) {
+	for _, kind := range []string{"iavl", "chunked"} {
+		t.Run(kind, func(t *testing.T) {
+			p := newNetwork(t, 1, 0)[0]
+			settings := strings.Replace(unprunedIAVL, "iavl", kind, 1) + "[state-sync]\nsnapshot-interval = 0\n"
+			require.NoError(t, os.WriteFile(p.path("config", "app.toml"), []byte(settings), 0o600))
+			start(p)
+			p.awaitReady(5)
+			p.stop()
+
+			passes := func(line string) {
+				said, err := p.command(strings.Fields(line)...)
+				require.NoError(t, err, "%s: %.500s", line, said)
+			}
+			refused := func(line, why string) {
+				said, err := p.command(strings.Fields(line)...)
+				assert.True(t, err != nil && strings.Contains(said, why), "%s: %.300s", line, said)
+			}
+			passes("rollback --hard") // so that the heights are level, wherever the node stopped
+			db, err := cmtdb.NewGoLevelDB("state", p.path("data"))
+			require.NoError(t, err)
+			state, err := sm.NewStore(db, sm.StoreOptions{}).Load()
+			require.NoError(t, err)
+			require.NoError(t, db.Close())
+			older := fmt.Sprint("export --height ", state.LastBlockHeight-1)
+			later := t.TempDir()
+			require.NoError(t, os.CopyFS(later, os.DirFS(p.path("data", disk.Results))))
+
+			header, err := cmtjson.Marshal(cmttypes.Header{Height: state.LastBlockHeight + 1, LastBlockID: state.LastBlockID})
+			require.NoError(t, err)
+			require.NoError(t, os.WriteFile(p.path("data", "refuted.json"), header, 0o600))
+			refused("export", "state is wrong")
+			refused(fmt.Sprint("snapshots export --height ", state.LastBlockHeight), "state is wrong")
+			passes(older)
+			passes("rollback")
+			passes("export") // with a block stored and not executed, as at a halt
+
+			require.NoError(t, os.RemoveAll(p.path("data", disk.Results)))
+			require.NoError(t, os.CopyFS(p.path("data", disk.Results), os.DirFS(later)))
+			refused("export", "the node had reached")
+			passes(older)
+
+			data := disk.New(p.path("data"), nil)
+			require.NoError(t, data.Damaged())
+			refused(older, "condemned")
+			require.NoError(t, data.Clear())
+			refused("snapshots export", "condemned")
+		})
+	}
+}
