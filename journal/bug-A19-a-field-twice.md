@@ -6,7 +6,7 @@ Found by an internal tester. It broke D60. A plan always got the signed values.
 
 **Cause.** Go's decoder takes the last field of a name, in whatever case, and says that nothing follows if the next byte closes something.
 
-**Fix.** Each name must be in lower case and come once, and the file must end with the listing.
+**Fix.** Each name must be in lower case and come once, and the file must end with the listing. Another tester then hid text beyond the 16 KiB that are read, so a longer file is refused too.
 
 **Test.** `TestWhatIsNotOneListingForThisChainIsRefused` has those cases, and failed before. The tester's script, which needs a running chain, was not run again.
 

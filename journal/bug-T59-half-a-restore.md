@@ -11,4 +11,4 @@ It deletes in parts, since half a state's keys may not fit in memory.
 
 **Tests.** `TestNothingIsLeftOfARestoreThatWasCutShort`, which kills after each write, and `TestANodeOnStockIAVLStartsAfterARestoreThatWasCutShort` failed before.
 
-**Cost.** That start takes as long as the deletion. The command itself is still the SDK's: to run it again, first remove `application.db`.
+**Cost.** That start takes as long as the deletion. The command itself is still the SDK's: to run it again, first remove `application.db`. A node that has pruned its first blocks can only fetch a state, as before: a tester saw it set its snapshot aside with the rest, so the command must come before any start.

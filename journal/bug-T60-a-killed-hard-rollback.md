@@ -10,4 +10,6 @@ Found by an internal tester. [T38](bug-T38-half-a-rollback.md) had left it. It b
 
 **Test.** `TestAHardRollbackThatIsKilledBeforeTheStoreMovesCostsNothing` failed before, on both stores. The tester's script was run again on both, and the node resumed.
 
-**Cost.** None.
+**What failed on the way.** Another tester killed the second of two rollbacks. Every start then exited, since CometBFT looks only at the results that it saved last. A start now gives it that block's. The test has this case too, and it failed first.
+
+**Cost.** None. With `discard_abci_responses` there are no such results, so that start still exits, until the command is run again.

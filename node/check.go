@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -73,7 +74,7 @@ func (h *home) checkSettings(scratch string) (err error) {
 	return errors.Join(err, h.checkListeners())
 }
 
-// checkListeners cannot try them: the earlier binary has those ports.
+// checkListeners cannot try their ports, which the earlier binary has.
 func (h *home) checkListeners() (err error) {
 	type listener struct{ setting, host string }
 	taken := map[uint64][]listener{}
@@ -82,6 +83,9 @@ func (h *home) checkListeners() (err error) {
 		var port uint64
 		if why == nil {
 			port, why = strconv.ParseUint(text, 10, 16)
+		}
+		if why == nil {
+			why = tryHost(host)
 		}
 		host = plainHost(host)
 		for _, other := range taken[port] {
@@ -117,6 +121,9 @@ func (h *home) checkListeners() (err error) {
 		taken[uint64(port)] = []listener{{"app.toml, [changeover]: swarm-port", plainHost(host)}}
 	}
 	listen("config.toml, [p2p]: laddr", peers)
+	if strings.HasPrefix(peers, ":") {
+		err = errors.Join(err, errors.New("config.toml, [p2p]: laddr: its host is empty"))
+	}
 	if address := h.comet.PrivValidatorListenAddr; address != "" {
 		network, rest := cmtnet.ProtocolAndAddress(address)
 		listenByScheme("config.toml: priv_validator_laddr", network+"://"+rest)
@@ -128,6 +135,15 @@ func (h *home) checkListeners() (err error) {
 		listenByScheme("app.toml, [api]: address", h.sdk.API.Address)
 	}
 	return err
+}
+
+// tryHost fails for an address that is not this machine's.
+func tryHost(host string) error {
+	listener, err := new(net.ListenConfig).Listen(context.Background(), "tcp", net.JoinHostPort(host, "0"))
+	if err != nil {
+		return err
+	}
+	return listener.Close()
 }
 
 // plainHost gives one name to the usual ways of writing an address. It is empty for all of the machine's.

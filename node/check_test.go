@@ -1,6 +1,7 @@
 package node
 
 import (
+	"net"
 	"testing"
 
 	"cosmossdk.io/log"
@@ -47,6 +48,16 @@ func TestACheckRefusesSettingsThatNoFlagReaches(t *testing.T) {
 			require.ErrorContains(t, err, setting)
 		}
 	}
+}
+
+func TestACheckRefusesAnAddressJustIfTheMachineCannotListenOnIt(t *testing.T) {
+	h := &home{comet: cmtconfig.DefaultConfig()}
+	h.comet.RPC.ListenAddress = "tcp://203.0.113.77:26657"
+	listener, lacked := new(net.ListenConfig).Listen(t.Context(), "tcp", "203.0.113.77:0")
+	if lacked == nil { // some machines allow any address
+		require.NoError(t, listener.Close())
+	}
+	require.Equal(t, lacked != nil, h.checkListeners() != nil)
 }
 
 func TestANodeRefusesToListenWhereItWouldNotServe(t *testing.T) {

@@ -125,6 +125,7 @@ func TestSettingsCanBeCheckedBesideARunningNode(t *testing.T) {
 		"--p2p.seeds=abc@x": "seeds", "--rpc.laddr=127.0.0.1:26657": "[rpc]: laddr",
 		"--rpc.laddr=http://127.0.0.1:26657": "[rpc]: laddr",
 		"--priv_validator_laddr=127.0.0.1":   "priv_validator_laddr", "--moniker=Zürich": "moniker", "--db_backend=paper": "db_backend",
+		"--p2p.laddr=tcp://:26656":                  "[p2p]: laddr",
 		"--p2p.laddr=" + p.config.RPC.ListenAddress: "has that port too",
 	} {
 		said, err = check(flag, "--grpc.enable", "--p2p.pex")

@@ -99,13 +99,22 @@ func (dyingStore) RollbackToVersion(int64) error                       { return 
 
 func TestAHardRollbackThatIsKilledBeforeTheStoreMovesCostsNothing(t *testing.T) {
 	t.Parallel()
-	for _, store := range []node.StoreKind{node.StockStore, node.ChunkedStore} {
-		t.Run(string(store), func(t *testing.T) {
+	for name, c := range map[string]struct {
+		store  node.StoreKind
+		second bool
+	}{"iavl": {node.StockStore, false}, "chunked": {node.ChunkedStore, false}, "the second in a row": {node.StockStore, true}} {
+		t.Run(name, func(t *testing.T) {
 			p := newNetwork(t, 1, 0)[0]
-			p.useStore(store)
+			p.useStore(c.store)
 			start(p)
 			p.awaitReady(4)
 			height := p.stopAndTellHeight()
+			if c.second {
+				require.NoError(t, os.WriteFile(p.path("config", "app.toml"), []byte(unprunedIAVL), 0o600))
+				said, err := p.command("rollback", "--hard")
+				require.NoError(t, err, said)
+				height--
+			}
 
 			rollback := server.NewRollbackCmd(nil, p.config.RootDir)
 			cli.GuardRollback(rollback, func(_ log.Logger, db dbm.DB, _ io.Writer, _ servertypes.AppOptions) servertypes.Application {

@@ -106,9 +106,12 @@ func (l *Listing) proposal() *cmtproto.Proposal {
 
 // Read returns a listing only if it is for that chain, and its key has signed all of it.
 func Read(r io.Reader, chain string) (*Listing, error) {
-	text, err := io.ReadAll(io.LimitReader(r, maxBytes))
+	text, err := io.ReadAll(io.LimitReader(r, maxBytes+1))
 	if err != nil {
 		return nil, err
+	}
+	if len(text) > maxBytes {
+		return nil, errors.New("it is not a listing: it is too long")
 	}
 	var l Listing
 	decoder := json.NewDecoder(bytes.NewReader(text))

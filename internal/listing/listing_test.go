@@ -70,6 +70,7 @@ func TestWhatIsNotOneListingForThisChainIsRefused(t *testing.T) {
 		"more than one":  text + text,
 		"not one ed2551": strings.Replace(text, `"pub_key":{`, `"pub_key":{"secp256k1":"AA==",`, 1),
 		"not a listing":  strings.Repeat(" ", maxBytes) + text,
+		"too long":       text + strings.Repeat(" ", maxBytes) + `{"payee":"` + thief + `"}`,
 		"text after it":  text + `}{"payee":"` + thief + `"}`,
 		`"payee" twice`:  `{"payee":"` + thief + `",` + text[1:],
 		`"round" twice`:  strings.Replace(text, `"proof":{`, `"proof":{"round":1,`, 1),

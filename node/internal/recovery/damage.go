@@ -102,6 +102,9 @@ func (r *Recovery) Reconcile(firstHeight, appHeight int64) error {
 	}
 	if found.blocks > 0 {
 		r.checkNeededBlocks(found, blocks)
+		if found.app == found.state+1 {
+			return recallResults(states, found.app)
+		}
 		return nil
 	}
 	if found.state > 0 && blocks.LoadSeenCommit(found.state) == nil {
@@ -141,4 +144,16 @@ func (h heights) consistent() bool {
 		return false
 	}
 	return (h.blocks == h.state || h.blocks == after(h.state)) && h.app <= h.blocks && after(h.app) >= h.base
+}
+
+// recallResults lets CometBFT catch its state up with the application's last block. For that it reads only the results that it
+// saved last, and those are of a later block if one has been rolled back, and the rollback of this one was then cut short.
+func recallResults(states sm.Store, height int64) error {
+	if _, err := states.LoadLastFinalizeBlockResponse(height); err == nil {
+		return nil
+	}
+	if results, err := states.LoadFinalizeBlockResponse(height); err == nil {
+		return states.SaveFinalizeBlockResponse(height, results)
+	}
+	return nil // CometBFT says what it lacks
 }
