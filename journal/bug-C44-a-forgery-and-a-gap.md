@@ -25,3 +25,6 @@ In the tester's run with nodes that keep four states, 10 and 18 of 35 refunds we
 
 **Cost.** Such an event reads up to 200 blocks, for a second at most, in each turn of an endpoint whose index lacks it, and events do not share that work. A forged acknowledgement can keep turns a minute apart, so a block far below the oldest state takes long to reach.
 An endpoint that lists false commitments can have true events sought one by one, 200 more for each pass.
+
+**What failed on the way.** An internal tester had the honest endpoint fail `block_results` for ten seconds, and 5 of 14 refunds were never made. The event's own block had not been read, and its place was set just below that block, from where it only goes down.
+The place now begins at that block, which costs one more reading. `TestABlockThatCouldNotBeReadOnceIsReadAgain` failed before.

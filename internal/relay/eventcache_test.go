@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -25,11 +26,15 @@ func acknowledging(t *testing.T, ack string) string {
 
 // neverIndexed is an endpoint that has that transaction, with the true acknowledgement, in the results of block 5, but not in its index.
 func neverIndexed(t *testing.T, oldestState int64) string {
+	return answering(t, withoutIndex(oldestState))
+}
+
+func withoutIndex(oldestState int64) func(method string, height int64) any {
 	header := map[string]any{
 		"version": map[string]any{"block": "11"}, "chain_id": "alder-1", "height": fmt.Sprint(oldestState + 20),
 		"validators_hash": strings.Repeat("01", 32), "proposer_address": strings.Repeat("01", 20),
 	}
-	return answering(t, func(method string, height int64) any {
+	return func(method string, height int64) any {
 		switch {
 		case method == "header":
 			return map[string]any{"header": header}
@@ -39,7 +44,7 @@ func neverIndexed(t *testing.T, oldestState int64) string {
 			return map[string]any{"txs_results": []any{acknowledged("true")}}
 		}
 		return map[string]any{}
-	})
+	}
 }
 
 func acknowledged(ack string) any {
@@ -160,4 +165,25 @@ func TestAnEventThatDoesNotFitIsSoughtOfAnEndpointThatNeverIndexedIt(t *testing.
 		_, second := known(2)
 		return first && second
 	}, time.Minute, 10*time.Millisecond)
+}
+
+// The endpoint's history begins with the event's block, which it fails to give the first time.
+func TestABlockThatCouldNotBeReadOnceIsReadAgain(t *testing.T) {
+	t.Parallel()
+	var asked atomic.Bool
+	honest := answering(t, func(method string, height int64) any {
+		if method == "block_results" && (height < 5 || !asked.Swap(true)) {
+			return "no results"
+		}
+		return withoutIndex(1)(method, height)
+	})
+	chain, err := ibcclient.Dial("alder-1", acknowledging(t, "forged"), honest)
+	require.NoError(t, err)
+	cache, l := newEventCache(chain, Options{}), lane{protocol: classic{}, from: ibcclient.ChannelEnd{Port: "transfer", ID: "channel-1"}}
+	key := l.ackOnFrom(1)
+	for turns := 0; string(cache.entry(key).ack) != "true"; turns++ {
+		require.Less(t, turns, 10*chain.Endpoints())
+		cache.forget(key)
+		_, _ = cache.search(t.Context(), key, l.from)
+	}
 }

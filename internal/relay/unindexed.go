@@ -57,7 +57,7 @@ func (c *eventCache) followTrail(ctx context.Context, key eventKey, end ibcclien
 	next := c.entry(key).trail[endpoint]
 	if next <= 0 {
 		oldestState, found := c.learnFromState(ctx, key, end)
-		if next = oldestState - 1; found || next <= 0 {
+		if next = oldestState; found || next <= 0 { // that block again, since it may not have been read
 			return
 		}
 	}
