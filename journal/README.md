@@ -398,7 +398,7 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [J42. A node skipped past its `halt-height`](bug-J42-skipped-past-its-halt.md)
 - [J43. A joiner served a liar's genesis file as its own](bug-J43-a-liars-genesis-handed-on.md)
 - [J44. One lying RPC server, if it was named first, kept a node from joining](bug-J44-the-first-servers-word.md)
-- [J45. Validators that had joined would not begin a chain from an export](bug-J45-joined-and-then-exported.md)
+- [J45. Validators that had joined do not begin a chain from an export by themselves (open)](bug-J45-joined-and-then-exported.md)
 - [V1. A backlog larger than a block stopped a courier for good](bug-V1-backlog-larger-than-a-block.md)
 - [V2. A courier's own gas estimate made it shun an innocent sender](bug-V2-own-gas-estimate.md)
 - [V3. Nodes that were cut off together served an old state as the latest](bug-V3-cut-off-together.md)

@@ -1,13 +1,15 @@
-# J45. Validators that had joined would not begin a chain from an export
+# J45. Validators that had joined do not begin a chain from an export by themselves (open)
 
 Found by an internal tester, by reading.
 
 **How it showed.** After an export, a new id and a reset, such validators waited for ever for a state that nobody had. After a changeover that may be all of them.
 
-**Cause.** `join` leaves `statesync.enable` on, and with it a node never starts from genesis.
+**Cause.** `join` leaves `statesync.enable` on, and with it a node never starts from genesis. The operator must turn it off.
 
-**Fix.** The setting counts only if the trusted block is not below the genesis file's first height. One that is belongs to the former chain, and the node does as one with the setting off: it looks for a state for a while, and then starts from genesis. It still never starts from a genesis file that is only a server's word.
+**What failed on the way.** A fix let the setting count only if the trusted block was not below the genesis file's first height. An internal tester then gave a joiner a liar's file, with the right id and a first height of 1,000,000.
+The node ignored its trusted block, started from that file after 8 s, and answered from the false chain. That is far worse than a wait, so the fix was undone.
 
-**Tests.** `TestValidatorsThatOnceJoinedBeginAChainFromAnExport` failed before.
+**What was weighed.** To ask also that the home's anchor be of another id. But the id is the file's word too, and a home that followed the former chain and then joins the new one has just such an anchor.
+To turn `enable` off after a join: a node that is wiped would then replay where it now waits for a state.
 
-**Cost.** Such a start waits 8 s. Turning `enable` off after a join would be worse: a node that is wiped would then replay where it now waits for a state.
+**Tests.** `TestAGenesisFileCannotSwitchOffTheTrustedBlock` failed with that fix. `TestValidatorsThatOnceJoinedBeginAChainFromAnExport` is expected to fail.

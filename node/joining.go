@@ -142,8 +142,7 @@ func (n *node) fetchState(ctx context.Context, trust light.TrustOptions, extensi
 	switch noReplay := n.checkReplayable(); {
 	case noReplay != nil:
 		n.log.Info("The node will wait for a state, and not start from genesis", "why", noReplay)
-	// A block from before the first is left over from a join of the chain that this one was exported from. It can verify no state.
-	case n.comet.StateSync.Enable && trust.Height >= n.genesis.InitialHeight, n.genesisLacksState(), n.genesisIsHearsay:
+	case n.comet.StateSync.Enable, n.genesisLacksState(), n.genesisIsHearsay:
 	case n.data.Has(refutedFile): // The same blocks would most likely come to the same again.
 	case n.data.Has(disk.Chunked):
 		config.Patience, config.WaitsAlone = storePatience, true

@@ -5,6 +5,7 @@ import (
 	"compress/zlib"
 	"context"
 	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -26,6 +27,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
+	"example.org/changeover/internal/knownbug"
 	"example.org/changeover/internal/larkspur"
 	"example.org/changeover/internal/larkspur/larkspurtest"
 	"example.org/changeover/internal/larkspur/population"
@@ -287,6 +289,9 @@ func TestANodeThatSkippedBlockSyncServesBlocks(t *testing.T) {
 }
 
 func TestValidatorsThatOnceJoinedBeginAChainFromAnExport(t *testing.T) {
+	if knownbug.OpenFor(t, "J45", 45*time.Second) {
+		return
+	}
 	nodes := newNetwork(t, 2, 0)
 	start(nodes...)
 	nodes[0].awaitReady(3)
@@ -310,4 +315,29 @@ func TestValidatorsThatOnceJoinedBeginAChainFromAnExport(t *testing.T) {
 	}
 	start(nodes...)
 	nodes[0].awaitReady(1)
+}
+
+// The file is a liar's, and begins after the trusted block. Its validator is the node itself, which would at once make blocks.
+func TestAGenesisFileCannotSwitchOffTheTrustedBlock(t *testing.T) {
+	p := newNetwork(t, 1, 0)[0]
+	start(p)
+	p.awaitReady(3)
+	p.trust(p)
+	p.stop()
+	text, err := os.ReadFile(p.config.GenesisFile())
+	require.NoError(t, err)
+	var genesis map[string]json.RawMessage
+	require.NoError(t, json.Unmarshal(text, &genesis))
+	genesis["initial_height"] = json.RawMessage("1000000")
+	text, err = json.Marshal(genesis)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(p.config.GenesisFile(), text, 0o600))
+	output, err := p.command("comet", "unsafe-reset-all")
+	require.NoError(t, err, output)
+	require.NoError(t, os.Remove(p.path("config/trust_anchor.json"))) // as for a new node
+
+	before := len(p.logLines("Starting from genesis"))
+	start(p)
+	require.Never(t, func() bool { return len(p.logLines("Starting from genesis")) > before }, 12*time.Second, 200*time.Millisecond)
+	require.Zero(t, p.status().Height)
 }

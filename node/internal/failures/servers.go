@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strconv"
@@ -43,7 +44,7 @@ const (
 // Servers are those whom a node asks about blocks that it has skipped.
 //
 // No hash covers a server's index, and an honest one may have pruned the block that would prove its word. So they are
-// counted, and only a tie calls for the block.
+// counted, and only a dispute calls for the block.
 type Servers struct {
 	Addresses []string
 	// Header returns one that the node has verified. It is nil if the node will never have those of skipped blocks.
@@ -63,7 +64,7 @@ type witness struct {
 	placed map[int64]cmttypes.Txs
 }
 
-// Ask returns the fates that more servers speak for than against, or that a block proves.
+// Ask returns the fates that a block proves, or that more servers speak for than against, leaving out those that a block refutes.
 func (s Servers) Ask(ctx context.Context, txs cmttypes.Txs, skipped txsearch.Span) map[cmttypes.TxKey]Fate {
 	var witnesses []witness
 	for _, address := range slices.Compact(slices.Sorted(slices.Values(s.Addresses))) { // config.toml must name a lone server twice
@@ -71,21 +72,23 @@ func (s Servers) Ask(ctx context.Context, txs cmttypes.Txs, skipped txsearch.Spa
 			witnesses = append(witnesses, witness{server, map[int64]cmttypes.Txs{}})
 		}
 	}
+	tallies := s.hear(ctx, witnesses, txs, skipped)
+	if s.Header != nil {
+		s.checkDisputed(ctx, witnesses, tallies)
+	}
 	fates := map[cmttypes.TxKey]Fate{}
-	for key, said := range s.hear(ctx, witnesses, txs, skipped) {
+	for key, said := range tallies {
 		if said.included > said.leftWaiting {
 			fates[key] = Included
 		} else if said.leftWaiting > said.included {
 			fates[key] = LeftWaiting
 		}
 	}
-	if s.Header != nil {
-		s.breakTies(ctx, witnesses, fates)
-	}
 	return fates
 }
 
-// hear returns once most of the servers agree on each transaction, or none has more to say. A liar is always the quickest.
+// hear returns once most of the servers say that each transaction was left waiting, or none has more to say.
+// No number of words for "included" ends it, since that drops a yes, and a liar is always the quickest.
 func (s Servers) hear(ctx context.Context, witnesses []witness, txs cmttypes.Txs, skipped txsearch.Span) map[cmttypes.TxKey]tally {
 	ctx, done := context.WithTimeout(ctx, askAtMostFor)
 	defer done()
@@ -112,7 +115,7 @@ func (s Servers) hear(ctx context.Context, witnesses []witness, txs cmttypes.Txs
 				if height > 0 {
 					w.placed[height] = append(w.placed[height], tx)
 				}
-				if tallies[key] = said; 2*max(said.included, said.leftWaiting) > len(witnesses) {
+				if tallies[key] = said; 2*said.leftWaiting > len(witnesses) {
 					settled[key] = true
 				}
 				if len(settled) == len(txs) {
@@ -166,41 +169,72 @@ func (w witness) find(ctx context.Context, tx cmttypes.Tx) (*coretypes.ResultTx,
 	return found, err
 }
 
-// breakTies has each server show the blocks in which it has placed a transaction that still has no fate.
-func (s Servers) breakTies(ctx context.Context, witnesses []witness, fates map[cmttypes.TxKey]Fate) {
+// checkDisputed holds each word for "included" that some server denies against its block, whoever shows that.
+// A word that the block refutes is struck out, and one that it bears out ends the dispute.
+func (s Servers) checkDisputed(ctx context.Context, witnesses []witness, tallies map[cmttypes.TxKey]tally) {
 	ctx, done := context.WithTimeout(ctx, askServersFor)
 	defer done()
-	var asking sync.WaitGroup
-	proven := make([]cmttypes.Txs, len(witnesses))
-	for i, w := range witnesses {
-		asking.Go(func() {
-			for height, placed := range w.placed {
-				if tied := slices.DeleteFunc(placed, func(tx cmttypes.Tx) bool { return fates[tx.Key()] != Unknown }); len(tied) > 0 {
-					proven[i] = append(proven[i], s.provenIn(ctx, w, height, tied)...)
+	disputed := map[int64][]cmttypes.TxKey{} // a key for each server's word
+	for _, w := range witnesses {
+		for height, placed := range w.placed {
+			for _, tx := range placed {
+				if key := tx.Key(); tallies[key].leftWaiting > 0 {
+					disputed[height] = append(disputed[height], key)
 				}
+			}
+		}
+	}
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	heights := slices.Collect(maps.Keys(disputed))
+	for _, w := range witnesses {
+		asking.Go(func() {
+			// Its own first, so that a liar's many heights cannot keep it from proving them.
+			turn := slices.Clone(heights)
+			slices.SortFunc(turn, func(a, b int64) int { return len(w.placed[b]) - len(w.placed[a]) })
+			for _, height := range turn {
+				held, shown := s.shownBy(ctx, w, height)
+				if !shown {
+					continue
+				}
+				mu.Lock()
+				for _, key := range disputed[height] {
+					said := tallies[key]
+					if held[key] {
+						said.leftWaiting = 0
+					} else {
+						said.included--
+					}
+					tallies[key] = said
+				}
+				if delete(disputed, height); len(disputed) == 0 {
+					done()
+				}
+				mu.Unlock()
 			}
 		})
 	}
 	asking.Wait()
-	for _, tx := range slices.Concat(proven...) {
-		fates[tx.Key()] = Included
-	}
 }
 
-// provenIn returns those of txs that a server shows to be in a block.
-func (s Servers) provenIn(ctx context.Context, w witness, height int64, txs cmttypes.Txs) cmttypes.Txs {
+// shownBy returns a block's transactions, if the server shows those that the header vouches for.
+func (s Servers) shownBy(ctx context.Context, w witness, height int64) (map[cmttypes.TxKey]bool, bool) {
 	shown, err := w.Block(ctx, &height)
-	if err != nil {
-		return nil
+	if err != nil || shown.Block == nil {
+		return nil, false
 	}
 	header, err := s.Header(height)
 	for err != nil && wait.Sleep(ctx, askAgainAfter) { // the archive is still being filled in
 		header, err = s.Header(height)
 	}
 	if err != nil || !bytes.Equal(shown.Block.Txs.Hash(), header.DataHash) {
-		return nil
+		return nil, false
 	}
-	return slices.DeleteFunc(txs, func(tx cmttypes.Tx) bool { return shown.Block.Txs.Index(tx) < 0 })
+	held := map[cmttypes.TxKey]bool{}
+	for _, tx := range shown.Block.Txs {
+		held[tx.Key()] = true
+	}
+	return held, true
 }
 
 // These are the words of a node of ours.

@@ -89,7 +89,7 @@ func TestOneServerCannotHaveAWaitingPaymentTakenForIncluded(t *testing.T) {
 		"against two":              {[]server{{found: inTheSixth}, searched, searched}, failures.LeftWaiting},
 		"against one":              {[]server{{found: inTheSixth}, searched}, failures.Unknown},
 		"with a forged block":      {[]server{{found: inTheSixth, block: sixth(payment)}, searched}, failures.Unknown},
-		"with the true block":      {[]server{{found: inTheSixth, block: sixth([]byte("another"))}, searched}, failures.Unknown},
+		"with the true block":      {[]server{{found: inTheSixth, block: sixth([]byte("another"))}, searched}, failures.LeftWaiting},
 		"without the bytes":        {[]server{{found: &coretypes.ResultTx{Height: 6}}, joinedLate}, failures.Unknown},
 		"in a later block":         {[]server{{found: &coretypes.ResultTx{Height: 99, Tx: payment}}, joinedLate}, failures.Unknown},
 		"against the node's state": {[]server{{err: "changed nothing in block 6"}, joinedLate}, failures.Unknown},
@@ -106,6 +106,17 @@ func TestOneServerCannotHaveAFailedPaymentTakenForWaiting(t *testing.T) {
 	require.Equal(t, failures.Included, fateBy(t, block, liar, pruned, pruned))
 	require.Equal(t, failures.Included, fateBy(t, block, liar, server{found: inTheSixth, block: block, slow: true}))
 	require.Equal(t, failures.Unknown, fateBy(t, block, liar, pruned))
+}
+
+// The liars are the quickest, and show no block, or a forged one.
+func TestABlockOutweighsAnyNumberOfServers(t *testing.T) {
+	without, with := sixth([]byte("another")), sixth(payment)
+	honest := server{err: searched.err, block: without, slow: true}
+	require.Equal(t, failures.LeftWaiting, fateBy(t, without, server{found: inTheSixth}, server{found: inTheSixth, block: with}, honest))
+
+	denier := server{err: searched.err, block: without, slow: true}
+	require.Equal(t, failures.Included, fateBy(t, with, server{found: inTheSixth, block: with}, denier, denier))
+	require.Equal(t, failures.Included, fateBy(t, with, denier, server{found: inTheSixth}, server{found: inTheSixth}), "a forged block refutes nobody")
 }
 
 func TestAFailureThatAServerWithholdsInAStallIsFoundInItsBlock(t *testing.T) {
@@ -126,4 +137,12 @@ func TestALiarThatNoServerCanContradictIsNotBelieved(t *testing.T) {
 		return
 	}
 	require.NotEqual(t, failures.Included, fateBy(t, sixth([]byte("another")), server{found: inTheSixth}, joinedLate))
+}
+
+// Two honest servers that have pruned a block which failed the payment, and one liar, say just the same.
+func TestLiarsThatNoBlockCanRefuteDoNotOutvoteAnHonestServer(t *testing.T) {
+	if knownbug.Open(t, "V52") {
+		return
+	}
+	require.NotEqual(t, failures.Included, fateBy(t, sixth([]byte("another")), server{found: inTheSixth}, server{found: inTheSixth}, searched))
 }
