@@ -21,5 +21,6 @@ To take every disputed word for unproven would let one liar revive a failed paym
 
 **Limits.** A liar that has seen the payment's bytes is still believed if no other server can speak for the skipped blocks. An honest server that has pruned the block in which it failed says the very same.
 So are liars that outnumber those who speak against them, if the block that they name cannot be checked in 20 s: no server shows it, or the node has no archive. Honest servers that have pruned it, against one liar, say the very same.
+The tester's two liars name a block that the honest server has pruned, so **that run still loses its yes**.
 The other way round, most servers can still have a failed payment taken for waiting, if they are heard before the one that can show its block.
 `TestALiarThatNoServerCanContradictIsNotBelieved` and `TestLiarsThatNoBlockCanRefuteDoNotOutvoteAnHonestServer` are expected to fail.
