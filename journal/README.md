@@ -372,8 +372,8 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [J15. With the indexer off, a node that was behind found no packet](bug-J15-no-index-no-gate.md)
 - [J16. Behind stock peers a node was never ready](bug-J16-behind-stock-peers.md)
 - [J17. Without `--peers`, the RPC server chose a listed peer](bug-J17-the-server-chose-a-listed-peer.md)
-- [J18. An RPC server could give false proposer priorities (open in part) (open)](bug-J18-false-proposer-priorities.md)
-- [J19. The archive does not answer `tx` (open, and no fix is possible) (open)](bug-J19-tx-by-hash.md)
+- [J18. An RPC server could give false proposer priorities (open in part)](bug-J18-false-proposer-priorities.md)
+- [J19. The archive does not answer `tx` (open, and no fix is possible)](bug-J19-tx-by-hash.md)
 - [J20. Small departures from a stock node](bug-J20-small-departures.md)
 - [J21. `tx` answered from the archive with only the packet events](bug-J21-half-of-the-events.md)
 - [J22. An RPC server's answer to a search could take a hundred times its size in memory](bug-J22-countless-empty-results.md)
@@ -444,7 +444,6 @@ Each of these tells how a bug showed, its cause, its fix, and what that cost. [T
 - [V43. V42's fix let one account keep the gate shut](bug-V43-turns-by-height.md)
 - [V44. Bytes that had been saved were called too large once the limit had fallen](bug-V44-saved-and-called-too-large.md)
 - [V45. `block_search` counted blocks that were pruned, and left their places empty](bug-V45-pruned-blocks-were-counted.md)
-- [V46. One late block ends a stopping node's handing on (open)](bug-V46-one-late-block.md)
 - [V47. On stock IAVL, a node that had joined answered for one older height from a part of its tree](bug-V47-a-part-for-the-whole.md)
 - [V46. One late block ended a stopping node's handing on, and a stall still does (open)](bug-V46-one-late-block.md)
 - [V51. On a standard node, `check_tx` used up the sequence](bug-V51-a-question-used-the-sequence.md)

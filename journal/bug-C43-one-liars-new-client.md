@@ -17,6 +17,7 @@ One sender then got 31.5 million gas where it had got 12.7, and the real handoff
 Every answer that the courier gets is the same in both rows, byte for byte and at the same moment, since a false chain is only a chain that the liar runs. Anyone may make a client at any time, and the liar can copy accounts, balances and traffic.
 The courier's file has only the chain's name and the endpoints, of which any one may be the honest one. So it does the same in both rows, whatever it asks or remembers: if it pays any gas in the second, it loses that much in the first.
 Only something from outside can tell Q from H, such as a client's id or a header's hash, and that is what `clients` is.
+A tester found this sound, but only for a file that names no client of the chain anywhere. One that is named on another link could tell them apart. That was not built: whoever names one can name the rest.
 
 **Which row to lose.** In the first, the liar has its own part spent early, within the day's limit. It could keep that part shut at the real handoff anyway, so the gas that is sure to be there is no less. In the second, there would be none.
 

@@ -2,8 +2,9 @@
 
 **How it showed.** At cd80966, in `make links` with two networks on 14 cores, 618 of `backlog.toml`'s 27,767 packets were settled only after the drain.
 At c0eb883 the scenario passed its one run, alone on 7 cores. At 156772d, alone on 5, it left 5,013 of 27,585.
+At 6d815db, on 5 cores of a machine whose others were busy, 9,372 of 27,368 were not cleared in time, and of those 2,043 were neither received nor refunded yet.
 
-**What limits it.** In that last run we looked for waste and for unfairness, and found neither:
+**What limits it.** In the run at 156772d we looked for waste and for unfairness, and found neither:
 
 | In the 121 s from waking to the drain's end | |
 |---|---|

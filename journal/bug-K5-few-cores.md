@@ -31,4 +31,6 @@ So the queue was that of 156772d again.
 **The present code** lets a batch take up to 51 places in a row, if each is admitted, for [V13](bug-V13-full-mempools.md#the-second-attempt). That eases the first of the three, and leaves the others. In one run of aa0d0f5 on 5 cores, the slowest payment waited 132 s,
 where perfect order would have meant 59 s, and 24 accounts waited over 60 s. 10,047 of 16,024 packets were refunded, and 3.2, 3.8, 4.1 and 6.9 failed. No mempool was full, so most of V13's causes play no part: after the switch the nodes saved 160 of 200 payments a second.
 
+In one run of 6d815db, on as many cores, it waited 154 s, 10,178 of 14,922 packets were refunded, and 3.8, 4.1 and 6.9 failed. After the switch the nodes saved 170 of 200 payments a second. None was lost.
+
 **Test.** `TestStandardNodesOnFewCoresStarveNoSenderAndNoRelayer`, in `lab/e2e` under the tag `slow`, is the whole run, and is expected to fail.

@@ -14,4 +14,6 @@ Now a node whose next block is overdue says `catching up` in place of a refusal 
 
 **Test.** `TestBytesThatWereSavedAreNotToldThatTheMempoolIsFull` failed before, on both kinds.
 
+**Limit.** A full node still says so of bytes that wait in another's mempool, and a node that is cut off does until its block is late. That is [V34](bug-V34-refused-and-held-elsewhere.md).
+
 **Cost.** Each such refusal now takes a turn, a reading of the index and one of the account: a batch of 100 is refused in 9 ms. Under a flood of refusals it may be `catching up` instead.
