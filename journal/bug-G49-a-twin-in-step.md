@@ -1,4 +1,4 @@
-# G49. A validator that came back beside its spare never fell silent
+# G49. A validator that comes back beside its spare does not always fall silent in time (open)
 
 Found by an internal tester.
 
@@ -20,4 +20,12 @@ And a roll call takes 3 s, so a longer pause between blocks cleared it at any he
 
 **Cost.** A standby that is running takes over three blocks later, or once a block is late. Two nodes whose shared signer dates the same vote twice may both miss five blocks.
 
-**Limit.** A node that comes back may sign at a decided height before the spare's vote there reaches it. Only a peer that is as far behind would be sent that vote. No node can know of a signature that it has not been sent.
+**A second attempt.** An internal tester cut off three small validators, gave their keys to spares, and healed the links just after the spares' first precommit. In 2 runs of 10 there was evidence of two precommits at a live height.
+The returning node had signed where its spare had, and compared only at the next tick. It now compares, and steps aside, before each vote. It looks in the proposed block's last commit too, since consensus refuses a twin's vote where it holds the node's own.
+`TestANodeStepsAsideBeforeItsNextVote` failed before. `TestANodeWithNoTwinVotesWhateverIsProposed` is of what must not silence a node. It costs the encoding of a few votes before each vote, and a check of a signature only where one differs.
+
+**What remains.** `TestANodeDoesNotContradictATwinWhoseVoteHasYetToReachIt` is marked, and shows the first of these.
+
+- A node may sign, at a decided height or a live one, before its twin's vote reaches it. No fix is possible: all that it sees is what it would see with no twin, when it must vote.
+- A late block can clear a silent node while its twin still runs: 2 of 6 stalls of 5 s did, with no evidence. A twin that waits looks like one that has stopped, and the chain may need the key. This is unchanged.
+- Both nodes may step aside, and may then begin again at one height. The first was seen, and the second is read from the code. No rule to break the tie was tried.

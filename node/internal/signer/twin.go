@@ -9,6 +9,7 @@ import (
 	cstypes "github.com/cometbft/cometbft/consensus/types"
 	"github.com/cometbft/cometbft/crypto"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
 )
 
 // A twin is another node at work with the same key, such as a spare that took over while this one hung. If the twin's vote
@@ -51,21 +52,45 @@ func (o *ownVotes) compare(chainID string, vote *cmtproto.Vote) {
 	}
 }
 
+// compareProposed finds a twin's precommit that consensus refused, since it held this node's own in that place.
+// The block may be invalid, so nothing of it is recorded, and it costs at most one check of a signature.
+func (o *ownVotes) compareProposed(chainID string, commit *types.Commit) {
+	if commit == nil {
+		return
+	}
+	for i, signature := range commit.Signatures {
+		if address(signature.ValidatorAddress) == o.address {
+			o.compare(chainID, commit.GetVote(int32(i)).ToProto())
+			return
+		}
+	}
+}
+
 // lookForTwin comes before each vote, and may be called only while consensus waits for that. The next tick would be too late:
 // the key would have signed there by then. A guard in doubt signs nothing, and leaves it to the tick, whose view is not stale.
 func (g *Guard) lookForTwin(state *cstypes.RoundState) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	j := g.policy
+	if j.standing == doubting {
+		return
+	}
+	seen := j.witness.seenSignatures
 	for vote := range votesOf(state) {
-		if j.standing == doubting || address(vote.ValidatorAddress) != j.address {
+		if address(vote.ValidatorAddress) != j.address {
 			continue
 		}
-		if own := vote.ToProto(); votePosition(own).after(j.remembered) {
-			j.witness.seenSignatures.noteVote(own)
+		own := vote.ToProto()
+		seen.own.compare(g.chainID, own)
+		if j.standing != doubting && votePosition(own).after(j.remembered) {
+			seen.noteVote(own)
 			j.recall(g.view)
 		}
 	}
+	if state.ProposalBlock != nil {
+		seen.own.compareProposed(g.chainID, state.ProposalBlock.LastCommit)
+	}
+	j.stepAside()
 }
 
 // stepAside has a node that signs in step with a twin withhold its votes, so that the twin's come first.

@@ -4,8 +4,12 @@ import (
 	"testing"
 	"time"
 
+	cstypes "github.com/cometbft/cometbft/consensus/types"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
+	"github.com/cometbft/cometbft/types"
 	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/knownbug"
 )
 
 // atWork is a validator that is sure, and has precommitted at height 10.
@@ -104,4 +108,54 @@ func TestThePauseBetweenBlocksDoesNotClearANodeBesideItsTwin(t *testing.T) {
 	h.view.Late = true
 	h.pass(forgottenPatience * settleTicks)
 	require.NoError(t, h.guard.Doubt(), "the twin has stopped, and the chain waits")
+}
+
+// prevotesAfter has consensus ask for the prevote at height 11, with no tick since it got these precommits for height 10:
+// one that it holds as a vote, and one in the block that is proposed. Either may be nil.
+func (h *hearing) prevotesAfter(held, proposed *cmtproto.Vote) error {
+	set := types.NewValidatorSet([]*types.Validator{types.NewValidator(h.voice.pub, 1)})
+	state := &cstypes.RoundState{
+		Height: 11, Votes: cstypes.NewHeightVoteSet(simChain, 11, set),
+		LastCommit: types.NewVoteSet(simChain, 10, 0, cmtproto.PrecommitType, set),
+	}
+	if held != nil {
+		vote, err := types.VoteFromProto(held)
+		require.NoError(h.t, err)
+		_, err = state.LastCommit.AddVote(vote)
+		require.NoError(h.t, err)
+	}
+	if proposed != nil {
+		vote, err := types.VoteFromProto(proposed)
+		require.NoError(h.t, err)
+		state.ProposalBlock = &types.Block{LastCommit: &types.Commit{Height: 10, Signatures: []types.CommitSig{types.NewCommitSigAbsent(), vote.CommitSig()}}}
+	}
+	h.guard.beforeVote = func(*cmtproto.Vote) { h.guard.lookForTwin(state) }
+	return h.guard.SignVote(simChain, &cmtproto.Vote{Type: cmtproto.PrevoteType, Height: 11, Timestamp: h.view.Now, ValidatorAddress: h.voice.pub.Address()})
+}
+
+func TestANodeStepsAsideBeforeItsNextVote(t *testing.T) {
+	h, vote := atWork(t)
+	require.ErrorIs(t, h.prevotesAfter(h.byTwin(vote), nil), errTwinInStep, "the twin's precommit reached consensus first")
+	h, vote = atWork(t)
+	require.ErrorIs(t, h.prevotesAfter(&vote, h.byTwin(vote)), errTwinInStep, "only the proposed block has it")
+}
+
+func TestANodeWithNoTwinVotesWhateverIsProposed(t *testing.T) {
+	h, vote := atWork(t)
+	require.NoError(t, h.prevotesAfter(&vote, &vote))
+	h, vote = atWork(t)
+	forged := vote
+	forged.Timestamp = forged.Timestamp.Add(time.Second)
+	require.NoError(t, h.prevotesAfter(&vote, &forged))
+}
+
+// The twin has voted for a block at height 11, and that vote is still on its way.
+func TestANodeDoesNotContradictATwinWhoseVoteHasYetToReachIt(t *testing.T) {
+	if knownbug.Open(t, "G49") {
+		return
+	}
+	h, vote := atWork(t)
+	block := types.BlockID{Hash: make([]byte, 32), PartSetHeader: types.PartSetHeader{Total: 1, Hash: make([]byte, 32)}}
+	h.byTwin(cmtproto.Vote{Type: cmtproto.PrevoteType, Height: 11, BlockID: block.ToProto(), Timestamp: h.view.Now, ValidatorAddress: vote.ValidatorAddress})
+	require.Error(t, h.prevotesAfter(&vote, nil), "the key has prevoted both for a block and for none")
 }
