@@ -8,6 +8,8 @@ The tester also read that neither export heeded the marks of a node that had con
 **Fix.** Without `--height`, `export` refuses a state that is below CometBFT's, or more than one block below the block store. `snapshots export` does not, since an old snapshot loses nothing.
 Both refuse condemned data at any height, also once the databases are set aside and only the chunked store is left. Both refuse the height that was refuted, and no other, so a rollback or a lower `--height` still serves.
 
+**What failed on the way.** A tester saw, by reading, that a node that was killed while it skipped ahead could export changes that it had not yet verified. Both exports now refuse until a start has undone that skip.
+
 **Test.** `TestNoStateIsExportedThatIsBehindCondemnedOrRefuted` fails without the fix, on both stores.
 
 **Cost.** Without `--height`, an export opens the store twice, and `export` also refuses on a damaged journal of `state.db` or `blockstore.db`, and after an older snapshot was restored beneath newer blocks.

@@ -12,7 +12,9 @@ On both kinds, and with no hostile proposer, a wallet that sent a failed payment
 **What failed on the way.** An internal tester restarted such a node in a stall. It gave the old failure until it had caught up, and then took the payment back from its disk and had it run.
 Now a node gives such an error of any failure that used no sequence until its mempool is restored, and whenever it may be behind, since a later block may have run it.
 `TestAFailureIsNotReportedByANodeThatHasRestartedInAStall` failed before, on both kinds.
-That would have hidden failures in a stall from a node that [asks its servers](bug-V26-revived-by-a-stock-node.md) about blocks it has skipped, so that node now fetches the block that the error names.
+That would have hidden failures in a stall from a node that [asks its servers](bug-V26-revived-by-a-stock-node.md) about blocks it has skipped, so that node fetched the block that the error names.
+Another tester had that block pruned, and the node revived the payment. The error now ends in a fingerprint that only a server with the bytes can give, and no block is needed.
+`TestAFailureThatAServerWithholdsInAStallCountsThoughItsBlockIsPruned` failed before.
 
 **Test.** `TestAFailureIsNotReportedWhileThePaymentWaitsForAnotherBlock` failed before, on both kinds.
 

@@ -125,9 +125,9 @@ func (f *follower) lookUp(ctx context.Context, hash []byte) lookup {
 	result := lookup{found: found, certain: behind == nil && err == nil && searched.First <= absentUpTo+1}
 	switch {
 	case found != nil && txsearch.ChangedNothing(found) && (behind != nil || !restored):
-		return lookup{missing: errMayHaveRunSince(hash, found.Height)}
+		return lookup{missing: errMayHaveRunSince(found.Tx, found.Height)}
 	case found != nil && txsearch.ChangedNothing(found) && mayRun && !types.IsHeartbeatTx(found.Tx): // whose failures a standard node does not note
-		return lookup{missing: errWaitsAgain(hash, found.Height)}
+		return lookup{missing: errWaitsAgain(found.Tx, found.Height)}
 	case found != nil && txsearch.ChangedNothing(found) && searched.First > 1 && f.mayHaveRun(found.Tx):
 		return lookup{missing: errPerhapsARepeat(hash, found.Height, searched.First)}
 	case found != nil:

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -58,6 +59,9 @@ func (r offlineRun) checkState() (height int64, named bool, err error) {
 	if r.data.IsUnusable() {
 		return 0, false, errors.New("nothing was exported, since the node has condemned its data, or has not finished fetching a state. " +
 			"Use another node's data, or start this node first, also if you have restored a backup")
+	}
+	if from, err := r.data.SkippingFrom(); err != nil || from > 0 { // its store may hold changes that were never verified
+		return 0, false, cmp.Or(err, errors.New("nothing was exported, since the node stopped while it was skipping ahead. Start it first"))
 	}
 	config := appSettings{Store: stockStore}
 	if r.chunked {

@@ -59,6 +59,9 @@ func TestNoStateIsExportedThatIsBehindCondemnedOrRefuted(t *testing.T) {
 			passes(older)
 
 			data := disk.New(p.path("data"), nil)
+			require.NoError(t, data.BeginSkip(state.LastBlockHeight-2))
+			refused(older, "skipping")
+			refused("snapshots export", "skipping")
 			require.NoError(t, data.Damaged())
 			refused(older, "condemned")
 			require.NoError(t, data.Clear())

@@ -3,6 +3,7 @@ package failures
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"maps"
 	"regexp"
@@ -157,14 +158,12 @@ func (s Servers) question(ctx context.Context, w witness, txs cmttypes.Txs, skip
 	_ = questions.Wait()
 }
 
-// find also finds a failure that the server withholds from wallets, in the block that it names.
+// find also finds a failure that the server withholds from wallets. Its block may be pruned, as the node's need to skip suggests.
 func (w witness) find(ctx context.Context, tx cmttypes.Tx) (*coretypes.ResultTx, error) {
 	found, err := w.Tx(ctx, tx.Hash(), false)
-	if match := withheld.FindStringSubmatch(fmt.Sprint(err)); match != nil {
+	if match := withheld.FindStringSubmatch(fmt.Sprint(err)); match != nil && strings.HasSuffix(err.Error(), Fingerprint(tx)) {
 		height, _ := strconv.ParseInt(match[1], 10, 64)
-		if shown, err := w.Block(ctx, &height); err == nil && shown.Block != nil && shown.Block.Txs.Index(tx) >= 0 {
-			return &coretypes.ResultTx{Height: height, Tx: tx}, nil
-		}
+		return &coretypes.ResultTx{Height: height, Tx: tx}, nil
 	}
 	return found, err
 }
@@ -265,3 +264,8 @@ func fateIn(answer string, tx cmttypes.Tx, held, skipped txsearch.Span) Fate {
 }
 
 func covers(a, b txsearch.Span) bool { return a.First <= b.First && b.Last <= a.Last }
+
+// Fingerprint ends an error that withholds a failure. It shows that the server has the transaction's bytes, and does not give them away.
+func Fingerprint(tx []byte) string {
+	return fmt.Sprintf(" (fingerprint %.16X)", sha256.Sum256(slices.Concat([]byte("withheld"), tx)))
+}

@@ -119,10 +119,11 @@ func TestABlockOutweighsAnyNumberOfServers(t *testing.T) {
 	require.Equal(t, failures.Included, fateBy(t, with, denier, server{found: inTheSixth}, server{found: inTheSixth}), "a forged block refutes nobody")
 }
 
-func TestAFailureThatAServerWithholdsInAStallIsFoundInItsBlock(t *testing.T) {
+func TestAFailureThatAServerWithholdsInAStallCountsThoughItsBlockIsPruned(t *testing.T) {
+	const withheld = "tx (AB) used no sequence in block 6, and for all that this node knows may still take effect"
 	block := sixth(payment)
-	stalled := server{err: "catching up: tx (AB) used no sequence in block 6, and for all that this node knows may still take effect", block: block}
-	require.Equal(t, failures.Included, fateBy(t, block, stalled))
+	require.Equal(t, failures.Included, fateBy(t, block, server{err: "catching up: " + withheld + failures.Fingerprint(payment)}))
+	require.Equal(t, failures.Unknown, fateBy(t, block, server{err: withheld + failures.Fingerprint([]byte("another"))}))
 }
 
 func TestASilentServerIsNotWaitedForOnceMostAgree(t *testing.T) {
