@@ -23,6 +23,7 @@ And a roll call takes 3 s, so a longer pause between blocks cleared it at any he
 **A second attempt.** An internal tester cut off three small validators, gave their keys to spares, and healed the links just after the spares' first precommit. In 2 runs of 10 there was evidence of two precommits at a live height.
 The returning node had signed where its spare had, and compared only at the next tick. It now compares, and steps aside, before each vote. It looks in the proposed block's last commit too, since consensus refuses a twin's vote where it holds the node's own.
 `TestANodeStepsAsideBeforeItsNextVote` failed before. `TestANodeWithNoTwinVotesWhateverIsProposed` is of what must not silence a node. It costs the encoding of a few votes before each vote, and a check of a signature only where one differs.
+**It did not close the hole.** The same case, on standard nodes, then had a key tombstoned in 2 runs of 14, against 2 of 8 before: too few to show any gain. Both were again precommits at the height after the spares' first. They were not traced, so it is only inferred that no vote of the twin had arrived.
 
 **What remains.** `TestANodeDoesNotContradictATwinWhoseVoteHasYetToReachIt` is marked, and shows the first of these.
 
