@@ -2,7 +2,6 @@ package node_test
 
 import (
 	"context"
-	"fmt"
 	"strings"
 	"testing"
 
@@ -14,6 +13,7 @@ import (
 
 	"example.org/changeover/internal/larkspur/larkspurtest"
 	"example.org/changeover/internal/nodehooks"
+	"example.org/changeover/node/internal/failures"
 )
 
 // outOfTurn proposes nothing until three transactions wait, but for once the second without the first.
@@ -63,7 +63,7 @@ func TestAFailureIsNotReportedWhileThePaymentWaitsForAnotherBlock(t *testing.T) 
 		validator.await("speak of the failure", func() bool {
 			res, err := validator.Tx(t.Context(), second.Hash(), false)
 			require.Error(t, err, "%+v", res)
-			return strings.Contains(fmt.Sprint(err), "may still take effect")
+			return strings.HasSuffix(err.Error(), "may still take effect"+failures.Fingerprint(second))
 		})
 		validator.leave(payment(t, 2))
 		validator.awaitSaved(second)
@@ -89,7 +89,7 @@ func TestAFailureIsNotReportedByANodeThatHasRestartedInAStall(t *testing.T) {
 		other.await("speak of the failure", func() bool {
 			res, err := other.Tx(t.Context(), second.Hash(), false)
 			require.Error(t, err, "%+v", res)
-			return strings.Contains(err.Error(), "may still take effect")
+			return strings.HasSuffix(err.Error(), "may still take effect"+failures.Fingerprint(second))
 		})
 	})
 }

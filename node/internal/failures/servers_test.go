@@ -124,6 +124,7 @@ func TestAFailureThatAServerWithholdsInAStallCountsThoughItsBlockIsPruned(t *tes
 	block := sixth(payment)
 	require.Equal(t, failures.Included, fateBy(t, block, server{err: "catching up: " + withheld + failures.Fingerprint(payment)}))
 	require.Equal(t, failures.Unknown, fateBy(t, block, server{err: withheld + failures.Fingerprint([]byte("another"))}))
+	require.Equal(t, failures.Unknown, fateBy(t, block, server{err: withheld}))
 }
 
 func TestASilentServerIsNotWaitedForOnceMostAgree(t *testing.T) {
