@@ -222,6 +222,7 @@ The bugs that are open are in [the README](../README.md#known-issues), each with
 - [The sixteenth internal review: breaking the later fixes](internal-review-16.md)
 - [The seventeenth internal review: more testers on the real system](internal-review-17.md)
 - [The eighteenth internal review: a third set of testers](internal-review-18.md)
+- [The nineteenth internal review: a fourth set of testers](internal-review-19.md)
 - [The old set's last block must outlive it](the-last-block.md)
 
 ### Milestones

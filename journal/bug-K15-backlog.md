@@ -3,6 +3,7 @@
 **How it showed.** At cd80966, in `make links` with two networks on 14 cores, 618 of `backlog.toml`'s 27,767 packets were settled only after the drain.
 At c0eb883 the scenario passed its one run, alone on 7 cores. At 156772d, alone on 5, it left 5,013 of 27,585.
 At 6d815db, on 5 cores of a machine whose others were busy, 9,372 of 27,368 were not cleared in time, and of those 2,043 were neither received nor refunded yet.
+At 360a134 `make links`'s own test failed too, on 8 cores of that machine, with 4,661 of 27,087. It had passed at 6c3ff3e. Whether later fixes have slowed the relayer, or the machine was slower, was not found out.
 
 **What limits it.** In the run at 156772d we looked for waste and for unfairness, and found neither:
 
@@ -19,6 +20,6 @@ the stock chain simulates, checks and executes each transaction, and proves the 
 The lock was not sampled again.
 
 **Fix.** None. Overlapping the passes was tried then, and gained nothing. To leave out the simulation would be faster, but a courier could then neither keep to its budget nor find a bad packet before it pays.
-No packet is lost: they are settled late. `make links` has not been run again, since 14 cores were not to be had.
+No packet is lost: they are settled late.
 
 **Test.** `TestALateRelayerOnFewCoresSettlesAGreatBacklog`, in `lab/e2e` under the tag `slow`, is marked as a known bug. It now has 5 cores, on which the run failed, in place of 7.

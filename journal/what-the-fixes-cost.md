@@ -39,4 +39,16 @@ And for 4b8943c:
 
 All twelve passed, with none refused or lost. The standard nodes' spread is again too wide to show anything, and each of the old code's runs waited longer for the host than any of the new code's.
 
+And for 360a134, the round's last code:
+
+| Nodes, and payments offered a second | Code | Slowest payment from the switch on, in seconds | Saved a second, around the switch |
+|---|---|---|---|
+| Fast, 1,500 | cd80966 | 1.15, 1.02, 1.03 | 1,479, 1,482, 1,490 |
+| | 360a134 | 1.07, 1.11, 1.04 | 1,475, 1,475, 1,490 |
+| Standard, 800 | cd80966 | 6.7, 17.6, 10.0 | 789, 763, 772 |
+| | 360a134 | 7.6, 12.5, 11.9 | 775, 762, 734 |
+
+All twelve passed, with none refused or lost. No cost shows on fast nodes. Standard ones saved a little less in each of the three pairs, by 0.1% to 5%, and more payments were sent again after a yes: 463 to 906, against 154 to 581.
+The ranges overlap, so that may be a cost or chance. It was not traced.
+
 The larger cost is in availability under faults. In one overloaded scenario, [the slowest payment now waits longer](bug-V13-full-mempools.md): 50 to 81 s, against 44 to 53. A node in doubt refuses to speak of the latest state, and a validator that may have lost a lock waits. [The changelog](../CHANGELOG.md#unreleased) lists those.
