@@ -1,11 +1,17 @@
 package larkspur
 
 import (
+	"context"
+
+	upgradetypes "cosmossdk.io/x/upgrade/types"
 	"github.com/cosmos/cosmos-sdk/types/module"
 
 	"example.org/changeover/x/changeover/wiring"
 	"example.org/changeover/x/changeover/wiring/withprovider"
 )
+
+// UpgradeName is the software upgrade by which a network of version 0.1.0 comes to this one.
+const UpgradeName = "v0.2.0"
 
 // installChangeover is all that lets the chain change hands. Everything before it is an ordinary application.
 func (app *App) installChangeover(configurator module.Configurator) (err error) {
@@ -17,6 +23,9 @@ func (app *App) installChangeover(configurator module.Configurator) (err error) 
 		Evidence: app.EvidenceKeeper, Consensus: &app.ConsensusKeeper, Accounts: &app.AccountKeeper, Bank: app.BankKeeper,
 
 		Provider: &withprovider.Provider{IBC: app.IBCKeeper, Transfer: &app.TransferKeeper},
+	})
+	app.UpgradeKeeper.SetUpgradeHandler(UpgradeName, func(ctx context.Context, _ upgradetypes.Plan, from module.VersionMap) (module.VersionMap, error) {
+		return app.Modules.RunMigrations(ctx, configurator, from)
 	})
 	return err
 }

@@ -34,7 +34,7 @@ var (
 func (AppModule) IsAppModule()             {}
 func (AppModule) IsOnePerModuleType()      {}
 func (AppModule) Name() string             { return types.ModuleName }
-func (AppModule) ConsensusVersion() uint64 { return 1 }
+func (AppModule) ConsensusVersion() uint64 { return types.ConsensusVersion }
 
 func (AppModule) RegisterLegacyAminoCodec(cdc *codec.LegacyAmino) {
 	types.RegisterLegacyAminoCodec(cdc)
@@ -54,6 +54,9 @@ func (AppModule) RegisterGRPCGatewayRoutes(clientCtx client.Context, mux *runtim
 func (m AppModule) RegisterServices(cfg module.Configurator) {
 	types.RegisterMsgServer(cfg.MsgServer(), m.Keeper)
 	types.RegisterQueryServer(cfg.QueryServer(), m.Keeper.Queries())
+	if err := cfg.RegisterMigration(types.ModuleName, 1, m.Keeper.Migrate); err != nil {
+		panic(err) // the module is registered twice
+	}
 }
 
 func (AppModule) DefaultGenesis(cdc codec.JSONCodec) json.RawMessage {

@@ -9,6 +9,8 @@ const (
 	ModuleName = "changeover"
 	// StoreKey names the module's store.
 	StoreKey = ModuleName
+	// ConsensusVersion rises with each release that computes other app hashes than the last.
+	ConsensusVersion = 2
 	// ChangeoversPrefix begins the key of each changeover in that store.
 	ChangeoversPrefix = 1
 )

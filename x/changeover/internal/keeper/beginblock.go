@@ -11,6 +11,9 @@ import (
 // BeginBlock hands the last commit and any misbehaviour to the source that
 // answers for it, and notes who was there.
 func (k *Keeper) BeginBlock(ctx sdk.Context) error {
+	if err := k.Migrate(ctx); err != nil {
+		return err
+	}
 	history, err := k.historySince(ctx, ctx.BlockHeight()-1)
 	if err != nil {
 		return err

@@ -23,6 +23,9 @@ func (k *Keeper) InitGenesis(ctx sdk.Context, genesis types.GenesisState) ([]abc
 	if err != nil {
 		return nil, err
 	}
+	if err := k.version.Set(ctx, types.ConsensusVersion); err != nil {
+		return nil, err
+	}
 	activeSet := genesis.ActiveSet
 	activeSet.Departing, activeSet.Unsent = nil, len(activeSet.Outgoing) > 0
 	if activeSet.HeldFrom >= max(ctx.BlockHeight(), 1) { // the chain counts its heights from one again, and so does staking

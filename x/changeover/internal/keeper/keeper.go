@@ -71,6 +71,7 @@ type Keeper struct {
 	silences    collections.Map[[]byte, types.BlockInfo]
 	awaited     collections.Map[[]byte, types.PublicKey]
 	pastHolds   collections.Map[int64, types.PastHold] // by their last height
+	version     collections.Item[uint64]
 }
 
 // New makes a keeper.
@@ -99,6 +100,7 @@ func New(cfg Config) *Keeper {
 		backlogged: collections.NewKeySet(schema, collections.NewPrefix(7), "backlogged", collections.BytesKey),
 		pastHolds: collections.NewMap(schema, collections.NewPrefix(8), "past_holds",
 			collections.Int64Key, codec.CollValue[types.PastHold](cfg.Codec)),
+		version: collections.NewItem(schema, collections.NewPrefix(9), "version", collections.Uint64Value),
 	}
 }
 

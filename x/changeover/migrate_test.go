@@ -1,0 +1,62 @@
+package changeover_test
+
+import (
+	"testing"
+
+	storetypes "cosmossdk.io/store/types"
+	upgradetypes "cosmossdk.io/x/upgrade/types"
+	abci "github.com/cometbft/cometbft/abci/types"
+	sdk "github.com/cosmos/cosmos-sdk/types"
+	"github.com/cosmos/cosmos-sdk/types/module"
+	"github.com/stretchr/testify/require"
+
+	"example.org/changeover/internal/larkspur"
+	"example.org/changeover/x/changeover/types"
+)
+
+var versionKey = []byte{9}
+
+func (c *chain) moduleStore() storetypes.KVStore {
+	return c.state().KVStore(c.app.CommitMultiStore().(storeKeys).StoreKeysByName()[types.StoreKey])
+}
+
+// asOfVersion1 leaves the state as release 0.1.0 would have.
+func (c *chain) asOfVersion1() {
+	c.moduleStore().Delete(versionKey)
+	require.NoError(c, c.app.UpgradeKeeper.SetModuleVersionMap(c.state(), module.VersionMap{types.ModuleName: 1}))
+}
+
+// upgrade has the next block run Larkspur's handler.
+func (c *chain) upgrade() {
+	require.NoError(c, c.app.UpgradeKeeper.ScheduleUpgrade(c.state(), upgradetypes.Plan{Name: larkspur.UpgradeName, Height: c.height + 1}))
+	c.block()
+}
+
+func TestAnUpgradeMigratesWithAPlanPending(t *testing.T) {
+	c := newChain(t, oldSet)
+	c.do(plan(t, listOf(listedSet), types.Rules{}))
+	c.block()
+	c.asOfVersion1()
+	c.upgrade()
+	versions, err := c.app.UpgradeKeeper.GetModuleVersionMap(c.state())
+	require.NoError(t, err)
+	require.EqualValues(t, 2, versions[types.ModuleName])
+	require.Equal(t, sdk.Uint64ToBigEndian(2), c.moduleStore().Get(versionKey))
+	c.complete(listedSet)
+}
+
+func TestASwapOfBinariesWithNoHandlerMigratesAndALaterHandlerChangesNothing(t *testing.T) {
+	c := newChain(t, oldSet)
+	c.asOfVersion1()
+	c.block()
+	require.Equal(t, sdk.Uint64ToBigEndian(2), c.moduleStore().Get(versionKey))
+	c.upgrade()
+	c.handOver(listOf(listedSet), listedSet)
+}
+
+func TestTheStateOfALaterReleaseIsRefused(t *testing.T) {
+	c := newChain(t, oldSet)
+	c.moduleStore().Set(versionKey, sdk.Uint64ToBigEndian(types.ConsensusVersion+1))
+	_, err := c.app.FinalizeBlock(&abci.RequestFinalizeBlock{Height: c.height + 1, Time: c.now})
+	require.ErrorContains(t, err, "run a later one")
+}
